@@ -131,6 +131,7 @@ func newBuilder(config *cluster.NodeConfig, store content.Store, systemImage fun
 		Store: health.Store{Store: store, Monitor: &b.monitor}, Sending: b.monitor.Moved,
 	}
 	b.executor.Limits = sandbox.Limits{MemoryBytes: config.StepMemoryBytes, DiskBytes: config.StepDiskBytes, Processes: config.StepProcesses}
+	b.table.Zone = config.Zone
 	b.recallRots()
 	return b
 }

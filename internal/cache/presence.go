@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/quarrylabs/quarry/internal/cache/chunk"
+	"github.com/quarrylabs/quarry/internal/cache/placement"
 	"github.com/quarrylabs/quarry/internal/cache/quorum"
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/wire"
@@ -88,7 +89,7 @@ func askInBatches(ctx context.Context, c *Client, q question[int64], how scrutin
 			}
 			response, err := f.node.Has(ctx, &wire.HasRequest{Digests: digests, Receipt: q.receipts != nil, Marked: how.marked, Verify: how.verify, Uploading: how.uploading})
 			a := answer[int64]{values: response.GetSizes(), incarnation: response.GetIncarnation(), period: content.Period(response.GetPeriod())}
-			a.replies = make([]quorum.Reply, len(a.values))
+			a.zone, a.replies = response.GetZone(), make([]quorum.Reply, len(a.values))
 			for i, size := range a.values {
 				a.replies[i] = c.replyOf(size >= 0, response.GetIntact())
 				if size == chunk.Unread && how.unread != nil && i < len(f.Blobs) {
@@ -120,7 +121,8 @@ func (c *Client) Reachable(ctx context.Context) error {
 	}
 	slices.SortStableFunc(nodes, func(a, b *node) int { return slices.Index(quick, b) - slices.Index(quick, a) })
 	answers, answered := make(chan *node, len(nodes)), []*node(nil)
-	for more := time.After(0); len(answered) < v.copies(); {
+	heard := func(node int) bool { return slices.Contains(answered, v.serving.nodes[node]) }
+	for more := time.After(0); v.serving.domains(heard) < v.copies(); {
 		select {
 		case <-more:
 			for i := 0; i < v.copies() && len(nodes) > 0; i, nodes = i+1, nodes[1:] {
@@ -132,7 +134,10 @@ func (c *Client) Reachable(ctx context.Context) error {
 			}
 			more = time.After(minHedgeDelay)
 		case n := <-answers:
-			answered = append(answered, n)
+			before := v.serving.domains(heard)
+			if answered = append(answered, n); v.serving.domains(heard) == before {
+				answered = answered[:len(answered)-1] // its zone has answered
+			}
 		case <-ctx.Done():
 			return fmt.Errorf("%w: %d of %d cache nodes answer", content.ErrUnavailable, len(answered), len(v.serving.nodes))
 		}
@@ -153,17 +158,17 @@ func (c *Client) List(ctx context.Context, name string, request *wire.ListReques
 	return wire.NewCachePeerClient(nodes[i].connection).List(ctx, request)
 }
 
-// Census asks every node once, and returns how many durably hold each blob with its stamp
+// Census asks every node once, and returns which durably hold each blob with its stamp
 // or a later one, and whether all answered. With nil stamps, any copy counts that can be read.
-func (c *Client) Census(ctx context.Context, refs []content.Ref, stamps content.StampSet) (holders []int, complete bool) {
+func (c *Client) Census(ctx context.Context, refs []content.Ref, stamps content.StampSet) (holders []placement.Holders, complete bool) {
 	digests, periods := wire.PackStamps(stamps.Of(refs))
 	if stamps == nil {
 		periods = nil
 	}
-	nodes := c.latest.Load().all.nodes
-	answers := make([][]int64, len(nodes))
+	all := c.latest.Load().all
+	answers := make([][]int64, len(all.nodes))
 	var calls sync.WaitGroup
-	for i, n := range nodes {
+	for i, n := range all.nodes {
 		calls.Go(func() {
 			ctx, cancel := n.whileMoving(ctx, censusTime)
 			defer cancel()
@@ -172,15 +177,15 @@ func (c *Client) Census(ctx context.Context, refs []content.Ref, stamps content.
 		})
 	}
 	calls.Wait()
-	holders, complete = make([]int, len(refs)), true
-	for _, sizes := range answers {
+	holders, complete = make([]placement.Holders, len(refs)), true
+	for node, sizes := range answers {
 		if len(sizes) != len(refs) {
 			complete = false
 			continue
 		}
 		for i, size := range sizes {
 			if size == refs[i].Size {
-				holders[i]++
+				holders[i].Add(all.listed[node].Zone)
 			}
 		}
 	}

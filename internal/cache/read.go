@@ -95,7 +95,7 @@ func (c *Client) readChunks(ctx context.Context, refs []content.Ref, index int64
 
 // readReferred has some other node fetch a popular chunk. Only the owner's answer can be a no.
 func (c *Client) readReferred(ctx context.Context, owner *node, request *wire.ReadRequest) (*wire.ReadResponse, error) {
-	nodes := c.latest.Load().serving.nodes
+	nodes := c.latest.Load().serving.nearest(c.roster.Zone())
 	if relay := nodes[rand.IntN(len(nodes))]; !relay.suspect.Load() {
 		ctx, cancel := relay.whileMoving(ctx, relayPatience)
 		defer cancel()

@@ -33,6 +33,7 @@ const (
 
 var (
 	errMalformedAnswer = errors.New("its answer does not fit the question")
+	errZone            = errors.New("its receipts do not count: it has another list of zones")
 	// A node that is cut from the whole cluster, but not from this client, stamps with a period that is long past.
 	errBehind = errors.New("its receipts are too old to count: it has lost touch with the cluster")
 )
@@ -59,6 +60,7 @@ type answer[T any] struct {
 	values      []T
 	incarnation uint64
 	period      content.Period
+	zone        string
 }
 
 // An outcome is what a round found out about one blob.
@@ -108,6 +110,9 @@ func (q question[T]) pursueIn(ctx context.Context, c *Client, v *view) ([]outcom
 		failures: make([]error, len(g.nodes)), longest: make([]time.Duration, len(g.nodes)), retryDelay: minRetryDelay,
 	}
 	r.state.Presumption, r.hasty = content.PresumptionOf(ctx), content.IsInHaste(ctx)
+	if zone := c.roster.Zone(); zone != "" {
+		r.state.Prefer(func(node int) bool { return g.listed[node].Zone == zone })
+	}
 	if content.AwaitsProof(ctx) {
 		r.idle = g.waitedFor(c.patience)
 	}
@@ -171,13 +176,8 @@ func (r *round[T]) impatient() bool { return r.client.patience > 0 && r.idle >= 
 
 // full reports whether too few nodes have room for a write.
 func (r *round[T]) full() bool {
-	room := len(r.nodes)
-	for _, failure := range r.failures {
-		if status.Code(failure) == codes.ResourceExhausted {
-			room--
-		}
-	}
-	return room < r.view.copies()
+	hasRoom := func(node int) bool { return status.Code(r.failures[node]) != codes.ResourceExhausted }
+	return r.domains(hasRoom) < r.view.copies()
 }
 
 func (r *round[T]) launch(request quorum.Request) {
@@ -217,6 +217,9 @@ func (r *round[T]) launch(request quorum.Request) {
 		}
 		if l.err == nil && r.receipts != nil && l.answer.period < r.client.hearPeriod(f.node, l.answer.period).Oldest() {
 			l.err = errBehind
+		}
+		if l.err == nil && r.receipts != nil && !quorum.Agree(r.view.members, f.node.name, l.answer.zone) {
+			l.err = errZone
 		}
 		f.finish(l.err)
 		select {

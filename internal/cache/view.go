@@ -19,23 +19,16 @@ var errOutdated = errors.New("the list of cache nodes has changed")
 
 // A view is one list of cache nodes, ready for use. It never changes.
 type view struct {
-	members []cluster.Member
+	members cluster.Members
 	all     group
 	serving group // without those that are leaving
 }
 
 // A group is the nodes that one round may ask.
 type group struct {
-	nodes []*node
-	table placement.Table
-}
-
-func newGroup(nodes []*node) group {
-	names := make([]string, len(nodes))
-	for i, n := range nodes {
-		names[i] = n.name
-	}
-	return group{nodes, placement.New(names)}
+	nodes  []*node
+	listed []cluster.Member // the same
+	table  placement.Table
 }
 
 // groupFor leaves a draining node out of all but reads: it may hold a blob, but its receipts do not count.
@@ -51,8 +44,7 @@ func (v *view) copies() int { return min(placement.Quorum, len(v.serving.nodes))
 
 // view returns the view of the roster's list.
 func (c *Client) view() (*view, error) {
-	members := c.roster.Members().HoldingCaches()
-	if v := c.latest.Load(); v != nil && slices.Equal(v.members, members) {
+	if v := c.latest.Load(); v != nil && !c.outdates(v) {
 		return v, nil
 	}
 	c.mu.Lock()
@@ -60,12 +52,13 @@ func (c *Client) view() (*view, error) {
 	if err := c.alive.Err(); err != nil {
 		return nil, errClosed
 	}
-	members = c.roster.Members().HoldingCaches()
-	if v := c.latest.Load(); v != nil && slices.Equal(v.members, members) {
+	if v := c.latest.Load(); v != nil && !c.outdates(v) {
 		return v, nil
 	}
+	members := c.roster.Members()
+	holding := members.HoldingCaches()
 	var all, serving []*node
-	for _, member := range members {
+	for _, member := range holding {
 		n, err := c.connect(member)
 		if err != nil {
 			return nil, err
@@ -77,7 +70,12 @@ func (c *Client) view() (*view, error) {
 	if len(serving) == 0 {
 		return nil, errors.New("the cluster has no cache nodes")
 	}
-	v := &view{members: members, all: newGroup(all), serving: newGroup(serving)}
+	v := &view{
+		members: members,
+		// Writes keep to two zones as soon as there are enough. A miss may rest on that only once old blobs do too.
+		all:     group{all, holding, placement.New(holding, members.Spread)},
+		serving: group{serving, members.ServingCaches(), placement.New(members.ServingCaches(), members.Zoned())},
+	}
 	c.latest.Store(v)
 	c.disconnectAllBut(all)
 	return v, nil
@@ -85,7 +83,8 @@ func (c *Client) view() (*view, error) {
 
 // outdates reports whether there is a newer view than v.
 func (c *Client) outdates(v *view) bool {
-	return !slices.Equal(v.members, c.roster.Members().HoldingCaches())
+	members := c.roster.Members()
+	return v.members.Spread != members.Spread || !slices.Equal(v.members.Caches, members.Caches)
 }
 
 func (c *Client) connect(member cluster.Member) (*node, error) {
@@ -146,4 +145,28 @@ func (g group) suspects() (indexes []int) {
 		return nil
 	}
 	return indexes
+}
+
+// domains counts the failure domains in which a node passes a test.
+func (g group) domains(test func(node int) bool) int {
+	passed := map[int]bool{}
+	for node := range g.nodes {
+		if test(node) {
+			passed[g.table.Domain(node)] = true
+		}
+	}
+	return len(passed)
+}
+
+// nearest returns the nodes of a zone, or all if it has none.
+func (g group) nearest(zone string) (near []*node) {
+	for i, member := range g.listed {
+		if zone != "" && member.Zone == zone {
+			near = append(near, g.nodes[i])
+		}
+	}
+	if near == nil {
+		return g.nodes
+	}
+	return near
 }

@@ -108,7 +108,7 @@ func written(f *flight, response *wire.WriteResponse, err error) (answer[struct{
 	}
 	return answer[struct{}]{
 		replies:     slices.Repeat([]quorum.Reply{quorum.Yes}, len(f.Blobs)),
-		incarnation: response.GetIncarnation(), period: content.Period(response.GetPeriod()),
+		incarnation: response.GetIncarnation(), period: content.Period(response.GetPeriod()), zone: response.GetZone(),
 	}, err
 }
 

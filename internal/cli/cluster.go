@@ -34,7 +34,7 @@ Newcomers get theirs with a token, or from the cluster's directory.`,
 	dir := command.PersistentFlags().String("dir", ".", "the cluster's `directory`, which holds "+cluster.AuthorityFile)
 	command.AddCommand(newClusterInitCommand(dir), newAddBuilderCommand(dir), newAddUserCommand(dir))
 	command.AddCommand(newChangeCommands(dir)...)
-	command.AddCommand(newAddCacheCommand(dir))
+	command.AddCommand(newAddCacheCommand(dir), newSetZoneCommand(dir))
 	command.AddCommand(newTokenCommand(), newRevokeCommand(dir), newRevokedCommand(dir))
 	command.AddCommand(newQuarantineCommand(), newQuarantinesCommand(), newBackupCommand(), newRestoreCommand(), newOverruleCommand())
 	command.AddCommand(newAddSchedulerCommand(dir), newRemoveSchedulerCommand(dir), newMembersCommand(), newUpdateFilesCommand(dir))
@@ -42,7 +42,7 @@ Newcomers get theirs with a token, or from the cluster's directory.`,
 }
 
 func newClusterInitCommand(dir *string) *cobra.Command {
-	var schedulers, caches []string
+	var schedulers, caches, zoneList []string
 	var builders uint16
 	lifetime := trust.DefaultLifetime
 	var offline bool
@@ -56,11 +56,22 @@ Copy each node's file to its machine and run 'quarry node FILE' there. Once all 
 up, any command that is run with D/client.json, such as 'quarry status', spends
 D/permit.json, and the cluster begins. A copy of D cannot do that.
 
+To bear the loss of a rack or a zone, name three: write an address as HOST:PORT=ZONE, or have
+--zones deal each role's nodes into them in turn.
+
 Keep D/authority.json and the schedulers' files secret: they can issue any credential.`,
 		Example: clusterInitExample,
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			definition, err := cluster.NewDefinition(cluster.NewMembers(schedulers, caches))
+			zones, err := parseZones(zoneList)
+			if err != nil {
+				return usageErrorf("--zones: %w", err)
+			}
+			members, err := foundingMembers(schedulers, caches, zones)
+			if err != nil {
+				return usageErrorf("%w", err)
+			}
+			definition, err := cluster.NewDefinition(members)
 			if err != nil {
 				return usageErrorf("%w", err)
 			}
@@ -73,10 +84,13 @@ Keep D/authority.json and the schedulers' files secret: they can issue any crede
 			if err := writeNewConfig(command, filepath.Join(*dir, cluster.AuthorityFile), definition); err != nil {
 				return err
 			}
-			for _, node := range definition.Nodes(int(builders)) {
+			for i, node := range definition.Nodes(int(builders)) {
 				config, err := definition.Node(node)
 				if err != nil {
 					return err
+				}
+				if node.Role == trust.RoleBuilder {
+					config.Zone = cluster.ZoneInTurn(zones, i-len(schedulers)-len(caches))
 				}
 				if err := writeNewConfig(command, cluster.NodeFile(*dir, node.Name), config); err != nil {
 					return err
@@ -93,12 +107,18 @@ Keep D/authority.json and the schedulers' files secret: they can issue any crede
 			if err := writeNewConfig(command, path, permit); err != nil {
 				return err
 			}
-			return permit.Pin(path)
+			if err := permit.Pin(path); err != nil {
+				return err
+			}
+			members.Spread = true // as it will be, moments after the start
+			command.PrintErrln(members.Bearing().Text)
+			return nil
 		},
 	}
 	flags := command.Flags()
 	flags.StringSliceVar(&schedulers, "schedulers", nil, "the schedulers' `addresses`: 3 or 5 survive a loss")
 	flags.StringSliceVar(&caches, "caches", nil, "the cache nodes' `addresses`: 3 or more survive a loss")
+	flags.StringSliceVar(&zoneList, "zones", nil, "the zones' `names`, or how many there are: 3 or more survive the loss of one")
 	flags.Uint16Var(&builders, "builders", localcluster.DefaultBuilders, "the `number` of builders' files")
 	flags.Var((*durationValue)(&lifetime), "lifetime", "how long a credential lasts if it is not renewed")
 	// A stolen scheduler's file can then sign no credential. Off, since tokens and renewals need the key on the
@@ -112,7 +132,7 @@ Keep D/authority.json and the schedulers' files secret: they can issue any crede
 
 func newAddBuilderCommand(dir *string) *cobra.Command {
 	var slots uint16
-	var platform string
+	var platform, zone string
 	command := &cobra.Command{
 		Use:   "add-builder --dir D NAME",
 		Short: "Write the file of one more builder",
@@ -125,7 +145,7 @@ func newAddBuilderCommand(dir *string) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			config.Slots, config.Platform = int(slots), platform
+			config.Slots, config.Platform, config.Zone = int(slots), platform, zone
 			if err := config.Validate(); err != nil {
 				return usageErrorf("%w", err)
 			}
@@ -134,6 +154,7 @@ func newAddBuilderCommand(dir *string) *cobra.Command {
 	}
 	command.Flags().Uint16Var(&slots, "slots", 0, "the `number` of steps at once (default: its machine's cores)")
 	command.Flags().StringVar(&platform, "platform", cluster.DefaultPlatform, "the `platform` that it serves")
+	addZoneFlag(command, &zone)
 	return command
 }
 

@@ -22,9 +22,9 @@ const (
 )
 
 type joinOptions struct {
-	path, address, platform string
-	slots                   uint16
-	replace                 bool
+	path, address, platform, zone string
+	slots                         uint16
+	replace                       bool
 }
 
 func newJoinCommand() *cobra.Command {
@@ -49,7 +49,7 @@ With - for TOKEN it is read from standard input, where other users cannot see it
 			if err := options.prepare(holder); err != nil {
 				return usageErrorf("%w", err)
 			}
-			admission, err := client.Join(command.Context(), token, options.address)
+			admission, err := client.Join(command.Context(), token, options.address, options.zone)
 			if err != nil {
 				return orInterrupted(command.Context(), err)
 			}
@@ -79,6 +79,7 @@ With - for TOKEN it is read from standard input, where other users cannot see it
 	flags.BoolVar(&options.replace, "replace", false, "put the credential in a file that exists, and keep its settings")
 	flags.StringVar(&options.address, "address", "", "the `HOST:PORT` at which the others reach a new scheduler or cache node")
 	flags.StringVar(&options.platform, "platform", "", "a builder's `platform` (default \""+cluster.DefaultPlatform+"\")")
+	addZoneFlag(command, &options.zone)
 	flags.Uint16Var(&options.slots, "slots", 0, "a builder's `number` of steps at once (default: its cores)")
 	return command
 }
@@ -101,6 +102,8 @@ func (o *joinOptions) prepare(holder trust.Identity) error {
 		return fmt.Errorf("--address is for a scheduler or cache node, and the token is for %s", holder)
 	case (o.platform != "" || o.slots != 0) && holder.Role != trust.RoleBuilder:
 		return fmt.Errorf("--platform and --slots are for a builder, and the token is for %s", holder)
+	case o.zone != "" && !holder.Role.IsNode():
+		return fmt.Errorf("--zone is for a node, and the token is for %s", holder)
 	case o.slots > cluster.MaxSlots:
 		return fmt.Errorf("--slots may be %d at most", cluster.MaxSlots)
 	}
@@ -169,12 +172,18 @@ func (o *joinOptions) write(holder trust.Identity, admission *enrol.Admission) (
 		if config.Credential.Authority == issued.Credential.Authority {
 			kept = o.keepAddresses(holder, config.Members, issued.Members)
 		}
-		config.Members, config.Credential, config.LeaseKey, config.Authority = issued.Members, issued.Credential, issued.LeaseKey, issued.Authority
+		config.SetMembers(issued.Members)
+		config.Credential, config.LeaseKey, config.Authority = issued.Credential, issued.LeaseKey, issued.Authority
 	}
 	config.Platform, config.Slots = cmp.Or(o.platform, config.Platform), cmp.Or(int(o.slots), config.Slots)
+	config.Zone = cmp.Or(o.zone, config.Zone)
 	next = "Start it with 'quarry node' on that file."
 	if holder.Role == trust.RoleCache && o.address != "" {
-		next += fmt.Sprintf(" Then an admin runs 'quarry cluster add-cache --joined %s %s'.", holder.Name, o.address)
+		arguments := holder.Name + " " + o.address
+		if o.zone != "" {
+			arguments += " --zone " + o.zone
+		}
+		next += fmt.Sprintf(" Then an admin runs 'quarry cluster add-cache --joined %s'.", arguments)
 	}
 	return next, kept, cluster.WriteFile(o.path, config)
 }

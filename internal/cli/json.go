@@ -75,11 +75,14 @@ type statusJSON struct {
 	Leader     string     `json:"leader"`
 	Nodes      []nodeJSON `json:"nodes"`
 	Executions int64      `json:"executions"`
+	BearsZone  *bool      `json:"bears_zone_loss,omitzero"`
+	Bears      string     `json:"bears,omitzero"`
 }
 
 type nodeJSON struct {
 	Name       string `json:"name"`
 	Role       string `json:"role"`
+	Zone       string `json:"zone,omitzero"`
 	Up         bool   `json:"up"`
 	Synced     bool   `json:"synced"`
 	Slots      *int32 `json:"slots,omitzero"`
@@ -148,10 +151,13 @@ func toStepJSON(s client.Step, lost map[content.Digest]bool) stepJSON {
 }
 
 func toStatusJSON(status *wire.ClusterStatus) statusJSON {
-	summary := statusJSON{Leader: status.GetLeader(), Nodes: []nodeJSON{}}
+	summary := statusJSON{Leader: status.GetLeader(), Nodes: []nodeJSON{}, Bears: status.GetBears()}
+	if summary.Bears != "" {
+		summary.BearsZone = new(status.GetBearsZone())
+	}
 	for _, n := range status.GetNodes() {
 		node := nodeJSON{Name: n.GetName(), Role: n.GetRole(), Up: n.GetUp(), Synced: n.GetSynced(), Problem: n.GetProblem(), State: n.GetState()}
-		if node.Role == string(trust.RoleBuilder) {
+		if node.Zone = n.GetZone(); node.Role == string(trust.RoleBuilder) {
 			node.Slots, node.Executions = new(n.GetSlots()), new(n.GetExecutions())
 			if node.Up {
 				summary.Executions += n.GetExecutions()

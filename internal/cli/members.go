@@ -27,6 +27,7 @@ type memberJSON struct {
 	Address string     `json:"address"`
 	State   string     `json:"state"`
 	Witness bool       `json:"witness"`
+	Zone    string     `json:"zone,omitzero"`
 }
 
 type updatedJSON struct {
@@ -39,7 +40,9 @@ func toMembersJSON(members cluster.Members) membersJSON {
 	list := membersJSON{Revision: members.Revision, Retired: append([]string{}, members.Retired...)}
 	for _, role := range []trust.Role{trust.RoleScheduler, trust.RoleCache} {
 		for _, m := range members.Of(role) {
-			list.Members = append(list.Members, memberJSON{m.Name, role, m.Address, cmp.Or(string(m.State), "active"), slices.Contains(members.Witnesses, m.Name)})
+			list.Members = append(list.Members, memberJSON{
+				m.Name, role, m.Address, cmp.Or(string(m.State), "active"), slices.Contains(members.Witnesses, m.Name), m.Zone,
+			})
 		}
 	}
 	return list
@@ -67,6 +70,9 @@ func newMembersCommand() *cobra.Command {
 			for _, member := range list.Members {
 				if member.Witness {
 					member.State += ", witness"
+				}
+				if member.Zone != "" {
+					member.State += ", in " + member.Zone
 				}
 				c.printRow(member.Name, string(member.Role), member.Address, member.State)
 			}

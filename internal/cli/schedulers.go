@@ -21,6 +21,7 @@ import (
 func newAddSchedulerCommand(dir *string) *cobra.Command {
 	var c console
 	var noVote bool
+	var zone string
 	command := &cobra.Command{
 		Use:   "add-scheduler --dir D [--no-vote] NAME [HOST:PORT]",
 		Short: "Add a scheduler to a running cluster",
@@ -30,12 +31,13 @@ that file has caught up and votes. Then bring the other files in D up to date.
 Every scheduler evaluates a share of the builds. One with --no-vote does only that, so it adds
 capacity without slowing a commit, and its loss does not count against the majority.
 
-In a directory of 'quarry up' the address may be left out. After an interruption, repeat the command.`,
+In a directory of 'quarry up' the address and the zone may be left out.
+After an interruption, repeat the command.`,
 		Example: `  quarry cluster add-scheduler --dir farm scheduler-4 s4:7400
   quarry node scheduler-4.json --dir /var/lib/quarry    # meanwhile, on s4`,
 		Args: cobra.RangeArgs(1, 2),
 		RunE: c.runWithClient(func(ctx context.Context, farm *client.Client, args []string) error {
-			request := &wire.ChangeRequest{Action: wire.ChangeRequest_ACTION_ADD_SCHEDULER, Name: args[0], NoVote: noVote}
+			request := &wire.ChangeRequest{Action: wire.ChangeRequest_ACTION_ADD_SCHEDULER, Name: args[0], NoVote: noVote, Zone: zone}
 			if len(args) > 1 {
 				request.Address = args[1]
 			}
@@ -53,6 +55,7 @@ In a directory of 'quarry up' the address may be left out. After an interruption
 	// times the builds a second. Off, since such a scheduler adds no safety and cannot replace a voter. Turn it on
 	// when builds often wait for a scheduler's processors or memory. See journal/evaluation-shares.md.
 	command.Flags().BoolVar(&noVote, "no-vote", false, "only evaluate builds: never vote or lead")
+	addZoneFlag(command, &zone)
 	c.addFlag(command)
 	return command
 }
@@ -86,6 +89,11 @@ func (c *console) listScheduler(ctx context.Context, farm *client.Client, dir st
 		}
 		defer reservation.Release()
 		request.Address = reservation.Address()
+	}
+	if members.Find(trust.RoleScheduler, request.GetName()) == nil {
+		if request.Zone, err = newcomersZone(dir, request.GetZone(), members.Schedulers); err != nil {
+			return err
+		}
 	}
 	if _, err := c.change(ctx, farm, request); err != nil {
 		return err

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -38,7 +39,18 @@ func newStatusCommand() *cobra.Command {
 
 func (c *console) printStatus(status statusJSON) {
 	c.printRow(fmt.Sprintf("Leader: %s. The builders that are up have started %s.", cmp.Or(status.Leader, "none"), count(status.Executions, "step")))
-	c.printRow("NODE", "ROLE", "STATE")
+	if status.Bears != "" {
+		c.printRow(status.Bears)
+	}
+	zoned := slices.ContainsFunc(status.Nodes, func(node nodeJSON) bool { return node.Zone != "" })
+	printRow := func(name, role, zone, state string) {
+		if zoned {
+			c.printRow(name, role, cmp.Or(zone, "-"), state)
+		} else {
+			c.printRow(name, role, state)
+		}
+	}
+	printRow("NODE", "ROLE", "ZONE", "STATE")
 	for _, node := range status.Nodes {
 		state := "up"
 		switch {
@@ -58,6 +70,6 @@ func (c *console) printStatus(status statusJSON) {
 		if node.State != "" {
 			state += ", " + node.State
 		}
-		c.printRow(node.Name, node.Role, state)
+		printRow(node.Name, node.Role, node.Zone, state)
 	}
 }

@@ -44,6 +44,7 @@ To add or remove a scheduler or cache node, see 'quarry cluster'.`,
 		{"schedulers", &options.Schedulers, localcluster.DefaultSchedulers, false, "how many schedulers"},
 		{"caches", &options.Caches, localcluster.DefaultCaches, false, "how many cache nodes"},
 		{"builders", &options.Builders, localcluster.DefaultBuilders, true, "how many builders"},
+		{"zones", &options.Zones, 0, false, "deal each role's nodes in turn into so many zones: 3 survive the loss of one"},
 		{"slots", &options.Slots, 0, false, "steps at once on each builder (default: its share of the cores, at least 2)"},
 		{"max-builds", &options.MaxBuilds, 0, true, "refuse builds while so many are unfinished (0: no limit)"},
 	}

@@ -65,10 +65,19 @@ func (e *MissingError) Error() string {
 	return fmt.Sprintf("%s and %d more blobs are missing", e.Refs[0].Digest, len(e.Refs)-1)
 }
 
-// A Presumption lets a Store report a blob as missing without proof: while one cache node is silent, and
-// the others lack the blob but cannot all say what they have lost. Calls without one wait instead.
+// A Presumption lets a Store report a blob as missing without proof: while some cache nodes are silent, and
+// the others lack the blob but cannot rule out that those have it. Calls without one wait instead.
 type Presumption struct {
-	Made atomic.Bool // some call has done so
+	OnlyWide bool        // calls still wait for a single node
+	Made     atomic.Bool // some call has done so
+	Wide     atomic.Bool // and passed over several nodes
+}
+
+// Note records that a call has presumed.
+func (p *Presumption) Note(wide bool) {
+	if p.Made.Store(true); wide {
+		p.Wide.Store(true)
+	}
 }
 
 type presumptionKey struct{}

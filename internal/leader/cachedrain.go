@@ -94,7 +94,7 @@ func (h Handover) Awaited(name string, acceptLoss bool) string {
 	}
 	for _, member := range h.Members.Caches {
 		switch report := h.Report(member.Name); {
-		case report.Dead() && member.State != cluster.Leaving:
+		case report.Dead() && member.State != cluster.Leaving && !h.goesWith(name, member.Name):
 			return member.Name + ", which is down: start it, or remove it first"
 		case report.Dead() || h.settled(member.Name):
 		case report.Answer == nil:
@@ -117,7 +117,7 @@ func (h Handover) Awaited(name string, acceptLoss bool) string {
 		return h.awaitedLeaver()
 	}
 	for _, member := range h.Members.Caches {
-		if member.Name != name && h.mayHaveLostBlobs(member.Name) {
+		if !h.goesWith(name, member.Name) && h.mayHaveLostBlobs(member.Name) {
 			return fmt.Sprintf("%s to come back: %s is down too, or has restarted or found damage since, so %[1]s may have the only copy of some content (--force goes on)", name, member.Name)
 		}
 	}
@@ -126,6 +126,12 @@ func (h Handover) Awaited(name string, acceptLoss bool) string {
 		return name + " to come back: no other node has read all that it holds, so it may have the only copy of some content (--force goes on)"
 	}
 	return h.awaitedHeir(name)
+}
+
+// goesWith reports whether a node is in the leaver's failure domain, and so was never the only other holder of a blob.
+func (h Handover) goesWith(leaver, name string) bool {
+	a, b := h.Members.Member(leaver), h.Members.Member(name)
+	return a != nil && b != nil && a.Domain(h.Members.Spread) == b.Domain(h.Members.Spread)
 }
 
 // awaitedLeaver makes a dead draining node go before a live one. That vouches only for what it still
@@ -144,7 +150,7 @@ func (h Handover) awaitedLeaver() string {
 func (h Handover) awaitedHeir(leaver string) string {
 	for _, heir := range h.Members.ServingCaches() {
 		for _, peer := range h.Report(heir.Name).Answer.GetRecoveringPeers() {
-			if peer != leaver && h.restarted(peer) {
+			if !h.goesWith(leaver, peer) && h.restarted(peer) {
 				return fmt.Sprintf("%s to copy its share of what %s has recovered", heir.Name, peer)
 			}
 		}

@@ -1,9 +1,11 @@
 package leader
 
 import (
+	"slices"
 	"sync"
 	"time"
 
+	"github.com/quarrylabs/quarry/internal/cache/placement"
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/ledger/state"
 	"github.com/quarrylabs/quarry/internal/membership/cluster"
@@ -104,13 +106,14 @@ func (c *CacheWatch) Dead() (dead int) {
 
 // enough says whether the serving nodes that qualify can confirm a write.
 func (c *CacheWatch) enough(qualifies func(*wire.ProbeResponse) bool) bool {
-	serving, count := c.members().ServingCaches(), 0
-	for _, member := range serving {
-		if qualifies(c.Report(member.Name).Answer) {
-			count++
-		}
-	}
-	return count >= min(2, len(serving))
+	return c.domains(qualifies) >= min(placement.Quorum, len(c.members().ServingCaches()))
+}
+
+// domains counts the failure domains in which a serving node qualifies.
+func (c *CacheWatch) domains(qualifies func(*wire.ProbeResponse) bool) int {
+	members := c.members()
+	passed := slices.DeleteFunc(members.ServingCaches(), func(m cluster.Member) bool { return !qualifies(c.Report(m.Name).Answer) })
+	return len(cluster.Domains(passed, members.Zoned()))
 }
 
 // Writable reports whether this scheduler could have a write confirmed.
@@ -120,15 +123,19 @@ func (c *CacheWatch) Writable() bool {
 	})
 }
 
-// isFailing reports whether the cache takes no writes, or has lost more than the one node that it can do without.
+// isFailing reports whether the cache takes no writes, or has lost more than the one node or zone that it can do without.
 func (c *CacheWatch) isFailing() bool {
-	lost := 0
-	for _, member := range c.members().ServingCaches() {
-		if !c.Report(member.Name).Answer.GetIntact() {
-			lost++
-		}
+	return c.domains(func(answer *wire.ProbeResponse) bool { return !answer.GetIntact() }) > 1 || !c.Writable()
+}
+
+// inDoubt reports whether several nodes are dead, and the others can prove no blob missing.
+func (c *CacheWatch) inDoubt() bool {
+	if c.Dead() < 2 {
+		return false
 	}
-	return lost > 1 || !c.Writable()
+	members := c.members()
+	lost := slices.DeleteFunc(members.HoldingCaches(), func(m cluster.Member) bool { return c.Report(m.Name).Answer.GetIntact() })
+	return len(cluster.Domains(lost, members.Spread)) > 1
 }
 
 // Full reports whether too few nodes have room.

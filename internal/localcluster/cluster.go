@@ -127,8 +127,13 @@ func (c *Cluster) start(ctx context.Context, options Options, backup *restore.Ba
 	if err := c.awaitReady(ctx, options.Unattended, shape.Bucket != cluster.Bucket{}); err != nil {
 		return err
 	}
+	if shape.Zones > 0 {
+		if err := c.settleZones(ctx, options.Zones); err != nil {
+			return cmp.Or(context.Cause(ctx), err)
+		}
+	}
 	c.serving.Store(true)
-	if nodes := c.Nodes(); len(nodes) < len(listed) {
+	if nodes := c.Nodes(); len(nodes) < len(listed) || shape.Zones > 0 {
 		if err := c.layout.writeNodes(nodes, options.Monitored); err != nil {
 			return err
 		}
@@ -147,6 +152,7 @@ func (c *Cluster) describe(program string, config *cluster.NodeConfig) Node {
 	node := Node{
 		Name:    config.Name,
 		Role:    config.Role,
+		Zone:    config.Zone,
 		Dir:     config.Dir,
 		Listen:  []string{},
 		Argv:    []string{program, "node", c.layout.config(config.Name)},

@@ -143,6 +143,7 @@ func (c *Cluster) found(shape *shape) (*cluster.Definition, error) {
 	if err := errors.Join(c.reserve(members.Schedulers), c.reserve(members.Caches)); err != nil {
 		return nil, err
 	}
+	dealZones(members, shape.Zones)
 	return cluster.NewDefinition(members)
 }
 
@@ -192,6 +193,7 @@ func (c *Cluster) writeNodeConfigs(definition *cluster.Definition, shape *shape,
 			}
 			if node.Role == trust.RoleBuilder {
 				config.Slots, config.CacheBytes = shape.builderSlots(), shape.builderCacheBytes()
+				config.Zone = cluster.ZoneInTurn(cluster.NumberedZones(shape.Zones), i-(len(nodes)-shape.Builders))
 			}
 			configs[i] = config
 			return cluster.WriteFile(l.config(node.Name), config)

@@ -21,6 +21,7 @@ const (
 	MaxSchedulers = 9
 	MaxCaches     = 64
 	MaxBuilders   = 4096
+	MaxZones      = 64
 )
 
 // None, as Options.Builders or Options.MaxBuilds, asks for no builders or no limit.
@@ -33,6 +34,8 @@ type Options struct {
 	// Schedulers and Caches must match the members of a cluster that exists.
 	Schedulers, Caches int
 	Builders           int
+	// Zones is into how many zones each role's nodes are dealt, also those of a cluster that exists.
+	Zones int
 	// Slots is for each builder. By default they share the cores, with at least 2 each.
 	Slots     int
 	MaxBuilds int
@@ -66,6 +69,7 @@ type shape struct {
 	Schedulers int               `json:"schedulers"`
 	Caches     int               `json:"caches"`
 	Builders   int               `json:"builders"`
+	Zones      int               `json:"zones,omitempty"`
 	Slots      int               `json:"slots,omitempty"`
 	MaxBuilds  int               `json:"max_builds,omitempty"`
 	Retention  cluster.Retention `json:"retention,omitempty"`
@@ -90,6 +94,7 @@ func (o Options) validate() error {
 		{"schedulers", o.Schedulers, 0, MaxSchedulers},
 		{"caches", o.Caches, 0, MaxCaches},
 		{"builders", o.Builders, None, MaxBuilders},
+		{"zones", o.Zones, 0, MaxZones},
 		{"slots", o.Slots, 0, cluster.MaxSlots},
 	} {
 		if count.value < count.low || count.value > count.top {
@@ -120,6 +125,7 @@ func loadShape(path string, options Options, definition *cluster.Definition) (s 
 			"leave them out to resume it, and see 'quarry cluster --help'", options.Dir, s.Schedulers, s.Caches)
 	}
 	s.Builders = max(cmp.Or(options.Builders, s.Builders), 0)
+	s.Zones = cmp.Or(options.Zones, s.Zones)
 	s.MaxBuilds = max(cmp.Or(options.MaxBuilds, s.MaxBuilds), 0)
 	s.Slots, s.Retention = cmp.Or(options.Slots, s.Slots), cmp.Or(options.Retention, s.Retention)
 	s.AuditShare = *cmp.Or(options.AuditShare, &s.AuditShare)

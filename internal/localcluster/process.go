@@ -17,6 +17,7 @@ import (
 type Node struct {
 	Name    string     `json:"name"`
 	Role    trust.Role `json:"role"`
+	Zone    string     `json:"zone,omitempty"`
 	PID     int        `json:"pid"`
 	Dir     string     `json:"dir"`
 	Listen  []string   `json:"listen"`

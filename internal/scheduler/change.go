@@ -99,12 +99,14 @@ func (t *term) change(ctx context.Context, request *wire.ChangeRequest) (*wire.C
 	switch name, action := request.GetName(), request.GetAction(); {
 	case action == wire.ChangeRequest_ACTION_ADD_SCHEDULER, action == wire.ChangeRequest_ACTION_AWAIT_VOTE, action == wire.ChangeRequest_ACTION_REMOVE_SCHEDULER:
 		return t.changeScheduler(ctx, members, request)
+	case action == wire.ChangeRequest_ACTION_SET_ZONES:
+		response.WaitingFor, err = t.setZones(ctx, members, request.GetZones())
 	case action <= wire.ChangeRequest_ACTION_UNSPECIFIED || action > wire.ChangeRequest_ACTION_ADD_CACHE:
 		err = status.Errorf(codes.InvalidArgument, "this scheduler does not know the action %v", action)
 	case members.Find(trust.RoleScheduler, name) != nil:
 		err = refusef("%s is a scheduler: see 'quarry cluster remove-scheduler'", name)
 	case action == wire.ChangeRequest_ACTION_ADD_CACHE:
-		response.WaitingFor, err = t.addCache(ctx, members, cluster.Member{Name: name, Address: request.GetAddress()})
+		response.WaitingFor, err = t.addCache(ctx, members, cluster.Member{Name: name, Address: request.GetAddress(), Zone: request.GetZone()})
 	case members.Find(trust.RoleCache, name) != nil:
 		response.WaitingFor, err = t.changeCache(ctx, members, request)
 	default:

@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -22,6 +23,9 @@ func (s *scheduler) handover(members cluster.Members) leader.Handover {
 // addCache lists a node once it answers, so that a wrong address never enters the ledger.
 func (t *term) addCache(ctx context.Context, members cluster.Members, newcomer cluster.Member) (waitingFor string, err error) {
 	if known := members.Find(trust.RoleCache, newcomer.Name); known != nil {
+		if newcomer.Zone = cmp.Or(newcomer.Zone, known.Zone); known.Zone != newcomer.Zone {
+			return "", refusef("%s is in the cluster already: 'set-zone' changes its zone", known.Name)
+		}
 		if *known != newcomer {
 			return "", refusef("%s is in the cluster already, at %s; 'undrain' puts a drained node back to use", known.Name, known.Address)
 		}
@@ -39,6 +43,9 @@ func (t *term) addCache(ctx context.Context, members cluster.Members, newcomer c
 		return nil
 	}
 	if _, err := members.Next(add); err != nil {
+		return "", refusef("%v", err)
+	}
+	if err := checkZone(newcomer, members.Caches); err != nil {
 		return "", refusef("%v", err)
 	}
 	if t.ledger.State().Builder(newcomer.Name) != nil {
@@ -81,6 +88,9 @@ func (t *term) changeCache(ctx context.Context, members cluster.Members, request
 		if err := handover.MayDrain(name); err != nil {
 			return "", refusef("%v", err)
 		}
+		if waitingFor = handover.AwaitedLeavers(name); waitingFor != "" {
+			return waitingFor, nil
+		}
 		edit = func(m *cluster.Members) { m.Find(trust.RoleCache, name).State = cluster.Leaving }
 	case state == cluster.Drained:
 		edit = func(m *cluster.Members) { m.Remove(name) }
@@ -110,10 +120,11 @@ func (t *term) changeCache(ctx context.Context, members cluster.Members, request
 	return waitingForLedger, err
 }
 
-// finishDrains records the end of each drain, though its command may have been interrupted.
-func (t *term) finishDrains() {
+// finishChanges records the end of each drain and change of zones, though its command may have been interrupted.
+func (t *term) finishChanges() {
 	for sleep(t.ctx, time.Second) == nil {
 		members := t.roster.Members()
+		t.finishSpread(t.ctx, members)
 		for _, member := range members.Caches {
 			if member.State == cluster.Leaving {
 				// It changes nothing unless this list is still the ledger's. After an error, the next turn tries again.

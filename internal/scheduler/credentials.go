@@ -112,7 +112,7 @@ func (c credentials) Join(ctx context.Context, request *wire.JoinRequest) (*wire
 	if err != nil {
 		return nil, invalid(err)
 	}
-	enlist := enlisting(grant.Identity, request.GetAddress())
+	enlist := enlisting(grant.Identity, request.GetAddress(), request.GetZone())
 	var members cluster.Members
 	err = c.s.lead(ctx, func(ctx context.Context, t *term) (err error) {
 		members = t.roster.Members()
@@ -151,21 +151,28 @@ func (t *term) useToken(ctx context.Context, token string, key []byte) error {
 }
 
 // enlisting returns the edit that adds a scheduler or cache node. One that is a member already only gets a new credential.
-func enlisting(node trust.Identity, address string) func(*cluster.Members) error {
+func enlisting(node trust.Identity, address, zone string) func(*cluster.Members) error {
 	return func(members *cluster.Members) error {
+		newcomer := cluster.Member{Name: node.Name, Address: address, Zone: zone}
+		unzoned := checkZone(newcomer, members.Of(node.Role))
 		switch known := members.Find(node.Role, node.Name); {
 		case known == nil && isMember(*members, node.Name):
 			return fmt.Errorf("%q names a member of another role: ask for a token under another name", node.Name)
 		case !node.Role.Serves():
+		case known != nil && zone != "" && zone != known.Zone:
+			return fmt.Errorf("%s is a member already: leave out --zone, and see 'quarry cluster set-zone'", node)
 		case known != nil && (address == "" || address == known.Address):
 		case known != nil:
 			return fmt.Errorf("%s is a member already, at %s: leave out --address", node, known.Address)
 		case address == "":
 			return fmt.Errorf("%s is new to the cluster: give --address HOST:PORT, at which the others reach it", node)
+		case unzoned != nil:
+			return unzoned
 		case node.Role == trust.RoleScheduler:
-			members.Schedulers = append(members.Schedulers, cluster.Member{Name: node.Name, Address: address, State: cluster.Joining})
+			newcomer.State = cluster.Joining
+			members.Schedulers = append(members.Schedulers, newcomer)
 		default:
-			members.Caches = append(members.Caches, cluster.Member{Name: node.Name, Address: address})
+			members.Caches = append(members.Caches, newcomer)
 		}
 		return nil
 	}

@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -41,10 +42,16 @@ func (t *term) changeScheduler(ctx context.Context, members cluster.Members, req
 		return nil, refusef("%s is in the cluster already, at %s", name, known.Address)
 	case action == wire.ChangeRequest_ACTION_ADD_SCHEDULER && known != nil && (known.State == cluster.NonVoting) != request.GetNoVote():
 		return nil, refusef("%s is in the cluster already, and whether it votes cannot change: add another, and remove this one", name)
+	case action == wire.ChangeRequest_ACTION_ADD_SCHEDULER && known != nil && cmp.Or(request.GetZone(), known.Zone) != known.Zone:
+		return nil, refusef("%s is in the cluster already: 'set-zone' changes its zone", name)
 	case action == wire.ChangeRequest_ACTION_ADD_SCHEDULER:
+		newcomer := cluster.Member{Name: name, Address: request.GetAddress(), State: state, Zone: request.GetZone()}
+		if err := checkZone(newcomer, members.Schedulers); err != nil && known == nil {
+			return nil, refusef("%v", err)
+		}
 		return response, t.editMembers(ctx, func(m *cluster.Members) {
 			if m.Find(trust.RoleScheduler, name) == nil {
-				m.Schedulers = append(m.Schedulers, cluster.Member{Name: name, Address: request.GetAddress(), State: state})
+				m.Schedulers = append(m.Schedulers, newcomer)
 			}
 		})
 	case known == nil:

@@ -17,6 +17,7 @@ func (s *scheduler) Status(ctx context.Context, _ *wire.StatusRequest) (*wire.Cl
 		cluster.Nodes = append(cluster.Nodes, &wire.NodeStatus{Name: peer.Name, Role: string(trust.RoleScheduler), Up: peer.Up, Synced: peer.Synced, State: string(peer.State), Problem: peer.Problem})
 	}
 	cluster.Nodes = append(cluster.Nodes, s.cacheStatuses()...)
+	addZones(cluster, s.roster.Members())
 
 	var builders []*wire.NodeStatus
 	err := s.lead(ctx, func(ctx context.Context, t *term) (err error) {
@@ -28,7 +29,9 @@ func (s *scheduler) Status(ctx context.Context, _ *wire.StatusRequest) (*wire.Cl
 	if err != nil {
 		cluster.Follows, _ = s.ledger.Leader()
 		for _, seen := range s.ledger.State().Builders() {
-			builders = append(builders, &wire.NodeStatus{Name: seen.GetName(), Slots: seen.GetSlots(), State: wire.DrainState(seen.GetDraining(), false)})
+			builders = append(builders, &wire.NodeStatus{
+				Name: seen.GetName(), Slots: seen.GetSlots(), State: wire.DrainState(seen.GetDraining(), false), Zone: seen.GetZone(),
+			})
 		}
 	}
 	for _, builder := range builders {

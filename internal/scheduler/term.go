@@ -47,7 +47,7 @@ func startTerm(s *scheduler, number uint64) *term {
 	go t.loop()
 	go t.watchLoad()
 	go t.deleteForgotten()
-	go t.finishDrains()
+	go t.finishChanges()
 	go t.employEvaluators()
 	return t
 }

@@ -272,6 +272,7 @@ type HasResponse struct {
 	Incarnation   uint64                 `protobuf:"fixed64,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"` // only with `receipt`
 	Intact        bool                   `protobuf:"varint,3,opt,name=intact,proto3" json:"intact,omitempty"`            // the node has made good whatever its disk may have lost, so its no can be relied on
 	Period        uint32                 `protobuf:"varint,20,opt,name=period,proto3" json:"period,omitempty"`           // only with `receipt`: the blobs that are here have been stamped with it
+	Zone          string                 `protobuf:"bytes,120,opt,name=zone,proto3" json:"zone,omitempty"`               // only with `receipt`: as in WriteResponse
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -332,6 +333,13 @@ func (x *HasResponse) GetPeriod() uint32 {
 		return x.Period
 	}
 	return 0
+}
+
+func (x *HasResponse) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
 }
 
 type ReadRequest struct {
@@ -615,9 +623,11 @@ func (x *WriteLargeRequest) GetBulk() bool {
 }
 
 type WriteResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Incarnation   uint64                 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	Period        uint32                 `protobuf:"varint,20,opt,name=period,proto3" json:"period,omitempty"` // with which the blobs have been stamped
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Incarnation uint64                 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Period      uint32                 `protobuf:"varint,20,opt,name=period,proto3" json:"period,omitempty"` // with which the blobs have been stamped
+	// The zone for which the copies count, by the list that the node had once they were stored. Empty if that is not zoned.
+	Zone          string `protobuf:"bytes,120,opt,name=zone,proto3" json:"zone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -664,6 +674,13 @@ func (x *WriteResponse) GetPeriod() uint32 {
 		return x.Period
 	}
 	return 0
+}
+
+func (x *WriteResponse) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
 }
 
 type SuggestRequest struct {
@@ -907,6 +924,7 @@ type ListResponse struct {
 	Stamps        []uint32               `protobuf:"varint,20,rep,packed,name=stamps,proto3" json:"stamps,omitempty"` // empty from a version that has no retention
 	Period        uint32                 `protobuf:"varint,21,opt,name=period,proto3" json:"period,omitempty"`        // the latest that the node has heard of
 	Intact        bool                   `protobuf:"varint,22,opt,name=intact,proto3" json:"intact,omitempty"`        // as in HasResponse
+	Revision      uint64                 `protobuf:"varint,120,opt,name=revision,proto3" json:"revision,omitempty"`   // of the list that the node had before it listed the page
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1004,6 +1022,13 @@ func (x *ListResponse) GetIntact() bool {
 	return false
 }
 
+func (x *ListResponse) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
 var File_cache_proto protoreflect.FileDescriptor
 
 const file_cache_proto_rawDesc = "" +
@@ -1022,12 +1047,13 @@ const file_cache_proto_rawDesc = "" +
 	"\x06marked\x18\x03 \x01(\bR\x06marked\x12\x16\n" +
 	"\x06verify\x18\x04 \x01(\bR\x06verify\x12\x1c\n" +
 	"\tuploading\x18\x05 \x01(\bR\tuploading\x12\x16\n" +
-	"\x06stamps\x18\x14 \x03(\rR\x06stamps\"u\n" +
+	"\x06stamps\x18\x14 \x03(\rR\x06stamps\"\x89\x01\n" +
 	"\vHasResponse\x12\x14\n" +
 	"\x05sizes\x18\x01 \x03(\x12R\x05sizes\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x16\n" +
 	"\x06intact\x18\x03 \x01(\bR\x06intact\x12\x16\n" +
-	"\x06period\x18\x14 \x01(\rR\x06period\"\x8c\x01\n" +
+	"\x06period\x18\x14 \x01(\rR\x06period\x12\x12\n" +
+	"\x04zone\x18x \x01(\tR\x04zone\"\x8c\x01\n" +
 	"\vReadRequest\x12\x18\n" +
 	"\adigests\x18\x01 \x01(\fR\adigests\x12\x14\n" +
 	"\x05sizes\x18\x02 \x03(\x03R\x05sizes\x12\x14\n" +
@@ -1048,10 +1074,11 @@ const file_cache_proto_rawDesc = "" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12\x12\n" +
 	"\x04data\x18\x03 \x01(\fR\x04data\x12\x12\n" +
 	"\x04once\x18Z \x01(\bR\x04once\x12\x12\n" +
-	"\x04bulk\x18\x04 \x01(\bR\x04bulk\"I\n" +
+	"\x04bulk\x18\x04 \x01(\bR\x04bulk\"]\n" +
 	"\rWriteResponse\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x16\n" +
-	"\x06period\x18\x14 \x01(\rR\x06period\"0\n" +
+	"\x06period\x18\x14 \x01(\rR\x06period\x12\x12\n" +
+	"\x04zone\x18x \x01(\tR\x04zone\"0\n" +
 	"\x0eSuggestRequest\x12\x18\n" +
 	"\adigests\x18\x01 \x01(\fR\adigestsJ\x04\b\x14\x10\x15\"\x11\n" +
 	"\x0fSuggestResponse\"?\n" +
@@ -1063,7 +1090,7 @@ const file_cache_proto_rawDesc = "" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x1f\n" +
 	"\vwith_unread\x18\x03 \x01(\bR\n" +
-	"withUnread\"\xe8\x01\n" +
+	"withUnread\"\x84\x02\n" +
 	"\fListResponse\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\x04R\x04next\x12\x12\n" +
@@ -1073,7 +1100,8 @@ const file_cache_proto_rawDesc = "" +
 	"\x06marked\x18\x06 \x03(\bR\x06marked\x12\x16\n" +
 	"\x06stamps\x18\x14 \x03(\rR\x06stamps\x12\x16\n" +
 	"\x06period\x18\x15 \x01(\rR\x06period\x12\x16\n" +
-	"\x06intact\x18\x16 \x01(\bR\x06intact2\xfc\x02\n" +
+	"\x06intact\x18\x16 \x01(\bR\x06intact\x12\x1a\n" +
+	"\brevision\x18x \x01(\x04R\brevision2\xfc\x02\n" +
 	"\x05Cache\x124\n" +
 	"\x03Has\x12\x15.quarry.v1.HasRequest\x1a\x16.quarry.v1.HasResponse\x127\n" +
 	"\x04Read\x12\x16.quarry.v1.ReadRequest\x1a\x17.quarry.v1.ReadResponse\x12:\n" +

@@ -32,19 +32,21 @@ const (
 	ChangeRequest_ACTION_ADD_SCHEDULER    ChangeRequest_Action = 30 // lists it, without a vote
 	ChangeRequest_ACTION_AWAIT_VOTE       ChangeRequest_Action = 31
 	ChangeRequest_ACTION_REMOVE_SCHEDULER ChangeRequest_Action = 32
+	ChangeRequest_ACTION_SET_ZONES        ChangeRequest_Action = 120
 )
 
 // Enum value maps for ChangeRequest_Action.
 var (
 	ChangeRequest_Action_name = map[int32]string{
-		0:  "ACTION_UNSPECIFIED",
-		1:  "ACTION_DRAIN",
-		2:  "ACTION_UNDRAIN",
-		3:  "ACTION_REMOVE",
-		4:  "ACTION_ADD_CACHE",
-		30: "ACTION_ADD_SCHEDULER",
-		31: "ACTION_AWAIT_VOTE",
-		32: "ACTION_REMOVE_SCHEDULER",
+		0:   "ACTION_UNSPECIFIED",
+		1:   "ACTION_DRAIN",
+		2:   "ACTION_UNDRAIN",
+		3:   "ACTION_REMOVE",
+		4:   "ACTION_ADD_CACHE",
+		30:  "ACTION_ADD_SCHEDULER",
+		31:  "ACTION_AWAIT_VOTE",
+		32:  "ACTION_REMOVE_SCHEDULER",
+		120: "ACTION_SET_ZONES",
 	}
 	ChangeRequest_Action_value = map[string]int32{
 		"ACTION_UNSPECIFIED":      0,
@@ -55,6 +57,7 @@ var (
 		"ACTION_ADD_SCHEDULER":    30,
 		"ACTION_AWAIT_VOTE":       31,
 		"ACTION_REMOVE_SCHEDULER": 32,
+		"ACTION_SET_ZONES":        120,
 	}
 )
 
@@ -129,7 +132,9 @@ type ChangeRequest struct {
 	// Go on though builds may fail: see `quarry cluster drain --help`.
 	Force bool `protobuf:"varint,4,opt,name=force,proto3" json:"force,omitempty"`
 	// The new scheduler is only to evaluate builds.
-	NoVote        bool `protobuf:"varint,5,opt,name=no_vote,json=noVote,proto3" json:"no_vote,omitempty"`
+	NoVote        bool              `protobuf:"varint,5,opt,name=no_vote,json=noVote,proto3" json:"no_vote,omitempty"`
+	Zone          string            `protobuf:"bytes,120,opt,name=zone,proto3" json:"zone,omitempty"`                                                                             // of a new cache node or scheduler
+	Zones         map[string]string `protobuf:"bytes,121,rep,name=zones,proto3" json:"zones,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // to be set, by member
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -199,6 +204,20 @@ func (x *ChangeRequest) GetNoVote() bool {
 	return false
 }
 
+func (x *ChangeRequest) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
+}
+
+func (x *ChangeRequest) GetZones() map[string]string {
+	if x != nil {
+		return x.Zones
+	}
+	return nil
+}
+
 type ChangeResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	WaitingFor    string                 `protobuf:"bytes,1,opt,name=waiting_for,json=waitingFor,proto3" json:"waiting_for,omitempty"` // empty: the change is complete and durable
@@ -256,13 +275,19 @@ var File_change_proto protoreflect.FileDescriptor
 const file_change_proto_rawDesc = "" +
 	"\n" +
 	"\fchange.proto\x12\tquarry.v1\x1a\rmembers.proto\"\x10\n" +
-	"\x0eMembersRequest\"\xe5\x02\n" +
+	"\x0eMembersRequest\"\x84\x04\n" +
 	"\rChangeRequest\x127\n" +
 	"\x06action\x18\x01 \x01(\x0e2\x1f.quarry.v1.ChangeRequest.ActionR\x06action\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x12\x14\n" +
 	"\x05force\x18\x04 \x01(\bR\x05force\x12\x17\n" +
-	"\ano_vote\x18\x05 \x01(\bR\x06noVote\"\xbd\x01\n" +
+	"\ano_vote\x18\x05 \x01(\bR\x06noVote\x12\x12\n" +
+	"\x04zone\x18x \x01(\tR\x04zone\x129\n" +
+	"\x05zones\x18y \x03(\v2#.quarry.v1.ChangeRequest.ZonesEntryR\x05zones\x1a8\n" +
+	"\n" +
+	"ZonesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xd3\x01\n" +
 	"\x06Action\x12\x16\n" +
 	"\x12ACTION_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fACTION_DRAIN\x10\x01\x12\x12\n" +
@@ -271,7 +296,8 @@ const file_change_proto_rawDesc = "" +
 	"\x10ACTION_ADD_CACHE\x10\x04\x12\x18\n" +
 	"\x14ACTION_ADD_SCHEDULER\x10\x1e\x12\x15\n" +
 	"\x11ACTION_AWAIT_VOTE\x10\x1f\x12\x1b\n" +
-	"\x17ACTION_REMOVE_SCHEDULER\x10 \"E\n" +
+	"\x17ACTION_REMOVE_SCHEDULER\x10 \x12\x14\n" +
+	"\x10ACTION_SET_ZONES\x10x\"E\n" +
 	"\x0eChangeResponse\x12\x1f\n" +
 	"\vwaiting_for\x18\x01 \x01(\tR\n" +
 	"waitingFor\x12\x12\n" +
@@ -293,25 +319,27 @@ func file_change_proto_rawDescGZIP() []byte {
 }
 
 var file_change_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_change_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_change_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_change_proto_goTypes = []any{
 	(ChangeRequest_Action)(0), // 0: quarry.v1.ChangeRequest.Action
 	(*MembersRequest)(nil),    // 1: quarry.v1.MembersRequest
 	(*ChangeRequest)(nil),     // 2: quarry.v1.ChangeRequest
 	(*ChangeResponse)(nil),    // 3: quarry.v1.ChangeResponse
-	(*MemberList)(nil),        // 4: quarry.v1.MemberList
+	nil,                       // 4: quarry.v1.ChangeRequest.ZonesEntry
+	(*MemberList)(nil),        // 5: quarry.v1.MemberList
 }
 var file_change_proto_depIdxs = []int32{
 	0, // 0: quarry.v1.ChangeRequest.action:type_name -> quarry.v1.ChangeRequest.Action
-	2, // 1: quarry.v1.Changes.Change:input_type -> quarry.v1.ChangeRequest
-	1, // 2: quarry.v1.Changes.Members:input_type -> quarry.v1.MembersRequest
-	3, // 3: quarry.v1.Changes.Change:output_type -> quarry.v1.ChangeResponse
-	4, // 4: quarry.v1.Changes.Members:output_type -> quarry.v1.MemberList
-	3, // [3:5] is the sub-list for method output_type
-	1, // [1:3] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	4, // 1: quarry.v1.ChangeRequest.zones:type_name -> quarry.v1.ChangeRequest.ZonesEntry
+	2, // 2: quarry.v1.Changes.Change:input_type -> quarry.v1.ChangeRequest
+	1, // 3: quarry.v1.Changes.Members:input_type -> quarry.v1.MembersRequest
+	3, // 4: quarry.v1.Changes.Change:output_type -> quarry.v1.ChangeResponse
+	5, // 5: quarry.v1.Changes.Members:output_type -> quarry.v1.MemberList
+	4, // [4:6] is the sub-list for method output_type
+	2, // [2:4] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_change_proto_init() }
@@ -326,7 +354,7 @@ func file_change_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_change_proto_rawDesc), len(file_change_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -808,7 +808,8 @@ type BuilderSeen struct {
 	Slots int32                  `protobuf:"varint,3,opt,name=slots,proto3" json:"slots,omitempty"`
 	Warm  []*WarmLineage         `protobuf:"bytes,5,rep,name=warm,proto3" json:"warm,omitempty"`
 	// An admin has said to give it no work.
-	Draining      bool `protobuf:"varint,40,opt,name=draining,proto3" json:"draining,omitempty"`
+	Draining      bool   `protobuf:"varint,40,opt,name=draining,proto3" json:"draining,omitempty"`
+	Zone          string `protobuf:"bytes,120,opt,name=zone,proto3" json:"zone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -876,6 +877,13 @@ func (x *BuilderSeen) GetDraining() bool {
 		return x.Draining
 	}
 	return false
+}
+
+func (x *BuilderSeen) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
 }
 
 // A step, in any commit, whose large inputs a builder holds.
@@ -990,13 +998,14 @@ const file_fact_proto_rawDesc = "" +
 	"\x06family\x18\x03 \x01(\fR\x06family\x12 \n" +
 	"\vfingerprint\x18\x04 \x01(\fR\vfingerprint\x12)\n" +
 	"\x06origin\x18F \x01(\v2\x11.quarry.v1.OriginR\x06origin\x12\x1c\n" +
-	"\ttentative\x18G \x01(\bR\ttentative\"\x95\x01\n" +
+	"\ttentative\x18G \x01(\bR\ttentative\"\xa9\x01\n" +
 	"\vBuilderSeen\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02up\x18\x02 \x01(\bR\x02up\x12\x14\n" +
 	"\x05slots\x18\x03 \x01(\x05R\x05slots\x12*\n" +
 	"\x04warm\x18\x05 \x03(\v2\x16.quarry.v1.WarmLineageR\x04warm\x12\x1a\n" +
-	"\bdraining\x18( \x01(\bR\bdrainingJ\x04\b\x04\x10\x05\"7\n" +
+	"\bdraining\x18( \x01(\bR\bdraining\x12\x12\n" +
+	"\x04zone\x18x \x01(\tR\x04zoneJ\x04\b\x04\x10\x05\"7\n" +
 	"\vWarmLineage\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x16\n" +
 	"\x06weight\x18\x02 \x01(\x03R\x06weightB,Z*github.com/quarrylabs/quarry/internal/wireb\x06proto3"

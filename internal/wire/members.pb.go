@@ -29,6 +29,7 @@ type MemberList struct {
 	Caches        []*ListedMember        `protobuf:"bytes,3,rep,name=caches,proto3" json:"caches,omitempty"`
 	Witnesses     []string               `protobuf:"bytes,4,rep,name=witnesses,proto3" json:"witnesses,omitempty"`
 	Retired       []string               `protobuf:"bytes,5,rep,name=retired,proto3" json:"retired,omitempty"`
+	Spread        bool                   `protobuf:"varint,120,opt,name=spread,proto3" json:"spread,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -98,12 +99,20 @@ func (x *MemberList) GetRetired() []string {
 	return nil
 }
 
+func (x *MemberList) GetSpread() bool {
+	if x != nil {
+		return x.Spread
+	}
+	return false
+}
+
 type ListedMember struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Address       string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
 	Id            uint64                 `protobuf:"varint,3,opt,name=id,proto3" json:"id,omitempty"`
 	State         string                 `protobuf:"bytes,4,opt,name=state,proto3" json:"state,omitempty"`
+	Zone          string                 `protobuf:"bytes,120,opt,name=zone,proto3" json:"zone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -166,11 +175,18 @@ func (x *ListedMember) GetState() string {
 	return ""
 }
 
+func (x *ListedMember) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
+}
+
 var File_members_proto protoreflect.FileDescriptor
 
 const file_members_proto_rawDesc = "" +
 	"\n" +
-	"\rmembers.proto\x12\tquarry.v1\"\xca\x01\n" +
+	"\rmembers.proto\x12\tquarry.v1\"\xe2\x01\n" +
 	"\n" +
 	"MemberList\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x127\n" +
@@ -179,12 +195,14 @@ const file_members_proto_rawDesc = "" +
 	"schedulers\x12/\n" +
 	"\x06caches\x18\x03 \x03(\v2\x17.quarry.v1.ListedMemberR\x06caches\x12\x1c\n" +
 	"\twitnesses\x18\x04 \x03(\tR\twitnesses\x12\x18\n" +
-	"\aretired\x18\x05 \x03(\tR\aretired\"b\n" +
+	"\aretired\x18\x05 \x03(\tR\aretired\x12\x16\n" +
+	"\x06spread\x18x \x01(\bR\x06spread\"v\n" +
 	"\fListedMember\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x0e\n" +
 	"\x02id\x18\x03 \x01(\x04R\x02id\x12\x14\n" +
-	"\x05state\x18\x04 \x01(\tR\x05stateB,Z*github.com/quarrylabs/quarry/internal/wireb\x06proto3"
+	"\x05state\x18\x04 \x01(\tR\x05state\x12\x12\n" +
+	"\x04zone\x18x \x01(\tR\x04zoneB,Z*github.com/quarrylabs/quarry/internal/wireb\x06proto3"
 
 var (
 	file_members_proto_rawDescOnce sync.Once

@@ -786,11 +786,14 @@ func (*StatusRequest) Descriptor() ([]byte, []int) {
 }
 
 type ClusterStatus struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Leader        string                 `protobuf:"bytes,1,opt,name=leader,proto3" json:"leader,omitempty"` // this scheduler, if it believes that it leads
-	Nodes         []*NodeStatus          `protobuf:"bytes,2,rep,name=nodes,proto3" json:"nodes,omitempty"`
-	Term          uint64                 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`      // that it leads
-	Follows       string                 `protobuf:"bytes,4,opt,name=follows,proto3" json:"follows,omitempty"` // the leader that it knows of otherwise
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Leader  string                 `protobuf:"bytes,1,opt,name=leader,proto3" json:"leader,omitempty"` // this scheduler, if it believes that it leads
+	Nodes   []*NodeStatus          `protobuf:"bytes,2,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	Term    uint64                 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`      // that it leads
+	Follows string                 `protobuf:"bytes,4,opt,name=follows,proto3" json:"follows,omitempty"` // the leader that it knows of otherwise
+	// What could be lost now, with no loss of data or service, and why no more.
+	BearsZone     bool   `protobuf:"varint,120,opt,name=bears_zone,json=bearsZone,proto3" json:"bears_zone,omitempty"`
+	Bears         string `protobuf:"bytes,121,opt,name=bears,proto3" json:"bears,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -853,6 +856,20 @@ func (x *ClusterStatus) GetFollows() string {
 	return ""
 }
 
+func (x *ClusterStatus) GetBearsZone() bool {
+	if x != nil {
+		return x.BearsZone
+	}
+	return false
+}
+
+func (x *ClusterStatus) GetBears() string {
+	if x != nil {
+		return x.Bears
+	}
+	return ""
+}
+
 type NodeStatus struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -868,6 +885,7 @@ type NodeStatus struct {
 	DiskSize      int64                  `protobuf:"varint,82,opt,name=disk_size,json=diskSize,proto3" json:"disk_size,omitempty"` // of a cache node that is up
 	DiskAvailable int64                  `protobuf:"varint,83,opt,name=disk_available,json=diskAvailable,proto3" json:"disk_available,omitempty"`
 	Bucket        bool                   `protobuf:"varint,84,opt,name=bucket,proto3" json:"bucket,omitempty"` // a cache node that is up keeps blobs in a bucket
+	Zone          string                 `protobuf:"bytes,120,opt,name=zone,proto3" json:"zone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -993,6 +1011,13 @@ func (x *NodeStatus) GetBucket() bool {
 	return false
 }
 
+func (x *NodeStatus) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
+}
+
 var File_scheduler_proto protoreflect.FileDescriptor
 
 const file_scheduler_proto_rawDesc = "" +
@@ -1046,12 +1071,15 @@ const file_scheduler_proto_rawDesc = "" +
 	"\aentries\x18\x01 \x03(\v2\x15.quarry.v1.TraceEntryR\aentries\"(\n" +
 	"\x10ConflictsRequest\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\tR\x05build\"\x0f\n" +
-	"\rStatusRequest\"\x82\x01\n" +
+	"\rStatusRequest\"\xb7\x01\n" +
 	"\rClusterStatus\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\tR\x06leader\x12+\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x15.quarry.v1.NodeStatusR\x05nodes\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x18\n" +
-	"\afollows\x18\x04 \x01(\tR\afollows\"\xce\x02\n" +
+	"\afollows\x18\x04 \x01(\tR\afollows\x12\x1d\n" +
+	"\n" +
+	"bears_zone\x18x \x01(\bR\tbearsZone\x12\x14\n" +
+	"\x05bears\x18y \x01(\tR\x05bears\"\xe2\x02\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -1068,7 +1096,8 @@ const file_scheduler_proto_rawDesc = "" +
 	"\x04busy\x18Q \x01(\x05R\x04busy\x12\x1b\n" +
 	"\tdisk_size\x18R \x01(\x03R\bdiskSize\x12%\n" +
 	"\x0edisk_available\x18S \x01(\x03R\rdiskAvailable\x12\x16\n" +
-	"\x06bucket\x18T \x01(\bR\x06bucket2\xf8\x03\n" +
+	"\x06bucket\x18T \x01(\bR\x06bucket\x12\x12\n" +
+	"\x04zone\x18x \x01(\tR\x04zone2\xf8\x03\n" +
 	"\tScheduler\x12C\n" +
 	"\vWatchLeader\x12\x1d.quarry.v1.WatchLeaderRequest\x1a\x13.quarry.v1.Standing0\x01\x12=\n" +
 	"\x06Submit\x12\x18.quarry.v1.SubmitRequest\x1a\x19.quarry.v1.SubmitResponse\x12:\n" +

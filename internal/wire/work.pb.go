@@ -279,6 +279,7 @@ type BuilderState struct {
 	CutOff        bool   `protobuf:"varint,91,opt,name=cut_off,json=cutOff,proto3" json:"cut_off,omitempty"`                // the impairment is that it cannot reach the cache
 	SlowUploads   bool   `protobuf:"varint,92,opt,name=slow_uploads,json=slowUploads,proto3" json:"slow_uploads,omitempty"` // its outputs take long to leave, and so do its messages
 	Traffic       int64  `protobuf:"varint,93,opt,name=traffic,proto3" json:"traffic,omitempty"`                            // the most bytes a second that it has lately sent and received
+	Zone          string `protobuf:"bytes,120,opt,name=zone,proto3" json:"zone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -395,6 +396,13 @@ func (x *BuilderState) GetTraffic() int64 {
 		return x.Traffic
 	}
 	return 0
+}
+
+func (x *BuilderState) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
 }
 
 // An empty one is a heartbeat, sent every second.
@@ -770,6 +778,8 @@ type Lease struct {
 	Against []byte `protobuf:"bytes,12,opt,name=against,proto3" json:"against,omitempty"`
 	// How many earlier identities of the step have their entries in quarantine.
 	Generation uint32 `protobuf:"varint,60,opt,name=generation,proto3" json:"generation,omitempty"`
+	// Several cache nodes are silent. If the others lack an input, report it as missing, and do not wait for those.
+	Presume bool `protobuf:"varint,120,opt,name=presume,proto3" json:"presume,omitempty"`
 	// No build waits for this rerun, so a later leader stops it.
 	Audit bool `protobuf:"varint,61,opt,name=audit,proto3" json:"audit,omitempty"`
 	// A rerun for bytes that may yet turn up, so another result is no conflict.
@@ -907,6 +917,13 @@ func (x *Lease) GetGeneration() uint32 {
 		return x.Generation
 	}
 	return 0
+}
+
+func (x *Lease) GetPresume() bool {
+	if x != nil {
+		return x.Presume
+	}
+	return false
 }
 
 func (x *Lease) GetAudit() bool {
@@ -1425,7 +1442,7 @@ const file_work_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x10\n" +
 	"\x03age\x18\x02 \x01(\x03R\x03age\x12\x18\n" +
 	"\amessage\x18\x03 \x01(\fR\amessage\x12\x14\n" +
-	"\x05since\x18\x04 \x01(\x03R\x05since\"\xd7\x02\n" +
+	"\x05since\x18\x04 \x01(\x03R\x05since\"\xeb\x02\n" +
 	"\fBuilderState\x12\x1a\n" +
 	"\bplatform\x18\x01 \x01(\tR\bplatform\x12\x14\n" +
 	"\x05image\x18\x02 \x01(\fR\x05image\x12\x14\n" +
@@ -1443,7 +1460,8 @@ const file_work_proto_rawDesc = "" +
 	"impairment\x12\x17\n" +
 	"\acut_off\x18[ \x01(\bR\x06cutOff\x12!\n" +
 	"\fslow_uploads\x18\\ \x01(\bR\vslowUploads\x12\x18\n" +
-	"\atraffic\x18] \x01(\x03R\atraffic\"\xbf\x03\n" +
+	"\atraffic\x18] \x01(\x03R\atraffic\x12\x12\n" +
+	"\x04zone\x18x \x01(\tR\x04zone\"\xbf\x03\n" +
 	"\rLeaderMessage\x12(\n" +
 	"\x06leases\x18\x01 \x03(\v2\x10.quarry.v1.LeaseR\x06leases\x12,\n" +
 	"\x06aborts\x18\x02 \x03(\v2\x14.quarry.v1.LeaseNameR\x06aborts\x12F\n" +
@@ -1471,7 +1489,7 @@ const file_work_proto_rawDesc = "" +
 	"\x04data\x18\x04 \x01(\fR\x04data\"7\n" +
 	"\tLeaseName\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x16\n" +
-	"\x06serial\x18\x02 \x01(\x04R\x06serial\"\xd3\x04\n" +
+	"\x06serial\x18\x02 \x01(\x04R\x06serial\"\xed\x04\n" +
 	"\x05Lease\x12(\n" +
 	"\x04name\x18\x01 \x01(\v2\x14.quarry.v1.LeaseNameR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12\x14\n" +
@@ -1488,7 +1506,8 @@ const file_work_proto_rawDesc = "" +
 	"\aagainst\x18\f \x01(\fR\aagainst\x12\x1e\n" +
 	"\n" +
 	"generation\x18< \x01(\rR\n" +
-	"generation\x12\x14\n" +
+	"generation\x12\x18\n" +
+	"\apresume\x18x \x01(\bR\apresume\x12\x14\n" +
 	"\x05audit\x18= \x01(\bR\x05audit\x12\x1c\n" +
 	"\ttentative\x18> \x01(\bR\ttentative\x12\x1e\n" +
 	"\n" +

@@ -22,10 +22,10 @@ type Cluster struct {
 
 // A Node is an entry of nodes.json. PID follows restarts.
 type Node struct {
-	Name, Role, Dir, Log, Monitor string
-	Restarted                     *Process `json:"-"` // from the last Restart. It does not write to Log
-	PID                           int
-	Listen, Argv                  []string
+	Name, Role, Zone, Dir, Log, Monitor string
+	Restarted                           *Process `json:"-"` // from the last Restart. It does not write to Log
+	PID                                 int
+	Listen, Argv                        []string
 }
 
 var (

@@ -49,15 +49,17 @@ type Conflict struct {
 
 // Status is what "status" prints.
 type Status struct {
-	Leader     string
-	Nodes      []NodeStatus
-	Executions int
+	Leader        string
+	Nodes         []NodeStatus
+	Bears         string
+	BearsZoneLoss bool `json:"bears_zone_loss"`
+	Executions    int
 }
 
 // NodeStatus is one node in a Status.
 type NodeStatus struct {
 	Name, Role, State string
-	Problem           string
+	Zone, Problem     string
 	Up, Synced        bool
 	Slots, Executions int
 }

@@ -52,6 +52,7 @@ type holding struct {
 	incarnation uint64
 	period      content.Period
 	intact      bool
+	zone        string
 }
 
 func newCacheNode(c *cluster, index int) *cacheNode {
@@ -92,7 +93,7 @@ func (n *cacheNode) boot(p *kernel.Process) {
 		state: repair.State{Inspected: true, Period: n.store.Period()},
 	}
 	l.members = n.cluster.lists[0]
-	l.state.Adopt(l.Monotonic(), repair.NewPlan(l.members.HoldingCaches(), n.Name))
+	l.state.Adopt(l.Monotonic(), repair.NewPlan(l.members, n.Name))
 	n.life = l
 }
 
@@ -139,7 +140,7 @@ func (l *cacheLife) attest(told *wire.Attestation) func(func(*wire.Attestation))
 func (l *cacheLife) has(refs []content.Ref, receipt, marked bool) holding {
 	answer := holding{refused: receipt && !l.givesReceipts(), incarnation: l.incarnation, intact: l.intact()}
 	if receipt {
-		answer.period = l.state.Period
+		answer.period, answer.zone = l.state.Period, l.state.Plan.Zone
 	}
 	asked := content.Stamps(digestsOf(refs), answer.period)
 	if receipt && !marked && l.store.Keep(asked) != nil {
@@ -181,7 +182,7 @@ func (l *cacheLife) list(cursor repair.Cursor, horizon content.Period) *repair.P
 	listing := l.store.List(cursor.Position, pageBlobs)
 	page := repair.NewPage(listing.Refs, listing.Stamps, listing.Marked, horizon)
 	page.Next, page.More = repair.Cursor{Incarnation: l.incarnation, Position: listing.Next}, listing.Next < listing.End
-	page.Intact = l.intact()
+	page.Intact, page.Revision = l.intact(), l.members.Revision
 	return page
 }
 

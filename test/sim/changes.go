@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/quarrylabs/quarry/internal/cache/placement"
 	"github.com/quarrylabs/quarry/internal/cache/repair"
 	"github.com/quarrylabs/quarry/internal/leader"
 	"github.com/quarrylabs/quarry/internal/ledger/ledgertest"
@@ -43,12 +42,11 @@ func (c *cluster) cacheIndex(name string) int {
 	return slices.IndexFunc(c.caches, func(n *cacheNode) bool { return n.Name == name })
 }
 
-func (c *cluster) group(members []config.Member) (nodes []*cacheNode, table placement.Table) {
-	var names []string
+func (c *cluster) group(members []config.Member) (nodes []*cacheNode) {
 	for _, member := range members {
-		nodes, names = append(nodes, c.caches[c.cacheIndex(member.Name)]), append(names, member.Name)
+		nodes = append(nodes, c.caches[c.cacheIndex(member.Name)])
 	}
-	return nodes, placement.New(names)
+	return nodes
 }
 
 func (n *cacheNode) listed() bool { return n.cluster.members().Find(trust.RoleCache, n.Name) != nil }
@@ -56,8 +54,8 @@ func (n *cacheNode) listed() bool { return n.cluster.members().Find(trust.RoleCa
 // learn gives a cache node a list. Tasks of the last plan end at their next turn.
 func (l *cacheLife) learn(members config.Members) {
 	if last := l.members; members.Revision > last.Revision {
-		if l.members = members; !repair.SameCaches(last, members) {
-			l.state.Adopt(l.Monotonic(), repair.NewPlan(members.HoldingCaches(), l.Name))
+		if l.members, l.state.Spread = members, members.Spread; !repair.SameCaches(last, members) {
+			l.state.Adopt(l.Monotonic(), repair.NewPlan(members, l.Name))
 			if l.plans++; l.state.Recorded {
 				l.startRepair()
 			}
@@ -69,7 +67,7 @@ func (r repairer) vacate() {
 	for position := uint64(0); r.current(); r.peers.task.Sleep(repair.Interval) {
 		listing := r.store.List(position, pageBlobs*pageBlobs)
 		page := repair.NewPage(listing.Refs, listing.Stamps, listing.Marked, r.state.Horizon)
-		if holders, _ := r.census(r.state.Plan.Heirs(), page.Refs, page.Stamps); len(repair.Endangered(page.Refs, holders)) == 0 {
+		if holders, _ := r.census(r.state.Plan.Heirs(), page.Refs, page.Stamps); len(r.state.Plan.Endangered(page.Refs, holders)) == 0 {
 			position = listing.Next
 		}
 		if r.current() {
@@ -81,13 +79,15 @@ func (r repairer) vacate() {
 // A change makes its next move on the leader's list, and reports whether it is complete.
 type change func(h leader.Handover, next *config.Members) (done bool)
 
-func addCache(index int) change {
+func addCache(index int) change { return addCacheTo("", index) }
+
+func addCacheTo(zone string, index int) change {
 	return func(h leader.Handover, next *config.Members) bool {
 		newcomer := ledgertest.Member(trust.RoleCache, index)
 		if next.Find(trust.RoleCache, newcomer.Name) != nil {
 			return true
 		}
-		if h.Report(newcomer.Name).Answer != nil {
+		if newcomer.Zone = zone; h.Report(newcomer.Name).Answer != nil {
 			next.Caches = append(next.Caches, newcomer)
 		}
 		return false
@@ -100,7 +100,7 @@ func setCacheState(name string, state config.MemberState) change {
 		if member.State == state {
 			return true
 		}
-		if state == config.Serving || h.MayDrain(name) == nil {
+		if state == config.Serving || h.MayDrain(name) == nil && h.AwaitedLeavers(name) == "" {
 			member.State = state
 		}
 		return false

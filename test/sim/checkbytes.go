@@ -47,20 +47,24 @@ func (k *checker) keep(under rule, ref content.Ref) {
 }
 
 // checkDurable demands two copies, of which a node that counts as lost may owe one.
+// Once the cluster says that its content is spread, they must be in two zones.
 func (k *checker) checkDurable(under rule, ref content.Ref) {
-	copies, owed := 0, 0
-	for _, n := range k.cluster.caches {
-		if !n.listed() {
-			continue
+	var holding, owing []string
+	members := k.cluster.members()
+	for _, member := range members.Caches {
+		n, place := k.cluster.caches[k.cluster.cacheIndex(member.Name)], member.Name
+		if members.Spread {
+			place = member.Zone
 		}
 		if n.store.Has(ref) {
-			copies++
+			holding = append(holding, place)
 		} else if n.lost {
-			owed = 1
+			owing = append(owing, place)
 		}
 	}
-	if copies+owed < durableCopies && !k.bytesLost {
-		k.failf(under, "%s is on %d disks", ref.Digest, copies)
+	places := slices.Compact(slices.Sorted(slices.Values(slices.Concat(holding, owing))))
+	if (len(holding) == 0 || len(places) < durableCopies) && !k.bytesLost {
+		k.failf(under, "%s is on %d disks: %v", ref.Digest, len(holding), holding)
 	}
 }
 

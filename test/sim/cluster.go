@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/quarrylabs/quarry/internal/content"
-	"github.com/quarrylabs/quarry/internal/ledger/ledgertest"
 	config "github.com/quarrylabs/quarry/internal/membership/cluster"
 	"github.com/quarrylabs/quarry/internal/step"
 	"github.com/quarrylabs/quarry/test/sim/kernel"
@@ -29,6 +28,7 @@ type shape struct {
 	batchBlobs                          int           // in one write to the cache
 	trustMarks                          bool          // as uploads do that are too large to send blind
 	retention                           time.Duration // 0: longer than any run
+	zones                               int           // into which the first list deals its members
 }
 
 type cluster struct {
@@ -68,7 +68,7 @@ func simulate(seed uint64, transcript io.Writer, script func(*cluster)) (err err
 func (c *cluster) found(s shape) {
 	c.shape = s
 	c.Notef("%+v", s)
-	c.lists = []config.Members{ledgertest.Founders(s.schedulers, s.caches)}
+	c.lists = []config.Members{founders(s)}
 	for i := range s.caches + c.spareCaches {
 		c.caches = append(c.caches, newCacheNode(c, i))
 	}

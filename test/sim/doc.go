@@ -63,4 +63,10 @@
 // be on two disks until the retention time after its end, and the ledger must remember it as long.
 //
 // TestStormsOfChangingCaches replaces three cache nodes during each storm, while users and builders start from any earlier list.
+//
+// # Zones
+//
+// TestStormsOfZones has 3 to 9 cache nodes in three zones. It begins with those or gains them, and may deal them anew, replace
+// nodes and collect. Beside a storm's faults, whole zones lose their disks, are paused or cut off, and one may stay down. From the
+// moment that the list says that the content is spread, two disks count only if they are in two zones.
 package sim

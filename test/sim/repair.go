@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/quarrylabs/quarry/internal/cache/disk"
+	"github.com/quarrylabs/quarry/internal/cache/placement"
 	"github.com/quarrylabs/quarry/internal/cache/repair"
 	"github.com/quarrylabs/quarry/internal/cache/storage"
 	"github.com/quarrylabs/quarry/internal/content"
@@ -37,7 +38,7 @@ func (l *cacheLife) startRepair() {
 	start := func(body func(repairer)) {
 		l.Go(func(t *kernel.Task) {
 			s := &store{cluster: c, task: t, patience: copyPatience, partial: true}
-			s.nodes, s.table = c.group(peers)
+			s.use(peers, false)
 			body(repairer{l, s, plan})
 		})
 	}
@@ -81,7 +82,7 @@ func (r repairer) pull(task repair.Task) error {
 	wanted, doubtful := r.state.Plan.Sort(task, lacking(task.Page.Refs))
 	if len(doubtful) > 0 {
 		holders, _ := r.census(r.state.Plan.Heirs(), doubtful, stamps)
-		wanted = append(wanted, repair.Endangered(doubtful, holders)...)
+		wanted = append(wanted, r.state.Plan.Endangered(doubtful, holders)...)
 	}
 	err := r.store.Keep(stamps.Of(wanted))
 	if err == nil {
@@ -107,16 +108,15 @@ func (r repairer) copyIn(refs []content.Ref, stamps content.StampSet) error {
 	return errors.Join(err, r.store.Put(blobs, storage.Background))
 }
 
-func (r repairer) census(peers []config.Member, refs []content.Ref, stamps content.StampSet) (holders []int, complete bool) {
-	holders, complete = make([]int, len(refs)), true
-	nodes, _ := r.self.cluster.group(peers)
-	for _, peer := range nodes {
+func (r repairer) census(peers []config.Member, refs []content.Ref, stamps content.StampSet) (holders []placement.Holders, complete bool) {
+	holders, complete = make([]placement.Holders, len(refs)), true
+	for node, peer := range r.self.cluster.group(peers) {
 		target := peer.life
 		sizes, ok := kernel.Ask(r.peers.task, target.Process, censusTime, func(reply func([]int64)) { reply(target.store.Sizes(stamps.Of(refs), false)) })
 		complete = complete && ok
 		for i, size := range sizes {
 			if size == refs[i].Size {
-				holders[i]++
+				holders[i].Add(peers[node].Zone)
 			}
 		}
 	}
@@ -135,7 +135,7 @@ func (r repairer) tend() {
 		holders, complete := r.census(r.state.Plan.Peers, damaged, nil)
 		var available []content.Ref
 		for i, ref := range damaged {
-			if holders[i] > 0 {
+			if holders[i].Nodes > 0 {
 				available = append(available, ref)
 			} else if complete {
 				r.store.WriteOff(ref.Digest)

@@ -40,6 +40,10 @@ func (c *cluster) newStore(patience time.Duration, task *kernel.Task) *store {
 	return &store{cluster: c, task: task, members: c.someList(), patience: patience}
 }
 
+func (s *store) use(members []config.Member, byZone bool) {
+	s.nodes, s.table = s.cluster.group(members), placement.New(members, byZone)
+}
+
 // A finding is what a round found out about one blob.
 type finding struct {
 	held bool
@@ -50,22 +54,24 @@ type finding struct {
 // A round drives a quorum.Round with simulated requests and time.
 type round struct {
 	*store
-	state          *quorum.Round
-	refs           []content.Ref
-	ask            func(*cacheLife, []content.Ref) holding
-	findings       []finding
-	flights        []int         // unanswered requests, by node
-	idle           time.Duration // since the last yes
-	quiet          time.Duration // since the last answer or widening
-	moved          bool
-	over           bool
-	unsure, failed bool // some answer was
+	state    *quorum.Round
+	refs     []content.Ref
+	ask      func(*cacheLife, []content.Ref) holding
+	findings []finding
+	flights  []int         // unanswered requests, by node
+	idle     time.Duration // since the last yes
+	quiet    time.Duration // since the last answer or widening
+	moved    bool
+	over     bool
+	unsure   bool   // some answer was
+	failed   []bool // some request has, by node
 }
 
 var errOutdated = errors.New("the list of cache nodes has changed")
 
 func (s *store) outdated() bool {
-	return !s.partial && !slices.Equal(s.members.Caches, s.cluster.members().Caches)
+	latest := s.cluster.members()
+	return !s.partial && (s.members.Spread != latest.Spread || !slices.Equal(s.members.Caches, latest.Caches))
 }
 
 // pursue hears of a newer list by chance, when it is held up, or before it calls a blob missing.
@@ -77,9 +83,9 @@ func (s *store) pursue(ctx context.Context, goal quorum.Goal, refs []content.Ref
 		switch {
 		case s.partial:
 		case goal == quorum.Find:
-			s.nodes, s.table = s.cluster.group(s.members.HoldingCaches())
+			s.use(s.members.HoldingCaches(), s.members.Spread)
 		default:
-			s.nodes, s.table = s.cluster.group(s.members.ServingCaches())
+			s.use(s.members.ServingCaches(), s.members.Zoned())
 		}
 		findings, err := s.pursueIn(ctx, goal, refs, ask)
 		missed := goal == quorum.Find && slices.ContainsFunc(findings, func(f finding) bool { return !f.held })
@@ -94,6 +100,7 @@ func (s *store) pursueIn(ctx context.Context, goal quorum.Goal, refs []content.R
 	r := &round{
 		store: s, state: quorum.NewRound(goal, s.table, refs, s.task.Random.IntN(placement.Owners)),
 		refs: refs, ask: ask, findings: make([]finding, len(refs)), flights: make([]int, len(s.nodes)),
+		failed: make([]bool, len(s.nodes)),
 	}
 	r.state.Presumption = content.PresumptionOf(ctx)
 	defer func() { r.over = true }()
@@ -117,9 +124,16 @@ func (s *store) pursueIn(ctx context.Context, goal quorum.Goal, refs []content.R
 	}
 }
 
-// inDoubt reports whether a blob was not found, while one node was unsure and some request went unanswered.
+// inDoubt reports whether a blob was not found, while one node was unsure and some request went unanswered,
+// or while nodes of two failure domains left one unanswered.
 func (r *round) inDoubt() bool {
-	return r.unsure && (r.failed || slices.Max(r.flights) > 0) && slices.ContainsFunc(r.findings, func(f finding) bool { return !f.held })
+	silent := map[int]bool{}
+	for node, flights := range r.flights {
+		if flights > 0 || r.failed[node] {
+			silent[r.table.Domain(node)] = true
+		}
+	}
+	return (r.unsure && len(silent) > 0 || len(silent) > 1) && slices.ContainsFunc(r.findings, func(f finding) bool { return !f.held })
 }
 
 func (r *round) tick() bool {
@@ -154,10 +168,10 @@ func (r *round) launch(request quorum.Request) {
 			return
 		}
 		r.flights[request.Node]--
-		if r.moved = true; ok && !answer.refused {
+		if r.moved = true; ok && !answer.refused && quorum.Agree(r.members, target.Name, answer.zone) {
 			r.land(request, answer)
 		} else {
-			r.failed = true
+			r.failed[request.Node] = true
 			r.state.Fail(request)
 		}
 		r.task.Wake()

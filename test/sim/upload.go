@@ -139,7 +139,7 @@ func (s *store) Unmarked(_ context.Context, trees []content.Ref) ([]content.Rece
 }
 
 func (s *store) Suggest(_ context.Context, upload *content.Upload) {
-	nodes, _ := s.cluster.group(s.members.ServingCaches())
+	nodes := s.cluster.group(s.members.ServingCaches())
 	target := kernel.Pick(s.cluster.Kernel, nodes).life
 	s.task.Send(target.Process, func() {
 		target.Go(func(t *kernel.Task) { s.cluster.newStore(copyPatience, t).mark(upload.Trees) })
@@ -160,7 +160,7 @@ func (s *store) mark(trees []content.Digest) {
 		}
 	}
 	s.cluster.checker.tally["trees marked"] += len(proof.Trees)
-	nodes, _ := s.cluster.group(s.members.ServingCaches())
+	nodes := s.cluster.group(s.members.ServingCaches())
 	for _, n := range nodes {
 		target := n.life
 		s.task.Send(target.Process, func() { target.store.Mark(content.Stamps(proof.Trees, proof.Period())) })

@@ -75,6 +75,8 @@ func (e *entry) join(builds []string) {
 
 // A Table holds one builder's leases and unacknowledged reports.
 type Table struct {
+	Zone string // for the leader to show
+
 	platform     string
 	slots        int32
 	cores        int32
@@ -323,7 +325,7 @@ func (t *Table) HasNews() bool {
 // State describes the builder.
 func (t *Table) State() *wire.BuilderState {
 	return &wire.BuilderState{
-		Platform: t.platform, Image: t.image, Slots: t.slots, Cores: t.cores, Executions: t.executions, Problem: cmp.Or(t.problem, t.imageProblem), Leaving: t.leaving,
+		Platform: t.platform, Zone: t.Zone, Image: t.image, Slots: t.slots, Cores: t.cores, Executions: t.executions, Problem: cmp.Or(t.problem, t.imageProblem), Leaving: t.leaving,
 		Impairment: t.impairment, CutOff: t.cutOff, SlowUploads: t.slowUploads, LastChange: t.lastChange,
 	}
 }

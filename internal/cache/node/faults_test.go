@@ -191,7 +191,7 @@ func TestANodeIsNotSyncedBeforeItHasScannedEveryPeer(t *testing.T) {
 func TestAWipedStandInTakesItsCopyBack(t *testing.T) {
 	t.Parallel()
 	f, tr := newFarm(t, 5), newTree([]byte("owned by three full nodes"))
-	order := placement.New([]string{"cache-1", "cache-2", "cache-3", "cache-4", "cache-5"}).AppendOrder(nil, tr.root.Digest)
+	order := placement.New(f.Caches, false).AppendOrder(nil, tr.root.Digest)
 	for _, owner := range order[:placement.Owners] {
 		f.nodes[owner].diskFull.Store(true)
 	}

@@ -23,14 +23,14 @@ func (n *node) followMembers(ctx context.Context, config *cluster.NodeConfig) er
 		if slices.Contains(members.Retired, config.Name) {
 			return errRemoved
 		}
-		plan := repair.NewPlan(members.HoldingCaches(), config.Name)
+		plan := repair.NewPlan(members, config.Name)
 		if n.bucket != nil {
 			plan.Peers = nil // they have nothing that it lacks
 		}
 		n.update(func(state *repair.State) {
 			state.Adopt(time.Now(), plan)
 			state.Vacated = n.bucket != nil // a gateway holds nothing
-			n.revision = members.Revision
+			n.revision, state.Spread = members.Revision, members.Spread
 		})
 		during, end := context.WithCancel(ctx)
 		tasks, during := errgroup.WithContext(during)
@@ -57,7 +57,7 @@ func (n *node) awaitOtherCaches(ctx context.Context, last cluster.Members) {
 			return
 		}
 		last = members
-		n.update(func(*repair.State) { n.revision = members.Revision })
+		n.update(func(state *repair.State) { n.revision, state.Spread = members.Revision, members.Spread })
 		select {
 		case <-outdated:
 		case <-ctx.Done():
@@ -81,7 +81,7 @@ func (n *node) vacate(ctx context.Context, config *cluster.NodeConfig, plan repa
 		endangered := page.Refs
 		if len(endangered) > 0 {
 			holders, _ := heirs.Census(ctx, endangered, page.Stamps)
-			endangered = repair.Endangered(endangered, holders)
+			endangered = plan.Endangered(endangered, holders)
 		}
 		if len(endangered) == 0 {
 			position = listing.Next

@@ -70,9 +70,35 @@ func TestAnUploadThatIsStuckOnAnOldListGoesOnWithTheNew(t *testing.T) {
 }
 
 func ordered(f *farm, digest content.Digest) []int {
-	var names []string
-	for _, member := range f.Caches {
-		names = append(names, member.Name)
+	return placement.New(f.Caches, false).AppendOrder(nil, digest)
+}
+
+func TestAWriterThatKnowsOfNoZonesGetsNoReceiptUntilItDoes(t *testing.T) {
+	f := newFarm(t, 3)
+	zoned := f.Explicit()
+	cluster.DealZones(zoned.Caches, cluster.NumberedZones(3))
+	f.stop()
+	for _, m := range f.nodes {
+		m.config.Members = zoned
 	}
-	return placement.New(names).AppendOrder(nil, digest)
+	f.start()
+	roster := cluster.NewRoster(f.Members)
+	client, err := cache.Follow(f.Credential("ada", trust.RoleUser), roster, nil, 2*time.Second)
+	check(t, err)
+	defer client.Close()
+	var bundle content.Bundle
+	blob := content.BytesBlob([]byte("needs two zones"))
+	bundle.Add(blob)
+	if _, err := client.Upload(t.Context(), &bundle, []content.Ref{blob.Ref}); !errors.Is(err, content.ErrUnavailable) {
+		t.Fatalf("the upload gave %v", err)
+	}
+	if _, _, err := client.Retain(t.Context(), []content.Ref{blob.Ref}); !errors.Is(err, content.ErrUnavailable) {
+		t.Fatalf("stamping gave %v", err)
+	}
+	zoned.Revision++
+	roster.Learn(zoned)
+	eventually(t, "the upload succeeds", func() bool {
+		_, err := client.Upload(t.Context(), &bundle, []content.Ref{blob.Ref})
+		return err == nil
+	})
 }

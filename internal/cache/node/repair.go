@@ -10,6 +10,7 @@ import (
 
 	"github.com/quarrylabs/quarry/internal/cache"
 	"github.com/quarrylabs/quarry/internal/cache/disk"
+	"github.com/quarrylabs/quarry/internal/cache/placement"
 	"github.com/quarrylabs/quarry/internal/cache/repair"
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/membership/trust"
@@ -109,7 +110,7 @@ func (r *repairer) list(ctx context.Context, peer string, task repair.Task) (*re
 	_, horizon := r.calendar()
 	page := repair.NewPage(refs, stamps, response.GetMarked(), horizon)
 	page.Next, page.More = repair.Cursor{Incarnation: response.GetIncarnation(), Position: response.GetNext()}, response.GetMore()
-	page.Intact = response.GetIntact()
+	page.Intact, page.Revision = response.GetIntact(), response.GetRevision()
 	return page, true
 }
 
@@ -121,7 +122,7 @@ func (r *repairer) pull(ctx context.Context, task repair.Task) error {
 	wanted, doubtful := r.plan.Sort(task, r.lacking(task.Page.Refs, stamps))
 	if len(doubtful) > 0 {
 		holders, _ := r.heirs.Census(ctx, doubtful, stamps)
-		wanted = append(wanted, repair.Endangered(doubtful, holders)...)
+		wanted = append(wanted, r.plan.Endangered(doubtful, holders)...)
 	}
 	if len(wanted) == 0 {
 		return nil
@@ -140,7 +141,7 @@ func (r *repairer) lacking(refs []content.Ref, stamps content.StampSet) []conten
 
 // mend replaces damaged blobs, and writes off those that no peer has.
 func (r *repairer) mend(ctx context.Context, damaged []content.Ref) {
-	holders, complete := make([]int, len(damaged)), true
+	holders, complete := make([]placement.Holders, len(damaged)), true
 	if r.peers != nil {
 		holders, complete = r.peers.Census(ctx, damaged, nil)
 	}
@@ -148,7 +149,7 @@ func (r *repairer) mend(ctx context.Context, damaged []content.Ref) {
 	defer reader.Close()
 	var available []content.Ref
 	for i, ref := range damaged {
-		if holders[i] > 0 {
+		if holders[i].Nodes > 0 {
 			available = append(available, ref)
 		} else if !reader.Recheck(ref.Digest) && complete {
 			slog.Error("a blob is lost: no cache node has a good copy", "digest", ref.Digest)

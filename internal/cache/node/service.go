@@ -46,6 +46,19 @@ func (n *node) refuseIfDraining() error {
 	return nil
 }
 
+// standing returns the revision of the node's list, and the zone for which its copies count under that.
+// A receipt names the zone as of after the blobs were stored, and a page the revision as of before it was listed.
+func (n *node) standing() (revision uint64, zone string) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.revision, n.state.Plan.Zone
+}
+
+func (n *node) receipt(period content.Period) *wire.WriteResponse {
+	_, zone := n.standing()
+	return &wire.WriteResponse{Incarnation: n.incarnation, Period: uint32(period), Zone: zone}
+}
+
 // Has implements wire.CacheServer.
 func (n *node) Has(ctx context.Context, request *wire.HasRequest) (*wire.HasResponse, error) {
 	asked, ok := wire.UnpackStamps(request.GetDigests(), request.GetStamps())
@@ -79,7 +92,9 @@ func (n *node) Has(ctx context.Context, request *wire.HasRequest) (*wire.HasResp
 	if err != nil {
 		return nil, toStatus(err)
 	}
-	response.Sizes, response.Intact = sizes, wasIntact && n.intact()
+	if response.Sizes, response.Intact = sizes, wasIntact && n.intact(); request.GetReceipt() {
+		_, response.Zone = n.standing()
+	}
 	return response, nil
 }
 
@@ -128,7 +143,7 @@ func (n *node) Write(ctx context.Context, request *wire.WriteRequest) (*wire.Wri
 	if err := n.blobs.Write(ctx, blobs, priorityOf(request.GetBulk())); err != nil {
 		return nil, toStatus(err)
 	}
-	return &wire.WriteResponse{Incarnation: n.incarnation, Period: uint32(period)}, nil
+	return n.receipt(period), nil
 }
 
 // WriteLarge implements wire.CacheServer.
@@ -173,7 +188,7 @@ func (n *node) WriteLarge(stream grpc.ClientStreamingServer[wire.WriteLargeReque
 	if err != nil {
 		return toStatus(err)
 	}
-	return stream.SendAndClose(&wire.WriteResponse{Incarnation: n.incarnation, Period: uint32(period)})
+	return stream.SendAndClose(n.receipt(period))
 }
 
 func priorityOf(bulk bool) storage.Priority {
@@ -193,6 +208,7 @@ func (n *node) List(_ context.Context, request *wire.ListRequest) (*wire.ListRes
 		position = request.GetPosition()
 	}
 	intact := n.intact() // first, so that the log has all that made it so
+	revision, _ := n.standing()
 	list := n.store.List
 	if request.GetWithUnread() {
 		list = n.store.ListWithUnread
@@ -202,7 +218,7 @@ func (n *node) List(_ context.Context, request *wire.ListRequest) (*wire.ListRes
 	_, stamps := wire.PackStamps(listing.Stamps)
 	period, _ := n.calendar()
 	return &wire.ListResponse{
-		Incarnation: n.incarnation, Next: listing.Next, More: listing.Next < listing.End,
+		Incarnation: n.incarnation, Next: listing.Next, More: listing.Next < listing.End, Revision: revision,
 		Digests: digests, Sizes: sizes, Marked: listing.Marked, Stamps: stamps, Period: uint32(period), Intact: intact,
 	}, nil
 }

@@ -44,11 +44,7 @@ func TestNoTimeoutEndsATransferThatMoves(t *testing.T) {
 	popular := noise(4, chunk.Bytes*3/4)
 	relay := func(t *testing.T, f *farm, tr tree) {
 		tr.upload(t, f.client(patient))
-		var names []string
-		for _, member := range f.Caches {
-			names = append(names, member.Name)
-		}
-		order := placement.New(names).AppendOrder(nil, content.Sum(popular))
+		order := placement.New(f.Caches, false).AppendOrder(nil, content.Sum(popular))
 		f.nodes[order[0]].awaitHolds(content.RefOf(popular))
 		for _, i := range order[1:placement.Owners] { // or they would stand in
 			f.nodes[i].stop()
@@ -83,7 +79,7 @@ func TestNoTimeoutEndsATransferThatMoves(t *testing.T) {
 	count := ask(func(t *testing.T, client *cache.Client, tr tree) {
 		eventually(t, "the node's answer is waited for", func() bool { // a busy machine can cause a lull, and a node then asks again
 			holders, complete := client.Census(t.Context(), tr.refs, nil)
-			return complete && !slices.Contains(holders, 0)
+			return complete && !slices.Contains(holders, placement.Holders{})
 		})
 	})
 	find := ask(func(t *testing.T, client *cache.Client, tr tree) {

@@ -1,5 +1,6 @@
 // Package placement orders the cache nodes for each blob, by rendezvous hashing.
-// The order depends on names alone, and removing a node keeps that of the others.
+// The order depends on names and zones alone. Once every node has a zone, each zone's first node comes before any
+// zone's second, and so on. So the owners are in as many zones as there can be, and a change moves few blobs.
 package placement
 
 import (
@@ -8,26 +9,41 @@ import (
 	"slices"
 
 	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/membership/cluster"
 )
 
 const (
 	// Owners is how many nodes should hold each blob: the first in its order.
 	Owners = 3
-	// Quorum is how many different nodes must have synced a blob for it to be durable.
+	// Quorum is how many different failure domains must have synced a blob for it to be durable.
 	Quorum = 2
 )
 
 // A Table knows nodes by their index in the list that it was made from.
-type Table struct{ seeds []uint64 }
+type Table struct {
+	seeds  []uint64
+	zones  []int // for each node, the first node of its zone; nil unless all have one
+	byZone bool
+}
 
-// New returns the table of the nodes with those names.
-func New(names []string) Table {
-	seeds := make([]uint64, len(names))
-	for i, name := range names {
-		sum := content.Sum([]byte(name))
-		seeds[i] = binary.LittleEndian.Uint64(sum[:])
+// New returns the table of some nodes. Their failure domains are their zones if byZone, and otherwise themselves.
+func New(nodes []cluster.Member, byZone bool) Table {
+	t, labelled := Table{byZone: byZone}, cluster.Labelled(nodes)
+	for _, node := range nodes {
+		sum := content.Sum([]byte(node.Name))
+		if t.seeds = append(t.seeds, binary.LittleEndian.Uint64(sum[:])); labelled {
+			t.zones = append(t.zones, slices.IndexFunc(nodes, func(m cluster.Member) bool { return m.Zone == node.Zone }))
+		}
 	}
-	return Table{seeds}
+	return t
+}
+
+// Domain returns a node's failure domain, as a number below Nodes.
+func (t Table) Domain(node int) int {
+	if t.byZone {
+		return t.zones[node]
+	}
+	return node
 }
 
 // Nodes returns how many nodes there are.
@@ -40,11 +56,29 @@ func (t Table) AppendOrder(out []int, digest content.Digest) []int {
 		out = append(out, node)
 	}
 	slices.SortFunc(out[start:], func(a, b int) int { return cmp.Compare(t.score(b, &digest), t.score(a, &digest)) })
+	if t.zones != nil {
+		t.interleave(out[start:])
+	}
 	return out
+}
+
+// interleave sorts an order by each node's rank in its zone.
+func (t Table) interleave(order []int) {
+	const usual = 64 // so many need no allocation
+	counts := append(make([]int, 0, 2*usual), make([]int, 2*len(order))...)
+	ahead, ranks := counts[:len(order)], counts[len(order):]
+	for _, node := range order {
+		ranks[node] = ahead[t.zones[node]]
+		ahead[t.zones[node]]++
+	}
+	slices.SortStableFunc(order, func(a, b int) int { return ranks[a] - ranks[b] })
 }
 
 // Owns reports whether node is one of the blob's owners.
 func (t Table) Owns(node int, digest content.Digest) bool {
+	if t.zones != nil {
+		return slices.Index(t.AppendOrder(make([]int, 0, len(t.seeds)), digest), node) < Owners
+	}
 	own, ahead := t.score(node, &digest), 0
 	for other := range t.seeds {
 		if t.score(other, &digest) > own {

@@ -7,11 +7,12 @@ import (
 
 	"github.com/quarrylabs/quarry/internal/cache/placement"
 	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/membership/cluster"
 )
 
 func TestOrderIsEvenAndStable(t *testing.T) {
-	names := []string{"a", "b", "c", "d", "e"}
-	five, four, firsts := placement.New(names), placement.New(names[:4]), make([]int, 5)
+	nodes := []cluster.Member{{Name: "a"}, {Name: "b"}, {Name: "c"}, {Name: "d"}, {Name: "e"}}
+	five, four, firsts := placement.New(nodes, false), placement.New(nodes[:4], false), make([]int, 5)
 	for i := range 5000 {
 		digest := content.Sum(fmt.Append(nil, i))
 		order := five.AppendOrder(nil, digest)
@@ -27,5 +28,39 @@ func TestOrderIsEvenAndStable(t *testing.T) {
 	}
 	if slices.Min(firsts) < 900 || slices.Max(firsts) > 1100 {
 		t.Errorf("uneven: %v", firsts)
+	}
+}
+
+func TestOwnersAreInThreeZonesAndFewMove(t *testing.T) {
+	nodes := make([]cluster.Member, 13)
+	for i := range nodes {
+		nodes[i].Name = fmt.Sprint("cache-", i+1)
+	}
+	plain := placement.New(nodes[:12], false)
+	cluster.DealZones(nodes, cluster.NumberedZones(3))
+	zoned, grown := placement.New(nodes[:12], true), placement.New(nodes, true)
+	const blobs = 10000
+	moved := 0
+	for i := range blobs {
+		digest, zones := content.Sum(fmt.Append(nil, i)), map[string]bool{}
+		for node := range 12 {
+			owns := zoned.Owns(node, digest)
+			if owns {
+				zones[nodes[node].Zone] = true
+			}
+			if owns && !plain.Owns(node, digest) {
+				moved++
+			}
+			if !owns && grown.Owns(node, digest) {
+				t.Fatal("a newcomer moves a blob between two others")
+			}
+		}
+		if len(zones) != placement.Owners {
+			t.Fatalf("the owners are in %v", zones)
+		}
+	}
+	// Three nodes at random are in 2.24 of three zones of four, so a quarter of the copies must move.
+	if share := float64(moved) / (blobs * placement.Owners); share > 0.27 {
+		t.Errorf("gaining zones moves %.2f of the copies", share)
 	}
 }

@@ -3,12 +3,13 @@
 //
 // Invariants of a Round:
 //   - A node answers at most once for a blob, so two yeses are two different nodes.
+//   - A failure domain, which is a node or a zone, has one place in a blob's line, and its yeses count as one.
 //   - A failed node never holds a place in line, nor do a blob's first two slow ones: the next stands in.
 //     Other slow nodes keep their places until Widen, or a cluster that is busy all over would get
 //     every blob on every node.
 //   - A slow node is still asked, which is how it shows that it has recovered.
-//   - Silence is never taken for a no. A blob is missing only if every node said no, or if all but
-//     one did and are intact: a durable blob has two holders, so one of those would have said yes.
+//   - Silence is never taken for a no. A blob is missing only if every node said no, or if all outside
+//     one domain did and are intact: a durable blob is in two, so one of those would have said yes.
 //     Only an asker who can make the blob again may settle for less: see content.Presumption.
 package quorum
 
@@ -69,6 +70,10 @@ type Round struct {
 	Presumption *content.Presumption // may be nil
 
 	goal        Goal
+	table       placement.Table
+	marks       []uint64 // by domain: the last pass that marked it
+	pass        uint64
+	widened     bool
 	width, need int
 	spares      int      // how many slow nodes may give way, for each blob
 	health      []health // by node
@@ -81,7 +86,8 @@ type Round struct {
 func NewRound(goal Goal, table placement.Table, refs []content.Ref, spread int) *Round {
 	nodes := table.Nodes()
 	r := &Round{
-		goal: goal, width: placement.Owners, need: min(placement.Quorum, nodes), spares: firstSpares,
+		goal: goal, table: table, marks: make([]uint64, nodes),
+		width: placement.Owners, need: min(placement.Quorum, nodes), spares: firstSpares,
 		health: make([]health, nodes), orders: make([]int, 0, len(refs)*nodes), replies: make([]Reply, len(refs)*nodes),
 		rechecked: make([]bool, len(refs)),
 	}
@@ -108,6 +114,16 @@ func NewRound(goal Goal, table placement.Table, refs []content.Ref, spread int) 
 	return r
 }
 
+// Prefer has a Find ask each blob's first owner that is near, if any, before the others. Call it before Next.
+func (r *Round) Prefer(near func(node int) bool) {
+	for blob := 0; r.goal == Find && blob < r.blobs(); blob++ {
+		owners := r.Owners(blob)
+		if at := slices.IndexFunc(owners, near); at > 0 {
+			owners[0], owners[at] = owners[at], owners[0]
+		}
+	}
+}
+
 // Next returns the requests to send now. Each must end in Answer, Fail or Recall, if it ends.
 func (r *Round) Next() []Request {
 	requests := make([]Request, len(r.health))
@@ -122,17 +138,26 @@ func (r *Round) Next() []Request {
 			r.rechecked[blob] = true
 		}
 		replies, placed, spares := r.repliesOf(blob), 0, r.spares
+		r.unmark() // a Find marks the domains that have given way, and the others those that hold a place
 		for _, node := range r.orders[blob*len(r.health):][:len(r.health)] {
+			if r.goal != Find && r.marked(node) {
+				continue
+			}
 			if replies[node] == unasked && r.health[node] != failed {
 				if requests[node].Blobs == nil {
 					requests[node] = Request{node, make([]int, 0, (r.blobs()-blob)*r.width/len(r.health))}
 				}
 				replies[node], requests[node].Blobs = asked, append(requests[node].Blobs, blob)
 			}
-			if replies[node] == asked && r.health[node] == slow && spares > 0 {
-				spares--
-			} else if r.holdsPlace(node, replies[node]) {
+			switch overdue := replies[node] == asked && r.health[node] == slow; {
+			case overdue && r.marked(node): // a whole zone gives way as one node would
+			case overdue && spares > 0:
+				if spares--; r.goal == Find {
+					r.mark(node)
+				}
+			case r.holdsPlace(node, replies[node]):
 				placed++
+				r.mark(node)
 			}
 			if placed == r.width {
 				break
@@ -193,7 +218,7 @@ func (r *Round) Recall(request Request) bool {
 // Widen is for a round that has long had no answer. One more slow node may give way, and those that
 // lacked a blob are asked again, since repair may have brought it from a node that is silent only to the asker.
 func (r *Round) Widen() {
-	r.spares++
+	r.spares, r.widened = r.spares+1, true
 	for blob := 0; r.goal == Find && blob < r.blobs(); blob++ {
 		if !r.decided(blob) {
 			r.forgetNoes(blob)
@@ -211,23 +236,22 @@ func (r *Round) forgetNoes(blob int) {
 	}
 }
 
-// Overdue counts the slow nodes that owe an answer about a blob which is not yet held.
-func (r *Round) Overdue() (count int) {
-	for node, health := range r.health {
-		for blob := 0; health == slow && blob < r.blobs(); blob++ {
+// Overdue counts the domains in which a slow node owes an answer about a blob that is not yet held.
+func (r *Round) Overdue() int {
+	return r.domains(func(node int) bool {
+		for blob := 0; r.health[node] == slow && blob < r.blobs(); blob++ {
 			if r.repliesOf(blob)[node] == asked && !r.Held(blob) {
-				count++
-				break
+				return true
 			}
 		}
-	}
-	return count
+		return false
+	})
 }
 
 // Doubtful reports whether a blob is undecided that some node, which is not intact, lacks.
 func (r *Round) Doubtful() bool {
 	for blob := range r.blobs() {
-		if count, _ := r.tally(blob); count[Unsure] > 0 && !r.decided(blob) {
+		if slices.Contains(r.repliesOf(blob), Unsure) && !r.decided(blob) {
 			return true
 		}
 	}
@@ -254,15 +278,21 @@ func (r *Round) Retry() {
 	}
 }
 
-// Held reports whether enough nodes said yes.
+// Held reports whether nodes of enough domains said yes.
 func (r *Round) Held(blob int) bool {
-	yes := 0
-	for _, reply := range r.repliesOf(blob) {
-		if reply == Yes {
-			yes++
+	first := -1
+	for node, reply := range r.repliesOf(blob) {
+		if reply != Yes {
+			continue
+		}
+		if first < 0 {
+			first = r.table.Domain(node)
+		}
+		if r.need == 1 || r.table.Domain(node) != first {
+			return true
 		}
 	}
-	return yes >= r.need
+	return false
 }
 
 // Decided reports whether the round may end. If that rests on a presumption, it notes so. Call it after Next.
@@ -273,52 +303,84 @@ func (r *Round) Decided() bool {
 		}
 	}
 	for blob := 0; r.goal == Find && r.Presumption != nil && blob < r.blobs(); blob++ {
-		if count, _ := r.tally(blob); count[Yes] == 0 && count[Unsure] > 0 && count[No]+count[Unsure] < len(r.health) {
-			r.Presumption.Made.Store(true)
+		if silent := r.silent(blob); !r.Held(blob) && silent > 0 && !r.proved(blob) {
+			r.Presumption.Note(silent > 1)
 		}
 	}
 	return true
 }
 
 func (r *Round) decided(blob int) bool {
-	count, awaited := r.tally(blob)
-	noes := count[No] + count[Unsure]
+	replies := r.repliesOf(blob)
 	switch {
-	case count[Yes] >= r.need:
+	case r.Held(blob):
 		return true
 	case r.goal == Check:
-		return count[Yes]+noes >= r.need && count[Yes]+awaited < r.need
+		answered := func(node int) bool { return replies[node] > asked }
+		hopeful := func(node int) bool { return replies[node] == Yes || replies[node] == asked && r.health[node] == prompt }
+		return r.domains(answered) >= r.need && r.domains(hopeful) < r.need
 	case r.goal == Find:
-		return noes == len(r.health) || r.rechecked[blob] && r.ruledOut(blob)
+		return r.silent(blob) == 0 || r.rechecked[blob] && r.ruledOut(blob)
 	default:
 		return false
 	}
 }
 
-// ruledOut reports whether one node is slow or failed, and all others lack the blob and are intact, or presumed to be.
+// ruledOut reports whether some nodes are slow or failed, all others lack the blob, and it is of no use to wait.
 func (r *Round) ruledOut(blob int) bool {
-	replies := r.repliesOf(blob)
-	last := slices.IndexFunc(replies, func(reply Reply) bool { return reply != No && (reply != Unsure || r.Presumption == nil) })
-	if last < 0 || replies[last] > asked || r.health[last] == prompt {
-		return false
-	}
-	count, _ := r.tally(blob)
-	if r.Presumption != nil {
-		count[No] += count[Unsure]
-	}
-	return count[No] > 0 && count[No] == len(replies)-1
-}
-
-// tally counts a blob's replies by kind, and the prompt nodes that owe one.
-func (r *Round) tally(blob int) (count [Unsure + 1]int, awaited int) {
 	for node, reply := range r.repliesOf(blob) {
-		count[reply]++
-		if reply == asked && r.health[node] == prompt {
-			awaited++
+		if reply == Yes || reply <= asked && r.health[node] == prompt {
+			return false
 		}
 	}
-	return count, awaited
+	silent := r.silent(blob)
+	return silent > 0 && silent < len(r.health) && (r.proved(blob) || r.mayPresume(blob, silent))
 }
+
+// proved reports whether all nodes outside one domain lack the blob, and are intact.
+func (r *Round) proved(blob int) bool {
+	replies := r.repliesOf(blob)
+	return r.domains(func(node int) bool { return replies[node] != No }) <= 1
+}
+
+// mayPresume does without one node at once. It does without more only after a wait, since a busy cluster looks the same,
+// and only if the others could store the blob again.
+func (r *Round) mayPresume(blob, silent int) bool {
+	p, replies := r.Presumption, r.repliesOf(blob)
+	switch {
+	case p == nil:
+		return false
+	case silent == 1:
+		return !p.OnlyWide
+	}
+	return (r.widened || p.Wide.Load()) && r.domains(func(node int) bool { return replies[node] > asked }) >= placement.Quorum
+}
+
+// silent counts the nodes that have not replied about a blob.
+func (r *Round) silent(blob int) (count int) {
+	for _, reply := range r.repliesOf(blob) {
+		if reply <= asked {
+			count++
+		}
+	}
+	return count
+}
+
+// domains counts those in which a node passes a test, which must leave the marks alone.
+func (r *Round) domains(test func(node int) bool) (count int) {
+	r.unmark()
+	for node := range r.health {
+		if !r.marked(node) && test(node) {
+			r.mark(node)
+			count++
+		}
+	}
+	return count
+}
+
+func (r *Round) unmark()              { r.pass++ }
+func (r *Round) mark(node int)        { r.marks[r.table.Domain(node)] = r.pass }
+func (r *Round) marked(node int) bool { return r.marks[r.table.Domain(node)] == r.pass }
 
 func (r *Round) blobs() int { return len(r.replies) / len(r.health) }
 

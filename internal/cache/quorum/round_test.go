@@ -10,14 +10,15 @@ import (
 	"github.com/quarrylabs/quarry/internal/cache/placement"
 	"github.com/quarrylabs/quarry/internal/cache/quorum"
 	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/membership/cluster"
 )
 
 func table(nodes int) placement.Table {
-	var names []string
+	var members []cluster.Member
 	for i := range nodes {
-		names = append(names, fmt.Sprint("cache-", i))
+		members = append(members, cluster.Member{Name: fmt.Sprint("cache-", i)})
 	}
-	return placement.New(names)
+	return placement.New(members, false)
 }
 
 // One node is wiped, silent or failing, and the others are late in any order.

@@ -14,6 +14,9 @@
 //
 // A drain rests on the same argument. The ledger refuses the leaver's receipts before
 // any node adopts the plan without it, and each then scans every log again.
+//
+// So does a change of zones. A writer with an older list cannot rely on a node that has the new one (quorum.Agree), and
+// each node scans every log again after its peer has that list. Under zones, "two peers" means peers of two zones.
 package repair
 
 import (
@@ -42,12 +45,13 @@ type Cursor struct{ Incarnation, Position uint64 }
 
 // A Page is a stretch of a peer's log.
 type Page struct {
-	Refs   []content.Ref
-	Stamps content.StampSet
-	Marked []content.Stamp // those of Refs that are whole trees
-	Next   Cursor
-	More   bool
-	Intact bool // the peer was, before it listed the page
+	Refs     []content.Ref
+	Stamps   content.StampSet
+	Marked   []content.Stamp // those of Refs that are whole trees
+	Next     Cursor
+	More     bool
+	Intact   bool   // the peer was, before it listed the page
+	Revision uint64 // of its list by then
 }
 
 // NewPage returns a page without the blobs that are stamped before horizon, since repair must not bring back the dead.
@@ -79,6 +83,7 @@ type Task struct {
 // A Follower tracks one peer's log. Its zero value starts at the beginning.
 type Follower struct {
 	pause       time.Duration // between polls, if more than Interval
+	since       uint64        // a peer with an earlier list may still take blobs that the first scan has to find
 	due         time.Time
 	cursor      Cursor
 	page        *Page
@@ -105,7 +110,7 @@ func (f *Follower) hindered(now time.Time) bool { return f.unreachable || f.slow
 func (f *Follower) Listed(now time.Time, page *Page) {
 	f.slow = f.overdue(now)
 	f.page, f.listedAt, f.unreachable, f.due = page, now, false, now
-	if f.swept && !page.More && now.Sub(f.currentAt) < MaxLag {
+	if (f.swept || page.Revision < f.since) && !page.More && now.Sub(f.currentAt) < MaxLag {
 		f.due = now.Add(max(Interval, f.pause))
 	}
 }
@@ -118,7 +123,8 @@ func (f *Follower) ListFailed(now time.Time) {
 // Pulled records that the node durably holds all that it should of the page.
 func (f *Follower) Pulled(now time.Time) {
 	if !f.page.More {
-		f.scanned, f.swept, f.currentAt, f.peerIntact = true, true, f.listedAt, f.page.Intact
+		f.scanned, f.currentAt, f.peerIntact = true, f.listedAt, f.page.Intact
+		f.swept = f.swept || f.page.Revision >= f.since
 	}
 	f.cursor, f.page, f.due = f.page.Next, nil, now
 }

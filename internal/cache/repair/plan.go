@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/quarrylabs/quarry/internal/cache/placement"
+	"github.com/quarrylabs/quarry/internal/cache/quorum"
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/membership/cluster"
 )
@@ -15,25 +16,25 @@ type Plan struct {
 	Peers []cluster.Member
 	// Serving says that the node is listed and not draining. Only then does it own blobs.
 	Serving bool
+	// Zone is the one for which the node's copies count, or "" if the list is not zoned.
+	Zone string
 
 	table placement.Table // of the serving nodes
 	self  int
+	zoned bool
+	since uint64 // until the list is spread, the revision that a peer needs for its log to be complete
 }
 
 // NewPlan returns the part of the node with that name, among caches that are not drained.
-func NewPlan(caches []cluster.Member, name string) Plan {
-	var p Plan
-	var serving []string
-	for _, member := range caches {
-		if member.Name != name {
-			p.Peers = append(p.Peers, member)
-		}
-		if member.State != cluster.Leaving {
-			serving = append(serving, member.Name)
-		}
+func NewPlan(members cluster.Members, name string) Plan {
+	isSelf, serving := func(member cluster.Member) bool { return member.Name == name }, members.ServingCaches()
+	p := Plan{
+		Peers: slices.DeleteFunc(members.HoldingCaches(), isSelf), Zone: quorum.ZoneOf(members, name),
+		table: placement.New(serving, members.Zoned()), self: slices.IndexFunc(serving, isSelf), zoned: members.Zoned(),
 	}
-	p.table, p.self = placement.New(serving), slices.Index(serving, name)
-	p.Serving = p.self >= 0
+	if p.Serving = p.self >= 0; p.zoned && !members.Spread {
+		p.since = members.Revision
+	}
 	return p
 }
 
@@ -51,6 +52,7 @@ func (s *State) Adopt(now time.Time, plan Plan) {
 	followers := make([]Follower, len(plan.Peers))
 	for i, peer := range plan.Peers {
 		followers[i] = Follower{pause: min(time.Duration(len(plan.Peers))*pausePerPeer, maxPause), due: now, scanned: whole, currentAt: now, peerIntact: whole}
+		followers[i].since = plan.since
 		if last := slices.IndexFunc(s.Plan.Peers, func(m cluster.Member) bool { return m.Name == peer.Name }); last >= 0 {
 			followers[i].scanned, followers[i].peerIntact = s.Followers[last].scanned, s.Followers[last].peerIntact
 		}
@@ -59,17 +61,25 @@ func (s *State) Adopt(now time.Time, plan Plan) {
 }
 
 // Settled reports whether the node has done what its plan asks. A serving node has taken its share from every
-// peer, but for draining ones that do not answer. A draining node has found a quorum of others for all that it holds.
+// peer, but for those that go and do not answer. A draining node has found a quorum of others for all that it holds.
 func (s *State) Settled() bool {
 	if !s.Plan.Serving {
 		return s.Vacated
 	}
 	for i, f := range s.Followers {
-		if excused := f.unreachable && s.Plan.Peers[i].State == cluster.Leaving; !f.swept && !excused {
+		if excused := f.unreachable && s.mayPassOver(s.Plan.Peers[i]); !f.swept && !excused {
 			return false
 		}
 	}
 	return s.Recorded
+}
+
+// mayPassOver is true of a draining peer. It is true of its whole zone, if that alone is drained from: all that the
+// draining nodes hold is then in another zone too.
+func (s *State) mayPassOver(peer cluster.Member) bool {
+	staying := func(m cluster.Member) bool { return m.State != cluster.Leaving }
+	zones := cluster.Domains(slices.DeleteFunc(slices.Clone(s.Plan.Peers), staying), true)
+	return !staying(peer) || s.Spread && len(zones) == 1 && zones[peer.Zone] > 0
 }
 
 // RecoveringPeers names the peers that were not intact when their logs were last read. Such a log

@@ -20,6 +20,8 @@ type State struct {
 	// Plan is set by Adopt, and Followers has one for each of its peers.
 	Plan      Plan
 	Followers []Follower
+	// Spread is that of the latest list, whose cache nodes are those of Plan.
+	Spread bool
 	// Vacated says that a quorum of serving nodes has each blob of this node, which is draining.
 	Vacated bool
 }
@@ -48,18 +50,19 @@ func (s *State) all(holds func(*Follower) bool) bool {
 	return true
 }
 
-// covered reports whether the logs that have been read name every durable blob. Each has two holders,
-// so one log may be left out, unless another peer may have lost its copy.
+// covered reports whether the logs that have been read name every durable blob. Each is in two failure
+// domains, so the logs of one may be left out, unless another peer may have lost its copy.
 func (s *State) covered(read func(*Follower) bool) bool {
-	unread, intact := 0, true
+	unread, doubted := map[string]bool{}, map[string]bool{}
 	for i := range s.Followers {
-		if f := &s.Followers[i]; read(f) {
-			intact = intact && f.peerIntact
-		} else {
-			unread++
+		f, domain := &s.Followers[i], s.Plan.Peers[i].Domain(s.Spread)
+		if !read(f) {
+			unread[domain], doubted[domain] = true, true
+		} else if !f.peerIntact {
+			doubted[domain] = true
 		}
 	}
-	return unread == 0 || unread < placement.Quorum && intact
+	return len(unread) == 0 || len(doubted) < placement.Quorum
 }
 
 // Hear takes word of the ledger's period and horizon, which may be out of date.
@@ -90,11 +93,13 @@ func (p Plan) Sort(task Task, lacking []content.Ref) (owned, doubtful []content.
 	return owned, doubtful
 }
 
-// Endangered returns the blobs that the loss of one peer might destroy, given how many peers hold each.
-func Endangered(refs []content.Ref, holders []int) []content.Ref {
+// Endangered returns the blobs that the loss of one failure domain might destroy, given which peers hold each.
+// A serving node leaves out those that are in its own zone twice, where a third copy would not help.
+func (p Plan) Endangered(refs []content.Ref, holders []placement.Holders) []content.Ref {
 	var endangered []content.Ref
 	for i, ref := range refs {
-		if holders[i] < placement.Quorum {
+		h := holders[i]
+		if h.Nodes < placement.Quorum || p.zoned && h.Zone != "" && (h.Zone != p.Zone || !p.Serving) {
 			endangered = append(endangered, ref)
 		}
 	}

@@ -5,10 +5,11 @@ import (
 	"time"
 
 	"github.com/quarrylabs/quarry/internal/cache/repair"
+	"github.com/quarrylabs/quarry/internal/membership/cluster"
 )
 
 func TestSyncedFollowsThePeersLog(t *testing.T) {
-	state := repair.State{Recorded: true, Inspected: true, Followers: make([]repair.Follower, 1)}
+	state := repair.State{Recorded: true, Inspected: true, Plan: planWith(1), Followers: make([]repair.Follower, 1)}
 	f, now := &state.Followers[0], time.Unix(1000, 0)
 	expect := func(when string, synced bool, position uint64) {
 		t.Helper()
@@ -46,7 +47,7 @@ func TestSyncedFollowsThePeersLog(t *testing.T) {
 }
 
 func TestOnePeersSlowLinkLeavesTheOthersSynced(t *testing.T) {
-	state := repair.State{Recorded: true, Inspected: true, Followers: make([]repair.Follower, 2)}
+	state := repair.State{Recorded: true, Inspected: true, Plan: planWith(2), Followers: make([]repair.Follower, 2)}
 	sound, slow, now := &state.Followers[0], &state.Followers[1], time.Unix(1000, 0)
 	read := func(f *repair.Follower, more bool) {
 		f.Listed(now, &repair.Page{Intact: true, More: more})
@@ -97,9 +98,31 @@ func TestWhatPeersOutOfReachMean(t *testing.T) {
 		"a newcomer beside a dead and wiped": {peers: []repair.Follower{sound, wiped, unseen}, first: true},
 		"a newcomer beside a lone silent":    {peers: []repair.Follower{unseen}, first: true},
 	} {
-		state := repair.State{Recorded: true, Inspected: true, FirstStart: c.first, Followers: c.peers}
+		state := repair.State{Recorded: true, Inspected: true, FirstStart: c.first, Plan: planWith(len(c.peers)), Followers: c.peers}
 		if intact, synced := state.Intact(0), state.Synced(now, 0); intact != c.intact || synced != c.synced {
 			t.Errorf("%s: intact %v, synced %v", name, intact, synced)
+		}
+	}
+}
+
+func planWith(peers int) repair.Plan {
+	return repair.NewPlan(cluster.NewMembers(nil, make([]string, peers+1)), "cache-1")
+}
+
+// The peer may still take blobs from a writer that knows of no zones.
+func TestALogIsNotSweptUntilItsPeerHasTheZones(t *testing.T) {
+	members := cluster.NewMembers(nil, make([]string, 3))
+	cluster.DealZones(members.Caches, cluster.NumberedZones(3))
+	members.Revision = 5
+	state, now := repair.State{Recorded: true}, time.Unix(1000, 0)
+	state.Adopt(now, repair.NewPlan(members, "cache-1"))
+	for _, revision := range []uint64{4, 5} {
+		for i := range state.Followers {
+			state.Followers[i].Listed(now, &repair.Page{Revision: revision})
+			state.Followers[i].Pulled(now)
+		}
+		if got := state.Settled(); got != (revision == 5) {
+			t.Errorf("after pages of revision %d, it is settled: %t", revision, got)
 		}
 	}
 }

@@ -35,6 +35,7 @@ type Builder[B, P any] struct {
 	image       content.Digest
 	changed     time.Duration // when its state last did
 	changedFile string
+	zone        string
 	executions  int64
 	problem     string
 	health      health
@@ -181,12 +182,12 @@ func (f *Fleet[B, P]) update(b *Builder[B, P], state *wire.BuilderState) {
 		b.platform.LastChange = fmt.Sprintf("%.1000s on %s", cmp.Or(file, "a system directory"), b.Name)
 	}
 	if b.platform != nil && b.platform.Name == state.GetPlatform() && b.image == image && b.Slots == slots &&
-		b.problem == state.GetProblem() && b.leaving == state.GetLeaving() {
+		b.problem == state.GetProblem() && b.leaving == state.GetLeaving() && b.zone == state.GetZone() {
 		return
 	}
 	f.withdraw(b)
 	b.platform, b.image, b.Slots, b.problem = f.platform(state.GetPlatform()), image, slots, state.GetProblem()
-	b.changed, b.leaving = f.now, state.GetLeaving()
+	b.changed, b.leaving, b.zone = f.now, state.GetLeaving(), state.GetZone()
 	b.platform.builders++
 	if image == (content.Digest{}) {
 		b.platform.unsettled = append(b.platform.unsettled, b)
@@ -197,8 +198,9 @@ func (f *Fleet[B, P]) update(b *Builder[B, P], state *wire.BuilderState) {
 
 // publish proposes what the next leader should know of b, if that has changed.
 func (f *Fleet[B, P]) publish(b *Builder[B, P], up bool) {
-	if b.seen.GetUp() != up || int(b.seen.GetSlots()) != b.Slots || b.seen.GetDraining() != b.draining || b.WarmthChanged() {
-		b.seen = &wire.BuilderSeen{Name: b.Name, Up: up, Slots: int32(b.Slots), Draining: b.draining, Warm: fromLineages(b.Warmth())}
+	if b.seen.GetUp() != up || int(b.seen.GetSlots()) != b.Slots || b.seen.GetDraining() != b.draining || b.WarmthChanged() ||
+		b.seen.GetZone() != b.zone {
+		b.seen = &wire.BuilderSeen{Name: b.Name, Up: up, Slots: int32(b.Slots), Draining: b.draining, Warm: fromLineages(b.Warmth()), Zone: b.zone}
 		f.employer.Propose(&wire.Fact{Kind: &wire.Fact_BuilderSeen{BuilderSeen: b.seen}})
 	}
 }

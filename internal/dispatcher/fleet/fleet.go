@@ -54,11 +54,13 @@ type Fleet[B, P any] struct {
 	placer   *placement.Placer
 	now      time.Duration // since the term began
 
-	builders     map[string]*Builder[B, P]
-	roster       []*Builder[B, P] // in order, since maps have none
-	connections  map[Connection]*Builder[B, P]
-	platforms    map[string]*Platform[B, P]
-	rollCall     rollCall
+	builders    map[string]*Builder[B, P]
+	roster      []*Builder[B, P] // in order, since maps have none
+	connections map[Connection]*Builder[B, P]
+	platforms   map[string]*Platform[B, P]
+	rollCall    rollCall
+	// CacheInDoubt says that several cache nodes are silent, and that the others can prove no blob missing.
+	CacheInDoubt bool
 	cacheDown    bool
 	overloaded   bool // see overloadPart
 	starvedUntil time.Duration
@@ -82,7 +84,7 @@ func New[B, P any](employer Employer[B, P], placer *placement.Placer, images []*
 	}
 	for _, seen := range roster {
 		b := f.enlist(seen.GetName())
-		b.Slots, b.draining, b.seen = int(seen.GetSlots()), seen.GetDraining(), seen
+		b.Slots, b.draining, b.zone, b.seen = int(seen.GetSlots()), seen.GetDraining(), seen.GetZone(), seen
 		placer.Restore(&b.Builder, toLineages(seen.GetWarm()))
 		if b.expected = seen.GetUp(); b.expected {
 			f.rollCall.expected++

@@ -14,13 +14,16 @@ import (
 const (
 	maxRecoveries = 8
 	recoveryPause = 5 * time.Second
+	// wideWaits of the cache's patience outlast the attempts of a step whose builders wait for the silent nodes.
+	wideWaits = 3
 )
 
 // losses is what one build has found missing. Its maps are nil until it has.
 //
-// While one cache node is silent and another has restarted, nothing can be proved missing. Making bytes again needs no
+// While cache nodes of two failure domains are silent or have restarted, nothing can be proved missing. Making bytes again needs no
 // proof, but failing for them does. So a build may presume, and its reruns are then tentative. If that gets it
 // nowhere, it waits for each blob to turn up or be proved missing. If that wait is in vain, its next reruns count.
+// But if several nodes are silent, they may well have the blob, so the build then fails for the cache's sake.
 type losses struct {
 	presumption content.Presumption
 	presumed    []content.Ref
@@ -62,11 +65,21 @@ func (k *Keeper) AwaitProof(ctx context.Context) error {
 	if err := k.loader.Occupy(ctx); err != nil {
 		return err
 	}
-	_, err := k.absent(content.AwaitingProof(ctx), presumed)
-	if errors.Is(err, content.ErrUnavailable) {
+	_, err := k.provenAbsent(content.AwaitingProof(ctx), presumed)
+	if !k.presumption.Wide.Swap(false) && errors.Is(err, content.ErrUnavailable) {
 		k.resigned, err = true, nil
 	}
 	return err
+}
+
+// provenAbsent is absent without a presumption. It waits the longer if several nodes were passed over.
+func (k *Keeper) provenAbsent(ctx context.Context, refs []content.Ref) ([]content.Ref, error) {
+	for waits := 1; ; waits++ {
+		absent, err := k.absent(content.WithPresumption(ctx, nil), refs)
+		if waits == wideWaits || !k.presumption.Wide.Load() || !errors.Is(err, content.ErrUnavailable) {
+			return absent, err
+		}
+	}
 }
 
 // IsLost says whether an entry's step must be rerun for its outputs.
@@ -126,7 +139,7 @@ func (l *losses) noteCollected(entry step.ID) error {
 // made it, and restarts the graph, which reruns them.
 func (k *Keeper) Recover(ctx context.Context, heldUp content.Digest, missing []content.Ref) error {
 	k.prepare()
-	asking := ctx
+	absent := k.absent
 	if k.recoveries[heldUp]++; k.recoveries[heldUp] > maxRecoveries {
 		return step.Fail(step.CacheUnavailable, "the cache has lost %s, and no step of this build makes it", missing[0].Digest)
 	} else if k.recoveries[heldUp] > 1 {
@@ -134,9 +147,9 @@ func (k *Keeper) Recover(ctx context.Context, heldUp content.Digest, missing []c
 		if err := k.world.Sleep(ctx, recoveryPause); err != nil {
 			return err
 		}
-		asking = content.WithPresumption(ctx, nil)
+		absent = k.provenAbsent
 	}
-	missing, err := k.absent(asking, missing)
+	missing, err := absent(ctx, missing)
 	if err != nil {
 		return err
 	}

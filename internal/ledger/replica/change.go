@@ -137,23 +137,36 @@ func (c *Changes) takeConfirmed() (list *wire.MemberList) {
 	return list
 }
 
-// promote gives the vote to a scheduler that has caught up, or makes a witness of a cache node that answers.
+// promote gives the vote to a scheduler that has caught up, makes a witness of a cache node that answers,
+// or drops one from a zone that has too many: to make room for that node, or once there is no other to add.
 func (c *Changes) promote() {
 	learner := slices.IndexFunc(c.group.Members.Schedulers, func(m cluster.Member) bool {
 		return m.State == cluster.Joining && c.group.Fit(c.group.Find(m.ID))
 	})
 	spares, spare := c.group.Members.SpareWitnesses(), c.spare
+	surplus := c.group.Members.SurplusWitnesses()
 	c.spare = ""
 	switch {
 	case learner >= 0:
 		c.tryChange(func(m *cluster.Members) { m.Schedulers[learner].State = cluster.Serving })
-	case slices.Contains(spares, spare):
+	case slices.Contains(spares, spare) && len(c.group.Members.Witnesses) < c.group.Members.WitnessLimit():
 		c.tryChange(func(m *cluster.Members) { m.Witnesses = append(m.Witnesses, spare) })
+	case len(surplus) > 0 && (len(spares) == 0 || slices.Contains(spares, spare)):
+		c.dropWitness(surplus)
 	case c.group.Now%retryTicks == 0:
 		for _, name := range spares {
 			c.attest(name, &wire.Attestation{})
 		}
 	}
+}
+
+// dropWitness drops one that is down, or else the first.
+func (c *Changes) dropWitness(names []string) {
+	down := func(name string) bool { return !c.lead.witnesses.MostUp([]string{name}, c.group.Now.Duration()) }
+	dropped := names[max(slices.IndexFunc(names, down), 0)]
+	c.tryChange(func(m *cluster.Members) {
+		m.Witnesses = slices.DeleteFunc(m.Witnesses, func(name string) bool { return name == dropped })
+	})
 }
 
 // tryChange ignores a refusal, since the next tick tries again.

@@ -26,9 +26,18 @@ func (s *State) Outlived(cache string) bool {
 	return left && since != nil && s.Horizon() > content.Period(*since)
 }
 
-// tooFew reports the receipts of a writer that still takes the cluster to have a single cache node.
+// tooFew reports the receipts of a writer that still takes the cluster to have a single cache node, or no zones.
+// Receipts do not say which blobs they are for, so it takes quorum.Agree to keep each blob to two zones.
 func tooFew(list *wire.MemberList, receipts []*wire.Receipt) bool {
-	return len(receipts) > 0 && len(receipts) < min(placement.Quorum, len(list.GetCaches()))
+	if len(receipts) == 0 || list == nil {
+		return false
+	}
+	members := wire.ToMembers(list)
+	needed, zoned := min(placement.Quorum, len(members.Caches)), members.Zoned()
+	givers := slices.DeleteFunc(members.Caches, func(cache cluster.Member) bool {
+		return !slices.ContainsFunc(receipts, func(receipt *wire.Receipt) bool { return receipt.GetNode() == cache.Name })
+	})
+	return len(receipts) < needed || zoned && len(cluster.Domains(givers, true)) < needed
 }
 
 func (a *application) startCache(started *wire.Receipt) Outcome {

@@ -99,7 +99,7 @@ func NewNodeConfig(members Members, credential trust.Credential) *NodeConfig {
 		Credential: credential,
 	}
 	if member := members.Find(identity.Role, identity.Name); member != nil {
-		config.Listen = listenAddress(member.Address)
+		config.Listen, config.Zone = listenAddress(member.Address), member.Zone
 	}
 	return config
 }

@@ -19,6 +19,8 @@ type Member struct {
 	// ID is a scheduler's number in the ledger's Raft group. See Members.Explicit.
 	ID    uint64      `json:"id,omitempty"`
 	State MemberState `json:"state,omitempty"`
+	// Zone names the machines that may be lost together with this one. It may be empty.
+	Zone string `json:"zone,omitempty"`
 }
 
 // A MemberState says how far a member has come in joining or leaving.
@@ -48,6 +50,8 @@ type Members struct {
 	Witnesses []string `json:"witnesses,omitempty"`
 	// Retired names the members that were removed.
 	Retired []string `json:"retired,omitempty"`
+	// Spread says that every durable blob is in two zones. See zones.go.
+	Spread bool `json:"spread,omitempty"`
 }
 
 // Of returns the members that have a role.
@@ -88,6 +92,9 @@ func (m Members) validate() error {
 				return badSetting(setting, err)
 			}
 			if err := validateAddress(member.Address); err != nil {
+				return badSetting(setting, err)
+			}
+			if err := ValidateZone(member.Zone); err != nil {
 				return badSetting(setting, err)
 			}
 			if names[member.Name] || addresses[member.Address] {

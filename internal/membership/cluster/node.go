@@ -26,6 +26,10 @@ type NodeConfig struct {
 	Version int        `json:"version"`
 	Name    string     `json:"name"`
 	Role    trust.Role `json:"role"`
+	// Zone is where the node stands. It reads from that zone's cache nodes first. A member's is the one in the list.
+	// With three, the cluster bears the loss of a whole one. Unset, since only an operator knows which machines fail
+	// together. Set it wherever they stand in three racks or zones. See journal/zones.md.
+	Zone string `json:"zone,omitempty"`
 	// Listen is the address to bind. Builders have none.
 	Listen string `json:"listen,omitempty"`
 	// Dir holds the node's data. It may be empty or absent.
@@ -142,6 +146,9 @@ func (c *NodeConfig) Validate() error {
 			return badSetting("listen", err)
 		}
 	}
+	if err := c.validateZone(); err != nil {
+		return badSetting("zone", err)
+	}
 	if err := c.validateBucket(); err != nil {
 		return BadBucket(err)
 	}
@@ -181,6 +188,22 @@ func (c *NodeConfig) Validate() error {
 		return badSetting("cache_bytes", errors.New("it is negative"))
 	}
 	return nil
+}
+
+func (c *NodeConfig) validateZone() error {
+	if self := c.Find(c.Role, c.Name); self != nil && c.Zone != "" && c.Zone != self.Zone {
+		return fmt.Errorf("the cluster keeps its members' zones, and does not have %s in %q: "+
+			"take the setting out, and run 'quarry cluster set-zone %[2]s %[1]s'", c.Name, c.Zone)
+	}
+	return ValidateZone(c.Zone)
+}
+
+// SetMembers replaces the file's list, and a member's zone with it.
+func (c *NodeConfig) SetMembers(members Members) {
+	c.Members = members
+	if self := members.Find(c.Role, c.Name); self != nil {
+		c.Zone = self.Zone
+	}
 }
 
 func (c *NodeConfig) validateAuthority() error {

@@ -8,9 +8,6 @@ import (
 	"github.com/quarrylabs/quarry/internal/membership/trust"
 )
 
-// MaxWitnesses of the cache nodes witness the ledger.
-const MaxWitnesses = 5
-
 // Find returns the member of a role that has a name, in place, or nil.
 func (m Members) Find(role trust.Role, name string) *Member {
 	members := m.Of(role)
@@ -27,7 +24,7 @@ func (m *Members) Remove(name string) {
 }
 
 // Explicit returns a copy in which nothing is implied by order, as it is in a founding
-// list: there the schedulers are numbered from 1, and the first caches are the witnesses.
+// list: there the schedulers are numbered from 1, and the first caches that fit are the witnesses.
 func (m Members) Explicit() Members {
 	m.Schedulers, m.Caches = slices.Clone(m.Schedulers), slices.Clone(m.Caches)
 	m.Witnesses, m.Retired = slices.Clone(m.Witnesses), slices.Clone(m.Retired)
@@ -37,7 +34,7 @@ func (m Members) Explicit() Members {
 	for i := range m.Schedulers {
 		m.Schedulers[i].ID = uint64(i) + 1
 	}
-	m.Witnesses = names(m.Caches[:min(MaxWitnesses, len(m.Caches))])
+	m.Witnesses = m.foundingWitnesses()
 	return m
 }
 
@@ -55,16 +52,6 @@ func (m Members) ReturnsTo(founding Members) bool {
 // Voters returns the schedulers that vote.
 func (m Members) Voters() []Member {
 	return slices.DeleteFunc(slices.Clone(m.Schedulers), func(member Member) bool { return !member.State.Votes() })
-}
-
-// SpareWitnesses returns the cache nodes that could be the next witness, if there is room for one.
-func (m Members) SpareWitnesses() (spares []string) {
-	for _, cache := range m.Caches {
-		if len(m.Witnesses) < MaxWitnesses && cache.State == Serving && !slices.Contains(m.Witnesses, cache.Name) {
-			spares = append(spares, cache.Name)
-		}
-	}
-	return spares
 }
 
 // Next returns the revision that follows from an edit of the schedulers and caches, or m itself if
@@ -96,7 +83,9 @@ func (m Members) Next(edit func(*Members) error) (Members, error) {
 	}
 	next.Retired = slices.Concat(last.Retired, gone)
 	next.Witnesses = without(next.Witnesses, gone)
-	if slices.Equal(next.Schedulers, last.Schedulers) && slices.Equal(next.Caches, last.Caches) && slices.Equal(next.Witnesses, last.Witnesses) {
+	next.Spread = next.Spread && next.keepsZones(last)
+	if slices.Equal(next.Schedulers, last.Schedulers) && slices.Equal(next.Caches, last.Caches) &&
+		slices.Equal(next.Witnesses, last.Witnesses) && next.Spread == last.Spread {
 		return m, nil
 	}
 	next.Revision = last.Revision + 1
@@ -119,6 +108,8 @@ func (m Members) validateRevision() error {
 	switch {
 	case len(m.Voters()) == 0:
 		return badSetting("schedulers", errors.New("a cluster needs at least one that votes"))
+	case m.Spread && (m.Revision == 0 || !m.Zoned()):
+		return badSetting("spread", errors.New("only the cluster sets it, once its cache nodes are in enough zones"))
 	case len(m.Witnesses) == 0 || len(without(m.Witnesses, names(m.Caches))) > 0:
 		return badSetting("witnesses", errors.New("a cluster needs at least one, and each must be a cache node"))
 	}

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"errors"
 	"io/fs"
 	"log/slog"
@@ -26,6 +27,7 @@ type storedRoster struct {
 // so a member can be moved, or be reached by another route, by editing files.
 type Roster struct {
 	configured Members
+	self       Member // the name and zone in a node's file
 	keeper     Keeper[storedRoster]
 	taking     sync.Mutex // for writers, so that readers need not wait for the disk
 
@@ -42,6 +44,7 @@ func NewRoster(configured Members) *Roster {
 // OpenRoster returns a node's roster, which is kept in its directory.
 func OpenRoster(config *NodeConfig) *Roster {
 	r := NewRoster(config.Members)
+	r.self = Member{Name: config.Name, Zone: config.Zone}
 	r.Recall(config.Dir)
 	r.keeper.Path = filepath.Join(config.Dir, RosterFile)
 	return r
@@ -72,6 +75,9 @@ func (r *Roster) Members() Members {
 	members, _ := r.Current()
 	return members
 }
+
+// Zone returns the zone of this process, or "".
+func (r *Roster) Zone() string { return cmp.Or(r.Members().Member(r.self.Name), &r.self).Zone }
 
 // Learn takes a list, if it is newer.
 func (r *Roster) Learn(members Members) { r.take(members, false) }

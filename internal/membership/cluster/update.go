@@ -76,6 +76,9 @@ func update[T any](path, authority string, members Members, parts func(*T) (auth
 		roster := NewRoster(*list)
 		roster.Learn(members)
 		*list = roster.Members()
+		if node, ok := any(file).(*NodeConfig); ok {
+			node.SetMembers(*list)
+		}
 		return nil
 	})
 	if errors.Is(err, errCurrent) {

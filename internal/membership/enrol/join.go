@@ -34,12 +34,12 @@ type Admission struct {
 	secrets    *wire.SchedulerSecrets
 }
 
-// Join exchanges a token, under whose credential ask must call. A new scheduler or cache node gives its address.
-func Join(ctx context.Context, ask Asker, token *Token, address string) (*Admission, error) {
+// Join exchanges a token, under whose credential ask must call. A new scheduler or cache node gives its address and zone.
+func Join(ctx context.Context, ask Asker, token *Token, address, zone string) (*Admission, error) {
 	key := trust.NewKey()
 	var signed *wire.Signed
 	err := ask(ctx, func(ctx context.Context, leader wire.CredentialsClient) (err error) {
-		signed, err = leader.Join(ctx, &wire.JoinRequest{Key: key.Public(), Address: address})
+		signed, err = leader.Join(ctx, &wire.JoinRequest{Key: key.Public(), Address: address, Zone: zone})
 		return err
 	})
 	if err != nil {

@@ -1,0 +1,89 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	config "github.com/quarrylabs/quarry/internal/membership/cluster"
+)
+
+func TestStormsOfZones(t *testing.T) { runStorms(t, *seedCount/2, zoneStorm) }
+
+func inZones(t *testing.T, caches int, script func(c *cluster)) {
+	t.Helper()
+	t.Parallel()
+	s := usual
+	s.caches, s.zones = caches, zoneCount
+	play(t, 1, s, func(c *cluster) {
+		c.complete(spread)
+		script(c)
+	})
+}
+
+func (c *cluster) setDisks(state diskState, indexes ...int) {
+	for _, i := range indexes {
+		c.caches[i].setDisk(state)
+	}
+}
+
+// The nodes go one after the other, while the rest of their zone is still dead, and with no force.
+func TestALostZoneIsRemoved(t *testing.T) {
+	inZones(t, 9, func(c *cluster) {
+		c.expect(c.order(c.workload.generators("first")[0], false), succeeded)
+		for _, each := range c.zone("zone-1") {
+			each.lose(emptied)
+		}
+		c.expect(c.order(c.workload.generators("second")[0], false), succeeded)
+		for _, name := range []string{"cache-1", "cache-4", "cache-7"} {
+			c.complete(setCacheState(name, config.Leaving), removeCache(name))
+		}
+		c.demand(!c.members().Spread, "two zones pass for three")
+		c.expect(c.order(c.workload.generators("third")[0], false), succeeded)
+	})
+}
+
+// All blobs are on cache-1 and cache-4 alone, which come to be in one zone. The others have no room for a while.
+func TestContentIsNotSpreadUntilItIsInTwoZones(t *testing.T) {
+	t.Parallel()
+	s := usual
+	s.caches = 6
+	play(t, 1, s, func(c *cluster) {
+		c.setDisks(full, 1, 2, 4, 5)
+		c.expect(c.order(c.workload.around(c.workload.dice, source), false), succeeded)
+		done := c.operate(setZones(slices.Repeat(zoneNames, 2)), spread)
+		c.wait(20 * time.Second)
+		c.demand(!c.members().Spread, "the content counts as spread")
+		c.calm()
+		c.await("the spread", time.Minute, done)
+	})
+}
+
+// Only zone-1 and cache-2 have room. When cache-2 comes back empty, the two copies in zone-1 are not enough for it.
+func TestAWipedStandInTakesBackWhatOneZoneHasTwice(t *testing.T) {
+	inZones(t, 9, func(c *cluster) {
+		c.setDisks(full, 2, 3, 4, 5, 6, 7, 8)
+		c.expect(c.order(c.workload.generators("first")[0], false), succeeded)
+		c.setDisks(healthy, 3, 6)
+		c.wait(5 * time.Second)
+		c.caches[1].loseDisk(true)
+		c.caches[1].start()
+		c.await("cache-2 to be synced", time.Minute, func() bool { return !c.caches[1].lost })
+	})
+}
+
+// The first five nodes, which were the witnesses, are in two zones.
+func TestWitnessesMoveIntoEveryZone(t *testing.T) {
+	t.Parallel()
+	s := usual
+	s.caches = 9
+	play(t, 1, s, func(c *cluster) {
+		c.complete(setZones(slices.Sorted(slices.Values(slices.Repeat(zoneNames, 3)))), spread)
+		c.await("the witnesses to move", time.Minute, func() bool { return c.members().Bearing().Zone })
+		c.wait(5 * time.Second)
+		for _, each := range c.zone("zone-1") {
+			each.lose(emptied)
+		}
+		c.expect(c.order(c.workload.generators("first")[0], false), succeeded)
+	})
+}
