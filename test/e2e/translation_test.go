@@ -157,15 +157,19 @@ func TestTranslationHandsOnMoreThanBytes(t *testing.T) {
 		"edge's time in a compile":     {files: stamped, edges: chain("touch -d @1200000000 ../a.c") + compile},
 		"generator's copy of a header": {files: twins, configure: "cp p/a.h p/build", edges: chain(":") + compile},
 		"edge's copy of a header":      {files: twins, edges: chain("cp ../*.h .") + compile},
-		"mode of an unnamed source":    {files: names{"p/keys/a": ""}, edges: chain("chmod 600 ../keys/*", "stat -c %a ../keys/* >mode")},
-		"time of an unnamed source":    {files: names{"p/a": ""}, edges: chain("touch -d @1200000000 ../?", "stat -c %Y ../? >time")},
+		"edge's renamed copy of a header": {
+			files: names{"p/a.h": twins["p/a.h"], "p/a.c": strings.Replace(twins["p/a.c"], "<a.h>", "<b.h>", 1)},
+			edges: chain("cat ../*.h >b.h") + compile,
+		},
+		"mode of an unnamed source": {files: names{"p/keys/a": ""}, edges: chain("chmod 600 ../keys/*", "stat -c %a ../keys/* >mode")},
+		"time of an unnamed source": {files: names{"p/a": ""}, edges: chain("touch -d @1200000000 ../?", "stat -c %Y ../? >time")},
 		"recent date": {
 			configure: fmt.Sprint("touch -d @", time.Now().Add(-time.Hour).Unix(), " p/f"), edges: chain("stat -c %Y ../f >time"),
 		},
 		"dated directory and link": {edges: chain("mkdir d; touch d/f; ln -s f d/l; touch -hd @1200000000 d/f d/l d", "stat -c %Y d d/l >time")},
 		"dated directory of a compile": {
 			files: names{"p/a.c": ""}, edges: "build a: stamp\n  c = mkdir -p d; chmod 750 d; touch -d @77 d\nbuild d/a.o: sh a\n  c = cc -c ../a.c -o d/a.o\n" +
-				"build seen: sh d/a.o\n  c = find d -newer ../a.c -printf '%p %m\\n' >seen",
+				"build seen: sh d/a.o\n  c = find d -newermt 2001-01-01 -printf '%p %m\\n' >seen",
 		},
 		"mode of an output":       {configure: "touch p/build/a; chmod 600 p/build/a", edges: "build a: sh\n  c = touch a\nbuild b: sh a\n  c = stat -c %a a >b"},
 		"link to an earlier file": {edges: chain("echo 1 >a", "ln a b", "ln b c", "rm a; echo 1 >a", "echo 2 >>c")},
@@ -205,7 +209,13 @@ func TestTranslatedEdgesCompareTimes(t *testing.T) {
 	const epoch = "1577836800"
 	for name, c := range map[string]translated{
 		"with the system's": {edges: chain("touch a", "find /usr/bin/cc -newer a >newer")},
-		"with the epoch":    {env: names{"SOURCE_DATE_EPOCH": epoch}, edges: chain("touch a", clamp+"@"+epoch+" a")},
+		"with a date":       {edges: chain("touch a", clamp+"2020-01-01 a")},
+		"with a script's date": {
+			files: names{"p/fresh": "find a -newermt " + time.Now().Add(-time.Hour).UTC().Format("2006-01-02T15:04Z") + " >new"},
+			edges: chain("touch a", "sh ../fresh"),
+		},
+		"with the present": {edges: chain("touch a", "find a -mmin -60 >new")},
+		"with the epoch":   {env: names{"SOURCE_DATE_EPOCH": epoch}, edges: chain("touch a", clamp+"@"+epoch+" a")},
 		"with a dated file of an unordered edge": {
 			edges: "build a: sh\n  c = echo new >a\nbuild b: sh\n  c = echo old >b; touch -d @" + epoch + " b\n" +
 				"build c: stamp a b\n  c = cp -u a b",
@@ -230,13 +240,18 @@ func TestTranslatedFilesKeepTimesThatWereWrittenDown(t *testing.T) {
 	}
 	const build = "ninja -C n -f in.ninja"
 	for name, c := range map[string]translated{
-		"by tar":               {files: update, edges: chain("touch a", "touch b; tar cf a.tar a b", pause, "sh ../update")},
-		"by the generator":     {files: update, configure: "(cd p/build; touch a b; tar cf a.tar a b)", edges: chain(pause, "sh ../update")},
-		"before a change":      {files: update, edges: chain("touch a b", "tar cf a.tar a b", "sleep 2; echo 1 >b", "sh ../update")},
-		"in a form of its own": {edges: chain("touch a", "date -r a +%M.%S >time; sleep 6", "date -r a +%M.%S | cmp -s - time || touch new; rm time")},
-		"as a number":          {edges: chain("touch a", "stat -c %Y a >time; sleep 6", "stat -c %Y a | cmp -s - time || touch new; rm time")},
-		"as a date":            {edges: chain("touch a", "stat -c %y a >time", pause, "stat -c %y a | cmp -s - time || touch new; rm time")},
-		"by ninja":             {files: nested, edges: chain("cp ../a.c .", build, pause, build+"; rm n/.ninja_*")},
+		"by tar":           {files: update, edges: chain("touch a", "touch b; tar cf a.tar a b", pause, "sh ../update")},
+		"by the generator": {files: update, configure: "(cd p/build; touch a b; tar cf a.tar a b)", edges: chain(pause, "sh ../update")},
+		"before a change":  {files: update, edges: chain("touch a b", "tar cf a.tar a b", "sleep 2; echo 1 >b", "sh ../update")},
+		"before a change of a new file": {
+			files: update, edges: chain("touch a b; tar cf a.tar a b", "sleep 2; echo 1 >b", "touch c", "sh ../update"),
+		},
+		"by ninja, before a change": {
+			files: nested, edges: chain("cp ../a.c .; "+build, "sleep 1; echo 'int b;' >a.c", build+"; rm n/.ninja_*"),
+		},
+		"as a number": {edges: chain("touch a", "stat -c %Y a >time; sleep 6", "stat -c %Y a | cmp -s - time || touch new; rm time")},
+		"as a date":   {edges: chain("touch a; stat -c %y a >time", pause, "stat -c %y a | cmp -s - time || touch new; rm time")},
+		"by ninja":    {files: nested, edges: chain("cp ../a.c .", build, pause, build+"; rm n/.ninja_*")},
 	} {
 		t.Run(name, c.check)
 	}
@@ -256,7 +271,7 @@ func TestTranslationHandsOnLinksAndSettings(t *testing.T) {
 		"link in place of its like":  {edges: chain("echo 1 | tee a >b", "ln -f a b", "echo 2 >>a")},
 		"dot directory in the home":  {files: names{"p/add": "mkdir -p ~/.tool; echo 1 >>~/.tool/sum; cp ~/.tool/sum .\n"}, edges: chain("sh ../add", "sh ../add")},
 		"generator's limits":         {configure: "ulimit -s 4321; ulimit -S -f 4000000", edges: chain("(ulimit -s; ulimit -Hs; ulimit -f; ulimit -Hf) >limits")},
-		"low limits":                 {configure: "ulimit -n 321", edges: chain("grep files /proc/self/limits >limits")},
+		"low limits":                 {configure: "ulimit -n 321; ulimit -S -u 4000 || ulimit -S -p 4000", edges: chain("grep -e files -e proc /proc/self/limits >limits")},
 		"higher limit on open files": {configure: "ulimit -n 4096", edges: chain("ulimit -n >limit")},
 		"both limits on open files":  {configure: "ulimit -n 2000; ulimit -S -n 1000", edges: chain("(ulimit -n; ulimit -Hn) >limits")},
 		"soft limit on open files":   {configure: "ulimit -S -n 4094", edges: chain("(ulimit -n; ulimit -Hn) >limits")},
@@ -279,12 +294,8 @@ func TestTranslationRunsEdgesTogether(t *testing.T) {
 		"build dd: sh\n  c = printf 'ninja_dyndep_version = 1\\nbuild user: dyndep | a.mod\\n' >dd\n"
 	for name, c := range map[string]translated{
 		"order of one edge's times": {edges: chain("echo old >out; sleep .1; echo new >in", "cp -u in out")},
-		"noted time of a new file": {
-			edges: chain("touch a; stat -c %y a >time", "sleep 2", "stat -c %y a | cmp -s - time || touch new; rm time"),
-		},
-		"date": {
-			edges:   chain("touch a", "tar cf a.tar --clamp-mtime --mtime=2020-01-01 a"),
-			failure: "it compares the times of files with a date",
+		"time noted in a form of its own": {
+			edges: chain("touch a", "date -r a +%M.%S >time; sleep 2", "date -r a +%M.%S | cmp -s - time || touch new; rm time"),
 		},
 		"updated archive": {
 			edges:   chain("touch a; tar cf a.tar a", "sleep 1.1; echo 1 >a", "tar uf a.tar a; tar tf a.tar >list; rm a.tar"),
@@ -456,10 +467,17 @@ func TestTranslationsRepeat(t *testing.T) {
 	})
 	t.Run("archive", func(t *testing.T) {
 		w := onShared(t)
-		translated{edges: chain("echo 1 >a") + "build a.tgz: sh sx\n  c = tar czf a.tgz a\nbuild sum: sh a.tgz\n  c = mkdir d; tar xf a.tgz -C d"}.write(t, w)
+		translated{edges: chain("echo 1 >a") + "build a.tgz: sh sx\n  c = tar czf a.tgz a\nbuild sum: sh a.tgz\n  c = sha256sum a.tgz >sum"}.write(t, w)
 		w.Build("build.json^quarry")
 		time.Sleep(time.Second) // so that the clock's times would differ
 		w.Build("build.json^quarry", "--check")
+	})
+	t.Run("time noted in a form of its own", func(t *testing.T) {
+		w := onShared(t)
+		translated{edges: chain("touch a", "date -r a +%M.%S >time")}.write(t, w)
+		w.Build("build.json^quarry")
+		time.Sleep(time.Second)
+		equal(t, "step", w.BuildFails("nondeterministic", "build.json^quarry", "--check").Failure.Step, "sxx")
 	})
 	t.Run("time that it was given", func(t *testing.T) {
 		w := onShared(t)
@@ -480,7 +498,7 @@ func TestTranslationsRepeat(t *testing.T) {
 func TestTranslatedMesonProjectRepeats(t *testing.T) {
 	testkit.Need(t, "/usr/bin/meson")
 	w := onShared(t)
-	translated{configure: "PYTHONHASHSEED=0 meson setup p/build p", output: "app", files: names{
+	translated{configure: "meson setup p/build p", output: "app", files: names{
 		"p/main.c": "#include \"made.h\"\nint main(void) { return 0; }\n",
 		"p/meson.build": "project('p', 'c')\n" +
 			"made = custom_target(output: 'made.h', command: ['sh', '-c', 'echo \"int $A$B;\"'], capture: true,\n" +

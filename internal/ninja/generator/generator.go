@@ -91,6 +91,7 @@ func Translate(p Project) (x *Translation, err error) {
 			return nil, err
 		}
 	}
+	x.markPackers()
 	return x, nil
 }
 
@@ -221,13 +222,10 @@ func (x *Translation) filesOf(edge *manifest.Edge) (files []string) {
 	return files
 }
 
-var (
-	tarUpdates = regexp.MustCompile(
-		`(^|[\s;&|(/])tar\s+(-?[afhjJvz]*u[afhjJvz]*|([^;&|]*\s)?(-[ahjJvz]*u[afhjJvz]*|--update))\s`)
-	comparesDate = regexp.MustCompile(`\s(--clamp-mtime|--newer(-mtime)?|--after-date|-newer[aBcm]t)[\s=]`)
-)
+var tarUpdates = regexp.MustCompile(
+	`(^|[\s;&|(/])tar\s+(-?[afhjJvz]*u[afhjJvz]*|([^;&|]*\s)?(-[ahjJvz]*u[afhjJvz]*|--update))\s`)
 
-// check returns why no step can run an edge. Of all that ticks cannot serve, only a command's own flags show here.
+// check returns why no step can run an edge.
 func (x *Translation) check(edge *manifest.Edge, together bool) error {
 	if !utf8.ValidString(edge.Name()) {
 		return errors.New("its name " + notUTF8)
@@ -246,8 +244,6 @@ func (x *Translation) check(edge *manifest.Edge, together bool) error {
 				output.Path)
 		}
 	}
-	epoch := x.env["SOURCE_DATE_EPOCH"]
-	hasEpoch := epoch != "" && (strings.Contains(text, "SOURCE_DATE_EPOCH") || strings.Contains(text, "@"+epoch))
 	switch {
 	case !utf8.ValidString(strings.Join(append(files, text, edge.Rspfile(), edge.RspfileContent(), edge.Depfile()), " ")):
 		return errors.New("its command or a path of its outputs " + notUTF8)
@@ -259,9 +255,6 @@ func (x *Translation) check(edge *manifest.Edge, together bool) error {
 		return errors.New("it is in the console pool; leave it out of the targets, or name it with --together")
 	case tarUpdates.MatchString(text):
 		return errors.New("it updates an archive by the times of files; with those that write them, " + offline.RunTogether)
-	case comparesDate.MatchString(text) && !hasEpoch:
-		return errors.New("it compares the times of files with a date; take that from $SOURCE_DATE_EPOCH, " +
-			"or with those that write the files, " + offline.RunTogether)
 	}
 	return nil
 }

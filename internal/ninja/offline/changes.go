@@ -25,8 +25,10 @@ type Change struct {
 	Removed bool        `json:",omitempty"`
 	Mode    fs.FileMode `json:",omitempty"`
 	// Time is a date that was chosen, and Tick one that was kept or copied from an earlier edge's file. With neither, it is the clock's.
-	Time       *int64     `json:",omitempty"`
-	Tick       int64      `json:",omitempty"`
+	Time *int64 `json:",omitempty"`
+	Tick int64  `json:",omitempty"`
+	// Clock is the time that the file really had, if that may have been written down: see noted.go.
+	Clock      int64      `json:",omitempty"`
 	Attributes attributes `json:",omitempty"`
 	Sparse     bool       `json:",omitempty"`
 	// Inode is the same for files that are hard links to each other.

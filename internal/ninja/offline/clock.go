@@ -1,10 +1,11 @@
 package offline
 
-// This file gives times to the files that got theirs from the clock. What a step leaves must be the same in each run,
-// so those have ticks, which count the edges before them. Ticks start at the latest date that the build knows.
-// So a file is newer than the sources, than each such date that has passed, and than the files of its edge's ancestors.
+// This file gives times to the files that got theirs from the clock. Notes must be the same in each run, so
+// they have ticks, which only order the edges. A step turns those into the last moments before its command.
 
 import (
+	"cmp"
+	"fmt"
 	"os"
 	"strconv"
 	"time"
@@ -15,8 +16,8 @@ import (
 // tick parts an edge's files from those before them, also for tools that compare whole seconds.
 const tick = int64(time.Second)
 
-// slack allows for the coarser clock from which files get their times.
-const slack = 2 * tick
+// maxSkew is how long an edge waits for its clock to reach that of an earlier one.
+const maxSkew = time.Minute
 
 const stagedTime = blobs.FixedTime * int64(time.Second)
 
@@ -27,43 +28,55 @@ type clock struct {
 	began int64 // when the command did
 }
 
-// awaitClock returns once all ticks have passed. It waits only if the build names a date of the last moments.
-func (h history) awaitClock() clock {
-	c, now := clock{start: stagedTime}, time.Now().UnixNano()
-	follow := func(date int64) {
-		if date <= now {
+// fixedClock has the same times in each run.
+func (h history) fixedClock() clock {
+	c := clock{start: stagedTime, began: time.Now().UnixNano()}
+	for _, change := range h {
+		c.last = max(c.last, change.Tick)
+	}
+	return c
+}
+
+// recentClock has times after all dates that have passed, such as those of the system's files. If the build names a date of the last moments, it waits.
+func (h history) recentClock() (clock, error) {
+	c := h.fixedClock()
+	length := (c.last/tick + 2) * tick
+	c.start = c.began/tick*tick - length
+	await := func(date int64) {
+		if date <= c.began {
 			c.start = max(c.start, date/tick*tick)
 		}
 	}
 	for _, change := range h {
-		if c.last = max(c.last, change.Tick); change.Time != nil {
-			follow(*change.Time)
+		if change.Time != nil {
+			await(*change.Time)
+		} else if ahead := time.Duration(change.Clock - c.began); ahead > maxSkew {
+			return c, fmt.Errorf("an earlier edge ran on a builder whose clock is %s ahead of this one's", ahead.Round(time.Second))
+		} else if change.Clock != 0 { // so that the next tick is later
+			c.start = max(c.start, (change.Clock-change.Tick)/tick*tick)
 		}
 	}
-	if programs, err := os.Stat("/usr/bin"); err == nil { // a nested make compares its objects with the system's headers
-		follow(programs.ModTime().UnixNano())
-	}
 	if epoch, err := strconv.ParseInt(os.Getenv("SOURCE_DATE_EPOCH"), 10, 33); err == nil {
-		follow(epoch * tick)
+		await(epoch * tick)
 	}
-	time.Sleep(time.Duration(c.start + c.last + slack - now))
+	time.Sleep(time.Duration(c.start + length - c.began))
 	c.began = time.Now().UnixNano()
-	return c
+	return c, nil
 }
 
 func (c clock) timeOf(change Change) int64 {
 	if change.Time != nil {
 		return *change.Time
 	}
-	return c.start + change.Tick
+	return cmp.Or(change.Clock, c.start+change.Tick)
 }
 
-// read gives a change the time of its file: a tick that the command has kept or copied, a date that it has chosen, or
-// neither.
+// read gives a change the time of its file: a tick that the command has kept or copied, a date that it has chosen, or neither.
 func (c clock) read(change *Change, modified time.Time) {
+	const slack = 2 * time.Second // files get their times from a coarser clock
 	if since := modified.Sub(time.Unix(0, c.start)); since >= time.Duration(tick) && since <= time.Duration(c.last) {
 		change.Tick = int64(since)
-	} else if modified.Before(time.Unix(0, c.began-slack)) || time.Until(modified) > time.Duration(slack) {
+	} else if modified.Before(time.Unix(0, c.began).Add(-slack)) || time.Until(modified) > slack {
 		change.Time = new(modified.UnixNano())
 	}
 }

@@ -23,16 +23,15 @@ import (
 var printedTime = regexp.MustCompile(`"\w{3} \w{3} [ \d]\d \d\d:\d\d:\d\d \d{4}`)
 
 // noteTimes records among the parts the time of each changed file that a compile could notice.
-func (c clock) noteTimes(parts string, changes []Change, now survey) error {
+func noteTimes(parts string, changes []Change, now survey) error {
 	var twins twinFinder
 	for _, change := range changes {
 		if change.Removed || !change.Mode.IsRegular() {
 			continue
 		}
-		// A date just after an earlier one looks like a tick.
-		at, dated := stagedTime+tick, change.Time != nil || change.Tick != 0 && c.start != stagedTime
+		at, dated := stagedTime+tick, change.Time != nil
 		if dated {
-			at = c.timeOf(change)
+			at = *change.Time
 		}
 		isTwin, err := twins.has(change.Path, now)
 		if err != nil {
@@ -85,36 +84,37 @@ func mayPrintTime(arguments []string) bool {
 
 // A twinFinder finds headers with #pragma once, or its _Pragma, that equal another. GCC takes two such for one if their times are equal too.
 type twinFinder struct {
-	byName map[string][]Path
-	bySize map[int64][]Path // only those that have been asked about
+	bySize map[int64][]Path
 }
 
+// has asks about every file, since a copy may have any name. So an edge that writes such a header depends on them all.
 func (f *twinFinder) has(path Path, now survey) (bool, error) {
 	text, err := readSource(path)
 	if err != nil || !bytes.Contains(text, []byte("ragma")) || !bytes.Contains(text, []byte("once")) {
 		return false, ignoreClosed(err)
 	}
-	if f.byName == nil {
-		f.byName, f.bySize = map[string][]Path{}, map[int64][]Path{}
+	if f.bySize == nil {
+		f.bySize = map[int64][]Path{}
 		for other, seen := range now {
-			if name := filepath.Base(string(other)); seen.kind.IsRegular() && seen.info == nil {
-				f.byName[name] = append(f.byName[name], other)
-			} else if seen.kind.IsRegular() {
-				f.bySize[seen.info.Size()] = append(f.bySize[seen.info.Size()], other)
+			if !seen.kind.IsRegular() {
+				continue
 			}
+			info, err := os.Lstat(string(other))
+			if err != nil {
+				return false, err
+			}
+			f.bySize[info.Size()] = append(f.bySize[info.Size()], other)
 		}
 	}
-	found := false
-	for _, others := range [][]Path{f.bySize[int64(len(text))], f.byName[filepath.Base(string(path))]} {
-		for _, other := range others {
-			if other != path && !found && err == nil {
-				var twin []byte
-				twin, err = os.ReadFile(string(other))
-				found, err = bytes.Equal(twin, text), ignoreClosed(err)
-			}
+	for _, other := range f.bySize[int64(len(text))] {
+		if other == path {
+			continue
+		}
+		if twin, err := os.ReadFile(string(other)); ignoreClosed(err) != nil || bytes.Equal(twin, text) {
+			return err == nil, err
 		}
 	}
-	return found, err
+	return false, nil
 }
 
 // readSource returns nothing for a file that begins as no text does.

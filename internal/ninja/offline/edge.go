@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strings"
 	"syscall"
+	"time"
 
 	"github.com/quarrylabs/quarry/internal/step"
 )
@@ -61,6 +62,8 @@ type Run struct {
 	Timeless bool `json:",omitempty"`
 	// Compiles says that the command gives a compiler a source.
 	Compiles bool `json:",omitempty"`
+	// Packs gives the files of earlier edges the same times in each run, so that an archive of them repeats.
+	Packs bool `json:",omitempty"`
 	// Limits are commands of the shell that set the generator's.
 	Limits []string `json:",omitempty"`
 }
@@ -156,10 +159,14 @@ func (r Run) executeAndNote(command []string) error {
 	ofBuild := func(path Path) bool {
 		return past[path].Path != "" || step.Within(string(path), dir) || named[filepath.Base(string(path))]
 	}
-	now := turn{author: r.Name, past: past, clock: past.awaitClock()}
+	now := turn{author: r.Name, past: past, clock: past.fixedClock()}
 	times := &now.clock
 	if r.Timeless {
 		times = nil
+	} else if !r.Packs {
+		if now.clock, err = past.recentClock(); err != nil {
+			return err
+		}
 	}
 	if err := errors.Join(plan.removeOwn(step.DefaultDir), past.replay(times)); err != nil {
 		return err
@@ -204,7 +211,10 @@ func (r Run) executeAndNote(command []string) error {
 	inTemp = slices.DeleteFunc(inTemp, func(entry string) bool {
 		return !slices.ContainsFunc(changes, func(change Change) bool { return step.Within(string(change.Path), entry) })
 	})
-	text, _ := json.Marshal(changes) // they have no field that can fail
-	return errors.Join(
-		keepTemp(PartsDir, inTemp), now.clock.noteTimes(PartsDir, changes, after), writePart(notesDir, r.Name, text))
+	noted := notes{Changes: changes}
+	if !r.Timeless && !r.Packs && keepClock(changes, time.Unix(0, now.clock.start), command) {
+		noted.Start = now.clock.start
+	}
+	text, _ := json.Marshal(noted) // they have no field that can fail
+	return errors.Join(keepTemp(PartsDir, inTemp), noteTimes(PartsDir, changes, after), writePart(notesDir, r.Name, text))
 }

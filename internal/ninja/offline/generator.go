@@ -62,6 +62,8 @@ func Settle() error {
 			err = errors.Join(os.Truncate(name, 0), os.Chtimes(name, time.Time{}, seen.info.ModTime()))
 		case unrepeatable.MatchString(name) || seen.kind.IsDir() && unrepeatable.MatchString(name+"/"):
 			err = os.RemoveAll(name)
+		case pickledCommand.MatchString(name):
+			err = sortPickledNames(name)
 		}
 		if err != nil {
 			return err
@@ -90,14 +92,14 @@ func (p *Plan) NoteGenerator(parts string) error {
 			staged[path] = sight{kind: seen.kind}
 		}
 	}
-	own := clock{start: stagedTime, began: began.UnixNano()}
-	if p.Generator, err = found.since(turn{before: staged, clock: own}); err != nil {
+	if p.Generator, err = found.since(turn{before: staged, clock: clock{began: began.UnixNano()}}); err != nil {
 		return err
 	}
-	if lookAt(caches) != nil { // it may be empty, and $TMPDIR
+	keepClock(p.Generator, began.Add(-time.Second), nil) // an archive has whole seconds
+	if lookAt(caches) != nil {                           // it may be empty, and $TMPDIR
 		err = os.MkdirAll(filepath.Join(parts, caches), 0o777)
 	}
-	return errors.Join(err, keepTemp(parts, inTemp), own.noteTimes(parts, p.Generator, found))
+	return errors.Join(err, keepTemp(parts, inTemp), noteTimes(parts, p.Generator, found))
 }
 
 // stepBegan returns when the first process of this step started.

@@ -69,26 +69,44 @@ func remove(paths []string) error {
 // A history is the last change of each path. In place of the clock's time, an edge's files have a tick that is later than all before it.
 type history map[Path]Change
 
+// notes are what an edge tells those after it.
+type notes struct {
+	Changes []Change
+	// Start is that of its clock, if it has written times down. The files that it found must then keep theirs.
+	Start int64 `json:",omitempty"`
+}
+
 // historyOf gathers the changes of the generator and of an edge's ancestors.
 func (p *Plan) historyOf(edge int) (history, error) {
+	ancestors, noted, first := p.ancestors(edge), make([]notes, edge), int64(0)
+	for i, needed := range ancestors {
+		if needed {
+			var err error
+			if noted[i], err = p.notesOf(i, PartsDir); err != nil {
+				return nil, err
+			}
+		}
+	}
+	for i := range slices.Backward(noted) {
+		for _, need := range p.Edges[i].Needs {
+			noted[need].Start = earlier(noted[need].Start, noted[i].Start)
+		}
+		first = earlier(first, noted[i].Start)
+	}
 	h, rivals, clocks := history{}, newWriters(p), make([]int64, edge)
-	start := h.add(p.Generator, 0, "")
-	for i, needed := range p.ancestors(edge) {
+	start := h.add(notes{p.Generator, first}, 0, "")
+	for i, needed := range ancestors {
 		if !needed {
 			continue
 		}
-		noted, err := p.notesOf(i, PartsDir)
-		if err == nil {
-			err = rivals.add(i, actsOf(noted))
-		}
-		if err != nil {
+		if err := rivals.add(i, actsOf(noted[i].Changes)); err != nil {
 			return nil, err
 		}
 		clock := start
 		for _, need := range p.Edges[i].Needs {
 			clock = max(clock, clocks[need])
 		}
-		clocks[i] = h.add(noted, clock, p.Edges[i].Name)
+		clocks[i] = h.add(noted[i], clock, p.Edges[i].Name)
 		for _, output := range p.Edges[i].Outputs {
 			h.dateParent(h[Path(output)])
 		}
@@ -96,27 +114,32 @@ func (p *Plan) historyOf(edge int) (history, error) {
 	return h, nil
 }
 
-// notesOf returns what an edge tells those after it.
-func (p *Plan) notesOf(edge int, parts string) (noted []Change, err error) {
+// earlier takes 0 for no time.
+func earlier(a, b int64) int64 { return min(cmp.Or(a, b), cmp.Or(b, a)) }
+
+func (p *Plan) notesOf(edge int, parts string) (noted notes, err error) {
 	e := &p.Edges[edge]
 	if !e.Plain && !e.Phony {
 		err = readJSON(filepath.Join(parts, notesDir, Key(e.Name)), &noted)
 		return noted, err
 	}
 	for _, output := range e.Outputs {
-		noted = append(noted, Change{Path: Path(output)})
+		noted.Changes = append(noted.Changes, Change{Path: Path(output)})
 	}
 	return noted, nil
 }
 
 // add returns the tick that it has given to changes, which come after another.
-func (h history) add(noted []Change, after int64, author string) int64 {
-	if len(noted) > 0 {
+func (h history) add(noted notes, after int64, author string) int64 {
+	if len(noted.Changes) > 0 {
 		after += tick
 	}
-	for _, change := range noted {
+	for _, change := range noted.Changes {
 		if change.author = author; change.Time == nil && change.Tick == 0 {
 			change.Tick = after
+		}
+		if noted.Start != 0 && change.Clock == 0 {
+			change.Clock = noted.Start + change.Tick
 		}
 		if was := h[change.Path]; change.KeepsMode && was.Mode.Type() == change.Mode.Type() {
 			change.Mode = cmp.Or(was.Mode, change.Mode)
@@ -134,7 +157,7 @@ func (h history) dateParent(made Change) {
 		dir = Change{Path: path, Mode: fs.ModeDir | 0o755}
 	}
 	if dir.Mode.IsDir() && (dir.Time != nil || dir.Tick < made.Tick) {
-		dir.Time, dir.Tick = nil, made.Tick
+		dir.Time, dir.Tick, dir.Clock = nil, made.Tick, made.Clock
 		h[path] = dir
 	}
 }

@@ -30,7 +30,7 @@ func makeResult() error {
 		if err != nil {
 			return err
 		}
-		acts := actsOf(noted)
+		acts := actsOf(noted.Changes)
 		if err := addLayer(acts, filepath.Join(step.DefaultDir, LayersDir, Key(edge.Name), BuildMount)); err != nil {
 			return err
 		}

@@ -1,0 +1,132 @@
+package offline
+
+// This file keeps the real times of files once an edge has written them down for later, as tar, ninja and stat do.
+// Such an edge does not repeat in any case, so its notes may hold the clock. Real times are what ninja's edges find, so
+// a time that is seen here by mistake changes no file: the step can only fail as nondeterministic.
+
+import (
+	"archive/tar"
+	"bufio"
+	"bytes"
+	"errors"
+	"io"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+	"unicode"
+
+	"github.com/quarrylabs/quarry/internal/step"
+)
+
+// keepClock gives the changes their real times, and returns true, if one of them has noted a time after a moment.
+func keepClock(changes []Change, moment time.Time, command []string) bool {
+	if !slices.ContainsFunc(changes, func(change Change) bool {
+		return !change.Removed && change.Mode.IsRegular() && notesTimes(string(change.Path), moment)
+	}) && !printsTimes(changes, moment, command) {
+		return false
+	}
+	for i := range changes {
+		if info := lookAt(string(changes[i].Path)); info != nil && changes[i].Time == nil {
+			changes[i].Clock = info.ModTime().UnixNano()
+		}
+	}
+	return true
+}
+
+// notesTimes reports whether a file is a log of ninja's with an entry, or an archive with a member from between a moment and now.
+func notesTimes(path string, moment time.Time) bool {
+	if filepath.Base(path) == ".ninja_log" {
+		log, _ := os.ReadFile(path) // what cannot be read here tells no later edge anything
+		return bytes.ContainsRune(log, '\t')
+	}
+	file, err := os.Open(path)
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	for archive := tar.NewReader(file); ; {
+		member, err := archive.Next()
+		if err != nil {
+			return false
+		} else if member.ModTime.After(moment) && member.ModTime.Before(time.Now()) {
+			return true
+		}
+	}
+}
+
+// printsTimes reports whether a changed text has a second from between a moment and now, as a number or as an ISO date.
+// One that the step was given, such as the time of a submission, does not count: that edge may repeat.
+func printsTimes(changes []Change, moment time.Time, command []string) bool {
+	const stem = 7 // of each spelling; it changes every 1,000 seconds at most
+	spellings, stems := map[string]bool{}, map[string]int{}
+	for second := moment.Unix() + 1; second <= time.Now().Unix(); second++ {
+		at := time.Unix(second, 0)
+		for _, text := range []string{strconv.FormatInt(second, 10), at.Format(time.DateTime), at.Format("2006-01-02T15:04:05")} {
+			spellings[text], stems[text[:stem]] = true, len(text)
+		}
+	}
+	changed, printed := map[Path]bool{}, map[string]bool{}
+	for _, change := range changes {
+		if changed[change.Path] = change.Time == nil; change.Removed || !change.Mode.IsRegular() || change.Time != nil {
+			continue
+		}
+		_ = scanText(string(change.Path), func(text []byte) { // what cannot be read here tells no later edge anything
+			for start, length := range stems {
+				for at := 0; ; at++ {
+					skip := bytes.Index(text[at:], []byte(start))
+					if at += skip; skip < 0 || at+length > len(text) {
+						break
+					}
+					if word := string(text[at : at+length]); spellings[word] && (at == 0 || !unicode.IsDigit(rune(text[at-1]))) {
+						printed[word] = true
+					}
+				}
+			}
+		})
+	}
+	return !areGiven(slices.Collect(maps.Keys(printed)), command, changed)
+}
+
+// areGiven reports whether each word is in a command, a variable, or a text that has not changed.
+func areGiven(words, command []string, changed map[Path]bool) bool {
+	strike := func(text []byte) {
+		words = slices.DeleteFunc(words, func(word string) bool { return bytes.Contains(text, []byte(word)) })
+	}
+	strike([]byte(strings.Join(slices.Concat(command, os.Environ()), "\n")))
+	_ = filepath.WalkDir(step.DefaultDir, func(name string, entry fs.DirEntry, err error) error { // it returns no error
+		if len(words) == 0 {
+			return fs.SkipAll
+		} else if err == nil && entry.Type().IsRegular() && !changed[Path(name)] {
+			_ = scanText(name, strike) // what cannot be read gives nothing
+		}
+		return nil
+	})
+	return len(words) == 0
+}
+
+// scanText visits a file in pieces that overlap, as far as it is text.
+func scanText(name string, visit func([]byte)) error {
+	file, err := os.Open(name)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	const window, overlap = 64 << 10, 512 // longer than any date
+	for reader := bufio.NewReaderSize(file, window); ; {
+		text, err := reader.Peek(window)
+		if bytes.IndexByte(text, 0) >= 0 {
+			return nil
+		}
+		if visit(text); errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		_, _ = reader.Discard(window - overlap) // it has these bytes
+	}
+}
