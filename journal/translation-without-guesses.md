@@ -4,6 +4,8 @@
 Times, names in `/tmp` and holes are not, so the translation guessed which of them mattered. It searched outputs for dates, the sources for names and for `__TIMESTAMP__`, and commands for archivers. Outside a step it parsed shell scripts.
 Each guess had been added for one report, and [five gaps](bugs/translation-gaps.md) were still open. Three of the searches read every source, which would keep a translation from being a hit after an edit.
 
+A second reading [brought back the clock's times](translation-clock-times.md), the sorting of pickles and a low `ulimit -u`. What follows on those is the first attempt.
+
 **The choice.** One rule for each kind of fact, a named failure where the rule is seen not to serve, and `--together` as the remedy for all.
 
 | deleted | in its place |
@@ -57,14 +59,11 @@ It runs with `-j1`, so that two writers of one file have one order. A flag names
 
 **Times.** `stat` returns a file's kind, size, blocks and times in one call, and nearly every program calls it on what it opens. So `cp -u a b` and `cmp -s a b || cp a b` ask the kernel for the same facts, and no observer can tell which used the time. Refusing both would refuse every nested `make`.
 Nor can the order of one edge's files be handed on. Two files that are written in a row share a tick of the kernel's clock in some runs, and a parallel edge has no order at all. An output that held it would not repeat: `--check` failed in 3 of 5 runs when that was tried.
-A noted time or a spelled date can have any encoding, so finding one is as hard as knowing what a program computes. An edge that notes the clock's time does not repeat, and `--check` names it.
-Two equal headers that the comparison above misses are one to GCC, as they are under ninja if both were written within a second. That too is a dependence on the clock.
+A noted time can have any encoding, so finding one is as hard as knowing what a program computes. An edge that notes the clock's time does not repeat, and `--check` names it.
 
 **Holes.** The count of blocks comes with the same `stat`. Linkers leave small holes, and which ones stay depends on the file system, so they can neither be refused nor noted.
 
 **`~/.cache`.** Whether a file there is a mere cache depends on what its reader would compute without it.
-
-**Limits.** A step inherits its builder's limit on processes, and cannot ask what that was. So it cannot tell one that the generator set, and noting it would give each builder another recipe. The same holds for a hard limit on open files of 524,288 or more.
 
 **Order.** An edge that uses the file of an edge that it does not depend on gets what one of ninja's own orders would give it.
 

@@ -287,6 +287,55 @@ func TestTranslationHandsOnLinksAndSettings(t *testing.T) {
 	}
 }
 
+func TestTranslationMissesNoSmallChange(t *testing.T) {
+	siblings := func(first, a, b string) string {
+		return chain(first) + "build a: stamp sx\n  c = " + a + "\nbuild b: stamp sx\n  c = " + b +
+			"\nbuild c: stamp a b\n  c = :"
+	}
+	const count = "n=$$(cat /tmp/n); echo $$((n+1)) >/tmp/n"
+	for name, c := range map[string]translated{
+		"mode 0": {edges: chain("echo 1 >a; chmod 0 a", "touch a", "stat -c %a a >mode; chmod 644 a")},
+		"same size and time in tmp": {
+			files: names{"p/a": "1", "p/b": "2"}, edges: chain("cp -p ../a /tmp/f", "cp -p ../b /tmp/f", "cp /tmp/f ."),
+		},
+		"unset variable":        {configure: "unset TMPDIR", edges: chain("echo $${TMPDIR-none} >seen")},
+		"two counters in tmp":   {edges: siblings("echo 0 >/tmp/n", count, count), failure: "both change /tmp/n"},
+		"two files in tmp":      {edges: siblings("mkdir /tmp/d; echo 0 >/tmp/d/f", "echo 1 >/tmp/d/a", "echo 1 >/tmp/d/b")},
+		"closed file in tmp":    {edges: chain("echo 1 >/tmp/f; chmod 200 /tmp/f"), failure: `hand on "/tmp/f"`},
+		"directory's two modes": {edges: siblings("mkdir d", "chmod g+w d", "chmod o+w d"), failure: "both change /build/p/build/d"},
+		"directory's one mode":  {edges: siblings("mkdir d", "chmod g+w d", "touch d/f")},
+		"archive with another name": {
+			files: names{"p/a.o": ""}, failure: "sx leaves /build/p/build/l.a with a mode or a link",
+			edges: chain("ar rc l.a; ln l.a k.a") + "build l.a: sh ../a.o sx\n  c = ar rc l.a ../a.o",
+		},
+		"generator after restat": {
+			configure: "touch p/build/a; echo old >p/build/b", failure: "ninja may skip it",
+			edges: "build a: sh\n  c = :\n  restat = 1\nbuild b: sh a\n  c = echo new >b\n  generator = 1",
+		},
+	} {
+		t.Run(name, c.check)
+	}
+}
+
+func TestTranslationGaps(t *testing.T) {
+	for name, c := range map[string]translated{
+		"imported copy of a header": {
+			files: names{"p/a.h": "1,\n", "p/a.c": "int a[] = {\n#import \"a.h\"\n#import <b.h>\n};\n"},
+			edges: chain("cp ../a.h b.h") + "build a.o: sh ../a.c || sx\n  c = cc -I. -c ../a.c -o a.o",
+		},
+		"mode of tmp":    {edges: chain("chmod 711 /tmp", "stat -c %a /tmp >mode")},
+		"time of access": {edges: chain("touch -a -d @1200000000 a", "stat -c %X a >time")},
+		"high limit on processes": {
+			configure: "ulimit -S -u 4096 || ulimit -S -p 4096", edges: chain("grep proc /proc/self/limits >limit"),
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			testkit.KnownBug(t, "translation-small-gaps", "the outputs differ from ninja's")
+			c.check(t)
+		})
+	}
+}
+
 // What steps cannot hand on is right in one step. Without that, it fails by name if it can be told.
 func TestTranslationRunsEdgesTogether(t *testing.T) {
 	const inCommon = "build a: stamp\n  c = echo 1 >>index\nbuild b: stamp\n  c = echo 1 >>index\n"
@@ -326,8 +375,10 @@ func TestTranslationRunsEdgesTogether(t *testing.T) {
 	logged := chain("echo 1 >>log; echo 1 >a; chmod 600 a", "echo 2 >>log; echo old >out; sleep .1; echo new >in",
 		"echo 3 >>log; rm a", "echo 4 >>log; cp -u in out", "echo 5 >>log; ls >list")
 	for name, c := range map[string]translated{
-		"with what lies between": {edges: logged, flags: "--together sxx,sxxxx"},
-		"by a target":            {edges: inCommon + "build both: phony a b", flags: "--together both"},
+		"with what lies between":           {edges: logged, flags: "--together sxx,sxxxx"},
+		"by a target":                      {edges: inCommon + "build both: phony a b", flags: "--together both"},
+		"by an alias that no target needs": {edges: inCommon + "build both: phony a b\ndefault a b", flags: "--together both"},
+		"in the manifest's order":          {edges: inCommon + "build c: stamp\n  c = echo 2 >>index\ndefault c b a", flags: "--together '*'"},
 		"by a directory": {
 			edges: strings.ReplaceAll(inCommon, "build ", "build d/e/"), flags: "--together ./d/",
 		},

@@ -106,6 +106,11 @@ func (x *Translation) readSurroundings() (err error) {
 	x.umask = syscall.Umask(0)
 	syscall.Umask(x.umask)
 	x.limits, err = offline.GeneratorsLimits()
+	for _, variable := range step.DefaultEnv {
+		if _, set := x.env[variable.Name]; !set {
+			x.limits = append(x.limits, "unset "+variable.Name)
+		}
+	}
 	return err
 }
 
@@ -247,6 +252,8 @@ func (x *Translation) check(edge *manifest.Edge, together bool) error {
 	switch {
 	case !utf8.ValidString(strings.Join(append(files, text, edge.Rspfile(), edge.RspfileContent(), edge.Depfile()), " ")):
 		return errors.New("its command or a path of its outputs " + notUTF8)
+	case edge.Generator() && !x.Outdated(edge) && followsRestat(edge):
+		return errors.New("ninja may skip it after an edge with restat; remove its outputs before the translation")
 	case together:
 		return nil
 	case edge.Dyndep != nil:
@@ -274,6 +281,14 @@ func (x *Translation) isStale(edge *manifest.Edge) bool {
 	}
 	return slices.ContainsFunc(slices.Concat(edge.Inputs, edge.Implicit), func(input *manifest.Node) bool {
 		return input.Producer != nil && x.isStale(input.Producer)
+	})
+}
+
+// followsRestat reports whether an edge may be stale only by one that then leaves its outputs as they are.
+func followsRestat(edge *manifest.Edge) bool {
+	return slices.ContainsFunc(slices.Concat(edge.Inputs, edge.Implicit), func(input *manifest.Node) bool {
+		maker := input.Producer
+		return maker != nil && (maker.Restat() || (maker.Phony || maker.Generator()) && followsRestat(maker))
 	})
 }
 

@@ -58,18 +58,22 @@ func (x *Translation) findUnits() error {
 
 // addGroup makes one unit of the edges that some patterns name, and of all that come between two of those.
 func (x *Translation) addGroup(edges []*manifest.Edge, patterns string) error {
-	named := map[*manifest.Edge]bool{}
+	named, needed := map[*manifest.Edge]bool{}, map[*manifest.Edge]bool{}
+	for _, edge := range edges {
+		needed[edge] = true
+	}
+	isIdle := func(node *manifest.Node) bool { return !needed[node.Producer] }
 	for pattern := range strings.SplitSeq(patterns, ",") {
 		if _, err := path.Match(pattern, ""); err != nil {
 			return fmt.Errorf("%q: %w", pattern, err)
 		}
 		var found []*manifest.Node
-		for _, edge := range edges {
+		for _, edge := range x.Graph.Edges { // the targets need no alias
 			found = append(found, slices.DeleteFunc(edge.AllOutputs(), func(output *manifest.Node) bool {
 				return !matches(manifest.Canonical(pattern), output.Path)
 			})...)
 		}
-		if found = slices.DeleteFunc(manifest.Files(found), isSource); len(found) == 0 {
+		if found = slices.DeleteFunc(manifest.Files(found), isIdle); len(found) == 0 {
 			return fmt.Errorf("%q names no edge that the targets need", pattern)
 		}
 		for _, output := range found {
@@ -106,8 +110,6 @@ func matches(pattern, name string) bool {
 		}
 	}
 }
-
-func isSource(node *manifest.Node) bool { return node.Producer == nil }
 
 // connect gives a unit its needs, and lists it after them. Only groups can close a cycle.
 func (x *Translation) connect(u *unit) error {

@@ -41,6 +41,7 @@ type Change struct {
 	Linked bool `json:",omitempty"`
 
 	author string // in a history
+	plain  bool   // it says nothing of the mode, as for the output of a plain edge
 }
 
 // A sight is an entry of a directory. A step depends on the bytes of each file that it asks about, so info may be nil.
@@ -122,6 +123,17 @@ func (s survey) again(roots []string) (survey, error) {
 	})
 }
 
+// touchedSince reports whether anything in a tree may have changed, even if it has its old size and time.
+func (s survey) touchedSince(before survey, root string) bool {
+	for path, now := range s {
+		if was := before[path].info; now.info != nil && step.Within(string(path), root) &&
+			(was == nil || changeTime(was) != changeTime(now.info)) {
+			return true
+		}
+	}
+	return false
+}
+
 func hasOtherNames(info fs.FileInfo) bool {
 	return info.Mode().IsRegular() && info.Sys().(*syscall.Stat_t).Nlink > 1
 }
@@ -161,11 +173,10 @@ func (s survey) since(t turn) ([]Change, error) {
 			resized := !now.kind.IsDir() && was.info.Size() != now.info.Size()
 			same = !resized && was.info.Mode() == now.info.Mode() && was.info.ModTime().Equal(now.info.ModTime())
 			same = same && (!hasOtherNames(was.info) || os.SameFile(was.info, now.info)) // or else a copy has broken the link
-			change.Written = !now.kind.IsDir() && (resized || was.info.Mode() != now.info.Mode())
+			change.Written = resized || was.info.Mode() != now.info.Mode()
 			linked = linked || hasOtherNames(now.info) && !os.SameFile(was.info, now.info) // as after ln -f of its like
 		} else {
-			isLock := now.info.Size() == 0 && step.Within(string(path), temp) // any number of edges may take one
-			change.Written = !now.kind.IsDir() && !isLock
+			change.Written = !now.kind.IsDir() && !isLock(path, now.info)
 		}
 		if !same || !slices.Equal(change.Attributes, t.past[path].Attributes) {
 			changes[path], linked = change, linked || hasOtherNames(now.info)
@@ -249,6 +260,8 @@ func actsOf(changes []Change) map[Path]act {
 	for _, change := range changes {
 		if change.Removed {
 			acts[change.Path] = removed
+		} else if change.Written && change.Mode.IsDir() {
+			acts[change.Path] = setDirectorysMode
 		} else if change.Written {
 			acts[change.Path] = wrote
 		} else if change.Linked {

@@ -66,6 +66,7 @@ func (r Run) replayDates(arguments []string) error {
 			if err := readJSON(filepath.Join(PartsDir, dir, note.Name()), &change); err != nil {
 				return err
 			}
+			change.plain = true
 			dated[change.Path] = change
 		}
 	}

@@ -64,7 +64,7 @@ type Run struct {
 	Compiles bool `json:",omitempty"`
 	// Packs gives the files of earlier edges the same times in each run, so that an archive of them repeats.
 	Packs bool `json:",omitempty"`
-	// Limits are commands of the shell that set the generator's.
+	// Limits are commands of the shell that set the generator's, and unset the variables that it lacks.
 	Limits []string `json:",omitempty"`
 }
 
@@ -208,9 +208,7 @@ func (r Run) executeAndNote(command []string) error {
 			}
 		}
 	}
-	inTemp = slices.DeleteFunc(inTemp, func(entry string) bool {
-		return !slices.ContainsFunc(changes, func(change Change) bool { return step.Within(string(change.Path), entry) })
-	})
+	inTemp = slices.DeleteFunc(inTemp, func(entry string) bool { return !after.touchedSince(before, entry) })
 	noted := notes{Changes: changes}
 	if !r.Timeless && !r.Packs && keepClock(changes, time.Unix(0, now.clock.start), command) {
 		noted.Start = now.clock.start

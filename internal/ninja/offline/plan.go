@@ -118,12 +118,15 @@ const (
 	removed
 	linked
 	touched // it may have changed only the time
+	setDirectorysMode
 	needsDirectory
 )
 
 // clashes reports whether the order of two acts matters.
 func (a act) clashes(other act) bool {
-	if a == touched || other == touched {
+	if a == setDirectorysMode || other == setDirectorysMode {
+		return a == other
+	} else if a == touched || other == touched {
 		return a == linked || other == linked
 	}
 	return a != other || a == wrote

@@ -124,7 +124,7 @@ func (p *Plan) notesOf(edge int, parts string) (noted notes, err error) {
 		return noted, err
 	}
 	for _, output := range e.Outputs {
-		noted.Changes = append(noted.Changes, Change{Path: Path(output)})
+		noted.Changes = append(noted.Changes, Change{Path: Path(output), plain: true})
 	}
 	return noted, nil
 }
@@ -141,8 +141,9 @@ func (h history) add(noted notes, after int64, author string) int64 {
 		if noted.Start != 0 && change.Clock == 0 {
 			change.Clock = noted.Start + change.Tick
 		}
-		if was := h[change.Path]; change.KeepsMode && was.Mode.Type() == change.Mode.Type() {
-			change.Mode = cmp.Or(was.Mode, change.Mode)
+		if was := h[change.Path]; change.KeepsMode && was.Path != "" && !was.plain && !was.Removed &&
+			was.Mode.Type() == change.Mode.Type() {
+			change.Mode = was.Mode
 		}
 		h[change.Path] = change
 	}
@@ -200,7 +201,7 @@ func (h history) replay(c *clock) error {
 			}
 			errs = append(errs, change.Attributes.write(name))
 		}
-		if change.Mode != 0 && change.Mode != info.Mode() {
+		if !change.plain && change.Mode != info.Mode() {
 			errs = append(errs, os.Chmod(name, change.Mode))
 		}
 		if c != nil {

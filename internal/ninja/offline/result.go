@@ -2,6 +2,7 @@ package offline
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"path/filepath"
 	"strings"
@@ -21,7 +22,8 @@ func makeResult() error {
 	if plan.System != DescribeSystem() {
 		return errors.New(`the edges ran on another system than the generator; give "quarry ninja" the generator's platform with --platform`)
 	}
-	rivals := newWriters(&plan)
+	rivals, last := newWriters(&plan), history{}
+	last.add(notes{Changes: plan.Generator}, 0, "the generator")
 	for i, edge := range plan.Edges {
 		if edge.Phony {
 			continue
@@ -30,8 +32,17 @@ func makeResult() error {
 		if err != nil {
 			return err
 		}
-		acts := actsOf(noted.Changes)
-		if err := addLayer(acts, filepath.Join(step.DefaultDir, LayersDir, Key(edge.Name), BuildMount)); err != nil {
+		for _, output := range edge.Outputs {
+			if was := last[Path(output)]; was.isMoreThanBytes() {
+				return fmt.Errorf("%s leaves %s with a mode or a link of its own, and the tool of %s may keep that or not; %s",
+					was.author, output, edge.Name, RunTogether)
+			}
+		}
+		last.add(noted, 0, edge.Name)
+		acts, layer := actsOf(noted.Changes), filepath.Join(step.DefaultDir, LayersDir, Key(edge.Name))
+		err = errors.Join(addLayer(acts, filepath.Join(layer, BuildMount), step.DefaultDir),
+			addLayer(acts, filepath.Join(layer, PartsMount, TempDir), temp))
+		if err != nil {
 			return err
 		}
 		if err := rivals.add(i, acts); err != nil {
@@ -52,17 +63,27 @@ func makeResult() error {
 	return errors.Join(remove(here), plan.removeOwn(root))
 }
 
-// addLayer adds what a layer holds for the BuildMount.
-func addLayer(acts map[Path]act, dir string) error {
+// isMoreThanBytes reports whether a file is unlike one that a plain edge makes.
+func (c Change) isMoreThanBytes() bool {
+	return c.Path != "" && !c.Removed && !c.plain && c.Mode.IsRegular() &&
+		(c.Mode != 0o644 && c.Mode != 0o755 || c.Inode != "" || len(c.Attributes) > 0)
+}
+
+// addLayer adds what a directory of a layer holds for the tree at root.
+func addLayer(acts map[Path]act, dir, root string) error {
 	if lookAt(dir) == nil {
 		return nil
 	}
 	return filepath.WalkDir(dir, func(name string, entry fs.DirEntry, err error) error {
-		if path := Path(step.DefaultDir + strings.TrimPrefix(name, dir)); err == nil && entry.IsDir() {
+		if err != nil {
+			return err
+		}
+		path := Path(root + strings.TrimPrefix(name, dir))
+		if entry.IsDir() {
 			acts[path] = needsDirectory
-		} else {
+		} else if root != temp || !isLock(path, lookAt(name)) {
 			acts[path] = wrote
 		}
-		return err
+		return nil
 	})
 }

@@ -4,16 +4,24 @@ package offline
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
+
+	"github.com/quarrylabs/quarry/internal/step"
 )
 
 const (
 	temp   = "/tmp"
 	caches = temp + "/.cache"
 )
+
+// isLock reports whether a file is empty and in /tmp. Any number of edges may make one.
+func isLock(path Path, info fs.FileInfo) bool {
+	return info.Size() == 0 && step.Within(string(path), temp)
+}
 
 // listTemp returns the entries of /tmp, with those of its caches that are wanted in place of that directory.
 // What ccache keeps never changes a result, and never repeats.
@@ -43,7 +51,7 @@ func keepTemp(parts string, entries []string) error {
 		}
 		only := onlyEntry{os.DirFS(filepath.Dir(from)).(linkFS), filepath.Base(from)}
 		if err := os.CopyFS(filepath.Dir(to), only); err != nil {
-			return err
+			return fmt.Errorf("hand on %q: %w", from, err)
 		}
 	}
 	return nil
