@@ -211,7 +211,7 @@ func TestTranslatedEdgesCompareTimes(t *testing.T) {
 		"with the system's": {edges: chain("touch a", "find /usr/bin/cc -newer a >newer")},
 		"with a date":       {edges: chain("touch a", clamp+"2020-01-01 a")},
 		"with a script's date": {
-			files: names{"p/fresh": "find a -newermt " + time.Now().Add(-time.Hour).UTC().Format("2006-01-02T15:04Z") + " >new"},
+			files: names{"p/fresh": fmt.Sprintf("find a -newermt @%d >new", time.Now().Add(-time.Hour).Unix())},
 			edges: chain("touch a", "sh ../fresh"),
 		},
 		"with the present": {edges: chain("touch a", "find a -mmin -60 >new")},
@@ -298,12 +298,14 @@ func TestTranslationMissesNoSmallChange(t *testing.T) {
 		"same size and time in tmp": {
 			files: names{"p/a": "1", "p/b": "2"}, edges: chain("cp -p ../a /tmp/f", "cp -p ../b /tmp/f", "cp /tmp/f ."),
 		},
-		"unset variable":        {configure: "unset TMPDIR", edges: chain("echo $${TMPDIR-none} >seen")},
-		"two counters in tmp":   {edges: siblings("echo 0 >/tmp/n", count, count), failure: "both change /tmp/n"},
-		"two files in tmp":      {edges: siblings("mkdir /tmp/d; echo 0 >/tmp/d/f", "echo 1 >/tmp/d/a", "echo 1 >/tmp/d/b")},
-		"closed file in tmp":    {edges: chain("echo 1 >/tmp/f; chmod 200 /tmp/f"), failure: `hand on "/tmp/f"`},
-		"directory's two modes": {edges: siblings("mkdir d", "chmod g+w d", "chmod o+w d"), failure: "both change /build/p/build/d"},
-		"directory's one mode":  {edges: siblings("mkdir d", "chmod g+w d", "touch d/f")},
+		"unset variable":      {configure: "unset TMPDIR", edges: chain("echo $${TMPDIR-none} >seen")},
+		"two counters in tmp": {edges: siblings("echo 0 >/tmp/n", count, count), failure: "both change /tmp/n"},
+		"two files in tmp":    {edges: siblings("mkdir ~/d; echo 0 >~/d/f", "echo 1 >~/d/a", "echo 1 >~/d/b")},
+		"closed file in tmp":  {edges: chain("echo 1 >/tmp/f; chmod 200 /tmp/f"), failure: `hand on "/tmp/f"`},
+		"directory's two modes": {
+			edges: siblings("mkdir d", "chmod g+w d", "chmod o+w d"), failure: "both change /build/p/build/d",
+		},
+		"directory's one mode": {edges: siblings("mkdir d", "chmod g+w d", "touch d/f")},
 		"archive with another name": {
 			files: names{"p/a.o": ""}, failure: "sx leaves /build/p/build/l.a with a mode or a link",
 			edges: chain("ar rc l.a; ln l.a k.a") + "build l.a: sh ../a.o sx\n  c = ar rc l.a ../a.o",
@@ -344,7 +346,8 @@ func TestTranslationRunsEdgesTogether(t *testing.T) {
 	for name, c := range map[string]translated{
 		"order of one edge's times": {edges: chain("echo old >out; sleep .1; echo new >in", "cp -u in out")},
 		"time noted in a form of its own": {
-			edges: chain("touch a", "date -r a +%M.%S >time; sleep 2", "date -r a +%M.%S | cmp -s - time || touch new; rm time"),
+			edges: chain("touch a", "date -r a +%M.%S >time; sleep 2",
+				"date -r a +%M.%S | cmp -s - time || touch new; rm time"),
 		},
 		"updated archive": {
 			edges:   chain("touch a; tar cf a.tar a", "sleep 1.1; echo 1 >a", "tar uf a.tar a; tar tf a.tar >list; rm a.tar"),
@@ -375,10 +378,14 @@ func TestTranslationRunsEdgesTogether(t *testing.T) {
 	logged := chain("echo 1 >>log; echo 1 >a; chmod 600 a", "echo 2 >>log; echo old >out; sleep .1; echo new >in",
 		"echo 3 >>log; rm a", "echo 4 >>log; cp -u in out", "echo 5 >>log; ls >list")
 	for name, c := range map[string]translated{
-		"with what lies between":           {edges: logged, flags: "--together sxx,sxxxx"},
-		"by a target":                      {edges: inCommon + "build both: phony a b", flags: "--together both"},
-		"by an alias that no target needs": {edges: inCommon + "build both: phony a b\ndefault a b", flags: "--together both"},
-		"in the manifest's order":          {edges: inCommon + "build c: stamp\n  c = echo 2 >>index\ndefault c b a", flags: "--together '*'"},
+		"with what lies between": {edges: logged, flags: "--together sxx,sxxxx"},
+		"by a target":            {edges: inCommon + "build both: phony a b", flags: "--together both"},
+		"by an alias that no target needs": {
+			edges: inCommon + "build both: phony a b\ndefault a b", flags: "--together both",
+		},
+		"in the manifest's order": {
+			edges: inCommon + "build c: stamp\n  c = echo 2 >>index\ndefault c b a", flags: "--together '*'",
+		},
 		"by a directory": {
 			edges: strings.ReplaceAll(inCommon, "build ", "build d/e/"), flags: "--together ./d/",
 		},

@@ -13,8 +13,10 @@ import (
 
 var (
 	// comparingFlag matches the flags by which tar, zip and gzip may compare times, unpack them or run a program.
-	comparingFlag = regexp.MustCompile(`^(--(newer|after|clamp|keep-newer|listed|update|dif|compare|extract|get|filesync|freshen|from-date|before-date|decompress|uncompress|use-compress|checkpoint)|-[A-Za-z]*[INgudxS]|-tt?$)`)
-	tarCreates    = regexp.MustCompile(`^(--create|-?[achjJvzf]*c[achjJvzf]*)$`)
+	comparingFlag = regexp.MustCompile(`^(--(newer|after|clamp|keep-newer|listed|update|dif|compare|extract|get|` +
+		`filesync|freshen|from-date|before-date|decompress|uncompress|use-compress|checkpoint)|` +
+		`-[A-Za-z]*[INgudxS]|-tt?$)`)
+	tarCreates = regexp.MustCompile(`^(--create|-?[achjJvzf]*c[achjJvzf]*)$`)
 )
 
 // markPackers has the edges repeat that only make an archive. Its times are not the clock's, so no later edge may be
@@ -34,12 +36,14 @@ func (x *Translation) markPackers() {
 	}
 }
 
-// onlyPacks reports whether a command is sure to neither compare nor unpack times, and whether it then makes an archive.
+// onlyPacks reports whether a command is sure to neither compare nor unpack times, and whether it then makes
+// an archive.
 func onlyPacks(text string) (packs, harmless bool) {
 	calls := command.Parse(text)
 	for _, call := range calls {
 		words := call.Words
-		if end := slices.Index(words, "--"); end > 2 && path.Base(words[0]) == "meson" && words[1] == "--internal" && words[2] == "exe" {
+		if end := slices.Index(words, "--"); end > 2 && path.Base(words[0]) == "meson" &&
+			words[1] == "--internal" && words[2] == "exe" {
 			words = words[end+1:]
 		} else if len(words) > 2 && path.Base(words[0]) == "cmake" && words[1] == "-E" {
 			words = words[2:]
@@ -48,12 +52,14 @@ func onlyPacks(text string) (packs, harmless bool) {
 			return false, false
 		}
 		switch name := path.Base(words[0]); name {
-		case "cd", ":", "true", "echo", "touch", "rm", "mkdir", "make_directory", "remove", "copy", "copy_if_different", "md5sum", "sha1sum", "sha256sum", "sha512sum":
+		case "cd", ":", "true", "echo", "touch", "rm", "mkdir", "make_directory", "remove", "copy",
+			"copy_if_different", "md5sum", "sha1sum", "sha256sum", "sha512sum":
 		case "rcc":
 			packs = true
 		case "tar", "zip", "gzip":
 			compares := slices.ContainsFunc(words, comparingFlag.MatchString)
-			if packs = true; compares || name == "tar" && !slices.ContainsFunc(words, tarCreates.MatchString) || name == "zip" && slices.Contains(words, "-f") {
+			if packs = true; compares || name == "tar" && !slices.ContainsFunc(words, tarCreates.MatchString) ||
+				name == "zip" && slices.Contains(words, "-f") {
 				return false, false
 			}
 		default:

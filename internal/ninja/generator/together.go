@@ -37,7 +37,8 @@ func (x *Translation) group(u *unit) *offline.Group {
 	group, hasDyndep := new(offline.Group), false
 	text.WriteString(groupRules)
 	// Ninja starts the edges that are ready in the order of their manifest.
-	for _, edge := range slices.SortedFunc(slices.Values(u.edges), func(a, b *manifest.Edge) int { return a.ID - b.ID }) {
+	edges := slices.SortedFunc(slices.Values(u.edges), func(a, b *manifest.Edge) int { return a.ID - b.ID })
+	for _, edge := range edges {
 		// The others' files are in place, unless they were never written.
 		inputs := slices.DeleteFunc(edge.AllInputs(), func(input *manifest.Node) bool {
 			return x.unitOf[input.Producer] != u && input != edge.Dyndep

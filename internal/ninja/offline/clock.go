@@ -37,7 +37,8 @@ func (h history) fixedClock() clock {
 	return c
 }
 
-// recentClock has times after all dates that have passed, such as those of the system's files. If the build names a date of the last moments, it waits.
+// recentClock has times after all dates that have passed, such as those of the system's files.
+// If the build names a date of the last moments, it waits.
 func (h history) recentClock() (clock, error) {
 	c := h.fixedClock()
 	length := (c.last/tick + 2) * tick
@@ -51,7 +52,8 @@ func (h history) recentClock() (clock, error) {
 		if change.Time != nil {
 			await(*change.Time)
 		} else if ahead := time.Duration(change.Clock - c.began); ahead > maxSkew {
-			return c, fmt.Errorf("an earlier edge ran on a builder whose clock is %s ahead of this one's", ahead.Round(time.Second))
+			return c, fmt.Errorf("an earlier edge ran on a builder whose clock is %s ahead of this one's",
+				ahead.Round(time.Second))
 		} else if change.Clock != 0 { // so that the next tick is later
 			c.start = max(c.start, (change.Clock-change.Tick)/tick*tick)
 		}
@@ -71,7 +73,8 @@ func (c clock) timeOf(change Change) int64 {
 	return cmp.Or(change.Clock, c.start+change.Tick)
 }
 
-// read gives a change the time of its file: a tick that the command has kept or copied, a date that it has chosen, or neither.
+// read gives a change the time of its file: a tick that the command has kept or copied, a date that it has chosen,
+// or neither.
 func (c clock) read(change *Change, modified time.Time) {
 	const slack = 2 * time.Second // files get their times from a coarser clock
 	if since := modified.Sub(time.Unix(0, c.start)); since >= time.Duration(tick) && since <= time.Duration(c.last) {

@@ -214,5 +214,6 @@ func (r Run) executeAndNote(command []string) error {
 		noted.Start = now.clock.start
 	}
 	text, _ := json.Marshal(noted) // they have no field that can fail
-	return errors.Join(keepTemp(PartsDir, inTemp), noteTimes(PartsDir, changes, after), writePart(notesDir, r.Name, text))
+	return errors.Join(keepTemp(PartsDir, inTemp), noteTimes(PartsDir, changes, after),
+		writePart(notesDir, r.Name, text))
 }

@@ -17,8 +17,8 @@ const (
 )
 
 // GeneratorsLimits returns the commands by which the shell of an edge gets the limits that this step has set.
-// Those on open files and processes begin as the builder's, which must not reach the recipe. So they count only if no builder is likely to have them,
-// or if every builder with this system image has.
+// Those on open files and processes begin as the builder's, which must not reach the recipe. So they count only
+// if no builder is likely to have them, or if every builder with this system image has.
 func GeneratorsLimits() ([]string, error) {
 	commands := sandbox.ChangedLimits()
 	var files, processes unix.Rlimit
@@ -39,7 +39,9 @@ func GeneratorsLimits() ([]string, error) {
 		commands = append(commands, fmt.Sprintf("ulimit -S -n %d", files.Cur))
 	}
 	if processes.Cur < lowLimit {
-		commands = append(commands, fmt.Sprintf("ulimit %s-u %d 2>/dev/null || ulimit %[1]s-p %d", softFlag(processes), processes.Cur)) // bash's flag, or dash's
+		// One flag is bash's, and the other dash's.
+		commands = append(commands,
+			fmt.Sprintf("ulimit %s-u %d 2>/dev/null || ulimit %[1]s-p %d", softFlag(processes), processes.Cur))
 	}
 	return commands, nil
 }

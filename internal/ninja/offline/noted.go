@@ -38,7 +38,8 @@ func keepClock(changes []Change, moment time.Time, command []string) bool {
 	return true
 }
 
-// notesTimes reports whether a file is a log of ninja's with an entry, or an archive with a member from between a moment and now.
+// notesTimes reports whether a file is a log of ninja's with an entry, or an archive with a member from between
+// a moment and now.
 func notesTimes(path string, moment time.Time) bool {
 	if filepath.Base(path) == ".ninja_log" {
 		log, _ := os.ReadFile(path) // what cannot be read here tells no later edge anything
@@ -66,7 +67,8 @@ func printsTimes(changes []Change, moment time.Time, command []string) bool {
 	spellings, stems := map[string]bool{}, map[string]int{}
 	for second := moment.Unix() + 1; second <= time.Now().Unix(); second++ {
 		at := time.Unix(second, 0)
-		for _, text := range []string{strconv.FormatInt(second, 10), at.Format(time.DateTime), at.Format("2006-01-02T15:04:05")} {
+		for _, text := range []string{strconv.FormatInt(second, 10), at.Format(time.DateTime),
+			at.Format("2006-01-02T15:04:05")} {
 			spellings[text], stems[text[:stem]] = true, len(text)
 		}
 	}
@@ -82,7 +84,8 @@ func printsTimes(changes []Change, moment time.Time, command []string) bool {
 					if at += skip; skip < 0 || at+length > len(text) {
 						break
 					}
-					if word := string(text[at : at+length]); spellings[word] && (at == 0 || !unicode.IsDigit(rune(text[at-1]))) {
+					word := string(text[at : at+length])
+					if spellings[word] && (at == 0 || !unicode.IsDigit(rune(text[at-1]))) {
 						printed[word] = true
 					}
 				}

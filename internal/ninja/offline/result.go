@@ -34,7 +34,7 @@ func makeResult() error {
 		}
 		for _, output := range edge.Outputs {
 			if was := last[Path(output)]; was.isMoreThanBytes() {
-				return fmt.Errorf("%s leaves %s with a mode or a link of its own, and the tool of %s may keep that or not; %s",
+				return fmt.Errorf("%s leaves %s with a mode or a link of its own, which %s may keep or not; %s",
 					was.author, output, edge.Name, RunTogether)
 			}
 		}
