@@ -91,6 +91,7 @@ func Translate(p Project) (x *Translation, err error) {
 			return nil, err
 		}
 	}
+	x.markPackers()
 	return x, nil
 }
 
@@ -105,6 +106,11 @@ func (x *Translation) readSurroundings() (err error) {
 	x.umask = syscall.Umask(0)
 	syscall.Umask(x.umask)
 	x.limits, err = offline.GeneratorsLimits()
+	for _, variable := range step.DefaultEnv {
+		if _, set := x.env[variable.Name]; !set {
+			x.limits = append(x.limits, "unset "+variable.Name)
+		}
+	}
 	return err
 }
 
@@ -221,13 +227,10 @@ func (x *Translation) filesOf(edge *manifest.Edge) (files []string) {
 	return files
 }
 
-var (
-	tarUpdates = regexp.MustCompile(
-		`(^|[\s;&|(/])tar\s+(-?[afhjJvz]*u[afhjJvz]*|([^;&|]*\s)?(-[ahjJvz]*u[afhjJvz]*|--update))\s`)
-	comparesDate = regexp.MustCompile(`\s(--clamp-mtime|--newer(-mtime)?|--after-date|-newer[aBcm]t)[\s=]`)
-)
+var tarUpdates = regexp.MustCompile(
+	`(^|[\s;&|(/])tar\s+(-?[afhjJvz]*u[afhjJvz]*|([^;&|]*\s)?(-[ahjJvz]*u[afhjJvz]*|--update))\s`)
 
-// check returns why no step can run an edge. Of all that ticks cannot serve, only a command's own flags show here.
+// check returns why no step can run an edge.
 func (x *Translation) check(edge *manifest.Edge, together bool) error {
 	if !utf8.ValidString(edge.Name()) {
 		return errors.New("its name " + notUTF8)
@@ -246,11 +249,11 @@ func (x *Translation) check(edge *manifest.Edge, together bool) error {
 				output.Path)
 		}
 	}
-	epoch := x.env["SOURCE_DATE_EPOCH"]
-	hasEpoch := epoch != "" && (strings.Contains(text, "SOURCE_DATE_EPOCH") || strings.Contains(text, "@"+epoch))
 	switch {
 	case !utf8.ValidString(strings.Join(append(files, text, edge.Rspfile(), edge.RspfileContent(), edge.Depfile()), " ")):
 		return errors.New("its command or a path of its outputs " + notUTF8)
+	case edge.Generator() && !x.Outdated(edge) && followsRestat(edge):
+		return errors.New("ninja may skip it after an edge with restat; remove its outputs before the translation")
 	case together:
 		return nil
 	case edge.Dyndep != nil:
@@ -259,9 +262,6 @@ func (x *Translation) check(edge *manifest.Edge, together bool) error {
 		return errors.New("it is in the console pool; leave it out of the targets, or name it with --together")
 	case tarUpdates.MatchString(text):
 		return errors.New("it updates an archive by the times of files; with those that write them, " + offline.RunTogether)
-	case comparesDate.MatchString(text) && !hasEpoch:
-		return errors.New("it compares the times of files with a date; take that from $SOURCE_DATE_EPOCH, " +
-			"or with those that write the files, " + offline.RunTogether)
 	}
 	return nil
 }
@@ -281,6 +281,14 @@ func (x *Translation) isStale(edge *manifest.Edge) bool {
 	}
 	return slices.ContainsFunc(slices.Concat(edge.Inputs, edge.Implicit), func(input *manifest.Node) bool {
 		return input.Producer != nil && x.isStale(input.Producer)
+	})
+}
+
+// followsRestat reports whether an edge may be stale only by one that then leaves its outputs as they are.
+func followsRestat(edge *manifest.Edge) bool {
+	return slices.ContainsFunc(slices.Concat(edge.Inputs, edge.Implicit), func(input *manifest.Node) bool {
+		maker := input.Producer
+		return maker != nil && (maker.Restat() || (maker.Phony || maker.Generator()) && followsRestat(maker))
 	})
 }
 
