@@ -52,16 +52,50 @@ func (b *build) try(ctx context.Context, t *task) (*attempt, error) {
 		seen := new(local.Observation)
 		return &attempt{record: b.newRecord(t, seen), seen: seen, obstacle: "it is in the console pool"}, nil
 	}
-	for wide := t.record != nil && t.record.Wide; ; wide = true {
-		a, err := b.tryWithout(ctx, t, b.oldFiles(t, wide))
+	var own []string // that it writes over, although no record has them
+	for wide := t.record != nil && t.record.Wide; ; {
+		a, err := b.tryWithout(ctx, t, append(b.oldFiles(t, wide), own...))
 		if err != nil {
 			return nil, err
-		} else if wide || !b.sawOld(t, a.seen) {
+		}
+		if kept := b.keptModes(a); !wide && b.sawOld(t, a.seen) {
+			wide = true
+		} else if own == nil && kept != nil {
+			own = kept
+		} else {
 			a.record.Wide = wide
 			return a, nil
 		}
 		a.close()
 	}
+}
+
+// keptModes returns the files that an attempt has written over, and that may have kept the modes of the old ones.
+func (b *build) keptModes(a *attempt) (names []string) {
+	for _, w := range a.record.Wrote {
+		name := b.files.Path(w.File)
+		if seen := a.seenAt(name); w.Before == disk.Absent && seen.First.IsRegular() && !seen.Removed &&
+			!b.hasPlainMode(seen.First) {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
+// findOldLink says why the count of a file's links that a command asked for is not a clean build's, or is "".
+func (b *build) findOldLink(t *task, a *attempt) string {
+	for name, seen := range a.seen.Files {
+		if !seen.Timed || seen.Opened || seen.Changed || !seen.First.IsRegular() || seen.First.Links < 2 ||
+			!b.inProject(b.files.Below(disk.Root, name)) {
+			continue
+		}
+		for id := range b.makers {
+			if b.files.Stat(id).Inode == seen.First.Inode && b.isOld(t, id) {
+				return "it asks about " + name + ", which has the old name " + b.files.Path(id) + " too"
+			}
+		}
+	}
+	return ""
 }
 
 // sawOld reports whether a command found an old file, or its name.
@@ -130,7 +164,7 @@ func (b *build) tryWithout(ctx context.Context, t *task, hidden []string) (*atte
 	a.met = b.hiddenFrom(t, a, hidden)
 	listed := *a.record
 	b.signListings(t, &listed, a.seen)
-	a.obstacle = cmp.Or(a.obstacle, b.findSpoilt(t, &listed))
+	a.obstacle = cmp.Or(a.obstacle, b.findSpoilt(t, &listed), b.findOldLink(t, a))
 	return a, nil
 }
 
