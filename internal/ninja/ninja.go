@@ -199,7 +199,8 @@ func (p *Project) buildTargets(ctx context.Context) (*Outcome, error) {
 
 // unlessUnreachable returns err, or else has the build go on without the cluster.
 func (p *Project) unlessUnreachable(err error) error {
-	if !errors.Is(err, failover.ErrNoAnswer) && !errors.Is(err, failover.ErrNoLeader) {
+	causes := []error{failover.ErrNoAnswer, failover.ErrNoLeader, client.ErrStalled, content.ErrUnavailable}
+	if !slices.ContainsFunc(causes, func(cause error) bool { return errors.Is(err, cause) }) {
 		return err
 	}
 	if !p.offline {

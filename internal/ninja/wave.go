@@ -100,8 +100,13 @@ func (b *build) send(ctx context.Context, w *wave) error {
 	base := b.takeSnapshot(ctx, offers)
 	b.pinMapped(offers, base)
 	b.report.Lap("scan")
-	if len(rounds) > 1 {
-		b.await(func() { err = base.Upload(ctx, b.farm.Store()) })
+	if len(rounds) > 1 && !b.offline {
+		b.await(func() {
+			// A question finds out sooner than an upload that nobody is there.
+			if _, _, err = b.farm.Quarantined(ctx, "", nil); err == nil {
+				err = base.Upload(ctx, b.farm.Store())
+			}
+		})
 		// Each round will meet that.
 		if _, changed := errors.AsType[*content.ChangedError](err); !changed && b.unlessUnreachable(err) != nil {
 			return err

@@ -26,7 +26,8 @@ const (
 // refuseFilesAside fails if a killed build of an earlier release has yet to put the user's files back.
 func (p *Project) refuseFilesAside() error {
 	dir := p.runner.Path(asideDir)
-	if notes, _ := fs.Glob(os.DirFS(dir), "*/*[-.][1o]*"); len(notes) > 0 { // journal-1, or N.origin
+	journals, _ := fs.Glob(os.DirFS(dir), "*/journal-1") // the patterns are sound
+	if links, _ := fs.Glob(os.DirFS(dir), "*/*.origin"); len(journals)+len(links) > 0 {
 		return &InputError{fmt.Errorf("an earlier version of Quarry has set files aside in %s. "+
 			"Build once with that version, which puts them back, or move what you need from there and remove it", dir)}
 	}
