@@ -185,11 +185,11 @@ var usersLine = regexp.MustCompile(`work of the user \d+\.`)
 
 func (w *worker) compare(got, want map[string]string, succeeded bool) {
 	for name, text := range want {
-		if filepath.Ext(name) == ".count" && (len(got[name]) > len(text) || succeeded && got[name] != text) {
-			w.t.Errorf("%s is %q, but after ninja %q", name, got[name], text)
-		}
 		if filepath.Ext(name) == ".out" || strings.Contains(name, "/.") {
 			continue
+		}
+		if filepath.Ext(name) == ".count" && (len(got[name]) > len(text) || succeeded && got[name] != text) {
+			w.t.Errorf("%s is %q, but after ninja %q", name, got[name], text)
 		}
 		for _, line := range usersLine.FindAllString(text, -1) {
 			// A build that stops early may not have packed a file. No edit is ever replaced, even if a copy were kept.
