@@ -83,7 +83,6 @@ func (b *builder) work(ctx context.Context, r *runner, j *job, lease *wire.Lease
 	})
 	defer attempt.Release()
 	for delay := time.Duration(0); ; delay = min(delay+stalePause, maxStalePause) {
-		b.noteRot(err)
 		report := reportOf(attempt, err, ctx.Err() != nil)
 		if fault := report.GetFault(); fault == nil {
 			r.faults.Store(0)

@@ -140,7 +140,6 @@ func (b *builder) speak(ctx context.Context, stream wire.Dispatch_WorkClient, me
 			if due || b.table.HasNews() || len(b.excerpts) > 0 {
 				message = b.table.Next()
 				message.State.Traffic, message.Padding, padding = slices.Max(traffic.rates[:]), make([]byte, padding), 0
-				message.Rot = b.rotMessage()
 				message.Logs, b.excerpts = b.excerpts, nil
 			}
 		})

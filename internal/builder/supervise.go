@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/quarrylabs/quarry/internal/builder/execute"
-	"github.com/quarrylabs/quarry/internal/builder/guard"
 	"github.com/quarrylabs/quarry/internal/builder/health"
 	"github.com/quarrylabs/quarry/internal/builder/shortage"
 	"github.com/quarrylabs/quarry/internal/sandbox"
@@ -106,7 +105,6 @@ func (b *builder) supervise(ctx context.Context, r *runner) {
 		if r != nil {
 			opened := time.Now()
 			sickness := r.watch(&b.monitor)
-			b.noteRot(sickness)
 			b.setHealth(nil, sickness)
 			r.Kill()
 			if ctx.Err() != nil {
@@ -144,7 +142,7 @@ func (r *runner) close() {
 // suspect takes the builder's own fault in a step. One alone does not make it
 // sick, or one odd step could empty the cache of each builder in turn.
 func (r *runner) suspect(err error) {
-	certain := errors.Is(err, guard.ErrDamaged) || errors.Is(err, shortage.ErrDiskFull) ||
+	certain := errors.Is(err, shortage.ErrDiskFull) ||
 		errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EIO)
 	if r.faults.Add(1) >= maxFaults || certain {
 		signal(r.sick, err)

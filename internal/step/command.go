@@ -16,7 +16,9 @@ const (
 )
 
 // DefaultEnv lies under every step's own environment.
-var DefaultEnv = []Variable{{"HOME", "/tmp"}, {"PATH", "/usr/local/bin:/usr/bin:/bin"}, {"TMPDIR", "/tmp"}}
+var DefaultEnv = []Variable{
+	{"HOME", "/tmp"}, {"LANG", "C.UTF-8"}, {"PATH", "/usr/local/bin:/usr/bin:/bin"}, {"TMPDIR", "/tmp"},
+}
 
 // A Command is all of a step but its name and inputs, in canonical form.
 type Command struct {

@@ -6,8 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"os"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/quarrylabs/quarry/internal/builder/outputs"
@@ -35,25 +35,17 @@ type Attempt struct {
 
 	executor  *Executor
 	hooks     Hooks
+	way       way
 	stage     *staging.Stage
+	root      root
 	result    *outputs.Result
 	sample    *content.Blob
 	workspace *workspace // nil for an ordinary step
-	adopted   func()     // waits until the cache has taken the outputs; nil unless the step succeeded
+	adopting  sync.WaitGroup
 	lapStart  time.Time
-	noCopies  bool
 	rerun     bool
-	unheld    bool
-	suspect   bool              // see kills.go
-	suspects  [][]content.Entry // the outputs of such runs before it
-
-	woken, unobserved bool // see errWoken
-
-	raised []string // see errLinked: those of this run and, once it has given that, of the next
+	exit      sandbox.Exit
 }
-
-// errWoken has a step run again unobserved. A run that was cut may have looked at less, so the result depends on all inputs.
-var errWoken = errors.New("observing the step may have cut a transfer short")
 
 // Timing says where an attempt's time went.
 type Timing struct{ Stage, Run, Seal, Store time.Duration }
@@ -83,30 +75,15 @@ func (e *Executor) Run(ctx context.Context, task *step.Task, hooks Hooks) (*Atte
 		hooks.Printed = new(steplog.Buffer)
 	}
 	ctx = priority.With(ctx, task.Nice)
-	return despiteVisitors(func(noCopies bool) (*Attempt, error) {
-		var unheld, unobserved bool
-		var suspects [][]content.Entry
-		var raised []string
-		for {
-			a := &Attempt{executor: e, hooks: hooks, lapStart: time.Now(), rerun: task.Rerun, noCopies: noCopies, unheld: unheld, suspects: suspects}
-			a.unobserved, a.raised = unobserved, raised
-			err := a.run(ctx, task, &log{Buffer: hooks.Printed})
-			switch {
-			case errors.Is(err, sandbox.ErrHindered):
-				unheld = true
-			case errors.Is(err, errWoken):
-				unobserved = true
-			case errors.Is(err, errLinked):
-				raised = a.raised
-			case errors.Is(err, errSuspect):
-				suspects = append(suspects, a.result.Outputs)
-			default:
-				return a, err
-			}
-			slog.Info("running a step again", "step", task.Name, "reason", err)
-			a.discard()
+	for next := (way{}); ; hooks.Printed.Reset() {
+		a := &Attempt{executor: e, hooks: hooks, lapStart: time.Now(), rerun: task.Rerun, way: next}
+		err := a.run(ctx, task, &log{Buffer: hooks.Printed})
+		if !next.learn(a, err) {
+			return a, err
 		}
-	})
+		slog.Info("running a step again", "step", task.Name, "reason", err)
+		a.Release()
+	}
 }
 
 func (a *Attempt) lap() time.Duration {
@@ -121,6 +98,9 @@ func (a *Attempt) run(ctx context.Context, task *step.Task, output *log) error {
 	if err != nil {
 		return step.Fail(step.InvalidRecipe, "%v", err)
 	}
+	if a.root, err = e.chooseRoot(task, command); err != nil {
+		return err
+	}
 	inputs, err := a.prepare(ctx, task, command)
 	if err != nil {
 		return err
@@ -134,51 +114,49 @@ func (a *Attempt) run(ctx context.Context, task *step.Task, output *log) error {
 	}
 	err = a.spawn(ctx, task, command, output)
 	a.Timing.Run = a.lap()
-	if next := a.toRaise(err); len(next) > 0 {
-		a.raised = next
+	if a.maySplitLinks(err) {
 		return errLinked
-	}
-	var verified func() error
-	if a.workspace == nil { // or else it needs the record, which collect makes
-		verified = a.stage.Verify(a.readable)
 	}
 	if err == nil {
 		err = a.collect(ctx, task, inputs, command, output)
 	} else {
 		a.attachRecord(err)
 	}
-	if _, failed := errors.AsType[*step.Failure](err); a.woken && (err == nil || failed) {
-		err = errWoken
-	} else if err == nil && !a.cleared() {
-		err = errSuspect
-	}
-	if verified == nil {
-		verified = a.stage.Verify(a.readable)
-	}
-	if err == nil {
-		if a.addLog(output); len(task.Sample) == 0 {
-			a.offerSample()
-		}
-		a.result.LargestRecipe = outputs.RecipeFile{}
-		a.result.Bundle.Fresh, a.result.Bundle.Bulk = true, task.Nice >= bulkNice
-		a.Outputs, a.Timing.Seal = a.result.Outputs, a.lap()
-		call(a.hooks.Storing)
-		err = a.Store(ctx)
-	}
-	if err := cmp.Or(verified(), err); err != nil {
+	if _, failed := errors.AsType[*step.Failure](err); a.exit.Woken && (err == nil || failed) {
+		return errWoken
+	} else if err != nil {
 		a.attachLog(ctx, err, output)
 		return err
+	} else if !a.cleared() {
+		return errSuspect
 	}
-	a.adopted = e.blobs.Adopt(slices.DeleteFunc(a.result.Written, a.stage.IsCopy))
+	if a.addLog(output); len(task.Sample) == 0 {
+		a.offerSample()
+	}
+	a.result.LargestRecipe = outputs.RecipeFile{}
+	a.result.Bundle.Fresh, a.result.Bundle.Bulk = true, task.Nice >= bulkNice
+	a.Outputs, a.Timing.Seal = a.result.Outputs, a.lap()
+	call(a.hooks.Storing)
+	a.adopting.Go(a.adopt)
+	err = a.Store(ctx)
 	a.Timing.Store = a.lap()
-	return nil
+	return err
+}
+
+// adopt puts the outputs in the local cache, for the steps that use them. A failure costs only a fetch.
+func (a *Attempt) adopt() {
+	for _, written := range a.result.Written {
+		if file, err := written.Open(); err == nil {
+			_, _ = a.executor.packs.Put(written.Ref, file), file.Close()
+		}
+	}
 }
 
 func (a *Attempt) collect(ctx context.Context, task *step.Task, inputs *trees.Inputs, command *step.Command, output *log) (err error) {
 	e := a.executor
 	source := outputs.Source{
 		Upper: a.stage.Upper, Lower: a.stage.Lower, Inputs: inputs,
-		Store: e.config.Store, Trees: e.trees, Blobs: e.blobs, Sealed: e.sealed, Turns: e.turns, Sending: e.config.Sending,
+		Store: e.config.Store, Trees: e.trees, Packs: e.packs, Sealed: e.sealed, Turns: e.turns, Sending: e.config.Sending,
 	}
 	if a.workspace != nil {
 		if a.result, err = outputs.CollectChanges(ctx, source); err != nil {
@@ -204,7 +182,7 @@ func validate(task *step.Task) (*step.Command, error) {
 
 func validateInputs(mounts []content.Mount) error {
 	for _, mount := range mounts {
-		if err := recipe.CheckPath(mount.Path); err != nil && mount.Path != content.LayerPath {
+		if err := recipe.CheckPath(mount.Path); err != nil && mount.Path != content.LayerPath && mount.Path != content.ImagePath {
 			return fmt.Errorf("bad input path %q: %w", mount.Path, err)
 		}
 		if mount.Node.Kind < content.KindFile || mount.Node.Kind > content.KindRecipe {
@@ -219,7 +197,7 @@ func (a *Attempt) prepare(ctx context.Context, task *step.Task, command *step.Co
 	if err != nil {
 		return nil, err
 	}
-	if id := step.InGeneration(step.Identify(task.Command, inputs.Root.Digest, task.Image), task.Generation); id != task.ID {
+	if id := step.InGeneration(step.Identify(task.Command, inputs.Root.Digest, step.System(task.Image, task.Inputs)), task.Generation); id != task.ID {
 		return nil, fmt.Errorf("the lease is for %s, but describes %s", task.ID, id)
 	}
 	a.InputFiles, a.InputBytes = inputs.Root.Files, inputs.Root.Bytes
@@ -233,66 +211,59 @@ func (a *Attempt) prepare(ctx context.Context, task *step.Task, command *step.Co
 	if err != nil {
 		return nil, err
 	}
-	stage := a.executor.stager.Stage
-	if a.noCopies || a.workspace != nil {
-		stage = a.executor.stager.StageBelow
+	a.root.find(inputs, command)
+	request := staging.Request{
+		Inputs: inputs.Root, Parents: parents, Command: content.Sum([]byte(task.Command)),
+		Overlay: a.workspace != nil, Copies: a.way.copies, OnDisk: a.way.onDisk,
 	}
-	if a.stage, err = stage(ctx, inputs, parents); err != nil {
-		return nil, err
-	}
-	return inputs, a.stage.Raise(ctx, a.raised)
+	a.root.furnish(&request, a.executor.views != nil)
+	a.stage, err = a.executor.stager.Stage(ctx, request)
+	return inputs, err
 }
 
-func (a *Attempt) spawn(ctx context.Context, task *step.Task, command *step.Command, output *log) error {
+func (a *Attempt) spawn(ctx context.Context, task *step.Task, command *step.Command, output *log) (err error) {
 	e := a.executor
-	started := e.starts.await(ctx, task, !a.stage.Recent)
+	started := e.starts.await(ctx, task)
 	if started != nil {
 		defer started()
 		a.Timing.Stage += a.lap()
-	}
-	current, unchanged := e.config.Image()
-	if current != task.Image { // the check after the run covers the time before it too
-		return ErrImageChanged
 	}
 	if err := ctx.Err(); err != nil {
 		return err
 	}
 	spec := a.spec(command)
-	spec.Nice, spec.Output, spec.Started, spec.Unheld = task.Nice, output, started, a.unheld
+	spec.Nice, spec.Output, spec.Started, spec.Unheld = task.Nice, output, started, a.way.unheld
 	a.Started = time.Now()
 	call(a.hooks.Starting)
 	e.running.Add(1)
-	endMeasuring := e.meter.Begin()
-	exit, err := e.sandbox.Run(ctx, spec)
+	onDisk := a.stage.Space.OnDisk()
+	endMeasuring := e.meter.Begin(onDisk)
+	a.exit, err = a.stage.Run(e.sandbox, spec)
 	found := endMeasuring()
 	e.running.Add(-1)
-	if err == nil {
-		err = a.verifySystem(ctx)
-	}
 	switch {
 	case err != nil:
 		return err
-	case !unchanged():
+	case e.views == nil && a.root.system != nil && !a.root.system.Unchanged():
 		return ErrImageChanged
+	case a.exit.Outgrew && !onDisk:
+		return errOutgrew
 	}
-	// A file system that meets an error refuses all changes until it is mounted again, and the step may have passed over that.
-	if err := os.Chtimes(e.config.Dir, time.Time{}, time.Now()); err != nil && found.Shortage == nil {
-		return fmt.Errorf("the builder's disk takes no more writes: %w", err)
-	}
-	a.suspect, a.woken = exit.Suspect, exit.Woken
-	return judge(exit, output, found, e.sandbox.Limits())
+	return judge(a.exit, output, found, e.sandbox.Limits())
 }
 
 func (a *Attempt) spec(command *step.Command) sandbox.Spec {
-	spec := sandbox.Spec{
-		Layers: a.stage.Layers, Upper: a.stage.Upper, Work: a.stage.Work, Lasting: a.stage.Lasting,
-		Mounts: &a.stage.Mounts, Written: a.stage.Written, Given: a.stage.CopiedBytes(),
-		Argv: command.Run, Env: environment(command.Env), Timeout: command.Timeout, Stalled: a.executor.stalled.Load,
+	spec := sandbox.Spec{Argv: command.Run, Env: environment(command.Env), Timeout: command.Timeout}
+	var waited time.Duration
+	spec.Stalled = func() bool {
+		before := waited
+		waited = a.stage.Stalled()
+		return waited > before || a.executor.stalled.Load()
 	}
 	if a.workspace != nil {
 		a.workspace.furnish(&spec)
 	}
-	if a.unobserved {
+	if a.way.unobserved {
 		spec.Observe, a.workspace.report = nil, tracer.Report{Unsure: errWoken.Error()}
 	}
 	return spec
@@ -331,11 +302,9 @@ func (a *Attempt) Store(ctx context.Context) (err error) {
 	return err
 }
 
-// Release removes what the step left on disk.
+// Release removes what the step left behind.
 func (a *Attempt) Release() {
-	if a.adopted != nil {
-		a.adopted()
-	}
+	a.adopting.Wait()
 	if a.stage != nil {
 		a.stage.Release()
 	}

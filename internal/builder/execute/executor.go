@@ -1,8 +1,7 @@
 // Package execute takes a resolved step from its inputs to durable outputs.
 //
-// An error that is a *step.Failure is the step's own doing. Every other error is
-// the farm's. Whatever a run did while the machine was short of something, the system image was changing
-// or a cached file was damaged is put down to the farm, a success too.
+// An error that is a *step.Failure is the step's own doing. Every other error is the farm's. Whatever a run did while
+// the machine was short of something, or after one of its files could not be read, is put down to the farm, a success too.
 package execute
 
 import (
@@ -13,29 +12,22 @@ import (
 	"os"
 	"sync/atomic"
 
-	"github.com/quarrylabs/quarry/internal/builder/blobs"
-	"github.com/quarrylabs/quarry/internal/builder/guard"
-	"github.com/quarrylabs/quarry/internal/builder/opens"
+	"github.com/quarrylabs/quarry/internal/builder/packs"
 	"github.com/quarrylabs/quarry/internal/builder/priority"
 	"github.com/quarrylabs/quarry/internal/builder/shortage"
 	"github.com/quarrylabs/quarry/internal/builder/staging"
 	"github.com/quarrylabs/quarry/internal/builder/trees"
+	"github.com/quarrylabs/quarry/internal/builder/views"
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/monitor"
 	"github.com/quarrylabs/quarry/internal/recipe/seal"
 	"github.com/quarrylabs/quarry/internal/sandbox"
 	"github.com/quarrylabs/quarry/internal/sandbox/image"
+	"github.com/quarrylabs/quarry/internal/step"
 )
 
-// bytesPerLayerEntry turns the cache's budget into one for layers, whose
-// directories take a block each: 10 GiB allows 650,000 entries.
-const bytesPerLayerEntry = 16 << 10
-
-// copiesShare bounds the copies that wait for later steps to a part of the cache's budget.
-const copiesShare = 8
-
-// ErrImageChanged reports a run that may have seen another image than its identity names.
-var ErrImageChanged = errors.New("the system image changed")
+// ErrImageChanged reports a step whose identity names another system than this builder can show it.
+var ErrImageChanged = image.ErrChanged
 
 // ErrKilled comes with a failure that earns another try: a signal ended the step, or it tells of a shortage. The
 // sandbox cannot tell whether that was the step's doing, or the kernel's, or a person's.
@@ -49,13 +41,13 @@ type Config struct {
 	Dir        string // is empty, and is the Executor's alone
 	CacheBytes int64
 	Limits     sandbox.Limits
-	Store      content.Store
-	// Image returns the system image, and a test of whether it has stayed so since.
-	Image func() (image content.Digest, unchanged func() bool)
-	// Scanned, if set, is the sandbox's Config.Image.
-	Scanned func() image.Version
-	// Verify, if set, reports whether these files of the image still have their bytes.
-	Verify func(ctx context.Context, paths []string) (bool, error)
+	// Guarded, Cgroup and NoFuse are the sandbox's.
+	Guarded, Cgroup, NoFuse bool
+	Store                   content.Store
+	// System returns the machine's latest system, or nil while that is changing.
+	System func() *image.System
+	// AnyImage lets this machine stand in for the builders that a task names.
+	AnyImage bool
 	// Sending, if set, hears of the bytes of outputs as uploads read them.
 	Sending func(bytes int)
 }
@@ -66,15 +58,14 @@ type Executor struct {
 	sealed   *seal.Memory
 	samples  *samples
 	verdicts *verdicts // whether an input holds the path of a mount
-	system   []string
 	trees    *trees.Cache
-	blobs    *blobs.Cache
+	packs    *packs.Cache
+	views    *views.Server // nil without FUSE
+	bound    *image.System // without FUSE, the one that the sandbox shows
 	stager   *staging.Stager
 	sandbox  *sandbox.Sandbox
 	turns    *priority.Queue
 	starts   *startQueue
-	guard    *guard.Guard
-	opens    *opens.Watcher
 	meter    *shortage.Meter
 
 	running atomic.Int32 // steps in the sandbox
@@ -91,41 +82,60 @@ func Open(config Config) (*Executor, error) {
 	if err := cmp.Or(shortage.CheckDisk(config.Dir), disinherit(config.Dir)); err != nil {
 		return nil, err
 	}
-	g, turns := guard.New(), priority.NewQueue(priority.Processors)
-	cache, err := blobs.New(config.Dir+"/blobs", config.Store, config.CacheBytes, g, turns)
-	if err == nil {
-		err = g.PlantAlarm(config.Dir + "/alarm")
+	e := &Executor{
+		config: config, trees: trees.NewCache(config.Store), turns: priority.NewQueue(priority.Processors),
+		starts: newStartQueue(monitor.RunQueue), meter: shortage.NewMeter(config.Dir),
+		sealed: seal.NewMemory(), samples: newSamples(), verdicts: newVerdicts(),
 	}
-	if err != nil {
-		g.Close()
+	var err error
+	if e.packs, err = packs.New(config.Dir+"/packs", config.Store, config.CacheBytes); err != nil {
 		return nil, err
 	}
-	system := image.SystemPaths()
-	box, err := sandbox.Start(sandbox.Config{Dir: config.Dir, System: system, Image: config.Scanned, Limits: config.Limits})
-	if err != nil {
-		g.Close()
-		return nil, SandboxError{err}
-	}
-	warnOfKills()
-	opened := opens.NewWatcher()
-	e := &Executor{
-		config: config, trees: trees.NewCache(config.Store), blobs: cache, sandbox: box, guard: g, opens: opened, starts: newStartQueue(monitor.RunQueue), turns: turns,
-		sealed: seal.NewMemory(), samples: newSamples(), system: system, verdicts: newVerdicts(),
-		meter:  shortage.NewMeter(config.Dir),
-		stager: staging.New(config.Dir, cache, g, opened, turns, config.CacheBytes/bytesPerLayerEntry, config.CacheBytes/copiesShare),
-	}
-	if err := e.probeOpens(); err != nil {
+	if err := e.startSandbox(); err != nil {
 		return nil, errors.Join(err, e.Close())
+	}
+	e.stager = staging.New(staging.Config{Sandbox: e.sandbox, Views: e.views, Packs: e.packs, Turns: e.turns})
+	if err := e.TestSandbox(context.Background()); err != nil {
+		return nil, errors.Join(SandboxError{err}, e.Close())
 	}
 	return e, nil
 }
 
+func (e *Executor) startSandbox() (err error) {
+	c := &e.config
+	box := sandbox.Config{Dir: c.Dir, Limits: c.Limits, Guarded: c.Guarded, Cgroup: c.Cgroup, NoFuse: c.NoFuse}
+	system := c.System()
+	if system != nil {
+		box.System, box.Covered = system.Paths, system.Hidden
+	}
+	if e.sandbox, err = sandbox.Start(box); err != nil {
+		return SandboxError{err}
+	}
+	if device := e.sandbox.Fuse(); device != nil {
+		e.views, err = views.Serve(device, e.packs)
+	} else {
+		e.bound = system
+	}
+	return err
+}
+
 // Close follows the release of every Attempt. It leaves the directory to the caller.
-func (e *Executor) Close() error {
-	e.stager.Close()
-	e.guard.Close()
-	e.opens.Close()
-	return e.sandbox.Close()
+func (e *Executor) Close() (err error) {
+	if e.sandbox != nil {
+		err = e.sandbox.Close()
+	}
+	if e.views != nil {
+		e.views.Close()
+	}
+	return errors.Join(err, e.packs.Close())
+}
+
+// Shows reports whether steps can be given that system. Without FUSE, each takes an Executor of its own.
+func (e *Executor) Shows(system *image.System) bool { return e.views != nil || system == e.bound }
+
+// Image returns the image of the steps that run here on that system.
+func (e *Executor) Image(system *image.System) content.Digest {
+	return step.StampLimits(step.StampImage(system.Digest), e.sandbox.Traits())
 }
 
 // Prefetch prepares for steps with these inputs, or similar ones, giving way to steps that are being staged.
@@ -138,7 +148,7 @@ func (e *Executor) Prefetch(ctx context.Context, mounts []content.Mount) error {
 	if err != nil || inputs.Root.Bytes > e.config.CacheBytes/2 { // it would push out more than it saves
 		return err
 	}
-	return e.stager.Prefetch(ctx, inputs)
+	return e.stager.Prefetch(ctx, inputs.Root)
 }
 
 // Kill ends the running steps, even if the sandbox is stuck. None can start afterwards.
@@ -155,11 +165,8 @@ func (e *Executor) TestPulse() error {
 	return e.TestDisk()
 }
 
-// TestDisk checks that the disk has room and takes a file, and that no damage is known.
+// TestDisk checks that the disk has room and takes a file.
 func (e *Executor) TestDisk() error {
-	if _, err := e.guard.Check(); err != nil {
-		return err
-	}
 	if err := shortage.CheckDisk(e.config.Dir); err != nil {
 		return err
 	}
@@ -170,17 +177,17 @@ func (e *Executor) TestDisk() error {
 	return os.Remove(probe)
 }
 
-// TestSandbox checks that a step can be staged and run.
+// TestSandbox goes through all of a run, up to a program that does not exist.
 func (e *Executor) TestSandbox(ctx context.Context) error {
-	inputs, err := e.trees.Load(ctx, nil)
+	inputs, err := e.trees.Load(ctx, []content.Mount{{Path: "empty", Node: trees.Empty.Node()}})
 	if err != nil {
 		return err
 	}
-	stage, err := e.stager.Stage(ctx, inputs, nil)
+	stage, err := e.stager.Stage(ctx, staging.Request{Inputs: inputs.Root, Root: trees.Empty, Overlay: true})
 	if err != nil {
 		return err
 	}
 	defer stage.Release()
-	_, err = e.sandbox.Run(ctx, sandbox.Spec{Upper: stage.Upper, Work: stage.Work, Mounts: &stage.Mounts, Argv: []string{"true"}, Env: environment(nil)})
+	_, err = stage.Run(e.sandbox, sandbox.Spec{Argv: []string{"./absent"}})
 	return err
 }

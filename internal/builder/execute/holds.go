@@ -8,14 +8,14 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"os"
 	"slices"
 
-	"github.com/quarrylabs/quarry/internal/builder/blobs"
+	"github.com/quarrylabs/quarry/internal/builder/outputs"
 	"github.com/quarrylabs/quarry/internal/builder/trees"
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/memo"
 	"github.com/quarrylabs/quarry/internal/observe"
+	"github.com/quarrylabs/quarry/internal/sandbox"
 	"github.com/quarrylabs/quarry/internal/step"
 )
 
@@ -37,7 +37,7 @@ type pathSearch struct {
 }
 
 // searchTexts has the record of a portable run heed its command, its outputs, its inputs and the system's files.
-func (a *Attempt) searchTexts(ctx context.Context, image content.Digest, command *step.Command, record *observe.Record) error {
+func (a *Attempt) searchTexts(ctx context.Context, command *step.Command, record *observe.Record) error {
 	w := a.workspace
 	s := &pathSearch{Attempt: a, begin: observe.Searches(w.Workspace), mounts: content.Sum(fmt.Appendf(nil, "%q", w.Mounts))}
 	for i := 0; a.result.Changes.Tree != nil && i < len(a.result.Changes.Tree.Entries); i++ {
@@ -49,7 +49,7 @@ func (a *Attempt) searchTexts(ctx context.Context, image content.Digest, command
 			break
 		}
 		search := s.begin(observe.Output)
-		if err := copyFile(search, file.Path, openOwn); err != nil {
+		if err := copyFile(search, file); err != nil {
 			return err
 		}
 		s.add(search.In(""))
@@ -60,7 +60,7 @@ func (a *Attempt) searchTexts(ctx context.Context, image content.Digest, command
 		}
 	}
 	for _, path := range w.report.System {
-		if err := s.searchSystem(ctx, image, path); err != nil {
+		if err := s.searchSystem(ctx, path); err != nil {
 			return err
 		}
 	}
@@ -99,31 +99,20 @@ func (s *pathSearch) searchInput(ctx context.Context, path string) error {
 	if node.Kind != content.KindFile {
 		return nil
 	}
-	return s.search(ctx, role, node.Digest, func(into io.Writer) error {
-		originals, err := s.executor.blobs.AcquireOriginals(ctx, []blobs.Key{blobs.KeyOf(node)})
-		if err != nil {
-			return err
-		}
-		defer originals.Release()
-		_, err = originals.Copy(blobs.KeyOf(node), into)
-		return err
-	})
+	return s.search(ctx, role, node.Digest, func(into io.Writer) error { return s.executor.packs.Copy(ctx, node.Ref, into) })
 }
 
-func (s *pathSearch) searchSystem(ctx context.Context, image content.Digest, path string) error {
-	if !s.executor.inImage(path) {
+// searchSystem takes a path without links. Those in a workspace's own root are inputs.
+func (s *pathSearch) searchSystem(ctx context.Context, path string) error {
+	node := s.root.tree.Find(path[1:])
+	if _, fixed := sandbox.FixedFiles[path]; node.Kind != content.KindFile || s.workspace.Root != "" || fixed && s.root.system != nil {
 		return nil
 	}
-	return s.search(ctx, observe.Tool, content.Sum(append(image[:], path...)), func(into io.Writer) error {
-		// Hashes of a private file's text must not reach the cache.
-		const readableByAll = 0o004
-		if info, err := os.Lstat(path); err == nil && !info.Mode().IsRegular() {
-			return nil
-		} else if err == nil && info.Mode()&readableByAll != 0 {
-			return copyFile(into, path, os.Open)
+	return s.search(ctx, observe.Tool, node.Digest, func(into io.Writer) error {
+		if s.root.system != nil {
+			return s.root.system.Copy(ctx, node.Ref, into)
 		}
-		_, err := io.WriteString(into, s.workspace.Mounts[0].Path) // for all that is known, it holds that
-		return err
+		return s.executor.packs.Copy(ctx, node.Ref, into)
 	})
 }
 
@@ -145,11 +134,8 @@ func (s *pathSearch) search(ctx context.Context, role observe.Role, file content
 	return nil
 }
 
-// openOwn keeps a file's access time, which only its owner may ask.
-func openOwn(path string) (*os.File, error) { return blobs.Open(path, os.O_RDONLY, 0) }
-
-func copyFile(into io.Writer, path string, open func(string) (*os.File, error)) error {
-	file, err := open(path)
+func copyFile(into io.Writer, written outputs.File) error {
+	file, err := written.Open()
 	if err != nil {
 		return err
 	}

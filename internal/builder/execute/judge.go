@@ -8,7 +8,6 @@ import (
 
 	"github.com/quarrylabs/quarry/internal/builder/shortage"
 	"github.com/quarrylabs/quarry/internal/sandbox"
-	"github.com/quarrylabs/quarry/internal/sandbox/intruders"
 	"github.com/quarrylabs/quarry/internal/step"
 )
 
@@ -62,7 +61,7 @@ func judge(exit sandbox.Exit, output *log, found shortage.Findings, limits sandb
 
 // wasKilled also knows how a shell and GCC tell of a child's death.
 func wasKilled(exit sandbox.Exit, output *log) bool {
-	return slices.Contains(intruders.Ending, exit.Signal) || slices.Contains(intruders.Ending, syscall.Signal(exit.Code-128)) ||
+	return slices.Contains(sandbox.EndingSignals, exit.Signal) || slices.Contains(sandbox.EndingSignals, syscall.Signal(exit.Code-128)) ||
 		output.mentions("killed signal terminated program", "terminated signal terminated program")
 }
 

@@ -14,7 +14,7 @@ func (e *Executor) Identify(ctx context.Context, task *step.Task) (step.ID, erro
 	if err != nil {
 		return step.ID{}, err
 	}
-	return step.Identify(task.Command, inputs.Root.Digest, task.Image), nil
+	return step.Identify(task.Command, inputs.Root.Digest, step.System(task.Image, task.Inputs)), nil
 }
 
 // Shell runs argv where the step's command would run, with env added, for a person at a console.
@@ -26,11 +26,14 @@ func (e *Executor) Shell(ctx context.Context, task *step.Task, argv, env []strin
 	}
 	a := &Attempt{executor: e}
 	defer a.Release()
+	if a.root, err = e.chooseRoot(task, command); err != nil {
+		return sandbox.Exit{}, err
+	}
 	if _, err := a.prepare(ctx, task, command); err != nil {
 		return sandbox.Exit{}, err
 	}
 	spec := a.spec(command)
 	spec.Argv, spec.Env, spec.Console = argv, append(env, spec.Env...), console
 	spec.Timeout, spec.Observe = 0, nil
-	return e.sandbox.Run(ctx, spec)
+	return a.stage.Run(e.sandbox, spec)
 }

@@ -3,7 +3,6 @@ package execute
 import (
 	"context"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/quarrylabs/quarry/internal/builder/priority"
@@ -23,7 +22,6 @@ const (
 // on full processors each wake-up waits for a time slice, and a step needs dozens on its way through the cluster.
 type startQueue struct {
 	turns    *priority.Queue
-	mounting atomic.Int32 // steps that need a mount, and wait or have a turn
 	runQueue func() float64
 }
 
@@ -32,21 +30,13 @@ func newStartQueue(runQueue func() float64) *startQueue {
 }
 
 // await returns nil if the step needs no turn, and else a function that ends it.
-// One without a mount needs a turn beside those with one, since many programs take the lock to list the mounts.
-func (q *startQueue) await(ctx context.Context, task *step.Task, mounts bool) (started func()) {
-	if task.Nice == 0 || !task.GivesWay && !mounts && q.mounting.Load() == 0 {
+func (q *startQueue) await(ctx context.Context, task *step.Task) (started func()) {
+	if task.Nice == 0 {
 		return nil
-	}
-	if mounts {
-		q.mounting.Add(1)
 	}
 	turn := q.turns.Take(ctx)
 	for began := time.Now(); task.GivesWay && ctx.Err() == nil && time.Since(began) < roomPatience && q.runQueue() > shortRunQueue; {
 		time.Sleep(roomPoll)
 	}
-	return sync.OnceFunc(func() {
-		if turn.End(); mounts {
-			q.mounting.Add(-1)
-		}
-	})
+	return sync.OnceFunc(turn.End)
 }

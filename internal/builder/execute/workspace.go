@@ -3,7 +3,6 @@ package execute
 import (
 	"context"
 	"errors"
-	"os"
 	"path"
 	"slices"
 
@@ -51,31 +50,13 @@ func (w *workspace) furnish(spec *sandbox.Spec) {
 	for _, mount := range w.Mounts {
 		spec.Places = append(spec.Places, sandbox.Place{Name: mount.Name, Path: mount.Path})
 	}
-	if spec.Bare = w.Root != ""; spec.Bare {
-		_, root, _ := w.inputs.Root.Child(w.Root)
-		w.placeRoot(spec, root, "")
-	}
-}
-
-// placeRoot shows the entries that the step's own root has in dir. It opens the directories that hold other things too.
-func (w *workspace) placeRoot(spec *sandbox.Spec, tree *trees.Tree, dir string) {
-	for i := 0; tree != nil && i < len(tree.Entries); i++ {
-		entry := &tree.Entries[i]
-		at := dir + "/" + entry.Name
-		switch _, mounted := w.InTree(at); {
-		case w.Above(at) || at == "/tmp":
-			w.placeRoot(spec, tree.Children[i], at)
-		case !mounted && observe.IsRootEntry(at):
-			spec.Places = append(spec.Places, sandbox.Place{Name: w.Root + at, Path: at, Link: entry.Target, File: entry.Kind == content.KindFile})
-		}
-	}
 }
 
 // resolve takes what the step left, or nil if it failed.
 func (a *Attempt) resolve(left *trees.Tree) (*observe.Record, error) {
 	w := a.workspace
 	resolver := observe.Resolver{
-		Workspace: w.Workspace, Root: w.inputs.Root.Ref, Directories: w.inputs.Directory, System: a.executor.system, ReadLink: os.Readlink,
+		Workspace: w.Workspace, Root: w.inputs.Root.Ref, Directories: w.inputs.Directory, System: a.root.paths(), ReadLink: a.root.readLink,
 	}
 	if left != nil {
 		resolver.Gone = func(path string) bool { return left.Find(path).Kind == 0 }
@@ -90,10 +71,10 @@ func (a *Attempt) observe(ctx context.Context, task *step.Task, command *step.Co
 	if err != nil {
 		return err
 	}
-	exact, portable := step.Families(task.Command, task.Image)
+	exact, portable := step.Families(task.Command, step.System(task.Image, task.Inputs))
 	record.Heed(w.Workspace, observe.Finding{Holds: portable == content.Digest{}})
 	if record.Removed = a.result.Changes.Removed; !record.HoldsPath && len(w.Mounts) > 0 {
-		if err := a.searchTexts(ctx, task.Image, command, record); err != nil {
+		if err := a.searchTexts(ctx, command, record); err != nil {
 			return err
 		}
 	}

@@ -18,7 +18,7 @@ type Changes struct {
 	Removed []string    // sorted
 }
 
-// CollectChanges is Collect for a workspace step, whose inputs all lay below Upper.
+// CollectChanges is Collect for a workspace step.
 func CollectChanges(ctx context.Context, source Source) (*Result, error) {
 	return unlocking(source, func(c *collector) error {
 		var pending batch
@@ -29,7 +29,7 @@ func CollectChanges(ctx context.Context, source Source) (*Result, error) {
 			return err
 		}
 		c.result.Written = nil // of which only the changed ones will be uploaded
-		tree, err := c.changesIn(c.root, source.Lower)
+		tree, err := c.changesIn(c.root, source.Inputs.Root)
 		if err != nil {
 			return err
 		}
@@ -87,7 +87,7 @@ func (c *collector) changesIn(dir *place, before *trees.Tree) (*trees.Tree, erro
 			}
 		case now.node != was:
 			if entries = append(entries, content.Entry{Name: name, Node: now.node}); now.node.Kind == content.KindFile {
-				c.result.Written = append(c.result.Written, c.written(now))
+				c.result.Written = append(c.result.Written, c.fileAt(now))
 			}
 		}
 	}

@@ -4,9 +4,10 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"os"
 	"sync/atomic"
 
-	"github.com/quarrylabs/quarry/internal/builder/blobs"
+	"github.com/quarrylabs/quarry/internal/builder/packs"
 	"github.com/quarrylabs/quarry/internal/builder/priority"
 	"github.com/quarrylabs/quarry/internal/builder/trees"
 	"github.com/quarrylabs/quarry/internal/content"
@@ -22,7 +23,7 @@ type Source struct {
 	Inputs  *trees.Inputs
 	Store   content.Store
 	Trees   *trees.Cache // learns the directories that the step made
-	Blobs   *blobs.Cache // gives the inputs that are recipe files
+	Packs   *packs.Cache // gives the inputs that are recipe files
 	Sealed  *seal.Memory // of earlier steps' recipes
 	Turns   *priority.Queue
 	Sending func(bytes int) // if set, hears of what an upload reads from the step's files
@@ -31,12 +32,21 @@ type Source struct {
 // A Result is a step's outputs, ready to upload while the upper directory lasts.
 type Result struct {
 	Outputs []content.Entry
-	Bundle  content.Bundle  // all below Outputs that may not be durable yet
-	Written []blobs.Written // the bundle's files
-	Changes Changes         // only from CollectChanges
+	Bundle  content.Bundle // all below Outputs that may not be durable yet
+	Written []File         // the bundle's files
+	Changes Changes        // only from CollectChanges
 
 	LargestRecipe RecipeFile // of those that the step wrote
 }
+
+// A File is one that a step wrote.
+type File struct {
+	content.Ref
+	path string
+}
+
+// Open works while the upper directory lasts.
+func (f File) Open() (*os.File, error) { return openFile(f.path) }
 
 // A RecipeFile is a recipe before it is sealed.
 type RecipeFile struct {

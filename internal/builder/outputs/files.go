@@ -3,10 +3,8 @@ package outputs
 import (
 	"context"
 	"io"
-	"os"
 	"path"
 
-	"github.com/quarrylabs/quarry/internal/builder/blobs"
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/recipe/seal"
 )
@@ -51,9 +49,9 @@ func (c *collector) Read(ctx context.Context, name string) ([]byte, error) {
 		if err := c.admitRecipe(ctx, name, p.node.Size); err != nil {
 			return nil, err
 		}
-		return c.Blobs.Read(ctx, blobs.KeyOf(p.node))
+		return c.Packs.Read(ctx, p.node.Ref)
 	}
-	file, err := blobs.Open(c.onDisk(p), os.O_RDONLY, 0)
+	file, err := openFile(c.onDisk(p))
 	if err != nil {
 		return nil, err
 	}

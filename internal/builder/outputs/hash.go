@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"io"
+	"io/fs"
 	"maps"
 	"os"
 	"slices"
@@ -12,8 +13,8 @@ import (
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 
-	"github.com/quarrylabs/quarry/internal/builder/blobs"
 	"github.com/quarrylabs/quarry/internal/builder/trees"
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/step"
@@ -87,7 +88,7 @@ func (c *collector) hash(ctx context.Context, b *batch) error {
 		}
 	}
 	for _, p := range b.files {
-		c.result.Written = append(c.result.Written, c.written(p))
+		c.result.Written = append(c.result.Written, c.fileAt(p))
 	}
 	for _, p := range b.directories {
 		if err := c.hashDirectory(p); err != nil {
@@ -97,8 +98,15 @@ func (c *collector) hash(ctx context.Context, b *batch) error {
 	return nil
 }
 
-func (c *collector) written(p *place) blobs.Written {
-	return blobs.Written{Key: blobs.KeyOf(p.node), Sum: p.sum, Path: c.onDisk(p), Hashed: p.info}
+func (c *collector) fileAt(p *place) File { return File{p.node.Ref, c.onDisk(p)} }
+
+// openFile spends no system calls on the poller, as os.Open would, and follows no last link.
+func openFile(path string) (*os.File, error) {
+	fd, err := unix.Open(path, unix.O_RDONLY|unix.O_CLOEXEC|unix.O_NOFOLLOW, 0)
+	if err != nil {
+		return nil, &fs.PathError{Op: "open", Path: path, Err: err}
+	}
+	return os.NewFile(uintptr(fd), path), nil
 }
 
 func (c *collector) hashFile(ctx context.Context, p *place) error {
@@ -106,13 +114,13 @@ func (c *collector) hashFile(ctx context.Context, p *place) error {
 	defer turn.End()
 	path := c.onDisk(p)
 	open := func() (io.ReadCloser, error) {
-		file, err := blobs.Open(path, os.O_RDONLY, 0)
+		file, err := openFile(path)
 		if err != nil {
 			return nil, err
 		}
 		return countedFile{file, c.Sending}, nil
 	}
-	file, err := blobs.Open(path, os.O_RDONLY, 0)
+	file, err := openFile(path)
 	if err != nil {
 		return err
 	}
@@ -137,10 +145,8 @@ func (c *collector) hashFile(ctx context.Context, p *place) error {
 			return fmt.Errorf("hash %s: %w", path, err)
 		}
 		sum.Write(buffer[:n])
-		_, _ = p.sum.Write(buffer[:n])
 		left -= int64(n)
 	}
-	p.info = info
 	p.node = content.File(content.Ref{Digest: content.Digest(sum.Sum(nil)), Size: info.Size()}, info.Mode()&0o100 != 0)
 	c.result.Bundle.Add(&content.Blob{Ref: p.node.Ref, Open: open, Origin: p.path})
 	return nil

@@ -1,7 +1,7 @@
 // Package outputs reads what a step left in its working directory.
 //
-// It sees that directory as the overlay showed it: the upper directory, on disk,
-// over the input tree, in memory. Untouched inputs cost no system call. Links are
+// It sees that directory as the overlay showed it: the upper directory
+// over the input tree. Untouched inputs cost no system call. Links are
 // resolved here, one name at a time, and the kernel is never given a path that
 // passes through one, so nothing outside the upper directory is ever read.
 package outputs
@@ -12,7 +12,6 @@ import (
 	"os"
 	"strings"
 
-	"github.com/quarrylabs/quarry/internal/builder/blobs"
 	"github.com/quarrylabs/quarry/internal/builder/trees"
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/sandbox"
@@ -52,8 +51,6 @@ type place struct {
 	lower   *trees.Tree  // the inputs that show through a directory
 	written bool         // it is in the upper directory
 	hashed  bool
-	info    fs.FileInfo    // of a written file, once it is hashed
-	sum     blobs.Checksum // likewise
 
 	upper    map[string]fs.FileMode // a written directory's entries, once it is listed
 	children map[string]*place

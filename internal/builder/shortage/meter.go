@@ -2,13 +2,14 @@
 //
 // A step may pass over a write or a fork that was refused, or a child that was killed, and exit with 0. Nothing tells
 // its parent of that. The kernel counts kills for memory, the forks that a cgroup refuses, and a file system's errors.
-// Room on the disk and for processes is sampled while any step runs, the more often the less there is,
+// Room for processes is sampled while any step runs, and room on the disk while any has its files there, the more often the less there is,
 // and counts as gone a little before it is.
 package shortage
 
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"os"
 	"sync"
 	"time"
@@ -45,7 +46,8 @@ type Meter struct {
 	forks, diskErrors func() int64
 
 	mu       sync.Mutex
-	runs     map[*Findings]bool
+	runs     map[*Findings]bool // whether each writes to the disk
+	onDisk   int
 	sampling bool
 	last     sample
 }
@@ -81,33 +83,55 @@ func (s sample) lasts() time.Duration {
 	return time.Duration(min(s.bytes/fastestBytes, s.inodes/fastestInodes)) * time.Millisecond
 }
 
-// Begin follows a run until end is called.
-func (m *Meter) Begin() (end func() Findings) {
-	refusals, kills, diskErrors := m.refusals.count(), m.kills.count(), m.diskErrors()
+// Begin follows a run until end is called. The disk is nothing to a run whose files are in memory.
+func (m *Meter) Begin(onDisk bool) (end func() Findings) {
+	refusals, kills, diskErrors := m.refusals.count(), m.kills.count(), int64(0)
+	if onDisk {
+		diskErrors = m.diskErrors()
+	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	shortage := m.measure()
-	found := &Findings{Shortage: shortage, FreeBytes: m.last.bytes, LeastFreeBytes: m.last.bytes}
-	if m.runs[found] = true; !m.sampling {
+	if onDisk {
+		m.onDisk++
+	}
+	ofDisk, ofProcesses := m.measure()
+	found := &Findings{Shortage: ofProcesses, FreeBytes: plenty, LeastFreeBytes: plenty}
+	if onDisk {
+		*found = Findings{Shortage: cmp.Or(ofDisk, ofProcesses), FreeBytes: m.last.bytes, LeastFreeBytes: m.last.bytes}
+	}
+	if m.runs[found] = onDisk; !m.sampling {
 		m.sampling = true
 		go m.keepSampling()
 	}
 	return func() Findings {
 		m.mu.Lock()
-		_ = m.measure()
-		delete(m.runs, found)
+		_, _ = m.measure()
+		if delete(m.runs, found); onDisk {
+			m.onDisk--
+		}
 		m.mu.Unlock()
 		if m.refusals.count() > refusals {
 			found.Shortage = cmp.Or(found.Shortage, ErrNoProcesses)
 		}
-		if m.diskErrors() > diskErrors {
-			found.Shortage = cmp.Or(found.Shortage, ErrDiskError)
+		if onDisk {
+			found.Shortage = cmp.Or(found.Shortage, m.diskFault(diskErrors))
 		}
 		if m.kills.count() > kills {
 			found.Shortage = cmp.Or(found.Shortage, ErrNoMemory)
 		}
 		return *found
 	}
+}
+
+func (m *Meter) diskFault(errorsBefore int64) error {
+	if m.diskErrors() > errorsBefore {
+		return ErrDiskError
+	}
+	// A file system that meets an error may refuse all changes until it is mounted again.
+	if err := os.Chtimes(m.dir, time.Time{}, time.Now()); err != nil {
+		return fmt.Errorf("the builder's disk takes no more writes: %w", err)
+	}
+	return nil
 }
 
 func (m *Meter) keepSampling() {
@@ -119,7 +143,7 @@ func (m *Meter) keepSampling() {
 			return
 		}
 		began := time.Now()
-		_ = m.measure()
+		_, _ = m.measure()
 		lasts := min(m.last.lasts(), time.Duration(min(m.last.processes/fastestForks, plenty))*time.Millisecond)
 		pause = max(shortestPause, min(max(lasts/16, 2*time.Since(began)), longestPause)) // counting a user's threads is slow
 		m.mu.Unlock()
@@ -127,25 +151,30 @@ func (m *Meter) keepSampling() {
 }
 
 // measure takes a sample, with m.mu held, and notes it for every run.
-func (m *Meter) measure() (shortage error) {
-	var now sample
+func (m *Meter) measure() (ofDisk, ofProcesses error) {
+	now := sample{bytes: plenty, inodes: plenty}
 	if m.last.processes < fewProcesses {
 		now.forks = m.forks()
 	}
-	now.processes = m.limits.room()
-	if now.bytes, now.inodes, shortage = measureDisk(m.dir); now.processes < 0 {
-		shortage = cmp.Or(shortage, ErrNoProcesses)
+	if now.processes = m.limits.room(); now.processes < 0 {
+		ofProcesses = ErrNoProcesses
+	}
+	if m.onDisk > 0 {
+		now.bytes, now.inodes, ofDisk = measureDisk(m.dir)
 	}
 	now.at = time.Now()
 	blind := now.at.Sub(m.last.at) > min(m.last.lasts(), now.lasts())
 	burst := max(m.last.processes, 1)
-	for found := range m.runs {
-		found.Shortage, found.Blind = cmp.Or(found.Shortage, shortage), found.Blind || blind
-		found.LeastFreeBytes = min(found.LeastFreeBytes, now.bytes)
+	for found, onDisk := range m.runs {
+		if onDisk {
+			found.Shortage, found.Blind = cmp.Or(found.Shortage, ofDisk), found.Blind || blind
+			found.LeastFreeBytes = min(found.LeastFreeBytes, now.bytes)
+		}
+		found.Shortage = cmp.Or(found.Shortage, ofProcesses)
 		if m.last.forks > 0 && now.forks-m.last.forks >= burst {
 			found.Burst = min(cmp.Or(found.Burst, burst), burst)
 		}
 	}
 	m.last = now
-	return shortage
+	return ofDisk, ofProcesses
 }

@@ -1,315 +1,201 @@
-// Package staging puts a step's inputs on disk as the layers of an overlay.
+// Package staging gives a run its files: the inputs, the root, and a directory to write to.
 //
-// A stack is some cached layers under one private delta. The choice of cached
-// layers is a guess: a mounted directory, or anything that resembles it. The
-// delta is exact: the Merkle difference between what those layers show together
-// and the wanted tree, with whiteouts. So a bad guess costs time, and nothing else.
+// None has a path on the machine, so nothing but the step can change them. Small inputs are copied into the directory
+// that the step writes to, which is in memory. Larger ones, and the root, are read-only views below an overlay.
 //
-// Inputs of up to middling size are copied instead, and the step gets no overlay. Such copies stay in
-// a pool, and the next step with similar inputs pays only for the difference (copypool.go, copies.go).
-// They serve again only if the step left every one untouched (scan.go).
-//
-// What a step sees must not tell what ran before it. So the inputs alone choose between copies and
-// an overlay, which differ in how directories look and can be renamed. Either way, each path is a file of its own.
-// An overlay shows the size of a directory's topmost layer, and another link count if only one layer has it.
-// So a skeleton with every directory and no file lies on top of each stack. An index at its bottom settles the order of listings (order.go).
-//
-// After a run, what it may have read is compared with checksums (verify.go).
-//
-// A layer in use is never evicted. Modes are fixed if the umask is sandbox.Umask.
+// What a step sees must not tell what ran before it. Copies and an overlay differ in how directories look and can be
+// renamed, so the inputs alone choose between them.
 package staging
 
 import (
-	"container/list"
+	"cmp"
 	"context"
-	"errors"
-	"io/fs"
-	"slices"
-	"strconv"
-	"sync"
-	"sync/atomic"
+	"path"
 	"time"
 
-	"github.com/quarrylabs/quarry/internal/builder/blobs"
-	"github.com/quarrylabs/quarry/internal/builder/guard"
-	"github.com/quarrylabs/quarry/internal/builder/opens"
+	"github.com/quarrylabs/quarry/internal/builder/packs"
 	"github.com/quarrylabs/quarry/internal/builder/priority"
 	"github.com/quarrylabs/quarry/internal/builder/trees"
+	"github.com/quarrylabs/quarry/internal/builder/views"
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/sandbox"
+	"github.com/quarrylabs/quarry/internal/step"
 )
 
-const (
-	// minLayerWeight is the number of entries below which writing them costs less than a layer.
-	minLayerWeight = 8
-	// maxLayers bounds the layers of one stack's mounts: each slows mounting and look-ups.
-	maxLayers = 24
-	// These bound the inputs that are copied, since each run ends with a look at every entry and a reading
-	// of every byte. Steps under an overlay share that. Changing either changes what steps see: see step.Behaviour.
-	maxCopiedEntries, maxCopiedBytes = 1024, 8 << 20
-	// Steps are cleaned up after their slots are free, so any number may be at it. Each that waits in the
-	// kernel holds a thread, and Go ends a program that has 10,000.
-	maxEvictors, maxCleaners = 4, 128
-)
+// These bound the inputs that are copied. Changing either changes what steps see: see step.Behaviour.
+const maxCopiedEntries, maxCopiedBytes = 1024, 8 << 20
+
+// A Config describes a Stager.
+type Config struct {
+	Sandbox *sandbox.Sandbox
+	Views   *views.Server // nil without FUSE
+	Packs   *packs.Cache
+	Turns   *priority.Queue
+}
 
 // A Stager is safe for concurrent use.
 type Stager struct {
-	dir        string
-	blobs      *blobs.Cache
-	guard      *guard.Guard
-	opens      *opens.Watcher
-	turns      *priority.Queue
-	maxEntries int64
-	visits     *visits         // to dir
-	exactTimes bool            // every change to a copy moves its change time
-	ctx        context.Context // of the layers being built
-	cancel     context.CancelFunc
-	background sync.WaitGroup
-	serial     atomic.Uint64
-	pool       copyPool
-	sentinels  sentinelNames
-	evictors   chan struct{} // holds a token for each
-	cleaners   chan struct{} // likewise
-
-	mu       sync.Mutex
-	exact    map[content.Ref]*layer
-	patched  map[content.Ref]*layer // those with a base
-	similar  map[uint64][]*layer    // by each value of their sketches, oldest first
-	idle     list.List              // least recently used first
-	entries  int64
-	workDirs []*workDir // free, longest unused first
+	Config
+	inputs, roots *shelf // nil with FUSE. They are two, so that no run waits for room that it holds itself.
 }
 
-// New returns a Stager that works in dir, and keeps layers of maxEntries and copies of copyBytes in all.
-func New(dir string, cache *blobs.Cache, g *guard.Guard, opened *opens.Watcher, turns *priority.Queue, maxEntries, copyBytes int64) *Stager {
-	s := &Stager{
-		dir: dir, blobs: cache, guard: g, opens: opened, turns: turns, maxEntries: maxEntries,
-		evictors: make(chan struct{}, maxEvictors), cleaners: make(chan struct{}, maxCleaners),
-		exact: map[content.Ref]*layer{}, patched: map[content.Ref]*layer{}, similar: map[uint64][]*layer{},
-	}
-	s.ctx, s.cancel = context.WithCancel(context.Background())
-	blobs.SpreadChildren(dir)
-	s.exactTimes = canKeepCopies(s.newPath("p"))
-	if s.visits = expectVisits(dir); s.exactTimes && s.visits.visible {
-		s.pool.budget = copyBytes
+// A Request describes the files of one run.
+type Request struct {
+	Inputs  *trees.Tree
+	Parents []string       // directories to make, each after its own parent
+	Command content.Digest // runs that share it are likely to read the same paths
+
+	Root   *trees.Tree  // nil, which needs a builder without FUSE, is the machine's own system
+	Source views.Source // of Root's files, if not the cache
+
+	Overlay bool // even small inputs lie below one, so that Upper holds only Parents and what the step writes
+	Copies  bool // even large ones are copied; this overrules Overlay
+	OnDisk  bool // Upper is not in memory
+}
+
+// New returns a Stager.
+func New(config Config) *Stager {
+	s := &Stager{Config: config}
+	if config.Views == nil {
+		write := func(ctx context.Context, want, old copied) error { return s.copy(ctx, want, old, -1, -1, nil) }
+		s.inputs = &shelf{prefix: config.Sandbox.Shelf() + "/inputs-", budget: s.mostInMemory(), write: write}
+		s.roots = &shelf{prefix: config.Sandbox.Shelf() + "/root-", budget: s.mostInMemory(), write: write}
 	}
 	return s
 }
 
-// Close stops the building of layers. It leaves the directory to the caller.
-func (s *Stager) Close() {
-	s.cancel()
-	s.background.Wait()
-	s.visits.close()
-	for _, b := range s.pool.workDirs {
-		b.mappings.sweep()
-	}
-}
+// mostInMemory bounds the copies that one tmpfs is given.
+func (s *Stager) mostInMemory() int64 { return s.Sandbox.Limits().MemoryBytes / 4 }
 
-func (s *Stager) newPath(prefix string) string {
-	return s.dir + "/" + prefix + strconv.FormatUint(s.serial.Add(1), 36)
-}
-
-// A Stage is the directories of one run.
+// A Stage is the files of one run.
 type Stage struct {
-	Layers      []string // top first
-	Upper, Work string
-	Lower       *trees.Tree    // what Layers show; without any, the inputs are in Upper
-	Lasting     bool           // the copies in Upper are meant to serve later steps
-	Recent      bool           // they have just served another, so the sandbox should still have Upper mounted
-	Mounts      sandbox.Mounts // of the directories: Release waits for them
+	Space *sandbox.Space
+	Upper string      // where the builder finds what the step wrote
+	Lower *trees.Tree // what shows through Upper: the inputs, unless they were copied into it
 
-	stager    *Stager
-	ctx       context.Context // has the step's priority, and never ends
-	workDir   *workDir
-	cached    []*layer    // top first
-	skeleton  *layer      // nil if the inputs have no directory
-	index     *layer      // nil if the lowest layer of each directory has all its names
-	delta     *fileTree   // nil if the cached layers show the inputs exactly
-	began     time.Time   // before its run
-	overflows int         // of the opens, when it began
-	solitude  *solitude   // nil without copies
-	found     *scanResult // set once the run's processes have ended
-
-	raisedBytes int64 // see Raise
+	lower, root sandbox.Dir
+	leases      []*views.Lease
+	releases    []func()
+	abort       context.CancelCauseFunc
+	ctx         context.Context
 }
 
-// errBadGuess reports that a layer failed over files that the step may not need, or would hide the index.
-var errBadGuess = errors.New("a similar layer cannot serve")
-
-// Stage prepares inputs, and creates the directories that parents names, which
-// come after their own parents. A *content.MissingError lists all missing files.
-func (s *Stager) Stage(ctx context.Context, inputs *trees.Inputs, parents []string) (*Stage, error) {
-	if root := inputs.Root; root.Weight > maxCopiedEntries || root.Bytes > maxCopiedBytes {
-		return s.StageBelow(ctx, inputs, parents)
+// Stage prepares a run. A *content.MissingError, here or from Err, lists all missing files.
+// ctx must last until the step has ended.
+func (s *Stager) Stage(ctx context.Context, r Request) (*Stage, error) {
+	st := &Stage{Lower: trees.Empty}
+	st.ctx, st.abort = context.WithCancelCause(ctx)
+	if err := s.fill(st, r); err != nil {
+		st.Release()
+		return nil, err
 	}
-	kept, lasting := s.pool.take(inputs.Root)
-	if kept != nil {
-		exposed, err := s.conceal(kept)
-		stage := s.newStage(ctx, kept, lasting)
-		kept.reuses++
-		if stage.Recent = time.Since(kept.verified) <= trustedIdle; err == nil && !stage.Recent {
-			err = stage.verifyCopies()
+	return st, nil
+}
+
+func (s *Stager) fill(st *Stage, r Request) (err error) {
+	small := r.Inputs.Weight <= maxCopiedEntries && r.Inputs.Bytes <= maxCopiedBytes
+	huge := !small && room(r.Inputs) > s.mostInMemory()
+	copies := r.Inputs
+	stepOwner, systemOwner := s.Sandbox.Owners()
+	if r.Root != nil {
+		if s.Views == nil && room(r.Root) > s.Sandbox.Limits().MemoryBytes {
+			return step.Fail(step.LimitExceeded, "a builder without /dev/fuse holds a step's image in memory, and this one "+
+				"takes %d MiB, which is more than step_memory_bytes", room(r.Root)>>20)
 		}
-		if err == nil && (!exposed || kept.scan().isEmpty()) && stage.copy(ctx, inputs.Root) == nil && stage.finish(parents) == nil {
-			return stage, nil
+		spec := views.Spec{Tree: r.Root, UID: systemOwner.UID, GID: systemOwner.GID, Source: r.Source, Fixed: true}
+		if st.root, err = s.view(st, spec, s.roots); err != nil {
+			return err
 		}
-		stage.Release() // a fault that is not the kept copies' will recur below
 	}
-	return s.stageAnew(ctx, inputs, parents, lasting, true)
+	if !r.Copies && r.Inputs.Weight > 0 && (r.Overlay || !small) && (s.Views != nil || !huge) {
+		spec := views.Spec{Tree: r.Inputs, UID: stepOwner.UID, GID: stepOwner.GID, Command: r.Command}
+		if st.lower, err = s.view(st, spec, s.inputs); err != nil {
+			return err
+		}
+		st.Lower, copies, huge = r.Inputs, trees.Empty, false
+	}
+	if st.Space, err = s.Sandbox.NewSpace(r.OnDisk || huge); err != nil {
+		return err
+	}
+	st.Upper = st.Space.Upper()
+	uid, gid := st.Space.Owner()
+	return s.copy(st.ctx, copied{st.Upper, copies}, copied{tree: trees.Empty}, uid, gid, r.Parents)
 }
 
-// StageBelow is Stage that copies nothing, so that the upper directory holds only parents and what the step writes.
-func (s *Stager) StageBelow(ctx context.Context, inputs *trees.Inputs, parents []string) (*Stage, error) {
-	return s.stageAnew(ctx, inputs, parents, false, len(inputs.Root.Entries) == 0)
-}
-
-func (s *Stager) stageAnew(ctx context.Context, inputs *trees.Inputs, parents []string, lasting, copies bool) (*Stage, error) {
-	for exactly := false; ; exactly = true {
-		b, err := s.takeWorkDir()
-		if err == nil && copies {
-			_, err = s.conceal(b)
-		}
-		if err != nil {
-			return nil, err
-		}
-		stage := s.newStage(ctx, b, lasting)
-		if copies {
-			b.verified = time.Now()
-			err = stage.copy(ctx, inputs.Root)
-		} else {
-			err = stage.stack(ctx, inputs, exactly)
-		}
+func (s *Stager) view(st *Stage, spec views.Spec, without *shelf) (sandbox.Dir, error) {
+	if s.Views == nil {
+		dir, release, err := without.open(st.ctx, spec.Tree)
 		if err == nil {
-			err = stage.finish(parents)
+			st.releases = append(st.releases, release)
 		}
-		if err == nil {
-			return stage, nil
-		}
-		if stage.Release(); exactly || !errors.Is(err, errBadGuess) {
-			return nil, err
-		}
+		return sandbox.Dir{Shelf: true, Name: path.Base(dir)}, err
 	}
-}
-
-func (s *Stager) newStage(ctx context.Context, b *workDir, lasting bool) *Stage {
-	return &Stage{
-		Upper: b.upper(), Work: b.work(), Lower: trees.Empty, Lasting: lasting,
-		stager: s, ctx: context.WithoutCancel(ctx), workDir: b, began: time.Now(), overflows: s.opens.Overflows(),
-	}
-}
-
-// stack makes the layers that show the inputs.
-func (st *Stage) stack(ctx context.Context, inputs *trees.Inputs, exactly bool) error {
-	s := st.stager
-	parts, err := split(inputs)
+	lease, err := s.Views.Open(st.ctx, spec)
 	if err != nil {
-		return err
+		return sandbox.Dir{}, err
 	}
-	if st.Lower = inputs.Root; exactly { // one of the mounts might hide the index too
-		parts = []*trees.Tree{inputs.Root}
-	}
-	var stack []*trees.Tree
-	guessed := false
-	for i, part := range parts { // from the bottom up
-		l := s.acquire(part, exactly, i == 0)
-		guessed = guessed || l.tree.Ref != part.Ref
-		if slices.ContainsFunc(st.cached, l.isPartOf) { // an overlay takes a directory only once
-			s.release(l)
-			continue
-		}
-		st.cached, stack = slices.Insert(st.cached, 0, l), slices.Insert(stack, 0, l.tree)
-	}
-	if skeleton := inputs.Root.Skeleton(); skeleton.Weight > 0 {
-		st.skeleton = s.acquire(skeleton, true, false)
-		st.Layers = append(st.Layers, st.skeleton.dir)
-	}
-	if err := st.workDir.prepareForLayers(); err != nil {
-		return err
-	}
-	var missing blobs.Missing
-	if changes := patch(st.Lower, stack); len(changes) > 0 {
-		st.Layers = append(st.Layers, st.workDir.delta())
-		if st.delta, err = s.writeTree(ctx, st.workDir.delta(), changes, st.workDir.makeDirectory); missing.Absorb(err) != nil {
-			return err
-		}
-	}
-	for _, l := range st.cached {
-		if err := missing.Absorb(l.await(ctx)); err != nil {
-			return err
-		}
-		for ; l != nil; l = l.base {
-			st.Layers = append(st.Layers, l.dir)
-		}
-	}
-	if st.skeleton != nil {
-		if err := st.skeleton.await(ctx); err != nil {
-			return err
-		}
-	}
-	if guessed && missing.Err() != nil {
-		return errBadGuess
-	}
-	if err := missing.Err(); err != nil {
-		return err
-	}
-	return st.addIndex(ctx)
+	st.leases, st.releases = append(st.leases, lease), append(st.releases, lease.Release)
+	return sandbox.Dir{Name: lease.Name}, nil
 }
 
-// finish follows the staging of the inputs.
-func (st *Stage) finish(parents []string) error {
-	if err := st.makeParents(parents); err != nil {
+func (s *Stager) copy(ctx context.Context, want, old copied, uid, gid int, parents []string) error {
+	if err := s.Packs.Fetch(ctx, appendNew(nil, want.tree, old.tree)); err != nil {
 		return err
 	}
-	if b := st.workDir; len(b.copies.Entries) > 0 {
-		st.solitude = st.stager.visits.follow(b.visits)
+	w := writer{packs: s.Packs, turn: s.Turns.Take(ctx), uid: uid, gid: gid}
+	defer w.turn.End()
+	if err := w.write(ctx, want, old); err != nil || len(parents) == 0 {
+		return err
 	}
-	return st.stager.postSentinel(st.workDir)
+	return w.makeParents(want.dir, parents)
 }
 
-// makeParents puts the outputs' parents in the upper directory, where they spare
-// the overlay a copy of each.
-func (st *Stage) makeParents(parents []string) error {
-	dirs := []string{st.Upper}
-	for _, parent := range parents {
-		dir := st.Upper + "/" + parent
-		if err := st.workDir.makeDirectory(dir); err != nil && !errors.Is(err, fs.ErrExist) {
-			return err
-		}
-		dirs = append(dirs, dir)
+// Prefetch fetches the inputs' files, so that staging inputs like them is quick.
+func (s *Stager) Prefetch(ctx context.Context, inputs *trees.Tree) error {
+	if s.Views != nil {
+		return s.Views.Prefetch(ctx, inputs)
 	}
-	for _, dir := range dirs {
-		if err := blobs.Stamp(dir); err != nil {
-			return err
-		}
-	}
-	return nil
+	return s.Packs.Fetch(ctx, appendNew(nil, inputs, trees.Empty))
 }
 
-// CopiedBytes is about the room that the inputs take in Upper.
-func (st *Stage) CopiedBytes() int64 { return room(st.workDir.copies) + st.raisedBytes }
+// Run runs a step on these files. If one of them could not be read meanwhile, the run is void, whatever the step made of that.
+func (st *Stage) Run(box *sandbox.Sandbox, spec sandbox.Spec) (sandbox.Exit, error) {
+	spec.Space, spec.Lower, spec.Root = st.Space, st.lower, st.root
+	ended := make(chan struct{})
+	for _, lease := range st.leases {
+		go func() {
+			select {
+			case <-lease.Done():
+				st.abort(lease.Err())
+			case <-ended:
+			}
+		}()
+	}
+	exit, err := box.Run(st.ctx, spec)
+	close(ended)
+	for _, lease := range st.leases {
+		if failed := lease.Err(); failed != nil {
+			return sandbox.Exit{}, cmp.Or(context.Cause(st.ctx), failed)
+		}
+	}
+	return exit, err
+}
 
-// Release removes what the step wrote, and frees the layers.
+// Stalled returns how long the step has waited for the cache so far.
+func (st *Stage) Stalled() (total time.Duration) {
+	for _, lease := range st.leases {
+		total += lease.Stalled()
+	}
+	return total
+}
+
+// Release removes what the step wrote, and frees the views.
 func (st *Stage) Release() {
-	s := st.stager
-	st.solitude.end()
-	st.Mounts.Wait()
-	for _, l := range st.cached {
-		s.release(l)
+	st.abort(nil)
+	if st.Space != nil {
+		st.Space.Release()
 	}
-	for _, l := range []*layer{st.skeleton, st.index} {
-		if l != nil {
-			s.release(l)
-		}
-	}
-	st.delta.release()
-	s.cleaners <- struct{}{}
-	defer func() { <-s.cleaners }()
-	if st.found == nil || st.workDir.restore(st.found) != nil {
-		s.returnWorkDir(st.workDir, st.Lower != trees.Empty)
-		return
-	}
-	for _, evicted := range s.pool.add(st.workDir) {
-		s.returnWorkDir(evicted, false)
+	for _, release := range st.releases {
+		release()
 	}
 }

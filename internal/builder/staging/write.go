@@ -2,185 +2,131 @@ package staging
 
 import (
 	"context"
+	"errors"
+	"io/fs"
 	"os"
 	"slices"
-	"sync"
-	"time"
+	"syscall"
 
-	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 
-	"github.com/quarrylabs/quarry/internal/builder/blobs"
-	"github.com/quarrylabs/quarry/internal/builder/guard"
-	"github.com/quarrylabs/quarry/internal/builder/opens"
+	"github.com/quarrylabs/quarry/internal/builder/packs"
 	"github.com/quarrylabs/quarry/internal/builder/priority"
+	"github.com/quarrylabs/quarry/internal/builder/trees"
+	"github.com/quarrylabs/quarry/internal/builder/views"
 	"github.com/quarrylabs/quarry/internal/content"
-	"github.com/quarrylabs/quarry/internal/sandbox"
 )
 
-const (
-	directoryMode = 0o755
-	// parallelWriters is how many directories of one layer are filled at once.
-	parallelWriters = 16
-	// parallelEntries is the size from which a directory is worth a goroutine.
-	parallelEntries = 8
-)
+var fixedTimes = []unix.Timespec{{Sec: views.FixedTime}, {Sec: views.FixedTime}}
 
-// A fileTree is a layer or a delta as it lies on disk: directories of copies of cached files, all watched by the guard.
-type fileTree struct {
-	root     string
-	changes  []change
-	guard    *guard.Guard
-	giveBack func() // its room in the cache's budget
-
-	mu    sync.Mutex
-	dirs  []watchedDirectory
-	files []*inputFile
-
-	auditing   sync.Mutex
-	audited    guard.Coverage // when the tree was last known to be whole
-	auditBegan time.Time      // of the last audit
+// A copy of a tree, in a directory that the builder can reach.
+type copied struct {
+	dir  string
+	tree *trees.Tree
 }
 
-// An inputFile is one file of a fileTree.
-type inputFile struct {
-	*blobs.File
-	opened time.Time // no step has opened it later; guarded by fileTree.mu
+func (c copied) child(name string) (content.Node, copied) {
+	node, tree, _ := c.tree.Child(name)
+	if tree == nil {
+		tree = trees.Empty
+	}
+	return node, copied{c.dir + "/" + name, tree}
 }
 
-type watchedDirectory struct {
-	path    string
-	changes []change
-	unwatch func() // nil if it has no files
-}
-
-// writeTree fills the empty directory dir. After an error, dir may hold some of it.
-func (s *Stager) writeTree(ctx context.Context, dir string, changes []change, mkdir func(string) error) (*fileTree, error) {
-	keys, bytes := appendFiles(nil, changes), int64(0)
-	hold, err := s.blobs.Acquire(ctx, keys)
-	if err != nil {
-		return nil, err
-	}
-	defer hold.Release()
-	for _, key := range keys {
-		bytes += key.Size + blockBytes
-	}
-	t := &fileTree{root: dir, changes: changes, guard: s.guard, giveBack: s.blobs.Lend(bytes), audited: s.guard.Coverage()}
-	w := writer{fileTree: t, hold: hold, turns: s.turns, mkdir: mkdir}
-	w.group.SetLimit(min(parallelWriters, priority.Processors-1))
-	turn := s.turns.Take(ctx)
-	err = w.fill(ctx, turn, dir, changes)
-	turn.End()
-	if others := w.group.Wait(); err == nil {
-		err = others
-	}
-	if err != nil {
-		t.release()
-		return nil, err
-	}
-	turn = s.turns.Take(ctx)
-	defer turn.End()
-	for i, dir := range t.dirs {
-		_ = turn.Yield(ctx) // what is left is quick
-		s.guard.Watch(dir.path, guard.Frozen)
-		if slices.ContainsFunc(dir.changes, func(c change) bool { return c.Kind == content.KindFile }) {
-			t.dirs[i].unwatch = s.opens.Watch(dir.path, t.listener(dir.changes))
-		}
-	}
-	return t, nil
-}
-
-func (t *fileTree) listener(changes []change) opens.Listener {
-	return func(name []byte, own bool, by time.Time) {
-		if own { // as for verifying it
-			return
-		}
-		if c := lookUp(changes, string(name)); c != nil && c.Kind == content.KindFile {
-			t.mu.Lock()
-			defer t.mu.Unlock()
-			c.file.opened = by
-		}
-	}
-}
-
-// release lets the builder remove the directories. t may be nil.
-func (t *fileTree) release() {
-	if t == nil {
-		return
-	}
-	for _, dir := range t.dirs {
-		if t.guard.Watch(dir.path, guard.Unused); dir.unwatch != nil {
-			dir.unwatch()
-		}
-	}
-	t.giveBack()
-}
-
+// A writer makes copies of trees.
 type writer struct {
-	*fileTree
-	hold  *blobs.Hold
-	turns *priority.Queue
-	mkdir func(string) error
-	group errgroup.Group
+	packs    *packs.Cache
+	turn     *priority.Turn
+	uid, gid int // of what it makes, or -1 for the builder's own
 }
 
-func (w *writer) fill(ctx context.Context, turn *priority.Turn, dir string, changes []change) error {
-	// Directories come before the watch, which would take their renaming for damage.
-	for i := range changes {
-		if changes[i].Kind == content.KindDirectory {
-			if err := w.mkdir(dir + "/" + changes[i].Name); err != nil {
-				return err
+// write fills the empty directory of want. What old has too is moved from there, so old is good for nothing afterwards.
+//
+// A tmpfs lists a directory by when each name came into it, mostly the newest first. Every directory that differs is made
+// anew, in one order, so no listing tells of old.
+func (w writer) write(ctx context.Context, want, old copied) error {
+	for _, entry := range slices.Backward(want.tree.Entries) {
+		_, to := want.child(entry.Name)
+		had, from := old.child(entry.Name)
+		err := w.turn.Yield(ctx)
+		switch {
+		case err != nil:
+		case had == entry.Node:
+			err = os.Rename(from.dir, to.dir)
+		case entry.Kind == content.KindDirectory:
+			if err = os.Mkdir(to.dir, 0o755); err == nil {
+				err = w.write(ctx, to, from)
+			}
+		case entry.Kind == content.KindLink:
+			if err = os.Symlink(entry.Target, to.dir); err == nil {
+				err = w.finish(to.dir)
+			}
+		default:
+			if err = w.writeFile(ctx, to.dir, entry.Node); err == nil {
+				err = w.finish(to.dir)
 			}
 		}
-	}
-	w.guard.Watch(dir, guard.Growing)
-	w.mu.Lock()
-	w.dirs = append(w.dirs, watchedDirectory{path: dir, changes: changes})
-	w.mu.Unlock()
-	for i := range changes {
-		if err := turn.Yield(ctx); err != nil {
-			return err
-		}
-		if err := w.write(ctx, turn, dir+"/"+changes[i].Name, &changes[i]); err != nil {
+		if err != nil {
 			return err
 		}
 	}
-	return nil
+	return w.finish(want.dir)
 }
 
-func (w *writer) write(ctx context.Context, turn *priority.Turn, path string, c *change) error {
-	switch c.Kind {
-	case content.KindFile:
-		copied, err := w.hold.Copy(blobs.KeyOf(c.Node), path, func() error { return turn.Yield(ctx) })
-		w.mu.Lock()
-		defer w.mu.Unlock()
-		c.file = &inputFile{File: copied}
-		w.files = append(w.files, c.file)
-		return err
-	case content.KindLink:
-		return writeLink(c.Target, path)
-	case content.KindDirectory:
-		finish := func(turn *priority.Turn) error {
-			if err := w.fill(ctx, turn, path, c.below); err != nil {
-				return err
-			}
-			return blobs.Stamp(path)
-		}
-		aside := func() error {
-			turn := w.turns.Take(ctx)
-			defer turn.End()
-			return finish(turn)
-		}
-		if len(c.below) >= parallelEntries && w.group.TryGo(aside) {
-			return nil
-		}
-		return finish(turn)
+func (w writer) writeFile(ctx context.Context, path string, node content.Node) error {
+	mode := uint32(0o644)
+	if node.Executable {
+		mode = 0o755
+		// A child that held the descriptor until its exec would make the file "busy" for the step.
+		syscall.ForkLock.RLock()
+		defer syscall.ForkLock.RUnlock()
 	}
-	return sandbox.Whiteout(path)
+	fd, err := unix.Open(path, unix.O_WRONLY|unix.O_CREAT|unix.O_EXCL|unix.O_CLOEXEC, mode) // os would try to poll it
+	if err != nil {
+		return &fs.PathError{Op: "create", Path: path, Err: err}
+	}
+	file := os.NewFile(uintptr(fd), path)
+	return errors.Join(w.packs.Copy(ctx, node.Ref, file), file.Close())
 }
 
-func writeLink(target, path string) error {
-	if err := os.Symlink(target, path); err != nil {
-		return err
+// finish gives an entry its owner and times.
+func (w writer) finish(path string) error {
+	if err := unix.UtimesNanoAt(unix.AT_FDCWD, path, fixedTimes, unix.AT_SYMLINK_NOFOLLOW); err != nil {
+		return &fs.PathError{Op: "set the times of", Path: path, Err: err}
 	}
-	return blobs.Stamp(path)
+	if w.uid < 0 {
+		return nil
+	}
+	return os.Lchown(path, w.uid, w.gid)
+}
+
+// makeParents makes those of the directories that are absent. Each comes after its own parent.
+func (w writer) makeParents(root string, parents []string) error {
+	for _, parent := range parents {
+		if err := os.Mkdir(root+"/"+parent, 0o755); err != nil && !errors.Is(err, fs.ErrExist) {
+			return err
+		}
+	}
+	for _, parent := range parents {
+		if err := w.finish(root + "/" + parent); err != nil {
+			return err
+		}
+	}
+	return w.finish(root)
+}
+
+// appendNew adds the files that writing want over old has to read.
+func appendNew(refs []content.Ref, want, old *trees.Tree) []content.Ref {
+	for i, entry := range want.Entries {
+		switch had, below, _ := old.Child(entry.Name); {
+		case had == entry.Node:
+		case entry.Kind == content.KindFile:
+			refs = append(refs, entry.Ref)
+		case entry.Kind == content.KindDirectory && below == nil:
+			refs = appendNew(refs, want.Children[i], trees.Empty)
+		case entry.Kind == content.KindDirectory:
+			refs = appendNew(refs, want.Children[i], below)
+		}
+	}
+	return refs
 }

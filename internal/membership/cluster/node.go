@@ -74,6 +74,10 @@ type NodeConfig struct {
 	StepMemoryBytes int64 `json:"step_memory_bytes,omitempty"`
 	StepDiskBytes   int64 `json:"step_disk_bytes,omitempty"`
 	StepProcesses   int   `json:"step_processes,omitempty"`
+	// Unguarded makes a builder run steps as its own user, which takes no privilege.
+	// Off, since such a builder can miss a kill or a pause from outside. Set it where root cannot be had. Its results
+	// serve only its like. See journal/private-files.md.
+	Unguarded bool `json:"unguarded,omitempty"`
 
 	Members
 	Credential trust.Credential `json:"credential"`
@@ -107,7 +111,7 @@ func LoadNodeConfig(path string) (*NodeConfig, error) {
 
 func (c *NodeConfig) applyBuilderDefaults() {
 	if c.Slots == 0 {
-		c.Slots = runtime.NumCPU()
+		c.Slots = runtime.GOMAXPROCS(0) // which heeds a cgroup's quota
 	}
 	if c.Platform == "" {
 		c.Platform = DefaultPlatform

@@ -1,0 +1,68 @@
+package execute
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/sandbox"
+	"github.com/quarrylabs/quarry/internal/sandbox/tracer"
+	"github.com/quarrylabs/quarry/internal/step"
+)
+
+// The reasons for which a builder discards a run, and at once starts another.
+var (
+	errOutgrew = errors.New("the step's files outgrew its memory")
+	// A run that was cut may have looked at less, so the next is unobserved, and its result depends on all inputs.
+	errWoken = errors.New("observing the step may have cut a transfer short")
+
+	// Only an unguarded builder has these two.
+	errLinked  = errors.New("it may have made a hard link to an input in an overlay")
+	errSuspect = errors.New("a process of the step was killed or stopped, perhaps from outside")
+)
+
+// A way is how a run differs from a step's first. Each flag rules out the error that set it, so the runs end.
+type way struct {
+	onDisk, unobserved, unheld, copies bool
+
+	suspects [][]content.Entry // the outputs of the runs that gave errSuspect
+}
+
+// learn takes the outcome of a run, and reports whether another must follow.
+func (w *way) learn(a *Attempt, err error) bool {
+	switch {
+	case errors.Is(err, errOutgrew):
+		w.onDisk = true
+	case errors.Is(err, errWoken):
+		w.unobserved = true
+	case errors.Is(err, sandbox.ErrHindered):
+		w.unheld = true
+	case errors.Is(err, errLinked):
+		w.copies = true
+	case errors.Is(err, errSuspect):
+		w.suspects = append(w.suspects, a.result.Outputs)
+	default:
+		return false
+	}
+	return true
+}
+
+// cleared reports whether a success counts. A suspect one must agree with the run before it.
+// The third counts anyway, since a step may both kill its own children and never repeat its outputs.
+func (a *Attempt) cleared() bool {
+	before := a.way.suspects
+	return !a.exit.Suspect || len(before) == 2 || len(before) == 1 && slices.Equal(before[0], a.result.Outputs)
+}
+
+// maySplitLinks reports whether a run may have seen an input and a hard link to it as two files, as an overlay without
+// an index shows them. Linking an input copies it up. A step that failed may have removed the link, as git does.
+func (a *Attempt) maySplitLinks(outcome error) bool {
+	failure, failed := errors.AsType[*step.Failure](outcome)
+	if a.executor.config.Guarded || outcome != nil && (!failed || failure.Name != step.StepFailed) || !a.stage.CoversAnInput() {
+		return false
+	}
+	if w := a.workspace; w != nil && w.report.Unsure == "" {
+		return slices.ContainsFunc(w.report.Accesses, func(access tracer.Access) bool { return access.Kind == tracer.HardLink })
+	}
+	return failed || a.stage.HasHardLinks()
+}

@@ -1,0 +1,152 @@
+package staging
+
+import (
+	"context"
+	"os"
+	"slices"
+	"strconv"
+	"sync"
+
+	"github.com/quarrylabs/quarry/internal/builder/trees"
+	"github.com/quarrylabs/quarry/internal/sandbox"
+)
+
+// entryBytes is about what a tmpfs spends on an entry beside its bytes: the inode, and the rest of its last page.
+const entryBytes = 3 << 10
+
+func room(tree *trees.Tree) int64 { return tree.Bytes + tree.Weight*entryBytes }
+
+// A shelf stands in for the FUSE server on a builder that has none. It keeps copies of trees in a private tmpfs, which
+// steps see only from below an overlay, and so never change. A tree that is absent is made of the nearest idle copy.
+type shelf struct {
+	prefix string // of the copies' paths, none of which serves twice
+	budget int64
+	write  func(ctx context.Context, want, old copied) error
+
+	mu     sync.Mutex
+	copies []*shelved // least recently used first
+	serial int
+	news   chan struct{}
+}
+
+type shelved struct {
+	copied
+	users int
+	ready bool
+}
+
+// open returns the directory of a copy of tree. It waits while the budget is in use.
+func (s *shelf) open(ctx context.Context, tree *trees.Tree) (dir string, release func(), err error) {
+	for {
+		s.mu.Lock()
+		c, spare, found := s.choose(tree)
+		if c == nil && s.news == nil {
+			s.news = make(chan struct{})
+		}
+		news := s.news
+		s.mu.Unlock()
+		if c != nil {
+			if !found {
+				err = s.fill(ctx, c, spare)
+			}
+			s.settle(func() {
+				if c.ready = err == nil; !c.ready {
+					s.remove(c)
+				}
+			})
+			return c.dir, func() { s.settle(func() { c.users-- }) }, err
+		}
+		select {
+		case <-news:
+		case <-ctx.Done():
+			return "", nil, ctx.Err()
+		}
+	}
+}
+
+// choose returns the copy of tree, or else one to fill and the idle ones that give way to it, the nearest first.
+// It returns nil if the caller must wait.
+func (s *shelf) choose(tree *trees.Tree) (c *shelved, spare []copied, found bool) {
+	var nearest *shelved
+	var busy, all int64
+	for _, other := range s.copies {
+		switch all += room(other.tree); {
+		case other.tree.Ref == tree.Ref && !other.ready:
+			return nil, nil, false
+		case other.tree.Ref == tree.Ref:
+			other.users++
+			s.remove(other)
+			s.copies = append(s.copies, other)
+			return other, nil, true
+		case other.users > 0:
+			busy += room(other.tree)
+		case likeness(other.tree, tree) > 0 && (nearest == nil || likeness(other.tree, tree) >= likeness(nearest.tree, tree)):
+			nearest = other
+		}
+	}
+	if busy > 0 && busy+room(tree) > s.budget {
+		return nil, nil, false
+	}
+	take := func(other *shelved) {
+		spare, all = append(spare, other.copied), all-room(other.tree)
+		s.remove(other)
+	}
+	if nearest != nil {
+		take(nearest)
+	}
+	for _, other := range slices.Clone(s.copies) {
+		if other.users == 0 && all+room(tree) > s.budget {
+			take(other)
+		}
+	}
+	s.serial++
+	c = &shelved{copied: copied{s.prefix + strconv.Itoa(s.serial), tree}, users: 1}
+	s.copies = append(s.copies, c)
+	return c, spare, false
+}
+
+func likeness(a, b *trees.Tree) (agreeing int) {
+	for i := range a.Sketch {
+		if a.Sketch[i] == b.Sketch[i] {
+			agreeing++
+		}
+	}
+	return agreeing
+}
+
+// fill uses up the spare copies, even if it fails.
+func (s *shelf) fill(ctx context.Context, c *shelved, spare []copied) (err error) {
+	old := copied{tree: trees.Empty}
+	for i, other := range spare {
+		if i == 0 {
+			old = other
+			defer discard(old.dir)
+		} else {
+			discard(other.dir)
+		}
+	}
+	if err = os.Mkdir(c.dir, 0o755); err == nil {
+		err = s.write(ctx, c.copied, old)
+	}
+	if err != nil {
+		discard(c.dir)
+	}
+	return err
+}
+
+// discard loses only room if it fails, and that comes back with the next sandbox.
+func discard(dir string) { _ = sandbox.RemoveAll(dir) }
+
+func (s *shelf) remove(c *shelved) {
+	s.copies = slices.DeleteFunc(s.copies, func(other *shelved) bool { return other == c })
+}
+
+// settle makes a change, and wakes those who wait.
+func (s *shelf) settle(change func()) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if change(); s.news != nil {
+		close(s.news)
+		s.news = nil
+	}
+}
