@@ -2,12 +2,14 @@
 //
 // The protocol's rules are in package leases, and running one step is in package
 // execute. This package joins them to the leader's stream, the system image and
-// the machine's health. A builder keeps nothing that matters on its disk
-// but its findings of rot, and starts with an empty cache.
+// the machine's health. A builder keeps nothing that matters on its disk,
+// and starts with an empty cache.
 package builder
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	ossignal "os/signal"
 	"runtime"
 	"sync"
@@ -16,7 +18,6 @@ import (
 	"time"
 
 	"github.com/quarrylabs/quarry/internal/builder/execute"
-	"github.com/quarrylabs/quarry/internal/builder/guard"
 	"github.com/quarrylabs/quarry/internal/builder/health"
 	"github.com/quarrylabs/quarry/internal/builder/leases"
 	"github.com/quarrylabs/quarry/internal/builder/priority"
@@ -36,6 +37,17 @@ const cachePatience = 30 * time.Second
 // minThreads leaves threads for the network beside those that hold a turn. Go would make it wait 10 ms for each message.
 const minThreads = 3
 
+// ErrNoGuard reports a builder that refuses to join.
+var ErrNoGuard = errors.New("this builder cannot guard its steps")
+
+// A systemWatcher is an image.Watcher.
+type systemWatcher interface {
+	Current() *image.System
+	Changed() <-chan struct{}
+	Problem() error
+	LastChange() string
+}
+
 type builder struct {
 	executor   execute.Config // Dir is the parent of each runner's directory
 	news       chan struct{}  // the table may have a message to send
@@ -44,12 +56,10 @@ type builder struct {
 	monitor    health.Monitor
 	backlog    func() time.Duration // of the connection to the leader
 	hasBadLink func() bool          // to the cache
-	// refreshImage brings the table's image up to date, without waiting to be told of a change.
-	refreshImage func()
-	noting       sync.Mutex // held from reading the image until the table has it
-	savingRots   sync.Mutex
-	tasks        sync.WaitGroup
-	attending    atomic.Bool // a leader has spoken on the present stream
+	watcher    systemWatcher
+	noting     sync.Mutex // held from reading the system until the table has its image
+	tasks      sync.WaitGroup
+	attending  atomic.Bool // a leader has spoken on the present stream
 
 	mu          sync.Mutex
 	table       *leases.Table
@@ -57,15 +67,16 @@ type builder struct {
 	runner      *runner            // nil only while the table has a problem
 	excerpts    []*wire.LogExcerpt // that the leader has asked for, and not been sent
 	verdict     health.Verdict
-	rots        []rot // oldest first
-	rotsTold    int   // on the present stream
-	lastRot     *guard.RotError
-	doubt       *image.Doubt // the latest that it has taken for rot
 	prefetching int
 }
 
 // Run serves as a builder until ctx ends, it is removed, or it has left on LeaveSignal. It sets the process's umask.
 func Run(ctx context.Context, config *cluster.NodeConfig) error {
+	if !config.Unguarded {
+		if err := sandbox.CanGuard(); err != nil {
+			return fmt.Errorf(`%w: %w. Give it that, or set "unguarded": true in its file`, ErrNoGuard, err)
+		}
+	}
 	watched, err := monitor.Start(config)
 	if err != nil {
 		return err
@@ -92,46 +103,29 @@ func Run(ctx context.Context, config *cluster.NodeConfig) error {
 	if err != nil {
 		return err
 	}
-	b := newBuilder(config, store, func() (content.Digest, func() bool) {
-		version := watcher.Version()
-		if !version.Settled() {
-			return content.Digest{}, version.Unchanged // which is no task's image
-		}
-		return image.Stamp(version.Digest), version.Unchanged
-	})
-	b.backlog, b.hasBadLink, b.executor.Scanned = link.Backlog, store.HasBadLink, watcher.Version
-	b.refreshImage, b.executor.Verify = func() { b.noteImage(watcher) }, watcher.Verify
+	b := newBuilder(config, store, watcher)
+	b.backlog, b.hasBadLink = link.Backlog, store.HasBadLink
 	go resetWhenStuck(ctx, link)
 	go func() {
 		b.awaitDismissal(ctx, leave.Done())
 		cancel()
 	}()
 	watched.Watch(b)
-	changed := b.noteImage(watcher)
-	go func() {
-		for ctx.Err() == nil {
-			select {
-			case <-changed:
-				changed = b.noteImage(watcher)
-			case <-ctx.Done():
-			}
-		}
-	}()
 	return b.run(ctx, store.Reachable, func(ctx context.Context) error { return link.Do(ctx, 0, b.converse) })
 }
 
-func newBuilder(config *cluster.NodeConfig, store content.Store, systemImage func() (content.Digest, func() bool)) *builder {
+func newBuilder(config *cluster.NodeConfig, store content.Store, watcher systemWatcher) *builder {
 	b := &builder{
 		news: make(chan struct{}, 1), dismissed: make(chan struct{}, 1), doubts: make(chan struct{}, 1),
 		table: leases.NewTable(config.Platform, config.Slots, runtime.NumCPU()), jobs: map[leases.Name]*job{},
-		backlog: func() time.Duration { return 0 }, hasBadLink: func() bool { return false }, refreshImage: func() {},
+		backlog: func() time.Duration { return 0 }, hasBadLink: func() bool { return false }, watcher: watcher,
 	}
 	b.executor = execute.Config{
-		Dir: config.Dir, CacheBytes: config.CacheBytes, Image: systemImage,
+		Dir: config.Dir, CacheBytes: config.CacheBytes, System: watcher.Current,
+		Guarded: !config.Unguarded, Cgroup: config.OwnsCgroup,
 		Store: health.Store{Store: store, Monitor: &b.monitor}, Sending: b.monitor.Moved,
 	}
 	b.executor.Limits = sandbox.Limits{MemoryBytes: config.StepMemoryBytes, DiskBytes: config.StepDiskBytes, Processes: config.StepProcesses}
-	b.recallRots()
 	return b
 }
 
@@ -145,35 +139,47 @@ func (b *builder) run(ctx context.Context, reachCache, attend func(context.Conte
 	b.tasks.Go(func() { b.supervise(ctx, r) })
 	b.tasks.Go(func() { b.probe(ctx, reachCache) })
 	b.tasks.Go(func() { b.judge(ctx) })
+	b.tasks.Go(func() { b.followSystem(ctx) })
 	stayConnected(ctx, attend)
 	b.tasks.Wait()
 	return nil
 }
 
-func (b *builder) noteImage(watcher *image.Watcher) (changed <-chan struct{}) {
+func (b *builder) followSystem(ctx context.Context) {
+	for ctx.Err() == nil {
+		changed := b.watcher.Changed()
+		b.noteImage()
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// noteImage brings the table's image up to date. A step that has begun goes on with the system that it has, but for one
+// on a builder without FUSE, which sees the machine's own files.
+func (b *builder) noteImage() {
 	b.noting.Lock()
 	defer b.noting.Unlock()
-	changed = watcher.Changed()
-	system, settled := watcher.Current()
-	digest, problem := image.Stamp(system), watcher.Problem()
-	b.noteDoubt(watcher.Doubt())
+	system, problem, lastChange := b.watcher.Current(), b.watcher.Problem(), b.watcher.LastChange()
 	b.update(func() {
 		b.table.SetImageProblem(problem)
-		b.table.SetLastChange(watcher.LastChange())
-		var current []byte
-		if settled {
-			current = digest[:]
-		}
-		if !b.table.SetImage(current) {
-			return
-		}
-		for name, j := range b.jobs {
-			if !j.started.IsZero() {
+		b.table.SetLastChange(lastChange)
+		switch r := b.runner; {
+		case r == nil: // so the table has a problem
+		case system == nil:
+			b.table.SetImage(nil)
+		case r.Shows(system):
+			digest := r.Image(system.Tree.Digest)
+			b.table.SetImage(digest[:])
+		default:
+			b.table.SetImage(nil)
+			for name := range b.jobs {
 				b.apply(b.table.Outdate(name))
 			}
+			signal(r.sick, execute.ErrImageChanged)
 		}
 	})
-	return changed
 }
 
 // update runs change with the table locked, and wakes the stream if there is news.

@@ -90,7 +90,7 @@ func (b *builder) work(ctx context.Context, r *runner, j *job, lease *wire.Lease
 			slog.Warn("handing back a step", "step", string(lease.GetStepName()), "error", err)
 			r.suspect(err)
 		} else if fault.GetCause() == wire.Fault_CAUSE_IMAGE_CHANGED {
-			b.refreshImage() // or else the step would come straight back, and use up its new starts
+			b.noteImage() // or else the step would come straight back, and use up its new starts
 		}
 		whileLeased(func() { b.table.Finish(name, report) })()
 		if err != nil {

@@ -11,6 +11,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/quarrylabs/quarry/internal/builder/blobs"
 	"github.com/quarrylabs/quarry/internal/builder/execute"
 	"github.com/quarrylabs/quarry/internal/builder/health"
 	"github.com/quarrylabs/quarry/internal/builder/shortage"
@@ -97,6 +98,7 @@ func (b *builder) setHealth(r *runner, sickness error) {
 		b.runner = r
 		b.apply(b.table.SetProblem(problem))
 	})
+	b.noteImage()
 }
 
 // supervise replaces each runner that falls sick, until ctx ends.
@@ -142,7 +144,7 @@ func (r *runner) close() {
 // suspect takes the builder's own fault in a step. One alone does not make it
 // sick, or one odd step could empty the cache of each builder in turn.
 func (r *runner) suspect(err error) {
-	certain := errors.Is(err, shortage.ErrDiskFull) ||
+	certain := errors.Is(err, blobs.ErrDamaged) || errors.Is(err, sandbox.ErrGone) || errors.Is(err, shortage.ErrDiskFull) ||
 		errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EIO)
 	if r.faults.Add(1) >= maxFaults || certain {
 		signal(r.sick, err)

@@ -49,6 +49,7 @@ var nodeRunners = map[trust.Role]func(context.Context, *cluster.NodeConfig) erro
 
 func newNodeCommand() *cobra.Command {
 	var listen, dir, pprof, monitorAddress, logFormat string
+	var ownsCgroup bool
 	command := &cobra.Command{
 		Use:   "node CONFIG",
 		Short: "Run one scheduler, cache node or builder",
@@ -64,6 +65,7 @@ func newNodeCommand() *cobra.Command {
 			}
 			config.Listen = cmp.Or(listen, config.Listen)
 			config.Pprof = cmp.Or(pprof, config.Pprof, os.Getenv("QUARRY_PPROF"))
+			config.OwnsCgroup = config.OwnsCgroup || ownsCgroup
 			config.Monitor = cmp.Or(monitorAddress, config.Monitor)
 			config.LogFormat = cmp.Or(logFormat, config.LogFormat, os.Getenv("QUARRY_LOG_FORMAT"))
 			if config.Dir, err = filepath.Abs(cmp.Or(dir, config.Dir)); err != nil {
@@ -85,6 +87,8 @@ func newNodeCommand() *cobra.Command {
 	// These two are off by default: see Pprof and Monitor in cluster.NodeConfig for what they gain, and when to set them.
 	flags.StringVar(&pprof, "pprof", "", "a loopback `address` for Go's profiles (default $QUARRY_PPROF)")
 	flags.StringVar(&monitorAddress, "monitor", "", "the `address` for /metrics, /live and /ready, in place of the file's")
+	// Off by default: see OwnsCgroup in cluster.NodeConfig.
+	flags.BoolVar(&ownsCgroup, "owns-cgroup", false, "a builder's cgroup is delegated to it, as by systemd's Delegate=yes")
 	flags.StringVar(&logFormat, "log-format", "", "the log's `format`, text or json (default $QUARRY_LOG_FORMAT, or text)")
 	return command
 }
@@ -148,6 +152,9 @@ func runNode(ctx context.Context, config *cluster.NodeConfig, path string) error
 	})()
 	slog.Info("starting", "node", config.Name, "role", config.Role, "listen", config.Listen, "dir", config.Dir, "version", version.Own().String())
 	err = nodeRunners[config.Role](ctx, config)
+	if errors.Is(err, builder.ErrNoGuard) {
+		return usageErrorf("%w", err)
+	}
 	if errors.Is(err, monitor.ErrAddress) {
 		return listenError(err)
 	}

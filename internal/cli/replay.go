@@ -98,7 +98,7 @@ func (c *console) replayCommand(ctx context.Context, r *replay.Replay, resolved 
 		c.printOutputs("", outputs)
 	}
 	if ended := resolved.GetEntry() != nil || resolved.GetFailure() != nil; ended && !same {
-		c.noteOtherOutcome(ctx, r)
+		c.noteOtherOutcome(r)
 	}
 	if failed {
 		reason, _, _ := strings.Cut(failure.Message, "\n") // the rest is its output again
@@ -107,15 +107,12 @@ func (c *console) replayCommand(ctx context.Context, r *replay.Replay, resolved 
 	return nil
 }
 
-func (c *console) noteOtherOutcome(ctx context.Context, r *replay.Replay) {
+func (c *console) noteOtherOutcome(r *replay.Replay) {
 	_ = c.flush() // c.out keeps the error
-	c.notef("On the cluster the step came to another result. Comparing this machine's system directories with the builders'.")
-	switch same, err := r.SameSystem(ctx); {
-	case err != nil:
-		c.notef("They could not be read: %v", err)
-	case same:
-		c.notef("They are the same, so the step is not reproducible, or it depends on the machine.")
-	default:
-		c.notef("They differ, which may be the cause.")
+	c.notef("On the cluster the step came to another result.")
+	if r.SameSystem() {
+		c.notef("This machine has the builders' system image, so the step is not reproducible, or it depends on the machine.")
+	} else {
+		c.notef("This machine's system image differs from the builders', which may be the cause.")
 	}
 }

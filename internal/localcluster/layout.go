@@ -9,12 +9,14 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/quarrylabs/quarry/internal/cache/bucket"
 	"github.com/quarrylabs/quarry/internal/membership/cluster"
 	"github.com/quarrylabs/quarry/internal/membership/trust"
+	"github.com/quarrylabs/quarry/internal/sandbox"
 	"github.com/quarrylabs/quarry/internal/rpc"
 )
 
@@ -159,6 +161,8 @@ func (c *Cluster) reserve(members []cluster.Member) error {
 	return nil
 }
 
+var canGuard = sync.OnceValue(func() bool { return sandbox.CanGuard() == nil })
+
 func (c *Cluster) writeNodeConfigs(definition *cluster.Definition, shape *shape, monitored bool) ([]*cluster.NodeConfig, error) {
 	l := c.layout
 	for _, dir := range []string{"config", "logs", "data"} {
@@ -192,6 +196,7 @@ func (c *Cluster) writeNodeConfigs(definition *cluster.Definition, shape *shape,
 			}
 			if node.Role == trust.RoleBuilder {
 				config.Slots, config.CacheBytes = shape.builderSlots(), shape.builderCacheBytes()
+				config.Unguarded = !canGuard()
 			}
 			configs[i] = config
 			return cluster.WriteFile(l.config(node.Name), config)

@@ -204,7 +204,10 @@ func (r *resolution) record() *Record {
 		record.Layout = layoutOf(r.Workspace)
 	}
 	// Tools search there unasked, so a path into such a mount need not have come from the command.
-	inTools := slices.ContainsFunc(r.Workspace.Mounts, func(mount step.Place) bool { return step.Within(mount.Path, toolsDirectory) })
+	inTools := slices.ContainsFunc(r.Workspace.Mounts, func(mount step.Place) bool {
+		holds := func(system string) bool { return r.Workspace.Root == "" && step.Within(mount.Path, system) }
+		return step.Within(mount.Path, toolsDirectory) || slices.ContainsFunc(r.System, holds)
+	})
 	record.Heed(r.Workspace, Finding{Holds: inTools, Avoid: r.seenBeyond(record)})
 	return record
 }

@@ -146,9 +146,7 @@ func (a *Attempt) run(ctx context.Context, task *step.Task, output *log) error {
 // adopt puts the outputs in the local cache, for the steps that use them. A failure costs only a fetch.
 func (a *Attempt) adopt() {
 	for _, written := range a.result.Written {
-		if file, err := written.Open(); err == nil {
-			_, _ = a.executor.packs.Put(written.Ref, file), file.Close()
-		}
+		a.executor.blobs.Adopt(written.Ref, written.Open)
 	}
 }
 
@@ -156,7 +154,7 @@ func (a *Attempt) collect(ctx context.Context, task *step.Task, inputs *trees.In
 	e := a.executor
 	source := outputs.Source{
 		Upper: a.stage.Upper, Lower: a.stage.Lower, Inputs: inputs,
-		Store: e.config.Store, Trees: e.trees, Packs: e.packs, Sealed: e.sealed, Turns: e.turns, Sending: e.config.Sending,
+		Store: e.config.Store, Trees: e.trees, Blobs: e.blobs, Sealed: e.sealed, Turns: e.turns, Sending: e.config.Sending,
 	}
 	if a.workspace != nil {
 		if a.result, err = outputs.CollectChanges(ctx, source); err != nil {
@@ -253,13 +251,7 @@ func (a *Attempt) spawn(ctx context.Context, task *step.Task, command *step.Comm
 }
 
 func (a *Attempt) spec(command *step.Command) sandbox.Spec {
-	spec := sandbox.Spec{Argv: command.Run, Env: environment(command.Env), Timeout: command.Timeout}
-	var waited time.Duration
-	spec.Stalled = func() bool {
-		before := waited
-		waited = a.stage.Stalled()
-		return waited > before || a.executor.stalled.Load()
-	}
+	spec := sandbox.Spec{Argv: command.Run, Env: environment(command.Env), Timeout: command.Timeout, Stalled: a.executor.stalled.Load}
 	if a.workspace != nil {
 		a.workspace.furnish(&spec)
 	}

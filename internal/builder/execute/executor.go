@@ -12,7 +12,7 @@ import (
 	"os"
 	"sync/atomic"
 
-	"github.com/quarrylabs/quarry/internal/builder/packs"
+	"github.com/quarrylabs/quarry/internal/builder/blobs"
 	"github.com/quarrylabs/quarry/internal/builder/priority"
 	"github.com/quarrylabs/quarry/internal/builder/shortage"
 	"github.com/quarrylabs/quarry/internal/builder/staging"
@@ -59,7 +59,7 @@ type Executor struct {
 	samples  *samples
 	verdicts *verdicts // whether an input holds the path of a mount
 	trees    *trees.Cache
-	packs    *packs.Cache
+	blobs    *blobs.Cache
 	views    *views.Server // nil without FUSE
 	bound    *image.System // without FUSE, the one that the sandbox shows
 	stager   *staging.Stager
@@ -68,8 +68,9 @@ type Executor struct {
 	starts   *startQueue
 	meter    *shortage.Meter
 
-	running atomic.Int32 // steps in the sandbox
-	stalled atomic.Bool
+	furnished atomic.Pointer[[2]*trees.Tree] // the latest system, without and with the fixed files
+	running   atomic.Int32                   // steps in the sandbox
+	stalled   atomic.Bool
 }
 
 // A SandboxError reports that this machine cannot start a sandbox.
@@ -88,13 +89,13 @@ func Open(config Config) (*Executor, error) {
 		sealed: seal.NewMemory(), samples: newSamples(), verdicts: newVerdicts(),
 	}
 	var err error
-	if e.packs, err = packs.New(config.Dir+"/packs", config.Store, config.CacheBytes); err != nil {
+	if e.blobs, err = blobs.New(config.Dir+"/blobs", config.Store, config.CacheBytes); err != nil {
 		return nil, err
 	}
 	if err := e.startSandbox(); err != nil {
 		return nil, errors.Join(err, e.Close())
 	}
-	e.stager = staging.New(staging.Config{Sandbox: e.sandbox, Views: e.views, Packs: e.packs, Turns: e.turns})
+	e.stager = staging.New(staging.Config{Sandbox: e.sandbox, Views: e.views, Blobs: e.blobs, Turns: e.turns})
 	if err := e.TestSandbox(context.Background()); err != nil {
 		return nil, errors.Join(SandboxError{err}, e.Close())
 	}
@@ -112,7 +113,8 @@ func (e *Executor) startSandbox() (err error) {
 		return SandboxError{err}
 	}
 	if device := e.sandbox.Fuse(); device != nil {
-		e.views, err = views.Serve(device, e.packs)
+		steps, root := e.sandbox.Owners()
+		e.views, err = views.Serve(device, e.blobs, views.Owner(steps), views.Owner(root))
 	} else {
 		e.bound = system
 	}
@@ -124,18 +126,16 @@ func (e *Executor) Close() (err error) {
 	if e.sandbox != nil {
 		err = e.sandbox.Close()
 	}
-	if e.views != nil {
-		e.views.Close()
-	}
-	return errors.Join(err, e.packs.Close())
+	e.blobs.Close()
+	return err
 }
 
 // Shows reports whether steps can be given that system. Without FUSE, each takes an Executor of its own.
 func (e *Executor) Shows(system *image.System) bool { return e.views != nil || system == e.bound }
 
-// Image returns the image of the steps that run here on that system.
-func (e *Executor) Image(system *image.System) content.Digest {
-	return step.StampLimits(step.StampImage(system.Digest), e.sandbox.Traits())
+// Image returns the image of the steps that run here on a system with that digest.
+func (e *Executor) Image(system content.Digest) content.Digest {
+	return step.StampLimits(step.StampImage(system), e.sandbox.Traits())
 }
 
 // Prefetch prepares for steps with these inputs, or similar ones, giving way to steps that are being staged.

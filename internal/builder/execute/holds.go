@@ -16,6 +16,7 @@ import (
 	"github.com/quarrylabs/quarry/internal/memo"
 	"github.com/quarrylabs/quarry/internal/observe"
 	"github.com/quarrylabs/quarry/internal/sandbox"
+	"github.com/quarrylabs/quarry/internal/sandbox/image"
 	"github.com/quarrylabs/quarry/internal/step"
 )
 
@@ -99,7 +100,7 @@ func (s *pathSearch) searchInput(ctx context.Context, path string) error {
 	if node.Kind != content.KindFile {
 		return nil
 	}
-	return s.search(ctx, role, node.Digest, func(into io.Writer) error { return s.executor.packs.Copy(ctx, node.Ref, into) })
+	return s.search(ctx, role, node.Digest, func(into io.Writer) error { return s.executor.blobs.Copy(ctx, node.Ref, into) })
 }
 
 // searchSystem takes a path without links. Those in a workspace's own root are inputs.
@@ -110,9 +111,10 @@ func (s *pathSearch) searchSystem(ctx context.Context, path string) error {
 	}
 	return s.search(ctx, observe.Tool, node.Digest, func(into io.Writer) error {
 		if s.root.system != nil {
-			return s.root.system.Copy(ctx, node.Ref, into)
+			_, err := io.Copy(into, io.NewSectionReader(systemFile{s.root.system, path[1:], node.Ref}, 0, node.Size))
+			return err
 		}
-		return s.executor.packs.Copy(ctx, node.Ref, into)
+		return s.executor.blobs.Copy(ctx, node.Ref, into)
 	})
 }
 
@@ -142,4 +144,18 @@ func copyFile(into io.Writer, written outputs.File) error {
 	defer file.Close()
 	_, err = io.Copy(into, file)
 	return err
+}
+
+// A systemFile is read only within its size.
+type systemFile struct {
+	system *image.System
+	path   string
+	ref    content.Ref
+}
+
+func (f systemFile) ReadAt(p []byte, offset int64) (int, error) {
+	if err := f.system.ReadAt(f.path, f.ref, p, offset); err != nil {
+		return 0, err
+	}
+	return len(p), nil
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"io/fs"
 	"slices"
+	"strings"
 
 	"github.com/quarrylabs/quarry/internal/builder/staging"
 	"github.com/quarrylabs/quarry/internal/builder/trees"
@@ -22,30 +23,61 @@ type root struct {
 // covered are the top-level names of a root over which the sandbox puts its own.
 var covered = []string{"build", "dev", "proc", "tmp"}
 
-// chooseRoot refuses a task whose identity names another system or behaviour than this builder's. It leaves the tree to find.
+// chooseRoot refuses a task whose identity names another system or behaviour than this builder's. It leaves a tree of the inputs to find.
 func (e *Executor) chooseRoot(task *step.Task, command *step.Command) (root, error) {
 	if step.OwnImage(task.Inputs) != nil || command.Workspace != nil && command.Workspace.Root != "" {
-		if !e.config.AnyImage && step.WithoutSystem(task.Image) != step.WithoutSystem(e.Image(new(image.System))) {
+		if !e.config.AnyImage && step.WithoutSystem(task.Image) != step.WithoutSystem(e.Image(content.Digest{})) {
 			return root{}, ErrImageChanged
 		}
 		return root{}, nil
 	}
 	system := e.config.System()
-	if system == nil || !e.Shows(system) || !e.config.AnyImage && e.Image(system) != task.Image {
+	if system == nil || !e.Shows(system) || !e.config.AnyImage && e.Image(system.Tree.Digest) != task.Image {
 		return root{}, ErrImageChanged
 	}
-	return root{system: system}, nil
+	tree, err := e.withFixedFiles(system.Tree)
+	return root{tree, system}, err
 }
 
 func (r *root) find(inputs *trees.Inputs, command *step.Command) {
-	if own := step.OwnImage(inputs.Mounts); r.system != nil {
-		r.tree = r.system.Tree
-	} else if own != nil {
+	if own := step.OwnImage(inputs.Mounts); own != nil {
 		r.tree = inputs.Tree(*own)
-	} else {
+	} else if r.system == nil {
 		_, r.tree, _ = inputs.Root.Child(command.Workspace.Root)
 	}
 	r.tree = cmp.Or(r.tree, trees.Empty)
+}
+
+// withFixedFiles gives the builder's system those files in /etc that are the same on every machine.
+func (e *Executor) withFixedFiles(system *trees.Tree) (*trees.Tree, error) {
+	if last := e.furnished.Load(); last != nil && last[0] == system {
+		return last[1], nil
+	}
+	var fixed []content.Entry
+	for path, text := range sandbox.FixedFiles {
+		fixed = append(fixed, content.Entry{Name: strings.TrimPrefix(path, "/etc/"), Node: content.File(e.blobs.Keep([]byte(text)), false)})
+	}
+	_, etc, _ := system.Child("etc")
+	etc, err := replacing(cmp.Or(etc, trees.Empty), nil, fixed...)
+	if err != nil {
+		return nil, err
+	}
+	tree, err := replacing(system, etc, content.Entry{Name: "etc", Node: etc.Node()})
+	if err == nil {
+		e.furnished.Store(&[2]*trees.Tree{system, tree})
+	}
+	return tree, err
+}
+
+// replacing returns dir with these entries, of which one may be the directory subtree.
+func replacing(dir, subtree *trees.Tree, entries ...content.Entry) (*trees.Tree, error) {
+	kept := slices.DeleteFunc(slices.Clone(dir.Entries), func(old content.Entry) bool {
+		return slices.ContainsFunc(entries, func(entry content.Entry) bool { return entry.Name == old.Name })
+	})
+	subtrees := append([]*trees.Tree{subtree}, dir.Children...)
+	return trees.Assemble(content.NewDirectory(append(kept, entries...)), func(ref content.Ref) (*trees.Tree, error) {
+		return subtrees[slices.IndexFunc(subtrees, func(t *trees.Tree) bool { return t != nil && t.Ref == ref })], nil
+	})
 }
 
 // furnish leaves the builder's system to the sandbox if no server can show it.
@@ -53,7 +85,7 @@ func (r root) furnish(request *staging.Request, served bool) {
 	if r.system == nil {
 		request.Root = r.tree
 	} else if served {
-		request.Root, request.Source = r.tree, r.system
+		request.Root, request.Host = r.tree, r.system
 	}
 }
 

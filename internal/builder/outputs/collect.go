@@ -3,11 +3,11 @@ package outputs
 import (
 	"context"
 	"errors"
+	"io"
 	"io/fs"
-	"os"
 	"sync/atomic"
 
-	"github.com/quarrylabs/quarry/internal/builder/packs"
+	"github.com/quarrylabs/quarry/internal/builder/blobs"
 	"github.com/quarrylabs/quarry/internal/builder/priority"
 	"github.com/quarrylabs/quarry/internal/builder/trees"
 	"github.com/quarrylabs/quarry/internal/content"
@@ -23,7 +23,7 @@ type Source struct {
 	Inputs  *trees.Inputs
 	Store   content.Store
 	Trees   *trees.Cache // learns the directories that the step made
-	Packs   *packs.Cache // gives the inputs that are recipe files
+	Blobs   *blobs.Cache // gives the inputs that are recipe files
 	Sealed  *seal.Memory // of earlier steps' recipes
 	Turns   *priority.Queue
 	Sending func(bytes int) // if set, hears of what an upload reads from the step's files
@@ -46,7 +46,7 @@ type File struct {
 }
 
 // Open works while the upper directory lasts.
-func (f File) Open() (*os.File, error) { return openFile(f.path) }
+func (f File) Open() (io.ReadCloser, error) { return openFile(f.path) }
 
 // A RecipeFile is a recipe before it is sealed.
 type RecipeFile struct {
@@ -118,6 +118,10 @@ func (c *collector) collect(ctx context.Context, declared []step.Output) error {
 		}
 		c.result.Outputs = append(c.result.Outputs, content.Entry{Name: output.Name, Node: node})
 	}
+	if len(declared) == 0 {
+		c.result.Bundle.Add(trees.Empty.Blob())
+		c.result.Outputs = []content.Entry{{Name: step.WorkspaceOutput, Node: trees.Empty.Node()}}
+	}
 	if c.sealer != nil {
 		if err := c.sealer.Verify(ctx, c.Store, c.inputRecipes()...); err != nil {
 			return asFailure(err)
@@ -144,7 +148,7 @@ func (c *collector) inputRecipes() (refs []content.Ref) {
 func (c *collector) seal(ctx context.Context, path string) (content.Node, error) {
 	if c.sealer == nil {
 		c.sealer = seal.NewSealer(c, &c.result.Bundle)
-		c.sealer.Memory = c.Sealed
+		c.sealer.Memory, c.sealer.Image = c.Sealed, step.OwnImage(c.Inputs.Mounts)
 	}
 	node, _, err := c.sealer.Seal(ctx, path)
 	return node, err

@@ -49,7 +49,7 @@ func (c *collector) Read(ctx context.Context, name string) ([]byte, error) {
 		if err := c.admitRecipe(ctx, name, p.node.Size); err != nil {
 			return nil, err
 		}
-		return c.Packs.Read(ctx, p.node.Ref)
+		return c.Blobs.Read(ctx, p.node.Ref)
 	}
 	file, err := openFile(c.onDisk(p))
 	if err != nil {

@@ -69,6 +69,7 @@ func (s *shelf) open(ctx context.Context, tree *trees.Tree) (dir string, release
 func (s *shelf) choose(tree *trees.Tree) (c *shelved, spare []copied, found bool) {
 	var nearest *shelved
 	var busy, all int64
+	best := 1
 	for _, other := range s.copies {
 		switch all += room(other.tree); {
 		case other.tree.Ref == tree.Ref && !other.ready:
@@ -80,8 +81,8 @@ func (s *shelf) choose(tree *trees.Tree) (c *shelved, spare []copied, found bool
 			return other, nil, true
 		case other.users > 0:
 			busy += room(other.tree)
-		case likeness(other.tree, tree) > 0 && (nearest == nil || likeness(other.tree, tree) >= likeness(nearest.tree, tree)):
-			nearest = other
+		case other.tree.Sketch.Agreement(tree.Sketch) >= best:
+			nearest, best = other, other.tree.Sketch.Agreement(tree.Sketch)
 		}
 	}
 	if busy > 0 && busy+room(tree) > s.budget {
@@ -103,15 +104,6 @@ func (s *shelf) choose(tree *trees.Tree) (c *shelved, spare []copied, found bool
 	c = &shelved{copied: copied{s.prefix + strconv.Itoa(s.serial), tree}, users: 1}
 	s.copies = append(s.copies, c)
 	return c, spare, false
-}
-
-func likeness(a, b *trees.Tree) (agreeing int) {
-	for i := range a.Sketch {
-		if a.Sketch[i] == b.Sketch[i] {
-			agreeing++
-		}
-	}
-	return agreeing
 }
 
 // fill uses up the spare copies, even if it fails.

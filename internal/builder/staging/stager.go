@@ -11,9 +11,9 @@ import (
 	"cmp"
 	"context"
 	"path"
-	"time"
+	"slices"
 
-	"github.com/quarrylabs/quarry/internal/builder/packs"
+	"github.com/quarrylabs/quarry/internal/builder/blobs"
 	"github.com/quarrylabs/quarry/internal/builder/priority"
 	"github.com/quarrylabs/quarry/internal/builder/trees"
 	"github.com/quarrylabs/quarry/internal/builder/views"
@@ -29,7 +29,7 @@ const maxCopiedEntries, maxCopiedBytes = 1024, 8 << 20
 type Config struct {
 	Sandbox *sandbox.Sandbox
 	Views   *views.Server // nil without FUSE
-	Packs   *packs.Cache
+	Blobs   *blobs.Cache
 	Turns   *priority.Queue
 }
 
@@ -45,8 +45,8 @@ type Request struct {
 	Parents []string       // directories to make, each after its own parent
 	Command content.Digest // runs that share it are likely to read the same paths
 
-	Root   *trees.Tree  // nil, which needs a builder without FUSE, is the machine's own system
-	Source views.Source // of Root's files, if not the cache
+	Root *trees.Tree // nil, which needs a builder without FUSE, is the machine's own system
+	Host views.Host  // has those of Root's files that the cache does not
 
 	Overlay bool // even small inputs lie below one, so that Upper holds only Parents and what the step writes
 	Copies  bool // even large ones are copied; this overrules Overlay
@@ -74,17 +74,17 @@ type Stage struct {
 	Lower *trees.Tree // what shows through Upper: the inputs, unless they were copied into it
 
 	lower, root sandbox.Dir
-	leases      []*views.Lease
+	views       []*views.View
 	releases    []func()
-	abort       context.CancelCauseFunc
+	abort       context.CancelFunc
 	ctx         context.Context
 }
 
-// Stage prepares a run. A *content.MissingError, here or from Err, lists all missing files.
+// Stage prepares a run. A *content.MissingError, here or from Run, names missing files.
 // ctx must last until the step has ended.
 func (s *Stager) Stage(ctx context.Context, r Request) (*Stage, error) {
 	st := &Stage{Lower: trees.Empty}
-	st.ctx, st.abort = context.WithCancelCause(ctx)
+	st.ctx, st.abort = context.WithCancel(ctx)
 	if err := s.fill(st, r); err != nil {
 		st.Release()
 		return nil, err
@@ -96,20 +96,19 @@ func (s *Stager) fill(st *Stage, r Request) (err error) {
 	small := r.Inputs.Weight <= maxCopiedEntries && r.Inputs.Bytes <= maxCopiedBytes
 	huge := !small && room(r.Inputs) > s.mostInMemory()
 	copies := r.Inputs
-	stepOwner, systemOwner := s.Sandbox.Owners()
 	if r.Root != nil {
 		if s.Views == nil && room(r.Root) > s.Sandbox.Limits().MemoryBytes {
 			return step.Fail(step.LimitExceeded, "a builder without /dev/fuse holds a step's image in memory, and this one "+
 				"takes %d MiB, which is more than step_memory_bytes", room(r.Root)>>20)
 		}
-		spec := views.Spec{Tree: r.Root, UID: systemOwner.UID, GID: systemOwner.GID, Source: r.Source, Fixed: true}
-		if st.root, err = s.view(st, spec, s.roots); err != nil {
+		serve := func() (*views.View, error) { return s.Views.Root(st.ctx, r.Root, r.Host) }
+		if st.root, err = st.show(r.Root, s.roots, serve); err != nil {
 			return err
 		}
 	}
 	if !r.Copies && r.Inputs.Weight > 0 && (r.Overlay || !small) && (s.Views != nil || !huge) {
-		spec := views.Spec{Tree: r.Inputs, UID: stepOwner.UID, GID: stepOwner.GID, Command: r.Command}
-		if st.lower, err = s.view(st, spec, s.inputs); err != nil {
+		serve := func() (*views.View, error) { return s.Views.Inputs(st.ctx, r.Inputs, r.Command) }
+		if st.lower, err = st.show(r.Inputs, s.inputs, serve); err != nil {
 			return err
 		}
 		st.Lower, copies, huge = r.Inputs, trees.Empty, false
@@ -122,27 +121,30 @@ func (s *Stager) fill(st *Stage, r Request) (err error) {
 	return s.copy(st.ctx, copied{st.Upper, copies}, copied{tree: trees.Empty}, uid, gid, r.Parents)
 }
 
-func (s *Stager) view(st *Stage, spec views.Spec, without *shelf) (sandbox.Dir, error) {
-	if s.Views == nil {
-		dir, release, err := without.open(st.ctx, spec.Tree)
+// show takes a tree from the shelf, if there is one.
+func (st *Stage) show(tree *trees.Tree, from *shelf, serve func() (*views.View, error)) (sandbox.Dir, error) {
+	if from != nil {
+		dir, release, err := from.open(st.ctx, tree)
 		if err == nil {
 			st.releases = append(st.releases, release)
 		}
 		return sandbox.Dir{Shelf: true, Name: path.Base(dir)}, err
 	}
-	lease, err := s.Views.Open(st.ctx, spec)
+	view, err := serve()
 	if err != nil {
 		return sandbox.Dir{}, err
 	}
-	st.leases, st.releases = append(st.leases, lease), append(st.releases, lease.Release)
-	return sandbox.Dir{Name: lease.Name}, nil
+	st.views, st.releases = append(st.views, view), append(st.releases, view.Release)
+	return sandbox.Dir{Name: view.Name()}, nil
 }
 
 func (s *Stager) copy(ctx context.Context, want, old copied, uid, gid int, parents []string) error {
-	if err := s.Packs.Fetch(ctx, appendNew(nil, want.tree, old.tree)); err != nil {
+	hold, err := s.Blobs.Acquire(ctx, appendNew(nil, want.tree, old.tree))
+	if err != nil {
 		return err
 	}
-	w := writer{packs: s.Packs, turn: s.Turns.Take(ctx), uid: uid, gid: gid}
+	defer hold.Release()
+	w := writer{blobs: s.Blobs, turn: s.Turns.Take(ctx), uid: uid, gid: gid}
 	defer w.turn.End()
 	if err := w.write(ctx, want, old); err != nil || len(parents) == 0 {
 		return err
@@ -155,43 +157,41 @@ func (s *Stager) Prefetch(ctx context.Context, inputs *trees.Tree) error {
 	if s.Views != nil {
 		return s.Views.Prefetch(ctx, inputs)
 	}
-	return s.Packs.Fetch(ctx, appendNew(nil, inputs, trees.Empty))
+	hold, err := s.Blobs.Acquire(ctx, appendNew(nil, inputs, trees.Empty))
+	if err == nil {
+		hold.Release()
+	}
+	return err
 }
 
 // Run runs a step on these files. If one of them could not be read meanwhile, the run is void, whatever the step made of that.
 func (st *Stage) Run(box *sandbox.Sandbox, spec sandbox.Spec) (sandbox.Exit, error) {
 	spec.Space, spec.Lower, spec.Root = st.Space, st.lower, st.root
+	stalled := spec.Stalled
+	spec.Stalled = func() bool {
+		return stalled != nil && stalled() || slices.ContainsFunc(st.views, (*views.View).Stalled)
+	}
 	ended := make(chan struct{})
-	for _, lease := range st.leases {
+	for _, view := range st.views {
 		go func() {
 			select {
-			case <-lease.Done():
-				st.abort(lease.Err())
+			case <-view.Done():
+				st.abort()
 			case <-ended:
 			}
 		}()
 	}
 	exit, err := box.Run(st.ctx, spec)
 	close(ended)
-	for _, lease := range st.leases {
-		if failed := lease.Err(); failed != nil {
-			return sandbox.Exit{}, cmp.Or(context.Cause(st.ctx), failed)
-		}
+	for _, view := range st.views {
+		err = cmp.Or(view.Err(), err)
 	}
 	return exit, err
 }
 
-// Stalled returns how long the step has waited for the cache so far.
-func (st *Stage) Stalled() (total time.Duration) {
-	for _, lease := range st.leases {
-		total += lease.Stalled()
-	}
-	return total
-}
-
 // Release removes what the step wrote, and frees the views.
 func (st *Stage) Release() {
-	st.abort(nil)
+	st.abort()
 	if st.Space != nil {
 		st.Space.Release()
 	}

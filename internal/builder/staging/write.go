@@ -1,6 +1,7 @@
 package staging
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io/fs"
@@ -10,14 +11,13 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/quarrylabs/quarry/internal/builder/packs"
+	"github.com/quarrylabs/quarry/internal/builder/blobs"
 	"github.com/quarrylabs/quarry/internal/builder/priority"
 	"github.com/quarrylabs/quarry/internal/builder/trees"
-	"github.com/quarrylabs/quarry/internal/builder/views"
 	"github.com/quarrylabs/quarry/internal/content"
 )
 
-var fixedTimes = []unix.Timespec{{Sec: views.FixedTime}, {Sec: views.FixedTime}}
+var fixedTimes = []unix.Timespec{{Sec: blobs.FixedTime}, {Sec: blobs.FixedTime}}
 
 // A copy of a tree, in a directory that the builder can reach.
 type copied struct {
@@ -27,15 +27,12 @@ type copied struct {
 
 func (c copied) child(name string) (content.Node, copied) {
 	node, tree, _ := c.tree.Child(name)
-	if tree == nil {
-		tree = trees.Empty
-	}
-	return node, copied{c.dir + "/" + name, tree}
+	return node, copied{c.dir + "/" + name, cmp.Or(tree, trees.Empty)}
 }
 
 // A writer makes copies of trees.
 type writer struct {
-	packs    *packs.Cache
+	blobs    *blobs.Cache
 	turn     *priority.Turn
 	uid, gid int // of what it makes, or -1 for the builder's own
 }
@@ -86,7 +83,7 @@ func (w writer) writeFile(ctx context.Context, path string, node content.Node) e
 		return &fs.PathError{Op: "create", Path: path, Err: err}
 	}
 	file := os.NewFile(uintptr(fd), path)
-	return errors.Join(w.packs.Copy(ctx, node.Ref, file), file.Close())
+	return errors.Join(w.blobs.Copy(ctx, node.Ref, file), file.Close())
 }
 
 // finish gives an entry its owner and times.
@@ -117,15 +114,11 @@ func (w writer) makeParents(root string, parents []string) error {
 
 // appendNew adds the files that writing want over old has to read.
 func appendNew(refs []content.Ref, want, old *trees.Tree) []content.Ref {
-	for i, entry := range want.Entries {
-		switch had, below, _ := old.Child(entry.Name); {
-		case had == entry.Node:
-		case entry.Kind == content.KindFile:
-			refs = append(refs, entry.Ref)
-		case entry.Kind == content.KindDirectory && below == nil:
-			refs = appendNew(refs, want.Children[i], trees.Empty)
-		case entry.Kind == content.KindDirectory:
-			refs = appendNew(refs, want.Children[i], below)
+	for _, d := range trees.Differences(old, want) {
+		if d.NewNode.Kind == content.KindFile {
+			refs = append(refs, d.NewNode.Ref)
+		} else if d.New != nil {
+			refs = appendNew(refs, d.New, cmp.Or(d.Old, trees.Empty))
 		}
 	}
 	return refs

@@ -27,6 +27,7 @@ type Replay struct {
 	dir      string
 	executor *execute.Executor
 	task     *step.Task
+	system   *image.System // nil if the step brings its own
 }
 
 type readOnly struct{ content.Store }
@@ -37,28 +38,42 @@ func (readOnly) Upload(context.Context, *content.Bundle, []content.Ref) (*conten
 
 // Open makes a sandbox under the user's cache directory. It sets the process's umask.
 func Open(ctx context.Context, store content.Store, resolved *wire.ResolvedStep) (*Replay, error) {
-	dir, err := newDirectory()
-	if err != nil {
-		return nil, err
-	}
 	syscall.Umask(sandbox.Umask)
 	task := &step.Task{
 		Name: string(resolved.GetName()), Command: step.EncodedCommand(resolved.GetCommand()),
 		Image: wire.ToDigest(resolved.GetImage()), Inputs: wire.ToMounts(resolved.GetInputs()),
 	}
-	executor, err := execute.Open(execute.Config{
-		Dir: dir, CacheBytes: cacheBytes, Store: readOnly{store},
-		// This machine's system stands in for the builders'. See SameSystem.
-		Image: func() (content.Digest, func() bool) { return task.Image, func() bool { return true } },
+	r := &Replay{task: task}
+	var err error
+	if r.system, err = importSystem(ctx, task); err != nil {
+		return nil, err
+	}
+	if r.dir, err = newDirectory(); err != nil {
+		return nil, err
+	}
+	r.executor, err = execute.Open(execute.Config{
+		Dir: r.dir, CacheBytes: cacheBytes, Store: readOnly{store}, Guarded: sandbox.CanGuard() == nil,
+		System: func() *image.System { return r.system }, AnyImage: true, // see SameSystem
 	})
 	if err != nil {
-		return nil, errors.Join(err, sandbox.RemoveAll(dir))
+		return nil, errors.Join(err, sandbox.RemoveAll(r.dir))
 	}
-	r := &Replay{dir, executor, task}
-	if task.ID, err = executor.Identify(ctx, task); err != nil {
+	if task.ID, err = r.executor.Identify(ctx, task); err != nil {
 		return nil, errors.Join(err, r.Close())
 	}
 	return r, nil
+}
+
+// importSystem reads all of the system directories the first time, unless the step has an image.
+func importSystem(ctx context.Context, task *step.Task) (*image.System, error) {
+	if step.OwnImage(task.Inputs) != nil {
+		return nil, nil
+	}
+	watcher, err := image.Watch(ctx, image.Options{})
+	if err != nil {
+		return nil, err
+	}
+	return watcher.Current(), watcher.Problem()
 }
 
 func newDirectory() (string, error) {
@@ -83,18 +98,11 @@ func (r *Replay) Run(ctx context.Context, printed io.Writer) ([]content.Entry, e
 	return attempt.Outputs, err
 }
 
-// SameSystem reports whether this machine has the system image that the step names.
-// The first time, it reads all of the system directories.
-func (r *Replay) SameSystem(ctx context.Context) (bool, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	watcher, err := image.Watch(ctx, image.Options{})
-	if err == nil {
-		err = watcher.Problem()
+// SameSystem reports whether the step sees here what it saw on its builder.
+func (r *Replay) SameSystem() bool {
+	var system content.Digest
+	if r.system != nil {
+		system = r.system.Tree.Digest
 	}
-	if err != nil {
-		return false, err
-	}
-	digest, _ := watcher.Current()
-	return image.Stamp(digest) == r.task.Image, nil
+	return step.System(r.executor.Image(system), r.task.Inputs) == step.System(r.task.Image, r.task.Inputs)
 }

@@ -78,6 +78,10 @@ type NodeConfig struct {
 	// Off, since such a builder can miss a kill or a pause from outside. Set it where root cannot be had. Its results
 	// serve only its like. See journal/private-files.md.
 	Unguarded bool `json:"unguarded,omitempty"`
+	// OwnsCgroup says that the builder's cgroup is delegated to it, so that the kernel can bound each step.
+	// Off, since a builder must not divide a cgroup that another program manages. Set it under systemd's Delegate=yes,
+	// as the shipped unit does. See journal/private-files.md.
+	OwnsCgroup bool `json:"owns_cgroup,omitempty"`
 
 	Members
 	Credential trust.Credential `json:"credential"`
