@@ -1,207 +1,180 @@
-// Package blobs is a builder's bounded cache of files, from which steps get copies.
+// Package blobs is a builder's bounded cache of blobs, which lie in append-only packs.
 // It never syncs, and never reads what an earlier process left.
 //
 // Invariants:
-//   - A file is visible only once it is whole, verified and closed, and has no name while it is written.
-//   - Each file has a checksum that was taken in memory, together with its digest.
-//   - Each entry has a file name of its own, so eviction cannot race with a refetch.
-//   - A held entry is never evicted, so the budget can be passed while steps need more.
+//   - A blob is known only once it is whole, and its Sums were taken from bytes that matched its digest.
+//   - No byte leaves the cache before it has matched those Sums, which are in memory. So the disk is not trusted.
+//   - A pack's bytes are written once. Packs are evicted whole, and never while held, so steps can pass the budget.
 package blobs
 
 import (
 	"container/list"
+	"errors"
+	"io"
 	"os"
 	"sync"
-	"sync/atomic"
-	"time"
 
-	"golang.org/x/sync/semaphore"
-
-	"github.com/quarrylabs/quarry/internal/builder/guard"
-	"github.com/quarrylabs/quarry/internal/builder/priority"
 	"github.com/quarrylabs/quarry/internal/content"
-	"github.com/quarrylabs/quarry/internal/memo"
 )
 
-// blockBytes is the least that a file is taken to occupy. It makes the budget bound inodes too.
-const blockBytes = 16 << 10
+// FixedTime is the time of everything that a step is given, in Unix seconds:
+// the start of 2000, since some archive formats cannot hold 1970.
+const FixedTime = 946684800
 
-// A Key names a cached file. The executable bit is part of it.
-type Key struct {
-	content.Ref
-	Executable bool
+const (
+	// A pack takes blobs until it weighs maxPackBytes, or a minPacks'th of the budget.
+	maxPackBytes = 128 << 20
+	minPacks     = 16
+	// leastWeight is what a small blob counts for, so that the budget bounds the index in memory too.
+	leastWeight = 8 << 10
+)
+
+type pack struct {
+	file   *os.File
+	size   int64 // with what is still being written
+	weight int64
+	refs   []content.Ref
+	holds  int
+	use    *list.Element
 }
 
-// KeyOf returns the Key of a file's Node.
-func KeyOf(node content.Node) Key { return Key{node.Ref, node.Executable} }
-
+// An entry is immutable.
 type entry struct {
-	File    // its Key is always set, and the rest before whole
-	serial  uint64
-	holds   int
-	idle    *list.Element // set while whole and not held
-	arrival *arrival      // set while it is being written
-	whole   bool
+	pack   *pack
+	offset int64
+	sums   Sums
 }
 
 // A Cache is safe for concurrent use.
 type Cache struct {
-	dir      string
-	store    content.Store
-	budget   int64
-	guard    *guard.Guard
-	turns    *priority.Queue
-	small    *memo.Table[[]byte]
-	fetched  *memo.Table[struct{}] // into small
-	shards   [shardCount]lazyDirectory
-	tempDirs [parallelFetches]lazyDirectory
-	// descriptors is /proc/self/fd, through which a file gets its first name.
-	descriptors *os.File
-	needsProc   atomic.Bool         // the kernel refuses to link a descriptor itself, as it does before 6.10 unless for root
-	rounds      *semaphore.Weighted // of prefetches
+	dir    string
+	store  content.Store
+	budget int64
 
-	mu      sync.Mutex
-	entries map[Key]*entry
-	idle    list.List // least recently used first
-	bytes   int64     // with lent
-	lent    int64
-	serial  uint64
+	mu       sync.Mutex
+	entries  map[content.Ref]*entry
+	kept     map[content.Ref][]byte
+	arriving map[content.Ref]chan struct{} // closed when the fetch ends, however it does
+	packs    list.List                     // least recently used first
+	open     *pack                         // takes the next blob; may be nil
+	weight   int64
 }
 
-// New creates dir, and a Cache in it.
-func New(dir string, store content.Store, budget int64, g *guard.Guard, turns *priority.Queue) (*Cache, error) {
-	if err := os.MkdirAll(dir, 0o700); err != nil {
-		return nil, err
-	}
-	descriptors, err := os.Open("/proc/self/fd")
-	if err != nil {
-		return nil, err
-	}
-	SpreadChildren(dir)
-	small := memo.New(smallBudget, func(data []byte) int64 { return int64(len(data)) + smallOverhead })
+// New creates dir, and an empty Cache in it.
+func New(dir string, store content.Store, budget int64) (*Cache, error) {
 	return &Cache{
-		dir: dir, store: store, budget: budget, guard: g, turns: turns, small: small, descriptors: descriptors,
-		fetched: memo.New(rememberedFetches, func(struct{}) int64 { return 1 }),
-		entries: map[Key]*entry{}, rounds: semaphore.NewWeighted(parallelRounds),
-	}, nil
+		dir: dir, store: store, budget: budget, entries: map[content.Ref]*entry{},
+		kept: map[content.Ref][]byte{content.Empty: {}}, arriving: map[content.Ref]chan struct{}{},
+	}, os.MkdirAll(dir, 0o700)
 }
 
-// A Hold keeps files in the cache until it is released.
+// Close follows the release of every Hold, and removes the packs.
+func (c *Cache) Close() { c.evict(-1) }
+
+// Budget returns how many bytes the cache may keep beyond those that are held.
+func (c *Cache) Budget() int64 { return c.budget }
+
+// Keep makes a small blob that no store holds readable for good.
+func (c *Cache) Keep(data []byte) content.Ref {
+	ref := content.RefOf(data)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.kept[ref] = data
+	return ref
+}
+
+// A Hold keeps the blobs that were fetched through it on the disk. It is safe for concurrent use.
 type Hold struct {
-	cache   *Cache
-	entries map[Key]*entry
-	// small is nil unless the files are only to be copied. It then has the bytes of those that need not be on the disk.
-	small map[content.Ref][]byte
+	cache *Cache
+	packs map[*pack]bool // nil once it is released, after which it holds nothing
 }
 
-func (c *Cache) hold(keys []Key) *Hold {
-	h := &Hold{cache: c, entries: make(map[Key]*entry, len(keys))}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	for _, key := range keys {
-		if h.entries[key] != nil {
-			continue
-		}
-		e := c.entries[key]
-		if e == nil {
-			c.serial++
-			e = &entry{File: File{Key: key}, serial: c.serial}
-			c.entries[key] = e
-		} else if e.idle != nil {
-			c.idle.Remove(e.idle)
-			e.idle = nil
-		}
-		e.holds++
-		h.entries[key] = e
+// Hold returns a Hold of nothing yet.
+func (c *Cache) Hold() *Hold { return &Hold{c, map[*pack]bool{}} }
+
+// pin needs the cache's lock.
+func (h *Hold) pin(p *pack) {
+	if h.packs != nil && !h.packs[p] {
+		h.packs[p] = true
+		p.holds++
+		h.cache.packs.MoveToBack(p.use)
 	}
-	return h
-}
-
-// An arrival is one writer's claim on some files.
-type arrival struct {
-	level *priority.Level
-	done  chan struct{}
-}
-
-// claim makes the caller the writer of the held files that are absent, until it
-// calls land. It also returns the claims of other writers.
-func (h *Hold) claim(own *arrival) (mine []*entry, others map[*arrival]bool) {
-	h.cache.mu.Lock()
-	defer h.cache.mu.Unlock()
-	for _, e := range h.entries {
-		switch _, inMemory := h.small[e.Ref]; {
-		case e.whole || inMemory:
-		case e.arrival == nil:
-			e.arrival = own
-			mine = append(mine, e)
-		case others == nil:
-			others = map[*arrival]bool{e.arrival: true}
-		default:
-			others[e.arrival] = true
-		}
-	}
-	return mine, others
-}
-
-// arrived marks a claimed file as whole.
-func (c *Cache) arrived(e *entry, sum Checksum) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	e.whole, e.location, e.sum, e.verified = true, c.path(e), sum, time.Now()
-	c.bytes += max(e.Size, blockBytes)
-}
-
-// land ends a claim, whether or not its files arrived.
-func (c *Cache) land(mine []*entry, own *arrival) {
-	c.mu.Lock()
-	for _, e := range mine {
-		e.arrival = nil
-	}
-	c.mu.Unlock()
-	close(own.done)
 }
 
 // Release ends the hold, and evicts what the budget no longer covers.
 func (h *Hold) Release() {
-	c := h.cache
-	c.mu.Lock()
-	for _, e := range h.entries {
-		if e.holds--; e.holds == 0 && e.whole {
-			e.idle = c.idle.PushBack(e)
-		} else if e.holds == 0 {
-			delete(c.entries, e.Key)
-		}
+	h.cache.mu.Lock()
+	for p := range h.packs {
+		p.holds--
 	}
-	var evicted []*entry
-	for c.bytes > c.budget && c.idle.Len() > 0 {
-		e := c.idle.Remove(c.idle.Front()).(*entry)
-		delete(c.entries, e.Key)
-		c.bytes -= max(e.Size, blockBytes)
-		evicted = append(evicted, e)
+	h.packs = nil
+	h.cache.mu.Unlock()
+	h.cache.evict(h.cache.budget)
+}
+
+func (c *Cache) evict(budget int64) {
+	var evicted []*pack
+	c.mu.Lock()
+	for use := c.packs.Front(); use != nil && c.weight > budget; {
+		p := use.Value.(*pack)
+		if use = use.Next(); p.holds > 0 {
+			continue
+		}
+		for _, ref := range p.refs {
+			if e := c.entries[ref]; e != nil && e.pack == p {
+				delete(c.entries, ref)
+			}
+		}
+		if c.open == p {
+			c.open = nil
+		}
+		c.packs.Remove(p.use)
+		c.weight, evicted = c.weight-p.weight, append(evicted, p)
 	}
 	c.mu.Unlock()
-	h.entries = nil
-	for _, e := range evicted {
-		_ = os.Remove(e.location) // whatever stays goes with the directory, at the next start
+	for _, p := range evicted {
+		_, _ = os.Remove(p.file.Name()), p.file.Close() // whatever stays goes with the directory, at the next start
 	}
 }
 
-// Lend counts bytes of copies towards the budget, until giveBack is called.
-func (c *Cache) Lend(bytes int64) (giveBack func()) {
-	add := func(bytes int64) {
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		c.bytes, c.lent = c.bytes+bytes, c.lent+bytes
-	}
-	add(bytes)
-	return func() { add(-bytes) }
-}
-
-// Overfull reports whether copies should go: they are far more than the cache's own files, leave
-// those less than a quarter of the budget, or pass it together with those that are held.
-func (c *Cache) Overfull() bool {
+// reserve returns room for a blob, in a pack that is then held once more. A large blob has a pack to itself.
+func (c *Cache) reserve(size int64) (*entry, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	const fewBytes = 256 << 20
-	return c.lent > min(fewBytes+2*(c.bytes-c.lent), c.budget-c.budget/4) || c.bytes > c.budget && c.idle.Len() == 0
+	p, full := c.open, min(maxPackBytes, c.budget/minPacks)
+	if p == nil || p.weight >= full || size >= full/2 {
+		file, err := os.CreateTemp(c.dir, "pack")
+		if err != nil {
+			return nil, err
+		}
+		p = &pack{file: file}
+		if p.use = c.packs.PushBack(p); size < full/2 {
+			c.open = p
+		}
+	}
+	e, weight := &entry{pack: p, offset: p.size}, max(size, leastWeight)
+	p.size, p.weight, c.weight = p.size+size, p.weight+weight, c.weight+weight
+	p.holds++
+	return e, nil
+}
+
+// write adds and holds a blob. fill must fail unless what it wrote has the blob's digest.
+func (h *Hold) write(ref content.Ref, fill func(io.Writer) error) error {
+	c := h.cache
+	e, err := c.reserve(ref.Size)
+	if err != nil {
+		return err
+	}
+	c.evict(c.budget)
+	var summer Summer
+	if err = fill(io.MultiWriter(&summer, io.NewOffsetWriter(e.pack.file, e.offset))); err == nil && summer.size != ref.Size {
+		err = errors.New("a blob has another size than its reference says")
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if e.pack.holds--; err == nil {
+		e.sums, e.pack.refs, c.entries[ref] = summer.Sums(), append(e.pack.refs, ref), e
+		h.pin(e.pack)
+	}
+	return err
 }

@@ -1,10 +1,11 @@
 package blobs
 
 import (
-	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"io"
+	"maps"
 	"slices"
 	"sync"
 
@@ -14,174 +15,143 @@ import (
 	"github.com/quarrylabs/quarry/internal/content"
 )
 
-// One Acquire has at most parallelFetches × batchBytes in memory.
+// One call has at most parallelFetches × batchBytes in memory.
 const (
 	parallelFetches = 16
 	batchBytes      = 4 << 20 // a larger blob streams
-	batchFiles      = 512
+	batchBlobs      = 512
 )
 
-// Acquire holds files, and fetches those that the cache lacks, unless another
-// call is fetching them. A *content.MissingError lists all that the store lacks.
-func (c *Cache) Acquire(ctx context.Context, keys []Key) (*Hold, error) {
-	h := c.hold(keys)
-	if err := h.fill(ctx); err != nil {
+// Acquire returns a Hold that has fetched refs.
+func (c *Cache) Acquire(ctx context.Context, refs []content.Ref) (*Hold, error) {
+	h := c.Hold()
+	if err := h.Fetch(ctx, refs); err != nil {
 		h.Release()
 		return nil, err
 	}
 	return h, nil
 }
 
-func (h *Hold) fill(ctx context.Context) error {
-	var missing Missing
-	for {
-		own := &arrival{priority.Of(ctx), make(chan struct{})}
-		mine, others := h.claim(own)
-		var err error
-		if len(mine) > 0 {
-			err = h.fetch(ctx, mine, &missing)
-		}
-		h.cache.land(mine, own)
-		if err != nil {
-			return err
-		}
-		if len(others) == 0 {
-			return missing.Err()
-		}
-		// What the others fail to fetch, or keep in memory, is claimed on the next round.
-		if err := await(ctx, others); err != nil {
-			return err
-		}
-	}
-}
-
-func await(ctx context.Context, arrivals map[*arrival]bool) error {
-	for other := range arrivals {
-		other.level.Inherit(ctx)
-	}
-	for other := range arrivals {
-		select {
-		case <-other.done:
-		case <-ctx.Done():
-			return ctx.Err()
-		}
-	}
-	return nil
-}
-
-func (h *Hold) fetch(ctx context.Context, entries []*entry, missing *Missing) error {
-	batches := cutBatches(entries)
-	if len(batches) == 1 {
-		return missing.Absorb(h.fetchBatch(ctx, batches[0]))
-	}
+// Fetch holds blobs, and fetches those that the cache lacks, roughly in order. It claims a batch only when it asks for
+// it, so that nobody waits behind a long call. A *content.MissingError lists all that the store lacks.
+func (h *Hold) Fetch(ctx context.Context, refs []content.Ref) error {
+	var mu sync.Mutex
+	missing := map[content.Ref]bool{}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(priority.Workers(ctx, parallelFetches))
-	for _, batch := range batches {
-		group.Go(func() error { return missing.Absorb(h.fetchBatch(ctx, batch)) })
-	}
-	return group.Wait()
-}
-
-func bySerial(a, b *entry) int { return cmp.Compare(a.serial, b.serial) }
-
-// cutBatches groups entries so that batches share no shard. One that streams is a batch alone.
-func cutBatches(entries []*entry) (batches [][]*entry) {
-	slices.SortFunc(entries, bySerial)
-	var batch []*entry
-	var bytes int64
-	for _, e := range entries {
-		if e.Size > batchBytes {
-			batches = append(batches, []*entry{e})
-			continue
+	absent, _ := h.claim(refs, nil)
+	for len(absent) > 0 && ctx.Err() == nil {
+		count, bytes := 1, absent[0].Size
+		for ; count < min(len(absent), batchBlobs) && bytes+absent[count].Size <= batchBytes; count++ {
+			bytes += absent[count].Size
 		}
-		if len(batch) == batchFiles || bytes+e.Size > batchBytes {
-			batches, batch, bytes = append(batches, batch), nil, 0
-		}
-		batch, bytes = append(batch, e), bytes+e.Size
-	}
-	if len(batch) > 0 {
-		batches = append(batches, batch)
-	}
-	return batches
-}
-
-// A turnWriter takes a turn for each write.
-type turnWriter struct {
-	ctx   context.Context
-	turns *priority.Queue
-	w     io.Writer
-}
-
-func (t turnWriter) Write(data []byte) (int, error) {
-	defer t.turns.Take(t.ctx).End()
-	return t.w.Write(data)
-}
-
-func (h *Hold) fetchBatch(ctx context.Context, batch []*entry) error {
-	c := h.cache
-	if e := batch[0]; e.Size > batchBytes {
-		return c.write(e, func(w io.Writer) error { return c.store.Copy(ctx, e.Ref, turnWriter{ctx, c.turns, w}) })
-	}
-	twins := make(map[content.Ref][]*entry, len(batch))
-	refs := make([]content.Ref, 0, len(batch))
-	for _, e := range batch {
-		if data, ok := c.inMemory(e.Ref); ok {
-			if err := h.recall(ctx, e, data); err != nil {
-				return err
+		batch := absent[:count]
+		absent = absent[count:]
+		group.Go(func() error {
+			lacking, err := h.fetchBatch(ctx, batch)
+			mu.Lock()
+			defer mu.Unlock()
+			for _, ref := range lacking {
+				missing[ref] = true
 			}
-			continue
-		}
-		if twins[e.Ref] == nil {
-			refs = append(refs, e.Ref)
-		}
-		twins[e.Ref] = append(twins[e.Ref], e)
+			return err
+		})
 	}
-	if len(refs) == 0 {
-		return nil
+	if len(absent) > 0 {
+		group.Go(ctx.Err)
 	}
-	return c.store.Fetch(ctx, refs, func(ref content.Ref, data []byte) error {
-		for _, e := range twins[ref] {
-			if err := h.receive(ctx, e, data); err != nil {
-				return err
-			}
-		}
-		return nil
-	})
-}
-
-// Missing gathers the blobs of several *content.MissingErrors. Its zero value is
-// ready, and it is safe for concurrent use.
-type Missing struct {
-	mu   sync.Mutex
-	refs []content.Ref
-	seen map[content.Ref]bool
-}
-
-// Absorb takes a *content.MissingError, and returns any other error.
-func (m *Missing) Absorb(err error) error {
-	missing, ok := errors.AsType[*content.MissingError](err)
-	if !ok {
+	if err := group.Wait(); err != nil || len(missing) == 0 {
 		return err
 	}
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	if m.seen == nil {
-		m.seen = map[content.Ref]bool{}
-	}
-	for _, ref := range missing.Refs {
-		if !m.seen[ref] {
-			m.seen[ref], m.refs = true, append(m.refs, ref)
-		}
-	}
-	return nil
+	return &content.MissingError{Refs: slices.Collect(maps.Keys(missing))}
 }
 
-// Err returns one error for all that was absorbed, or nil.
-func (m *Missing) Err() error {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	if len(m.refs) == 0 {
-		return nil
+// claim holds those of refs that are here. With a channel, it makes the caller the fetcher of those that have none, and
+// returns the others apart.
+func (h *Hold) claim(refs []content.Ref, done chan struct{}) (mine []content.Ref, others map[content.Ref]chan struct{}) {
+	c := h.cache
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	others = map[content.Ref]chan struct{}{}
+	for _, ref := range refs {
+		if e := c.entries[ref]; e != nil {
+			h.pin(e.pack)
+		} else if _, kept := c.kept[ref]; kept {
+			continue
+		} else if done == nil {
+			mine = append(mine, ref)
+		} else if other := c.arriving[ref]; other == nil {
+			c.arriving[ref], mine = done, append(mine, ref)
+		} else if other != done {
+			others[ref] = other
+		}
 	}
-	return &content.MissingError{Refs: m.refs}
+	return mine, others
+}
+
+func (h *Hold) fetchBatch(ctx context.Context, batch []content.Ref) (missing []content.Ref, _ error) {
+	for len(batch) > 0 {
+		done := make(chan struct{})
+		mine, others := h.claim(batch, done)
+		err := h.download(ctx, mine)
+		h.cache.mu.Lock()
+		for _, ref := range mine {
+			delete(h.cache.arriving, ref)
+		}
+		h.cache.mu.Unlock()
+		close(done)
+		if lacking, ok := errors.AsType[*content.MissingError](err); ok {
+			missing = append(missing, lacking.Refs...)
+		} else if err != nil {
+			return nil, err
+		}
+		// What the others fail to fetch, perhaps only because they were cancelled, is claimed on the next round.
+		batch = nil
+		for ref, other := range others {
+			select {
+			case <-other:
+				batch = append(batch, ref)
+			case <-ctx.Done():
+				return nil, ctx.Err()
+			}
+		}
+	}
+	return missing, nil
+}
+
+// download relies on the store to check each blob's digest.
+func (h *Hold) download(ctx context.Context, refs []content.Ref) error {
+	switch store := h.cache.store; {
+	case len(refs) == 0:
+		return nil
+	case refs[0].Size > batchBytes:
+		return h.write(refs[0], func(w io.Writer) error { return store.Copy(ctx, refs[0], w) })
+	default:
+		return store.Fetch(ctx, refs, func(ref content.Ref, data []byte) error {
+			return h.write(ref, func(w io.Writer) error { _, err := w.Write(data); return err })
+		})
+	}
+}
+
+// Adopt takes a blob that a step wrote, so that later steps need not fetch it. It may decline.
+func (c *Cache) Adopt(ref content.Ref, open func() (io.ReadCloser, error)) {
+	h := c.Hold()
+	defer h.Release()
+	if absent, _ := h.claim([]content.Ref{ref}, nil); len(absent) == 0 || ref.Size > c.budget/2 {
+		return
+	}
+	file, err := open()
+	if err != nil {
+		return
+	}
+	defer file.Close()
+	_ = h.write(ref, func(w io.Writer) error {
+		hash, buffer := sha256.New(), buffers.Get().(*[bufferBytes]byte)
+		defer buffers.Put(buffer)
+		_, err := io.CopyBuffer(io.MultiWriter(hash, w), io.LimitReader(file, ref.Size), buffer[:])
+		if err == nil && content.Digest(hash.Sum(nil)) != ref.Digest {
+			err = ErrMismatch
+		}
+		return err
+	})
 }

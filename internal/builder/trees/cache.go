@@ -101,7 +101,7 @@ func (in *Inputs) merge(mounts []content.Mount) (*Tree, []*content.Directory, er
 		return nil, nil, step.Fail(step.InputConflict, "%v", err)
 	}
 	for _, directory := range merged {
-		tree, err := assemble(directory, func(ref content.Ref) (*Tree, error) { return known[ref], nil })
+		tree, err := Assemble(directory, func(ref content.Ref) (*Tree, error) { return known[ref], nil })
 		if err != nil {
 			return nil, nil, err
 		}
@@ -112,7 +112,7 @@ func (in *Inputs) merge(mounts []content.Mount) (*Tree, []*content.Directory, er
 
 // Join returns the tree of a directory whose subtrees are at hand, and remembers it.
 func (c *Cache) Join(directory *content.Directory, subtree func(content.Ref) (*Tree, error)) (*Tree, error) {
-	tree, err := assemble(directory, subtree)
+	tree, err := Assemble(directory, subtree)
 	if err != nil {
 		return nil, err
 	}

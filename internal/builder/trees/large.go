@@ -45,7 +45,7 @@ func (t *Tree) Without(size int64) *Tree {
 
 // part assembles some of a tree's sorted entries, with their subtrees in order.
 func part(entries []content.Entry, subtrees ...*Tree) *Tree {
-	t, _ := assemble(content.NewDirectory(entries), func(content.Ref) (next *Tree, _ error) { // a part is within the limits
+	t, _ := Assemble(content.NewDirectory(entries), func(content.Ref) (next *Tree, _ error) { // a part is within the limits
 		next, subtrees = subtrees[0], subtrees[1:]
 		return next, nil
 	})

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"hash/fnv"
 	"math"
+	"sort"
 	"strings"
 	"sync"
 
@@ -27,6 +28,16 @@ const (
 // as often as a file of either is in both.
 type Sketch [4]uint64
 
+// Agreement counts the positions at which two sketches agree.
+func (s Sketch) Agreement(other Sketch) (count int) {
+	for i := range s {
+		if s[i] == other[i] {
+			count++
+		}
+	}
+	return count
+}
+
 // A Tree is a directory with all that is below it. It is immutable, and within the limits.
 type Tree struct {
 	*content.Directory
@@ -42,21 +53,17 @@ type Tree struct {
 }
 
 // Empty is the tree of the empty directory.
-var Empty, _ = assemble(content.NewDirectory(nil), nil)
+var Empty, _ = Assemble(content.NewDirectory(nil), nil)
+
+// Search returns where a name is among the entries, or would be.
+func (t *Tree) Search(name string) (int, bool) {
+	return sort.Find(len(t.Entries), func(i int) int { return strings.Compare(name, t.Entries[i].Name) })
+}
 
 // Child returns the entry of that name, and its tree if it is a directory.
 func (t *Tree) Child(name string) (node content.Node, child *Tree, found bool) {
-	low, high := 0, len(t.Entries)
-	for low < high {
-		middle := (low + high) / 2
-		switch order := strings.Compare(t.Entries[middle].Name, name); {
-		case order == 0:
-			return t.Entries[middle].Node, t.Children[middle], true
-		case order < 0:
-			low = middle + 1
-		default:
-			high = middle
-		}
+	if i, found := t.Search(name); found {
+		return t.Entries[i].Node, t.Children[i], true
 	}
 	return content.Node{}, nil, false
 }
@@ -78,8 +85,8 @@ func (t *Tree) Locate(path string) (node content.Node, tree *Tree) {
 	return node, t
 }
 
-// assemble joins a directory to its subtrees. Its own errors are *step.Failure.
-func assemble(directory *content.Directory, subtree func(content.Ref) (*Tree, error)) (*Tree, error) {
+// Assemble joins a directory to its subtrees. Its own errors are *step.Failure.
+func Assemble(directory *content.Directory, subtree func(content.Ref) (*Tree, error)) (*Tree, error) {
 	t := &Tree{Directory: directory, Children: make([]*Tree, len(directory.Entries))}
 	for i := range t.Sketch {
 		t.Sketch[i] = math.MaxUint64

@@ -1,0 +1,85 @@
+package views
+
+// The kernel does not say for whom it reads. So a read is made on behalf of each view that shows the file, in turn,
+// until one succeeds. A view for which it fails is void. Invariant: the kernel gets an error only once all of them are.
+// It caches no error, so a later run reads again.
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/quarrylabs/quarry/internal/builder/trees"
+	"github.com/quarrylabs/quarry/internal/content"
+)
+
+func (f fileSystem) Read(_ <-chan struct{}, request *fuse.ReadIn, buffer []byte) (fuse.ReadResult, fuse.Status) {
+	f.mu.Lock()
+	in, views := f.inodes[request.NodeId], f.views
+	f.mu.Unlock()
+	if in == nil { // a read-ahead that has outlasted its file
+		return nil, fuse.EIO
+	}
+	offset := int64(min(request.Offset, uint64(in.node.Size)))
+	buffer = buffer[:min(int64(request.Size), in.node.Size-offset)]
+	readers := slices.DeleteFunc(slices.Clone(views), func(v *View) bool { return !v.shows(in) })
+	for _, v := range readers {
+		v.noteRead(in.path)
+	}
+	for _, v := range readers {
+		err := v.readAt(in, buffer, offset)
+		if err == nil {
+			return fuse.ReadResultData(buffer), fuse.OK
+		}
+		v.fail(err)
+	}
+	return nil, fuse.EIO
+}
+
+func (v *View) shows(in *inode) bool { return in.isIn(v.tree, v.top.isRoot) }
+
+func (id identity) isIn(tree *trees.Tree, isRoot bool) bool {
+	return id.isRoot == isRoot && tree.Find(id.path) == id.node
+}
+
+func (v *View) readAt(in *inode, p []byte, offset int64) error {
+	s, ref := v.server, in.node.Ref
+	if v.host != nil && v.host.Holds(in.path, ref) {
+		return v.host.ReadAt(in.path, ref, p, offset)
+	}
+	if s.cache.Peek(ref, p, offset) {
+		return nil
+	}
+	if err := v.Err(); err != nil {
+		return err
+	}
+	s.stall(in, +1)
+	defer s.stall(in, -1)
+	v.fetchAround(in.path)
+	err := v.hold.ReadAt(v.ctx, ref, p, offset)
+	if _, missing := errors.AsType[*content.MissingError](err); missing && v.host == nil {
+		// Whoever makes it again should hear of all at once.
+		if all, ok := errors.AsType[*content.MissingError](s.fetchTree(v.ctx, v.tree, false)); ok {
+			return all
+		}
+	}
+	return err
+}
+
+func (s *Server) stall(in *inode, delta int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.fetchings[in] += delta; s.fetchings[in] == 0 {
+		delete(s.fetchings, in)
+	}
+}
+
+func (v *View) fail(err error) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if v.err == nil {
+		v.err = err
+		close(v.void)
+	}
+}

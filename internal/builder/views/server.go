@@ -1,0 +1,81 @@
+// Package views shows Merkle trees to steps, as the top-level directories of one read-only FUSE mount.
+//
+// A round trip costs far more than a system call, so the kernel may cache entries, misses, listings, attributes and
+// bytes for ever. That is right because:
+//   - A file's inode stands for one path, content, mode and owner, so nothing about it ever changes.
+//   - A directory's inode belongs to one view. A view changes only while no run holds it, and the kernel is then told of
+//     each name that differs (change.go).
+//   - A read gives checked bytes, or fails once every run that could have made it is void (read.go).
+//
+// The server has only the connection. The mount is in the sandbox's namespace, so this process has no path by which to
+// wait for itself, and its death leaves no mount behind.
+package views
+
+import (
+	"fmt"
+	"log/slog"
+	"os"
+	"sync"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"github.com/quarrylabs/quarry/internal/builder/blobs"
+	"github.com/quarrylabs/quarry/internal/memo"
+)
+
+// maxBackground lets reads that wait for the cache pile up without holding up the others.
+const maxBackground = 1024
+
+// An Owner has its ids as the mount's user namespace sees them.
+type Owner struct{ UID, GID uint32 }
+
+// A Server is safe for concurrent use. It ends with its mount.
+type Server struct {
+	cache        *blobs.Cache
+	kernel       *fuse.Server
+	step, system Owner
+	fetched      *memo.Table[struct{}] // directories whose files were all in the cache at some time
+	habits       *memo.Table[[]string] // by command: the paths that it read
+
+	mu        sync.Mutex
+	inodes    map[uint64]*inode // all that the kernel knows
+	files     map[identity]*inode
+	lastID    uint64
+	tops      map[string]*top
+	inputs    []*top  // those of tops that may change, least recently taken first
+	views     []*View // those that are held; replaced and never changed, so that it can be read without the lock
+	fetchings map[*inode]int
+}
+
+// Serve takes over the connection of a FUSE mount that is read-only and has default_permissions.
+func Serve(device *os.File, cache *blobs.Cache, step, system Owner) (*Server, error) {
+	defer device.Close()
+	fd, err := unix.FcntlInt(device.Fd(), unix.F_DUPFD_CLOEXEC, 3)
+	if err != nil {
+		return nil, err
+	}
+	s := &Server{
+		cache: cache, step: step, system: system,
+		fetched: memo.New(maxFetchedDirectories, func(struct{}) int64 { return 1 }),
+		habits:  memo.New(maxHabitPaths, func(paths []string) int64 { return int64(len(paths)) + 1 }),
+		inodes:  map[uint64]*inode{}, files: map[identity]*inode{}, lastID: fuse.FUSE_ROOT_ID,
+		tops: map[string]*top{}, fetchings: map[*inode]int{},
+	}
+	s.inodes[fuse.FUSE_ROOT_ID] = newMountRoot(system)
+	files := fileSystem{fuse.NewDefaultRawFileSystem(), s}
+	s.kernel, err = fuse.NewServer(files, fmt.Sprintf("/dev/fd/%d", fd), &fuse.MountOptions{
+		MaxBackground: maxBackground, DisableXAttrs: true, DisableSplice: true,
+		EnableSymlinkCaching: true, ExplicitDataCacheControl: true,
+		ExtraCapabilities:    fuse.CAP_EXPORT_SUPPORT, // an overlay with an index finds files by their handles
+		DisabledCapabilities: fuse.CAP_PASSTHROUGH,    // which would use up a level of stacking
+		Logger:               slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),
+		// The library would answer with EIO, which a step could pass over.
+		PanicHandler: func(cause any) fuse.Status { panic(cause) },
+	})
+	if err != nil {
+		return nil, fmt.Errorf("serve files: %w", err)
+	}
+	go s.kernel.Serve()
+	return s, nil
+}

@@ -1,0 +1,162 @@
+package views
+
+import (
+	"context"
+	"slices"
+	"strconv"
+	"sync"
+	"sync/atomic"
+
+	"github.com/quarrylabs/quarry/internal/builder/blobs"
+	"github.com/quarrylabs/quarry/internal/builder/trees"
+	"github.com/quarrylabs/quarry/internal/content"
+)
+
+// keptTops is how many views of inputs there may be before one is changed that resembles nothing.
+const keptTops = 64
+
+// A top is a directory of the mount, which shows one tree to all who hold it.
+type top struct {
+	name    string
+	isRoot  bool // it never changes, and is known only while it is held
+	tree    *trees.Tree
+	holders int
+	change  *change // the latest; nil if there was none
+}
+
+// A Host has files that no cache holds.
+type Host interface {
+	// Holds reports whether the host had that file at that path.
+	Holds(path string, ref content.Ref) bool
+	// ReadAt fills p with checked bytes of such a file.
+	ReadAt(path string, ref content.Ref, p []byte, offset int64) error
+}
+
+// A View is one run's hold on a directory of the mount.
+type View struct {
+	server  *Server
+	top     *top
+	tree    *trees.Tree
+	host    Host           // may be nil
+	command content.Digest // zero if its habits are not kept
+	hold    *blobs.Hold    // of what the run had to wait for, so that it waits only once
+
+	ctx    context.Context // of its fetches
+	cancel context.CancelFunc
+	misses atomic.Int32
+	void   chan struct{}
+
+	mu   sync.Mutex
+	err  error
+	read map[string]bool
+}
+
+// Inputs shows a tree that belongs to the step's user. It waits for no file: they are fetched meanwhile, first those that
+// the command read before. Cancel ctx on killing the step, since a process cannot die while it waits for a read.
+func (s *Server) Inputs(ctx context.Context, tree *trees.Tree, command content.Digest) (*View, error) {
+	s.mu.Lock()
+	t := s.nearest(tree)
+	var own *change
+	if t.tree.Ref != tree.Ref {
+		own = s.plan(t, tree)
+	}
+	v, latest := s.newView(ctx, t, nil, command), t.change
+	s.mu.Unlock()
+	go v.prefetch()
+	if own != nil {
+		s.announce(own)
+	}
+	if err := latest.wait(); err != nil {
+		s.mu.Lock()
+		s.inputs = slices.DeleteFunc(s.inputs, func(other *top) bool { return other == t })
+		s.mu.Unlock()
+		v.Release()
+		return nil, err
+	}
+	return v, nil
+}
+
+// Root is like Inputs, for a tree that belongs to the system's user. One name always shows the same tree, so it may stay
+// mounted between runs. Files come from host where it holds them, and host may be nil.
+func (s *Server) Root(ctx context.Context, tree *trees.Tree, host Host) (*View, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	name := tree.Digest.Hex()
+	if s.tops[name] == nil {
+		s.tops[name] = &top{name: name, isRoot: true, tree: tree}
+	}
+	v := s.newView(ctx, s.tops[name], host, content.Digest{})
+	if host == nil {
+		go v.prefetch()
+	}
+	return v, nil
+}
+
+// nearest returns the top that shows tree, or else an idle one to be changed, or else a new one.
+func (s *Server) nearest(tree *trees.Tree) *top {
+	best, bestScore := -1, -1
+	for i, t := range s.inputs {
+		if t.tree.Ref == tree.Ref {
+			best = i
+			break
+		}
+		score := t.tree.Sketch.Agreement(tree.Sketch)
+		if score > bestScore && (score > 0 || len(s.inputs) >= keptTops) && t.holders == 0 && !s.awaitsFetch(t) {
+			best, bestScore = i, score
+		}
+	}
+	if best < 0 {
+		s.lastID++
+		t := &top{name: strconv.FormatUint(s.lastID, 10), tree: tree}
+		s.tops[t.name], s.inputs = t, append(s.inputs, t)
+		return t
+	}
+	t := s.inputs[best]
+	s.inputs = append(slices.Delete(s.inputs, best, best+1), t)
+	return t
+}
+
+func (s *Server) newView(ctx context.Context, t *top, host Host, command content.Digest) *View {
+	v := &View{
+		server: s, top: t, tree: t.tree, host: host, command: command, hold: s.cache.Hold(),
+		void: make(chan struct{}), read: map[string]bool{},
+	}
+	v.ctx, v.cancel = context.WithCancel(ctx)
+	t.holders++
+	s.views = append(slices.Clip(s.views), v)
+	return v
+}
+
+// Name returns the view's directory in the mount.
+func (v *View) Name() string { return v.top.name }
+
+// Stalled reports whether the run may be waiting for the cache.
+func (v *View) Stalled() bool {
+	v.server.mu.Lock()
+	defer v.server.mu.Unlock()
+	return v.server.awaitsFetch(v.top)
+}
+
+// Done is closed when Err becomes an error.
+func (v *View) Done() <-chan struct{} { return v.void }
+
+// Err returns why a read failed that the run may have made. The run is then void, whatever it made of that.
+func (v *View) Err() error {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return v.err
+}
+
+// Release must be called once, after the run's processes and its overlay are gone.
+func (v *View) Release() {
+	s := v.server
+	s.mu.Lock()
+	s.views = slices.DeleteFunc(slices.Clone(s.views), func(other *View) bool { return other == v })
+	if v.top.holders--; v.top.holders == 0 && v.top.isRoot {
+		delete(s.tops, v.top.name)
+	}
+	s.mu.Unlock()
+	v.cancel()
+	v.hold.Release()
+	v.keepHabit()
+}
