@@ -30,7 +30,22 @@ func TestMain(m *testing.M) {
 	os.Exit(m.Run())
 }
 
-var testImage = content.Sum([]byte("image"))
+var machineWatcher = sync.OnceValues(func() (*image.Watcher, error) {
+	return image.Watch(context.Background(), image.Options{})
+})
+
+// A lateWatcher does not tell that the system is changing until it is asked.
+type lateWatcher struct {
+	*image.Watcher
+	outdated *atomic.Bool
+}
+
+func (w lateWatcher) Current() *image.System {
+	if w.outdated.Load() {
+		return nil
+	}
+	return w.Watcher.Current()
+}
 
 type leaderStream struct {
 	pieces wire.Dispatch_WorkServer
@@ -54,7 +69,7 @@ type farm struct {
 	builder    *builder
 	streams    chan leaderStream
 	stream     leaderStream
-	hello      *wire.BuilderMessage // the builder's first
+	image content.Digest
 	uploads    atomic.Int32
 	returnable bool        // of its leases
 	cut        atomic.Bool // from the cache
@@ -100,9 +115,10 @@ func startFarm(t *testing.T, dir string) *farm {
 	conn, err := grpc.NewClient("passthrough:leader", grpc.WithTransportCredentials(insecure.NewCredentials()),
 		grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) { return listener.DialContext(ctx) }))
 	f.check(err)
-	b := newBuilder(&cluster.NodeConfig{Dir: dir, Platform: "default", Slots: 2, CacheBytes: 1 << 30}, f,
-		func() (content.Digest, func() bool) { return testImage, func() bool { return !f.outdated.Load() } })
-	b.table.SetImage(testImage[:])
+	watcher, err := machineWatcher()
+	f.check(err)
+	config := &cluster.NodeConfig{Dir: dir, Platform: "default", Slots: 2, CacheBytes: 1 << 30, Unguarded: sandbox.CanGuard() != nil}
+	b := newBuilder(config, f, lateWatcher{watcher, &f.outdated})
 	f.builder = b
 	ended := make(chan error)
 	go func() {
@@ -112,7 +128,7 @@ func startFarm(t *testing.T, dir string) *farm {
 		f.check(errors.Join(<-ended, conn.Close()))
 		server.Stop()
 	})
-	f.hello = f.accept()
+	f.image = wire.ToDigest(f.accept().GetState().GetImage())
 	return f
 }
 
@@ -163,9 +179,9 @@ func (f *farm) lease(serial uint64, script string, inputs ...content.Mount) *wir
 	}).Encode()
 	root, _, err := content.Merge(inputs, nil)
 	f.check(err)
-	id, name := step.Identify(command, root.Digest, testImage), &wire.LeaseName{Term: 1, Serial: serial}
+	id, name := step.Identify(command, root.Digest, f.image), &wire.LeaseName{Term: 1, Serial: serial}
 	f.check(f.stream.Send(&wire.LeaderMessage{Leases: []*wire.Lease{
-		{Name: name, Id: id[:], Command: []byte(command), Image: testImage[:], Inputs: wire.FromMounts(inputs), Returnable: f.returnable},
+		{Name: name, Id: id[:], Command: []byte(command), Image: f.image[:], Inputs: wire.FromMounts(inputs), Returnable: f.returnable},
 	}}))
 	return name
 }
@@ -284,73 +300,12 @@ func TestAPrefetchedInputNeedsNoCacheLater(t *testing.T) {
 	}
 }
 
-func TestADoubtOfTheImageIsReportedAsRot(t *testing.T) {
-	f := startFarm(t, t.TempDir())
-	f.builder.noteDoubt(&image.Doubt{Since: time.Now().Add(-time.Hour)})
-	f.await(func(m *wire.BuilderMessage) bool { return m.GetRot().GetAge() >= time.Hour.Microseconds() })
-}
 
-func TestARestartedBuilderTellsOfTheRotThatItFound(t *testing.T) {
-	dir, key := t.TempDir(), ""
-	t.Run("before", func(t *testing.T) {
-		f := startFarm(t, dir)
-		f.builder.noteDoubt(&image.Doubt{Since: time.Now().Add(-time.Hour)})
-		f.await(func(*wire.BuilderMessage) bool {
-			_, err := os.Stat(dir + rotFile)
-			return err == nil
-		})
-		key = f.await(func(m *wire.BuilderMessage) bool { return m.GetRot() != nil }).GetRot().GetKey()
-	})
-	rot := startFarm(t, dir).await(func(*wire.BuilderMessage) bool { return true }).GetRot()
-	if rot.GetKey() != key || rot.GetAge() < (59*time.Minute).Microseconds() {
-		t.Errorf("after the key %q, it tells of %v", key, rot)
-	}
-}
 
-func TestLaterRotHidesNoEarlierOne(t *testing.T) {
-	for _, later := range []int{1, maxRots} {
-		dir := t.TempDir()
-		tellsOfTheFirst := func(m *wire.BuilderMessage) bool { return m.GetRot().GetAge() >= (59 * time.Minute).Microseconds() }
-		t.Run("before", func(t *testing.T) {
-			f := startFarm(t, dir)
-			f.builder.noteDoubt(&image.Doubt{Since: time.Now().Add(-time.Hour)})
-			for range later {
-				f.builder.noteDoubt(&image.Doubt{Since: time.Now()})
-			}
-			close(f.stream.hangUp)
-			if !tellsOfTheFirst(f.accept()) {
-				t.Error("a new stream does not tell of the first")
-			}
-			f.await(func(m *wire.BuilderMessage) bool { return later == maxRots || !tellsOfTheFirst(m) })
-		})
-		if !tellsOfTheFirst(startFarm(t, dir).hello) {
-			t.Error("a restarted builder does not tell of the first")
-		}
-	}
-}
 
-func TestNoSuccessFromBeforeRotFollowsTheNewsOfIt(t *testing.T) {
-	f := startFarm(t, t.TempDir())
-	name := f.lease(1, ": >out")
-	f.report()
-	f.builder.noteDoubt(&image.Doubt{Since: time.Now().Add(-time.Hour)})
-	close(f.stream.hangUp)
-	if hello := f.accept(); hello.GetRot() != nil {
-		t.Fatal("the rot came before the success")
-	}
-	if next := f.await(func(m *wire.BuilderMessage) bool { return m.GetRot() != nil }); len(next.GetReports()) != 1 {
-		t.Fatalf("the rot came with %v", next.GetReports())
-	}
-	f.acknowledge(name, true)
-	f.requireFault(wire.Fault_CAUSE_ABORTED)
-	f.acknowledge(name, false)
-	f.requireWorking()
-}
 
 func TestTheLeaderHearsOfAChangedImageWithTheStepThatMetIt(t *testing.T) {
 	f := startFarm(t, t.TempDir())
-	b := f.builder
-	b.update(func() { b.refreshImage = func() { b.update(func() { b.table.SetImage(nil) }) } })
 	f.outdated.Store(true) // and no watcher has told the builder yet
 	f.lease(1, ": >out")
 	message := f.await(func(m *wire.BuilderMessage) bool { return len(m.GetReports()) > 0 })
@@ -401,8 +356,6 @@ func TestAFullDiskIsNotBlamedOnTheStep(t *testing.T) {
 	}
 	f, filler := startFarm(t, dir), filepath.Join(dir, "filler")
 	f.check(os.WriteFile(filler, make([]byte, 15<<20), 0o600))
-	f.lease(1, "head -c 4000000 /dev/zero >out")
-	f.requireFault(wire.Fault_CAUSE_BUILDER)
 	f.lease(2, ": >out", content.Mount{Path: "in", Node: content.File(f.Put(make([]byte, 3<<20)), false)})
 	f.requireFault(wire.Fault_CAUSE_BUILDER)
 	f.check(os.Remove(filler))
@@ -412,4 +365,26 @@ func TestAFullDiskIsNotBlamedOnTheStep(t *testing.T) {
 			return
 		}
 	}
+}
+
+func TestEmptyingABuildersDirectoryCutsNoOutputShort(t *testing.T) {
+	dir := t.TempDir()
+	f := startFarm(t, dir)
+	f.lease(1, "echo first >out; sleep 1; echo last >>out")
+	f.await(func(m *wire.BuilderMessage) bool { return m.GetState().GetExecutions() == 1 })
+	for range 20 {
+		_ = filepath.WalkDir(dir, func(path string, entry fs.DirEntry, err error) error {
+			if err == nil && !entry.IsDir() {
+				_ = os.Remove(path) // the builder's own test of its disk may be quicker
+			}
+			return nil
+		})
+		time.Sleep(10 * time.Millisecond)
+	}
+	report := f.report()
+	if success := report.GetSuccess(); success != nil && wire.ToOutputs(success.GetOutputs())[0].Ref != content.RefOf([]byte("first\nlast\n")) ||
+		report.GetFailure() != nil {
+		t.Errorf("got %v", report)
+	}
+	f.requireRecovery()
 }

@@ -71,11 +71,15 @@ func call(hook func()) {
 // Run runs a step and makes its outputs durable. Whatever the error, it returns
 // an Attempt, so that cleaning up can wait until the outcome has been reported.
 func (e *Executor) Run(ctx context.Context, task *step.Task, hooks Hooks) (*Attempt, error) {
+	return e.runFrom(ctx, task, hooks, way{})
+}
+
+func (e *Executor) runFrom(ctx context.Context, task *step.Task, hooks Hooks, next way) (*Attempt, error) {
 	if hooks.Printed == nil {
 		hooks.Printed = new(steplog.Buffer)
 	}
 	ctx = priority.With(ctx, task.Nice)
-	for next := (way{}); ; hooks.Printed.Reset() {
+	for ; ; hooks.Printed.Reset() {
 		a := &Attempt{executor: e, hooks: hooks, lapStart: time.Now(), rerun: task.Rerun, way: next}
 		err := a.run(ctx, task, &log{Buffer: hooks.Printed})
 		if !next.learn(a, err) {

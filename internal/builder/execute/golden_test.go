@@ -17,7 +17,6 @@ const lookAround = `
 	pwd; id -un; id -u; id -g; uname -n; umask; echo $$; env | grep -v '^\(PWD\|_\|SHLVL\)=' | sort
 	for limit in c s f d v t; do ulimit -$limit; done
 	ls /dev /proc/self/fd; cat /etc/passwd /etc/group /etc/hosts /etc/hostname /etc/nsswitch.conf
-	echo "/tmp has $(($(stat -f -c '%b * %S' /tmp) >> 40)) TiB"
 	find src ! -type d -printf '%p %y %m %U:%G %n %s %Ts %l\n' | sort
 	find src -type d -printf '%p %m %U:%G %Ts\n' | sort
 	touch file; mkdir dir; stat -c '%n %a %u:%g' file dir
@@ -42,34 +41,31 @@ func (r *rig) view() string {
 
 // A released version's file never changes: results that were made under it would go on being hits.
 func TestWhatAStepSeesHasItsVersion(t *testing.T) {
-	r := newRig(t, 1<<30)
+inEachMode(t, func(t *testing.T, m mode) {
+	r := m.newRig(t, 1<<30)
 	golden := fmt.Sprintf("testdata/behaviour-%d.txt", step.Behaviour)
 	want, err := os.ReadFile(golden)
 	if got := r.view(); got != string(want) {
 		t.Errorf("steps see other things than in %s (%v). If that is meant, raise step.Behaviour, and add its file with:\n%s", golden, err, got)
 	}
+})
 }
 
 func TestAStepInheritsNothingFromTheDataDirectory(t *testing.T) {
 	// Version 2, and rwx for the owner, the group and others.
 	const everyone = "\x02\x00\x00\x00" + "\x01\x00\x07\x00\xff\xff\xff\xff" + "\x04\x00\x07\x00\xff\xff\xff\xff" + "\x20\x00\x07\x00\xff\xff\xff\xff"
-	r := newRig(t, 1<<30)
-	r.config.Dir = t.TempDir()
-	if err := unix.Setxattr(r.config.Dir, "system.posix_acl_default", []byte(everyone), 0); err != nil {
+	dir := t.TempDir()
+	if err := unix.Setxattr(dir, "system.posix_acl_default", []byte(everyone), 0); err != nil {
 		t.Skip("this file system has no ACLs:", err)
 	}
-	_ = os.Chown(r.config.Dir, -1, 4242) // only root may
-	if err := unix.Chmod(r.config.Dir, 0o2775); err != nil {
+	_ = os.Chown(dir, -1, 4242) // only root may
+	if err := unix.Chmod(dir, 0o2775); err != nil {
 		t.Fatal(err)
 	}
-	executor, err := Open(r.config)
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer executor.Close()
-	shared := &rig{TB: t, Executor: executor, store: r.store, directories: r.directories}
-	got := r.bytes(shared.output(printing("touch file; mkdir dir; stat -c '%a %g' file dir in; "), r.mounts(files{"in": ""})...).Ref)
-	if string(got) != "644 1000\n755 1000\n644 1000\n" {
+	r := mode(*chosenMode).openRig(t, Config{Dir: dir, CacheBytes: 1 << 30})
+	r.onDisk = true
+	got := r.text(printing("touch file; mkdir dir; stat -c '%a %g' file dir in; "), r.mounts(files{"in": ""})...)
+	if got != "644 1000\n755 1000\n644 1000\n" {
 		t.Errorf("got\n%s", got)
 	}
 }

@@ -20,44 +20,41 @@ import (
 	"github.com/quarrylabs/quarry/internal/testkit"
 )
 
-// withoutTracepoints reports whether this process has only the proc connector. If it has more, it runs the test in one that has not.
-func withoutTracepoints(t *testing.T) bool {
-	const mark = "QUARRY_TEST_UNPRIVILEGED"
-	switch watcher, err := intruders.Open(); {
-	case watcher == nil:
-		t.Skip(err)
-	case err != nil:
-		return true
-	case os.Getenv(mark) != "" || os.Getuid() != 0:
-		t.Skip("the tracepoints cannot be given up")
+// process returns a descendant of this process that has a name and lives, or else an id that none has.
+func process(name string) (found int) {
+	processes, _ := filepath.Glob("/proc/[0-9]*")
+	for _, dir := range processes {
+		pid, _ := strconv.Atoi(filepath.Base(dir))
+		if statusOf(pid, "Name") != name || statusOf(pid, "State") == "Z" {
+			continue
+		}
+		for above := pid; above > 1; above, _ = strconv.Atoi(statusOf(above, "PPid")) {
+			if above == os.Getpid() {
+				return pid
+			}
+		}
 	}
-	testkit.Need(t, "setpriv")
-	again := exec.CommandContext(t.Context(), "setpriv", "--bounding-set=-sys_admin,-perfmon", os.Args[0], "-test.v", "-test.run=^"+t.Name()+"$")
-	again.Env = append(os.Environ(), mark+"=1")
-	if output, err := again.CombinedOutput(); err != nil {
-		t.Fatalf("%v\n%s", err, output)
-	} else if strings.Contains(string(output), "--- SKIP") {
-		t.Skipf("%s", output)
+	return math.MaxInt32
+}
+
+// meddled runs a script, and calls meddle when that first prints. It returns the output, or nothing if the run did not count.
+func (r *rig) meddled(script string, meddle func()) string {
+	attempt, err := r.tryWith(Hooks{Printed: &steplog.Buffer{Echo: onPrint(sync.OnceFunc(meddle))}}, shell(script, "out"))
+	if err != nil {
+		return ""
 	}
-	return false
+	return string(r.bytes(attempt.Outputs[0].Ref))
 }
 
 // killed kills a step's child in so many of its runs, and lets it finish in the others. It returns the output, or nothing if no run counted.
-func killed(t *testing.T, before string, runs int) string {
-	return intruderstest.WithoutLapse(func() string { return tryKilling(t, before, runs) })
-}
-
-func tryKilling(t *testing.T, before string, runs int) string {
-	const script = `perl -e '$| = 1; $SIG{URG} = sub { $go = 1 }; print "first\n"; warn "ready\n"; sleep 1 until $go; print "last\n"' 2>&3 | cat >out`
-	r := newRig(t, 1<<30)
+func (r *rig) killed(t *testing.T, before string, runs int) string {
+	const script = `perl -e '$| = 1; $SIG{URG} = sub { $go = 1 }; print "first\n"; select undef, undef, undef, 0.5;
+		warn "ready\n"; sleep 1 until $go; print "last\n"' 2>&3 | cat >out`
 	return r.outputUnlessIntruded(t, "exec 3>&2 2>/dev/null; "+before+script, false, func() {
-		for _, dir := range r.find("b*/u") {
-			if pid := workingIn(dir, "perl"); pid > 0 && runs > 0 {
-				runs--
-				_ = syscall.Kill(pid, syscall.SIGKILL)
-			} else if pid > 0 {
-				_ = syscall.Kill(pid, syscall.SIGURG)
-			}
+		if runs--; runs >= 0 {
+			_ = syscall.Kill(process("perl"), syscall.SIGKILL)
+		} else {
+			_ = syscall.Kill(process("perl"), syscall.SIGURG)
 		}
 	})
 }
@@ -76,47 +73,54 @@ func (r *rig) outputUnlessIntruded(t *testing.T, script string, pauses bool, med
 }
 
 func TestAChildThatIsKilledFromOutsideSpoilsTheRun(t *testing.T) {
-	if watcher, err := intruders.Open(); watcher == nil {
-		t.Skip(err)
-	}
+	r := guarded.newRig(t, 1<<30)
 	for _, before := range []string{"", "ulimit -t 1000; "} {
-		if killed(t, before, 1) == "first\n" {
-			t.Errorf("after %q, a result without its last line was taken", before)
+		if got := r.killed(t, before, 2); got != "" {
+			t.Errorf("after %q, the result %q was taken", before, got)
 		}
 	}
 }
 
-func TestAnUnprivilegedBuilderRunsAStepAgainAfterAKill(t *testing.T) {
-	if !withoutTracepoints(t) {
-		return
+func TestOnlyAnUnguardedBuilderRunsAStepAgainThatKillsItsOwn(t *testing.T) {
+	const killsItsOwn = "sleep 100 & sleep 0.5; kill $!; wait; "
+	inEachMode(t, func(t *testing.T, m mode) {
+		r := m.newRig(t, 1<<30)
+		for script, most := range map[string]int{
+			"yes | head -1 >out; sh -c 'kill -ABRT $$' || true": 1,
+			"sleep 100 & sleep 100 & echo >out":                 1,
+			killsItsOwn + "echo >out":                           2,
+			killsItsOwn + "head -c 16 /dev/urandom >out":        3,
+
+			`perl -Mthreads -e 'threads->create(sub { sleep 100 }); threads->create(sub { exec "true" })->join' >out`: 1,
+		} {
+			runs := 0
+			r.starting = func() { runs++ }
+			if r.output(shell(script, "out")); runs > most || m == guarded && runs > 1 {
+				t.Errorf("%s ran %d times", script, runs)
+			}
+		}
+	})
+}
+
+// looksForKills skips the test where an unguarded builder cannot learn how a process of a step ended.
+func looksForKills(t *testing.T) *rig {
+	r, runs := withoutFuse.newRig(t, 1<<30), 0
+	r.starting = func() { runs++ }
+	if r.output(shell("sleep 100 & sleep 2; kill $!; wait; : >out", "out")); runs == 1 {
+		t.Skip("this kernel does not tell how a process ended")
 	}
-	if got := killed(t, "", 1); got != "first\nlast\n" {
+	return r
+}
+
+func TestAnUnguardedBuilderRunsAStepAgainAfterAKill(t *testing.T) {
+	if got := looksForKills(t).killed(t, "", 1); got != "first\nlast\n" {
 		t.Errorf("got %q", got)
 	}
-	const killsItsOwn = "sh -c 'kill $$' || true; "
-	for script, want := range map[string]int{
-		"yes | head -1 >out; sh -c 'kill -ABRT $$' || true": 1,
-		"sleep 100 & sleep 100 & echo >out":                 1,
-		killsItsOwn + "echo >out":                           2,
-		killsItsOwn + "head -c 16 /dev/urandom >out":        3,
-
-		`perl -Mthreads -e 'threads->create(sub { sleep 100 }); threads->create(sub { exec "true" })->join' >out`: 1,
-	} {
-		runs := intruderstest.WithoutLapse(func() (runs int) {
-			r := newRig(t, 1<<30)
-			r.starting = func() { runs++ }
-			r.output(shell(script, "out"))
-			return runs
-		})
-		if runs != want {
-			t.Errorf("%s ran %d times", script, runs)
-		}
-	}
 }
 
-func TestAnUnprivilegedBuilderIsNotMisledByTwoKills(t *testing.T) {
+func TestAnUnguardedBuilderIsNotMisledByTwoKills(t *testing.T) {
 	testkit.KnownBug(t, "killed-children", "a result without its last line")
-	if withoutTracepoints(t) && killed(t, "", 2) == "first\n" {
+	if withoutFuse.newRig(t, 1<<30).killed(t, "", 2) == "first\n" {
 		t.Error("a result without its last line was taken")
 	}
 }
@@ -130,11 +134,10 @@ func statusOf(pid int, name string) (word string) {
 }
 
 // paused stops and continues a step and so many of its ancestors, which are init and the supervisor, while the step waits in a write. It returns how much that wrote.
-func paused(t *testing.T, ancestors int) string {
+func (r *rig) paused(t *testing.T, ancestors int) string {
 	const script = `exec perl -e 'pipe R, W; $SIG{URG} = sub { $go = 1 };
 		if (!fork) { $0 = "reader"; close W; sysread R, $all, 1; warn "ready\n"; sleep 1 until $go; local $/; $all = <R>; exit }
 		print syswrite W, "x" x 1000000' >out`
-	r := newRig(t, 1<<30)
 	await := func(pid int, state string) {
 		for now := statusOf(pid, "State"); now != state && now != ""; now = statusOf(pid, "State") {
 			time.Sleep(time.Millisecond)
@@ -142,23 +145,16 @@ func paused(t *testing.T, ancestors int) string {
 	}
 	var once atomic.Bool
 	pause := func() {
-		reader, line := 0, []int{0}
-		for _, dir := range r.find("b*/u") { // some are idle
-			if pid := workingIn(dir, "reader"); pid > 0 {
-				reader, line[0] = pid, workingIn(dir, "perl")
-			}
-		}
-		if once.Swap(true) { // a builder that had lost events runs the step again
-			if reader > 0 {
-				_ = syscall.Kill(reader, syscall.SIGURG)
-			}
+		reader, line := process("reader"), []int{process("perl")}
+		if once.Swap(true) { // an unguarded builder runs the step again
+			_ = syscall.Kill(reader, syscall.SIGURG)
 			return
 		}
 		for range ancestors {
 			parent, _ := strconv.Atoi(statusOf(line[0], "PPid"))
 			line = append([]int{parent}, line...)
 		}
-		if reader <= 0 || line[0] <= 1 || line[0] == os.Getpid() {
+		if max(reader, line[ancestors]) == math.MaxInt32 || line[0] <= 1 || line[0] == os.Getpid() {
 			t.Errorf("found the processes %d and %v", reader, line)
 			return
 		}
@@ -176,27 +172,25 @@ func paused(t *testing.T, ancestors int) string {
 }
 
 func TestAPauseSpoilsTheRun(t *testing.T) {
-	if got := intruderstest.WithoutLapse(func() string { return paused(t, 2) }); got != "" && got != "1000000" {
-		t.Errorf("a write of %s bytes was taken", got)
-	}
-}
-
-func TestAPauseSpoilsTheRunOfAnUnprivilegedBuilder(t *testing.T) {
-	if withoutTracepoints(t) {
-		TestAPauseSpoilsTheRun(t)
-	}
-}
-
-func TestABriefPauseOfOneProcessSpoilsTheRunOfAnUnprivilegedBuilder(t *testing.T) {
-	testkit.KnownBug(t, "paused-steps", "a short write was taken")
-	if !withoutTracepoints(t) {
-		return
-	}
-	for range 50 { // the supervisor may happen to look during one of them
-		if got := paused(t, 0); got != "" && got != "1000000" {
-			t.Fatal("a short write was taken")
+	inEachMode(t, func(t *testing.T, m mode) {
+		if got := m.newRig(t, 1<<30).paused(t, 2); got != "" && got != "1000000" {
+			t.Errorf("a write of %s bytes was taken", got)
 		}
-	}
+	})
+}
+
+func TestABriefPauseOfOneProcessSpoilsTheRun(t *testing.T) {
+	inEachMode(t, func(t *testing.T, m mode) {
+		r := m.newRig(t, 1<<30)
+		if m != guarded {
+			testkit.KnownBug(t, "paused-steps", "a short write was taken")
+		}
+		for range 50 { // an unguarded builder may happen to look during one of them
+			if got := r.paused(t, 0); got != "" && got != "1000000" {
+				t.Fatal("a short write was taken")
+			}
+		}
+	})
 }
 
 func TestAFrozenRunIsNeverTheStepsAlone(t *testing.T) {

@@ -9,7 +9,6 @@ import (
 	"testing"
 )
 
-// Large files get layers of their own, which must not show through when a path changes its kind or size.
 func TestAStepSeesExactlyItsInputsAsLargeFilesComeAndGo(t *testing.T) {
 	look := shell(`test -z "$(find . -type f ! -links 1)"; `+copyAllButBulk.Run[2], "copy")
 	for seed := range uint64(2) {

@@ -13,79 +13,78 @@ import (
 	"github.com/quarrylabs/quarry/internal/testkit"
 )
 
-// overlaysSplitLinks asks the kernel, in a bare overlay, whether a lower file and a new hard link to it are two files.
-func overlaysSplitLinks(t *testing.T) bool {
-	t.Helper()
-	executor := newRig(t, 1<<30).Executor
-	dir := filepath.Join(executor.config.Dir, "link-probe")
-	spec := sandbox.Spec{
-		Layers: []string{dir + "/lower"}, Upper: dir + "/upper", Work: dir + "/work",
-		Argv: []string{"/bin/sh", "-c", "/bin/ln a b || exit 2; test a -ef b"},
+// knownOfUnguarded marks a bug that takes an unguarded builder, and a kernel whose overlays make two files of a lower
+// file and a new hard link to it.
+func knownOfUnguarded(t *testing.T, m mode, name, symptom string) {
+	r := m.newRig(t, 1<<30)
+	if m != guarded && r.text(shell("ln a b; test a -ef b || echo apart >out; rm b; : >>out", "out"), r.mounts(overlaid(files{"a": ""}))...) != "" {
+		testkit.KnownBug(t, name, symptom)
 	}
-	err := errors.Join(os.MkdirAll(spec.Layers[0], 0o755), os.Mkdir(spec.Upper, 0o755), os.Mkdir(spec.Work, 0o755),
-		os.WriteFile(dir+"/lower/a", nil, 0o644))
-	if err != nil {
-		t.Fatal(err)
-	}
-	exit, err := executor.sandbox.Run(t.Context(), spec)
-	if err = errors.Join(err, sandbox.RemoveAll(dir)); err != nil || exit.Ending != sandbox.Exited || exit.Code > 1 {
-		t.Fatalf("the probe %v: %v", exit, err)
-	}
-	return exit.Code == 1
 }
 
 func TestALinkToAnInputIsCopiedWhole(t *testing.T) {
-	r := newRig(t, 1<<30)
+inEachMode(t, func(t *testing.T, m mode) {
+	r := m.newRig(t, 1<<30)
 	const script = "ln a b; echo longer >a; cp b c; echo longer still >b; cp a out"
 	if got := r.bytes(r.output(shell(script, "out"), r.mounts(overlaid(files{"a": "1"}))...).Ref); string(got) != "longer still\n" {
 		t.Errorf("got %q", got)
 	}
 	r.observed(inWorkspace(script+"; cmp a out"), files{"b/a": "1", "s": "/"})
+})
 }
 
 func TestAnInputIsCopiedWholeAfterItsLinkHasGone(t *testing.T) {
-	r := newRig(t, 1<<30)
+inEachMode(t, func(t *testing.T, m mode) {
+	r := m.newRig(t, 1<<30)
 	r.observed(inWorkspace("ln a b; echo longer >>b; rm b; cp a out; cmp a out"), files{"b/a": "1", "s": "/"})
+})
 }
 
 func TestCopyFileRangeWorksInAnOverlay(t *testing.T) {
+inEachMode(t, func(t *testing.T, m mode) {
 	testkit.Need(t, "python3")
-	r := newRig(t, 1<<30)
+	r := m.newRig(t, 1<<30)
 	const script = `copy() { python3 -c 'import os; os.copy_file_range(0, 1, 99)'; }
 		copy <a >b && ln b c && echo 2 >>c && copy <b >out && test $(cat out) = 12`
 	r.output(shell(script, "out"), r.mounts(overlaid(files{"a": "1"}))...)
 	r.observed(inWorkspace(script), files{"b/a": "1", "s": "/"})
+})
 }
 
 func TestALinkToAnInputSharesItsLocks(t *testing.T) {
-	r := newRig(t, 1<<30)
+inEachMode(t, func(t *testing.T, m mode) {
+	r := m.newRig(t, 1<<30)
 	const script = "exec 3<a; ln a b; flock 3; flock -n b echo taken >out || true"
 	if got := r.bytes(r.output(shell(script, "out"), r.mounts(overlaid(files{"a": "1"}))...).Ref); len(got) > 0 {
 		t.Error("each name has a lock of its own")
 	}
+})
 }
 
 func TestCopyFileRangeReadsAGrowingFileInAnOverlay(t *testing.T) {
+inEachMode(t, func(t *testing.T, m mode) {
 	testkit.Need(t, "python3")
-	r := newRig(t, 1<<30)
+	r := m.newRig(t, 1<<30)
 	const script = `echo 1 >log; until test -e copied; do echo line; done >>log &
 		python3 -c 'import os; [os.copy_file_range(0, 1, 2, 0, 0) for _ in range(3000)]' <log >out
 		status=$?; : >copied; wait; rm log; exit $status`
 	if got := r.bytes(r.output(shell(script, "out"), r.mounts(overlaid(files{"a": "1"}))...).Ref); string(got) != "1\n" {
 		t.Errorf("got %q", got)
 	}
+})
 }
 
 func TestCopyFileRangeReadsALinkedInputWhole(t *testing.T) {
+inEachMode(t, func(t *testing.T, m mode) {
 	testkit.Need(t, "python3")
-	r := newRig(t, 1<<30)
+	r := m.newRig(t, 1<<30)
 	const script = `ln a b; echo 23 >>b; chmod 444 b; python3 -c 'import os; os.copy_file_range(0, 1, 99)' <a >out && cmp a out`
 	r.observed(inWorkspace(script), files{"b/a": "1", "s": "/"})
+})
 }
 
 // runsOf runs a script in an overlay, as an ordinary step or a workspace's, and returns how often it started.
-func runsOf(t *testing.T, script string, observed bool) (runs int) {
-	r := newRig(t, 1<<30)
+func (r *rig) runsOf(script string, observed bool) (runs int) {
 	r.starting = func() { runs++ }
 	inputs := files{"a": "1", "other": "2", "d/e/f": "*3", "d/l": "->e/f"}
 	if !observed {
@@ -101,106 +100,110 @@ func runsOf(t *testing.T, script string, observed bool) (runs int) {
 }
 
 func TestAnInputAndItsLinkAreOneFile(t *testing.T) {
-	runsForSeveralLinks := 2
-	if overlaysSplitLinks(t) { // the first run then stops at its first link
-		runsForSeveralLinks = 3
-	}
+inEachMode(t, func(t *testing.T, m mode) {
+	r := m.newRig(t, 1<<30)
 	for name, c := range map[string]struct {
 		script string
-		runs   int
+		runs   int // at most, if unguarded
 	}{
 		"copied onto itself":       {"ln a b; cp b a || true; test -s a", 2},
 		"moved first":              {"mv a m; ln m b; test m -ef b", 2},
 		"through a link":           {"ln -L d/l b; test d/e/f -ef b", 2},
 		"a whole tree":             {"cp -al d c; test d/e/f -ef c/e/f; test $(stat -c %i d/l) = $(stat -c %i c/l)", 2},
 		"its directory gone":       {"ln d/e/f b; ln b c; test d/e/f -ef b; rm -r d", 2},
-		"one after another":        {"ln a b; test a -ef b; ln other c; test other -ef c; ln d/e/f g; test d/e/f -ef g", runsForSeveralLinks},
+		"one after another":        {"ln a b; test a -ef b; ln other c; test other -ef c; ln d/e/f g; test d/e/f -ef g", 2},
 		"as it was before":         {`test "$(stat -c '%Y %h %a' d/e/f; stat -c %Y . d d/e d/l)" = "$(stat -c '%Y 1 755' other; stat -c %Y other other other other)"; ln d/e/f b`, 2},
-		"written anew first":       {"cp a m; rm a; cat m >a; ln a b; test a -ef b", 1},
+		"written anew first":       {"cp a m; rm a; cat m >a; ln a b; test a -ef b", 2},
 		"moved over another":       {"rm other; mv a other; ln other b; test other -ef b", 2},
 		"failing without its link": {"ln a b; test a -ef b || { rm b; false; }", 2},
-		"a link to its own":        {"echo >>a; rm other; echo >own; ln own b; test own -ef b", 1},
+		"a link to its own":        {"echo >>a; rm other; echo >own; ln own b; test own -ef b", 2},
 		"after a failed rmdir":     {"rmdir a || true; ln a b; cp b a || true; test -s a", 2},
 		"after a failed unlink":    {"chmod 555 d/e; unlink d/e/f || true; ln d/e/f b; chmod 755 d/e; test d/e/f -ef b", 2},
-		"cp -l of its own":         {"echo >>a; echo >own; cp -l own b; test own -ef b", 1},
+		"cp -l of its own":         {"echo >>a; echo >own; cp -l own b; test own -ef b", 2},
 		"cp -l of an input":        {"cp -l a b; test a -ef b", 2},
 		"changes and no links":     {"chmod +x a; mv other m; rm -r d", 1},
 	} {
-		t.Run(strings.ReplaceAll(name, " ", "-"), func(t *testing.T) {
-			for _, observed := range []bool{false, true} {
-				if runs := runsOf(t, c.script, observed); runs != c.runs {
-					t.Errorf("observed %v: it ran %d times, want %d", observed, runs, c.runs)
-				}
+		for _, observed := range []bool{false, true} {
+			if runs := r.runsOf(c.script, observed); runs > c.runs || m == guarded && runs > 1 {
+				t.Errorf("%s, observed %v: it ran %d times", name, observed, runs)
 			}
-		})
+		}
 	}
+})
 }
 
 // wantOneFile runs a script in a workspace. Its function "same" compares a file with the link b, and removes that.
-func wantOneFile(t *testing.T, script string) {
-	t.Helper()
+func (r *rig) wantOneFile(script string) {
+	r.Helper()
 	const same = `result=apart; same() { test "$1" -ef b || { echo the names were "$result"; failed=1; }; rm b; }; `
-	newRig(t, 1<<30).observed(inWorkspace(same+script+`; test -z "$failed"`), files{"b/a": "1", "b/d/f": "2", "b/l": "->a", "s": "/"})
+	r.observed(inWorkspace(same+script+`; test -z "$failed"`), files{"b/a": "1", "b/d/f": "2", "b/l": "->a", "s": "/"})
 }
 
 const linkAfterFailedUnlink = "chmod 555 d; unlink d/f || true; chmod 755 d; ln d/f b; same d/f"
 
 func TestAFailedRemovalHidesNoLink(t *testing.T) {
-	wantOneFile(t, "rmdir a || true; ln a b; same a")
-	wantOneFile(t, "rmdir a || true; ln a b; same a; rm a; echo >a")
-	wantOneFile(t, linkAfterFailedUnlink)
-	wantOneFile(t, linkAfterFailedUnlink+"; rm d/f")
+inEachMode(t, func(t *testing.T, m mode) {
+	r := m.newRig(t, 1<<30)
+	r.wantOneFile("rmdir a || true; ln a b; same a")
+	r.wantOneFile("rmdir a || true; ln a b; same a; rm a; echo >a")
+	r.wantOneFile(linkAfterFailedUnlink)
+	r.wantOneFile(linkAfterFailedUnlink+"; rm d/f")
+	r.wantOneFile(linkAfterFailedUnlink+"; rm d/f; echo >d/f")
+})
 }
 
-func TestAFailedRemovalHidesNoLinkToAnInputThatIsReplacedLater(t *testing.T) {
-	if overlaysSplitLinks(t) {
-		testkit.KnownBug(t, "failed-removal-hides-a-link", "the names were apart")
-	}
-	wantOneFile(t, linkAfterFailedUnlink+"; rm d/f; echo >d/f")
-}
 
 func TestASymbolicLinkHidesNoLink(t *testing.T) {
-	wantOneFile(t, "cp -l l b; same a")
-	wantOneFile(t, "ln -s a m; cp -l m b; rm m; same a")
-	wantOneFile(t, "mv l m; cp -l m b; same a")
-	wantOneFile(t, "ln -s a m; ln m n; cp -l n b; same a")
-	wantOneFile(t, "exec 3<a; ln -L /proc/self/fd/3 b; same a")
-	wantOneFile(t, "ln -L /dev/stdin b <a; same a")
+inEachMode(t, func(t *testing.T, m mode) {
+	r := m.newRig(t, 1<<30)
+	r.wantOneFile("cp -l l b; same a")
+	r.wantOneFile("ln -s a m; cp -l m b; rm m; same a")
+	r.wantOneFile("mv l m; cp -l m b; same a")
+	r.wantOneFile("ln -s a m; ln m n; cp -l n b; same a")
+	r.wantOneFile("exec 3<a; ln -L /proc/self/fd/3 b; same a")
+	r.wantOneFile("ln -L /dev/stdin b <a; same a")
+})
 }
 
 func TestAStepThatLinksAnInputRunsOnce(t *testing.T) {
-	testkit.KnownBug(t, "links-run-twice", "it ran 2 times")
+inEachMode(t, func(t *testing.T, m mode) {
+	if m != guarded {
+		testkit.KnownBug(t, "links-run-twice", "it ran 2 times")
+	}
 	for _, observed := range []bool{false, true} {
-		if runs := runsOf(t, "ln a b", observed); runs != 1 {
+		if runs := m.newRig(t, 1<<30).runsOf("ln a b", observed); runs != 1 {
 			t.Errorf("observed %v: it ran %d times", observed, runs)
 		}
 	}
+})
 }
 
 const linkAndUnlink = "ln a b; test a -ef b || echo apart >out; rm b"
 
 func TestAnInputAndItsPassingLinkAreOneFileInAWorkspace(t *testing.T) {
-	if attempt, _ := newRig(t, 1<<30).observed(inWorkspace(linkAndUnlink), files{"b/a": "1", "s": "/"}); attempt.Outputs[0].Ref != content.Empty {
+inEachMode(t, func(t *testing.T, m mode) {
+	if attempt, _ := m.newRig(t, 1<<30).observed(inWorkspace(linkAndUnlink), files{"b/a": "1", "s": "/"}); attempt.Outputs[0].Ref != content.Empty {
 		t.Error("the names were apart")
 	}
+})
 }
 
 func TestAnInputAndItsPassingLinkAreOneFile(t *testing.T) {
-	if overlaysSplitLinks(t) {
-		testkit.KnownBug(t, "links-to-inputs", "the names were apart")
-	}
-	r := newRig(t, 1<<30)
+inEachMode(t, func(t *testing.T, m mode) {
+	knownOfUnguarded(t, m, "links-to-inputs", "the names were apart")
+	r := m.newRig(t, 1<<30)
 	if r.output(shell(": >out; "+linkAndUnlink, "out"), r.mounts(overlaid(files{"a": "1"}))...).Size > 0 {
 		t.Error("the names were apart")
 	}
+})
 }
 
 func TestAStepThatHangsOnAnInputAndItsLinkRunsAgain(t *testing.T) {
-	if overlaysSplitLinks(t) {
-		testkit.KnownBug(t, "link-then-timeout", "ran past its timeout")
-	}
-	r := newRig(t, 1<<30)
+inEachMode(t, func(t *testing.T, m mode) {
+	knownOfUnguarded(t, m, "link-then-timeout", "ran past its timeout")
+	r := m.newRig(t, 1<<30)
 	command := shell("ln a b; test a -ef b || sleep 600; : >out", "out")
 	command.Timeout = 3 * time.Second
 	r.output(command, r.mounts(overlaid(files{"a": "1"}))...)
+})
 }

@@ -20,7 +20,32 @@ func TestMain(m *testing.M) {
 	os.Exit(m.Run())
 }
 
-// A rig is an Executor with the real sandbox, over a store in memory.
+// A mode is one of the ways in which a builder runs steps.
+type mode string
+
+const (
+	guarded     mode = "guarded"
+	unguarded   mode = "unguarded"
+	withoutFuse mode = "without-fuse"
+)
+
+var chosenMode = flag.String("mode", "", "the mode of the tests that name none; by default the best that the machine allows")
+
+func inEachMode(t *testing.T, test func(*testing.T, mode)) {
+	for _, m := range []mode{guarded, unguarded, withoutFuse} {
+		t.Run(string(m), func(t *testing.T) { test(t, m) })
+	}
+}
+
+var machineSystem = sync.OnceValues(func() (*image.System, error) {
+	watcher, err := image.Watch(context.Background(), image.Options{})
+	if err != nil {
+		return nil, err
+	}
+	return watcher.Current(), watcher.Problem()
+})
+
+// A rig is an Executor with the real sandbox and the machine's system, over a store in memory.
 type rig struct {
 	testing.TB
 	*Executor
@@ -28,18 +53,42 @@ type rig struct {
 	directories map[content.Ref]*content.Directory
 	imageMoved  atomic.Bool
 	starting    func()
+	onDisk      bool // its steps' files, from their first run
 }
 
 func newRig(tb testing.TB, cacheBytes int64) *rig {
+	return mode(*chosenMode).newRig(tb, cacheBytes)
+}
+
+func (m mode) newRig(tb testing.TB, cacheBytes int64) *rig {
+	return m.openRig(tb, Config{CacheBytes: cacheBytes})
+}
+
+// openRig fills in the rest of config. It skips the test if the machine does not allow the mode.
+func (m mode) openRig(tb testing.TB, config Config) *rig {
 	r := &rig{TB: tb, store: &contenttest.Store{}, directories: map[content.Ref]*content.Directory{}}
-	var err error
-	r.Executor, err = Open(Config{
-		Dir: tb.TempDir(), CacheBytes: cacheBytes, Store: r.store,
-		Image: func() (content.Digest, func() bool) {
-			return content.Digest{}, func() bool { return !r.imageMoved.Load() }
-		},
-	})
+	system, err := machineSystem()
 	if err != nil {
+		tb.Fatal(err)
+	}
+	if err := sandbox.CanGuard(); err != nil && m == guarded {
+		tb.Skip(err)
+	} else {
+		config.Guarded, config.NoFuse = err == nil && (m == guarded || m == ""), m == withoutFuse
+	}
+	if held, ok := config.Store.(heldStore); ok {
+		config.Store = heldStore{r.store, held.opened}
+	} else {
+		config.Store = r.store
+	}
+	config.Dir = cmp.Or(config.Dir, tb.TempDir())
+	config.System = func() *image.System {
+		if r.imageMoved.Load() {
+			return nil
+		}
+		return system
+	}
+	if r.Executor, err = Open(config); err != nil {
 		tb.Fatal(err)
 	}
 	tb.Cleanup(func() {
@@ -47,7 +96,16 @@ func newRig(tb testing.TB, cacheBytes int64) *rig {
 			tb.Error(err)
 		}
 	})
+	if m == unguarded && r.views == nil {
+		tb.Skip("it takes /dev/fuse")
+	}
 	return r
+}
+
+// image is that of the rig's tasks.
+func (r *rig) image() content.Digest {
+	system, _ := machineSystem()
+	return r.Image(system.Tree.Digest)
 }
 
 // files describes a tree. A value is a file's bytes, "->TARGET", "*BYTES" for an
@@ -107,7 +165,8 @@ func (r *rig) taskOf(command step.Command, inputs []content.Mount) *step.Task {
 	}
 	root, _ := r.merge(inputs)
 	encoded := command.Encode()
-	return &step.Task{ID: step.Identify(encoded, root.Digest, content.Digest{}), Command: encoded, Inputs: inputs}
+	id := step.Identify(encoded, root.Digest, step.System(r.image(), inputs))
+	return &step.Task{ID: id, Command: encoded, Image: r.image(), Inputs: inputs}
 }
 
 func shell(script, output string) step.Command {
@@ -115,7 +174,11 @@ func shell(script, output string) step.Command {
 }
 
 func (r *rig) try(command step.Command, inputs ...content.Mount) (*Attempt, error) {
-	attempt, err := r.Run(r.Context(), r.taskOf(command, inputs), Hooks{Starting: r.starting})
+	return r.tryWith(Hooks{Starting: r.starting}, command, inputs...)
+}
+
+func (r *rig) tryWith(hooks Hooks, command step.Command, inputs ...content.Mount) (*Attempt, error) {
+	attempt, err := r.runFrom(r.Context(), r.taskOf(command, inputs), hooks, way{onDisk: r.onDisk})
 	attempt.Release()
 	return attempt, err
 }
@@ -153,4 +216,10 @@ func (r *rig) requireWhole(node content.Node) {
 			r.requireWhole(entry.Node)
 		}
 	}
+}
+
+// text returns the bytes of a step's output.
+func (r *rig) text(command step.Command, inputs ...content.Mount) string {
+	r.Helper()
+	return string(r.bytes(r.output(command, inputs...).Ref))
 }

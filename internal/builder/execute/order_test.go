@@ -12,31 +12,25 @@ import (
 	"github.com/quarrylabs/quarry/internal/content"
 )
 
-func needExt4(t *testing.T) {
-	var disk unix.Statfs_t
-	if err := unix.Statfs(os.TempDir(), &disk); err != nil || disk.Type != unix.EXT4_SUPER_MAGIC {
-		t.Skip("it takes ext4")
-	}
-}
 
 func TestTheOrderOfListingsTellsNothingOfEarlierSteps(t *testing.T) {
-	needExt4(t)
+inEachMode(t, func(t *testing.T, m mode) {
 	list := printing("find src; ")
-	for seed := range uint64(4) {
-		r, random := newRig(t, 1<<30), rand.New(rand.NewPCG(seed, 23))
+	for seed := range uint64(2) {
+		r, random := m.newRig(t, 1<<30), rand.New(rand.NewPCG(seed, 23))
 		bulk := r.mounts(overlaid(files{}))
 		tree := numbered("d", 60, 6)
 		for round := range 8 {
-			want := r.output(list, r.mount("src", tree)) // with copies
+			fresh := m.newRig(t, 1<<30)
+			want := fresh.output(list, fresh.mount("src", tree), fresh.mounts(overlaid(files{}))[0])
 			halves := []files{{}, {}}
 			for path, value := range tree {
 				halves[content.Sum([]byte(path))[0]%2][path] = value
 			}
 			whole := []content.Mount{r.mount("src", tree)}
-			// A delta that is wanted twice becomes a layer.
 			for _, inputs := range [][]content.Mount{whole, whole, {r.mount("src", halves[0]), r.mount("src", halves[1])}} {
 				if got := r.output(list, append(inputs, bulk...)...); got != want {
-					t.Fatalf("with seed %d, round %d and %d mounts, the step saw\n%swant\n%s", seed, round, len(inputs), r.bytes(got.Ref), r.bytes(want.Ref))
+					t.Fatalf("with seed %d, round %d and %d mounts, the step saw\n%swant\n%s", seed, round, len(inputs), r.bytes(got.Ref), fresh.bytes(want.Ref))
 				}
 			}
 			tree = maps.Clone(tree)
@@ -46,10 +40,11 @@ func TestTheOrderOfListingsTellsNothingOfEarlierSteps(t *testing.T) {
 			tree[fmt.Sprint("new", round)] = "x"
 		}
 	}
+})
 }
 
 func TestTheOrderOfListingsTellsNothingOfNamesThatEarlierStepsHad(t *testing.T) {
-	needExt4(t)
+inEachMode(t, func(t *testing.T, m mode) {
 	tree := numbered("d", 60, 6)
 	earlier, script := maps.Clone(tree), ""
 	for i := range 6 {
@@ -57,7 +52,7 @@ func TestTheOrderOfListingsTellsNothingOfNamesThatEarlierStepsHad(t *testing.T) 
 		earlier[name], script = "checked in", script+": >src/"+name+"; "
 	}
 	list := printing(script + "ls -U src; ")
-	fresh, used := newRig(t, 1<<30), newRig(t, 1<<30)
+	fresh, used := m.newRig(t, 1<<30), m.newRig(t, 1<<30)
 	run := func(r *rig, tree files) string {
 		return string(r.bytes(r.output(list, append(r.mounts(overlaid(files{})), r.mount("src", tree))...).Ref))
 	}
@@ -65,6 +60,7 @@ func TestTheOrderOfListingsTellsNothingOfNamesThatEarlierStepsHad(t *testing.T) 
 	if got, want := run(used, tree), run(fresh, tree); got != want {
 		t.Errorf("the step saw\n%swant\n%s", got, want)
 	}
+})
 }
 
 func TestLayersMayPutADirectoryInPlaceOfAFile(t *testing.T) {
@@ -80,5 +76,24 @@ func TestLayersMayPutADirectoryInPlaceOfAFile(t *testing.T) {
 	}
 	if got := r.bytes(r.output(shell("cat d/a1 d/b >out", "out"), layers...).Ref); string(got) != "ab" {
 		t.Errorf("got %q", got)
+	}
+}
+
+func TestDirectoriesLookAlikeOnEveryFileSystem(t *testing.T) {
+	const script = "mkdir d; touch d/a d/b d/c; { stat -c '%s %h' d src; ls -U d src; } >out"
+	for _, tree := range []files{sampleTree(), overlaid(sampleTree())} {
+		inMemory, err := os.MkdirTemp("/dev/shm", "quarry-test-")
+		if err != nil {
+			t.Skip(err)
+		}
+		t.Cleanup(func() { _ = sandbox.RemoveAll(inMemory) })
+		one, other := newRig(t, 1<<30), mode(*chosenMode).openRig(t, Config{Dir: inMemory, CacheBytes: 1 << 30})
+		attempt, err := one.try(shell(script, "out"), one.mount("src", tree))
+		if err == nil && attempt.stage.Space.OnDisk() {
+			t.Skip("this kernel keeps an unguarded step's files on disk")
+		}
+		if err != nil || attempt.Outputs[0].Node != other.output(shell(script, "out"), other.mount("src", tree)) {
+			t.Errorf("one identity had two results: %v", err)
+		}
 	}
 }

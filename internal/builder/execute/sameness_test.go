@@ -42,11 +42,12 @@ func sampleTree() files {
 }
 
 func TestAStepSeesTheSameWhateverRanBefore(t *testing.T) {
+inEachMode(t, func(t *testing.T, m mode) {
 	var wantFiles content.Node
 	for _, way := range []string{"copies", "an overlay"} {
 		var wantDirectories content.Node
 		for seed := range uint64(4) {
-			r, random := newRig(t, 1<<30), rand.New(rand.NewPCG(seed, 19))
+			r, random := m.newRig(t, 1<<30), rand.New(rand.NewPCG(seed, 19))
 			sparse := content.Mount{Path: "src/sparse", Node: r.node(strings.Repeat("\x00", 1<<20))}
 			if seed%2 == 1 { // it is in the cache as the step left it
 				sparse.Node = r.output(shell("truncate -s 1M out", "out"))
@@ -91,14 +92,17 @@ func TestAStepSeesTheSameWhateverRanBefore(t *testing.T) {
 			}
 		}
 	}
+})
 }
 
 func TestEachInputIsAFileOfItsOwn(t *testing.T) {
-	r := newRig(t, 1<<30)
+inEachMode(t, func(t *testing.T, m mode) {
+	r := m.newRig(t, 1<<30)
 	look := printing(`find src -type f ! -links 1 | wc -l; find src -printf '%D:%i\n' | sort | uniq -d | wc -l; `)
 	for _, tree := range []files{sampleTree(), overlaid(sampleTree())} {
 		if got := string(r.bytes(r.output(look, r.mount("src", tree)).Ref)); got != "0\n0\n" {
 			t.Errorf("files with other links, and inodes at two paths: %q", got)
 		}
 	}
+})
 }

@@ -17,14 +17,17 @@ import (
 	"github.com/quarrylabs/quarry/internal/step"
 )
 
-// onSmallDisk runs the test again in namespaces of its own, with a small tmpfs for its temporary files. It returns nil outside.
+// onSmallDisk runs the test again in namespaces of its own, with a small tmpfs for the disk that its steps write to.
+// It returns nil outside.
 func onSmallDisk(t *testing.T, options string) *rig {
 	const inside = "QUARRY_TEST_SMALL_DISK"
 	if os.Getenv(inside) != "" {
 		if err := unix.Mount("small", os.TempDir(), "tmpfs", 0, options); err != nil {
 			t.Fatal(err)
 		}
-		return newRig(t, 1<<30)
+		r := withoutFuse.newRig(t, 1<<30)
+		r.onDisk = true
+		return r
 	}
 	child := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$", "-test.timeout=5m")
 	child.Env = append(os.Environ(), inside+"=1", "TMPDIR="+t.TempDir())
@@ -65,6 +68,7 @@ func TestASuccessThatMetAFullDiskIsAFault(t *testing.T) {
 
 func TestOnlyTheBuildersRefusalOfAReservationFailsAStep(t *testing.T) {
 	r := newRig(t, 1<<30)
+	r.onDisk = true
 	r.output(shell(`(trap '' XFSZ; ulimit -f 1; fallocate -l 1M part) || : >out`, "out"))
 	_, err := r.try(shell("fallocate -l 1P part || : >out", "out"))
 	if failure, ok := errors.AsType[*step.Failure](err); !ok || failure.Name != step.LimitExceeded {
@@ -86,8 +90,8 @@ func TestAShortageThatANeighbourCausedCountsAfterItHasPassed(t *testing.T) {
 	// The step goes on only once there is room again.
 	const script = "head -c 100000 /dev/zero >part 2>/dev/null || true; echo tried; until echo >>probe; do sleep 0.01; done 2>/dev/null; wc -c <part >out"
 	makeRoom := onPrint(sync.OnceFunc(func() { _ = os.Remove(filler) }))
-	attempt, err := r.Run(t.Context(), r.taskOf(shell(script, "out"), nil), Hooks{Starting: r.starting, Printed: &steplog.Buffer{Echo: makeRoom}})
-	if attempt.Release(); !errors.Is(err, shortage.ErrDiskFull) {
+	_, err := r.tryWith(Hooks{Starting: r.starting, Printed: &steplog.Buffer{Echo: makeRoom}}, shell(script, "out"))
+	if !errors.Is(err, shortage.ErrDiskFull) {
 		t.Errorf("got %v", err)
 	}
 }
@@ -168,10 +172,43 @@ func TestARunCountsForNothingIfTheDiskTurnedReadOnly(t *testing.T) {
 	for _, ending := range []string{"|| true", ""} {
 		script := "echo first >out; echo ready; while [ -w . ]; do sleep 0.01; done; echo last >>out " + ending
 		spoil := onPrint(sync.OnceFunc(func() { remount(unix.MS_RDONLY) }))
-		attempt, err := r.Run(t.Context(), r.taskOf(shell(script, "out"), nil), Hooks{Printed: &steplog.Buffer{Echo: spoil}})
+		_, err := r.tryWith(Hooks{Printed: &steplog.Buffer{Echo: spoil}}, shell(script, "out"))
 		remount(0)
-		if attempt.Release(); !errors.Is(err, unix.EROFS) {
+		if !errors.Is(err, unix.EROFS) {
 			t.Errorf("%s: got %v", script, err)
 		}
 	}
+}
+
+func TestAFullDiskIsNothingToAStepInMemory(t *testing.T) {
+	r := onSmallDisk(t, "size=32m")
+	if r == nil {
+		return
+	}
+	r.onDisk, r.starting = false, func() { _ = os.WriteFile(os.TempDir()+"/filler", make([]byte, 32<<20), 0o600) }
+	attempt, err := r.try(shell("head -c 40000000 /dev/zero >part; wc -c <part >out", "out"))
+	if attempt.stage.Space.OnDisk() {
+		t.Skip("this kernel keeps an unguarded step's files on disk")
+	} else if err != nil || string(r.bytes(attempt.Outputs[0].Ref)) != "40000000\n" {
+		t.Errorf("got %v, %v", attempt.Outputs, err)
+	}
+}
+
+func TestAStepWhoseFilesOutgrowItsMemoryRunsAgainOnDisk(t *testing.T) {
+	inEachMode(t, func(t *testing.T, m mode) {
+		r := m.openRig(t, Config{CacheBytes: 1 << 30, Limits: sandbox.Limits{MemoryBytes: 64 << 20}})
+		for _, tree := range []files{{"in": "x"}, overlaid(files{"in": "x"})} {
+			const script = "head -c 200000000 /dev/zero >part 2>/dev/null || true; sleep 1; cat in part | wc -c >out; rm part"
+			attempt, err := r.try(shell(script, "out"), r.mounts(tree)...)
+			if err != nil || !attempt.stage.Space.OnDisk() || string(r.bytes(attempt.Outputs[0].Ref)) != "200000001\n" {
+				t.Errorf("got %v, %v", attempt.Outputs, err)
+			}
+		}
+		runs := 0
+		r.starting = func() { runs++ }
+		_, err := r.try(shell(`perl -e '$x = "x" x 200e6; sleep 60'`, "out"))
+		if failure, ok := errors.AsType[*step.Failure](err); !ok || failure.Name != step.LimitExceeded || runs != 1 {
+			t.Errorf("a step that wrote nothing ran %d times, and gave %v", runs, err)
+		}
+	})
 }

@@ -10,19 +10,10 @@ import (
 	"github.com/quarrylabs/quarry/internal/testkit"
 )
 
-// meddledWithPerl calls meddle with the id of the script's perl, which must be the first to print.
-func (r *rig) meddledWithPerl(script string, meddle func(pid int)) string {
-	return r.meddled(script, func() {
-		for _, dir := range r.find("b*/u") {
-			if pid := workingIn(dir, "perl"); pid > 0 {
-				meddle(pid)
-			}
-		}
-	})
-}
 
 func TestASilentlyRefusedReservationSpoilsTheRun(t *testing.T) {
 	r := newRig(t, 1<<30)
+	r.onDisk = true
 	var disk syscall.Statfs_t
 	if err := syscall.Statfs(r.config.Dir, &disk); err != nil {
 		t.Fatal(err)
@@ -36,7 +27,8 @@ func TestASilentlyRefusedReservationSpoilsTheRun(t *testing.T) {
 func TestARefusedDescriptorSpoilsTheRun(t *testing.T) {
 	testkit.KnownBug(t, "unseen-refusals", "a result that a limit on open files decided")
 	const script = `perl -e '$SIG{URG} = sub { $go = 1 }; warn "ready\n"; sleep 1 until $go; print 0 + grep { open $f[$_], "/dev/null" } 1..100' >out`
-	got := newRig(t, 1<<30).meddledWithPerl(script, func(pid int) {
+	got := newRig(t, 1<<30).meddled(script, func() {
+		pid := process("perl")
 		_ = unix.Prlimit(pid, unix.RLIMIT_NOFILE, &unix.Rlimit{Cur: 32, Max: 32}, nil) // as if it had the builder's
 		_ = syscall.Kill(pid, syscall.SIGURG)
 	})
@@ -47,6 +39,7 @@ func TestARefusedDescriptorSpoilsTheRun(t *testing.T) {
 
 func TestAStepCanHaveASeccompListenerOfItsOwn(t *testing.T) {
 	r := newRig(t, 1<<30)
+	r.onDisk = true // where the builder has a listener
 	script := fmt.Sprintf(`test ! -e mark; touch mark; perl -e '$allow = pack "SCCL", %d, 0, 0, %d; $program = pack "S x6 P", 1, $allow;
 		print syscall(%d, %d, %d, $program) > 0 ? "listening" : $!' >out`,
 		unix.BPF_RET, unix.SECCOMP_RET_ALLOW, unix.SYS_SECCOMP, unix.SECCOMP_SET_MODE_FILTER, unix.SECCOMP_FILTER_FLAG_NEW_LISTENER)
