@@ -153,7 +153,7 @@ func TestTheFarmsFaultsAreNotTheSteps(t *testing.T) {
 	if _, blamed := errors.AsType[*step.Failure](err); err == nil || blamed {
 		t.Errorf("a lease with another step's identity: %v", err)
 	}
-	r.starting = func() { r.imageMoved.Store(true) }
+	r.imageMoved.Store(true)
 	if _, err := r.try(shell("exit 1", "out")); !errors.Is(err, ErrImageChanged) {
 		t.Errorf("a run during a change of image: %v", err)
 	}

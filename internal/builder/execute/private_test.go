@@ -142,7 +142,7 @@ func TestNoResultOfOneModeServesAnother(t *testing.T) {
 	inEachMode(t, func(t *testing.T, m mode) {
 		r := m.newRig(t, 1<<30)
 		for _, image := range earlier {
-			for _, inputs := range [][]content.Mount{nil, {r.mount(content.ImagePath, withShell(t, files{}))}} {
+			for _, inputs := range [][]content.Mount{nil, {r.shellImage(t, files{})}} {
 				task := r.taskOf(shell(": >out", "out"), inputs)
 				if task.Image = image; step.System(image, inputs) == step.System(r.image(), inputs) {
 					t.Error("two modes give a step one identity")

@@ -46,7 +46,7 @@ func (c rival) isHit(t *testing.T, r *rig) bool {
 	first, record := r.observed(c.command(c.from), tree)
 	maps.Copy(tree, c.added)
 	second := c.command(cmp.Or(c.to, c.from))
-	exact, portable := step.Families(r.taskOf(second, nil).Command, content.Digest{})
+	exact, portable := step.Families(r.taskOf(second, nil).Command, r.image())
 	root := r.stored(r.mounts(tree)...)
 	fingerprint, err := observe.Fingerprint(record, root.Ref, func(ref content.Ref) *content.Directory { return r.directories[ref] })
 	if err != nil {

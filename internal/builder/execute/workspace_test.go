@@ -79,7 +79,7 @@ func TestWorkspaceHoldsItsPath(t *testing.T) {
 	} {
 		command := inWorkspace(script)
 		attempt, record := r.observed(command, tree)
-		exact, family := step.Families(r.taskOf(command, nil).Command, content.Digest{})
+		exact, family := step.Families(r.taskOf(command, nil).Command, r.image())
 		if want {
 			family = exact
 		}
@@ -160,15 +160,16 @@ func withShell(t *testing.T, tree files) files {
 }
 
 func TestWorkspaceWithItsOwnRootSeesNothingOfTheBuilder(t *testing.T) {
+inEachMode(t, func(t *testing.T, m mode) {
 	tree := withShell(t, files{"r/home/ada/note": "note", "r/tmp/kept/f": "f", "s": "/", "b": "/"})
-	command := inWorkspace(`test ! -e /usr/bin/env; test ! -e /home/ada/absent; test -f /tmp/kept/f; : >/dev/null; echo /opt/* >o`)
+	command := inWorkspace(`test ! -e /usr/bin/env; test ! -e /home/ada/absent; test ! -e /tmp/kept; ! (: >/opt/new) 2>/dev/null; : >/dev/null; echo /opt/* >o`)
 	command.Run[0], command.Workspace.Root = "/tools/sh", "r"
-	r := newRig(t, 1<<30)
+	r := m.newRig(t, 1<<30)
 	attempt, record := r.observed(command, tree)
 	if attempt.Outputs[0].Node != r.expected(files{"b/o": "/opt/bin\n"}) || record.HoldsPath {
 		t.Errorf("the output is wrong, or holds its path: %+v", record)
 	}
-	for _, path := range []string{"r/tools", "r/opt/bin/sh", "r/home/ada/absent", "r/tmp/kept/f"} {
+	for _, path := range []string{"r/tools", "r/opt/bin/sh", "r/home/ada/absent"} {
 		if !slices.Contains(record.Looks, observe.Look{Path: path, Sight: observe.Node}) {
 			t.Errorf("no look at %s among %v", path, record.Looks)
 		}
@@ -182,4 +183,5 @@ func TestWorkspaceWithItsOwnRootSeesNothingOfTheBuilder(t *testing.T) {
 	if other, _ := step.Families(encoded, content.Sum([]byte("other"))); one != other {
 		t.Error("its family depends on the image")
 	}
+})
 }
