@@ -167,7 +167,7 @@ func (b *builder) noteImage() {
 		b.table.SetLastChange(lastChange)
 		switch r := b.runner; {
 		case r == nil: // so the table has a problem
-		case system == nil:
+		case system == nil || !system.Unchanged(): // a new build should wait for the next
 			b.table.SetImage(nil)
 		case r.Shows(system):
 			digest := r.Image(system.Tree.Digest)
