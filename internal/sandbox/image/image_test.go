@@ -9,8 +9,15 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/quarrylabs/quarry/internal/builder/blobs"
 	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/testkit"
 )
+
+func TestMain(m *testing.M) {
+	unix.Umask(0o022) // so that all may read the tests' files
+	os.Exit(m.Run())
+}
 
 func must(t testing.TB, err error) {
 	t.Helper()
@@ -28,7 +35,7 @@ type machine struct {
 
 func newMachine(t *testing.T) machine {
 	root := t.TempDir()
-	m := machine{t, root, Options{Paths: []string{root + "/usr", root + "/bin", root + "/etc/cache"}, CacheDir: t.TempDir()}}
+	m := machine{t, root, Options{root: root, CacheDir: t.TempDir()}}
 	m.install()
 	return m
 }
@@ -36,7 +43,7 @@ func newMachine(t *testing.T) machine {
 func (m machine) install() {
 	m.write("usr/bin/cc", "one")
 	m.write("usr/lib/deep/libc", "lib")
-	m.write("etc/cache", "one")
+	m.write("etc/ld.so.cache", "one")
 	must(m.t, os.Symlink("usr/bin", m.root+"/bin"))
 }
 
@@ -53,22 +60,47 @@ func (m machine) watch(ctx context.Context) *Watcher {
 }
 
 func (m machine) scan() content.Digest {
-	wire, err := newTripwire(footing{})
+	found, err := scan(m.t.Context(), m.options, nil)
 	must(m.t, err)
-	defer wire.close()
-	found, err := scan(m.t.Context(), m.options, wire)
-	must(m.t, err)
-	return found.digest
+	return content.Sum(found.Directories[len(found.Directories)-1])
 }
 
-func settled(w *Watcher) content.Digest {
+// await returns the first System that is unchanged and suits.
+func await(w *Watcher, suits func(*System) bool) *System {
 	for {
 		changed := w.Changed()
-		if digest, ok := w.Current(); ok {
-			return digest
+		if s := w.Current(); s.Unchanged() && suits(s) {
+			return s
 		}
 		<-changed
 	}
+}
+
+func settled(w *Watcher) content.Digest {
+	return await(w, func(*System) bool { return true }).Tree.Digest
+}
+
+// awaitTruth fails unless the watcher comes to have the files as they are.
+func (m machine) awaitTruth(w *Watcher) (s *System) {
+	fresh := m
+	fresh.options.CacheDir = m.t.TempDir()
+	truth := fresh.scan()
+	testkit.Returns(m.t, func() { s = await(w, func(s *System) bool { return s.Tree.Digest == truth }) })
+	return s
+}
+
+// misremember puts other bytes of a file's size in the memo, as if the file had rotted since.
+func (m machine) misremember(name string) { m.plant(name, time.Now().Add(time.Hour)) }
+
+func (m machine) plant(name string, cutoff time.Time) (path string) {
+	stat, err := examine(unix.AT_FDCWD, m.root+"/"+name)
+	must(m.t, err)
+	memo, data, summer := loadMemo(m.options), make([]byte, stat.Size), new(blobs.Summer)
+	_, _ = summer.Write(data)
+	memo.cutoff = cutoff
+	memo.add(memo.stampOf(&stat, 0), content.RefOf(data), summer.Sums())
+	memo.save()
+	return memo.path
 }
 
 func TestEqualFilesGiveEqualDigests(t *testing.T) {
@@ -97,7 +129,7 @@ func TestEveryChangeIsNoticedAtOnce(t *testing.T) {
 		"mode":     func(m machine) { must(m.t, os.Chmod(m.root+"/usr/bin/cc", 0o755)) },
 		"replaced path": func(m machine) {
 			m.write("etc/new", "two")
-			must(m.t, os.Rename(m.root+"/etc/new", m.root+"/etc/cache"))
+			must(m.t, os.Rename(m.root+"/etc/new", m.root+"/etc/ld.so.cache"))
 		},
 		"replaced link": func(m machine) {
 			must(m.t, os.Symlink("usr/lib", m.root+"/new"))
@@ -107,7 +139,7 @@ func TestEveryChangeIsNoticedAtOnce(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			m := newMachine(t)
 			watchers := []*Watcher{m.watch(t.Context()), m.watch(t.Context())}
-			versions := []Version{watchers[0].Version(), watchers[1].Version()}
+			versions := []*System{watchers[0].Current(), watchers[1].Current()}
 			if !versions[0].Unchanged() || !versions[1].Unchanged() {
 				t.Fatal("not settled at the start")
 			}
@@ -116,7 +148,7 @@ func TestEveryChangeIsNoticedAtOnce(t *testing.T) {
 				if versions[i].Unchanged() {
 					t.Error("the change was missed")
 				}
-				if digest := settled(w); digest == versions[i].Digest || digest != m.scan() {
+				if digest := settled(w); digest == versions[i].Tree.Digest || digest != m.scan() {
 					t.Error("the new digest is wrong")
 				}
 			}
@@ -127,13 +159,13 @@ func TestEveryChangeIsNoticedAtOnce(t *testing.T) {
 func TestUndoneChangeSpoilsTheVersion(t *testing.T) {
 	m := newMachine(t)
 	w := m.watch(t.Context())
-	version := w.Version()
-	must(t, os.Remove(m.root+"/etc/cache"))
-	if settled(w) == version.Digest {
+	version := w.Current()
+	must(t, os.Remove(m.root+"/etc/ld.so.cache"))
+	if settled(w) == version.Tree.Digest {
 		t.Error("the missing path is still in the image")
 	}
-	m.write("etc/cache", "one")
-	if settled(w) != version.Digest || version.Unchanged() {
+	m.write("etc/ld.so.cache", "one")
+	if m.awaitTruth(w).Tree.Digest != version.Tree.Digest || version.Unchanged() {
 		t.Error("want the old digest, and the old version spoilt")
 	}
 }
@@ -152,34 +184,14 @@ func TestWatchersShareOneTripwireAndOutliveItsMaker(t *testing.T) {
 	}
 	// A watch added through one descriptor trips the other only if they are one instance.
 	outside := t.TempDir()
-	version := last.Version()
-	must(t, second.Version().wire.set(outside))
+	version := last.Current()
+	must(t, second.Current().wire.set(outside))
 	if !version.Unchanged() {
 		t.Fatal("the maker's end unsettled the others")
 	}
 	must(t, os.Mkdir(outside+"/x", 0o755))
 	if version.Unchanged() {
 		t.Error("the watchers have separate tripwires")
-	}
-}
-
-func TestAScanIsNotSharedWithABuilderOfOtherGroups(t *testing.T) {
-	user, group, groups := ownUser, ownGroup, ownGroups
-	t.Cleanup(func() { ownUser, ownGroup, ownGroups = user, group, groups })
-	m := newMachine(t)
-	must(t, os.Chmod(m.root+"/usr/bin/cc", 0o640))
-	as := func(groups []int) content.Digest {
-		ownUser, ownGroup, ownGroups = user+1, group+1, groups
-		s, err := obtain(t.Context(), m.options)
-		must(t, err)
-		t.Cleanup(s.close)
-		if s.listener != nil {
-			go s.serve()
-		}
-		return s.digest
-	}
-	if as(groups) == as(nil) {
-		t.Error("a builder that cannot read a file has the image of one that can")
 	}
 }
 
@@ -198,15 +210,7 @@ func TestPausedHolderHoldsUpNobody(t *testing.T) {
 func TestMemo(t *testing.T) {
 	m := newMachine(t)
 	truth := m.scan()
-	stat, err := examine(unix.AT_FDCWD, m.root+"/usr/bin/cc")
-	must(t, err)
-	plant := func(cutoff time.Time) string {
-		memo := loadMemo(m.options)
-		memo.cutoff = cutoff
-		memo.add(&stat, content.Digest{1})
-		memo.save()
-		return memo.path
-	}
+	plant := func(cutoff time.Time) string { return m.plant("usr/bin/cc", cutoff) }
 	if plant(time.Now().Add(-time.Hour)); m.scan() != truth {
 		t.Error("a young file was remembered")
 	}
@@ -226,15 +230,4 @@ func TestMemo(t *testing.T) {
 	if plant(time.Now().Add(time.Hour)); m.scan() != truth {
 		t.Error("wrong digest without a cache directory")
 	}
-}
-
-func FuzzDecodeMemo(f *testing.F) {
-	f.Add(encodeMemo(make([]byte, len(record{}))))
-	f.Add(make([]byte, len(record{})))
-	f.Fuzz(func(t *testing.T, data []byte) {
-		_, _ = decodeMemo(data)
-		if _, err := decodeMemo(encodeMemo(data)); (err == nil) != (len(data)%len(record{}) == 0) {
-			t.Errorf("%d bytes of records: %v", len(data), err)
-		}
-	})
 }

@@ -26,45 +26,66 @@ var mountTable struct {
 	sync.Mutex
 	poll    []unix.PollFd // its own descriptor, since each event is reported once
 	current bool
-	views   map[string]MountView // by the paths, joined by NUL
+	views   map[string]mountView // by the paths, joined by NUL
 	mounts  []mount
 }
 
-// A MountView stands for the mounts of some paths. Two are equal only if this process has seen no others in between.
-type MountView struct {
+// A mountView stands for the mounts of some paths. Two are equal only if this process has seen no others in between.
+type mountView struct {
 	digest  content.Digest // the same in every process
 	changes int
 }
 
+// A footing is the mounts that some paths have at one moment.
+type footing struct {
+	paths  []string
+	mounts mountView
+}
+
+func (f footing) holds() bool {
+	now, err := viewMounts(f.paths)
+	return err == nil && now == f.mounts
+}
+
+// mountScope returns the paths whose mounts can bear on the system.
+func (o Options) mountScope() (paths []string) {
+	for _, path := range append([]string{"/etc"}, o.paths()...) {
+		if path == "/etc" || !within(path, "/etc") {
+			paths = append(paths, o.root+path)
+		}
+	}
+	return paths
+}
+
 var unescapePoint = strings.NewReplacer(`\040`, " ", `\011`, "\t", `\012`, "\n", `\134`, `\`)
 
-// Mounts returns a view that changes with any mount above or below one of the paths, of which inotify
+// viewMounts returns a view that changes with any mount above or below one of the paths, of which inotify
 // says nothing. It usually costs one system call.
-func Mounts(paths []string) (MountView, error) {
+func viewMounts(paths []string) (mountView, error) {
 	t := &mountTable
 	t.Lock()
 	defer t.Unlock()
 	if t.poll == nil {
 		fd, err := unix.Open(mountTablePath, unix.O_RDONLY|unix.O_CLOEXEC, 0)
 		if err != nil {
-			return MountView{}, fmt.Errorf("open %s: %w", mountTablePath, err)
+			return mountView{}, fmt.Errorf("open %s: %w", mountTablePath, err)
 		}
-		t.poll, t.views = []unix.PollFd{{Fd: int32(fd), Events: unix.POLLPRI}}, map[string]MountView{}
+		t.poll, t.views = []unix.PollFd{{Fd: int32(fd), Events: unix.POLLPRI}}, map[string]mountView{}
 	}
 	if events, err := unix.Poll(t.poll, 0); events != 0 || err != nil || !t.current {
 		t.mounts, err = readMounts()
 		if t.current = err == nil; err != nil {
-			return MountView{}, err
+			return mountView{}, err
 		}
 		for key, view := range t.views {
 			if now := identifyMounts(t.mounts, strings.Split(key, "\x00")); now != view.digest {
-				t.views[key] = MountView{now, view.changes + 1}
+				t.views[key] = mountView{now, view.changes + 1}
 			}
 		}
 	}
 	key := strings.Join(paths, "\x00")
 	if _, known := t.views[key]; !known {
-		t.views[key] = MountView{digest: identifyMounts(t.mounts, paths)}
+		t.views[key] = mountView{digest: identifyMounts(t.mounts, paths)}
 	}
 	return t.views[key], nil
 }

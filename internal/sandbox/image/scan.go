@@ -3,298 +3,229 @@ package image
 import (
 	"context"
 	"crypto/sha256"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
+	"maps"
+	"math"
 	"os"
-	"path/filepath"
 	"runtime"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
+	"github.com/quarrylabs/quarry/internal/builder/blobs"
 	"github.com/quarrylabs/quarry/internal/content"
 )
 
-// format begins every image. It changes with the encoding below, and with
-// whatever else the sandbox shows to steps.
-var format = "quarry image 3\n" + limits
-
-// Stand-ins for a mode, which is never zero or one.
-const (
-	absent     = 0
-	unreadable = 1 // by this user, and so by its steps
-)
-
-// An entry is one path's share of the image.
-type entry struct {
-	mode   uint32
-	digest content.Digest
-}
-
 type scanner struct {
-	wire    *tripwire     // nil if nothing is to be watched
-	memo    *memo         // nil if sizes and times are to stand for bytes
+	Options
+	wire    *tripwire // nil if nothing is to be watched
+	memo    *memo
 	helpers chan struct{} // one token for each goroutine at work
 
-	watchFiles bool // as well as directories
-	ear        *ear // nil if nothing is to be enrolled
-
-	mutex    sync.Mutex
-	newest   string // the path with the latest ctime
-	newestAt int64
-	unlisted []string
-	files    int64    // the regular ones
-	sample   []string // of those that got a watch; see spareWatches
-}
-
-func newScanner(wire *tripwire, hashes *memo) *scanner {
-	return &scanner{wire: wire, memo: hashes, helpers: make(chan struct{}, runtime.GOMAXPROCS(0))}
+	mutex       sync.Mutex
+	index       index
+	directories map[content.Ref]*content.Directory
+	sums        map[content.Digest]blobs.Sums
+	linked      []string // what links need of /etc, and is not yet read
+	newestAt    int64
 }
 
 var buffers = sync.Pool{New: func() any { return new([256 << 10]byte) }}
 
-// A survey is what a scan finds.
-type survey struct {
-	digest   content.Digest
-	newest   string // the path that had changed last
-	unlisted string // the directories that may be entered and not listed, each followed by NUL
-}
-
-// scan sets wire on the paths and returns their survey, which is right as long as wire is intact.
-func scan(ctx context.Context, options Options, wire *tripwire) (survey, error) {
-	for _, path := range options.Paths {
-		// The directories that hold the paths are busy, so one is watched only for a path that is missing.
-		err := wire.set(path)
-		for watched := path; isGone(err); {
-			watched = filepath.Dir(watched)
-			err = wire.set(watched)
+// scan imports the system, and sets wire on each directory before it reads that.
+func scan(ctx context.Context, options Options, wire *tripwire) (*index, error) {
+	s := &scanner{
+		Options: options, wire: wire, memo: loadMemo(options), helpers: make(chan struct{}, runtime.GOMAXPROCS(0)),
+		directories: map[content.Ref]*content.Directory{}, sums: map[content.Digest]blobs.Sums{},
+	}
+	var mounts []content.Mount
+	for paths := options.paths(); len(paths) > 0; paths, s.linked = s.linked, nil {
+		for _, path := range slices.Sorted(slices.Values(paths)) {
+			if slices.ContainsFunc(mounts, func(m content.Mount) bool { return within(path, "/"+m.Path) }) {
+				continue
+			}
+			err := wire.set(s.root + path)
+			var found []content.Entry
+			if err == nil || isAbsent(err) {
+				found, err = s.list(ctx, unix.AT_FDCWD, "", []string{s.root + path})
+			}
+			if err != nil {
+				return nil, fmt.Errorf("read the system image: %w", err)
+			}
+			if len(found) > 0 {
+				mounts = slices.DeleteFunc(mounts, func(m content.Mount) bool { return within("/"+m.Path, path) })
+				mounts = append(mounts, content.Mount{Path: path[1:], Node: found[0].Node})
+			}
 		}
-		if err != nil && !errors.Is(err, fs.ErrPermission) {
-			return survey{}, fmt.Errorf("watch %s: %w", path, err)
-		}
-	}
-	if err := errors.Join(wire.remote.note(ctx), wire.all.note(ctx)); err != nil {
-		return survey{}, fmt.Errorf("read the system image: %w", err)
-	}
-	covering := wire.claim()
-	if wire.remote.age(ctx); !covering {
-		wire.all.age(ctx)
-	}
-	s := newScanner(wire, loadMemo(options))
-	if s.watchFiles = covering; !covering {
-		s.ear = wire.all.ear
-	}
-	found, err := s.survey(ctx, options.Paths)
-	wire.all.enrolled = err == nil && !covering
-	if err == nil && covering {
-		err = wire.markCovered(s.sample)
-	}
-	return found, err
-}
-
-func (s *scanner) survey(ctx context.Context, paths []string) (survey, error) {
-	digest, err := s.list(ctx, unix.AT_FDCWD, "", slices.Sorted(slices.Values(paths)))
-	if err != nil {
-		return survey{}, fmt.Errorf("read the system image: %w", err)
 	}
 	s.memo.save()
-	return survey{digest: content.Sum(append([]byte(format), digest[:]...)), newest: s.newest, unlisted: strings.Join(s.unlisted, "")}, nil
+	return s.finish(mounts)
 }
 
-func isGone(err error) bool { return errors.Is(err, unix.ENOENT) || errors.Is(err, unix.ENOTDIR) }
+func (s *scanner) finish(mounts []content.Mount) (*index, error) {
+	root, above, err := content.Merge(mounts, func(ref content.Ref) *content.Directory { return s.directories[ref] })
+	if err != nil {
+		return nil, err
+	}
+	for _, directory := range append(above, content.NewDirectory(nil)) {
+		s.directories[directory.Ref] = directory
+	}
+	found := s.index
+	var encode func(content.Ref)
+	encode = func(ref content.Ref) {
+		if directory := s.directories[ref]; directory != nil {
+			delete(s.directories, ref)
+			for i := range directory.Entries {
+				if directory.Entries[i].Kind == content.KindDirectory {
+					encode(directory.Entries[i].Ref)
+				}
+			}
+			found.Directories = append(found.Directories, directory.Encode())
+		}
+	}
+	encode(root.Ref)
+	for _, digest := range slices.SortedFunc(maps.Keys(s.sums), content.Digest.Compare) {
+		found.Digests, found.Starts = append(found.Digests, digest[:]...), append(found.Starts, len(found.Sums))
+		found.Sums = append(found.Sums, s.sums[digest]...)
+	}
+	for _, m := range mounts {
+		found.Paths = append(found.Paths, "/"+m.Path)
+	}
+	found.Hidden = slices.DeleteFunc(found.Hidden, func(hidden string) bool {
+		return !slices.ContainsFunc(found.Paths, func(path string) bool { return within(hidden, path) })
+	})
+	slices.Sort(found.Hidden)
+	return &found, nil
+}
 
-// list hashes the sorted entries of the open directory dir, whose path with a final slash is prefix.
-func (s *scanner) list(ctx context.Context, dir int, prefix string, names []string) (content.Digest, error) {
-	entries := make([]entry, len(names))
+// isAbsent reports whether an error is a fact about the system. If it comes of a change, that has tripped the wire.
+func isAbsent(err error) bool {
+	return errors.Is(err, unix.ENOENT) || errors.Is(err, unix.ENOTDIR) || errors.Is(err, fs.ErrPermission)
+}
+
+// list imports some names in an open directory, whose path with a final slash is prefix. Or else they are whole paths.
+func (s *scanner) list(ctx context.Context, dir int, prefix string, names []string) ([]content.Entry, error) {
+	entries := make([]content.Entry, len(names))
 	var group errgroup.Group
 	err := ctx.Err()
 	for i := 0; i < len(names) && err == nil; i++ {
-		var stat unix.Statx_t
-		if stat, err = s.examine(dir, prefix, names[i]); err != nil {
-			entries[i], err = explain(prefix+names[i], err)
-			continue
-		}
-		if digest, known := s.recall(&stat); known {
-			entries[i] = entry{modeOf(&stat), digest}
-			continue
-		}
-		err = s.delegate(&group, func() (err error) {
-			entries[i], err = s.read(ctx, prefix+names[i], stat)
-			if s.memo == nil { // only the times of a directory or a link show a change that was undone
-				entries[i].digest = content.Sum(fmt.Append(nil, entries[i].digest, hashTimes(&stat)))
+		path := prefix + names[i]
+		work := func() (err error) {
+			entries[i].Name = names[i]
+			entries[i].Node, err = s.read(ctx, dir, names[i], path)
+			if errors.Is(err, fs.ErrPermission) {
+				s.mutex.Lock()
+				s.index.Hidden = append(s.index.Hidden, path[len(s.root):])
+				s.mutex.Unlock()
+			}
+			if isAbsent(err) {
+				entries[i].Node, err = content.Node{}, nil
 			}
 			return err
-		})
-	}
-	if err := errors.Join(err, group.Wait()); err != nil {
-		return content.Digest{}, err
-	}
-	var encoding []byte
-	for i, e := range entries {
-		encoding = append(append(encoding, names[i]...), 0)
-		encoding = append(binary.LittleEndian.AppendUint32(encoding, e.mode), e.digest[:]...)
-	}
-	return content.Sum(encoding), nil
-}
-
-// recall spares reading a file.
-func (s *scanner) recall(stat *unix.Statx_t) (digest content.Digest, known bool) {
-	if s.memo != nil {
-		return s.memo.lookUp(stat)
-	}
-	return hashTimes(stat), stat.Mode&unix.S_IFMT == unix.S_IFREG
-}
-
-// hashTimes leaves out the number of the inode, which not every remote file system keeps.
-func hashTimes(stat *unix.Statx_t) content.Digest {
-	return content.Sum(fmt.Append(nil, stat.Size, nanoseconds(stat.Mtime), nanoseconds(stat.Ctime)))
-}
-
-// examine also counts a regular file, and may watch it.
-func (s *scanner) examine(dir int, prefix, name string) (unix.Statx_t, error) {
-	s.ear.enrol(dir, name) // first, so that a change is either seen or heard
-	stat, err := examine(dir, name)
-	regular := err == nil && stat.Mode&unix.S_IFMT == unix.S_IFREG
-	if regular && s.watchFiles {
-		if err = s.wire.set(prefix + name); err == nil || errors.Is(err, fs.ErrPermission) {
-			stat, err = examine(dir, name)
 		}
+		select {
+		case s.helpers <- struct{}{}:
+			group.Go(func() error {
+				defer func() { <-s.helpers }()
+				return work()
+			})
+		default:
+			err = work()
+		}
+	}
+	err = errors.Join(err, group.Wait())
+	return slices.DeleteFunc(entries, func(e content.Entry) bool { return e.Kind == 0 }), err
+}
+
+func (s *scanner) read(ctx context.Context, dir int, name, path string) (content.Node, error) {
+	stat, err := examine(dir, name)
+	if err != nil {
+		return content.Node{}, &fs.PathError{Op: "examine", Path: path, Err: err}
+	}
+	s.noteAge(path, &stat)
+	switch {
+	case !isPublic(&stat):
+		return content.Node{}, fs.ErrPermission
+	case stat.Mode&unix.S_IFMT == unix.S_IFDIR:
+		return s.readDirectory(ctx, path)
+	case stat.Mode&unix.S_IFMT == unix.S_IFREG:
+		return s.readFile(path, &stat)
+	}
+	target, err := os.Readlink(path)
+	if setting := s.linkedSetting(path[len(s.root):], target); setting != "" {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.linked = append(s.linked, setting)
+	}
+	return content.Link(target), err
+}
+
+func (s *scanner) noteAge(path string, stat *unix.Statx_t) {
+	at := nanoseconds(stat.Ctime)
+	if stat.Mode&unix.S_IFMT == unix.S_IFDIR { // it changes just after a file that is new in it
+		at -= int64(time.Second)
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if regular {
-		if s.files++; s.watchFiles && len(s.sample) < spareWatches {
-			s.sample = append(s.sample, prefix+name)
-		}
-	}
-	at := nanoseconds(stat.Ctime)
-	if s.memo != nil && stat.Mode&unix.S_IFMT == unix.S_IFDIR { // it changes just after a file that is new in it
-		at -= int64(time.Second)
-	}
-	if err == nil && (at > s.newestAt || at == s.newestAt && len(prefix+name) > len(s.newest)) {
-		s.newest, s.newestAt = prefix+name, at
-	}
-	return stat, err
-}
-
-// delegate does work in the group if a helper is free, and otherwise at once.
-func (s *scanner) delegate(group *errgroup.Group, work func() error) error {
-	select {
-	case s.helpers <- struct{}{}:
-		group.Go(func() error {
-			defer func() { <-s.helpers }()
-			return work()
-		})
-		return nil
-	default:
-		return work()
+	if at > s.newestAt || at == s.newestAt && len(path) > len(s.index.Newest) {
+		s.index.Newest, s.newestAt = path, at
 	}
 }
 
-func (s *scanner) read(ctx context.Context, path string, stat unix.Statx_t) (entry, error) {
-	e := entry{mode: modeOf(&stat)}
-	var err error
-	switch stat.Mode & unix.S_IFMT {
-	case unix.S_IFDIR:
-		if e.digest, err = s.readDirectory(ctx, path); err == nil {
-			e.digest, err = withListedRights(e.digest, path, &stat)
-		}
-		if errors.Is(err, fs.ErrPermission) && unix.Access(path, unix.X_OK) == nil {
-			s.mutex.Lock()
-			s.unlisted = append(s.unlisted, path+"\x00")
-			s.mutex.Unlock()
-		}
-	case unix.S_IFREG:
-		if e.digest, err = hashFile(path); err == nil {
-			e.digest, err = withListedRights(e.digest, path, &stat)
-		}
-		if err == nil {
-			s.memo.add(&stat, e.digest)
-		} else if errors.Is(err, fs.ErrPermission) && unix.Access(path, unix.X_OK) == nil { // as sudo is on some systems
-			e.digest, err = content.Sum(fmt.Appendf(nil, "a program of %d bytes from %d", stat.Size, nanoseconds(stat.Mtime))), nil
-		}
-	case unix.S_IFLNK:
-		var target string
-		target, err = os.Readlink(path)
-		e.digest = content.Sum([]byte(target))
-	}
-	if err != nil {
-		return explain(path, err)
-	}
-	return e, nil
-}
-
-// explain turns the errors that are facts about the image into entries.
-func explain(path string, err error) (entry, error) {
-	switch {
-	case isGone(err): // a missing path, or a change that has tripped the wire
-		return entry{mode: absent}, nil
-	case errors.Is(err, fs.ErrPermission):
-		return entry{mode: unreadable}, nil
-	case errors.As(err, new(*fs.PathError)) || errors.Is(err, errCannotWatch):
-		return entry{}, err
-	default:
-		return entry{}, &fs.PathError{Op: "read", Path: path, Err: err}
-	}
-}
-
-func (s *scanner) readDirectory(ctx context.Context, path string) (content.Digest, error) {
+func (s *scanner) readDirectory(ctx context.Context, path string) (content.Node, error) {
 	if err := s.wire.set(path); err != nil {
-		return content.Digest{}, err
+		return content.Node{}, err
 	}
-	fd, err := unix.Open(path, unix.O_DIRECTORY|unix.O_CLOEXEC, 0)
+	dir, err := os.OpenFile(path, unix.O_DIRECTORY, 0)
 	if err != nil {
-		return content.Digest{}, err
+		return content.Node{}, err
 	}
-	dir := os.NewFile(uintptr(fd), path)
 	defer release(dir)
 	names, err := dir.Readdirnames(0)
 	if err != nil {
-		return content.Digest{}, err
+		return content.Node{}, err
 	}
-	slices.Sort(names)
-	return s.list(ctx, fd, path+"/", names)
+	entries, err := s.list(ctx, int(dir.Fd()), path+"/", names)
+	directory := content.NewDirectory(entries)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.directories[directory.Ref] = directory
+	return directory.Node(), err
 }
 
-func hashFile(path string) (content.Digest, error) {
+func (s *scanner) readFile(path string, stat *unix.Statx_t) (content.Node, error) {
+	source := sourceOf(path)
+	stamp := s.memo.stampOf(stat, source)
+	ref, sums, known := s.memo.lookUp(stamp)
+	if !known {
+		var err error
+		if ref, sums, err = hashFile(path, source); err != nil {
+			return content.Node{}, err
+		}
+		s.memo.add(stamp, ref, sums)
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.sums[ref.Digest] = sums
+	return content.File(ref, stat.Mode&unix.S_IXOTH != 0), nil
+}
+
+func hashFile(path string, source uint64) (content.Ref, blobs.Sums, error) {
 	file, err := openFile(path)
 	if err != nil {
-		return content.Digest{}, err
+		return content.Ref{}, nil, err
 	}
 	defer release(file)
-	// A write through a mapping moves the file's times only if the page was clean, and the memo relies on those times.
-	// A failure leaves the hash right, and a file that cannot be written back is the hourly reading's to find.
+	// A write through a mapping moves the file's times only if the page was clean. A failure only delays its notice.
 	_ = withDescriptor(file, func(fd int) error { return unix.SyncFileRange(fd, 0, 0, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT) })
-	hash := sha256.New()
-	err = copyFile(hash, file)
-	return content.Digest(hash.Sum(nil)), err
-}
-
-func readFile(path string, into io.Writer) error {
-	file, err := openFile(path)
-	if err != nil {
-		return err
-	}
-	defer release(file)
-	return copyFile(into, file)
-}
-
-// openFile does not wait, since the file may have become a pipe after it was examined.
-func openFile(path string) (*os.File, error) {
-	return os.OpenFile(path, os.O_RDONLY|unix.O_NONBLOCK, 0)
-}
-
-func copyFile(into io.Writer, file *os.File) error {
-	buffer, _ := buffers.Get().(*[256 << 10]byte)
+	hash, summer, buffer := sha256.New(), new(blobs.Summer), buffers.Get().(*[256 << 10]byte)
 	defer buffers.Put(buffer)
-	// Without the wrapper, File.WriteTo would bring a buffer of its own.
-	_, err := io.CopyBuffer(into, struct{ io.Reader }{file}, buffer[:])
-	return err
+	size, err := io.CopyBuffer(io.MultiWriter(hash, summer), io.NewSectionReader(mend(file, source), 0, math.MaxInt64), buffer[:])
+	return content.Ref{Digest: content.Digest(hash.Sum(nil)), Size: size}, summer.Sums(), err
 }

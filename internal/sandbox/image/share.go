@@ -3,21 +3,24 @@ package image
 // The builders of one user on one machine share a snapshot, so that one scan
 // and one set of watches serve them all. They meet at an abstract Unix socket.
 // Whoever binds it scans, while the others wait in its backlog. Each is then
-// handed the digest, the tripwire and the listening socket itself, and hands
+// handed the index, the tripwire and the listening socket itself, and hands
 // them on in turn. So a holder that is paused or dead holds up nobody.
 //
 // When the tripwire trips, the socket is shut down for all. A paused holder
 // keeps its name bound, so there are several names, tried in order.
 
 import (
+	"bytes"
+	"cmp"
 	"context"
-	"encoding/binary"
+	"encoding/gob"
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"net"
 	"os"
-	"strings"
+	"slices"
 	"syscall"
 	"time"
 
@@ -32,17 +35,18 @@ const (
 	triesPerPlace = 8
 	// scanPatience is how long to wait for a scan by another process, which may be paused.
 	scanPatience = 15 * time.Second
-	// maxSurveyBytes bounds what is handed on. With a larger survey, each process scans for itself.
-	maxSurveyBytes = 32 << 10
-	// exchange names what is handed on, so that other releases meet elsewhere.
-	exchange = "exchange 3"
+	// exchange names what is imported and handed on, so that releases which differ in that meet elsewhere.
+	exchange = "exchange 4"
+	// defaultLookInterval is how soon a change is found that the tripwire cannot hear and no step reads.
+	defaultLookInterval = time.Minute
 )
 
-// A snapshot is the digest that the files have for as long as wire is intact.
+// A snapshot is a System with the means to hand it on.
 type snapshot struct {
-	survey
-	wire     *tripwire
-	listener *net.UnixListener // nil if the snapshot is not shared
+	*System
+	paths    []string          // that existed before the scan
+	shared   *os.File          // the index, in memory. Its time is that of the last look at the files, by any holder
+	listener *net.UnixListener // nil if there is no place to meet
 }
 
 // obtain gets a snapshot from another process, or else scans.
@@ -52,14 +56,12 @@ func obtain(ctx context.Context, options Options) (*snapshot, error) {
 	if err != nil {
 		return nil, err
 	}
-	on := footing{paths: options.Paths}
-	if on.mounts, err = Mounts(options.Paths); err != nil {
+	on := footing{paths: options.mountScope()}
+	if on.mounts, err = viewMounts(on.paths); err != nil {
 		return nil, err
 	}
-	if on.roots, err = remoteRoots(options.Paths); err != nil {
-		return nil, err
-	}
-	key := content.Sum(fmt.Appendf(nil, "%s %s %d %d %s %s %s", format, exchange, ownUser, ownGroups, namespace, on.mounts.digest, strings.Join(options.Paths, "\x00")))
+	paths := options.paths()
+	key := content.Sum(fmt.Append(nil, exchange, os.Geteuid(), namespace, on.mounts.digest, options.root, paths))
 
 	var listener *net.UnixListener
 	for try := 0; try < meetingPlaces*triesPerPlace && ctx.Err() == nil && on.holds(); try++ {
@@ -67,27 +69,19 @@ func obtain(ctx context.Context, options Options) (*snapshot, error) {
 		if listener, err = net.ListenUnix("unix", address); err == nil {
 			break
 		}
-		switch s, err := receive(ctx, address, on); {
-		case err == nil && s.wire.intact():
-			return s, nil
+		switch s, err := receive(ctx, address, options, on); {
 		case err == nil:
-			s.close()
+			s.paths = paths
+			return s, nil
 		case errors.Is(err, os.ErrDeadlineExceeded):
 			try += triesPerPlace - 1 - try%triesPerPlace
 		default:
 			time.Sleep(time.Millisecond)
 		}
 	}
-	s := &snapshot{listener: listener}
-	for _, crowded := range []bool{false, true} {
-		if s.wire, err = newTripwire(on); err != nil {
-			break
-		}
-		s.wire.crowded = crowded
-		if s.survey, err = scan(ctx, options, s.wire); !errors.Is(err, errCannotWatch) {
-			break
-		}
-		s.wire.close() // which gives back all watches: the directories alone may yet get theirs
+	s := &snapshot{System: new(System), paths: paths, listener: listener}
+	if s.wire, err = newTripwire(on); err == nil {
+		err = s.fill(ctx, options)
 	}
 	if err != nil {
 		s.close()
@@ -96,15 +90,63 @@ func obtain(ctx context.Context, options Options) (*snapshot, error) {
 	return s, nil
 }
 
+func (s *snapshot) fill(ctx context.Context, options Options) error {
+	found, err := scan(ctx, options, s.wire)
+	if err != nil {
+		return err
+	}
+	fd, err := unix.MemfdCreate("system", unix.MFD_CLOEXEC)
+	if err != nil {
+		return err
+	}
+	s.shared = os.NewFile(uintptr(fd), "system")
+	if err := gob.NewEncoder(s.shared).Encode(found); err != nil {
+		return err
+	}
+	return s.load(options)
+}
+
+func (s *snapshot) load(options Options) error {
+	s.root = options.root
+	return s.read(io.NewSectionReader(s.shared, 0, math.MaxInt64))
+}
+
 // hold hands the snapshot to all who ask, until it is out of date or ctx ends.
-func (s *snapshot) hold(ctx context.Context) {
+func (s *snapshot) hold(ctx context.Context, options Options) {
 	if s.listener != nil {
 		go s.serve()
 	}
 	defer context.AfterFunc(ctx, func() { release(s.wire.file) })()
-	s.wire.wait()
+	looking, stop := context.WithCancel(ctx)
+	defer stop()
+	go s.keepLooking(looking, options)
+	for s.wire.intact() {
+		if s.wire.wait(); !slices.Equal(options.paths(), s.paths) { // the directories above them are too busy to watch
+			s.wire.trip()
+		}
+	}
 	if s.listener != nil && ctx.Err() == nil {
 		_ = withDescriptor(s.listener, func(fd int) error { return unix.Shutdown(fd, unix.SHUT_RDWR) })
+	}
+}
+
+// keepLooking scans again whenever no holder has done so lately, and trips the wire unless the tree is the same.
+func (s *snapshot) keepLooking(ctx context.Context, options Options) {
+	interval := cmp.Or(options.lookInterval, defaultLookInterval)
+	for ticks := time.Tick(interval / 8); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticks:
+		}
+		if info, err := s.shared.Stat(); err != nil || time.Since(info.ModTime()).Abs() < interval {
+			continue
+		}
+		_ = withDescriptor(s.shared, func(fd int) error { return unix.Futimes(fd, nil) }) // otherwise several look
+		found, err := scan(ctx, options, nil)
+		if ctx.Err() == nil && (err != nil || !bytes.Equal(found.Directories[len(found.Directories)-1], s.Tree.Encode())) {
+			s.wire.trip()
+		}
 	}
 }
 
@@ -113,8 +155,9 @@ func (s *snapshot) close() {
 		release(s.listener)
 	}
 	if s.wire != nil {
-		s.wire.close()
+		release(s.wire.file)
 	}
+	release(s.shared)
 }
 
 func (s *snapshot) serve() {
@@ -127,8 +170,8 @@ func (s *snapshot) serve() {
 			// If this fails, the other side scans for itself.
 			_ = withDescriptor(s.listener, func(listener int) error {
 				return withDescriptor(s.wire.file, func(wire int) error {
-					return withDescriptor(s.wire.claims, func(claims int) error {
-						_, _, err := conn.WriteMsgUnix(s.encode(), unix.UnixRights(wire, claims, listener), nil)
+					return withDescriptor(s.shared, func(shared int) error {
+						_, _, err := conn.WriteMsgUnix([]byte{0}, unix.UnixRights(wire, shared, listener), nil)
 						return err
 					})
 				})
@@ -138,20 +181,8 @@ func (s *snapshot) serve() {
 	}
 }
 
-// A header is the part of a handed snapshot that has a fixed size. The paths follow it.
-type header struct {
-	Digest, RemoteStamps, AllStamps content.Digest
-	Files                           int64
-	Crowded                         bool
-}
-
-func (s *snapshot) encode() []byte {
-	fixed := header{s.digest, s.wire.remote.stamps, s.wire.all.stamps, s.wire.all.count, s.wire.crowded}
-	message, _ := binary.Append(nil, binary.LittleEndian, fixed) // fails only for other types
-	return append(message, s.newest+"\x00"+s.unlisted+"\n"...)
-}
-
-func receive(ctx context.Context, address *net.UnixAddr, on footing) (*snapshot, error) {
+// receive returns only a snapshot whose tripwire is intact.
+func receive(ctx context.Context, address *net.UnixAddr, options Options, on footing) (*snapshot, error) {
 	conn, err := net.DialUnix("unix", nil, address)
 	if err != nil {
 		return nil, err
@@ -161,35 +192,31 @@ func receive(ctx context.Context, address *net.UnixAddr, on footing) (*snapshot,
 	if err := errors.Join(checkPeer(conn), conn.SetDeadline(time.Now().Add(scanPatience))); err != nil {
 		return nil, err
 	}
-
-	s := new(snapshot)
-	message, rights := make([]byte, maxSurveyBytes), make([]byte, unix.CmsgSpace(3*4))
-	length, rightsLength, _, _, err := conn.ReadMsgUnix(message, rights)
+	rights := make([]byte, unix.CmsgSpace(3*4))
+	_, length, _, _, err := conn.ReadMsgUnix(make([]byte, 1), rights)
 	if err != nil {
 		return nil, err
 	}
-	var fds []int
-	if messages, _ := unix.ParseSocketControlMessage(rights[:rightsLength]); len(messages) == 1 {
-		fds, _ = unix.ParseUnixRights(&messages[0])
-	}
-	var fixed header
-	fixedLength, err := binary.Decode(message[:length], binary.LittleEndian, &fixed)
-	newest, rest, _ := strings.Cut(string(message[fixedLength:length]), "\x00")
-	unlisted, whole := strings.CutSuffix(rest, "\n")
-	if err != nil || !whole || length == len(message) || len(fds) != 3 {
+	var files []*os.File
+	if messages, _ := unix.ParseSocketControlMessage(rights[:length]); len(messages) == 1 {
+		fds, _ := unix.ParseUnixRights(&messages[0])
 		for _, fd := range fds {
-			_ = unix.Close(fd)
+			files = append(files, os.NewFile(uintptr(fd), "system"))
 		}
-		return nil, io.ErrUnexpectedEOF
 	}
-	s.survey = survey{fixed.Digest, newest, unlisted}
-	socket := os.NewFile(uintptr(fds[2]), "listener")
-	defer release(socket)
-	if s.wire, err = adoptTripwire(fds[0], fds[1], on); err != nil {
+	if len(files) != 3 {
+		return nil, io.ErrUnexpectedEOF // the collector closes them
+	}
+	defer release(files[2])
+	s := &snapshot{System: &System{wire: &tripwire{files[0], on}}, shared: files[1]}
+	if err = ErrChanged; s.wire.intact() {
+		err = s.load(options)
+	}
+	if err != nil {
+		s.close()
 		return nil, err
 	}
-	s.wire.remote.stamps, s.wire.all.stamps, s.wire.all.count, s.wire.crowded = fixed.RemoteStamps, fixed.AllStamps, fixed.Files, fixed.Crowded
-	if listener, err := net.FileListener(socket); err == nil {
+	if listener, err := net.FileListener(files[2]); err == nil {
 		s.listener, _ = listener.(*net.UnixListener)
 	}
 	return s, nil

@@ -1,26 +1,19 @@
-// Package image computes the digest of the system directories that steps see,
-// and notices when they change.
+// Package image imports the host's system directories, in place, as a Merkle tree like any other.
 //
-// The digest covers names, kinds, permission bits, what those withhold from steps, owners as steps see them, link
-// targets and file contents, and nothing that differs between equal machines, such as times or inodes.
+// The tree holds only what everybody may read, and no times or owners, so equal machines have equal trees.
 //
-// A snapshot is a digest and a tripwire: an inotify instance, set on each
-// directory before that is read, from which nobody ever reads. The first change
-// leaves it readable for ever. So "is this digest still right?" is two system
-// calls with no delay, and any number of processes can share one tripwire
-// without depending on one another. What it cannot hear is in links.go, remote.go, reread.go and verify.go.
+// Invariant: System.ReadAt gives the bytes that the tree names, or fails. So a step that is served from a System is right
+// whatever happens to the host, and the rest of the package only keeps the System recent. There is a new import when a
+// tripwire on the directories hears a change, when a read fails, and when a look at all files' times finds one.
 package image
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"log/slog"
-	"strings"
+	"os"
 	"sync"
 	"time"
-
-	"github.com/quarrylabs/quarry/internal/content"
 )
 
 // The pause before a new scan doubles while changes go on, as in an upgrade.
@@ -32,78 +25,44 @@ const (
 // Once an image has lasted for changeMemory, the change that made it is no likely cause of the next.
 const changeMemory = time.Minute
 
-// Options say what to watch. The zero value is right for a builder.
+// Options say what to import. The zero value is right for a builder.
 type Options struct {
 	Paths    []string // absolute; nil means SystemPaths()
 	CacheDir string   // where the hashes of files are remembered; "" means the user's cache directory
+
+	root         string        // stands for "/" in tests
+	lookInterval time.Duration // zero means defaultLookInterval
 }
 
-// A Watcher follows the image. It is safe for concurrent use.
+// A Watcher follows the system. It is safe for concurrent use.
 type Watcher struct {
-	options       Options
-	investigating sync.Mutex // taken before mutex
-
 	mutex   sync.Mutex
-	latest  *snapshot
+	latest  *System
 	problem error
 	change  string
 	changed chan struct{}
-
-	began    time.Time
-	verified time.Time // when all files were last read and found right, if ever
-	doubt    *Doubt
-
-	checksums *checksums // nil until Verify needs them
 }
 
-// A Version is the image at one moment. Take one before a step starts.
-type Version struct {
-	Digest   content.Digest
-	wire     *tripwire
-	unlisted string
-}
-
-// Unlisted returns the directories that this user may enter and not list. Digest takes them for closed, so steps must find them so.
-func (m Version) Unlisted() []string {
-	return strings.FieldsFunc(m.unlisted, func(r rune) bool { return r == 0 })
-}
-
-// Unchanged reports whether the files have been those of Digest ever since the
-// version was taken. A change that was undone still counts. It costs a few system calls, and a look at each file that is remote, or has neither a watch nor an ear.
-func (m Version) Unchanged() bool { return m.wire != nil && m.wire.intactSince(time.Now()) }
-
-// Settled is Unchanged without the look at files that have no watch. It will do before a step, since Unchanged follows.
-func (m Version) Settled() bool { return m.wire != nil && m.wire.intact() }
-
-// Watch returns once the files have been read, and follows them until ctx ends.
-// After that the image is never settled. If the kernel has too few watches to give, that is its Problem, and it keeps trying.
+// Watch returns once the files have been read, and follows them until ctx ends. After that no System is Unchanged.
+// If the kernel has too few watches to give, that is its Problem, and it keeps trying.
 func Watch(ctx context.Context, options Options) (*Watcher, error) {
-	if options.Paths == nil {
-		options.Paths = SystemPaths()
-	}
 	first, err := obtain(ctx, options)
-	if errors.Is(err, errCannotWatch) {
-		first = &snapshot{}
-	} else if err != nil {
+	if err != nil && !errors.Is(err, errCannotWatch) {
 		return nil, err
 	}
-	w := &Watcher{options: options, latest: first, problem: err, changed: make(chan struct{}), began: time.Now()}
+	w := &Watcher{problem: err, changed: make(chan struct{})}
+	if first != nil {
+		w.latest = first.System
+	}
 	go w.follow(ctx, options, first)
-	go w.keepRereading(ctx, options)
 	return w, nil
 }
 
-// Current returns the latest digest, and whether it is settled: no change is known.
-func (w *Watcher) Current() (content.Digest, bool) {
-	version := w.Version()
-	return version.Digest, version.Settled()
-}
-
-// Version returns the latest image. If that is not settled, the version's Unchanged is false already.
-func (w *Watcher) Version() Version {
+// Current returns the latest System. It is nil only while there is a Problem.
+func (w *Watcher) Current() *System {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	return Version{w.latest.digest, w.latest.wire, w.latest.unlisted}
+	return w.latest
 }
 
 // Problem returns why the last try to read the files failed, or nil.
@@ -120,7 +79,8 @@ func (w *Watcher) LastChange() string {
 	return w.change
 }
 
-// Changed returns a channel that is closed when the answer of Current, Problem or LastChange may have changed. Call it before Current.
+// Changed returns a channel that is closed when Current, its Unchanged, Problem or LastChange may have changed.
+// Call it before those.
 func (w *Watcher) Changed() <-chan struct{} {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
@@ -128,60 +88,49 @@ func (w *Watcher) Changed() <-chan struct{} {
 }
 
 func (w *Watcher) follow(ctx context.Context, options Options, current *snapshot) {
-	for current != nil {
-		if current.wire != nil {
-			if !current.wire.covered() {
-				slog.Warn("the system files have no watches, so each step waits for a look at all of them, unless fanotify may mark their file systems", "raise", "fs.inotify.max_user_watches")
-			}
-			settled := time.Now()
-			current.hold(ctx)
-			w.mutex.Lock()
-			if current.wire.refuted() {
-				w.doubt = &Doubt{cmp.Or(w.verified, bootTime())}
-			}
+	for ; current != nil || ctx.Err() == nil; current = w.settle(ctx, options) {
+		if current == nil {
+			continue
+		}
+		settled := time.Now()
+		if current.hold(ctx, options); current.wire.refuted() {
+			_ = os.Remove(options.memoPath()) // if it stays, the next read finds that
+		}
+		w.announce(func() {
 			if time.Since(settled) >= changeMemory {
 				w.change = ""
 			}
-			w.mutex.Unlock()
-			w.announce(current, nil)
-			current.close() // afterwards, since giving up many watches is slow
-		}
-		if current = w.settle(ctx, options, current); current != nil {
-			w.announce(current, nil)
-		}
+		})
+		current.close() // afterwards, since giving up many watches is slow
 	}
 }
 
 // settle returns the next snapshot that is right when it is finished, or nil when ctx ends.
-func (w *Watcher) settle(ctx context.Context, options Options, last *snapshot) *snapshot {
+func (w *Watcher) settle(ctx context.Context, options Options) *snapshot {
 	for pause := shortestPause; ; pause = min(2*pause, longestPause) {
 		select {
 		case <-ctx.Done():
 			return nil
 		case <-time.After(pause):
 		}
-		next, err := obtain(ctx, options)
-		if err == nil {
-			w.mutex.Lock()
-			w.change = next.newest
-			w.mutex.Unlock()
-		}
-		switch {
-		case err == nil && next.wire.intact():
-			return next
+		switch next, err := obtain(ctx, options); {
 		case err == nil:
-			w.announce(last, nil) // so that LastChange is heard of, though the image may never settle
+			w.announce(func() { w.latest, w.problem, w.change = next.System, nil, next.index.Newest })
+			if next.Unchanged() || next.wire.refuted() {
+				return next
+			}
 			next.close()
 		case ctx.Err() == nil:
 			slog.Warn("cannot read the system image", "error", err)
-			w.announce(last, err)
+			w.announce(func() { w.problem = err })
 		}
 	}
 }
 
-func (w *Watcher) announce(latest *snapshot, problem error) {
+func (w *Watcher) announce(change func()) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
+	change()
 	close(w.changed)
-	w.latest, w.problem, w.changed, w.checksums = latest, problem, make(chan struct{}), nil
+	w.changed = make(chan struct{})
 }

@@ -1,0 +1,98 @@
+package image
+
+import (
+	"bytes"
+	"encoding/gob"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"sort"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/quarrylabs/quarry/internal/builder/blobs"
+	"github.com/quarrylabs/quarry/internal/builder/trees"
+	"github.com/quarrylabs/quarry/internal/content"
+)
+
+// ErrChanged reports a file of the host that is no longer what was imported. A new import follows.
+var ErrChanged = errors.New("a system file has changed")
+
+// A System is the host's files as they were at one import. It is immutable.
+type System struct {
+	Tree *trees.Tree // of "/", with nothing but Paths and the directories above them
+
+	// A sandbox that binds the host's own files needs these.
+	Paths  []string
+	Hidden []string // what lies below Paths and is not in Tree
+
+	index index
+	root  string
+	wire  *tripwire
+}
+
+// An index is an import, in the form that other processes are handed.
+type index struct {
+	Directories   [][]byte // encoded, each after those in it, and the root last
+	Digests       []byte   // of the files, sorted
+	Starts        []int    // parallel to Digests: where each file's are among Sums
+	Sums          blobs.Sums
+	Paths, Hidden []string
+	Newest        string // the path that had changed last
+}
+
+func (s *System) read(r io.Reader) error {
+	if err := gob.NewDecoder(r).Decode(&s.index); err != nil {
+		return err
+	}
+	known := map[content.Ref]*trees.Tree{}
+	for _, encoded := range s.index.Directories {
+		directory, err := content.DecodeDirectory(encoded)
+		if err == nil {
+			s.Tree, err = trees.Assemble(directory, func(ref content.Ref) (*trees.Tree, error) { return known[ref], nil })
+		}
+		if err != nil {
+			return err
+		}
+		known[s.Tree.Ref] = s.Tree
+	}
+	s.Paths, s.Hidden, s.index.Directories = s.index.Paths, s.index.Hidden, nil
+	return nil
+}
+
+// Unchanged reports whether no change has been heard of since the import, not even one that was undone. It takes two
+// system calls. Writes through a mapping, another name or another machine are not heard, and nor is rot.
+func (s *System) Unchanged() bool { return s.wire.intact() }
+
+// Holds reports whether the system has that file at a path below its root.
+func (s *System) Holds(path string, ref content.Ref) bool {
+	node := s.Tree.Find(path)
+	return node.Kind == content.KindFile && node.Ref == ref
+}
+
+// ReadAt fills p from a file that the system holds, with the bytes that were imported, or fails.
+func (s *System) ReadAt(path string, ref content.Ref, p []byte, offset int64) error {
+	const size = len(content.Digest{})
+	i, _ := sort.Find(len(s.index.Starts), func(i int) int {
+		return bytes.Compare(ref.Digest[:], s.index.Digests[i*size:][:size])
+	})
+	path = s.root + "/" + path
+	file, err := openFile(path)
+	if err == nil {
+		defer release(file)
+		err = s.index.Sums[s.index.Starts[i]:].ReadAt(mend(file, sourceOf(path)), ref.Size, p, offset)
+	}
+	if err == nil || errors.Is(err, unix.EMFILE) || errors.Is(err, unix.ENFILE) || errors.Is(err, unix.ENOMEM) {
+		return err
+	}
+	if s.wire.intact() {
+		s.wire.refute()
+	}
+	return fmt.Errorf("%w: %s: %w", ErrChanged, path, err)
+}
+
+// openFile does not wait, since the file may have become a pipe after it was examined.
+func openFile(path string) (*os.File, error) {
+	return os.OpenFile(path, os.O_RDONLY|unix.O_NONBLOCK|unix.O_NOFOLLOW, 0)
+}
