@@ -3,10 +3,12 @@ package builder
 import (
 	"context"
 	"errors"
+	"io/fs"
 	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -69,7 +71,7 @@ type farm struct {
 	builder    *builder
 	streams    chan leaderStream
 	stream     leaderStream
-	image content.Digest
+	image      content.Digest
 	uploads    atomic.Int32
 	returnable bool        // of its leases
 	cut        atomic.Bool // from the cache
@@ -299,10 +301,6 @@ func TestAPrefetchedInputNeedsNoCacheLater(t *testing.T) {
 		t.Error("the step did not run")
 	}
 }
-
-
-
-
 
 func TestTheLeaderHearsOfAChangedImageWithTheStepThatMetIt(t *testing.T) {
 	f := startFarm(t, t.TempDir())

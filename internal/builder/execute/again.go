@@ -1,9 +1,11 @@
 package execute
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 
+	"github.com/quarrylabs/quarry/internal/builder/trees"
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/sandbox"
 	"github.com/quarrylabs/quarry/internal/sandbox/tracer"
@@ -21,10 +23,11 @@ var (
 	errSuspect = errors.New("a process of the step was killed or stopped, perhaps from outside")
 )
 
-// A way is how a run differs from a step's first. Each flag rules out the error that set it, so the runs end.
+// A way is how a run differs from a step's first. Each field rules out the error that set it, so the runs end.
 type way struct {
-	onDisk, unobserved, unheld, copies bool
+	onDisk, unobserved, unheld bool
 
+	raised   *trees.Tree       // see toRaise
 	suspects [][]content.Entry // the outputs of the runs that gave errSuspect
 }
 
@@ -38,7 +41,7 @@ func (w *way) learn(a *Attempt, err error) bool {
 	case errors.Is(err, sandbox.ErrHindered):
 		w.unheld = true
 	case errors.Is(err, errLinked):
-		w.copies = true
+		w.raised = a.way.raised
 	case errors.Is(err, errSuspect):
 		w.suspects = append(w.suspects, a.result.Outputs)
 	default:
@@ -54,13 +57,26 @@ func (a *Attempt) cleared() bool {
 	return !a.exit.Suspect || len(before) == 2 || len(before) == 1 && slices.Equal(before[0], a.result.Outputs)
 }
 
-// maySplitLinks reports whether a run may have seen an input and a hard link to it as two files, as an overlay without
-// an index shows them. Linking an input copies it up. A step that failed may have removed the link, as git does.
-func (a *Attempt) maySplitLinks(outcome error) bool {
+// toRaise returns nil if a run's outcome stands. Otherwise the run may have seen an input and a hard link to it as two
+// files, as an overlay without an index shows them, and the next must have these inputs in its upper directory from the start.
+// A second run that links yet others is followed by one with all.
+func (a *Attempt) toRaise(outcome error) *trees.Tree {
 	failure, failed := errors.AsType[*step.Failure](outcome)
-	if a.executor.config.Guarded || outcome != nil && (!failed || failure.Name != step.StepFailed) || !a.stage.CoversAnInput() {
-		return false
+	if a.executor.config.Guarded || outcome != nil && (!failed || failure.Name == step.LimitExceeded) {
+		return nil
 	}
+	covered := a.stage.Covered() // linking an input copies it up
+	switch {
+	case covered.Files == cmp.Or(a.way.raised, trees.Empty).Files || !a.mayHaveLinked(failed):
+		return nil
+	case a.way.raised != nil:
+		return a.stage.Lower
+	}
+	return covered
+}
+
+// mayHaveLinked allows that a step which failed removed the link, as git does.
+func (a *Attempt) mayHaveLinked(failed bool) bool {
 	if w := a.workspace; w != nil && w.report.Unsure == "" {
 		return slices.ContainsFunc(w.report.Accesses, func(access tracer.Access) bool { return access.Kind == tracer.HardLink })
 	}

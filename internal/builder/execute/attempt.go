@@ -118,7 +118,8 @@ func (a *Attempt) run(ctx context.Context, task *step.Task, output *log) error {
 	}
 	err = a.spawn(ctx, task, command, output)
 	a.Timing.Run = a.lap()
-	if a.maySplitLinks(err) {
+	if raised := a.toRaise(err); raised != nil {
+		a.way.raised = raised
 		return errLinked
 	}
 	if err == nil {
@@ -216,7 +217,7 @@ func (a *Attempt) prepare(ctx context.Context, task *step.Task, command *step.Co
 	a.root.find(inputs, command)
 	request := staging.Request{
 		Inputs: inputs.Root, Parents: parents, Command: content.Sum([]byte(task.Command)),
-		Overlay: a.workspace != nil, Copies: a.way.copies, OnDisk: a.way.onDisk,
+		Overlay: a.workspace != nil, Raised: a.way.raised, OnDisk: a.way.onDisk,
 	}
 	a.root.furnish(&request, a.executor.views != nil)
 	a.stage, err = a.executor.stager.Stage(ctx, request)

@@ -41,14 +41,14 @@ func (r *rig) view() string {
 
 // A released version's file never changes: results that were made under it would go on being hits.
 func TestWhatAStepSeesHasItsVersion(t *testing.T) {
-inEachMode(t, func(t *testing.T, m mode) {
-	r := m.newRig(t, 1<<30)
-	golden := fmt.Sprintf("testdata/behaviour-%d.txt", step.Behaviour)
-	want, err := os.ReadFile(golden)
-	if got := r.view(); got != string(want) {
-		t.Errorf("steps see other things than in %s (%v). If that is meant, raise step.Behaviour, and add its file with:\n%s", golden, err, got)
-	}
-})
+	inEachMode(t, func(t *testing.T, m mode) {
+		r := m.newRig(t, 1<<30)
+		golden := fmt.Sprintf("testdata/behaviour-%d.txt", step.Behaviour)
+		want, err := os.ReadFile(golden)
+		if got := r.view(); got != string(want) {
+			t.Errorf("steps see other things than in %s (%v). If that is meant, raise step.Behaviour, and add its file with:\n%s", golden, err, got)
+		}
+	})
 }
 
 func TestAStepInheritsNothingFromTheDataDirectory(t *testing.T) {

@@ -3,10 +3,12 @@ package execute
 import (
 	"errors"
 	"fmt"
+	"math"
 	"os"
-	"os/exec"
+	"path/filepath"
 	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -15,8 +17,6 @@ import (
 	"github.com/quarrylabs/quarry/internal/builder/shortage"
 	"github.com/quarrylabs/quarry/internal/insight/steplog"
 	"github.com/quarrylabs/quarry/internal/sandbox"
-	"github.com/quarrylabs/quarry/internal/sandbox/intruders"
-	"github.com/quarrylabs/quarry/internal/sandbox/intruders/intruderstest"
 	"github.com/quarrylabs/quarry/internal/testkit"
 )
 

@@ -7,60 +7,58 @@ import (
 	"os"
 	"testing"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/sandbox"
 )
 
-
 func TestTheOrderOfListingsTellsNothingOfEarlierSteps(t *testing.T) {
-inEachMode(t, func(t *testing.T, m mode) {
-	list := printing("find src; ")
-	for seed := range uint64(2) {
-		r, random := m.newRig(t, 1<<30), rand.New(rand.NewPCG(seed, 23))
-		bulk := r.mounts(overlaid(files{}))
-		tree := numbered("d", 60, 6)
-		for round := range 8 {
-			fresh := m.newRig(t, 1<<30)
-			want := fresh.output(list, fresh.mount("src", tree), fresh.mounts(overlaid(files{}))[0])
-			halves := []files{{}, {}}
-			for path, value := range tree {
-				halves[content.Sum([]byte(path))[0]%2][path] = value
-			}
-			whole := []content.Mount{r.mount("src", tree)}
-			for _, inputs := range [][]content.Mount{whole, whole, {r.mount("src", halves[0]), r.mount("src", halves[1])}} {
-				if got := r.output(list, append(inputs, bulk...)...); got != want {
-					t.Fatalf("with seed %d, round %d and %d mounts, the step saw\n%swant\n%s", seed, round, len(inputs), r.bytes(got.Ref), fresh.bytes(want.Ref))
+	inEachMode(t, func(t *testing.T, m mode) {
+		list := printing("find src; ")
+		for seed := range uint64(2) {
+			r, random := m.newRig(t, 1<<30), rand.New(rand.NewPCG(seed, 23))
+			bulk := r.mounts(overlaid(files{}))
+			tree := numbered("d", 60, 6)
+			for round := range 8 {
+				fresh := m.newRig(t, 1<<30)
+				want := fresh.output(list, fresh.mount("src", tree), fresh.mounts(overlaid(files{}))[0])
+				halves := []files{{}, {}}
+				for path, value := range tree {
+					halves[content.Sum([]byte(path))[0]%2][path] = value
 				}
+				whole := []content.Mount{r.mount("src", tree)}
+				for _, inputs := range [][]content.Mount{whole, whole, {r.mount("src", halves[0]), r.mount("src", halves[1])}} {
+					if got := r.output(list, append(inputs, bulk...)...); got != want {
+						t.Fatalf("with seed %d, round %d and %d mounts, the step saw\n%swant\n%s", seed, round, len(inputs), r.bytes(got.Ref), fresh.bytes(want.Ref))
+					}
+				}
+				tree = maps.Clone(tree)
+				for range 3 {
+					edit(random, tree)
+				}
+				tree[fmt.Sprint("new", round)] = "x"
 			}
-			tree = maps.Clone(tree)
-			for range 3 {
-				edit(random, tree)
-			}
-			tree[fmt.Sprint("new", round)] = "x"
 		}
-	}
-})
+	})
 }
 
 func TestTheOrderOfListingsTellsNothingOfNamesThatEarlierStepsHad(t *testing.T) {
-inEachMode(t, func(t *testing.T, m mode) {
-	tree := numbered("d", 60, 6)
-	earlier, script := maps.Clone(tree), ""
-	for i := range 6 {
-		name := fmt.Sprint("made", i)
-		earlier[name], script = "checked in", script+": >src/"+name+"; "
-	}
-	list := printing(script + "ls -U src; ")
-	fresh, used := m.newRig(t, 1<<30), m.newRig(t, 1<<30)
-	run := func(r *rig, tree files) string {
-		return string(r.bytes(r.output(list, append(r.mounts(overlaid(files{})), r.mount("src", tree))...).Ref))
-	}
-	run(used, earlier)
-	if got, want := run(used, tree), run(fresh, tree); got != want {
-		t.Errorf("the step saw\n%swant\n%s", got, want)
-	}
-})
+	inEachMode(t, func(t *testing.T, m mode) {
+		tree := numbered("d", 60, 6)
+		earlier, script := maps.Clone(tree), ""
+		for i := range 6 {
+			name := fmt.Sprint("made", i)
+			earlier[name], script = "checked in", script+": >src/"+name+"; "
+		}
+		list := printing(script + "ls -U src; ")
+		fresh, used := m.newRig(t, 1<<30), m.newRig(t, 1<<30)
+		run := func(r *rig, tree files) string {
+			return string(r.bytes(r.output(list, append(r.mounts(overlaid(files{})), r.mount("src", tree))...).Ref))
+		}
+		run(used, earlier)
+		if got, want := run(used, tree), run(fresh, tree); got != want {
+			t.Errorf("the step saw\n%swant\n%s", got, want)
+		}
+	})
 }
 
 func TestLayersMayPutADirectoryInPlaceOfAFile(t *testing.T) {

@@ -42,67 +42,67 @@ func sampleTree() files {
 }
 
 func TestAStepSeesTheSameWhateverRanBefore(t *testing.T) {
-inEachMode(t, func(t *testing.T, m mode) {
-	var wantFiles content.Node
-	for _, way := range []string{"copies", "an overlay"} {
-		var wantDirectories content.Node
-		for seed := range uint64(4) {
-			r, random := m.newRig(t, 1<<30), rand.New(rand.NewPCG(seed, 19))
-			sparse := content.Mount{Path: "src/sparse", Node: r.node(strings.Repeat("\x00", 1<<20))}
-			if seed%2 == 1 { // it is in the cache as the step left it
-				sparse.Node = r.output(shell("truncate -s 1M out", "out"))
-			}
-			inputs := func(tree files) []content.Mount {
-				mounts := []content.Mount{sparse}
-				if way == "an overlay" {
-					mounts = append(mounts, r.mounts(overlaid(files{}))...)
+	inEachMode(t, func(t *testing.T, m mode) {
+		var wantFiles content.Node
+		for _, way := range []string{"copies", "an overlay"} {
+			var wantDirectories content.Node
+			for seed := range uint64(4) {
+				r, random := m.newRig(t, 1<<30), rand.New(rand.NewPCG(seed, 19))
+				sparse := content.Mount{Path: "src/sparse", Node: r.node(strings.Repeat("\x00", 1<<20))}
+				if seed%2 == 1 { // it is in the cache as the step left it
+					sparse.Node = r.output(shell("truncate -s 1M out", "out"))
 				}
-				if random.IntN(2) == 0 {
-					return append(mounts, r.mount("src", tree))
-				}
-				for path, value := range tree {
-					mounts = append(mounts, content.Mount{Path: "src/" + path, Node: r.node(value)})
-				}
-				return mounts
-			}
-			for round := range 3 {
-				for range 3 * seed {
-					earlier := sampleTree()
-					for range random.IntN(6) {
-						edit(random, earlier)
+				inputs := func(tree files) []content.Mount {
+					mounts := []content.Mount{sparse}
+					if way == "an overlay" {
+						mounts = append(mounts, r.mounts(overlaid(files{}))...)
 					}
-					for i := range 30 * random.IntN(2) {
-						earlier[fmt.Sprintf("d%d/%0200d", round, i)] = "x"
+					if random.IntN(2) == 0 {
+						return append(mounts, r.mount("src", tree))
 					}
-					if _, isFile := earlier[fmt.Sprint("d", round)]; !isFile {
-						r.output(shell(": >out", "out"), inputs(earlier)...)
+					for path, value := range tree {
+						mounts = append(mounts, content.Mount{Path: "src/" + path, Node: r.node(value)})
 					}
+					return mounts
 				}
-				compare := func(script string, want *content.Node) {
-					got := r.output(printing(script), inputs(sampleTree())...)
-					if *want == (content.Node{}) {
-						*want = got
-						t.Logf("the first step saw\n%s", r.bytes(got.Ref))
-					} else if got != *want {
-						t.Fatalf("with %s, seed %d and round %d, a step saw\n%s", way, seed, round, r.bytes(got.Ref))
+				for round := range 3 {
+					for range 3 * seed {
+						earlier := sampleTree()
+						for range random.IntN(6) {
+							edit(random, earlier)
+						}
+						for i := range 30 * random.IntN(2) {
+							earlier[fmt.Sprintf("d%d/%0200d", round, i)] = "x"
+						}
+						if _, isFile := earlier[fmt.Sprint("d", round)]; !isFile {
+							r.output(shell(": >out", "out"), inputs(earlier)...)
+						}
 					}
+					compare := func(script string, want *content.Node) {
+						got := r.output(printing(script), inputs(sampleTree())...)
+						if *want == (content.Node{}) {
+							*want = got
+							t.Logf("the first step saw\n%s", r.bytes(got.Ref))
+						} else if got != *want {
+							t.Fatalf("with %s, seed %d and round %d, a step saw\n%s", way, seed, round, r.bytes(got.Ref))
+						}
+					}
+					compare(lookAtDirectories, &wantDirectories)
+					compare(lookAtFiles, &wantFiles)
 				}
-				compare(lookAtDirectories, &wantDirectories)
-				compare(lookAtFiles, &wantFiles)
 			}
 		}
-	}
-})
+	})
 }
 
 func TestEachInputIsAFileOfItsOwn(t *testing.T) {
-inEachMode(t, func(t *testing.T, m mode) {
-	r := m.newRig(t, 1<<30)
-	look := printing(`find src -type f ! -links 1 | wc -l; find src -printf '%D:%i\n' | sort | uniq -d | wc -l; `)
-	for _, tree := range []files{sampleTree(), overlaid(sampleTree())} {
-		if got := string(r.bytes(r.output(look, r.mount("src", tree)).Ref)); got != "0\n0\n" {
-			t.Errorf("files with other links, and inodes at two paths: %q", got)
+	inEachMode(t, func(t *testing.T, m mode) {
+		r := m.newRig(t, 1<<30)
+		look := printing(`find src -type f ! -links 1 | wc -l; find src -printf '%D:%i\n' | sort | uniq -d | wc -l; `)
+		for _, tree := range []files{sampleTree(), overlaid(sampleTree())} {
+			if got := string(r.bytes(r.output(look, r.mount("src", tree)).Ref)); got != "0\n0\n" {
+				t.Errorf("files with other links, and inodes at two paths: %q", got)
+			}
 		}
-	}
-})
+	})
 }

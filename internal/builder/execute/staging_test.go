@@ -39,7 +39,6 @@ func overlaid(tree files) files {
 // layered is a small tree at src that gets an overlay.
 func (r *rig) layered() content.Mount { return r.mount("src", overlaid(numbered("d", 20, 5))) }
 
-
 // edit changes one random path, also from a directory to a file and back.
 func edit(random *rand.Rand, tree files) {
 	paths := slices.Sorted(maps.Keys(tree))
@@ -64,55 +63,52 @@ func edit(random *rand.Rand, tree files) {
 }
 
 func TestAStepSeesExactlyItsInputsAsTheyDrift(t *testing.T) {
-inEachMode(t, func(t *testing.T, m mode) {
-	for name, budget := range map[string]int64{"roomy": 1 << 30, "always evicting": 1} {
-		t.Run(name, func(t *testing.T) {
-			r, random := m.newRig(t, budget), rand.New(rand.NewPCG(1, 2))
-			groups, bulk := []files{{}, {}, {}}, r.mounts(overlaid(files{}))
-			for i := range 90 { // the groups share their directories
-				groups[i%3][fmt.Sprintf("d%d/g%d-%d/f%d", i/30, i%3, i/15, i)] = fmt.Sprint(i)
-			}
-			for round := range 60 {
-				edit(random, groups[random.IntN(3)])
-				inputs := append(r.mounts(groups[0]), r.mount(".", groups[1]), r.mount("d1", groups[2]))
-				if random.IntN(2) == 0 {
-					inputs = append(inputs, r.mount(".", groups[2]))
+	inEachMode(t, func(t *testing.T, m mode) {
+		for name, budget := range map[string]int64{"roomy": 1 << 30, "always evicting": 1} {
+			t.Run(name, func(t *testing.T) {
+				r, random := m.newRig(t, budget), rand.New(rand.NewPCG(1, 2))
+				groups, bulk := []files{{}, {}, {}}, r.mounts(overlaid(files{}))
+				for i := range 90 { // the groups share their directories
+					groups[i%3][fmt.Sprintf("d%d/g%d-%d/f%d", i/30, i%3, i/15, i)] = fmt.Sprint(i)
 				}
-				want, _ := r.merge(inputs)
-				if round%4 != 0 {
-					inputs = append(inputs, bulk...)
-				}
-				for range 1 + round%2 {
-					if r.output(copyAllButBulk, inputs...) != want {
-						t.Fatalf("round %d: the step saw another tree than its inputs", round)
+				for round := range 60 {
+					edit(random, groups[random.IntN(3)])
+					inputs := append(r.mounts(groups[0]), r.mount(".", groups[1]), r.mount("d1", groups[2]))
+					if random.IntN(2) == 0 {
+						inputs = append(inputs, r.mount(".", groups[2]))
+					}
+					want, _ := r.merge(inputs)
+					if round%4 != 0 {
+						inputs = append(inputs, bulk...)
+					}
+					for range 1 + round%2 {
+						if r.output(copyAllButBulk, inputs...) != want {
+							t.Fatalf("round %d: the step saw another tree than its inputs", round)
+						}
 					}
 				}
-			}
-		})
-	}
-})
+			})
+		}
+	})
 }
 
-
-
-
 func TestNothingOfAStepStaysInReusedDirectories(t *testing.T) {
-inEachMode(t, func(t *testing.T, m mode) {
-	r := m.newRig(t, 1<<30)
-	const look = `find . -printf '%p %y %m %Ts\n' | sort >/tmp/seen; lsattr -d . a a/b >>/tmp/seen 2>&1 || true; mv /tmp/seen a/b/out`
-	for _, inputs := range [][]content.Mount{r.mounts(files{"in/x": "x"}), {r.mount("a", overlaid(numbered("d", 20, 5)))}} {
-		want := r.output(shell(look, "a/b/out"), inputs...)
-		for i := range 12 {
-			mess := []string{"chmod 700 . a/b", "chattr +d . a a/b || true", "mkdir -p x/y; ln -s /tmp x/y/z", "touch . a a/left"}[i%4]
-			r.output(shell(mess+"; : >a/b/out", "a/b/out"), inputs...)
-		}
-		for range 10 {
-			if got := r.output(shell(look, "a/b/out"), inputs...); got != want {
-				t.Fatalf("saw\n%swant\n%s", r.bytes(got.Ref), r.bytes(want.Ref))
+	inEachMode(t, func(t *testing.T, m mode) {
+		r := m.newRig(t, 1<<30)
+		const look = `find . -printf '%p %y %m %Ts\n' | sort >/tmp/seen; lsattr -d . a a/b >>/tmp/seen 2>&1 || true; mv /tmp/seen a/b/out`
+		for _, inputs := range [][]content.Mount{r.mounts(files{"in/x": "x"}), {r.mount("a", overlaid(numbered("d", 20, 5)))}} {
+			want := r.output(shell(look, "a/b/out"), inputs...)
+			for i := range 12 {
+				mess := []string{"chmod 700 . a/b", "chattr +d . a a/b || true", "mkdir -p x/y; ln -s /tmp x/y/z", "touch . a a/left"}[i%4]
+				r.output(shell(mess+"; : >a/b/out", "a/b/out"), inputs...)
+			}
+			for range 10 {
+				if got := r.output(shell(look, "a/b/out"), inputs...); got != want {
+					t.Fatalf("saw\n%swant\n%s", r.bytes(got.Ref), r.bytes(want.Ref))
+				}
 			}
 		}
-	}
-})
+	})
 }
 
 func TestADeletedCopyOfAnInputIsGone(t *testing.T) {
@@ -124,47 +120,47 @@ func TestADeletedCopyOfAnInputIsGone(t *testing.T) {
 }
 
 func TestOddFilesSurviveTwoBuilders(t *testing.T) {
-inEachMode(t, func(t *testing.T, m mode) {
-	tree := files{
-		"empty": "", "hollow": "/", "dangling": "->/no/such", "plain": "same", "tool": "*same", "large": strings.Repeat("x", 5<<20),
-		"\xff\n ,:\\/-*": "odd", strings.Repeat("n", 255): "long", ".git/HEAD": "kept",
-	}
-	first, second := m.newRig(t, 1<<30), m.newRig(t, 1<<30)
-	want := first.expected(tree)
-	if got := first.output(copyInputs, first.mounts(tree)...); got != want {
-		t.Fatal("the first builder changed the tree")
-	}
-	if got := second.output(copyInputs, second.mount(".", tree)); got != want {
-		t.Fatal("the second builder changed the tree")
-	}
-})
+	inEachMode(t, func(t *testing.T, m mode) {
+		tree := files{
+			"empty": "", "hollow": "/", "dangling": "->/no/such", "plain": "same", "tool": "*same", "large": strings.Repeat("x", 5<<20),
+			"\xff\n ,:\\/-*": "odd", strings.Repeat("n", 255): "long", ".git/HEAD": "kept",
+		}
+		first, second := m.newRig(t, 1<<30), m.newRig(t, 1<<30)
+		want := first.expected(tree)
+		if got := first.output(copyInputs, first.mounts(tree)...); got != want {
+			t.Fatal("the first builder changed the tree")
+		}
+		if got := second.output(copyInputs, second.mount(".", tree)); got != want {
+			t.Fatal("the second builder changed the tree")
+		}
+	})
 }
 
 func TestTimesOwnersAndModesAreFixed(t *testing.T) {
-inEachMode(t, func(t *testing.T, m mode) {
-	r := m.newRig(t, 1<<30)
-	made := r.output(shell("echo made >out; chmod 500 out", "out"))
-	inputs := append(r.mounts(files{"a/link": "->b", "a/file": "x"}), r.layered(), content.Mount{Path: "made", Node: made})
-	got := r.output(shell(`find . -printf '%y %m %U:%G %Ts\n' | sort -u >/tmp/seen; mv /tmp/seen o/p/out`, "o/p/out"), inputs...)
-	want := ""
-	for _, kind := range []string{"d 755", "f 644", "f 755", "l 777"} {
-		want += fmt.Sprintf("%s 1000:1000 %d\n", kind, blobs.FixedTime)
-	}
-	if seen := string(r.bytes(got.Ref)); seen != want {
-		t.Errorf("saw\n%swant\n%s", seen, want)
-	}
-})
+	inEachMode(t, func(t *testing.T, m mode) {
+		r := m.newRig(t, 1<<30)
+		made := r.output(shell("echo made >out; chmod 500 out", "out"))
+		inputs := append(r.mounts(files{"a/link": "->b", "a/file": "x"}), r.layered(), content.Mount{Path: "made", Node: made})
+		got := r.output(shell(`find . -printf '%y %m %U:%G %Ts\n' | sort -u >/tmp/seen; mv /tmp/seen o/p/out`, "o/p/out"), inputs...)
+		want := ""
+		for _, kind := range []string{"d 755", "f 644", "f 755", "l 777"} {
+			want += fmt.Sprintf("%s 1000:1000 %d\n", kind, blobs.FixedTime)
+		}
+		if seen := string(r.bytes(got.Ref)); seen != want {
+			t.Errorf("saw\n%swant\n%s", seen, want)
+		}
+	})
 }
 
 func TestAStepCannotSpoilACachedInput(t *testing.T) {
-inEachMode(t, func(t *testing.T, m mode) {
-	r := m.newRig(t, 1<<30)
-	inputs := append(r.mounts(files{"loose": "x"}), r.layered())
-	r.output(shell("for f in loose src/d0/f0; do echo bad >>$f; chmod 0 $f; done; rm -r src/d1; : >out", "out"), inputs...)
-	if want, _ := r.merge(inputs); r.output(copyInputs, inputs...) != want {
-		t.Error("the second step saw the first one's writes")
-	}
-})
+	inEachMode(t, func(t *testing.T, m mode) {
+		r := m.newRig(t, 1<<30)
+		inputs := append(r.mounts(files{"loose": "x"}), r.layered())
+		r.output(shell("for f in loose src/d0/f0; do echo bad >>$f; chmod 0 $f; done; rm -r src/d1; : >out", "out"), inputs...)
+		if want, _ := r.merge(inputs); r.output(copyInputs, inputs...) != want {
+			t.Error("the second step saw the first one's writes")
+		}
+	})
 }
 
 func TestOneBlobAtMorePathsThanAFileCanHaveLinks(t *testing.T) {
@@ -201,21 +197,21 @@ func TestFreshToolsRunAtOnce(t *testing.T) {
 }
 
 func TestEveryMissingFileIsReported(t *testing.T) {
-inEachMode(t, func(t *testing.T, m mode) {
-	r := m.newRig(t, 1<<30)
-	inputs := []content.Mount{r.mount("a", numbered("a", 20, 5)), r.mount("b", numbered("b", 20, 5)), {Path: "c", Node: r.node("c")}, r.layered()}
-	for _, lost := range []string{"a3", "a19", "b7", "c"} {
-		r.store.Delete(content.Sum([]byte(lost)))
-	}
-	_, err := r.try(copyInputs, inputs...)
-	if missing, ok := errors.AsType[*content.MissingError](err); !ok || len(missing.Refs) != 4 {
-		t.Fatalf("got %v", err)
-	}
-	for _, lost := range []string{"a3", "a19", "b7", "c"} {
-		r.store.Put([]byte(lost))
-	}
-	r.output(copyInputs, inputs...)
-})
+	inEachMode(t, func(t *testing.T, m mode) {
+		r := m.newRig(t, 1<<30)
+		inputs := []content.Mount{r.mount("a", numbered("a", 20, 5)), r.mount("b", numbered("b", 20, 5)), {Path: "c", Node: r.node("c")}, r.layered()}
+		for _, lost := range []string{"a3", "a19", "b7", "c"} {
+			r.store.Delete(content.Sum([]byte(lost)))
+		}
+		_, err := r.try(copyInputs, inputs...)
+		if missing, ok := errors.AsType[*content.MissingError](err); !ok || len(missing.Refs) != 4 {
+			t.Fatalf("got %v", err)
+		}
+		for _, lost := range []string{"a3", "a19", "b7", "c"} {
+			r.store.Put([]byte(lost))
+		}
+		r.output(copyInputs, inputs...)
+	})
 }
 
 func TestAnOutputServesTheNextStepWithoutAFetch(t *testing.T) {
@@ -226,47 +222,44 @@ func TestAnOutputServesTheNextStepWithoutAFetch(t *testing.T) {
 }
 
 func TestAPrefetchedTreeStagesANearbyOneWithoutItsFiles(t *testing.T) {
-inEachMode(t, func(t *testing.T, m mode) {
-	r, tree := m.newRig(t, 1<<30), numbered("d", 1100, 50)
-	if err := r.Prefetch(t.Context(), []content.Mount{r.mount("src", tree)}); err != nil {
-		t.Fatal(err)
-	}
-	tree["d3/f150"] = "edited"
-	inputs := r.mount("src", tree)
-	for i := range 1100 {
-		r.store.Delete(content.Sum(fmt.Append(nil, "d", i)))
-	}
-	if got := r.bytes(r.output(shell("cat src/d3/f15[01] >out", "out"), inputs).Ref); string(got) != "editedd151" {
-		t.Errorf("got %q", got)
-	}
-})
+	inEachMode(t, func(t *testing.T, m mode) {
+		r, tree := m.newRig(t, 1<<30), numbered("d", 1100, 50)
+		if err := r.Prefetch(t.Context(), []content.Mount{r.mount("src", tree)}); err != nil {
+			t.Fatal(err)
+		}
+		tree["d3/f150"] = "edited"
+		inputs := r.mount("src", tree)
+		for i := range 1100 {
+			r.store.Delete(content.Sum(fmt.Append(nil, "d", i)))
+		}
+		if got := r.bytes(r.output(shell("cat src/d3/f15[01] >out", "out"), inputs).Ref); string(got) != "editedd151" {
+			t.Errorf("got %q", got)
+		}
+	})
 }
 
-
-
-
 func TestStepsWithSimilarTreesAtOnceEachSeeTheirOwn(t *testing.T) {
-inEachMode(t, func(t *testing.T, m mode) {
-	r := m.newRig(t, 1<<30)
-	var group sync.WaitGroup
-	for seed := range uint64(4) { // they take each other's views
-		random, tree := rand.New(rand.NewPCG(seed, 0)), numbered("d", 60, 6)
-		var tasks []*step.Task
-		var wanted []content.Node
-		for range 15 {
-			edit(random, tree)
-			tasks = append(tasks, r.taskOf(copyAllButBulk, r.mounts(overlaid(maps.Clone(tree)))))
-			wanted = append(wanted, r.expected(tree))
-		}
-		group.Go(func() {
-			for i, task := range tasks {
-				attempt, err := r.Run(t.Context(), task, Hooks{})
-				if attempt.Release(); err != nil || attempt.Outputs[0].Node != wanted[i] {
-					t.Errorf("seed %d, round %d: the step saw another tree than its inputs: %v", seed, i, err)
-				}
+	inEachMode(t, func(t *testing.T, m mode) {
+		r := m.newRig(t, 1<<30)
+		var group sync.WaitGroup
+		for seed := range uint64(4) { // they take each other's views
+			random, tree := rand.New(rand.NewPCG(seed, 0)), numbered("d", 60, 6)
+			var tasks []*step.Task
+			var wanted []content.Node
+			for range 15 {
+				edit(random, tree)
+				tasks = append(tasks, r.taskOf(copyAllButBulk, r.mounts(overlaid(maps.Clone(tree)))))
+				wanted = append(wanted, r.expected(tree))
 			}
-		})
-	}
-	group.Wait()
-})
+			group.Go(func() {
+				for i, task := range tasks {
+					attempt, err := r.Run(t.Context(), task, Hooks{})
+					if attempt.Release(); err != nil || attempt.Outputs[0].Node != wanted[i] {
+						t.Errorf("seed %d, round %d: the step saw another tree than its inputs: %v", seed, i, err)
+					}
+				}
+			})
+		}
+		group.Wait()
+	})
 }

@@ -10,7 +10,6 @@ import (
 	"github.com/quarrylabs/quarry/internal/testkit"
 )
 
-
 func TestASilentlyRefusedReservationSpoilsTheRun(t *testing.T) {
 	r := newRig(t, 1<<30)
 	r.onDisk = true

@@ -160,28 +160,28 @@ func withShell(t *testing.T, tree files) files {
 }
 
 func TestWorkspaceWithItsOwnRootSeesNothingOfTheBuilder(t *testing.T) {
-inEachMode(t, func(t *testing.T, m mode) {
-	tree := withShell(t, files{"r/home/ada/note": "note", "r/tmp/kept/f": "f", "s": "/", "b": "/"})
-	command := inWorkspace(`test ! -e /usr/bin/env; test ! -e /home/ada/absent; test ! -e /tmp/kept; ! (: >/opt/new) 2>/dev/null; : >/dev/null; echo /opt/* >o`)
-	command.Run[0], command.Workspace.Root = "/tools/sh", "r"
-	r := m.newRig(t, 1<<30)
-	attempt, record := r.observed(command, tree)
-	if attempt.Outputs[0].Node != r.expected(files{"b/o": "/opt/bin\n"}) || record.HoldsPath {
-		t.Errorf("the output is wrong, or holds its path: %+v", record)
-	}
-	for _, path := range []string{"r/tools", "r/opt/bin/sh", "r/home/ada/absent"} {
-		if !slices.Contains(record.Looks, observe.Look{Path: path, Sight: observe.Node}) {
-			t.Errorf("no look at %s among %v", path, record.Looks)
+	inEachMode(t, func(t *testing.T, m mode) {
+		tree := withShell(t, files{"r/home/ada/note": "note", "r/tmp/kept/f": "f", "s": "/", "b": "/"})
+		command := inWorkspace(`test ! -e /usr/bin/env; test ! -e /home/ada/absent; test ! -e /tmp/kept; ! (: >/opt/new) 2>/dev/null; : >/dev/null; echo /opt/* >o`)
+		command.Run[0], command.Workspace.Root = "/tools/sh", "r"
+		r := m.newRig(t, 1<<30)
+		attempt, record := r.observed(command, tree)
+		if attempt.Outputs[0].Node != r.expected(files{"b/o": "/opt/bin\n"}) || record.HoldsPath {
+			t.Errorf("the output is wrong, or holds its path: %+v", record)
 		}
-	}
-	command.Run[2] = "test -f /home/ada/note"
-	if _, record := r.observed(command, tree); !record.HoldsPath {
-		t.Error("a file beside a mount, which may name it, does not tie the result to its path")
-	}
-	encoded := r.taskOf(command, nil).Command
-	one, _ := step.Families(encoded, content.Sum([]byte("one")))
-	if other, _ := step.Families(encoded, content.Sum([]byte("other"))); one != other {
-		t.Error("its family depends on the image")
-	}
-})
+		for _, path := range []string{"r/tools", "r/opt/bin/sh", "r/home/ada/absent"} {
+			if !slices.Contains(record.Looks, observe.Look{Path: path, Sight: observe.Node}) {
+				t.Errorf("no look at %s among %v", path, record.Looks)
+			}
+		}
+		command.Run[2] = "test -f /home/ada/note"
+		if _, record := r.observed(command, tree); !record.HoldsPath {
+			t.Error("a file beside a mount, which may name it, does not tie the result to its path")
+		}
+		encoded := r.taskOf(command, nil).Command
+		one, _ := step.Families(encoded, content.Sum([]byte("one")))
+		if other, _ := step.Families(encoded, content.Sum([]byte("other"))); one != other {
+			t.Error("its family depends on the image")
+		}
+	})
 }

@@ -1,29 +1,44 @@
 package staging
 
 import (
+	"cmp"
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/quarrylabs/quarry/internal/builder/trees"
+	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/sandbox"
 )
 
-// CoversAnInput reports whether a run under an overlay has changed, removed or linked an input other than a directory.
-func (st *Stage) CoversAnInput() bool { return covers(st.Upper, st.Lower) }
+// Covered returns the inputs that a run under an overlay has changed, removed or linked, with the directories above them.
+func (st *Stage) Covered() *trees.Tree { return covered(st.Upper, st.Lower) }
 
-func covers(upper string, lower *trees.Tree) bool {
+func covered(upper string, lower *trees.Tree) *trees.Tree {
 	if lower.Files == 0 {
-		return false
+		return trees.Empty
 	}
 	written, err := os.ReadDir(upper)
-	return err != nil || sandbox.IsOpaque(upper) || slices.ContainsFunc(written, func(entry fs.DirEntry) bool {
-		_, below, isInput := lower.Child(entry.Name())
-		return isInput && (below == nil || !entry.IsDir() || covers(upper+"/"+entry.Name(), below))
-	})
+	if err != nil || sandbox.IsOpaque(upper) {
+		return lower
+	}
+	var entries []content.Entry
+	subtrees := map[content.Ref]*trees.Tree{}
+	for _, entry := range written {
+		node, below, isInput := lower.Child(entry.Name())
+		if below != nil && entry.IsDir() {
+			below = covered(upper+"/"+entry.Name(), below)
+			node = below.Node()
+		}
+		if isInput && (below == nil || below.Files > 0) {
+			entries, subtrees[node.Ref] = append(entries, content.Entry{Name: entry.Name(), Node: node}), cmp.Or(below, subtrees[node.Ref])
+		}
+	}
+	// A part of a tree is within the limits.
+	tree, _ := trees.Assemble(content.NewDirectory(entries), func(ref content.Ref) (*trees.Tree, error) { return subtrees[ref], nil })
+	return tree
 }
 
 // HasHardLinks reports whether a run has left a file with several names.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/quarrylabs/quarry/internal/builder/trees"
 	"github.com/quarrylabs/quarry/internal/sandbox"
+	"github.com/quarrylabs/quarry/internal/step"
 )
 
 // entryBytes is about what a tmpfs spends on an entry beside its bytes: the inode, and the rest of its last page.
@@ -19,9 +20,10 @@ func room(tree *trees.Tree) int64 { return tree.Bytes + tree.Weight*entryBytes }
 // A shelf stands in for the FUSE server on a builder that has none. It keeps copies of trees in a private tmpfs, which
 // steps see only from below an overlay, and so never change. A tree that is absent is made of the nearest idle copy.
 type shelf struct {
-	prefix string // of the copies' paths, none of which serves twice
-	budget int64
-	write  func(ctx context.Context, want, old copied) error
+	prefix  string // of the copies' paths, none of which serves twice
+	budget  int64  // which one tree alone may pass
+	largest int64
+	write   func(ctx context.Context, want, old copied) error
 
 	mu     sync.Mutex
 	copies []*shelved // least recently used first
@@ -37,6 +39,10 @@ type shelved struct {
 
 // open returns the directory of a copy of tree. It waits while the budget is in use.
 func (s *shelf) open(ctx context.Context, tree *trees.Tree) (dir string, release func(), err error) {
+	if room(tree) > s.largest {
+		return "", nil, step.Fail(step.LimitExceeded, "a builder without /dev/fuse holds a step's image or workspace in memory, "+
+			"and this one takes %d MiB, which is more than step_memory_bytes", room(tree)>>20)
+	}
 	for {
 		s.mu.Lock()
 		c, spare, found := s.choose(tree)

@@ -19,7 +19,6 @@ import (
 	"github.com/quarrylabs/quarry/internal/builder/views"
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/sandbox"
-	"github.com/quarrylabs/quarry/internal/step"
 )
 
 // These bound the inputs that are copied. Changing either changes what steps see: see step.Behaviour.
@@ -48,9 +47,9 @@ type Request struct {
 	Root *trees.Tree // nil, which needs a builder without FUSE, is the machine's own system
 	Host views.Host  // has those of Root's files that the cache does not
 
-	Overlay bool // even small inputs lie below one, so that Upper holds only Parents and what the step writes
-	Copies  bool // even large ones are copied; this overrules Overlay
-	OnDisk  bool // Upper is not in memory
+	Overlay bool        // even small inputs lie below one, so that Upper holds only Parents and what the step writes
+	Raised  *trees.Tree // if set, the part of the inputs below an overlay that is copied to Upper too
+	OnDisk  bool        // Upper is not in memory
 }
 
 // New returns a Stager.
@@ -58,8 +57,9 @@ func New(config Config) *Stager {
 	s := &Stager{Config: config}
 	if config.Views == nil {
 		write := func(ctx context.Context, want, old copied) error { return s.copy(ctx, want, old, -1, -1, nil) }
-		s.inputs = &shelf{prefix: config.Sandbox.Shelf() + "/inputs-", budget: s.mostInMemory(), write: write}
-		s.roots = &shelf{prefix: config.Sandbox.Shelf() + "/root-", budget: s.mostInMemory(), write: write}
+		dir, largest := config.Sandbox.Shelf(), config.Sandbox.Limits().MemoryBytes
+		s.inputs = &shelf{prefix: dir + "/inputs-", budget: s.mostInMemory(), largest: largest, write: write}
+		s.roots = &shelf{prefix: dir + "/root-", budget: s.mostInMemory(), largest: largest, write: write}
 	}
 	return s
 }
@@ -93,27 +93,22 @@ func (s *Stager) Stage(ctx context.Context, r Request) (*Stage, error) {
 }
 
 func (s *Stager) fill(st *Stage, r Request) (err error) {
-	small := r.Inputs.Weight <= maxCopiedEntries && r.Inputs.Bytes <= maxCopiedBytes
-	huge := !small && room(r.Inputs) > s.mostInMemory()
-	copies := r.Inputs
 	if r.Root != nil {
-		if s.Views == nil && room(r.Root) > s.Sandbox.Limits().MemoryBytes {
-			return step.Fail(step.LimitExceeded, "a builder without /dev/fuse holds a step's image in memory, and this one "+
-				"takes %d MiB, which is more than step_memory_bytes", room(r.Root)>>20)
-		}
 		serve := func() (*views.View, error) { return s.Views.Root(st.ctx, r.Root, r.Host) }
 		if st.root, err = st.show(r.Root, s.roots, serve); err != nil {
 			return err
 		}
 	}
-	if !r.Copies && r.Inputs.Weight > 0 && (r.Overlay || !small) && (s.Views != nil || !huge) {
+	copies := r.Inputs
+	large := r.Inputs.Weight > maxCopiedEntries || r.Inputs.Bytes > maxCopiedBytes
+	if r.Overlay && r.Inputs.Weight > 0 || large && (s.Views != nil || room(r.Inputs) <= s.mostInMemory()) {
 		serve := func() (*views.View, error) { return s.Views.Inputs(st.ctx, r.Inputs, r.Command) }
 		if st.lower, err = st.show(r.Inputs, s.inputs, serve); err != nil {
 			return err
 		}
-		st.Lower, copies, huge = r.Inputs, trees.Empty, false
+		st.Lower, copies = r.Inputs, cmp.Or(r.Raised, trees.Empty)
 	}
-	if st.Space, err = s.Sandbox.NewSpace(r.OnDisk || huge); err != nil {
+	if st.Space, err = s.Sandbox.NewSpace(r.OnDisk || large && room(copies) > s.mostInMemory()); err != nil {
 		return err
 	}
 	st.Upper = st.Space.Upper()
