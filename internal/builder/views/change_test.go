@@ -3,6 +3,7 @@ package views
 import (
 	"fmt"
 	"maps"
+	"slices"
 	"strings"
 	"testing"
 
@@ -61,6 +62,20 @@ func TestAViewShowsItsTreeWhateverItShowedBefore(t *testing.T) {
 			},
 			"look at some": func(t *rapid.T) { check(t, rapid.SliceOfN(paths, 1, 6).Draw(t, "paths")) },
 			"look at all":  func(t *rapid.T) { check(t, every) },
+			"list": func(t *rapid.T) { // which caches no miss
+				check(t, slices.DeleteFunc(slices.Clone(every), func(path string) bool {
+					return len(held) == 0 || held[0].tree.Find(path).Kind != content.KindDirectory
+				}))
+			},
+			"pin others": func(t *rapid.T) {
+				var pins []string
+				for _, v := range held {
+					for _, path := range rapid.SliceOfN(rapid.SampledFrom(every[1:13]), 0, 6).Draw(t, "pinned") {
+						pins = append(pins, v.Name()+"/"+path)
+					}
+				}
+				must(t, f.looker.Call("Looker.Pin", pins, new(string)))
+			},
 			"the kernel forgets": func(t *rapid.T) {
 				if len(held) == 0 {
 					t.Skip()
@@ -105,5 +120,33 @@ func TestALongListingChanges(t *testing.T) {
 			t.Fatalf("round %d: another listing, %v", round, err)
 		}
 		v.Release()
+	}
+}
+
+// Each history is rare among the random ones.
+func TestChangesThatTheKernelCouldMiss(t *testing.T) {
+	f := mount(t, nil)
+	show := func(all files, looks ...string) (name string) {
+		for i := range 40 {
+			all[fmt.Sprint("same/", i)] = "same"
+		}
+		v := f.inputs(all)
+		defer v.Release()
+		for _, path := range looks {
+			f.expect(v, path)
+		}
+		return v.Name()
+	}
+	name := show(files{"empty": "/"}, "empty")
+	show(files{"empty/new": "text"}, "empty")
+
+	show(files{"d/a": "1"}, "d/a")
+	must(t, f.looker.Call("Looker.Pin", []string{name + "/d"}, new(string)))
+	show(files{"d": "a file"}, "d")
+	show(files{"d/a": "2"}, "d/a")
+	must(t, f.looker.Call("Looker.Pin", []string{}, new(string))) // the kernel forgets the first d
+	f.shell("true")
+	if show(files{"d/a": "3"}, "d/a") != name {
+		t.Error("the view was not reused")
 	}
 }

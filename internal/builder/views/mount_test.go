@@ -71,6 +71,21 @@ func (l Looker) Look(path string, answer *string) error {
 	return err
 }
 
+var pinned []int
+
+// Pin keeps the kernel from forgetting what is at some paths, as an overlay does that is slow to go. It ends earlier pins.
+func (l Looker) Pin(paths []string, _ *string) error {
+	for ; len(pinned) > 0; pinned = pinned[1:] {
+		_ = unix.Close(pinned[0])
+	}
+	for _, path := range paths {
+		if fd, err := unix.Open(string(l)+path, unix.O_PATH|unix.O_NOFOLLOW|unix.O_CLOEXEC, 0); err == nil {
+			pinned = append(pinned, fd)
+		}
+	}
+	return nil
+}
+
 // Shell runs a script in the mount.
 func (l Looker) Shell(script string, answer *string) error {
 	output, err := exec.Command("sh", "-c", `cd "$0" && `+script, string(l)).CombinedOutput()
@@ -109,6 +124,7 @@ type fixture struct {
 	store  *contenttest.Store
 	packs  string
 	looker *rpc.Client
+	helper *os.Process
 }
 
 func must(t interface {
@@ -157,7 +173,7 @@ func mount(t *testing.T, wrap func(content.Store) content.Store) *fixture {
 	}
 	fds, err := unix.ParseUnixRights(&messages[0])
 	must(t, err)
-	f.looker = rpc.NewClient(os.NewFile(uintptr(pair[0]), "socket"))
+	f.helper, f.looker = helper.Process, rpc.NewClient(os.NewFile(uintptr(pair[0]), "socket"))
 	t.Cleanup(func() { _ = f.looker.Close() })
 	f.Server, err = Serve(os.NewFile(uintptr(fds[0]), "fuse"), cache, Owner{}, Owner{})
 	must(t, err)

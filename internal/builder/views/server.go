@@ -12,6 +12,7 @@
 package views
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
 	"os"
@@ -33,6 +34,7 @@ type Owner struct{ UID, GID uint32 }
 // A Server is safe for concurrent use. It ends with its mount.
 type Server struct {
 	cache        *blobs.Cache
+	device       *os.File
 	kernel       *fuse.Server
 	step, system Owner
 	fetched      *memo.Table[struct{}] // directories whose files were all in the cache at some time
@@ -50,13 +52,12 @@ type Server struct {
 
 // Serve takes over the connection of a FUSE mount that is read-only and has default_permissions.
 func Serve(device *os.File, cache *blobs.Cache, step, system Owner) (*Server, error) {
-	defer device.Close()
-	fd, err := unix.FcntlInt(device.Fd(), unix.F_DUPFD_CLOEXEC, 3)
+	fd, err := unix.FcntlInt(device.Fd(), unix.F_DUPFD_CLOEXEC, 3) // for the library, which closes it
 	if err != nil {
-		return nil, err
+		return nil, errors.Join(err, device.Close())
 	}
 	s := &Server{
-		cache: cache, step: step, system: system,
+		cache: cache, device: device, step: step, system: system,
 		fetched: memo.New(maxFetchedDirectories, func(struct{}) int64 { return 1 }),
 		habits:  memo.New(maxHabitPaths, func(paths []string) int64 { return int64(len(paths)) + 1 }),
 		inodes:  map[uint64]*inode{}, files: map[identity]*inode{}, lastID: fuse.FUSE_ROOT_ID,
@@ -74,8 +75,26 @@ func Serve(device *os.File, cache *blobs.Cache, step, system Owner) (*Server, er
 		PanicHandler: func(cause any) fuse.Status { panic(cause) },
 	})
 	if err != nil {
-		return nil, fmt.Errorf("serve files: %w", err)
+		return nil, errors.Join(fmt.Errorf("serve files: %w", err), device.Close())
 	}
-	go s.kernel.Serve()
+	go func() {
+		s.kernel.Serve()
+		_ = device.Close()
+	}()
 	return s, nil
+}
+
+// ErrDisconnected reports that the connection has ended, after which the kernel fails requests by itself.
+var ErrDisconnected = errors.New("the builder's file system has lost its connection to the kernel")
+
+// connected asks the kernel, since a step can end before the server has heard of that.
+func (s *Server) connected() (ok bool) {
+	if raw, err := s.device.SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) {
+			poll := []unix.PollFd{{Fd: int32(fd), Events: unix.POLLOUT}} // always ready, so never interrupted
+			_, err := unix.Poll(poll, 0)
+			ok = err == nil && poll[0].Revents&unix.POLLERR == 0
+		})
+	}
+	return ok
 }

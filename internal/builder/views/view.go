@@ -137,11 +137,14 @@ func (v *View) Stalled() bool {
 	return v.server.awaitsFetch(v.top)
 }
 
-// Done is closed when Err becomes an error.
+// Done is closed when the run is known to be void. Err has the last word.
 func (v *View) Done() <-chan struct{} { return v.void }
 
 // Err returns why a read failed that the run may have made. The run is then void, whatever it made of that.
 func (v *View) Err() error {
+	if !v.server.connected() {
+		v.fail(ErrDisconnected)
+	}
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	return v.err
