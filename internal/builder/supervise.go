@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -15,6 +16,7 @@ import (
 	"github.com/quarrylabs/quarry/internal/builder/execute"
 	"github.com/quarrylabs/quarry/internal/builder/health"
 	"github.com/quarrylabs/quarry/internal/builder/shortage"
+	"github.com/quarrylabs/quarry/internal/builder/views"
 	"github.com/quarrylabs/quarry/internal/sandbox"
 )
 
@@ -33,6 +35,11 @@ const (
 )
 
 var errStuck = errors.New("the builder's disk or sandbox does not answer")
+
+// incurable are the faults that only a new runner mends.
+var incurable = []error{
+	blobs.ErrDamaged, views.ErrDisconnected, sandbox.ErrGone, shortage.ErrDiskFull, syscall.ENOSPC, syscall.EIO,
+}
 
 // A runner is an executor in a directory of its own. A builder has one cure for
 // every sickness: it drops the runner, with its cache and sandbox, and opens another.
@@ -144,8 +151,7 @@ func (r *runner) close() {
 // suspect takes the builder's own fault in a step. One alone does not make it
 // sick, or one odd step could empty the cache of each builder in turn.
 func (r *runner) suspect(err error) {
-	certain := errors.Is(err, blobs.ErrDamaged) || errors.Is(err, sandbox.ErrGone) || errors.Is(err, shortage.ErrDiskFull) ||
-		errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EIO)
+	certain := slices.ContainsFunc(incurable, func(kind error) bool { return errors.Is(err, kind) })
 	if r.faults.Add(1) >= maxFaults || certain {
 		signal(r.sick, err)
 	} else {

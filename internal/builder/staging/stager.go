@@ -76,7 +76,7 @@ type Stage struct {
 	lower, root sandbox.Dir
 	views       []*views.View
 	releases    []func()
-	abort       context.CancelFunc
+	abort       context.CancelCauseFunc
 	ctx         context.Context
 }
 
@@ -84,7 +84,7 @@ type Stage struct {
 // ctx must last until the step has ended.
 func (s *Stager) Stage(ctx context.Context, r Request) (*Stage, error) {
 	st := &Stage{Lower: trees.Empty}
-	st.ctx, st.abort = context.WithCancel(ctx)
+	st.ctx, st.abort = context.WithCancelCause(ctx)
 	if err := s.fill(st, r); err != nil {
 		st.Release()
 		return nil, err
@@ -171,7 +171,7 @@ func (st *Stage) Run(box *sandbox.Sandbox, spec sandbox.Spec) (sandbox.Exit, err
 		go func() {
 			select {
 			case <-view.Done():
-				st.abort()
+				st.abort(view.Err())
 			case <-ended:
 			}
 		}()
@@ -179,14 +179,16 @@ func (st *Stage) Run(box *sandbox.Sandbox, spec sandbox.Spec) (sandbox.Exit, err
 	exit, err := box.Run(st.ctx, spec)
 	close(ended)
 	for _, view := range st.views {
-		err = cmp.Or(view.Err(), err)
+		if view.Err() != nil {
+			return sandbox.Exit{}, cmp.Or(context.Cause(st.ctx), view.Err())
+		}
 	}
 	return exit, err
 }
 
 // Release removes what the step wrote, and frees the views.
 func (st *Stage) Release() {
-	st.abort()
+	st.abort(nil)
 	if st.Space != nil {
 		st.Space.Release()
 	}
