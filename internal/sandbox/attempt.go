@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"io"
 	"math"
 	"os"
 	"slices"
@@ -12,107 +11,114 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/quarrylabs/quarry/internal/sandbox/intruders"
 )
 
-// serve runs one step and answers the builder. It closes both descriptors.
-func (s *supervisor) serve(socket *os.File, output int) {
-	defer release(socket)
-	answer := func(r reply) { _ = r.send(socket) } // the builder may be gone
+// An order is a request with the step's output.
+type order struct {
+	request
+	output *os.File
+}
 
-	r, err := readRequest(socket)
-	var c *cell
-	var filter stepFilter
-	var pauses int
+// serve makes a cell, and runs steps in it until it is spent or the builder has done with it.
+func (s *supervisor) serve(socket *os.File) {
+	builder, err := openChannel(socket)
+	if err != nil {
+		return
+	}
+	defer release(builder)
+	c, err := newCell(s.settings)
 	if err == nil {
-		filter, pauses = s.filterFor(r), s.pauses.count()
-		var step *plan
-		var mount systemCall
-		step, mount, err = planStep(r, filter)
-		defer step.pins.Unpin()
-		if err == nil {
-			c, err = s.start(step, mount, lastingID(r), r.nice == 0, output)
+		defer c.destroy()
+		err = c.introduce(builder)
+	}
+	if err != nil {
+		_ = builder.send(reply{Fault: newFault(err, true)}) // it may be gone
+		return
+	}
+	orders := make(chan *order, 1) // the builder sends one at a time
+	go func() {
+		defer close(orders)
+		for {
+			o := new(order)
+			files, err := builder.receive(&o.request)
+			if err != nil {
+				return
+			}
+			o.output = files[0]
+			orders <- o
+		}
+	}()
+	for o := range orders {
+		if !s.attempt(c, o, orders, builder) || builder.send(reply{}) != nil {
+			return
 		}
 	}
-	closeDescriptors(output)
-	if errors.As(err, new(unplaceable)) {
-		answer(reply{Exit: Exit{Ending: NotStarted, Reason: err.Error()}})
-		return
-	} else if err != nil {
-		answer(reply{Fault: newFault(err, true)})
-		return
-	}
+}
 
-	var seen *observation
-	found, done := takeCensus(c.pid), make(chan struct{})
-	awaitReport := func() {
-		c.awaitReport(found.endBeforeSweep)
-		close(done)
+func (c *cell) introduce(builder *channel) error {
+	namespace, err := os.Open(c.proc("ns/pid"))
+	if err != nil {
+		c.destroy()
+		return cmp.Or(c.failure(), err)
 	}
-	if filter.listens {
-		seen = s.observe(c, r, awaitReport, func() { close(done) })
-	} else {
-		go awaitReport()
+	defer release(namespace)
+	return builder.send(reply{Namespace: namespaceOf(c.pid, "pid")}, c.files, c.pidfd, namespace)
+}
+
+// attempt runs one step, answers the builder, and reports whether the cell is as new again.
+// The closing of stopped kills the step.
+func (s *supervisor) attempt(c *cell, o *order, stopped <-chan *order, builder *channel) (reusable bool) {
+	r := &o.request
+	filter, pauses, dog := s.filterFor(r), s.pauses.count(), newWatchdog(s.Limits, &s.machine, c, r)
+	step, t, err := s.planTurn(c, r, filter)
+	defer step.pins.Unpin()
+	defer func() {
+		if !reusable {
+			c.destroy() // before the pins go
+		}
+	}()
+	if err == nil {
+		if err = c.cue(t, o.output); err != nil {
+			c.destroy()
+			err = cmp.Or(c.failure(), err)
+		}
 	}
-	verdict, decided := s.watch(c, done, socket, r)
+	if release(o.output); errors.As(err, new(unplaceable)) {
+		_ = builder.send(reply{Exit: Exit{Ending: NotStarted, Reason: err.Error()}})
+		return false
+	} else if err != nil {
+		_ = builder.send(reply{Fault: newFault(err, true)})
+		return false
+	}
+	c.root = r.Root
+
+	found, seen, done := takeCensus(c.pid, !s.Guarded), s.observe(c, r), make(chan struct{})
+	go func() {
+		defer close(done)
+		seen.lost(c.await(found.endBeforeSweep, seen.trace))
+	}()
+	verdict, decided := c.watch(dog, done, stopped)
 	found.end()
 	if decided || !c.turn.reaped {
 		c.destroy()
-		if !decided {
-			verdict = c.outcome(r.argv[0], s.limits)
-		}
-		answer(seen.complete(verdict, s.limits))
-		return
+		<-done
 	}
-	verdict = c.outcome(r.argv[0], s.limits)
-	if verdict.Ended = intruders.Now(); verdict.Exit.Ending == Exited {
-		verdict.Exit.Unheld = !filter.listens
+	if !decided {
+		verdict = c.outcome(r, dog)
+	}
+	if exit := &verdict.Exit; exit.Ending == Exited && c.pid > 0 {
+		exit.Unheld = r.onDisk() && !filter.listens
 		if c.wasStopped() {
-			verdict.Exit.Intruder = unix.SIGSTOP // whoever paused the builder's processes took the step's along
+			exit.Intruder = unix.SIGSTOP // whoever paused the builder's processes took the step's along
 		}
-		verdict.Exit.Paused = found.debugged || s.pauses.count() != pauses
-		verdict.Exit.Suspect = found.suspect
+		exit.Paused, exit.Suspect = found.debugged || s.pauses.count() != pauses, found.suspect
 	}
-	answer(seen.complete(verdict, s.limits))
-	if c.awaitTidy() && verdict.Exit.Ending == Exited && c.turn.leftovers == 0 {
-		s.idle.add(c)
-	} else {
-		c.destroy()
-	}
-}
-
-// lastingID names the directory that should stay mounted, or is zero. A mount keeps its inode from being reused.
-func lastingID(r *request) fileID {
-	if !r.lasting {
-		return fileID{}
-	}
-	return identify([]string{r.upper})[0]
-}
-
-// start hands a step to an idle cell, or else to a new one.
-func (s *supervisor) start(step *plan, mount systemCall, lasting fileID, urgent bool, output int) (*cell, error) {
-	for c := s.idle.take(lasting, urgent); c != nil; c = s.idle.take(lasting, urgent) {
-		if c.cue(step, mount, lasting, output) == nil {
-			return c, nil
-		}
-		c.destroy()
-	}
-	c, err := newCell(s.limits)
-	if err != nil {
-		return nil, err
-	}
-	if err := c.cue(step, mount, lasting, output); err != nil {
-		c.destroy()
-		return nil, cmp.Or(c.failure(), err)
-	}
-	return c, nil
+	return builder.send(seen.complete(verdict, s.Limits)) == nil && c.pid > 0 && c.await(nil, nil) == nil &&
+		verdict.Exit.Ending == Exited && c.turn.leftovers == 0 && !c.usedLoopback()
 }
 
 // watch waits for init's outcome. If the builder or a limit ends the step first, it returns that verdict.
-func (s *supervisor) watch(c *cell, done <-chan struct{}, socket io.Reader, r *request) (verdict reply, decided bool) {
-	stopped := whenReadable(socket)
-	dog := newWatchdog(s.limits, &s.machine, c.pid, r)
+func (c *cell) watch(dog *watchdog, done <-chan struct{}, stopped <-chan *order) (verdict reply, decided bool) {
 	timer := time.NewTimer(watchInterval)
 	defer timer.Stop()
 	for {
@@ -123,22 +129,12 @@ func (s *supervisor) watch(c *cell, done <-chan struct{}, socket io.Reader, r *r
 			return reply{Stopped: true}, true
 		case <-timer.C:
 			_ = unix.Kill(c.pid, unix.SIGCONT) // a stopped init would never report
-			if reason := dog.inspect(); reason != "" {
-				return reply{Exit: Exit{Ending: LimitPassed, Reason: reason}}, true
+			if exit, met := dog.inspect(); met {
+				return reply{Exit: exit}, true
 			}
 			timer.Reset(untilNextRound())
 		}
 	}
-}
-
-// whenReadable returns a channel that is closed at r's next byte, or its end.
-func whenReadable(r io.Reader) <-chan struct{} {
-	readable := make(chan struct{})
-	go func() {
-		_, _ = r.Read(make([]byte, 1))
-		close(readable)
-	}()
-	return readable
 }
 
 // failure returns the error of the call at which p's script stopped, if any.
@@ -156,7 +152,7 @@ func (p *process) refused() bool {
 }
 
 // outcome reads what init and the main process left in memory.
-func (c *cell) outcome(program string, limits Limits) reply {
+func (c *cell) outcome(r *request, dog *watchdog) reply {
 	t := &c.turn
 	if t.main.refused() {
 		return reply{Exit: Exit{Ending: NotStarted, Reason: t.main.failure().Error()}}
@@ -164,27 +160,29 @@ func (c *cell) outcome(program string, limits Limits) reply {
 	if err := cmp.Or(c.failure(), t.main.failure()); err != nil {
 		return reply{Fault: newFault(err, true)}
 	}
-	written := max(t.blocks*512, c.newlyWritten())
-	switch status, errno := t.status, t.main.errno; {
-	case t.mountErrno != 0:
-		return reply{Fault: newFault(fmt.Errorf("%s: %w", t.mount.purpose, t.mountErrno), t.mountErrno != unix.ENOSPC)}
+	switch errno := t.main.errno; {
+	case t.errno != 0:
+		return reply{Fault: newFault(fmt.Errorf("%s: %w", t.before[t.made].purpose, t.errno), t.errno != unix.ENOSPC)}
 	case t.cloneErrno != 0:
 		return reply{Fault: newFault(fmt.Errorf("start a process: %w", t.cloneErrno), false)}
 	case !t.reaped:
 		return reply{Fault: &fault{Message: "the step's init was killed"}}
-	case errno == unix.ENOMEM || errno == unix.EAGAIN || errno == unix.ENFILE || errno == unix.EIO:
-		return reply{Fault: newFault(fmt.Errorf("load %q: %w", program, errno), false)}
+	case slices.Contains([]unix.Errno{unix.ENOMEM, unix.EAGAIN, unix.ENFILE, unix.EIO, unix.ENOTCONN}, errno):
+		return reply{Fault: newFault(fmt.Errorf("load %q: %w", r.Argv[0], errno), false)}
 	case errno != 0:
-		return reply{Exit: Exit{Ending: NotStarted, Reason: strconv.Quote(program) + ": " + errno.Error()}}
-	case limits.tmpUse(&c.tmp.space) >= limits.MemoryBytes:
-		return reply{Exit: Exit{Ending: LimitPassed, Reason: limits.memory()}}
-	case t.leftovers >= limits.Processes:
-		return reply{Exit: Exit{Ending: LimitPassed, Reason: limits.processes()}}
-	case status.Signaled():
-		return reply{Exit: Exit{Ending: Signalled, Signal: status.Signal(), Written: written}}
-	default:
-		return reply{Exit: Exit{Ending: Exited, Code: status.ExitStatus(), Written: written, Forks: t.forks()}}
+		return reply{Exit: Exit{Ending: NotStarted, Reason: strconv.Quote(r.Argv[0]) + ": " + errno.Error()}}
 	}
+	if exit, met := dog.conclude(&c.tmp.space, t.leftovers); met { // it never sees a quick step
+		return reply{Exit: exit}
+	}
+	exit := Exit{Ending: Exited, Code: t.status.ExitStatus(), Forks: t.forks()}
+	if t.status.Signaled() {
+		exit = Exit{Ending: Signalled, Signal: t.status.Signal()}
+	}
+	if r.onDisk() {
+		exit.Written = max(t.blocks*512, c.written()-dog.written)
+	}
+	return reply{Exit: exit}
 }
 
 // forks is the last process id, less those of init and main. It is unbounded if init could not read that.

@@ -1,8 +1,6 @@
 package sandbox
 
 import (
-	"errors"
-	"os"
 	"os/exec"
 	"slices"
 	"sync/atomic"
@@ -58,17 +56,17 @@ func BenchmarkThroughput(b *testing.B) {
 
 // trivialStep returns a function that runs true, cleans up, and says how long Run took.
 func trivialStep(f fixture, layered bool) func() time.Duration {
-	spec := f.spec("true")
+	var lower Dir
 	if layered {
-		spec.Layers = []string{f.layer(map[string]string{"in": "x"})}
+		lower = f.layer(map[string]string{"in": "x"})
 	}
 	return func() time.Duration {
+		space, err := f.NewSpace(false)
+		must(f.t, err)
+		defer space.Release()
 		began := time.Now()
-		exit, err := f.Run(f.t.Context(), spec)
+		exit, err := f.Run(f.t.Context(), Spec{Space: space, Lower: lower, Argv: []string{"true"}, Env: testEnv})
 		took := time.Since(began)
-		if layered {
-			err = errors.Join(err, RemoveAll(spec.Work+"/work"), os.Remove(spec.Upper), os.Mkdir(spec.Upper, 0o755))
-		}
 		if err != nil || !exit.Success() {
 			f.t.Error(exit, err)
 		}
@@ -104,6 +102,7 @@ func BenchmarkObserving(b *testing.B) {
 							b.Error(exit, err)
 						}
 						spent[way].Add(int64(time.Since(began)))
+						spec.Space.Release()
 					}
 				}
 			})

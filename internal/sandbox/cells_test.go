@@ -2,10 +2,10 @@ package sandbox
 
 import (
 	"fmt"
+	"net"
 	"os"
 	"strings"
 	"testing"
-	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -33,6 +33,17 @@ var marks = map[string]func(){
 		pair, _ := unix.Socketpair(unix.AF_UNIX, unix.SOCK_DGRAM, 0)
 		_ = unix.Sendmsg(pair[0], []byte{0}, unix.UnixRights(fd, pair[0], pair[1]), nil, 0)
 	},
+	"port": func() { // the side that closes first keeps it for a minute
+		listener, _ := net.Listen("tcp", "127.0.0.1:8080")
+		_, _ = net.Dial("tcp", "127.0.0.1:8080")
+		served, _ := listener.Accept()
+		release(served)
+	},
+	"terminal": func() {
+		_, _ = unix.Open("/dev/ptmx", unix.O_RDWR, 0)
+		_ = os.Chmod("/dev/pts/ptmx", 0)
+	},
+	"inputs": func() { _, _ = os.WriteFile("/build/left", nil, 0), os.Chmod("/build", 0o500) },
 	"process": func() {
 		_, _ = os.StartProcess("/bin/sleep", []string{"sleep", "1000"}, &os.ProcAttr{Sys: &unix.SysProcAttr{Setsid: true}})
 	},
@@ -61,19 +72,11 @@ func describe(string) {
 	}
 }
 
-// inTurn runs a step, and returns its output once its cell is free for the next.
-func (f fixture) inTurn(spec Spec) (Exit, string) {
-	spec.Mounts = new(Mounts)
-	defer spec.Mounts.Wait()
-	return f.run(spec)
-}
-
 func TestACellKeepsNothingOfAStep(t *testing.T) {
 	f := start(t, Config{})
-	binary, err := os.ReadFile(self(t))
-	must(t, err)
-	tools := f.layer(map[string]string{"test": string(binary)})
-	const look = `echo /proc/[0-9]*; sh -c 'echo $$'; cat /proc/self/oom_score_adj; wc -l </proc/self/mountinfo; exec ./test describe -`
+	tools := f.tools()
+	const look = `echo /proc/[0-9]*; sh -c 'echo $$'; cat /proc/self/oom_score_adj /proc/net/tcp
+		stat -c '%n %a' . * /dev/pts/*; wc -l </proc/self/mountinfo; exec ./test describe -`
 	_, want := f.inTurn(f.shell(look, tools))
 	for name := range marks {
 		if exit, output := f.inTurn(f.shell(`exec ./test mark "`+name+`"`, tools)); !exit.Success() {
@@ -86,7 +89,7 @@ func TestACellKeepsNothingOfAStep(t *testing.T) {
 }
 
 func TestACellServesAgainAndCountsEachStepAlone(t *testing.T) {
-	f := start(t, Config{})
+	f := start(t, Config{}).disk()
 	// An entry of a proc gets its times when it is first looked up.
 	const cell = `stat -c %z /proc/sys; `
 	_, first := f.inTurn(f.shell(cell + "head -c 4000000 /dev/zero >big; exit 1"))
@@ -99,21 +102,6 @@ func TestACellServesAgainAndCountsEachStepAlone(t *testing.T) {
 	}
 }
 
-func TestSpareCellsAreLeftToUrgentSteps(t *testing.T) {
-	var idle idleCells
-	for inode := range uint64(spareCells) {
-		idle.add(&cell{build: fileID{inode: 1 + inode}})
-	}
-	if idle.take(fileID{}, false) != nil || idle.take(fileID{inode: 1}, false) == nil {
-		t.Error("a step that is not urgent may have a spare only if that has its directory mounted")
-	}
-	for range spareCells - 1 {
-		if idle.take(fileID{}, true) == nil {
-			t.Error("an urgent step got no spare")
-		}
-	}
-}
-
 func TestTheStartIsAnnouncedOutsideTheOutput(t *testing.T) {
 	f := start(t, Config{})
 	spec, calls := f.shell("echo first"), 0
@@ -123,38 +111,9 @@ func TestTheStartIsAnnouncedOutsideTheOutput(t *testing.T) {
 	}
 }
 
-func TestALastingDirectoryShowsOnlyToItsOwnSteps(t *testing.T) {
-	f := start(t, Config{})
-	const look = "ls; grep -c ' /build ' /proc/self/mountinfo"
-	expect := func(spec Spec, want string) {
-		t.Helper()
-		if exit, got := f.inTurn(spec); !exit.Success() || got != want+"\n1" {
-			t.Errorf("a step %v and saw %q, want %q and one mount", exit, got, want)
-		}
-	}
-	lasting := func(dir string) Spec {
-		return Spec{Upper: dir, Work: dir, Lasting: true, Argv: []string{"sh", "-c", look}, Env: testEnv}
-	}
-	a, b := f.layer(map[string]string{"a": ""}), f.layer(map[string]string{"b": ""})
-	for range 2 {
-		expect(lasting(a), "a")
-		expect(lasting(b), "b")
-	}
-	must(t, os.RemoveAll(a))
-	must(t, os.Rename(f.layer(map[string]string{"new": ""}), a))
-	expect(lasting(a), "new")
-
-	time.Sleep(reservation) // now others get those cells
-	expect(lasting(f.layer(map[string]string{"c": ""})), "c")
-	expect(f.shell(look, f.layer(map[string]string{"d": ""})), "d")
-	expect(lasting(b), "b")
-}
-
 func TestAStepCannotChangeAFileBehindItsTimes(t *testing.T) {
 	f := start(t, Config{})
-	binary, err := os.ReadFile(self(t))
-	must(t, err)
-	spec := f.spec("./test", "move extents", "file")
-	spec.Upper = f.layer(map[string]string{"test": string(binary)})
+	spec := f.disk().spec("./test", "move extents", "file")
+	spec.Lower = f.tools()
 	f.expect(spec, unix.ENOTTY.Error())
 }

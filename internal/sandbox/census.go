@@ -14,12 +14,10 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/quarrylabs/quarry/internal/sandbox/intruders"
 )
 
-// censusInterval is the least time between two looks.
-const censusInterval = 10 * time.Millisecond
+// The time between two looks is a part of the step's age, so that their number grows only with its logarithm.
+const leastCensusRest, mostCensusRest, censusPart = 10 * time.Millisecond, time.Second, 8
 
 // pidfdRoom holds a token for each pidfd of all steps, so that most descriptors are left for running them.
 var pidfdRoom = sync.OnceValue(func() chan struct{} {
@@ -39,26 +37,38 @@ type census struct {
 	living map[int]int // pidfds, by the supervisor's ids
 	held   []int       // at the last look, by a tracer with no id
 
-	suspect  bool // one was stopped, or died of one of intruders.Ending
+	suspect  bool // one was stopped, or died of one of EndingSignals
 	debugged bool // one was stopped by a tracer from outside the sandbox, at two looks in a row
 }
 
-// takeCensus follows the step under an init.
-func takeCensus(initPID int) *census {
-	c := &census{init: initPID, living: map[int]int{}}
+// takeCensus follows the step under an init. If that is not needed, the census has ended already.
+func takeCensus(initPID int, needed bool) *census {
+	c := &census{init: initPID}
+	if !needed {
+		return c
+	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.timer = time.AfterFunc(censusInterval, func() {
+	c.living = map[int]int{}
+	born := time.Now()
+	c.timer = time.AfterFunc(leastCensusRest, func() {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
 		if began := time.Now(); c.timer != nil {
 			c.noteDeaths()
 			c.look()
-			// A look that had to wait for a processor must not put the next one off for long.
-			c.timer.Reset(max(censusInterval, min(time.Since(began)*restFactor, watchInterval), 4*time.Since(began)))
+			c.timer.Reset(censusRest(time.Since(born), time.Since(began), len(c.held) > 0))
 		}
 	})
 	return c
+}
+
+// censusRest follows a look that took so long. What may be a debugger is looked at again soon.
+func censusRest(age, took time.Duration, held bool) time.Duration {
+	if held {
+		age = 0
+	}
+	return max(leastCensusRest, min(age/censusPart, mostCensusRest), 4*took)
 }
 
 // end may be called again.
@@ -79,6 +89,9 @@ func (c *census) end() {
 // endBeforeSweep also counts the processes that are dying or dead, and not yet reaped. The
 // kernel notes why a process ends before it closes its pipes, so before the step can act on that.
 func (c *census) endBeforeSweep() {
+	if c.living == nil {
+		return
+	}
 	root := "/proc/" + strconv.Itoa(c.init) + "/root" + stepRoot
 	dying := slices.ContainsFunc(processesIn(root), func(inner int) bool {
 		const exitCode = 52 - 3                                                 // among the fields of proc_pid_stat(5) that follow the name
@@ -99,7 +112,7 @@ func (c *census) endBeforeSweep() {
 }
 
 func isEnding(status syscall.WaitStatus) bool {
-	return slices.Contains(intruders.Ending, status.Signal())
+	return slices.Contains(EndingSignals, status.Signal())
 }
 
 // look passes over what cannot be read, which has just ended.

@@ -21,9 +21,8 @@ func withoutPrivileges(t *testing.T) fixture {
 	if !kernelIsAtLeast(6, 15) {
 		t.Skip("a pidfd does not tell how its process ended")
 	}
-	f := start(t, Config{})
-	f.intruders = nil
-	return f
+	onlyIf(t, false)
+	return start(t, Config{})
 }
 
 // waitingVictim ends at SIGURG, which never counts as an intruder.
@@ -32,7 +31,7 @@ const waitingVictim = `perl -e '$0 = "victim"; $SIG{URG} = sub { exit }; warn "r
 // meddled runs a script, and calls meddle with its victim.
 func (f fixture) meddled(script string, meddle func(pid int)) Exit {
 	spec := f.shell(script)
-	spec.Output = &intruder{dir: spec.Upper, signal: syscall.SIGURG, first: meddle}
+	spec.Output = &intruder{dir: spec.Space.Upper(), signal: syscall.SIGURG, first: meddle}
 	exit, err := f.Run(context.Background(), spec)
 	if must(f.t, err); !exit.Success() {
 		f.t.Fatalf("%s %v", script, exit)
@@ -68,7 +67,7 @@ func TestAKillIsSuspectWithoutPrivileges(t *testing.T) {
 		for _, signal := range []syscall.Signal{syscall.SIGKILL, syscall.SIGTERM} {
 			exit := f.meddled(script, func(pid int) {
 				await(func() bool { // until the supervisor has a pidfd of it
-					descriptors, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fdinfo/*", f.current.process.Pid))
+					descriptors, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fdinfo/*", f.supervisor.Pid))
 					return slices.ContainsFunc(descriptors, holding(fmt.Sprintf("\nPid:\t%d\n", pid)))
 				})
 				_ = syscall.Kill(pid, signal) // or else the run is not suspect
@@ -117,11 +116,17 @@ func TestAStopIsSuspectWithoutPrivileges(t *testing.T) {
 }
 
 func TestADebuggerFromOutsideIsAPause(t *testing.T) {
-	f := withoutPrivileges(t)
+	if !guarded && !kernelIsAtLeast(6, 11) {
+		t.Skip("the supervisor cannot find a step's processes")
+	}
+	f := start(t, Config{})
 	runtime.LockOSThread() // a tracer is a thread
 	defer runtime.UnlockOSThread()
 	noticesALongPause(t, func(length time.Duration) bool {
 		return f.meddled(waitingVictim, func(pid int) {
+			if guarded {
+				length = 0 // it misses none
+			}
 			if err := unix.PtraceSeize(pid); err != nil {
 				t.Skip(err)
 			}
@@ -133,6 +138,18 @@ func TestADebuggerFromOutsideIsAPause(t *testing.T) {
 			must(t, unix.PtraceDetach(pid))
 		}).Paused
 	})
+}
+
+func TestTheLooksAtAStepGrowRarerWithItsAge(t *testing.T) {
+	looks := func(life time.Duration) (n int) {
+		for age := leastCensusRest; age < life; age += censusRest(age, 0, false) {
+			n++
+		}
+		return n
+	}
+	if young, second, minute := looks(50*time.Millisecond), looks(time.Second), looks(time.Minute); young < 4 || second > 32 || minute > 110 {
+		t.Errorf("%d looks in 50 ms, %d in a second, and %d in a minute", young, second, minute)
+	}
 }
 
 func TestATracerThatIsLettingGoIsNoDebugger(t *testing.T) {
@@ -154,7 +171,7 @@ func TestATracerThatIsLettingGoIsNoDebugger(t *testing.T) {
 // A stop wakes the supervisor's threads as a freezer does, and takes no cgroup.
 func TestAPauseOfTheSupervisorIsTheSteps(t *testing.T) {
 	f := start(t, Config{})
-	supervisor := f.current.process
+	supervisor := f.supervisor
 	if exit := f.meddled(waitingVictim, func(int) {
 		threads := func() []string {
 			found, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/syscall", supervisor.Pid))

@@ -3,7 +3,7 @@
 // func clone(args *cloneArgs, p *process, run func(*process)) int
 TEXT ·clone(SB), NOSPLIT|NOFRAME, $0-32
 	MOVQ args+0(FP), DI
-	MOVQ $64, SI            // the size of cloneArgs
+	MOVQ $88, SI            // the size of cloneArgs
 	MOVQ p+8(FP), R12
 	MOVQ run+16(FP), DX
 	MOVL $435, AX           // clone3

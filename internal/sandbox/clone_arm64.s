@@ -3,7 +3,7 @@
 // func clone(args *cloneArgs, p *process, run func(*process)) int
 TEXT ·clone(SB), NOSPLIT|NOFRAME, $0-32
 	MOVD args+0(FP), R0
-	MOVD $64, R1            // the size of cloneArgs
+	MOVD $88, R1            // the size of cloneArgs
 	MOVD p+8(FP), R10
 	MOVD run+16(FP), R26
 	MOVD $435, R8           // clone3

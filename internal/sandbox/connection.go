@@ -2,208 +2,223 @@ package sandbox
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
-	"net"
 	"os"
 	"os/exec"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
 )
 
-// patience is how long a supervisor may take to start, or to kill a step,
-// before it counts as stuck.
+// patience is how long a supervisor may take to start, or to kill a step, before it counts as stuck.
 const patience = time.Minute
 
-var errSupervisorGone = errors.New("the sandbox's supervisor has ended")
-
-// A connection is the builder's end of a supervisor's control socket.
-type connection struct {
-	control *net.UnixConn
-	process *os.Process
-	spare   *call // opened ahead, so that the supervisor is ready for the next step
-}
-
-// startSupervisor returns once the supervisor is ready. running counts it until it has ended,
-// and the end of ctx kills it.
-func startSupervisor(ctx context.Context, config Config, running *sync.WaitGroup) (*connection, error) {
+// startSupervisor returns once the supervisor is ready.
+func (s *Sandbox) startSupervisor() error {
 	program, err := copyProgram()
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer release(program)
-	pair, err := socketPair(unix.SOCK_SEQPACKET)
+	control, theirs, err := newChannel()
 	if err != nil {
-		return nil, err
+		return err
 	}
-	ours, theirs := os.NewFile(uintptr(pair[0]), "control"), os.NewFile(uintptr(pair[1]), "control")
-	defer release(ours)
-	command := supervisorCommand(theirs, program)
+	command := supervisorCommand(theirs, program, s.config.Guarded)
 	err = command.Start()
-	release(theirs)
-	if err != nil {
-		return nil, newFault(fmt.Errorf("create namespaces: %w", err), true)
+	if release(theirs); err != nil {
+		release(control)
+		return newFault(fmt.Errorf("create namespaces: %w", err), true)
 	}
-	running.Go(func() {
-		defer context.AfterFunc(ctx, func() { _ = command.Process.Kill() })()
+	s.supervisor, s.control = command.Process, control.UnixConn
+	go func() {
 		_ = command.Wait() // its calls report its death
-	})
+		close(s.ended)
+	}()
 
-	control, err := unixConn(ours)
-	if err != nil {
-		return nil, err
-	}
-	err = control.SetReadDeadline(time.Now().Add(patience))
-	if err == nil {
-		err = json.NewEncoder(control).Encode(config)
-	}
-	if err == nil {
-		_, err = readReply(control)
+	var ready reply
+	var files []*os.File
+	if err = errors.Join(control.SetReadDeadline(time.Now().Add(patience)), control.send(s.config)); err == nil {
+		ready, files, err = control.reply()
 	}
 	if err == nil { // no identity covers this program, so no step may run or read it
 		err = program.Chmod(0)
 	}
 	if err != nil {
 		release(control)
-		_ = command.Process.Kill() // it may have ended already
-		return nil, err
+		s.Kill()
+		return err
 	}
-	return &connection{control: control, process: command.Process}, nil
+	s.namespace, s.shelf = ready.Namespace, files[0]
+	if len(files) > 1 {
+		s.fuse = files[1]
+	}
+	return nil
 }
 
-func supervisorCommand(control, program *os.File) *exec.Cmd {
-	// The supervisor is not root in its namespace, so that steps gain nothing
-	// by exec. Its capabilities cross its own exec as ambient ones.
-	var capabilities []uintptr
-	for capability := range uintptr(unix.CAP_SETFCAP + 1) {
-		capabilities = append(capabilities, capability)
+func supervisorCommand(control, program *os.File, guarded bool) *exec.Cmd {
+	attributes := &syscall.SysProcAttr{
+		// Not a session of its own: the kernel may share processors among sessions before it heeds Spec.Nice.
+		Setpgid: true,
+		// Without an IPC namespace, segmentBytes could not return to the supervisor's.
+		Cloneflags: unix.CLONE_NEWNS | unix.CLONE_NEWPID | unix.CLONE_NEWNET | unix.CLONE_NEWUTS | unix.CLONE_NEWIPC,
+	}
+	if guarded {
+		attributes.Credential = new(syscall.Credential) // root, with no other groups
+	} else {
+		// It is not root in its namespace, so that steps gain nothing by exec. Its capabilities are ambient ones.
+		attributes.Cloneflags |= unix.CLONE_NEWUSER
+		attributes.UidMappings = []syscall.SysProcIDMap{{ContainerID: UserID, HostID: os.Geteuid(), Size: 1}}
+		attributes.GidMappings = []syscall.SysProcIDMap{{ContainerID: GroupID, HostID: os.Getegid(), Size: 1}}
+		for capability := range uintptr(unix.CAP_SETFCAP + 1) {
+			attributes.AmbientCaps = append(attributes.AmbientCaps, capability)
+		}
 	}
 	return &exec.Cmd{
-		Path:       fmt.Sprint("/proc/self/fd/", programFD),
-		Args:       []string{supervisorName},
-		Env:        []string{"GOMAXPROCS=2", "GORACE=atexit_sleep_ms=0"},
-		Stderr:     os.Stderr,
-		ExtraFiles: []*os.File{control, program},
-		SysProcAttr: &syscall.SysProcAttr{
-			// Not a session of its own: the kernel may share processors among sessions before it heeds Spec.Nice.
-			Setpgid: true,
-			Cloneflags: unix.CLONE_NEWUSER | unix.CLONE_NEWNS | unix.CLONE_NEWPID |
-				unix.CLONE_NEWNET | unix.CLONE_NEWUTS | unix.CLONE_NEWIPC, // segmentBytes could not return to the machine's
-			UidMappings: []syscall.SysProcIDMap{{ContainerID: UserID, HostID: os.Geteuid(), Size: 1}},
-			GidMappings: []syscall.SysProcIDMap{{ContainerID: GroupID, HostID: os.Getegid(), Size: 1}},
-			AmbientCaps: capabilities,
-		},
+		Path:        fmt.Sprint("/proc/self/fd/", programFD),
+		Args:        []string{supervisorName},
+		Env:         []string{"GOMAXPROCS=2", "GORACE=atexit_sleep_ms=0"},
+		Stderr:      os.Stderr,
+		ExtraFiles:  []*os.File{control, program},
+		SysProcAttr: attributes,
 	}
 }
 
-// retire lets the supervisor end after its last step.
-func (c *connection) retire() {
-	release(c.control)
-	if c.spare != nil {
-		c.spare.close()
+// isGone reports whether the supervisor has ended. Its sockets close a moment before that.
+func (s *Sandbox) isGone() bool {
+	select {
+	case <-s.ended:
+		return true
+	case <-time.After(100 * time.Millisecond):
+		return hasEvent(s.control, unix.POLLRDHUP)
 	}
 }
 
-// A call is the builder's end of one step.
-type call struct{ socket, output *os.File }
+// A line is the builder's end of one cell.
+type line struct {
+	*channel
+	files, init *os.File // the cell's tmpfs, and a pidfd
+	namespace   *os.File // of process ids. While it is open, no other has its number
+	number      uint32
+	called      bool // since it was last settled
+	stopped     atomic.Bool
+	expiry      *time.Timer
+}
 
-// open gives the step a console in place of the pipe, which then stays empty, if console is not nil.
-func (c *connection) open(console *os.File) (*call, error) {
-	if spare := c.spare; spare != nil && console == nil {
-		if c.spare = nil; spare.waiting() {
-			return spare, nil
-		}
-		spare.close()
+// dial has the supervisor make a cell.
+func (s *Sandbox) dial() (*line, error) {
+	ours, theirs, err := newChannel()
+	if err != nil {
+		return nil, err
 	}
+	err = sendFiles(s.control, theirs)
+	release(theirs)
+	var ready reply
+	var files []*os.File
+	if err == nil {
+		ready, files, err = ours.reply()
+	}
+	if err != nil {
+		release(ours)
+		return nil, err
+	}
+	return &line{channel: ours, files: files[0], init: files[1], namespace: files[2], number: ready.Namespace}, nil
+}
+
+func (l *line) alive() bool { return !hasEvent(l.init, unix.POLLIN) }
+
+// call runs a step. The end of ctx kills it.
+func (l *line) call(ctx context.Context, r *request, spec *Spec) (reply, error) {
 	output, writeEnd, err := pipe()
 	if err != nil {
-		return nil, err
+		return reply{}, err
 	}
-	defer closeDescriptors(writeEnd)
-	if console != nil {
-		writeEnd = int(console.Fd())
+	defer release(output)
+	l.called = true
+	if spec.Console != nil { // the pipe then stays empty
+		err = l.send(r, spec.Console)
+	} else if err = writeEnd.Chown(spec.Space.Owner()); err == nil { // or else it could not open /dev/stdout
+		err = l.send(r, writeEnd)
 	}
-	pair, err := socketPair(unix.SOCK_STREAM)
-	if err != nil {
-		release(output)
-		return nil, err
+	if release(writeEnd); err != nil {
+		return reply{}, err
 	}
-	defer closeDescriptors(pair[1])
-	opened := &call{socket: os.NewFile(uintptr(pair[0]), "step"), output: output}
-	if _, _, err := c.control.WriteMsgUnix([]byte{0}, unix.UnixRights(pair[1], writeEnd), nil); err != nil {
-		opened.close()
-		if errors.Is(err, unix.EPIPE) || errors.Is(err, unix.ECONNRESET) {
-			return nil, errSupervisorGone
+	disarm := context.AfterFunc(ctx, func() {
+		l.stop()
+		_ = output.SetDeadline(time.Now().Add(patience))
+	})
+	defer func() {
+		if !disarm() { // a late stop must not meet the cell's next step
+			l.stopped.Store(true)
 		}
-		return nil, err
+	}()
+	if err := copyOutput(spec, output, r.Announced); err != nil {
+		l.stop()
+		_, _, _ = l.reply() // only to wait for the step's end
+		return reply{}, fmt.Errorf("copy the step's output: %w", err)
 	}
-	return opened, nil
-}
-
-// waiting reports whether the supervisor still holds a call that has no request.
-func (c *call) waiting() (alive bool) {
-	if raw, err := c.output.SyscallConn(); err == nil {
-		_ = raw.Control(func(fd uintptr) {
-			_, err := unix.Read(int(fd), make([]byte, 1))
-			alive = errors.Is(err, unix.EAGAIN)
-		})
-	}
-	return alive
+	answer, _, err := l.reply()
+	return answer, err
 }
 
 type outputBuffer [32 << 10]byte
 
 var outputBuffers = sync.Pool{New: func() any { return new(outputBuffer) }}
 
-// await copies the output and reads the reply. The end of ctx kills the step.
-func (c *call) await(ctx context.Context, output io.Writer, started func()) (reply, error) {
-	defer context.AfterFunc(ctx, c.stop)()
-	if output == nil {
-		output = io.Discard
-	}
+func copyOutput(spec *Spec, output io.Reader, announced bool) error {
 	buffer := outputBuffers.Get().(*outputBuffer)
 	defer outputBuffers.Put(buffer)
-	if started != nil {
-		if _, err := c.output.Read(buffer[:1]); err == nil { // or else the copy meets it too
-			started()
+	if announced {
+		if _, err := output.Read(buffer[:1]); err == nil { // or else the copy meets it too
+			spec.Started()
 		}
 	}
-	if _, err := io.CopyBuffer(output, struct{ io.Reader }{c.output}, buffer[:]); err != nil { // File.WriteTo would allocate its own
-		c.stop()
-		_, _ = readReply(c.socket) // only to wait for the step's end
-		return reply{}, fmt.Errorf("copy the step's output: %w", err)
+	to := spec.Output
+	if to == nil {
+		to = io.Discard
 	}
-	return readReply(c.socket)
+	_, err := io.CopyBuffer(to, struct{ io.Reader }{output}, buffer[:]) // File.WriteTo would allocate its own
+	return err
 }
 
-// stop asks for the step to be killed. It fails only when the call is over.
-func (c *call) stop() {
-	if raw, err := c.socket.SyscallConn(); err == nil {
-		_ = raw.Control(func(fd uintptr) { _ = unix.Shutdown(int(fd), unix.SHUT_WR) })
+// stop asks for the step to be killed, and its cell with it.
+func (l *line) stop() {
+	l.stopped.Store(true)
+	_, _ = l.CloseWrite(), l.SetDeadline(time.Now().Add(patience)) // they fail only when the line is closed
+}
+
+// settle waits until the last step's mounts are gone, and reports whether the cell can serve another.
+func (l *line) settle() bool {
+	if !l.called {
+		return true
 	}
-	deadline := time.Now().Add(patience)
-	_, _ = c.socket.SetDeadline(deadline), c.output.SetDeadline(deadline)
+	l.called = false
+	defer time.AfterFunc(patience, l.stop).Stop()
+	_, _, err := l.reply()
+	return err == nil && !l.stopped.Load()
 }
 
-// Mounts stands for a run's mounts, which last a little longer than Run. The zero value stands for none.
-type Mounts struct{ call *call }
-
-// Wait returns when they are gone.
-func (m *Mounts) Wait() {
-	if c := m.call; c != nil {
-		m.call = nil
-		c.stop()
-		_, _ = io.Copy(io.Discard, c.socket)
-		c.close()
+func (l *line) close() {
+	for _, c := range []io.Closer{l.channel, l.files, l.init, l.namespace} {
+		release(c)
 	}
 }
 
-func (c *call) close() {
-	release(c.socket)
-	release(c.output)
+// hasEvent polls once.
+func hasEvent(file syscall.Conn, event int16) (found bool) {
+	if raw, err := file.SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) {
+			ready, _ := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: event}}, 0)
+			found = ready > 0
+		})
+	}
+	return found
 }
+
+// pathOf returns the path by which this process reaches what a descriptor stands for.
+func pathOf(file *os.File) string { return fmt.Sprint("/proc/self/fd/", descriptorOf(file)) }

@@ -6,25 +6,26 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// Whiteout creates, in a layer, the entry that hides path in the layers below.
-// It needs no privilege.
-func Whiteout(path string) error {
-	if err := unix.Mknod(path, unix.S_IFCHR, 0); err != nil {
-		return &fs.PathError{Op: "whiteout", Path: path, Err: err}
-	}
-	return nil
-}
-
-// IsWhiteout reports whether an entry of a layer, or of Upper, stands for a deletion.
+// IsWhiteout reports whether an entry of Upper stands for a deletion.
 // Steps can make no other device.
 func IsWhiteout(mode fs.FileMode) bool { return mode&fs.ModeCharDevice != 0 }
 
-// IsOpaque reports whether a directory of Upper replaces the layers' directory
+// IsOpaque reports whether a directory of Upper replaces Lower's
 // at its path. Otherwise the step saw the two merged.
 func IsOpaque(dir string) bool {
+	// Only root reads the first, and under a guarded overlay a step may set the second as any other attribute.
+	attribute := "trusted.overlay.opaque"
+	if !guardedUpper(dir) {
+		attribute = "user.overlay.opaque"
+	}
 	var value [1]byte
-	n, err := unix.Lgetxattr(dir, "user.overlay.opaque", value[:])
+	n, err := unix.Lgetxattr(dir, attribute, value[:])
 	return err == nil && n == 1 && value[0] == 'y'
+}
+
+func guardedUpper(dir string) bool {
+	var stat unix.Stat_t
+	return unix.Lstat(dir, &stat) == nil && stat.Uid == hostID
 }
 
 // Unlock gives the owner back the permissions that a step may have taken away:
@@ -51,7 +52,7 @@ func unlock(parent int, name string, stat *unix.Stat_t) error {
 	return unix.Fchmodat(parent, name, stat.Mode&^unix.S_IFMT|needed, 0)
 }
 
-// RemoveAll is os.RemoveAll for a tree that holds a run's Upper or Work,
+// RemoveAll is os.RemoveAll for a tree that holds a step's files,
 // however deep it is, and whatever permissions the step and the kernel left there.
 func RemoveAll(path string) error {
 	remove := walker{

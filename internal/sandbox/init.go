@@ -8,7 +8,7 @@ package sandbox
 //     never allocate, panic or store a pointer.
 //   - All that they touch hangs from one process value on the heap, which the
 //     supervisor keeps alive, and leaves alone, until init has ended. The
-//     one exception is the turn, which is init's only from a cue to its report.
+//     one exception is the turn, which is init's only from a cue to its second report.
 //   - Init has no signal handlers. As PID 1 it is then deaf to its step.
 //   - Init keeps its capabilities and the step has none, so the step can neither
 //     trace it nor see it in /proc.
@@ -24,6 +24,9 @@ import (
 // A cue comes with the step's output twice, which therefore arrives as 1 and 2. Init
 // writes one byte when the turn's outcome is complete, and one when it has tidied.
 const socketFD = 0
+
+// spareFD is the next descriptor that init or a main process gets during a turn.
+const spareFD = socketFD + 3
 
 // sweepMark is what init writes before it kills what a step has left behind. It then waits for a byte.
 const sweepMark = 1
@@ -45,15 +48,12 @@ type process struct {
 	clone  cloneArgs
 
 	programs []systemCall // main: an execve for each place where the program may be
-	rename   systemCall   // main: init makes it before it starts that, and before it kills what is left: see intruders
-	undo     []systemCall // main: what init does afterwards, to take back its script
 
 	// For an init:
 	receive systemCall   // waits for a cue
 	message unix.Msghdr  // of receive
 	count   []systemCall // fills in the turn's loadavg
-	tidying []systemCall // leaves the cell as new, but for /tmp and /build
-	unmount systemCall   // of /build
+	tidying []systemCall // leaves the cell as new, but for /tmp and the turn's mounts
 	tmp     tmpMount
 	turn    turn
 
@@ -63,32 +63,32 @@ type process struct {
 
 // A turn is one step in a cell.
 type turn struct {
-	mount systemCall // of /build
-	// Whether to unmount the last turn's /build, to mount this one's, and to leave that mounted.
-	unmountsFirst, mounts, lasts bool
-	main                         *process
+	before, after []systemCall // init makes them around the step
+	main          *process
 
 	// The outcome, written by init.
-	mountErrno, cloneErrno syscall.Errno
-	reaped                 bool // status is main's, and no other process is left
-	status                 syscall.WaitStatus
-	leftovers              int      // processes that outlived main
-	blocks                 int64    // written by all processes
-	loadavg                [80]byte // the cell's, which ends with its last process id
+	made              int           // of before
+	errno, cloneErrno syscall.Errno // of the next of those, and of starting main
+	reaped            bool          // status is main's, and no other process is left
+	status            syscall.WaitStatus
+	leftovers         int      // processes that outlived main
+	blocks            int64    // written by all processes
+	loadavg           [80]byte // the cell's, which ends with its last process id
 }
 
 // A tmpMount is a cell's /tmp. It serves the next step only if the last one left no mark on it.
 type tmpMount struct {
 	inspect    []systemCall // fills in now and space
-	replace    []systemCall // mounts a new one, and fills in fresh
-	exactTimes bool         // every change to a directory after a stat gives it another ctime
+	mount      []systemCall // mounts a new one, and fills in fresh
+	unmount    systemCall
+	exactTimes bool // every change to a directory after a stat gives it another ctime
 	fresh, now unix.Stat_t
 	space      unix.Statfs_t
 }
 
-// cloneArgs is the kernel's struct clone_args, in its first version.
+// cloneArgs is the kernel's struct clone_args, in its third version.
 type cloneArgs struct {
-	flags, pidfd, _, _, exitSignal, stack, stackSize, _ uint64
+	flags, pidfd, _, _, exitSignal, stack, stackSize, _, _, _, cgroup uint64
 }
 
 // clone starts a process that calls run(p). It returns its id, or a negated errno.
@@ -102,7 +102,7 @@ func clone(args *cloneArgs, p *process, run func(*process)) int
 //go:norace
 func runInit(p *process) {
 	for ready := p.followScript(); ready; {
-		ready = p.awaitCue() && p.mountBuild() && p.turn.run() && p.finishTurn()
+		ready = p.awaitCue() && p.turn.prepare() && p.turn.run() && p.finishTurn()
 	}
 	_, _, _ = syscall.RawSyscall6(unix.SYS_EXIT_GROUP, 0, 0, 0, 0, 0, 0)
 }
@@ -151,15 +151,9 @@ func (p *process) awaitCue() bool {
 
 //go:nosplit
 //go:norace
-func (p *process) mountBuild() bool {
-	t := &p.turn
-	if t.unmountsFirst {
-		t.mountErrno = p.unmount.make()
-	}
-	if t.mounts && t.mountErrno == 0 {
-		t.mountErrno = t.mount.make()
-	}
-	return t.mountErrno == 0
+func (t *turn) prepare() bool {
+	t.made, t.errno = follow(t.before)
+	return t.errno == 0
 }
 
 // run runs the step to its end, and kills what it leaves behind.
@@ -167,7 +161,6 @@ func (p *process) mountBuild() bool {
 //go:nosplit
 //go:norace
 func (t *turn) run() bool {
-	_ = t.main.rename.make()
 	main := clone(&t.main.clone, t.main, runMain)
 	if main < 0 {
 		t.cloneErrno = syscall.Errno(-main)
@@ -192,7 +185,6 @@ func (t *turn) run() bool {
 		if options&unix.WNOHANG != 0 && (pid == 0 || t.leftovers > mostUnreaped) {
 			options = unix.WALL
 			announceSweep()
-			_ = t.main.rename.make()
 			_, _, _ = syscall.RawSyscall6(unix.SYS_KILL, everyone, uintptr(unix.SIGKILL), 0, 0, 0, 0)
 		}
 	}
@@ -205,10 +197,9 @@ func (t *turn) run() bool {
 func (p *process) finishTurn() bool {
 	_ = succeeds(p.count)
 	untouched := succeeds(p.tmp.inspect) && p.tmp.untouched()
-	lasts, undo := p.turn.lasts, p.turn.main.undo
 	p.turn.reaped = true
-	return report() && succeeds(p.tidying) && succeeds(undo) && (lasts || p.unmount.make() == 0) &&
-		(untouched || succeeds(p.tmp.replace)) && report()
+	return report() && succeeds(p.tidying) && succeeds(p.turn.after) &&
+		(untouched || p.tmp.unmount.make() == 0 && succeeds(p.tmp.mount)) && report()
 }
 
 //go:nosplit

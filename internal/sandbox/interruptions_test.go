@@ -13,7 +13,7 @@ import (
 func bothWays(t *testing.T, f fixture, script string, test func(*testing.T, fixture, Spec)) {
 	for _, report := range []*tracer.Report{nil, {}} {
 		t.Run(fmt.Sprint("observed=", report != nil), func(t *testing.T) {
-			f := fixture{f.Sandbox, t}
+			f := fixture{f.Sandbox, t, f.onDisk}
 			spec := f.shell(script)
 			spec.Observe = report
 			test(t, f, spec)

@@ -5,18 +5,16 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"net"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/quarrylabs/quarry/internal/sandbox/image"
 )
 
 // roles are what the test binary does as a step or as a builder, given one argument.
@@ -47,16 +45,7 @@ var roles = map[string]func(string){
 		_, _, errno := unix.Syscall(unix.SYS_IOCTL, file.Fd(), moveExtents, uintptr(unsafe.Pointer(&request)))
 		fmt.Println(errno)
 	},
-	"builder": func(dir string) {
-		s, err := Start(Config{Dir: dir})
-		if err == nil {
-			_, err = s.Run(context.Background(), Spec{
-				Upper: dir, Work: dir, Env: testEnv, Output: os.Stdout,
-				Argv: []string{"sh", "-c", "setsid sleep 1000 >pipe & echo started; wait"},
-			})
-		}
-		fmt.Println(err)
-	},
+	"builder": printing("setsid sleep 1000 & echo started; wait"),
 }
 
 func self(t *testing.T) string {
@@ -80,7 +69,7 @@ func TestWhatAStepSees(t *testing.T) {
 		`awk '/^(Cap(Eff|Prm|Inh|Amb)|Sig(Blk|Ign))/ && $2 !~ /^0+$/; /^NoNewPrivs/ {print $2}' /proc/self/status`: "1",
 		`for p in / /usr /usr/bin /etc/passwd /dev /proc/sys/vm/swappiness; do test -w $p && echo $p; done; true`:  "",
 		`awk '$5 == "/dev/null" {print substr($6, 1, 2)}' /proc/self/mountinfo`:                                    "ro",
-		`kill -KILL 1; kill -STOP 1; kill -SEGV 1; ls /proc/1/root 2>/dev/null; echo alive`:                        "alive",
+		`exec 2>&-; kill -KILL 1; kill -STOP 1; kill -SEGV 1; ls /proc/1/root; echo alive`:                         "alive",
 	} {
 		f.expect(f.shell(script), want)
 		f.expect(f.shell(script, f.layer(nil)), want)
@@ -90,9 +79,7 @@ func TestWhatAStepSees(t *testing.T) {
 
 func TestStepsAreApart(t *testing.T) {
 	f := start(t, Config{})
-	binary, err := os.ReadFile(self(t))
-	must(t, err)
-	tools := f.layer(map[string]string{"test": string(binary)})
+	tools := f.tools()
 	host, err := net.Listen("tcp", "127.0.0.1:0")
 	must(t, err)
 	defer release(host)
@@ -109,23 +96,45 @@ func TestStepsAreApart(t *testing.T) {
 	f.expect(f.shell(look, tools), "test\n/proc/2\n<nil> <nil>")
 }
 
+func children(parent int) (pids []int) {
+	for _, pid := range processesIn("") {
+		if status, _ := os.ReadFile(fmt.Sprint("/proc/", pid, "/status")); field(status, "PPid") == int64(parent) {
+			pids = append(pids, pid)
+		}
+	}
+	return pids
+}
+
 func TestStepsDieWithTheirBuilder(t *testing.T) {
 	dir := t.TempDir()
-	must(t, unix.Mkfifo(dir+"/pipe", 0o600))
 	builder := exec.CommandContext(t.Context(), self(t), "builder", dir)
+	builder.Env = roleEnv()
 	output, err := builder.StdoutPipe()
 	must(t, err)
 	must(t, builder.Start())
 	if line, _ := bufio.NewReader(output).ReadString('\n'); line != "started\n" {
 		t.Fatal(line)
 	}
-	pipe, err := os.Open(dir + "/pipe")
-	must(t, err)
-	defer release(pipe)
+	descendants := children(builder.Process.Pid)
+	for i := 0; i < len(descendants); i++ {
+		descendants = append(descendants, children(descendants[i])...)
+	}
+	var pidfds []unix.PollFd
+	for _, pid := range descendants {
+		if fd, err := unix.PidfdOpen(pid, 0); err == nil {
+			defer closeDescriptors(fd)
+			pidfds = append(pidfds, unix.PollFd{Fd: int32(fd), Events: unix.POLLIN})
+		}
+	}
 	must(t, builder.Process.Kill())
-	_ = builder.Wait()
-	_, err = io.ReadAll(pipe) // ends when the step's child has
-	must(t, err)
+	if _ = builder.Wait(); len(pidfds) < 4 {
+		t.Errorf("of supervisor, init, step and child, only %v were found", descendants)
+	}
+	for i := range pidfds {
+		for ended := 0; ended != 1; {
+			ended, _ = unix.Poll(pidfds[i:i+1], -1)
+		}
+	}
 	if mounts, _ := os.ReadFile("/proc/self/mountinfo"); strings.Contains(string(mounts), dir) {
 		t.Errorf("mounts are left:\n%s", mounts)
 	}
@@ -133,30 +142,16 @@ func TestStepsDieWithTheirBuilder(t *testing.T) {
 
 func TestRefusedNamespacesAreExplained(t *testing.T) {
 	f := start(t, Config{})
-	binary, err := os.ReadFile(self(t))
-	must(t, err)
 	// A step is a place where the kernel refuses them.
-	_, output := f.run(f.shell("./test builder /tmp", f.layer(map[string]string{"test": string(binary)})))
+	_, output := f.run(f.shell("./test builder /tmp", f.tools()))
 	if !strings.Contains(output, "user.max_user_namespaces") {
 		t.Error(output)
 	}
 }
 
-func TestReplacedSystemFileIsSeen(t *testing.T) {
-	dir, err := os.MkdirTemp("/var/tmp", "system") // a step's own /tmp would cover it
-	must(t, err)
-	defer func() { must(t, os.RemoveAll(dir)) }()
-	f := start(t, Config{System: append(image.SystemPaths(), dir+"/cache")})
-	running := f.background(f.shell("echo; sleep 1000"))
-	for _, text := range []string{"one", "two"} {
-		must(t, os.WriteFile(dir+"/new", []byte(text), 0o644))
-		must(t, os.Rename(dir+"/new", dir+"/cache"))
-		f.expect(f.spec("cat", dir+"/cache"), text)
-	}
-	if running.cancel(); !errors.Is(<-running.ended, context.Canceled) {
-		t.Error("the running step did not survive")
-	}
-	if _, err := Start(Config{Dir: dir, System: []string{"/var"}}); err == nil {
-		t.Error("accepted a directory that steps can read")
+func TestADirectoryThatStepsCouldReadIsRefused(t *testing.T) {
+	dir := t.TempDir()
+	if _, err := Start(Config{Dir: dir, System: []string{filepath.Dir(dir)}}); err == nil {
+		t.Error("it was accepted")
 	}
 }

@@ -24,16 +24,39 @@ func TestALimitNeverCutsAResultShort(t *testing.T) {
 		`{ fallocate -l 3000000 x; } 2>/dev/null; stat -c %s x; rm x`:                           "3000000",
 		`(for i in $(seq 330); do echo; sleep 0.3 >/dev/null & done; wait) 2>/dev/null | wc -l`: "330",
 	} {
-		spec := f.shell(script)
-		spec.Timeout = time.Minute
-		if exit, output := f.run(spec); exit.Ending != LimitPassed && (!exit.Success() || output != want) {
-			t.Errorf("%s: %v, and printed %q", script, exit, output)
+		for _, spec := range []Spec{f.shell(script), f.disk().shell(script)} {
+			spec.Timeout = time.Minute
+			if exit, output := f.run(spec); exit.Ending != LimitPassed && (!exit.Success() || output != want) {
+				t.Errorf("%s: %v, and printed %q", script, exit, output)
+			}
 		}
 	}
 }
 
+func TestAStepWhoseFilesOutgrowItsMemoryFitsOnDisk(t *testing.T) {
+	f := start(t, Config{Limits: Limits{MemoryBytes: 16 << 20}})
+	for _, script := range []string{
+		"head -c 20000000 /dev/zero >x", "head -c 20000000 /dev/zero >/tmp/x", "fallocate -l 20000000 x",
+		"head -c 9000000 /dev/zero | tee x >/tmp/x", "seq 20000 | xargs touch",
+	} {
+		for _, lower := range []Dir{{}, f.layer(nil)} {
+			if exit, output := f.inTurn(f.shell(script, lower)); !f.diskOnly && (exit.Ending != LimitPassed || !exit.Outgrew) {
+				t.Errorf("%s: %#v %s", script, exit, output)
+			}
+			f.expect(f.disk().shell(script, lower), "")
+		}
+	}
+	exit, _ := f.run(f.shell(`x=$(head -c 20000000 /dev/zero | tr '\0' x); sleep 1000; echo $x`))
+	if exit != f.Limits().passedMemory() {
+		t.Errorf("a step with no files: %#v", exit)
+	}
+	given := f.shell("sleep 0.3")
+	f.fill(given.Space.Upper(), map[string]string{"input": strings.Repeat("x", 20<<20)})
+	f.expect(given, "")
+}
+
 func TestOneReservationCannotFillTheDisk(t *testing.T) {
-	f := start(t, Config{})
+	f := start(t, Config{}).disk()
 	// No call could take any room if it got through: the descriptor is not open for writing.
 	const try = `perl -e 'syscall(%d, 0, %d, 0, %d); print "$!\n"'`
 	const refused = "No buffer space available"
@@ -45,6 +68,7 @@ func TestOneReservationCannotFillTheDisk(t *testing.T) {
 		if exit, output := f.run(spec); output != c.want || c.want == refused && exit != f.Limits().PassedDisk() || c.want != refused && !exit.Success() {
 			t.Errorf("%q %v and printed %s", spec.Argv, exit, output)
 		}
+		spec = f.spec(spec.Argv...)
 		spec.Unheld = true
 		if exit, output := f.run(spec); !exit.Success() || !exit.Unheld || output != c.want {
 			t.Errorf("unheld, %q gave %#v and printed %s", spec.Argv, exit, output)
@@ -92,26 +116,37 @@ func TestEachStepsForksAreCounted(t *testing.T) {
 
 func init() {
 	roles["nest"] = func(dir string) {
-		s, err := Start(Config{Dir: dir, Limits: Limits{DiskBytes: 2 << 20}})
+		s, err := Start(roleConfig(dir, Limits{DiskBytes: 2 << 20}))
 		if err != nil {
 			panic(err)
 		}
 		defer release(s)
-		upper := dir + "/upper"
-		fmt.Println(os.Mkdir(upper, 0o755))
-		fmt.Println(s.Run(context.Background(), Spec{Upper: upper, Work: dir, Argv: []string{"/usr/bin/perl", "-e", "mkdir(q(d)) && chdir(q(d)) || die for 1..1000; chmod 0, q(.)"}}))
-		fmt.Println(Unlock(upper), RemoveAll(upper))
+		space, err := s.NewSpace(true)
+		fmt.Println(err)
+		argv := []string{"/usr/bin/perl", "-e", "mkdir(q(d)) && chdir(q(d)) || die for 1..1000; chmod 0, q(.)"}
+		fmt.Println(s.Run(context.Background(), Spec{Space: space, Argv: argv}))
+		fmt.Println(Unlock(space.Upper()), RemoveAll(space.Upper()))
 	}
 	roles["limits"] = printing("ulimit -s; ulimit -f")
 	roles["persona"] = printing("/bin/uname -mr; /bin/cat /proc/self/personality; /usr/bin/id")
 }
 
+const guardedRole = "QUARRY_TEST_GUARDED"
+
+func roleEnv() []string { return append(os.Environ(), fmt.Sprint(guardedRole, "=", guarded)) }
+
+func roleConfig(dir string, limits Limits) Config {
+	return Config{Dir: dir, Limits: limits, System: system, NoFuse: true, Guarded: os.Getenv(guardedRole) == "true"}
+}
+
 func printing(script string) func(dir string) {
 	return func(dir string) {
-		s, err := Start(Config{Dir: dir})
+		s, err := Start(roleConfig(dir, Limits{}))
 		if err == nil {
 			defer release(s)
-			_, err = s.Run(context.Background(), Spec{Upper: dir, Work: dir, Output: os.Stdout, Argv: []string{"/bin/sh", "-c", script}})
+			space, _ := s.NewSpace(false)
+			argv := []string{"/bin/sh", "-c", script}
+			_, err = s.Run(context.Background(), Spec{Space: space, Output: os.Stdout, Argv: argv, Env: testEnv})
 		}
 		fmt.Println(err)
 	}
@@ -119,7 +154,9 @@ func printing(script string) func(dir string) {
 
 // under runs a role after a shell command.
 func under(t *testing.T, command, role string) string {
-	output, _ := exec.CommandContext(t.Context(), "sh", "-ec", command+`; exec "$@"`, "sh", self(t), role, t.TempDir()).CombinedOutput()
+	shell := exec.CommandContext(t.Context(), "sh", "-ec", command+`; exec "$@"`, "sh", self(t), role, t.TempDir())
+	shell.Env = roleEnv()
+	output, _ := shell.CombinedOutput()
 	return string(output)
 }
 
@@ -157,12 +194,17 @@ func TestTheBuildersPersonalityAndGroupsReachNoStep(t *testing.T) {
 
 func TestADeletedFileThatIsStillOpenCountsTowardsTheLimit(t *testing.T) {
 	f := start(t, Config{Limits: Limits{DiskBytes: 2 << 20}})
-	for _, layers := range [][]string{nil, {f.layer(nil)}} {
-		spec := f.shell("exec 3>x; rm x; head -c 3000000 /dev/zero >&3; sleep 1000", layers...)
-		spec.Timeout = time.Minute
-		if exit, output := f.run(spec); exit != f.Limits().PassedDisk() {
-			t.Errorf("with %d layers, the step %v: %s", len(layers), exit, output)
+	for _, lower := range []Dir{{}, f.layer(nil)} {
+		const script = "exec 3>x; rm x; head -c 3000000 /dev/zero >&3; sleep 1000"
+		for _, spec := range []Spec{f.shell(script, lower), f.disk().shell(script, lower)} {
+			spec.Timeout = time.Minute
+			if exit, output := f.run(spec); exit != f.Limits().PassedDisk() {
+				t.Errorf("over %q, on disk %t, the step %v: %s", lower.Name, spec.Space.OnDisk(), exit, output)
+			}
 		}
+	}
+	if f.diskOnly {
+		return
 	}
 	f.expect(f.shell("exec 3>/tmp/x; rm /tmp/x; head -c 3000000 /dev/zero >&3; sleep 0.5"), "")
 }
@@ -197,7 +239,7 @@ func TestMemoryThatNoProcessMapsCounts(t *testing.T) {
 	for _, hold := range []string{"memfd(120)", "segments(120)", "memfd(60); segments(60)"} {
 		spec := f.spec("python3", "-c", holdMemory+hold+"; time.sleep(1000)")
 		spec.Timeout = time.Minute
-		if exit, output := f.run(spec); exit != (Exit{Ending: LimitPassed, Reason: f.Limits().memory()}) {
+		if exit, output := f.run(spec); exit != f.Limits().passedMemory() {
 			t.Errorf("after %s, it %v\n%s", hold, exit, output)
 		}
 	}

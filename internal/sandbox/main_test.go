@@ -14,28 +14,59 @@ func TestMain(m *testing.M) {
 		roles[os.Args[1]](os.Args[2])
 		return
 	}
-	os.Exit(m.Run())
+	code := m.Run()
+	if guarded = CanGuard() == nil; guarded {
+		code = max(code, m.Run())
+	}
+	os.Exit(code)
 }
+
+// guarded is the mode of a fixture. Each test runs in both, where the machine allows that.
+var guarded bool
+
+func onlyIf(t *testing.T, mode bool) {
+	if guarded != mode {
+		t.Skip("it is for the other mode")
+	}
+}
+
+var system = []string{"/usr", "/bin", "/sbin", "/lib", "/lib64", "/etc/alternatives", "/etc/ld.so.cache"}
 
 var testEnv = []string{"HOME=/tmp", "PATH=/usr/local/bin:/usr/bin:/bin", "GORACE=atexit_sleep_ms=0"}
 
-// A fixture is a Sandbox in a directory whose name is awkward for mount options.
+// A fixture is a Sandbox without FUSE, in a directory whose name is awkward for mount options.
 type fixture struct {
 	*Sandbox
-	t testing.TB
+	t      testing.TB
+	onDisk bool
 }
 
 func start(t testing.TB, config Config) fixture {
 	t.Helper()
-	config.Dir = filepath.Join(t.TempDir(), `a b:c,d\e`)
+	config.NoFuse = true
+	return startAsIs(t, config)
+}
+
+func startAsIs(t testing.TB, config Config) fixture {
+	t.Helper()
+	config.Dir, config.Guarded = filepath.Join(t.TempDir(), `a b:c,d\e`), guarded
+	config.System = append(config.System, system...)
 	must(t, os.Mkdir(config.Dir, 0o700))
 	s, err := Start(config)
 	must(t, err)
 	t.Cleanup(func() {
+		if t.Failed() {
+			t.Log("guarded:", guarded)
+		}
 		must(t, s.Close())
 		must(t, RemoveAll(config.Dir))
 	})
-	return fixture{s, t}
+	return fixture{Sandbox: s, t: t}
+}
+
+func (f fixture) disk() fixture {
+	f.onDisk = true
+	return f
 }
 
 func must(t testing.TB, err error) {
@@ -45,25 +76,57 @@ func must(t testing.TB, err error) {
 	}
 }
 
-// layer makes a directory of executable files.
-func (f fixture) layer(files map[string]string) string {
-	dir, err := os.MkdirTemp(f.dir, "l:,")
-	must(f.t, err)
+// fill writes executable files for a step.
+func (f fixture) fill(dir string, files map[string]string) {
 	for name, text := range files {
 		must(f.t, os.MkdirAll(filepath.Dir(filepath.Join(dir, name)), 0o755))
 		must(f.t, os.WriteFile(filepath.Join(dir, name), []byte(text), 0o755))
 	}
-	return dir
+	if guarded {
+		must(f.t, filepath.WalkDir(dir, func(path string, _ os.DirEntry, _ error) error {
+			return os.Lchown(path, hostID, hostID)
+		}))
+	}
+}
+
+// layer fills a new directory of the shelf.
+func (f fixture) layer(files map[string]string) Dir {
+	dir, err := os.MkdirTemp(f.Shelf(), `l:,\`)
+	must(f.t, err)
+	must(f.t, os.Chmod(dir, 0o755))
+	f.fill(dir, files)
+	return Dir{Shelf: true, Name: filepath.Base(dir)}
+}
+
+func (f fixture) path(dir Dir) string { return f.Shelf() + "/" + dir.Name }
+
+// tools has this program, as test.
+func (f fixture) tools() Dir {
+	program, err := os.ReadFile("/proc/self/exe")
+	must(f.t, err)
+	return f.layer(map[string]string{"test": string(program)})
 }
 
 func (f fixture) spec(argv ...string) Spec {
-	return Spec{Upper: f.layer(nil), Work: f.layer(nil), Argv: argv, Env: testEnv}
+	space, err := f.NewSpace(f.onDisk)
+	must(f.t, err)
+	f.t.Cleanup(space.Release)
+	return Spec{Space: space, Argv: argv, Env: testEnv}
 }
 
-func (f fixture) shell(script string, layers ...string) Spec {
+func (f fixture) shell(script string, lower ...Dir) Spec {
 	spec := f.spec("sh", "-c", script)
-	spec.Layers = layers
+	if len(lower) > 0 {
+		spec.Lower = lower[0]
+	}
 	return spec
+}
+
+// inTurn runs a step, and frees its cell for the next.
+func (f fixture) inTurn(spec Spec) (Exit, string) {
+	f.t.Helper()
+	defer spec.Space.Release()
+	return f.run(spec)
 }
 
 func (f fixture) run(spec Spec) (Exit, string) {

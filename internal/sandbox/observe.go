@@ -1,8 +1,6 @@
 package sandbox
 
 import (
-	"bytes"
-	"encoding/gob"
 	"errors"
 	"os"
 	"runtime"
@@ -26,21 +24,28 @@ type stepFilter struct {
 // filterFor holds as few calls of an ordinary step as it can, since a signal makes a held call fail with EINTR.
 func (s *supervisor) filterFor(r *request) stepFilter {
 	allow := []unix.SockFilter{answer(unix.SECCOMP_RET_ALLOW)}
-	var first []unix.SockFilter
-	if r.overlay != "" {
-		first = holdCopies
+	var held []unix.SockFilter
+	if r.Lower != "" && !s.Guarded {
+		held = holdCopies
 	}
-	if !r.observed && (r.unheld || !s.canListen) {
-		return stepFilter{program: slices.Concat(onReservation(s.reservable, unix.SECCOMP_RET_ERRNO|uint32(ErrUnreservable)), allow)}
+	if r.onDisk() {
+		if !r.Observed && (r.Unheld || !s.canListen) {
+			refusal := unix.SECCOMP_RET_ERRNO | uint32(ErrUnreservable)
+			return stepFilter{program: slices.Concat(onReservation(s.Reservable, refusal), allow)}
+		}
+		// A smaller fallocate is refused only if most of the room goes while the step runs.
+		var disk unix.Statfs_t
+		_ = unix.Statfs(r.Space, &disk) // or else all are held
+		large := min(s.Reservable, int64(disk.Bavail)*disk.Bsize/8)
+		held = slices.Concat(held, onReservation(large, unix.SECCOMP_RET_USER_NOTIF))
 	}
-	// A smaller fallocate is refused only if most of the room goes while the step runs.
-	var disk unix.Statfs_t
-	_ = unix.Statfs(r.upper, &disk) // or else all are held
-	large := onReservation(min(s.reservable, int64(disk.Bavail)*disk.Bsize/8), unix.SECCOMP_RET_USER_NOTIF)
-	if r.observed {
-		return stepFilter{slices.Concat(first, large, tracer.Filter()), true}
+	switch {
+	case r.Observed:
+		return stepFilter{slices.Concat(held, tracer.Filter()), true}
+	case held == nil || r.Unheld || !s.canListen:
+		return stepFilter{}
 	}
-	return stepFilter{slices.Concat(first, large, holdListeners, allow), true}
+	return stepFilter{slices.Concat(held, holdListeners, allow), true}
 }
 
 func (p *plan) installFilter(filter []unix.SockFilter, flags uintptr) {
@@ -51,10 +56,12 @@ func (p *plan) installFilter(filter []unix.SockFilter, flags uintptr) {
 // submitToTracer plans that, for a process that holds only the socket and its output.
 func (p *plan) submitToTracer(filter stepFilter) {
 	if !filter.listens {
-		p.installFilter(filter.program, 0)
+		if filter.program != nil {
+			p.installFilter(filter.program, 0)
+		}
 		return
 	}
-	const listener = 3
+	const listener = spareFD
 	flags := uintptr(unix.SECCOMP_FILTER_FLAG_NEW_LISTENER)
 	if kernelIsAtLeast(5, 19) {
 		flags |= unix.SECCOMP_FILTER_FLAG_WAIT_KILLABLE_RECV
@@ -69,93 +76,78 @@ func (p *plan) submitToTracer(filter stepFilter) {
 }
 
 // view describes the root that a step gets.
-func (r *request) view() tracer.View {
-	view := tracer.View{Root: r.root(), System: stepRoot, Own: []string{"/tmp", WorkingDirectory}, Bare: r.bare, Handlers: !canDropHandlers()}
-	for _, place := range r.places {
+func (r *request) view(c *cell) tracer.View {
+	view := tracer.View{
+		Root: r.top(), System: c.proc("root") + stepRoot, Own: []string{"/tmp", WorkingDirectory}, Handlers: !canDropHandlers(),
+	}
+	for _, place := range r.Places {
 		view.Own = append(view.Own, place.Path)
 	}
-	if slices.ContainsFunc(r.places, func(p Place) bool { return holds(sharedMemory, p.Path) }) {
+	if slices.ContainsFunc(r.Places, func(p Place) bool { return holds(sharedMemory, p.Path) }) {
 		view.Own = append(view.Own, sharedMemory)
 	}
 	return view
 }
 
 // canDropHandlers reports whether a user namespace can have a binfmt_misc of its own.
-var canDropHandlers = sync.OnceValue(func() bool { return kernelIsAtLeast(6, 7) })
+func canDropHandlers() bool { return kernelIsAtLeast(6, 7) }
 
-// dropHandlers gives the supervisor's user namespace a binfmt_misc with no formats, which outlasts its descriptor.
+// dropHandlers gives a new process's user namespace a binfmt_misc with no formats, which outlasts the process.
 // The machine's would choose interpreters that are part of no step's identity.
-func dropHandlers() error {
+func (p *plan) dropHandlers() []systemCall {
 	if !canDropHandlers() {
 		return nil
 	}
-	fd, err := unix.Fsopen("binfmt_misc", unix.FSOPEN_CLOEXEC)
-	if errors.Is(err, unix.ENODEV) { // this kernel has none
-		return nil
-	} else if err != nil {
-		return os.NewSyscallError("open binfmt_misc", err)
-	}
-	defer closeDescriptors(fd)
-	return os.NewSyscallError("create a binfmt_misc", unix.FsconfigCreate(fd))
+	open := newCall("open binfmt_misc", unix.SYS_FSOPEN, p.text("binfmt_misc"))
+	create := newCall("create a binfmt_misc", unix.SYS_FSCONFIG, 0, unix.FSCONFIG_CMD_CREATE)
+	open.harmless, create.harmless = unix.ENODEV, unix.EBADF // this kernel has none
+	return []systemCall{newCall("make room", unix.SYS_CLOSE, 0), open, create}
 }
 
 // An observation is the tracing of one step.
 type observation struct {
+	tracers *tracers
+	step    tracer.Step
 	traced  sync.WaitGroup
 	wanted  bool // the report
-	report  tracer.Report
+	report  *tracer.Report
 	conduct tracer.Conduct
 	err     error
 }
 
-// observe starts awaitReport once the listener has come. If init's report or its end comes instead, it calls reported.
-func (s *supervisor) observe(c *cell, r *request, awaitReport, reported func()) *observation {
-	o := &observation{wanted: r.observed}
-	step := tracer.Step{View: r.view(), Reservable: s.reservable, End: func() { _ = unix.Kill(c.pid, unix.SIGKILL) }}
+func (s *supervisor) observe(c *cell, r *request) *observation {
+	pidfd := c.pidfd
+	end := func() { _ = unix.PidfdSendSignal(descriptorOf(pidfd), unix.SIGKILL, nil, 0) } // it may have ended
+	step := tracer.Step{View: r.view(c), Reservable: s.Reservable, End: end}
+	return &observation{tracers: &s.tracers, step: step, wanted: r.Observed}
+}
+
+// trace serves the step's listener.
+func (o *observation) trace(file *os.File) {
+	listener, err := unix.FcntlInt(uintptr(descriptorOf(file)), unix.F_DUPFD_CLOEXEC, 0) // for Trace to close
+	if release(file); err != nil {
+		o.lost(err)
+		return
+	}
 	o.traced.Go(func() {
-		listener, err := receiveListener(c.socket)
-		if o.err = err; listener < 0 {
-			reported()
-			return
-		}
-		go awaitReport()
-		defer s.tracers.enter()()
-		o.report, o.conduct, o.err = tracer.Trace(listener, step, !kernelIsAtLeast(6, 11))
+		defer o.tracers.enter()()
+		o.report = new(tracer.Report)
+		*o.report, o.conduct, o.err = tracer.Trace(listener, o.step, !kernelIsAtLeast(6, 11))
 	})
-	return o
 }
 
-// receiveListener returns -1 if init's report or its end comes instead.
-func receiveListener(socket *os.File) (int, error) {
-	raw, err := socket.SyscallConn()
-	if err != nil {
-		return -1, nil // the cell has been destroyed
+// lost ends a step whose listener found no descriptor, if that is the error.
+func (o *observation) lost(err error) {
+	if errors.Is(err, unix.EMFILE) {
+		o.err = errors.New("no descriptor is left for the tracer")
+		o.step.End()
 	}
-	rights := make([]byte, unix.CmsgSpace(4))
-	var length, flags int
-	_ = raw.Read(func(fd uintptr) bool { // likewise
-		_, length, flags, _, err = unix.Recvmsg(int(fd), make([]byte, 1), rights, unix.MSG_CMSG_CLOEXEC)
-		return !errors.Is(err, unix.EAGAIN) && !errors.Is(err, unix.EINTR)
-	})
-	if flags&unix.MSG_CTRUNC != 0 {
-		return -1, errors.New("no descriptor is left for the tracer")
-	}
-	fds, err := parseDescriptors(rights[:max(length, 0)])
-	if len(fds) == 0 {
-		return -1, err
-	}
-	return fds[0], nil
 }
 
-// complete adds what the tracer found to the verdict on a step that has no process left. A nil observation adds nothing.
+// complete adds what the tracer found to the verdict on a step that has no process left.
 func (o *observation) complete(verdict reply, limits Limits) reply {
-	if o == nil {
-		return verdict
-	}
-	if o.traced.Wait(); o.wanted && o.err == nil {
-		var encoded bytes.Buffer
-		o.err = gob.NewEncoder(&encoded).Encode(o.report)
-		verdict.Observed = encoded.Bytes()
+	if o.traced.Wait(); o.wanted {
+		verdict.Observed = o.report
 	}
 	switch exit := &verdict.Exit; {
 	case o.err != nil:
@@ -169,11 +161,6 @@ func (o *observation) complete(verdict reply, limits Limits) reply {
 		exit.Unmet, exit.Woken = o.conduct.Unmet, o.conduct.Woken
 	}
 	return verdict
-}
-
-func (r reply) decodeObserved(into *tracer.Report) error {
-	*into = tracer.Report{}
-	return gob.NewDecoder(bytes.NewReader(r.Observed)).Decode(into)
 }
 
 // tracers keeps GOMAXPROCS above their number. One that had to win a processor

@@ -14,7 +14,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/quarrylabs/quarry/internal/sandbox/image"
 	"github.com/quarrylabs/quarry/internal/sandbox/tracer"
 	"github.com/quarrylabs/quarry/internal/testkit"
 )
@@ -119,7 +118,7 @@ func (f fixture) calling(t *testing.T, name string) Spec {
 	program, err := os.ReadFile(self(t))
 	must(t, err)
 	spec := f.placed("exec ./test call '"+name+"'", "/p")
-	must(t, os.WriteFile(spec.Layers[0]+"/0/test", program, 0o755))
+	must(t, os.WriteFile(f.path(spec.Lower)+"/0/test", program, 0o755))
 	return spec
 }
 
@@ -163,7 +162,8 @@ func TestFollowsLinksOutOfTheSystem(t *testing.T) {
 	must(t, err)
 	t.Cleanup(func() { must(t, os.RemoveAll(system)) })
 	must(t, os.Symlink("/p/sub", system+"/link"))
-	f := start(t, Config{System: append(image.SystemPaths(), system)})
+	must(t, os.Chmod(system, 0o755))
+	f := start(t, Config{System: []string{system}})
 	f.expectAccesses(f.placed("cat "+system+"/link/b /proc/cpuinfo", "/p"), followed(tracer.Look, "/p/sub/b"), followed(tracer.Look, tracer.Processors))
 }
 
@@ -171,7 +171,7 @@ func TestFollowsLinksOutOfTheSystem(t *testing.T) {
 func (f fixture) compiled(source string) Spec {
 	testkit.Need(f.t, "cc")
 	spec := f.placed("cc -w main.c -o main && ./main", "/p")
-	must(f.t, os.WriteFile(spec.Layers[0]+"/0/main.c", []byte(source), 0o644))
+	must(f.t, os.WriteFile(f.path(spec.Lower)+"/0/main.c", []byte(source), 0o644))
 	return spec
 }
 

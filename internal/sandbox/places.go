@@ -26,13 +26,13 @@ const (
 )
 
 // placesFlaw says what is wrong with the places whatever the machine, or is "".
-func placesFlaw(places []Place, bare bool) string {
+func placesFlaw(places []Place) string {
 	if len(places) > MaxPlaces {
 		return fmt.Sprintf("it has more than %d places", MaxPlaces)
 	}
 	for i, p := range places {
 		switch {
-		case !filepath.IsLocal(p.Name) || p.Name == "." || p.Name != path.Clean(p.Name) || strings.Contains(p.Name+p.Link, "\x00") || !bare && strings.Contains(p.Name, "/"):
+		case !filepath.IsLocal(p.Name) || p.Name == "." || p.Name != path.Clean(p.Name) || strings.ContainsAny(p.Name, "/\x00"):
 			return fmt.Sprintf("%q cannot name a directory", p.Name)
 		case !path.IsAbs(p.Path) || p.Path != path.Clean(p.Path) || strings.Contains(p.Path, "\x00"):
 			return fmt.Sprintf("the place %q is no clean absolute path", p.Path)
@@ -58,17 +58,18 @@ type unplaceable struct{ error }
 type scene struct {
 	*plan
 	places []Place // outer ones first
-	bare   bool
+	root   string  // the tree that stepRoot shows
 }
 
-// bareRoot is all that a bare step has of stepRoot.
-var bareRoot = []string{"/dev", "/proc", "/tmp"}
-
-func (p *plan) buildScene(places []Place, bare bool) error {
-	s := scene{p, slices.SortedFunc(slices.Values(places), func(a, b Place) int { return cmp.Compare(a.Path, b.Path) }), bare}
-	s.mountTmpfs("", "mode=755")
+func (p *plan) buildScene(r *request, guarded bool) error {
+	byPath := func(a, b Place) int { return cmp.Compare(a.Path, b.Path) }
+	s := scene{p, slices.SortedFunc(slices.Values(r.Places), byPath), r.Root}
+	s.add(s.mount("tmpfs", sceneRoot, 0, "mode=755"))
 	if err := s.unfold(""); err != nil {
 		return err
+	}
+	if guarded {
+		s.ownNewFiles()
 	}
 	for _, place := range s.places {
 		s.place(place)
@@ -78,9 +79,28 @@ func (p *plan) buildScene(places []Place, bare bool) error {
 	return nil
 }
 
+// source returns where the supervisor has what a step sees at name. Only the cell has stepRoot.
+func (s scene) source(name string) string {
+	if holds("/dev", name) {
+		return name
+	}
+	return s.root + name
+}
+
+// list returns the entries that dir has in stepRoot.
+func (s scene) list(dir string) ([]fs.DirEntry, error) {
+	entries, err := os.ReadDir(s.source(dir))
+	if dir != "" || err != nil {
+		return entries, err
+	}
+	points, err := os.ReadDir(pointsDir)
+	covered := func(e fs.DirEntry) bool { return slices.Contains(mountPoints, "/"+e.Name()) }
+	return append(slices.DeleteFunc(entries, covered), points...), err
+}
+
 // unfold fills one of the scene's own directories with the entries that it has in stepRoot.
 func (s scene) unfold(dir string) error {
-	entries, err := os.ReadDir(stepRoot + dir)
+	entries, err := s.list(dir)
 	if err != nil {
 		return err
 	} else if len(entries) > maxNeighbours {
@@ -90,13 +110,12 @@ func (s scene) unfold(dir string) error {
 		name := dir + "/" + entry.Name()
 		first := slices.IndexFunc(s.places, func(p Place) bool { return holds(name, p.Path) })
 		switch {
-		case s.bare && dir == "" && !slices.Contains(bareRoot, name):
 		case name == WorkingDirectory || first >= 0 && s.places[first].Path == name:
 		case first < 0 || name == "/tmp":
 			err = s.copy(name, entry.Type())
 		case name == sharedMemory: // as a link, it would give the place another real path
 			s.add(s.mkdir(sceneRoot + name))
-			s.mountTmpfs(name, tmpOptions)
+			s.add(s.mount("tmpfs", sceneRoot+name, 0, tmpfsOptions()))
 		case entry.IsDir():
 			s.add(s.mkdir(sceneRoot + name))
 			err = s.unfold(name)
@@ -113,7 +132,7 @@ func (s scene) unfold(dir string) error {
 func (s scene) copy(name string, kind fs.FileMode) error {
 	switch {
 	case kind == fs.ModeSymlink:
-		target, err := os.Readlink(stepRoot + name)
+		target, err := os.Readlink(s.source(name))
 		s.add(s.symlink(target, name))
 		return err
 	case kind.IsDir():
@@ -121,46 +140,29 @@ func (s scene) copy(name string, kind fs.FileMode) error {
 	default:
 		s.add(s.mknod(name))
 	}
-	s.bind(stepRoot+name, name)
+	s.add(s.bind(stepRoot+name, sceneRoot+name))
 	return nil
 }
 
 // place must follow no link of the tree: the process still has its capabilities, and sees builderDir.
 func (s scene) place(p Place) {
 	source := stepRoot + WorkingDirectory + "/" + p.Name
-	isDir := p.Link == "" && !p.File
-	if isDir {
-		s.ensureDirectory(source, fmt.Sprintf("the input %q must be a directory", p.Name))
-	}
+	s.ensureDirectory(source, fmt.Sprintf("the input %q must be a directory", p.Name))
 	for end := 2; end <= len(p.Path); end++ {
-		if end == len(p.Path) && isDir || end < len(p.Path) && p.Path[end] == '/' {
+		if end == len(p.Path) || p.Path[end] == '/' {
 			s.ensureDirectory(sceneRoot+p.Path[:end], fmt.Sprintf("%q must be a directory for the place %q", p.Path[:end], p.Path))
 		}
 	}
-	if p.Link != "" {
-		s.add(s.symlink(p.Link, p.Path))
-		return
-	}
-	if p.File {
-		s.requireNoLink(source, 0, fmt.Sprintf("the input %q must be a file", p.Name))
-		s.add(s.mknod(p.Path))
-	}
-	s.bind(source, p.Path)
+	s.add(s.bind(source, sceneRoot+p.Path))
 }
 
 func (s scene) ensureDirectory(dir, need string) {
 	create := s.mkdir(dir)
 	create.purpose, create.harmless, create.ownFault = need, unix.EEXIST, true
-	s.add(create)
-	s.requireNoLink(dir, unix.O_DIRECTORY, need)
-}
-
-func (s scene) requireNoLink(name string, flags uint64, need string) {
-	const fd = 3 // after the socket and the output
-	how := &unix.OpenHow{Flags: unix.O_PATH | flags, Resolve: unix.RESOLVE_NO_SYMLINKS}
-	check := newCall(need, unix.SYS_OPENAT2, 0, s.text(name), pin(s.plan, how), unsafe.Sizeof(*how))
+	how := &unix.OpenHow{Flags: unix.O_PATH | unix.O_DIRECTORY, Resolve: unix.RESOLVE_NO_SYMLINKS}
+	check := newCall(need, unix.SYS_OPENAT2, 0, s.text(dir), pin(s.plan, how), unsafe.Sizeof(*how))
 	check.ownFault = true
-	s.add(check, newCall("close "+name, unix.SYS_CLOSE, fd))
+	s.add(create, check, newCall("close "+dir, unix.SYS_CLOSE, spareFD))
 }
 
 func (s scene) symlink(target, name string) systemCall {
@@ -173,13 +175,4 @@ func (s scene) mknod(name string) systemCall {
 
 func (s scene) mkdir(dir string) systemCall {
 	return newCall("make "+dir, unix.SYS_MKDIRAT, 0 /* unused: the path is absolute */, s.text(dir), 0o755)
-}
-
-func (s scene) bind(source, name string) {
-	s.add(newCall("bind "+name, unix.SYS_MOUNT, s.text(source), s.text(sceneRoot+name), 0, unix.MS_BIND|unix.MS_REC))
-}
-
-func (s scene) mountTmpfs(name, options string) {
-	kind := s.text("tmpfs")
-	s.add(newCall("mount the scene's "+name+"/", unix.SYS_MOUNT, kind, s.text(sceneRoot+name), kind, unix.MS_NOSUID|unix.MS_NODEV, s.text(options)))
 }

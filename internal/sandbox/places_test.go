@@ -27,9 +27,10 @@ func TestAPlaceCanBeAlmostAnywhere(t *testing.T) {
 		spec := f.placed(`pwd -P; cat a; mv a sub/moved; ln sub/b hard; ln -s hard soft; cat soft
 			echo t >/tmp/t; echo s >/dev/shm/s; cat /tmp/t /dev/shm/s /etc/hostname /dev/null; touch /new /usr/new 2>/dev/null || echo fixed`, path)
 		f.expect(spec, path+"\nABt\ns\nquarry\nfixed")
-		if moved, err := os.ReadFile(spec.Upper + "/0/sub/moved"); string(moved) != "A" {
+		if moved, err := os.ReadFile(spec.Space.Upper() + "/0/sub/moved"); string(moved) != "A" {
 			t.Errorf("at %q, Upper holds %q: %v", path, moved, err)
 		}
+		spec.Space.Release()
 		f.expect(f.shell(look), ordinary)
 	}
 }
@@ -44,8 +45,8 @@ func TestPlacesNestAndStandSideBySide(t *testing.T) {
 func TestImpossiblePlacesAreTheStepsFault(t *testing.T) {
 	f := start(t, Config{})
 	throughLink, linkedSource, noDir := f.placed("true", "/p", "/p/link/x"), f.placed("true", "/p"), f.placed("true", "/p")
-	must(t, os.Symlink(builderDir, throughLink.Layers[0]+"/0/link"))
-	must(t, os.Symlink(builderDir, linkedSource.Layers[0]+"/link"))
+	must(t, os.Symlink(builderDir, f.path(throughLink.Lower)+"/0/link"))
+	must(t, os.Symlink(builderDir, f.path(linkedSource.Lower)+"/link"))
 	linkedSource.Places[0].Name, noDir.Dir = "link", "/p/absent"
 	for want, spec := range map[string]Spec{
 		`"/p/link" must be a directory`: throughLink,

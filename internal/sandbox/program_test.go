@@ -14,7 +14,7 @@ func TestAStepCannotRunTheBuildersProgram(t *testing.T) {
 	tools := f.layer(map[string]string{"script": "#!/proc/self/exe describe\n"})
 	for _, argv := range [][]string{{"/proc/self/exe", "describe", "-"}, {"/proc/2/exe", "describe", "-"}, {"/proc/1/exe", "describe", "-"}, {"./script"}} {
 		spec := f.spec(argv...)
-		spec.Layers = []string{tools}
+		spec.Lower = tools
 		if exit, _ := f.run(spec); exit.Ending != NotStarted {
 			t.Errorf("%q %v", argv, exit)
 		}

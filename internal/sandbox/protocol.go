@@ -1,10 +1,16 @@
 package sandbox
 
+// Builder and supervisor are one binary, so what passes between them has no version.
+//
+// On the control socket the builder sends its settings, and gets a reply with the shelf and the FUSE connection.
+// From then on it sends one new socket for each cell. On that the supervisor replies with the cell's descriptors.
+// Each request, which comes with the step's output, then gets one reply when the step has ended, and another when
+// the cell is as new. If it will not be, the supervisor closes the socket instead, once the step's mounts are gone.
+// If the builder shuts the socket, or dies, the cell is killed.
+
 import (
-	"bufio"
 	"cmp"
-	"encoding/binary"
-	"encoding/json"
+	"encoding/gob"
 	"errors"
 	"fmt"
 	"io"
@@ -12,155 +18,50 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strconv"
 	"strings"
+	"syscall"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/quarrylabs/quarry/internal/sandbox/tracer"
 )
 
-// Builder and supervisor are one binary, so what passes between them has no version.
-//
-// On the control socket the builder sends a Config, gets a reply, and then
-// sends one packet a step, with two descriptors: a new socket, and the pipe
-// for the step's output. The builder sends
-// the packet ahead of need. That socket carries one request and one reply.
-// If the builder shuts it, or dies, the step is killed. The supervisor closes it
-// once the step's mounts are gone.
-
-// A request travels as its length, and then its fields with a NUL between them.
-type request struct {
-	overlay   string // mount options, with paths relative to Config.Dir; none without layers
-	name      string // which init takes: see intruders
-	upper     string
-	given     int64
-	lasting   bool
-	nice      int
-	observed  bool
-	unheld    bool
-	console   bool
-	announced bool // a byte goes before the output, when the sandbox is set up
-	dir       string
-	places    []Place
-	bare      bool
-	argv, env []string
+// settings are a Config with its defaults filled in, and Dir without links.
+type settings struct {
+	Config
+	CgroupDir  string
+	Reservable int64 // the most that one fallocate may ask of the disk, since that is faster than any watchdog
 }
 
-// root is where the supervisor has the step's root.
-func (r *request) root() string {
-	if len(r.places) > 0 {
+// A request has its paths as a cell's init sees them.
+type request struct {
+	Space, Lower, Root        string
+	Places                    []Place
+	Dir                       string
+	Argv, Env                 []string
+	Nice                      int
+	Observed, Unheld, Console bool
+	Announced                 bool // a byte goes before the output, when the sandbox is set up
+}
+
+func (r *request) onDisk() bool { return r.Space != spaceDir }
+
+// top returns what the step has as /.
+func (r *request) top() string {
+	if len(r.Places) > 0 {
 		return sceneRoot
 	}
 	return stepRoot
 }
 
-func (r *request) send(socket io.Writer) error {
-	head := []string{r.overlay, r.upper, strconv.FormatBool(r.lasting), strconv.Itoa(r.nice), strconv.FormatBool(r.observed), r.dir,
-		strconv.Itoa(len(r.places)), strconv.Itoa(len(r.argv)), strconv.FormatBool(r.console), strconv.FormatBool(r.bare), strconv.FormatBool(r.announced),
-		strconv.FormatInt(r.given, 10), strconv.FormatBool(r.unheld), r.name}
-	for _, place := range r.places {
-		head = append(head, place.Name, place.Path, place.Link, strconv.FormatBool(place.File))
-	}
-	fields := strings.Join(slices.Concat(head, r.argv, r.env), "\x00")
-	_, err := socket.Write(framed(fields))
-	return err
-}
-
-// framed puts data after its length.
-func framed[T string | []byte](data T) []byte {
-	return append(binary.NativeEndian.AppendUint64(nil, uint64(len(data))), data...)
-}
-
-func readFramed(socket io.Reader) ([]byte, error) {
-	var length [8]byte
-	if _, err := io.ReadFull(socket, length[:]); err != nil {
-		return nil, err
-	}
-	data := make([]byte, binary.NativeEndian.Uint64(length[:]))
-	_, err := io.ReadFull(socket, data)
-	return data, err
-}
-
-func readRequest(socket io.Reader) (*request, error) {
-	data, err := readFramed(socket)
-	if err != nil {
-		return nil, err
-	}
-	fields := strings.Split(string(data), "\x00")
-	nice, niceErr := strconv.Atoi(fields[3])
-	places, placesErr := strconv.Atoi(fields[6])
-	arguments, argumentsErr := strconv.Atoi(fields[7])
-	given, givenErr := strconv.ParseInt(fields[11], 10, 64)
-	r := &request{given: given, overlay: fields[0], upper: fields[1], lasting: fields[2] == "true", nice: nice, observed: fields[4] == "true", dir: fields[5]}
-	r.console, r.bare, r.announced = fields[8] == "true", fields[9] == "true", fields[10] == "true"
-	r.unheld, r.name = fields[12] == "true", fields[13]
-	for fields = fields[14:]; len(r.places) < places; fields = fields[4:] {
-		r.places = append(r.places, Place{Name: fields[0], Path: fields[1], Link: fields[2], File: fields[3] == "true"})
-	}
-	r.argv, r.env = fields[:arguments], fields[arguments:]
-	return r, errors.Join(niceErr, placesErr, argumentsErr, givenErr)
-}
-
-// A reply travels as JSON, but that of a plain success, for which others wait, as a tag and what it wrote.
 type reply struct {
-	Exit     Exit
-	Stopped  bool   // killed at the builder's wish
-	Hindered bool   // see ErrHindered
-	Ended    uint64 // see intruders.Run
-	Fault    *fault
-	Observed []byte `json:"-"` // an encoded tracer.Report, if the step was observed and got a cell
+	Exit      Exit
+	Stopped   bool // killed at the builder's wish
+	Hindered  bool // see ErrHindered
+	Fault     *fault
+	Observed  *tracer.Report // if the step was observed, and got so far
+	Namespace uint32         // of the process ids of the new supervisor or cell
 }
-
-// An observation goes before either, as its tag, its length and its bytes.
-const successTag, observedTag = '+', 'o'
-
-func (r reply) send(socket io.Writer) error {
-	if r.Observed != nil {
-		if _, err := socket.Write(append([]byte{observedTag}, framed(r.Observed)...)); err != nil {
-			return err
-		}
-	}
-	if r.Exit == (Exit{Ending: Exited, Written: r.Exit.Written, Forks: r.Exit.Forks}) {
-		_, err := socket.Write(binary.AppendUvarint(binary.AppendVarint(binary.AppendVarint([]byte{successTag}, r.Exit.Written), r.Exit.Forks), r.Ended))
-		return err
-	}
-	return json.NewEncoder(socket).Encode(r)
-}
-
-func readReply(socket io.Reader) (r reply, err error) {
-	// A packet must be read whole, so reads are never smaller than a start-up reply.
-	buffered := bufio.NewReader(socket)
-	first, err := buffered.Peek(1)
-	if err == nil && first[0] == observedTag {
-		_, _ = buffered.Discard(1) // it has been peeked at
-		if r.Observed, err = readFramed(buffered); err == nil {
-			first, err = buffered.Peek(1)
-		}
-	}
-	if err == nil && first[0] == successTag {
-		_, _ = buffered.Discard(1)
-		r.Exit.Ending = Exited
-		if r.Exit.Written, err = binary.ReadVarint(buffered); err == nil {
-			r.Exit.Forks, err = binary.ReadVarint(buffered)
-		}
-		if err == nil {
-			r.Ended, err = binary.ReadUvarint(buffered)
-		}
-	} else if err == nil {
-		err = json.NewDecoder(buffered).Decode(&r)
-	}
-	if err != nil {
-		return reply{}, fmt.Errorf("no answer from the sandbox's supervisor: %w", err)
-	}
-	if r.Fault != nil {
-		return reply{}, r.Fault
-	}
-	return r, nil
-}
-
-// maxMountOptions is the smallest page. The kernel silently cuts what is longer.
-const maxMountOptions = 4095
-
-var overlayEscaper = strings.NewReplacer(`\`, `\\`, `:`, `\:`, `,`, `\,`)
 
 // flaw says why no kernel could start the step, or is "".
 func (s *Spec) flaw() string {
@@ -173,98 +74,162 @@ func (s *Spec) flaw() string {
 	case s.Dir != "" && !filepath.IsAbs(s.Dir) || hasNUL(s.Dir):
 		return fmt.Sprintf("the working directory %q is no absolute path", s.Dir)
 	default:
-		return placesFlaw(s.Places, s.Bare)
+		return placesFlaw(s.Places)
 	}
 }
 
-func newRequest(dir string, spec *Spec) (*request, error) {
-	r := &request{given: spec.Given, argv: spec.Argv, env: spec.Env, nice: spec.Nice, lasting: spec.Lasting && len(spec.Layers) == 0, console: spec.Console != nil}
-	r.observed, r.dir, r.places, r.bare = spec.Observe != nil, cmp.Or(spec.Dir, WorkingDirectory), spec.Places, spec.Bare
-	r.unheld = spec.Unheld || spec.Console != nil
-	r.announced = spec.Started != nil && !r.console
-	var paths []string
-	for i, path := range append([]string{spec.Upper, spec.Work}, spec.Layers...) {
-		relative, err := below(dir, path)
-		if err != nil {
-			return nil, err
-		}
-		if i == 0 {
-			r.upper = relative
-		}
-		paths = append(paths, overlayEscaper.Replace(relative))
+func newRequest(spec *Spec) (*request, error) {
+	if spec.Space.line == nil || spec.Space.line.called {
+		return nil, errors.New("the space has served a run already")
 	}
-	if len(spec.Layers) == 0 {
-		return r, nil
+	r := &request{
+		Space: spaceDir, Lower: spec.Lower.path(), Root: cmp.Or(spec.Root.path(), systemDir),
+		Places: spec.Places, Dir: cmp.Or(spec.Dir, WorkingDirectory), Argv: spec.Argv, Env: spec.Env, Nice: spec.Nice,
+		Observed: spec.Observe != nil, Unheld: spec.Unheld || spec.Console != nil, Console: spec.Console != nil,
+		Announced: spec.Started != nil && spec.Console == nil,
 	}
-	// Without volatile, each unmount would sync the whole disk.
-	r.overlay = fmt.Sprintf("userxattr,volatile,uuid=off,upperdir=%s,workdir=%s,lowerdir=%s",
-		paths[0], paths[1], strings.Join(paths[2:], ":"))
-	if len(r.overlay) > maxMountOptions {
-		return nil, fmt.Errorf("the paths of %d layers take more than %d bytes", len(spec.Layers), maxMountOptions)
+	if spec.Space.onDisk {
+		r.Space = builderDir + "/" + filepath.Base(spec.Space.dir)
 	}
 	return r, nil
 }
 
-// below returns path relative to dir, which is absolute and must hold it.
-func below(dir, path string) (string, error) {
-	absolute, err := filepath.Abs(path)
+func (d Dir) path() string {
+	switch {
+	case d.Name == "":
+		return ""
+	case d.Shelf:
+		return shelfDir + "/" + d.Name
+	}
+	return servedDir + "/" + d.Name
+}
+
+// A channel carries messages, each of which is one byte with its descriptors, and then a value.
+type channel struct {
+	*net.UnixConn
+	encoder *gob.Encoder
+	decoder *gob.Decoder
+}
+
+// newChannel returns one end, and the socket from which openChannel makes the other.
+func newChannel() (*channel, *os.File, error) {
+	pair, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
 	if err != nil {
-		return "", err
+		return nil, nil, os.NewSyscallError("socketpair", err)
 	}
-	relative, err := filepath.Rel(dir, absolute)
-	if err != nil || !filepath.IsLocal(relative) {
-		return "", fmt.Errorf("%q is outside %q", path, dir)
-	}
-	return relative, nil
-}
-
-// socketPair returns two connected sockets that Go's poller can wait for.
-func socketPair(kind int) ([2]int, error) {
-	pair, err := unix.Socketpair(unix.AF_UNIX, kind|unix.SOCK_CLOEXEC|unix.SOCK_NONBLOCK, 0)
-	return pair, os.NewSyscallError("socketpair", err)
-}
-
-// pipe returns a read end for Go's poller, and a write end that blocks, as other programs expect.
-func pipe() (*os.File, int, error) {
-	var ends [2]int
-	if err := unix.Pipe2(ends[:], unix.O_CLOEXEC); err != nil {
-		return nil, 0, os.NewSyscallError("pipe", err)
-	}
-	return pollFirst(ends)
-}
-
-// channel is like pipe, but works both ways.
-func channel() (*os.File, int, error) {
-	ends, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
+	ours, err := openChannel(os.NewFile(uintptr(pair[0]), "channel"))
 	if err != nil {
-		return nil, 0, os.NewSyscallError("socketpair", err)
+		closeDescriptors(pair[1])
+		return nil, nil, err
 	}
-	return pollFirst(ends)
+	return ours, os.NewFile(uintptr(pair[1]), "channel"), nil
 }
 
-func pollFirst(ends [2]int) (*os.File, int, error) {
-	if err := unix.SetNonblock(ends[0], true); err != nil {
-		closeDescriptors(ends[:]...)
-		return nil, 0, os.NewSyscallError("fcntl", err)
-	}
-	return os.NewFile(uintptr(ends[0]), "pipe"), ends[1], nil
-}
-
-func unixConn(socket *os.File) (*net.UnixConn, error) {
+// openChannel closes socket.
+func openChannel(socket *os.File) (*channel, error) {
+	defer release(socket)
 	conn, err := net.FileConn(socket)
 	if err != nil {
 		return nil, err
 	}
-	local, ok := conn.(*net.UnixConn)
-	if !ok {
-		release(conn)
-		return nil, fmt.Errorf("%s is not a Unix socket", socket.Name())
+	return &channel{conn.(*net.UnixConn), gob.NewEncoder(conn), gob.NewDecoder(unbuffered{conn})}, nil
+}
+
+// unbuffered keeps a decoder from reading ahead, into the next message's descriptors. It does unless it is given a ReadByte.
+type unbuffered struct{ io.Reader }
+
+func (u unbuffered) ReadByte() (byte, error) {
+	var b [1]byte
+	_, err := io.ReadFull(u.Reader, b[:])
+	return b[0], err
+}
+
+func (c *channel) send(value any, files ...*os.File) error {
+	if err := sendFiles(c.UnixConn, files...); err != nil {
+		return err
 	}
-	return local, nil
+	return c.encoder.Encode(value)
+}
+
+func (c *channel) receive(value any) ([]*os.File, error) {
+	_, files, err := receiveFiles(c.UnixConn)
+	if err == nil {
+		err = c.decoder.Decode(value)
+	}
+	if err != nil {
+		releaseAll(files)
+		return nil, err
+	}
+	return files, nil
+}
+
+func (c *channel) reply() (r reply, files []*os.File, err error) {
+	if files, err = c.receive(&r); err != nil {
+		return reply{}, nil, fmt.Errorf("no answer from the sandbox's supervisor: %w", err)
+	} else if r.Fault != nil {
+		return reply{}, nil, r.Fault
+	}
+	return r, files, nil
+}
+
+func sendFiles(conn *net.UnixConn, files ...*os.File) error {
+	var fds []int
+	for _, file := range files {
+		fds = append(fds, descriptorOf(file))
+	}
+	_, _, err := conn.WriteMsgUnix([]byte{0}, unix.UnixRights(fds...), nil)
+	return err
+}
+
+// receiveFiles reads one byte. Its error is EMFILE if descriptors were lost.
+func receiveFiles(conn *net.UnixConn) (mark byte, files []*os.File, err error) {
+	const mostFiles = 3
+	data, rights := make([]byte, 1), make([]byte, unix.CmsgSpace(mostFiles*4))
+	n, length, flags, _, err := conn.ReadMsgUnix(data, rights)
+	if err != nil || n == 0 {
+		return 0, nil, cmp.Or(err, io.EOF)
+	}
+	messages, _ := unix.ParseSocketControlMessage(rights[:length]) // the kernel wrote them
+	for _, message := range messages {
+		fds, _ := unix.ParseUnixRights(&message)
+		for _, fd := range fds {
+			files = append(files, os.NewFile(uintptr(fd), "received"))
+		}
+	}
+	if flags&unix.MSG_CTRUNC != 0 {
+		releaseAll(files)
+		return 0, nil, os.NewSyscallError("receive a descriptor", unix.EMFILE)
+	}
+	return data[0], files, nil
+}
+
+// pipe returns a read end for Go's poller, and a write end that blocks, as other programs expect.
+func pipe() (read, write *os.File, err error) {
+	var ends [2]int
+	if err := unix.Pipe2(ends[:], unix.O_CLOEXEC); err != nil {
+		return nil, nil, os.NewSyscallError("pipe", err)
+	}
+	_, _ = unix.FcntlInt(uintptr(ends[0]), unix.F_SETFL, unix.O_NONBLOCK) // or else reading takes a thread
+	return os.NewFile(uintptr(ends[0]), "pipe"), os.NewFile(uintptr(ends[1]), "pipe"), nil
+}
+
+// descriptorOf leaves the file's mode alone, unlike File.Fd. It returns -1 for a closed file.
+func descriptorOf(file syscall.Conn) int {
+	number := -1
+	if raw, err := file.SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) { number = int(fd) })
+	}
+	return number
 }
 
 func closeDescriptors(fds ...int) {
 	for _, fd := range fds {
 		_ = unix.Close(fd)
+	}
+}
+
+func releaseAll(files []*os.File) {
+	for _, file := range files {
+		release(file)
 	}
 }

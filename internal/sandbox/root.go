@@ -4,37 +4,43 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
 
-// The supervisor's root holds only these.
+// The supervisor's root holds only these, and the /dev and /proc of its own.
 const (
-	stepRoot   = "/step"    // what a step sees as /
+	stepRoot   = "/step"    // in a cell, what its step sees as /
 	sceneRoot  = "/scene"   // the same for a step with places
-	builderDir = "/builder" // Config.Dir, and the supervisor's working directory
+	spaceDir   = "/space"   // in a cell, its tmpfs
+	servedDir  = "/served"  // the FUSE mount
+	shelfDir   = "/shelf"   // see Sandbox.Shelf
+	systemDir  = "/system"  // Config.System, as a root
+	pointsDir  = "/points"  // the top layer of every other root
+	builderDir = "/builder" // Config.Dir
+	cgroupsDir = "/cgroups" // the builder's cgroup, if it is delegated
+	usersPath  = "/users"   // see prepareUsers
 )
 
-var devices = []string{"/dev/null", "/dev/zero", "/dev/full", "/dev/random", "/dev/urandom"}
+const fuseDevice = "/dev/fuse"
+
+// mountPoints are in every root.
+var mountPoints = []string{WorkingDirectory, "/dev", "/proc", "/tmp"}
+
+var devices = []string{"/dev/null", "/dev/zero", "/dev/full", "/dev/random", "/dev/urandom", "/dev/tty"}
 
 var fixedLinks = map[string]string{
 	"/dev/fd":     "/proc/self/fd",
 	"/dev/stdin":  "/proc/self/fd/0",
 	"/dev/stdout": "/proc/self/fd/1",
 	"/dev/stderr": "/proc/self/fd/2",
+	"/dev/ptmx":   "pts/ptmx",
 	"/dev/shm":    "/tmp", // as private as a second tmpfs, and free
-}
-
-var fixedFiles = map[string]string{
-	"/etc/passwd": fmt.Sprintf("root:x:0:0::/:/bin/sh\nbuild:x:%d:%d::/tmp:/bin/sh\nnobody:x:65534:65534::/:/bin/sh\n",
-		UserID, GroupID),
-	"/etc/group":         fmt.Sprintf("root:x:0:\nbuild:x:%d:\nnogroup:x:65534:\n", GroupID),
-	"/etc/hosts":         "127.0.0.1 localhost " + Hostname + "\n::1 localhost\n",
-	"/etc/hostname":      Hostname + "\n",
-	"/etc/nsswitch.conf": "passwd: files\ngroup: files\nhosts: files\n",
 }
 
 // A graft is one path of the host, on its way into the new root.
@@ -46,34 +52,58 @@ type graft struct {
 }
 
 // enterRoot builds the supervisor's root, and lets go of the host's.
-func enterRoot(config Config) error {
+// It returns the shelf, and the FUSE connection if there is one.
+func enterRoot(config settings) ([]*os.File, error) {
 	if err := unix.Mount("", "/", "", unix.MS_REC|unix.MS_PRIVATE, ""); err != nil {
-		return fmt.Errorf("make mounts private: %w", err)
+		return nil, fmt.Errorf("make mounts private: %w", err)
 	}
 	grafts, err := cutGrafts(config)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	// With the grafts in hand, any directory can be covered by the new root.
 	root := config.Dir
 	if err := unix.Mount("root", root, "tmpfs", unix.MS_NOSUID|unix.MS_NODEV, "mode=755"); err != nil {
-		return fmt.Errorf("mount the root: %w", err)
+		return nil, fmt.Errorf("mount the root: %w", err)
 	}
 	if err := furnish(root); err != nil {
-		return err
+		return nil, err
+	}
+	files, err := mountStores(root, config)
+	if err != nil {
+		return nil, err
+	}
+	if len(files) == 1 {
+		if grafts, err = cutSystem(grafts, config.System); err != nil {
+			return nil, err
+		}
 	}
 	for _, g := range grafts {
 		if err := g.attach(root); err != nil {
-			return fmt.Errorf("mount %s: %w", g.path, err)
+			return nil, fmt.Errorf("mount %s: %w", g.path, err)
 		}
 	}
-	for _, dir := range config.Covered {
-		err := unix.Mount("cover", root+stepRoot+string(dir), "tmpfs", unix.MS_RDONLY|unix.MS_NOSUID|unix.MS_NODEV, "mode=0")
-		if err != nil && !errors.Is(err, fs.ErrNotExist) { // then the image has changed
-			return fmt.Errorf("cover %s: %w", dir, err)
+	for _, path := range config.Covered {
+		if err := cover(root, root+systemDir+path); err != nil && !errors.Is(err, fs.ErrNotExist) { // then it has changed
+			return nil, fmt.Errorf("cover %s: %w", path, err)
 		}
 	}
-	// The kernel lets steps mount a proc only while a whole one is in view.
+	return files, pivot(root)
+}
+
+// cover puts something empty, and closed to all, over a file or a directory.
+func cover(root, path string) error {
+	info, err := os.Lstat(path)
+	if err != nil || info.Mode()&fs.ModeSymlink != 0 {
+		return err
+	} else if info.IsDir() {
+		return unix.Mount("cover", path, "tmpfs", unix.MS_RDONLY|unix.MS_NOSUID|unix.MS_NODEV, "mode=0")
+	}
+	return unix.Mount(root+usersPath, path, "", unix.MS_BIND, "") // pivot makes its file system read-only
+}
+
+func pivot(root string) error {
+	// The kernel lets cells mount a proc only while a whole one is in view.
 	if err := unix.Mount("proc", root+"/proc", "proc", unix.MS_NOSUID|unix.MS_NODEV|unix.MS_NOEXEC, ""); err != nil {
 		return fmt.Errorf("mount /proc: %w", err)
 	}
@@ -86,32 +116,56 @@ func enterRoot(config Config) error {
 	if err := unix.PivotRoot(".", "."); err != nil {
 		return fmt.Errorf("enter the root: %w", err)
 	}
-	if err := unix.Unmount(".", unix.MNT_DETACH); err != nil {
-		return fmt.Errorf("detach the host's root: %w", err)
-	}
-	return os.Chdir(builderDir)
+	return os.NewSyscallError("detach the host's root", unix.Unmount(".", unix.MNT_DETACH))
 }
 
-func cutGrafts(config Config) ([]graft, error) {
-	own, err := cut(config.Dir, builderDir, 0)
-	if err != nil {
-		return nil, err
+// mountStores mounts the shelf and, if it can, FUSE.
+func mountStores(root string, config settings) ([]*os.File, error) {
+	shelf, err := newTmpfs()
+	if err == nil {
+		err = unix.MoveMount(descriptorOf(shelf), "", unix.AT_FDCWD, root+shelfDir, unix.MOVE_MOUNT_F_EMPTY_PATH)
 	}
-	grafts := []graft{own}
-	// Devices too are read-only: that allows writing to them, and forbids chmod.
-	for _, path := range append(config.System, devices...) {
-		attributes := uint64(unix.MOUNT_ATTR_RDONLY | unix.MOUNT_ATTR_NOSUID)
-		if !slices.Contains(devices, path) {
-			attributes |= unix.MOUNT_ATTR_NODEV
+	if err != nil || config.NoFuse {
+		return []*os.File{shelf}, os.NewSyscallError("mount the shelf", err)
+	}
+	fd, err := unix.Open(fuseDevice, unix.O_RDWR|unix.O_CLOEXEC, 0)
+	if err == nil {
+		const format = "fd=%d,rootmode=40000,user_id=%d,group_id=%d,allow_other,default_permissions"
+		options := fmt.Sprintf(format, fd, os.Getuid(), os.Getgid())
+		if err = unix.Mount("quarry", root+servedDir, "fuse", unix.MS_RDONLY|unix.MS_NOSUID|unix.MS_NODEV, options); err == nil {
+			return []*os.File{shelf, os.NewFile(uintptr(fd), fuseDevice)}, nil
 		}
-		g, err := cut(path, stepRoot+path, attributes)
-		if errors.Is(err, fs.ErrNotExist) {
-			continue
-		}
-		if err != nil {
+		closeDescriptors(fd)
+	}
+	if config.Guarded {
+		return nil, fmt.Errorf("mount FUSE: %w", err)
+	}
+	return []*os.File{shelf}, nil
+}
+
+func cutGrafts(config settings) (grafts []graft, err error) {
+	add := func(source, path string, attributes uint64) {
+		g, cutErr := cut(source, path, attributes)
+		grafts, err = append(grafts, g), errors.Join(err, cutErr)
+	}
+	add(config.Dir, builderDir, unix.MOUNT_ATTR_NOSUID|unix.MOUNT_ATTR_NODEV)
+	if config.CgroupDir != "" {
+		add(config.CgroupDir, cgroupsDir, 0)
+	}
+	for _, path := range devices { // read-only allows writing to them, and forbids chmod
+		add(path, path, unix.MOUNT_ATTR_RDONLY|unix.MOUNT_ATTR_NOSUID)
+	}
+	return grafts, err
+}
+
+func cutSystem(grafts []graft, system []string) ([]graft, error) {
+	for _, path := range system {
+		g, err := cut(path, systemDir+path, unix.MOUNT_ATTR_RDONLY|unix.MOUNT_ATTR_NOSUID|unix.MOUNT_ATTR_NODEV)
+		if err == nil {
+			grafts = append(grafts, g)
+		} else if !errors.Is(err, fs.ErrNotExist) {
 			return nil, err
 		}
-		grafts = append(grafts, g)
 	}
 	return grafts, nil
 }
@@ -158,16 +212,20 @@ func (g graft) attach(root string) error {
 
 // furnish makes the parts of the root that are the same on every machine.
 func furnish(root string) error {
-	errs := []error{os.Mkdir(root+"/proc", 0o755), os.Mkdir(root+sceneRoot, 0o755)}
-	root += stepRoot
-	for _, dir := range []string{WorkingDirectory, "/dev", "/etc", "/proc", "/tmp"} {
+	errs := []error{os.WriteFile(root+usersPath, nil, 0)}
+	dirs := []string{"/proc", "/dev/pts", stepRoot, sceneRoot, spaceDir, servedDir, shelfDir, systemDir + "/etc"}
+	for _, point := range mountPoints {
+		dirs = append(dirs, pointsDir+point, systemDir+point)
+	}
+	for _, dir := range dirs {
 		errs = append(errs, os.MkdirAll(root+dir, 0o755))
 	}
-	for path, target := range fixedLinks {
-		errs = append(errs, os.Symlink(target, root+path))
+	for _, path := range slices.Sorted(maps.Keys(fixedLinks)) {
+		errs = append(errs, os.Symlink(fixedLinks[path], root+path))
 	}
-	for path, text := range fixedFiles {
-		errs = append(errs, os.WriteFile(root+path, []byte(text), 0o644))
+	for _, path := range slices.Sorted(maps.Keys(FixedFiles)) {
+		errs = append(errs, os.WriteFile(root+systemDir+path, []byte(FixedFiles[path]), 0o644))
 	}
-	return errors.Join(errs...)
+	fixed := time.Unix(FixedTime, 0)
+	return errors.Join(append(errs, os.Chtimes(root+pointsDir, fixed, fixed))...)
 }

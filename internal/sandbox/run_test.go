@@ -11,6 +11,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 // A background step has printed its first line, and still runs.
@@ -57,7 +59,7 @@ func TestEndings(t *testing.T) {
 		{nil, "no program"},
 	} {
 		spec := f.spec(c.argv...)
-		spec.Layers, spec.Env = []string{tools}, []string{"PATH=/absent:bin:/usr/bin:/bin"}
+		spec.Lower, spec.Env = tools, []string{"PATH=/absent:bin:/usr/bin:/bin"}
 		if exit, _ := f.run(spec); !strings.Contains(exit.String(), c.want) {
 			t.Errorf("%.40q %v, want %s", c.argv, exit, c.want)
 		}
@@ -83,44 +85,66 @@ func TestTimeoutCancelAndClose(t *testing.T) {
 	}
 }
 
-func TestLayers(t *testing.T) {
+func TestUpperTakesTheChangesToLower(t *testing.T) {
 	f := start(t, Config{})
-	base := f.layer(map[string]string{"a": "base\n", "b": "base\n", "hidden": "", "gone": "", "dir/old": ""})
-	top := f.layer(map[string]string{"a": "top\n"})
-	must(t, Whiteout(top+"/hidden"))
-	spec := f.shell(`cat a b; ls; echo spoilt >b; rm -r gone dir; mkdir dir; echo out >dir/out; chmod 0 dir/out dir .`, top, base)
-	f.expect(spec, "top\nbase\na\nb\ndir\ngone")
-	f.expect(f.shell("cat b", top, base), "base")
+	base := f.layer(map[string]string{"a": "base\n", "b": "base\n", "gone": "", "dir/old": "", "merged/old": ""})
+	for _, f := range []fixture{f, f.disk()} {
+		spec := f.shell(`cat a b; ls; echo spoilt >b; rm -r gone dir; mkdir dir; echo out >dir/out; touch merged/new
+			chmod 0 dir/out dir .`, base)
+		upper := spec.Space.Upper()
+		f.fill(upper, map[string]string{"a": "top\n"})
+		f.expect(spec, "top\nbase\na\nb\ndir\ngone\nmerged")
+		f.expect(f.shell("cat b", base), "base")
 
-	must(t, Unlock(spec.Upper))
-	out, err := os.ReadFile(spec.Upper + "/dir/out")
-	must(t, err)
-	gone, err := os.Lstat(spec.Upper + "/gone")
-	must(t, err)
-	if string(out) != "out\n" || !IsWhiteout(gone.Mode()) || !IsOpaque(spec.Upper+"/dir") || IsOpaque(base+"/dir") {
-		t.Errorf("Upper holds %q and %v, or the wrong directory is opaque", out, gone.Mode())
+		must(t, Unlock(upper))
+		out, err := os.ReadFile(upper + "/dir/out")
+		must(t, err)
+		gone, err := os.Lstat(upper + "/gone")
+		must(t, err)
+		if string(out) != "out\n" || !IsWhiteout(gone.Mode()) || !IsOpaque(upper+"/dir") || IsOpaque(upper+"/merged") {
+			t.Errorf("Upper holds %q and %v, or the wrong directory is opaque", out, gone.Mode())
+		}
+		spec.Space.Release()
+		if _, err := os.Stat(upper); err == nil {
+			t.Error("the files outlasted their space")
+		}
 	}
-	must(t, RemoveAll(spec.Work))
 }
 
 func TestFaultsOfTheMachineAreErrors(t *testing.T) {
 	f := start(t, Config{})
-	for _, layer := range []string{f.dir + "/absent", t.TempDir(), f.dir + strings.Repeat("/long", 1000)} {
-		if exit, err := f.Run(t.Context(), f.shell("true", layer)); err == nil {
-			t.Errorf("with layer %.60s the step %v", layer, exit)
+	for _, name := range []string{"absent", strings.Repeat("long/", 1000)} {
+		asLower, asRoot := f.shell("true", Dir{Shelf: true, Name: name}), f.shell("true")
+		asRoot.Root = asLower.Lower
+		for _, spec := range []Spec{asLower, asRoot} {
+			if exit, err := f.Run(t.Context(), spec); err == nil {
+				t.Errorf("with %.60s the step %v", name, exit)
+			}
+			spec.Space.Release()
 		}
 	}
 	f.expect(f.shell("echo well"), "well")
 }
 
-func TestDeadSupervisorIsReplaced(t *testing.T) {
+func TestADeadSupervisorIsToldOf(t *testing.T) {
 	f := start(t, Config{})
 	step := f.background(f.shell("echo; sleep 1000"))
-	must(t, f.current.process.Signal(syscall.SIGKILL))
+	must(t, f.supervisor.Signal(syscall.SIGKILL))
 	if err := <-step.ended; err == nil {
 		t.Error("the step was blamed")
 	}
-	f.supervisors.Wait()
+	<-f.ended
+	if _, err := f.NewSpace(false); !errors.Is(err, ErrGone) {
+		t.Error(err)
+	}
+}
+
+func TestAnIdleCellThatWasKilledCostsNoRun(t *testing.T) {
+	f := start(t, Config{})
+	f.inTurn(f.spec("true"))
+	l := f.idle[len(f.idle)-1]
+	must(t, unix.PidfdSendSignal(descriptorOf(l.init), unix.SIGKILL, nil, 0))
+	await(func() bool { return !l.alive() })
 	f.expect(f.shell("echo well"), "well")
 }
 
@@ -149,10 +173,10 @@ func TestFreshToolsAreNeverBusy(t *testing.T) {
 	for i := range 64 {
 		group.Go(func() {
 			spec := f.spec("./sh", "-c", "echo ran")
-			if dir := f.layer(map[string]string{"sh": string(tool)}); i%2 == 0 {
-				spec.Layers = []string{dir}
+			if files := map[string]string{"sh": string(tool)}; i%2 == 0 {
+				spec.Lower = f.layer(files)
 			} else {
-				spec.Upper = dir
+				f.fill(spec.Space.Upper(), files)
 			}
 			f.expect(spec, "ran")
 		})
@@ -170,6 +194,7 @@ func TestGreedyStepsFailAlone(t *testing.T) {
 		`for i in 1 2 3; do head -c 20000000 /dev/zero >$i; done; sleep 1000`: "40 MiB of disk",
 		`exec truncate -s 1G x`:                                               "40 MiB of disk",
 	} {
+		f.onDisk = strings.HasSuffix(want, "disk")
 		spec := f.shell(script, f.layer(nil))
 		spec.Timeout = time.Minute
 		if exit, output := f.run(spec); exit.Ending != LimitPassed || exit.Reason != want {

@@ -1,309 +1,244 @@
-// Package sandbox runs each step alone in Linux namespaces, as root or as an
-// ordinary user.
+// Package sandbox runs each step alone in Linux namespaces, as root or as an ordinary user.
 //
-// A step sees its inputs in /build, the system directories read-only, an empty
-// /tmp, and nothing else of the machine: no network, no other process, and no
-// other file. It has no capabilities and cannot gain any. It changes nothing
-// but its Spec's Upper, and no process of it outlives Run or the builder.
+// A step sees a tree as its root, its inputs in /build, an empty /tmp, and nothing else of the machine: no network
+// but its own loopback, no other process, and no other file. It has no capabilities and cannot gain any. It changes
+// nothing but its Space, and no process of it outlives Run or the builder.
 //
 // A step may instead see its inputs at other paths (places.go), and may be observed (observe.go).
 //
 // Three kinds of process take part:
 //
-//	builder         Sandbox.Run              sandbox.go, connection.go
+//	builder         Sandbox.Run              sandbox.go, space.go, connection.go
 //	└─ supervisor   one, and their tracer    supervisor.go, root.go, attempt.go, observe.go
 //	   └─ init      one a cell, its PID 1    cells.go, script.go, init.go
 //	      └─ step
 //
-// The supervisor is this program again, started once. It pays for all that is
-// slow: the user namespace, the root file system and the cells, each of which
-// serves one step after another.
+// The supervisor is this program again, started once. It pays for all that is slow: the user namespace, the mounts
+// and the cells, each of which serves one step after another. The builder mounts nothing, and reaches a tmpfs only
+// by its descriptor. So no mount has a path on the machine, and none outlives the builder.
 package sandbox
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
+	"net"
 	"os"
 	"path/filepath"
-	"slices"
 	"sync"
-	"syscall"
 	"time"
 
-	"github.com/quarrylabs/quarry/internal/sandbox/image"
 	"github.com/quarrylabs/quarry/internal/sandbox/intruders"
 	"github.com/quarrylabs/quarry/internal/sandbox/tracer"
 )
 
-// ErrClosed is the error of Run after Close.
-var ErrClosed = errors.New("the sandbox is closed")
+var (
+	// ErrClosed is the error of Run after Close.
+	ErrClosed = errors.New("the sandbox is closed")
+	// ErrGone says that the Sandbox can run nothing more. Only a new one can.
+	ErrGone = errors.New("the sandbox's supervisor has ended")
+	// ErrHindered reports a step that must run again, in a new Space, and Unheld.
+	ErrHindered = errors.New("the step asks for a seccomp listener of its own")
 
-var errTimeout = errors.New("the step timed out")
+	errTimeout = errors.New("the step timed out")
+)
 
 // A Sandbox runs any number of steps at once.
 type Sandbox struct {
-	dir    string // Config.Dir, made absolute
-	config Config // as the supervisor gets it: defaults filled in, Dir without links
+	config   settings
+	traits   string
+	diskOnly bool               // no Space can be in memory
+	counter  *intruders.Counter // nil unless guarded
 
-	intruders *intruders.Watcher
+	supervisor  *os.Process
+	ended       chan struct{} // closed when the supervisor has
+	control     *net.UnixConn
+	shelf, fuse *os.File
+	namespace   uint32 // the supervisor's, of process ids
 
-	closed      context.Context
-	markClosed  context.CancelCauseFunc
-	killed      context.Context
-	markKilled  context.CancelFunc
-	supervisors sync.WaitGroup
-
-	mutex   sync.Mutex
-	current *connection     // nil once closed
-	system  []fileID        // of config.System, from just before current started
-	mounts  image.MountView // likewise
-	covers  image.Version   // whose unlisted directories current has covered, if it has any
+	closed     context.Context
+	markClosed context.CancelFunc
+	mutex      sync.Mutex
+	idle       []*line // the last to be used comes last
 }
 
-// ErrHindered reports a step that must run again, with its directories as new, and Unheld.
-var ErrHindered = errors.New("the step asks for a seccomp listener of its own")
-
-// Start returns a Sandbox that has proved that it can run a step.
+// Start returns a Sandbox that has proved that it can run a step. It does not look into the FUSE mount.
 func Start(config Config) (*Sandbox, error) {
-	dir, err := filepath.Abs(config.Dir)
+	s := &Sandbox{ended: make(chan struct{})}
+	s.closed, s.markClosed = context.WithCancel(context.Background())
+	if err := s.configure(config); err != nil {
+		return nil, err
+	}
+	if err := s.startSupervisor(); err != nil {
+		return nil, fmt.Errorf("start the sandbox: %w", explainRefusal(err))
+	}
+	defer time.AfterFunc(patience, s.Kill).Stop()
+	err := s.probe()
+	if err == nil {
+		err = s.rehearse()
+	}
 	if err != nil {
-		return nil, err
-	}
-	if config.Dir, err = filepath.EvalSymlinks(dir); err != nil {
-		return nil, err
-	}
-	if config.System == nil {
-		config.System = image.SystemPaths()
-	}
-	if err := errors.Join(CheckHidden(config.Dir, config.System), checkOvercommit()); err != nil {
-		return nil, err
-	}
-	if config.Limits, err = config.Limits.withDefaults(dir); err != nil {
-		return nil, err
-	}
-	if config.Reservable, err = config.Limits.reservable(dir); err != nil {
-		return nil, err
-	}
-	s := &Sandbox{dir: dir, config: config}
-	s.intruders, _ = intruders.Open() // the builder tells of that
-	s.closed, s.markClosed = context.WithCancelCause(context.Background())
-	s.killed, s.markKilled = context.WithCancel(context.Background())
-	defer time.AfterFunc(2*patience, s.Kill).Stop()
-	if err := s.probe(); err != nil {
 		release(s)
+		release(s.fuse)
 		return nil, fmt.Errorf("start the sandbox: %w", explainRefusal(err))
 	}
 	return s, nil
 }
 
+func (s *Sandbox) configure(config Config) (err error) {
+	if config.Dir, err = filepath.Abs(config.Dir); err != nil {
+		return err
+	}
+	if config.Dir, err = filepath.EvalSymlinks(config.Dir); err != nil {
+		return err
+	}
+	if err := errors.Join(CheckHidden(config.Dir, config.System), checkOvercommit()); err != nil {
+		return err
+	}
+	if config.Limits, err = config.Limits.withDefaults(config.Dir); err != nil {
+		return err
+	}
+	if config.Guarded {
+		if err := CanGuard(); err != nil {
+			return err
+		}
+		s.counter, _ = intruders.Open() // CanGuard has tried that
+	}
+	s.config.Config = config
+	if config.Cgroup {
+		if s.config.CgroupDir, err = takeCgroup(); err != nil {
+			return err
+		}
+	}
+	s.config.Reservable, err = config.Limits.reservable(config.Dir)
+	return err
+}
+
+// rehearse goes through all of a run, in memory and on disk, up to a program that does not exist.
+func (s *Sandbox) rehearse() error {
+	empty := Dir{Shelf: true, Name: "empty"} // no cell keeps it, since one whose step did not start is spent
+	if err := os.Mkdir(s.Shelf()+"/"+empty.Name, 0o755); err != nil {
+		return err
+	}
+	for _, onDisk := range []bool{true, false} {
+		space, err := s.NewSpace(onDisk)
+		if err != nil {
+			return err
+		}
+		_, err = s.Run(context.Background(), Spec{Space: space, Lower: empty, Root: empty, Argv: []string{"./absent"}})
+		if space.Release(); err != nil {
+			return err
+		}
+	}
+	return os.Remove(s.Shelf() + "/" + empty.Name)
+}
+
 // Limits returns the bounds on each step, with the defaults filled in.
 func (s *Sandbox) Limits() Limits { return s.config.Limits }
 
-// probe goes through all of a run, up to a program that does not exist.
-func (s *Sandbox) probe() error {
-	dir, err := os.MkdirTemp(s.dir, "probe")
-	if err != nil {
-		return err
+// Fuse returns the connection of the FUSE mount, or nil if there is none. The caller serves it, and closes it.
+func (s *Sandbox) Fuse() *os.File { return s.fuse }
+
+// Shelf returns the path, for this process alone, of a tmpfs that lasts until Close.
+func (s *Sandbox) Shelf() string { return pathOf(s.shelf) }
+
+// Owners returns the ids that the FUSE server gives to inputs and to the files of a root.
+// Unguarded they are the same, since an ordinary user's namespace can have only one.
+func (s *Sandbox) Owners() (step, system Owner) {
+	if s.config.Guarded {
+		return Owner{hostID, hostID}, Owner{}
 	}
-	spec := Spec{Layers: []string{dir + "/layer"}, Upper: dir + "/upper", Work: dir + "/work", Argv: []string{"./absent"}}
-	if err = errors.Join(os.Mkdir(spec.Layers[0], 0o755), os.Mkdir(spec.Upper, 0o755), os.Mkdir(spec.Work, 0o755)); err == nil {
-		_, err = s.run(context.Background(), spec, new(intruders.Run), func() {})
-	}
-	return errors.Join(err, RemoveAll(dir))
+	return Owner{UserID, GroupID}, Owner{UserID, GroupID}
 }
 
 // Run runs one step, and returns when none of its processes is left. An error
 // is never the step's doing: it is a fault of this machine, or the end of ctx.
 func (s *Sandbox) Run(ctx context.Context, spec Spec) (Exit, error) {
-	watched := s.intruders.Begin()
-	exit, err := s.run(ctx, spec, watched, s.prepare)
-	found := s.intruders.End(watched)
-	if err == nil && (exit.Ending == Exited || exit.Ending == Signalled) {
-		exit = exit.with(found, s.intruders.Exact())
-	}
-	return exit, err
-}
-
-// with adds what the kernel told to what the supervisor saw. Where that names every sender, it settles whose a signal was.
-func (e Exit) with(found intruders.Findings, exact bool) Exit {
-	if exact && !found.Lossy {
-		e.Intruder, e.Suspect = 0, false
-	} else if exact && e.Intruder != 0 { // the step's own stop may be among what was lost
-		slog.Info("the kernel dropped events, so a stopped init is taken for a stopped step")
-	}
-	e.Intruder, e.Suspect = cmp.Or(e.Intruder, found.Intruder), e.Suspect || found.Suspect
-	return e
-}
-
-// prepare opens the next step's call.
-func (s *Sandbox) prepare() {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if c := s.current; c != nil && c.spare == nil {
-		c.spare, _ = c.open(nil) // the next step will meet the error itself
-	}
-}
-
-// Ping returns when the supervisor has answered a call with no step in it, or has died.
-func (s *Sandbox) Ping() {
-	if call, err := s.open(nil); err == nil { // the next step will meet the error itself
-		s.prepare()
-		(&Mounts{call}).Wait()
-	}
-}
-
-// run calls meanwhile once the step is under way.
-func (s *Sandbox) run(ctx context.Context, spec Spec, watched *intruders.Run, meanwhile func()) (Exit, error) {
 	if spec.Observe != nil {
 		*spec.Observe = tracer.Report{Unsure: "it was not started"}
 	}
 	if reason := spec.flaw(); reason != "" {
 		return Exit{Ending: NotStarted, Reason: reason}, nil
 	}
-	request, err := newRequest(s.dir, &spec)
+	request, err := newRequest(&spec)
 	if err != nil {
 		return Exit{}, err
-	}
-	if request.name = watched.Name; ctx.Err() != nil {
+	} else if ctx.Err() != nil {
 		return Exit{}, ctx.Err()
 	}
 	running, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	defer context.AfterFunc(s.closed, func() { stop(ErrClosed) })()
-
-	call, err := s.open(spec.Console)
-	if err != nil {
-		return Exit{}, err
-	}
-	if spec.Mounts != nil {
-		spec.Mounts.call = call
-	} else {
-		defer call.close()
-	}
 	if spec.Timeout > 0 {
 		expire(running, spec.Timeout, spec.Stalled, func() { stop(errTimeout) })
 	}
-	var reply reply
-	var started func()
-	if request.announced {
-		started = spec.Started
-	}
-	if err = request.send(call.socket); err == nil {
-		meanwhile()
-		reply, err = call.await(running, spec.Output, started)
-	}
-	watched.Ended = reply.Ended
+	reply, err := s.count(spec.Space.line, func() (reply, error) { return spec.Space.line.call(running, request, &spec) })
 	if reply.Observed != nil {
-		err = reply.decodeObserved(spec.Observe)
+		*spec.Observe = *reply.Observed
 	}
 	switch cause := context.Cause(running); {
-	case reply.Hindered:
+	case err == nil && reply.Hindered:
 		return Exit{}, ErrHindered
 	case err == nil && !reply.Stopped:
-		// The watchdog never sees a quick step.
-		written, given := []string{spec.Upper}, spec.Given
-		if spec.Written != nil {
-			written = spec.Written()
-		}
-		if !slices.Contains(written, spec.Upper) {
-			given = 0
-		}
-		if limits := s.config.Limits; limits.diskUse(written...)-given > limits.DiskBytes {
-			return limits.PassedDisk(), nil
-		}
 		return reply.Exit, nil
 	case err == nil && errors.Is(cause, errTimeout):
 		return Exit{Ending: TimedOut}, nil
 	case ctx.Err() != nil:
 		return Exit{}, ctx.Err()
-	case errors.Is(cause, ErrClosed):
-		return Exit{}, ErrClosed
 	default:
-		return Exit{}, fmt.Errorf("sandbox: %w", err)
+		return Exit{}, s.explain(err)
 	}
 }
 
-// open begins a call. It first replaces a supervisor that has died, or whose
-// bind mounts hold system files that have been replaced or covered, as an upgrade does
-// to /etc/ld.so.cache. The old one finishes its steps.
-func (s *Sandbox) open(console *os.File) (*call, error) {
-	system := identify(s.config.System)
-	mounts, err := image.Mounts(s.config.System)
-	if err != nil {
-		return nil, err
+// count adds to a call's reply what the kernel has counted meanwhile.
+func (s *Sandbox) count(l *line, call func() (reply, error)) (reply, error) {
+	if s.counter == nil {
+		return call()
 	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.closed.Err() != nil {
-		return nil, ErrClosed
+	if err := s.counter.Begin(l.number, s.namespace); err != nil {
+		return reply{}, err
 	}
-	var covers image.Version // a cover goes with its directory, so each version needs its own
-	if s.config.Image != nil {
-		if covers = s.config.Image(); len(covers.Unlisted()) == 0 {
-			covers = image.Version{}
-		}
+	r, err := call()
+	found, countErr := s.counter.End(l.number)
+	if exit := &r.Exit; exit.Ending == Exited || exit.Ending == Signalled {
+		exit.Intruder, exit.Paused = found.Signal, exit.Paused || found.Held
 	}
-	if s.current != nil && slices.Equal(system, s.system) && mounts == s.mounts && covers == s.covers {
-		if call, err := s.current.open(console); !errors.Is(err, errSupervisorGone) {
-			return call, err
-		}
-	}
-	config := s.config
-	for _, dir := range covers.Unlisted() {
-		config.Covered = append(config.Covered, []byte(dir))
-	}
-	next, err := startSupervisor(s.killed, config, &s.supervisors)
-	if err != nil {
-		return nil, err
-	}
-	if s.current != nil {
-		s.current.retire()
-	}
-	s.current, s.system, s.mounts, s.covers = next, system, mounts, covers
-	return next.open(console)
+	return r, errors.Join(err, countErr)
 }
 
-// Kill ends the running steps without the help of a supervisor, which may be stuck.
+// explain returns the error for a call that failed.
+func (s *Sandbox) explain(err error) error {
+	if _, answered := errors.AsType[*fault](err); !answered && s.closed.Err() == nil && s.isGone() {
+		return ErrGone
+	} else if s.closed.Err() != nil {
+		return ErrClosed
+	}
+	return fmt.Errorf("sandbox: %w", err)
+}
+
+// Ping returns when the supervisor has answered a call with no step in it, or has died.
+func (s *Sandbox) Ping() {
+	if l, err := s.dial(); err == nil { // the next step will meet the error itself
+		l.close()
+	}
+}
+
+// Kill ends the running steps without the help of the supervisor, which may be stuck.
 // It does not wait, and only Close may follow it.
 func (s *Sandbox) Kill() {
-	s.markClosed(ErrClosed)
-	s.markKilled()
+	s.markClosed()
+	_ = s.supervisor.Kill() // it may have ended already
 }
 
 // Close kills the running steps and waits for the supervisor to end.
 func (s *Sandbox) Close() error {
 	defer time.AfterFunc(patience, s.Kill).Stop()
-	s.markClosed(ErrClosed)
-	s.mutex.Lock()
-	if s.current != nil {
-		s.current.retire()
-		s.current = nil
+	s.markClosed()
+	release(s.control)
+	for l := s.takeIdle(); l != nil; l = s.takeIdle() {
+		l.close()
 	}
-	s.mutex.Unlock()
-	s.supervisors.Wait()
+	<-s.ended
+	release(s.shelf)
 	return nil
-}
-
-// A fileID changes when a path comes to name another file. It is zero for none.
-type fileID struct {
-	device, inode uint64
-	changed       syscall.Timespec // only for links: nothing holds them open, so their inodes are reused
-}
-
-func identify(paths []string) []fileID {
-	ids := make([]fileID, len(paths))
-	for i, path := range paths {
-		var stat syscall.Stat_t
-		if syscall.Lstat(path, &stat) != nil {
-			continue
-		}
-		ids[i] = fileID{device: stat.Dev, inode: stat.Ino}
-		if stat.Mode&syscall.S_IFMT == syscall.S_IFLNK {
-			ids[i].changed = stat.Ctim
-		}
-	}
-	return ids
 }

@@ -2,6 +2,7 @@ package sandbox
 
 import (
 	"runtime"
+	"slices"
 	"strconv"
 	"strings"
 	"unsafe"
@@ -9,81 +10,107 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// tmpOptions never let a write be refused, which a step could pass over. The watchdog bounds what is in /tmp, by ending the step.
-const tmpOptions = "size=64t"
-
 // A plan is a process with its scripts. Its owner unpins it when the process has ended.
 type plan struct {
 	*process
 	pins runtime.Pinner // holds all whose address is in a script
 }
 
-// planInit plans a cell's init, which talks to the supervisor over socket.
-func planInit(limits Limits, socket int) *plan {
+// planInit plans a cell's init, which talks to the supervisor over socket, and mounts the tmpfs files.
+func planInit(limits Limits, socket, files int) *plan {
 	p := newPlan(unix.CLONE_NEWPID | unix.CLONE_PIDFD | unix.CLONE_CLEAR_SIGHAND)
 	closeOthers := newCall("close other descriptors", unix.SYS_CLOSE_RANGE, socketFD+1, uintptr(^uint32(0)))
 	newIPC := newCall("create an IPC namespace", unix.SYS_UNSHARE, unix.CLONE_NEWIPC)
-	tmp := p.text(stepRoot + "/tmp")
-	stat := func(into *unix.Stat_t) systemCall {
-		return newCall("examine /tmp", unix.SYS_NEWFSTATAT, 0 /* unused: the path is absolute */, tmp, pin(p, into))
-	}
-	newTmp := []systemCall{p.mount("tmpfs", "/tmp", 0, tmpOptions), stat(&p.tmp.fresh)}
-
-	p.add(newCall("keep the supervisor's socket", unix.SYS_DUP3, uintptr(socket), socketFD), closeOthers)
-	p.add(newCall("create namespaces", unix.SYS_UNSHARE, unix.CLONE_NEWNET|unix.CLONE_NEWNS), newIPC)
-	p.add(newCall("drop the builder's personality", unix.SYS_PERSONALITY, 0)) // as from setarch, which changes what uname says
-	p.add(p.mount("proc", "/proc", unix.MS_NOEXEC, "hidepid=ptraceable"))
+	p.add(
+		newCall("create namespaces", unix.SYS_UNSHARE, unix.CLONE_NEWNET|unix.CLONE_NEWNS), newIPC,
+		newCall("mount the cell's tmpfs", unix.SYS_MOVE_MOUNT,
+			uintptr(files), p.text(""), 0, p.text(spaceDir), unix.MOVE_MOUNT_F_EMPTY_PATH),
+		newCall("keep the supervisor's socket", unix.SYS_DUP3, uintptr(socket), socketFD), closeOthers,
+		// As from setarch, which changes what uname says.
+		newCall("drop the builder's personality", unix.SYS_PERSONALITY, 0),
+		p.mount("proc", "/proc", unix.MS_NOEXEC, "hidepid=ptraceable"),
+	)
+	loopback, _ := unix.NewIfreq("lo") // it fails only for a long name
+	loopback.SetUint16(unix.IFF_UP)
+	p.add(newCall("open a socket", unix.SYS_SOCKET, unix.AF_INET, unix.SOCK_DGRAM),
+		newCall("start the loopback", unix.SYS_IOCTL, socketFD+1, unix.SIOCSIFFLAGS, pin(p, loopback)), closeOthers)
 	if kernelIsAtLeast(6, 14) { // before that, pid_max is the whole machine's
-		// A fork bomb outruns the watchdog. Leave so much room above its limit that it is seen there before a fork is refused.
+		// A fork bomb outruns the watchdog. Leave so much room that it is seen past its limit before a fork is refused.
 		const reservedPIDs = 300
-		// In a shared /proc, each look-up would pass the entries of all other cells.
-		p.add(p.set(stepRoot+"/proc/sys/kernel/pid_max", limits.Processes+max(limits.Processes, DefaultProcesses)+reservedPIDs)...)
+		p.add(p.set("/proc/sys/kernel/pid_max", limits.Processes+max(limits.Processes, DefaultProcesses)+reservedPIDs)...)
 	}
-	// Read-only, because a root builder's steps own the kernel's settings.
-	p.add(p.mount("proc", "/proc", unix.MS_REMOUNT|unix.MS_BIND|unix.MS_RDONLY|unix.MS_NOEXEC, ""))
-	p.add(newTmp...)
 
 	cue, rights := &unix.Iovec{Base: new(byte), Len: 1}, make([]byte, unix.CmsgSpace(2*4))
 	p.message = unix.Msghdr{Iov: cue, Iovlen: 1, Control: &rights[0], Controllen: uint64(len(rights))}
 	p.receive = newCall("", unix.SYS_RECVMSG, socketFD, pin(p, &p.message))
+	p.count = []systemCall{
+		newCall("", unix.SYS_CLOSE_RANGE, spareFD, spareFD), p.open("/proc/loadavg", unix.O_RDONLY),
+		newCall("", unix.SYS_READ, spareFD, pin(p, &p.turn.loadavg), uintptr(len(p.turn.loadavg))),
+	}
+	// Every step is process 2.
+	p.tidying = append([]systemCall{closeOthers, newIPC}, p.set("/proc/sys/kernel/ns_last_pid", 1)...)
 
-	p.unmount = newCall("", unix.SYS_UMOUNT2, p.text(stepRoot+WorkingDirectory), unix.MNT_DETACH)
-	const afterOutputs = socketFD + 3 // tidying closes it
-	p.count = []systemCall{p.open("/proc/loadavg", unix.O_RDONLY), newCall("", unix.SYS_READ, afterOutputs, pin(p, &p.turn.loadavg), uintptr(len(p.turn.loadavg)))}
-	p.tidying = append([]systemCall{closeOthers, newIPC}, p.set("/proc/sys/kernel/ns_last_pid", 1)...) // so that every step is process 2
+	tmp := p.text(stepRoot + "/tmp")
+	stat := func(into *unix.Stat_t) systemCall {
+		return newCall("examine /tmp", unix.SYS_NEWFSTATAT, 0 /* unused: the path is absolute */, tmp, pin(p, into))
+	}
 	p.tmp.exactTimes = kernelIsAtLeast(6, 13)
 	p.tmp.inspect = []systemCall{newCall("", unix.SYS_STATFS, tmp, pin(p, &p.tmp.space)), stat(&p.tmp.now)}
-	p.tmp.replace = append([]systemCall{newCall("", unix.SYS_UMOUNT2, tmp, unix.MNT_DETACH)}, newTmp...)
+	p.tmp.mount = []systemCall{p.mount("tmpfs", stepRoot+"/tmp", 0, tmpfsOptions()), stat(&p.tmp.fresh)}
+	p.tmp.unmount = p.unmount(stepRoot + "/tmp")
 	return p
 }
 
-// planStep plans a step's main process, and the mount that init makes for it.
-// The plan must be unpinned even after an error.
-func planStep(r *request, filter stepFilter) (p *plan, mount systemCall, err error) {
+// planTurn plans a step's main process, and what init does around that. The plan must be unpinned even after an error.
+func (s *supervisor) planTurn(c *cell, r *request, filter stepFilter) (p *plan, t turn, err error) {
 	p = newPlan(unix.CLONE_VFORK)
-	p.rename = newCall("", unix.SYS_PRCTL, unix.PR_SET_NAME, p.text(r.name))
-	if r.overlay == "" {
-		mount = p.mount(r.upper, WorkingDirectory, unix.MS_BIND, "")
-	} else {
-		mount = p.mount("overlay", WorkingDirectory, 0, r.overlay)
-	}
-	if len(r.places) > 0 {
-		if err := p.buildScene(r.places, r.bare); err != nil {
-			return p, mount, err
+	t.main = p.process
+	if c.root != r.Root {
+		if c.root != "" {
+			t.before = append(t.before, p.unmount(stepRoot))
 		}
-		p.undo = []systemCall{newCall("", unix.SYS_UMOUNT2, p.text(sceneRoot), unix.MNT_DETACH)}
+		t.before = slices.Concat(t.before, p.mountRoot(r.Root, s.Guarded), c.tmp.mount)
+	}
+	if len(r.Places) > 0 {
+		t.after = append(t.after, p.unmount(sceneRoot))
+	}
+	t.before = append(t.before, p.mountBuild(r, s.Guarded))
+	t.after = append(t.after, p.unmount(stepRoot+WorkingDirectory))
+	if r.onDisk() {
+		t.before = append(t.before, p.bind(r.Space+tmpName, stepRoot+"/tmp"))
+		t.after = append(t.after, c.tmp.unmount)
+	}
+	if c.cgroup != "" {
+		t.before = append(t.before, p.open(string(c.cgroup), unix.O_PATH))
+		p.clone.flags, p.clone.cgroup = p.clone.flags|unix.CLONE_INTO_CGROUP, spareFD
+		p.add(newCall("close the cgroup", unix.SYS_CLOSE, spareFD))
+	}
+	if len(r.Places) > 0 {
+		err = p.buildScene(r, s.Guarded)
+	}
+	p.planMain(r, filter, s.Guarded)
+	return p, t, err
+}
+
+// planMain plans the way from a cell's init to a step's program.
+func (p *plan) planMain(r *request, filter stepFilter, guarded bool) {
+	if guarded {
+		p.add(p.open(usersPath, unix.O_RDONLY))
 	}
 	// Leaving a chroot takes a capability, and the kernel gives no user namespace to a process in one.
-	p.add(newCall("enter the root", unix.SYS_CHROOT, p.text(r.root())))
-	p.add(newCall("leave the builder's directory", unix.SYS_CHDIR, p.text("/")))
+	p.add(newCall("enter the root", unix.SYS_CHROOT, p.text(r.top())))
+	p.add(newCall("leave the supervisor's root", unix.SYS_CHDIR, p.text("/")))
+	if guarded {
+		p.becomeStepUser()
+	}
 	header := &unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3}
 	// This comes before a path of the step's choice, which might lead through init's /proc/1/root.
 	p.add(newCall("drop capabilities", unix.SYS_CAPSET, pin(p, header), pin(p, new([2]unix.CapUserData))))
 	p.submitToTracer(filter)
-	enter := newCall("enter "+strconv.Quote(r.dir), unix.SYS_CHDIR, p.text(r.dir))
-	enter.ownFault = r.dir != WorkingDirectory || len(r.places) > 0
+	enter := newCall("enter "+strconv.Quote(r.Dir), unix.SYS_CHDIR, p.text(r.Dir))
+	enter.ownFault = r.Dir != WorkingDirectory || len(r.Places) > 0
 	p.add(newCall("close the supervisor's socket", unix.SYS_CLOSE, socketFD))
-	if r.console {
+	if r.Console {
 		control := newCall("take the terminal", unix.SYS_IOCTL, 0, unix.TIOCSCTTY, 0)
 		control.harmless = unix.ENOTTY
 		p.add(newCall("read from the console", unix.SYS_DUP, 1), newCall("start a session", unix.SYS_SETSID), control)
@@ -91,18 +118,17 @@ func planStep(r *request, filter stepFilter) (p *plan, mount systemCall, err err
 		p.add(p.open("/dev/null", unix.O_RDONLY), newCall("leave the supervisor's process group", unix.SYS_SETPGID, 0, 0))
 	}
 	p.add(enter, newCall("unblock signals", unix.SYS_RT_SIGPROCMASK, unix.SIG_SETMASK, pin(p, new(uint64)), 0, 8))
-	if r.nice > 0 {
+	if r.Nice > 0 {
 		priority, _ := unix.Getpriority(unix.PRIO_PROCESS, 0) // 20 less the niceness; it cannot fail for the caller itself
-		p.add(newCall("lower the priority", unix.SYS_SETPRIORITY, unix.PRIO_PROCESS, 0, uintptr(20-priority+r.nice)))
+		p.add(newCall("lower the priority", unix.SYS_SETPRIORITY, unix.PRIO_PROCESS, 0, uintptr(20-priority+r.Nice)))
 	}
-	if r.announced {
+	if r.Announced {
 		p.add(newCall("announce the start", unix.SYS_WRITE, 1, p.text(""), 1))
 	}
-	argv, env := p.list(r.argv), p.list(r.env)
-	for _, path := range searchPath(r.argv[0], r.env) {
+	argv, env := p.list(r.Argv), p.list(r.Env)
+	for _, path := range searchPath(r.Argv[0], r.Env) {
 		p.programs = append(p.programs, newCall("", unix.SYS_EXECVE, p.text(path), argv, env))
 	}
-	return p, mount, nil
 }
 
 // searchPath lists the places where a program may be, in order.
@@ -165,7 +191,15 @@ func (p *plan) open(path string, flags uintptr) systemCall {
 func (p *plan) mount(kind, path string, flags uintptr, options string) systemCall {
 	name := p.text(kind)
 	return newCall("mount "+kind+" on "+path, unix.SYS_MOUNT,
-		name, p.text(stepRoot+path), name, flags|unix.MS_NOSUID|unix.MS_NODEV, p.text(options))
+		name, p.text(path), name, flags|unix.MS_NOSUID|unix.MS_NODEV, p.text(options))
+}
+
+func (p *plan) bind(source, path string) systemCall {
+	return newCall("bind "+path, unix.SYS_MOUNT, p.text(source), p.text(path), 0, unix.MS_BIND|unix.MS_REC)
+}
+
+func (p *plan) unmount(path string) systemCall {
+	return newCall("unmount "+path, unix.SYS_UMOUNT2, p.text(path), unix.MNT_DETACH)
 }
 
 // text returns the address of a C string.

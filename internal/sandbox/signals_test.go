@@ -10,9 +10,6 @@ import (
 	"syscall"
 	"testing"
 	"time"
-
-	"github.com/quarrylabs/quarry/internal/sandbox/intruders"
-	"github.com/quarrylabs/quarry/internal/sandbox/intruders/intruderstest"
 )
 
 // An intruder sends a signal to the process named victim, once the step has printed.
@@ -43,10 +40,8 @@ func (i *intruder) Write(text []byte) (int, error) {
 }
 
 func TestASignalFromOutsideIsToldOf(t *testing.T) {
+	onlyIf(t, true)
 	f := start(t, Config{})
-	if _, err := intruders.Open(); err != nil {
-		t.Skip(err)
-	}
 	const wait = `$0 = "victim"; warn "ready\n"; sleep 1 while 1`
 	for _, c := range []struct {
 		signal syscall.Signal
@@ -61,14 +56,10 @@ func TestASignalFromOutsideIsToldOf(t *testing.T) {
 		{syscall.SIGKILL, `{ sleep 100 & kill -9 $!; wait; timeout -s KILL 0.01 sleep 100; } 2>/dev/null; perl -e '` + wait + `' | cat`},
 		{syscall.SIGKILL, `perl -Mthreads -e 'threads->create(sub { system $^X, "-e", q{` + wait + `} })->join'`},
 	} {
-		bothWays(t, f, "", func(t *testing.T, f fixture, spec Spec) {
-			exit := intruderstest.WithoutLapse(func() Exit {
-				fresh := f.shell(c.script)
-				fresh.Observe, fresh.Output = spec.Observe, &intruder{dir: fresh.Upper, signal: c.signal}
-				exit, err := f.Run(context.Background(), fresh)
-				must(t, err)
-				return exit
-			})
+		bothWays(t, f, c.script, func(t *testing.T, f fixture, spec Spec) {
+			spec.Output = &intruder{dir: spec.Space.Upper(), signal: c.signal}
+			exit, err := f.Run(context.Background(), spec)
+			must(t, err)
 			if !exit.Success() || exit.Intruder != c.signal {
 				t.Errorf("%s: %#v", c.script, exit)
 			}
@@ -87,9 +78,7 @@ func init() {
 
 func TestAStepsOwnSignalsAreNoIntruders(t *testing.T) {
 	f := start(t, Config{})
-	program, err := os.ReadFile(self(t))
-	must(t, err)
-	layer := f.layer(map[string]string{"test": string(program)})
+	layer := f.tools()
 	for _, script := range []string{
 		`timeout 0.01 sleep 100; timeout -s KILL 0.01 sleep 100; timeout --foreground -s KILL 0.01 sleep 100`,
 		`for i in $(seq 40); do sleep 100 & all="$all $!"; true & done; kill -9 $all || exit 1; wait`,
@@ -105,15 +94,9 @@ func TestAStepsOwnSignalsAreNoIntruders(t *testing.T) {
 		fmt.Sprintf(`perl -e '$event = pack "Qii x48", 0, 9, 0; $id = "1234"; $time = pack "Q4", 0, 0, 0, 1;
 			syscall(%d, 1, $event, $id); syscall(%d, unpack("i", $id), 0, $time, 0); sleep 100'; [ $? = 137 ] || exit 1`, syscall.SYS_TIMER_CREATE, syscall.SYS_TIMER_SETTIME),
 	} {
-		bothWays(t, f, "", func(t *testing.T, f fixture, spec Spec) {
-			var output string
-			exit := intruderstest.WithoutLapse(func() (exit Exit) {
-				fresh := f.shell(script + "\ntrue")
-				fresh.Observe, fresh.Layers = spec.Observe, []string{layer}
-				exit, output = f.run(fresh)
-				return exit
-			})
-			if !exit.Success() || exit.Intruder != 0 {
+		bothWays(t, f, script+"\ntrue", func(t *testing.T, f fixture, spec Spec) {
+			spec.Lower = layer
+			if exit, output := f.run(spec); !exit.Success() || exit.Intruder != 0 || exit.Paused || guarded && exit.Suspect {
 				t.Errorf("%s: %#v\n%s", script, exit, output)
 			}
 		})
@@ -136,14 +119,17 @@ func TestATimeoutIsNoIntruder(t *testing.T) {
 	}
 }
 
-func TestWhatTheSupervisorSawCountsUnlessEverySenderIsKnown(t *testing.T) {
-	saw := Exit{Ending: Exited, Intruder: syscall.SIGSTOP, Suspect: true}
-	for _, c := range []struct {
-		exact, lossy bool
-		want         Exit
-	}{{false, false, saw}, {true, true, saw}, {true, false, Exit{Ending: Exited}}} {
-		if got := saw.with(intruders.Findings{Lossy: c.lossy}, c.exact); got != c.want {
-			t.Errorf("exact %v, lossy %v: %#v", c.exact, c.lossy, got)
-		}
+func TestTheBriefestStopOfOneProcessIsToldOf(t *testing.T) {
+	onlyIf(t, true)
+	f := start(t, Config{})
+	exit := f.meddled(waitingVictim, func(pid int) {
+		must(t, syscall.Kill(pid, syscall.SIGSTOP))
+		must(t, syscall.Kill(pid, syscall.SIGCONT))
+	})
+	if exit.Intruder != syscall.SIGSTOP {
+		t.Errorf("%#v", exit)
+	}
+	if exit := f.meddled(waitingVictim, func(int) {}); exit.Intruder != 0 {
+		t.Errorf("the stop counted for the next step too: %#v", exit)
 	}
 }

@@ -10,7 +10,6 @@ import (
 	"github.com/KimMachineGun/automemlimit/memlimit"
 	"golang.org/x/sys/unix"
 
-	"github.com/quarrylabs/quarry/internal/sandbox/image"
 	"github.com/quarrylabs/quarry/internal/sandbox/tracer"
 )
 
@@ -21,27 +20,34 @@ const (
 	UserID           = 1000
 	GroupID          = 1000
 	Umask            = 0o022
+	FixedTime        = 946684800 // of its inputs and its root, in seconds since 1970
 )
 
 // A Config describes a Sandbox.
 type Config struct {
-	// Dir exists, and holds every directory that a Spec names. Steps do not see it.
+	// Dir exists, and takes the Spaces that are on disk. Steps do not see it.
 	Dir string
-	// System lists the host's paths that steps see, read-only. Nil means image.SystemPaths().
-	System []string
-	// Image, if set, returns the latest image of System. Steps cannot enter the directories that it could not list.
-	Image func() image.Version `json:"-"`
-	// Covered are those directories, for the supervisor. The Sandbox sets it.
-	Covered [][]byte
 	// Limits bound each step.
 	Limits Limits
-	// Reservable is the most that one fallocate may ask for, since that is faster than any watchdog. Start sets it.
-	Reservable int64
+	// Guarded runs steps as another user, and has the kernel count their intruders. See CanGuard.
+	Guarded bool
+	// Cgroup says that this process's cgroup is delegated to it. Each step then gets one, which counts all of its memory
+	// and needs no looks. Nothing tells a process whether it may do that, so it is off unless the operator says so,
+	// as the shipped unit does. See journal/cgroups-for-steps.md.
+	Cgroup bool
+	// NoFuse does without the FUSE mount, as happens unasked where an unguarded builder cannot have it.
+	NoFuse bool
+	// System lists the machine's paths that a step with no Root sees, as they are mounted at Start.
+	// It can neither read nor enter those in Covered.
+	System, Covered []string
 }
+
+// An Owner is a user and a group.
+type Owner struct{ UID, GID uint32 }
 
 // Limits bound one step. A field that is zero takes its default.
 type Limits struct {
-	MemoryBytes int64 // with the files in /tmp; default: half of the machine's or the cgroup's memory
+	MemoryBytes int64 // with its files; default: half of the machine's or the cgroup's memory
 	DiskBytes   int64 // written under /build; default: half of the room under Config.Dir
 	Processes   int   // threads count too; default: DefaultProcesses
 }
@@ -82,34 +88,25 @@ func (l Limits) reservable(dir string) (int64, error) {
 	return max(l.DiskBytes, int64(disk.Bavail)*disk.Bsize/2), os.NewSyscallError("statfs", err)
 }
 
-// A Spec describes one run. The caller makes its directories, all below
-// Config.Dir, and afterwards removes Upper and Work with RemoveAll.
+// A Dir is a directory of the FUSE mount, or of the shelf. The zero value is none.
+type Dir struct {
+	Shelf bool
+	Name  string
+}
+
+// A Spec describes one run.
 type Spec struct {
-	// Layers are merged into /build, top first, and never written. They may
-	// hold whiteouts. No layer lies inside another.
-	//
-	// With none, /build is Upper itself and Work is unused. That spares the
-	// kernel three directories, so a few small inputs are best copied into Upper.
-	Layers []string
-	// Upper receives all that the step writes, and gives /build its own mode
-	// and times. Work is empty and on the same file system. Each serves one run at a time.
-	Upper, Work string
-	// Lasting says that Upper will soon serve another run without Layers. If this one has
-	// none either, Upper stays mounted for that, which does not hinder changing or removing it.
-	Lasting bool
-	// Mounts, if set, is filled in by Run, and must be waited for. Only then may
-	// the directories serve another run.
-	Mounts *Mounts
-	// Written, if set, is called when the step has ended by itself and none of its processes is left.
-	// It returns the paths in Upper that hold all that the step wrote, so that the rest need not be measured.
-	Written func() []string
-	// Given is the room that Upper takes at the start, which is not the step's doing.
-	Given int64
+	// Space has served no run yet.
+	Space *Space
+	// Lower, if set, lies under the Space's Upper in /build, and is never written.
+	// It may change once the Space is released.
+	Lower Dir
+	// Root is the step's /, read-only, but for /build, /dev, /proc and /tmp. None means Config.System with FixedFiles.
+	// A cell keeps it mounted for the next step, so it must never change, nor its name come to mean another tree.
+	Root Dir
 
 	// Places, if there are any, show top-level directories of the tree at other paths, and /build not at all.
 	Places []Place
-	// Bare leaves the system out. Beside its Places the step has only /dev, /proc and /tmp.
-	Bare bool
 	// Dir is the working directory, which must exist. Empty means WorkingDirectory.
 	Dir string
 	// Observe, if set, is filled in by Run with what the step looked at, however it ended.
@@ -136,10 +133,8 @@ type Spec struct {
 // Places may lie inside each other. A directory that one needs and the tree lacks, its
 // own or that which it covers in another, is made in Upper.
 type Place struct {
-	Name string // of the directory; in a Bare step, any clean path of the tree
+	Name string // of the directory
 	Path string // absolute and clean
-	Link string // if set, a link with this target stands at Path instead
-	File bool   // Name is a file's
 }
 
 // An Ending is one of the ways in which a step ends.
@@ -160,24 +155,31 @@ type Exit struct {
 	Code   int
 	Signal syscall.Signal
 	Reason string
-	// Written is what the step wrote, to pipes too, even if it deleted that.
+	// Outgrew says that it passed its limit of memory, with files as a real part of that. It may fit with those on disk.
+	Outgrew bool
+	// Starved, if set, says why the counters of its cgroup void the run, which is then Signalled.
+	Starved string
+	// Written is what a step on disk wrote, to pipes too, even if it deleted that.
 	Written int64
 	// Forks is how many processes and threads it started. The count begins again near 300 when the process ids are used up.
 	Forks int64
 	// Intruder is a signal that one of its processes got from outside the step, or zero.
-	// Where senders are unknown it tells only of a pause that reached init too.
+	// Unguarded, it tells only of a pause that reached init too.
 	Intruder syscall.Signal
 	// Paused says that a freezer, a debugger or the like held it up from outside.
 	Paused bool
-	// Suspect says that one was killed, stopped or signalled, perhaps by the step itself. It takes the place of Intruder where senders are unknown.
+	// Suspect says that one was killed or stopped, perhaps by the step itself. A guarded step is never that.
 	Suspect bool
 	// Unmet says that it asked fallocate for more room than the disk had.
 	Unmet bool
 	// Woken says that observing it may have cut one of its transfers short.
 	Woken bool
-	// Unheld says that none of its calls was held, so Unmet tells nothing.
+	// Unheld says that it ran on disk and none of its calls was held, so Unmet tells nothing.
 	Unheld bool
 }
+
+// EndingSignals are those with which a person or a daemon ends a process.
+var EndingSignals = []syscall.Signal{unix.SIGKILL, unix.SIGTERM, unix.SIGINT, unix.SIGHUP, unix.SIGQUIT}
 
 // Success reports whether the step exited with 0.
 func (e Exit) Success() bool { return e.Ending == Exited && e.Code == 0 }

@@ -1,13 +1,10 @@
 package sandbox
 
 import (
-	"bufio"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"log/slog"
-	"net"
 	"os"
 	"os/signal"
 	"sync"
@@ -21,7 +18,6 @@ const (
 	supervisorName = "quarry-sandbox"
 	controlFD      = 3
 	programFD      = 4
-	maxConfigBytes = 64 << 10
 )
 
 // Main is the first call in main and in TestMain. If this process was started
@@ -39,99 +35,86 @@ func Main() {
 
 // A supervisor is PID 1 of a namespace that holds every step, so none outlives it.
 type supervisor struct {
-	limits     Limits
-	reservable int64
-	canListen  bool
-	machine    machineUse
-	idle       idleCells
-	tracers    tracers
-	pauses     *pauseCounter
+	settings
+	canListen bool
+	machine   machineUse
+	tracers   tracers
+	pauses    *pauseCounter
 }
 
 func supervise() error {
 	closeDescriptors(programFD)
-	socket := os.NewFile(controlFD, "control")
-	defer release(socket)
-	control, err := unixConn(socket)
+	control, err := openChannel(os.NewFile(controlFD, "control"))
 	if err != nil {
 		return err
 	}
-	var config Config
-	if err := json.NewDecoder(bufio.NewReaderSize(control, maxConfigBytes)).Decode(&config); err != nil {
+	s := new(supervisor)
+	if _, err := control.receive(&s.settings); err != nil {
 		return err
 	}
-	pauses, err := newPauseCounter()
-	if err == nil {
-		err = isolate(config)
-	}
+	files, err := s.isolate()
 	if err != nil {
-		return json.NewEncoder(control).Encode(reply{Fault: newFault(err, true)})
+		return control.send(reply{Fault: newFault(err, true)})
 	}
-	if err := json.NewEncoder(control).Encode(reply{}); err != nil {
-		return err
-	}
-
-	s := &supervisor{limits: config.Limits, reservable: config.Reservable, canListen: tracer.CanListen(), pauses: pauses}
-	var steps sync.WaitGroup
-	for {
-		fds, err := receiveDescriptors(control)
-		switch {
-		case errors.Is(err, io.EOF) || errors.Is(err, unix.ECONNRESET):
-			steps.Wait()
-			return nil
-		case err != nil:
-			return err
-		case len(fds) == 2:
-			steps.Go(func() { s.serve(os.NewFile(uintptr(fds[0]), "step"), fds[1]) })
-		default: // out of descriptors: this one call fails
-			closeDescriptors(fds...)
+	// With the builder's copy of the FUSE connection the only one, its death ends every wait for it.
+	err = control.send(reply{Namespace: namespaceOf("self", "pid")}, files...)
+	releaseAll(files)
+	for err == nil || errors.Is(err, unix.EMFILE) { // then only that one cell fails
+		if _, files, err = receiveFiles(control.UnixConn); len(files) == 1 {
+			go s.serve(files[0])
 		}
 	}
-}
-
-func receiveDescriptors(control *net.UnixConn) ([]int, error) {
-	rights := make([]byte, unix.CmsgSpace(2*4))
-	_, length, _, _, err := control.ReadMsgUnix(make([]byte, 1), rights)
-	if err != nil {
-		return nil, err
+	if errors.Is(err, io.EOF) || errors.Is(err, unix.ECONNRESET) {
+		return nil
 	}
-	return parseDescriptors(rights[:length])
+	return err
 }
 
-func parseDescriptors(rights []byte) ([]int, error) {
-	messages, err := unix.ParseSocketControlMessage(rights)
-	if err != nil || len(messages) == 0 {
-		return nil, err
-	}
-	return unix.ParseUnixRights(&messages[0])
-}
-
-// isolate sets up, once, all that steps inherit.
-func isolate(config Config) error {
+// isolate sets up, once, all that steps inherit. It returns the shelf, and the FUSE connection if there is one.
+func (s *supervisor) isolate() (files []*os.File, err error) {
 	unix.Umask(Umask)
 	// An ignored signal stays ignored across exec, as under nohup. A handled one is reset.
 	signal.Notify(make(chan os.Signal, 1), unix.SIGHUP, unix.SIGINT, unix.SIGTSTP, unix.SIGTTIN, unix.SIGTTOU)
-	if err := dropHandlers(); err != nil {
-		return err
+	if s.pauses, err = newPauseCounter(); err != nil {
+		return nil, err
 	}
-	if err := enterRoot(config); err != nil {
-		return err
+	if err := errors.Join(dropTerminal(), fixLimits(s.Guarded)); err != nil {
+		return nil, err
+	}
+	if files, err = enterRoot(s.settings); err != nil {
+		return nil, err
+	}
+	if err := prepareUsers(s.Guarded); err != nil {
+		return nil, err
 	}
 	if err := errors.Join(unix.Sethostname([]byte(Hostname)), unix.Setdomainname([]byte("(none)"))); err != nil {
-		return fmt.Errorf("set the host name: %w", err)
+		return nil, fmt.Errorf("set the host name: %w", err)
 	}
-	if err := fixLimits(); err != nil {
-		return err
+	if err := restrictSystemCalls(); err != nil {
+		return nil, err
 	}
-	return restrictSystemCalls()
+	s.canListen = tracer.CanListen()
+	return files, nil
 }
 
-func kernelIsAtLeast(wantMajor, wantMinor int) bool {
-	var name unix.Utsname
-	var major, minor int
-	if unix.Uname(&name) != nil {
-		return false
+// dropTerminal keeps steps from opening the builder's as /dev/tty.
+func dropTerminal() error {
+	fd, err := unix.Open("/dev/tty", unix.O_RDONLY|unix.O_NONBLOCK|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return nil // it has none
 	}
-	_, err := fmt.Sscanf(unix.ByteSliceToString(name.Release[:]), "%d.%d", &major, &minor)
-	return err == nil && (major > wantMajor || major == wantMajor && minor >= wantMinor)
+	defer closeDescriptors(fd)
+	return os.NewSyscallError("give up the terminal", unix.IoctlSetInt(fd, unix.TIOCNOTTY, 0))
+}
+
+var kernelVersion = sync.OnceValues(func() (major, minor int) {
+	var name unix.Utsname
+	_ = unix.Uname(&name)
+	_, _ = fmt.Sscanf(unix.ByteSliceToString(name.Release[:]), "%d.%d", &major, &minor) // or else it is taken to be old
+	return major, minor
+})
+
+func kernelIsAtLeast(wantMajor, wantMinor int) bool {
+	major, minor := kernelVersion()
+	return major > wantMajor || major == wantMajor && minor >= wantMinor
 }

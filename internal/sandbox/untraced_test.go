@@ -45,7 +45,7 @@ func TestDebuggersAndSanitizersWorkInAStep(t *testing.T) {
 			if scope, _ := os.ReadFile("/proc/sys/kernel/yama/ptrace_scope"); len(scope) > 0 && scope[0] != '0' && strings.Contains(c.script, "-p $!") {
 				t.Skip("Yama lets no process attach to its sibling")
 			}
-			if exit, output := f.run(spec); !strings.Contains(output, c.want) {
+			if exit, output := f.run(spec); !strings.Contains(output, c.want) || exit.Intruder != 0 || exit.Paused {
 				t.Errorf("%s: %#v\n%s", c.script, exit, output)
 			}
 		})

@@ -23,6 +23,8 @@ type level struct {
 	names []string // that are still to be visited
 }
 
+type fileID struct{ device, inode uint64 }
+
 var errMoved = errors.New("a directory was moved during the walk")
 
 // walk goes on after an error where it can, and returns the first.

@@ -29,27 +29,37 @@ const (
 	leastFileBytes = 4096
 )
 
-// A watchdog measures one step from outside. It needs no cgroup.
+// A watchdog bounds one step from outside. It measures what no cgroup bounds for it.
 type watchdog struct {
 	limits      Limits
 	machine     *machineUse
 	init        int
-	root, upper string
-	tmp         []string // where it can keep files in memory
-	given       int64
+	cgroup      cgroup
+	root        string
+	space       *os.File // the cell's tmpfs
+	tmp         []string // where else it can keep files in memory
+	onDisk      []string // where it keeps files otherwise
+	given       int64    // the room that its Space took at the start, which is not its doing
+	written     int64    // by the cell's earlier steps
 	tasks, disk look
 	used        usage // by the step, at the last looks
 	least       usage // by the machine, since then
 }
 
-func newWatchdog(limits Limits, machine *machineUse, initPID int, r *request) *watchdog {
-	cell := "/proc/" + strconv.Itoa(initPID) + "/root"
+func newWatchdog(limits Limits, machine *machineUse, c *cell, r *request) *watchdog {
 	w := &watchdog{
-		limits: limits, machine: machine, init: initPID, root: cell + stepRoot, upper: r.upper, given: r.given, tmp: []string{cell + stepRoot + "/tmp"},
+		limits: limits, machine: machine, init: c.pid, cgroup: c.cgroup, root: c.proc("root") + stepRoot, space: c.files,
 		disk: look{last: time.Now(), next: time.Now().Add(limits.diskRest())}, least: usage{disk: math.MaxInt64},
 	}
-	if slices.ContainsFunc(r.places, func(p Place) bool { return holds(sharedMemory, p.Path) && p.Path != sharedMemory }) {
-		w.tmp = append(w.tmp, cell+sceneRoot+sharedMemory)
+	w.tmp = []string{w.root + "/tmp"}
+	if slices.ContainsFunc(r.Places, func(p Place) bool { return holds(sharedMemory, p.Path) && p.Path != sharedMemory }) {
+		w.tmp = append(w.tmp, c.proc("root")+sceneRoot+sharedMemory)
+	}
+	if r.onDisk() {
+		w.onDisk = []string{r.Space + upperName, r.Space + tmpName}
+		w.given, w.written = limits.diskUse(w.onDisk...), c.written()
+	} else {
+		w.given = w.inSpace()
 	}
 	return w
 }
@@ -58,61 +68,107 @@ func (l Limits) diskRest() time.Duration {
 	return min(time.Duration(l.DiskBytes/diskBytesPerMillisecond)*time.Millisecond, maxRest)
 }
 
-func (l Limits) memory() string    { return fmt.Sprintf("%d MiB of memory", l.MemoryBytes>>20) }
-func (l Limits) disk() string      { return fmt.Sprintf("%d MiB of disk", l.DiskBytes>>20) }
-func (l Limits) processes() string { return fmt.Sprintf("%d processes and threads", l.Processes) }
+func passed(format string, limit int64) Exit {
+	return Exit{Ending: LimitPassed, Reason: fmt.Sprintf(format, limit)}
+}
+
+func (l Limits) passedMemory() Exit    { return passed("%d MiB of memory", l.MemoryBytes>>20) }
+func (l Limits) passedProcesses() Exit { return passed("%d processes and threads", int64(l.Processes)) }
 
 // PassedDisk returns the Exit of a step that took too much disk.
-func (l Limits) PassedDisk() Exit { return Exit{Ending: LimitPassed, Reason: l.disk()} }
+func (l Limits) PassedDisk() Exit { return passed("%d MiB of disk", l.DiskBytes>>20) }
 
-// tmpUse returns the memory that a tmpfs takes. One that nears its bound on files counts as past the limit, before it refuses any.
-func (l Limits) tmpUse(tmp *unix.Statfs_t) int64 {
+// tmpfsUse returns the memory that a tmpfs takes, and zero for another file system.
+func tmpfsUse(tmp *unix.Statfs_t) int64 {
 	const bytesPerFile = 1024
-	if tmp.Ffree < tmp.Files/2 {
-		return l.MemoryBytes
+	if tmp.Type != unix.TMPFS_MAGIC {
+		return 0
 	}
 	return int64(tmp.Blocks-tmp.Bfree)*tmp.Bsize + int64(tmp.Files-tmp.Ffree)*bytesPerFile
 }
 
-func (w *watchdog) filesInMemory() (bytes int64) {
+// inSpace returns the memory that the step has taken for files in /build.
+func (w *watchdog) inSpace() int64 {
+	var space unix.Statfs_t
+	if w.onDisk != nil || unix.Fstatfs(descriptorOf(w.space), &space) != nil {
+		return 0
+	}
+	return max(tmpfsUse(&space)-w.given, 0)
+}
+
+func (w *watchdog) inTmp() (bytes int64) {
 	for _, dir := range w.tmp {
 		var tmp unix.Statfs_t
-		if unix.Statfs(dir, &tmp) == nil && tmp.Type == unix.TMPFS_MAGIC {
-			bytes += w.limits.tmpUse(&tmp)
+		if unix.Statfs(dir, &tmp) == nil {
+			bytes += tmpfsUse(&tmp)
 		}
 	}
 	return bytes
 }
 
-// inspect names a limit that the step has passed, or returns "". What cannot be read has just ended, and counts as nothing.
+// inspect reports whether a running step has met a limit, and how it then ends.
+// What cannot be read has just ended, and counts as nothing.
 //
 // A step seldom grows by more than the machine has, which is cheap to know. So it is measured
 // when that could take it halfway to a limit, and now and then, since others may have shrunk.
-func (w *watchdog) inspect() string {
+func (w *watchdog) inspect() (Exit, bool) {
 	now, limits := w.machine.sample(), w.limits
 	w.least = usage{min(w.least.memory, now.memory), min(w.least.threads, now.threads), min(w.least.disk, now.disk)}
-	near := now.memory == 0 || now.threads == 0 || // the machine does not tell
-		2*(w.used.memory+now.memory-w.least.memory) >= limits.MemoryBytes || 2*(w.used.threads+now.threads-w.least.threads) >= int64(limits.Processes)
-	// Past its limit a step must be seen before the kernel refuses it a fork, however costly the look.
-	crowded := w.used.threads+now.threads-w.least.threads > int64(limits.Processes)
-	if w.filesInMemory() >= limits.MemoryBytes {
-		return limits.memory()
-	}
-	if !limits.cover(now) && (crowded || w.tasks.isDue(near, maxRest)) {
-		w.least.memory, w.least.threads = now.memory, now.threads
-		if reason := w.tasks.make(0, w.inspectTasks); reason != "" {
-			return reason
+	exit := w.count(w.inTmp())
+	if exit.Ending == 0 && w.cgroup == "" && !limits.cover(now) {
+		memory, threads := w.used.memory+now.memory-w.least.memory, w.used.threads+now.threads-w.least.threads
+		near := now.memory == 0 || now.threads == 0 || // the machine does not tell
+			2*memory >= limits.MemoryBytes || 2*threads >= int64(limits.Processes)
+		// Past its limit a step must be seen before the kernel refuses it a fork, however costly the look.
+		if threads > int64(limits.Processes) || w.tasks.isDue(near, maxRest) {
+			w.least.memory, w.least.threads = now.memory, now.threads
+			exit = w.tasks.make(0, w.inspectTasks)
 		}
 	}
-	if !w.disk.isDue(2*(w.used.disk+now.disk-w.least.disk) >= limits.DiskBytes, calmFactor*limits.diskRest()) {
-		return ""
+	near := 2*(w.used.disk+now.disk-w.least.disk) >= limits.DiskBytes
+	if exit.Ending == 0 && w.onDisk != nil && w.disk.isDue(near, calmFactor*limits.diskRest()) {
+		w.least.disk = now.disk
+		exit = w.disk.make(limits.diskRest(), w.inspectDisk)
 	}
-	return w.disk.make(limits.diskRest(), func() string {
-		if w.used.disk, w.least.disk = limits.diskUse(w.upper)+w.deletedFiles()-w.given, now.disk; w.used.disk > limits.DiskBytes {
-			return limits.disk()
-		}
-		return ""
-	})
+	return exit, exit.Ending != 0
+}
+
+// conclude is inspect for a step that has ended, and has left so much in /tmp and so many processes.
+func (w *watchdog) conclude(tmp *unix.Statfs_t, leftovers int) (Exit, bool) {
+	exit := w.count(tmpfsUse(tmp))
+	if exit.Ending == 0 && leftovers >= w.limits.Processes {
+		exit = w.limits.passedProcesses()
+	} else if exit.Ending == 0 && w.onDisk != nil {
+		exit = w.inspectDisk()
+	}
+	return exit, exit.Ending != 0
+}
+
+// count goes by what the kernel counts anyway.
+func (w *watchdog) count(inTmp int64) Exit {
+	inSpace := w.inSpace()
+	exit, met := w.cgroup.verdict(w.limits)
+	switch {
+	case inSpace > w.limits.DiskBytes:
+		return w.limits.PassedDisk()
+	case exit == w.limits.passedMemory() || !met && inSpace+inTmp >= w.limits.MemoryBytes:
+		return w.passedMemory(inSpace + inTmp)
+	}
+	return exit
+}
+
+func (w *watchdog) passedMemory(files int64) Exit {
+	const realPart = 16
+	exit := w.limits.passedMemory()
+	exit.Outgrew = w.onDisk == nil && files >= w.limits.MemoryBytes/realPart
+	return exit
+}
+
+func (w *watchdog) inspectDisk() Exit {
+	if w.used.disk = w.limits.diskUse(w.onDisk...) + w.deletedFiles() - w.given; w.used.disk > w.limits.DiskBytes {
+		return w.limits.PassedDisk()
+	}
+	return Exit{}
 }
 
 // A look is one kind of measuring, paced by what it costs.
@@ -122,12 +178,12 @@ func (l *look) isDue(nearLimit bool, calmRest time.Duration) bool {
 	return !time.Now().Before(l.next) && (nearLimit || time.Since(l.last) >= calmRest)
 }
 
-func (l *look) make(leastRest time.Duration, measure func() string) string {
+func (l *look) make(leastRest time.Duration, measure func() Exit) Exit {
 	l.last = time.Now()
-	reason := measure()
+	exit := measure()
 	took := time.Since(l.last)
 	l.next = time.Now().Add(max(min(took*restFactor, maxRest), 4*took, leastRest))
-	return reason
+	return exit
 }
 
 // processes lists the step's directories in its /proc.
@@ -162,16 +218,16 @@ func processesIn(root string) (pids []int) {
 
 // deletedFiles returns the bytes of the files on the disk that the step holds open, and that have no name.
 func (w *watchdog) deletedFiles() int64 {
-	var build unix.Stat_t
-	if unix.Stat(w.root+WorkingDirectory, &build) != nil {
+	var build, tmp unix.Stat_t
+	if unix.Stat(w.root+WorkingDirectory, &build) != nil || unix.Stat(w.root+"/tmp", &tmp) != nil {
 		return 0
 	}
 	return openBytes(w.processes(), func(link string, file *unix.Stat_t) bool {
-		return unix.Stat(link, file) == nil && file.Dev == build.Dev && file.Nlink == 0
+		return unix.Stat(link, file) == nil && (file.Dev == build.Dev || file.Dev == tmp.Dev) && file.Nlink == 0
 	})
 }
 
-func (w *watchdog) inspectTasks() string {
+func (w *watchdog) inspectTasks() Exit {
 	dirs := w.processes()
 	var threads, private, shared int64
 	for i := 0; i < len(dirs) && len(dirs) <= w.limits.Processes; i++ {
@@ -181,14 +237,15 @@ func (w *watchdog) inspectTasks() string {
 		shared += field(status, "RssShmem") << 10
 	}
 	if w.used.threads = max(int64(len(dirs)), threads); w.used.threads > int64(w.limits.Processes) {
-		return w.limits.processes()
+		return w.limits.passedProcesses()
 	}
-	files := w.filesInMemory() + memfdBytes(dirs) + segmentBytes(w.init)
+	named := w.inSpace() + w.inTmp()
+	files := named + memfdBytes(dirs) + segmentBytes(w.init)
 	w.used.memory = private + max(shared, files)
 	// Shared memory may be those same files, mapped.
 	over := func() bool { return private+max(shared, files) >= w.limits.MemoryBytes }
 	if !over() {
-		return ""
+		return Exit{}
 	}
 	// Resident sizes count a page once for each fork that shares it. The exact figure is slower.
 	private, shared = 0, 0
@@ -198,9 +255,9 @@ func (w *watchdog) inspectTasks() string {
 		shared += field(rollup, "Pss_Shmem") << 10
 	}
 	if over() {
-		return w.limits.memory()
+		return w.passedMemory(named)
 	}
-	return ""
+	return Exit{}
 }
 
 // addressSpaces lists the supervisor's /proc directories of the processes under an init, but for those

@@ -1,0 +1,97 @@
+package sandbox
+
+import (
+	"os"
+	"strings"
+	"sync"
+
+	"golang.org/x/sys/unix"
+)
+
+// tmpfsOptions never let a write be refused, which a step could pass over. It is ended instead.
+// They are not zero, for no limit, since the kernel then keeps no count.
+var tmpfsOptions = sync.OnceValue(func() string {
+	const options = "size=64t,nr_inodes=1t,inode64"
+	if fd, err := openTmpfs("huge=within_size"); err == nil { // a kernel may be built without huge pages
+		closeDescriptors(fd)
+		return options + ",huge=within_size"
+	}
+	return options
+})
+
+func openTmpfs(options string) (int, error) {
+	fd, err := unix.Fsopen("tmpfs", unix.FSOPEN_CLOEXEC)
+	if err != nil {
+		return -1, err
+	}
+	for option := range strings.SplitSeq(options, ",") {
+		if name, value, valued := strings.Cut(option, "="); valued {
+			err = unix.FsconfigSetString(fd, name, value)
+		} else {
+			err = unix.FsconfigSetFlag(fd, name)
+		}
+		if err != nil {
+			closeDescriptors(fd)
+			return -1, err
+		}
+	}
+	return fd, nil
+}
+
+// newTmpfs returns the root of one that is mounted nowhere yet.
+func newTmpfs() (*os.File, error) {
+	fd, err := openTmpfs(tmpfsOptions() + ",mode=700")
+	if err != nil {
+		return nil, os.NewSyscallError("configure a tmpfs", err)
+	}
+	defer closeDescriptors(fd)
+	if err = unix.FsconfigCreate(fd); err == nil {
+		var mount int
+		if mount, err = unix.Fsmount(fd, unix.FSMOUNT_CLOEXEC, unix.MOUNT_ATTR_NOSUID|unix.MOUNT_ATTR_NODEV); err == nil {
+			return os.NewFile(uintptr(mount), "tmpfs"), nil
+		}
+	}
+	return nil, os.NewSyscallError("create a tmpfs", err)
+}
+
+var overlayEscaper = strings.NewReplacer(`\`, `\\`, `:`, `\:`, `,`, `\,`)
+
+// overlay fixes each option whose default depends on how the kernel was built. With xino, all its files are on one device.
+func (p *plan) overlay(path string, flags uintptr, guarded bool, options string) systemCall {
+	if !guarded {
+		options += ",userxattr"
+	}
+	return p.mount("overlay", path, flags, options+",xino=on,metacopy=off,redirect_dir=nofollow,nfs_export=off")
+}
+
+// mountRoot plans all of a cell's stepRoot but /build and /tmp.
+// An overlay has inodes of its own, so a lock on one of its files binds no other cell.
+func (p *plan) mountRoot(root string, guarded bool) []systemCall {
+	first := p.bind(systemDir, stepRoot)
+	if root != systemDir {
+		first = p.overlay(stepRoot, unix.MS_RDONLY, guarded, "lowerdir="+pointsDir+":"+overlayEscaper.Replace(root))
+	}
+	devpts, readOnly := p.text("devpts"), uintptr(unix.MS_RDONLY|unix.MS_NOEXEC)
+	return []systemCall{
+		first, p.bind("/dev", stepRoot+"/dev"),
+		newCall("mount /dev/pts", unix.SYS_MOUNT,
+			devpts, p.text(stepRoot+"/dev/pts"), devpts, readOnly|unix.MS_NOSUID, p.text("ptmxmode=666,mode=620")),
+		// Read-only, because an unguarded root builder's steps own the kernel's settings.
+		p.mount("proc", stepRoot+"/proc", readOnly, "hidepid=ptraceable"),
+	}
+}
+
+func (p *plan) mountBuild(r *request, guarded bool) systemCall {
+	const build = stepRoot + WorkingDirectory
+	if r.Lower == "" {
+		return p.bind(r.Space+upperName, build)
+	}
+	// An index takes file handles, which take root. With it, an input and a hard link to it are one file.
+	index := "index=off"
+	if guarded {
+		index = "index=on"
+	}
+	// Without volatile, each unmount would sync the whole disk.
+	return p.overlay(build, 0, guarded, index+",volatile,uuid=off,upperdir="+r.Space+upperName+
+		",workdir="+r.Space+workName+",lowerdir="+overlayEscaper.Replace(r.Lower))
+}

@@ -1,0 +1,117 @@
+package sandbox
+
+import (
+	"errors"
+	"os"
+	"slices"
+	"time"
+)
+
+// cellLife is how long an unused cell is kept.
+const cellLife = 5 * time.Minute
+
+// The directories of a Space.
+const upperName, workName, tmpName = "/upper", "/work", "/tmp"
+
+// A Space holds the files of one run. In memory it is the tmpfs of a cell, which the Space has to itself.
+type Space struct {
+	sandbox *Sandbox
+	line    *line
+	dir     string
+	onDisk  bool
+}
+
+// NewSpace returns an empty Space. One on disk, below Config.Dir, is for a step that Outgrew its memory.
+func (s *Sandbox) NewSpace(onDisk bool) (*Space, error) {
+	l := s.takeIdle()
+	for ; l != nil && !l.alive(); l = s.takeIdle() {
+		l.close()
+	}
+	var err error
+	if l == nil {
+		if l, err = s.dial(); err != nil {
+			return nil, s.explain(err)
+		}
+	}
+	space := &Space{sandbox: s, line: l, dir: pathOf(l.files), onDisk: onDisk || s.diskOnly}
+	if space.onDisk {
+		if space.dir, err = os.MkdirTemp(s.config.Dir, "space"); err != nil {
+			l.close()
+			return nil, err
+		}
+		err = space.mkdir(tmpName, os.ModeSticky|0o777)
+	}
+	if err = errors.Join(err, space.mkdir(upperName, 0o755), os.Mkdir(space.dir+workName, 0o700)); err != nil {
+		space.Release()
+		return nil, err
+	}
+	return space, nil
+}
+
+func (s *Space) mkdir(name string, mode os.FileMode) error {
+	uid, gid := s.Owner()
+	return errors.Join(os.Mkdir(s.dir+name, mode), os.Chmod(s.dir+name, mode), os.Chown(s.dir+name, uid, gid))
+}
+
+// Upper returns the path, for this process alone, of the directory that receives all that the step writes to /build.
+// What is there at the start is in /build too, and is not the step's doing. It gives /build its own mode and times.
+func (s *Space) Upper() string { return s.dir + upperName }
+
+// OnDisk may be true unasked, before Linux 6.6.
+func (s *Space) OnDisk() bool { return s.onDisk }
+
+// Owner returns the ids that the builder must give to what it creates in Upper, or -1 where they are its own.
+func (s *Space) Owner() (uid, gid int) {
+	if s.sandbox.config.Guarded {
+		return hostID, hostID
+	}
+	return -1, -1
+}
+
+// Release removes the files. When it returns, nothing uses the run's Lower. It may be called again.
+func (s *Space) Release() {
+	l := s.line
+	if s.line = nil; l == nil {
+		return
+	}
+	reusable := l.settle()
+	if s.onDisk {
+		_ = RemoveAll(s.dir) // the next builder to start there tries again
+	}
+	if reusable && (s.onDisk || errors.Join(RemoveAll(s.Upper()), RemoveAll(s.dir+workName)) == nil) {
+		s.sandbox.addIdle(l)
+	} else {
+		l.close()
+	}
+}
+
+// takeIdle prefers the cell that was used last, so that a surplus expires.
+func (s *Sandbox) takeIdle() *line {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if len(s.idle) == 0 {
+		return nil
+	}
+	l := s.idle[len(s.idle)-1]
+	s.idle = s.idle[:len(s.idle)-1]
+	l.expiry.Stop()
+	return l
+}
+
+func (s *Sandbox) addIdle(l *line) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.closed.Err() != nil {
+		l.close()
+		return
+	}
+	s.idle = append(s.idle, l)
+	l.expiry = time.AfterFunc(cellLife, func() {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		if at := slices.Index(s.idle, l); at >= 0 {
+			s.idle = slices.Delete(s.idle, at, at+1)
+			l.close()
+		}
+	})
+}
