@@ -68,7 +68,6 @@ func (b *builder) converse(ctx context.Context, conn *grpc.ClientConn) error {
 	if err == nil {
 		b.update(func() {
 			b.table.Connect()
-			b.rotsTold = 0
 		})
 		spoken := make(chan struct{})
 		go func() {

@@ -29,6 +29,8 @@ func judge(exit sandbox.Exit, output *log, found shortage.Findings, limits sandb
 	switch {
 	case exit.Ending == sandbox.LimitPassed:
 		return failure(step.LimitExceeded, exit, output)
+	case exit.Starved != "":
+		return fmt.Errorf("%w: %s", errDoubtful, exit.Starved)
 	case exit.Unheld && output.blamesFallocate(sandbox.ErrUnreservable):
 		return failure(step.LimitExceeded, limits.PassedDisk(), output)
 	case errors.Is(found.Shortage, shortage.ErrNoMemory) && !exit.Success(): // it may be the cause itself

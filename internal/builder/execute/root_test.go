@@ -44,7 +44,7 @@ func TestALinkInAnImageHidesNoLookOfAWorkspaceStep(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	record, err := observe.DecodeRecord(r.bytes(attempt.Observed.Record))
+	record, err := observe.Decode(r.bytes(attempt.Observed.Record))
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -32,6 +32,10 @@ func (e *Executor) Shell(ctx context.Context, task *step.Task, argv, env []strin
 	if _, err := a.prepare(ctx, task, command); err != nil {
 		return sandbox.Exit{}, err
 	}
+	uid, gid := a.stage.Space.Owner()
+	if err := console.Chown(uid, gid); err != nil { // so that the shell can open /dev/stdout
+		return sandbox.Exit{}, err
+	}
 	spec := a.spec(command)
 	spec.Argv, spec.Env, spec.Console = argv, append(env, spec.Env...), console
 	spec.Timeout, spec.Observe = 0, nil

@@ -143,7 +143,8 @@ func (t *Table) take(lease *wire.Lease, effects *Effects) {
 	e := &entry{stub: &wire.Lease{
 		Name: lease.GetName(), Id: lease.GetId(), Token: lease.GetToken(),
 		Slots: lease.GetSlots(), Rerun: lease.GetRerun(), Image: lease.GetImage(),
-		Families: lease.GetFamilies(), Against: lease.GetAgainst(), Audit: lease.GetAudit(), Tentative: lease.GetTentative(),
+		FailedRuns: lease.GetFailedRuns(),
+		Families:   lease.GetFamilies(), Against: lease.GetAgainst(), Audit: lease.GetAudit(), Tentative: lease.GetTentative(),
 		Origin: lease.GetOrigin(),
 	}}
 	t.entries[name] = e

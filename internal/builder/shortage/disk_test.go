@@ -60,7 +60,7 @@ func TestAnErrorOfTheFileSystemSpoilsTheRunsThatItOverlaps(t *testing.T) {
 	}
 	m := NewMeter(dir + "/disk")
 	m.kills, m.refusals = counter{}, counter{}
-	overlapping := m.Begin()
+	overlapping := m.Begin(true)
 	own := "/sys/fs/ext4/" + filepath.Base(strings.TrimSpace(string(device)))
 	if err := os.WriteFile(own+"/trigger_fs_error", []byte("a test"), 0); err != nil {
 		t.Skip(err)
@@ -69,7 +69,7 @@ func TestAnErrorOfTheFileSystemSpoilsTheRunsThatItOverlaps(t *testing.T) {
 		text, _ := os.ReadFile(own + "/errors_count")
 		count = string(text)
 	}
-	later := m.Begin()
+	later := m.Begin(true)
 	if first, second := overlapping().Shortage, later().Shortage; !errors.Is(first, ErrDiskError) || second != nil {
 		t.Errorf("got %v, and then %v", first, second)
 	}

@@ -21,9 +21,9 @@ func TestAKillForMemorySpoilsOnlyTheRunsThatItOverlaps(t *testing.T) {
 		write("3")
 		m := NewMeter(root)
 		m.kills, m.refusals = memoryKills(root, c.memberships), counter{}
-		overlapping := m.Begin()
+		overlapping := m.Begin(true)
 		write("4")
-		later := m.Begin()
+		later := m.Begin(true)
 		if first, second := overlapping().Shortage, later().Shortage; !errors.Is(first, ErrNoMemory) || second != nil {
 			t.Errorf("%s: got %v, and then %v", name, first, second)
 		}
@@ -34,10 +34,10 @@ func TestALimitOnProcessesCountsAfterTheShortageHasPassed(t *testing.T) {
 	for name, limits := range map[string]processLimits{"machine": {1, math.MaxInt64}, "user": {math.MaxInt64, 1}} {
 		m := NewMeter(t.TempDir())
 		m.kills, m.refusals = counter{}, counter{}
-		usual, end := m.limits, m.Begin()
+		usual, end := m.limits, m.Begin(true)
 		m.mu.Lock()
 		m.limits = limits
-		_ = m.measure()
+		_, _ = m.measure()
 		m.limits = usual
 		m.mu.Unlock()
 		if got := end().Shortage; !errors.Is(got, ErrNoProcesses) {
@@ -54,7 +54,7 @@ func TestForksBetweenTwoSamplesCountIfTheyCouldHaveUsedUpTheRoom(t *testing.T) {
 		m, forks := NewMeter(t.TempDir()), int64(1)
 		m.limits = processLimits{fewProcesses, math.MaxInt64}
 		m.forks = func() int64 { forks += pace; return forks }
-		if found := m.Begin()(); found.Burst > 0 != want {
+		if found := m.Begin(true)(); found.Burst > 0 != want {
 			t.Errorf("with %d forks between samples: %+v", pace, found)
 		}
 	}
