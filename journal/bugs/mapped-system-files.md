@@ -1,4 +1,6 @@
-# Partly open: a system file is written through a mapping
+# A system file was written through a mapping
+
+**Closed** by [importing the system as a tree](../system-tree.md), on builders with FUSE. A read gives the bytes that the image names, or voids the run. `TestAnUnheardChangeIsNeverReadAndLeadsToANewImport` shows it. The rest of this report tells how things stood before.
 
 **How it showed.** A program on a builder mapped a system file with `MAP_SHARED` and wrote to it. A step that read the file was then a hit on its old text, and a new step was recorded with the new text under the old image.
 If the builder read its system while the mapping was open, that went on after the program had ended.

@@ -1,4 +1,6 @@
-# Partly open: times, owners and locks of system files
+# Times, owners and locks of system files
+
+**Closed** by [importing the system as a tree](../system-tree.md), on builders with FUSE. Its times and owners are fixed, and steps that run together see it through separate overlays, which have separate locks. The rest of this report tells how things stood before.
 
 **How it showed.** Each of these gave a hit that differed from a new run, on a cluster with one root builder.
 

@@ -1,4 +1,6 @@
-# Open: rot in files that are not inputs
+# Rot in files that are not inputs
+
+**Closed** for the system by [checking each read](../system-tree.md), on builders with FUSE. What a step writes is in memory. Only a step that outgrows its memory has its files on the disk, where this still holds of them. The rest of this report tells how things stood before.
 
 Inputs are [verified](../verifying-inputs.md) after each run. Rot in two other kinds of file can reach a result.
 

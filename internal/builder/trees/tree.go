@@ -8,7 +8,6 @@ import (
 	"math"
 	"sort"
 	"strings"
-	"sync"
 
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/recipe"
@@ -47,9 +46,7 @@ type Tree struct {
 	Bytes    int64
 	Sketch   Sketch
 
-	longestPath  int
-	skeletonOnce sync.Once
-	skeleton     *Tree
+	longestPath int
 }
 
 // Empty is the tree of the empty directory.

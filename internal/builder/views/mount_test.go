@@ -120,7 +120,7 @@ func describe(store *contenttest.Store, tree *trees.Tree, path string) string {
 
 type fixture struct {
 	*Server
-	t      *testing.T
+	t      testing.TB
 	store  *contenttest.Store
 	packs  string
 	looker *rpc.Client
@@ -138,7 +138,7 @@ func must(t interface {
 }
 
 // mount serves from a store, which wrap may stand in front of.
-func mount(t *testing.T, wrap func(content.Store) content.Store) *fixture {
+func mount(t testing.TB, wrap func(content.Store) content.Store) *fixture {
 	if err := unix.Access("/dev/fuse", unix.R_OK|unix.W_OK); err != nil {
 		t.Skipf("/dev/fuse: %v", err)
 	}
@@ -147,7 +147,7 @@ func mount(t *testing.T, wrap func(content.Store) content.Store) *fixture {
 	if wrap != nil {
 		store = wrap(store)
 	}
-	cache, err := blobs.New(f.packs, store, 1<<30)
+	cache, err := blobs.New(f.packs, store, 16<<30)
 	must(t, err)
 	pair, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
 	must(t, err)

@@ -5,6 +5,7 @@ package views
 // It caches no error, so a later run reads again.
 
 import (
+	"context"
 	"errors"
 	"slices"
 
@@ -58,6 +59,9 @@ func (v *View) readAt(in *inode, p []byte, offset int64) error {
 	defer s.stall(in, -1)
 	v.fetchAround(in.path)
 	err := v.hold.ReadAt(v.ctx, ref, p, offset)
+	if err != nil && v.ctx.Err() != nil {
+		return context.Cause(v.ctx)
+	}
 	if _, missing := errors.AsType[*content.MissingError](err); missing && v.host == nil {
 		// Whoever makes it again should hear of all at once.
 		if all, ok := errors.AsType[*content.MissingError](s.fetchTree(v.ctx, v.tree, false)); ok {

@@ -1,0 +1,56 @@
+# The system is a tree like any other
+
+## The problem
+
+Steps used the host's live `/usr`, under a digest that was taken earlier. So each result was right only if every change since had been noticed.
+That took a watch on each file, fanotify, a comparison of times after each step, a reading of what observed steps had opened, and an hourly reading of everything.
+Still [a write through a mapping](bugs/mapped-system-files.md), [rot](bugs/unverified-files.md), and [times and locks](bugs/system-times-and-locks.md) reached results.
+
+## The choice
+
+The builder imports its system as a Merkle tree, in place, with [a checksum of each chunk](packs.md). Steps see it as [a view](views.md). A read gives the bytes that the tree names, or voids the run and starts a new import.
+So no result depends on noticing a change. A copy in the packs would have done that too, but takes 6 GB for each builder on the test machine.
+
+The tree has only what user, group and others may all read, and no times or owners. Builders with different users therefore have the same tree, and the rules for owners and access control lists are gone.
+The package went from 1,813 lines to about 1,250.
+
+## Noticing a change is still wanted
+
+Otherwise an upgraded compiler would go unused for as long as builds hit. The first plan had no watcher at all.
+
+| option | cost on a system of 156,000 entries | finds an edit |
+| --- | --- | --- |
+| Only a failed read | none | never, while the kernel has the old pages or builds hit |
+| Compare all times | 1 s of wall time on three busy cores for each look | at the next look |
+| Compare only directories' times | a tenth of the entries | not one made in place |
+| inotify on the directories | 17,000 watches | at once, unless through a mapping, another name or another machine |
+
+It uses the last, with a comparison of all times once a minute, and the failed read. A read that fails although nothing was heard also removes the remembered hashes, since rot moves no time.
+A change that moves no time and that no step reads stays unnoticed. Steps then go on seeing the old system, under the old digest.
+
+## Many builders on one machine
+
+One builder scans, and hands the others its index in a memory file, with the inotify instance. The file's time says when any of them last compared the times, so that is done once a minute for the machine.
+
+| a builder starts | wall time, on three busy cores |
+| --- | --- |
+| first after a boot | about 7 s, for 6 GB |
+| alone, with the remembered hashes | 1 s |
+| beside another | 0.2 s, mostly to decode directories. It used to need only a digest. |
+
+## Python's bytecode
+
+It holds its source's time, so fixed times make all of it stale, which a prototype measured at five times the start-up. The four bytes are replaced as the file is read, and its digest is of those bytes.
+Bytecode that is stale on the host gets the time zero, lest it come to look fresh. Equal machines now have equal bytecode too, whenever it was compiled. This covers Python from 3.7 on, and not a step's own `image`, whose bytes are the user's.
+
+## What the system links to in /etc
+
+Debian's Maven, OpenSSL, groff and Java keep files in `/etc`, behind links from `/usr`. Each such target is imported if all may read it, and so is what it links to there.
+The targets on the test machine include `/etc/localtime` and `/etc/environment`. Those describe one machine, and the second often holds a proxy's password, so they and their like stay out.
+`/etc/ssl/certs` comes in, so a certificate that was made on one machine gives it an image of its own.
+
+## Without /dev/fuse
+
+Such a builder binds the host's directories, covers what the tree leaves out, and discards a run if a change was heard during it. Its image is another, so its results serve no builder that has FUSE.
+It is weaker than before in one way: a write through another name, or from another machine, can reach results until the next comparison of times, and rot is not looked for.
+Keeping those watchers for this case alone would have kept most of the old package. Copying the system into memory would take 6 GB.
