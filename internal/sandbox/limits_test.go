@@ -268,3 +268,15 @@ time.sleep(2.5)`
 		t.Errorf("it kept its memory, and %v\n%s", exit, output)
 	}
 }
+
+func TestALowLimitIsToldAsTheMachinesMemory(t *testing.T) {
+	if !kernelIsAtLeast(5, 19) {
+		t.Skip("a step can give up a held call")
+	}
+	const ask = "echo $(($(getconf _PHYS_PAGES) * $(getconf PAGESIZE)))"
+	bothWays(t, start(t, Config{Limits: Limits{MemoryBytes: 100 << 20}}), ask, func(_ *testing.T, f fixture, spec Spec) {
+		f.expect(spec, fmt.Sprint(100<<20))
+	})
+	roomy := start(t, Config{Limits: Limits{MemoryBytes: machineMemory() / 2}})
+	roomy.expect(roomy.shell(ask), fmt.Sprint(machineMemory()))
+}

@@ -26,7 +26,10 @@ func (s *supervisor) filterFor(r *request) stepFilter {
 	allow := []unix.SockFilter{answer(unix.SECCOMP_RET_ALLOW)}
 	var held []unix.SockFilter
 	if r.Lower != "" && !s.Guarded {
-		held = holdCopies
+		held = hold(unix.SYS_COPY_FILE_RANGE) // without an index, an overlay may stop it at a stale size
+	}
+	if s.toldMemory > 0 {
+		held = append(held, hold(unix.SYS_SYSINFO)...)
 	}
 	if r.onDisk() {
 		if !r.Observed && (r.Unheld || !s.canListen) {
@@ -46,6 +49,15 @@ func (s *supervisor) filterFor(r *request) stepFilter {
 		return stepFilter{}
 	}
 	return stepFilter{slices.Concat(held, holdListeners, allow), true}
+}
+
+// toldMemory returns the limit if steps must learn of it, and otherwise zero. A JVM takes a quarter of what sysinfo
+// tells, so under a limit as large as the default no call need be held. See journal/telling-the-memory-limit.md.
+func (l Limits) toldMemory() int64 {
+	if !kernelIsAtLeast(5, 19) || l.MemoryBytes >= machineMemory()/2 {
+		return 0
+	}
+	return l.MemoryBytes
 }
 
 func (p *plan) installFilter(filter []unix.SockFilter, flags uintptr) {
@@ -118,7 +130,7 @@ type observation struct {
 func (s *supervisor) observe(c *cell, r *request) *observation {
 	pidfd := c.pidfd
 	end := func() { _ = unix.PidfdSendSignal(descriptorOf(pidfd), unix.SIGKILL, nil, 0) } // it may have ended
-	step := tracer.Step{View: r.view(c), Reservable: s.Reservable, End: end}
+	step := tracer.Step{View: r.view(c), Reservable: s.Reservable, MemoryBytes: s.toldMemory, End: end}
 	return &observation{tracers: &s.tracers, step: step, wanted: r.Observed}
 }
 

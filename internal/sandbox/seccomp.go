@@ -59,10 +59,9 @@ var holdListeners = []unix.SockFilter{
 	answer(unix.SECCOMP_RET_USER_NOTIF),
 }
 
-// holdCopies holds copy_file_range, which in an overlay may stop at a stale size.
-var holdCopies = []unix.SockFilter{
-	load(number), jump(unix.BPF_JEQ, unix.SYS_COPY_FILE_RANGE, 0, 1),
-	answer(unix.SECCOMP_RET_USER_NOTIF),
+// hold holds each call of one kind.
+func hold(call uint32) []unix.SockFilter {
+	return []unix.SockFilter{load(number), jump(unix.BPF_JEQ, call, 0, 1), answer(unix.SECCOMP_RET_USER_NOTIF)}
 }
 
 // restrictSystemCalls puts this process and all that it starts under

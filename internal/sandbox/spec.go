@@ -56,16 +56,12 @@ type Limits struct {
 const DefaultProcesses = 4096
 
 func (l Limits) withDefaults(dir string) (Limits, error) {
-	var machine unix.Sysinfo_t
-	if err := unix.Sysinfo(&machine); err != nil {
-		return l, fmt.Errorf("measure the memory: %w", err)
-	}
 	var disk unix.Statfs_t
 	if err := unix.Statfs(dir, &disk); err != nil {
 		return l, fmt.Errorf("measure the disk of %s: %w", dir, err)
 	}
 	if l.MemoryBytes <= 0 {
-		l.MemoryBytes = int64(machine.Totalram) * int64(machine.Unit) / 2
+		l.MemoryBytes = machineMemory() / 2
 		if bound, err := memlimit.FromCgroup(); err == nil { // an error means that there is none
 			l.MemoryBytes = min(l.MemoryBytes, int64(bound/2))
 		}
@@ -79,6 +75,12 @@ func (l Limits) withDefaults(dir string) (Limits, error) {
 		l.Processes = DefaultProcesses
 	}
 	return l, nil
+}
+
+func machineMemory() int64 {
+	var machine unix.Sysinfo_t
+	_ = unix.Sysinfo(&machine) // it fails only for a bad pointer
+	return int64(machine.Totalram) * int64(machine.Unit)
 }
 
 // reservable is past the step's limit if the disk can spare that. The step then fails by name, whatever it makes of a refusal.

@@ -36,10 +36,11 @@ func Main() {
 // A supervisor is PID 1 of a namespace that holds every step, so none outlives it.
 type supervisor struct {
 	settings
-	canListen bool
-	machine   machineUse
-	tracers   tracers
-	pauses    *pauseCounter
+	canListen  bool
+	toldMemory int64
+	machine    machineUse
+	tracers    tracers
+	pauses     *pauseCounter
 }
 
 func supervise() error {
@@ -93,7 +94,7 @@ func (s *supervisor) isolate() (files []*os.File, err error) {
 	if err := restrictSystemCalls(); err != nil {
 		return nil, err
 	}
-	s.canListen = tracer.CanListen()
+	s.canListen, s.toldMemory = tracer.CanListen(), s.Limits.toldMemory()
 	return files, nil
 }
 

@@ -36,7 +36,7 @@ func CanListen() bool {
 	return errno == 0
 }
 
-// examineConduct looks at a held fallocate or copy_file_range, or at a request for a listener, and reports whether the call was one.
+// examineConduct looks at a call that is held for another reason than its paths, and reports whether this is one.
 func (t *trace) examineConduct() bool {
 	switch {
 	case t.now.architecture != nativeArchitecture:
@@ -47,6 +47,8 @@ func (t *trace) examineConduct() bool {
 		if hasStaleSize(descriptorOf(int(t.now.thread), t.argument(1))) {
 			t.refusal = unix.EXDEV // programs then read and write, as between file systems
 		}
+	case t.now.number == unix.SYS_SYSINFO && t.step.MemoryBytes > 0:
+		t.tellMemory()
 	case t.now.number == unix.SYS_SECCOMP:
 		t.conduct.Hindered = true
 		t.step.End()

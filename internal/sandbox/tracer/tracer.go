@@ -28,6 +28,8 @@ type Step struct {
 	View
 	// Reservable is the most that one fallocate may ask for.
 	Reservable int64
+	// MemoryBytes, if set, is what a held sysinfo tells as the machine's memory.
+	MemoryBytes int64
 	// End kills the step.
 	End func()
 }
@@ -73,9 +75,10 @@ type trace struct {
 	unshielded bool
 	woken      atomic.Bool // see Conduct
 
-	step    Step // zero but for Trace
-	conduct Conduct
-	refusal unix.Errno // of the held call, if it must fail
+	step     Step // zero but for Trace
+	conduct  Conduct
+	refusal  unix.Errno // of the held call, if it must fail
+	answered bool       // the tracer has done the held call's work
 
 	watcher func(Access, Use) bool // nil but for Watch
 	barred  bool                   // by the watcher
@@ -137,7 +140,7 @@ func (t *trace) serve(mustPoll bool) (Report, error) {
 		_, _, errno := unix.Syscall(unix.SYS_IOCTL, uintptr(listener), unix.SECCOMP_IOCTL_NOTIF_RECV, uintptr(unsafe.Pointer(&t.now)))
 		switch {
 		case errno == 0:
-			if t.refusal = 0; !t.examineConduct() {
+			if t.refusal, t.answered = 0, false; !t.examineConduct() {
 				t.examine()
 			}
 			if err := t.release(); err != nil {
@@ -167,7 +170,7 @@ func (t *trace) release() error {
 	answer := response{id: t.now.id, flags: unix.SECCOMP_USER_NOTIF_FLAG_CONTINUE}
 	if t.barred {
 		answer = response{id: t.now.id, errno: -int32(unix.EPERM)}
-	} else if t.refusal != 0 {
+	} else if t.refusal != 0 || t.answered {
 		answer = response{id: t.now.id, errno: -int32(t.refusal)}
 	}
 	for {

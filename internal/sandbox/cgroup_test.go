@@ -1,0 +1,77 @@
+package sandbox
+
+import (
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+)
+
+// These tests use plain directories in the place of cgroups.
+
+func write(t *testing.T, dir string, files map[string]string) {
+	must(t, os.MkdirAll(dir, 0o755))
+	for name, text := range files {
+		must(t, os.WriteFile(dir+"/"+name, []byte(text), 0o644))
+	}
+}
+
+func TestABuilderDividesOnlyItsOwnCgroup(t *testing.T) {
+	mount := t.TempDir()
+	own := mount + "/system.slice/quarry.service"
+	write(t, mount, map[string]string{"cgroup.controllers": "cpu memory pids\n"})
+	write(t, mount+"/poor", map[string]string{"cgroup.type": "domain\n", "cgroup.controllers": "cpu pids\n"})
+	write(t, own, map[string]string{"cgroup.type": "domain\n", "cgroup.controllers": "cpu memory pids\n"})
+	write(t, own+"/cell-1", nil)
+	for memberships, want := range map[string]string{
+		"4:memory:/a\n0::/a\n": "version 1", "0::/\n": "no cgroup of its own", "0::/poor\n": `lacks the controller "memory"`,
+	} {
+		if _, err := divideCgroup(mount, memberships); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%q: %v, want %s", memberships, err, want)
+		}
+	}
+	for _, leaf := range []string{"", "/" + builderLeaf} {
+		if dir, err := divideCgroup(mount, "0::/system.slice/quarry.service"+leaf+"\n"); dir != own || err != nil {
+			t.Fatal(dir, err)
+		}
+	}
+	if !holding(fmt.Sprint(os.Getpid()))(own+"/builder/cgroup.procs") || !holding("+memory +pids")(own+"/cgroup.subtree_control") {
+		t.Error("the builder did not move aside, or turn the controllers on")
+	}
+	for _, path := range []string{own + "/cell-1", mount + "/builder", mount + "/poor/builder"} {
+		if _, err := os.Stat(path); err == nil {
+			t.Error(path, "exists")
+		}
+	}
+}
+
+func TestACgroupsCountersEndOrVoidARun(t *testing.T) {
+	limits := Limits{MemoryBytes: 64 << 20, Processes: 20}
+	g, err := newCgroup(t.TempDir(), limits)
+	if must(t, err); !holding("67108864")(string(g)+"/memory.max") || !holding("20")(string(g)+"/pids.max") {
+		t.Error("the limits were not set")
+	}
+	if exit, _ := g.verdict(limits); exit.Starved == "" {
+		t.Errorf("without counters: %#v", exit)
+	}
+	for _, c := range []struct {
+		oom, killed, refused, peak int
+		reason, starved            string
+	}{
+		{0, 0, 0, 20, "", ""},
+		{1, 2, 0, 3, "64 MiB of memory", ""},
+		{1, 0, 0, 3, "64 MiB of memory", ""},
+		{0, 1, 0, 3, "", "the builder ran out of memory"},
+		{0, 0, 1, 20, "20 processes and threads", ""},
+		{0, 0, 1, 19, "", "the builder ran out of processes"},
+	} {
+		write(t, string(g), map[string]string{
+			"memory.events": fmt.Sprintf("low 0\nhigh 0\nmax 70\noom %d\noom_kill %d\noom_group_kill 0\n", c.oom, c.killed),
+			"pids.events":   fmt.Sprintln("max", c.refused), "pids.peak": fmt.Sprintln(c.peak),
+		})
+		exit, met := g.verdict(limits)
+		if exit.Reason != c.reason || exit.Starved != c.starved || met != (c.reason+c.starved != "") || exit.Success() {
+			t.Errorf("%+v: %#v", c, exit)
+		}
+	}
+}
