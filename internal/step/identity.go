@@ -16,7 +16,7 @@ func Identify(command EncodedCommand, tree, image content.Digest) ID {
 	var scratch [512]byte
 	text := append(scratch[:0], identityDomain...)
 	text = append(append(text, tree[:]...), image[:]...)
-	return content.Sum(append(text, command...))
+	return content.Sum(append(text, command.identified()...))
 }
 
 // A Task is a resolved step: all that a builder needs in order to run it.
@@ -55,6 +55,8 @@ type Entry struct {
 	Recorded time.Time
 	Ticks    Ticks  // when it was recorded, by no clock
 	Index    uint64 // its place in the ledger, which orders it against builds
+	// FailedRuns is how many earlier runs of the step had failed. It is never compared.
+	FailedRuns int
 }
 
 // A Conflict is a result that differed from the trace, and was rejected.

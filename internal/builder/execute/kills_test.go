@@ -128,7 +128,7 @@ func TestAnUnguardedBuilderIsNotMisledByTwoKills(t *testing.T) {
 // statusOf returns the first word of a line of a process's status.
 func statusOf(pid int, name string) (word string) {
 	text, _ := os.ReadFile(fmt.Sprint("/proc/", pid, "/status"))
-	_, rest, _ := strings.Cut(string(text), "\n"+name+":")
+	_, rest, _ := strings.Cut("\n"+string(text), "\n"+name+":")
 	_, _ = fmt.Sscan(rest, &word)
 	return word
 }
