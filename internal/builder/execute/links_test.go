@@ -40,7 +40,7 @@ func TestCopyFileRangeWorksInAnOverlay(t *testing.T) {
 		testkit.Need(t, "python3")
 		r := m.newRig(t, 1<<30)
 		const script = `copy() { python3 -c 'import os; os.copy_file_range(0, 1, 99)'; }
-		copy <a >b && ln b c && echo 2 >>c && copy <b >out && test $(cat out) = 12`
+		cp a own && copy <own >b && ln b c && echo 2 >>c && copy <b >out && test $(cat out) = 12`
 		r.output(shell(script, "out"), r.mounts(overlaid(files{"a": "1"}))...)
 		r.observed(inWorkspace(script), files{"b/a": "1", "s": "/"})
 	})

@@ -185,7 +185,8 @@ func TestAFullDiskIsNothingToAStepInMemory(t *testing.T) {
 	if r == nil {
 		return
 	}
-	r.onDisk, r.starting = false, func() { _ = os.WriteFile(os.TempDir()+"/filler", make([]byte, 32<<20), 0o600) }
+	r = withoutFuse.openRig(t, Config{CacheBytes: 1 << 30, Limits: sandbox.Limits{DiskBytes: 1 << 30}})
+	r.starting = func() { _ = os.WriteFile(os.TempDir()+"/filler", make([]byte, 32<<20), 0o600) }
 	attempt, err := r.try(shell("head -c 40000000 /dev/zero >part; wc -c <part >out", "out"))
 	if attempt.stage.Space.OnDisk() {
 		t.Skip("this kernel keeps an unguarded step's files on disk")

@@ -73,7 +73,8 @@ func TestWorkspaceResultServesNoTreeThatLooksDifferent(t *testing.T) {
 		"a name that ends in (deleted)": {script: "ls notes* >out", tree: files{"p/notes (deleted)/a": ""}, added: files{"p/notes (deleted)/b": ""}},
 		"a file beside that":            {script: "cd 'notes (deleted)'; cat a >out", tree: files{"p/notes (deleted)/a": ""}, added: files{"p/b": ""}, wantAHit: true},
 		"a way through /dev/shm": {
-			script: "read x </dev/shm/l/text", ownRoot: true, tree: files{"r/tmp/l": "->/opt", "r/opt/text": "old\n"}, added: files{"r/opt/text": "new\n"},
+			script: "/ln -s /opt /tmp/l; read x </dev/shm/l/text", ownRoot: true,
+			tree: withProgram(t, files{"r/opt/text": "old\n"}, "/bin/ln", "r/ln"), added: files{"r/opt/text": "new\n"},
 		},
 	})
 }

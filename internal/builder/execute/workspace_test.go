@@ -140,12 +140,18 @@ func TestWorkspaceFailures(t *testing.T) {
 
 // withShell adds to a tree the root "r", which has a shell at /tools/sh.
 func withShell(t *testing.T, tree files) files {
-	self, err := os.ReadFile("/bin/sh")
+	tree["r/tools"] = "->opt/bin"
+	return withProgram(t, tree, "/bin/sh", "r/opt/bin/sh")
+}
+
+// withProgram adds one of the machine's programs at a path, and its libraries below "r".
+func withProgram(t *testing.T, tree files, program, path string) files {
+	self, err := os.ReadFile(program)
 	if err != nil {
 		t.Fatal(err)
 	}
-	tree["r/opt/bin/sh"], tree["r/tools"] = "*"+string(self), "->opt/bin"
-	listing, err := exec.Command("ldd", "/bin/sh").Output()
+	tree[path] = "*" + string(self)
+	listing, err := exec.Command("ldd", program).Output()
 	if err != nil {
 		t.Fatal(err)
 	}
