@@ -47,10 +47,7 @@ func divideCgroup(mount, memberships string) (string, error) {
 			return "", fmt.Errorf("%s lacks the controller %q", dir, controller)
 		}
 	}
-	stale, _ := filepath.Glob(dir + "/cell-*")
-	for _, cell := range stale {
-		_ = unix.Rmdir(cell) // one that is still dying is met at the next start
-	}
+	sweepCgroups(dir + "/cell-")
 	if err := os.MkdirAll(dir+"/"+builderLeaf, 0o755); err != nil {
 		return "", err
 	}
@@ -64,6 +61,22 @@ func divideCgroup(mount, memberships string) (string, error) {
 	return dir, err
 }
 
+// cellCgroups begins the path of each cgroup of the supervisor with that namespace.
+func cellCgroups(dir string, namespace uint32) string {
+	return fmt.Sprint(dir, "/cell-", namespace, "-")
+}
+
+// sweepCgroups removes the empty ones whose paths begin so.
+func sweepCgroups(prefix string) {
+	dir, name := filepath.Split(prefix)
+	entries, _ := os.ReadDir(dir)
+	for _, entry := range entries {
+		if strings.HasPrefix(entry.Name(), name) {
+			_ = unix.Rmdir(dir + entry.Name()) // one that is still dying is met at the next start
+		}
+	}
+}
+
 func setControl(dir, file string, value any) error {
 	return os.WriteFile(dir+"/"+file, fmt.Append(nil, value), 0o644)
 }
@@ -72,7 +85,7 @@ func setControl(dir, file string, value any) error {
 type cgroup string
 
 func newCgroup(parent string, limits Limits) (cgroup, error) {
-	dir, err := os.MkdirTemp(parent, "cell-")
+	dir, err := os.MkdirTemp(filepath.Split(cellCgroups(parent, namespaceOf("self", "pid"))))
 	if err != nil {
 		return "", err
 	}

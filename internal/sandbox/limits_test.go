@@ -203,9 +203,6 @@ func TestADeletedFileThatIsStillOpenCountsTowardsTheLimit(t *testing.T) {
 			}
 		}
 	}
-	if f.diskOnly {
-		return
-	}
 	f.expect(f.shell("exec 3>/tmp/x; rm /tmp/x; head -c 3000000 /dev/zero >&3; sleep 0.5"), "")
 }
 

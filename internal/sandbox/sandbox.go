@@ -240,5 +240,8 @@ func (s *Sandbox) Close() error {
 	}
 	<-s.ended
 	release(s.shelf)
+	if s.config.Cgroup {
+		sweepCgroups(cellCgroups(s.config.CgroupDir, s.namespace))
+	}
 	return nil
 }

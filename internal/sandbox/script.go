@@ -76,7 +76,7 @@ func (s *supervisor) planTurn(c *cell, r *request, filter stepFilter) (p *plan, 
 	}
 	t.before = append(t.before, p.mountBuild(r, s.Guarded))
 	t.after = append(t.after, p.unmount(stepRoot+WorkingDirectory))
-	if r.onDisk() {
+	if r.Spilled {
 		t.before = append(t.before, p.bind(r.Space+tmpName, stepRoot+"/tmp"))
 		t.after = append(t.after, c.tmp.unmount)
 	}

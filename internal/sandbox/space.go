@@ -19,9 +19,11 @@ type Space struct {
 	line    *line
 	dir     string
 	onDisk  bool
+	spilled bool // its /tmp is there too
 }
 
-// NewSpace returns an empty Space. One on disk, below Config.Dir, is for a step that Outgrew its memory.
+// NewSpace returns an empty Space. One on disk, below Config.Dir, is for a step that Outgrew its memory,
+// and holds its /tmp too.
 func (s *Sandbox) NewSpace(onDisk bool) (*Space, error) {
 	l := s.takeIdle()
 	for ; l != nil && !l.alive(); l = s.takeIdle() {
@@ -33,7 +35,7 @@ func (s *Sandbox) NewSpace(onDisk bool) (*Space, error) {
 			return nil, s.explain(err)
 		}
 	}
-	space := &Space{sandbox: s, line: l, dir: pathOf(l.files), onDisk: onDisk || s.diskOnly}
+	space := &Space{sandbox: s, line: l, dir: pathOf(l.files), onDisk: onDisk || s.diskOnly, spilled: onDisk}
 	if space.onDisk {
 		if space.dir, err = os.MkdirTemp(s.config.Dir, "space"); err != nil {
 			l.close()
@@ -57,7 +59,7 @@ func (s *Space) mkdir(name string, mode os.FileMode) error {
 // What is there at the start is in /build too, and is not the step's doing. It gives /build its own mode and times.
 func (s *Space) Upper() string { return s.dir + upperName }
 
-// OnDisk may be true unasked, before Linux 6.6.
+// OnDisk may be true unasked, before Linux 6.6. The step's /tmp is then in memory all the same.
 func (s *Space) OnDisk() bool { return s.onDisk }
 
 // Owner returns the ids that the builder must give to what it creates in Upper, or -1 where they are its own.

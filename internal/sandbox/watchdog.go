@@ -39,8 +39,9 @@ type watchdog struct {
 	space       *os.File // the cell's tmpfs
 	tmp         []string // where else it can keep files in memory
 	onDisk      []string // where it keeps files otherwise
-	given       int64    // the room that its Space took at the start, which is not its doing
-	written     int64    // by the cell's earlier steps
+	spilled     bool
+	given       int64 // the room that its Space took at the start, which is not its doing
+	written     int64 // by the cell's earlier steps
 	tasks, disk look
 	used        usage // by the step, at the last looks
 	least       usage // by the machine, since then
@@ -49,7 +50,8 @@ type watchdog struct {
 func newWatchdog(limits Limits, machine *machineUse, c *cell, r *request) *watchdog {
 	w := &watchdog{
 		limits: limits, machine: machine, init: c.pid, cgroup: c.cgroup, root: c.proc("root") + stepRoot, space: c.files,
-		disk: look{last: time.Now(), next: time.Now().Add(limits.diskRest())}, least: usage{disk: math.MaxInt64},
+		spilled: r.Spilled,
+		disk:    look{last: time.Now(), next: time.Now().Add(limits.diskRest())}, least: usage{disk: math.MaxInt64},
 	}
 	w.tmp = []string{w.root + "/tmp"}
 	if slices.ContainsFunc(r.Places, func(p Place) bool { return holds(sharedMemory, p.Path) && p.Path != sharedMemory }) {
@@ -160,7 +162,7 @@ func (w *watchdog) count(inTmp int64) Exit {
 func (w *watchdog) passedMemory(files int64) Exit {
 	const realPart = 16
 	exit := w.limits.passedMemory()
-	exit.Outgrew = w.onDisk == nil && files >= w.limits.MemoryBytes/realPart
+	exit.Outgrew = !w.spilled && files >= w.limits.MemoryBytes/realPart
 	return exit
 }
 
