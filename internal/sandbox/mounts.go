@@ -86,7 +86,8 @@ func (p *plan) mountBuild(r *request, guarded bool) systemCall {
 	if r.Lower == "" {
 		return p.bind(r.Space+upperName, build)
 	}
-	// An index takes file handles, which take root. With it, an input and a hard link to it are one file.
+	// An input and a hard link to it are one file only if the overlay can follow file handles, as an index needs too.
+	// That takes root.
 	index := "index=off"
 	if guarded {
 		index = "index=on"
