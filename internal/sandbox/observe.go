@@ -90,7 +90,8 @@ func (p *plan) submitToTracer(filter stepFilter) {
 // view describes the root that a step gets.
 func (r *request) view(c *cell) tracer.View {
 	view := tracer.View{
-		Root: r.top(), System: c.proc("root") + stepRoot, Own: []string{"/tmp", WorkingDirectory}, Handlers: !canDropHandlers(),
+		Root: r.top(), System: c.proc("root") + stepRoot, Own: []string{"/tmp", WorkingDirectory},
+		Bare: r.ObserveRoot, Handlers: !canDropHandlers(),
 	}
 	for _, place := range r.Places {
 		view.Own = append(view.Own, place.Path)

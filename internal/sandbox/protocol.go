@@ -41,6 +41,7 @@ type request struct {
 	Argv, Env                 []string
 	Nice                      int
 	Observed, Unheld, Console bool
+	ObserveRoot               bool
 	Spilled                   bool // /tmp is in the Space
 	Announced                 bool // a byte goes before the output, when the sandbox is set up
 }
@@ -88,6 +89,7 @@ func newRequest(spec *Spec) (*request, error) {
 		Places: spec.Places, Dir: cmp.Or(spec.Dir, WorkingDirectory), Argv: spec.Argv, Env: spec.Env, Nice: spec.Nice,
 		Observed: spec.Observe != nil, Unheld: spec.Unheld || spec.Console != nil, Console: spec.Console != nil,
 		Announced: spec.Started != nil && spec.Console == nil, Spilled: spec.Space.spilled,
+		ObserveRoot: spec.ObserveRoot,
 	}
 	if spec.Space.onDisk {
 		r.Space = builderDir + "/" + filepath.Base(spec.Space.dir)

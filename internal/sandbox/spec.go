@@ -113,6 +113,8 @@ type Spec struct {
 	Dir string
 	// Observe, if set, is filled in by Run with what the step looked at, however it ended.
 	Observe *tracer.Report
+	// ObserveRoot reports looks into Root as accesses too.
+	ObserveRoot bool
 	// Unheld is for a step that gave ErrHindered. Its Exit has no Unmet. Nor has that of a step with a Console.
 	Unheld bool
 
