@@ -239,8 +239,7 @@ func (a *Attempt) spawn(ctx context.Context, task *step.Task, command *step.Comm
 	a.Started = time.Now()
 	call(a.hooks.Starting)
 	e.running.Add(1)
-	onDisk := a.stage.Space.OnDisk()
-	endMeasuring := e.meter.Begin(onDisk)
+	endMeasuring := e.meter.Begin(a.stage.Space.OnDisk())
 	a.exit, err = a.stage.Run(e.sandbox, spec)
 	found := endMeasuring()
 	e.running.Add(-1)
@@ -249,7 +248,7 @@ func (a *Attempt) spawn(ctx context.Context, task *step.Task, command *step.Comm
 		return err
 	case e.views == nil && a.root.system != nil && !a.root.system.Unchanged():
 		return ErrImageChanged
-	case a.exit.Outgrew && !onDisk:
+	case a.exit.Outgrew && !a.way.onDisk:
 		return errOutgrew
 	}
 	return judge(a.exit, output, found, e.sandbox.Limits())

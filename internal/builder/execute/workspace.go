@@ -46,7 +46,7 @@ func (w *workspace) directories() (paths []string, err error) {
 }
 
 func (w *workspace) furnish(spec *sandbox.Spec) {
-	spec.Dir, spec.Observe = w.Dir, &w.report
+	spec.Dir, spec.Observe, spec.ObserveRoot = w.Dir, &w.report, w.Root != ""
 	for _, mount := range w.Mounts {
 		spec.Places = append(spec.Places, sandbox.Place{Name: mount.Name, Path: mount.Path})
 	}
