@@ -42,6 +42,14 @@ type writer struct {
 // A tmpfs lists a directory by when each name came into it, mostly the newest first. Every directory that differs is made
 // anew, in one order, so no listing tells of old.
 func (w writer) write(ctx context.Context, want, old copied) error {
+	if len(want.tree.Entries) == 0 {
+		return w.finish(want.dir)
+	}
+	dir, err := unix.Open(want.dir, unix.O_PATH|unix.O_CLOEXEC, 0) // a path through /proc is slow to walk
+	if err != nil {
+		return &fs.PathError{Op: "open", Path: want.dir, Err: err}
+	}
+	defer func() { _ = unix.Close(dir) }()
 	for _, entry := range slices.Backward(want.tree.Entries) {
 		_, to := want.child(entry.Name)
 		had, from := old.child(entry.Name)
@@ -56,12 +64,10 @@ func (w writer) write(ctx context.Context, want, old copied) error {
 			}
 		case entry.Kind == content.KindLink:
 			if err = os.Symlink(entry.Target, to.dir); err == nil {
-				err = w.finish(to.dir)
+				err = w.finishAt(dir, entry.Name)
 			}
 		default:
-			if err = w.writeFile(ctx, to.dir, entry.Node); err == nil {
-				err = w.finish(to.dir)
-			}
+			err = w.writeFile(ctx, dir, entry)
 		}
 		if err != nil {
 			return err
@@ -70,31 +76,34 @@ func (w writer) write(ctx context.Context, want, old copied) error {
 	return w.finish(want.dir)
 }
 
-func (w writer) writeFile(ctx context.Context, path string, node content.Node) error {
+func (w writer) writeFile(ctx context.Context, dir int, entry content.Entry) error {
 	mode := uint32(0o644)
-	if node.Executable {
+	if entry.Executable {
 		mode = 0o755
 		// A child that held the descriptor until its exec would make the file "busy" for the step.
 		syscall.ForkLock.RLock()
 		defer syscall.ForkLock.RUnlock()
 	}
-	fd, err := unix.Open(path, unix.O_WRONLY|unix.O_CREAT|unix.O_EXCL|unix.O_CLOEXEC, mode) // os would try to poll it
+	fd, err := unix.Openat(dir, entry.Name, unix.O_WRONLY|unix.O_CREAT|unix.O_EXCL|unix.O_CLOEXEC, mode)
 	if err != nil {
-		return &fs.PathError{Op: "create", Path: path, Err: err}
+		return &fs.PathError{Op: "create", Path: entry.Name, Err: err}
 	}
-	file := os.NewFile(uintptr(fd), path)
-	return errors.Join(w.blobs.Copy(ctx, node.Ref, file), file.Close())
+	file := os.NewFile(uintptr(fd), entry.Name)
+	return cmp.Or(w.blobs.Copy(ctx, entry.Ref, file), file.Close(), w.finishAt(dir, entry.Name))
 }
 
 // finish gives an entry its owner and times.
-func (w writer) finish(path string) error {
-	if err := unix.UtimesNanoAt(unix.AT_FDCWD, path, fixedTimes, unix.AT_SYMLINK_NOFOLLOW); err != nil {
-		return &fs.PathError{Op: "set the times of", Path: path, Err: err}
+func (w writer) finish(path string) error { return w.finishAt(unix.AT_FDCWD, path) }
+
+func (w writer) finishAt(dir int, path string) error {
+	err := unix.UtimesNanoAt(dir, path, fixedTimes, unix.AT_SYMLINK_NOFOLLOW)
+	if err == nil && w.uid >= 0 {
+		err = unix.Fchownat(dir, path, w.uid, w.gid, unix.AT_SYMLINK_NOFOLLOW)
 	}
-	if w.uid < 0 {
-		return nil
+	if err != nil {
+		return &fs.PathError{Op: "set the times and owner of", Path: path, Err: err}
 	}
-	return os.Lchown(path, w.uid, w.gid)
+	return nil
 }
 
 // makeParents makes those of the directories that are absent. Each comes after its own parent.
