@@ -1,4 +1,6 @@
-# Partly open: a failed removal hid a link to an input
+# A failed removal hid a link to an input
+
+**Closed.** A guarded builder joins the names, and an unguarded one [trusts no removal](../running-steps.md#the-reruns-that-are-left). `TestAFailedRemovalHidesNoLink` has the last case. The rest of this report tells how things stood before.
 
 **How it showed.** The workspace step `rmdir a; ln a b; cp b a; cat a >out`, where `a` is an input file, recorded an empty `out`.
 

@@ -1,4 +1,6 @@
-# Another program's change to a running step's directory can be recorded (partly open)
+# Another program's change to a running step's directory could be recorded
+
+**Closed** by [files that have no path](../running-steps.md). `TestNothingOnTheBuildersDiskReachesARunningStep` shows it. Only a step that has its files on disk can still be reached. The rest of this report tells how things stood before.
 
 **How it shows.** A program writes inside a builder's `scratch-*` while a step runs. It adds a file to an input directory, changes that directory's mode, or moves a subdirectory away and back. The step sees that, and its result is recorded. Removing or changing an input file is noticed.
 

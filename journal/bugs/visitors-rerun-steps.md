@@ -1,4 +1,6 @@
-# Open: a program that only looks can make a step run twice
+# A program that only looked could make a step run twice
+
+**Closed** by [files that have no path](../running-steps.md). No visit is watched for, and no step runs again for one. `TestNothingOnTheBuildersDiskReachesARunningStep` shows it. The rest of this report tells how things stood before.
 
 A step with few inputs gets [copies](../kept-copies.md), and may change them. [What changed in place before any visit](du-fails-a-build.md) is its own doing. But once `du` or a backup has listed the builder's scratch directory, the builder cannot tell whose change it was. So it runs the step again, under an overlay, although nothing failed, and [again](directories-by-staging.md) if the two runs differ.
 

@@ -76,11 +76,11 @@ type NodeConfig struct {
 	StepProcesses   int   `json:"step_processes,omitempty"`
 	// Unguarded makes a builder run steps as its own user, which takes no privilege.
 	// Off, since such a builder can miss a kill or a pause from outside. Set it where root cannot be had. Its results
-	// serve only its like. See journal/private-files.md.
+	// serve only its like. See journal/running-steps.md.
 	Unguarded bool `json:"unguarded,omitempty"`
 	// OwnsCgroup says that the builder's cgroup is delegated to it, so that the kernel can bound each step.
 	// Off, since a builder must not divide a cgroup that another program manages. Set it under systemd's Delegate=yes,
-	// as the shipped unit does. See journal/private-files.md.
+	// as the shipped unit does. See journal/cgroups-for-steps.md.
 	OwnsCgroup bool `json:"owns_cgroup,omitempty"`
 
 	Members
