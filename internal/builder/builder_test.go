@@ -114,12 +114,23 @@ func startFarm(t *testing.T, dir string) *farm {
 	listener, server := bufconn.Listen(1<<20), grpc.NewServer()
 	wire.RegisterDispatchServer(server, f)
 	go func() { _ = server.Serve(listener) }()
-	conn, err := grpc.NewClient("passthrough:leader", grpc.WithTransportCredentials(insecure.NewCredentials()),
-		grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) { return listener.DialContext(ctx) }))
+	conn, err := grpc.NewClient(
+		"passthrough:leader",
+		grpc.WithTransportCredentials(insecure.NewCredentials()),
+		grpc.WithContextDialer(
+			func(ctx context.Context, _ string) (net.Conn, error) { return listener.DialContext(ctx) },
+		),
+	)
 	f.check(err)
 	watcher, err := machineWatcher()
 	f.check(err)
-	config := &cluster.NodeConfig{Dir: dir, Platform: "default", Slots: 2, CacheBytes: 1 << 30, Unguarded: sandbox.CanGuard() != nil}
+	config := &cluster.NodeConfig{
+		Dir:        dir,
+		Platform:   "default",
+		Slots:      2,
+		CacheBytes: 1 << 30,
+		Unguarded:  sandbox.CanGuard() != nil,
+	}
 	b := newBuilder(config, f, lateWatcher{watcher, &f.outdated})
 	f.builder = b
 	ended := make(chan error)
@@ -183,7 +194,14 @@ func (f *farm) lease(serial uint64, script string, inputs ...content.Mount) *wir
 	f.check(err)
 	id, name := step.Identify(command, root.Digest, f.image), &wire.LeaseName{Term: 1, Serial: serial}
 	f.check(f.stream.Send(&wire.LeaderMessage{Leases: []*wire.Lease{
-		{Name: name, Id: id[:], Command: []byte(command), Image: f.image[:], Inputs: wire.FromMounts(inputs), Returnable: f.returnable},
+		{
+			Name:       name,
+			Id:         id[:],
+			Command:    []byte(command),
+			Image:      f.image[:],
+			Inputs:     wire.FromMounts(inputs),
+			Returnable: f.returnable,
+		},
 	}}))
 	return name
 }
@@ -209,7 +227,8 @@ func (f *farm) requireWorking() {
 	}
 }
 
-// requireRecovery follows a fault of the builder's own. It may report that before it calls itself sick, and then hands back one more step.
+// requireRecovery follows a fault of the builder's own. It may report that before it calls itself sick, and then hands
+// back one more step.
 func (f *farm) requireRecovery() {
 	f.t.Helper()
 	f.awaitHealth(true)
@@ -226,7 +245,9 @@ func TestWorkOutlivesAStream(t *testing.T) {
 	f.lease(2, ": >out")
 	f.report()
 	close(f.stream.hangUp)
-	if first := f.accept(); len(first.GetRunning()) != 2 || len(first.GetReports()) > 0 || len(first.GetPadding()) < wire.PacketBytes || f.report().GetSuccess() == nil {
+	if first := f.accept(); len(first.GetRunning()) != 2 || len(first.GetReports()) > 0 ||
+		len(first.GetPadding()) < wire.PacketBytes ||
+		f.report().GetSuccess() == nil {
 		t.Fatalf("restated %v", first)
 	}
 	f.await(func(m *wire.BuilderMessage) bool { return m.GetState().GetExecutions() == 2 })
@@ -247,7 +268,10 @@ func TestStaleReceiptsAreReplacedWithoutARerun(t *testing.T) {
 	f.Delete(output.Digest)
 	f.acknowledge(name, true)
 	again := f.report().GetSuccess()
-	if _, stored := f.Get(output.Digest); !stored || wire.ToOutputs(again.GetOutputs())[0] != output || again.GetReceipts()[0].GetIncarnation() != 2 {
+	if _, stored := f.Get(
+		output.Digest,
+	); !stored || wire.ToOutputs(again.GetOutputs())[0] != output ||
+		again.GetReceipts()[0].GetIncarnation() != 2 {
 		t.Fatalf("stored: %v, reported %v", stored, again)
 	}
 }
@@ -292,7 +316,11 @@ func TestAPrefetchedInputNeedsNoCacheLater(t *testing.T) {
 	input := content.Mount{Path: "in", Node: content.File(f.Put([]byte("source")), false)}
 	absent := content.Mount{Path: "in", Node: content.File(content.RefOf([]byte("absent")), false)}
 	f.check(f.stream.Send(&wire.LeaderMessage{Prefetches: []*wire.Prefetch{
-		{Serial: 1, Inputs: wire.FromMounts([]content.Mount{input})}, {Serial: 2, Inputs: wire.FromMounts([]content.Mount{absent})},
+		{
+			Serial: 1,
+			Inputs: wire.FromMounts([]content.Mount{input}),
+		},
+		{Serial: 2, Inputs: wire.FromMounts([]content.Mount{absent})},
 	}}))
 	ended := 0
 	f.await(func(m *wire.BuilderMessage) bool { ended += len(m.GetPrefetched()); return ended == 2 })
@@ -307,7 +335,8 @@ func TestTheLeaderHearsOfAChangedImageWithTheStepThatMetIt(t *testing.T) {
 	f.outdated.Store(true) // and no watcher has told the builder yet
 	f.lease(1, ": >out")
 	message := f.await(func(m *wire.BuilderMessage) bool { return len(m.GetReports()) > 0 })
-	if message.GetReports()[0].GetFault().GetCause() != wire.Fault_CAUSE_IMAGE_CHANGED || len(message.GetState().GetImage()) > 0 {
+	if message.GetReports()[0].GetFault().GetCause() != wire.Fault_CAUSE_IMAGE_CHANGED ||
+		len(message.GetState().GetImage()) > 0 {
 		t.Errorf("it reported %v with the image %x", message.GetReports(), message.GetState().GetImage())
 	}
 }
@@ -316,7 +345,9 @@ func TestMissingInputsAreNamed(t *testing.T) {
 	f := startFarm(t, t.TempDir())
 	lost := content.RefOf([]byte("lost"))
 	f.lease(1, ": >out", content.Mount{Path: "in", Node: content.File(lost, false)})
-	if missing := f.requireFault(wire.Fault_CAUSE_INPUTS_MISSING).GetMissing(); len(missing) != 1 || wire.ToRef(missing[0]) != lost {
+	if missing := f.requireFault(wire.Fault_CAUSE_INPUTS_MISSING).
+		GetMissing(); len(missing) != 1 ||
+		wire.ToRef(missing[0]) != lost {
 		t.Errorf("missing: %v", missing)
 	}
 }
@@ -380,7 +411,8 @@ func TestEmptyingABuildersDirectoryCutsNoOutputShort(t *testing.T) {
 		time.Sleep(10 * time.Millisecond)
 	}
 	report := f.report()
-	if success := report.GetSuccess(); success != nil && wire.ToOutputs(success.GetOutputs())[0].Ref != content.RefOf([]byte("first\nlast\n")) ||
+	if success := report.GetSuccess(); success != nil &&
+		wire.ToOutputs(success.GetOutputs())[0].Ref != content.RefOf([]byte("first\nlast\n")) ||
 		report.GetFailure() != nil {
 		t.Errorf("got %v", report)
 	}

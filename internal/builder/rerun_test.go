@@ -17,7 +17,13 @@ func TestARerunUploadsThoroughly(t *testing.T) {
 	}).Encode()
 	id := step.Identify(command, content.Empty.Digest, f.image)
 	for serial, rerun := range []bool{false, true} {
-		lease := &wire.Lease{Name: &wire.LeaseName{Term: 1, Serial: uint64(1 + serial)}, Id: id[:], Command: []byte(command), Image: f.image[:], Rerun: rerun}
+		lease := &wire.Lease{
+			Name:    &wire.LeaseName{Term: 1, Serial: uint64(1 + serial)},
+			Id:      id[:],
+			Command: []byte(command),
+			Image:   f.image[:],
+			Rerun:   rerun,
+		}
 		f.check(f.stream.Send(&wire.LeaderMessage{Leases: []*wire.Lease{lease}}))
 		// Of the farm's two ways to upload, only the plain one gives receipts.
 		if success := f.report().GetSuccess(); success == nil || (len(success.GetReceipts()) == 0) != rerun {

@@ -37,7 +37,9 @@ func withLocalCluster(ctx context.Context, console *console, work func(*client.C
 	}
 
 	console.draw("starting a local cluster")
-	farm, err := localcluster.Start(ctx, localcluster.Options{Dir: dir, Schedulers: 1, Caches: 1, Builders: 1, Slots: runtime.GOMAXPROCS(0), Unattended: true})
+	farm, err := localcluster.Start(ctx, localcluster.Options{
+		Dir: dir, Schedulers: 1, Caches: 1, Builders: 1, Slots: runtime.GOMAXPROCS(0), Unattended: true,
+	})
 	if err != nil {
 		return fmt.Errorf("start a local cluster in %s: %w", dir, orInterrupted(ctx, err))
 	}

@@ -88,7 +88,7 @@ func newNodeCommand() *cobra.Command {
 	flags.StringVar(&pprof, "pprof", "", "a loopback `address` for Go's profiles (default $QUARRY_PPROF)")
 	flags.StringVar(&monitorAddress, "monitor", "", "the `address` for /metrics, /live and /ready, in place of the file's")
 	// Off by default: see OwnsCgroup in cluster.NodeConfig.
-	flags.BoolVar(&ownsCgroup, "owns-cgroup", false, "a builder's cgroup is delegated to it, as by systemd's Delegate=yes")
+	flags.BoolVar(&ownsCgroup, "owns-cgroup", false, "a builder's cgroup is delegated to it, as by Delegate=yes")
 	flags.StringVar(&logFormat, "log-format", "", "the log's `format`, text or json (default $QUARRY_LOG_FORMAT, or text)")
 	return command
 }

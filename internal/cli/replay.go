@@ -111,7 +111,7 @@ func (c *console) noteOtherOutcome(r *replay.Replay) {
 	_ = c.flush() // c.out keeps the error
 	c.notef("On the cluster the step came to another result.")
 	if r.SameSystem() {
-		c.notef("This machine has the builders' system image, so the step is not reproducible, or it depends on the machine.")
+		c.notef("This machine has the builders' image, so the step is not reproducible, or depends on the machine.")
 	} else {
 		c.notef("This machine's system image differs from the builders', which may be the cause.")
 	}

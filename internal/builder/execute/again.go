@@ -58,8 +58,8 @@ func (a *Attempt) cleared() bool {
 }
 
 // toRaise returns nil if a run's outcome stands. Otherwise the run may have seen an input and a hard link to it as two
-// files, as an overlay without an index shows them, and the next must have these inputs in its upper directory from the start.
-// A second run that links yet others is followed by one with all.
+// files, as an overlay without an index shows them, and the next must have these inputs in its upper directory from the
+// start. A second run that links yet others is followed by one with all.
 func (a *Attempt) toRaise(outcome error) *trees.Tree {
 	failure, failed := errors.AsType[*step.Failure](outcome)
 	if a.executor.config.Guarded || outcome != nil && (!failed || failure.Name == step.LimitExceeded) {
@@ -78,7 +78,7 @@ func (a *Attempt) toRaise(outcome error) *trees.Tree {
 // mayHaveLinked allows that a step which failed removed the link, as git does.
 func (a *Attempt) mayHaveLinked(failed bool) bool {
 	if w := a.workspace; w != nil && w.report.Unsure == "" {
-		return slices.ContainsFunc(w.report.Accesses, func(access tracer.Access) bool { return access.Kind == tracer.HardLink })
+		return slices.ContainsFunc(w.report.Accesses, func(a tracer.Access) bool { return a.Kind == tracer.HardLink })
 	}
 	return failed || a.stage.HasHardLinks()
 }

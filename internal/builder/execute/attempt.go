@@ -155,11 +155,24 @@ func (a *Attempt) adopt() {
 	}
 }
 
-func (a *Attempt) collect(ctx context.Context, task *step.Task, inputs *trees.Inputs, command *step.Command, output *log) (err error) {
+func (a *Attempt) collect(
+	ctx context.Context,
+	task *step.Task,
+	inputs *trees.Inputs,
+	command *step.Command,
+	output *log,
+) (err error) {
 	e := a.executor
 	source := outputs.Source{
-		Upper: a.stage.Upper, Lower: a.stage.Lower, Inputs: inputs,
-		Store: e.config.Store, Trees: e.trees, Blobs: e.blobs, Sealed: e.sealed, Turns: e.turns, Sending: e.config.Sending,
+		Upper:   a.stage.Upper,
+		Lower:   a.stage.Lower,
+		Inputs:  inputs,
+		Store:   e.config.Store,
+		Trees:   e.trees,
+		Blobs:   e.blobs,
+		Sealed:  e.sealed,
+		Turns:   e.turns,
+		Sending: e.config.Sending,
 	}
 	if a.workspace != nil {
 		if a.result, err = outputs.CollectChanges(ctx, source); err != nil {
@@ -185,7 +198,8 @@ func validate(task *step.Task) (*step.Command, error) {
 
 func validateInputs(mounts []content.Mount) error {
 	for _, mount := range mounts {
-		if err := recipe.CheckPath(mount.Path); err != nil && mount.Path != content.LayerPath && mount.Path != content.ImagePath {
+		special := mount.Path == content.LayerPath || mount.Path == content.ImagePath
+		if err := recipe.CheckPath(mount.Path); err != nil && !special {
 			return fmt.Errorf("bad input path %q: %w", mount.Path, err)
 		}
 		if mount.Node.Kind < content.KindFile || mount.Node.Kind > content.KindRecipe {
@@ -195,12 +209,16 @@ func validateInputs(mounts []content.Mount) error {
 	return nil
 }
 
+func identify(task *step.Task, inputs *trees.Inputs) step.ID {
+	return step.Identify(task.Command, inputs.Root.Digest, step.System(task.Image, task.Inputs))
+}
+
 func (a *Attempt) prepare(ctx context.Context, task *step.Task, command *step.Command) (*trees.Inputs, error) {
 	inputs, err := a.executor.trees.Load(ctx, task.Inputs)
 	if err != nil {
 		return nil, err
 	}
-	if id := step.InGeneration(step.Identify(task.Command, inputs.Root.Digest, step.System(task.Image, task.Inputs)), task.Generation); id != task.ID {
+	if id := step.InGeneration(identify(task, inputs), task.Generation); id != task.ID {
 		return nil, fmt.Errorf("the lease is for %s, but describes %s", task.ID, id)
 	}
 	a.InputFiles, a.InputBytes = inputs.Root.Files, inputs.Root.Bytes
@@ -255,7 +273,12 @@ func (a *Attempt) spawn(ctx context.Context, task *step.Task, command *step.Comm
 }
 
 func (a *Attempt) spec(command *step.Command) sandbox.Spec {
-	spec := sandbox.Spec{Argv: command.Run, Env: environment(command.Env), Timeout: command.Timeout, Stalled: a.executor.stalled.Load}
+	spec := sandbox.Spec{
+		Argv:    command.Run,
+		Env:     environment(command.Env),
+		Timeout: command.Timeout,
+		Stalled: a.executor.stalled.Load,
+	}
 	if a.workspace != nil {
 		a.workspace.furnish(&spec)
 	}

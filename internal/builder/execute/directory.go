@@ -8,10 +8,15 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// disinherit takes from an empty directory what it has from its parent, and would pass on to all that steps see and make.
+// disinherit takes from an empty directory what it has from its parent, and would pass on to all that steps see and
+// make.
 func disinherit(dir string) error {
 	for _, list := range []string{"system.posix_acl_default", "system.posix_acl_access"} {
-		if err := unix.Removexattr(dir, list); err != nil && !errors.Is(err, unix.ENODATA) && !errors.Is(err, unix.EOPNOTSUPP) {
+		if err := unix.Removexattr(
+			dir,
+			list,
+		); err != nil && !errors.Is(err, unix.ENODATA) &&
+			!errors.Is(err, unix.EOPNOTSUPP) {
 			return fmt.Errorf("remove the ACL of %s: %w", dir, err)
 		}
 	}
@@ -30,5 +35,8 @@ func clearInheritedFlags(dir string) error {
 	if flags&noticed == 0 {
 		return nil
 	}
-	return os.NewSyscallError("clear the flags of "+dir, unix.IoctlSetPointerInt(int(file.Fd()), unix.FS_IOC_SETFLAGS, int(flags&^noticed)))
+	return os.NewSyscallError(
+		"clear the flags of "+dir,
+		unix.IoctlSetPointerInt(int(file.Fd()), unix.FS_IOC_SETFLAGS, int(flags&^noticed)),
+	)
 }

@@ -1,7 +1,8 @@
 // Package execute takes a resolved step from its inputs to durable outputs.
 //
 // An error that is a *step.Failure is the step's own doing. Every other error is the farm's. Whatever a run did while
-// the machine was short of something, or after one of its files could not be read, is put down to the farm, a success too.
+// the machine was short of something, or after one of its files could not be read, is put down to the farm, a success
+// too.
 package execute
 
 import (

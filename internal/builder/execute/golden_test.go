@@ -29,9 +29,15 @@ func (r *rig) view() string {
 	tree := files{"a/empty": "", "b/empty": "", "tool": "*tool", "link": "->a", "hollow": "/"}
 	small := []content.Mount{r.mount("src", tree)}
 	fmt.Fprintf(&view, "== few inputs\n%s", r.bytes(r.output(printing(lookAround), small...).Ref))
-	fmt.Fprintf(&view, "== many inputs\n%s", r.bytes(r.output(printing(lookAround), append(small, r.mounts(overlaid(files{}))...)...).Ref))
-	_, record := r.observed(inWorkspace("cat ../code/read; test -e absent || ls ../code/listed; test -e ../code/link; echo >made"),
-		files{"s/read": "x", "s/unread": "x", "s/listed/f": "x", "s/link": "->read", "b": "/"})
+	fmt.Fprintf(
+		&view,
+		"== many inputs\n%s",
+		r.bytes(r.output(printing(lookAround), append(small, r.mounts(overlaid(files{}))...)...).Ref),
+	)
+	_, record := r.observed(
+		inWorkspace("cat ../code/read; test -e absent || ls ../code/listed; test -e ../code/link; echo >made"),
+		files{"s/read": "x", "s/unread": "x", "s/listed/f": "x", "s/link": "->read", "b": "/"},
+	)
 	fmt.Fprintf(&view, "== observed\nholds its path: %v\n", record.HoldsPath)
 	for _, look := range record.Looks {
 		fmt.Fprintln(&view, look.Path, int(look.Sight))
@@ -46,7 +52,12 @@ func TestWhatAStepSeesHasItsVersion(t *testing.T) {
 		golden := fmt.Sprintf("testdata/behaviour-%d.txt", step.Behaviour)
 		want, err := os.ReadFile(golden)
 		if got := r.view(); got != string(want) {
-			t.Errorf("steps see other things than in %s (%v). If that is meant, raise step.Behaviour, and add its file with:\n%s", golden, err, got)
+			t.Errorf(
+				"steps see other things than in %s (%v). If that is meant, raise step.Behaviour, and add its file with:\n%s",
+				golden,
+				err,
+				got,
+			)
 		}
 	})
 }

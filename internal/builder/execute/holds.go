@@ -25,7 +25,10 @@ type verdicts = memo.Table[observe.Finding]
 
 func newVerdicts() *verdicts {
 	const verdictBytes, hashBytes, memoryBytes = 160, 4, 24 << 20
-	return memo.New(memoryBytes, func(found observe.Finding) int64 { return verdictBytes + hashBytes*int64(len(found.Avoid)) })
+	return memo.New(
+		memoryBytes,
+		func(found observe.Finding) int64 { return verdictBytes + hashBytes*int64(len(found.Avoid)) },
+	)
 }
 
 // A pathSearch gathers the findings for one run.
@@ -40,10 +43,18 @@ type pathSearch struct {
 // searchTexts has the record of a portable run heed its command, its outputs, its inputs and the system's files.
 func (a *Attempt) searchTexts(ctx context.Context, command *step.Command, record *observe.Record) error {
 	w := a.workspace
-	s := &pathSearch{Attempt: a, begin: observe.Searches(w.Workspace), mounts: content.Sum(fmt.Appendf(nil, "%q", w.Mounts))}
+	s := &pathSearch{
+		Attempt: a,
+		begin:   observe.Searches(w.Workspace),
+		mounts:  content.Sum(fmt.Appendf(nil, "%q", w.Mounts)),
+	}
 	for i := 0; a.result.Changes.Tree != nil && i < len(a.result.Changes.Tree.Entries); i++ {
 		_, before, _ := w.inputs.Root.Child(a.result.Changes.Tree.Entries[i].Name)
-		s.searchNames(a.result.Changes.Tree.Children[i], before, "_") // in place of the mount's name, which is no piece of its path
+		s.searchNames(
+			a.result.Changes.Tree.Children[i],
+			before,
+			"_",
+		) // in place of the mount's name, which is no piece of its path
 	}
 	for _, file := range a.result.Written {
 		if s.holds || ctx.Err() != nil {
@@ -100,13 +111,19 @@ func (s *pathSearch) searchInput(ctx context.Context, path string) error {
 	if node.Kind != content.KindFile {
 		return nil
 	}
-	return s.search(ctx, role, node.Digest, func(into io.Writer) error { return s.executor.blobs.Copy(ctx, node.Ref, into) })
+	return s.search(
+		ctx,
+		role,
+		node.Digest,
+		func(into io.Writer) error { return s.executor.blobs.Copy(ctx, node.Ref, into) },
+	)
 }
 
 // searchSystem takes a path without links. Those in a workspace's own root are inputs.
 func (s *pathSearch) searchSystem(ctx context.Context, path string) error {
 	node := s.root.tree.Find(path[1:])
-	if _, fixed := sandbox.FixedFiles[path]; node.Kind != content.KindFile || s.workspace.Root != "" || fixed && s.root.system != nil {
+	if _, fixed := sandbox.FixedFiles[path]; node.Kind != content.KindFile || s.workspace.Root != "" ||
+		fixed && s.root.system != nil {
 		return nil
 	}
 	return s.search(ctx, observe.Tool, node.Digest, func(into io.Writer) error {
@@ -119,7 +136,12 @@ func (s *pathSearch) searchSystem(ctx context.Context, path string) error {
 }
 
 // search reads a file, unless it has been searched for these mounts before.
-func (s *pathSearch) search(ctx context.Context, role observe.Role, file content.Digest, read func(into io.Writer) error) error {
+func (s *pathSearch) search(
+	ctx context.Context,
+	role observe.Role,
+	file content.Digest,
+	read func(into io.Writer) error,
+) error {
 	if s.holds || ctx.Err() != nil {
 		return ctx.Err()
 	}

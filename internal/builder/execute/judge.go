@@ -11,7 +11,8 @@ import (
 	"github.com/quarrylabs/quarry/internal/step"
 )
 
-// errDoubtful reports a run whose signs of a shortage fit what was measured, although none was seen. It makes no builder sick.
+// errDoubtful reports a run whose signs of a shortage fit what was measured, although none was seen. It makes no
+// builder sick.
 var errDoubtful = errors.New("the builder may have run short")
 
 // errIntruder reports a success that a person or a daemon may have cut short.
@@ -20,11 +21,12 @@ var errIntruder = errors.New("a process of the step got a signal from outside")
 // errPaused is errIntruder for a pause that no signal made.
 var errPaused = errors.New("the step was paused from outside, which can cut a write short")
 
-// judge returns nil for a sound success, a *step.Failure for the step's own failure, and any other error for a run that the builder starved.
+// judge returns nil for a sound success, a *step.Failure for the step's own failure, and any other error for a run that
+// the builder starved.
 func judge(exit sandbox.Exit, output *log, found shortage.Findings, limits sandbox.Limits) error {
 	saysFull := output.mentions(syscall.ENOSPC.Error(), syscall.EDQUOT.Error())
-	// A reservation takes its room at once, or is refused without taking any. Of a call that was not held, only the log tells.
-	// The small ones never are, but none is refused before most of the room has gone.
+	// A reservation takes its room at once, or is refused without taking any. Of a call that was not held, only the log
+	// tells. The small ones never are, but none is refused before most of the room has gone.
 	reserves := (exit.Unheld || found.LeastFreeBytes < found.FreeBytes/2) && (output.blamesFallocate(syscall.ENOSPC) || output.blamesFallocate(syscall.EDQUOT))
 	switch {
 	case exit.Ending == sandbox.LimitPassed:

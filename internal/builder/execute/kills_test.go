@@ -37,16 +37,21 @@ func process(name string) (found int) {
 	return math.MaxInt32
 }
 
-// meddled runs a script, and calls meddle when that first prints. It returns the output, or nothing if the run did not count.
+// meddled runs a script, and calls meddle when that first prints. It returns the output, or nothing if the run did not
+// count.
 func (r *rig) meddled(script string, meddle func()) string {
-	attempt, err := r.tryWith(Hooks{Printed: &steplog.Buffer{Echo: onPrint(sync.OnceFunc(meddle))}}, shell(script, "out"))
+	attempt, err := r.tryWith(
+		Hooks{Printed: &steplog.Buffer{Echo: onPrint(sync.OnceFunc(meddle))}},
+		shell(script, "out"),
+	)
 	if err != nil {
 		return ""
 	}
 	return string(r.bytes(attempt.Outputs[0].Ref))
 }
 
-// killed kills a step's child in so many of its runs, and lets it finish in the others. It returns the output, or nothing if no run counted.
+// killed kills a step's child in so many of its runs, and lets it finish in the others. It returns the output, or
+// nothing if no run counted.
 func (r *rig) killed(t *testing.T, before string, runs int) string {
 	const script = `perl -e '$| = 1; $SIG{URG} = sub { $go = 1 }; print "first\n"; select undef, undef, undef, 0.5;
 		warn "ready\n"; sleep 1 until $go; print "last\n"' 2>&3 | cat >out`
@@ -59,10 +64,14 @@ func (r *rig) killed(t *testing.T, before string, runs int) string {
 	})
 }
 
-// outputUnlessIntruded calls meddle whenever the step prints. It returns nothing if a signal from outside spoiled the run,
-// or a pause, if meddle pauses the supervisor.
+// outputUnlessIntruded calls meddle whenever the step prints. It returns nothing if a signal from outside spoiled the
+// run, or a pause, if meddle pauses the supervisor.
 func (r *rig) outputUnlessIntruded(t *testing.T, script string, pauses bool, meddle func()) string {
-	attempt, err := r.Run(r.Context(), r.taskOf(shell(script, "out"), nil), Hooks{Printed: &steplog.Buffer{Echo: onPrint(meddle)}})
+	attempt, err := r.Run(
+		r.Context(),
+		r.taskOf(shell(script, "out"), nil),
+		Hooks{Printed: &steplog.Buffer{Echo: onPrint(meddle)}},
+	)
 	if attempt.Release(); err != nil {
 		if !errors.Is(err, errIntruder) && (!pauses || !errors.Is(err, errPaused)) {
 			t.Errorf("the run was spoiled for another reason: %v", err)
@@ -133,7 +142,8 @@ func statusOf(pid int, name string) (word string) {
 	return word
 }
 
-// paused stops and continues a step and so many of its ancestors, which are init and the supervisor, while the step waits in a write. It returns how much that wrote.
+// paused stops and continues a step and so many of its ancestors, which are init and the supervisor, while the step
+// waits in a write. It returns how much that wrote.
 func (r *rig) paused(t *testing.T, ancestors int) string {
 	const script = `exec perl -e 'pipe R, W; $SIG{URG} = sub { $go = 1 };
 		if (!fork) { $0 = "reader"; close W; sysread R, $all, 1; warn "ready\n"; sleep 1 until $go; local $/; $all = <R>; exit }
@@ -196,7 +206,15 @@ func TestABriefPauseOfOneProcessSpoilsTheRun(t *testing.T) {
 func TestAFrozenRunIsNeverTheStepsAlone(t *testing.T) {
 	for code, want := range []error{errPaused, ErrKilled} {
 		exit := sandbox.Exit{Ending: sandbox.Exited, Code: code, Paused: true}
-		if got := judge(exit, &log{Buffer: new(steplog.Buffer)}, shortage.Findings{}, sandbox.Limits{}); !errors.Is(got, want) {
+		if got := judge(
+			exit,
+			&log{Buffer: new(steplog.Buffer)},
+			shortage.Findings{},
+			sandbox.Limits{},
+		); !errors.Is(
+			got,
+			want,
+		) {
 			t.Errorf("with the code %d, got %v", code, got)
 		}
 	}

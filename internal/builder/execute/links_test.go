@@ -12,7 +12,10 @@ import (
 // file and a new hard link to it.
 func knownOfUnguarded(t *testing.T, m mode, name, symptom string) {
 	r := m.newRig(t, 1<<30)
-	if m != guarded && r.text(shell("ln a b; test a -ef b || echo apart >out; rm b; : >>out", "out"), r.mounts(overlaid(files{"a": ""}))...) != "" {
+	if m != guarded &&
+		r.text(
+			shell("ln a b; test a -ef b || echo apart >out; rm b; : >>out", "out"),
+			r.mounts(overlaid(files{"a": ""}))...) != "" {
 		testkit.KnownBug(t, name, symptom)
 	}
 }
@@ -21,7 +24,11 @@ func TestALinkToAnInputIsCopiedWhole(t *testing.T) {
 	inEachMode(t, func(t *testing.T, m mode) {
 		r := m.newRig(t, 1<<30)
 		const script = "ln a b; echo longer >a; cp b c; echo longer still >b; cp a out"
-		if got := r.bytes(r.output(shell(script, "out"), r.mounts(overlaid(files{"a": "1"}))...).Ref); string(got) != "longer still\n" {
+		if got := r.bytes(
+			r.output(shell(script, "out"), r.mounts(overlaid(files{"a": "1"}))...).Ref,
+		); string(
+			got,
+		) != "longer still\n" {
 			t.Errorf("got %q", got)
 		}
 		r.observed(inWorkspace(script+"; cmp a out"), files{"b/a": "1", "s": "/"})
@@ -63,7 +70,11 @@ func TestCopyFileRangeReadsAGrowingFileInAnOverlay(t *testing.T) {
 		const script = `echo 1 >log; until test -e copied; do echo line; done >>log &
 		python3 -c 'import os; [os.copy_file_range(0, 1, 2, 0, 0) for _ in range(3000)]' <log >out
 		status=$?; : >copied; wait; rm log; exit $status`
-		if got := r.bytes(r.output(shell(script, "out"), r.mounts(overlaid(files{"a": "1"}))...).Ref); string(got) != "1\n" {
+		if got := r.bytes(
+			r.output(shell(script, "out"), r.mounts(overlaid(files{"a": "1"}))...).Ref,
+		); string(
+			got,
+		) != "1\n" {
 			t.Errorf("got %q", got)
 		}
 	})
@@ -176,7 +187,8 @@ const linkAndUnlink = "ln a b; test a -ef b || echo apart >out; rm b"
 
 func TestAnInputAndItsPassingLinkAreOneFileInAWorkspace(t *testing.T) {
 	inEachMode(t, func(t *testing.T, m mode) {
-		if attempt, _ := m.newRig(t, 1<<30).observed(inWorkspace(linkAndUnlink), files{"b/a": "1", "s": "/"}); attempt.Outputs[0].Ref != content.Empty {
+		if attempt, _ := m.newRig(t, 1<<30).
+			observed(inWorkspace(linkAndUnlink), files{"b/a": "1", "s": "/"}); attempt.Outputs[0].Ref != content.Empty {
 			t.Error("the names were apart")
 		}
 	})

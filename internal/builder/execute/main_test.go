@@ -34,7 +34,11 @@ const (
 	withoutFuse mode = "without-fuse"
 )
 
-var chosenMode = flag.String("mode", "", "the mode of the tests that name none; by default the best that the machine allows")
+var chosenMode = flag.String(
+	"mode",
+	"",
+	"the mode of the tests that name none; by default the best that the machine allows",
+)
 
 func inEachMode(t *testing.T, test func(*testing.T, mode)) {
 	for _, m := range []mode{guarded, unguarded, withoutFuse} {

@@ -28,7 +28,14 @@ func TestTheOrderOfListingsTellsNothingOfEarlierSteps(t *testing.T) {
 				whole := []content.Mount{r.mount("src", tree)}
 				for _, inputs := range [][]content.Mount{whole, whole, {r.mount("src", halves[0]), r.mount("src", halves[1])}} {
 					if got := r.output(list, append(inputs, bulk...)...); got != want {
-						t.Fatalf("with seed %d, round %d and %d mounts, the step saw\n%swant\n%s", seed, round, len(inputs), r.bytes(got.Ref), fresh.bytes(want.Ref))
+						t.Fatalf(
+							"with seed %d, round %d and %d mounts, the step saw\n%swant\n%s",
+							seed,
+							round,
+							len(inputs),
+							r.bytes(got.Ref),
+							fresh.bytes(want.Ref),
+						)
 					}
 				}
 				tree = maps.Clone(tree)

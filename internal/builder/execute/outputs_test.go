@@ -83,7 +83,10 @@ func TestFailures(t *testing.T) {
 		"a recipe uses itself": {generator(writeRecipe("./build.json^x")), step.Cycle, ""},
 	} {
 		_, err := r.try(c.command, r.mounts(sample)...)
-		if failure, ok := errors.AsType[*step.Failure](err); !ok || failure.Name != c.want || !strings.HasSuffix(failure.Message, c.ending) {
+		if failure, ok := errors.AsType[*step.Failure](
+			err,
+		); !ok || failure.Name != c.want ||
+			!strings.HasSuffix(failure.Message, c.ending) {
 			t.Errorf("%s: got %v", name, err)
 		}
 	}
@@ -139,7 +142,8 @@ func TestALongLogKeepsItsHeadAndTail(t *testing.T) {
 		t.Fatal(err)
 	}
 	kept := string(r.bytes(attempt.Log))
-	if len(kept) > steplog.MaxBytes+100 || !strings.HasPrefix(kept, "head\n") || !strings.HasSuffix(kept, "tail\n") || !strings.Contains(kept, "left out") {
+	if len(kept) > steplog.MaxBytes+100 || !strings.HasPrefix(kept, "head\n") || !strings.HasSuffix(kept, "tail\n") ||
+		!strings.Contains(kept, "left out") {
 		t.Errorf("kept %d bytes", len(kept))
 	}
 }

@@ -131,7 +131,11 @@ func TestAStepThatWaitsForTheCacheCanBeStopped(t *testing.T) {
 	r := mode(*chosenMode).openRig(t, Config{CacheBytes: 1 << 30, Store: heldStore{opened: make(chan struct{})}})
 	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 	defer cancel()
-	attempt, err := r.Run(ctx, r.taskOf(shell("cat in >out || true", "out"), r.mounts(overlaid(files{"in": "never"}))), Hooks{})
+	attempt, err := r.Run(
+		ctx,
+		r.taskOf(shell("cat in >out || true", "out"), r.mounts(overlaid(files{"in": "never"}))),
+		Hooks{},
+	)
 	if attempt.Release(); !errors.Is(err, context.DeadlineExceeded) && !errors.Is(err, context.Canceled) {
 		t.Errorf("got %v", err)
 	}

@@ -23,7 +23,8 @@ type root struct {
 // covered are the top-level names of a root over which the sandbox puts its own.
 var covered = []string{"build", "dev", "proc", "tmp"}
 
-// chooseRoot refuses a task whose identity names another system or behaviour than this builder's. It leaves a tree of the inputs to find.
+// chooseRoot refuses a task whose identity names another system or behaviour than this builder's. It leaves a tree of
+// the inputs to find.
 func (e *Executor) chooseRoot(task *step.Task, command *step.Command) (root, error) {
 	if step.OwnImage(task.Inputs) != nil || command.Workspace != nil && command.Workspace.Root != "" {
 		if !e.config.AnyImage && step.WithoutSystem(task.Image) != step.WithoutSystem(e.Image(content.Digest{})) {
@@ -55,7 +56,13 @@ func (e *Executor) withFixedFiles(system *trees.Tree) (*trees.Tree, error) {
 	}
 	var fixed []content.Entry
 	for path, text := range sandbox.FixedFiles {
-		fixed = append(fixed, content.Entry{Name: strings.TrimPrefix(path, "/etc/"), Node: content.File(e.blobs.Keep([]byte(text)), false)})
+		fixed = append(
+			fixed,
+			content.Entry{
+				Name: strings.TrimPrefix(path, "/etc/"),
+				Node: content.File(e.blobs.Keep([]byte(text)), false),
+			},
+		)
 	}
 	_, etc, _ := system.Child("etc")
 	etc, err := replacing(cmp.Or(etc, trees.Empty), nil, fixed...)
@@ -89,7 +96,8 @@ func (r root) furnish(request *staging.Request, served bool) {
 	}
 }
 
-// paths lists the root's entries, for observe.Resolver. Of the builder's /etc, it lists those that come from the machine.
+// paths lists the root's entries, for observe.Resolver. Of the builder's /etc, it lists those that come from the
+// machine.
 func (r root) paths() (paths []string) {
 	for i, entry := range r.tree.Entries {
 		if entry.Name == "etc" && r.system != nil {

@@ -48,7 +48,8 @@ func TestALinkInAnImageHidesNoLookOfAWorkspaceStep(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if !slices.Contains(record.Looks, observe.Look{Path: "s/read", Sight: observe.Node}) || len(record.Looks) > 2 || !record.HoldsPath {
+	if !slices.Contains(record.Looks, observe.Look{Path: "s/read", Sight: observe.Node}) || len(record.Looks) > 2 ||
+		!record.HoldsPath {
 		t.Errorf("got %+v", record)
 	}
 }

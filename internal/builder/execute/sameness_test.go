@@ -34,7 +34,10 @@ func printing(script string) step.Command {
 // sampleTree has equal files, and a directory that is larger than a block.
 func sampleTree() files {
 	tree := numbered("d", 40, 10)
-	maps.Copy(tree, files{"twin/a": "", "twin/b": "", "twin/c": "same", "d0/same": "same", "hollow": "/", "link": "->d0"})
+	maps.Copy(
+		tree,
+		files{"twin/a": "", "twin/b": "", "twin/c": "same", "d0/same": "same", "hollow": "/", "link": "->d0"},
+	)
 	for i := range 60 {
 		tree[fmt.Sprintf("wide/%0100d", i)] = "same"
 	}
@@ -84,7 +87,13 @@ func TestAStepSeesTheSameWhateverRanBefore(t *testing.T) {
 							*want = got
 							t.Logf("the first step saw\n%s", r.bytes(got.Ref))
 						} else if got != *want {
-							t.Fatalf("with %s, seed %d and round %d, a step saw\n%s", way, seed, round, r.bytes(got.Ref))
+							t.Fatalf(
+								"with %s, seed %d and round %d, a step saw\n%s",
+								way,
+								seed,
+								round,
+								r.bytes(got.Ref),
+							)
 						}
 					}
 					compare(lookAtDirectories, &wantDirectories)

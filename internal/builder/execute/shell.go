@@ -14,12 +14,17 @@ func (e *Executor) Identify(ctx context.Context, task *step.Task) (step.ID, erro
 	if err != nil {
 		return step.ID{}, err
 	}
-	return step.Identify(task.Command, inputs.Root.Digest, step.System(task.Image, task.Inputs)), nil
+	return identify(task, inputs), nil
 }
 
 // Shell runs argv where the step's command would run, with env added, for a person at a console.
 // It has no timeout, and nothing that it writes is kept.
-func (e *Executor) Shell(ctx context.Context, task *step.Task, argv, env []string, console *os.File) (sandbox.Exit, error) {
+func (e *Executor) Shell(
+	ctx context.Context,
+	task *step.Task,
+	argv, env []string,
+	console *os.File,
+) (sandbox.Exit, error) {
 	command, err := validate(task)
 	if err != nil {
 		return sandbox.Exit{}, err

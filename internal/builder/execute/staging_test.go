@@ -20,7 +20,10 @@ import (
 // copyInputs writes, as its output, all that the step sees.
 var copyInputs = shell("cp -a /build /tmp/copy; mv /tmp/copy copy", "copy")
 
-var copyAllButBulk = shell("mkdir /tmp/copy; find . -mindepth 1 -maxdepth 1 ! -name bulk -exec cp -at /tmp/copy {} +; mv /tmp/copy copy", "copy")
+var copyAllButBulk = shell(
+	"mkdir /tmp/copy; find . -mindepth 1 -maxdepth 1 ! -name bulk -exec cp -at /tmp/copy {} +; mv /tmp/copy copy",
+	"copy",
+)
 
 func numbered(prefix string, count, perDirectory int) files {
 	tree := files{}
@@ -113,7 +116,9 @@ func TestNothingOfAStepStaysInReusedDirectories(t *testing.T) {
 
 func TestADeletedCopyOfAnInputIsGone(t *testing.T) {
 	r := newRig(t, 1<<30)
-	got := r.output(shell("rm d/gone; echo new >>d/edited", "d"), r.mounts(files{"d/gone": "x", "d/kept": "*y", "d/edited": "z"})...)
+	got := r.output(
+		shell("rm d/gone; echo new >>d/edited", "d"),
+		r.mounts(files{"d/gone": "x", "d/kept": "*y", "d/edited": "z"})...)
 	if got != r.expected(files{"kept": "*y", "edited": "znew\n"}) {
 		t.Error("the output is not what the step left")
 	}
@@ -122,8 +127,15 @@ func TestADeletedCopyOfAnInputIsGone(t *testing.T) {
 func TestOddFilesSurviveTwoBuilders(t *testing.T) {
 	inEachMode(t, func(t *testing.T, m mode) {
 		tree := files{
-			"empty": "", "hollow": "/", "dangling": "->/no/such", "plain": "same", "tool": "*same", "large": strings.Repeat("x", 5<<20),
-			"\xff\n ,:\\/-*": "odd", strings.Repeat("n", 255): "long", ".git/HEAD": "kept",
+			"empty":                  "",
+			"hollow":                 "/",
+			"dangling":               "->/no/such",
+			"plain":                  "same",
+			"tool":                   "*same",
+			"large":                  strings.Repeat("x", 5<<20),
+			"\xff\n ,:\\/-*":         "odd",
+			strings.Repeat("n", 255): "long",
+			".git/HEAD":              "kept",
 		}
 		first, second := m.newRig(t, 1<<30), m.newRig(t, 1<<30)
 		want := first.expected(tree)
@@ -140,8 +152,14 @@ func TestTimesOwnersAndModesAreFixed(t *testing.T) {
 	inEachMode(t, func(t *testing.T, m mode) {
 		r := m.newRig(t, 1<<30)
 		made := r.output(shell("echo made >out; chmod 500 out", "out"))
-		inputs := append(r.mounts(files{"a/link": "->b", "a/file": "x"}), r.layered(), content.Mount{Path: "made", Node: made})
-		got := r.output(shell(`find . -printf '%y %m %U:%G %Ts\n' | sort -u >/tmp/seen; mv /tmp/seen o/p/out`, "o/p/out"), inputs...)
+		inputs := append(
+			r.mounts(files{"a/link": "->b", "a/file": "x"}),
+			r.layered(),
+			content.Mount{Path: "made", Node: made},
+		)
+		got := r.output(
+			shell(`find . -printf '%y %m %U:%G %Ts\n' | sort -u >/tmp/seen; mv /tmp/seen o/p/out`, "o/p/out"),
+			inputs...)
 		want := ""
 		for _, kind := range []string{"d 755", "f 644", "f 755", "l 777"} {
 			want += fmt.Sprintf("%s 1000:1000 %d\n", kind, blobs.FixedTime)
@@ -156,7 +174,9 @@ func TestAStepCannotSpoilACachedInput(t *testing.T) {
 	inEachMode(t, func(t *testing.T, m mode) {
 		r := m.newRig(t, 1<<30)
 		inputs := append(r.mounts(files{"loose": "x"}), r.layered())
-		r.output(shell("for f in loose src/d0/f0; do echo bad >>$f; chmod 0 $f; done; rm -r src/d1; : >out", "out"), inputs...)
+		r.output(
+			shell("for f in loose src/d0/f0; do echo bad >>$f; chmod 0 $f; done; rm -r src/d1; : >out", "out"),
+			inputs...)
 		if want, _ := r.merge(inputs); r.output(copyInputs, inputs...) != want {
 			t.Error("the second step saw the first one's writes")
 		}
@@ -171,7 +191,10 @@ func TestOneBlobAtMorePathsThanAFileCanHaveLinks(t *testing.T) {
 	for i := range 70 {
 		inputs = append(inputs, r.mount(fmt.Sprint(i), leaf))
 	}
-	got := r.output(shell("find . -type f -size 1c | wc -l >/tmp/n; mv /tmp/n out", "out"), content.Mount{Path: ".", Node: r.stored(inputs...)})
+	got := r.output(
+		shell("find . -type f -size 1c | wc -l >/tmp/n; mv /tmp/n out", "out"),
+		content.Mount{Path: ".", Node: r.stored(inputs...)},
+	)
 	if count := string(r.bytes(got.Ref)); count != "70000\n" {
 		t.Errorf("saw %q files", count)
 	}
@@ -199,7 +222,12 @@ func TestFreshToolsRunAtOnce(t *testing.T) {
 func TestEveryMissingFileIsReported(t *testing.T) {
 	inEachMode(t, func(t *testing.T, m mode) {
 		r := m.newRig(t, 1<<30)
-		inputs := []content.Mount{r.mount("a", numbered("a", 20, 5)), r.mount("b", numbered("b", 20, 5)), {Path: "c", Node: r.node("c")}, r.layered()}
+		inputs := []content.Mount{
+			r.mount("a", numbered("a", 20, 5)),
+			r.mount("b", numbered("b", 20, 5)),
+			{Path: "c", Node: r.node("c")},
+			r.layered(),
+		}
 		for _, lost := range []string{"a3", "a19", "b7", "c"} {
 			r.store.Delete(content.Sum([]byte(lost)))
 		}

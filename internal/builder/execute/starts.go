@@ -10,11 +10,13 @@ import (
 )
 
 const (
-	// Mounts queue for one lock of the whole machine in order of arrival, so an urgent step would wait behind all that had begun.
+	// Mounts queue for one lock of the whole machine in order of arrival, so an urgent step would wait behind all that
+	// had begun.
 	startsAtOnce = 2
 	// shortRunQueue is in threads for each processor. With fewer, processors idle.
 	shortRunQueue = 1.25
-	// The kernel has no event for a short run queue. A turn waits only so long for one, since the load may be another program's.
+	// The kernel has no event for a short run queue. A turn waits only so long for one, since the load may be another
+	// program's.
 	roomPoll, roomPatience = time.Millisecond, 50 * time.Millisecond
 )
 

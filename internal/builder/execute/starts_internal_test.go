@@ -21,7 +21,9 @@ func TestOnlyAStepThatGivesWayWaitsForAProcessorAndNotForEver(t *testing.T) {
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			began := time.Now()
-			newStartQueue(func() float64 { return shortRunQueue + (c.crowded - time.Since(began)).Seconds() }).await(t.Context(), &c.task)
+			newStartQueue(
+				func() float64 { return shortRunQueue + (c.crowded - time.Since(began)).Seconds() },
+			).await(t.Context(), &c.task)
 			if waited := time.Since(began); waited != c.want {
 				t.Errorf("%s: it waited %v, want %v", name, waited, c.want)
 			}

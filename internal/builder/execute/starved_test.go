@@ -105,7 +105,14 @@ func TestARunIsJudgedByWhatWasMeasured(t *testing.T) {
 	exited := func(code int) sandbox.Exit { return sandbox.Exit{Ending: sandbox.Exited, Code: code} }
 	type findings = shortage.Findings
 	unheld := sandbox.Exit{Ending: sandbox.Exited, Unheld: true}
-	roomy, tight := findings{FreeBytes: 400 << 20, LeastFreeBytes: 390 << 20}, findings{FreeBytes: 1 << 20, Burst: 10, Blind: true}
+	roomy, tight := findings{
+		FreeBytes:      400 << 20,
+		LeastFreeBytes: 390 << 20,
+	}, findings{
+		FreeBytes: 1 << 20,
+		Burst:     10,
+		Blind:     true,
+	}
 	for i, c := range []struct {
 		exit  sandbox.Exit
 		log   string

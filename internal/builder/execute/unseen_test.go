@@ -17,7 +17,10 @@ func TestASilentlyRefusedReservationSpoilsTheRun(t *testing.T) {
 	if err := syscall.Statfs(r.config.Dir, &disk); err != nil {
 		t.Fatal(err)
 	}
-	script := fmt.Sprintf("fallocate -l %d part 2>/dev/null || true; wc -c <part >out; rm part", int64(disk.Blocks)*disk.Bsize)
+	script := fmt.Sprintf(
+		"fallocate -l %d part 2>/dev/null || true; wc -c <part >out; rm part",
+		int64(disk.Blocks)*disk.Bsize,
+	)
 	if got := r.meddled(script, func() {}); got == "0\n" {
 		t.Error("a result that the builder's bound decided was taken")
 	}
@@ -39,9 +42,15 @@ func TestARefusedDescriptorSpoilsTheRun(t *testing.T) {
 func TestAStepCanHaveASeccompListenerOfItsOwn(t *testing.T) {
 	r := newRig(t, 1<<30)
 	r.onDisk = true // where the builder has a listener
-	script := fmt.Sprintf(`test ! -e mark; touch mark; perl -e '$allow = pack "SCCL", %d, 0, 0, %d; $program = pack "S x6 P", 1, $allow;
+	script := fmt.Sprintf(
+		`test ! -e mark; touch mark; perl -e '$allow = pack "SCCL", %d, 0, 0, %d; $program = pack "S x6 P", 1, $allow;
 		print syscall(%d, %d, %d, $program) > 0 ? "listening" : $!' >out`,
-		unix.BPF_RET, unix.SECCOMP_RET_ALLOW, unix.SYS_SECCOMP, unix.SECCOMP_SET_MODE_FILTER, unix.SECCOMP_FILTER_FLAG_NEW_LISTENER)
+		unix.BPF_RET,
+		unix.SECCOMP_RET_ALLOW,
+		unix.SYS_SECCOMP,
+		unix.SECCOMP_SET_MODE_FILTER,
+		unix.SECCOMP_FILTER_FLAG_NEW_LISTENER,
+	)
 	if got := r.bytes(r.output(shell(script, "out")).Ref); string(got) != "listening" {
 		t.Errorf("got %q", got)
 	}

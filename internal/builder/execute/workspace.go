@@ -39,7 +39,12 @@ func (w *workspace) directories() (paths []string, err error) {
 	slices.Sort(paths)
 	for _, path := range paths {
 		if kind := w.inputs.Root.Find(path).Kind; kind != 0 && kind != content.KindDirectory {
-			return nil, step.Fail(step.InputConflict, "the input %q is a %s, and the workspace needs a directory there", path, kind)
+			return nil, step.Fail(
+				step.InputConflict,
+				"the input %q is a %s, and the workspace needs a directory there",
+				path,
+				kind,
+			)
 		}
 	}
 	return slices.Compact(paths), nil
@@ -56,7 +61,11 @@ func (w *workspace) furnish(spec *sandbox.Spec) {
 func (a *Attempt) resolve(left *trees.Tree) (*observe.Record, error) {
 	w := a.workspace
 	resolver := observe.Resolver{
-		Workspace: w.Workspace, Root: w.inputs.Root.Ref, Directories: w.inputs.Directory, System: a.root.paths(), ReadLink: a.root.readLink,
+		Workspace:   w.Workspace,
+		Root:        w.inputs.Root.Ref,
+		Directories: w.inputs.Directory,
+		System:      a.root.paths(),
+		ReadLink:    a.root.readLink,
 	}
 	if left != nil {
 		resolver.Gone = func(path string) bool { return left.Find(path).Kind == 0 }
@@ -80,7 +89,11 @@ func (a *Attempt) observe(ctx context.Context, task *step.Task, command *step.Co
 	}
 	blob := content.BytesBlob(record.Encode())
 	if blob.Size > observe.MaxRecordBytes {
-		return step.Fail(step.LimitExceeded, "listing the paths that the step looked at or removed takes more than %d MiB", observe.MaxRecordBytes>>20)
+		return step.Fail(
+			step.LimitExceeded,
+			"listing the paths that the step looked at or removed takes more than %d MiB",
+			observe.MaxRecordBytes>>20,
+		)
 	}
 	a.result.Bundle.Add(blob)
 	if a.Observed = (Observed{Record: blob.Ref, Family: portable}); record.HoldsPath {

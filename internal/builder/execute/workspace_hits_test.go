@@ -48,12 +48,17 @@ func (c rival) isHit(t *testing.T, r *rig) bool {
 	second := c.command(cmp.Or(c.to, c.from))
 	exact, portable := step.Families(r.taskOf(second, nil).Command, r.image())
 	root := r.stored(r.mounts(tree)...)
-	fingerprint, err := observe.Fingerprint(record, root.Ref, func(ref content.Ref) *content.Directory { return r.directories[ref] })
+	fingerprint, err := observe.Fingerprint(
+		record,
+		root.Ref,
+		func(ref content.Ref) *content.Directory { return r.directories[ref] },
+	)
 	if err != nil {
 		t.Fatal(err)
 	}
 	seen := first.Observed
-	return (seen.Family == exact || seen.Family == portable) && record.Fits(second.Workspace) && fingerprint == seen.Fingerprint
+	return (seen.Family == exact || seen.Family == portable) && record.Fits(second.Workspace) &&
+		fingerprint == seen.Fingerprint
 }
 
 func judgeRivals(t *testing.T, rivals map[string]rival) {
@@ -67,11 +72,27 @@ func judgeRivals(t *testing.T, rivals map[string]rival) {
 
 func TestWorkspaceResultServesNoTreeThatLooksDifferent(t *testing.T) {
 	judgeRivals(t, map[string]rival{
-		"a link that failed":            {script: "ln absent config.h; cat config.h >out; true", added: files{"p/config.h": "own"}},
-		"a file that it made and lost":  {script: "t=$(mktemp -p .); rm $t", added: files{"p/tmp.0123456789": ""}},
-		"a name unlike its temporary's": {script: "t=$(mktemp -p .); rm $t", added: files{"p/tmp.012345678.": ""}, wantAHit: true},
-		"a name that ends in (deleted)": {script: "ls notes* >out", tree: files{"p/notes (deleted)/a": ""}, added: files{"p/notes (deleted)/b": ""}},
-		"a file beside that":            {script: "cd 'notes (deleted)'; cat a >out", tree: files{"p/notes (deleted)/a": ""}, added: files{"p/b": ""}, wantAHit: true},
+		"a link that failed": {
+			script: "ln absent config.h; cat config.h >out; true",
+			added:  files{"p/config.h": "own"},
+		},
+		"a file that it made and lost": {script: "t=$(mktemp -p .); rm $t", added: files{"p/tmp.0123456789": ""}},
+		"a name unlike its temporary's": {
+			script:   "t=$(mktemp -p .); rm $t",
+			added:    files{"p/tmp.012345678.": ""},
+			wantAHit: true,
+		},
+		"a name that ends in (deleted)": {
+			script: "ls notes* >out",
+			tree:   files{"p/notes (deleted)/a": ""},
+			added:  files{"p/notes (deleted)/b": ""},
+		},
+		"a file beside that": {
+			script:   "cd 'notes (deleted)'; cat a >out",
+			tree:     files{"p/notes (deleted)/a": ""},
+			added:    files{"p/b": ""},
+			wantAHit: true,
+		},
 		"a way through /dev/shm": {
 			script: "/ln -s /opt /tmp/l; read x </dev/shm/l/text", ownRoot: true,
 			tree: withProgram(t, files{"r/opt/text": "old\n"}, "/bin/ln", "r/ln"), added: files{"r/opt/text": "new\n"},
@@ -83,29 +104,56 @@ func TestPortableResultServesOnlyWherePathsCannotMatter(t *testing.T) {
 	const moved = "/srv/two/p /srv/two/site"
 	filler := strings.Repeat("# filler\n", 1<<17)
 	judgeRivals(t, map[string]rival{
-		"a plain step":                  {script: "cat script >out", to: moved, wantAHit: true},
-		"one with its own root":         {script: "echo >out", ownRoot: true, to: moved, wantAHit: true},
-		"its path in a large source":    {script: filler + "test -e /home/one/p/script", to: moved},
-		"the other's path in a source":  {script: "case $PWD in /srv/two/p) echo >out; esac", to: moved},
-		"and after a guard":             {script: `test "x$PWD" != "x/srv/two/p" || echo >out`, to: moved},
-		"and in a large one":            {script: filler + "case $PWD in /srv/two/p) echo >out; esac", to: moved},
-		"and in a binary file":          {script: "cat tool", tree: files{"p/tool": "\x00/srv/two/p\x00"}, to: moved},
-		"a parent of the other's path":  {script: "case $PWD in /srv/*) echo >out; esac", to: moved},
-		"a parent of its own":           {line: "test -d /home/one", to: moved},
-		"its path below a directory":    {script: "cat settings$PWD; true", to: moved},
-		"a link that it makes again":    {script: "ln -sfn $PWD/v2 current", tree: files{"p/current": "->/home/one/p/v2"}, to: moved},
-		"a link out of the mount":       {script: "cat sh >/dev/null", tree: files{"p/sh": "->/bin/sh"}, to: moved},
-		"its path with an escape":       {script: `pwd | sed 's/ /%20/' >out`, from: "/home/o_e/p /home/site", to: "/srv/p /srv/site"},
-		"the way back to another mount": {script: "realpath --relative-to=$(cat where)site . >out", tree: files{"p/where": "../"}, to: "/srv/two/q /srv/two/site"},
-		"a mount over the system":       {script: "test -e /usr/local/include/x.h; true", to: "/home/one/p /usr/local"},
-		"a mount on the default PATH":   {script: "uname >out", from: "/home/one/p /usr/local", to: "/home/one/p /opt/tools"},
-		"a mount over its own root":     {script: "d=opt; test -e /$d/app/x; true", ownRoot: true, to: "/opt/app /home/one/site"},
-		"a mount over its scratch":      {script: "d=work; mkdir $TMPDIR/$d", to: "/tmp/work/p /tmp/work/site"},
-		"dots, to the same layout":      {line: "cat SITE/options >out", to: moved, wantAHit: true},
-		"a mount found from $PWD":       {script: `cat "${PWD%/*}"/s"ite"/options >out`, to: "/home/one/p /srv/site"},
-		"and one not found":             {script: `cat "${PWD%/*}"/s"ite"/options >out; true`, from: "/home/one/p /opt/elsewhere", to: moved},
-		"a neighbour that it names":     {script: "cat /home/one/sdk/a.h; true", to: moved, wantAHit: true},
-		"dots of a script's":            {script: "top=..; cat $top/site/options >out; true", to: "/home/one/p /srv/site"},
+		"a plain step":                 {script: "cat script >out", to: moved, wantAHit: true},
+		"one with its own root":        {script: "echo >out", ownRoot: true, to: moved, wantAHit: true},
+		"its path in a large source":   {script: filler + "test -e /home/one/p/script", to: moved},
+		"the other's path in a source": {script: "case $PWD in /srv/two/p) echo >out; esac", to: moved},
+		"and after a guard":            {script: `test "x$PWD" != "x/srv/two/p" || echo >out`, to: moved},
+		"and in a large one":           {script: filler + "case $PWD in /srv/two/p) echo >out; esac", to: moved},
+		"and in a binary file":         {script: "cat tool", tree: files{"p/tool": "\x00/srv/two/p\x00"}, to: moved},
+		"a parent of the other's path": {script: "case $PWD in /srv/*) echo >out; esac", to: moved},
+		"a parent of its own":          {line: "test -d /home/one", to: moved},
+		"its path below a directory":   {script: "cat settings$PWD; true", to: moved},
+		"a link that it makes again": {
+			script: "ln -sfn $PWD/v2 current",
+			tree:   files{"p/current": "->/home/one/p/v2"},
+			to:     moved,
+		},
+		"a link out of the mount": {script: "cat sh >/dev/null", tree: files{"p/sh": "->/bin/sh"}, to: moved},
+		"its path with an escape": {
+			script: `pwd | sed 's/ /%20/' >out`,
+			from:   "/home/o_e/p /home/site",
+			to:     "/srv/p /srv/site",
+		},
+		"the way back to another mount": {
+			script: "realpath --relative-to=$(cat where)site . >out",
+			tree:   files{"p/where": "../"},
+			to:     "/srv/two/q /srv/two/site",
+		},
+		"a mount over the system": {script: "test -e /usr/local/include/x.h; true", to: "/home/one/p /usr/local"},
+		"a mount on the default PATH": {
+			script: "uname >out",
+			from:   "/home/one/p /usr/local",
+			to:     "/home/one/p /opt/tools",
+		},
+		"a mount over its own root": {
+			script:  "d=opt; test -e /$d/app/x; true",
+			ownRoot: true,
+			to:      "/opt/app /home/one/site",
+		},
+		"a mount over its scratch": {script: "d=work; mkdir $TMPDIR/$d", to: "/tmp/work/p /tmp/work/site"},
+		"dots, to the same layout": {line: "cat SITE/options >out", to: moved, wantAHit: true},
+		"a mount found from $PWD":  {script: `cat "${PWD%/*}"/s"ite"/options >out`, to: "/home/one/p /srv/site"},
+		"and one not found": {
+			script: `cat "${PWD%/*}"/s"ite"/options >out; true`,
+			from:   "/home/one/p /opt/elsewhere",
+			to:     moved,
+		},
+		"a neighbour that it names": {script: "cat /home/one/sdk/a.h; true", to: moved, wantAHit: true},
+		"dots of a script's": {
+			script: "top=..; cat $top/site/options >out; true",
+			to:     "/home/one/p /srv/site",
+		},
 	})
 }
 
@@ -117,7 +165,12 @@ func TestPortableResultDoesNotServeWithMostOfItsPath(t *testing.T) {
 		"without the first slash": {script: `echo "${PWD#/}/script" >out`, to: moved},
 		"a neighbour":             {script: "echo /home/one/sdk/a.h lib/home >out", to: moved, wantAHit: true},
 		"/tmp":                    {script: "echo /tmp >out", from: "/tmp/p /tmp/site", to: moved, wantAHit: true},
-		"a mount's only name":     {script: "echo quince zebra >out", from: "/quince /zebra", to: "/srv/quince /opt/zebra", wantAHit: true},
+		"a mount's only name": {
+			script:   "echo quince zebra >out",
+			from:     "/quince /zebra",
+			to:       "/srv/quince /opt/zebra",
+			wantAHit: true,
+		},
 	})
 }
 
@@ -131,20 +184,53 @@ func TestPortableResultDoesNotServeWithAPieceOfItsPath(t *testing.T) {
 		"in a file's name":          {script: `: >"${PWD##*/}.tar"`, from: from, to: renamed},
 		"the same last name":        {script: `basename "$PWD" >out`, from: from, to: moved, wantAHit: true},
 		"a word of a source's":      {script: `echo libquince.a >out`, from: from, to: renamed, wantAHit: true},
-		"a short name by chance":    {script: `echo p.o: p/a.c >out; printf '\0p\0' >object`, to: renamed, wantAHit: true},
-		"a path from its parent":    {script: `echo "${PWD%/*}/lib" >out`, from: from, to: moved},
-		"one from a higher parent":  {script: `echo "-I${PWD%/*/*}/lib" >out`, from: from, to: moved},
-		"one below another path":    {script: `mkdir -p "stage${PWD%/*}/lib"`, from: from, to: moved},
-		"a name with no plain part": {script: `basename "$PWD" >out`, from: "/home/one/Übung /home/one/site", to: renamed},
-		"a name with a sign":        {script: `printf '\0%s\0' "${PWD##*/}" >out`, from: "/home/one/my@project /home/one/site", to: renamed},
-		"one across two reads":      {script: `printf '%65532s%s' '' "${PWD##*/}" >out`, from: "/home/one/проект /home/one/site", to: renamed},
-		"a file's whole name":       {script: `: >"${PWD##*/}" # quince`, from: from, to: renamed},
-		"an input directory's name": {script: `: >quince/o`, tree: files{"p/quince/a.c": ""}, from: from, to: renamed, wantAHit: true},
-		"at the end of a sentence":  {script: `echo "Built in ${PWD##*/}." >out # quince`, from: from, to: renamed},
-		"a parent in a URL":         {script: `echo "file://${PWD%/*/*}/lib" >out`, from: from, to: moved},
-		"a doubled slash":           {script: `echo "${PWD%/*}//lib" >out`, from: from, to: moved},
-		"a neighbour in an archive": {script: `cat lib.a >out`, tree: files{"p/lib.a": "!<arch>\n/home/one/lib"}, from: from, to: moved, wantAHit: true},
-		"a parent's name by chance": {script: `echo pages/home/index.js >out; mkdir -p home/x`, from: from, to: moved, wantAHit: true},
+		"a short name by chance": {
+			script:   `echo p.o: p/a.c >out; printf '\0p\0' >object`,
+			to:       renamed,
+			wantAHit: true,
+		},
+		"a path from its parent":   {script: `echo "${PWD%/*}/lib" >out`, from: from, to: moved},
+		"one from a higher parent": {script: `echo "-I${PWD%/*/*}/lib" >out`, from: from, to: moved},
+		"one below another path":   {script: `mkdir -p "stage${PWD%/*}/lib"`, from: from, to: moved},
+		"a name with no plain part": {
+			script: `basename "$PWD" >out`,
+			from:   "/home/one/Übung /home/one/site",
+			to:     renamed,
+		},
+		"a name with a sign": {
+			script: `printf '\0%s\0' "${PWD##*/}" >out`,
+			from:   "/home/one/my@project /home/one/site",
+			to:     renamed,
+		},
+		"one across two reads": {
+			script: `printf '%65532s%s' '' "${PWD##*/}" >out`,
+			from:   "/home/one/проект /home/one/site",
+			to:     renamed,
+		},
+		"a file's whole name": {script: `: >"${PWD##*/}" # quince`, from: from, to: renamed},
+		"an input directory's name": {
+			script:   `: >quince/o`,
+			tree:     files{"p/quince/a.c": ""},
+			from:     from,
+			to:       renamed,
+			wantAHit: true,
+		},
+		"at the end of a sentence": {script: `echo "Built in ${PWD##*/}." >out # quince`, from: from, to: renamed},
+		"a parent in a URL":        {script: `echo "file://${PWD%/*/*}/lib" >out`, from: from, to: moved},
+		"a doubled slash":          {script: `echo "${PWD%/*}//lib" >out`, from: from, to: moved},
+		"a neighbour in an archive": {
+			script:   `cat lib.a >out`,
+			tree:     files{"p/lib.a": "!<arch>\n/home/one/lib"},
+			from:     from,
+			to:       moved,
+			wantAHit: true,
+		},
+		"a parent's name by chance": {
+			script:   `echo pages/home/index.js >out; mkdir -p home/x`,
+			from:     from,
+			to:       moved,
+			wantAHit: true,
+		},
 	})
 }
 

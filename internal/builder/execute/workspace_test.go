@@ -17,7 +17,12 @@ import (
 
 func inWorkspace(script string) step.Command {
 	return step.Command{Run: []string{"sh", "-ec", script}, Workspace: &step.Workspace{
-		Mounts: []step.Place{{Name: "b", Path: "/home/ada/out"}, {Name: "s", Path: "/home/ada/code"}}, Dir: "/home/ada/out", Portable: true,
+		Mounts: []step.Place{
+			{Name: "b", Path: "/home/ada/out"},
+			{Name: "s", Path: "/home/ada/code"},
+		},
+		Dir:      "/home/ada/out",
+		Portable: true,
 	}}
 }
 
@@ -51,7 +56,11 @@ func TestWorkspaceOutputIsWhatChanged(t *testing.T) {
 		{"mv d/e e; chmod 0 e/z e", files{"b/e/z": "z"}, "b/d/e"},
 	} {
 		attempt, record := r.observed(inWorkspace(test.script), tree)
-		if got := strings.Join(record.Removed, " "); attempt.Outputs[0].Node != r.expected(test.out) || got != test.removed {
+		if got := strings.Join(
+			record.Removed,
+			" ",
+		); attempt.Outputs[0].Node != r.expected(test.out) ||
+			got != test.removed {
 			t.Errorf("%q did not give %v without %q; it removed %q", test.script, test.out, test.removed, got)
 		}
 	}
@@ -168,7 +177,9 @@ func withProgram(t *testing.T, tree files, program, path string) files {
 func TestWorkspaceWithItsOwnRootSeesNothingOfTheBuilder(t *testing.T) {
 	inEachMode(t, func(t *testing.T, m mode) {
 		tree := withShell(t, files{"r/home/ada/note": "note", "r/tmp/kept/f": "f", "s": "/", "b": "/"})
-		command := inWorkspace(`test ! -e /usr/bin/env; test ! -e /home/ada/absent; test ! -e /tmp/kept; ! (: >/opt/new) 2>/dev/null; : >/dev/null; echo /opt/* >o`)
+		command := inWorkspace(
+			`test ! -e /usr/bin/env; test ! -e /home/ada/absent; test ! -e /tmp/kept; ! (: >/opt/new) 2>/dev/null; : >/dev/null; echo /opt/* >o`,
+		)
 		command.Run[0], command.Workspace.Root = "/tools/sh", "r"
 		r := m.newRig(t, 1<<30)
 		attempt, record := r.observed(command, tree)

@@ -142,9 +142,8 @@ func (t *Table) take(lease *wire.Lease, effects *Effects) {
 	}
 	e := &entry{stub: &wire.Lease{
 		Name: lease.GetName(), Id: lease.GetId(), Token: lease.GetToken(),
-		Slots: lease.GetSlots(), Rerun: lease.GetRerun(), Image: lease.GetImage(),
-		FailedRuns: lease.GetFailedRuns(),
-		Families:   lease.GetFamilies(), Against: lease.GetAgainst(), Audit: lease.GetAudit(), Tentative: lease.GetTentative(),
+		Slots: lease.GetSlots(), Rerun: lease.GetRerun(), Image: lease.GetImage(), FailedRuns: lease.GetFailedRuns(),
+		Families: lease.GetFamilies(), Against: lease.GetAgainst(), Audit: lease.GetAudit(), Tentative: lease.GetTentative(),
 		Origin: lease.GetOrigin(),
 	}}
 	t.entries[name] = e

@@ -2,8 +2,8 @@
 //
 // A step may pass over a write or a fork that was refused, or a child that was killed, and exit with 0. Nothing tells
 // its parent of that. The kernel counts kills for memory, the forks that a cgroup refuses, and a file system's errors.
-// Room for processes is sampled while any step runs, and room on the disk while any has its files there, the more often the less there is,
-// and counts as gone a little before it is.
+// Room for processes is sampled while any step runs, and room on the disk while any has its files there, the more often
+// the less there is, and counts as gone a little before it is.
 package shortage
 
 import (
@@ -26,7 +26,9 @@ const (
 
 var (
 	// ErrNoProcesses reports that a fork was refused, or nearly, by a limit of the builder's and not of the step's.
-	ErrNoProcesses = errors.New("the builder ran out of processes: see its cgroup's pids.max, ulimit -u, kernel.pid_max and kernel.threads-max")
+	ErrNoProcesses = errors.New(
+		"the builder ran out of processes: see its cgroup's pids.max, ulimit -u, kernel.pid_max and kernel.threads-max",
+	)
 	// ErrNoMemory reports a kill for memory beside a run, or in it.
 	ErrNoMemory = errors.New("the kernel killed a process for lack of memory")
 )
@@ -54,20 +56,28 @@ type Meter struct {
 
 // NewMeter returns a Meter for steps that write below dir.
 func NewMeter(dir string) *Meter {
-	m := &Meter{dir: dir, limits: readProcessLimits(), forks: machineForks, diskErrors: diskErrors(dir), runs: map[*Findings]bool{}}
+	m := &Meter{
+		dir:        dir,
+		limits:     readProcessLimits(),
+		forks:      machineForks,
+		diskErrors: diskErrors(dir),
+		runs:       map[*Findings]bool{},
+	}
 	m.refusals, m.kills = ownCounters()
 	return m
 }
 
 // Findings are what was measured during one run.
 type Findings struct {
-	// Shortage is ErrDiskFull, ErrNoProcesses, ErrDiskError or ErrNoMemory if one was seen, or why the disk could not be measured.
+	// Shortage is ErrDiskFull, ErrNoProcesses, ErrDiskError or ErrNoMemory if one was seen, or why the disk could not
+	// be measured.
 	Shortage error
 	// FreeBytes is the room on the disk at the start, and LeastFreeBytes the least that was seen.
 	FreeBytes, LeastFreeBytes int64
 	// Blind says that the disk had so little room that a step could have filled it, unseen, between two samples.
 	Blind bool
-	// Burst, unless it is zero, is the fewest forks that could have used up the room for processes unseen: the machine made that many between two samples.
+	// Burst, unless it is zero, is the fewest forks that could have used up the room for processes unseen: the machine
+	// made that many between two samples.
 	Burst int64
 }
 
@@ -145,7 +155,10 @@ func (m *Meter) keepSampling() {
 		began := time.Now()
 		_, _ = m.measure()
 		lasts := min(m.last.lasts(), time.Duration(min(m.last.processes/fastestForks, plenty))*time.Millisecond)
-		pause = max(shortestPause, min(max(lasts/16, 2*time.Since(began)), longestPause)) // counting a user's threads is slow
+		pause = max(
+			shortestPause,
+			min(max(lasts/16, 2*time.Since(began)), longestPause),
+		) // counting a user's threads is slow
 		m.mu.Unlock()
 	}
 }

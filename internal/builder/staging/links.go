@@ -13,7 +13,8 @@ import (
 	"github.com/quarrylabs/quarry/internal/sandbox"
 )
 
-// Covered returns the inputs that a run under an overlay has changed, removed or linked, with the directories above them.
+// Covered returns the inputs that a run under an overlay has changed, removed or linked, with the directories above
+// them.
 func (st *Stage) Covered() *trees.Tree { return covered(st.Upper, st.Lower) }
 
 func covered(upper string, lower *trees.Tree) *trees.Tree {
@@ -33,11 +34,13 @@ func covered(upper string, lower *trees.Tree) *trees.Tree {
 			node = below.Node()
 		}
 		if isInput && (below == nil || below.Files > 0) {
-			entries, subtrees[node.Ref] = append(entries, content.Entry{Name: entry.Name(), Node: node}), cmp.Or(below, subtrees[node.Ref])
+			entries = append(entries, content.Entry{Name: entry.Name(), Node: node})
+			subtrees[node.Ref] = cmp.Or(below, subtrees[node.Ref])
 		}
 	}
 	// A part of a tree is within the limits.
-	tree, _ := trees.Assemble(content.NewDirectory(entries), func(ref content.Ref) (*trees.Tree, error) { return subtrees[ref], nil })
+	subtree := func(ref content.Ref) (*trees.Tree, error) { return subtrees[ref], nil }
+	tree, _ := trees.Assemble(content.NewDirectory(entries), subtree)
 	return tree
 }
 

@@ -40,8 +40,12 @@ type shelved struct {
 // open returns the directory of a copy of tree. It waits while the budget is in use.
 func (s *shelf) open(ctx context.Context, tree *trees.Tree) (dir string, release func(), err error) {
 	if room(tree) > s.largest {
-		return "", nil, step.Fail(step.LimitExceeded, "a builder without /dev/fuse holds a step's image or workspace in memory, "+
-			"and this one takes %d MiB, which is more than step_memory_bytes", room(tree)>>20)
+		return "", nil, step.Fail(
+			step.LimitExceeded,
+			"a builder without /dev/fuse holds a step's image or workspace in memory, "+
+				"and this one takes %d MiB, which is more than step_memory_bytes",
+			room(tree)>>20,
+		)
 	}
 	for {
 		s.mu.Lock()

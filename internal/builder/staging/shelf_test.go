@@ -26,7 +26,12 @@ func treeOf(t *testing.T, names ...string) *trees.Tree {
 func TestAShelfSharesEqualTreesAndKeepsItsBudget(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		dir, one, other, written := t.TempDir(), treeOf(t, "a"), treeOf(t, "b"), 0
-		s := &shelf{prefix: dir + "/", budget: room(one), largest: 1 << 20, write: func(context.Context, copied, copied) error { written++; return nil }}
+		s := &shelf{
+			prefix:  dir + "/",
+			budget:  room(one),
+			largest: 1 << 20,
+			write:   func(context.Context, copied, copied) error { written++; return nil },
+		}
 		first, releaseFirst, _ := s.open(t.Context(), one)
 		second, releaseSecond, _ := s.open(t.Context(), one)
 		if first != second || written != 1 {
@@ -51,7 +56,12 @@ func TestAShelfSharesEqualTreesAndKeepsItsBudget(t *testing.T) {
 
 func TestACopyThatFailedServesNobody(t *testing.T) {
 	dir, tree, failure := t.TempDir(), treeOf(t, "a"), errors.New("no input")
-	s := &shelf{prefix: dir + "/", budget: 1, largest: 1 << 20, write: func(context.Context, copied, copied) error { return failure }}
+	s := &shelf{
+		prefix:  dir + "/",
+		budget:  1,
+		largest: 1 << 20,
+		write:   func(context.Context, copied, copied) error { return failure },
+	}
 	for range 2 {
 		if _, _, err := s.open(t.Context(), tree); !errors.Is(err, failure) {
 			t.Errorf("got %v", err)

@@ -159,7 +159,8 @@ func (s *Stager) Prefetch(ctx context.Context, inputs *trees.Tree) error {
 	return err
 }
 
-// Run runs a step on these files. If one of them could not be read meanwhile, the run is void, whatever the step made of that.
+// Run runs a step on these files. If one of them could not be read meanwhile, the run is void, whatever the step made
+// of that.
 func (st *Stage) Run(box *sandbox.Sandbox, spec sandbox.Spec) (sandbox.Exit, error) {
 	spec.Space, spec.Lower, spec.Root = st.Space, st.lower, st.root
 	stalled := spec.Stalled

@@ -39,8 +39,8 @@ type writer struct {
 
 // write fills the empty directory of want. What old has too is moved from there, so old is good for nothing afterwards.
 //
-// A tmpfs lists a directory by when each name came into it, mostly the newest first. Every directory that differs is made
-// anew, in one order, so no listing tells of old.
+// A tmpfs lists a directory by when each name came into it, mostly the newest first. Every directory that differs is
+// made anew, in one order, so no listing tells of old.
 func (w writer) write(ctx context.Context, want, old copied) error {
 	if len(want.tree.Entries) == 0 {
 		return w.finish(want.dir)
