@@ -8,16 +8,10 @@ import (
 	"github.com/quarrylabs/quarry/internal/testkit"
 )
 
-// knownOfUnguarded marks a bug that takes an unguarded builder, and a kernel whose overlays make two files of a lower
-// file and a new hard link to it.
-func knownOfUnguarded(t *testing.T, m mode, name, symptom string) {
-	r := m.newRig(t, 1<<30)
-	if m != guarded &&
-		r.text(
-			shell("ln a b; test a -ef b || echo apart >out; rm b; : >>out", "out"),
-			r.mounts(overlaid(files{"a": ""}))...) != "" {
-		testkit.KnownBug(t, name, symptom)
-	}
+// splitsLinks reports whether this kernel's overlays without an index make two files of an input and a link to it.
+func splitsLinks(t *testing.T) bool {
+	r := withoutFuse.newRig(t, 1<<30)
+	return r.text(shell(": >out; "+linkAndUnlink, "out"), r.mounts(overlaid(files{"a": ""}))...) != ""
 }
 
 func TestALinkToAnInputIsCopiedWhole(t *testing.T) {
@@ -196,7 +190,9 @@ func TestAnInputAndItsPassingLinkAreOneFileInAWorkspace(t *testing.T) {
 
 func TestAnInputAndItsPassingLinkAreOneFile(t *testing.T) {
 	inEachMode(t, func(t *testing.T, m mode) {
-		knownOfUnguarded(t, m, "links-to-inputs", "the names were apart")
+		if m != guarded && splitsLinks(t) {
+			testkit.KnownBug(t, "links-to-inputs", "the names were apart")
+		}
 		r := m.newRig(t, 1<<30)
 		if r.output(shell(": >out; "+linkAndUnlink, "out"), r.mounts(overlaid(files{"a": "1"}))...).Size > 0 {
 			t.Error("the names were apart")

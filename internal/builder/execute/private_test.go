@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -15,7 +16,9 @@ import (
 
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/insight/steplog"
+	"github.com/quarrylabs/quarry/internal/sandbox"
 	"github.com/quarrylabs/quarry/internal/step"
+	"github.com/quarrylabs/quarry/internal/testkit"
 )
 
 // walk calls visit with all that lies in the builder's directory.
@@ -25,6 +28,14 @@ func (r *rig) walk(visit func(path string, entry fs.DirEntry)) {
 			visit(path, entry)
 		}
 		return nil
+	})
+}
+
+func (r *rig) addEverywhere(name string) {
+	r.walk(func(path string, entry fs.DirEntry) {
+		if entry.IsDir() {
+			_ = os.WriteFile(path+"/"+name, nil, 0o644)
+		}
 	})
 }
 
@@ -58,11 +69,7 @@ func TestNothingOnTheBuildersDiskReachesARunningStep(t *testing.T) {
 			runs := 0
 			meddle := sync.OnceFunc(func() {
 				r.spoil()
-				r.walk(func(path string, entry fs.DirEntry) {
-					if entry.IsDir() {
-						_ = os.WriteFile(path+"/added", nil, 0o644)
-					}
-				})
+				r.addEverywhere("added")
 				_ = syscall.Kill(process("perl"), syscall.SIGURG)
 			})
 			hooks := Hooks{Starting: func() { runs++ }, Printed: &steplog.Buffer{Echo: onPrint(meddle)}}
@@ -158,5 +165,30 @@ func TestNoResultOfOneModeServesAnother(t *testing.T) {
 			}
 		}
 		earlier = append(earlier, r.image())
+	})
+}
+
+func TestAFileThatAVisitorAddsReachesNoStepOnDisk(t *testing.T) {
+	testkit.KnownBug(t, "visitors-add-files", "the step saw")
+	r := newRig(t, 1<<30)
+	r.onDisk = true
+	got := r.meddled(awaitMeddler+"find . -name added >out", func() {
+		r.addEverywhere("added")
+		_ = syscall.Kill(process("perl"), syscall.SIGURG)
+	})
+	if got != "" {
+		t.Errorf("the step saw %s", got)
+	}
+}
+
+func TestSystemFilesHaveFixedTimes(t *testing.T) {
+	inEachMode(t, func(t *testing.T, m mode) {
+		if m == withoutFuse {
+			testkit.KnownBug(t, "system-times-and-locks", "the step saw")
+		}
+		got := m.newRig(t, 1<<30).text(shell("stat -c %Y /usr/bin /usr/bin/env | uniq >out", "out"))
+		if got != fmt.Sprintln(sandbox.FixedTime) {
+			t.Errorf("the step saw %s", got)
+		}
 	})
 }
