@@ -27,6 +27,8 @@ type Source struct {
 	Sealed  *seal.Memory // of earlier steps' recipes
 	Turns   *priority.Queue
 	Sending func(bytes int) // if set, hears of what an upload reads from the step's files
+
+	MostHoles int64 // in bytes, of all sparse outputs together
 }
 
 // A Result is a step's outputs, ready to upload while the upper directory lasts.
@@ -61,6 +63,7 @@ type collector struct {
 	sealer             *seal.Sealer
 	recipeBytes        int64 // that it has read
 	gatesPassed        int
+	holeBytes          atomic.Int64
 	writtenBytes       atomic.Int64
 	usesInputDirectory bool
 }

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
@@ -132,6 +133,12 @@ func (c *collector) hashFile(ctx context.Context, p *place) error {
 	if info.Size() > content.MaxBlobBytes || c.writtenBytes.Add(info.Size()) > trees.MaxBytes {
 		return step.Fail(step.LimitExceeded, "with %q the outputs pass %d GiB in one file or %d GiB in all",
 			p.path, content.MaxBlobBytes>>30, trees.MaxBytes>>30)
+	}
+	// Holes take no room in the sandbox, but do in every cache.
+	const sector = 512
+	if holes := info.Size() - sector*info.Sys().(*syscall.Stat_t).Blocks; holes > 0 && c.holeBytes.Add(holes) > c.MostHoles {
+		return step.Fail(step.LimitExceeded, "with %q the holes in the outputs pass the step's limit of %d MiB of disk",
+			p.path, c.MostHoles>>20)
 	}
 	buffer := buffers.Get().(*[256 << 10]byte)
 	defer buffers.Put(buffer)
