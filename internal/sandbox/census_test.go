@@ -147,7 +147,8 @@ func TestTheLooksAtAStepGrowRarerWithItsAge(t *testing.T) {
 		}
 		return n
 	}
-	if young, second, minute := looks(50*time.Millisecond), looks(time.Second), looks(time.Minute); young < 4 || second > 32 || minute > 110 {
+	young, second, minute := looks(50*time.Millisecond), looks(time.Second), looks(time.Minute)
+	if young < 4 || second > 32 || minute > 110 {
 		t.Errorf("%d looks in 50 ms, %d in a second, and %d in a minute", young, second, minute)
 	}
 }

@@ -81,7 +81,7 @@ func setControl(dir, file string, value any) error {
 	return os.WriteFile(dir+"/"+file, fmt.Append(nil, value), 0o644)
 }
 
-// A cgroup is the directory of a cell's. Its counters are zero until a step meets a bound, and that cell serves no other.
+// A cgroup is the directory of a cell's. Its counters are zero until a step meets a bound, which spends the cell.
 type cgroup string
 
 func newCgroup(parent string, limits Limits) (cgroup, error) {

@@ -35,7 +35,8 @@ func TestABuilderDividesOnlyItsOwnCgroup(t *testing.T) {
 			t.Fatal(dir, err)
 		}
 	}
-	if !holding(fmt.Sprint(os.Getpid()))(own+"/builder/cgroup.procs") || !holding("+memory +pids")(own+"/cgroup.subtree_control") {
+	if !holding(fmt.Sprint(os.Getpid()))(own+"/builder/cgroup.procs") ||
+		!holding("+memory +pids")(own+"/cgroup.subtree_control") {
 		t.Error("the builder did not move aside, or turn the controllers on")
 	}
 	for _, path := range []string{own + "/cell-1", mount + "/builder", mount + "/poor/builder"} {

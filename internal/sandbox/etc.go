@@ -9,7 +9,7 @@ var FixedFiles = map[string]string{
 	"/etc/group":         fmt.Sprintf("root:x:0:\nbuild:x:%d:\nnogroup:x:65534:\n", GroupID),
 	"/etc/hosts":         "127.0.0.1 localhost " + Hostname + "\n::1 localhost\n",
 	"/etc/hostname":      Hostname + "\n",
-	"/etc/nsswitch.conf": "passwd: files\ngroup: files\nhosts: files\nprotocols: files\nservices: files\n",
+	"/etc/nsswitch.conf": "passwd: files\ngroup: files\nhosts: files dns\nprotocols: files\nservices: files\n",
 	"/etc/protocols": "ip 0 IP\nicmp 1 ICMP\nigmp 2 IGMP\ntcp 6 TCP\nudp 17 UDP\nipv6 41 IPv6\n" +
 		"ipv6-icmp 58 IPv6-ICMP\nsctp 132 SCTP\n",
 	"/etc/services": "echo 7/tcp\necho 7/udp\ndiscard 9/tcp\ndiscard 9/udp\ndaytime 13/tcp\ndaytime 13/udp\n" +

@@ -1,7 +1,7 @@
 package sandbox
 
 // A guarded supervisor is root on the machine, which gives its overlays file handles and lets the kernel count signals.
-// Each step's main process enters one user namespace, in which root is root and UserID is hostID, and becomes that user.
+// Each step's main process enters a user namespace where root is root and UserID is hostID, and becomes that user.
 
 import (
 	"errors"

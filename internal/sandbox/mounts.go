@@ -56,7 +56,7 @@ func newTmpfs() (*os.File, error) {
 
 var overlayEscaper = strings.NewReplacer(`\`, `\\`, `:`, `\:`, `,`, `\,`)
 
-// overlay fixes each option whose default depends on how the kernel was built. With xino, all its files are on one device.
+// overlay fixes each option whose default depends on how the kernel was built. With xino, it is one device.
 func (p *plan) overlay(path string, flags uintptr, guarded bool, options string) systemCall {
 	if !guarded {
 		options += ",userxattr"

@@ -32,7 +32,8 @@ func placesFlaw(places []Place) string {
 	}
 	for i, p := range places {
 		switch {
-		case !filepath.IsLocal(p.Name) || p.Name == "." || p.Name != path.Clean(p.Name) || strings.ContainsAny(p.Name, "/\x00"):
+		case !filepath.IsLocal(p.Name) || p.Name == "." || p.Name != path.Clean(p.Name) ||
+			strings.ContainsAny(p.Name, "/\x00"):
 			return fmt.Sprintf("%q cannot name a directory", p.Name)
 		case !path.IsAbs(p.Path) || p.Path != path.Clean(p.Path) || strings.Contains(p.Path, "\x00"):
 			return fmt.Sprintf("the place %q is no clean absolute path", p.Path)

@@ -138,7 +138,8 @@ func openChannel(socket *os.File) (*channel, error) {
 	return &channel{conn.(*net.UnixConn), gob.NewEncoder(conn), gob.NewDecoder(unbuffered{conn})}, nil
 }
 
-// unbuffered keeps a decoder from reading ahead, into the next message's descriptors. It does unless it is given a ReadByte.
+// unbuffered keeps a decoder from reading into the next message, and losing its descriptors, as it would
+// without a ReadByte.
 type unbuffered struct{ io.Reader }
 
 func (u unbuffered) ReadByte() (byte, error) {

@@ -132,7 +132,8 @@ func mountStores(root string, config settings) ([]*os.File, error) {
 	if err == nil {
 		const format = "fd=%d,rootmode=40000,user_id=%d,group_id=%d,allow_other,default_permissions"
 		options := fmt.Sprintf(format, fd, os.Getuid(), os.Getgid())
-		if err = unix.Mount("quarry", root+servedDir, "fuse", unix.MS_RDONLY|unix.MS_NOSUID|unix.MS_NODEV, options); err == nil {
+		err = unix.Mount("quarry", root+servedDir, "fuse", unix.MS_RDONLY|unix.MS_NOSUID|unix.MS_NODEV, options)
+		if err == nil {
 			return []*os.File{shelf, os.NewFile(uintptr(fd), fuseDevice)}, nil
 		}
 		closeDescriptors(fd)

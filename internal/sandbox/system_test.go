@@ -47,7 +47,8 @@ func TestARootIsReadOnlyAndHasTheStepsOwnDirectories(t *testing.T) {
 	f := served(t)
 	owner := map[bool]string{false: "1000", true: "0"}[guarded]
 	f.expect(f.rooted(`stat -c '%u %Y' / /usr/bin | sed '2s/ .*//'; touch /new /usr/new 2>/dev/null || echo fixed
-		ls -A /tmp /build | grep -c '^[^/]'; echo /proc/[0-9]*; awk '$5 == "/" {print $6}' /proc/self/mountinfo | cut -d, -f1-3`),
+		ls -A /tmp /build | grep -c '^[^/]'; echo /proc/[0-9]*
+		awk '$5 == "/" {print $6}' /proc/self/mountinfo | cut -d, -f1-3`),
 		fmt.Sprintf("%s %d\n%s\nfixed\n0\n/proc/2\nro,nosuid,nodev", owner, FixedTime, owner))
 	placed := f.placed("cat a; touch /tmp/x /dev/null/x 2>/dev/null; ls /tmp", "/usr/local/quarry-test")
 	placed.Root = machineRoot
@@ -114,7 +115,8 @@ func TestTraitsTellTheModeAndTheOrderOfATmpfs(t *testing.T) {
 		t.Errorf("%s\nand\n%s", first, second)
 	}
 	f := start(t, Config{})
-	if _, listed := f.run(f.shell("touch b d a e c; ls -U | tr -d '\\n'")); !f.diskOnly && !strings.Contains(first, "order "+listed) {
+	_, listed := f.run(f.shell("touch b d a e c; ls -U | tr -d '\\n'"))
+	if !f.diskOnly && !strings.Contains(first, "order "+listed) {
 		t.Errorf("a step lists %s under\n%s", listed, first)
 	}
 }

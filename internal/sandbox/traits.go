@@ -1,6 +1,7 @@
 package sandbox
 
 import (
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"os"
@@ -25,8 +26,9 @@ func (s *Sandbox) probe() error {
 	// Limits on open files from systemd's default upwards count as one.
 	var files, stack unix.Rlimit
 	err = errors.Join(err, unix.Getrlimit(unix.RLIMIT_NOFILE, &files), unix.Getrlimit(unix.RLIMIT_STACK, &stack))
-	s.traits = fmt.Sprintf("guarded %t\nfuse %t\norder %s\nattributes %t\nopen files %d\nstack %d\n",
-		s.config.Guarded, s.fuse != nil, order, attributes, min(files.Max, 512<<10), stack.Max)
+	s.traits = fmt.Sprintf("guarded %t\nfuse %t\norder %s\nattributes %t\nopen files %d\nstack %d\netc %x\n",
+		s.config.Guarded, s.fuse != nil, order, attributes, min(files.Max, 512<<10), stack.Max,
+		sha256.Sum256(fmt.Append(nil, FixedFiles)))
 	return errors.Join(err, RemoveAll(dir))
 }
 

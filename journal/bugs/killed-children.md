@@ -1,5 +1,7 @@
 # A child that was killed from outside
 
+**Closed** on [guarded builders](../guarded-builders.md), where the kernel counts each signal from outside. The tracepoints and the connector are gone. An unguarded builder keeps the third row, with looks that grow rarer as a step ages, and what is open for that. The rest of this report tells how things stood before.
+
 **How it showed.** A person, or a daemon such as earlyoom, killed a child of a step. The step passed over that, as `a | b` does, and its short result was recorded.
 
 **Found by.** The search that opened the round.

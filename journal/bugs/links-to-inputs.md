@@ -1,5 +1,7 @@
 # Partly open: a hard link to an input was copied short
 
+**Closed** on [guarded builders](../guarded-builders.md), whose overlays follow file handles. It stays open for unguarded ones. The rest of this report tells how things stood before.
+
 **How it showed.** In a workspace step with the input `a`, `ln a b; echo longer >a; cp b c; echo longer still >b; cp a d` left 7 bytes in `d`, and that was recorded.
 
 **Found by.** A test of translated edges.

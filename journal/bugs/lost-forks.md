@@ -1,5 +1,7 @@
 # A step's own signals were taken for intruders
 
+**Superseded** by [counting signals by namespace](../guarded-builders.md#counting-signals), which follows no forks and loses no events.
+
 **How it showed.** A step started threads that signalled it, while the builder's own process was paused for 0.7 s in every 2. The build failed with `builder_lost`, and blamed a signal from outside. A step that signals itself 180,000 times a second met that with no fault.
 
 **Found by.** A tester of the fix for [killed children](killed-children.md).

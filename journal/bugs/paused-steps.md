@@ -1,5 +1,7 @@
 # A pause cut a write short
 
+**Closed** on [guarded builders](../guarded-builders.md), where the kernel counts each stop and each debugger from outside, however brief. Only root can still freeze a step alone, in another cgroup. It stays open for unguarded ones. The rest of this report tells how things stood before.
+
 **How it showed.** A builder and all its descendants got SIGSTOP, and later SIGCONT. `python3 -u` was printing into a full pipe, and 65,537 of its million bytes were recorded.
 
 **Found by.** A tester of steps under faults.

@@ -1,5 +1,7 @@
 # Partly open: memory that no process maps escaped the limit
 
+**Closed** where the builder has [a cgroup for each step](../cgroups-for-steps.md), as under the shipped unit. It stays open elsewhere. The rest of this report tells how things stood before.
+
 **How it showed.** A step kept 120 MiB in a memfd file, or in System V segments that it had detached, and ran on under a `step_memory_bytes` of 100 MiB.
 
 **Found by.** A tester.
