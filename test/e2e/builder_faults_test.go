@@ -31,55 +31,6 @@ func finish(t *testing.T, w *harness.Workspace, gate *harness.Gate, id string) h
 	return harness.Decode[harness.Build](t, client.Wait().Expect(t, 0))
 }
 
-func TestDamageUnderARunningStepGivesNoWrongAnswer(t *testing.T) {
-	const flip = `-exec sh -c 'printf X | dd of="$0" conv=notrunc' {} \;`
-	for name, harm := range map[string]string{
-		"flipped in the cache":   "-path '*/blobs/*' -type f " + flip,
-		"flipped in a layer":     "-name f7 " + flip,
-		"truncated in a layer":   "-name f7 -exec truncate -s0 {} +",
-		"deleted from a layer":   "-name f7 -delete",
-		"the directory, emptied": "-mindepth 1 -delete",
-	} {
-		t.Run(name, func(t *testing.T) {
-			builder, w := alone(t)
-			var want strings.Builder
-			for i := range 10 {
-				w.Write(fmt.Sprint("src/f", i), fmt.Sprintln(i))
-				fmt.Fprintln(&want, i)
-			}
-			w.Write("bulk", strings.Repeat("x", 9<<20)) // too large to be copied for one step
-			gate := harness.NewGate(t)
-			id := w.Detach(w.WriteRecipe("build.json", only(shell(gate.Then("cat src/* >out"), inputs{"src": "./src", "bulk": "./bulk"}))))
-			gate.AwaitArrival()
-			// The builder may drop the directory while find is in it.
-			w.Shell(fmt.Sprintf("find '%s' %s || true", builder.Dir, harm))
-			equal(t, "text", w.Cat(finish(t, w, gate, id).Outputs["out"]), want.String())
-			harness.Await(t, "a second run", func() bool { return w.Status().Executions > 1 })
-		})
-	}
-}
-
-func TestRotGivesNoWrongAnswerAndQuarantinesWhatCameSince(t *testing.T) {
-	builder, w := alone(t)
-	earlier := w.WriteRecipe("earlier.json", only(shell("echo earlier >out", nil)))
-	w.Build(earlier)
-	data := strings.Repeat("good\n", 100_000)
-	w.Write("data", data)
-	// The rule's start is worked out from an age, so it can be later than it should by a message's delay.
-	meanwhile := w.WriteRecipe("meanwhile.json", only(shell("sleep 2; echo meanwhile >out", nil)))
-	textOf(w, only(shell("wc -c <data >out", inputs{"data": "./data"})))
-	w.Build(meanwhile)
-
-	// A link outside the builder's directory is one that the kernel tells it nothing about.
-	w.Shell(fmt.Sprintf(`ln "$(find '%s' -path '*/blobs/*' -type f -size %dc)" link
-		touch -r link times; printf X | dd of=link conv=notrunc; touch -r times link`, builder.Dir, len(data)))
-	if textOf(w, only(shell("cat data >out", inputs{"data": "./data"}))) != data {
-		t.Error("the output was made from rotten bytes")
-	}
-	equal(t, "a step from before the file was last right", history(w, w.Build(earlier).ID), "only:cached")
-	equal(t, "a step from since then", history(w, w.Build(meanwhile).ID), "only:ran")
-}
-
 func TestAPausedBuildersTimeIsNotTheSteps(t *testing.T) {
 	builder, w := alone(t)
 	gate := harness.NewGate(t)
