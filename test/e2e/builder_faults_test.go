@@ -1,6 +1,8 @@
 package e2e_test
 
 import (
+	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"strings"
@@ -59,11 +61,7 @@ func TestAKilledSupervisorIsNotTheStepsFault(t *testing.T) {
 
 func TestAFullDiskIsNotTheStepsFault(t *testing.T) {
 	cluster, w := onOwn(t, small()...)
-	builder := cluster.Role("builder")[0]
-	builder.Kill(t)
-	cluster.AwaitDown(t, builder)
-	builder.Argv = append([]string{"unshare", "-Urm", "sh", "-ec", `mount -t tmpfs -o size=32m small "$0"; exec "$@"`, builder.Dir}, builder.Argv...)
-	builder.Restart(t)
+	builder := restartUnshared(t, cluster, `mount -t tmpfs -o size=32m small "$0"`, cluster.Role("builder")[0].Dir)
 	cluster.AwaitSynced(t)
 	filler := fmt.Sprintf("/proc/%d/root%s/filler", builder.PID, builder.Dir)
 
@@ -86,12 +84,8 @@ func TestAFullDiskIsNotTheStepsFault(t *testing.T) {
 
 func TestABuilderWithoutWatchesSaysSoAndRecovers(t *testing.T) {
 	cluster, w := onOwn(t, small()...)
-	builder := cluster.Role("builder")[0]
-	builder.Kill(t)
-	cluster.AwaitDown(t, builder)
 	const limit = "/proc/sys/user/max_inotify_watches" // of the builder's own user namespace
-	builder.Argv = append([]string{"unshare", "-Urm", "sh", "-ec", `echo 10 >"$0"; exec "$@"`, limit}, builder.Argv...)
-	builder.Restart(t)
+	builder := restartUnshared(t, cluster, `echo 10 >"$0"`, limit)
 	id := w.Detach(w.WriteRecipe("build.json", only(shell("touch out", nil))))
 	harness.Await(t, "status to name the limit", func() bool { return strings.Contains(w.Quarry("status").Stdout, "max_user_watches") })
 	w.Shell(fmt.Sprintf("nsenter -t %d -U --preserve-credentials sh -c 'echo 1000000 >%s'", builder.PID, limit))
@@ -139,4 +133,23 @@ func TestAStepSeesNothingOfItsBuilderOrNeighbour(t *testing.T) {
 	equal(t, "seen", textOf(w, only(shell(script, nil))), "\n")
 	gate.Open()
 	w.Wait(neighbour)
+}
+
+// restartUnshared starts a cluster's one builder again after a script, whose $0 is arg, in a user and a mount namespace of
+// its own. It cannot be guarded there.
+func restartUnshared(t *testing.T, cluster *harness.Cluster, script, arg string) *harness.Node {
+	t.Helper()
+	builder := cluster.Role("builder")[0]
+	builder.Kill(t)
+	cluster.AwaitDown(t, builder)
+	path := fmt.Sprintf("%s/config/%s.json", cluster.Dir, builder.Name)
+	data, err := os.ReadFile(path)
+	var config map[string]any
+	harness.Check(t, errors.Join(err, json.Unmarshal(data, &config)))
+	config["unguarded"] = true
+	data, err = json.Marshal(config)
+	harness.Check(t, errors.Join(err, os.WriteFile(path, data, 0o600)))
+	builder.Argv = append([]string{"unshare", "-Urm", "sh", "-ec", script + `; exec "$@"`, arg}, builder.Argv...)
+	builder.Restart(t)
+	return builder
 }

@@ -10,13 +10,10 @@ import (
 
 func TestUpgradingTheBuildersRestartsABuildOnTheNewImage(t *testing.T) {
 	cluster, w := onOwn(t, small()...)
-	builder, system := cluster.Role("builder")[0], harness.TempDir(t)
+	system := harness.TempDir(t)
 	install := func(version string) { harness.Check(t, os.WriteFile(system+"/version", []byte(version), 0o644)) }
 	install("old\n")
-	builder.Kill(t)
-	cluster.AwaitDown(t, builder)
-	builder.Argv = append([]string{"unshare", "-Urm", "sh", "-ec", `mount --bind "$0" /usr/local/share; exec "$@"`, system}, builder.Argv...)
-	builder.Restart(t)
+	restartUnshared(t, cluster, `mount --bind "$0" /usr/local/share`, system)
 	cluster.AwaitSynced(t)
 
 	gate := harness.NewGate(t)
