@@ -65,12 +65,12 @@ func TestAFullDiskIsNotTheStepsFault(t *testing.T) {
 	cluster.AwaitSynced(t)
 	filler := fmt.Sprintf("/proc/%d/root%s/filler", builder.PID, builder.Dir)
 
-	t.Log("the step meets a full disk, and deletes its output")
+	t.Log("the step writes more than the disk has room for, and would pass over that")
 	gate := harness.NewGate(t)
 	harness.Check(t, os.WriteFile(filler, make([]byte, 28<<20), 0o600))
-	id := w.Detach(w.WriteRecipe("build.json", only(shell(gate.Then("head -c 8000000 /dev/zero >out || { rm out; exit 1; }"), nil))))
+	id := w.Detach(w.WriteRecipe("build.json", only(shell(gate.Then("head -c 8000000 /dev/zero >out || true"), nil))))
 	gate.Open()
-	harness.Await(t, "a second run", func() bool { return w.Status().Executions > 1 })
+	harness.Await(t, "the run to end", func() bool { return len(w.JSON(0, "trace", "--all").Stdout) > 0 || w.Status().Executions > 1 })
 	harness.Check(t, os.Remove(filler))
 	equal(t, "size", finish(t, w, gate, id).Outputs["out"].Size, 8000000)
 
@@ -106,7 +106,7 @@ func TestAGreedyStepFailsAloneAndByName(t *testing.T) {
 	waiting := gate.AwaitArrival()
 	for script, limit := range map[string]string{
 		"{ head -c 100000000 /dev/zero; sleep 600; } | tail":             "64 MiB of memory",
-		"for f in $(seq 9); do head -c 8000000 /dev/zero >/tmp/$f; done": "64 MiB of memory",
+		"for f in $(seq 9); do head -c 8000000 /dev/zero >/tmp/$f; done": "16 MiB of disk", // in its second run
 		"head -c 20000000 /dev/zero >f; touch out":                       "16 MiB of disk",
 		"fallocate -l 1G f; touch out":                                   "16 MiB of disk",
 		"for f in a b c; do fallocate -l 8M $f; done; touch out":         "16 MiB of disk",
@@ -142,14 +142,20 @@ func restartUnshared(t *testing.T, cluster *harness.Cluster, script, arg string)
 	builder := cluster.Role("builder")[0]
 	builder.Kill(t)
 	cluster.AwaitDown(t, builder)
-	path := fmt.Sprintf("%s/config/%s.json", cluster.Dir, builder.Name)
-	data, err := os.ReadFile(path)
-	var config map[string]any
-	harness.Check(t, errors.Join(err, json.Unmarshal(data, &config)))
-	config["unguarded"] = true
-	data, err = json.Marshal(config)
-	harness.Check(t, errors.Join(err, os.WriteFile(path, data, 0o600)))
+	setUnguarded(t, cluster, true)
 	builder.Argv = append([]string{"unshare", "-Urm", "sh", "-ec", script + `; exec "$@"`, arg}, builder.Argv...)
 	builder.Restart(t)
 	return builder
+}
+
+// setUnguarded edits the file of a cluster's one builder, and returns its path.
+func setUnguarded(t *testing.T, cluster *harness.Cluster, unguarded bool) string {
+	path := cluster.Dir + "/config/builder-1.json"
+	data, err := os.ReadFile(path)
+	var config map[string]any
+	harness.Check(t, errors.Join(err, json.Unmarshal(data, &config)))
+	config["unguarded"] = unguarded
+	data, err = json.Marshal(config)
+	harness.Check(t, errors.Join(err, os.WriteFile(path, data, 0o600)))
+	return path
 }

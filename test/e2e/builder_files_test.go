@@ -77,36 +77,34 @@ func TestRotBetweenStepsGivesNoWrongAnswerAndSpoilsNoOther(t *testing.T) {
 }
 
 // cutOffAtTheGate starts a step that passes over a failed read, and lets it read when neither disk nor cache has the file.
-func cutOffAtTheGate(t *testing.T, timeout time.Duration) (cache *harness.Node, w *harness.Workspace, end func()) {
+func cutOffAtTheGate(t *testing.T, timeout time.Duration) (cache *harness.Node, w *harness.Workspace, id string) {
 	needFuse(t)
 	cluster, w := onOwn(t, small()...)
 	cache, gate := cluster.Role("cache")[0], harness.NewGate(t)
 	w.Write("bulk", bulk)
 	s := shell(gate.Then("cat bulk >out || true"), inputs{"bulk": "./bulk"})
 	s.Timeout = timeout.String()
-	id := w.Detach(w.WriteRecipe("build.json", only(s)))
+	id = w.Detach(w.WriteRecipe("build.json", only(s)))
 	gate.AwaitArrival()
 	harmPacks(t, w, cluster.Role("builder")[0], rot)
 	cache.Signal(t, syscall.SIGSTOP)
 	gate.Open()
-	return cache, w, func() {
-		equal(t, "digest", finish(t, w, gate, id).Outputs["out"].Digest, harness.Digest(bulk))
-	}
+	t.Cleanup(func() { cache.Signal(t, syscall.SIGCONT) })
+	return cache, w, id
 }
 
 func TestAStalledCachesTimeIsNotTheSteps(t *testing.T) {
 	const timeout = 12 * time.Second
-	cache, _, end := cutOffAtTheGate(t, timeout)
+	cache, w, id := cutOffAtTheGate(t, timeout)
 	time.Sleep(timeout + time.Second)
 	cache.Signal(t, syscall.SIGCONT)
-	end()
+	equal(t, "digest", w.Wait(id).Outputs["out"].Digest, harness.Digest(bulk))
 }
 
 func TestAReadThatFailsVoidsTheRun(t *testing.T) {
-	cache, _, end := cutOffAtTheGate(t, time.Hour)
-	time.Sleep(40 * time.Second) // longer than a builder waits for the cache
-	cache.Signal(t, syscall.SIGCONT)
-	end()
+	_, w, id := cutOffAtTheGate(t, time.Hour)
+	w.WaitFails("cache_unavailable", id)
+	equal(t, "the trace", w.JSON(0, "trace", "--all").Stdout, "")
 }
 
 func TestABuilderThatIsKilledDuringAReadLeavesNothing(t *testing.T) {
@@ -147,7 +145,7 @@ func TestABuilderThatIsKilledDuringAReadLeavesNothing(t *testing.T) {
 func withSystemFile(t *testing.T) (w *harness.Workspace, path string) {
 	needFuse(t)
 	cluster, w := onOwn(t, small("--slots=4")...)
-	path = w.Write("share/file", "old\n")
+	path = w.Path(w.Write("share/file", "old\n"))
 	harness.Check(t, errors.Join(os.Chmod(path, 0o644), os.Chmod(w.Path("share"), 0o755)))
 	restartUnshared(t, cluster, `mount --bind "$0" /usr/local/share`, w.Path("share"))
 	cluster.AwaitSynced(t)

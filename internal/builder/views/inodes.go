@@ -101,9 +101,13 @@ func (in *inode) attributes() fuse.Attr {
 	if in.tree != nil {
 		size = blockBytes
 	}
+	blocks := (size + blockBytes - 1) / blockBytes * (blockBytes / sectorBytes)
+	if in.node.Kind == content.KindLink { // as on a tmpfs, if it is short
+		blocks = 0
+	}
 	return fuse.Attr{
 		Ino: in.number(), Mode: in.mode(), Nlink: 1, Owner: fuse.Owner{Uid: in.owner.UID, Gid: in.owner.GID},
-		Size: size, Blksize: blockBytes, Blocks: (size + blockBytes - 1) / blockBytes * (blockBytes / sectorBytes),
+		Size: size, Blksize: blockBytes, Blocks: blocks,
 		Atime: blobs.FixedTime, Mtime: blobs.FixedTime, Ctime: blobs.FixedTime,
 	}
 }
