@@ -164,14 +164,8 @@ func (a *Attempt) collect(
 ) (err error) {
 	e := a.executor
 	source := outputs.Source{
-		Upper:   a.stage.Upper,
-		Lower:   a.stage.Lower,
-		Inputs:  inputs,
-		Store:   e.config.Store,
-		Trees:   e.trees,
-		Blobs:   e.blobs,
-		Sealed:  e.sealed,
-		Turns:   e.turns,
+		Upper: a.stage.Upper, Lower: a.stage.Lower, Inputs: inputs, MostHoles: e.sandbox.Limits().DiskBytes,
+		Store: e.config.Store, Trees: e.trees, Blobs: e.blobs, Sealed: e.sealed, Turns: e.turns,
 		Sending: e.config.Sending,
 	}
 	if a.workspace != nil {

@@ -220,3 +220,12 @@ func TestAStepWhoseFilesOutgrowItsMemoryRunsAgainOnDisk(t *testing.T) {
 		}
 	})
 }
+
+func TestTheHolesOfAnOutputCountAsDisk(t *testing.T) {
+	r := mode(*chosenMode).openRig(t, Config{CacheBytes: 1 << 30, Limits: sandbox.Limits{DiskBytes: 16 << 20}})
+	r.output(shell("truncate -s 8M out", "out"))
+	_, err := r.try(shell("truncate -s 64M out", "out"))
+	if failure, ok := errors.AsType[*step.Failure](err); !ok || failure.Name != step.LimitExceeded {
+		t.Errorf("got %v", err)
+	}
+}

@@ -136,7 +136,8 @@ func (c *collector) hashFile(ctx context.Context, p *place) error {
 	}
 	// Holes take no room in the sandbox, but do in every cache.
 	const sector = 512
-	if holes := info.Size() - sector*info.Sys().(*syscall.Stat_t).Blocks; holes > 0 && c.holeBytes.Add(holes) > c.MostHoles {
+	holes := info.Size() - sector*info.Sys().(*syscall.Stat_t).Blocks
+	if holes > 0 && c.holeBytes.Add(holes) > c.MostHoles {
 		return step.Fail(step.LimitExceeded, "with %q the holes in the outputs pass the step's limit of %d MiB of disk",
 			p.path, c.MostHoles>>20)
 	}
