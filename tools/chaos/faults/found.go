@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/quarrylabs/quarry/internal/sandbox"
 	"github.com/quarrylabs/quarry/tools/chaos/network"
 	"github.com/quarrylabs/quarry/tools/chaos/record"
 )
@@ -70,7 +71,8 @@ func (c *Cluster) found(shape Shape) error {
 		return fmt.Errorf("quarry cluster init: %w: %s", err, out)
 	}
 	for _, n := range c.withRole(builder) {
-		if err := configure(c.issued(n), map[string]any{"slots": shape.Slots, "cache_bytes": 256 << 20}); err != nil {
+		settings := map[string]any{"slots": shape.Slots, "cache_bytes": 256 << 20, "unguarded": sandbox.CanGuard() != nil}
+		if err := configure(c.issued(n), settings); err != nil {
 			return err
 		}
 	}
