@@ -51,7 +51,8 @@ type Machine struct {
 
 // NewMachine takes the build directory, and an environment in the form of os.Environ.
 func NewMachine(dir string, environ []string) *Machine {
-	m := &Machine{Env: map[string]string{"TZ": ":" + ClockProbe}, dir: dir, KeepsLaunchers: ccacheRewrites()}
+	env := map[string]string{"TZ": ":" + ClockProbe, "LANG": "C"} // another locale would be read from files
+	m := &Machine{Env: env, dir: dir, KeepsLaunchers: ccacheRewrites()}
 	if _, err := unix.Getxattr(dir, "system.posix_acl_default", nil); err == nil { // each tool then has its own way with modes
 		m.Objection = errors.New("the build directory has a default ACL")
 	}
