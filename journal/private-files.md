@@ -29,4 +29,6 @@ The first row is a loss. The old benchmark used one directory again and again, a
 
 **A wrong guess.** I took tmpfs to serve under any overlay. An unprivileged one keeps its marks in `user.*` attributes, which tmpfs has only from Linux 6.6. There an unguarded builder keeps `/build` on disk. At first `/tmp` went along, and a test in a guest with 6.1 showed that.
 
+**A line in the kernel's log** comes with each overlay, since its layers are now on two file systems and it has `xino=on`. I saw that only in the guest's log. Without `xino` there is none, but files and directories would be on different devices, and a directory would get a new inode number whenever the kernel forgot it, which `tar` takes for a rename. So the line stays. On a slow serial console, keep `kernel.printk` below 7.
+
 **What stays.** An ordinary user's namespace can map one id, so for an unguarded builder `/` belongs to the step's user. Without FUSE the machine's directories are bound as before, with their times and locks.

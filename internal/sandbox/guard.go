@@ -29,7 +29,7 @@ var neededCapabilities = []struct {
 	{unix.CAP_MKNOD, "MKNOD"}, {unix.CAP_SETFCAP, "SETFCAP"},
 }
 
-// CanGuard returns nil if a Sandbox can be Guarded here, and otherwise all that this process lacks.
+// CanGuard returns nil if a Sandbox can be Guarded here, and otherwise all that this process lacks, as "it needs ...".
 func CanGuard() error {
 	var lacks []string
 	if lack := lackedPrivilege(); lack != "" {
@@ -49,7 +49,7 @@ func CanGuard() error {
 		}
 	}
 	if len(lacks) > 0 {
-		return errors.New("to guard its steps, the builder needs " + strings.Join(lacks, ", and "))
+		return errors.New("it needs " + strings.Join(lacks, ", and "))
 	}
 	return nil
 }

@@ -56,7 +56,8 @@ func newTmpfs() (*os.File, error) {
 
 var overlayEscaper = strings.NewReplacer(`\`, `\\`, `:`, `\:`, `,`, `\,`)
 
-// overlay fixes each option whose default depends on how the kernel was built. With xino, it is one device.
+// overlay fixes each option whose default depends on how the kernel was built.
+// With xino it is one device, and a directory keeps its inode number. The kernel logs a line for that.
 func (p *plan) overlay(path string, flags uintptr, guarded bool, options string) systemCall {
 	if !guarded {
 		options += ",userxattr"
@@ -93,6 +94,6 @@ func (p *plan) mountBuild(r *request, guarded bool) systemCall {
 		index = "index=on"
 	}
 	// Without volatile, each unmount would sync the whole disk.
-	return p.overlay(build, 0, guarded, index+",volatile,uuid=off,upperdir="+r.Space+upperName+
+	return p.overlay(build, 0, guarded, index+",volatile,upperdir="+r.Space+upperName+
 		",workdir="+r.Space+workName+",lowerdir="+overlayEscaper.Replace(r.Lower))
 }

@@ -100,7 +100,7 @@ func (s *Sandbox) configure(config Config) (err error) {
 	}
 	if config.Guarded {
 		if err := CanGuard(); err != nil {
-			return err
+			return fmt.Errorf("the builder cannot guard its steps: %w", err)
 		}
 		s.counter, _ = intruders.Open() // CanGuard has tried that
 	}

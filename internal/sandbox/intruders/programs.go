@@ -14,7 +14,7 @@ import (
 
 // A layout has the offsets that lead from a task to its parent, and to
 // task->thread_pid->numbers[level].ns->ns.inum, which names its PID namespace.
-type layout struct{ parent, pid, level, numbers, numberBytes, namespace, inode int32 }
+type layout struct{ parent, pid, level, numbers, numberBytes, number, namespace, inode int32 }
 
 func readLayout() (layout, error) {
 	kernel, err := btf.LoadKernelSpec()
@@ -37,7 +37,7 @@ func readLayout() (layout, error) {
 	}
 	l := layout{
 		parent: at("task_struct", "parent"), pid: at("task_struct", "thread_pid"),
-		level: at("pid", "level"), numbers: at("pid", "numbers"),
+		level: at("pid", "level"), numbers: at("pid", "numbers"), number: at("upid", "nr"),
 		inode: at("pid_namespace", "ns") + at("ns_common", "inum"),
 	}
 	l.namespace, l.numberBytes = member("upid", "ns")
@@ -127,9 +127,10 @@ func fromAProcess() code {
 	})
 }
 
-// findRow ends the program unless task belongs to a step.
+// findRow ends the program unless task belongs to a step. Its init does not: the supervisor wakes that, or sees it die.
 func (l layout) findRow(table *ebpf.Map) code {
 	return append(l.toNamespace(),
+		asm.JEq.Imm(spare, 1, "end"),
 		asm.StoreMem(asm.RFP, key, task, asm.Word),
 		asm.LoadMapPtr(asm.R1, table.FD()), asm.Mov.Reg(asm.R2, asm.RFP), asm.Add.Imm(asm.R2, key),
 		asm.FnMapLookupElem.Call(), asm.JEq.Imm(asm.R0, 0, "end"), asm.Mov.Reg(theRow, asm.R0))
@@ -142,10 +143,12 @@ func (l layout) isOutside() code {
 		asm.LoadMem(asm.R0, theRow, int16(unsafe.Offsetof(row{}.Friend)), asm.Word), asm.JEq.Reg(asm.R0, task, "end"))
 }
 
+// toNamespace also leaves in spare the id that the task has there.
 func (l layout) toNamespace() code {
 	return slices.Concat(
 		read(task, task, l.pid, asm.DWord), read(spare, task, l.level, asm.Word),
 		code{asm.Mul.Imm(spare, l.numberBytes), asm.Add.Reg(task, spare)},
+		read(spare, task, l.numbers+l.number, asm.Word),
 		read(task, task, l.numbers+l.namespace, asm.DWord), read(task, task, l.inode, asm.Word))
 }
 
