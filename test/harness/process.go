@@ -29,6 +29,9 @@ type Result struct {
 // start runs argv in dir, with env over the test's own environment.
 func start(t testing.TB, dir string, env []string, argv ...string) *Process {
 	t.Helper()
+	if len(argv) > 2 && argv[1] == "node" && !canGuard() {
+		unguard(t, dir, argv[2:])
+	}
 	p := &Process{command: exec.Command(argv[0], argv[1:]...), exited: make(chan struct{})}
 	p.command.Dir, p.command.Env = dir, append(os.Environ(), env...)
 	p.command.Stdout, p.command.Stderr = &p.stdout, &p.stderr

@@ -63,12 +63,8 @@ func (w *Workspace) Shell(script string) string {
 }
 
 // Start starts quarry, and stops it at the end of the test if it still runs.
-// A builder that it starts is made unguarded if the tests' user cannot guard one.
 func (w *Workspace) Start(args ...string) *Process {
 	w.t.Helper()
-	if len(args) > 1 && args[0] == "node" && !canGuard() {
-		w.unguard(args[1:])
-	}
 	env := []string{"QUARRY_CONFIG=" + w.Config, "HOME=" + w.home, "XDG_CACHE_HOME=", "XDG_DATA_HOME=", "XDG_STATE_HOME="}
 	p := start(w.t, w.Dir, env, append([]string{Program(w.t)}, args...)...)
 	w.t.Cleanup(func() { p.Terminate() })
