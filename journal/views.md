@@ -17,6 +17,8 @@ These are wall times on a busy machine, from `go test -bench . ./internal/builde
 | Read 800 of 40,000 new files of 2 KB on one core, by a command that the builder has not seen | 474 |
 | The same, by a command that read those paths before | 88 |
 
+On a local cluster, five edits in a tree of a million distinct files were each built in 0.08 to 0.21 s, with at most 0.1 s of the builder's processor time.
+
 ## A missed invalidation is a wrong result
 
 A property test edits a small tree at random, and between edits looks up names, lists directories, pins them and makes the kernel forget them. It compares each answer of a real mount with the tree.

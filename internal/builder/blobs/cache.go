@@ -71,8 +71,8 @@ func New(dir string, store content.Store, budget int64) (*Cache, error) {
 // Close follows the release of every Hold, and removes the packs.
 func (c *Cache) Close() { c.evict(-1) }
 
-// Budget returns how many bytes the cache may keep beyond those that are held.
-func (c *Cache) Budget() int64 { return c.budget }
+// Fits reports whether so many blobs, of so many bytes together, would leave half of the budget to others.
+func (c *Cache) Fits(count, bytes int64) bool { return max(bytes, count*leastWeight) <= c.budget/2 }
 
 // Keep makes a small blob that no store holds readable for good.
 func (c *Cache) Keep(data []byte) content.Ref {

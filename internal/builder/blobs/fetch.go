@@ -137,7 +137,7 @@ func (h *Hold) download(ctx context.Context, refs []content.Ref) error {
 func (c *Cache) Adopt(ref content.Ref, open func() (io.ReadCloser, error)) {
 	h := c.Hold()
 	defer h.Release()
-	if absent, _ := h.claim([]content.Ref{ref}, nil); len(absent) == 0 || ref.Size > c.budget/2 {
+	if absent, _ := h.claim([]content.Ref{ref}, nil); len(absent) == 0 || !c.Fits(1, ref.Size) {
 		return
 	}
 	file, err := open()

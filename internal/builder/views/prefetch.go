@@ -26,7 +26,7 @@ const (
 // Prefetch fetches a tree's files, unless that would push out more than it saves.
 // For a tree that resembles an earlier one, it costs only the difference.
 func (s *Server) Prefetch(ctx context.Context, tree *trees.Tree) error {
-	if tree.Bytes > s.cache.Budget()/2 {
+	if !s.cache.Fits(tree.Files, tree.Bytes) {
 		return nil
 	}
 	return s.fetchTree(ctx, tree, true)
@@ -85,7 +85,7 @@ func (v *View) fetchAround(file string) {
 		return
 	}
 	ctx, dir := priority.With(v.ctx, priority.Background), v.tree
-	if v.misses.Add(1) == patientMisses && v.tree.Bytes <= v.server.cache.Budget()/2 {
+	if v.misses.Add(1) == patientMisses && v.server.cache.Fits(v.tree.Files, v.tree.Bytes) {
 		go func() { _ = v.server.fetchTree(ctx, v.tree, false) }()
 	}
 	parent, name := path.Split(file)
