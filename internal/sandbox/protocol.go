@@ -7,6 +7,7 @@ package sandbox
 // Each request, which comes with the step's output, then gets one reply when the step has ended, and another when
 // the cell is as new. If it will not be, the supervisor closes the socket instead, once the step's mounts are gone.
 // If the builder shuts the socket, or dies, the cell is killed.
+// Two descriptors in the place of a cell's socket are a ping, which the supervisor answers by closing them.
 
 import (
 	"cmp"

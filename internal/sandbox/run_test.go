@@ -205,3 +205,24 @@ func TestGreedyStepsFailAlone(t *testing.T) {
 		t.Error("the neighbour did not survive")
 	}
 }
+
+func TestAPingWaitsForTheSupervisor(t *testing.T) {
+	f := start(t, Config{})
+	must(t, f.supervisor.Signal(syscall.SIGSTOP))
+	var news unix.Siginfo
+	for unix.Waitid(unix.P_PID, f.supervisor.Pid, &news, unix.WSTOPPED|unix.WNOWAIT, nil) == unix.EINTR {
+		continue
+	}
+	answered := make(chan struct{})
+	go func() {
+		defer close(answered)
+		f.Ping()
+	}()
+	select {
+	case <-answered:
+		t.Error("a stopped supervisor answered")
+	case <-time.After(100 * time.Millisecond):
+	}
+	must(t, f.supervisor.Signal(syscall.SIGCONT))
+	<-answered
+}

@@ -218,8 +218,11 @@ func (s *Sandbox) explain(err error) error {
 
 // Ping returns when the supervisor has answered a call with no step in it, or has died.
 func (s *Sandbox) Ping() {
-	if l, err := s.dial(); err == nil { // the next step will meet the error itself
-		l.close()
+	if ours, theirs, err := pipe(); err == nil { // the next step will meet the error itself
+		defer release(ours)
+		_ = sendFiles(s.control, theirs, theirs)
+		release(theirs)
+		_, _ = ours.Read(make([]byte, 1))
 	}
 }
 

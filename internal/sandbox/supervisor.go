@@ -63,6 +63,8 @@ func supervise() error {
 	for err == nil || errors.Is(err, unix.EMFILE) { // then only that one cell fails
 		if _, files, err = receiveFiles(control.UnixConn); len(files) == 1 {
 			go s.serve(files[0])
+		} else {
+			releaseAll(files)
 		}
 	}
 	if errors.Is(err, io.EOF) || errors.Is(err, unix.ECONNRESET) {

@@ -53,7 +53,9 @@ func newWatchdog(limits Limits, machine *machineUse, c *cell, r *request) *watch
 		spilled: r.Spilled,
 		disk:    look{last: time.Now(), next: time.Now().Add(limits.diskRest())}, least: usage{disk: math.MaxInt64},
 	}
-	w.tmp = []string{w.root + "/tmp"}
+	if !r.Spilled {
+		w.tmp = []string{w.root + "/tmp"}
+	}
 	if slices.ContainsFunc(r.Places, func(p Place) bool { return holds(sharedMemory, p.Path) && p.Path != sharedMemory }) {
 		w.tmp = append(w.tmp, c.proc("root")+sceneRoot+sharedMemory)
 	}
@@ -137,7 +139,11 @@ func (w *watchdog) inspect() (Exit, bool) {
 
 // conclude is inspect for a step that has ended, and has left so much in /tmp and so many processes.
 func (w *watchdog) conclude(tmp *unix.Statfs_t, leftovers int) (Exit, bool) {
-	exit := w.count(tmpfsUse(tmp))
+	var inTmp int64
+	if !w.spilled { // the disk may be a tmpfs too
+		inTmp = tmpfsUse(tmp)
+	}
+	exit := w.count(inTmp)
 	if exit.Ending == 0 && leftovers >= w.limits.Processes {
 		exit = w.limits.passedProcesses()
 	} else if exit.Ending == 0 && w.onDisk != nil {
