@@ -38,7 +38,7 @@ const cachePatience = 30 * time.Second
 const minThreads = 3
 
 // ErrNoGuard reports a builder that refuses to join.
-var ErrNoGuard = errors.New("this builder cannot guard its steps")
+var ErrNoGuard = errors.New("refusing to join, since it cannot guard its steps")
 
 // A systemWatcher is an image.Watcher.
 type systemWatcher interface {
