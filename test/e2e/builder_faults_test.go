@@ -70,7 +70,9 @@ func TestAFullDiskIsNotTheStepsFault(t *testing.T) {
 	harness.Check(t, os.WriteFile(filler, make([]byte, 28<<20), 0o600))
 	id := w.Detach(w.WriteRecipe("build.json", only(shell(gate.Then("head -c 8000000 /dev/zero >out || true"), nil))))
 	gate.Open()
-	harness.Await(t, "the run to end", func() bool { return len(w.JSON(0, "trace", "--all").Stdout) > 0 || w.Status().Executions > 1 })
+	harness.Await(t, "the run to end", func() bool {
+		return len(w.JSON(0, "trace", "--all").Stdout) > 0 || w.Status().Executions > 1
+	})
 	harness.Check(t, os.Remove(filler))
 	equal(t, "size", finish(t, w, gate, id).Outputs["out"].Size, 8000000)
 
@@ -135,8 +137,8 @@ func TestAStepSeesNothingOfItsBuilderOrNeighbour(t *testing.T) {
 	w.Wait(neighbour)
 }
 
-// restartUnshared starts a cluster's one builder again after a script, whose $0 is arg, in a user and a mount namespace of
-// its own. It cannot be guarded there.
+// restartUnshared starts a cluster's one builder again after a script, whose $0 is arg, in a user and a mount namespace
+// of its own. It cannot be guarded there.
 func restartUnshared(t *testing.T, cluster *harness.Cluster, script, arg string) *harness.Node {
 	t.Helper()
 	builder := cluster.Role("builder")[0]

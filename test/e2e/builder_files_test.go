@@ -35,7 +35,8 @@ func harmPacks(t *testing.T, w *harness.Workspace, builder *harness.Node, comman
 }
 
 // rot moves no time, and keeps the size.
-const rot = `touch -r "$0" times; tr -c X X <"$0" >rotten; dd if=rotten of="$0" conv=notrunc status=none; touch -r times "$0"`
+const rot = `touch -r "$0" times; tr -c X X <"$0" >rotten
+	dd if=rotten of="$0" conv=notrunc status=none; touch -r times "$0"`
 
 func TestDamageUnderARunningStepGivesNoWrongAnswer(t *testing.T) {
 	for name, harm := range map[string]string{
@@ -54,7 +55,7 @@ func TestDamageUnderARunningStepGivesNoWrongAnswer(t *testing.T) {
 			id := w.Detach(w.WriteRecipe("build.json", only(s)))
 			gate.AwaitArrival()
 			if harmPacks(t, w, builder, harm); harm == "true" {
-				w.Shell(fmt.Sprintf("find '%s' -mindepth 1 -delete || true", builder.Dir)) // the builder may drop it meanwhile
+				w.Shell(fmt.Sprintf("find '%s' -mindepth 1 -delete || true", builder.Dir)) // it may go meanwhile
 			}
 			equal(t, "digest", finish(t, w, gate, id).Outputs["out"].Digest, harness.Digest(want.String()+bulk))
 		})
@@ -76,7 +77,8 @@ func TestRotBetweenStepsGivesNoWrongAnswerAndSpoilsNoOther(t *testing.T) {
 	equal(t, "an earlier step", history(w, w.Build(earlier).ID), "only:cached")
 }
 
-// cutOffAtTheGate starts a step that passes over a failed read, and lets it read when neither disk nor cache has the file.
+// cutOffAtTheGate starts a step that passes over a failed read, and lets it read when neither disk nor cache has the
+// file.
 func cutOffAtTheGate(t *testing.T, timeout time.Duration) (cache *harness.Node, w *harness.Workspace, id string) {
 	needFuse(t)
 	cluster, w := onOwn(t, small()...)
@@ -122,7 +124,8 @@ func TestABuilderThatIsKilledDuringAReadLeavesNothing(t *testing.T) {
 	harness.Await(t, "the step to read", func() bool {
 		below = nil
 		for _, word := range strings.Fields(w.Shell(fmt.Sprintf(
-			`f() { for p in $(cat /proc/$1/task/*/children); do echo $p; f $p; done; }; f %d 2>/dev/null || true`, builder.PID))) {
+			`f() { for p in $(cat /proc/$1/task/*/children); do echo $p; f $p; done; }
+			f %d 2>/dev/null || true`, builder.PID))) {
 			pid, _ := strconv.Atoi(word)
 			below = append(below, pid)
 		}
@@ -132,7 +135,8 @@ func TestABuilderThatIsKilledDuringAReadLeavesNothing(t *testing.T) {
 		})
 	})
 	mounts, err := os.ReadFile(fmt.Sprintf("/proc/%d/mountinfo", builder.PID))
-	if harness.Check(t, err); strings.Contains(string(mounts), builder.Dir) || strings.Contains(string(mounts), " fuse quarry ") {
+	if harness.Check(t, err); strings.Contains(string(mounts), builder.Dir) ||
+		strings.Contains(string(mounts), " fuse quarry ") {
 		t.Errorf("the builder has a path to its own mount:\n%s", mounts)
 	}
 	builder.Kill(t)
@@ -172,7 +176,8 @@ func TestASystemFileThatChangesUnheardIsNeverReadUnderTheOldImage(t *testing.T) 
 func TestSystemFilesHaveFixedTimesAndPrivateLocks(t *testing.T) {
 	w, path := withSystemFile(t)
 	gate := harness.NewGate(t)
-	holder := w.Detach(w.WriteRecipe("holder.json", only(shell("exec 9</usr/local/share/file; flock 9; "+gate.Then("touch out"), nil))))
+	locker := shell("exec 9</usr/local/share/file; flock 9; "+gate.Then("touch out"), nil)
+	holder := w.Detach(w.WriteRecipe("holder.json", only(locker)))
 	gate.AwaitArrival()
 	file, err := os.Open(path)
 	harness.Check(t, err)

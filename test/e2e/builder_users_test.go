@@ -13,7 +13,8 @@ func TestABuilderThatCannotGuardRefusesToJoin(t *testing.T) {
 	cluster, w := onOwn(t, small()...)
 	cluster.Role("builder")[0].Kill(t)
 	file := setUnguarded(t, cluster, false)
-	said := w.Shell(fmt.Sprintf(`unshare -Urm timeout 60 '%s' node '%s' 2>&1 || echo "exit $?"`, harness.Program(t), file))
+	said := w.Shell(fmt.Sprintf(`unshare -Urm timeout 60 '%s' node '%s' 2>&1 || echo "exit $?"`,
+		harness.Program(t), file))
 	for _, part := range []string{"refusing to join", "user namespace", `"unguarded": true`, "exit 2"} {
 		contains(t, "the node's words", said, part)
 	}
@@ -30,7 +31,8 @@ func TestAnOrdinaryUsersBuilderWithoutFuse(t *testing.T) {
 	w.Write("share/version", "old\n")
 	w.Write("share/unlisted/version", "old\n")
 	w.Write("share/own", "old\n")
-	w.Shell(fmt.Sprintf(`mkdir home; cp '%s' home/quarry; cp '%s' home/node.json; touch no-fuse; chown -R %d home share/own
+	w.Shell(fmt.Sprintf(`mkdir home; cp '%s' home/quarry; cp '%s' home/node.json; touch no-fuse
+		chown -R %d home share/own
 		chmod 755 share; chmod 644 share/version; chmod 711 share/unlisted; chmod 600 share/own no-fuse`,
 		harness.Program(t), setUnguarded(t, cluster, true), user))
 	builder.Argv = []string{"unshare", "-m", "sh", "-ec", `cd "$0"; [ ! -e /dev/fuse ] || mount --bind no-fuse /dev/fuse

@@ -45,6 +45,9 @@ type entry struct {
 	sums   Sums
 }
 
+// arrivals has a channel for each blob that is being fetched, which is closed when that ends, however it does.
+type arrivals map[content.Ref]chan struct{}
+
 // A Cache is safe for concurrent use.
 type Cache struct {
 	dir    string
@@ -54,9 +57,9 @@ type Cache struct {
 	mu       sync.Mutex
 	entries  map[content.Ref]*entry
 	kept     map[content.Ref][]byte
-	arriving map[content.Ref]chan struct{} // closed when the fetch ends, however it does
-	packs    list.List                     // least recently used first
-	open     *pack                         // takes the next blob; may be nil
+	arriving arrivals
+	packs    list.List // least recently used first
+	open     *pack     // takes the next blob; may be nil
 	weight   int64
 }
 
@@ -64,7 +67,7 @@ type Cache struct {
 func New(dir string, store content.Store, budget int64) (*Cache, error) {
 	return &Cache{
 		dir: dir, store: store, budget: budget, entries: map[content.Ref]*entry{},
-		kept: map[content.Ref][]byte{content.Empty: {}}, arriving: map[content.Ref]chan struct{}{},
+		kept: map[content.Ref][]byte{content.Empty: {}}, arriving: arrivals{},
 	}, os.MkdirAll(dir, 0o700)
 }
 
@@ -167,7 +170,8 @@ func (h *Hold) write(ref content.Ref, fill func(io.Writer) error) error {
 	}
 	c.evict(c.budget)
 	var summer Summer
-	if err = fill(io.MultiWriter(&summer, io.NewOffsetWriter(e.pack.file, e.offset))); err == nil && summer.size != ref.Size {
+	err = fill(io.MultiWriter(&summer, io.NewOffsetWriter(e.pack.file, e.offset)))
+	if err == nil && summer.size != ref.Size {
 		err = errors.New("a blob has another size than its reference says")
 	}
 	c.mu.Lock()

@@ -68,11 +68,11 @@ func (h *Hold) Fetch(ctx context.Context, refs []content.Ref) error {
 
 // claim holds those of refs that are here. With a channel, it makes the caller the fetcher of those that have none, and
 // returns the others apart.
-func (h *Hold) claim(refs []content.Ref, done chan struct{}) (mine []content.Ref, others map[content.Ref]chan struct{}) {
+func (h *Hold) claim(refs []content.Ref, done chan struct{}) (mine []content.Ref, others arrivals) {
 	c := h.cache
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	others = map[content.Ref]chan struct{}{}
+	others = arrivals{}
 	for _, ref := range refs {
 		if e := c.entries[ref]; e != nil {
 			h.pin(e.pack)

@@ -15,8 +15,8 @@ import (
 // forever is in seconds, and fits the kernel's jiffies.
 const forever = 1 << 32
 
-// An identity is all that a step can tell of a file or a link. Views that agree in it share one inode, and so its pages.
-// It holds the path since tools take two names of one inode for one file.
+// An identity is all that a step can tell of a file or a link. Views that agree in it share one inode, and so its
+// pages. It holds the path since tools take two names of one inode for one file.
 type identity struct {
 	path   string // below the top
 	node   content.Node
@@ -72,7 +72,8 @@ func (in *inode) below(name string, node content.Node) identity {
 	return identity{path.Join(in.path, name), node, in.isRoot}
 }
 
-// number is what a step sees of an inode. Unlike the id it outlasts the kernel's forgetting, and is equal on all builders.
+// number is what a step sees of an inode. Unlike the id it outlasts the kernel's forgetting, and is equal on all
+// builders.
 func (id identity) number() uint64 {
 	const spareBits = 6 // an overlay puts the layer there
 	number := xxhash.Sum64String(id.path)>>spareBits&^1 | 2
@@ -217,7 +218,8 @@ func (fileSystem) Open(<-chan struct{}, *fuse.OpenIn, *fuse.OpenOut) fuse.Status
 
 func (fileSystem) Flush(<-chan struct{}, *fuse.FlushIn) fuse.Status { return fuse.ENOSYS }
 
-// Ioctl answers as other file systems do. Some kernels would pass ENOSYS on, and an overlay then fails to copy a file up.
+// Ioctl answers as other file systems do. Some kernels would pass ENOSYS on, and an overlay then fails to copy a file
+// up.
 func (fileSystem) Ioctl(<-chan struct{}, *fuse.IoctlIn, []byte, *fuse.IoctlOut, []byte) fuse.Status {
 	return fuse.Status(unix.ENOTTY)
 }

@@ -26,8 +26,10 @@ func TestMain(m *testing.M) {
 	const socket = 3
 	device, err := unix.Open("/dev/fuse", unix.O_RDWR, 0)
 	options := fmt.Sprintf("fd=%d,rootmode=40000,user_id=0,group_id=0,allow_other,default_permissions", device)
-	err = errors.Join(err, unix.Mount("quarry", os.Args[2], "fuse", unix.MS_RDONLY|unix.MS_NOSUID|unix.MS_NODEV, options),
-		unix.Sendmsg(socket, []byte{0}, unix.UnixRights(device), nil, 0), unix.Close(device), rpc.Register(Looker(os.Args[2]+"/")))
+	err = errors.Join(err,
+		unix.Mount("quarry", os.Args[2], "fuse", unix.MS_RDONLY|unix.MS_NOSUID|unix.MS_NODEV, options),
+		unix.Sendmsg(socket, []byte{0}, unix.UnixRights(device), nil, 0), unix.Close(device),
+		rpc.Register(Looker(os.Args[2]+"/")))
 	if err != nil {
 		panic(err)
 	}
@@ -73,7 +75,8 @@ func (l Looker) Look(path string, answer *string) error {
 
 var pinned []int
 
-// Pin keeps the kernel from forgetting what is at some paths, as an overlay does that is slow to go. It ends earlier pins.
+// Pin keeps the kernel from forgetting what is at some paths, as an overlay does that is slow to go. It ends earlier
+// pins.
 func (l Looker) Pin(paths []string, _ *string) error {
 	for ; len(pinned) > 0; pinned = pinned[1:] {
 		_ = unix.Close(pinned[0])
@@ -103,9 +106,10 @@ func describe(store *contenttest.Store, tree *trees.Tree, path string) string {
 	data, _ := store.Get(node.Digest)
 	switch {
 	case dir != nil:
+		marks := map[content.Kind]string{content.KindFile: "- ", content.KindDirectory: "d ", content.KindLink: "L "}
 		text := "drwxr-xr-x "
 		for _, entry := range dir.Entries {
-			text += entry.Name + map[content.Kind]string{content.KindFile: "- ", content.KindDirectory: "d ", content.KindLink: "L "}[entry.Kind]
+			text += entry.Name + marks[entry.Kind]
 		}
 		return text
 	case node.Kind == content.KindLink:
@@ -222,7 +226,9 @@ func (f *fixture) tree(all files) *trees.Tree {
 		}
 		entries = append(entries, content.Entry{Name: name, Node: node})
 	}
-	tree, err := trees.Assemble(content.NewDirectory(entries), func(ref content.Ref) (*trees.Tree, error) { return subtrees[ref], nil })
+	tree, err := trees.Assemble(content.NewDirectory(entries), func(ref content.Ref) (*trees.Tree, error) {
+		return subtrees[ref], nil
+	})
 	must(f.t, err)
 	return tree
 }

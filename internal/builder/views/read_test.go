@@ -81,10 +81,12 @@ func (f *fixture) rot() {
 
 func TestFilesHaveFixedAttributes(t *testing.T) {
 	f := mount(t, nil)
-	v := f.inputs(files{"a": "same", "d/a": "same", "d/run": "#!/bin/sh\necho ran", "l": "->a", "large": strings.Repeat("0123456789", 70_001)})
+	v := f.inputs(files{"a": "same", "d/a": "same", "d/run": "#!/bin/sh\necho ran", "l": "->a",
+		"large": strings.Repeat("0123456789", 70_001)})
 	want := "755 4096 1 946684800 946684800 946684800\n644 4 1 946684800 946684800 946684800\n" +
 		"777 1 1 946684800 946684800 946684800\nran\ntwo files\nread-only"
-	script := `cat a l >/dev/null; stat -c '%a %s %h %X %Y %Z' d a l; d/run; [ a -ef d/a ] || echo two files; touch a 2>/dev/null || echo read-only`
+	script := `cat a l >/dev/null; stat -c '%a %s %h %X %Y %Z' d a l; d/run
+		[ a -ef d/a ] || echo two files; touch a 2>/dev/null || echo read-only`
 	if got := f.shell("cd " + v.Name() + " && " + script); got != want {
 		t.Errorf("got\n%s\nwant\n%s", got, want)
 	}
@@ -246,7 +248,8 @@ func TestARootReadsTheHostAndKeepsItsName(t *testing.T) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if v.Name() != void.Name() || other.Name() == v.Name() || g.asked[content.RefOf([]byte("tool"))] > 0 {
-		t.Errorf("the names are %s, %s and %s, and the store was asked for %v", void.Name(), other.Name(), v.Name(), g.asked)
+		t.Errorf("the names are %s, %s and %s, and the store was asked for %v",
+			void.Name(), other.Name(), v.Name(), g.asked)
 	}
 }
 

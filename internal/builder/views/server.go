@@ -3,8 +3,8 @@
 // A round trip costs far more than a system call, so the kernel may cache entries, misses, listings, attributes and
 // bytes for ever. That is right because:
 //   - A file's inode stands for one path, content, mode and owner, so nothing about it ever changes.
-//   - A directory's inode belongs to one view. A view changes only while no run holds it, and the kernel is then told of
-//     each name that differs (change.go).
+//   - A directory's inode belongs to one view. A view changes only while no run holds it, and the kernel is then told
+//     of each name that differs (change.go).
 //   - A read gives checked bytes, or fails once every run that could have made it is void (read.go).
 //
 // The server has only the connection. The mount is in the sandbox's namespace, so this process has no path by which to

@@ -51,8 +51,8 @@ type View struct {
 	read map[string]bool
 }
 
-// Inputs shows a tree that belongs to the step's user. It waits for no file: they are fetched meanwhile, first those that
-// the command read before. Cancel ctx on killing the step, since a process cannot die while it waits for a read.
+// Inputs shows a tree that belongs to the step's user. It waits for no file: they are fetched meanwhile, first those
+// that the command read before. Cancel ctx on killing the step, since a process cannot die while it waits for a read.
 func (s *Server) Inputs(ctx context.Context, tree *trees.Tree, command content.Digest) (*View, error) {
 	s.mu.Lock()
 	t := s.nearest(tree)
@@ -76,8 +76,8 @@ func (s *Server) Inputs(ctx context.Context, tree *trees.Tree, command content.D
 	return v, nil
 }
 
-// Root is like Inputs, for a tree that belongs to the system's user. One name always shows the same tree, so it may stay
-// mounted between runs. Files come from host where it holds them, and host may be nil.
+// Root is like Inputs, for a tree that belongs to the system's user. One name always shows the same tree, so it may
+// stay mounted between runs. Files come from host where it holds them, and host may be nil.
 func (s *Server) Root(ctx context.Context, tree *trees.Tree, host Host) (*View, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -1,7 +1,7 @@
 package image
 
-// Python's bytecode holds the time of its source, and is compiled anew at every start if that differs. So it is read with
-// the time that steps see. That also makes the bytecode of equal machines equal.
+// Python's bytecode holds the time of its source, and is compiled anew at every start if that differs. So it is read
+// with the time that steps see. That also makes the bytecode of equal machines equal.
 
 import (
 	"encoding/binary"

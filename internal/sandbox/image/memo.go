@@ -18,7 +18,8 @@ import (
 	"github.com/quarrylabs/quarry/internal/content"
 )
 
-// A memo's file has memoFormat, the id of a boot, records of a stamp, a digest and its sums, and the SHA-256 of all those.
+// A memo's file has memoFormat, the id of a boot, records of a stamp, a digest and its sums, and the SHA-256 of all
+// those.
 const memoFormat = "quarry file hashes 4\n"
 
 // coarsestClock bounds the step of a file system's clock. A file that is younger
@@ -78,7 +79,8 @@ func loadMemo(options Options) *memo {
 	boot, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
 	if m.path == "" || err != nil {
 		m.path = ""
-		slog.Warn("no cache directory can be written, so each look at the system reads every file", "set", "XDG_CACHE_HOME")
+		slog.Warn("no cache directory can be written, so each look at the system reads every file",
+			"set", "XDG_CACHE_HOME")
 		return m
 	}
 	if stat, err := examine(unix.AT_FDCWD, filepath.Dir(m.path)+"/."); err == nil {
@@ -89,7 +91,8 @@ func loadMemo(options Options) *memo {
 	data, _ := os.ReadFile(m.path)
 	m.next = append(make([]byte, 0, len(data)), m.header...)
 	end := len(data) - len(content.Digest{})
-	if end < len(m.header) || !bytes.HasPrefix(data, m.header) || content.Sum(data[:end]) != content.Digest(data[end:]) {
+	if end < len(m.header) || !bytes.HasPrefix(data, m.header) ||
+		content.Sum(data[:end]) != content.Digest(data[end:]) {
 		return m
 	}
 	m.known = make(map[stamp][]byte, end/recordBytes)
@@ -101,7 +104,8 @@ func loadMemo(options Options) *memo {
 }
 
 func (m *memo) stampOf(stat *unix.Statx_t, source uint64) (s stamp) {
-	// Whatever replaces the memo's own volume replaces the memo too. So its files need no mount, which differs in each container.
+	// Whatever replaces the memo's own volume replaces the memo too. So its files need no mount, which differs in each
+	// container.
 	mount := uniqueMount(stat)
 	if deviceOf(stat) == m.device {
 		mount = 0

@@ -10,7 +10,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// inNamespace runs the test again as a user of a new namespace, with mounts of its own. It reports whether this is that run.
+// inNamespace runs the test again as a user of a new namespace, with mounts of its own. It reports whether this is that
+// run.
 func inNamespace(t *testing.T, user int) bool {
 	const mark = "QUARRY_TEST_IN_NAMESPACE"
 	if os.Getenv(mark) != "" {

@@ -223,9 +223,12 @@ func hashFile(path string, source uint64) (content.Ref, blobs.Sums, error) {
 	}
 	defer release(file)
 	// A write through a mapping moves the file's times only if the page was clean. A failure only delays its notice.
-	_ = withDescriptor(file, func(fd int) error { return unix.SyncFileRange(fd, 0, 0, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT) })
+	_ = withDescriptor(file, func(fd int) error {
+		return unix.SyncFileRange(fd, 0, 0, unix.SYNC_FILE_RANGE_WRITE_AND_WAIT)
+	})
 	hash, summer, buffer := sha256.New(), new(blobs.Summer), buffers.Get().(*[256 << 10]byte)
 	defer buffers.Put(buffer)
-	size, err := io.CopyBuffer(io.MultiWriter(hash, summer), io.NewSectionReader(mend(file, source), 0, math.MaxInt64), buffer[:])
+	whole := io.NewSectionReader(mend(file, source), 0, math.MaxInt64)
+	size, err := io.CopyBuffer(io.MultiWriter(hash, summer), whole, buffer[:])
 	return content.Ref{Digest: content.Digest(hash.Sum(nil)), Size: size}, summer.Sums(), err
 }

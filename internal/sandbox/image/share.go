@@ -144,7 +144,8 @@ func (s *snapshot) keepLooking(ctx context.Context, options Options) {
 		}
 		_ = withDescriptor(s.shared, func(fd int) error { return unix.Futimes(fd, nil) }) // otherwise several look
 		found, err := scan(ctx, options, nil)
-		if ctx.Err() == nil && (err != nil || !bytes.Equal(found.Directories[len(found.Directories)-1], s.Tree.Encode())) {
+		if ctx.Err() == nil &&
+			(err != nil || !bytes.Equal(found.Directories[len(found.Directories)-1], s.Tree.Encode())) {
 			s.wire.trip()
 		}
 	}

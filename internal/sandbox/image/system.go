@@ -50,7 +50,9 @@ func (s *System) read(r io.Reader) error {
 	for _, encoded := range s.index.Directories {
 		directory, err := content.DecodeDirectory(encoded)
 		if err == nil {
-			s.Tree, err = trees.Assemble(directory, func(ref content.Ref) (*trees.Tree, error) { return known[ref], nil })
+			s.Tree, err = trees.Assemble(directory, func(ref content.Ref) (*trees.Tree, error) {
+				return known[ref], nil
+			})
 		}
 		if err != nil {
 			return err

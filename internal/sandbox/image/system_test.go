@@ -99,7 +99,8 @@ func TestAFileThatWasMappedDuringAScanIsHashedAgain(t *testing.T) {
 	m := newMachine(t)
 	var disk unix.Statfs_t
 	must(t, unix.Statfs(m.root, &disk))
-	if !slices.Contains([]uint32{unix.EXT4_SUPER_MAGIC, unix.XFS_SUPER_MAGIC, unix.BTRFS_SUPER_MAGIC}, uint32(disk.Type)) {
+	if !slices.Contains([]uint32{unix.EXT4_SUPER_MAGIC, unix.XFS_SUPER_MAGIC, unix.BTRFS_SUPER_MAGIC},
+		uint32(disk.Type)) {
 		t.Skip("this file system may not note writes through a mapping")
 	}
 	mapping := m.mapFile("usr/bin/cc")
@@ -131,7 +132,8 @@ func TestAFileThatBecameSomethingElseIsNotRead(t *testing.T) {
 func TestOnlyWhatAllMayReadIsImported(t *testing.T) {
 	m := newMachine(t)
 	bare := m.scan()
-	hidden := []string{"/usr/bin/group", "/usr/bin/pipe", "/usr/bin/secret", "/usr/bin/sudo", "/usr/closed", "/usr/unlisted"}
+	hidden := []string{"/usr/bin/group", "/usr/bin/pipe", "/usr/bin/secret", "/usr/bin/sudo",
+		"/usr/closed", "/usr/unlisted"}
 	for name, mode := range map[string]os.FileMode{"secret": 0o600, "sudo": 0o711, "group": 0o604} {
 		m.write("usr/bin/"+name, name)
 		must(t, os.Chmod(m.root+"/usr/bin/"+name, mode))
@@ -155,14 +157,16 @@ func TestOnlyWhatAllMayReadIsImported(t *testing.T) {
 func TestWhatTheSystemLinksToInEtcIsImported(t *testing.T) {
 	m := newMachine(t)
 	for _, name := range []string{
-		"maven/m2.conf", "maven/logging/simple", "groff/man.local", "groff/unlinked", "real/file", "private/key", "secret",
+		"maven/m2.conf", "maven/logging/simple", "groff/man.local", "groff/unlinked", "real/file", "private/key",
+		"secret",
 		"localtime", "environment", "unlinked",
 	} {
 		m.write("etc/"+name, name)
 	}
 	must(t, errors.Join(os.Chmod(m.root+"/etc/private", 0o700), os.Chmod(m.root+"/etc/secret", 0o640)))
 	for link, target := range map[string]string{
-		"usr/a": "/etc/maven/m2.conf", "usr/b": "/etc/maven", "usr/lib/c": "../../etc/groff/man.local", "usr/d": "/etc/alias/file",
+		"usr/a": "/etc/maven/m2.conf", "usr/b": "/etc/maven", "usr/lib/c": "../../etc/groff/man.local",
+		"usr/d":     "/etc/alias/file",
 		"etc/alias": "real", "usr/e": "/etc/private/key", "usr/f": "/etc/secret", "usr/g": "/etc/localtime",
 		"usr/h": "/etc/environment", "usr/i": "/etc", "usr/j": "/etc/absent", "usr/k": "/etc/loop", "etc/loop": "loop",
 	} {
@@ -189,7 +193,8 @@ func TestBytecodeHasTheTimeThatStepsSee(t *testing.T) {
 			m.write(name, "x = 1")
 			must(t, os.Chtimes(m.root+"/"+name, time.Unix(at, 0), time.Unix(at, 0)))
 		}
-		compile := exec.Command("python3", "-m", "compileall", "-f", "--invalidation-mode", "timestamp", m.root+"/usr/lib")
+		compile := exec.Command("python3", "-m", "compileall", "-f", "--invalidation-mode", "timestamp",
+			m.root+"/usr/lib")
 		compile.Env = []string{"PYTHONDONTWRITEBYTECODE=1"}
 		must(t, compile.Run())
 		m.write("usr/lib/stale.py", "x = 2")
@@ -199,7 +204,8 @@ func TestBytecodeHasTheTimeThatStepsSee(t *testing.T) {
 	_, cache := s.Tree.Locate("usr/lib/__pycache__")
 	for i, want := range []uint32{blobs.FixedTime, 0} {
 		name := cache.Entries[i].Name
-		if code, err := read(s, "usr/lib/__pycache__/"+name); err != nil || binary.LittleEndian.Uint32([]byte(code[timeAt:])) != want {
+		code, err := read(s, "usr/lib/__pycache__/"+name)
+		if err != nil || binary.LittleEndian.Uint32([]byte(code[timeAt:])) != want {
 			t.Errorf("%s starts with %.16q, %v; want the time %d", name, code, err, want)
 		}
 	}

@@ -2,9 +2,9 @@
 //
 // The tree holds only what everybody may read, and no times or owners, so equal machines have equal trees.
 //
-// Invariant: System.ReadAt gives the bytes that the tree names, or fails. So a step that is served from a System is right
-// whatever happens to the host, and the rest of the package only keeps the System recent. There is a new import when a
-// tripwire on the directories hears a change, when a read fails, and when a look at all files' times finds one.
+// Invariant: System.ReadAt gives the bytes that the tree names, or fails. So a step that is served from a System is
+// right whatever happens to the host, and the rest of the package only keeps the System recent. There is a new import
+// when a tripwire on the directories hears a change, when a read fails, and when a look at all files' times finds one.
 package image
 
 import (
