@@ -23,3 +23,5 @@ Linux 6.1 counts a refused fork where it was asked for, whichever cgroup refused
 
 **The shipped unit** ran in the same guest, under systemd 252, with a real cluster and client. It took over a state directory that belonged to the old user. A step that outgrew its memory ran again on disk, one past it failed by name, and one whose child was killed ran again.
 An input and its link stayed one file while the kernel's caches were dropped. After a SIGKILL, and after a restart, the builder came back and no mount or old cgroup was left. A freeze by systemd was not tried, since the guest had no D-Bus.
+
+The sandbox's own tests passed in that guest too, guarded and not. Left out were those that need a compiler or a debugger, the one of 320 steps, and two of a race between threads.
