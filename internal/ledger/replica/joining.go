@@ -97,7 +97,7 @@ func (j *joining) receiveAdmission(p *group.Peer) {
 func (j *joining) noteSaved() error {
 	if last := j.store.Log.Last(); j.store.Doubted() && j.node.Leader() != 0 && last.Term == j.node.Term() && j.gate.Reached(last) {
 		j.group.OweStandings()
-		if err := j.store.Origin.Trust(); err != nil {
+		if err := j.store.Trust(j.group.Members.Revision); err != nil {
 			return err
 		}
 	}

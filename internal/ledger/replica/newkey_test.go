@@ -44,3 +44,20 @@ func TestAStrayDiskSpreadsNoListThoughThatHasTheFoundingMembers(t *testing.T) {
 		t.Error("the other cluster's list or ledger was taken")
 	}
 }
+
+// The schedulers get the new files first, and the operator thinks better of it.
+func TestTheOldKeyIsTakenBackIfTheNewOneFoundedNothing(t *testing.T) {
+	g, leader, _, _ := trio(t, longLog)
+	leader.record(3)
+	g.goAndReturn()
+	g.each((*node).crash)
+	g.each(func(n *node) {
+		old := n.machine.Authority
+		n.machine.Authority = "new"
+		n.start()
+		n.crash()
+		n.machine.Authority = old
+	})
+	g.each((*node).start)
+	g.converge()
+}

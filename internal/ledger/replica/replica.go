@@ -167,18 +167,11 @@ func (r *Replica) load() error {
 	}
 	r.env.Suspect()
 	members := r.group.Members
-	if list := wire.ToMembers(stored); list.Revision > members.Revision {
-		// Under a new key, a list that has come back to the founding members is not passed on: this disk may be a stray.
-		// If its ledger comes to lead, it brings that list into force again, like any other change.
-		dropped := false
-		if list.ReturnsTo(members) {
-			if dropped, err = r.store.DropForeignMembers(); err != nil {
-				return err
-			}
-		}
-		if !dropped {
-			members = list
-		}
+	// Under a new key, a list that has come back to the founding members is not passed on: this disk may be a stray.
+	// If its ledger comes to lead, it brings that list into force again, like any other change.
+	list := wire.ToMembers(stored)
+	if list.Revision > members.Revision && (!r.store.Foreign() || !list.ReturnsTo(members)) {
+		members = list
 	}
 	if err := r.enforce(members); err != nil {
 		return err

@@ -10,14 +10,26 @@ import (
 // Doubted reports whether the disk shows a sign of having forgotten.
 func (s *Store) Doubted() bool { return s.Origin.Doubt() != provenance.None }
 
-// DropForeignMembers deletes the stored list if another cluster wrote it, and reports whether it did.
-func (s *Store) DropForeignMembers() (bool, error) {
-	if s.Origin.Doubt() != provenance.Foreign {
-		return false, nil
+// Foreign reports whether the disk was written under another cluster's key.
+func (s *Store) Foreign() bool { return s.Origin.Doubt() == provenance.Foreign }
+
+// Trust ends any doubt. revision is that of the list of members in force.
+func (s *Store) Trust(revision uint64) error {
+	if err := s.dropForeignMembers(revision); err != nil {
+		return err
+	}
+	return s.Origin.Trust()
+}
+
+// dropForeignMembers deletes a list that was passed over at the start, as the disk ceases to be the other cluster's.
+// Until then the list stays, so that the node can go back to its old key.
+func (s *Store) dropForeignMembers(revision uint64) error {
+	if !s.Foreign() || revision > 0 {
+		return nil
 	}
 	batch := s.Disk.NewBatch()
 	batch.Delete(membersKey)
-	return true, s.Disk.Commit(batch, true)
+	return s.Disk.Commit(batch, true)
 }
 
 // CheckOrigin looks for such signs after Load. revision is that of the list of members in force.
@@ -28,10 +40,13 @@ func (s *Store) CheckOrigin(revision uint64) error {
 	} else if last.Index == 0 {
 		found = provenance.Empty
 	}
-	if found != provenance.None && s.Origin.Doubt() == provenance.Foreign {
+	if found != provenance.None && s.Foreign() {
+		if err := s.dropForeignMembers(revision); err != nil {
+			return err
+		}
 		s.Origin.Disown()
 	}
-	if s.Origin.Doubt() == provenance.Foreign && revision > 0 {
+	if s.Foreign() && revision > 0 {
 		// That cluster's list of members would spread through this one.
 		return fmt.Errorf("%s is of another cluster, and members have changed: use an empty directory, or restore a backup into one", s.Dir)
 	}
