@@ -20,7 +20,7 @@ The objects' keys are the same in both forms, so a cluster that ran with the wro
 One object with a random name is written, listed, read by a range, measured, deleted and asked for again, by the store's own calls. That is 8 requests a start. A kill in between leaves 26 bytes.
 
 `GetBucketVersioning` needs a right that the manual never asked for. So where it is refused, the version id in the answer to the write decides. That id alone would not do, since a server may give one to every object.
-The same answer names a lifecycle rule that will expire the object. A rule that covers only `periods/` is not seen.
+The same answer names a lifecycle rule that will expire the object. The object first lay in `probes/`, and on MinIO a rule for `periods/` alone then passed. It now lies in `periods/probes/`, where a policy for the blobs covers it too.
 
 ## What the library does, by its source (7.4.1)
 
@@ -46,5 +46,9 @@ A first proof looked for the object in a listing with a delimiter. The store nev
 ## What is left
 
 An answer that breaks off four times at the same byte still counts as a damaged object, since some servers tell of a failed checksum in no other way. The blob is then made or sent again.
+
+A bucket with suspended versioning keeps a delete marker for each object, and MinIO goes on listing a folder that holds only those. Each miss then asks every collected period. The manual asks for a rule that removes the markers.
+
+A node that restarts while its bucket is past a quota cannot write the object, and so neither starts nor collects until the quota is raised. That was read, not run.
 
 Tried on MinIO: a plain, a versioned, a suspended, an expiring and an absent bucket, and one named by the host, also after the last release had used it. The suite runs SeaweedFS. Amazon's hosts are tested only through a fake transport.

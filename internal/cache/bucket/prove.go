@@ -14,8 +14,9 @@ import (
 	"github.com/quarrylabs/quarry/internal/content"
 )
 
-// probesFolder holds a folder for each node that is starting.
-const probesFolder = "probes"
+// probesFolder holds a folder for each node that is starting. It lies among the generations, so that the same
+// rights and lifecycle rules apply to it.
+const probesFolder = generationsFolder + "/probes"
 
 // prove takes one object through all that the store relies on, by the calls that the store makes.
 func (s *Store) prove(ctx context.Context) error {

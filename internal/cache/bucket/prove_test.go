@@ -19,6 +19,9 @@ func TestABucketThatFallsShortIsRefusedAtTheStart(t *testing.T) {
 	noRanges := func(_ http.ResponseWriter, r *http.Request) bool { r.Header.Del("Range"); return false }
 	const enabled = "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>"
 	const expiry = `expiry-date="Fri, 23 Dec 2112 00:00:00 GMT", rule-id="tidy"`
+	blobsExpire := func(w http.ResponseWriter, r *http.Request) bool {
+		return strings.HasPrefix(r.URL.Path, "/bkt/p/periods/") && header("X-Amz-Expiration", expiry)(w, r)
+	}
 	for name, c := range map[string]struct {
 		bucket *fake
 		cause  string
@@ -37,6 +40,7 @@ func TestABucketThatFallsShortIsRefusedAtTheStart(t *testing.T) {
 		"says versioned":    {&fake{fault: answering("versioning", 200, enabled)}, "is versioned"},
 		"gives versions":    {&fake{fault: header("X-Amz-Version-Id", "3")}, "is versioned"},
 		"expires objects":   {&fake{fault: header("X-Amz-Expiration", expiry)}, `rule "tidy"`},
+		"expires periods":   {&fake{fault: blobsExpire}, `rule "tidy"`},
 	} {
 		server := httptest.NewServer(c.bucket)
 		err := Check(t.Context(), cluster.Bucket{URL: server.URL + "/bkt/p"})
