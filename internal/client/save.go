@@ -50,22 +50,27 @@ func save(ctx context.Context, store content.Store, outputs []content.Entry, dir
 // overEarlierOutputs returns an error if an output would replace anything else. It leaves out those that are
 // there already, so that a source which equals its output does not pass for one from then on.
 func overEarlierOutputs(ctx context.Context, outputs []content.Entry, dir string) (chosen []content.Entry, _ error) {
-	written := sync.OnceValue(readWritten)
+	record := sync.OnceValues(readWritten)
 	for _, output := range outputs {
 		path := filepath.Join(dir, output.Name)
 		if _, err := os.Lstat(path); !errors.Is(err, fs.ErrNotExist) {
 			node, err := nodeAt(ctx, path)
+			written, unread := record()
 			switch line := writtenLine(path, node); {
 			case ctx.Err() != nil:
 				return nil, ctx.Err()
 			case err != nil:
 				return nil, inputErrorf("-o cannot tell whether %s is an earlier output: %w", path, err)
-			case written()[line]:
+			case written[line]:
 			case line == writtenLine(path, output.Node):
 				continue
 			default:
-				return nil, inputErrorf("-o would replace %s, which may be or hold sources of this build: it is not what "+
-					"an earlier -o of yours left there; remove it, or write the outputs elsewhere", path)
+				why := "it is not what an earlier -o of yours left there"
+				if unread != nil {
+					why = "there is no record of earlier outputs (" + unread.Error() + ")"
+				}
+				return nil, inputErrorf("-o would replace %s, which may be or hold sources of this build: %s; "+
+					"remove it, or write the outputs elsewhere", path, why)
 			}
 		}
 		chosen = append(chosen, output)

@@ -33,15 +33,17 @@ func writtenLine(path string, node content.Node) string {
 	return content.Sum(fmt.Appendf(nil, "%d %t %s %s", node.Kind, node.Executable, node.Digest.Hex(), path)).Hex()[:32]
 }
 
-func readWritten() map[string]bool {
-	lines := map[string]bool{}
-	if name, err := writtenFile(); err == nil {
-		text, _ := os.ReadFile(name)
-		for line := range bytes.FieldsSeq(text) {
-			lines[string(line)] = true
-		}
+func readWritten() (map[string]bool, error) {
+	name, err := writtenFile()
+	if err != nil {
+		return nil, err
 	}
-	return lines
+	text, err := os.ReadFile(name)
+	lines := map[string]bool{}
+	for line := range bytes.FieldsSeq(text) {
+		lines[string(line)] = true
+	}
+	return lines, err
 }
 
 func noteWritten(lines []string) error {

@@ -77,8 +77,12 @@ func TestNoOutputReplacesADirectoryOfSources(t *testing.T) {
 	w.Shell("ln -s . here; ln -s app link; ln -s app/main.c file")
 	for _, source := range []string{"./app", "./app/main.c", "./link/main.c", "./link", "./file", "./"} {
 		file := w.WriteRecipe("build.json", recipe{Steps: steps{"s": shell("touch out", inputs{"in": source})}, Outputs: names{"app": "s^out"}})
+		refusal := "holds sources of this build" // which comes before anything is built
+		if source == "./" {
+			refusal = "may be or hold sources of this build"
+		}
 		for _, dir := range []string{".", "here"} {
-			w.Quarry("build", file, "-o", dir).Expect(t, 2, "sources of this build")
+			w.Quarry("build", file, "-o", dir).Expect(t, 2, refusal)
 		}
 	}
 	w.Quarry("build", w.WriteRecipe("app/build.json", recipe{Outputs: names{"app": "../build.json"}}), "-o", ".").Expect(t, 2, "holds sources")
@@ -207,7 +211,8 @@ func TestWaitWritesWithoutARecordOfEarlierOutputs(t *testing.T) {
 	for range 2 {
 		w.Wait(id, "-o", "out")
 	}
-	w.Quarry("wait", id, "-o", ".").Expect(t, 2, "sources of this build")
+	w.Quarry("wait", id, "-o", ".").Expect(t, 2, "sources of this build", "written-1: is a directory")
+	equal(t, "the source", w.Read("app/main.c"), "precious")
 }
 
 func TestWaitReplacesNoSourceOfAnyBuild(t *testing.T) {
