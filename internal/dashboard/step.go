@@ -82,6 +82,9 @@ func (d *Dashboard) step(r *http.Request, _ *health) (stepView, error) {
 	default:
 		view.State, view.Detail, view.Builder = "succeeded", "It exited with code 0.", view.Entry.Builder
 	}
+	if view.Failure == nil && view.Entry != nil && view.Entry.FailedRuns > 0 {
+		view.Detail += fmt.Sprintf(" It is flaky: it first passed at attempt %d.", view.Entry.FailedRuns+1)
+	}
 	return view, nil
 }
 

@@ -195,3 +195,22 @@ func TestTheFirstErrorAppearsOnceASilentCacheAnswers(t *testing.T) {
 	cache.Signal(t, syscall.SIGCONT)
 	b.await("#failure > pre", "a.c:1:5: error: the first one")
 }
+
+func TestAStepThatPassedAtALaterAttemptIsShownAsFlaky(t *testing.T) {
+	t.Parallel()
+	b := startBrowser(t)
+	w := harness.Shared(t).Workspace(t)
+	root, gate := serve(t, w), harness.NewGate(t)
+	step := harness.Shell(strings.Replace(gate.Command(), "true", "echo $? >out", 1)+"; grep -q 137 out", nil)
+	step.Attempts = 2
+	id := w.Detach(w.WriteRecipe("build.json", harness.Recipe{
+		Steps: harness.Steps{"test": step}, Outputs: harness.Names{"out": "test^out"},
+	}))
+	first := gate.AwaitArrival()
+	harness.Check(t, harness.ReleaseOtherwise(first))
+	harness.AwaitDeath(t, first)
+	gate.Open()
+	w.Wait(id)
+	b.open(stepPage(root, id, "test"))
+	b.await("main", "succeeded", "flaky: it first passed at attempt 2")
+}
