@@ -67,20 +67,21 @@ func TestAStepThatIsRerunAfterCollectionHasALog(t *testing.T) {
 func TestStepsAndLogsGiveARerunsLogOrSayThatThereIsNone(t *testing.T) {
 	t.Parallel()
 	cluster := harness.Up(t, "--schedulers=1", "--caches=1", "--builders=1")
-	w, first, gate := cluster.Workspace(t), harness.NewGate(t), harness.NewGate(t)
+	w, steady, first, gate := cluster.Workspace(t), harness.NewGate(t), harness.NewGate(t), harness.NewGate(t)
 	keepFor := func(retention string) {
 		cluster.Process().Terminate().Expect(t, 0)
 		cluster.Resume(t, "--retention", retention)
 	}
 	file := w.WriteRecipe("build.json", recipe{
 		Steps: steps{
-			"steady":  shell("echo steady; echo 1 >out", nil),
+			"steady":  shell("echo steady; "+steady.Then("echo 1 >out"), nil),
 			"silent":  shell(fallible(first)+"; sed -n /137/p out; echo 2 >out", inputs{"in": "steady^out"}),
 			"varying": shell("date +%s%N; "+gate.Then("echo rest; echo same >out"), inputs{"in": "silent^out"}),
 		},
 		Outputs: names{"out": "varying^out"},
 	})
 	id := w.Detach(file)
+	steady.Open()
 	first.Open()
 	gate.Open()
 	w.Wait(id)
@@ -89,12 +90,17 @@ func TestStepsAndLogsGiveARerunsLogOrSayThatThereIsNone(t *testing.T) {
 	keepFor("1h")
 
 	id = w.Detach(file)
+	steady.AwaitArrival()
+	repeated := w.Start("logs", id, "steady", "-f")
+	harness.Await(t, "the line that is printed again", func() bool { return repeated.Stdout() != "" })
+	steady.Open()
 	mislead(t, first) // so that step prints nothing this time
 	gate.AwaitArrival()
 	follower := w.Start("logs", id, "varying", "-f")
 	harness.Await(t, "the rerun's first line", func() bool { return strings.HasSuffix(follower.Stdout(), "\n") })
 	gate.Open()
 	w.Wait(id)
+	repeated.Wait().Expect(t, 0, "This is the log of the first run")
 	followed := follower.Wait().Expect(t, 0).Stdout
 	equal(t, "the rerun's log", w.Quarry("logs", id, "varying").Expect(t, 0, "the last rerun").Stdout, followed)
 	equal(t, "its lines", strings.Count(followed, "\n"), 2)
