@@ -42,6 +42,7 @@ I built about a hundred small projects both ways on a running cluster. Each of t
 | Two unordered edges change a directory's mode | Only files had writers. | Fails by name. |
 | `ar` adds to an archive that an earlier edge gave a second name | A plain edge gets only bytes. | Fails by name. |
 | An up-to-date `generator` edge follows a `restat` edge | Ninja decides only while it runs. | Fails by name. |
+| `chmod` of `/tmp` itself | Only its entries were surveyed. | Fails by name. |
 | Two writers in a group | They ran in the order of the targets, and ninja takes that of the manifest. | Right. |
 
-`--together` also refused the name of a CMake library, since no target needs that alias. [Four small gaps](bugs/translation-small-gaps.md) are open. I measured no time.
+`--together` also refused the name of a CMake library, since no target needs that alias. [Three small gaps](bugs/translation-small-gaps.md) are open. I measured no time.

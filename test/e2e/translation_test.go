@@ -298,6 +298,8 @@ func TestTranslationMissesNoSmallChange(t *testing.T) {
 		"same size and time in tmp": {
 			files: names{"p/a": "1", "p/b": "2"}, edges: chain("cp -p ../a /tmp/f", "cp -p ../b /tmp/f", "cp /tmp/f ."),
 		},
+		// Where a step does not own /tmp, chmod itself fails.
+		"mode of tmp":         {edges: chain("chmod 711 /tmp", "stat -c %a /tmp >mode"), failure: "/tmp"},
 		"unset variable":      {configure: "unset TMPDIR", edges: chain("echo $${TMPDIR-none} >seen")},
 		"two counters in tmp": {edges: siblings("echo 0 >/tmp/n", count, count), failure: "both change /tmp/n"},
 		"two files in tmp":    {edges: siblings("mkdir ~/d; echo 0 >~/d/f", "echo 1 >~/d/a", "echo 1 >~/d/b")},
@@ -325,7 +327,6 @@ func TestTranslationGaps(t *testing.T) {
 			files: names{"p/a.h": "1,\n", "p/a.c": "int a[] = {\n#import \"a.h\"\n#import <b.h>\n};\n"},
 			edges: chain("cp ../a.h b.h") + "build a.o: sh ../a.c || sx\n  c = cc -I. -c ../a.c -o a.o",
 		},
-		"mode of tmp":    {edges: chain("chmod 711 /tmp", "stat -c %a /tmp >mode")},
 		"time of access": {edges: chain("touch -a -d @1200000000 a", "stat -c %X a >time")},
 		"high limit on processes": {
 			configure: "ulimit -S -u 4096 || ulimit -S -p 4096", edges: chain("grep proc /proc/self/limits >limit"),

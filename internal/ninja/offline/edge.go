@@ -189,6 +189,9 @@ func (r Run) executeAndNote(command []string) error {
 	if err := plan.Edges[index].Group.around(func() error { return r.execute(command) }); err != nil {
 		return err
 	}
+	if lookAt(temp).Mode() != plan.TempMode {
+		return errors.New("this edge or the generator has changed the mode of /tmp, which no step can hand on")
+	}
 	if inTemp, err = listTemp(func(cache Path) bool { _, given := before[cache]; return given }); err != nil {
 		return err
 	}

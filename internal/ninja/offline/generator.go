@@ -86,6 +86,7 @@ func (p *Plan) NoteGenerator(parts string) error {
 	if err != nil {
 		return err
 	}
+	p.TempMode = lookAt(temp).Mode()
 	staged := survey{}
 	for path, seen := range found {
 		if step.Within(string(path), step.DefaultDir) && isAsStaged(seen.info) && !hasOtherNames(seen.info) {

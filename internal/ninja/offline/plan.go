@@ -8,6 +8,7 @@ package offline
 import (
 	"encoding/json"
 	"fmt"
+	"io/fs"
 	"os"
 	"strconv"
 	"strings"
@@ -44,6 +45,8 @@ type Plan struct {
 	Generator []Change
 	// System describes the generator's.
 	System string
+	// TempMode is that of /tmp itself, as the generator left it.
+	TempMode fs.FileMode
 	// Own are the files of the translation itself, which ninja's edges would not find.
 	Own   []Path
 	Edges []Edge // each after its Needs
