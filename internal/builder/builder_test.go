@@ -3,10 +3,12 @@ package builder
 import (
 	"context"
 	"errors"
+	"io/fs"
 	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -30,7 +32,22 @@ func TestMain(m *testing.M) {
 	os.Exit(m.Run())
 }
 
-var testImage = content.Sum([]byte("image"))
+var machineWatcher = sync.OnceValues(func() (*image.Watcher, error) {
+	return image.Watch(context.Background(), image.Options{})
+})
+
+// A lateWatcher does not tell that the system is changing until it is asked.
+type lateWatcher struct {
+	*image.Watcher
+	outdated *atomic.Bool
+}
+
+func (w lateWatcher) Current() *image.System {
+	if w.outdated.Load() {
+		return nil
+	}
+	return w.Watcher.Current()
+}
 
 type leaderStream struct {
 	pieces wire.Dispatch_WorkServer
@@ -54,7 +71,7 @@ type farm struct {
 	builder    *builder
 	streams    chan leaderStream
 	stream     leaderStream
-	hello      *wire.BuilderMessage // the builder's first
+	image      content.Digest
 	uploads    atomic.Int32
 	returnable bool        // of its leases
 	cut        atomic.Bool // from the cache
@@ -97,12 +114,24 @@ func startFarm(t *testing.T, dir string) *farm {
 	listener, server := bufconn.Listen(1<<20), grpc.NewServer()
 	wire.RegisterDispatchServer(server, f)
 	go func() { _ = server.Serve(listener) }()
-	conn, err := grpc.NewClient("passthrough:leader", grpc.WithTransportCredentials(insecure.NewCredentials()),
-		grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) { return listener.DialContext(ctx) }))
+	conn, err := grpc.NewClient(
+		"passthrough:leader",
+		grpc.WithTransportCredentials(insecure.NewCredentials()),
+		grpc.WithContextDialer(
+			func(ctx context.Context, _ string) (net.Conn, error) { return listener.DialContext(ctx) },
+		),
+	)
 	f.check(err)
-	b := newBuilder(&cluster.NodeConfig{Dir: dir, Platform: "default", Slots: 2, CacheBytes: 1 << 30}, f,
-		func() (content.Digest, func() bool) { return testImage, func() bool { return !f.outdated.Load() } })
-	b.table.SetImage(testImage[:])
+	watcher, err := machineWatcher()
+	f.check(err)
+	config := &cluster.NodeConfig{
+		Dir:        dir,
+		Platform:   "default",
+		Slots:      2,
+		CacheBytes: 1 << 30,
+		Unguarded:  sandbox.CanGuard() != nil,
+	}
+	b := newBuilder(config, f, lateWatcher{watcher, &f.outdated})
 	f.builder = b
 	ended := make(chan error)
 	go func() {
@@ -112,7 +141,7 @@ func startFarm(t *testing.T, dir string) *farm {
 		f.check(errors.Join(<-ended, conn.Close()))
 		server.Stop()
 	})
-	f.hello = f.accept()
+	f.image = wire.ToDigest(f.accept().GetState().GetImage())
 	return f
 }
 
@@ -163,9 +192,16 @@ func (f *farm) lease(serial uint64, script string, inputs ...content.Mount) *wir
 	}).Encode()
 	root, _, err := content.Merge(inputs, nil)
 	f.check(err)
-	id, name := step.Identify(command, root.Digest, testImage), &wire.LeaseName{Term: 1, Serial: serial}
+	id, name := step.Identify(command, root.Digest, f.image), &wire.LeaseName{Term: 1, Serial: serial}
 	f.check(f.stream.Send(&wire.LeaderMessage{Leases: []*wire.Lease{
-		{Name: name, Id: id[:], Command: []byte(command), Image: testImage[:], Inputs: wire.FromMounts(inputs), Returnable: f.returnable},
+		{
+			Name:       name,
+			Id:         id[:],
+			Command:    []byte(command),
+			Image:      f.image[:],
+			Inputs:     wire.FromMounts(inputs),
+			Returnable: f.returnable,
+		},
 	}}))
 	return name
 }
@@ -191,7 +227,8 @@ func (f *farm) requireWorking() {
 	}
 }
 
-// requireRecovery follows a fault of the builder's own. It may report that before it calls itself sick, and then hands back one more step.
+// requireRecovery follows a fault of the builder's own. It may report that before it calls itself sick, and then hands
+// back one more step.
 func (f *farm) requireRecovery() {
 	f.t.Helper()
 	f.awaitHealth(true)
@@ -208,7 +245,9 @@ func TestWorkOutlivesAStream(t *testing.T) {
 	f.lease(2, ": >out")
 	f.report()
 	close(f.stream.hangUp)
-	if first := f.accept(); len(first.GetRunning()) != 2 || len(first.GetReports()) > 0 || len(first.GetPadding()) < wire.PacketBytes || f.report().GetSuccess() == nil {
+	if first := f.accept(); len(first.GetRunning()) != 2 || len(first.GetReports()) > 0 ||
+		len(first.GetPadding()) < wire.PacketBytes ||
+		f.report().GetSuccess() == nil {
 		t.Fatalf("restated %v", first)
 	}
 	f.await(func(m *wire.BuilderMessage) bool { return m.GetState().GetExecutions() == 2 })
@@ -229,7 +268,10 @@ func TestStaleReceiptsAreReplacedWithoutARerun(t *testing.T) {
 	f.Delete(output.Digest)
 	f.acknowledge(name, true)
 	again := f.report().GetSuccess()
-	if _, stored := f.Get(output.Digest); !stored || wire.ToOutputs(again.GetOutputs())[0] != output || again.GetReceipts()[0].GetIncarnation() != 2 {
+	if _, stored := f.Get(
+		output.Digest,
+	); !stored || wire.ToOutputs(again.GetOutputs())[0] != output ||
+		again.GetReceipts()[0].GetIncarnation() != 2 {
 		t.Fatalf("stored: %v, reported %v", stored, again)
 	}
 }
@@ -274,7 +316,11 @@ func TestAPrefetchedInputNeedsNoCacheLater(t *testing.T) {
 	input := content.Mount{Path: "in", Node: content.File(f.Put([]byte("source")), false)}
 	absent := content.Mount{Path: "in", Node: content.File(content.RefOf([]byte("absent")), false)}
 	f.check(f.stream.Send(&wire.LeaderMessage{Prefetches: []*wire.Prefetch{
-		{Serial: 1, Inputs: wire.FromMounts([]content.Mount{input})}, {Serial: 2, Inputs: wire.FromMounts([]content.Mount{absent})},
+		{
+			Serial: 1,
+			Inputs: wire.FromMounts([]content.Mount{input}),
+		},
+		{Serial: 2, Inputs: wire.FromMounts([]content.Mount{absent})},
 	}}))
 	ended := 0
 	f.await(func(m *wire.BuilderMessage) bool { ended += len(m.GetPrefetched()); return ended == 2 })
@@ -284,77 +330,13 @@ func TestAPrefetchedInputNeedsNoCacheLater(t *testing.T) {
 	}
 }
 
-func TestADoubtOfTheImageIsReportedAsRot(t *testing.T) {
-	f := startFarm(t, t.TempDir())
-	f.builder.noteDoubt(&image.Doubt{Since: time.Now().Add(-time.Hour)})
-	f.await(func(m *wire.BuilderMessage) bool { return m.GetRot().GetAge() >= time.Hour.Microseconds() })
-}
-
-func TestARestartedBuilderTellsOfTheRotThatItFound(t *testing.T) {
-	dir, key := t.TempDir(), ""
-	t.Run("before", func(t *testing.T) {
-		f := startFarm(t, dir)
-		f.builder.noteDoubt(&image.Doubt{Since: time.Now().Add(-time.Hour)})
-		f.await(func(*wire.BuilderMessage) bool {
-			_, err := os.Stat(dir + rotFile)
-			return err == nil
-		})
-		key = f.await(func(m *wire.BuilderMessage) bool { return m.GetRot() != nil }).GetRot().GetKey()
-	})
-	rot := startFarm(t, dir).await(func(*wire.BuilderMessage) bool { return true }).GetRot()
-	if rot.GetKey() != key || rot.GetAge() < (59*time.Minute).Microseconds() {
-		t.Errorf("after the key %q, it tells of %v", key, rot)
-	}
-}
-
-func TestLaterRotHidesNoEarlierOne(t *testing.T) {
-	for _, later := range []int{1, maxRots} {
-		dir := t.TempDir()
-		tellsOfTheFirst := func(m *wire.BuilderMessage) bool { return m.GetRot().GetAge() >= (59 * time.Minute).Microseconds() }
-		t.Run("before", func(t *testing.T) {
-			f := startFarm(t, dir)
-			f.builder.noteDoubt(&image.Doubt{Since: time.Now().Add(-time.Hour)})
-			for range later {
-				f.builder.noteDoubt(&image.Doubt{Since: time.Now()})
-			}
-			close(f.stream.hangUp)
-			if !tellsOfTheFirst(f.accept()) {
-				t.Error("a new stream does not tell of the first")
-			}
-			f.await(func(m *wire.BuilderMessage) bool { return later == maxRots || !tellsOfTheFirst(m) })
-		})
-		if !tellsOfTheFirst(startFarm(t, dir).hello) {
-			t.Error("a restarted builder does not tell of the first")
-		}
-	}
-}
-
-func TestNoSuccessFromBeforeRotFollowsTheNewsOfIt(t *testing.T) {
-	f := startFarm(t, t.TempDir())
-	name := f.lease(1, ": >out")
-	f.report()
-	f.builder.noteDoubt(&image.Doubt{Since: time.Now().Add(-time.Hour)})
-	close(f.stream.hangUp)
-	if hello := f.accept(); hello.GetRot() != nil {
-		t.Fatal("the rot came before the success")
-	}
-	if next := f.await(func(m *wire.BuilderMessage) bool { return m.GetRot() != nil }); len(next.GetReports()) != 1 {
-		t.Fatalf("the rot came with %v", next.GetReports())
-	}
-	f.acknowledge(name, true)
-	f.requireFault(wire.Fault_CAUSE_ABORTED)
-	f.acknowledge(name, false)
-	f.requireWorking()
-}
-
 func TestTheLeaderHearsOfAChangedImageWithTheStepThatMetIt(t *testing.T) {
 	f := startFarm(t, t.TempDir())
-	b := f.builder
-	b.update(func() { b.refreshImage = func() { b.update(func() { b.table.SetImage(nil) }) } })
 	f.outdated.Store(true) // and no watcher has told the builder yet
 	f.lease(1, ": >out")
 	message := f.await(func(m *wire.BuilderMessage) bool { return len(m.GetReports()) > 0 })
-	if message.GetReports()[0].GetFault().GetCause() != wire.Fault_CAUSE_IMAGE_CHANGED || len(message.GetState().GetImage()) > 0 {
+	if message.GetReports()[0].GetFault().GetCause() != wire.Fault_CAUSE_IMAGE_CHANGED ||
+		len(message.GetState().GetImage()) > 0 {
 		t.Errorf("it reported %v with the image %x", message.GetReports(), message.GetState().GetImage())
 	}
 }
@@ -363,7 +345,9 @@ func TestMissingInputsAreNamed(t *testing.T) {
 	f := startFarm(t, t.TempDir())
 	lost := content.RefOf([]byte("lost"))
 	f.lease(1, ": >out", content.Mount{Path: "in", Node: content.File(lost, false)})
-	if missing := f.requireFault(wire.Fault_CAUSE_INPUTS_MISSING).GetMissing(); len(missing) != 1 || wire.ToRef(missing[0]) != lost {
+	if missing := f.requireFault(wire.Fault_CAUSE_INPUTS_MISSING).
+		GetMissing(); len(missing) != 1 ||
+		wire.ToRef(missing[0]) != lost {
 		t.Errorf("missing: %v", missing)
 	}
 }
@@ -401,8 +385,6 @@ func TestAFullDiskIsNotBlamedOnTheStep(t *testing.T) {
 	}
 	f, filler := startFarm(t, dir), filepath.Join(dir, "filler")
 	f.check(os.WriteFile(filler, make([]byte, 15<<20), 0o600))
-	f.lease(1, "head -c 4000000 /dev/zero >out")
-	f.requireFault(wire.Fault_CAUSE_BUILDER)
 	f.lease(2, ": >out", content.Mount{Path: "in", Node: content.File(f.Put(make([]byte, 3<<20)), false)})
 	f.requireFault(wire.Fault_CAUSE_BUILDER)
 	f.check(os.Remove(filler))
@@ -412,4 +394,27 @@ func TestAFullDiskIsNotBlamedOnTheStep(t *testing.T) {
 			return
 		}
 	}
+}
+
+func TestEmptyingABuildersDirectoryCutsNoOutputShort(t *testing.T) {
+	dir := t.TempDir()
+	f := startFarm(t, dir)
+	f.lease(1, "echo first >out; sleep 1; echo last >>out")
+	f.await(func(m *wire.BuilderMessage) bool { return m.GetState().GetExecutions() == 1 })
+	for range 20 {
+		_ = filepath.WalkDir(dir, func(path string, entry fs.DirEntry, err error) error {
+			if err == nil && !entry.IsDir() {
+				_ = os.Remove(path) // the builder's own test of its disk may be quicker
+			}
+			return nil
+		})
+		time.Sleep(10 * time.Millisecond)
+	}
+	report := f.report()
+	if success := report.GetSuccess(); success != nil &&
+		wire.ToOutputs(success.GetOutputs())[0].Ref != content.RefOf([]byte("first\nlast\n")) ||
+		report.GetFailure() != nil {
+		t.Errorf("got %v", report)
+	}
+	f.requireRecovery()
 }

@@ -68,7 +68,6 @@ func (b *builder) converse(ctx context.Context, conn *grpc.ClientConn) error {
 	if err == nil {
 		b.update(func() {
 			b.table.Connect()
-			b.rotsTold = 0
 		})
 		spoken := make(chan struct{})
 		go func() {
@@ -140,7 +139,6 @@ func (b *builder) speak(ctx context.Context, stream wire.Dispatch_WorkClient, me
 			if due || b.table.HasNews() || len(b.excerpts) > 0 {
 				message = b.table.Next()
 				message.State.Traffic, message.Padding, padding = slices.Max(traffic.rates[:]), make([]byte, padding), 0
-				message.Rot = b.rotMessage()
 				message.Logs, b.excerpts = b.excerpts, nil
 			}
 		})

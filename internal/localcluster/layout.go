@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -16,6 +17,7 @@ import (
 	"github.com/quarrylabs/quarry/internal/membership/cluster"
 	"github.com/quarrylabs/quarry/internal/membership/trust"
 	"github.com/quarrylabs/quarry/internal/rpc"
+	"github.com/quarrylabs/quarry/internal/sandbox"
 )
 
 // A layout is a cluster's absolute directory.
@@ -160,6 +162,8 @@ func (c *Cluster) reserve(members []cluster.Member) error {
 	return nil
 }
 
+var canGuard = sync.OnceValue(func() bool { return sandbox.CanGuard() == nil })
+
 func (c *Cluster) writeNodeConfigs(definition *cluster.Definition, shape *shape, monitored bool) ([]*cluster.NodeConfig, error) {
 	l := c.layout
 	for _, dir := range []string{"config", "logs", "data"} {
@@ -193,6 +197,7 @@ func (c *Cluster) writeNodeConfigs(definition *cluster.Definition, shape *shape,
 			}
 			if node.Role == trust.RoleBuilder {
 				config.Slots, config.CacheBytes = shape.builderSlots(), shape.builderCacheBytes()
+				config.Unguarded = !canGuard()
 				config.Zone = cluster.ZoneInTurn(cluster.NumberedZones(shape.Zones), i-(len(nodes)-shape.Builders))
 			}
 			configs[i] = config

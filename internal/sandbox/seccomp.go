@@ -21,7 +21,7 @@ var unconfinedCalls = []uint32{
 // moveExtents is EXT4_IOC_MOVE_EXT, which changes a file's bytes and none of its times.
 const moveExtents = 0xc028660f
 
-// ErrUnreservable is the error of an fallocate of more than Config.Reservable.
+// ErrUnreservable is the error of an fallocate of more than the disk can spare, and than Limits.DiskBytes.
 const ErrUnreservable = tracer.ErrUnreservable
 
 const number, architecture, firstArgument, secondArgument, fourthArgument = 0, 4, 16, 24, 40 // offsets in struct seccomp_data
@@ -59,10 +59,9 @@ var holdListeners = []unix.SockFilter{
 	answer(unix.SECCOMP_RET_USER_NOTIF),
 }
 
-// holdCopies holds copy_file_range, which in an overlay may stop at a stale size.
-var holdCopies = []unix.SockFilter{
-	load(number), jump(unix.BPF_JEQ, unix.SYS_COPY_FILE_RANGE, 0, 1),
-	answer(unix.SECCOMP_RET_USER_NOTIF),
+// hold holds each call of one kind.
+func hold(call uint32) []unix.SockFilter {
+	return []unix.SockFilter{load(number), jump(unix.BPF_JEQ, call, 0, 1), answer(unix.SECCOMP_RET_USER_NOTIF)}
 }
 
 // restrictSystemCalls puts this process and all that it starts under

@@ -1,6 +1,8 @@
 package e2e_test
 
 import (
+	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"strings"
@@ -31,55 +33,6 @@ func finish(t *testing.T, w *harness.Workspace, gate *harness.Gate, id string) h
 	return harness.Decode[harness.Build](t, client.Wait().Expect(t, 0))
 }
 
-func TestDamageUnderARunningStepGivesNoWrongAnswer(t *testing.T) {
-	const flip = `-exec sh -c 'printf X | dd of="$0" conv=notrunc' {} \;`
-	for name, harm := range map[string]string{
-		"flipped in the cache":   "-path '*/blobs/*' -type f " + flip,
-		"flipped in a layer":     "-name f7 " + flip,
-		"truncated in a layer":   "-name f7 -exec truncate -s0 {} +",
-		"deleted from a layer":   "-name f7 -delete",
-		"the directory, emptied": "-mindepth 1 -delete",
-	} {
-		t.Run(name, func(t *testing.T) {
-			builder, w := alone(t)
-			var want strings.Builder
-			for i := range 10 {
-				w.Write(fmt.Sprint("src/f", i), fmt.Sprintln(i))
-				fmt.Fprintln(&want, i)
-			}
-			w.Write("bulk", strings.Repeat("x", 9<<20)) // too large to be copied for one step
-			gate := harness.NewGate(t)
-			id := w.Detach(w.WriteRecipe("build.json", only(shell(gate.Then("cat src/* >out"), inputs{"src": "./src", "bulk": "./bulk"}))))
-			gate.AwaitArrival()
-			// The builder may drop the directory while find is in it.
-			w.Shell(fmt.Sprintf("find '%s' %s || true", builder.Dir, harm))
-			equal(t, "text", w.Cat(finish(t, w, gate, id).Outputs["out"]), want.String())
-			harness.Await(t, "a second run", func() bool { return w.Status().Executions > 1 })
-		})
-	}
-}
-
-func TestRotGivesNoWrongAnswerAndQuarantinesWhatCameSince(t *testing.T) {
-	builder, w := alone(t)
-	earlier := w.WriteRecipe("earlier.json", only(shell("echo earlier >out", nil)))
-	w.Build(earlier)
-	data := strings.Repeat("good\n", 100_000)
-	w.Write("data", data)
-	// The rule's start is worked out from an age, so it can be later than it should by a message's delay.
-	meanwhile := w.WriteRecipe("meanwhile.json", only(shell("sleep 2; echo meanwhile >out", nil)))
-	textOf(w, only(shell("wc -c <data >out", inputs{"data": "./data"})))
-	w.Build(meanwhile)
-
-	// A link outside the builder's directory is one that the kernel tells it nothing about.
-	w.Shell(fmt.Sprintf(`ln "$(find '%s' -path '*/blobs/*' -type f -size %dc)" link
-		touch -r link times; printf X | dd of=link conv=notrunc; touch -r times link`, builder.Dir, len(data)))
-	if textOf(w, only(shell("cat data >out", inputs{"data": "./data"}))) != data {
-		t.Error("the output was made from rotten bytes")
-	}
-	equal(t, "a step from before the file was last right", history(w, w.Build(earlier).ID), "only:cached")
-	equal(t, "a step from since then", history(w, w.Build(meanwhile).ID), "only:ran")
-}
-
 func TestAPausedBuildersTimeIsNotTheSteps(t *testing.T) {
 	builder, w := alone(t)
 	gate := harness.NewGate(t)
@@ -108,20 +61,18 @@ func TestAKilledSupervisorIsNotTheStepsFault(t *testing.T) {
 
 func TestAFullDiskIsNotTheStepsFault(t *testing.T) {
 	cluster, w := onOwn(t, small()...)
-	builder := cluster.Role("builder")[0]
-	builder.Kill(t)
-	cluster.AwaitDown(t, builder)
-	builder.Argv = append([]string{"unshare", "-Urm", "sh", "-ec", `mount -t tmpfs -o size=32m small "$0"; exec "$@"`, builder.Dir}, builder.Argv...)
-	builder.Restart(t)
+	builder := restartUnshared(t, cluster, `mount -t tmpfs -o size=32m small "$0"`, cluster.Role("builder")[0].Dir)
 	cluster.AwaitSynced(t)
 	filler := fmt.Sprintf("/proc/%d/root%s/filler", builder.PID, builder.Dir)
 
-	t.Log("the step meets a full disk, and deletes its output")
+	t.Log("the step writes more than the disk has room for, and would pass over that")
 	gate := harness.NewGate(t)
 	harness.Check(t, os.WriteFile(filler, make([]byte, 28<<20), 0o600))
-	id := w.Detach(w.WriteRecipe("build.json", only(shell(gate.Then("head -c 8000000 /dev/zero >out || { rm out; exit 1; }"), nil))))
+	id := w.Detach(w.WriteRecipe("build.json", only(shell(gate.Then("head -c 8000000 /dev/zero >out || true"), nil))))
 	gate.Open()
-	harness.Await(t, "a second run", func() bool { return w.Status().Executions > 1 })
+	harness.Await(t, "the run to end", func() bool {
+		return len(w.JSON(0, "trace", "--all").Stdout) > 0 || w.Status().Executions > 1
+	})
 	harness.Check(t, os.Remove(filler))
 	equal(t, "size", finish(t, w, gate, id).Outputs["out"].Size, 8000000)
 
@@ -135,12 +86,8 @@ func TestAFullDiskIsNotTheStepsFault(t *testing.T) {
 
 func TestABuilderWithoutWatchesSaysSoAndRecovers(t *testing.T) {
 	cluster, w := onOwn(t, small()...)
-	builder := cluster.Role("builder")[0]
-	builder.Kill(t)
-	cluster.AwaitDown(t, builder)
 	const limit = "/proc/sys/user/max_inotify_watches" // of the builder's own user namespace
-	builder.Argv = append([]string{"unshare", "-Urm", "sh", "-ec", `echo 10 >"$0"; exec "$@"`, limit}, builder.Argv...)
-	builder.Restart(t)
+	builder := restartUnshared(t, cluster, `echo 10 >"$0"`, limit)
 	id := w.Detach(w.WriteRecipe("build.json", only(shell("touch out", nil))))
 	harness.Await(t, "status to name the limit", func() bool { return strings.Contains(w.Quarry("status").Stdout, "max_user_watches") })
 	w.Shell(fmt.Sprintf("nsenter -t %d -U --preserve-credentials sh -c 'echo 1000000 >%s'", builder.PID, limit))
@@ -161,7 +108,7 @@ func TestAGreedyStepFailsAloneAndByName(t *testing.T) {
 	waiting := gate.AwaitArrival()
 	for script, limit := range map[string]string{
 		"{ head -c 100000000 /dev/zero; sleep 600; } | tail":             "64 MiB of memory",
-		"for f in $(seq 9); do head -c 8000000 /dev/zero >/tmp/$f; done": "64 MiB of memory",
+		"for f in $(seq 9); do head -c 8000000 /dev/zero >/tmp/$f; done": "16 MiB of disk", // in its second run
 		"head -c 20000000 /dev/zero >f; touch out":                       "16 MiB of disk",
 		"fallocate -l 1G f; touch out":                                   "16 MiB of disk",
 		"for f in a b c; do fallocate -l 8M $f; done; touch out":         "16 MiB of disk",
@@ -188,4 +135,29 @@ func TestAStepSeesNothingOfItsBuilderOrNeighbour(t *testing.T) {
 	equal(t, "seen", textOf(w, only(shell(script, nil))), "\n")
 	gate.Open()
 	w.Wait(neighbour)
+}
+
+// restartUnshared starts a cluster's one builder again after a script, whose $0 is arg, in a user and a mount namespace
+// of its own. It cannot be guarded there.
+func restartUnshared(t *testing.T, cluster *harness.Cluster, script, arg string) *harness.Node {
+	t.Helper()
+	builder := cluster.Role("builder")[0]
+	builder.Kill(t)
+	cluster.AwaitDown(t, builder)
+	setUnguarded(t, cluster, true)
+	builder.Argv = append([]string{"unshare", "-Urm", "sh", "-ec", script + `; exec "$@"`, arg}, builder.Argv...)
+	builder.Restart(t)
+	return builder
+}
+
+// setUnguarded edits the file of a cluster's one builder, and returns its path.
+func setUnguarded(t *testing.T, cluster *harness.Cluster, unguarded bool) string {
+	path := cluster.Dir + "/config/builder-1.json"
+	data, err := os.ReadFile(path)
+	var config map[string]any
+	harness.Check(t, errors.Join(err, json.Unmarshal(data, &config)))
+	config["unguarded"] = unguarded
+	data, err = json.Marshal(config)
+	harness.Check(t, errors.Join(err, os.WriteFile(path, data, 0o600)))
+	return path
 }

@@ -8,11 +8,11 @@ import (
 
 	"github.com/quarrylabs/quarry/internal/builder/shortage"
 	"github.com/quarrylabs/quarry/internal/sandbox"
-	"github.com/quarrylabs/quarry/internal/sandbox/intruders"
 	"github.com/quarrylabs/quarry/internal/step"
 )
 
-// errDoubtful reports a run whose signs of a shortage fit what was measured, although none was seen. It makes no builder sick.
+// errDoubtful reports a run whose signs of a shortage fit what was measured, although none was seen. It makes no
+// builder sick.
 var errDoubtful = errors.New("the builder may have run short")
 
 // errIntruder reports a success that a person or a daemon may have cut short.
@@ -21,15 +21,18 @@ var errIntruder = errors.New("a process of the step got a signal from outside")
 // errPaused is errIntruder for a pause that no signal made.
 var errPaused = errors.New("the step was paused from outside, which can cut a write short")
 
-// judge returns nil for a sound success, a *step.Failure for the step's own failure, and any other error for a run that the builder starved.
+// judge returns nil for a sound success, a *step.Failure for the step's own failure, and any other error for a run that
+// the builder starved.
 func judge(exit sandbox.Exit, output *log, found shortage.Findings, limits sandbox.Limits) error {
 	saysFull := output.mentions(syscall.ENOSPC.Error(), syscall.EDQUOT.Error())
-	// A reservation takes its room at once, or is refused without taking any. Of a call that was not held, only the log tells.
-	// The small ones never are, but none is refused before most of the room has gone.
+	// A reservation takes its room at once, or is refused without taking any. Of a call that was not held, only the log
+	// tells. The small ones never are, but none is refused before most of the room has gone.
 	reserves := (exit.Unheld || found.LeastFreeBytes < found.FreeBytes/2) && (output.blamesFallocate(syscall.ENOSPC) || output.blamesFallocate(syscall.EDQUOT))
 	switch {
 	case exit.Ending == sandbox.LimitPassed:
 		return failure(step.LimitExceeded, exit, output)
+	case exit.Starved != "":
+		return fmt.Errorf("%w: %s", errDoubtful, exit.Starved)
 	case exit.Unheld && output.blamesFallocate(sandbox.ErrUnreservable):
 		return failure(step.LimitExceeded, limits.PassedDisk(), output)
 	case errors.Is(found.Shortage, shortage.ErrNoMemory) && !exit.Success(): // it may be the cause itself
@@ -62,7 +65,7 @@ func judge(exit sandbox.Exit, output *log, found shortage.Findings, limits sandb
 
 // wasKilled also knows how a shell and GCC tell of a child's death.
 func wasKilled(exit sandbox.Exit, output *log) bool {
-	return slices.Contains(intruders.Ending, exit.Signal) || slices.Contains(intruders.Ending, syscall.Signal(exit.Code-128)) ||
+	return slices.Contains(sandbox.EndingSignals, exit.Signal) || slices.Contains(sandbox.EndingSignals, syscall.Signal(exit.Code-128)) ||
 		output.mentions("killed signal terminated program", "terminated signal terminated program")
 }
 

@@ -83,7 +83,10 @@ func TestFailures(t *testing.T) {
 		"a recipe uses itself": {generator(writeRecipe("./build.json^x")), step.Cycle, ""},
 	} {
 		_, err := r.try(c.command, r.mounts(sample)...)
-		if failure, ok := errors.AsType[*step.Failure](err); !ok || failure.Name != c.want || !strings.HasSuffix(failure.Message, c.ending) {
+		if failure, ok := errors.AsType[*step.Failure](
+			err,
+		); !ok || failure.Name != c.want ||
+			!strings.HasSuffix(failure.Message, c.ending) {
 			t.Errorf("%s: got %v", name, err)
 		}
 	}
@@ -139,7 +142,8 @@ func TestALongLogKeepsItsHeadAndTail(t *testing.T) {
 		t.Fatal(err)
 	}
 	kept := string(r.bytes(attempt.Log))
-	if len(kept) > steplog.MaxBytes+100 || !strings.HasPrefix(kept, "head\n") || !strings.HasSuffix(kept, "tail\n") || !strings.Contains(kept, "left out") {
+	if len(kept) > steplog.MaxBytes+100 || !strings.HasPrefix(kept, "head\n") || !strings.HasSuffix(kept, "tail\n") ||
+		!strings.Contains(kept, "left out") {
 		t.Errorf("kept %d bytes", len(kept))
 	}
 }
@@ -153,7 +157,7 @@ func TestTheFarmsFaultsAreNotTheSteps(t *testing.T) {
 	if _, blamed := errors.AsType[*step.Failure](err); err == nil || blamed {
 		t.Errorf("a lease with another step's identity: %v", err)
 	}
-	r.starting = func() { r.imageMoved.Store(true) }
+	r.imageMoved.Store(true)
 	if _, err := r.try(shell("exit 1", "out")); !errors.Is(err, ErrImageChanged) {
 		t.Errorf("a run during a change of image: %v", err)
 	}

@@ -3,7 +3,6 @@ package execute
 import (
 	"context"
 	"errors"
-	"os"
 	"path"
 	"slices"
 
@@ -40,34 +39,21 @@ func (w *workspace) directories() (paths []string, err error) {
 	slices.Sort(paths)
 	for _, path := range paths {
 		if kind := w.inputs.Root.Find(path).Kind; kind != 0 && kind != content.KindDirectory {
-			return nil, step.Fail(step.InputConflict, "the input %q is a %s, and the workspace needs a directory there", path, kind)
+			return nil, step.Fail(
+				step.InputConflict,
+				"the input %q is a %s, and the workspace needs a directory there",
+				path,
+				kind,
+			)
 		}
 	}
 	return slices.Compact(paths), nil
 }
 
 func (w *workspace) furnish(spec *sandbox.Spec) {
-	spec.Dir, spec.Observe = w.Dir, &w.report
+	spec.Dir, spec.Observe, spec.ObserveRoot = w.Dir, &w.report, w.Root != ""
 	for _, mount := range w.Mounts {
 		spec.Places = append(spec.Places, sandbox.Place{Name: mount.Name, Path: mount.Path})
-	}
-	if spec.Bare = w.Root != ""; spec.Bare {
-		_, root, _ := w.inputs.Root.Child(w.Root)
-		w.placeRoot(spec, root, "")
-	}
-}
-
-// placeRoot shows the entries that the step's own root has in dir. It opens the directories that hold other things too.
-func (w *workspace) placeRoot(spec *sandbox.Spec, tree *trees.Tree, dir string) {
-	for i := 0; tree != nil && i < len(tree.Entries); i++ {
-		entry := &tree.Entries[i]
-		at := dir + "/" + entry.Name
-		switch _, mounted := w.InTree(at); {
-		case w.Above(at) || at == "/tmp":
-			w.placeRoot(spec, tree.Children[i], at)
-		case !mounted && observe.IsRootEntry(at):
-			spec.Places = append(spec.Places, sandbox.Place{Name: w.Root + at, Path: at, Link: entry.Target, File: entry.Kind == content.KindFile})
-		}
 	}
 }
 
@@ -75,7 +61,11 @@ func (w *workspace) placeRoot(spec *sandbox.Spec, tree *trees.Tree, dir string) 
 func (a *Attempt) resolve(left *trees.Tree) (*observe.Record, error) {
 	w := a.workspace
 	resolver := observe.Resolver{
-		Workspace: w.Workspace, Root: w.inputs.Root.Ref, Directories: w.inputs.Directory, System: a.executor.system, ReadLink: os.Readlink,
+		Workspace:   w.Workspace,
+		Root:        w.inputs.Root.Ref,
+		Directories: w.inputs.Directory,
+		System:      a.root.paths(),
+		ReadLink:    a.root.readLink,
 	}
 	if left != nil {
 		resolver.Gone = func(path string) bool { return left.Find(path).Kind == 0 }
@@ -90,16 +80,20 @@ func (a *Attempt) observe(ctx context.Context, task *step.Task, command *step.Co
 	if err != nil {
 		return err
 	}
-	exact, portable := step.Families(task.Command, task.Image)
+	exact, portable := step.Families(task.Command, step.System(task.Image, task.Inputs))
 	record.Heed(w.Workspace, observe.Finding{Holds: portable == content.Digest{}})
 	if record.Removed = a.result.Changes.Removed; !record.HoldsPath && len(w.Mounts) > 0 {
-		if err := a.searchTexts(ctx, task.Image, command, record); err != nil {
+		if err := a.searchTexts(ctx, command, record); err != nil {
 			return err
 		}
 	}
 	blob := content.BytesBlob(record.Encode())
 	if blob.Size > observe.MaxRecordBytes {
-		return step.Fail(step.LimitExceeded, "listing the paths that the step looked at or removed takes more than %d MiB", observe.MaxRecordBytes>>20)
+		return step.Fail(
+			step.LimitExceeded,
+			"listing the paths that the step looked at or removed takes more than %d MiB",
+			observe.MaxRecordBytes>>20,
+		)
 	}
 	a.result.Bundle.Add(blob)
 	if a.Observed = (Observed{Record: blob.Ref, Family: portable}); record.HoldsPath {

@@ -17,7 +17,12 @@ import (
 
 func inWorkspace(script string) step.Command {
 	return step.Command{Run: []string{"sh", "-ec", script}, Workspace: &step.Workspace{
-		Mounts: []step.Place{{Name: "b", Path: "/home/ada/out"}, {Name: "s", Path: "/home/ada/code"}}, Dir: "/home/ada/out", Portable: true,
+		Mounts: []step.Place{
+			{Name: "b", Path: "/home/ada/out"},
+			{Name: "s", Path: "/home/ada/code"},
+		},
+		Dir:      "/home/ada/out",
+		Portable: true,
 	}}
 }
 
@@ -51,7 +56,11 @@ func TestWorkspaceOutputIsWhatChanged(t *testing.T) {
 		{"mv d/e e; chmod 0 e/z e", files{"b/e/z": "z"}, "b/d/e"},
 	} {
 		attempt, record := r.observed(inWorkspace(test.script), tree)
-		if got := strings.Join(record.Removed, " "); attempt.Outputs[0].Node != r.expected(test.out) || got != test.removed {
+		if got := strings.Join(
+			record.Removed,
+			" ",
+		); attempt.Outputs[0].Node != r.expected(test.out) ||
+			got != test.removed {
 			t.Errorf("%q did not give %v without %q; it removed %q", test.script, test.out, test.removed, got)
 		}
 	}
@@ -79,7 +88,7 @@ func TestWorkspaceHoldsItsPath(t *testing.T) {
 	} {
 		command := inWorkspace(script)
 		attempt, record := r.observed(command, tree)
-		exact, family := step.Families(r.taskOf(command, nil).Command, content.Digest{})
+		exact, family := step.Families(r.taskOf(command, nil).Command, r.image())
 		if want {
 			family = exact
 		}
@@ -140,12 +149,18 @@ func TestWorkspaceFailures(t *testing.T) {
 
 // withShell adds to a tree the root "r", which has a shell at /tools/sh.
 func withShell(t *testing.T, tree files) files {
-	self, err := os.ReadFile("/bin/sh")
+	tree["r/tools"] = "->opt/bin"
+	return withProgram(t, tree, "/bin/sh", "r/opt/bin/sh")
+}
+
+// withProgram adds one of the machine's programs at a path, and its libraries below "r".
+func withProgram(t *testing.T, tree files, program, path string) files {
+	self, err := os.ReadFile(program)
 	if err != nil {
 		t.Fatal(err)
 	}
-	tree["r/opt/bin/sh"], tree["r/tools"] = "*"+string(self), "->opt/bin"
-	listing, err := exec.Command("ldd", "/bin/sh").Output()
+	tree[path] = "*" + string(self)
+	listing, err := exec.Command("ldd", program).Output()
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -160,26 +175,30 @@ func withShell(t *testing.T, tree files) files {
 }
 
 func TestWorkspaceWithItsOwnRootSeesNothingOfTheBuilder(t *testing.T) {
-	tree := withShell(t, files{"r/home/ada/note": "note", "r/tmp/kept/f": "f", "s": "/", "b": "/"})
-	command := inWorkspace(`test ! -e /usr/bin/env; test ! -e /home/ada/absent; test -f /tmp/kept/f; : >/dev/null; echo /opt/* >o`)
-	command.Run[0], command.Workspace.Root = "/tools/sh", "r"
-	r := newRig(t, 1<<30)
-	attempt, record := r.observed(command, tree)
-	if attempt.Outputs[0].Node != r.expected(files{"b/o": "/opt/bin\n"}) || record.HoldsPath {
-		t.Errorf("the output is wrong, or holds its path: %+v", record)
-	}
-	for _, path := range []string{"r/tools", "r/opt/bin/sh", "r/home/ada/absent", "r/tmp/kept/f"} {
-		if !slices.Contains(record.Looks, observe.Look{Path: path, Sight: observe.Node}) {
-			t.Errorf("no look at %s among %v", path, record.Looks)
+	inEachMode(t, func(t *testing.T, m mode) {
+		tree := withShell(t, files{"r/home/ada/note": "note", "r/tmp/kept/f": "f", "s": "/", "b": "/"})
+		command := inWorkspace(
+			`test ! -e /usr/bin/env; test ! -e /home/ada/absent; test ! -e /tmp/kept; ! (: >/opt/new) 2>/dev/null; : >/dev/null; echo /opt/* >o`,
+		)
+		command.Run[0], command.Workspace.Root = "/tools/sh", "r"
+		r := m.newRig(t, 1<<30)
+		attempt, record := r.observed(command, tree)
+		if attempt.Outputs[0].Node != r.expected(files{"b/o": "/opt/bin\n"}) || record.HoldsPath {
+			t.Errorf("the output is wrong, or holds its path: %+v", record)
 		}
-	}
-	command.Run[2] = "test -f /home/ada/note"
-	if _, record := r.observed(command, tree); !record.HoldsPath {
-		t.Error("a file beside a mount, which may name it, does not tie the result to its path")
-	}
-	encoded := r.taskOf(command, nil).Command
-	one, _ := step.Families(encoded, content.Sum([]byte("one")))
-	if other, _ := step.Families(encoded, content.Sum([]byte("other"))); one != other {
-		t.Error("its family depends on the image")
-	}
+		for _, path := range []string{"r/tools", "r/opt/bin/sh", "r/home/ada/absent"} {
+			if !slices.Contains(record.Looks, observe.Look{Path: path, Sight: observe.Node}) {
+				t.Errorf("no look at %s among %v", path, record.Looks)
+			}
+		}
+		command.Run[2] = "test -f /home/ada/note"
+		if _, record := r.observed(command, tree); !record.HoldsPath {
+			t.Error("a file beside a mount, which may name it, does not tie the result to its path")
+		}
+		encoded := r.taskOf(command, nil).Command
+		one, _ := step.Families(encoded, content.Sum([]byte("one")))
+		if other, _ := step.Families(encoded, content.Sum([]byte("other"))); one != other {
+			t.Error("its family depends on the image")
+		}
+	})
 }

@@ -3,6 +3,7 @@ package outputs
 import (
 	"context"
 	"errors"
+	"io"
 	"io/fs"
 	"sync/atomic"
 
@@ -26,17 +27,28 @@ type Source struct {
 	Sealed  *seal.Memory // of earlier steps' recipes
 	Turns   *priority.Queue
 	Sending func(bytes int) // if set, hears of what an upload reads from the step's files
+
+	MostHoles int64 // in bytes, of all sparse outputs together
 }
 
 // A Result is a step's outputs, ready to upload while the upper directory lasts.
 type Result struct {
 	Outputs []content.Entry
-	Bundle  content.Bundle  // all below Outputs that may not be durable yet
-	Written []blobs.Written // the bundle's files
-	Changes Changes         // only from CollectChanges
+	Bundle  content.Bundle // all below Outputs that may not be durable yet
+	Written []File         // the bundle's files
+	Changes Changes        // only from CollectChanges
 
 	LargestRecipe RecipeFile // of those that the step wrote
 }
+
+// A File is one that a step wrote.
+type File struct {
+	content.Ref
+	path string
+}
+
+// Open works while the upper directory lasts.
+func (f File) Open() (io.ReadCloser, error) { return openFile(f.path) }
 
 // A RecipeFile is a recipe before it is sealed.
 type RecipeFile struct {
@@ -51,6 +63,7 @@ type collector struct {
 	sealer             *seal.Sealer
 	recipeBytes        int64 // that it has read
 	gatesPassed        int
+	holeBytes          atomic.Int64
 	writtenBytes       atomic.Int64
 	usesInputDirectory bool
 }
@@ -108,6 +121,10 @@ func (c *collector) collect(ctx context.Context, declared []step.Output) error {
 		}
 		c.result.Outputs = append(c.result.Outputs, content.Entry{Name: output.Name, Node: node})
 	}
+	if len(declared) == 0 {
+		c.result.Bundle.Add(trees.Empty.Blob())
+		c.result.Outputs = []content.Entry{{Name: step.WorkspaceOutput, Node: trees.Empty.Node()}}
+	}
 	if c.sealer != nil {
 		if err := c.sealer.Verify(ctx, c.Store, c.inputRecipes()...); err != nil {
 			return asFailure(err)
@@ -134,7 +151,7 @@ func (c *collector) inputRecipes() (refs []content.Ref) {
 func (c *collector) seal(ctx context.Context, path string) (content.Node, error) {
 	if c.sealer == nil {
 		c.sealer = seal.NewSealer(c, &c.result.Bundle)
-		c.sealer.Memory = c.Sealed
+		c.sealer.Memory, c.sealer.Image = c.Sealed, step.OwnImage(c.Inputs.Mounts)
 	}
 	node, _, err := c.sealer.Seal(ctx, path)
 	return node, err

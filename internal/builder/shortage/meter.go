@@ -2,13 +2,14 @@
 //
 // A step may pass over a write or a fork that was refused, or a child that was killed, and exit with 0. Nothing tells
 // its parent of that. The kernel counts kills for memory, the forks that a cgroup refuses, and a file system's errors.
-// Room on the disk and for processes is sampled while any step runs, the more often the less there is,
-// and counts as gone a little before it is.
+// Room for processes is sampled while any step runs, and room on the disk while any has its files there, the more often
+// the less there is, and counts as gone a little before it is.
 package shortage
 
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"os"
 	"sync"
 	"time"
@@ -25,7 +26,9 @@ const (
 
 var (
 	// ErrNoProcesses reports that a fork was refused, or nearly, by a limit of the builder's and not of the step's.
-	ErrNoProcesses = errors.New("the builder ran out of processes: see its cgroup's pids.max, ulimit -u, kernel.pid_max and kernel.threads-max")
+	ErrNoProcesses = errors.New(
+		"the builder ran out of processes: see its cgroup's pids.max, ulimit -u, kernel.pid_max and kernel.threads-max",
+	)
 	// ErrNoMemory reports a kill for memory beside a run, or in it.
 	ErrNoMemory = errors.New("the kernel killed a process for lack of memory")
 )
@@ -45,27 +48,36 @@ type Meter struct {
 	forks, diskErrors func() int64
 
 	mu       sync.Mutex
-	runs     map[*Findings]bool
+	runs     map[*Findings]bool // whether each writes to the disk
+	onDisk   int
 	sampling bool
 	last     sample
 }
 
 // NewMeter returns a Meter for steps that write below dir.
 func NewMeter(dir string) *Meter {
-	m := &Meter{dir: dir, limits: readProcessLimits(), forks: machineForks, diskErrors: diskErrors(dir), runs: map[*Findings]bool{}}
+	m := &Meter{
+		dir:        dir,
+		limits:     readProcessLimits(),
+		forks:      machineForks,
+		diskErrors: diskErrors(dir),
+		runs:       map[*Findings]bool{},
+	}
 	m.refusals, m.kills = ownCounters()
 	return m
 }
 
 // Findings are what was measured during one run.
 type Findings struct {
-	// Shortage is ErrDiskFull, ErrNoProcesses, ErrDiskError or ErrNoMemory if one was seen, or why the disk could not be measured.
+	// Shortage is ErrDiskFull, ErrNoProcesses, ErrDiskError or ErrNoMemory if one was seen, or why the disk could not
+	// be measured.
 	Shortage error
 	// FreeBytes is the room on the disk at the start, and LeastFreeBytes the least that was seen.
 	FreeBytes, LeastFreeBytes int64
 	// Blind says that the disk had so little room that a step could have filled it, unseen, between two samples.
 	Blind bool
-	// Burst, unless it is zero, is the fewest forks that could have used up the room for processes unseen: the machine made that many between two samples.
+	// Burst, unless it is zero, is the fewest forks that could have used up the room for processes unseen: the machine
+	// made that many between two samples.
 	Burst int64
 }
 
@@ -81,33 +93,55 @@ func (s sample) lasts() time.Duration {
 	return time.Duration(min(s.bytes/fastestBytes, s.inodes/fastestInodes)) * time.Millisecond
 }
 
-// Begin follows a run until end is called.
-func (m *Meter) Begin() (end func() Findings) {
-	refusals, kills, diskErrors := m.refusals.count(), m.kills.count(), m.diskErrors()
+// Begin follows a run until end is called. The disk is nothing to a run whose files are in memory.
+func (m *Meter) Begin(onDisk bool) (end func() Findings) {
+	refusals, kills, diskErrors := m.refusals.count(), m.kills.count(), int64(0)
+	if onDisk {
+		diskErrors = m.diskErrors()
+	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	shortage := m.measure()
-	found := &Findings{Shortage: shortage, FreeBytes: m.last.bytes, LeastFreeBytes: m.last.bytes}
-	if m.runs[found] = true; !m.sampling {
+	if onDisk {
+		m.onDisk++
+	}
+	ofDisk, ofProcesses := m.measure()
+	found := &Findings{Shortage: ofProcesses, FreeBytes: plenty, LeastFreeBytes: plenty}
+	if onDisk {
+		*found = Findings{Shortage: cmp.Or(ofDisk, ofProcesses), FreeBytes: m.last.bytes, LeastFreeBytes: m.last.bytes}
+	}
+	if m.runs[found] = onDisk; !m.sampling {
 		m.sampling = true
 		go m.keepSampling()
 	}
 	return func() Findings {
 		m.mu.Lock()
-		_ = m.measure()
-		delete(m.runs, found)
+		_, _ = m.measure()
+		if delete(m.runs, found); onDisk {
+			m.onDisk--
+		}
 		m.mu.Unlock()
 		if m.refusals.count() > refusals {
 			found.Shortage = cmp.Or(found.Shortage, ErrNoProcesses)
 		}
-		if m.diskErrors() > diskErrors {
-			found.Shortage = cmp.Or(found.Shortage, ErrDiskError)
+		if onDisk {
+			found.Shortage = cmp.Or(found.Shortage, m.diskFault(diskErrors))
 		}
 		if m.kills.count() > kills {
 			found.Shortage = cmp.Or(found.Shortage, ErrNoMemory)
 		}
 		return *found
 	}
+}
+
+func (m *Meter) diskFault(errorsBefore int64) error {
+	if m.diskErrors() > errorsBefore {
+		return ErrDiskError
+	}
+	// A file system that meets an error may refuse all changes until it is mounted again.
+	if err := os.Chtimes(m.dir, time.Time{}, time.Now()); err != nil {
+		return fmt.Errorf("the builder's disk takes no more writes: %w", err)
+	}
+	return nil
 }
 
 func (m *Meter) keepSampling() {
@@ -119,33 +153,41 @@ func (m *Meter) keepSampling() {
 			return
 		}
 		began := time.Now()
-		_ = m.measure()
+		_, _ = m.measure()
 		lasts := min(m.last.lasts(), time.Duration(min(m.last.processes/fastestForks, plenty))*time.Millisecond)
-		pause = max(shortestPause, min(max(lasts/16, 2*time.Since(began)), longestPause)) // counting a user's threads is slow
+		pause = max(
+			shortestPause,
+			min(max(lasts/16, 2*time.Since(began)), longestPause),
+		) // counting a user's threads is slow
 		m.mu.Unlock()
 	}
 }
 
 // measure takes a sample, with m.mu held, and notes it for every run.
-func (m *Meter) measure() (shortage error) {
-	var now sample
+func (m *Meter) measure() (ofDisk, ofProcesses error) {
+	now := sample{bytes: plenty, inodes: plenty}
 	if m.last.processes < fewProcesses {
 		now.forks = m.forks()
 	}
-	now.processes = m.limits.room()
-	if now.bytes, now.inodes, shortage = measureDisk(m.dir); now.processes < 0 {
-		shortage = cmp.Or(shortage, ErrNoProcesses)
+	if now.processes = m.limits.room(); now.processes < 0 {
+		ofProcesses = ErrNoProcesses
+	}
+	if m.onDisk > 0 {
+		now.bytes, now.inodes, ofDisk = measureDisk(m.dir)
 	}
 	now.at = time.Now()
 	blind := now.at.Sub(m.last.at) > min(m.last.lasts(), now.lasts())
 	burst := max(m.last.processes, 1)
-	for found := range m.runs {
-		found.Shortage, found.Blind = cmp.Or(found.Shortage, shortage), found.Blind || blind
-		found.LeastFreeBytes = min(found.LeastFreeBytes, now.bytes)
+	for found, onDisk := range m.runs {
+		if onDisk {
+			found.Shortage, found.Blind = cmp.Or(found.Shortage, ofDisk), found.Blind || blind
+			found.LeastFreeBytes = min(found.LeastFreeBytes, now.bytes)
+		}
+		found.Shortage = cmp.Or(found.Shortage, ofProcesses)
 		if m.last.forks > 0 && now.forks-m.last.forks >= burst {
 			found.Burst = min(cmp.Or(found.Burst, burst), burst)
 		}
 	}
 	m.last = now
-	return shortage
+	return ofDisk, ofProcesses
 }

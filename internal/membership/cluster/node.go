@@ -78,6 +78,14 @@ type NodeConfig struct {
 	StepMemoryBytes int64 `json:"step_memory_bytes,omitempty"`
 	StepDiskBytes   int64 `json:"step_disk_bytes,omitempty"`
 	StepProcesses   int   `json:"step_processes,omitempty"`
+	// Unguarded makes a builder run steps as its own user, which takes no privilege.
+	// Off, since such a builder can miss a kill or a pause from outside. Set it where root cannot be had. Its results
+	// serve only its like. See journal/running-steps.md.
+	Unguarded bool `json:"unguarded,omitempty"`
+	// OwnsCgroup says that the builder's cgroup is delegated to it, so that the kernel can bound each step.
+	// Off, since a builder must not divide a cgroup that another program manages. Set it under systemd's Delegate=yes,
+	// as the shipped unit does. See journal/cgroups-for-steps.md.
+	OwnsCgroup bool `json:"owns_cgroup,omitempty"`
 
 	Members
 	Credential trust.Credential `json:"credential"`
@@ -111,7 +119,7 @@ func LoadNodeConfig(path string) (*NodeConfig, error) {
 
 func (c *NodeConfig) applyBuilderDefaults() {
 	if c.Slots == 0 {
-		c.Slots = runtime.NumCPU()
+		c.Slots = runtime.GOMAXPROCS(0) // which heeds a cgroup's quota
 	}
 	if c.Platform == "" {
 		c.Platform = DefaultPlatform
