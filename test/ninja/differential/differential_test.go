@@ -238,7 +238,8 @@ func checkFailure(t *testing.T, p *project, got outcome) {
 }
 
 // checkFiles lets a file of an earlier build stay only as it was. It reports whether all others are a clean build's.
-// They may differ only if the build owns up to a file that no clean build has so, and of which it can have no record.
+// They may differ only if the build owns up to a file that no clean build has so, and of which it can have no record,
+// or to which an edge that was due has added once more.
 func checkFiles(t *testing.T, got outcome, clean, before tree, unseen map[string]bool) bool {
 	t.Helper()
 	if got.code != 0 {
@@ -248,8 +249,9 @@ func checkFiles(t *testing.T, got outcome, clean, before tree, unseen map[string
 	for name, now := range got.files {
 		if _, ok := clean[name]; !ok && now.String() != before[name].String() {
 			t.Fatalf("%s is in no clean build, and was not there like that before\n%s", name, got.output)
-		} else if now.String() != clean[name].String() && unseen[name] {
-			named := regexp.MustCompile(`(?m)^quarry: \S+ is unverified: .*/` + regexp.QuoteMeta(name) + `\b`)
+		} else if now.String() != clean[name].String() {
+			why := map[bool]string{true: `\b`, false: " as it was before an edge changed it"}[unseen[name]]
+			named := regexp.MustCompile(`(?m)^quarry: \S+ is unverified: .*/` + regexp.QuoteMeta(name) + why)
 			excused = excused || len(got.report.Unverified) > 0 && named.MatchString(got.output)
 		}
 	}

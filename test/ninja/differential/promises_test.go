@@ -20,7 +20,7 @@ func checkAgainstNinja(t *testing.T, p *project, before tree, got, ninjas outcom
 		t.Fatalf("these scripts really ran: %q, but ninja runs %q\n%s", got.ran, ninjas.ran, got.output)
 	}
 	for _, name := range got.named(hereLine) {
-		if !p.declares(name) { // the generator
+		if !slices.Contains(p.plain, name) { // Ninja leaves out lines while the console is taken, but a script has a witness.
 			continue
 		}
 		if !slices.Contains(ninjas.edges(), name) && !got.isDueLater(p, name, ninjas) {
