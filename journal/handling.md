@@ -23,3 +23,6 @@ The dispatcher counts them, not the builder. A builder could repeat a step witho
 - Two steps of one build that differ only in `attempts` are one want, with the attempts of the one that is met first.
 - Every failure that a builder reports is repeated, a timeout too. Faults of the farm have their own count.
 - The entry holds the count, at no cost when it is zero, so a hit still shows that the step is flaky.
+
+A second reader tried it on a cluster: timeouts, generators, missing outputs, kills, `--check`, `--keep-going`, a cancel and a killed leader. No result was wrong. Two gaps are left.
+The log of a failed attempt is not kept, and `logs -f` may miss its last lines, so nothing says why a flaky step failed. And a `--check` line gives the entry's attempts, not its own rerun's.

@@ -28,3 +28,4 @@ A range that reaches back past the upgrade takes all the builder's older entries
 Covering it means having no `--until` at all. `TestARangeCoversAStepWhoseClocksWereAheadByJustTheLengthOfAStop` is marked. A rule for rot has no end. A builder that restarts between finding rot and telling of it has only clocks for the rot's age, and the larger of two counts.
 
 **Tests.** `internal/ledger/state/ranges_test.go`, and `TestRotGoesByTheStopwatchThroughAChangeOfLeader`.
+With the epoch taken out of an admin's rule, no test of the quarantine failed, so `TestAnAdminsRangeGoesByTheStopwatchToo` was added.

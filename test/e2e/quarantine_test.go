@@ -152,3 +152,19 @@ func TestBadRulesAreRefused(t *testing.T) {
 		w.Quarry(append([]string{"cluster", "quarantine"}, args...)...).Expect(t, 2, phrase)
 	}
 }
+
+// After a stop, an entry's date is behind the stopwatch's word, just as if its leader's clock had been behind.
+func TestAnAdminsRangeGoesByTheStopwatchToo(t *testing.T) {
+	t.Parallel()
+	cluster := harness.Up(t, "--schedulers=1", "--caches=1", "--builders=1")
+	w := cluster.Workspace(t)
+	file := w.WriteRecipe("build.json", only(shell("touch out", nil)))
+	w.Build(file)
+	since := time.Now().Format(time.RFC3339Nano)
+	cluster.Process().Terminate().Expect(t, 0)
+	time.Sleep(6 * time.Second) // longer than a date and the stopwatch may differ
+	cluster.Resume(t)
+	equal(t, "entries of a dry run", quarantine(t, w, "--builder=builder-1", "--since", since, "--dry-run").Entries, 1)
+	equal(t, "entries", quarantine(t, w, "--builder=builder-1", "--since", since).Entries, 1)
+	equal(t, "the step in the next build", w.Steps(w.Build(file).ID)[0].How, "ran")
+}
