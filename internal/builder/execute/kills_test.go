@@ -53,7 +53,7 @@ func (r *rig) meddled(script string, meddle func()) string {
 // killed kills a step's child in so many of its runs, and lets it finish in the others. It returns the output, or
 // nothing if no run counted.
 func (r *rig) killed(t *testing.T, before string, runs int) string {
-	const script = `perl -e '$| = 1; $SIG{URG} = sub { $go = 1 }; print "first\n"; select undef, undef, undef, 0.5;
+	const script = `perl -e '$| = 1; $SIG{URG} = sub { $go = 1 }; print "first\n"; sleep 3;
 		warn "ready\n"; sleep 1 until $go; print "last\n"' 2>&3 | cat >out`
 	return r.outputUnlessIntruded(t, "exec 3>&2 2>/dev/null; "+before+script, false, func() {
 		if runs--; runs >= 0 {

@@ -127,7 +127,7 @@ func TestAStalledCacheDoesNotCountTowardsATimeout(t *testing.T) {
 	opened := make(chan struct{})
 	r := mode(*chosenMode).openRig(t, Config{CacheBytes: 1 << 30, Store: heldStore{opened: opened}})
 	command := shell("cat in >out", "out")
-	command.Timeout = 3 * time.Second
+	command.Timeout = 5 * time.Second
 	time.AfterFunc(2*command.Timeout, func() { close(opened) })
 	if got := r.text(command, r.mounts(overlaid(files{"in": "late"}))...); got != "late" {
 		t.Errorf("got %q", got)

@@ -206,7 +206,7 @@ func TestAStepWhoseFilesOutgrowItsMemoryRunsAgainOnDisk(t *testing.T) {
 	inEachMode(t, func(t *testing.T, m mode) {
 		r := m.openRig(t, Config{CacheBytes: 1 << 30, Limits: sandbox.Limits{MemoryBytes: 64 << 20}})
 		for _, tree := range []files{{"in": "x"}, overlaid(files{"in": "x"})} {
-			const script = "head -c 200000000 /dev/zero >part 2>/dev/null || true; sleep 1; cat in part | wc -c >out; rm part"
+			const script = "head -c 200000000 /dev/zero >part 2>/dev/null || true; cat in part | wc -c >out"
 			attempt, err := r.try(shell(script, "out"), r.mounts(tree)...)
 			if err != nil || !attempt.stage.Space.OnDisk() || string(r.bytes(attempt.Outputs[0].Ref)) != "200000001\n" {
 				t.Errorf("got %v, %v", attempt.Outputs, err)
