@@ -80,21 +80,30 @@ and a decision that a later one has overturned is marked **superseded**.
 | [Starting a step](sandbox-start.md) | A cloned process runs a prepared list of system calls. No helper program is started. |
 | [Bounding a step](sandbox-limits.md) | A watchdog, backed by the kernel's cheap limits. It needs no cgroup. Its use of the kernel's limits is **superseded** by [measuring every run](bugs/starved-successes.md). |
 | [The machine's one mount lock](mount-lock.md) | A sandbox's init process stays for the next step. Trivial steps rose from about 4,000 to 5,800 a second. |
-| [The system image](system-image.md) | Contents are hashed, and a machine's builders share one inotify instance to hear of changes. |
-| [Staging inputs](staging.md) | Cached layers, under a private layer that holds the exact difference. Its links are **superseded** by [copies](bugs/inputs-as-links.md). |
-| [A builder's first sight of a large tree](cold-staging.md) | More directories and threads made it twice as quick, for nearly the same CPU. |
+| [The system image](system-image.md) | Contents are hashed, and a machine's builders share one inotify instance to hear of changes. **Superseded** by [the system's tree](system-tree.md). |
+| [Staging inputs](staging.md) | Cached layers, under a private layer that holds the exact difference. Its links are **superseded** by [copies](bugs/inputs-as-links.md). **Superseded** by [running steps](running-steps.md). |
+| [A builder's first sight of a large tree](cold-staging.md) | More directories and threads made it twice as quick, for nearly the same CPU. **Superseded** by [running steps](running-steps.md). |
 | [The cost of a step](step-cost.md) | Small inputs are copied, and emptied directories are used again. Trivial steps rose from 1,889 to 2,896 a second. |
-| [Steps that follow a large deletion](freed-inodes.md) | Not mended. On ext4 without a journal, new files can queue on one lock for a minute. |
-| [Keeping a step's copies](kept-copies.md) | Private copies stay, and are reshaped for the next step. A cold build of 16,000 steps took 10 s in place of 14. When copies are made is **superseded** by [a choice by the inputs alone](bugs/builders-past.md). |
-| [Compiles of unlike modules](unlike-compiles.md) | Copies serve whenever reshaping them beats an overlay. A builder that gets few compiles of each module spends 30% less on each. |
-| [Damage to the local cache](builder-damage.md) | An inotify watch on each directory, checked after the run and before the report. Its slow search for rot is **superseded** by verifying what each step opened. |
-| [Verifying what a step read](verifying-inputs.md) | A checksum of each input that was opened, taken once it is closed. A long step waits 2 ms for it. Its use of inotify for opens is **superseded** by the next. So is verifying at a close, by [verifying after the run](bugs/late-closes.md). |
-| [Why the storms got slower](hearing-opens.md) | Listings overflowed inotify's queue, so opens now come through fanotify. A configure step costs its builder 85 ms, down from 455. |
+| [Steps that follow a large deletion](freed-inodes.md) | Not mended. On ext4 without a journal, new files can queue on one lock for a minute. **Superseded** by [running steps](running-steps.md). |
+| [Keeping a step's copies](kept-copies.md) | Private copies stay, and are reshaped for the next step. A cold build of 16,000 steps took 10 s in place of 14. When copies are made is **superseded** by [a choice by the inputs alone](bugs/builders-past.md). **Superseded** by [running steps](running-steps.md). |
+| [Compiles of unlike modules](unlike-compiles.md) | Copies serve whenever reshaping them beats an overlay. A builder that gets few compiles of each module spends 30% less on each. **Superseded** by [running steps](running-steps.md). |
+| [Damage to the local cache](builder-damage.md) | An inotify watch on each directory, checked after the run and before the report. Its slow search for rot is **superseded** by verifying what each step opened. **Superseded** by [packs](packs.md). |
+| [Verifying what a step read](verifying-inputs.md) | A checksum of each input that was opened, taken once it is closed. A long step waits 2 ms for it. Its use of inotify for opens is **superseded** by the next. So is verifying at a close, by [verifying after the run](bugs/late-closes.md). **Superseded** by [packs](packs.md). |
+| [Why the storms got slower](hearing-opens.md) | Listings overflowed inotify's queue, so opens now come through fanotify. A configure step costs its builder 85 ms, down from 455. **Superseded** by [running steps](running-steps.md). |
 | [An urgent step beside a burst](urgent-steps.md) | A builder's work takes turns by niceness, and few sandboxes start at once. A small step waits 0.1 s in place of 1 to 2. |
 | [Starting on free processors](free-processors.md) | Two sandboxes start at once, and beside small builds only while the run queue is short. Beside a rebuild, those added 0.4 s in place of 1.6, and it took 30% longer. |
 | [Slow and cut-off builders](slow-builders.md) | A builder says how it fares, and the leader ejects outliers. |
 | [A large tree: ahead, or lazily](trees-ahead-or-lazy.md) | Both were built. FUSE wins only for an unforeseen step that reads little, and was removed. |
 | [Builders that are alive but stuck](stuck-builders.md) | A builder tests its disk and its sandbox, and a stall does not count towards a step's timeout. |
+| [How a step is run](running-steps.md) | Private memory, one FUSE server and guarding replace the watchers. Modes are part of the identity. |
+| [A builder's blobs lie in packs](packs.md) | Each 32 KiB is checked against memory as it is read, and fetched again if it differs. |
+| [Views](views.md) | One FUSE server, whose answers the kernel caches for ever. A view changes by the difference of trees. |
+| [The system is a tree like any other](system-tree.md) | It is imported in place and checked on each read, so no result depends on noticing a change. |
+| [A step's private files](private-files.md) | A tmpfs for each cell, reached by descriptor. `size=0` would have left nothing to count. |
+| [Guarded builders](guarded-builders.md) | Steps run as another user, and BPF compares the namespaces of a signal's sender and receiver. |
+| [Cgroups for steps](cgroups-for-steps.md) | Where the builder's cgroup is delegated, each cell has one, and its counters end or void a run. |
+| [Telling a step its memory limit](telling-the-memory-limit.md) | Under a low limit the supervisor answers `sysinfo`. |
+| [What authors vouch for](what-authors-vouch-for.md) | Why no line of the manual's list can leave it. |
 
 ## Ninja builds
 
@@ -111,6 +120,7 @@ and a decision that a later one has overturned is marked **superseded**.
 | [The last differences from ninja](ninja-differences.md) | The preprocessor decides which private files leave. Leftovers are known by their place too, and one that stays in doubt is named. |
 | [Real projects beside ninja](ninja-projects.md) | Seven projects gave ninja's files. The aims for a cold build and a second checkout were missed. |
 | [Translating without guesses](translation-without-guesses.md) | Ticks from the latest known date, all of `/tmp`, and `--together`, in place of six guesses. |
+| [Translated edges find the clock's times](translation-clock-times.md) | Fixed ticks were wrong unseen, so the times of the entry above are undone. Nine more silent differences are closed. |
 
 ## Looking into builds
 

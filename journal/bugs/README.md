@@ -15,14 +15,14 @@ Those that are still open are the [known issues](../../docs/known-issues.md). De
 | [Endless nesting](deep-trees.md) | One walk, with one descriptor, measures and removes. |
 | [A close that was reported late](late-closes.md) | Inputs are verified only after a run. |
 | [A child killed from outside](killed-children.md) | Builders listen to tracepoints, or else run the step again. Open: some kills on unprivileged builders. |
-| [A step's own signals were taken for intruders](lost-forks.md) | After lost events, an unknown sender only makes a run suspect. |
+| [A step's own signals were taken for intruders](lost-forks.md) | After lost events, an unknown sender only makes a run suspect. **Superseded** by [running steps](../running-steps.md). |
 | [Traced steps gave wrong results](traced-steps.md) | Ordinary steps do not run under `ptrace`. |
 | [A pause cut a write short](paused-steps.md) | A run that was stopped or frozen is discarded. Open: brief pauses of one process. |
 | [An ignored signal cut a write short](cut-transfers.md) | The tracer has the thread finish its call. Or else the step runs again unobserved. Open: local edges. |
 | [Refusals without a trace](unseen-refusals.md) | Each `fallocate` is seen, quotas and counted errors are measured, and strict overcommit is refused. Open: other I/O errors. |
 | [A disk turned read-only under a step](read-only-disk.md) | A run counts only if the disk takes a change afterwards. |
-| [Open: rot in files that are not inputs](unverified-files.md) | A step's own have no checksum. The system's are read again every hour, and after an observed step. |
-| [Directories by way of staging](directories-by-staging.md) | An overlay only confirms a run with copies. Open: disks differ, and sorting listings failed. |
+| [Rot in files that are not inputs](unverified-files.md) | Each read is checked, and a step writes to memory. |
+| [Directories by way of staging](directories-by-staging.md) | A step's directories lie in a tmpfs or a view. |
 | [Listings told of earlier steps](order-of-layers.md) | An index at the bottom of an overlay. |
 | [A directory laid over a file ended in `builder_lost`](layer-over-a-file.md) | The second try has one layer. |
 | [A quarantine for rot missed waiting results](rot-before-reports.md) | The news follows them. |
@@ -37,7 +37,7 @@ Those that are still open are the [known issues](../../docs/known-issues.md). De
 | [A step had other tools than the user's shell](tools-of-a-step.md) | A remembered search of the `PATH`, `LPATH`, and bytes that JSON cannot hold. |
 | [The system image missed what steps saw](blind-spots-of-the-image.md) | Mounts, swapped volumes, unlistable directories, hard links and `binfmt_misc`. |
 | [Emptying a builder's directory cut outputs short](emptied-under-steps.md) | Each work directory has a file that `rm` meets first. |
-| [A system file changed where no watch saw it](unwatched-system-files.md) | Each file has a watch, or is compared after each step. |
+| [A system file changed where no watch saw it](unwatched-system-files.md) | Each file has a watch, or is compared after each step. **Superseded** by [the system's tree](../system-tree.md). |
 | [Declared edges no longer reached the cluster](declared-edges-stayed-here.md) | Keeping private files back had also kept back the name `.git` and the system's libraries. |
 | [A builder refused to start beside sshd](unlistable-directory.md) | A directory that cannot be listed is covered, not refused. |
 | [A burst of forks between two samples](fork-bursts.md) | The machine's forks and the step's own bound what can have happened unseen. |
@@ -45,12 +45,14 @@ Those that are still open are the [known issues](../../docs/known-issues.md). De
 | [A successor found its port taken](successor-finds-port-taken.md) | A node waits for its ports as for its directory. |
 | [A monitor's `du` failed a sound build](du-fails-a-build.md) | A change from before the first visit is the step's own. |
 | [A cleaner removed a moved input](moved-input-removed.md) | After a visit, a copy that has left its place is in doubt. |
-| [Open: a visitor makes a step run twice](visitors-rerun-steps.md) | The builder cannot tell who changed a copy after a visit. |
+| [A visitor makes a step run twice](visitors-rerun-steps.md) | A step's files have no path on the host. |
 | [Open: a link to an input makes a step run twice](links-run-twice.md) | Nothing shows whether the first run saw the two names apart. |
-| [Open: a step that hangs on an input and its link is not run again](link-then-timeout.md) | A timeout is never repeated. |
-| [Partly open: a failed removal hid a link to an input](failed-removal-hides-a-link.md) | A removal counts only if a new file bears it out. |
+| [A step that hangs on an input and its link is not run again](link-then-timeout.md) | Such a step runs again. |
+| [A failed removal hid a link to an input](failed-removal-hides-a-link.md) | The guess at links from observed calls is gone. |
 | [Another program adds a file under a step](visitors-add-files.md) | Another user's file is noticed. Open: a directory does not say who changed it. |
 | [A quarantine missed what a wrong clock had recorded](quarantine-under-wrong-clocks.md) | Entries carry a stopwatch that reads no clock. |
+| [Open: a signal can make `sysinfo` fail](held-sysinfo.md) | It interrupts the held call. |
+| [Open: small gaps of the translation](translation-small-gaps.md) | Times of access, a high limit on processes, and `#import`. |
 
 ## Bugs in `quarry ninja`
 
@@ -276,7 +278,7 @@ Those that are still open are the [known issues](../../docs/known-issues.md). De
 | [A held edge missed three kinds of change](held-edge-misses-three-changes.md) | Its output stayed stale. |
 | [A new `GIT_TAG` was refused](new-git-tag-is-refused.md) | The clone script had changed. |
 | [A hard link passed for the generator's file](hard-link-passes-for-the-generators.md) | It has its source's birth. |
-| [A nested ninja or `tar u` took unchanged files for new](translated-noted-times.md) | Files keep the times that were written down. **Superseded** by [translating without guesses](../translation-without-guesses.md). |
+| [A nested ninja or `tar u` took unchanged files for new](translated-noted-times.md) | Files keep the times that were written down. |
 | [Translated edges missed two limits](translated-low-limits.md) | Low limits on open files and processes are handed on. |
 | [Translated hard links were none, or half](translated-hard-links.md) | An overlay tells the names of an input apart. |
 | [A search by way of a link took another header](translated-search-by-a-link.md) | Outside a step, the translation refuses it. **Superseded** by [translating without guesses](../translation-without-guesses.md). |
@@ -301,7 +303,7 @@ Those that are still open are the [known issues](../../docs/known-issues.md). De
 | [A marked script passed on any failure](mark-matched-itself.md) | Its symptom was found in the mark itself. |
 | [A node that the fourth version drained is still waited for](drained-by-the-fourth-version.md) | Open: nothing stored tells its drain from one that never ended. |
 | [A new signing key is refused after a drain](new-key-after-a-drain.md) | Open: the founding would have to reset the list of members. |
-| [Partly open: a system file is written through a mapping](mapped-system-files.md) | Its old hash is no longer reused. Nothing tells of the write until it is unmapped. |
+| [A system file is written through a mapping](mapped-system-files.md) | Each read is checked, on builders with FUSE. |
 | [Partly open: times, owners and locks of system files](system-times-and-locks.md) | An owner or an access control list counts where a step can tell it. |
 | [How a builder was started changed results](builders-start.md) | The hard limit on the stack is in the image. Steps get a plain personality and no other groups. |
 | [An unobserved run was a wrong hit, and Rust ran twice](borrowed-looks.md) | It depends on all inputs, and most ends of children are no risk. |
@@ -329,3 +331,4 @@ Those that are still open are the [known issues](../../docs/known-issues.md). De
 | [A build waited beside an idle builder](idle-builder-spared.md) | A starved builder is spared only until a step has waited 40 s. |
 | [`steps` came in several orders](steps-order.md) | It sorts by name and id. |
 | [Questions failed at once without a cache](questions-without-a-cache.md) | They ask again for 60 s, and exit with 69. |
+| [A script took an old `ready` for the new one](stale-ready-line.md) | It must remove the old log first. |

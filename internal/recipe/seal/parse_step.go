@@ -198,6 +198,9 @@ func (p *parser) settleOutputs() {
 	for i := range s.Outputs {
 		s.outputNames = append(s.outputNames, s.Outputs[i].Name)
 	}
+	if len(s.Outputs) == 0 { // as for a test: the builder gives an empty directory
+		s.outputNames = append(s.outputNames, recipe.MergedOutput)
+	}
 }
 
 func (p *parser) parseEnv() {
