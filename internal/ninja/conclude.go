@@ -172,6 +172,14 @@ func (b *build) failStale(t *task, d doubt, why, output string, differing ...*st
 	switch {
 	case d.file != disk.Root && b.isBookkeeping(d.file):
 		advice = "Have it leave that out"
+	case t.spoilt != disk.Root: // to run it again would only add to that
+		advice = "Start a new build directory"
+		for _, m := range b.makersOf(t.spoilt) {
+			if b.dependsOn(t, m) && m.creates(t.spoilt) {
+				names := slices.Compact([]string{b.files.Path(t.spoilt), b.files.Path(b.locate(m.name))})
+				advice = "Remove " + strings.Join(names, " and ") + ", and build with --redo"
+			}
+		}
 	case len(reused) > 0 && t.creates(d.file):
 		advice = "Remove " + strings.Join(reused, " and ") + ", and build with --redo"
 	case d.file != disk.Root:

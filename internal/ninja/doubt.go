@@ -190,7 +190,7 @@ func (b *build) isSpoilt(t *task, id disk.ID) bool {
 	changed, renewed := false, false
 	for _, m := range makers {
 		if w := m.record.Write(id); w != nil && w.After == now {
-			renewed = renewed || b.dependsOn(t, m)
+			renewed = renewed || b.dependsOn(t, m) && !b.isMarked(id)
 			changed = changed || w.Before != disk.Absent && (w.Before != now || b.isMarked(id)) &&
 				(m == t || b.comesLater(m, t) && (m.Edge == nil || !m.record.Keeps))
 		}
@@ -206,9 +206,10 @@ func (b *build) isMadeFor(t *task, id disk.ID) bool {
 
 // findSpoilt returns why a record cannot stand for a clean build, or "".
 func (b *build) findSpoilt(t *task, r *state.Record) (reason string) {
+	t.spoilt = disk.Root
 	visit := func(id *disk.ID) {
 		if reason == "" && b.isSpoilt(t, *id) {
-			reason = "it needs " + b.files.Path(*id) + " as it was before an edge changed it"
+			reason, t.spoilt = "it needs "+b.files.Path(*id)+" as it was before an edge changed it", *id
 		}
 	}
 	r.Files(visit)

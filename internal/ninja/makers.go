@@ -7,6 +7,7 @@ import (
 	"os"
 	"path"
 	"slices"
+	"time"
 
 	"github.com/quarrylabs/quarry/internal/ninja/disk"
 	"github.com/quarrylabs/quarry/internal/ninja/manifest"
@@ -68,6 +69,9 @@ func (b *build) findMakers() {
 			alive[t.name] = true
 		}
 	}
+	if !b.state.Unseen && slices.ContainsFunc(b.byEdge, b.ranUnseen) {
+		b.state.Unseen, b.state.Changed = true, true
+	}
 	b.orphans = &task{name: orphansName}
 	b.gone = []*task{b.orphans}
 	for name, record := range b.state.Records {
@@ -88,6 +92,15 @@ func (b *build) findMakers() {
 			b.addMaker(id, b.gone[len(b.gone)-1])
 		}
 	}
+}
+
+// ranUnseen reports whether ninja's log tells of a script's run that has left no record. Meson resets the times in that
+// log to those of the outputs.
+func (b *build) ranUnseen(t *task) bool {
+	if b.runsNothing(t) || b.logs.Started(t.name).IsZero() || !b.ranElsewhere(t) || b.isAction(t) || b.isPlain(t) {
+		return false
+	}
+	return t.record == nil || b.statOf(t.name).Changed > t.record.Committed
 }
 
 // bury gives a task that is gone the writes of its record that still matter.
@@ -206,7 +219,7 @@ func (p *Project) addOrphans(old, now *state.Record) (added bool) {
 func (b *build) commit(t *task, record *state.Record) {
 	record.SortWrites()
 	old := t.record
-	record.Logged = b.logs.Started(t.name).UnixNano()
+	record.Logged, record.Committed = b.logs.Started(t.name).UnixNano(), time.Now().UnixNano()
 	b.unsaved = b.unsaved || slices.ContainsFunc(record.Wrote, func(w state.Write) bool {
 		return !t.declares(w.File) && old.Write(w.File) == nil
 	})

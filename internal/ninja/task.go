@@ -39,7 +39,8 @@ type task struct {
 	// These are about its present turn.
 	facts   verdict.Facts
 	doubt   doubt
-	ranHere bool // on the user's disk
+	spoilt  disk.ID // see isSpoilt
+	ranHere bool    // on the user's disk
 
 	swapped    bool
 	checking   bool // --check compares what it made on the cluster with a try here

@@ -189,7 +189,11 @@ func (b *build) recordStaged(t *task, a *attempt, began time.Time) {
 		if seen != nil && seen.First.Exists() || at == name {
 			found, before = b.files.Stat(id), b.files.Sign(id, disk.Bytes)
 		}
-		if seen != nil && seen.Changed && !seen.Removed && found.IsRegular() && found.Links > 1 && left.Exists() {
+		copied := seen != nil && !seen.Changed && found.IsRegular() && at != name // a view does that for a hard link
+		if copied && signature == before && !t.declares(id) {
+			continue
+		} else if copied && signature != before ||
+			seen != nil && seen.Changed && !seen.Removed && found.IsRegular() && found.Links > 1 && left.Exists() {
 			a.obstacle = "it writes " + name + ", which has another name too"
 		}
 		w := b.newWrite(t, id, seen, before)

@@ -28,6 +28,9 @@ func (b *build) checkAction(ctx context.Context, t *task) error {
 	gone := slices.DeleteFunc(b.oldFiles(t, false), func(name string) bool {
 		return !b.isGone(b.files.Below(disk.Root, name))
 	})
+	if b.state.Unseen && b.layout.Separate {
+		t.unverified = "it may use what scripts left undeclared in the build directory when ninja ran them"
+	}
 	if len(gone) == 0 {
 		return nil
 	}

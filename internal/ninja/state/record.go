@@ -32,6 +32,8 @@ type Record struct {
 	Keeps bool
 	// Logged is the time that ninja's log had for the edge. With another, ninja has run it since.
 	Logged int64
+	// Committed is when the record was made.
+	Committed int64
 }
 
 // A Look is at something that was there.

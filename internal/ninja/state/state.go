@@ -61,6 +61,8 @@ type Kept struct {
 	Generator *Record
 	// Generated is what the generator's sources were when the manifest was last found up to date.
 	Generated Generated
+	// Unseen says that a script has run here and left no record, as under ninja. Its undeclared files may remain.
+	Unseen bool
 	// Compacted is how many files there were when those of no record were last dropped.
 	Compacted int
 }
