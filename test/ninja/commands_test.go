@@ -236,7 +236,7 @@ func (s *session) expectEdges(args []string, how string) {
 	}
 	var ran, allowed []string
 	for _, match := range regexp.MustCompile(`(?m)^quarry: (.*?) (?:`+how+`)`).FindAllStringSubmatch(s.explanation, -1) {
-		if !strings.Contains(s.explanation, match[0]+", to learn") { // The generator's try is not that of an edge in doubt.
+		if !strings.Contains(s.explanation, match[0]+", to learn") { // as the generator is
 			ran = append(ran, match[1])
 		}
 	}

@@ -77,7 +77,8 @@ func (s *session) runSubject(args []string, want int) (before, after tree) {
 		if bytesOf(after[path]) == bytesOf(was) || kept[bytesOf(was)] {
 			continue
 		}
-		if written[path] != was || strings.Contains(s.explanation, "quarry: "+strings.TrimPrefix(path, "build/")+" is replaced") {
+		swapped := strings.Contains(s.explanation, "quarry: "+strings.TrimPrefix(path, "build/")+" is replaced")
+		if written[path] != was || swapped {
 			s.ts.Fatalf("%s was %s, which ninja would keep, and is lost", path, was)
 		}
 	}

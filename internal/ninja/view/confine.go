@@ -86,7 +86,7 @@ var nativeArchitecture = map[string]uint32{
 }[runtime.GOARCH]
 
 // restrictCalls has seccomp refuse what no namespace divides: the user's keyrings, and a virtual machine's host.
-// The tracer cannot read the socket calls of a 32-bit program. That may make a socket, which is noticed, but not use it.
+// The tracer cannot read the socket calls of a 32-bit program. It may make a socket, which is noticed, but use none.
 func restrictCalls() error {
 	const number, architecture, firstArgument = 0, 4, 16 // offsets in struct seccomp_data
 	load := func(offset uint32) unix.SockFilter {

@@ -425,7 +425,8 @@ func TestAsAnOrdinaryUser(t *testing.T) {
 	must(t, err)
 	defer os.RemoveAll(top)
 	program, err := os.ReadFile("/proc/self/exe")
-	must(t, errors.Join(err, os.WriteFile(top+"/test", program, 0o755), os.Chmod(top, 0o755), os.Mkdir(top+"/tmp", 0o755),
+	must(t, errors.Join(err, os.WriteFile(top+"/test", program, 0o755), os.Chmod(top, 0o755),
+		os.Mkdir(top+"/tmp", 0o755),
 		os.WriteFile(top+"/shared", []byte("root's\n"), 0), os.Chmod(top+"/shared", 0o666)))
 	if err := os.Chown(top+"/tmp", user, user); err != nil {
 		t.Skip(err)

@@ -158,7 +158,8 @@ const keptDir = ".quarry/replaced"
 
 func readKept(t *testing.T, p *project) (contents []string) {
 	t.Helper()
-	_ = filepath.WalkDir(filepath.Join(p.root, p.build, keptDir), func(path string, entry fs.DirEntry, err error) error {
+	dir := filepath.Join(p.root, p.build, keptDir)
+	_ = filepath.WalkDir(dir, func(path string, entry fs.DirEntry, err error) error {
 		if err == nil && entry.Type().IsRegular() { // There need be none.
 			contents = append(contents, describe(t, path))
 		}

@@ -3,7 +3,8 @@
 // A seed gives a project and a few turns. In each, a checkout is edited and then built by one of the
 // two tools. What Quarry leaves must equal a clean build by ninja at the same path, in bytes and modes,
 // unless it refuses where ninja would be wrong, and its advice then gets there. Ninja also builds a copy before each of
-// Quarry's builds: only the commands that it runs may really run, and no file that it keeps may be lost, even by a kill.
+// Quarry's builds: only the commands that it runs may really run, and no file that it keeps may be lost,
+// even by a kill.
 // TestUsersWork has projects that write among the sources, and a user who works everywhere.
 // To run other seeds than the usual few:
 //

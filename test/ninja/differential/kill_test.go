@@ -22,7 +22,8 @@ func killAtChange(pid, n int) error {
 	if _, err := unix.Wait4(pid, nil, unix.WALL, nil); err != nil {
 		return err
 	}
-	const options = unix.PTRACE_O_TRACESYSGOOD | unix.PTRACE_O_TRACECLONE | unix.PTRACE_O_TRACEEXEC | unix.PTRACE_O_EXITKILL
+	const options = unix.PTRACE_O_TRACESYSGOOD | unix.PTRACE_O_TRACECLONE | unix.PTRACE_O_TRACEEXEC |
+		unix.PTRACE_O_EXITKILL
 	if err := unix.PtraceSetOptions(pid, options); err != nil {
 		return err
 	}
@@ -71,7 +72,8 @@ func isAboutToChangeAFile(thread int) bool {
 		return false
 	}
 	switch call.number {
-	case unix.SYS_RENAMEAT, unix.SYS_RENAMEAT2, unix.SYS_LINKAT, unix.SYS_SYMLINKAT, unix.SYS_UTIMENSAT, unix.SYS_FTRUNCATE:
+	case unix.SYS_RENAMEAT, unix.SYS_RENAMEAT2, unix.SYS_LINKAT, unix.SYS_SYMLINKAT,
+		unix.SYS_UTIMENSAT, unix.SYS_FTRUNCATE:
 		return true
 	case unix.SYS_UNLINKAT:
 		return call.arguments[2] == 0 // Most of the directories are those of views.
@@ -113,7 +115,8 @@ func survivesAKill(u user, root string, n int) bool {
 		p.source("listed", value+"\n")
 		p.source("main.c", "#include <stdio.h>\nint main(void) { printf(\"%d\",\n#include \"value.h\"\n); }\n")
 		p.edge("value.h", "", "sort $s/unlisted >$out && mkdir -p gen && sort $s/unlisted >gen/side")
-		p.edge("main.o", "$s/main.c | value.h", "gcc -I. -MD -MF $out.d -c $in -o $out", "depfile = $out.d", "deps = gcc")
+		p.edge("main.o", "$s/main.c | value.h", "gcc -I. -MD -MF $out.d -c $in -o $out",
+			"depfile = $out.d", "deps = gcc")
 		p.edge("app", "main.o", "gcc $in -o $out")
 		p.edge("due", "$s/listed", "sort $in >$out")
 		p.edge("settings", "", "echo default >$s/settings && touch $out")
@@ -138,7 +141,8 @@ func survivesAKill(u user, root string, n int) bool {
 	checkNothingIsLost(t, second, before, next, ninjas)
 	for _, name := range []string{"value.h", "gen/side", "due"} {
 		if next.code != 0 || !strings.HasSuffix(next.files[name].content, `"2\n"`) {
-			t.Fatalf("the next build exits with %d, and leaves %s as %v\n%s", next.code, name, next.files[name], next.output)
+			t.Fatalf("the next build exits with %d, and leaves %s as %v\n%s",
+				next.code, name, next.files[name], next.output)
 		}
 	}
 	if said := u.run(second, interruption{}, "./app").output; said != "2\n" {

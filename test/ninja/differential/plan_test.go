@@ -79,7 +79,8 @@ func plan(seed uint64, dir string) []turn {
 			u.interrupt = interruption{oneOf(random, syscall.SIGINT, syscall.SIGKILL), 1 + random.IntN(4)}
 		}
 		// These draws have a source of their own, so that a seed's edits do not depend on them.
-		if kills := rand.New(rand.NewPCG(seed, uint64(2+i))); u.interrupt.signal == syscall.SIGKILL || kills.IntN(6) == 0 {
+		kills := rand.New(rand.NewPCG(seed, uint64(2+i)))
+		if u.interrupt.signal == syscall.SIGKILL || kills.IntN(6) == 0 {
 			u.interrupt = interruption{syscall.SIGKILL, 1 + kills.IntN(1+kills.IntN(80))}
 		}
 		turns = append(turns, u)

@@ -20,7 +20,7 @@ func checkAgainstNinja(t *testing.T, p *project, before tree, got, ninjas outcom
 		t.Fatalf("these scripts really ran: %q, but ninja runs %q\n%s", got.ran, ninjas.ran, got.output)
 	}
 	for _, name := range got.named(hereLine) {
-		if !slices.Contains(p.plain, name) { // Ninja leaves out lines while the console is taken, but a script has a witness.
+		if !slices.Contains(p.plain, name) { // A script has a witness, and ninja may leave out its line.
 			continue
 		}
 		if !slices.Contains(ninjas.edges(), name) && !got.isDueLater(p, name, ninjas) {

@@ -151,7 +151,8 @@ func (w *worker) build(turn int) {
 		return
 	}
 	if w.random.IntN(3) == 0 {
-		end := oneOf(w.random, interruption{syscall.SIGKILL, 1 + w.random.IntN(60)}, interruption{syscall.SIGINT, 1 + w.random.IntN(12)})
+		end := oneOf(w.random, interruption{syscall.SIGKILL, 1 + w.random.IntN(60)},
+			interruption{syscall.SIGINT, 1 + w.random.IntN(12)})
 		w.t.Logf("turn %d: Quarry will get signal %d at point %d", turn, end.signal, end.count)
 		w.buildOnce(turn, end)
 	}
