@@ -55,6 +55,11 @@ func TestPromisesHoldThroughPartitions(t *testing.T) {
 		"--faults=split,one-way,partial,slow,wipe,rollback,replace")
 }
 
+func TestPromisesHoldThroughTheLossOfZones(t *testing.T) {
+	mustPass(t, "--loopback", "--seed=1", "--duration=15s", "--clients=3", "--pause=400ms", "--shared-steps=0",
+		"--zones=3", "--caches=6", "--faults=zone-wipe,zone-relapse")
+}
+
 // TestPromisesHoldThroughFaults is a short run that needs no privileges. Its record is then doctored in one way after
 // another, and the judge must notice each.
 func TestPromisesHoldThroughFaults(t *testing.T) {

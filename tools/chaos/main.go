@@ -124,13 +124,16 @@ func clusterFlags(builders, slots int) flagGroup {
 func faultFlags(f *pflag.FlagSet, s *settings) {
 	// The mounting faults find what full disks break. Off, since they need root and hold a node's data in memory. Name them
 	// after a change to how a node writes. The gain is unmeasured; see journal/recorded-check.md.
-	f.StringSliceVar(&s.faults, "faults", nil, fmt.Sprintf("the kinds of fault, of %v (default: all but %v)", faults.Kinds(false), faults.Mounting))
+	f.StringSliceVar(&s.faults, "faults", nil, fmt.Sprintf("the kinds of fault, of %v (default: all but %v)", faults.Kinds(false, true), faults.Mounting))
 	// Needs no root. Off, since it leaves out every fault of links. Turn it on where no private network can be made.
 	// The gain is unmeasured; see journal/recorded-check.md.
 	f.BoolVar(&s.loopback, "loopback", false, "run without a private network, and so without root or faults of links")
 	// Strikes such schedulers too. Off, since most clusters have none. Turn it on after a change to how builds move between
 	// schedulers. The gain is unmeasured; journal/past-checks.md has runs with it.
 	f.IntVar(&s.nonVoters, "non-voters", 0, "how many schedulers without a vote to add")
+	// Adds the faults that strike a whole zone. Off, since they need twice the cache nodes. Turn it on after a change to
+	// placement, repair or witnesses. The gain is unmeasured; see journal/zones.md.
+	f.IntVar(&s.shape.Zones, "zones", 0, "into how many zones the nodes are dealt: 3 or more, with two cache nodes each")
 	f.IntVar(&s.sharedSteps, "shared-steps", 1500, "how many steps several builds share before the faults, each of which must run once")
 	f.DurationVar(&s.shape.Lifetime, "lifetime", 0, "the lifetime of the cluster's credentials")
 }

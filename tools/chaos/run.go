@@ -109,7 +109,7 @@ func (s settings) check(ctx context.Context, client record.Client) (*audit.Verdi
 
 // run is load, faults and check on a new cluster. The check is made without as many nodes as may be lost.
 func (s settings) run(ctx context.Context) (*audit.Verdict, error) {
-	kinds := faults.Kinds(s.loopback)
+	kinds := faults.Kinds(s.loopback, s.shape.Zones > 0)
 	for _, kind := range s.faults {
 		if !slices.Contains(kinds, kind) {
 			return nil, fmt.Errorf("unknown fault %q: the faults are %v", kind, kinds)
@@ -120,6 +120,9 @@ func (s settings) run(ctx context.Context) (*audit.Verdict, error) {
 	}
 	if s.shape.Schedulers < 3 || s.shape.Caches < 3 || s.shape.Builders < 2 {
 		return nil, errors.New("to survive a fault, a cluster needs 3 schedulers, 3 caches and 2 builders")
+	}
+	if zones := s.shape.Zones; zones != 0 && (zones < 3 || s.shape.Caches < 2*zones) {
+		return nil, errors.New("to survive the loss of a zone, a cluster needs 3 or more, with 2 caches in each")
 	}
 	if s.loopback && (s.shape.Lifetime > 0 || s.nonVoters > 0) {
 		return nil, errors.New("a cluster on loopback takes neither --lifetime nor --non-voters")

@@ -45,6 +45,9 @@ func Up(program, dir string, shape Shape) (*Cluster, error) {
 	if shape.Retention > 0 {
 		flags = append(flags, fmt.Sprint("--retention=", shape.Retention))
 	}
+	if shape.Zones > 0 {
+		flags = append(flags, fmt.Sprint("--zones=", shape.Zones))
+	}
 	site := record.Site{Config: filepath.Join(dir, "client.json")}
 	c := &Cluster{Operator: site, Users: []record.Site{site}, slots: shape.Builders * shape.Slots}
 	c.up = exec.Command(program, append([]string{"up", "--dir", dir}, flags...)...)

@@ -34,5 +34,11 @@
 //   - usurp: Replaces a machine that is cut off and runs on. Others then join it with empty disks and their old files.
 //   - refound: Replaces most members. All the old ones then start on empty disks with their old files, cut off from the new ones.
 //
+// With --zones, these strike all nodes of one zone together. Builds must go on meanwhile, and the check is made without a zone.
+//
+//   - zone-wipe, zone-pause, zone-cut: It loses its disks; is stopped; is cut off for over a minute.
+//   - zone-relapse: It loses its disks three times, while it is being repaired. Another zone may follow once all are synced.
+//   - zone-replace: It loses its disks while a cache node is being replaced.
+//
 // An old disk is never kept from those who know better for a whole minute, because there the promises make their one exception.
 package faults

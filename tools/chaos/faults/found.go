@@ -22,6 +22,7 @@ const (
 // Shape is the size of a new cluster, and its settings. A zero time is the default.
 type Shape struct {
 	Schedulers, Caches, Builders, Slots int
+	Zones                               int
 	Retention                           time.Duration
 	Lifetime                            time.Duration // of credentials
 }
@@ -54,12 +55,18 @@ func (c *Cluster) found(shape Shape) error {
 	if shape.Lifetime > 0 {
 		args = append(args, fmt.Sprint("--lifetime=", shape.Lifetime))
 	}
+	if shape.Zones > 0 {
+		args = append(args, fmt.Sprint("--zones=", shape.Zones))
+	}
 	for i, role := range []string{scheduler, cache, builder} {
 		var addresses []string
-		for range []int{shape.Schedulers, shape.Caches, shape.Builders}[i] {
+		for turn := range []int{shape.Schedulers, shape.Caches, shape.Builders}[i] {
 			n, err := c.newNode(role)
 			if err != nil {
 				return err
+			}
+			if shape.Zones > 0 {
+				n.Zone = fmt.Sprint("zone-", turn%shape.Zones+1)
 			}
 			c.Nodes, addresses = append(c.Nodes, n), append(addresses, n.address())
 		}

@@ -42,6 +42,7 @@ func (s *strike) heir(old *Node) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
+	n.Zone = old.Zone
 	s.cluster.Nodes, s.busy[n] = append(s.cluster.Nodes, n), true
 	s.note(old.Name + ">" + n.Name)
 	return n, nil
@@ -71,6 +72,9 @@ func (b *bounds) admit(n *Node) error {
 	c, command := b.cluster, []string{"add-" + n.Role}
 	if n.Role == nonVoter {
 		command = []string{"add-scheduler", "--no-vote"}
+	}
+	if n.Zone != "" {
+		command = append(command, "--zone", n.Zone)
 	}
 	added := make(chan error, 1)
 	go func() { added <- b.insist(append(command, "--dir", c.farm(), n.Name, n.address())...) }()

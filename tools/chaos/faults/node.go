@@ -26,6 +26,7 @@ const (
 type Node struct {
 	Name string   `json:"name"`
 	Role string   `json:"role"`
+	Zone string   `json:"zone"`
 	PID  int      `json:"pid"`
 	Dir  string   `json:"dir"`
 	Argv []string `json:"argv"`

@@ -39,7 +39,8 @@ func (b *bounds) recordOutages(ctx context.Context) {
 }
 
 // lacks is empty if the faults are within the bounds: some scheduler reaches a majority, and it and a builder reach
-// all cache nodes but one. Otherwise it has the role that is short, or both if neither alone is to blame.
+// all cache nodes but one, or but one zone's.
+// Otherwise it has the role that is short, or both if neither alone is to blame.
 func (b *bounds) lacks() []string {
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -56,9 +57,9 @@ func (b *bounds) lacks() []string {
 			continue
 		}
 		caches := usable(leader, b.cluster.withRole(cache))
-		stored = stored || len(caches) >= b.least[cache]
+		stored = stored || b.enough(caches)
 		for _, n := range usable(leader, b.cluster.withRole(builder)) {
-			if staffed = true; len(usable(n, caches)) >= b.least[cache] {
+			if staffed = true; b.enough(usable(n, caches)) {
 				return nil
 			}
 		}
@@ -71,4 +72,11 @@ func (b *bounds) lacks() []string {
 	default:
 		return []string{cache}
 	}
+}
+
+// enough reports whether the cache nodes that are not among these may all be lost.
+func (b *bounds) enough(caches []*Node) bool {
+	others := without(b.cluster.withRole(cache), caches...)
+	return len(caches) >= b.least[cache] ||
+		!slices.ContainsFunc(others, func(n *Node) bool { return n.Zone == "" || n.Zone != others[0].Zone })
 }

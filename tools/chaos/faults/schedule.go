@@ -22,11 +22,16 @@ import (
 // disk looks for one that knows better, since past that the promises make their one exception.
 const stormLength = 25 * time.Second
 
-// Kinds lists the names of the faults that can strike a cluster on loopback, or one in a private network.
-func Kinds(loopback bool) []string {
+// Kinds lists the names of the faults for a cluster on loopback or in a private network, with zones or without.
+func Kinds(loopback, zones bool) []string {
 	kinds := slices.Concat(slices.Collect(maps.Keys(nodeFaults)), slices.Collect(maps.Keys(clusterFaults)))
 	if !loopback {
 		kinds = slices.AppendSeq(slices.AppendSeq(append(kinds, replacement), maps.Keys(linkFaults)), maps.Keys(partitions))
+	}
+	for kind, fault := range zoneFaults {
+		if zones && !(loopback && fault.networked) {
+			kinds = append(kinds, kind)
+		}
 	}
 	slices.Sort(kinds)
 	return kinds
@@ -73,6 +78,7 @@ func (s Schedule) Ready(ctx context.Context, nonVoters int) error {
 		if err != nil {
 			return err
 		}
+		n.Zone = s.Cluster.Nodes[0].Zone
 		s.Cluster.Nodes = append(s.Cluster.Nodes, n)
 		if err := b.admit(n); err != nil {
 			return err
@@ -81,7 +87,7 @@ func (s Schedule) Ready(ctx context.Context, nonVoters int) error {
 	return b.settle()
 }
 
-// Maim kills as many nodes as the promises allow to be lost: a minority of the schedulers, and a cache node.
+// Maim kills as many nodes as the promises allow to be lost: a minority of the schedulers, and a cache node, or a zone.
 func (s Schedule) Maim(ctx context.Context) error {
 	b, rng := newBounds(ctx, s.Cluster, s.Client), rand.New(rand.NewPCG(s.Seed, 1))
 	if err := b.settle(); errors.Is(err, errUnsettled) {
@@ -90,6 +96,10 @@ func (s Schedule) Maim(ctx context.Context) error {
 		return err
 	}
 	return b.strike(rng).record("maim", "all", func(st *strike) error {
+		if b.leader.Zone != "" {
+			killAll(st.pickZone())
+			return nil
+		}
 		for _, role := range []string{scheduler, cache} {
 			for range b.most[role] {
 				n := b.take(rng, role, true)
@@ -115,7 +125,10 @@ func (d *director) run(rng *rand.Rand, end time.Time) error {
 		if sequence == nil {
 			sequence = partitions[kind]
 		}
-		replaces := kind == replacement || kind == usurpation || kind == refounding
+		if sequence == nil {
+			sequence = zoneFaults[kind].act
+		}
+		replaces := slices.Contains([]string{replacement, usurpation, refounding, zoneReplacement}, kind)
 		if !overlap || sequence != nil || replaces {
 			if err := d.recover(replaces); err != nil {
 				return err

@@ -78,9 +78,10 @@ const StatusAge = 1100 * time.Millisecond
 
 // Status is the answer of status.
 type Status struct {
-	Leader     string `json:"leader"`
-	Executions int    `json:"executions"`
-	Nodes      []struct {
+	Leader        string `json:"leader"`
+	Executions    int    `json:"executions"`
+	BearsZoneLoss bool   `json:"bears_zone_loss"`
+	Nodes         []struct {
 		Name   string `json:"name"`
 		Up     bool   `json:"up"`
 		Synced bool   `json:"synced"`
