@@ -15,7 +15,8 @@
 #define VOTERS 3    /* in the first list */
 #endif
 #ifndef CHANGE
-#define CHANGE 0    /* 1 replaces a scheduler, 2 replaces a witness, 3 removes two schedulers, 4 adds two, 5 begins after two machines were replaced */
+#define CHANGE 0    /* 1 replaces a scheduler, 2 replaces a witness, 3 removes two schedulers, 4 adds two, 5 begins after two machines were replaced,
+                       6 moves a witness to another zone, by dropping one of four and then adding one */
 #endif
 #ifndef ELECTIONS
 #define ELECTIONS 1 /* candidacies, after the first leader's */
@@ -40,6 +41,7 @@
  * Further faults:
  *   FOUNDING     the run begins before the first leader, and once every node may lose its disk at the same time
  *   PERMIT_COPY  the operator has kept a copy of the permit to found, and goes on offering it
+ *   ZONE         there are five witnesses, and two lose their disks together. At most one of them shows no sign
  *   DESERTED     clients are told without the witnesses, and no old disk waits out the 50 s
  *
  * Rules that must fail:
@@ -52,6 +54,7 @@
  *   EARLY_FENCE  those of 7e6c6bb: a disk that may be old takes the witnesses' word at once
  *   SAME_TERM    those of 005dc80: every ledger begins in one term, and has no identity
  *   NO_IDENTITY  ledgers begin in random terms, but are not told apart
+ *   ZONE_UNSEEN  with ZONE: neither shows a sign, which is the one case that nothing can prevent
  *   KEEP_TRUST   a founder that is in doubt keeps its vote under a later list
  * OLD_LIST narrows the search to a replaced scheduler that never hears of it, and to a fork under the first list.
  */
@@ -75,7 +78,7 @@
 #define ALIKE (VOTERS - 1)
 #define MEMBERS(r) (r == 0 -> FIRST : (r < 3 -> BIT(N) - 1 : BIT(N) - 1 - BIT(VOTERS - 1)))
 #define VOTING(r)  (r < 2 -> FIRST : MEMBERS(r))
-#elif CHANGE == 2
+#elif CHANGE == 2 || CHANGE == 6
 #define N VOTERS
 #define LAST 2
 #define ALIKE N
@@ -109,6 +112,14 @@
 #define W 5
 #define ALIKE_WITNESSES 2
 #define WITNESSES(r) MEMBERS(r)
+#elif CHANGE == 6
+#define W 5
+#define ALIKE_WITNESSES 3
+#define WITNESSES(r) (r == 0 -> 15 : (r == 1 -> 7 : 23))
+#elif defined(ZONE)
+#define W 5
+#define ALIKE_WITNESSES 5
+#define WITNESSES(r) 31
 #else
 #define W 3
 #define ALIKE_WITNESSES 3
@@ -575,6 +586,13 @@ inline witnessFault() {
 	d_step {
 		set = WITNESSES(newest) & WITNESSES(0) & ~BIT(j);
 		WHICH(w[k].old || w[k].doubted);
+#ifdef ZONE_UNSEEN
+		mask = COUNT(mask) > 1;
+#elif defined(ZONE)
+		i = COUNT(mask) > 1;
+		WHICH(w[k].old && !w[k].doubted);
+		mask = i || mask != 0 && e > 0;
+#endif
 		if
 		:: mask == 0 && CONTAINS(w[j].last, e) && (e > 0 || t == 0) ->
 			w[j].term = entryTerm[e]; w[j].last = e; w[j].revision = t; w[j].old = 1;
