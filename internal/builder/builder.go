@@ -123,7 +123,7 @@ func newBuilder(config *cluster.NodeConfig, store content.Store, watcher systemW
 	b.executor = execute.Config{
 		Dir: config.Dir, CacheBytes: config.CacheBytes, System: watcher.Current,
 		Guarded: !config.Unguarded, Cgroup: config.OwnsCgroup,
-		Store: health.Store{Store: store, Monitor: &b.monitor}, Sending: b.monitor.Moved,
+		Store: health.Store{Store: store, Monitor: &b.monitor, Reading: b.table.Reading}, Sending: b.monitor.Moved,
 	}
 	b.executor.Limits = sandbox.Limits{MemoryBytes: config.StepMemoryBytes, DiskBytes: config.StepDiskBytes, Processes: config.StepProcesses}
 	b.table.Zone = config.Zone

@@ -66,7 +66,7 @@ func (b *builder) work(ctx context.Context, r *runner, j *job, lease *wire.Lease
 			})
 		}
 	}
-	attempt, err := r.Run(leases.Context(ctx, lease), &step.Task{
+	attempt, err := r.Run(ctx, &step.Task{
 		ID: wire.ToDigest(lease.GetId()), Name: string(lease.GetStepName()), Command: step.EncodedCommand(lease.GetCommand()),
 		Image: wire.ToDigest(lease.GetImage()), Inputs: wire.ToMounts(lease.GetInputs()), Rerun: lease.GetRerun(), Nice: int(lease.GetNice()), GivesWay: lease.GetGivesWay(),
 		Generation: lease.GetGeneration(), Sample: wire.ToMounts(lease.GetSample()),

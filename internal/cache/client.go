@@ -1,7 +1,7 @@
 // Package cache is the client of the cache nodes: the cluster's content.Store.
 //
-// A blob is sent to two nodes, of two zones if the cluster is zoned, and is durable once both have synced it; repair adds
-// a third copy. Another node stands in for one that is dead, paused or much slower
+// A blob is sent to two nodes, of two zones if the cluster is zoned, and is durable once both have synced it.
+// Repair adds a third copy. Another node stands in for one that is dead, paused or much slower
 // than the blob's other owners; when all are busy, the client waits. Every byte is
 // checked against its digest, and nothing is remembered about blobs: only how fast
 // the nodes have been, and the period that each last named.

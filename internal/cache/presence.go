@@ -160,7 +160,9 @@ func (c *Client) List(ctx context.Context, name string, request *wire.ListReques
 
 // Census asks every node once, and returns which durably hold each blob with its stamp
 // or a later one, and whether all answered. With nil stamps, any copy counts that can be read.
-func (c *Client) Census(ctx context.Context, refs []content.Ref, stamps content.StampSet) (holders []placement.Holders, complete bool) {
+func (c *Client) Census(
+	ctx context.Context, refs []content.Ref, stamps content.StampSet,
+) (holders []placement.Holders, complete bool) {
 	digests, periods := wire.PackStamps(stamps.Of(refs))
 	if stamps == nil {
 		periods = nil

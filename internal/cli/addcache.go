@@ -82,7 +82,8 @@ func (c *console) prepareCache(dir string, members cluster.Members, newcomer *cl
 		return nil
 	case err == nil:
 		known = written.Find(trust.RoleCache, newcomer.Name)
-		if known == nil || cmp.Or(newcomer.Address, known.Address) != known.Address || cmp.Or(newcomer.Zone, known.Zone) != known.Zone {
+		if known == nil || cmp.Or(newcomer.Address, known.Address) != known.Address ||
+			cmp.Or(newcomer.Zone, known.Zone) != known.Zone {
 			return usageErrorf("%s is for another node or address or zone: delete it, or choose another name", path)
 		}
 		newcomer.Address, newcomer.Zone = known.Address, known.Zone

@@ -118,7 +118,8 @@ Keep D/authority.json and the schedulers' files secret: they can issue any crede
 	flags := command.Flags()
 	flags.StringSliceVar(&schedulers, "schedulers", nil, "the schedulers' `addresses`: 3 or 5 survive a loss")
 	flags.StringSliceVar(&caches, "caches", nil, "the cache nodes' `addresses`: 3 or more survive a loss")
-	flags.StringSliceVar(&zoneList, "zones", nil, "the zones' `names`, or how many there are: 3 or more survive the loss of one")
+	flags.StringSliceVar(&zoneList, "zones", nil,
+		"the zones' `names`, or how many there are: 3 or more survive the loss of one")
 	flags.Uint16Var(&builders, "builders", localcluster.DefaultBuilders, "the `number` of builders' files")
 	flags.Var((*durationValue)(&lifetime), "lifetime", "how long a credential lasts if it is not renewed")
 	// A stolen scheduler's file can then sign no credential. Off, since tokens and renewals need the key on the

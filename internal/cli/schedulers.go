@@ -37,7 +37,8 @@ After an interruption, repeat the command.`,
   quarry node scheduler-4.json --dir /var/lib/quarry    # meanwhile, on s4`,
 		Args: cobra.RangeArgs(1, 2),
 		RunE: c.runWithClient(func(ctx context.Context, farm *client.Client, args []string) error {
-			request := &wire.ChangeRequest{Action: wire.ChangeRequest_ACTION_ADD_SCHEDULER, Name: args[0], NoVote: noVote, Zone: zone}
+			request := &wire.ChangeRequest{Action: wire.ChangeRequest_ACTION_ADD_SCHEDULER, Name: args[0], NoVote: noVote}
+			request.Zone = zone
 			if len(args) > 1 {
 				request.Address = args[1]
 			}

@@ -70,7 +70,8 @@ func foundingMembers(schedulers, caches, zones []string) (cluster.Members, error
 	return members, nil
 }
 
-// newcomersZone returns the zone that was given. In a directory of 'quarry up' it defaults to that with the fewest peers.
+// newcomersZone returns the zone that was given. In a directory of 'quarry up' it defaults to that with the
+// fewest peers.
 func newcomersZone(dir, given string, peers []cluster.Member) (string, error) {
 	switch {
 	case given != "" || !cluster.Labelled(peers):
@@ -99,7 +100,8 @@ A builder's zone is the setting "zone" in its file.`,
 			if err := checkZoneName(args[0]); err != nil {
 				return usageErrorf("%w", err)
 			}
-			request := &wire.ChangeRequest{Action: wire.ChangeRequest_ACTION_SET_ZONES, Name: args[1], Zones: map[string]string{}}
+			request := &wire.ChangeRequest{Action: wire.ChangeRequest_ACTION_SET_ZONES, Name: args[1]}
+			request.Zones = map[string]string{}
 			for _, name := range args[1:] {
 				if err := (trust.Identity{Name: name, Role: trust.RoleCache}).Validate(); err != nil {
 					return usageErrorf("%w", err)

@@ -68,9 +68,11 @@ func (e *MissingError) Error() string {
 // A Presumption lets a Store report a blob as missing without proof: while some cache nodes are silent, and
 // the others lack the blob but cannot rule out that those have it. Calls without one wait instead.
 type Presumption struct {
-	OnlyWide bool        // calls still wait for a single node
-	Made     atomic.Bool // some call has done so
-	Wide     atomic.Bool // and passed over several nodes
+	// OnlyWideWhile, if not nil, has calls wait for a single node, and for several unless it reports true.
+	OnlyWideWhile func() bool
+
+	Made atomic.Bool // some call has done so
+	Wide atomic.Bool // and passed over several nodes
 }
 
 // Note records that a call has presumed.

@@ -112,7 +112,9 @@ func (c *CacheWatch) enough(qualifies func(*wire.ProbeResponse) bool) bool {
 // domains counts the failure domains in which a serving node qualifies.
 func (c *CacheWatch) domains(qualifies func(*wire.ProbeResponse) bool) int {
 	members := c.members()
-	passed := slices.DeleteFunc(members.ServingCaches(), func(m cluster.Member) bool { return !qualifies(c.Report(m.Name).Answer) })
+	passed := slices.DeleteFunc(members.ServingCaches(), func(m cluster.Member) bool {
+		return !qualifies(c.Report(m.Name).Answer)
+	})
 	return len(cluster.Domains(passed, members.Zoned()))
 }
 
@@ -123,7 +125,7 @@ func (c *CacheWatch) Writable() bool {
 	})
 }
 
-// isFailing reports whether the cache takes no writes, or has lost more than the one node or zone that it can do without.
+// isFailing reports whether the cache takes no writes, or has lost more than one node or zone.
 func (c *CacheWatch) isFailing() bool {
 	return c.domains(func(answer *wire.ProbeResponse) bool { return !answer.GetIntact() }) > 1 || !c.Writable()
 }
@@ -134,7 +136,9 @@ func (c *CacheWatch) inDoubt() bool {
 		return false
 	}
 	members := c.members()
-	lost := slices.DeleteFunc(members.HoldingCaches(), func(m cluster.Member) bool { return c.Report(m.Name).Answer.GetIntact() })
+	lost := slices.DeleteFunc(members.HoldingCaches(), func(m cluster.Member) bool {
+		return c.Report(m.Name).Answer.GetIntact()
+	})
 	return len(cluster.Domains(lost, members.Spread)) > 1
 }
 

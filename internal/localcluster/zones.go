@@ -47,7 +47,8 @@ func (c *Cluster) settleZones(ctx context.Context, zones int) error {
 	if err != nil {
 		return err
 	}
-	request, noted := &wire.ChangeRequest{Action: wire.ChangeRequest_ACTION_SET_ZONES, Zones: redeal(members, zones)}, time.Now()
+	noted := time.Now()
+	request := &wire.ChangeRequest{Action: wire.ChangeRequest_ACTION_SET_ZONES, Zones: redeal(members, zones)}
 	if _, err := farm.Change(ctx, request, func(what string) {
 		if time.Since(noted) >= complaintInterval {
 			noted = time.Now()

@@ -106,7 +106,8 @@ func (t *term) change(ctx context.Context, request *wire.ChangeRequest) (*wire.C
 	case members.Find(trust.RoleScheduler, name) != nil:
 		err = refusef("%s is a scheduler: see 'quarry cluster remove-scheduler'", name)
 	case action == wire.ChangeRequest_ACTION_ADD_CACHE:
-		response.WaitingFor, err = t.addCache(ctx, members, cluster.Member{Name: name, Address: request.GetAddress(), Zone: request.GetZone()})
+		newcomer := cluster.Member{Name: name, Address: request.GetAddress(), Zone: request.GetZone()}
+		response.WaitingFor, err = t.addCache(ctx, members, newcomer)
 	case members.Find(trust.RoleCache, name) != nil:
 		response.WaitingFor, err = t.changeCache(ctx, members, request)
 	default:

@@ -42,7 +42,8 @@ func (t *term) changeScheduler(ctx context.Context, members cluster.Members, req
 		return nil, refusef("%s is in the cluster already, at %s", name, known.Address)
 	case action == wire.ChangeRequest_ACTION_ADD_SCHEDULER && known != nil && (known.State == cluster.NonVoting) != request.GetNoVote():
 		return nil, refusef("%s is in the cluster already, and whether it votes cannot change: add another, and remove this one", name)
-	case action == wire.ChangeRequest_ACTION_ADD_SCHEDULER && known != nil && cmp.Or(request.GetZone(), known.Zone) != known.Zone:
+	case action == wire.ChangeRequest_ACTION_ADD_SCHEDULER && known != nil &&
+		cmp.Or(request.GetZone(), known.Zone) != known.Zone:
 		return nil, refusef("%s is in the cluster already: 'set-zone' changes its zone", name)
 	case action == wire.ChangeRequest_ACTION_ADD_SCHEDULER:
 		newcomer := cluster.Member{Name: name, Address: request.GetAddress(), State: state, Zone: request.GetZone()}

@@ -30,7 +30,8 @@ func (s *scheduler) Status(ctx context.Context, _ *wire.StatusRequest) (*wire.Cl
 		cluster.Follows, _ = s.ledger.Leader()
 		for _, seen := range s.ledger.State().Builders() {
 			builders = append(builders, &wire.NodeStatus{
-				Name: seen.GetName(), Slots: seen.GetSlots(), State: wire.DrainState(seen.GetDraining(), false), Zone: seen.GetZone(),
+				Name: seen.GetName(), Slots: seen.GetSlots(), State: wire.DrainState(seen.GetDraining(), false),
+				Zone: seen.GetZone(),
 			})
 		}
 	}

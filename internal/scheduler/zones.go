@@ -12,7 +12,9 @@ import (
 )
 
 // setZones gives members their zones in one revision, and then waits for what follows from that.
-func (t *term) setZones(ctx context.Context, members cluster.Members, zones map[string]string) (waitingFor string, err error) {
+func (t *term) setZones(
+	ctx context.Context, members cluster.Members, zones map[string]string,
+) (waitingFor string, err error) {
 	changes := false
 	for _, name := range slices.Sorted(maps.Keys(zones)) {
 		switch member := members.Member(name); {

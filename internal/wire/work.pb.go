@@ -423,8 +423,10 @@ type LeaderMessage struct {
 	// Send so much padding at once, by which the leader measures the link.
 	Measure int32 `protobuf:"varint,91,opt,name=measure,proto3" json:"measure,omitempty"`
 	// Makes a message fill whole packets, to see whether a silent builder's machine acknowledges those.
-	Padding       []byte     `protobuf:"bytes,92,opt,name=padding,proto3" json:"padding,omitempty"`
-	Joiners       []*Joiners `protobuf:"bytes,93,rep,name=joiners,proto3" json:"joiners,omitempty"`
+	Padding []byte     `protobuf:"bytes,92,opt,name=padding,proto3" json:"padding,omitempty"`
+	Joiners []*Joiners `protobuf:"bytes,93,rep,name=joiners,proto3" json:"joiners,omitempty"`
+	// In every message: several cache nodes are silent. Report an input that the others lack as missing, and do not wait.
+	CacheInDoubt  bool `protobuf:"varint,120,opt,name=cache_in_doubt,json=cacheInDoubt,proto3" json:"cache_in_doubt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -527,6 +529,13 @@ func (x *LeaderMessage) GetJoiners() []*Joiners {
 		return x.Joiners
 	}
 	return nil
+}
+
+func (x *LeaderMessage) GetCacheInDoubt() bool {
+	if x != nil {
+		return x.CacheInDoubt
+	}
+	return false
 }
 
 // Builds that have come to wait for a rerun since its lease. The builder adds them to the lease's origin.
@@ -778,8 +787,6 @@ type Lease struct {
 	Against []byte `protobuf:"bytes,12,opt,name=against,proto3" json:"against,omitempty"`
 	// How many earlier identities of the step have their entries in quarantine.
 	Generation uint32 `protobuf:"varint,60,opt,name=generation,proto3" json:"generation,omitempty"`
-	// Several cache nodes are silent. If the others lack an input, report it as missing, and do not wait for those.
-	Presume bool `protobuf:"varint,120,opt,name=presume,proto3" json:"presume,omitempty"`
 	// No build waits for this rerun, so a later leader stops it.
 	Audit bool `protobuf:"varint,61,opt,name=audit,proto3" json:"audit,omitempty"`
 	// A rerun for bytes that may yet turn up, so another result is no conflict.
@@ -917,13 +924,6 @@ func (x *Lease) GetGeneration() uint32 {
 		return x.Generation
 	}
 	return 0
-}
-
-func (x *Lease) GetPresume() bool {
-	if x != nil {
-		return x.Presume
-	}
-	return false
 }
 
 func (x *Lease) GetAudit() bool {
@@ -1461,7 +1461,7 @@ const file_work_proto_rawDesc = "" +
 	"\acut_off\x18[ \x01(\bR\x06cutOff\x12!\n" +
 	"\fslow_uploads\x18\\ \x01(\bR\vslowUploads\x12\x18\n" +
 	"\atraffic\x18] \x01(\x03R\atraffic\x12\x12\n" +
-	"\x04zone\x18x \x01(\tR\x04zone\"\xbf\x03\n" +
+	"\x04zone\x18x \x01(\tR\x04zone\"\xe5\x03\n" +
 	"\rLeaderMessage\x12(\n" +
 	"\x06leases\x18\x01 \x03(\v2\x10.quarry.v1.LeaseR\x06leases\x12,\n" +
 	"\x06aborts\x18\x02 \x03(\v2\x14.quarry.v1.LeaseNameR\x06aborts\x12F\n" +
@@ -1474,7 +1474,8 @@ const file_work_proto_rawDesc = "" +
 	"\arecalls\x18Z \x03(\v2\x14.quarry.v1.LeaseNameR\arecalls\x12\x18\n" +
 	"\ameasure\x18[ \x01(\x05R\ameasure\x12\x18\n" +
 	"\apadding\x18\\ \x01(\fR\apadding\x12,\n" +
-	"\ajoiners\x18] \x03(\v2\x12.quarry.v1.JoinersR\ajoiners\"K\n" +
+	"\ajoiners\x18] \x03(\v2\x12.quarry.v1.JoinersR\ajoiners\x12$\n" +
+	"\x0ecache_in_doubt\x18x \x01(\bR\fcacheInDoubt\"K\n" +
 	"\aJoiners\x12(\n" +
 	"\x04name\x18\x01 \x01(\v2\x14.quarry.v1.LeaseNameR\x04name\x12\x16\n" +
 	"\x06builds\x18\x02 \x03(\tR\x06builds\"P\n" +
@@ -1489,7 +1490,7 @@ const file_work_proto_rawDesc = "" +
 	"\x04data\x18\x04 \x01(\fR\x04data\"7\n" +
 	"\tLeaseName\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x16\n" +
-	"\x06serial\x18\x02 \x01(\x04R\x06serial\"\xed\x04\n" +
+	"\x06serial\x18\x02 \x01(\x04R\x06serial\"\xd3\x04\n" +
 	"\x05Lease\x12(\n" +
 	"\x04name\x18\x01 \x01(\v2\x14.quarry.v1.LeaseNameR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12\x14\n" +
@@ -1506,8 +1507,7 @@ const file_work_proto_rawDesc = "" +
 	"\aagainst\x18\f \x01(\fR\aagainst\x12\x1e\n" +
 	"\n" +
 	"generation\x18< \x01(\rR\n" +
-	"generation\x12\x18\n" +
-	"\apresume\x18x \x01(\bR\apresume\x12\x14\n" +
+	"generation\x12\x14\n" +
 	"\x05audit\x18= \x01(\bR\x05audit\x12\x1c\n" +
 	"\ttentative\x18> \x01(\bR\ttentative\x12\x1e\n" +
 	"\n" +

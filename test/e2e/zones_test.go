@@ -126,8 +126,8 @@ func TestInitSaysWhatItsLayoutBears(t *testing.T) {
 		{schedulers, "c1:1=", "", 2, "no zone follows"},
 		{schedulers, "c1:1=a/b", "", 2, "cannot name a zone"},
 	} {
-		w.Quarry("cluster", "init", "--dir", fmt.Sprint(i), "--schedulers", c.schedulers, "--caches", c.caches, "--zones", c.zones).
-			Expect(t, c.code, c.says)
+		w.Quarry("cluster", "init", "--dir", fmt.Sprint(i), "--schedulers", c.schedulers, "--caches", c.caches,
+			"--zones", c.zones).Expect(t, c.code, c.says)
 	}
 	contains(t, "a builder's file", w.Read("1/config/builder-2.json"), "\n  \"zone\": \"b\"")
 	edited := strings.Replace(w.Read("1/config/cache-1.json"), `"zone": "a"`, `"zone": "b"`, 1)

@@ -67,7 +67,8 @@ func (r repairer) vacate() {
 	for position := uint64(0); r.current(); r.peers.task.Sleep(repair.Interval) {
 		listing := r.store.List(position, pageBlobs*pageBlobs)
 		page := repair.NewPage(listing.Refs, listing.Stamps, listing.Marked, r.state.Horizon)
-		if holders, _ := r.census(r.state.Plan.Heirs(), page.Refs, page.Stamps); len(r.state.Plan.Endangered(page.Refs, holders)) == 0 {
+		holders, _ := r.census(r.state.Plan.Heirs(), page.Refs, page.Stamps)
+		if len(r.state.Plan.Endangered(page.Refs, holders)) == 0 {
 			position = listing.Next
 		}
 		if r.current() {

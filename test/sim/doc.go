@@ -66,7 +66,7 @@
 //
 // # Zones
 //
-// TestStormsOfZones has 3 to 9 cache nodes in three zones. It begins with those or gains them, and may deal them anew, replace
-// nodes and collect. Beside a storm's faults, whole zones lose their disks, are paused or cut off, and one may stay down. From the
-// moment that the list says that the content is spread, two disks count only if they are in two zones.
+// TestStormsOfZones has 3 to 9 cache nodes in three zones. It begins with those or gains them, and may deal them anew,
+// replace nodes and collect. Beside a storm's faults, whole zones lose their disks, are paused or cut off, and one
+// may stay down. Once the list says that the content is spread, two disks count only if they are in two zones.
 package sim

@@ -88,7 +88,8 @@ func (j *job) stage() (content.Digest, error) {
 				wanted = append(wanted, node.Ref)
 			}
 		}
-		if err := j.Fetch(leases.Context(context.Background(), j.lease), wanted, func(ref content.Ref, data []byte) error { blobs[ref] = data; return nil }); err != nil {
+		ctx := j.builder.table.Reading(context.Background())
+		if err := j.Fetch(ctx, wanted, func(ref content.Ref, data []byte) error { blobs[ref] = data; return nil }); err != nil {
 			return content.Digest{}, err
 		}
 		var next []content.Node

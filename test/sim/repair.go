@@ -108,7 +108,9 @@ func (r repairer) copyIn(refs []content.Ref, stamps content.StampSet) error {
 	return errors.Join(err, r.store.Put(blobs, storage.Background))
 }
 
-func (r repairer) census(peers []config.Member, refs []content.Ref, stamps content.StampSet) (holders []placement.Holders, complete bool) {
+func (r repairer) census(
+	peers []config.Member, refs []content.Ref, stamps content.StampSet,
+) (holders []placement.Holders, complete bool) {
 	holders, complete = make([]placement.Holders, len(refs)), true
 	for node, peer := range r.self.cluster.group(peers) {
 		target := peer.life

@@ -133,7 +133,8 @@ func (r *round) inDoubt() bool {
 			silent[r.table.Domain(node)] = true
 		}
 	}
-	return (r.unsure && len(silent) > 0 || len(silent) > 1) && slices.ContainsFunc(r.findings, func(f finding) bool { return !f.held })
+	return (r.unsure && len(silent) > 0 || len(silent) > 1) &&
+		slices.ContainsFunc(r.findings, func(f finding) bool { return !f.held })
 }
 
 func (r *round) tick() bool {

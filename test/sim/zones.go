@@ -180,7 +180,8 @@ func (n *nemesis) zoneChanges() []change {
 	changes = append(changes, spread)
 	for i := range n.Random.IntN(n.spareCaches + 1) {
 		name := fmt.Sprint("cache-", i+1)
-		changes = append(changes, addCacheTo(zones[i], n.shape.caches+i), setCacheState(name, config.Leaving), removeCache(name))
+		changes = append(changes, addCacheTo(zones[i], n.shape.caches+i),
+			setCacheState(name, config.Leaving), removeCache(name))
 	}
 	return changes
 }

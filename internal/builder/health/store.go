@@ -11,12 +11,14 @@ import (
 type Store struct {
 	content.Store
 	Monitor *Monitor
+	// Reading gives the context for each read.
+	Reading func(context.Context) context.Context
 }
 
 // Fetch implements content.Store.
 func (s Store) Fetch(ctx context.Context, refs []content.Ref, receive func(content.Ref, []byte) error) error {
 	defer s.Monitor.Begin(Fetch)()
-	return s.Store.Fetch(ctx, refs, func(ref content.Ref, data []byte) error {
+	return s.Store.Fetch(s.Reading(ctx), refs, func(ref content.Ref, data []byte) error {
 		s.Monitor.Moved(len(data))
 		return receive(ref, data)
 	})
@@ -25,7 +27,7 @@ func (s Store) Fetch(ctx context.Context, refs []content.Ref, receive func(conte
 // Copy implements content.Store.
 func (s Store) Copy(ctx context.Context, ref content.Ref, w io.Writer) error {
 	defer s.Monitor.Begin(Fetch)()
-	return s.Store.Copy(ctx, ref, io.MultiWriter(counter{s.Monitor}, w))
+	return s.Store.Copy(s.Reading(ctx), ref, io.MultiWriter(counter{s.Monitor}, w))
 }
 
 // Upload implements content.Store.

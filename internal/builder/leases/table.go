@@ -14,6 +14,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"sync/atomic"
 
 	"google.golang.org/protobuf/proto"
 
@@ -76,6 +77,8 @@ func (e *entry) join(builds []string) {
 type Table struct {
 	Zone string // for the leader to show
 
+	cacheInDoubt atomic.Bool
+
 	platform     string
 	slots        int32
 	cores        int32
@@ -117,6 +120,7 @@ func (t *Table) Connect() { t.restate, t.prefetched = true, nil }
 // Receive takes a message from the leader.
 func (t *Table) Receive(message *wire.LeaderMessage) Effects {
 	var effects Effects
+	t.cacheInDoubt.Store(message.GetCacheInDoubt())
 	for _, acknowledgement := range message.GetAcknowledgements() {
 		t.acknowledge(NameOf(acknowledgement.GetName()), acknowledgement.GetStale(), &effects)
 	}
@@ -309,7 +313,8 @@ func (t *Table) HasNews() bool {
 // State describes the builder.
 func (t *Table) State() *wire.BuilderState {
 	return &wire.BuilderState{
-		Platform: t.platform, Zone: t.Zone, Image: t.image, Slots: t.slots, Cores: t.cores, Executions: t.executions, Problem: cmp.Or(t.problem, t.imageProblem), Leaving: t.leaving,
+		Platform: t.platform, Zone: t.Zone, Image: t.image, Slots: t.slots, Cores: t.cores,
+		Executions: t.executions, Problem: cmp.Or(t.problem, t.imageProblem), Leaving: t.leaving,
 		Impairment: t.impairment, CutOff: t.cutOff, SlowUploads: t.slowUploads, LastChange: t.lastChange,
 	}
 }

@@ -138,6 +138,9 @@ func (r *Round) Next() []Request {
 			r.rechecked[blob] = true
 		}
 		replies, placed, spares := r.repliesOf(blob), 0, r.spares
+		if r.goal == Find && r.goesWide() {
+			spares = len(r.health)
+		}
 		r.unmark() // a Find marks the domains that have given way, and the others those that hold a place
 		for _, node := range r.orders[blob*len(r.health):][:len(r.health)] {
 			if r.goal != Find && r.marked(node) {
@@ -343,17 +346,19 @@ func (r *Round) proved(blob int) bool {
 	return r.domains(func(node int) bool { return replies[node] != No }) <= 1
 }
 
-// mayPresume does without one node at once. It does without more only after a wait, since a busy cluster looks the same,
-// and only if the others could store the blob again.
+// mayPresume does without one node at once, and without more only if the others could store the blob again.
 func (r *Round) mayPresume(blob, silent int) bool {
-	p, replies := r.Presumption, r.repliesOf(blob)
-	switch {
-	case p == nil:
-		return false
-	case silent == 1:
-		return !p.OnlyWide
+	if silent == 1 {
+		return r.Presumption != nil && r.Presumption.OnlyWideWhile == nil
 	}
-	return (r.widened || p.Wide.Load()) && r.domains(func(node int) bool { return replies[node] > asked }) >= placement.Quorum
+	replies := r.repliesOf(blob)
+	return r.goesWide() && r.domains(func(node int) bool { return replies[node] > asked }) >= placement.Quorum
+}
+
+// goesWide reports whether the round may pass over all slow nodes. It waits first, since a busy cluster looks the same.
+func (r *Round) goesWide() bool {
+	p := r.Presumption
+	return p != nil && (r.widened || p.Wide.Load()) && (p.OnlyWideWhile == nil || p.OnlyWideWhile())
 }
 
 // silent counts the nodes that have not replied about a blob.

@@ -13,9 +13,10 @@ func ZoneOf(members cluster.Members, node string) string {
 	return ""
 }
 
-// Agree reports whether a writer may rely on a receipt in which a node names ZoneOf itself, by the list that it had once
-// the blobs were stored. So a quorum that is in one zone rests only on blobs that were in their nodes' logs before those
-// knew of the zones, and the scan that follows finds them. This covers stamps and marks, which the ledger never sees.
+// Agree reports whether a writer may rely on a receipt in which a node names ZoneOf itself, by the list that it had
+// once the blobs were stored. So a quorum that is in one zone rests only on blobs that were in their nodes' logs before
+// those knew of the zones, and the scan that follows finds them. This covers stamps and marks,
+// which the ledger never sees.
 func Agree(writers cluster.Members, node, zone string) bool {
 	return zone == "" || zone == ZoneOf(writers, node)
 }

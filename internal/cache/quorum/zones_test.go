@@ -2,7 +2,6 @@ package quorum_test
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 
 	"pgregory.net/rapid"
@@ -80,7 +79,8 @@ func TestAMissNeedsNoWordFromOneZone(t *testing.T) {
 			decided bool
 		}{{true, quorum.No, true}, {false, quorum.No, false}, {true, quorum.Unsure, false}, {true, 0, false}} {
 			_, decided := play(quorum.NewRound(quorum.Find, zoned(c.spread), someBlob(t), 0), func(node int) quorum.Reply {
-				return []quorum.Reply{0, c.other, quorum.No, quorum.Unsure, quorum.No, quorum.No, 0, quorum.No, quorum.No, 0, quorum.No, quorum.No}[node]
+				const no = quorum.No
+				return []quorum.Reply{0, c.other, no, quorum.Unsure, no, no, 0, no, no, 0, no, no}[node]
 			})
 			if decided != c.decided {
 				t.Fatalf("%+v: decided is %t", c, decided)
@@ -113,7 +113,7 @@ func TestAReadGoesToTheNearOwner(t *testing.T) {
 		round := quorum.NewRound(quorum.Find, zoned(true), blob, rapid.IntRange(0, 2).Draw(t, "spread"))
 		round.Prefer(func(node int) bool { return node%3 == 1 })
 		asked, _ := play(round, func(int) quorum.Reply { return quorum.Yes })
-		if len(asked) != 1 || asked[0]%3 != 1 || !slices.Contains(zoned(true).AppendOrder(nil, blob[0].Digest)[:3], asked[0]) {
+		if len(asked) != 1 || asked[0]%3 != 1 || !zoned(true).Owns(asked[0], blob[0].Digest) {
 			t.Fatalf("it asked %v", asked)
 		}
 	})

@@ -98,7 +98,8 @@ func TestWhatPeersOutOfReachMean(t *testing.T) {
 		"a newcomer beside a dead and wiped": {peers: []repair.Follower{sound, wiped, unseen}, first: true},
 		"a newcomer beside a lone silent":    {peers: []repair.Follower{unseen}, first: true},
 	} {
-		state := repair.State{Recorded: true, Inspected: true, FirstStart: c.first, Plan: planWith(len(c.peers)), Followers: c.peers}
+		state := repair.State{Recorded: true, Inspected: true, FirstStart: c.first, Followers: c.peers}
+		state.Plan = planWith(len(c.peers))
 		if intact, synced := state.Intact(0), state.Synced(now, 0); intact != c.intact || synced != c.synced {
 			t.Errorf("%s: intact %v, synced %v", name, intact, synced)
 		}

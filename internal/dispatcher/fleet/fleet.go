@@ -113,7 +113,7 @@ func (f *Fleet[B, P]) Named(name string) *Builder[B, P] { return f.builders[name
 // Outbox returns the next message to b.
 func (f *Fleet[B, P]) Outbox(b *Builder[B, P]) *wire.LeaderMessage {
 	if b.outbox == nil {
-		b.outbox = &wire.LeaderMessage{}
+		b.outbox = &wire.LeaderMessage{CacheInDoubt: f.CacheInDoubt}
 		f.toWrite = append(f.toWrite, b)
 	}
 	return b.outbox

@@ -20,8 +20,9 @@ const (
 
 // losses is what one build has found missing. Its maps are nil until it has.
 //
-// While cache nodes of two failure domains are silent or have restarted, nothing can be proved missing. Making bytes again needs no
-// proof, but failing for them does. So a build may presume, and its reruns are then tentative. If that gets it
+// While cache nodes of two failure domains are silent or have restarted, nothing can be proved missing.
+// Making bytes again needs no proof, but failing for them does.
+// So a build may presume, and its reruns are then tentative. If that gets it
 // nowhere, it waits for each blob to turn up or be proved missing. If that wait is in vain, its next reruns count.
 // But if several nodes are silent, they may well have the blob, so the build then fails for the cache's sake.
 type losses struct {

@@ -4,9 +4,8 @@
 // Raft assumes that no member forgets a vote or an entry. A lost disk forgets both, and an old image of a disk looks like an
 // ordinary restart. The protocol makes up for that, and keeps this invariant: what a client was told is in the history of every
 // entry that is committed in that term or a later one. It holds through any partitions, while a minority of the schedulers and
-// one witness have lost their disks, or more witnesses whose disks show it. The witnesses are up to five cache nodes, or six in zones.
-// Each records a term, a position in the Raft log,
-// and a revision of the list of members.
+// one witness have lost their disks, or more witnesses whose disks show it. The witnesses are up to five cache
+// nodes, or six in zones. Each records a term, a position in the Raft log, and a revision of the list of members.
 //
 // # Disks in doubt
 //

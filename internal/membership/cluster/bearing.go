@@ -40,7 +40,9 @@ func (m Members) Bearing(lost ...string) Bearing {
 // zoneObstacle says why the loss of some zone could cost data or stop the cluster, or "".
 func (m Members) zoneObstacle() string {
 	needed := slices.Concat(m.Caches, m.Voters())
-	witnesses := slices.DeleteFunc(slices.Clone(m.Caches), func(c Member) bool { return !slices.Contains(m.Witnesses, c.Name) })
+	witnesses := slices.DeleteFunc(slices.Clone(m.Caches), func(cache Member) bool {
+		return !slices.Contains(m.Witnesses, cache.Name)
+	})
 	switch bare := slices.IndexFunc(needed, func(member Member) bool { return member.Zone == "" }); {
 	case Domains(needed, true)[""] == len(needed):
 		return "its nodes have no zones"

@@ -9,8 +9,8 @@ const (
 	zoneWitnesses = 2
 )
 
-// Under a list that is Zoned, no zone should have half of the witnesses. So each has up to two if that makes five or six
-// in all, and otherwise one. A leader gets there one witness at a time,
+// Under a list that is Zoned, no zone should have half of the witnesses. So each has up to two if that makes five or
+// six in all, and otherwise one. A leader gets there one witness at a time,
 // and drops one only to make room, or last.
 
 // WitnessLimit returns how many witnesses the list may have.

@@ -36,7 +36,8 @@ func TestNoZoneEndsWithHalfOfTheWitnesses(t *testing.T) {
 		gained := founded.Explicit()
 		gained.Revision, gained.Witnesses = 1, names(gained.Caches[:min(MaxWitnesses, len(letters))])
 		for _, m := range []Members{founded.Explicit(), gained} {
-			for spares, surplus := m.SpareWitnesses(), m.SurplusWitnesses(); len(spares)+len(surplus) > 0; spares, surplus = m.SpareWitnesses(), m.SurplusWitnesses() {
+			for len(m.SpareWitnesses())+len(m.SurplusWitnesses()) > 0 {
+				spares, surplus := m.SpareWitnesses(), m.SurplusWitnesses()
 				m = edited(t, m, func(m *Members) {
 					if len(spares) > 0 && len(m.Witnesses) < m.WitnessLimit() {
 						m.Witnesses = append(m.Witnesses, rapid.SampledFrom(spares).Draw(t, "spare"))
@@ -62,7 +63,9 @@ func TestAListIsSpreadOnlyWhileItsZonesStay(t *testing.T) {
 		edit func(*Members)
 		want bool
 	}{
-		{"a node joins", func(m *Members) { m.Caches = append(m.Caches, Member{Name: "new", Address: "n:1", Zone: "d"}) }, true},
+		{"a node joins", func(m *Members) {
+			m.Caches = append(m.Caches, Member{Name: "new", Address: "n:1", Zone: "d"})
+		}, true},
 		{"a node leaves", func(m *Members) { m.Caches[0].State = Leaving }, true},
 		{"a scheduler moves", func(m *Members) { m.Schedulers[0].Zone = "d" }, true},
 		{"a cache node moves", func(m *Members) { m.Caches[0].Zone = "b" }, false},

@@ -34,7 +34,7 @@ type Admission struct {
 	secrets    *wire.SchedulerSecrets
 }
 
-// Join exchanges a token, under whose credential ask must call. A new scheduler or cache node gives its address and zone.
+// Join exchanges a token, under whose credential ask must call. A new member gives its address and zone.
 func Join(ctx context.Context, ask Asker, token *Token, address, zone string) (*Admission, error) {
 	key := trust.NewKey()
 	var signed *wire.Signed

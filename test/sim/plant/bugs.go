@@ -11,18 +11,19 @@ type bug struct {
 const (
 	storms           = "TestStorms"
 	collectingStorms = "TestCollectingStorms"
+	zoneStorms       = "TestStormsOfZones"
 	movingPartitions = "TestStormsOfMovingPartitions"
 )
 
 // Files under test/sim stand in for code that the simulator does not run.
 var bugs = []bug{
 	{
-		"a dropped waiter (its builder was lost)", "internal/dispatcher/task.go",
-		"default:\n\t\td.enqueue(t)", "default:\nd.setState(t, idle)",
+		"a dropped waiter (its builder was lost)", "internal/dispatcher/board.go",
+		"default:\n\t\tbd.enqueue(t)", "default:\nbd.setState(t, idle)",
 		storms,
 	},
 	{
-		"a dropped waiter (it joined a running step)", "internal/dispatcher/task.go",
+		"a dropped waiter (it joined a running step)", "internal/dispatcher/board.go",
 		"t.waiters = append(t.waiters, waiter{build: b, after: b.chain})",
 		"if t.state != running { t.waiters = append(t.waiters, waiter{build: b, after: b.chain}) }",
 		storms,
@@ -187,7 +188,7 @@ var bugs = []bug{
 	},
 	{
 		"a round that never widens", "internal/cache/quorum/round.go",
-		"\tr.spares++\n", "",
+		"r.spares+1, true", "r.spares, true",
 		"TestWriteGetsPastThreeSilentNodes",
 	},
 	{
@@ -239,5 +240,40 @@ var bugs = []bug{
 		"a receipt that outlives its blobs", "internal/ledger/state/rules.go",
 		"if receipt.Period != nil &&", "if false &&",
 		"TestUploadThatWaitsOutTheRetentionTimeIsRepeated",
+	},
+	{
+		"two receipts of one zone", "internal/cache/placement/placement.go",
+		"if t.byZone {", "if false {",
+		zoneStorms,
+	},
+	{
+		"content that counts as spread at once", "internal/leader/zones.go",
+		"range h.Members.HoldingCaches() {", "range h.Members.Caches[:0] {",
+		"TestContentIsNotSpreadUntilItIsInTwoZones",
+	},
+	{
+		"a list that stays spread while nodes change zones", "internal/membership/cluster/revision.go",
+		"next.Spread && next.keepsZones(last)", "next.Spread && next.Zoned()",
+		zoneStorms,
+	},
+	{
+		"a writer that knows of no zones", "internal/cache/quorum/zones.go",
+		`return zone == "" ||`, `return true ||`,
+		zoneStorms,
+	},
+	{
+		"a census that counts one zone twice", "internal/cache/repair/state.go",
+		"p.zoned && h.Zone", "false && h.Zone",
+		"TestAWipedStandInTakesBackWhatOneZoneHasTwice",
+	},
+	{
+		"witnesses that stay in one zone", "internal/ledger/replica/change.go",
+		"case len(surplus) > 0 &&", "case false &&",
+		"TestWitnessesMoveIntoEveryZone",
+	},
+	{
+		"a lost zone whose nodes wait for each other", "internal/cache/repair/plan.go",
+		"|| s.Spread && len(zones) == 1", "|| false && len(zones) == 1",
+		"TestALostZoneIsRemoved",
 	},
 }
