@@ -15,7 +15,7 @@ func TestABuilderThatCannotGuardRefusesToJoin(t *testing.T) {
 	file := setUnguarded(t, cluster, false)
 	said := w.Shell(fmt.Sprintf(`unshare -Urm timeout 60 '%s' node '%s' 2>&1 || echo "exit $?"`,
 		harness.Program(t), file))
-	for _, part := range []string{"refusing to join", "user namespace", `"unguarded": true`, "exit 2"} {
+	for _, part := range []string{"guard its steps", "user namespace", `"unguarded": true`, "exit 2"} {
 		contains(t, "the node's words", said, part)
 	}
 }
