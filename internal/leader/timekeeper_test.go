@@ -11,13 +11,8 @@ import (
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
-type deafBuilder struct{}
-
-func (deafBuilder) Send(*wire.LeaderMessage) {}
-func (deafBuilder) HangUp()                  {}
-
 // The clock of these leaders stands still in the year 1, and so is far from the entries' dates.
-func TestRotGoesByTheStopwatchThroughAChangeOfLeader(t *testing.T) {
+func TestAQuarantineGoesByTheStopwatchThroughAChangeOfLeader(t *testing.T) {
 	h := newTerm(t, statetest.New(t))
 	record := func(number int) {
 		fact := ledgertest.Result(number, "x")
@@ -34,9 +29,11 @@ func TestRotGoesByTheStopwatchThroughAChangeOfLeader(t *testing.T) {
 	h.wait(90 * time.Second)
 	h = newTerm(t, h.ledger)
 	h.wait(30 * time.Second)
-	rot := &wire.Rot{Key: "k", Age: (2 * time.Minute).Microseconds()}
-	h.ConnectBuilder("b", deafBuilder{}, &wire.BuilderMessage{State: &wire.BuilderState{Slots: 1}, Rot: rot})
-	h.settle()
+	now := h.Now()
+	statetest.Apply(t, h.ledger, 1, &wire.Fact{Kind: &wire.Fact_Quarantined{Quarantined: &wire.QuarantineRule{
+		Key: "k", Builder: "b", Time: now.UnixMicro(),
+		Since: new(now.Add(-2 * time.Minute).UnixMicro()), Epoch: new(h.Epoch(now)),
+	}}})
 
 	entries, err := h.ledger.Lookup([]step.ID{ledgertest.Step(0), ledgertest.Step(1)})
 	if err != nil {
