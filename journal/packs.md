@@ -25,3 +25,7 @@ The plan said CRC. That is enough against rot, but the same checksums guard [the
 two files with `version=1` and `version=2` in such a record both gave `a2e2c471`. Neither checksum stops a forger who can write to the disk.
 
 A fetch used to claim all of its blobs at its start, so a step waited behind a whole prefetch, and priorities had to be inherited. Now a batch is claimed only when it is asked for, and a step waits for one batch at most.
+
+## What went with it
+
+A builder used to report rot to the leader, which [quarantined](bugs/quarantine-under-wrong-clocks.md) its recent results. No rotten byte reaches a step now, so those reports and their dating are gone. The builder only logs the damage.

@@ -27,5 +27,5 @@ A range that reaches back past the upgrade takes all the builder's older entries
 **Limits.** A clock that is wrong by under 5 s moves a bound by as much. One coincidence has no fix: the leader was ahead by just the time that then went uncounted, to within 5 s. The ledger then holds the same as for a step that ended after `--until`, with right clocks and no stop.
 Covering it means having no `--until` at all. `TestARangeCoversAStepWhoseClocksWereAheadByJustTheLengthOfAStop` is marked. A rule for rot has no end. A builder that restarts between finding rot and telling of it has only clocks for the rot's age, and the larger of two counts.
 
-**Tests.** `internal/ledger/state/ranges_test.go`, and `TestRotGoesByTheStopwatchThroughAChangeOfLeader`.
+**Tests.** `internal/ledger/state/ranges_test.go`, and `TestAQuarantineGoesByTheStopwatchThroughAChangeOfLeader`.
 With the epoch taken out of an admin's rule, no test of the quarantine failed, so `TestAnAdminsRangeGoesByTheStopwatchToo` was added.
