@@ -132,7 +132,8 @@ func (b *build) changeOf(t *task, id disk.ID, sight disk.Sight) doubt {
 
 // isSurroundings reports whether a file is the system's, a setting, a cache or part of a repository, and so no source.
 func (b *build) isSurroundings(id disk.ID) bool {
-	if b.isCache(id) || !b.inProject(id) && !b.files.Within(id, b.checkout) && b.layout.IsSurroundings(b.files.Path(id)) {
+	if b.isCache(id) || !b.inProject(id) && !b.files.Within(id, b.checkout) &&
+		b.layout.IsSurroundings(b.files.Path(id)) {
 		return true
 	}
 	for ; id != disk.Root; id = b.files.Parent(id) {

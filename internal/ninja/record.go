@@ -22,7 +22,8 @@ func (b *build) newRecord(t *task, o *local.Observation) *state.Record {
 	// One driver that starts another is a wrapper, and may read any variable. So may a plug-in or a specs file.
 	drivers := slices.DeleteFunc(slices.Clone(o.Programs), func(name string) bool { return !command.IsDriver(name) })
 	r := &state.Record{Compiles: len(slices.Compact(drivers)) == 1 && b.isPlain(t) && onlyCompiles(o.Programs) &&
-		b.machine.Objection == nil && !strings.Contains(t.command(), "plugin=") && !strings.Contains(t.command(), "specs")}
+		b.machine.Objection == nil && !strings.Contains(t.command(), "plugin=") &&
+		!strings.Contains(t.command(), "specs")}
 	if r.Command = b.hashCommand(t, r); t.lasting {
 		r.Here = t.here
 	}

@@ -66,9 +66,10 @@ func (b *build) readSurroundings() surroundings {
 	}
 	remote := fmt.Appendf(nil, "%d %d %q %q %d %v %v %q", step.Behaviour, sharingRules, variables, os.Getenv("PATH"),
 		umask, b.machine.Objection, b.machine.KeepsLaunchers, b.declarations)
-	compiles := fmt.Append(slices.Clone(remote), describeProcessor(), slices.DeleteFunc(env, func(variable string) bool {
-		return !command.HasAnyPrefix(variable, "TZ", "LANG", "LC_") // a step has fixed ones
-	}))
+	compiles := fmt.Append(slices.Clone(remote), describeProcessor(),
+		slices.DeleteFunc(env, func(variable string) bool {
+			return !command.HasAnyPrefix(variable, "TZ", "LANG", "LC_") // a step has fixed ones
+		}))
 	return surroundings{xxhash.Sum64(here), xxhash.Sum64(remote), xxhash.Sum64(compiles), uint32(umask)}
 }
 

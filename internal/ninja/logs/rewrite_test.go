@@ -52,7 +52,8 @@ func TestACheckpointAddsTheNewRuns(t *testing.T) {
 	}
 	for _, name := range []string{"a", "b"} {
 		made := time.Unix(5, 0)
-		l.Record(Run{Outputs: []Output{{name, made}}, Command: name, Started: made, HasDeps: true, Deps: []string{name + ".h"}})
+		l.Record(Run{Outputs: []Output{{name, made}}, Command: name, Started: made, HasDeps: true,
+			Deps: []string{name + ".h"}})
 		if err := l.Checkpoint(); err != nil {
 			t.Fatal(err)
 		}
