@@ -20,7 +20,7 @@ Observing must not change a run. It can: the filter makes `sudo` fail, and the t
 | Run a script unobserved, and try it afterwards | Twice | The try finds the run's undeclared files and patches, and only a guess could tell them from sources. |
 | **Try a script first, run it unobserved, and compare** | Twice | Chosen. |
 
-Compilers, assemblers, archivers, the simple file tools and Meson's symbol extractor are *plain*: they are observed, and run once. So is no script whose record holds tried, as that of a version stamp mostly does.
+Compilers, assemblers, archivers, the simple file tools and Meson's symbol extractor are *plain*: they are observed, and run once. A script whose record holds is not tried first either, which spares most runs of a version stamp.
 
 The comparison gives something for nothing. If the try met no old file, both runs were clean, and a file that differs *varies*. Quarry then knows not to believe a later difference in it. That also covers a view that misleads a command.
 
@@ -47,14 +47,14 @@ Wrong guess: that a file which was only asked about should count. CMake asks abo
 - **Meson's symbol extractor** is plain. Otherwise no object of a shared library could ever be swapped.
 - **An edge that changes another's file** is not tried on its own earlier change, since nobody has the file as it was. The old code kept originals for that. It is now unverified.
 - **Undeclared files among the sources** are hidden from their own edge's try. If only they differ, it is unverified and no failure, since a fresh build directory would find them too.
-- **Actions** are not compared with anything. But `install` would ship a dropped plug-in. So while a removed edge's file exists, an action is tried for five seconds, and is refused if it reads one.
+- **Actions** are not compared with anything. But `install` would ship a dropped plug-in. So while a removed edge's file exists, an action is tried for five seconds, and is refused if it reads one. Once ninja has run scripts in a directory, nobody knows their undeclared files, and actions there are unverified.
 - **The console pool** is never tried. Its command may be waiting for the user.
 - **A compile on this machine** depends on the variables that a step gets, and on the processor. With the whole environment, each new terminal swapped every object that has a random seed, and kept the old ones.
 - **Waiting for an edge whose file a try missed** hung two scripts that wait for each other. A try that was stopped now orders nothing.
 
 ## Real projects
 
-zlib, libpng and libevent with CMake, and FriBidi, libfuse and dav1d with Meson, each went through 18 builds: edits of a source, a header, a generator's input and a build file, a new terminal, an option, a commit, two older commits, two turns of ninja, an install, lost records, and taking over from ninja.
+zlib, libpng and libevent with CMake, and FriBidi, libfuse and dav1d with Meson, each went through 18 builds: edits of a source, a header, a build file and, in all but libpng, a further input, a new terminal, an option, a commit, two older commits, two turns of ninja, an install, lost records, and taking over from ninja.
 No build failed, needed `--redo` or listed an edge. Five times each, all outputs were compared with those of ninja in a fresh directory at the same path. They were equal but for two things in zlib:
 an object with coverage has a random stamp, and its `CMakeLists.txt` notes in the cache that it has written `zlib.map`, and never writes that again. The cache is configuration, which Quarry takes as it is.
 

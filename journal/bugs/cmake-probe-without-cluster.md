@@ -14,3 +14,5 @@ Without a ninja on the `PATH`, a check that fails other than by a command of its
 **Tests.** `TestCMakesChecksNeedNoCluster`. `TestCMakesChecksNeedNoBuilder` is expected to fail.
 
 **Cost.** Checks of whole projects are no longer shared. Without ninja, each check first waits for an unreachable cluster, for up to a minute. Not measured.
+
+**Outcome.** With no cluster, every edge that is due now runs on the user's machine. See [the new rules](../ninja-rules.md).

@@ -56,3 +56,5 @@ That was worse than the bug. At the end of a call, the tracer cannot tell a tran
 In a parallel `cargo build`, the run is mostly at risk because one thread takes the SIGCHLD of another's child. So the tracer held a stopped thread back, for up to 100 waits of 0.1 ms, while an ignored SIGCHLD was pending. It also stopped counting a second SIGCHLD as another signal.
 Of 60 builds of 13 small crates with `-j8` on four cores, 8 were then at risk, against 15 without. Threads still took each other's signals, as when one unblocked them after starting a child, where it does not stop. That does not end the second runs, and delays the stops of other programs, so it was dropped.
 Exempting Cargo, as Java is, was not tried. Its mark would be a handler for SIGUSR1, which any program may have, so that would take the guard from those too.
+
+**Outcome.** For `quarry ninja` this is closed: it observes only compilers and simple tools on the user's disk. A try that may have been cut short gives no files. See [the new rules](../ninja-rules.md).

@@ -13,3 +13,5 @@
 **Cost.** A true leftover that depends on the environment, or on a failed edge beside those, must be removed by hand if an edge looks for it.
 
 **Open.** If one of those edges has changed since, the file stays hidden (`rules/saved_while_ninja_ran_a_changed_edge`). No fix is possible: the edge's earlier version leaves the same disk if it did write the file, and a clean build then lacks it.
+
+**Outcome.** Gone with the guesses at owners. A file of unknown origin in the build directory makes its reader unverified, and any other is a source. See [the new rules](../ninja-rules.md).

@@ -18,3 +18,5 @@ Configuring a second directory needs the user's first command and environment, w
 
 **Open.** The file is still a source if no build by Quarry used it while it was configured (`rules/file_of_an_unseen_configuration`), if the count stays, as for a computed name or a `file(WRITE)` behind an option,
 or if the build directory is not separate.
+
+**Outcome.** Gone with the guesses at owners. A file of unknown origin in the build directory makes its reader unverified, and any other is a source. See [the new rules](../ninja-rules.md).

@@ -24,3 +24,5 @@ Counting every tracked file as read by such an edge was tried. It caught 1 and 2
 
 **A script that met this by chance.** `held_edge_only_asks_about_a_file` created a file just before it ran ninja, and failed once in the suite. By hand, 149 of 600 runs failed, all with the file at most 4 ms older than the edge.
 Ninja's log cannot tell such a file from one that the edge left, so Quarry does not hold the edge to it. The script now waits 0.1 s, and demands the same as before.
+
+**Outcome.** Such an edge is now tried in a view. If that cannot be done, it is listed as unverified. See [the new rules](../ninja-rules.md).

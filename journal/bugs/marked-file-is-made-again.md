@@ -13,3 +13,5 @@
 **Cost.** One needless run or fetch in every build, and sometimes those of its readers. The time is not measured.
 
 **Test.** `rules/always_run_edge_gives_attributes`, which is expected to fail.
+
+**Outcome.** Gone with the undo: Quarry reruns nothing on the user's disk. See [the new rules](../ninja-rules.md).

@@ -16,3 +16,5 @@
 **Cost.** In 1, one more run of the nested build. Not measured.
 
 **Open.** A kept file that differs in every run, as Cargo's do, cannot be shown to be right, so it is still refused (`rules/nested_build_keeps_a_random_file`).
+
+**Outcome.** Such an edge is now tried in a view. If that cannot be done, it is listed as unverified. See [the new rules](../ninja-rules.md).

@@ -15,3 +15,5 @@
 **Cost.** A project that the sixth version built as ninja does now fails after each such change. The new message costs nothing.
 
 **Test.** `rules/nested_make_keeps_an_old_version`, which is expected to fail.
+
+**Outcome.** This is now a rule, and the failure says how to go on. See [the new rules](../ninja-rules.md).

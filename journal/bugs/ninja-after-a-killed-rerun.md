@@ -21,3 +21,5 @@ With no process left, the log must say either that a half-written output is good
 **Narrowed.** Before the first such run of a build, Quarry copies each file that the records show the user to have edited (`spares.go`). If ninja overwrites one after a crash, Quarry's next build moves the copy to `.quarry/displaced` and says so (`rules/edit_outlasts_a_crash_and_ninja`).
 That costs one copy of each such file in such a build. It does not cover an edit after the crash, or the files of an edge that only ninja has run.
 Making ninja's logs unreadable during the run would stop ninja after a crash. It was rejected, since ninja's error names no cause, and removing the log, which is the usual remedy, runs every edge.
+
+**Outcome.** Gone with the undo: Quarry reruns nothing on the user's disk. See [the new rules](../ninja-rules.md).

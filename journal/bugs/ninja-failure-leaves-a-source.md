@@ -14,3 +14,5 @@
 
 **Open.** If the script now writes no such file at all, the old one is a source (`rules/left_among_the_sources_by_a_failed_ninja`), unless git ignores it and it lies beside a like file of the edge's.
 No fix is possible there. A user who writes that file by hand and then edits the script leaves the same disk, and for that user the file is a source. Failing for both would refuse every new header.
+
+**Outcome.** Gone with the guesses at owners. A file of unknown origin in the build directory makes its reader unverified, and any other is a source. See [the new rules](../ninja-rules.md).

@@ -16,3 +16,5 @@
 No fix was tried for the others, so there is no cost.
 
 **Found by.** A tester of the clients found the last four. Who found the first three was not recorded.
+
+**Outcome.** Each of these is now noticed, or is the same as under ninja and stated in the manual. See [the new rules](../ninja-rules.md).

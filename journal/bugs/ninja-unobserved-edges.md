@@ -23,3 +23,5 @@ A private mapping of its first page tells the last, since Linux drops that when 
 **Open.** An edge that keeps its old output, or reads it and writes it anew, still differs from a clean build unnoticed, as it does under ninja (`rules/unobserved_edge_keeps_its_output`).
 Unobserved, the first looks like `cmp -s in out || cp in out`. Removing the output arms `test -e out || rm -rf ext`, and emptying it makes `test -e out || generate` leave an empty file.
 A command that alters a source before it first comes to a setuid program fails and says so, and the next build alters the source again.
+
+**Outcome.** Such an edge is now tried in a view. If that cannot be done, it is listed as unverified. See [the new rules](../ninja-rules.md).

@@ -22,3 +22,5 @@ So the file must also be no older than the outputs.
 **Tests.** In `rules`: `ninja_renews_a_copy_among_the_sources`, `ninja_renews_a_header_after_its_output`, `edit_just_before_ninja_ran` and `first_build_after_ninja_regenerated`.
 
 **Cost.** A copy in `.quarry/displaced` for each such file. If the user saved it just while ninja ran the edge that makes it, that is where the edit is then, and the build says so. The time is not measured.
+
+**Outcome.** Gone with the guesses at owners. A file of unknown origin in the build directory makes its reader unverified, and any other is a source. See [the new rules](../ninja-rules.md).

@@ -13,3 +13,5 @@
 **Rejected.** Refusing every such directory in which ninja has run. Ordinary projects would meet that.
 
 **Tests.** `rules/no_births_and_a_moved_file`; `rules/no_births_and_an_old_output` is marked as a known bug. **Cost.** None on other file systems.
+
+**Outcome.** Gone with the guesses at owners. A file of unknown origin in the build directory makes its reader unverified, and any other is a source. See [the new rules](../ninja-rules.md).

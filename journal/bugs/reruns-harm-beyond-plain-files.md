@@ -15,3 +15,5 @@
 **Cost.** Those edges run only when ninja would from then on, even if they only touch the link. One more `statx` when a command opens a file for writing again. Not measured.
 
 **Open.** A write to a character device, such as a serial port, or to `/sys` is still repeated (`rules/rerun_writes_to_a_terminal`). The tracer sees only that it is opened for writing, as `/dev/null`, `/dev/tty` and a graphics card are by harmless commands.
+
+**Outcome.** Gone with the undo: Quarry reruns nothing on the user's disk. See [the new rules](../ninja-rules.md).

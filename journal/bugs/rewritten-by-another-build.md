@@ -12,3 +12,5 @@ The Release program then printed "Debug", and the build succeeded. A counter can
 **Why the refusal stays.** Without it, an edit of such a file leaves a stale output and the build succeeds, which is worse.
 
 **Tests.** `rules/two_directories_patch_one_source` and `rules/other_directory_rewrites_an_edit`. `rules/two_directories_rewrite_one_source` is marked as a known bug, and so is `rules/ninja_elsewhere_rewrites_a_source`.
+
+**Outcome.** This is now a rule, and the failure says how to go on. See [the new rules](../ninja-rules.md).

@@ -14,3 +14,5 @@
 Opening such a directory too for the one call was tried. An old file then took the place of the new one, and the build succeeded, which is worse.
 
 **Tests.** `rules/undo_in_read_only_directories`; `rules/edge_closes_its_directory` is marked as a known bug. **Cost.** None where nothing is refused.
+
+**Outcome.** The command now finds its old files, and fares as it does under ninja. See [the new rules](../ninja-rules.md).

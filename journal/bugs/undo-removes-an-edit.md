@@ -17,3 +17,5 @@ Displacing all that any undo removes was not tried: every stopped run would add 
 If the user may not write to `.quarry/displaced`, later builds fail until its owner is changed. The fix stays, since a lost edit is worse.
 
 **Tests.** `rules/edit_during_a_rerun_that_is_undone`. `rules/edit_during_a_rerun_that_is_killed` and `rules/failed_rerun_leaves_an_unreadable_file` are expected to fail.
+
+**Outcome.** Gone with the undo: Quarry reruns nothing on the user's disk. See [the new rules](../ninja-rules.md).
