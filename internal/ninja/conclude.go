@@ -92,8 +92,9 @@ func (b *build) conclude(ctx context.Context, t *task, a *attempt, f verdict.Fac
 func (b *build) adopt(t *task, a *attempt, differing []*state.Write) {
 	r := a.record
 	for _, w := range differing {
-		if w.After = b.files.Sign(w.File, disk.Bytes); r.Unverified != "" && !t.ranHere && !b.made(t, w.File) {
-			w.Before = w.After // it is not the edge's
+		made, now := w.After, b.files.Sign(w.File, disk.Bytes)
+		if w.After = now; now != made && now != disk.Absent && !b.isUnedited(t, w.File) {
+			w.Before = now // it is not the edge's
 		}
 	}
 	if t.ranHere { // the run on the disk has changed what the command keeps for itself

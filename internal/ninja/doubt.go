@@ -113,7 +113,7 @@ func (b *build) lookAt(id disk.ID, sight disk.Sight) state.Look {
 }
 
 // changeOf says how grave it is that a look no longer holds. The machine's files and the user's settings change all the
-// time, as do files' times. So may a file have done before the edge last ran, or the user touched its output.
+// time, as do files' times. Nor does a change count from before ninja ran the edge, or the user touched its output.
 func (b *build) changeOf(t *task, id disk.ID, sight disk.Sight) doubt {
 	name := b.files.Path(id)
 	d := slight(name + " has changed")
@@ -124,7 +124,8 @@ func (b *build) changeOf(t *task, id disk.ID, sight disk.Sight) doubt {
 	for !b.files.Stat(id).Exists() {
 		id = b.files.Parent(id)
 	}
-	if b.files.Stat(id).Changed >= max(b.statOf(t.name).Modified, b.logs.Started(t.name).UnixNano()) {
+	ran := max(b.statOf(t.name).Modified, b.logs.Started(t.name).UnixNano())
+	if ran <= t.record.Committed || b.files.Stat(id).Changed >= ran {
 		d.level = verdict.Changed
 	}
 	return d

@@ -191,14 +191,14 @@ func (b *build) setRecord(t *task, record *state.Record) {
 	}
 }
 
-// addOrphans keeps track of the files of an old record that a new one does not make.
+// addOrphans keeps track of the files and changes of an old record that a new one does not make.
 func (p *Project) addOrphans(old, now *state.Record) (added bool) {
 	if old == nil {
 		return false
 	}
 	orphans, files := new(state.Record), p.state.Files
 	for _, w := range old.Wrote {
-		if w.Before == disk.Absent && w.After != disk.Absent && now.Write(w.File) == nil &&
+		if w.Before != w.After && w.After != disk.Absent && now.Write(w.File) == nil &&
 			files.Sign(w.File, disk.Bytes) == w.After {
 			orphans.Wrote = append(orphans.Wrote, w)
 		}

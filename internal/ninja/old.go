@@ -18,7 +18,7 @@ var (
 	// bookkeeping names what the build tools keep for themselves in a build directory.
 	bookkeeping = []string{state.Dir, logs.CommandsFile, logs.DepsFile, ".ninja_lock"}
 	// cacheNames are those of what tools keep for themselves, and write again whenever they see fit.
-	cacheNames = append([]string{"__pycache__", ".cache", ".ccache"}, bookkeeping...)
+	cacheNames = append([]string{"__pycache__", ".ccache"}, bookkeeping...)
 )
 
 // comesLater reports whether a clean build runs m only after t, or never.
@@ -170,7 +170,7 @@ func (b *build) isCache(id disk.ID) bool {
 		return true
 	}
 	for ; !b.files.Within(b.dir, id) && !b.files.Within(b.checkout, id); id = b.files.Parent(id) {
-		if slices.Contains(cacheNames, b.files.Name(id)) {
+		if name := b.files.Name(id); slices.Contains(cacheNames, name) || name == ".cache" && !b.inProject(id) {
 			return true
 		}
 	}

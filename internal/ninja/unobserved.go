@@ -45,12 +45,11 @@ func (b *build) recordAfter(t *task, a *attempt, run local.Run, earlier []state.
 	} else if t.record != nil {
 		r.Wrote = t.record.Wrote
 	}
+	isRecent := func(id disk.ID) bool { return b.files.Stat(id).Changed >= run.Began.Add(-logs.ClockTick).UnixNano() }
 	writes := map[disk.ID]state.Write{}
 	for _, w := range r.Wrote {
 		// The run may have written its files again. One that it did not is as it was, or has been edited.
-		stat := b.files.Stat(w.File)
-		recent := stat.Changed >= run.Began.Add(-logs.ClockTick).UnixNano()
-		if recent && (!a.isWhole() || t.declares(w.File)) || !stat.Exists() {
+		if isRecent(w.File) && (!a.isWhole() || t.declares(w.File)) || !b.files.Stat(w.File).Exists() {
 			if now := b.files.Sign(w.File, disk.Bytes); now != w.After {
 				w.After, r.Command = now, 0
 			}
@@ -68,8 +67,10 @@ func (b *build) recordAfter(t *task, a *attempt, run local.Run, earlier []state.
 			return a.isWhole() || !b.isGone(look.File) || !b.isOld(t, look.File)
 		})
 		for _, w := range a.record.Wrote {
-			w.After, w.Varies = b.files.Sign(w.File, disk.Bytes), writes[w.File].Varies
-			writes[w.File] = w
+			if now := b.files.Sign(w.File, disk.Bytes); now == w.After || isRecent(w.File) { // or else it may be an edit
+				w.After, w.Varies = now, writes[w.File].Varies
+				writes[w.File] = w
+			}
 		}
 	}
 	r.Wrote = nil
