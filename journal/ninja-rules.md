@@ -22,7 +22,7 @@ Observing must not change a run. It can: the filter makes `sudo` fail, and the t
 
 Compilers, assemblers, archivers, the simple file tools and Meson's symbol extractor are *plain*: they are observed, and run once. A script whose record holds is not tried first either, which spares most runs of a version stamp.
 
-The comparison gives something for nothing. If the try met no old file, both runs were clean, and a file that differs *varies*. Quarry then knows not to believe a later difference in it. That also covers a view that misleads a command.
+The comparison gives something for nothing. If the try met no old file, both runs were clean, and a file that differs *varies*. Quarry then knows not to believe a later difference in it. If it is a declared output, one more try tells why: two tries that agree show that the view misleads the command, whose record is then of the wrong branch, and it is unverified.
 
 The price, in processor time of the client for a cold build, one run each on a busy machine:
 

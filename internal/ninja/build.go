@@ -54,7 +54,10 @@ type build struct {
 	clock   int                    // counts what has happened, from 1
 	renewed map[*manifest.Node]int // when each output was last made anew
 	readers map[disk.ID][]*task    // for which ninja has each file as an input, once that is wanted
-	cleared map[*task]bool         // no script would run because of them
+	// atRisk are files that a swap would have overwritten, and that only ninja's log vouches for. That takes an edit
+	// for ninja's work after "ninja -t restat", so they are kept too.
+	atRisk  []disk.ID
+	cleared map[*task]bool // no script would run because of them
 
 	makers    map[disk.ID][]*task
 	hasMakers []bool
@@ -132,6 +135,7 @@ func (b *build) run(ctx context.Context) error {
 	rounds, stopRounds := context.WithCancel(work)
 	defer stopRounds()
 	b.cancel, b.stopRounds = cancel, stopRounds
+	b.spawn(func() error { return b.tryGenerator(work) }) // in a first build, nothing needs its files' names sooner
 	for {
 		if b.abort(ctx.Err()); !b.stopped() {
 			for i := 0; i < len(b.ready) && !b.stopped(); i++ {
@@ -159,13 +163,14 @@ func (b *build) run(ctx context.Context) error {
 			b.beginPass()
 		case len(b.forConsole) > 0: // it may install what has been built, or run ninja, which should find nothing to do
 			if b.options.Strict {
-				b.abort(b.listUnverified(work))
+				b.listUnverified()
 			}
 			b.abort(b.save())
 			b.goHere(work, b.forConsole[0])
 			b.forConsole = b.forConsole[1:]
 		default:
-			return cmp.Or(b.requireAllDone(), b.listUnverified(work))
+			b.listUnverified()
+			return b.requireAllDone()
 		}
 	}
 }

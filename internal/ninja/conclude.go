@@ -42,10 +42,20 @@ func (b *build) conclude(ctx context.Context, t *task, a *attempt, f verdict.Fac
 		return false, nil
 	}
 	willing := f
-	if willing.Redo = false; len(differing) > 0 && a.result != nil && verdict.Of(willing) == verdict.Stale &&
-		(f.Doubt < verdict.Changed || f.Trial == verdict.Impossible) { // the differences may mean nothing
+	willing.Redo = false
+	// Differences that would fail the build may mean nothing. Those of a clean run may mean that the view misleads.
+	suspect := slices.DeleteFunc(slices.Clone(differing), func(w *state.Write) bool {
+		last := t.record.Write(w.File)
+		return f.Trial != verdict.Equal || !w.Varies || !t.declares(w.File) ||
+			last != nil && last.Varies && t.record.Unverified == ""
+	})
+	if len(suspect) > 0 || len(differing) > 0 && a.result != nil && verdict.Of(willing) == verdict.Stale &&
+		(f.Doubt < verdict.Changed || f.Trial == verdict.Impossible) {
 		if err := b.findNoisy(ctx, t, a); err != nil {
 			return false, err
+		}
+		if i := slices.IndexFunc(suspect, func(w *state.Write) bool { return !a.noisy[w.File] }); i >= 0 {
+			a.obstacle = "it makes another " + b.files.Path(suspect[i].File) + " in a view than on the disk"
 		}
 		differing, why = b.judge(t, a, &f)
 	}
@@ -117,6 +127,12 @@ func (b *build) adopt(t *task, a *attempt, differing []*state.Write) {
 	if b.commit(t, r); a.seen != nil && r.Unverified == "" {
 		b.signListings(t, r, a.seen)
 	}
+	for i, look := range r.Found {
+		if look.Sight == disk.Listed && r.Unverified != "" {
+			names, _ := disk.ReadNames(b.files.Path(look.File)) // its own look tells if it has gone
+			r.Found[i].Signature = b.signNames(t, look.File, names)
+		}
+	}
 }
 
 // keepSigns makes the record of an edge that could not be checked. It has all that the edge is known to look at and to
@@ -148,10 +164,7 @@ func (b *build) keepSigns(t *task, a *attempt) {
 		if look.Signature = 0; known[look] || !b.files.Stat(id).Exists() || r.Write(id) != nil || b.isOld(t, id) {
 			continue
 		}
-		if known[look] = true; look.Sight == disk.Listed {
-			names, _ := disk.ReadNames(b.files.Path(id)) // its own look tells if it has gone
-			look.Signature = b.signNames(t, id, names)
-		} else {
+		if known[look] = true; look.Sight != disk.Listed { // that must follow the commit
 			look = b.lookAt(id, look.Sight)
 		}
 		r.Found = append(r.Found, look)

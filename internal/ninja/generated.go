@@ -4,7 +4,9 @@ package ninja
 
 import (
 	"context"
+	"io/fs"
 	"maps"
+	"os"
 	"path"
 	"slices"
 	"strings"
@@ -14,8 +16,11 @@ import (
 	"github.com/quarrylabs/quarry/internal/ninja/view"
 )
 
-// settings name what CMake, Meson and GN need of a build directory to configure it again. CMake downloads into _deps.
-var settings = []string{"CMakeCache.txt", "CMakeFiles", "_deps", "meson-private", "meson-info", "meson-logs", "args.gn"}
+// settings match what CMake, Meson and GN need of a build directory to configure it again. CMake downloads into _deps.
+var settings = []string{
+	"CMakeCache.txt", "CMakeFiles/[0-9]*", "CMakeFiles/cmake.check_cache", "_deps/*-src", "_deps/*-subbuild",
+	"meson-private", "meson-info", "meson-logs", "args.gn",
+}
 
 // generatorTasks returns the edges with a command that write the manifest.
 func (b *build) generatorTasks() (tasks []*task) {
@@ -34,7 +39,11 @@ func (b *build) hasGenerator() bool { return len(b.generators) > 0 }
 func (b *build) keptForGenerator() map[disk.ID]bool {
 	if b.kept == nil {
 		b.kept = map[disk.ID]bool{}
-		names := slices.Concat(settings, b.graph.Files)
+		names := slices.Clone(b.graph.Files)
+		for _, pattern := range settings {
+			found, _ := fs.Glob(os.DirFS(b.runner.Dir), pattern) // the patterns are sound
+			names = append(names, found...)
+		}
 		for edge := range b.generators {
 			inputs, _ := b.runner.Inputs(edge, b.logs) // those that are known
 			names = append(names, inputs...)

@@ -3,7 +3,6 @@ package ninja
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -40,10 +39,7 @@ func (p *Project) load() (err error) {
 	if err := p.reopenLogs(); err != nil {
 		return err
 	}
-	if group.Wait(); errors.Is(stateErr, state.ErrTooOld) {
-		return &InputError{fmt.Errorf("%w. Start a new build directory, or remove %s to go on without it", stateErr,
-			state.Dir)}
-	} else if stateErr != nil {
+	if group.Wait(); stateErr != nil {
 		p.report.Note(fmt.Sprintf("warning: %v; going on without it", stateErr))
 	}
 	for _, warning := range slices.Concat(p.graph.Warnings, p.logs.Warnings) {

@@ -116,6 +116,10 @@ func (b *build) isHarmless(t *task) bool {
 	}
 	return !slices.ContainsFunc(t.files(), func(id disk.ID) bool {
 		stat := b.files.Stat(id)
+		if w := t.record.Write(id); stat.IsRegular() && b.files.Within(id, b.dir) &&
+			(w == nil || w.After != b.files.Sign(id, disk.Bytes)) {
+			b.atRisk = append(b.atRisk, id)
+		}
 		return !b.files.Within(id, b.dir) || stat.Exists() && !stat.IsDir() && !b.isUnedited(t, id)
 	})
 }
@@ -127,6 +131,14 @@ func (b *build) swap(t *task, a *attempt, differing []*state.Write) error {
 	kept, err := b.newKeepingDir(t)
 	if err != nil {
 		return err
+	}
+	for ; len(b.atRisk) > 0; b.atRisk = b.atRisk[1:] {
+		name := b.files.Path(b.atRisk[0])
+		if to := kept + name[len(b.runner.Dir):]; !disk.StatOf(to).Exists() {
+			if err := cmp.Or(os.MkdirAll(path.Dir(to), 0o777), copyFile(name, to)); err != nil {
+				return fmt.Errorf("keep %s: %w", name, err)
+			}
+		}
 	}
 	for _, w := range differing { // each directory before its files
 		if err := b.exchange(w, a.staged[w.File], kept); err != nil {
@@ -163,7 +175,7 @@ func (b *build) newKeepingDir(t *task) (string, error) {
 func (b *build) exchange(w *state.Write, staged, keeping string) error {
 	name := b.files.Path(w.File)
 	kept, old, made := keeping+name[len(b.runner.Dir):], disk.StatOf(name), disk.StatOf(staged)
-	for disk.StatOf(kept).Exists() && !old.IsDir() { // two edges write it
+	for disk.StatOf(kept).Exists() && (!old.IsDir() || !made.IsDir()) { // two edges write it
 		kept += "~"
 	}
 	if err := errors.Join(os.MkdirAll(path.Dir(kept), 0o777), os.MkdirAll(path.Dir(name), 0o777)); err != nil {
@@ -214,18 +226,22 @@ func move(from, to string) error {
 	if target, err := os.Readlink(from); err == nil {
 		return errors.Join(os.Symlink(target, via), os.Rename(via, to))
 	}
+	if err := copyFile(from, via); err != nil {
+		return errors.Join(err, os.Remove(via))
+	}
+	return os.Rename(via, to)
+}
+
+func copyFile(from, to string) error {
 	source, err := disk.Open(from)
 	if err != nil {
 		return err
 	}
 	defer source.Close()
-	copied, err := os.OpenFile(via, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, os.FileMode(disk.StatOf(from).Mode).Perm())
+	copied, err := os.OpenFile(to, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, os.FileMode(disk.StatOf(from).Mode).Perm())
 	if err != nil {
 		return err
 	}
 	_, err = io.Copy(copied, source)
-	if err = errors.Join(err, copied.Close()); err != nil {
-		return errors.Join(err, os.Remove(via))
-	}
-	return os.Rename(via, to)
+	return errors.Join(err, copied.Close())
 }

@@ -162,6 +162,7 @@ func (b *build) tryWithout(ctx context.Context, t *task, hidden []string) (*atte
 	}
 	b.recordLooks(t, a.record, a.seen)
 	a.met = b.hiddenFrom(t, a, hidden)
+	b.addDropped(t, a, hidden)
 	listed := *a.record
 	b.signListings(t, &listed, a.seen)
 	a.obstacle = cmp.Or(a.obstacle, b.findSpoilt(t, &listed), b.findOldLink(t, a))
@@ -206,14 +207,27 @@ func (b *build) recordStaged(t *task, a *attempt, began time.Time) {
 	a.record.SortWrites()
 }
 
+// addDropped makes it a difference that an output which is a directory holds an old file that the command has not made.
+func (b *build) addDropped(t *task, a *attempt, hidden []string) {
+	for _, name := range hidden {
+		id := b.files.Below(disk.Root, name)
+		if _, written := a.staged[id]; a.isWhole() && !written && (t.creates(id) || b.isGone(id)) &&
+			slices.ContainsFunc(t.outputs, func(dir disk.ID) bool { return b.files.Within(id, dir) }) {
+			a.staged[id], a.record.Wrote = "", append(a.record.Wrote, state.Write{File: id})
+			a.met.raise(b.usesOld(verdict.Slight, id))
+		}
+	}
+	a.record.SortWrites()
+}
+
 // hiddenFrom returns the gravest use that a command would have made of the hidden files. To write over one is none,
 // unless some of its bytes or its mode would have stayed.
 func (b *build) hiddenFrom(t *task, a *attempt, hidden []string) (met doubt) {
 	for _, name := range hidden {
 		id, seen := b.files.Below(disk.Root, name), a.seen.Files[name]
 		old, level := b.files.Stat(id), verdict.Slight
-		used := seen != nil && (seen.Asked || !seen.Changed || !seen.Replaced && old.Size > 0 ||
-			!seen.Removed && old.Mode != disk.StatOf(a.staged[id]).Mode)
+		used := seen != nil && (seen.Asked || !seen.Changed || seen.Removed || !seen.Replaced && old.Size > 0 ||
+			old.Mode != disk.StatOf(a.staged[id]).Mode)
 		if used && !seen.Changed && !t.creates(id) {
 			level = verdict.Leftover
 		} else if !used && a.seenAt(path.Dir(name)).Names == nil {
@@ -234,7 +248,10 @@ func (b *build) differences(t *task, a *attempt) (differing []*state.Write) {
 		now, last := b.files.Sign(w.File, disk.Bytes), t.record.Write(w.File)
 		redated := w.Dated && a.staged[w.File] != "" && disk.StatOf(a.staged[w.File]).Modified != stat.Modified
 		changedSince := now != w.After && last != nil && last.After == w.After && b.writeHolds(t, *last)
-		if (now != w.After || redated) && !changedSince {
+		// An edge may declare what a later one writes, as CMake's ExternalProject does.
+		unwritten := w.After == disk.Absent && t.declares(w.File) && (last == nil || last.After == disk.Absent ||
+			slices.ContainsFunc(b.makersOf(w.File), func(m *task) bool { return m != t && m.leaves(w.File) }))
+		if (now != w.After || redated) && !changedSince && !unwritten {
 			differing = append(differing, w)
 		}
 	}

@@ -67,9 +67,11 @@ func (b *build) recordAfter(t *task, a *attempt, run local.Run, earlier []state.
 			return a.isWhole() || !b.isGone(look.File) || !b.isOld(t, look.File)
 		})
 		for _, w := range a.record.Wrote {
-			if now := b.files.Sign(w.File, disk.Bytes); now == w.After || isRecent(w.File) { // or else it may be an edit
-				w.After, w.Varies = now, writes[w.File].Varies
-				writes[w.File] = w
+			if w.Varies = writes[w.File].Varies; isRecent(w.File) {
+				w.After = b.files.Sign(w.File, disk.Bytes)
+			}
+			if w.After == b.files.Sign(w.File, disk.Bytes) || w.After == disk.Absent && t.declares(w.File) {
+				writes[w.File] = w // any other may be an edit
 			}
 		}
 	}

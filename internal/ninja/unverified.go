@@ -6,7 +6,9 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"io/fs"
 	"maps"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -52,15 +54,13 @@ func (b *build) checkAction(ctx context.Context, t *task) error {
 }
 
 // listUnverified finds those among the tasks that are done. Under Options.Strict, the first fails the build.
-func (b *build) listUnverified(ctx context.Context) error {
+func (b *build) listUnverified() {
 	var first *task
 	for _, t := range b.tasks {
 		if t.phase == done && t.record != nil && t.unverified == "" {
 			if t.unverified = cmp.Or(t.record.Unverified, b.findOldMark(t)); t.unverified != "" {
 				t.unverified = "it cannot be checked: " + t.unverified
-			} else if id, err := b.findUnknown(ctx, t); err != nil {
-				return err
-			} else if id != disk.Root {
+			} else if id := b.findUnknown(t); id != disk.Root {
 				t.unverified = "it reads " + b.files.Path(id) +
 					", which neither an edge nor the generator is known to make"
 			}
@@ -77,7 +77,6 @@ func (b *build) listUnverified(ctx context.Context) error {
 		b.failures = append(b.failures, failure{cause, first.Position})
 		b.options.Failures = 1
 	}
-	return nil
 }
 
 // findOldMark names a file of t's to which an edge that is gone has given an owner or an attribute, or is "".
@@ -91,7 +90,7 @@ func (b *build) findOldMark(t *task) string {
 }
 
 // findUnknown returns a file of unknown origin in a separate build directory that a task depends on, or disk.Root.
-func (b *build) findUnknown(ctx context.Context, t *task) (disk.ID, error) {
+func (b *build) findUnknown(t *task) disk.ID {
 	r := t.record
 	var files []disk.ID
 	for _, look := range r.Found {
@@ -110,15 +109,20 @@ func (b *build) findUnknown(ctx context.Context, t *task) (disk.ID, error) {
 			files = append(files, w.File)
 		}
 	}
-	for _, id := range files {
-		if stat := b.files.Stat(id); !stat.Exists() || stat.IsDir() || b.isKnown(id) || b.isOld(t, id) {
-			continue
-		}
-		if err := b.tryGenerator(ctx); err != nil || !b.isKnown(id) {
-			return id, err
+	for _, id := range t.outputs {
+		if b.isScratch(id) && id != b.dir && b.files.Stat(id).IsDir() {
+			_ = filepath.WalkDir(b.files.Path(id), func(name string, _ fs.DirEntry, _ error) error { // it passes over errors
+				files = append(files, b.files.Below(disk.Root, name))
+				return nil
+			})
 		}
 	}
-	return disk.Root, nil
+	for _, id := range files {
+		if stat := b.files.Stat(id); stat.Exists() && !stat.IsDir() && !b.isKnown(id) && !b.isOld(t, id) {
+			return id
+		}
+	}
+	return disk.Root
 }
 
 func (b *build) isKnown(id disk.ID) bool {

@@ -88,7 +88,7 @@ func (o *Observation) see(access tracer.Access, use tracer.Use) {
 			other.Changed = other.Changed || !disk.StatOf(to).Exists()
 		}
 	case tracer.Rename:
-		if to, other := o.walk(access.Other, false); other != nil {
+		if to, other := o.walk(access.Other, false); other != nil && disk.StatOf(at).Exists() {
 			o.move(at, to)
 		}
 	}

@@ -5,6 +5,7 @@ package state
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"encoding/gob"
 	"errors"
@@ -73,9 +74,6 @@ type Generated struct {
 	Sources  uint64
 }
 
-// ErrTooOld is for a state of versions 1 to 3, which does not tell well enough which edge made which file.
-var ErrTooOld = errors.New("is from an early version of Quarry")
-
 func newKept(dir string) Kept {
 	return Kept{Dir: dir, Records: map[string]*Record{}, Tools: map[string]*Tool{}}
 }
@@ -132,11 +130,11 @@ func read(name string, into *stored) error {
 	switch strings.TrimPrefix(string(data[:len(header)]), "quarry ninja state ") {
 	case "6\n":
 		return from.Decode(into)
-	case "4\n", "5\n":
+	case "3\n", "4\n", "5\n":
 		defer keepOnlyWrites(&into.Kept)
 		return from.Decode(into)
-	case "1\n", "3\n":
-		return fmt.Errorf("%s %w", name, ErrTooOld)
+	case "1\n":
+		return readCreated(from, into)
 	}
 	return fmt.Errorf("%s is from another version of Quarry", name)
 }
@@ -148,6 +146,31 @@ func keepOnlyWrites(kept *Kept) {
 		guessed := func(w Write) bool { return w.Varies || old.Keeps }
 		kept.Records[name] = &Record{Wrote: slices.DeleteFunc(old.Wrote, guessed)}
 	}
+}
+
+// readCreated takes from the first version's state the files that edges created, and that are as they left them.
+func readCreated(from *gob.Decoder, into *stored) error {
+	var old struct {
+		Dir     string
+		Adopted map[string]bool
+		Written map[string]struct {
+			Edge    string
+			Stat    struct{ Size, Modified int64 }
+			Created bool
+		}
+	}
+	err := from.Decode(&old)
+	files, records := disk.New(), into.Kept.Records
+	for name, w := range old.Written {
+		id := files.Resolve(disk.Root, name, false, nil)
+		if now := files.Stat(id); w.Created && !old.Adopted[name] && now.Size == w.Stat.Size && now.Modified == w.Stat.Modified {
+			r := cmp.Or(records[w.Edge], new(Record))
+			r.Wrote, records[w.Edge] = append(r.Wrote, Write{File: id, After: files.Sign(id, disk.Bytes)}), r
+			r.SortWrites()
+		}
+	}
+	into.Kept.Dir, into.Files = files.Path(files.Resolve(disk.Root, old.Dir, true, nil)), files.Save()
+	return err
 }
 
 // Save replaces the stored state, if that is behind.
