@@ -72,6 +72,7 @@ and a decision that a later one has overturned is marked **superseded**.
 | [An S3 bucket as the cache](s3.md) | Cache nodes become gateways, with a folder of objects for each period. A cold build takes 1.7 times as long. |
 | [The cost of a write, a commit and a byte](transport-speed.md) | A write waits for two copies, and the third comes later. Writing zeros ahead of the files gained nothing, and was removed. |
 | [Proving a bucket](bucket-proof.md) | A bucket is proved by use at the start. What minio-go leaves to its caller. |
+| [Zones](zones.md) | Writers keep to two zones first, and readers rely on that last. A dead node only moves to the end of the line. |
 
 ## Builders and the sandbox
 
@@ -121,6 +122,9 @@ and a decision that a later one has overturned is marked **superseded**.
 | [Real projects beside ninja](ninja-projects.md) | Seven projects gave ninja's files. The aims for a cold build and a second checkout were missed. |
 | [Translating without guesses](translation-without-guesses.md) | Ticks from the latest known date, all of `/tmp`, and `--together`, in place of six guesses. |
 | [Translated edges find the clock's times](translation-clock-times.md) | Fixed ticks were wrong unseen, so the times of the entry above are undone. Nine more silent differences are closed. |
+| [Eight rules for the user's disk](ninja-rules.md) | A pure verdict replaces the undo, the warden and the guesses at owners. It **supersedes** the local half of the entries above. |
+| [A view that can do no harm](ninja-view.md) | An overlay, with Landlock and seccomp for what a read-only mount lets through. |
+| [How the tests judge a build](ninja-oracles.md) | Real runs must be ninja's, outputs those of a fresh directory, and no byte lost. |
 
 ## Looking into builds
 

@@ -63,8 +63,8 @@ Those that are still open are the [known issues](../../docs/known-issues.md). De
 | [A build directory kept quarantined results](ninja-keeps-quarantined-results.md) | Records name their entries, and the state has a new version that reads the old ones. |
 | [Stale files, and edges that share a file](ninja-stale-files.md) | Twelve silent differences from a clean build, each with its cause. |
 | [A busy loop, a stack overflow and a skipped lock](ninja-loops-and-locks.md) | Four small faults of `quarry ninja`. |
-| [A file that a failed ninja left among the sources](ninja-failure-leaves-a-source.md) | It is caught if it shadows the new one. Open: nothing else tells it from a file of the user's. |
-| [A file of an earlier configuration](file-of-an-earlier-configuration.md) | It is in doubt once the build files name it less often. Open: configurations that Quarry never saw. |
+| [A file that a failed ninja left among the sources](ninja-failure-leaves-a-source.md) | It is caught if it shadows the new one. Open: nothing else tells it from a file of the user's. **Superseded** by [ninja's rules](../ninja-rules.md). |
+| [A file of an earlier configuration](file-of-an-earlier-configuration.md) | It is in doubt once the build files name it less often. Open: configurations that Quarry never saw. **Superseded** by [ninja's rules](../ninja-rules.md). |
 | [A translation's steps lacked what the generator had](translation-inputs.md) | Steps now get all of `/build`, `/tmp` and the environment. |
 | [Layers gave other files than ninja](translation-layers.md) | Layers are ordered, removals, modes and times are replayed, and unordered writers fail. |
 | [A translation offered the wrong file](translation-offers.md) | Files come from the final tree, and shared names fail. |
@@ -75,14 +75,14 @@ Those that are still open are the [known issues](../../docs/known-issues.md). De
 | [Ordinary CMake projects were refused, or did not repeat](translation-ordinary-projects.md) | `CONFIGURE_DEPENDS`, `-g` in `CFLAGS`, locks and scratch files work. |
 | [An edge built on its own undeclared file](edge-builds-on-its-own-file.md) | A run without the file, which is undone, tells building on it from comparing. |
 | [A kill had an edge change a source twice](ninja-kill-repeats-a-change.md) | The log is written as soon as such an edge has ended. |
-| [Edges that cannot be observed destroyed files](ninja-unobserved-edges.md) | They now get the disk as ninja would leave it. Open: they may build on their old files. |
+| [Edges that cannot be observed destroyed files](ninja-unobserved-edges.md) | They now get the disk as ninja would leave it. Open: they may build on their old files. **Superseded** by [ninja's rules](../ninja-rules.md). |
 | [A rerun overwrote what git keeps](ninja-rerun-reaches-git.md) | Tracked caches and repositories are guarded. |
 | [A project that compares its headers was refused](ninja-refuses-compared-headers.md) | A listing took another edge's claim, and a rewritten header passed for a source. |
 | [Two edges met one leftover at once](ninja-races-on-a-leftover.md) | A race hung a build, and a hard link counted from the shelf. |
 | [A regeneration overwrote an edit](regeneration-is-not-guarded.md) | One that ninja would skip is observed, and the user's files are put back. |
-| [Real ninja after a killed rerun](ninja-after-a-killed-rerun.md) | A second process undoes the rerun. Open: a loss of power. |
+| [Real ninja after a killed rerun](ninja-after-a-killed-rerun.md) | A second process undoes the rerun. Open: a loss of power. **Superseded** by [ninja's rules](../ninja-rules.md). |
 | [Edges that shared a depfile failed](shared-depfile.md) | They now take turns. |
-| [Small differences from a clean build](ninja-small-differences.md) | Open: a status time, a directory's mode, the name `.quarry`, and four changes that go unheeded. |
+| [Small differences from a clean build](ninja-small-differences.md) | Open: a status time, a directory's mode, the name `.quarry`, and four changes that go unheeded. **Superseded** by [ninja's rules](../ninja-rules.md). |
 
 ## Bugs in the ledger and the cache
 
@@ -233,7 +233,7 @@ Those that are still open are the [known issues](../../docs/known-issues.md). De
 | [One more node did not end a full cache](advice-for-a-full-cache.md) | The manual's advice was wrong. |
 | [Edges before an action](edges-before-an-action.md) | They ran again after it, or missed its change of a source. |
 | [A regeneration made sources of outputs](regeneration-adopts-outputs.md) | It makes ninja's log anew. |
-| [Partly open: a held edge can miss an edit](held-edge-unseen-inputs.md) | Nobody saw what it reads. |
+| [A held edge can miss an edit](held-edge-unseen-inputs.md) | Nobody saw what it reads. **Superseded** by [ninja's rules](../ninja-rules.md). |
 | [A test's node found its port taken](ports-of-a-test-network.md) | The claims ended with `up`. |
 | [A build that was cut short unguarded later edges](interrupted-rerun-unguards.md) | New times made them due for ninja. |
 | [Three fixes to `quarry ninja` had faults](ninja-fixes-reviewed.md) | A trial's manifest, a shared depfile and a clone. |
@@ -246,7 +246,7 @@ Those that are still open are the [known issues](../../docs/known-issues.md). De
 | [A slow write to a bucket seemed stalled](slow-bucket-writes.md) | The kernel held what seemed sent. |
 | [After an interrupted build, `install` kept the old program](old-times-skip-install.md) | New bytes kept an old time. |
 | [A build of some targets left later edges due for ninja](unreached-edges-are-due.md) | They then ran with no guard. |
-| [Open: builds that rewrite one source refuse each other](rewritten-by-another-build.md) | The change passes for an edit. |
+| [Builds that rewrite one source refuse each other](rewritten-by-another-build.md) | The change passes for an edit. **Superseded** by [ninja's rules](../ninja-rules.md). |
 | [A header that CMake no longer copied stayed](dropped-copy-stays.md) | Only its source's path named it. |
 | [One configuration removed the other's files](other-configuration-loses-files.md) | Its edges passed for gone. |
 | [A push to a repository on disk failed builds](push-to-a-bare-repository.md) | Its files passed for sources. |
@@ -256,25 +256,25 @@ Those that are still open are the [known issues](../../docs/known-issues.md). De
 | [The build after a refusal overwrote the edit](second-build-forgets-a-refusal.md) | The refusal's line in ninja's log dated the edit. |
 | [An install as root left a directory that the user could not use](install-as-root.md) | Reruns made its files root's. |
 | [A directory that the user may not enter counted as empty](closed-directory-counts-as-empty.md) | Every failed look counted as absence. |
-| [Partly open: a read-only directory broke the undo](undo-in-read-only-directories.md) | Only root could move its files. |
+| [A read-only directory broke the undo](undo-in-read-only-directories.md) | Only root could move its files. **Superseded** by [ninja's rules](../ninja-rules.md). |
 | [A held edge missed a change of a listed input](held-edge-remade-input.md) | Nobody had seen it read that. |
 | [A rejected result left its edge due for ninja](rejected-result-unguards.md) | A whole round was taken out of the log. |
-| [Partly open: without times of birth, ninja's files pass for sources](no-times-of-birth.md) | The main sign is missing. |
+| [Without times of birth, ninja's files pass for sources](no-times-of-birth.md) | The main sign is missing. **Superseded** by [ninja's rules](../ninja-rules.md). |
 | [A failed run lost its edge's marker](failed-run-loses-its-marker.md) | The next run then destroyed an edit. |
 | [A killed build left a launcher](launcher-outlives-its-client.md) | Go's scheduler waited for a `vfork`. |
-| [Partly open: a file that ninja had written again passed for an edit](ninjas-files-pass-for-edits.md) | The build was refused needlessly. |
+| [A file that ninja had written again passed for an edit](ninjas-files-pass-for-edits.md) | The build was refused needlessly. **Superseded** by [ninja's rules](../ninja-rules.md). |
 | [A kill made the next build refuse](kill-after-a-rerun-refuses.md) | The run's record was not saved. |
 | [An undo acted through a link](undo-through-a-link.md) | Old files landed in the user's directory. |
 | [A stopped rerun left compilers that spun](stopped-rerun-leaves-compilers.md) | They had process groups of their own. |
 | [Only the bytes of a generated file counted](generated-file-only-bytes.md) | An archive kept an old owner or capability. |
-| [Open: a file that an always-run edge marks is made in every build](marked-file-is-made-again.md) | No old mark may stay. |
-| [Partly open: a nested build kept old objects](nested-build-keeps-old-objects.md) | Its `make` did not know what had changed. |
-| [Partly open: a nested build was refused after a turn of ninja](nested-build-after-ninjas-turn.md) | Its files passed for stale, or for edits. |
-| [Open: a nested build with a version in one object is refused](nested-build-with-a-version.md) | The object is stale, and lies among the sources. |
+| [A file that an always-run edge marks is made in every build](marked-file-is-made-again.md) | No old mark may stay. **Superseded** by [ninja's rules](../ninja-rules.md). |
+| [A nested build kept old objects](nested-build-keeps-old-objects.md) | Its `make` did not know what had changed. **Superseded** by [ninja's rules](../ninja-rules.md). |
+| [A nested build was refused after a turn of ninja](nested-build-after-ninjas-turn.md) | Its files passed for stale, or for edits. **Superseded** by [ninja's rules](../ninja-rules.md). |
+| [A nested build with a version in one object is refused](nested-build-with-a-version.md) | The object is stale, and lies among the sources. **Superseded** by [ninja's rules](../ninja-rules.md). |
 | [Three fixes removed edits, and one let a stale object pass](fixes-removed-edits.md) | Reruns, tries and the warden kept no copy. |
-| [Partly open: an undo removes an edit that was saved during the run](undo-removes-an-edit.md) | A failed rerun now keeps a copy. |
-| [Partly open: a file from ninja's time was hidden](file-from-ninjas-time-is-hidden.md) | It passed for an edge's leftover. |
-| [Partly open: a needless rerun harmed more than plain files](reruns-harm-beyond-plain-files.md) | Hard links, disks and directories had no guard. |
+| [An undo removes an edit that was saved during the run](undo-removes-an-edit.md) | A failed rerun now keeps a copy. **Superseded** by [ninja's rules](../ninja-rules.md). |
+| [A file from ninja's time was hidden](file-from-ninjas-time-is-hidden.md) | It passed for an edge's leftover. **Superseded** by [ninja's rules](../ninja-rules.md). |
+| [A needless rerun harmed more than plain files](reruns-harm-beyond-plain-files.md) | Hard links, disks and directories had no guard. **Superseded** by [ninja's rules](../ninja-rules.md). |
 | [A held edge missed three kinds of change](held-edge-misses-three-changes.md) | Its output stayed stale. |
 | [A new `GIT_TAG` was refused](new-git-tag-is-refused.md) | The clone script had changed. |
 | [A hard link passed for the generator's file](hard-link-passes-for-the-generators.md) | It has its source's birth. |
@@ -286,7 +286,7 @@ Those that are still open are the [known issues](../../docs/known-issues.md). De
 | [The translation misread the shell's text](translated-shell-text.md) | Outside a step it follows variables and scripts, and takes sound calls again. **Superseded** by [translating without guesses](../translation-without-guesses.md). |
 | [A pasted `__TIMESTAMP__` got the wrong time](translated-pasted-time.md) | A compile asks its preprocessor whether it needs the dates. |
 | [A translation filled holes, and kept a directory's date](translated-holes.md) | A sparse file stays sparse, and a compile dates its directory. **Superseded** by [translating without guesses](../translation-without-guesses.md). |
-| [Partly open: a cluster that was down changed CMake's answers](cmake-probe-without-cluster.md) | Every `try_compile` goes to real ninja. |
+| [A cluster that was down changed CMake's answers](cmake-probe-without-cluster.md) | Every `try_compile` goes to real ninja. **Superseded** by [ninja's rules](../ninja-rules.md). |
 | [`--local` inside `--local` waited for ever](nested-local.md) | The inner command shares the outer one's cluster. |
 | [A new key left a build's files in the old folders](new-key-leans-on-old-folders.md) | On a bucket, a build that outlasts a restart stamps all that it uses. |
 | [A hung disk deafened a node](hung-disk-deafens-a-node.md) | It hears of revocations, and goes by force. |
