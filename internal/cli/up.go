@@ -34,6 +34,8 @@ To add or remove a scheduler or cache node, see 'quarry cluster'.`,
 	flags := command.Flags()
 	flags.StringVar(&options.Dir, "dir", "", "the `directory` for the cluster's data, configuration and logs")
 	flags.StringVar((*string)(&options.Retention), "retention", "", "the `time` for which a finished build and its files are kept, such as 36h (default 7d)")
+	flags.StringVar((*string)(&options.RepairAfter), "repair-after", "",
+		"the `time` after which a dead cache node's copies are replaced, or never (default 10m)")
 	counts := []struct {
 		name      string
 		value     *int

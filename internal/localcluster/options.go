@@ -42,6 +42,8 @@ type Options struct {
 	// Monitored gives each node an address for its metrics and health endpoints.
 	Monitored bool
 	Retention cluster.Retention
+	// RepairAfter is the schedulers' setting.
+	RepairAfter cluster.RepairDelay
 	// AuditShare is the schedulers' setting. Nil keeps the last.
 	AuditShare *float64
 	// Bucket holds the cache, if set. A field that is empty keeps its last value.
@@ -65,16 +67,17 @@ func (e UsageError) Unwrap() error { return e.error }
 
 // shape is what a directory remembers of its options.
 type shape struct {
-	Version    int               `json:"version"`
-	Schedulers int               `json:"schedulers"`
-	Caches     int               `json:"caches"`
-	Builders   int               `json:"builders"`
-	Zones      int               `json:"zones,omitempty"`
-	Slots      int               `json:"slots,omitempty"`
-	MaxBuilds  int               `json:"max_builds,omitempty"`
-	Retention  cluster.Retention `json:"retention,omitempty"`
-	AuditShare float64           `json:"audit_share,omitempty"`
-	Bucket     cluster.Bucket    `json:"bucket,omitzero"`
+	Version     int                 `json:"version"`
+	Schedulers  int                 `json:"schedulers"`
+	Caches      int                 `json:"caches"`
+	Builders    int                 `json:"builders"`
+	Zones       int                 `json:"zones,omitempty"`
+	Slots       int                 `json:"slots,omitempty"`
+	MaxBuilds   int                 `json:"max_builds,omitempty"`
+	Retention   cluster.Retention   `json:"retention,omitempty"`
+	RepairAfter cluster.RepairDelay `json:"repair_after,omitempty"`
+	AuditShare  float64             `json:"audit_share,omitempty"`
+	Bucket      cluster.Bucket      `json:"bucket,omitzero"`
 }
 
 func (o Options) validate() error {
@@ -83,6 +86,9 @@ func (o Options) validate() error {
 	}
 	if _, err := o.Retention.Duration(); err != nil {
 		return usageErrorf("retention: %w", err)
+	}
+	if _, err := o.RepairAfter.Duration(); err != nil {
+		return usageErrorf("repair-after: %w", err)
 	}
 	if share := o.AuditShare; share != nil && (*share < 0 || *share > 1 || math.IsNaN(*share)) {
 		return usageErrorf("the audit share must be between 0 and 1, not %v", *share)
@@ -125,7 +131,7 @@ func loadShape(path string, options Options, definition *cluster.Definition) (s 
 			"leave them out to resume it, and see 'quarry cluster --help'", options.Dir, s.Schedulers, s.Caches)
 	}
 	s.Builders = max(cmp.Or(options.Builders, s.Builders), 0)
-	s.Zones = cmp.Or(options.Zones, s.Zones)
+	s.Zones, s.RepairAfter = cmp.Or(options.Zones, s.Zones), cmp.Or(options.RepairAfter, s.RepairAfter)
 	s.MaxBuilds = max(cmp.Or(options.MaxBuilds, s.MaxBuilds), 0)
 	s.Slots, s.Retention = cmp.Or(options.Slots, s.Slots), cmp.Or(options.Retention, s.Retention)
 	s.AuditShare = *cmp.Or(options.AuditShare, &s.AuditShare)

@@ -26,7 +26,7 @@ func (t *term) addCache(ctx context.Context, members cluster.Members, newcomer c
 		if newcomer.Zone = cmp.Or(newcomer.Zone, known.Zone); known.Zone != newcomer.Zone {
 			return "", refusef("%s is in the cluster already: 'set-zone' changes its zone", known.Name)
 		}
-		if *known != newcomer {
+		if known.Address != newcomer.Address || known.State != cluster.Serving {
 			return "", refusef("%s is in the cluster already, at %s; 'undrain' puts a drained node back to use", known.Name, known.Address)
 		}
 		// While a node is down, nobody can read all logs. That must not keep its replacement out.
@@ -121,16 +121,27 @@ func (t *term) changeCache(ctx context.Context, members cluster.Members, request
 }
 
 // finishChanges records the end of each drain and change of zones, though its command may have been interrupted.
+// It also has the copies of dead nodes replaced.
 func (t *term) finishChanges() {
 	for sleep(t.ctx, time.Second) == nil {
 		members := t.roster.Members()
 		t.finishSpread(t.ctx, members)
+		t.markAbsent(members)
 		for _, member := range members.Caches {
 			if member.State == cluster.Leaving {
 				// It changes nothing unless this list is still the ledger's. After an error, the next turn tries again.
 				_, _ = t.changeCache(t.ctx, members, &wire.ChangeRequest{Name: member.Name, Action: wire.ChangeRequest_ACTION_DRAIN})
 			}
 		}
+	}
+}
+
+// markAbsent leaves the ledger alone unless there is news, since an edit waits for the witnesses.
+func (t *term) markAbsent(members cluster.Members) {
+	after, _ := t.config.RepairAfter.Duration() // it was checked at the start
+	next := members.Explicit()
+	if t.handover(members).MarkAbsent(&next, after); !slices.Equal(next.Caches, members.Caches) {
+		_ = t.editMembers(t.ctx, func(m *cluster.Members) { t.handover(*m).MarkAbsent(m, after) })
 	}
 }
 
@@ -153,6 +164,8 @@ func (s *scheduler) cacheStatuses() (nodes []*wire.NodeStatus) {
 		node.Bucket = answer.GetBucket()
 		if other := s.cacheWithAnotherBucket(answer); other != "" {
 			node.Synced, node.Problem = false, `its "bucket" is not that of `+other+", and all cache nodes need the same"
+		} else if answer == nil && member.Absent && member.State == cluster.Serving {
+			node.Problem = "other nodes take over its share; start it, or remove it"
 		} else if answer.GetFull() {
 			node.Problem = "its disk is full"
 		} else if answer.GetLacksRoom() && !answer.GetSynced() {

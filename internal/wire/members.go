@@ -8,6 +8,7 @@ func FromMembers(m cluster.Members) *MemberList {
 		for _, member := range members {
 			listed = append(listed, &ListedMember{
 				Name: member.Name, Address: member.Address, Id: member.ID, State: string(member.State), Zone: member.Zone,
+				Absent: member.Absent,
 			})
 		}
 		return listed
@@ -24,7 +25,7 @@ func ToMembers(list *MemberList) cluster.Members {
 		for _, member := range listed {
 			members = append(members, cluster.Member{
 				Name: member.GetName(), Address: member.GetAddress(), ID: member.GetId(),
-				State: cluster.MemberState(member.GetState()), Zone: member.GetZone(),
+				State: cluster.MemberState(member.GetState()), Zone: member.GetZone(), Absent: member.GetAbsent(),
 			})
 		}
 		return members

@@ -113,6 +113,7 @@ type ListedMember struct {
 	Id            uint64                 `protobuf:"varint,3,opt,name=id,proto3" json:"id,omitempty"`
 	State         string                 `protobuf:"bytes,4,opt,name=state,proto3" json:"state,omitempty"`
 	Zone          string                 `protobuf:"bytes,120,opt,name=zone,proto3" json:"zone,omitempty"`
+	Absent        bool                   `protobuf:"varint,121,opt,name=absent,proto3" json:"absent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -182,6 +183,13 @@ func (x *ListedMember) GetZone() string {
 	return ""
 }
 
+func (x *ListedMember) GetAbsent() bool {
+	if x != nil {
+		return x.Absent
+	}
+	return false
+}
+
 var File_members_proto protoreflect.FileDescriptor
 
 const file_members_proto_rawDesc = "" +
@@ -196,13 +204,14 @@ const file_members_proto_rawDesc = "" +
 	"\x06caches\x18\x03 \x03(\v2\x17.quarry.v1.ListedMemberR\x06caches\x12\x1c\n" +
 	"\twitnesses\x18\x04 \x03(\tR\twitnesses\x12\x18\n" +
 	"\aretired\x18\x05 \x03(\tR\aretired\x12\x16\n" +
-	"\x06spread\x18x \x01(\bR\x06spread\"v\n" +
+	"\x06spread\x18x \x01(\bR\x06spread\"\x8e\x01\n" +
 	"\fListedMember\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x0e\n" +
 	"\x02id\x18\x03 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05state\x18\x04 \x01(\tR\x05state\x12\x12\n" +
-	"\x04zone\x18x \x01(\tR\x04zoneB,Z*github.com/quarrylabs/quarry/internal/wireb\x06proto3"
+	"\x04zone\x18x \x01(\tR\x04zone\x12\x16\n" +
+	"\x06absent\x18y \x01(\bR\x06absentB,Z*github.com/quarrylabs/quarry/internal/wireb\x06proto3"
 
 var (
 	file_members_proto_rawDescOnce sync.Once

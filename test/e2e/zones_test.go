@@ -1,6 +1,7 @@
 package e2e_test
 
 import (
+	"bytes"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -164,4 +165,49 @@ func TestWhatSilentNodesHoldIsMadeAgainAndHoldsNoSlot(t *testing.T) {
 	}
 	w.Wait(waiting)
 	equal(t, "conflicts", w.JSON(0, "conflicts").Stdout, "")
+}
+
+// Three nodes are lost in turn, and nobody removes them. Some blobs were on just those.
+func TestADeadCacheNodesCopiesAreReplacedUnaided(t *testing.T) {
+	farm, w := onOwn(t, "--schedulers=1", "--caches=9", "--builders=1", "--repair-after=5s")
+	old, caches := buildRandom(w), farm.Role("cache")
+	for i, node := range caches[6:] {
+		left := slices.Concat(caches[:6], caches[6+i:])
+		harness.Await(t, "three copies of each output", func() bool { return fewestCopies(t, w, old, left) >= 3 })
+		loseDisks(t, node)
+		harness.Await(t, "its share to be handed over", func() bool {
+			return strings.Contains(w.Status().Node(node.Name).Problem, "take over its share")
+		})
+	}
+	w.Wait(old.ID, "-o", "out")
+	for _, node := range caches[6:] {
+		node.Restart(t)
+	}
+	farm.AwaitSynced(t)
+}
+
+// fewestCopies looks for the bytes of a build's files on the nodes' disks.
+func fewestCopies(t *testing.T, w *harness.Workspace, build harness.Build, nodes []*harness.Node) int {
+	t.Helper()
+	w.Wait(build.ID, "-o", "copies")
+	files, err := filepath.Glob(w.Path("copies/out/*"))
+	harness.Check(t, err)
+	copies := make([]int, len(files))
+	for _, node := range nodes {
+		packs, err := filepath.Glob(filepath.Join(node.Dir, "blobs-v*", "packs", "*"))
+		harness.Check(t, err)
+		var stored []byte
+		for _, pack := range packs {
+			data, err := os.ReadFile(pack)
+			harness.Check(t, err)
+			stored = append(stored, data...)
+		}
+		for i, file := range files {
+			data, err := os.ReadFile(file)
+			if harness.Check(t, err); bytes.Contains(stored, data) {
+				copies[i]++
+			}
+		}
+	}
+	return slices.Min(copies)
 }

@@ -136,6 +136,14 @@ func removeCache(name string) change {
 	}
 }
 
+// markAbsent never ends.
+func markAbsent(after time.Duration) change {
+	return func(h leader.Handover, next *config.Members) bool {
+		h.MarkAbsent(next, after)
+		return false
+	}
+}
+
 // operate sees the changes through in turn, under whichever schedulers lead.
 func (c *cluster) operate(changes ...change) (finished func() bool) {
 	var poll func()

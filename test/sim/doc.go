@@ -69,4 +69,6 @@
 // TestStormsOfZones has 3 to 9 cache nodes in three zones. It begins with those or gains them, and may deal them anew,
 // replace nodes and collect. Beside a storm's faults, whole zones lose their disks, are paused or cut off, and one
 // may stay down. Once the list says that the content is spread, two disks count only if they are in two zones.
+//
+// TestStormsOfAbsentCaches hands a silent node's share to the others within 2 s, in storms of zones and of changing caches.
 package sim

@@ -1,6 +1,7 @@
 // Package placement orders the cache nodes for each blob, by rendezvous hashing.
 // The order depends on names and zones alone. Once every node has a zone, each zone's first node comes before any
 // zone's second, and so on. So the owners are in as many zones as there can be, and a change moves few blobs.
+// An absent node comes after the others of its zone, or after all others if there are no zones.
 package placement
 
 import (
@@ -22,14 +23,21 @@ const (
 // A Table knows nodes by their index in the list that it was made from.
 type Table struct {
 	seeds  []uint64
-	zones  []int // for each node, the first node of its zone; nil unless all have one
+	absent []bool // nil if none is
+	zones  []int  // for each node, the first node of its zone; nil unless all have one
 	byZone bool
 }
 
 // New returns the table of some nodes. Their failure domains are their zones if byZone, and otherwise themselves.
 func New(nodes []cluster.Member, byZone bool) Table {
 	t, labelled := Table{byZone: byZone}, cluster.Labelled(nodes)
-	for _, node := range nodes {
+	if slices.ContainsFunc(nodes, func(node cluster.Member) bool { return node.Absent }) {
+		t.absent = make([]bool, len(nodes))
+	}
+	for i, node := range nodes {
+		if node.Absent {
+			t.absent[i] = true
+		}
 		sum := content.Sum([]byte(node.Name))
 		if t.seeds = append(t.seeds, binary.LittleEndian.Uint64(sum[:])); labelled {
 			t.zones = append(t.zones, slices.IndexFunc(nodes, func(m cluster.Member) bool { return m.Zone == node.Zone }))
@@ -56,10 +64,23 @@ func (t Table) AppendOrder(out []int, digest content.Digest) []int {
 		out = append(out, node)
 	}
 	slices.SortFunc(out[start:], func(a, b int) int { return cmp.Compare(t.score(b, &digest), t.score(a, &digest)) })
+	if t.absent != nil {
+		slices.SortStableFunc(out[start:], t.compareAbsence)
+	}
 	if t.zones != nil {
 		t.interleave(out[start:])
 	}
 	return out
+}
+
+func (t Table) compareAbsence(a, b int) int {
+	switch {
+	case t.absent[a] == t.absent[b]:
+		return 0
+	case t.absent[a]:
+		return 1
+	}
+	return -1
 }
 
 // interleave sorts an order by each node's rank in its zone.
@@ -76,7 +97,7 @@ func (t Table) interleave(order []int) {
 
 // Owns reports whether node is one of the blob's owners.
 func (t Table) Owns(node int, digest content.Digest) bool {
-	if t.zones != nil {
+	if t.zones != nil || t.absent != nil {
 		return slices.Index(t.AppendOrder(make([]int, 0, len(t.seeds)), digest), node) < Owners
 	}
 	own, ahead := t.score(node, &digest), 0

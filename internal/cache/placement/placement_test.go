@@ -64,3 +64,16 @@ func TestOwnersAreInThreeZonesAndFewMove(t *testing.T) {
 		t.Errorf("gaining zones moves %.2f of the copies", share)
 	}
 }
+
+func TestAnAbsentNodesShareStaysInItsZone(t *testing.T) {
+	nodes := []cluster.Member{
+		{Name: "a1", Zone: "a", Absent: true}, {Name: "a2", Zone: "a"}, {Name: "b1", Zone: "b", Absent: true},
+		{Name: "c1", Zone: "c"}, {Name: "c2", Zone: "c"},
+	}
+	for i := range 100 {
+		order := placement.New(nodes, true).AppendOrder(nil, content.Sum(fmt.Append(nil, i)))
+		if !slices.Contains(order[:2], 1) || order[2] != 2 {
+			t.Fatalf("the order is %v", order)
+		}
+	}
+}

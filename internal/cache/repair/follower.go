@@ -13,7 +13,8 @@
 // and so does one on a draining node.
 //
 // A drain rests on the same argument. The ledger refuses the leaver's receipts before
-// any node adopts the plan without it, and each then scans every log again.
+// any node adopts the plan without it, and each then scans every log again. Only owners copy then, and the drain
+// waits for them all. Were every node to take what is in danger, as after its own loss, most would end up with it.
 //
 // So does a change of zones. A writer with an older list cannot rely on a node that has the new one (quorum.Agree), and
 // each node scans every log again after its peer has that list. Under zones, "two peers" means peers of two zones.
@@ -78,6 +79,8 @@ type Task struct {
 	Page   *Page
 	// FirstScan says that the peer's log has not yet been read to its end under the present plan.
 	FirstScan bool
+	// Recovering says that it has not been under any plan, since the node started.
+	Recovering bool
 }
 
 // A Follower tracks one peer's log. Its zero value starts at the beginning.
@@ -98,7 +101,7 @@ type Follower struct {
 
 // Next returns the task to do. It ends in Listed, ListFailed, Pulled or PullFailed.
 func (f *Follower) Next() Task {
-	return Task{At: f.due, Cursor: f.cursor, Page: f.page, FirstScan: !f.swept}
+	return Task{At: f.due, Cursor: f.cursor, Page: f.page, FirstScan: !f.swept, Recovering: !f.scanned}
 }
 
 func (f *Follower) overdue(now time.Time) bool { return f.page == nil && now.Sub(f.due) > ListPatience }

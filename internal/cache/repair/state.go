@@ -86,7 +86,7 @@ func (p Plan) Sort(task Task, lacking []content.Ref) (owned, doubtful []content.
 	for _, ref := range lacking {
 		if p.Owns(ref.Digest) {
 			owned = append(owned, ref)
-		} else if task.FirstScan {
+		} else if task.Recovering {
 			doubtful = append(doubtful, ref)
 		}
 	}

@@ -21,6 +21,9 @@ type Member struct {
 	State MemberState `json:"state,omitempty"`
 	// Zone names the machines that may be lost together with this one. It may be empty.
 	Zone string `json:"zone,omitempty"`
+	// Absent says that a cache node has been dead for so long that others own its blobs. That changes only where
+	// copies are made: the node may still have the only one of some blob, so its silence proves nothing.
+	Absent bool `json:"absent,omitempty"`
 }
 
 // A MemberState says how far a member has come in joining or leaving.

@@ -53,6 +53,8 @@ type NodeConfig struct {
 	MemoryBytes int64 `json:"memory_bytes,omitempty"`
 	// Retention counts while this scheduler leads. Without it, the last leader's does.
 	Retention Retention `json:"retention,omitempty"`
+	// RepairAfter is how long a cache node is dead before others take over its share, while this scheduler leads.
+	RepairAfter RepairDelay `json:"repair_after,omitempty"`
 	// AuditShare is the part of the hits, from 0 to 1, that a scheduler has rerun on spare slots.
 	// Audits find wrong entries, whose steps would never run again. Off, since each costs a run, and a conflict helps
 	// only if someone reads it. Set it, say to 0.01, where builders have idle time and conflicts are watched. The gain
@@ -163,6 +165,9 @@ func (c *NodeConfig) Validate() error {
 	if _, err := c.Retention.Duration(); err != nil {
 		return badSetting("retention", err)
 	}
+	if _, err := c.RepairAfter.Duration(); err != nil {
+		return badSetting("repair_after", err)
+	}
 	switch {
 	case !c.Role.Serves() && c.Listen != "":
 		return badSetting("listen", errors.New("a builder accepts no connections"))
@@ -176,6 +181,8 @@ func (c *NodeConfig) Validate() error {
 		return badSetting("log_format", fmt.Errorf("%q is not text or json", c.LogFormat))
 	case c.Retention != "" && c.Role != trust.RoleScheduler:
 		return badSetting("retention", errors.New("it has an effect only in the schedulers' files"))
+	case c.RepairAfter != "" && c.Role != trust.RoleScheduler:
+		return badSetting("repair_after", errors.New("it has an effect only in the schedulers' files"))
 	case c.AuditShare < 0 || c.AuditShare > 1:
 		return badSetting("audit_share", fmt.Errorf("%v is not between 0 and 1", c.AuditShare))
 	case c.MaxBuilds < 0:

@@ -1,0 +1,28 @@
+package leader
+
+import (
+	"slices"
+	"time"
+
+	"github.com/quarrylabs/quarry/internal/cache/placement"
+	"github.com/quarrylabs/quarry/internal/membership/cluster"
+)
+
+// MarkAbsent hands the shares of cache nodes that have been silent for so long to the others, and gives a node that
+// answers its share back. It is an edit for Members.Next.
+//
+// It hands nothing over while more than a third of the nodes are dead. That is more likely a partition than a loss,
+// and the copies could fill the rest.
+func (h Handover) MarkAbsent(next *cluster.Members, after time.Duration) {
+	serving := h.Members.ServingCaches()
+	alive := len(slices.DeleteFunc(slices.Clone(serving), func(m cluster.Member) bool { return h.Report(m.Name).Dead() }))
+	bearable := alive >= placement.Owners && 3*alive >= 2*len(serving)
+	for i := range next.Caches {
+		switch member, report := &next.Caches[i], h.Report(next.Caches[i].Name); {
+		case report.Answer != nil:
+			member.Absent = false
+		case bearable && member.State == cluster.Serving && report.silence >= after:
+			member.Absent = true
+		}
+	}
+}
