@@ -84,3 +84,16 @@ The rule for links lost its guesses by names, which had a bug of their own. Now 
 
 - I took `root` to need nothing that `image` does not. But a workspace step depends only on what it looked at in its `root`, so the tracer must report those looks. Three tests of hits caught it.
 - The rerun for links first copied all inputs, with no overlay. A translated edge finds changed inputs by the copy-up, so it would have missed them.
+
+## What is left: a step on disk
+
+A step that outgrew its memory has a path again. Root can change its files, also by emptying the builder's directory, and so can rot.
+
+| option | outcome |
+| --- | --- |
+| Cover the directory with a mount that the machine sees | Not built. A killed builder would leave the mount behind. |
+| Void a run whose directory anybody opened | The old design did that, and a monitor's `du` [failed sound builds](bugs/du-fails-a-build.md). |
+| Run such a step twice, and compare | Not built. It doubles the largest steps, and says nothing of one that does not repeat. |
+| A file system in a file with no name, on a loop device | Not built, and the one to try. It has no path and goes with the builder. With Btrfs it would catch rot too. It takes root, a loop device and a `mkfs`. |
+
+So some design can close this, and it stays [a known issue](bugs/visitors-add-files.md).
