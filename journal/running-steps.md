@@ -34,7 +34,6 @@ Five busy processors, so trust only the CPU times. The first two rows are 320 st
 | --- | --- | --- |
 | the builder's CPU for such a step, ms | 7.8; 8.0 | 10.3; 10.1 |
 | the supervisor's | 9.8; 10.2 | 1.7; 1.6 |
-| staging configure's tree on a cold builder, ms | 962 | 30 |
 | staging it after an edit, ms | 2.6 | 0.7 |
 | a trivial step, ms of the run | 0.64 | 0.79 |
 | a trivial step with 200 small headers that recur | 0.80 | 2.3 |
@@ -66,6 +65,7 @@ Links between copies would save memory, but a step would see their count. The sh
 | after | the next run | on |
 | --- | --- | --- |
 | its files outgrew its memory | has them on disk | any builder |
+| a read waited a second for the cache | has all of its files first | any with FUSE |
 | observing may have cut a transfer | is unobserved | any |
 | it wanted a seccomp listener | has none of the builder's | the disk, or an unguarded overlay |
 | it may have linked an input | has the inputs that it touched in its upper directory | unguarded |

@@ -47,7 +47,7 @@ Bytecode that is stale on the host gets the time zero, lest it come to look fres
 
 Debian's Maven, OpenSSL, groff and Java keep files in `/etc`, behind links from `/usr`. Each such target is imported if all may read it, and so is what it links to there.
 The targets on the test machine include `/etc/localtime` and `/etc/environment`. Those describe one machine, and the second often holds a proxy's password, so they and their like stay out.
-`/etc/ssl/certs` comes in, so a certificate that was made on one machine gives it an image of its own.
+At first `/etc/ssl/certs` came in. But Debian makes a certificate there on each machine, and Java's `cacerts` holds the time of its making, so equal machines had different images. Now only the bundle that packages determine comes in.
 
 ## Without /dev/fuse
 

@@ -48,7 +48,10 @@ Two errors do not pass through a read. If the connection is aborted, the kernel 
 
 ## Fetching ahead
 
-A step starts once the directories are loaded. Meanwhile the builder fetches what the command has read before, and the whole tree if that is unknown or more than half of it.
+Before a step starts, the builder fetches what the command has read before, and the whole tree if that is unknown or more than half of it.
+At first the step started meanwhile. But a paused cache node then held it in a read, its own `timeout 3` fired, and a wrong result was recorded. Stopping the step's `timeout` does nothing for such a limit.
+So a read that waits for a second voids the run, and the next has all of its files first. With that rule alone, every large link over a slow network would have run twice, which is why the start waits too.
+It gives up the overlap of fetching and running, and a new command's first run waits for its whole tree. `TestAStalledCacheEndsNoTimeLimitOfAStepsOwn` fails without the rule.
 A read that has to wait brings the small files beside it, and the sixteenth brings the whole tree. A prototype that only fetched on demand took 3.6 s for the generator.
 
 **Pushing pages with `NOTIFY_STORE` was left out.** It would save a round trip for each file of a step that reads them all. But it locks each page, and a step's unanswered read holds that lock.

@@ -79,14 +79,16 @@ func TestRotBetweenStepsGivesNoWrongAnswerAndSpoilsNoOther(t *testing.T) {
 
 // cutOffAtTheGate starts a step that passes over a failed read, and lets it read when neither disk nor cache has the
 // file.
-func cutOffAtTheGate(t *testing.T, timeout time.Duration) (cache *harness.Node, w *harness.Workspace, id string) {
+func cutOffAtTheGate(
+	t *testing.T, gate *harness.Gate, timeout time.Duration,
+) (*harness.Node, *harness.Workspace, string) {
 	needFuse(t)
 	cluster, w := onOwn(t, small()...)
-	cache, gate := cluster.Role("cache")[0], harness.NewGate(t)
+	cache := cluster.Role("cache")[0]
 	w.Write("bulk", bulk)
 	s := shell(gate.Then("cat bulk >out || true"), inputs{"bulk": "./bulk"})
 	s.Timeout = timeout.String()
-	id = w.Detach(w.WriteRecipe("build.json", only(s)))
+	id := w.Detach(w.WriteRecipe("build.json", only(s)))
 	gate.AwaitArrival()
 	harmPacks(t, w, cluster.Role("builder")[0], rot)
 	cache.Signal(t, syscall.SIGSTOP)
@@ -97,14 +99,15 @@ func cutOffAtTheGate(t *testing.T, timeout time.Duration) (cache *harness.Node, 
 
 func TestAStalledCachesTimeIsNotTheSteps(t *testing.T) {
 	const timeout = 12 * time.Second
-	cache, w, id := cutOffAtTheGate(t, timeout)
+	gate := harness.NewGate(t)
+	cache, w, id := cutOffAtTheGate(t, gate, timeout)
 	time.Sleep(timeout + time.Second)
 	cache.Signal(t, syscall.SIGCONT)
-	equal(t, "digest", w.Wait(id).Outputs["out"].Digest, harness.Digest(bulk))
+	equal(t, "digest", finish(t, w, gate, id).Outputs["out"].Digest, harness.Digest(bulk))
 }
 
 func TestAReadThatFailsVoidsTheRun(t *testing.T) {
-	_, w, id := cutOffAtTheGate(t, time.Hour)
+	_, w, id := cutOffAtTheGate(t, harness.NewGate(t), time.Hour)
 	w.WaitFails("cache_unavailable", id)
 	equal(t, "the trace", w.JSON(0, "trace", "--all").Stdout, "")
 }
@@ -129,7 +132,8 @@ func TestABuilderThatIsKilledDuringAReadLeavesNothing(t *testing.T) {
 			pid, _ := strconv.Atoi(word)
 			below = append(below, pid)
 		}
-		return slices.ContainsFunc(below, func(pid int) bool {
+		log, _ := os.ReadFile(builder.Log) // the builder ends such a read after a second, which a busy test can miss
+		return strings.Contains(string(log), "waited too long") || slices.ContainsFunc(below, func(pid int) bool {
 			name, _ := os.ReadFile(fmt.Sprintf("/proc/%d/comm", pid))
 			return string(name) == "cat\n"
 		})

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/quarrylabs/quarry/internal/builder/trees"
+	"github.com/quarrylabs/quarry/internal/builder/views"
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/sandbox"
 	"github.com/quarrylabs/quarry/internal/sandbox/tracer"
@@ -25,7 +26,7 @@ var (
 
 // A way is how a run differs from a step's first. Each field rules out the error that set it, so the runs end.
 type way struct {
-	onDisk, unobserved, unheld bool
+	onDisk, whole, unobserved, unheld bool
 
 	raised   *trees.Tree       // see toRaise
 	suspects [][]content.Entry // the outputs of the runs that gave errSuspect
@@ -36,6 +37,8 @@ func (w *way) learn(a *Attempt, err error) bool {
 	switch {
 	case errors.Is(err, errOutgrew):
 		w.onDisk = true
+	case errors.Is(err, views.ErrStalled) && !w.whole:
+		w.whole = true
 	case errors.Is(err, errWoken):
 		w.unobserved = true
 	case errors.Is(err, sandbox.ErrHindered):

@@ -229,7 +229,7 @@ func (a *Attempt) prepare(ctx context.Context, task *step.Task, command *step.Co
 	a.root.find(inputs, command)
 	request := staging.Request{
 		Inputs: inputs.Root, Parents: parents, Command: content.Sum([]byte(task.Command)),
-		Overlay: a.workspace != nil, Raised: a.way.raised, OnDisk: a.way.onDisk,
+		Overlay: a.workspace != nil, Raised: a.way.raised, OnDisk: a.way.onDisk, Whole: a.way.whole,
 	}
 	a.root.furnish(&request, a.executor.views != nil)
 	a.stage, err = a.executor.stager.Stage(ctx, request)
@@ -258,7 +258,8 @@ func (a *Attempt) spawn(ctx context.Context, task *step.Task, command *step.Comm
 	switch {
 	case err != nil:
 		return err
-	case e.views == nil && a.root.system != nil && !a.root.system.Unchanged():
+	// A served system cannot change under a step. But a failure should not end a build that the change may mend.
+	case a.root.system != nil && (e.views == nil || !a.exit.Success()) && !a.root.system.Unchanged():
 		return ErrImageChanged
 	case a.exit.Outgrew && !a.way.onDisk:
 		return errOutgrew

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strconv"
 	"strings"
@@ -13,6 +14,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/quarrylabs/quarry/internal/builder/shortage"
 	"github.com/quarrylabs/quarry/internal/insight/steplog"
@@ -53,7 +56,11 @@ func (r *rig) meddled(script string, meddle func()) string {
 // killed kills a step's child in so many of its runs, and lets it finish in the others. It returns the output, or
 // nothing if no run counted.
 func (r *rig) killed(t *testing.T, before string, runs int) string {
-	const script = `perl -e '$| = 1; $SIG{URG} = sub { $go = 1 }; print "first\n"; sleep 3;
+	age := "sleep 3;" // at which an unguarded builder has seen the child
+	if r.config.Guarded {
+		age = ""
+	}
+	script := `perl -e '$| = 1; $SIG{URG} = sub { $go = 1 }; print "first\n"; ` + age + `
 		warn "ready\n"; sleep 1 until $go; print "last\n"' 2>&3 | cat >out`
 	return r.outputUnlessIntruded(t, "exec 3>&2 2>/dev/null; "+before+script, false, func() {
 		if runs--; runs >= 0 {
@@ -111,18 +118,23 @@ func TestOnlyAnUnguardedBuilderRunsAStepAgainThatKillsItsOwn(t *testing.T) {
 	})
 }
 
-// looksForKills skips the test where an unguarded builder cannot learn how a process of a step ended.
-func looksForKills(t *testing.T) *rig {
-	r, runs := withoutFuse.newRig(t, 1<<30), 0
-	r.starting = func() { runs++ }
-	if r.output(shell("sleep 100 & sleep 2; kill $!; wait; : >out", "out")); runs == 1 {
-		t.Skip("this kernel does not tell how a process ended")
+// tellsOfEndings reports whether a pidfd tells how its process ended, as it does from Linux 6.15.
+func tellsOfEndings(t *testing.T) bool {
+	pidfd, ended := -1, exec.CommandContext(t.Context(), "true")
+	ended.SysProcAttr = &syscall.SysProcAttr{PidFD: &pidfd}
+	if err := ended.Run(); err != nil {
+		t.Fatal(err)
 	}
-	return r
+	defer func() { _ = unix.Close(pidfd) }()
+	info := unix.PidfdInfo{Mask: unix.PIDFD_INFO_EXIT}
+	return unix.IoctlPidfdInfo(pidfd, &info) == nil && info.Mask&unix.PIDFD_INFO_EXIT != 0
 }
 
 func TestAnUnguardedBuilderRunsAStepAgainAfterAKill(t *testing.T) {
-	if got := looksForKills(t).killed(t, "", 1); got != "first\nlast\n" {
+	if !tellsOfEndings(t) {
+		t.Skip("this kernel does not tell how a process ended")
+	}
+	if got := withoutFuse.newRig(t, 1<<30).killed(t, "", 1); got != "first\nlast\n" {
 		t.Errorf("got %q", got)
 	}
 }

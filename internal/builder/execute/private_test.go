@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -130,6 +131,28 @@ func TestAStalledCacheDoesNotCountTowardsATimeout(t *testing.T) {
 	command.Timeout = 5 * time.Second
 	time.AfterFunc(2*command.Timeout, func() { close(opened) })
 	if got := r.text(command, r.mounts(overlaid(files{"in": "late"}))...); got != "late" {
+		t.Errorf("got %q", got)
+	}
+}
+
+func TestAStalledCacheEndsNoTimeLimitOfAStepsOwn(t *testing.T) {
+	opened := make(chan struct{})
+	r := mode(*chosenMode).openRig(t, Config{CacheBytes: 1 << 30, Store: heldStore{opened: opened}})
+	command := shell(`read -r name <which; timeout 5 cat $name >out || echo no >out`, "out")
+	inputs := func(which string) []content.Mount {
+		tree := overlaid(files{"which": which + "\n", "a/early": "early", "b/late": "late", "c": "c", "d": "d"})
+		return r.mounts(tree)
+	}
+	// The builder learns that the command reads little, and then lacks what it turns to.
+	for _, data := range []string{"a/early\n", "b/late\n", "early", "c", "d", overlaid(files{})["bulk"]} {
+		r.blobs.Keep([]byte(data))
+	}
+	first := slices.DeleteFunc(inputs("a/early"), func(input content.Mount) bool { return input.Path == "b/late" })
+	if got := r.text(command, first...); got != "early" {
+		t.Fatalf("got %q", got)
+	}
+	time.AfterFunc(7*time.Second, func() { close(opened) })
+	if got := r.text(command, inputs("b/late")...); got != "late" {
 		t.Errorf("got %q", got)
 	}
 }

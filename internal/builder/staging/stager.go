@@ -49,6 +49,7 @@ type Request struct {
 
 	Overlay bool        // even small inputs lie below one, so that Upper holds only Parents and what the step writes
 	Raised  *trees.Tree // if set, the part of the inputs below an overlay that is copied to Upper too
+	Whole   bool        // no file is left to be fetched when it is read
 	OnDisk  bool        // Upper is not in memory
 }
 
@@ -107,6 +108,11 @@ func (s *Stager) fill(st *Stage, r Request) (err error) {
 			return err
 		}
 		st.Lower, copies = r.Inputs, cmp.Or(r.Raised, trees.Empty)
+	}
+	for _, view := range st.views {
+		if err := view.Await(r.Whole); err != nil {
+			return err
+		}
 	}
 	if st.Space, err = s.Sandbox.NewSpace(r.OnDisk || large && room(copies) > s.mostInMemory()); err != nil {
 		return err

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -21,6 +22,7 @@ import (
 // As in a builder, another process has the mount, in namespaces of its own. It looks at the files for the tests.
 func TestMain(m *testing.M) {
 	if len(os.Args) != 3 || os.Args[1] != "mount" {
+		longestWait = time.Hour // tests hold reads for as long as they like
 		os.Exit(m.Run())
 	}
 	const socket = 3

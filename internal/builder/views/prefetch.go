@@ -32,9 +32,9 @@ func (s *Server) Prefetch(ctx context.Context, tree *trees.Tree) error {
 	return s.fetchTree(ctx, tree, true)
 }
 
-func (s *Server) fetchTree(ctx context.Context, tree *trees.Tree, skipFetched bool) error {
-	var refs []content.Ref
-	seen := map[content.Digest]bool{}
+// filesOf also returns the directories that it went through.
+func (s *Server) filesOf(tree *trees.Tree, skipFetched bool) (refs []content.Ref, seen map[content.Digest]bool) {
+	seen = map[content.Digest]bool{}
 	var gather func(*trees.Tree)
 	gather = func(t *trees.Tree) {
 		if _, fetched := s.fetched.Get(t.Digest); fetched && skipFetched || seen[t.Digest] {
@@ -50,6 +50,11 @@ func (s *Server) fetchTree(ctx context.Context, tree *trees.Tree, skipFetched bo
 		}
 	}
 	gather(tree)
+	return refs, seen
+}
+
+func (s *Server) fetchTree(ctx context.Context, tree *trees.Tree, skipFetched bool) error {
+	refs, seen := s.filesOf(tree, skipFetched)
 	err := s.fetch(ctx, refs)
 	if err == nil {
 		for digest := range seen {
@@ -65,8 +70,12 @@ func (s *Server) fetch(ctx context.Context, refs []content.Ref) error {
 	return hold.Fetch(ctx, refs)
 }
 
-// prefetch fetches what the command has read before. If that is unknown, or most of the tree, the rest follows.
-func (v *View) prefetch() {
+// Await fetches what the run is likely to read: what its command has read before, and all if that is unknown or most of
+// the tree. With whole, it fetches all and keeps it until Release, so that no read need wait.
+func (v *View) Await(whole bool) error {
+	if v.host != nil {
+		return nil
+	}
 	habit, known := v.server.habits.Get(v.command)
 	var refs []content.Ref
 	for _, path := range habit {
@@ -74,9 +83,14 @@ func (v *View) prefetch() {
 			refs = append(refs, node.Ref)
 		}
 	}
-	if v.server.fetch(v.ctx, refs) == nil && (!known || int64(len(refs)) > v.tree.Files/2) {
-		_ = v.server.Prefetch(v.ctx, v.tree)
+	switch {
+	case !whole && known && int64(len(refs)) <= v.tree.Files/2:
+	case !whole && v.server.cache.Fits(v.tree.Files, v.tree.Bytes):
+		return v.server.fetchTree(v.ctx, v.tree, true)
+	default:
+		refs, _ = v.server.filesOf(v.tree, false)
 	}
+	return v.hold.Fetch(v.ctx, refs)
 }
 
 // fetchAround follows a miss, so that a run whose habits have changed does not wait for each file in turn.

@@ -8,12 +8,19 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/quarrylabs/quarry/internal/builder/trees"
 	"github.com/quarrylabs/quarry/internal/content"
 )
+
+// longestWait is what a read may wait for the cache. A busy machine holds a step up as long.
+var longestWait = time.Second
+
+// ErrStalled voids a run that a read has held up, as a pause does: a time limit of the step's own may have passed.
+var ErrStalled = errors.New("a read of the step waited too long for the cache")
 
 func (f fileSystem) Read(_ <-chan struct{}, request *fuse.ReadIn, buffer []byte) (fuse.ReadResult, fuse.Status) {
 	f.mu.Lock()
@@ -29,7 +36,7 @@ func (f fileSystem) Read(_ <-chan struct{}, request *fuse.ReadIn, buffer []byte)
 		v.noteRead(in.path)
 	}
 	for _, v := range readers {
-		err := v.readAt(in, buffer, offset)
+		err := v.readAt(in, buffer, offset, readers)
 		if err == nil {
 			return fuse.ReadResultData(buffer), fuse.OK
 		}
@@ -44,7 +51,7 @@ func (id identity) isIn(tree *trees.Tree, isRoot bool) bool {
 	return id.isRoot == isRoot && tree.Find(id.path) == id.node
 }
 
-func (v *View) readAt(in *inode, p []byte, offset int64) error {
+func (v *View) readAt(in *inode, p []byte, offset int64, readers []*View) error {
 	s, ref := v.server, in.node.Ref
 	if v.host != nil && v.host.Holds(in.path, ref) {
 		return v.host.ReadAt(in.path, ref, p, offset)
@@ -57,6 +64,11 @@ func (v *View) readAt(in *inode, p []byte, offset int64) error {
 	}
 	s.stall(in, +1)
 	defer s.stall(in, -1)
+	defer time.AfterFunc(longestWait, func() {
+		for _, reader := range readers {
+			reader.fail(ErrStalled)
+		}
+	}).Stop()
 	v.fetchAround(in.path)
 	err := v.hold.ReadAt(v.ctx, ref, p, offset)
 	if err != nil && v.ctx.Err() != nil {

@@ -203,6 +203,7 @@ func TestWhatACommandReadIsFetchedAheadAndTheRestAfterSomeMisses(t *testing.T) {
 		}
 		v, err := f.Inputs(t.Context(), f.tree(all), content.Digest{1})
 		must(t, err)
+		must(t, v.Await(false))
 		return v
 	}
 	v := take(1)

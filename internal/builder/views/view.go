@@ -51,8 +51,8 @@ type View struct {
 	read map[string]bool
 }
 
-// Inputs shows a tree that belongs to the step's user. It waits for no file: they are fetched meanwhile, first those
-// that the command read before. Cancel ctx on killing the step, since a process cannot die while it waits for a read.
+// Inputs shows a tree that belongs to the step's user. It waits for no file: see Await.
+// Cancel ctx on killing the step, since a process cannot die while it waits for a read.
 func (s *Server) Inputs(ctx context.Context, tree *trees.Tree, command content.Digest) (*View, error) {
 	s.mu.Lock()
 	t := s.nearest(tree)
@@ -62,7 +62,6 @@ func (s *Server) Inputs(ctx context.Context, tree *trees.Tree, command content.D
 	}
 	v, latest := s.newView(ctx, t, nil, command), t.change
 	s.mu.Unlock()
-	go v.prefetch()
 	if own != nil {
 		s.announce(own)
 	}
@@ -85,11 +84,7 @@ func (s *Server) Root(ctx context.Context, tree *trees.Tree, host Host) (*View, 
 	if s.tops[name] == nil {
 		s.tops[name] = &top{name: name, isRoot: true, tree: tree}
 	}
-	v := s.newView(ctx, s.tops[name], host, content.Digest{})
-	if host == nil {
-		go v.prefetch()
-	}
-	return v, nil
+	return s.newView(ctx, s.tops[name], host, content.Digest{}), nil
 }
 
 // nearest returns the top that shows tree, or else an idle one to be changed, or else a new one.

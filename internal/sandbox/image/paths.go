@@ -19,6 +19,8 @@ var systemPatterns = []string{
 var machinesOwn = []string{
 	"localtime", "timezone", "environment", "machine-id", "resolv.conf", "mtab", "hostname", "hosts", "passwd", "group",
 	"nsswitch.conf", "protocols", "services",
+	// The first holds certificates that were made on the machine, and the second the time of its making.
+	"ssl/certs", "ssl/certs/java/cacerts",
 }
 
 // SystemPaths returns the paths of this machine that steps see by default, without what those link to in /etc.
@@ -48,7 +50,7 @@ func (o Options) linkedSetting(link, target string) string {
 	}
 	below, inEtc := strings.CutPrefix(filepath.Clean(target), "/etc/")
 	names := strings.Split(below, "/")
-	if !inEtc || slices.Contains(machinesOwn, names[0]) {
+	if !inEtc || slices.Contains(machinesOwn, names[0]) || slices.Contains(machinesOwn, below) {
 		return ""
 	}
 	path := "/etc"

@@ -159,7 +159,7 @@ func TestWhatTheSystemLinksToInEtcIsImported(t *testing.T) {
 	for _, name := range []string{
 		"maven/m2.conf", "maven/logging/simple", "groff/man.local", "groff/unlinked", "real/file", "private/key",
 		"secret",
-		"localtime", "environment", "unlinked",
+		"localtime", "environment", "unlinked", "ssl/certs/bundle", "ssl/certs/snakeoil", "ssl/certs/java/cacerts",
 	} {
 		m.write("etc/"+name, name)
 	}
@@ -169,11 +169,12 @@ func TestWhatTheSystemLinksToInEtcIsImported(t *testing.T) {
 		"usr/d":     "/etc/alias/file",
 		"etc/alias": "real", "usr/e": "/etc/private/key", "usr/f": "/etc/secret", "usr/g": "/etc/localtime",
 		"usr/h": "/etc/environment", "usr/i": "/etc", "usr/j": "/etc/absent", "usr/k": "/etc/loop", "etc/loop": "loop",
+		"usr/l": "/etc/ssl/certs", "usr/m": "/etc/ssl/certs/bundle", "usr/n": "/etc/ssl/certs/java/cacerts",
 	} {
 		must(t, os.Symlink(target, m.root+"/"+link))
 	}
 	w := m.watch(t.Context())
-	want := "/bin /etc/alias /etc/groff/man.local /etc/ld.so.cache /etc/loop /etc/maven /etc/real /usr"
+	want := "/bin /etc/alias /etc/groff/man.local /etc/ld.so.cache /etc/loop /etc/maven /etc/real /etc/ssl/certs/bundle /usr"
 	if got := strings.Join(slices.Sorted(slices.Values(w.Current().Paths)), " "); got != want {
 		t.Errorf("imported %s, want %s", got, want)
 	}
