@@ -49,6 +49,10 @@ Debian's Maven, OpenSSL, groff and Java keep files in `/etc`, behind links from 
 The targets on the test machine include `/etc/localtime` and `/etc/environment`. Those describe one machine, and the second often holds a proxy's password, so they and their like stay out.
 At first `/etc/ssl/certs` came in. But Debian makes a certificate there on each machine, and Java's `cacerts` holds the time of its making, so equal machines had different images. Now only the bundle that packages determine comes in.
 
+## Old systems stayed in memory
+
+The kernel remembers each root that was served, and so the server keeps its tree. After 25 changes of one file a builder had grown from 175 to 1,179 MB. An import now reuses the equal directories of the last, and the same 25 leave about 300 MB.
+
 ## Without /dev/fuse
 
 Such a builder binds the host's directories, covers what the tree leaves out, and discards a run if a change was heard during it. Its image is another, so its results serve no builder that has FUSE.

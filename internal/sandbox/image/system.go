@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"sort"
+	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 
@@ -42,12 +43,29 @@ type index struct {
 	Newest        string // the path that had changed last
 }
 
+// latestTree lends its directories to the next import. A tree that was served stays in memory for as long as the kernel
+// remembers it, so each should cost only what has changed.
+var latestTree atomic.Pointer[trees.Tree]
+
+func remember(known map[content.Ref]*trees.Tree, tree *trees.Tree) {
+	if tree != nil && known[tree.Ref] == nil {
+		known[tree.Ref] = tree
+		for _, child := range tree.Children {
+			remember(known, child)
+		}
+	}
+}
+
 func (s *System) read(r io.Reader) error {
 	if err := gob.NewDecoder(r).Decode(&s.index); err != nil {
 		return err
 	}
 	known := map[content.Ref]*trees.Tree{}
+	remember(known, latestTree.Load())
 	for _, encoded := range s.index.Directories {
+		if s.Tree = known[content.RefOf(encoded)]; s.Tree != nil {
+			continue
+		}
 		directory, err := content.DecodeDirectory(encoded)
 		if err == nil {
 			s.Tree, err = trees.Assemble(directory, func(ref content.Ref) (*trees.Tree, error) {
@@ -59,6 +77,7 @@ func (s *System) read(r io.Reader) error {
 		}
 		known[s.Tree.Ref] = s.Tree
 	}
+	latestTree.Store(s.Tree)
 	s.Paths, s.Hidden, s.index.Directories = s.index.Paths, s.index.Hidden, nil
 	return nil
 }

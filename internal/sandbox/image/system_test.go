@@ -244,3 +244,14 @@ func BenchmarkStart(b *testing.B) {
 		}
 	})
 }
+
+func TestAnImportSharesWhatHasNotChanged(t *testing.T) {
+	m := newMachine(t)
+	m.write("usr/same/file", "same")
+	w := m.watch(t.Context())
+	_, before := w.Current().Tree.Locate("usr/same")
+	m.write("usr/new", "new")
+	if _, after := m.awaitTruth(w).Tree.Locate("usr/same"); before == nil || after != before {
+		t.Error("an equal directory is in memory twice")
+	}
+}
