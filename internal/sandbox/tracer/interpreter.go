@@ -57,7 +57,8 @@ func (t *trace) interpreterOf(program string) ([]byte, error) {
 	for tries := 0; err == unix.EAGAIN && tries < 100; tries++ { // any mount or rename on the machine upsets a ".."
 		fd, err = unix.Openat2(root, program, how)
 	}
-	if err == unix.ENOENT || err == unix.ENOTDIR || err == unix.ENXIO {
+	if err == unix.ENOENT || err == unix.ENOTDIR || err == unix.ENXIO ||
+		err == unix.EACCES && outOfReach(root, program) {
 		return nil, nil
 	} else if err != nil {
 		return nil, err
@@ -72,6 +73,16 @@ func (t *trace) interpreterOf(program string) ([]byte, error) {
 		t.doubt("it ran a program for which binfmt_misc may choose an interpreter")
 	}
 	return interpreter(file)
+}
+
+// outOfReach reports whether a directory on the way to a program may not be searched, so that no execve finds it.
+func outOfReach(root int, program string) bool {
+	how := &unix.OpenHow{Flags: unix.O_PATH | unix.O_CLOEXEC, Resolve: unix.RESOLVE_IN_ROOT}
+	fd, err := unix.Openat2(root, program, how)
+	if err == nil {
+		_ = unix.Close(fd)
+	}
+	return err == unix.EACCES
 }
 
 // isBuiltIn reports whether a program is a script, or is ELF for this machine.
