@@ -23,7 +23,8 @@ The programs are assembled in Go, with offsets from the kernel's BTF, so there i
 
 The last program runs at each switch of the machine, and ends after three instructions. 400,000 switches took 587 to 713 ms of CPU without it, and 633 to 785 with it: at most 0.2 µs each, on a machine too busy to say more.
 
-An unguarded builder keeps its looks, now an eighth of the step's age apart, from 10 ms to 1 s. A step of one second gets 29 in place of up to 100, and one of a minute about 100 in place of 600 or more. So it misses more of a long step's short-lived children.
+An unguarded builder keeps its looks, now an eighth of the step's age apart, from 10 to 100 ms. A step of one second gets about 30 in place of up to 100, and ten a second from then on.
+The bound was 1 s at first, which gave a step of a minute about 100 looks in place of 620. But a long step's children are as short-lived as any. When a child of 100 ms was killed in a step of 4 s, 4 of 6 runs were recorded cut short, and with the bound of 100 ms, none of 6.
 
 ## Links
 

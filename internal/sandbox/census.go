@@ -16,8 +16,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// The time between two looks is a part of the step's age, so that their number grows only with its logarithm.
-const leastCensusRest, mostCensusRest, censusPart = 10 * time.Millisecond, time.Second, 8
+// The time between two looks is a part of the step's age. It is bounded, since an old step's children are no older
+// than a young one's: see journal/guarded-builders.md.
+const leastCensusRest, mostCensusRest, censusPart = 10 * time.Millisecond, 100 * time.Millisecond, 8
 
 // pidfdRoom holds a token for each pidfd of all steps, so that most descriptors are left for running them.
 var pidfdRoom = sync.OnceValue(func() chan struct{} {

@@ -148,8 +148,16 @@ func TestTheLooksAtAStepGrowRarerWithItsAge(t *testing.T) {
 		return n
 	}
 	young, second, minute := looks(50*time.Millisecond), looks(time.Second), looks(time.Minute)
-	if young < 4 || second > 32 || minute > 110 {
+	if young < 4 || second > 32 || minute > second+590 {
 		t.Errorf("%d looks in 50 ms, %d in a second, and %d in a minute", young, second, minute)
+	}
+}
+
+func TestNoChildOfAnOldStepLivesATenthOfASecondUnseen(t *testing.T) {
+	for _, age := range []time.Duration{time.Second, time.Minute, time.Hour} {
+		if rest := censusRest(age, time.Millisecond, false); rest > 100*time.Millisecond {
+			t.Errorf("at the age of %v, the looks are %v apart", age, rest)
+		}
 	}
 }
 
