@@ -105,7 +105,8 @@ func (s scene) unfold(dir string) error {
 	if err != nil {
 		return err
 	} else if len(entries) > maxNeighbours {
-		return unplaceable{fmt.Errorf("no place can be made in %s, which has more than %d entries", dir, maxNeighbours)}
+		const format = "no place can be made in %s, which has more than %d entries"
+		return unplaceable{fmt.Errorf(format, cmp.Or(dir, "/"), maxNeighbours)}
 	}
 	for _, entry := range entries {
 		name := dir + "/" + entry.Name()

@@ -2,6 +2,7 @@ package sandbox
 
 import (
 	"os"
+	"strconv"
 	"strings"
 	"testing"
 )
@@ -64,4 +65,17 @@ func TestImpossiblePlacesAreTheStepsFault(t *testing.T) {
 		}
 	}
 	f.expect(f.placed("cat a", "/p"), "A")
+}
+
+func TestARootWithTooManyEntriesForAPlaceIsNamed(t *testing.T) {
+	f := start(t, Config{})
+	entries := map[string]string{}
+	for i := range maxNeighbours {
+		entries[strconv.Itoa(i)] = ""
+	}
+	spec := f.placed("true", "/p")
+	spec.Root = f.layer(entries)
+	if exit, _ := f.run(spec); exit.Ending != NotStarted || !strings.Contains(exit.Reason, "made in /, which") {
+		t.Errorf("the step %v", exit)
+	}
 }
