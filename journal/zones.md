@@ -65,7 +65,8 @@ The fork needs a whole zone restored from images with no sign, while every node 
 ## Removing a lost zone
 
 Each dead node's removal waited for the other dead ones, and then needed `--force`. Under a spread list, nodes of the leaver's own zone were never the only other holder, so they are passed over.
-That holds only while all leavers are in that zone: with a second leaver elsewhere, a blob may be on just it and an unreachable node of the first zone. The node whose drain ends the third zone waits for all other drains, since it ends invariant 2.
+That holds only while all leavers are in that zone: with a second leaver elsewhere, a blob may be on just it and an unreachable node of the first zone. The node whose drain ends the third zone also ends invariant 2, so it lets the dead of its zone go first.
+At first it waited for every other drain. That was a deadlock whenever one of those waited for it, as when a zone dies during a drain elsewhere.
 
 ## Several silent nodes
 

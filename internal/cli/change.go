@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/quarrylabs/quarry/internal/client"
+	"github.com/quarrylabs/quarry/internal/membership/cluster"
 	"github.com/quarrylabs/quarry/internal/membership/trust"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
@@ -69,6 +70,9 @@ func newChangeCommand(dir *string, action wire.ChangeRequest_Action, state strin
 		}
 		if role == trust.RoleBuilder {
 			return nil
+		}
+		if members, err := farm.Members(ctx); err == nil && cluster.Labelled(members.Caches) && !members.Zoned() {
+			c.notef("%s", members.Bearing().Text)
 		}
 		return updateDirectory(ctx, farm, *dir)
 	})

@@ -92,10 +92,13 @@ func (h Handover) Awaited(name string, acceptLoss bool) string {
 			return report.AwaitedShare(member.Name)
 		}
 	}
+	for _, member := range h.Members.ServingCaches() { // next, since the others wait for its log
+		if h.Report(member.Name).Dead() && (!h.goesWith(name, member.Name) || !h.aloneDrained(member.Name)) {
+			return member.Name + ", which is down: start it, or remove it first"
+		}
+	}
 	for _, member := range h.Members.Caches {
 		switch report := h.Report(member.Name); {
-		case report.Dead() && member.State != cluster.Leaving && !h.goesWith(name, member.Name):
-			return member.Name + ", which is down: start it, or remove it first"
 		case report.Dead() || h.settled(member.Name):
 		case report.Answer == nil:
 			return member.Name + " to answer"

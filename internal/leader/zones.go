@@ -22,14 +22,25 @@ func (h Handover) AwaitedSpread() string {
 	return ""
 }
 
-// AwaitedLeavers says which drain must end before this node's may begin, or "". The node that takes the third zone with
-// it goes alone: the other drains may rest on the zones.
+// AwaitedLeavers says which drain should end before this node's begins, or "". The node that takes the third zone with
+// it lets the dead of its zone go first, since without the zones those would need force.
 func (h Handover) AwaitedLeavers(name string) string {
 	next := h.Members.Explicit()
 	next.Member(name).State = cluster.Leaving
-	leaver := slices.IndexFunc(h.Members.Caches, func(m cluster.Member) bool { return m.State == cluster.Leaving })
-	if leaver < 0 || !h.Members.Spread || next.Zoned() {
+	leavers := h.leavers()
+	if len(leavers) == 0 || next.Zoned() || !h.aloneDrained(name) ||
+		slices.ContainsFunc(leavers, func(m cluster.Member) bool { return !h.Report(m.Name).Dead() }) {
 		return ""
 	}
-	return "the drain of " + h.Members.Caches[leaver].Name + " to end"
+	return "the drain of " + leavers[0].Name + " to end"
+}
+
+func (h Handover) leavers() []cluster.Member {
+	staying := func(m cluster.Member) bool { return m.State != cluster.Leaving }
+	return slices.DeleteFunc(slices.Clone(h.Members.Caches), staying)
+}
+
+// aloneDrained reports whether all draining nodes are in a node's failure domain. Only then do the others pass it over.
+func (h Handover) aloneDrained(name string) bool {
+	return !slices.ContainsFunc(h.leavers(), func(m cluster.Member) bool { return !h.goesWith(m.Name, name) })
 }

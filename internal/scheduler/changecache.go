@@ -88,7 +88,7 @@ func (t *term) changeCache(ctx context.Context, members cluster.Members, request
 		if err := handover.MayDrain(name); err != nil {
 			return "", refusef("%v", err)
 		}
-		if waitingFor = handover.AwaitedLeavers(name); waitingFor != "" {
+		if waitingFor = handover.AwaitedLeavers(name); waitingFor != "" && !request.GetForce() {
 			return waitingFor, nil
 		}
 		edit = func(m *cluster.Members) { m.Find(trust.RoleCache, name).State = cluster.Leaving }

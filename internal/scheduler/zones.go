@@ -20,6 +20,8 @@ func (t *term) setZones(
 		switch member := members.Member(name); {
 		case member == nil:
 			return "", refusef("the cluster has no scheduler or cache node %q; a builder's zone is a setting in its file", name)
+		case members.Member(zones[name]) != nil:
+			return "", refusef("%s is a node: name the zone first, and then its nodes", zones[name])
 		case zones[name] == "":
 			return "", refusef("the zone of %s is empty", name)
 		default:

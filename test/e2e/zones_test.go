@@ -70,6 +70,7 @@ func TestAClusterGainsZonesUnderLoadAndRemovesALostOne(t *testing.T) {
 		return w.Quarry(append([]string{"cluster", "set-zone", "--dir", farm.Dir}, args...)...)
 	}
 	setZone("a", "builder-1").Expect(t, 2, "a setting in its file")
+	setZone("cache-1", "cache-2").Expect(t, 2, "name the zone first")
 	setZone("no good", "cache-1").Expect(t, 2, "cannot name a zone")
 	// The first zone has three of the five witnesses, and the last has none.
 	for i, says := range []string{"cache-4 has no zone", "cache-7 has no zone", "bears the loss of any one zone"} {

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quarrylabs/quarry/internal/leader"
 	config "github.com/quarrylabs/quarry/internal/membership/cluster"
 )
 
@@ -85,5 +86,19 @@ func TestWitnessesMoveIntoEveryZone(t *testing.T) {
 			each.lose(emptied)
 		}
 		c.expect(c.order(c.workload.generators("first")[0], false), succeeded)
+	})
+}
+
+// The drain waits for the dead, so they must not wait for it, not even the one that takes the third zone with it.
+func TestAZoneThatDiesDuringADrainCanBeRemoved(t *testing.T) {
+	inZones(t, 7, func(c *cluster) {
+		c.expect(c.order(c.workload.generators("first")[0], false), succeeded)
+		c.caches[2].kill()
+		c.caches[5].kill()
+		c.wait(5 * time.Second)
+		for _, name := range []string{"cache-7", "cache-3", "cache-6"} {
+			c.complete(setCacheState(name, config.Leaving))
+		}
+		c.complete(func(h leader.Handover, _ *config.Members) bool { return h.Awaited("cache-3", true) == "" })
 	})
 }

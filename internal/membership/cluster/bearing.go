@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 )
 
 // A Bearing says what a cluster can lose at once, disks included, and go on with all its data.
@@ -26,15 +27,18 @@ func (m Members) Bearing(lost ...string) Bearing {
 	if obstacle == "" {
 		return Bearing{true, "The cluster bears the loss of any one zone."}
 	}
-	schedulers, caches := "no scheduler", "no cache node"
+	var borne []string
 	if minority := (len(m.Voters()) - 1) / 2; minority > 0 {
-		schedulers = fmt.Sprintf("%d of its %d voting schedulers", minority, len(m.Voters()))
+		borne = append(borne, fmt.Sprintf("%d of its %d voting schedulers", minority, len(m.Voters())))
 	}
 	if len(m.ServingCaches()) > 2 {
-		caches = "one cache node"
+		borne = append(borne, "one cache node")
 	}
-	return Bearing{Text: fmt.Sprintf("The cluster bears the loss of %s and %s, but not of a zone: %s.",
-		schedulers, caches, obstacle)}
+	if borne == nil {
+		return Bearing{Text: "The cluster needs all its schedulers and cache nodes: it takes three of each to bear a loss."}
+	}
+	return Bearing{Text: fmt.Sprintf("The cluster bears the loss of %s, but not of a zone: %s.",
+		strings.Join(borne, " and "), obstacle)}
 }
 
 // zoneObstacle says why the loss of some zone could cost data or stop the cluster, or "".

@@ -42,10 +42,13 @@ func (m Members) Explicit() Members {
 // witness, if no other node can take that place. So its majorities, and its successor's, overlap with that list's.
 func (m Members) ReturnsTo(founding Members) bool {
 	m, founding = m.Explicit(), founding.Explicit()
-	same := func(a, b Member) bool { return a.Name == b.Name && a.ID == b.ID && a.State == b.State }
+	same := func(a, b Member) bool {
+		return a.Name == b.Name && a.ID == b.ID && a.State == b.State && a.Zone == b.Zone
+	}
 	lacking := without(founding.Witnesses, m.Witnesses)
 	return founding.Revision == 0 &&
 		slices.EqualFunc(m.Schedulers, founding.Schedulers, same) && slices.EqualFunc(m.Caches, founding.Caches, same) &&
+		len(lacking)+len(without(m.Witnesses, founding.Witnesses)) <= 1 &&
 		(len(lacking) == 0 || len(lacking) == 1 && len(m.Caches) <= MaxWitnesses)
 }
 

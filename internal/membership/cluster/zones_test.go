@@ -80,3 +80,12 @@ func TestAListIsSpreadOnlyWhileItsZonesStay(t *testing.T) {
 		t.Error("a list is spread as soon as it has a third zone")
 	}
 }
+
+func TestAListWithOtherZonesIsNoReturnToTheFounders(t *testing.T) {
+	spread := edited(t, inZones("aabbcc"), func(m *Members) { m.Spread = true })
+	for letters, want := range map[string]bool{"aabbcc": true, "abcabc": false} {
+		if got := spread.ReturnsTo(inZones(letters)); got != want {
+			t.Errorf("for %s it is %t", letters, got)
+		}
+	}
+}

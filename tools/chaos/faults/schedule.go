@@ -29,7 +29,7 @@ func Kinds(loopback, zones bool) []string {
 		kinds = slices.AppendSeq(slices.AppendSeq(append(kinds, replacement), maps.Keys(linkFaults)), maps.Keys(partitions))
 	}
 	for kind, fault := range zoneFaults {
-		if zones && !(loopback && fault.networked) {
+		if zones && (!loopback || !fault.networked) {
 			kinds = append(kinds, kind)
 		}
 	}
