@@ -34,7 +34,6 @@ Five busy processors, so trust only the CPU times. The first two rows are 320 st
 | --- | --- | --- |
 | the builder's CPU for such a step, ms | 7.8; 8.0 | 10.3; 10.1 |
 | the supervisor's | 9.8; 10.2 | 1.7; 1.6 |
-| staging configure's tree on a cold builder, ms | 962 | 30 |
 | staging it after an edit, ms | 2.6 | 0.7 |
 | a trivial step, ms of the run | 0.64 | 0.79 |
 | a trivial step with 200 small headers that recur | 0.80 | 2.3 |
@@ -66,6 +65,7 @@ Links between copies would save memory, but a step would see their count. The sh
 | after | the next run | on |
 | --- | --- | --- |
 | its files outgrew its memory | has them on disk | any builder |
+| a read waited a second for the cache | has all of its files first | any with FUSE |
 | observing may have cut a transfer | is unobserved | any |
 | it wanted a seccomp listener | has none of the builder's | the disk, or an unguarded overlay |
 | it may have linked an input | has the inputs that it touched in its upper directory | unguarded |
@@ -84,3 +84,16 @@ The rule for links lost its guesses by names, which had a bug of their own. Now 
 
 - I took `root` to need nothing that `image` does not. But a workspace step depends only on what it looked at in its `root`, so the tracer must report those looks. Three tests of hits caught it.
 - The rerun for links first copied all inputs, with no overlay. A translated edge finds changed inputs by the copy-up, so it would have missed them.
+
+## What is left: a step on disk
+
+A step that outgrew its memory has a path again. Root can change its files, also by emptying the builder's directory, and so can rot.
+
+| option | outcome |
+| --- | --- |
+| Cover the directory with a mount that the machine sees | Not built. A killed builder would leave the mount behind. |
+| Void a run whose directory anybody opened | The old design did that, and a monitor's `du` [failed sound builds](bugs/du-fails-a-build.md). |
+| Run such a step twice, and compare | Not built. It doubles the largest steps, and says nothing of one that does not repeat. |
+| A file system in a file with no name, on a loop device | Not built, and the one to try. It has no path and goes with the builder. With Btrfs it would catch rot too. It takes root, a loop device and a `mkfs`. |
+
+So some design can close this, and it stays [a known issue](bugs/visitors-add-files.md).
