@@ -140,9 +140,11 @@ func (b *build) adopt(t *task, a *attempt, differing []*state.Write) {
 func (b *build) keepSigns(t *task, a *attempt) {
 	r, old := a.record, cmp.Or(t.record, new(state.Record))
 	if !a.isWhole() || a.obstacle != "" {
+		tried := &state.Record{Wrote: r.Wrote}
 		r.Wrote = slices.Clone(old.Wrote)
 		for i, w := range r.Wrote {
-			if now := a.record.Write(w.File); !b.writeHolds(t, w) && b.isUnedited(t, w.File) || now == nil {
+			r.Wrote[i].Varies = w.Varies || tried.Write(w.File) != nil && tried.Write(w.File).Varies
+			if !b.writeHolds(t, w) && b.isUnedited(t, w.File) {
 				r.Wrote[i].After = b.files.Sign(w.File, disk.Bytes)
 			}
 		}

@@ -175,6 +175,9 @@ func (b *build) newKeepingDir(t *task) (string, error) {
 func (b *build) exchange(w *state.Write, staged, keeping string) error {
 	name := b.files.Path(w.File)
 	kept, old, made := keeping+name[len(b.runner.Dir):], disk.StatOf(name), disk.StatOf(staged)
+	if !made.Exists() && !old.Exists() { // it has gone with its directory
+		return nil
+	}
 	for disk.StatOf(kept).Exists() && (!old.IsDir() || !made.IsDir()) { // two edges write it
 		kept += "~"
 	}
@@ -184,8 +187,6 @@ func (b *build) exchange(w *state.Write, staged, keeping string) error {
 	switch {
 	case made.IsDir() && old.IsDir():
 		return unix.Chmod(name, made.Mode&0o7777)
-	case !made.Exists() && !old.Exists(): // it has gone with its directory
-		return nil
 	case !made.Exists():
 		return unix.Renameat2(unix.AT_FDCWD, name, unix.AT_FDCWD, kept, unix.RENAME_NOREPLACE)
 	case made.IsDir(): // its files follow

@@ -118,14 +118,23 @@ func (b *build) findUnknown(t *task) disk.ID {
 		}
 	}
 	for _, id := range files {
-		if stat := b.files.Stat(id); stat.Exists() && !stat.IsDir() && !b.isKnown(id) && !b.isOld(t, id) {
+		if stat := b.files.Stat(id); stat.Exists() && (!stat.IsDir() || !r.Remote) && !b.isKnown(id) && !b.isOld(t, id) {
 			return id
 		}
 	}
 	return disk.Root
 }
 
+// isKnown reports whether a file's origin is. A directory is known by any file in it, since many commands make one only
+// if it is missing.
 func (b *build) isKnown(id disk.ID) bool {
+	if b.files.Stat(id).IsDir() {
+		names, _ := disk.ReadNames(b.files.Path(id)) // then it is unknown
+		if id == b.dir || b.parents[id] || b.mayBeGenerated(id) ||
+			slices.ContainsFunc(names, func(name string) bool { return b.isKnown(b.files.Child(id, name)) }) {
+			return true
+		}
+	}
 	return slices.ContainsFunc(b.makersOf(id), func(m *task) bool { return m.phase == done && m.creates(id) }) ||
 		b.state.Generator.Write(id) != nil || b.isCache(id) || b.isSetting(id) ||
 		len(b.makersOf(id)) == 0 && !b.hasGenerator() && b.otherManifests().files[id] ||
