@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"path"
 	"slices"
+	"time"
 
 	"github.com/minio/minio-go/v7"
 
@@ -17,6 +18,10 @@ import (
 // probesFolder holds a folder for each node that is starting. It lies among the generations, so that the same
 // rights and lifecycle rules apply to it.
 const probesFolder = generationsFolder + "/probes"
+
+// provePatience is as long as builds wait for a bucket. One that starts together with the nodes may hold writes
+// for a while.
+const provePatience = time.Minute
 
 // prove takes one object through all that the store relies on, by the calls that the store makes.
 func (s *Store) prove(ctx context.Context) error {
@@ -31,7 +36,7 @@ func (s *Store) prove(ctx context.Context) error {
 		{"write an object", p.write}, {"list an object", p.find}, {"read an object", p.read},
 		{"keep objects in it", p.checkRules}, {"delete an object", p.delete},
 	} {
-		during, cancel := context.WithTimeout(ctx, checkPatience)
+		during, cancel := context.WithTimeout(ctx, provePatience)
 		err := step.try(during)
 		if cancel(); err != nil {
 			p.abandon(ctx)

@@ -4,7 +4,9 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/quarrylabs/quarry/internal/cache/storage"
 	"github.com/quarrylabs/quarry/internal/content"
@@ -122,5 +124,21 @@ func TestRequestsGoToTheBucketAndRegionOfTheURL(t *testing.T) {
 		if check(t, s.checkFormat(t.Context(), false)); got != want {
 			t.Errorf("%s: got %s, want %s", url, got, want)
 		}
+	}
+}
+
+// SeaweedFS does that for about 16 s after its own start.
+func TestABucketThatHoldsItsFirstWriteIsNotRefused(t *testing.T) {
+	setKeys(t)
+	var first sync.Once
+	server := httptest.NewServer(&fake{fault: func(_ http.ResponseWriter, r *http.Request) bool {
+		if r.Method == http.MethodPut && strings.Contains(r.URL.Path, probesFolder) {
+			first.Do(func() { time.Sleep(checkPatience + time.Second) })
+		}
+		return false
+	}})
+	defer server.Close()
+	if err := Check(t.Context(), cluster.Bucket{URL: server.URL + "/bkt/p"}); err != nil {
+		t.Fatal(err)
 	}
 }
