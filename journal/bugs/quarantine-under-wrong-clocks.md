@@ -24,6 +24,9 @@ If that time is within 5 s of `recorded`, the rule goes by `recorded`. Otherwise
 **Cost.** Up to 6 bytes an entry, for the first century, and version 6 of the store. Time without a leader is not counted, so `--since` and rot reach back that much further: a rule for the last hour, made a minute after a weekend's stop, also takes Friday's last hour.
 A range that reaches back past the upgrade takes all the builder's older entries. `--until` spares no entry that is in doubt. All this costs only reruns. What a rule of an earlier release covers has not changed.
 
+**A bug of the fix.** A new leader went on from the reading in the calendar, which was up to a minute behind the latest entries. With right clocks, a rule for the last 2 s then took all 212 entries of a builder, of which 46 were in range.
+An entry now moves that reading on, at most once a second. What is left: a rule made within about 7 s of a new leader's start can still take the last seconds of entries before it, if over 5 s went uncounted.
+
 **Limits.** A clock that is wrong by under 5 s moves a bound by as much. One coincidence has no fix: the leader was ahead by just the time that then went uncounted, to within 5 s. The ledger then holds the same as for a step that ended after `--until`, with right clocks and no stop.
 Covering it means having no `--until` at all. `TestARangeCoversAStepWhoseClocksWereAheadByJustTheLengthOfAStop` is marked. A rule for rot has no end. A builder that restarts between finding rot and telling of it has only clocks for the rot's age, and the larger of two counts.
 

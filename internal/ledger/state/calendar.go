@@ -2,11 +2,13 @@ package state
 
 import (
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/ledger/disk"
+	"github.com/quarrylabs/quarry/internal/step"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
@@ -82,7 +84,7 @@ func (a *application) setCalendar(calendar *wire.Calendar) {
 func (a *application) passTime(fact *wire.TimePassed) Outcome {
 	before := a.Calendar()
 	calendar := &wire.Calendar{Age: max(before.GetAge(), fact.GetAge()), Retention: fact.GetRetention(), Periods: slices.Clone(before.GetPeriods())}
-	calendar.Ticks = fact.GetTicks()
+	calendar.Ticks = max(before.GetTicks(), fact.GetTicks())
 	if number := fact.GetPeriod(); number > before.Present().GetNumber() {
 		calendar.Periods = append(calendar.Periods, &wire.KeptPeriod{Number: number, Began: calendar.GetAge(), FirstAccepted: number})
 	}
@@ -95,6 +97,15 @@ func (a *application) passTime(fact *wire.TimePassed) Outcome {
 	}
 	a.setCalendar(calendar)
 	return Outcome{Verdict: Recorded, Horizon: a.Horizon()}
+}
+
+// noteTicks keeps the stopwatch within a second of the latest entry, so that the next leader does not set it back.
+func (a *application) noteTicks(ticks step.Ticks) {
+	if (ticks - step.Ticks(a.Calendar().GetTicks())).Duration() >= time.Second {
+		calendar := proto.CloneOf(a.Calendar())
+		calendar.Ticks = int64(ticks)
+		a.setCalendar(calendar)
+	}
 }
 
 // noteEnd keeps the horizon behind a build for as long as the period in which it ends is kept.

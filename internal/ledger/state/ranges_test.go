@@ -99,3 +99,13 @@ func TestARuleOfAnEarlierReleaseGoesByTheRecordedTimeAlone(t *testing.T) {
 		t.Error("what it covers has changed")
 	}
 }
+
+// A new leader goes on from the calendar. From an earlier reading, it would take old entries for new ones.
+func TestTheStopwatchDoesNotFallBehindAnEntry(t *testing.T) {
+	s, entry := open(t, vfs.NewMem(), "/ledger"), richEntry()
+	entry.Ticks = 400
+	apply(t, s, succeeded(entry), &wire.Fact{Kind: &wire.Fact_TimePassed{TimePassed: &wire.TimePassed{Ticks: 390}}})
+	if ticks := reopen(t, s).Calendar().GetTicks(); ticks != 400 {
+		t.Errorf("it reads %d", ticks)
+	}
+}

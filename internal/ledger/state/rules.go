@@ -176,6 +176,7 @@ func (a *application) succeed(fact *wire.StepSucceeded) Outcome {
 		return Outcome{Verdict: Repeated, Entry: entry}
 	}
 	result.Index = a.facts
+	a.noteTicks(result.Ticks)
 	codec := a.codec.Load()
 	a.key, a.value = traceKey(a.key, &result.ID), codec.appendEntry(a.value[:0], result, a.batch)
 	a.batch.Set(a.key, a.value)
