@@ -135,7 +135,6 @@ func toStepJSON(s client.Step, lost map[content.Digest]bool) stepJSON {
 		for _, output := range entry.Outputs {
 			if lost[output.Digest] || slices.Contains(s.Lost, output.Name) {
 				line.LostOutputs[output.Name] = line.Outputs[output.Name]
-				delete(line.Outputs, output.Name)
 			}
 		}
 		line.Started, line.Recorded = entry.Started.UTC().Format(timeLayout), entry.Recorded.UTC().Format(timeLayout)

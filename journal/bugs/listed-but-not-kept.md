@@ -15,7 +15,7 @@ And it waited without end for a cache that could not stamp, until the client bla
 
 **A bad reference.** A build that fails on one now walks the rest of its hits, and stamps them before it ends: `TestABuildWithABadReferenceKeepsItsHitsBeforeAnyoneListsThem`. That delays its failure by one walk, which is not measured.
 
-**What was collected before anyone asked** cannot be kept, so the line says so. The stamping already knew which outputs were not whole, and threw that away. They now move from `outputs` to `lost_outputs`.
+**What was collected before anyone asked** cannot be kept, so the line says so. The stamping already knew which outputs were not whole, and threw that away. They are now listed again in `lost_outputs`. At first they also left `outputs`, and a program that compares a line with the trace took that for a changed entry.
 
 **Hits that it never came to.** The record has only the number of steps that the build had results for. If the walk finds no more, it came to them all. Otherwise each hit has `maybe_unreached`, since nobody knows which.
 `TestACancelledBuildPassesOffNoCollectedOutputAsKept` shows both. It replaces a marked test that wanted each listed output stamped before the cancel, which only the rejected walk at a cancel, or an empty list, could give.

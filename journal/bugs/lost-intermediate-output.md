@@ -16,7 +16,7 @@ That does not mend the bug. Nobody knows of the loss until a `cat` has missed th
 And a gateway counts every miss, so each mistyped digest would have every hit of the next builds stamped again, with a request for each object. That cost was not measured.
 A whole fix has to ask about every hit in every build.
 
-**Fix.** `steps --json` already asked the cache about its logs, and now asks about its outputs too. One that is gone moves to `lost_outputs`, so no line passes it off as fetchable, whatever the build's size.
+**Fix.** `steps --json` already asked the cache about its logs, and now asks about its outputs too. One that is gone is also in `lost_outputs`, so the line says that it cannot be fetched, whatever the build's size.
 And a build ends with one question about its own outputs, which has room for about 256 digests. If the outputs of all its steps fit, it asks about those too, and reruns for what is gone.
 
 **Limits.** A larger build does not look, since that would cost 40,000 look-ups in every cached build, for a loss beyond the bounds of the promises. Both questions are about an output's own blob, not the files in a directory, and neither reads the bytes.

@@ -30,7 +30,8 @@ func TestABuildMakesAgainALostOutputThatOnlyAHitNames(t *testing.T) {
 	between := harness.Digest("between\n")
 	server.Delete(objectsOf(server, between)[0])
 	w.Quarry("cat", between)
-	if line := stepsOnceTheCacheAnswers(t, w, id)[0]; len(line.Outputs) > 0 || line.LostOutputs["out"].Digest != between {
+	if line := stepsOnceTheCacheAnswers(t, w, id)[0]; line.Outputs["out"].Digest != between ||
+		line.LostOutputs["out"].Digest != between {
 		t.Errorf("the step is listed as %+v", line)
 	}
 	if w.Build(file); len(objectsOf(server, between)) == 0 {
@@ -68,7 +69,7 @@ func TestACancelledBuildListsTheSameOnceACollectedDirectoryIsBack(t *testing.T) 
 	w.Quarry("cancel", id).Expect(t, 0)
 	gate.AwaitEmpty()
 	first := stepsOnceTheCacheAnswers(t, w, id)
-	if len(first) != 1 || len(first[0].Outputs) > 0 || len(first[0].LostOutputs) != 1 || !first[0].MaybeUnreached {
+	if len(first) != 1 || len(first[0].Outputs) != 1 || len(first[0].LostOutputs) != 1 || !first[0].MaybeUnreached {
 		t.Fatalf("while the directory is gone, it lists %+v", first)
 	}
 	build()
