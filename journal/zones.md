@@ -84,7 +84,8 @@ The 23.5 s are several rounds that each wait 4 s for slow nodes. A zone does not
 After `repair_after` the leader marks a dead node as *absent*. That moves it to the end of each blob's line, within its zone, and changes nothing else. Reads still ask it, and its silence still counts as a domain's.
 So no argument had to change. Draining it unasked was rejected, because a drain voids receipts and ends in a node whose copies count for nothing.
 Its share stays in its zone, or a drain could leave all three owners in one. A zone of three that is down as a whole is therefore not copied again, which would take half as much disk again in the other two.
-Nothing is handed over while more than a third of the nodes are dead.
+Nothing is handed over while more than a third of the nodes are dead, or more than half of that zone.
+The second bound came from a test on real nodes. A whole zone was absent, one node came back 12 s before the others, owned every blob, and went from 78 to 190 MB of its 200.
 
 **Surplus copies** came from the first scan under a new list, in which every node took each blob that had fewer than two holders. Only a node that is making good its own loss needs that: a drain waits for all owners anyway.
 With two of nine dead in the simulator, blobs ended with 3 to 6 copies, and now with exactly 3. A change of members also no longer costs a census of every blob by every node.

@@ -64,3 +64,16 @@ func TestNoShareIsHandedOverWhileManyNodesAreDead(t *testing.T) {
 		c.demand(c.members().Revision == 0, "the members are %v", c.members().Caches)
 	})
 }
+
+// Or else the first of its nodes to come back would own every blob.
+func TestALostZoneKeepsItsShares(t *testing.T) {
+	inZones(t, 9, func(c *cluster) {
+		c.operate(markAbsent(10 * time.Second))
+		for _, i := range []int{0, 3, 6} {
+			c.caches[i].kill()
+			c.wait(20 * time.Second)
+		}
+		absent := slices.DeleteFunc(slices.Clone(c.members().Caches), func(m config.Member) bool { return !m.Absent })
+		c.demand(len(absent) == 1, "these are absent: %v", absent)
+	})
+}
