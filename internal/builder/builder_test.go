@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -192,7 +193,7 @@ func (f *farm) lease(serial uint64, script string, inputs ...content.Mount) *wir
 	}).Encode()
 	root, _, err := content.Merge(inputs, nil)
 	f.check(err)
-	id, name := step.Identify(command, root.Digest, f.image), &wire.LeaseName{Term: 1, Serial: serial}
+	id, name := step.Identify(command, root.Digest, step.System(f.image, inputs)), &wire.LeaseName{Term: 1, Serial: serial}
 	f.check(f.stream.Send(&wire.LeaderMessage{Leases: []*wire.Lease{
 		{
 			Name:       name,
@@ -339,6 +340,21 @@ func TestTheLeaderHearsOfAChangedImageWithTheStepThatMetIt(t *testing.T) {
 		len(message.GetState().GetImage()) > 0 {
 		t.Errorf("it reported %v with the image %x", message.GetReports(), message.GetState().GetImage())
 	}
+}
+
+func TestAStepWithAnImageIsTakenUnderAnotherSystemButNotAnotherBehaviour(t *testing.T) {
+	f := startFarm(t, t.TempDir())
+	empty := content.Mount{Path: content.ImagePath, Node: content.Node{Ref: content.Empty, Kind: content.KindDirectory}}
+	f.image[0]++
+	f.lease(1, ": >out")
+	f.requireFault(wire.Fault_CAUSE_IMAGE_CHANGED)
+	f.lease(2, ": >out", empty)
+	if report := f.report(); !strings.Contains(string(report.GetFailure().GetMessage()), "could not start") {
+		t.Errorf("in an image with no shell, got %v", report)
+	}
+	f.image[len(f.image)-1]++
+	f.lease(3, ": >out", empty)
+	f.requireFault(wire.Fault_CAUSE_IMAGE_CHANGED)
 }
 
 func TestMissingInputsAreNamed(t *testing.T) {

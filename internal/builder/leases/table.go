@@ -18,6 +18,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/quarrylabs/quarry/internal/step"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
@@ -156,12 +157,21 @@ func (t *Table) take(lease *wire.Lease, effects *Effects) {
 	switch {
 	case t.problem != "":
 		t.file(name, Fault(wire.Fault_CAUSE_BUILDER, t.problem))
-	case len(t.image) == 0 || !bytes.Equal(lease.GetImage(), t.image):
+	case !t.hasImageFor(lease):
 		t.file(name, Fault(wire.Fault_CAUSE_IMAGE_CHANGED, "the builder has another system image"))
 	default:
 		e.working = true
 		effects.Start = append(effects.Start, lease)
 	}
+}
+
+// hasImageFor asks of a step with its own image only that the builder behaves as the lease says.
+func (t *Table) hasImageFor(lease *wire.Lease) bool {
+	if len(t.image) == 0 {
+		return false
+	}
+	return bytes.Equal(lease.GetImage(), t.image) || step.OwnImage(wire.ToMounts(lease.GetInputs())) != nil &&
+		step.WithoutSystem(wire.ToDigest(lease.GetImage())) == step.WithoutSystem(wire.ToDigest(t.image))
 }
 
 func (t *Table) acknowledge(name Name, stale bool, effects *Effects) {
