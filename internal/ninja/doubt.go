@@ -165,11 +165,12 @@ func (b *build) doubtOfWrite(t *task, w state.Write) doubt {
 // writeHolds reports whether a file is as t left it, or as an edge that need not come before t has left it since.
 func (b *build) writeHolds(t *task, w state.Write) bool {
 	now := b.files.Sign(w.File, disk.Bytes)
-	return now == w.After || w.After == disk.Absent && t.declares(w.File) || slices.ContainsFunc(b.makersOf(w.File), func(m *task) bool {
-		theirs := m.record.Write(w.File)
-		return theirs != nil && theirs.After == now && m != t &&
-			(m.Edge != nil || m.foreign && theirs.Before != disk.Absent) && !b.dependsOn(t, m)
-	})
+	return now == w.After || w.After == disk.Absent && t.declares(w.File) ||
+		slices.ContainsFunc(b.makersOf(w.File), func(m *task) bool {
+			theirs := m.record.Write(w.File)
+			return theirs != nil && theirs.After == now && m != t &&
+				(m.Edge != nil || m.foreign && theirs.Before != disk.Absent) && !b.dependsOn(t, m)
+		})
 }
 
 // isChangedLater reports whether a file is as an edge that needs t has changed it.

@@ -111,18 +111,23 @@ func (b *build) findUnknown(t *task) disk.ID {
 	}
 	for _, id := range t.outputs {
 		if b.isScratch(id) && id != b.dir && b.files.Stat(id).IsDir() {
-			_ = filepath.WalkDir(b.files.Path(id), func(name string, _ fs.DirEntry, _ error) error { // it passes over errors
+			// It passes over errors.
+			_ = filepath.WalkDir(b.files.Path(id), func(name string, _ fs.DirEntry, _ error) error {
 				files = append(files, b.files.Below(disk.Root, name))
 				return nil
 			})
 		}
 	}
+	unknown := disk.Root
 	for _, id := range files {
-		if stat := b.files.Stat(id); stat.Exists() && (!stat.IsDir() || !r.Remote) && !b.isKnown(id) && !b.isOld(t, id) {
-			return id
+		if stat := b.files.Stat(id); stat.Exists() && (!stat.IsDir() || !r.Remote) && !b.isKnown(id) &&
+			!b.isOld(t, id) {
+			if unknown = id; !stat.IsDir() { // a file tells the user more
+				break
+			}
 		}
 	}
-	return disk.Root
+	return unknown
 }
 
 // isKnown reports whether a file's origin is. A directory is known by any file in it, since many commands make one only

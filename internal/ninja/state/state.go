@@ -163,7 +163,8 @@ func readCreated(from *gob.Decoder, into *stored) error {
 	files, records := disk.New(), into.Kept.Records
 	for name, w := range old.Written {
 		id := files.Resolve(disk.Root, name, false, nil)
-		if now := files.Stat(id); w.Created && !old.Adopted[name] && now.Size == w.Stat.Size && now.Modified == w.Stat.Modified {
+		if now := files.Stat(id); w.Created && !old.Adopted[name] && now.Size == w.Stat.Size &&
+			now.Modified == w.Stat.Modified {
 			r := cmp.Or(records[w.Edge], new(Record))
 			r.Wrote, records[w.Edge] = append(r.Wrote, Write{File: id, After: files.Sign(id, disk.Bytes)}), r
 			r.SortWrites()
