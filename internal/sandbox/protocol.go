@@ -93,7 +93,7 @@ func newRequest(spec *Spec) (*request, error) {
 		ObserveRoot: spec.ObserveRoot,
 	}
 	if spec.Space.onDisk {
-		r.Space = builderDir + "/" + filepath.Base(spec.Space.dir)
+		r.Space = filepath.Join(builderDir, filepath.Base(filepath.Dir(spec.Space.dir)), filepath.Base(spec.Space.dir))
 	}
 	return r, nil
 }

@@ -3,6 +3,7 @@ package sandbox
 import (
 	"errors"
 	"os"
+	"path/filepath"
 	"slices"
 	"time"
 )
@@ -18,6 +19,7 @@ type Space struct {
 	sandbox *Sandbox
 	line    *line
 	dir     string
+	marks   []string // on disk: see placeOnDisk
 	onDisk  bool
 	spilled bool // its /tmp is there too
 }
@@ -37,7 +39,7 @@ func (s *Sandbox) NewSpace(onDisk bool) (*Space, error) {
 	}
 	space := &Space{sandbox: s, line: l, dir: pathOf(l.files), onDisk: onDisk || s.diskOnly, spilled: onDisk}
 	if space.onDisk {
-		if space.dir, err = os.MkdirTemp(s.config.Dir, "space"); err != nil {
+		if space.dir, space.marks, err = placeOnDisk(s.config.Dir); err != nil {
 			l.close()
 			return nil, err
 		}
@@ -78,7 +80,7 @@ func (s *Space) Release() {
 	}
 	reusable := l.settle()
 	if s.onDisk {
-		_ = RemoveAll(s.dir) // the next builder to start there tries again
+		_ = RemoveAll(filepath.Dir(s.dir)) // the next builder to start there tries again
 	}
 	if reusable && (s.onDisk || errors.Join(RemoveAll(s.Upper()), RemoveAll(s.dir+workName)) == nil) {
 		s.sandbox.addIdle(l)

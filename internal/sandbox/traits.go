@@ -38,15 +38,8 @@ func probeOrder(dir string) (string, error) {
 	var listings []string
 	errs := []error{os.Mkdir(dir, 0o700)}
 	then := func(changes ...error) {
-		errs = append(errs, changes...)
-		opened, err := os.Open(dir)
-		if err == nil {
-			defer release(opened)
-			var names []string
-			names, err = opened.Readdirnames(0)
-			listings = append(listings, strings.Join(names, ""))
-		}
-		errs = append(errs, err)
+		names, err := listing(dir)
+		listings, errs = append(listings, strings.Join(names, "")), append(append(errs, changes...), err)
 	}
 	create := func(name string) error { return os.WriteFile(dir+name, nil, 0o600) }
 	then(create("/b"), create("/d"), create("/a"), create("/e"), create("/c"))

@@ -127,6 +127,9 @@ func (a *Attempt) run(ctx context.Context, task *step.Task, output *log) error {
 	} else {
 		a.attachRecord(err)
 	}
+	if lost := a.stage.Space.Intact(); lost != nil {
+		return lost
+	}
 	if _, failed := errors.AsType[*step.Failure](err); a.exit.Woken && (err == nil || failed) {
 		return errWoken
 	} else if err != nil {

@@ -1,0 +1,54 @@
+package execute
+
+import (
+	"errors"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+
+	"github.com/quarrylabs/quarry/internal/insight/steplog"
+	"github.com/quarrylabs/quarry/internal/step"
+)
+
+// removeUntil removes the files of a tree as rm -r meets them, or by their names, and stops after the one named last.
+func removeUntil(dir, last string, sorted bool) (reached bool) {
+	opened, err := os.Open(dir)
+	if err != nil {
+		return false
+	}
+	defer opened.Close()
+	entries, _ := opened.ReadDir(0) // in the file system's order
+	if sorted {
+		slices.SortFunc(entries, func(a, b os.DirEntry) int { return strings.Compare(a.Name(), b.Name()) })
+	}
+	return slices.ContainsFunc(entries, func(entry os.DirEntry) bool {
+		path := dir + "/" + entry.Name()
+		if !entry.IsDir() {
+			return os.Remove(path) == nil && entry.Name() == last
+		}
+		return removeUntil(path, last, sorted)
+	})
+}
+
+func TestARunOnDiskIsVoidOnceItsDirectoryIsBeingEmptied(t *testing.T) {
+	inEachMode(t, func(t *testing.T, m mode) {
+		for _, sorted := range []bool{false, true} {
+			for _, ending := range []string{"echo last >>out", "cat out"} {
+				r, reached := m.newRig(t, 1<<30), false
+				r.onDisk = true
+				meddle := sync.OnceFunc(func() {
+					reached = removeUntil(r.config.Dir, "out", sorted)
+					_ = syscall.Kill(process("perl"), syscall.SIGURG)
+				})
+				hooks := Hooks{Printed: &steplog.Buffer{Echo: onPrint(meddle)}}
+				_, err := r.tryWith(hooks, shell("echo first >out; "+awaitMeddler+ending, "out"))
+				if _, blamed := errors.AsType[*step.Failure](err); !reached || err == nil || blamed {
+					t.Errorf("sorted %t, %q: its file was removed: %t, and it gave %v", sorted, ending, reached, err)
+				}
+			}
+		}
+	})
+}
