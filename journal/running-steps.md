@@ -87,7 +87,7 @@ The rule for links lost its guesses by names, which had a bug of their own. Now 
 
 ## What is left: a step on disk
 
-A step that outgrew its memory has a path again. Root can change its files, also by emptying the builder's directory, and so can rot.
+A step that outgrew its memory has a path again. Root can change its files, and so can rot. Only [the emptying of the builder's directory](bugs/emptied-under-a-run-on-disk.md) is noticed.
 
 | option | outcome |
 | --- | --- |
