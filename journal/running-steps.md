@@ -37,7 +37,7 @@ Five busy processors, so trust only the CPU times. The first two rows are 320 st
 | staging it after an edit, ms | 2.6 | 0.7 |
 | a trivial step, ms of the run | 0.64 | 0.79 |
 | a trivial step with 200 small headers that recur | 0.80 | 2.3 |
-| lines in `builder` and `sandbox`, without tests | 17,096 | about 14,600 |
+| lines in `builder` and `sandbox`, without tests | 17,096 | about 14,800 |
 
 Two rows are losses. Kept copies went with the watchers that made them safe, so every step's small inputs are written and removed again. That is most of the builder's 10 ms.
 Two ways are open, and neither was measured: to move recurring directories in from a shelf, or to lower the bounds so that compiles share views. The second changes `step.Behaviour`.
