@@ -102,3 +102,12 @@ func TestAZoneThatDiesDuringADrainCanBeRemoved(t *testing.T) {
 		c.complete(func(h leader.Handover, _ *config.Members) bool { return h.Awaited("cache-3", true) == "" })
 	})
 }
+
+// The third zone has one node, so the others' witnesses must change with the drain, and not only at its end.
+func TestAZoneCanBeLostDuringADrain(t *testing.T) {
+	inZones(t, 5, func(c *cluster) {
+		c.complete(setCacheState("cache-1", config.Leaving))
+		c.await("the witnesses to change", time.Minute, func() bool { return len(c.members().Witnesses) == 3 })
+		c.demand(c.members().Bearing().Zone, "%s", c.members().Bearing().Text)
+	})
+}

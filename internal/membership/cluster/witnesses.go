@@ -53,13 +53,18 @@ func (m Members) SpareWitnesses() []string {
 	}))
 }
 
-// SurplusWitnesses returns the witnesses of the zones that have more than their share.
+// SurplusWitnesses returns the witnesses of the zones that have more than their share. Under zones it adds those
+// that are draining, if three others stay: their zone may have half of all, and a drain can take hours.
 func (m Members) SurplusWitnesses() []string {
 	zoned, share := m.Zoned(), m.witnessShare()
 	taken := Domains(m.servingCaches(true), zoned)
-	return names(slices.DeleteFunc(m.servingCaches(true), func(cache Member) bool {
+	surplus := names(slices.DeleteFunc(m.servingCaches(true), func(cache Member) bool {
 		return taken[cache.Domain(zoned)] <= share
 	}))
+	if zoned && len(m.Witnesses) > MinZones {
+		return append(without(m.Witnesses, names(m.ServingCaches())), surplus...)
+	}
+	return surplus
 }
 
 // foundingWitnesses returns the first cache nodes that fit.
