@@ -252,6 +252,9 @@ func checkFiles(t *testing.T, got outcome, clean, before tree, unseen map[string
 			t.Fatalf("%s is in no clean build, and was not there like that before\n%s", name, got.output)
 		} else if now.String() != clean[name].String() {
 			why := map[bool]string{true: `\b`, false: " as it was before an edge changed it"}[unseen[name]]
+			if dir := filepath.Dir(name); unseen[name] && unseen[dir] && dir != "." { // An edge is listed for only one file.
+				name = dir
+			}
 			named := regexp.MustCompile(`(?m)^quarry: \S+ is unverified: .*/` + regexp.QuoteMeta(name) + why)
 			excused = excused || len(got.report.Unverified) > 0 && named.MatchString(got.output)
 		}

@@ -29,34 +29,47 @@ func killAtChange(pid, n int) error {
 	}
 	for thread, signal := pid, 0; ; {
 		_ = unix.PtraceSyscall(thread, signal) // It may have ended.
-		// The process itself is left for its starter to reap. The signal's sender follows three numbers and padding.
-		var info unix.Siginfo
-		const mine, exited, dumped = unix.WALL | unix.WNOTHREAD, 1, 3
-		if err := unix.Waitid(unix.P_ALL, 0, &info, unix.WEXITED|unix.WNOWAIT|mine, nil); err == unix.EINTR {
+		next, err := await(unix.P_ALL, 0, unix.WEXITED|unix.WNOWAIT)
+		if err != nil || next.thread == int32(pid) && next.code != trapped { // Its starter reaps it.
+			return err
+		}
+		// A kill may have ended that stop meanwhile. Waiting for the first thread's end would keep the others unreaped.
+		take := unix.WSTOPPED | unix.WNOHANG
+		if next.thread != int32(pid) {
+			take |= unix.WEXITED
+		}
+		if next, err = await(unix.P_PID, int(next.thread), take); err != nil || next.code != trapped {
 			thread = 0
 			continue
-		} else if err != nil {
-			return err
 		}
-		thread = int((*[5]int32)(unsafe.Pointer(&info))[4])
-		if thread == pid && info.Code >= exited && info.Code <= dumped {
-			return nil
-		}
-		var status unix.WaitStatus
-		if _, err := unix.Wait4(thread, &status, mine, nil); err != nil {
-			return err
-		}
-		switch signal = int(status.StopSignal()); unix.Signal(signal) {
+		switch thread, signal = int(next.thread), int(next.status&0xff); unix.Signal(signal) {
 		case unix.SIGTRAP | 0x80:
 			if signal = 0; isAboutToChangeAFile(thread) {
 				if n--; n == 0 {
 					_ = unix.Kill(pid, unix.SIGKILL)
 				}
 			}
-		case unix.SIGTRAP, unix.SIGSTOP, -1: // ptrace's own stops, and a thread's end
+		case unix.SIGTRAP, unix.SIGSTOP: // ptrace's own stops
 			signal = 0
 		}
 	}
+}
+
+// An event is the kernel's siginfo_t, as waitid fills it.
+type event struct {
+	_, _, code, _     int32
+	thread, _, status int32
+	_                 [100]byte
+}
+
+const trapped = 4 // CLD_TRAPPED
+
+// await returns an event of the calling thread's own tracees.
+func await(kind, id, options int) (e event, err error) {
+	for err = unix.EINTR; err == unix.EINTR; {
+		err = unix.Waitid(kind, id, (*unix.Siginfo)(unsafe.Pointer(&e)), options|unix.WALL|unix.WNOTHREAD, nil)
+	}
+	return e, err
 }
 
 func isAboutToChangeAFile(thread int) bool {

@@ -50,7 +50,7 @@ func checkNothingIsLost(t *testing.T, p *project, before tree, got, ninjas outco
 func (o outcome) isDueLater(p *project, name string, ninjas outcome) bool {
 	return slices.ContainsFunc(p.plain, func(output string) bool {
 		return isOfAny(name, []string{output}) && (len(o.kept) > 0 || slices.Contains(ninjas.next, output)) &&
-			!strings.Contains(o.output, "quarry: "+output+" is replaced")
+			(!strings.Contains(o.output, "quarry: "+output+" is replaced") || slices.Contains(o.named(hereLine), output))
 	})
 }
 

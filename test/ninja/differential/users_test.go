@@ -66,6 +66,8 @@ type worker struct {
 	p      *project
 	names  []string // of its edges
 	lines  int      // that the user has written
+	// afterNinja says that real ninja has built, and Quarry has not succeeded since.
+	afterNinja bool
 }
 
 func (w *worker) path(name string) string { return filepath.Join(w.p.root, name) }
@@ -148,6 +150,7 @@ func (w *worker) build(turn int) {
 	if w.random.IntN(4) == 0 {
 		w.t.Logf("turn %d: ninja builds", turn)
 		w.ninja(w.p)
+		w.afterNinja = true
 		return
 	}
 	if w.random.IntN(3) == 0 {
@@ -179,6 +182,7 @@ func (w *worker) buildOnce(turn int, end interruption) outcome {
 	w.t.Logf("turn %d: Quarry exits with %d\n%s", turn, got.code, got.output)
 	checkAgainstNinja(w.t, w.p, before, got, ninjas)
 	w.compare(w.read(w.p.root), want, got.code == 0)
+	w.afterNinja = w.afterNinja && got.code != 0
 	return got
 }
 
@@ -193,8 +197,17 @@ func (w *worker) compare(got, want map[string]string, succeeded bool) {
 			w.t.Errorf("%s is %q, but after ninja %q", name, got[name], text)
 		}
 		for _, line := range usersLine.FindAllString(text, -1) {
-			// A build that stops early may not have packed a file. No edit is ever replaced, even if a copy were kept.
-			if !strings.Contains(got[name]+got[strings.TrimSuffix(name, ".packed")], line) {
+			// A build that stops early may not have packed a file.
+			kept := got[name] + got[strings.TrimSuffix(name, ".packed")]
+			// Ninja's log dates a command's end only roughly. An edit made just then may be replaced, and no other.
+			if inside, is := strings.CutPrefix(name, w.p.build+"/"); is && w.p.build != "src" && w.afterNinja {
+				for other, text := range got {
+					if replaced, _ := filepath.Match(w.p.build+"/"+keptDir+"/*/"+inside, other); replaced {
+						kept += text
+					}
+				}
+			}
+			if !strings.Contains(kept, line) {
 				w.t.Errorf("%s has lost %q, which ninja keeps", name, line)
 			}
 		}
