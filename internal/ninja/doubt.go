@@ -247,7 +247,8 @@ func (b *build) signNames(t *task, dir disk.ID, names []string) disk.Signature {
 		leftIt := func(m *task) bool { return m == t && t.creates(id) || b.made(m, id) }
 		unordered := slices.ContainsFunc(makers, leftIt) &&
 			!slices.ContainsFunc(makers, func(m *task) bool { return b.dependsOn(t, m) })
-		if unordered || slices.Contains(cacheNames, name) || b.isOld(t, id) || t.Edge != nil && b.isTransient(t, id) {
+		if unordered || name == ".git" || slices.Contains(cacheNames, name) || b.isOld(t, id) ||
+			t.Edge != nil && b.isTransient(t, id) {
 			continue
 		}
 		if kind := cmp.Or(b.files.Stat(id).Mode&unix.S_IFMT, tidied[id]); kind != 0 {

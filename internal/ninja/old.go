@@ -94,9 +94,10 @@ func (b *build) isUnedited(m *task, id disk.ID) bool {
 			return true
 		}
 		// Of a run by ninja, only the time is known.
-		ended := b.logs.Ended(m.name)
-		return b.ranElsewhere(m) && (m.declares(id) || b.isScratch(id)) && !ended.IsZero() &&
-			b.files.Stat(id).Modified <= ended.Add(logs.ClockTick).UnixNano()
+		from, to := b.logs.Span(m.name)
+		stat := b.files.Stat(id)
+		return b.ranElsewhere(m) && !to.IsZero() && stat.Modified <= to.UnixNano() &&
+			(m.declares(id) || b.isScratch(id) && stat.Changed >= from.UnixNano())
 	}
 	return (asLeft(m) || slices.ContainsFunc(b.makersOf(id), asLeft)) && !b.isTracked(id)
 }

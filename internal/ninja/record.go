@@ -118,8 +118,9 @@ func (b *build) recordLook(t *task, r *state.Record, id disk.ID, seen *local.See
 func (b *build) signListings(t *task, r *state.Record, o *local.Observation) {
 	for path, seen := range o.Files {
 		id := b.files.Below(disk.Root, path)
+		// What was in a directory that it removed makes no difference.
 		if seen.Names != nil && (b.inProject(id) || !isShared(path) && !seen.Changed) && !b.isCache(id) &&
-			b.files.Stat(id).IsDir() {
+			b.files.Stat(id).IsDir() && (!seen.Removed || !seen.First.IsDir()) {
 			signature := b.signNames(t, id, seen.Names)
 			r.Found = append(r.Found, state.Look{File: id, Sight: disk.Listed, Signature: signature})
 		}

@@ -36,7 +36,8 @@ type Logs struct {
 	dir      string
 	commands commandLog
 	deps     depsLog
-	recorded []string // the outputs of the runs that are not on the disk yet
+	written  time.Time // of the file of commands, when it was read
+	recorded []string  // the outputs of the runs that are not on the disk yet
 }
 
 // Run is one finished command.
@@ -67,6 +68,9 @@ func Open(dir string, ninjaVersion func() string) (*Logs, error) {
 	l := &Logs{dir: dir}
 	if err := errors.Join(l.read(CommandsFile, l.commands.decode), l.read(DepsFile, l.deps.decode)); err != nil {
 		return nil, err
+	}
+	if info, err := os.Stat(filepath.Join(dir, CommandsFile)); err == nil {
+		l.written = info.ModTime()
 	}
 	if l.commands.version == 0 {
 		l.commands.version, l.commands.changed = commandsVersionFor(ninjaVersion()), true
@@ -106,13 +110,18 @@ func (l *Logs) Started(output string) time.Time {
 // Deps returns what the command that made an output read, if that is logged.
 func (l *Logs) Deps(output string) ([]string, bool) { return l.deps.lookUp(output) }
 
-// Ended returns a time by which the command that last made an output had ended. It is zero if that is not logged.
-func (l *Logs) Ended(output string) time.Time {
+// Span returns times between which ninja last ran the command for an output. They are zero if that is not logged.
+func (l *Logs) Span(output string) (from, to time.Time) {
 	entry := l.commands.entries[output]
 	if entry.mtime == 0 {
-		return time.Time{}
+		return from, to
 	}
-	return time.Unix(0, entry.mtime).Add(time.Duration(entry.endMillis-entry.startMillis+1) * time.Millisecond)
+	// The logged time lies within the run, which had ended when the log was last written.
+	took, at := time.Duration(entry.endMillis-entry.startMillis+1)*time.Millisecond, time.Unix(0, entry.mtime)
+	if to = at.Add(took); l.written.After(at) && l.written.Before(to) {
+		to = l.written
+	}
+	return at.Add(-took - ClockTick), to.Add(ClockTick)
 }
 
 // DatesByStart reports whether the ninja that reads this log notes when a command began, and not its output's time.
