@@ -7,7 +7,7 @@ Plain ninja is not enough either: it keeps stale code after an edit of a script'
 **Choice.** The eight rules in the package's doc comment. Only ninja's own commands and an exchange that keeps the old file write the user's files, so a crash needs no recovery.
 `verdict.Of` is the rules as a function of nine facts, and its test goes through all 2,560 combinations. The [view](ninja-view.md) is a package of its own.
 
-Gone: the undo, the warden, setting aside, the copies of originals, the shifted times, the spans of ninja's log, every use of a time of birth to find an owner, and the readers of states 1 to 3.
+Gone: the undo, the warden, setting aside, the copies of originals, the shifted times, the spans of ninja's log, every use of a time of birth to find an owner. Of an earlier release's records, only which edge made which file is read. Without that, a header that the first release left passed for one of unknown origin.
 
 ## Which commands are observed on the disk
 
@@ -52,10 +52,24 @@ Wrong guess: that a file which was only asked about should count. CMake asks abo
 - **A compile on this machine** depends on the variables that a step gets, and on the processor. With the whole environment, each new terminal swapped every object that has a random seed, and kept the old ones.
 - **Waiting for an edge whose file a try missed** hung two scripts that wait for each other. A try that was stopped now orders nothing.
 
+## What testing found
+
+The differential test, and use by a second model, found these in the first version. Each has a case, and ended in one of the rules.
+
+| what went wrong | the wrong guess |
+| --- | --- |
+| `mv t d` moved `t` into the old `d`, and the difference passed for noise. | That to replace a file is never to use it. Only emptying it is not, and its mode still stays. |
+| A swap of a side file made the scripts after the edge due. | That a swap renews all outputs, as a run does. |
+| An edit was taken for the edge's work, and swapped out. | That a run on the disk writes all that its try wrote; and that a file older than the end of ninja's run is from that run. |
+| An edited output was overwritten after a swap. | That ninja's log vouches for a file. Meson resets the log to the files' times, so such outputs are now copied first. |
+| A header of an earlier configuration stayed in use under `_deps`. | That the emptied directory may keep all of `_deps` and `CMakeFiles`. |
+| An `ExternalProject` that ninja had built was stale. | That an edge writes what it declares. |
+| Other bytes were excused, since the file's times were older than the output's. | That times can tell. They now excuse only a change from before a run that Quarry did not see. |
+
 ## Real projects
 
-zlib, libpng and libevent with CMake, and FriBidi, libfuse and dav1d with Meson, each went through 18 builds: edits of a source, a header, a build file and, in all but libpng, a further input, a new terminal, an option, a commit, two older commits, two turns of ninja, an install, lost records, and taking over from ninja.
-No build failed, needed `--redo` or listed an edge. Five times each, all outputs were compared with those of ninja in a fresh directory at the same path. They were equal but for two things in zlib:
+zlib, libpng and libevent with CMake, and FriBidi, libfuse and dav1d with Meson, each went through 18 builds: edits of a source, a header, a build file and a further input, a new terminal, an option, a commit, two older commits, two turns of ninja, an install, lost records, and taking over from ninja.
+No build failed or needed `--redo`. The only edge that was listed is an `install`, after ninja had run scripts in that directory. Five times each, all outputs were compared with those of ninja in a fresh directory at the same path. They were equal but for two things in zlib:
 an object with coverage has a random stamp, and its `CMakeLists.txt` notes in the cache that it has written `zlib.map`, and never writes that again. The cache is configuration, which Quarry takes as it is.
 
 ## What is given up
@@ -64,3 +78,7 @@ an object with coverage has a random stamp, and its `CMakeLists.txt` notes in th
 - Owners, attributes and counts of links are not compared, and a directory for outputs keeps its mode.
 - A command that fails on its own old files, as `mkdir` does, fails as under ninja.
 - A link with a `POST_BUILD` command is a script. A change that ninja overlooks, before such a link, needs `--redo`.
+
+## Size
+
+The aim was 12,500 lines without tests. It is about 16,100, from 18,700. The view added 1,000, and the translation has 2,400. Recording, comparing and concluding took more than was foreseen.
