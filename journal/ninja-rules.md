@@ -81,4 +81,4 @@ an object with coverage has a random stamp, and its `CMakeLists.txt` notes in th
 
 ## Size
 
-The aim was 12,500 lines without tests. It is about 16,100, from 18,700. The view added 1,000, and the translation has 2,400. Recording, comparing and concluding took more than was foreseen.
+The aim was 12,500 lines without tests. It is about 16,400, from 18,700. The view added 1,000, and the translation has 2,600. Recording, comparing and concluding took more than was foreseen.

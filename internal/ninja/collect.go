@@ -271,6 +271,11 @@ func (b *build) isMarked(id disk.ID) bool {
 			disk.HasGivenAttributes(b.files.Path(id)))
 }
 
+// hasNewMode reports whether a file has the mode that a command gets if it asks for none.
+func (b *build) hasNewMode(stat disk.Stat) bool {
+	return stat.Mode&0o7777 == 0o666&^b.surroundings.umask
+}
+
 // hasPlainMode reports whether a file has the mode that a new one gets, which is all that content can keep.
 func (b *build) hasPlainMode(stat disk.Stat) bool {
 	mode := stat.Mode & 0o7777

@@ -196,6 +196,8 @@ func (b *build) failStale(t *task, d doubt, why, output string, differing ...*st
 				advice = "Remove " + strings.Join(names, " and ") + ", and build with --redo"
 			}
 		}
+	case strings.HasSuffix(why, edited):
+		advice = "Remove that file, or build with --redo"
 	case len(reused) > 0 && t.creates(d.file):
 		advice = "Remove " + strings.Join(reused, " and ") + ", and build with --redo"
 	case d.file != disk.Root:

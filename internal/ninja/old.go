@@ -11,6 +11,7 @@ import (
 	"github.com/quarrylabs/quarry/internal/ninja/disk"
 	"github.com/quarrylabs/quarry/internal/ninja/layout"
 	"github.com/quarrylabs/quarry/internal/ninja/logs"
+	"github.com/quarrylabs/quarry/internal/ninja/manifest"
 	"github.com/quarrylabs/quarry/internal/ninja/state"
 )
 
@@ -59,7 +60,12 @@ func (b *build) isEarlyParent(t *task, dir disk.ID) bool {
 	if !t.planned || b.isPlain(t) || !b.isScratch(dir) || !b.files.Stat(dir).IsDir() || b.mayBeGenerated(dir) {
 		return false
 	}
-	return b.holdsOnlyOld(t, dir)
+	// Most that a command meets hold one of its inputs, and need not be listed.
+	holds := func(input *manifest.Node) bool {
+		id := b.locate(input.Path)
+		return b.files.Within(id, dir) && b.files.Stat(id).Exists()
+	}
+	return !slices.ContainsFunc(t.AllInputs(), holds) && b.holdsOnlyOld(t, dir)
 }
 
 func (b *build) holdsOnlyOld(t *task, dir disk.ID) bool {

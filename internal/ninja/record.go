@@ -162,7 +162,8 @@ func (b *build) recordRun(t *task, o *local.Observation, run local.Run, old []di
 		if !own && (!seen.Changed || seen.First == now || seen.First.IsDir() && now.IsDir()) || !b.isProduct(t, id) {
 			continue
 		}
-		if seen.First.IsRegular() && !seen.Removed && !b.hasPlainMode(now) { // it may be the old file's
+		if seen.First.IsRegular() && !seen.Removed && (!b.hasNewMode(now) || command.HandlesFiles(t.command())) {
+			// Its mode may be the old file's.
 			r.Command = 0
 		}
 		w := state.Write{File: id}

@@ -28,6 +28,8 @@ import (
 // replacedDir holds the files that were swapped out. Nothing removes them.
 const replacedDir = state.Dir + "/replaced"
 
+const edited = "it has been edited"
+
 var dyndepWord, dyndepEscape = regexp.MustCompile(`(\$.|[^\s:|$])+`), regexp.MustCompile(`\$(.)`)
 
 // hindrance says why a task's files may not be swapped, or is "".
@@ -39,7 +41,7 @@ func (b *build) hindrance(t *task, differing []*state.Write) string {
 			why = "it is outside the build directory"
 		case stat.IsDir() && !b.holdsOnlyOld(t, id) && !t.creates(id),
 			stat.Exists() && !stat.IsDir() && !b.isUnedited(t, id):
-			why = "it has been edited"
+			why = edited
 		case w.Before != disk.Absent && b.isSource(id):
 			why = "it is a source"
 		case b.options.Redo && t.ranHere:

@@ -75,7 +75,7 @@ func (b *build) keptModes(a *attempt) (names []string) {
 	for _, w := range a.record.Wrote {
 		name := b.files.Path(w.File)
 		if seen := a.seenAt(name); w.Before == disk.Absent && seen.First.IsRegular() && !seen.Removed &&
-			!b.hasPlainMode(seen.First) {
+			!b.hasNewMode(seen.First) {
 			names = append(names, name)
 		}
 	}
