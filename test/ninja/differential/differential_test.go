@@ -166,7 +166,7 @@ func play(u user, turns []turn) {
 		}
 		got := buildUntilRight(u, p, want.clean)
 		if settled[p.root] = want.clean.code == 0; !settled[p.root] {
-			checkFailure(t, p, got)
+			checkFailure(t, p, got, unseen[p.root])
 			continue
 		}
 		if settled[p.root] = checkFiles(t, got, want.clean.files, before, unseen[p.root]); settled[p.root] {
@@ -229,14 +229,19 @@ func checkNinjasWork(t *testing.T, before *project, got, want outcome) {
 	}
 }
 
-func checkFailure(t *testing.T, p *project, got outcome) {
+// checkFailure lets an edge of which Quarry can have no record be listed instead,
+// since a try can fail for other reasons.
+func checkFailure(t *testing.T, p *project, got outcome, unseen map[string]bool) {
 	t.Helper()
 	for _, name := range p.failing {
-		if got.code != 1 || !strings.Contains(got.output, "FAILED: "+name) {
+		listed := unseen[name] && strings.Contains(got.output, name+" is unverified: it cannot be checked: it fails")
+		if !listed && (got.code != 1 || !strings.Contains(got.output, "FAILED: "+name)) {
 			t.Fatalf("ninja fails at %s, but Quarry exits with %d\n%s", name, got.code, got.output)
 		}
 	}
 }
+
+var unknownLine = regexp.MustCompile(`(?m)^quarry: (\S+) is unverified: it reads .*/(?:build|debug)/(\S+), which neither`)
 
 // checkFiles lets a file of an earlier build stay only as it was. It reports whether all others are a clean build's.
 // They may differ only if the build owns up to a file that no clean build has so, and of which it can have no record,
@@ -258,6 +263,9 @@ func checkFiles(t *testing.T, got outcome, clean, before tree, unseen map[string
 			named := regexp.MustCompile(`(?m)^quarry: \S+ is unverified: .*/` + regexp.QuoteMeta(name) + why)
 			excused = excused || len(got.report.Unverified) > 0 && named.MatchString(got.output)
 		}
+	}
+	for _, match := range unknownLine.FindAllStringSubmatch(got.output, -1) {
+		excused = excused || unseen[match[2]] && got.files[match[1]].String() != clean[match[1]].String()
 	}
 	if len(wrong) > 0 && !excused {
 		t.Fatalf("Quarry's files differ from a clean build's:\n%s\n%s", strings.Join(wrong, "\n"), got.output)

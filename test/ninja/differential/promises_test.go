@@ -10,6 +10,9 @@ import (
 // checkAgainstNinja compares a build of Quarry's, however it ended, with what ninja would have done in its place.
 func checkAgainstNinja(t *testing.T, p *project, before tree, got, ninjas outcome) {
 	t.Helper()
+	if ninjas.code != 0 && !strings.Contains(ninjas.output, "FAILED: ") { // A damaged dyndep file has stopped it.
+		return
+	}
 	checkNothingIsLost(t, p, before, got, ninjas)
 	if ninjas.code != 0 { // Quarry may have mended what ninja fails on, and gone further.
 		return
