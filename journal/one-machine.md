@@ -74,3 +74,21 @@ the rebuild after a core header has every core.
 
 With the dashboard polled, every node scraped each 2 s, and a retention of only 28 s, the same three Days had a median of 0.30, 0.20 and 0.20 s. That is 5 to 34% more,
 which **misses** the aim of 5%. Those runs could not make their last check of outputs, because the build had been forgotten.
+
+## 0.6 and 0.7 beside 0.4
+
+Each release ran alternately with 0.4 on a machine that ran nothing else, under its own `tools/load --seed 5`. The cells have every run that ended: 0.6's series met a time limit, and the other filled its disk with kept data.
+0.7 was measured at `00bd3120`, which differs from the release only in how `quarry ninja` guards edits.
+
+| workload | 0.4, both series | 0.6 | 0.7 |
+| --- | --- | --- | --- |
+| the small Day: added p99, s | 3.4; 2.4; 2.7; 3.0; 3.0 | 5.9; 5.1 | 5.9 |
+| `trivial`, steps a second | 5,045; 5,529; 5,581; 5,888; 4,578 | 3,411; 3,335 | 3,714 |
+| `cold-storm --slots 32`: all done in, s | 70.6; 65.6; 53.4; 58.3 | 57.0; 74.6 | 64.3 |
+| `project` on GoogleTest 1.12 with its tests and samples: cold, ÷ ninja's time | 1.33; 1.44; 1.39; 1.42 | 1.43; 1.23 | 1.37 |
+| its second checkout, s | 25.1; 28.4; 25.8; 25.9 | 24.8; 23.6 | 26.7 |
+
+So `trivial` misses its target of 4,500, and the small Day's p99 has about doubled. In an earlier series, a hop of `chain --steps 400` took 8.4, 6.5 and 8.5 ms at `bab99b1`, against 5.4, 6.5 and 6.2 and a target of 7.
+The ledger syncs twice for each write, and builders copy inputs, measure every run and listen for signals; what each of those costs was not told apart.
+
+That small Day was `day --steps 8000 --builds 120 --time-scale 0.25 --slots 256`.

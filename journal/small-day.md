@@ -23,3 +23,9 @@ Each client still starts with an empty home, so nothing that one has hashed help
 The report had one figure for "builders and steps". To split it, the first try gave the steps the time of all processes below the supervisor, with their reaped children. That came to 0.1 ms a step, which no process can start in.
 The process tree showed why: a cell's first process lets the kernel reap its children, and the kernel then adds their time to nobody's. So the old figure had never held the steps at all, though the manual said so.
 The report now has builder and supervisor in one row, and the rest of the machine's busy time in another. That last row means something only on a quiet machine.
+
+## The first figures
+
+`docs/performance.md` has them. Between the two programs the whole way of running a step was replaced, for the sake of right answers, and nothing was tuned. The median p99 fell from 9.5 to 2.6 s, and a builder's CPU for a step by a third.
+The parts of that change were not measured apart here. The schedulers' CPU for a step rose by about 30% in all three pairs, and the cause is not known.
+Of 0.7's tail, much lay at the client's exit: up to 9.7 s, against 1.5 s. That was not looked into. Three of the six runs waited 440 to 920 s in all for the host's processors, so only the first pair is clean.

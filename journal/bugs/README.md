@@ -53,6 +53,7 @@ Those that are still open are the [known issues](../../docs/known-issues.md). De
 | [A quarantine missed what a wrong clock had recorded](quarantine-under-wrong-clocks.md) | Entries carry a stopwatch that reads no clock. |
 | [Open: a signal can make `sysinfo` fail](held-sysinfo.md) | It interrupts the held call. |
 | [Open: small gaps of the translation](translation-small-gaps.md) | Times of access, a high limit on processes, and `#import`. |
+| [Emptying a builder's directory cut a run on disk short](emptied-under-a-run-on-disk.md) | Marks beside its files go first, and void the run. |
 
 ## Bugs in `quarry ninja`
 
@@ -141,6 +142,7 @@ Those that are still open are the [known issues](../../docs/known-issues.md). De
 | [A scheduler was removed beside a dead disk](removal-beside-a-dead-disk.md) | The voters must first store an entry. |
 | [Partly open: detached builds never mended a lost source](marks-over-lost-sources.md) | The leader names lost blobs, and a restore begins a period. |
 | [A lost output that only a hit names](lost-intermediate-output.md) | A line says what is gone, and a small build makes it again. |
+| [Open: a quarantine reaches back over an election](quarantine-reaches-back.md) | The stopwatch does not count time without a leader. |
 
 ## Bugs in scheduling and reports
 

@@ -92,6 +92,13 @@ func TestARangeSparesWhatNoWitnessPutsInIt(t *testing.T) {
 	}
 }
 
+func TestARangeSparesAStepFromJustBeforeAnElection(t *testing.T) {
+	testkit.KnownBug(t, "quarantine-reaches-back", "the step is in quarantine")
+	if d := (dating{recorded: -time.Second, uncounted: 10 * time.Second}); d.isHeld(t, true, true) {
+		t.Error("the step is in quarantine")
+	}
+}
+
 // Builds have taken their identities from what such a rule covers.
 func TestARuleOfAnEarlierReleaseGoesByTheRecordedTimeAlone(t *testing.T) {
 	right, misdated := dating{recorded: time.Minute}, dating{recorded: time.Minute, leader: -wrongBy}
