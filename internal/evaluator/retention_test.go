@@ -312,3 +312,22 @@ func TestAHitKeepsTheLogOfARerunInPlaceOfItsOwn(t *testing.T) {
 		t.Errorf("it retained %v (%v)", f.retained, result.Failure)
 	}
 }
+
+// In a bucket, each miss costs a request for every period.
+func TestOneOutputThatIsStillGoneSavesAskingAboutTheOthers(t *testing.T) {
+	outputs := map[string]*model.Value{"out": model.File("out")}
+	for i := range 100 {
+		outputs[strconv.Itoa(i)] = model.File(strconv.Itoa(i))
+	}
+	many := &model.Program{Number: 1, Run: func(content.Digest) map[string]*model.Value { return outputs }}
+	f, commit := newFarm(t, 1, many), seal(map[string]*model.Step{"many": {Program: many}}, from("many"))
+	f.build(commit, inPeriod(1))
+	for _, output := range outputs {
+		f.store.Delete(output.Digest)
+	}
+	f.retained = nil
+	// Once to find them gone, and once after the rerun.
+	if result := f.build(commit, inPeriod(9)); result.Failure != nil || len(f.retained) > 2*len(outputs)+10 {
+		t.Errorf("it asked about %d blobs (%v)", len(f.retained), result.Failure)
+	}
+}

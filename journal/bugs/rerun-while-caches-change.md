@@ -16,3 +16,6 @@ In the second case the step is a hit after all, and the conflict stays flagged. 
 **The checker is unchanged.** At a new leader it moves the start of an unfinished build, and so demands more than the contract does. The seed passes under that stricter rule.
 
 **Tests.** `TestAHitIsNotRerunForAMissThatIsOutOfDate`, `TestARerunThatDiffersFailsTheBuildOnlyIfTheOutputIsStillGone`, and the seed in `TestAKeptResultIsNotRerunWhileCachesChange`.
+
+**A cost of the fix.** Looking again asked about every output of the step, and in a bucket each miss takes a request for every period. It now first asks about one output that was gone, and stops if that still is.
+For a step with 101 collected outputs, a build asks about 204 blobs, where it asked about 304.

@@ -28,15 +28,17 @@ const (
 type losses struct {
 	presumption content.Presumption
 	presumed    []content.Ref
-	resigned    bool                   // it has waited for proof in vain
-	lost        map[step.ID]bool       // entries whose outputs must be made again
-	recoveries  map[content.Digest]int // by the step or the blob that was held up
-	reobserved  map[step.ID]bool       // entries that were rerun because their observations were gone
+	resigned    bool                     // it has waited for proof in vain
+	lost        map[step.ID]bool         // entries whose outputs must be made again
+	lacked      map[step.ID]content.Node // for each of those, one output that was gone
+	recoveries  map[content.Digest]int   // by the step or the blob that was held up
+	reobserved  map[step.ID]bool         // entries that were rerun because their observations were gone
 }
 
 func (l *losses) prepare() {
 	if l.lost == nil {
 		l.lost, l.recoveries, l.reobserved = map[step.ID]bool{}, map[content.Digest]int{}, map[step.ID]bool{}
+		l.lacked = map[step.ID]content.Node{}
 	}
 }
 
@@ -95,30 +97,46 @@ func (l *losses) Restored(entry step.ID) { delete(l.lost, entry) }
 // another build may have stored the first ones since. So a build looks again before it acts on that verdict.
 func (k *Keeper) LookAgain(ctx context.Context, entries []*step.Entry) error {
 	entries = slices.DeleteFunc(entries, func(entry *step.Entry) bool { return entry == nil || !k.IsLost(entry.ID) })
+	// A miss is dear, so one output that is still gone saves asking about the others.
 	var roots []content.Node
+	for _, entry := range entries {
+		if output, ok := k.lacked[entry.ID]; ok && len(entry.Outputs) > 1 {
+			roots = append(roots, output)
+		}
+	}
+	gone, _, err := k.retainWalk(ctx, roots, nil, nil)
+	if err != nil {
+		return err
+	}
+	entries, roots = slices.DeleteFunc(entries, func(entry *step.Entry) bool { return k.lacksOutput(entry, gone) }), nil
 	for _, entry := range entries {
 		roots = appendBlobs(roots, entry, false)
 	}
-	gone, _, err := k.retainWalk(ctx, roots, nil, nil) // what was once retained can be lost too
+	gone, _, err = k.retainWalk(ctx, roots, nil, nil) // what was once retained can be lost too
 	if err != nil {
 		return err
 	}
 	for _, entry := range entries {
-		if !lacksOutput(entry, gone) && !gone[entry.Observed] {
+		if !k.lacksOutput(entry, gone) && !gone[entry.Observed] {
 			k.Restored(entry.ID)
 		}
 	}
 	return nil
 }
 
-func lacksOutput(entry *step.Entry, gone map[content.Ref]bool) bool {
-	return slices.ContainsFunc(entry.Outputs, func(output content.Entry) bool { return gone[output.Ref] })
+// lacksOutput notes one such output, if there is any.
+func (l *losses) lacksOutput(entry *step.Entry, gone map[content.Ref]bool) bool {
+	first := slices.IndexFunc(entry.Outputs, func(output content.Entry) bool { return gone[output.Ref] })
+	if first >= 0 {
+		l.lacked[entry.ID] = entry.Outputs[first].Node
+	}
+	return first >= 0
 }
 
 // mustRerun is false for a log that is gone, and true only once for observations: a rerun need not repeat either.
 func (l *losses) mustRerun(entry *step.Entry, gone map[content.Ref]bool) bool {
 	l.prepare()
-	rerun := lacksOutput(entry, gone)
+	rerun := l.lacksOutput(entry, gone)
 	if gone[entry.Observed] && !l.reobserved[entry.ID] {
 		rerun, l.reobserved[entry.ID] = true, true
 	}
@@ -178,7 +196,7 @@ func (k *Keeper) Recover(ctx context.Context, heldUp content.Digest, missing []c
 // noteLost notes the entries that have a damaged output, and says whether there are any.
 func (l *losses) noteLost(entries []*step.Entry, damaged map[content.Ref]bool) (found bool) {
 	for _, entry := range entries {
-		if lacksOutput(entry, damaged) {
+		if l.lacksOutput(entry, damaged) {
 			l.lost[entry.ID], found = true, true
 		}
 	}
