@@ -97,7 +97,7 @@ func (b *build) findUnknown(t *task) disk.ID {
 		if !b.isScratch(look.File) {
 			continue
 		}
-		if files = append(files, look.File); look.Sight == disk.Listed {
+		if files = append(files, look.File); look.Sight == disk.Listed || b.isLaterDir(t, look.File) {
 			names, _ := disk.ReadNames(b.files.Path(look.File)) // the record holds
 			for _, name := range names {
 				files = append(files, b.files.Child(look.File, name))
@@ -128,6 +128,13 @@ func (b *build) findUnknown(t *task) disk.ID {
 		}
 	}
 	return unknown
+}
+
+// isLaterDir reports whether only later edges make a directory. A task finds that only if it holds other files.
+func (b *build) isLaterDir(t *task, id disk.ID) bool {
+	makers := b.makersOf(id)
+	return len(makers) > 0 && b.files.Stat(id).IsDir() && !t.record.Remote &&
+		!slices.ContainsFunc(makers, func(m *task) bool { return m == t || !b.comesLater(m, t) })
 }
 
 // isKnown reports whether a file's origin is. A directory is known by any file in it, since many commands make one only
