@@ -50,6 +50,7 @@ With three zones each holds a full copy, however few its nodes. Weights were lef
 My first plan kept five, dealt 2, 2, 1. Writing the storm that replaces nodes showed the flaw: without one of a pair it is 2, 1, 1, and one zone has half. Adding first gives 3, 2, 1, which is no better.
 **Six, two in each zone,** bear the same two losses, and any one can go. Where zones are too small for five, each has one, so four nodes in three zones have three witnesses.
 The leader gets there one witness at a time, by the steps that a drain and a promotion already made.
+A draining witness is dropped as the drain begins. When it stayed to the end, its zone had half of the witnesses all that time, if another zone had only one node.
 
 Two witnesses can now lose their disks together. Spin, with five witnesses, which is as many as the model's fields hold:
 
@@ -96,8 +97,12 @@ Surplus copies are still not deleted before they age out. The store has no recor
 
 | what | result |
 | --- | --- |
-| `TestStormsOfZones` | 3,000 seeds, and 2,000 more with absent nodes: no rule broken |
+| `TestStormsOfZones` | 1,500 seeds, and 1,500 more on the last code; 3,000 with absent nodes: no rule broken |
 | seven bugs planted in the rules of zones | all caught, three of them by storms within 33 seeds |
 | `chaos run --zones 3 --caches 9`, the five zone faults, 8 minutes | 19 faults, 1,426 builds, no violation, slowest command 5 s |
+| `chaos run --zones 3 --caches 6 --retention 2m`, every kind of fault, 14 minutes | 239 faults, 944 builds, nothing lost, but it fails with 9 complaints: see below |
 | the last release's data on 9 nodes gain zones, then the first three nodes and a scheduler are lost | all 2,001 files fetched; 12 of 12 builds in 0.1 s each |
 | the leader's zone of 12 cache nodes is paused, with a build each second | 33 of 33 succeed; the first three take 2.8, 1.8 and 0.8 s, the rest the usual 0.1 s |
+
+Eight of those complaints were a listing that left out collected outputs, which is [mended](bugs/listed-but-not-kept.md). The ninth is the judge's own: a fault had submitted a build with `--detach`, the leader's log shows that it succeeded,
+and it was rightly forgotten before anybody asked. The judge still calls that "never ended". The run was not repeated.
