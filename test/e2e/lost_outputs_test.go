@@ -78,3 +78,40 @@ func TestACancelledBuildListsTheSameOnceACollectedDirectoryIsBack(t *testing.T) 
 		t.Errorf("it listed %+v, and later %+v", first, later)
 	}
 }
+
+// Nodes that restart beside a dead one cannot rule out that it has what they lack.
+func TestAListingNeitherWaitsForADeadNodeNorCallsLostWhatThatMayHave(t *testing.T) {
+	t.Parallel()
+	cluster := harness.Up(t, "--schedulers=1", "--caches=3", "--builders=1", "--retention=5s")
+	w, gate := cluster.Workspace(t), harness.NewGate(t)
+	file := w.WriteRecipe("build.json", harness.Only(shell(gate.Then("echo a >out"), nil)))
+	id := w.Detach(file)
+	gate.Open()
+	w.Wait(id)
+	awaitCollection(t, cluster)
+	cluster.Process().Terminate().Expect(t, 0)
+	cluster.Resume(t, "--retention=1h")
+	cluster.AwaitSynced(t)
+
+	id = w.Detach(file)
+	gate.AwaitArrival()
+	w.Quarry("cancel", id).Expect(t, 0)
+	gate.AwaitEmpty()
+	caches := cluster.Role("cache")
+	for _, node := range caches {
+		node.Kill(t)
+	}
+	caches[1].Restart(t)
+	caches[2].Restart(t)
+
+	listing := w.JSON(0, "steps", id)
+	contains(t, "the warning", listing.Stderr, "may be gone")
+	lines := harness.DecodeLines[harness.StepLine](t, listing)
+	if len(lines) != 1 || len(lines[0].Outputs) != 1 || len(lines[0].LostOutputs) != 0 {
+		t.Fatalf("while a node is dead, it lists %+v", lines)
+	}
+	caches[0].Restart(t)
+	if lines = stepsOnceTheCacheAnswers(t, w, id); len(lines) != 1 || len(lines[0].LostOutputs) != 1 {
+		t.Errorf("once it is back, it lists %+v", lines)
+	}
+}

@@ -32,7 +32,7 @@ type Line struct {
 	Also    []string      // in List: the names of other workspace steps that came to the same entry, sorted
 
 	// The rest is set in List, for a build that did not succeed.
-	Lost           []string // the names of the outputs that are not whole
+	Lost           []string // the names of the outputs that are proved not to be whole
 	MaybeUnreached bool     // it has an entry, and the build may have ended before it came to that
 }
 
@@ -174,7 +174,14 @@ func (v *View) Repeatable(lines []Line) bool {
 }
 
 // retain keeps what there still is of what the lines name, since a build that was cut short may not have come to all of its hits.
+//
+// If a silent node may have what the others lack, it neither waits nor names a loss. The next listing looks again.
+// Only a list that went around missing content waits, since that one is stored whatever is found here.
 func (v *View) retain(ctx context.Context, lines []Line) ([]Line, error) {
+	var presumption content.Presumption
+	if v.missing == nil {
+		ctx = content.WithPresumption(ctx, &presumption)
+	}
 	entries := make([]*step.Entry, len(lines))
 	for i := range lines {
 		entries[i] = lines[i].Entry
@@ -184,6 +191,8 @@ func (v *View) retain(ctx context.Context, lines []Line) ([]Line, error) {
 		return nil, fmt.Errorf("%w: %s", ErrIncomplete, failure.Message)
 	} else if err != nil {
 		return nil, err
+	} else if presumption.Made.Load() {
+		return lines, nil
 	}
 	for i, entry := range entries {
 		for j := 0; entry != nil && j < len(entry.Outputs); j++ {
