@@ -10,6 +10,7 @@ import (
 
 	"github.com/quarrylabs/quarry/internal/client"
 	"github.com/quarrylabs/quarry/internal/membership/trust"
+	"github.com/quarrylabs/quarry/internal/wire"
 )
 
 func newStatusCommand() *cobra.Command {
@@ -60,6 +61,8 @@ func (c *console) printStatus(status statusJSON) {
 			state = "down"
 		case node.Problem != "" && node.Role != string(trust.RoleBuilder):
 			state += ": " + node.Problem
+		case node.Problem == wire.OtherImage:
+			state += ", takes steps with an image: " + node.Problem
 		case node.Problem != "":
 			state += ", takes no work: " + node.Problem
 		case !node.Synced:

@@ -41,7 +41,7 @@ func (b *Builder[B, P]) whyIdle() string {
 	case b.image == (content.Digest{}):
 		return "it is reading its system directories"
 	case b.image != b.platform.Image:
-		return "its system image is not the one that new builds use"
+		return wire.OtherImage
 	case b.health.resting:
 		return "it rests after a fault"
 	}
