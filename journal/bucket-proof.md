@@ -26,7 +26,7 @@ The same answer names a lifecycle rule that will expire the object. The object f
 
 | it | so |
 | --- | --- |
-| makes `NoSuchKey` of any 404, whoever sent it | A 404 without S3's XML is an error. A HEAD has no body, so a reader's miss is confirmed by a GET in each generation. An uploader's is not: it only sends the blob again. |
+| makes `NoSuchKey` of any 404, whoever sent it | A 404 without S3's XML is an error. A HEAD has no body, so a reader's miss rests on a GET or a listing in each generation. An uploader's is not: it only sends the blob again. |
 | decodes any XML or HTML with status 200 as an empty listing | The root element is checked. |
 | takes any 200 for a finished write | A write needs an ETag. |
 | gives the size -1 for an answer without a length, which was our "missing" | That is an error. |
@@ -42,6 +42,22 @@ Rejected for the keys: Amazon's SDK, which is a large dependency and by default 
 A timeout around the library's call would leave each hung process behind.
 
 A first proof looked for the object in a listing with a delimiter. The store never does that: it lists folders so, and objects without one. The proof now has a folder of its own, and makes just those two listings.
+
+## What a miss costs
+
+The first confirmation of a miss asked every generation twice. A build whose 4,000 outputs had been collected, with nine folders and 60 ms a request, then gave no answer in 240 s. The evaluator's second look before a rerun had doubled the questions too.
+The first guess, that the check of `format` was to blame, was wrong: that is one request a batch.
+
+| option | requests for each miss, with nine folders |
+| --- | --- |
+| The last release, which believed a HEAD | 10 |
+| A HEAD, and then a GET, in each | 20 |
+| Believe the HEADs after one check of `format` | 10, but a proxy's stray 404 is a miss again |
+| **A HEAD in the two likely generations, and then only a GET in each** | 12, and 10 for a read, which needs no HEAD |
+| **And for 125 misses or more, list each folder first** | 2, and a page for each 1,000 objects |
+
+A listing is given up after 8 keys for each miss, so a large folder costs under 1% more requests than before, and is then asked by GETs. Only a listing that reached its end rules a blob out.
+The GET now gives the size too. Before, a HEAD followed it, so a proxy that lost only the HEADs of blobs still made them missing.
 
 ## What is left
 

@@ -30,17 +30,26 @@ func (s *Store) Ask(ctx context.Context, question storage.Question) ([]int64, er
 	for i, place := range asked {
 		digests[i] = question.Blobs[place].Digest
 	}
-	return sizes, s.search(ctx, digests, !question.Uploading, func(ctx context.Context, i int, o object) (bool, error) {
-		size, err := s.size(ctx, o, false)
-		if period := question.Blobs[asked[i]].Period; size >= 0 && question.Keep && !s.keeps(o.generation, period) {
-			size, err = s.renew(ctx, o, size, period)
-		} else if size >= 0 && o.generation != unstamped && o.cluster != s.cluster {
-			// A build from before a restore may be about to report it, and the other cluster may delete it at any time.
-			_, _ = s.renew(ctx, o, size, content.Period(s.period.Load())) // a reader does without
+	lookBy := func(by measure) look {
+		return func(ctx context.Context, i int, o object) (bool, error) {
+			size, err := s.size(ctx, o, by, false)
+			if period := question.Blobs[asked[i]].Period; size >= 0 && question.Keep && !s.keeps(o.generation, period) {
+				size, err = s.renew(ctx, o, size, period)
+			} else if size >= 0 && o.generation != unstamped && o.cluster != s.cluster {
+				// A build from before a restore may be about to report it,
+				// and the other cluster may delete it at any time.
+				_, _ = s.renew(ctx, o, size, content.Period(s.period.Load())) // a reader does without
+			}
+			sizes[asked[i]] = size
+			return size >= 0, err
 		}
-		sizes[asked[i]] = size
-		return size >= 0, err
-	})
+	}
+	q := s.newSearch(digests)
+	if err := q.among(ctx, s.likely, lookBy(s.length)); err != nil || question.Uploading {
+		return sizes, err
+	}
+	clear(q.tried) // those misses may rest on the 404 of a proxy
+	return sizes, q.everywhere(ctx, lookBy(s.sureLength))
 }
 
 // sift fills in the sizes that memory has, and returns the places of the blobs to look for. Readers get nothing from memory.
@@ -82,15 +91,15 @@ func (s *Store) Verify(ctx context.Context, blobs []content.Stamp) error {
 	for i, blob := range blobs {
 		digests[i] = blob.Digest
 	}
-	return s.search(ctx, digests, false, func(ctx context.Context, _ int, o object) (bool, error) {
-		_, err := s.size(ctx, o, true)
+	return s.newSearch(digests).among(ctx, s.likely, func(ctx context.Context, _ int, o object) (bool, error) {
+		_, err := s.size(ctx, o, s.length, true)
 		return false, err // so that each copy that an uploader may be told of is read
 	})
 }
 
 // size asks the bucket for a blob's size, which is -1 if the object is missing or known to be bad.
-func (s *Store) size(ctx context.Context, o object, verify bool) (int64, error) {
-	length, err := s.length(ctx, s.blobKey(o))
+func (s *Store) size(ctx context.Context, o object, by measure, verify bool) (int64, error) {
+	length, err := by(ctx, s.blobKey(o))
 	if err != nil {
 		return -1, err
 	}
@@ -121,10 +130,10 @@ func (s *Store) renew(ctx context.Context, from object, size int64, period conte
 	to := object{s.generationOf(period), from.digest}
 	copying := s.copy(ctx, s.blobKey(from), s.blobKey(to), objectLength(size))
 	// A copy can fail after the status of its answer was sent, and servers differ in how they report a missing source.
-	if copied, err := s.size(ctx, to, false); copied == size || err != nil {
+	if copied, err := s.size(ctx, to, s.length, false); copied == size || err != nil {
 		return copied, err
 	}
-	if left, err := s.size(ctx, from, false); left < 0 {
+	if left, err := s.size(ctx, from, s.sureLength, false); left < 0 {
 		return -1, err
 	}
 	return -1, cmp.Or(copying, fmt.Errorf("the bucket does not show %s, which it has just copied", s.blobKey(to)))

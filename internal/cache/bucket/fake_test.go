@@ -94,10 +94,14 @@ func (f *fake) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 
 func (f *fake) list(w io.Writer, prefix string, folders bool) {
 	_, _ = io.WriteString(w, "<ListBucketResult>")
+	named := map[string]bool{}
 	for key := range f.objects {
 		rest, below := strings.CutPrefix(key, prefix)
 		if folder, _, deep := strings.Cut(rest, "/"); below && deep && folders {
-			_, _ = fmt.Fprintf(w, "<CommonPrefixes><Prefix>%s/</Prefix></CommonPrefixes>", prefix+folder)
+			if !named[folder] {
+				_, _ = fmt.Fprintf(w, "<CommonPrefixes><Prefix>%s/</Prefix></CommonPrefixes>", prefix+folder)
+			}
+			named[folder] = true
 		} else if below {
 			_, _ = fmt.Fprintf(w, "<Contents><Key>%s</Key></Contents>", key)
 		}

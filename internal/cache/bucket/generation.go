@@ -46,9 +46,9 @@ func (s *Store) folder(g generation) string {
 	return path.Join(s.place.Prefix, generationsFolder, fmt.Sprintf("%s-%d", g.cluster, g.period))
 }
 
-func (s *Store) blobKey(o object) string {
-	return path.Join(s.folder(o.generation), "blobs", o.digest.Hex())
-}
+func (s *Store) blobsOf(g generation) string { return path.Join(s.folder(g), "blobs") + "/" }
+
+func (s *Store) blobKey(o object) string { return s.blobsOf(o.generation) + o.digest.Hex() }
 
 func (s *Store) markKey(tree content.Stamp) string {
 	return path.Join(s.folder(s.generationOf(tree.Period)), "marks", tree.Digest.Hex())
@@ -91,48 +91,6 @@ func (s *Store) FirstPeriod(ctx context.Context) (first content.Period, err erro
 	}
 	s.Hear(first)
 	return first, err
-}
-
-// search calls look with one generation after another for each blob, until it is found.
-// Unless it is to look everywhere, it tries only the likely ones.
-func (s *Store) search(ctx context.Context, digests []content.Digest, everywhere bool, look func(context.Context, int, object) (bool, error)) error {
-	found, tried := make([]bool, len(digests)), make([][]generation, len(digests))
-	pass := func(among func(content.Digest) []generation) error {
-		return each(ctx, len(digests), func(ctx context.Context, i int) (err error) {
-			for _, g := range among(digests[i]) {
-				if err == nil && !found[i] && !slices.Contains(tried[i], g) {
-					tried[i] = append(tried[i], g)
-					found[i], err = look(ctx, i, object{g, digests[i]})
-				}
-			}
-			return err
-		})
-	}
-	if err := pass(s.likely); err != nil || !everywhere || !slices.Contains(found, false) {
-		return err
-	}
-	all, err := s.generations(ctx)
-	if err == nil {
-		err = pass(func(content.Digest) []generation { return all })
-	}
-	if err == nil { // a miss may rest on the 404 of a proxy
-		err = each(ctx, len(digests), func(ctx context.Context, i int) (err error) {
-			for _, g := range all {
-				if o := (object{g, digests[i]}); err == nil && !found[i] {
-					if found[i], err = s.exists(ctx, s.blobKey(o)); found[i] {
-						found[i], err = look(ctx, i, o)
-					}
-				}
-			}
-			return err
-		})
-	}
-	if err == nil && slices.Contains(found, false) {
-		if err = s.checkFormat(ctx, false); err == nil {
-			s.losses.Add(1)
-		}
-	}
-	return err
 }
 
 // Collect implements storage.Store. Every gateway may run it, at any time.

@@ -40,11 +40,31 @@ func (s *Store) putOnce(
 	return info, err
 }
 
-// length returns an object's length, or -1. That is only likely: the 404 of a HEAD does not say who sent it.
+// A measure returns an object's length, or -1.
+type measure func(ctx context.Context, key string) (int64, error)
+
+// length is a measure whose -1 is only likely: the 404 of a HEAD does not say who sent it.
 func (s *Store) length(ctx context.Context, key string) (int64, error) {
+	return s.lengthBy(ctx, func() (minio.ObjectInfo, error) {
+		return s.s3.StatObject(ctx, s.place.Name, key, minio.StatObjectOptions{})
+	})
+}
+
+// sureLength is length by a GET, whose 404 is the bucket's own word. It costs more if the object is there.
+func (s *Store) sureLength(ctx context.Context, key string) (int64, error) {
+	return s.lengthBy(ctx, func() (minio.ObjectInfo, error) {
+		body, info, _, err := s.s3.GetObject(ctx, s.place.Name, key, minio.GetObjectOptions{})
+		if err != nil {
+			return info, err
+		}
+		return info, body.Close()
+	})
+}
+
+func (s *Store) lengthBy(ctx context.Context, request func() (minio.ObjectInfo, error)) (int64, error) {
 	var info minio.ObjectInfo
 	err := s.reading.do(ctx, func() (err error) {
-		info, err = s.s3.StatObject(ctx, s.place.Name, key, minio.StatObjectOptions{})
+		info, err = request()
 		return err
 	})
 	switch {
@@ -56,21 +76,6 @@ func (s *Store) length(ctx context.Context, key string) (int64, error) {
 		return -1, errNoLength
 	}
 	return info.Size, nil
-}
-
-// exists asks by a GET, whose 404 is the bucket's own word.
-func (s *Store) exists(ctx context.Context, key string) (bool, error) {
-	err := s.reading.do(ctx, func() error {
-		body, _, _, err := s.s3.GetObject(ctx, s.place.Name, key, minio.GetObjectOptions{})
-		if err != nil {
-			return err
-		}
-		return body.Close()
-	})
-	if isAbsent(err) {
-		return false, nil
-	}
-	return err == nil, err
 }
 
 // list returns the keys of the objects and folders directly in a folder.

@@ -110,8 +110,8 @@ func (p *probe) delete(ctx context.Context) error {
 	if err := p.writing.do(ctx, func() error { return p.removeAll(ctx, p.own) }); err != nil {
 		return err
 	}
-	there, err := p.exists(ctx, p.key)
-	if there {
+	length, err := p.sureLength(ctx, p.key)
+	if length >= 0 {
 		return errors.New("it is still there")
 	}
 	return err

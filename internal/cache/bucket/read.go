@@ -18,13 +18,18 @@ func (s *Store) Read(ctx context.Context, refs []content.Ref, index int64) ([][]
 	for i, ref := range refs {
 		digests[i] = ref.Digest
 	}
-	return chunks, s.search(ctx, digests, true, func(ctx context.Context, i int, o object) (found bool, err error) {
+	fetch := func(ctx context.Context, i int, o object) (found bool, err error) {
 		chunks[i], err = s.chunk(ctx, o, refs[i].Size, index)
 		if chunks[i] != nil && index == 0 && chunk.Large(refs[i].Size) {
-			_, err = s.size(ctx, o, false) // so that the next chunks need no search
+			_, err = s.size(ctx, o, s.length, false) // so that the next chunks need no search
 		}
 		return chunks[i] != nil, err
-	})
+	}
+	q := s.newSearch(digests)
+	if err := q.among(ctx, s.likely, fetch); err != nil {
+		return nil, err
+	}
+	return chunks, q.everywhere(ctx, fetch)
 }
 
 // rotTries is how often an answer must break off at the same byte to show that the bucket cannot read the object.

@@ -10,7 +10,8 @@
 //     before the horizon. So the two never touch the same key, however long a request is delayed.
 //   - No byte is returned unless its checksum matches. A bad object is a missing blob until it is overwritten.
 //   - A reader hears "missing" only from a bucket that has just shown its "format" object, and has
-//     said NoSuchKey in so many words. An answer that is not S3's is an error (see transport.go).
+//     said NoSuchKey in so many words, or left the blob out of a whole listing. An answer that is not S3's is an
+//     error (see transport.go).
 package bucket
 
 import (

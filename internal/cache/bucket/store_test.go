@@ -104,6 +104,21 @@ func TestOnSeaweedFS(t *testing.T) {
 			}
 		}
 	})
+	t.Run("old blobs are found on every page of a listing", func(t *testing.T) {
+		settings := server.Settings("paged")
+		var blobs []storage.Blob
+		asked := absentBlobs(10)
+		for range pageKeys + 50 {
+			ref, data := randomBlob(small)
+			blobs = append(blobs, storage.Blob{Digest: ref.Digest, Data: data, Stamp: now - 5})
+			asked = append(asked, content.Stamp{Digest: ref.Digest})
+		}
+		check(t, open(t, settings).Write(t.Context(), blobs, storage.Foreground))
+		sizes, err := open(t, settings).Ask(t.Context(), storage.Question{Blobs: asked})
+		if check(t, err); slices.Max(sizes[:10]) != -1 || slices.Min(sizes[10:]) != small {
+			t.Errorf("got the sizes %v", sizes)
+		}
+	})
 	t.Run("a large blob is not sent again", func(t *testing.T) {
 		ref, data := randomBlob(onePart)
 		check(t, write(t, writer, ref, data))

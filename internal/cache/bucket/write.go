@@ -61,7 +61,7 @@ func (s *Store) WriteLarge(ctx context.Context, ref content.Ref, stamp content.P
 		return storage.ErrMismatch
 	}
 	o := object{s.generationOf(stamp), ref.Digest}
-	if size, err := s.size(ctx, o, false); size == ref.Size || err != nil {
+	if size, err := s.size(ctx, o, s.length, false); size == ref.Size || err != nil {
 		return err
 	}
 	u := &upload{
