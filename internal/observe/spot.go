@@ -104,7 +104,7 @@ func (r *resolution) locate(s *spot) {
 			s.node = r.entry(r.Root, s.inTree)
 		}
 		s.made = !s.isDirectory()
-	case r.Workspace.Root != "" && s.zone == zoneScaffold && (holdsMount || isRootEntry(s.path)):
+	case r.Workspace.Root != "" && s.zone == zoneScaffold && (holdsMount || IsRootEntry(s.path)):
 		r.locateInRoot(s, holdsMount || s.path == temporaryDirectory)
 	case s.zone == zoneSystem || slices.Contains(r.System, s.path):
 		// Taking a file or an absence for a directory only makes a walk go further than the kernel's did.
@@ -122,17 +122,15 @@ func (r *resolution) locate(s *spot) {
 	}
 }
 
-// isRootEntry reports whether a step's own root decides what is at a path whose parent is a scaffold.
-func isRootEntry(absolute string) bool {
-	return absolute != "/build" && absolute != "/proc" && absolute != "/dev" && path.Dir(absolute) != "/dev"
+// IsRootEntry reports whether a step's own root decides what is at a path whose parent is a scaffold.
+func IsRootEntry(absolute string) bool {
+	return absolute != "/proc" && absolute != "/dev" && path.Dir(absolute) != "/dev"
 }
 
 // locateInRoot settles a spot in a scaffold, which holds what the step's own root has there.
 func (r *resolution) locateInRoot(s *spot, isScaffold bool) {
 	s.inTree, s.node = r.Workspace.Root+s.path, r.entry(s.parent.node.Ref, path.Base(s.path))
 	switch {
-	case s.path == temporaryDirectory: // the step's own covers the root's
-		s.node = scaffold(content.Node{})
 	case isScaffold:
 		s.node = scaffold(s.node)
 	case s.node.Kind == 0:

@@ -33,7 +33,7 @@ func placesFlaw(places []Place) string {
 	for i, p := range places {
 		switch {
 		case !filepath.IsLocal(p.Name) || p.Name == "." || p.Name != path.Clean(p.Name) ||
-			strings.ContainsAny(p.Name, "/\x00"):
+			strings.Contains(p.Name+p.Link, "\x00") || strings.Contains(p.Name, "/") && !p.Deep:
 			return fmt.Sprintf("%q cannot name a directory", p.Name)
 		case !path.IsAbs(p.Path) || p.Path != path.Clean(p.Path) || strings.Contains(p.Path, "\x00"):
 			return fmt.Sprintf("the place %q is no clean absolute path", p.Path)
@@ -149,11 +149,23 @@ func (s scene) copy(name string, kind fs.FileMode) error {
 // place must follow no link of the tree: the process still has its capabilities, and sees builderDir.
 func (s scene) place(p Place) {
 	source := stepRoot + WorkingDirectory + "/" + p.Name
-	s.ensureDirectory(source, fmt.Sprintf("the input %q must be a directory", p.Name))
+	isDir := p.Link == "" && !p.File
+	if isDir {
+		s.ensureDirectory(source, fmt.Sprintf("the input %q must be a directory", p.Name))
+	}
 	for end := 2; end <= len(p.Path); end++ {
-		if end == len(p.Path) || p.Path[end] == '/' {
-			s.ensureDirectory(sceneRoot+p.Path[:end], fmt.Sprintf("%q must be a directory for the place %q", p.Path[:end], p.Path))
+		if end == len(p.Path) && isDir || end < len(p.Path) && p.Path[end] == '/' {
+			need := fmt.Sprintf("%q must be a directory for the place %q", p.Path[:end], p.Path)
+			s.ensureDirectory(sceneRoot+p.Path[:end], need)
 		}
+	}
+	if p.Link != "" {
+		s.add(s.symlink(p.Link, p.Path))
+		return
+	}
+	if p.File {
+		s.requireNoLink(source, 0, fmt.Sprintf("the input %q must be a file", p.Name))
+		s.add(s.mknod(p.Path))
 	}
 	s.add(s.bind(source, sceneRoot+p.Path))
 }
@@ -161,10 +173,15 @@ func (s scene) place(p Place) {
 func (s scene) ensureDirectory(dir, need string) {
 	create := s.mkdir(dir)
 	create.purpose, create.harmless, create.ownFault = need, unix.EEXIST, true
-	how := &unix.OpenHow{Flags: unix.O_PATH | unix.O_DIRECTORY, Resolve: unix.RESOLVE_NO_SYMLINKS}
-	check := newCall(need, unix.SYS_OPENAT2, 0, s.text(dir), pin(s.plan, how), unsafe.Sizeof(*how))
+	s.add(create)
+	s.requireNoLink(dir, unix.O_DIRECTORY, need)
+}
+
+func (s scene) requireNoLink(name string, flags uint64, need string) {
+	how := &unix.OpenHow{Flags: unix.O_PATH | flags, Resolve: unix.RESOLVE_NO_SYMLINKS}
+	check := newCall(need, unix.SYS_OPENAT2, 0, s.text(name), pin(s.plan, how), unsafe.Sizeof(*how))
 	check.ownFault = true
-	s.add(create, check, newCall("close "+dir, unix.SYS_CLOSE, spareFD))
+	s.add(check, newCall("close "+name, unix.SYS_CLOSE, spareFD))
 }
 
 func (s scene) symlink(target, name string) systemCall {

@@ -139,6 +139,11 @@ type Spec struct {
 type Place struct {
 	Name string // of the directory
 	Path string // absolute and clean
+
+	// Deep says that Name is a path that the caller has found in the tree, and that leads through no link.
+	Deep bool
+	Link string // if set, a link with this target stands at Path instead
+	File bool   // Name is a file's
 }
 
 // An Ending is one of the ways in which a step ends.

@@ -55,6 +55,32 @@ func (w *workspace) furnish(spec *sandbox.Spec) {
 	for _, mount := range w.Mounts {
 		spec.Places = append(spec.Places, sandbox.Place{Name: mount.Name, Path: mount.Path})
 	}
+	if w.Root == "" {
+		return
+	}
+	_, root, _ := w.inputs.Root.Child(w.Root)
+	for i := 0; root != nil && i < len(root.Entries); i++ {
+		if slices.Contains(covered, root.Entries[i].Name) {
+			w.placeCovered(spec, root, i, "")
+		}
+	}
+}
+
+// placeCovered shows an entry that the step's own root has in dir, where the sandbox would cover it. The record of a
+// look there is of the root's entry, so the step must find that.
+func (w *workspace) placeCovered(spec *sandbox.Spec, tree *trees.Tree, i int, dir string) {
+	entry := &tree.Entries[i]
+	at := dir + "/" + entry.Name
+	switch _, mounted := w.InTree(at); {
+	case w.Above(at) || at == "/tmp":
+		for j := 0; tree.Children[i] != nil && j < len(tree.Children[i].Entries); j++ {
+			w.placeCovered(spec, tree.Children[i], j, at)
+		}
+	case !mounted && observe.IsRootEntry(at):
+		spec.Places = append(spec.Places, sandbox.Place{
+			Name: w.Root + at, Path: at, Deep: true, Link: entry.Target, File: entry.Kind == content.KindFile,
+		})
+	}
 }
 
 // resolve takes what the step left, or nil if it failed.
