@@ -178,7 +178,7 @@ func TestWorkspaceWithItsOwnRootSeesNothingOfTheBuilder(t *testing.T) {
 	inEachMode(t, func(t *testing.T, m mode) {
 		tree := withShell(t, files{"r/home/ada/note": "note", "r/tmp/kept/f": "f", "s": "/", "b": "/"})
 		command := inWorkspace(
-			`test ! -e /usr/bin/env; test ! -e /home/ada/absent; test ! -e /tmp/kept; ! (: >/opt/new) 2>/dev/null; : >/dev/null; echo /opt/* >o`,
+			`test ! -e /usr/bin/env; test ! -e /home/ada/absent; test -f /tmp/kept/f; ! (: >/opt/new) 2>/dev/null; : >/dev/null; echo /opt/* >o`,
 		)
 		command.Run[0], command.Workspace.Root = "/tools/sh", "r"
 		r := m.newRig(t, 1<<30)
@@ -186,7 +186,7 @@ func TestWorkspaceWithItsOwnRootSeesNothingOfTheBuilder(t *testing.T) {
 		if attempt.Outputs[0].Node != r.expected(files{"b/o": "/opt/bin\n"}) || record.HoldsPath {
 			t.Errorf("the output is wrong, or holds its path: %+v", record)
 		}
-		for _, path := range []string{"r/tools", "r/opt/bin/sh", "r/home/ada/absent"} {
+		for _, path := range []string{"r/tools", "r/opt/bin/sh", "r/home/ada/absent", "r/tmp/kept/f"} {
 			if !slices.Contains(record.Looks, observe.Look{Path: path, Sight: observe.Node}) {
 				t.Errorf("no look at %s among %v", path, record.Looks)
 			}
