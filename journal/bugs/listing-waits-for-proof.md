@@ -10,5 +10,7 @@ A build presumes a loss there. The listing had no presumption, and waited for pr
 
 **Rejected.** Naming presumed losses: the stored list would keep them for good. Presuming in the evaluation too: the list would be short, and [grow later](steps-grow-later.md).
 
-**Limits.** A listing still waits if the evaluation itself needs a blob that only the silent node may have, such as a directory that is selected from.
-Until that node is back, a directory that lacks only something below its top is listed without a warning.
+**Open.** A listing still waits if the evaluation itself needs a blob that only the silent node may have, such as a directory that is selected from.
+The client gives up after 60 s, just before the leader would, and blames the leader: `TestAListingThatNeedsADeadNodeDoesNotWaitItOut`. A plain deadline would also end a slow fetch that is getting on.
+
+**Limit.** Until the node is back, a directory that lacks only something below its top is listed without a warning.

@@ -3,8 +3,10 @@ package e2e_test
 import (
 	"reflect"
 	"testing"
+	"time"
 
 	"github.com/quarrylabs/quarry/internal/cache/bucket/buckettest"
+	"github.com/quarrylabs/quarry/internal/testkit"
 	"github.com/quarrylabs/quarry/test/harness"
 )
 
@@ -79,13 +81,16 @@ func TestACancelledBuildListsTheSameOnceACollectedDirectoryIsBack(t *testing.T) 
 	}
 }
 
-// Nodes that restart beside a dead one cannot rule out that it has what they lack.
-func TestAListingNeitherWaitsForADeadNodeNorCallsLostWhatThatMayHave(t *testing.T) {
-	t.Parallel()
+// cancelledBesideADeadNode cancels a build whose gated hit was collected. Then it restarts two cache nodes beside a
+// dead one, so that they cannot rule out that it has what they lack.
+func cancelledBesideADeadNode(
+	t *testing.T, around func(*harness.Gate) recipe,
+) (w *harness.Workspace, id string, dead *harness.Node) {
+	t.Helper()
 	cluster := harness.Up(t, "--schedulers=1", "--caches=3", "--builders=1", "--retention=5s")
 	w, gate := cluster.Workspace(t), harness.NewGate(t)
-	file := w.WriteRecipe("build.json", harness.Only(shell(gate.Then("echo a >out"), nil)))
-	id := w.Detach(file)
+	file := w.WriteRecipe("build.json", around(gate))
+	id = w.Detach(file)
 	gate.Open()
 	w.Wait(id)
 	awaitCollection(t, cluster)
@@ -103,15 +108,43 @@ func TestAListingNeitherWaitsForADeadNodeNorCallsLostWhatThatMayHave(t *testing.
 	}
 	caches[1].Restart(t)
 	caches[2].Restart(t)
+	return w, id, caches[0]
+}
 
+func TestAListingNeitherWaitsForADeadNodeNorCallsLostWhatThatMayHave(t *testing.T) {
+	t.Parallel()
+	w, id, dead := cancelledBesideADeadNode(t, func(gate *harness.Gate) recipe {
+		return harness.Only(shell(gate.Then("echo a >out"), nil))
+	})
 	listing := w.JSON(0, "steps", id)
 	contains(t, "the warning", listing.Stderr, "may be gone")
 	lines := harness.DecodeLines[harness.StepLine](t, listing)
 	if len(lines) != 1 || len(lines[0].Outputs) != 1 || len(lines[0].LostOutputs) != 0 {
 		t.Fatalf("while a node is dead, it lists %+v", lines)
 	}
-	caches[0].Restart(t)
+	dead.Restart(t)
 	if lines = stepsOnceTheCacheAnswers(t, w, id); len(lines) != 1 || len(lines[0].LostOutputs) != 1 {
 		t.Errorf("once it is back, it lists %+v", lines)
+	}
+}
+
+func TestAListingThatNeedsADeadNodeDoesNotWaitItOut(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes a minute")
+	}
+	t.Parallel()
+	testkit.KnownBug(t, "listing-waits-for-proof", "it ran out of patience")
+	w, id, _ := cancelledBesideADeadNode(t, func(gate *harness.Gate) recipe {
+		return recipe{
+			Steps: steps{
+				"hit": shell(gate.Then("mkdir out; echo a >out/a"), nil),
+				"use": shell("cat a a >out", inputs{"a": "hit^out/a"}),
+			},
+			Outputs: names{"out": "use^out"},
+		}
+	})
+	start := time.Now()
+	if listing := w.Quarry("steps", id); listing.Code != 0 && time.Since(start) >= documentedWait {
+		t.Errorf("it ran out of patience: %s", listing.Stderr)
 	}
 }
