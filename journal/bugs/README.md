@@ -84,6 +84,8 @@ Those that are still open are the [known issues](../../docs/known-issues.md). De
 | [Real ninja after a killed rerun](ninja-after-a-killed-rerun.md) | A second process undoes the rerun. Open: a loss of power. **Superseded** by [ninja's rules](../ninja-rules.md). |
 | [Edges that shared a depfile failed](shared-depfile.md) | They now take turns. |
 | [Small differences from a clean build](ninja-small-differences.md) | Open: a status time, a directory's mode, the name `.quarry`, and four changes that go unheeded. **Superseded** by [ninja's rules](../ninja-rules.md). |
+| [Open: a file that the generator writes only once stays](cached-configuration.md) | Its cache counts as the user's configuration. |
+| [Open: old bytecode is used](old-bytecode.md) | Python goes by size and time. |
 
 ## Bugs in the ledger and the cache
 
