@@ -65,6 +65,9 @@ An answer that breaks off four times at the same byte still counts as a damaged 
 
 A bucket with suspended versioning keeps a delete marker for each object, and MinIO goes on listing a folder that holds only those. Each miss then asks every collected period. The manual asks for a rule that removes the markers.
 
+The proof also refuses a stand-in that knows only PUT, GET and HEAD. Its listing says `NoSuchKey`, just as a bucket named by the host does, and such a store loses blobs after two periods.
+So an older test of `503 SlowDown` no longer starts. With listings, ranges and deletion added to its stand-in, and the same limits, 3,000 files took 3,975 PUTs of the 10,000 allowed.
+
 A node that restarts while its bucket is past a quota cannot write the object, and so neither starts nor collects until the quota is raised. That was read, not run.
 
 Tried on MinIO: a plain, a versioned, a suspended, an expiring and an absent bucket, and one named by the host, also after the last release had used it. The suite runs SeaweedFS. Amazon's hosts are tested only through a fake transport.
