@@ -169,7 +169,7 @@ func play(u user, turns []turn) {
 			checkFailure(t, p, got, unseen[p.root])
 			continue
 		}
-		if settled[p.root] = checkFiles(t, got, want.clean.files, before, unseen[p.root]); settled[p.root] {
+		if settled[p.root] = checkFiles(t, p, got, want.clean.files, before, unseen[p.root]); settled[p.root] {
 			checkNothingIsLeftToDo(u, p, got, want.again, p.fixed(fmt.Sprint("who follows turn ", i), 3))
 		}
 	}
@@ -246,7 +246,7 @@ var unknownLine = regexp.MustCompile(`(?m)^quarry: (\S+) is unverified: it reads
 // checkFiles lets a file of an earlier build stay only as it was. It reports whether all others are a clean build's.
 // They may differ only if the build owns up to a file that no clean build has so, and of which it can have no record,
 // or to which an edge that was due has added once more.
-func checkFiles(t *testing.T, got outcome, clean, before tree, unseen map[string]bool) bool {
+func checkFiles(t *testing.T, p *project, got outcome, clean, before tree, unseen map[string]bool) bool {
 	t.Helper()
 	if got.code != 0 {
 		t.Fatalf("ninja succeeds, but Quarry exits with %d\n%s", got.code, got.output)
@@ -266,6 +266,12 @@ func checkFiles(t *testing.T, got outcome, clean, before tree, unseen map[string
 	}
 	for _, match := range unknownLine.FindAllStringSubmatch(got.output, -1) {
 		excused = excused || unseen[match[2]] && got.files[match[1]].String() != clean[match[1]].String()
+	}
+	suspects := p.withFollowers(got.report.Unverified)
+	for name, want := range clean { // The excuse covers no output of another edge.
+		if got.files[name].String() != want.String() && p.declares(name) && !slices.Contains(suspects, name) {
+			excused = false
+		}
 	}
 	if len(wrong) > 0 && !excused {
 		t.Fatalf("Quarry's files differ from a clean build's:\n%s\n%s", strings.Join(wrong, "\n"), got.output)

@@ -159,6 +159,19 @@ func (p *project) declares(output string) bool {
 	return strings.Contains(p.manifest.String(), "\n  description = edge "+output+"\n")
 }
 
+var buildLine = regexp.MustCompile(`(?m)^build (\S+): (.*)$`)
+
+// withFollowers adds to some edges all that need them. The manifest has each edge after its inputs.
+func (p *project) withFollowers(edges []string) []string {
+	edges = slices.Clone(edges)
+	for _, line := range buildLine.FindAllStringSubmatch(p.manifest.String(), -1) {
+		if slices.ContainsFunc(strings.Fields(line[2]), func(in string) bool { return slices.Contains(edges, in) }) {
+			edges = append(edges, line[1])
+		}
+	}
+	return edges
+}
+
 // compile adds a compile, with one of the ways to tell ninja of headers.
 func (p *project) compile(object, inputs, command string) {
 	command += " -c $in -o $out"
