@@ -86,6 +86,7 @@ Those that are still open are the [known issues](../../docs/known-issues.md). De
 | [Small differences from a clean build](ninja-small-differences.md) | Open: a status time, a directory's mode, the name `.quarry`, and four changes that go unheeded. **Superseded** by [ninja's rules](../ninja-rules.md). |
 | [Open: a file that the generator writes only once stays](cached-configuration.md) | Its cache counts as the user's configuration. |
 | [Open: old bytecode is used](old-bytecode.md) | Python goes by size and time. |
+| [Open: a swapped dyndep file makes a script run](swapped-dyndep-file.md) | Ninja would have kept the old file, and skipped the script. |
 
 ## Bugs in the ledger and the cache
 

@@ -78,6 +78,14 @@ func TestSeeds(t *testing.T) {
 	checkSecretStayedHome(t, cluster)
 }
 
+func TestASwappedDyndepFileRunsNoScriptThatNinjaWouldSkip(t *testing.T) {
+	testkit.KnownBug(t, "swapped-dyndep-file", "these scripts really ran")
+	testkit.Need(t, "/usr/bin/ninja", "/usr/bin/g++", "/usr/bin/clang++", "/usr/bin/ld.gold", "/usr/bin/git")
+	const seed = 749
+	cluster := harness.Up(t, "--schedulers", "1", "--caches", "1", "--builders", "2", "--slots", "8")
+	play(user{t, harness.TempDir(t), cluster.Config()}, plan(seed, workDir(t, seed)))
+}
+
 func workDir(t *testing.T, seed uint64) string {
 	if *keep == "" {
 		return harness.TempDir(t)
