@@ -82,3 +82,8 @@ an object with coverage has a random stamp, and its `CMakeLists.txt` notes in th
 ## Size
 
 The aim was 12,500 lines without tests. It is about 16,400, from 18,700. The view added 1,000, and the translation has 2,600. Recording, comparing and concluding took more than was foreseen.
+
+## A log and an output of one tick
+
+A run by real ninja is taken to have ended when its log was last written. That bound was used only if the log was newer than the output, but a quick command's output often has the very same time.
+The end was then guessed from the command's duration, which load stretches, so an edit made just after ninja passed for the edge's own file and was swapped out, with a copy kept. The suite failed twice for this, and the first time it was taken for mended.

@@ -52,3 +52,8 @@ CMake and Meson each configured and built a small project in an emptied build di
 - A hard link to an old file copies it, which gives it another inode. `git clone` of a local path checks that, and fails.
 - A directory with a mount below takes no overlay. Its subdirectories get one each, and its own files stay read-only.
 - It needs user namespaces, and Linux 5.19 with Landlock. It was run on one kernel, with Landlock's version 11, as root and as an ordinary user.
+
+## Directories that come and go
+
+With a mount below `/tmp`, each other directory there gets an overlay of its own. If another program removed one while the view was being made, there was no view at all, and the edge was only listed as unverified.
+A full run of the suite showed that, since its scripts remove their directories side by side. Such a directory is now passed over. The first fix forgot one that is removed and made again, which a loop of `mkdir` and `rmdir` showed at once. The race has no test in the suite.

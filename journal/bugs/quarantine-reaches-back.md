@@ -4,6 +4,8 @@
 
 **Found by.** A recorded check, in 3 of 9 runs. It asks for the last 2 s, and a command that waits for a leader lands just after the gap. Part of that was a stopwatch that ran backwards, which is [mended](quarantine-under-wrong-clocks.md).
 
+After that it still failed about one run in four. In one, a rule that was sent during 54 s without power took 461 entries, none of them in its range.
+
 **Cause.** The stopwatch stands still without a leader. To the ledger, a gap of 10 s looks the same as an earlier leader whose clock was 10 s behind, and a rule covers more when in doubt.
 
 | cure | state |

@@ -118,7 +118,7 @@ func (l *Logs) Span(output string) (from, to time.Time) {
 	}
 	// The logged time lies within the run, which had ended when the log was last written.
 	took, at := time.Duration(entry.endMillis-entry.startMillis+1)*time.Millisecond, time.Unix(0, entry.mtime)
-	if to = at.Add(took); l.written.After(at) && l.written.Before(to) {
+	if to = at.Add(took); !l.written.Before(at) && l.written.Before(to) { // the two may share a tick
 		to = l.written
 	}
 	return at.Add(-took - ClockTick), to.Add(ClockTick)

@@ -51,7 +51,7 @@ func restrictFiles(writable []string) error {
 	}
 	defer unix.Close(int(set))
 	for _, dir := range writable {
-		if err := allow(set, dir, rules.Handled_access_fs); err != nil {
+		if err := allow(set, dir, rules.Handled_access_fs); err != nil && !errors.Is(err, unix.ENOENT) {
 			return err
 		}
 	}

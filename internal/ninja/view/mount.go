@@ -1,6 +1,7 @@
 package view
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -37,7 +38,12 @@ func mount(l layers) (uncovered []string, _ error) {
 		return nil, fmt.Errorf("make mounts read-only: %w", err)
 	}
 	for at, lifted := range reopened {
-		if err := unix.MountSetattr(unix.AT_FDCWD, at, 0, &unix.MountAttr{Attr_clr: lifted}); err != nil {
+		err := unix.MountSetattr(unix.AT_FDCWD, at, 0, &unix.MountAttr{Attr_clr: lifted})
+		// A mount goes when another program removes its directory. One that is made in its place stays read-only.
+		gone := errors.Is(err, unix.ENOENT) || errors.Is(err, unix.EINVAL)
+		if gone && slices.Contains(l.Roots, at) && !slices.Contains(l.Needed, at) {
+			uncovered = append(uncovered, at)
+		} else if err != nil {
 			return nil, fmt.Errorf("open up %s: %w", at, err)
 		}
 	}
