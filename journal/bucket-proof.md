@@ -71,3 +71,8 @@ So an older test of `503 SlowDown` no longer starts. With listings, ranges and d
 A node that restarts while its bucket is past a quota cannot write the object, and so neither starts nor collects until the quota is raised. That was read, not run.
 
 Tried on MinIO: a plain, a versioned, a suspended, an expiring and an absent bucket, and one named by the host, also after the last release had used it. The suite runs SeaweedFS. Amazon's hosts are tested only through a fake transport.
+
+## Mock buckets that cannot list
+
+Two older scenarios, of a bucket that asks for fewer requests and of a new signing key on a bucket, use a mock that answers a listing with `NoSuchKey`, and can neither serve a range nor delete. That is the very answer which lost outputs, so the proof refuses it, and the scenarios cannot start.
+With those three calls added to the mock, and nothing else changed, both pass. `TestABucketThatAsksForLessIsNotSentMore` and `TestACopyOrARestoreTakesNoBucketForGranted` cover their kinds in the suite.

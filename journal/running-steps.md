@@ -97,3 +97,9 @@ A step that outgrew its memory has a path again. Root can change its files, and 
 | A file system in a file with no name, on a loop device | Not built, and the one to try. It has no path and goes with the builder. With Btrfs it would catch rot too. It takes root, a loop device and a `mkfs`. |
 
 So some design can close this, and it stays [a known issue](bugs/visitors-add-files.md).
+
+## Left unexplained
+
+Under `tools/chaos overload`, a builder's memory rose from 114 to 260 MiB in one of two runs, which that check takes for growth without end. A longer flood passed, with a like jump after it. 0.7 passed its one run. The cause is not known, and no test of the suite shows it.
+Voiding a run whose read waits a second for the cache ran one step of 300 twice, with no fault but a bucket that was short of processors.
+`TestABuilderThatIsKilledDuringAReadLeavesNothing` has only that second in which to kill. If it misses it, it checks the mounts with no read pending, and does not say so.
