@@ -162,6 +162,9 @@ func CheckCommand(c *step.Command) error {
 			return errNotCanonical
 		}
 	}
+	if err := checkReports(c.Reports); err != nil {
+		return err
+	}
 	if c.Workspace != nil {
 		return CheckWorkspace(c.Workspace)
 	}
@@ -179,6 +182,18 @@ func checkOutputs(outputs []step.Output) error {
 	}
 	if inner, outer, found := FindNested(outputs); found {
 		return fmt.Errorf("output %q is inside output %q", outputs[inner].Name, outputs[outer].Name)
+	}
+	return nil
+}
+
+func checkReports(reports []step.Report) error {
+	for i, report := range reports {
+		if err := errors.Join(CheckOutputName(report.Name), CheckPath(report.Path)); err != nil {
+			return fmt.Errorf("bad report %q at %q: %w", report.Name, report.Path, err)
+		}
+		if i > 0 && reports[i-1].Name >= report.Name {
+			return errNotCanonical
+		}
 	}
 	return nil
 }

@@ -134,7 +134,7 @@ func (d *decoder) body() *Table {
 		previous = name
 		end := t.offset(d)
 		command := d.text()
-		if step.EncodedCommand(command).HasHandling() {
+		if !step.EncodedCommand(command).IsPlain() {
 			needed = secondVersion
 		}
 		n := d.number(inputs)

@@ -25,7 +25,7 @@ const (
 	pageMagic = "quarry page\x00"
 
 	firstVersion  = 1
-	secondVersion = 2 // a step may have an input at content.ImagePath, and a step.Handling
+	secondVersion = 2 // a step may have an input at content.ImagePath, a step.Handling and step.Traits
 	lastVersion   = secondVersion
 )
 
@@ -101,7 +101,7 @@ func (e *PageEncoder) Reference(index int32) []byte {
 // AddStep adds the step that comes next by name.
 func (e *PageEncoder) AddStep(s *Step) {
 	out := appendNumber(appendText(appendText(e.steps, s.Name), string(s.Command)), len(s.Inputs))
-	if s.Command.HasHandling() {
+	if !s.Command.IsPlain() {
 		e.version = max(e.version, secondVersion)
 	}
 	for _, input := range s.Inputs {

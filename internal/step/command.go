@@ -31,6 +31,7 @@ type Command struct {
 
 	Workspace *Workspace // nil for an ordinary step; with one, there are no Outputs
 
+	Traits
 	Handling
 }
 
@@ -49,7 +50,7 @@ type EncodedCommand string
 
 // Append appends c's encoding, which but for its Handling is part of every identity, and so can never change.
 func (c *Command) Append(out []byte) []byte {
-	out = appendText(c.appendHandling(out), c.Platform)
+	out = appendText(c.appendTraits(c.appendHandling(out)), c.Platform)
 	out = binary.AppendUvarint(out, uint64(c.CPUs))
 	out = binary.AppendUvarint(out, uint64(c.Timeout))
 	out = binary.AppendUvarint(out, uint64(len(c.Run)))
@@ -86,13 +87,13 @@ func appendText(out []byte, text string) []byte {
 
 // Placement returns the two fields that a scheduler needs, without decoding the rest.
 func (e EncodedCommand) Placement() (platform string, cpus int) {
-	r := reader{rest: string(e.identified())}
+	r := reader{rest: string(e.core())}
 	return r.text(), int(r.number())
 }
 
 // HasWorkspace reports whether e is a workspace step's. It allocates nothing.
 func (e EncodedCommand) HasWorkspace() bool {
-	r := reader{rest: string(e.identified())}
+	r := reader{rest: string(e.core())}
 	_, _, _ = r.text(), r.number(), r.number()
 	for range r.count() {
 		r.text()
@@ -105,8 +106,9 @@ func (e EncodedCommand) HasWorkspace() bool {
 
 // Decode returns the Command. It checks the encoding, not what the fields say.
 func (e EncodedCommand) Decode() (*Command, error) {
-	r := reader{rest: string(e.identified())}
-	c := &Command{Platform: r.text(), CPUs: int(r.number()), Timeout: time.Duration(r.number()), Handling: e.Handling()}
+	r := reader{rest: string(e.core())}
+	c := &Command{Platform: r.text(), CPUs: int(r.number()), Timeout: time.Duration(r.number())}
+	c.Traits, c.Handling = e.traits(), e.Handling()
 	for range r.count() {
 		c.Run = append(c.Run, r.text())
 	}

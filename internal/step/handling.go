@@ -8,13 +8,17 @@ import (
 // MaxAttempts bounds how often a step may run before it counts as failed.
 const MaxAttempts = 10
 
+// MaxMemory bounds Handling.Memory, so that sums of many cannot overflow.
+const MaxMemory = 1 << 50
+
 // Handling is what a recipe says of how to run a step, and is no part of the step's identity.
 // Its zero value is the default.
 //
 // It travels in front of the encoded command, so that it reaches all who have that. It is encoded as
 // handlingMark and a text. The default takes no bytes.
 type Handling struct {
-	Retries int // how often the step may run again after it has failed: one less than "attempts"
+	Retries int   // how often the step may run again after it has failed: one less than "attempts"
+	Memory  int64 // the bytes to set aside for it; zero leaves that to be learnt
 }
 
 // handlingMark is a number in a longer form than it needs, so no command begins with it.
@@ -24,12 +28,18 @@ func (h Handling) appendHandling(out []byte) []byte {
 	if h == (Handling{}) {
 		return out
 	}
-	return appendText(append(out, handlingMark...), string(binary.AppendUvarint(nil, uint64(h.Retries))))
+	fields := binary.AppendUvarint(nil, uint64(h.Retries))
+	fields = binary.AppendUvarint(fields, uint64(h.Memory))
+	// Defaults at the end are left out, so a new field changes no older encoding.
+	return appendText(append(out, handlingMark...), strings.TrimRight(string(fields), "\x00"))
 }
 
 // split returns the encoded Handling, and the rest, which is what identities cover.
-func (e EncodedCommand) split() (handling, identified EncodedCommand) {
-	rest, marked := strings.CutPrefix(string(e), handlingMark)
+func (e EncodedCommand) split() (handling, identified EncodedCommand) { return e.cut(handlingMark) }
+
+// cut takes a mark and its text off the front of e, if they are there.
+func (e EncodedCommand) cut(mark string) (text, after EncodedCommand) {
+	rest, marked := strings.CutPrefix(string(e), mark)
 	if !marked {
 		return "", e
 	}
@@ -42,12 +52,9 @@ func (e EncodedCommand) identified() EncodedCommand {
 	return identified
 }
 
-// HasHandling reports whether e's Handling is not the default.
-func (e EncodedCommand) HasHandling() bool { return len(e.identified()) < len(e) }
-
 // Handling returns that part of e without decoding the rest. It is within the limits, even if e is forged.
 func (e EncodedCommand) Handling() Handling {
 	handling, _ := e.split()
 	r := reader{rest: string(handling)}
-	return Handling{Retries: int(min(r.number(), MaxAttempts-1))}
+	return Handling{Retries: int(min(r.number(), MaxAttempts-1)), Memory: int64(min(r.number(), MaxMemory))}
 }

@@ -11,9 +11,10 @@ func TestHandlingIsNoPartOfAnIdentity(t *testing.T) {
 	for _, plain := range []Command{
 		{Platform: "arm", CPUs: 2, Run: []string{"x"}, Outputs: []Output{{Name: "o", Path: "o"}}},
 		{Platform: "arm", CPUs: 2, Run: []string{"x"}, Workspace: &Workspace{Dir: DefaultDir, Portable: true}},
+		{Platform: "arm", CPUs: 2, Run: []string{"x"}, Traits: Traits{true, []Report{{"r", "r.xml"}}}},
 	} {
 		retried := plain
-		retried.Retries = MaxAttempts - 1
+		retried.Retries, retried.Memory = MaxAttempts-1, 20<<30
 		names := func(e EncodedCommand) [6]any {
 			exact, portable := Families(e, content.Digest{1})
 			platform, cpus := e.Placement()
@@ -29,5 +30,31 @@ func TestHandlingIsNoPartOfAnIdentity(t *testing.T) {
 		if _, err := retried.Encode().Decode(); err == nil || retried.Encode().Handling().Retries >= MaxAttempts {
 			t.Error("too many attempts were taken")
 		}
+	}
+}
+
+func TestAttemptsAloneKeepTheirEncoding(t *testing.T) {
+	if got := string(Handling{Retries: 2}.appendHandling(nil)); got != "\x80\x00\x01\x02" {
+		t.Errorf("got %q", got)
+	}
+}
+
+func TestTraitsArePartOfAnIdentity(t *testing.T) {
+	seen := map[ID]bool{}
+	for _, traits := range []Traits{{}, {true, nil}, {false, []Report{{"r", "a"}}}, {false, []Report{{"r", "b"}}}} {
+		c := Command{Platform: "arm", CPUs: 2, Run: []string{"x"}, Traits: traits}
+		e := c.Encode()
+		seen[Identify(e, content.Digest{2}, content.Digest{1})] = true
+		if got, err := e.Decode(); err != nil || !reflect.DeepEqual(*got, c) {
+			t.Errorf("got %+v, %v", got, err)
+		}
+		platform, cpus := e.Placement()
+		got := [...]any{platform, cpus, e.HasWorkspace(), e.Unreproducible(), e.HasReports()}
+		if want := [...]any{"arm", 2, false, traits.Unreproducible, traits.Reports != nil}; got != want {
+			t.Errorf("got %v, want %v", got, want)
+		}
+	}
+	if len(seen) != 4 {
+		t.Errorf("%d identities", len(seen))
 	}
 }

@@ -137,6 +137,10 @@ func fields(c *step.Command) map[string]string {
 			all["outputs."+output.Name] = strconv.Quote(output.Path)
 		}
 	}
+	all["reproducible"] = strconv.FormatBool(!c.Unreproducible)
+	for _, report := range c.Reports {
+		all["reports."+report.Name] = strconv.Quote(report.Path)
+	}
 	if w := c.Workspace; w != nil {
 		all["workspace.dir"], all["workspace.portable"] = strconv.Quote(w.Dir), strconv.FormatBool(w.Portable)
 		if w.Root != "" {

@@ -75,6 +75,21 @@ var invalidRecipes = map[string]string{
 	oneStep(`"run":["a"],"outputs":{"o":"a"},"recipes":{§"o":"b"}`):                              "one namespace",
 	oneStep(`"inputs":{"1":[],"2":[],"3":[],"4":[],"5":[],"6":[],"7":[],"8":[],"9":[],§"1":[]}`): "repeated",
 
+	oneStep(`"memory":§20`):            "a size",
+	oneStep(`"memory":§"lots"`):        "want a size",
+	oneStep(`"memory":§"0"`):           "want a size",
+	oneStep(`"memory":§"-1GiB"`):       "want a size",
+	oneStep(`"memory":§"1,5GB"`):       "want a size",
+	oneStep(`"memory":§"2PiB"`):        "want a size",
+	oneStep(`§"memory":"1GiB"`):        `has no "run"`,
+	oneStep(`"reproducible":§"no"`):    "true or false",
+	oneStep(`§"reproducible":false`):   `has no "run"`,
+	oneStep(`§"reports":{"r":"r"}`):    `has no "run"`,
+	oneStep(`"reports":{§"a/b":"r"}`):  `holds a "/"`,
+	oneStep(`"reports":{"r":§"../r"}`): "leaves the working directory",
+
+	`{"steps":{"s":{"run":["a"],"reports":{"r":"r"}}},"outputs":{"o":§"s^r"}}`: `no output "r"`,
+
 	oneStep(`"layers":§"./src"`):                                "a list of references",
 	oneStep(`§"workspace":{}`):                                  `has no "run"`,
 	oneStep(`"run":["a"],"workspace":{},"outputs":{§"o":"o"}`):  `takes no "outputs"`,

@@ -12,7 +12,10 @@ import (
 )
 
 var (
-	stepFields    = []string{"attempts", "cpus", "env", "image", "inputs", "layers", "outputs", "platform", "recipes", "run", "timeout", "workspace"}
+	stepFields = []string{
+		"attempts", "cpus", "env", "image", "inputs", "layers", "memory", "outputs", "platform", "recipes",
+		"reports", "reproducible", "run", "timeout", "workspace",
+	}
 	mergedOutputs = []string{recipe.MergedOutput}
 )
 
@@ -30,12 +33,14 @@ func (s *stepScratch) reset() {
 	s.Platform, s.CPUs, s.Timeout = step.DefaultPlatform, step.DefaultCPUs, step.DefaultTimeout
 	s.Run, s.Env, s.Outputs = s.Run[:0], s.Env[:0], s.Outputs[:0]
 	s.Workspace, s.layers, s.hasImage, s.Handling = nil, s.layers[:0], false, step.Handling{}
+	s.Traits = step.Traits{Reports: s.Reports[:0]}
 	s.inputs, s.outputPlaces, s.outputNames = s.inputs[:0], s.outputPlaces[:0], s.outputNames[:0]
 }
 
 // needsRun reports whether s says something that only a process can obey. A default says nothing.
 func (s *stepScratch) needsRun() bool {
 	return len(s.Outputs) > 0 || len(s.Env) > 0 || s.Workspace != nil || s.hasImage || s.Handling != (step.Handling{}) ||
+		s.Unreproducible || len(s.Reports) > 0 ||
 		s.Platform != step.DefaultPlatform || s.CPUs != step.DefaultCPUs || s.Timeout != step.DefaultTimeout
 }
 
@@ -109,6 +114,12 @@ func (p *parser) parseField(field key) {
 		p.step.CPUs = p.parseCount(field, recipe.MaxCPUs)
 	case "attempts":
 		p.step.Retries = p.parseCount(field, step.MaxAttempts) - 1
+	case "memory":
+		p.parseMemory()
+	case "reports":
+		p.parseReports()
+	case "reproducible":
+		p.step.Unreproducible = !p.boolean()
 	default:
 		p.unknownField(field, stepFields)
 	}
@@ -201,6 +212,24 @@ func (p *parser) settleOutputs() {
 	if len(s.Outputs) == 0 { // as for a test: the builder gives an empty directory
 		s.outputNames = append(s.outputNames, recipe.MergedOutput)
 	}
+}
+
+func (p *parser) parseReports() {
+	s := &p.step
+	for name := range p.members("an object of paths by name") {
+		if p.check("report name", name, recipe.CheckOutputName(name.text)); len(s.Reports) == step.MaxReports {
+			p.fail(name.at, "a step may have at most %d reports: name a directory that holds them", step.MaxReports)
+		}
+		s.Reports = append(s.Reports, step.Report{Name: name.text, Path: p.cleanPath("report path", p.value("a path"))})
+	}
+	slices.SortFunc(s.Reports, func(a, b step.Report) int { return strings.Compare(a.Name, b.Name) })
+}
+
+func (p *parser) parseMemory() {
+	written := p.value(`a size, such as "20GiB"`)
+	bytes, err := recipe.ParseMemory(written.text)
+	p.check("memory", written, err)
+	p.step.Memory = bytes
 }
 
 func (p *parser) parseEnv() {
