@@ -4,7 +4,9 @@ groups:
   - name: quarry
     rules:
       - alert: QuarryNoLeader
-        expr: max by (job) (quarry_leader) == 0 or absent(quarry_leader)
+        expr: |
+          max by (job) (quarry_leader or 0 * up{job=~"quarry.*"}) == 0
+          or absent(quarry_leader or up{job=~"quarry.*"})
         for: 1m
         labels: {severity: critical}
         annotations:

@@ -37,6 +37,20 @@ tests:
           - exp_labels: {severity: critical}
             exp_annotations: {summary: "No scheduler leads, so no build is accepted or makes progress."}
 
+  - name: one of two clusters loses all its schedulers
+    interval: 1m
+    input_series:
+      - {series: 'quarry_leader{job="quarry-east", instance="s1"}', values: 1x10}
+      - {series: 'up{job="quarry-east", instance="s1"}', values: 1x10}
+      - {series: 'quarry_leader{job="quarry-west", instance="s2"}', values: 1x3 stale}
+      - {series: 'up{job="quarry-west", instance="s2"}', values: 1x3 0x6}
+    alert_rule_test:
+      - alertname: QuarryNoLeader
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: {severity: critical, job: quarry-west}
+            exp_annotations: {summary: "No scheduler leads, so no build is accepted or makes progress."}
+
   - name: each fault raises its alert
     interval: 1m
     input_series:

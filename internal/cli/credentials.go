@@ -41,9 +41,13 @@ func newTokenCommand() *cobra.Command {
 		Short: "Print a token with which a node or a user joins",
 		Long: `Print a token that 'quarry join' exchanges for a credential under NAME.
 
-It works once, for that name and role, until it expires. Until then, keep it secret.`,
+It works once, for that name and role, until it expires. Until then, keep it secret.
+
+A builder's NAME that ends in * stands for a group. Its token works any number of times,
+for names that start with the rest. Revoking that NAME shuts out all who joined with it.`,
 		Example: `  quarry cluster token arm-1 | ssh arm-1 quarry join - --platform arm64
-  quarry cluster token ada --role user --expires 24h`,
+  quarry cluster token ada --role user --expires 24h
+  quarry cluster token 'spot-*' --expires 8760h`,
 		Args: exactly("NAME"),
 		RunE: c.runWithClient(func(ctx context.Context, farm *client.Client, args []string) error {
 			identity := trust.Identity{Name: args[0], Role: trust.Role(role)}
@@ -65,7 +69,7 @@ It works once, for that name and role, until it expires. Until then, keep it sec
 	}
 	c.addFlag(command)
 	command.Flags().StringVar(&role, "role", string(trust.RoleBuilder), "the holder's `role`: builder, cache, scheduler, user or admin")
-	command.Flags().Var((*durationValue)(&lifetime), "expires", "how long the token works, at most "+trust.MaxTokenLifetime.String())
+	command.Flags().Var((*durationValue)(&lifetime), "expires", "how long the token works: up to 720h, or 8760h for a group")
 	return command
 }
 

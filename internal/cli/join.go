@@ -22,9 +22,9 @@ const (
 )
 
 type joinOptions struct {
-	path, address, platform, zone string
-	slots                         uint16
-	replace                       bool
+	path, name, address, platform, zone string
+	slots                               uint16
+	replace                             bool
 }
 
 func newJoinCommand() *cobra.Command {
@@ -45,11 +45,15 @@ With - for TOKEN it is read from standard input, where other users cannot see it
 			if err != nil {
 				return usageErrorf("%w", err)
 			}
-			holder := token.Identity()
-			if err := options.prepare(holder); err != nil {
+			holder, err := options.holder(token)
+			if err == nil {
+				err = options.prepare(holder)
+			}
+			if err != nil {
 				return usageErrorf("%w", err)
 			}
-			admission, err := client.Join(command.Context(), token, options.address, options.zone)
+			as := cluster.Member{Name: holder.Name, Address: options.address, Zone: options.zone}
+			admission, err := client.Join(command.Context(), token, as)
 			if err != nil {
 				return orInterrupted(command.Context(), err)
 			}
@@ -77,6 +81,7 @@ With - for TOKEN it is read from standard input, where other users cannot see it
 	// Keeps a file's settings under a new credential. Off, so that a mistyped path loses no credential. Turn it on
 	// when one has expired. Unmeasured; no journal entry.
 	flags.BoolVar(&options.replace, "replace", false, "put the credential in a file that exists, and keep its settings")
+	flags.StringVar(&options.name, "name", "", "the builder's `name`, with a group's token (default: a random one)")
 	flags.StringVar(&options.address, "address", "", "the `HOST:PORT` at which the others reach a new scheduler or cache node")
 	flags.StringVar(&options.platform, "platform", "", "a builder's `platform` (default \""+cluster.DefaultPlatform+"\")")
 	addZoneFlag(command, &options.zone)
@@ -93,6 +98,19 @@ func readToken(stdin io.Reader, text string) (*enrol.Token, error) {
 		text = string(data)
 	}
 	return enrol.ParseToken(text)
+}
+
+// holder returns whom this machine joins as.
+func (o *joinOptions) holder(token *enrol.Token) (trust.Identity, error) {
+	holder := token.Identity()
+	if group := holder.AsGroup(); group != "" {
+		holder.Name = cmp.Or(o.name, group.NewName())
+		return holder, group.Admits(holder.Name)
+	}
+	if o.name != "" && o.name != holder.Name {
+		return holder, fmt.Errorf("--name is for a group's token, and this one is for %s", holder)
+	}
+	return holder, nil
 }
 
 // prepare finds all that could go wrong on this machine, before the token is spent.

@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/grpc"
 
+	"github.com/quarrylabs/quarry/internal/membership/cluster"
 	"github.com/quarrylabs/quarry/internal/membership/enrol"
 	"github.com/quarrylabs/quarry/internal/membership/trust"
 	"github.com/quarrylabs/quarry/internal/rpc/failover"
@@ -33,13 +34,13 @@ func (c *Client) Invite(ctx context.Context, identity trust.Identity, lifetime t
 }
 
 // Join exchanges a token for a credential. A new scheduler or cache node gives its address.
-func Join(ctx context.Context, token *enrol.Token, address, zone string) (*enrol.Admission, error) {
+func Join(ctx context.Context, token *enrol.Token, as cluster.Member) (*enrol.Admission, error) {
 	link, err := failover.Follow(token.Credential, token.Schedulers)
 	if err != nil {
 		return nil, err
 	}
 	defer link.Close()
-	return enrol.Join(ctx, askCredentials(link), token, address, zone)
+	return enrol.Join(ctx, askCredentials(link), token, as)
 }
 
 // Revoke voids every credential and token that has been issued under a name, and returns all revocations.

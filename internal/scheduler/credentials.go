@@ -79,16 +79,20 @@ func invalid(err error) error { return status.Error(codes.InvalidArgument, err.E
 
 // Invite implements wire.CredentialsServer.
 func (c credentials) Invite(ctx context.Context, request *wire.InviteRequest) (*wire.Signed, error) {
+	identity := trust.Identity{Name: request.GetName(), Role: trust.Role(request.GetRole())}
+	longest := trust.MaxTokenLifetime
+	if identity.AsGroup() != "" {
+		longest = trust.MaxGroupTokenLifetime
+	}
 	switch seconds := request.GetLifetimeS(); {
 	case c.s.config.Authority == nil:
 		return nil, errNoAuthority
-	case seconds < 1 || seconds > int64(trust.MaxTokenLifetime/time.Second):
-		return nil, status.Errorf(codes.InvalidArgument, "a token lasts from 1s to %v", trust.MaxTokenLifetime)
+	case seconds < 1 || seconds > int64(longest/time.Second):
+		return nil, status.Errorf(codes.InvalidArgument, "a token lasts from 1s to %v", longest)
 	}
 	if err := c.s.lead(ctx, func(ctx context.Context, _ *term) error { return c.s.ledger.Leads(ctx) }); err != nil {
 		return nil, err // a deposed leader may lack a revocation
 	}
-	identity := trust.Identity{Name: request.GetName(), Role: trust.Role(request.GetRole())}
 	grant := trust.Grant{Identity: identity, Generation: c.s.revocations()[identity.Name]}
 	certificate, err := c.s.config.Authority.Invite(grant, request.GetKey(), time.Duration(request.GetLifetimeS())*time.Second)
 	if err != nil {
@@ -108,6 +112,15 @@ func (c credentials) Join(ctx context.Context, request *wire.JoinRequest) (*wire
 	}
 	grant := trust.GrantOf(token)
 	grant.Role, grant.InvitedAs = grant.InvitedAs, ""
+	if grant.Group = grant.AsGroup(); grant.Group != "" {
+		grant.Name = request.GetName()
+		if err := grant.Group.Admits(grant.Name); err != nil {
+			return nil, invalid(err)
+		}
+		if err := c.s.revocations().Check(grant); err != nil {
+			return nil, status.Error(codes.PermissionDenied, err.Error())
+		}
+	}
 	certificate, err := authority.Sign(grant, request.GetKey(), c.s.config.Credential.JoinDates())
 	if err != nil {
 		return nil, invalid(err)
@@ -119,6 +132,9 @@ func (c credentials) Join(ctx context.Context, request *wire.JoinRequest) (*wire
 		next, err := members.Next(enlist)
 		if err != nil {
 			return invalid(err)
+		}
+		if grant.Group != "" { // Its token is not spent, so machines that come and go leave nothing in the ledger.
+			return nil
 		}
 		if err = t.useToken(ctx, token.SerialNumber.Text(16), request.GetKey()); err != nil {
 			return err

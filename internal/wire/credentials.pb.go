@@ -94,6 +94,7 @@ type JoinRequest struct {
 	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
 	Address       string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"` // of a new scheduler or cache node
 	Zone          string                 `protobuf:"bytes,120,opt,name=zone,proto3" json:"zone,omitempty"`     // likewise
+	Name          string                 `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`       // heeded only with a group's token
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -145,6 +146,13 @@ func (x *JoinRequest) GetAddress() string {
 func (x *JoinRequest) GetZone() string {
 	if x != nil {
 		return x.Zone
+	}
+	return ""
+}
+
+func (x *JoinRequest) GetName() string {
+	if x != nil {
+		return x.Name
 	}
 	return ""
 }
@@ -649,11 +657,12 @@ const file_credentials_proto_rawDesc = "" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x10\n" +
 	"\x03key\x18\x03 \x01(\fR\x03key\x12\x1d\n" +
 	"\n" +
-	"lifetime_s\x18\x04 \x01(\x03R\tlifetimeS\"M\n" +
+	"lifetime_s\x18\x04 \x01(\x03R\tlifetimeS\"a\n" +
 	"\vJoinRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
-	"\x04zone\x18x \x01(\tR\x04zone\"4\n" +
+	"\x04zone\x18x \x01(\tR\x04zone\x12\x12\n" +
+	"\x04name\x18\x03 \x01(\tR\x04name\"4\n" +
 	"\fRenewRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\"\x92\x01\n" +

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/status"
 
+	"github.com/quarrylabs/quarry/internal/client"
 	"github.com/quarrylabs/quarry/internal/membership/cluster"
 	"github.com/quarrylabs/quarry/internal/membership/enrol"
 	"github.com/quarrylabs/quarry/internal/membership/trust"
@@ -66,6 +67,43 @@ func TestBuilderAndUserJoinWithTokens(t *testing.T) {
 	ada.Quarry("cluster", "token", "eve").Expect(t, 77)
 	ada.Quarry("cluster", "revoke", "arm-1").Expect(t, 77)
 	ada.Quarry("cluster", "revoked").Expect(t, 77)
+}
+
+func TestAGroupsTokenAdmitsManyBuildersAndIsRevokedWithThem(t *testing.T) {
+	_, admin := onOwn(t, small()...)
+	admin.Quarry("cluster", "token", "*").Expect(t, 2, "cannot name a group")
+	admin.Quarry("cluster", "token", "spot-*", "--role=cache").Expect(t, 2, "cannot name a node")
+	token, w := tokenFor(t, admin, "spot-*", "builder", "--expires=8760h"), harness.NewWorkspace(t)
+	w.Quarry("join", token, "--name=builder-1").Expect(t, 2, `start with "spot-"`)
+	parsed, err := enrol.ParseToken(token)
+	harness.Check(t, err)
+	if _, err := client.Join(t.Context(), parsed, cluster.Member{Name: "builder-1"}); err == nil {
+		t.Fatal("the scheduler admitted a name outside the group")
+	}
+	var names []string
+	for _, flag := range []string{"--name=spot-a", "--name=", "--name="} {
+		file := strings.TrimSpace(w.Quarry("join", token, flag, "--platform=spot", "--slots=1").Expect(t, 0).Stdout)
+		admin.Start("node", w.Path(file))
+		names = append(names, strings.TrimSuffix(file, ".json"))
+	}
+	for _, name := range names {
+		awaitSynced(t, admin, name)
+	}
+	onSpot := shell("echo hi >out", nil)
+	onSpot.Platform = "spot"
+	admin.Build(admin.WriteRecipe("build.json", only(onSpot)))
+
+	admin.Quarry("cluster", "revoke", "spot-a").Expect(t, 0)
+	harness.Await(t, "spot-a to be shut out", func() bool { return !admin.Status().Node("spot-a").Up })
+	equal(t, "whether another of the group is up", admin.Status().Node(names[1]).Up, true)
+	w.Quarry("join", token, "--name=spot-a", "-o", "again.json").Expect(t, 77, "revoked")
+
+	admin.Quarry("cluster", "revoke", "spot-*").Expect(t, 0)
+	for _, name := range names {
+		harness.Await(t, name+" to be shut out", func() bool { return !admin.Status().Node(name).Up })
+	}
+	w.Quarry("join", token).Expect(t, 77, "revoked")
+	w.Quarry("join", tokenFor(t, admin, "spot-*", "builder")).Expect(t, 0)
 }
 
 func TestTokenWorksOnceForOnePurposeUntilItExpires(t *testing.T) {

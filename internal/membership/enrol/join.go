@@ -34,12 +34,13 @@ type Admission struct {
 	secrets    *wire.SchedulerSecrets
 }
 
-// Join exchanges a token, under whose credential ask must call. A new member gives its address and zone.
-func Join(ctx context.Context, ask Asker, token *Token, address, zone string) (*Admission, error) {
+// Join exchanges a token, under whose credential ask must call. Only a new member has an address.
+func Join(ctx context.Context, ask Asker, token *Token, as cluster.Member) (*Admission, error) {
 	key := trust.NewKey()
 	var signed *wire.Signed
 	err := ask(ctx, func(ctx context.Context, leader wire.CredentialsClient) (err error) {
-		signed, err = leader.Join(ctx, &wire.JoinRequest{Key: key.Public(), Address: address, Zone: zone})
+		request := &wire.JoinRequest{Key: key.Public(), Name: as.Name, Address: as.Address, Zone: as.Zone}
+		signed, err = leader.Join(ctx, request)
 		return err
 	})
 	if err != nil {

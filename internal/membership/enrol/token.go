@@ -23,8 +23,8 @@ const (
 	tokenPrefix = tokenFamily + "1."
 )
 
-// A Token is a short-lived credential that can only be exchanged, once, for a real one. It holds
-// the authority's certificate, so its holder talks to that cluster or to none.
+// A Token is a short-lived credential that can only be exchanged for a real one: once, unless it is
+// a group's. It holds the authority's certificate, so its holder talks to that cluster or to none.
 type Token struct {
 	Credential trust.Credential
 	Schedulers []cluster.Member
@@ -69,7 +69,7 @@ func ParseToken(text string) (*Token, error) {
 	if err := token.Credential.Validate(); err != nil {
 		return nil, err
 	}
-	return token, token.Identity().Validate()
+	return token, token.Identity().ValidateInvited()
 }
 
 // Identity returns whom the token makes its holder.

@@ -20,8 +20,11 @@ const (
 	MaxLifetime     = 30 * DefaultLifetime
 )
 
-// MaxTokenLifetime bounds the time in which a token can be used.
-const MaxTokenLifetime = 30 * 24 * time.Hour
+// The longest that a token can be used. A group's lies in a template from which machines are started.
+const (
+	MaxTokenLifetime      = 30 * 24 * time.Hour
+	MaxGroupTokenLifetime = DefaultLifetime
+)
 
 // An Authority issues a cluster's credentials. Certificate and Key are PEM text, and Key
 // is the cluster's deepest secret.
@@ -58,6 +61,8 @@ type Grant struct {
 	Generation uint64
 	// InvitedAs is the role that a holder of RoleInvited may take.
 	InvitedAs Role
+	// Group is that whose token the holder joined with, if any. Generation is then the group's.
+	Group Group
 }
 
 // GrantOf returns what a certificate says. It verifies nothing.
@@ -66,6 +71,9 @@ func GrantOf(certificate *x509.Certificate) Grant {
 	grant := Grant{Identity: IdentityOf(certificate), Generation: generation}
 	if roles := certificate.Subject.Organization; len(roles) == 1 {
 		grant.InvitedAs = Role(roles[0])
+	}
+	if groups := certificate.Subject.Province; len(groups) == 1 {
+		grant.Group = Group(groups[0])
 	}
 	return grant
 }
@@ -118,7 +126,7 @@ func (a *Authority) Sign(grant Grant, key ed25519.PublicKey, dates Dates) ([]byt
 
 // Invite returns a certificate that is good only for asking for the credential that grant describes.
 func (a *Authority) Invite(grant Grant, key ed25519.PublicKey, lifetime time.Duration) ([]byte, error) {
-	if err := grant.Validate(); err != nil {
+	if err := grant.ValidateInvited(); err != nil {
 		return nil, err
 	}
 	issuer, _, err := a.parse()
@@ -148,6 +156,9 @@ func sign(issuer tls.Certificate, grant Grant, key ed25519.PublicKey, dates Date
 	}
 	if grant.InvitedAs != "" {
 		template.Subject.Organization = []string{string(grant.InvitedAs)}
+	}
+	if grant.Group != "" {
+		template.Subject.Province = []string{string(grant.Group)}
 	}
 	if grant.Role.Serves() {
 		template.DNSNames = []string{grant.hostName()}

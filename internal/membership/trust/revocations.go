@@ -22,9 +22,13 @@ func (r Revocations) Next(name string, now time.Time) uint64 {
 // Times returns how often a name is known to have been revoked.
 func (r Revocations) Times(name string) uint64 { return r[name] & (1<<countBits - 1) }
 
-// Check returns an error if the grant has been revoked.
+// Check returns an error if the grant has been revoked. A name that was ever revoked is closed to groups.
 func (r Revocations) Check(grant Grant) error {
-	if grant.Generation < r[grant.Name] {
+	revoked := grant.Generation < r[grant.Name]
+	if grant.Group != "" {
+		revoked = grant.Generation < r[string(grant.Group)] || r[grant.Name] > 0
+	}
+	if revoked {
 		return fmt.Errorf("%s has been revoked: %s", grant.describe(), remedy)
 	}
 	return nil
