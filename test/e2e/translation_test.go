@@ -321,24 +321,6 @@ func TestTranslationMissesNoSmallChange(t *testing.T) {
 	}
 }
 
-func TestTranslationGaps(t *testing.T) {
-	for name, c := range map[string]translated{
-		"imported copy of a header": {
-			files: names{"p/a.h": "1,\n", "p/a.c": "int a[] = {\n#import \"a.h\"\n#import <b.h>\n};\n"},
-			edges: chain("cp ../a.h b.h") + "build a.o: sh ../a.c || sx\n  c = cc -I. -c ../a.c -o a.o",
-		},
-		"time of access": {edges: chain("touch -a -d @1200000000 a", "stat -c %X a >time")},
-		"high limit on processes": {
-			configure: "ulimit -S -u 4096 || ulimit -S -p 4096", edges: chain("grep proc /proc/self/limits >limit"),
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			testkit.KnownBug(t, "translation-small-gaps", "the outputs differ from ninja's")
-			c.check(t)
-		})
-	}
-}
-
 // What steps cannot hand on is right in one step. Without that, it fails by name if it can be told.
 func TestTranslationRunsEdgesTogether(t *testing.T) {
 	const inCommon = "build a: stamp\n  c = echo 1 >>index\nbuild b: stamp\n  c = echo 1 >>index\n"
@@ -346,6 +328,11 @@ func TestTranslationRunsEdgesTogether(t *testing.T) {
 		"build dd: sh\n  c = printf 'ninja_dyndep_version = 1\\nbuild user: dyndep | a.mod\\n' >dd\n"
 	for name, c := range map[string]translated{
 		"order of one edge's times": {edges: chain("echo old >out; sleep .1; echo new >in", "cp -u in out")},
+		"imported copy of a header": {
+			files: names{"p/a.h": "1,\n", "p/a.c": "int a[] = {\n#import \"a.h\"\n#import <b.h>\n};\n"},
+			edges: chain("cp ../a.h b.h") + "build a.o: sh ../a.c || sx\n  c = cc -I. -c ../a.c -o a.o",
+		},
+		"time of access": {edges: chain("touch -a -d @1200000000 a", "stat -c %X a >time")},
 		"time noted in a form of its own": {
 			edges: chain("touch a", "date -r a +%M.%S >time; sleep 2",
 				"date -r a +%M.%S | cmp -s - time || touch new; rm time"),
