@@ -123,7 +123,7 @@ func (b *buildCommand) seal(ctx context.Context, source client.Source) (*client.
 
 func (b *buildCommand) build(ctx context.Context, farm *client.Client, sealed *client.Sealed) error {
 	b.draw("uploading")
-	b.options.Refused = b.noteRefusal
+	b.options.Refused, b.options.Final = b.noteRefusal, b.detach || b.options.Key != ""
 	b.options.Uploaded = func() { b.clock.lap("upload") }
 	id, err := farm.Submit(ctx, sealed, b.options)
 	if err != nil {

@@ -35,6 +35,8 @@ type Options struct {
 	// KeepGoing has all that does not depend on a failure go on beside it.
 	KeepGoing bool
 	NoRetry   bool
+	// Final says that the caller cannot mend a lost source by submitting again: it will have gone, or has named a key.
+	Final bool
 	// Refused, if set, is told of each refusal that will be retried.
 	Refused func(*RefusedError)
 	// Uploaded, if set, is told each time that the sources have become durable.
@@ -150,6 +152,12 @@ func (s *submission) offer(ctx context.Context) (response *wire.SubmitResponse, 
 		if s.upload == nil {
 			if s.upload, err = s.sealed.upload(ctx, s.client.store); err != nil {
 				return nil, err
+			}
+			if s.options.Final {
+				if err := s.client.mendSources(ctx, s.sealed, s.upload); err != nil {
+					s.upload = nil
+					return nil, err
+				}
 			}
 			if s.options.Uploaded != nil {
 				s.options.Uploaded()

@@ -9,13 +9,12 @@ import (
 	"testing"
 
 	"github.com/quarrylabs/quarry/internal/cache/bucket/buckettest"
-	"github.com/quarrylabs/quarry/internal/testkit"
 	"github.com/quarrylabs/quarry/test/harness"
 )
 
 // overSources writes a directory that is too large to be sent unasked, and returns a maker of recipes that read it.
-func overSources(w *harness.Workspace) func(number int) string {
-	for i := range 100 {
+func overSources(w *harness.Workspace, files int) func(number int) string {
+	for i := range files {
 		w.Write(fmt.Sprint("src/", i), fmt.Sprintln("source", i))
 	}
 	return func(number int) string {
@@ -24,12 +23,12 @@ func overSources(w *harness.Workspace) func(number int) string {
 }
 
 // withLostSources is overSources on a bucket that has lost two of the files since their directory was marked.
-func withLostSources(t *testing.T) (*harness.Workspace, func(number int) string) {
+func withLostSources(t *testing.T, files int) (*harness.Workspace, func(number int) string) {
 	t.Helper()
 	server := buckettest.Start(t)
 	farm := harness.Up(t, bucketFlags(server, "farm", small()...)...)
 	w := farm.Workspace(t)
-	project := overSources(w)
+	project := overSources(w, files)
 	directory := strings.TrimPrefix(w.Build(w.WriteRecipe("src.json", recipe{Outputs: names{"out": "./src"}})).Outputs["out"].Digest, "sha256:")
 	harness.Await(t, "the directory to be marked", func() bool {
 		w.Build(project(0))
@@ -47,21 +46,26 @@ func withLostSources(t *testing.T) (*harness.Workspace, func(number int) string)
 
 func TestTheFirstDetachedBuildMendsALostSource(t *testing.T) {
 	t.Parallel()
-	testkit.KnownBug(t, "marks-over-lost-sources", "the cache has lost")
-	w, project := withLostSources(t)
+	w, project := withLostSources(t, 100)
 	w.Wait(w.Detach(project(1)))
+}
+
+func TestTheFirstBuildWithAKeyMendsALostSource(t *testing.T) {
+	t.Parallel()
+	w, project := withLostSources(t, 100)
+	w.Quarry("build", project(1), "--key", "first").Expect(t, 0)
 }
 
 func TestADetachedBuildMendsASourceThatAnotherFailedFor(t *testing.T) {
 	t.Parallel()
-	w, project := withLostSources(t)
-	w.Quarry("wait", w.Detach(project(1))) // it finds the loss
+	w, project := withLostSources(t, 2100) // too many to be looked for
+	w.Quarry("wait", w.Detach(project(1))).Expect(t, 1) // it finds the loss
 	w.Wait(w.Detach(project(2)))
 }
 
 func TestARestoredClusterTrustsNoOldMark(t *testing.T) {
 	old, w := onOwn(t, "--schedulers=1", "--caches=5", "--builders=1")
-	project := overSources(w)
+	project := overSources(w, 100)
 	for number := range 5 { // marks are made in the background
 		w.Build(project(number))
 	}
