@@ -67,7 +67,7 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.instance }} refuses writes, because its disk is full."
+          summary: "{{ $labels.instance }} has no room for new builds."
 
       - alert: QuarryNodeNotReady
         expr: up{job=~"quarry.*"} == 0 or quarry_ready == 0

@@ -61,7 +61,7 @@ func (c *Client) write(ctx context.Context, bundle *content.Bundle, refs []conte
 }
 
 func (c *Client) deliver(ctx context.Context, goal quorum.Goal, bundle *content.Bundle, refs []content.Ref, receipts *receipts) error {
-	once := goal == quorum.WriteOnce
+	once, refusable := goal == quorum.WriteOnce, refusesWhenFull(ctx)
 	q := question[struct{}]{
 		goal: goal, refs: refs, receipts: receipts,
 		weight: func(ref content.Ref) int64 { return min(ref.Size, batchBytes) },
@@ -70,7 +70,9 @@ func (c *Client) deliver(ctx context.Context, goal quorum.Goal, bundle *content.
 		blob := bundle.Get(refs[0].Digest)
 		q.revocable = true
 		q.ask = func(ctx context.Context, f *flight) (answer[struct{}], error) {
-			response, err := stream(ctx, f, blob, &wire.WriteLargeRequest{Digest: blob.Digest[:], Size: blob.Size, Once: once, Bulk: bundle.Bulk})
+			response, err := stream(ctx, f, blob, &wire.WriteLargeRequest{
+				Digest: blob.Digest[:], Size: blob.Size, Once: once, Bulk: bundle.Bulk, Refusable: refusable,
+			})
 			return written(f, response, err)
 		}
 	} else {
@@ -86,7 +88,9 @@ func (c *Client) deliver(ctx context.Context, goal quorum.Goal, bundle *content.
 					return written(f, response, err)
 				}
 			}
-			response, err := f.node.Write(ctx, &wire.WriteRequest{Digests: digests, Blobs: pick(blobs, f.Blobs), Once: once, Bulk: bundle.Bulk})
+			response, err := f.node.Write(ctx, &wire.WriteRequest{
+				Digests: digests, Blobs: pick(blobs, f.Blobs), Once: once, Bulk: bundle.Bulk, Refusable: refusable,
+			})
 			if status.Code(err) == codes.InvalidArgument {
 				for _, i := range f.Blobs {
 					if content.RefOf(blobs[i]) != refs[i] {

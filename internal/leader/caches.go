@@ -142,7 +142,7 @@ func (c *CacheWatch) inDoubt() bool {
 	return len(cluster.Domains(lost, members.Spread)) > 1
 }
 
-// Full reports whether too few nodes have room.
+// Full reports whether too few nodes have room for a new build.
 func (c *CacheWatch) Full() bool {
-	return !c.enough(func(answer *wire.ProbeResponse) bool { return !answer.GetFull() })
+	return !c.enough(func(answer *wire.ProbeResponse) bool { return !answer.GetFull() && !answer.GetNearlyFull() })
 }

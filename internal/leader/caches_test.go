@@ -126,3 +126,17 @@ func TestTheCalendarCatchesUpWithTheCacheBeforeANodeGivesReceipts(t *testing.T) 
 		t.Errorf("the period is %d and the horizon %d, and the node is told %v", h.ledger.Period(), h.ledger.Horizon(), probe())
 	}
 }
+
+func TestACacheIsFullOnceTooFewNodesHaveRoomForANewBuild(t *testing.T) {
+	members := cluster.Members{Caches: []cluster.Member{{Name: "a"}, {Name: "b"}, {Name: "c"}}}
+	watch, ledger := leader.NewCacheWatch(func() cluster.Members { return members }, func() {}), statetest.New(t)
+	for i, name := range []string{"a", "b"} {
+		watch.Probe(name, ledger, nil).Answered(&wire.ProbeResponse{NearlyFull: true}, 0)
+		if full := watch.Full(); full != (i == 1) {
+			t.Errorf("with %d nodes nearly full, full is %t", i+1, full)
+		}
+	}
+	if !watch.Writable() {
+		t.Error("accepted builds cannot write")
+	}
+}

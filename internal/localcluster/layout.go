@@ -68,7 +68,8 @@ func (c *Cluster) configure(ctx context.Context, options Options) (*shape, []*cl
 	}
 	// Before the directory remembers it, since a mistyped name could not be changed then.
 	if shape.Bucket != (cluster.Bucket{}) {
-		if err := bucket.Check(ctx, shape.Bucket); err != nil {
+		// One that is past its quota is left to the nodes, which may collect it.
+		if err := bucket.Check(ctx, shape.Bucket); err != nil && (!resumed || !errors.Is(err, bucket.ErrUnwritable)) {
 			return nil, nil, usageErrorf("bucket: %w", err)
 		}
 	}

@@ -170,10 +170,14 @@ func (s *scheduler) cacheStatuses() (nodes []*wire.NodeStatus) {
 			node.Problem = "its disk is full"
 		} else if answer.GetLacksRoom() && !answer.GetSynced() {
 			node.Problem = "its disk has no room for its share"
+		} else if answer.GetNearlyFull() {
+			node.Problem = "its disk is nearly full, so it keeps its room for accepted builds"
 		} else if answer.GetCutOff() {
 			node.Problem = "it cannot use its bucket"
 		} else if leader, _ := s.ledger.Leader(); leader == "" && answer.GetWitnessWaits() {
 			node.Problem = "its disk was empty or may be old, so it vouches for nothing; it waits for a leader"
+		} else if days := answer.GetDaysLeft(); days > 0 {
+			node.Problem = fmt.Sprintf("at this rate, its disk will be full within %d hours", 24*days)
 		}
 		nodes = append(nodes, node)
 	}

@@ -482,8 +482,9 @@ type WriteRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Digests       []byte                 `protobuf:"bytes,1,opt,name=digests,proto3" json:"digests,omitempty"`
 	Blobs         [][]byte               `protobuf:"bytes,2,rep,name=blobs,proto3" json:"blobs,omitempty"`
-	Once          bool                   `protobuf:"varint,90,opt,name=once,proto3" json:"once,omitempty"` // the writer sends this to one node only. A gateway to a bucket demands that, with FAILED_PRECONDITION
-	Bulk          bool                   `protobuf:"varint,3,opt,name=bulk,proto3" json:"bulk,omitempty"`  // of a large build, so other writes go first
+	Once          bool                   `protobuf:"varint,90,opt,name=once,proto3" json:"once,omitempty"`          // the writer sends this to one node only. A gateway to a bucket demands that, with FAILED_PRECONDITION
+	Bulk          bool                   `protobuf:"varint,3,opt,name=bulk,proto3" json:"bulk,omitempty"`           // of a large build, so other writes go first
+	Refusable     bool                   `protobuf:"varint,4,opt,name=refusable,proto3" json:"refusable,omitempty"` // for no accepted build, so a node that is nearly full does not take it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -546,13 +547,21 @@ func (x *WriteRequest) GetBulk() bool {
 	return false
 }
 
+func (x *WriteRequest) GetRefusable() bool {
+	if x != nil {
+		return x.Refusable
+	}
+	return false
+}
+
 type WriteLargeRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Digest        []byte                 `protobuf:"bytes,1,opt,name=digest,proto3" json:"digest,omitempty"` // in the first message
 	Size          int64                  `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`    // in the first message
 	Data          []byte                 `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
-	Once          bool                   `protobuf:"varint,90,opt,name=once,proto3" json:"once,omitempty"` // as in WriteRequest
-	Bulk          bool                   `protobuf:"varint,4,opt,name=bulk,proto3" json:"bulk,omitempty"`  // likewise
+	Once          bool                   `protobuf:"varint,90,opt,name=once,proto3" json:"once,omitempty"`          // as in WriteRequest
+	Bulk          bool                   `protobuf:"varint,4,opt,name=bulk,proto3" json:"bulk,omitempty"`           // likewise
+	Refusable     bool                   `protobuf:"varint,5,opt,name=refusable,proto3" json:"refusable,omitempty"` // likewise
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -618,6 +627,13 @@ func (x *WriteLargeRequest) GetOnce() bool {
 func (x *WriteLargeRequest) GetBulk() bool {
 	if x != nil {
 		return x.Bulk
+	}
+	return false
+}
+
+func (x *WriteLargeRequest) GetRefusable() bool {
+	if x != nil {
+		return x.Refusable
 	}
 	return false
 }
@@ -1063,18 +1079,20 @@ const file_cache_proto_rawDesc = "" +
 	"\fReadResponse\x12\x16\n" +
 	"\x06chunks\x18\x01 \x03(\fR\x06chunks\x12\x16\n" +
 	"\x06intact\x18\x02 \x01(\bR\x06intact\x12\x16\n" +
-	"\x06refers\x18\x03 \x01(\bR\x06refers\"f\n" +
+	"\x06refers\x18\x03 \x01(\bR\x06refers\"\x84\x01\n" +
 	"\fWriteRequest\x12\x18\n" +
 	"\adigests\x18\x01 \x01(\fR\adigests\x12\x14\n" +
 	"\x05blobs\x18\x02 \x03(\fR\x05blobs\x12\x12\n" +
 	"\x04once\x18Z \x01(\bR\x04once\x12\x12\n" +
-	"\x04bulk\x18\x03 \x01(\bR\x04bulk\"{\n" +
+	"\x04bulk\x18\x03 \x01(\bR\x04bulk\x12\x1c\n" +
+	"\trefusable\x18\x04 \x01(\bR\trefusable\"\x99\x01\n" +
 	"\x11WriteLargeRequest\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12\x12\n" +
 	"\x04data\x18\x03 \x01(\fR\x04data\x12\x12\n" +
 	"\x04once\x18Z \x01(\bR\x04once\x12\x12\n" +
-	"\x04bulk\x18\x04 \x01(\bR\x04bulk\"]\n" +
+	"\x04bulk\x18\x04 \x01(\bR\x04bulk\x12\x1c\n" +
+	"\trefusable\x18\x05 \x01(\bR\trefusable\"]\n" +
 	"\rWriteResponse\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x16\n" +
 	"\x06period\x18\x14 \x01(\rR\x06period\x12\x12\n" +

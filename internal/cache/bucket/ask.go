@@ -140,6 +140,9 @@ func (s *Store) renew(ctx context.Context, from object, size int64, period conte
 }
 
 func (s *Store) copy(ctx context.Context, from, to string, length int64) error {
+	if s.unproven.Load() {
+		return errUnproven
+	}
 	bucket := s.place.Name
 	if length <= s.copyBytes {
 		return s.writing.do(ctx, func() error {

@@ -23,6 +23,20 @@ const probesFolder = generationsFolder + "/probes"
 // for a while.
 const provePatience = time.Minute
 
+var (
+	// ErrUnwritable says that the bucket took no write.
+	ErrUnwritable = errors.New("cannot write an object")
+	errUnproven   = errors.New("the bucket has failed its check since this node started")
+)
+
+// holdsOwnBlobs reports whether the bucket lists a generation of this cluster.
+func (s *Store) holdsOwnBlobs(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, checkPatience)
+	defer cancel()
+	all, _ := s.generations(ctx)
+	return slices.ContainsFunc(all, func(g generation) bool { return g.cluster == s.cluster })
+}
+
 // prove takes one object through all that the store relies on, by the calls that the store makes.
 func (s *Store) prove(ctx context.Context) error {
 	data := []byte(rand.Text())
@@ -39,7 +53,9 @@ func (s *Store) prove(ctx context.Context) error {
 		during, cancel := context.WithTimeout(ctx, provePatience)
 		err := step.try(during)
 		if cancel(); err != nil {
-			p.abandon(ctx)
+			if p.abandon(ctx); p.written.ETag == "" {
+				return fmt.Errorf("%w: %w", ErrUnwritable, err)
+			}
 			return fmt.Errorf("cannot %s: %w", step.what, err)
 		}
 	}

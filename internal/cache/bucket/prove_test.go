@@ -142,3 +142,34 @@ func TestABucketThatHoldsItsFirstWriteIsNotRefused(t *testing.T) {
 		t.Fatal(err)
 	}
 }
+
+func TestABucketPastItsQuotaIsOpenedAndCollected(t *testing.T) {
+	bucket := &fake{}
+	server := httptest.NewServer(bucket)
+	defer server.Close()
+	settings := cluster.Bucket{URL: server.URL + "/bkt/p"}
+	old, data := randomBlob(1000)
+	check(t, writeIn(t.Context(), unproven(t, settings.URL, bucket), now-5, old, data))
+	bucket.fault = func(w http.ResponseWriter, r *http.Request) bool {
+		past := false
+		for _, object := range bucket.objects {
+			past = past || len(object) >= 1000
+		}
+		return past && answering("PUT", 400, errorOf("XMinioAdminBucketQuotaExceeded"))(w, r)
+	}
+	if _, err := Open(t.Context(), settings, "a newcomer"); err == nil {
+		t.Error("a cluster that has nothing to collect took the bucket")
+	}
+	s, err := Open(t.Context(), settings, "authority")
+	check(t, err)
+	check(t, s.Collect(t.Context(), now))
+	ref, data := randomBlob(10)
+	if err := write(t, s, ref, data); s.Healthy() || err == nil {
+		t.Fatal("it confirmed a write before its proof")
+	}
+	go s.Run(t.Context())
+	for deadline := time.Now().Add(time.Minute); !s.Healthy() && time.Now().Before(deadline); {
+		time.Sleep(10 * time.Millisecond)
+	}
+	check(t, write(t, s, ref, data))
+}

@@ -17,6 +17,7 @@ package bucket
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net/http"
@@ -65,6 +66,7 @@ type Store struct {
 	period           atomic.Uint32      // the latest that it has heard of, as a guess of where blobs are
 	writes           singleflight.Group // of small blobs, by key
 	unhealthy        atomic.Bool
+	unproven         atomic.Bool // it confirms no write until prove has passed
 	// writeFailed makes the next check write too: a bucket past its quota still answers reads.
 	writeFailed atomic.Bool
 }
@@ -84,6 +86,12 @@ func Open(ctx context.Context, settings cluster.Bucket, authority string) (*Stor
 	}
 	if err = s.prove(ctx); err == nil {
 		err = s.checkFormat(ctx, false)
+	} else if errors.Is(err, ErrUnwritable) && s.holdsOwnBlobs(ctx) {
+		// It may be past its quota, and only a running node collects.
+		slog.Error("the bucket cannot be used, but for reading and collecting", "error", err)
+		s.unproven.Store(true)
+		s.unhealthy.Store(true)
+		return s, nil
 	}
 	if err != nil {
 		return nil, fmt.Errorf("cannot use %s: %w", settings.URL, err)
@@ -169,6 +177,10 @@ func (s *Store) Run(ctx context.Context) {
 			return
 		case <-checks:
 			err := s.checkFormat(ctx, s.writeFailed.Swap(false))
+			if err == nil && s.unproven.Load() {
+				err = s.prove(ctx)
+				s.unproven.Store(err != nil)
+			}
 			if err == nil {
 				_ = s.saveMarks(ctx) // they stay unsaved, and the next check tries a write
 			}

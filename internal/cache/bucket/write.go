@@ -30,6 +30,9 @@ func (s *Store) Write(ctx context.Context, blobs []storage.Blob, _ storage.Prior
 }
 
 func (s *Store) writeSmall(ctx context.Context, blob storage.Blob) error {
+	if s.unproven.Load() {
+		return errUnproven
+	}
 	o := object{s.generationOf(blob.Stamp), blob.Digest}
 	_, err, _ := s.writes.Do(s.blobKey(o), func() (any, error) { return nil, s.put(ctx, s.blobKey(o), blob.Data, blob.Digest) })
 	if err == nil {
@@ -63,6 +66,9 @@ func (s *Store) WriteLarge(ctx context.Context, ref content.Ref, stamp content.P
 	o := object{s.generationOf(stamp), ref.Digest}
 	if size, err := s.size(ctx, o, s.length, false); size == ref.Size || err != nil {
 		return err
+	}
+	if s.unproven.Load() {
+		return errUnproven
 	}
 	u := &upload{
 		store: s, ctx: ctx, ref: ref, key: s.blobKey(o), hash: sha256.New(),

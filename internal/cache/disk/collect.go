@@ -144,7 +144,7 @@ func (s *Store) remove(path string) error {
 func (s *Store) reclaim(id packID, living survivors) error {
 	if living.bytes > 0 {
 		share := int64(wasteShare)
-		if s.Full() {
+		if s.NearlyFull() {
 			share = wasteShareWhenFull
 		}
 		info, err := s.fs.Stat(s.packPath(id))

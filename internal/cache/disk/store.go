@@ -34,10 +34,6 @@ const (
 	formatName   = formatPrefix + "2"
 	// Version 1 is version 2 with no stamps, and becomes it by a change of name.
 	unstampedName = formatPrefix + "1"
-
-	// Writes stop short of a full disk, because the ledger's witness shares it.
-	maxReserveBytes = 256 << 20
-	reserveShare    = 20
 )
 
 var (
@@ -103,16 +99,8 @@ func (s *Store) Close() error {
 	return s.lock.Close()
 }
 
-// Full reports whether writes are being refused for lack of room.
-func (s *Store) Full() bool { return s.outOfRoom.Load() || !s.hasRoom(0) }
-
 // Failing reports whether the last write met an error of the disk, or writes hang.
 func (s *Store) Failing() bool { return s.failing.Load() || s.writers.hang() }
-
-func (s *Store) hasRoom(size int64) bool {
-	usage, err := s.fs.GetDiskUsage(s.dir)
-	return err != nil || usage.AvailBytes >= uint64(size)+min(maxReserveBytes, usage.TotalBytes/reserveShare)
-}
 
 // noteWrite records how a write ended, and turns the system's errors for no room into ErrFull.
 func (s *Store) noteWrite(err error) error {

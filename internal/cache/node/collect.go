@@ -30,10 +30,13 @@ func (n *node) noteCopied(refs []content.Ref, stamps content.StampSet) {
 // mayCollect makes a node that is catching up wait, unless it needs the room: its peers may have later stamps, and it
 // would only copy those blobs back. A lone node has nobody to give it back a stamp that has rotted.
 func (n *node) mayCollect(horizon content.Period) bool {
-	if n.store != nil && len(n.roster.Members().Caches) == 1 && horizon < n.store.UnsureBefore() {
+	if n.bucket != nil { // which may be past its quota, and unusable until then
+		return true
+	}
+	if len(n.roster.Members().Caches) == 1 && horizon < n.store.UnsureBefore() {
 		return false
 	}
-	return n.hasAllBlobs() || n.blobs.Full() || n.cramped.Load()
+	return n.hasAllBlobs() || n.nearlyFull() || n.cramped.Load()
 }
 
 // lacksRoom reports whether repair has lately been refused room. It tries again sooner than that.
@@ -55,7 +58,7 @@ func (n *node) collect(ctx context.Context, from time.Time) {
 		n.cramped.Store(false)
 		n.revived.Store(false)
 		err := n.blobs.Collect(ctx, horizon)
-		if collected, again = horizon, (time.Time{}); err != nil || n.blobs.Full() {
+		if collected, again = horizon, (time.Time{}); err != nil || n.nearlyFull() {
 			again = time.Now().Add(collectionRest)
 		}
 		if err != nil && ctx.Err() == nil {

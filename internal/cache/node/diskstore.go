@@ -75,6 +75,7 @@ func (n *node) tendDisk(ctx context.Context) {
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	tasks.Go(func() { n.scrub(ctx) })
+	tasks.Go(func() { n.forecastRoom(ctx) })
 	for sleep(ctx, repair.Interval) {
 		n.store.Tend()
 	}

@@ -36,7 +36,7 @@ func (n *node) Unready() string {
 // Report implements monitor.Subject.
 func (n *node) Report(_ context.Context, scrape monitor.Scrape) {
 	scrape.Flag("quarry_cache_synced", "Whether the node holds all that it should.", n.synced())
-	scrape.Flag("quarry_cache_full", "Whether it refuses writes for lack of room.", n.blobs.Full())
+	scrape.Flag("quarry_cache_full", "Whether it has no room for new builds.", n.nearlyFull())
 	scrape.Gauge("quarry_cache_damaged_blobs", "Blobs that failed their checksum, and are not yet replaced.", float64(n.blobs.DamagedCount()))
 	if n.store != nil {
 		scrape.Counter("quarry_cache_syncs_total", "Syncs of small blobs and stamps to its disk.", float64(n.store.Syncs()))

@@ -54,6 +54,7 @@ type node struct {
 	revived   atomic.Bool               // see noteCopied
 	cramped   atomic.Bool               // repair has lacked room since the last collection
 	crampedAt atomic.Pointer[time.Time] // when it last did
+	daysLeft  atomic.Int32              // see forecastRoom
 
 	wire.UnimplementedCacheServer
 	wire.UnimplementedCacheKeeperServer
@@ -205,6 +206,7 @@ func (n *node) Probe(_ context.Context, request *wire.ProbeRequest) (*wire.Probe
 		response.DiskSize, response.DiskAvailable = int64(usage.TotalBytes), int64(usage.AvailBytes)
 	}
 	response.BucketPath, response.LacksRoom = n.bucketPath(), n.lacksRoom()
+	response.NearlyFull, response.DaysLeft = n.nearlyFull(), n.daysLeft.Load()
 	response.WritesFail = n.store != nil && n.store.Failing()
 	response.Synced, response.Intact = n.synced(), n.intact()
 	return response, nil

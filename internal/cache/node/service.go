@@ -135,6 +135,11 @@ func (n *node) Write(ctx context.Context, request *wire.WriteRequest) (*wire.Wri
 			return nil, toStatus(err)
 		}
 	}
+	if request.GetRefusable() {
+		if err := n.refuseNewcomer(digests...); err != nil {
+			return nil, err
+		}
+	}
 	period, _ := n.calendar()
 	blobs := make([]storage.Blob, len(digests))
 	for i, data := range request.GetBlobs() {
@@ -173,6 +178,11 @@ func (n *node) WriteLarge(stream grpc.ClientStreamingServer[wire.WriteLargeReque
 	}
 	period, _ := n.calendar()
 	ref := content.Ref{Digest: wire.ToDigest(message.GetDigest()), Size: message.GetSize()}
+	if message.GetRefusable() {
+		if err := n.refuseNewcomer(ref.Digest); err != nil {
+			return err
+		}
+	}
 	err = n.blobs.WriteLarge(ctx, ref, period, priorityOf(message.GetBulk()), func(w io.Writer) (err error) {
 		for err = stream.SendHeader(chunk.GoAhead()); err == nil; {
 			if _, err := w.Write(message.GetData()); err != nil {
