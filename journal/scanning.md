@@ -92,3 +92,17 @@ An age rule ("older than the writeback delay") was the other option, and is a gu
 Learning 40,000 small files in one scan made that build 60 ms slower on 32 cores (0.21 s against 0.15 s), so a scan now learns at most 8,192 of the first 50,000.
 
 What is left is one `fstatat` a file. Only a watcher that outlives the command could remove that.
+
+## Git's index
+
+A machine that has hashed one checkout could recognise the files of the next by the blob ids in Git's index. A stand-in for that saved 60 ms and 60% of the client's CPU on 46,000 files.
+The condition was that no edit may be hidden. The planned guards were: no conversion or filter in force, a matching stat with ctime and inode, an entry older than the index, and no `skip-worktree`, `assume-unchanged` or fsmonitor.
+
+Two trials with Git 2.39 on ext4 and Linux 7.3 passed all those guards, and in both the index named other bytes than the file held. `git diff` saw nothing either.
+
+| trial | why the stat cannot show it |
+| --- | --- |
+| A process maps a file and writes to it. `git add` runs a second later. The process writes again, and exits. | Only the first write to a mapped page moves the ctime. Our own table takes a lease *while it hashes*. Git takes none, and when we look the writer has gone. |
+| A file is added under a `clean` filter that keeps its size. Then the attribute is removed. | The index does not say which conversions were in force when an entry was made. We can read only today's. |
+
+Both are rare, and both would ship a binary of other sources than the user has. The missing facts lie in the past, so no further check can supply them. The client does not read the index.
