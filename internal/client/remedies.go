@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"io"
+	"math"
 	"slices"
 	"time"
 
@@ -28,7 +29,17 @@ func (c *Client) askRemedies(ctx context.Context, call func(context.Context, wir
 func (c *Client) Quarantine(ctx context.Context, rule *wire.QuarantineRule, dryRun bool) (report *wire.QuarantineReport, err error) {
 	rule.Key = rand.Text()
 	err = c.askRemedies(ctx, func(ctx context.Context, remedies wire.RemediesClient) error {
-		request := &wire.QuarantineRequest{Rule: rule, DryRun: dryRun, Now: time.Now().UnixMicro()}
+		asked := time.Now()
+		reading, err := remedies.Stopwatch(ctx, &wire.StopwatchRequest{})
+		if err != nil {
+			return err
+		}
+		// The clock is read second, so that a delay makes entries look younger, and never too old for the rule.
+		rule.Epoch = new(time.Now().Add(-time.Duration(reading.GetCounted())).UnixMicro())
+		if rule.Break = reading.GetBreak(); time.Since(asked) > step.PromptTrip {
+			rule.Break = math.MaxUint64
+		}
+		request := &wire.QuarantineRequest{Rule: rule, DryRun: dryRun, Term: reading.GetTerm()}
 		report, err = remedies.Quarantine(ctx, request)
 		return err
 	})

@@ -41,6 +41,8 @@ type Ledger interface {
 type Host interface {
 	Ledger
 	Now() time.Time
+	// Stopwatch reads the ledger's stopwatch.
+	Stopwatch() time.Duration
 	// Backlog returns how long the oldest proposal has waited for the ledger.
 	Backlog() time.Duration
 	// Began and Ended tell of each unfinished build. At its end, the dispatcher still knows it.

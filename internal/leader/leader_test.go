@@ -28,6 +28,7 @@ type term struct {
 	peers    []*peer
 	members  cluster.Members
 	caches   *leader.CacheWatch
+	elapsed  time.Duration
 }
 
 func newTerm(t *testing.T, ledger *state.State) *term {
@@ -42,6 +43,7 @@ func newTerm(t *testing.T, ledger *state.State) *term {
 }
 
 func (*term) Now() time.Time                { return time.Time{} }
+func (h *term) Stopwatch() time.Duration    { return h.elapsed }
 func (*term) Backlog() time.Duration        { return 0 }
 func (*term) Began(*leader.Build)           {}
 func (*term) Ended(*leader.Build)           {}
@@ -73,6 +75,7 @@ func (h *term) wait(duration time.Duration) {
 		for _, p := range h.peers {
 			p.report(shard.Report{})
 		}
+		h.elapsed += leader.TickInterval
 		h.Tick()
 		h.settle()
 	}

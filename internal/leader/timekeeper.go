@@ -27,26 +27,24 @@ const (
 // counts none while its last fact is on the way. Nodes hear of a horizon only after a
 // barrier, since a fact that is merely applied can be lost with a scheduler's disk.
 type timekeeper struct {
-	ledger    Ledger
+	host      Host
 	state     *state.State
 	retention time.Duration // 0: the ledger's, so that a scheduler which joins without the setting does not shorten it
 
-	stopwatch  time.Duration // see step.Ticks
 	unrecorded time.Duration
 	proposed   bool
 	horizon    atomic.Uint32
 	heard      atomic.Uint32 // a cache node's period
 }
 
-func newTimekeeper(ledger Ledger, state *state.State, retention time.Duration) *timekeeper {
-	stopwatch := step.Ticks(state.Calendar().GetTicks()).Duration()
-	return &timekeeper{ledger: ledger, state: state, retention: retention, stopwatch: stopwatch}
+func newTimekeeper(host Host, state *state.State, retention time.Duration) *timekeeper {
+	return &timekeeper{host: host, state: state, retention: retention}
 }
 
-func (k *timekeeper) ticks() int64 { return int64(k.stopwatch / step.Tick) }
+func (k *timekeeper) ticks() int64 { return int64(k.host.Stopwatch() / step.Tick) }
 
 // Epoch returns a rule's epoch, in Unix microseconds, by a clock that now shows that time: see step.Rule.
-func (l *Leader) Epoch(now time.Time) int64 { return now.Add(-l.timekeeper.stopwatch).UnixMicro() }
+func (l *Leader) Epoch(now time.Time) int64 { return now.Add(-l.host.Stopwatch()).UnixMicro() }
 
 // hear takes a cache node's period, which the calendar skips to if it is later. So it is after an overrule or a restore, and
 // collection would otherwise stop until the ledger was as old as the content. Skipping costs nothing that was
@@ -57,7 +55,6 @@ func (k *timekeeper) hear(period content.Period) { k.heard.Store(uint32(period))
 func (k *timekeeper) Horizon() content.Period { return content.Period(k.horizon.Load()) }
 
 func (k *timekeeper) tick() {
-	k.stopwatch += TickInterval
 	calendar := k.state.Calendar()
 	retention := cmp.Or(k.retention, time.Duration(calendar.GetRetention())*time.Microsecond, cluster.DefaultRetention)
 	period := retention / periodsPerRetention
@@ -80,12 +77,12 @@ func (k *timekeeper) tick() {
 	// One step more, since a user hears of a build's end a little after the ledger.
 	fact.ForgetBefore = fact.GetAge() - (retention + step).Microseconds()
 	k.unrecorded, k.proposed = 0, true
-	k.ledger.Propose(&wire.Fact{Kind: &wire.Fact_TimePassed{TimePassed: fact}})
+	k.host.Propose(&wire.Fact{Kind: &wire.Fact_TimePassed{TimePassed: fact}})
 }
 
 func (k *timekeeper) applied(horizon content.Period) {
 	if k.proposed = false; horizon > k.Horizon() {
 		// Barriers may end out of order, but an earlier horizon is safe too.
-		k.ledger.Confirm(Durable, func() { k.horizon.Store(uint32(horizon)) })
+		k.host.Confirm(Durable, func() { k.horizon.Store(uint32(horizon)) })
 	}
 }

@@ -27,7 +27,9 @@ func TestAQuarantineGoesByTheStopwatchThroughAChangeOfLeader(t *testing.T) {
 	h.wait(3 * time.Minute)
 	record(1)
 	h.wait(90 * time.Second)
+	elapsed := h.elapsed
 	h = newTerm(t, h.ledger)
+	h.elapsed = elapsed
 	h.wait(30 * time.Second)
 	now := h.Now()
 	statetest.Apply(t, h.ledger, 1, &wire.Fact{Kind: &wire.Fact_Quarantined{Quarantined: &wire.QuarantineRule{

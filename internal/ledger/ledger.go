@@ -28,6 +28,7 @@ import (
 	"github.com/quarrylabs/quarry/internal/ledger/provenance"
 	"github.com/quarrylabs/quarry/internal/ledger/replica"
 	"github.com/quarrylabs/quarry/internal/ledger/state"
+	"github.com/quarrylabs/quarry/internal/ledger/stopwatch"
 	"github.com/quarrylabs/quarry/internal/ledger/store"
 	"github.com/quarrylabs/quarry/internal/ledger/transport"
 	"github.com/quarrylabs/quarry/internal/membership/cluster"
@@ -120,14 +121,17 @@ func (e environment) Suspect() { signal(e.ledger.suspect) }
 // Open reads the directory, which may be empty or absent. Run must follow, and releases it.
 // On a full disk it waits for space.
 func Open(config Config, observer Observer) (*Ledger, error) {
+	clock, err := stopwatch.OpenClock(config.Dir)
+	if err != nil {
+		return nil, err
+	}
 	l := &Ledger{name: config.Name, reach: config.Reach, meter: commit.NewMeter(), roster: config.Roster, inbox: newInbox(), suspect: make(chan struct{}, 1)}
 	l.leader.Store(&knownLeader{replaced: make(chan struct{})})
 	l.transport = transport.New(transport.Config{Name: config.Name, Roster: config.Roster, Credential: config.Credential, Post: l.inbox.post, Receive: l.inbox.receive})
 	l.host = provenance.OpenHost(config.Credential, config.Dir)
 	l.problems.Store(new(map[string]string))
-	var err error
 	l.replica, err = replica.Open(replica.Config{
-		Name: config.Name, Members: config.Roster.Members(), Seed: rand.Uint64(), LogBytes: keptLogBytes,
+		Name: config.Name, Members: config.Roster.Members(), Seed: rand.Uint64(), LogBytes: keptLogBytes, Clock: clock,
 		Store: store.Config{FS: &patientFS{timedFS{vfs.Default, l.meter}}, Dir: config.Dir, Machine: l.host},
 	}, environment{observer, l.transport, l})
 	if err != nil {
@@ -310,3 +314,6 @@ func (l *Ledger) noteLeader() {
 
 // State returns what has been applied.
 func (l *Ledger) State() *State { return l.replica.State() }
+
+// Stopwatch reads the ledger's stopwatch.
+func (l *Ledger) Stopwatch() *wire.StopwatchReading { return l.replica.Stopwatch() }

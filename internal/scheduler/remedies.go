@@ -11,7 +11,6 @@ import (
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/ledger/backup"
@@ -48,12 +47,11 @@ func (r *remedies) Quarantine(ctx context.Context, request *wire.QuarantineReque
 		if err := t.checkRecorded(ctx, wire.ToDigests(rule.GetSteps())); err != nil {
 			return err
 		}
-		epoch, err := ask(ctx, t, func() int64 { return t.leader.Epoch(time.UnixMicro(request.GetNow())) })
-		if err != nil {
-			return err
+		if request.GetTerm() != t.number {
+			return errNotLeading // so that the client reads the stopwatch again
 		}
-		dated := proto.CloneOf(rule)
-		if dated.Epoch = &epoch; !request.GetDryRun() {
+		dated := rule
+		if !request.GetDryRun() {
 			if dated, err = t.addRule(ctx, dated); err != nil {
 				return err
 			}
@@ -63,6 +61,15 @@ func (r *remedies) Quarantine(ctx context.Context, request *wire.QuarantineReque
 		return err
 	})
 	return report, err
+}
+
+// Stopwatch implements wire.RemediesServer.
+func (r *remedies) Stopwatch(ctx context.Context, _ *wire.StopwatchRequest) (now *wire.StopwatchReading, err error) {
+	err = r.scheduler.lead(ctx, func(_ context.Context, t *term) error {
+		now = t.ledger.Stopwatch()
+		return nil
+	})
+	return now, err
 }
 
 func checkRule(rule *wire.QuarantineRule) error {

@@ -54,6 +54,8 @@ func startTerm(s *scheduler, number uint64) *term {
 
 func (*term) Now() time.Time { return time.Now() }
 
+func (t *term) Stopwatch() time.Duration { return time.Duration(t.ledger.Stopwatch().GetCounted()) }
+
 func (t *term) Backlog() time.Duration { return t.ledger.Backlog().Wait }
 
 func (t *term) Propose(facts ...*wire.Fact) { t.ledger.Propose(t.number, facts...) }

@@ -20,8 +20,7 @@ func InGeneration(first ID, generation uint32) ID {
 	return first
 }
 
-// Ticks are a reading of the ledger's stopwatch, which leaders advance. It never runs ahead of real time, whatever
-// their clocks say, but stands still without a leader, and loses up to a minute at each change of one.
+// Ticks are a reading of the ledger's stopwatch, which never runs ahead of real time: see package stopwatch.
 type Ticks int64
 
 // Tick is the unit of Ticks, and part of the stored format.
@@ -30,8 +29,11 @@ const Tick = 100 * time.Millisecond
 // Duration returns the time that was counted.
 func (t Ticks) Duration() time.Duration { return time.Duration(t) * Tick }
 
-// agreement is how far a clock and the stopwatch may differ for a message's delay, or a few dropped ticks.
+// agreement is how far a clock and the stopwatch may differ for the delays of messages.
 const agreement = 5 * time.Second
+
+// PromptTrip is the longest round trip that carries a reading of the stopwatch without making a break.
+const PromptTrip = 2 * time.Second
 
 // A Rule puts entries in quarantine. It covers only those that the ledger had before it,
 // so what it covers never changes, and a successor's entry takes another rule.
@@ -44,6 +46,8 @@ type Rule struct {
 	// Epoch is the moment of the rule, by the clock of Since and Until, less the stopwatch's reading then.
 	// Without one, the rule goes by the recorded times alone.
 	Epoch time.Time
+	// Break is the index of the last fact since which the stopwatch may have stood still, as when all schedulers reboot.
+	Break uint64
 }
 
 // Covers reports whether the rule puts an entry in quarantine.
@@ -58,12 +62,13 @@ func (r *Rule) Covers(entry *Entry) bool {
 	return entry.Builder == r.Builder && r.inRange(entry)
 }
 
-// inRange rests on this: an entry is at least as old as the stopwatch has it. Where its date agrees, that decides.
-// Otherwise a clock was wrong or the stopwatch stood still, and nothing proves the entry too young for the range.
+// inRange rests on this: an entry is at least as old as the stopwatch has it, and after the break just as old.
+// A date that agrees is the finer measure. One that does not may yet be right, so both must put the entry before Since.
 func (r *Rule) inRange(entry *Entry) bool {
 	counted := r.Epoch.Add(entry.Ticks.Duration())
 	if r.Epoch.IsZero() || counted.Sub(entry.Recorded).Abs() <= agreement {
-		return !entry.Recorded.Before(r.Since) && (r.Until.IsZero() || !entry.Recorded.After(r.Until))
+		tooYoung := !r.Until.IsZero() && entry.Recorded.After(r.Until) && entry.Index > r.Break
+		return !entry.Recorded.Before(r.Since) && !tooYoung
 	}
 	return !entry.Recorded.Before(r.Since) || !counted.Add(agreement).Before(r.Since)
 }

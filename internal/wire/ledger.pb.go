@@ -910,7 +910,8 @@ type PeerStanding struct {
 	Foreign       bool                   `protobuf:"varint,17,opt,name=foreign,proto3" json:"foreign,omitempty"` // it has yet to catch up with this one
 	Forked        bool                   `protobuf:"varint,18,opt,name=forked,proto3" json:"forked,omitempty"`   // it has applied an entry that the leader of its term lacks, and needs a checkpoint
 	Founds        bool                   `protobuf:"varint,19,opt,name=founds,proto3" json:"founds,omitempty"`   // it agrees to an election among disks that are in doubt
-	Members       *MemberList            `protobuf:"bytes,30,opt,name=members,proto3" json:"members,omitempty"`  // in force
+	Stopwatch     *StopwatchReading      `protobuf:"bytes,20,opt,name=stopwatch,proto3" json:"stopwatch,omitempty"`
+	Members       *MemberList            `protobuf:"bytes,30,opt,name=members,proto3" json:"members,omitempty"` // in force
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1069,6 +1070,13 @@ func (x *PeerStanding) GetFounds() bool {
 		return x.Founds
 	}
 	return false
+}
+
+func (x *PeerStanding) GetStopwatch() *StopwatchReading {
+	if x != nil {
+		return x.Stopwatch
+	}
+	return nil
 }
 
 func (x *PeerStanding) GetMembers() *MemberList {
@@ -1281,7 +1289,7 @@ var File_ledger_proto protoreflect.FileDescriptor
 const file_ledger_proto_rawDesc = "" +
 	"\n" +
 	"\fledger.proto\x12\tquarry.v1\x1a\n" +
-	"fact.proto\x1a\rmembers.proto\"H\n" +
+	"fact.proto\x1a\rmembers.proto\x1a\x0eremedies.proto\"H\n" +
 	"\fFoundRequest\x12\x16\n" +
 	"\x06permit\x18\x01 \x01(\tR\x06permit\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\"s\n" +
@@ -1345,7 +1353,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\vcache_delay\x18\a \x01(\x03R\n" +
 	"cacheDelay\"B\n" +
 	"\x0fDeliverResponse\x12/\n" +
-	"\amembers\x18\x1e \x01(\v2\x15.quarry.v1.MemberListR\amembers\"\xa7\x04\n" +
+	"\amembers\x18\x1e \x01(\v2\x15.quarry.v1.MemberListR\amembers\"\xe2\x04\n" +
 	"\fPeerStanding\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1a\n" +
 	"\bquestion\x18\x02 \x01(\x06R\bquestion\x12\x16\n" +
@@ -1365,7 +1373,8 @@ const file_ledger_proto_rawDesc = "" +
 	"\x06former\x18\x10 \x01(\tR\x06former\x12\x18\n" +
 	"\aforeign\x18\x11 \x01(\bR\aforeign\x12\x16\n" +
 	"\x06forked\x18\x12 \x01(\bR\x06forked\x12\x16\n" +
-	"\x06founds\x18\x13 \x01(\bR\x06founds\x12/\n" +
+	"\x06founds\x18\x13 \x01(\bR\x06founds\x129\n" +
+	"\tstopwatch\x18\x14 \x01(\v2\x1b.quarry.v1.StopwatchReadingR\tstopwatch\x12/\n" +
 	"\amembers\x18\x1e \x01(\v2\x15.quarry.v1.MemberListR\amembersJ\x04\b\f\x10\r\"~\n" +
 	"\x0fCheckpointOffer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12*\n" +
@@ -1403,23 +1412,24 @@ func file_ledger_proto_rawDescGZIP() []byte {
 
 var file_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_ledger_proto_goTypes = []any{
-	(*FoundRequest)(nil),    // 0: quarry.v1.FoundRequest
-	(*FoundReport)(nil),     // 1: quarry.v1.FoundReport
-	(*OverruleRequest)(nil), // 2: quarry.v1.OverruleRequest
-	(*RejoinReport)(nil),    // 3: quarry.v1.RejoinReport
-	(*FactBatch)(nil),       // 4: quarry.v1.FactBatch
-	(*LogPosition)(nil),     // 5: quarry.v1.LogPosition
-	(*Attestation)(nil),     // 6: quarry.v1.Attestation
-	(*LedgerMessage)(nil),   // 7: quarry.v1.LedgerMessage
-	(*PackedMessages)(nil),  // 8: quarry.v1.PackedMessages
-	(*Fitness)(nil),         // 9: quarry.v1.Fitness
-	(*DeliverResponse)(nil), // 10: quarry.v1.DeliverResponse
-	(*PeerStanding)(nil),    // 11: quarry.v1.PeerStanding
-	(*CheckpointOffer)(nil), // 12: quarry.v1.CheckpointOffer
-	(*CheckpointFile)(nil),  // 13: quarry.v1.CheckpointFile
-	(*CheckpointChunk)(nil), // 14: quarry.v1.CheckpointChunk
-	(*Fact)(nil),            // 15: quarry.v1.Fact
-	(*MemberList)(nil),      // 16: quarry.v1.MemberList
+	(*FoundRequest)(nil),     // 0: quarry.v1.FoundRequest
+	(*FoundReport)(nil),      // 1: quarry.v1.FoundReport
+	(*OverruleRequest)(nil),  // 2: quarry.v1.OverruleRequest
+	(*RejoinReport)(nil),     // 3: quarry.v1.RejoinReport
+	(*FactBatch)(nil),        // 4: quarry.v1.FactBatch
+	(*LogPosition)(nil),      // 5: quarry.v1.LogPosition
+	(*Attestation)(nil),      // 6: quarry.v1.Attestation
+	(*LedgerMessage)(nil),    // 7: quarry.v1.LedgerMessage
+	(*PackedMessages)(nil),   // 8: quarry.v1.PackedMessages
+	(*Fitness)(nil),          // 9: quarry.v1.Fitness
+	(*DeliverResponse)(nil),  // 10: quarry.v1.DeliverResponse
+	(*PeerStanding)(nil),     // 11: quarry.v1.PeerStanding
+	(*CheckpointOffer)(nil),  // 12: quarry.v1.CheckpointOffer
+	(*CheckpointFile)(nil),   // 13: quarry.v1.CheckpointFile
+	(*CheckpointChunk)(nil),  // 14: quarry.v1.CheckpointChunk
+	(*Fact)(nil),             // 15: quarry.v1.Fact
+	(*MemberList)(nil),       // 16: quarry.v1.MemberList
+	(*StopwatchReading)(nil), // 17: quarry.v1.StopwatchReading
 }
 var file_ledger_proto_depIdxs = []int32{
 	5,  // 0: quarry.v1.RejoinReport.last:type_name -> quarry.v1.LogPosition
@@ -1437,22 +1447,23 @@ var file_ledger_proto_depIdxs = []int32{
 	16, // 12: quarry.v1.DeliverResponse.members:type_name -> quarry.v1.MemberList
 	5,  // 13: quarry.v1.PeerStanding.last:type_name -> quarry.v1.LogPosition
 	5,  // 14: quarry.v1.PeerStanding.seen:type_name -> quarry.v1.LogPosition
-	16, // 15: quarry.v1.PeerStanding.members:type_name -> quarry.v1.MemberList
-	5,  // 16: quarry.v1.CheckpointOffer.last:type_name -> quarry.v1.LogPosition
-	13, // 17: quarry.v1.CheckpointOffer.files:type_name -> quarry.v1.CheckpointFile
-	7,  // 18: quarry.v1.Ledger.Deliver:input_type -> quarry.v1.LedgerMessage
-	6,  // 19: quarry.v1.Witness.Attest:input_type -> quarry.v1.Attestation
-	2,  // 20: quarry.v1.Rejoin.Overrule:input_type -> quarry.v1.OverruleRequest
-	0,  // 21: quarry.v1.Rejoin.Found:input_type -> quarry.v1.FoundRequest
-	10, // 22: quarry.v1.Ledger.Deliver:output_type -> quarry.v1.DeliverResponse
-	6,  // 23: quarry.v1.Witness.Attest:output_type -> quarry.v1.Attestation
-	3,  // 24: quarry.v1.Rejoin.Overrule:output_type -> quarry.v1.RejoinReport
-	1,  // 25: quarry.v1.Rejoin.Found:output_type -> quarry.v1.FoundReport
-	22, // [22:26] is the sub-list for method output_type
-	18, // [18:22] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	17, // 15: quarry.v1.PeerStanding.stopwatch:type_name -> quarry.v1.StopwatchReading
+	16, // 16: quarry.v1.PeerStanding.members:type_name -> quarry.v1.MemberList
+	5,  // 17: quarry.v1.CheckpointOffer.last:type_name -> quarry.v1.LogPosition
+	13, // 18: quarry.v1.CheckpointOffer.files:type_name -> quarry.v1.CheckpointFile
+	7,  // 19: quarry.v1.Ledger.Deliver:input_type -> quarry.v1.LedgerMessage
+	6,  // 20: quarry.v1.Witness.Attest:input_type -> quarry.v1.Attestation
+	2,  // 21: quarry.v1.Rejoin.Overrule:input_type -> quarry.v1.OverruleRequest
+	0,  // 22: quarry.v1.Rejoin.Found:input_type -> quarry.v1.FoundRequest
+	10, // 23: quarry.v1.Ledger.Deliver:output_type -> quarry.v1.DeliverResponse
+	6,  // 24: quarry.v1.Witness.Attest:output_type -> quarry.v1.Attestation
+	3,  // 25: quarry.v1.Rejoin.Overrule:output_type -> quarry.v1.RejoinReport
+	1,  // 26: quarry.v1.Rejoin.Found:output_type -> quarry.v1.FoundReport
+	23, // [23:27] is the sub-list for method output_type
+	19, // [19:23] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_ledger_proto_init() }
@@ -1462,6 +1473,7 @@ func file_ledger_proto_init() {
 	}
 	file_fact_proto_init()
 	file_members_proto_init()
+	file_remedies_proto_init()
 	file_ledger_proto_msgTypes[7].OneofWrappers = []any{
 		(*LedgerMessage_Raft)(nil),
 		(*LedgerMessage_Standing)(nil),

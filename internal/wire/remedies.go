@@ -19,7 +19,7 @@ func ToRule(rule *QuarantineRule) step.Rule {
 		converted.Until = time.UnixMicro(rule.GetUntil())
 	}
 	if rule.Epoch != nil {
-		converted.Epoch = time.UnixMicro(rule.GetEpoch())
+		converted.Epoch, converted.Break = time.UnixMicro(rule.GetEpoch()), rule.GetBreak()
 	}
 	return converted
 }

@@ -38,8 +38,9 @@ type QuarantineRule struct {
 	// Its place in the ledger, once applied.
 	Index uint64 `protobuf:"varint,9,opt,name=index,proto3" json:"index,omitempty"`
 	// When the ledger's stopwatch would have started had it never stood still, by the clock that the bounds go by.
-	// The leader fills it in. A rule from before version 6 of the store has none.
+	// A rule from before version 6 of the store has none.
 	Epoch         *int64 `protobuf:"varint,10,opt,name=epoch,proto3,oneof" json:"epoch,omitempty"`
+	Break         uint64 `protobuf:"varint,11,opt,name=break,proto3" json:"break,omitempty"` // as in the reading that gave the epoch
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -144,18 +145,139 @@ func (x *QuarantineRule) GetEpoch() int64 {
 	return 0
 }
 
+func (x *QuarantineRule) GetBreak() uint64 {
+	if x != nil {
+		return x.Break
+	}
+	return 0
+}
+
+type StopwatchRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StopwatchRequest) Reset() {
+	*x = StopwatchRequest{}
+	mi := &file_remedies_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StopwatchRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StopwatchRequest) ProtoMessage() {}
+
+func (x *StopwatchRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_remedies_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StopwatchRequest.ProtoReflect.Descriptor instead.
+func (*StopwatchRequest) Descriptor() ([]byte, []int) {
+	return file_remedies_proto_rawDescGZIP(), []int{1}
+}
+
+// What the ledger's stopwatch shows. Durations are in nanoseconds.
+type StopwatchReading struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Term    uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"` // of the leader whose stopwatch it is, or 0
+	Counted int64                  `protobuf:"varint,2,opt,name=counted,proto3" json:"counted,omitempty"`
+	Break   uint64                 `protobuf:"varint,3,opt,name=break,proto3" json:"break,omitempty"` // since the facts up to this index, time may have gone uncounted
+	// Between schedulers, these two bound a reading's time on the way.
+	Uptime        int64 `protobuf:"varint,4,opt,name=uptime,proto3" json:"uptime,omitempty"` // the sender's
+	Echo          int64 `protobuf:"varint,5,opt,name=echo,proto3" json:"echo,omitempty"`     // the receiver's, as the sender last heard it
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StopwatchReading) Reset() {
+	*x = StopwatchReading{}
+	mi := &file_remedies_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StopwatchReading) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StopwatchReading) ProtoMessage() {}
+
+func (x *StopwatchReading) ProtoReflect() protoreflect.Message {
+	mi := &file_remedies_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StopwatchReading.ProtoReflect.Descriptor instead.
+func (*StopwatchReading) Descriptor() ([]byte, []int) {
+	return file_remedies_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *StopwatchReading) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *StopwatchReading) GetCounted() int64 {
+	if x != nil {
+		return x.Counted
+	}
+	return 0
+}
+
+func (x *StopwatchReading) GetBreak() uint64 {
+	if x != nil {
+		return x.Break
+	}
+	return 0
+}
+
+func (x *StopwatchReading) GetUptime() int64 {
+	if x != nil {
+		return x.Uptime
+	}
+	return 0
+}
+
+func (x *StopwatchReading) GetEcho() int64 {
+	if x != nil {
+		return x.Echo
+	}
+	return 0
+}
+
 type QuarantineRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Rule          *QuarantineRule        `protobuf:"bytes,1,opt,name=rule,proto3" json:"rule,omitempty"`
 	DryRun        bool                   `protobuf:"varint,2,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"` // only count
-	Now           int64                  `protobuf:"varint,3,opt,name=now,proto3" json:"now,omitempty"`                     // by the admin's clock, as it sends this
+	Term          uint64                 `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`                   // of the reading that gave the rule's epoch
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *QuarantineRequest) Reset() {
 	*x = QuarantineRequest{}
-	mi := &file_remedies_proto_msgTypes[1]
+	mi := &file_remedies_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -167,7 +289,7 @@ func (x *QuarantineRequest) String() string {
 func (*QuarantineRequest) ProtoMessage() {}
 
 func (x *QuarantineRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_remedies_proto_msgTypes[1]
+	mi := &file_remedies_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -180,7 +302,7 @@ func (x *QuarantineRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuarantineRequest.ProtoReflect.Descriptor instead.
 func (*QuarantineRequest) Descriptor() ([]byte, []int) {
-	return file_remedies_proto_rawDescGZIP(), []int{1}
+	return file_remedies_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *QuarantineRequest) GetRule() *QuarantineRule {
@@ -197,9 +319,9 @@ func (x *QuarantineRequest) GetDryRun() bool {
 	return false
 }
 
-func (x *QuarantineRequest) GetNow() int64 {
+func (x *QuarantineRequest) GetTerm() uint64 {
 	if x != nil {
-		return x.Now
+		return x.Term
 	}
 	return 0
 }
@@ -214,7 +336,7 @@ type QuarantineReport struct {
 
 func (x *QuarantineReport) Reset() {
 	*x = QuarantineReport{}
-	mi := &file_remedies_proto_msgTypes[2]
+	mi := &file_remedies_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -226,7 +348,7 @@ func (x *QuarantineReport) String() string {
 func (*QuarantineReport) ProtoMessage() {}
 
 func (x *QuarantineReport) ProtoReflect() protoreflect.Message {
-	mi := &file_remedies_proto_msgTypes[2]
+	mi := &file_remedies_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -239,7 +361,7 @@ func (x *QuarantineReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuarantineReport.ProtoReflect.Descriptor instead.
 func (*QuarantineReport) Descriptor() ([]byte, []int) {
-	return file_remedies_proto_rawDescGZIP(), []int{2}
+	return file_remedies_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *QuarantineReport) GetRule() *QuarantineRule {
@@ -264,7 +386,7 @@ type QuarantinesRequest struct {
 
 func (x *QuarantinesRequest) Reset() {
 	*x = QuarantinesRequest{}
-	mi := &file_remedies_proto_msgTypes[3]
+	mi := &file_remedies_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -276,7 +398,7 @@ func (x *QuarantinesRequest) String() string {
 func (*QuarantinesRequest) ProtoMessage() {}
 
 func (x *QuarantinesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_remedies_proto_msgTypes[3]
+	mi := &file_remedies_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -289,7 +411,7 @@ func (x *QuarantinesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuarantinesRequest.ProtoReflect.Descriptor instead.
 func (*QuarantinesRequest) Descriptor() ([]byte, []int) {
-	return file_remedies_proto_rawDescGZIP(), []int{3}
+	return file_remedies_proto_rawDescGZIP(), []int{5}
 }
 
 type BackupRequest struct {
@@ -300,7 +422,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_remedies_proto_msgTypes[4]
+	mi := &file_remedies_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -312,7 +434,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_remedies_proto_msgTypes[4]
+	mi := &file_remedies_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -325,7 +447,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_remedies_proto_rawDescGZIP(), []int{4}
+	return file_remedies_proto_rawDescGZIP(), []int{6}
 }
 
 type BackupPiece struct {
@@ -337,7 +459,7 @@ type BackupPiece struct {
 
 func (x *BackupPiece) Reset() {
 	*x = BackupPiece{}
-	mi := &file_remedies_proto_msgTypes[5]
+	mi := &file_remedies_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -349,7 +471,7 @@ func (x *BackupPiece) String() string {
 func (*BackupPiece) ProtoMessage() {}
 
 func (x *BackupPiece) ProtoReflect() protoreflect.Message {
-	mi := &file_remedies_proto_msgTypes[5]
+	mi := &file_remedies_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -362,7 +484,7 @@ func (x *BackupPiece) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupPiece.ProtoReflect.Descriptor instead.
 func (*BackupPiece) Descriptor() ([]byte, []int) {
-	return file_remedies_proto_rawDescGZIP(), []int{5}
+	return file_remedies_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *BackupPiece) GetData() []byte {
@@ -376,7 +498,7 @@ var File_remedies_proto protoreflect.FileDescriptor
 
 const file_remedies_proto_rawDesc = "" +
 	"\n" +
-	"\x0eremedies.proto\x12\tquarry.v1\"\x99\x02\n" +
+	"\x0eremedies.proto\x12\tquarry.v1\"\xaf\x02\n" +
 	"\x0eQuarantineRule\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05steps\x18\x02 \x03(\fR\x05steps\x12\x18\n" +
@@ -388,24 +510,33 @@ const file_remedies_proto_rawDesc = "" +
 	"\x04time\x18\b \x01(\x03R\x04time\x12\x14\n" +
 	"\x05index\x18\t \x01(\x04R\x05index\x12\x19\n" +
 	"\x05epoch\x18\n" +
-	" \x01(\x03H\x02R\x05epoch\x88\x01\x01B\b\n" +
+	" \x01(\x03H\x02R\x05epoch\x88\x01\x01\x12\x14\n" +
+	"\x05break\x18\v \x01(\x04R\x05breakB\b\n" +
 	"\x06_sinceB\b\n" +
 	"\x06_untilB\b\n" +
-	"\x06_epoch\"m\n" +
+	"\x06_epoch\"\x12\n" +
+	"\x10StopwatchRequest\"\x82\x01\n" +
+	"\x10StopwatchReading\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x18\n" +
+	"\acounted\x18\x02 \x01(\x03R\acounted\x12\x14\n" +
+	"\x05break\x18\x03 \x01(\x04R\x05break\x12\x16\n" +
+	"\x06uptime\x18\x04 \x01(\x03R\x06uptime\x12\x12\n" +
+	"\x04echo\x18\x05 \x01(\x03R\x04echo\"u\n" +
 	"\x11QuarantineRequest\x12-\n" +
 	"\x04rule\x18\x01 \x01(\v2\x19.quarry.v1.QuarantineRuleR\x04rule\x12\x17\n" +
-	"\adry_run\x18\x02 \x01(\bR\x06dryRun\x12\x10\n" +
-	"\x03now\x18\x03 \x01(\x03R\x03now\"[\n" +
+	"\adry_run\x18\x02 \x01(\bR\x06dryRun\x12\x12\n" +
+	"\x04term\x18\x04 \x01(\x04R\x04termJ\x04\b\x03\x10\x04\"[\n" +
 	"\x10QuarantineReport\x12-\n" +
 	"\x04rule\x18\x01 \x01(\v2\x19.quarry.v1.QuarantineRuleR\x04rule\x12\x18\n" +
 	"\aentries\x18\x02 \x01(\x03R\aentries\"\x14\n" +
 	"\x12QuarantinesRequest\"\x0f\n" +
 	"\rBackupRequest\"!\n" +
 	"\vBackupPiece\x12\x12\n" +
-	"\x04data\x18\x01 \x01(\fR\x04data2\xde\x01\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data2\xa5\x02\n" +
 	"\bRemedies\x12G\n" +
 	"\n" +
-	"Quarantine\x12\x1c.quarry.v1.QuarantineRequest\x1a\x1b.quarry.v1.QuarantineReport\x12K\n" +
+	"Quarantine\x12\x1c.quarry.v1.QuarantineRequest\x1a\x1b.quarry.v1.QuarantineReport\x12E\n" +
+	"\tStopwatch\x12\x1b.quarry.v1.StopwatchRequest\x1a\x1b.quarry.v1.StopwatchReading\x12K\n" +
 	"\vQuarantines\x12\x1d.quarry.v1.QuarantinesRequest\x1a\x1b.quarry.v1.QuarantineReport0\x01\x12<\n" +
 	"\x06Backup\x12\x18.quarry.v1.BackupRequest\x1a\x16.quarry.v1.BackupPiece0\x01B,Z*github.com/quarrylabs/quarry/internal/wireb\x06proto3"
 
@@ -421,26 +552,30 @@ func file_remedies_proto_rawDescGZIP() []byte {
 	return file_remedies_proto_rawDescData
 }
 
-var file_remedies_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_remedies_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_remedies_proto_goTypes = []any{
 	(*QuarantineRule)(nil),     // 0: quarry.v1.QuarantineRule
-	(*QuarantineRequest)(nil),  // 1: quarry.v1.QuarantineRequest
-	(*QuarantineReport)(nil),   // 2: quarry.v1.QuarantineReport
-	(*QuarantinesRequest)(nil), // 3: quarry.v1.QuarantinesRequest
-	(*BackupRequest)(nil),      // 4: quarry.v1.BackupRequest
-	(*BackupPiece)(nil),        // 5: quarry.v1.BackupPiece
+	(*StopwatchRequest)(nil),   // 1: quarry.v1.StopwatchRequest
+	(*StopwatchReading)(nil),   // 2: quarry.v1.StopwatchReading
+	(*QuarantineRequest)(nil),  // 3: quarry.v1.QuarantineRequest
+	(*QuarantineReport)(nil),   // 4: quarry.v1.QuarantineReport
+	(*QuarantinesRequest)(nil), // 5: quarry.v1.QuarantinesRequest
+	(*BackupRequest)(nil),      // 6: quarry.v1.BackupRequest
+	(*BackupPiece)(nil),        // 7: quarry.v1.BackupPiece
 }
 var file_remedies_proto_depIdxs = []int32{
 	0, // 0: quarry.v1.QuarantineRequest.rule:type_name -> quarry.v1.QuarantineRule
 	0, // 1: quarry.v1.QuarantineReport.rule:type_name -> quarry.v1.QuarantineRule
-	1, // 2: quarry.v1.Remedies.Quarantine:input_type -> quarry.v1.QuarantineRequest
-	3, // 3: quarry.v1.Remedies.Quarantines:input_type -> quarry.v1.QuarantinesRequest
-	4, // 4: quarry.v1.Remedies.Backup:input_type -> quarry.v1.BackupRequest
-	2, // 5: quarry.v1.Remedies.Quarantine:output_type -> quarry.v1.QuarantineReport
-	2, // 6: quarry.v1.Remedies.Quarantines:output_type -> quarry.v1.QuarantineReport
-	5, // 7: quarry.v1.Remedies.Backup:output_type -> quarry.v1.BackupPiece
-	5, // [5:8] is the sub-list for method output_type
-	2, // [2:5] is the sub-list for method input_type
+	3, // 2: quarry.v1.Remedies.Quarantine:input_type -> quarry.v1.QuarantineRequest
+	1, // 3: quarry.v1.Remedies.Stopwatch:input_type -> quarry.v1.StopwatchRequest
+	5, // 4: quarry.v1.Remedies.Quarantines:input_type -> quarry.v1.QuarantinesRequest
+	6, // 5: quarry.v1.Remedies.Backup:input_type -> quarry.v1.BackupRequest
+	4, // 6: quarry.v1.Remedies.Quarantine:output_type -> quarry.v1.QuarantineReport
+	2, // 7: quarry.v1.Remedies.Stopwatch:output_type -> quarry.v1.StopwatchReading
+	4, // 8: quarry.v1.Remedies.Quarantines:output_type -> quarry.v1.QuarantineReport
+	7, // 9: quarry.v1.Remedies.Backup:output_type -> quarry.v1.BackupPiece
+	6, // [6:10] is the sub-list for method output_type
+	2, // [2:6] is the sub-list for method input_type
 	2, // [2:2] is the sub-list for extension type_name
 	2, // [2:2] is the sub-list for extension extendee
 	0, // [0:2] is the sub-list for field type_name
@@ -458,7 +593,7 @@ func file_remedies_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_remedies_proto_rawDesc), len(file_remedies_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -20,6 +20,7 @@ const _ = grpc.SupportPackageIsVersion9
 
 const (
 	Remedies_Quarantine_FullMethodName  = "/quarry.v1.Remedies/Quarantine"
+	Remedies_Stopwatch_FullMethodName   = "/quarry.v1.Remedies/Stopwatch"
 	Remedies_Quarantines_FullMethodName = "/quarry.v1.Remedies/Quarantines"
 	Remedies_Backup_FullMethodName      = "/quarry.v1.Remedies/Backup"
 )
@@ -32,6 +33,8 @@ const (
 type RemediesClient interface {
 	// Returns once the rule is durable. NOT_FOUND if one of its steps has no entry.
 	Quarantine(ctx context.Context, in *QuarantineRequest, opts ...grpc.CallOption) (*QuarantineReport, error)
+	// Comes just before Quarantine.
+	Stopwatch(ctx context.Context, in *StopwatchRequest, opts ...grpc.CallOption) (*StopwatchReading, error)
 	// Oldest first.
 	Quarantines(ctx context.Context, in *QuarantinesRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[QuarantineReport], error)
 	// The pieces, joined, are a backup file.
@@ -50,6 +53,16 @@ func (c *remediesClient) Quarantine(ctx context.Context, in *QuarantineRequest, 
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(QuarantineReport)
 	err := c.cc.Invoke(ctx, Remedies_Quarantine_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *remediesClient) Stopwatch(ctx context.Context, in *StopwatchRequest, opts ...grpc.CallOption) (*StopwatchReading, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(StopwatchReading)
+	err := c.cc.Invoke(ctx, Remedies_Stopwatch_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -102,6 +115,8 @@ type Remedies_BackupClient = grpc.ServerStreamingClient[BackupPiece]
 type RemediesServer interface {
 	// Returns once the rule is durable. NOT_FOUND if one of its steps has no entry.
 	Quarantine(context.Context, *QuarantineRequest) (*QuarantineReport, error)
+	// Comes just before Quarantine.
+	Stopwatch(context.Context, *StopwatchRequest) (*StopwatchReading, error)
 	// Oldest first.
 	Quarantines(*QuarantinesRequest, grpc.ServerStreamingServer[QuarantineReport]) error
 	// The pieces, joined, are a backup file.
@@ -118,6 +133,9 @@ type UnimplementedRemediesServer struct{}
 
 func (UnimplementedRemediesServer) Quarantine(context.Context, *QuarantineRequest) (*QuarantineReport, error) {
 	return nil, status.Error(codes.Unimplemented, "method Quarantine not implemented")
+}
+func (UnimplementedRemediesServer) Stopwatch(context.Context, *StopwatchRequest) (*StopwatchReading, error) {
+	return nil, status.Error(codes.Unimplemented, "method Stopwatch not implemented")
 }
 func (UnimplementedRemediesServer) Quarantines(*QuarantinesRequest, grpc.ServerStreamingServer[QuarantineReport]) error {
 	return status.Error(codes.Unimplemented, "method Quarantines not implemented")
@@ -164,6 +182,24 @@ func _Remedies_Quarantine_Handler(srv interface{}, ctx context.Context, dec func
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Remedies_Stopwatch_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(StopwatchRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(RemediesServer).Stopwatch(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Remedies_Stopwatch_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(RemediesServer).Stopwatch(ctx, req.(*StopwatchRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Remedies_Quarantines_Handler(srv interface{}, stream grpc.ServerStream) error {
 	m := new(QuarantinesRequest)
 	if err := stream.RecvMsg(m); err != nil {
@@ -196,6 +232,10 @@ var Remedies_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Quarantine",
 			Handler:    _Remedies_Quarantine_Handler,
+		},
+		{
+			MethodName: "Stopwatch",
+			Handler:    _Remedies_Stopwatch_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

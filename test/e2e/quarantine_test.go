@@ -1,10 +1,13 @@
 package e2e_test
 
 import (
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/quarrylabs/quarry/internal/ledger/stopwatch"
 	"github.com/quarrylabs/quarry/test/harness"
 )
 
@@ -153,7 +156,7 @@ func TestBadRulesAreRefused(t *testing.T) {
 	}
 }
 
-// After a stop, an entry's date is behind the stopwatch's word, just as if its leader's clock had been behind.
+// After a reboot, an entry's date is behind the stopwatch's word, just as if its leader's clock had been behind.
 func TestAnAdminsRangeGoesByTheStopwatchToo(t *testing.T) {
 	t.Parallel()
 	cluster := harness.Up(t, "--schedulers=1", "--caches=1", "--builders=1")
@@ -164,6 +167,16 @@ func TestAnAdminsRangeGoesByTheStopwatchToo(t *testing.T) {
 	cluster.Process().Terminate().Expect(t, 0)
 	time.Sleep(6 * time.Second) // longer than a date and the stopwatch may differ
 	cluster.Resume(t)
+	equal(t, "entries since, after a restart", quarantine(t, w, "--builder=builder-1", "--since", since).Entries, 0)
+	equal(t, "entries until, after a restart", quarantine(t, w, "--builder=builder-1", "--until=1h").Entries, 0)
+
+	cluster.Process().Terminate().Expect(t, 0)
+	time.Sleep(6 * time.Second)
+	if err := os.Remove(filepath.Join(cluster.Role("scheduler")[0].Dir, stopwatch.File)); err != nil {
+		t.Fatal(err)
+	}
+	cluster.Resume(t)
+	equal(t, "entries until", quarantine(t, w, "--builder=builder-1", "--until=1h", "--dry-run").Entries, 1)
 	equal(t, "entries of a dry run", quarantine(t, w, "--builder=builder-1", "--since", since, "--dry-run").Entries, 1)
 	equal(t, "entries", quarantine(t, w, "--builder=builder-1", "--since", since).Entries, 1)
 	equal(t, "the step in the next build", w.Steps(w.Build(file).ID)[0].How, "ran")

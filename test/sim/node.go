@@ -40,6 +40,8 @@ type node struct {
 
 func newNode(c *cluster, name string, r role) *node {
 	n := &node{Machine: c.NewMachine(name), role: r, cluster: c, machine: new(ledgertest.Machine), fs: vfs.NewCrashableMem(), backup: vfs.NewCrashableMem()}
+	booted := time.Duration(len(c.nodes)) * time.Hour
+	n.machine.Time = func() time.Duration { return booted + c.Now() }
 	c.nodes = append(c.nodes, n)
 	return n
 }

@@ -60,7 +60,7 @@ func (s *scheduler) boot(p *kernel.Process) {
 	var err error
 	l.replica, err = replica.Open(replica.Config{
 		Name: s.Name, Members: s.file, Seed: c.Random.Uint64(), LogBytes: c.shape.logBytes,
-		Store: ledgerstore.Config{FS: s.fs, Dir: "/ledger", Machine: s.machine},
+		Store: ledgerstore.Config{FS: s.fs, Dir: "/ledger", Machine: s.machine}, Clock: s.machine,
 	}, ledgerEnvironment{l})
 	c.must(err)
 	s.life, p.OnExit = l, l.exit

@@ -79,6 +79,8 @@ func (t *term) Now() time.Time        { return t.Wall() }
 func (*term) Backlog() time.Duration  { return 0 }
 func (t *term) Began(b *leader.Build) { t.builds = append(t.builds, b) }
 
+func (t *term) Stopwatch() time.Duration { return time.Duration(t.replica.Stopwatch().GetCounted()) }
+
 func (t *term) Propose(facts ...*wire.Fact) {
 	for _, fact := range facts {
 		if end := fact.GetBuildFinished(); end != nil {

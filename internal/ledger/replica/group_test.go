@@ -133,7 +133,7 @@ func (n *node) start() {
 	var err error
 	n.replica, err = replica.Open(replica.Config{
 		Name: n.name, Members: n.file, Seed: n.random.Uint64(), LogBytes: n.logBytes,
-		Store: store.Config{FS: fs, Dir: "/ledger", Machine: &n.machine},
+		Store: store.Config{FS: fs, Dir: "/ledger", Machine: &n.machine}, Clock: &n.machine,
 	}, n)
 	n.must(err)
 }

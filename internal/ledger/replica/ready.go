@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/quarrylabs/quarry/internal/ledger/disk"
+	"github.com/quarrylabs/quarry/internal/step"
 )
 
 // advance does all that Raft asks for. Afterwards its log is on disk, and all that is committed is applied.
@@ -30,7 +31,9 @@ func (r *Replica) handle(ready raft.Ready) error {
 		r.stopLeading()
 	}
 	if ready.SoftState != nil {
-		r.group.OweStandings()
+		if r.group.OweStandings(); leads && r.stopwatch.Read().GetTerm() != status.GetTerm() {
+			r.stopwatch.Elected(status.GetTerm(), log.Last().Term)
+		}
 	}
 	// A new term is a sign of an election, unless the ledger is to begin in it.
 	first := status.GetTerm() == r.joining.gate.Term() && log.Last().Unwritten()
@@ -54,6 +57,7 @@ func (r *Replica) handle(ready raft.Ready) error {
 		return err
 	}
 	if leads && r.Lead.term == 0 && r.store.Applied().Term == status.GetTerm() {
+		r.stopwatch.Lead(step.Ticks(r.State().Calendar().GetTicks()), r.State().Position().Facts)
 		r.Lead.begin(status.GetTerm())
 	}
 	return nil

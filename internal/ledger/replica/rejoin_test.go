@@ -371,6 +371,7 @@ func TestDiskOfAnotherClusterIsGivenUpOrRefused(t *testing.T) {
 	other.change(ledgertest.AddCache(3))
 	second.crashTo(source.image())
 	config := replica.Config{Name: second.name, Members: second.file, Store: store.Config{Machine: &second.machine, FS: second.fs, Dir: "/ledger"}}
+	config.Clock = &second.machine
 	if _, err := replica.Open(config, source); err == nil || !strings.Contains(err.Error(), "another cluster") {
 		t.Errorf("with that cluster's later list of members, it opened with %v", err)
 	}

@@ -1,6 +1,6 @@
 // Package replica is one scheduler's part in the ledger's Raft group. It has no
-// clock and no network, belongs to one goroutine, and reaches its disk only
-// through a vfs.FS, so a simulator can drive it.
+// network, belongs to one goroutine, and reaches its disk and its uptime only
+// through interfaces, so a simulator can drive it.
 //
 // A driver makes any number of input calls (Tick, Receive, Disconnected, Attested, Learn, and
 // those of Lead, Changes and Election) and then calls Flush, which does their work in as
@@ -38,6 +38,7 @@ import (
 	"github.com/quarrylabs/quarry/internal/ledger/raftnode"
 	"github.com/quarrylabs/quarry/internal/ledger/rejoin"
 	"github.com/quarrylabs/quarry/internal/ledger/state"
+	"github.com/quarrylabs/quarry/internal/ledger/stopwatch"
 	"github.com/quarrylabs/quarry/internal/ledger/store"
 	"github.com/quarrylabs/quarry/internal/membership/cluster"
 	"github.com/quarrylabs/quarry/internal/membership/trust"
@@ -82,17 +83,19 @@ type Config struct {
 	Name     string
 	Members  cluster.Members // the list to start from, unless the disk has a newer one
 	Store    store.Config
+	Clock    stopwatch.Clock
 	Seed     uint64 // must differ at each start
 	LogBytes uint64 // of applied entries to keep for followers that are behind
 }
 
 // A base is what all the parts of a replica work on.
 type base struct {
-	env    Environment
-	random *rand.Rand
-	store  *store.Store
-	group  *group.Group
-	node   *raftnode.Node
+	env       Environment
+	random    *rand.Rand
+	store     *store.Store
+	group     *group.Group
+	node      *raftnode.Node
+	stopwatch *stopwatch.Stopwatch
 	// incarnation is random, and new whenever the replica starts or gives up its disk.
 	incarnation uint64
 }
@@ -135,7 +138,7 @@ func Open(config Config, env Environment) (*Replica, error) {
 		return nil, err
 	}
 	r := &Replica{logBytes: config.LogBytes, base: &base{
-		env: env, random: rand.New(rand.NewPCG(config.Seed, self.ID)), store: s,
+		env: env, random: rand.New(rand.NewPCG(config.Seed, self.ID)), store: s, stopwatch: stopwatch.New(config.Clock),
 		group: &group.Group{ID: self.ID, Name: self.Name, Members: members}, node: new(raftnode.Node),
 	}}
 	if err := r.recoverFrom(r.start()); err != nil {
@@ -243,6 +246,9 @@ func (r *Replica) Close() error {
 
 // State returns the applied state, which any goroutine may read.
 func (r *Replica) State() *state.State { return r.store.State }
+
+// Stopwatch reads the ledger's stopwatch. Any goroutine may call it.
+func (r *Replica) Stopwatch() *wire.StopwatchReading { return r.stopwatch.Read() }
 
 // Leader returns the scheduler that this node follows or is, or 0.
 func (r *Replica) Leader() uint64 { return r.node.Leader() }

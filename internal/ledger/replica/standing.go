@@ -32,6 +32,7 @@ func (r *Replica) sendStandings() {
 		p.Owed, p.Admitted = false, admits
 		standing := r.standing()
 		standing.Answer, standing.Admits, standing.Seen = p.Standing.GetQuestion(), admits, p.Seen.Wire()
+		standing.Stopwatch.Echo = p.Standing.GetStopwatch().GetUptime()
 		r.send(p.ID, &wire.LedgerMessage{Kind: &wire.LedgerMessage_Standing{Standing: standing}})
 	}
 }
@@ -49,7 +50,7 @@ func (r *Replica) standing() *wire.PeerStanding {
 		Term: term, Last: r.store.Log.Last().Wire(), Applied: r.store.State.Applied(),
 		Leads: leads, Led: led, Synced: r.status.synced, Joined: r.joining.gate.Joined(), Founds: r.joining.founds(),
 		Doubted: r.store.Doubted(), Foreign: origin.Doubt() == provenance.Foreign, Former: origin.Former(),
-		Forked: term != 0 && term == r.shield.forkedIn,
+		Forked: term != 0 && term == r.shield.forkedIn, Stopwatch: r.stopwatch.Read(),
 	}
 }
 
@@ -60,6 +61,9 @@ func (r *Replica) receiveStanding(p *group.Peer, standing *wire.PeerStanding) {
 		r.joining.receiveAdmission(p)
 	}
 	r.joining.decide()
+	if leader := r.node.Leader(); leader == p.ID || leader == 0 {
+		r.stopwatch.Hear(standing.GetStopwatch(), r.node.Term(), standing.GetLeads())
+	}
 
 	switch r.node.Leader() {
 	case p.ID:

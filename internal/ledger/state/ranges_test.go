@@ -35,6 +35,9 @@ func (d dating) isHeld(t *testing.T, endless, timed bool) bool {
 	if timed {
 		rule.Epoch = new(began.Add(d.uncounted).UnixMicro())
 	}
+	if d.uncounted > 0 {
+		rule.Break = 1
+	}
 	apply(t, s, succeeded(entry), &wire.Fact{Kind: &wire.Fact_Quarantined{Quarantined: rule}})
 	s = reopen(t, s)
 	return s.Quarantine(math.MaxUint64).Holds(listTrace(t, s)[0])
@@ -69,9 +72,8 @@ func TestNoClockHidesAStepFromARangeWithoutAnEnd(t *testing.T) {
 	}
 }
 
-// The ledger then holds just what it would for a step from after the range, with right clocks and no stop.
+// Only the break tells it from a step after the range, with right clocks and no stop.
 func TestARangeCoversAStepWhoseClocksWereAheadByJustTheLengthOfAStop(t *testing.T) {
-	testkit.KnownBug(t, "quarantine-under-wrong-clocks", "the step was missed")
 	const stop = 5 * time.Hour
 	if d := (dating{recorded: time.Minute, leader: stop, builder: stop, uncounted: stop}); !d.isHeld(t, false, true) {
 		t.Error("the step was missed")
@@ -92,7 +94,8 @@ func TestARangeSparesWhatNoWitnessPutsInIt(t *testing.T) {
 	}
 }
 
-func TestARangeSparesAStepFromJustBeforeAnElection(t *testing.T) {
+// The ledger holds the same for a step in the range, under clocks that were 10 s behind until a quick reboot.
+func TestARangeSparesAStepFromJustBeforeAllSchedulersReboot(t *testing.T) {
 	testkit.KnownBug(t, "quarantine-reaches-back", "the step is in quarantine")
 	if d := (dating{recorded: -time.Second, uncounted: 10 * time.Second}); d.isHeld(t, true, true) {
 		t.Error("the step is in quarantine")

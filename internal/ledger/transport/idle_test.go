@@ -86,6 +86,7 @@ func idleTraffic(t *testing.T, ticks int) (follower uint64, sent map[route]map[i
 		r, err := replica.Open(replica.Config{
 			Name: m.Name, Members: members, Seed: m.ID, LogBytes: 1 << 20,
 			Store: store.Config{FS: vfs.NewMem(), Dir: "/ledger", Machine: new(ledgertest.Machine)},
+			Clock: new(ledgertest.Machine),
 		}, seat{g, m.ID})
 		if err != nil {
 			t.Fatal(err)
