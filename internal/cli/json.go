@@ -49,6 +49,10 @@ type stepJSON struct {
 	Log      string      `json:"log,omitzero"`
 	LogLost  bool        `json:"log_lost,omitzero"`
 	Attempts int         `json:"attempts,omitzero"`
+	Flaky    bool        `json:"flaky,omitzero"`
+
+	Reports     outputsJSON `json:"reports,omitzero"`
+	ReportsLost bool        `json:"reports_lost,omitzero"`
 
 	LostOutputs    outputsJSON `json:"lost_outputs,omitempty"`
 	MaybeUnreached bool        `json:"maybe_unreached,omitzero"`
@@ -125,10 +129,15 @@ func toOutputsJSON(outputs []content.Entry) outputsJSON {
 // timeLayout is RFC 3339 at a fixed width, so that times also sort as text.
 const timeLayout = "2006-01-02T15:04:05.000000Z07:00"
 
-func toStepJSON(s client.Step, lost map[content.Digest]bool) stepJSON {
+func toStepJSON(s client.Step, lost map[content.Digest]bool, reports client.Reports) stepJSON {
 	line := stepJSON{Name: s.Name, ID: s.ID.String(), How: s.How, Outputs: outputsJSON{}, MaybeUnreached: s.MaybeUnreached}
 	if s.FailedRuns > 0 {
-		line.Attempts = s.FailedRuns + 1
+		line.Attempts, line.Flaky = s.FailedRuns+1, s.Flaky()
+	}
+	if listed, found := reports[s.Reports]; found {
+		line.Reports = toOutputsJSON(listed)
+	} else {
+		line.ReportsLost = s.Reports != content.Ref{}
 	}
 	if entry := s.Entry; entry != nil {
 		line.Outputs, line.LostOutputs, line.Builder = toOutputsJSON(entry.Outputs), outputsJSON{}, entry.Builder

@@ -29,8 +29,9 @@ func newStepsCommand() *cobra.Command {
 				} else if err != nil {
 					c.notef("quarry: the cache has not said which logs and outputs it still has, so some that are listed may be gone")
 				}
+				reports := farm.PeekAtReports(ctx, steps)
 				for _, s := range steps {
-					c.printJSON(toStepJSON(s, lost))
+					c.printJSON(toStepJSON(s, lost, reports))
 				}
 				return nil
 			}
@@ -43,7 +44,7 @@ func newStepsCommand() *cobra.Command {
 				if s.MaybeUnreached {
 					s.How += "?"
 				}
-				if s.FailedRuns > 0 && s.Entry != nil {
+				if s.Flaky() {
 					s.How += ", flaky"
 				}
 				c.printRow(s.How, took, builder, s.ID.String(), s.Name)

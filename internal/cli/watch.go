@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -22,34 +23,38 @@ const chainEnds = 6
 // A watcher follows an accepted build to its end and reports on it.
 type watcher struct {
 	console
-	outputDir string
-	sealed    *client.Sealed // nil if the sources are not known
-	local     bool           // the cluster stops with the command
-	timings   bool
-	clock     stopwatch
+	outputDir  string
+	reportsDir string
+	sealed     *client.Sealed // nil if the sources are not known
+	local      bool           // the cluster stops with the command
+	timings    bool
+	clock      stopwatch
 }
 
 func (w *watcher) addFlags(command *cobra.Command) {
 	w.addFlag(command)
 	command.Flags().StringVarP(&w.outputDir, "output", "o", "",
 		"write each output to `DIR`/NAME, replacing an earlier one")
+	command.Flags().StringVar(&w.reportsDir, "reports", "",
+		"write the steps' reports to `DIR`/STEP/NAME, also if the build fails")
 	// Shows which phase is slow. Off, since most builds need no such report. Turn it on when one is slow. Unmeasured;
 	// no journal entry.
 	command.Flags().BoolVar(&w.timings, "timings", false, "say on standard error where the time went")
 }
 
-// begin starts the clock, and refuses now a -o that would fail after the wait.
+// begin starts the clock, and refuses now a flag that would fail after the wait.
 func (w *watcher) begin() error {
 	w.clock = startStopwatch()
-	if w.outputDir == "" {
-		return nil
-	}
-	switch info, err := os.Stat(w.outputDir); {
+	return cmp.Or(checkDestination("-o", w.outputDir), checkDestination("--reports", w.reportsDir))
+}
+
+func checkDestination(flag, dir string) error {
+	switch info, err := os.Stat(dir); {
 	case errors.Is(err, fs.ErrNotExist):
 	case err != nil:
-		return usageErrorf("-o: %w", err)
+		return usageErrorf("%s: %w", flag, err)
 	case !info.IsDir():
-		return usageErrorf("-o: %s is not a directory", w.outputDir)
+		return usageErrorf("%s: %s is not a directory", flag, dir)
 	}
 	return nil
 }
@@ -91,7 +96,22 @@ func (w *watcher) refused(refusal *client.RefusedError) error {
 	return fmt.Errorf("%w; try again in %v", refusal, refusal.RetryAfter)
 }
 
-// conclude writes the outputs, and then prints the result.
+func (w *watcher) saveReports(ctx context.Context, farm *client.Client, id string) error {
+	if w.reportsDir == "" {
+		return nil
+	}
+	w.draw("writing reports")
+	steps, err := farm.Steps(ctx, id)
+	if err == nil {
+		err = farm.SaveReports(ctx, steps, w.reportsDir, w.sealed)
+	}
+	if w.clock.lap("reports"); err != nil {
+		return fmt.Errorf("writing the reports of build %s to %s failed: %w", id, w.reportsDir, orInterrupted(ctx, err))
+	}
+	return nil
+}
+
+// conclude writes the outputs and the reports, and then prints the result.
 func (w *watcher) conclude(ctx context.Context, farm *client.Client, id string, result *client.Result) error {
 	var saveErr error
 	if result.Failure == nil && w.outputDir != "" {
@@ -99,6 +119,7 @@ func (w *watcher) conclude(ctx context.Context, farm *client.Client, id string, 
 		saveErr = orInterrupted(ctx, farm.Save(ctx, result.Outputs, w.outputDir, w.sealed))
 		w.clock.lap("download")
 	}
+	reportsErr := w.saveReports(ctx, farm, id)
 	w.noteTimings()
 	if w.erase(); w.json {
 		w.printJSON(toBuildJSON(id, result))
@@ -113,10 +134,16 @@ func (w *watcher) conclude(ctx context.Context, farm *client.Client, id string, 
 		for _, later := range result.LaterFailures {
 			text += "\n\n" + describeFailure(id, later)
 		}
+		if reportsErr != nil { // the exit code stays that of the build
+			text += "\n\n" + reportsErr.Error()
+		}
 		return errors.New(text)
 	}
 	if saveErr != nil {
 		return fmt.Errorf("build %s succeeded, but writing its outputs to %s failed: %w", id, w.outputDir, saveErr)
+	}
+	if reportsErr != nil {
+		return reportsErr
 	}
 	if p := result.Progress; !w.json || w.terminal != nil {
 		w.notef("Build %s succeeded after %.2f s: %s, %d ran, %d cached.", id, time.Since(w.clock.start).Seconds(), count(p.Total, "step"), p.Ran, p.Cached)

@@ -88,7 +88,8 @@ func rerunReason(comparison *wire.Comparison, differs bool) (reason, message str
 	case bytes.Equal(earlier.GetId(), step.GetId()):
 		return "same", "is the same as in " + other
 	}
-	return "unusable", "differs in nothing that counts from its run in " + other + ". That result was quarantined, or was recorded too late to serve"
+	return "unusable", "differs in nothing that counts from its run in " + other + ". " +
+		"That result was quarantined, lost its outputs, or was recorded too late to serve"
 }
 
 func (c *console) printRerun(answer *rerunJSON) {

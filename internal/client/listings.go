@@ -24,6 +24,7 @@ type Step struct {
 	Also  []string    // the names of other workspace steps that came to the same entry
 	// LaterLog is that of the last rerun, if any, for when the entry's is gone.
 	LaterLog content.Ref
+	Reports  content.Ref // a directory; zero if the step declares none
 
 	// Only a build that did not succeed has these.
 	Lost           []string // the outputs that were no longer whole when it was first listed
@@ -31,6 +32,9 @@ type Step struct {
 
 	FailedRuns int // before the run that the line tells of: its failure, or else its entry
 }
+
+// Flaky reports whether the step passed only at a later attempt.
+func (s *Step) Flaky() bool { return s.FailedRuns > 0 && s.How != wire.SpanFailed }
 
 // Steps lists the steps of a finished build. The whole list comes from one leader.
 func (c *Client) Steps(ctx context.Context, id string) (steps []Step, err error) {
@@ -42,7 +46,7 @@ func (c *Client) Steps(ctx context.Context, id string) (steps []Step, err error)
 					Name: string(line.GetName()), ID: wire.ToDigest(line.GetId()), How: line.GetHow(),
 					Entry: wire.ToEntry(line.GetEntry()), Also: wire.ToNames(line.GetAlso()), LaterLog: wire.ToRef(line.GetLaterLog()),
 					Lost: wire.ToNames(line.GetLost()), MaybeUnreached: line.GetMaybeUnreached(),
-					FailedRuns: int(line.GetFailedRuns()),
+					FailedRuns: int(line.GetFailedRuns()), Reports: wire.ToRef(line.GetReports()),
 				})
 			}
 			return nil

@@ -33,23 +33,30 @@ func save(ctx context.Context, store content.Store, outputs []content.Entry, dir
 		chosen := outputs
 		if doubt {
 			var err error
-			if chosen, err = overEarlierOutputs(ctx, outputs, dir); err != nil {
+			if chosen, err = overEarlierOutputs(ctx, "-o", outputs, dir); err != nil {
 				return nil, err
 			}
 		}
-		lines := make([]string, len(chosen))
-		for i, output := range chosen {
-			lines[i] = writtenLine(filepath.Join(dir, output.Name), output.Node)
-		}
-		_ = noteWritten(lines) // first, so that a kill leaves nothing unnoted. Without it, a later -o only refuses more.
+		noteChosen(chosen, dir)
 		return chosen, nil
 	}
 	return filetree.WriteChosen(ctx, store, outputs, dir, choose)
 }
 
+// noteChosen comes before the writing, so that a kill leaves nothing unnoted. If it fails, a later -o only refuses more.
+func noteChosen(chosen []content.Entry, dir string) {
+	lines := make([]string, len(chosen))
+	for i, output := range chosen {
+		lines[i] = writtenLine(filepath.Join(dir, output.Name), output.Node)
+	}
+	_ = noteWritten(lines)
+}
+
 // overEarlierOutputs returns an error if an output would replace anything else. It leaves out those that are
 // there already, so that a source which equals its output does not pass for one from then on.
-func overEarlierOutputs(ctx context.Context, outputs []content.Entry, dir string) (chosen []content.Entry, _ error) {
+func overEarlierOutputs(
+	ctx context.Context, flag string, outputs []content.Entry, dir string,
+) (chosen []content.Entry, _ error) {
 	record := sync.OnceValues(readWritten)
 	for _, output := range outputs {
 		path := filepath.Join(dir, output.Name)
@@ -60,17 +67,17 @@ func overEarlierOutputs(ctx context.Context, outputs []content.Entry, dir string
 			case ctx.Err() != nil:
 				return nil, ctx.Err()
 			case err != nil:
-				return nil, inputErrorf("-o cannot tell whether %s is an earlier output: %w", path, err)
+				return nil, inputErrorf("%s cannot tell whether %s is an earlier output: %w", flag, path, err)
 			case written[line]:
 			case line == writtenLine(path, output.Node):
 				continue
 			default:
-				why := "it is not what an earlier -o of yours left there"
+				why := "it is not what an earlier " + flag + " of yours left there"
 				if unread != nil {
 					why = "there is no record of earlier outputs (" + unread.Error() + ")"
 				}
-				return nil, inputErrorf("-o would replace %s, which may be or hold sources of this build: %s; "+
-					"remove it, or write the outputs elsewhere", path, why)
+				return nil, inputErrorf("%s would replace %s, which may be or hold sources of this build: %s; "+
+					"remove it, or write the outputs elsewhere", flag, path, why)
 			}
 		}
 		chosen = append(chosen, output)

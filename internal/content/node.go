@@ -38,6 +38,9 @@ func File(ref Ref, executable bool) Node {
 	return Node{Ref: ref, Kind: KindFile, Executable: executable}
 }
 
+// Tree returns the Node of a directory.
+func Tree(ref Ref) Node { return Node{Ref: ref, Kind: KindDirectory} }
+
 // Link returns the Node of a symbolic link.
 func Link(target string) Node {
 	return Node{Ref: RefOf([]byte(target)), Kind: KindLink, Target: target}

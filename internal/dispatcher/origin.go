@@ -55,7 +55,7 @@ func (tm *term) tellJoiners(a *attempt, known *wire.Origin) {
 func (rc *recorder) recordForJoiners(a *attempt, fact *wire.Fact, entry *step.Entry) bool {
 	result := fact.GetStepSucceeded()
 	if entry == nil || a.key.tentative || len(a.joiners(result.GetOrigin())) == 0 ||
-		slices.Equal(entry.Outputs, wire.ToOutputs(result.GetEntry().GetOutputs())) {
+		entry.Admits(wire.ToOutputs(result.GetEntry().GetOutputs())) {
 		return false
 	}
 	result = proto.CloneOf(result)

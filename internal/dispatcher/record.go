@@ -24,6 +24,7 @@ func (rc *recorder) record(a *attempt, success *wire.Success) {
 	entry := &wire.TraceEntry{
 		Id: id[:], Outputs: success.GetOutputs(), Log: success.GetLog(), Observed: success.GetObserved(),
 		Builder: a.builder.Name, Started: success.GetStarted(), FailedRuns: uint32(a.failedRuns),
+		Reports: success.GetReports(), Unreproducible: success.GetUnreproducible(),
 	}
 	result := &wire.StepSucceeded{Entry: entry, Receipts: success.GetReceipts(), Tentative: a.key.tentative}
 	if a.key.rerun || rc.config.Hot(id) != nil {
@@ -111,7 +112,7 @@ func (a *attempt) outdated(receipts []*wire.Receipt, now time.Duration) bool {
 }
 
 func compare(entry *step.Entry, outputs []content.Entry) step.Answer {
-	if slices.Equal(entry.Outputs, outputs) {
+	if entry.Admits(outputs) {
 		return step.Answer{Entry: entry}
 	}
 	return step.Answer{Failure: step.Fail(step.Nondeterministic, "%s", entry.DescribeDifference(outputs))}

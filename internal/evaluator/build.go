@@ -27,6 +27,7 @@ type Request struct {
 	Check         bool
 	KeepGoing     bool                      // with all that does not depend on a failure
 	AcceptedIndex uint64                    // entries after this one were run while the build waited
+	LapsedIndex   uint64                    // of the last lapse that it caused, or 0
 	Period        content.Period            // of its acceptance
 	Restored      bool                      // it was accepted by another cluster
 	Images        map[string]content.Digest // by platform
@@ -37,7 +38,7 @@ type Request struct {
 func (r *Request) Config(world Reader) graph.Config {
 	return graph.Config{
 		Recipe: r.Recipe, Target: r.Target, Check: r.Check, KeepGoing: r.KeepGoing, AcceptedIndex: r.AcceptedIndex,
-		Images: r.Images, Quarantine: world.Quarantine(r.AcceptedIndex), Room: world.Room(),
+		Images: r.Images, Quarantine: world.Quarantine(max(r.AcceptedIndex, r.LapsedIndex+1)), Room: world.Room(),
 	}
 }
 
@@ -54,6 +55,8 @@ type Result struct {
 	Audits        []step.Audit // if it succeeded
 	// GaveUp says that its last failure is only that this World could not use the cache. Another may.
 	GaveUp bool
+	// Lapsed, if not empty, says that the build has not ended. It must start again without these entries.
+	Lapsed []step.ID
 }
 
 // News is what has happened since a build last looked.
@@ -134,6 +137,8 @@ func (b *Build) Run(ctx context.Context) (Result, error) {
 	switch result.Progress = (Progress{Total: progress.Total, Ran: progress.Ran, Cached: progress.Cached}); {
 	case ctx.Err() != nil:
 		return Result{}, ctx.Err()
+	case errors.Is(err, retain.ErrLapsed):
+		result.Lapsed = b.keeper.Lapsed()
 	case failed:
 		failures := b.graph.Failures()
 		if !slices.Contains(failures, failure) {
@@ -173,6 +178,11 @@ func (b *Build) turn(ctx context.Context) (done bool, err error) {
 		if g.MakeUntaken() {
 			return false, nil
 		}
+		if !g.Ended() { // it has kept going, and so gives the reports of all that passed
+			if err := b.keeper.SecureReports(ctx); err != nil {
+				return false, err
+			}
+		}
 		g.FailCycles()
 		return false, g.Failures()[0]
 	}
@@ -184,6 +194,9 @@ func (b *Build) turn(ctx context.Context) (done bool, err error) {
 	}
 	if g.Outputs != nil {
 		err := b.keeper.SecureOutputs(ctx)
+		if err == nil {
+			err = b.keeper.SecureReports(ctx)
+		}
 		return err == nil, err
 	}
 	b.finder.Learn(ctx)
@@ -266,6 +279,9 @@ func (b *Build) place(ctx context.Context, asks []*graph.Ask) error {
 		}
 	}
 	if err := b.keeper.LookAgain(ctx, lost); err != nil {
+		return err
+	}
+	if err := b.keeper.ProveLapses(ctx); err != nil {
 		return err
 	}
 	var wants []step.Want
@@ -378,7 +394,8 @@ func (b *Build) trusts(id step.ID, entry *step.Entry) bool {
 
 // mustCheck goes by the step's own identity: a run for another says nothing of whether the entry fits this one.
 func (b *Build) mustCheck(id step.ID, entry *step.Entry) bool {
-	return b.request.Check && (entry.Index <= b.request.AcceptedIndex || entry.ID != id) && !b.checked[id]
+	return b.request.Check && !entry.Unreproducible && !b.checked[id] &&
+		(entry.Index <= b.request.AcceptedIndex || entry.ID != id)
 }
 
 // policy is a Build's graph.Policy.

@@ -390,3 +390,7 @@ func (b *build) Await(_ context.Context, progress evaluator.Progress, _ bool) (e
 	b.waiting, b.woken, b.news = false, false, evaluator.News{}
 	return news, err
 }
+
+func (b *build) LaterReports(ids []step.ID) ([]content.Ref, error) {
+	return make([]content.Ref, len(ids)), nil
+}

@@ -46,3 +46,11 @@ func (m *Memo) RetainEntries(
 	}
 	return retain.NewKeeper(request.Recipe, m.retained.WarySeason(request.Period), nil, loader, m.retained, world).Entries(ctx, entries)
 }
+
+// RetainReports is RetainEntries for their reports. It returns those of each entry, or zero if they are gone.
+func (m *Memo) RetainReports(
+	ctx context.Context, request *Request, entries []*step.Entry, loader *load.Loader, world retain.World,
+) ([]content.Ref, error) {
+	season := m.retained.WarySeason(request.Period)
+	return retain.NewKeeper(request.Recipe, season, nil, loader, m.retained, world).Reports(ctx, entries)
+}

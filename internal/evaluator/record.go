@@ -12,7 +12,7 @@ func RequestOf(record *wire.Build) Request {
 	request := Request{
 		Recipe: wire.ToRef(asked.GetRecipe()), Check: asked.GetCheck(), KeepGoing: asked.GetKeepGoing(),
 		AcceptedIndex: record.GetAcceptedIndex(), Period: content.Period(record.GetAcceptedPeriod()), Images: map[string]content.Digest{},
-		Restored: record.GetRestored(),
+		Restored: record.GetRestored(), LapsedIndex: record.GetLapsedIndex(),
 	}
 	if target := asked.GetTarget(); target != nil {
 		request.Target = new(string(target))

@@ -18,7 +18,7 @@ const (
 )
 
 func (l *Leader) needsEvaluator(b *Build) bool {
-	return b.evaluator == nil && !b.finishing && !l.trial.holds(b)
+	return b.evaluator == nil && !b.finishing && !b.lapsing && !l.trial.holds(b)
 }
 
 // busy counts the builds that wait for no builder, and so may be fetching.

@@ -36,6 +36,7 @@ type Build struct {
 	inherited bool // from an earlier term
 	unheard   bool
 	finishing bool // its result is on the way into the ledger
+	lapsing   bool // an EntriesLapsed is
 	recorded  int
 	failures  []*step.Answer // for each new evaluator, or the step would run again
 	watchers  []*watcher
@@ -131,6 +132,8 @@ func (l *Leader) update(b *Build, update *shard.Update) {
 		b.release()
 		b.moved = true
 		l.place(b)
+	case len(update.Lapsed) > 0:
+		l.lapse(b, update.Lapsed)
 	case update.Result != nil:
 		l.finish(b, update.Result)
 		l.Dispatcher.Audit(update.Audits, l.config.Ledger.Period()+auditPeriods)

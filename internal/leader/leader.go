@@ -188,6 +188,10 @@ func (l *Leader) Applied(outcomes []state.Outcome) {
 				l.builds[outcome.Build.GetId()].pin(outcome.Image)
 			}
 			l.Dispatcher.Restarted(fact.BuildRestarted.GetId(), outcome.Image)
+		case *wire.Fact_EntriesLapsed:
+			if outcome.Verdict == state.Recorded {
+				l.lapsed(outcome.Build)
+			}
 		case *wire.Fact_TimePassed:
 			l.timekeeper.applied(outcome.Horizon)
 			l.Dispatcher.ExpireAudits(l.config.Ledger.Period())

@@ -72,7 +72,8 @@ func (t *term) outcomesOf(ctx context.Context, record *wire.Build, active *leade
 
 // isChecked says whether the line has the entry of a run that the build was to repeat.
 func isChecked(record *wire.Build, line *query.Line) bool {
-	return record.GetRequest().GetCheck() && line.Entry != nil && line.Entry.Index <= record.GetAcceptedIndex()
+	return record.GetRequest().GetCheck() && line.Entry != nil && !line.Entry.Unreproducible &&
+		line.Entry.Index <= record.GetAcceptedIndex()
 }
 
 // rerun returns nil if none is known.
@@ -101,7 +102,7 @@ func (o *outcomes) correct(line *query.Line) {
 		named := *failure
 		named.Step = line.Name
 		line.How, line.Failure = query.Failed, &named
-	case line.How != query.Cached || !o.record.GetRequest().GetCheck():
+	case line.How != query.Cached || !isChecked(o.record, line):
 	case o.rerun(line).GetState() == wire.SpanRan:
 		line.How = query.Ran
 	case o.record.GetResult() == nil:

@@ -112,6 +112,7 @@ func toStepLines(lines []query.Line, laterLogs []content.Ref) iter.Seq[*wire.Ste
 				Name: []byte(line.Name), Id: line.ID[:], How: line.How, Entry: wire.FromEntry(line.Entry),
 				Also: wire.FromNames(line.Also), Lost: wire.FromNames(line.Lost), LaterLog: wire.FromRef(laterLogs[i]),
 				MaybeUnreached: line.MaybeUnreached && line.How == query.Cached, FailedRuns: uint32(line.FailedRuns()),
+				Reports: wire.FromRef(line.Reports),
 			}) {
 				return
 			}

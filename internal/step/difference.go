@@ -19,5 +19,6 @@ func (e *Entry) DescribeDifference(outputs []content.Entry) string {
 			differences = append(differences, fmt.Sprintf("output %q is %s, and the trace has %s", recorded.Name, got.Digest, recorded.Digest))
 		}
 	}
-	return RerunDiffers + ": " + strings.Join(differences, "; ")
+	return RerunDiffers + ": " + strings.Join(differences, "; ") +
+		`. If its outputs are meant to vary, give the step "reproducible": false`
 }

@@ -46,6 +46,7 @@ type Failure struct {
 	Builder  string      // of the step's last attempt, if it had one
 	// FailedRuns is how many earlier runs of the step had failed.
 	FailedRuns int
+	Reports    content.Ref // as in an Entry, of the step's last attempt
 }
 
 // MaxLabelBytes bounds a step's name where it is copied only for people to read. The name itself has no bound.

@@ -1,6 +1,7 @@
 package step
 
 import (
+	"slices"
 	"time"
 
 	"github.com/quarrylabs/quarry/internal/content"
@@ -57,6 +58,14 @@ type Entry struct {
 	Index    uint64 // its place in the ledger, which orders it against builds
 	// FailedRuns is how many earlier runs of the step had failed. It is never compared.
 	FailedRuns int
+	// Reports is a directory that holds the run's reports by name, or zero if the step declares none.
+	Reports        content.Ref
+	Unreproducible bool // as the step's command says
+}
+
+// Admits reports whether another run's outputs are no conflict with the entry, which keeps its own in any case.
+func (e *Entry) Admits(outputs []content.Entry) bool {
+	return e.Unreproducible || slices.Equal(e.Outputs, outputs)
 }
 
 // A Conflict is a result that differed from the trace, and was rejected.

@@ -2,6 +2,7 @@ package step
 
 import (
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/quarrylabs/quarry/internal/content"
@@ -78,10 +79,32 @@ func (r *Rule) inRange(entry *Entry) bool {
 type Quarantine struct {
 	newest  Rule
 	earlier *Quarantine
+	// Lapses are many, so Holds finds them in a map, and walks only the admins' rules.
+	ruled  *Quarantine // the latest, from this one back, whose newest is an admin's
+	lapses *sync.Map   // from an ID to the place of its first lapse; later Quarantines add to it
 }
 
 // With returns q and a later rule.
-func (q *Quarantine) With(rule Rule) *Quarantine { return &Quarantine{rule, q} }
+func (q *Quarantine) With(rule Rule) *Quarantine {
+	later := q.WithLapse(rule.Index, nil)
+	later.newest, later.ruled = rule, later
+	return later
+}
+
+// WithLapse returns q and a later rule for entries of unreproducible steps, which have lost an output.
+// q must be the latest of its line.
+func (q *Quarantine) WithLapse(index uint64, entries []ID) *Quarantine {
+	later := &Quarantine{newest: Rule{Index: index}, earlier: q}
+	if q == nil {
+		later.lapses = new(sync.Map)
+	} else {
+		later.ruled, later.lapses = q.ruled, q.lapses
+	}
+	for _, id := range entries {
+		later.lapses.LoadOrStore(id, index)
+	}
+	return later
+}
 
 // Before returns q as it was before a place in the ledger.
 func (q *Quarantine) Before(index uint64) *Quarantine {
@@ -93,8 +116,16 @@ func (q *Quarantine) Before(index uint64) *Quarantine {
 
 // Holds reports whether an entry, which may be nil, is in quarantine.
 func (q *Quarantine) Holds(entry *Entry) bool {
-	for ; q != nil && entry != nil && entry.Index < q.newest.Index; q = q.earlier {
-		if q.newest.Covers(entry) {
+	if q == nil || entry == nil {
+		return false
+	}
+	if entry.Unreproducible {
+		if index, lapsed := q.lapses.Load(entry.ID); lapsed && index.(uint64) <= q.newest.Index {
+			return true
+		}
+	}
+	for ; q != nil && q.ruled != nil && entry.Index < q.ruled.newest.Index; q = q.ruled.earlier {
+		if q.ruled.newest.Covers(entry) {
 			return true
 		}
 	}

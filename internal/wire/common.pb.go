@@ -237,6 +237,7 @@ type Failure struct {
 	Log           *Ref                   `protobuf:"bytes,70,opt,name=log,proto3" json:"log,omitempty"`                                  // what the step printed
 	Builder       string                 `protobuf:"bytes,71,opt,name=builder,proto3" json:"builder,omitempty"`                          // of its last attempt, if it had one
 	FailedRuns    uint32                 `protobuf:"varint,72,opt,name=failed_runs,json=failedRuns,proto3" json:"failed_runs,omitempty"` // how many earlier runs of the step had failed
+	Reports       *Ref                   `protobuf:"bytes,150,opt,name=reports,proto3" json:"reports,omitempty"`                         // as in TraceEntry, of its last attempt
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -334,19 +335,28 @@ func (x *Failure) GetFailedRuns() uint32 {
 	return 0
 }
 
+func (x *Failure) GetReports() *Ref {
+	if x != nil {
+		return x.Reports
+	}
+	return nil
+}
+
 type TraceEntry struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	Outputs       []*NamedNode           `protobuf:"bytes,2,rep,name=outputs,proto3" json:"outputs,omitempty"`
-	Log           *Ref                   `protobuf:"bytes,3,opt,name=log,proto3" json:"log,omitempty"`
-	Builder       string                 `protobuf:"bytes,4,opt,name=builder,proto3" json:"builder,omitempty"`
-	Started       int64                  `protobuf:"varint,5,opt,name=started,proto3" json:"started,omitempty"`
-	Recorded      int64                  `protobuf:"varint,6,opt,name=recorded,proto3" json:"recorded,omitempty"`
-	Observed      *Ref                   `protobuf:"bytes,7,opt,name=observed,proto3" json:"observed,omitempty"`                        // workspace steps only
-	Ticks         int64                  `protobuf:"varint,8,opt,name=ticks,proto3" json:"ticks,omitempty"`                             // the ledger's stopwatch when it was recorded: see Calendar
-	FailedRuns    uint32                 `protobuf:"varint,9,opt,name=failed_runs,json=failedRuns,proto3" json:"failed_runs,omitempty"` // how many earlier runs of the step had failed
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Id             []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Outputs        []*NamedNode           `protobuf:"bytes,2,rep,name=outputs,proto3" json:"outputs,omitempty"`
+	Log            *Ref                   `protobuf:"bytes,3,opt,name=log,proto3" json:"log,omitempty"`
+	Builder        string                 `protobuf:"bytes,4,opt,name=builder,proto3" json:"builder,omitempty"`
+	Started        int64                  `protobuf:"varint,5,opt,name=started,proto3" json:"started,omitempty"`
+	Recorded       int64                  `protobuf:"varint,6,opt,name=recorded,proto3" json:"recorded,omitempty"`
+	Observed       *Ref                   `protobuf:"bytes,7,opt,name=observed,proto3" json:"observed,omitempty"`                        // workspace steps only
+	Ticks          int64                  `protobuf:"varint,8,opt,name=ticks,proto3" json:"ticks,omitempty"`                             // the ledger's stopwatch when it was recorded: see Calendar
+	FailedRuns     uint32                 `protobuf:"varint,9,opt,name=failed_runs,json=failedRuns,proto3" json:"failed_runs,omitempty"` // how many earlier runs of the step had failed
+	Reports        *Ref                   `protobuf:"bytes,150,opt,name=reports,proto3" json:"reports,omitempty"`                        // a directory that holds them by name; absent if the step declares none
+	Unreproducible bool                   `protobuf:"varint,151,opt,name=unreproducible,proto3" json:"unreproducible,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *TraceEntry) Reset() {
@@ -440,6 +450,20 @@ func (x *TraceEntry) GetFailedRuns() uint32 {
 		return x.FailedRuns
 	}
 	return 0
+}
+
+func (x *TraceEntry) GetReports() *Ref {
+	if x != nil {
+		return x.Reports
+	}
+	return nil
+}
+
+func (x *TraceEntry) GetUnreproducible() bool {
+	if x != nil {
+		return x.Unreproducible
+	}
+	return false
 }
 
 type Conflict struct {
@@ -974,6 +998,8 @@ type Build struct {
 	// Its steps as they were first listed, if it did not succeed and content was gone by then: a header and a StepsBatch.
 	Listing       *Ref          `protobuf:"bytes,71,opt,name=listing,proto3" json:"listing,omitempty"`
 	Differences   []*Difference `protobuf:"bytes,100,rep,name=differences,proto3" json:"differences,omitempty"`
+	LapsedIndex   uint64        `protobuf:"varint,150,opt,name=lapsed_index,json=lapsedIndex,proto3" json:"lapsed_index,omitempty"` // of its last EntriesLapsed
+	Relapses      uint32        `protobuf:"varint,151,opt,name=relapses,proto3" json:"relapses,omitempty"`                          // how many of those named an entry that was recorded while it waited
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1106,6 +1132,20 @@ func (x *Build) GetDifferences() []*Difference {
 	return nil
 }
 
+func (x *Build) GetLapsedIndex() uint64 {
+	if x != nil {
+		return x.LapsedIndex
+	}
+	return 0
+}
+
+func (x *Build) GetRelapses() uint32 {
+	if x != nil {
+		return x.Relapses
+	}
+	return 0
+}
+
 var File_common_proto protoreflect.FileDescriptor
 
 const file_common_proto_rawDesc = "" +
@@ -1128,7 +1168,7 @@ const file_common_proto_rawDesc = "" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x1a\n" +
 	"\brestarts\x18( \x01(\rR\brestarts\x12\x1b\n" +
 	"\x06period\x18\x14 \x01(\rH\x00R\x06period\x88\x01\x01B\t\n" +
-	"\a_period\"\xea\x01\n" +
+	"\a_period\"\x95\x02\n" +
 	"\aFailure\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\fR\amessage\x12\x12\n" +
@@ -1139,7 +1179,8 @@ const file_common_proto_rawDesc = "" +
 	"\x03log\x18F \x01(\v2\x0e.quarry.v1.RefR\x03log\x12\x18\n" +
 	"\abuilder\x18G \x01(\tR\abuilder\x12\x1f\n" +
 	"\vfailed_runs\x18H \x01(\rR\n" +
-	"failedRuns\"\xa1\x02\n" +
+	"failedRuns\x12)\n" +
+	"\areports\x18\x96\x01 \x01(\v2\x0e.quarry.v1.RefR\areports\"\xf5\x02\n" +
 	"\n" +
 	"TraceEntry\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12.\n" +
@@ -1151,7 +1192,9 @@ const file_common_proto_rawDesc = "" +
 	"\bobserved\x18\a \x01(\v2\x0e.quarry.v1.RefR\bobserved\x12\x14\n" +
 	"\x05ticks\x18\b \x01(\x03R\x05ticks\x12\x1f\n" +
 	"\vfailed_runs\x18\t \x01(\rR\n" +
-	"failedRuns\"\x99\x02\n" +
+	"failedRuns\x12)\n" +
+	"\areports\x18\x96\x01 \x01(\v2\x0e.quarry.v1.RefR\areports\x12'\n" +
+	"\x0eunreproducible\x18\x97\x01 \x01(\bR\x0eunreproducible\"\x99\x02\n" +
 	"\bConflict\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x120\n" +
 	"\brecorded\x18\x02 \x03(\v2\x14.quarry.v1.NamedNodeR\brecorded\x120\n" +
@@ -1193,7 +1236,7 @@ const file_common_proto_rawDesc = "" +
 	"\arunning\x18\x04 \x01(\x03R\arunningJ\x04\bZ\x10[\"A\n" +
 	"\rPlatformImage\x12\x1a\n" +
 	"\bplatform\x18\x01 \x01(\tR\bplatform\x12\x14\n" +
-	"\x05image\x18\x02 \x01(\fR\x05image\"\xaf\x04\n" +
+	"\x05image\x18\x02 \x01(\fR\x05image\"\xf0\x04\n" +
 	"\x05Build\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x121\n" +
 	"\arequest\x18\x02 \x01(\v2\x17.quarry.v1.BuildRequestR\arequest\x120\n" +
@@ -1208,7 +1251,9 @@ const file_common_proto_rawDesc = "" +
 	"\brestored\x18\x16 \x01(\bR\brestored\x12*\n" +
 	"\btimeline\x18F \x01(\v2\x0e.quarry.v1.RefR\btimeline\x12(\n" +
 	"\alisting\x18G \x01(\v2\x0e.quarry.v1.RefR\alisting\x127\n" +
-	"\vdifferences\x18d \x03(\v2\x15.quarry.v1.DifferenceR\vdifferencesB,Z*github.com/quarrylabs/quarry/internal/wireb\x06proto3"
+	"\vdifferences\x18d \x03(\v2\x15.quarry.v1.DifferenceR\vdifferences\x12\"\n" +
+	"\flapsed_index\x18\x96\x01 \x01(\x04R\vlapsedIndex\x12\x1b\n" +
+	"\brelapses\x18\x97\x01 \x01(\rR\brelapsesB,Z*github.com/quarrylabs/quarry/internal/wireb\x06proto3"
 
 var (
 	file_common_proto_rawDescOnce sync.Once
@@ -1240,29 +1285,31 @@ var file_common_proto_goTypes = []any{
 }
 var file_common_proto_depIdxs = []int32{
 	0,  // 0: quarry.v1.Failure.log:type_name -> quarry.v1.Ref
-	1,  // 1: quarry.v1.TraceEntry.outputs:type_name -> quarry.v1.NamedNode
-	0,  // 2: quarry.v1.TraceEntry.log:type_name -> quarry.v1.Ref
-	0,  // 3: quarry.v1.TraceEntry.observed:type_name -> quarry.v1.Ref
-	1,  // 4: quarry.v1.Conflict.recorded:type_name -> quarry.v1.NamedNode
-	1,  // 5: quarry.v1.Conflict.rejected:type_name -> quarry.v1.NamedNode
-	6,  // 6: quarry.v1.Conflict.origin:type_name -> quarry.v1.Origin
-	0,  // 7: quarry.v1.BuildRequest.recipe:type_name -> quarry.v1.Ref
-	1,  // 8: quarry.v1.BuildResult.outputs:type_name -> quarry.v1.NamedNode
-	3,  // 9: quarry.v1.BuildResult.failure:type_name -> quarry.v1.Failure
-	10, // 10: quarry.v1.BuildResult.progress:type_name -> quarry.v1.Progress
-	0,  // 11: quarry.v1.BuildResult.matches:type_name -> quarry.v1.Ref
-	3,  // 12: quarry.v1.BuildResult.later_failures:type_name -> quarry.v1.Failure
-	8,  // 13: quarry.v1.Build.request:type_name -> quarry.v1.BuildRequest
-	11, // 14: quarry.v1.Build.images:type_name -> quarry.v1.PlatformImage
-	9,  // 15: quarry.v1.Build.result:type_name -> quarry.v1.BuildResult
-	0,  // 16: quarry.v1.Build.timeline:type_name -> quarry.v1.Ref
-	0,  // 17: quarry.v1.Build.listing:type_name -> quarry.v1.Ref
-	7,  // 18: quarry.v1.Build.differences:type_name -> quarry.v1.Difference
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	0,  // 1: quarry.v1.Failure.reports:type_name -> quarry.v1.Ref
+	1,  // 2: quarry.v1.TraceEntry.outputs:type_name -> quarry.v1.NamedNode
+	0,  // 3: quarry.v1.TraceEntry.log:type_name -> quarry.v1.Ref
+	0,  // 4: quarry.v1.TraceEntry.observed:type_name -> quarry.v1.Ref
+	0,  // 5: quarry.v1.TraceEntry.reports:type_name -> quarry.v1.Ref
+	1,  // 6: quarry.v1.Conflict.recorded:type_name -> quarry.v1.NamedNode
+	1,  // 7: quarry.v1.Conflict.rejected:type_name -> quarry.v1.NamedNode
+	6,  // 8: quarry.v1.Conflict.origin:type_name -> quarry.v1.Origin
+	0,  // 9: quarry.v1.BuildRequest.recipe:type_name -> quarry.v1.Ref
+	1,  // 10: quarry.v1.BuildResult.outputs:type_name -> quarry.v1.NamedNode
+	3,  // 11: quarry.v1.BuildResult.failure:type_name -> quarry.v1.Failure
+	10, // 12: quarry.v1.BuildResult.progress:type_name -> quarry.v1.Progress
+	0,  // 13: quarry.v1.BuildResult.matches:type_name -> quarry.v1.Ref
+	3,  // 14: quarry.v1.BuildResult.later_failures:type_name -> quarry.v1.Failure
+	8,  // 15: quarry.v1.Build.request:type_name -> quarry.v1.BuildRequest
+	11, // 16: quarry.v1.Build.images:type_name -> quarry.v1.PlatformImage
+	9,  // 17: quarry.v1.Build.result:type_name -> quarry.v1.BuildResult
+	0,  // 18: quarry.v1.Build.timeline:type_name -> quarry.v1.Ref
+	0,  // 19: quarry.v1.Build.listing:type_name -> quarry.v1.Ref
+	7,  // 20: quarry.v1.Build.differences:type_name -> quarry.v1.Difference
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_common_proto_init() }

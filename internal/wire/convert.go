@@ -128,6 +128,7 @@ func FromFailure(f *step.Failure) *Failure {
 	return &Failure{
 		Name: string(f.Name), Message: []byte(f.Message), Step: []byte(f.Step), Id: f.ID[:], Observed: f.Observed,
 		Chain: FromNames(f.Chain), Log: FromRef(f.Log), Builder: f.Builder, FailedRuns: uint32(f.FailedRuns),
+		Reports: FromRef(f.Reports),
 	}
 }
 
@@ -139,7 +140,7 @@ func ToFailure(f *Failure) *step.Failure {
 	return &step.Failure{
 		Name: step.FailureName(f.GetName()), Message: string(f.GetMessage()), Step: string(f.GetStep()), ID: ToDigest(f.GetId()),
 		Chain: ToNames(f.GetChain()), Observed: f.GetObserved(), Log: ToRef(f.GetLog()), Builder: f.GetBuilder(),
-		FailedRuns: int(f.GetFailedRuns()),
+		FailedRuns: int(f.GetFailedRuns()), Reports: ToRef(f.GetReports()),
 	}
 }
 
@@ -162,7 +163,7 @@ func FromEntry(e *step.Entry) *TraceEntry {
 	return &TraceEntry{
 		Id: e.ID[:], Outputs: FromOutputs(e.Outputs), Log: FromRef(e.Log), Observed: FromRef(e.Observed),
 		Builder: e.Builder, Started: e.Started.UnixMicro(), Recorded: e.Recorded.UnixMicro(), Ticks: int64(e.Ticks),
-		FailedRuns: uint32(e.FailedRuns),
+		FailedRuns: uint32(e.FailedRuns), Reports: FromRef(e.Reports), Unreproducible: e.Unreproducible,
 	}
 }
 
@@ -175,5 +176,6 @@ func ToEntry(e *TraceEntry) *step.Entry {
 		ID: ToDigest(e.GetId()), Outputs: ToOutputs(e.GetOutputs()), Log: ToRef(e.GetLog()), Observed: ToRef(e.GetObserved()),
 		Builder: e.GetBuilder(), Started: time.UnixMicro(e.GetStarted()), Recorded: time.UnixMicro(e.GetRecorded()),
 		Ticks: step.Ticks(e.GetTicks()), FailedRuns: int(e.GetFailedRuns()),
+		Reports: ToRef(e.GetReports()), Unreproducible: e.GetUnreproducible(),
 	}
 }

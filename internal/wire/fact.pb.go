@@ -45,6 +45,7 @@ type Fact struct {
 	//	*Fact_BuilderRemoved
 	//	*Fact_Part
 	//	*Fact_BuildRestarted
+	//	*Fact_EntriesLapsed
 	Kind          isFact_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -247,6 +248,15 @@ func (x *Fact) GetBuildRestarted() *BuildRestarted {
 	return nil
 }
 
+func (x *Fact) GetEntriesLapsed() *EntriesLapsed {
+	if x != nil {
+		if x, ok := x.Kind.(*Fact_EntriesLapsed); ok {
+			return x.EntriesLapsed
+		}
+	}
+	return nil
+}
+
 type isFact_Kind interface {
 	isFact_Kind()
 }
@@ -323,6 +333,10 @@ type Fact_BuildRestarted struct {
 	BuildRestarted *BuildRestarted `protobuf:"bytes,80,opt,name=build_restarted,json=buildRestarted,proto3,oneof"`
 }
 
+type Fact_EntriesLapsed struct {
+	EntriesLapsed *EntriesLapsed `protobuf:"bytes,150,opt,name=entries_lapsed,json=entriesLapsed,proto3,oneof"`
+}
+
 func (*Fact_BuildAccepted) isFact_Kind() {}
 
 func (*Fact_BuildFinished) isFact_Kind() {}
@@ -356,6 +370,8 @@ func (*Fact_BuilderRemoved) isFact_Kind() {}
 func (*Fact_Part) isFact_Kind() {}
 
 func (*Fact_BuildRestarted) isFact_Kind() {}
+
+func (*Fact_EntriesLapsed) isFact_Kind() {}
 
 // A piece of a large encoded Fact, which is applied with its last piece. Other facts may come between the pieces.
 type FactPart struct {
@@ -608,6 +624,60 @@ func (x *BuildRestarted) GetImage() []byte {
 	return nil
 }
 
+// An unfinished build has proved that these entries of unreproducible steps have lost an output.
+// Later builds take their successors, and so does this one, which starts again.
+type EntriesLapsed struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Build         string                 `protobuf:"bytes,1,opt,name=build,proto3" json:"build,omitempty"`
+	Ids           [][]byte               `protobuf:"bytes,2,rep,name=ids,proto3" json:"ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EntriesLapsed) Reset() {
+	*x = EntriesLapsed{}
+	mi := &file_fact_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EntriesLapsed) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EntriesLapsed) ProtoMessage() {}
+
+func (x *EntriesLapsed) ProtoReflect() protoreflect.Message {
+	mi := &file_fact_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EntriesLapsed.ProtoReflect.Descriptor instead.
+func (*EntriesLapsed) Descriptor() ([]byte, []int) {
+	return file_fact_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *EntriesLapsed) GetBuild() string {
+	if x != nil {
+		return x.Build
+	}
+	return ""
+}
+
+func (x *EntriesLapsed) GetIds() [][]byte {
+	if x != nil {
+		return x.Ids
+	}
+	return nil
+}
+
 // Where the timings of a finished build are. They are a convenience, so no receipts vouch for them.
 type BuildTimed struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -619,7 +689,7 @@ type BuildTimed struct {
 
 func (x *BuildTimed) Reset() {
 	*x = BuildTimed{}
-	mi := &file_fact_proto_msgTypes[5]
+	mi := &file_fact_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -631,7 +701,7 @@ func (x *BuildTimed) String() string {
 func (*BuildTimed) ProtoMessage() {}
 
 func (x *BuildTimed) ProtoReflect() protoreflect.Message {
-	mi := &file_fact_proto_msgTypes[5]
+	mi := &file_fact_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -644,7 +714,7 @@ func (x *BuildTimed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuildTimed.ProtoReflect.Descriptor instead.
 func (*BuildTimed) Descriptor() ([]byte, []int) {
-	return file_fact_proto_rawDescGZIP(), []int{5}
+	return file_fact_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *BuildTimed) GetId() string {
@@ -672,7 +742,7 @@ type BuildListed struct {
 
 func (x *BuildListed) Reset() {
 	*x = BuildListed{}
-	mi := &file_fact_proto_msgTypes[6]
+	mi := &file_fact_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -684,7 +754,7 @@ func (x *BuildListed) String() string {
 func (*BuildListed) ProtoMessage() {}
 
 func (x *BuildListed) ProtoReflect() protoreflect.Message {
-	mi := &file_fact_proto_msgTypes[6]
+	mi := &file_fact_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -697,7 +767,7 @@ func (x *BuildListed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuildListed.ProtoReflect.Descriptor instead.
 func (*BuildListed) Descriptor() ([]byte, []int) {
-	return file_fact_proto_rawDescGZIP(), []int{6}
+	return file_fact_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *BuildListed) GetId() string {
@@ -730,7 +800,7 @@ type StepSucceeded struct {
 
 func (x *StepSucceeded) Reset() {
 	*x = StepSucceeded{}
-	mi := &file_fact_proto_msgTypes[7]
+	mi := &file_fact_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -742,7 +812,7 @@ func (x *StepSucceeded) String() string {
 func (*StepSucceeded) ProtoMessage() {}
 
 func (x *StepSucceeded) ProtoReflect() protoreflect.Message {
-	mi := &file_fact_proto_msgTypes[7]
+	mi := &file_fact_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -755,7 +825,7 @@ func (x *StepSucceeded) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StepSucceeded.ProtoReflect.Descriptor instead.
 func (*StepSucceeded) Descriptor() ([]byte, []int) {
-	return file_fact_proto_rawDescGZIP(), []int{7}
+	return file_fact_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *StepSucceeded) GetEntry() *TraceEntry {
@@ -816,7 +886,7 @@ type BuilderSeen struct {
 
 func (x *BuilderSeen) Reset() {
 	*x = BuilderSeen{}
-	mi := &file_fact_proto_msgTypes[8]
+	mi := &file_fact_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -828,7 +898,7 @@ func (x *BuilderSeen) String() string {
 func (*BuilderSeen) ProtoMessage() {}
 
 func (x *BuilderSeen) ProtoReflect() protoreflect.Message {
-	mi := &file_fact_proto_msgTypes[8]
+	mi := &file_fact_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -841,7 +911,7 @@ func (x *BuilderSeen) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuilderSeen.ProtoReflect.Descriptor instead.
 func (*BuilderSeen) Descriptor() ([]byte, []int) {
-	return file_fact_proto_rawDescGZIP(), []int{8}
+	return file_fact_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *BuilderSeen) GetName() string {
@@ -897,7 +967,7 @@ type WarmLineage struct {
 
 func (x *WarmLineage) Reset() {
 	*x = WarmLineage{}
-	mi := &file_fact_proto_msgTypes[9]
+	mi := &file_fact_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -909,7 +979,7 @@ func (x *WarmLineage) String() string {
 func (*WarmLineage) ProtoMessage() {}
 
 func (x *WarmLineage) ProtoReflect() protoreflect.Message {
-	mi := &file_fact_proto_msgTypes[9]
+	mi := &file_fact_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -922,7 +992,7 @@ func (x *WarmLineage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WarmLineage.ProtoReflect.Descriptor instead.
 func (*WarmLineage) Descriptor() ([]byte, []int) {
-	return file_fact_proto_rawDescGZIP(), []int{9}
+	return file_fact_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *WarmLineage) GetKey() []byte {
@@ -944,7 +1014,7 @@ var File_fact_proto protoreflect.FileDescriptor
 const file_fact_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"fact.proto\x12\tquarry.v1\x1a\fcommon.proto\x1a\x11credentials.proto\x1a\rmembers.proto\x1a\x0eremedies.proto\x1a\x0fretention.proto\"\xaf\b\n" +
+	"fact.proto\x12\tquarry.v1\x1a\fcommon.proto\x1a\x11credentials.proto\x1a\rmembers.proto\x1a\x0eremedies.proto\x1a\x0fretention.proto\"\xf3\b\n" +
 	"\x04Fact\x12\x1a\n" +
 	"\bproposal\x18\x01 \x01(\x04R\bproposal\x12A\n" +
 	"\x0ebuild_accepted\x18\x02 \x01(\v2\x18.quarry.v1.BuildAcceptedH\x00R\rbuildAccepted\x12A\n" +
@@ -966,7 +1036,8 @@ const file_fact_proto_rawDesc = "" +
 	"\x0fmembers_changed\x18\x1e \x01(\v2\x15.quarry.v1.MemberListH\x00R\x0emembersChanged\x12)\n" +
 	"\x0fbuilder_removed\x18( \x01(\tH\x00R\x0ebuilderRemoved\x12)\n" +
 	"\x04part\x18x \x01(\v2\x13.quarry.v1.FactPartH\x00R\x04part\x12D\n" +
-	"\x0fbuild_restarted\x18P \x01(\v2\x19.quarry.v1.BuildRestartedH\x00R\x0ebuildRestartedB\x06\n" +
+	"\x0fbuild_restarted\x18P \x01(\v2\x19.quarry.v1.BuildRestartedH\x00R\x0ebuildRestarted\x12B\n" +
+	"\x0eentries_lapsed\x18\x96\x01 \x01(\v2\x18.quarry.v1.EntriesLapsedH\x00R\rentriesLapsedB\x06\n" +
 	"\x04kind\"J\n" +
 	"\bFactPart\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x12\n" +
@@ -984,7 +1055,10 @@ const file_fact_proto_rawDesc = "" +
 	"\x0eBuildRestarted\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1a\n" +
 	"\bplatform\x18\x02 \x01(\tR\bplatform\x12\x14\n" +
-	"\x05image\x18\x03 \x01(\fR\x05image\"H\n" +
+	"\x05image\x18\x03 \x01(\fR\x05image\"7\n" +
+	"\rEntriesLapsed\x12\x14\n" +
+	"\x05build\x18\x01 \x01(\tR\x05build\x12\x10\n" +
+	"\x03ids\x18\x02 \x03(\fR\x03ids\"H\n" +
 	"\n" +
 	"BuildTimed\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12*\n" +
@@ -1022,63 +1096,65 @@ func file_fact_proto_rawDescGZIP() []byte {
 	return file_fact_proto_rawDescData
 }
 
-var file_fact_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_fact_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_fact_proto_goTypes = []any{
 	(*Fact)(nil),            // 0: quarry.v1.Fact
 	(*FactPart)(nil),        // 1: quarry.v1.FactPart
 	(*BuildAccepted)(nil),   // 2: quarry.v1.BuildAccepted
 	(*BuildFinished)(nil),   // 3: quarry.v1.BuildFinished
 	(*BuildRestarted)(nil),  // 4: quarry.v1.BuildRestarted
-	(*BuildTimed)(nil),      // 5: quarry.v1.BuildTimed
-	(*BuildListed)(nil),     // 6: quarry.v1.BuildListed
-	(*StepSucceeded)(nil),   // 7: quarry.v1.StepSucceeded
-	(*BuilderSeen)(nil),     // 8: quarry.v1.BuilderSeen
-	(*WarmLineage)(nil),     // 9: quarry.v1.WarmLineage
-	(*PlatformImage)(nil),   // 10: quarry.v1.PlatformImage
-	(*Receipt)(nil),         // 11: quarry.v1.Receipt
-	(*QuarantineRule)(nil),  // 12: quarry.v1.QuarantineRule
-	(*TimePassed)(nil),      // 13: quarry.v1.TimePassed
-	(*BuildsForgotten)(nil), // 14: quarry.v1.BuildsForgotten
-	(*Revocation)(nil),      // 15: quarry.v1.Revocation
-	(*TokenUsed)(nil),       // 16: quarry.v1.TokenUsed
-	(*MemberList)(nil),      // 17: quarry.v1.MemberList
-	(*BuildRequest)(nil),    // 18: quarry.v1.BuildRequest
-	(*BuildResult)(nil),     // 19: quarry.v1.BuildResult
-	(*Ref)(nil),             // 20: quarry.v1.Ref
-	(*TraceEntry)(nil),      // 21: quarry.v1.TraceEntry
-	(*Origin)(nil),          // 22: quarry.v1.Origin
+	(*EntriesLapsed)(nil),   // 5: quarry.v1.EntriesLapsed
+	(*BuildTimed)(nil),      // 6: quarry.v1.BuildTimed
+	(*BuildListed)(nil),     // 7: quarry.v1.BuildListed
+	(*StepSucceeded)(nil),   // 8: quarry.v1.StepSucceeded
+	(*BuilderSeen)(nil),     // 9: quarry.v1.BuilderSeen
+	(*WarmLineage)(nil),     // 10: quarry.v1.WarmLineage
+	(*PlatformImage)(nil),   // 11: quarry.v1.PlatformImage
+	(*Receipt)(nil),         // 12: quarry.v1.Receipt
+	(*QuarantineRule)(nil),  // 13: quarry.v1.QuarantineRule
+	(*TimePassed)(nil),      // 14: quarry.v1.TimePassed
+	(*BuildsForgotten)(nil), // 15: quarry.v1.BuildsForgotten
+	(*Revocation)(nil),      // 16: quarry.v1.Revocation
+	(*TokenUsed)(nil),       // 17: quarry.v1.TokenUsed
+	(*MemberList)(nil),      // 18: quarry.v1.MemberList
+	(*BuildRequest)(nil),    // 19: quarry.v1.BuildRequest
+	(*BuildResult)(nil),     // 20: quarry.v1.BuildResult
+	(*Ref)(nil),             // 21: quarry.v1.Ref
+	(*TraceEntry)(nil),      // 22: quarry.v1.TraceEntry
+	(*Origin)(nil),          // 23: quarry.v1.Origin
 }
 var file_fact_proto_depIdxs = []int32{
 	2,  // 0: quarry.v1.Fact.build_accepted:type_name -> quarry.v1.BuildAccepted
 	3,  // 1: quarry.v1.Fact.build_finished:type_name -> quarry.v1.BuildFinished
-	7,  // 2: quarry.v1.Fact.step_succeeded:type_name -> quarry.v1.StepSucceeded
-	10, // 3: quarry.v1.Fact.platform_image:type_name -> quarry.v1.PlatformImage
-	11, // 4: quarry.v1.Fact.cache_started:type_name -> quarry.v1.Receipt
-	8,  // 5: quarry.v1.Fact.builder_seen:type_name -> quarry.v1.BuilderSeen
-	12, // 6: quarry.v1.Fact.quarantined:type_name -> quarry.v1.QuarantineRule
-	13, // 7: quarry.v1.Fact.time_passed:type_name -> quarry.v1.TimePassed
-	14, // 8: quarry.v1.Fact.builds_forgotten:type_name -> quarry.v1.BuildsForgotten
-	15, // 9: quarry.v1.Fact.revoked:type_name -> quarry.v1.Revocation
-	16, // 10: quarry.v1.Fact.token_used:type_name -> quarry.v1.TokenUsed
-	5,  // 11: quarry.v1.Fact.build_timed:type_name -> quarry.v1.BuildTimed
-	6,  // 12: quarry.v1.Fact.build_listed:type_name -> quarry.v1.BuildListed
-	17, // 13: quarry.v1.Fact.members_changed:type_name -> quarry.v1.MemberList
+	8,  // 2: quarry.v1.Fact.step_succeeded:type_name -> quarry.v1.StepSucceeded
+	11, // 3: quarry.v1.Fact.platform_image:type_name -> quarry.v1.PlatformImage
+	12, // 4: quarry.v1.Fact.cache_started:type_name -> quarry.v1.Receipt
+	9,  // 5: quarry.v1.Fact.builder_seen:type_name -> quarry.v1.BuilderSeen
+	13, // 6: quarry.v1.Fact.quarantined:type_name -> quarry.v1.QuarantineRule
+	14, // 7: quarry.v1.Fact.time_passed:type_name -> quarry.v1.TimePassed
+	15, // 8: quarry.v1.Fact.builds_forgotten:type_name -> quarry.v1.BuildsForgotten
+	16, // 9: quarry.v1.Fact.revoked:type_name -> quarry.v1.Revocation
+	17, // 10: quarry.v1.Fact.token_used:type_name -> quarry.v1.TokenUsed
+	6,  // 11: quarry.v1.Fact.build_timed:type_name -> quarry.v1.BuildTimed
+	7,  // 12: quarry.v1.Fact.build_listed:type_name -> quarry.v1.BuildListed
+	18, // 13: quarry.v1.Fact.members_changed:type_name -> quarry.v1.MemberList
 	1,  // 14: quarry.v1.Fact.part:type_name -> quarry.v1.FactPart
 	4,  // 15: quarry.v1.Fact.build_restarted:type_name -> quarry.v1.BuildRestarted
-	18, // 16: quarry.v1.BuildAccepted.request:type_name -> quarry.v1.BuildRequest
-	11, // 17: quarry.v1.BuildAccepted.receipts:type_name -> quarry.v1.Receipt
-	19, // 18: quarry.v1.BuildFinished.result:type_name -> quarry.v1.BuildResult
-	20, // 19: quarry.v1.BuildTimed.timeline:type_name -> quarry.v1.Ref
-	20, // 20: quarry.v1.BuildListed.listing:type_name -> quarry.v1.Ref
-	21, // 21: quarry.v1.StepSucceeded.entry:type_name -> quarry.v1.TraceEntry
-	11, // 22: quarry.v1.StepSucceeded.receipts:type_name -> quarry.v1.Receipt
-	22, // 23: quarry.v1.StepSucceeded.origin:type_name -> quarry.v1.Origin
-	9,  // 24: quarry.v1.BuilderSeen.warm:type_name -> quarry.v1.WarmLineage
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	5,  // 16: quarry.v1.Fact.entries_lapsed:type_name -> quarry.v1.EntriesLapsed
+	19, // 17: quarry.v1.BuildAccepted.request:type_name -> quarry.v1.BuildRequest
+	12, // 18: quarry.v1.BuildAccepted.receipts:type_name -> quarry.v1.Receipt
+	20, // 19: quarry.v1.BuildFinished.result:type_name -> quarry.v1.BuildResult
+	21, // 20: quarry.v1.BuildTimed.timeline:type_name -> quarry.v1.Ref
+	21, // 21: quarry.v1.BuildListed.listing:type_name -> quarry.v1.Ref
+	22, // 22: quarry.v1.StepSucceeded.entry:type_name -> quarry.v1.TraceEntry
+	12, // 23: quarry.v1.StepSucceeded.receipts:type_name -> quarry.v1.Receipt
+	23, // 24: quarry.v1.StepSucceeded.origin:type_name -> quarry.v1.Origin
+	10, // 25: quarry.v1.BuilderSeen.warm:type_name -> quarry.v1.WarmLineage
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_fact_proto_init() }
@@ -1109,6 +1185,7 @@ func file_fact_proto_init() {
 		(*Fact_BuilderRemoved)(nil),
 		(*Fact_Part)(nil),
 		(*Fact_BuildRestarted)(nil),
+		(*Fact_EntriesLapsed)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1116,7 +1193,7 @@ func file_fact_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fact_proto_rawDesc), len(file_fact_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

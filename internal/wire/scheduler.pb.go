@@ -520,6 +520,7 @@ type StepLine struct {
 	MaybeUnreached bool                   `protobuf:"varint,7,opt,name=maybe_unreached,json=maybeUnreached,proto3" json:"maybe_unreached,omitempty"` // a hit that the build needed, and may have ended before it came to
 	LaterLog       *Ref                   `protobuf:"bytes,8,opt,name=later_log,json=laterLog,proto3" json:"later_log,omitempty"`                    // of the last rerun that printed something else, for when the entry's is gone
 	FailedRuns     uint32                 `protobuf:"varint,9,opt,name=failed_runs,json=failedRuns,proto3" json:"failed_runs,omitempty"`             // before the run that the line tells of: its failure, or else its entry
+	Reports        *Ref                   `protobuf:"bytes,150,opt,name=reports,proto3" json:"reports,omitempty"`                                    // of its failure, or else its entry's, or if those are gone the last rerun's
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -615,6 +616,13 @@ func (x *StepLine) GetFailedRuns() uint32 {
 		return x.FailedRuns
 	}
 	return 0
+}
+
+func (x *StepLine) GetReports() *Ref {
+	if x != nil {
+		return x.Reports
+	}
+	return nil
 }
 
 type TraceRequest struct {
@@ -1052,7 +1060,7 @@ const file_scheduler_proto_rawDesc = "" +
 	"\x06result\x18\x01 \x01(\v2\x16.quarry.v1.BuildResultR\x06result\"7\n" +
 	"\n" +
 	"StepsBatch\x12)\n" +
-	"\x05steps\x18\x01 \x03(\v2\x13.quarry.v1.StepLineR\x05steps\"\x8c\x02\n" +
+	"\x05steps\x18\x01 \x03(\v2\x13.quarry.v1.StepLineR\x05steps\"\xb7\x02\n" +
 	"\bStepLine\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12\x10\n" +
@@ -1063,7 +1071,8 @@ const file_scheduler_proto_rawDesc = "" +
 	"\x0fmaybe_unreached\x18\a \x01(\bR\x0emaybeUnreached\x12+\n" +
 	"\tlater_log\x18\b \x01(\v2\x0e.quarry.v1.RefR\blaterLog\x12\x1f\n" +
 	"\vfailed_runs\x18\t \x01(\rR\n" +
-	"failedRuns\"\x1e\n" +
+	"failedRuns\x12)\n" +
+	"\areports\x18\x96\x01 \x01(\v2\x0e.quarry.v1.RefR\areports\"\x1e\n" +
 	"\fTraceRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\"=\n" +
 	"\n" +
@@ -1157,29 +1166,30 @@ var file_scheduler_proto_depIdxs = []int32{
 	9,  // 6: quarry.v1.StepsBatch.steps:type_name -> quarry.v1.StepLine
 	21, // 7: quarry.v1.StepLine.entry:type_name -> quarry.v1.TraceEntry
 	22, // 8: quarry.v1.StepLine.later_log:type_name -> quarry.v1.Ref
-	21, // 9: quarry.v1.TraceBatch.entries:type_name -> quarry.v1.TraceEntry
-	15, // 10: quarry.v1.ClusterStatus.nodes:type_name -> quarry.v1.NodeStatus
-	0,  // 11: quarry.v1.Scheduler.WatchLeader:input_type -> quarry.v1.WatchLeaderRequest
-	2,  // 12: quarry.v1.Scheduler.Submit:input_type -> quarry.v1.SubmitRequest
-	5,  // 13: quarry.v1.Scheduler.Watch:input_type -> quarry.v1.WatchRequest
-	4,  // 14: quarry.v1.Scheduler.Cancel:input_type -> quarry.v1.BuildName
-	4,  // 15: quarry.v1.Scheduler.Steps:input_type -> quarry.v1.BuildName
-	10, // 16: quarry.v1.Scheduler.Trace:input_type -> quarry.v1.TraceRequest
-	12, // 17: quarry.v1.Scheduler.Conflicts:input_type -> quarry.v1.ConflictsRequest
-	13, // 18: quarry.v1.Scheduler.Status:input_type -> quarry.v1.StatusRequest
-	1,  // 19: quarry.v1.Scheduler.WatchLeader:output_type -> quarry.v1.Standing
-	3,  // 20: quarry.v1.Scheduler.Submit:output_type -> quarry.v1.SubmitResponse
-	6,  // 21: quarry.v1.Scheduler.Watch:output_type -> quarry.v1.BuildUpdate
-	7,  // 22: quarry.v1.Scheduler.Cancel:output_type -> quarry.v1.CancelResponse
-	8,  // 23: quarry.v1.Scheduler.Steps:output_type -> quarry.v1.StepsBatch
-	11, // 24: quarry.v1.Scheduler.Trace:output_type -> quarry.v1.TraceBatch
-	23, // 25: quarry.v1.Scheduler.Conflicts:output_type -> quarry.v1.Conflict
-	14, // 26: quarry.v1.Scheduler.Status:output_type -> quarry.v1.ClusterStatus
-	19, // [19:27] is the sub-list for method output_type
-	11, // [11:19] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	22, // 9: quarry.v1.StepLine.reports:type_name -> quarry.v1.Ref
+	21, // 10: quarry.v1.TraceBatch.entries:type_name -> quarry.v1.TraceEntry
+	15, // 11: quarry.v1.ClusterStatus.nodes:type_name -> quarry.v1.NodeStatus
+	0,  // 12: quarry.v1.Scheduler.WatchLeader:input_type -> quarry.v1.WatchLeaderRequest
+	2,  // 13: quarry.v1.Scheduler.Submit:input_type -> quarry.v1.SubmitRequest
+	5,  // 14: quarry.v1.Scheduler.Watch:input_type -> quarry.v1.WatchRequest
+	4,  // 15: quarry.v1.Scheduler.Cancel:input_type -> quarry.v1.BuildName
+	4,  // 16: quarry.v1.Scheduler.Steps:input_type -> quarry.v1.BuildName
+	10, // 17: quarry.v1.Scheduler.Trace:input_type -> quarry.v1.TraceRequest
+	12, // 18: quarry.v1.Scheduler.Conflicts:input_type -> quarry.v1.ConflictsRequest
+	13, // 19: quarry.v1.Scheduler.Status:input_type -> quarry.v1.StatusRequest
+	1,  // 20: quarry.v1.Scheduler.WatchLeader:output_type -> quarry.v1.Standing
+	3,  // 21: quarry.v1.Scheduler.Submit:output_type -> quarry.v1.SubmitResponse
+	6,  // 22: quarry.v1.Scheduler.Watch:output_type -> quarry.v1.BuildUpdate
+	7,  // 23: quarry.v1.Scheduler.Cancel:output_type -> quarry.v1.CancelResponse
+	8,  // 24: quarry.v1.Scheduler.Steps:output_type -> quarry.v1.StepsBatch
+	11, // 25: quarry.v1.Scheduler.Trace:output_type -> quarry.v1.TraceBatch
+	23, // 26: quarry.v1.Scheduler.Conflicts:output_type -> quarry.v1.Conflict
+	14, // 27: quarry.v1.Scheduler.Status:output_type -> quarry.v1.ClusterStatus
+	20, // [20:28] is the sub-list for method output_type
+	12, // [12:20] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_scheduler_proto_init() }

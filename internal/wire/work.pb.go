@@ -1048,9 +1048,12 @@ type Success struct {
 	Family      []byte `protobuf:"bytes,9,opt,name=family,proto3" json:"family,omitempty"`
 	Fingerprint []byte `protobuf:"bytes,10,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
 	// At most one, and only if the lease had none: a sample for later leases. It is stored after the report, if at all.
-	Sample        []*NamedNode `protobuf:"bytes,11,rep,name=sample,proto3" json:"sample,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Sample []*NamedNode `protobuf:"bytes,11,rep,name=sample,proto3" json:"sample,omitempty"`
+	// As in TraceEntry.
+	Reports        *Ref `protobuf:"bytes,150,opt,name=reports,proto3" json:"reports,omitempty"`
+	Unreproducible bool `protobuf:"varint,151,opt,name=unreproducible,proto3" json:"unreproducible,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Success) Reset() {
@@ -1158,6 +1161,20 @@ func (x *Success) GetSample() []*NamedNode {
 		return x.Sample
 	}
 	return nil
+}
+
+func (x *Success) GetReports() *Ref {
+	if x != nil {
+		return x.Reports
+	}
+	return nil
+}
+
+func (x *Success) GetUnreproducible() bool {
+	if x != nil {
+		return x.Unreproducible
+	}
+	return false
 }
 
 // Microseconds.
@@ -1443,7 +1460,7 @@ const file_work_proto_rawDesc = "" +
 	"\x06killed\x18\x05 \x01(\bR\x06killed\x12\x18\n" +
 	"\ahearsay\x18\x06 \x01(\bR\ahearsay\x12)\n" +
 	"\x06timing\x18F \x01(\v2\x11.quarry.v1.TimingR\x06timingB\t\n" +
-	"\aoutcome\"\xa6\x03\n" +
+	"\aoutcome\"\xfa\x03\n" +
 	"\aSuccess\x12.\n" +
 	"\aoutputs\x18\x01 \x03(\v2\x14.quarry.v1.NamedNodeR\aoutputs\x12 \n" +
 	"\x03log\x18\x02 \x01(\v2\x0e.quarry.v1.RefR\x03log\x12.\n" +
@@ -1458,7 +1475,9 @@ const file_work_proto_rawDesc = "" +
 	"\x06family\x18\t \x01(\fR\x06family\x12 \n" +
 	"\vfingerprint\x18\n" +
 	" \x01(\fR\vfingerprint\x12,\n" +
-	"\x06sample\x18\v \x03(\v2\x14.quarry.v1.NamedNodeR\x06sample\"Z\n" +
+	"\x06sample\x18\v \x03(\v2\x14.quarry.v1.NamedNodeR\x06sample\x12)\n" +
+	"\areports\x18\x96\x01 \x01(\v2\x0e.quarry.v1.RefR\areports\x12'\n" +
+	"\x0eunreproducible\x18\x97\x01 \x01(\bR\x0eunreproducible\"Z\n" +
 	"\x06Timing\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\x03R\x05stage\x12\x10\n" +
 	"\x03run\x18\x02 \x01(\x03R\x03run\x12\x12\n" +
@@ -1548,16 +1567,17 @@ var file_work_proto_depIdxs = []int32{
 	11, // 28: quarry.v1.Success.timing:type_name -> quarry.v1.Timing
 	17, // 29: quarry.v1.Success.observed:type_name -> quarry.v1.Ref
 	14, // 30: quarry.v1.Success.sample:type_name -> quarry.v1.NamedNode
-	0,  // 31: quarry.v1.Fault.cause:type_name -> quarry.v1.Fault.Cause
-	17, // 32: quarry.v1.Fault.missing:type_name -> quarry.v1.Ref
-	7,  // 33: quarry.v1.Acknowledgement.name:type_name -> quarry.v1.LeaseName
-	19, // 34: quarry.v1.Dispatch.Work:input_type -> quarry.v1.Piece
-	19, // 35: quarry.v1.Dispatch.Work:output_type -> quarry.v1.Piece
-	35, // [35:36] is the sub-list for method output_type
-	34, // [34:35] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	17, // 31: quarry.v1.Success.reports:type_name -> quarry.v1.Ref
+	0,  // 32: quarry.v1.Fault.cause:type_name -> quarry.v1.Fault.Cause
+	17, // 33: quarry.v1.Fault.missing:type_name -> quarry.v1.Ref
+	7,  // 34: quarry.v1.Acknowledgement.name:type_name -> quarry.v1.LeaseName
+	19, // 35: quarry.v1.Dispatch.Work:input_type -> quarry.v1.Piece
+	19, // 36: quarry.v1.Dispatch.Work:output_type -> quarry.v1.Piece
+	36, // [36:37] is the sub-list for method output_type
+	35, // [35:36] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_work_proto_init() }

@@ -33,6 +33,9 @@ type Step struct {
 	Attempts int      `json:"attempts,omitempty"`
 	Image    string   `json:"image,omitempty"`
 
+	Reports      Names `json:"reports,omitempty"`
+	Reproducible *bool `json:"reproducible,omitempty"`
+
 	Layers    []string       `json:"layers,omitempty"`
 	Workspace *StepWorkspace `json:"workspace,omitempty"`
 }

@@ -29,6 +29,8 @@ type StepLine struct {
 	Outputs                map[string]Output
 	Started, Recorded      time.Time
 	Log                    string
+	Reports                map[string]Output
+	Flaky                  bool
 	Attempts               int
 	LogLost                bool              `json:"log_lost"`
 	LostOutputs            map[string]Output `json:"lost_outputs"`

@@ -26,6 +26,8 @@ import (
 type Attempt struct {
 	Outputs                []content.Entry
 	Log                    content.Ref // zero if the step printed nothing
+	Reports                content.Ref // as in a step.Entry
+	Unreproducible         bool
 	Observed               Observed
 	Upload                 *content.Upload
 	Started                time.Time
@@ -102,6 +104,7 @@ func (a *Attempt) run(ctx context.Context, task *step.Task, output *log) error {
 	if err != nil {
 		return step.Fail(step.InvalidRecipe, "%v", err)
 	}
+	a.Unreproducible = command.Unreproducible
 	if a.root, err = e.chooseRoot(task, command); err != nil {
 		return err
 	}
@@ -127,6 +130,7 @@ func (a *Attempt) run(ctx context.Context, task *step.Task, output *log) error {
 	} else {
 		a.attachRecord(err)
 	}
+	err = a.collectReports(ctx, inputs, command, err)
 	if lost := a.stage.Space.Intact(); lost != nil {
 		return lost
 	}
@@ -134,7 +138,7 @@ func (a *Attempt) run(ctx context.Context, task *step.Task, output *log) error {
 		return errWoken
 	} else if err != nil {
 		a.attachLog(ctx, err, output)
-		return err
+		return a.storeReports(ctx, err)
 	} else if !a.cleared() {
 		return errSuspect
 	}
@@ -158,6 +162,15 @@ func (a *Attempt) adopt() {
 	}
 }
 
+func (a *Attempt) source(inputs *trees.Inputs) outputs.Source {
+	e := a.executor
+	return outputs.Source{
+		Upper: a.stage.Upper, Lower: a.stage.Lower, Inputs: inputs, MostHoles: e.sandbox.Limits().DiskBytes,
+		Store: e.config.Store, Trees: e.trees, Blobs: e.blobs, Sealed: e.sealed, Turns: e.turns,
+		Sending: e.config.Sending,
+	}
+}
+
 func (a *Attempt) collect(
 	ctx context.Context,
 	task *step.Task,
@@ -165,12 +178,7 @@ func (a *Attempt) collect(
 	command *step.Command,
 	output *log,
 ) (err error) {
-	e := a.executor
-	source := outputs.Source{
-		Upper: a.stage.Upper, Lower: a.stage.Lower, Inputs: inputs, MostHoles: e.sandbox.Limits().DiskBytes,
-		Store: e.config.Store, Trees: e.trees, Blobs: e.blobs, Sealed: e.sealed, Turns: e.turns,
-		Sending: e.config.Sending,
-	}
+	source := a.source(inputs)
 	if a.workspace != nil {
 		if a.result, err = outputs.CollectChanges(ctx, source); err != nil {
 			return err
@@ -221,7 +229,7 @@ func (a *Attempt) prepare(ctx context.Context, task *step.Task, command *step.Co
 	a.InputFiles, a.InputBytes = inputs.Root.Files, inputs.Root.Bytes
 	var parents []string
 	if command.Workspace == nil {
-		parents, err = outputs.Parents(inputs.Root, command.Outputs)
+		parents, err = outputs.Parents(inputs.Root, leftBehind(command))
 	} else {
 		a.workspace = &workspace{Workspace: command.Workspace, inputs: inputs}
 		parents, err = a.workspace.directories()
@@ -299,14 +307,16 @@ func environment(own []step.Variable) []string {
 	return env
 }
 
-// Store makes the outputs, the log and the observations durable. Call it again for fresh receipts.
+// Store makes the outputs, the log, the reports and the observations durable. Call it again for fresh receipts.
 func (a *Attempt) Store(ctx context.Context) (err error) {
 	roots := make([]content.Ref, 0, len(a.Outputs)+2)
 	for _, output := range a.Outputs {
 		roots = append(roots, output.Ref)
 	}
-	if a.Log != (content.Ref{}) {
-		roots = append(roots, a.Log)
+	for _, ref := range [...]content.Ref{a.Log, a.Reports} {
+		if ref != (content.Ref{}) {
+			roots = append(roots, ref)
+		}
 	}
 	if a.workspace != nil {
 		roots = append(roots, a.Observed.Record)

@@ -30,7 +30,8 @@ func draw(entry *step.Entry, config *Config) float64 {
 
 // draws chooses only among entries from before the build.
 func (s *sample) draws(entry *step.Entry, config *Config) bool {
-	return s.share > 0 && !config.Check && entry.Index <= config.AcceptedIndex && draw(entry, config) < s.share
+	return s.share > 0 && !config.Check && !entry.Unreproducible && entry.Index <= config.AcceptedIndex &&
+		draw(entry, config) < s.share
 }
 
 func (g *Graph) audit(hit *Ask) {

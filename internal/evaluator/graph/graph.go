@@ -63,7 +63,8 @@ type Needs struct {
 // A Graph is one evaluation of a build. It is not safe for concurrent use.
 type Graph struct {
 	Needs
-	Outputs []content.Entry // not nil once the build has them all
+	Outputs  []content.Entry // not nil once the build has them all
+	Reported []*step.Entry   // those that it has used, and that have reports
 
 	failures failures
 

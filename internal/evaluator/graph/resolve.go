@@ -111,7 +111,10 @@ func (g *Graph) completeCommand(n *node, r *resolution, result *Result) {
 	if r.workspace != nil {
 		result = g.matches.take(r.id, result, g.usage.steps)
 	}
-	if result.Entry.Index > g.config.AcceptedIndex || g.config.Check {
+	if result.Entry.Reports.Size > 0 {
+		g.Reported = append(g.Reported, &result.Entry)
+	}
+	if result.Entry.Index > g.config.AcceptedIndex || g.config.Check && !result.Entry.Unreproducible {
 		g.progress.Ran++
 	} else {
 		g.progress.Cached++

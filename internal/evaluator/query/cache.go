@@ -56,9 +56,10 @@ func (c *Cache) Ask(ctx context.Context, record *wire.Build, world World, questi
 	return nil
 }
 
-// keyOf changes when the build ends, and when it gets other images. The id alone is used again once a build is forgotten.
+// keyOf changes when the build ends, at a lapse, and with its images. The id alone is used again once a build is forgotten.
 func keyOf(record *wire.Build) content.Digest {
 	text := fmt.Appendf(nil, "%s %d %s", record.GetId(), record.GetAcceptedIndex(), record.State())
+	text = fmt.Append(text, record.GetLapsedIndex(), " ")
 	for _, image := range record.GetImages() {
 		text = append(append(text, image.GetPlatform()...), image.GetImage()...)
 	}

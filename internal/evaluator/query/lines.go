@@ -30,6 +30,7 @@ type Line struct {
 	Entry   *step.Entry   // nil for a step that has only failed, or is unfinished
 	Failure *step.Failure // if it failed
 	Also    []string      // in List: the names of other workspace steps that came to the same entry, sorted
+	Reports content.Ref   // in List: of its failure, or else of its entry; zero if it declares none
 
 	// The rest is set in List, for a build that did not succeed.
 	Lost           []string // the names of the outputs that are proved not to be whole
@@ -58,7 +59,8 @@ type Resolved struct {
 func (v *View) line(s graph.Step) Line {
 	line := Line{Name: s.Name, ID: s.ID, How: Unfinished, Entry: s.Entry}
 	switch {
-	case s.Entry != nil && (s.Entry.Index > v.request.AcceptedIndex || v.request.Check && v.succeeded()):
+	case s.Entry != nil && (s.Entry.Index > v.request.AcceptedIndex ||
+		v.request.Check && v.succeeded() && !s.Entry.Unreproducible):
 		line.How = Ran
 	case s.Entry != nil:
 		line.How = Cached
@@ -156,6 +158,9 @@ func (v *View) List(ctx context.Context) ([]Line, error) {
 	}
 	// Recipes are opened in whatever order their generators' results are found.
 	slices.SortFunc(lines, func(a, b Line) int { return cmp.Or(cmp.Compare(a.Name, b.Name), bytes.Compare(a.ID[:], b.ID[:])) })
+	if err == nil {
+		err = v.addReports(ctx, lines)
+	}
 	if err != nil || v.succeeded() {
 		return lines, err
 	}

@@ -32,6 +32,17 @@ const alwaysVerified = 256
 
 const bytesPerListedBlob = 128
 
+// afterAFew is known, once it has been asked about alwaysVerified blobs. Until then it knows none.
+func afterAFew(known func(*content.Node) bool) func(*content.Node) bool {
+	asked := int64(0)
+	return func(node *content.Node) bool {
+		if asked++; node.Kind == content.KindDirectory {
+			asked += node.Size / bytesPerListedBlob
+		}
+		return asked > alwaysVerified && known(node)
+	}
+}
+
 // SecureOutputs makes sure that all that the build is about to report can be fetched.
 func (k *Keeper) SecureOutputs(ctx context.Context) error {
 	var links []*content.Blob
@@ -49,17 +60,11 @@ func (k *Keeper) SecureOutputs(ctx context.Context) error {
 			return err
 		}
 	}
-	epoch, asked := k.memo.graphs.Epoch(), int64(0)
-	tree, err := k.explore(ctx, nodes, walk{known: func(node *content.Node) bool {
-		if asked++; node.Kind == content.KindDirectory {
-			asked += node.Size / bytesPerListedBlob
-		}
-		if asked <= alwaysVerified {
-			return false
-		}
+	epoch := k.memo.graphs.Epoch()
+	tree, err := k.explore(ctx, nodes, walk{known: afterAFew(func(node *content.Node) bool {
 		seen, _ := k.memo.verified.Get(keyOf(node.Digest, node.Kind))
 		return seen == epoch
-	}})
+	})})
 	if err != nil {
 		return err
 	}

@@ -33,12 +33,15 @@ type losses struct {
 	lacked      map[step.ID]content.Node // for each of those, one output that was gone
 	recoveries  map[content.Digest]int   // by the step or the blob that was held up
 	reobserved  map[step.ID]bool         // entries that were rerun because their observations were gone
+	unreported  map[step.ID]bool         // those of lost that must be rerun for their reports
+	lapsing     map[step.ID]*step.Entry  // of unreproducible steps, for ProveLapses
 }
 
 func (l *losses) prepare() {
 	if l.lost == nil {
 		l.lost, l.recoveries, l.reobserved = map[step.ID]bool{}, map[content.Digest]int{}, map[step.ID]bool{}
-		l.lacked = map[step.ID]content.Node{}
+		l.lacked, l.unreported = map[step.ID]content.Node{}, map[step.ID]bool{}
+		l.lapsing = map[step.ID]*step.Entry{}
 	}
 }
 
@@ -63,6 +66,7 @@ func (k *Keeper) AwaitProof(ctx context.Context) error {
 	k.presumption.Made.Store(false)
 	k.presumed, k.hits, k.recorded = nil, nil, nil
 	clear(k.lost)
+	clear(k.unreported)
 	k.graph.Restart()
 	k.loader.Release() // the wait can be long, and must hold up no other build
 	if err := k.loader.Occupy(ctx); err != nil {
@@ -89,7 +93,10 @@ func (k *Keeper) provenAbsent(ctx context.Context, refs []content.Ref) ([]conten
 func (l *losses) IsLost(entry step.ID) bool { return len(l.lost) > 0 && l.lost[entry] }
 
 // Restored notes that it has been.
-func (l *losses) Restored(entry step.ID) { delete(l.lost, entry) }
+func (l *losses) Restored(entry step.ID) {
+	delete(l.lost, entry)
+	delete(l.unreported, entry)
+}
 
 // LookAgain takes back the loss of those entries whose outputs are whole now, and retains them. Some entries may be nil.
 //
@@ -117,7 +124,7 @@ func (k *Keeper) LookAgain(ctx context.Context, entries []*step.Entry) error {
 		return err
 	}
 	for _, entry := range entries {
-		if !k.lacksOutput(entry, gone) && !gone[entry.Observed] {
+		if !k.lacksOutput(entry, gone) && !gone[entry.Observed] && !k.unreported[entry.ID] {
 			k.Restored(entry.ID)
 		}
 	}
@@ -129,6 +136,9 @@ func (l *losses) lacksOutput(entry *step.Entry, gone map[content.Ref]bool) bool 
 	first := slices.IndexFunc(entry.Outputs, func(output content.Entry) bool { return gone[output.Ref] })
 	if first >= 0 {
 		l.lacked[entry.ID] = entry.Outputs[first].Node
+		if entry.Unreproducible {
+			l.lapsing[entry.ID] = entry
+		}
 	}
 	return first >= 0
 }

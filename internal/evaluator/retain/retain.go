@@ -31,6 +31,8 @@ type World interface {
 	Lookup(ids []step.ID) ([]*step.Entry, error)
 	// LaterLogs returns the log of each entry's last rerun, or zero.
 	LaterLogs(ids []step.ID) ([]content.Ref, error)
+	// LaterReports is LaterLogs for reports.
+	LaterReports(ids []step.ID) ([]content.Ref, error)
 	// Current says whether no cache node has restarted since it gave its receipt.
 	Current(receipts []content.Receipt) bool
 	Sleep(ctx context.Context, duration time.Duration) error
@@ -165,6 +167,7 @@ func (k *Keeper) All(ctx context.Context) error { return k.restartAtLoss(k.retai
 // AtFailure keeps what there is of a failed build, and reruns nothing.
 func (k *Keeper) AtFailure(ctx context.Context) {
 	_ = k.retainAll(k.Context(ctx)) // the failure matters more
+	_ = k.retainReportsAtFailure(k.Context(ctx))
 }
 
 func (k *Keeper) retainAll(ctx context.Context) error {

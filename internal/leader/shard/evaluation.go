@@ -69,6 +69,8 @@ func (e *Evaluation) Finish(result evaluator.Result, err error) {
 	ending := &Update{Result: result.Wire(), GaveUp: result.GaveUp, Audits: e.shard.affordable(result.Audits)}
 	if err != nil {
 		ending = &Update{Error: err.Error()}
+	} else if len(result.Lapsed) > 0 {
+		ending = &Update{Lapsed: result.Lapsed}
 	}
 	s, b := e.shard, e.build
 	s.mu.Lock()
@@ -80,7 +82,7 @@ func (e *Evaluation) Finish(result evaluator.Result, err error) {
 	if s.detach(b); errors.Is(err, errNoRoom) || errors.Is(err, state.ErrUnreliable) {
 		s.revive(b)
 	} else {
-		b.ending, b.latest.Progress, b.latest.Rested = ending, result.Progress, err == nil
+		b.ending, b.latest.Progress, b.latest.Rested = ending, result.Progress, ending.Result != nil
 		s.noteChanged(b)
 	}
 	s.startRevived()

@@ -92,7 +92,8 @@ type Update struct {
 	Wants    []step.Want
 	Upcoming []step.Upcoming // never restated
 	Result   *wire.BuildResult
-	GaveUp   bool // see evaluator.Result
+	GaveUp   bool      // see evaluator.Result
+	Lapsed   []step.ID // likewise; then there is no Result
 	Audits   []step.Audit
 	Error    string // why this scheduler could come to no result
 }

@@ -3,7 +3,7 @@
 //
 // Evaluations outlast leaders. On each new stream the Shard says what it holds, and restates the
 // unanswered wants and the result of each build that it may keep. Invariants:
-//   - A build starts only once the copy has its acceptance. After that, lag only turns hits into wants.
+//   - A build starts only once the copy has its acceptance and lapses. Then lag only turns hits into wants.
 //   - It speaks only to a leader of whose term the copy has applied an entry, so all that it has read is in
 //     that leader's log. If the copy is replaced, or lacks what an earlier leader answered, it starts afresh.
 //   - The copy may not know that a cache node has restarted. So each result comes with the receipts that
@@ -156,7 +156,7 @@ func (s *Shard) catchUp() {
 		case b.dropped:
 		case position.Term != b.term: // the next leader may have lost its acceptance
 			s.drop(b)
-		case position.Facts >= b.handle:
+		case position.Facts >= max(b.handle, b.request.LapsedIndex):
 			s.start(b)
 		default:
 			return false
@@ -256,6 +256,10 @@ func (s *Shard) assign(record *wire.Build) {
 	request := evaluator.RequestOf(record)
 	request.AuditShare, request.Restored = s.config.AuditShare, request.Restored || s.isForeign(record)
 	b := s.builds[request.AcceptedIndex]
+	if b != nil && b.request.LapsedIndex != request.LapsedIndex { // the order to drop it was lost with a leader
+		s.drop(b)
+		b = nil
+	}
 	if b == nil {
 		b = &build{handle: request.AcceptedIndex, mark: MarkOf(record), term: s.session.term, request: request, failed: map[step.ID]*step.Answer{}}
 		s.builds[b.handle], s.pending = b, append(s.pending, b)

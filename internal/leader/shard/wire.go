@@ -81,6 +81,7 @@ func (e *Encoder) Encode(report *Report) *wire.EvaluatorReport {
 	}
 	for _, update := range report.Updates {
 		encoded := &wire.EvaluationUpdate{Build: update.Build, Status: update.Status.wire(), Result: update.Result, GaveUp: update.GaveUp, Error: []byte(update.Error)}
+		encoded.Lapsed = wire.FromDigests(update.Lapsed)
 		for _, want := range update.Wants {
 			number, sent := e.numbers[want.Task]
 			if !sent {
@@ -133,6 +134,7 @@ func (d *Decoder) Decode(message *wire.EvaluatorReport) (*Report, error) {
 	}
 	for _, encoded := range message.GetUpdates() {
 		update := Update{Build: encoded.GetBuild(), Status: toStatus(encoded.GetStatus()), Result: encoded.GetResult(), GaveUp: encoded.GetGaveUp(), Error: string(encoded.GetError())}
+		update.Lapsed = wire.ToDigests(encoded.GetLapsed())
 		update.Wants = make([]step.Want, 0, len(encoded.GetWants()))
 		for i, number := range encoded.GetWants() {
 			task := d.tasks[number]

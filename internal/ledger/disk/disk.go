@@ -20,6 +20,8 @@ import (
 
 // The first byte of each key. They are part of the stored format.
 const (
+	PrefixLaterReports  = 'J' // step id
+	PrefixLapse         = 'K' // index
 	PrefixLaterLog      = 'L' // step id
 	PrefixMembers       = 'M' // which list
 	PrefixRevocation    = 'R' // name

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"slices"
 	"time"
 	"unique"
 
@@ -14,13 +15,14 @@ import (
 
 // A stored trace entry, whose id is in its key. Numbers are varints, and text has its length first.
 //
-//	entry  = 0 [0 ticks [0 failedRuns]] index (started - timeOrigin) (recorded - started) rest
-//	rest   = phrase(builder) phrase(layout) body* [log [observed]]
+//	entry  = 0 [0 ticks [0 failedRuns [0 traits]]] index (started - timeOrigin) (recorded - started) rest
+//	rest   = [reports] phrase(builder) phrase(layout) body* [log [observed]]
 //	layout = count head*
 //	head   = name kind flags
 //	body   = ref [target]
 //	log    = ref, all zeros if there is none
 //	observed = ref
+//	reports  = ref, if the traits say so
 //	ref    = digest size
 //	phrase = number | 0 text
 //
@@ -30,6 +32,12 @@ import (
 const (
 	flagExecutable = 1 << iota
 	flagTarget
+)
+
+// The bits of traits.
+const (
+	traitUnreproducible = 1 << iota
+	traitReports
 )
 
 const (
@@ -56,15 +64,24 @@ func loadCodec(d *disk.Disk) (*codec, error) {
 // appendEntry stores new phrases in batch. One goroutine at a time may call it.
 func (c *codec) appendEntry(data []byte, entry *step.Entry, batch disk.Batch) []byte {
 	started := entry.Started.UnixMicro()
-	if data = append(data, 0); entry.Ticks > 0 || entry.FailedRuns > 0 {
-		data = binary.AppendUvarint(append(data, 0), uint64(entry.Ticks))
+	var traits uint64
+	if entry.Unreproducible {
+		traits |= traitUnreproducible
 	}
-	if entry.FailedRuns > 0 {
-		data = binary.AppendUvarint(append(data, 0), uint64(entry.FailedRuns))
+	if entry.Reports != (content.Ref{}) {
+		traits |= traitReports
+	}
+	data = append(data, 0)
+	optional := []uint64{uint64(entry.Ticks), uint64(entry.FailedRuns), traits}
+	for ; len(optional) > 0 && slices.Max(optional) > 0; optional = optional[1:] {
+		data = binary.AppendUvarint(append(data, 0), optional[0])
 	}
 	data = binary.AppendUvarint(data, entry.Index)
 	data = binary.AppendVarint(data, started-timeOrigin)
 	data = binary.AppendVarint(data, entry.Recorded.UnixMicro()-started)
+	if traits&traitReports != 0 {
+		data = appendRef(data, entry.Reports)
+	}
 	data = c.builders.append(data, entry.Builder, batch)
 	layout := binary.AppendUvarint(nil, uint64(len(entry.Outputs)))
 	for _, output := range entry.Outputs {
@@ -145,8 +162,12 @@ func (c *codec) read(id step.ID, value []byte) (*step.Entry, error) {
 func (c *codec) decodeEntry(id step.ID, data []byte) (*step.Entry, error) {
 	data, compact := bytes.CutPrefix(data, []byte{0})
 	r := &reader{data: data}
-	ticks, failedRuns := r.optional(), r.optional()
+	ticks, failedRuns, traits := r.optional(), r.optional(), r.optional()
 	index, started, took := r.unsigned(), r.signed(), r.signed()
+	var reports content.Ref
+	if traits&traitReports != 0 {
+		reports = r.ref()
+	}
 	var builder []byte
 	layout := r
 	if compact {
@@ -163,6 +184,7 @@ func (c *codec) decodeEntry(id step.ID, data []byte) (*step.Entry, error) {
 	entry := newEntry(int(count))
 	entry.ID, entry.Index, entry.Builder = id, index, shared(builder)
 	entry.Ticks, entry.FailedRuns = step.Ticks(ticks), int(failedRuns)
+	entry.Reports, entry.Unreproducible = reports, traits&traitUnreproducible != 0
 	entry.Started, entry.Recorded = time.UnixMicro(started), time.UnixMicro(started+took)
 	for i := range entry.Outputs {
 		output := &entry.Outputs[i]

@@ -18,7 +18,7 @@ import (
 //	step.MatchKey         -> the id of the first entry with that family, record and fingerprint
 //
 // So a record that has dropped out of the recent ones comes back when a run makes it again.
-// While a key's entry is in quarantine, the next goes under the key's step.Successor.
+// While a key's entry is in quarantine, or may lapse, the next goes under the key's step.Successor.
 
 // RecentRecords is how many of a family's records are tried.
 const RecentRecords = 32
@@ -98,7 +98,7 @@ func (a *application) file(entry *step.Entry, family, fingerprint content.Digest
 
 	key := step.MatchKey(family, entry.Observed.Digest, fingerprint)
 	first := a.filedUnder(key)
-	for ; a.quarantine.Load().Holds(first); first = a.filedUnder(key) {
+	for ; a.quarantine.Load().Holds(first) || first != nil && first.Unreproducible; first = a.filedUnder(key) {
 		key = step.Successor(key)
 	}
 	if first == nil {

@@ -2,6 +2,7 @@ package state
 
 import (
 	"cmp"
+	"errors"
 	"maps"
 	"slices"
 
@@ -30,15 +31,24 @@ func (s *State) Rule(key string) *wire.QuarantineRule {
 	return s.rules[key]
 }
 
-func oldestFirst(rules map[string]*wire.QuarantineRule) []*wire.QuarantineRule {
-	return slices.SortedFunc(maps.Values(rules), func(a, b *wire.QuarantineRule) int { return cmp.Compare(a.GetIndex(), b.GetIndex()) })
+func oldestFirst(tables ...map[string]*wire.QuarantineRule) (rules []*wire.QuarantineRule) {
+	for _, table := range tables {
+		rules = slices.AppendSeq(rules, maps.Values(table))
+	}
+	slices.SortFunc(rules, func(a, b *wire.QuarantineRule) int { return cmp.Compare(a.GetIndex(), b.GetIndex()) })
+	return rules
 }
 
 func (s *State) loadRules() error {
-	err := loadTable(s.disk, disk.PrefixQuarantine, &s.rules)
+	var lapses map[string]*wire.QuarantineRule
+	err := errors.Join(loadTable(s.disk, disk.PrefixQuarantine, &s.rules), loadTable(s.disk, disk.PrefixLapse, &lapses))
 	var quarantine *step.Quarantine
-	for _, rule := range oldestFirst(s.rules) {
-		quarantine = quarantine.With(wire.ToRule(rule))
+	for _, rule := range oldestFirst(s.rules, lapses) {
+		if s.rules[rule.GetKey()] == rule {
+			quarantine = quarantine.With(wire.ToRule(rule))
+		} else {
+			quarantine = quarantine.WithLapse(rule.GetIndex(), wire.ToDigests(rule.GetSteps()))
+		}
 	}
 	s.quarantine.Store(quarantine)
 	return err

@@ -67,6 +67,7 @@ func (s *State) entriesFor(facts []*wire.Fact) (map[step.ID]*step.Entry, error) 
 		if result := fact.GetStepSucceeded(); result != nil {
 			ids = append(ids, wire.ToDigest(result.GetEntry().GetId()))
 		}
+		ids = append(ids, wire.ToDigests(fact.GetEntriesLapsed().GetIds())...)
 	}
 	entries, err := s.Lookup(ids)
 	trace := make(map[step.ID]*step.Entry, len(ids))
@@ -90,6 +91,8 @@ func (a *application) apply(fact *wire.Fact) Outcome {
 		return a.succeed(kind.StepSucceeded)
 	case *wire.Fact_Quarantined:
 		return a.addRule(kind.Quarantined)
+	case *wire.Fact_EntriesLapsed:
+		return a.lapse(kind.EntriesLapsed)
 	case *wire.Fact_PlatformImage:
 		return a.setImage(kind.PlatformImage)
 	case *wire.Fact_BuildRestarted:
@@ -162,7 +165,7 @@ func (a *application) succeed(fact *wire.StepSucceeded) Outcome {
 	}
 	slices.SortStableFunc(result.Outputs, func(a, b content.Entry) int { return strings.Compare(a.Name, b.Name) })
 	switch entry := a.trace[result.ID]; {
-	case entry != nil && !slices.Equal(entry.Outputs, result.Outputs):
+	case entry != nil && !entry.Admits(result.Outputs):
 		if !fact.GetTentative() {
 			a.flag(entry, result, fact.GetOrigin())
 		}

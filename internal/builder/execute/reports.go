@@ -1,0 +1,53 @@
+package execute
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/quarrylabs/quarry/internal/builder/outputs"
+	"github.com/quarrylabs/quarry/internal/builder/trees"
+	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/step"
+)
+
+// leftBehind lists all that an ordinary step needs parent directories for.
+func leftBehind(command *step.Command) []step.Output {
+	all := slices.Clip(command.Outputs)
+	for _, report := range command.Reports {
+		all = append(all, step.Output{Path: report.Path})
+	}
+	return all
+}
+
+// collectReports takes what has become of a run, and returns that unless something worse happens.
+func (a *Attempt) collectReports(ctx context.Context, inputs *trees.Inputs, command *step.Command, outcome error) error {
+	failure, failed := errors.AsType[*step.Failure](outcome)
+	if len(command.Reports) == 0 || outcome != nil && !failed {
+		return outcome
+	}
+	if failed {
+		a.result = new(outputs.Result)
+	}
+	reports, err := outputs.CollectReports(ctx, a.source(inputs), command.Reports, a.result)
+	if !failed {
+		a.Reports = reports
+		return err
+	}
+	if _, pastLimit := errors.AsType[*step.Failure](err); pastLimit {
+		return outcome
+	}
+	failure.Reports = reports
+	return cmp.Or(err, outcome)
+}
+
+// storeReports makes those of a failed run durable. If it cannot, the run is the cluster's fault, and is made again.
+func (a *Attempt) storeReports(ctx context.Context, outcome error) error {
+	failure, failed := errors.AsType[*step.Failure](outcome)
+	if !failed || failure.Reports.Size == 0 {
+		return outcome
+	}
+	_, err := a.executor.config.Store.Upload(ctx, &a.result.Bundle, []content.Ref{failure.Reports})
+	return cmp.Or(err, outcome)
+}

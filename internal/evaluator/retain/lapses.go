@@ -1,0 +1,59 @@
+package retain
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+
+	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/step"
+)
+
+// No rerun brings back an output of an unreproducible step, so its entry lapses, and the step gets another identity.
+// That changes what all later builds give. So it takes proof, and neither a presumption nor a wait in vain will do.
+
+// ErrLapsed says that the build cannot go on with the entries that Lapsed returns.
+var ErrLapsed = errors.New("the outputs of an unreproducible step are gone")
+
+// Lapsed returns those entries, sorted.
+func (l *losses) Lapsed() []step.ID { return slices.SortedFunc(maps.Keys(l.lapsing), step.ID.Compare) }
+
+// ProveLapses decides about each entry of an unreproducible step whose outputs have seemed lost.
+// It returns nil only if they are all whole, and retained.
+func (k *Keeper) ProveLapses(ctx context.Context) error {
+	for looks := 0; len(k.lapsing) > 0; looks++ {
+		if looks == maxRecoveries {
+			return step.Fail(step.CacheUnavailable, "outputs of the step %s keep coming and going", k.Lapsed()[0])
+		}
+		var roots []content.Node
+		for _, id := range k.Lapsed() {
+			for _, output := range k.lapsing[id].Outputs {
+				roots = append(roots, output.Node)
+			}
+		}
+		// The walk presumes, because other builds would wait with it for a directory.
+		var presumption content.Presumption
+		gone, missing, err := k.retainWalk(content.WithPresumption(ctx, &presumption), roots, nil, nil)
+		if err != nil {
+			return err
+		}
+		for id, entry := range k.lapsing {
+			if !k.lacksOutput(entry, gone) {
+				if delete(k.lapsing, id); !k.unreported[id] {
+					k.Restored(id)
+				}
+			}
+		}
+		proved := missing
+		if presumption.Made.Load() {
+			if proved, err = k.provenAbsent(content.AwaitingProof(ctx), missing); err != nil {
+				return err
+			}
+		}
+		if len(k.lapsing) > 0 && len(proved) == len(missing) {
+			return ErrLapsed
+		}
+	}
+	return nil
+}

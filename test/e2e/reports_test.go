@@ -1,0 +1,123 @@
+package e2e_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/quarrylabs/quarry/test/harness"
+)
+
+// testStep has no outputs, and the reports "junit" and "more".
+func testStep(script string) harness.Step {
+	return harness.Step{Run: []string{"sh", "-c", script}, Reports: names{"junit": "results/junit.xml", "more": "more"}}
+}
+
+// suite returns a recipe that needs all the steps.
+func suite(all steps) recipe {
+	r := recipe{Steps: all, Outputs: names{}}
+	for name := range all {
+		r.Outputs[harness.Digest(name)] = name + "^out"
+	}
+	return r
+}
+
+func linesByName(w *harness.Workspace, id string) map[string]harness.StepLine {
+	lines := map[string]harness.StepLine{}
+	for _, line := range w.Steps(id) {
+		lines[line.Name] = line
+	}
+	return lines
+}
+
+// ageOut has all that is not pinned collected, and then keeps what comes for an hour.
+func ageOut(t *testing.T, cluster *harness.Cluster) {
+	t.Helper()
+	for _, retention := range []string{"5s", "1h"} {
+		cluster.Process().Terminate().Expect(t, 0)
+		if cluster.Resume(t, "--retention", retention); retention == "5s" {
+			awaitCollection(t, cluster)
+		}
+	}
+}
+
+func TestReportsAreKeptHoweverAStepEnds(t *testing.T) {
+	t.Parallel()
+	w := harness.Shared(t).Workspace(t)
+	write := func(text string) string { return fmt.Sprintf("printf %s >results/junit.xml; : %s; ", text, w.Salt) }
+	slow, forgets := testStep(write("slow")+"sleep 100"), testStep(write("forgets"))
+	slow.Timeout, forgets.Outputs = "5s", names{"out": "out"}
+	file := w.WriteRecipe("build.json", suite(steps{
+		"passes": testStep(write("passes") + "mkdir -p real/d; echo deep >real/d/f; ln -s real more"),
+		"fails":  testStep(write("fails") + "mkfifo more; chmod 0 results/junit.xml results; false"),
+		"slow":   slow, "forgets": forgets, "silent": testStep(": " + w.Salt),
+	}))
+	for _, passed := range []string{"ran", "cached"} {
+		id := harness.Decode[harness.Build](t, w.JSON(1, "build", file, "--keep-going", "--reports", "r")).ID
+		w.JSON(1, "wait", id, "--reports", passed)
+		lines := linesByName(w, id)
+		for _, name := range []string{"passes", "fails", "slow", "forgets"} {
+			path := "/" + name + "/junit"
+			if w.Cat(lines[name].Reports["junit"]) != name || w.Read("r"+path) != name || w.Read(passed+path) != name {
+				t.Errorf("the report of %s is wrong", name)
+			}
+		}
+		if lines["passes"].How != passed || w.Read("r/passes/more/d/f") != "deep\n" || len(lines["fails"].Reports) != 1 ||
+			lines["silent"].Reports == nil || len(lines["silent"].Reports) > 0 {
+			t.Errorf("got %+v", lines)
+		}
+	}
+}
+
+func TestReportsAreNeverCompared(t *testing.T) {
+	t.Parallel()
+	w := harness.Shared(t).Workspace(t)
+	plain := testStep("mkdir -p results; date +%s%N >results/junit.xml; echo " + w.Salt + " >results/kept")
+	inWorkspace := plain
+	inWorkspace.Workspace = &harness.StepWorkspace{}
+	file := w.WriteRecipe("build.json", suite(steps{"plain": plain, "workspace": inWorkspace}))
+	w.Build(file, "--reports", "first", "-o", "out")
+	w.Build(file, "--check")
+	w.Build(file, "--reports", "hit")
+	w.Shell("diff -r first hit && test -s hit/workspace/junit && test -s hit/plain/junit && test -s out/*/results/kept")
+}
+
+func TestReportsStayInTheirDirectoryAndReplaceNoSource(t *testing.T) {
+	t.Parallel()
+	w := harness.Shared(t).Workspace(t)
+	all := steps{}
+	for i, name := range []string{"a", "a/b", "a/junit", "a/junit/c", "a/../../up", "/root", ".", "..", strings.Repeat("é", 300)} {
+		all[name] = testStep(fmt.Sprint("echo ", i, " >results/junit.xml # ", w.Salt))
+	}
+	w.Write("in/r/a/mine", "mine\n")
+	w.Build(w.WriteRecipe("build.json", suite(all)), "--reports", "in/r")
+	got := w.Shell("ls -A in; find in/r -type f | xargs cat | sort; cat in/r/a/b/junit")
+	if strings.Join(strings.Fields(got), " ") != "r 0 1 2 3 4 5 6 7 8 mine 1" {
+		t.Errorf("got %q", got)
+	}
+	reader := testStep("cp src/junit results/junit.xml; echo more >>results/junit.xml")
+	reader.Inputs = inputs{"src": "./src"}
+	w.Write("src/junit", w.Salt)
+	w.Quarry("build", w.WriteRecipe("build.json", suite(steps{"src": reader})), "--reports", ".").Expect(t, 2, "would replace")
+	if w.Read("src/junit") != w.Salt {
+		t.Error("the source was replaced")
+	}
+	w.Quarry("build", "build.json", "--reports", "build.json").Expect(t, 2, "not a directory")
+}
+
+func TestAHitWhoseReportsAreGoneRunsAgainOnce(t *testing.T) {
+	t.Parallel()
+	cluster := harness.Up(t, "--schedulers=1", "--caches=1", "--builders=1")
+	w := cluster.Workspace(t)
+	file := w.WriteRecipe("build.json", suite(steps{"t": testStep("date +%s%N >results/junit.xml"), "bad": testStep("false")}))
+	run := func() harness.StepLine {
+		return linesByName(w, w.BuildFails("step_failed", file, "--keep-going", "--reports", "r").ID)["t"]
+	}
+	first := run()
+	ageOut(t, cluster)
+	second, third := run(), run()
+	if second.ID != first.ID || !second.Recorded.Equal(first.Recorded) || second.Reports["junit"] == first.Reports["junit"] ||
+		third.Reports["junit"] != second.Reports["junit"] || w.Cat(third.Reports["junit"]) != w.Read("r/t/junit") {
+		t.Errorf("got %+v, %+v and %+v", first, second, third)
+	}
+}
