@@ -10,6 +10,7 @@ import (
 	"github.com/quarrylabs/quarry/internal/client"
 	"github.com/quarrylabs/quarry/internal/filetree"
 	"github.com/quarrylabs/quarry/internal/step"
+	"github.com/quarrylabs/quarry/internal/wire"
 )
 
 type buildCommand struct {
@@ -50,6 +51,7 @@ FILE may be a sealed recipe, as -o and 'quarry cat' write one, if the cluster st
 	// Turn it on where one report should list all, as in a nightly build. The gain is unmeasured; see
 	// journal/bugs/keep-going.md.
 	flags.BoolVar(&b.options.KeepGoing, "keep-going", false, "after a failure, go on with all that does not depend on it")
+	flags.StringVar(&b.options.Supersede, "supersede", "", "cancel your earlier unfinished builds of `GROUP`")
 	addSubmitFlags(command, &b.options)
 	return command
 }
@@ -57,6 +59,10 @@ FILE may be a sealed recipe, as -o and 'quarry cat' write one, if the cluster st
 func addSubmitFlags(command *cobra.Command, options *client.Options) {
 	flags := command.Flags()
 	flags.StringVar(&options.User, "user", "", "build for `USER`, if the credential may act for others")
+	flags.Func("priority", "the build's `PRIORITY`: urgent, normal (the default) or batch", func(word string) (err error) {
+		options.Priority, err = wire.ParsePriority(word)
+		return err
+	})
 	// Finds steps that do not repeat, and wrong entries. Off, since every step then runs, as in a cold build. Turn it
 	// on for a new recipe, or a result in doubt. The gain is unmeasured; see journal/bugs/check-differences.md.
 	flags.BoolVar(&options.Check, "check", false, "run steps that are in the trace once more, and compare")

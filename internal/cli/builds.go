@@ -21,6 +21,8 @@ type summaryJSON struct {
 	Recipe   string  `json:"recipe"`
 	Target   *string `json:"target,omitzero"`
 	Check    bool    `json:"check,omitzero"`
+	Priority string  `json:"priority"`
+	Group    string  `json:"supersede,omitzero"`
 	Accepted string  `json:"accepted"`
 	Finished string  `json:"finished,omitzero"`
 	Steps    int64   `json:"steps"`
@@ -36,6 +38,7 @@ func toSummaryJSON(b *wire.BuildSummary) summaryJSON {
 		ID: b.GetId(), State: b.GetState(), User: string(request.GetUser()), Recipe: wire.ToRef(request.GetRecipe()).Digest.String(), Check: request.GetCheck(),
 		Accepted: time.UnixMicro(b.GetAccepted()).UTC().Format(timeLayout), Failure: b.GetFailure(), Step: string(b.GetFailedStep()),
 		Steps: progress.GetTotal(), Ran: progress.GetRan(), Cached: progress.GetCached(),
+		Priority: request.GetPriority().Word(), Group: string(request.GetSupersede()),
 	}
 	if request.GetTarget() != nil {
 		summary.Target = new(string(request.GetTarget()))

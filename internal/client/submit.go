@@ -36,7 +36,10 @@ type Options struct {
 	KeepGoing bool
 	NoRetry   bool
 	// Final says that the caller cannot mend a lost source by submitting again: it will have gone, or has named a key.
-	Final bool
+	Final    bool
+	Priority wire.Priority
+	// Supersede names a group. The user's earlier unfinished builds of it are cancelled.
+	Supersede string
 	// Refused, if set, is told of each refusal that will be retried.
 	Refused func(*RefusedError)
 	// Uploaded, if set, is told each time that the sources have become durable.
@@ -206,6 +209,7 @@ func (s *submission) send(ctx context.Context) (response *wire.SubmitResponse, e
 		Key:      []byte(s.options.Key),
 		Receipts: wire.FromReceipts(s.upload.Receipts),
 	}
+	request.Request.Priority, request.Request.Supersede = s.options.Priority, []byte(s.options.Supersede)
 	if name := s.sealed.source.Output; name != nil {
 		request.Request.Target = append([]byte{}, *name...)
 	}

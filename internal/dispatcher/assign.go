@@ -23,6 +23,7 @@ type assigner struct {
 
 // assign hands out a pool's free slots.
 func (as *assigner) assign(p *pool) {
+	p.Work.queue.Slots = p.Slots
 	for _, b := range slices.Clone(p.Work.reserving) {
 		as.honour(p, b)
 	}
@@ -31,9 +32,9 @@ func (as *assigner) assign(p *pool) {
 	// So is a step that waits for a builder that has its inputs, but not the rest of its build.
 	var setAside []queue.SetAside[*task, *buildInPool]
 	tooWide, behind := math.MaxInt, as.results.ledgerIsBehind()
-	for len(p.Free) > 0 || p.Widest == 0 {
+	for len(p.Free) > 0 || p.Widest == 0 || mayPreempt(p) && p.Work.queue.WaitsAbove(wire.Batch) {
 		s, t := p.Work.queue.Next()
-		if t == nil || behind && len(passedOver) >= maxPassedOver {
+		if t == nil || (behind || len(p.Free) == 0) && len(passedOver) >= maxPassedOver {
 			break
 		}
 		if t.cpus <= p.Widest {
@@ -88,7 +89,7 @@ func (as *assigner) lendKept(p *pool) (passedOver []*share) {
 		var lender *builder
 		anyRicher := false
 		for _, b := range p.Work.reserving {
-			if keeper := b.Work.reservation.share.User(); b.Free() > 0 && s.User().Held() < keeper.Held()-keeper.Kept() {
+			if b.Free() > 0 && as.mayBorrow(s, b.Work.reservation) {
 				if anyRicher = true; t.fits(b) && !b.Resting() && !as.isShyOf(t, b) {
 					lender = b
 				}
@@ -108,6 +109,18 @@ func (as *assigner) lendKept(p *pool) (passedOver []*share) {
 	return passedOver
 }
 
+// lendUpwardsFor is how long the slots that are kept for a wide step go to any step of a higher priority.
+// After that, a wide step within its priority's floor has its turn.
+const lendUpwardsFor = time.Minute
+
+func (as *assigner) mayBorrow(s *share, r reservation) bool {
+	keeper := r.share.User()
+	if s.Priority() > keeper.Priority {
+		return as.now-r.since < lendUpwardsFor || s.Build.pool.Work.queue.Surplus(keeper.Priority) >= r.slots
+	}
+	return s.Priority() == keeper.Priority && s.User().Held() < keeper.Held()-keeper.Kept()
+}
+
 // serve gives a build its turn on b.
 func (as *assigner) serve(t *task, s *share, b *builder) {
 	s.Serve()
@@ -124,11 +137,12 @@ func (as *assigner) serve(t *task, s *share, b *builder) {
 func (as *assigner) lease(t *task, share *share, b *builder, short bool) *wire.Lease {
 	a := &attempt{
 		name: leaseName{as.config.Term, as.nextSerial()}, key: t.taskKey, families: t.spec.Families,
-		builder: b, share: share, started: as.now, onSuspect: b.Suspect(), short: short, failedRuns: t.failed,
+		builder: b, started: as.now, onSuspect: b.Suspect(), short: short, failedRuns: t.failed,
 	}
 	as.move(t, b.Pool)
 	b.Work.attempts[a.name], b.LastLeased = a, a.name.serial
 	a.attach(t)
+	a.charge(share)
 	a.occupy(t.slotsOn(b))
 	as.effects.Leased = append(as.effects.Leased, t.beginRun(b))
 	as.setState(t, running)
@@ -139,6 +153,7 @@ func (as *assigner) lease(t *task, share *share, b *builder, short bool) *wire.L
 		StepName: []byte(t.spec.Name), Command: []byte(t.spec.Command), Image: t.spec.Image[:], Inputs: wire.FromMounts(t.spec.Inputs),
 		Families: wire.FromDigests(a.families), Generation: t.spec.Generation, Returnable: t.recalls == 0, Tentative: t.tentative, GivesWay: as.givesWay(share),
 		Sample: wire.FromMounts(as.placer.Sample(as.describe(t))), FailedRuns: uint32(t.failed),
+		Preemptions: uint32(t.preemptions),
 	}
 	if t.rerun {
 		a.origin = a.originNow()
@@ -176,6 +191,9 @@ func (t *task) startsOn(b *builder) bool {
 // are large enough are reserved or resting.
 func (t *task) soonest() *builder {
 	p := t.pool
+	if len(p.Free) == 0 {
+		return nil
+	}
 	if t.fits(p.Free[0]) {
 		return p.Free[0]
 	}
@@ -195,11 +213,13 @@ type reservation struct {
 	task  *task
 	share *share
 	slots int
+	since time.Duration
 }
 
 func (as *assigner) reserve(t *task, share *share, b *builder) {
 	as.setState(t, reserved)
-	b.Work.reservation, b.Pool.Work.reserving = reservation{t, share, t.slotsOn(b)}, append(b.Pool.Work.reserving, b)
+	b.Work.reservation = reservation{t, share, t.slotsOn(b), as.now}
+	b.Pool.Work.reserving = append(b.Pool.Work.reserving, b)
 	share.Keep(b.Work.reservation.slots)
 	b.SetReserved(true)
 }
@@ -215,7 +235,10 @@ func (as *assigner) honour(p *pool, b *builder) {
 	if (b.Resting() || !r.task.fits(b)) && len(p.Free) > 0 {
 		chosen = r.task.soonest()
 	}
-	if chosen != nil && !chosen.Resting() && !as.isShyOf(r.task, chosen) && r.task.fits(chosen) {
+	if chosen == nil || chosen.Resting() || as.isShyOf(r.task, chosen) || !r.task.fits(chosen) {
+		chosen = as.preempt(r.task, r.share)
+	}
+	if chosen != nil {
 		release(p, b)
 		as.lease(r.task, r.share, chosen, false)
 	}

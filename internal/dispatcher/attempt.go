@@ -49,6 +49,7 @@ type attempt struct {
 	outdatings   int // see outdated
 
 	placed    placement.Run
+	listed    bool // in its pool's batch
 	short     bool // chosen by shortStep
 	proposed  bool // its result is on the way into the ledger
 	doubted   bool // a failure that it reports may be the farm's

@@ -61,7 +61,7 @@ func TestAttemptsAreCountedThroughAFailover(t *testing.T) {
 		f.send(b, failure(f.take(b)))
 		f.elect()
 		f.connect(b, failure(f.take(b)))
-		f.AddBuild("build", "u", inherited)
+		f.AddBuild("build", "u", wire.Normal, inherited)
 		f.Want("build", []step.Want{withAttempts(attempts)})
 		if f.flush(); attempts != 2 {
 			f.wantAnswers("build")

@@ -1,6 +1,10 @@
 package dispatcher
 
-import "time"
+import (
+	"time"
+
+	"github.com/quarrylabs/quarry/internal/wire"
+)
 
 // rateSeconds is how far back the rate at which a line's steps end is measured.
 const rateSeconds = 10
@@ -50,20 +54,20 @@ type Backlog struct {
 	Drain    time.Duration // how long all of it will take
 }
 
-// Backlog returns the pressure that a user adds to.
-func (bd *board) Backlog(user string) Backlog {
+// Backlog returns the pressure that a build of a user adds to. Those of lower priorities are not in its way.
+func (bd *board) Backlog(user string, priority wire.Priority) Backlog {
 	backlog := Backlog{Steps: bd.waiting}
 	var largest *pool
 	for _, p := range bd.Fleet.Staffed {
 		if largest == nil || p.Slots > largest.Slots {
 			largest = p
 		}
-		if builds := p.Work.queue.BuildsWaiting(user); p.Work.queued > 0 && builds > backlog.Builds {
+		if builds := p.Work.queue.BuildsWaiting(user, priority); p.Work.queued > 0 && builds > backlog.Builds {
 			backlog.Builds, backlog.Standing, backlog.Drain = builds, bd.now-p.Work.line.since, timeFor(p, p.Work.queued, bd.now)
 		}
 	}
 	if largest != nil && largest.Work.queued > 0 {
-		backlog.Turn = timeFor(largest, largest.Work.queue.Unserved(), bd.now)
+		backlog.Turn = timeFor(largest, largest.Work.queue.Unserved(priority), bd.now)
 	}
 	return backlog
 }

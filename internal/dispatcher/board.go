@@ -23,8 +23,9 @@ type board struct {
 
 // AddBuild admits a build's wants. An inherited build was accepted under an
 // earlier leader, so what builders finished meanwhile was done for it.
-func (bd *board) AddBuild(id, user string, inherited bool) {
+func (bd *board) AddBuild(id, user string, priority wire.Priority, inherited bool) {
 	bd.builds[id] = bd.newBuild(id, user, inherited)
+	bd.builds[id].priority = priority
 }
 
 func (bd *board) newBuild(id, user string, inherited bool) *build {
@@ -47,10 +48,10 @@ func (bd *board) DropBuild(id string) {
 		s.Close()
 	}
 	for _, t := range b.tasks {
-		if t.needed--; t.needed == 0 && t.state != ended && !bd.keepForUnheard(t) {
-			bd.end(t)
-		}
+		t.needed--
+		bd.release(b, t)
 	}
+	bd.renounce(b)
 	b.tasks, b.shares, b.started, b.parked = nil, nil, nil, nil
 }
 
@@ -116,10 +117,6 @@ func (bd *board) join(t *task, b *build, want step.Want) {
 		t.spec, t.pool, t.cpus = want.Task, bd.Fleet.Pool(platform, want.Image), max(cpus, 1)
 		t.roams = step.OwnImage(want.Inputs) != nil
 		t.pool.Work.tasks++
-		for _, a := range t.attempts { // adopted, and so far nobody's
-			a.share = b.shareIn(t.pool)
-			a.share.Hold(a.slots)
-		}
 	}
 	if t.remaining = max(t.remaining, want.Remaining); t.state == idle {
 		bd.enqueue(t)
@@ -130,6 +127,9 @@ func (bd *board) join(t *task, b *build, want step.Want) {
 	t.failure = nil
 	b.tasks = append(b.tasks, t)
 	for _, a := range t.attempts {
+		if t.needed == 1 { // adopted or bequeathed, and so far nobody's
+			a.charge(b.shareIn(t.pool))
+		}
 		bd.tellJoiners(a, a.origin)
 	}
 	switch t.state {

@@ -156,7 +156,7 @@ func (f *farm) succeed(b *builder) {
 }
 
 func (f *farm) submit(id, user string, wants ...step.Want) {
-	f.AddBuild(id, user, f.term > 1)
+	f.AddBuild(id, user, wire.Normal, f.term > 1)
 	f.Want(id, wants)
 	f.flush()
 }

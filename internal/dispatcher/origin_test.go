@@ -51,7 +51,7 @@ func TestABuilderHearsWhoJoinsItsRerun(t *testing.T) {
 	}
 	f.submit("first", "u", rerun)
 	for _, build := range []string{"second", "third"} {
-		f.AddBuild(build, "u", false)
+		f.AddBuild(build, "u", wire.Normal, false)
 		f.Want(build, []step.Want{rerun})
 		wantTold(build)
 	}

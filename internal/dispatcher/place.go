@@ -1,6 +1,7 @@
 package dispatcher
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -42,6 +43,9 @@ func (as *assigner) place(t *task, s *share, ahead int) (b *builder, wait bool) 
 	}
 	if b == nil {
 		b = t.soonest()
+	}
+	if !wait && (b == nil || !t.fits(b)) {
+		b = cmp.Or(as.preempt(t, s), b)
 	}
 	return b, wait
 }

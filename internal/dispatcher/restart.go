@@ -123,9 +123,8 @@ func (bd *board) withdraw(b *build, chosen func(*task) bool, failure *step.Failu
 		b.inLine.waiting -= count(t.state.waiting())
 		b.running -= count(t.state == running)
 		t.waiters = slices.DeleteFunc(t.waiters, func(w waiter) bool { return w.build == b })
-		if t.needed--; t.needed == 0 && !bd.keepForUnheard(t) {
-			bd.end(t)
-		}
+		t.needed--
+		bd.release(b, t)
 		return true
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"math/bits"
 
 	"github.com/quarrylabs/quarry/internal/dispatcher/queue"
+	"github.com/quarrylabs/quarry/internal/wire"
 )
 
 type (
@@ -28,7 +29,7 @@ func (b *build) shareIn(p *pool) *share {
 			return s
 		}
 	}
-	s := p.Work.queue.Open(b.user, &buildInPool{build: b, pool: p})
+	s := p.Work.queue.Open(b.user, b.priority, &buildInPool{build: b, pool: p})
 	b.shares = append(b.shares, s)
 	return s
 }
@@ -37,6 +38,9 @@ func (b *build) shareIn(p *pool) *share {
 // than cores: the more slots a build holds, the less its next step weighs. Its longest paths start first, and so weigh most.
 func nice(s *share) int32 {
 	const fewSteps, nicePerDoubling, mostNice = 8, 2, 15
+	if s.Priority() == wire.Batch {
+		return mostNice
+	}
 	return int32(min(nicePerDoubling*bits.Len(uint(s.Held())/fewSteps), mostNice))
 }
 

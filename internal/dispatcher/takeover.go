@@ -62,11 +62,12 @@ func (ls *lessor) adopt(b *builder, lease *wire.Lease) *attempt {
 		t.losses = max(t.losses-1, 0)
 	}
 	t.failure, t.failed = nil, max(t.failed, a.failedRuns)
+	t.preemptions = max(t.preemptions, int(lease.GetPreemptions()))
 	a.attach(t)
 	t.beginRun(b)
 	ls.setState(t, running)
-	if i := slices.IndexFunc(t.waiters, func(w waiter) bool { return !w.build.dropped }); i >= 0 {
-		a.share = t.waiters[i].build.shareIn(t.pool)
+	if keenest := t.keenest(); keenest != nil {
+		a.charge(keenest.shareIn(t.pool))
 	}
 	return a
 }

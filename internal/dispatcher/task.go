@@ -49,6 +49,7 @@ type task struct {
 	failed, retries int // runs that have failed by themselves; the most that any build has allowed again
 	losses          int // attempts that their builder did not see through
 	recalls         int // attempts that their builder gave back
+	preemptions     int // attempts that were stopped to make room
 	kills           int // attempts that SIGKILL ended
 	hearsay         int // those of them of which only the log tells
 	stalls          int // attempts that waited in vain for the cache
@@ -66,6 +67,10 @@ type waiter struct {
 
 type build struct {
 	id, user         string
+	priority         wire.Priority
+	heir             *build  // see Bequeath
+	legacy           []*task // bequeathed to it
+	rested           bool
 	inherited        bool // accepted under an earlier leader
 	dropped          bool
 	restating        bool           // see Restate

@@ -180,9 +180,21 @@ func (bd *board) whyQueued(t *task, share *share) *wire.Wait {
 		return t.wait(wire.WaitPaced, "the build's longest steps have started; the others follow within %s, so as not to hold up other builds", t.patience().Round(time.Second/10))
 	}
 	place := share.Place()
-	wait := t.wait(wire.WaitSlot, "%s%s. This build is number %d in line for platform %q", occupancy(p), sparing(p), place, p.Platform.Name)
+	wait := t.wait(wire.WaitSlot, "%s%s. This build is number %d in line for platform %q%s",
+		occupancy(p), sparing(p), place, p.Platform.Name, at(share.Priority()))
+	if t.preemptions > 0 {
+		wait.Message = append(wait.Message, ". The step was stopped to make room for a higher priority"...)
+	}
 	wait.Place = int64(place)
 	return wait
+}
+
+// at names a priority, unless it is the usual one.
+func at(priority wire.Priority) string {
+	if priority == wire.Normal {
+		return ""
+	}
+	return " (" + priority.Word() + ")"
 }
 
 // sparing names the builders whose free slots are left unused, as a sentence to append.
@@ -214,7 +226,7 @@ func occupancy(p *pool) string {
 	var shares []string
 	for i, user := range holders {
 		if held += user.Held(); i < named {
-			shares = append(shares, fmt.Sprintf("%.*s holds %d", nameBytes, user.Name, user.Held()))
+			shares = append(shares, fmt.Sprintf("%.*s holds %d%s", nameBytes, user.Name, user.Held(), at(user.Priority)))
 		}
 	}
 	if others := len(holders) - named; others > 0 {

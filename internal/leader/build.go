@@ -77,9 +77,10 @@ func (l *Leader) activate(record *wire.Build, inherited bool) *Build {
 		l.unheard++
 		l.Dispatcher.SetUnheard(true)
 	}
-	l.Dispatcher.AddBuild(record.GetId(), b.User(), inherited)
+	l.Dispatcher.AddBuild(record.GetId(), b.User(), record.GetRequest().GetPriority(), inherited)
 	l.gate.Enter(b.User())
 	l.host.Began(b)
+	l.supersede(b)
 	return b
 }
 
@@ -94,6 +95,9 @@ func (l *Leader) retire(record *wire.Build) {
 	l.recorded -= b.recorded
 	delete(l.builds, record.GetId())
 	delete(l.handles, b.handle())
+	if l.latest[b.group()] == b {
+		delete(l.latest, b.group())
+	}
 	l.Dispatcher.DropBuild(record.GetId())
 	if watchers := b.watchers; len(watchers) > 0 {
 		l.host.Confirm(Durable, func() {
@@ -125,6 +129,7 @@ func (l *Leader) update(b *Build, update *shard.Update) {
 	l.Dispatcher.Expect(id, update.Upcoming)
 	if status.Rested {
 		l.heard(b)
+		l.Dispatcher.Rested(id)
 	}
 	switch {
 	case update.GaveUp && !l.acceptGivingUp(b):

@@ -78,6 +78,7 @@ type Leader struct {
 	inherited []*wire.Build
 	builds    map[string]*Build
 	handles   map[shard.Handle]*Build
+	latest    map[group]*Build
 	unheard   int // inherited builds that have not come to rest
 	recorded  int // wants in the recordings of unfinished builds
 
@@ -102,7 +103,7 @@ func New(config Config, host Host) *Leader {
 		registrar:  newRegistrar(host),
 		timekeeper: newTimekeeper(host, ledger, config.Retention),
 		config:     config, host: host, inherited: ledger.Unfinished(), gate: admission.NewGate(config.MaxBuilds),
-		builds: map[string]*Build{}, handles: map[shard.Handle]*Build{},
+		builds: map[string]*Build{}, handles: map[shard.Handle]*Build{}, latest: map[group]*Build{},
 		builders: map[fleet.Connection]BuilderStream{}, submissions: map[uint64]*submission{},
 	}
 }

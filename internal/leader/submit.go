@@ -50,7 +50,7 @@ func (l *Leader) admit(s *submission) {
 		return
 	}
 	if !known {
-		if refusal := l.gate.Check(s.user(), l.pressure(s.user()), l.host.Now()); refusal != nil {
+		if refusal := l.gate.Check(s.user(), l.pressure(s), l.host.Now()); refusal != nil {
 			s.reply(Submitted{Refusal: refusal})
 			return
 		}

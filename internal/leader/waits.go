@@ -70,7 +70,7 @@ func stepWait(step dispatcher.Running, now time.Time) *wire.Wait {
 		message = "storing its outputs from " + step.Run.Builder
 	}
 	if step.Run.Attempts > 1 {
-		message += ", after an attempt that was lost or killed"
+		message += ", after an attempt that was lost, stopped or killed"
 	}
 	wait := &wire.Wait{Reason: wire.WaitStep, Message: []byte(message), Step: []byte(step.Name), Id: step.ID[:], Builder: step.Run.Builder}
 	if !step.Run.Leased.IsZero() {

@@ -40,6 +40,13 @@ func acceptance(caller trust.Identity, request *wire.SubmitRequest) (*wire.Build
 		return nil, status.Error(codes.InvalidArgument, "a submission needs a recipe and a key")
 	case max(len(asked.GetUser()), len(asked.GetTarget()), len(request.GetKey())) > maxNameBytes:
 		return nil, status.Errorf(codes.InvalidArgument, "a user, a key or an output's name may have %d bytes at most", maxNameBytes)
+	case len(asked.GetSupersede()) > maxNameBytes:
+		return nil, status.Errorf(codes.InvalidArgument, "a group's name may have %d bytes at most", maxNameBytes)
+	case asked.GetPriority() < wire.Batch || asked.GetPriority() > wire.Urgent:
+		return nil, status.Error(codes.InvalidArgument, "the cluster does not know that priority")
+	case asked.GetPriority() == wire.Urgent && caller.Role != trust.RoleAdmin:
+		return nil, status.Errorf(codes.PermissionDenied,
+			"the credential of %q allows the priorities normal and batch; urgent takes an admin's", caller.Name)
 	case len(asked.GetUser()) == 0:
 		asked.User = []byte(caller.Name)
 	case !mayActFor(caller, asked.GetUser()):

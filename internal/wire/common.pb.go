@@ -21,6 +21,55 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type Priority int32
+
+const (
+	Priority_PRIORITY_NORMAL Priority = 0
+	Priority_PRIORITY_URGENT Priority = 1
+	Priority_PRIORITY_BATCH  Priority = -1
+)
+
+// Enum value maps for Priority.
+var (
+	Priority_name = map[int32]string{
+		0:  "PRIORITY_NORMAL",
+		1:  "PRIORITY_URGENT",
+		-1: "PRIORITY_BATCH",
+	}
+	Priority_value = map[string]int32{
+		"PRIORITY_NORMAL": 0,
+		"PRIORITY_URGENT": 1,
+		"PRIORITY_BATCH":  -1,
+	}
+)
+
+func (x Priority) Enum() *Priority {
+	p := new(Priority)
+	*p = x
+	return p
+}
+
+func (x Priority) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Priority) Descriptor() protoreflect.EnumDescriptor {
+	return file_common_proto_enumTypes[0].Descriptor()
+}
+
+func (Priority) Type() protoreflect.EnumType {
+	return &file_common_proto_enumTypes[0]
+}
+
+func (x Priority) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Priority.Descriptor instead.
+func (Priority) EnumDescriptor() ([]byte, []int) {
+	return file_common_proto_rawDescGZIP(), []int{0}
+}
+
 type Ref struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Digest        []byte                 `protobuf:"bytes,1,opt,name=digest,proto3" json:"digest,omitempty"`
@@ -713,6 +762,8 @@ type BuildRequest struct {
 	Target        []byte                 `protobuf:"bytes,3,opt,name=target,proto3,oneof" json:"target,omitempty"` // absent: every output
 	Check         bool                   `protobuf:"varint,4,opt,name=check,proto3" json:"check,omitempty"`
 	KeepGoing     bool                   `protobuf:"varint,90,opt,name=keep_going,json=keepGoing,proto3" json:"keep_going,omitempty"` // beside a failure
+	Priority      Priority               `protobuf:"varint,140,opt,name=priority,proto3,enum=quarry.v1.Priority" json:"priority,omitempty"`
+	Supersede     []byte                 `protobuf:"bytes,141,opt,name=supersede,proto3" json:"supersede,omitempty"` // a group: the user's earlier unfinished builds of it are cancelled
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -780,6 +831,20 @@ func (x *BuildRequest) GetKeepGoing() bool {
 		return x.KeepGoing
 	}
 	return false
+}
+
+func (x *BuildRequest) GetPriority() Priority {
+	if x != nil {
+		return x.Priority
+	}
+	return Priority_PRIORITY_NORMAL
+}
+
+func (x *BuildRequest) GetSupersede() []byte {
+	if x != nil {
+		return x.Supersede
+	}
+	return nil
 }
 
 // How a build ended.
@@ -1214,14 +1279,16 @@ const file_common_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\fR\x04step\x12\x1a\n" +
 	"\bconflict\x18\x03 \x01(\fR\bconflict\x12\x18\n" +
-	"\amessage\x18\x04 \x01(\tR\amessage\"\xa7\x01\n" +
+	"\amessage\x18\x04 \x01(\tR\amessage\"\xf8\x01\n" +
 	"\fBuildRequest\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\fR\x04user\x12&\n" +
 	"\x06recipe\x18\x02 \x01(\v2\x0e.quarry.v1.RefR\x06recipe\x12\x1b\n" +
 	"\x06target\x18\x03 \x01(\fH\x00R\x06target\x88\x01\x01\x12\x14\n" +
 	"\x05check\x18\x04 \x01(\bR\x05check\x12\x1d\n" +
 	"\n" +
-	"keep_going\x18Z \x01(\bR\tkeepGoingB\t\n" +
+	"keep_going\x18Z \x01(\bR\tkeepGoing\x120\n" +
+	"\bpriority\x18\x8c\x01 \x01(\x0e2\x13.quarry.v1.PriorityR\bpriority\x12\x1d\n" +
+	"\tsupersede\x18\x8d\x01 \x01(\fR\tsupersedeB\t\n" +
 	"\a_target\"\x81\x02\n" +
 	"\vBuildResult\x12.\n" +
 	"\aoutputs\x18\x01 \x03(\v2\x14.quarry.v1.NamedNodeR\aoutputs\x12,\n" +
@@ -1253,7 +1320,11 @@ const file_common_proto_rawDesc = "" +
 	"\alisting\x18G \x01(\v2\x0e.quarry.v1.RefR\alisting\x127\n" +
 	"\vdifferences\x18d \x03(\v2\x15.quarry.v1.DifferenceR\vdifferences\x12\"\n" +
 	"\flapsed_index\x18\x96\x01 \x01(\x04R\vlapsedIndex\x12\x1b\n" +
-	"\brelapses\x18\x97\x01 \x01(\rR\brelapsesB,Z*github.com/quarrylabs/quarry/internal/wireb\x06proto3"
+	"\brelapses\x18\x97\x01 \x01(\rR\brelapses*Q\n" +
+	"\bPriority\x12\x13\n" +
+	"\x0fPRIORITY_NORMAL\x10\x00\x12\x13\n" +
+	"\x0fPRIORITY_URGENT\x10\x01\x12\x1b\n" +
+	"\x0ePRIORITY_BATCH\x10\xff\xff\xff\xff\xff\xff\xff\xff\xff\x01B,Z*github.com/quarrylabs/quarry/internal/wireb\x06proto3"
 
 var (
 	file_common_proto_rawDescOnce sync.Once
@@ -1267,49 +1338,52 @@ func file_common_proto_rawDescGZIP() []byte {
 	return file_common_proto_rawDescData
 }
 
+var file_common_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_common_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_common_proto_goTypes = []any{
-	(*Ref)(nil),           // 0: quarry.v1.Ref
-	(*NamedNode)(nil),     // 1: quarry.v1.NamedNode
-	(*Receipt)(nil),       // 2: quarry.v1.Receipt
-	(*Failure)(nil),       // 3: quarry.v1.Failure
-	(*TraceEntry)(nil),    // 4: quarry.v1.TraceEntry
-	(*Conflict)(nil),      // 5: quarry.v1.Conflict
-	(*Origin)(nil),        // 6: quarry.v1.Origin
-	(*Difference)(nil),    // 7: quarry.v1.Difference
-	(*BuildRequest)(nil),  // 8: quarry.v1.BuildRequest
-	(*BuildResult)(nil),   // 9: quarry.v1.BuildResult
-	(*Progress)(nil),      // 10: quarry.v1.Progress
-	(*PlatformImage)(nil), // 11: quarry.v1.PlatformImage
-	(*Build)(nil),         // 12: quarry.v1.Build
+	(Priority)(0),         // 0: quarry.v1.Priority
+	(*Ref)(nil),           // 1: quarry.v1.Ref
+	(*NamedNode)(nil),     // 2: quarry.v1.NamedNode
+	(*Receipt)(nil),       // 3: quarry.v1.Receipt
+	(*Failure)(nil),       // 4: quarry.v1.Failure
+	(*TraceEntry)(nil),    // 5: quarry.v1.TraceEntry
+	(*Conflict)(nil),      // 6: quarry.v1.Conflict
+	(*Origin)(nil),        // 7: quarry.v1.Origin
+	(*Difference)(nil),    // 8: quarry.v1.Difference
+	(*BuildRequest)(nil),  // 9: quarry.v1.BuildRequest
+	(*BuildResult)(nil),   // 10: quarry.v1.BuildResult
+	(*Progress)(nil),      // 11: quarry.v1.Progress
+	(*PlatformImage)(nil), // 12: quarry.v1.PlatformImage
+	(*Build)(nil),         // 13: quarry.v1.Build
 }
 var file_common_proto_depIdxs = []int32{
-	0,  // 0: quarry.v1.Failure.log:type_name -> quarry.v1.Ref
-	0,  // 1: quarry.v1.Failure.reports:type_name -> quarry.v1.Ref
-	1,  // 2: quarry.v1.TraceEntry.outputs:type_name -> quarry.v1.NamedNode
-	0,  // 3: quarry.v1.TraceEntry.log:type_name -> quarry.v1.Ref
-	0,  // 4: quarry.v1.TraceEntry.observed:type_name -> quarry.v1.Ref
-	0,  // 5: quarry.v1.TraceEntry.reports:type_name -> quarry.v1.Ref
-	1,  // 6: quarry.v1.Conflict.recorded:type_name -> quarry.v1.NamedNode
-	1,  // 7: quarry.v1.Conflict.rejected:type_name -> quarry.v1.NamedNode
-	6,  // 8: quarry.v1.Conflict.origin:type_name -> quarry.v1.Origin
-	0,  // 9: quarry.v1.BuildRequest.recipe:type_name -> quarry.v1.Ref
-	1,  // 10: quarry.v1.BuildResult.outputs:type_name -> quarry.v1.NamedNode
-	3,  // 11: quarry.v1.BuildResult.failure:type_name -> quarry.v1.Failure
-	10, // 12: quarry.v1.BuildResult.progress:type_name -> quarry.v1.Progress
-	0,  // 13: quarry.v1.BuildResult.matches:type_name -> quarry.v1.Ref
-	3,  // 14: quarry.v1.BuildResult.later_failures:type_name -> quarry.v1.Failure
-	8,  // 15: quarry.v1.Build.request:type_name -> quarry.v1.BuildRequest
-	11, // 16: quarry.v1.Build.images:type_name -> quarry.v1.PlatformImage
-	9,  // 17: quarry.v1.Build.result:type_name -> quarry.v1.BuildResult
-	0,  // 18: quarry.v1.Build.timeline:type_name -> quarry.v1.Ref
-	0,  // 19: quarry.v1.Build.listing:type_name -> quarry.v1.Ref
-	7,  // 20: quarry.v1.Build.differences:type_name -> quarry.v1.Difference
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	1,  // 0: quarry.v1.Failure.log:type_name -> quarry.v1.Ref
+	1,  // 1: quarry.v1.Failure.reports:type_name -> quarry.v1.Ref
+	2,  // 2: quarry.v1.TraceEntry.outputs:type_name -> quarry.v1.NamedNode
+	1,  // 3: quarry.v1.TraceEntry.log:type_name -> quarry.v1.Ref
+	1,  // 4: quarry.v1.TraceEntry.observed:type_name -> quarry.v1.Ref
+	1,  // 5: quarry.v1.TraceEntry.reports:type_name -> quarry.v1.Ref
+	2,  // 6: quarry.v1.Conflict.recorded:type_name -> quarry.v1.NamedNode
+	2,  // 7: quarry.v1.Conflict.rejected:type_name -> quarry.v1.NamedNode
+	7,  // 8: quarry.v1.Conflict.origin:type_name -> quarry.v1.Origin
+	1,  // 9: quarry.v1.BuildRequest.recipe:type_name -> quarry.v1.Ref
+	0,  // 10: quarry.v1.BuildRequest.priority:type_name -> quarry.v1.Priority
+	2,  // 11: quarry.v1.BuildResult.outputs:type_name -> quarry.v1.NamedNode
+	4,  // 12: quarry.v1.BuildResult.failure:type_name -> quarry.v1.Failure
+	11, // 13: quarry.v1.BuildResult.progress:type_name -> quarry.v1.Progress
+	1,  // 14: quarry.v1.BuildResult.matches:type_name -> quarry.v1.Ref
+	4,  // 15: quarry.v1.BuildResult.later_failures:type_name -> quarry.v1.Failure
+	9,  // 16: quarry.v1.Build.request:type_name -> quarry.v1.BuildRequest
+	12, // 17: quarry.v1.Build.images:type_name -> quarry.v1.PlatformImage
+	10, // 18: quarry.v1.Build.result:type_name -> quarry.v1.BuildResult
+	1,  // 19: quarry.v1.Build.timeline:type_name -> quarry.v1.Ref
+	1,  // 20: quarry.v1.Build.listing:type_name -> quarry.v1.Ref
+	8,  // 21: quarry.v1.Build.differences:type_name -> quarry.v1.Difference
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_common_proto_init() }
@@ -1324,13 +1398,14 @@ func file_common_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_common_proto_rawDesc), len(file_common_proto_rawDesc)),
-			NumEnums:      0,
+			NumEnums:      1,
 			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_common_proto_goTypes,
 		DependencyIndexes: file_common_proto_depIdxs,
+		EnumInfos:         file_common_proto_enumTypes,
 		MessageInfos:      file_common_proto_msgTypes,
 	}.Build()
 	File_common_proto = out.File

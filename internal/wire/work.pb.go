@@ -723,7 +723,9 @@ type Lease struct {
 	// Of a rerun. A later leader may have its result before those builds have asked again.
 	Origin *Origin `protobuf:"bytes,100,opt,name=origin,proto3" json:"origin,omitempty"`
 	// How many earlier runs of the step have failed.
-	FailedRuns    uint32 `protobuf:"varint,101,opt,name=failed_runs,json=failedRuns,proto3" json:"failed_runs,omitempty"`
+	FailedRuns uint32 `protobuf:"varint,101,opt,name=failed_runs,json=failedRuns,proto3" json:"failed_runs,omitempty"`
+	// How many were stopped to make room.
+	Preemptions   uint32 `protobuf:"varint,140,opt,name=preemptions,proto3" json:"preemptions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -894,6 +896,13 @@ func (x *Lease) GetOrigin() *Origin {
 func (x *Lease) GetFailedRuns() uint32 {
 	if x != nil {
 		return x.FailedRuns
+	}
+	return 0
+}
+
+func (x *Lease) GetPreemptions() uint32 {
+	if x != nil {
+		return x.Preemptions
 	}
 	return 0
 }
@@ -1424,7 +1433,7 @@ const file_work_proto_rawDesc = "" +
 	"\x04data\x18\x04 \x01(\fR\x04data\"7\n" +
 	"\tLeaseName\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x16\n" +
-	"\x06serial\x18\x02 \x01(\x04R\x06serial\"\xd3\x04\n" +
+	"\x06serial\x18\x02 \x01(\x04R\x06serial\"\xf6\x04\n" +
 	"\x05Lease\x12(\n" +
 	"\x04name\x18\x01 \x01(\v2\x14.quarry.v1.LeaseNameR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12\x14\n" +
@@ -1451,7 +1460,8 @@ const file_work_proto_rawDesc = "" +
 	"\tgives_way\x18\\ \x01(\bR\bgivesWay\x12)\n" +
 	"\x06origin\x18d \x01(\v2\x11.quarry.v1.OriginR\x06origin\x12\x1f\n" +
 	"\vfailed_runs\x18e \x01(\rR\n" +
-	"failedRuns\"\xa2\x02\n" +
+	"failedRuns\x12!\n" +
+	"\vpreemptions\x18\x8c\x01 \x01(\rR\vpreemptions\"\xa2\x02\n" +
 	"\x06Report\x12&\n" +
 	"\x05lease\x18\x01 \x01(\v2\x10.quarry.v1.LeaseR\x05lease\x12.\n" +
 	"\asuccess\x18\x02 \x01(\v2\x12.quarry.v1.SuccessH\x00R\asuccess\x12.\n" +

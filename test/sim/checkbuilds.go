@@ -32,6 +32,9 @@ func (k *checker) stepMade(id step.ID, outputs map[string]*model.Value) {
 func (k *checker) judge(record *wire.Build) {
 	k.claim(record.GetId(), wire.ToRef(record.GetRequest().GetRecipe()))
 	k.claimEnds(record.GetId())
+	if later := k.successor(record, true); later != nil {
+		k.failf(ruleAnswer, "%s outlasted %s, which superseded it", record.GetId(), later.GetId())
+	}
 	want := model.Interpret(k.recipes[wire.ToRef(record.GetRequest().GetRecipe())], image)
 	if failure := wire.ToFailure(record.GetResult().GetFailure()); failure != nil {
 		if !k.excuses(record, want, failure) {
@@ -69,7 +72,7 @@ func (k *checker) excuses(record *wire.Build, want model.Expectation, failure *s
 	needed := want.Steps[failure.ID]
 	switch failure.Name {
 	case step.Cancelled:
-		return k.cancelled[record.GetId()]
+		return k.cancelled[record.GetId()] || k.successor(record, false) != nil
 	case step.StepFailed:
 		return want.Failures[failure.Name] && needed != nil && !k.rollsDice(failure.ID, needed)
 	case step.Nondeterministic:
@@ -98,6 +101,7 @@ const deafLimit = 3 * time.Second
 func (k *checker) waitsAreAlive(t *term) {
 	for _, b := range t.builds {
 		id := b.Record.GetId()
+		k.noteProtected(t, b.Record)
 		waits := t.leader.Dispatcher.Obstacles(id)
 		if len(waits) > 0 && waits[0].GetReason() == wire.WaitWarmBuilder {
 			k.tally["turns with a wait for a warm builder"]++

@@ -12,11 +12,16 @@ type leaseFate struct {
 	stream   *workStream
 	arrived  bool
 	answered bool // on the same stream, and with no fault of the builder's
+
+	preemptions uint32
+	protector   string // a build above batch that has waited for it
 }
 
 func (k *checker) leased(stream *workStream, sent []*wire.Lease) (fates []*leaseFate) {
 	for _, lease := range sent {
 		id, fate := wire.ToDigest(lease.GetId()), &leaseFate{name: leases.NameOf(lease.GetName()), stream: stream}
+		fate.preemptions = lease.GetPreemptions()
+		k.checkPreemption(lease, k.leases[id])
 		k.leases[id], fates = append(k.leases[id], fate), append(fates, fate)
 		if lease.GetAudit() {
 			k.tally["audits"]++

@@ -64,6 +64,8 @@ func TestStormInWhichParkedStepsFailInTurn(t *testing.T) {
 	}
 }
 
+func TestStormsOfAFleet(t *testing.T) { runStorms(t, *seedCount/2, fleetStorm) }
+
 func TestStormsOfWorkspaceSteps(t *testing.T) {
 	runStorms(t, *seedCount/3, func(c *cluster) {
 		c.workload.project = model.NewProject(c.Random, false)

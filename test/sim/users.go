@@ -29,6 +29,8 @@ type order struct {
 	user, key string
 	recipe    *model.Value
 	check     bool
+	priority  wire.Priority
+	group     string
 
 	accepted bool
 	result   *wire.BuildResult
@@ -37,7 +39,10 @@ type order struct {
 func (o *order) id() string { return o.user + "/" + o.key }
 
 func (o *order) request() *wire.BuildRequest {
-	return &wire.BuildRequest{User: []byte(o.user), Recipe: wire.FromRef(o.recipe.Ref), Check: o.check}
+	return &wire.BuildRequest{
+		User: []byte(o.user), Recipe: wire.FromRef(o.recipe.Ref), Check: o.check,
+		Priority: o.priority, Supersede: []byte(o.group),
+	}
 }
 
 func newUsers(c *cluster) *users {

@@ -16,6 +16,8 @@ import (
 
 var users = []string{"ada", "bob", "chen", "dee dee"}
 
+var priorities = []string{"", "batch", "", "batch", "urgent"}
+
 // load is a number of clients that each run one scenario after another.
 type load struct {
 	client    record.Client
@@ -80,6 +82,7 @@ func (l *load) scenario(s session, rng *rand.Rand) error {
 	job := workload.Job{
 		Run: l.run, Shape: workload.Tree, Revision: n/4 + rng.IntN(3),
 		User: users[rng.IntN(len(users))], Key: fmt.Sprint(l.run, "-", n), Detach: oneIn(2),
+		Priority: priorities[n%len(priorities)],
 	}
 	cancel := oneIn(8)
 	switch {

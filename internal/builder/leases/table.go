@@ -151,7 +151,7 @@ func (t *Table) take(lease *wire.Lease, effects *Effects) {
 		Name: lease.GetName(), Id: lease.GetId(), Token: lease.GetToken(),
 		Slots: lease.GetSlots(), Rerun: lease.GetRerun(), Image: lease.GetImage(), FailedRuns: lease.GetFailedRuns(),
 		Families: lease.GetFamilies(), Against: lease.GetAgainst(), Audit: lease.GetAudit(), Tentative: lease.GetTentative(),
-		Origin: lease.GetOrigin(),
+		Origin: lease.GetOrigin(), Preemptions: lease.GetPreemptions(),
 	}}
 	t.entries[name] = e
 	switch {

@@ -1,10 +1,11 @@
-// Package queue says whose turn it is: fair shares between users, then between a user's builds, then
-// the longest remaining path first. It is only an index: a claim on a step that no longer waits is skipped.
+// Package queue says whose turn it is: by priority, then by fair shares between users, and between a user's builds,
+// and then the longest remaining path first. It is only an index: a claim on a step that no longer waits is skipped.
 package queue
 
 import (
 	"iter"
-	"maps"
+
+	"github.com/quarrylabs/quarry/internal/wire"
 )
 
 // A Step is what waits in line.
@@ -15,8 +16,9 @@ type Step interface {
 
 // A Queue is the line for one pool of slots. B is what the caller keeps for each build.
 type Queue[S Step, B any] struct {
-	users   map[string]*User[S, B]
-	waiting Ranking[*User[S, B]]
+	Slots int // the caller keeps it current
+
+	classes [wire.Urgent - wire.Batch + 1]class[S, B]
 	turns   uint64
 }
 
@@ -45,13 +47,15 @@ func (t *tally) precedes(other *tally) bool {
 	return t.opened < other.opened
 }
 
-// A User has at least one open Share.
+// A User has at least one open Share of its priority.
 type User[S Step, B any] struct {
 	tally
-	Name    string
-	builds  int
-	kept    int
-	waiting Ranking[*Share[S, B]]
+	Name     string
+	Priority wire.Priority
+	class    *class[S, B]
+	builds   int
+	kept     int
+	waiting  Ranking[*Share[S, B]]
 }
 
 // Before implements Ranked.
@@ -61,15 +65,16 @@ func (u *User[S, B]) Before(other *User[S, B]) bool { return u.precedes(&other.t
 func (u *User[S, B]) Kept() int { return u.kept }
 
 // Open returns a share for one more build of a user.
-func (q *Queue[S, B]) Open(user string, build B) *Share[S, B] {
+func (q *Queue[S, B]) Open(user string, priority wire.Priority, build B) *Share[S, B] {
 	q.turns++
-	u := q.users[user]
+	c := q.class(priority)
+	u := c.users[user]
 	if u == nil {
-		if q.users == nil {
-			q.users = map[string]*User[S, B]{}
+		if c.users == nil {
+			c.users = map[string]*User[S, B]{}
 		}
-		u = &User[S, B]{tally: tally{opened: q.turns}, Name: user}
-		q.users[user] = u
+		u = &User[S, B]{tally: tally{opened: q.turns}, Name: user, Priority: priority, class: c}
+		c.users[user] = u
 	}
 	u.builds++
 	return &Share[S, B]{tally: tally{opened: q.turns}, Build: build, queue: q, user: u}
@@ -77,8 +82,8 @@ func (q *Queue[S, B]) Open(user string, build B) *Share[S, B] {
 
 // Next returns the share whose turn it is and its first step, or nil.
 func (q *Queue[S, B]) Next() (*Share[S, B], S) {
-	for len(q.waiting) > 0 {
-		share := q.waiting[0].waiting[0]
+	for c := q.nextClass(); c != nil; c = q.nextClass() {
+		share := c.waiting[0].waiting[0]
 		if step, found := share.Front(); found {
 			return share, step
 		}
@@ -88,25 +93,45 @@ func (q *Queue[S, B]) Next() (*Share[S, B], S) {
 }
 
 // Empty reports whether no share is open.
-func (q *Queue[S, B]) Empty() bool { return len(q.users) == 0 }
+func (q *Queue[S, B]) Empty() bool {
+	for range q.Users() {
+		return false
+	}
+	return true
+}
 
-// Users returns those with an open share, in no order.
-func (q *Queue[S, B]) Users() iter.Seq[*User[S, B]] { return maps.Values(q.users) }
+// Users returns those with an open share, in no order, once for each of their priorities.
+func (q *Queue[S, B]) Users() iter.Seq[*User[S, B]] {
+	return func(yield func(*User[S, B]) bool) {
+		for i := range q.classes {
+			for _, u := range q.classes[i].users {
+				if !yield(u) {
+					return
+				}
+			}
+		}
+	}
+}
 
-// Unserved returns how many users have steps in line and hold no slot. A newcomer waits for all of them.
-func (q *Queue[S, B]) Unserved() (users int) {
-	for _, u := range q.waiting {
-		if s := u.waiting[0]; u.held == 0 && (s.claims > 1 || s.batches[0].claims[0].Step.Queued()) {
-			users++
+// Unserved returns how many users have steps in line and hold no slot, at a priority or above.
+// A newcomer waits for all of them.
+func (q *Queue[S, B]) Unserved(priority wire.Priority) (users int) {
+	for _, c := range q.from(priority) {
+		for _, u := range c.waiting {
+			if s := u.waiting[0]; u.held == 0 && (s.claims > 1 || s.batches[0].claims[0].Step.Queued()) {
+				users++
+			}
 		}
 	}
 	return users
 }
 
-// BuildsWaiting returns how many of a user's builds have steps in line.
-func (q *Queue[S, B]) BuildsWaiting(user string) int {
-	if u := q.users[user]; u != nil {
-		return len(u.waiting)
+// BuildsWaiting returns how many of a user's builds have steps in line, at a priority or above.
+func (q *Queue[S, B]) BuildsWaiting(user string, priority wire.Priority) (builds int) {
+	for _, c := range q.from(priority) {
+		if u := c.users[user]; u != nil {
+			builds += len(u.waiting)
+		}
 	}
-	return 0
+	return builds
 }

@@ -5,6 +5,8 @@ import (
 	"iter"
 	"slices"
 	"time"
+
+	"github.com/quarrylabs/quarry/internal/wire"
 )
 
 // A Share is one build's steps in line, and the slots that it holds.
@@ -47,7 +49,7 @@ func (s *Share[S, B]) Before(other *Share[S, B]) bool { return s.precedes(&other
 
 func (s *Share[S, B]) rerank() {
 	s.user.waiting.Set(s, s.claims > 0 && !s.passedOver)
-	s.queue.waiting.Set(s.user, len(s.user.waiting) > 0)
+	s.user.class.waiting.Set(s.user, len(s.user.waiting) > 0)
 }
 
 // Add puts claims in line, and keeps the slice.
@@ -138,12 +140,14 @@ func (s *Share[S, B]) Short(count int, offset uint64) iter.Seq[Claim[S]] {
 func (s *Share[S, B]) Serve() {
 	s.queue.turns++
 	s.served, s.user.served = s.queue.turns, s.queue.turns
+	s.queue.noteTurn(s.user.class)
 }
 
 // Hold changes the number of slots that the build and its user hold.
 func (s *Share[S, B]) Hold(slots int) {
 	s.held += slots
 	s.user.held += slots
+	s.user.class.held += slots
 	s.rerank()
 }
 
@@ -156,6 +160,9 @@ func (s *Share[S, B]) Keep(slots int) {
 // User returns whose build it is.
 func (s *Share[S, B]) User() *User[S, B] { return s.user }
 
+// Priority returns the build's.
+func (s *Share[S, B]) Priority() wire.Priority { return s.user.Priority }
+
 // PassOver takes the build out of turn, or lets it back.
 func (s *Share[S, B]) PassOver(passedOver bool) {
 	s.passedOver = passedOver
@@ -164,7 +171,11 @@ func (s *Share[S, B]) PassOver(passedOver bool) {
 
 // Place returns the build's place in line, from 1.
 func (s *Share[S, B]) Place() int {
-	return 1 + s.queue.waiting.ahead(s.user) + s.user.waiting.ahead(s)
+	place := 1 + s.user.class.waiting.ahead(s.user) + s.user.waiting.ahead(s)
+	for _, c := range s.queue.from(s.Priority() + 1) {
+		place += len(c.waiting)
+	}
+	return place
 }
 
 // Close drops the build's claims. It may still give back slots.
@@ -172,6 +183,6 @@ func (s *Share[S, B]) Close() {
 	s.batches, s.claims = nil, 0
 	s.rerank()
 	if s.user.builds--; s.user.builds == 0 {
-		delete(s.queue.users, s.user.Name)
+		delete(s.user.class.users, s.user.Name)
 	}
 }

@@ -53,6 +53,8 @@ type Job struct {
 	Check   bool   `json:"check,omitempty"` // only for a recipe that has been built
 	NoRetry bool   `json:"no_retry,omitempty"`
 	Clash   bool   `json:"clash,omitempty"` // Key already names a build of another recipe
+
+	Priority string `json:"priority,omitempty"`
 }
 
 // Flags are the job's arguments to quarry build.
@@ -66,6 +68,9 @@ func (j Job) Flags() []string {
 	}
 	if j.Check {
 		flags = append(flags, "--check")
+	}
+	if j.Priority != "" {
+		flags = append(flags, "--priority", j.Priority)
 	}
 	if j.NoRetry {
 		flags = append(flags, "--no-retry")

@@ -1,0 +1,133 @@
+package dispatcher
+
+import (
+	"slices"
+
+	"github.com/quarrylabs/quarry/internal/dispatcher/placement"
+	"github.com/quarrylabs/quarry/internal/wire"
+)
+
+// A step that finds no slot takes those of batch steps. Invariants:
+//   - Only batch builds need a step that is preempted, and they keep their floor of the pool.
+//   - Steps are preempted only if that makes room at once, and their slots go to the step that did it.
+//   - Every attempt that could be preempted is in its pool's list, which also holds some that no longer can.
+const (
+	// MaxPreemptions is how often one step may be stopped to make room.
+	MaxPreemptions = 2
+	// maxVictimsTried bounds the search for a builder on which a wide step would find room.
+	maxVictimsTried = 64
+)
+
+// keenest returns the build with the highest priority of those that need t, or nil.
+func (t *task) keenest() (best *build) {
+	for _, w := range t.waiters {
+		if !w.build.dropped && (best == nil || w.build.priority > best.priority) {
+			best = w.build
+		}
+	}
+	return best
+}
+
+// charge moves the attempt's slots to a share.
+func (a *attempt) charge(s *share) {
+	if a.share != nil {
+		a.share.Hold(-a.slots)
+	}
+	a.share = s
+	s.Hold(a.slots)
+	a.listIfBatch()
+}
+
+func (a *attempt) listIfBatch() {
+	if a.listed || a.share.Priority() != wire.Batch {
+		return
+	}
+	p := a.share.Build.pool
+	if len(p.Work.batch) > 2*p.Slots {
+		p.Work.batch = slices.DeleteFunc(p.Work.batch, func(a *attempt) bool { return a.slots == 0 })
+	}
+	a.listed, p.Work.batch = true, append(p.Work.batch, a)
+}
+
+// passOn is for a task that a build needs no longer. Those that still do pay for its slots.
+func (t *task) passOn(from *build) {
+	for _, a := range t.attempts {
+		if a.share != nil && a.share.Build.build != from {
+			a.listIfBatch()
+		} else if heir := t.keenest(); heir != nil {
+			a.charge(heir.shareIn(t.pool))
+		}
+	}
+}
+
+func (a *attempt) preemptible() bool {
+	t := a.task
+	if t == nil || a.slots == 0 || t.preemptions >= MaxPreemptions {
+		return false
+	}
+	keenest := t.keenest()
+	return keenest == nil || keenest.priority == wire.Batch
+}
+
+func mayPreempt(p *pool) bool {
+	return len(p.Work.batch) > 0 && p.Work.queue.Surplus(wire.Batch) > 0
+}
+
+// victimsOn returns the youngest attempts on b that make room for t, or nil if that cannot be done.
+func (as *assigner) victimsOn(b *builder, t *task) (victims []*attempt) {
+	if b.Pool != t.pool || b.Resting() || as.isShyOf(t, b) {
+		return nil
+	}
+	freed, surplus := 0, b.Pool.Work.queue.Surplus(wire.Batch)
+	for _, a := range slices.Backward(attemptsOn(b)) {
+		// A build that has yet to state its wants may need an adopted step.
+		unclaimed := as.takeover.unheard && a.name.term != as.config.Term
+		if !a.listed || unclaimed || freed+a.slots > surplus || !a.preemptible() {
+			continue
+		}
+		if victims, freed = append(victims, a), freed+a.slots; b.Free()+freed >= t.slotsOn(b) {
+			return victims
+		}
+	}
+	return nil
+}
+
+// youngestVictims returns a builder on which t would find room at the least loss of work, or nil.
+func (as *assigner) youngestVictims(t *task) *builder {
+	w := &t.pool.Work
+	for i, tried := len(w.batch)-1, 0; i >= 0 && tried < maxVictimsTried; i-- {
+		if a := w.batch[i]; !a.preemptible() {
+			a.listed, w.batch = false, slices.Delete(w.batch, i, i+1)
+		} else if tried++; as.victimsOn(a.builder, t) != nil {
+			return a.builder
+		}
+	}
+	return nil
+}
+
+// preempt makes room for t, at the turn of s. It returns the builder, or nil if it has stopped nothing.
+func (as *assigner) preempt(t *task, s *share) *builder {
+	if s.Priority() == wire.Batch || !mayPreempt(t.pool) {
+		return nil
+	}
+	b := as.youngestVictims(t)
+	if b == nil {
+		return nil
+	}
+	if as.describe(t).Heavy() {
+		options := as.options(t)
+		options.Emptiest = &b.Builder
+		options.Fits = func(c *placement.Builder) bool { return as.victimsOn(as.Fleet.Named(c.Name), t) != nil }
+		if warm, wait := as.placer.Choose(t.inputs, options); warm != nil && !wait {
+			b = as.Fleet.Named(warm.Name)
+		}
+	}
+	for _, a := range as.victimsOn(b, t) {
+		victim := a.task
+		victim.preemptions++
+		as.abort(a)
+		a.occupy(0) // a kill takes less time than the next step's staging
+		as.retryIfIdle(victim)
+	}
+	return b
+}

@@ -1,0 +1,179 @@
+package dispatcher_test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/quarrylabs/quarry/internal/dispatcher"
+	"github.com/quarrylabs/quarry/internal/step"
+	"github.com/quarrylabs/quarry/internal/wire"
+)
+
+func (f *farm) submitAt(priority wire.Priority, id string, wants ...step.Want) {
+	f.AddBuild(id, id, priority, f.term > 1)
+	f.Want(id, wants)
+	f.flush()
+}
+
+func series(prefix string, count int) (all []step.Want) {
+	for i := range count {
+		all = append(all, wide(fmt.Sprint(prefix, i), 1))
+	}
+	return all
+}
+
+// obey has a builder stop what it was told to, and returns how many steps that was.
+func (f *farm) obey(b *builder) (stopped int) {
+	for ; len(b.aborted) > 0; b.aborted = b.aborted[1:] {
+		at := slices.IndexFunc(b.running, func(l *wire.Lease) bool { return proto.Equal(l.GetName(), b.aborted[0]) })
+		if at >= 0 {
+			lease := b.running[at]
+			b.running, stopped = slices.Delete(b.running, at, at+1), stopped+1
+			f.send(b, fault(lease, wire.Fault_CAUSE_ABORTED))
+		}
+	}
+	return stopped
+}
+
+func (b *builder) count(prefix string) (steps int) {
+	for _, lease := range b.running {
+		if strings.HasPrefix(string(lease.GetStepName()), prefix) {
+			steps++
+		}
+	}
+	return steps
+}
+
+func (f *farm) wantCount(what string, got, want int) {
+	if f.t.Helper(); got != want {
+		f.t.Fatalf("%s: %d, want %d", what, got, want)
+	}
+}
+
+func TestEachLowerPriorityKeepsATenthOfTheSlots(t *testing.T) {
+	f := newFarm(t)
+	f.submitAt(wire.Batch, "b", series("batch", 100)...)
+	f.submitAt(wire.Normal, "n", series("normal", 100)...)
+	f.submitAt(wire.Urgent, "u", series("urgent", 100)...)
+	b := f.addBuilder("b", 20)
+	for range 60 {
+		f.wantCount("batch steps", b.count("batch"), 2)
+		f.wantCount("normal steps", b.count("normal"), 2)
+		f.wantCount("urgent steps", b.count("urgent"), 16)
+		f.succeed(b)
+	}
+}
+
+func TestEveryPriorityGetsOnInOneSlot(t *testing.T) {
+	f := newFarm(t)
+	f.submitAt(wire.Batch, "b", series("batch", 100)...)
+	f.submitAt(wire.Normal, "n", series("normal", 100)...)
+	f.submitAt(wire.Urgent, "u", series("urgent", 100)...)
+	b := f.addBuilder("b", 1)
+	f.wantStarted("urgent0")
+	for range 51 {
+		f.succeed(b)
+	}
+	f.wantCount("batch steps done", len(f.answers["b"]), 5)
+	f.wantCount("normal steps done", len(f.answers["n"]), 5)
+}
+
+func TestOnlyBatchStepsBeyondTheirTenthAreStopped(t *testing.T) {
+	f := newFarm(t)
+	b := f.addBuilder("b", 20)
+	f.submitAt(wire.Batch, "b", series("batch", 20)...)
+	f.submitAt(wire.Normal, "one", wants("one")...)
+	f.wantCount("steps that start before the builder has answered", b.count("one"), 1)
+	f.wantCount("stopped for one step", f.obey(b), 1)
+	f.wantCount("the youngest", b.count("batch19"), 0)
+	f.submitAt(wire.Normal, "n", series("normal", 100)...)
+	f.wantCount("stopped for many", f.obey(b), 17)
+	f.submitAt(wire.Urgent, "u", series("urgent", 100)...)
+	f.wantCount("stopped for urgent ones", f.obey(b), 0)
+	f.wantAnswers("b")
+}
+
+func TestAStepIsStoppedAtMostTwiceUnderAnyLeader(t *testing.T) {
+	f := newFarm(t)
+	b := f.addBuilder("b", 2)
+	batch, stopped := series("batch", 2), 0
+	f.submitAt(wire.Batch, "b", batch...)
+	for i := range 8 {
+		id := fmt.Sprint("normal", i)
+		f.submitAt(wire.Normal, id, wants(id)...)
+		stopped += f.obey(b)
+		f.DropBuild(id)
+		f.flush()
+		f.obey(b)
+		f.elect()
+		f.connect(b)
+		f.submitAt(wire.Batch, "b", batch...)
+	}
+	f.wantCount("stops of two steps", stopped, 2*dispatcher.MaxPreemptions)
+	f.succeed(b)
+	f.succeed(b)
+	f.wantAnswers("b", "entry", "entry")
+}
+
+func TestASharedStepHasTheHighestPriorityOfItsBuilds(t *testing.T) {
+	for _, first := range []wire.Priority{wire.Batch, wire.Normal} {
+		f := newFarm(t)
+		b := f.addBuilder("b", 4)
+		second := wire.Batch + wire.Normal - first
+		f.submitAt(first, first.Word(), series("shared", 4)...)
+		f.submitAt(second, second.Word(), series("shared", 4)...)
+		f.submitAt(wire.Urgent, "u", wants("urgent")...)
+		f.wantCount("stopped", f.obey(b), 0)
+		f.DropBuild("normal")
+		f.flush()
+		f.wantCount("stopped once only a batch build needs them", f.obey(b), 1)
+	}
+}
+
+func TestAWideStepStopsOnlyWhatMakesRoomForIt(t *testing.T) {
+	f := newFarm(t)
+	b := f.addBuilder("b", 8)
+	f.submitAt(wire.Normal, "n", series("normal", 4)...)
+	f.submitAt(wire.Batch, "b", series("batch", 20)...)
+	f.submitAt(wire.Normal, "w", wide("wide", 4))
+	f.wantCount("stopped in vain", f.obey(b), 0)
+	f.succeed(b)
+	f.wantCount("stopped", f.obey(b), 3)
+	f.wantCount("wide steps", b.count("wide"), 1)
+}
+
+func TestAWideBatchStepLetsOthersPassForAWhileAndThenRuns(t *testing.T) {
+	f := newFarm(t)
+	b := f.addBuilder("b", 4)
+	f.submitAt(wire.Normal, "first", wants("first")...)
+	f.submitAt(wire.Batch, "b", wide("wide", 4))
+	f.submitAt(wire.Normal, "n", series("normal", 1000)...)
+	f.wantCount("normal steps", b.count("normal"), 3)
+	for i := 0; i < 70 && b.count("wide") == 0; i++ {
+		f.pass(time.Second)
+		f.succeed(b)
+	}
+	f.wantCount("wide steps", b.count("wide"), 1)
+}
+
+func TestAnHeirKeepsTheRunningStepsThatItNeeds(t *testing.T) {
+	f := newFarm(t)
+	b := f.addBuilder("b", 2)
+	f.submit("old", "u", wants("same", "stale", "queued")...)
+	f.submit("new", "u")
+	f.Bequeath("old", "new")
+	f.DropBuild("old")
+	f.flush()
+	f.Want("new", wants("same"))
+	f.Rested("new")
+	f.flush()
+	f.wantCount("stopped", f.obey(b), 1)
+	f.succeed(b)
+	f.wantAnswers("new", "entry")
+	f.wantStarted("same", "stale")
+}
