@@ -10,7 +10,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	ossignal "os/signal"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -53,6 +52,7 @@ type builder struct {
 	news       chan struct{}  // the table may have a message to send
 	dismissed  chan struct{}  // the leader has no further use for this process
 	doubts     chan struct{}  // a transfer is slow: probe the cache now
+	born       time.Time
 	monitor    health.Monitor
 	backlog    func() time.Duration // of the connection to the leader
 	hasBadLink func() bool          // to the cache
@@ -70,8 +70,9 @@ type builder struct {
 	prefetching int
 }
 
-// Run serves as a builder until ctx ends, it is removed, or it has left on LeaveSignal. It sets the process's umask.
-func Run(ctx context.Context, config *cluster.NodeConfig) error {
+// Run serves as a builder until stop ends, it is removed, or notice has ended and its steps have too.
+// It sets the process's umask.
+func Run(stop, notice context.Context, config *cluster.NodeConfig) error {
 	if !config.Unguarded {
 		if err := sandbox.CanGuard(); err != nil {
 			return fmt.Errorf(`%w: %w. Give it that, or set "unguarded": true in its file`, ErrNoGuard, err)
@@ -82,10 +83,8 @@ func Run(ctx context.Context, config *cluster.NodeConfig) error {
 		return err
 	}
 	defer watched.Close()
-	ctx, cancel := context.WithCancel(ctx)
+	ctx, cancel := context.WithCancel(context.WithoutCancel(stop))
 	defer cancel()
-	leave, stopListening := ossignal.NotifyContext(context.Background(), LeaveSignal)
-	defer stopListening()
 	defer runtime.KeepAlive(newBallast())
 	runtime.GOMAXPROCS(max(priority.Processors, minThreads))
 	roster := cluster.OpenRoster(config)
@@ -107,7 +106,7 @@ func Run(ctx context.Context, config *cluster.NodeConfig) error {
 	b.backlog, b.hasBadLink = link.Backlog, store.HasBadLink
 	go resetWhenStuck(ctx, link)
 	go func() {
-		b.awaitDismissal(ctx, leave.Done())
+		b.awaitDismissal(stop.Done(), notice.Done())
 		cancel()
 	}()
 	watched.Watch(b)
@@ -126,7 +125,7 @@ func newBuilder(config *cluster.NodeConfig, store content.Store, watcher systemW
 		Store: health.Store{Store: store, Monitor: &b.monitor, Reading: b.table.Reading}, Sending: b.monitor.Moved,
 	}
 	b.executor.Limits = sandbox.Limits{MemoryBytes: config.StepMemoryBytes, DiskBytes: config.StepDiskBytes, Processes: config.StepProcesses}
-	b.table.Zone = config.Zone
+	b.table.Zone, b.born = config.Zone, time.Now()
 	return b
 }
 

@@ -139,6 +139,7 @@ func (b *builder) speak(ctx context.Context, stream wire.Dispatch_WorkClient, me
 			if due || b.table.HasNews() || len(b.excerpts) > 0 {
 				message = b.table.Next()
 				message.State.Traffic, message.Padding, padding = slices.Max(traffic.rates[:]), make([]byte, padding), 0
+				message.State.Uptime = time.Since(b.born).Microseconds()
 				message.Logs, b.excerpts = b.excerpts, nil
 			}
 		})

@@ -44,7 +44,6 @@ const serverBallastBytes = 32 << 20
 var nodeRunners = map[trust.Role]func(context.Context, *cluster.NodeConfig) error{
 	trust.RoleScheduler: scheduler.Run,
 	trust.RoleCache:     cachenode.Run,
-	trust.RoleBuilder:   builder.Run,
 }
 
 func newNodeCommand() *cobra.Command {
@@ -54,6 +53,7 @@ func newNodeCommand() *cobra.Command {
 		Use:   "node CONFIG",
 		Short: "Run one scheduler, cache node or builder",
 		Long: `Run the node that CONFIG describes, in the foreground, until SIGTERM or Ctrl-C.
+After SIGTERM, a builder has term_grace in which to finish its steps. A second one ends that wait.
 
 'quarry cluster init' and 'quarry up' write such files. Logs go to standard error.`,
 		Example: `  quarry node scheduler-1.json --dir /var/lib/quarry`,
@@ -104,6 +104,13 @@ func newLogger(config *cluster.NodeConfig, to io.Writer) *slog.Logger {
 func runNode(ctx context.Context, config *cluster.NodeConfig, path string) error {
 	// A panic would exit with 2, which tells a supervisor that starting again is of no use. This ends it by SIGABRT.
 	debug.SetTraceback("crash")
+	run := nodeRunners[config.Role]
+	if config.Role == trust.RoleBuilder {
+		var notice context.Context
+		grace, _ := config.TermGrace.Duration() // it has been validated
+		ctx, notice = builder.ListenForNotice(ctx, grace)
+		run = func(stop context.Context, config *cluster.NodeConfig) error { return builder.Run(stop, notice, config) }
+	}
 	// They hold credentials, and a builder may share the machine and the user with a node of any role.
 	for _, secret := range []string{path, cmp.Or(config.Bucket.CredentialsFile, path)} {
 		if err := sandbox.CheckHidden(secret, image.SystemPaths()); err != nil {
@@ -151,7 +158,7 @@ func runNode(ctx context.Context, config *cluster.NodeConfig, path string) error
 		os.Exit(0)
 	})()
 	slog.Info("starting", "node", config.Name, "role", config.Role, "listen", config.Listen, "dir", config.Dir, "version", version.Own().String())
-	err = nodeRunners[config.Role](ctx, config)
+	err = run(ctx, config)
 	if errors.Is(err, builder.ErrNoGuard) {
 		return usageErrorf("%w", err)
 	}

@@ -137,7 +137,7 @@ func (as *assigner) serve(t *task, s *share, b *builder) {
 func (as *assigner) lease(t *task, share *share, b *builder, short bool) *wire.Lease {
 	a := &attempt{
 		name: leaseName{as.config.Term, as.nextSerial()}, key: t.taskKey, families: t.spec.Families,
-		builder: b, started: as.now, onSuspect: b.Suspect(), short: short, failedRuns: t.failed,
+		builder: b, started: as.now, onSuspect: b.Suspect(), short: short, failedRuns: t.failed, cohort: t.cohort,
 	}
 	as.move(t, b.Pool)
 	b.Work.attempts[a.name], b.LastLeased = a, a.name.serial
@@ -167,12 +167,8 @@ func (as *assigner) lease(t *task, share *share, b *builder, short bool) *wire.L
 	return lease
 }
 
-// aloneAfterLosses is when a step begins to get whole builders, so that if it
-// is what kills them, its neighbours are not blamed. Kills count too, since its neighbours may be what takes the memory.
-const aloneAfterLosses = 2
-
 func (t *task) slotsOn(b *builder) int {
-	if t.losses+t.kills-t.hearsay >= aloneAfterLosses {
+	if t.isLastTry() {
 		return max(b.Slots, t.cpus)
 	}
 	return t.cpus
@@ -194,12 +190,12 @@ func (t *task) soonest() *builder {
 	if len(p.Free) == 0 {
 		return nil
 	}
-	if t.fits(p.Free[0]) {
+	if t.fits(p.Free[0]) && !t.keepsOff(p.Free[0]) {
 		return p.Free[0]
 	}
 	var best *builder
 	for _, b := range p.Members {
-		if b.Slots >= t.cpus && b.Available() &&
+		if b.Slots >= t.cpus && b.Available() && !t.keepsOff(b) &&
 			(best == nil || b.Free()-t.slotsOn(b) > best.Free()-t.slotsOn(best)) {
 			best = b
 		}

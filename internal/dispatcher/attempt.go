@@ -38,6 +38,7 @@ type attempt struct {
 	origin     *wire.Origin     // of a rerun, as in its lease
 	task       *task            // nil once nobody waits for it
 	builder    *builder
+	cohort     *cohort       // of its task, when it began
 	share      *share        // nil until a build wants it, if it was adopted
 	slots      int           // 0 once it is storing or has reported
 	started    time.Duration // or when it was aborted
@@ -74,6 +75,9 @@ func (a *attempt) detach() *task {
 // occupy sets the number of slots that the attempt takes.
 func (a *attempt) occupy(slots int) {
 	a.builder.Work.short += count(a.short) * (count(slots > 0) - count(a.slots > 0))
+	if a.cohort != nil {
+		a.cohort.running[a.builder] += count(slots > 0) - count(a.slots > 0)
+	}
 	if slots == 0 {
 		a.placed.Release()
 	}
@@ -126,8 +130,13 @@ func (ls *lessor) lose(a *attempt, died bool) {
 		return // the ledger's verdict will settle it
 	}
 	if t := a.detach(); t != nil {
+		if a.builder.Leaving() {
+			ls.handBack(t)
+			return
+		}
 		if died || ls.hasArrived(a) {
 			t.losses += count(ls.countsAgainst(t, a.builder))
+			ls.fellWith(t, a.builder)
 			t.unreached.count, t.unreached.time = 0, 0
 		} else {
 			ls.neverArrived(t, a)

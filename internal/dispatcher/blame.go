@@ -64,6 +64,9 @@ func (tm *term) countsAgainst(t *task, b *builder) bool {
 
 // isShyOf reports whether t should for now rather wait for another builder than run on b.
 func (tm *term) isShyOf(t *task, b *builder) bool {
+	if t.keepsOff(b) || t.awaitsLastTry() {
+		return true
+	}
 	if tm.now >= t.shyUntil || !slices.Contains(t.spoilers, b) {
 		return false
 	}

@@ -156,6 +156,9 @@ func (bd *board) join(t *task, b *build, want step.Want) {
 // setState keeps the counts that depend on a task's state.
 func (bd *board) setState(t *task, state taskState) {
 	bd.countWaiting(t, state)
+	if t.state == queued && t.isLastTry() && !slices.Contains(t.pool.Work.lastTries, t) {
+		t.pool.Work.lastTries = append(t.pool.Work.lastTries, t)
+	}
 	bd.countQueued(t.pool, count(state == queued)-count(t.state == queued))
 	if change := count(state == running) - count(t.state == running); change != 0 {
 		for _, w := range t.waiters {

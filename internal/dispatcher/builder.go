@@ -24,7 +24,8 @@ type builderWork struct {
 	attempts    map[leaseName]*attempt
 	short       int // of the steps that use its slots, those that shortStep chose
 	reservation reservation
-	received    uint64 // the serial of the latest lease of this term that it has
+	fallen      *cohort // the latest
+	received    uint64  // the serial of the latest lease of this term that it has
 }
 
 func attemptsOn(b *builder) []*attempt {

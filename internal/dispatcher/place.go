@@ -21,24 +21,17 @@ func (as *assigner) describe(t *task) *placement.Step {
 }
 
 // place returns the builder on which t should run, or which it should reserve, or for
-// which it should wait, as ahead others already do.
+// which it should wait, as ahead others already do. It may also wait for none in particular.
 func (as *assigner) place(t *task, s *share, ahead int) (b *builder, wait bool) {
-	if len(t.spoilers) > 0 {
-		if b = t.elsewhere(); b == nil && as.now < t.shyUntil {
+	switch {
+	case t.awaitsLastTry():
+		return nil, true
+	case len(t.spoilers) == 0 && t.handBacks == 0:
+		b, wait = as.placeFirst(t, s, ahead)
+	default:
+		if b = as.mostLasting(t); b == nil && as.now < t.shyUntil {
 			b = t.leastTried()
 			wait = b != nil && !b.Available()
-		}
-	} else {
-		options := as.options(t)
-		if options.Ahead = ahead; t.awaited != nil {
-			options.Waited = as.now - t.since
-		}
-		if previous := s.Build.lastBuilder; previous != nil && s.Held() == 0 {
-			options.Another = &previous.Builder // all that a build waits for is likely to need its last outputs
-		}
-		var chosen *placement.Builder
-		if chosen, wait = as.placer.Choose(as.describe(t), options); chosen != nil {
-			b = as.Fleet.Named(chosen.Name)
 		}
 	}
 	if b == nil {
@@ -47,7 +40,26 @@ func (as *assigner) place(t *task, s *share, ahead int) (b *builder, wait bool) 
 	if !wait && (b == nil || !t.fits(b)) {
 		b = cmp.Or(as.preempt(t, s), b)
 	}
+	if b != nil && t.keepsOff(b) || b == nil && t.cohort != nil && len(t.pool.Free) > 0 {
+		return nil, true
+	}
 	return b, wait
+}
+
+// placeFirst is place for a step that has met no trouble. It returns nil if placement knows of no builder with room.
+func (as *assigner) placeFirst(t *task, s *share, ahead int) (b *builder, wait bool) {
+	options := as.options(t)
+	if options.Ahead = ahead; t.awaited != nil {
+		options.Waited = as.now - t.since
+	}
+	if previous := s.Build.lastBuilder; previous != nil && s.Held() == 0 {
+		options.Another = &previous.Builder // all that a build waits for is likely to need its last outputs
+	}
+	chosen, wait := as.placer.Choose(as.describe(t), options)
+	if chosen == nil {
+		return nil, false
+	}
+	return as.Fleet.Named(chosen.Name), wait
 }
 
 func (as *assigner) options(t *task) placement.Options {
@@ -63,16 +75,6 @@ func (as *assigner) options(t *task) placement.Options {
 		options.Emptiest = &t.pool.Free[0].Builder
 	}
 	return options
-}
-
-// elsewhere returns, among the builders with room that have not spoiled a step, the best.
-func (t *task) elsewhere() (best *builder) {
-	for _, b := range t.pool.Free {
-		if t.fits(b) && !slices.Contains(t.spoilers, b) && (best == nil || b.Before(best)) {
-			best = b
-		}
-	}
-	return best
 }
 
 // Expect takes hints of steps that a build will want, and has their inputs fetched meanwhile.

@@ -27,6 +27,7 @@ type poolWork struct {
 	parked    []*task       // oldest first
 	delays    delays        // since it last had none parked
 	reserving []*builder
+	lastTries []*task    // all that have a builder to themselves, and some that had
 	batch     []*attempt // oldest first: see preempt.go
 	audits    audits
 }

@@ -46,6 +46,8 @@ func (d *Dispatcher) report(b *builder, report *wire.Report) {
 	case failure == nil:
 		d.fault(a, t, report.GetFault())
 	case t == nil:
+	case b.Leaving() && (a.doubted || report.GetKilled()):
+		d.handBack(t)
 	case a.doubted:
 		t.losses += count(d.countsAgainst(t, b)) // or a step that stalls each builder would go round for ever
 		d.retryIfIdle(t)
@@ -99,6 +101,8 @@ func (d *Dispatcher) fault(a *attempt, t *task, fault *wire.Fault) {
 		d.conclude(t, step.Answer{Failure: step.Fail(step.CacheUnavailable, "%s", fault.GetMessage())})
 	case cause == wire.Fault_CAUSE_INPUTS_MISSING && len(fault.GetMissing()) > 0:
 		d.conclude(t, step.Answer{Missing: wire.ToRefs(fault.GetMissing())})
+	case b.Leaving():
+		d.handBack(t)
 	case cause == wire.Fault_CAUSE_IMAGE_CHANGED:
 		if d.now-a.started >= calmRun {
 			t.absolveFiles()

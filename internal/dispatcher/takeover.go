@@ -58,7 +58,7 @@ func (ls *lessor) adopt(b *builder, lease *wire.Lease) *attempt {
 		t = ls.newTask(key)
 		t.since, ls.orphans = ls.now, append(ls.orphans, t)
 	}
-	if lostHere {
+	if lostHere && !b.Leaving() {
 		t.losses = max(t.losses-1, 0)
 	}
 	t.failure, t.failed = nil, max(t.failed, a.failedRuns)

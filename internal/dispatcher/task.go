@@ -46,13 +46,15 @@ type task struct {
 	waiters         []waiter        // dropped builds stay in the list
 	needed          int             // waiters that are not dropped
 	attempts        []*attempt
-	failed, retries int // runs that have failed by themselves; the most that any build has allowed again
-	losses          int // attempts that their builder did not see through
-	recalls         int // attempts that their builder gave back
-	preemptions     int // attempts that were stopped to make room
-	kills           int // attempts that SIGKILL ended
-	hearsay         int // those of them of which only the log tells
-	stalls          int // attempts that waited in vain for the cache
+	failed, retries int     // runs that have failed by themselves; the most that any build has allowed again
+	losses          int     // attempts that their builder did not see through
+	handBacks       int     // attempts whose builder left in order
+	cohort          *cohort // of its latest loss, from halveAfterLosses on
+	recalls         int     // attempts that their builder gave back
+	preemptions     int     // attempts that were stopped to make room
+	kills           int     // attempts that SIGKILL ended
+	hearsay         int     // those of them of which only the log tells
+	stalls          int     // attempts that waited in vain for the cache
 	blame
 	discarded map[*builder]int // runs under which the system changed
 	delays    delays           // since the first of those, while its image stayed or came back

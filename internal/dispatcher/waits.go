@@ -171,6 +171,10 @@ func (bd *board) whyQueued(t *task, share *share) *wire.Wait {
 	if bd.Fleet.Expected() > 0 {
 		return t.wait(wire.WaitTakeover, "a new leader waits for %d builders to say what they run", bd.Fleet.Expected())
 	}
+	if (t.cohort != nil || t.isLastTry()) && len(p.Free) > 0 {
+		return t.wait(wire.WaitSlot, "after %d runs that were lost or killed, it waits to run apart from other such steps",
+			t.losses+t.kills)
+	}
 	if t.awaited != nil && len(p.Free) > 0 {
 		wait := t.wait(wire.WaitWarmBuilder, "its input is large, so it waits for a slot on a builder that has most of it")
 		wait.Builder, wait.Waited = t.awaited.Name, (bd.now - t.since).Microseconds()
@@ -237,6 +241,9 @@ func occupancy(p *pool) string {
 		busy = fmt.Sprintf("%d of %d slots are busy, and no other can take this step yet", held, p.Slots)
 	} else if p.Slots == 1 {
 		busy = "the only slot is busy"
+	}
+	if slices.ContainsFunc(p.Work.lastTries, func(t *task) bool { return t.state == running }) {
+		shares = append(shares, "counting whole builders for steps on their last try")
 	}
 	if len(shares) == 0 {
 		return busy

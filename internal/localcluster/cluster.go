@@ -195,6 +195,7 @@ func (c *Cluster) Stop() {
 	c.stop.Do(func() {
 		c.serving.Store(false)
 		c.signal(syscall.SIGTERM)
+		c.signal(syscall.SIGINT) // or builders would wait for their steps
 		c.signal(syscall.SIGCONT)
 		defer time.AfterFunc(stopPatience, func() { c.signal(syscall.SIGKILL) }).Stop()
 		for _, p := range c.processes {

@@ -203,6 +203,7 @@ type BuilderState struct {
 	SlowUploads   bool   `protobuf:"varint,92,opt,name=slow_uploads,json=slowUploads,proto3" json:"slow_uploads,omitempty"` // its outputs take long to leave, and so do its messages
 	Traffic       int64  `protobuf:"varint,93,opt,name=traffic,proto3" json:"traffic,omitempty"`                            // the most bytes a second that it has lately sent and received
 	Zone          string `protobuf:"bytes,120,opt,name=zone,proto3" json:"zone,omitempty"`
+	Uptime        int64  `protobuf:"varint,140,opt,name=uptime,proto3" json:"uptime,omitempty"` // of its process, in microseconds
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -326,6 +327,13 @@ func (x *BuilderState) GetZone() string {
 		return x.Zone
 	}
 	return ""
+}
+
+func (x *BuilderState) GetUptime() int64 {
+	if x != nil {
+		return x.Uptime
+	}
+	return 0
 }
 
 // An empty one is a heartbeat, sent every second.
@@ -1385,7 +1393,7 @@ const file_work_proto_rawDesc = "" +
 	"\x04logs\x18F \x03(\v2\x15.quarry.v1.LogExcerptR\x04logs\x12\x1e\n" +
 	"\n" +
 	"prefetched\x18P \x03(\x04R\n" +
-	"prefetchedJ\x04\bZ\x10[\"\xeb\x02\n" +
+	"prefetchedJ\x04\bZ\x10[\"\x84\x03\n" +
 	"\fBuilderState\x12\x1a\n" +
 	"\bplatform\x18\x01 \x01(\tR\bplatform\x12\x14\n" +
 	"\x05image\x18\x02 \x01(\fR\x05image\x12\x14\n" +
@@ -1404,7 +1412,8 @@ const file_work_proto_rawDesc = "" +
 	"\acut_off\x18[ \x01(\bR\x06cutOff\x12!\n" +
 	"\fslow_uploads\x18\\ \x01(\bR\vslowUploads\x12\x18\n" +
 	"\atraffic\x18] \x01(\x03R\atraffic\x12\x12\n" +
-	"\x04zone\x18x \x01(\tR\x04zone\"\xe5\x03\n" +
+	"\x04zone\x18x \x01(\tR\x04zone\x12\x17\n" +
+	"\x06uptime\x18\x8c\x01 \x01(\x03R\x06uptime\"\xe5\x03\n" +
 	"\rLeaderMessage\x12(\n" +
 	"\x06leases\x18\x01 \x03(\v2\x10.quarry.v1.LeaseR\x06leases\x12,\n" +
 	"\x06aborts\x18\x02 \x03(\v2\x14.quarry.v1.LeaseNameR\x06aborts\x12F\n" +

@@ -8,7 +8,7 @@ import (
 	"github.com/quarrylabs/quarry/test/sim/kernel"
 )
 
-// fleetStorm is a storm of builds that have priorities and supersede each other.
+// fleetStorm is a storm of builds that have priorities and supersede each other, on builders that are taken away.
 func fleetStorm(c *cluster) {
 	c.found(randomShape(c))
 	c.workload.spread = 200 * time.Millisecond << c.Random.IntN(4)
@@ -22,10 +22,32 @@ func fleetStorm(c *cluster) {
 		}
 		c.Schedule(c.Within(length), func() { c.users.build(o) })
 	}
+	for range c.Random.IntN(16) {
+		n.later(c.Within(length), n.giveNotice)
+	}
 	n.planFaults(length, nil)
 	c.wait(length)
 	n.over = true
 	n.connectMajority()
 	c.awaitBuilds(2 * time.Minute)
 	c.conclude()
+}
+
+// giveNotice mirrors SIGTERM. The machine may go before the builder has handed its steps back.
+func (n *nemesis) giveNotice() {
+	victim := kernel.Pick(n.Kernel, n.builders)
+	l, grace := victim.life, n.Within(time.Second)
+	if !victim.up() || !l.Alive() {
+		return
+	}
+	n.Notef("%s gets notice", victim.Name)
+	n.checker.tally["notices"]++
+	l.After(0, func() { l.table.Leave(); l.speak(false) })
+	l.After(grace, func() { l.apply(l.table.Quit()) })
+	n.Schedule(n.Within(2*grace+time.Millisecond), func() {
+		if l.Alive() {
+			victim.kill()
+			victim.start()
+		}
+	})
 }

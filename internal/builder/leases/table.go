@@ -90,6 +90,7 @@ type Table struct {
 	slowUploads  bool
 	executions   int64
 	leaving      bool
+	quitting     bool
 	impairment   string
 	cutOff       bool
 	prefetched   []uint64 // that the leader has not heard of
@@ -155,6 +156,8 @@ func (t *Table) take(lease *wire.Lease, effects *Effects) {
 	}}
 	t.entries[name] = e
 	switch {
+	case t.quitting:
+		t.file(name, Fault(wire.Fault_CAUSE_ABORTED, ""))
 	case t.problem != "":
 		t.file(name, Fault(wire.Fault_CAUSE_BUILDER, t.problem))
 	case !t.hasImageFor(lease):
@@ -299,6 +302,16 @@ func (t *Table) Prefetched(serial uint64) { t.prefetched = append(t.prefetched, 
 
 // Leave asks the leader for no more leases. Those that are on their way are still run.
 func (t *Table) Leave() { t.leaving, t.stateChanged = true, true }
+
+// Quit is Leave for a builder that must stop now. It hands back every lease that has no report, later ones too.
+func (t *Table) Quit() (effects Effects) {
+	t.Leave()
+	t.quitting = true
+	for _, name := range t.names() {
+		t.handBack(name, Fault(wire.Fault_CAUSE_ABORTED, ""), &effects)
+	}
+	return effects
+}
 
 // Empty reports whether every lease has been seen through.
 func (t *Table) Empty() bool { return len(t.entries) == 0 }

@@ -20,6 +20,8 @@ type Builder[B, P any] struct {
 	Awaited bool
 	// LastLeased orders builders by their latest lease. Occupy must follow a change.
 	LastLeased uint64
+	// Born is when its process began, which may be before the term did.
+	Born time.Duration
 
 	seen        *wire.BuilderSeen // as last proposed
 	expected    bool              // was up under the last leader, and is not back yet
@@ -64,6 +66,9 @@ func (b *Builder[B, P]) SetReserved(reserved bool) {
 
 // Available reports whether b takes steps whenever it has room.
 func (b *Builder[B, P]) Available() bool { return !b.reserved && !b.Resting() }
+
+// Leaving reports whether b's latest process has said that it will exit.
+func (b *Builder[B, P]) Leaving() bool { return b.leaving }
 
 // Shunned reports whether b should get work only when the others are full.
 func (b *Builder[B, P]) Shunned() bool { return b.Suspect() || b.late || b.spared || b.Impaired() }
@@ -176,6 +181,7 @@ func (f *Fleet[B, P]) update(b *Builder[B, P], state *wire.BuilderState) {
 		b.Cool() // it has restarted
 	}
 	b.executions, b.Cores = state.GetExecutions(), max(int(state.GetCores()), 1)
+	b.Born = f.now - time.Duration(state.GetUptime())*time.Microsecond
 	image, slots := wire.ToDigest(state.GetImage()), max(int(state.GetSlots()), 1)
 	if file := string(state.GetLastChange()); b.platform != nil && (b.image != image || image == (content.Digest{}) && file != b.changedFile) {
 		b.changedFile, b.platform.ChangedFile = file, file

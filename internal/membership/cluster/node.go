@@ -76,6 +76,8 @@ type NodeConfig struct {
 	Platform string `json:"platform,omitempty"`
 	// CacheBytes bounds the content that a builder keeps between steps.
 	CacheBytes int64 `json:"cache_bytes,omitempty"`
+	// TermGrace is how long a builder goes on with its steps after SIGTERM.
+	TermGrace Grace `json:"term_grace,omitempty"`
 	// These bound each of a builder's steps. With 0, the sandbox chooses.
 	StepMemoryBytes int64 `json:"step_memory_bytes,omitempty"`
 	StepDiskBytes   int64 `json:"step_disk_bytes,omitempty"`
@@ -168,7 +170,12 @@ func (c *NodeConfig) Validate() error {
 	if _, err := c.RepairAfter.Duration(); err != nil {
 		return badSetting("repair_after", err)
 	}
+	if _, err := c.TermGrace.Duration(); err != nil {
+		return badSetting("term_grace", err)
+	}
 	switch {
+	case c.TermGrace != "" && c.Role != trust.RoleBuilder:
+		return badSetting("term_grace", errors.New("it has an effect only in the builders' files"))
 	case !c.Role.Serves() && c.Listen != "":
 		return badSetting("listen", errors.New("a builder accepts no connections"))
 	case c.Dir == "":
