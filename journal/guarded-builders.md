@@ -10,7 +10,7 @@ An id for each step would also divide the kernel's limits for one user. But inpu
 
 | option | outcome |
 | --- | --- |
-| Tracepoints into rings, as before | It follows every fork of the machine, drains the rings every 10 ms, and loses events when starved. Deleted, with the proc connector. |
+| Tracepoints into rings, as before | It follows every fork of the machine, drains the rings every 10 ms, and loses events when starved. Deleted. The proc connector [stays for unguarded builders](bugs/killed-children.md). |
 | Counters that a step's processes inherit, signals delivered less those sent | Not built. Signals merge, and one to a group is delivered many times, so the difference means nothing. |
 | Holding or tracing the step's own kills | [Gave wrong results](bugs/traced-steps.md) earlier. |
 | BPF that compares the PID namespaces of sender and receiver | **Chosen.** It needs no record of forks and no ring. A run costs two system calls. |

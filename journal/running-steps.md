@@ -67,11 +67,11 @@ Links between copies would save memory, but a step would see their count. The sh
 | its files outgrew its memory | has them on disk | any builder |
 | a read waited a second for the cache | has all of its files first | any with FUSE |
 | observing may have cut a transfer | is unobserved | any |
-| it wanted a seccomp listener | has none of the builder's | the disk, or an unguarded overlay |
+| it wanted a seccomp listener | has none of the builder's | the disk, or a low limit of memory |
 | it may have linked an input | has the inputs that it touched in its upper directory | unguarded |
 | a process was killed | must agree | unguarded |
 
-The rule for links lost its guesses by names, which had a bug of their own. Now any hard link beside any touched input repeats an unguarded run, also after a timeout. That repeats more steps than before, and only there.
+The rule for links lost its guesses by names, which had a bug of their own. Now any touched input repeats an unguarded run, also after a timeout, unless it was observed to make no link. That repeats more steps than before, and only there.
 
 ## What went, and what broke
 

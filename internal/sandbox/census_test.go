@@ -14,6 +14,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/quarrylabs/quarry/internal/sandbox/intruders"
 )
 
 // withoutPrivileges returns a Sandbox to which the kernel tells nothing.
@@ -22,7 +24,30 @@ func withoutPrivileges(t *testing.T) fixture {
 		t.Skip("a pidfd does not tell how its process ended")
 	}
 	onlyIf(t, false)
-	return start(t, Config{})
+	f := start(t, Config{})
+	f.exits = nil
+	return f
+}
+
+// These children are gone before any look, so this needs nothing of Linux 6.15.
+func TestTheConnectorTellsOfTheBriefestChildsDeath(t *testing.T) {
+	onlyIf(t, false)
+	if _, err := intruders.Connect(); err != nil {
+		t.Skip(err)
+	}
+	f := start(t, Config{})
+	for range 3 { // in one cell, where it can
+		for script, want := range map[string]bool{
+			`sh -c 'kill $$'; true`:                         true,
+			`(sh -c 'kill -9 $$'; true) | cat; sleep 100 &`: true,
+			`sh -c 'exit 9'; yes | true`:                    false,
+			`sleep 100 & (sleep 100; :) &`:                  false,
+		} {
+			if exit, _ := f.inTurn(f.shell(script)); !exit.Success() || exit.Suspect != want {
+				t.Errorf("%s: %#v", script, exit)
+			}
+		}
+	}
 }
 
 // waitingVictim ends at SIGURG, which never counts as an intruder.

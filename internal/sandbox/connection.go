@@ -105,7 +105,8 @@ type line struct {
 	files, init *os.File // the cell's tmpfs, and a pidfd
 	namespace   *os.File // of process ids. While it is open, no other has its number
 	number      uint32
-	called      bool // since it was last settled
+	initID      int32 // as this process knows it
+	called      bool  // since it was last settled
 	stopped     atomic.Bool
 	expiry      *time.Timer
 }
@@ -127,7 +128,14 @@ func (s *Sandbox) dial() (*line, error) {
 		release(ours)
 		return nil, err
 	}
-	return &line{channel: ours, files: files[0], init: files[1], namespace: files[2], number: ready.Namespace}, nil
+	l := &line{channel: ours, files: files[0], init: files[1], namespace: files[2], number: ready.Namespace}
+	info, err := os.ReadFile(fmt.Sprint("/proc/self/fdinfo/", descriptorOf(l.init)))
+	if err != nil {
+		l.close()
+		return nil, err
+	}
+	l.initID = int32(field(info, "Pid"))
+	return l, nil
 }
 
 func (l *line) alive() bool { return !hasEvent(l.init, unix.POLLIN) }

@@ -25,11 +25,8 @@ type stepFilter struct {
 func (s *supervisor) filterFor(r *request) stepFilter {
 	allow := []unix.SockFilter{answer(unix.SECCOMP_RET_ALLOW)}
 	var held []unix.SockFilter
-	if r.Lower != "" && !s.Guarded {
-		held = hold(unix.SYS_COPY_FILE_RANGE) // without an index, an overlay may stop it at a stale size
-	}
 	if s.toldMemory > 0 {
-		held = append(held, hold(unix.SYS_SYSINFO)...)
+		held = hold(unix.SYS_SYSINFO)
 	}
 	if r.onDisk() {
 		if !r.Observed && (r.Unheld || !s.canListen) {
@@ -168,6 +165,7 @@ func (o *observation) complete(verdict reply, limits Limits) reply {
 	case o.conduct.Hindered:
 		return reply{Hindered: true}
 	case exit.Ending != Exited && exit.Ending != Signalled: // the builder killed it
+		exit.Woken = verdict.Stopped && o.conduct.Woken // it may hang for that reason
 	case o.conduct.Unreservable:
 		*exit = limits.PassedDisk()
 	default:

@@ -47,8 +47,9 @@ var (
 type Sandbox struct {
 	config   settings
 	traits   string
-	diskOnly bool               // no Space can be in memory
-	counter  *intruders.Counter // nil unless guarded
+	diskOnly bool                 // no Space can be in memory
+	counter  *intruders.Counter   // nil unless guarded
+	exits    *intruders.Connector // nil if guarded, or if the kernel refuses
 
 	supervisor  *os.Process
 	ended       chan struct{} // closed when the supervisor has
@@ -103,6 +104,8 @@ func (s *Sandbox) configure(config Config) (err error) {
 			return fmt.Errorf("the builder cannot guard its steps: %w", err)
 		}
 		s.counter, _ = intruders.Open() // CanGuard has tried that
+	} else {
+		s.exits, _ = intruders.Connect() // or else only the census looks for kills
 	}
 	s.config.Config = config
 	if config.Cgroup {
@@ -182,7 +185,7 @@ func (s *Sandbox) Run(ctx context.Context, spec Spec) (Exit, error) {
 	case err == nil && !reply.Stopped:
 		return reply.Exit, nil
 	case err == nil && errors.Is(cause, errTimeout):
-		return Exit{Ending: TimedOut}, nil
+		return Exit{Ending: TimedOut, Woken: reply.Exit.Woken}, nil
 	case ctx.Err() != nil:
 		return Exit{}, ctx.Err()
 	default:
@@ -192,7 +195,14 @@ func (s *Sandbox) Run(ctx context.Context, spec Spec) (Exit, error) {
 
 // count adds to a call's reply what the kernel has counted meanwhile.
 func (s *Sandbox) count(l *line, call func() (reply, error)) (reply, error) {
-	if s.counter == nil {
+	if s.exits != nil {
+		end := s.exits.Follow(l.initID)
+		r, err := call()
+		if killed := end(); killed && r.Exit.Ending == Exited {
+			r.Exit.Suspect = true
+		}
+		return r, err
+	} else if s.counter == nil {
 		return call()
 	}
 	if err := s.counter.Begin(l.number, s.namespace); err != nil {

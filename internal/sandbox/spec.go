@@ -10,6 +10,7 @@ import (
 	"github.com/KimMachineGun/automemlimit/memlimit"
 	"golang.org/x/sys/unix"
 
+	"github.com/quarrylabs/quarry/internal/sandbox/intruders"
 	"github.com/quarrylabs/quarry/internal/sandbox/tracer"
 )
 
@@ -188,7 +189,7 @@ type Exit struct {
 }
 
 // EndingSignals are those with which a person or a daemon ends a process.
-var EndingSignals = []syscall.Signal{unix.SIGKILL, unix.SIGTERM, unix.SIGINT, unix.SIGHUP, unix.SIGQUIT}
+var EndingSignals = intruders.Ending
 
 // Success reports whether the step exited with 0.
 func (e Exit) Success() bool { return e.Ending == Exited && e.Code == 0 }

@@ -1,5 +1,13 @@
 # An ignored signal cut a write short
 
+**No result depends on this any longer.** What is open is the cost: such a step runs twice. Three ways were left, and each now leads to [the run without the tracer](#a-run-without-the-tracer):
+
+- A wait that an ignored signal ended, and whose timeout would begin again. The kernel resumes `poll`, `select`, `nanosleep` and `futex` with the time that is left, so this is `epoll_wait` and a few rarer calls.
+- A cut that made the step hang until its `timeout`.
+- Java, which was exempt by a signal that it handles, although its native code need not expect short transfers. A Java program that starts children now often runs twice, and depends on all its inputs.
+
+Two cases of `TestAStepThatObservingMayHaveCutShortRunsAgainUnobserved`, and `TestAStepThatHangsOnACutTransferRunsAgainUnobserved`, fail without these. The rest of this report tells how things stood before.
+
 **How it showed.** In a workspace step, `python3 -u` with a handler for SIGALRM printed 65,537 of a million bytes into a pipe, and exited with 0. One of its children had ended meanwhile. Outside a step it prints them all.
 
 **Found by.** A review of [tracing every step](traced-steps.md). A tester then found the ways with threads and with SIGCONT.

@@ -1,5 +1,7 @@
 # A copy of a growing file was refused
 
+**Superseded.** The call is [no longer held](links-to-inputs.md).
+
 **How it showed.** In an overlay, one process appended to a log while another called `copy_file_range` on it. The call failed with `EXDEV` in nine of ten steps, though no link was made.
 
 **Found by.** A tester of [the fix for stale sizes](links-to-inputs.md), which caused it. No release had it.

@@ -1,6 +1,13 @@
 # A child that was killed from outside
 
-**Closed** on [guarded builders](../guarded-builders.md), where the kernel counts each signal from outside. The tracepoints and the connector are gone. An unguarded builder keeps the third row, with looks that grow rarer as a step ages, and what is open for that. The rest of this report tells how things stood before.
+**Closed** on [guarded builders](../guarded-builders.md), where the kernel counts each signal from outside. An unguarded builder keeps the second and third rows below, and the manual states what those miss as its limit. The tracepoints are gone.
+
+The connector went with them for a while, in no release. Before Linux 6.15 an unguarded builder then saw no kill at all. It is back (`sandbox/intruders/deaths.go`), finds a step by its init's id, and now also serves root before Linux 6.6. `TestTheConnectorTellsOfTheBriefestChildsDeath` fails without it.
+One mechanism would be better than two, but the kernel refuses the connector to containers, and pidfds tell nothing before Linux 6.15.
+
+**Why no design closes the rest.** Take two runs: in one a step sends SIGTERM to its own child, and in the other a stranger does. They differ only in the sender. The kernel tells that to the receiver's handler, to its tracer, and to tracepoints and the audit log, which take privileges. So an unprivileged builder must trace every step, which [gave wrong results](traced-steps.md), or judge both runs alike. If it voids both, a step that uses `timeout` never has a result.
+
+The rest of this report tells how things stood before.
 
 **How it showed.** A person, or a daemon such as earlyoom, killed a child of a step. The step passed over that, as `a | b` does, and its short result was recorded.
 
@@ -37,5 +44,5 @@ A kill from outside goes unnoticed:
 - with only the connector, if the kernel tells of a SIGKILL only after the victim has been reaped, and the step has ended and left other processes behind;
 - with the tracepoints in the same ways, in a run for which the kernel [dropped events](lost-forks.md). It keeps about 2,000 for each processor, and what `net.core.rmem_max` allows for the connector. Discarding those runs would repeat steps whenever a machine is very busy.
 
-`TestAnUnprivilegedBuilderIsNotMisledByTwoKills` shows the second.
+`TestAnUnguardedBuilderIsNotMisledByTwoKills` shows the second.
 Only the receiver of a signal, its tracer and a privileged listener learn the sender. Tracing and holding calls both gave wrong results, so without a capability in the builder's unit no fix is left to try.

@@ -1,6 +1,6 @@
 # Open on unguarded builders: a link to an input makes a step run twice
 
-**Closed** on [guarded builders](../guarded-builders.md), whose overlays have an index. An unguarded one repeats any step that both makes a hard link and changes, removes or links an input in an overlay. The rest of this report tells how things stood before.
+**Closed** on [guarded builders](../guarded-builders.md), whose overlays have an index. An unguarded one repeats any step that changes, removes or links an input in an overlay, unless it was observed to make no hard link. The rest of this report tells how things stood before.
 
 **How it shows.** A step that runs `ln in out` or `cp -al` on inputs in an overlay counts two executions, and `git clone` of an input three. Without faults, a step that succeeds should run once.
 

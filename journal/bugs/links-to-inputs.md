@@ -1,6 +1,9 @@
-# Partly open: a hard link to an input was copied short
+# A hard link to an input was copied short
 
-**Closed** on [guarded builders](../guarded-builders.md), whose overlays follow file handles. It stays open for unguarded ones. The rest of this report tells how things stood before.
+**Closed** on [guarded builders](../guarded-builders.md), whose overlays follow file handles. **Closed** on unguarded ones too. Linking an input copies it up, and removing it leaves a whiteout, so every input that was ever linked has an entry in the upper directory. An unobserved run with any such entry is now discarded, and the next has those inputs there from the start. `TestAnInputAndItsPassingLinkAreOneFile` fails without that. Linux 7.3 joined the names anyway, so there it fails only by its count of runs.
+It costs a second run to an unobserved step that changes one of many inputs. As no run with split names counts any longer, `copy_file_range` is no longer held, and the code for stale sizes is gone.
+
+The rest of this report tells how things stood before.
 
 **How it showed.** In a workspace step with the input `a`, `ln a b; echo longer >a; cp b c; echo longer still >b; cp a d` left 7 bytes in `d`, and that was recorded.
 

@@ -1,4 +1,4 @@
-# Partly open: a portable result held a part of its mount's path
+# A portable result held a part of its mount's path
 
 **How it showed.** A step with `"portable": true` at `/srv/two/app` got the output of one at `/home/one/proj`, though that held `dirname "$PWD"`, the path without its first slash as tar stores it, `basename "$PWD"`, or `$(dirname "$PWD")/lib`.
 
@@ -28,7 +28,9 @@ A small project, built by CMake and by Meson in four checkouts of different name
 **What a review found.** These still gave wrong hits, and are now cases of the second test: a last name that begins with an unusual sign, as `Übung` and `@acme` do, or has one early; a file of just that name; the name before a full stop; a parent after `file://`; and a doubled slash.
 The whole last name is now sought beside its plain part. So a program that is named after its checkout is linked again in a checkout of another name, although its command spells that name. A tester of the fix saw 1 step of 6 run again for it, under CMake and Meson alike.
 
-## Still open
+## What no design can close
+
+The manual leaves this to [a recipe's author](../what-authors-vouch-for.md).
 
 An output can hold what no search finds: a path's checksum or length, a name from its midst, a last name within a word that a source has too, or one whose first sign a tool has escaped.
 A parent of one name is not sought within another path, as in `stage/work/lib`, since `/home` and `/src` are there by chance in many projects. `TestPortableResultDoesNotServeWithWhatItMadeOfItsPath` shows three of those.

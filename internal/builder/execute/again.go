@@ -70,7 +70,7 @@ func (a *Attempt) toRaise(outcome error) *trees.Tree {
 	}
 	covered := a.stage.Covered() // linking an input copies it up
 	switch {
-	case covered.Files == cmp.Or(a.way.raised, trees.Empty).Files || !a.mayHaveLinked(failed):
+	case covered.Files == cmp.Or(a.way.raised, trees.Empty).Files || !a.mayHaveLinked():
 		return nil
 	case a.way.raised != nil:
 		return a.stage.Lower
@@ -78,10 +78,10 @@ func (a *Attempt) toRaise(outcome error) *trees.Tree {
 	return covered
 }
 
-// mayHaveLinked allows that a step which failed removed the link, as git does.
-func (a *Attempt) mayHaveLinked(failed bool) bool {
+// mayHaveLinked is false only by observation, since a link that was removed again leaves no sign.
+func (a *Attempt) mayHaveLinked() bool {
 	if w := a.workspace; w != nil && w.report.Unsure == "" {
 		return slices.ContainsFunc(w.report.Accesses, func(a tracer.Access) bool { return a.Kind == tracer.HardLink })
 	}
-	return failed || a.stage.HasHardLinks()
+	return true
 }

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"math"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"strconv"
 	"strings"
@@ -15,11 +14,10 @@ import (
 	"testing"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/quarrylabs/quarry/internal/builder/shortage"
 	"github.com/quarrylabs/quarry/internal/insight/steplog"
 	"github.com/quarrylabs/quarry/internal/sandbox"
+	"github.com/quarrylabs/quarry/internal/sandbox/intruders"
 	"github.com/quarrylabs/quarry/internal/testkit"
 )
 
@@ -56,11 +54,7 @@ func (r *rig) meddled(script string, meddle func()) string {
 // killed kills a step's child in so many of its runs, and lets it finish in the others. It returns the output, or
 // nothing if no run counted.
 func (r *rig) killed(t *testing.T, before string, runs int) string {
-	age := "sleep 3;" // at which an unguarded builder has seen the child
-	if r.config.Guarded {
-		age = ""
-	}
-	script := `perl -e '$| = 1; $SIG{URG} = sub { $go = 1 }; print "first\n"; ` + age + `
+	script := `perl -e '$| = 1; $SIG{URG} = sub { $go = 1 }; print "first\n";
 		warn "ready\n"; sleep 1 until $go; print "last\n"' 2>&3 | cat >out`
 	return r.outputUnlessIntruded(t, "exec 3>&2 2>/dev/null; "+before+script, false, func() {
 		if runs--; runs >= 0 {
@@ -98,9 +92,10 @@ func TestAChildThatIsKilledFromOutsideSpoilsTheRun(t *testing.T) {
 }
 
 func TestOnlyAnUnguardedBuilderRunsAStepAgainThatKillsItsOwn(t *testing.T) {
-	const killsItsOwn = "sleep 100 & sleep 0.5; kill $!; wait; "
+	const killsItsOwn = "sh -c 'kill $$' || true; "
 	inEachMode(t, func(t *testing.T, m mode) {
 		r := m.newRig(t, 1<<30)
+		_, deaf := intruders.Connect()
 		for script, most := range map[string]int{
 			"yes | head -1 >out; sh -c 'kill -ABRT $$' || true": 1,
 			"sleep 100 & sleep 100 & echo >out":                 1,
@@ -111,36 +106,30 @@ func TestOnlyAnUnguardedBuilderRunsAStepAgainThatKillsItsOwn(t *testing.T) {
 		} {
 			runs := 0
 			r.starting = func() { runs++ }
-			if r.output(shell(script, "out")); runs > most || m == guarded && runs > 1 {
+			r.output(shell(script, "out"))
+			if runs > most || m == guarded && runs > 1 || m != guarded && deaf == nil && runs < most {
 				t.Errorf("%s ran %d times", script, runs)
 			}
 		}
 	})
 }
 
-// tellsOfEndings reports whether a pidfd tells how its process ended, as it does from Linux 6.15.
-func tellsOfEndings(t *testing.T) bool {
-	pidfd, ended := -1, exec.CommandContext(t.Context(), "true")
-	ended.SysProcAttr = &syscall.SysProcAttr{PidFD: &pidfd}
-	if err := ended.Run(); err != nil {
-		t.Fatal(err)
+func needConnector(t *testing.T) {
+	if _, err := intruders.Connect(); err != nil {
+		t.Skip(err)
 	}
-	defer func() { _ = unix.Close(pidfd) }()
-	info := unix.PidfdInfo{Mask: unix.PIDFD_INFO_EXIT}
-	return unix.IoctlPidfdInfo(pidfd, &info) == nil && info.Mask&unix.PIDFD_INFO_EXIT != 0
 }
 
 func TestAnUnguardedBuilderRunsAStepAgainAfterAKill(t *testing.T) {
-	if !tellsOfEndings(t) {
-		t.Skip("this kernel does not tell how a process ended")
-	}
+	needConnector(t)
 	if got := withoutFuse.newRig(t, 1<<30).killed(t, "", 1); got != "first\nlast\n" {
 		t.Errorf("got %q", got)
 	}
 }
 
 func TestAnUnguardedBuilderIsNotMisledByTwoKills(t *testing.T) {
-	testkit.KnownBug(t, "killed-children", "a result without its last line")
+	needConnector(t)
+	testkit.KnownLimit(t, "killed-children", "a result without its last line")
 	if withoutFuse.newRig(t, 1<<30).killed(t, "", 2) == "first\n" {
 		t.Error("a result without its last line was taken")
 	}
@@ -205,7 +194,7 @@ func TestABriefPauseOfOneProcessSpoilsTheRun(t *testing.T) {
 	inEachMode(t, func(t *testing.T, m mode) {
 		r := m.newRig(t, 1<<30)
 		if m != guarded {
-			testkit.KnownBug(t, "paused-steps", "a short write was taken")
+			testkit.KnownLimit(t, "paused-steps", "a short write was taken")
 		}
 		for range 50 { // an unguarded builder may happen to look during one of them
 			if got := r.paused(t, 0); got != "" && got != "1000000" {

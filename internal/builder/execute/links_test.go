@@ -8,12 +8,6 @@ import (
 	"github.com/quarrylabs/quarry/internal/testkit"
 )
 
-// splitsLinks reports whether this kernel's overlays without an index make two files of an input and a link to it.
-func splitsLinks(t *testing.T) bool {
-	r := withoutFuse.newRig(t, 1<<30)
-	return r.text(shell(": >out; "+linkAndUnlink, "out"), r.mounts(overlaid(files{"a": ""}))...) != ""
-}
-
 func TestALinkToAnInputIsCopiedWhole(t *testing.T) {
 	inEachMode(t, func(t *testing.T, m mode) {
 		r := m.newRig(t, 1<<30)
@@ -124,7 +118,11 @@ func TestAnInputAndItsLinkAreOneFile(t *testing.T) {
 			"changes and no links":     {"chmod +x a; mv other m; rm -r d", 1},
 		} {
 			for _, observed := range []bool{false, true} {
-				if runs := r.runsOf(c.script, observed); runs > c.runs || m == guarded && runs > 1 {
+				most := c.runs
+				if !observed { // nothing then tells a change from a link
+					most = max(most, 2)
+				}
+				if runs := r.runsOf(c.script, observed); runs > most || m == guarded && runs > 1 {
 					t.Errorf("%s, observed %v: it ran %d times", name, observed, runs)
 				}
 			}
@@ -190,12 +188,18 @@ func TestAnInputAndItsPassingLinkAreOneFileInAWorkspace(t *testing.T) {
 
 func TestAnInputAndItsPassingLinkAreOneFile(t *testing.T) {
 	inEachMode(t, func(t *testing.T, m mode) {
-		if m != guarded && splitsLinks(t) {
-			testkit.KnownBug(t, "links-to-inputs", "the names were apart")
-		}
 		r := m.newRig(t, 1<<30)
-		if r.output(shell(": >out; "+linkAndUnlink, "out"), r.mounts(overlaid(files{"a": "1"}))...).Size > 0 {
-			t.Error("the names were apart")
+		if runs := r.runsOf(linkAndUnlink, false); m != guarded && runs != 2 { // only some kernels show the harm
+			t.Errorf("it ran %d times", runs)
+		}
+		for _, input := range []string{"1", "->elsewhere"} {
+			for _, removed := range []string{"a", "b"} {
+				script := `test -h a || { exec 3<a; flock 3; }; ln a b; stat -c %i a b | uniq -u >out
+					test -h a || flock -n b echo taken >>out || true; rm ` + removed
+				if r.output(shell(script, "out"), r.mounts(overlaid(files{"a": input}))...).Size > 0 {
+					t.Errorf("the names of %q were apart until %s went", input, removed)
+				}
+			}
 		}
 	})
 }

@@ -74,7 +74,10 @@ func TestNothingOnTheBuildersDiskReachesARunningStep(t *testing.T) {
 				_ = syscall.Kill(process("perl"), syscall.SIGURG)
 			})
 			hooks := Hooks{Starting: func() { runs++ }, Printed: &steplog.Buffer{Echo: onPrint(meddle)}}
-			const script = "printf good >part; echo >>d/in; " + awaitMeddler + "{ cat part d/in; find . -name added; } >out"
+			script := "printf good >part; echo >>d/in; " + awaitMeddler + "{ cat part d/in; find . -name added; } >out"
+			if m != guarded && len(tree) > 1 { // where a change to an input takes a second run
+				script = "printf good >part; " + awaitMeddler + "{ cat part d/in; echo; find . -name added; } >out"
+			}
 			attempt, err := r.tryWith(hooks, shell(script, "out"), r.mounts(tree)...)
 			if attempt.stage.Space.OnDisk() {
 				t.Skip("this kernel keeps an unguarded step's files on disk")

@@ -27,7 +27,7 @@ func TestASilentlyRefusedReservationSpoilsTheRun(t *testing.T) {
 }
 
 func TestARefusedDescriptorSpoilsTheRun(t *testing.T) {
-	testkit.KnownBug(t, "unseen-refusals", "a result that a limit on open files decided")
+	testkit.KnownLimit(t, "unseen-refusals", "a result that a limit on open files decided")
 	const script = `perl -e '$SIG{URG} = sub { $go = 1 }; warn "ready\n"; sleep 1 until $go; print 0 + grep { open $f[$_], "/dev/null" } 1..100' >out`
 	got := newRig(t, 1<<30).meddled(script, func() {
 		pid := process("perl")

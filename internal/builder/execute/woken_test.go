@@ -3,7 +3,9 @@ package execute
 import (
 	"runtime"
 	"slices"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/quarrylabs/quarry/internal/observe"
 	"github.com/quarrylabs/quarry/internal/testkit"
@@ -62,7 +64,8 @@ func TestAStepThatObservingMayHaveCutShortRunsAgainUnobserved(t *testing.T) {
 		{handler + blockedChild, 1, true},
 		{handler + thread, 1, true},
 		{thread + blockedChild, 1, true},
-		{"signal.signal(signal.SIGRTMAX - 2, print)\n" + thread + blockedChild, 1, true}, // as Java does
+		{"signal.signal(signal.SIGRTMAX - 2, print)\n" + thread + blockedChild, 2, false}, // as Java does
+		{handler + strings.Replace(child, "os.wait()", "select.epoll().poll(3); os.wait()", 1), 2, false},
 		{handler + "signal.signal(signal.SIGCHLD, lambda *_: None)\n" + thread + blockedChild, 1, true},
 	} {
 		runs := 0
@@ -73,4 +76,13 @@ func TestAStepThatObservingMayHaveCutShortRunsAgainUnobserved(t *testing.T) {
 			t.Errorf("%s\nran %d times, and looked at %v", c.program, runs, record.Looks)
 		}
 	}
+}
+
+func TestAStepThatHangsOnACutTransferRunsAgainUnobserved(t *testing.T) {
+	testkit.Need(t, "python3")
+	const program = "import os, select, signal, socket\nsignal.signal(signal.SIGALRM, print)" + cutReceipt +
+		"\nif os.path.getsize('out') < 2: signal.pause()"
+	command := inWorkspace("python3 - <../code/program >out")
+	command.Timeout = 10 * time.Second
+	newRig(t, 1<<30).observed(command, files{"s/program": program, "b": "/"})
 }

@@ -2,11 +2,7 @@ package staging
 
 import (
 	"cmp"
-	"io/fs"
 	"os"
-	"path/filepath"
-
-	"golang.org/x/sys/unix"
 
 	"github.com/quarrylabs/quarry/internal/builder/trees"
 	"github.com/quarrylabs/quarry/internal/content"
@@ -42,16 +38,4 @@ func covered(upper string, lower *trees.Tree) *trees.Tree {
 	subtree := func(ref content.Ref) (*trees.Tree, error) { return subtrees[ref], nil }
 	tree, _ := trees.Assemble(content.NewDirectory(entries), subtree)
 	return tree
-}
-
-// HasHardLinks reports whether a run has left a file with several names.
-func (st *Stage) HasHardLinks() (found bool) {
-	_ = filepath.WalkDir(st.Upper, func(path string, entry fs.DirEntry, err error) error {
-		var stat unix.Stat_t
-		if found = err == nil && entry.Type().IsRegular() && unix.Lstat(path, &stat) == nil && stat.Nlink > 1; found {
-			return fs.SkipAll
-		}
-		return nil
-	})
-	return found
 }

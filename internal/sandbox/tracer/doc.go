@@ -29,8 +29,7 @@
 //   - A process that handles a signal such as SIGCHLD or SIGALRM without SA_RESTART is put under ptrace until its next exec, so
 //     that observing it causes no EINTR. A debugger or LeakSanitizer then cannot attach to it, and a signal does not interrupt
 //     its open of a named pipe. A signal that is ignored wakes it too. The call that this ends is repeated or finished, but not
-//     splice, recvmsg and the like, nor if another thread takes the signal. A wait begins its timeout again. See Conduct.Woken.
-//   - In an overlay, copy_file_range fails with EXDEV if a hard link has left its source with a stale size that cannot be renewed.
+//     splice, recvmsg, a wait with a timeout and the like, nor if another thread takes the signal. See Conduct.Woken.
 //   - A handler for a request to end, such as SIGINT or SIGTERM, gets no such care, and can cause EINTR. On arm64, any handler
 //     can.
 package tracer

@@ -43,10 +43,6 @@ func (t *trace) examineConduct() bool {
 		return false
 	case t.now.number == unix.SYS_FALLOCATE:
 		t.examineReservation()
-	case t.now.number == unix.SYS_COPY_FILE_RANGE:
-		if hasStaleSize(descriptorOf(int(t.now.thread), t.argument(1))) {
-			t.refusal = unix.EXDEV // programs then read and write, as between file systems
-		}
 	case t.now.number == unix.SYS_SYSINFO && t.step.MemoryBytes > 0:
 		t.tellMemory()
 	case t.now.number == unix.SYS_SECCOMP:

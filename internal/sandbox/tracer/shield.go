@@ -24,9 +24,6 @@ var unshielded = []unix.Signal{
 	unix.SIGHUP, unix.SIGINT, unix.SIGQUIT, unix.SIGTERM, unix.SIGXCPU,
 }
 
-// javaWakeUp is the signal with which a Java runtime interrupts its own transfers. So it expects short ones.
-const javaWakeUp = unix.Signal(62)
-
 func isWatched(c *call) bool { return c.form != 0 }
 
 // uninterruptible tells the held calls from which programs expect no EINTR.
@@ -161,7 +158,7 @@ func (t *trace) serveShield(thread int, seized chan<- struct{}, options int, awa
 			threaded = threaded || status>>16 == unix.PTRACE_EVENT_CLONE
 			// The kernel may wake one thread for a signal, and let another take it. The first then never stops.
 			alone := !threaded || woken.noteStop(stopped, status)
-			if ignores(stopped, pendingSignal(status)) && (!alone || endsUnmendable(stopped)) && !hasSignal(stopped, "SigCgt", javaWakeUp) {
+			if ignores(stopped, pendingSignal(status)) && (!alone || endsUnmendable(stopped)) {
 				t.woken.Store(true)
 			}
 			// An exec ends its handlers. And its parent could not reap it at once if it died under ptrace, although a pidfd would say so.

@@ -58,11 +58,14 @@ func (ts transfers) carryOn(thread int, status unix.WaitStatus, leaving bool) bo
 	return false
 }
 
-// endsUnmendable reports whether a stopped thread has just made part or all of a transfer that rest does not know.
+// endsUnmendable reports whether a stopped thread has just made part or all of a transfer that rest does not know,
+// or has left a wait that the kernel does not resume. Repeating that would begin its timeout again.
 func endsUnmendable(thread int) bool {
 	var r unix.PtraceRegs
-	if unix.PtraceGetRegs(thread, &r) != nil || int64(r.Rax) <= 0 {
+	if unix.PtraceGetRegs(thread, &r) != nil {
 		return false
+	} else if result := int64(r.Rax); result <= 0 {
+		return result == -int64(unix.EINTR)
 	}
 	switch r.Orig_rax {
 	case unix.SYS_SPLICE, unix.SYS_VMSPLICE, unix.SYS_TEE, unix.SYS_RECVMSG, unix.SYS_RECVMMSG, unix.SYS_SENDMMSG, unix.SYS_PWRITEV2:
