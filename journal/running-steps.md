@@ -65,7 +65,7 @@ Links between copies would save memory, but a step would see their count. The sh
 | after | the next run | on |
 | --- | --- | --- |
 | its files outgrew its memory | has them on disk | any builder |
-| a read waited a second for the cache | has all of its files first | any with FUSE |
+| the read of a damaged file waited a second for the cache | has fetched it first | any with FUSE |
 | observing may have cut a transfer | is unobserved | any |
 | it wanted a seccomp listener | has none of the builder's | the disk, or a low limit of memory |
 | it may have linked an input | has the inputs that it touched in its upper directory | unguarded |
@@ -85,21 +85,11 @@ The rule for links lost its guesses by names, which had a bug of their own. Now 
 - I took `root` to need nothing that `image` does not. But a workspace step depends only on what it looked at in its `root`, so the tracer must report those looks. Three tests of hits caught it.
 - The rerun for links first copied all inputs, with no overlay. A translated edge finds changed inputs by the copy-up, so it would have missed them.
 
-## What is left: a step on disk
+## A step on disk
 
-A step that outgrew its memory has a path again. Root can change its files, and so can rot. Only [the emptying of the builder's directory](bugs/emptied-under-a-run-on-disk.md) is noticed.
-
-| option | outcome |
-| --- | --- |
-| Cover the directory with a mount that the machine sees | Not built. A killed builder would leave the mount behind. |
-| Void a run whose directory anybody opened | The old design did that, and a monitor's `du` [failed sound builds](bugs/du-fails-a-build.md). |
-| Run such a step twice, and compare | Not built. It doubles the largest steps, and says nothing of one that does not repeat. |
-| A file system in a file with no name, on a loop device | Not built, and the one to try. It has no path and goes with the builder. With Btrfs it would catch rot too. It takes root, a loop device and a `mkfs`. |
-
-So some design can close this, and it stays [a known issue](bugs/visitors-add-files.md).
+It gets [a volume](volumes.md) if the builder is guarded, and otherwise a directory.
 
 ## Left unexplained
 
 Under `tools/chaos overload`, a builder's memory rose from 114 to 260 MiB in one of two runs, which that check takes for growth without end. A longer flood passed, with a like jump after it. 0.7 passed its one run. The cause is not known, and no test of the suite shows it.
-Voiding a run whose read waits a second for the cache ran one step of 300 twice, with no fault but a bucket that was short of processors.
 `TestABuilderThatIsKilledDuringAReadLeavesNothing` has only that second in which to kill. If it misses it, it checks the mounts with no read pending, and does not say so.

@@ -48,11 +48,19 @@ Two errors do not pass through a read. If the connection is aborted, the kernel 
 
 ## Fetching ahead
 
-Before a step starts, the builder fetches what the command has read before, and the whole tree if that is unknown or more than half of it.
-At first the step started meanwhile. But a paused cache node then held it in a read, its own `timeout 3` fired, and a wrong result was recorded. Stopping the step's `timeout` does nothing for such a limit.
-So a read that waits for a second voids the run, and the next has all of its files first. With that rule alone, every large link over a slow network would have run twice, which is why the start waits too.
-It gives up the overlap of fetching and running, and a new command's first run waits for its whole tree. `TestAStalledCacheEndsNoTimeLimitOfAStepsOwn` fails without the rule.
-A read that has to wait brings the small files beside it, and the sixteenth brings the whole tree. A prototype that only fetched on demand took 3.6 s for the generator.
+A step starts only once the builder holds all of its files, and they stay until it ends. So only damage makes a read wait, and one that waits a second voids the run. It took three tries to get there.
+
+| design | what went wrong |
+| --- | --- |
+| Start at once, and fetch meanwhile | A paused cache node held a step in a read, its own `timeout 3` fired, and a wrong result was recorded. Fetching only on demand also took 3.6 s for a generator. |
+| First fetch what the command read before, and void a run whose read waits a second | A bucket that was short of processors ran one step of 300 twice, with no fault. Files were not held either, so an eviction did the same. |
+| Hold everything | A command that reads little of a tree with many new files waits for them all. A builder that has never seen the command did so anyway. |
+
+`TestAStalledCacheEndsNoTimeLimitOfAStepsOwn` demands the right result in one run. The last design deleted the habits, and the fetching of neighbours.
+
+Holding a tree costs only its new directories, since each known one remembers which packs hold the files below it.
+But under steady load, a pack with one popular source would then be held for ever, and the disk would fill. So a pack whose turn to go has come is retired. Its holders still read it, and a new hold joins only if it needs a quarter of it. Otherwise it fetches those files again.
+Without the quarter, each step with a tree larger than the cache would fetch a copy of its own.
 
 **Pushing pages with `NOTIFY_STORE` was left out.** It would save a round trip for each file of a step that reads them all. But it locks each page, and a step's unanswered read holds that lock.
 If the builder were killed then, its thread would wait in the kernel for an answer from itself, and keep the connection open. That follows from how the kernel locks pages, and was not tried.

@@ -20,13 +20,14 @@ type order struct {
 }
 
 // serve makes a cell, and runs steps in it until it is spent or the builder has done with it.
-func (s *supervisor) serve(socket *os.File) {
+func (s *supervisor) serve(socket, files *os.File) {
+	defer release(files)
 	builder, err := openChannel(socket)
 	if err != nil {
 		return
 	}
 	defer release(builder)
-	c, err := newCell(s.settings)
+	c, err := newCell(s.settings, files)
 	if err == nil {
 		defer c.destroy()
 		err = c.introduce(builder)

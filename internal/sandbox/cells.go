@@ -23,8 +23,9 @@ type cell struct {
 	root   string        // what stays mounted at stepRoot, if anything
 }
 
-func newCell(config settings) (c *cell, err error) {
-	c = new(cell)
+// newCell makes a tmpfs unless it is given files.
+func newCell(config settings, files *os.File) (c *cell, err error) {
+	c = &cell{files: files}
 	defer func() {
 		if err != nil {
 			c.destroy()
@@ -35,8 +36,10 @@ func newCell(config settings) (c *cell, err error) {
 			return c, err
 		}
 	}
-	if c.files, err = newTmpfs(); err != nil {
-		return c, err
+	if files == nil {
+		if c.files, err = newTmpfs(); err != nil {
+			return c, err
+		}
 	}
 	socket, initEnd, err := newChannel()
 	if err != nil {

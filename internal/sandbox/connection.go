@@ -111,13 +111,13 @@ type line struct {
 	expiry      *time.Timer
 }
 
-// dial has the supervisor make a cell.
-func (s *Sandbox) dial() (*line, error) {
+// dial has the supervisor make a cell, on a volume if one is given.
+func (s *Sandbox) dial(volume ...*os.File) (*line, error) {
 	ours, theirs, err := newChannel()
 	if err != nil {
 		return nil, err
 	}
-	err = sendFiles(s.control, theirs)
+	err = sendFiles(s.control, append([]*os.File{theirs}, volume...)...)
 	release(theirs)
 	var ready reply
 	var files []*os.File

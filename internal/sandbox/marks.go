@@ -1,5 +1,6 @@
 package sandbox
 
+// An unguarded builder cannot make a volume, so its Spaces on disk are directories.
 // Emptying a builder's directory is the loss of its disk, and must cost no right answer. Whatever removes a tree takes
 // each directory in the order of its listing or of its names. Invariant: a Space on disk comes first in neither, so one
 // of the marks beside it goes before any of its files.
@@ -50,8 +51,12 @@ func listing(dir string) ([]string, error) {
 	return opened.Readdirnames(0)
 }
 
-// Intact fails if the removal of a tree may have reached the Space by now. All that came of its files is then void.
+// Intact fails if the disk has failed the Space by now, or the removal of a tree may have reached it.
+// All that came of its files is then void.
 func (s *Space) Intact() error {
+	if s.volume != nil {
+		return s.volume.Err()
+	}
 	for _, mark := range s.marks {
 		if _, err := os.Lstat(mark); err != nil {
 			return fmt.Errorf("the builder's directory was emptied under the step: %w", err)

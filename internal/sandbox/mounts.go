@@ -6,53 +6,23 @@ import (
 	"sync"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/quarrylabs/quarry/internal/sandbox/volume"
 )
 
 // tmpfsOptions never let a write be refused, which a step could pass over. It is ended instead.
 // They are not zero, for no limit, since the kernel then keeps no count.
 var tmpfsOptions = sync.OnceValue(func() string {
 	const options = "size=64t,nr_inodes=1t,inode64"
-	if fd, err := openTmpfs("huge=within_size"); err == nil { // a kernel may be built without huge pages
-		closeDescriptors(fd)
+	if probe, err := volume.Mount("tmpfs", "huge=within_size"); err == nil { // a kernel may lack huge pages
+		release(probe)
 		return options + ",huge=within_size"
 	}
 	return options
 })
 
-func openTmpfs(options string) (int, error) {
-	fd, err := unix.Fsopen("tmpfs", unix.FSOPEN_CLOEXEC)
-	if err != nil {
-		return -1, err
-	}
-	for option := range strings.SplitSeq(options, ",") {
-		if name, value, valued := strings.Cut(option, "="); valued {
-			err = unix.FsconfigSetString(fd, name, value)
-		} else {
-			err = unix.FsconfigSetFlag(fd, name)
-		}
-		if err != nil {
-			closeDescriptors(fd)
-			return -1, err
-		}
-	}
-	return fd, nil
-}
-
 // newTmpfs returns the root of one that is mounted nowhere yet.
-func newTmpfs() (*os.File, error) {
-	fd, err := openTmpfs(tmpfsOptions() + ",mode=700")
-	if err != nil {
-		return nil, os.NewSyscallError("configure a tmpfs", err)
-	}
-	defer closeDescriptors(fd)
-	if err = unix.FsconfigCreate(fd); err == nil {
-		var mount int
-		if mount, err = unix.Fsmount(fd, unix.FSMOUNT_CLOEXEC, unix.MOUNT_ATTR_NOSUID|unix.MOUNT_ATTR_NODEV); err == nil {
-			return os.NewFile(uintptr(mount), "tmpfs"), nil
-		}
-	}
-	return nil, os.NewSyscallError("create a tmpfs", err)
-}
+func newTmpfs() (*os.File, error) { return volume.Mount("tmpfs", tmpfsOptions()+",mode=700") }
 
 var overlayEscaper = strings.NewReplacer(`\`, `\\`, `:`, `\:`, `,`, `\,`)
 

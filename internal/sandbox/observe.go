@@ -35,7 +35,7 @@ func (s *supervisor) filterFor(r *request) stepFilter {
 		}
 		// A smaller fallocate is refused only if most of the room goes while the step runs.
 		var disk unix.Statfs_t
-		_ = unix.Statfs(r.Space, &disk) // or else all are held
+		_ = unix.Statfs(builderDir, &disk) // or else all are held
 		large := min(s.Reservable, int64(disk.Bavail)*disk.Bsize/8)
 		held = slices.Concat(held, onReservation(large, unix.SECCOMP_RET_USER_NOTIF))
 	}

@@ -7,7 +7,8 @@ package sandbox
 // Each request, which comes with the step's output, then gets one reply when the step has ended, and another when
 // the cell is as new. If it will not be, the supervisor closes the socket instead, once the step's mounts are gone.
 // If the builder shuts the socket, or dies, the cell is killed.
-// Two descriptors in the place of a cell's socket are a ping, which the supervisor answers by closing them.
+// A volume may come with a cell's socket, to take the place of its tmpfs. Three descriptors are a ping, which the
+// supervisor answers by closing them.
 
 import (
 	"cmp"
@@ -47,7 +48,7 @@ type request struct {
 	Announced                 bool // a byte goes before the output, when the sandbox is set up
 }
 
-func (r *request) onDisk() bool { return r.Space != spaceDir }
+func (r *request) onDisk() bool { return r.Spilled || r.Space != spaceDir }
 
 // top returns what the step has as /.
 func (r *request) top() string {
@@ -92,7 +93,7 @@ func newRequest(spec *Spec) (*request, error) {
 		Announced: spec.Started != nil && spec.Console == nil, Spilled: spec.Space.spilled,
 		ObserveRoot: spec.ObserveRoot,
 	}
-	if spec.Space.onDisk {
+	if spec.Space.marks != nil {
 		r.Space = filepath.Join(builderDir, filepath.Base(filepath.Dir(spec.Space.dir)), filepath.Base(spec.Space.dir))
 	}
 	return r, nil

@@ -117,13 +117,13 @@ func (s *Sandbox) configure(config Config) (err error) {
 	return err
 }
 
-// rehearse goes through all of a run, in memory and on disk, up to a program that does not exist.
+// rehearse goes through all of a run, in memory and in a directory, up to a program that does not exist.
 func (s *Sandbox) rehearse() error {
 	empty := Dir{Shelf: true, Name: "empty"} // no cell keeps it, since one whose step did not start is spent
 	if err := os.Mkdir(s.Shelf()+"/"+empty.Name, 0o755); err != nil {
 		return err
 	}
-	for _, onDisk := range []bool{true, false} {
+	for _, onDisk := range []bool{!s.config.Guarded, false} {
 		space, err := s.NewSpace(onDisk)
 		if err != nil {
 			return err
@@ -230,7 +230,7 @@ func (s *Sandbox) explain(err error) error {
 func (s *Sandbox) Ping() {
 	if ours, theirs, err := pipe(); err == nil { // the next step will meet the error itself
 		defer release(ours)
-		_ = sendFiles(s.control, theirs, theirs)
+		_ = sendFiles(s.control, theirs, theirs, theirs)
 		release(theirs)
 		_, _ = ours.Read(make([]byte, 1))
 	}

@@ -6,6 +6,8 @@ import (
 	"path/filepath"
 	"slices"
 	"time"
+
+	"github.com/quarrylabs/quarry/internal/sandbox/volume"
 )
 
 // cellLife is how long an unused cell is kept.
@@ -19,14 +21,18 @@ type Space struct {
 	sandbox *Sandbox
 	line    *line
 	dir     string
-	marks   []string // on disk: see placeOnDisk
+	volume  *volume.Volume // on disk, if guarded
+	marks   []string       // on disk, if not: see placeOnDisk
 	onDisk  bool
 	spilled bool // its /tmp is there too
 }
 
 // NewSpace returns an empty Space. One on disk, below Config.Dir, is for a step that Outgrew its memory,
-// and holds its /tmp too.
+// and holds its /tmp too. If the Sandbox is guarded, that one is a volume, and may give volume.ErrUnsupported.
 func (s *Sandbox) NewSpace(onDisk bool) (*Space, error) {
+	if onDisk && s.config.Guarded {
+		return s.newVolume()
+	}
 	l := s.takeIdle()
 	for ; l != nil && !l.alive(); l = s.takeIdle() {
 		l.close()
@@ -43,13 +49,39 @@ func (s *Sandbox) NewSpace(onDisk bool) (*Space, error) {
 			l.close()
 			return nil, err
 		}
-		err = space.mkdir(tmpName, os.ModeSticky|0o777)
 	}
-	if err = errors.Join(err, space.mkdir(upperName, 0o755), os.Mkdir(space.dir+workName, 0o700)); err != nil {
-		space.Release()
+	return space.furnish()
+}
+
+// newVolume has so much room that a step is ended for its limit before a write or an inode is refused.
+func (s *Sandbox) newVolume() (*Space, error) {
+	const spare, largest = 64 << 30, 15 << 40
+	v, err := volume.New(s.config.Dir, min(4*min(s.config.Limits.DiskBytes, largest)+spare, largest))
+	if err != nil {
 		return nil, err
 	}
-	return space, nil
+	l, err := s.dial(v.Mount)
+	if release(v.Mount); err != nil {
+		v.Close()
+		return nil, s.explain(err)
+	}
+	go func() {
+		<-v.Done()
+		l.stop()
+	}()
+	return (&Space{sandbox: s, line: l, dir: pathOf(l.files), volume: v, onDisk: true, spilled: true}).furnish()
+}
+
+func (s *Space) furnish() (*Space, error) {
+	err := errors.Join(s.mkdir(upperName, 0o755), os.Mkdir(s.dir+workName, 0o700))
+	if s.onDisk {
+		err = errors.Join(err, s.mkdir(tmpName, os.ModeSticky|0o777))
+	}
+	if err != nil {
+		s.Release()
+		return nil, err
+	}
+	return s, nil
 }
 
 func (s *Space) mkdir(name string, mode os.FileMode) error {
@@ -79,7 +111,11 @@ func (s *Space) Release() {
 		return
 	}
 	reusable := l.settle()
-	if s.onDisk {
+	if s.volume != nil {
+		defer s.volume.Close()
+		reusable = false
+		_, _ = RemoveAll(s.Upper()), RemoveAll(s.dir+tmpName) // or else they are written out first
+	} else if s.onDisk {
 		_ = RemoveAll(filepath.Dir(s.dir)) // the next builder to start there tries again
 	}
 	if reusable && (s.onDisk || errors.Join(RemoveAll(s.Upper()), RemoveAll(s.dir+workName)) == nil) {

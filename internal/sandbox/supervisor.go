@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/quarrylabs/quarry/internal/sandbox/tracer"
+	"github.com/quarrylabs/quarry/internal/sandbox/volume"
 )
 
 const (
@@ -21,8 +22,9 @@ const (
 )
 
 // Main is the first call in main and in TestMain. If this process was started
-// as a supervisor, Main serves as one and exits. Otherwise it returns.
+// as a supervisor or for a volume, Main serves as one and exits. Otherwise it returns.
 func Main() {
+	volume.Main()
 	if len(os.Args) != 1 || os.Args[0] != supervisorName || os.Getpid() != 1 {
 		return
 	}
@@ -62,7 +64,9 @@ func supervise() error {
 	releaseAll(files)
 	for err == nil || errors.Is(err, unix.EMFILE) { // then only that one cell fails
 		if _, files, err = receiveFiles(control.UnixConn); len(files) == 1 {
-			go s.serve(files[0])
+			go s.serve(files[0], nil)
+		} else if len(files) == 2 {
+			go s.serve(files[0], files[1])
 		} else {
 			releaseAll(files)
 		}

@@ -60,7 +60,11 @@ func newWatchdog(limits Limits, machine *machineUse, c *cell, r *request) *watch
 		w.tmp = append(w.tmp, c.proc("root")+sceneRoot+sharedMemory)
 	}
 	if r.onDisk() {
-		w.onDisk = []string{r.Space + upperName, r.Space + tmpName}
+		space := r.Space
+		if space == spaceDir {
+			space = pathOf(c.files)
+		}
+		w.onDisk = []string{space + upperName, space + tmpName}
 		w.given, w.written = limits.diskUse(w.onDisk...), c.written()
 	} else {
 		w.given = w.inSpace()

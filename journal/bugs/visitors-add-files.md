@@ -1,6 +1,12 @@
 # Another program's change to a running step's directory could be recorded
 
-**Closed** by [files that have no path](../running-steps.md). `TestNothingOnTheBuildersDiskReachesARunningStep` shows it. Only a step that has its files on disk can still be reached. The rest of this report tells how things stood before.
+**Closed** by [files that have no path](../running-steps.md). `TestNothingOnTheBuildersDiskReachesARunningStep` shows it. On a guarded builder, a step on disk has [a volume](../volumes.md).
+
+**Open on unguarded builders**, for a step on disk, where rot can reach it too. An ordinary user may mount only tmpfs, ramfs, overlays and FUSE, and a directory that has been removed takes no entries.
+So without FUSE, a tree that does not fit in memory has a path, and the kernel neither names its writers nor checks its bytes. No design can both run that step and protect it.
+With FUSE, a whole writable file system of ours could, and it was not built. Raise `step_memory_bytes`, or guard the builder.
+
+The rest of this report tells how things stood before.
 
 **How it shows.** A program writes inside a builder's `scratch-*` while a step runs. It adds a file to an input directory, changes that directory's mode, or moves a subdirectory away and back. The step sees that, and its result is recorded. Removing or changing an input file is noticed.
 

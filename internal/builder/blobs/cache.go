@@ -4,7 +4,8 @@
 // Invariants:
 //   - A blob is known only once it is whole, and its Sums were taken from bytes that matched its digest.
 //   - No byte leaves the cache before it has matched those Sums, which are in memory. So the disk is not trusted.
-//   - A pack's bytes are written once. Packs are evicted whole, and never while held, so steps can pass the budget.
+//   - A pack's bytes are written once. Packs are evicted whole.
+//   - A held blob stays readable without a fetch, unless it is damaged. So steps can pass the budget.
 package blobs
 
 import (
@@ -12,9 +13,11 @@ import (
 	"errors"
 	"io"
 	"os"
+	"slices"
 	"sync"
 
 	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/memo"
 )
 
 // FixedTime is the time of everything that a step is given, in Unix seconds:
@@ -36,6 +39,9 @@ type pack struct {
 	refs   []content.Ref
 	holds  int
 	use    *list.Element
+	// Under steady load a pack with one popular blob is always held. So once its turn to go has come it is retired:
+	// these are then its blobs, and only a hold that needs a good share of it may join.
+	retired map[content.Ref]*entry
 }
 
 // An entry is immutable.
@@ -58,16 +64,18 @@ type Cache struct {
 	entries  map[content.Ref]*entry
 	kept     map[content.Ref][]byte
 	arriving arrivals
-	packs    list.List // least recently used first
-	open     *pack     // takes the next blob; may be nil
-	weight   int64
+	packs    list.List            // least recently used first
+	open     *pack                // takes the next blob; may be nil
+	weight   int64                // of packs
+	retired  []*pack              // which are still held
+	places   *memo.Table[[]*pack] // by directory: where all of the files below it were
 }
 
 // New creates dir, and an empty Cache in it.
 func New(dir string, store content.Store, budget int64) (*Cache, error) {
 	return &Cache{
 		dir: dir, store: store, budget: budget, entries: map[content.Ref]*entry{},
-		kept: map[content.Ref][]byte{content.Empty: {}}, arriving: arrivals{},
+		kept: map[content.Ref][]byte{content.Empty: {}}, arriving: arrivals{}, places: newPlaces(),
 	}, os.MkdirAll(dir, 0o700)
 }
 
@@ -100,7 +108,7 @@ func (h *Hold) pin(p *pack) {
 	if h.packs != nil && !h.packs[p] {
 		h.packs[p] = true
 		p.holds++
-		h.cache.packs.MoveToBack(p.use)
+		h.cache.packs.MoveToBack(p.use) // unless it is retired
 	}
 }
 
@@ -118,26 +126,44 @@ func (h *Hold) Release() {
 func (c *Cache) evict(budget int64) {
 	var evicted []*pack
 	c.mu.Lock()
-	for use := c.packs.Front(); use != nil && c.weight > budget; {
-		p := use.Value.(*pack)
-		if use = use.Next(); p.holds > 0 {
-			continue
-		}
-		for _, ref := range p.refs {
-			if e := c.entries[ref]; e != nil && e.pack == p {
-				delete(c.entries, ref)
-			}
-		}
-		if c.open == p {
-			c.open = nil
-		}
-		c.packs.Remove(p.use)
-		c.weight, evicted = c.weight-p.weight, append(evicted, p)
+	for c.packs.Len() > 0 && c.weight > budget {
+		c.retire(c.packs.Front().Value.(*pack))
 	}
+	c.retired = slices.DeleteFunc(c.retired, func(p *pack) bool {
+		if p.holds == 0 {
+			evicted = append(evicted, p)
+			p.retired = map[content.Ref]*entry{} // places may name it for long
+		}
+		return p.holds == 0
+	})
 	c.mu.Unlock()
 	for _, p := range evicted {
 		_, _ = os.Remove(p.file.Name()), p.file.Close() // whatever stays goes with the directory, at the next start
 	}
+}
+
+func (c *Cache) retire(p *pack) {
+	p.retired = map[content.Ref]*entry{}
+	for _, ref := range p.refs {
+		if e := c.entries[ref]; e != nil && e.pack == p {
+			p.retired[ref] = e
+			delete(c.entries, ref)
+		}
+	}
+	if c.open == p {
+		c.open = nil
+	}
+	c.packs.Remove(p.use)
+	p.refs, c.weight, c.retired = nil, c.weight-p.weight, append(c.retired, p)
+}
+
+// find looks in retired packs too. It needs the cache's lock.
+func (c *Cache) find(ref content.Ref) *entry {
+	e := c.entries[ref]
+	for i := len(c.retired) - 1; i >= 0 && e == nil; i-- {
+		e = c.retired[i].retired[ref]
+	}
+	return e
 }
 
 // reserve returns room for a blob, in a pack that is then held once more. A large blob has a pack to itself.
@@ -176,9 +202,16 @@ func (h *Hold) write(ref content.Ref, fill func(io.Writer) error) error {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if e.pack.holds--; err == nil {
-		e.sums, e.pack.refs, c.entries[ref] = summer.Sums(), append(e.pack.refs, ref), e
-		h.pin(e.pack)
+	if e.pack.holds--; err != nil {
+		return err
 	}
-	return err
+	if e.sums = summer.Sums(); e.pack.retired != nil {
+		e.pack.retired[ref] = e
+	} else if first := c.entries[ref]; first != nil { // others may hold that one
+		e = first
+	} else {
+		e.pack.refs, c.entries[ref] = append(e.pack.refs, ref), e
+	}
+	h.pin(e.pack)
+	return nil
 }

@@ -22,6 +22,9 @@ const (
 	batchBlobs      = 512
 )
 
+// worthyShare is the part of a retired pack that a hold must need, or else it fetches those blobs again.
+const worthyShare = 4
+
 // Acquire returns a Hold that has fetched refs.
 func (c *Cache) Acquire(ctx context.Context, refs []content.Ref) (*Hold, error) {
 	h := c.Hold()
@@ -39,7 +42,7 @@ func (h *Hold) Fetch(ctx context.Context, refs []content.Ref) error {
 	missing := map[content.Ref]bool{}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(priority.Workers(ctx, parallelFetches))
-	absent, _ := h.claim(refs, nil)
+	absent := h.take(refs)
 	for len(absent) > 0 && ctx.Err() == nil {
 		count, bytes := 1, absent[0].Size
 		for ; count < min(len(absent), batchBlobs) && bytes+absent[count].Size <= batchBytes; count++ {
@@ -66,7 +69,30 @@ func (h *Hold) Fetch(ctx context.Context, refs []content.Ref) error {
 	return &content.MissingError{Refs: slices.Collect(maps.Keys(missing))}
 }
 
-// claim holds those of refs that are here. With a channel, it makes the caller the fetcher of those that have none, and
+// take holds those of refs that are here, and returns the others.
+func (h *Hold) take(refs []content.Ref) (absent []content.Ref) {
+	c := h.cache
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	wanted := map[*pack]int64{}
+	for _, ref := range refs {
+		if e := c.entries[ref]; e != nil {
+			h.pin(e.pack)
+		} else if _, kept := c.kept[ref]; !kept {
+			if absent, e = append(absent, ref), c.find(ref); e != nil {
+				wanted[e.pack] += max(ref.Size, leastWeight)
+			}
+		}
+	}
+	for p, weight := range wanted {
+		if weight >= p.weight/worthyShare {
+			h.pin(p)
+		}
+	}
+	return slices.DeleteFunc(absent, func(ref content.Ref) bool { e := c.find(ref); return e != nil && h.packs[e.pack] })
+}
+
+// claim holds those of refs that have come meanwhile. It makes the caller the fetcher of those that have none, and
 // returns the others apart.
 func (h *Hold) claim(refs []content.Ref, done chan struct{}) (mine []content.Ref, others arrivals) {
 	c := h.cache
@@ -76,10 +102,6 @@ func (h *Hold) claim(refs []content.Ref, done chan struct{}) (mine []content.Ref
 	for _, ref := range refs {
 		if e := c.entries[ref]; e != nil {
 			h.pin(e.pack)
-		} else if _, kept := c.kept[ref]; kept {
-			continue
-		} else if done == nil {
-			mine = append(mine, ref)
 		} else if other := c.arriving[ref]; other == nil {
 			c.arriving[ref], mine = done, append(mine, ref)
 		} else if other != done {
@@ -137,7 +159,7 @@ func (h *Hold) download(ctx context.Context, refs []content.Ref) error {
 func (c *Cache) Adopt(ref content.Ref, open func() (io.ReadCloser, error)) {
 	h := c.Hold()
 	defer h.Release()
-	if absent, _ := h.claim([]content.Ref{ref}, nil); len(absent) == 0 || !c.Fits(1, ref.Size) {
+	if len(h.take([]content.Ref{ref})) == 0 || !c.Fits(1, ref.Size) {
 		return
 	}
 	file, err := open()

@@ -19,7 +19,7 @@ const maxFetches = 3
 // Peek fills p, which must not reach past the blob's end, if it can do so without a fetch. It forgets a damaged blob.
 func (c *Cache) Peek(ref content.Ref, p []byte, offset int64) (ok bool) {
 	c.mu.Lock()
-	e := c.entries[ref]
+	e := c.find(ref)
 	if e == nil {
 		data, kept := c.kept[ref]
 		c.mu.Unlock()
@@ -36,8 +36,10 @@ func (c *Cache) Peek(ref content.Ref, p []byte, offset int64) (ok bool) {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.entries[ref] == e { // otherwise it was evicted meanwhile
+	if c.find(ref) == e { // otherwise it was evicted meanwhile
 		slog.Warn("a cached blob is damaged, and will be fetched again", "pack", e.pack.file.Name(), "error", err)
+		c.places = newPlaces()
+		delete(e.pack.retired, ref)
 		if delete(c.entries, ref); c.open == e.pack {
 			c.open = nil
 		}

@@ -26,7 +26,7 @@ var (
 
 // A way is how a run differs from a step's first. Each field rules out the error that set it, so the runs end.
 type way struct {
-	onDisk, whole, unobserved, unheld bool
+	onDisk, stalled, unobserved, unheld bool
 
 	raised   *trees.Tree       // see toRaise
 	suspects [][]content.Entry // the outputs of the runs that gave errSuspect
@@ -37,8 +37,8 @@ func (w *way) learn(a *Attempt, err error) bool {
 	switch {
 	case errors.Is(err, errOutgrew):
 		w.onDisk = true
-	case errors.Is(err, views.ErrStalled) && !w.whole:
-		w.whole = true
+	case errors.Is(err, views.ErrStalled) && !w.stalled:
+		w.stalled = true
 	case errors.Is(err, errWoken):
 		w.unobserved = true
 	case errors.Is(err, sandbox.ErrHindered):

@@ -239,8 +239,8 @@ func (a *Attempt) prepare(ctx context.Context, task *step.Task, command *step.Co
 	}
 	a.root.find(inputs, command)
 	request := staging.Request{
-		Inputs: inputs.Root, Parents: parents, Command: content.Sum([]byte(task.Command)),
-		Overlay: a.workspace != nil, Raised: a.way.raised, OnDisk: a.way.onDisk, Whole: a.way.whole,
+		Inputs: inputs.Root, Parents: parents,
+		Overlay: a.workspace != nil, Raised: a.way.raised, OnDisk: a.way.onDisk,
 	}
 	a.root.furnish(&request, a.executor.views != nil)
 	a.stage, err = a.executor.stager.Stage(ctx, request)

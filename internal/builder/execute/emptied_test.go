@@ -44,8 +44,12 @@ func TestARunOnDiskIsVoidOnceItsDirectoryIsBeingEmptied(t *testing.T) {
 					_ = syscall.Kill(process("perl"), syscall.SIGURG)
 				})
 				hooks := Hooks{Printed: &steplog.Buffer{Echo: onPrint(meddle)}}
-				_, err := r.tryWith(hooks, shell("echo first >out; "+awaitMeddler+ending, "out"))
-				if _, blamed := errors.AsType[*step.Failure](err); !reached || err == nil || blamed {
+				attempt, err := r.tryWith(hooks, shell("echo first >out; "+awaitMeddler+ending, "out"))
+				if m == guarded { // its files have no path
+					if reached || err != nil || !strings.HasPrefix(string(r.bytes(attempt.Outputs[0].Ref)), "first\n") {
+						t.Errorf("its file was removed: %t, and it gave %v, %v", reached, attempt.Outputs, err)
+					}
+				} else if _, blamed := errors.AsType[*step.Failure](err); !reached || err == nil || blamed {
 					t.Errorf("sorted %t, %q: its file was removed: %t, and it gave %v", sorted, ending, reached, err)
 				}
 			}

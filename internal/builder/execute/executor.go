@@ -146,7 +146,7 @@ func (e *Executor) Prefetch(ctx context.Context, mounts []content.Mount) error {
 	}
 	ctx = priority.With(ctx, priority.Background)
 	inputs, err := e.trees.Load(ctx, mounts)
-	if err != nil || inputs.Root.Bytes > e.config.CacheBytes/2 { // it would push out more than it saves
+	if err != nil {
 		return err
 	}
 	return e.stager.Prefetch(ctx, inputs.Root)

@@ -146,7 +146,7 @@ func TestAStalledCacheEndsNoTimeLimitOfAStepsOwn(t *testing.T) {
 		tree := overlaid(files{"which": which + "\n", "a/early": "early", "b/late": "late", "c": "c", "d": "d"})
 		return r.mounts(tree)
 	}
-	// The builder learns that the command reads little, and then lacks what it turns to.
+	// The command has read little before, and then turns to what the builder lacks.
 	for _, data := range []string{"a/early\n", "b/late\n", "early", "c", "d", overlaid(files{})["bulk"]} {
 		r.blobs.Keep([]byte(data))
 	}
@@ -155,8 +155,10 @@ func TestAStalledCacheEndsNoTimeLimitOfAStepsOwn(t *testing.T) {
 		t.Fatalf("got %q", got)
 	}
 	time.AfterFunc(7*time.Second, func() { close(opened) })
-	if got := r.text(command, inputs("b/late")...); got != "late" {
-		t.Errorf("got %q", got)
+	runs := 0
+	r.starting = func() { runs++ }
+	if got := r.text(command, inputs("b/late")...); got != "late" || runs != 1 {
+		t.Errorf("got %q after %d runs", got, runs)
 	}
 }
 
@@ -195,16 +197,19 @@ func TestNoResultOfOneModeServesAnother(t *testing.T) {
 }
 
 func TestAFileThatAVisitorAddsReachesNoStepOnDisk(t *testing.T) {
-	testkit.KnownBug(t, "visitors-add-files", "the step saw")
-	r := newRig(t, 1<<30)
-	r.onDisk = true
-	got := r.meddled(awaitMeddler+"find . -name added >out", func() {
-		r.addEverywhere("added")
-		_ = syscall.Kill(process("perl"), syscall.SIGURG)
+	inEachMode(t, func(t *testing.T, m mode) {
+		r := m.newRig(t, 1<<30)
+		if r.onDisk = true; m != guarded {
+			testkit.KnownBug(t, "visitors-add-files", "the step saw")
+		}
+		got := r.meddled(awaitMeddler+"find . /tmp -name added -o -name out >out", func() {
+			r.addEverywhere("added")
+			_ = syscall.Kill(process("perl"), syscall.SIGURG)
+		})
+		if got != "./out\n" {
+			t.Errorf("the step saw %s", got)
+		}
 	})
-	if got != "" {
-		t.Errorf("the step saw %s", got)
-	}
 }
 
 func TestSystemFilesHaveFixedTimes(t *testing.T) {

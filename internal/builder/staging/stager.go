@@ -10,6 +10,7 @@ package staging
 import (
 	"cmp"
 	"context"
+	"errors"
 	"path"
 	"slices"
 
@@ -17,8 +18,9 @@ import (
 	"github.com/quarrylabs/quarry/internal/builder/priority"
 	"github.com/quarrylabs/quarry/internal/builder/trees"
 	"github.com/quarrylabs/quarry/internal/builder/views"
-	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/sandbox"
+	"github.com/quarrylabs/quarry/internal/sandbox/volume"
+	"github.com/quarrylabs/quarry/internal/step"
 )
 
 // These bound the inputs that are copied. Changing either changes what steps see: see step.Behaviour.
@@ -41,15 +43,13 @@ type Stager struct {
 // A Request describes the files of one run.
 type Request struct {
 	Inputs  *trees.Tree
-	Parents []string       // directories to make, each after its own parent
-	Command content.Digest // runs that share it are likely to read the same paths
+	Parents []string // directories to make, each after its own parent
 
 	Root *trees.Tree // nil, which needs a builder without FUSE, is the machine's own system
 	Host views.Host  // has those of Root's files that the cache does not
 
 	Overlay bool        // even small inputs lie below one, so that Upper holds only Parents and what the step writes
 	Raised  *trees.Tree // if set, the part of the inputs below an overlay that is copied to Upper too
-	Whole   bool        // no file is left to be fetched when it is read
 	OnDisk  bool        // Upper is not in memory
 }
 
@@ -103,18 +103,18 @@ func (s *Stager) fill(st *Stage, r Request) (err error) {
 	copies := r.Inputs
 	large := r.Inputs.Weight > maxCopiedEntries || r.Inputs.Bytes > maxCopiedBytes
 	if r.Overlay && r.Inputs.Weight > 0 || large && (s.Views != nil || room(r.Inputs) <= s.mostInMemory()) {
-		serve := func() (*views.View, error) { return s.Views.Inputs(st.ctx, r.Inputs, r.Command) }
+		serve := func() (*views.View, error) { return s.Views.Inputs(st.ctx, r.Inputs) }
 		if st.lower, err = st.show(r.Inputs, s.inputs, serve); err != nil {
 			return err
 		}
 		st.Lower, copies = r.Inputs, cmp.Or(r.Raised, trees.Empty)
 	}
-	for _, view := range st.views {
-		if err := view.Await(r.Whole); err != nil {
-			return err
-		}
-	}
-	if st.Space, err = s.Sandbox.NewSpace(r.OnDisk || large && room(copies) > s.mostInMemory()); err != nil {
+	st.Space, err = s.Sandbox.NewSpace(r.OnDisk || large && room(copies) > s.mostInMemory())
+	if errors.Is(err, volume.ErrUnsupported) {
+		return step.Fail(step.LimitExceeded,
+			"the step's files passed its limit of %d MiB of memory, and its builder cannot keep them on disk: %v",
+			s.Sandbox.Limits().MemoryBytes>>20, err)
+	} else if err != nil {
 		return err
 	}
 	st.Upper = st.Space.Upper()
@@ -136,7 +136,7 @@ func (st *Stage) show(tree *trees.Tree, from *shelf, serve func() (*views.View, 
 		return sandbox.Dir{}, err
 	}
 	st.views, st.releases = append(st.views, view), append(st.releases, view.Release)
-	return sandbox.Dir{Name: view.Name()}, nil
+	return sandbox.Dir{Name: view.Name()}, view.Await()
 }
 
 func (s *Stager) copy(ctx context.Context, want, old copied, uid, gid int, parents []string) error {
@@ -153,16 +153,15 @@ func (s *Stager) copy(ctx context.Context, want, old copied, uid, gid int, paren
 	return w.makeParents(want.dir, parents)
 }
 
-// Prefetch fetches the inputs' files, so that staging inputs like them is quick.
+// Prefetch fetches the inputs' files, so that staging inputs like them is quick, unless that would push out more than
+// it saves.
 func (s *Stager) Prefetch(ctx context.Context, inputs *trees.Tree) error {
-	if s.Views != nil {
-		return s.Views.Prefetch(ctx, inputs)
+	if !s.Blobs.Fits(inputs.Files, inputs.Bytes) {
+		return nil
 	}
-	hold, err := s.Blobs.Acquire(ctx, appendNew(nil, inputs, trees.Empty))
-	if err == nil {
-		hold.Release()
-	}
-	return err
+	hold := s.Blobs.Hold()
+	defer hold.Release()
+	return hold.FetchTree(ctx, inputs)
 }
 
 // Run runs a step on these files. If one of them could not be read meanwhile, the run is void, whatever the step made

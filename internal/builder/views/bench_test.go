@@ -22,9 +22,9 @@ func (f *fixture) sources(directories, each, size int, salt any) *trees.Tree {
 func BenchmarkOneEditInAMillionFiles(b *testing.B) {
 	f := mount(b, nil)
 	tree := f.sources(1000, 1000, 0, "")
-	must(b, f.Prefetch(b.Context(), tree))
-	v, err := f.Inputs(b.Context(), tree, content.Digest{})
+	v, err := f.Inputs(b.Context(), tree)
 	must(b, err)
+	must(b, v.Await())
 	f.shell("find " + v.Name() + " -name none")
 	for i := 0; b.Loop(); i++ {
 		v.Release()
@@ -40,30 +40,28 @@ func BenchmarkOneEditInAMillionFiles(b *testing.B) {
 			return next, nil
 		})
 		b.StartTimer()
-		v, err = f.Inputs(b.Context(), tree, content.Digest{})
+		v, err = f.Inputs(b.Context(), tree)
 		must(b, err)
+		must(b, v.Await())
 		f.expect(v, "0/0")
 	}
 }
 
 // BenchmarkReading800Of40000NewFiles has a store in memory, so it leaves out the network and SHA-256.
 func BenchmarkReading800Of40000NewFiles(b *testing.B) {
-	for name, command := range map[string]content.Digest{"a new command": {}, "a known command": {1}} {
-		b.Run(name, func(b *testing.B) {
-			f := mount(b, nil)
-			run := func(salt int) {
-				b.StopTimer()
-				tree := f.sources(800, 50, 2000, salt)
-				b.StartTimer()
-				v, err := f.Inputs(b.Context(), tree, command)
-				must(b, err)
-				f.shell("cd " + v.Name() + " && seq -f %g/0 0 799 | xargs cat >/dev/null")
-				v.Release()
-			}
-			run(-1)
-			for i := 0; b.Loop(); i++ {
-				run(i)
-			}
-		})
+	f := mount(b, nil)
+	run := func(salt int) {
+		b.StopTimer()
+		tree := f.sources(800, 50, 2000, salt)
+		b.StartTimer()
+		v, err := f.Inputs(b.Context(), tree)
+		must(b, err)
+		must(b, v.Await())
+		f.shell("cd " + v.Name() + " && seq -f %g/0 0 799 | xargs cat >/dev/null")
+		v.Release()
+	}
+	run(-1)
+	for i := 0; b.Loop(); i++ {
+		run(i)
 	}
 }

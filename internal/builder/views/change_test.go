@@ -55,7 +55,7 @@ func TestAViewShowsItsTreeWhateverItShowedBefore(t *testing.T) {
 				for keep := rapid.IntRange(0, 1).Draw(t, "kept"); len(held) > keep; held = held[1:] {
 					held[0].Release()
 				}
-				v, err := f.Inputs(t.Context(), f.tree(all), content.Digest{})
+				v, err := f.Inputs(t.Context(), f.tree(all))
 				must(t, err)
 				held, names[v.Name()] = append(held, v), true
 				takings++

@@ -236,7 +236,7 @@ func (f *fixture) tree(all files) *trees.Tree {
 }
 
 func (f *fixture) inputs(all files) *View {
-	v, err := f.Inputs(f.t.Context(), f.tree(all), content.Digest{})
+	v, err := f.Inputs(f.t.Context(), f.tree(all))
 	must(f.t, err)
 	return v
 }

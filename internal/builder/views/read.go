@@ -13,10 +13,9 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/quarrylabs/quarry/internal/builder/trees"
-	"github.com/quarrylabs/quarry/internal/content"
 )
 
-// longestWait is what a read may wait for the cache. A busy machine holds a step up as long.
+// longestWait is what the read of a damaged file may wait for the cache. A busy machine holds a step up as long.
 var longestWait = time.Second
 
 // ErrStalled voids a run that a read has held up, as a pause does: a time limit of the step's own may have passed.
@@ -32,9 +31,6 @@ func (f fileSystem) Read(_ <-chan struct{}, request *fuse.ReadIn, buffer []byte)
 	offset := int64(min(request.Offset, uint64(in.node.Size)))
 	buffer = buffer[:min(int64(request.Size), in.node.Size-offset)]
 	readers := slices.DeleteFunc(slices.Clone(views), func(v *View) bool { return !v.shows(in) })
-	for _, v := range readers {
-		v.noteRead(in.path)
-	}
 	for _, v := range readers {
 		err := v.readAt(in, buffer, offset, readers)
 		if err == nil {
@@ -69,16 +65,9 @@ func (v *View) readAt(in *inode, p []byte, offset int64, readers []*View) error 
 			reader.fail(ErrStalled)
 		}
 	}).Stop()
-	v.fetchAround(in.path)
 	err := v.hold.ReadAt(v.ctx, ref, p, offset)
 	if err != nil && v.ctx.Err() != nil {
 		return context.Cause(v.ctx)
-	}
-	if _, missing := errors.AsType[*content.MissingError](err); missing && v.host == nil {
-		// Whoever makes it again should hear of all at once.
-		if all, ok := errors.AsType[*content.MissingError](s.fetchTree(v.ctx, v.tree, false)); ok {
-			return all
-		}
 	}
 	return err
 }

@@ -3,7 +3,6 @@ package views
 import (
 	"context"
 	"errors"
-	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -44,15 +43,6 @@ func (g *gate) Fetch(ctx context.Context, refs []content.Ref, receive func(conte
 		g.asked[ref]++
 	}
 	return err
-}
-
-func (g *gate) count() (total int) {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	for _, count := range g.asked {
-		total += count
-	}
-	return total
 }
 
 func eventually(t *testing.T, holds func() bool) {
@@ -113,7 +103,7 @@ func TestAnInodeNumberOutlastsTheKernelsMemory(t *testing.T) {
 func TestRotIsFetchedAgain(t *testing.T) {
 	f := mount(t, nil)
 	v := f.inputs(files{"a": "text"})
-	must(t, f.Prefetch(t.Context(), v.tree))
+	must(t, v.Await())
 	f.rot()
 	f.expect(v, "a")
 }
@@ -122,8 +112,8 @@ func TestAFailedReadVoidsOnlyTheRunsThatCouldHaveMadeIt(t *testing.T) {
 	f := mount(t, nil)
 	all := files{"a": "rots", "far/b": "lost"}
 	reader, twin, other := f.inputs(all), f.inputs(files{"a": "rots"}), f.inputs(files{"b": "rots", "a": "sound"})
-	must(t, f.Prefetch(t.Context(), twin.tree))
-	must(t, f.Prefetch(t.Context(), reader.tree))
+	must(t, twin.Await())
+	must(t, reader.Await())
 	f.rot()
 	f.store.Delete(content.Sum([]byte("rots")))
 	if got := f.shell("cat " + reader.Name() + "/a 2>/dev/null || echo passed over"); got != "passed over" {
@@ -145,19 +135,18 @@ func TestAllMissingFilesAreNamedAtOnce(t *testing.T) {
 	tree := f.tree(files{"a": "one", "far/b": "two", "c": "here"})
 	f.store.Delete(content.Sum([]byte("one")))
 	f.store.Delete(content.Sum([]byte("two")))
-	v, err := f.Inputs(t.Context(), tree, content.Digest{})
+	v, err := f.Inputs(t.Context(), tree)
 	must(t, err)
-	f.expect(v, "c")
-	_, _ = f.look(v, "a")
-	if missing, ok := errors.AsType[*content.MissingError](v.Err()); !ok || len(missing.Refs) != 2 {
-		t.Error(v.Err())
+	err = v.Await()
+	if missing, ok := errors.AsType[*content.MissingError](err); !ok || len(missing.Refs) != 2 {
+		t.Error(err)
 	}
 }
 
 func TestAStalledCacheHoldsUpOnlyItsReaders(t *testing.T) {
 	f, g := mountGated(t, false)
 	ctx, kill := context.WithCancel(t.Context())
-	killed, err := f.Inputs(ctx, f.tree(files{"a": "text"}), content.Digest{})
+	killed, err := f.Inputs(ctx, f.tree(files{"a": "text"}))
 	must(t, err)
 	f.cache.Keep([]byte("at hand"))
 	waiting, other := f.inputs(files{"a": "text", "b": ""}), f.inputs(files{"c": "at hand"})
@@ -181,7 +170,7 @@ func TestAStalledCacheHoldsUpOnlyItsReaders(t *testing.T) {
 func TestKillingARunEndsItsRead(t *testing.T) {
 	f, _ := mountGated(t, false)
 	ctx, kill := context.WithCancel(t.Context())
-	v, err := f.Inputs(ctx, f.tree(files{"a": "text"}), content.Digest{})
+	v, err := f.Inputs(ctx, f.tree(files{"a": "text"}))
 	must(t, err)
 	go func() {
 		eventually(t, v.Stalled)
@@ -191,34 +180,6 @@ func TestKillingARunEndsItsRead(t *testing.T) {
 	if err == nil || !errors.Is(v.Err(), context.Canceled) {
 		t.Errorf("the read gave %v, and the view has %v", err, v.Err())
 	}
-}
-
-func TestWhatACommandReadIsFetchedAheadAndTheRestAfterSomeMisses(t *testing.T) {
-	f, g := mountGated(t, true)
-	const count = 4 * patientMisses
-	take := func(commit int) *View {
-		all := files{}
-		for i := range count {
-			all[fmt.Sprint(i, "/file")] = fmt.Sprint(commit, " ", i)
-		}
-		v, err := f.Inputs(t.Context(), f.tree(all), content.Digest{1})
-		must(t, err)
-		must(t, v.Await(false))
-		return v
-	}
-	v := take(1)
-	eventually(t, func() bool { return g.count() == count }) // the command is new
-	f.expect(v, "7/file")
-	v.Release()
-	v = take(2)
-	eventually(t, func() bool { return g.count() > count })
-	if f.expect(v, "7/file"); g.count() != count+1 {
-		t.Errorf("%d files were fetched for a command that reads one", g.count()-count)
-	}
-	for i := range patientMisses {
-		f.expect(v, fmt.Sprint(10+i, "/file"))
-	}
-	eventually(t, func() bool { return g.count() == 2*count })
 }
 
 type host struct{ err error }

@@ -22,7 +22,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/quarrylabs/quarry/internal/builder/blobs"
-	"github.com/quarrylabs/quarry/internal/memo"
 )
 
 // maxBackground lets reads that wait for the cache pile up without holding up the others.
@@ -37,8 +36,6 @@ type Server struct {
 	device       *os.File
 	kernel       *fuse.Server
 	step, system Owner
-	fetched      *memo.Table[struct{}] // directories whose files were all in the cache at some time
-	habits       *memo.Table[[]string] // by command: the paths that it read
 
 	mu        sync.Mutex
 	inodes    map[uint64]*inode // all that the kernel knows
@@ -58,9 +55,7 @@ func Serve(device *os.File, cache *blobs.Cache, step, system Owner) (*Server, er
 	}
 	s := &Server{
 		cache: cache, device: device, step: step, system: system,
-		fetched: memo.New(maxFetchedDirectories, func(struct{}) int64 { return 1 }),
-		habits:  memo.New(maxHabitPaths, func(paths []string) int64 { return int64(len(paths)) + 1 }),
-		inodes:  map[uint64]*inode{}, files: map[identity]*inode{}, lastID: fuse.FUSE_ROOT_ID,
+		inodes: map[uint64]*inode{}, files: map[identity]*inode{}, lastID: fuse.FUSE_ROOT_ID,
 		tops: map[string]*top{}, fetchings: map[*inode]int{},
 	}
 	s.inodes[fuse.FUSE_ROOT_ID] = newMountRoot(system)

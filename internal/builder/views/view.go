@@ -5,7 +5,6 @@ import (
 	"slices"
 	"strconv"
 	"sync"
-	"sync/atomic"
 
 	"github.com/quarrylabs/quarry/internal/builder/blobs"
 	"github.com/quarrylabs/quarry/internal/builder/trees"
@@ -34,33 +33,30 @@ type Host interface {
 
 // A View is one run's hold on a directory of the mount.
 type View struct {
-	server  *Server
-	top     *top
-	tree    *trees.Tree
-	host    Host           // may be nil
-	command content.Digest // zero if its habits are not kept
-	hold    *blobs.Hold    // of what the run had to wait for, so that it waits only once
+	server *Server
+	top    *top
+	tree   *trees.Tree
+	host   Host // may be nil
+	hold   *blobs.Hold
 
 	ctx    context.Context // of its fetches
 	cancel context.CancelFunc
-	misses atomic.Int32
 	void   chan struct{}
 
-	mu   sync.Mutex
-	err  error
-	read map[string]bool
+	mu  sync.Mutex
+	err error
 }
 
 // Inputs shows a tree that belongs to the step's user. It waits for no file: see Await.
 // Cancel ctx on killing the step, since a process cannot die while it waits for a read.
-func (s *Server) Inputs(ctx context.Context, tree *trees.Tree, command content.Digest) (*View, error) {
+func (s *Server) Inputs(ctx context.Context, tree *trees.Tree) (*View, error) {
 	s.mu.Lock()
 	t := s.nearest(tree)
 	var own *change
 	if t.tree.Ref != tree.Ref {
 		own = s.plan(t, tree)
 	}
-	v, latest := s.newView(ctx, t, nil, command), t.change
+	v, latest := s.newView(ctx, t, nil), t.change
 	s.mu.Unlock()
 	if own != nil {
 		s.announce(own)
@@ -84,7 +80,7 @@ func (s *Server) Root(ctx context.Context, tree *trees.Tree, host Host) (*View, 
 	if s.tops[name] == nil {
 		s.tops[name] = &top{name: name, isRoot: true, tree: tree}
 	}
-	return s.newView(ctx, s.tops[name], host, content.Digest{}), nil
+	return s.newView(ctx, s.tops[name], host), nil
 }
 
 // nearest returns the top that shows tree, or else an idle one to be changed, or else a new one.
@@ -111,15 +107,23 @@ func (s *Server) nearest(tree *trees.Tree) *top {
 	return t
 }
 
-func (s *Server) newView(ctx context.Context, t *top, host Host, command content.Digest) *View {
+func (s *Server) newView(ctx context.Context, t *top, host Host) *View {
 	v := &View{
-		server: s, top: t, tree: t.tree, host: host, command: command, hold: s.cache.Hold(),
-		void: make(chan struct{}), read: map[string]bool{},
+		server: s, top: t, tree: t.tree, host: host, hold: s.cache.Hold(),
+		void: make(chan struct{}),
 	}
 	v.ctx, v.cancel = context.WithCancel(ctx)
 	t.holders++
 	s.views = append(slices.Clip(s.views), v)
 	return v
+}
+
+// Await fetches all of the view's files, and keeps them until Release. Only damage then makes a read wait.
+func (v *View) Await() error {
+	if v.host != nil {
+		return nil
+	}
+	return v.hold.FetchTree(v.ctx, v.tree)
 }
 
 // Name returns the view's directory in the mount.
@@ -156,5 +160,4 @@ func (v *View) Release() {
 	s.mu.Unlock()
 	v.cancel()
 	v.hold.Release()
-	v.keepHabit()
 }

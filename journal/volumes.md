@@ -1,0 +1,29 @@
+# A step on disk gets a volume
+
+**The problem.** A step whose files outgrow its memory runs again with them on disk. They were a directory there, so [a visitor](bugs/visitors-add-files.md) or rot could change what was recorded.
+`TestAFileThatAVisitorAddsReachesNoStepOnDisk` showed the first.
+
+| option | visitors | rot | a refused write | outcome |
+| --- | --- | --- | --- | --- |
+| Fail such steps | closed | closed | closed | Release 0.7 ran them. |
+| Run twice, and compare | mostly | mostly | mostly | It doubles the largest steps, and says nothing of one that does not repeat. |
+| Let the tmpfs swap | closed | open | closed | Swap is the whole machine's, and has no checksums. |
+| ext4 in a nameless file, on a loop device | closed | open | worse | The kernel learns of a full disk only at writeback, and the step reads zeros. |
+| Btrfs in that file | closed | counted | counted | It needs a module and a package that most machines lack. |
+| A writable FUSE file system | closed | closed | closed | Thousands of lines, and a round trip for each call. |
+| **ext4 on a loop device over one FUSE file** | closed | closed | closed | Built, in 300 lines. |
+
+Only the last was built, so the other rows are reasoning.
+
+The FUSE file's server keeps a checksum of each 4 KiB block in memory, and the blocks in a file with no name. It never answers with an error. On a mismatch or a failed call it exits, and the run is void.
+So nothing is sampled: after the run, the builder asks the server one question, and only a living one answers.
+
+The server is a process of its own. The builder reads the outputs, and ext4 waits for its metadata uninterruptibly. A builder that served those blocks itself could not be killed.
+
+**Costs.** The first version's run of a trivial step, with `mkfs.ext4`, took about 30 ms. The sums take a thousandth of what is written. Steps in memory pay nothing.
+The machine needs loop devices and `mkfs.ext4`. Without them the builder still joins, and such a step fails with `limit_exceeded` and says what lacks. Falling back to a directory would have kept the wrong result.
+
+**What is left.** Root can still write through `/proc/PID/root`, as it can to the step's memory. No walk of the disk leads there.
+An unguarded builder has no loop device: see [the report](bugs/visitors-add-files.md).
+
+**A wrong turn.** The visitor's test first passed while no volume could be made at all, since a void run and an empty listing looked alike. It now demands the step's own file in the listing.
