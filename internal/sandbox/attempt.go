@@ -70,7 +70,7 @@ func (c *cell) introduce(builder *channel) error {
 // The closing of stopped kills the step.
 func (s *supervisor) attempt(c *cell, o *order, stopped <-chan *order, builder *channel) (reusable bool) {
 	r := &o.request
-	filter, pauses, dog := s.filterFor(r), s.pauses.count(), newWatchdog(s.Limits, &s.machine, c, r)
+	filter, pauses, dog := s.filterFor(r), s.pauses.count(), s.newWatchdog(c, r)
 	step, t, err := s.planTurn(c, r, filter)
 	defer step.pins.Unpin()
 	defer func() {
@@ -78,6 +78,10 @@ func (s *supervisor) attempt(c *cell, o *order, stopped <-chan *order, builder *
 			c.destroy() // before the pins go
 		}
 	}()
+	if err == nil && c.cgroup != "" && c.memory != dog.limits.MemoryBytes {
+		c.memory = dog.limits.MemoryBytes
+		err = setControl(string(c.cgroup), "memory.max", c.memory)
+	}
 	if err == nil {
 		if err = c.cue(t, o.output); err != nil {
 			c.destroy()
@@ -107,6 +111,8 @@ func (s *supervisor) attempt(c *cell, o *order, stopped <-chan *order, builder *
 	if !decided {
 		verdict = c.outcome(r, dog)
 	}
+	s.crowd.note(dog, 0)
+	verdict.Exit.PeakMemory = max(dog.peak, c.turn.largest<<10+dog.files)
 	if exit := &verdict.Exit; exit.Ending == Exited && c.pid > 0 {
 		exit.Unheld = r.onDisk() && !filter.listens
 		if c.wasStopped() {

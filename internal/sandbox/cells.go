@@ -20,6 +20,7 @@ type cell struct {
 	socket *net.UnixConn // to init
 	files  *os.File      // the tmpfs
 	cgroup cgroup        // empty if there is none
+	memory int64         // its limit
 	root   string        // what stays mounted at stepRoot, if anything
 }
 

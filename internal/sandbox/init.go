@@ -73,6 +73,7 @@ type turn struct {
 	status            syscall.WaitStatus
 	leftovers         int      // processes that outlived main
 	blocks            int64    // written by all processes
+	largest           int64    // KiB, the most that one had resident. Up to its exec, main has the supervisor's
 	loadavg           [80]byte // the cell's, which ends with its last process id
 }
 
@@ -171,7 +172,7 @@ func (t *turn) run() bool {
 		var status syscall.WaitStatus
 		var usage unix.Rusage
 		pid, _, errno := syscall.RawSyscall6(unix.SYS_WAIT4, everyone, uintptr(unsafe.Pointer(&status)), options, uintptr(unsafe.Pointer(&usage)), 0, 0)
-		t.blocks += usage.Oublock
+		t.blocks, t.largest = t.blocks+usage.Oublock, max(t.largest, usage.Maxrss)
 		switch {
 		case errno == unix.ECHILD:
 			return true

@@ -135,6 +135,7 @@ func (f fixture) run(spec Spec) (Exit, string) {
 	spec.Output = &output
 	exit, err := f.Run(context.Background(), spec)
 	must(f.t, err)
+	exit.PeakMemory = 0 // so that exits compare
 	return exit, strings.TrimSpace(output.String())
 }
 

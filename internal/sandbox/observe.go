@@ -25,7 +25,7 @@ type stepFilter struct {
 func (s *supervisor) filterFor(r *request) stepFilter {
 	allow := []unix.SockFilter{answer(unix.SECCOMP_RET_ALLOW)}
 	var held []unix.SockFilter
-	if s.toldMemory > 0 {
+	if r.limits(s.Limits).toldMemory() > 0 {
 		held = hold(unix.SYS_SYSINFO)
 	}
 	if r.onDisk() {
@@ -128,7 +128,7 @@ type observation struct {
 func (s *supervisor) observe(c *cell, r *request) *observation {
 	pidfd := c.pidfd
 	end := func() { _ = unix.PidfdSendSignal(descriptorOf(pidfd), unix.SIGKILL, nil, 0) } // it may have ended
-	step := tracer.Step{View: r.view(c), Reservable: s.Reservable, MemoryBytes: s.toldMemory, End: end}
+	step := tracer.Step{View: r.view(c), Reservable: s.Reservable, MemoryBytes: r.limits(s.Limits).toldMemory(), End: end}
 	return &observation{tracers: &s.tracers, step: step, wanted: r.Observed}
 }
 

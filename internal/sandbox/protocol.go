@@ -42,6 +42,7 @@ type request struct {
 	Dir                       string
 	Argv, Env                 []string
 	Nice                      int
+	SetAside                  int64
 	Observed, Unheld, Console bool
 	ObserveRoot               bool
 	Spilled                   bool // /tmp is in the Space
@@ -49,6 +50,11 @@ type request struct {
 }
 
 func (r *request) onDisk() bool { return r.Spilled || r.Space != spaceDir }
+
+func (r *request) limits(usual Limits) Limits {
+	usual.MemoryBytes = max(usual.MemoryBytes, r.SetAside)
+	return usual
+}
 
 // top returns what the step has as /.
 func (r *request) top() string {
@@ -91,7 +97,7 @@ func newRequest(spec *Spec) (*request, error) {
 		Places: spec.Places, Dir: cmp.Or(spec.Dir, WorkingDirectory), Argv: spec.Argv, Env: spec.Env, Nice: spec.Nice,
 		Observed: spec.Observe != nil, Unheld: spec.Unheld || spec.Console != nil, Console: spec.Console != nil,
 		Announced: spec.Started != nil && spec.Console == nil, Spilled: spec.Space.spilled,
-		ObserveRoot: spec.ObserveRoot,
+		ObserveRoot: spec.ObserveRoot, SetAside: spec.SetAside,
 	}
 	if spec.Space.marks != nil {
 		r.Space = filepath.Join(builderDir, filepath.Base(filepath.Dir(spec.Space.dir)), filepath.Base(spec.Space.dir))

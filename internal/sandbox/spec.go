@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"sync"
 	"syscall"
 	"time"
 
@@ -51,6 +52,9 @@ type Limits struct {
 	MemoryBytes int64 // with its files; default: half of the machine's or the cgroup's memory
 	DiskBytes   int64 // written under /build; default: half of the room under Config.Dir
 	Processes   int   // threads count too; default: DefaultProcesses
+
+	// TotalMemoryBytes, if set, bounds the running steps together. Past it, the one furthest beyond its SetAside ends.
+	TotalMemoryBytes int64
 }
 
 // DefaultProcesses is the default of Limits.Processes.
@@ -62,10 +66,7 @@ func (l Limits) withDefaults(dir string) (Limits, error) {
 		return l, fmt.Errorf("measure the disk of %s: %w", dir, err)
 	}
 	if l.MemoryBytes <= 0 {
-		l.MemoryBytes = machineMemory() / 2
-		if bound, err := memlimit.FromCgroup(); err == nil { // an error means that there is none
-			l.MemoryBytes = min(l.MemoryBytes, int64(bound/2))
-		}
+		l.MemoryBytes = MachineMemory() / 2
 	}
 	if l.DiskBytes <= 0 {
 		// Without a minimum, a nearly full disk would be blamed on ordinary steps.
@@ -78,11 +79,19 @@ func (l Limits) withDefaults(dir string) (Limits, error) {
 	return l, nil
 }
 
-func machineMemory() int64 {
+// MachineMemory returns the machine's memory, or the bound of this process's cgroup if that is less.
+func MachineMemory() int64 {
+	if bound, err := memlimit.FromCgroup(); err == nil { // an error means that there is none
+		return int64(min(uint64(machineMemory()), bound))
+	}
+	return machineMemory()
+}
+
+var machineMemory = sync.OnceValue(func() int64 {
 	var machine unix.Sysinfo_t
 	_ = unix.Sysinfo(&machine) // it fails only for a bad pointer
 	return int64(machine.Totalram) * int64(machine.Unit)
-}
+})
 
 // reservable is past the step's limit if the disk can spare that. The step then fails by name, whatever it makes of a refusal.
 func (l Limits) reservable(dir string) (int64, error) {
@@ -118,6 +127,8 @@ type Spec struct {
 	ObserveRoot bool
 	// Unheld is for a step that gave ErrHindered. Its Exit has no Unmet. Nor has that of a step with a Console.
 	Unheld bool
+	// SetAside is the memory that was reserved for this run. It is the run's limit if Limits.MemoryBytes is less.
+	SetAside int64
 
 	Argv    []string
 	Env     []string      // NAME=value: the whole environment
@@ -165,6 +176,10 @@ type Exit struct {
 	Code   int
 	Signal syscall.Signal
 	Reason string
+	// PeakMemory is the most that it was seen to hold, with its files. That is at least what its largest process had.
+	PeakMemory int64
+	// OutOfMemory says that the limit which it passed is its own of memory, or Limits.TotalMemoryBytes.
+	OutOfMemory bool
 	// Outgrew says that it passed its limit of memory, with files as a real part of that. It may fit with those on disk.
 	Outgrew bool
 	// Starved, if set, says why the counters of its cgroup void the run, which is then Signalled.

@@ -38,11 +38,11 @@ func Main() {
 // A supervisor is PID 1 of a namespace that holds every step, so none outlives it.
 type supervisor struct {
 	settings
-	canListen  bool
-	toldMemory int64
-	machine    machineUse
-	tracers    tracers
-	pauses     *pauseCounter
+	canListen bool
+	crowd     crowd
+	machine   machineUse
+	tracers   tracers
+	pauses    *pauseCounter
 }
 
 func supervise() error {
@@ -51,7 +51,7 @@ func supervise() error {
 	if err != nil {
 		return err
 	}
-	s := new(supervisor)
+	s := &supervisor{crowd: crowd{steps: map[*watchdog]int64{}}}
 	if _, err := control.receive(&s.settings); err != nil {
 		return err
 	}
@@ -100,7 +100,7 @@ func (s *supervisor) isolate() (files []*os.File, err error) {
 	if err := restrictSystemCalls(); err != nil {
 		return nil, err
 	}
-	s.canListen, s.toldMemory = tracer.CanListen(), s.Limits.toldMemory()
+	s.canListen = tracer.CanListen()
 	return files, nil
 }
 

@@ -33,6 +33,9 @@ const (
 type watchdog struct {
 	limits      Limits
 	machine     *machineUse
+	crowd       *crowd
+	setAside    int64
+	peak, files int64 // of memory: the most at any look, and what its files took at the last
 	init        int
 	cgroup      cgroup
 	root        string
@@ -47,12 +50,14 @@ type watchdog struct {
 	least       usage // by the machine, since then
 }
 
-func newWatchdog(limits Limits, machine *machineUse, c *cell, r *request) *watchdog {
+func (s *supervisor) newWatchdog(c *cell, r *request) *watchdog {
+	limits := r.limits(s.Limits)
 	w := &watchdog{
-		limits: limits, machine: machine, init: c.pid, cgroup: c.cgroup, root: c.proc("root") + stepRoot, space: c.files,
-		spilled: r.Spilled,
-		disk:    look{last: time.Now(), next: time.Now().Add(limits.diskRest())}, least: usage{disk: math.MaxInt64},
+		limits: limits, machine: &s.machine, init: c.pid, cgroup: c.cgroup, root: c.proc("root") + stepRoot, space: c.files,
+		spilled: r.Spilled, crowd: &s.crowd, setAside: r.SetAside, tasks: look{last: time.Now()},
+		disk: look{last: time.Now(), next: time.Now().Add(limits.diskRest())}, least: s.machine.sample(),
 	}
+	w.least.disk = math.MaxInt64
 	if !r.Spilled {
 		w.tmp = []string{w.root + "/tmp"}
 	}
@@ -80,7 +85,13 @@ func passed(format string, limit int64) Exit {
 	return Exit{Ending: LimitPassed, Reason: fmt.Sprintf(format, limit)}
 }
 
-func (l Limits) passedMemory() Exit    { return passed("%d MiB of memory", l.MemoryBytes>>20) }
+func outOfMemory(format string, limit int64) Exit {
+	exit := passed(format, limit>>20)
+	exit.OutOfMemory = true
+	return exit
+}
+
+func (l Limits) passedMemory() Exit    { return outOfMemory("%d MiB of memory", l.MemoryBytes) }
 func (l Limits) passedProcesses() Exit { return passed("%d processes and threads", int64(l.Processes)) }
 
 // PassedDisk returns the Exit of a step that took too much disk.
@@ -123,12 +134,14 @@ func (w *watchdog) inspect() (Exit, bool) {
 	now, limits := w.machine.sample(), w.limits
 	w.least = usage{min(w.least.memory, now.memory), min(w.least.threads, now.threads), min(w.least.disk, now.disk)}
 	exit := w.count(w.inTmp())
-	if exit.Ending == 0 && w.cgroup == "" && !limits.cover(now) {
+	if exit.Ending == 0 {
 		memory, threads := w.used.memory+now.memory-w.least.memory, w.used.threads+now.threads-w.least.threads
 		near := now.memory == 0 || now.threads == 0 || // the machine does not tell
 			2*memory >= limits.MemoryBytes || 2*threads >= int64(limits.Processes)
+		bounded := w.cgroup != "" || limits.cover(now)
+		near = near && !bounded || w.crowd.passes(limits, now.memory-w.least.memory)
 		// Past its limit a step must be seen before the kernel refuses it a fork, however costly the look.
-		if threads > int64(limits.Processes) || w.tasks.isDue(near, maxRest) {
+		if threads > int64(limits.Processes) && !bounded || w.tasks.isDue(near, maxRest) {
 			w.least.memory, w.least.threads = now.memory, now.threads
 			exit = w.tasks.make(0, w.inspectTasks)
 		}
@@ -159,6 +172,7 @@ func (w *watchdog) conclude(tmp *unix.Statfs_t, leftovers int) (Exit, bool) {
 // count goes by what the kernel counts anyway.
 func (w *watchdog) count(inTmp int64) Exit {
 	inSpace := w.inSpace()
+	w.files = inSpace + inTmp
 	exit, met := w.cgroup.verdict(w.limits)
 	switch {
 	case inSpace > w.limits.DiskBytes:
@@ -240,6 +254,10 @@ func (w *watchdog) deletedFiles() int64 {
 }
 
 func (w *watchdog) inspectTasks() Exit {
+	if w.cgroup != "" {
+		stat, _ := os.ReadFile(string(w.cgroup) + "/memory.stat") // or else its verdict tells
+		return w.holds(counter(stat, "anon") + counter(stat, "shmem"))
+	}
 	dirs := w.processes()
 	var threads, private, shared int64
 	for i := 0; i < len(dirs) && len(dirs) <= w.limits.Processes; i++ {
@@ -251,13 +269,11 @@ func (w *watchdog) inspectTasks() Exit {
 	if w.used.threads = max(int64(len(dirs)), threads); w.used.threads > int64(w.limits.Processes) {
 		return w.limits.passedProcesses()
 	}
-	named := w.inSpace() + w.inTmp()
-	files := named + memfdBytes(dirs) + segmentBytes(w.init)
-	w.used.memory = private + max(shared, files)
+	files := w.files + memfdBytes(dirs) + segmentBytes(w.init)
 	// Shared memory may be those same files, mapped.
-	over := func() bool { return private+max(shared, files) >= w.limits.MemoryBytes }
-	if !over() {
-		return Exit{}
+	most := private + max(shared, files)
+	if most < w.limits.MemoryBytes && !w.crowd.passes(w.limits, most-w.used.memory) {
+		return w.holds(most)
 	}
 	// Resident sizes count a page once for each fork that shares it. The exact figure is slower.
 	private, shared = 0, 0
@@ -266,8 +282,17 @@ func (w *watchdog) inspectTasks() Exit {
 		private += field(rollup, "Pss_Anon") << 10
 		shared += field(rollup, "Pss_Shmem") << 10
 	}
-	if over() {
-		return w.passedMemory(named)
+	return w.holds(private + max(shared, files))
+}
+
+// holds takes the memory that a look has found.
+func (w *watchdog) holds(memory int64) Exit {
+	w.used.memory, w.peak = memory, max(w.peak, memory)
+	switch w.crowd.note(w, memory); {
+	case memory >= w.limits.MemoryBytes:
+		return w.passedMemory(w.files)
+	case w.crowd.mustYield(w):
+		return outOfMemory("memory, since the builder's steps may hold only %d MiB together", w.limits.TotalMemoryBytes)
 	}
 	return Exit{}
 }

@@ -1,0 +1,43 @@
+package sandbox
+
+import "sync"
+
+// A crowd holds the memory of each running step, as it was at the last look. It bounds them together.
+type crowd struct {
+	mutex sync.Mutex
+	steps map[*watchdog]int64
+	total int64
+}
+
+// note takes zero for a step that has ended.
+func (c *crowd) note(w *watchdog, memory int64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.total += memory - c.steps[w]
+	if c.steps[w] = memory; memory == 0 {
+		delete(c.steps, w)
+	}
+}
+
+// passes reports whether the steps would pass their limit with so much more.
+func (c *crowd) passes(limits Limits, more int64) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return limits.TotalMemoryBytes > 0 && c.total+more > limits.TotalMemoryBytes
+}
+
+// mustYield reports whether the steps have passed their limit, and this one is furthest beyond what was set aside.
+func (c *crowd) mustYield(w *watchdog) bool {
+	if !c.passes(w.limits, 0) {
+		return false
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	beyond := c.steps[w] - w.setAside
+	for other, memory := range c.steps {
+		if memory-other.setAside > beyond {
+			return false
+		}
+	}
+	return beyond > 0
+}
