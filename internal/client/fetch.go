@@ -41,16 +41,21 @@ func (c *Client) Cat(ctx context.Context, digest content.Digest, w io.Writer) er
 	}))
 }
 
+// unnamedFile returns a temporary file that goes away however the process ends.
+func unnamedFile() (*os.File, error) {
+	file, err := os.CreateTemp("", "quarry-")
+	if err != nil {
+		return nil, err
+	}
+	return file, os.Remove(file.Name())
+}
+
 func (c *Client) spool(ctx context.Context, ref content.Ref, w io.Writer) error {
-	file, err := os.CreateTemp("", "quarry-cat-")
+	file, err := unnamedFile()
 	if err != nil {
 		return fmt.Errorf("a large blob is verified in TMPDIR before it is printed: %w", err)
 	}
 	defer func() { _ = file.Close() }()
-	// Without a name, the file goes away however the process ends.
-	if err := os.Remove(file.Name()); err != nil {
-		return err
-	}
 	if err := c.store.Copy(ctx, ref, file); err != nil {
 		return err
 	}

@@ -62,8 +62,9 @@ func (c *Client) SaveReports(ctx context.Context, steps []Step, dir string, seal
 		return err
 	}
 	dir = realPath(dir)
-	placed, err := placeReports(steps, reports), error(nil)
+	placed := placeReports(steps, reports)
 	if sealed == nil || sealed.mayLieAt(dir, placed) {
+		var err error
 		if placed, err = overEarlierOutputs(ctx, "--reports", placed, dir); err != nil {
 			return err
 		}

@@ -106,6 +106,7 @@ func (s *Sealed) seal(ctx context.Context) error {
 
 func (s *Sealed) sealFrom(ctx context.Context, files seal.Files, bundle *content.Bundle) error {
 	s.bundle, s.sealer = bundle, seal.NewSealer(files, bundle)
+	s.sealer.TakesStored = true
 	node, outputs, err := s.sealer.Seal(ctx, s.source.File)
 	if ctx.Err() != nil {
 		return ctx.Err()

@@ -54,3 +54,16 @@ func (m *Memo) RetainReports(
 	season := m.retained.WarySeason(request.Period)
 	return retain.NewKeeper(request.Recipe, season, nil, loader, m.retained, world).Reports(ctx, entries)
 }
+
+// Keep retains trees as for a build that was accepted in the period. It returns their bytes, and what is not whole.
+func (m *Memo) Keep(
+	ctx context.Context, world interface {
+		load.World
+		retain.World
+	}, period content.Period, roots []content.Node,
+) (bytes int64, gone map[content.Ref]bool, err error) {
+	g := graph.New(graph.Config{Room: world.Room()}, m.Graphs) // only for its working set
+	defer g.Close()
+	loader, season := load.New(g, &m.Fetches, world), m.retained.WarySeason(period)
+	return retain.NewKeeper(content.Ref{}, season, nil, loader, m.retained, world).Trees(ctx, roots)
+}

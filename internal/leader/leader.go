@@ -88,9 +88,10 @@ type Leader struct {
 	builders   map[fleet.Connection]BuilderStream
 
 	gate        *admission.Gate
-	lines       []float64              // see noteLine
-	unsettled   []*submission          // they wait for the builders' images
-	submissions map[uint64]*submission // by proposal
+	lines       []float64                      // see noteLine
+	unsettled   []*submission                  // they wait for the builders' images
+	submissions map[uint64]*submission         // by proposal
+	pinning     map[uint64]func(state.Verdict) // likewise
 }
 
 // New takes over from the ledger's state at the start of a term. The loop's first call must be Resume.
@@ -105,6 +106,7 @@ func New(config Config, host Host) *Leader {
 		config:     config, host: host, inherited: ledger.Unfinished(), gate: admission.NewGate(config.MaxBuilds),
 		builds: map[string]*Build{}, handles: map[shard.Handle]*Build{}, latest: map[group]*Build{},
 		builders: map[fleet.Connection]BuilderStream{}, submissions: map[uint64]*submission{},
+		pinning: map[uint64]func(state.Verdict){},
 	}
 }
 
@@ -193,6 +195,8 @@ func (l *Leader) Applied(outcomes []state.Outcome) {
 			if outcome.Verdict == state.Recorded {
 				l.lapsed(outcome.Build)
 			}
+		case *wire.Fact_PinAdded, *wire.Fact_PinRenewed, *wire.Fact_PinRemoved:
+			l.pinChanged(outcome)
 		case *wire.Fact_TimePassed:
 			l.timekeeper.applied(outcome.Horizon)
 			l.Dispatcher.ExpireAudits(l.config.Ledger.Period())

@@ -42,6 +42,7 @@ var policy = rpc.Policy{
 	wire.Insight_ServiceDesc.ServiceName:      {trust.RoleUser},
 	wire.Scheduler_WatchLeader_FullMethodName: {trust.RoleUser, trust.RoleBuilder, trust.RoleCache},
 	wire.Overview_ServiceDesc.ServiceName:     {trust.RoleUser},
+	wire.Pinning_ServiceDesc.ServiceName:      {trust.RoleUser},
 	wire.Remedies_ServiceDesc.ServiceName:     {trust.RoleAdmin},
 	wire.Dispatch_ServiceDesc.ServiceName:     {trust.RoleBuilder},
 	wire.Evaluation_ServiceDesc.ServiceName:   {trust.RoleScheduler},
@@ -141,6 +142,7 @@ func Run(ctx context.Context, config *cluster.NodeConfig) error {
 	wire.RegisterDispatchServer(server, s)
 	wire.RegisterEvaluationServer(server, s)
 	wire.RegisterRemediesServer(server, &remedies{scheduler: s, covered: map[string]int64{}})
+	wire.RegisterPinningServer(server, pinning{scheduler: s})
 	wire.RegisterInsightServer(server, s)
 	wire.RegisterChangesServer(server, changes{scheduler: s})
 	wire.RegisterOverviewServer(server, s)

@@ -47,6 +47,7 @@ func startTerm(s *scheduler, number uint64) *term {
 	go t.loop()
 	go t.watchLoad()
 	go t.deleteForgotten()
+	go t.renewPins()
 	go t.finishChanges()
 	go t.employEvaluators()
 	return t

@@ -1065,6 +1065,8 @@ type Build struct {
 	Differences   []*Difference `protobuf:"bytes,100,rep,name=differences,proto3" json:"differences,omitempty"`
 	LapsedIndex   uint64        `protobuf:"varint,150,opt,name=lapsed_index,json=lapsedIndex,proto3" json:"lapsed_index,omitempty"` // of its last EntriesLapsed
 	Relapses      uint32        `protobuf:"varint,151,opt,name=relapses,proto3" json:"relapses,omitempty"`                          // how many of those named an entry that was recorded while it waited
+	Pins          uint32        `protobuf:"varint,152,opt,name=pins,proto3" json:"pins,omitempty"`                                  // it is not forgotten while it has any
+	Labels        []string      `protobuf:"bytes,153,rep,name=labels,proto3" json:"labels,omitempty"`                               // KEY=VALUE, sorted
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1211,6 +1213,20 @@ func (x *Build) GetRelapses() uint32 {
 	return 0
 }
 
+func (x *Build) GetPins() uint32 {
+	if x != nil {
+		return x.Pins
+	}
+	return 0
+}
+
+func (x *Build) GetLabels() []string {
+	if x != nil {
+		return x.Labels
+	}
+	return nil
+}
+
 var File_common_proto protoreflect.FileDescriptor
 
 const file_common_proto_rawDesc = "" +
@@ -1303,7 +1319,7 @@ const file_common_proto_rawDesc = "" +
 	"\arunning\x18\x04 \x01(\x03R\arunningJ\x04\bZ\x10[\"A\n" +
 	"\rPlatformImage\x12\x1a\n" +
 	"\bplatform\x18\x01 \x01(\tR\bplatform\x12\x14\n" +
-	"\x05image\x18\x02 \x01(\fR\x05image\"\xf0\x04\n" +
+	"\x05image\x18\x02 \x01(\fR\x05image\"\x9e\x05\n" +
 	"\x05Build\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x121\n" +
 	"\arequest\x18\x02 \x01(\v2\x17.quarry.v1.BuildRequestR\arequest\x120\n" +
@@ -1320,7 +1336,9 @@ const file_common_proto_rawDesc = "" +
 	"\alisting\x18G \x01(\v2\x0e.quarry.v1.RefR\alisting\x127\n" +
 	"\vdifferences\x18d \x03(\v2\x15.quarry.v1.DifferenceR\vdifferences\x12\"\n" +
 	"\flapsed_index\x18\x96\x01 \x01(\x04R\vlapsedIndex\x12\x1b\n" +
-	"\brelapses\x18\x97\x01 \x01(\rR\brelapses*Q\n" +
+	"\brelapses\x18\x97\x01 \x01(\rR\brelapses\x12\x13\n" +
+	"\x04pins\x18\x98\x01 \x01(\rR\x04pins\x12\x17\n" +
+	"\x06labels\x18\x99\x01 \x03(\tR\x06labels*Q\n" +
 	"\bPriority\x12\x13\n" +
 	"\x0fPRIORITY_NORMAL\x10\x00\x12\x13\n" +
 	"\x0fPRIORITY_URGENT\x10\x01\x12\x1b\n" +

@@ -46,6 +46,9 @@ type Fact struct {
 	//	*Fact_Part
 	//	*Fact_BuildRestarted
 	//	*Fact_EntriesLapsed
+	//	*Fact_PinAdded
+	//	*Fact_PinRenewed
+	//	*Fact_PinRemoved
 	Kind          isFact_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -257,6 +260,33 @@ func (x *Fact) GetEntriesLapsed() *EntriesLapsed {
 	return nil
 }
 
+func (x *Fact) GetPinAdded() *Pin {
+	if x != nil {
+		if x, ok := x.Kind.(*Fact_PinAdded); ok {
+			return x.PinAdded
+		}
+	}
+	return nil
+}
+
+func (x *Fact) GetPinRenewed() *Pin {
+	if x != nil {
+		if x, ok := x.Kind.(*Fact_PinRenewed); ok {
+			return x.PinRenewed
+		}
+	}
+	return nil
+}
+
+func (x *Fact) GetPinRemoved() *Pin {
+	if x != nil {
+		if x, ok := x.Kind.(*Fact_PinRemoved); ok {
+			return x.PinRemoved
+		}
+	}
+	return nil
+}
+
 type isFact_Kind interface {
 	isFact_Kind()
 }
@@ -337,6 +367,18 @@ type Fact_EntriesLapsed struct {
 	EntriesLapsed *EntriesLapsed `protobuf:"bytes,150,opt,name=entries_lapsed,json=entriesLapsed,proto3,oneof"`
 }
 
+type Fact_PinAdded struct {
+	PinAdded *Pin `protobuf:"bytes,151,opt,name=pin_added,json=pinAdded,proto3,oneof"`
+}
+
+type Fact_PinRenewed struct {
+	PinRenewed *Pin `protobuf:"bytes,152,opt,name=pin_renewed,json=pinRenewed,proto3,oneof"`
+}
+
+type Fact_PinRemoved struct {
+	PinRemoved *Pin `protobuf:"bytes,153,opt,name=pin_removed,json=pinRemoved,proto3,oneof"`
+}
+
 func (*Fact_BuildAccepted) isFact_Kind() {}
 
 func (*Fact_BuildFinished) isFact_Kind() {}
@@ -372,6 +414,12 @@ func (*Fact_Part) isFact_Kind() {}
 func (*Fact_BuildRestarted) isFact_Kind() {}
 
 func (*Fact_EntriesLapsed) isFact_Kind() {}
+
+func (*Fact_PinAdded) isFact_Kind() {}
+
+func (*Fact_PinRenewed) isFact_Kind() {}
+
+func (*Fact_PinRemoved) isFact_Kind() {}
 
 // A piece of a large encoded Fact, which is applied with its last piece. Other facts may come between the pieces.
 type FactPart struct {
@@ -440,6 +488,7 @@ type BuildAccepted struct {
 	Request       *BuildRequest          `protobuf:"bytes,2,opt,name=request,proto3" json:"request,omitempty"`
 	Receipts      []*Receipt             `protobuf:"bytes,3,rep,name=receipts,proto3" json:"receipts,omitempty"`
 	Time          int64                  `protobuf:"varint,4,opt,name=time,proto3" json:"time,omitempty"`
+	Labels        []string               `protobuf:"bytes,150,rep,name=labels,proto3" json:"labels,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -500,6 +549,13 @@ func (x *BuildAccepted) GetTime() int64 {
 		return x.Time
 	}
 	return 0
+}
+
+func (x *BuildAccepted) GetLabels() []string {
+	if x != nil {
+		return x.Labels
+	}
+	return nil
 }
 
 type BuildFinished struct {
@@ -1014,7 +1070,9 @@ var File_fact_proto protoreflect.FileDescriptor
 const file_fact_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"fact.proto\x12\tquarry.v1\x1a\fcommon.proto\x1a\x11credentials.proto\x1a\rmembers.proto\x1a\x0eremedies.proto\x1a\x0fretention.proto\"\xf3\b\n" +
+	"fact.proto\x12\tquarry.v1\x1a\fcommon.proto\x1a\x11credentials.proto\x1a\rmembers.proto\x1a\n" +
+	"pins.proto\x1a\x0eremedies.proto\x1a\x0fretention.proto\"\x8b\n" +
+	"\n" +
 	"\x04Fact\x12\x1a\n" +
 	"\bproposal\x18\x01 \x01(\x04R\bproposal\x12A\n" +
 	"\x0ebuild_accepted\x18\x02 \x01(\v2\x18.quarry.v1.BuildAcceptedH\x00R\rbuildAccepted\x12A\n" +
@@ -1037,17 +1095,23 @@ const file_fact_proto_rawDesc = "" +
 	"\x0fbuilder_removed\x18( \x01(\tH\x00R\x0ebuilderRemoved\x12)\n" +
 	"\x04part\x18x \x01(\v2\x13.quarry.v1.FactPartH\x00R\x04part\x12D\n" +
 	"\x0fbuild_restarted\x18P \x01(\v2\x19.quarry.v1.BuildRestartedH\x00R\x0ebuildRestarted\x12B\n" +
-	"\x0eentries_lapsed\x18\x96\x01 \x01(\v2\x18.quarry.v1.EntriesLapsedH\x00R\rentriesLapsedB\x06\n" +
+	"\x0eentries_lapsed\x18\x96\x01 \x01(\v2\x18.quarry.v1.EntriesLapsedH\x00R\rentriesLapsed\x12.\n" +
+	"\tpin_added\x18\x97\x01 \x01(\v2\x0e.quarry.v1.PinH\x00R\bpinAdded\x122\n" +
+	"\vpin_renewed\x18\x98\x01 \x01(\v2\x0e.quarry.v1.PinH\x00R\n" +
+	"pinRenewed\x122\n" +
+	"\vpin_removed\x18\x99\x01 \x01(\v2\x0e.quarry.v1.PinH\x00R\n" +
+	"pinRemovedB\x06\n" +
 	"\x04kind\"J\n" +
 	"\bFactPart\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12\x12\n" +
-	"\x04last\x18\x03 \x01(\bR\x04last\"\x96\x01\n" +
+	"\x04last\x18\x03 \x01(\bR\x04last\"\xaf\x01\n" +
 	"\rBuildAccepted\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x121\n" +
 	"\arequest\x18\x02 \x01(\v2\x17.quarry.v1.BuildRequestR\arequest\x12.\n" +
 	"\breceipts\x18\x03 \x03(\v2\x12.quarry.v1.ReceiptR\breceipts\x12\x12\n" +
-	"\x04time\x18\x04 \x01(\x03R\x04time\"c\n" +
+	"\x04time\x18\x04 \x01(\x03R\x04time\x12\x17\n" +
+	"\x06labels\x18\x96\x01 \x03(\tR\x06labels\"c\n" +
 	"\rBuildFinished\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12.\n" +
 	"\x06result\x18\x02 \x01(\v2\x16.quarry.v1.BuildResultR\x06result\x12\x12\n" +
@@ -1117,11 +1181,12 @@ var file_fact_proto_goTypes = []any{
 	(*Revocation)(nil),      // 16: quarry.v1.Revocation
 	(*TokenUsed)(nil),       // 17: quarry.v1.TokenUsed
 	(*MemberList)(nil),      // 18: quarry.v1.MemberList
-	(*BuildRequest)(nil),    // 19: quarry.v1.BuildRequest
-	(*BuildResult)(nil),     // 20: quarry.v1.BuildResult
-	(*Ref)(nil),             // 21: quarry.v1.Ref
-	(*TraceEntry)(nil),      // 22: quarry.v1.TraceEntry
-	(*Origin)(nil),          // 23: quarry.v1.Origin
+	(*Pin)(nil),             // 19: quarry.v1.Pin
+	(*BuildRequest)(nil),    // 20: quarry.v1.BuildRequest
+	(*BuildResult)(nil),     // 21: quarry.v1.BuildResult
+	(*Ref)(nil),             // 22: quarry.v1.Ref
+	(*TraceEntry)(nil),      // 23: quarry.v1.TraceEntry
+	(*Origin)(nil),          // 24: quarry.v1.Origin
 }
 var file_fact_proto_depIdxs = []int32{
 	2,  // 0: quarry.v1.Fact.build_accepted:type_name -> quarry.v1.BuildAccepted
@@ -1141,20 +1206,23 @@ var file_fact_proto_depIdxs = []int32{
 	1,  // 14: quarry.v1.Fact.part:type_name -> quarry.v1.FactPart
 	4,  // 15: quarry.v1.Fact.build_restarted:type_name -> quarry.v1.BuildRestarted
 	5,  // 16: quarry.v1.Fact.entries_lapsed:type_name -> quarry.v1.EntriesLapsed
-	19, // 17: quarry.v1.BuildAccepted.request:type_name -> quarry.v1.BuildRequest
-	12, // 18: quarry.v1.BuildAccepted.receipts:type_name -> quarry.v1.Receipt
-	20, // 19: quarry.v1.BuildFinished.result:type_name -> quarry.v1.BuildResult
-	21, // 20: quarry.v1.BuildTimed.timeline:type_name -> quarry.v1.Ref
-	21, // 21: quarry.v1.BuildListed.listing:type_name -> quarry.v1.Ref
-	22, // 22: quarry.v1.StepSucceeded.entry:type_name -> quarry.v1.TraceEntry
-	12, // 23: quarry.v1.StepSucceeded.receipts:type_name -> quarry.v1.Receipt
-	23, // 24: quarry.v1.StepSucceeded.origin:type_name -> quarry.v1.Origin
-	10, // 25: quarry.v1.BuilderSeen.warm:type_name -> quarry.v1.WarmLineage
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	19, // 17: quarry.v1.Fact.pin_added:type_name -> quarry.v1.Pin
+	19, // 18: quarry.v1.Fact.pin_renewed:type_name -> quarry.v1.Pin
+	19, // 19: quarry.v1.Fact.pin_removed:type_name -> quarry.v1.Pin
+	20, // 20: quarry.v1.BuildAccepted.request:type_name -> quarry.v1.BuildRequest
+	12, // 21: quarry.v1.BuildAccepted.receipts:type_name -> quarry.v1.Receipt
+	21, // 22: quarry.v1.BuildFinished.result:type_name -> quarry.v1.BuildResult
+	22, // 23: quarry.v1.BuildTimed.timeline:type_name -> quarry.v1.Ref
+	22, // 24: quarry.v1.BuildListed.listing:type_name -> quarry.v1.Ref
+	23, // 25: quarry.v1.StepSucceeded.entry:type_name -> quarry.v1.TraceEntry
+	12, // 26: quarry.v1.StepSucceeded.receipts:type_name -> quarry.v1.Receipt
+	24, // 27: quarry.v1.StepSucceeded.origin:type_name -> quarry.v1.Origin
+	10, // 28: quarry.v1.BuilderSeen.warm:type_name -> quarry.v1.WarmLineage
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_fact_proto_init() }
@@ -1165,6 +1233,7 @@ func file_fact_proto_init() {
 	file_common_proto_init()
 	file_credentials_proto_init()
 	file_members_proto_init()
+	file_pins_proto_init()
 	file_remedies_proto_init()
 	file_retention_proto_init()
 	file_fact_proto_msgTypes[0].OneofWrappers = []any{
@@ -1186,6 +1255,9 @@ func file_fact_proto_init() {
 		(*Fact_Part)(nil),
 		(*Fact_BuildRestarted)(nil),
 		(*Fact_EntriesLapsed)(nil),
+		(*Fact_PinAdded)(nil),
+		(*Fact_PinRenewed)(nil),
+		(*Fact_PinRemoved)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -362,3 +362,16 @@ func (g *Graph) Entries(yield func(*step.Entry) bool) {
 		}
 	}
 }
+
+// Values yields all that the finished steps give, merges too.
+func (g *Graph) Values(yield func(content.Node) bool) {
+	for _, in := range g.opened {
+		for _, c := range in.steps {
+			for i := 0; c.done() != nil && i < len(c.result.Entry.Outputs); i++ {
+				if value := &c.result.Entry.Outputs[i].Node; !isDeferred(value) && !yield(*value) {
+					return
+				}
+			}
+		}
+	}
+}

@@ -128,6 +128,22 @@ func (k *Keeper) Entries(ctx context.Context, entries []*step.Entry) (gone map[c
 	return gone, k.retainLaterLogs(ctx, entries, gone)
 }
 
+// Trees keeps what is left of them, trusting nothing that is known. It returns the bytes of that, and what is not whole.
+func (k *Keeper) Trees(ctx context.Context, roots []content.Node) (bytes int64, gone map[content.Ref]bool, err error) {
+	reached := map[content.Ref]bool{}
+	gone, missing, err := k.retainWalk(ctx, roots, nil, func(node *content.Node) bool {
+		reached[node.Ref] = true
+		return false
+	})
+	for _, ref := range missing {
+		delete(reached, ref)
+	}
+	for ref := range reached {
+		bytes += ref.Size
+	}
+	return bytes, gone, err
+}
+
 // retainLaterLogs keeps the logs of reruns in place of the entries' own that are gone. Some entries may be nil.
 func (k *Keeper) retainLaterLogs(ctx context.Context, entries []*step.Entry, gone map[content.Ref]bool) error {
 	var ids []step.ID

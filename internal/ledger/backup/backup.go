@@ -35,8 +35,8 @@ const (
 
 // kept are the beginnings of the keys that a backup holds.
 var kept = [][]byte{
-	{disk.PrefixLaterReports}, {disk.PrefixLapse},
-	{disk.PrefixLaterLog}, {disk.PrefixUnfinished}, {disk.PrefixFinished}, {disk.PrefixConflict},
+	{disk.PrefixLaterReports}, {disk.PrefixLapse}, {disk.PrefixLaterLog}, {disk.PrefixPin},
+	{disk.PrefixUnfinished}, {disk.PrefixFinished}, {disk.PrefixConflict},
 	{disk.PrefixBuilderPhrase}, {disk.PrefixLayoutPhrase}, {disk.PrefixFamily}, {disk.PrefixMatch},
 	disk.MetaKey("applied"),
 	// Blobs' stamps and builds' ages count in its periods.

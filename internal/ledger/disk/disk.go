@@ -24,6 +24,7 @@ const (
 	PrefixLapse         = 'K' // index
 	PrefixLaterLog      = 'L' // step id
 	PrefixMembers       = 'M' // which list
+	PrefixPin           = 'P' // name
 	PrefixRevocation    = 'R' // name
 	PrefixUsedToken     = 'T' // the token's serial number
 	PrefixUnfinished    = 'a' // build id

@@ -45,7 +45,7 @@ func (s *State) FirstKept() content.Period {
 	return content.Period(s.Calendar().GetPeriods()[0].GetNumber())
 }
 
-// Horizon returns the earliest stamp that some build may rely on.
+// Horizon returns the earliest stamp that some build or pin may rely on.
 func (s *State) Horizon() content.Period {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
@@ -58,11 +58,14 @@ func (s *State) Horizon() content.Period {
 			first = min(first, build.GetAcceptedPeriod())
 		}
 	}
+	for _, pin := range s.pins {
+		first = min(first, pin.GetPeriod())
+	}
 	return content.Period(first).Oldest()
 }
 
 func (s *State) isForgotten(build *wire.Build) bool {
-	return build.GetResult() != nil && content.Period(build.GetFinishedPeriod()) < s.FirstKept()
+	return build.GetResult() != nil && build.GetPins() == 0 && content.Period(build.GetFinishedPeriod()) < s.FirstKept()
 }
 
 // EachForgotten visits the ids of the forgotten builds whose records are still stored.

@@ -93,6 +93,12 @@ func (a *application) apply(fact *wire.Fact) Outcome {
 		return a.addRule(kind.Quarantined)
 	case *wire.Fact_EntriesLapsed:
 		return a.lapse(kind.EntriesLapsed)
+	case *wire.Fact_PinAdded:
+		return a.addPin(kind.PinAdded)
+	case *wire.Fact_PinRenewed:
+		return a.renewPin(kind.PinRenewed)
+	case *wire.Fact_PinRemoved:
+		return a.removePin(kind.PinRemoved)
 	case *wire.Fact_PlatformImage:
 		return a.setImage(kind.PlatformImage)
 	case *wire.Fact_BuildRestarted:
@@ -128,7 +134,7 @@ func (a *application) accept(fact *wire.BuildAccepted) Outcome {
 	}
 	a.dropForgottenReruns(fact.GetId())
 	build := &wire.Build{
-		Id: fact.GetId(), Request: fact.GetRequest(), Images: sortedValues(a.images),
+		Id: fact.GetId(), Request: fact.GetRequest(), Images: sortedValues(a.images), Labels: fact.GetLabels(),
 		AcceptedIndex: a.facts, Accepted: fact.GetTime(), AcceptedPeriod: uint32(a.Period()),
 	}
 	put(a, disk.PrefixUnfinished, a.builds, build.GetId(), build)

@@ -44,6 +44,7 @@ type State struct {
 	usedTokens   map[string]*wire.TokenUsed
 	incarnations map[string]*wire.Receipt
 	rules        map[string]*wire.QuarantineRule
+	pins         map[string]*wire.Pin
 	members      map[string]*wire.MemberList
 }
 
@@ -74,6 +75,7 @@ func (s *State) Load() error {
 		loadTable(s.disk, disk.PrefixRevocation, &s.revocations),
 		loadTable(s.disk, disk.PrefixUsedToken, &s.usedTokens),
 		s.loadRules(),
+		loadTable(s.disk, disk.PrefixPin, &s.pins),
 		loadTable(s.disk, disk.PrefixImage, &s.images),
 		loadTable(s.disk, disk.PrefixBuilder, &s.builders),
 		loadTable(s.disk, disk.PrefixIncarnation, &s.incarnations),

@@ -61,7 +61,7 @@ func (s *Sealer) walkAdopted(ctx context.Context, store content.Store, trusted [
 			return err
 		}
 	}
-	return nil
+	return walkStored(ctx, store, s.stored, finish)
 }
 
 var errForged = errors.New("not what it is said to be")

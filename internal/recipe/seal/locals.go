@@ -22,6 +22,12 @@ func (s *Sealer) resolveLocals(ctx context.Context, d *draft) error {
 		section := &d.sections[i]
 		for _, reference := range section.recallLocals(listings) {
 			r := &section.references[reference]
+			if r.isStored() {
+				if err := s.resolveStored(d, section, reference); err != nil {
+					return err
+				}
+				continue
+			}
 			path, known := seen.insert(r.hash, func(j int32) bool { return paths[j] == r.path })
 			if slots = append(slots, slot{int32(i), reference, path}); !known {
 				paths = append(paths, r.path)
@@ -98,6 +104,9 @@ func (s *Sealer) sealOutputs(ctx context.Context, d *draft) ([]recipe.Output, er
 		outputs[i] = recipe.Output{Name: output.name, Reference: section.sealed(output.reference)}
 		node, r := &outputs[i].Reference.Content, &section.references[output.reference]
 		if node.Kind != content.KindFile || node.Executable || node.Size > recipe.MaxPageBytes || len(r.selections) > 0 {
+			continue
+		}
+		if r.isStored() {
 			continue
 		}
 		if known, found := offered[node.Ref]; found {

@@ -16,10 +16,12 @@ func parseReference(text string) (r draftReference, err error) {
 	var rest string
 	if recipe.IsLocal(text) {
 		r.start, rest = cutPath(text)
+	} else if stored, path, ok := cutStored(text); ok {
+		r.start, rest = stored, path
 	} else {
 		caret := strings.IndexByte(text, '^')
 		if caret <= 0 {
-			return r, errors.New(`write STEP^OUTPUT, or a local path that begins with "./" or "../"`)
+			return r, errors.New(`write STEP^OUTPUT, a local path that begins with "./" or "../", or what 'quarry put' printed`)
 		}
 		r.start = text[:caret]
 		if r.output, rest, err = cutOutput(text[caret:]); err != nil {

@@ -30,12 +30,15 @@ type Sealer struct {
 	Memory *Memory
 	// Image, if set, is that of the generator which wrote the files. It is their steps' last default.
 	Image *content.Node
+	// TakesStored lets references start at stored content. Call Retain before an upload vouches for that.
+	TakesStored bool
 
 	files   Files
 	bundle  *content.Bundle
 	sealed  map[string]*sealedFile // by name from Locate; nil while it is open
 	open    []string               // the files being sealed: each uses the next
 	adopted []*sealedFile
+	stored  []storedUse
 }
 
 type sealedFile struct {

@@ -1,0 +1,40 @@
+package recipe
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+
+	"github.com/quarrylabs/quarry/internal/content"
+)
+
+const executableKind = "executable"
+
+// FormatStored returns the reference to a file or directory that the cluster holds: KIND:SIZE:DIGEST.
+// It says all that a sealed recipe does, so sealing needs no cluster.
+func FormatStored(node content.Node) string {
+	kind := node.Kind.String()
+	if node.Executable {
+		kind = executableKind
+	}
+	return fmt.Sprintf("%s:%d:%s", kind, node.Size, node.Digest)
+}
+
+// ParseStored reads what FormatStored returns.
+func ParseStored(text string) (node content.Node, ok bool) {
+	kind, rest, _ := strings.Cut(text, ":")
+	most := int64(content.MaxBlobBytes)
+	switch kind {
+	case content.KindDirectory.String():
+		node.Kind, most = content.KindDirectory, content.MaxDirectoryBytes
+	case content.KindFile.String(), executableKind:
+		node.Kind, node.Executable = content.KindFile, kind == executableKind
+	default:
+		return node, false
+	}
+	size, digest, _ := strings.Cut(rest, ":")
+	// A part that does not parse will not format as it was written.
+	node.Size, _ = strconv.ParseInt(size, 10, 64)
+	node.Digest, _ = content.ParseDigest(digest)
+	return node, 0 <= node.Size && node.Size <= most && FormatStored(node) == text
+}

@@ -1,0 +1,151 @@
+package scheduler
+
+import (
+	"context"
+	"log/slog"
+	"time"
+
+	"golang.org/x/time/rate"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/quarrylabs/quarry/internal/ledger/state"
+	"github.com/quarrylabs/quarry/internal/recipe"
+	"github.com/quarrylabs/quarry/internal/rpc"
+	"github.com/quarrylabs/quarry/internal/wire"
+)
+
+const (
+	maxPinNameBytes = 255
+	renewalPoll     = time.Second
+	// pinTries bounds how often stamping may take longer than the retention time.
+	pinTries = 3
+)
+
+// pinning serves the calls that keep content.
+type pinning struct {
+	wire.UnimplementedPinningServer
+	scheduler *scheduler
+}
+
+// Vouch implements wire.PinningServer. A cache node repairs itself only once the ledger has its new incarnation,
+// so one that restarts after this finds the whole upload on the others.
+func (p pinning) Vouch(ctx context.Context, request *wire.VouchRequest) (*wire.VouchResponse, error) {
+	response := new(wire.VouchResponse)
+	return response, p.scheduler.lead(ctx, func(ctx context.Context, t *term) error {
+		response.Stale = t.ledger.State().Stale(request.GetReceipts())
+		return t.ledger.Confirm(ctx)
+	})
+}
+
+// AddPin implements wire.PinningServer.
+func (p pinning) AddPin(ctx context.Context, asked *wire.Pin) (added *wire.Pin, err error) {
+	_, stored := recipe.ParseStored(recipe.FormatStored(asked.Node()))
+	if length := len(asked.GetName()); length == 0 || length > maxPinNameBytes {
+		return nil, status.Errorf(codes.InvalidArgument, "a pin's name must have 1 to %d bytes", maxPinNameBytes)
+	} else if stored == (asked.GetBuild() != "") {
+		return nil, status.Error(codes.InvalidArgument, "a pin keeps either a build, or a file or directory")
+	}
+	pin := &wire.Pin{Build: asked.GetBuild()}
+	if node := asked.Node(); stored {
+		node.Target = ""
+		pin = wire.PinOf(node)
+	}
+	pin.Name, pin.Owner, pin.Time = asked.GetName(), rpc.Caller(ctx).Name, time.Now().UnixMicro()
+	err = p.scheduler.lead(ctx, func(ctx context.Context, t *term) error {
+		for tries := 0; ; tries++ {
+			switch added = t.ledger.State().Pin(pin.GetName()); {
+			case added != nil:
+				return t.ledger.ConfirmWitnessed(ctx)
+			case len(t.ledger.State().Pins()) >= wire.MaxPins:
+				return status.Errorf(codes.InvalidArgument, "a cluster may have %d pins at most", wire.MaxPins)
+			case tries == pinTries:
+				return status.Error(codes.FailedPrecondition, "stamping all that takes longer than the retention time")
+			}
+			if err := t.tryPin(ctx, pin); err != nil {
+				return err
+			}
+		}
+	})
+	if err == nil && !added.KeepsAs(pin) {
+		return nil, status.Errorf(codes.InvalidArgument, "%s has pinned something else as %q: unpin that, or choose another name",
+			added.GetOwner(), pin.GetName())
+	}
+	return added, err
+}
+
+func (t *term) tryPin(ctx context.Context, pin *wire.Pin) error {
+	if pin.GetBuild() != "" {
+		record, _, err := t.find(ctx, pin.GetBuild())
+		if err != nil {
+			return err
+		}
+		pin.BuildIndex = record.GetAcceptedIndex()
+	}
+	pin, err := t.renew(ctx, pin)
+	if err != nil {
+		return err
+	} else if pin.GetLost() {
+		return status.Error(codes.NotFound, "the cluster does not hold all of that: put or build it again")
+	}
+	return t.changePin(ctx, &wire.Fact{Kind: &wire.Fact_PinAdded{PinAdded: pin}})
+}
+
+func (t *term) changePin(ctx context.Context, fact *wire.Fact) error {
+	_, err := await(ctx, t, func(reply func(state.Verdict)) { t.leader.ChangePin(fact, reply) })
+	return err
+}
+
+// renew takes its turn among the queries, since it may need as much memory.
+func (t *term) renew(ctx context.Context, pin *wire.Pin) (*wire.Pin, error) {
+	if err := t.queries.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer t.queries.Release(1)
+	task := t.newTask()
+	task.Store = t.storeForQuestions()
+	return contain(func() (*wire.Pin, error) { return t.shard.Renew(ctx, task, pin) })
+}
+
+// renewPins keeps the pins from holding the horizon back, until the term ends.
+func (t *term) renewPins() {
+	complaints := rate.Sometimes{Interval: time.Minute}
+	for sleep(t.ctx, renewalPoll) == nil {
+		for _, pin := range t.ledger.State().DuePins() {
+			renewed, err := t.renew(t.ctx, pin)
+			if err == nil {
+				err = t.changePin(t.ctx, &wire.Fact{Kind: &wire.Fact_PinRenewed{PinRenewed: renewed}})
+			}
+			if err != nil && t.ctx.Err() == nil {
+				complaints.Do(func() {
+					slog.Warn("could not renew a pin; if that lasts, collection stops", "pin", string(pin.GetName()), "error", err)
+				})
+			}
+		}
+	}
+}
+
+// RemovePin implements wire.PinningServer.
+func (p pinning) RemovePin(ctx context.Context, asked *wire.Pin) (pin *wire.Pin, err error) {
+	err = p.scheduler.lead(ctx, func(ctx context.Context, t *term) error {
+		pin = t.ledger.State().Pin(asked.GetName())
+		if pin != nil && mayActFor(rpc.Caller(ctx), []byte(pin.GetOwner())) {
+			return t.changePin(ctx, &wire.Fact{Kind: &wire.Fact_PinRemoved{PinRemoved: pin}})
+		} else if err := t.ledger.Confirm(ctx); err != nil {
+			return err
+		} else if pin != nil {
+			return status.Errorf(codes.PermissionDenied, "the pin %q belongs to %q", pin.GetName(), pin.GetOwner())
+		}
+		return status.Errorf(codes.NotFound, "there is no pin %.300q: 'quarry pins' lists them", asked.GetName())
+	})
+	return pin, err
+}
+
+// Pins implements wire.PinningServer.
+func (p pinning) Pins(ctx context.Context, _ *wire.PinsRequest) (*wire.PinList, error) {
+	list := new(wire.PinList)
+	return list, p.scheduler.lead(ctx, func(ctx context.Context, t *term) error {
+		list.Pins = t.ledger.State().Pins()
+		return t.ledger.Confirm(ctx)
+	})
+}

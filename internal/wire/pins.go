@@ -1,0 +1,21 @@
+package wire
+
+import (
+	"google.golang.org/protobuf/proto"
+
+	"github.com/quarrylabs/quarry/internal/content"
+)
+
+// MaxPins bounds the pins of a cluster, whose leader walks all that they keep a few times in each retention time.
+const MaxPins = 10_000
+
+// PinOf returns a pin of stored content.
+func PinOf(node content.Node) *Pin { return &Pin{Content: targets{}.fromNode("", node)} }
+
+// Node returns the content of a pin that has no build.
+func (p *Pin) Node() content.Node { return toNode(p.GetContent()) }
+
+// KeepsAs reports whether two pins are of the same build or content.
+func (p *Pin) KeepsAs(other *Pin) bool {
+	return p.GetBuild() == other.GetBuild() && proto.Equal(p.GetContent(), other.GetContent())
+}
