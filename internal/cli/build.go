@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 
 	"github.com/spf13/cobra"
 
@@ -58,6 +59,7 @@ FILE may be a sealed recipe, as -o and 'quarry cat' write one, if the cluster st
 
 func addSubmitFlags(command *cobra.Command, options *client.Options) {
 	flags := command.Flags()
+	flags.StringArrayVar(&options.Labels, "label", nil, "give the build the label `KEY=VALUE`, for 'quarry builds'")
 	flags.StringVar(&options.User, "user", "", "build for `USER`, if the credential may act for others")
 	flags.Func("priority", "the build's `PRIORITY`: urgent, normal (the default) or batch", func(word string) (err error) {
 		options.Priority, err = wire.ParsePriority(word)
@@ -72,8 +74,14 @@ func addSubmitFlags(command *cobra.Command, options *client.Options) {
 }
 
 func (b *buildCommand) run(command *cobra.Command, args []string) error {
-	ctx := command.Context()
-	switch {
+	ctx, stop := b.untilHangUp(command.Context())
+	defer stop()
+	b.hearsFailures = b.options.KeepGoing
+	switch badLabel := wire.CheckLabels(b.options.Labels); {
+	case badLabel != nil:
+		return usageErrorf("--label: %w", badLabel)
+	case b.detach && (b.reportsDir != "" || b.eventsFile != "" || b.cancelOnExit):
+		return usageErrorf("--detach cannot go with --reports, --events or --cancel-on-exit; give those to 'quarry wait'")
 	case b.detach && b.local:
 		return usageErrorf("--detach cannot go with --local, whose cluster stops with the command")
 	case b.detach && b.outputDir != "":
@@ -82,6 +90,9 @@ func (b *buildCommand) run(command *cobra.Command, args []string) error {
 	source, err := client.ParseSource(args[0])
 	if err != nil {
 		return err
+	}
+	if sameFile(b.eventsFile, source.File) {
+		return usageErrorf("--events would replace the recipe")
 	}
 	if err := b.begin(); err != nil {
 		return err
@@ -104,6 +115,12 @@ func (b *buildCommand) run(command *cobra.Command, args []string) error {
 		}
 		return b.build(ctx, farm, sealed)
 	})
+}
+
+func sameFile(a, b string) bool {
+	first, _ := os.Stat(a)
+	second, _ := os.Stat(b)
+	return os.SameFile(first, second) // false if either is nil
 }
 
 func (b *buildCommand) seal(ctx context.Context, source client.Source) (*client.Sealed, error) {
@@ -132,6 +149,11 @@ func (b *buildCommand) build(ctx context.Context, farm *client.Client, sealed *c
 	b.options.Refused, b.options.Final = b.noteRefusal, b.detach || b.options.Key != ""
 	b.options.Uploaded = func() { b.clock.lap("upload") }
 	id, err := farm.Submit(ctx, sealed, b.options)
+	if unknown, sent := errors.AsType[*client.UnknownFateError](err); sent && b.cancelOnExit && ctx.Err() != nil {
+		if b.cancelUnanswered(ctx, farm, sealed, unknown.Key) {
+			return fmt.Errorf("%w; the build is cancelled", errInterrupted)
+		}
+	}
 	if err != nil {
 		return b.notAccepted(ctx, err)
 	}
@@ -167,6 +189,15 @@ func (b *buildCommand) build(ctx context.Context, farm *client.Client, sealed *c
 		}
 	}
 	return b.conclude(ctx, farm, id, result)
+}
+
+// cancelUnanswered repeats a submission, which is the only way to be sure of its fate, and cancels that build.
+func (b *buildCommand) cancelUnanswered(ctx context.Context, farm *client.Client, sealed *client.Sealed, key string) bool {
+	ctx, stop := context.WithTimeout(context.WithoutCancel(ctx), cancelPatience)
+	defer stop()
+	b.options.Key, b.options.NoRetry = key, true
+	id, err := farm.Submit(ctx, sealed, b.options)
+	return err == nil && b.cancel(ctx, farm, id)
 }
 
 // notAccepted says what became of a submission that got no id.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -30,6 +31,8 @@ type summaryJSON struct {
 	Cached   int64   `json:"cached"`
 	Failure  string  `json:"failure,omitzero"`
 	Step     string  `json:"failed_step,omitzero"`
+
+	Labels map[string]string `json:"labels,omitempty"`
 }
 
 func toSummaryJSON(b *wire.BuildSummary) summaryJSON {
@@ -39,6 +42,11 @@ func toSummaryJSON(b *wire.BuildSummary) summaryJSON {
 		Accepted: time.UnixMicro(b.GetAccepted()).UTC().Format(timeLayout), Failure: b.GetFailure(), Step: string(b.GetFailedStep()),
 		Steps: progress.GetTotal(), Ran: progress.GetRan(), Cached: progress.GetCached(),
 		Priority: request.GetPriority().Word(), Group: string(request.GetSupersede()),
+	}
+	summary.Labels = map[string]string{}
+	for _, label := range b.GetLabels() {
+		key, value, _ := strings.Cut(label, "=")
+		summary.Labels[key] = value
 	}
 	if request.GetTarget() != nil {
 		summary.Target = new(string(request.GetTarget()))
@@ -53,6 +61,7 @@ func newBuildsCommand() *cobra.Command {
 	var c console
 	var user, state string
 	var limit int
+	var labels []string
 	command := &cobra.Command{
 		Use:   "builds",
 		Short: "List builds, newest first",
@@ -62,11 +71,13 @@ func newBuildsCommand() *cobra.Command {
 		PreRunE: func(*cobra.Command, []string) error {
 			if limit < 0 {
 				return errors.New("--limit must not be negative")
+			} else if err := wire.CheckLabels(labels); err != nil {
+				return err
 			}
 			return oneOf("--state", state, wire.StateAccepted, wire.StateSucceeded, wire.StateFailed)
 		},
 		RunE: c.runWithClient(func(ctx context.Context, farm *client.Client, _ []string) error {
-			request := &wire.BuildsRequest{State: state}
+			request := &wire.BuildsRequest{State: state, Labels: labels}
 			if user != "" {
 				request.User = []byte(user)
 			}
@@ -92,6 +103,7 @@ func newBuildsCommand() *cobra.Command {
 	c.addFlag(command)
 	command.Flags().StringVar(&user, "user", "", "list only the builds of `USER`")
 	command.Flags().StringVar(&state, "state", "", "list only those in `STATE`: accepted, succeeded or failed")
+	command.Flags().StringArrayVar(&labels, "label", nil, "list only those that have the label `KEY=VALUE`")
 	command.Flags().IntVarP(&limit, "limit", "n", 20, "list at most `N`; 0 lists all")
 	return command
 }

@@ -7,7 +7,7 @@ import (
 )
 
 func newWaitCommand() *cobra.Command {
-	var w watcher
+	w := watcher{hearsFailures: true}
 	command := &cobra.Command{
 		Use:   "wait ID",
 		Short: "Wait for a build to end, and print its result",
@@ -18,12 +18,14 @@ func newWaitCommand() *cobra.Command {
 			if err := w.begin(); err != nil {
 				return err
 			}
+			ctx, stop := w.untilHangUp(command.Context())
+			defer stop()
 			return withClient(func(farm *client.Client) error {
-				result, err := w.await(command.Context(), farm, args[0])
+				result, err := w.await(ctx, farm, args[0])
 				if err != nil {
 					return err
 				}
-				return w.conclude(command.Context(), farm, args[0], result)
+				return w.conclude(ctx, farm, args[0], result)
 			})
 		}),
 	}

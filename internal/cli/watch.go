@@ -7,7 +7,9 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"os/signal"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -15,20 +17,29 @@ import (
 	"github.com/quarrylabs/quarry/internal/client"
 	"github.com/quarrylabs/quarry/internal/safe"
 	"github.com/quarrylabs/quarry/internal/step"
+	"github.com/quarrylabs/quarry/internal/wire"
 )
 
 // chainEnds is how many steps are shown from each end of a long chain.
 const chainEnds = 6
 
+// cancelPatience is about what CI systems allow between SIGTERM and SIGKILL.
+const cancelPatience = 10 * time.Second
+
 // A watcher follows an accepted build to its end and reports on it.
 type watcher struct {
 	console
-	outputDir  string
-	reportsDir string
-	sealed     *client.Sealed // nil if the sources are not known
-	local      bool           // the cluster stops with the command
-	timings    bool
-	clock      stopwatch
+	outputDir    string
+	reportsDir   string
+	sealed       *client.Sealed // nil if the sources are not known
+	local        bool           // the cluster stops with the command
+	timings      bool
+	eventsFile   string
+	events       *eventLog // nil without that
+	cancelOnExit bool
+	// hearsFailures is set if the build may keep going, so that its failures come before its end.
+	hearsFailures bool
+	clock         stopwatch
 }
 
 func (w *watcher) addFlags(command *cobra.Command) {
@@ -37,6 +48,12 @@ func (w *watcher) addFlags(command *cobra.Command) {
 		"write each output to `DIR`/NAME, replacing an earlier one")
 	command.Flags().StringVar(&w.reportsDir, "reports", "",
 		"write the steps' reports to `DIR`/STEP/NAME, also if the build fails")
+	command.Flags().StringVar(&w.eventsFile, "events", "",
+		"write a line of JSON to `FILE` as each step starts and ends, and as the build ends")
+	// Frees the builders when a CI job is stopped. Off, since a person who presses Ctrl-C may want the result later, and
+	// others may wait for the build. Turn it on in CI. Unmeasured; see journal/events.md.
+	command.Flags().BoolVar(&w.cancelOnExit, "cancel-on-exit", false,
+		"cancel the build if this command gets SIGINT, SIGTERM or SIGHUP")
 	// Shows which phase is slow. Off, since most builds need no such report. Turn it on when one is slow. Unmeasured;
 	// no journal entry.
 	command.Flags().BoolVar(&w.timings, "timings", false, "say on standard error where the time went")
@@ -45,7 +62,47 @@ func (w *watcher) addFlags(command *cobra.Command) {
 // begin starts the clock, and refuses now a flag that would fail after the wait.
 func (w *watcher) begin() error {
 	w.clock = startStopwatch()
-	return cmp.Or(checkDestination("-o", w.outputDir), checkDestination("--reports", w.reportsDir))
+	err := cmp.Or(checkDestination("-o", w.outputDir), checkDestination("--reports", w.reportsDir))
+	if err != nil || w.eventsFile == "" {
+		return err
+	}
+	file, err := os.OpenFile(w.eventsFile, os.O_WRONLY|os.O_CREATE|os.O_TRUNC|os.O_APPEND, 0o666)
+	if w.events = (&eventLog{file: file}); err != nil {
+		return usageErrorf("--events: %w", err)
+	}
+	return nil
+}
+
+// untilHangUp has the loss of the terminal count as an interrupt, if that would cancel the build.
+func (w *watcher) untilHangUp(ctx context.Context) (context.Context, context.CancelFunc) {
+	if !w.cancelOnExit || signal.Ignored(syscall.SIGHUP) {
+		return context.WithCancel(ctx)
+	}
+	return signal.NotifyContext(ctx, syscall.SIGHUP)
+}
+
+func (w *watcher) listener(id string) (listener client.Listener) {
+	if w.terminal != nil {
+		w.draw("waiting")
+		listener.Progress = w.drawProgress
+	}
+	if listener.AllEvents = w.events != nil; listener.AllEvents {
+		w.events.follow(id)
+	} else if !w.hearsFailures {
+		return listener
+	}
+	named := map[string]bool{}
+	listener.Event = func(event *wire.StepEvent) {
+		if w.events != nil {
+			w.events.note(event)
+		}
+		if failure := event.GetFailure(); failure != nil && w.hearsFailures && !named[string(event.GetId())] {
+			named[string(event.GetId())] = true
+			reason, _, _ := strings.Cut(string(failure.GetMessage()), "\n")
+			w.notef("Step %s of build %s failed: %s", safe.Name(string(event.GetName())), id, reason)
+		}
+	}
+	return listener
 }
 
 func checkDestination(flag, dir string) error {
@@ -61,23 +118,34 @@ func checkDestination(flag, dir string) error {
 
 // await waits for the build. If it must stop early, its error says what became of the build.
 func (w *watcher) await(ctx context.Context, farm *client.Client, id string) (*client.Result, error) {
-	var progress func(client.Progress)
-	if w.terminal != nil {
-		w.draw("waiting")
-		progress = w.drawProgress
-	}
-	result, err := farm.Wait(ctx, id, progress)
+	result, err := farm.Follow(ctx, id, w.listener(id))
 	w.clock.lap("wait")
 	switch code := exitCode(err); {
 	case err == nil:
+		if w.events != nil {
+			w.events.end(ctx, farm, result)
+		}
 		return result, nil
 	case w.local:
 		return nil, cancelLocal(ctx, farm, id, orInterrupted(ctx, err))
 	case code == exitUsage || code == exitNotAllowed:
 		return nil, err
+	case w.cancelOnExit && ctx.Err() != nil && w.cancel(ctx, farm, id):
+		return nil, fmt.Errorf("%w; build %s is cancelled, unless it had just ended", errInterrupted, id)
 	}
 	return nil, fmt.Errorf("%w\nBuild %s is not cancelled, and goes on without this command.\n"+
 		"  to wait for it:  quarry wait %[2]s\n  to stop it:      quarry cancel %[2]s", orInterrupted(ctx, err), id)
+}
+
+// cancel reports whether the build has ended, although ctx has.
+func (w *watcher) cancel(ctx context.Context, farm *client.Client, id string) bool {
+	ctx, stop := context.WithTimeout(context.WithoutCancel(ctx), cancelPatience)
+	defer stop()
+	result, err := farm.Cancel(ctx, id)
+	if err == nil && w.events != nil && w.events.build == id {
+		w.events.end(ctx, farm, result)
+	}
+	return err == nil
 }
 
 func (w *watcher) drawProgress(p client.Progress) {
@@ -119,7 +187,7 @@ func (w *watcher) conclude(ctx context.Context, farm *client.Client, id string, 
 		saveErr = orInterrupted(ctx, farm.Save(ctx, result.Outputs, w.outputDir, w.sealed))
 		w.clock.lap("download")
 	}
-	reportsErr := w.saveReports(ctx, farm, id)
+	reportsErr := errors.Join(w.saveReports(ctx, farm, id), w.events.close())
 	w.noteTimings()
 	if w.erase(); w.json {
 		w.printJSON(toBuildJSON(id, result))

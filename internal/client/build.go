@@ -53,9 +53,26 @@ func CheckID(id string) error {
 
 // Wait returns once the build has ended. It gives up only after Patience without
 // a leader. If progress is nil, the scheduler is spared from sending any.
-func (c *Client) Wait(ctx context.Context, id string, progress func(Progress)) (result *Result, err error) {
+func (c *Client) Wait(ctx context.Context, id string, progress func(Progress)) (*Result, error) {
+	return c.Follow(ctx, id, Listener{Progress: progress})
+}
+
+// A Listener hears of a build while it runs. Each function may be nil.
+type Listener struct {
+	Progress func(Progress)
+	// Event hears of the failed steps of a build that keeps going, or with AllEvents of all steps that run.
+	// After a failover, events may be repeated or missing.
+	Event     func(*wire.StepEvent)
+	AllEvents bool
+}
+
+// Follow is Wait with more to tell.
+func (c *Client) Follow(ctx context.Context, id string, listener Listener) (result *Result, err error) {
+	progress := listener.Progress
+	request := &wire.WatchRequest{Id: id, Progress: progress != nil}
+	request.Events, request.Failures = listener.AllEvents, listener.Event != nil
 	err = c.atLeader(ctx, func(ctx context.Context, scheduler wire.SchedulerClient) error {
-		stream, err := scheduler.Watch(ctx, &wire.WatchRequest{Id: id, Progress: progress != nil})
+		stream, err := scheduler.Watch(ctx, request)
 		if err != nil {
 			return err
 		}
@@ -68,6 +85,10 @@ func (c *Client) Wait(ctx context.Context, id string, progress func(Progress)) (
 			case update.GetResult() != nil:
 				result = toResult(update.GetResult())
 				return nil
+			case len(update.GetEvents()) > 0:
+				for _, event := range update.GetEvents() {
+					listener.Event(event)
+				}
 			case progress != nil:
 				progress(toProgress(update.GetProgress()))
 			}

@@ -40,6 +40,7 @@ type Options struct {
 	Priority wire.Priority
 	// Supersede names a group. The user's earlier unfinished builds of it are cancelled.
 	Supersede string
+	Labels    []string // KEY=VALUE
 	// Refused, if set, is told of each refusal that will be retried.
 	Refused func(*RefusedError)
 	// Uploaded, if set, is told each time that the sources have become durable.
@@ -207,6 +208,7 @@ func (s *submission) send(ctx context.Context) (response *wire.SubmitResponse, e
 	request := &wire.SubmitRequest{
 		Request:  &wire.BuildRequest{User: []byte(s.options.User), Recipe: wire.FromRef(s.sealed.recipe), Check: s.options.Check, KeepGoing: s.options.KeepGoing},
 		Key:      []byte(s.options.Key),
+		Labels:   s.options.Labels,
 		Receipts: wire.FromReceipts(s.upload.Receipts),
 	}
 	request.Request.Priority, request.Request.Supersede = s.options.Priority, []byte(s.options.Supersede)

@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -37,6 +38,9 @@ func (t *term) selectBuilds(ctx context.Context, request *wire.BuildsRequest) (b
 	}
 	var last uint64
 	err = t.catalog.Each(filter, func(record *wire.Build) bool {
+		if slices.ContainsFunc(request.GetLabels(), func(l string) bool { return !slices.Contains(record.GetLabels(), l) }) {
+			return ctx.Err() == nil
+		}
 		if len(builds) == limit {
 			next = last
 			return false
@@ -44,7 +48,7 @@ func (t *term) selectBuilds(ctx context.Context, request *wire.BuildsRequest) (b
 		builds, last = append(builds, record.Summary()), record.GetAcceptedIndex()
 		return true
 	})
-	return builds, next, err
+	return builds, next, cmp.Or(err, ctx.Err())
 }
 
 // addProgress gives unfinished builds their present progress.

@@ -2,6 +2,7 @@ package scheduler
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	"github.com/quarrylabs/quarry/internal/ledger/state"
 	"github.com/quarrylabs/quarry/internal/recipe"
 	"github.com/quarrylabs/quarry/internal/rpc"
+	"github.com/quarrylabs/quarry/internal/step"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
@@ -83,7 +85,9 @@ func (t *term) tryPin(ctx context.Context, pin *wire.Pin) error {
 		pin.BuildIndex = record.GetAcceptedIndex()
 	}
 	pin, err := t.renew(ctx, pin)
-	if err != nil {
+	if failure, unfit := errors.AsType[*step.Failure](err); unfit {
+		return status.Errorf(codes.InvalidArgument, "that cannot be pinned: %s", failure.Message)
+	} else if err != nil {
 		return err
 	} else if pin.GetLost() {
 		return status.Error(codes.NotFound, "the cluster does not hold all of that: put or build it again")

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -34,7 +35,10 @@ func (s *scheduler) Submit(ctx context.Context, request *wire.SubmitRequest) (re
 }
 
 func acceptance(caller trust.Identity, request *wire.SubmitRequest) (*wire.BuildAccepted, error) {
-	asked := request.GetRequest()
+	asked, labels := request.GetRequest(), slices.Sorted(slices.Values(request.GetLabels()))
+	if err := wire.CheckLabels(labels); err != nil {
+		return nil, status.Error(codes.InvalidArgument, err.Error())
+	}
 	switch {
 	case asked.GetRecipe() == nil || len(request.GetKey()) == 0:
 		return nil, status.Error(codes.InvalidArgument, "a submission needs a recipe and a key")
@@ -55,7 +59,9 @@ func acceptance(caller trust.Identity, request *wire.SubmitRequest) (*wire.Build
 	// The id follows from the user and the key, so a repeated key meets its build in the ledger.
 	const idDigits = 24
 	id := content.Sum(fmt.Appendf(nil, "quarry build 1\n%d:%s%s", len(asked.GetUser()), asked.GetUser(), request.GetKey())).Hex()[:idDigits]
-	return &wire.BuildAccepted{Id: id, Request: asked, Receipts: request.GetReceipts(), Time: time.Now().UnixMicro()}, nil
+	return &wire.BuildAccepted{
+		Id: id, Request: asked, Receipts: request.GetReceipts(), Time: time.Now().UnixMicro(), Labels: labels,
+	}, nil
 }
 
 func mayActFor(caller trust.Identity, user []byte) bool {

@@ -54,17 +54,27 @@ func (t *term) watch(ctx context.Context, id string, ticks <-chan time.Time, tic
 // Watch implements wire.SchedulerServer.
 func (s *scheduler) Watch(request *wire.WatchRequest, stream wire.Scheduler_WatchServer) error {
 	return s.lead(stream.Context(), func(ctx context.Context, t *term) error {
+		events, err := t.eventsFor(ctx, request, stream)
+		if err != nil {
+			return err
+		}
 		var ticks <-chan time.Time
-		if request.GetProgress() {
+		if request.GetProgress() || events != nil {
 			ticks = time.Tick(progressInterval)
 		}
 		result, err := t.watch(ctx, request.GetId(), ticks, func() error {
+			if err := events.send(ctx); err != nil || !request.GetProgress() {
+				return err
+			}
 			progress, err := ask(ctx, t, func() *wire.Progress { return t.progress(request.GetId()) })
 			if progress == nil {
 				return err
 			}
 			return stream.Send(&wire.BuildUpdate{Progress: progress})
 		})
+		if err == nil {
+			err = events.send(ctx)
+		}
 		if err != nil {
 			return err
 		}

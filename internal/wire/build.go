@@ -29,7 +29,7 @@ func (b *Build) Summary() *BuildSummary {
 	result := b.GetResult()
 	return &BuildSummary{
 		Id: b.GetId(), Request: b.GetRequest(), State: b.State(), Accepted: b.GetAccepted(), Finished: b.GetFinished(),
-		Progress: result.GetProgress(), Failure: result.GetFailure().GetName(),
+		Progress: result.GetProgress(), Failure: result.GetFailure().GetName(), Labels: b.GetLabels(),
 		FailedStep: []byte(step.Shorten(string(result.GetFailure().GetStep()), step.MaxLabelBytes)),
 	}
 }

@@ -121,10 +121,11 @@ func (x *QuarantinedResponse) GetSteps() [][]byte {
 type BuildsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	User          []byte                 `protobuf:"bytes,1,opt,name=user,proto3,oneof" json:"user,omitempty"`
-	State         string                 `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"`    // accepted, succeeded or failed; empty: any
-	Limit         int32                  `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`   // 0 or too many: 1000
-	Before        uint64                 `protobuf:"varint,4,opt,name=before,proto3" json:"before,omitempty"` // the last page's next; 0: from the newest
-	Id            string                 `protobuf:"bytes,5,opt,name=id,proto3" json:"id,omitempty"`          // only this build
+	State         string                 `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"`     // accepted, succeeded or failed; empty: any
+	Limit         int32                  `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`    // 0 or too many: 1000
+	Before        uint64                 `protobuf:"varint,4,opt,name=before,proto3" json:"before,omitempty"`  // the last page's next; 0: from the newest
+	Id            string                 `protobuf:"bytes,5,opt,name=id,proto3" json:"id,omitempty"`           // only this build
+	Labels        []string               `protobuf:"bytes,150,rep,name=labels,proto3" json:"labels,omitempty"` // only those that have all of these
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -194,6 +195,13 @@ func (x *BuildsRequest) GetId() string {
 	return ""
 }
 
+func (x *BuildsRequest) GetLabels() []string {
+	if x != nil {
+		return x.Labels
+	}
+	return nil
+}
+
 type BuildsPage struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Builds        []*BuildSummary        `protobuf:"bytes,1,rep,name=builds,proto3" json:"builds,omitempty"`
@@ -256,6 +264,7 @@ type BuildSummary struct {
 	Progress      *Progress              `protobuf:"bytes,6,opt,name=progress,proto3" json:"progress,omitempty"`
 	Failure       string                 `protobuf:"bytes,7,opt,name=failure,proto3" json:"failure,omitempty"` // its name
 	FailedStep    []byte                 `protobuf:"bytes,8,opt,name=failed_step,json=failedStep,proto3" json:"failed_step,omitempty"`
+	Labels        []string               `protobuf:"bytes,150,rep,name=labels,proto3" json:"labels,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -342,6 +351,13 @@ func (x *BuildSummary) GetFailure() string {
 func (x *BuildSummary) GetFailedStep() []byte {
 	if x != nil {
 		return x.FailedStep
+	}
+	return nil
+}
+
+func (x *BuildSummary) GetLabels() []string {
+	if x != nil {
+		return x.Labels
 	}
 	return nil
 }
@@ -1424,18 +1440,19 @@ const file_insight_proto_rawDesc = "" +
 	"\x05steps\x18\x01 \x03(\fR\x05steps\"C\n" +
 	"\x13QuarantinedResponse\x12\x16\n" +
 	"\x06newest\x18\x01 \x01(\tR\x06newest\x12\x14\n" +
-	"\x05steps\x18\x02 \x03(\fR\x05steps\"\x85\x01\n" +
+	"\x05steps\x18\x02 \x03(\fR\x05steps\"\x9e\x01\n" +
 	"\rBuildsRequest\x12\x17\n" +
 	"\x04user\x18\x01 \x01(\fH\x00R\x04user\x88\x01\x01\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12\x14\n" +
 	"\x05limit\x18\x03 \x01(\x05R\x05limit\x12\x16\n" +
 	"\x06before\x18\x04 \x01(\x04R\x06before\x12\x0e\n" +
-	"\x02id\x18\x05 \x01(\tR\x02idB\a\n" +
+	"\x02id\x18\x05 \x01(\tR\x02id\x12\x17\n" +
+	"\x06labels\x18\x96\x01 \x03(\tR\x06labelsB\a\n" +
 	"\x05_user\"Q\n" +
 	"\n" +
 	"BuildsPage\x12/\n" +
 	"\x06builds\x18\x01 \x03(\v2\x17.quarry.v1.BuildSummaryR\x06builds\x12\x12\n" +
-	"\x04next\x18\x02 \x01(\x04R\x04next\"\x8b\x02\n" +
+	"\x04next\x18\x02 \x01(\x04R\x04next\"\xa4\x02\n" +
 	"\fBuildSummary\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x121\n" +
 	"\arequest\x18\x02 \x01(\v2\x17.quarry.v1.BuildRequestR\arequest\x12\x14\n" +
@@ -1445,7 +1462,8 @@ const file_insight_proto_rawDesc = "" +
 	"\bprogress\x18\x06 \x01(\v2\x13.quarry.v1.ProgressR\bprogress\x12\x18\n" +
 	"\afailure\x18\a \x01(\tR\afailure\x12\x1f\n" +
 	"\vfailed_step\x18\b \x01(\fR\n" +
-	"failedStep\"$\n" +
+	"failedStep\x12\x17\n" +
+	"\x06labels\x18\x96\x01 \x03(\tR\x06labels\"$\n" +
 	"\fWaitsRequest\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\tR\x05build\"\x9c\x01\n" +
 	"\n" +

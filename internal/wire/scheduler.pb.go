@@ -147,8 +147,10 @@ type SubmitRequest struct {
 	// An empty user is the credential's own.
 	Request *BuildRequest `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
 	// Never empty: a client makes one up if the user gave none, so that it can repeat the call.
-	Key           []byte     `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
-	Receipts      []*Receipt `protobuf:"bytes,3,rep,name=receipts,proto3" json:"receipts,omitempty"`
+	Key      []byte     `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	Receipts []*Receipt `protobuf:"bytes,3,rep,name=receipts,proto3" json:"receipts,omitempty"`
+	// KEY=VALUE. A repeated key gives the build with the labels that it had.
+	Labels        []string `protobuf:"bytes,150,rep,name=labels,proto3" json:"labels,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -200,6 +202,13 @@ func (x *SubmitRequest) GetKey() []byte {
 func (x *SubmitRequest) GetReceipts() []*Receipt {
 	if x != nil {
 		return x.Receipts
+	}
+	return nil
+}
+
+func (x *SubmitRequest) GetLabels() []string {
+	if x != nil {
+		return x.Labels
 	}
 	return nil
 }
@@ -321,6 +330,8 @@ type WatchRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	Progress      bool                   `protobuf:"varint,2,opt,name=progress,proto3" json:"progress,omitempty"`
+	Events        bool                   `protobuf:"varint,150,opt,name=events,proto3" json:"events,omitempty"`     // all that this leader knows of, also from before the call
+	Failures      bool                   `protobuf:"varint,151,opt,name=failures,proto3" json:"failures,omitempty"` // only the events of failed steps, and only if the build keeps going
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -369,10 +380,25 @@ func (x *WatchRequest) GetProgress() bool {
 	return false
 }
 
+func (x *WatchRequest) GetEvents() bool {
+	if x != nil {
+		return x.Events
+	}
+	return false
+}
+
+func (x *WatchRequest) GetFailures() bool {
+	if x != nil {
+		return x.Failures
+	}
+	return false
+}
+
 type BuildUpdate struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Progress      *Progress              `protobuf:"bytes,1,opt,name=progress,proto3" json:"progress,omitempty"`
 	Result        *BuildResult           `protobuf:"bytes,2,opt,name=result,proto3" json:"result,omitempty"`
+	Events        []*StepEvent           `protobuf:"bytes,150,rep,name=events,proto3" json:"events,omitempty"` // an update that has any has nothing else
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -421,6 +447,106 @@ func (x *BuildUpdate) GetResult() *BuildResult {
 	return nil
 }
 
+func (x *BuildUpdate) GetEvents() []*StepEvent {
+	if x != nil {
+		return x.Events
+	}
+	return nil
+}
+
+// A step that a build waits for is on a builder, or has ended. One that is quick may be seen only to end.
+type StepEvent struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          []byte                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Id            []byte                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`       // by which the build waits for it
+	State         string                 `protobuf:"bytes,3,opt,name=state,proto3" json:"state,omitempty"` // running, ran or failed
+	Builder       string                 `protobuf:"bytes,4,opt,name=builder,proto3" json:"builder,omitempty"`
+	FailedRuns    uint32                 `protobuf:"varint,5,opt,name=failed_runs,json=failedRuns,proto3" json:"failed_runs,omitempty"`
+	Failure       *Failure               `protobuf:"bytes,6,opt,name=failure,proto3" json:"failure,omitempty"` // with only its name and message
+	Entry         []byte                 `protobuf:"bytes,7,opt,name=entry,proto3" json:"entry,omitempty"`     // the id of that, if it ran
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StepEvent) Reset() {
+	*x = StepEvent{}
+	mi := &file_scheduler_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StepEvent) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StepEvent) ProtoMessage() {}
+
+func (x *StepEvent) ProtoReflect() protoreflect.Message {
+	mi := &file_scheduler_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StepEvent.ProtoReflect.Descriptor instead.
+func (*StepEvent) Descriptor() ([]byte, []int) {
+	return file_scheduler_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *StepEvent) GetName() []byte {
+	if x != nil {
+		return x.Name
+	}
+	return nil
+}
+
+func (x *StepEvent) GetId() []byte {
+	if x != nil {
+		return x.Id
+	}
+	return nil
+}
+
+func (x *StepEvent) GetState() string {
+	if x != nil {
+		return x.State
+	}
+	return ""
+}
+
+func (x *StepEvent) GetBuilder() string {
+	if x != nil {
+		return x.Builder
+	}
+	return ""
+}
+
+func (x *StepEvent) GetFailedRuns() uint32 {
+	if x != nil {
+		return x.FailedRuns
+	}
+	return 0
+}
+
+func (x *StepEvent) GetFailure() *Failure {
+	if x != nil {
+		return x.Failure
+	}
+	return nil
+}
+
+func (x *StepEvent) GetEntry() []byte {
+	if x != nil {
+		return x.Entry
+	}
+	return nil
+}
+
 type CancelResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Result        *BuildResult           `protobuf:"bytes,1,opt,name=result,proto3" json:"result,omitempty"`
@@ -430,7 +556,7 @@ type CancelResponse struct {
 
 func (x *CancelResponse) Reset() {
 	*x = CancelResponse{}
-	mi := &file_scheduler_proto_msgTypes[7]
+	mi := &file_scheduler_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -442,7 +568,7 @@ func (x *CancelResponse) String() string {
 func (*CancelResponse) ProtoMessage() {}
 
 func (x *CancelResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_scheduler_proto_msgTypes[7]
+	mi := &file_scheduler_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -455,7 +581,7 @@ func (x *CancelResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelResponse.ProtoReflect.Descriptor instead.
 func (*CancelResponse) Descriptor() ([]byte, []int) {
-	return file_scheduler_proto_rawDescGZIP(), []int{7}
+	return file_scheduler_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CancelResponse) GetResult() *BuildResult {
@@ -474,7 +600,7 @@ type StepsBatch struct {
 
 func (x *StepsBatch) Reset() {
 	*x = StepsBatch{}
-	mi := &file_scheduler_proto_msgTypes[8]
+	mi := &file_scheduler_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -486,7 +612,7 @@ func (x *StepsBatch) String() string {
 func (*StepsBatch) ProtoMessage() {}
 
 func (x *StepsBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_scheduler_proto_msgTypes[8]
+	mi := &file_scheduler_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -499,7 +625,7 @@ func (x *StepsBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StepsBatch.ProtoReflect.Descriptor instead.
 func (*StepsBatch) Descriptor() ([]byte, []int) {
-	return file_scheduler_proto_rawDescGZIP(), []int{8}
+	return file_scheduler_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *StepsBatch) GetSteps() []*StepLine {
@@ -527,7 +653,7 @@ type StepLine struct {
 
 func (x *StepLine) Reset() {
 	*x = StepLine{}
-	mi := &file_scheduler_proto_msgTypes[9]
+	mi := &file_scheduler_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -539,7 +665,7 @@ func (x *StepLine) String() string {
 func (*StepLine) ProtoMessage() {}
 
 func (x *StepLine) ProtoReflect() protoreflect.Message {
-	mi := &file_scheduler_proto_msgTypes[9]
+	mi := &file_scheduler_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -552,7 +678,7 @@ func (x *StepLine) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StepLine.ProtoReflect.Descriptor instead.
 func (*StepLine) Descriptor() ([]byte, []int) {
-	return file_scheduler_proto_rawDescGZIP(), []int{9}
+	return file_scheduler_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *StepLine) GetName() []byte {
@@ -634,7 +760,7 @@ type TraceRequest struct {
 
 func (x *TraceRequest) Reset() {
 	*x = TraceRequest{}
-	mi := &file_scheduler_proto_msgTypes[10]
+	mi := &file_scheduler_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -646,7 +772,7 @@ func (x *TraceRequest) String() string {
 func (*TraceRequest) ProtoMessage() {}
 
 func (x *TraceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_scheduler_proto_msgTypes[10]
+	mi := &file_scheduler_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -659,7 +785,7 @@ func (x *TraceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TraceRequest.ProtoReflect.Descriptor instead.
 func (*TraceRequest) Descriptor() ([]byte, []int) {
-	return file_scheduler_proto_rawDescGZIP(), []int{10}
+	return file_scheduler_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *TraceRequest) GetId() []byte {
@@ -678,7 +804,7 @@ type TraceBatch struct {
 
 func (x *TraceBatch) Reset() {
 	*x = TraceBatch{}
-	mi := &file_scheduler_proto_msgTypes[11]
+	mi := &file_scheduler_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -690,7 +816,7 @@ func (x *TraceBatch) String() string {
 func (*TraceBatch) ProtoMessage() {}
 
 func (x *TraceBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_scheduler_proto_msgTypes[11]
+	mi := &file_scheduler_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -703,7 +829,7 @@ func (x *TraceBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TraceBatch.ProtoReflect.Descriptor instead.
 func (*TraceBatch) Descriptor() ([]byte, []int) {
-	return file_scheduler_proto_rawDescGZIP(), []int{11}
+	return file_scheduler_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *TraceBatch) GetEntries() []*TraceEntry {
@@ -722,7 +848,7 @@ type ConflictsRequest struct {
 
 func (x *ConflictsRequest) Reset() {
 	*x = ConflictsRequest{}
-	mi := &file_scheduler_proto_msgTypes[12]
+	mi := &file_scheduler_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -734,7 +860,7 @@ func (x *ConflictsRequest) String() string {
 func (*ConflictsRequest) ProtoMessage() {}
 
 func (x *ConflictsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_scheduler_proto_msgTypes[12]
+	mi := &file_scheduler_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -747,7 +873,7 @@ func (x *ConflictsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConflictsRequest.ProtoReflect.Descriptor instead.
 func (*ConflictsRequest) Descriptor() ([]byte, []int) {
-	return file_scheduler_proto_rawDescGZIP(), []int{12}
+	return file_scheduler_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ConflictsRequest) GetBuild() string {
@@ -765,7 +891,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_scheduler_proto_msgTypes[13]
+	mi := &file_scheduler_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -777,7 +903,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_scheduler_proto_msgTypes[13]
+	mi := &file_scheduler_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -790,7 +916,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_scheduler_proto_rawDescGZIP(), []int{13}
+	return file_scheduler_proto_rawDescGZIP(), []int{14}
 }
 
 type ClusterStatus struct {
@@ -808,7 +934,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_scheduler_proto_msgTypes[14]
+	mi := &file_scheduler_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -820,7 +946,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_scheduler_proto_msgTypes[14]
+	mi := &file_scheduler_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -833,7 +959,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_scheduler_proto_rawDescGZIP(), []int{14}
+	return file_scheduler_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ClusterStatus) GetLeader() string {
@@ -900,7 +1026,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_scheduler_proto_msgTypes[15]
+	mi := &file_scheduler_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -912,7 +1038,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_scheduler_proto_msgTypes[15]
+	mi := &file_scheduler_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -925,7 +1051,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_scheduler_proto_rawDescGZIP(), []int{15}
+	return file_scheduler_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *NodeStatus) GetName() string {
@@ -1038,24 +1164,37 @@ const file_scheduler_proto_rawDesc = "" +
 	"\aleading\x18\x02 \x01(\bR\aleading\x12\x16\n" +
 	"\x06leader\x18\x03 \x01(\tR\x06leader\x12\x18\n" +
 	"\aproblem\x18\x04 \x01(\tR\aproblem\x12/\n" +
-	"\amembers\x18\x1e \x01(\v2\x15.quarry.v1.MemberListR\amembers\"\x84\x01\n" +
+	"\amembers\x18\x1e \x01(\v2\x15.quarry.v1.MemberListR\amembers\"\x9d\x01\n" +
 	"\rSubmitRequest\x121\n" +
 	"\arequest\x18\x01 \x01(\v2\x17.quarry.v1.BuildRequestR\arequest\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12.\n" +
-	"\breceipts\x18\x03 \x03(\v2\x12.quarry.v1.ReceiptR\breceipts\"p\n" +
+	"\breceipts\x18\x03 \x03(\v2\x12.quarry.v1.ReceiptR\breceipts\x12\x17\n" +
+	"\x06labels\x18\x96\x01 \x03(\tR\x06labels\"p\n" +
 	"\x0eSubmitResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\"\n" +
 	"\rretry_after_s\x18\x02 \x01(\x05R\vretryAfterS\x12\x16\n" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\x12\x12\n" +
 	"\x04lost\x18\x04 \x01(\fR\x04lost\"\x1b\n" +
 	"\tBuildName\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\tR\x02id\":\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\"p\n" +
 	"\fWatchRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1a\n" +
-	"\bprogress\x18\x02 \x01(\bR\bprogress\"n\n" +
+	"\bprogress\x18\x02 \x01(\bR\bprogress\x12\x17\n" +
+	"\x06events\x18\x96\x01 \x01(\bR\x06events\x12\x1b\n" +
+	"\bfailures\x18\x97\x01 \x01(\bR\bfailures\"\x9d\x01\n" +
 	"\vBuildUpdate\x12/\n" +
 	"\bprogress\x18\x01 \x01(\v2\x13.quarry.v1.ProgressR\bprogress\x12.\n" +
-	"\x06result\x18\x02 \x01(\v2\x16.quarry.v1.BuildResultR\x06result\"@\n" +
+	"\x06result\x18\x02 \x01(\v2\x16.quarry.v1.BuildResultR\x06result\x12-\n" +
+	"\x06events\x18\x96\x01 \x03(\v2\x14.quarry.v1.StepEventR\x06events\"\xc4\x01\n" +
+	"\tStepEvent\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\fR\x04name\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\fR\x02id\x12\x14\n" +
+	"\x05state\x18\x03 \x01(\tR\x05state\x12\x18\n" +
+	"\abuilder\x18\x04 \x01(\tR\abuilder\x12\x1f\n" +
+	"\vfailed_runs\x18\x05 \x01(\rR\n" +
+	"failedRuns\x12,\n" +
+	"\afailure\x18\x06 \x01(\v2\x12.quarry.v1.FailureR\afailure\x12\x14\n" +
+	"\x05entry\x18\a \x01(\fR\x05entry\"@\n" +
 	"\x0eCancelResponse\x12.\n" +
 	"\x06result\x18\x01 \x01(\v2\x16.quarry.v1.BuildResultR\x06result\"7\n" +
 	"\n" +
@@ -1129,7 +1268,7 @@ func file_scheduler_proto_rawDescGZIP() []byte {
 	return file_scheduler_proto_rawDescData
 }
 
-var file_scheduler_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_scheduler_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_scheduler_proto_goTypes = []any{
 	(*WatchLeaderRequest)(nil), // 0: quarry.v1.WatchLeaderRequest
 	(*Standing)(nil),           // 1: quarry.v1.Standing
@@ -1138,58 +1277,62 @@ var file_scheduler_proto_goTypes = []any{
 	(*BuildName)(nil),          // 4: quarry.v1.BuildName
 	(*WatchRequest)(nil),       // 5: quarry.v1.WatchRequest
 	(*BuildUpdate)(nil),        // 6: quarry.v1.BuildUpdate
-	(*CancelResponse)(nil),     // 7: quarry.v1.CancelResponse
-	(*StepsBatch)(nil),         // 8: quarry.v1.StepsBatch
-	(*StepLine)(nil),           // 9: quarry.v1.StepLine
-	(*TraceRequest)(nil),       // 10: quarry.v1.TraceRequest
-	(*TraceBatch)(nil),         // 11: quarry.v1.TraceBatch
-	(*ConflictsRequest)(nil),   // 12: quarry.v1.ConflictsRequest
-	(*StatusRequest)(nil),      // 13: quarry.v1.StatusRequest
-	(*ClusterStatus)(nil),      // 14: quarry.v1.ClusterStatus
-	(*NodeStatus)(nil),         // 15: quarry.v1.NodeStatus
-	(*MemberList)(nil),         // 16: quarry.v1.MemberList
-	(*BuildRequest)(nil),       // 17: quarry.v1.BuildRequest
-	(*Receipt)(nil),            // 18: quarry.v1.Receipt
-	(*Progress)(nil),           // 19: quarry.v1.Progress
-	(*BuildResult)(nil),        // 20: quarry.v1.BuildResult
-	(*TraceEntry)(nil),         // 21: quarry.v1.TraceEntry
-	(*Ref)(nil),                // 22: quarry.v1.Ref
-	(*Conflict)(nil),           // 23: quarry.v1.Conflict
+	(*StepEvent)(nil),          // 7: quarry.v1.StepEvent
+	(*CancelResponse)(nil),     // 8: quarry.v1.CancelResponse
+	(*StepsBatch)(nil),         // 9: quarry.v1.StepsBatch
+	(*StepLine)(nil),           // 10: quarry.v1.StepLine
+	(*TraceRequest)(nil),       // 11: quarry.v1.TraceRequest
+	(*TraceBatch)(nil),         // 12: quarry.v1.TraceBatch
+	(*ConflictsRequest)(nil),   // 13: quarry.v1.ConflictsRequest
+	(*StatusRequest)(nil),      // 14: quarry.v1.StatusRequest
+	(*ClusterStatus)(nil),      // 15: quarry.v1.ClusterStatus
+	(*NodeStatus)(nil),         // 16: quarry.v1.NodeStatus
+	(*MemberList)(nil),         // 17: quarry.v1.MemberList
+	(*BuildRequest)(nil),       // 18: quarry.v1.BuildRequest
+	(*Receipt)(nil),            // 19: quarry.v1.Receipt
+	(*Progress)(nil),           // 20: quarry.v1.Progress
+	(*BuildResult)(nil),        // 21: quarry.v1.BuildResult
+	(*Failure)(nil),            // 22: quarry.v1.Failure
+	(*TraceEntry)(nil),         // 23: quarry.v1.TraceEntry
+	(*Ref)(nil),                // 24: quarry.v1.Ref
+	(*Conflict)(nil),           // 25: quarry.v1.Conflict
 }
 var file_scheduler_proto_depIdxs = []int32{
-	16, // 0: quarry.v1.Standing.members:type_name -> quarry.v1.MemberList
-	17, // 1: quarry.v1.SubmitRequest.request:type_name -> quarry.v1.BuildRequest
-	18, // 2: quarry.v1.SubmitRequest.receipts:type_name -> quarry.v1.Receipt
-	19, // 3: quarry.v1.BuildUpdate.progress:type_name -> quarry.v1.Progress
-	20, // 4: quarry.v1.BuildUpdate.result:type_name -> quarry.v1.BuildResult
-	20, // 5: quarry.v1.CancelResponse.result:type_name -> quarry.v1.BuildResult
-	9,  // 6: quarry.v1.StepsBatch.steps:type_name -> quarry.v1.StepLine
-	21, // 7: quarry.v1.StepLine.entry:type_name -> quarry.v1.TraceEntry
-	22, // 8: quarry.v1.StepLine.later_log:type_name -> quarry.v1.Ref
-	22, // 9: quarry.v1.StepLine.reports:type_name -> quarry.v1.Ref
-	21, // 10: quarry.v1.TraceBatch.entries:type_name -> quarry.v1.TraceEntry
-	15, // 11: quarry.v1.ClusterStatus.nodes:type_name -> quarry.v1.NodeStatus
-	0,  // 12: quarry.v1.Scheduler.WatchLeader:input_type -> quarry.v1.WatchLeaderRequest
-	2,  // 13: quarry.v1.Scheduler.Submit:input_type -> quarry.v1.SubmitRequest
-	5,  // 14: quarry.v1.Scheduler.Watch:input_type -> quarry.v1.WatchRequest
-	4,  // 15: quarry.v1.Scheduler.Cancel:input_type -> quarry.v1.BuildName
-	4,  // 16: quarry.v1.Scheduler.Steps:input_type -> quarry.v1.BuildName
-	10, // 17: quarry.v1.Scheduler.Trace:input_type -> quarry.v1.TraceRequest
-	12, // 18: quarry.v1.Scheduler.Conflicts:input_type -> quarry.v1.ConflictsRequest
-	13, // 19: quarry.v1.Scheduler.Status:input_type -> quarry.v1.StatusRequest
-	1,  // 20: quarry.v1.Scheduler.WatchLeader:output_type -> quarry.v1.Standing
-	3,  // 21: quarry.v1.Scheduler.Submit:output_type -> quarry.v1.SubmitResponse
-	6,  // 22: quarry.v1.Scheduler.Watch:output_type -> quarry.v1.BuildUpdate
-	7,  // 23: quarry.v1.Scheduler.Cancel:output_type -> quarry.v1.CancelResponse
-	8,  // 24: quarry.v1.Scheduler.Steps:output_type -> quarry.v1.StepsBatch
-	11, // 25: quarry.v1.Scheduler.Trace:output_type -> quarry.v1.TraceBatch
-	23, // 26: quarry.v1.Scheduler.Conflicts:output_type -> quarry.v1.Conflict
-	14, // 27: quarry.v1.Scheduler.Status:output_type -> quarry.v1.ClusterStatus
-	20, // [20:28] is the sub-list for method output_type
-	12, // [12:20] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	17, // 0: quarry.v1.Standing.members:type_name -> quarry.v1.MemberList
+	18, // 1: quarry.v1.SubmitRequest.request:type_name -> quarry.v1.BuildRequest
+	19, // 2: quarry.v1.SubmitRequest.receipts:type_name -> quarry.v1.Receipt
+	20, // 3: quarry.v1.BuildUpdate.progress:type_name -> quarry.v1.Progress
+	21, // 4: quarry.v1.BuildUpdate.result:type_name -> quarry.v1.BuildResult
+	7,  // 5: quarry.v1.BuildUpdate.events:type_name -> quarry.v1.StepEvent
+	22, // 6: quarry.v1.StepEvent.failure:type_name -> quarry.v1.Failure
+	21, // 7: quarry.v1.CancelResponse.result:type_name -> quarry.v1.BuildResult
+	10, // 8: quarry.v1.StepsBatch.steps:type_name -> quarry.v1.StepLine
+	23, // 9: quarry.v1.StepLine.entry:type_name -> quarry.v1.TraceEntry
+	24, // 10: quarry.v1.StepLine.later_log:type_name -> quarry.v1.Ref
+	24, // 11: quarry.v1.StepLine.reports:type_name -> quarry.v1.Ref
+	23, // 12: quarry.v1.TraceBatch.entries:type_name -> quarry.v1.TraceEntry
+	16, // 13: quarry.v1.ClusterStatus.nodes:type_name -> quarry.v1.NodeStatus
+	0,  // 14: quarry.v1.Scheduler.WatchLeader:input_type -> quarry.v1.WatchLeaderRequest
+	2,  // 15: quarry.v1.Scheduler.Submit:input_type -> quarry.v1.SubmitRequest
+	5,  // 16: quarry.v1.Scheduler.Watch:input_type -> quarry.v1.WatchRequest
+	4,  // 17: quarry.v1.Scheduler.Cancel:input_type -> quarry.v1.BuildName
+	4,  // 18: quarry.v1.Scheduler.Steps:input_type -> quarry.v1.BuildName
+	11, // 19: quarry.v1.Scheduler.Trace:input_type -> quarry.v1.TraceRequest
+	13, // 20: quarry.v1.Scheduler.Conflicts:input_type -> quarry.v1.ConflictsRequest
+	14, // 21: quarry.v1.Scheduler.Status:input_type -> quarry.v1.StatusRequest
+	1,  // 22: quarry.v1.Scheduler.WatchLeader:output_type -> quarry.v1.Standing
+	3,  // 23: quarry.v1.Scheduler.Submit:output_type -> quarry.v1.SubmitResponse
+	6,  // 24: quarry.v1.Scheduler.Watch:output_type -> quarry.v1.BuildUpdate
+	8,  // 25: quarry.v1.Scheduler.Cancel:output_type -> quarry.v1.CancelResponse
+	9,  // 26: quarry.v1.Scheduler.Steps:output_type -> quarry.v1.StepsBatch
+	12, // 27: quarry.v1.Scheduler.Trace:output_type -> quarry.v1.TraceBatch
+	25, // 28: quarry.v1.Scheduler.Conflicts:output_type -> quarry.v1.Conflict
+	15, // 29: quarry.v1.Scheduler.Status:output_type -> quarry.v1.ClusterStatus
+	22, // [22:30] is the sub-list for method output_type
+	14, // [14:22] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_scheduler_proto_init() }
@@ -1205,7 +1348,7 @@ func file_scheduler_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_scheduler_proto_rawDesc), len(file_scheduler_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

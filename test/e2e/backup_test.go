@@ -21,6 +21,7 @@ type pastCluster struct {
 	gate             *harness.Gate // at which the unfinished build waits
 	trace, conflicts string
 	rules, steps     string
+	pins             string
 }
 
 func backedUp(t *testing.T, flags ...string) (*pastCluster, *harness.Workspace) {
@@ -43,6 +44,7 @@ func backedUp(t *testing.T, flags ...string) (*pastCluster, *harness.Workspace) 
 		w.Quarry("cluster", "remove", "cache-4").Expect(t, 0)
 	}
 	old.trace, old.conflicts = w.JSON(0, "trace", "--all").Stdout, w.JSON(0, "conflicts").Stdout
+	old.pins = w.JSON(0, "pin", "release", old.build.ID).Stdout
 	old.rules, old.steps = w.Quarry("cluster", "quarantines").Stdout, w.JSON(0, "steps", old.build.ID).Stdout
 
 	contains(t, "the summary", w.Quarry("cluster", "backup", old.backup).Expect(t, 0).Stdout, "5 builds  4 entries  1 conflict  1 quarantine")
@@ -58,6 +60,8 @@ func (old *pastCluster) checkLedger(t *testing.T, w *harness.Workspace) {
 	equal(t, "the trace", w.JSON(0, "trace", "--all").Stdout, old.trace)
 	equal(t, "the conflicts", w.JSON(0, "conflicts").Stdout, old.conflicts)
 	equal(t, "the rules", w.Quarry("cluster", "quarantines").Stdout, old.rules)
+	pin, _, _ := strings.Cut(old.pins, `"size"`) // which a renewal may change
+	contains(t, "the pins", w.JSON(0, "pins").Stdout, pin)
 	sameOutputs(t, w.Wait(old.build.ID).Outputs, old.build.Outputs)
 }
 

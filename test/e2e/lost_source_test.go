@@ -58,7 +58,7 @@ func TestTheFirstBuildWithAKeyMendsALostSource(t *testing.T) {
 
 func TestADetachedBuildMendsASourceThatAnotherFailedFor(t *testing.T) {
 	t.Parallel()
-	w, project := withLostSources(t, 2100) // too many to be looked for
+	w, project := withLostSources(t, 2100)              // too many to be looked for
 	w.Quarry("wait", w.Detach(project(1))).Expect(t, 1) // it finds the loss
 	w.Wait(w.Detach(project(2)))
 }

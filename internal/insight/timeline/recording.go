@@ -38,11 +38,11 @@ type wanted struct {
 }
 
 type answered struct {
-	id     step.ID
-	at     int64
-	run    *step.Run
-	entry  *step.Entry
-	failed bool
+	id      step.ID
+	at      int64
+	run     *step.Run
+	entry   *step.Entry
+	failure *step.Failure
 }
 
 // NewRecording returns an empty Recording of a build.
@@ -89,7 +89,7 @@ func (r *Recording) Answered(answers []*step.Answer, now time.Time) {
 	batch, at := make([]answered, 0, len(answers)), r.Offset(now)
 	for _, answer := range answers {
 		if answer.Entry != nil || answer.Failure != nil {
-			batch = append(batch, answered{answer.ID, at, answer.Run, answer.Entry, answer.Failure != nil})
+			batch = append(batch, answered{answer.ID, at, answer.Run, answer.Entry, answer.Failure})
 		}
 	}
 	r.answered = append(r.answered, batch)
@@ -134,14 +134,14 @@ func (r *Recording) place(span *wire.Span, run *step.Run) {
 }
 
 func (r *Recording) conclude(span *wire.Span, answer *answered) {
-	if span.State, span.Ended = wire.SpanFailed, answer.at; !answer.failed {
+	if span.State, span.Ended = wire.SpanFailed, answer.at; answer.failure == nil {
 		span.State, span.Id, span.Builder = wire.SpanRan, answer.entry.ID[:], answer.entry.Builder
 	}
 	if run := answer.run; run != nil {
 		r.place(span, run)
 		span.Timing = &wire.Timing{Stage: run.Stage.Microseconds(), Run: run.Run.Microseconds(), Seal: run.Seal.Microseconds(), Store: run.Store.Microseconds()}
 	}
-	if span.GetCoarse() && !answer.failed {
+	if span.GetCoarse() && answer.failure == nil {
 		span.Wanted = r.Offset(answer.entry.Started)
 		span.Leased, span.Timing = span.GetWanted(), nil
 	}
