@@ -112,11 +112,14 @@ func (b *build) isDue(t *task) bool {
 func (b *build) isOutdated(t *task, output string, newest int64) bool {
 	stat, started := b.statOf(output), b.logs.Started(output)
 	logged := !started.IsZero()
-	return !stat.Exists() || stat.Modified < newest && (!t.Restat() || !logged) ||
+	return !stat.Exists() || stat.Modified < newest && (!b.mayRestat(t) || !logged) ||
 		logged && started.UnixNano() < newest ||
 		!t.Generator() && !b.logs.Current(output, t.command(), t.RspfileContent()) ||
 		t.Deps() != "" && output == t.name && !b.logs.HasDeps(output, time.Unix(0, stat.Modified))
 }
+
+// mayRestat reports whether a task has restat, or may yet get it from its dyndep file.
+func (b *build) mayRestat(t *task) bool { return t.Restat() || b.awaitsDyndep(t) }
 
 // isDueAnyway reports whether ninja is sure to run a task, whatever the edges with restat that it waits for do.
 func (b *build) isDueAnyway(t *task, known map[*task]bool) bool {
@@ -126,7 +129,7 @@ func (b *build) isDueAnyway(t *task, known map[*task]bool) bool {
 		inputs, _ := b.inputsOf(t)
 		due = !b.generators[t.Edge] && (b.isDue(t) || slices.ContainsFunc(inputs, func(in *input) bool {
 			m := in.maker
-			return m != nil && m.phase != done && (m.Phony || !m.Restat()) && b.isDueAnyway(m, known)
+			return m != nil && m.phase != done && (m.Phony || !b.mayRestat(m)) && b.isDueAnyway(m, known)
 		}))
 		known[t] = due
 	}

@@ -35,7 +35,17 @@ func (b *build) generatorTasks() (tasks []*task) {
 
 func (b *build) hasGenerator() bool { return len(b.generators) > 0 }
 
-// keptForGenerator returns the files and trees that stay in the emptied directory.
+func (b *build) generatorInputs() (names []string) {
+	for edge := range b.generators {
+		inputs, _ := b.runner.Inputs(edge, b.logs) // those that are known
+		names = append(names, inputs...)
+	}
+	slices.Sort(names)
+	return names
+}
+
+// keptForGenerator returns the files and trees that stay in the emptied directory. Of the generator's inputs, those
+// that no edge makes go too: if it wrote one only once, a fresh build directory may have another.
 func (b *build) keptForGenerator() map[disk.ID]bool {
 	if b.kept == nil {
 		b.kept = map[disk.ID]bool{}
@@ -44,9 +54,10 @@ func (b *build) keptForGenerator() map[disk.ID]bool {
 			found, _ := fs.Glob(os.DirFS(b.runner.Dir), pattern) // the patterns are sound
 			names = append(names, found...)
 		}
-		for edge := range b.generators {
-			inputs, _ := b.runner.Inputs(edge, b.logs) // those that are known
-			names = append(names, inputs...)
+		for _, name := range b.generatorInputs() {
+			if node := b.graph.Nodes[name]; node != nil && node.Producer != nil && !node.Producer.Phony {
+				names = append(names, name)
+			}
 		}
 		for _, name := range names {
 			if id := b.locate(name); b.isScratch(id) && id != b.dir {
@@ -57,7 +68,7 @@ func (b *build) keptForGenerator() map[disk.ID]bool {
 	return b.kept
 }
 
-// isSetting reports whether a file is the generator's own, or one of its listed inputs.
+// isSetting reports whether a file is the generator's own, or one that an edge makes for it.
 func (b *build) isSetting(id disk.ID) bool {
 	for ; b.isScratch(id) && id != b.dir; id = b.files.Parent(id) {
 		if b.keptForGenerator()[id] {

@@ -15,11 +15,13 @@ import (
 	"github.com/quarrylabs/quarry/internal/ninja/state"
 )
 
+const bytecodeDir = "__pycache__"
+
 var (
 	// bookkeeping names what the build tools keep for themselves in a build directory.
 	bookkeeping = []string{state.Dir, logs.CommandsFile, logs.DepsFile, ".ninja_lock"}
 	// cacheNames are those of what tools keep for themselves, and write again whenever they see fit.
-	cacheNames = append([]string{"__pycache__", ".ccache"}, bookkeeping...)
+	cacheNames = append([]string{bytecodeDir, ".ccache"}, bookkeeping...)
 )
 
 // comesLater reports whether a clean build runs m only after t, or never.

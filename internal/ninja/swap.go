@@ -47,9 +47,7 @@ func (b *build) hindrance(t *task, differing []*state.Write) string {
 		case b.options.Redo && t.ranHere:
 		default:
 			// Its directory gets a new time too.
-			if later := cmp.Or(b.scriptAfter(id), b.scriptAfter(b.files.Parent(id))); later != "" {
-				why = later + " would then run, which ninja would skip"
-			}
+			why = cmp.Or(b.harmAfter(id), b.harmAfter(b.files.Parent(id)))
 		}
 		if why != "" {
 			return "Quarry cannot replace " + b.files.Path(id) + ": " + why
@@ -58,26 +56,29 @@ func (b *build) hindrance(t *task, differing []*state.Write) string {
 	return ""
 }
 
-// scriptAfter names an edge that a new file would make due, and that is neither harmless nor due anyway.
-func (b *build) scriptAfter(id disk.ID) string {
+// harmAfter says how a new file could make an edge run that is neither harmless nor due anyway, or is "". It follows
+// all that is made from the file. That must include no dyndep file, since another graph could make any edge due.
+func (b *build) harmAfter(id disk.ID) string {
+	const runs = " would then run, which ninja would skip"
 	if b.readers == nil {
 		b.findReaders()
 	}
 	met, due := map[*task]bool{}, map[*task]bool{}
 	for pending := []disk.ID{id}; len(pending) > 0; pending = pending[1:] {
 		if other := b.otherManifests().readers[pending[0]]; other != "" {
-			return other
+			return other + runs
 		}
 		for _, t := range b.readers[pending[0]] {
-			if met[t] || b.cleared[t] {
+			if t.Dyndep != nil && b.locate(t.Dyndep.Path) == pending[0] {
+				return "with another " + t.Dyndep.Path + ", edges could run that ninja would skip"
+			} else if met[t] || b.cleared[t] {
 				continue
 			}
-			if met[t] = true; t.Phony || b.isHarmless(t) {
-				for _, name := range t.outputNames() {
-					pending = append(pending, b.locate(name))
-				}
-			} else if !b.isDueAnyway(t, due) {
-				return t.name
+			if met[t] = true; !t.Phony && !b.isHarmless(t) && !b.isDueAnyway(t, due) {
+				return t.name + runs
+			}
+			for _, name := range t.outputNames() {
+				pending = append(pending, b.locate(name))
 			}
 		}
 	}
@@ -91,6 +92,9 @@ func (b *build) findReaders() {
 	named := map[*manifest.Node][]*input{}
 	for _, t := range b.byEdge {
 		inputs, _ := b.inputsOf(t)
+		if t.Dyndep != nil {
+			inputs = append(inputs, b.inputNamed(t.Dyndep.Path))
+		}
 		if _, read := named[t.Dyndep]; b.awaitsDyndep(t) && !read {
 			text, _ := os.ReadFile(b.runner.Path(t.Dyndep.Path)) // without it, the edge has never run
 			named[t.Dyndep] = nil
@@ -151,6 +155,28 @@ func (b *build) swap(t *task, a *attempt, differing []*state.Write) error {
 	b.explain(t, "is replaced")
 	b.noteOnce("stale files have been replaced, and the old ones are kept in " + b.runner.Path(replacedDir))
 	b.log(t, before, local.Run{Deps: a.run.Deps}, true)
+	return nil
+}
+
+// swapOutEdits takes away the edited outputs of a task that --redo is about to run, which could else build on them.
+func (b *build) swapOutEdits(t *task) error {
+	edits := slices.DeleteFunc(slices.Clone(t.outputs), func(id disk.ID) bool {
+		return !b.made(t, id) || b.files.Stat(id).IsDir() || b.isUnedited(t, id) || b.isTracked(id)
+	})
+	if len(edits) == 0 {
+		return nil
+	}
+	defer b.files.Rescan()
+	kept, err := b.newKeepingDir(t)
+	if err != nil {
+		return err
+	}
+	for _, id := range edits {
+		if err := b.exchange(&state.Write{File: id}, "", kept); err != nil {
+			return fmt.Errorf("keep %s, an edited file of %s: %w", b.files.Path(id), t.name, err)
+		}
+		b.report.Note(b.files.Path(id) + " had been edited, and is kept in " + kept)
+	}
 	return nil
 }
 

@@ -10,6 +10,7 @@ import (
 	"maps"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/quarrylabs/quarry/internal/ninja/disk"
@@ -56,13 +57,12 @@ func (b *build) checkAction(ctx context.Context, t *task) error {
 // listUnverified finds those among the tasks that are done. Under Options.Strict, the first fails the build.
 func (b *build) listUnverified() {
 	var first *task
-	for _, t := range b.tasks {
+	for _, t := range append(b.unverifiedManifest(), b.tasks...) {
 		if t.phase == done && t.record != nil && t.unverified == "" {
 			if t.unverified = cmp.Or(t.record.Unverified, b.findOldMark(t)); t.unverified != "" {
 				t.unverified = "it cannot be checked: " + t.unverified
 			} else if id := b.findUnknown(t); id != disk.Root {
-				t.unverified = "it reads " + b.files.Path(id) +
-					", which neither an edge nor the generator is known to make"
+				t.unverified = b.readsUnknown(id)
 			}
 		}
 		if t.unverified != "" {
@@ -77,6 +77,21 @@ func (b *build) listUnverified() {
 		b.failures = append(b.failures, failure{cause, first.Position})
 		b.options.Failures = 1
 	}
+}
+
+// unverifiedManifest returns a task for the manifest, if its generator lists an input of unknown origin.
+func (b *build) unverifiedManifest() []*task {
+	for _, name := range b.generatorInputs() {
+		if id := b.locate(name); b.isScratch(id) && b.files.Stat(id).Exists() && !b.isKnown(id) {
+			edge := b.graph.Node(b.options.File).Producer
+			return []*task{{Edge: edge, name: edge.Name(), unverified: b.readsUnknown(id)}}
+		}
+	}
+	return nil
+}
+
+func (b *build) readsUnknown(id disk.ID) string {
+	return "it reads " + b.files.Path(id) + ", which neither an edge nor the generator is known to make"
 }
 
 // findOldMark names a file of t's to which an edge that is gone has given an owner or an attribute, or is "".
@@ -148,9 +163,23 @@ func (b *build) isKnown(id disk.ID) bool {
 		}
 	}
 	return slices.ContainsFunc(b.makersOf(id), func(m *task) bool { return m.phase == done && m.creates(id) }) ||
-		b.state.Generator.Write(id) != nil || b.isCache(id) || b.isSetting(id) ||
+		b.state.Generator.Write(id) != nil || b.isCache(id) && !b.isOldBytecode(id) || b.isSetting(id) ||
 		len(b.makersOf(id)) == 0 && !b.hasGenerator() && b.otherManifests().files[id] ||
 		b.isTracked(id)
+}
+
+// isOldBytecode reports whether a file is Python's cache of a module that has changed since. Python goes by the
+// module's time in seconds, and so is sure to notice only if that is the clock's, and later than the cache's.
+func (b *build) isOldBytecode(id disk.ID) bool {
+	dir, cache := b.files.Parent(id), b.files.Stat(id)
+	if b.files.Name(dir) != bytecodeDir {
+		return false
+	}
+	name, _, _ := strings.Cut(b.files.Name(id), ".")
+	entry := b.files.Child(b.files.Parent(dir), name+".py")
+	module := b.statOf(b.files.Path(entry))
+	noticed := module.Modified/1e9 > cache.Modified/1e9 && module.Modified <= module.Changed
+	return max(module.Changed, b.files.Stat(entry).Changed) > cache.Modified && !noticed
 }
 
 // reportUnverified returns their names.

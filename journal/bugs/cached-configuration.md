@@ -1,11 +1,19 @@
-# Open: a file that the generator writes only once stays as it was
+# A file that the generator writes only once stayed as it was, unlisted
 
-**How it shows.** zlib's CMake writes the template of `zconf.h` once, and notes that in its cache. Each regeneration copies the old template. After a checkout of newer sources, `quarry ninja` builds `libz.so` from the old header, as ninja does. A fresh build directory gives another library, and nothing is listed.
+**Now listed as unverified.** zlib's CMake writes the template of `zconf.h` once, and notes that in its cache. Each regeneration copies the old template. After a checkout of newer sources, `quarry ninja` built `libz.so` from the old header, as ninja does, and listed nothing. It was found on the real project.
 
-**Found by.** A tester of ninja's rules, on the real project.
+**Cause.** The generator is tried in an emptied build directory, to learn which files are its. That directory kept every input that the generator lists, and those counted as known. The template is one.
 
-**Cause.** The generator's cache counts as the user's configuration, and a try of the generator is used only for the names of its files.
+| option | verdict |
+| --- | --- |
+| Try the generator without its cache, and compare bytes. | Loses the user's options, since CMake stores them and its notes in one file. |
+| Keep the inputs, and list those that the try does not write. | CMake does not write a file that is already right, so it takes a second try to tell. |
+| **Keep only the inputs that an edge makes.** | Chosen. It drops an exception, and costs no further try. |
 
-**Cures, none tried.** A try without the cache would lose the options that the user chose, since CMake stores those and its own notes in one file. It could still list, as unverified, each edge that reads a file which the generator writes only when it has no cache. That would also list every result of a cached check. A header that is itself written only once is already listed, as a file of unknown origin; the first form of the test had that, and passed.
+A generator that writes such an input each time makes it again, and it is known. Otherwise it is of unknown origin, and rule 7 lists the manifest. If the generator fails without it, as zlib's does, so is every generated file, and their readers are listed too.
 
-**Test.** `cmake/header_guarded_by_a_cached_variable` is marked.
+**Price.** Nothing tells a fresh template from a stale one, so zlib is listed from its first build, and never passes `--strict`. The same holds for a file that a user puts in the build directory for the generator.
+
+**Not covered.** The cache itself, and sources that the generator reads without listing them, are configuration, and taken as they are. The manual says so.
+
+**Tests.** `cmake/header_guarded_by_a_cached_variable` and `cmake/flags_guarded_by_a_cached_variable`.

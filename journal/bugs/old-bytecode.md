@@ -1,16 +1,18 @@
 # Old bytecode in a build directory
 
-**Open.** An edge can get stale code from a `__pycache__` in the build directory, and `quarry ninja` lists nothing.
+**Now listed as unverified.** An edge could get stale code from a `__pycache__` in the build directory, and `quarry ninja` listed nothing.
 
-Python trusts cached bytecode while its module keeps its size and its time in seconds. A generated module with a fixed
-time can change and keep both. Ninja then uses the old code too, but a fresh build directory would not.
+Python trusts cached bytecode while its module keeps its size and its time in seconds. A generated module can change and keep both, if it has a fixed time or is made twice in a second. Ninja then uses the old code too, but a fresh build directory would not.
 It was found with scripts that keep state in directories of various names, each compared with a fresh build directory.
 
-The cause is that `__pycache__` counts as a tool's own cache everywhere: no edge makes it, and no try goes without it.
+The cause is that `__pycache__` counts as a tool's own cache: no edge makes it, and no try goes without it.
 
-| option | cost |
+| option | cost (reasoned, not measured) |
 | --- | --- |
-| Count it as a side file in the build directory, as `.cache` is. | Bytecode holds its module's time, so it differs in every clean build, and several edges write it. Edges that import a generated module would often be unverified. This was reasoned, not measured. |
-| Leave it. | Wrong only if a module changes and keeps both size and time. |
+| Count it as a side file. | Bytecode holds its module's time, so it differs in every clean build, and several edges write it. |
+| Hide it from tries. | An edge that packs an earlier edge's bytecode would have a wrong output swapped in. |
+| Count all of it as of unknown origin. | Every importer of a generated module is listed from its second run. |
+| **Count it so if its module has changed since, and Python may not notice.** | Chosen. A needless listing if such a module was made again with equal bytes. |
 
-It was left. `PYTHONDONTWRITEBYTECODE=1` avoids it. The test is `rules/old_bytecode_in_the_build_directory` in `test/ninja`.
+That is rule 7, so it changes no file. Once the cache is removed, the edge is tried and its output replaced. Bytecode among the sources is a source, since a fresh build directory finds it too.
+The test is `rules/old_bytecode_in_the_build_directory` in `test/ninja`.

@@ -1,9 +1,24 @@
-# Open: a swapped dyndep file makes a script run that ninja would skip
+# A swap made a script run that ninja would skip
 
-**How it shows.** In seed 749 of the differential test, an edit that keeps its time makes a dyndep file stale. Quarry swaps in the right one, and the script `importer` then runs on the user's disk. Ninja runs nothing. That breaks the first [rule](../ninja-rules.md). No byte was seen to be lost, but such a run could overwrite an edited output.
+**Fixed.** In seed 749 of the differential test, an edit that kept its time made a dyndep file stale. Quarry swapped in the right one, which gave the script `importer` a newer input, and the script ran on the user's disk. Ninja ran nothing. That broke the first [rule](../ninja-rules.md), and could overwrite an edit.
 
-**Cause, as read from the log.** The new file gives the script a newer input, so it seems due. A swap should be refused if it can make a later script due.
+**Cause.** Before a swap, Quarry walks the later edges to see that each is harmless or due anyway. It walked the graph as it was, but a dyndep file is part of the graph.
 
-**Also open.** In seeds 716, 725 and 839 an output has been overwritten, and Quarry's advice is to remove it or to use `--redo`. The test takes the second, which does not help there: the edge builds on the damaged file, as under ninja. It then fails by name, or is listed as unverified. Those three seeds fail, and have no mark of their own.
+| option | verdict |
+| --- | --- |
+| Count the dyndep file as an input of the edges that name it. | Mends the seed. But the new file can also give a harmless edge an input whose script nobody needed, or an output that a script reads. |
+| Load both files, and compare what is due. | A second planner, for a rare case. |
+| **Swap neither a dyndep file nor anything from which one is made.** | Chosen. The build fails by name, and `--redo` gets through, as for a stale manifest. |
 
-**Test.** `TestASwappedDyndepFileRunsNoScriptThatNinjaWouldSkip` is marked.
+**Two more holes** came from reading the walk, and a case showed each on the old program. No seed had.
+
+- It stopped at an edge that is due anyway. With `restat`, that edge would leave its output alone under ninja, but not after the swap, and so a script after it ran. The walk now goes on to the end.
+- An edge that gets `restat` from a dyndep file seemed due while that was not loaded. Until then it now counts as having `restat`.
+
+**Tests.** `rules/stale_dyndep_file_is_not_swapped`, three cases named `rules/swap_before_*`, and `TestSeedsThatOnceFailed`.
+
+## `--redo` did not mend an overwritten output
+
+In seeds 716, 725 and 839 the advice was `--redo`, which ran the command on the damaged file. `ar` refused it, `touch` kept it, and a command that spares an existing output was refused again for ever.
+Better advice would have passed the seeds, but left `--redo` useless there. A missing output is ninja's own way to be due, so `--redo` now first moves the edge's edited outputs to `.quarry/replaced`, by the exchange that swaps use. That also keeps an edit which it used to overwrite.
+Only declared, untracked files in a separate build directory are moved. The case is `rules/redo_mends_overwritten_outputs`.

@@ -62,11 +62,18 @@ func seedRange(t *testing.T) (first, last uint64) {
 }
 
 func TestSeeds(t *testing.T) {
-	first, last := seedRange(t)
+	var seeds []uint64
+	for seed, last := seedRange(t); seed <= last; seed++ {
+		seeds = append(seeds, seed)
+	}
+	playSeeds(t, seeds...)
+}
+
+func playSeeds(t *testing.T, seeds ...uint64) {
 	testkit.Need(t, "/usr/bin/ninja", "/usr/bin/g++", "/usr/bin/clang++", "/usr/bin/ld.gold", "/usr/bin/git")
 	cluster := harness.Up(t, "--schedulers", "1", "--caches", "1", "--builders", "2", "--slots", "8")
 	t.Run("seed", func(t *testing.T) {
-		for seed := first; seed <= last; seed++ {
+		for _, seed := range seeds {
 			t.Run(fmt.Sprint(seed), func(t *testing.T) {
 				t.Parallel()
 				dir := workDir(t, seed)
@@ -78,13 +85,8 @@ func TestSeeds(t *testing.T) {
 	checkSecretStayedHome(t, cluster)
 }
 
-func TestASwappedDyndepFileRunsNoScriptThatNinjaWouldSkip(t *testing.T) {
-	testkit.KnownBug(t, "swapped-dyndep-file", "these scripts really ran")
-	testkit.Need(t, "/usr/bin/ninja", "/usr/bin/g++", "/usr/bin/clang++", "/usr/bin/ld.gold", "/usr/bin/git")
-	const seed = 749
-	cluster := harness.Up(t, "--schedulers", "1", "--caches", "1", "--builders", "2", "--slots", "8")
-	play(user{t, harness.TempDir(t), cluster.Config()}, plan(seed, workDir(t, seed)))
-}
+// TestSeedsThatOnceFailed has a stale dyndep file, and overwritten outputs on which their commands would build.
+func TestSeedsThatOnceFailed(t *testing.T) { playSeeds(t, 716, 725, 749, 839) }
 
 func workDir(t *testing.T, seed uint64) string {
 	if *keep == "" {
