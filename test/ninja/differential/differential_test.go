@@ -203,7 +203,9 @@ func buildUntilRight(u user, p *project, clean outcome) outcome {
 		}
 		t.Logf("Quarry refuses: %s", got.report.Failure.Message)
 		if match := removal.FindStringSubmatch(got.report.Failure.Message); match != nil {
-			harness.Check(t, os.RemoveAll(match[1]))
+			for name := range strings.SplitSeq(match[1], " and ") {
+				harness.Check(t, os.RemoveAll(name))
+			}
 		}
 		got = u.quarry(p, "--redo")
 	}
@@ -251,42 +253,46 @@ func checkFailure(t *testing.T, p *project, got outcome, unseen map[string]bool)
 	}
 }
 
-var unknownLine = regexp.MustCompile(`(?m)^quarry: (\S+) is unverified: it reads .*/(?:build|debug)/(\S+), which neither`)
-
 // checkFiles lets a file of an earlier build stay only as it was. It reports whether all others are a clean build's.
-// They may differ only if the build owns up to a file that no clean build has so, and of which it can have no record,
-// or to which an edge that was due has added once more.
+// One may differ only if an edge that has an excuse writes it, or an edge that needs such a one.
 func checkFiles(t *testing.T, p *project, got outcome, clean, before tree, unseen map[string]bool) bool {
 	t.Helper()
 	if got.code != 0 {
 		t.Fatalf("ninja succeeds, but Quarry exits with %d\n%s", got.code, got.output)
 	}
-	wrong, excused := differences(got.files, clean), false
 	for name, now := range got.files {
 		if _, ok := clean[name]; !ok && now.String() != before[name].String() {
 			t.Fatalf("%s is in no clean build, and was not there like that before\n%s", name, got.output)
-		} else if now.String() != clean[name].String() {
-			why := map[bool]string{true: `\b`, false: " as it was before an edge changed it"}[unseen[name]]
-			if dir := filepath.Dir(name); unseen[name] && unseen[dir] && dir != "." { // An edge is listed for only one file.
-				name = dir
-			}
-			named := regexp.MustCompile(`(?m)^quarry: \S+ is unverified: .*/` + regexp.QuoteMeta(name) + why)
-			excused = excused || len(got.report.Unverified) > 0 && named.MatchString(got.output)
 		}
 	}
-	for _, match := range unknownLine.FindAllStringSubmatch(got.output, -1) {
-		excused = excused || unseen[match[2]] && got.files[match[1]].String() != clean[match[1]].String()
+	excused, demanded := p.withFollowers(got.excused(clean, unseen)), maps.Clone(clean)
+	maps.DeleteFunc(demanded, func(name string, _ entry) bool { return p.isWrittenBy(name, excused) })
+	if wrong := differences(got.files, demanded); len(wrong) > 0 {
+		t.Fatalf("Quarry's files differ from a clean build's, and only %q are excused:\n%s\n%s",
+			excused, strings.Join(wrong, "\n"), got.output)
 	}
-	suspects := p.withFollowers(got.report.Unverified)
-	for name, want := range clean { // The excuse covers no output of another edge.
-		if got.files[name].String() != want.String() && p.declares(name) && !slices.Contains(suspects, name) {
-			excused = false
+	return len(differences(got.files, clean)) == 0
+}
+
+var unverifiedLine = regexp.MustCompile(`(?m)^quarry: (\S+) is unverified: .*/(?:build|debug)/([^\s,]+)(.*)`)
+
+// excused returns the edges that are listed for a file which explains a difference: one of which Quarry can have no
+// record, or to which an edge that was due has added once more.
+func (o outcome) excused(clean tree, unseen map[string]bool) (edges []string) {
+	differs := func(name string) bool { return o.files[name].String() != clean[name].String() }
+	for _, match := range unverifiedLine.FindAllStringSubmatch(o.output, -1) {
+		edge, file, why := match[1], match[2], match[3]
+		explains := differs(file) && (unseen[file] || why == " as it was before an edge changed it") ||
+			differs(edge) && unseen[file] && strings.HasPrefix(why, ", which neither")
+		for name := range o.files { // An edge is listed for only one file of a directory, or for that itself.
+			dir := filepath.Dir(name)
+			explains = explains || differs(name) && unseen[name] && unseen[dir] && strings.HasPrefix(file+"/", dir+"/")
+		}
+		if explains && slices.Contains(o.report.Unverified, edge) {
+			edges = append(edges, edge)
 		}
 	}
-	if len(wrong) > 0 && !excused {
-		t.Fatalf("Quarry's files differ from a clean build's:\n%s\n%s", strings.Join(wrong, "\n"), got.output)
-	}
-	return len(wrong) == 0
+	return edges
 }
 
 // checkNothingIsLeftToDo has Quarry, ninja or neither build again, after an edit to a file that no edge looks at.

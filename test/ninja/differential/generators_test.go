@@ -58,6 +58,7 @@ func undeclaredOutput(p *project) {
 	p.source("made.c", "#include \"made.h\"\n")
 	p.edge("made.stamp", "$s/made.in", "mkdir -p gen && "+p.pick("way to write", "cp $in gen/made.h", "sed s/int/long/ $in >gen/made.h",
 		"cat $in >gen/tmp && mv gen/tmp gen/made.h")+" && touch $out")
+	p.sides["made.stamp"] = []string{"gen"}
 	p.compile("made.o", "$s/made.c || made.stamp", p.cc()+" -Igen")
 }
 
@@ -107,6 +108,7 @@ func fileTools(p *project) {
 	p.edge("assets.tar", "assets/copy", "tar --mtime=@0 -cf $out $in")
 	p.edge("asset.gz", "$s/asset", "gzip -c $in >$out")
 	p.edge("tree.stamp", "$s/asset", "mkdir -p tree/empty && cp $in tree/ && touch $out")
+	p.sides["tree.stamp"] = []string{"tree"}
 }
 
 // oldOutputs has commands that give something else if their output is there already.
@@ -125,6 +127,7 @@ func sharedFiles(p *project) {
 	p.source("part.name", p.pick("name of the undeclared output", "x", "y", "z"))
 	p.edge("head.stamp", "$s/head.in", "mkdir -p parts && sort $in >parts/$$(cat $S/part.name) && sort $in "+p.pick("first write", ">", ">>")+"joint && touch $out")
 	p.edge("tail.stamp", "$s/tail.in | head.stamp", p.pick("second write", "sort $in >>joint", "sort $in >joint", "sed -i s/^/$$(cat $in)/ joint", "true")+" && touch $out")
+	p.sides["head.stamp"], p.sides["tail.stamp"] = []string{"parts", "joint"}, []string{"joint"}
 	p.edge("parts.txt", "tail.stamp", "ls parts >$out && cat joint >>$out")
 }
 

@@ -44,10 +44,12 @@ type project struct {
 	plain []string
 	// failing are the outputs of the edges that fail.
 	failing []string
+	// sides are the undeclared files and trees that each edge writes, unless they are named after its output.
+	sides map[string][]string
 }
 
 func newProject(seed uint64, r revision, root string) *project {
-	p := &project{seed: seed, revision: r, root: root, files: map[string]file{}}
+	p := &project{seed: seed, revision: r, root: root, files: map[string]file{}, sides: map[string][]string{}}
 	p.build = []string{"build", "src/build", "src/out/debug"}[p.fixed("build directory", 3)]
 	p.umask = p.pick("umask", "022", "022", "022", "002", "077", "027")
 	source := map[string]string{"build": "../src", "src/build": "..", "src/out/debug": "../.."}[p.build]
@@ -157,6 +159,17 @@ func (p *project) edge(outputs, inputs, command string, bindings ...string) {
 // declares reports whether an edge, other than the manifest's own, has this output.
 func (p *project) declares(output string) bool {
 	return strings.Contains(p.manifest.String(), "\n  description = edge "+output+"\n")
+}
+
+// isWrittenBy reports whether a file is an output of one of these edges, declared or not.
+func (p *project) isWrittenBy(name string, edges []string) bool {
+	if p.declares(name) {
+		return slices.Contains(edges, name)
+	}
+	return isOfAny(name, edges) || slices.ContainsFunc(edges, func(edge string) bool {
+		top, _, _ := strings.Cut(name, "/")
+		return slices.Contains(p.sides[edge], top)
+	})
 }
 
 var buildLine = regexp.MustCompile(`(?m)^build (\S+): (.*)$`)
