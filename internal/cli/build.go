@@ -53,6 +53,9 @@ FILE may be a sealed recipe, as -o and 'quarry cat' write one, if the cluster st
 	// journal/bugs/keep-going.md.
 	flags.BoolVar(&b.options.KeepGoing, "keep-going", false, "after a failure, go on with all that does not depend on it")
 	flags.StringVar(&b.options.Supersede, "supersede", "", "cancel your earlier unfinished builds of `GROUP`")
+	// Spares everyone a full rebuild when an upgrade changes the builders. Off, since few builders may be new.
+	// Turn it on for one build of the trunk during an upgrade. See journal/upgrades.md.
+	flags.BoolVar(&b.options.Canary, "canary", false, "during an upgrade, run on the builders of the new release")
 	addSubmitFlags(command, &b.options)
 	return command
 }

@@ -81,12 +81,15 @@ type statusJSON struct {
 	Executions int64      `json:"executions"`
 	BearsZone  *bool      `json:"bears_zone_loss,omitzero"`
 	Bears      string     `json:"bears,omitzero"`
+	Protocol   int32      `json:"protocol,omitzero"`
 }
 
 type nodeJSON struct {
 	Name       string `json:"name"`
 	Role       string `json:"role"`
 	Zone       string `json:"zone,omitzero"`
+	Version    string `json:"version,omitzero"`
+	Protocol   int32  `json:"protocol,omitzero"`
 	Up         bool   `json:"up"`
 	Synced     bool   `json:"synced"`
 	Slots      *int32 `json:"slots,omitzero"`
@@ -160,11 +163,12 @@ func toStepJSON(s client.Step, lost map[content.Digest]bool, reports client.Repo
 
 func toStatusJSON(status *wire.ClusterStatus) statusJSON {
 	summary := statusJSON{Leader: status.GetLeader(), Nodes: []nodeJSON{}, Bears: status.GetBears()}
-	if summary.Bears != "" {
+	if summary.Protocol = status.GetProtocol(); summary.Bears != "" {
 		summary.BearsZone = new(status.GetBearsZone())
 	}
 	for _, n := range status.GetNodes() {
 		node := nodeJSON{Name: n.GetName(), Role: n.GetRole(), Up: n.GetUp(), Synced: n.GetSynced(), Problem: n.GetProblem(), State: n.GetState()}
+		node.Version, node.Protocol = n.GetVersion(), n.GetProtocol()
 		if node.Zone = n.GetZone(); node.Role == string(trust.RoleBuilder) {
 			node.Slots, node.Executions = new(n.GetSlots()), new(n.GetExecutions())
 			if node.Up {

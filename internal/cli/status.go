@@ -10,6 +10,7 @@ import (
 
 	"github.com/quarrylabs/quarry/internal/client"
 	"github.com/quarrylabs/quarry/internal/membership/trust"
+	"github.com/quarrylabs/quarry/internal/version"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
@@ -43,6 +44,12 @@ func (c *console) printStatus(status statusJSON) {
 	if status.Bears != "" {
 		c.printRow(status.Bears)
 	}
+	mixed := slices.ContainsFunc(status.Nodes, func(node nodeJSON) bool {
+		return node.Protocol != 0 && node.Protocol != status.Protocol
+	})
+	if mixed {
+		c.printRow(fmt.Sprintf("An upgrade is under way. The cluster has protocol %d.", status.Protocol))
+	}
 	zoned := slices.ContainsFunc(status.Nodes, func(node nodeJSON) bool { return node.Zone != "" })
 	printRow := func(name, role, zone, state string) {
 		if zoned {
@@ -72,6 +79,9 @@ func (c *console) printStatus(status statusJSON) {
 		}
 		if node.State != "" {
 			state += ", " + node.State
+		}
+		if mixed && node.Protocol != 0 {
+			state += ", runs " + version.Version{Program: node.Version, Protocol: int(node.Protocol)}.String()
 		}
 		printRow(node.Name, node.Role, node.Zone, state)
 	}

@@ -34,7 +34,9 @@ type Options struct {
 	Check bool
 	// KeepGoing has all that does not depend on a failure go on beside it.
 	KeepGoing bool
-	NoRetry   bool
+	// Canary has it run on the builders of a new release, before other builds move there.
+	Canary  bool
+	NoRetry bool
 	// Final says that the caller cannot mend a lost source by submitting again: it will have gone, or has named a key.
 	Final    bool
 	Priority wire.Priority
@@ -206,7 +208,8 @@ func (s *staleness) note(sent int, took, pause time.Duration, message string) er
 
 func (s *submission) send(ctx context.Context) (response *wire.SubmitResponse, err error) {
 	request := &wire.SubmitRequest{
-		Request:  &wire.BuildRequest{User: []byte(s.options.User), Recipe: wire.FromRef(s.sealed.recipe), Check: s.options.Check, KeepGoing: s.options.KeepGoing},
+		Request: &wire.BuildRequest{User: []byte(s.options.User), Recipe: wire.FromRef(s.sealed.recipe), Check: s.options.Check, KeepGoing: s.options.KeepGoing,
+			Canary: s.options.Canary},
 		Key:      []byte(s.options.Key),
 		Labels:   s.options.Labels,
 		Receipts: wire.FromReceipts(s.upload.Receipts),

@@ -3,8 +3,12 @@ package evaluator
 import (
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/step"
+	"github.com/quarrylabs/quarry/internal/version"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
+
+// A release raises the behaviour by one at most.
+const oldestBehaviour = step.Behaviour - (version.Protocol - version.Oldest)
 
 // RequestOf returns what the ledger's record of a build asks for.
 func RequestOf(record *wire.Build) Request {
@@ -18,8 +22,9 @@ func RequestOf(record *wire.Build) Request {
 		request.Target = new(string(target))
 	}
 	for _, image := range record.GetImages() {
-		// An unfinished build takes no result of other versions of builders. Without an image it waits for the next.
-		if digest := wire.ToDigest(image.GetImage()); record.GetResult() != nil || step.BehaviourOf(digest) == step.Behaviour {
+		// An unfinished build takes no result of builders that are too old to join. It waits for the next image.
+		digest := wire.ToDigest(image.GetImage())
+		if record.GetResult() != nil || step.BehaviourOf(digest) >= oldestBehaviour {
 			request.Images[image.GetPlatform()] = digest
 		}
 	}

@@ -56,6 +56,9 @@ func (l *Leader) admit(s *submission) {
 		}
 	}
 	l.gate.Enter(s.user())
+	if s.accepted.GetRequest().GetCanary() {
+		s.accepted.Images = l.Dispatcher.Fleet.CanaryImages()
+	}
 	l.serial++
 	l.submissions[l.serial] = s
 	l.host.Propose(&wire.Fact{Proposal: l.serial, Kind: &wire.Fact_BuildAccepted{BuildAccepted: s.accepted}})

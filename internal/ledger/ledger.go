@@ -212,10 +212,11 @@ func (l *Ledger) Backlog() Backlog { return l.meter.Backlog(time.Now()) }
 
 // Propose adds facts to the log, and never blocks. They are applied, or else the observer's Follow is called.
 // They keep their order, except that a large one may be overtaken. They are dropped if this node does not lead term.
+// Fields that the cluster's protocol lacks are left out, so a kind of fact that it lacks has the verdict Unknown.
 func (l *Ledger) Propose(term uint64, facts ...*wire.Fact) {
 	proposals := make([]replica.Proposal, len(facts))
 	for i, fact := range facts {
-		proposals[i] = replica.Encode(fact)
+		proposals[i] = replica.Encode(wire.Within(fact, l.State().Protocol()))
 	}
 	l.inbox.post(func(r *replica.Replica) {
 		for _, proposal := range proposals {

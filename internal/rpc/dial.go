@@ -2,7 +2,8 @@
 //
 // Every connection is TLS 1.3 with a credential at both ends. A server denies each
 // method that its policy does not grant to the caller's role, and all to a caller that is
-// revoked, expired or of another protocol version. A client reconnects within a fraction of a second of its peer's return.
+// revoked, expired or more than a release away.
+// A client reconnects within a fraction of a second of its peer's return.
 package rpc
 
 import (

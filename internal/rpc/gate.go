@@ -111,8 +111,7 @@ type visitor struct {
 	grant   trust.Grant
 	expired bool // when the connection opened, unless it disputes that
 
-	firstCall sync.Once
-	version   version.Version
+	version atomic.Pointer[version.Version] // from its first call
 }
 
 func visitorOf(ctx context.Context) (v *visitor) {
@@ -124,7 +123,9 @@ func visitorOf(ctx context.Context) (v *visitor) {
 
 // check returns, as a status, why the visitor may not call, whatever its role.
 func (v *visitor) check(ctx context.Context) error {
-	v.firstCall.Do(func() { v.version = statedVersion(ctx) })
+	if v.version.Load() == nil {
+		v.version.Store(new(statedVersion(ctx)))
+	}
 	var expiry error
 	if v.expired {
 		expiry = v.gate.credential.CheckPeerExpiry(v.State.PeerCertificates[0], strings.Contains(statedAgent(ctx), unexpired))

@@ -51,12 +51,37 @@ func userAgent(credential trust.Credential) string {
 	return ownVersion.UserAgent() + unexpired
 }
 
-// checkVersion refuses a visitor of another protocol.
+// checkVersion refuses a visitor that is more than a release away.
 func (v *visitor) checkVersion() error {
-	if v.version.Protocol != ownVersion.Protocol {
-		return mismatch(v.grant.Identity, v.version, v.gate.self.Name)
+	if theirs := *v.version.Load(); !version.Suits(theirs) {
+		return mismatch(v.grant.Identity, theirs, v.gate.self.Name)
 	}
 	return nil
+}
+
+// Versions returns that of this node, and of each that it serves. Of a node's several connections, the oldest counts.
+func (g *Gate) Versions() map[trust.Identity]version.Version {
+	versions := map[trust.Identity]version.Version{g.self: ownVersion}
+	for key := range g.visitors.Range {
+		v, _ := key.(*visitor)
+		theirs, peer := v.version.Load(), v.grant.Identity
+		if theirs == nil || !peer.Role.IsNode() || !version.Suits(*theirs) || g.Revocations().Check(v.grant) != nil {
+			continue
+		}
+		if other, known := versions[peer]; !known || theirs.Protocol < other.Protocol {
+			versions[peer] = *theirs
+		}
+	}
+	return versions
+}
+
+// CheckMember refuses a member that lacks the cluster's protocol.
+func CheckMember(member trust.Identity, theirs, clusters int) error {
+	if theirs >= clusters {
+		return nil
+	}
+	return noteRefusal(member, fmt.Errorf("%s: %s has protocol %d, but the cluster has gone on to %d: upgrade it",
+		versionsDiffer, member, theirs, clusters))
 }
 
 func mismatch(peer trust.Identity, theirs version.Version, self string) error {

@@ -79,6 +79,7 @@ func (s *scheduler) watchCache(ctx context.Context, member cluster.Member) error
 	s.mu.Lock()
 	s.cachePaths[member.Name] = connection
 	s.mu.Unlock()
+	node := trust.Identity{Name: member.Name, Role: trust.RoleCache}
 	for s.roster.Members().Find(trust.RoleCache, member.Name) != nil {
 		t, changed := s.standing() // before the probe, as the registrar demands
 		var leading *leader.Leader
@@ -87,6 +88,9 @@ func (s *scheduler) watchCache(ctx context.Context, member cluster.Member) error
 		}
 		next, began := s.caches.Probe(member.Name, s.ledger.State(), leading), time.Now()
 		answer, _ := probe(ctx, connection, next.Request) // nil if it fails
+		if answer != nil && rpc.CheckMember(node, int(answer.GetProtocol()), s.ledger.State().Protocol()) != nil {
+			answer = nil // so its start is never recorded, and its receipts do not count
+		}
 		took := time.Since(began)
 		interval := next.Answered(answer, took)
 		if t == nil {

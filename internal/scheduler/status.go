@@ -40,5 +40,6 @@ func (s *scheduler) Status(ctx context.Context, _ *wire.StatusRequest) (*wire.Cl
 	}
 	slices.SortFunc(builders, func(a, b *wire.NodeStatus) int { return strings.Compare(a.GetName(), b.GetName()) })
 	cluster.Nodes = withRefusals(append(cluster.Nodes, builders...))
+	s.addVersions(cluster)
 	return cluster, nil
 }

@@ -28,6 +28,9 @@ func (s *scheduler) Submit(ctx context.Context, request *wire.SubmitRequest) (re
 		return nil, err
 	}
 	err = s.lead(ctx, func(ctx context.Context, t *term) error {
+		if err := t.checkFits(accepted.GetRequest()); err != nil {
+			return err
+		}
 		response, err = t.submit(ctx, accepted)
 		return err
 	})

@@ -45,6 +45,7 @@ func startTerm(s *scheduler, number uint64) *term {
 	t.leader.Dispatcher.Fleet.Departed(s.builders.departed())
 	t.post(t.leader.Resume)
 	go t.loop()
+	go t.raiseProtocol()
 	go t.watchLoad()
 	go t.deleteForgotten()
 	go t.renewPins()
@@ -63,6 +64,9 @@ func (t *term) Propose(facts ...*wire.Fact) { t.ledger.Propose(t.number, facts..
 
 // apply proposes a fact, and returns once the state shows it.
 func (t *term) apply(ctx context.Context, fact *wire.Fact, shown func() bool) error {
+	if err := t.checkFits(fact); err != nil {
+		return err
+	}
 	t.Propose(fact)
 	return t.applied.until(ctx, shown)
 }

@@ -10,10 +10,15 @@ import (
 // Release is the number at the top of the changelog.
 const Release = "0.8.0"
 
-// Protocol numbers the meaning of the messages between nodes and clients. Nodes work
-// together only if theirs are equal. Raise it when an earlier program would misread or drop
-// something that matters, such as a new kind of fact.
+// Protocol numbers the messages between nodes and clients. Each release raises it by one, and only adds to them.
+// docs/contributing.md has the rules.
 const Protocol = 8
+
+// Oldest is the earliest protocol that this program works with. Those before 8 worked only with themselves.
+const Oldest = max(Protocol-1, 8)
+
+// Suits reports whether this program works with another: one of this release, the last or the next.
+func Suits(other Version) bool { return Oldest <= other.Protocol && other.Protocol <= Protocol+1 }
 
 // A Version identifies a program.
 type Version struct {

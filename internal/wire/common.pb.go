@@ -761,6 +761,7 @@ type BuildRequest struct {
 	Recipe        *Ref                   `protobuf:"bytes,2,opt,name=recipe,proto3" json:"recipe,omitempty"`
 	Target        []byte                 `protobuf:"bytes,3,opt,name=target,proto3,oneof" json:"target,omitempty"` // absent: every output
 	Check         bool                   `protobuf:"varint,4,opt,name=check,proto3" json:"check,omitempty"`
+	Canary        bool                   `protobuf:"varint,180,opt,name=canary,proto3" json:"canary,omitempty"`                       // it is to run on builders of a later behaviour, if there are any
 	KeepGoing     bool                   `protobuf:"varint,90,opt,name=keep_going,json=keepGoing,proto3" json:"keep_going,omitempty"` // beside a failure
 	Priority      Priority               `protobuf:"varint,140,opt,name=priority,proto3,enum=quarry.v1.Priority" json:"priority,omitempty"`
 	Supersede     []byte                 `protobuf:"bytes,141,opt,name=supersede,proto3" json:"supersede,omitempty"` // a group: the user's earlier unfinished builds of it are cancelled
@@ -822,6 +823,13 @@ func (x *BuildRequest) GetTarget() []byte {
 func (x *BuildRequest) GetCheck() bool {
 	if x != nil {
 		return x.Check
+	}
+	return false
+}
+
+func (x *BuildRequest) GetCanary() bool {
+	if x != nil {
+		return x.Canary
 	}
 	return false
 }
@@ -1295,12 +1303,13 @@ const file_common_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\fR\x04step\x12\x1a\n" +
 	"\bconflict\x18\x03 \x01(\fR\bconflict\x12\x18\n" +
-	"\amessage\x18\x04 \x01(\tR\amessage\"\xf8\x01\n" +
+	"\amessage\x18\x04 \x01(\tR\amessage\"\x91\x02\n" +
 	"\fBuildRequest\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\fR\x04user\x12&\n" +
 	"\x06recipe\x18\x02 \x01(\v2\x0e.quarry.v1.RefR\x06recipe\x12\x1b\n" +
 	"\x06target\x18\x03 \x01(\fH\x00R\x06target\x88\x01\x01\x12\x14\n" +
-	"\x05check\x18\x04 \x01(\bR\x05check\x12\x1d\n" +
+	"\x05check\x18\x04 \x01(\bR\x05check\x12\x17\n" +
+	"\x06canary\x18\xb4\x01 \x01(\bR\x06canary\x12\x1d\n" +
 	"\n" +
 	"keep_going\x18Z \x01(\bR\tkeepGoing\x120\n" +
 	"\bpriority\x18\x8c\x01 \x01(\x0e2\x13.quarry.v1.PriorityR\bpriority\x12\x1d\n" +

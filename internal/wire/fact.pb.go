@@ -43,6 +43,7 @@ type Fact struct {
 	//	*Fact_BuildListed
 	//	*Fact_MembersChanged
 	//	*Fact_BuilderRemoved
+	//	*Fact_ProtocolRaised
 	//	*Fact_Part
 	//	*Fact_BuildRestarted
 	//	*Fact_EntriesLapsed
@@ -233,6 +234,15 @@ func (x *Fact) GetBuilderRemoved() string {
 	return ""
 }
 
+func (x *Fact) GetProtocolRaised() uint32 {
+	if x != nil {
+		if x, ok := x.Kind.(*Fact_ProtocolRaised); ok {
+			return x.ProtocolRaised
+		}
+	}
+	return 0
+}
+
 func (x *Fact) GetPart() *FactPart {
 	if x != nil {
 		if x, ok := x.Kind.(*Fact_Part); ok {
@@ -355,6 +365,11 @@ type Fact_BuilderRemoved struct {
 	BuilderRemoved string `protobuf:"bytes,40,opt,name=builder_removed,json=builderRemoved,proto3,oneof"`
 }
 
+type Fact_ProtocolRaised struct {
+	// The cluster's protocol, once every member has it.
+	ProtocolRaised uint32 `protobuf:"varint,180,opt,name=protocol_raised,json=protocolRaised,proto3,oneof"`
+}
+
 type Fact_Part struct {
 	Part *FactPart `protobuf:"bytes,120,opt,name=part,proto3,oneof"`
 }
@@ -408,6 +423,8 @@ func (*Fact_BuildListed) isFact_Kind() {}
 func (*Fact_MembersChanged) isFact_Kind() {}
 
 func (*Fact_BuilderRemoved) isFact_Kind() {}
+
+func (*Fact_ProtocolRaised) isFact_Kind() {}
 
 func (*Fact_Part) isFact_Kind() {}
 
@@ -489,6 +506,7 @@ type BuildAccepted struct {
 	Receipts      []*Receipt             `protobuf:"bytes,3,rep,name=receipts,proto3" json:"receipts,omitempty"`
 	Time          int64                  `protobuf:"varint,4,opt,name=time,proto3" json:"time,omitempty"`
 	Labels        []string               `protobuf:"bytes,150,rep,name=labels,proto3" json:"labels,omitempty"`
+	Images        []*PlatformImage       `protobuf:"bytes,180,rep,name=images,proto3" json:"images,omitempty"` // in place of those that new builds use
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -554,6 +572,13 @@ func (x *BuildAccepted) GetTime() int64 {
 func (x *BuildAccepted) GetLabels() []string {
 	if x != nil {
 		return x.Labels
+	}
+	return nil
+}
+
+func (x *BuildAccepted) GetImages() []*PlatformImage {
+	if x != nil {
+		return x.Images
 	}
 	return nil
 }
@@ -1071,7 +1096,7 @@ const file_fact_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
 	"fact.proto\x12\tquarry.v1\x1a\fcommon.proto\x1a\x11credentials.proto\x1a\rmembers.proto\x1a\n" +
-	"pins.proto\x1a\x0eremedies.proto\x1a\x0fretention.proto\"\x8b\n" +
+	"pins.proto\x1a\x0eremedies.proto\x1a\x0fretention.proto\"\xb7\n" +
 	"\n" +
 	"\x04Fact\x12\x1a\n" +
 	"\bproposal\x18\x01 \x01(\x04R\bproposal\x12A\n" +
@@ -1092,7 +1117,8 @@ const file_fact_proto_rawDesc = "" +
 	"buildTimed\x12;\n" +
 	"\fbuild_listed\x18G \x01(\v2\x16.quarry.v1.BuildListedH\x00R\vbuildListed\x12@\n" +
 	"\x0fmembers_changed\x18\x1e \x01(\v2\x15.quarry.v1.MemberListH\x00R\x0emembersChanged\x12)\n" +
-	"\x0fbuilder_removed\x18( \x01(\tH\x00R\x0ebuilderRemoved\x12)\n" +
+	"\x0fbuilder_removed\x18( \x01(\tH\x00R\x0ebuilderRemoved\x12*\n" +
+	"\x0fprotocol_raised\x18\xb4\x01 \x01(\rH\x00R\x0eprotocolRaised\x12)\n" +
 	"\x04part\x18x \x01(\v2\x13.quarry.v1.FactPartH\x00R\x04part\x12D\n" +
 	"\x0fbuild_restarted\x18P \x01(\v2\x19.quarry.v1.BuildRestartedH\x00R\x0ebuildRestarted\x12B\n" +
 	"\x0eentries_lapsed\x18\x96\x01 \x01(\v2\x18.quarry.v1.EntriesLapsedH\x00R\rentriesLapsed\x12.\n" +
@@ -1105,13 +1131,14 @@ const file_fact_proto_rawDesc = "" +
 	"\bFactPart\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12\x12\n" +
-	"\x04last\x18\x03 \x01(\bR\x04last\"\xaf\x01\n" +
+	"\x04last\x18\x03 \x01(\bR\x04last\"\xe2\x01\n" +
 	"\rBuildAccepted\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x121\n" +
 	"\arequest\x18\x02 \x01(\v2\x17.quarry.v1.BuildRequestR\arequest\x12.\n" +
 	"\breceipts\x18\x03 \x03(\v2\x12.quarry.v1.ReceiptR\breceipts\x12\x12\n" +
 	"\x04time\x18\x04 \x01(\x03R\x04time\x12\x17\n" +
-	"\x06labels\x18\x96\x01 \x03(\tR\x06labels\"c\n" +
+	"\x06labels\x18\x96\x01 \x03(\tR\x06labels\x121\n" +
+	"\x06images\x18\xb4\x01 \x03(\v2\x18.quarry.v1.PlatformImageR\x06images\"c\n" +
 	"\rBuildFinished\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12.\n" +
 	"\x06result\x18\x02 \x01(\v2\x16.quarry.v1.BuildResultR\x06result\x12\x12\n" +
@@ -1211,18 +1238,19 @@ var file_fact_proto_depIdxs = []int32{
 	19, // 19: quarry.v1.Fact.pin_removed:type_name -> quarry.v1.Pin
 	20, // 20: quarry.v1.BuildAccepted.request:type_name -> quarry.v1.BuildRequest
 	12, // 21: quarry.v1.BuildAccepted.receipts:type_name -> quarry.v1.Receipt
-	21, // 22: quarry.v1.BuildFinished.result:type_name -> quarry.v1.BuildResult
-	22, // 23: quarry.v1.BuildTimed.timeline:type_name -> quarry.v1.Ref
-	22, // 24: quarry.v1.BuildListed.listing:type_name -> quarry.v1.Ref
-	23, // 25: quarry.v1.StepSucceeded.entry:type_name -> quarry.v1.TraceEntry
-	12, // 26: quarry.v1.StepSucceeded.receipts:type_name -> quarry.v1.Receipt
-	24, // 27: quarry.v1.StepSucceeded.origin:type_name -> quarry.v1.Origin
-	10, // 28: quarry.v1.BuilderSeen.warm:type_name -> quarry.v1.WarmLineage
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	11, // 22: quarry.v1.BuildAccepted.images:type_name -> quarry.v1.PlatformImage
+	21, // 23: quarry.v1.BuildFinished.result:type_name -> quarry.v1.BuildResult
+	22, // 24: quarry.v1.BuildTimed.timeline:type_name -> quarry.v1.Ref
+	22, // 25: quarry.v1.BuildListed.listing:type_name -> quarry.v1.Ref
+	23, // 26: quarry.v1.StepSucceeded.entry:type_name -> quarry.v1.TraceEntry
+	12, // 27: quarry.v1.StepSucceeded.receipts:type_name -> quarry.v1.Receipt
+	24, // 28: quarry.v1.StepSucceeded.origin:type_name -> quarry.v1.Origin
+	10, // 29: quarry.v1.BuilderSeen.warm:type_name -> quarry.v1.WarmLineage
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_fact_proto_init() }
@@ -1252,6 +1280,7 @@ func file_fact_proto_init() {
 		(*Fact_BuildListed)(nil),
 		(*Fact_MembersChanged)(nil),
 		(*Fact_BuilderRemoved)(nil),
+		(*Fact_ProtocolRaised)(nil),
 		(*Fact_Part)(nil),
 		(*Fact_BuildRestarted)(nil),
 		(*Fact_EntriesLapsed)(nil),

@@ -108,6 +108,7 @@ type ProbeResponse struct {
 	Incarnation  uint64                 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"` // random, new at each start
 	Synced       bool                   `protobuf:"varint,2,opt,name=synced,proto3" json:"synced,omitempty"`
 	Full         bool                   `protobuf:"varint,3,opt,name=full,proto3" json:"full,omitempty"`
+	Protocol     int32                  `protobuf:"varint,180,opt,name=protocol,proto3" json:"protocol,omitempty"`
 	NearlyFull   bool                   `protobuf:"varint,4,opt,name=nearly_full,json=nearlyFull,proto3" json:"nearly_full,omitempty"`        // what room it has is kept for accepted builds
 	DaysLeft     int32                  `protobuf:"varint,5,opt,name=days_left,json=daysLeft,proto3" json:"days_left,omitempty"`              // until it will be nearly full, if that is soon
 	WitnessWaits bool                   `protobuf:"varint,60,opt,name=witness_waits,json=witnessWaits,proto3" json:"witness_waits,omitempty"` // it is a witness whose disk is in doubt
@@ -178,6 +179,13 @@ func (x *ProbeResponse) GetFull() bool {
 		return x.Full
 	}
 	return false
+}
+
+func (x *ProbeResponse) GetProtocol() int32 {
+	if x != nil {
+		return x.Protocol
+	}
+	return 0
 }
 
 func (x *ProbeResponse) GetNearlyFull() bool {
@@ -303,11 +311,12 @@ const file_keeper_proto_rawDesc = "" +
 	"\ahorizon\x18\x15 \x01(\rR\ahorizon\x12\x1a\n" +
 	"\brevision\x18( \x01(\x04R\brevision\x12\x1f\n" +
 	"\vfirst_start\x182 \x01(\bR\n" +
-	"firstStart\"\xbf\x04\n" +
+	"firstStart\"\xdc\x04\n" +
 	"\rProbeResponse\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x16\n" +
 	"\x06synced\x18\x02 \x01(\bR\x06synced\x12\x12\n" +
-	"\x04full\x18\x03 \x01(\bR\x04full\x12\x1f\n" +
+	"\x04full\x18\x03 \x01(\bR\x04full\x12\x1b\n" +
+	"\bprotocol\x18\xb4\x01 \x01(\x05R\bprotocol\x12\x1f\n" +
 	"\vnearly_full\x18\x04 \x01(\bR\n" +
 	"nearlyFull\x12\x1b\n" +
 	"\tdays_left\x18\x05 \x01(\x05R\bdaysLeft\x12#\n" +

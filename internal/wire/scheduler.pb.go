@@ -928,6 +928,7 @@ type ClusterStatus struct {
 	// What could be lost now, with no loss of data or service, and why no more.
 	BearsZone     bool   `protobuf:"varint,120,opt,name=bears_zone,json=bearsZone,proto3" json:"bears_zone,omitempty"`
 	Bears         string `protobuf:"bytes,121,opt,name=bears,proto3" json:"bears,omitempty"`
+	Protocol      int32  `protobuf:"varint,180,opt,name=protocol,proto3" json:"protocol,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1004,10 +1005,19 @@ func (x *ClusterStatus) GetBears() string {
 	return ""
 }
 
+func (x *ClusterStatus) GetProtocol() int32 {
+	if x != nil {
+		return x.Protocol
+	}
+	return 0
+}
+
 type NodeStatus struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Role          string                 `protobuf:"bytes,2,opt,name=role,proto3" json:"role,omitempty"`
+	Version       string                 `protobuf:"bytes,180,opt,name=version,proto3" json:"version,omitempty"` // of its program, if it is connected
+	Protocol      int32                  `protobuf:"varint,181,opt,name=protocol,proto3" json:"protocol,omitempty"`
 	Up            bool                   `protobuf:"varint,3,opt,name=up,proto3" json:"up,omitempty"`
 	Synced        bool                   `protobuf:"varint,4,opt,name=synced,proto3" json:"synced,omitempty"`
 	Slots         int32                  `protobuf:"varint,5,opt,name=slots,proto3" json:"slots,omitempty"`
@@ -1066,6 +1076,20 @@ func (x *NodeStatus) GetRole() string {
 		return x.Role
 	}
 	return ""
+}
+
+func (x *NodeStatus) GetVersion() string {
+	if x != nil {
+		return x.Version
+	}
+	return ""
+}
+
+func (x *NodeStatus) GetProtocol() int32 {
+	if x != nil {
+		return x.Protocol
+	}
+	return 0
 }
 
 func (x *NodeStatus) GetUp() bool {
@@ -1219,7 +1243,7 @@ const file_scheduler_proto_rawDesc = "" +
 	"\aentries\x18\x01 \x03(\v2\x15.quarry.v1.TraceEntryR\aentries\"(\n" +
 	"\x10ConflictsRequest\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\tR\x05build\"\x0f\n" +
-	"\rStatusRequest\"\xb7\x01\n" +
+	"\rStatusRequest\"\xd4\x01\n" +
 	"\rClusterStatus\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\tR\x06leader\x12+\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x15.quarry.v1.NodeStatusR\x05nodes\x12\x12\n" +
@@ -1227,11 +1251,14 @@ const file_scheduler_proto_rawDesc = "" +
 	"\afollows\x18\x04 \x01(\tR\afollows\x12\x1d\n" +
 	"\n" +
 	"bears_zone\x18x \x01(\bR\tbearsZone\x12\x14\n" +
-	"\x05bears\x18y \x01(\tR\x05bears\"\xe2\x02\n" +
+	"\x05bears\x18y \x01(\tR\x05bears\x12\x1b\n" +
+	"\bprotocol\x18\xb4\x01 \x01(\x05R\bprotocol\"\x9a\x03\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
-	"\x04role\x18\x02 \x01(\tR\x04role\x12\x0e\n" +
+	"\x04role\x18\x02 \x01(\tR\x04role\x12\x19\n" +
+	"\aversion\x18\xb4\x01 \x01(\tR\aversion\x12\x1b\n" +
+	"\bprotocol\x18\xb5\x01 \x01(\x05R\bprotocol\x12\x0e\n" +
 	"\x02up\x18\x03 \x01(\bR\x02up\x12\x16\n" +
 	"\x06synced\x18\x04 \x01(\bR\x06synced\x12\x14\n" +
 	"\x05slots\x18\x05 \x01(\x05R\x05slots\x12\x1e\n" +

@@ -272,7 +272,7 @@ func TestAnotherProtocolIsRefusedByName(t *testing.T) {
 	scheduler := trust.Identity{Name: definition.Schedulers[0].Name, Role: trust.RoleScheduler}
 	config, err := credentialOf(t, definition, trust.RoleBuilder).ClientTLS(scheduler)
 	harness.Check(t, err)
-	later := version.Version{Program: "v9.0.0", Protocol: version.Protocol + 1}
+	later := version.Version{Program: "v9.0.0", Protocol: version.Protocol + 2}
 	for agent, theirs := range map[string]version.Version{"": version.Unstated, later.UserAgent(): later} {
 		conn, err := grpc.NewClient("passthrough:///"+definition.Schedulers[0].Address,
 			grpc.WithTransportCredentials(credentials.NewTLS(config)), grpc.WithUserAgent(agent), grpc.WithNoProxy())

@@ -56,6 +56,7 @@ type Status struct {
 	Bears         string
 	BearsZoneLoss bool `json:"bears_zone_loss"`
 	Executions    int
+	Protocol      int
 }
 
 // NodeStatus is one node in a Status.
@@ -64,6 +65,7 @@ type NodeStatus struct {
 	Zone, Problem     string
 	Up, Synced        bool
 	Slots, Executions int
+	Protocol          int
 }
 
 // Node returns the status of the named node, or the zero value.

@@ -1,6 +1,7 @@
 package harness
 
 import (
+	"cmp"
 	"crypto/rand"
 	"crypto/sha256"
 	"fmt"
@@ -15,6 +16,8 @@ type Workspace struct {
 	Dir string
 	// Config is QUARRY_CONFIG.
 	Config string
+	// Program, if set, is run in place of this tree's quarry.
+	Program string
 	// Salt is text that no other workspace has.
 	Salt string
 
@@ -66,7 +69,7 @@ func (w *Workspace) Shell(script string) string {
 func (w *Workspace) Start(args ...string) *Process {
 	w.t.Helper()
 	env := []string{"QUARRY_CONFIG=" + w.Config, "HOME=" + w.home, "XDG_CACHE_HOME=", "XDG_DATA_HOME=", "XDG_STATE_HOME="}
-	p := start(w.t, w.Dir, env, append([]string{Program(w.t)}, args...)...)
+	p := start(w.t, w.Dir, env, append([]string{cmp.Or(w.Program, Program(w.t))}, args...)...)
 	w.t.Cleanup(func() { p.Terminate() })
 	return p
 }

@@ -41,6 +41,7 @@ var kept = [][]byte{
 	disk.MetaKey("applied"),
 	// Blobs' stamps and builds' ages count in its periods.
 	disk.MetaKey("calendar"),
+	disk.MetaKey("protocol"),
 	{disk.PrefixQuarantine}, {disk.PrefixRerun}, {disk.PrefixTrace},
 }
 

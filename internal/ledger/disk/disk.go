@@ -52,6 +52,7 @@ const (
 	// Version 6 added the stopwatch, in the calendar, trace entries and rules of quarantine;
 	// a build's listing; the logs of reruns; and the period since which the members stand.
 	// Each only adds to the last, so an earlier store takes the present version with its next commit.
+	// Later additions wait for the cluster's protocol, which the state holds. A new version here would bar a step back.
 	formatVersion = 6
 	oldestVersion = 1
 	liveDir       = "store"

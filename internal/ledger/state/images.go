@@ -1,6 +1,7 @@
 package state
 
 import (
+	"maps"
 	"slices"
 	"strings"
 
@@ -15,6 +16,14 @@ func findImage(build *wire.Build, platform string) (place int, has bool) {
 	return slices.BinarySearchFunc(build.GetImages(), platform, func(held *wire.PlatformImage, platform string) int {
 		return strings.Compare(held.GetPlatform(), platform)
 	})
+}
+
+func (a *application) imagesFor(fact *wire.BuildAccepted) []*wire.PlatformImage {
+	images := maps.Clone(a.images)
+	for _, image := range fact.GetImages() {
+		images[image.GetPlatform()] = image
+	}
+	return sortedValues(images)
 }
 
 func (a *application) setImage(image *wire.PlatformImage) Outcome {

@@ -31,6 +31,9 @@ type application struct {
 func (s *State) Apply(index uint64, facts []*wire.Fact) ([]Outcome, error) {
 	batch := s.disk.NewBatch()
 	facts = s.joinParts(facts, batch)
+	if err := s.checkKnown(facts); err != nil {
+		return nil, err
+	}
 	trace, err := s.entriesFor(facts)
 	if err != nil {
 		return nil, err
@@ -117,6 +120,8 @@ func (a *application) apply(fact *wire.Fact) Outcome {
 		return a.forget(kind.BuildsForgotten)
 	case *wire.Fact_BuilderSeen:
 		return put(a, disk.PrefixBuilder, a.builders, kind.BuilderSeen.GetName(), kind.BuilderSeen)
+	case *wire.Fact_ProtocolRaised:
+		return a.raiseProtocol(kind.ProtocolRaised)
 	case *wire.Fact_BuilderRemoved:
 		return a.forgetBuilder(kind.BuilderRemoved)
 	}
@@ -134,7 +139,7 @@ func (a *application) accept(fact *wire.BuildAccepted) Outcome {
 	}
 	a.dropForgottenReruns(fact.GetId())
 	build := &wire.Build{
-		Id: fact.GetId(), Request: fact.GetRequest(), Images: sortedValues(a.images), Labels: fact.GetLabels(),
+		Id: fact.GetId(), Request: fact.GetRequest(), Images: a.imagesFor(fact), Labels: fact.GetLabels(),
 		AcceptedIndex: a.facts, Accepted: fact.GetTime(), AcceptedPeriod: uint32(a.Period()),
 	}
 	put(a, disk.PrefixUnfinished, a.builds, build.GetId(), build)

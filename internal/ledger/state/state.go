@@ -29,6 +29,7 @@ type State struct {
 	codec    atomic.Pointer[codec]
 	calendar atomic.Pointer[wire.Calendar]
 	position atomic.Pointer[Position]
+	protocol atomic.Uint64
 
 	quarantine atomic.Pointer[step.Quarantine] // the rules, as they are tried
 
@@ -62,6 +63,9 @@ func (s *State) Load() error {
 	defer s.mu.Unlock()
 	s.position.Store(&Position{Loads: s.Position().Loads + 1})
 	s.hot.clear()
+	if err := s.loadProtocol(); err != nil {
+		return err // before a later format is taken for damage
+	}
 	codec, err := loadCodec(s.disk)
 	if err != nil {
 		return err

@@ -137,10 +137,11 @@ func (s *Store) HasBuilds() (bool, error) {
 // After disk.ErrBadCheckpoint the store is as it was.
 func (s *Store) Install(dir string, last raftlog.Position, load func() error) error {
 	applied, forked := s.Applied(), false
+	var unread error
 	err := s.Disk.Examine(dir, func(d *disk.Disk) error {
 		candidate := &Store{Disk: d, State: state.New(d)}
-		if _, err := candidate.read(); err != nil {
-			return err
+		if _, unread = candidate.read(); unread != nil {
+			return unread
 		}
 		if candidate.Log.Last() != last {
 			return fmt.Errorf("it ends at entry %d, not %d", candidate.Log.Last().Index, last.Index)
@@ -148,7 +149,9 @@ func (s *Store) Install(dir string, last raftlog.Position, load func() error) er
 		forked = candidate.Log.Lacks(applied)
 		return nil
 	})
-	if err != nil {
+	if errors.Is(unread, state.ErrOutdated) {
+		return unread // another checkpoint would be no better
+	} else if err != nil {
 		return err
 	}
 	retire := s.Disk.DropAside
