@@ -75,7 +75,7 @@ The rule for links lost its guesses by names, which had a bug of their own. Now 
 
 ## What went, and what broke
 
-- **Reports of rot.** No damaged byte reaches a step, so a builder has nothing to put into quarantine.
+- **Reports of rot.** No damaged byte reaches a step, so only a builder without FUSE still has them.
 - **`copy_file_range`** from an input in an overlay gives `EXDEV`, since input and output lie on two file systems. `cp` and the libraries of Go and Rust fall back. Python's bare `os.copy_file_range` does not. Holding the call would let signals interrupt it.
 - **A workspace's `root`** is read-only, and its `/tmp` is hidden, as an image's is.
 - An image gets none of the fixed files in `/etc`. It is seen as it is.

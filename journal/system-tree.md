@@ -56,5 +56,16 @@ The kernel remembers each root that was served, and so the server keeps its tree
 ## Without /dev/fuse
 
 Such a builder binds the host's directories, covers what the tree leaves out, and discards a run if a change was heard during it. Its image is another, so its results serve no builder that has FUSE.
-It is weaker than before in one way: a write through another name, or from another machine, can reach results until the next comparison of times, and rot is not looked for.
-Keeping those watchers for this case alone would have kept most of the old package. Copying the system into memory would take 6 GB.
+At first it lost the old watchers too, and so was weaker than release 0.7. `sandbox/image/live.go` has them again in a third of the lines, for such builders alone:
+a watch on each file, or else a comparison of all times after each run; a reading of what an observed step used; and an hourly reading of all, which puts the builder's results since the last into quarantine if it finds rot.
+
+An unobserved step's result can therefore still be wrong for up to an hour. These would close that:
+
+| option | why not |
+| --- | --- |
+| Copy the system into memory | 6 GB for each builder. |
+| Read it all after each step | Seconds of a core for each. |
+| Observe every step | A held call can be [cut short](bugs/cut-transfers.md), which is a wrong result of its own. |
+| Read what inotify says was opened | It does not say by whom. So one builder's reading would be the next one's work, without end, and each needs its own 17,000 watches. Not built. |
+
+Without FUSE, an ordinary user has no other way to learn what a step read, or to stand between it and the disk.

@@ -45,6 +45,7 @@ type systemWatcher interface {
 	Changed() <-chan struct{}
 	Problem() error
 	LastChange() string
+	Doubt() *image.Doubt
 }
 
 type builder struct {
@@ -58,6 +59,7 @@ type builder struct {
 	hasBadLink func() bool          // to the cache
 	watcher    systemWatcher
 	noting     sync.Mutex // held from reading the system until the table has its image
+	savingRots sync.Mutex
 	tasks      sync.WaitGroup
 	attending  atomic.Bool // a leader has spoken on the present stream
 
@@ -68,6 +70,9 @@ type builder struct {
 	excerpts    []*wire.LogExcerpt // that the leader has asked for, and not been sent
 	verdict     health.Verdict
 	prefetching int
+	doubt       *image.Doubt // the latest
+	rots        []rot        // oldest first
+	rotsTold    int          // on the present stream
 }
 
 // Run serves as a builder until stop ends, it is removed, or notice has ended and its steps have too.
@@ -132,6 +137,7 @@ func newBuilder(config *cluster.NodeConfig, store content.Store, watcher systemW
 // run calls attend again whenever it returns, until ctx ends.
 func (b *builder) run(ctx context.Context, reachCache, attend func(context.Context) error) error {
 	syscall.Umask(sandbox.Umask)
+	b.recallRots()
 	r, err := b.openFirstRunner(ctx)
 	if err != nil {
 		return err
@@ -148,6 +154,7 @@ func (b *builder) run(ctx context.Context, reachCache, attend func(context.Conte
 func (b *builder) followSystem(ctx context.Context) {
 	for ctx.Err() == nil {
 		changed := b.watcher.Changed()
+		b.noteDoubt(b.watcher.Doubt())
 		b.noteImage()
 		select {
 		case <-changed:

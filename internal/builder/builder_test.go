@@ -74,9 +74,10 @@ type farm struct {
 	stream     leaderStream
 	image      content.Digest
 	uploads    atomic.Int32
-	returnable bool        // of its leases
-	cut        atomic.Bool // from the cache
-	outdated   atomic.Bool // its image
+	returnable bool                 // of its leases
+	cut        atomic.Bool          // from the cache
+	outdated   atomic.Bool          // its image
+	hello      *wire.BuilderMessage // the first of the first stream
 }
 
 func (f *farm) Work(stream wire.Dispatch_WorkServer) error {
@@ -142,7 +143,8 @@ func startFarm(t *testing.T, dir string) *farm {
 		f.check(errors.Join(<-ended, conn.Close()))
 		server.Stop()
 	})
-	f.image = wire.ToDigest(f.accept().GetState().GetImage())
+	f.hello = f.accept()
+	f.image = wire.ToDigest(f.hello.GetState().GetImage())
 	return f
 }
 

@@ -68,6 +68,7 @@ func (b *builder) converse(ctx context.Context, conn *grpc.ClientConn) error {
 	if err == nil {
 		b.update(func() {
 			b.table.Connect()
+			b.rotsTold = 0
 		})
 		spoken := make(chan struct{})
 		go func() {
@@ -141,6 +142,7 @@ func (b *builder) speak(ctx context.Context, stream wire.Dispatch_WorkClient, me
 				message.State.Traffic, message.Padding, padding = slices.Max(traffic.rates[:]), make([]byte, padding), 0
 				message.State.Uptime = time.Since(b.born).Microseconds()
 				message.Logs, b.excerpts = b.excerpts, nil
+				message.Rot = b.rotMessage()
 			}
 		})
 		if message != nil && wire.SendInPieces(stream, message) != nil {

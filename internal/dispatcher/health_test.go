@@ -110,3 +110,15 @@ func TestAStepIsTakenFromAFullUplinkOnceAnotherIsMeasuredToBeQuicker(t *testing.
 		})
 	}
 }
+
+func TestRotQuarantinesTheBuildersEntriesOnce(t *testing.T) {
+	f := newFarm(t)
+	b := f.addBuilder("b", 1)
+	for range 2 {
+		f.Receive(b.connection, &wire.BuilderMessage{State: b.state, Rot: &wire.Rot{Key: "k", Age: 7}})
+		f.flush()
+	}
+	if len(f.results) != 1 || f.results[0].GetQuarantined().GetBuilder() != "b" || f.results[0].GetQuarantined().GetSince() != -7 {
+		t.Errorf("proposed %v", f.results)
+	}
+}

@@ -140,6 +140,9 @@ func (l *Leader) Flush() {
 		for _, fact := range effects.Facts {
 			if entry := fact.GetStepSucceeded().GetEntry(); entry != nil {
 				entry.Recorded, entry.Ticks = now.UnixMicro(), l.timekeeper.ticks()
+			} else if rule := fact.GetQuarantined(); rule != nil {
+				rule.Time, rule.Since = now.UnixMicro(), new(now.UnixMicro()+rule.GetSince())
+				rule.Epoch = new(l.Epoch(now))
 			}
 		}
 		l.host.Propose(effects.Facts...)

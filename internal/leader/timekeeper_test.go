@@ -11,8 +11,13 @@ import (
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
+type deafBuilder struct{}
+
+func (deafBuilder) Send(*wire.LeaderMessage) {}
+func (deafBuilder) HangUp()                  {}
+
 // The clock of these leaders stands still in the year 1, and so is far from the entries' dates.
-func TestAQuarantineGoesByTheStopwatchThroughAChangeOfLeader(t *testing.T) {
+func TestRotGoesByTheStopwatchThroughAChangeOfLeader(t *testing.T) {
 	h := newTerm(t, statetest.New(t))
 	record := func(number int) {
 		fact := ledgertest.Result(number, "x")
@@ -31,11 +36,9 @@ func TestAQuarantineGoesByTheStopwatchThroughAChangeOfLeader(t *testing.T) {
 	h = newTerm(t, h.ledger)
 	h.elapsed = elapsed
 	h.wait(30 * time.Second)
-	now := h.Now()
-	statetest.Apply(t, h.ledger, 1, &wire.Fact{Kind: &wire.Fact_Quarantined{Quarantined: &wire.QuarantineRule{
-		Key: "k", Builder: "b", Time: now.UnixMicro(),
-		Since: new(now.Add(-2 * time.Minute).UnixMicro()), Epoch: new(h.Epoch(now)),
-	}}})
+	rot := &wire.Rot{Key: "k", Age: (2 * time.Minute).Microseconds()}
+	h.ConnectBuilder("b", deafBuilder{}, &wire.BuilderMessage{State: &wire.BuilderState{Slots: 1}, Rot: rot})
+	h.settle()
 
 	entries, err := h.ledger.Lookup([]step.ID{ledgertest.Step(0), ledgertest.Step(1)})
 	if err != nil {

@@ -29,6 +29,7 @@ func (s *scheduler) Work(stream wire.Dispatch_WorkServer) error {
 		if err := wire.ReceivePieces(stream, hello, func() {}); err != nil {
 			return err
 		}
+		dateRot(hello.GetRot(), time.Now())
 		ctx, hangUp := context.WithCancel(ctx)
 		defer hangUp()
 		name, b := rpc.Caller(ctx).Name, &builderStream{outbox: newMailbox[*wire.LeaderMessage](), hangUp: hangUp}
@@ -50,6 +51,7 @@ func (s *scheduler) Work(stream wire.Dispatch_WorkServer) error {
 					return
 				}
 				quiet.Reset(fleet.QuietAfter)
+				dateRot(message.GetRot(), time.Now())
 				t.post(func() {
 					t.leader.Dispatcher.Receive(connection, message)
 					t.hearLogs(name, message.GetLogs())
@@ -108,4 +110,11 @@ func (c *builderCalls) usesRelay(builder string) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.open[builder].relayed > 0
+}
+
+// dateRot makes rot, which may be nil, as old as either the builder's clock or this one has it.
+func dateRot(rot *wire.Rot, now time.Time) {
+	if rot != nil {
+		rot.Age = max(rot.GetAge(), now.UnixMicro()-rot.GetSince())
+	}
 }

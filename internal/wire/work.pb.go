@@ -73,7 +73,7 @@ func (x Fault_Cause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Fault_Cause.Descriptor instead.
 func (Fault_Cause) EnumDescriptor() ([]byte, []int) {
-	return file_work_proto_rawDescGZIP(), []int{11, 0}
+	return file_work_proto_rawDescGZIP(), []int{12, 0}
 }
 
 // Sent whenever there is news, and at least every 300 ms.
@@ -90,6 +90,7 @@ type BuilderMessage struct {
 	Logs        []*LogExcerpt `protobuf:"bytes,70,rep,name=logs,proto3" json:"logs,omitempty"`               // one for each that was asked for
 	// The serials of prefetches that have ended, whether done, failed or dropped. Sent at once.
 	Prefetched    []uint64 `protobuf:"varint,80,rep,packed,name=prefetched,proto3" json:"prefetched,omitempty"`
+	Rot           *Rot     `protobuf:"bytes,90,opt,name=rot,proto3" json:"rot,omitempty"` // the latest that this process has found, in every message from then on
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -187,6 +188,82 @@ func (x *BuilderMessage) GetPrefetched() []uint64 {
 	return nil
 }
 
+func (x *BuilderMessage) GetRot() *Rot {
+	if x != nil {
+		return x.Rot
+	}
+	return nil
+}
+
+// A file in the builder's store had other bytes, and the kernel had told of no write.
+type Rot struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Key           string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`  // made up, to recognise the same finding
+	Age           int64                  `protobuf:"varint,2,opt,name=age,proto3" json:"age,omitempty"` // microseconds since the file was last known to be right
+	Message       []byte                 `protobuf:"bytes,3,opt,name=message,proto3" json:"message,omitempty"`
+	Since         int64                  `protobuf:"varint,4,opt,name=since,proto3" json:"since,omitempty"` // that moment by the builder's clock, which also dates the starts of its steps. Unix microseconds.
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Rot) Reset() {
+	*x = Rot{}
+	mi := &file_work_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Rot) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Rot) ProtoMessage() {}
+
+func (x *Rot) ProtoReflect() protoreflect.Message {
+	mi := &file_work_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Rot.ProtoReflect.Descriptor instead.
+func (*Rot) Descriptor() ([]byte, []int) {
+	return file_work_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Rot) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *Rot) GetAge() int64 {
+	if x != nil {
+		return x.Age
+	}
+	return 0
+}
+
+func (x *Rot) GetMessage() []byte {
+	if x != nil {
+		return x.Message
+	}
+	return nil
+}
+
+func (x *Rot) GetSince() int64 {
+	if x != nil {
+		return x.Since
+	}
+	return 0
+}
+
 type BuilderState struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Platform   string                 `protobuf:"bytes,1,opt,name=platform,proto3" json:"platform,omitempty"`
@@ -210,7 +287,7 @@ type BuilderState struct {
 
 func (x *BuilderState) Reset() {
 	*x = BuilderState{}
-	mi := &file_work_proto_msgTypes[1]
+	mi := &file_work_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -222,7 +299,7 @@ func (x *BuilderState) String() string {
 func (*BuilderState) ProtoMessage() {}
 
 func (x *BuilderState) ProtoReflect() protoreflect.Message {
-	mi := &file_work_proto_msgTypes[1]
+	mi := &file_work_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -235,7 +312,7 @@ func (x *BuilderState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuilderState.ProtoReflect.Descriptor instead.
 func (*BuilderState) Descriptor() ([]byte, []int) {
-	return file_work_proto_rawDescGZIP(), []int{1}
+	return file_work_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *BuilderState) GetPlatform() string {
@@ -364,7 +441,7 @@ type LeaderMessage struct {
 
 func (x *LeaderMessage) Reset() {
 	*x = LeaderMessage{}
-	mi := &file_work_proto_msgTypes[2]
+	mi := &file_work_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -376,7 +453,7 @@ func (x *LeaderMessage) String() string {
 func (*LeaderMessage) ProtoMessage() {}
 
 func (x *LeaderMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_work_proto_msgTypes[2]
+	mi := &file_work_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -389,7 +466,7 @@ func (x *LeaderMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaderMessage.ProtoReflect.Descriptor instead.
 func (*LeaderMessage) Descriptor() ([]byte, []int) {
-	return file_work_proto_rawDescGZIP(), []int{2}
+	return file_work_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *LeaderMessage) GetLeases() []*Lease {
@@ -480,7 +557,7 @@ type Joiners struct {
 
 func (x *Joiners) Reset() {
 	*x = Joiners{}
-	mi := &file_work_proto_msgTypes[3]
+	mi := &file_work_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -492,7 +569,7 @@ func (x *Joiners) String() string {
 func (*Joiners) ProtoMessage() {}
 
 func (x *Joiners) ProtoReflect() protoreflect.Message {
-	mi := &file_work_proto_msgTypes[3]
+	mi := &file_work_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -505,7 +582,7 @@ func (x *Joiners) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Joiners.ProtoReflect.Descriptor instead.
 func (*Joiners) Descriptor() ([]byte, []int) {
-	return file_work_proto_rawDescGZIP(), []int{3}
+	return file_work_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Joiners) GetName() *LeaseName {
@@ -534,7 +611,7 @@ type Prefetch struct {
 
 func (x *Prefetch) Reset() {
 	*x = Prefetch{}
-	mi := &file_work_proto_msgTypes[4]
+	mi := &file_work_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -546,7 +623,7 @@ func (x *Prefetch) String() string {
 func (*Prefetch) ProtoMessage() {}
 
 func (x *Prefetch) ProtoReflect() protoreflect.Message {
-	mi := &file_work_proto_msgTypes[4]
+	mi := &file_work_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -559,7 +636,7 @@ func (x *Prefetch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prefetch.ProtoReflect.Descriptor instead.
 func (*Prefetch) Descriptor() ([]byte, []int) {
-	return file_work_proto_rawDescGZIP(), []int{4}
+	return file_work_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Prefetch) GetSerial() uint64 {
@@ -588,7 +665,7 @@ type LogExcerpt struct {
 
 func (x *LogExcerpt) Reset() {
 	*x = LogExcerpt{}
-	mi := &file_work_proto_msgTypes[5]
+	mi := &file_work_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -600,7 +677,7 @@ func (x *LogExcerpt) String() string {
 func (*LogExcerpt) ProtoMessage() {}
 
 func (x *LogExcerpt) ProtoReflect() protoreflect.Message {
-	mi := &file_work_proto_msgTypes[5]
+	mi := &file_work_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -613,7 +690,7 @@ func (x *LogExcerpt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogExcerpt.ProtoReflect.Descriptor instead.
 func (*LogExcerpt) Descriptor() ([]byte, []int) {
-	return file_work_proto_rawDescGZIP(), []int{5}
+	return file_work_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *LogExcerpt) GetQuestion() uint64 {
@@ -655,7 +732,7 @@ type LeaseName struct {
 
 func (x *LeaseName) Reset() {
 	*x = LeaseName{}
-	mi := &file_work_proto_msgTypes[6]
+	mi := &file_work_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -667,7 +744,7 @@ func (x *LeaseName) String() string {
 func (*LeaseName) ProtoMessage() {}
 
 func (x *LeaseName) ProtoReflect() protoreflect.Message {
-	mi := &file_work_proto_msgTypes[6]
+	mi := &file_work_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -680,7 +757,7 @@ func (x *LeaseName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseName.ProtoReflect.Descriptor instead.
 func (*LeaseName) Descriptor() ([]byte, []int) {
-	return file_work_proto_rawDescGZIP(), []int{6}
+	return file_work_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *LeaseName) GetTerm() uint64 {
@@ -740,7 +817,7 @@ type Lease struct {
 
 func (x *Lease) Reset() {
 	*x = Lease{}
-	mi := &file_work_proto_msgTypes[7]
+	mi := &file_work_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -752,7 +829,7 @@ func (x *Lease) String() string {
 func (*Lease) ProtoMessage() {}
 
 func (x *Lease) ProtoReflect() protoreflect.Message {
-	mi := &file_work_proto_msgTypes[7]
+	mi := &file_work_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -765,7 +842,7 @@ func (x *Lease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lease.ProtoReflect.Descriptor instead.
 func (*Lease) Descriptor() ([]byte, []int) {
-	return file_work_proto_rawDescGZIP(), []int{7}
+	return file_work_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Lease) GetName() *LeaseName {
@@ -936,7 +1013,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_work_proto_msgTypes[8]
+	mi := &file_work_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -948,7 +1025,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_work_proto_msgTypes[8]
+	mi := &file_work_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -961,7 +1038,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_work_proto_rawDescGZIP(), []int{8}
+	return file_work_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Report) GetLease() *Lease {
@@ -1075,7 +1152,7 @@ type Success struct {
 
 func (x *Success) Reset() {
 	*x = Success{}
-	mi := &file_work_proto_msgTypes[9]
+	mi := &file_work_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1087,7 +1164,7 @@ func (x *Success) String() string {
 func (*Success) ProtoMessage() {}
 
 func (x *Success) ProtoReflect() protoreflect.Message {
-	mi := &file_work_proto_msgTypes[9]
+	mi := &file_work_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1100,7 +1177,7 @@ func (x *Success) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Success.ProtoReflect.Descriptor instead.
 func (*Success) Descriptor() ([]byte, []int) {
-	return file_work_proto_rawDescGZIP(), []int{9}
+	return file_work_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Success) GetOutputs() []*NamedNode {
@@ -1207,7 +1284,7 @@ type Timing struct {
 
 func (x *Timing) Reset() {
 	*x = Timing{}
-	mi := &file_work_proto_msgTypes[10]
+	mi := &file_work_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1219,7 +1296,7 @@ func (x *Timing) String() string {
 func (*Timing) ProtoMessage() {}
 
 func (x *Timing) ProtoReflect() protoreflect.Message {
-	mi := &file_work_proto_msgTypes[10]
+	mi := &file_work_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1232,7 +1309,7 @@ func (x *Timing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Timing.ProtoReflect.Descriptor instead.
 func (*Timing) Descriptor() ([]byte, []int) {
-	return file_work_proto_rawDescGZIP(), []int{10}
+	return file_work_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Timing) GetStage() int64 {
@@ -1274,7 +1351,7 @@ type Fault struct {
 
 func (x *Fault) Reset() {
 	*x = Fault{}
-	mi := &file_work_proto_msgTypes[11]
+	mi := &file_work_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1286,7 +1363,7 @@ func (x *Fault) String() string {
 func (*Fault) ProtoMessage() {}
 
 func (x *Fault) ProtoReflect() protoreflect.Message {
-	mi := &file_work_proto_msgTypes[11]
+	mi := &file_work_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1299,7 +1376,7 @@ func (x *Fault) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fault.ProtoReflect.Descriptor instead.
 func (*Fault) Descriptor() ([]byte, []int) {
-	return file_work_proto_rawDescGZIP(), []int{11}
+	return file_work_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Fault) GetCause() Fault_Cause {
@@ -1334,7 +1411,7 @@ type Acknowledgement struct {
 
 func (x *Acknowledgement) Reset() {
 	*x = Acknowledgement{}
-	mi := &file_work_proto_msgTypes[12]
+	mi := &file_work_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1346,7 +1423,7 @@ func (x *Acknowledgement) String() string {
 func (*Acknowledgement) ProtoMessage() {}
 
 func (x *Acknowledgement) ProtoReflect() protoreflect.Message {
-	mi := &file_work_proto_msgTypes[12]
+	mi := &file_work_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1359,7 +1436,7 @@ func (x *Acknowledgement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Acknowledgement.ProtoReflect.Descriptor instead.
 func (*Acknowledgement) Descriptor() ([]byte, []int) {
-	return file_work_proto_rawDescGZIP(), []int{12}
+	return file_work_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Acknowledgement) GetName() *LeaseName {
@@ -1381,7 +1458,7 @@ var File_work_proto protoreflect.FileDescriptor
 const file_work_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"work.proto\x12\tquarry.v1\x1a\fcommon.proto\x1a\fpieces.proto\"\x87\x03\n" +
+	"work.proto\x12\tquarry.v1\x1a\fcommon.proto\x1a\fpieces.proto\"\xa3\x03\n" +
 	"\x0eBuilderMessage\x12-\n" +
 	"\x05state\x18\x01 \x01(\v2\x17.quarry.v1.BuilderStateR\x05state\x12*\n" +
 	"\arunning\x18\x02 \x03(\v2\x10.quarry.v1.LeaseR\arunning\x12+\n" +
@@ -1393,7 +1470,13 @@ const file_work_proto_rawDesc = "" +
 	"\x04logs\x18F \x03(\v2\x15.quarry.v1.LogExcerptR\x04logs\x12\x1e\n" +
 	"\n" +
 	"prefetched\x18P \x03(\x04R\n" +
-	"prefetchedJ\x04\bZ\x10[\"\x84\x03\n" +
+	"prefetched\x12 \n" +
+	"\x03rot\x18Z \x01(\v2\x0e.quarry.v1.RotR\x03rot\"Y\n" +
+	"\x03Rot\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x10\n" +
+	"\x03age\x18\x02 \x01(\x03R\x03age\x12\x18\n" +
+	"\amessage\x18\x03 \x01(\fR\amessage\x12\x14\n" +
+	"\x05since\x18\x04 \x01(\x03R\x05since\"\x84\x03\n" +
 	"\fBuilderState\x12\x1a\n" +
 	"\bplatform\x18\x01 \x01(\tR\bplatform\x12\x14\n" +
 	"\x05image\x18\x02 \x01(\fR\x05image\x12\x14\n" +
@@ -1531,72 +1614,74 @@ func file_work_proto_rawDescGZIP() []byte {
 }
 
 var file_work_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_work_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_work_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_work_proto_goTypes = []any{
 	(Fault_Cause)(0),        // 0: quarry.v1.Fault.Cause
 	(*BuilderMessage)(nil),  // 1: quarry.v1.BuilderMessage
-	(*BuilderState)(nil),    // 2: quarry.v1.BuilderState
-	(*LeaderMessage)(nil),   // 3: quarry.v1.LeaderMessage
-	(*Joiners)(nil),         // 4: quarry.v1.Joiners
-	(*Prefetch)(nil),        // 5: quarry.v1.Prefetch
-	(*LogExcerpt)(nil),      // 6: quarry.v1.LogExcerpt
-	(*LeaseName)(nil),       // 7: quarry.v1.LeaseName
-	(*Lease)(nil),           // 8: quarry.v1.Lease
-	(*Report)(nil),          // 9: quarry.v1.Report
-	(*Success)(nil),         // 10: quarry.v1.Success
-	(*Timing)(nil),          // 11: quarry.v1.Timing
-	(*Fault)(nil),           // 12: quarry.v1.Fault
-	(*Acknowledgement)(nil), // 13: quarry.v1.Acknowledgement
-	(*NamedNode)(nil),       // 14: quarry.v1.NamedNode
-	(*Origin)(nil),          // 15: quarry.v1.Origin
-	(*Failure)(nil),         // 16: quarry.v1.Failure
-	(*Ref)(nil),             // 17: quarry.v1.Ref
-	(*Receipt)(nil),         // 18: quarry.v1.Receipt
-	(*Piece)(nil),           // 19: quarry.v1.Piece
+	(*Rot)(nil),             // 2: quarry.v1.Rot
+	(*BuilderState)(nil),    // 3: quarry.v1.BuilderState
+	(*LeaderMessage)(nil),   // 4: quarry.v1.LeaderMessage
+	(*Joiners)(nil),         // 5: quarry.v1.Joiners
+	(*Prefetch)(nil),        // 6: quarry.v1.Prefetch
+	(*LogExcerpt)(nil),      // 7: quarry.v1.LogExcerpt
+	(*LeaseName)(nil),       // 8: quarry.v1.LeaseName
+	(*Lease)(nil),           // 9: quarry.v1.Lease
+	(*Report)(nil),          // 10: quarry.v1.Report
+	(*Success)(nil),         // 11: quarry.v1.Success
+	(*Timing)(nil),          // 12: quarry.v1.Timing
+	(*Fault)(nil),           // 13: quarry.v1.Fault
+	(*Acknowledgement)(nil), // 14: quarry.v1.Acknowledgement
+	(*NamedNode)(nil),       // 15: quarry.v1.NamedNode
+	(*Origin)(nil),          // 16: quarry.v1.Origin
+	(*Failure)(nil),         // 17: quarry.v1.Failure
+	(*Ref)(nil),             // 18: quarry.v1.Ref
+	(*Receipt)(nil),         // 19: quarry.v1.Receipt
+	(*Piece)(nil),           // 20: quarry.v1.Piece
 }
 var file_work_proto_depIdxs = []int32{
-	2,  // 0: quarry.v1.BuilderMessage.state:type_name -> quarry.v1.BuilderState
-	8,  // 1: quarry.v1.BuilderMessage.running:type_name -> quarry.v1.Lease
-	9,  // 2: quarry.v1.BuilderMessage.reports:type_name -> quarry.v1.Report
-	7,  // 3: quarry.v1.BuilderMessage.storing:type_name -> quarry.v1.LeaseName
-	7,  // 4: quarry.v1.BuilderMessage.received:type_name -> quarry.v1.LeaseName
-	6,  // 5: quarry.v1.BuilderMessage.logs:type_name -> quarry.v1.LogExcerpt
-	8,  // 6: quarry.v1.LeaderMessage.leases:type_name -> quarry.v1.Lease
-	7,  // 7: quarry.v1.LeaderMessage.aborts:type_name -> quarry.v1.LeaseName
-	13, // 8: quarry.v1.LeaderMessage.acknowledgements:type_name -> quarry.v1.Acknowledgement
-	6,  // 9: quarry.v1.LeaderMessage.logs:type_name -> quarry.v1.LogExcerpt
-	5,  // 10: quarry.v1.LeaderMessage.prefetches:type_name -> quarry.v1.Prefetch
-	7,  // 11: quarry.v1.LeaderMessage.recalls:type_name -> quarry.v1.LeaseName
-	4,  // 12: quarry.v1.LeaderMessage.joiners:type_name -> quarry.v1.Joiners
-	7,  // 13: quarry.v1.Joiners.name:type_name -> quarry.v1.LeaseName
-	14, // 14: quarry.v1.Prefetch.inputs:type_name -> quarry.v1.NamedNode
-	7,  // 15: quarry.v1.LogExcerpt.lease:type_name -> quarry.v1.LeaseName
-	7,  // 16: quarry.v1.Lease.name:type_name -> quarry.v1.LeaseName
-	14, // 17: quarry.v1.Lease.inputs:type_name -> quarry.v1.NamedNode
-	14, // 18: quarry.v1.Lease.sample:type_name -> quarry.v1.NamedNode
-	15, // 19: quarry.v1.Lease.origin:type_name -> quarry.v1.Origin
-	8,  // 20: quarry.v1.Report.lease:type_name -> quarry.v1.Lease
-	10, // 21: quarry.v1.Report.success:type_name -> quarry.v1.Success
-	16, // 22: quarry.v1.Report.failure:type_name -> quarry.v1.Failure
-	12, // 23: quarry.v1.Report.fault:type_name -> quarry.v1.Fault
-	11, // 24: quarry.v1.Report.timing:type_name -> quarry.v1.Timing
-	14, // 25: quarry.v1.Success.outputs:type_name -> quarry.v1.NamedNode
-	17, // 26: quarry.v1.Success.log:type_name -> quarry.v1.Ref
-	18, // 27: quarry.v1.Success.receipts:type_name -> quarry.v1.Receipt
-	11, // 28: quarry.v1.Success.timing:type_name -> quarry.v1.Timing
-	17, // 29: quarry.v1.Success.observed:type_name -> quarry.v1.Ref
-	14, // 30: quarry.v1.Success.sample:type_name -> quarry.v1.NamedNode
-	17, // 31: quarry.v1.Success.reports:type_name -> quarry.v1.Ref
-	0,  // 32: quarry.v1.Fault.cause:type_name -> quarry.v1.Fault.Cause
-	17, // 33: quarry.v1.Fault.missing:type_name -> quarry.v1.Ref
-	7,  // 34: quarry.v1.Acknowledgement.name:type_name -> quarry.v1.LeaseName
-	19, // 35: quarry.v1.Dispatch.Work:input_type -> quarry.v1.Piece
-	19, // 36: quarry.v1.Dispatch.Work:output_type -> quarry.v1.Piece
-	36, // [36:37] is the sub-list for method output_type
-	35, // [35:36] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	3,  // 0: quarry.v1.BuilderMessage.state:type_name -> quarry.v1.BuilderState
+	9,  // 1: quarry.v1.BuilderMessage.running:type_name -> quarry.v1.Lease
+	10, // 2: quarry.v1.BuilderMessage.reports:type_name -> quarry.v1.Report
+	8,  // 3: quarry.v1.BuilderMessage.storing:type_name -> quarry.v1.LeaseName
+	8,  // 4: quarry.v1.BuilderMessage.received:type_name -> quarry.v1.LeaseName
+	7,  // 5: quarry.v1.BuilderMessage.logs:type_name -> quarry.v1.LogExcerpt
+	2,  // 6: quarry.v1.BuilderMessage.rot:type_name -> quarry.v1.Rot
+	9,  // 7: quarry.v1.LeaderMessage.leases:type_name -> quarry.v1.Lease
+	8,  // 8: quarry.v1.LeaderMessage.aborts:type_name -> quarry.v1.LeaseName
+	14, // 9: quarry.v1.LeaderMessage.acknowledgements:type_name -> quarry.v1.Acknowledgement
+	7,  // 10: quarry.v1.LeaderMessage.logs:type_name -> quarry.v1.LogExcerpt
+	6,  // 11: quarry.v1.LeaderMessage.prefetches:type_name -> quarry.v1.Prefetch
+	8,  // 12: quarry.v1.LeaderMessage.recalls:type_name -> quarry.v1.LeaseName
+	5,  // 13: quarry.v1.LeaderMessage.joiners:type_name -> quarry.v1.Joiners
+	8,  // 14: quarry.v1.Joiners.name:type_name -> quarry.v1.LeaseName
+	15, // 15: quarry.v1.Prefetch.inputs:type_name -> quarry.v1.NamedNode
+	8,  // 16: quarry.v1.LogExcerpt.lease:type_name -> quarry.v1.LeaseName
+	8,  // 17: quarry.v1.Lease.name:type_name -> quarry.v1.LeaseName
+	15, // 18: quarry.v1.Lease.inputs:type_name -> quarry.v1.NamedNode
+	15, // 19: quarry.v1.Lease.sample:type_name -> quarry.v1.NamedNode
+	16, // 20: quarry.v1.Lease.origin:type_name -> quarry.v1.Origin
+	9,  // 21: quarry.v1.Report.lease:type_name -> quarry.v1.Lease
+	11, // 22: quarry.v1.Report.success:type_name -> quarry.v1.Success
+	17, // 23: quarry.v1.Report.failure:type_name -> quarry.v1.Failure
+	13, // 24: quarry.v1.Report.fault:type_name -> quarry.v1.Fault
+	12, // 25: quarry.v1.Report.timing:type_name -> quarry.v1.Timing
+	15, // 26: quarry.v1.Success.outputs:type_name -> quarry.v1.NamedNode
+	18, // 27: quarry.v1.Success.log:type_name -> quarry.v1.Ref
+	19, // 28: quarry.v1.Success.receipts:type_name -> quarry.v1.Receipt
+	12, // 29: quarry.v1.Success.timing:type_name -> quarry.v1.Timing
+	18, // 30: quarry.v1.Success.observed:type_name -> quarry.v1.Ref
+	15, // 31: quarry.v1.Success.sample:type_name -> quarry.v1.NamedNode
+	18, // 32: quarry.v1.Success.reports:type_name -> quarry.v1.Ref
+	0,  // 33: quarry.v1.Fault.cause:type_name -> quarry.v1.Fault.Cause
+	18, // 34: quarry.v1.Fault.missing:type_name -> quarry.v1.Ref
+	8,  // 35: quarry.v1.Acknowledgement.name:type_name -> quarry.v1.LeaseName
+	20, // 36: quarry.v1.Dispatch.Work:input_type -> quarry.v1.Piece
+	20, // 37: quarry.v1.Dispatch.Work:output_type -> quarry.v1.Piece
+	37, // [37:38] is the sub-list for method output_type
+	36, // [36:37] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_work_proto_init() }
@@ -1606,7 +1691,7 @@ func file_work_proto_init() {
 	}
 	file_common_proto_init()
 	file_pieces_proto_init()
-	file_work_proto_msgTypes[8].OneofWrappers = []any{
+	file_work_proto_msgTypes[9].OneofWrappers = []any{
 		(*Report_Success)(nil),
 		(*Report_Failure)(nil),
 		(*Report_Fault)(nil),
@@ -1617,7 +1702,7 @@ func file_work_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_work_proto_rawDesc), len(file_work_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -266,11 +266,14 @@ func (a *Attempt) spawn(ctx context.Context, task *step.Task, command *step.Comm
 	a.exit, err = a.stage.Run(e.sandbox, spec)
 	found := endMeasuring()
 	e.running.Add(-1)
+	if err == nil && e.views == nil {
+		err = a.root.confirm(spec.Observe)
+	}
 	switch {
 	case err != nil:
 		return err
 	// A served system cannot change under a step. But a failure should not end a build that the change may mend.
-	case a.root.system != nil && (e.views == nil || !a.exit.Success()) && !a.root.system.Unchanged():
+	case a.root.system != nil && !a.exit.Success() && !a.root.system.Unchanged():
 		return ErrImageChanged
 	case a.exit.Outgrew && !a.way.onDisk:
 		return errOutgrew

@@ -116,8 +116,8 @@ func (e *Executor) startSandbox() (err error) {
 	if device := e.sandbox.Fuse(); device != nil {
 		steps, root := e.sandbox.Owners()
 		e.views, err = views.Serve(device, e.blobs, views.Owner(steps), views.Owner(root))
-	} else {
-		e.bound = system
+	} else if e.bound = system; system != nil {
+		system.ShowLive()
 	}
 	return err
 }

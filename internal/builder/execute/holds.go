@@ -16,7 +16,6 @@ import (
 	"github.com/quarrylabs/quarry/internal/memo"
 	"github.com/quarrylabs/quarry/internal/observe"
 	"github.com/quarrylabs/quarry/internal/sandbox"
-	"github.com/quarrylabs/quarry/internal/sandbox/image"
 	"github.com/quarrylabs/quarry/internal/step"
 )
 
@@ -128,8 +127,7 @@ func (s *pathSearch) searchSystem(ctx context.Context, path string) error {
 	}
 	return s.search(ctx, observe.Tool, node.Digest, func(into io.Writer) error {
 		if s.root.system != nil {
-			_, err := io.Copy(into, io.NewSectionReader(systemFile{s.root.system, path[1:], node.Ref}, 0, node.Size))
-			return err
+			return s.root.system.Copy(path[1:], node.Ref, into)
 		}
 		return s.executor.blobs.Copy(ctx, node.Ref, into)
 	})
@@ -166,18 +164,4 @@ func copyFile(into io.Writer, written outputs.File) error {
 	defer file.Close()
 	_, err = io.Copy(into, file)
 	return err
-}
-
-// A systemFile is read only within its size.
-type systemFile struct {
-	system *image.System
-	path   string
-	ref    content.Ref
-}
-
-func (f systemFile) ReadAt(p []byte, offset int64) (int, error) {
-	if err := f.system.ReadAt(f.path, f.ref, p, offset); err != nil {
-		return 0, err
-	}
-	return len(p), nil
 }

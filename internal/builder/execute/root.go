@@ -11,6 +11,7 @@ import (
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/sandbox"
 	"github.com/quarrylabs/quarry/internal/sandbox/image"
+	"github.com/quarrylabs/quarry/internal/sandbox/tracer"
 	"github.com/quarrylabs/quarry/internal/step"
 )
 
@@ -94,6 +95,14 @@ func (r root) furnish(request *staging.Request, served bool) {
 	} else if served {
 		request.Root, request.Host = r.tree, r.system
 	}
+}
+
+// confirm follows a run that no server showed its root. The report is nil unless the run was observed.
+func (r root) confirm(report *tracer.Report) error {
+	if r.system == nil {
+		return nil
+	}
+	return r.system.Confirm(cmp.Or(report, new(tracer.Report)).System)
 }
 
 // paths lists the root's entries, for observe.Resolver. Of the builder's /etc, it lists those that come from the

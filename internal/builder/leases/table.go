@@ -62,6 +62,7 @@ type entry struct {
 	started bool
 	ran     bool // it has only its outputs left to store
 	storing bool // it has given up its slots, and has no report yet
+	doubted bool // it was here when rot was found
 }
 
 // join makes copies, since the stub and the report may be on their way.
@@ -216,7 +217,7 @@ func (t *Table) Finish(name Name, report *wire.Report) {
 	if e == nil || e.phase == reported {
 		return
 	}
-	if e.phase == stopping && report.GetSuccess() == nil {
+	if succeeded := report.GetSuccess() != nil; e.phase == stopping && !succeeded || e.doubted && succeeded {
 		report = Fault(wire.Fault_CAUSE_ABORTED, "")
 	}
 	t.file(name, report)
@@ -234,6 +235,22 @@ func (t *Table) file(name Name, report *wire.Report) {
 	}
 	e.phase, e.report = reported, report
 	t.unsent = append(t.unsent, name)
+}
+
+// Doubt notes that rot was found. A quarantine covers only what the leader had before it, so no lease of now may
+// succeed later.
+func (t *Table) Doubt() {
+	for _, e := range t.entries {
+		e.doubted = true
+	}
+}
+
+// OwesDoubted reports whether a success from before Doubt has yet to go on this stream. News of the rot must wait.
+func (t *Table) OwesDoubted() bool {
+	return slices.ContainsFunc(t.unsent, func(name Name) bool {
+		e := t.entries[name]
+		return e != nil && e.doubted && e.report.GetSuccess() != nil
+	})
 }
 
 // SetImage gives the current system image, or nothing while it is changing. It reports whether that is news.

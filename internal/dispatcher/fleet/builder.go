@@ -135,7 +135,7 @@ func (f *Fleet[B, P]) HearPiece(connection Connection) {
 	}
 }
 
-// Conclude takes the rest of a message, after its reports, which may have been the builder's last.
+// Conclude takes the rest of a message: a quarantine must cover its reports, and they may have been the builder's last.
 func (f *Fleet[B, P]) Conclude(b *Builder[B, P], message *wire.BuilderMessage) {
 	f.hearHealth(b, message)
 	if b.leaving {

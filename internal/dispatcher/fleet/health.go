@@ -16,6 +16,8 @@ const (
 	outageEcho = 3 * time.Second
 	// slowMemory is how long a builder that was slow still counts as a sign of overload, under which builders are slow by turns.
 	slowMemory = 10 * time.Second
+	// maxRotText bounds what a builder can put in the ledger with a finding of rot.
+	maxRotText = 1024
 	// A builder that faults gets no work for a time that doubles up to longestBackoff.
 	shortestBackoff = time.Second
 	longestBackoff  = 30 * time.Second
@@ -30,6 +32,7 @@ type health struct {
 	link        link
 	nextMeasure time.Duration // of another's link, on its account
 	slowCounts  time.Duration // until when
+	rot         string        // the key of the last finding that was proposed
 
 	backoff    time.Duration // 0 unless it has faulted since its last good run
 	resting    bool
@@ -87,6 +90,15 @@ func (f *Fleet[B, P]) hearHealth(b *Builder[B, P], message *wire.BuilderMessage)
 		if f.setEjected(b, b.health.ejected && impairment != ""); doubted {
 			f.ejectOutliers() // before it is sent the same step again
 		}
+	}
+	if rot := message.GetRot(); rot != nil && rot.GetKey() != b.health.rot && len(rot.GetKey()) <= maxRotText {
+		b.health.rot = rot.GetKey()
+		// What a step writes for itself cannot be verified, so nothing from a disk that was rotting is trusted.
+		// Since is relative to now, for the proposer to complete. The ledger ignores a key that it has.
+		f.employer.Propose(&wire.Fact{Kind: &wire.Fact_Quarantined{Quarantined: &wire.QuarantineRule{
+			Key: b.Name + " " + rot.GetKey(), Builder: b.Name, Admin: b.Name, Since: new(-max(rot.GetAge(), 0)),
+			Reason: rot.GetMessage()[:min(len(rot.GetMessage()), maxRotText)],
+		}}})
 	}
 }
 

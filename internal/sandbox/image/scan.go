@@ -34,6 +34,7 @@ type scanner struct {
 	sums        map[content.Digest]blobs.Sums
 	linked      []string // what links need of /etc, and is not yet read
 	newestAt    int64
+	stamps      map[uint64]bool // a set, since a part of /etc may be read twice
 }
 
 var buffers = sync.Pool{New: func() any { return new([256 << 10]byte) }}
@@ -43,6 +44,7 @@ func scan(ctx context.Context, options Options, wire *tripwire) (*index, error) 
 	s := &scanner{
 		Options: options, wire: wire, memo: loadMemo(options), helpers: make(chan struct{}, runtime.GOMAXPROCS(0)),
 		directories: map[content.Ref]*content.Directory{}, sums: map[content.Digest]blobs.Sums{},
+		stamps: map[uint64]bool{},
 	}
 	var mounts []content.Mount
 	for paths := options.paths(); len(paths) > 0; paths, s.linked = s.linked, nil {
@@ -77,6 +79,9 @@ func (s *scanner) finish(mounts []content.Mount) (*index, error) {
 		s.directories[directory.Ref] = directory
 	}
 	found := s.index
+	for stamp := range s.stamps {
+		found.Stamps += stamp
+	}
 	var encode func(content.Ref)
 	encode = func(ref content.Ref) {
 		if directory := s.directories[ref]; directory != nil {
@@ -143,12 +148,12 @@ func (s *scanner) list(ctx context.Context, dir int, prefix string, names []stri
 	return slices.DeleteFunc(entries, func(e content.Entry) bool { return e.Kind == 0 }), err
 }
 
-func (s *scanner) read(ctx context.Context, dir int, name, path string) (content.Node, error) {
+func (s *scanner) read(ctx context.Context, dir int, name, path string) (_ content.Node, err error) {
 	stat, err := examine(dir, name)
 	if err != nil {
 		return content.Node{}, &fs.PathError{Op: "examine", Path: path, Err: err}
 	}
-	s.noteAge(path, &stat)
+	defer func() { s.noteTimes(path, &stat, err == nil) }()
 	switch {
 	case !isPublic(&stat):
 		return content.Node{}, fs.ErrPermission
@@ -166,13 +171,16 @@ func (s *scanner) read(ctx context.Context, dir int, name, path string) (content
 	return content.Link(target), err
 }
 
-func (s *scanner) noteAge(path string, stat *unix.Statx_t) {
+func (s *scanner) noteTimes(path string, stat *unix.Statx_t, imported bool) {
 	at := nanoseconds(stat.Ctime)
 	if stat.Mode&unix.S_IFMT == unix.S_IFDIR { // it changes just after a file that is new in it
 		at -= int64(time.Second)
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if imported {
+		s.stamps[changeStamp(path, stat)] = true
+	}
 	if at > s.newestAt || at == s.newestAt && len(path) > len(s.index.Newest) {
 		s.index.Newest, s.newestAt = path, at
 	}

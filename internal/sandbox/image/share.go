@@ -36,7 +36,7 @@ const (
 	// scanPatience is how long to wait for a scan by another process, which may be paused.
 	scanPatience = 15 * time.Second
 	// exchange names what is imported and handed on, so that releases which differ in that meet elsewhere.
-	exchange = "exchange 4"
+	exchange = "exchange 5"
 	// defaultLookInterval is how soon a change is found that the tripwire cannot hear and no step reads.
 	defaultLookInterval = time.Minute
 )
@@ -45,7 +45,6 @@ const (
 type snapshot struct {
 	*System
 	paths    []string          // that existed before the scan
-	shared   *os.File          // the index, in memory. Its time is that of the last look at the files, by any holder
 	listener *net.UnixListener // nil if there is no place to meet
 }
 
@@ -159,6 +158,7 @@ func (s *snapshot) close() {
 		release(s.wire.file)
 	}
 	release(s.shared)
+	s.live.close()
 }
 
 func (s *snapshot) serve() {
@@ -209,7 +209,7 @@ func receive(ctx context.Context, address *net.UnixAddr, options Options, on foo
 		return nil, io.ErrUnexpectedEOF // the collector closes them
 	}
 	defer release(files[2])
-	s := &snapshot{System: &System{wire: &tripwire{files[0], on}}, shared: files[1]}
+	s := &snapshot{System: &System{wire: &tripwire{files[0], on}, shared: files[1]}}
 	if err = ErrChanged; s.wire.intact() {
 		err = s.load(options)
 	}

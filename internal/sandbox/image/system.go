@@ -28,9 +28,11 @@ type System struct {
 	Paths  []string
 	Hidden []string // what lies below Paths and is not in Tree
 
-	index index
-	root  string
-	wire  *tripwire
+	index  index
+	root   string
+	wire   *tripwire
+	shared *os.File // the index, in memory. Its time is that of the last look at the files, by any holder
+	live   liveness
 }
 
 // An index is an import, in the form that other processes are handed.
@@ -41,6 +43,7 @@ type index struct {
 	Sums          blobs.Sums
 	Paths, Hidden []string
 	Newest        string // the path that had changed last
+	Stamps        uint64 // the sum of the changeStamps of Paths and all below them
 }
 
 // latestTree lends its directories to the next import. A tree that was served stays in memory for as long as the kernel
@@ -111,6 +114,19 @@ func (s *System) ReadAt(path string, ref content.Ref, p []byte, offset int64) er
 		s.wire.refute()
 	}
 	return fmt.Errorf("%w: %s: %w", ErrChanged, path, err)
+}
+
+// Copy writes such a file to w. An error may follow some of it.
+func (s *System) Copy(path string, ref content.Ref, w io.Writer) (err error) {
+	buffer := buffers.Get().(*[256 << 10]byte)
+	defer buffers.Put(buffer)
+	for offset := int64(0); offset < ref.Size && err == nil; offset += int64(len(buffer)) {
+		part := buffer[:min(int64(len(buffer)), ref.Size-offset)]
+		if err = s.ReadAt(path, ref, part, offset); err == nil {
+			_, err = w.Write(part)
+		}
+	}
+	return err
 }
 
 // openFile does not wait, since the file may have become a pipe after it was examined.

@@ -68,15 +68,15 @@ const refutedFlag = unix.O_APPEND
 
 // refute is trip for a change that may have moved no time, so that the remembered hashes must go.
 func (t *tripwire) refute() {
-	t.fcntl(unix.F_SETFL, unix.O_NONBLOCK|refutedFlag)
+	fcntl(t.file, unix.F_SETFL, unix.O_NONBLOCK|refutedFlag)
 	t.trip()
 }
 
-func (t *tripwire) refuted() bool { return t.fcntl(unix.F_GETFL, 0)&refutedFlag != 0 }
+func (t *tripwire) refuted() bool { return fcntl(t.file, unix.F_GETFL, 0)&refutedFlag != 0 }
 
-// fcntl returns zero once the tripwire is closed.
-func (t *tripwire) fcntl(command, argument int) (result int) {
-	_ = withDescriptor(t.file, func(fd int) (err error) {
+// fcntl returns zero once the file is closed.
+func fcntl(file *os.File, command, argument int) (result int) {
+	_ = withDescriptor(file, func(fd int) (err error) {
 		result, err = unix.FcntlInt(uintptr(fd), command, argument)
 		return err
 	})

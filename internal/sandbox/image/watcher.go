@@ -5,9 +5,11 @@
 // Invariant: System.ReadAt gives the bytes that the tree names, or fails. So a step that is served from a System is
 // right whatever happens to the host, and the rest of the package only keeps the System recent. There is a new import
 // when a tripwire on the directories hears a change, when a read fails, and when a look at all files' times finds one.
+// Steps that are not served need more: see live.go.
 package image
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -41,6 +43,9 @@ type Watcher struct {
 	problem error
 	change  string
 	changed chan struct{}
+
+	verified time.Time // when all files were last read and found right, if ever
+	doubt    *Doubt
 }
 
 // Watch returns once the files have been read, and follows them until ctx ends. After that no System is Unchanged.
@@ -55,6 +60,7 @@ func Watch(ctx context.Context, options Options) (*Watcher, error) {
 		w.latest = first.System
 	}
 	go w.follow(ctx, options, first)
+	go w.keepReading(ctx, options)
 	return w, nil
 }
 
@@ -93,10 +99,15 @@ func (w *Watcher) follow(ctx context.Context, options Options, current *snapshot
 			continue
 		}
 		settled := time.Now()
-		if current.hold(ctx, options); current.wire.refuted() {
+		current.hold(ctx, options)
+		refuted := current.wire.refuted()
+		if refuted {
 			_ = os.Remove(options.memoPath()) // if it stays, the next read finds that
 		}
 		w.announce(func() {
+			if refuted && current.live.shown.Load() {
+				w.doubt = &Doubt{cmp.Or(w.verified, bootTime())}
+			}
 			if time.Since(settled) >= changeMemory {
 				w.change = ""
 			}
