@@ -89,7 +89,6 @@ The rule for links lost its guesses by names, which had a bug of their own. Now 
 
 It gets [a volume](volumes.md) if the builder is guarded, and otherwise a directory.
 
-## Left unexplained
+## A weak test
 
-Under `tools/chaos overload`, a builder's memory rose from 114 to 260 MiB in one of two runs, which that check takes for growth without end. A longer flood passed, with a like jump after it. 0.7 passed its one run. The cause is not known, and no test of the suite shows it.
-`TestABuilderThatIsKilledDuringAReadLeavesNothing` has only that second in which to kill. If it misses it, it checks the mounts with no read pending, and does not say so.
+`TestABuilderThatIsKilledDuringAReadLeavesNothing` has only the second that a read may wait in which to kill. If it misses it, it checks the mounts with no read pending, and does not say so.

@@ -53,6 +53,11 @@ At first `/etc/ssl/certs` came in. But Debian makes a certificate there on each 
 
 The kernel remembers each root that was served, and so the server keeps its tree. After 25 changes of one file a builder had grown from 175 to 1,179 MB. An import now reuses the equal directories of the last, and the same 25 leave about 300 MB.
 
+## The look each minute doubled a builder's memory
+
+Under `tools/chaos overload` a builder once rose from 114 to 260 MiB, and the flood got the blame. But the look was a whole new import, made by whichever builder of the machine came first. One that had only been handed the index jumped when it first won.
+The look now walks the tree that it has, and compares one sum of all times. Of three idle builders, one had gone from 137 to 258 MiB at the first look. Now all three stay between 111 and 119.
+
 ## Without /dev/fuse
 
 Such a builder binds the host's directories, covers what the tree leaves out, and discards a run if a change was heard during it. Its image is another, so its results serve no builder that has FUSE.

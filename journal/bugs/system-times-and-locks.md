@@ -1,6 +1,11 @@
 # Times, owners and locks of system files
 
-**Closed** by [importing the system as a tree](../system-tree.md), on builders with FUSE. Its times and owners are fixed, and steps that run together see it through separate overlays, which have separate locks. The rest of this report tells how things stood before.
+**Closed** by [importing the system as a tree](../system-tree.md), on builders with FUSE. Its times and owners are fixed, and steps that run together see it through separate overlays, which have separate locks.
+
+**Open without FUSE**, where no ordinary user can stand between a step and the machine's files: see the attempts below. There, [rot can reach an unobserved step too](../system-tree.md#without-devfuse), until the hourly reading puts its result into quarantine.
+`TestSystemFilesHaveFixedTimes` and `TestRotInLiveFilesVoidsARunThatWasNotObserved` are marked.
+
+The rest of this report tells how things stood before.
 
 **How it showed.** Each of these gave a hit that differed from a new run, on a cluster with one root builder.
 

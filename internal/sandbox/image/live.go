@@ -85,12 +85,24 @@ func (s *System) keptTimes() bool {
 	if fcntl(s.shared, unix.F_GETFL, 0)&coveredFlag != 0 || live.compared.After(asked) {
 		return true
 	}
-	began, stamps := time.Now(), uint64(0)
+	began := time.Now()
 	covering := !crowded.Load() && s.isLocal() && s.claimWatches()
 	if !covering && live.compared.IsZero() {
 		slog.Warn("the system files are remote or have no watches, so each step waits for a look at all of them",
 			"raise", "fs.inotify.max_user_watches")
 	}
+	if !s.look(covering) {
+		return false
+	}
+	if live.compared = began; covering {
+		fcntl(s.shared, unix.F_SETFL, coveredFlag)
+	}
+	return true
+}
+
+// look trips the wire unless all times are as they were imported. If covering, it first gives each file a watch.
+func (s *System) look(covering bool) (same bool) {
+	var stamps uint64
 	err := s.walk(func(path string, node content.Node) error {
 		if covering && node.Kind == content.KindFile {
 			if err := s.wire.set(s.root + path); err != nil {
@@ -107,9 +119,6 @@ func (s *System) keptTimes() bool {
 	if err != nil || stamps != s.index.Stamps {
 		s.wire.trip() // also the only way to give watches back
 		return false
-	}
-	if live.compared = began; covering {
-		fcntl(s.shared, unix.F_SETFL, coveredFlag)
 	}
 	return true
 }

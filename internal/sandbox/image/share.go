@@ -10,7 +10,6 @@ package image
 // keeps its name bound, so there are several names, tried in order.
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"encoding/gob"
@@ -129,7 +128,7 @@ func (s *snapshot) hold(ctx context.Context, options Options) {
 	}
 }
 
-// keepLooking scans again whenever no holder has done so lately, and trips the wire unless the tree is the same.
+// keepLooking compares the files' times whenever no holder has done so lately.
 func (s *snapshot) keepLooking(ctx context.Context, options Options) {
 	interval := cmp.Or(options.lookInterval, defaultLookInterval)
 	for ticks := time.Tick(interval / 8); ; {
@@ -142,11 +141,7 @@ func (s *snapshot) keepLooking(ctx context.Context, options Options) {
 			continue
 		}
 		_ = withDescriptor(s.shared, func(fd int) error { return unix.Futimes(fd, nil) }) // otherwise several look
-		found, err := scan(ctx, options, nil)
-		if ctx.Err() == nil &&
-			(err != nil || !bytes.Equal(found.Directories[len(found.Directories)-1], s.Tree.Encode())) {
-			s.wire.trip()
-		}
+		s.look(false)
 	}
 }
 

@@ -255,3 +255,15 @@ func TestAnImportSharesWhatHasNotChanged(t *testing.T) {
 		t.Error("an equal directory is in memory twice")
 	}
 }
+
+// A look that imported the system again doubled the memory of whichever builder made it.
+func TestALookAtAnUnchangedSystemImportsNothing(t *testing.T) {
+	m := newMachine(t)
+	m.options.lookInterval = 20 * time.Millisecond
+	s := m.watch(t.Context()).Current()
+	_ = os.Remove(m.options.memoPath()) // there is one only if the machine is slow
+	time.Sleep(coarsestClock + 25*m.options.lookInterval)
+	if _, err := os.Stat(m.options.memoPath()); err == nil || !s.Unchanged() {
+		t.Errorf("it hashed the files again: %t; the system is unchanged: %t", err == nil, s.Unchanged())
+	}
+}
