@@ -13,10 +13,10 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// An order is a request with the step's output.
+// An order is a request with the step's standard output and error.
 type order struct {
 	request
-	output *os.File
+	output []*os.File
 }
 
 // serve makes a cell, and runs steps in it until it is spent or the builder has done with it.
@@ -45,7 +45,7 @@ func (s *supervisor) serve(socket, files *os.File) {
 			if err != nil {
 				return
 			}
-			o.output = files[0]
+			o.output = files
 			orders <- o
 		}
 	}()
@@ -88,7 +88,7 @@ func (s *supervisor) attempt(c *cell, o *order, stopped <-chan *order, builder *
 			err = cmp.Or(c.failure(), err)
 		}
 	}
-	if release(o.output); errors.As(err, new(unplaceable)) {
+	if releaseAll(o.output); errors.As(err, new(unplaceable)) {
 		_ = builder.send(reply{Exit: Exit{Ending: NotStarted, Reason: err.Error()}})
 		return false
 	} else if err != nil {

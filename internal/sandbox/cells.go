@@ -60,10 +60,10 @@ func newCell(config settings, files *os.File) (c *cell, err error) {
 func (c *cell) proc(name string) string { return fmt.Sprint("/proc/", c.pid, "/", name) }
 
 // cue has init take a turn. It fails if init has ended.
-func (c *cell) cue(t turn, output *os.File) error {
+func (c *cell) cue(t turn, output []*os.File) error {
 	c.turn = t
 	c.wasStopped() // that was before this step
-	if err := sendFiles(c.socket, output, output); err != nil {
+	if err := sendFiles(c.socket, output...); err != nil {
 		return fmt.Errorf("cue the step's init: %w", err)
 	}
 	return nil

@@ -1,6 +1,7 @@
 package sandbox
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,6 +13,7 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 )
 
@@ -142,55 +144,73 @@ func (l *line) alive() bool { return !hasEvent(l.init, unix.POLLIN) }
 
 // call runs a step. The end of ctx kills it.
 func (l *line) call(ctx context.Context, r *request, spec *Spec) (reply, error) {
-	output, writeEnd, err := pipe()
-	if err != nil {
-		return reply{}, err
+	pipes := 1
+	if spec.Errors != nil {
+		pipes++
 	}
-	defer release(output)
-	l.called = true
-	if spec.Console != nil { // the pipe then stays empty
-		err = l.send(r, spec.Console)
-	} else if err = writeEnd.Chown(spec.Space.Owner()); err == nil { // or else it could not open /dev/stdout
-		err = l.send(r, writeEnd)
+	readEnds, writeEnds, err := openPipes(pipes, spec.Space)
+	defer releaseAll(readEnds)
+	if l.called = err == nil; err == nil { // with a Console the pipes stay empty
+		err = l.send(r, cmp.Or(spec.Console, writeEnds[0]), cmp.Or(spec.Console, writeEnds[pipes-1]))
 	}
-	if release(writeEnd); err != nil {
+	if releaseAll(writeEnds); err != nil {
 		return reply{}, err
 	}
 	disarm := context.AfterFunc(ctx, func() {
 		l.stop()
-		_ = output.SetDeadline(time.Now().Add(patience))
+		for _, end := range readEnds {
+			_ = end.SetDeadline(time.Now().Add(patience))
+		}
 	})
 	defer func() {
 		if !disarm() { // a late stop must not meet the cell's next step
 			l.stopped.Store(true)
 		}
 	}()
-	if err := copyOutput(spec, output, r.Announced); err != nil {
-		l.stop()
-		_, _, _ = l.reply() // only to wait for the step's end
-		return reply{}, fmt.Errorf("copy the step's output: %w", err)
+	var errorsCopied errgroup.Group
+	if spec.Errors != nil {
+		errorsCopied.Go(func() error { return l.copyOutput(spec.Errors, readEnds[1]) })
 	}
+	if r.Announced {
+		if _, err := readEnds[0].Read(make([]byte, 1)); err == nil { // or else the copy meets it too
+			spec.Started()
+		}
+	}
+	copyErr := errors.Join(l.copyOutput(spec.Output, readEnds[0]), errorsCopied.Wait())
 	answer, _, err := l.reply()
+	if copyErr != nil {
+		return reply{}, fmt.Errorf("copy the step's output: %w", copyErr)
+	}
 	return answer, err
+}
+
+// openPipes returns what it has opened also with an error.
+func openPipes(count int, space *Space) (readEnds, writeEnds []*os.File, err error) {
+	for len(readEnds) < count && err == nil {
+		var read, write *os.File
+		if read, write, err = pipe(); err == nil {
+			readEnds, writeEnds = append(readEnds, read), append(writeEnds, write)
+			err = write.Chown(space.Owner()) // or else the step could not open /dev/stdout
+		}
+	}
+	return readEnds, writeEnds, err
 }
 
 type outputBuffer [32 << 10]byte
 
 var outputBuffers = sync.Pool{New: func() any { return new(outputBuffer) }}
 
-func copyOutput(spec *Spec, output io.Reader, announced bool) error {
+// copyOutput stops the step if it fails.
+func (l *line) copyOutput(to io.Writer, output io.Reader) error {
 	buffer := outputBuffers.Get().(*outputBuffer)
 	defer outputBuffers.Put(buffer)
-	if announced {
-		if _, err := output.Read(buffer[:1]); err == nil { // or else the copy meets it too
-			spec.Started()
-		}
-	}
-	to := spec.Output
 	if to == nil {
 		to = io.Discard
 	}
 	_, err := io.CopyBuffer(to, struct{ io.Reader }{output}, buffer[:]) // File.WriteTo would allocate its own
+	if err != nil {
+		l.stop()
+	}
 	return err
 }
 

@@ -21,7 +21,7 @@ import (
 )
 
 // socketFD is init's socket to the supervisor, and its only descriptor between steps.
-// A cue comes with the step's output twice, which therefore arrives as 1 and 2. Init
+// A cue comes with the step's standard output and error, which arrive as 1 and 2. Init
 // writes one byte when the turn's outcome is complete, and one when it has tidied.
 const socketFD = 0
 

@@ -226,3 +226,14 @@ func TestAPingWaitsForTheSupervisor(t *testing.T) {
 	must(t, f.supervisor.Signal(syscall.SIGCONT))
 	<-answered
 }
+
+func TestStandardErrorCanBeKeptApartInADirectoryBelowBuild(t *testing.T) {
+	f := start(t, Config{})
+	const script = "head -c 3000000 /dev/zero >&2; pwd; cat in; echo >/dev/stderr"
+	spec := f.shell(script, f.layer(map[string]string{"a/b/in": "read"}))
+	var errors strings.Builder
+	spec.Dir, spec.Errors = "/build/a/b", &errors
+	if f.expect(spec, "/build/a/b\nread"); errors.Len() != 3000001 {
+		t.Errorf("standard error had %d bytes", errors.Len())
+	}
+}

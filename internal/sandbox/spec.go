@@ -137,6 +137,7 @@ type Spec struct {
 	Nice    int           // added to the builder's own
 	Started func()        // if set, is called once the sandbox is set up, unless the step has a Console or does not get so far
 	Output  io.Writer     // standard output and error, in the order written; nil discards them
+	Errors  io.Writer     // if set, takes standard error in place of Output, and is written to concurrently
 
 	// Console, if set, is the standard input too, and takes the place of Output. If it is a terminal,
 	// it must be no session's controlling one: it becomes the step's.
