@@ -1,11 +1,6 @@
 package fleet
 
-import (
-	"fmt"
-	"slices"
-
-	"github.com/quarrylabs/quarry/internal/wire"
-)
+import "fmt"
 
 // IsLast reports whether a known builder is the only working one of its platform.
 func (f *Fleet[B, P]) IsLast(name string) bool {
@@ -35,10 +30,7 @@ func (f *Fleet[B, P]) Remove(name string) (waitingFor string) {
 		f.dismissIfIdle(b)
 		return name + " to exit"
 	}
-	b.Cool()
-	delete(f.builders, name)
-	f.roster = slices.DeleteFunc(f.roster, func(other *Builder[B, P]) bool { return other == b })
-	f.employer.Propose(&wire.Fact{Kind: &wire.Fact_BuilderRemoved{BuilderRemoved: name}})
+	f.forget(func(other *Builder[B, P]) bool { return other == b })
 	return ""
 }
 

@@ -1,14 +1,9 @@
 package fleet
 
 import (
-	"time"
-
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
-
-// forgetAfter is how long one leader lists a builder that is away.
-const forgetAfter = 15 * time.Minute
 
 // Builders describes the builders that have not been away for forgetAfter.
 func (f *Fleet[B, P]) Builders() []*wire.NodeStatus {

@@ -1,0 +1,28 @@
+package fleet
+
+import (
+	"slices"
+	"time"
+
+	"github.com/quarrylabs/quarry/internal/wire"
+)
+
+// forgetAfter is how long one leader keeps a builder that is away.
+const forgetAfter = 15 * time.Minute
+
+// hasDeparted spares a builder that an admin has drained, so that it takes no work if it returns.
+func (f *Fleet[B, P]) hasDeparted(b *Builder[B, P]) bool {
+	return b.connection == 0 && f.now-b.heard >= forgetAfter && !b.seen.GetUp() && !b.draining
+}
+
+// forget drops builders, none of which is up, here and from the ledger.
+func (f *Fleet[B, P]) forget(gone func(*Builder[B, P]) bool) {
+	for _, b := range f.roster {
+		if gone(b) {
+			b.Cool()
+			delete(f.builders, b.Name)
+			f.employer.Propose(&wire.Fact{Kind: &wire.Fact_BuilderRemoved{BuilderRemoved: b.Name}})
+		}
+	}
+	f.roster = slices.DeleteFunc(f.roster, gone)
+}
