@@ -71,7 +71,8 @@ var Policy = rpc.Policy{wire.Ledger_Deliver_FullMethodName: {trust.RoleScheduler
 
 // Config describes one scheduler.
 type Config struct {
-	Name, Dir string
+	Name, Dir  string
+	CacheBytes int64 // as in store.Config
 	// Roster gives the list of members to start from, and is told of each that comes into force.
 	Roster     *cluster.Roster
 	Credential trust.Credential
@@ -132,7 +133,10 @@ func Open(config Config, observer Observer) (*Ledger, error) {
 	l.problems.Store(new(map[string]string))
 	l.replica, err = replica.Open(replica.Config{
 		Name: config.Name, Members: config.Roster.Members(), Seed: rand.Uint64(), LogBytes: keptLogBytes, Clock: clock,
-		Store: store.Config{FS: &patientFS{timedFS{vfs.Default, l.meter}}, Dir: config.Dir, Machine: l.host},
+		Store: store.Config{
+			FS: &patientFS{timedFS{vfs.Default, l.meter}}, Dir: config.Dir, Machine: l.host,
+			CacheBytes: config.CacheBytes,
+		},
 	}, environment{observer, l.transport, l})
 	if err != nil {
 		l.transport.Close()

@@ -18,6 +18,7 @@ const (
 	// part by as much again, which leaves a sixth for the ledger and for garbage.
 	memoDivisor   = 6
 	buildsDivisor = 3
+	blocksDivisor = 8 // the ledger's cache
 )
 
 // limitHeap sets Go's memory limit and returns it. A setting of 0 means three

@@ -122,6 +122,7 @@ func Run(ctx context.Context, config *cluster.NodeConfig) error {
 	}
 	s.ledger, err = ledger.Open(ledger.Config{
 		Name: config.Name, Dir: config.Dir, Roster: roster, Credential: config.Credential, Reach: s.reach,
+		CacheBytes: heap / blocksDivisor,
 	}, s)
 	if err != nil {
 		return errors.Join(err, listener.Close())

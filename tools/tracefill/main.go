@@ -6,6 +6,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"flag"
 	"fmt"
@@ -19,6 +20,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/ledger/disk"
 	"github.com/quarrylabs/quarry/internal/ledger/raftlog"
 	"github.com/quarrylabs/quarry/internal/ledger/state"
@@ -31,6 +33,7 @@ func main() {
 	flag.IntVar(&t.entries, "entries", 1_000_000, "size of the synthetic trace")
 	flag.Float64Var(&t.logShare, "log-share", 0.1, "share of the steps that printed something")
 	lookups := flag.Int("look-up", 0, "add nothing, and time look-ups of this many ids in a trace that was filled with the same flags")
+	flag.Int64Var(&t.cacheBytes, "cache-bytes", 0, "size of the block cache; 0 for the default")
 	flag.Parse()
 	if *dir == "" || t.entries < 1 || flag.NArg() > 0 {
 		flag.Usage()
@@ -49,6 +52,7 @@ func run(out io.Writer, dir string, t trace, lookups int) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, d.Close()) }()
+	d.SetCacheBytes(cmp.Or(t.cacheBytes, disk.DefaultCacheBytes))
 	if err := d.Open(); err != nil {
 		return err
 	}
@@ -112,5 +116,24 @@ func lookUp(out io.Writer, s *state.State, t trace, count int) error {
 		}
 		_, _ = fmt.Fprintf(out, "%d ids, present=%t: %d ms\n", count, present, time.Since(start).Milliseconds())
 	}
-	return nil
+	return missSingly(out, s, count)
+}
+
+// missSingly shows what a small build's misses cost, which share no reads.
+func missSingly(out io.Writer, s *state.State, count int) error {
+	before, start := bytesRead(), time.Now()
+	for range count {
+		if _, err := s.Lookup([]step.ID{content.Sum(fmt.Append(nil, rand.Uint64()))}); err != nil {
+			return err
+		}
+	}
+	_, err := fmt.Fprintf(out, "a single miss: %d bytes read, %v\n",
+		(bytesRead()-before)/count, time.Since(start)/time.Duration(count))
+	return err
+}
+
+func bytesRead() (total int) {
+	counts, _ := os.ReadFile("/proc/self/io") // without it, nothing is counted
+	_, _ = fmt.Sscanf(string(counts), "rchar: %d", &total)
+	return total
 }

@@ -14,8 +14,9 @@ import (
 
 // A trace is a month of compiles on 1,000 builders.
 type trace struct {
-	entries  int
-	logShare float64
+	entries    int
+	logShare   float64
+	cacheBytes int64
 }
 
 // tableEntries fill a table of about the size that the store writes.

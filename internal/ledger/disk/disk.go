@@ -90,6 +90,9 @@ type Disk struct {
 	failure   atomic.Pointer[error]
 	openings  atomic.Uint64
 
+	cacheBytes int64
+	filters    atomic.Int32 // a filterUse
+
 	mu sync.RWMutex // held for writing only to change db
 	db *pebble.DB
 }
@@ -103,7 +106,7 @@ func Lock(fs vfs.FS, dir string) (*Disk, error) {
 	if err != nil {
 		return nil, fmt.Errorf("locking %s: %w", dir, err)
 	}
-	d := &Disk{fs: fs, dir: dir, live: fs.PathJoin(dir, liveDir), lock: lock}
+	d := &Disk{fs: fs, dir: dir, live: fs.PathJoin(dir, liveDir), lock: lock, cacheBytes: DefaultCacheBytes}
 	if err := d.finishReplacing(); err != nil {
 		return nil, errors.Join(err, lock.Close())
 	}
@@ -128,6 +131,7 @@ func (d *Disk) Open() error {
 	d.db = db
 	d.openings.Add(1)
 	d.mu.Unlock()
+	d.weighFilters()
 	version, err := d.checkVersion()
 	if err != nil {
 		return err
@@ -227,6 +231,9 @@ func (d *Disk) Commit(batch Batch, sync bool) error {
 		if err := d.raiseWatermark(); err != nil {
 			return d.Fail(fmt.Errorf("writing to %s: %w", d.dir, err))
 		}
+	}
+	if d.batches%weighInterval == 0 {
+		d.weighFilters()
 	}
 	return batch.writes.Close()
 }

@@ -3,6 +3,7 @@ package disk
 import (
 	"fmt"
 	"log/slog"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -24,8 +25,8 @@ func (d *Disk) options() *pebble.Options {
 				slog.Warn("the ledger's store will retry", "error", err.Error())
 			},
 		},
-		// Room for the filters of 100 million trace entries. It is allocated as it is used.
-		CacheSize:                   256 << 20,
+		CacheSize:                   d.cacheBytes, // allocated as it is used
+		MaxOpenFiles:                maxOpenFiles(d.cacheBytes),
 		MemTableSize:                32 << 20,
 		MemTableStopWritesThreshold: 4,
 		L0StopWritesThreshold:       40,
@@ -39,6 +40,13 @@ func (d *Disk) options() *pebble.Options {
 		options.TargetFileSizes[level] = 16 << 20
 	}
 	return options
+}
+
+// maxOpenFiles keeps tables open, since opening one takes three reads. Each takes about 2 KiB.
+func maxOpenFiles(cacheBytes int64) int {
+	var limit syscall.Rlimit
+	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) // 0 gives Pebble's default
+	return int(min(limit.Cur/4, uint64(cacheBytes>>15)))
 }
 
 type pebbleLogger struct{}

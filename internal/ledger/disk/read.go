@@ -42,10 +42,11 @@ func (d *Disk) iterate(snapshot *Snapshot, options *pebble.IterOptions, use func
 // Find calls found for each of count keys that is present. Ascending keys are quickest.
 // The value is valid only during the call.
 func (d *Disk) Find(count int, key func(i int) []byte, found func(i int, value []byte) error) error {
-	// Most keys that are looked for are absent, so the last level's filters pay too.
-	_, err := d.iterate(nil, &pebble.IterOptions{UseL6Filters: true}, func(iterator *pebble.Iterator) error {
+	filters := filterUse(d.filters.Load())
+	options := &pebble.IterOptions{UseL6Filters: filters == allFilters}
+	_, err := d.iterate(nil, options, func(iterator *pebble.Iterator) error {
 		for i := range count {
-			if !iterator.SeekPrefixGE(key(i)) {
+			if !filters.seek(iterator, key(i)) {
 				if err := iterator.Error(); err != nil {
 					return err
 				}

@@ -23,9 +23,10 @@ var membersKey = disk.MetaKey("members")
 
 // Config describes a store.
 type Config struct {
-	FS      vfs.FS
-	Dir     string
-	Machine provenance.Machine
+	FS         vfs.FS
+	Dir        string
+	Machine    provenance.Machine
+	CacheBytes int64 // for the blocks of the database, if that is above the default
 }
 
 // A Store belongs to one goroutine, though any may read State.
@@ -44,6 +45,7 @@ func Lock(config Config) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
+	d.SetCacheBytes(max(config.CacheBytes, disk.DefaultCacheBytes))
 	s := &Store{Config: config, Disk: d, State: state.New(d), Forks: Forks{disk: d}}
 	s.Forks.List()
 	if s.Origin, err = provenance.Open(config.FS, config.Dir, config.Machine); err != nil {
