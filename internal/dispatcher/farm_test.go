@@ -77,6 +77,8 @@ func (f *farm) flush() {
 	for _, fact := range effects.Facts {
 		if seen := fact.GetBuilderSeen(); seen != nil {
 			f.roster = append(slices.DeleteFunc(f.roster, func(old *wire.BuilderSeen) bool { return old.GetName() == seen.GetName() }), seen)
+		} else if name := fact.GetBuilderRemoved(); name != "" {
+			f.roster = slices.DeleteFunc(f.roster, func(old *wire.BuilderSeen) bool { return old.GetName() == name })
 		} else if image := fact.GetPlatformImage(); image != nil {
 			f.Fleet.ImageRecorded(image)
 		} else {
