@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/quarrylabs/quarry/internal/dispatcher/likes"
 	"github.com/quarrylabs/quarry/internal/dispatcher/placement"
 	"github.com/quarrylabs/quarry/internal/dispatcher/queue"
 	"github.com/quarrylabs/quarry/internal/step"
@@ -18,6 +19,7 @@ type assigner struct {
 	results *recorder // for back-pressure
 
 	placer  *placement.Placer
+	likes   likes.Table
 	meanRun time.Duration
 }
 
@@ -153,7 +155,7 @@ func (as *assigner) lease(t *task, share *share, b *builder, short bool) *wire.L
 		StepName: []byte(t.spec.Name), Command: []byte(t.spec.Command), Image: t.spec.Image[:], Inputs: wire.FromMounts(t.spec.Inputs),
 		Families: wire.FromDigests(a.families), Generation: t.spec.Generation, Returnable: t.recalls == 0, Tentative: t.tentative, GivesWay: as.givesWay(share),
 		Sample: wire.FromMounts(as.placer.Sample(as.describe(t))), FailedRuns: uint32(t.failed),
-		Preemptions: uint32(t.preemptions),
+		Preemptions: uint32(t.preemptions), BackedUp: t.backedUp,
 	}
 	if t.rerun {
 		a.origin = a.originNow()

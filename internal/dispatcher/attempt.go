@@ -43,6 +43,7 @@ type attempt struct {
 	slots      int           // 0 once it is storing or has reported
 	started    time.Duration // or when it was aborted
 	repeated   time.Duration // when its builder last began the step again, with a whole timeout
+	began      time.Duration // when its builder said that its latest process had started, if it has
 	storing    time.Duration // since when, if it has said so
 
 	refused      *content.Period // the oldest of the receipts that were last refused
@@ -52,6 +53,7 @@ type attempt struct {
 	placed    placement.Run
 	listed    bool // in its pool's batch
 	short     bool // chosen by shortStep
+	judged    bool // see judge
 	proposed  bool // its result is on the way into the ledger
 	doubted   bool // a failure that it reports may be the farm's
 	onSuspect bool // its builder had faulted before it began

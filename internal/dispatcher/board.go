@@ -212,6 +212,8 @@ func (bd *board) retryIfIdle(t *task) {
 	case t.state != running || len(t.attempts) > 0:
 	case t.needed == 0:
 		bd.end(t)
+	case t.heldFailure != nil:
+		t.heldFailure()
 	case t.losses >= MaxLosses:
 		bd.conclude(t, step.Answer{Failure: step.Fail(step.BuilderLost, "%d builders in turn were lost while they ran this step", t.losses)})
 	default:

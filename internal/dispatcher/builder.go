@@ -24,8 +24,9 @@ type builderWork struct {
 	attempts    map[leaseName]*attempt
 	short       int // of the steps that use its slots, those that shortStep chose
 	reservation reservation
-	fallen      *cohort // the latest
-	received    uint64  // the serial of the latest lease of this term that it has
+	fallen      *cohort       // the latest
+	punctual    time.Duration // when the latest of its runs that ended on time was leased
+	received    uint64        // the serial of the latest lease of this term that it has
 }
 
 func attemptsOn(b *builder) []*attempt {
@@ -73,6 +74,11 @@ func (d *Dispatcher) receive(connection fleet.Connection, message *wire.BuilderM
 	for _, lease := range repeated {
 		if a := b.Work.attempts[toLeaseName(lease.GetName())]; a != nil {
 			a.repeated = d.now
+		}
+	}
+	for _, name := range message.GetBegun() {
+		if a := b.Work.attempts[toLeaseName(name)]; a != nil {
+			a.began = d.now
 		}
 	}
 	for _, name := range message.GetStoring() {

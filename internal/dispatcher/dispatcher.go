@@ -77,6 +77,7 @@ func (d *Dispatcher) Tick(elapsed time.Duration) {
 	d.placer.Tick(elapsed)
 	d.commits.tick(d.now)
 	d.Fleet.Tick(elapsed)
+	d.watchRuns(d.now/time.Second != (d.now-elapsed)/time.Second)
 	for _, p := range d.Fleet.Pools {
 		d.restartStranded(p)
 		d.awaitRereading(p, elapsed)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/dispatcher/likes"
 	"github.com/quarrylabs/quarry/internal/dispatcher/placement"
 	"github.com/quarrylabs/quarry/internal/step"
 	"github.com/quarrylabs/quarry/internal/wire"
@@ -16,6 +17,7 @@ import (
 func (as *assigner) describe(t *task) *placement.Step {
 	if t.inputs == nil {
 		t.inputs = as.placer.Describe(t.spec.Name, string(t.spec.Command), t.spec.Inputs)
+		t.likeKeys = likes.Of(t.spec.Name, string(t.spec.Command))
 	}
 	return t.inputs
 }
@@ -59,7 +61,13 @@ func (as *assigner) placeFirst(t *task, s *share, ahead int) (b *builder, wait b
 	if chosen == nil {
 		return nil, false
 	}
-	return as.Fleet.Named(chosen.Name), wait
+	b = as.Fleet.Named(chosen.Name)
+	if like, _ := as.likes.Times(t.likeKeys); like.Usual >= longStep {
+		if senior := as.mostLasting(t); senior != nil && t.suits(senior) && as.seniority(senior) > as.seniority(b) {
+			return senior, false
+		}
+	}
+	return b, wait
 }
 
 func (as *assigner) options(t *task) placement.Options {
@@ -141,6 +149,7 @@ func (as *assigner) learn(a *attempt, success *wire.Success) {
 		a.share.Build.lastBuilder = a.builder
 		a.share.Build.timing.Add(timing)
 	}
+	as.learnLikes(a, success)
 	as.learnPlacement(a, success)
 }
 

@@ -60,6 +60,13 @@ func (d *Dispatcher) report(b *builder, report *wire.Report) {
 
 // fail takes a failure that is the step's own.
 func (d *Dispatcher) fail(t *task, b *builder, failure *step.Failure) {
+	if t.heldFailure = nil; t.hasTwin() {
+		t.heldFailure = func() {
+			t.endRun(b, nil)
+			d.fail(t, b, failure)
+		}
+		return
+	}
 	failure.FailedRuns = t.failed
 	switch t.failed++; {
 	case t.spec == nil:
@@ -96,7 +103,7 @@ func (d *Dispatcher) fault(a *attempt, t *task, fault *wire.Fault) {
 		d.Fleet.Blame(b)
 	}
 	switch {
-	case t == nil:
+	case t == nil || t.hasTwin():
 	case stalled && d.Fleet.CacheDown():
 		d.conclude(t, step.Answer{Failure: step.Fail(step.CacheUnavailable, "%s", fault.GetMessage())})
 	case cause == wire.Fault_CAUSE_INPUTS_MISSING && len(fault.GetMissing()) > 0:

@@ -7,7 +7,6 @@ import (
 
 	"github.com/quarrylabs/quarry/internal/dispatcher"
 	"github.com/quarrylabs/quarry/internal/step"
-	"github.com/quarrylabs/quarry/internal/testkit"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
@@ -369,7 +368,6 @@ func TestAStarvedBuilderWorksOnWhereOthersCannotDoForIt(t *testing.T) {
 }
 
 func TestABuildDoesNotWaitForMinutesOnAStarvedBuilder(t *testing.T) {
-	testkit.KnownBug(t, "starved-builder-holds-builds", "the build still waits")
 	f := newFarm(t)
 	starved := f.addBuilder("starved", 1)
 	f.submit("build", "u", wants("s")...)

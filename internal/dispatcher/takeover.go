@@ -63,6 +63,7 @@ func (ls *lessor) adopt(b *builder, lease *wire.Lease) *attempt {
 	}
 	t.failure, t.failed = nil, max(t.failed, a.failedRuns)
 	t.preemptions = max(t.preemptions, int(lease.GetPreemptions()))
+	t.backedUp = t.backedUp || lease.GetBackedUp()
 	a.attach(t)
 	t.beginRun(b)
 	ls.setState(t, running)

@@ -3,6 +3,7 @@ package dispatcher
 import (
 	"time"
 
+	"github.com/quarrylabs/quarry/internal/dispatcher/likes"
 	"github.com/quarrylabs/quarry/internal/dispatcher/placement"
 	"github.com/quarrylabs/quarry/internal/step"
 	"github.com/quarrylabs/quarry/internal/wire"
@@ -42,9 +43,12 @@ type task struct {
 	enqueued        time.Duration   // when it last began to wait for a slot
 	excused         time.Duration   // when it last waited for a builder that was reading its system
 	inputs          *placement.Step // see describe
-	awaited         *builder        // for whose slot it was set aside, since that one has its inputs
-	waiters         []waiter        // dropped builds stay in the list
-	needed          int             // waiters that are not dropped
+	likeKeys        likes.Keys      // likewise
+	backedUp        bool
+	heldFailure     func()   // takes the failure of one twin, once the other has ended
+	awaited         *builder // for whose slot it was set aside, since that one has its inputs
+	waiters         []waiter // dropped builds stay in the list
+	needed          int      // waiters that are not dropped
 	attempts        []*attempt
 	failed, retries int     // runs that have failed by themselves; the most that any build has allowed again
 	losses          int     // attempts that their builder did not see through

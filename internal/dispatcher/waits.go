@@ -74,12 +74,16 @@ type Running struct {
 	Name    string // in the first build that wanted it
 	Run     step.Run
 	Storing bool
+	Overdue string // the builder of its first run, while that has a backup
 }
 
 // OnBuilders returns the running steps that a build waits for, oldest first.
 func (bd *board) OnBuilders(buildID string) (steps []Running) {
 	for t := range bd.runningFor(buildID) {
 		steps = append(steps, Running{ID: t.id, Name: t.spec.Name, Run: *t.run, Storing: t.attempts[0].slots == 0})
+		if t.backedUp && len(t.attempts) > 1 {
+			steps[len(steps)-1].Overdue = t.attempts[0].builder.Name
+		}
 	}
 	return steps
 }

@@ -69,7 +69,9 @@ func stepWait(step dispatcher.Running, now time.Time) *wire.Wait {
 	if step.Storing {
 		message = "storing its outputs from " + step.Run.Builder
 	}
-	if step.Run.Attempts > 1 {
+	if step.Overdue != "" {
+		message += ", as a backup of a run that is overdue on " + step.Overdue
+	} else if step.Run.Attempts > 1 {
 		message += ", after an attempt that was lost, stopped or killed"
 	}
 	wait := &wire.Wait{Reason: wire.WaitStep, Message: []byte(message), Step: []byte(step.Name), Id: step.ID[:], Builder: step.Run.Builder}

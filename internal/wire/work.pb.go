@@ -89,8 +89,10 @@ type BuilderMessage struct {
 	Padding     []byte        `protobuf:"bytes,7,opt,name=padding,proto3" json:"padding,omitempty"`          // as much as was asked for, or in the first enough to fill whole packets
 	Logs        []*LogExcerpt `protobuf:"bytes,70,rep,name=logs,proto3" json:"logs,omitempty"`               // one for each that was asked for
 	// The serials of prefetches that have ended, whether done, failed or dropped. Sent at once.
-	Prefetched    []uint64 `protobuf:"varint,80,rep,packed,name=prefetched,proto3" json:"prefetched,omitempty"`
-	Rot           *Rot     `protobuf:"bytes,90,opt,name=rot,proto3" json:"rot,omitempty"` // the latest that this process has found, in every message from then on
+	Prefetched []uint64 `protobuf:"varint,80,rep,packed,name=prefetched,proto3" json:"prefetched,omitempty"`
+	// Their processes have started since the last message, and still run.
+	Begun         []*LeaseName `protobuf:"bytes,140,rep,name=begun,proto3" json:"begun,omitempty"`
+	Rot           *Rot         `protobuf:"bytes,90,opt,name=rot,proto3" json:"rot,omitempty"` // the latest that this process has found, in every message from then on
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -184,6 +186,13 @@ func (x *BuilderMessage) GetLogs() []*LogExcerpt {
 func (x *BuilderMessage) GetPrefetched() []uint64 {
 	if x != nil {
 		return x.Prefetched
+	}
+	return nil
+}
+
+func (x *BuilderMessage) GetBegun() []*LeaseName {
+	if x != nil {
+		return x.Begun
 	}
 	return nil
 }
@@ -810,7 +819,9 @@ type Lease struct {
 	// How many earlier runs of the step have failed.
 	FailedRuns uint32 `protobuf:"varint,101,opt,name=failed_runs,json=failedRuns,proto3" json:"failed_runs,omitempty"`
 	// How many were stopped to make room.
-	Preemptions   uint32 `protobuf:"varint,140,opt,name=preemptions,proto3" json:"preemptions,omitempty"`
+	Preemptions uint32 `protobuf:"varint,140,opt,name=preemptions,proto3" json:"preemptions,omitempty"`
+	// The step has had its one backup, or this is it.
+	BackedUp      bool `protobuf:"varint,141,opt,name=backed_up,json=backedUp,proto3" json:"backed_up,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -990,6 +1001,13 @@ func (x *Lease) GetPreemptions() uint32 {
 		return x.Preemptions
 	}
 	return 0
+}
+
+func (x *Lease) GetBackedUp() bool {
+	if x != nil {
+		return x.BackedUp
+	}
+	return false
 }
 
 // Every lease ends with one report, which frees any slots that it still holds.
@@ -1458,7 +1476,7 @@ var File_work_proto protoreflect.FileDescriptor
 const file_work_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"work.proto\x12\tquarry.v1\x1a\fcommon.proto\x1a\fpieces.proto\"\xa3\x03\n" +
+	"work.proto\x12\tquarry.v1\x1a\fcommon.proto\x1a\fpieces.proto\"\xd0\x03\n" +
 	"\x0eBuilderMessage\x12-\n" +
 	"\x05state\x18\x01 \x01(\v2\x17.quarry.v1.BuilderStateR\x05state\x12*\n" +
 	"\arunning\x18\x02 \x03(\v2\x10.quarry.v1.LeaseR\arunning\x12+\n" +
@@ -1470,7 +1488,8 @@ const file_work_proto_rawDesc = "" +
 	"\x04logs\x18F \x03(\v2\x15.quarry.v1.LogExcerptR\x04logs\x12\x1e\n" +
 	"\n" +
 	"prefetched\x18P \x03(\x04R\n" +
-	"prefetched\x12 \n" +
+	"prefetched\x12+\n" +
+	"\x05begun\x18\x8c\x01 \x03(\v2\x14.quarry.v1.LeaseNameR\x05begun\x12 \n" +
 	"\x03rot\x18Z \x01(\v2\x0e.quarry.v1.RotR\x03rot\"Y\n" +
 	"\x03Rot\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x10\n" +
@@ -1525,7 +1544,7 @@ const file_work_proto_rawDesc = "" +
 	"\x04data\x18\x04 \x01(\fR\x04data\"7\n" +
 	"\tLeaseName\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x16\n" +
-	"\x06serial\x18\x02 \x01(\x04R\x06serial\"\xf6\x04\n" +
+	"\x06serial\x18\x02 \x01(\x04R\x06serial\"\x94\x05\n" +
 	"\x05Lease\x12(\n" +
 	"\x04name\x18\x01 \x01(\v2\x14.quarry.v1.LeaseNameR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12\x14\n" +
@@ -1553,7 +1572,8 @@ const file_work_proto_rawDesc = "" +
 	"\x06origin\x18d \x01(\v2\x11.quarry.v1.OriginR\x06origin\x12\x1f\n" +
 	"\vfailed_runs\x18e \x01(\rR\n" +
 	"failedRuns\x12!\n" +
-	"\vpreemptions\x18\x8c\x01 \x01(\rR\vpreemptions\"\xa2\x02\n" +
+	"\vpreemptions\x18\x8c\x01 \x01(\rR\vpreemptions\x12\x1c\n" +
+	"\tbacked_up\x18\x8d\x01 \x01(\bR\bbackedUp\"\xa2\x02\n" +
 	"\x06Report\x12&\n" +
 	"\x05lease\x18\x01 \x01(\v2\x10.quarry.v1.LeaseR\x05lease\x12.\n" +
 	"\asuccess\x18\x02 \x01(\v2\x12.quarry.v1.SuccessH\x00R\asuccess\x12.\n" +
@@ -1645,43 +1665,44 @@ var file_work_proto_depIdxs = []int32{
 	8,  // 3: quarry.v1.BuilderMessage.storing:type_name -> quarry.v1.LeaseName
 	8,  // 4: quarry.v1.BuilderMessage.received:type_name -> quarry.v1.LeaseName
 	7,  // 5: quarry.v1.BuilderMessage.logs:type_name -> quarry.v1.LogExcerpt
-	2,  // 6: quarry.v1.BuilderMessage.rot:type_name -> quarry.v1.Rot
-	9,  // 7: quarry.v1.LeaderMessage.leases:type_name -> quarry.v1.Lease
-	8,  // 8: quarry.v1.LeaderMessage.aborts:type_name -> quarry.v1.LeaseName
-	14, // 9: quarry.v1.LeaderMessage.acknowledgements:type_name -> quarry.v1.Acknowledgement
-	7,  // 10: quarry.v1.LeaderMessage.logs:type_name -> quarry.v1.LogExcerpt
-	6,  // 11: quarry.v1.LeaderMessage.prefetches:type_name -> quarry.v1.Prefetch
-	8,  // 12: quarry.v1.LeaderMessage.recalls:type_name -> quarry.v1.LeaseName
-	5,  // 13: quarry.v1.LeaderMessage.joiners:type_name -> quarry.v1.Joiners
-	8,  // 14: quarry.v1.Joiners.name:type_name -> quarry.v1.LeaseName
-	15, // 15: quarry.v1.Prefetch.inputs:type_name -> quarry.v1.NamedNode
-	8,  // 16: quarry.v1.LogExcerpt.lease:type_name -> quarry.v1.LeaseName
-	8,  // 17: quarry.v1.Lease.name:type_name -> quarry.v1.LeaseName
-	15, // 18: quarry.v1.Lease.inputs:type_name -> quarry.v1.NamedNode
-	15, // 19: quarry.v1.Lease.sample:type_name -> quarry.v1.NamedNode
-	16, // 20: quarry.v1.Lease.origin:type_name -> quarry.v1.Origin
-	9,  // 21: quarry.v1.Report.lease:type_name -> quarry.v1.Lease
-	11, // 22: quarry.v1.Report.success:type_name -> quarry.v1.Success
-	17, // 23: quarry.v1.Report.failure:type_name -> quarry.v1.Failure
-	13, // 24: quarry.v1.Report.fault:type_name -> quarry.v1.Fault
-	12, // 25: quarry.v1.Report.timing:type_name -> quarry.v1.Timing
-	15, // 26: quarry.v1.Success.outputs:type_name -> quarry.v1.NamedNode
-	18, // 27: quarry.v1.Success.log:type_name -> quarry.v1.Ref
-	19, // 28: quarry.v1.Success.receipts:type_name -> quarry.v1.Receipt
-	12, // 29: quarry.v1.Success.timing:type_name -> quarry.v1.Timing
-	18, // 30: quarry.v1.Success.observed:type_name -> quarry.v1.Ref
-	15, // 31: quarry.v1.Success.sample:type_name -> quarry.v1.NamedNode
-	18, // 32: quarry.v1.Success.reports:type_name -> quarry.v1.Ref
-	0,  // 33: quarry.v1.Fault.cause:type_name -> quarry.v1.Fault.Cause
-	18, // 34: quarry.v1.Fault.missing:type_name -> quarry.v1.Ref
-	8,  // 35: quarry.v1.Acknowledgement.name:type_name -> quarry.v1.LeaseName
-	20, // 36: quarry.v1.Dispatch.Work:input_type -> quarry.v1.Piece
-	20, // 37: quarry.v1.Dispatch.Work:output_type -> quarry.v1.Piece
-	37, // [37:38] is the sub-list for method output_type
-	36, // [36:37] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	8,  // 6: quarry.v1.BuilderMessage.begun:type_name -> quarry.v1.LeaseName
+	2,  // 7: quarry.v1.BuilderMessage.rot:type_name -> quarry.v1.Rot
+	9,  // 8: quarry.v1.LeaderMessage.leases:type_name -> quarry.v1.Lease
+	8,  // 9: quarry.v1.LeaderMessage.aborts:type_name -> quarry.v1.LeaseName
+	14, // 10: quarry.v1.LeaderMessage.acknowledgements:type_name -> quarry.v1.Acknowledgement
+	7,  // 11: quarry.v1.LeaderMessage.logs:type_name -> quarry.v1.LogExcerpt
+	6,  // 12: quarry.v1.LeaderMessage.prefetches:type_name -> quarry.v1.Prefetch
+	8,  // 13: quarry.v1.LeaderMessage.recalls:type_name -> quarry.v1.LeaseName
+	5,  // 14: quarry.v1.LeaderMessage.joiners:type_name -> quarry.v1.Joiners
+	8,  // 15: quarry.v1.Joiners.name:type_name -> quarry.v1.LeaseName
+	15, // 16: quarry.v1.Prefetch.inputs:type_name -> quarry.v1.NamedNode
+	8,  // 17: quarry.v1.LogExcerpt.lease:type_name -> quarry.v1.LeaseName
+	8,  // 18: quarry.v1.Lease.name:type_name -> quarry.v1.LeaseName
+	15, // 19: quarry.v1.Lease.inputs:type_name -> quarry.v1.NamedNode
+	15, // 20: quarry.v1.Lease.sample:type_name -> quarry.v1.NamedNode
+	16, // 21: quarry.v1.Lease.origin:type_name -> quarry.v1.Origin
+	9,  // 22: quarry.v1.Report.lease:type_name -> quarry.v1.Lease
+	11, // 23: quarry.v1.Report.success:type_name -> quarry.v1.Success
+	17, // 24: quarry.v1.Report.failure:type_name -> quarry.v1.Failure
+	13, // 25: quarry.v1.Report.fault:type_name -> quarry.v1.Fault
+	12, // 26: quarry.v1.Report.timing:type_name -> quarry.v1.Timing
+	15, // 27: quarry.v1.Success.outputs:type_name -> quarry.v1.NamedNode
+	18, // 28: quarry.v1.Success.log:type_name -> quarry.v1.Ref
+	19, // 29: quarry.v1.Success.receipts:type_name -> quarry.v1.Receipt
+	12, // 30: quarry.v1.Success.timing:type_name -> quarry.v1.Timing
+	18, // 31: quarry.v1.Success.observed:type_name -> quarry.v1.Ref
+	15, // 32: quarry.v1.Success.sample:type_name -> quarry.v1.NamedNode
+	18, // 33: quarry.v1.Success.reports:type_name -> quarry.v1.Ref
+	0,  // 34: quarry.v1.Fault.cause:type_name -> quarry.v1.Fault.Cause
+	18, // 35: quarry.v1.Fault.missing:type_name -> quarry.v1.Ref
+	8,  // 36: quarry.v1.Acknowledgement.name:type_name -> quarry.v1.LeaseName
+	20, // 37: quarry.v1.Dispatch.Work:input_type -> quarry.v1.Piece
+	20, // 38: quarry.v1.Dispatch.Work:output_type -> quarry.v1.Piece
+	38, // [38:39] is the sub-list for method output_type
+	37, // [37:38] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_work_proto_init() }

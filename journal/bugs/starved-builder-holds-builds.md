@@ -1,7 +1,5 @@
 # A starved builder holds builds for minutes
 
-This is partly open.
-
 **How it shows.** One builder of three got almost no processor time for 30 s, seven times with hardly a gap. Builds that take 5 s took 91 to 148 s. All succeeded, and no step ran twice.
 
 **Found by.** The check of the promises, which expects a build to end within 90 s.
@@ -26,6 +24,6 @@ With another seed, 2 of 127 builds then took 97 and 98 s. Its spells starved all
 That look cannot be left out, since a lost event may have been a change of the system. A queue without a bound would let a stopped builder fill the kernel's memory.
 And a builder that took back its priority or its processors would overrule whoever set them. None of the three was tried.
 
-**Why the rest stays.** A started step can end sooner only by running again elsewhere. Without a fault it must run once, and want of a processor is no fault. The build does end, as promised. So one of the two would have to give way, and waiting costs only time.
+**What closed it.** A started step can end sooner only by running again elsewhere, so it now gets [one backup](../stragglers.md) on a sound builder with room. While all are starved, none does.
 
 **Test.** `TestABuildDoesNotWaitForMinutesOnAStarvedBuilder`.

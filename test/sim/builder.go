@@ -21,7 +21,8 @@ const (
 type builder struct {
 	*node
 	life     *builderLife
-	draining bool // as an admin wants it
+	slowness time.Duration // a factor on its steps' times; with 0 they are not timed
+	draining bool          // as an admin wants it
 }
 
 type builderLife struct {
@@ -80,7 +81,11 @@ func (l *builderLife) connect() {
 	near, far := kernel.Connect(l.Process, t.Process)
 	leaders := &workStream{end: far, builder: l}
 	l.stream, l.heard = near, l.Now()
-	l.deliver = func(message *wire.BuilderMessage) { t.receive(leaders, message) }
+	l.deliver = func(message *wire.BuilderMessage) {
+		if t.receive(leaders, message); message.GetState().GetLeaving() {
+			t.post(func() { l.cluster.checker.announced(leaders) })
+		}
+	}
 	near.OnClose = func() {
 		l.stream = nil
 		l.After(l.Within(reconnectPause), func() {

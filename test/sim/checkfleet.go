@@ -54,3 +54,12 @@ func (k *checker) checkPreemption(lease *wire.Lease, earlier []*leaseFate) {
 		k.failf(ruleAnswer, "%s was stopped, though %q waited for it", lease.GetStepName(), last.protector)
 	}
 }
+
+// announced notes that a leader has heard of a builder's leaving, so that no loss on that stream may count.
+func (k *checker) announced(stream *workStream) {
+	for _, fates := range k.leases {
+		for _, fate := range fates {
+			fate.announced = fate.announced || fate.stream == stream && !stream.end.Closed() && !fate.reported
+		}
+	}
+}

@@ -11,8 +11,10 @@ type leaseFate struct {
 	name     leases.Name
 	stream   *workStream
 	arrived  bool
+	reported bool
 	answered bool // on the same stream, and with no fault of the builder's
 
+	announced   bool // the leader has heard that its builder leaves
 	preemptions uint32
 	protector   string // a build above batch that has waited for it
 }
@@ -23,6 +25,9 @@ func (k *checker) leased(stream *workStream, sent []*wire.Lease) (fates []*lease
 		fate.preemptions = lease.GetPreemptions()
 		k.checkPreemption(lease, k.leases[id])
 		k.leases[id], fates = append(k.leases[id], fate), append(fates, fate)
+		if lease.GetBackedUp() {
+			k.tally["backups"]++
+		}
 		if lease.GetAudit() {
 			k.tally["audits"]++
 		}
@@ -35,7 +40,7 @@ func (k *checker) reported(stream *workStream, reports []*wire.Report) {
 		handedBack := report.GetFault() != nil && report.GetFault().GetCause() == wire.Fault_CAUSE_BUILDER
 		for _, fate := range k.leases[wire.ToDigest(report.GetLease().GetId())] {
 			if fate.stream == stream && fate.name == leases.NameOf(report.GetLease().GetName()) {
-				fate.answered = !handedBack
+				fate.answered, fate.reported = !handedBack, true
 			}
 		}
 	}
@@ -44,7 +49,7 @@ func (k *checker) reported(stream *workStream, reports []*wire.Report) {
 // losses counts the builders that died with a step's lease, or had it and then failed or lost the leader.
 func (k *checker) losses(id step.ID) (count int) {
 	for _, fate := range k.leases[id] {
-		if !fate.answered && (fate.arrived || !fate.stream.builder.Alive()) {
+		if !fate.answered && !fate.announced && (fate.arrived || !fate.stream.builder.Alive()) {
 			count++
 		}
 	}

@@ -4,11 +4,12 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/quarrylabs/quarry/internal/builder/leases"
 	"github.com/quarrylabs/quarry/internal/wire"
 	"github.com/quarrylabs/quarry/test/sim/kernel"
 )
 
-// fleetStorm is a storm of builds that have priorities and supersede each other, on builders that are taken away.
+// fleetStorm is a storm of builds that have priorities and supersede each other, on builders that straggle or are taken away.
 func fleetStorm(c *cluster) {
 	c.found(randomShape(c))
 	c.workload.spread = 200 * time.Millisecond << c.Random.IntN(4)
@@ -22,12 +23,19 @@ func fleetStorm(c *cluster) {
 		}
 		c.Schedule(c.Within(length), func() { c.users.build(o) })
 	}
+	for _, b := range c.builders {
+		b.slowness = 1
+	}
+	n.later(c.Within(length), func() { kernel.Pick(c.Kernel, c.builders).slowness = 10 })
 	for range c.Random.IntN(16) {
 		n.later(c.Within(length), n.giveNotice)
 	}
 	n.planFaults(length, nil)
 	c.wait(length)
 	n.over = true
+	for _, b := range c.builders {
+		b.slowness = 1
+	}
 	n.connectMajority()
 	c.awaitBuilds(2 * time.Minute)
 	c.conclude()
@@ -50,4 +58,15 @@ func (n *nemesis) giveNotice() {
 			victim.start()
 		}
 	})
+}
+
+// runTime begins a step's process, and returns how long that takes.
+func (j *job) runTime() time.Duration {
+	took, slowness := j.cluster.workload.duration(), j.builder.self.slowness
+	if slowness == 0 {
+		return took
+	}
+	j.builder.table.CountExecution(leases.NameOf(j.lease.GetName()))
+	j.took = slowness * (j.cluster.workload.spread + took) / 2
+	return j.took
 }

@@ -28,6 +28,7 @@ type job struct {
 	lease   *wire.Lease
 	outputs map[string]*model.Value
 	upload  *content.Upload
+	took    time.Duration // if it is timed
 
 	directories map[content.Ref]*content.Directory // of its inputs
 	seen        model.Observation                  // of a workspace step
@@ -121,7 +122,7 @@ func (j *job) execute(tree content.Digest) error {
 	id := wire.ToDigest(j.lease.GetId())
 	c.Notef("%s runs %s (%.8s, rerun: %t)", self.Name, j.lease.GetStepName(), id.Hex(), j.lease.GetRerun())
 	c.checker.stepStarts(j.lease, tree)
-	j.task.Sleep(c.workload.duration())
+	j.task.Sleep(j.runTime())
 	if command == c.workload.poison.Command() {
 		self.kill()
 		c.Schedule(c.Within(time.Second), self.start)
@@ -165,6 +166,9 @@ func (j *job) report(err error) *wire.Report {
 		if j.cluster.shape.heavy {
 			success.InputFiles, success.InputBytes = 1000, 300<<20
 			success.Timing = &wire.Timing{Stage: j.task.Within(time.Second).Microseconds(), Run: j.cluster.workload.spread.Microseconds()}
+		}
+		if j.took > 0 {
+			success.Timing = &wire.Timing{Run: j.took.Microseconds()}
 		}
 		if seen := &j.seen; seen.Record != nil {
 			success.Observed, success.Family, success.Fingerprint = wire.FromRef(seen.Record.Ref), seen.Family[:], seen.Fingerprint[:]

@@ -101,6 +101,7 @@ type Table struct {
 	storing      int    // entries that are
 	vacated      []Name // those of them that the leader has not heard of
 	repeated     []Name // those whose step has begun another run, unknown to the leader
+	begun        []Name // likewise, with first runs
 	restate      bool
 	greeted      bool            // some leader, at some time
 	received     *wire.LeaseName // the latest
@@ -153,7 +154,7 @@ func (t *Table) take(lease *wire.Lease, effects *Effects) {
 		Name: lease.GetName(), Id: lease.GetId(), Token: lease.GetToken(),
 		Slots: lease.GetSlots(), Rerun: lease.GetRerun(), Image: lease.GetImage(), FailedRuns: lease.GetFailedRuns(),
 		Families: lease.GetFamilies(), Against: lease.GetAgainst(), Audit: lease.GetAudit(), Tentative: lease.GetTentative(),
-		Origin: lease.GetOrigin(), Preemptions: lease.GetPreemptions(),
+		Origin: lease.GetOrigin(), Preemptions: lease.GetPreemptions(), BackedUp: lease.GetBackedUp(),
 	}}
 	t.entries[name] = e
 	switch {
@@ -340,7 +341,7 @@ func (t *Table) CountExecution(name Name) {
 		if e.started {
 			t.repeated = append(t.repeated, name)
 		}
-		e.started = true
+		e.started, t.begun = true, append(t.begun, name)
 	}
 }
 
@@ -391,7 +392,12 @@ func (t *Table) tell(message *wire.BuilderMessage) {
 			message.Running = append(message.Running, e.stub)
 		}
 	}
-	t.repeated = nil
+	for _, name := range t.begun {
+		if e := t.entries[name]; e != nil && e.phase == running && !e.ran {
+			message.Begun = append(message.Begun, e.stub.GetName())
+		}
+	}
+	t.repeated, t.begun = nil, t.begun[:0]
 	for _, name := range t.vacated {
 		if e := t.entries[name]; e != nil && e.storing {
 			message.Storing = append(message.Storing, e.stub.GetName())

@@ -41,6 +41,7 @@ type Builder[B, P any] struct {
 	executions  int64
 	problem     string
 	health      health
+	punctuality punctuality
 	leaving     bool // by its own wish, for as long as its process lives
 	draining    bool // by an admin's, until that is undone
 
@@ -71,7 +72,9 @@ func (b *Builder[B, P]) Available() bool { return !b.reserved && !b.Resting() }
 func (b *Builder[B, P]) Leaving() bool { return b.leaving }
 
 // Shunned reports whether b should get work only when the others are full.
-func (b *Builder[B, P]) Shunned() bool { return b.Suspect() || b.late || b.spared || b.Impaired() }
+func (b *Builder[B, P]) Shunned() bool {
+	return b.Suspect() || b.late || b.Resting() || b.Impaired()
+}
 
 // Rank implements queue.Ranked.
 func (b *Builder[B, P]) Rank() *int { return &b.rank }

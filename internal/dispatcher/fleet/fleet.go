@@ -101,6 +101,9 @@ func (f *Fleet[B, P]) Tick(elapsed time.Duration) {
 	f.findLate()
 	f.ejectOutliers()
 	f.spareStarved()
+	for _, p := range f.Staffed {
+		f.restStragglers(p)
+	}
 	for _, b := range f.roster {
 		f.check(b, before/time.Second != f.now/time.Second)
 	}
@@ -110,6 +113,9 @@ func (f *Fleet[B, P]) Tick(elapsed time.Duration) {
 
 // Named returns a builder that has connected, under any leader, and was not removed; or else nil.
 func (f *Fleet[B, P]) Named(name string) *Builder[B, P] { return f.builders[name] }
+
+// Roster returns all those builders. The caller must not change the list.
+func (f *Fleet[B, P]) Roster() []*Builder[B, P] { return f.roster }
 
 // Outbox returns the next message to b.
 func (f *Fleet[B, P]) Outbox(b *Builder[B, P]) *wire.LeaderMessage {

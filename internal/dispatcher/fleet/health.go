@@ -48,8 +48,10 @@ func (b *Builder[B, P]) SlowUploads() bool { return b.health.slowUploads }
 // Suspect reports whether b has faulted since its last good run.
 func (b *Builder[B, P]) Suspect() bool { return b.health.backoff > 0 }
 
-// Resting reports whether b gets no work for now, after a fault or for want of a processor.
-func (b *Builder[B, P]) Resting() bool { return b.health.resting || b.spared }
+// Resting reports whether b gets no work for now, after a fault, for want of a processor, or as a straggler.
+func (b *Builder[B, P]) Resting() bool {
+	return b.health.resting || b.spared || b.punctuality.rests || b.punctuality.limited && b.Used > 0
+}
 
 // Blame rests a builder for a fault of its own.
 func (f *Fleet[B, P]) Blame(b *Builder[B, P]) {

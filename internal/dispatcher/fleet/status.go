@@ -20,7 +20,9 @@ func (f *Fleet[B, P]) Builders() []*wire.NodeStatus {
 		if status.Up = b.connection != 0 && f.now-b.heard <= QuietAfter; status.GetUp() {
 			status.Problem = b.whyIdle()
 			status.Platform, status.Busy = []byte(b.platform.Name), int32(b.Used)
-			status.Synced = status.GetProblem() == ""
+			if status.Synced = status.GetProblem() == ""; status.GetSynced() && b.punctuality.limited {
+				status.Problem = "it is slow: its steps take over three times as long as their likes on other builders"
+			}
 		}
 		statuses = append(statuses, status)
 	}

@@ -66,6 +66,9 @@ func (e *End) Close() {
 	e.closed = true
 }
 
+// Closed reports whether this side has ended the stream, or found it ended.
+func (e *End) Closed() bool { return e.closed }
+
 func (e *End) notice() {
 	if !e.closed {
 		if e.closed = true; e.OnClose != nil {

@@ -1,0 +1,140 @@
+package dispatcher
+
+import (
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/quarrylabs/quarry/internal/dispatcher/placement"
+	"github.com/quarrylabs/quarry/internal/wire"
+)
+
+// Each run is compared with its likes. That tells the fleet of stragglers, and gives an overdue step a backup:
+// a second run beside the first. Invariants:
+//   - A step gets one backup at most, and a rerun none, since its result is compared.
+//   - The first result wins. A twin's failure is held until the other has ended, and its fault is passed over.
+//   - A backup takes only a slot for which no step waits.
+const (
+	// Runs whose likes take less than leastJudged are mostly noise.
+	leastJudged = 100 * time.Millisecond
+	lateFactor  = 3
+	lateMargin  = 300 * time.Millisecond
+	// On a builder that seems well, a step may be slow by its nature. So it must pass its longest like by far,
+	// with at least leastRuns of those, and by the margin of its kind.
+	leastRuns                    = 3
+	overdueMargin, trivialMargin = time.Second, 10 * time.Second
+	// starvedPatience is how long a step without likes stays alone on a starved builder.
+	starvedPatience = time.Minute
+	// longStep is the time from which a step is worth a builder that has lasted.
+	longStep = time.Minute
+)
+
+// judge tells the fleet, once for each run, that it is late, or that it has ended on time.
+func (as *assigner) judge(a *attempt, took time.Duration, ended bool) {
+	like, _ := as.likes.Times(a.task.likeKeys)
+	usual := like.Usual
+	late := took > lateFactor*usual+lateMargin
+	if a.judged || usual < leastJudged || !late && (!ended || took > 2*usual) {
+		return
+	}
+	a.judged = true
+	if as.Fleet.Judge(a.builder, late); !late {
+		a.builder.Work.punctual = max(a.builder.Work.punctual, a.started)
+	}
+}
+
+// learnLikes keeps what a successful run says about its likes.
+func (as *assigner) learnLikes(a *attempt, success *wire.Success) {
+	if a.task == nil || a.task.spec == nil {
+		return
+	}
+	as.describe(a.task)
+	took := time.Duration(success.GetTiming().GetRun()) * time.Microsecond
+	if as.judge(a, took, true); a.builder.Straggling() || a.builder.IsStarved() {
+		took = 0
+	}
+	as.likes.Add(a.task.likeKeys, took, 0)
+}
+
+// watchRuns looks for late runs once a second, and at each tick on the builders that are known to be slow.
+func (as *assigner) watchRuns(everySecond bool) {
+	var overdue []*attempt
+	for _, b := range as.Fleet.Roster() {
+		if !everySecond && !b.Straggling() {
+			continue
+		}
+		for _, a := range b.Work.attempts {
+			t := a.task
+			if t == nil || t.spec == nil || a.slots == 0 && (a.proposed || !b.IsStarved()) {
+				continue
+			}
+			if as.describe(t); a.began > 0 {
+				as.judge(a, as.now-a.began, false)
+			}
+			if !t.backedUp && !t.rerun && len(t.attempts) == 1 && t.pool.Work.queued == 0 && as.isOverdue(a) {
+				overdue = append(overdue, a)
+			}
+		}
+	}
+	slices.SortFunc(overdue, compareAttempts)
+	for _, a := range overdue {
+		as.backUp(a)
+	}
+}
+
+func (as *assigner) isOverdue(a *attempt) bool {
+	b, took := a.builder, as.now-a.began
+	like, onlyNamed := as.likes.Times(a.task.likeKeys)
+	switch {
+	case b.IsStarved() && (like.Runs == 0 || onlyNamed):
+		return as.now-a.started > starvedPatience
+	case b.IsStarved(): // it may not have had the time to say that the step began
+		return as.now-a.started > 2*like.Longest+trivialMargin
+	case a.began == 0 || like.Runs == 0:
+		return false
+	case b.Straggling():
+		return took > 2*like.Usual+lateMargin
+	case onlyNamed || like.Runs < leastRuns || b.Work.punctual >= a.started:
+		return false
+	case like.Usual < leastJudged:
+		return took > lateFactor*like.Longest+trivialMargin
+	}
+	return took > lateFactor*like.Longest+overdueMargin
+}
+
+// holdsUp reports whether a run that began now would still end b's path later than its steps on other builders do.
+func (as *assigner) holdsUp(a *attempt, b *build) bool {
+	return !b.dropped && !slices.ContainsFunc(b.started, func(other *task) bool {
+		if other.state != running || len(other.attempts) == 0 {
+			return false
+		}
+		first := other.attempts[0]
+		like, _ := as.likes.Times(other.likeKeys)
+		return first.builder != a.builder && !first.builder.Straggling() &&
+			first.started+min(other.remaining, 2*like.Longest) > as.now+a.task.remaining
+	})
+}
+
+func (as *assigner) backUp(a *attempt) {
+	t := a.task
+	options := as.options(t)
+	options.Suits = func(candidate *placement.Builder) bool {
+		b := as.Fleet.Named(candidate.Name)
+		return b != nil && b != a.builder && t.startsOn(b) && b.Punctual() && !b.IsStarved() && !as.isShyOf(t, b)
+	}
+	free := slices.IndexFunc(t.pool.Free, func(b *builder) bool { return options.Suits(&b.Builder) })
+	if free < 0 || !slices.ContainsFunc(t.waiters, func(w waiter) bool { return as.holdsUp(a, w.build) }) {
+		return
+	}
+	options.Emptiest = &t.pool.Free[free].Builder
+	chosen, _ := as.placer.Choose(t.inputs, options)
+	slog.Info("running an overdue step a second time", "step", t.id, "slow", a.builder.Name, "builder", chosen.Name)
+	if t.backedUp = true; !a.judged { // it may be stopped before it is late
+		a.judged = true
+		as.Fleet.Judge(a.builder, true)
+	}
+	as.lease(t, t.keenest().shareIn(t.pool), as.Fleet.Named(chosen.Name), false)
+}
+
+// hasTwin is for a task of which one attempt has just ended.
+func (t *task) hasTwin() bool { return t.backedUp && len(t.attempts) > 0 }

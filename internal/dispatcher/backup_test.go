@@ -1,0 +1,145 @@
+package dispatcher_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/step"
+	"github.com/quarrylabs/quarry/internal/wire"
+)
+
+// edited returns the same steps in another commit.
+func edited(commit string, all []step.Want) []step.Want {
+	for _, want := range all {
+		want.ID = content.Sum([]byte(commit + want.Name))
+	}
+	return all
+}
+
+// begin has each builder say that its steps' processes have started.
+func (f *farm) begin() {
+	f.pass(tick)
+	for _, b := range f.builders {
+		message := &wire.BuilderMessage{State: b.state}
+		for _, lease := range b.running {
+			message.Begun = append(message.Begun, lease.GetName())
+		}
+		f.Receive(b.connection, message)
+	}
+}
+
+// finish ends all the steps of some builders, after so long a run.
+func (f *farm) finish(took time.Duration, builders ...*builder) {
+	for _, b := range builders {
+		for len(b.running) > 0 {
+			report := success(f.take(b), "x")
+			report.GetSuccess().Timing = &wire.Timing{Run: took.Microseconds()}
+			f.send(b, report)
+		}
+	}
+	f.commit()
+}
+
+// practised returns four builders, on which twelve steps have each taken a second three times, and run once more.
+func practised(t *testing.T) *farm {
+	f := newFarm(t)
+	for i := range 4 {
+		f.addBuilder(fmt.Sprint(i), 8)
+	}
+	for _, commit := range []string{"a", "b", "c", "build"} {
+		f.finish(time.Second, f.builders...)
+		f.started = nil
+		f.submit(commit, "u", edited(commit, series("s", 12))...)
+		f.begin()
+	}
+	return f
+}
+
+func (f *farm) problemOf(b *builder) string {
+	all := f.Fleet.Builders()
+	return all[slices.IndexFunc(all, func(n *wire.NodeStatus) bool { return n.GetName() == b.name })].GetProblem()
+}
+
+func TestAStragglersStepsGetOneBackupEach(t *testing.T) {
+	f := practised(t)
+	slow, sound := f.builders[0], f.builders[1:]
+	f.finish(time.Second, sound...)
+	f.pass(2 * time.Second)
+	f.wantCount("runs within twice the usual time", len(f.started), 12)
+	f.pass(20 * time.Second)
+	f.wantCount("runs", len(f.started), 15)
+	f.finish(time.Second, sound...)
+	f.wantCount("entries", len(f.answers["build"]), 12)
+	f.wantCount("twins that are stopped", f.obey(slow), 3)
+}
+
+func TestAStragglerRestsUntilItIsPunctual(t *testing.T) {
+	f := practised(t)
+	slow, sound := f.builders[0], f.builders[1:]
+	f.finish(time.Second, sound...)
+	f.finish(10*time.Second, slow)
+	if f.pass(tick); f.problemOf(slow) == "" {
+		t.Fatal("status says nothing")
+	}
+	for i, want := range []int{0, 1, 3} {
+		f.submit(fmt.Sprint(i), "u", edited(fmt.Sprint(i), series("s", 12))...)
+		f.wantCount("its steps", len(slow.running), want)
+		f.finish(time.Second, f.builders...)
+		f.pass(time.Minute)
+	}
+	if problem := f.problemOf(slow); problem != "" {
+		t.Fatal(problem)
+	}
+}
+
+func TestNoBackupWhileAllBuildersAreSlow(t *testing.T) {
+	f := practised(t)
+	f.pass(2 * time.Minute)
+	f.wantCount("runs", len(f.started), 12)
+	if problem := f.problemOf(f.builders[0]); problem != "" {
+		t.Fatal(problem)
+	}
+}
+
+func TestNoBackupForAStepThatIsSlowByNature(t *testing.T) {
+	f := practised(t)
+	f.take(f.builders[0])
+	f.finish(time.Second, f.builders...)
+	f.submit("unlike", "u", wants("new")...)
+	f.begin()
+	f.pass(2 * time.Minute)
+	f.wantCount("runs", len(f.started), 13)
+}
+
+func TestATwinsFailureCountsOnlyOnceTheOtherHasEnded(t *testing.T) {
+	for want, endTwin := range map[step.FailureName]func(*farm, *builder){
+		"entry": (*farm).succeed, step.StepFailed: (*farm).kill,
+	} {
+		f := practised(t)
+		f.finish(time.Second, f.builders...)
+		f.submit("one", "u", edited("one", series("s", 1))...)
+		f.begin()
+		f.pass(6 * time.Second)
+		twins := slices.DeleteFunc(slices.Clone(f.builders), func(b *builder) bool { return len(b.running) == 0 })
+		f.wantCount("twins", len(twins), 2)
+		f.send(twins[0], failure(f.take(twins[0])))
+		f.wantAnswers("one")
+		endTwin(f, twins[1])
+		f.wantAnswers("one", want)
+	}
+}
+
+func TestALongStepGoesToABuilderThatHasLasted(t *testing.T) {
+	f := newFarm(t)
+	young := f.addBuilder("young", 8)
+	f.submit("first", "u", wants("link")...)
+	f.finish(time.Hour, young)
+	old := f.addBuilder("old", 1)
+	old.state.Uptime = time.Hour.Microseconds()
+	f.pass(tick)
+	f.submit("second", "u", edited("second", wants("link"))...)
+	f.succeed(old)
+}
