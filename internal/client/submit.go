@@ -213,6 +213,7 @@ func (s *submission) send(ctx context.Context) (response *wire.SubmitResponse, e
 		Key:      []byte(s.options.Key),
 		Labels:   s.options.Labels,
 		Receipts: wire.FromReceipts(s.upload.Receipts),
+		Returns:  !s.options.NoRetry,
 	}
 	request.Request.Priority, request.Request.Supersede = s.options.Priority, []byte(s.options.Supersede)
 	if name := s.sealed.source.Output; name != nil {

@@ -45,8 +45,9 @@ func timeFor(p *pool, slots int, now time.Duration) time.Duration {
 
 // A Backlog describes the steps that wait for slots. Its estimates are 0 while next to no step ends.
 type Backlog struct {
-	Steps int           // in all pools
-	Turn  time.Duration // until a newcomer gets a slot, in the largest pool
+	Steps   int           // in all pools
+	Turn    time.Duration // until a newcomer gets a slot, in the largest pool
+	PerTurn time.Duration // for each user that it waits for
 
 	// Of the pool in which a user has most builds waiting:
 	Builds   int           // of that user, with steps in line
@@ -68,6 +69,7 @@ func (bd *board) Backlog(user string, priority wire.Priority) Backlog {
 	}
 	if largest != nil && largest.Work.queued > 0 {
 		backlog.Turn = timeFor(largest, largest.Work.queue.Unserved(priority), bd.now)
+		backlog.PerTurn = timeFor(largest, 1, bd.now)
 	}
 	return backlog
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/quarrylabs/quarry/internal/leader"
+	"github.com/quarrylabs/quarry/internal/leader/admission"
 	"github.com/quarrylabs/quarry/internal/leader/shard"
 	"github.com/quarrylabs/quarry/internal/ledger/state"
 	"github.com/quarrylabs/quarry/internal/ledger/state/statetest"
@@ -86,7 +87,7 @@ func acceptance(id string) *wire.BuildAccepted {
 }
 
 func (h *term) submit(id string) *leader.Build {
-	h.Submit(acceptance(id), func(leader.Submitted) {})
+	h.Submit(acceptance(id), admission.Terms{}, func(leader.Submitted) {})
 	h.settle()
 	return h.Active(id)
 }
@@ -267,7 +268,7 @@ func TestAClientHearsOnlyOfWhatABarrierCovers(t *testing.T) {
 			t.Fatalf("told %v, want %s", told, want)
 		}
 	}
-	h.Submit(acceptance("third"), func(leader.Submitted) { told = append(told, "accepted") })
+	h.Submit(acceptance("third"), admission.Terms{}, func(leader.Submitted) { told = append(told, "accepted") })
 	h.settle()
 	h.pass(leader.Durable)
 	expect("[]")

@@ -20,6 +20,7 @@ func (l *Leader) pressure(s *submission) admission.Pressure {
 		CacheFull: l.config.Caches.Full(), LedgerWait: l.host.Backlog(),
 		Memory:        max(l.least(func(e *Evaluator) float64 { return e.load.Memory }), float64(backlog.Steps)*bytesPerStep/float64(l.config.StepsBytes)),
 		WaitingBuilds: backlog.Builds, Standing: backlog.Standing, Drain: backlog.Drain, Turn: backlog.Turn,
+		PerTurn: backlog.PerTurn,
 	}
 	if len(l.lines) == lineTicks {
 		pressure.EvaluationLine = slices.Min(l.lines)

@@ -21,6 +21,7 @@ type Submitted struct {
 // A submission is a build on its way into the ledger. Once proposed, it holds a place at the gate.
 type submission struct {
 	accepted *wire.BuildAccepted
+	terms    admission.Terms
 	arrived  time.Duration
 	reply    func(Submitted)
 }
@@ -28,8 +29,8 @@ type submission struct {
 func (s *submission) user() string { return string(s.accepted.GetRequest().GetUser()) }
 
 // Submit proposes a build, unless it is new and there is no room for it. It replies once a client may be told.
-func (l *Leader) Submit(accepted *wire.BuildAccepted, reply func(Submitted)) {
-	l.unsettled = append(l.unsettled, &submission{accepted, l.now, reply})
+func (l *Leader) Submit(accepted *wire.BuildAccepted, terms admission.Terms, reply func(Submitted)) {
+	l.unsettled = append(l.unsettled, &submission{accepted, terms, l.now, reply})
 }
 
 // admitSettled holds submissions back while they would be tied to an image that is about to go.
@@ -50,7 +51,10 @@ func (l *Leader) admit(s *submission) {
 		return
 	}
 	if !known {
-		if refusal := l.gate.Check(s.user(), l.pressure(s), l.host.Now()); refusal != nil {
+		applicant := admission.Applicant{
+			ID: s.accepted.GetId(), User: s.user(), Priority: s.accepted.GetRequest().GetPriority(), Terms: s.terms,
+		}
+		if refusal := l.gate.Check(applicant, l.pressure(s), l.host.Now()); refusal != nil {
 			s.reply(Submitted{Refusal: refusal})
 			return
 		}

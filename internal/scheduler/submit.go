@@ -1,7 +1,6 @@
 package scheduler
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -12,6 +11,7 @@ import (
 
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/leader"
+	"github.com/quarrylabs/quarry/internal/leader/admission"
 	"github.com/quarrylabs/quarry/internal/ledger"
 	"github.com/quarrylabs/quarry/internal/membership/trust"
 	"github.com/quarrylabs/quarry/internal/rpc"
@@ -31,7 +31,16 @@ func (s *scheduler) Submit(ctx context.Context, request *wire.SubmitRequest) (re
 		if err := t.checkFits(accepted.GetRequest()); err != nil {
 			return err
 		}
-		response, err = t.submit(ctx, accepted)
+		terms := admission.Terms{Returns: request.GetReturns()}
+		submit := func(reply func(leader.Submitted)) { t.leader.Submit(accepted, terms, reply) }
+		submitted, err := await(ctx, t, submit)
+		if refusal := submitted.Refusal; refusal != nil && refusal.ForSlots && s.isAllHits(ctx, accepted.GetRequest()) {
+			terms.AllHits = true
+			submitted, err = await(ctx, t, submit)
+		}
+		if err == nil {
+			response, err = t.respond(accepted, submitted)
+		}
 		return err
 	})
 	return response, err
@@ -71,11 +80,10 @@ func mayActFor(caller trust.Identity, user []byte) bool {
 	return caller.Role == trust.RoleAdmin || caller.Name == string(user)
 }
 
-func (t *term) submit(ctx context.Context, accepted *wire.BuildAccepted) (*wire.SubmitResponse, error) {
-	submitted, err := await(ctx, t, func(reply func(leader.Submitted)) { t.leader.Submit(accepted, reply) })
+func (t *term) respond(accepted *wire.BuildAccepted, submitted leader.Submitted) (*wire.SubmitResponse, error) {
 	switch refusal := submitted.Refusal; {
-	case err != nil || submitted.Err != nil:
-		return nil, cmp.Or(err, submitted.Err)
+	case submitted.Err != nil:
+		return nil, submitted.Err
 	case refusal != nil:
 		t.tallies.refusals.Inc()
 		return &wire.SubmitResponse{RetryAfterS: int32(refusal.RetryAfter / time.Second), Reason: refusal.Reason}, nil

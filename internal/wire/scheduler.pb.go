@@ -151,6 +151,7 @@ type SubmitRequest struct {
 	Receipts []*Receipt `protobuf:"bytes,3,rep,name=receipts,proto3" json:"receipts,omitempty"`
 	// KEY=VALUE. A repeated key gives the build with the labels that it had.
 	Labels        []string `protobuf:"bytes,150,rep,name=labels,proto3" json:"labels,omitempty"`
+	Returns       bool     `protobuf:"varint,140,opt,name=returns,proto3" json:"returns,omitempty"` // after a refusal, so that its place in line is worth keeping
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -211,6 +212,13 @@ func (x *SubmitRequest) GetLabels() []string {
 		return x.Labels
 	}
 	return nil
+}
+
+func (x *SubmitRequest) GetReturns() bool {
+	if x != nil {
+		return x.Returns
+	}
+	return false
 }
 
 type SubmitResponse struct {
@@ -1188,12 +1196,13 @@ const file_scheduler_proto_rawDesc = "" +
 	"\aleading\x18\x02 \x01(\bR\aleading\x12\x16\n" +
 	"\x06leader\x18\x03 \x01(\tR\x06leader\x12\x18\n" +
 	"\aproblem\x18\x04 \x01(\tR\aproblem\x12/\n" +
-	"\amembers\x18\x1e \x01(\v2\x15.quarry.v1.MemberListR\amembers\"\x9d\x01\n" +
+	"\amembers\x18\x1e \x01(\v2\x15.quarry.v1.MemberListR\amembers\"\xb8\x01\n" +
 	"\rSubmitRequest\x121\n" +
 	"\arequest\x18\x01 \x01(\v2\x17.quarry.v1.BuildRequestR\arequest\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12.\n" +
 	"\breceipts\x18\x03 \x03(\v2\x12.quarry.v1.ReceiptR\breceipts\x12\x17\n" +
-	"\x06labels\x18\x96\x01 \x03(\tR\x06labels\"p\n" +
+	"\x06labels\x18\x96\x01 \x03(\tR\x06labels\x12\x19\n" +
+	"\areturns\x18\x8c\x01 \x01(\bR\areturns\"p\n" +
 	"\x0eSubmitResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\"\n" +
 	"\rretry_after_s\x18\x02 \x01(\x05R\vretryAfterS\x12\x16\n" +

@@ -7,6 +7,7 @@ import (
 
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/leader"
+	"github.com/quarrylabs/quarry/internal/leader/admission"
 	"github.com/quarrylabs/quarry/internal/ledger/state"
 	"github.com/quarrylabs/quarry/internal/wire"
 	"github.com/quarrylabs/quarry/test/model"
@@ -111,7 +112,9 @@ func (u *users) submit(s *store, o *order) bool {
 		upload, err := s.Upload(context.Background(), bundle, roots)
 		u.cluster.must(err)
 		accepted := &wire.BuildAccepted{Id: o.id(), Request: o.request(), Receipts: wire.FromReceipts(upload.Receipts)}
-		submitted := atLeader(u, s.task, func(t *term, reply func(leader.Submitted)) { t.leader.Submit(accepted, reply) })
+		submitted := atLeader(u, s.task, func(t *term, reply func(leader.Submitted)) {
+			t.leader.Submit(accepted, admission.Terms{Returns: true}, reply)
+		})
 		u.cluster.must(submitted.Err)
 		if submitted.Refusal != nil {
 			u.cluster.checker.tally["refusals"]++

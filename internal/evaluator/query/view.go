@@ -61,6 +61,7 @@ type View struct {
 	unresolved map[string]*step.Failure // those without an identity, by step
 	rerun      map[step.ID]*step.Entry  // the entries of failed steps
 	evaluated  bool
+	onlyHits   bool  // see RequireHits
 	missing    error // what the evaluation had to go around
 	atLimit    bool  // it came to one, perhaps sooner than the build did
 
@@ -200,6 +201,8 @@ func (v *View) answerAsks(ctx context.Context, finder *reuse.Finder) error {
 	for _, ask := range slices.Concat(g.Asks, searches) {
 		if v.wentOn(ask.ID, ask.Entry) {
 			g.Hit(ask)
+		} else if v.onlyHits {
+			return errMiss
 		} else if ask.Entry != nil && ask.Entry.Index <= v.ending.Index {
 			v.rerun[ask.ID] = ask.Entry
 		}

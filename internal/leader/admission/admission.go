@@ -43,12 +43,14 @@ type Pressure struct {
 	WaitingBuilds   int
 	Standing, Drain time.Duration
 	Turn            time.Duration // until a newcomer gets a slot
+	PerTurn         time.Duration // what each user ahead of it adds to that
 }
 
 // A Refusal says why, and for how long.
 type Refusal struct {
 	Reason     string
 	RetryAfter time.Duration
+	ForSlots   bool // a build that is all hits would have entered
 }
 
 // A Gate counts unfinished builds. It is not safe for concurrent use.
@@ -56,8 +58,7 @@ type Gate struct {
 	limit      int
 	total      int
 	unfinished map[string]int
-	// turnedAway holds, for each user refused at the limit, until when a place is kept for them.
-	turnedAway map[string]time.Time
+	tickets    map[string]ticket // by build
 	lastLeft   time.Time
 	gap        time.Duration // between two builds' ends, smoothed
 }
@@ -67,7 +68,7 @@ func NewGate(maxBuilds int) *Gate {
 	if maxBuilds <= 0 {
 		maxBuilds = MaxUnfinished
 	}
-	return &Gate{limit: min(maxBuilds, MaxUnfinished), unfinished: map[string]int{}, turnedAway: map[string]time.Time{}}
+	return &Gate{limit: min(maxBuilds, MaxUnfinished), unfinished: map[string]int{}, tickets: map[string]ticket{}}
 }
 
 // Enter counts a build that is accepted, or is about to be.
@@ -93,9 +94,23 @@ func (g *Gate) Finished(now time.Time) {
 	g.lastLeft = now
 }
 
-// Check returns nil if the user's build may enter.
-func (g *Gate) Check(user string, pressure Pressure, now time.Time) *Refusal {
-	own := g.unfinished[user]
+// Check returns nil if a build may enter.
+func (g *Gate) Check(applicant Applicant, pressure Pressure, now time.Time) *Refusal {
+	t := g.ticketOf(applicant, now)
+	ahead := g.ahead(t, now)
+	// It is as if the refused builds had been in line, up to a bound that keeps the real line short.
+	pressure.Turn += time.Duration(ahead)*pressure.PerTurn - min(now.Sub(t.since), maxTurn)
+	refusal := g.judge(applicant, ahead, pressure)
+	if refusal == nil {
+		delete(g.tickets, t.ID)
+	} else {
+		g.keep(t, refusal, now)
+	}
+	return refusal
+}
+
+func (g *Gate) judge(applicant Applicant, ahead int, pressure Pressure) *Refusal {
+	own := g.unfinished[applicant.User]
 	floods, limit := own >= HeavyBuilds && own*heavyPart >= g.total, 1.0
 	if floods {
 		limit = heavyShare
@@ -103,48 +118,30 @@ func (g *Gate) Check(user string, pressure Pressure, now time.Time) *Refusal {
 	switch {
 	case pressure.CacheFull:
 		return refuse("the cache is full", longestWait/2)
-	case g.total+g.placesKept(user, now) >= g.limit:
-		refusal := refuse(fmt.Sprintf("the limit on unfinished builds, %d, is reached", g.limit), g.gap*time.Duration(1+own/HeavyBuilds))
-		if len(g.turnedAway) >= MaxUnfinished {
-			clear(g.turnedAway)
-		}
-		g.turnedAway[user] = now.Add(2*refusal.RetryAfter + shortestWait)
-		return refusal
+	case g.total+ahead >= g.limit:
+		return refuse(fmt.Sprintf("the limit on unfinished builds, %d, is reached", g.limit), g.gap*time.Duration(1+own/HeavyBuilds))
 	case max(pressure.Memory, float64(g.total)/MaxUnfinished) >= limit:
 		return refuse("the schedulers have no room for more builds", g.gap*time.Duration(1+own))
 	case pressure.EvaluationLine/maxEvaluationLine >= limit:
 		return refuse("the schedulers get builds faster than they can evaluate them", g.gap*time.Duration(1+own))
 	case float64(pressure.LedgerWait)/float64(maxLedgerWait) >= limit:
 		return refuse("the schedulers are behind in recording results", pressure.LedgerWait)
+	case applicant.AllHits:
+		return nil
 	case pressure.Turn >= maxTurn, pressure.Turn >= maxTurn/2 && pressure.WaitingBuilds > 0:
-		return refuse("too many users are waiting for builders", pressure.Turn/2)
+		return refuse("too many users are waiting for builders", pressure.Turn/2).forSlots()
 	case floods && pressure.WaitingBuilds >= HeavyBuilds && pressure.Standing >= standingBacklog && pressure.Drain >= drainingBacklog:
-		return refuse(fmt.Sprintf("%d of your builds are waiting for builders", pressure.WaitingBuilds), pressure.Drain-drainingBacklog)
-	}
-	if own < 2 {
-		delete(g.turnedAway, user)
+		return refuse(fmt.Sprintf("%d of your builds are waiting for builders", pressure.WaitingBuilds),
+			pressure.Drain-drainingBacklog).forSlots()
 	}
 	return nil
 }
 
-// placesKept counts the users who were turned away, are expected back, and have
-// fewer builds than one who keeps running into the limit with several. That one
-// would otherwise take every place that comes free.
-func (g *Gate) placesKept(asker string, now time.Time) (kept int) {
-	own := g.unfinished[asker]
-	if own < 2 || now.After(g.turnedAway[asker]) {
-		return 0
-	}
-	for user, until := range g.turnedAway {
-		if now.After(until) {
-			delete(g.turnedAway, user)
-		} else if g.unfinished[user] < own {
-			kept++
-		}
-	}
-	return kept
+func (r *Refusal) forSlots() *Refusal {
+	r.ForSlots = true
+	return r
 }
 
 func refuse(reason string, wait time.Duration) *Refusal {
-	return &Refusal{reason, min(max(wait, shortestWait), longestWait).Round(time.Second)}
+	return &Refusal{Reason: reason, RetryAfter: min(max(wait, shortestWait), longestWait).Round(time.Second)}
 }
