@@ -7,9 +7,11 @@
 package builder
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -53,6 +55,7 @@ type builder struct {
 	news       chan struct{}  // the table may have a message to send
 	dismissed  chan struct{}  // the leader has no further use for this process
 	doubts     chan struct{}  // a transfer is slow: probe the cache now
+	stepMemory int64          // the most that the operator allows one step
 	born       time.Time
 	monitor    health.Monitor
 	backlog    func() time.Duration // of the connection to the leader
@@ -129,7 +132,8 @@ func newBuilder(config *cluster.NodeConfig, store content.Store, watcher systemW
 		Guarded: !config.Unguarded, Cgroup: config.OwnsCgroup,
 		Store: health.Store{Store: store, Monitor: &b.monitor, Reading: b.table.Reading}, Sending: b.monitor.Moved,
 	}
-	b.executor.Limits = sandbox.Limits{MemoryBytes: config.StepMemoryBytes, DiskBytes: config.StepDiskBytes, Processes: config.StepProcesses}
+	b.executor.Limits = limitsOf(config)
+	b.table.Memory, b.stepMemory = b.executor.Limits.TotalMemoryBytes, cmp.Or(config.StepMemoryBytes, math.MaxInt64)
 	b.table.Zone, b.born = config.Zone, time.Now()
 	return b
 }

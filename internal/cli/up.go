@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/quarrylabs/quarry/internal/localcluster"
+	"github.com/quarrylabs/quarry/internal/recipe"
 )
 
 func newUpCommand() *cobra.Command {
@@ -53,6 +54,11 @@ To add or remove a scheduler or cache node, see 'quarry cluster'.`,
 	for _, count := range counts {
 		flags.IntVar(count.value, count.name, count.initial, count.usage)
 	}
+	flags.Func("builder-memory", "the `size` that each builder's steps may use together (default: most of the machine's)",
+		func(text string) (err error) {
+			options.BuilderMemory, err = recipe.ParseMemory(text)
+			return err
+		})
 	// --max-builds, --audit-share and --bucket are off by default: see cluster.NodeConfig for what they gain, and when to set them.
 	auditShare := flags.Float64("audit-share", 0, "the `part` of the hits, from 0 to 1, to rerun on spare slots")
 	flags.StringVar(&options.Restore, "restore", "", "found the cluster from this `backup` of another")

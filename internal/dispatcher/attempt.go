@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/dispatcher/fleet"
 	"github.com/quarrylabs/quarry/internal/dispatcher/placement"
 	"github.com/quarrylabs/quarry/internal/step"
 	"github.com/quarrylabs/quarry/internal/wire"
@@ -41,6 +42,7 @@ type attempt struct {
 	cohort     *cohort       // of its task, when it began
 	share      *share        // nil until a build wants it, if it was adopted
 	slots      int           // 0 once it is storing or has reported
+	memory     int64         // set aside for it
 	started    time.Duration // or when it was aborted
 	repeated   time.Duration // when its builder last began the step again, with a whole timeout
 	began      time.Duration // when its builder said that its latest process had started, if it has
@@ -74,7 +76,12 @@ func (a *attempt) detach() *task {
 	return t
 }
 
-// occupy sets the number of slots that the attempt takes.
+// size returns what the attempt takes now.
+func (a *attempt) size() fleet.Size {
+	return fleet.Size{Slots: a.slots, Memory: a.memory * int64(count(a.slots > 0))}
+}
+
+// occupy sets the number of slots that the attempt takes. Its memory goes with them.
 func (a *attempt) occupy(slots int) {
 	a.builder.Work.short += count(a.short) * (count(slots > 0) - count(a.slots > 0))
 	if a.cohort != nil {
@@ -83,9 +90,9 @@ func (a *attempt) occupy(slots int) {
 	if slots == 0 {
 		a.placed.Release()
 	}
-	change := slots - a.slots
+	before, change := a.size(), slots-a.slots
 	a.slots = slots
-	a.builder.Occupy(change)
+	a.builder.Occupy(a.size().Minus(before))
 	if a.share != nil {
 		a.share.Hold(change)
 	}

@@ -115,27 +115,28 @@ func (au *auditor) startAudits(p *pool) {
 	}
 	room := max(p.Slots/slotsPerAudit, 1)
 	for _, r := range a.running {
-		room -= r.task.cpus
+		room -= r.task.need.Slots
 	}
 	// One that finds no builder goes to the back, and ends this round.
 	for ; room > 0 && len(a.waiting) > 0; a.waiting = a.waiting[1:] {
 		audit := a.waiting[0]
-		_, cpus := audit.Command.Placement()
-		t := &task{taskKey: taskKey{id: audit.ID, rerun: true, against: audit.Against, audit: true}, spec: audit.Task, pool: p, cpus: max(cpus, 1)}
+		t := &task{taskKey: taskKey{id: audit.ID, rerun: true, against: audit.Against, audit: true}, spec: audit.Task, pool: p}
+		t.need = needOf(audit.Command)
+		au.slots.describe(t)
 		b := t.auditedOn(audit.Builder)
 		if b == nil {
 			a.waiting = append(a.waiting[1:], audit)
 			return
 		}
 		au.leaseAudit(t, b)
-		room, a.running = room-t.cpus, append(a.running, runningAudit{audit, t})
+		room, a.running = room-t.need.Slots, append(a.running, runningAudit{audit, t})
 	}
 }
 
 // auditedOn returns a builder with room for t. A broken builder would agree with
 // itself, so the one that made the entry serves only if no other is large enough.
 func (t *task) auditedOn(maker string) *builder {
-	alone := !slices.ContainsFunc(t.pool.Members, func(b *builder) bool { return b.Name != maker && b.Slots >= t.cpus })
+	alone := !slices.ContainsFunc(t.pool.Members, func(b *builder) bool { return b.Name != maker && b.Size().Holds(t.size()) })
 	for _, b := range t.pool.Free {
 		if t.startsOn(b) && (alone || b.Name != maker) {
 			return b

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/quarrylabs/quarry/internal/dispatcher/placement"
+	"github.com/quarrylabs/quarry/internal/step"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
@@ -44,16 +45,16 @@ func (as *assigner) judge(a *attempt, took time.Duration, ended bool) {
 }
 
 // learnLikes keeps what a successful run says about its likes.
-func (as *assigner) learnLikes(a *attempt, success *wire.Success) {
+func (as *assigner) learnLikes(a *attempt, report *wire.Report) {
 	if a.task == nil || a.task.spec == nil {
 		return
 	}
 	as.describe(a.task)
-	took := time.Duration(success.GetTiming().GetRun()) * time.Microsecond
+	took := time.Duration(report.GetSuccess().GetTiming().GetRun()) * time.Microsecond
 	if as.judge(a, took, true); a.builder.Straggling() || a.builder.IsStarved() {
 		took = 0
 	}
-	as.likes.Add(a.task.likeKeys, took, 0)
+	as.likes.Add(a.task.likeKeys, took, min(report.GetPeakMemory(), step.MaxMemory))
 }
 
 // watchRuns looks for late runs once a second, and at each tick on the builders that are known to be slow.

@@ -40,10 +40,10 @@ func (t *task) leastTried() (best *builder) {
 	fewest := len(t.spoilers) + 1
 	for _, b := range t.pool.Members {
 		spoiled := t.spoiledBy(b)
-		if b.Slots < t.cpus || spoiled > fewest {
+		if !b.Size().Holds(t.size()) || spoiled > fewest {
 			continue
 		}
-		if spoiled < fewest || b.Available() && (!best.Available() || b.Free()-t.slotsOn(b) > best.Free()-t.slotsOn(best)) {
+		if spoiled < fewest || b.Available() && (!best.Available() || t.spareOn(b) > t.spareOn(best)) {
 			best, fewest = b, spoiled
 		}
 	}

@@ -113,10 +113,13 @@ func (bd *board) newTask(key taskKey) *task {
 
 func (bd *board) join(t *task, b *build, want step.Want) {
 	if t.spec == nil {
-		platform, cpus := want.Command.Placement()
-		t.spec, t.pool, t.cpus = want.Task, bd.Fleet.Pool(platform, want.Image), max(cpus, 1)
+		platform, _ := want.Command.Placement()
+		t.spec, t.pool = want.Task, bd.Fleet.Pool(platform, want.Image)
 		t.roams = step.OwnImage(want.Inputs) != nil
 		t.pool.Work.tasks++
+	}
+	if need := needOf(want.Command); need.Holds(t.need) {
+		t.need = need
 	}
 	if t.remaining = max(t.remaining, want.Remaining); t.state == idle {
 		bd.enqueue(t)

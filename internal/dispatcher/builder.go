@@ -113,13 +113,7 @@ func (e employer) Waited(p *pool) time.Duration {
 	return e.now - since
 }
 
-func (e employer) Left(b *builder, p *pool) {
-	if t := b.Work.reservation.task; t != nil {
-		if release(p, b); t.state == reserved {
-			e.enqueue(t)
-		}
-	}
-}
+func (e employer) Left(b *builder, p *pool) { e.giveUp(p, b) }
 
 func (e employer) Lost(b *builder, died bool) {
 	for _, a := range attemptsOn(b) {

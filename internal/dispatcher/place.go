@@ -18,6 +18,7 @@ func (as *assigner) describe(t *task) *placement.Step {
 	if t.inputs == nil {
 		t.inputs = as.placer.Describe(t.spec.Name, string(t.spec.Command), t.spec.Inputs)
 		t.likeKeys = likes.Of(t.spec.Name, string(t.spec.Command))
+		as.guessMemory(t)
 	}
 	return t.inputs
 }
@@ -95,12 +96,12 @@ func (as *assigner) Expect(buildID string, upcoming []step.Upcoming) {
 		b.bookings = map[string]placement.Booking{}
 	}
 	for _, hint := range upcoming {
-		platform, cpus := hint.Command.Placement()
+		platform, _ := hint.Command.Placement()
 		p := as.Fleet.Pool(platform, hint.Image)
 		if len(p.Members) == 0 {
 			continue
 		}
-		options := as.options(&task{pool: p, cpus: max(cpus, 1)})
+		options := as.options(&task{pool: p, need: needOf(hint.Command)})
 		options.Another = &p.Members[as.nextSerial()*stride%uint64(len(p.Members))].Builder // a booking leaves the emptiest as it is
 		b.bookings[hint.Name] = as.placer.Anticipate(as.placer.Describe(hint.Name, string(hint.Command), hint.Inputs), b.bookings[hint.Name], options)
 	}
@@ -137,8 +138,9 @@ func (as *assigner) sendPrefetches() {
 }
 
 // learn keeps what a run says about where later steps should go, and how long they take.
-func (as *assigner) learn(a *attempt, success *wire.Success) {
+func (as *assigner) learn(a *attempt, report *wire.Report) {
 	const smoothing = 64
+	success := report.GetSuccess()
 	timing := success.GetTiming()
 	as.meanRun += (time.Duration(timing.GetRun())*time.Microsecond - as.meanRun) / smoothing
 	if a.task != nil {
@@ -149,7 +151,7 @@ func (as *assigner) learn(a *attempt, success *wire.Success) {
 		a.share.Build.lastBuilder = a.builder
 		a.share.Build.timing.Add(timing)
 	}
-	as.learnLikes(a, success)
+	as.learnLikes(a, report)
 	as.learnPlacement(a, success)
 }
 

@@ -52,7 +52,7 @@ func (bd *board) unpark(p *pool) {
 	waiting := p.Work.parked
 	p.Work.parked = nil
 	for _, t := range waiting {
-		if t.state == parked && t.cpus <= p.Widest {
+		if t.state == parked && p.Holds(t.need) {
 			if t.discarded != nil {
 				t.delays.add(p.Work.delays.upTo(bd.now - t.since))
 			}
@@ -96,8 +96,8 @@ func (bd *board) failParked(p *pool) {
 func (t *task) whyNoBuilder() *step.Failure {
 	p := t.pool
 	switch name := p.Platform.Name; {
-	case p.Platform.Widest() != nil:
-		return step.Fail(step.NoBuilder, "the step needs %d cpus, and the largest builder of platform %q has %d slots", t.cpus, name, p.Platform.Widest().Widest)
+	case p.Platform.Slots() > 0:
+		return step.Fail(step.NoBuilder, "the step %s", t.describeLack())
 	default:
 		return step.Fail(step.NoBuilder, "platform %.200q has had no working builder for %s", name, NoBuilderAfter)
 	}

@@ -78,14 +78,18 @@ func (as *assigner) victimsOn(b *builder, t *task) (victims []*attempt) {
 	if b.Pool != t.pool || b.Resting() || as.isShyOf(t, b) {
 		return nil
 	}
-	freed, surplus := 0, b.Pool.Work.queue.Surplus(wire.Batch)
+	room, surplus := b.Room(), b.Pool.Work.queue.Surplus(wire.Batch)
 	for _, a := range slices.Backward(attemptsOn(b)) {
 		// A build that has yet to state its wants may need an adopted step.
 		unclaimed := as.takeover.unheard && a.name.term != as.config.Term
-		if !a.listed || unclaimed || freed+a.slots > surplus || !a.preemptible() {
+		if !a.listed || unclaimed || a.slots > surplus || !a.preemptible() {
 			continue
 		}
-		if victims, freed = append(victims, a), freed+a.slots; b.Free()+freed >= t.slotsOn(b) {
+		if a.memory == 0 && room.Slots >= t.sizeOn(b).Slots && !room.Holds(t.sizeOn(b)) {
+			continue // it has none of what is lacking
+		}
+		victims, room, surplus = append(victims, a), room.Plus(a.size()), surplus-a.slots
+		if room.Holds(t.sizeOn(b)) {
 			return victims
 		}
 	}

@@ -35,7 +35,7 @@ func (d *Dispatcher) report(b *builder, report *wire.Report) {
 	}
 	if success := report.GetSuccess(); success != nil {
 		b.Absolve()
-		d.learn(a, success)
+		d.learn(a, report)
 		d.record(a, success)
 		return
 	}
@@ -46,6 +46,8 @@ func (d *Dispatcher) report(b *builder, report *wire.Report) {
 	case failure == nil:
 		d.fault(a, t, report.GetFault())
 	case t == nil:
+	case d.giveMore(t, a, report):
+		d.retryIfIdle(t)
 	case b.Leaving() && (a.doubted || report.GetKilled()):
 		d.handBack(t)
 	case a.doubted:

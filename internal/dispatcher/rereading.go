@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/quarrylabs/quarry/internal/dispatcher/fleet"
 	"github.com/quarrylabs/quarry/internal/step"
 )
 
@@ -77,17 +78,16 @@ func (rs *restarter) awaitRereading(p *pool, elapsed time.Duration) {
 		p.Work.delays = delays{}
 		return
 	}
-	rereading, working := p.Platform.WidestRereading(), 0
-	if widest := p.Platform.Widest(); widest != nil {
-		working = widest.Widest
+	awaits := func(t *task) bool {
+		return t.state == parked && p.Platform.Holding(t.need) == nil && p.Platform.Rereading(t.need)
 	}
-	if rereading <= working {
+	if !p.Platform.Rereading(fleet.Size{}) || !slices.ContainsFunc(p.Work.parked, awaits) {
 		return
 	}
 	p.Work.delays.total += elapsed
 	p.Work.delays.charge(p.Platform.ChangedFile, elapsed)
 	for _, t := range p.Work.parked {
-		if t.state != parked || t.cpus <= working || t.cpus > rereading {
+		if !awaits(t) {
 			continue
 		}
 		t.excused = rs.now

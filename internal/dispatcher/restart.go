@@ -24,14 +24,14 @@ type restarter struct{ *board }
 // refuge returns the pool on whose image the builds of a parked step should start again, or nil.
 func (tm *term) refuge(t *task) *pool {
 	platform, waited := t.pool.Platform, tm.now-t.since
-	widest := platform.Widest()
+	widest := platform.Holding(t.need)
 	if widest == nil || waited < strandedAfter {
 		return nil
 	}
 	switch current := tm.Fleet.Pool(platform.Name, platform.Image); {
-	case t.cpus <= current.Widest:
+	case current.Holds(t.need):
 		return current
-	case t.cpus <= widest.Widest && waited >= tooWideAfter:
+	case waited >= tooWideAfter:
 		return widest
 	}
 	return nil

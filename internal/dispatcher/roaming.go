@@ -22,11 +22,11 @@ func (t *task) runsOn(image content.Digest) bool {
 // hosts yields the pools that have a builder for t.
 func (t *task) hosts(yield func(*pool) bool) {
 	if !t.roams {
-		_ = t.cpus <= t.pool.Widest && yield(t.pool)
+		_ = t.pool.Holds(t.need) && yield(t.pool)
 		return
 	}
 	for _, p := range t.pool.Platform.Pools {
-		if t.cpus <= p.Widest && t.runsOn(p.Image) && !yield(p) {
+		if p.Holds(t.need) && t.runsOn(p.Image) && !yield(p) {
 			return
 		}
 	}
@@ -34,7 +34,7 @@ func (t *task) hosts(yield func(*pool) bool) {
 
 // settle makes sure that t's pool has a builder for it, and reports whether any has.
 func (tm *term) settle(t *task) bool {
-	if t.cpus <= t.pool.Widest {
+	if t.pool.Holds(t.need) {
 		return true
 	}
 	for p := range t.hosts {
@@ -72,9 +72,9 @@ func (bd *board) claimRoamers(b *build, p *pool) {
 	for _, t := range b.tasks {
 		switch {
 		case !t.roams || t.pool.Platform != p.Platform || !t.runsOn(p.Image):
-		case t.state == parked && t.cpus <= p.Widest:
+		case t.state == parked && p.Holds(t.need):
 			bd.enqueue(t)
-		case t.state == queued && (t.cpus <= p.Widest || p == t.pool):
+		case t.state == queued && (p.Holds(t.need) || p == t.pool):
 			claims = append(claims, claim{Step: t, Remaining: t.remaining})
 		}
 	}

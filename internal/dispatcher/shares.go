@@ -72,7 +72,7 @@ func (as *assigner) shortStep(s *share, b *builder) *task {
 			best = c
 		}
 	}
-	if best.Step == nil || as.describe(best.Step).Heavy() {
+	if best.Step == nil || as.describe(best.Step).Heavy() || !best.Step.fits(b) {
 		return nil
 	}
 	return best.Step

@@ -45,6 +45,7 @@ func (ls *lessor) adopt(b *builder, lease *wire.Lease) *attempt {
 	}
 	a := &attempt{name: toLeaseName(lease.GetName()), key: key, families: families, origin: lease.GetOrigin(), builder: b, started: ls.now}
 	a.failedRuns = int(min(lease.GetFailedRuns(), step.MaxAttempts-1))
+	a.memory = min(max(lease.GetMemory(), 0), step.MaxMemory)
 	b.Work.attempts[a.name] = a
 	// A builder that was given up was paused or cut off, which may be why its step fails.
 	lostHere := a.name.term == ls.config.Term

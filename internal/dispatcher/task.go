@@ -3,6 +3,7 @@ package dispatcher
 import (
 	"time"
 
+	"github.com/quarrylabs/quarry/internal/dispatcher/fleet"
 	"github.com/quarrylabs/quarry/internal/dispatcher/likes"
 	"github.com/quarrylabs/quarry/internal/dispatcher/placement"
 	"github.com/quarrylabs/quarry/internal/step"
@@ -33,8 +34,10 @@ type task struct {
 	taskKey
 	spec      *step.Task // nil until a build wants it
 	pool      *pool
-	roams     bool // see roaming.go
-	cpus      int
+	roams     bool          // see roaming.go
+	need      fleet.Size    // the most that a build's recipe asks for
+	guess     int64         // at its memory
+	doublings int           // of that
 	remaining time.Duration // the longest that a build has given
 	created   time.Duration
 

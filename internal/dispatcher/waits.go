@@ -128,7 +128,7 @@ func (bd *board) Obstacles(buildID string) (waits []*wire.Wait) {
 	for _, t := range b.parked {
 		left := (NoBuilderAfter - (bd.now - max(t.since, t.excused))).Round(time.Second)
 		wait := t.wait(wire.WaitNoBuilder, "%s; the build fails in %s unless one joins", t.lack(), left)
-		if platform := t.pool.Platform; t.excused == bd.now && t.cpus <= platform.WidestRereading() {
+		if platform := t.pool.Platform; t.excused == bd.now && platform.Rereading(t.need) {
 			wait = t.wait(wire.WaitNoBuilder, "the builders of platform %q are reading their system, after a change to %s", platform.Name, cmp.Or(platform.LastChange, "a system directory"))
 		}
 		wait.Waited = (bd.now - t.since).Microseconds()
@@ -137,7 +137,12 @@ func (bd *board) Obstacles(buildID string) (waits []*wire.Wait) {
 	for _, p := range bd.Fleet.Staffed {
 		for _, holder := range p.Work.reserving {
 			if r := holder.Work.reservation; r.task.state == reserved && slices.ContainsFunc(r.task.waiters, func(w waiter) bool { return w.build == b }) {
-				wait := r.task.wait(wire.WaitWideStep, "it needs %d slots at once; %s is kept for it, and has %d free%s", r.slots, holder.Name, holder.Free(), sparing(p))
+				needs, free := fmt.Sprint(r.size.Slots, " slots at once"), fmt.Sprint(holder.Free())
+				if holder.Free() >= r.size.Slots {
+					needs, free = bytesText(r.size.Memory)+" of memory", bytesText(holder.Room().Memory)
+				}
+				wait := r.task.wait(wire.WaitWideStep, "it needs %s; %s is kept for it, and has %s free%s",
+					needs, holder.Name, free, sparing(p))
 				wait.Builder = holder.Name
 				waits = append(waits, wait)
 			}
@@ -159,10 +164,10 @@ func (t *task) wait(reason, format string, args ...any) *wire.Wait {
 }
 
 func (t *task) lack() string {
-	p, widest := t.pool, t.pool.Platform.Widest()
+	p := t.pool
 	switch name := p.Platform.Name; {
-	case widest != nil && widest.Widest < t.cpus:
-		return fmt.Sprintf("it needs %d cpus, and the largest builder of platform %q has %d slots", t.cpus, name, widest.Widest)
+	case p.Platform.Slots() > 0 && p.Platform.Holding(t.need) == nil:
+		return "it " + t.describeLack()
 	case p.Platform.Slots() > 0:
 		return fmt.Sprintf("no builder of platform %q has the system image that this build began with", name)
 	default:
@@ -190,6 +195,9 @@ func (bd *board) whyQueued(t *task, share *share) *wire.Wait {
 	place := share.Place()
 	wait := t.wait(wire.WaitSlot, "%s%s. This build is number %d in line for platform %q%s",
 		occupancy(p), sparing(p), place, p.Platform.Name, at(share.Priority()))
+	if memory := t.size().Memory; memory > 0 {
+		wait.Message = fmt.Appendf(wait.Message, ". The step needs %s of memory", bytesText(memory))
+	}
 	if t.preemptions > 0 {
 		wait.Message = append(wait.Message, ". The step was stopped to make room for a higher priority"...)
 	}

@@ -198,7 +198,7 @@ func (c *Cluster) writeNodeConfigs(definition *cluster.Definition, shape *shape,
 			}
 			if node.Role == trust.RoleBuilder {
 				config.Slots, config.CacheBytes = shape.builderSlots(), shape.builderCacheBytes()
-				config.Unguarded = !canGuard()
+				config.Unguarded, config.MemoryBytes = !canGuard(), shape.Memory
 				config.Zone = cluster.ZoneInTurn(cluster.NumberedZones(shape.Zones), i-(len(nodes)-shape.Builders))
 			}
 			configs[i] = config

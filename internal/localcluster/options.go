@@ -39,6 +39,8 @@ type Options struct {
 	// Slots is for each builder. By default they share the cores, with at least 2 each.
 	Slots     int
 	MaxBuilds int
+	// BuilderMemory is what each builder's steps may use together.
+	BuilderMemory int64
 	// Monitored gives each node an address for its metrics and health endpoints.
 	Monitored bool
 	Retention cluster.Retention
@@ -78,6 +80,7 @@ type shape struct {
 	RepairAfter cluster.RepairDelay `json:"repair_after,omitempty"`
 	AuditShare  float64             `json:"audit_share,omitempty"`
 	Bucket      cluster.Bucket      `json:"bucket,omitzero"`
+	Memory      int64               `json:"builder_memory,omitempty"`
 }
 
 func (o Options) validate() error {
@@ -89,6 +92,9 @@ func (o Options) validate() error {
 	}
 	if _, err := o.RepairAfter.Duration(); err != nil {
 		return usageErrorf("repair-after: %w", err)
+	}
+	if o.BuilderMemory != 0 && o.BuilderMemory < cluster.MinBuilderMemory {
+		return usageErrorf("a builder needs at least %d MiB for its steps", cluster.MinBuilderMemory>>20)
 	}
 	if share := o.AuditShare; share != nil && (*share < 0 || *share > 1 || math.IsNaN(*share)) {
 		return usageErrorf("the audit share must be between 0 and 1, not %v", *share)
@@ -134,6 +140,7 @@ func loadShape(path string, options Options, definition *cluster.Definition) (s 
 	s.Zones, s.RepairAfter = cmp.Or(options.Zones, s.Zones), cmp.Or(options.RepairAfter, s.RepairAfter)
 	s.MaxBuilds = max(cmp.Or(options.MaxBuilds, s.MaxBuilds), 0)
 	s.Slots, s.Retention = cmp.Or(options.Slots, s.Slots), cmp.Or(options.Retention, s.Retention)
+	s.Memory = cmp.Or(options.BuilderMemory, s.Memory)
 	s.AuditShare = *cmp.Or(options.AuditShare, &s.AuditShare)
 	if err := s.adoptBucket(options.Bucket, resumed); err != nil {
 		return nil, false, usageErrorf("bucket: %w", err)

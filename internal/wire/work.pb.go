@@ -290,6 +290,7 @@ type BuilderState struct {
 	Traffic       int64  `protobuf:"varint,93,opt,name=traffic,proto3" json:"traffic,omitempty"`                            // the most bytes a second that it has lately sent and received
 	Zone          string `protobuf:"bytes,120,opt,name=zone,proto3" json:"zone,omitempty"`
 	Uptime        int64  `protobuf:"varint,140,opt,name=uptime,proto3" json:"uptime,omitempty"` // of its process, in microseconds
+	Memory        int64  `protobuf:"varint,141,opt,name=memory,proto3" json:"memory,omitempty"` // that its steps may use together; 0 for no bound
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -418,6 +419,13 @@ func (x *BuilderState) GetZone() string {
 func (x *BuilderState) GetUptime() int64 {
 	if x != nil {
 		return x.Uptime
+	}
+	return 0
+}
+
+func (x *BuilderState) GetMemory() int64 {
+	if x != nil {
+		return x.Memory
 	}
 	return 0
 }
@@ -821,7 +829,9 @@ type Lease struct {
 	// How many were stopped to make room.
 	Preemptions uint32 `protobuf:"varint,140,opt,name=preemptions,proto3" json:"preemptions,omitempty"`
 	// The step has had its one backup, or this is it.
-	BackedUp      bool `protobuf:"varint,141,opt,name=backed_up,json=backedUp,proto3" json:"backed_up,omitempty"`
+	BackedUp bool `protobuf:"varint,141,opt,name=backed_up,json=backedUp,proto3" json:"backed_up,omitempty"`
+	// The bytes that are set aside for it.
+	Memory        int64 `protobuf:"varint,142,opt,name=memory,proto3" json:"memory,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1010,6 +1020,13 @@ func (x *Lease) GetBackedUp() bool {
 	return false
 }
 
+func (x *Lease) GetMemory() int64 {
+	if x != nil {
+		return x.Memory
+	}
+	return 0
+}
+
 // Every lease ends with one report, which frees any slots that it still holds.
 type Report struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1023,8 +1040,11 @@ type Report struct {
 	// The failure came of a SIGKILL, which may not have been the step's own.
 	Killed bool `protobuf:"varint,5,opt,name=killed,proto3" json:"killed,omitempty"`
 	// With killed: no signal was seen, and only the step's log tells of a shortage.
-	Hearsay       bool    `protobuf:"varint,6,opt,name=hearsay,proto3" json:"hearsay,omitempty"`
-	Timing        *Timing `protobuf:"bytes,70,opt,name=timing,proto3" json:"timing,omitempty"` // of a failure
+	Hearsay    bool    `protobuf:"varint,6,opt,name=hearsay,proto3" json:"hearsay,omitempty"`
+	Timing     *Timing `protobuf:"bytes,70,opt,name=timing,proto3" json:"timing,omitempty"` // of a failure
+	PeakMemory int64   `protobuf:"varint,140,opt,name=peak_memory,json=peakMemory,proto3" json:"peak_memory,omitempty"`
+	// The failure came of a lack of memory, which setting more aside may mend.
+	OutOfMemory   bool `protobuf:"varint,141,opt,name=out_of_memory,json=outOfMemory,proto3" json:"out_of_memory,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1119,6 +1139,20 @@ func (x *Report) GetTiming() *Timing {
 		return x.Timing
 	}
 	return nil
+}
+
+func (x *Report) GetPeakMemory() int64 {
+	if x != nil {
+		return x.PeakMemory
+	}
+	return 0
+}
+
+func (x *Report) GetOutOfMemory() bool {
+	if x != nil {
+		return x.OutOfMemory
+	}
+	return false
 }
 
 type isReport_Outcome interface {
@@ -1495,7 +1529,7 @@ const file_work_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x10\n" +
 	"\x03age\x18\x02 \x01(\x03R\x03age\x12\x18\n" +
 	"\amessage\x18\x03 \x01(\fR\amessage\x12\x14\n" +
-	"\x05since\x18\x04 \x01(\x03R\x05since\"\x84\x03\n" +
+	"\x05since\x18\x04 \x01(\x03R\x05since\"\x9d\x03\n" +
 	"\fBuilderState\x12\x1a\n" +
 	"\bplatform\x18\x01 \x01(\tR\bplatform\x12\x14\n" +
 	"\x05image\x18\x02 \x01(\fR\x05image\x12\x14\n" +
@@ -1515,7 +1549,8 @@ const file_work_proto_rawDesc = "" +
 	"\fslow_uploads\x18\\ \x01(\bR\vslowUploads\x12\x18\n" +
 	"\atraffic\x18] \x01(\x03R\atraffic\x12\x12\n" +
 	"\x04zone\x18x \x01(\tR\x04zone\x12\x17\n" +
-	"\x06uptime\x18\x8c\x01 \x01(\x03R\x06uptime\"\xe5\x03\n" +
+	"\x06uptime\x18\x8c\x01 \x01(\x03R\x06uptime\x12\x17\n" +
+	"\x06memory\x18\x8d\x01 \x01(\x03R\x06memory\"\xe5\x03\n" +
 	"\rLeaderMessage\x12(\n" +
 	"\x06leases\x18\x01 \x03(\v2\x10.quarry.v1.LeaseR\x06leases\x12,\n" +
 	"\x06aborts\x18\x02 \x03(\v2\x14.quarry.v1.LeaseNameR\x06aborts\x12F\n" +
@@ -1544,7 +1579,7 @@ const file_work_proto_rawDesc = "" +
 	"\x04data\x18\x04 \x01(\fR\x04data\"7\n" +
 	"\tLeaseName\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x16\n" +
-	"\x06serial\x18\x02 \x01(\x04R\x06serial\"\x94\x05\n" +
+	"\x06serial\x18\x02 \x01(\x04R\x06serial\"\xad\x05\n" +
 	"\x05Lease\x12(\n" +
 	"\x04name\x18\x01 \x01(\v2\x14.quarry.v1.LeaseNameR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12\x14\n" +
@@ -1573,7 +1608,8 @@ const file_work_proto_rawDesc = "" +
 	"\vfailed_runs\x18e \x01(\rR\n" +
 	"failedRuns\x12!\n" +
 	"\vpreemptions\x18\x8c\x01 \x01(\rR\vpreemptions\x12\x1c\n" +
-	"\tbacked_up\x18\x8d\x01 \x01(\bR\bbackedUp\"\xa2\x02\n" +
+	"\tbacked_up\x18\x8d\x01 \x01(\bR\bbackedUp\x12\x17\n" +
+	"\x06memory\x18\x8e\x01 \x01(\x03R\x06memory\"\xe9\x02\n" +
 	"\x06Report\x12&\n" +
 	"\x05lease\x18\x01 \x01(\v2\x10.quarry.v1.LeaseR\x05lease\x12.\n" +
 	"\asuccess\x18\x02 \x01(\v2\x12.quarry.v1.SuccessH\x00R\asuccess\x12.\n" +
@@ -1581,7 +1617,10 @@ const file_work_proto_rawDesc = "" +
 	"\x05fault\x18\x04 \x01(\v2\x10.quarry.v1.FaultH\x00R\x05fault\x12\x16\n" +
 	"\x06killed\x18\x05 \x01(\bR\x06killed\x12\x18\n" +
 	"\ahearsay\x18\x06 \x01(\bR\ahearsay\x12)\n" +
-	"\x06timing\x18F \x01(\v2\x11.quarry.v1.TimingR\x06timingB\t\n" +
+	"\x06timing\x18F \x01(\v2\x11.quarry.v1.TimingR\x06timing\x12 \n" +
+	"\vpeak_memory\x18\x8c\x01 \x01(\x03R\n" +
+	"peakMemory\x12#\n" +
+	"\rout_of_memory\x18\x8d\x01 \x01(\bR\voutOfMemoryB\t\n" +
 	"\aoutcome\"\xfa\x03\n" +
 	"\aSuccess\x12.\n" +
 	"\aoutputs\x18\x01 \x03(\v2\x14.quarry.v1.NamedNodeR\aoutputs\x12 \n" +

@@ -30,6 +30,7 @@ type Step struct {
 	Platform string   `json:"platform,omitempty"`
 	Timeout  string   `json:"timeout,omitempty"`
 	CPUs     int      `json:"cpus,omitempty"`
+	Memory   string   `json:"memory,omitempty"`
 	Attempts int      `json:"attempts,omitempty"`
 	Image    string   `json:"image,omitempty"`
 

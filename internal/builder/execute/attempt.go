@@ -259,6 +259,7 @@ func (a *Attempt) spawn(ctx context.Context, task *step.Task, command *step.Comm
 	}
 	spec := a.spec(command)
 	spec.Nice, spec.Output, spec.Started, spec.Unheld = task.Nice, output, started, a.way.unheld
+	spec.SetAside = task.SetAside
 	a.Started = time.Now()
 	call(a.hooks.Starting)
 	e.running.Add(1)
@@ -331,6 +332,9 @@ func (a *Attempt) Store(ctx context.Context) (err error) {
 	a.Upload, err = upload(ctx, &a.result.Bundle, roots)
 	return err
 }
+
+// Memory returns the most that the step was seen to hold, and whether it was ended for that.
+func (a *Attempt) Memory() (peak int64, ranOut bool) { return a.exit.PeakMemory, a.exit.OutOfMemory }
 
 // Release removes what the step left behind.
 func (a *Attempt) Release() {

@@ -77,7 +77,8 @@ func (e *entry) join(builds []string) {
 
 // A Table holds one builder's leases and unacknowledged reports.
 type Table struct {
-	Zone string // for the leader to show
+	Zone   string // for the leader to show
+	Memory int64  // that its steps may use together
 
 	cacheInDoubt atomic.Bool
 
@@ -155,6 +156,7 @@ func (t *Table) take(lease *wire.Lease, effects *Effects) {
 		Slots: lease.GetSlots(), Rerun: lease.GetRerun(), Image: lease.GetImage(), FailedRuns: lease.GetFailedRuns(),
 		Families: lease.GetFamilies(), Against: lease.GetAgainst(), Audit: lease.GetAudit(), Tentative: lease.GetTentative(),
 		Origin: lease.GetOrigin(), Preemptions: lease.GetPreemptions(), BackedUp: lease.GetBackedUp(),
+		Memory: lease.GetMemory(),
 	}}
 	t.entries[name] = e
 	switch {
@@ -354,7 +356,7 @@ func (t *Table) HasNews() bool {
 // State describes the builder.
 func (t *Table) State() *wire.BuilderState {
 	return &wire.BuilderState{
-		Platform: t.platform, Zone: t.Zone, Image: t.image, Slots: t.slots, Cores: t.cores,
+		Platform: t.platform, Zone: t.Zone, Image: t.image, Slots: t.slots, Cores: t.cores, Memory: t.Memory,
 		Executions: t.executions, Problem: cmp.Or(t.problem, t.imageProblem), Leaving: t.leaving,
 		Impairment: t.impairment, CutOff: t.cutOff, SlowUploads: t.slowUploads, LastChange: t.lastChange,
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/dispatcher/placement"
+	"github.com/quarrylabs/quarry/internal/step"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
@@ -47,26 +48,28 @@ type Builder[B, P any] struct {
 
 	rank     int
 	room     int // as of its last ranking
-	reserved bool
+	reserved int // slots
+
+	memory, usedMemory int64
 }
 
 // Free returns the number of slots that no step holds.
 func (b *Builder[B, P]) Free() int { return b.Slots - b.Used }
 
-// Occupy changes the number of slots that steps hold.
-func (b *Builder[B, P]) Occupy(change int) {
-	b.Used += change
+// Occupy changes what steps hold.
+func (b *Builder[B, P]) Occupy(change Size) {
+	b.Used, b.usedMemory = b.Used+change.Slots, b.usedMemory+change.Memory
 	b.rerank()
 }
 
-// SetReserved takes b out of its pool's free builders, or lets it back.
-func (b *Builder[B, P]) SetReserved(reserved bool) {
-	b.reserved = reserved
+// SetReserved keeps so many slots for one step. b counts among its pool's free builders only with more than those.
+func (b *Builder[B, P]) SetReserved(slots int) {
+	b.reserved = slots
 	b.rerank()
 }
 
 // Available reports whether b takes steps whenever it has room.
-func (b *Builder[B, P]) Available() bool { return !b.reserved && !b.Resting() }
+func (b *Builder[B, P]) Available() bool { return b.reserved == 0 && !b.Resting() }
 
 // Leaving reports whether b's latest process has said that it will exit.
 func (b *Builder[B, P]) Leaving() bool { return b.leaving }
@@ -91,8 +94,8 @@ func (b *Builder[B, P]) Before(other *Builder[B, P]) bool {
 }
 
 func (b *Builder[B, P]) rerank() {
-	if b.room = b.Free() - b.Promised(); b.Pool != nil {
-		b.Pool.Free.Set(b, b.Free() > 0 && b.Available())
+	if b.room = b.Free() - b.reserved - b.Promised(); b.Pool != nil {
+		b.Pool.Free.Set(b, b.Free() > b.reserved && !b.Resting())
 	}
 }
 
@@ -186,17 +189,19 @@ func (f *Fleet[B, P]) update(b *Builder[B, P], state *wire.BuilderState) {
 	b.executions, b.Cores = state.GetExecutions(), max(int(state.GetCores()), 1)
 	b.Born = f.now - time.Duration(state.GetUptime())*time.Microsecond
 	image, slots := wire.ToDigest(state.GetImage()), max(int(state.GetSlots()), 1)
+	memory := min(cmp.Or(max(state.GetMemory(), 0), step.MaxMemory), step.MaxMemory)
 	if file := string(state.GetLastChange()); b.platform != nil && (b.image != image || image == (content.Digest{}) && file != b.changedFile) {
 		b.changedFile, b.platform.ChangedFile = file, file
 		b.platform.LastChange = fmt.Sprintf("%.1000s on %s", cmp.Or(file, "a system directory"), b.Name)
 	}
-	if b.platform != nil && b.platform.Name == state.GetPlatform() && b.image == image && b.Slots == slots &&
+	if b.platform != nil && b.platform.Name == state.GetPlatform() && b.image == image && b.Size() == (Size{slots, memory}) &&
 		b.problem == state.GetProblem() && b.leaving == state.GetLeaving() && b.zone == state.GetZone() {
 		return
 	}
 	f.withdraw(b)
 	b.platform, b.image, b.Slots, b.problem = f.platform(state.GetPlatform()), image, slots, state.GetProblem()
 	b.changed, b.leaving, b.zone = f.now, state.GetLeaving(), state.GetZone()
+	b.memory = memory
 	b.platform.builders++
 	if image == (content.Digest{}) {
 		b.platform.unsettled = append(b.platform.unsettled, b)

@@ -36,32 +36,12 @@ func (f *Fleet[B, P]) Knows(platform string) bool {
 	return p != nil && p.proposed != (content.Digest{})
 }
 
-// Widest returns the pool that has its largest working builder, or nil.
-func (p *Platform[B, P]) Widest() (widest *Pool[B, P]) {
-	for _, pool := range p.Pools {
-		if pool.Widest > 0 && (widest == nil || pool.Widest > widest.Widest) {
-			widest = pool
-		}
-	}
-	return widest
-}
-
 // Slots returns those of its working builders, whatever their images.
 func (p *Platform[B, P]) Slots() (total int) {
 	for _, pool := range p.Pools {
 		total += pool.Slots
 	}
 	return total
-}
-
-// WidestRereading returns the slots of the largest builder that will work once it has read its system again, or 0.
-func (p *Platform[B, P]) WidestRereading() (slots int) {
-	for _, b := range p.unsettled {
-		if b.problem == "" && !b.draining && !b.leaving {
-			slots = max(slots, b.Slots)
-		}
-	}
-	return slots
 }
 
 func (f *Fleet[B, P]) reconsiderImage(p *Platform[B, P]) {

@@ -18,7 +18,8 @@ type Pool[B, P any] struct {
 	Slots   int
 	Widest  int // the slots of its largest member
 	staffed bool
-	sizes   map[int]int // the number of members with so many slots
+	sizes   map[Size]int // the number of members of each
+	largest []Size       // those of them that no other holds
 }
 
 // Pool returns the pool of a platform and image, which may have no members.
@@ -29,7 +30,7 @@ func (f *Fleet[B, P]) Pool(platformName string, image content.Digest) *Pool[B, P
 			return p
 		}
 	}
-	p := &Pool[B, P]{Platform: platform, Image: image, sizes: map[int]int{}}
+	p := &Pool[B, P]{Platform: platform, Image: image, sizes: map[Size]int{}}
 	platform.Pools, f.Pools = append(platform.Pools, p), append(f.Pools, p)
 	return p
 }
@@ -49,10 +50,9 @@ func (f *Fleet[B, P]) joinPool(b *Builder[B, P], p *Pool[B, P]) {
 	if !p.staffed {
 		p.staffed, f.Staffed = true, append(f.Staffed, p)
 	}
-	p.sizes[b.Slots]++
+	p.sizes[b.Size()]++
 	p.Slots += b.Slots
-	if b.rerank(); b.Slots > p.Widest {
-		p.Widest = b.Slots
+	if b.rerank(); p.grow(b.Size()) {
 		f.employer.Widened(p)
 	}
 }
@@ -65,11 +65,11 @@ func (f *Fleet[B, P]) leavePool(b *Builder[B, P]) {
 	p.Free.Set(b, false)
 	b.Pool, p.Members = nil, slices.DeleteFunc(p.Members, func(other *Builder[B, P]) bool { return other == b })
 	p.Slots -= b.Slots
-	if p.sizes[b.Slots]--; p.sizes[b.Slots] == 0 {
-		delete(p.sizes, b.Slots)
-		p.Widest = 0
+	if p.sizes[b.Size()]--; p.sizes[b.Size()] == 0 {
+		delete(p.sizes, b.Size())
+		p.Widest, p.largest = 0, nil
 		for size := range p.sizes {
-			p.Widest = max(p.Widest, size)
+			p.grow(size)
 		}
 	}
 	f.employer.Left(b, p)

@@ -19,6 +19,7 @@ const (
 	MaxStepProcesses  = 1 << 20
 	LeaseKeySize      = 32
 	MinMemoryBytes    = 256 << 20
+	MinBuilderMemory  = 16 << 20
 )
 
 // A NodeConfig is all that a node needs in order to start.
@@ -49,7 +50,7 @@ type NodeConfig struct {
 	// It keeps a queue short. Off, since admission already refuses by measured load, and at 20,000 builds. Set it
 	// where an early refusal is better than a long wait. The gain is unmeasured; see journal/evaluation-shares.md.
 	MaxBuilds int `json:"max_builds,omitempty"`
-	// MemoryBytes bounds a scheduler's heap. With 0 it follows from the machine.
+	// MemoryBytes bounds a scheduler's heap, or a builder's steps together. With 0 it follows from the machine.
 	MemoryBytes int64 `json:"memory_bytes,omitempty"`
 	// Retention counts while this scheduler leads. Without it, the last leader's does.
 	Retention Retention `json:"retention,omitempty"`
@@ -194,8 +195,8 @@ func (c *NodeConfig) Validate() error {
 		return badSetting("audit_share", fmt.Errorf("%v is not between 0 and 1", c.AuditShare))
 	case c.MaxBuilds < 0:
 		return badSetting("max_builds", errors.New("it is negative"))
-	case c.MemoryBytes != 0 && c.MemoryBytes < MinMemoryBytes:
-		return badSetting("memory_bytes", fmt.Errorf("a scheduler needs at least %d", MinMemoryBytes))
+	case c.MemoryBytes != 0 && c.MemoryBytes < leastMemory(c.Role):
+		return badSetting("memory_bytes", fmt.Errorf("a %s needs at least %d", c.Role, leastMemory(c.Role)))
 	case c.Role == trust.RoleScheduler && len(c.LeaseKey) != LeaseKeySize:
 		return badSetting("lease_key", fmt.Errorf("it must be %d bytes in base64, the same on every scheduler", LeaseKeySize))
 	case c.Slots < 0 || c.Slots > MaxSlots:
@@ -210,6 +211,13 @@ func (c *NodeConfig) Validate() error {
 		return badSetting("cache_bytes", errors.New("it is negative"))
 	}
 	return nil
+}
+
+func leastMemory(role trust.Role) int64 {
+	if role == trust.RoleBuilder {
+		return MinBuilderMemory
+	}
+	return MinMemoryBytes
 }
 
 func (c *NodeConfig) validateZone() error {
