@@ -21,8 +21,8 @@ const (
 type builder struct {
 	*node
 	life     *builderLife
-	slowness time.Duration // a factor on its steps' times; with 0 they are not timed
-	draining bool          // as an admin wants it
+	slowness int  // a factor on its steps' times; with 0 they are not timed
+	draining bool // as an admin wants it
 }
 
 type builderLife struct {

@@ -67,6 +67,6 @@ func (j *job) runTime() time.Duration {
 		return took
 	}
 	j.builder.table.CountExecution(leases.NameOf(j.lease.GetName()))
-	j.took = slowness * (j.cluster.workload.spread + took) / 2
+	j.took = time.Duration(slowness) * (j.cluster.workload.spread + took) / 2
 	return j.took
 }
