@@ -50,6 +50,9 @@ func (l *Leader) admit(s *submission) {
 		s.reply(Submitted{Err: err})
 		return
 	}
+	if s.accepted.GetRequest().GetCanary() {
+		s.accepted.Images = l.Dispatcher.Fleet.CanaryImages()
+	}
 	if !known {
 		applicant := admission.Applicant{
 			ID: s.accepted.GetId(), User: s.user(), Priority: s.accepted.GetRequest().GetPriority(), Terms: s.terms,
@@ -60,9 +63,6 @@ func (l *Leader) admit(s *submission) {
 		}
 	}
 	l.gate.Enter(s.user())
-	if s.accepted.GetRequest().GetCanary() {
-		s.accepted.Images = l.Dispatcher.Fleet.CanaryImages()
-	}
 	l.serial++
 	l.submissions[l.serial] = s
 	l.host.Propose(&wire.Fact{Proposal: l.serial, Kind: &wire.Fact_BuildAccepted{BuildAccepted: s.accepted}})
