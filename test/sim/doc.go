@@ -64,6 +64,11 @@
 //
 // TestStormsOfChangingCaches replaces three cache nodes during each storm, while users and builders start from any earlier list.
 //
+// # A fleet
+//
+// TestStormsOfAFleet adds priorities, builds that supersede others, builders that get notice, and one that is ten times slower.
+// No step that a build above batch waits for may be stopped, none more than twice, and no announced loss may count.
+//
 // # Zones
 //
 // TestStormsOfZones has 3 to 9 cache nodes in three zones. It begins with those or gains them, and may deal them anew,

@@ -12,6 +12,7 @@
 //   - bridge, partial: Leaves one scheduler that reaches both sides; cuts single hosts from some of the others.
 //   - lossy, slow: Drops 15% of the packets between two sides; limits what some hosts send or receive to between 1 and 20 Mbit/s.
 //   - kill, pause: Kills and restarts a node; stops it for 3 to 9 s.
+//   - notice: Sends a builder SIGTERM twice, and starts it again once it has left.
 //   - wipe, rollback: Restarts it with an empty directory; with an earlier one, as a copy or written into the same files.
 //   - flip, truncate, rot: Damages its files while it is down; flips bits while it runs.
 //   - rot-log, rot-pack, rot-witness: Flips a bit or zeroes a sector, mostly near the end of a scheduler's log, of a cache node's

@@ -24,6 +24,7 @@ var nodeFaults = map[string]struct {
 }{
 	"kill":        {act: func(s *strike) error { return s.restart(func() error { return nil }) }},
 	"pause":       {act: (*strike).pause},
+	"notice":      {act: (*strike).giveNotice, only: builder},
 	"wipe":        {act: (*strike).wipe, loss: true},
 	rollback:      {act: (*strike).rollBack, loss: true},
 	"flip":        {act: func(s *strike) error { return s.restart(func() error { return s.damage(flipBits) }) }, loss: true},
@@ -58,6 +59,17 @@ func (s *strike) pause() error {
 	s.hold(3000, 9000)
 	s.victim.signal(syscall.SIGCONT)
 	return nil
+}
+
+// giveNotice takes a builder away as a cloud does. The second SIGTERM has it hand back what it has not finished.
+func (s *strike) giveNotice() error {
+	s.victim.alive.Store(false)
+	s.victim.signal(syscall.SIGTERM)
+	s.hold(50, 2000)
+	if s.victim.signal(syscall.SIGTERM); !s.victim.exits(90_000) {
+		return errors.New(s.victim.Name + " did not exit after SIGTERM")
+	}
+	return s.victim.start()
 }
 
 func (s *strike) wipe() error { return s.restart(func() error { return empty(s.victim.Dir) }) }

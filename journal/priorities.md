@@ -1,0 +1,30 @@
+# Priorities, preemption and superseding
+
+## The problem
+
+Fair shares only decide who gets the next free slot. Beside five users of CI, an engineer's build of 4 s took 25 s: it got a sixth of the slots, and each only once a long step had ended.
+
+## The choices
+
+**A line for each priority.** The next slot goes to the highest priority that holds less than a tenth, and else to the highest that waits. One slot cannot be split in tenths, so a priority that stays short also gets every tenth turn.
+With plain turns among those that are short, an urgent build would have had only a third of a one-slot pool. A user's slots count only within one priority, so their nightly build costs their own edit nothing.
+
+**A stopped step's slots are handed over at once.** The abort and the new lease travel in one message.
+
+| option | |
+| --- | --- |
+| Abort, and lease when the builder has reported. | Needs a count of slots that are about to come free, or each turn of the loop stops more. Another step may take the slot meanwhile. Not built. |
+| Freeze the step. | Its memory stays, and a builder voids a run that was paused. Not built. |
+| **Hand over at once.** | For the milliseconds of a kill, a builder has one process too many. |
+
+The youngest steps are stopped, and only if that makes room on one builder. So a wide step never stops some and then waits for the rest. A batch step whose loss would leave its priority below the tenth stays, even if it is wide.
+The count of stops is in the lease, so a running step keeps it through a failover. One that is in line just then starts again at 0.
+
+**Superseding needs no fact.** The group is part of the request. The leader proposes the earlier build's end when it activates the later one, and so before that can end. A new leader that finds both unfinished does the same.
+A rule in the ledger would have made it atomic. But every reader of a build's end would then have had a second kind of end to know, without the progress and failures that only the leader has.
+
+A superseded build's running steps go on until its successor first rests. Without that, a push would restart every long test that it had not touched. Steps behind a generator that must run again are still stopped.
+
+## What was checked
+
+`TestANormalBuildPassesBatchStepsThatFillTheFarm` counts five runs for four steps. In 1,000 seeds of `TestStormsOfAFleet`, 642 steps were stopped and 711 builds superseded, and no rule broke.

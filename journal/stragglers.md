@@ -1,0 +1,39 @@
+# Stragglers and backups
+
+## The problem
+
+One builder of eight that ran steps ten times slower took the added p99 from 0.41 to 13.6 s. It passed all its own tests, so only a comparison can show it.
+
+## What is alike
+
+The same name and command, with other inputs: that is the same step in another commit. A first build has none of those, so runs with the same command serve, and then those with the same name.
+The evaluator's durations would not do. They go by name alone, include the time to store, and keep only the last run, which may be the straggler's.
+
+The time is the process's own. Builders therefore say in their heartbeats which processes have begun. Counting from the lease would have rested every cold builder as it joined.
+
+## Resting
+
+Each run is late, on time, or says nothing. A builder is an outlier when its smoothed share of late runs is a half above the others'. So overload, which makes all late, rests nobody.
+The usual time may double at each run. So a step that an edit has made ten times slower is late twice, and it takes three in a row to rest a builder.
+
+A rested builder is the emptiest, and would be flooded when its rest ends. So it gets one step at a time until it has proved itself, and a backup covers that step.
+
+## Backups
+
+Without faults a step must run once, so the doubt goes against a backup.
+
+| the builder | a backup after |
+| --- | --- |
+| is a straggler | twice the usual time |
+| is starved | twice the longest like and 10 s; a minute if the step has no likes |
+| seems well, and has ended nothing on time since | three times the longest of at least three likes with that command, and 1 s; 10 s for trivial steps |
+| has ended a later step on time | never: the step is slow by its nature |
+
+The backup needs a builder whose own runs are on time, and a pool in which nothing waits. So none starts while all are equally slow.
+The starved step without likes is a judgement: nothing says how long it should take, but a minute without a processor is beyond what a build should bear.
+
+The loser is stopped when the winner is recorded, so a difference is seen only if both end at about the same time. Waiting for it would have kept a slow builder's slots for nothing that a build needs.
+
+## What was checked
+
+Four builders, of which one sleeps ten times as long, ran builds of twelve steps of 1.2 s. After a warm-up of 30 s, at most two of 15 took over four times as long as usual. The added p99 of a whole Day beside a straggler was not measured.
