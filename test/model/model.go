@@ -52,6 +52,7 @@ type Reference struct {
 // A Program stands in for a process. What it does depends only on its input tree.
 type Program struct {
 	Number int
+	Traits step.Traits
 	// Run returns the outputs by name, or nil if the process fails.
 	Run func(tree content.Digest) map[string]*Value
 
@@ -63,7 +64,7 @@ type Program struct {
 // Command returns the command that names p.
 func (p *Program) Command() step.EncodedCommand {
 	command := step.Command{Platform: step.DefaultPlatform, CPUs: 1, Timeout: step.DefaultTimeout, Run: []string{strconv.Itoa(p.Number)}}
-	command.Workspace = p.Workspace
+	command.Workspace, command.Traits = p.Workspace, p.Traits
 	return command.Encode()
 }
 

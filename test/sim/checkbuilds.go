@@ -14,7 +14,8 @@ import (
 
 func (k *checker) stepStarts(lease *wire.Lease, tree content.Digest) {
 	id := wire.ToDigest(lease.GetId())
-	if k.starts[id]++; step.Identify(step.EncodedCommand(lease.GetCommand()), tree, image) != id {
+	first := step.Identify(step.EncodedCommand(lease.GetCommand()), tree, image)
+	if k.starts[id]++; step.InGeneration(first, lease.GetGeneration()) != id {
 		k.failf(ruleInputsFirst, "%s starts with inputs that are not those of its identity", lease.GetStepName())
 	}
 	for _, input := range wire.ToMounts(lease.GetInputs()) {
@@ -35,6 +36,7 @@ func (k *checker) judge(record *wire.Build) {
 	if later := k.successor(record, true); later != nil {
 		k.failf(ruleAnswer, "%s outlasted %s, which superseded it", record.GetId(), later.GetId())
 	}
+	k.judged = record
 	want := model.Interpret(k.recipes[wire.ToRef(record.GetRequest().GetRecipe())], image)
 	if failure := wire.ToFailure(record.GetResult().GetFailure()); failure != nil {
 		if !k.excuses(record, want, failure) {
@@ -52,12 +54,15 @@ func (k *checker) judge(record *wire.Build) {
 	}
 	k.claimMatches(record.GetId(), wire.ToRef(record.GetResult().GetMatches()))
 	for id, tree := range want.Steps {
-		entry := k.trace[id]
+		entry := k.trace[k.generationOf(id)]
 		if entry == nil {
 			k.failf(ruleAnswer, "%s succeeded without an entry for one of its steps", record.GetId())
 			continue
 		}
 		k.claimEntry(record.GetId(), entry)
+		if k.claimReports(record.GetId(), entry); entry.Unreproducible {
+			continue
+		}
 		if record.GetRequest().GetCheck() && entry.Index < record.GetAcceptedIndex() && (len(k.attempts[id]) < 2 || k.rollsDice(id, tree)) {
 			k.failf(ruleAnswer, "%s passed a check that it did not make", record.GetId())
 		}

@@ -41,8 +41,10 @@ type checker struct {
 	tally     map[string]int // of what happened, to show what the runs reach
 
 	term      uint64
-	index     uint64 // of the latest fact
-	safe      uint64 // facts up to this one were covered by a barrier
+	ledger    *state.State // of that term's leader
+	judged    *wire.Build  // the last to end
+	index     uint64       // of the latest fact
+	safe      uint64       // facts up to this one were covered by a barrier
 	trace     map[step.ID]*step.Entry
 	entries   []*step.Entry // in order, since maps have none
 	builds    map[string]*wire.Build
@@ -105,7 +107,7 @@ func (k *checker) leads(term uint64, ledger *state.State) {
 	if term <= k.term {
 		return
 	}
-	k.term, k.index = term, 0
+	k.term, k.index, k.ledger = term, 0, ledger
 	k.tally["leaders"]++
 	k.inheriting = true
 	defer func() { k.inheriting = false }()
@@ -180,7 +182,9 @@ func (k *checker) applied(term uint64, ledger *state.State, outcomes []state.Out
 			k.noteEntry(outcome.Entry)
 			k.checkRejection(ledger, outcome)
 		}
-		if record := outcome.Build; record != nil && outcome.Verdict == state.Recorded {
+		if lapse := outcome.Fact.GetEntriesLapsed(); lapse != nil && outcome.Verdict == state.Recorded {
+			k.checkLapse(outcome.Build, lapse)
+		} else if record := outcome.Build; record != nil && outcome.Verdict == state.Recorded {
 			k.cluster.Notef("fact %d: %s, ended: %t %s", outcome.Index, record.GetId(), record.GetResult() != nil, record.GetResult().GetFailure().GetName())
 			k.noteBuild(record)
 		}
@@ -209,7 +213,7 @@ const tallyTentative = "tentative results"
 // A tentative one need not be, and only a build that could not prove a miss asks for that.
 func (k *checker) checkRejection(ledger *state.State, outcome state.Outcome) {
 	reported := wire.ToOutputs(outcome.Fact.GetStepSucceeded().GetEntry().GetOutputs())
-	differs, flagged := !slices.Equal(reported, outcome.Entry.Outputs), false
+	differs, flagged := !slices.Equal(reported, outcome.Entry.Outputs) && !outcome.Entry.Unreproducible, false
 	if outcome.Verdict != state.Recorded {
 		k.cluster.must(ledger.EachConflict(func(conflict *wire.Conflict) error {
 			flagged = flagged || wire.ToDigest(conflict.GetId()) == outcome.Entry.ID && slices.Equal(wire.ToOutputs(conflict.GetRejected()), reported)

@@ -20,6 +20,7 @@ type claim struct {
 	began   time.Duration
 	ended   bool
 	endedAt time.Duration
+	pinned  bool // a user was told so, and has not begun to unpin it
 }
 
 func (k *checker) collects() bool { return k.cluster.shape.retention > 0 }
@@ -83,7 +84,8 @@ func (k *checker) claimEnds(id string) {
 // lapsed reports whether a build may be forgotten. A scheduler whose timers run fast may forget that much sooner.
 func (k *checker) lapsed(id string) bool {
 	c := k.claims[id]
-	return c != nil && c.ended && k.cluster.Now()-c.endedAt > time.Duration(float64(k.cluster.shape.retention)*k.fastestPace)
+	return c != nil && c.ended && !c.pinned &&
+		k.cluster.Now()-c.endedAt > time.Duration(float64(k.cluster.shape.retention)*k.fastestPace)
 }
 
 // mayHaveExpired reports whether a build has no right to an entry's outputs. They need not have been

@@ -62,6 +62,9 @@
 // periods or stamps. By the simulation's true time, each build's sources, and its steps' outputs, observations and matches, must
 // be on two disks until the retention time after its end, and the ledger must remember it as long.
 //
+// TestStormsOfTestsAndReleases adds reports, unreproducible steps and pins. A pinned build is kept like one that has just
+// ended, no entry may lapse while its outputs are promised, and all of a build's outputs must come from one run.
+//
 // TestStormsOfChangingCaches replaces three cache nodes during each storm, while users and builders start from any earlier list.
 //
 // # A fleet

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/quarrylabs/quarry/internal/builder/leases"
@@ -27,6 +28,7 @@ type job struct {
 	builder *builderLife
 	lease   *wire.Lease
 	outputs map[string]*model.Value
+	reports *model.Value // nil if it declares none
 	upload  *content.Upload
 	took    time.Duration // if it is timed
 
@@ -137,6 +139,9 @@ func (j *job) execute(tree content.Digest) error {
 	if j.outputs == nil {
 		return step.Fail(step.StepFailed, "the program failed")
 	}
+	if command.HasReports() {
+		j.reports = model.Directory(map[string]*model.Value{"junit": model.File(fmt.Sprint(c.Random.Uint64()))})
+	}
 	c.checker.stepMade(cmp.Or(wire.ToDigest(j.lease.GetAgainst()), id), j.outputs)
 	return nil
 }
@@ -148,6 +153,9 @@ func (j *job) storeOutputs() (err error) {
 	}
 	if j.seen.Record != nil {
 		values = append(values, j.seen.Record)
+	}
+	if j.reports != nil {
+		values = append(values, j.reports)
 	}
 	bundle, roots := bundleOf(values...)
 	upload := j.Upload
@@ -162,6 +170,10 @@ func (j *job) report(err error) *wire.Report {
 	if err == nil {
 		success := &wire.Success{
 			Outputs: wire.FromOutputs(model.Entries(j.outputs)), Receipts: wire.FromReceipts(j.upload.Receipts), Started: j.builder.Wall().UnixMicro(),
+		}
+		success.Unreproducible = step.EncodedCommand(j.lease.GetCommand()).Unreproducible()
+		if j.reports != nil {
+			success.Reports = wire.FromRef(j.reports.Ref)
 		}
 		if j.cluster.shape.heavy {
 			success.InputFiles, success.InputBytes = 1000, 300<<20

@@ -65,6 +65,9 @@ func startTerm(l *schedulerLife, number uint64) *term {
 		t.announce()
 	})
 	l.Every(announceInterval, t.announce)
+	if l.cluster.workload.tested != nil {
+		t.renewPins()
+	}
 	l.Every(leader.TickInterval, func() bool {
 		t.age += leader.TickInterval
 		t.post(t.leader.Tick)

@@ -94,6 +94,9 @@ func (u *users) build(o *order) *order {
 			return
 		}
 		u.watch(s, o, false)
+		if u.cluster.workload.pins && u.Chance(4) {
+			u.pin(o, u.Within(4*u.cluster.shape.retention))
+		}
 		var refs []content.Ref
 		for _, output := range wire.ToOutputs(o.result.GetOutputs()) {
 			refs = append(refs, u.cluster.checker.closure(output.Ref)...)

@@ -17,6 +17,7 @@ type workload struct {
 	universe *model.Universe
 	project  *model.Project // if not nil, all builds are of it
 	programs map[step.EncodedCommand]*model.Program
+	pins     bool // users pin some builds
 	// A step runs for shortest, and up to spread more.
 	shortest, spread time.Duration
 
@@ -25,6 +26,9 @@ type workload struct {
 	dice    *model.Program // other outputs at every run
 	failing *model.Program
 	poison  *model.Program // kills its builder
+	// These are nil unless addTests has been called.
+	tested   *model.Program // steady, with other reports at every run
+	stamping *model.Program // dice that say so, with reports too
 }
 
 func newWorkload(c *cluster) *workload {
@@ -65,7 +69,7 @@ func (w *workload) run(command step.EncodedCommand, tree content.Digest) map[str
 	switch program := w.programs[command]; program {
 	case nil:
 		return w.universe.Program(command).Run(tree)
-	case w.dice:
+	case w.dice, w.stamping:
 		return five(fmt.Sprint(w.cluster.Random.Uint64()))
 	default:
 		return program.Run(tree)
@@ -97,6 +101,10 @@ func (w *workload) randomRecipe() *model.Value {
 		input = model.Reference{Local: model.File("source")}
 	}
 	switch roll := w.cluster.Random.IntN(40); {
+	case w.stamping != nil && roll < 24:
+		return w.around(w.stamping, input)
+	case w.tested != nil && roll < 36:
+		return w.around(w.tested, input)
 	case roll < 12:
 		return w.around(w.dice, input)
 	case roll < 15:
