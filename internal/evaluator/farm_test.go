@@ -391,6 +391,6 @@ func (b *build) Await(_ context.Context, progress evaluator.Progress, _ bool) (e
 	return news, err
 }
 
-func (b *build) LaterReports(ids []step.ID) ([]content.Ref, error) {
+func (b *build) LaterReports(ids []step.ID, _ uint64) ([]content.Ref, error) {
 	return make([]content.Ref, len(ids)), nil
 }

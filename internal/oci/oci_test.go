@@ -54,7 +54,7 @@ func archive(words string) []byte {
 
 // imageOf takes turns at the three ways to store a layer.
 func imageOf(layers ...[]byte) v1.Image {
-	image := v1.Image(empty.Image)
+	image := empty.Image
 	for i, data := range layers {
 		layer := static.NewLayer(data, types.OCIUncompressedLayer)
 		if how := []compression.Compression{compression.GZip, compression.ZStd, compression.None}[i%3]; how != compression.None {

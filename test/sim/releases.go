@@ -60,7 +60,7 @@ func (k *checker) claimReports(id string, entry *step.Entry) {
 	if reports == (content.Ref{}) {
 		return
 	}
-	later, err := k.ledger.LaterReports([]step.ID{entry.ID})
+	later, err := k.ledger.LaterReports([]step.ID{entry.ID}, k.judged.GetFinishedIndex())
 	k.cluster.must(err)
 	if later[0] != (content.Ref{}) {
 		// While the collection of its own is under way, the checker cannot tell which the build took.

@@ -23,7 +23,7 @@ func (v *View) Contents(ctx context.Context, record *wire.Build) ([]content.Node
 		files, reports = append(files, failure.Log), append(reports, failure.Reports)
 	}
 	laterLogs, logsErr := v.world.LaterLogs(ids)
-	laterReports, reportsErr := v.world.LaterReports(ids)
+	laterReports, reportsErr := v.world.LaterReports(ids, v.ending.Index)
 	roots := slices.AppendSeq([]content.Node{{Ref: v.request.Recipe, Kind: content.KindRecipe}}, v.graph.Values)
 	for _, ref := range slices.Concat(files, laterLogs) {
 		roots = append(roots, content.File(ref, false))

@@ -23,7 +23,7 @@ func (v *View) addReports(ctx context.Context, lines []Line) error {
 	if len(ids) == 0 {
 		return nil
 	}
-	later, err := v.world.LaterReports(ids)
+	later, err := v.world.LaterReports(ids, v.ending.Index)
 	if err != nil {
 		return err
 	}

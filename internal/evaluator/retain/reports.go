@@ -3,6 +3,7 @@ package retain
 import (
 	"context"
 	"errors"
+	"math"
 	"slices"
 
 	"github.com/quarrylabs/quarry/internal/content"
@@ -84,7 +85,7 @@ func (k *Keeper) Reports(ctx context.Context, entries []*step.Entry) ([]content.
 			places, ids = append(places, i), append(ids, entry.ID)
 		}
 	}
-	later, err := k.world.LaterReports(ids)
+	later, err := k.world.LaterReports(ids, math.MaxUint64)
 	if err == nil {
 		gone, _, err = k.retainWalk(ctx, directories(later), nil, nil)
 	}

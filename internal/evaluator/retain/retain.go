@@ -31,8 +31,8 @@ type World interface {
 	Lookup(ids []step.ID) ([]*step.Entry, error)
 	// LaterLogs returns the log of each entry's last rerun, or zero.
 	LaterLogs(ids []step.ID) ([]content.Ref, error)
-	// LaterReports is LaterLogs for reports.
-	LaterReports(ids []step.ID) ([]content.Ref, error)
+	// LaterReports is LaterLogs for reports, as of a ledger index.
+	LaterReports(ids []step.ID, until uint64) ([]content.Ref, error)
 	// Current says whether no cache node has restarted since it gave its receipt.
 	Current(receipts []content.Receipt) bool
 	Sleep(ctx context.Context, duration time.Duration) error

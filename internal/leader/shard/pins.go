@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/evaluator"
 	"github.com/quarrylabs/quarry/internal/evaluator/load"
 	"github.com/quarrylabs/quarry/internal/evaluator/query"
 	"github.com/quarrylabs/quarry/internal/wire"
@@ -15,7 +16,8 @@ import (
 
 // Renew stamps all that is left of what a pin keeps, and returns the pin as it then is. It is for the leader's Shard.
 func (s *Shard) Renew(ctx context.Context, runtime Runtime, pin *wire.Pin) (*wire.Pin, error) {
-	ledger := s.config.Ledger
+	ledger, memo := s.config.Ledger, s.Memo()
+	w := &world{runtime, ledger, &Evaluation{shard: s}}
 	period, promised := ledger.Period(), []content.Node{pin.Node()}
 	var others []content.Node
 	if pin = proto.CloneOf(pin); pin.GetBuild() != "" {
@@ -28,16 +30,13 @@ func (s *Shard) Renew(ctx context.Context, runtime Runtime, pin *wire.Pin) (*wir
 		for _, output := range wire.ToOutputs(record.GetResult().GetOutputs()) {
 			promised = append(promised, output.Node)
 		}
-		err = s.Query(ctx, runtime, record, func(view *query.View) (err error) {
-			others, err = view.Contents(ctx, record)
-			return err
-		})
+		// A view of its own displaces none that users are asking about.
+		others, err = query.NewView(evaluator.RequestOf(record), query.EndingOf(record), memo, w).Contents(ctx, record)
 		if load.IgnoreMissing(err) != nil && !errors.Is(err, query.ErrIncomplete) {
 			return nil, err
 		}
 	}
-	w := &world{runtime, ledger, &Evaluation{shard: s}}
-	size, gone, err := s.Memo().Keep(ctx, w, period, slices.Concat(promised, others))
+	size, gone, err := memo.Keep(ctx, w, period, slices.Concat(promised, others))
 	pin.Period, pin.Size = uint32(period), &size
 	pin.Lost = slices.ContainsFunc(promised, func(node content.Node) bool { return gone[node.Ref] })
 	return pin, err

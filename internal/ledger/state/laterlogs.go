@@ -8,36 +8,24 @@ import (
 )
 
 // An entry outlasts its log, and never changes. So beside it lies the log of the last rerun that agreed but printed
-// something else. That has the latest stamp, so it is kept at least as long as the one before. Reports are alike.
+// something else. That has the latest stamp, so it is kept at least as long as the one before.
 
-func laterKey(buffer []byte, prefix byte, id *step.ID) []byte {
-	return append(append(buffer[:0], prefix), id[:]...)
+func laterLogKey(buffer []byte, id *step.ID) []byte {
+	return append(append(buffer[:0], disk.PrefixLaterLog), id[:]...)
 }
 
 func (a *application) noteLaterLog(entry, rerun *step.Entry) {
 	if entry.Log.Size > 0 && rerun.Log.Size > 0 && rerun.Log != entry.Log {
-		a.write(laterKey(nil, disk.PrefixLaterLog, &entry.ID), wire.FromRef(rerun.Log))
-	}
-	if rerun.Reports != entry.Reports {
-		a.write(laterKey(nil, disk.PrefixLaterReports, &entry.ID), wire.FromRef(rerun.Reports))
+		a.write(laterLogKey(nil, &entry.ID), wire.FromRef(rerun.Log))
 	}
 }
 
 // LaterLogs returns, for each entry's id, the log to use if the entry's own is gone, or zero.
 func (s *State) LaterLogs(ids []step.ID) ([]content.Ref, error) {
-	return s.later(disk.PrefixLaterLog, ids)
-}
-
-// LaterReports is LaterLogs for reports.
-func (s *State) LaterReports(ids []step.ID) ([]content.Ref, error) {
-	return s.later(disk.PrefixLaterReports, ids)
-}
-
-func (s *State) later(prefix byte, ids []step.ID) ([]content.Ref, error) {
 	logs, order := make([]content.Ref, len(ids)), ascending(ids)
 	var key []byte
 	return logs, s.disk.Find(len(order), func(i int) []byte {
-		key = laterKey(key, prefix, &ids[order[i]])
+		key = laterLogKey(key, &ids[order[i]])
 		return key
 	}, func(i int, value []byte) error {
 		log, err := decodeRecord[wire.Ref](s.disk, value)

@@ -187,6 +187,7 @@ func (a *application) succeed(fact *wire.StepSucceeded) Outcome {
 	case entry != nil:
 		a.noteAgreement(fact.GetOrigin(), result)
 		a.noteLaterLog(entry, result)
+		a.noteLaterReports(entry, result)
 		return Outcome{Verdict: Repeated, Entry: entry}
 	}
 	result.Index = a.facts
