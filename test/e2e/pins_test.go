@@ -92,3 +92,15 @@ func TestPinsOutlastTheRetentionTimeAndHoldUpNothingElse(t *testing.T) {
 	w.Quarry("wait", release.ID).Expect(t, 2)
 	awaitCollection(t, c)
 }
+
+func TestOnlyItsOwnerOrAnAdminRemovesAPin(t *testing.T) {
+	_, admin := onOwn(t, small()...)
+	ada := admin.With(joinAs(t, admin, "ada", "user"))
+	stored := put(t, ada, ada.Write("file", "text"))
+	admin.Quarry("pin", "theirs", stored).Expect(t, 0)
+	ada.Quarry("unpin", "theirs").Expect(t, 77, "belongs to")
+	for _, remover := range []*harness.Workspace{ada, admin} {
+		contains(t, "the pin", ada.JSON(0, "pin", "hers", stored).Stdout, `"owner":"ada"`)
+		remover.Quarry("unpin", "hers").Expect(t, 0)
+	}
+}

@@ -109,15 +109,32 @@ func TestAHitWhoseReportsAreGoneRunsAgainOnce(t *testing.T) {
 	t.Parallel()
 	cluster := harness.Up(t, "--schedulers=1", "--caches=1", "--builders=1")
 	w := cluster.Workspace(t)
-	file := w.WriteRecipe("build.json", suite(steps{"t": testStep("date +%s%N >results/junit.xml"), "bad": testStep("false")}))
-	run := func() harness.StepLine {
-		return linesByName(w, w.BuildFails("step_failed", file, "--keep-going", "--reports", "r").ID)["t"]
+	// The pin keeps the output of "varying" and not its report, so its rerun differs, and must be no conflict.
+	varying := testStep("date +%s%N >results/junit.xml; date +%s%N. >out")
+	varying.Outputs, varying.Reproducible = names{"out": "out"}, new(false)
+	file := w.WriteRecipe("build.json", suite(steps{
+		"steady": testStep("date +%s%N >results/junit.xml"), "varying": varying, "bad": testStep("false"),
+	}))
+	run := func() map[string]harness.StepLine {
+		return linesByName(w, w.BuildFails("step_failed", file, "--keep-going", "--reports", "r").ID)
 	}
-	first := run()
-	ageOut(t, cluster)
-	second, third := run(), run()
-	if second.ID != first.ID || !second.Recorded.Equal(first.Recorded) || second.Reports["junit"] == first.Reports["junit"] ||
-		third.Reports["junit"] != second.Reports["junit"] || w.Cat(third.Reports["junit"]) != w.Read("r/t/junit") {
-		t.Errorf("got %+v, %+v and %+v", first, second, third)
+	before := run()
+	w.Quarry("pin", "output", put(t, w, w.Write("output", w.Cat(before["varying"].Outputs["out"])))).Expect(t, 0)
+	cluster.Process().Terminate().Expect(t, 0)
+	cluster.Resume(t, "--retention=5s")
+	for _, name := range []string{"steady", "varying"} {
+		harness.Await(t, "a report to go", func() bool { return w.Quarry("cat", before[name].Reports["junit"].Digest).Code == 1 })
 	}
+	cluster.Process().Terminate().Expect(t, 0)
+	cluster.Resume(t, "--retention=1h")
+	rerun, hit := run(), run()
+	for _, name := range []string{"steady", "varying"} {
+		first, second, third := before[name], rerun[name], hit[name]
+		if second.ID != first.ID || second.Outputs["out"] != first.Outputs["out"] || second.How == "failed" ||
+			second.Reports["junit"] == first.Reports["junit"] || third.Reports["junit"] != second.Reports["junit"] ||
+			w.Cat(third.Reports["junit"]) != w.Read("r/"+name+"/junit") {
+			t.Errorf("got %+v, %+v and %+v", first, second, third)
+		}
+	}
+	equal(t, "the conflicts", w.JSON(0, "conflicts").Stdout, "")
 }
