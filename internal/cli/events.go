@@ -58,6 +58,9 @@ func (l *eventLog) write(line eventJSON) {
 }
 
 func (l *eventLog) note(event *wire.StepEvent) {
+	if step.IsSealerName(string(event.GetName())) {
+		return
+	}
 	id := wire.ToDigest(event.GetId())
 	line := eventJSON{Event: "step_started", Name: string(event.GetName()), ID: id.String(), Builder: event.GetBuilder()}
 	ended, started := l.ended[id]

@@ -26,14 +26,14 @@ func newOutline(hashes []uint32) Outline {
 // Outline returns all that r's looks rest on. That includes the parents of each path being
 // directories, so a change that removes a whole subtree need name only its top.
 func (r *Record) Outline() Outline {
-	hashes := append(make([]uint32, 0, 2*len(r.Looks)), hashSight(".", Node))
+	hashes := append(make([]uint32, 0, 2*len(r.Looks)), hashSight(".", Exists))
 	previous := ""
 	for _, look := range r.Looks {
-		if hashes = append(hashes, hashSight(look.Path, Node)); look.Sight != Node {
-			hashes = append(hashes, hashSight(look.Path, look.Sight))
+		if hashes = append(hashes, hashSight(look.Path, look.Sight)); look.Sight == Names || look.Sight == Whole {
+			hashes = append(hashes, hashSight(look.Path, Node))
 		}
 		for end := strings.LastIndexByte(look.Path, '/'); end > 0 && !strings.HasPrefix(previous, look.Path[:end+1]); {
-			hashes = append(hashes, hashSight(look.Path[:end], Node))
+			hashes = append(hashes, hashSight(look.Path[:end], Exists))
 			end = strings.LastIndexByte(look.Path[:end], '/')
 		}
 		previous = look.Path
@@ -41,7 +41,7 @@ func (r *Record) Outline() Outline {
 	for _, path := range r.Temporary {
 		hashes = append(hashes, hashSight(path, shaped))
 		for end := strings.LastIndexByte(path, '/'); end > 0; end = strings.LastIndexByte(path[:end], '/') {
-			hashes = append(hashes, hashSight(path[:end], Node))
+			hashes = append(hashes, hashSight(path[:end], Exists))
 		}
 	}
 	return newOutline(hashes)
@@ -89,6 +89,11 @@ func (c *Comparison) note(path string, sight Sight) {
 	c.Changes = append(c.Changes, hashSight(path, sight))
 }
 
+// noteAll notes a change that any look at a path, or below it, may find.
+func (c *Comparison) noteAll(path string) {
+	c.Changes = append(c.Changes, hashSight(path, Exists), hashSight(path, Sized), hashSight(path, Node))
+}
+
 func (c *Comparison) open(ref content.Ref) (entries []content.Entry, found bool) {
 	if ref == content.Empty {
 		return nil, true
@@ -104,13 +109,13 @@ func (c *Comparison) open(ref content.Ref) (entries []content.Entry, found bool)
 // compare takes two directories that differ.
 func (c *Comparison) compare(path string, depth int, before, after content.Ref) {
 	if c.Entries > maxComparedEntries || depth > maxComparedDepth {
-		c.note(path, Node)
+		c.noteAll(path)
 		return
 	}
 	was, foundBefore := c.open(before)
 	now, foundAfter := c.open(after)
 	if !foundBefore || !foundAfter {
-		c.note(path, Node)
+		c.noteAll(path)
 		return
 	}
 	c.note(path, Whole)
@@ -123,24 +128,28 @@ func (c *Comparison) compare(path string, depth int, before, after content.Ref) 
 		switch {
 		case len(now) == 0 || len(was) > 0 && was[0].Name < now[0].Name:
 			c.note(path, Names)
-			c.note(prefix+was[0].Name, Node)
+			c.noteAll(prefix + was[0].Name)
 			c.note(Shape(prefix+was[0].Name), shaped)
 			was = was[1:]
 			continue
 		case len(was) == 0 || was[0].Name != now[0].Name:
 			c.note(path, Names)
-			c.note(prefix+now[0].Name, Node)
+			c.noteAll(prefix + now[0].Name)
 			c.note(Shape(prefix+now[0].Name), shaped)
 			now = now[1:]
 			continue
 		case was[0].Node == now[0].Node:
 		case was[0].Kind != now[0].Kind:
 			c.note(path, Names)
-			c.note(prefix+now[0].Name, Node)
+			c.noteAll(prefix + now[0].Name)
 		case now[0].Kind == content.KindDirectory:
 			c.compare(prefix+now[0].Name, depth+1, was[0].Ref, now[0].Ref)
 		default:
-			c.note(prefix+now[0].Name, Node)
+			for _, sight := range [...]Sight{Exists, Sized, Node} {
+				if sight.Tells(was[0].Node, now[0].Node) {
+					c.note(prefix+now[0].Name, sight)
+				}
+			}
 		}
 		was, now = was[1:], now[1:]
 	}

@@ -23,7 +23,8 @@ func (f forest) directory(depth int) content.Node {
 		case kind >= 5:
 			entries = append(entries, content.Entry{Name: name, Node: f.directory(depth - 1)})
 		case kind >= 2:
-			entries = append(entries, content.Entry{Name: name, Node: content.File(content.RefOf([]byte{byte(kind % 2)}), kind == 4)})
+			file := content.File(content.RefOf([]byte{byte(kind % 2), 0}[:1+f.IntN(2)]), kind == 4)
+			entries = append(entries, content.Entry{Name: name, Node: file})
 		case kind == 1:
 			entries = append(entries, content.Entry{Name: name, Node: content.Link("\x00")})
 		}
@@ -36,12 +37,13 @@ func (f forest) directory(depth int) content.Node {
 func TestOutlinesMeetWhereverFingerprintsDiffer(t *testing.T) {
 	f := forest{rand.New(rand.NewPCG(1, 2)), map[content.Ref]*content.Directory{}}
 	paths := []string{".", "a", "a.h", "a.h/a", "a/a", "a/a.h", "a/a/a", "a/a/a.h"}
+	sights := []observe.Sight{observe.Exists, observe.Sized, observe.Node, observe.Names, observe.Whole}
 	spared := 0
 	for round := range 20_000 {
 		record := &observe.Record{}
 		for _, path := range paths {
 			if f.IntN(5) == 0 {
-				record.Looks = append(record.Looks, observe.Look{Path: path, Sight: observe.Sight(1 + f.IntN(3))})
+				record.Looks = append(record.Looks, observe.Look{Path: path, Sight: sights[f.IntN(len(sights))]})
 			}
 		}
 		before, after := f.directory(2).Ref, f.directory(2).Ref

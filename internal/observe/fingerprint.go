@@ -17,6 +17,7 @@ const (
 	foundFile       = 'f' // and its digest
 	foundExecutable = 'x' // and its digest
 	foundLink       = 'l' // and its target's digest
+	foundUnread     = 'u' // a file, and whether it is executable, and its size or 0
 	foundDirectory  = 'd'
 	foundNames      = 'n' // and a list of names and kinds
 	foundWhole      = 'w' // and the directory's digest
@@ -68,11 +69,13 @@ func (c *cursor) appendAnswer(out []byte, look Look) []byte {
 		return append(out, foundNothing)
 	case node.Kind == content.KindLink:
 		return append(append(out, foundLink), node.Digest[:]...)
+	case node.Kind != content.KindDirectory && look.Sight.IsGlance():
+		return appendUnread(out, node, look.Sight)
 	case node.Executable:
 		return append(append(out, foundExecutable), node.Digest[:]...)
 	case node.Kind != content.KindDirectory:
 		return append(append(out, foundFile), node.Digest[:]...)
-	case look.Sight == Node:
+	case look.Sight == Node || look.Sight.IsGlance():
 		return append(out, foundDirectory)
 	case look.Sight == Names:
 		entries := c.open(node.Ref)
@@ -83,6 +86,18 @@ func (c *cursor) appendAnswer(out []byte, look Look) []byte {
 		return out
 	}
 	return append(append(out, foundWhole), node.Digest[:]...)
+}
+
+func appendUnread(out []byte, file *content.Node, sight Sight) []byte {
+	var executable byte
+	var size uint64
+	if file.Executable {
+		executable = 1
+	}
+	if sight == Sized {
+		size = uint64(file.Size)
+	}
+	return binary.AppendUvarint(append(out, foundUnread, executable), size)
 }
 
 // find follows no link.

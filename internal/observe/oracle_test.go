@@ -183,6 +183,11 @@ func (m *machine) answer(access tracer.Access) string {
 		}
 	case access.Kind == tracer.HardLink && node.entries == nil:
 		answer = m.link(node, access.Other)
+	case access.Glance != tracer.NoGlance && node.kind() == "file":
+		text, executable := strings.CutPrefix(node.text, "*")
+		if answer += fmt.Sprint(" ", executable); access.Glance == tracer.AtStatus {
+			answer += fmt.Sprint(len(text))
+		}
 	default:
 		answer += " " + node.text
 	}

@@ -11,20 +11,35 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+
+	"github.com/quarrylabs/quarry/internal/content"
 )
 
 // MaxRecordBytes bounds an encoded Record.
 const MaxRecordBytes = 16 << 20
 
-// A Sight is how much of a path was seen. Each includes those before it. The numbers are stored.
+// A Sight is how much of a path was seen. Each includes those listed before it. The numbers are stored.
 type Sight uint8
 
 // The sights.
 const (
-	Node  Sight = 1 // that it is absent, that it is a directory, a file's digest and executable bit, or a link's target
-	Names Sight = 2 // and a directory's names, with their kinds
-	Whole Sight = 3 // and all that is below it
+	Exists Sight = 6 // that it is absent, or its kind, with a file's executable bit or a link's target
+	Sized  Sight = 7 // and a file's size
+	Node   Sight = 1 // and a file's digest
+	Names  Sight = 2 // and a directory's names, with their kinds
+	Whole  Sight = 3 // and all that is below it
 )
+
+// IsGlance reports whether s leaves a file's bytes unseen.
+func (s Sight) IsGlance() bool { return s == Exists || s == Sized }
+
+// Tells reports whether s finds a difference between two things that are no directories.
+func (s Sight) Tells(a, b content.Node) bool {
+	if !s.IsGlance() || a.Kind != content.KindFile || b.Kind != content.KindFile {
+		return a != b
+	}
+	return a.Executable != b.Executable || s == Sized && a.Size != b.Size
+}
 
 // A Look is at a clean path in the input tree, "." for its root. Its parents were directories, never links.
 type Look struct {
@@ -45,20 +60,36 @@ type Record struct {
 	LastNames []string // of its Terms: each a mount's name, a slash, and the last name of its path
 }
 
+// Add has r see some clean paths of the input tree as Node at least.
+func (r *Record) Add(paths []string) {
+	for _, path := range paths {
+		at, found := slices.BinarySearchFunc(r.Looks, path, func(l Look, p string) int { return strings.Compare(l.Path, p) })
+		if !found {
+			r.Looks = slices.Insert(r.Looks, at, Look{path, Node})
+		} else if r.Looks[at].Sight.IsGlance() {
+			r.Looks[at].Sight = Node
+		}
+	}
+}
+
 // The format. A number is a minimal uvarint, a text is a number and that many
 // bytes, and a list is a number and that many members.
 //
 //	record = magic version holds-path list(text(path) sight) list(text) list(text) list(text) list(text) text(layout) text(avoid) list(text)
 //
 // Avoid takes four bytes a member, the highest first. Version 1 ends after the third list of texts, and version 2 before the last.
+// A record without glances is written as version 3.
 const (
 	magic   = "quarry observations\x00"
-	version = 3
+	version = 4
 )
 
 // Encode returns r's encoding.
 func (r *Record) Encode() []byte {
 	out := append([]byte(magic), version, 0)
+	if !slices.ContainsFunc(r.Looks, func(look Look) bool { return look.Sight.IsGlance() }) {
+		out[len(magic)] = 3
+	}
 	if r.HoldsPath {
 		out[len(out)-1] = 1
 	}
@@ -109,8 +140,8 @@ func Decode(data []byte) (*Record, error) {
 	looks := d.count()
 	r.Looks = slices.Grow(r.Looks, looks)
 	for previous := ""; len(r.Looks) < looks && !d.bad; {
-		look := Look{d.path(previous, isInTree), Sight(d.number(int(Whole)))}
-		d.bad = d.bad || look.Sight < Node
+		look := Look{d.path(previous, isInTree), Sight(d.number(int(Sized)))}
+		d.bad = d.bad || (look.Sight < Node || look.Sight > Whole) && (format < 4 || !look.Sight.IsGlance())
 		r.Looks, previous = append(r.Looks, look), look.Path
 	}
 	r.Outside, r.Programs, r.Removed = d.paths(isAbsolute), d.paths(isAbsolute), d.paths(isInTree)

@@ -51,7 +51,7 @@ func TestDecodeRefuses(t *testing.T) {
 			t.Errorf("accepted %+v", bad)
 		}
 	}
-	if _, err := Decode([]byte(magic + "\x04")); err == nil || !strings.Contains(err.Error(), "format 4") {
+	if _, err := Decode([]byte(magic + "\x05")); err == nil || !strings.Contains(err.Error(), "format 5") {
 		t.Errorf("a later version gave %v", err)
 	}
 }

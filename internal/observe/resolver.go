@@ -45,7 +45,8 @@ type resolution struct {
 	root      *spot
 	spellings step.Spellings
 	workLeft  int
-	creating  bool // the access being resolved is a tracer.Create
+	creating  bool          // the access being resolved is a tracer.Create
+	glance    tracer.Glance // of that access
 
 	outside, programs, scratch     map[string]bool
 	holdsPath, holdsLayout, unsure bool
@@ -133,7 +134,7 @@ func (r *resolution) learnChanges(accesses []tracer.Access) (learnt bool) {
 
 // forgetLooks lets the last pass meet each spot in the order that the step did, and knowing all changes.
 func (s *spot) forgetLooks() {
-	s.sight, s.temporary = 0, false
+	s.sight, s.temporary, s.read, s.measured = 0, false, false, false
 	for _, child := range s.children {
 		child.forgetLooks()
 	}
@@ -146,7 +147,7 @@ func (r *resolution) see(access tracer.Access) {
 		return
 	}
 	r.holdsPath = r.holdsPath || r.mirrorsMount(access.Path)
-	r.creating = access.Kind == tracer.Create
+	r.creating, r.glance = access.Kind == tracer.Create, access.Glance
 	r.lookUp(access.Path, access.Follow, func(s *spot) {
 		switch {
 		case access.Kind == tracer.Execute && (s.zone == zoneSystem || s.zone == zoneRoot && s.node.Kind == content.KindFile):
@@ -248,6 +249,10 @@ func (r *resolution) appendLooks(record *Record, s *spot) {
 	case s.sight == Node && len(record.Looks) > before:
 	case s.temporary && s.node.Kind == 0 && len(s.links) == 0 && r.Gone != nil && r.Gone(s.inTree):
 		record.Temporary = append(record.Temporary, Shape(s.inTree))
+	case s.node.Kind == content.KindFile && !s.read && s.measured:
+		record.Looks = append(record.Looks, Look{s.inTree, Sized})
+	case s.node.Kind == content.KindFile && !s.read:
+		record.Looks = append(record.Looks, Look{s.inTree, Exists})
 	default:
 		record.Looks = append(record.Looks, Look{s.inTree, s.sight})
 	}

@@ -122,7 +122,7 @@ func (d dice) target() string {
 }
 
 func (d dice) edit(tree *inode) {
-	nodes := []*inode{nil, newDirectory(), {text: d.one("x", "*x", "y")}, {text: d.target(), isLink: true}}
+	nodes := []*inode{nil, newDirectory(), {text: d.one("x", "*x", "y", "yy")}, {text: d.target(), isLink: true}}
 	tree.put(d.one("0/", "1/")+d.path(3, "a", "b", "c"), nodes[d.IntN(len(nodes))])
 }
 
@@ -154,6 +154,9 @@ func (d dice) accesses(tree *inode) (accesses []tracer.Access) {
 			changed = access.Other
 		case tracer.Look, tracer.List, tracer.Execute:
 			access.Follow = d.IntN(4) > 0
+			if access.Kind == tracer.Look {
+				access.Glance = tracer.Glance(d.IntN(3))
+			}
 		case tracer.Create, tracer.Remove:
 		}
 		if accesses = append(accesses, access); access.Kind >= tracer.Create { // use what it made

@@ -43,8 +43,9 @@ type spot struct {
 	moved bool     // it came by a rename, perhaps with more below it
 	links []string // their targets
 
-	sight     Sight // 0 if it was not looked at
-	temporary bool  // first used to make it exclusively, and never used as a directory
+	sight          Sight // 0 if it was not looked at
+	read, measured bool  // by some access: it may have got the bytes of a file here, or its size
+	temporary      bool  // first used to make it exclusively, and never used as a directory
 }
 
 func (s *spot) isDirectory() bool { return s.node.Kind == content.KindDirectory }

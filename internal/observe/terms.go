@@ -19,7 +19,7 @@ type Terms struct {
 	LastNames []string
 }
 
-// These follow the sights in an Outline.
+// Only an Outline has these sights.
 const (
 	onTheWay = Whole + 1 // to a path
 	shaped   = Whole + 2 // any name of this Shape

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/sandbox/tracer"
 	"github.com/quarrylabs/quarry/internal/step"
 )
 
@@ -76,6 +77,9 @@ func (r *resolution) walk(w walk, at *spot, rest string) {
 func (r *resolution) pass(w walk, s *spot, last bool) {
 	if s.sight == 0 {
 		s.sight, s.temporary = Node, r.creating && last
+	}
+	if last { // a file on the way only ends the walk
+		s.read, s.measured = s.read || r.glance == tracer.NoGlance, s.measured || r.glance == tracer.AtStatus
 	}
 	if s.zone == zoneKernel && !slices.Contains(plainDevices, s.path) {
 		r.unsure = true

@@ -3,6 +3,7 @@ package recipe
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/quarrylabs/quarry/internal/step"
@@ -146,7 +147,7 @@ func CheckCommand(c *step.Command) error {
 	if c.CPUs < 1 || c.CPUs > MaxCPUs || c.Timeout <= 0 || CheckWord(c.Platform) != nil {
 		return errors.New("the command has a bad platform, timeout or number of cpus")
 	}
-	if len(c.Run) == 0 || c.Run[0] == "" {
+	if !c.Seals && (len(c.Run) == 0 || c.Run[0] == "") {
 		return fmt.Errorf("bad command: %w", errProgramAbsent)
 	}
 	for _, word := range c.Run {
@@ -165,11 +166,16 @@ func CheckCommand(c *step.Command) error {
 	if err := checkReports(c.Reports); err != nil {
 		return err
 	}
-	if c.Workspace != nil {
-		return CheckWorkspace(c.Workspace)
+	if c.Workspace == nil {
+		return checkOutputs(c.Outputs)
+	} else if slices.ContainsFunc(c.Outputs, BarredFromWorkspace) {
+		return errNotCanonical
 	}
-	return checkOutputs(c.Outputs)
+	return errors.Join(CheckWorkspace(c.Workspace), checkOutputs(c.Outputs))
 }
+
+// BarredFromWorkspace reports whether a workspace step cannot declare an output.
+func BarredFromWorkspace(o step.Output) bool { return !o.Recipe || o.Name == step.WorkspaceOutput }
 
 func checkOutputs(outputs []step.Output) error {
 	for i, output := range outputs {

@@ -184,7 +184,8 @@ func (d *decoder) references(t *Table) []int32 {
 func (d *decoder) reference(r *Reference) {
 	switch tag := d.number(tagRecipe); tag {
 	case tagStep:
-		r.Step, r.Output = d.stepName(), d.outputName()
+		r.Step, r.Output = d.stepName(), d.text()
+		d.require(r.Output == step.RemovedOutput || CheckOutputName(r.Output) == nil, "an output has a bad name")
 	case tagDirectory:
 		r.Content = content.Node{Ref: d.ref(content.MaxDirectoryBytes), Kind: content.KindDirectory}
 	case tagRecipe:
@@ -222,7 +223,7 @@ func carve[T any](pool *[]T, n int) []T {
 
 func (d *decoder) stepName() string {
 	name := d.text()
-	d.require(CheckStepName(name) == nil, "a step has a bad name")
+	d.require(CheckStepName(step.ShownName(name)) == nil, "a step has a bad name")
 	return name
 }
 

@@ -44,15 +44,20 @@ func followed(kind tracer.Kind, path string) tracer.Access {
 	return tracer.Access{Kind: kind, Path: path, Follow: true}
 }
 
+func glanced(at tracer.Glance, path string, follow bool) tracer.Access {
+	return tracer.Access{Kind: tracer.Look, Glance: at, Path: path, Follow: follow}
+}
+
 func TestObservesAShell(t *testing.T) {
 	f := start(t, Config{})
 	for _, p := range []string{"/home/a \xff/p", "/tmp/p", "/usr/local/quarry-test", "/dev/shm/p"} {
 		report := f.expectAccesses(
 			f.placed(`set -e; cat a; test ! -e absent/x; test ! -h sub/../a; ls sub; test ! -e /opt/x; mkdir new; rmdir new
 				ln -s ../a sub/soft; ln a hard; mv hard moved; rm moved; (cd sub; cat b)`, p),
-			followed(tracer.Look, p), followed(tracer.Look, p+"/a"), followed(tracer.Look, p+"/absent/x"), followed(tracer.Look, p+"/sub/b"),
-			followed(tracer.List, p+"/sub"), followed(tracer.Look, "/opt/x"), followed(tracer.Execute, "/usr/bin/cat"),
-			tracer.Access{Kind: tracer.Look, Path: p + "/sub/../a"},
+			followed(tracer.Look, p), followed(tracer.Look, p+"/a"), followed(tracer.Look, p+"/sub/b"),
+			followed(tracer.List, p+"/sub"), followed(tracer.Execute, "/usr/bin/cat"),
+			glanced(tracer.AtStatus, p+"/absent/x", true), glanced(tracer.AtStatus, "/opt/x", true),
+			glanced(tracer.AtStatus, p+"/sub/../a", false),
 			tracer.Access{Kind: tracer.Create, Path: p + "/new"},
 			tracer.Access{Kind: tracer.List, Path: p + "/new"},
 			tracer.Access{Kind: tracer.Symlink, Path: p + "/sub/soft", Other: "../a"},
@@ -124,15 +129,19 @@ func (f fixture) calling(t *testing.T, name string) Spec {
 
 func TestObservesEveryKindOfCall(t *testing.T) {
 	f := start(t, Config{})
-	want := []tracer.Access{{Kind: tracer.Look, Path: "/p/sub/statx"}, {Kind: tracer.Create, Path: "/p/bound"},
+	want := []tracer.Access{glanced(tracer.AtStatus, "/p/sub/statx", false),
+		glanced(tracer.AtKind, "/p/sub/faccessat2", true), {Kind: tracer.Create, Path: "/p/bound"},
 		{Kind: tracer.Look, Path: fmt.Sprint("/p/sub/", unix.SYS_NAME_TO_HANDLE_AT)}}
-	for _, name := range []string{"sub", "sub/faccessat2", "sub/452", "sub/464", "sub/468", "watched", "dialled", "sendto", "sendmsg",
-		strings.Repeat("long/", 600), "sub/by-descriptor", "by-proc", "by-climbing"} {
+	for _, name := range []string{"sub", "sub/452", "sub/464", "sub/468", "watched", "dialled", "sendto", "sendmsg"} {
 		want = append(want, followed(tracer.Look, "/p/"+name))
 	}
+	for _, name := range []string{strings.Repeat("long/", 600), "sub/by-descriptor", "by-proc", "by-climbing"} {
+		want = append(want, glanced(tracer.AtStatus, "/p/"+name, true))
+	}
 	f.expectAccesses(f.calling(t, "new calls"), want...)
-	f.expectAccesses(f.calling(t, "threads"), followed(tracer.Look, "/p/sub/x"), followed(tracer.Look, "/p/x"), followed(tracer.Look, "/tmp/x"))
-	f.expectAccesses(f.calling(t, "undumpable"), followed(tracer.Look, "/p/x"))
+	f.expectAccesses(f.calling(t, "threads"), glanced(tracer.AtKind, "/p/sub/x", true),
+		glanced(tracer.AtKind, "/p/x", true), glanced(tracer.AtKind, "/tmp/x", true))
+	f.expectAccesses(f.calling(t, "undumpable"), glanced(tracer.AtKind, "/p/x", true))
 }
 
 func TestSaysWhatItCannotTell(t *testing.T) {
@@ -221,8 +230,8 @@ func TestManyRealpathsHideNothing(t *testing.T) {
 			realpath("/usr2", path);
 			return strcmp(realpath("/usr/lib/../../p/sub/b", path), "/p/sub/b");
 		}`)
-	f.expectAccesses(spec, tracer.Access{Kind: tracer.Look, Path: "/p/direct"}, tracer.Access{Kind: tracer.Look, Path: "/p/sub/b"},
-		tracer.Access{Kind: tracer.Look, Path: "/usr2"})
+	f.expectAccesses(spec, glanced(tracer.AtKind, "/p/direct", false), glanced(tracer.AtKind, "/p/sub/b", false),
+		glanced(tracer.AtKind, "/usr2", false))
 }
 
 func TestAnObservedStepCanBeEndedAndHoldsNoListener(t *testing.T) {

@@ -29,7 +29,7 @@ type Command struct {
 	Env      []Variable // sorted by name, without those that repeat DefaultEnv
 	Outputs  []Output   // sorted by name
 
-	Workspace *Workspace // nil for an ordinary step; with one, there are no Outputs
+	Workspace *Workspace // nil for an ordinary step; with one, all Outputs are recipes
 
 	Traits
 	Handling
@@ -101,7 +101,10 @@ func (e EncodedCommand) HasWorkspace() bool {
 	for range r.count() {
 		_, _ = r.text(), r.text()
 	}
-	return r.count() == 0 && r.rest != ""
+	for range r.count() {
+		_, _, _ = r.text(), r.text(), r.number()
+	}
+	return r.rest != "" && !e.Seals()
 }
 
 // Decode returns the Command. It checks the encoding, not what the fields say.
@@ -118,7 +121,7 @@ func (e EncodedCommand) Decode() (*Command, error) {
 	for range r.count() {
 		c.Outputs = append(c.Outputs, Output{r.text(), r.text(), r.number() == 1})
 	}
-	if r.rest != "" && len(c.Outputs) == 0 {
+	if r.rest != "" {
 		c.Workspace = r.workspace()
 	}
 	if c.Encode() != e {

@@ -11,7 +11,7 @@ func TestHandlingIsNoPartOfAnIdentity(t *testing.T) {
 	for _, plain := range []Command{
 		{Platform: "arm", CPUs: 2, Run: []string{"x"}, Outputs: []Output{{Name: "o", Path: "o"}}},
 		{Platform: "arm", CPUs: 2, Run: []string{"x"}, Workspace: &Workspace{Dir: DefaultDir, Portable: true}},
-		{Platform: "arm", CPUs: 2, Run: []string{"x"}, Traits: Traits{true, []Report{{"r", "r.xml"}}}},
+		{Platform: "arm", CPUs: 2, Run: []string{"x"}, Traits: Traits{Unreproducible: true, Reports: []Report{{"r", "r.xml"}}}},
 	} {
 		retried := plain
 		retried.Retries, retried.Memory = MaxAttempts-1, 20<<30
@@ -41,7 +41,9 @@ func TestAttemptsAloneKeepTheirEncoding(t *testing.T) {
 
 func TestTraitsArePartOfAnIdentity(t *testing.T) {
 	seen := map[ID]bool{}
-	for _, traits := range []Traits{{}, {true, nil}, {false, []Report{{"r", "a"}}}, {false, []Report{{"r", "b"}}}} {
+	for _, traits := range []Traits{
+		{}, {Unreproducible: true}, {Reports: []Report{{"r", "a"}}}, {Reports: []Report{{"r", "b"}}},
+	} {
 		c := Command{Platform: "arm", CPUs: 2, Run: []string{"x"}, Traits: traits}
 		e := c.Encode()
 		seen[Identify(e, content.Digest{2}, content.Digest{1})] = true

@@ -11,6 +11,7 @@ const MaxReports = 64
 type Traits struct {
 	Unreproducible bool     // its outputs may differ between runs
 	Reports        []Report // sorted by name
+	Seals          bool     // it is a sealer: see SealingDir
 }
 
 // A Report is something that is kept of a run, if it is there, whether the run succeeds or fails.
@@ -23,12 +24,15 @@ type Report struct {
 const traitsMark = "\x81\x00"
 
 func (t *Traits) appendTraits(out []byte) []byte {
-	if !t.Unreproducible && len(t.Reports) == 0 {
+	if !t.Unreproducible && len(t.Reports) == 0 && !t.Seals {
 		return out
 	}
 	fields := binary.AppendUvarint(appendFlag(nil, t.Unreproducible), uint64(len(t.Reports)))
 	for _, report := range t.Reports {
 		fields = appendText(appendText(fields, report.Name), report.Path)
+	}
+	if t.Seals {
+		fields = appendFlag(fields, true)
 	}
 	return appendText(append(out, traitsMark...), string(fields))
 }
@@ -50,8 +54,12 @@ func (e EncodedCommand) traits() Traits {
 	for range min(r.count(), MaxReports) {
 		t.Reports = append(t.Reports, Report{r.text(), r.text()})
 	}
+	t.Seals = r.number() == 1
 	return t
 }
+
+// Seals returns that field of e without decoding the rest.
+func (e EncodedCommand) Seals() bool { return !e.HasReports() && e.traits().Seals }
 
 // Unreproducible returns that field of e without decoding the rest.
 func (e EncodedCommand) Unreproducible() bool {

@@ -27,9 +27,9 @@ func TestCMakeAsAGenerator(t *testing.T) {
 	rebuild(":")
 	equal(t, "output", w.Shell("result/primes"), "The 100th prime is 541.\n")
 	w.Build("build.json", "--check")
-	equal(t, "steps after a comment", rebuild("echo '/* a comment */' >>project/sieve.c"), "CMakeFiles/sieve.dir/sieve.c.o configure |tree")
-	equal(t, "steps after an edit", rebuild("sed -i s/100/104/g project/main.c"), "CMakeFiles/primes.dir/main.c.o configure primes |tree")
-	equal(t, "steps after a new file", rebuild("touch project/notes"), "configure table.h |tree")
+	equal(t, "steps after a comment", rebuild("echo '/* a comment */' >>project/sieve.c"), "CMakeFiles/sieve.dir/sieve.c.o |tree")
+	equal(t, "steps after an edit", rebuild("sed -i s/100/104/g project/main.c"), "CMakeFiles/primes.dir/main.c.o primes |tree")
+	equal(t, "steps after a new file", rebuild("touch project/notes"), "|tree")
 	equal(t, "output", w.Shell("result/primes"), "The 104th prime is 569.\n")
 }
 

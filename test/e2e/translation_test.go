@@ -37,18 +37,20 @@ func (c translated) write(t *testing.T, w *harness.Workspace) {
 	}
 	harness.Check(t, os.Symlink(harness.Program(t), w.Path("quarry")))
 	given, file := inputs{".": "./work", "quarry": "./quarry"}, cmp.Or(c.recipe, "r.json")
+	translate := []string{"sh", "-ec", c.configure + "\n./quarry ninja -C p/build --recipe " + file + " " + c.flags}
+	selection := "^r^" + cmp.Or(c.output, "build-directory")
 	w.WriteRecipe("build.json", recipe{
 		Steps: steps{
 			"ninja": {
 				Run:    []string{"sh", "-ec", c.configure + "\nninja -j1 -C p/build; rm -f p/build/.ninja_*"},
 				Inputs: given, Env: c.env, Outputs: names{"out": "p/build" + c.file},
 			},
-			"configure": {
-				Run:    []string{"sh", "-ec", c.configure + "\n./quarry ninja -C p/build --recipe " + file + " " + c.flags},
-				Inputs: given, Env: c.env, Recipes: names{"out": file},
+			"configure": {Run: translate, Inputs: given, Env: c.env, Recipes: names{"r": file}},
+			"observed": {
+				Run: translate, Inputs: given, Env: c.env, Recipes: names{"r": file}, Workspace: &harness.StepWorkspace{},
 			},
 		},
-		Outputs: names{"ninja": "ninja^out", "quarry": "configure^out^" + cmp.Or(c.output, "build-directory")},
+		Outputs: names{"ninja": "ninja^out", "quarry": "configure" + selection, "observed": "observed" + selection},
 	})
 }
 
@@ -59,6 +61,8 @@ func (c translated) check(t *testing.T) {
 		contains(t, "failure", w.BuildFails("step_failed", "build.json^quarry").Failure.Message, c.failure)
 	} else if outputs := w.Build("build.json", "-o", "result").Outputs; outputs["quarry"] != outputs["ninja"] {
 		t.Errorf("the outputs differ from ninja's:\n%s", w.Shell("diff -ra result/ninja result/quarry || :"))
+	} else if outputs["observed"] != outputs["ninja"] {
+		t.Errorf("a workspace generator's differ from ninja's:\n%s", w.Shell("diff -ra result/ninja result/observed || :"))
 	}
 }
 

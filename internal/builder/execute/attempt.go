@@ -108,6 +108,9 @@ func (a *Attempt) run(ctx context.Context, task *step.Task, output *log) error {
 	if a.root, err = e.chooseRoot(task, command); err != nil {
 		return err
 	}
+	if command.Seals {
+		return a.seal(ctx, task, command)
+	}
 	inputs, err := a.prepare(ctx, task, command)
 	if err != nil {
 		return err
@@ -164,11 +167,15 @@ func (a *Attempt) adopt() {
 
 func (a *Attempt) source(inputs *trees.Inputs) outputs.Source {
 	e := a.executor
-	return outputs.Source{
+	source := outputs.Source{
 		Upper: a.stage.Upper, Lower: a.stage.Lower, Inputs: inputs, MostHoles: e.sandbox.Limits().DiskBytes,
 		Store: e.config.Store, Trees: e.trees, Blobs: e.blobs, Sealed: e.sealed, Turns: e.turns,
 		Sending: e.config.Sending,
 	}
+	if a.workspace != nil {
+		source.Workspace = a.workspace.Workspace
+	}
+	return source
 }
 
 func (a *Attempt) collect(
@@ -180,7 +187,7 @@ func (a *Attempt) collect(
 ) (err error) {
 	source := a.source(inputs)
 	if a.workspace != nil {
-		if a.result, err = outputs.CollectChanges(ctx, source); err != nil {
+		if a.result, err = outputs.CollectChanges(ctx, source, command.Outputs); err != nil {
 			return err
 		}
 		return a.observe(ctx, task, command)
@@ -218,7 +225,7 @@ func identify(task *step.Task, inputs *trees.Inputs) step.ID {
 	return step.Identify(task.Command, inputs.Root.Digest, step.System(task.Image, task.Inputs))
 }
 
-func (a *Attempt) prepare(ctx context.Context, task *step.Task, command *step.Command) (*trees.Inputs, error) {
+func (a *Attempt) load(ctx context.Context, task *step.Task) (*trees.Inputs, error) {
 	inputs, err := a.executor.trees.Load(ctx, task.Inputs)
 	if err != nil {
 		return nil, err
@@ -227,12 +234,20 @@ func (a *Attempt) prepare(ctx context.Context, task *step.Task, command *step.Co
 		return nil, fmt.Errorf("the lease is for %s, but describes %s", task.ID, id)
 	}
 	a.InputFiles, a.InputBytes = inputs.Root.Files, inputs.Root.Bytes
+	return inputs, nil
+}
+
+func (a *Attempt) prepare(ctx context.Context, task *step.Task, command *step.Command) (*trees.Inputs, error) {
+	inputs, err := a.load(ctx, task)
+	if err != nil {
+		return nil, err
+	}
 	var parents []string
 	if command.Workspace == nil {
 		parents, err = outputs.Parents(inputs.Root, leftBehind(command))
 	} else {
 		a.workspace = &workspace{Workspace: command.Workspace, inputs: inputs}
-		parents, err = a.workspace.directories()
+		parents, err = a.workspace.directories(leftBehind(command))
 	}
 	if err != nil {
 		return nil, err

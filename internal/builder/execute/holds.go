@@ -66,6 +66,9 @@ func (a *Attempt) searchTexts(ctx context.Context, command *step.Command, record
 		s.add(search.In(""))
 	}
 	for _, look := range record.Looks {
+		if look.Sight.IsGlance() {
+			continue
+		}
 		if err := s.searchInput(ctx, look.Path); err != nil {
 			return err
 		}

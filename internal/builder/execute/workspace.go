@@ -5,6 +5,7 @@ import (
 	"errors"
 	"path"
 	"slices"
+	"strings"
 
 	"github.com/quarrylabs/quarry/internal/builder/trees"
 	"github.com/quarrylabs/quarry/internal/content"
@@ -25,11 +26,12 @@ type workspace struct {
 	*step.Workspace
 	inputs *trees.Inputs
 	report tracer.Report
+	made   []tracer.Access // by the builder, for the step
 }
 
-// directories lists the mounts, the working directory and its parents, each after its own.
-// They are made if the inputs lack them.
-func (w *workspace) directories() (paths []string, err error) {
+// directories lists the mounts, the working directory, and the parents of that and of what the step leaves behind,
+// each after its own. They are made if the inputs lack them.
+func (w *workspace) directories(left []step.Output) (paths []string, err error) {
 	for dir, _ := w.InTree(w.Dir); dir != "."; dir = path.Dir(dir) {
 		paths = append(paths, dir)
 	}
@@ -47,7 +49,30 @@ func (w *workspace) directories() (paths []string, err error) {
 			)
 		}
 	}
+	for _, output := range left {
+		paths = append(paths, w.parentsOf(output.Path)...)
+	}
+	slices.Sort(paths)
 	return slices.Compact(paths), nil
+}
+
+// parentsOf stops at an input that is no directory. The step depends on each, as if it had tried to make it.
+func (w *workspace) parentsOf(inTree string) (parents []string) {
+	for _, place := range w.Places() {
+		rest, inside := strings.CutPrefix(inTree, place.Name+"/")
+		for end := range len(rest) {
+			if rest[end] != '/' || !inside && place.Name != "." {
+				continue
+			}
+			w.made = append(w.made, tracer.Access{Kind: tracer.Create, Path: place.Path + "/" + rest[:end]})
+			dir := path.Join(place.Name, rest[:end])
+			if kind := w.inputs.Root.Find(dir).Kind; kind != 0 && kind != content.KindDirectory {
+				break
+			}
+			parents = append(parents, dir)
+		}
+	}
+	return parents
 }
 
 func (w *workspace) furnish(spec *sandbox.Spec) {
@@ -96,7 +121,9 @@ func (a *Attempt) resolve(left *trees.Tree) (*observe.Record, error) {
 	if left != nil {
 		resolver.Gone = func(path string) bool { return left.Find(path).Kind == 0 }
 	}
-	return resolver.Resolve(&w.report)
+	report := w.report
+	report.Accesses = append(slices.Clip(report.Accesses), w.made...)
+	return resolver.Resolve(&report)
 }
 
 // observe records what a step that succeeded looked at.
@@ -106,6 +133,7 @@ func (a *Attempt) observe(ctx context.Context, task *step.Task, command *step.Co
 	if err != nil {
 		return err
 	}
+	record.Add(a.result.Changes.Consulted)
 	exact, portable := step.Families(task.Command, step.System(task.Image, task.Inputs))
 	record.Heed(w.Workspace, observe.Finding{Holds: portable == content.Digest{}})
 	if record.Removed = a.result.Changes.Removed; !record.HoldsPath && len(w.Mounts) > 0 {

@@ -186,8 +186,11 @@ func TestWorkspaceWithItsOwnRootSeesNothingOfTheBuilder(t *testing.T) {
 		if attempt.Outputs[0].Node != r.expected(files{"b/o": "/opt/bin\n"}) || record.HoldsPath {
 			t.Errorf("the output is wrong, or holds its path: %+v", record)
 		}
-		for _, path := range []string{"r/tools", "r/opt/bin/sh", "r/home/ada/absent", "r/tmp/kept/f"} {
-			if !slices.Contains(record.Looks, observe.Look{Path: path, Sight: observe.Node}) {
+		for path, sight := range map[string]observe.Sight{
+			"r/tools": observe.Node, "r/opt/bin/sh": observe.Node, "r/home/ada/absent": observe.Node,
+			"r/tmp/kept/f": observe.Sized,
+		} {
+			if !slices.Contains(record.Looks, observe.Look{Path: path, Sight: sight}) {
 				t.Errorf("no look at %s among %v", path, record.Looks)
 			}
 		}

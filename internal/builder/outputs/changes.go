@@ -16,10 +16,12 @@ import (
 type Changes struct {
 	Tree    *trees.Tree // what differs from the inputs, whatever was written
 	Removed []string    // sorted
+	// Consulted are the paths on the way to a generator's recipes. Its result depends on them, even if it never looked.
+	Consulted []string
 }
 
 // CollectChanges is Collect for a workspace step.
-func CollectChanges(ctx context.Context, source Source) (*Result, error) {
+func CollectChanges(ctx context.Context, source Source, recipes []step.Output) (*Result, error) {
 	return unlocking(source, func(c *collector) error {
 		var pending batch
 		if err := c.gatherWritten(c.root, &pending); err != nil {
@@ -35,7 +37,7 @@ func CollectChanges(ctx context.Context, source Source) (*Result, error) {
 		}
 		slices.Sort(c.result.Changes.Removed)
 		c.result.Changes.Tree, c.result.Outputs = tree, []content.Entry{{Name: step.WorkspaceOutput, Node: tree.Node()}}
-		return nil
+		return c.addTexts(recipes)
 	})
 }
 

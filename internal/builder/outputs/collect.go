@@ -18,15 +18,16 @@ import (
 
 // A Source is a finished run, none of whose processes is left.
 type Source struct {
-	Upper   string
-	Lower   *trees.Tree // what showed through Upper: the inputs, unless they were copied into it
-	Inputs  *trees.Inputs
-	Store   content.Store
-	Trees   *trees.Cache // learns the directories that the step made
-	Blobs   *blobs.Cache // gives the inputs that are recipe files
-	Sealed  *seal.Memory // of earlier steps' recipes
-	Turns   *priority.Queue
-	Sending func(bytes int) // if set, hears of what an upload reads from the step's files
+	Upper     string
+	Lower     *trees.Tree // what showed through Upper: the inputs, unless they were copied into it
+	Inputs    *trees.Inputs
+	Workspace *step.Workspace // nil for an ordinary step
+	Store     content.Store
+	Trees     *trees.Cache // learns the directories that the step made
+	Blobs     *blobs.Cache // gives the inputs that are recipe files
+	Sealed    *seal.Memory // of earlier steps' recipes
+	Turns     *priority.Queue
+	Sending   func(bytes int) // if set, hears of what an upload reads from the step's files
 
 	MostHoles int64 // in bytes, of all sparse outputs together
 }
@@ -78,6 +79,9 @@ func Collect(ctx context.Context, source Source, declared []step.Output) (*Resul
 func unlocking(source Source, collect func(*collector) error) (*Result, error) {
 	for unlocked := false; ; unlocked = true {
 		c := &collector{Source: source, view: newView(source.Upper, source.Lower), result: &Result{}}
+		if source.Workspace != nil {
+			c.places = source.Workspace.Places()
+		}
 		switch err := collect(c); {
 		case err == nil:
 			return c.result, nil
@@ -100,7 +104,7 @@ func (c *collector) collect(ctx context.Context, declared []step.Output) error {
 			err = c.gather(p, &pending)
 		}
 		if isUnreachable(err) {
-			return step.Fail(step.MissingOutput, "the step exited with 0, but its output %q is not at %q: %v", output.Name, output.Path, err)
+			return errMissingOutput(output, err)
 		} else if err != nil {
 			return err
 		}
@@ -136,6 +140,11 @@ func (c *collector) collect(ctx context.Context, declared []step.Output) error {
 		}
 	}
 	return nil
+}
+
+func errMissingOutput(output step.Output, why error) error {
+	return step.Fail(step.MissingOutput, "the step exited with 0, but its output %q is not at %q: %v",
+		output.Name, output.Path, why)
 }
 
 // inputRecipes lists the sealed recipes that are whole because they are inputs.

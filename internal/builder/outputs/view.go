@@ -10,6 +10,7 @@ import (
 	"errors"
 	"io/fs"
 	"os"
+	"slices"
 	"strings"
 
 	"github.com/quarrylabs/quarry/internal/builder/trees"
@@ -59,12 +60,13 @@ type place struct {
 type view struct {
 	upperDir string // "": nothing is written
 	root     *place
+	places   []step.Place // where the step saw it
 	listed   int
 }
 
 func newView(upperDir string, inputs *trees.Tree) *view {
 	root := &place{node: content.Node{Kind: content.KindDirectory}, lower: inputs, written: upperDir != ""}
-	return &view{upperDir: upperDir, root: root}
+	return &view{upperDir: upperDir, root: root, places: new(step.Workspace).Places()}
 }
 
 func (v *view) onDisk(p *place) string { return v.upperDir + "/" + p.path }
@@ -181,10 +183,11 @@ func (v *view) resolve(path string, followLast bool, lookup func(*place, string)
 		}
 		target := next.node.Target
 		if strings.HasPrefix(target, "/") {
-			if !strings.HasPrefix(target+"/", sandbox.WorkingDirectory+"/") {
+			i := slices.IndexFunc(v.places, func(p step.Place) bool { return step.Within(target, p.Path) })
+			if i < 0 {
 				return nil, errOutside
 			}
-			at, target = v.root, target[len(sandbox.WorkingDirectory):]
+			at, target = v.root, v.places[i].Name+target[len(v.places[i].Path):]
 		}
 		if more {
 			target += "/" + path

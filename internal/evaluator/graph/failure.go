@@ -80,9 +80,9 @@ func (g *Graph) listFailure(n *node, blamed culprit, shared *step.Failure) {
 			continue
 		}
 		if len(failure.Chain) == 0 {
-			failure.Step = n.name
+			failure.Step = step.ShownName(n.name)
 		}
-		failure.Chain = append(failure.Chain, step.Shorten(n.name, step.MaxLabelBytes))
+		failure.Chain = append(failure.Chain, step.Shorten(step.ShownName(n.name), step.MaxLabelBytes))
 		f.bytes += min(len(n.name), step.MaxLabelBytes)
 	}
 	slices.Reverse(failure.Chain)

@@ -1,6 +1,8 @@
 package graph
 
 import (
+	"cmp"
+
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/recipe"
 	"github.com/quarrylabs/quarry/internal/step"
@@ -81,7 +83,7 @@ func (g *Graph) stepOutput(w waiter, p *pageState, name, output string, selectio
 			g.beginStep(w.node, at, selections)
 		}
 	}
-	if opensRecipe(selections) && !g.countGenerator(w.node, c) {
+	if opensRecipe(selections) && !step.IsSealerName(name) && !g.countGenerator(w.node, c) {
 		return nil
 	}
 	w.plain = len(selections) == 0
@@ -89,11 +91,19 @@ func (g *Graph) stepOutput(w waiter, p *pageState, name, output string, selectio
 	if result == nil || !forMerge && len(g.merging.unspent) > 0 && !g.spendTaken(w.node, c) {
 		return nil
 	}
-	if value := content.Find(result.Entry.Outputs, output); value != nil {
+	switch value := content.Find(result.Entry.Outputs, output); {
+	case output == step.RemovedOutput:
+		return cmp.Or(value, emptyFile)
+	case value == nil:
+		return g.failReference(w, step.NoSuchOutput, "step %q has no output %q", name, output)
+	case output != step.WorkspaceOutput && result.Entry.Observed != (content.Ref{}): // it is only a recipe's text
+		return g.stepOutput(w, nil, step.SealerName(name), output, selections)
+	default:
 		return value
 	}
-	return g.failReference(w, step.NoSuchOutput, "step %q has no output %q", name, output)
 }
+
+var emptyFile = new(content.File(content.Empty, false))
 
 func opensRecipe(selections []recipe.Selection) bool {
 	return len(selections) > 0 && len(selections[0].Path) == 0
@@ -110,7 +120,7 @@ func (g *Graph) beginStep(parent *node, at position, selections []recipe.Selecti
 	n.in = n.parent.in
 	p, index := &n.in.pages[n.at.page], int(n.at.index)
 	if n.cell, n.name, n.kind = n.in.cellAt(n.at), p.Name(index), mergeNode; p.Command(index) != "" {
-		if n.kind = commandNode; n.cell.result == nil {
+		if n.kind = commandNode; n.cell.result == nil && !step.IsSealerName(n.name) {
 			g.progress.Total++
 		}
 	}

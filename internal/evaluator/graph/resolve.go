@@ -114,9 +114,11 @@ func (g *Graph) completeCommand(n *node, r *resolution, result *Result) {
 	if result.Entry.Reports.Size > 0 {
 		g.Reported = append(g.Reported, &result.Entry)
 	}
-	if result.Entry.Index > g.config.AcceptedIndex || g.config.Check && !result.Entry.Unreproducible {
+	switch {
+	case step.IsSealerName(n.name):
+	case result.Entry.Index > g.config.AcceptedIndex || g.config.Check && !result.Entry.Unreproducible:
 		g.progress.Ran++
-	} else {
+	default:
 		g.progress.Cached++
 	}
 	g.complete(n, result)

@@ -108,7 +108,9 @@ func (v *View) Steps(ctx context.Context) ([]Line, error) {
 	}
 	lines := make([]Line, 0, v.graph.Progress().Total)
 	for s := range v.graph.Steps {
-		lines = append(lines, v.line(s))
+		if !step.IsSealerName(s.Name) {
+			lines = append(lines, v.line(s))
+		}
 	}
 	return lines, nil
 }

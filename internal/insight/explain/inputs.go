@@ -124,6 +124,7 @@ func (c *comparison) compare(p pair, below []pair) []pair {
 		sameKind := before != nil && after != nil && before.Kind == after.Kind
 		switch seen := c.seen(p, at, before, sameKind); {
 		case c.looks != nil && seen == "":
+		case sameKind && !p.whole && !c.looks[at].Tells(*before, *after):
 		case sameKind && after.Kind == content.KindDirectory:
 			below = append(below, pair{at, before.Ref, after.Ref, p.whole || c.looks[at] == observe.Whole})
 		default:

@@ -130,9 +130,9 @@ func (x *Translation) locate(name string) string {
 	return path.Join(x.dirs[dir], base)
 }
 
+// exists asks for no size, which a workspace generator would then depend on.
 func (x *Translation) exists(name string) bool {
-	_, err := os.Stat(x.locate(name))
-	return err == nil
+	return syscall.Access(x.locate(name), syscall.F_OK) == nil
 }
 
 func (x *Translation) command(edge *manifest.Edge) string {

@@ -18,7 +18,7 @@ type attributes []attribute
 type attribute struct{ Name, Value Path }
 
 func readAttributes(path Path, info fs.FileInfo) (attributes, error) {
-	if !info.IsDir() && !info.Mode().IsRegular() {
+	if !info.IsDir() && !info.Mode().IsRegular() || !mayHaveAttributes(path) {
 		return nil, nil
 	}
 	if size, _ := unix.Llistxattr(string(path), nil); size <= 0 { // a file system may have none

@@ -44,41 +44,9 @@ type Change struct {
 	plain  bool   // it says nothing of the mode, as for the output of a plain edge
 }
 
-// A sight is an entry of a directory. A step depends on the bytes of each file that it asks about, so info may be nil.
-type sight struct {
-	kind fs.FileMode
-	info fs.FileInfo
-}
-
-type survey map[Path]sight
-
-func everything(Path) bool { return true }
-
 // isAsStaged reports whether a step would find a file, a link or a directory just so.
 func isAsStaged(info fs.FileInfo) bool {
 	return slices.Contains([]fs.FileMode{0o644, 0o755, fs.ModeDir | 0o755, fs.ModeSymlink | 0o777}, info.Mode()) && info.ModTime().Equal(time.Unix(blobs.FixedTime, 0))
-}
-
-// takeSurvey lists some trees, and asks about directories and the files that are wanted.
-func takeSurvey(roots []string, wanted func(Path) bool) (survey, error) {
-	s := survey{}
-	for _, root := range roots {
-		err := filepath.WalkDir(root, func(name string, entry fs.DirEntry, err error) error {
-			if err != nil {
-				return err
-			}
-			seen := sight{kind: entry.Type()}
-			if entry.IsDir() || wanted(Path(name)) {
-				seen.info, err = os.Lstat(name)
-			}
-			s[Path(name)] = seen
-			return err
-		})
-		if err != nil {
-			return nil, err
-		}
-	}
-	return s, nil
 }
 
 // A step's inputs lie under an overlay. To change one in any way, the kernel copies it into its directory, which gets a
@@ -116,7 +84,7 @@ func (s survey) again(roots []string) (survey, error) {
 		}
 		dir := Path(filepath.Dir(string(path)))
 		if _, known := touched[dir]; !known {
-			info, err := os.Lstat(string(dir))
+			info, err := peek(dir)
 			touched[dir] = err != nil || s[dir].info == nil || changeTime(info) != changeTime(s[dir].info)
 		}
 		return touched[dir]
@@ -211,7 +179,7 @@ func (s survey) addLinks(changes map[Path]Change, t turn) error {
 		if !s[path].kind.IsRegular() {
 			continue
 		}
-		info, err := os.Lstat(string(path))
+		info, err := peek(path)
 		if err == nil && hasOtherNames(info) {
 			names, err = append(names, path), os.Chtimes(string(path), time.Unix(int64(len(names)), 0), time.Time{})
 		}

@@ -1,6 +1,7 @@
 package offline
 
-// This file gives compiles the times that they can notice. A step depends on each file whose time it sets, so all others keep the one that they are staged with.
+// This file gives compiles the times that they can notice. Setting a time copies the file, so all others keep the
+// one that they are staged with.
 
 import (
 	"bufio"
@@ -23,8 +24,7 @@ import (
 var printedTime = regexp.MustCompile(`"\w{3} \w{3} [ \d]\d \d\d:\d\d:\d\d \d{4}`)
 
 // noteTimes records among the parts the time of each changed file that a compile could notice.
-func noteTimes(parts string, changes []Change, now survey) error {
-	var twins twinFinder
+func noteTimes(parts string, changes []Change) error {
 	for _, change := range changes {
 		if change.Removed || !change.Mode.IsRegular() {
 			continue
@@ -33,7 +33,7 @@ func noteTimes(parts string, changes []Change, now survey) error {
 		if dated {
 			at = *change.Time
 		}
-		isTwin, err := twins.has(change.Path, now)
+		isTwin, err := mayBeTwin(change.Path)
 		if err != nil {
 			return err
 		}
@@ -83,39 +83,11 @@ func mayPrintTime(arguments []string) bool {
 	return err != nil || printedTime.Match(text)
 }
 
-// A twinFinder finds headers with #pragma once, or its _Pragma, that equal another. GCC takes two such for one if their times are equal too.
-type twinFinder struct {
-	bySize map[int64][]Path
-}
-
-// has asks about every file, since a copy may have any name. So an edge that writes such a header depends on them all.
-func (f *twinFinder) has(path Path, now survey) (bool, error) {
+// mayBeTwin reports whether a file may be a header with #pragma once, or its _Pragma. GCC takes two such for one if
+// their bytes and times are equal. Looking for its like would make the step depend on every source.
+func mayBeTwin(path Path) (bool, error) {
 	text, err := readSource(path)
-	if err != nil || !bytes.Contains(text, []byte("ragma")) || !bytes.Contains(text, []byte("once")) {
-		return false, ignoreClosed(err)
-	}
-	if f.bySize == nil {
-		f.bySize = map[int64][]Path{}
-		for other, seen := range now {
-			if !seen.kind.IsRegular() {
-				continue
-			}
-			info, err := os.Lstat(string(other))
-			if err != nil {
-				return false, err
-			}
-			f.bySize[info.Size()] = append(f.bySize[info.Size()], other)
-		}
-	}
-	for _, other := range f.bySize[int64(len(text))] {
-		if other == path {
-			continue
-		}
-		if twin, err := os.ReadFile(string(other)); ignoreClosed(err) != nil || bytes.Equal(twin, text) {
-			return err == nil, err
-		}
-	}
-	return false, nil
+	return bytes.Contains(text, []byte("ragma")) && bytes.Contains(text, []byte("once")), ignoreClosed(err)
 }
 
 // readSource returns nothing for a file that begins as no text does.

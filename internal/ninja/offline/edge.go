@@ -151,7 +151,7 @@ func (r Run) executeAndNote(command []string) error {
 	if err != nil {
 		return err
 	}
-	// Asking about a source has the step run again after each edit to it, so that is kept to those which the command names.
+	// Of the sources, those that the command names are asked about first.
 	named := map[string]bool{}
 	for _, name := range fileName.FindAllString(strings.Join(command, " "), -1) {
 		named[name] = true
@@ -217,6 +217,6 @@ func (r Run) executeAndNote(command []string) error {
 		noted.Start = now.clock.start
 	}
 	text, _ := json.Marshal(noted) // they have no field that can fail
-	return errors.Join(keepTemp(PartsDir, inTemp), noteTimes(PartsDir, changes, after),
+	return errors.Join(keepTemp(PartsDir, inTemp), noteTimes(PartsDir, changes),
 		writePart(notesDir, r.Name, text))
 }

@@ -90,7 +90,10 @@ func (p *Plan) NoteGenerator(parts string) error {
 	staged := survey{}
 	for path, seen := range found {
 		if step.Within(string(path), step.DefaultDir) && isAsStaged(seen.info) && !hasOtherNames(seen.info) {
-			staged[path] = sight{kind: seen.kind}
+			if changeTime(seen.info) > began.Add(-2*time.Second).UnixNano() { // it may have new attributes
+				seen.info = nil
+			}
+			staged[path] = seen
 		}
 	}
 	if p.Generator, err = found.since(turn{before: staged, clock: clock{began: began.UnixNano()}}); err != nil {
@@ -100,7 +103,7 @@ func (p *Plan) NoteGenerator(parts string) error {
 	if lookAt(caches) != nil {                           // it may be empty, and $TMPDIR
 		err = os.MkdirAll(filepath.Join(parts, caches), 0o777)
 	}
-	return errors.Join(err, keepTemp(parts, inTemp), noteTimes(parts, p.Generator, found))
+	return errors.Join(err, keepTemp(parts, inTemp), noteTimes(parts, p.Generator))
 }
 
 // stepBegan returns when the first process of this step started.

@@ -7,10 +7,11 @@ import (
 	"fmt"
 	"io/fs"
 	"maps"
-	"os"
 	"slices"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/quarrylabs/quarry/internal/sandbox/tracer"
 )
 
 // leastHole is larger than those that a linker leaves, and than any disk's blocks.
@@ -30,7 +31,7 @@ func isSparse(path Path, info fs.FileInfo) bool {
 	if !info.Mode().IsRegular() || info.Size() < leastHole {
 		return false
 	}
-	file, err := os.Open(string(path))
+	file, err := tracer.OpenUnseen(string(path), unix.O_RDONLY)
 	if err != nil {
 		return false // no later edge can read it either
 	}

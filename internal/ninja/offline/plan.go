@@ -27,7 +27,7 @@ const (
 	PlanFile    = "plan.json"
 	// TempDir is a copy of what the generator and the edges have handed on in /tmp.
 	TempDir = "tmp"
-	// TwinsDir has a Change for each header that GCC tells from another by its time alone.
+	// TwinsDir has a Change for each built header that GCC may tell from another by its time alone.
 	TwinsDir = "twins"
 	// DatesDir has one for each file with a chosen date. A compile gets those only if its preprocessor prints a time.
 	DatesDir = "dates"

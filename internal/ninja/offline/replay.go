@@ -187,7 +187,7 @@ func (h history) replay(c *clock) error {
 	firstNames := map[string]string{}
 	for _, path := range slices.Backward(slices.Sorted(maps.Keys(h))) { // a directory may end up closed
 		change, name := h[path], string(path)
-		info := lookAt(name)
+		info, _ := peek(path) // nil says it
 		if change.Removed || info == nil || info.Mode().Type() != change.Mode.Type() {
 			continue
 		}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/recipe"
+	"github.com/quarrylabs/quarry/internal/step"
 )
 
 // A step that has a command and names no system of its own takes the file's image, or else the Sealer's.
@@ -41,6 +42,9 @@ func (d *draft) findImageMakers() {
 	for open := slices.Clone(d.sections[d.imageSection].targets); len(open) > 0; open = open[1:] {
 		if index := open[0]; index != noStep && !d.defaults.makers[index] {
 			d.defaults.makers[index] = true
+			if next := index + 1; int(next) < len(d.steps) && step.IsSealerName(d.steps[next].name) {
+				d.defaults.makers[next] = true
+			}
 			for _, input := range d.steps[index].inputs {
 				open = append(open, d.steps[index].section.targets[input.reference])
 			}

@@ -32,7 +32,7 @@ func (d *draft) link() *Error {
 				return d.invalid(s.origin+r.offset, "unknown step %q%s", r.start, recipe.Suggest(r.start, d.stepNames()))
 			}
 			outputs := d.steps[target].outputs
-			if _, found := slices.BinarySearch(outputs, r.output); !found {
+			if _, found := slices.BinarySearch(outputs, r.output); !found && r.output != step.RemovedOutput {
 				return d.invalid(s.origin+r.offset, "step %q has no output %q%s", r.start, r.output, hint(r.output, outputs))
 			}
 			s.targets[j] = target

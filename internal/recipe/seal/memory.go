@@ -8,6 +8,7 @@ import (
 
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/memo"
+	"github.com/quarrylabs/quarry/internal/step"
 )
 
 // The limits of a Memory's tables. A recipe of 40,000 steps takes about 45 MB of the first and 15 MB of the second.
@@ -104,7 +105,11 @@ func (m *Memory) remember(s *section, src source, at place, length int) {
 	var scratch []byte
 	for i, end := len(s.steps)-1, place(length); i >= 0; i-- {
 		scratch = append(scratch[:0], s.text[s.steps[i].offset:end]...)
-		s.spellings[i], end = content.Sum(scratch), s.steps[i].offset
+		if step.IsSealerName(s.steps[i].name) { // it shares the text of the step before it
+			s.spellings[i] = content.Sum(append(scratch, 0))
+		} else {
+			s.spellings[i], end = content.Sum(scratch), s.steps[i].offset
+		}
 	}
 	m.sections.Replace(headOf(src, at), s)
 }

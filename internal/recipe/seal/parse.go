@@ -107,6 +107,7 @@ func (p *parser) parseSection(end place) (s *section, more bool) {
 	for open := true; open; {
 		parsed := p.parseStep()
 		p.steps, text = append(p.steps, parsed), p.text[p.origin:p.at]
+		p.addSealer(parsed)
 		more = p.more('}')
 		open = more && p.here() < end && (p.memory == nil || !parsed.startsRun && len(text) < sectionBytes)
 	}

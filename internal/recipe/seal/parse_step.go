@@ -186,12 +186,10 @@ func (p *parser) parseStepOutputs(areRecipes bool) {
 // settleOutputs checks a step's outputs and recipes against one another, and sorts them.
 func (p *parser) settleOutputs() {
 	s := &p.step
-	if s.Workspace != nil {
-		if len(s.Outputs) > 0 {
-			p.fail(s.outputPlaces[0], `a step with a "workspace" takes no "outputs" or "recipes": all that it writes is its output %q`, step.WorkspaceOutput)
-		}
-		s.outputNames = append(s.outputNames, step.WorkspaceOutput)
-		return
+	if barred := slices.IndexFunc(s.Outputs, recipe.BarredFromWorkspace); s.Workspace != nil && barred >= 0 {
+		p.fail(s.outputPlaces[barred],
+			`a step with a "workspace" takes no "outputs", and no recipe named %q: all that it writes is its output %[1]q`,
+			step.WorkspaceOutput)
 	}
 	if inner, outer, found := recipe.FindNested(s.Outputs); found {
 		p.fail(s.outputPlaces[inner], "output %q at %q is inside output %q at %q",
@@ -209,8 +207,9 @@ func (p *parser) settleOutputs() {
 	for i := range s.Outputs {
 		s.outputNames = append(s.outputNames, s.Outputs[i].Name)
 	}
-	if len(s.Outputs) == 0 { // as for a test: the builder gives an empty directory
-		s.outputNames = append(s.outputNames, recipe.MergedOutput)
+	if s.Workspace != nil || len(s.Outputs) == 0 { // to a test, the builder gives an empty directory
+		s.outputNames = append(s.outputNames, step.WorkspaceOutput)
+		slices.Sort(s.outputNames)
 	}
 }
 

@@ -30,7 +30,8 @@ type call struct {
 	// moves says that it changes the working directory.
 	moves bool
 	// use is Write if it changes a file's bytes, mode, times, owner or extended attributes.
-	use Use
+	use    Use
+	glance Glance
 }
 
 // A form is a way to read a call.
@@ -74,11 +75,16 @@ func (c call) with(use Use) call {
 	return c
 }
 
+func (c call) only(glance Glance) call {
+	c.glance = glance
+	return c
+}
+
 // calls holds, by number, each system call that takes a path or lists a directory. Those
 // that take only a descriptor and change no mode, owner or attribute tell nothing that its opening did not. No step has io_uring.
 var calls = withOldCalls([newestCall + 1]call{
 	unix.SYS_OPENAT:  {form: opening, dir: 1, path: 2, flags: 3},
-	unix.SYS_OPENAT2: {form: openingHow, dir: 1, path: 2, flags: 3},
+	unix.SYS_OPENAT2: {form: openingHow, dir: 1, path: 2, flags: 3, pass: 1},
 
 	unix.SYS_CHDIR:  {form: plain, kind: Look, path: 1, follow: true, moves: true},
 	unix.SYS_FCHDIR: {form: plain, kind: Look, moves: true},
@@ -98,14 +104,14 @@ var calls = withOldCalls([newestCall + 1]call{
 	unix.SYS_FCHOWN:        alteringOpen,
 	unix.SYS_FSETXATTR:     alteringOpen,
 	unix.SYS_FREMOVEXATTR:  alteringOpen,
-	unix.SYS_FACCESSAT:     followingAt,
+	unix.SYS_FACCESSAT:     followingAt.only(AtKind),
 	unix.SYS_FCHMODAT:      alteringAt,
-	unix.SYS_NEWFSTATAT:    flaggedAt(4).with(Stat),
-	unix.SYS_STATX:         flaggedAt(3).with(Stat),
-	unix.SYS_FACCESSAT2:    flaggedAt(4),
+	unix.SYS_NEWFSTATAT:    flaggedAt(4).with(Stat).only(AtStatus),
+	unix.SYS_STATX:         flaggedAt(3).with(Stat).only(AtStatus),
+	unix.SYS_FACCESSAT2:    flaggedAt(4).only(AtKind),
 	unix.SYS_FCHMODAT2:     flaggedAt(4).with(Write),
 	unix.SYS_FCHOWNAT:      flaggedAt(5).with(Write),
-	unix.SYS_UTIMENSAT:     flaggedAt(4).with(Write),
+	unix.SYS_UTIMENSAT:     flaggedAt(4).with(Write).only(AtKind),
 	unix.SYS_GETXATTRAT:    flaggedAt(3),
 	unix.SYS_SETXATTRAT:    flaggedAt(3).with(Write),
 	unix.SYS_LISTXATTRAT:   flaggedAt(3),
@@ -113,14 +119,14 @@ var calls = withOldCalls([newestCall + 1]call{
 	unix.SYS_FILE_GETATTR:  flaggedAt(5),
 	unix.SYS_FILE_SETATTR:  flaggedAt(5),
 
-	unix.SYS_READLINKAT:        {form: plain, kind: Look, dir: 1, path: 2},
+	unix.SYS_READLINKAT:        {form: plain, kind: Look, dir: 1, path: 2, glance: AtKind},
 	unix.SYS_NAME_TO_HANDLE_AT: {form: plain, kind: Look, dir: 1, path: 2, flags: 5, flip: unix.AT_SYMLINK_FOLLOW},
 	unix.SYS_INOTIFY_ADD_WATCH: {form: plain, kind: Look, path: 2, follow: true, flags: 3, flip: unix.IN_DONT_FOLLOW},
 
 	unix.SYS_EXECVE:   {form: plain, kind: Execute, path: 1, follow: true},
 	unix.SYS_EXECVEAT: {form: plain, kind: Execute, dir: 1, path: 2, follow: true, flags: 5, flip: unix.AT_SYMLINK_NOFOLLOW},
 
-	unix.SYS_GETDENTS64: {form: listing, dir: 1},
+	unix.SYS_GETDENTS64: {form: listing, dir: 1, pass: 1},
 	unix.SYS_MKDIRAT:    creatingAt,
 	unix.SYS_MKNODAT:    creatingAt,
 	unix.SYS_UNLINKAT:   {form: unlinking, dir: 1, path: 2, flags: 3},

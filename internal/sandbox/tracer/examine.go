@@ -16,7 +16,7 @@ func (t *trace) examine() {
 	if t.follow(c); t.report.Unsure != "" && t.watcher == nil && c.form != handling {
 		return
 	}
-	t.use = c.use
+	t.use, t.glance = c.use, c.glance
 	flags := t.argument(c.flags)
 	follow := c.follow != (flags&c.flip != 0)
 	switch c.form {
@@ -92,8 +92,8 @@ func (t *trace) look(c *call, kind Kind, follow bool) {
 
 // lookFrom is the hot path: for a repeated name it neither allocates nor calls the kernel.
 func (t *trace) lookFrom(dir int32, name []byte, kind Kind, follow bool) {
-	const head = 2
-	t.key = append(t.key[:0], byte(kind), 0)
+	const head = 3
+	t.key = append(t.key[:0], byte(kind), 0, byte(t.glance))
 	if follow {
 		t.key[1] = 1
 	}
@@ -103,7 +103,7 @@ func (t *trace) lookFrom(dir int32, name []byte, kind Kind, follow bool) {
 	}
 	key := string(t.key)
 	end := t.walk(key[head:], follow)
-	access := Access{Kind: kind, Path: end.path, Follow: end.follow}
+	access := Access{Kind: kind, Path: end.path, Follow: end.follow, Glance: t.glance}
 	switch {
 	case kind == Execute: // the program may have changed since the last time
 		t.execute(key[head:], end)

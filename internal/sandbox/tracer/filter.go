@@ -8,6 +8,7 @@ import (
 )
 
 // Pass, in the upper half of sendmsg's flags, lets that call by. That is how the listener leaves the step.
+// See unseen.go for its other uses.
 const Pass = 0x71756172
 
 // Filter returns the seccomp program for Trace. Another filter must keep out foreign architectures.

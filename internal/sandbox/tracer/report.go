@@ -27,6 +27,8 @@ type Access struct {
 	Kind Kind
 	// Follow says that a link at the end of Path is followed.
 	Follow bool
+	// Glance is set on a Look that can tell nothing of a file's bytes.
+	Glance Glance
 	// Path is absolute, and not cleaned: it is the working directory or the descriptor's
 	// directory, which holds no link, and then what the step spelt, with any "..", "." and "//".
 	// A final slash is kept, and sets Follow.
@@ -37,6 +39,16 @@ type Access struct {
 	// Other is the second path of a Symlink, Rename or HardLink.
 	Other string
 }
+
+// A Glance is all that a Look asked for.
+type Glance uint8
+
+// The glances.
+const (
+	NoGlance Glance = iota
+	AtKind          // whether it is there, what it is, who may run it, or where it leads
+	AtStatus        // and its size
+)
 
 // A Use tells apart the accesses of the kind Look.
 type Use uint8

@@ -58,6 +58,7 @@ type trace struct {
 	View
 	listener int
 	now      notification // the call that is being held
+	glance   Glance       // of that call
 	streak   streak
 	report   Report
 	bytes    int // of the report's paths

@@ -150,6 +150,10 @@ func writeSteps(w *harness.Workspace, p *project, targets, together []string) st
 		translate += "--together '" + strings.Join(together, ",") + "' "
 	}
 	inputs := harness.Inputs{root: "./checkout", "quarry": "./quarry"}
+	var workspace *harness.StepWorkspace
+	if p.seed%4 != 0 {
+		workspace = new(harness.StepWorkspace)
+	}
 	return w.WriteRecipe("build.json", harness.Recipe{
 		Steps: harness.Steps{
 			"ninja": {
@@ -158,9 +162,9 @@ func writeSteps(w *harness.Workspace, p *project, targets, together []string) st
 			},
 			"configure": {
 				Run:    []string{"sh", "-ec", script + translate + names},
-				Inputs: inputs, Env: env, Recipes: harness.Names{"out": "generated.json"},
+				Inputs: inputs, Env: env, Recipes: harness.Names{"r": "generated.json"}, Workspace: workspace,
 			},
 		},
-		Outputs: harness.Names{"ninja": "ninja^out", "quarry": "configure^out^build-directory"},
+		Outputs: harness.Names{"ninja": "ninja^out", "quarry": "configure^r^build-directory"},
 	})
 }
