@@ -34,6 +34,7 @@ Commands find the cluster, and their credential, in the file that QUARRY_CONFIG 
 	root.AddCommand(
 		newBuildCommand(),
 		newNinjaCommand(),
+		newInitCommand(),
 		newWaitCommand(),
 		newCancelCommand(),
 		newBuildsCommand(),

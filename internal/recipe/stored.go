@@ -8,6 +8,9 @@ import (
 	"github.com/quarrylabs/quarry/internal/content"
 )
 
+// ProgramReference stands for the program that seals a submitted recipe, so that a generator can run it.
+const ProgramReference = "quarry:program"
+
 const executableKind = "executable"
 
 // FormatStored returns the reference to a file or directory that the cluster holds: KIND:SIZE:DIGEST.

@@ -13,7 +13,6 @@ func TestCMakeAsAGenerator(t *testing.T) {
 	testkit.Need(t, "/usr/bin/cc", "/usr/bin/cmake", "/usr/bin/ninja")
 	w := onShared(t)
 	harness.Check(t, os.CopyFS(w.Dir, os.DirFS(harness.SourcePath(t, "examples/cmake"))))
-	harness.Check(t, os.Symlink(harness.Program(t), w.Path("quarry")))
 	rebuild := func(edit string) (ran string) {
 		w.Shell(edit)
 		var names []string

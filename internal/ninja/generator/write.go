@@ -12,6 +12,7 @@ import (
 
 	"github.com/quarrylabs/quarry/internal/ninja/manifest"
 	"github.com/quarrylabs/quarry/internal/ninja/offline"
+	"github.com/quarrylabs/quarry/internal/ninja/suite"
 	"github.com/quarrylabs/quarry/internal/ninja/translate"
 	"github.com/quarrylabs/quarry/internal/step"
 )
@@ -40,7 +41,10 @@ func (x *Translation) Write(file string) error {
 		relative, _ := filepath.Rel(filepath.Dir(file), absolute) // both are absolute
 		base[name] = "./" + strings.ReplaceAll(relative, "^", "^^")
 	}
-	recipe, err := x.translator.Standalone(x.steps, x.runs, base, x.offers())
+	recipe, err := x.translator.Standalone(translate.Build{
+		Steps: x.steps, Runs: x.runs, Base: base, Offers: x.offers(),
+		Env: x.env, Test: offline.Run{Umask: x.umask, Limits: x.limits},
+	})
 	if err != nil {
 		return err
 	}
@@ -51,6 +55,10 @@ func (x *Translation) Write(file string) error {
 func (x *Translation) writeParts(file string) (map[string]string, error) {
 	parts := file + partsEnding
 	x.plan.Own, x.plan.System = []offline.Path{offline.Path(file), offline.Path(parts)}, offline.DescribeSystem()
+	var tests []byte
+	if x.exists(suite.MesonListing) {
+		tests = offline.ListMesonTests(x.Dir)
+	}
 	program, err := os.Executable()
 	if err == nil {
 		err = offline.Settle()
@@ -60,6 +68,9 @@ func (x *Translation) writeParts(file string) (map[string]string, error) {
 	}
 	if err == nil {
 		err = x.plan.Write(parts)
+	}
+	if err == nil && tests != nil {
+		err = os.WriteFile(filepath.Join(parts, offline.MesonTestsFile), tests, 0o666)
 	}
 	if err != nil {
 		return nil, err
@@ -74,7 +85,9 @@ func (x *Translation) writeParts(file string) (map[string]string, error) {
 		}
 	}
 	base := map[string]string{offline.BuildMount: step.DefaultDir, offline.PartsMount + "/" + offline.ProgramFile: program}
-	for _, name := range []string{offline.PlanFile, offline.TempDir, offline.TwinsDir, offline.DatesDir} {
+	for _, name := range []string{
+		offline.PlanFile, offline.TempDir, offline.TwinsDir, offline.DatesDir, offline.MesonTestsFile,
+	} {
 		if part := filepath.Join(parts, name); x.exists(part) {
 			base[offline.PartsMount+"/"+name] = part
 		}

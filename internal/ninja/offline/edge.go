@@ -22,6 +22,8 @@ import (
 const (
 	edgeVerb   = "--as-edge"
 	resultVerb = "--as-result"
+	listVerb   = "--as-test-listing"
+	testVerb   = "--as-test"
 )
 
 // Main does a step's work and exits, if this process is one.
@@ -29,10 +31,11 @@ func Main() {
 	var err error
 	switch args := os.Args[1:]; {
 	case len(args) > 2 && args[0] == edgeVerb:
-		var run Run
-		if err = json.Unmarshal([]byte(args[1]), &run); err == nil {
-			err = run.do(args[2:])
-		}
+		err = given(args[1], func(run Run) error { return run.do(args[2:]) })
+	case len(args) == 2 && args[0] == listVerb:
+		err = given(args[1], Listing.write)
+	case len(args) == 2 && args[0] == testVerb:
+		err = given(args[1], testRun.do)
 	case len(args) == 1 && args[0] == resultVerb:
 		err = makeResult()
 	default:
@@ -49,6 +52,20 @@ func Main() {
 		os.Exit(1)
 	}
 	os.Exit(0)
+}
+
+// callWith returns the command that has Main do a verb's work on a value.
+func callWith(verb string, value any) []string {
+	text, _ := json.Marshal(value) // none has a field that can fail
+	return []string{PartsDir + "/" + ProgramFile, verb, string(text)}
+}
+
+func given[T any](text string, work func(T) error) error {
+	var value T
+	if err := json.Unmarshal([]byte(text), &value); err != nil {
+		return err
+	}
+	return work(value)
 }
 
 // A Run is what the step of an edge is told. That of a plain edge never reads the plan, and so does not depend on it.
@@ -70,20 +87,24 @@ type Run struct {
 
 // Arguments returns what runs a command as the edge.
 func (r Run) Arguments(command []string) []string {
-	text, _ := json.Marshal(r) // it has no field that can fail
-	return append([]string{PartsDir + "/" + ProgramFile, edgeVerb, string(text)}, command...)
+	return append(callWith(edgeVerb, r), command...)
+}
+
+// restoreTree fills /tmp, and removes what earlier edges have. It returns the paths of those.
+func restoreTree() (gone []string, err error) {
+	if kept := filepath.Join(PartsDir, TempDir); lookAt(kept) != nil {
+		if err := os.CopyFS(temp, os.DirFS(kept)); err != nil {
+			return nil, err
+		}
+	}
+	if gone, err = readRemovals(PartsDir); err != nil {
+		return nil, err
+	}
+	return gone, remove(gone)
 }
 
 func (r Run) do(command []string) error {
-	if kept := filepath.Join(PartsDir, TempDir); lookAt(kept) != nil {
-		if err := os.CopyFS(temp, os.DirFS(kept)); err != nil {
-			return err
-		}
-	}
-	gone, err := readRemovals(PartsDir)
-	if err == nil {
-		err = remove(gone)
-	}
+	gone, err := restoreTree()
 	if err == nil && (r.Plain || r.Timeless) {
 		err = r.replayDates(command)
 	}

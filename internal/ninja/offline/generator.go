@@ -4,7 +4,6 @@ package offline
 
 import (
 	"bytes"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -128,6 +127,5 @@ func stepBegan() (time.Time, error) {
 
 // Write puts the plan among the parts in a directory.
 func (p *Plan) Write(parts string) error {
-	data, _ := json.Marshal(p) // it has no field that can fail
-	return errors.Join(os.MkdirAll(parts, 0o777), os.WriteFile(filepath.Join(parts, PlanFile), data, 0o666))
+	return errors.Join(os.MkdirAll(parts, 0o777), writeJSON(filepath.Join(parts, PlanFile), p))
 }

@@ -87,6 +87,14 @@ func readJSON(file string, value any) error {
 	return json.Unmarshal(data, value)
 }
 
+func writeJSON(file string, value any) error {
+	data, err := json.Marshal(value)
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(file, data, 0o666)
+}
+
 // removeOwn takes the directory that has the BuildMount.
 func (p *Plan) removeOwn(root string) error {
 	for _, own := range p.Own {

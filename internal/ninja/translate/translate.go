@@ -19,6 +19,7 @@ const (
 	baseStep     = "|base"
 	resultsStep  = "|results"
 	treeStep     = "|tree"
+	testsStep    = "|tests"
 	beforePrefix = "|before "
 	edgePrefix   = "|edge "
 	clashPrefix  = "|clash "
@@ -58,6 +59,7 @@ type stepJSON struct {
 	Layers    []string          `json:"layers,omitempty"`
 	Run       []string          `json:"run,omitempty"`
 	Outputs   map[string]string `json:"outputs,omitempty"`
+	Recipes   map[string]string `json:"recipes,omitempty"`
 	Env       map[string]string `json:"env,omitempty"`
 	Platform  string            `json:"platform,omitempty"`
 	Timeout   string            `json:"timeout,omitempty"`

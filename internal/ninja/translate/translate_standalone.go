@@ -1,6 +1,7 @@
 package translate
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"slices"
@@ -9,10 +10,25 @@ import (
 	"github.com/quarrylabs/quarry/internal/ninja/command"
 	"github.com/quarrylabs/quarry/internal/ninja/offline"
 	"github.com/quarrylabs/quarry/internal/recipe"
+	"github.com/quarrylabs/quarry/internal/step"
 )
 
 // BuildOutput names the build directory among the outputs of a standalone recipe.
 const BuildOutput = "build-directory"
+
+// AllTests names the output that runs the project's tests. So does offline.TestsOutput, unless a target has that name.
+const AllTests = "all-tests"
+
+// A Build is what a standalone recipe is made of.
+type Build struct {
+	Steps  []*Step // each after those that it needs
+	Runs   map[*Step]offline.Run
+	Base   map[string]string // the local path of each part
+	Offers []Offer
+	// What each test gets:
+	Env  map[string]string
+	Test offline.Run
+}
 
 // An Offer is a file that the build leaves.
 type Offer struct {
@@ -25,20 +41,21 @@ func OutputName(path string) string { return strings.NewReplacer("/", "-", "^", 
 
 // Standalone returns a recipe for people and generators. It gives each offer by its OutputName, and as BuildOutput
 // the build directory, all as they are once every step has run. The workspace must have offline's mounts.
-func (t *Translator) Standalone(steps []*Step, runs map[*Step]offline.Run, base map[string]string, offers []Offer) ([]byte, error) {
-	r := t.translate(steps, base, func(s *Step) []string { return runs[s].Arguments(t.arguments(s)) })
+func (t *Translator) Standalone(b Build) ([]byte, error) {
+	r := t.translate(b.Steps, b.Base, func(s *Step) []string { return b.Runs[s].Arguments(t.arguments(s)) })
 	tree := &stepJSON{
 		Inputs: map[string]string{}, Layers: []string{output(baseStep)}, Run: offline.ResultArguments(),
 		Outputs: map[string]string{offline.BuildMount: offline.BuildMount}, Platform: t.platform, Timeout: stepTimeout,
 	}
-	for _, s := range steps {
+	for _, s := range b.Steps {
 		if s.Text != "" {
 			tree.Layers, tree.Inputs[offline.LayersDir+"/"+offline.Key(s.Output)] = append(tree.Layers, output(s.Name())), output(s.Name())
 		}
 	}
 	r.Steps[treeStep] = tree
+	t.addTests(r, b, tree.Layers)
 	byName := map[string][]Offer{BuildOutput: {{"the build directory", t.Workspace.Dir}}}
-	for _, offer := range offers {
+	for _, offer := range b.Offers {
 		if name := OutputName(offer.Name); recipe.CheckOutputName(name) == nil {
 			byName[name] = append(byName[name], offer)
 		}
@@ -51,6 +68,21 @@ func (t *Translator) Standalone(steps []*Step, runs map[*Step]offline.Run, base 
 		}
 	}
 	return json.MarshalIndent(r, "", "  ")
+}
+
+// addTests adds the generator that lists the tests of the tree that some layers make.
+func (t *Translator) addTests(r recipeJSON, b Build, layers []string) {
+	lister := &stepJSON{
+		Layers: layers, Env: b.Env, Platform: t.platform, Timeout: stepTimeout,
+		Workspace: &workspaceJSON{Mounts: t.mounts, Dir: t.Workspace.Dir},
+		Recipes:   map[string]string{"recipe": offline.PartsMount + "/" + offline.TestsRecipeFile},
+	}
+	lister.Run = offline.Listing{Run: b.Test, Step: map[string]any{
+		"env": b.Env, "platform": cmp.Or(t.platform, step.DefaultPlatform), "timeout": stepTimeout,
+		"workspace": lister.Workspace,
+	}}.Arguments()
+	r.Steps[testsStep], r.Outputs[AllTests] = lister, testsStep+"^recipe^"+offline.TestsOutput
+	r.Outputs[offline.TestsOutput] = r.Outputs[AllTests]
 }
 
 // Script returns a script for the shell that runs a step's command as ninja would.

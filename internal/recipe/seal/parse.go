@@ -167,6 +167,9 @@ func (p *parser) parseUse(name, what string) use {
 		if reference.offset, reference.hash = text.at-p.origin, hashOf(reference.start); reference.isLocal() {
 			reference.path = p.texts.join(p.directory, strings.TrimPrefix(reference.start, "./"))
 		}
+		if text.text == recipe.ProgramReference {
+			reference.path = "/proc/self/exe"
+		}
 		p.references, p.spellings = append(p.references, reference), append(p.spellings, text.text)
 	}
 	return use{name, number, text.at - p.origin}

@@ -16,6 +16,8 @@ func parseReference(text string) (r draftReference, err error) {
 	var rest string
 	if recipe.IsLocal(text) {
 		r.start, rest = cutPath(text)
+	} else if text == recipe.ProgramReference {
+		r.start = text
 	} else if stored, path, ok := cutStored(text); ok {
 		r.start, rest = stored, path
 	} else {

@@ -28,7 +28,7 @@ func cutStored(text string) (stored, path string, ok bool) {
 	return stored, text[len(stored):], selection == ""
 }
 
-// isStored tells stored content from the other references that count as local.
+// isStored tells stored content, and the program, from the other references that count as local.
 func (r *draftReference) isStored() bool { return r.isLocal() && !recipe.IsLocal(r.start) }
 
 func (s *Sealer) resolveStored(d *draft, section *placedSection, reference int32) error {

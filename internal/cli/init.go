@@ -1,0 +1,133 @@
+package cli
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"github.com/quarrylabs/quarry/internal/ninja/command"
+	"github.com/quarrylabs/quarry/internal/ninja/offline"
+	"github.com/quarrylabs/quarry/internal/ninja/translate"
+	"github.com/quarrylabs/quarry/internal/recipe"
+)
+
+type initCommand struct {
+	console
+	dir, image, platform string
+}
+
+func newInitCommand() *cobra.Command {
+	var c initCommand
+	cmd := &cobra.Command{
+		Use:   "init [-C DIR] [TARGET...] [-- OPTION...]",
+		Short: "Write the recipe for a CMake or Meson project",
+		Long: `Write DIR/build.json, which configures, builds and tests the project in DIR on the cluster.
+
+Its outputs are "tests" and each TARGET, which is a file's path in the build
+directory. With no TARGET, that whole directory is the output "build-directory".
+Each OPTION goes to cmake, or to 'meson setup'.`,
+		Example: `  quarry init app -- -DCMAKE_BUILD_TYPE=Release
+  quarry build build.json^app -o ../out
+  quarry build build.json^tests --keep-going --reports ../reports`,
+		RunE: c.console.run(c.run),
+	}
+	flags := cmd.Flags()
+	flags.StringVarP(&c.dir, "directory", "C", ".", "the project is in `DIR`")
+	flags.StringVar(&c.image, "image", "", "pin the tools to the directory at `REFERENCE`, such as 'quarry put' prints")
+	flags.StringVar(&c.platform, "platform", "", "run steps on the builders of the platform `NAME`")
+	return cmd
+}
+
+func (c *initCommand) run(cmd *cobra.Command, targets []string) error {
+	var options []string
+	if dash := cmd.ArgsLenAtDash(); dash >= 0 {
+		targets, options = targets[:dash], targets[dash:]
+	}
+	text, err := c.recipe(targets, options)
+	if err != nil {
+		return err
+	}
+	name := filepath.Join(c.dir, "build.json")
+	file, err := os.OpenFile(name, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o666)
+	if errors.Is(err, fs.ErrExist) {
+		return usageErrorf("%s exists already; edit it, or remove it first", name)
+	} else if err != nil {
+		return err
+	}
+	_, err = file.Write(text)
+	if err = errors.Join(err, file.Close()); err != nil {
+		return errors.Join(err, os.Remove(name))
+	}
+	c.notef("Wrote %s. Build it with 'quarry build %[1]s'.", command.Join(name))
+	built, _ := fs.Glob(os.DirFS(c.dir), "*/build.ninja") // the pattern is valid
+	for _, manifest := range built {
+		c.notef("Each build uploads the whole project, so move the build directory %s out of it.", filepath.Dir(manifest))
+	}
+	return nil
+}
+
+// script configures and translates. A project that has the files of both tools gets CMake.
+func (c *initCommand) script(options []string) (string, error) {
+	has := func(name string) bool {
+		_, err := os.Stat(filepath.Join(c.dir, name))
+		return err == nil
+	}
+	configure, translation := "cmake -G Ninja -S project -B build", "./quarry ninja -C build --recipe generated.json"
+	if !has("CMakeLists.txt") {
+		if !has("meson.build") {
+			return "", usageErrorf("%s has neither a CMakeLists.txt nor a meson.build", c.dir)
+		}
+		configure, translation = "meson setup build project", translation+" all meson-test-prereq"
+	}
+	if len(options) > 0 {
+		configure += " " + command.Join(options...)
+	}
+	if c.platform != "" {
+		translation += " " + command.Join("--platform="+c.platform)
+	}
+	return configure + "; " + translation, nil
+}
+
+func (c *initCommand) recipe(targets, options []string) ([]byte, error) {
+	script, err := c.script(options)
+	if err != nil {
+		return nil, err
+	}
+	type fields = map[string]any
+	const offers = "configure^build^"
+	outputs := fields{offline.TestsOutput: offers + translate.AllTests}
+	if len(targets) == 0 {
+		targets = []string{translate.BuildOutput}
+	}
+	for _, target := range targets {
+		name := translate.OutputName(filepath.Clean(target))
+		if err := recipe.CheckOutputName(name); err != nil {
+			return nil, usageErrorf("bad target %q: %v", target, err)
+		}
+		if outputs[name] = offers + name; name == offline.TestsOutput {
+			outputs[translate.AllTests] = offers + translate.AllTests
+		}
+	}
+	configure := fields{
+		"inputs": fields{"project": "./", "quarry": recipe.ProgramReference}, "run": []string{"sh", "-ec", script},
+		"recipes": fields{"build": "generated.json"}, "workspace": fields{},
+	}
+	whole := fields{"steps": fields{"configure": configure}, "outputs": outputs}
+	if c.platform != "" {
+		configure["platform"] = c.platform
+	}
+	if c.image != "" {
+		whole["image"] = c.image
+	}
+	var text bytes.Buffer
+	encoder := json.NewEncoder(&text)
+	encoder.SetEscapeHTML(false)
+	encoder.SetIndent("", "  ")
+	err = encoder.Encode(whole)
+	return text.Bytes(), err
+}

@@ -1,0 +1,99 @@
+package e2e_test
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/quarrylabs/quarry/internal/testkit"
+	"github.com/quarrylabs/quarry/test/harness"
+)
+
+// ranOf lists the steps that ran for a build, and whose names have a prefix.
+func ranOf(w *harness.Workspace, build harness.Build, prefix string) string {
+	var ran []string
+	for _, line := range w.Steps(build.ID) {
+		if name, has := strings.CutPrefix(line.Name, prefix); has && line.How != "cached" {
+			ran = append(ran, name)
+		}
+	}
+	return strings.Join(ran, ", ")
+}
+
+func TestInitAndTheTestsOfATranslation(t *testing.T) {
+	for tool, files := range map[string]names{
+		"cmake": {"CMakeLists.txt": `cmake_minimum_required(VERSION 3.20)
+			project(p C)
+			enable_testing()
+			add_executable(a a.c)
+			add_executable(tests b.c)
+			add_custom_target(key ALL sh -c "touch key && chmod 600 key" VERBATIM)
+			add_test(NAME a COMMAND a)
+			add_test(NAME "b/(it's)^" COMMAND tests)
+			set_tests_properties("b/(it's)^" PROPERTIES WILL_FAIL TRUE)
+			add_test(NAME data COMMAND sh ${CMAKE_SOURCE_DIR}/check)
+			set_tests_properties(data PROPERTIES ENVIRONMENT WORD=good)
+			add_test(NAME off COMMAND false)
+			set_tests_properties(off PROPERTIES DISABLED TRUE)`},
+		"meson": {"meson.build": `project('p', 'c')
+			configure_file(output: 'config.h', configuration: {'A': 1})
+			custom_target(output: 'key', command: ['sh', '-c', 'touch key && chmod 600 key'], build_by_default: true)
+			test('a', executable('a', 'a.c'))
+			test('b/(it\'s)^', executable('tests', 'b.c'), should_fail: true)
+			env = environment({'WORD': 'good'})
+			env.prepend('PATH', '/nowhere')
+			test('data', find_program('sh'), args: files('check'), env: env)`},
+	} {
+		t.Run(tool, func(t *testing.T) {
+			testkit.Need(t, "/usr/bin/cc", "/usr/bin/ninja", "/usr/bin/"+tool)
+			w := onShared(t)
+			for name, text := range files {
+				w.Write("p/"+name, text+"\n# "+w.Salt+"\n")
+			}
+			program := func(name, code string) {
+				w.Write("p/"+name, `char salt[] = "`+w.Salt+`"; int main(void) { return `+code+"; }\n")
+			}
+			program("a.c", "0")
+			program("b.c", "1")
+			w.Write("p/check", "test $(stat -c %a key) = 600 && grep $WORD ../project/data # "+w.Salt)
+			w.Write("p/data", "good\n")
+			w.Quarry("init", "-C", "p", "a").Expect(t, 0)
+			w.Quarry("init", "-C", "p").Expect(t, 2)
+			tests := func() harness.Build { return w.Build("p/build.json", "-o", "result", "--reports", "reports") }
+
+			equal(t, "tests", ranOf(w, tests(), "test "), "a, b/(it's)%5E, data")
+			equal(t, "reports", w.Shell("result/a && grep -rl '<testcase' reports | wc -l"), "3\n")
+			w.Build("p/build.json", "--check")
+			w.Write("p/README", "new")
+			equal(t, "tests after a new file", ranOf(w, tests(), "test "), "")
+			program("b.c", "2")
+			edited := tests()
+			equal(t, "tests after an edit", ranOf(w, edited, "test "), "b/(it's)%5E")
+			equal(t, "generators after an edit", ranOf(w, edited, "conf"), "")
+
+			w.Write("p/data", "bad\n")
+			failed := w.BuildFails("step_failed", "p/build.json^tests", "--reports", "failed")
+			equal(t, "failed test", failed.Failure.Step, "test data")
+			equal(t, "its report", w.Shell("grep -rl '<failure' failed | wc -l"), "1\n")
+		})
+	}
+}
+
+func TestTranslatedTestsOfCTestShareWhatTheyDeclare(t *testing.T) {
+	testkit.Need(t, "/usr/bin/ninja", "/usr/bin/cmake")
+	w := onShared(t)
+	w.Write("p/CMakeLists.txt", `cmake_minimum_required(VERSION 3.20)
+		project(p NONE)
+		enable_testing()
+		add_test(NAME setup COMMAND touch fixture)
+		add_test(NAME write COMMAND cp fixture `+w.Salt+`)
+		add_test(NAME read COMMAND cat `+w.Salt+`)
+		set_tests_properties(setup PROPERTIES FIXTURES_SETUP f)
+		set_tests_properties(write PROPERTIES FIXTURES_REQUIRED f)
+		set_tests_properties(read PROPERTIES DEPENDS write)
+		add_custom_target(discover ALL sh -c "echo 'add_test(found true)' >found.cmake" VERBATIM)
+		set_property(DIRECTORY PROPERTY TEST_INCLUDE_FILES ${CMAKE_BINARY_DIR}/found.cmake)`)
+	w.Quarry("init").Expect(t, 2)
+	w.Quarry("init", "-C", "p").Expect(t, 0)
+	w.Build("p/build.json^tests", "-o", "result")
+	equal(t, "tests", w.Shell("cd result/tests; echo *"), "found read setup write\n")
+}
