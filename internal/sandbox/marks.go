@@ -1,6 +1,6 @@
 package sandbox
 
-// An unguarded builder cannot make a volume, so its Spaces on disk are directories.
+// A builder without FUSE cannot make a volume, so its Spaces on disk are directories.
 // Emptying a builder's directory is the loss of its disk, and must cost no right answer. Whatever removes a tree takes
 // each directory in the order of its listing or of its names. Invariant: a Space on disk comes first in neither, so one
 // of the marks beside it goes before any of its files.

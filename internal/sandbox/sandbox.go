@@ -117,7 +117,7 @@ func (s *Sandbox) configure(config Config) (err error) {
 	return err
 }
 
-// rehearse goes through all of a run, in memory and in a directory, up to a program that does not exist.
+// rehearse goes through all of a run, on disk too unless that takes root, up to a program that does not exist.
 func (s *Sandbox) rehearse() error {
 	empty := Dir{Shelf: true, Name: "empty"} // no cell keeps it, since one whose step did not start is spent
 	if err := os.Mkdir(s.Shelf()+"/"+empty.Name, 0o755); err != nil {

@@ -28,9 +28,16 @@ type Space struct {
 }
 
 // NewSpace returns an empty Space. One on disk, below Config.Dir, is for a step that Outgrew its memory,
-// and holds its /tmp too. If the Sandbox is guarded, that one is a volume, and may give volume.ErrUnsupported.
+// and holds its /tmp too. With FUSE that one is a volume, and may give volume.ErrUnsupported.
 func (s *Sandbox) NewSpace(onDisk bool) (*Space, error) {
-	if onDisk && s.config.Guarded {
+	return s.newSpace(onDisk || s.diskOnly, onDisk)
+}
+
+// NewPlainSpace is NewSpace for a run with no Lower, which can be in memory on any kernel.
+func (s *Sandbox) NewPlainSpace(onDisk bool) (*Space, error) { return s.newSpace(onDisk, onDisk) }
+
+func (s *Sandbox) newSpace(onDisk, spilled bool) (*Space, error) {
+	if onDisk && (s.fuse != nil || s.config.Guarded) {
 		return s.newVolume()
 	}
 	l := s.takeIdle()
@@ -43,7 +50,7 @@ func (s *Sandbox) NewSpace(onDisk bool) (*Space, error) {
 			return nil, s.explain(err)
 		}
 	}
-	space := &Space{sandbox: s, line: l, dir: pathOf(l.files), onDisk: onDisk || s.diskOnly, spilled: onDisk}
+	space := &Space{sandbox: s, line: l, dir: pathOf(l.files), onDisk: onDisk, spilled: spilled}
 	if space.onDisk {
 		if space.dir, space.marks, err = placeOnDisk(s.config.Dir); err != nil {
 			l.close()
@@ -56,12 +63,12 @@ func (s *Sandbox) NewSpace(onDisk bool) (*Space, error) {
 // newVolume has so much room that a step is ended for its limit before a write or an inode is refused.
 func (s *Sandbox) newVolume() (*Space, error) {
 	const spare, largest = 64 << 30, 15 << 40
-	v, err := volume.New(s.config.Dir, min(4*min(s.config.Limits.DiskBytes, largest)+spare, largest))
+	v, err := volume.New(s.config.Dir, min(4*min(s.config.Limits.DiskBytes, largest)+spare, largest), s.config.Guarded)
 	if err != nil {
 		return nil, err
 	}
 	l, err := s.dial(v.Mount)
-	if release(v.Mount); err != nil {
+	if err != nil {
 		v.Close()
 		return nil, s.explain(err)
 	}
@@ -93,7 +100,7 @@ func (s *Space) mkdir(name string, mode os.FileMode) error {
 // What is there at the start is in /build too, and is not the step's doing. It gives /build its own mode and times.
 func (s *Space) Upper() string { return s.dir + upperName }
 
-// OnDisk may be true unasked, before Linux 6.6. The step's /tmp is then in memory all the same.
+// OnDisk may be true unasked, before Linux 6.6.
 func (s *Space) OnDisk() bool { return s.onDisk }
 
 // Owner returns the ids that the builder must give to what it creates in Upper, or -1 where they are its own.

@@ -1,10 +1,10 @@
 # Another program's change to a running step's directory could be recorded
 
-**Closed** by [files that have no path](../running-steps.md). `TestNothingOnTheBuildersDiskReachesARunningStep` shows it. On a guarded builder, a step on disk has [a volume](../volumes.md).
+**Closed** by [files that have no path](../running-steps.md). `TestNothingOnTheBuildersDiskReachesARunningStep` shows it. With FUSE, a step on disk has [a volume](../volumes.md).
 
-**Open on unguarded builders**, for a step on disk, where rot can reach it too. An ordinary user may mount only tmpfs, ramfs, overlays and FUSE, and a directory that has been removed takes no entries.
+**Open without FUSE**, for a step on disk, where rot can reach it too. An ordinary user may mount only tmpfs, ramfs, overlays and FUSE, and a directory that has been removed takes no entries.
 So without FUSE, a tree that does not fit in memory has a path, and the kernel neither names its writers nor checks its bytes. No design can both run that step and protect it.
-With FUSE, a whole writable file system of ours could, and it was not built. Raise `step_memory_bytes`, or guard the builder.
+Raise `step_memory_bytes`, or give the builder `/dev/fuse`.
 
 The rest of this report tells how things stood before.
 

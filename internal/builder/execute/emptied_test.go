@@ -45,7 +45,7 @@ func TestARunOnDiskIsVoidOnceItsDirectoryIsBeingEmptied(t *testing.T) {
 				})
 				hooks := Hooks{Printed: &steplog.Buffer{Echo: onPrint(meddle)}}
 				attempt, err := r.tryWith(hooks, shell("echo first >out; "+awaitMeddler+ending, "out"))
-				if m == guarded { // its files have no path
+				if m != withoutFuse { // its files have no path
 					if reached || err != nil || !strings.HasPrefix(string(r.bytes(attempt.Outputs[0].Ref)), "first\n") {
 						t.Errorf("its file was removed: %t, and it gave %v, %v", reached, attempt.Outputs, err)
 					}

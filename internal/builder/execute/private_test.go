@@ -199,7 +199,7 @@ func TestNoResultOfOneModeServesAnother(t *testing.T) {
 func TestAFileThatAVisitorAddsReachesNoStepOnDisk(t *testing.T) {
 	inEachMode(t, func(t *testing.T, m mode) {
 		r := m.newRig(t, 1<<30)
-		if r.onDisk = true; m != guarded {
+		if r.onDisk = true; m == withoutFuse {
 			testkit.KnownBug(t, "visitors-add-files", "the step saw")
 		}
 		got := r.meddled(awaitMeddler+"find . /tmp -name added -o -name out >out", func() {

@@ -109,7 +109,11 @@ func (s *Stager) fill(st *Stage, r Request) (err error) {
 		}
 		st.Lower, copies = r.Inputs, cmp.Or(r.Raised, trees.Empty)
 	}
-	st.Space, err = s.Sandbox.NewSpace(r.OnDisk || large && room(copies) > s.mostInMemory())
+	newSpace := s.Sandbox.NewSpace
+	if st.lower == (sandbox.Dir{}) {
+		newSpace = s.Sandbox.NewPlainSpace
+	}
+	st.Space, err = newSpace(r.OnDisk || large && room(copies) > s.mostInMemory())
 	if errors.Is(err, volume.ErrUnsupported) {
 		return step.Fail(step.LimitExceeded,
 			"the step's files passed its limit of %d MiB of memory, and its builder cannot keep them on disk: %v",

@@ -1,6 +1,6 @@
-// Package volume makes file systems on a disk that is not trusted, and that other programs can reach. It takes root.
-//
-//	ext4, mounted nowhere → a loop device → one file of a FUSE server (blocks.go) → a file with no name
+// Package volume makes file systems on a disk that is not trusted, and that other programs can reach.
+// Their bytes are in a file with no name, behind a FUSE server (blocks.go). For root that serves a loop device with ext4
+// (device.go), and for any other user a slower file system of its own (files.go).
 //
 // Invariant: each block that the kernel reads is the one that it wrote, and each write is kept, or else the server has
 // ended before answering. So while Err is nil, nothing has happened to the files but through the mount.
@@ -26,7 +26,7 @@ var ErrUnsupported = errors.New("it takes loop devices, ext4 and mkfs.ext4")
 
 // A Volume is an empty file system at first. It takes room on the disk only for what is written to it.
 type Volume struct {
-	// Mount is detached. The caller closes it.
+	// Mount is detached.
 	Mount *os.File
 
 	served *os.File // the FUSE mount
@@ -35,33 +35,21 @@ type Volume struct {
 }
 
 // New makes a Volume of that size on the disk of dir.
-func New(dir string, size int64) (_ *Volume, err error) {
+func New(dir string, size int64, asRoot bool) (_ *Volume, err error) {
 	v := &Volume{ended: make(chan struct{})}
-	if err := v.serve(dir, size); err != nil {
+	if err := v.serve(dir, size, asRoot); err != nil {
 		return nil, err
 	}
-	defer func() {
-		if err != nil {
-			err = errors.Join(v.Err(), err)
-			v.Close()
+	if v.Mount = v.served; asRoot {
+		if v.Mount, err = mountExt4(v.served); err != nil {
+			defer v.Close()
+			return nil, errors.Join(v.Err(), err)
 		}
-	}()
-	device, err := attach(v.served)
-	if err != nil {
-		return nil, err
 	}
-	defer device.Close()
-	if err := format(device); err != nil {
-		return nil, err
-	}
-	v.Mount, err = Mount("ext4", "discard,noinit_itable,nobarrier,source="+pathOf(device))
-	if errors.Is(err, unix.ENODEV) {
-		err = fmt.Errorf("%w: %w", ErrUnsupported, err)
-	}
-	return v, err
+	return v, nil
 }
 
-func (v *Volume) serve(dir string, size int64) error {
+func (v *Volume) serve(dir string, size int64, asRoot bool) error {
 	backing, err := os.CreateTemp(dir, "volume") // not every file system has O_TMPFILE
 	if err != nil {
 		return err
@@ -70,85 +58,39 @@ func (v *Volume) serve(dir string, size int64) error {
 	if err := errors.Join(os.Remove(backing.Name()), backing.Truncate(size/blockBytes*blockBytes)); err != nil {
 		return err
 	}
-	fd, err := unix.Open("/dev/fuse", unix.O_RDWR|unix.O_CLOEXEC, 0)
+	pair, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
 	if err != nil {
-		return os.NewSyscallError("open /dev/fuse", err)
+		return os.NewSyscallError("socketpair", err)
 	}
-	connection := os.NewFile(uintptr(fd), "/dev/fuse")
-	defer connection.Close()
-	const options = "rootmode=100000,user_id=0,group_id=0,allow_other,fd="
-	if v.served, err = Mount("fuse", fmt.Sprint(options, fd)); err != nil {
-		return err
-	}
-	var said bytes.Buffer
+	defer func() { _ = unix.Close(pair[0]) }()
+	said, theirs, attributes := new(bytes.Buffer), os.NewFile(uintptr(pair[1]), "socket"), new(syscall.SysProcAttr)
 	server := &exec.Cmd{
-		Path: "/proc/self/exe", Args: []string{serverName}, Env: []string{"GOMAXPROCS=2", "GORACE=atexit_sleep_ms=0"},
-		Stderr: &said, ExtraFiles: []*os.File{connection, backing}, SysProcAttr: &syscall.SysProcAttr{Setpgid: true},
+		Path: "/proc/self/exe", Args: []string{serverName, asDevice}, ExtraFiles: []*os.File{theirs, backing},
+		Env: []string{"GOMAXPROCS=2", "GORACE=atexit_sleep_ms=0"}, Stderr: said, SysProcAttr: attributes,
 	}
-	if err := server.Start(); err != nil {
-		return errors.Join(err, v.served.Close())
+	if attributes.Setpgid = true; !asRoot {
+		server.Args[1], attributes.Cloneflags = asFiles, unix.CLONE_NEWUSER|unix.CLONE_NEWNS
+		attributes.UidMappings = []syscall.SysProcIDMap{{HostID: os.Geteuid(), Size: 1}}
+		attributes.GidMappings = []syscall.SysProcIDMap{{HostID: os.Getegid(), Size: 1}}
+	}
+	if err := errors.Join(server.Start(), theirs.Close()); err != nil {
+		return err
 	}
 	go func() {
 		v.reason = errors.Join(server.Wait(), errors.New(strings.TrimSpace(said.String())))
 		close(v.ended)
 	}()
-	return nil
-}
-
-// attach returns a loop device for a file, which is free again once nothing has it open.
-func attach(served *os.File) (*os.File, error) {
-	control, err := os.OpenFile("/dev/loop-control", os.O_RDWR, 0)
-	if err != nil {
-		return nil, unsupportedIfDenied(err)
-	}
-	defer control.Close()
-	fd, err := unix.Open(pathOf(served), unix.O_RDWR|unix.O_CLOEXEC, 0)
-	if err != nil {
-		return nil, os.NewSyscallError("open a volume", err)
-	}
-	defer func() { _ = unix.Close(fd) }()
-	config := &unix.LoopConfig{Fd: uint32(fd), Size: blockBytes, Info: unix.LoopInfo64{Flags: unix.LO_FLAGS_AUTOCLEAR}}
-	for tries := 1000; ; tries-- { // another process may take a device between the two calls
-		number, err := unix.IoctlRetInt(int(control.Fd()), unix.LOOP_CTL_GET_FREE)
-		if err != nil {
-			return nil, os.NewSyscallError("find a loop device", err)
-		}
-		device, err := os.OpenFile(fmt.Sprint("/dev/loop", number), os.O_RDWR, 0)
-		if err == nil {
-			if err = unix.IoctlLoopConfigure(int(device.Fd()), config); err == nil {
-				return device, nil
-			}
-			err = errors.Join(os.NewSyscallError("set up a loop device", err), device.Close())
-		}
-		if tries == 0 || !errors.Is(err, unix.EBUSY) && !errors.Is(err, unix.ENXIO) {
-			return nil, unsupportedIfDenied(err)
+	rights := make([]byte, unix.CmsgSpace(4))
+	_, length, _, _, _ := unix.Recvmsg(pair[0], make([]byte, 1), rights, unix.MSG_CMSG_CLOEXEC)
+	if messages, _ := unix.ParseSocketControlMessage(rights[:length]); len(messages) == 1 {
+		if fds, _ := unix.ParseUnixRights(&messages[0]); len(fds) == 1 {
+			v.served = os.NewFile(uintptr(fds[0]), "a volume")
+			return nil
 		}
 	}
-}
-
-func unsupportedIfDenied(err error) error {
-	if errors.Is(err, os.ErrNotExist) || errors.Is(err, os.ErrPermission) {
-		return fmt.Errorf("%w: %w", ErrUnsupported, err)
-	}
-	return err
-}
-
-// format takes nothing from the machine's settings, and fixes the seed that orders directories.
-func format(device *os.File) error {
-	program, err := exec.LookPath("mkfs.ext4")
-	if err != nil {
-		program = "/sbin/mkfs.ext4"
-	}
-	command := exec.Command(program, "-qF", "-b4096", "-I256", "-i16384", "-m0", "-Tdefault",
-		"-Onone,sparse_super2,filetype,dir_index,ext_attr,extent,large_file,huge_file,flex_bg,uninit_bg,dir_nlink,"+
-			"extra_isize,large_dir",
-		"-Elazy_itable_init,nodiscard,num_backup_sb=0,hash_seed=00000000-0000-4000-8000-000000000001",
-		device.Name())
-	command.Env, command.ExtraFiles = []string{"MKE2FS_CONFIG=/proc/absent"}, []*os.File{device}
-	if said, err := command.CombinedOutput(); err != nil {
-		return unsupportedIfDenied(fmt.Errorf("%w: %s", err, bytes.TrimSpace(said)))
-	}
-	return nil
+	_ = server.Process.Kill() // it has probably ended
+	<-v.ended
+	return fmt.Errorf("start a volume: %w", v.reason)
 }
 
 // Mount returns the root of a new file system that is mounted nowhere yet.
@@ -196,4 +138,4 @@ func (v *Volume) Err() error {
 }
 
 // Close lets the server end with the mount. Err may not follow it.
-func (v *Volume) Close() { _ = v.served.Close() }
+func (v *Volume) Close() { _, _ = v.Mount.Close(), v.served.Close() }

@@ -2,6 +2,7 @@ package volume
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"os"
@@ -10,6 +11,7 @@ import (
 	"testing"
 
 	"golang.org/x/sys/unix"
+	"pgregory.net/rapid"
 
 	"github.com/quarrylabs/quarry/internal/testkit"
 )
@@ -31,14 +33,13 @@ func open(t *testing.T) (v *Volume, backing string) {
 	disk, err := Mount("tmpfs", "size=64m")
 	if err == nil {
 		t.Cleanup(func() { must(t, disk.Close()) })
-		v, err = New(pathOf(disk), 1<<40)
+		v, err = New(pathOf(disk), 1<<40, strings.HasSuffix(t.Name(), asDevice))
 	}
 	if errors.Is(err, os.ErrPermission) || errors.Is(err, os.ErrNotExist) || errors.Is(err, ErrUnsupported) {
 		t.Skip(err)
 	}
 	must(t, err)
 	t.Cleanup(func() {
-		must(t, v.Mount.Close())
 		v.Close()
 		testkit.Returns(t, func() { <-v.Done() })
 	})
@@ -68,45 +69,110 @@ func writeOut(v *Volume, data []byte) error {
 }
 
 func TestWhatIsRemovedGivesItsRoomBack(t *testing.T) {
-	v, _ := open(t)
-	for round := range 8 {
-		data := bytes.Repeat([]byte{byte(round)}, 20<<20)
-		must(t, writeOut(v, data))
-		if got, err := os.ReadFile(pathOf(v.Mount) + "/file"); err != nil || !bytes.Equal(got, data) {
-			t.Fatalf("round %d read other bytes, %v", round, err)
+	ofEachKind(t, func(t *testing.T) {
+		v, _ := open(t)
+		for round := range 8 {
+			data := bytes.Repeat([]byte{byte(round)}, 20<<20)
+			must(t, writeOut(v, data))
+			if got, err := os.ReadFile(pathOf(v.Mount) + "/file"); err != nil || !bytes.Equal(got, data) {
+				t.Fatalf("round %d read other bytes, %v", round, err)
+			}
+			must(t, os.Remove(pathOf(v.Mount)+"/file"))
 		}
-		must(t, os.Remove(pathOf(v.Mount)+"/file"))
-	}
-	must(t, v.Err())
+		must(t, v.Err())
+	})
 }
 
 func TestRotIsNeverRead(t *testing.T) {
-	v, backing := open(t)
-	must(t, writeOut(v, bytes.Repeat([]byte("good"), 1<<18)))
-	file, err := os.OpenFile(backing, os.O_RDWR, 0)
-	must(t, err)
-	defer file.Close()
-	offset, word := int64(-blockBytes), make([]byte, 4)
-	for string(word) != "good" {
-		offset, err = file.Seek(offset+blockBytes, unix.SEEK_DATA)
+	ofEachKind(t, func(t *testing.T) {
+		v, backing := open(t)
+		must(t, writeOut(v, bytes.Repeat([]byte("good"), 1<<18)))
+		file, err := os.OpenFile(backing, os.O_RDWR, 0)
 		must(t, err)
-		_, err = file.Read(word)
-		must(t, err)
-	}
-	_, err = file.WriteAt([]byte("evil"), offset)
-	must(t, errors.Join(err, v.Err()))
-	if got, _ := os.ReadFile(pathOf(v.Mount) + "/file"); bytes.Contains(got, []byte("evil")) {
-		t.Error("the rot was read")
-	}
-	if err := v.Err(); !strings.Contains(fmt.Sprint(err), "a block has changed") {
-		t.Errorf("got %v", err)
-	}
+		defer file.Close()
+		offset, word := int64(-blockBytes), make([]byte, 4)
+		for string(word) != "good" {
+			offset, err = file.Seek(offset+blockBytes, unix.SEEK_DATA)
+			must(t, err)
+			_, err = file.Read(word)
+			must(t, err)
+		}
+		_, err = file.WriteAt([]byte("evil"), offset)
+		must(t, errors.Join(err, v.Err()))
+		if got, _ := os.ReadFile(pathOf(v.Mount) + "/file"); bytes.Contains(got, []byte("evil")) {
+			t.Error("the rot was read")
+		}
+		if err := v.Err(); !strings.Contains(fmt.Sprint(err), "a block has changed") {
+			t.Errorf("got %v", err)
+		}
+	})
 }
 
 func TestAWriteThatTheDiskRefusesEndsTheVolume(t *testing.T) {
-	v, _ := open(t)
-	_ = writeOut(v, make([]byte, 100<<20)) // as a step might pass over it
-	if err := v.Err(); !strings.Contains(fmt.Sprint(err), unix.ENOSPC.Error()) {
-		t.Errorf("got %v", err)
+	ofEachKind(t, func(t *testing.T) {
+		v, _ := open(t)
+		_ = writeOut(v, make([]byte, 100<<20)) // as a step might pass over it
+		if err := v.Err(); !strings.Contains(fmt.Sprint(err), unix.ENOSPC.Error()) {
+			t.Errorf("got %v", err)
+		}
+	})
+}
+
+func ofEachKind(t *testing.T, test func(*testing.T)) {
+	t.Run(asDevice, test)
+	t.Run(asFiles, test)
+}
+
+func TestAVolumeBehavesAsTheMachinesOwnDiskDoes(t *testing.T) {
+	ofEachKind(t, func(t *testing.T) {
+		v, _ := open(t)
+		rapid.Check(t, func(r *rapid.T) {
+			own, err := os.MkdirTemp(pathOf(v.Mount), "")
+			must(t, err)
+			defer os.RemoveAll(own)
+			model, names := t.TempDir(), rapid.SampledFrom([]string{"/a", "/b", "/c", "/a/a", "/b/a"})
+			for i := range 60 {
+				kind, one, other := rapid.IntRange(0, 8).Draw(r, "kind"), names.Draw(r, "one"), names.Draw(r, "other")
+				at, length := rapid.Int64Range(0, 3*extentBytes).Draw(r, "at"), rapid.IntRange(0, 1e5).Draw(r, "length")
+				data := bytes.Repeat([]byte{byte(i), 1, 2}, length)[:length]
+				change := func(dir string) error {
+					switch kind {
+					case 0, 1, 2:
+						file, err := os.OpenFile(dir+one, os.O_WRONLY|os.O_CREATE, 0o644)
+						if err == nil {
+							_, err = file.WriteAt(data, at)
+							err = errors.Join(err, unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED), file.Close())
+						}
+						return err
+					case 3:
+						return os.Truncate(dir+one, at)
+					case 4:
+						return os.Mkdir(dir+one, 0o755)
+					case 5:
+						return os.Remove(dir + one)
+					case 6:
+						return os.Link(dir+one, dir+other)
+					}
+					flags := uint(kind-7) * unix.RENAME_EXCHANGE
+					return unix.Renameat2(unix.AT_FDCWD, dir+one, unix.AT_FDCWD, dir+other, flags)
+				}
+				got, _ := errors.AsType[unix.Errno](change(own))
+				if want, _ := errors.AsType[unix.Errno](change(model)); got != want {
+					r.Fatalf("got %v, want %v", got, want)
+				}
+			}
+			if got, want := contents(own), contents(model); got != want {
+				r.Fatalf("got\n%s\nwant\n%s", got, want)
+			}
+		})
+	})
+}
+
+func contents(dir string) (text string) {
+	entries, _ := os.ReadDir(dir)
+	for _, entry := range entries {
+		data, _ := os.ReadFile(dir + "/" + entry.Name())
+		text += fmt.Sprintf("%v %d %x (%s)\n", entry, len(data), sha256.Sum256(data), contents(dir+"/"+entry.Name()))
 	}
+	return text
 }

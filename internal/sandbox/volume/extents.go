@@ -1,0 +1,98 @@
+package volume
+
+// The bytes of files. Invariant: those of a spare extent, and those past a file's size, are zero.
+
+import (
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+)
+
+const extentBytes = 16 * blockBytes
+
+// place returns where an offset of a file is in the blocks, and gives it an extent if it has none.
+func (f *files) place(n *node, offset uint64) uint64 {
+	start, found := n.extents[offset/extentBytes]
+	if !found {
+		if last := len(f.spare) - 1; last >= 0 {
+			start, f.spare = f.spare[last], f.spare[:last]
+		} else {
+			start, f.end = f.end, f.end+extentBytes
+		}
+		if n.extents == nil {
+			n.extents = map[uint64]uint64{}
+		}
+		n.extents[offset/extentBytes] = start
+	}
+	return start + offset%extentBytes
+}
+
+func (f *files) transfer(n *node, data []byte, offset uint64, writing bool) {
+	for block := make([]byte, blockBytes); len(data) > 0; {
+		skip := offset % blockBytes
+		part := data[:min(uint64(len(data)), extentBytes-offset%extentBytes)/blockBytes*blockBytes]
+		whole, partial := part, skip > 0 || len(part) == 0
+		if partial {
+			whole, part = block, data[:min(uint64(len(data)), blockBytes-skip)]
+		}
+		switch _, found := n.extents[offset/extentBytes]; {
+		case writing && partial:
+			f.read(whole, f.place(n, offset-skip))
+			copy(whole[skip:], part)
+			fallthrough
+		case writing:
+			f.write(whole, f.place(n, offset-skip))
+		case found:
+			f.read(whole, f.place(n, offset-skip))
+			copy(part, whole[skip:])
+		default:
+			clear(part)
+		}
+		data, offset = data[len(part):], offset+uint64(len(part))
+	}
+}
+
+func (f *files) resize(n *node, size uint64) {
+	if _, found := n.extents[size/extentBytes]; found && size < n.Size && size%extentBytes > 0 {
+		f.transfer(n, make([]byte, min(n.Size-size, extentBytes-size%extentBytes)), size, true)
+	}
+	if size <= n.Size {
+		for extent, start := range n.extents {
+			if extent*extentBytes >= size {
+				f.discard(start, extentBytes)
+				f.spare = append(f.spare, start)
+				delete(n.extents, extent)
+			}
+		}
+	}
+	n.Size = size
+	n.modified()
+}
+
+func (f *files) Read(_ cancel, in *fuse.ReadIn, data []byte) (fuse.ReadResult, fuse.Status) {
+	n := f.nodes[in.NodeId]
+	data = data[:min(uint64(in.Size), n.Size-min(in.Offset, n.Size))]
+	f.transfer(n, data, in.Offset, false)
+	return fuse.ReadResultData(data), fuse.OK
+}
+
+func (f *files) Write(_ cancel, in *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
+	n := f.nodes[in.NodeId]
+	f.transfer(n, data, in.Offset, true)
+	n.Size = max(n.Size, in.Offset+uint64(len(data)))
+	n.modified()
+	return uint32(len(data)), fuse.OK
+}
+
+func (f *files) Fallocate(_ cancel, in *fuse.FallocateIn) fuse.Status {
+	if in.Mode&^unix.FALLOC_FL_KEEP_SIZE != 0 {
+		return fuse.ENOTSUP
+	}
+	n, end := f.nodes[in.NodeId], in.Offset+in.Length
+	for at := in.Offset / extentBytes * extentBytes; at < end; at += extentBytes {
+		f.place(n, at)
+	}
+	if in.Mode == 0 && end > n.Size {
+		f.resize(n, end)
+	}
+	return fuse.OK
+}

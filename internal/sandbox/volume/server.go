@@ -1,0 +1,55 @@
+package volume
+
+import (
+	"fmt"
+	"io"
+	"log"
+	"os"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+)
+
+const (
+	serverName          = "quarry-volume"
+	asDevice, asFiles   = "device", "files"
+	socketFD, backingFD = 3, 4
+)
+
+// Main serves a Volume and exits, if this process was started for that. Otherwise it returns.
+func Main() {
+	if len(os.Args) != 2 || os.Args[0] != serverName {
+		return
+	}
+	b := &blocks{backing: os.NewFile(backingFD, "a volume"), sums: map[uint64]*[blocksInPage]uint32{}}
+	info, err := b.backing.Stat()
+	endOn(err)
+	b.size = uint64(info.Size())
+	// In a user namespace, allow_other would shut out the builder and its steps, which have this user.
+	system, options := fuse.RawFileSystem(newFiles(b)), "rootmode=40000,default_permissions"
+	if os.Args[1] == asDevice {
+		system, options = device{fuse.NewDefaultRawFileSystem(), b}, "rootmode=100000,allow_other"
+	}
+	connection, err := unix.Open("/dev/fuse", unix.O_RDWR, 0)
+	endOn(os.NewSyscallError("open /dev/fuse", err))
+	mount, err := Mount("fuse", fmt.Sprint(options, ",user_id=0,group_id=0,fd=", connection))
+	endOn(err)
+	server, err := fuse.NewServer(system, fmt.Sprint("/dev/fd/", connection), &fuse.MountOptions{
+		MaxWrite: 1 << 20, SingleThreaded: true, DisableSplice: true, DisableReadDirPlus: true,
+		ExplicitDataCacheControl: true, DisabledCapabilities: fuse.CAP_PASSTHROUGH | fuse.CAP_ATOMIC_O_TRUNC,
+		Logger: log.New(io.Discard, "", 0), PanicHandler: func(cause any) fuse.Status { panic(cause) },
+	})
+	endOn(err)
+	endOn(unix.Sendmsg(socketFD, []byte{0}, unix.UnixRights(int(mount.Fd())), nil, 0))
+	endOn(mount.Close())
+	server.Serve()
+	os.Exit(0)
+}
+
+// endOn answers no request with an error, which a step could pass over.
+func endOn(err error) {
+	if err != nil {
+		fmt.Fprintln(os.Stderr, err)
+		os.Exit(1)
+	}
+}
