@@ -27,3 +27,8 @@ Both new demands failed on the old design within its first two seeds.
 A case whose mechanism is gone was kept wherever its story could still be told: a killed rerun became a killed try, and a file that was hidden became a file that is named. Those that were deleted test a state between a rerun and its undo, or a kill in it.
 
 What real ninja left among the sources is now a source, and the cases say so. A difference from a clean build that nothing names is not pinned as right: it is [a known bug](bugs/ninja-small-differences.md).
+
+## An excuse covers one edge
+
+At first one rightly listed edge excused every undeclared file of a build, and the outputs of all other listed edges. Now each listed edge needs a reason of its own, which covers only its files and those of the edges that need it.
+Seeds 1001 to 1300 found no difference that the wider excuse had hidden. One of them fails for [another reason](bugs/killed-after-a-swap.md).

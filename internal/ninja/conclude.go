@@ -196,7 +196,7 @@ func (b *build) failStale(t *task, d doubt, why, output string, differing ...*st
 				advice = "Remove " + strings.Join(names, " and ") + ", and build with --redo"
 			}
 		}
-	case strings.HasSuffix(why, edited):
+	case strings.HasSuffix(why, edited) && (d.file == disk.Root || !t.ranHere): // or else a run has not helped
 		advice = "Remove that file, or build with --redo"
 	case len(reused) > 0 && t.creates(d.file):
 		advice = "Remove " + strings.Join(reused, " and ") + ", and build with --redo"

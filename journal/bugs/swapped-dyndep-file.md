@@ -22,3 +22,5 @@
 In seeds 716, 725 and 839 the advice was `--redo`, which ran the command on the damaged file. `ar` refused it, `touch` kept it, and a command that spares an existing output was refused again for ever.
 Better advice would have passed the seeds, but left `--redo` useless there. A missing output is ninja's own way to be due, so `--redo` now first moves the edge's edited outputs to `.quarry/replaced`, by the exchange that swaps use. That also keeps an edit which it used to overwrite.
 Only declared, untracked files in a separate build directory are moved. The case is `rules/redo_mends_overwritten_outputs`.
+
+Seeds 1011, 1089, 1097 and 1128 of `TestUsersWork` had the like with an undeclared file: a marker kept each run from replacing it, and the advice stayed `--redo`. Once a run has not helped, the advice now names the old file that the edge met.

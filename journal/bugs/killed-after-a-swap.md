@@ -1,0 +1,9 @@
+# Open: a kill just after a swap can make the next build fail needlessly
+
+**How it shows.** In seed 1117 of the differential test, a script appends to an undeclared file. Quarry swaps in the right file, and is killed before it saves the record. The next build fails with `stale`, and names the edge and the file, although all files are right. Nothing is lost.
+
+**Cause.** By the old record the new file looks edited. So the try does not go without it, and would append to it again.
+
+**Cure, not tried.** Save the new signatures beside the old ones before each swap. That is a log of intent, which the [rules](../ninja-rules.md) have done without. Until then, remove the file and build with `--redo`. With `--redo` alone the edge appends again, and is listed as unverified.
+
+**Test.** `rules/killed_between_a_swap_and_its_record` is marked.
