@@ -2,7 +2,6 @@ package e2e_test
 
 import (
 	"os"
-	"strings"
 	"testing"
 
 	"github.com/quarrylabs/quarry/internal/testkit"
@@ -15,20 +14,14 @@ func TestCMakeAsAGenerator(t *testing.T) {
 	harness.Check(t, os.CopyFS(w.Dir, os.DirFS(harness.SourcePath(t, "examples/cmake"))))
 	rebuild := func(edit string) (ran string) {
 		w.Shell(edit)
-		var names []string
-		for word := range strings.FieldsSeq(history(w, w.Build("build.json", "-o", "result").ID)) {
-			if name, did := strings.CutSuffix(word, ":ran"); did {
-				names = append(names, name)
-			}
-		}
-		return strings.Join(names, " ")
+		return ranOf(w, w.Build("build.json", "-o", "result"), "")
 	}
 	rebuild(":")
 	equal(t, "output", w.Shell("result/primes"), "The 100th prime is 541.\n")
 	w.Build("build.json", "--check")
-	equal(t, "steps after a comment", rebuild("echo '/* a comment */' >>project/sieve.c"), "CMakeFiles/sieve.dir/sieve.c.o |tree")
-	equal(t, "steps after an edit", rebuild("sed -i s/100/104/g project/main.c"), "CMakeFiles/primes.dir/main.c.o primes |tree")
-	equal(t, "steps after a new file", rebuild("touch project/notes"), "|tree")
+	equal(t, "steps after a comment", rebuild("echo '/* a comment */' >>project/sieve.c"), "CMakeFiles/sieve.dir/sieve.c.o")
+	equal(t, "steps after an edit", rebuild("sed -i s/100/104/g project/main.c"), "CMakeFiles/primes.dir/main.c.o, primes, |offer primes")
+	equal(t, "steps after a new file", rebuild("touch project/notes"), "")
 	equal(t, "output", w.Shell("result/primes"), "The 104th prime is 569.\n")
 }
 

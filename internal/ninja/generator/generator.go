@@ -107,11 +107,17 @@ func (x *Translation) readSurroundings() (err error) {
 	syscall.Umask(x.umask)
 	x.limits, err = offline.GeneratorsLimits()
 	for _, variable := range step.DefaultEnv {
-		if _, set := x.env[variable.Name]; !set {
+		if value, set := x.env[variable.Name]; !set {
 			x.limits = append(x.limits, "unset "+variable.Name)
+		} else if value == variable.Value {
+			delete(x.env, variable.Name)
 		}
 	}
 	return err
+}
+
+func (x *Translation) surroundings() offline.Run {
+	return offline.Run{Umask: x.umask, Limits: x.limits}
 }
 
 // locate returns the absolute path of one in the manifest. It follows the links that exist, but none at the end.
@@ -164,8 +170,8 @@ func (x *Translation) add(u *unit) error {
 	}
 	name := u.edges[len(u.edges)-1].Name()
 	s, edge := &translate.Step{Output: name}, offline.Edge{Name: name, Needs: needs}
-	run := offline.Run{Name: name, Umask: x.umask, Limits: x.limits}
-	run.Timeless = !u.together && hasPrecompiledHeader(u.edges[0])
+	run := x.surroundings()
+	run.Name, run.Timeless = name, !u.together && hasPrecompiledHeader(u.edges[0])
 	switch edge.Phony = !slices.ContainsFunc(u.edges, x.hasWork); {
 	case edge.Phony:
 	case u.together:
@@ -213,6 +219,12 @@ func (x *Translation) fill(u *unit, s *translate.Step, run *offline.Run) {
 	// An output that exists may keep its mode.
 	if u.job != nil && !u.job.Copies && x.umask == sandbox.Umask && !slices.ContainsFunc(files, x.exists) {
 		run.Plain, run.Outputs = true, files
+		for _, name := range u.job.Writes {
+			if file := x.locate(name); !slices.Contains(files, file) {
+				s.AlsoWrites = append(s.AlsoWrites, file)
+			}
+		}
+		s.Directories = nil // its script makes them
 	}
 }
 

@@ -43,7 +43,7 @@ func (x *Translation) Write(file string) error {
 	}
 	recipe, err := x.translator.Standalone(translate.Build{
 		Steps: x.steps, Runs: x.runs, Base: base, Offers: x.offers(),
-		Env: x.env, Test: offline.Run{Umask: x.umask, Limits: x.limits},
+		Own: x.plan.Own, Env: x.env, Test: x.surroundings(),
 	})
 	if err != nil {
 		return err
@@ -54,7 +54,7 @@ func (x *Translation) Write(file string) error {
 // writeParts returns the absolute path of each input that all steps have.
 func (x *Translation) writeParts(file string) (map[string]string, error) {
 	parts := file + partsEnding
-	x.plan.Own, x.plan.System = []offline.Path{offline.Path(file), offline.Path(parts)}, offline.DescribeSystem()
+	x.plan.Own, x.plan.System = []string{file, parts}, offline.DescribeSystem()
 	var tests []byte
 	if x.exists(suite.MesonListing) {
 		tests = offline.ListMesonTests(x.Dir)
@@ -68,6 +68,9 @@ func (x *Translation) writeParts(file string) (map[string]string, error) {
 	}
 	if err == nil {
 		err = x.plan.Write(parts)
+	}
+	if err == nil {
+		err = os.WriteFile(filepath.Join(parts, offline.PlainFile), x.surroundings().PlainScript(), 0o666)
 	}
 	if err == nil && tests != nil {
 		err = os.WriteFile(filepath.Join(parts, offline.MesonTestsFile), tests, 0o666)
@@ -86,7 +89,7 @@ func (x *Translation) writeParts(file string) (map[string]string, error) {
 	}
 	base := map[string]string{offline.BuildMount: step.DefaultDir, offline.PartsMount + "/" + offline.ProgramFile: program}
 	for _, name := range []string{
-		offline.PlanFile, offline.TempDir, offline.TwinsDir, offline.DatesDir, offline.MesonTestsFile,
+		offline.PlanFile, offline.PlainFile, offline.TempDir, offline.TwinsDir, offline.DatesDir, offline.MesonTestsFile,
 	} {
 		if part := filepath.Join(parts, name); x.exists(part) {
 			base[offline.PartsMount+"/"+name] = part
@@ -100,7 +103,11 @@ func (x *Translation) offers() (offers []translate.Offer) {
 	offered := map[*manifest.Node]bool{}
 	for _, node := range manifest.Files(x.targets) {
 		if node.Producer != nil && !x.Regenerators[node.Producer] && utf8.ValidString(node.Path) {
-			offered[node], offers = true, append(offers, translate.Offer{Name: node.Path, Path: x.locate(node.Path)})
+			_, absent := os.Lstat(x.locate(node.Path))
+			offered[node], offers = true, append(offers, translate.Offer{
+				Name: node.Path, Path: x.locate(node.Path),
+				Maker: x.steps[x.unitOf[node.Producer].index], Exists: absent == nil,
+			})
 		}
 	}
 	for _, offer := range slices.Clone(offers) {

@@ -6,7 +6,6 @@ package offline
 import (
 	"bufio"
 	"bytes"
-	"encoding/json"
 	"errors"
 	"io"
 	"io/fs"
@@ -16,6 +15,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/quarrylabs/quarry/internal/ninja/command"
 )
@@ -23,27 +23,42 @@ import (
 // printedTime matches what __TIMESTAMP__ becomes.
 var printedTime = regexp.MustCompile(`"\w{3} \w{3} [ \d]\d \d\d:\d\d:\d\d \d{4}`)
 
+// twinTime is that of a built header with no chosen date.
+const twinTime = stagedTime + tick
+
+type dateNote struct {
+	Path   Path
+	Time   int64
+	IsTwin bool `json:",omitempty"`
+}
+
 // noteTimes records among the parts the time of each changed file that a compile could notice.
+// A layer cannot remove a note, so it replaces one that no longer holds.
 func noteTimes(parts string, changes []Change) error {
 	for _, change := range changes {
-		if change.Removed || !change.Mode.IsRegular() {
-			continue
+		note, isFile := dateNote{Path: change.Path, Time: twinTime}, !change.Removed && change.Mode.IsRegular()
+		var err error
+		if isFile {
+			if note.IsTwin, err = mayBeTwin(change.Path); err != nil {
+				return err
+			}
 		}
-		at, dated := stagedTime+tick, change.Time != nil
-		if dated {
-			at = *change.Time
+		target := "absent"
+		if change.Time != nil {
+			note.Time = *change.Time
+		} else if note.IsTwin {
+			target = string(change.Path)
 		}
-		isTwin, err := mayBeTwin(change.Path)
+		key := Key(string(change.Path))
+		if link := filepath.Join(parts, TwinsDir, key); target != "absent" || lookAt(link) != nil {
+			err = errors.Join(os.MkdirAll(filepath.Dir(link), 0o755), os.RemoveAll(link), os.Symlink(target, link))
+		}
+		isDated := isFile && change.Time != nil && note.Time != stagedTime
+		if file := filepath.Join(parts, DatesDir, key); isDated || lookAt(file) != nil {
+			err = errors.Join(err, os.MkdirAll(filepath.Dir(file), 0o755), writeJSON(file, note))
+		}
 		if err != nil {
 			return err
-		}
-		data, _ := json.Marshal(Change{Path: change.Path, Time: &at}) // it has no field that can fail
-		for dir, belongs := range map[string]bool{TwinsDir: isTwin, DatesDir: dated && at != stagedTime} {
-			if note := filepath.Join(parts, dir, Key(string(change.Path))); belongs || lookAt(note) != nil {
-				if err := errors.Join(os.MkdirAll(filepath.Dir(note), 0o755), os.WriteFile(note, data, 0o644)); err != nil {
-					return err
-				}
-			}
 		}
 	}
 	return nil
@@ -51,26 +66,36 @@ func noteTimes(parts string, changes []Change) error {
 
 // replayDates gives the files the times that are noted for compiles.
 func (r Run) replayDates(arguments []string) error {
-	dirs := []string{TwinsDir}
-	if r.Compiles && lookAt(filepath.Join(PartsDir, DatesDir)) != nil && mayPrintTime(arguments) {
-		dirs = append(dirs, DatesDir)
-	}
 	dated := history{}
-	for _, dir := range dirs {
-		notes, err := os.ReadDir(filepath.Join(PartsDir, dir))
-		if err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return err
+	date := func(path Path, time int64) { dated[path] = Change{Path: path, Time: &time, plain: true} }
+	err := eachPart(TwinsDir, func(link string) error {
+		target, err := os.Readlink(link)
+		if filepath.IsAbs(target) {
+			date(Path(target), twinTime)
 		}
-		for _, note := range notes {
-			var change Change
-			if err := readJSON(filepath.Join(PartsDir, dir, note.Name()), &change); err != nil {
-				return err
-			}
-			change.plain = true
-			dated[change.Path] = change
+		return err
+	})
+	prints := sync.OnceValue(func() bool { return r.Compiles && mayPrintTime(arguments) })
+	err = errors.Join(err, eachPart(DatesDir, func(file string) error {
+		var note dateNote
+		err := readJSON(file, &note)
+		if note.IsTwin || prints() {
+			date(note.Path, note.Time)
 		}
+		return err
+	}))
+	return errors.Join(err, dated.replay(&clock{}))
+}
+
+func eachPart(dir string, visit func(path string) error) error {
+	entries, err := os.ReadDir(filepath.Join(PartsDir, dir))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
 	}
-	return dated.replay(&clock{})
+	for _, entry := range entries {
+		err = errors.Join(err, visit(filepath.Join(PartsDir, dir, entry.Name())))
+	}
+	return err
 }
 
 // mayPrintTime asks the preprocessor of a compile. The shell's arguments have the command as the script, or as $0.

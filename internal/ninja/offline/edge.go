@@ -21,6 +21,9 @@ import (
 // The first arguments with which steps run the program.
 const (
 	edgeVerb   = "--as-edge"
+	plainVerb  = "--as-plain-edge"
+	checkVerb  = "--as-check"
+	removeVerb = "--as-removal"
 	resultVerb = "--as-result"
 	listVerb   = "--as-test-listing"
 	testVerb   = "--as-test"
@@ -32,12 +35,18 @@ func Main() {
 	switch args := os.Args[1:]; {
 	case len(args) > 2 && args[0] == edgeVerb:
 		err = given(args[1], func(run Run) error { return run.do(args[2:]) })
+	case len(args) > 5 && args[0] == plainVerb && slices.Contains(args[4:], endOfOutputs):
+		err = given(args[1], func(run Run) error { return run.doPlain(args[2:]) })
 	case len(args) == 2 && args[0] == listVerb:
 		err = given(args[1], Listing.write)
 	case len(args) == 2 && args[0] == testVerb:
 		err = given(args[1], testRun.do)
 	case len(args) == 1 && args[0] == resultVerb:
 		err = makeResult()
+	case len(args) == 1 && args[0] == checkVerb:
+		_, err = check()
+	case len(args) > 0 && args[0] == removeVerb:
+		err = carryOutRemovals(args[1:])
 	default:
 		return
 	}
@@ -87,6 +96,9 @@ type Run struct {
 
 // Arguments returns what runs a command as the edge.
 func (r Run) Arguments(command []string) []string {
+	if r.Plain {
+		return r.plainArguments(command)
+	}
 	return append(callWith(edgeVerb, r), command...)
 }
 
@@ -141,18 +153,6 @@ func (r Run) execute(command []string) error {
 	return err
 }
 
-// executePlain looks only at the outputs, since a plain edge can remove nothing else.
-func (r Run) executePlain(command []string) error {
-	existed := slices.DeleteFunc(slices.Clone(r.Outputs), func(path string) bool { return lookAt(path) == nil })
-	err := r.execute(command)
-	for _, path := range existed {
-		if err == nil && lookAt(path) == nil {
-			err = writePart(removalsDir, path, []byte(path))
-		}
-	}
-	return err
-}
-
 var fileName = regexp.MustCompile(`[^\s/'"=<>|&;()]+`)
 
 func (r Run) executeAndNote(command []string) error {
@@ -189,7 +189,7 @@ func (r Run) executeAndNote(command []string) error {
 			return err
 		}
 	}
-	if err := errors.Join(plan.removeOwn(step.DefaultDir), past.replay(times)); err != nil {
+	if err := errors.Join(removeOwn(plan.Own, step.DefaultDir), past.replay(times)); err != nil {
 		return err
 	}
 	inTemp, err := listTemp(everything)

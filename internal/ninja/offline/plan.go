@@ -2,7 +2,7 @@
 //
 // A layer holds the bytes that a step wrote. Under ninja an edge also finds the removals, modes, times and hard links
 // of those before it. So each step has a second mount, at PartsDir, in which it notes those for the steps that follow.
-// A last step fails if two edges that nothing orders have written one file.
+// One more step fails if two edges that nothing orders have written one file.
 package offline
 
 import (
@@ -25,11 +25,13 @@ const (
 
 	ProgramFile = "quarry"
 	PlanFile    = "plan.json"
+	PlainFile   = "plain.sh"
 	// TempDir is a copy of what the generator and the edges have handed on in /tmp.
 	TempDir = "tmp"
-	// TwinsDir has a Change for each built header that GCC may tell from another by its time alone.
+	// TwinsDir has a link to each built header that GCC may tell from another by its time alone.
 	TwinsDir = "twins"
-	// DatesDir has one for each file with a chosen date. A compile gets those only if its preprocessor prints a time.
+	// DatesDir has a dateNote for each file with a chosen date. A compile gets those only if its preprocessor prints a
+	// time, or if they are such headers.
 	DatesDir = "dates"
 
 	notesDir    = "notes"    // those of each edge that is not plain
@@ -48,7 +50,7 @@ type Plan struct {
 	// TempMode is that of /tmp itself, as the generator left it.
 	TempMode fs.FileMode
 	// Own are the files of the translation itself, which ninja's edges would not find.
-	Own   []Path
+	Own   []string
 	Edges []Edge // each after its Needs
 }
 
@@ -96,9 +98,9 @@ func writeJSON(file string, value any) error {
 }
 
 // removeOwn takes the directory that has the BuildMount.
-func (p *Plan) removeOwn(root string) error {
-	for _, own := range p.Own {
-		if err := os.RemoveAll(moved(string(own), root)); err != nil {
+func removeOwn(files []string, root string) error {
+	for _, own := range files {
+		if err := os.RemoveAll(moved(own, root)); err != nil {
 			return err
 		}
 	}

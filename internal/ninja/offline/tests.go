@@ -83,7 +83,7 @@ func (l Listing) write() error {
 	if _, err := restoreTree(); err != nil {
 		return err
 	}
-	if err := errors.Join(plan.removeOwn(step.DefaultDir), plan.writeMarks()); err != nil {
+	if err := errors.Join(removeOwn(plan.Own, step.DefaultDir), plan.writeMarks()); err != nil {
 		return err
 	}
 	tests, err := findTests()

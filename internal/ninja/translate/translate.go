@@ -20,7 +20,9 @@ const (
 	resultsStep  = "|results"
 	treeStep     = "|tree"
 	testsStep    = "|tests"
-	beforePrefix = "|before "
+	checkStep    = "|check"
+	offerPrefix  = "|offer "
+	layersPrefix = "|layers "
 	edgePrefix   = "|edge "
 	clashPrefix  = "|clash "
 )
@@ -38,6 +40,7 @@ type Step struct {
 	Rspfile, RspfileContent string
 	Depfile                 string   // only if ninja would not keep it
 	Directories             []string // that it must make first
+	AlsoWrites              []string // absolute: what a plain command names beside its outputs
 	Portability             command.Portability
 }
 
@@ -52,6 +55,8 @@ func (s *Step) Name() string {
 type recipeJSON struct {
 	Steps   map[string]*stepJSON `json:"steps"`
 	Outputs map[string]string    `json:"outputs"`
+
+	layering *layering
 }
 
 type stepJSON struct {
@@ -107,12 +112,12 @@ func (t *Translator) Results(steps []*Step, base map[string]string) ([]byte, err
 
 // translate returns the steps without any outputs. A command is given by its step.
 func (t *Translator) translate(steps []*Step, base map[string]string, command func(*Step) []string) recipeJSON {
-	r := recipeJSON{map[string]*stepJSON{baseStep: {Inputs: base}}, map[string]string{}}
+	r := recipeJSON{Steps: map[string]*stepJSON{baseStep: {Inputs: base}}, Outputs: map[string]string{}}
 	commands := make([][]string, len(steps))
 	parallel.For(len(steps), func(i int) { commands[i] = command(steps[i]) })
-	layers := newLayering(steps, r.Steps)
+	r.layering = newLayering(steps, r.Steps)
 	for i, s := range steps {
-		if before := layers.before(i); s.Text != "" {
+		if before := r.layering.before(i); s.Text != "" {
 			r.Steps[s.Name()] = &stepJSON{
 				Layers: append([]string{output(baseStep)}, before...), Run: commands[i], Env: s.Env, Platform: t.platform, Timeout: stepTimeout,
 				Workspace: &workspaceJSON{t.mounts, t.Workspace.Dir, s.Portability.Possible, t.Workspace.Root},

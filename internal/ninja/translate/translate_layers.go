@@ -4,6 +4,11 @@ import (
 	"fmt"
 	"math/big"
 	"slices"
+	"strings"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/quarrylabs/quarry/internal/ninja/offline"
 )
 
 // maxInlineLayers is how many layers a step has before they get a step of their own.
@@ -42,14 +47,14 @@ func (l *layering) before(i int) []string {
 	slices.Sort(needs)
 	key := fmt.Sprint(needs)
 	if l.shared[key] == nil {
-		l.shared[key] = l.newView(l.steps[i], needs)
+		l.shared[key] = l.newView(needs)
 	}
 	l.views = append(l.views, l.shared[key])
 	return l.views[i].layers
 }
 
 // newView builds on the largest view among the needs. No other can be used whole: it would bring back the older state of a file.
-func (l *layering) newView(s *Step, needs []int) *view {
+func (l *layering) newView(needs []int) *view {
 	largest := l.views[slices.MaxFunc(needs, func(a, b int) int { return l.views[a].count - l.views[b].count })]
 	v := &view{count: largest.count, layers: slices.Clone(largest.layers)}
 	v.ancestors.Set(&largest.ancestors)
@@ -69,8 +74,26 @@ func (l *layering) newView(s *Step, needs []int) *view {
 			v.layers = append(v.layers, output(l.steps[i].Name()))
 		}
 	}
-	if len(v.layers) > maxInlineLayers { // its merge is then remembered whatever the base is
-		l.recipe[beforePrefix+s.Name()], v.layers = &stepJSON{Layers: v.layers}, []string{output(beforePrefix + s.Name())}
-	}
+	v.layers = l.stack(v.layers)
 	return v
+}
+
+// meanGroup is about how many layers one step merges.
+const meanGroup = 32
+
+// stack returns a few layers that stand for many. Their merges are then remembered whatever the base is, and
+// form a tree, so that one new layer costs a few small merges. Groups end at places that depend on the names alone.
+func (l *layering) stack(layers []string) []string {
+	for len(layers) > maxInlineLayers {
+		var groups []string
+		for start, end := 0, 1; end <= len(layers); end++ {
+			if end < len(layers) && (end-start < 2 || xxhash.Sum64String(layers[end-1])%meanGroup != 0) {
+				continue
+			}
+			name := layersPrefix + offline.Key(strings.Join(layers[start:end], "\x00"))
+			l.recipe[name], groups, start = &stepJSON{Layers: layers[start:end:end]}, append(groups, output(name)), end
+		}
+		layers = groups
+	}
+	return layers
 }

@@ -25,6 +25,7 @@ type Build struct {
 	Runs   map[*Step]offline.Run
 	Base   map[string]string // the local path of each part
 	Offers []Offer
+	Own    []string // see offline.Plan
 	// What each test gets:
 	Env  map[string]string
 	Test offline.Run
@@ -32,8 +33,10 @@ type Build struct {
 
 // An Offer is a file that the build leaves.
 type Offer struct {
-	Name string // as the manifest spells it
-	Path string // absolute; "" if it only stands in the way of another that would get its name
+	Name   string // as the manifest spells it
+	Path   string // absolute; "" if it only stands in the way of another that would get its name
+	Maker  *Step
+	Exists bool // before any edge has run
 }
 
 // OutputName returns the name under which a path of the manifest is offered.
@@ -44,17 +47,19 @@ func OutputName(path string) string { return strings.NewReplacer("/", "-", "^", 
 func (t *Translator) Standalone(b Build) ([]byte, error) {
 	r := t.translate(b.Steps, b.Base, func(s *Step) []string { return b.Runs[s].Arguments(t.arguments(s)) })
 	tree := &stepJSON{
-		Inputs: map[string]string{}, Layers: []string{output(baseStep)}, Run: offline.ResultArguments(),
+		Inputs: map[string]string{}, Run: offline.ResultArguments(),
 		Outputs: map[string]string{offline.BuildMount: offline.BuildMount}, Platform: t.platform, Timeout: stepTimeout,
 	}
 	for _, s := range b.Steps {
 		if s.Text != "" {
-			tree.Layers, tree.Inputs[offline.LayersDir+"/"+offline.Key(s.Output)] = append(tree.Layers, output(s.Name())), output(s.Name())
+			tree.Layers, tree.Inputs[layerPath(s)] = append(tree.Layers, output(s.Name())), output(s.Name())
 		}
 	}
+	tree.Layers = append([]string{output(baseStep)}, r.layering.stack(tree.Layers)...)
 	r.Steps[treeStep] = tree
+	offers := t.newOffering(b, r.layering)
 	t.addTests(r, b, tree.Layers)
-	byName := map[string][]Offer{BuildOutput: {{"the build directory", t.Workspace.Dir}}}
+	byName := map[string][]Offer{BuildOutput: {{Name: "the build directory", Path: t.Workspace.Dir}}}
 	for _, offer := range b.Offers {
 		if name := OutputName(offer.Name); recipe.CheckOutputName(name) == nil {
 			byName[name] = append(byName[name], offer)
@@ -63,11 +68,13 @@ func (t *Translator) Standalone(b Build) ([]byte, error) {
 	for name, rivals := range byName {
 		if len(rivals) > 1 && slices.ContainsFunc(rivals, func(offer Offer) bool { return offer.Path != "" }) {
 			r.Steps[clashPrefix+name], r.Outputs[name] = t.clash(name, rivals), output(clashPrefix+name)
-		} else if inTree, found := t.Workspace.InTree(rivals[0].Path); found {
+		} else if inTree, found := t.Workspace.InTree(rivals[0].Path); found && rivals[0].Maker != nil {
+			r.Outputs[name] = offers.offer(name, rivals[0], inTree)
+		} else if found {
 			r.Outputs[name] = treeStep + "^" + strings.ReplaceAll(inTree, "^", "^^")
 		}
 	}
-	return json.MarshalIndent(r, "", "  ")
+	return json.Marshal(r)
 }
 
 // addTests adds the generator that lists the tests of the tree that some layers make.

@@ -124,10 +124,21 @@ func compareInSteps(t *testing.T, w *harness.Workspace, p *project) {
 	if len(wrong) > 0 {
 		t.Fatalf("the recipe's files differ from ninja's:\n%s\n%s", strings.Join(wrong, "\n"), p.manifest.String())
 	}
+	left := slices.DeleteFunc(slices.Clone(targets), func(target string) bool {
+		_, err := os.Lstat(w.Path(filepath.Join("result/quarry", target)))
+		return err != nil || !filepath.IsLocal(target)
+	})
+	outputs := w.Build(writeSteps(w, p, targets, together, left...)).Outputs
+	for i, target := range left {
+		if outputs[fmt.Sprint("offered ", i)] != outputs[fmt.Sprint("gathered ", i)] {
+			t.Fatalf("%s is not offered as the build directory has it:\n%s", target, p.manifest.String())
+		}
+	}
 }
 
 // writeSteps writes a recipe whose outputs "ninja" and "quarry" are the build directory as each leaves it.
-func writeSteps(w *harness.Workspace, p *project, targets, together []string) string {
+// It has each selected target in two ways.
+func writeSteps(w *harness.Workspace, p *project, targets, together []string, selected ...string) string {
 	script := fmt.Sprintf("cd '%s'\n", p.root)
 	for _, name := range slices.Sorted(maps.Keys(p.files)) { // sealing keeps neither modes nor times
 		f := p.files[name]
@@ -154,6 +165,11 @@ func writeSteps(w *harness.Workspace, p *project, targets, together []string) st
 	if p.seed%4 != 0 {
 		workspace = new(harness.StepWorkspace)
 	}
+	outputs := harness.Names{"ninja": "ninja^out", "quarry": "configure^r^build-directory"}
+	for i, target := range selected {
+		outputs[fmt.Sprint("offered ", i)] = "configure^r^" + strings.ReplaceAll(target, "/", "-")
+		outputs[fmt.Sprint("gathered ", i)] = "configure^r^build-directory/" + target
+	}
 	return w.WriteRecipe("build.json", harness.Recipe{
 		Steps: harness.Steps{
 			"ninja": {
@@ -165,6 +181,6 @@ func writeSteps(w *harness.Workspace, p *project, targets, together []string) st
 				Inputs: inputs, Env: env, Recipes: harness.Names{"r": "generated.json"}, Workspace: workspace,
 			},
 		},
-		Outputs: harness.Names{"ninja": "ninja^out", "quarry": "configure^r^build-directory"},
+		Outputs: outputs,
 	})
 }

@@ -1,0 +1,86 @@
+package offline
+
+// This file starts a compile, link or archive. A script does that, and calls the program only if earlier edges have
+// left more than bytes. So as a rule such a step does not depend on the program, and outlasts a new version of it.
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/quarrylabs/quarry/internal/ninja/command"
+)
+
+const compileKind, endOfOutputs = "compile", "--"
+
+// plainScript sets no variable, since the command may have one of any name.
+const plainScript = `# The arguments: "compile" or "", a depfile to remove or "", the outputs, "--", and the command.
+needs_program() {
+	[ -e %[1]s/` + TempDir + ` ] || [ -e %[1]s/` + removalsDir + ` ] && return
+	[ -n "$1" ] && [ -e %[1]s/` + DatesDir + ` ] && return
+	shift 2
+	while [ "$1" != -- ]; do
+		[ -e "$1" ] || [ -L "$1" ] && return
+		[ -d "${1%%/*}" ] || command -p mkdir -p "${1%%/*}" || exit
+		shift
+	done
+	return 1
+}
+execute() {
+	shift 2
+	while [ "$1" != -- ]; do shift; done
+	shift
+	set -e
+	%[2]s
+	exec "$@"
+}
+if needs_program "$@"; then exec %[3]s "$@"; fi
+if [ -n "$1" ] && [ -e %[1]s/` + TwinsDir + ` ]; then command -p touch -cmd @%[4]d %[1]s/` + TwinsDir + `/* || exit; fi
+[ -n "$2" ] || execute "$@"
+(execute "$@")
+set -- $? "$2"
+[ "$1" = 0 ] || exit "$1"
+command -p rm -f -- "$2"
+`
+
+// PlainScript returns the text of the PlainFile, for edges that share r's umask and limits.
+func (r Run) PlainScript() []byte {
+	return fmt.Appendf(nil, plainScript,
+		PartsDir, strings.Join(r.Limits, "; "), command.Join(callWith(plainVerb, r)...), twinTime/tick)
+}
+
+func (r Run) plainArguments(command []string) []string {
+	var kind string
+	if r.Compiles {
+		kind = compileKind
+	}
+	script := []string{"/bin/sh", PartsDir + "/" + PlainFile, kind, r.Depfile}
+	return slices.Concat(script, r.Outputs, []string{endOfOutputs}, command)
+}
+
+// doPlain takes the script's arguments.
+func (r Run) doPlain(args []string) error {
+	r.Plain, r.Compiles, r.Depfile, args = true, args[0] == compileKind, args[1], args[2:]
+	end := slices.Index(args, endOfOutputs)
+	r.Outputs = args[:end]
+	return r.do(args[end+1:])
+}
+
+// executePlain looks only at the outputs, since a plain edge can remove nothing else.
+func (r Run) executePlain(command []string) error {
+	for _, output := range r.Outputs {
+		if err := os.MkdirAll(filepath.Dir(output), 0o777); err != nil {
+			return err
+		}
+	}
+	existed := slices.DeleteFunc(slices.Clone(r.Outputs), func(path string) bool { return lookAt(path) == nil })
+	err := r.execute(command)
+	for _, path := range existed {
+		if err == nil && lookAt(path) == nil {
+			err = writePart(removalsDir, path, []byte(path))
+		}
+	}
+	return err
+}
