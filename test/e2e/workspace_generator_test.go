@@ -33,6 +33,7 @@ func TestWorkspaceGeneratorIsSealedAgainstThePresentInputs(t *testing.T) {
 		return result
 	}
 	first := build("gen:ran list:ran", "src/a:1\nsrc/d/new:made\n")
+	contains(t, "timeline", w.Quarry("timeline", first.ID).Stdout, "list")
 	entry := w.Steps(first.ID)[0].Outputs["r"]
 	equal(t, "kind of the entry's recipe", entry.Kind, "file")
 	equal(t, "its text", w.Cat(entry), listingRecipe)

@@ -165,8 +165,8 @@ type stop struct {
 func (g *Graph) stops(in *instance, reference *recipe.Reference) iter.Seq[stop] {
 	return func(yield func(stop) bool) {
 		value := &reference.Content
-		if reference.Step != "" {
-			at, found := g.locate(in, reference.Step)
+		for name := reference.Step; name != ""; name = step.SealerName(name) {
+			at, found := g.locate(in, name)
 			if !found {
 				return
 			}
@@ -174,7 +174,9 @@ func (g *Graph) stops(in *instance, reference *recipe.Reference) iter.Seq[stop] 
 			if !yield(stop{in: in, cell: c, position: at}) || c.done() == nil {
 				return
 			}
-			value = content.Find(c.done().Entry.Outputs, reference.Output)
+			if value = content.Find(c.done().Entry.Outputs, reference.Output); !c.done().isText(reference.Output) {
+				break
+			}
 		}
 		for _, selection := range reference.Selections {
 			if len(selection.Path) > 0 || value == nil {

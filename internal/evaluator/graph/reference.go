@@ -96,11 +96,16 @@ func (g *Graph) stepOutput(w waiter, p *pageState, name, output string, selectio
 		return cmp.Or(value, emptyFile)
 	case value == nil:
 		return g.failReference(w, step.NoSuchOutput, "step %q has no output %q", name, output)
-	case output != step.WorkspaceOutput && result.Entry.Observed != (content.Ref{}): // it is only a recipe's text
+	case result.isText(output):
 		return g.stepOutput(w, nil, step.SealerName(name), output, selections)
 	default:
 		return value
 	}
+}
+
+// isText reports whether an output is only the text of a recipe, which the step's sealer gives.
+func (r *Result) isText(output string) bool {
+	return output != step.WorkspaceOutput && output != step.RemovedOutput && r.Entry.Observed != content.Ref{}
 }
 
 var emptyFile = new(content.File(content.Empty, false))

@@ -101,16 +101,14 @@ func (v *View) Find(ctx context.Context, name string) ([]*Resolved, error) {
 }
 
 // Steps returns the steps with a command that were resolved, recipe by recipe, in the order of their names.
-// Those of one identity have a line each.
+// Those of one identity have a line each, and so have sealers.
 func (v *View) Steps(ctx context.Context) ([]Line, error) {
 	if err := v.loadAll(ctx); err != nil {
 		return nil, err
 	}
 	lines := make([]Line, 0, v.graph.Progress().Total)
 	for s := range v.graph.Steps {
-		if !step.IsSealerName(s.Name) {
-			lines = append(lines, v.line(s))
-		}
+		lines = append(lines, v.line(s))
 	}
 	return lines, nil
 }
@@ -143,7 +141,7 @@ func (v *View) List(ctx context.Context) ([]Line, error) {
 	all, err := v.Steps(ctx)
 	lines, places := all[:0], make(map[step.ID]int, len(all))
 	for _, line := range all {
-		if line.How == Unfinished || line.How == Failed && line.Failure.ID == (step.ID{}) {
+		if step.IsSealerName(line.Name) || line.How == Unfinished || line.How == Failed && line.Failure.ID == (step.ID{}) {
 			continue
 		}
 		if line.How == Failed {
