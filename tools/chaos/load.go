@@ -66,6 +66,11 @@ func (l *load) until(ctx context.Context, stop <-chan struct{}) error {
 		repeat(func() time.Duration { return time.Millisecond + time.Duration(2*rng.Float64()*float64(l.pause)) },
 			func() error { return l.scenario(session{ctx: ctx, client: client}, rng) })
 	}
+	if l.retention > 0 {
+		rng, r := rand.New(rand.NewPCG(l.seed, 0)), &release{load: l}
+		repeat(func() time.Duration { return time.Duration(3 * rng.Float64() * float64(l.retention)) },
+			func() error { return r.revisit(ctx) })
+	}
 	// Snapshots thin out as the trace grows, so that the record stays linear in it.
 	began := time.Now()
 	repeat(func() time.Duration { return max(time.Second, time.Since(began)/10) }, func() error {

@@ -67,6 +67,11 @@ func (c Client) Ask(ctx context.Context, op Op, subject string) (Event, error) {
 	return c.persist(ctx, e, op == OpWait)
 }
 
+// Pin pins a build, with its id for a name.
+func (c Client) Pin(ctx context.Context, id string) (Event, error) {
+	return c.persist(ctx, Event{Op: "pin", Subject: id, Args: []string{id, id, "--json"}}, false)
+}
+
 // Administer runs one of the cluster commands, once.
 func (c Client) Administer(ctx context.Context, args ...string) (Event, error) {
 	return c.once(ctx, Event{Op: OpCluster, Args: slices.Concat(args, []string{"--json"})}, false)

@@ -46,6 +46,7 @@ type Job struct {
 	Revision int    `json:"revision"`
 	Flaw     string `json:"flaw,omitempty"` // the failure that an extra step brings about, one of Flaws
 	Endless  bool   `json:"endless,omitempty"`
+	Varying  bool   `json:"varying,omitempty"` // the steps of a Witness say that they are not reproducible
 
 	User    string `json:"user"`
 	Key     string `json:"key,omitempty"`
@@ -89,6 +90,8 @@ type step struct {
 	Outputs table    `json:"outputs,omitempty"`
 	Recipes table    `json:"recipes,omitempty"`
 	Timeout string   `json:"timeout,omitempty"`
+
+	Reproducible *bool `json:"reproducible,omitempty"`
 }
 
 type recipe struct {

@@ -64,6 +64,14 @@ func (j Job) witness() (recipe, table) {
 		}
 		r.Steps[name] = step{Inputs: inputs, Run: []string{"sh", "-e", "cc"}, Outputs: table{"log": "log"}}
 	}
+	if j.Varying {
+		for name, s := range r.Steps {
+			if s.Reproducible = new(false); s.Recipes != nil {
+				s.Run = shell(strings.Replace(generatorScript, `"run":`, `"reproducible": false, "run":`, 1))
+			}
+			r.Steps[name] = s
+		}
+	}
 	return r, table{"name": j.Name(), "cc": compilerScript}
 }
 
