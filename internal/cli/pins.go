@@ -77,7 +77,7 @@ func newUnpinCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "unpin NAME",
 		Short:   "Remove a pin of yours",
-		Long:    "Remove a pin of yours, or as an admin any pin. A build that is past the retention time is forgotten at once.",
+		Long:    "Remove a pin of yours, or as an admin any pin. A build past the retention time is forgotten at once.",
 		Example: `  quarry unpin v2.1`,
 		Args:    exactly("NAME"),
 		RunE: c.runWithClient(func(ctx context.Context, farm *client.Client, args []string) error {

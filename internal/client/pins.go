@@ -16,7 +16,9 @@ func (c *Client) askPinning(ctx context.Context, call func(context.Context, wire
 	if err := c.link.AwaitAnswer(ctx, AnswerPatience); err != nil {
 		return err
 	}
-	return c.do(ctx, func(ctx context.Context, conn *grpc.ClientConn) error { return call(ctx, wire.NewPinningClient(conn)) })
+	return c.do(ctx, func(ctx context.Context, conn *grpc.ClientConn) error {
+		return call(ctx, wire.NewPinningClient(conn))
+	})
 }
 
 // Pin keeps a build, or stored content, by its id or reference.

@@ -18,8 +18,8 @@ import (
 	"github.com/quarrylabs/quarry/internal/content"
 )
 
-// Layers are applied from the lowest up, as the specification has it. The library's own mutate.Extract goes from the top
-// down, and so gives a hard link the bytes of whatever replaced its target later.
+// Layers are applied from the lowest up, as the specification has it. The library's own mutate.Extract goes from
+// the top down, and so gives a hard link the bytes of whatever replaced its target later.
 
 const (
 	whiteoutPrefix = ".wh."

@@ -57,7 +57,8 @@ func imageOf(layers ...[]byte) v1.Image {
 	image := empty.Image
 	for i, data := range layers {
 		layer := static.NewLayer(data, types.OCIUncompressedLayer)
-		if how := []compression.Compression{compression.GZip, compression.ZStd, compression.None}[i%3]; how != compression.None {
+		how := []compression.Compression{compression.GZip, compression.ZStd, compression.None}[i%3]
+		if how != compression.None {
 			open := func() (io.ReadCloser, error) { return io.NopCloser(bytes.NewReader(data)), nil }
 			layer = must(tarball.LayerFromOpener(open, tarball.WithCompression(how)))
 		}
@@ -140,7 +141,8 @@ func TestABadLayerIsNamed(t *testing.T) {
 		"h=>/etc/passwd": "no file", "f=1 f/x=2": "not a directory", "l->l l/x=1": "not a directory", "l->": "empty",
 		strings.Repeat("n", 256) + "=1": "too long",
 	} {
-		if got := describeLayers(t, "fine=1|"+layer); !strings.HasPrefix(got, "layer 2 of 2") || !strings.Contains(got, want) {
+		got := describeLayers(t, "fine=1|"+layer)
+		if !strings.HasPrefix(got, "layer 2 of 2") || !strings.Contains(got, want) {
 			t.Errorf("%s: got %s", layer, got)
 		}
 	}

@@ -70,8 +70,8 @@ func (p pinning) AddPin(ctx context.Context, asked *wire.Pin) (added *wire.Pin, 
 		}
 	})
 	if err == nil && !added.KeepsAs(pin) {
-		return nil, status.Errorf(codes.InvalidArgument, "%s has pinned something else as %q: unpin that, or choose another name",
-			added.GetOwner(), pin.GetName())
+		return nil, status.Errorf(codes.InvalidArgument,
+			"%s has pinned something else as %q: unpin that, or choose another name", added.GetOwner(), pin.GetName())
 	}
 	return added, err
 }

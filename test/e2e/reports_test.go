@@ -86,7 +86,9 @@ func TestReportsStayInTheirDirectoryAndReplaceNoSource(t *testing.T) {
 	t.Parallel()
 	w := harness.Shared(t).Workspace(t)
 	all := steps{}
-	for i, name := range []string{"a", "a/b", "a/junit", "a/junit/c", "a/../../up", "/root", ".", "..", strings.Repeat("é", 300)} {
+	for i, name := range []string{
+		"a", "a/b", "a/junit", "a/junit/c", "a/../../up", "/root", ".", "..", strings.Repeat("é", 300),
+	} {
 		all[name] = testStep(fmt.Sprint("echo ", i, " >results/junit.xml # ", w.Salt))
 	}
 	w.Write("in/r/a/mine", "mine\n")
@@ -98,7 +100,8 @@ func TestReportsStayInTheirDirectoryAndReplaceNoSource(t *testing.T) {
 	reader := testStep("cp src/junit results/junit.xml; echo more >>results/junit.xml")
 	reader.Inputs = inputs{"src": "./src"}
 	w.Write("src/junit", w.Salt)
-	w.Quarry("build", w.WriteRecipe("build.json", suite(steps{"src": reader})), "--reports", ".").Expect(t, 2, "would replace")
+	w.WriteRecipe("build.json", suite(steps{"src": reader}))
+	w.Quarry("build", "build.json", "--reports", ".").Expect(t, 2, "would replace")
 	if w.Read("src/junit") != w.Salt {
 		t.Error("the source was replaced")
 	}
@@ -123,7 +126,8 @@ func TestAHitWhoseReportsAreGoneRunsAgainOnce(t *testing.T) {
 	cluster.Process().Terminate().Expect(t, 0)
 	cluster.Resume(t, "--retention=5s")
 	for _, name := range []string{"steady", "varying"} {
-		harness.Await(t, "a report to go", func() bool { return w.Quarry("cat", before[name].Reports["junit"].Digest).Code == 1 })
+		report := before[name].Reports["junit"].Digest
+		harness.Await(t, "a report to go", func() bool { return w.Quarry("cat", report).Code == 1 })
 	}
 	cluster.Process().Terminate().Expect(t, 0)
 	cluster.Resume(t, "--retention=1h")

@@ -50,7 +50,8 @@ func TestAnUnreproducibleStepGetsASuccessorOnceItsOutputIsGone(t *testing.T) {
 	if conflicts := w.JSON(0, "conflicts").Stdout; conflicts != "" {
 		t.Errorf("got conflicts: %s", conflicts)
 	}
-	if message := w.BuildFails("nondeterministic", strict).Failure.Message; !strings.Contains(message, `"reproducible": false`) {
+	message := w.BuildFails("nondeterministic", strict).Failure.Message
+	if !strings.Contains(message, `"reproducible": false`) {
 		t.Errorf("the message names no cure: %s", message)
 	}
 }

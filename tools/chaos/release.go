@@ -12,9 +12,9 @@ import (
 	"github.com/quarrylabs/quarry/tools/chaos/workload"
 )
 
-// A release is a user who comes back after any part of three retention times. Their pinned build must give what it gave,
-// and their unreproducible recipe must build, from one run of each step. The record's rules allow for neither, so
-// this judges the answers itself, and records only problems.
+// A release is a user who comes back after any part of three retention times. Their pinned build must give what it
+// gave, and their unreproducible recipe must build, from one run of each step. The record's rules allow for neither,
+// so this judges the answers itself, and records only problems.
 type release struct {
 	*load
 	pinned string

@@ -22,7 +22,9 @@ func leftBehind(command *step.Command) []step.Output {
 }
 
 // collectReports takes what has become of a run, and returns that unless something worse happens.
-func (a *Attempt) collectReports(ctx context.Context, inputs *trees.Inputs, command *step.Command, outcome error) error {
+func (a *Attempt) collectReports(
+	ctx context.Context, inputs *trees.Inputs, command *step.Command, outcome error,
+) error {
 	failure, failed := errors.AsType[*step.Failure](outcome)
 	if len(command.Reports) == 0 || outcome != nil && !failed {
 		return outcome
