@@ -134,6 +134,10 @@ func faultFlags(f *pflag.FlagSet, s *settings) {
 	// Adds the faults that strike a whole zone. Off, since they need twice the cache nodes. Turn it on after a change to
 	// placement, repair or witnesses. The gain is unmeasured; see journal/zones.md.
 	f.IntVar(&s.shape.Zones, "zones", 0, "into how many zones the nodes are dealt: 3 or more, with two cache nodes each")
+	// Has the faults strike a cluster of two releases. Off, since it needs a second program. Turn it on before a
+	// release, with the last one as --quarry, if both have one step.Behaviour: the judge assumes one image.
+	// See journal/upgrades.md.
+	f.StringVar(&s.next, "upgrade-to", "", "the path of the `program` with which nodes start again")
 	f.IntVar(&s.sharedSteps, "shared-steps", 1500, "how many steps several builds share before the faults, each of which must run once")
 	f.DurationVar(&s.shape.Lifetime, "lifetime", 0, "the lifetime of the cluster's credentials")
 }

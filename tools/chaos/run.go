@@ -21,6 +21,7 @@ import (
 // settings are the flags of all subcommands.
 type settings struct {
 	program  string
+	next     string
 	patience time.Duration
 	record   string
 	dir      string
@@ -79,6 +80,11 @@ func (s settings) local(ctx context.Context, prove func(*faults.Cluster) proof) 
 		return nil, err
 	}
 	defer cluster.Stop()
+	if s.next != "" {
+		if err := cluster.UpgradeTo(s.next); err != nil {
+			return nil, err
+		}
+	}
 	s.record = filepath.Join(s.dir, "record.jsonl")
 	return s.recorded(ctx, cluster.Operator, prove(cluster))
 }
