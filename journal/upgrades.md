@@ -33,6 +33,18 @@ Loosening that check alone would have been worse: a scheduler skipped a fact tha
 Clients of both releases build all the while. Nodes go ahead, step back, and go ahead again through crashes of leaders and a lost disk.
 In the first run all 281 builds were right. The median took 0.36 s and the longest 1.7 s, on three busy cores.
 
+With the gate taken out of `Propose`, that test fails: the old schedulers stop at the new fact.
+
+| recorded check | result |
+| --- | --- |
+| Each start of a node or client draws its release, and later all nodes are new; one behaviour | Passed: 632 builds and 154 faults. The protocol rose once. |
+| `chaos run --upgrade-to`, one behaviour | Passed: 518 builds and 65 faults. It ended with both releases at work. |
+| The same with two behaviours | Failed, since it waits for every builder to be synced, and one of the smaller pool is not. |
+| The same, with that builder let pass | 5 violations, as the pools changed places. Builds of one recipe with random steps differed, and one `--check` found no entry to differ from. No such pair shared an identity. |
+
+That judge assumes one image, so `--upgrade-to` is for programs of one behaviour. The manual's script was run as written, with stand-ins for `ssh`, `sudo` and `systemctl`.
+
 `TestMessagesChangeOnlyByAdditionAndNewFactsAreGated` compares the messages with the last release's. It has nothing to compare with until protocol 9, so `TestABreachOfTheSchemaIsFound` tries it on altered schemas.
 
 **Limits.** Only facts are gated by construction. A later change to sealed recipes, to leases or to a cache node's files needs its own guard.
+While the pools are nearly equal, one builder's restart can move new builds back to the old behaviour, and so to its results.

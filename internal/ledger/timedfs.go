@@ -13,7 +13,7 @@ import (
 const walCategory = "pebble-wal"
 
 // An ordinary cloud disk allows about 1,000 syncs a second, and then stalls for some 50 ms. A millisecond's wait for a larger batch is cheaper.
-// Each sync of the write-ahead log is followed by one of the watermark.
+// Each sync of the write-ahead log goes with one of the watermark.
 const syncsPerSecond, syncBurst = 450, 16
 
 // A timedFS spaces the syncs of the write-ahead log, and tells a meter how long each takes.

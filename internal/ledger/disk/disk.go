@@ -83,8 +83,7 @@ type Disk struct {
 	live      string // the database's own directory
 	lock      io.Closer
 	batches   uint64 // committed since the database was created
-	synced    uint64 // of those
-	watermark vfs.File
+	watermark watermark
 	stamped   bool // the database has the current version
 	wedged    bool // a commit failed inside Pebble, which may still hold its locks
 	failure   atomic.Pointer[error]
@@ -223,14 +222,15 @@ func (d *Disk) Commit(batch Batch, sync bool) error {
 		d.stamped = true
 	}
 	d.count(batch)
-	if err := commit(batch.writes, sync); err != nil {
-		d.wedged = true
-		return d.Fail(fmt.Errorf("writing to %s: %w", d.dir, err))
-	}
+	d.watermark.add(batch.writes.Repr())
+	var err error
 	if sync {
-		if err := d.raiseWatermark(); err != nil {
-			return d.Fail(fmt.Errorf("writing to %s: %w", d.dir, err))
-		}
+		err = d.watermark.cover(d.batches, func() error { return d.write(batch.writes, true) })
+	} else {
+		err = d.write(batch.writes, false)
+	}
+	if err != nil {
+		return d.Fail(fmt.Errorf("writing to %s: %w", d.dir, err))
 	}
 	if d.batches%weighInterval == 0 {
 		d.weighFilters()
@@ -240,13 +240,14 @@ func (d *Disk) Commit(batch Batch, sync bool) error {
 
 // Sync makes all batches durable.
 func (d *Disk) Sync() error {
-	if d.synced == d.batches {
+	if d.watermark.synced == d.batches {
 		return nil
 	}
 	return d.Commit(d.NewBatch(), true)
 }
 
-func commit(writes *pebble.Batch, sync bool) (err error) {
+func (d *Disk) write(writes *pebble.Batch, sync bool) (err error) {
+	defer func() { d.wedged = d.wedged || err != nil }()
 	defer recoverInto(&err)
 	return writes.Commit(&pebble.WriteOptions{Sync: sync})
 }
@@ -288,9 +289,9 @@ func (d *Disk) closePebble() (err error) {
 	defer d.mu.Unlock()
 	db := d.db
 	d.db = nil
-	if d.watermark != nil {
-		_ = d.watermark.Close() // each write to it was synced
-		d.watermark = nil
+	if d.watermark.file != nil {
+		_ = d.watermark.file.Close() // each write to it was synced
+		d.watermark = watermark{}
 	}
 	if db == nil || d.wedged {
 		return nil

@@ -5,12 +5,17 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 )
 
 func readFile(t *testing.T, fs vfs.FS, path string) []byte {
@@ -23,7 +28,7 @@ func readFile(t *testing.T, fs vfs.FS, path string) []byte {
 
 // A file that is damaged in any way either costs nothing that was synced, or is reported.
 func TestNoSyncedBatchIsLostUnnoticed(t *testing.T) {
-	for _, size := range []int{10, 40 << 10} {
+	for _, size := range []int{10, 40 << 10, slotBytes} {
 		memory, value := vfs.NewCrashableMem(), bytes.Repeat([]byte{'v'}, size)
 		d := open(t, memory)
 		const batches = 4
@@ -40,7 +45,11 @@ func TestNoSyncedBatchIsLostUnnoticed(t *testing.T) {
 			path := "/ledger/store/" + name
 			sound := readFile(t, image, path)
 			damages := map[string][]byte{"deleted": nil}
-			for place := 0; place < len(sound); place += 1 + len(sound)/12 {
+			for place := range sound {
+				head := name == watermarkFile && (place < markBytes || place >= slotsAt && (place-slotsAt)%slotBytes < 6)
+				if !head && place%(1+len(sound)/12) != 0 {
+					continue
+				}
 				flipped := bytes.Clone(sound)
 				flipped[place] ^= 1
 				damages[fmt.Sprint("flipped at ", place)], damages[fmt.Sprint("cut at ", place)] = flipped, sound[:place]
@@ -79,7 +88,78 @@ func TestEarlierStoreGetsAWatermark(t *testing.T) {
 	must(t, d.db.Set(versionKey, []byte{watermarkVersion - 1}, pebble.Sync))
 	must(t, memory.Remove("/ledger/store/"+watermarkFile))
 	must(t, reopen(t, d))
-	if got := readFile(t, memory, "/ledger/store/"+watermarkFile); !bytes.Equal(got, encodeWatermark(1)) {
+	if got := readFile(t, memory, "/ledger/store/"+watermarkFile); !bytes.HasPrefix(got, encodeWatermark(1)) {
 		t.Errorf("the watermark is %x", got)
+	}
+}
+
+func TestACommitSyncsBothFilesAtOnce(t *testing.T) {
+	var armed, met atomic.Bool
+	meeting := make(chan bool)
+	d := open(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if armed.Load() && op.Kind == errorfs.OpFileSyncData {
+			select {
+			case meeting <- true:
+			case <-meeting:
+				met.Store(true)
+			case <-time.After(30 * time.Second):
+			}
+		}
+		return nil
+	})))
+	armed.Store(true)
+	must(t, write(d, "key"))
+	armed.Store(false)
+	if must(t, d.Close()); !met.Load() {
+		t.Error("one sync waited for the other")
+	}
+}
+
+// A loss of power tears any write of a commit. The log may then rot too, in the last batch that was acknowledged.
+func TestATornCommitNeitherDamagesNorUncoversTheLast(t *testing.T) {
+	memory, random := vfs.NewCrashableMem(), rand.New(rand.NewPCG(1, 1))
+	name := func(number int64) string { return fmt.Sprintf("key %d.", number) }
+	var mu sync.Mutex
+	var last atomic.Int64
+	images := map[*vfs.MemFS]int64{}
+	d := open(t, errorfs.Wrap(memory, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if acknowledged := last.Load(); acknowledged > 0 && op.Kind.ReadOrWrite() == errorfs.OpIsWrite {
+			mu.Lock()
+			defer mu.Unlock()
+			for _, kept := range []int{0, 50, 100} {
+				images[memory.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: kept, RNG: random})] = acknowledged
+			}
+		}
+		return nil
+	})))
+	for _, size := range []int{10, 9000, 9000, slotBytes, 10, 9000} {
+		batch := d.NewBatch()
+		batch.Set(MetaKey(name(last.Load()+1)), bytes.Repeat([]byte{byte(last.Load())}, size))
+		must(t, errors.Join(d.Commit(d.NewBatch(), false), d.Commit(batch, true)))
+		last.Add(1)
+	}
+	last.Store(0)
+	must(t, d.Close())
+
+	for image, acknowledged := range images {
+		rotten := image.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: random})
+		names, err := rotten.List("/ledger/store")
+		must(t, err)
+		log := "/ledger/store/" + names[slices.IndexFunc(names, func(n string) bool { return strings.HasSuffix(n, ".log") })]
+		data := readFile(t, rotten, log)
+		data[bytes.Index(data, []byte(name(acknowledged)))] ^= 1
+		must(t, WriteFile(rotten, log, func(string) ([]byte, error) { return data, nil }))
+		for _, fs := range []*vfs.MemFS{image, rotten} {
+			d, err := Lock(fs, "/ledger")
+			must(t, err)
+			if err := d.Open(); fs == image || !errors.Is(err, ErrDamaged) {
+				must(t, err)
+				must(t, reopen(t, d))
+				if value, _ := d.Get(MetaKey(name(acknowledged))); value == nil {
+					t.Errorf("write %d is lost", acknowledged)
+				}
+			}
+			must(t, d.Close())
+		}
 	}
 }

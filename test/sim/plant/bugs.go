@@ -102,7 +102,7 @@ var bugs = []bug{
 	},
 	{
 		"an old disk: rot in the log passes for a torn write", "internal/ledger/disk/watermark.go",
-		"case d.batches < marked:", "case false:",
+		"for _, run := range runs {", "for _, run := range runs[:0] {",
 		"TestStormsOfRottingLogs",
 	},
 	{
