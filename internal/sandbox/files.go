@@ -23,6 +23,14 @@ func IsOpaque(dir string) bool {
 	return err == nil && n == 1 && value[0] == 'y'
 }
 
+// Redirect returns where in Lower a renamed directory of Upper was: a name beside it, or a path that starts with a
+// slash. For any other it returns "". No step can set this attribute.
+func Redirect(dir string) string {
+	var value [unix.PathMax]byte
+	n, _ := unix.Lgetxattr(dir, "trusted.overlay.redirect", value[:])
+	return string(value[:max(n, 0)])
+}
+
 func guardedUpper(dir string) bool {
 	var stat unix.Stat_t
 	return unix.Lstat(dir, &stat) == nil && stat.Uid == hostID

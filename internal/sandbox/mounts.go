@@ -32,7 +32,7 @@ func (p *plan) overlay(path string, flags uintptr, guarded bool, options string)
 	if !guarded {
 		options += ",userxattr"
 	}
-	return p.mount("overlay", path, flags, options+",xino=on,metacopy=off,redirect_dir=nofollow,nfs_export=off")
+	return p.mount("overlay", path, flags, "xino=on,metacopy=off,redirect_dir=nofollow,nfs_export=off,"+options)
 }
 
 // mountRoot plans all of a cell's stepRoot but /build and /tmp.
@@ -61,7 +61,9 @@ func (p *plan) mountBuild(r *request, guarded bool) systemCall {
 	// That takes root.
 	index := "index=off"
 	if guarded {
-		index = "index=on"
+		if index = "index=on"; r.Redirects {
+			index += ",redirect_dir=on"
+		}
 	}
 	// Without volatile, each unmount would sync the whole disk.
 	return p.overlay(build, 0, guarded, index+",volatile,upperdir="+r.Space+upperName+

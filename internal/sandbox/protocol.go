@@ -44,7 +44,7 @@ type request struct {
 	Nice                      int
 	SetAside                  int64
 	Observed, Unheld, Console bool
-	ObserveRoot               bool
+	ObserveRoot, Redirects    bool
 	Spilled                   bool // /tmp is in the Space
 	Announced                 bool // a byte goes before the output, when the sandbox is set up
 }
@@ -97,7 +97,7 @@ func newRequest(spec *Spec) (*request, error) {
 		Places: spec.Places, Dir: cmp.Or(spec.Dir, WorkingDirectory), Argv: spec.Argv, Env: spec.Env, Nice: spec.Nice,
 		Observed: spec.Observe != nil, Unheld: spec.Unheld || spec.Console != nil, Console: spec.Console != nil,
 		Announced: spec.Started != nil && spec.Console == nil, Spilled: spec.Space.spilled,
-		ObserveRoot: spec.ObserveRoot, SetAside: spec.SetAside,
+		ObserveRoot: spec.ObserveRoot, Redirects: spec.Redirects, SetAside: spec.SetAside,
 	}
 	if spec.Space.marks != nil {
 		r.Space = filepath.Join(builderDir, filepath.Base(filepath.Dir(spec.Space.dir)), filepath.Base(spec.Space.dir))

@@ -113,6 +113,8 @@ type Spec struct {
 	// Lower, if set, lies under the Space's Upper in /build, and is never written.
 	// It may change once the Space is released.
 	Lower Dir
+	// Redirects lets a guarded step rename the directories of Lower. Whoever reads Upper must then heed Redirect.
+	Redirects bool
 	// Root is the step's /, read-only, but for /build, /dev, /proc and /tmp. None means Config.System with FixedFiles.
 	// A cell keeps it mounted for the next step, so it must never change, nor its name come to mean another tree.
 	Root Dir

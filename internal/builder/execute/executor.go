@@ -96,7 +96,9 @@ func Open(config Config) (*Executor, error) {
 	if err := e.startSandbox(); err != nil {
 		return nil, errors.Join(err, e.Close())
 	}
-	e.stager = staging.New(staging.Config{Sandbox: e.sandbox, Views: e.views, Blobs: e.blobs, Turns: e.turns})
+	e.stager = staging.New(staging.Config{
+		Sandbox: e.sandbox, Views: e.views, Blobs: e.blobs, Turns: e.turns, Guarded: config.Guarded,
+	})
 	if err := e.TestSandbox(context.Background()); err != nil {
 		return nil, errors.Join(SandboxError{err}, e.Close())
 	}
@@ -136,7 +138,7 @@ func (e *Executor) Shows(system *image.System) bool { return e.views != nil || s
 
 // Image returns the image of the steps that run here on a system with that digest.
 func (e *Executor) Image(system content.Digest) content.Digest {
-	return step.StampLimits(step.StampImage(system), e.sandbox.Traits())
+	return step.StampLimits(step.StampImage(system), e.sandbox.Traits()+fmt.Sprintln(e.stager.MostCopied()))
 }
 
 // Prefetch prepares for steps with these inputs, or similar ones, giving way to steps that are being staged.

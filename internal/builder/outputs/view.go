@@ -137,6 +137,11 @@ func (v *view) inspect(p *place, mode fs.FileMode) error {
 		p.node.Kind = content.KindFile
 	case mode.IsDir():
 		p.node.Kind = content.KindDirectory
+		if from, absolute := strings.CutPrefix(sandbox.Redirect(v.onDisk(p)), "/"); absolute {
+			_, p.lower = v.root.lower.Locate(from)
+		} else if from != "" {
+			_, p.lower, _ = p.parent.lower.Child(from)
+		}
 		if p.lower == nil || sandbox.IsOpaque(v.onDisk(p)) {
 			p.lower = trees.Empty
 		}

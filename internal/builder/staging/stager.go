@@ -23,8 +23,14 @@ import (
 	"github.com/quarrylabs/quarry/internal/step"
 )
 
-// These bound the inputs that are copied. Changing either changes what steps see: see step.Behaviour.
-const maxCopiedEntries, maxCopiedBytes = 1024, 8 << 20
+// MostCopied bounds the inputs that are copied, which steps can tell. See journal/builder-cost.md.
+// An overlay costs about as much as a dozen copies. But an unguarded one can make a step run twice.
+func (s *Stager) MostCopied() (entries, bytes int64) {
+	if s.Guarded {
+		return 16, 256 << 10
+	}
+	return 1024, 8 << 20
+}
 
 // A Config describes a Stager.
 type Config struct {
@@ -32,6 +38,7 @@ type Config struct {
 	Views   *views.Server // nil without FUSE
 	Blobs   *blobs.Cache
 	Turns   *priority.Queue
+	Guarded bool
 }
 
 // A Stager is safe for concurrent use.
@@ -101,7 +108,8 @@ func (s *Stager) fill(st *Stage, r Request) (err error) {
 		}
 	}
 	copies := r.Inputs
-	large := r.Inputs.Weight > maxCopiedEntries || r.Inputs.Bytes > maxCopiedBytes
+	mostEntries, mostBytes := s.MostCopied()
+	large := r.Inputs.Weight > mostEntries || r.Inputs.Bytes > mostBytes
 	if r.Overlay && r.Inputs.Weight > 0 || large && (s.Views != nil || room(r.Inputs) <= s.mostInMemory()) {
 		serve := func() (*views.View, error) { return s.Views.Inputs(st.ctx, r.Inputs) }
 		if st.lower, err = st.show(r.Inputs, s.inputs, serve); err != nil {
