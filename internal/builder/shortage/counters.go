@@ -2,11 +2,14 @@ package shortage
 
 import (
 	"bytes"
-	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
+	"sync"
+
+	"golang.org/x/sys/unix"
 )
 
 // A counter is a number that the kernel keeps on one line of each of some files. They stay open.
@@ -16,16 +19,28 @@ type counter struct {
 }
 
 func (c counter) count() (total int64) {
-	var text [16 << 10]byte
 	for _, file := range c.files {
-		length, _ := file.ReadAt(text[1:], 0) // a file that cannot be read counts nothing
-		text[0] = '\n'
-		_, rest, _ := bytes.Cut(text[:1+length], []byte("\n"+c.line+" "))
-		var n int64
-		_, _ = fmt.Sscan(string(rest[:min(len(rest), 20)]), &n)
-		total += n
+		total += numberAfter(file, "\n"+c.line+" ")
 	}
 	return total
+}
+
+var texts = sync.Pool{New: func() any { return &[16 << 10]byte{'\n'} }}
+
+// numberAfter usually takes one system call. A file that cannot be read counts nothing.
+func numberAfter(file *os.File, mark string) (n int64) {
+	text := texts.Get().(*[16 << 10]byte)
+	defer texts.Put(text)
+	length, _ := unix.Pread(int(file.Fd()), text[1:], 0)
+	if !bytes.Contains(text[:1+max(length, 0)], []byte(mark)) { // the kernel gives a page at a time
+		length, _ = file.ReadAt(text[1:], 0)
+	}
+	_, rest, _ := bytes.Cut(text[:1+length], []byte(mark))
+	for word := range bytes.FieldsSeq(rest) {
+		n, _ = strconv.ParseInt(string(word), 10, 64)
+		break
+	}
+	return n
 }
 
 // forkRefusals counts the forks that the builder's cgroups have refused.

@@ -17,6 +17,8 @@ import (
 
 const (
 	shortestPause, longestPause = time.Millisecond, 10 * time.Millisecond
+	// calmPause is the longest while no run is on disk, and there is ample room for processes.
+	calmPause = time.Second
 	// A step takes no more than these in a millisecond.
 	fastestBytes, fastestInodes, fastestForks = 4 << 20, 512, 32
 	// fewProcesses is more than a step can have at once by default.
@@ -47,11 +49,11 @@ type Meter struct {
 	limits            processLimits
 	forks, diskErrors func() int64
 
-	mu       sync.Mutex
-	runs     map[*Findings]bool // whether each writes to the disk
-	onDisk   int
-	sampling bool
-	last     sample
+	mu     sync.Mutex
+	runs   map[*Findings]bool // whether each writes to the disk
+	onDisk int
+	next   *time.Timer // of the next sample, while there are runs
+	last   sample
 }
 
 // NewMeter returns a Meter for steps that write below dir.
@@ -109,10 +111,8 @@ func (m *Meter) Begin(onDisk bool) (end func() Findings) {
 	if onDisk {
 		*found = Findings{Shortage: cmp.Or(ofDisk, ofProcesses), FreeBytes: m.last.bytes, LeastFreeBytes: m.last.bytes}
 	}
-	if m.runs[found] = onDisk; !m.sampling {
-		m.sampling = true
-		go m.keepSampling()
-	}
+	m.runs[found] = onDisk
+	m.plan(0)
 	return func() Findings {
 		m.mu.Lock()
 		_, _ = m.measure()
@@ -144,23 +144,26 @@ func (m *Meter) diskFault(errorsBefore int64) error {
 	return nil
 }
 
-func (m *Meter) keepSampling() {
-	for pause := shortestPause; ; {
-		time.Sleep(pause)
-		m.mu.Lock()
-		if m.sampling = len(m.runs) > 0; !m.sampling {
-			m.mu.Unlock()
-			return
-		}
-		began := time.Now()
+func (m *Meter) sampleAgain() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if began := time.Now(); len(m.runs) > 0 {
 		_, _ = m.measure()
-		lasts := min(m.last.lasts(), time.Duration(min(m.last.processes/fastestForks, plenty))*time.Millisecond)
-		pause = max(
-			shortestPause,
-			min(max(lasts/16, 2*time.Since(began)), longestPause),
-		) // counting a user's threads is slow
-		m.mu.Unlock()
+		m.plan(time.Since(began))
 	}
+}
+
+// plan follows a sample that took so long. Each wakes a builder that may have nothing else to do.
+func (m *Meter) plan(took time.Duration) {
+	lasts := min(m.last.lasts(), time.Duration(min(m.last.processes/fastestForks, plenty))*time.Millisecond)
+	pause := max(shortestPause, min(max(lasts/16, 2*took), longestPause)) // counting a user's threads is slow
+	if m.onDisk == 0 && m.last.processes >= 2*fewProcesses {
+		pause = min(lasts/4, calmPause)
+	}
+	if m.next == nil {
+		m.next = time.AfterFunc(pause, m.sampleAgain)
+	}
+	m.next.Reset(pause)
 }
 
 // measure takes a sample, with m.mu held, and notes it for every run.

@@ -6,6 +6,7 @@ import (
 	"math"
 	"os"
 	"strconv"
+	"sync"
 
 	"golang.org/x/sys/unix"
 )
@@ -36,12 +37,14 @@ func usable(limit int64) int64 {
 	return limit - min(limit/share, most)
 }
 
+var loadavg = sync.OnceValue(func() *os.File {
+	file, _ := os.Open("/proc/loadavg") // or else it counts nothing
+	return file
+})
+
 // room returns how many more processes can surely start.
 func (l processLimits) room() int64 {
-	text, _ := os.ReadFile("/proc/loadavg")
-	_, rest, _ := bytes.Cut(text, []byte("/"))
-	var all int64
-	_, _ = fmt.Sscan(string(rest), &all)
+	all := numberAfter(loadavg(), "/")
 	own := all
 	if own >= usable(l.user)/2 { // only then is it worth counting
 		own = threadsOf(uint32(os.Getuid()))
