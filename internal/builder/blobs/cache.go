@@ -189,23 +189,30 @@ func (c *Cache) reserve(size int64) (*entry, error) {
 
 // write adds and holds a blob. fill must fail unless what it wrote has the blob's digest.
 func (h *Hold) write(ref content.Ref, fill func(io.Writer) error) error {
+	return h.add(ref, func(w io.Writer) (Sums, error) {
+		var summer Summer
+		err := fill(io.MultiWriter(&summer, w))
+		if err == nil && summer.size != ref.Size {
+			err = errors.New("a blob has another size than its reference says")
+		}
+		return summer.Sums(), err
+	})
+}
+
+func (h *Hold) add(ref content.Ref, fill func(io.Writer) (Sums, error)) error {
 	c := h.cache
 	e, err := c.reserve(ref.Size)
 	if err != nil {
 		return err
 	}
 	c.evict(c.budget)
-	var summer Summer
-	err = fill(io.MultiWriter(&summer, io.NewOffsetWriter(e.pack.file, e.offset)))
-	if err == nil && summer.size != ref.Size {
-		err = errors.New("a blob has another size than its reference says")
-	}
+	e.sums, err = fill(io.NewOffsetWriter(e.pack.file, e.offset))
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if e.pack.holds--; err != nil {
 		return err
 	}
-	if e.sums = summer.Sums(); e.pack.retired != nil {
+	if e.pack.retired != nil {
 		e.pack.retired[ref] = e
 	} else if first := c.entries[ref]; first != nil { // others may hold that one
 		e = first

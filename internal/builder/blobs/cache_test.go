@@ -253,11 +253,16 @@ func TestAllMissingBlobsAreListed(t *testing.T) {
 func TestOnlyTheRightBytesAreAdopted(t *testing.T) {
 	f := open(t, 1<<30)
 	for written, adopted := range map[string]bool{"right": true, "wrong": false, "ri": false} {
-		ref := content.RefOf([]byte(written[:1] + "ight"))
+		hashed := written[:1] + "ight"
 		if written == "ri" {
-			ref = content.RefOf([]byte("ripe"))
+			hashed = "ripe"
 		}
-		f.Adopt(ref, func() (io.ReadCloser, error) { return io.NopCloser(bytes.NewReader([]byte(written))), nil })
+		var summer Summer
+		_, _ = summer.Write([]byte(hashed))
+		ref := content.RefOf([]byte(hashed))
+		f.Adopt(ref, summer.Sums(), func() (io.ReadCloser, error) {
+			return io.NopCloser(bytes.NewReader([]byte(written))), nil
+		})
 		if data, err := f.Read(t.Context(), ref); (err == nil) != adopted || adopted && string(data) != written {
 			t.Errorf("%s: %q, %v", written, data, err)
 		}

@@ -2,7 +2,6 @@ package blobs
 
 import (
 	"context"
-	"crypto/sha256"
 	"errors"
 	"io"
 	"maps"
@@ -156,10 +155,11 @@ func (h *Hold) download(ctx context.Context, refs []content.Ref) error {
 }
 
 // Adopt takes a blob that a step wrote, so that later steps need not fetch it. It may decline.
-func (c *Cache) Adopt(ref content.Ref, open func() (io.ReadCloser, error)) {
+// The sums must be of the same bytes as the digest. The file need not be, since each read is checked.
+func (c *Cache) Adopt(ref content.Ref, sums Sums, open func() (io.ReadCloser, error)) {
 	h := c.Hold()
 	defer h.Release()
-	if len(h.take([]content.Ref{ref})) == 0 || !c.Fits(1, ref.Size) {
+	if len(sums) != Chunks(ref.Size) || len(h.take([]content.Ref{ref})) == 0 || !c.Fits(1, ref.Size) {
 		return
 	}
 	file, err := open()
@@ -167,13 +167,10 @@ func (c *Cache) Adopt(ref content.Ref, open func() (io.ReadCloser, error)) {
 		return
 	}
 	defer file.Close()
-	_ = h.write(ref, func(w io.Writer) error {
-		hash, buffer := sha256.New(), buffers.Get().(*[bufferBytes]byte)
+	_ = h.add(ref, func(w io.Writer) (Sums, error) {
+		buffer := buffers.Get().(*[bufferBytes]byte)
 		defer buffers.Put(buffer)
-		_, err := io.CopyBuffer(io.MultiWriter(hash, w), io.LimitReader(file, ref.Size), buffer[:])
-		if err == nil && content.Digest(hash.Sum(nil)) != ref.Digest {
-			err = ErrMismatch
-		}
-		return err
+		_, err := io.CopyBuffer(w, io.LimitReader(file, ref.Size), buffer[:])
+		return sums, err
 	})
 }

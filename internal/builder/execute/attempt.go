@@ -161,7 +161,7 @@ func (a *Attempt) run(ctx context.Context, task *step.Task, output *log) error {
 // adopt puts the outputs in the local cache, for the steps that use them. A failure costs only a fetch.
 func (a *Attempt) adopt() {
 	for _, written := range a.result.Written {
-		a.executor.blobs.Adopt(written.Ref, written.Open)
+		a.executor.blobs.Adopt(written.Ref, written.Sums, written.Open)
 	}
 }
 

@@ -45,6 +45,7 @@ type Result struct {
 // A File is one that a step wrote.
 type File struct {
 	content.Ref
+	Sums blobs.Sums
 	path string
 }
 

@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
+	"github.com/quarrylabs/quarry/internal/builder/blobs"
 	"github.com/quarrylabs/quarry/internal/builder/trees"
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/step"
@@ -99,7 +100,7 @@ func (c *collector) hash(ctx context.Context, b *batch) error {
 	return nil
 }
 
-func (c *collector) fileAt(p *place) File { return File{p.node.Ref, c.onDisk(p)} }
+func (c *collector) fileAt(p *place) File { return File{p.node.Ref, p.sums, c.onDisk(p)} }
 
 // openFile spends no system calls on the poller, as os.Open would, and follows no last link.
 func openFile(path string) (*os.File, error) {
@@ -143,7 +144,7 @@ func (c *collector) hashFile(ctx context.Context, p *place) error {
 	}
 	buffer := buffers.Get().(*[256 << 10]byte)
 	defer buffers.Put(buffer)
-	sum := sha256.New()
+	sum, summer := sha256.New(), new(blobs.Summer)
 	for left := info.Size(); left > 0; {
 		if err := turn.Yield(ctx); err != nil {
 			return err
@@ -153,8 +154,10 @@ func (c *collector) hashFile(ctx context.Context, p *place) error {
 			return fmt.Errorf("hash %s: %w", path, err)
 		}
 		sum.Write(buffer[:n])
+		_, _ = summer.Write(buffer[:n])
 		left -= int64(n)
 	}
+	p.sums = summer.Sums()
 	p.node = content.File(content.Ref{Digest: content.Digest(sum.Sum(nil)), Size: info.Size()}, info.Mode()&0o100 != 0)
 	c.result.Bundle.Add(&content.Blob{Ref: p.node.Ref, Open: open, Origin: p.path})
 	return nil

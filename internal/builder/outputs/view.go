@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/quarrylabs/quarry/internal/builder/blobs"
 	"github.com/quarrylabs/quarry/internal/builder/trees"
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/sandbox"
@@ -49,6 +50,7 @@ type place struct {
 	parent  *place
 	node    content.Node // only Kind and Target until it is hashed; no Kind for a socket or pipe
 	tree    *trees.Tree  // of a directory, once it is hashed
+	sums    blobs.Sums   // of a written file, likewise
 	lower   *trees.Tree  // the inputs that show through a directory
 	written bool         // it is in the upper directory
 	hashed  bool
