@@ -4,10 +4,11 @@ package trees
 
 import (
 	"encoding/binary"
-	"hash/fnv"
 	"math"
 	"sort"
 	"strings"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/recipe"
@@ -25,7 +26,7 @@ const (
 
 // A Sketch is a MinHash of a tree's files: two trees agree at each position about
 // as often as a file of either is in both.
-type Sketch [4]uint64
+type Sketch [8]uint32
 
 // Agreement counts the positions at which two sketches agree.
 func (s Sketch) Agreement(other Sketch) (count int) {
@@ -86,7 +87,7 @@ func (t *Tree) Locate(path string) (node content.Node, tree *Tree) {
 func Assemble(directory *content.Directory, subtree func(content.Ref) (*Tree, error)) (*Tree, error) {
 	t := &Tree{Directory: directory, Children: make([]*Tree, len(directory.Entries))}
 	for i := range t.Sketch {
-		t.Sketch[i] = math.MaxUint64
+		t.Sketch[i] = math.MaxUint32
 	}
 	for i := range directory.Entries {
 		entry := &directory.Entries[i]
@@ -126,11 +127,10 @@ func (t *Tree) include(sketch Sketch, pathBytes int) {
 }
 
 func sketchOf(entry *content.Entry) (sketch Sketch) {
-	name := fnv.New64a()
-	_, _ = name.Write([]byte(entry.Name))
+	name := uint32(xxhash.Sum64String(entry.Name))
 	for i := range sketch {
-		const spread = 0x9e3779b97f4a7c15
-		sketch[i] = (binary.LittleEndian.Uint64(entry.Digest[8*i:]) ^ name.Sum64()) * spread
+		const spread = 0x9e3779b1
+		sketch[i] = (binary.LittleEndian.Uint32(entry.Digest[4*i:]) ^ name) * spread
 	}
 	return sketch
 }

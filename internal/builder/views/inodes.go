@@ -1,8 +1,6 @@
 package views
 
 import (
-	"path"
-
 	"github.com/cespare/xxhash/v2"
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -69,7 +67,10 @@ func (s *Server) child(dir *inode, name string, id identity, tree *trees.Tree) *
 }
 
 func (in *inode) below(name string, node content.Node) identity {
-	return identity{path.Join(in.path, name), node, in.isRoot}
+	if in.path != "" {
+		name = in.path + "/" + name
+	}
+	return identity{name, node, in.isRoot}
 }
 
 // number is what a step sees of an inode. Unlike the id it outlasts the kernel's forgetting, and is equal on all

@@ -7,7 +7,6 @@ package views
 import (
 	"context"
 	"errors"
-	"slices"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -30,9 +29,15 @@ func (f fileSystem) Read(_ <-chan struct{}, request *fuse.ReadIn, buffer []byte)
 	}
 	offset := int64(min(request.Offset, uint64(in.node.Size)))
 	buffer = buffer[:min(int64(request.Size), in.node.Size-offset)]
-	readers := slices.DeleteFunc(slices.Clone(views), func(v *View) bool { return !v.shows(in) })
-	for _, v := range readers {
-		err := v.readAt(in, buffer, offset, readers)
+	// Those of inputs are all in the cache, unless it is damaged. Finding who asks costs a search of each view.
+	if !in.isRoot && f.cache.Peek(in.node.Ref, buffer, offset) {
+		return fuse.ReadResultData(buffer), fuse.OK
+	}
+	for _, v := range views {
+		if !v.shows(in) {
+			continue
+		}
+		err := v.readAt(in, buffer, offset, views)
 		if err == nil {
 			return fuse.ReadResultData(buffer), fuse.OK
 		}
@@ -47,7 +52,7 @@ func (id identity) isIn(tree *trees.Tree, isRoot bool) bool {
 	return id.isRoot == isRoot && tree.Find(id.path) == id.node
 }
 
-func (v *View) readAt(in *inode, p []byte, offset int64, readers []*View) error {
+func (v *View) readAt(in *inode, p []byte, offset int64, views []*View) error {
 	s, ref := v.server, in.node.Ref
 	if v.host != nil && v.host.Holds(in.path, ref) {
 		return v.host.ReadAt(in.path, ref, p, offset)
@@ -61,8 +66,10 @@ func (v *View) readAt(in *inode, p []byte, offset int64, readers []*View) error 
 	s.stall(in, +1)
 	defer s.stall(in, -1)
 	defer time.AfterFunc(longestWait, func() {
-		for _, reader := range readers {
-			reader.fail(ErrStalled)
+		for _, reader := range views {
+			if reader.shows(in) {
+				reader.fail(ErrStalled)
+			}
 		}
 	}).Stop()
 	err := v.hold.ReadAt(v.ctx, ref, p, offset)

@@ -2,6 +2,8 @@ package views
 
 import (
 	"context"
+	"math"
+	"math/bits"
 	"slices"
 	"strconv"
 	"sync"
@@ -11,7 +13,7 @@ import (
 	"github.com/quarrylabs/quarry/internal/content"
 )
 
-// keptTops is how many views of inputs there may be before one is changed that resembles nothing.
+// keptTops is how many spare views of inputs there may be before one is changed that resembles nothing.
 const keptTops = 64
 
 // A top is a directory of the mount, which shows one tree to all who hold it.
@@ -85,14 +87,17 @@ func (s *Server) Root(ctx context.Context, tree *trees.Tree, host Host) (*View, 
 
 // nearest returns the top that shows tree, or else an idle one to be changed, or else a new one.
 func (s *Server) nearest(tree *trees.Tree) *top {
-	best, bestScore := -1, -1
+	best, bestScore := -1, math.MinInt
+	crowded := len(s.inputs) >= keptTops+len(s.views)
 	for i, t := range s.inputs {
 		if t.tree.Ref == tree.Ref {
 			best = i
 			break
 		}
-		score := t.tree.Sketch.Agreement(tree.Sketch)
-		if score > bestScore && (score > 0 || len(s.inputs) >= keptTops) && t.holders == 0 && !s.awaitsFetch(t) {
+		// Sizes count too, or else a small step would take the view that the next generator needs.
+		shared, apart := t.tree.Sketch.Agreement(tree.Sketch), magnitude(t.tree)-magnitude(tree)
+		score := 2*shared - max(apart, -apart)
+		if score > bestScore && (shared > 0 && score >= 0 || crowded) && t.holders == 0 && !s.awaitsFetch(t) {
 			best, bestScore = i, score
 		}
 	}
@@ -106,6 +111,8 @@ func (s *Server) nearest(tree *trees.Tree) *top {
 	s.inputs = append(slices.Delete(s.inputs, best, best+1), t)
 	return t
 }
+
+func magnitude(tree *trees.Tree) int { return bits.Len64(uint64(tree.Weight)) }
 
 func (s *Server) newView(ctx context.Context, t *top, host Host) *View {
 	v := &View{
