@@ -79,7 +79,9 @@ func (ls *lessor) neverArrived(t *task, a *attempt) {
 	ls.Fleet.DoubtLink(a.builder)
 	u := &t.unreached
 	u.count, u.time = u.count+1, u.time+ls.now-a.started
-	if ls.countsAgainst(t, a.builder) && u.count >= MaxLosses && u.time > NoBuilderAfter && len(t.attempts) == 0 {
-		ls.conclude(t, step.Answer{Failure: step.Fail(step.NoBuilder, "for %s, the step has reached none of the builders that it was sent to", NoBuilderAfter)})
+	patience := ls.config.NoBuilderAfter
+	if ls.countsAgainst(t, a.builder) && u.count >= MaxLosses && u.time > patience && len(t.attempts) == 0 {
+		ls.conclude(t, step.Answer{Failure: step.Fail(step.NoBuilder,
+			"for %s, the step has reached none of the builders that it was sent to", patience)})
 	}
 }

@@ -119,7 +119,9 @@ func (bd *board) join(t *task, b *build, want step.Want) {
 		t.pool.Work.tasks++
 	}
 	if need := needOf(want.Command); need.Holds(t.need) {
+		t.countDemand(-1)
 		t.need = need
+		t.countDemand(1)
 	}
 	if t.remaining = max(t.remaining, want.Remaining); t.state == idle {
 		bd.enqueue(t)
@@ -170,7 +172,9 @@ func (bd *board) setState(t *task, state taskState) {
 			}
 		}
 	}
+	t.countDemand(-1)
 	t.state = state
+	t.countDemand(1)
 }
 
 func (tm *term) countQueued(p *pool, change int) {

@@ -11,6 +11,7 @@
 package dispatcher
 
 import (
+	"cmp"
 	"crypto/hmac"
 	"crypto/sha256"
 	"time"
@@ -23,11 +24,12 @@ import (
 
 // Config is what a new leader knows.
 type Config struct {
-	Term     uint64
-	LeaseKey []byte                    // shared by the schedulers
-	Hot      func(step.ID) *step.Entry // knows at least the recently applied entries
-	Images   []*wire.PlatformImage
-	Roster   []*wire.BuilderSeen
+	Term           uint64
+	LeaseKey       []byte                    // shared by the schedulers
+	Hot            func(step.ID) *step.Entry // knows at least the recently applied entries
+	Images         []*wire.PlatformImage
+	NoBuilderAfter time.Duration // 0 for the default
+	Roster         []*wire.BuilderSeen
 }
 
 // Effects is what the dispatcher asks of its surroundings.
@@ -58,6 +60,7 @@ type Dispatcher struct {
 
 // New returns the dispatcher of a term that has just begun.
 func New(config Config) *Dispatcher {
+	config.NoBuilderAfter = cmp.Or(config.NoBuilderAfter, NoBuilderAfter)
 	bd := &board{
 		term:  term{config: config},
 		tasks: map[taskKey]*task{}, builds: map[string]*build{}, largeBuilds: map[string]bool{},

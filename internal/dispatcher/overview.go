@@ -63,7 +63,7 @@ func (bd *board) Queues() *wire.ClusterSnapshot {
 		}
 	}
 	return &wire.ClusterSnapshot{
-		Running: int64(bd.running), Waiting: int64(bd.waiting),
+		Running: int64(bd.running), Waiting: int64(bd.waiting), Platforms: bd.platformLoads(),
 		Queues: slices.SortedFunc(maps.Values(users), func(a, b *wire.UserQueue) int { return bytes.Compare(a.GetUser(), b.GetUser()) }),
 	}
 }

@@ -9,7 +9,7 @@ import (
 	"github.com/quarrylabs/quarry/internal/step"
 )
 
-// NoBuilderAfter is how long a step may wait for a builder that could run it.
+// NoBuilderAfter is how long a step may wait for a builder that could run it, by default.
 const NoBuilderAfter = 60 * time.Second
 
 // MaxUnknownPlatforms bounds the platforms that no builder has ever had, for which one build may wait.
@@ -19,17 +19,18 @@ type pool = fleet.Pool[builderWork, poolWork]
 
 // poolWork is the steps that wait for a pool.
 type poolWork struct {
-	tasks     int // that have not ended
-	queue     queue.Queue[*task, *buildInPool]
-	queued    int
-	line      line
-	nextStart time.Duration // of a step that has slack
-	parked    []*task       // oldest first
-	delays    delays        // since it last had none parked
-	reserving []*builder
-	lastTries []*task    // all that have a builder to themselves, and some that had
-	batch     []*attempt // oldest first: see preempt.go
-	audits    audits
+	tasks            int // that have not ended
+	queue            queue.Queue[*task, *buildInPool]
+	queued           int
+	demand, stranded demand // of the steps that wait, and of those that are parked
+	line             line
+	nextStart        time.Duration // of a step that has slack
+	parked           []*task       // oldest first
+	delays           delays        // since it last had none parked
+	reserving        []*builder
+	lastTries        []*task    // all that have a builder to themselves, and some that had
+	batch            []*attempt // oldest first: see preempt.go
+	audits           audits
 }
 
 // refusesPlatform reports whether a want is for one unknown platform too many.
@@ -78,14 +79,14 @@ func (bd *board) park(t *task) {
 // failParked waits one tick more than NoBuilderAfter, since a step is parked at the time of the tick before.
 func (bd *board) failParked(p *pool) {
 	var excused []*task
-	for len(p.Work.parked) > 0 && (p.Work.parked[0].state != parked || bd.now-p.Work.parked[0].since > NoBuilderAfter) {
+	for len(p.Work.parked) > 0 && (p.Work.parked[0].state != parked || bd.now-p.Work.parked[0].since > bd.config.NoBuilderAfter) {
 		t := p.Work.parked[0]
 		switch p.Work.parked = p.Work.parked[1:]; {
 		case t.state != parked:
-		case bd.now-t.excused <= NoBuilderAfter:
+		case bd.now-t.excused <= bd.config.NoBuilderAfter:
 			excused = append(excused, t)
 		default:
-			bd.conclude(t, step.Answer{Failure: t.whyNoBuilder()})
+			bd.conclude(t, step.Answer{Failure: bd.whyNoBuilder(t)})
 		}
 	}
 	if excused != nil {
@@ -93,12 +94,13 @@ func (bd *board) failParked(p *pool) {
 	}
 }
 
-func (t *task) whyNoBuilder() *step.Failure {
+func (bd *board) whyNoBuilder(t *task) *step.Failure {
 	p := t.pool
 	switch name := p.Platform.Name; {
 	case p.Platform.Slots() > 0:
 		return step.Fail(step.NoBuilder, "the step %s", t.describeLack())
 	default:
-		return step.Fail(step.NoBuilder, "platform %.200q has had no working builder for %s", name, NoBuilderAfter)
+		return step.Fail(step.NoBuilder, "platform %.200q has had no working builder for %s",
+			name, bd.config.NoBuilderAfter)
 	}
 }

@@ -53,7 +53,9 @@ func (tm *term) move(t *task, to *pool) {
 	tm.countQueued(to, queuedSteps)
 	t.pool.Work.tasks--
 	to.Work.tasks++
+	t.countDemand(-1)
 	t.pool = to
+	t.countDemand(1)
 }
 
 // welcomeRoamers lets a pool that has just been widened take the steps that wait in others.

@@ -126,7 +126,7 @@ func (bd *board) Obstacles(buildID string) (waits []*wire.Wait) {
 	}
 	b.refreshParked()
 	for _, t := range b.parked {
-		left := (NoBuilderAfter - (bd.now - max(t.since, t.excused))).Round(time.Second)
+		left := (bd.config.NoBuilderAfter - (bd.now - max(t.since, t.excused))).Round(time.Second)
 		wait := t.wait(wire.WaitNoBuilder, "%s; the build fails in %s unless one joins", t.lack(), left)
 		if platform := t.pool.Platform; t.excused == bd.now && platform.Rereading(t.need) {
 			wait = t.wait(wire.WaitNoBuilder, "the builders of platform %q are reading their system, after a change to %s", platform.Name, cmp.Or(platform.LastChange, "a system directory"))

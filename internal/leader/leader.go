@@ -52,14 +52,15 @@ type Host interface {
 
 // Config describes a term.
 type Config struct {
-	Name       string // of this scheduler
-	Term       uint64
-	Ledger     *state.State
-	Caches     *CacheWatch
-	LeaseKey   []byte
-	Retention  time.Duration
-	MaxBuilds  int
-	StepsBytes int64 // the memory for steps that wait
+	Name           string // of this scheduler
+	Term           uint64
+	Ledger         *state.State
+	Caches         *CacheWatch
+	LeaseKey       []byte
+	Retention      time.Duration
+	NoBuilderAfter time.Duration // 0 for the default
+	MaxBuilds      int
+	StepsBytes     int64 // the memory for steps that wait
 	// AtWork, if set, hears of each build whose news the leader is about to take.
 	AtWork func(shard.Mark)
 }
@@ -100,6 +101,7 @@ func New(config Config, host Host) *Leader {
 	return &Leader{
 		Dispatcher: dispatcher.New(dispatcher.Config{
 			Term: config.Term, LeaseKey: config.LeaseKey, Hot: ledger.Hot, Images: ledger.Images(), Roster: ledger.Builders(),
+			NoBuilderAfter: config.NoBuilderAfter,
 		}),
 		registrar:  newRegistrar(host),
 		timekeeper: newTimekeeper(host, ledger, config.Retention),

@@ -126,19 +126,26 @@ func (s *scheduler) Report(ctx context.Context, scrape monitor.Scrape) {
 	}
 	scrape.Gauge("quarry_builds_unfinished", "Builds that are accepted and have not ended.", float64(builds))
 	scrape.Gauge("quarry_steps_running", "Distinct steps on builders.", float64(snapshot.GetRunning()))
-	scrape.Gauge("quarry_steps_waiting", "Distinct steps that wait for a builder.", float64(snapshot.GetWaiting()))
 	scrape.Gauge("quarry_queue_age_seconds", "How long the oldest waiting step has waited.", float64(longestWait)/1e6)
 	reportNodes(scrape, snapshot.GetStatus().GetNodes())
+	for _, load := range snapshot.GetPlatforms() {
+		gauge := func(name, help string, value int64) {
+			scrape.Gauge(name, help, float64(value), monitor.Label{Name: "platform", Value: string(load.GetPlatform())})
+		}
+		gauge("quarry_steps_waiting", "Distinct steps that wait for a builder.", load.GetWaiting())
+		gauge("quarry_slots", "Slots of the builders that take work.", load.GetSlots())
+		gauge("quarry_slots_busy", "Those of them that steps hold.", load.GetBusy())
+		gauge("quarry_builders_wanted", "How many builders would run all present steps at once.", load.GetBuildersWanted())
+	}
 }
 
 func reportNodes(scrape monitor.Scrape, nodes []*wire.NodeStatus) {
 	type series struct{ kind, state string }
 	counts := map[series]int{}
-	var slots, busy int64
 	for _, node := range nodes {
 		state := "down"
 		if node.GetUp() && node.GetSynced() {
-			state, slots, busy = "synced", slots+int64(node.GetSlots()), busy+int64(node.GetBusy())
+			state = "synced"
 		} else if node.GetUp() {
 			state = "unsynced"
 		}
@@ -150,6 +157,4 @@ func reportNodes(scrape monitor.Scrape, nodes []*wire.NodeStatus) {
 				monitor.Label{Name: "kind", Value: string(role)}, monitor.Label{Name: "state", Value: state})
 		}
 	}
-	scrape.Gauge("quarry_slots", "Slots of the builders that take work.", float64(slots))
-	scrape.Gauge("quarry_slots_busy", "Those of them that steps hold.", float64(busy))
 }

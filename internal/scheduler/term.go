@@ -35,11 +35,12 @@ func startTerm(s *scheduler, number uint64) *term {
 		unstored: map[uint64]*endedRecording{}, logQuestions: map[uint64]logQuestion{}, answers: newAnswerRoom(s.heap),
 	}
 	t.ctx, t.end = context.WithCancel(context.Background())
-	retention, _ := s.config.Retention.Duration() // it has been validated
+	retention, _ := s.config.Retention.Duration()           // it has been validated
+	noBuilderAfter, _ := s.config.NoBuilderAfter.Duration() // it has been validated
 	t.leader = leader.New(leader.Config{
 		Name: s.config.Name, Term: number, Ledger: s.ledger.State(), Caches: s.caches,
 		LeaseKey: s.config.LeaseKey, Retention: retention, MaxBuilds: s.config.MaxBuilds, StepsBytes: s.heap / buildsDivisor,
-		AtWork: s.box.Note,
+		AtWork: s.box.Note, NoBuilderAfter: noBuilderAfter,
 	}, t)
 	t.leader.Dispatcher.Fleet.Calling = s.builders.calling
 	t.leader.Dispatcher.Fleet.Departed(s.builders.departed())

@@ -60,9 +60,10 @@ func (*SnapshotRequest) Descriptor() ([]byte, []int) {
 type ClusterSnapshot struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Status        *ClusterStatus         `protobuf:"bytes,1,opt,name=status,proto3" json:"status,omitempty"`
-	Queues        []*UserQueue           `protobuf:"bytes,2,rep,name=queues,proto3" json:"queues,omitempty"`    // of the users who have unfinished builds, by name
-	Running       int64                  `protobuf:"varint,3,opt,name=running,proto3" json:"running,omitempty"` // distinct steps on builders
-	Waiting       int64                  `protobuf:"varint,4,opt,name=waiting,proto3" json:"waiting,omitempty"` // distinct steps that have no builder yet
+	Queues        []*UserQueue           `protobuf:"bytes,2,rep,name=queues,proto3" json:"queues,omitempty"`       // of the users who have unfinished builds, by name
+	Running       int64                  `protobuf:"varint,3,opt,name=running,proto3" json:"running,omitempty"`    // distinct steps on builders
+	Waiting       int64                  `protobuf:"varint,4,opt,name=waiting,proto3" json:"waiting,omitempty"`    // distinct steps that have no builder yet
+	Platforms     []*PlatformLoad        `protobuf:"bytes,5,rep,name=platforms,proto3" json:"platforms,omitempty"` // by name
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -125,6 +126,97 @@ func (x *ClusterSnapshot) GetWaiting() int64 {
 	return 0
 }
 
+func (x *ClusterSnapshot) GetPlatforms() []*PlatformLoad {
+	if x != nil {
+		return x.Platforms
+	}
+	return nil
+}
+
+type PlatformLoad struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Platform       []byte                 `protobuf:"bytes,1,opt,name=platform,proto3" json:"platform,omitempty"` // empty for the rest, if recipes name many that no builder has had
+	Slots          int64                  `protobuf:"varint,2,opt,name=slots,proto3" json:"slots,omitempty"`      // of the builders that take work
+	Busy           int64                  `protobuf:"varint,3,opt,name=busy,proto3" json:"busy,omitempty"`
+	Waiting        int64                  `protobuf:"varint,4,opt,name=waiting,proto3" json:"waiting,omitempty"`                                     // distinct steps
+	Stranded       int64                  `protobuf:"varint,5,opt,name=stranded,proto3" json:"stranded,omitempty"`                                   // those of them that no builder can run
+	BuildersWanted int64                  `protobuf:"varint,6,opt,name=builders_wanted,json=buildersWanted,proto3" json:"builders_wanted,omitempty"` // to run all steps at once
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *PlatformLoad) Reset() {
+	*x = PlatformLoad{}
+	mi := &file_overview_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PlatformLoad) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PlatformLoad) ProtoMessage() {}
+
+func (x *PlatformLoad) ProtoReflect() protoreflect.Message {
+	mi := &file_overview_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PlatformLoad.ProtoReflect.Descriptor instead.
+func (*PlatformLoad) Descriptor() ([]byte, []int) {
+	return file_overview_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *PlatformLoad) GetPlatform() []byte {
+	if x != nil {
+		return x.Platform
+	}
+	return nil
+}
+
+func (x *PlatformLoad) GetSlots() int64 {
+	if x != nil {
+		return x.Slots
+	}
+	return 0
+}
+
+func (x *PlatformLoad) GetBusy() int64 {
+	if x != nil {
+		return x.Busy
+	}
+	return 0
+}
+
+func (x *PlatformLoad) GetWaiting() int64 {
+	if x != nil {
+		return x.Waiting
+	}
+	return 0
+}
+
+func (x *PlatformLoad) GetStranded() int64 {
+	if x != nil {
+		return x.Stranded
+	}
+	return 0
+}
+
+func (x *PlatformLoad) GetBuildersWanted() int64 {
+	if x != nil {
+		return x.BuildersWanted
+	}
+	return 0
+}
+
 // A step counts once for each build that needs it.
 type UserQueue struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -140,7 +232,7 @@ type UserQueue struct {
 
 func (x *UserQueue) Reset() {
 	*x = UserQueue{}
-	mi := &file_overview_proto_msgTypes[2]
+	mi := &file_overview_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -152,7 +244,7 @@ func (x *UserQueue) String() string {
 func (*UserQueue) ProtoMessage() {}
 
 func (x *UserQueue) ProtoReflect() protoreflect.Message {
-	mi := &file_overview_proto_msgTypes[2]
+	mi := &file_overview_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -165,7 +257,7 @@ func (x *UserQueue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UserQueue.ProtoReflect.Descriptor instead.
 func (*UserQueue) Descriptor() ([]byte, []int) {
-	return file_overview_proto_rawDescGZIP(), []int{2}
+	return file_overview_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *UserQueue) GetUser() []byte {
@@ -215,12 +307,20 @@ var File_overview_proto protoreflect.FileDescriptor
 const file_overview_proto_rawDesc = "" +
 	"\n" +
 	"\x0eoverview.proto\x12\tquarry.v1\x1a\x0fscheduler.proto\"\x11\n" +
-	"\x0fSnapshotRequest\"\xa5\x01\n" +
+	"\x0fSnapshotRequest\"\xdc\x01\n" +
 	"\x0fClusterSnapshot\x120\n" +
 	"\x06status\x18\x01 \x01(\v2\x18.quarry.v1.ClusterStatusR\x06status\x12,\n" +
 	"\x06queues\x18\x02 \x03(\v2\x14.quarry.v1.UserQueueR\x06queues\x12\x18\n" +
 	"\arunning\x18\x03 \x01(\x03R\arunning\x12\x18\n" +
-	"\awaiting\x18\x04 \x01(\x03R\awaiting\"\xa4\x01\n" +
+	"\awaiting\x18\x04 \x01(\x03R\awaiting\x125\n" +
+	"\tplatforms\x18\x05 \x03(\v2\x17.quarry.v1.PlatformLoadR\tplatforms\"\xb3\x01\n" +
+	"\fPlatformLoad\x12\x1a\n" +
+	"\bplatform\x18\x01 \x01(\fR\bplatform\x12\x14\n" +
+	"\x05slots\x18\x02 \x01(\x03R\x05slots\x12\x12\n" +
+	"\x04busy\x18\x03 \x01(\x03R\x04busy\x12\x18\n" +
+	"\awaiting\x18\x04 \x01(\x03R\awaiting\x12\x1a\n" +
+	"\bstranded\x18\x05 \x01(\x03R\bstranded\x12'\n" +
+	"\x0fbuilders_wanted\x18\x06 \x01(\x03R\x0ebuildersWanted\"\xa4\x01\n" +
 	"\tUserQueue\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\fR\x04user\x12\x16\n" +
 	"\x06builds\x18\x02 \x01(\x03R\x06builds\x12\x18\n" +
@@ -243,23 +343,25 @@ func file_overview_proto_rawDescGZIP() []byte {
 	return file_overview_proto_rawDescData
 }
 
-var file_overview_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_overview_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_overview_proto_goTypes = []any{
 	(*SnapshotRequest)(nil), // 0: quarry.v1.SnapshotRequest
 	(*ClusterSnapshot)(nil), // 1: quarry.v1.ClusterSnapshot
-	(*UserQueue)(nil),       // 2: quarry.v1.UserQueue
-	(*ClusterStatus)(nil),   // 3: quarry.v1.ClusterStatus
+	(*PlatformLoad)(nil),    // 2: quarry.v1.PlatformLoad
+	(*UserQueue)(nil),       // 3: quarry.v1.UserQueue
+	(*ClusterStatus)(nil),   // 4: quarry.v1.ClusterStatus
 }
 var file_overview_proto_depIdxs = []int32{
-	3, // 0: quarry.v1.ClusterSnapshot.status:type_name -> quarry.v1.ClusterStatus
-	2, // 1: quarry.v1.ClusterSnapshot.queues:type_name -> quarry.v1.UserQueue
-	0, // 2: quarry.v1.Overview.Snapshot:input_type -> quarry.v1.SnapshotRequest
-	1, // 3: quarry.v1.Overview.Snapshot:output_type -> quarry.v1.ClusterSnapshot
-	3, // [3:4] is the sub-list for method output_type
-	2, // [2:3] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	4, // 0: quarry.v1.ClusterSnapshot.status:type_name -> quarry.v1.ClusterStatus
+	3, // 1: quarry.v1.ClusterSnapshot.queues:type_name -> quarry.v1.UserQueue
+	2, // 2: quarry.v1.ClusterSnapshot.platforms:type_name -> quarry.v1.PlatformLoad
+	0, // 3: quarry.v1.Overview.Snapshot:input_type -> quarry.v1.SnapshotRequest
+	1, // 4: quarry.v1.Overview.Snapshot:output_type -> quarry.v1.ClusterSnapshot
+	4, // [4:5] is the sub-list for method output_type
+	3, // [3:4] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_overview_proto_init() }
@@ -274,7 +376,7 @@ func file_overview_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_overview_proto_rawDesc), len(file_overview_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

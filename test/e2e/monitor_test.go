@@ -96,8 +96,9 @@ func TestMetricsAndHealthFollowTheCluster(t *testing.T) {
 	gate.AwaitArrival()
 	second := w.Detach(w.WriteRecipe("second.json", only(shell(random, nil))))
 	w.Quarry("build", "--no-retry", "second.json").Expect(t, 75)
-	awaitAnswer(t, leader, "/metrics", http.StatusOK, "quarry_builds_unfinished 2\n", "quarry_steps_running 1\n", "quarry_steps_waiting 1\n",
-		"quarry_slots_busy 1\n", "quarry_refusals_total 1\n", "quarry_queue_age_seconds ")
+	awaitAnswer(t, leader, "/metrics", http.StatusOK, "quarry_builds_unfinished 2\n", "quarry_steps_running 1\n",
+		`quarry_steps_waiting{platform="default"} 1`+"\n", `quarry_slots_busy{platform="default"} 1`+"\n",
+		`quarry_builders_wanted{platform="default"} 2`+"\n", "quarry_refusals_total 1\n", "quarry_queue_age_seconds ")
 	gate.Open()
 	w.Wait(first)
 	w.Wait(second)

@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"iter"
 	"slices"
 	"time"
 
@@ -34,6 +35,17 @@ func (f *Fleet[B, P]) platform(name string) *Platform[B, P] {
 func (f *Fleet[B, P]) Knows(platform string) bool {
 	p := f.platforms[platform]
 	return p != nil && p.proposed != (content.Digest{})
+}
+
+// Known returns the names of all such platforms, in no order.
+func (f *Fleet[B, P]) Known() iter.Seq[string] {
+	return func(yield func(string) bool) {
+		for name := range f.platforms {
+			if f.Knows(name) && !yield(name) {
+				return
+			}
+		}
+	}
 }
 
 // Slots returns those of its working builders, whatever their images.

@@ -56,6 +56,8 @@ type NodeConfig struct {
 	Retention Retention `json:"retention,omitempty"`
 	// RepairAfter is how long a cache node is dead before others take over its share, while this scheduler leads.
 	RepairAfter RepairDelay `json:"repair_after,omitempty"`
+	// NoBuilderAfter is how long a step waits for a builder that could run it, while this scheduler leads.
+	NoBuilderAfter BuilderWait `json:"no_builder_after,omitempty"`
 	// AuditShare is the part of the hits, from 0 to 1, that a scheduler has rerun on spare slots.
 	// Audits find wrong entries, whose steps would never run again. Off, since each costs a run, and a conflict helps
 	// only if someone reads it. Set it, say to 0.01, where builders have idle time and conflicts are watched. The gain
@@ -174,7 +176,12 @@ func (c *NodeConfig) Validate() error {
 	if _, err := c.TermGrace.Duration(); err != nil {
 		return badSetting("term_grace", err)
 	}
+	if _, err := c.NoBuilderAfter.Duration(); err != nil {
+		return badSetting("no_builder_after", err)
+	}
 	switch {
+	case c.NoBuilderAfter != "" && c.Role != trust.RoleScheduler:
+		return badSetting("no_builder_after", errors.New("it has an effect only in the schedulers' files"))
 	case c.TermGrace != "" && c.Role != trust.RoleBuilder:
 		return badSetting("term_grace", errors.New("it has an effect only in the builders' files"))
 	case !c.Role.Serves() && c.Listen != "":
