@@ -132,15 +132,17 @@ func (b *builder) speak(ctx context.Context, stream wire.Dispatch_WorkClient, me
 	ticker := time.NewTicker(heartbeat)
 	defer ticker.Stop()
 	var traffic trafficMeter
+	var processors processorMeter
 	traffic.sample()
 	// The first message is padded, or a builder that can send only small ones would keep its steps by calling again and again.
 	for due, padding := true, int32(wire.PacketBytes); ; {
 		var message *wire.BuilderMessage
+		var idle bool
 		b.update(func() { // which signals any news that is left over
-			if due || b.table.HasNews() || len(b.excerpts) > 0 {
+			if idle = b.table.Empty(); due || b.table.HasNews() || len(b.excerpts) > 0 {
 				message = b.table.Next()
 				message.State.Traffic, message.Padding, padding = slices.Max(traffic.rates[:]), make([]byte, padding), 0
-				message.State.Uptime = time.Since(b.born).Microseconds()
+				message.State.Uptime, message.State.Busy = time.Since(b.born).Microseconds(), processors.busy
 				message.Logs, b.excerpts = b.excerpts, nil
 				message.Rot = b.rotMessage()
 			}
@@ -156,6 +158,9 @@ func (b *builder) speak(ctx context.Context, stream wire.Dispatch_WorkClient, me
 		case <-ticker.C:
 			due = true
 			traffic.sample()
+			if processors.busy = 0; !idle { // a thousand idle builders may share one machine
+				processors.sample()
+			}
 		case <-ctx.Done():
 			return
 		}

@@ -13,14 +13,18 @@ import (
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
+// maxPassedOver bounds the search, in one call, for a build whose next step can start.
+const maxPassedOver = 256
+
 // An assigner decides which step gets a free slot, and on which builder.
 type assigner struct {
 	*board
 	leases  *lessor
-	results *recorder // for back-pressure
+	results *recorder // for the ledger's headroom
 
 	placer  *placement.Placer
 	likes   likes.Table
+	stores  storeTimes
 	meanRun time.Duration
 }
 
@@ -43,7 +47,8 @@ func (as *assigner) assign(p *pool) {
 		if p.Holds(t.need) {
 			as.move(t, p)
 		}
-		if behind && s.Len() > fewClaims || as.isEarly(t, s) {
+		u := as.urgencyOf(t, s)
+		if p.Holds(t.need) && as.mustWait(t, s, u) {
 			passedOver = append(passedOver, s)
 			s.PassOver(true)
 			continue
@@ -56,7 +61,7 @@ func (as *assigner) assign(p *pool) {
 		}
 		var b *builder
 		wait := false
-		if as.describe(t); !t.size().Holds(tooWide) {
+		if !t.size().Holds(tooWide) {
 			b, wait = as.place(t, s, len(setAside))
 		}
 		switch {
@@ -76,7 +81,7 @@ func (as *assigner) assign(p *pool) {
 			passedOver = append(passedOver, s)
 			s.PassOver(true)
 		default:
-			as.serve(t, s, b)
+			as.serve(t, s, u, b)
 		}
 	}
 	passedOver = append(passedOver, as.lendKept(p)...)
@@ -89,12 +94,12 @@ func (as *assigner) assign(p *pool) {
 }
 
 // serve gives a build its turn on b.
-func (as *assigner) serve(t *task, s *share, b *builder) {
+func (as *assigner) serve(t *task, s *share, u urgency, b *builder) {
 	s.Serve()
-	as.keepPace(t, s)
+	as.keepPace(t, s, u)
 	if !t.fits(b) {
 		as.reserve(t, s, b)
-	} else if short := as.shortStep(s, b); short != nil && !as.describe(t).Heavy() {
+	} else if short := as.shortStep(s, u, b); short != nil && !as.describe(t).Heavy() {
 		as.lease(short, s, b, true)
 	} else {
 		as.lease(t, s, b, false)
@@ -106,6 +111,7 @@ func (as *assigner) lease(t *task, share *share, b *builder, short bool) *wire.L
 		name: leaseName{as.config.Term, as.nextSerial()}, key: t.taskKey, families: t.spec.Families,
 		builder: b, started: as.now, onSuspect: b.Suspect(), short: short, failedRuns: t.failed, cohort: t.cohort,
 	}
+	u := as.urgencyOf(t, share)
 	as.move(t, b.Pool)
 	b.Work.attempts[a.name], b.LastLeased = a, a.name.serial
 	a.attach(t)
@@ -117,9 +123,9 @@ func (as *assigner) lease(t *task, share *share, b *builder, short bool) *wire.L
 	a.placed, t.awaited = as.placer.Start(as.describe(t), &b.Builder), nil
 	as.keepWarm(t)
 	lease := &wire.Lease{
-		Name: a.name.wire(), Id: t.spec.ID[:], Token: as.leases.token(b.Name, a.key, a.families), Slots: int32(a.slots), Rerun: t.rerun, Nice: nice(share),
+		Name: a.name.wire(), Id: t.spec.ID[:], Token: as.leases.token(b.Name, a.key, a.families), Slots: int32(a.slots), Rerun: t.rerun, Nice: u.nice,
 		StepName: []byte(t.spec.Name), Command: []byte(t.spec.Command), Image: t.spec.Image[:], Inputs: wire.FromMounts(t.spec.Inputs),
-		Families: wire.FromDigests(a.families), Generation: t.spec.Generation, Returnable: t.recalls == 0, Tentative: t.tentative, GivesWay: as.givesWay(share),
+		Families: wire.FromDigests(a.families), Generation: t.spec.Generation, Returnable: t.recalls == 0, Tentative: t.tentative, GivesWay: as.givesWay(share, u),
 		Sample: wire.FromMounts(as.placer.Sample(as.describe(t))), FailedRuns: uint32(t.failed),
 		Preemptions: uint32(t.preemptions), BackedUp: t.backedUp, Memory: a.memory,
 	}

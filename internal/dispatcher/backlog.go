@@ -11,10 +11,9 @@ const rateSeconds = 10
 
 // A line is a time in which a pool always has steps waiting.
 type line struct {
-	since   time.Duration
-	longest int // the most steps that it has had
-	second  int // the latest of ended, counted from since
-	ended   [rateSeconds]int
+	since  time.Duration
+	second int // the latest of ended, counted from since
+	ended  [rateSeconds]int
 }
 
 func (l *line) advance(now time.Duration) {

@@ -61,7 +61,6 @@ func (bd *board) Want(buildID string, wants []step.Want) {
 	if b == nil {
 		return
 	}
-	known := len(b.tasks)
 	for _, want := range wants {
 		b.cancelBooking(want.Name)
 		key := taskKey{id: want.ID, rerun: want.Rerun, against: want.Against, tentative: want.Tentative}
@@ -95,8 +94,7 @@ func (bd *board) Want(buildID string, wants []step.Want) {
 		}
 		bd.join(t, b, want)
 	}
-	b.notePaths(b.tasks[known:])
-	if len(b.tasks) > minClaimsToPace {
+	if len(b.tasks) > largeBuild {
 		bd.largeBuilds[buildID] = true
 	}
 	for _, s := range b.shares {
@@ -185,7 +183,6 @@ func (tm *term) countQueued(p *pool, change int) {
 		p.Work.line = line{since: tm.now}
 	}
 	p.Work.queued += change
-	p.Work.line.longest = max(p.Work.line.longest, p.Work.queued)
 }
 
 func count(condition bool) int {

@@ -86,6 +86,7 @@ func (d *Dispatcher) Tick(elapsed time.Duration) {
 		d.awaitRereading(p, elapsed)
 		d.failParked(p)
 		d.startAudits(p)
+		d.adjustHaste(p)
 	}
 	d.dropOrphans()
 }

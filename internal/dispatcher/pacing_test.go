@@ -28,33 +28,74 @@ func (f *farm) wantStartedBetween(least, most int) {
 	}
 }
 
-func TestStepsWithSlackStartEvenlyOverAThirdOfIt(t *testing.T) {
+// rebuilding returns a farm of one builder, with busy processors, that has run those steps in an earlier commit.
+func rebuilding(t *testing.T, slots int32, all []step.Want) (*farm, *builder) {
 	f := newFarm(t)
-	f.addBuilder("large", 10_001)
-	f.submit("rebuild", "u", rebuild(12*time.Second)...) // (30 - 12) / 3 = 6 s
-	f.wantStartedBetween(100, 500)
+	b, took := f.addBuilder("b", slots), map[string]time.Duration{}
+	b.state.Busy = 1
+	for _, want := range all {
+		took[want.Name] = want.Remaining
+	}
+	for f.submit("base", "u", edited("base", all)...); len(b.running) > 0; f.commit() {
+		lease := f.take(b)
+		report := success(lease, "x")
+		report.GetSuccess().Timing = &wire.Timing{Run: took[string(lease.GetStepName())].Microseconds()}
+		f.send(b, report)
+	}
+	f.DropBuild("base")
+	f.pass(time.Second)
+	f.started = nil
+	return f, b
+}
+
+func TestStepsWithSlackStartEvenlyOverAllOfIt(t *testing.T) {
+	f, _ := rebuilding(t, 10_001, rebuild(12*time.Second))
+	f.submit("rebuild", "u", rebuild(12*time.Second)...) // 40 - 12 s, less a margin of 8.3
+	f.wantStartedBetween(100, 200)
 	f.wantObstacles("rebuild", wire.WaitPaced+fmt.Sprint(" compile", len(f.started), " "))
 	f.submit("small", "v", wants("edit")...)
 	if last := f.started[len(f.started)-1]; last != "edit" {
 		t.Fatalf("the last to start was %s", last)
 	}
-	f.pass(3 * time.Second)
-	f.wantStartedBetween(5000, 5600)
-	f.pass(3 * time.Second)
+	f.submit("heir", "w", rebuild(12*time.Second)...)
+	f.pass(10 * time.Second)
+	f.wantStartedBetween(5000, 5300)
+	f.pass(9700 * time.Millisecond)
 	f.wantStartedBetween(10_001, 10_001)
 }
 
+func TestAHundredFilesAreNoBurstEither(t *testing.T) {
+	f, _ := rebuilding(t, 1000, rebuild(time.Second)[99:200])
+	f.submit("edit", "u", rebuild(time.Second)[99:200]...)
+	f.wantStartedBetween(1, 10)
+	f.pass(3 * time.Second)
+	f.wantStartedBetween(101, 101)
+}
+
+func TestHeadroomQuickensThePace(t *testing.T) {
+	f, b := rebuilding(t, 10_000, rebuild(12*time.Second))
+	b.state.Busy = 0.1
+	f.submit("rebuild", "u", rebuild(12*time.Second)...)
+	f.pass(8 * time.Second)
+	f.wantStartedBetween(9500, 10_000)
+}
+
 func TestStepsWithoutSlackStartAtOnce(t *testing.T) {
+	f, _ := rebuilding(t, 10_000, rebuild(32*time.Second))
+	f.submit("rebuild", "u", rebuild(32*time.Second)...)
+	f.wantStartedBetween(10_000, 10_000)
+}
+
+// A generator's path is taken to be a minute, and a step whose name is new to take a second.
+func TestGuessesGiveNoSlack(t *testing.T) {
 	f := newFarm(t)
 	f.addBuilder("large", 10_000)
-	f.submit("rebuild", "u", rebuild(31*time.Second)...)
+	f.submit("first", "u", rebuild(time.Second)...)
 	f.wantStartedBetween(10_000, 10_000)
 }
 
 func TestPacingKeepsScarceSlotsBusy(t *testing.T) {
-	f := newFarm(t)
-	b := f.addBuilder("small", 200)
-	f.pass(time.Second)
+	f, b := rebuilding(t, 200, rebuild(12*time.Second))
 	f.submit("rebuild", "u", rebuild(12*time.Second)...)
 	for range 20 {
 		f.wantRunning(map[*builder]int{b: 200})
@@ -65,10 +106,8 @@ func TestPacingKeepsScarceSlotsBusy(t *testing.T) {
 	}
 }
 
-// A generator's path is taken to be a minute, and a step whose name is new to take a second.
 func TestPacingEndsWithTheStepsThatWereTakenForTheLongest(t *testing.T) {
-	f := newFarm(t)
-	b := f.addBuilder("large", 10_000)
+	f, b := rebuilding(t, 10_000, rebuild(time.Second))
 	f.submit("first", "u", rebuild(time.Second)...)
 	f.wantStartedBetween(100, 500)
 	for range 100 {
@@ -79,8 +118,7 @@ func TestPacingEndsWithTheStepsThatWereTakenForTheLongest(t *testing.T) {
 }
 
 func TestABuildThatOvertakesAnotherInOneRebuildIsPacedToo(t *testing.T) {
-	f := newFarm(t)
-	f.addBuilder("large", 10_000)
+	f, _ := rebuilding(t, 10_000, rebuild(12*time.Second))
 	all := rebuild(12 * time.Second)
 	f.submit("first", "u", all[:100]...)
 	f.submit("second", "v", all...)

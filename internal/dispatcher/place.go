@@ -18,6 +18,7 @@ func (as *assigner) describe(t *task) *placement.Step {
 	if t.inputs == nil {
 		t.inputs = as.placer.Describe(t.spec.Name, string(t.spec.Command), t.spec.Inputs)
 		t.likeKeys = likes.Of(t.spec.Name, string(t.spec.Command))
+		t.usual = as.likes.Usual(t.likeKeys)
 		as.guessMemory(t)
 	}
 	return t.inputs
@@ -142,6 +143,7 @@ func (as *assigner) learn(a *attempt, report *wire.Report) {
 	const smoothing = 64
 	success := report.GetSuccess()
 	timing := success.GetTiming()
+	as.stores.add(time.Duration(timing.GetStore()) * time.Microsecond)
 	as.meanRun += (time.Duration(timing.GetRun())*time.Microsecond - as.meanRun) / smoothing
 	if a.task != nil {
 		a.task.absolveFiles()

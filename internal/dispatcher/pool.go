@@ -24,9 +24,9 @@ type poolWork struct {
 	queued           int
 	demand, stranded demand // of the steps that wait, and of those that are parked
 	line             line
-	nextStart        time.Duration // of a step that has slack
-	parked           []*task       // oldest first
-	delays           delays        // since it last had none parked
+	haste            haste
+	parked           []*task // oldest first
+	delays           delays  // since it last had none parked
 	reserving        []*builder
 	lastTries        []*task    // all that have a builder to themselves, and some that had
 	batch            []*attempt // oldest first: see preempt.go

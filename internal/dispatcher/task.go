@@ -47,6 +47,7 @@ type task struct {
 	excused         time.Duration   // when it last waited for a builder that was reading its system
 	inputs          *placement.Step // see describe
 	likeKeys        likes.Keys      // likewise
+	usual           time.Duration   // of the same step in earlier commits, or 0; likewise
 	backedUp        bool
 	heldFailure     func()   // takes the failure of one twin, once the other has ended
 	awaited         *builder // for whose slot it was set aside, since that one has its inputs
@@ -95,9 +96,8 @@ type build struct {
 	unknownPlatforms map[string]bool // see refusesPlatform
 	added            time.Duration
 	inLine           inLine
-	chain            time.Duration                // see Chain
-	slackEnds        time.Duration                // see patience
-	longest          *task                        // whose path gave slackEnds
+	chain            time.Duration // see Chain
+	pace             pace
 	bookings         map[string]placement.Booking // by step name
 	answers          []*step.Answer
 	timing           *wire.Timing // of the steps that were run at its turn

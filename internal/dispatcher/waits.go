@@ -19,6 +19,7 @@ func (b *build) noteStarted(t *task) {
 	if b.dropped {
 		return
 	}
+	b.pace.noteRunning(t)
 	const slack = 16
 	if len(b.started) > 2*b.running+slack {
 		b.started = slices.DeleteFunc(b.started, func(t *task) bool { return t.state != running })
@@ -119,22 +120,22 @@ func (tm *term) AskForLog(builder string, question *wire.LogExcerpt) {
 }
 
 // Obstacles says what keeps a build's steps off the builders, naming the next step for each cause.
-func (bd *board) Obstacles(buildID string) (waits []*wire.Wait) {
-	b := bd.builds[buildID]
+func (as *assigner) Obstacles(buildID string) (waits []*wire.Wait) {
+	b := as.builds[buildID]
 	if b == nil {
 		return nil
 	}
 	b.refreshParked()
 	for _, t := range b.parked {
-		left := (bd.config.NoBuilderAfter - (bd.now - max(t.since, t.excused))).Round(time.Second)
+		left := (as.config.NoBuilderAfter - (as.now - max(t.since, t.excused))).Round(time.Second)
 		wait := t.wait(wire.WaitNoBuilder, "%s; the build fails in %s unless one joins", t.lack(), left)
-		if platform := t.pool.Platform; t.excused == bd.now && platform.Rereading(t.need) {
+		if platform := t.pool.Platform; t.excused == as.now && platform.Rereading(t.need) {
 			wait = t.wait(wire.WaitNoBuilder, "the builders of platform %q are reading their system, after a change to %s", platform.Name, cmp.Or(platform.LastChange, "a system directory"))
 		}
-		wait.Waited = (bd.now - t.since).Microseconds()
+		wait.Waited = (as.now - t.since).Microseconds()
 		waits = append(waits, wait)
 	}
-	for _, p := range bd.Fleet.Staffed {
+	for _, p := range as.Fleet.Staffed {
 		for _, holder := range p.Work.reserving {
 			if r := holder.Work.reservation; r.task.state == reserved && slices.ContainsFunc(r.task.waiters, func(w waiter) bool { return w.build == b }) {
 				needs, free := fmt.Sprint(r.size.Slots, " slots at once"), fmt.Sprint(holder.Free())
@@ -150,7 +151,7 @@ func (bd *board) Obstacles(buildID string) (waits []*wire.Wait) {
 	}
 	for _, share := range b.shares {
 		if t, found := share.Front(); found {
-			waits = append(waits, bd.whyQueued(t, share))
+			waits = append(waits, as.whyQueued(t, share))
 		}
 	}
 	return waits
@@ -175,10 +176,10 @@ func (t *task) lack() string {
 	}
 }
 
-func (bd *board) whyQueued(t *task, share *share) *wire.Wait {
+func (as *assigner) whyQueued(t *task, share *share) *wire.Wait {
 	p := t.pool
-	if bd.Fleet.Expected() > 0 {
-		return t.wait(wire.WaitTakeover, "a new leader waits for %d builders to say what they run", bd.Fleet.Expected())
+	if as.Fleet.Expected() > 0 {
+		return t.wait(wire.WaitTakeover, "a new leader waits for %d builders to say what they run", as.Fleet.Expected())
 	}
 	if (t.cohort != nil || t.isLastTry()) && len(p.Free) > 0 {
 		return t.wait(wire.WaitSlot, "after %d runs that were lost or killed, it waits to run apart from other such steps",
@@ -186,11 +187,16 @@ func (bd *board) whyQueued(t *task, share *share) *wire.Wait {
 	}
 	if t.awaited != nil && len(p.Free) > 0 {
 		wait := t.wait(wire.WaitWarmBuilder, "its input is large, so it waits for a slot on a builder that has most of it")
-		wait.Builder, wait.Waited = t.awaited.Name, (bd.now - t.since).Microseconds()
+		wait.Builder, wait.Waited = t.awaited.Name, (as.now - t.since).Microseconds()
 		return wait
 	}
-	if len(p.Free) > 0 && bd.hasSlack(t, share) {
-		return t.wait(wire.WaitPaced, "the build's longest steps have started; the others follow within %s, so as not to hold up other builds", t.patience().Round(time.Second/10))
+	switch u := as.urgencyOf(t, share); {
+	case len(p.Free) == 0 || !as.mustWait(t, share, u):
+	case u.slack > 0:
+		return t.wait(wire.WaitPaced, "it can wait %s without holding up the build, whose steps start evenly to spare others",
+			u.slack.Round(time.Second/10))
+	default:
+		return t.wait(wire.WaitPaced, "the schedulers are behind in recording results")
 	}
 	place := share.Place()
 	wait := t.wait(wire.WaitSlot, "%s%s. This build is number %d in line for platform %q%s",

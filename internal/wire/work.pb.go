@@ -284,13 +284,14 @@ type BuilderState struct {
 	LastChange []byte                 `protobuf:"bytes,7,opt,name=last_change,json=lastChange,proto3" json:"last_change,omitempty"` // a path whose change last unsettled the image
 	Leaving    bool                   `protobuf:"varint,40,opt,name=leaving,proto3" json:"leaving,omitempty"`                       // give it no more work, and dismiss it when it has none
 	// Not empty: why it works badly. That may be so for all, so the leader decides whether it gets work.
-	Impairment    string `protobuf:"bytes,90,opt,name=impairment,proto3" json:"impairment,omitempty"`
-	CutOff        bool   `protobuf:"varint,91,opt,name=cut_off,json=cutOff,proto3" json:"cut_off,omitempty"`                // the impairment is that it cannot reach the cache
-	SlowUploads   bool   `protobuf:"varint,92,opt,name=slow_uploads,json=slowUploads,proto3" json:"slow_uploads,omitempty"` // its outputs take long to leave, and so do its messages
-	Traffic       int64  `protobuf:"varint,93,opt,name=traffic,proto3" json:"traffic,omitempty"`                            // the most bytes a second that it has lately sent and received
-	Zone          string `protobuf:"bytes,120,opt,name=zone,proto3" json:"zone,omitempty"`
-	Uptime        int64  `protobuf:"varint,140,opt,name=uptime,proto3" json:"uptime,omitempty"` // of its process, in microseconds
-	Memory        int64  `protobuf:"varint,141,opt,name=memory,proto3" json:"memory,omitempty"` // that its steps may use together; 0 for no bound
+	Impairment    string  `protobuf:"bytes,90,opt,name=impairment,proto3" json:"impairment,omitempty"`
+	CutOff        bool    `protobuf:"varint,91,opt,name=cut_off,json=cutOff,proto3" json:"cut_off,omitempty"`                // the impairment is that it cannot reach the cache
+	SlowUploads   bool    `protobuf:"varint,92,opt,name=slow_uploads,json=slowUploads,proto3" json:"slow_uploads,omitempty"` // its outputs take long to leave, and so do its messages
+	Traffic       int64   `protobuf:"varint,93,opt,name=traffic,proto3" json:"traffic,omitempty"`                            // the most bytes a second that it has lately sent and received
+	Zone          string  `protobuf:"bytes,120,opt,name=zone,proto3" json:"zone,omitempty"`
+	Uptime        int64   `protobuf:"varint,140,opt,name=uptime,proto3" json:"uptime,omitempty"` // of its process, in microseconds
+	Memory        int64   `protobuf:"varint,141,opt,name=memory,proto3" json:"memory,omitempty"` // that its steps may use together; 0 for no bound
+	Busy          float32 `protobuf:"fixed32,142,opt,name=busy,proto3" json:"busy,omitempty"`    // the part of its processors' time that any program has lately used
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -426,6 +427,13 @@ func (x *BuilderState) GetUptime() int64 {
 func (x *BuilderState) GetMemory() int64 {
 	if x != nil {
 		return x.Memory
+	}
+	return 0
+}
+
+func (x *BuilderState) GetBusy() float32 {
+	if x != nil {
+		return x.Busy
 	}
 	return 0
 }
@@ -1529,7 +1537,7 @@ const file_work_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x10\n" +
 	"\x03age\x18\x02 \x01(\x03R\x03age\x12\x18\n" +
 	"\amessage\x18\x03 \x01(\fR\amessage\x12\x14\n" +
-	"\x05since\x18\x04 \x01(\x03R\x05since\"\x9d\x03\n" +
+	"\x05since\x18\x04 \x01(\x03R\x05since\"\xb2\x03\n" +
 	"\fBuilderState\x12\x1a\n" +
 	"\bplatform\x18\x01 \x01(\tR\bplatform\x12\x14\n" +
 	"\x05image\x18\x02 \x01(\fR\x05image\x12\x14\n" +
@@ -1550,7 +1558,8 @@ const file_work_proto_rawDesc = "" +
 	"\atraffic\x18] \x01(\x03R\atraffic\x12\x12\n" +
 	"\x04zone\x18x \x01(\tR\x04zone\x12\x17\n" +
 	"\x06uptime\x18\x8c\x01 \x01(\x03R\x06uptime\x12\x17\n" +
-	"\x06memory\x18\x8d\x01 \x01(\x03R\x06memory\"\xe5\x03\n" +
+	"\x06memory\x18\x8d\x01 \x01(\x03R\x06memory\x12\x13\n" +
+	"\x04busy\x18\x8e\x01 \x01(\x02R\x04busy\"\xe5\x03\n" +
 	"\rLeaderMessage\x12(\n" +
 	"\x06leases\x18\x01 \x03(\v2\x10.quarry.v1.LeaseR\x06leases\x12,\n" +
 	"\x06aborts\x18\x02 \x03(\v2\x14.quarry.v1.LeaseNameR\x06aborts\x12F\n" +

@@ -23,6 +23,8 @@ type Builder[B, P any] struct {
 	LastLeased uint64
 	// Born is when its process began, which may be before the term did.
 	Born time.Duration
+	// Busy is the part of its processors' time that has lately been used.
+	Busy float64
 
 	seen        *wire.BuilderSeen // as last proposed
 	expected    bool              // was up under the last leader, and is not back yet
@@ -187,6 +189,7 @@ func (f *Fleet[B, P]) update(b *Builder[B, P], state *wire.BuilderState) {
 		b.Cool() // it has restarted
 	}
 	b.executions, b.Cores = state.GetExecutions(), max(int(state.GetCores()), 1)
+	b.Busy = float64(state.GetBusy())
 	b.Born = f.now - time.Duration(state.GetUptime())*time.Microsecond
 	image, slots := wire.ToDigest(state.GetImage()), max(int(state.GetSlots()), 1)
 	memory := min(cmp.Or(max(state.GetMemory(), 0), step.MaxMemory), step.MaxMemory)

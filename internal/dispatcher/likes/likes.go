@@ -72,6 +72,9 @@ func (t *Table) Times(keys Keys) (r Record, named bool) {
 	return Record{}, false
 }
 
+// Usual returns the time of the runs with both the step's name and its command, or 0.
+func (t *Table) Usual(keys Keys) time.Duration { return t.get(keys[same]).Usual }
+
 // Peak returns the most memory that the step's command is known to take, or 0.
 func (t *Table) Peak(keys Keys) int64 {
 	return cmp.Or(t.get(keys[same]).Peak, t.get(keys[sameCommand]).Peak)

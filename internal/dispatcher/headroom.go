@@ -1,0 +1,80 @@
+package dispatcher
+
+import (
+	"cmp"
+	"time"
+)
+
+// A start costs the builders' processors, the cache and the ledger. While all three are measured to have room, paced steps
+// start sooner than they must, which guards against wrong estimates, and shows errors early.
+const (
+	// Beyond this part of their processors, builders begin to make a step's many wake-ups wait.
+	busyProcessors = 1.0 / 3
+	// The cache has no room once storing takes slowStores times as long as it does at best.
+	slowStores = 2
+	mostHaste  = 15
+)
+
+// A haste is by how much a pool's paced steps go faster than they must. It grows slowly, and shrinks fast.
+type haste struct {
+	extra float64
+	used  bool // since the last tick
+}
+
+func (h *haste) shorten(gap time.Duration) time.Duration {
+	h.used = true
+	return time.Duration(float64(gap) / (1 + h.extra))
+}
+
+// adjustHaste comes at each tick. Builders' figures are some ticks old, so it doubles only in a second.
+func (as *assigner) adjustHaste(p *pool) {
+	const growth = 1.07
+	if h := &p.Work.haste; h.used && as.hasHeadroom(p) {
+		*h = haste{extra: min((1+h.extra)*growth-1, mostHaste)}
+	} else {
+		*h = haste{extra: h.extra / 2}
+	}
+}
+
+func (as *assigner) hasHeadroom(p *pool) bool {
+	var busy, cores float64
+	for _, b := range p.Members {
+		busy, cores = busy+b.Busy*float64(b.Cores), cores+float64(b.Cores)
+	}
+	return busy < busyProcessors*cores && as.stores.recent <= slowStores*as.stores.best && !as.results.ledgerIsBehind()
+}
+
+// storeTimes follows how long steps take to store their outputs. That covers the cache's processors, disks and links.
+type storeTimes struct{ recent, best time.Duration }
+
+func (s *storeTimes) add(took time.Duration) {
+	const smoothing, outlier, forgetting = 16, 4, 4096
+	s.recent = cmp.Or(s.recent, took)
+	s.recent += (min(took, outlier*s.recent) - s.recent) / smoothing
+	s.best = min(cmp.Or(s.best+s.best/forgetting, s.recent), s.recent)
+}
+
+// Results enter the ledger in the order of their arrival. If steps ended faster than it records them, every
+// build would wait behind the largest. So it is behind, and steps wait for a lease instead, where shares are fair, while
+// more results are on their way than it has lately applied in commitTarget.
+const (
+	commitTarget = 200 * time.Millisecond
+	// minPendingResults may always be on their way, so that an idle ledger is not taken for a slow one.
+	minPendingResults = 256
+)
+
+// A commitRate counts the results that the ledger applies.
+type commitRate struct {
+	since             time.Duration
+	current, previous int // in this period of commitTarget, and the one before
+}
+
+func (r *commitRate) tick(now time.Duration) {
+	if now-r.since >= commitTarget {
+		*r = commitRate{since: now, previous: r.current}
+	}
+}
+
+func (rc *recorder) ledgerIsBehind() bool {
+	return len(rc.proposals) > max(minPendingResults, rc.commits.current, rc.commits.previous)
+}

@@ -1,0 +1,144 @@
+package dispatcher
+
+import (
+	"math/bits"
+	"time"
+
+	"github.com/quarrylabs/quarry/internal/wire"
+)
+
+// The queue says whose turn it is. A step's urgency says how it treats the others on that turn: whether it starts now,
+// which slots it may take, and how its process shares the builder. Invariants:
+//   - Only a step with slack, or of a bulky build, is ever held back from a free slot.
+//   - Slack is measured against a step that is running, and only between times that this leader has seen.
+//     So a wrong guess costs a build at most the step's own path.
+//   - A build's steps with slack start evenly, and fast enough for the last to start within it.
+type urgency struct {
+	slack time.Duration // for how long it can wait without holding up its build
+	bulky bool          // its build has enough in line to fill the farm by itself
+	nice  int32
+}
+
+const (
+	// A build with at most fewSteps in line makes no burst, and one with over manySteps is bulky.
+	fewSteps, manySteps = 16, 64
+	// A step is to end before the longest does, by one part in marginParts of that one's time, and by leastMargin.
+	marginParts = 5
+	leastMargin = 300 * time.Millisecond
+	mostSlack   = time.Minute
+	// batchSlack is what every batch step has, since nobody waits for it by the second.
+	batchSlack = 5 * time.Second
+	// No build is paced below one step in longestGap, so that its first error comes soon.
+	longestGap = 25 * time.Millisecond
+	// paceCredit is how far the pace may fall behind, and be made up at once.
+	paceCredit = 100 * time.Millisecond
+
+	mostNice = 15
+	// niceSlack is the most that a builder lets others pass a step of mostNice.
+	niceSlack = 1500 * time.Millisecond
+)
+
+// A pace is what a build keeps for the urgency of its steps.
+type pace struct {
+	longest       *task // of its running steps, the one that should end last
+	started, ends time.Duration
+	next          time.Duration // when its next step with slack may start
+}
+
+// noteRunning takes a step that the build waits for, and that has just started or been joined.
+func (p *pace) noteRunning(t *task) {
+	if t.usual == 0 || len(t.attempts) == 0 {
+		return
+	}
+	if started := t.attempts[0].started; started+t.usual > p.ends || p.longest.state != running {
+		p.longest, p.started, p.ends = t, started, started+t.usual
+	}
+}
+
+// latestStart returns when t must start in order to end, with the path behind it, before the longest step does; or 0.
+// Those paths are guesses where a generator is on them, so they can only make it earlier.
+func (p *pace) latestStart(t *task) time.Duration {
+	if t.usual == 0 || p.longest == nil || p.longest.state != running {
+		return 0
+	}
+	shorter := min(p.longest.usual-t.usual, p.longest.remaining-t.remaining)
+	return p.started + shorter - p.longest.usual/marginParts - leastMargin
+}
+
+func (as *assigner) urgencyOf(t *task, s *share) urgency {
+	const fewSlots, nicePerDoubling = 8, 2
+	as.describe(t)
+	latest, p := min(s.Build.pace.latestStart(t), t.created+mostSlack), s.Build.pool
+	if s.Priority() == wire.Batch {
+		latest = max(latest, t.created+batchSlack)
+	}
+	// Where slots are scarce, the wait for one uses up the slack.
+	forSlots := as.meanRun * time.Duration(max(p.Work.queued-p.Slots, 0)) / time.Duration(max(p.Slots, 1))
+	u := urgency{slack: max(latest-forSlots-as.now, 0), bulky: s.Len() > manySteps, nice: mostNice}
+	if s.Priority() == wire.Urgent || s.Build.inLine.waiting <= fewSteps {
+		u.slack = 0
+	}
+	if u.slack < niceSlack && s.Priority() != wire.Batch {
+		// Fair shares go on to the processors: the more slots a build holds, the less its next step weighs.
+		u.nice = int32(min(nicePerDoubling*bits.Len(uint(s.Held())/fewSlots), mostNice))
+	}
+	return u
+}
+
+// pacer returns the build that first wanted t. All that inherit its rebuild keep its pace, or they would multiply it.
+func (t *task) pacer(s *share) *build {
+	if first := t.waiters[0].build; !first.dropped {
+		return first
+	}
+	return s.Build.build
+}
+
+// mustWait reports whether t should wait although a slot is free.
+func (as *assigner) mustWait(t *task, s *share, u urgency) bool {
+	return u.bulky && as.results.ledgerIsBehind() || u.slack > 0 && t.pacer(s).pace.next > as.now
+}
+
+// keepPace notes that t starts.
+func (as *assigner) keepPace(t *task, s *share, u urgency) {
+	if b := t.pacer(s); u.slack > 0 {
+		gap := min(u.slack/time.Duration(max(b.inLine.waiting, 1)), longestGap)
+		b.pace.next = max(b.pace.next, as.now-paceCredit) + t.pool.Work.haste.shorten(gap)
+	}
+}
+
+// largeBuild is the number of wanted steps from which a build leaves processors to the small ones.
+const largeBuild = 1024
+
+// givesWay reports whether a step that no pace has spread out should wait for a free processor on its builder.
+// That slows its build, so only small ones are worth it.
+func (bd *board) givesWay(s *share, u urgency) bool {
+	return u.slack == 0 && bd.largeBuilds[s.Build.id] && len(bd.builds) > len(bd.largeBuilds)
+}
+
+// A bulky build starts its longest steps first, so if they filled the pool, no slot would come free for
+// seconds. In a large pool it therefore runs short steps in each builder's last slots. No slot is held
+// idle for this, and none goes to another build: a free one belongs to whoever's turn it is.
+const (
+	minSlotsForShort = 512
+	// slotsPerShort gives the part of a builder's slots that turn over quickly.
+	slotsPerShort = 16
+	// A short step is the shortest of shortSample.
+	shortSample = 16
+)
+
+// shortStep returns a short step of the build if b's next slot should have one, or else nil.
+func (as *assigner) shortStep(s *share, u urgency, b *builder) *task {
+	if !u.bulky || b.Pool.Slots < minSlotsForShort || b.Free()+b.Work.short > b.Slots/slotsPerShort {
+		return nil
+	}
+	var best claim
+	for c := range s.Short(shortSample, as.serial) {
+		if t := c.Step; t.fits(b) && len(t.spoilers) == 0 && (best.Step == nil || c.Remaining < best.Remaining) {
+			best = c
+		}
+	}
+	if best.Step == nil || as.describe(best.Step).Heavy() || !best.Step.fits(b) {
+		return nil
+	}
+	return best.Step
+}
