@@ -30,11 +30,20 @@ const (
 	longStep = time.Minute
 )
 
+// excuse returns the time that a run may have lost while the whole pool's processors were full. That hits some runs
+// far harder than others, and says nothing of their builders.
+func (tm *term) excuse(a *attempt) time.Duration {
+	if a.task.pool.Saturated <= a.started {
+		return 0
+	}
+	return trivialMargin
+}
+
 // judge tells the fleet, once for each run, that it is late, or that it has ended on time.
 func (as *assigner) judge(a *attempt, took time.Duration, ended bool) {
 	like, _ := as.likes.Times(a.task.likeKeys)
 	usual := like.Usual
-	late := took > lateFactor*usual+lateMargin
+	late := took > lateFactor*usual+lateMargin+as.excuse(a)/2
 	if a.judged || usual < leastJudged || !late && (!ended || took > 2*usual) {
 		return
 	}
@@ -84,7 +93,7 @@ func (as *assigner) watchRuns(everySecond bool) {
 }
 
 func (as *assigner) isOverdue(a *attempt) bool {
-	b, took := a.builder, as.now-a.began
+	b, took := a.builder, as.now-a.began-as.excuse(a)
 	like, onlyNamed := as.likes.Times(a.task.likeKeys)
 	switch {
 	case b.IsStarved() && (like.Runs == 0 || onlyNamed):

@@ -51,6 +51,7 @@ func practised(t *testing.T) *farm {
 	}
 	for _, commit := range []string{"a", "b", "c", "build"} {
 		f.finish(time.Second, f.builders...)
+		f.pass(time.Minute)
 		f.started = nil
 		f.submit(commit, "u", edited(commit, series("s", 12))...)
 		f.begin()
@@ -101,6 +102,25 @@ func TestNoBackupWhileAllBuildersAreSlow(t *testing.T) {
 	f.wantCount("runs", len(f.started), 12)
 	if problem := f.problemOf(f.builders[0]); problem != "" {
 		t.Fatal(problem)
+	}
+}
+
+func TestAStallRestsNoBuilderThatIsBusyOrInASaturatedPool(t *testing.T) {
+	for _, saturated := range []bool{false, true} {
+		f := practised(t)
+		for i := 0; i < 10 && !saturated; i++ {
+			f.finish(time.Second, f.builders...)
+			f.submit(fmt.Sprint(i), "u", edited(fmt.Sprint(i), series("s", 12))...)
+		}
+		for i := 0; i < len(f.builders) && saturated; i++ {
+			f.builders[i].state.Busy = 1
+		}
+		f.begin()
+		f.finish(time.Second, f.builders[1:]...)
+		f.finish(4*time.Second, f.builders[0])
+		if f.pass(tick); f.problemOf(f.builders[0]) != "" {
+			t.Errorf("it was rested (saturated: %t)", saturated)
+		}
 	}
 }
 

@@ -14,8 +14,10 @@ import (
 // is a guess, so it is cut down to the largest builder, and can never leave a step without one.
 const (
 	// A peak below smallPeak is mostly pages that processes share, and nothing is set aside for it.
-	smallPeak  = 64 << 20
-	peakMargin = 16
+	// Nor for one of up to four times that, if a builder holds smallPerBuilder of them.
+	smallPeak       = 64 << 20
+	smallPerBuilder = 64
+	peakMargin      = 16
 	// maxDoublings is how often a step that ran out of memory gets twice as much, before it gets all of a builder's.
 	maxDoublings = 3
 )
@@ -27,7 +29,8 @@ func needOf(command step.EncodedCommand) fleet.Size {
 
 // guessMemory goes by the step's likes.
 func (as *assigner) guessMemory(t *task) {
-	if peak := as.likes.Peak(t.likeKeys); peak >= smallPeak && t.need.Memory == 0 {
+	if peak := as.likes.Peak(t.likeKeys); peak >= smallPeak && t.need.Memory == 0 &&
+		peak >= min(t.pool.MostMemory(1)/smallPerBuilder, 4*smallPeak) {
 		t.guess = max(t.guess, peak+peak/peakMargin)
 	}
 }

@@ -187,6 +187,7 @@ func (f *Fleet[B, P]) withdraw(b *Builder[B, P]) {
 func (f *Fleet[B, P]) update(b *Builder[B, P], state *wire.BuilderState) {
 	if state.GetExecutions() < b.executions {
 		b.Cool() // it has restarted
+		b.punctuality.runs, b.punctuality.late = 0, 0
 	}
 	b.executions, b.Cores = state.GetExecutions(), max(int(state.GetCores()), 1)
 	b.Busy = float64(state.GetBusy())

@@ -102,7 +102,7 @@ func (f *Fleet[B, P]) Tick(elapsed time.Duration) {
 	f.ejectOutliers()
 	f.spareStarved()
 	for _, p := range f.Staffed {
-		f.restStragglers(p)
+		f.restStragglers(p, elapsed)
 	}
 	for _, b := range f.roster {
 		f.check(b, before/time.Second != f.now/time.Second)

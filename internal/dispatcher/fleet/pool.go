@@ -2,6 +2,7 @@ package fleet
 
 import (
 	"slices"
+	"time"
 
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/dispatcher/queue"
@@ -17,6 +18,9 @@ type Pool[B, P any] struct {
 	Free    queue.Ranking[*Builder[B, P]] // members that can take a step now
 	Slots   int
 	Widest  int // the slots of its largest member
+	// Saturated is when the processors of most members were last full.
+	Saturated time.Duration
+
 	staffed bool
 	sizes   map[Size]int // the number of members of each
 	largest []Size       // those of them that no other holds

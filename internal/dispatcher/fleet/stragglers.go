@@ -8,16 +8,22 @@ import (
 // A straggler is a builder whose steps are late while those of its pool are not. It rests, and then gets one step at a time,
 // until enough of them are on time. It is spared within the same bounds as a starved builder: see spareStarved.
 const (
-	// Each run moves a builder's lateness by one part in latenessSmoothing. So three late ones in a row make an outlier.
-	latenessSmoothing = 4
-	outlierLateness   = 0.5
-	stragglerRest     = 30 * time.Second
+	// A run's weight fades over latenessWindow, so that one stall among many runs makes no outlier. The last keptRuns stay,
+	// for builders with long steps. They count as part of leastRuns, so it takes three late ones.
+	latenessWindow      = 10 * time.Second
+	keptRuns, leastRuns = 3, 5
+	punctualLateness    = 0.1
+	outlierLateness     = 0.5
+	stragglerRest       = 30 * time.Second
 	// latenessMemory is how long a late run counts if no other follows.
 	latenessMemory = 5 * time.Minute
 )
 
+// fullProcessors is the part of their time from which a builder's processors make every process wait.
+const fullProcessors = 0.9
+
 type punctuality struct {
-	lateness   float64 // the smoothed part of its runs that were late
+	runs, late float64
 	lastLate   time.Duration
 	restsUntil time.Duration
 	straggling bool
@@ -25,38 +31,57 @@ type punctuality struct {
 	rests      bool
 }
 
+func (p *punctuality) lateness() float64 { return p.late / max(p.runs, leastRuns) }
+
+func (p *punctuality) fade(now, elapsed time.Duration) {
+	least := float64(keptRuns)
+	if p.straggling { // rest alone does not clear it
+		least = leastRuns
+	}
+	if p.runs > least {
+		kept := max(1-float64(elapsed)/float64(latenessWindow), least/p.runs)
+		p.runs, p.late = p.runs*kept, p.late*kept
+	}
+	if now-p.lastLate > latenessMemory {
+		p.late = 0
+	}
+}
+
 // Judge notes whether a run on b took far longer than its likes.
 func (f *Fleet[B, P]) Judge(b *Builder[B, P], late bool) {
 	p := &b.punctuality
-	if p.lateness, p.restsUntil = p.lateness-p.lateness/latenessSmoothing, 0; late {
-		p.lateness, p.lastLate, p.restsUntil = p.lateness+1.0/latenessSmoothing, f.now, f.now+stragglerRest
+	if p.runs, p.restsUntil = p.runs+1, 0; late {
+		p.late, p.lastLate, p.restsUntil = p.late+1, f.now, f.now+stragglerRest
 	}
 }
 
 // Straggling reports whether b's steps are late while those of the others are not.
 func (b *Builder[B, P]) Straggling() bool { return b.punctuality.straggling }
 
-// Punctual reports whether none of b's latest runs was late.
-func (b *Builder[B, P]) Punctual() bool { return b.punctuality.lateness < 0.5/latenessSmoothing }
+// Punctual reports whether next to none of b's latest runs was late.
+func (b *Builder[B, P]) Punctual() bool { return b.punctuality.lateness() < punctualLateness }
 
 // IsStarved reports whether b has lately been silent while its machine was not.
 func (b *Builder[B, P]) IsStarved() bool { return b.starved }
 
-func (f *Fleet[B, P]) restStragglers(p *Pool[B, P]) {
+func (f *Fleet[B, P]) restStragglers(p *Pool[B, P], elapsed time.Duration) {
 	var total float64
-	var sound, widestSound int
+	var sound, widestSound, full int
 	for _, b := range p.Members {
-		if f.now-b.punctuality.lastLate > latenessMemory {
-			b.punctuality.lateness = 0
+		if b.punctuality.fade(f.now, elapsed); b.Busy >= fullProcessors {
+			full++
 		}
-		if b.punctuality.lateness < outlierLateness && !b.starved && !b.Suspect() && !b.Impaired() {
-			total, sound, widestSound = total+b.punctuality.lateness, sound+1, max(widestSound, b.Slots)
+		if b.punctuality.lateness() < outlierLateness && !b.starved && !b.Suspect() && !b.Impaired() {
+			total, sound, widestSound = total+b.punctuality.lateness(), sound+1, max(widestSound, b.Slots)
 		}
+	}
+	if 2*full > len(p.Members) {
+		p.Saturated = f.now
 	}
 	needed := sound < len(p.Members) && f.employer.Waited(p) >= starvedSilence
 	for _, b := range p.Members {
 		next := b.punctuality
-		next.straggling = 2*sound >= len(p.Members) && next.lateness-total/float64(sound) >= outlierLateness
+		next.straggling = 2*sound >= len(p.Members) && next.lateness()-total/float64(sound) >= outlierLateness
 		next.limited = next.straggling && !needed && widestSound >= b.Slots
 		if next.rests = next.limited && f.now < next.restsUntil; next == b.punctuality {
 			continue
