@@ -29,6 +29,7 @@ func (s *supervisor) serve(socket, files *os.File) {
 	defer release(builder)
 	c, err := newCell(s.settings, files)
 	if err == nil {
+		defer c.forgetSystem()
 		defer c.destroy()
 		err = c.introduce(builder)
 	}
@@ -63,7 +64,8 @@ func (c *cell) introduce(builder *channel) error {
 		return cmp.Or(c.failure(), err)
 	}
 	defer release(namespace)
-	return builder.send(reply{Namespace: namespaceOf(c.pid, "pid")}, c.files, c.pidfd, namespace)
+	c.namespace = namespaceOf(c.pid, "pid")
+	return builder.send(reply{Namespace: c.namespace}, c.files, c.pidfd, namespace)
 }
 
 // attempt runs one step, answers the builder, and reports whether the cell is as new again.
@@ -71,6 +73,9 @@ func (c *cell) introduce(builder *channel) error {
 func (s *supervisor) attempt(c *cell, o *order, stopped <-chan *order, builder *channel) (reusable bool) {
 	r := &o.request
 	filter, pauses, dog := s.filterFor(r), s.pauses.count(), s.newWatchdog(c, r)
+	if filter.log != nil {
+		defer filter.log.Release()
+	}
 	step, t, err := s.planTurn(c, r, filter)
 	defer step.pins.Unpin()
 	defer func() {
@@ -95,9 +100,12 @@ func (s *supervisor) attempt(c *cell, o *order, stopped <-chan *order, builder *
 		_ = builder.send(reply{Fault: newFault(err, true)})
 		return false
 	}
-	c.root = r.Root
+	if c.root != r.Root {
+		c.root = r.Root
+		c.forgetSystem()
+	}
 
-	found, seen, done := takeCensus(c.pid, !s.Guarded), s.observe(c, r), make(chan struct{})
+	found, seen, done := takeCensus(c.pid, !s.Guarded), s.observe(c, r, filter.log), make(chan struct{})
 	go func() {
 		defer close(done)
 		seen.lost(c.await(found.endBeforeSweep, seen.trace))

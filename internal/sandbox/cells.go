@@ -8,6 +8,8 @@ import (
 	"syscall"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/quarrylabs/quarry/internal/sandbox/tracer"
 )
 
 // A cell is an init with its PID, network and mount namespaces, and a tmpfs for its Space. It serves one step after
@@ -15,13 +17,16 @@ import (
 // init undoes what it can (planInit), and after anything else the cell ends.
 type cell struct {
 	*plan
-	pid    int           // init's. It stays valid until destroy.
-	pidfd  *os.File      // readable when init has ended
-	socket *net.UnixConn // to init
-	files  *os.File      // the tmpfs
-	cgroup cgroup        // empty if there is none
-	memory int64         // its limit
-	root   string        // what stays mounted at stepRoot, if anything
+	pid       int            // init's. It stays valid until destroy.
+	pidfd     *os.File       // readable when init has ended
+	namespace uint32         // the number of its PID namespace
+	procDir   string         // init's, with a final slash
+	known     *tracer.System // of root, or nil
+	socket    *net.UnixConn  // to init
+	files     *os.File       // the tmpfs
+	cgroup    cgroup         // empty if there is none
+	memory    int64          // its limit
+	root      string         // what stays mounted at stepRoot, if anything
 }
 
 // newCell makes a tmpfs unless it is given files.
@@ -51,13 +56,14 @@ func newCell(config settings, files *os.File) (c *cell, err error) {
 	if c.pid = clone(&c.clone, c.process, runInit); c.pid < 0 {
 		return c, fmt.Errorf("create a PID namespace: %w", syscall.Errno(-c.pid))
 	}
+	c.procDir = fmt.Sprint("/proc/", c.pid, "/")
 	_ = unix.SetNonblock(int(c.process.pidfd), true) // or else destroy blocks a thread
 	c.pidfd = os.NewFile(uintptr(c.process.pidfd), "pidfd")
 	return c, nil
 }
 
 // proc returns the path of an entry of init's in the supervisor's /proc.
-func (c *cell) proc(name string) string { return fmt.Sprint("/proc/", c.pid, "/", name) }
+func (c *cell) proc(name string) string { return c.procDir + name }
 
 // cue has init take a turn. It fails if init has ended.
 func (c *cell) cue(t turn, output []*os.File) error {

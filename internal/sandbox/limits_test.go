@@ -69,7 +69,7 @@ func TestOneReservationCannotFillTheDisk(t *testing.T) {
 			t.Errorf("%q %v and printed %s", spec.Argv, exit, output)
 		}
 		spec = f.spec(spec.Argv...)
-		spec.Unheld = true
+		spec.Hindered = true
 		if exit, output := f.run(spec); !exit.Success() || !exit.Unheld || output != c.want {
 			t.Errorf("unheld, %q gave %#v and printed %s", spec.Argv, exit, output)
 		}

@@ -2,6 +2,7 @@ package sandbox
 
 import (
 	"context"
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
@@ -134,6 +135,10 @@ func (f fixture) run(spec Spec) (Exit, string) {
 	var output strings.Builder
 	spec.Output = &output
 	exit, err := f.Run(context.Background(), spec)
+	if errors.Is(err, ErrHindered) && spec.Observe != nil && !spec.Hindered { // as a builder does
+		spec.Space, spec.Hindered = f.spec().Space, true
+		return f.run(spec)
+	}
 	must(f.t, err)
 	exit.PeakMemory = 0 // so that exits compare
 	return exit, strings.TrimSpace(output.String())

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/quarrylabs/quarry/internal/sandbox/lookups"
 	"github.com/quarrylabs/quarry/internal/sandbox/tracer"
 )
 
@@ -19,6 +20,7 @@ import (
 type stepFilter struct {
 	program []unix.SockFilter
 	listens bool
+	log     *lookups.Log // if set, it tells of the calls that the program lets by, and must be released
 }
 
 // filterFor holds as few calls of an ordinary step as it can, since a signal makes a held call fail with EINTR.
@@ -29,7 +31,7 @@ func (s *supervisor) filterFor(r *request) stepFilter {
 		held = hold(unix.SYS_SYSINFO)
 	}
 	if r.onDisk() {
-		if !r.Observed && (r.Unheld || !s.canListen) {
+		if !r.Observed && (r.Hindered || !s.canListen) {
 			refusal := unix.SECCOMP_RET_ERRNO | uint32(ErrUnreservable)
 			return stepFilter{program: slices.Concat(onReservation(s.Reservable, refusal), allow)}
 		}
@@ -40,12 +42,14 @@ func (s *supervisor) filterFor(r *request) stepFilter {
 		held = slices.Concat(held, onReservation(large, unix.SECCOMP_RET_USER_NOTIF))
 	}
 	switch {
+	case r.Observed && !r.Hindered && s.log != nil && s.log.Acquire():
+		return stepFilter{slices.Concat(held, tracer.LogFilter()), true, s.log}
 	case r.Observed:
-		return stepFilter{slices.Concat(held, tracer.Filter()), true}
-	case held == nil || r.Unheld || !s.canListen:
+		return stepFilter{slices.Concat(held, tracer.Filter()), true, nil}
+	case held == nil || r.Hindered || !s.canListen:
 		return stepFilter{}
 	}
-	return stepFilter{slices.Concat(held, holdListeners, allow), true}
+	return stepFilter{slices.Concat(held, holdListeners, allow), true, nil}
 }
 
 // toldMemory returns the limit if steps must learn of it, and otherwise zero. A JVM takes a quarter of what sysinfo
@@ -85,9 +89,9 @@ func (p *plan) submitToTracer(filter stepFilter) {
 }
 
 // view describes the root that a step gets.
-func (r *request) view(c *cell) tracer.View {
+func (r *request) view() tracer.View {
 	view := tracer.View{
-		Root: r.top(), System: c.proc("root") + stepRoot, Own: []string{"/tmp", WorkingDirectory},
+		Root: r.top(), Own: []string{"/tmp", WorkingDirectory},
 		Bare: r.ObserveRoot, Handlers: !canDropHandlers(),
 	}
 	for _, place := range r.Places {
@@ -97,6 +101,26 @@ func (r *request) view(c *cell) tracer.View {
 		view.Own = append(view.Own, sharedMemory)
 	}
 	return view
+}
+
+// system returns what the cell's tracers know of its root. Only the machine's own can change under them.
+func (c *cell) system() (*tracer.System, error) {
+	if c.known == nil || c.root == systemDir {
+		c.forgetSystem()
+		root, err := unix.Open(c.procDir+"root"+stepRoot, unix.O_PATH|unix.O_CLOEXEC, 0)
+		if err != nil {
+			return nil, os.NewSyscallError("open the step's root", err)
+		}
+		c.known = tracer.NewSystem(root)
+	}
+	return c.known, nil
+}
+
+func (c *cell) forgetSystem() {
+	if c.known != nil {
+		c.known.Close()
+		c.known = nil
+	}
 }
 
 // canDropHandlers reports whether a user namespace can have a binfmt_misc of its own.
@@ -117,6 +141,7 @@ func (p *plan) dropHandlers() []systemCall {
 // An observation is the tracing of one step.
 type observation struct {
 	tracers *tracers
+	cell    *cell
 	step    tracer.Step
 	traced  sync.WaitGroup
 	wanted  bool // the report
@@ -125,18 +150,24 @@ type observation struct {
 	err     error
 }
 
-func (s *supervisor) observe(c *cell, r *request) *observation {
+func (s *supervisor) observe(c *cell, r *request, log *lookups.Log) *observation {
 	pidfd := c.pidfd
 	end := func() { _ = unix.PidfdSendSignal(descriptorOf(pidfd), unix.SIGKILL, nil, 0) } // it may have ended
-	step := tracer.Step{View: r.view(c), Reservable: s.Reservable, MemoryBytes: r.limits(s.Limits).toldMemory(), End: end}
-	return &observation{tracers: &s.tracers, step: step, wanted: r.Observed}
+	step := tracer.Step{View: r.view(), Reservable: s.Reservable, MemoryBytes: r.limits(s.Limits).toldMemory(), End: end}
+	if log != nil {
+		step.Follow = func() tracer.Log { return log.Follow(c.namespace) }
+	}
+	return &observation{tracers: &s.tracers, cell: c, step: step, wanted: r.Observed}
 }
 
 // trace serves the step's listener.
 func (o *observation) trace(file *os.File) {
-	listener, err := unix.FcntlInt(uintptr(descriptorOf(file)), unix.F_DUPFD_CLOEXEC, 0) // for Trace to close
-	if release(file); err != nil {
-		o.lost(err)
+	var listener int
+	if o.step.System, o.err = o.cell.system(); o.err == nil {
+		listener, o.err = unix.FcntlInt(uintptr(descriptorOf(file)), unix.F_DUPFD_CLOEXEC, 0) // for Trace to close
+	}
+	if release(file); o.err != nil {
+		o.step.End()
 		return
 	}
 	o.traced.Go(func() {

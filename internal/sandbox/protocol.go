@@ -25,28 +25,30 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/quarrylabs/quarry/internal/sandbox/bpf"
 	"github.com/quarrylabs/quarry/internal/sandbox/tracer"
 )
 
 // settings are a Config with its defaults filled in, and Dir without links.
 type settings struct {
 	Config
+	Kernel     bpf.Layout // if guarded
 	CgroupDir  string
 	Reservable int64 // the most that one fallocate may ask of the disk, since that is faster than any watchdog
 }
 
 // A request has its paths as a cell's init sees them.
 type request struct {
-	Space, Lower, Root        string
-	Places                    []Place
-	Dir                       string
-	Argv, Env                 []string
-	Nice                      int
-	SetAside                  int64
-	Observed, Unheld, Console bool
-	ObserveRoot, Redirects    bool
-	Spilled                   bool // /tmp is in the Space
-	Announced                 bool // a byte goes before the output, when the sandbox is set up
+	Space, Lower, Root          string
+	Places                      []Place
+	Dir                         string
+	Argv, Env                   []string
+	Nice                        int
+	SetAside                    int64
+	Observed, Hindered, Console bool
+	ObserveRoot, Redirects      bool
+	Spilled                     bool // /tmp is in the Space
+	Announced                   bool // a byte goes before the output, when the sandbox is set up
 }
 
 func (r *request) onDisk() bool { return r.Spilled || r.Space != spaceDir }
@@ -95,7 +97,7 @@ func newRequest(spec *Spec) (*request, error) {
 	r := &request{
 		Space: spaceDir, Lower: spec.Lower.path(), Root: cmp.Or(spec.Root.path(), systemDir),
 		Places: spec.Places, Dir: cmp.Or(spec.Dir, WorkingDirectory), Argv: spec.Argv, Env: spec.Env, Nice: spec.Nice,
-		Observed: spec.Observe != nil, Unheld: spec.Unheld || spec.Console != nil, Console: spec.Console != nil,
+		Observed: spec.Observe != nil, Hindered: spec.Hindered || spec.Console != nil, Console: spec.Console != nil,
 		Announced: spec.Started != nil && spec.Console == nil, Spilled: spec.Space.spilled,
 		ObserveRoot: spec.ObserveRoot, Redirects: spec.Redirects, SetAside: spec.SetAside,
 	}

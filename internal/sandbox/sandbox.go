@@ -37,8 +37,8 @@ var (
 	ErrClosed = errors.New("the sandbox is closed")
 	// ErrGone says that the Sandbox can run nothing more. Only a new one can.
 	ErrGone = errors.New("the sandbox's supervisor has ended")
-	// ErrHindered reports a step that must run again, in a new Space, and Unheld.
-	ErrHindered = errors.New("the step asks for a seccomp listener of its own")
+	// ErrHindered reports a step that must run again, in a new Space, and Hindered.
+	ErrHindered = errors.New("the step asks for a seccomp listener, or the kernel could not log its look-ups")
 
 	errTimeout = errors.New("the step timed out")
 )
@@ -104,6 +104,7 @@ func (s *Sandbox) configure(config Config) (err error) {
 			return fmt.Errorf("the builder cannot guard its steps: %w", err)
 		}
 		s.counter, _ = intruders.Open() // CanGuard has tried that
+		s.config.Kernel = s.counter.Layout
 	} else {
 		s.exits, _ = intruders.Connect() // or else only the census looks for kills
 	}

@@ -109,15 +109,16 @@ func (p *plan) planMain(r *request, filter stepFilter, guarded bool) {
 	p.submitToTracer(filter)
 	enter := newCall("enter "+strconv.Quote(r.Dir), unix.SYS_CHDIR, p.text(r.Dir))
 	enter.ownFault = r.Dir != WorkingDirectory || len(r.Places) > 0
-	p.add(newCall("close the supervisor's socket", unix.SYS_CLOSE, socketFD))
+	p.add(enter, newCall("close the supervisor's socket", unix.SYS_CLOSE, socketFD))
+	p.add(p.open("/dev/null", unix.O_RDONLY)) // also for a console, since a tracer's Log awaits this call
 	if r.Console {
 		control := newCall("take the terminal", unix.SYS_IOCTL, 0, unix.TIOCSCTTY, 0)
 		control.harmless = unix.ENOTTY
-		p.add(newCall("read from the console", unix.SYS_DUP, 1), newCall("start a session", unix.SYS_SETSID), control)
+		p.add(newCall("read from the console", unix.SYS_DUP3, 1, 0), newCall("start a session", unix.SYS_SETSID), control)
 	} else {
-		p.add(p.open("/dev/null", unix.O_RDONLY), newCall("leave the supervisor's process group", unix.SYS_SETPGID, 0, 0))
+		p.add(newCall("leave the supervisor's process group", unix.SYS_SETPGID, 0, 0))
 	}
-	p.add(enter, newCall("unblock signals", unix.SYS_RT_SIGPROCMASK, unix.SIG_SETMASK, pin(p, new(uint64)), 0, 8))
+	p.add(newCall("unblock signals", unix.SYS_RT_SIGPROCMASK, unix.SIG_SETMASK, pin(p, new(uint64)), 0, 8))
 	if r.Nice > 0 {
 		priority, _ := unix.Getpriority(unix.PRIO_PROCESS, 0) // 20 less the niceness; it cannot fail for the caller itself
 		p.add(newCall("lower the priority", unix.SYS_SETPRIORITY, unix.PRIO_PROCESS, 0, uintptr(20-priority+r.Nice)))

@@ -127,8 +127,8 @@ type Spec struct {
 	Observe *tracer.Report
 	// ObserveRoot reports looks into Root as accesses too.
 	ObserveRoot bool
-	// Unheld is for a step that gave ErrHindered. Its Exit has no Unmet. Nor has that of a step with a Console.
-	Unheld bool
+	// Hindered is for a step that gave ErrHindered. Its Exit has no Unmet. Nor has that of a step with a Console.
+	Hindered bool
 	// SetAside is the memory that was reserved for this run. It is the run's limit if Limits.MemoryBytes is less.
 	SetAside int64
 

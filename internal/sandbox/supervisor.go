@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/quarrylabs/quarry/internal/sandbox/lookups"
 	"github.com/quarrylabs/quarry/internal/sandbox/tracer"
 	"github.com/quarrylabs/quarry/internal/sandbox/volume"
 )
@@ -42,6 +43,7 @@ type supervisor struct {
 	crowd     crowd
 	machine   machineUse
 	tracers   tracers
+	log       *lookups.Log // nil unless guarded
 	pauses    *pauseCounter
 }
 
@@ -87,6 +89,9 @@ func (s *supervisor) isolate() (files []*os.File, err error) {
 	}
 	if err := errors.Join(dropTerminal(), fixLimits(s.Guarded)); err != nil {
 		return nil, err
+	}
+	if s.Guarded {
+		s.log = lookups.New(s.Kernel, tracer.Logged())
 	}
 	if files, err = enterRoot(s.settings); err != nil {
 		return nil, err

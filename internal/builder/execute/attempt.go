@@ -273,7 +273,7 @@ func (a *Attempt) spawn(ctx context.Context, task *step.Task, command *step.Comm
 		return err
 	}
 	spec := a.spec(command)
-	spec.Nice, spec.Output, spec.Started, spec.Unheld = task.Nice, output, started, a.way.unheld
+	spec.Nice, spec.Output, spec.Started, spec.Hindered = task.Nice, output, started, a.way.unheld
 	spec.SetAside = task.SetAside
 	a.Started = time.Now()
 	call(a.hooks.Starting)

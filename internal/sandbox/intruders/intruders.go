@@ -15,6 +15,8 @@ import (
 	"github.com/cilium/ebpf"
 	"github.com/cilium/ebpf/link"
 	"golang.org/x/sys/unix"
+
+	"github.com/quarrylabs/quarry/internal/sandbox/bpf"
 )
 
 // Findings are zero if nothing happened.
@@ -31,18 +33,20 @@ type row struct {
 
 // A Counter follows the steps of this process.
 type Counter struct {
+	Layout bpf.Layout // which is slow to read
+
 	table *ebpf.Map
 	links []link.Link // the programs run while these are open
 }
 
 // Open returns this process's Counter. It needs root, and Linux 5.18 with BTF.
 var Open = sync.OnceValues(func() (*Counter, error) {
-	layout, err := readLayout()
+	offsets, err := bpf.ReadLayout()
 	if err != nil {
 		return nil, fmt.Errorf("read the kernel's types (CONFIG_DEBUG_INFO_BTF): %w", err)
 	}
 	const mostSteps = 1 << 16
-	c := new(Counter)
+	c := &Counter{Layout: offsets}
 	c.table, err = ebpf.NewMap(&ebpf.MapSpec{
 		Type: ebpf.Hash, KeySize: 4, ValueSize: uint32(unsafe.Sizeof(row{})),
 		MaxEntries: mostSteps, Flags: unix.BPF_F_NO_PREALLOC,
@@ -50,11 +54,8 @@ var Open = sync.OnceValues(func() (*Counter, error) {
 	if err != nil {
 		return nil, fmt.Errorf("create a BPF map: %w", err)
 	}
-	for point, code := range layout.programs(c.table) {
-		// The kernel lets only programs under a licence that suits the GPL read its memory.
-		program, err := ebpf.NewProgram(&ebpf.ProgramSpec{
-			Name: "quarry", Type: ebpf.RawTracepoint, Instructions: code, License: "Dual BSD/GPL",
-		})
+	for point, code := range (layout{offsets}).programs(c.table) {
+		program, err := bpf.Load(code)
 		var attached link.Link
 		if err == nil {
 			attached, err = link.AttachRawTracepoint(link.RawTracepointOptions{Name: point, Program: program})

@@ -3,7 +3,8 @@
 // A seccomp filter holds each call that takes a path or lists a directory, until
 // Trace has read its arguments and let it go on. The filter is inherited and cannot be
 // shed, so it covers threads, children and static programs alike. Only Trace holds its
-// listener. What cannot be told makes the Report Unsure: nothing is guessed.
+// listener. What cannot be told makes the Report Unsure: nothing is guessed. Where the kernel can log the
+// commonest calls, those are not held (logged.go).
 //
 // It guards against mistakes, not against a step that changes a path under its own call.
 //

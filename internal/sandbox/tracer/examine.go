@@ -117,7 +117,7 @@ func (t *trace) lookFrom(dir int32, name []byte, kind Kind, follow bool) {
 }
 
 func (t *trace) open(c *call, flags uint64) {
-	if t.use = Read; flags&(unix.O_ACCMODE|unix.O_CREAT|unix.O_TRUNC) != 0 && flags&unix.O_TMPFILE != unix.O_TMPFILE {
+	if t.use = Read; flags&changing != 0 && flags&unix.O_TMPFILE != unix.O_TMPFILE {
 		if t.use = Write; flags&unix.O_TRUNC != 0 {
 			t.use = Overwrite
 		} else if flags&unix.O_ACCMODE == unix.O_RDWR {

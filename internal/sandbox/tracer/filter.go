@@ -13,7 +13,7 @@ const Pass = 0x71756172
 
 // Filter returns the seccomp program for Trace. Another filter must keep out foreign architectures.
 // Calls that are newer than this package fail with ENOSYS, since they may take paths.
-var Filter = sync.OnceValue(func() []unix.SockFilter { return nativeFilter(absent) })
+var Filter = sync.OnceValue(func() []unix.SockFilter { return nativeFilter(absent, verdict) })
 
 var (
 	allow, hold = answer(unix.SECCOMP_RET_ALLOW), answer(unix.SECCOMP_RET_USER_NOTIF)
@@ -30,10 +30,10 @@ func WatchFilter() []unix.SockFilter {
 		foreign = append(foreign, unix.SockFilter{Code: equal, K: number, Jf: 1}, hold)
 	}
 	foreign = append(foreign, allow)
-	return slices.Concat([]unix.SockFilter{load(architecture), {Code: equal, K: nativeArchitecture, Jt: uint8(len(foreign))}}, foreign, nativeFilter(hold))
+	return slices.Concat([]unix.SockFilter{load(architecture), {Code: equal, K: nativeArchitecture, Jt: uint8(len(foreign))}}, foreign, nativeFilter(hold, verdict))
 }
 
-func nativeFilter(unknown unix.SockFilter) []unix.SockFilter {
+func nativeFilter(unknown unix.SockFilter, verdict func(number uint32) []unix.SockFilter) []unix.SockFilter {
 	var spans []span
 	for number := range uint32(newestCall + 1) {
 		if code := verdict(number); number == 0 || !slices.Equal(code, spans[len(spans)-1].code) {
@@ -64,8 +64,10 @@ func search(spans []span) []unix.SockFilter {
 	return slices.Concat([]unix.SockFilter{skip}, lower, search(spans[middle:]))
 }
 
+// low is the offset of an argument's lower half in struct seccomp_data, on a little-endian machine.
+func low(a argument) uint32 { return 16 + 8*uint32(a-1) }
+
 func verdict(number uint32) []unix.SockFilter {
-	low := func(a argument) uint32 { return 16 + 8*uint32(a-1) } // in struct seccomp_data, on a little-endian machine
 	switch c := calls[number]; {
 	case number == unix.SYS_IO_URING_SETUP: // a ring opens files unseen, and programs do without one
 		return []unix.SockFilter{absent}

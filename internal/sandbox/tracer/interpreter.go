@@ -29,9 +29,14 @@ func (t *trace) execute(spelt string, end ending) {
 			}
 		}
 		t.record(Access{Kind: Execute, Path: end.path, Follow: end.follow})
-		name, err := t.interpreterOf(end.path)
-		if err != nil {
-			t.doubt("a program could not be read: " + err.Error())
+		name, known := t.System.interpreters[end.path]
+		if !known || end.where != inSystem {
+			var err error
+			if name, err = t.interpreterOf(end.path); err != nil {
+				t.doubt("a program could not be read: " + err.Error())
+			} else if end.where == inSystem && isFixed(end.path) && !t.Handlers && t.stillHeld() {
+				t.System.interpreters[end.path] = name
+			}
 		}
 		if len(name) == 0 {
 			return

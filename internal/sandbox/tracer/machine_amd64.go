@@ -76,3 +76,6 @@ func restartCall(thread int, held func(*call) bool) {
 	}
 	_ = unix.PtraceSetRegs(thread, &registers)
 }
+
+// logged are the calls that a LogFilter can let by. They are nearly all that a compiler makes.
+var logged = []uint32{unix.SYS_READLINK, unix.SYS_OPENAT, unix.SYS_NEWFSTATAT, unix.SYS_ACCESS}

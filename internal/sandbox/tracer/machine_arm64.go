@@ -5,6 +5,7 @@ import "golang.org/x/sys/unix"
 const nativeArchitecture, narrowArchitecture = unix.AUDIT_ARCH_AARCH64, 0
 
 var (
+	logged      []uint32
 	oldCalls    map[int]call
 	narrowCalls map[uint32]uint32
 )

@@ -16,7 +16,7 @@ const ErrUnreservable = unix.ENOBUFS
 type Conduct struct {
 	// Unmet says that it asked fallocate for more room than the disk had, and Unreservable for more than it may.
 	Unmet, Unreservable bool
-	// Hindered says that it was ended because it wants a listener of its own.
+	// Hindered says that it was ended because it wants a listener of its own, or because its Log does not tell enough.
 	Hindered bool
 	// Woken says that a signal which it ignores may have cut a transfer short, in a way that the tracer cannot mend.
 	Woken bool
@@ -46,8 +46,7 @@ func (t *trace) examineConduct() bool {
 	case t.now.number == unix.SYS_SYSINFO && t.step.MemoryBytes > 0:
 		t.tellMemory()
 	case t.now.number == unix.SYS_SECCOMP:
-		t.conduct.Hindered = true
-		t.step.End()
+		t.hinder()
 	default:
 		return false
 	}

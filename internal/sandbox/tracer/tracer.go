@@ -13,8 +13,8 @@ import (
 type View struct {
 	// Root is the step's root, as /proc spells it in the caller's links to the step's files.
 	Root string
-	// System is where the caller finds the read-only part of that root.
-	System string
+	// System is the read-only part of that root.
+	System *System
 	// Own lists the step's directories that cover System, or are missing from it.
 	Own []string
 	// Bare says that the step has nothing of System but /dev and /proc.
@@ -32,6 +32,9 @@ type Step struct {
 	MemoryBytes int64
 	// End kills the step.
 	End func()
+	// Follow must be set under a LogFilter. It begins the step's Log.
+	// Between its first held call and its first exec, the step must make a call that is logged.
+	Follow func() Log
 }
 
 // A notification is the kernel's struct seccomp_notif.
@@ -64,9 +67,8 @@ type trace struct {
 	bytes    int // of the report's paths
 
 	recorded map[Access]bool
-	settled  map[string]bool  // keys of the look-ups whose repetition tells nothing new
-	entries  map[string]entry // of System
-	found    map[string]bool  // the report's System
+	settled  map[string]bool // keys of the look-ups whose repetition tells nothing new
+	found    map[string]bool // the report's System
 	key      []byte
 	text     [unix.PathMax]byte // from the step's memory
 	target   [unix.PathMax]byte // of a link
@@ -81,6 +83,10 @@ type trace struct {
 	refusal  unix.Errno // of the held call, if it must fail
 	answered bool       // the tracer has done the held call's work
 
+	log       Log  // or nil
+	late      bool // the call being examined is one of its, and long over
+	examining sync.Mutex
+
 	watcher func(Access, Use) bool // nil but for Watch
 	barred  bool                   // by the watcher
 	use     Use                    // of the held call
@@ -94,10 +100,12 @@ type trace struct {
 func Trace(listener int, step Step, mustPoll bool) (Report, Conduct, error) {
 	t := newTrace(listener, step.View, -1)
 	t.step = step
-	report, err := t.serve(mustPoll)
+	endLog := t.beginLog()
+	_, err := t.serve(mustPoll)
+	endLog()
 	t.shields.Wait()
 	t.conduct.Woken = t.woken.Load()
-	return report, t.conduct, err
+	return t.report, t.conduct, err
 }
 
 // Watch is Trace for processes that run on this machine as they are, under a WatchFilter. It tells
@@ -106,7 +114,8 @@ func Trace(listener int, step Step, mustPoll bool) (Report, Conduct, error) {
 // and so does what Conduct calls Woken.
 // Once watcher returns false, that call and every later one fails.
 func Watch(listener, stop int, watcher func(Access, Use) bool) (unsure string, _ error) {
-	t := newTrace(listener, View{Bare: true, Own: []string{SharedMemory}, Handlers: hasHandlers()}, stop)
+	view := View{System: NewSystem(-1), Bare: true, Own: []string{SharedMemory}, Handlers: hasHandlers()}
+	t := newTrace(listener, view, stop)
 	t.watcher = watcher
 	report, err := t.serve(true)
 	if t.dropShields(); report.Unsure == "" && t.woken.Load() {
@@ -126,7 +135,7 @@ func Release(listener int) error {
 func newTrace(listener int, view View, stop int) *trace {
 	return &trace{
 		View: view, listener: listener, stop: stop, streak: streak{moving: map[uint32]bool{}}, drop: make(chan struct{}),
-		recorded: map[Access]bool{}, settled: map[string]bool{}, entries: map[string]entry{}, found: map[string]bool{},
+		recorded: map[Access]bool{}, settled: map[string]bool{}, found: map[string]bool{},
 	}
 }
 
@@ -144,9 +153,12 @@ func (t *trace) serve(mustPoll bool) (Report, error) {
 		_, _, errno := unix.Syscall(unix.SYS_IOCTL, uintptr(listener), unix.SECCOMP_IOCTL_NOTIF_RECV, uintptr(unsafe.Pointer(&t.now)))
 		switch {
 		case errno == 0:
+			t.examining.Lock()
+			t.catchUp()
 			if t.refusal, t.answered = 0, false; !t.examineConduct() {
 				t.examine()
 			}
+			t.examining.Unlock()
 			if err := t.release(); err != nil {
 				return Report{}, err
 			}
@@ -190,10 +202,19 @@ func (t *trace) release() error {
 
 // doubt makes the report Unsure, unless the held call will never be made.
 func (t *trace) doubt(reason string) {
-	_, _, errno := unix.RawSyscall(unix.SYS_IOCTL, uintptr(t.listener), unix.SECCOMP_IOCTL_NOTIF_ID_VALID, uintptr(unsafe.Pointer(&t.now.id)))
-	if errno != unix.ENOENT && t.report.Unsure == "" {
+	if t.report.Unsure == "" && (t.late || t.stillHeld()) {
 		t.report.Unsure = reason
 	}
+}
+
+// stillHeld reports whether the caller is still there, and so was while it was examined.
+func (t *trace) stillHeld() bool {
+	_, _, errno := unix.RawSyscall(unix.SYS_IOCTL, uintptr(t.listener), unix.SECCOMP_IOCTL_NOTIF_ID_VALID,
+		uintptr(unsafe.Pointer(&t.now.id)))
+	if errno == unix.EINTR {
+		return t.stillHeld()
+	}
+	return errno != unix.ENOENT
 }
 
 func (t *trace) record(access Access) {

@@ -30,12 +30,6 @@ const (
 	beyond
 )
 
-// An entry is what the system holds at one path.
-type entry struct {
-	exists bool
-	target string // if it is a link
-}
-
 // walk follows an absolute path for as long as it stays in the system, whose links may lead out of it.
 func (t *trace) walk(rest string, follow bool) ending {
 	end := ending{follow: follow || strings.HasSuffix(rest, "/")}
@@ -64,7 +58,12 @@ func (t *trace) walk(rest string, follow bool) ending {
 			return end
 		case t.leadsToOwn(next) || at == "/proc":
 		case inProc && !last && isProcLink(at, name):
-			end.throughProc = true
+			if end.throughProc = true; t.late { // where the link led is no longer known
+				if rest != "" { // or else to a file that was looked at when it was opened
+					t.hinder()
+				}
+				return end
+			}
 			found, where := t.procLink(t.procPath(next), rest != "")
 			if target = string(found); where != beyond {
 				end.where = where
@@ -123,26 +122,6 @@ func (t *trace) leadsToOwn(dir string) bool {
 		}
 	}
 	return false
-}
-
-func (t *trace) entry(name string) entry {
-	found, known := t.entries[name]
-	if known {
-		return found
-	}
-	switch n, err := unix.Readlink(t.System+name, t.target[:]); err {
-	case nil:
-		found = entry{exists: true, target: string(t.target[:n])}
-	case unix.EINVAL:
-		found = entry{exists: true}
-	case unix.ENOENT, unix.ENOTDIR, unix.EACCES, unix.ENAMETOOLONG:
-	default:
-		t.doubt("a system path could not be examined: " + err.Error())
-	}
-	if len(t.entries) < MaxAccesses {
-		t.entries[name] = found
-	}
-	return found
 }
 
 // isProcLink tells the entries of /proc that lead out of it.

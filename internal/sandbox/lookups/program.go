@@ -1,0 +1,102 @@
+package lookups
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/cilium/ebpf"
+	"github.com/cilium/ebpf/asm"
+	"golang.org/x/sys/unix"
+
+	"github.com/quarrylabs/quarry/internal/sandbox/bpf"
+)
+
+// A record has words of four bytes at these offsets. Then comes the path and, if that is relative, the names from the
+// working directory upwards, each with its NUL. There is no text if any of it could not be read.
+const stepAt, numberAt, argumentsAt, textAt = 0, 4, 8, 24
+
+// A record gives up on a working directory that is deeper or longer than this.
+const mostLevels, longestRecord = 48, textAt + unix.PathMax + 2048
+
+const scratchBytes = longestRecord + unix.NAME_MAX + 1
+
+// The offsets in x86-64's struct pt_regs, which is part of its ABI.
+const numberRegister = 120
+
+var argumentRegisters = [len(Call{}.Arguments)]int32{112, 104, 96, 56}
+
+type code = asm.Instructions
+
+// tables are the maps of a Log. The row of a step says whether one of its records was lost.
+type tables struct{ steps, scratch, ring *ebpf.Map }
+
+// assemble returns the program for the tracepoint sys_exit. By then the kernel has read the path, so that is in memory.
+func assemble(l bpf.Layout, t tables, paths map[uint32]int) code {
+	// Places on the stack, and registers, beyond those of package bpf.
+	const path, zero, rootMount, rootDentry, mount, levels, registers = -24, -32, -40, -48, -56, -64, -72
+	const record, length, dentry = bpf.Arguments, bpf.Spare, bpf.Task
+	keep := func(at int16, from asm.Register) asm.Instruction { return asm.StoreMem(asm.RFP, at, from, asm.DWord) }
+	recall := func(into asm.Register, at int16) asm.Instruction { return asm.LoadMem(into, asm.RFP, at, asm.DWord) }
+	label := func(name string) asm.Instruction { return asm.Mov.Imm(asm.R0, 0).WithSymbol(name) }
+	read := func(into, from asm.Register, offset int32) code { return bpf.Read(into, from, offset, asm.DWord) }
+	var c code
+	add := func(parts ...code) { c = append(c, slices.Concat(parts...)...) }
+
+	add(code{asm.Mov.Reg(bpf.Arguments, asm.R1), bpf.Argument(bpf.Task, 0), keep(registers, bpf.Task)},
+		bpf.Read(record, bpf.Task, numberRegister, asm.Word))
+	for _, number := range slices.Sorted(maps.Keys(paths)) {
+		add(code{asm.Mov.Imm(asm.R0, argumentRegisters[paths[number]]), asm.JEq.Imm(record, int32(number), "logged")})
+	}
+	add(code{asm.Ja.Label("end"), asm.Add.Reg(asm.R0, bpf.Task).WithSymbol("logged"), keep(path, asm.R0)},
+		code{asm.FnGetCurrentTask.Call(), asm.Mov.Reg(bpf.Task, asm.R0)},
+		l.FindRow(t.steps), code{
+			asm.Mov.Reg(length, record),
+			asm.Mov.Imm(asm.R0, 0), keep(zero, asm.R0), keep(levels, asm.R0),
+			asm.LoadMapPtr(asm.R1, t.scratch.FD()), asm.Mov.Reg(asm.R2, asm.RFP), asm.Add.Imm(asm.R2, zero),
+			asm.FnMapLookupElem.Call(), asm.JEq.Imm(asm.R0, 0, "lost"), asm.Mov.Reg(record, asm.R0),
+			asm.StoreMem(record, numberAt, length, asm.Word),
+			asm.LoadMem(asm.R0, asm.RFP, bpf.Key, asm.Word), asm.StoreMem(record, stepAt, asm.R0, asm.Word),
+			recall(bpf.Task, registers),
+		})
+	for i, register := range argumentRegisters {
+		add(bpf.Read(asm.R0, bpf.Task, register, asm.Word),
+			code{asm.StoreMem(record, int16(argumentsAt+4*i), asm.R0, asm.Word)})
+	}
+
+	// The path. The kernel looks up neither an empty one, nor one that is too long.
+	add(code{recall(asm.R0, path)}, read(asm.R3, asm.R0, 0), code{
+		asm.Mov.Reg(asm.R1, record), asm.Add.Imm(asm.R1, textAt), asm.Mov.Imm(asm.R2, unix.PathMax+1),
+		asm.JEq.Imm(asm.R3, 0, "end"), asm.FnProbeReadUserStr.Call(),
+		asm.JSLT.Imm(asm.R0, 1, "unreadable"), asm.JEq.Imm(asm.R0, 1, "end"), asm.JGT.Imm(asm.R0, unix.PathMax, "end"),
+		asm.Mov.Reg(length, asm.R0), asm.Add.Imm(length, textAt),
+		asm.LoadMem(asm.R0, record, textAt, asm.Byte), asm.JEq.Imm(asm.R0, '/', "send"),
+		asm.FnGetCurrentTask.Call(),
+	}, read(bpf.Task, asm.R0, l.FS))
+
+	// The working directory, as getcwd finds it.
+	add(read(asm.R0, bpf.Task, l.Root+l.PathMount), code{keep(rootMount, asm.R0)},
+		read(asm.R0, bpf.Task, l.Root+l.PathDentry), code{keep(rootDentry, asm.R0)},
+		read(asm.R0, bpf.Task, l.Pwd+l.PathMount), code{keep(mount, asm.R0)},
+		read(dentry, bpf.Task, l.Pwd+l.PathDentry), code{
+			label("climb"), recall(asm.R0, levels), asm.JGE.Imm(asm.R0, mostLevels, "unreadable"),
+			asm.Add.Imm(asm.R0, 1), keep(levels, asm.R0), asm.JGT.Imm(length, longestRecord, "unreadable"),
+			recall(asm.R0, rootDentry), asm.JNE.Reg(asm.R0, dentry, "below"),
+			recall(asm.R0, rootMount), recall(asm.R1, mount), asm.JEq.Reg(asm.R0, asm.R1, "send"),
+			label("below"), recall(asm.R0, mount),
+		}, read(asm.R0, asm.R0, l.MountRoot), code{asm.JNE.Reg(asm.R0, dentry, "named"), recall(asm.R0, mount)},
+		read(dentry, asm.R0, l.MountPoint-l.VFSMount), code{recall(asm.R0, mount)},
+		read(asm.R0, asm.R0, l.MountParent-l.VFSMount),
+		code{asm.Add.Imm(asm.R0, l.VFSMount), keep(mount, asm.R0), asm.Ja.Label("climb"), label("named")},
+		read(asm.R0, dentry, l.Hashed), code{asm.JEq.Imm(asm.R0, 0, "unreadable")}, // it has been deleted
+		read(asm.R3, dentry, l.Name), code{
+			asm.Mov.Reg(asm.R1, record), asm.Add.Reg(asm.R1, length), asm.Mov.Imm(asm.R2, unix.NAME_MAX+1),
+			asm.FnProbeReadKernelStr.Call(), asm.JSLT.Imm(asm.R0, 1, "unreadable"), asm.Add.Reg(length, asm.R0),
+		}, read(dentry, dentry, l.Above), code{asm.Ja.Label("climb")})
+
+	return append(c,
+		label("unreadable"), asm.Mov.Imm(length, textAt),
+		label("send"), asm.LoadMapPtr(asm.R1, t.ring.FD()), asm.Mov.Reg(asm.R2, record), asm.Mov.Reg(asm.R3, length),
+		asm.Mov.Imm(asm.R4, unix.BPF_RB_NO_WAKEUP), asm.FnRingbufOutput.Call(), asm.JEq.Imm(asm.R0, 0, "end"),
+		label("lost"), asm.StoreImm(bpf.Row, 0, 1, asm.Word),
+		label("end"), asm.Return())
+}
