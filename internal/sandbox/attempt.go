@@ -120,7 +120,7 @@ func (s *supervisor) attempt(c *cell, o *order, stopped <-chan *order, builder *
 		verdict = c.outcome(r, dog)
 	}
 	s.crowd.note(dog, 0)
-	verdict.Exit.PeakMemory = max(dog.peak, c.turn.largest<<10+dog.files)
+	verdict.Exit.PeakMemory = max(dog.peak, s.beyondOwn(c.turn.largest<<10)+dog.files)
 	if exit := &verdict.Exit; exit.Ending == Exited && c.pid > 0 {
 		exit.Unheld = r.onDisk() && !filter.listens
 		if c.wasStopped() {
@@ -130,6 +130,18 @@ func (s *supervisor) attempt(c *cell, o *order, stopped <-chan *order, builder *
 	}
 	return builder.send(seen.complete(verdict, s.Limits)) == nil && c.pid > 0 && c.await(nil, nil) == nil &&
 		verdict.Exit.Ending == Exited && c.turn.leftovers == 0 && !c.usedLoopback()
+}
+
+// beyondOwn returns zero for a peak of memory that may be the supervisor's, which a main process has up to its exec.
+func (s *supervisor) beyondOwn(peak int64) int64 {
+	if peak > s.ownPeak.Load() {
+		status, _ := os.ReadFile("/proc/self/status")         // or else the peak stands
+		s.ownPeak.Store(field(status, "VmHWM") << 10 * 9 / 8) // the kernel's counts are not exact
+	}
+	if peak <= s.ownPeak.Load() {
+		return 0
+	}
+	return peak
 }
 
 // watch waits for init's outcome. If the builder or a limit ends the step first, it returns that verdict.

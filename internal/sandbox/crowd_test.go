@@ -15,6 +15,9 @@ func holdFor(mebibytes int, seconds float64) string {
 func TestThePeakOfMemoryIsTold(t *testing.T) {
 	testkit.Need(t, "python3")
 	f := start(t, Config{})
+	if exit, err := f.Run(t.Context(), f.shell("true")); err != nil || exit.PeakMemory > 8<<20 {
+		t.Errorf("a trivial step: %#v, %v", exit, err)
+	}
 	for _, script := range []string{
 		holdFor(400, 0), "head -c 400M /dev/zero >/tmp/f", holdFor(200, 8) + " & " + holdFor(200, 8) + "; wait",
 	} {

@@ -179,7 +179,8 @@ type Exit struct {
 	Code   int
 	Signal syscall.Signal
 	Reason string
-	// PeakMemory is the most that it was seen to hold, with its files. That is at least what its largest process had.
+	// PeakMemory is the most that it was seen to hold, with its files. That is at least what its largest process had,
+	// if that was more than the supervisor has.
 	PeakMemory int64
 	// OutOfMemory says that the limit which it passed is its own of memory, or Limits.TotalMemoryBytes.
 	OutOfMemory bool

@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/signal"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 
@@ -44,6 +45,7 @@ type supervisor struct {
 	machine   machineUse
 	tracers   tracers
 	log       *lookups.Log // nil unless guarded
+	ownPeak   atomic.Int64 // of memory, when it was last read
 	pauses    *pauseCounter
 }
 
