@@ -21,7 +21,8 @@ import (
 func logging(t *testing.T) fixture {
 	onlyIf(t, true)
 	f := start(t, Config{})
-	const script = `for i in $(seq 1000); do test -e x; done; awk '/^voluntary/ { print ($2 < 1000) }' /proc/$$/status`
+	const script = `for i in $(seq 1000); do test -e x; done
+		perl -lne 'print $1 < 1000 if /^voluntary\D*(\d+)/' /proc/$$/status`
 	var output strings.Builder
 	spec := f.shell(script)
 	spec.Observe, spec.Output = new(tracer.Report), &output
@@ -34,15 +35,16 @@ func logging(t *testing.T) fixture {
 }
 
 func TestTheLogTellsWhatHoldingDoes(t *testing.T) {
-	testkit.Need(t, "cc")
+	testkit.Need(t, "gcc")
 	f := logging(t)
-	for _, place := range []string{"/p", "/home/a \xff/p (deleted)", "/tmp/x/p", "/usr/local/quarry-test", "/dev/shm/p"} {
+	for _, place := range []string{"/p", "/home/a \xff/p (deleted)", "/tmp/x/p", "/usr/local/qt", "/dev/shm/p"} {
 		for _, script := range []string{
-			`echo '#include <stdio.h>' >m.c; cc -Isub -I../none -E m.c >m.i`,
+			`echo '#include <stdio.h>' >m.c; gcc -Isub -I../none -E m.c >m.i`,
 			`cat a; test -h sub/; test -r no; cd sub; readlink b; realpath ../a; echo >>b`,
 			`mkdir d; cd d; test -e x; mv ../d ../moved; test -e x`,
 			`cd /; cat etc/passwd nothing; cd usr/lib; test -e ../../opt/x; cd /tmp; test -e y; cd /dev; test -e null`,
-			`set -C; echo >new; perl -e 'sysopen F, "a", 0400000; sysopen F, "sub", 010000000; -e "x" x $_ for 4095, 4096'`,
+			`set -C; echo >new; perl -e 'sysopen F, "a", 0400000; sysopen F, "sub", 010000000;
+				-e "x" x $_ for 4095, 4096'`,
 			`for i in $(seq 7); do d=$(printf %0255d $i); mkdir $d; cd $d; test -e x; done`,
 		} {
 			held := f.placed(script+"; true", place)
@@ -62,7 +64,8 @@ func TestARunIsHinderedWhereTheLogCannotTell(t *testing.T) {
 		"cat /proc/self/cwd/a", "cat /dev/fd/3/b 3<sub", "mkdir d; cd d; rmdir ../d; cat ../a",
 		"for i in $(seq 60); do mkdir d; cd d; done; test -e x",
 		"for i in $(seq 12); do d=$(printf %0255d $i); mkdir $d; cd $d; done; test -e $(printf %04000d 0)",
-		fmt.Sprintf(`perl -e 'syscall %d, 3, $n = "b", $s = "x" x 999, %d' 3<sub`, unix.SYS_NEWFSTATAT, unix.AT_EMPTY_PATH),
+		fmt.Sprintf(`perl -e 'syscall %d, 3, $n = "b", $s = "x" x 999, %d' 3<sub`,
+			unix.SYS_NEWFSTATAT, unix.AT_EMPTY_PATH),
 	} {
 		spec := f.placed(script, "/p")
 		spec.Observe = new(tracer.Report)

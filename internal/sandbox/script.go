@@ -114,7 +114,8 @@ func (p *plan) planMain(r *request, filter stepFilter, guarded bool) {
 	if r.Console {
 		control := newCall("take the terminal", unix.SYS_IOCTL, 0, unix.TIOCSCTTY, 0)
 		control.harmless = unix.ENOTTY
-		p.add(newCall("read from the console", unix.SYS_DUP3, 1, 0), newCall("start a session", unix.SYS_SETSID), control)
+		p.add(newCall("read from the console", unix.SYS_DUP3, 1, 0),
+			newCall("start a session", unix.SYS_SETSID), control)
 	} else {
 		p.add(newCall("leave the supervisor's process group", unix.SYS_SETPGID, 0, 0))
 	}

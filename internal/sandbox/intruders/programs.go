@@ -69,5 +69,6 @@ func fromAProcess() code {
 func (l layout) isOutside() code {
 	return append(l.ToNamespace(),
 		asm.LoadMem(asm.R0, asm.RFP, bpf.Key, asm.Word), asm.JEq.Reg(asm.R0, bpf.Task, "end"),
-		asm.LoadMem(asm.R0, bpf.Row, int16(unsafe.Offsetof(row{}.Friend)), asm.Word), asm.JEq.Reg(asm.R0, bpf.Task, "end"))
+		asm.LoadMem(asm.R0, bpf.Row, int16(unsafe.Offsetof(row{}.Friend)), asm.Word),
+		asm.JEq.Reg(asm.R0, bpf.Task, "end"))
 }

@@ -63,11 +63,11 @@ func assemble(l bpf.Layout, t tables, paths map[uint32]int) code {
 			code{asm.StoreMem(record, int16(argumentsAt+4*i), asm.R0, asm.Word)})
 	}
 
-	// The path. The kernel looks up neither an empty one, nor one that is too long.
+	// The path. The kernel looks up neither an empty one, whose length is 0 on older kernels, nor one too long.
 	add(code{recall(asm.R0, path)}, read(asm.R3, asm.R0, 0), code{
 		asm.Mov.Reg(asm.R1, record), asm.Add.Imm(asm.R1, textAt), asm.Mov.Imm(asm.R2, unix.PathMax+1),
 		asm.JEq.Imm(asm.R3, 0, "end"), asm.FnProbeReadUserStr.Call(),
-		asm.JSLT.Imm(asm.R0, 1, "unreadable"), asm.JEq.Imm(asm.R0, 1, "end"), asm.JGT.Imm(asm.R0, unix.PathMax, "end"),
+		asm.JSLT.Imm(asm.R0, 0, "unreadable"), asm.JLE.Imm(asm.R0, 1, "end"), asm.JGT.Imm(asm.R0, unix.PathMax, "end"),
 		asm.Mov.Reg(length, asm.R0), asm.Add.Imm(length, textAt),
 		asm.LoadMem(asm.R0, record, textAt, asm.Byte), asm.JEq.Imm(asm.R0, '/', "send"),
 		asm.FnGetCurrentTask.Call(),

@@ -30,7 +30,8 @@ func WatchFilter() []unix.SockFilter {
 		foreign = append(foreign, unix.SockFilter{Code: equal, K: number, Jf: 1}, hold)
 	}
 	foreign = append(foreign, allow)
-	return slices.Concat([]unix.SockFilter{load(architecture), {Code: equal, K: nativeArchitecture, Jt: uint8(len(foreign))}}, foreign, nativeFilter(hold, verdict))
+	return slices.Concat([]unix.SockFilter{load(architecture), {Code: equal, K: nativeArchitecture, Jt: uint8(len(foreign))}},
+		foreign, nativeFilter(hold, verdict))
 }
 
 func nativeFilter(unknown unix.SockFilter, verdict func(number uint32) []unix.SockFilter) []unix.SockFilter {
