@@ -83,6 +83,12 @@ func (in *interpreter) reference(sealed *Value, r Reference) *Value {
 	value := r.Local
 	if value == nil {
 		value = in.once(place{sealed.Digest, r.Step, false}, func() map[string]*Value { return in.step(sealed, r.Step) })[r.Output]
+		if r.Output == step.RemovedOutput {
+			value = File("")
+		} else if s := sealed.Recipe.Steps[r.Step]; value != nil && s.Program != nil && s.Program.Recipe == r.Output {
+			r.Step = step.SealerName(r.Step)
+			return in.reference(sealed, r)
+		}
 	}
 	for _, selection := range r.Selections {
 		switch {

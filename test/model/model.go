@@ -59,6 +59,7 @@ type Program struct {
 	// A workspace step has these in place of Run. Work returns its output, or nil if the process fails.
 	Workspace *step.Workspace
 	Work      func(*Sighting) *Value
+	Recipe    string // if set, the file of that output which is the text of a recipe
 }
 
 // Command returns the command that names p.

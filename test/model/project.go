@@ -19,6 +19,7 @@ type Project struct {
 	sources  *Value
 	history  []*Value
 	programs map[step.EncodedCommand]*Program
+	sealed   map[sealing]*Value
 }
 
 var checkouts = []string{"/home/a", "/home/b", "/opt/c"}
@@ -26,6 +27,7 @@ var checkouts = []string{"/home/a", "/home/b", "/opt/c"}
 // NewProject returns a Project in which builds sometimes fail, or never do.
 func NewProject(random *rand.Rand, withMistakes bool) *Project {
 	p := &Project{random: random, fails: withMistakes, sources: Directory(nil), programs: map[step.EncodedCommand]*Program{}}
+	p.sealed = map[sealing]*Value{}
 	for range 20 {
 		p.edit()
 	}
@@ -111,7 +113,11 @@ func (p *Project) Commit() *Value {
 		steps[name] = &Step{Inputs: layers("base", "generate"), Program: p.program(i, checkout, "0/"+name)}
 		steps["view"].Inputs = append(steps["view"].Inputs, layers(name)...)
 	}
-	return (&Recipe{Steps: steps, Outputs: map[string]Reference{"out": {Step: "all", Output: "out"}}}).Seal(3)
+	commit := (&Recipe{Steps: steps, Outputs: map[string]Reference{"out": {Step: "all", Output: "out"}}}).Seal(3)
+	if len(p.history)%3 == 0 {
+		return p.generated(commit, checkout)
+	}
+	return commit
 }
 
 // program looks at its inputs and three other paths, and has few distinct results.
@@ -143,6 +149,11 @@ func (p *Project) program(number int, checkout, output string, inputs ...string)
 			return At(output, File(fmt.Sprint(seen[0]%16)))
 		},
 	}
+	return p.known(program)
+}
+
+// known returns the first program that had a command.
+func (p *Project) known(program *Program) *Program {
 	if known := p.programs[program.Command()]; known != nil {
 		return known
 	}

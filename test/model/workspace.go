@@ -34,6 +34,10 @@ func (s *Sighting) Look(at string, sight observe.Sight) string {
 	switch {
 	case value == nil || reached != at:
 		return "nothing"
+	case value.Kind == content.KindFile && sight == observe.Exists:
+		return fmt.Sprint(value.Executable)
+	case value.Kind == content.KindFile && sight == observe.Sized:
+		return fmt.Sprint(value.Executable, value.Size)
 	case value.Kind != content.KindDirectory:
 		return fmt.Sprint(value.Kind, value.Executable, value.Digest)
 	case sight == observe.Whole:
@@ -80,6 +84,9 @@ func (p *Program) sight(tree content.Node, directories content.Directories) (s *
 	s = &Sighting{Record: observe.Record{HoldsPath: !p.Workspace.Portable}, tree: tree, directories: directories, sights: map[string]observe.Sight{}}
 	if out := p.Work(s); out != nil {
 		outputs = map[string]*Value{step.WorkspaceOutput: out}
+		if p.Recipe != "" {
+			outputs[p.Recipe] = out.Children[p.Recipe]
+		}
 	}
 	return s, outputs
 }

@@ -68,6 +68,9 @@ func (w *workload) duration() time.Duration { return w.shortest + w.cluster.With
 func (w *workload) run(command step.EncodedCommand, tree content.Digest) map[string]*model.Value {
 	switch program := w.programs[command]; program {
 	case nil:
+		if command.Seals() {
+			return w.project.Program(command).Run(tree)
+		}
 		return w.universe.Program(command).Run(tree)
 	case w.dice, w.stamping:
 		return five(fmt.Sprint(w.cluster.Random.Uint64()))

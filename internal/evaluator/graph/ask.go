@@ -1,6 +1,7 @@
 package graph
 
 import (
+	"slices"
 	"strings"
 
 	"github.com/quarrylabs/quarry/internal/content"
@@ -60,6 +61,25 @@ func (g *Graph) LookUp(lookUp func([]step.ID) ([]*step.Entry, error)) error {
 		}
 	}
 	return nil
+}
+
+// AskAgain has the steps that wait for their identities resolved once more, if the trace may now have entries for them.
+func (g *Graph) AskAgain(lookUp func([]step.ID) ([]*step.Entry, error)) error {
+	waits := slices.Collect(g.waits.All())
+	ids := make([]step.ID, len(waits))
+	for i, w := range waits {
+		ids[i] = w.resolution.id
+	}
+	entries, err := lookUp(ids)
+	for i, entry := range entries {
+		if entry == nil && waits[i].resolution.workspace == nil {
+			continue
+		}
+		for n := g.takeWait(ids[i]); n != nil; n = n.twin {
+			g.agenda = append(g.agenda, waiter{node: n, reference: wholeNode})
+		}
+	}
+	return err
 }
 
 func (g *Graph) succeed(held *Ask) {

@@ -22,7 +22,7 @@ func later(a, b *link) *link {
 }
 
 type pathFinder struct {
-	graph      *Graph
+	Inspector
 	ended      map[step.ID]int64
 	links      map[step.ID]*link
 	cells      map[*cell]*link
@@ -46,13 +46,13 @@ type frame struct {
 // PathTo returns the chain of steps that held up the step last, and ends with that. Each is the
 // last to end of all that the next one needed. ended has the steps that the build waited for.
 // All Recipes must be in the working set.
-func (g *Graph) PathTo(last step.ID, ended map[step.ID]int64) (path []step.ID) {
+func (x Inspector) PathTo(last step.ID, ended map[step.ID]int64) (path []step.ID) {
 	f := pathFinder{
-		graph: g, ended: ended, links: map[step.ID]*link{}, cells: map[*cell]*link{},
+		Inspector: x, ended: ended, links: map[step.ID]*link{}, cells: map[*cell]*link{},
 		generators: map[*instance]*link{}, references: map[*instance][][]knownLink{},
 	}
-	for i := range g.requested {
-		f.stack = append(f.stack, frame{stop: stop{in: g.opened[0], cell: new(cell), output: &g.requested[i]}})
+	for i := range x.graph.requested {
+		f.stack = append(f.stack, frame{stop: stop{in: x.graph.opened[0], cell: new(cell), output: &x.graph.requested[i]}})
 		for len(f.stack) > 0 {
 			if top := &f.stack[len(f.stack)-1]; f.advance(top) {
 				f.finish(top)
@@ -69,7 +69,7 @@ func (g *Graph) PathTo(last step.ID, ended map[step.ID]int64) (path []step.ID) {
 
 // follow returns false if it has put a cell on the stack. Call it again once that is finished.
 func (f *pathFinder) follow(in *instance, reference *recipe.Reference) (latest *link, known bool) {
-	for at := range f.graph.stops(in, reference) {
+	for at := range f.stops(in, reference) {
 		if _, entered := f.generators[at.in]; !entered {
 			f.generators[at.in] = later(latest, f.generators[in])
 		}
@@ -113,7 +113,7 @@ func (f *pathFinder) advance(at *frame) (done bool) {
 }
 
 func (f *pathFinder) finish(at *frame) {
-	id := f.graph.identity(at.cell)
+	id := f.identity(at.cell)
 	if ended, waited := f.ended[id]; waited {
 		if f.links[id] == nil {
 			f.links[id] = &link{id, ended, at.latest}

@@ -35,32 +35,19 @@ func (g *Graph) Recipes() []content.Node {
 	return blobs
 }
 
-// AskAgain has the steps that wait for their identities resolved once more, if the trace may now have entries for them.
-func (g *Graph) AskAgain(lookUp func([]step.ID) ([]*step.Entry, error)) error {
-	waits := slices.Collect(g.waits.All())
-	ids := make([]step.ID, len(waits))
-	for i, w := range waits {
-		ids[i] = w.resolution.id
-	}
-	entries, err := lookUp(ids)
-	for i, entry := range entries {
-		if entry == nil && waits[i].resolution.workspace == nil {
-			continue
-		}
-		for n := g.takeWait(ids[i]); n != nil; n = n.twin {
-			g.agenda = append(g.agenda, waiter{node: n, reference: wholeNode})
-		}
-	}
-	return err
-}
+// An Inspector answers questions about what a Graph has come to. It begins no step.
+type Inspector struct{ graph *Graph }
+
+// Inspect returns g's Inspector.
+func (g *Graph) Inspect() Inspector { return Inspector{g} }
 
 // Steps yields the steps that were resolved, of those pages that are at hand. Those of one identity are yielded each.
-func (g *Graph) Steps(yield func(Step) bool) {
-	for _, in := range g.opened {
+func (x Inspector) Steps(yield func(Step) bool) {
+	for _, in := range x.graph.opened {
 		for page := range uint32(len(in.pages)) {
-			p := g.hold(in, page)
+			p := x.graph.hold(in, page)
 			for i := 0; p != nil && i < p.Len(); i++ {
-				if s := g.stepAt(in, position{page, uint32(i)}); s.ID != (step.ID{}) && !yield(s) {
+				if s := x.stepAt(in, position{page, uint32(i)}); s.ID != (step.ID{}) && !yield(s) {
 					return
 				}
 			}
@@ -69,12 +56,12 @@ func (g *Graph) Steps(yield func(Step) bool) {
 }
 
 // HasPagesOfDone says whether Steps will leave out none that is done.
-func (g *Graph) HasPagesOfDone() bool {
-	for _, in := range g.opened {
+func (x Inspector) HasPagesOfDone() bool {
+	for _, in := range x.graph.opened {
 		steps := in.steps
 		for page := len(in.pages) - 1; page >= 0; page-- {
 			start := in.pages[page].start
-			if g.hold(in, uint32(page)) == nil && slices.ContainsFunc(steps[start:], func(c cell) bool { return c.done() != nil }) {
+			if x.graph.hold(in, uint32(page)) == nil && slices.ContainsFunc(steps[start:], func(c cell) bool { return c.done() != nil }) {
 				return false
 			}
 			steps = steps[:start]
@@ -83,9 +70,9 @@ func (g *Graph) HasPagesOfDone() bool {
 	return true
 }
 
-func (g *Graph) stepAt(in *instance, at position) Step {
+func (x Inspector) stepAt(in *instance, at position) Step {
 	c := in.cellAt(at)
-	s := Step{Name: in.pages[at.page].Name(int(at.index)), ID: g.identity(c)}
+	s := Step{Name: in.pages[at.page].Name(int(at.index)), ID: x.identity(c)}
 	if result := c.done(); result != nil {
 		s.Entry = &result.Entry
 	}
@@ -93,11 +80,11 @@ func (g *Graph) stepAt(in *instance, at position) Step {
 }
 
 // identity is that of the cell's entry, or the one that it waits for, or zero.
-func (g *Graph) identity(c *cell) step.ID {
+func (x Inspector) identity(c *cell) step.ID {
 	if result := c.done(); result != nil {
 		return result.Entry.ID
 	}
-	if n := g.pending[c]; n != nil && n.awaited != nil {
+	if n := x.graph.pending[c]; n != nil && n.awaited != nil {
 		return n.awaited.id
 	}
 	return step.ID{}
@@ -105,49 +92,49 @@ func (g *Graph) identity(c *cell) step.ID {
 
 // Describe returns the steps of one name, of which each recipe may have one. If it returns
 // blobs too, the steps are incomplete: put those in the working set, and call it again.
-func (g *Graph) Describe(name string) (steps []*Description, missing []content.Node) {
-	others := g.stalls
-	g.stalls = stalls{}
-	defer func() { g.stalls = others }()
-	for _, in := range g.opened {
-		at, found := g.locate(in, name)
+func (x Inspector) Describe(name string) (steps []*Description, missing []content.Node) {
+	others := x.graph.stalls
+	x.graph.stalls = stalls{}
+	defer func() { x.graph.stalls = others }()
+	for _, in := range x.graph.opened {
+		at, found := x.locate(in, name)
 		if !found || in.pages[at.page].Command(int(at.index)) == "" {
 			continue
 		}
 		c := in.cellAt(at)
-		if n := g.pending[c]; c.done() != nil || n != nil && n.visited && n.unresolved == 0 {
-			steps = append(steps, g.describe(in, at))
+		if n := x.graph.pending[c]; c.done() != nil || n != nil && n.visited && n.unresolved == 0 {
+			steps = append(steps, x.describe(in, at))
 		}
 	}
-	if g.stalls.malformed {
+	if x.graph.stalls.malformed {
 		return nil, nil
 	}
-	return steps, g.stalls.blobs
+	return steps, x.graph.stalls.blobs
 }
 
 // describe takes a step whose inputs are known, so following them again can only stall.
-func (g *Graph) describe(in *instance, at position) *Description {
+func (x Inspector) describe(in *instance, at position) *Description {
 	p, index := &in.pages[at.page], int(at.index)
 	probe, uses := &node{in: in, at: at, kind: commandNode}, p.Uses(index)
 	values := make([]*content.Node, len(uses))
 	unfilled := p.AppendMounts(nil, index, values)
 	for i, dependency := range uses {
-		values[i] = g.followInput(waiter{node: probe, reference: dependency}, p)
+		values[i] = x.graph.followInput(waiter{node: probe, reference: dependency}, p)
 	}
-	d := &Description{Step: g.stepAt(in, at), Image: *g.imageFor(p.Command(index)), Sources: make([]string, len(unfilled))}
+	d := &Description{Step: x.stepAt(in, at), Image: *x.graph.imageFor(p.Command(index)), Sources: make([]string, len(unfilled))}
 	d.Name, d.Command, d.Inputs = detach(d.Name, p.Command(index), p.AppendMounts(nil, index, values))
 	for i := range unfilled {
 		if unfilled[i].Node.Kind == 0 {
-			d.Sources[i], uses = strings.Clone(g.source(in, p.Dependency(uses[0]))), uses[1:]
+			d.Sources[i], uses = strings.Clone(x.source(in, p.Dependency(uses[0]))), uses[1:]
 		}
 	}
 	return d
 }
 
 // locate returns a step and holds its page. It finds none if that has to be fetched, and asks for it.
-func (g *Graph) locate(in *instance, name string) (at position, found bool) {
-	if at, found = g.find(in, name); in.pages[at.page].Page == nil {
-		g.needFetched(in.pageBlob(at.page))
+func (x Inspector) locate(in *instance, name string) (at position, found bool) {
+	if at, found = x.graph.find(in, name); in.pages[at.page].Page == nil {
+		x.graph.needFetched(in.pageBlob(at.page))
 	}
 	return at, found
 }
@@ -162,11 +149,11 @@ type stop struct {
 
 // stops yields the cells that the build passed in following a reference. It begins none,
 // and needs no directory, since what a path selects is never a recipe.
-func (g *Graph) stops(in *instance, reference *recipe.Reference) iter.Seq[stop] {
+func (x Inspector) stops(in *instance, reference *recipe.Reference) iter.Seq[stop] {
 	return func(yield func(stop) bool) {
 		value := &reference.Content
 		for name := reference.Step; name != ""; name = step.SealerName(name) {
-			at, found := g.locate(in, name)
+			at, found := x.locate(in, name)
 			if !found {
 				return
 			}
@@ -182,7 +169,7 @@ func (g *Graph) stops(in *instance, reference *recipe.Reference) iter.Seq[stop] 
 			if len(selection.Path) > 0 || value == nil {
 				return
 			}
-			opened, c := g.outputCell(value, selection.Output)
+			opened, c := x.graph.outputCell(value, selection.Output)
 			if c == nil || !yield(stop{in: opened, cell: c, output: opened.root.Output(selection.Output)}) || c.done() == nil {
 				return
 			}
@@ -192,10 +179,10 @@ func (g *Graph) stops(in *instance, reference *recipe.Reference) iter.Seq[stop] 
 }
 
 // source takes a reference whose value is known, so it leads round no cycle.
-func (g *Graph) source(in *instance, reference *recipe.Reference) string {
+func (x Inspector) source(in *instance, reference *recipe.Reference) string {
 	last := stop{in: in, output: reference}
 	for last.output != nil {
-		stops := g.stops(last.in, last.output)
+		stops := x.stops(last.in, last.output)
 		last = stop{}
 		for last = range stops { //nolint:revive // only the last counts
 		}

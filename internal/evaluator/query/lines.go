@@ -81,7 +81,7 @@ func (v *View) Find(ctx context.Context, name string) ([]*Resolved, error) {
 		return nil, err
 	}
 	for {
-		steps, missing := v.graph.Describe(name)
+		steps, missing := v.graph.Inspect().Describe(name)
 		if len(missing) > 0 {
 			pinned := v.loader.Pinned()
 			err := v.loader.Blobs(ctx, missing)
@@ -107,7 +107,7 @@ func (v *View) Steps(ctx context.Context) ([]Line, error) {
 		return nil, err
 	}
 	lines := make([]Line, 0, v.graph.Progress().Total)
-	for s := range v.graph.Steps {
+	for s := range v.graph.Inspect().Steps {
 		lines = append(lines, v.line(s))
 	}
 	return lines, nil
@@ -118,7 +118,7 @@ func (v *View) PathTo(ctx context.Context, last step.ID, ended map[step.ID]int64
 	if err := v.loadAll(ctx); err != nil {
 		return nil, err
 	}
-	return v.graph.PathTo(last, ended), nil
+	return v.graph.Inspect().PathTo(last, ended), nil
 }
 
 func (v *View) loadAll(ctx context.Context) error {
@@ -130,7 +130,7 @@ func (v *View) loadAll(ctx context.Context) error {
 	err := v.loader.Whole(ctx, v.graph.Recipes())
 	if failure, failed := errors.AsType[*step.Failure](err); failed {
 		return fmt.Errorf("%w: %s", ErrIncomplete, failure.Message)
-	} else if !v.succeeded() && load.IgnoreMissing(err) == nil && v.graph.HasPagesOfDone() {
+	} else if !v.succeeded() && load.IgnoreMissing(err) == nil && v.graph.Inspect().HasPagesOfDone() {
 		return nil
 	}
 	return err
