@@ -108,6 +108,7 @@ func NewBuild(request Request, memo *Memo, world World) *Build {
 	b := &Build{request: request, memo: memo, world: world, checked: map[step.ID]bool{}, compared: map[step.ID]step.ID{}}
 	config, season := request.Config(world), memo.seasonOf(&request)
 	config.AuditShare, config.Season, config.Policy, config.RunsSteps = request.AuditShare, season.Number, policy{b}, true
+	config.Outlines = memo.Matches
 	b.graph = graph.New(config, memo.Graphs)
 	b.loader = load.New(b.graph, &memo.Fetches, world)
 	b.finder = reuse.NewFinder(config.Quarantine, b.loader, memo.Matches, world)

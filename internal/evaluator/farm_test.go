@@ -44,7 +44,8 @@ type farm struct {
 	records map[content.Digest][]*step.Entry // by family: those that brought a new record
 	matches map[content.Digest]step.ID
 	filed   []content.Digest // the key of each run
-	asked   int              // families
+	lookups int
+	asked   int // families
 
 	room           int64 // 0: that of a scheduler with the default settings
 	retained       []content.Ref
@@ -325,6 +326,7 @@ func (b *build) Hot(id step.ID) *step.Entry {
 }
 
 func (b *build) Lookup(ids []step.ID) ([]*step.Entry, error) {
+	b.farm.lookups += len(ids)
 	entries := make([]*step.Entry, len(ids))
 	for i, id := range ids {
 		entries[i] = b.farm.trace[id]

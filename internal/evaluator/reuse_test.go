@@ -297,6 +297,16 @@ func (m *monorepo) commit(edit string) *model.Value {
 	return seal(maps.Clone(m.steps), from("all"))
 }
 
+func TestEditLooksUpOnlyTheStepsThatItReaches(t *testing.T) {
+	m := newMonorepo(t, 1000, 5)
+	m.build(m.commit(""))
+	m.build(m.commit("first"))
+	m.lookups = 0
+	if got := m.build(m.commit("second")).Progress; got.Ran != 2 || m.lookups > 20 {
+		t.Errorf("%+v took %d look-ups", got, m.lookups)
+	}
+}
+
 func TestEditAfterAColdBuildReadsFewRecords(t *testing.T) {
 	m := newMonorepo(t, 200, 5)
 	m.build(m.commit(""))

@@ -34,6 +34,10 @@ type Config struct {
 	Season        uint64 // results that were retained in an earlier one go to Needs.Retain
 	Policy        Policy
 	Room          int64 // the memory that one build may take: see limits.go
+	// Outlines lets workspace steps carry their results over: see carry.go. It is nil for a query.
+	Outlines Outlines
+	// WasCarried, if set, tells a query whether its build did that for the step of a key.
+	WasCarried func(key step.ID) bool
 	// RunsSteps is false for a query, which goes on beside a failure.
 	RunsSteps bool
 }
@@ -86,6 +90,7 @@ type Graph struct {
 	merging merging
 	hints   hints
 	matches matches
+	carrier carrier
 	sample  sample
 	usage   usage
 	turn    turn
@@ -190,6 +195,7 @@ func (g *Graph) Restart() {
 		pending:   map[*cell]*node{},
 		agenda:    []waiter{{node: &node{in: &instance{}}, reference: wholeNode}},
 		sample:    sample{share: g.config.AuditShare},
+		carrier:   carrier{outlines: g.config.Outlines, working: g.working},
 		failures:  g.failures,
 		merging:   merging{eager: g.failures.linkByLink},
 	}

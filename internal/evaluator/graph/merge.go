@@ -73,6 +73,7 @@ func (g *Graph) HasBatch() bool {
 func (g *Graph) TakeSearches() []*Ask {
 	searches := g.Searches
 	g.Searches, g.merging.searched = nil, 0
+	g.carrier.forgetPartial()
 	return searches
 }
 

@@ -126,15 +126,28 @@ func (p *Page) keep(dependency int32, value *content.Node) *content.Node {
 // A lastVisit says what a step came to when its dependencies gave certain values. It is immutable.
 type lastVisit struct {
 	resolution *resolution
+	carried    *Result // if set, it holds for these inputs, and the resolution is that of earlier ones
 	inputs     []*content.Node
 	few        [2]*content.Node
 }
 
 func (p *Page) noteVisit(index uint32, r *resolution, inputs []*content.Node) *lastVisit {
-	visit := &lastVisit{resolution: r}
+	return p.noteCarried(index, r, nil, inputs)
+}
+
+func (p *Page) noteCarried(index uint32, r *resolution, carried *Result, inputs []*content.Node) *lastVisit {
+	visit := &lastVisit{resolution: r, carried: carried}
 	visit.inputs = append(visit.few[:0], inputs...)
 	p.visits[index].Store(visit)
 	return visit
+}
+
+// identifies reports whether the resolution has the identity that these inputs come to.
+func (v *lastVisit) identifies(inputs []*content.Node) bool {
+	if !v.had(inputs) || v.carried != nil {
+		return false
+	}
+	return v.resolution.workspace == nil || v.resolution.id != v.resolution.workspace.key
 }
 
 func (v *lastVisit) had(inputs []*content.Node) bool {

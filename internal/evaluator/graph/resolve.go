@@ -11,9 +11,13 @@ func (g *Graph) resolveCommand(n *node, page *Page, inputs []*content.Node) {
 	index := int(n.at.index)
 	image, visit := g.imageFor(page.Command(index)), page.visits[index].Load()
 	var tree *Merge
-	if !visit.had(inputs) || visit.resolution.image != *image || !visit.resolution.workspace.serves(g.config.Quarantine) {
+	if !visit.identifies(inputs) || visit.resolution.image != *image ||
+		!visit.resolution.workspace.serves(g.config.Quarantine) || g.config.wasCarried(visit.resolution.workspace) {
 		var r *resolution
 		if visit != nil && visit.resolution.workspace != nil || visit == nil && page.Command(index).HasWorkspace() {
+			if visit != nil && g.carry(n, page, inputs, visit) {
+				return
+			}
 			r, tree = g.identifyWorkspace(n, page, inputs, visit)
 		} else {
 			r = g.identify(n, page, inputs)
@@ -104,13 +108,20 @@ func (g *Graph) remember(n *node, r *resolution, entry *step.Entry) *Result {
 	return result
 }
 
-func (g *Graph) completeCommand(n *node, r *resolution, result *Result) {
+func (g *Graph) needRetained(result *Result) {
 	if result.Retained.Load() < g.config.Season {
 		g.Retain = append(g.Retain, result)
 	}
-	if r.workspace != nil {
-		result = g.matches.take(r.id, result, g.usage.steps)
+}
+
+func (g *Graph) completeCommand(n *node, r *resolution, result *Result) {
+	if g.needRetained(result); r.workspace != nil {
+		result = g.matches.take(r, result, g.usage.steps)
 	}
+	g.completeWith(n, result)
+}
+
+func (g *Graph) completeWith(n *node, result *Result) {
 	if result.Entry.Reports.Size > 0 {
 		g.Reported = append(g.Reported, &result.Entry)
 	}

@@ -81,6 +81,7 @@ func NewView(request evaluator.Request, ending Ending, memo *evaluator.Memo, wor
 		}
 	}
 	config.Policy = policy{v}
+	config.WasCarried = func(key step.ID) bool { return v.matches.EntryFor(key) != key }
 	v.graph = graph.New(config, memo.Graphs)
 	v.use(world)
 	return v

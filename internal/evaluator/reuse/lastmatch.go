@@ -35,6 +35,16 @@ func (m *Memo) setLastMatch(c candidate, record *loadedRecord) {
 	m.lastMatches.Replace(c.family, p)
 }
 
+// Outline implements graph.Outlines.
+func (m *Memo) Outline(families []content.Digest, entry *step.Entry) observe.Outline {
+	for _, family := range families {
+		if last, _ := m.lastMatches.Get(family); last != nil && last.record == entry.Observed {
+			return last.outline
+		}
+	}
+	return nil
+}
+
 // A treePair is a tree in which a last match held, and one in which it may.
 type treePair struct{ before, after content.Ref }
 

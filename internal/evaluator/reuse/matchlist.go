@@ -18,6 +18,8 @@ import (
 // identity. It is a blob in the cache, which the build's result names:
 //
 //	list = header (identity entry-id)*    sorted by identity
+//
+// A step that carried its result over has a key in place of its identity.
 type MatchList struct {
 	blob          *content.Blob
 	pairs         []byte
