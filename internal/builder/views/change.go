@@ -39,7 +39,8 @@ func (c *change) compare(dir *inode, tree *trees.Tree) {
 	dir.tree = tree
 	for name, pair := range trees.Differences(old, tree) {
 		child := dir.children[name]
-		if pair.Old != nil && pair.New != nil { // it stays a directory, whose attributes tell nothing
+		// A directory's attributes tell nothing, so it can stay. One notice is cheaper if most of a small one differs.
+		if pair.Old != nil && pair.New != nil && (child == nil || isWorthKeeping(pair.Old, pair.New)) {
 			if child != nil {
 				c.compare(child, pair.New)
 			}
@@ -51,6 +52,11 @@ func (c *change) compare(dir *inode, tree *trees.Tree) {
 	if relist {
 		c.notices = append(c.notices, notice{dir: dir.id})
 	}
+}
+
+func isWorthKeeping(old, tree *trees.Tree) bool {
+	const fewEntries = 8
+	return old.Weight <= fewEntries || old.Weight > mostCounted || isNear(old, tree)
 }
 
 func (s *Server) announce(c *change) {

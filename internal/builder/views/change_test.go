@@ -150,3 +150,29 @@ func TestChangesThatTheKernelCouldMiss(t *testing.T) {
 		t.Error("the view was not reused")
 	}
 }
+
+func TestUnlikeTreesShareABoundedNumberOfViewsAndSpareALargeOne(t *testing.T) {
+	f, names := mount(t, nil), map[string]bool{}
+	large := func() string {
+		v, err := f.Inputs(t.Context(), f.sources(2, mostCounted, 0, ""))
+		must(t, err)
+		defer v.Release()
+		return v.Name()
+	}
+	first := large()
+	for round := range 2 * keptTops {
+		all := files{}
+		for i := range 12 {
+			all[fmt.Sprint("d/", i+round%3)] = fmt.Sprint(round, " ", i)
+		}
+		v := f.inputs(all)
+		for _, path := range []string{"d", "d/0", "d/5", "d/13"} {
+			f.expect(v, path)
+		}
+		names[v.Name()] = true
+		v.Release()
+	}
+	if len(names) > keptTops || large() != first {
+		t.Errorf("there are %d views, and the large one was kept: %t", len(names), large() == first)
+	}
+}

@@ -2,8 +2,6 @@ package views
 
 import (
 	"context"
-	"math"
-	"math/bits"
 	"slices"
 	"strconv"
 	"sync"
@@ -13,8 +11,9 @@ import (
 	"github.com/quarrylabs/quarry/internal/content"
 )
 
-// keptTops is how many spare views of inputs there may be before one is changed that resembles nothing.
-const keptTops = 64
+// An idle view keeps its files' pages in the kernel for all others. So many are kept, with so many entries together.
+// Those of a large tree count only in part, since the kernel seldom knows them all.
+const keptTops, keptEntries, mostCounted = 256, 64 << 10, 4 << 10
 
 // A top is a directory of the mount, which shows one tree to all who hold it.
 type top struct {
@@ -85,21 +84,28 @@ func (s *Server) Root(ctx context.Context, tree *trees.Tree, host Host) (*View, 
 	return s.newView(ctx, s.tops[name], host), nil
 }
 
-// nearest returns the top that shows tree, or else an idle one to be changed, or else a new one.
+// nearest returns the top that shows tree, or else an idle one that is near it, or else a new one while there is room,
+// or else the longest idle. Small and large views have room apart, or a rebuild would take what a generator needs next.
 func (s *Server) nearest(tree *trees.Tree) *top {
-	best, bestScore := -1, math.MinInt
-	crowded := len(s.inputs) >= keptTops+len(s.views)
+	best, oldest, most, kept := -1, -1, 0, int64(0)
 	for i, t := range s.inputs {
 		if t.tree.Ref == tree.Ref {
 			best = i
 			break
+		} else if t.holders > 0 || s.awaitsFetch(t) {
+			continue
 		}
-		// Sizes count too, or else a small step would take the view that the next generator needs.
-		shared, apart := t.tree.Sketch.Agreement(tree.Sketch), magnitude(t.tree)-magnitude(tree)
-		score := 2*shared - max(apart, -apart)
-		if score > bestScore && (shared > 0 && score >= 0 || crowded) && t.holders == 0 && !s.awaitsFetch(t) {
-			best, bestScore = i, score
+		if shared := t.tree.Sketch.Agreement(tree.Sketch); shared >= most && isNear(t.tree, tree) {
+			best, most = i, shared
 		}
+		if t.tree.Weight > mostCounted == (tree.Weight > mostCounted) {
+			if kept += min(max(t.tree.Weight, keptEntries/keptTops), mostCounted); oldest < 0 {
+				oldest = i
+			}
+		}
+	}
+	if best < 0 && kept >= keptEntries {
+		best = oldest
 	}
 	if best < 0 {
 		s.lastID++
@@ -112,7 +118,7 @@ func (s *Server) nearest(tree *trees.Tree) *top {
 	return t
 }
 
-func magnitude(tree *trees.Tree) int { return bits.Len64(uint64(tree.Weight)) }
+func isNear(a, b *trees.Tree) bool { return 2*a.Sketch.Agreement(b.Sketch) > len(a.Sketch) }
 
 func (s *Server) newView(ctx context.Context, t *top, host Host) *View {
 	v := &View{
