@@ -10,8 +10,6 @@ package blobs
 
 import (
 	"container/list"
-	"errors"
-	"io"
 	"os"
 	"slices"
 	"sync"
@@ -164,61 +162,4 @@ func (c *Cache) find(ref content.Ref) *entry {
 		e = c.retired[i].retired[ref]
 	}
 	return e
-}
-
-// reserve returns room for a blob, in a pack that is then held once more. A large blob has a pack to itself.
-func (c *Cache) reserve(size int64) (*entry, error) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	p, full := c.open, min(maxPackBytes, c.budget/minPacks)
-	if p == nil || p.weight >= full || size >= full/2 {
-		file, err := os.CreateTemp(c.dir, "pack")
-		if err != nil {
-			return nil, err
-		}
-		p = &pack{file: file}
-		if p.use = c.packs.PushBack(p); size < full/2 {
-			c.open = p
-		}
-	}
-	e, weight := &entry{pack: p, offset: p.size}, max(size, leastWeight)
-	p.size, p.weight, c.weight = p.size+size, p.weight+weight, c.weight+weight
-	p.holds++
-	return e, nil
-}
-
-// write adds and holds a blob. fill must fail unless what it wrote has the blob's digest.
-func (h *Hold) write(ref content.Ref, fill func(io.Writer) error) error {
-	return h.add(ref, func(w io.Writer) (Sums, error) {
-		var summer Summer
-		err := fill(io.MultiWriter(&summer, w))
-		if err == nil && summer.size != ref.Size {
-			err = errors.New("a blob has another size than its reference says")
-		}
-		return summer.Sums(), err
-	})
-}
-
-func (h *Hold) add(ref content.Ref, fill func(io.Writer) (Sums, error)) error {
-	c := h.cache
-	e, err := c.reserve(ref.Size)
-	if err != nil {
-		return err
-	}
-	c.evict(c.budget)
-	e.sums, err = fill(io.NewOffsetWriter(e.pack.file, e.offset))
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if e.pack.holds--; err != nil {
-		return err
-	}
-	if e.pack.retired != nil {
-		e.pack.retired[ref] = e
-	} else if first := c.entries[ref]; first != nil { // others may hold that one
-		e = first
-	} else {
-		e.pack.refs, c.entries[ref] = append(e.pack.refs, ref), e
-	}
-	h.pin(e.pack)
-	return nil
 }

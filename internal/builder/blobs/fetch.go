@@ -1,6 +1,7 @@
 package blobs
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -146,11 +147,13 @@ func (h *Hold) download(ctx context.Context, refs []content.Ref) error {
 	case len(refs) == 0:
 		return nil
 	case refs[0].Size > batchBytes:
-		return h.write(refs[0], func(w io.Writer) error { return store.Copy(ctx, refs[0], w) })
+		return h.stream(refs[0], func(w io.Writer) error { return store.Copy(ctx, refs[0], w) })
 	default:
-		return store.Fetch(ctx, refs, func(ref content.Ref, data []byte) error {
-			return h.write(ref, func(w io.Writer) error { _, err := w.Write(data); return err })
-		})
+		buffer := buffers.Get().(*[bufferBytes]byte)
+		defer buffers.Put(buffer)
+		g := &gatherer{hold: h, left: len(refs), data: buffer[:0]}
+		err := store.Fetch(ctx, refs, g.receive)
+		return cmp.Or(g.flush(), err)
 	}
 }
 
@@ -167,10 +170,11 @@ func (c *Cache) Adopt(ref content.Ref, sums Sums, open func() (io.ReadCloser, er
 		return
 	}
 	defer file.Close()
-	_ = h.add(ref, func(w io.Writer) (Sums, error) {
+	_ = h.add([]content.Ref{ref}, func(w io.Writer, entries []entry) error {
+		entries[0].sums = sums
 		buffer := buffers.Get().(*[bufferBytes]byte)
 		defer buffers.Put(buffer)
 		_, err := io.CopyBuffer(w, io.LimitReader(file, ref.Size), buffer[:])
-		return sums, err
+		return err
 	})
 }
