@@ -14,6 +14,8 @@ import (
 	"path"
 	"slices"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/quarrylabs/quarry/internal/builder/blobs"
 	"github.com/quarrylabs/quarry/internal/builder/priority"
 	"github.com/quarrylabs/quarry/internal/builder/trees"
@@ -159,10 +161,12 @@ func (s *Stager) copy(ctx context.Context, want, old copied, uid, gid int, paren
 	defer hold.Release()
 	w := writer{blobs: s.Blobs, turn: s.Turns.Take(ctx), uid: uid, gid: gid}
 	defer w.turn.End()
-	if err := w.write(ctx, want, old); err != nil || len(parents) == 0 {
-		return err
-	}
-	return w.makeParents(want.dir, parents)
+	return inDirectory(unix.AT_FDCWD, want.dir, func(dir int) error {
+		if err := w.write(ctx, dir, want, old); err != nil || len(parents) == 0 {
+			return err
+		}
+		return w.makeParents(dir, parents)
+	})
 }
 
 // Prefetch fetches the inputs' files, so that staging inputs like them is quick, unless that would push out more than

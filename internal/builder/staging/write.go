@@ -37,19 +37,21 @@ type writer struct {
 	uid, gid int // of what it makes, or -1 for the builder's own
 }
 
-// write fills the empty directory of want. What old has too is moved from there, so old is good for nothing afterwards.
+// inDirectory opens one for use, since a path through /proc is slow to walk.
+func inDirectory(parent int, name string, use func(dir int) error) error {
+	dir, err := unix.Openat(parent, name, unix.O_PATH|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return &fs.PathError{Op: "open", Path: name, Err: err}
+	}
+	defer func() { _ = unix.Close(dir) }()
+	return use(dir)
+}
+
+// write fills dir, the empty directory of want. What old has too is moved from there, which spoils old.
 //
 // A tmpfs lists a directory by when each name came into it, mostly the newest first. Every directory that differs is
 // made anew, in one order, so no listing tells of old.
-func (w writer) write(ctx context.Context, want, old copied) error {
-	if len(want.tree.Entries) == 0 {
-		return w.finish(want.dir)
-	}
-	dir, err := unix.Open(want.dir, unix.O_PATH|unix.O_CLOEXEC, 0) // a path through /proc is slow to walk
-	if err != nil {
-		return &fs.PathError{Op: "open", Path: want.dir, Err: err}
-	}
-	defer func() { _ = unix.Close(dir) }()
+func (w writer) write(ctx context.Context, dir int, want, old copied) error {
 	for _, entry := range slices.Backward(want.tree.Entries) {
 		_, to := want.child(entry.Name)
 		had, from := old.child(entry.Name)
@@ -59,8 +61,8 @@ func (w writer) write(ctx context.Context, want, old copied) error {
 		case had == entry.Node:
 			err = os.Rename(from.dir, to.dir)
 		case entry.Kind == content.KindDirectory:
-			if err = os.Mkdir(to.dir, 0o755); err == nil {
-				err = w.write(ctx, to, from)
+			if err = os.NewSyscallError("mkdir", unix.Mkdirat(dir, entry.Name, 0o755)); err == nil {
+				err = inDirectory(dir, entry.Name, func(below int) error { return w.write(ctx, below, to, from) })
 			}
 		case entry.Kind == content.KindLink:
 			if err = os.Symlink(entry.Target, to.dir); err == nil {
@@ -73,7 +75,7 @@ func (w writer) write(ctx context.Context, want, old copied) error {
 			return err
 		}
 	}
-	return w.finish(want.dir)
+	return w.finishAt(dir, ".")
 }
 
 func (w writer) writeFile(ctx context.Context, dir int, entry content.Entry) error {
@@ -88,13 +90,25 @@ func (w writer) writeFile(ctx context.Context, dir int, entry content.Entry) err
 	if err != nil {
 		return &fs.PathError{Op: "create", Path: entry.Name, Err: err}
 	}
-	file := os.NewFile(uintptr(fd), entry.Name)
-	return cmp.Or(w.blobs.Copy(ctx, entry.Ref, file), file.Close(), w.finishAt(dir, entry.Name))
+	err = w.blobs.Copy(ctx, entry.Ref, descriptor(fd))
+	return cmp.Or(err, os.NewSyscallError("close", unix.Close(fd)), w.finishAt(dir, entry.Name))
 }
 
-// finish gives an entry its owner and times.
-func (w writer) finish(path string) error { return w.finishAt(unix.AT_FDCWD, path) }
+// A descriptor saves an os.File's system call and finalizer.
+type descriptor int
 
+func (d descriptor) Write(data []byte) (written int, _ error) {
+	for written < len(data) {
+		n, err := unix.Write(int(d), data[written:])
+		if err != nil {
+			return written, os.NewSyscallError("write", err)
+		}
+		written += n
+	}
+	return written, nil
+}
+
+// finishAt gives an entry its owner and times.
 func (w writer) finishAt(dir int, path string) error {
 	err := unix.UtimesNanoAt(dir, path, fixedTimes, unix.AT_SYMLINK_NOFOLLOW)
 	if err == nil && w.uid >= 0 {
@@ -107,18 +121,18 @@ func (w writer) finishAt(dir int, path string) error {
 }
 
 // makeParents makes those of the directories that are absent. Each comes after its own parent.
-func (w writer) makeParents(root string, parents []string) error {
+func (w writer) makeParents(root int, parents []string) error {
 	for _, parent := range parents {
-		if err := os.Mkdir(root+"/"+parent, 0o755); err != nil && !errors.Is(err, fs.ErrExist) {
-			return err
+		if err := unix.Mkdirat(root, parent, 0o755); err != nil && !errors.Is(err, fs.ErrExist) {
+			return &fs.PathError{Op: "mkdir", Path: parent, Err: err}
 		}
 	}
 	for _, parent := range parents {
-		if err := w.finish(root + "/" + parent); err != nil {
+		if err := w.finishAt(root, parent); err != nil {
 			return err
 		}
 	}
-	return w.finish(root)
+	return w.finishAt(root, ".")
 }
 
 // appendNew adds the files that writing want over old has to read.
