@@ -155,7 +155,6 @@ func (c *cell) watch(dog *watchdog, done <-chan struct{}, stopped <-chan *order)
 		case <-stopped:
 			return reply{Stopped: true}, true
 		case <-timer.C:
-			_ = unix.Kill(c.pid, unix.SIGCONT) // a stopped init would never report
 			if exit, met := dog.inspect(); met {
 				return reply{Exit: exit}, true
 			}

@@ -3,6 +3,7 @@ package sandbox
 import (
 	"os/exec"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -111,4 +112,21 @@ func BenchmarkObserving(b *testing.B) {
 			}
 		})
 	}
+}
+
+// BenchmarkLongSteps shows what the looks cost, with 32 steps of a compile's length at once. Read its CPU time.
+func BenchmarkLongSteps(b *testing.B) {
+	f := start(b, Config{})
+	var slots sync.WaitGroup
+	for slot := range 32 {
+		slots.Go(func() {
+			time.Sleep(time.Duration(slot) * 40 * time.Millisecond)
+			for i := slot; i < b.N; i += 32 {
+				spec := f.spec("sleep", "1.3")
+				spec.Timeout = time.Hour
+				f.inTurn(spec)
+			}
+		})
+	}
+	slots.Wait()
 }

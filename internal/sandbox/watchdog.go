@@ -20,6 +20,7 @@ const (
 	watchInterval = 100 * time.Millisecond
 	// restFactor holds each kind of look to this fraction of one core, however large the step.
 	restFactor = 200
+	countRest  = time.Second
 	maxRest    = 2 * time.Second
 	// diskBytesPerMillisecond, several times what a step can write, spaces the looks at a large limit.
 	diskBytesPerMillisecond = 32 << 20
@@ -31,30 +32,31 @@ const (
 
 // A watchdog bounds one step from outside. It measures what no cgroup bounds for it.
 type watchdog struct {
-	limits      Limits
-	machine     *machineUse
-	crowd       *crowd
-	setAside    int64
-	peak, files int64 // of memory: the most at any look, and what its files took at the last
-	init        int
-	cgroup      cgroup
-	root        string
-	space       *os.File // the cell's tmpfs
-	tmp         []string // where else it can keep files in memory
-	onDisk      []string // where it keeps files otherwise
-	spilled     bool
-	given       int64 // the room that its Space took at the start, which is not its doing
-	written     int64 // by the cell's earlier steps
-	tasks, disk look
-	used        usage // by the step, at the last looks
-	least       usage // by the machine, since then
+	limits              Limits
+	machine             *machineUse
+	crowd               *crowd
+	setAside            int64
+	peak, files         int64 // of memory: the most at any look, and what its files took at the last
+	init                int
+	cgroup              cgroup
+	root                string
+	space               *os.File // the cell's tmpfs
+	tmp                 []string // where else it can keep files in memory
+	onDisk              []string // where it keeps files otherwise
+	spilled             bool
+	given               int64 // the room that its Space took at the start, which is not its doing
+	written             int64 // by the cell's earlier steps
+	counts, tasks, disk look
+	used                usage // by the step, at the last looks
+	least               usage // by the machine, since then
 }
 
 func (s *supervisor) newWatchdog(c *cell, r *request) *watchdog {
 	limits := r.limits(s.Limits)
 	w := &watchdog{
 		limits: limits, machine: &s.machine, init: c.pid, cgroup: c.cgroup, root: c.proc("root") + stepRoot, space: c.files,
-		spilled: r.Spilled, crowd: &s.crowd, setAside: r.SetAside, tasks: look{last: time.Now()},
+		spilled: r.Spilled, crowd: &s.crowd, setAside: r.SetAside,
+		counts: look{last: time.Now()}, tasks: look{last: time.Now()},
 		disk: look{last: time.Now(), next: time.Now().Add(limits.diskRest())}, least: s.machine.sample(),
 	}
 	w.least.disk = math.MaxInt64
@@ -133,7 +135,12 @@ func (w *watchdog) inTmp() (bytes int64) {
 func (w *watchdog) inspect() (Exit, bool) {
 	now, limits := w.machine.sample(), w.limits
 	w.least = usage{min(w.least.memory, now.memory), min(w.least.threads, now.threads), min(w.least.disk, now.disk)}
-	exit := w.count(w.inTmp())
+	var exit Exit
+	files := w.files + now.memory - w.least.memory
+	if w.counts.isDue(now.memory == 0 || 2*files >= min(limits.MemoryBytes, limits.DiskBytes), countRest) {
+		_ = unix.Kill(w.init, unix.SIGCONT) // a stopped init would never report
+		exit = w.count(w.inTmp())
+	}
 	if exit.Ending == 0 {
 		memory, threads := w.used.memory+now.memory-w.least.memory, w.used.threads+now.threads-w.least.threads
 		near := now.memory == 0 || now.threads == 0 || // the machine does not tell
@@ -172,7 +179,7 @@ func (w *watchdog) conclude(tmp *unix.Statfs_t, leftovers int) (Exit, bool) {
 // count goes by what the kernel counts anyway.
 func (w *watchdog) count(inTmp int64) Exit {
 	inSpace := w.inSpace()
-	w.files = inSpace + inTmp
+	w.files, w.counts.last = inSpace+inTmp, time.Now()
 	exit, met := w.cgroup.verdict(w.limits)
 	switch {
 	case inSpace > w.limits.DiskBytes:
@@ -254,7 +261,9 @@ func (w *watchdog) deletedFiles() int64 {
 }
 
 func (w *watchdog) inspectTasks() Exit {
-	if w.cgroup != "" {
+	if exit := w.count(w.inTmp()); exit.Ending != 0 {
+		return exit
+	} else if w.cgroup != "" {
 		stat, _ := os.ReadFile(string(w.cgroup) + "/memory.stat") // or else its verdict tells
 		return w.holds(counter(stat, "anon") + counter(stat, "shmem"))
 	}
