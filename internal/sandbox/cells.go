@@ -27,6 +27,7 @@ type cell struct {
 	cgroup    cgroup         // empty if there is none
 	memory    int64          // its limit
 	root      string         // what stays mounted at stepRoot, if anything
+	bound     bool           // see request.binds
 }
 
 // newCell makes a tmpfs unless it is given files.

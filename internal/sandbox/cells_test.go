@@ -8,6 +8,8 @@ import (
 	"testing"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/quarrylabs/quarry/internal/testkit"
 )
 
 // marks are ways in which a step can try to leave something to the next. Some are refused.
@@ -84,6 +86,29 @@ func TestACellKeepsNothingOfAStep(t *testing.T) {
 		}
 		if exit, got := f.inTurn(f.shell(look, tools)); !exit.Success() || got != want {
 			t.Errorf("after %s, a step %v and saw\n%s\nwant\n%s", name, exit, got, want)
+		}
+	}
+}
+
+func TestABuildDirectoryThatStaysMountedKeepsNothingOfAStep(t *testing.T) {
+	testkit.Need(t, "python3")
+	f := start(t, Config{})
+	const python = `python3 -c "import os, fcntl, struct; `
+	const look = `ls -A; stat -c '%a %u %g %h %s' .; find . -maxdepth 0 -mmin -9 -amin -9; wc -l </proc/self/mountinfo
+		: >new; stat -c %a new; ` + python + `print(os.listxattr('.')); ` +
+		`print(fcntl.ioctl(os.open('.', 0), 0x80086601, bytes(4)))"`
+	_, want := f.inTurn(f.shell(look))
+	for _, mark := range []string{
+		"mkdir -p a/b; : >a/b/c; chmod 0 a/b a .", "chmod 3777 .; touch -d 1999-01-01 .",
+		python + `os.setxattr('.', 'user.left', b'')"`,
+		python + `fcntl.ioctl(os.open('.', 0), 0x40086602, struct.pack('i', 0xc0))"`, // chattr +dA
+		python + `os.setxattr('.', 'system.posix_acl_default', struct.pack('I' + 'HHi' * 3, 2, 1,7,-1, 4,7,-1, 32,7,-1))"`,
+	} {
+		for _, lower := range []Dir{{}, f.layer(map[string]string{"in": ""})} {
+			f.inTurn(f.shell(mark, lower)) // which a kernel may refuse
+			if _, got := f.inTurn(f.shell(look)); got != want {
+				t.Errorf("after %s, a step saw\n%s\nwant\n%s", mark, got, want)
+			}
 		}
 	}
 }

@@ -109,6 +109,7 @@ type line struct {
 	number      uint32
 	initID      int32 // as this process knows it
 	called      bool  // since it was last settled
+	furnished   bool  // its tmpfs has the directories of a Space, which no overlay has used
 	stopped     atomic.Bool
 	expiry      *time.Timer
 }
@@ -144,6 +145,7 @@ func (l *line) alive() bool { return !hasEvent(l.init, unix.POLLIN) }
 
 // call runs a step. The end of ctx kills it.
 func (l *line) call(ctx context.Context, r *request, spec *Spec) (reply, error) {
+	l.furnished = l.furnished && (r.binds() || r.onDisk())
 	pipes := 1
 	if spec.Errors != nil {
 		pipes++

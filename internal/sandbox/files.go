@@ -62,17 +62,24 @@ func unlock(parent int, name string, stat *unix.Stat_t) error {
 
 // RemoveAll is os.RemoveAll for a tree that holds a step's files,
 // however deep it is, and whatever permissions the step and the kernel left there.
-func RemoveAll(path string) error {
-	remove := walker{
+func RemoveAll(path string) error { return remove(path, false) }
+
+func remove(path string, keepTop bool) error {
+	remover := walker{
 		visit: func(parent int, name string, stat *unix.Stat_t) error {
 			if stat.Mode&unix.S_IFMT == unix.S_IFDIR {
 				return unlock(parent, name, stat)
 			}
 			return unix.Unlinkat(parent, name, 0)
 		},
-		leave: func(parent int, name string) error { return unix.Unlinkat(parent, name, unix.AT_REMOVEDIR) },
+		leave: func(parent int, name string) error {
+			if keepTop && parent == unix.AT_FDCWD {
+				return nil
+			}
+			return unix.Unlinkat(parent, name, unix.AT_REMOVEDIR)
+		},
 	}
-	if err := remove.walk(path); err != nil {
+	if err := remover.walk(path); err != nil {
 		return &fs.PathError{Op: "remove", Path: path, Err: err}
 	}
 	return nil

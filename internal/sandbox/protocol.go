@@ -58,6 +58,9 @@ func (r *request) limits(usual Limits) Limits {
 	return usual
 }
 
+// binds reports whether /build is just the cell's Upper. It then stays mounted for the next such step.
+func (r *request) binds() bool { return r.Lower == "" && !r.onDisk() }
+
 // top returns what the step has as /.
 func (r *request) top() string {
 	if len(r.Places) > 0 {

@@ -70,12 +70,18 @@ func (s *supervisor) planTurn(c *cell, r *request, filter stepFilter) (p *plan, 
 			t.before = append(t.before, p.unmount(stepRoot))
 		}
 		t.before = slices.Concat(t.before, p.mountRoot(r.Root, s.Guarded), c.tmp.mount)
+	} else if c.bound && !r.binds() {
+		t.before = append(t.before, p.unmount(stepRoot+WorkingDirectory))
 	}
 	if len(r.Places) > 0 {
 		t.after = append(t.after, p.unmount(sceneRoot))
 	}
-	t.before = append(t.before, p.mountBuild(r, s.Guarded))
-	t.after = append(t.after, p.unmount(stepRoot+WorkingDirectory))
+	if c.root != r.Root || !c.bound || !r.binds() {
+		t.before = append(t.before, p.mountBuild(r, s.Guarded))
+	}
+	if c.bound = r.binds(); !c.bound {
+		t.after = append(t.after, p.unmount(stepRoot+WorkingDirectory))
+	}
 	if r.Spilled {
 		t.before = append(t.before, p.bind(r.Space+tmpName, stepRoot+"/tmp"))
 		t.after = append(t.after, c.tmp.unmount)

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/quarrylabs/quarry/internal/sandbox/volume"
 )
 
@@ -56,6 +58,10 @@ func (s *Sandbox) newSpace(onDisk, spilled bool) (*Space, error) {
 			l.close()
 			return nil, err
 		}
+	} else if l.furnished {
+		return space, nil
+	} else {
+		l.furnished = true
 	}
 	return space.furnish()
 }
@@ -85,6 +91,7 @@ func (s *Space) furnish() (*Space, error) {
 		err = errors.Join(err, s.mkdir(tmpName, os.ModeSticky|0o777))
 	}
 	if err != nil {
+		s.line.furnished = false
 		s.Release()
 		return nil, err
 	}
@@ -125,11 +132,33 @@ func (s *Space) Release() {
 	} else if s.onDisk {
 		_ = RemoveAll(filepath.Dir(s.dir)) // the next builder to start there tries again
 	}
-	if reusable && (s.onDisk || errors.Join(RemoveAll(s.Upper()), RemoveAll(s.dir+workName)) == nil) {
+	if reusable && (s.onDisk || s.clear(l.furnished)) {
 		s.sandbox.addIdle(l)
 	} else {
 		l.close()
 	}
+}
+
+// clear reports whether a Space in memory is as new again. An Upper that is kept may still be mounted.
+func (s *Space) clear(keep bool) bool {
+	if !keep {
+		return errors.Join(RemoveAll(s.Upper()), RemoveAll(s.dir+workName)) == nil
+	}
+	err := errors.Join(remove(s.Upper(), true), unix.Chmod(s.Upper(), 0o755), unix.Utimes(s.Upper(), nil))
+	return err == nil && attributesOf(s.Upper()) == attributesOf(s.dir+workName) // which no step can reach
+}
+
+// attributesOf returns a directory's flags, and the length of the names of its extended attributes.
+// The errors are part of that, since a kernel may keep neither.
+func attributesOf(dir string) [5]any {
+	fd, err := unix.Open(dir, unix.O_DIRECTORY|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return [5]any{dir} // which equals no other's
+	}
+	defer closeDescriptors(fd)
+	flags, flagsErr := unix.IoctlGetUint32(fd, unix.FS_IOC_GETFLAGS)
+	names, namesErr := unix.Flistxattr(fd, nil)
+	return [5]any{nil, flags, flagsErr, names, namesErr}
 }
 
 // takeIdle prefers the cell that was used last, so that a surplus expires.
