@@ -158,7 +158,8 @@ func (t *trace) serveShield(thread int, seized chan<- struct{}, options int, awa
 			threaded = threaded || status>>16 == unix.PTRACE_EVENT_CLONE
 			// The kernel may wake one thread for a signal, and let another take it. The first then never stops.
 			alone := !threaded || woken.noteStop(stopped, status)
-			if ignores(stopped, pendingSignal(status)) && (!alone || endsUnmendable(stopped)) {
+			signal := pendingSignal(status)
+			if signal != 0 && (!alone || endsUnmendable(stopped)) && ignores(stopped, signal) { // which is slow
 				t.woken.Store(true)
 			}
 			// An exec ends its handlers. And its parent could not reap it at once if it died under ptrace, although a pidfd would say so.
