@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -81,10 +82,11 @@ func supervisorCommand(control, program *os.File, guarded bool) *exec.Cmd {
 			attributes.AmbientCaps = append(attributes.AmbientCaps, capability)
 		}
 	}
+	processors := max(2, runtime.GOMAXPROCS(0)/4) // its Go code has about that part of a trivial step
 	return &exec.Cmd{
 		Path:        fmt.Sprint("/proc/self/fd/", programFD),
 		Args:        []string{supervisorName},
-		Env:         []string{"GOMAXPROCS=2", "GORACE=atexit_sleep_ms=0"},
+		Env:         []string{fmt.Sprint("GOMAXPROCS=", processors), "GORACE=atexit_sleep_ms=0"},
 		Stderr:      os.Stderr,
 		ExtraFiles:  []*os.File{control, program},
 		SysProcAttr: attributes,

@@ -219,7 +219,7 @@ func (t *tracers) enter() (leave func()) {
 	defer t.mutex.Unlock()
 	if t.running++; t.running > t.room {
 		t.room = 2 * t.running
-		runtime.GOMAXPROCS(2 + 2*t.room) // each may have a shield
+		runtime.GOMAXPROCS(max(runtime.GOMAXPROCS(0), 2+2*t.room)) // each may have a shield
 		if t.ballast == nil {
 			t.ballast = make([]byte, 64<<20)
 		}
