@@ -54,9 +54,14 @@ func (c *Client) Resolve(ctx context.Context, build, step string) (*wire.Resolve
 	return question(ctx, c, wire.InsightClient.Resolve, &wire.StepRequest{Build: build, Step: []byte(step)})
 }
 
-// Search returns the first steps of a build whose names hold the text, in upper or lower case.
-func (c *Client) Search(ctx context.Context, build, text string) (*wire.SearchResult, error) {
-	return question(ctx, c, wire.InsightClient.Search, &wire.SearchRequest{Build: build, Text: []byte(text)})
+// Search returns a page of the steps of a build whose names hold the text, in upper or lower case.
+func (c *Client) Search(ctx context.Context, build, text string, skip int64) (*wire.SearchResult, error) {
+	return question(ctx, c, wire.InsightClient.Search, &wire.SearchRequest{Build: build, Text: []byte(text), Skip: skip})
+}
+
+// Usage returns what the farm has done in the last minutes, as far as the leader has seen.
+func (c *Client) Usage(ctx context.Context, minutes int64) (*wire.FarmUsage, error) {
+	return question(ctx, c, wire.InsightClient.Usage, &wire.UsageRequest{Minutes: minutes})
 }
 
 // Compare returns a step and the one most like it in the build against, or else in recent earlier builds.

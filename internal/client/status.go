@@ -108,7 +108,7 @@ func (c *Client) Status(ctx context.Context) (*wire.ClusterStatus, error) {
 		if best.GetLeader() == "" && c.link.Named() {
 			best = cmp.Or(c.statusByDetour(ctx), best)
 		}
-		if !majorityUp(best, c.link.Roster().Members()) {
+		if !c.HasMajority(best) {
 			best.Leader = "" // a leader takes a few seconds to step down, and decides nothing meanwhile
 		}
 		return best, nil
@@ -131,7 +131,11 @@ func (c *Client) statusByDetour(ctx context.Context) (status *wire.ClusterStatus
 	return status
 }
 
-// majorityUp says whether status shows enough schedulers up for one to lead.
+// HasMajority says whether status shows enough schedulers up for one to lead.
+func (c *Client) HasMajority(status *wire.ClusterStatus) bool {
+	return majorityUp(status, c.link.Roster().Members())
+}
+
 func majorityUp(status *wire.ClusterStatus, members cluster.Members) bool {
 	voters, down := len(members.Voters()), 0
 	for _, node := range status.GetNodes() {

@@ -2,6 +2,7 @@ package dashboard
 
 import (
 	"context"
+	"fmt"
 	"net/http"
 	"slices"
 	"strconv"
@@ -9,6 +10,7 @@ import (
 	"sync"
 
 	"github.com/quarrylabs/quarry/internal/client"
+	"github.com/quarrylabs/quarry/internal/membership/trust"
 	"github.com/quarrylabs/quarry/internal/safe"
 	"github.com/quarrylabs/quarry/internal/step"
 	"github.com/quarrylabs/quarry/internal/wire"
@@ -82,7 +84,12 @@ func (d *Dashboard) stage(r *http.Request) (buildStage, error) {
 type buildView struct {
 	buildState
 	Failures excerpt[*failureView]
-	Failed   int64
+	Failed   int64           // a cancellation is not counted
+	Silent   map[string]bool // builders
+}
+
+func (v buildView) tabTitle() string {
+	return fmt.Sprintf("%.8s of %s", v.GetBuild().GetId(), name(string(v.GetBuild().GetRequest().GetUser())))
 }
 
 // Final says that the page will not change any more.
@@ -90,14 +97,28 @@ func (v buildView) Final() bool {
 	return v.Result != nil && !slices.ContainsFunc(v.Failures.Rows, func(f *failureView) bool { return f.Pending })
 }
 
-func (d *Dashboard) build(r *http.Request, _ *health) (view buildView, err error) {
+func (d *Dashboard) build(r *http.Request, now *health) (view buildView, err error) {
 	id := r.PathValue("id")
-	if view.buildState, err = d.ask.build(id); err != nil || view.Result == nil || view.Result.Failure == nil {
+	if view.buildState, err = d.ask.build(id); err != nil {
 		return view, err
 	}
-	shown := first(maxFailureRows, slices.Concat([]*step.Failure{view.Result.Failure}, view.Result.LaterFailures))
+	view.Silent = map[string]bool{}
+	for _, builder := range ofRole(now.status, trust.RoleBuilder) {
+		view.Silent[builder.GetName()] = !builder.GetUp()
+	}
+	var failures []*step.Failure
+	for _, failure := range view.GetFailures() {
+		failures = append(failures, wire.ToFailure(failure))
+	}
+	if view.Result != nil && view.Result.Failure != nil {
+		failures = slices.Concat([]*step.Failure{view.Result.Failure}, view.Result.LaterFailures)
+	}
+	shown := first(maxFailureRows, failures)
+	shown.More = max(shown.More, view.GetFailed()-int64(len(shown.Rows)))
 	view.Failures = excerpt[*failureView]{make([]*failureView, len(shown.Rows)), shown.More}
-	view.Failed = int64(len(shown.Rows)) + shown.More
+	if view.Failed = int64(len(shown.Rows)) + shown.More; len(failures) > 0 && failures[0].Name == step.Cancelled {
+		view.Failed--
+	}
 	var logs sync.WaitGroup // so that a silent cache is waited for once
 	for i, failure := range shown.Rows {
 		logs.Go(func() {

@@ -16,7 +16,6 @@ package dashboard
 import (
 	"bytes"
 	"crypto/rand"
-	"crypto/subtle"
 	"embed"
 	"encoding/json"
 	"errors"
@@ -60,6 +59,7 @@ func New(farm *client.Client) *Dashboard {
 	mux.Handle("GET /builds/{id}/listing", ofBuild(page(d, "Builds", "listing", led(d.listing))))
 	mux.Handle("GET /builds/{id}/step", ofBuild(page(d, "Builds", "step", led(d.step))))
 	mux.Handle("GET /queue", page(d, "Queue", "queue", led(queue)))
+	mux.Handle("GET /usage", page(d, "Usage", "usage", led(d.usage)))
 	mux.Handle("GET /builders", page(d, "Builders", "builders", led(builders)))
 	mux.Handle("GET /caches", page(d, "Caches", "caches", caches))
 	mux.Handle("GET /conflicts", page(d, "Conflicts", "conflicts", led(d.conflicts)))
@@ -90,8 +90,10 @@ func (d *Dashboard) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	header.Set("Cache-Control", "no-store")
 	secret, _, _ := strings.Cut(strings.TrimPrefix(r.URL.Path, "/"), "/")
 	switch {
-	case !IsLoopback(r.Host) || subtle.ConstantTimeCompare([]byte(secret), []byte(d.secret)) != 1:
+	case !IsLoopback(r.Host):
 		http.Error(w, "Open the address that 'quarry dashboard' printed.", http.StatusForbidden)
+	case !d.isSecret(secret):
+		d.signIn(w, r)
 	case r.URL.Path == "/"+secret:
 		http.Redirect(w, r, d.Root(), http.StatusFound)
 	default:
@@ -103,7 +105,7 @@ func (d *Dashboard) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 func ofBuild(serve http.HandlerFunc) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		if err := client.CheckID(r.PathValue("id")); err != nil {
-			http.Error(w, explain(err), http.StatusNotFound)
+			http.Error(w, reasonOf(err), http.StatusNotFound)
 			return
 		}
 		serve(w, r)
@@ -115,6 +117,14 @@ type frame[View any] struct {
 	Section string
 	Alerts  []alert
 	View    View
+}
+
+// Title names the page's tab.
+func (f frame[View]) Title() string {
+	if view, ok := any(f.View).(interface{ tabTitle() string }); ok {
+		return view.tabTitle()
+	}
+	return f.Section
 }
 
 // page fills the template of that name with what load returns.
@@ -129,7 +139,7 @@ func page[View any](d *Dashboard, section, name string, load func(*http.Request,
 		if err != nil {
 			html.Reset()
 			code = statusOf(err)
-			failure := errorView{explain(err), code == http.StatusServiceUnavailable}
+			failure := errorView{reasonOf(err), code == http.StatusServiceUnavailable}
 			_ = d.templates.ExecuteTemplate(&html, "error.html", frame[errorView]{section, now.alerts(), failure}) // it cannot fail
 		}
 		w.Header().Set("Content-Type", "text/html; charset=utf-8")
@@ -153,7 +163,7 @@ func data[Value any](d *Dashboard, load func(*http.Request, *health) (Value, err
 	return func(w http.ResponseWriter, r *http.Request) {
 		value, err := led(load)(r, d.health())
 		if err != nil {
-			http.Error(w, explain(err), statusOf(err))
+			http.Error(w, reasonOf(err), statusOf(err))
 			return
 		}
 		w.Header().Set("Content-Type", "application/json")
@@ -184,4 +194,4 @@ func statusOf(err error) int {
 	return http.StatusServiceUnavailable
 }
 
-func explain(err error) string { return safe.Text(shorten(err.Error())) }
+func reasonOf(err error) string { return safe.Text(shorten(err.Error())) }

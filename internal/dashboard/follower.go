@@ -78,7 +78,7 @@ func (f *follower) persist(ctx context.Context, farm *client.Client, step stepNa
 			return err
 		}
 		f.mu.Lock()
-		f.state.Note, f.state.Builder, f.failing = explain(err), "", true
+		f.state.Note, f.state.Builder, f.failing = reasonOf(err), "", true
 		f.mu.Unlock()
 		select {
 		case <-ctx.Done():
@@ -122,7 +122,7 @@ func (f *follower) run(ctx context.Context, farm *client.Client, step stepName) 
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if f.state.Ended = true; err != nil {
-		f.state.Note = explain(err)
+		f.state.Note = reasonOf(err)
 	} else if f.failing {
 		f.state.Note = ""
 	}

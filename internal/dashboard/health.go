@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"strings"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/quarrylabs/quarry/internal/client"
 	"github.com/quarrylabs/quarry/internal/membership/trust"
 	"github.com/quarrylabs/quarry/internal/wire"
@@ -32,7 +34,11 @@ func checkHealth(ctx context.Context, farm *client.Client) *health {
 	prompt, cancel := context.WithTimeout(ctx, lookPatience)
 	defer cancel()
 	snapshot, err := farm.Snapshot(prompt)
-	if err == nil {
+	if err == nil && !farm.HasMajority(snapshot.GetStatus()) {
+		status := proto.CloneOf(snapshot.GetStatus())
+		status.Leader = "" // it takes some seconds to step down, and decides nothing meanwhile
+		return &health{status: status, err: errNoLeader}
+	} else if err == nil {
 		return &health{snapshot: snapshot, status: snapshot.GetStatus()}
 	} else if isRefusal(err) {
 		return &health{err: err}
@@ -62,9 +68,10 @@ func (h *health) alerts() (alerts []alert) {
 	case errors.Is(h.err, errNoLeader):
 		alerts = append(alerts, alert{"No scheduler leads. Builds wait until a majority of the schedulers is connected.", "caches", true})
 	case h.err != nil:
-		alerts = append(alerts, alert{"The cluster cannot be asked: " + explain(h.err) + ".", "", true})
+		alerts = append(alerts, alert{"The cluster cannot be asked: " + reasonOf(h.err) + ".", "", true})
 	default: // only a leader hears from the builders
 		alerts = builderAlerts(ofRole(h.status, trust.RoleBuilder))
+		alerts = append(alerts, platformAlerts(h.snapshot.GetPlatforms())...)
 	}
 	if nodes := ofRole(h.status, trust.RoleCache); h.status != nil && tooFewCaches(nodes) {
 		alerts = append(alerts, alert{"Too few cache nodes take writes, so no result can be stored.", "caches", true})
@@ -83,6 +90,18 @@ func (h *health) alerts() (alerts []alert) {
 			text += fmt.Sprintf("; and %d more", shown.More)
 		}
 		alerts = append(alerts, alert{text + ".", "caches", false})
+	}
+	return alerts
+}
+
+func platformAlerts(platforms []*wire.PlatformLoad) (alerts []alert) {
+	const named = 3
+	for _, platform := range platforms {
+		if platform.GetStranded() > 0 && len(alerts) < named {
+			text := fmt.Sprintf("Waiting steps that no builder of platform %.200q can run: %s.",
+				platform.GetPlatform(), number(platform.GetStranded()))
+			alerts = append(alerts, alert{text, "builders", false})
+		}
 	}
 	return alerts
 }

@@ -42,6 +42,8 @@ type questions struct {
 	timeline   question[buildStage, *wire.BuildTimeline]
 	search     question[search, *wire.SearchResult]
 	step       question[stepStage, *wire.ResolvedStep]
+	why        question[stepStage, *rerunView]
+	usage      question[int64, *wire.FarmUsage]
 	firstError question[content.Ref, logExcerpt]
 	conflicts  question[string, []step.Conflict] // by build, or ""
 }
@@ -55,6 +57,7 @@ type buildStage struct {
 type search struct {
 	buildStage
 	text string
+	skip int64
 }
 
 func newQuestions(farm *client.Client) questions {
@@ -67,7 +70,13 @@ func newQuestions(farm *client.Client) questions {
 		timeline: share(workPatience, byCost, func(ctx context.Context, build buildStage) (*wire.BuildTimeline, error) {
 			return farm.Timeline(ctx, build.id)
 		}),
-		search: share(workPatience, byCost, func(ctx context.Context, s search) (*wire.SearchResult, error) { return farm.Search(ctx, s.id, s.text) }),
+		search: share(workPatience, byCost, func(ctx context.Context, s search) (*wire.SearchResult, error) {
+			return farm.Search(ctx, s.id, s.text, s.skip)
+		}),
+		why: share(workPatience, long, func(ctx context.Context, s stepStage) (*rerunView, error) {
+			return loadRerun(ctx, farm, s.stepName)
+		}),
+		usage: share(lookPatience, byCost, farm.Usage),
 		step: share(workPatience, long, func(ctx context.Context, s stepStage) (*wire.ResolvedStep, error) {
 			return farm.Resolve(ctx, s.build, s.step)
 		}),

@@ -1,6 +1,7 @@
 package dashboard
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"io"
@@ -39,8 +40,23 @@ type stepView struct {
 	Entry   *step.Entry
 	Failure *failureView
 	Command string // that prints its log
-	Checked bool   // Entry is of the run that the build compares with
-	Final   bool   // the page will not change
+	Run     string // its own command
+	Why     *rerunView
+	Checked bool // Entry is of the run that the build compares with
+	Final   bool // the page will not change
+}
+
+func (v stepView) tabTitle() string { return name(v.Name) }
+
+// nameOf takes the name that a link gives only if the step has it. Steps of one identity have one id and many names.
+func (d *Dashboard) nameOf(found *wire.ResolvedStep, stage stepStage, given string) string {
+	if given != "" && given != string(found.GetName()) {
+		stage.step = given
+		if named, err := d.ask.step(stage); err == nil && bytes.Equal(named.GetId(), found.GetId()) {
+			return string(named.GetName())
+		}
+	}
+	return string(found.GetName())
 }
 
 func (d *Dashboard) step(r *http.Request, _ *health) (stepView, error) {
@@ -50,16 +66,20 @@ func (d *Dashboard) step(r *http.Request, _ *health) (stepView, error) {
 		return stepView{}, err
 	}
 	log := d.follow(asked).now()
-	// Steps of one identity have one id and many names, so a link gives the name beside the id.
-	view := stepView{Build: asked.build, Step: asked.step, Name: cmp.Or(r.FormValue("name"), asked.step), Final: build.ended}
-	found, err := d.ask.step(stepStage{asked, log, build.ended})
+	view := stepView{Build: asked.build, Step: asked.step, Name: asked.step, Final: build.ended}
+	stage := stepStage{asked, log, build.ended}
+	found, err := d.ask.step(stage)
 	if isBadInput(err) && !build.ended && !log.Ended {
-		view.State, view.Detail = "not reached", "So far, "+explain(err)
+		view.State, view.Detail = "not reached", "So far, "+reasonOf(err)
 		return view, nil
 	} else if err != nil {
 		return view, err
 	}
-	view.Name = cmp.Or(r.FormValue("name"), string(found.GetName()))
+	view.Name, view.Run = d.nameOf(found, stage, r.FormValue("name")), commandOf(found)
+	if found.GetHow() != "cached" {
+		view.Why = d.why(stage)
+		view.Final = view.Final && !view.Why.Pending
+	}
 	view.ID, view.Entry = wire.ToDigest(found.GetId()).String(), wire.ToEntry(found.GetEntry())
 	view.Command = "quarry logs " + found.GetBuild().GetId() + " " + cmp.Or(shellWord(asked.step), shortID(found.GetId()))
 	view.Checked = found.GetChecked()
@@ -123,8 +143,8 @@ func (d *Dashboard) log(w http.ResponseWriter, r *http.Request) {
 		})
 	}
 	if err = cmp.Or(err, printed.Close()); err != nil && !began {
-		http.Error(w, explain(err), statusOf(err))
+		http.Error(w, reasonOf(err), statusOf(err))
 	} else if err != nil {
-		_, _ = fmt.Fprintf(w, "\n[Cut short: %s]\n", explain(err)) // the browser may have gone
+		_, _ = fmt.Fprintf(w, "\n[Cut short: %s]\n", reasonOf(err)) // the browser may have gone
 	}
 }

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"net/http"
 	"slices"
+	"strconv"
+	"strings"
 
 	"github.com/quarrylabs/quarry/internal/insight/timeline"
 	"github.com/quarrylabs/quarry/internal/wire"
@@ -60,6 +62,8 @@ type listingView struct {
 	excerpt[stepRow]
 	Build, Title, Warning string
 	Total                 []string // of the critical path
+	Sought                string
+	Next                  int64 // matches to skip for the next page
 }
 
 type stepRow struct {
@@ -73,7 +77,7 @@ func rowOf(span *wire.Span, phases timeline.Phases) stepRow {
 
 func (d *Dashboard) listing(r *http.Request, _ *health) (listingView, error) {
 	stage, build, err := d.loadTimeline(r)
-	view, sought := listingView{Build: stage.id}, r.FormValue("find")
+	view, sought := listingView{Build: stage.id}, strings.TrimSpace(r.FormValue("find"))
 	if timeline.Lost(build) {
 		view.Warning = timeline.LostWarning
 	}
@@ -86,8 +90,11 @@ func (d *Dashboard) listing(r *http.Request, _ *health) (listingView, error) {
 		view.Title, view.excerpt = "Longest steps on "+name(sought), longest(onBuilder, build)
 	case sought != "":
 		var found *wire.SearchResult
-		found, err = d.ask.search(search{stage, sought})
+		skip, _ := strconv.ParseInt(r.FormValue("skip"), 10, 64) // or else from the first
+		skip = max(skip, 0)
+		found, err = d.ask.search(search{stage, sought, skip})
 		view.Title, view.excerpt = "Steps that match", matches(found, build)
+		view.Sought, view.Next, view.More = sought, skip+int64(len(view.Rows)), max(view.More-skip, 0)
 	case len(build.GetCriticalPath()) > 0:
 		legs, total := timeline.CriticalPath(build)
 		if view.Title, view.Total = "Critical path", total.Cells(); len(legs) > maxPathRows {

@@ -170,6 +170,11 @@ func (b *Build) failuresSoFar() (failures []*step.Failure) {
 	if !b.Record.GetRequest().GetKeepGoing() || len(b.failures) == 0 {
 		return nil
 	}
+	return b.NameFailures(b.failures)
+}
+
+// NameFailures takes what Failures returned. It may be used off the loop.
+func (b *Build) NameFailures(answers []*step.Answer) (failures []*step.Failure) {
 	names := map[step.ID][]byte{}
 	for _, span := range b.Recording.Spans(nil) {
 		if span.GetState() == wire.SpanFailed {
@@ -177,7 +182,7 @@ func (b *Build) failuresSoFar() (failures []*step.Failure) {
 		}
 	}
 	listed, bytes := map[step.ID]bool{}, 0
-	for _, answer := range b.failures {
+	for _, answer := range answers {
 		if listed[answer.ID] {
 			continue
 		}

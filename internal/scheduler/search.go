@@ -33,7 +33,7 @@ func (s *scheduler) Search(ctx context.Context, request *wire.SearchRequest) (*w
 				if !strings.Contains(strings.ToLower(line.Name), sought) {
 					continue
 				}
-				if result.Total++; result.GetTotal() <= stepsPerSearch {
+				if result.Total++; result.GetTotal() > request.GetSkip() && len(result.GetSteps()) < stepsPerSearch {
 					outcomes.correct(&line)
 					found := &wire.StepLine{Name: timeline.NameOf(line.Name), Id: line.ID[:], How: line.How}
 					if line.Entry != nil {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/quarrylabs/quarry/internal/insight/usage"
 	"github.com/quarrylabs/quarry/internal/leader"
 	"github.com/quarrylabs/quarry/internal/monitor"
 	"github.com/quarrylabs/quarry/internal/scheduler/catalog"
@@ -22,6 +23,7 @@ type term struct {
 	answers   answerRoom
 	applied   broadcast
 	losses    losses
+	usage     usage.Log
 	events    *mailbox[func()]
 
 	leader       *leader.Leader
@@ -48,6 +50,7 @@ func startTerm(s *scheduler, number uint64) *term {
 	go t.loop()
 	go t.raiseProtocol()
 	go t.watchLoad()
+	go t.sampleUsage()
 	go t.deleteForgotten()
 	go t.renewPins()
 	go t.finishChanges()

@@ -63,6 +63,7 @@ func (t *term) storeTimings(ctx context.Context, record *wire.Build, ended *ende
 		return err
 	}
 	timings := ended.timings()
+	t.usage.Ended(time.Now(), record, timings.GetSpans())
 	data, err := timeline.Encode(timings)
 	// An empty list is worth storing only if steps ran meanwhile: it shows that the build did not wait for them.
 	useful := len(timings.GetSpans()) > 0 || timings.GetWhole() && record.GetResult().GetProgress().GetRan() > 0
@@ -103,14 +104,23 @@ func (s *scheduler) Timeline(call context.Context, request *wire.TimelineRequest
 			return t.finishedTimeline(ctx, record, answer)
 		}
 		var progress *wire.Progress
+		var inherited bool
 		running, err := ask(ctx, t, func() []dispatcher.Running {
-			progress = t.leader.Progress(active)
+			progress, inherited = t.leader.Progress(active), t.leader.Dispatcher.Inherited(record.GetId())
 			return t.leader.Dispatcher.OnBuilders(record.GetId())
 		})
-		if err == nil {
-			answer.Build.Progress, answer.Spans, answer.Now = progress, spansOf(active.Recording, running), active.Recording.Offset(time.Now())
+		if err != nil {
+			return err
 		}
-		return err
+		answer.Build.Progress, answer.Spans = progress, spansOf(active.Recording, running)
+		if answer.Now = active.Recording.Offset(time.Now()); !inherited {
+			return nil
+		}
+		return t.query(ctx, record, func(view *query.View) error { // for the steps that ended under an earlier leader
+			lines, err := view.Steps(ctx)
+			answer.Spans = complete(&wire.StoredSpans{Spans: answer.GetSpans()}, lines, active.Recording, record)
+			return err
+		})
 	})
 }
 

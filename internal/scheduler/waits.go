@@ -3,15 +3,29 @@ package scheduler
 import (
 	"context"
 
+	"github.com/quarrylabs/quarry/internal/step"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
+
+const failuresShown = 20
 
 // Waits implements wire.InsightServer.
 func (s *scheduler) Waits(ctx context.Context, request *wire.WaitsRequest) (answer *wire.BuildWaits, err error) {
 	err = s.lead(ctx, func(ctx context.Context, t *term) error {
 		record, active, err := t.find(ctx, request.GetBuild())
+		var failed []*step.Answer
 		if answer = (&wire.BuildWaits{Build: record.Summary()}); active != nil {
-			answer, err = ask(ctx, t, func() *wire.BuildWaits { return t.leader.Waits(active) })
+			answer, err = ask(ctx, t, func() *wire.BuildWaits {
+				failed = active.Failures()
+				return t.leader.Waits(active)
+			})
+		}
+		if err == nil && len(failed) > 0 && record.GetRequest().GetKeepGoing() {
+			failures := active.NameFailures(failed)
+			answer.Failed = int64(len(failures))
+			for _, failure := range failures[:min(len(failures), failuresShown)] {
+				answer.Failures = append(answer.Failures, wire.FromFailure(failure))
+			}
 		}
 		return err
 	})

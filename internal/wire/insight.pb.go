@@ -410,9 +410,11 @@ type BuildWaits struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Build *BuildSummary          `protobuf:"bytes,1,opt,name=build,proto3" json:"build,omitempty"`
 	// None if it has ended. Of the steps on builders, only those that have been there longest.
-	Waits         []*Wait `protobuf:"bytes,2,rep,name=waits,proto3" json:"waits,omitempty"`
-	OnBuilders    int64   `protobuf:"varint,3,opt,name=on_builders,json=onBuilders,proto3" json:"on_builders,omitempty"`
-	InLine        int64   `protobuf:"varint,4,opt,name=in_line,json=inLine,proto3" json:"in_line,omitempty"`
+	Waits         []*Wait    `protobuf:"bytes,2,rep,name=waits,proto3" json:"waits,omitempty"`
+	OnBuilders    int64      `protobuf:"varint,3,opt,name=on_builders,json=onBuilders,proto3" json:"on_builders,omitempty"`
+	InLine        int64      `protobuf:"varint,4,opt,name=in_line,json=inLine,proto3" json:"in_line,omitempty"`
+	Failures      []*Failure `protobuf:"bytes,5,rep,name=failures,proto3" json:"failures,omitempty"` // the first few so far, of a build that keeps going
+	Failed        int64      `protobuf:"varint,6,opt,name=failed,proto3" json:"failed,omitempty"`    // counts them all
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -471,6 +473,20 @@ func (x *BuildWaits) GetOnBuilders() int64 {
 func (x *BuildWaits) GetInLine() int64 {
 	if x != nil {
 		return x.InLine
+	}
+	return 0
+}
+
+func (x *BuildWaits) GetFailures() []*Failure {
+	if x != nil {
+		return x.Failures
+	}
+	return nil
+}
+
+func (x *BuildWaits) GetFailed() int64 {
+	if x != nil {
+		return x.Failed
 	}
 	return 0
 }
@@ -710,6 +726,7 @@ type Span struct {
 	Attempts int32                  `protobuf:"varint,9,opt,name=attempts,proto3" json:"attempts,omitempty"`
 	// The leader's timings were lost, so wanted and leased are its entry's start, and ended is its recording.
 	Coarse        bool `protobuf:"varint,10,opt,name=coarse,proto3" json:"coarse,omitempty"`
+	Flaky         bool `protobuf:"varint,11,opt,name=flaky,proto3" json:"flaky,omitempty"` // it passed only at a later attempt
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -810,6 +827,13 @@ func (x *Span) GetAttempts() int32 {
 func (x *Span) GetCoarse() bool {
 	if x != nil {
 		return x.Coarse
+	}
+	return false
+}
+
+func (x *Span) GetFlaky() bool {
+	if x != nil {
+		return x.Flaky
 	}
 	return false
 }
@@ -1056,7 +1080,8 @@ func (x *ResolvedStep) GetRerun() *Span {
 type SearchRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Build         string                 `protobuf:"bytes,1,opt,name=build,proto3" json:"build,omitempty"`
-	Text          []byte                 `protobuf:"bytes,2,opt,name=text,proto3" json:"text,omitempty"` // upper and lower case are alike
+	Text          []byte                 `protobuf:"bytes,2,opt,name=text,proto3" json:"text,omitempty"`  // upper and lower case are alike
+	Skip          int64                  `protobuf:"varint,3,opt,name=skip,proto3" json:"skip,omitempty"` // matches to pass over
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1103,6 +1128,13 @@ func (x *SearchRequest) GetText() []byte {
 		return x.Text
 	}
 	return nil
+}
+
+func (x *SearchRequest) GetSkip() int64 {
+	if x != nil {
+		return x.Skip
+	}
+	return 0
 }
 
 type SearchResult struct {
@@ -1434,7 +1466,7 @@ var File_insight_proto protoreflect.FileDescriptor
 
 const file_insight_proto_rawDesc = "" +
 	"\n" +
-	"\rinsight.proto\x12\tquarry.v1\x1a\fcommon.proto\x1a\x0fscheduler.proto\x1a\n" +
+	"\rinsight.proto\x12\tquarry.v1\x1a\fcommon.proto\x1a\x0fscheduler.proto\x1a\vusage.proto\x1a\n" +
 	"work.proto\"*\n" +
 	"\x12QuarantinedRequest\x12\x14\n" +
 	"\x05steps\x18\x01 \x03(\fR\x05steps\"C\n" +
@@ -1465,14 +1497,16 @@ const file_insight_proto_rawDesc = "" +
 	"failedStep\x12\x17\n" +
 	"\x06labels\x18\x96\x01 \x03(\tR\x06labels\"$\n" +
 	"\fWaitsRequest\x12\x14\n" +
-	"\x05build\x18\x01 \x01(\tR\x05build\"\x9c\x01\n" +
+	"\x05build\x18\x01 \x01(\tR\x05build\"\xe4\x01\n" +
 	"\n" +
 	"BuildWaits\x12-\n" +
 	"\x05build\x18\x01 \x01(\v2\x17.quarry.v1.BuildSummaryR\x05build\x12%\n" +
 	"\x05waits\x18\x02 \x03(\v2\x0f.quarry.v1.WaitR\x05waits\x12\x1f\n" +
 	"\von_builders\x18\x03 \x01(\x03R\n" +
 	"onBuilders\x12\x17\n" +
-	"\ain_line\x18\x04 \x01(\x03R\x06inLine\"\xc0\x01\n" +
+	"\ain_line\x18\x04 \x01(\x03R\x06inLine\x12.\n" +
+	"\bfailures\x18\x05 \x03(\v2\x12.quarry.v1.FailureR\bfailures\x12\x16\n" +
+	"\x06failed\x18\x06 \x01(\x03R\x06failed\"\xc0\x01\n" +
 	"\x04Wait\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\fR\amessage\x12\x12\n" +
@@ -1489,7 +1523,7 @@ const file_insight_proto_rawDesc = "" +
 	"\x05spans\x18\x02 \x03(\v2\x0f.quarry.v1.SpanR\x05spans\x12#\n" +
 	"\rcritical_path\x18\x03 \x03(\x05R\fcriticalPath\x12\x10\n" +
 	"\x03now\x18\x04 \x01(\x03R\x03now\x12\x16\n" +
-	"\x06stored\x18\x05 \x01(\bR\x06stored\"\xff\x01\n" +
+	"\x06stored\x18\x05 \x01(\bR\x06stored\"\x95\x02\n" +
 	"\x04Span\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12\x14\n" +
@@ -1501,7 +1535,8 @@ const file_insight_proto_rawDesc = "" +
 	"\x06timing\x18\b \x01(\v2\x11.quarry.v1.TimingR\x06timing\x12\x1a\n" +
 	"\battempts\x18\t \x01(\x05R\battempts\x12\x16\n" +
 	"\x06coarse\x18\n" +
-	" \x01(\bR\x06coarse\"J\n" +
+	" \x01(\bR\x06coarse\x12\x14\n" +
+	"\x05flaky\x18\v \x01(\bR\x05flaky\"J\n" +
 	"\vStoredSpans\x12%\n" +
 	"\x05spans\x18\x01 \x03(\v2\x0f.quarry.v1.SpanR\x05spans\x12\x14\n" +
 	"\x05whole\x18\x02 \x01(\bR\x05whole\"7\n" +
@@ -1521,10 +1556,11 @@ const file_insight_proto_rawDesc = "" +
 	"\afailure\x18\n" +
 	" \x01(\v2\x12.quarry.v1.FailureR\afailure\x12\x18\n" +
 	"\achecked\x18\v \x01(\bR\achecked\x12%\n" +
-	"\x05rerun\x18\f \x01(\v2\x0f.quarry.v1.SpanR\x05rerun\"9\n" +
+	"\x05rerun\x18\f \x01(\v2\x0f.quarry.v1.SpanR\x05rerun\"M\n" +
 	"\rSearchRequest\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\tR\x05build\x12\x12\n" +
-	"\x04text\x18\x02 \x01(\fR\x04text\"O\n" +
+	"\x04text\x18\x02 \x01(\fR\x04text\x12\x12\n" +
+	"\x04skip\x18\x03 \x01(\x03R\x04skip\"O\n" +
 	"\fSearchResult\x12)\n" +
 	"\x05steps\x18\x01 \x03(\v2\x13.quarry.v1.StepLineR\x05steps\x12\x14\n" +
 	"\x05total\x18\x02 \x01(\x03R\x05total\"V\n" +
@@ -1549,7 +1585,7 @@ const file_insight_proto_rawDesc = "" +
 	"\aattempt\x18\x04 \x01(\tR\aattempt\x12\x18\n" +
 	"\abuilder\x18\x05 \x01(\tR\abuilder\x12\x14\n" +
 	"\x05waits\x18\x06 \x01(\bR\x05waits\x12\x18\n" +
-	"\aearlier\x18\a \x01(\bR\aearlier2\xf8\x03\n" +
+	"\aearlier\x18\a \x01(\bR\aearlier2\xb0\x04\n" +
 	"\aInsight\x129\n" +
 	"\x06Builds\x12\x18.quarry.v1.BuildsRequest\x1a\x15.quarry.v1.BuildsPage\x127\n" +
 	"\x05Waits\x12\x17.quarry.v1.WaitsRequest\x1a\x15.quarry.v1.BuildWaits\x12@\n" +
@@ -1558,7 +1594,8 @@ const file_insight_proto_rawDesc = "" +
 	"\x06Search\x12\x18.quarry.v1.SearchRequest\x1a\x17.quarry.v1.SearchResult\x12;\n" +
 	"\aCompare\x12\x19.quarry.v1.CompareRequest\x1a\x15.quarry.v1.Comparison\x123\n" +
 	"\x03Log\x12\x15.quarry.v1.LogRequest\x1a\x13.quarry.v1.LogPiece0\x01\x12L\n" +
-	"\vQuarantined\x12\x1d.quarry.v1.QuarantinedRequest\x1a\x1e.quarry.v1.QuarantinedResponseB,Z*github.com/quarrylabs/quarry/internal/wireb\x06proto3"
+	"\vQuarantined\x12\x1d.quarry.v1.QuarantinedRequest\x1a\x1e.quarry.v1.QuarantinedResponse\x126\n" +
+	"\x05Usage\x12\x17.quarry.v1.UsageRequest\x1a\x14.quarry.v1.FarmUsageB,Z*github.com/quarrylabs/quarry/internal/wireb\x06proto3"
 
 var (
 	file_insight_proto_rawDescOnce sync.Once
@@ -1596,11 +1633,13 @@ var file_insight_proto_goTypes = []any{
 	(*LogPiece)(nil),            // 19: quarry.v1.LogPiece
 	(*BuildRequest)(nil),        // 20: quarry.v1.BuildRequest
 	(*Progress)(nil),            // 21: quarry.v1.Progress
-	(*Timing)(nil),              // 22: quarry.v1.Timing
-	(*NamedNode)(nil),           // 23: quarry.v1.NamedNode
-	(*TraceEntry)(nil),          // 24: quarry.v1.TraceEntry
-	(*Failure)(nil),             // 25: quarry.v1.Failure
+	(*Failure)(nil),             // 22: quarry.v1.Failure
+	(*Timing)(nil),              // 23: quarry.v1.Timing
+	(*NamedNode)(nil),           // 24: quarry.v1.NamedNode
+	(*TraceEntry)(nil),          // 25: quarry.v1.TraceEntry
 	(*StepLine)(nil),            // 26: quarry.v1.StepLine
+	(*UsageRequest)(nil),        // 27: quarry.v1.UsageRequest
+	(*FarmUsage)(nil),           // 28: quarry.v1.FarmUsage
 }
 var file_insight_proto_depIdxs = []int32{
 	4,  // 0: quarry.v1.BuildsPage.builds:type_name -> quarry.v1.BuildSummary
@@ -1608,41 +1647,44 @@ var file_insight_proto_depIdxs = []int32{
 	21, // 2: quarry.v1.BuildSummary.progress:type_name -> quarry.v1.Progress
 	4,  // 3: quarry.v1.BuildWaits.build:type_name -> quarry.v1.BuildSummary
 	7,  // 4: quarry.v1.BuildWaits.waits:type_name -> quarry.v1.Wait
-	4,  // 5: quarry.v1.BuildTimeline.build:type_name -> quarry.v1.BuildSummary
-	10, // 6: quarry.v1.BuildTimeline.spans:type_name -> quarry.v1.Span
-	22, // 7: quarry.v1.Span.timing:type_name -> quarry.v1.Timing
-	10, // 8: quarry.v1.StoredSpans.spans:type_name -> quarry.v1.Span
-	4,  // 9: quarry.v1.ResolvedStep.build:type_name -> quarry.v1.BuildSummary
-	23, // 10: quarry.v1.ResolvedStep.inputs:type_name -> quarry.v1.NamedNode
-	24, // 11: quarry.v1.ResolvedStep.entry:type_name -> quarry.v1.TraceEntry
-	25, // 12: quarry.v1.ResolvedStep.failure:type_name -> quarry.v1.Failure
-	10, // 13: quarry.v1.ResolvedStep.rerun:type_name -> quarry.v1.Span
-	26, // 14: quarry.v1.SearchResult.steps:type_name -> quarry.v1.StepLine
-	12, // 15: quarry.v1.CompareRequest.step:type_name -> quarry.v1.StepRequest
-	13, // 16: quarry.v1.Comparison.step:type_name -> quarry.v1.ResolvedStep
-	13, // 17: quarry.v1.Comparison.earlier:type_name -> quarry.v1.ResolvedStep
-	12, // 18: quarry.v1.LogRequest.step:type_name -> quarry.v1.StepRequest
-	2,  // 19: quarry.v1.Insight.Builds:input_type -> quarry.v1.BuildsRequest
-	5,  // 20: quarry.v1.Insight.Waits:input_type -> quarry.v1.WaitsRequest
-	8,  // 21: quarry.v1.Insight.Timeline:input_type -> quarry.v1.TimelineRequest
-	12, // 22: quarry.v1.Insight.Resolve:input_type -> quarry.v1.StepRequest
-	14, // 23: quarry.v1.Insight.Search:input_type -> quarry.v1.SearchRequest
-	16, // 24: quarry.v1.Insight.Compare:input_type -> quarry.v1.CompareRequest
-	18, // 25: quarry.v1.Insight.Log:input_type -> quarry.v1.LogRequest
-	0,  // 26: quarry.v1.Insight.Quarantined:input_type -> quarry.v1.QuarantinedRequest
-	3,  // 27: quarry.v1.Insight.Builds:output_type -> quarry.v1.BuildsPage
-	6,  // 28: quarry.v1.Insight.Waits:output_type -> quarry.v1.BuildWaits
-	9,  // 29: quarry.v1.Insight.Timeline:output_type -> quarry.v1.BuildTimeline
-	13, // 30: quarry.v1.Insight.Resolve:output_type -> quarry.v1.ResolvedStep
-	15, // 31: quarry.v1.Insight.Search:output_type -> quarry.v1.SearchResult
-	17, // 32: quarry.v1.Insight.Compare:output_type -> quarry.v1.Comparison
-	19, // 33: quarry.v1.Insight.Log:output_type -> quarry.v1.LogPiece
-	1,  // 34: quarry.v1.Insight.Quarantined:output_type -> quarry.v1.QuarantinedResponse
-	27, // [27:35] is the sub-list for method output_type
-	19, // [19:27] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	22, // 5: quarry.v1.BuildWaits.failures:type_name -> quarry.v1.Failure
+	4,  // 6: quarry.v1.BuildTimeline.build:type_name -> quarry.v1.BuildSummary
+	10, // 7: quarry.v1.BuildTimeline.spans:type_name -> quarry.v1.Span
+	23, // 8: quarry.v1.Span.timing:type_name -> quarry.v1.Timing
+	10, // 9: quarry.v1.StoredSpans.spans:type_name -> quarry.v1.Span
+	4,  // 10: quarry.v1.ResolvedStep.build:type_name -> quarry.v1.BuildSummary
+	24, // 11: quarry.v1.ResolvedStep.inputs:type_name -> quarry.v1.NamedNode
+	25, // 12: quarry.v1.ResolvedStep.entry:type_name -> quarry.v1.TraceEntry
+	22, // 13: quarry.v1.ResolvedStep.failure:type_name -> quarry.v1.Failure
+	10, // 14: quarry.v1.ResolvedStep.rerun:type_name -> quarry.v1.Span
+	26, // 15: quarry.v1.SearchResult.steps:type_name -> quarry.v1.StepLine
+	12, // 16: quarry.v1.CompareRequest.step:type_name -> quarry.v1.StepRequest
+	13, // 17: quarry.v1.Comparison.step:type_name -> quarry.v1.ResolvedStep
+	13, // 18: quarry.v1.Comparison.earlier:type_name -> quarry.v1.ResolvedStep
+	12, // 19: quarry.v1.LogRequest.step:type_name -> quarry.v1.StepRequest
+	2,  // 20: quarry.v1.Insight.Builds:input_type -> quarry.v1.BuildsRequest
+	5,  // 21: quarry.v1.Insight.Waits:input_type -> quarry.v1.WaitsRequest
+	8,  // 22: quarry.v1.Insight.Timeline:input_type -> quarry.v1.TimelineRequest
+	12, // 23: quarry.v1.Insight.Resolve:input_type -> quarry.v1.StepRequest
+	14, // 24: quarry.v1.Insight.Search:input_type -> quarry.v1.SearchRequest
+	16, // 25: quarry.v1.Insight.Compare:input_type -> quarry.v1.CompareRequest
+	18, // 26: quarry.v1.Insight.Log:input_type -> quarry.v1.LogRequest
+	0,  // 27: quarry.v1.Insight.Quarantined:input_type -> quarry.v1.QuarantinedRequest
+	27, // 28: quarry.v1.Insight.Usage:input_type -> quarry.v1.UsageRequest
+	3,  // 29: quarry.v1.Insight.Builds:output_type -> quarry.v1.BuildsPage
+	6,  // 30: quarry.v1.Insight.Waits:output_type -> quarry.v1.BuildWaits
+	9,  // 31: quarry.v1.Insight.Timeline:output_type -> quarry.v1.BuildTimeline
+	13, // 32: quarry.v1.Insight.Resolve:output_type -> quarry.v1.ResolvedStep
+	15, // 33: quarry.v1.Insight.Search:output_type -> quarry.v1.SearchResult
+	17, // 34: quarry.v1.Insight.Compare:output_type -> quarry.v1.Comparison
+	19, // 35: quarry.v1.Insight.Log:output_type -> quarry.v1.LogPiece
+	1,  // 36: quarry.v1.Insight.Quarantined:output_type -> quarry.v1.QuarantinedResponse
+	28, // 37: quarry.v1.Insight.Usage:output_type -> quarry.v1.FarmUsage
+	29, // [29:38] is the sub-list for method output_type
+	20, // [20:29] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_insight_proto_init() }
@@ -1652,6 +1694,7 @@ func file_insight_proto_init() {
 	}
 	file_common_proto_init()
 	file_scheduler_proto_init()
+	file_usage_proto_init()
 	file_work_proto_init()
 	file_insight_proto_msgTypes[2].OneofWrappers = []any{}
 	type x struct{}

@@ -27,6 +27,7 @@ const (
 	Insight_Compare_FullMethodName     = "/quarry.v1.Insight/Compare"
 	Insight_Log_FullMethodName         = "/quarry.v1.Insight/Log"
 	Insight_Quarantined_FullMethodName = "/quarry.v1.Insight/Quarantined"
+	Insight_Usage_FullMethodName       = "/quarry.v1.Insight/Usage"
 )
 
 // InsightClient is the client API for Insight service.
@@ -52,6 +53,8 @@ type InsightClient interface {
 	Log(ctx context.Context, in *LogRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[LogPiece], error)
 	// Which of some entries are in quarantine.
 	Quarantined(ctx context.Context, in *QuarantinedRequest, opts ...grpc.CallOption) (*QuarantinedResponse, error)
+	// The farm's load over time, and the steps that cost it most.
+	Usage(ctx context.Context, in *UsageRequest, opts ...grpc.CallOption) (*FarmUsage, error)
 }
 
 type insightClient struct {
@@ -151,6 +154,16 @@ func (c *insightClient) Quarantined(ctx context.Context, in *QuarantinedRequest,
 	return out, nil
 }
 
+func (c *insightClient) Usage(ctx context.Context, in *UsageRequest, opts ...grpc.CallOption) (*FarmUsage, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(FarmUsage)
+	err := c.cc.Invoke(ctx, Insight_Usage_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // InsightServer is the server API for Insight service.
 // All implementations must embed UnimplementedInsightServer
 // for forward compatibility.
@@ -174,6 +187,8 @@ type InsightServer interface {
 	Log(*LogRequest, grpc.ServerStreamingServer[LogPiece]) error
 	// Which of some entries are in quarantine.
 	Quarantined(context.Context, *QuarantinedRequest) (*QuarantinedResponse, error)
+	// The farm's load over time, and the steps that cost it most.
+	Usage(context.Context, *UsageRequest) (*FarmUsage, error)
 	mustEmbedUnimplementedInsightServer()
 }
 
@@ -207,6 +222,9 @@ func (UnimplementedInsightServer) Log(*LogRequest, grpc.ServerStreamingServer[Lo
 }
 func (UnimplementedInsightServer) Quarantined(context.Context, *QuarantinedRequest) (*QuarantinedResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Quarantined not implemented")
+}
+func (UnimplementedInsightServer) Usage(context.Context, *UsageRequest) (*FarmUsage, error) {
+	return nil, status.Error(codes.Unimplemented, "method Usage not implemented")
 }
 func (UnimplementedInsightServer) mustEmbedUnimplementedInsightServer() {}
 func (UnimplementedInsightServer) testEmbeddedByValue()                 {}
@@ -366,6 +384,24 @@ func _Insight_Quarantined_Handler(srv interface{}, ctx context.Context, dec func
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Insight_Usage_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(UsageRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(InsightServer).Usage(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Insight_Usage_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(InsightServer).Usage(ctx, req.(*UsageRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Insight_ServiceDesc is the grpc.ServiceDesc for Insight service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -400,6 +436,10 @@ var Insight_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Quarantined",
 			Handler:    _Insight_Quarantined_Handler,
+		},
+		{
+			MethodName: "Usage",
+			Handler:    _Insight_Usage_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

@@ -62,6 +62,8 @@ func TestARefreshKeepsScrollSelectionAndFocus(t *testing.T) {
 		b.resize(width)
 		b.open(root + "?user=" + w.Salt)
 		b.await("#builds", id)
+		// The table folds to fit, so it is widened to have a scroll position.
+		b.expect("document.styleSheets[0].insertRule('#builds table { min-width: 900px }'), true")
 		b.expect(fmt.Sprintf(hold, "#builds"))
 		b.await("#builds", w.Build(user, w.WriteRecipe("next.json", harness.Only(harness.Shell(fmt.Sprint("echo ", width, " >out"), nil)))).ID)
 		b.expect(held)

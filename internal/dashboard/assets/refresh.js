@@ -70,7 +70,7 @@ async function updatePage() {
     if (failed) location.reload();
     else morph(main, fresh.querySelector('main'));
   } catch (error) {
-    if (error.status === 404) location.reload();
+    if (error.status === 404 || error.status === 403 && !failed) location.reload();
     else if (!failed) throw error;
     else document.getElementById('error').textContent = error.message;
   }

@@ -13,6 +13,8 @@ const phaseNames = ['queue', 'stage', 'run', 'store', 'record'];
 
 const element = id => document.getElementById(id);
 const build = element('timeline').dataset.build;
+// The address holds the search, so that it outlasts a reload.
+element('find').value = new URLSearchParams(location.search).get('find') ?? '';
 let timeline = {spans: [], now: 0};
 
 const chart = new Chart(element('timeline'), {
@@ -37,7 +39,7 @@ function prepare({spans, path = [], now, ended}) {
 }
 
 function draw() {
-  const sought = element('find').value;
+  const sought = element('find').value.trim();
   const steps = timeline.spans.filter(step => step.name.toLowerCase().includes(sought.toLowerCase()) || step.builder === sought);
   chart.show(steps, timeline.now);
   const count = `${steps.length.toLocaleString('en')} step${steps.length === 1 ? '' : 's'}`;
@@ -45,14 +47,15 @@ function draw() {
 }
 
 async function list() {
-  const find = element('find').value;
-  const fresh = await getPage(`${build}/listing?${new URLSearchParams({find})}`);
-  if (find === element('find').value) morph(element('listing'), fresh.getElementById('listing'));
+  const query = location.search;
+  const fresh = await getPage(`${build}/listing${query}`);
+  if (query === location.search) morph(element('listing'), fresh.getElementById('listing'));
 }
 
 let typing = 0;
 element('unzoom').onclick = () => chart.setZoom(null);
 element('find').oninput = () => {
+  history.replaceState(null, '', `?${new URLSearchParams({find: element('find').value})}`);
   chart.setZoom(null);
   draw();
   clearTimeout(typing);

@@ -136,6 +136,7 @@ func (r *Recording) place(span *wire.Span, run *step.Run) {
 func (r *Recording) conclude(span *wire.Span, answer *answered) {
 	if span.State, span.Ended = wire.SpanFailed, answer.at; answer.failure == nil {
 		span.State, span.Id, span.Builder = wire.SpanRan, answer.entry.ID[:], answer.entry.Builder
+		span.Flaky = answer.entry.FailedRuns > 0 && !answer.entry.Recorded.Before(r.accepted)
 	}
 	if run := answer.run; run != nil {
 		r.place(span, run)

@@ -1,0 +1,26 @@
+package dashboard
+
+import (
+	"crypto/subtle"
+	"net/http"
+	"slices"
+	"strings"
+)
+
+func (d *Dashboard) isSecret(text string) bool {
+	return subtle.ConstantTimeCompare([]byte(text), []byte(d.secret)) == 1
+}
+
+// signIn answers a link with another secret, as of an earlier dashboard. Who gives the present one goes on to its page.
+func (d *Dashboard) signIn(w http.ResponseWriter, r *http.Request) {
+	const maxFormBytes = 8 << 10
+	r.Body = http.MaxBytesReader(w, r.Body, maxFormBytes)
+	if slices.ContainsFunc(strings.Split(strings.TrimSpace(r.PostFormValue("address")), "/"), d.isSecret) {
+		_, rest, _ := strings.Cut(strings.TrimPrefix(r.URL.RequestURI(), "/"), "/")
+		http.Redirect(w, r, d.Root()+rest, http.StatusSeeOther)
+		return
+	}
+	w.Header().Set("Content-Type", "text/html; charset=utf-8")
+	w.WriteHeader(http.StatusForbidden)
+	_ = d.templates.ExecuteTemplate(w, "signin.html", nil) // the browser has gone
+}

@@ -1,0 +1,92 @@
+package usage
+
+import (
+	"bytes"
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/quarrylabs/quarry/internal/insight/timeline"
+	"github.com/quarrylabs/quarry/internal/wire"
+)
+
+const (
+	// A board holds between boardNames and twice as many, once it is full.
+	boardNames = 100
+	shown      = 10
+	maxCounted = 100_000
+)
+
+// A board keeps the names of steps with the highest figures. Its rows are never changed.
+type board struct {
+	rows  map[string]*wire.StepUsage
+	floor int64 // the lowest figure that outlasted the last cut
+}
+
+// A rule makes one row of two for the same name, of which the first may be nil.
+type rule func(earlier, later *wire.StepUsage) *wire.StepUsage
+
+func longest(earlier, later *wire.StepUsage) *wire.StepUsage {
+	if earlier.GetFigure() > later.GetFigure() {
+		return earlier
+	}
+	return later
+}
+
+func total(earlier, later *wire.StepUsage) *wire.StepUsage {
+	figure := earlier.GetFigure() + later.GetFigure()
+	return &wire.StepUsage{Name: later.GetName(), Figure: figure, Build: later.GetBuild(), Id: later.GetId()}
+}
+
+func example(build *wire.Build, span *wire.Span, figure int64) *wire.StepUsage {
+	return &wire.StepUsage{Name: span.GetName(), Figure: figure, Build: build.GetId(), Id: slices.Clone(span.GetId())}
+}
+
+func (b *board) add(row *wire.StepUsage, combine rule) {
+	if b.put(row, combine); len(b.rows) > 2*boardNames {
+		ranked := b.top(len(b.rows))
+		for _, cut := range ranked[boardNames:] {
+			delete(b.rows, string(cut.GetName()))
+		}
+		b.floor = ranked[boardNames-1].GetFigure()
+	}
+}
+
+func (b *board) put(row *wire.StepUsage, combine rule) {
+	if b.rows == nil {
+		b.rows = map[string]*wire.StepUsage{}
+	}
+	b.rows[string(row.GetName())] = combine(b.rows[string(row.GetName())], row)
+}
+
+func (b *board) merge(later *board, combine rule) {
+	for _, row := range later.rows {
+		b.put(row, combine)
+	}
+}
+
+func (b *board) top(count int) []*wire.StepUsage {
+	ranked := slices.SortedFunc(maps.Values(b.rows), func(a, b *wire.StepUsage) int {
+		return cmp.Or(cmp.Compare(b.GetFigure(), a.GetFigure()), bytes.Compare(a.GetName(), b.GetName()))
+	})
+	return ranked[:min(len(ranked), count)]
+}
+
+// A run is told from others of its step by the microseconds that its builder reported.
+type run struct {
+	step       timeline.Key
+	stage, ran int64
+}
+
+// isNewRun is false if another build waited for the same run.
+func (l *Log) isNewRun(span *wire.Span) bool {
+	key := run{timeline.KeyOf(span.GetId()), span.GetTiming().GetStage(), span.GetTiming().GetRun()}
+	if l.counted[key] {
+		return false
+	}
+	if l.counted == nil || len(l.counted) == maxCounted {
+		l.counted = map[run]bool{}
+	}
+	l.counted[key] = true
+	return true
+}
