@@ -2,6 +2,7 @@ package dispatcher
 
 import (
 	"slices"
+	"time"
 
 	"github.com/quarrylabs/quarry/internal/step"
 	"github.com/quarrylabs/quarry/internal/wire"
@@ -13,7 +14,8 @@ type board struct {
 	term
 
 	tasks            map[taskKey]*task
-	waiting, running int // of the tasks
+	bySpec           map[*step.Task]*task // see joining.go
+	waiting, running int                  // of the tasks
 	builds           map[string]*build
 	largeBuilds      map[string]bool // those of them that have wanted many steps
 	toAnswer         []*build
@@ -61,8 +63,17 @@ func (bd *board) Want(buildID string, wants []step.Want) {
 	if b == nil {
 		return
 	}
-	for _, want := range wants {
-		b.cancelBooking(want.Name)
+	known := bd.recognize(wants)
+	for i, want := range wants {
+		if len(b.bookings) > 0 {
+			b.cancelBooking(want.Name)
+		}
+		if t := known[i]; t != nil {
+			if !b.restating || !t.isWantedBy(b) {
+				bd.addWaiter(t, b, want.Remaining)
+			}
+			continue
+		}
 		key := taskKey{id: want.ID, rerun: want.Rerun, against: want.Against, tentative: want.Tentative}
 		t := bd.tasks[key]
 		if t == nil && !want.Rerun {
@@ -81,7 +92,7 @@ func (bd *board) Want(buildID string, wants []step.Want) {
 		if t == nil {
 			t = bd.newTask(key)
 		}
-		if b.restating && slices.ContainsFunc(t.waiters, func(w waiter) bool { return w.build == b }) {
+		if b.restating && t.isWantedBy(b) {
 			continue
 		}
 		t.retries = max(t.retries, want.Command.Handling().Retries)
@@ -98,8 +109,8 @@ func (bd *board) Want(buildID string, wants []step.Want) {
 		bd.largeBuilds[buildID] = true
 	}
 	for _, s := range b.shares {
-		s.Add(s.Build.claims)
-		s.Build.claims = nil
+		s.Add(append([]claim(nil), s.Build.claims...))
+		s.Build.claims = s.Build.claims[:0]
 	}
 }
 
@@ -121,13 +132,18 @@ func (bd *board) join(t *task, b *build, want step.Want) {
 		t.need = need
 		t.countDemand(1)
 	}
-	if t.remaining = max(t.remaining, want.Remaining); t.state == idle {
+	t.failure = nil
+	bd.addWaiter(t, b, want.Remaining)
+	bd.noteSpec(t, want.Task)
+}
+
+func (bd *board) addWaiter(t *task, b *build, remaining time.Duration) {
+	if t.remaining = max(t.remaining, remaining); t.state == idle {
 		bd.enqueue(t)
 	}
 	t.waiters = append(t.waiters, waiter{build: b, after: b.chain})
 	b.inLine.waiting += count(t.state.waiting())
 	t.needed++
-	t.failure = nil
 	b.tasks = append(b.tasks, t)
 	for _, a := range t.attempts {
 		if t.needed == 1 { // adopted or bequeathed, and so far nobody's
@@ -139,7 +155,7 @@ func (bd *board) join(t *task, b *build, want step.Want) {
 	case queued:
 		stake := func(p *pool) {
 			in := b.shareIn(p).Build
-			in.claims = append(in.claims, claim{Step: t, Remaining: want.Remaining})
+			in.claims = append(in.claims, claim{Step: t, Remaining: remaining})
 		}
 		stake(t.pool) // which will park it if it has no builder left
 		for p := range t.hosts {
@@ -257,6 +273,7 @@ func (bd *board) answer(b *build, answer *step.Answer) {
 func (bd *board) end(t *task) {
 	bd.setState(t, ended)
 	delete(bd.tasks, t.taskKey)
+	bd.forgetSpecs(t)
 	for _, a := range slices.Clone(t.attempts) {
 		bd.abort(a)
 	}

@@ -62,7 +62,7 @@ type Dispatcher struct {
 func New(config Config) *Dispatcher {
 	config.NoBuilderAfter = cmp.Or(config.NoBuilderAfter, NoBuilderAfter)
 	bd := &board{
-		term:  term{config: config},
+		term: term{config: config}, bySpec: map[*step.Task]*task{},
 		tasks: map[taskKey]*task{}, builds: map[string]*build{}, largeBuilds: map[string]bool{},
 	}
 	ls := &lessor{board: bd, signer: hmac.New(sha256.New, config.LeaseKey)}

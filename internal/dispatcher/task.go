@@ -31,17 +31,24 @@ const (
 )
 
 type task struct {
-	taskKey
-	spec      *step.Task // nil until a build wants it
-	pool      *pool
+	// One more waiter touches only these, so they lie together.
+	state     taskState
 	roams     bool          // see roaming.go
-	need      fleet.Size    // the most that a build's recipe asks for
-	guess     int64         // at its memory
-	doublings int           // of that
+	needed    int           // waiters that are not dropped
+	waiters   []waiter      // dropped builds stay in the list
 	remaining time.Duration // the longest that a build has given
+	pool      *pool
+	failure   *step.Failure // reported before any build had asked again
+	attempts  []*attempt
+
+	taskKey
+	spec      *step.Task   // nil until a build wants it
+	specs     []*step.Task // its keys in bySpec
+	need      fleet.Size   // the most that a build's recipe asks for
+	guess     int64        // at its memory
+	doublings int          // of that
 	created   time.Duration
 
-	state           taskState
 	since           time.Duration   // when it was parked, set aside or adopted
 	enqueued        time.Duration   // when it last began to wait for a slot
 	excused         time.Duration   // when it last waited for a builder that was reading its system
@@ -51,22 +58,18 @@ type task struct {
 	backedUp        bool
 	heldFailure     func()   // takes the failure of one twin, once the other has ended
 	awaited         *builder // for whose slot it was set aside, since that one has its inputs
-	waiters         []waiter // dropped builds stay in the list
-	needed          int      // waiters that are not dropped
-	attempts        []*attempt
-	failed, retries int     // runs that have failed by themselves; the most that any build has allowed again
-	losses          int     // attempts that their builder did not see through
-	handBacks       int     // attempts whose builder left in order
-	cohort          *cohort // of its latest loss, from halveAfterLosses on
-	recalls         int     // attempts that their builder gave back
-	preemptions     int     // attempts that were stopped to make room
-	kills           int     // attempts that SIGKILL ended
-	hearsay         int     // those of them of which only the log tells
-	stalls          int     // attempts that waited in vain for the cache
+	failed, retries int      // runs that have failed by themselves; the most that any build has allowed again
+	losses          int      // attempts that their builder did not see through
+	handBacks       int      // attempts whose builder left in order
+	cohort          *cohort  // of its latest loss, from halveAfterLosses on
+	recalls         int      // attempts that their builder gave back
+	preemptions     int      // attempts that were stopped to make room
+	kills           int      // attempts that SIGKILL ended
+	hearsay         int      // those of them of which only the log tells
+	stalls          int      // attempts that waited in vain for the cache
 	blame
 	discarded map[*builder]int // runs under which the system changed
 	delays    delays           // since the first of those, while its image stayed or came back
-	failure   *step.Failure    // reported before any build had asked again
 	run       *step.Run        // of its latest attempt
 }
 

@@ -137,7 +137,7 @@ func (as *assigner) Obstacles(buildID string) (waits []*wire.Wait) {
 	}
 	for _, p := range as.Fleet.Staffed {
 		for _, holder := range p.Work.reserving {
-			if r := holder.Work.reservation; r.task.state == reserved && slices.ContainsFunc(r.task.waiters, func(w waiter) bool { return w.build == b }) {
+			if r := holder.Work.reservation; r.task.state == reserved && r.task.isWantedBy(b) {
 				needs, free := fmt.Sprint(r.size.Slots, " slots at once"), fmt.Sprint(holder.Free())
 				if holder.Free() >= r.size.Slots {
 					needs, free = bytesText(r.size.Memory)+" of memory", bytesText(holder.Room().Memory)

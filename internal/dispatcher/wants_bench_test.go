@@ -1,0 +1,58 @@
+package dispatcher_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/quarrylabs/quarry/internal/step"
+	"github.com/quarrylabs/quarry/internal/wire"
+)
+
+// BenchmarkInheritedRebuild has builds join a rebuild that another has begun, and then runs it to its end.
+// It reports the time for each want, in joining and from then on. The second includes the steps' own cost.
+func BenchmarkInheritedRebuild(b *testing.B) {
+	const steps, builds, page = 30_000, 200, 256
+	all := make([]step.Want, steps)
+	for i, place := range rand.Perm(steps) {
+		all[place] = wide(fmt.Sprint("objects/", i, ".o"), 1)
+		all[place].Remaining = time.Duration(steps-place) * time.Microsecond
+	}
+	var joining, running time.Duration
+	for b.Loop() {
+		f := &farm{trace: map[step.ID]*step.Entry{}}
+		f.elect()
+		for i := range 8 {
+			f.addBuilder(fmt.Sprint("b", i), 1024)
+		}
+		began := time.Now()
+		for i := range builds {
+			id := fmt.Sprint(i)
+			f.submit(id, id)
+			for wants := range slices.Chunk(all, page) {
+				f.Want(id, wants)
+			}
+		}
+		joined := time.Now()
+		for f.flush(); len(f.trace) < steps; f.pass(tick) {
+			for _, builder := range f.builders {
+				for len(builder.running) > 0 {
+					lease := builder.running[0]
+					builder.running = builder.running[1:]
+					reports := []*wire.Report{success(lease, "x")}
+					f.Receive(builder.connection, &wire.BuilderMessage{State: builder.state, Reports: reports})
+				}
+			}
+			f.commit()
+			clear(f.answers)
+		}
+		for i := range builds {
+			f.DropBuild(fmt.Sprint(i))
+		}
+		joining, running = joining+joined.Sub(began), running+time.Since(joined)
+	}
+	b.ReportMetric(float64(joining)/float64(b.N*steps*builds), "ns/join")
+	b.ReportMetric(float64(running)/float64(b.N*steps*builds), "ns/rest")
+}
