@@ -34,7 +34,7 @@ Newcomers get theirs with a token, or from the cluster's directory.`,
 	dir := command.PersistentFlags().String("dir", ".", "the cluster's `directory`, which holds "+cluster.AuthorityFile)
 	command.AddCommand(newClusterInitCommand(dir), newAddBuilderCommand(dir), newAddUserCommand(dir))
 	command.AddCommand(newChangeCommands(dir)...)
-	command.AddCommand(newAddCacheCommand(dir), newSetZoneCommand(dir))
+	command.AddCommand(newAddGatewayCommand(dir), newAddCacheCommand(dir), newSetZoneCommand(dir))
 	command.AddCommand(newTokenCommand(), newRevokeCommand(dir), newRevokedCommand(dir))
 	command.AddCommand(newQuarantineCommand(), newQuarantinesCommand(), newBackupCommand(), newRestoreCommand(), newOverruleCommand())
 	command.AddCommand(newAddSchedulerCommand(dir), newRemoveSchedulerCommand(dir), newMembersCommand(), newUpdateFilesCommand(dir))

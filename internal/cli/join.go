@@ -116,8 +116,10 @@ func (o *joinOptions) holder(token *enrol.Token) (trust.Identity, error) {
 // prepare finds all that could go wrong on this machine, before the token is spent.
 func (o *joinOptions) prepare(holder trust.Identity) error {
 	switch {
-	case o.address != "" && !holder.Role.Serves():
-		return fmt.Errorf("--address is for a scheduler or cache node, and the token is for %s", holder)
+	case holder.Role == trust.RoleGateway && (o.address != "" || !o.replace) && cluster.CheckGatewayAddress(o.address) != nil:
+		return fmt.Errorf("give --address HOST:PORT, at which users reach %s", holder)
+	case o.address != "" && !holder.Role.Serves() && holder.Role != trust.RoleGateway:
+		return fmt.Errorf("--address is for a scheduler, cache node or gateway, and the token is for %s", holder)
 	case (o.platform != "" || o.slots != 0) && holder.Role != trust.RoleBuilder:
 		return fmt.Errorf("--platform and --slots are for a builder, and the token is for %s", holder)
 	case o.zone != "" && !holder.Role.IsNode():
@@ -195,6 +197,9 @@ func (o *joinOptions) write(holder trust.Identity, admission *enrol.Admission) (
 	}
 	config.Platform, config.Slots = cmp.Or(o.platform, config.Platform), cmp.Or(int(o.slots), config.Slots)
 	config.Zone = cmp.Or(o.zone, config.Zone)
+	if holder.Role == trust.RoleGateway && o.address != "" {
+		config.ServeAt(o.address)
+	}
 	next = "Start it with 'quarry node' on that file."
 	if holder.Role == trust.RoleCache && o.address != "" {
 		arguments := holder.Name + " " + o.address

@@ -20,6 +20,7 @@ import (
 
 	"github.com/quarrylabs/quarry/internal/builder"
 	cachenode "github.com/quarrylabs/quarry/internal/cache/node"
+	"github.com/quarrylabs/quarry/internal/gateway"
 	"github.com/quarrylabs/quarry/internal/ledger"
 	"github.com/quarrylabs/quarry/internal/ledger/provenance"
 	"github.com/quarrylabs/quarry/internal/membership/cluster"
@@ -44,6 +45,7 @@ const serverBallastBytes = 32 << 20
 var nodeRunners = map[trust.Role]func(context.Context, *cluster.NodeConfig) error{
 	trust.RoleScheduler: scheduler.Run,
 	trust.RoleCache:     cachenode.Run,
+	trust.RoleGateway:   gateway.Run,
 }
 
 func newNodeCommand() *cobra.Command {
@@ -51,7 +53,7 @@ func newNodeCommand() *cobra.Command {
 	var ownsCgroup bool
 	command := &cobra.Command{
 		Use:   "node CONFIG",
-		Short: "Run one scheduler, cache node or builder",
+		Short: "Run one scheduler, cache node, builder or gateway",
 		Long: `Run the node that CONFIG describes, in the foreground, until SIGTERM or Ctrl-C.
 After SIGTERM, a builder has term_grace in which to finish its steps. A second one ends that wait.
 
@@ -147,7 +149,7 @@ func runNode(ctx context.Context, config *cluster.NodeConfig, path string) error
 		go func() { _ = http.Serve(listener, nil) }() // It ends with the listener.
 	}
 
-	if config.Role.Serves() {
+	if config.Role != trust.RoleBuilder {
 		defer runtime.KeepAlive(make([]byte, serverBallastBytes))
 	}
 

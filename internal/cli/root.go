@@ -44,6 +44,7 @@ Commands find the cluster, and their credential, in the file that QUARRY_CONFIG 
 		newLogsCommand(),
 		newReplayCommand(),
 		newGetCommand(),
+		newBazelrcCommand(),
 		newPutCommand(),
 		newPinCommand(),
 		newUnpinCommand(),

@@ -51,6 +51,8 @@ func (rs *restarter) restartStranded(p *pool) {
 		for _, w := range slices.Clone(t.waiters) {
 			switch b := w.build; {
 			case b.dropped || b.restarting:
+			case b.invoked:
+				rs.withdraw(b, func(t *task) bool { return t.state == parked && t.pool == p }, nil)
 			case b.restarts[p.Platform.Name] == MaxRestarts:
 				rs.withdraw(b, func(t *task) bool { return t.state == parked && t.pool == p }, keepsChanging(p))
 			default:

@@ -85,6 +85,7 @@ type build struct {
 	legacy           []*task // bequeathed to it
 	rested           bool
 	inherited        bool // accepted under an earlier leader
+	invoked          bool // see AddInvocation
 	dropped          bool
 	restating        bool           // see Restate
 	restarting       bool           // a BuildRestarted is on its way into the ledger

@@ -83,6 +83,8 @@ type Leader struct {
 	unheard   int // inherited builds that have not come to rest
 	recorded  int // wants in the recordings of unfinished builds
 
+	invocations invocations
+
 	evaluators []*Evaluator // in order, since maps have none
 	unassigned []*Build
 	trial      trial
@@ -131,6 +133,7 @@ func (l *Leader) Tick() {
 	l.checkEvaluators()
 	l.tryNext()
 	l.noteLine()
+	l.sweepActions()
 }
 
 // Flush carries out all that has been decided.
@@ -160,7 +163,11 @@ func (l *Leader) Flush() {
 		delete(l.builders, connection)
 	}
 	for _, delivery := range effects.Deliveries {
-		l.builds[delivery.Build].deliver(delivery.Answers, now)
+		if b := l.builds[delivery.Build]; b != nil {
+			b.deliver(delivery.Answers, now)
+		} else {
+			l.answerActions(l.invocations.byID[delivery.Build], delivery.Answers)
+		}
 	}
 	for _, e := range l.evaluators {
 		e.flush(l.trial.accused)

@@ -87,6 +87,9 @@ func (c *Cluster) configure(ctx context.Context, options Options) (*shape, []*cl
 	if err != nil {
 		return nil, nil, err
 	}
+	if err := c.reserve(shape.Gateways); err != nil {
+		return nil, nil, err
+	}
 	definition.SchedulersSign = true // its key is on their machine in any case
 	// The shape goes first, so that no crash leaves a definition that looks foreign.
 	if err := cluster.WriteFile(c.layout.shape(), shape); err != nil {
@@ -173,6 +176,10 @@ func (c *Cluster) writeNodeConfigs(definition *cluster.Definition, shape *shape,
 		}
 	}
 	nodes := definition.Nodes(shape.Builders)
+	firstGateway := len(nodes)
+	for _, gateway := range shape.Gateways {
+		nodes = append(nodes, trust.Identity{Name: gateway.Name, Role: trust.RoleGateway})
+	}
 	configs := make([]*cluster.NodeConfig, len(nodes))
 	var group errgroup.Group
 	group.SetLimit(32)
@@ -199,7 +206,11 @@ func (c *Cluster) writeNodeConfigs(definition *cluster.Definition, shape *shape,
 			if node.Role == trust.RoleBuilder {
 				config.Slots, config.CacheBytes = shape.builderSlots(), shape.builderCacheBytes()
 				config.Unguarded, config.MemoryBytes = !canGuard(), shape.Memory
-				config.Zone = cluster.ZoneInTurn(cluster.NumberedZones(shape.Zones), i-(len(nodes)-shape.Builders))
+				config.Zone = cluster.ZoneInTurn(cluster.NumberedZones(shape.Zones), i-(firstGateway-shape.Builders))
+			}
+			if node.Role == trust.RoleGateway {
+				config.ServeAt(shape.Gateways[i-firstGateway].Address)
+				config.Zone = cluster.ZoneInTurn(cluster.NumberedZones(shape.Zones), i-firstGateway)
 			}
 			configs[i] = config
 			return cluster.WriteFile(l.config(node.Name), config)

@@ -10,6 +10,7 @@ import (
 	"runtime"
 
 	"github.com/quarrylabs/quarry/internal/membership/cluster"
+	"github.com/quarrylabs/quarry/internal/membership/trust"
 )
 
 // The size of a new cluster, and its limits.
@@ -21,10 +22,11 @@ const (
 	MaxSchedulers = 9
 	MaxCaches     = 64
 	MaxBuilders   = 4096
+	MaxGateways   = 64
 	MaxZones      = 64
 )
 
-// None, as Options.Builders or Options.MaxBuilds, asks for no builders or no limit.
+// None, as Options.Builders, Gateways or MaxBuilds, asks for no such nodes or no limit.
 const None = -1
 
 // Options describe a cluster. A number that is 0 keeps the value with which the
@@ -33,7 +35,7 @@ type Options struct {
 	Dir string
 	// Schedulers and Caches must match the members of a cluster that exists.
 	Schedulers, Caches int
-	Builders           int
+	Builders, Gateways int
 	// Zones is into how many zones each role's nodes are dealt, also those of a cluster that exists.
 	Zones int
 	// Slots is for each builder. By default they share the cores, with at least 2 each.
@@ -73,6 +75,7 @@ type shape struct {
 	Schedulers  int                 `json:"schedulers"`
 	Caches      int                 `json:"caches"`
 	Builders    int                 `json:"builders"`
+	Gateways    []cluster.Member    `json:"gateways,omitempty"`
 	Zones       int                 `json:"zones,omitempty"`
 	Slots       int                 `json:"slots,omitempty"`
 	MaxBuilds   int                 `json:"max_builds,omitempty"`
@@ -106,6 +109,7 @@ func (o Options) validate() error {
 		{"schedulers", o.Schedulers, 0, MaxSchedulers},
 		{"caches", o.Caches, 0, MaxCaches},
 		{"builders", o.Builders, None, MaxBuilders},
+		{"gateways", o.Gateways, None, MaxGateways},
 		{"zones", o.Zones, 0, MaxZones},
 		{"slots", o.Slots, 0, cluster.MaxSlots},
 	} {
@@ -137,6 +141,7 @@ func loadShape(path string, options Options, definition *cluster.Definition) (s 
 			"leave them out to resume it, and see 'quarry cluster --help'", options.Dir, s.Schedulers, s.Caches)
 	}
 	s.Builders = max(cmp.Or(options.Builders, s.Builders), 0)
+	s.setGateways(max(cmp.Or(options.Gateways, len(s.Gateways)), 0))
 	s.Zones, s.RepairAfter = cmp.Or(options.Zones, s.Zones), cmp.Or(options.RepairAfter, s.RepairAfter)
 	s.MaxBuilds = max(cmp.Or(options.MaxBuilds, s.MaxBuilds), 0)
 	s.Slots, s.Retention = cmp.Or(options.Slots, s.Slots), cmp.Or(options.Retention, s.Retention)
@@ -146,6 +151,13 @@ func loadShape(path string, options Options, definition *cluster.Definition) (s 
 		return nil, false, usageErrorf("bucket: %w", err)
 	}
 	return s, resumed, nil
+}
+
+func (s *shape) setGateways(count int) {
+	for len(s.Gateways) < count {
+		s.Gateways = append(s.Gateways, cluster.Member{Name: cluster.NodeName(trust.RoleGateway, len(s.Gateways))})
+	}
+	s.Gateways = s.Gateways[:count]
 }
 
 // adoptBucket lets the way to a bucket change, but not where the blobs are.

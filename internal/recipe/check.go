@@ -147,6 +147,9 @@ func CheckCommand(c *step.Command) error {
 	if c.CPUs < 1 || c.CPUs > MaxCPUs || c.Timeout <= 0 || CheckWord(c.Platform) != nil {
 		return errors.New("the command has a bad platform, timeout or number of cpus")
 	}
+	if c.Action != nil {
+		return errNotCanonical
+	}
 	if !c.Seals && (len(c.Run) == 0 || c.Run[0] == "") {
 		return fmt.Errorf("bad command: %w", errProgramAbsent)
 	}

@@ -226,7 +226,11 @@ func (c credentials) Revoke(ctx context.Context, request *wire.RevokeRequest) (*
 		return nil, status.Errorf(codes.FailedPrecondition, "%s is a member, which the cluster relies on: remove it first", name)
 	}
 	err := c.s.lead(ctx, func(ctx context.Context, t *term) error {
-		return t.revoke(ctx, name, t.revocations().Next(name, time.Now()))
+		if err := t.revoke(ctx, name, t.revocations().Next(name, time.Now())); err != nil {
+			return err
+		}
+		t.revocations() // which closes the holder's connections
+		return t.gateways.outwait(ctx)
 	})
 	return &wire.RevocationList{Generations: c.s.revocations()}, err
 }

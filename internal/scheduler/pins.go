@@ -134,7 +134,10 @@ func (p pinning) RemovePin(ctx context.Context, asked *wire.Pin) (pin *wire.Pin,
 	err = p.scheduler.lead(ctx, func(ctx context.Context, t *term) error {
 		pin = t.ledger.State().Pin(asked.GetName())
 		if pin != nil && mayActFor(rpc.Caller(ctx), []byte(pin.GetOwner())) {
-			return t.changePin(ctx, &wire.Fact{Kind: &wire.Fact_PinRemoved{PinRemoved: pin}})
+			if err := t.changePin(ctx, &wire.Fact{Kind: &wire.Fact_PinRemoved{PinRemoved: pin}}); err != nil {
+				return err
+			}
+			return t.gateways.outwait(ctx)
 		} else if err := t.ledger.Confirm(ctx); err != nil {
 			return err
 		} else if pin != nil {

@@ -55,6 +55,9 @@ func (r *remedies) Quarantine(ctx context.Context, request *wire.QuarantineReque
 			if dated, err = t.addRule(ctx, dated); err != nil {
 				return err
 			}
+			if err := t.gateways.outwait(ctx); err != nil {
+				return err
+			}
 		}
 		reports, err := r.count(ctx, dated)
 		report = reports[0]

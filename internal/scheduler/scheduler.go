@@ -76,6 +76,7 @@ type scheduler struct {
 	finished   *mailbox[*wire.Build] // see rehearse
 	builders   builderCalls
 	tallies    *tallies
+	gateways   gateways
 
 	mu         sync.Mutex
 	term       *term         // nil unless this node leads
@@ -85,7 +86,8 @@ type scheduler struct {
 
 // newServer has open make a server with a scheduler's options and policies.
 func newServer(open func([]grpc.ServerOption, ...rpc.Policy) (*grpc.Server, error)) (*grpc.Server, error) {
-	return open([]grpc.ServerOption{shareResults()}, policy, credentialsPolicy, ledger.Policy, rpc.RelayPolicy)
+	return open([]grpc.ServerOption{shareResults()},
+		policy, credentialsPolicy, gatewaysPolicy, ledger.Policy, rpc.RelayPolicy)
 }
 
 // Run serves until ctx ends.
@@ -144,6 +146,7 @@ func Run(ctx context.Context, config *cluster.NodeConfig) error {
 	wire.RegisterEvaluationServer(server, s)
 	wire.RegisterRemediesServer(server, &remedies{scheduler: s, covered: map[string]int64{}})
 	wire.RegisterPinningServer(server, pinning{scheduler: s})
+	wire.RegisterActionsServer(server, actions{s: s})
 	wire.RegisterInsightServer(server, s)
 	wire.RegisterChangesServer(server, changes{scheduler: s})
 	wire.RegisterOverviewServer(server, s)
@@ -169,6 +172,7 @@ func Run(ctx context.Context, config *cluster.NodeConfig) error {
 // Lead implements ledger.Observer.
 func (s *scheduler) Lead(number uint64) {
 	slog.Info("leading", "term", number)
+	s.gateways.promise()
 	s.setTerm(startTerm(s, number))
 }
 

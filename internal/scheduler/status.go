@@ -39,7 +39,8 @@ func (s *scheduler) Status(ctx context.Context, _ *wire.StatusRequest) (*wire.Cl
 		builder.Role = string(trust.RoleBuilder)
 	}
 	slices.SortFunc(builders, func(a, b *wire.NodeStatus) int { return strings.Compare(a.GetName(), b.GetName()) })
-	cluster.Nodes = withRefusals(append(cluster.Nodes, builders...))
+	gateways, _ := s.gateways.list()
+	cluster.Nodes = withRefusals(slices.Concat(cluster.Nodes, builders, gateways))
 	s.addVersions(cluster)
 	return cluster, nil
 }

@@ -12,6 +12,7 @@ type Traits struct {
 	Unreproducible bool     // its outputs may differ between runs
 	Reports        []Report // sorted by name
 	Seals          bool     // it is a sealer: see SealingDir
+	Action         *Action  // nil for the step of a recipe
 }
 
 // A Report is something that is kept of a run, if it is there, whether the run succeeds or fails.
@@ -24,14 +25,16 @@ type Report struct {
 const traitsMark = "\x81\x00"
 
 func (t *Traits) appendTraits(out []byte) []byte {
-	if !t.Unreproducible && len(t.Reports) == 0 && !t.Seals {
+	if !t.Unreproducible && len(t.Reports) == 0 && !t.Seals && t.Action == nil {
 		return out
 	}
 	fields := binary.AppendUvarint(appendFlag(nil, t.Unreproducible), uint64(len(t.Reports)))
 	for _, report := range t.Reports {
 		fields = appendText(appendText(fields, report.Name), report.Path)
 	}
-	if t.Seals {
+	if t.Action != nil {
+		fields = t.Action.append(appendFlag(fields, t.Seals))
+	} else if t.Seals {
 		fields = appendFlag(fields, true)
 	}
 	return appendText(append(out, traitsMark...), string(fields))
@@ -54,7 +57,7 @@ func (e EncodedCommand) traits() Traits {
 	for range min(r.count(), MaxReports) {
 		t.Reports = append(t.Reports, Report{r.text(), r.text()})
 	}
-	t.Seals = r.number() == 1
+	t.Seals, t.Action = r.number() == 1, r.action()
 	return t
 }
 

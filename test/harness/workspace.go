@@ -65,13 +65,19 @@ func (w *Workspace) Shell(script string) string {
 	return start(w.t, w.Dir, nil, "sh", "-ec", script).Wait().Expect(w.t, 0).Stdout
 }
 
+// StartProgram starts any program in the workspace, and stops it at the end of the test if it still runs.
+func (w *Workspace) StartProgram(env []string, argv ...string) *Process {
+	w.t.Helper()
+	p := start(w.t, w.Dir, env, argv...)
+	w.t.Cleanup(func() { p.Terminate() })
+	return p
+}
+
 // Start starts quarry, and stops it at the end of the test if it still runs.
 func (w *Workspace) Start(args ...string) *Process {
 	w.t.Helper()
 	env := []string{"QUARRY_CONFIG=" + w.Config, "HOME=" + w.home, "XDG_CACHE_HOME=", "XDG_DATA_HOME=", "XDG_STATE_HOME="}
-	p := start(w.t, w.Dir, env, append([]string{cmp.Or(w.Program, Program(w.t))}, args...)...)
-	w.t.Cleanup(func() { p.Terminate() })
-	return p
+	return w.StartProgram(env, append([]string{cmp.Or(w.Program, Program(w.t))}, args...)...)
 }
 
 // Quarry runs quarry to its end.

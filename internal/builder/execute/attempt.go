@@ -43,6 +43,7 @@ type Attempt struct {
 	result    *outputs.Result
 	sample    *content.Blob
 	workspace *workspace // nil for an ordinary step
+	action    *action    // nil for the step of a recipe
 	adopting  sync.WaitGroup
 	lapStart  time.Time
 	rerun     bool
@@ -111,6 +112,9 @@ func (a *Attempt) run(ctx context.Context, task *step.Task, output *log) error {
 	if command.Seals {
 		return a.seal(ctx, task, command)
 	}
+	if command.Action != nil {
+		a.action = e.newAction(command.Action)
+	}
 	inputs, err := a.prepare(ctx, task, command)
 	if err != nil {
 		return err
@@ -128,7 +132,9 @@ func (a *Attempt) run(ctx context.Context, task *step.Task, output *log) error {
 		a.way.raised = raised
 		return errLinked
 	}
-	if err == nil {
+	if a.action != nil {
+		err = a.collectAction(ctx, inputs, err)
+	} else if err == nil {
 		err = a.collect(ctx, task, inputs, command, output)
 	} else {
 		a.attachRecord(err)
@@ -205,6 +211,9 @@ func validate(task *step.Task) (*step.Command, error) {
 	if err != nil {
 		return nil, err
 	}
+	if command.Action != nil && task.ID == task.ActionID(command.Action.Key) {
+		return command, cmp.Or(validateInputs(task.Inputs), recipe.CheckAction(command))
+	}
 	return command, cmp.Or(validateInputs(task.Inputs), recipe.CheckCommand(command))
 }
 
@@ -230,7 +239,7 @@ func (a *Attempt) load(ctx context.Context, task *step.Task) (*trees.Inputs, err
 	if err != nil {
 		return nil, err
 	}
-	if id := step.InGeneration(identify(task, inputs), task.Generation); id != task.ID {
+	if id := step.InGeneration(identify(task, inputs), task.Generation); id != task.ID && a.action == nil {
 		return nil, fmt.Errorf("the lease is for %s, but describes %s", task.ID, id)
 	}
 	a.InputFiles, a.InputBytes = inputs.Root.Files, inputs.Root.Bytes
@@ -243,7 +252,9 @@ func (a *Attempt) prepare(ctx context.Context, task *step.Task, command *step.Co
 		return nil, err
 	}
 	var parents []string
-	if command.Workspace == nil {
+	if a.action != nil {
+		parents, err = a.action.directories(inputs.Root)
+	} else if command.Workspace == nil {
 		parents, err = outputs.Parents(inputs.Root, leftBehind(command))
 	} else {
 		a.workspace = &workspace{Workspace: command.Workspace, inputs: inputs}
@@ -275,6 +286,9 @@ func (a *Attempt) spawn(ctx context.Context, task *step.Task, command *step.Comm
 	spec := a.spec(command)
 	spec.Nice, spec.Output, spec.Started, spec.Hindered = task.Nice, output, started, a.way.unheld
 	spec.SetAside = task.SetAside
+	if a.action != nil {
+		a.action.furnish(&spec)
+	}
 	a.Started = time.Now()
 	call(a.hooks.Starting)
 	e.running.Add(1)
@@ -355,6 +369,7 @@ func (a *Attempt) Memory() (peak int64, ranOut bool) { return a.exit.PeakMemory,
 // Release removes what the step left behind.
 func (a *Attempt) Release() {
 	a.adopting.Wait()
+	a.action.release()
 	if a.stage != nil {
 		a.stage.Release()
 	}

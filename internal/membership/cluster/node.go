@@ -33,6 +33,8 @@ type NodeConfig struct {
 	Zone string `json:"zone,omitempty"`
 	// Listen is the address to bind. Builders have none.
 	Listen string `json:"listen,omitempty"`
+	// Address is where users reach a gateway, perhaps through a load balancer. Its certificate names that host.
+	Address string `json:"address,omitempty"`
 	// Dir holds the node's data. It may be empty or absent.
 	Dir string `json:"dir"`
 	// Pprof is a loopback address at which to serve Go's profiles, if set.
@@ -139,7 +141,7 @@ func (c *NodeConfig) applyBuilderDefaults() {
 // Validate returns an error that names the first bad setting.
 func (c *NodeConfig) Validate() error {
 	if !c.Role.IsNode() {
-		return badSetting("role", fmt.Errorf("%q is not scheduler, cache or builder", c.Role))
+		return badSetting("role", fmt.Errorf("%q is not scheduler, cache, builder or gateway", c.Role))
 	}
 	if err := c.validate(); err != nil {
 		return err
@@ -160,6 +162,9 @@ func (c *NodeConfig) Validate() error {
 		if err := validateAddress(c.Listen); err != nil {
 			return badSetting("listen", err)
 		}
+	}
+	if err := c.validateGateway(); err != nil {
+		return err
 	}
 	if err := c.validateZone(); err != nil {
 		return badSetting("zone", err)
@@ -184,7 +189,7 @@ func (c *NodeConfig) Validate() error {
 		return badSetting("no_builder_after", errors.New("it has an effect only in the schedulers' files"))
 	case c.TermGrace != "" && c.Role != trust.RoleBuilder:
 		return badSetting("term_grace", errors.New("it has an effect only in the builders' files"))
-	case !c.Role.Serves() && c.Listen != "":
+	case c.Role == trust.RoleBuilder && c.Listen != "":
 		return badSetting("listen", errors.New("a builder accepts no connections"))
 	case c.Dir == "":
 		return badSetting("dir", errors.New("it is missing"))

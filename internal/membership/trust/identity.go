@@ -22,6 +22,7 @@ const (
 	RoleScheduler Role = "scheduler"
 	RoleCache     Role = "cache"
 	RoleBuilder   Role = "builder"
+	RoleGateway   Role = "gateway"
 	RoleUser      Role = "user"
 	// RoleAdmin is a user who may act for others.
 	RoleAdmin Role = "admin"
@@ -30,9 +31,9 @@ const (
 )
 
 // IsNode reports whether the role is that of a cluster's process, not a person's.
-func (r Role) IsNode() bool { return r.Serves() || r == RoleBuilder }
+func (r Role) IsNode() bool { return r.Serves() || r == RoleBuilder || r == RoleGateway }
 
-// Serves reports whether nodes of this role accept connections.
+// Serves reports whether nodes of this role accept connections from other nodes.
 func (r Role) Serves() bool { return r == RoleScheduler || r == RoleCache }
 
 // An Identity is who holds a credential.

@@ -1,0 +1,123 @@
+package execute
+
+import (
+	"context"
+	"errors"
+	"io"
+	"path"
+	"strconv"
+
+	"github.com/quarrylabs/quarry/internal/builder/outputs"
+	"github.com/quarrylabs/quarry/internal/builder/trees"
+	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/content/spool"
+	"github.com/quarrylabs/quarry/internal/sandbox"
+	"github.com/quarrylabs/quarry/internal/step"
+)
+
+// maxStreamBytes bounds each of an action's standard output and error.
+const maxStreamBytes = 1 << 30
+
+// An action is what a run for the Remote Execution API has beyond a step's.
+type action struct {
+	*step.Action
+	stdout, stderr *spool.Spool
+}
+
+func (e *Executor) newAction(declared *step.Action) *action {
+	return &action{declared, spool.New(e.config.Dir, maxStreamBytes), spool.New(e.config.Dir, maxStreamBytes)}
+}
+
+func (c *action) release() {
+	if c != nil {
+		c.stdout.Close()
+		c.stderr.Close()
+	}
+}
+
+func (c *action) directories(inputs *trees.Tree) ([]string, error) {
+	if c.Dir != "." && inputs.Find(c.Dir).Kind != content.KindDirectory {
+		return nil, step.Fail(step.InvalidRecipe, "the working directory %q is no directory of the inputs", c.Dir)
+	}
+	declared := make([]step.Output, len(c.Paths))
+	for i, output := range c.Paths {
+		declared[i].Path = path.Join(c.Dir, output)
+	}
+	return outputs.Parents(inputs, declared)
+}
+
+// furnish leaves both streams in the log too, by which the run is judged.
+func (c *action) furnish(spec *sandbox.Spec) {
+	spec.Dir = path.Join(sandbox.WorkingDirectory, c.Dir)
+	spec.Output, spec.Errors = stream{c.stdout, spec.Output}, stream{c.stderr, spec.Output}
+}
+
+type stream struct{ whole, log io.Writer }
+
+func (s stream) Write(data []byte) (int, error) {
+	if _, err := s.whole.Write(data); errors.Is(err, spool.ErrTooLong) {
+		return 0, step.Fail(step.LimitExceeded, "the action printed more than %d GiB", maxStreamBytes>>30)
+	} else if err != nil {
+		return 0, err
+	}
+	return s.log.Write(data)
+}
+
+// collectAction takes what has become of a run, and returns that unless something worse happens.
+func (a *Attempt) collectAction(ctx context.Context, inputs *trees.Inputs, outcome error) (err error) {
+	failure, failed := errors.AsType[*step.Failure](outcome)
+	if outcome != nil && (!failed || failure.Name == step.LimitExceeded) {
+		return outcome
+	}
+	a.hooks.Printed.Reset() // the streams are stored in place of a log
+	if a.result, err = outputs.CollectAction(ctx, a.source(inputs), a.action.Action); err != nil {
+		return err
+	}
+	streams := map[string]*content.Blob{
+		step.ActionStdout: a.action.stdout.Blob(), step.ActionStderr: a.action.stderr.Blob(),
+	}
+	if a.exit.Ending == sandbox.NotStarted {
+		streams[step.ActionStderr] = content.BytesBlob([]byte(a.exit.Reason + "\n"))
+	}
+	var entries []content.Entry
+	for name, blob := range streams {
+		if blob.Size > 0 {
+			a.result.Bundle.Add(blob)
+			entries = append(entries, content.Entry{Name: name, Node: content.File(blob.Ref, false)})
+		}
+	}
+	if !failed && a.action.Unrecorded {
+		if !a.cleared() {
+			return errSuspect
+		}
+		failure = step.Fail(step.Unrecorded, "the action succeeded")
+		outcome = failure
+	}
+	if failure != nil {
+		exit := content.Entry{Name: step.ActionExit, Node: content.Link(strconv.Itoa(exitCode(a.exit)))}
+		entries = append(entries, a.result.Outputs[0], exit)
+	}
+	if len(entries) > 0 {
+		reports := content.NewDirectory(entries)
+		a.result.Bundle.Add(reports.Blob())
+		if a.Reports = reports.Ref; failure != nil {
+			failure.Reports = reports.Ref
+		}
+	}
+	return outcome
+}
+
+// exitCode is as a shell has it.
+func exitCode(exit sandbox.Exit) int {
+	const notFound, signalled, killed = 127, 128, 137
+	switch exit.Ending {
+	case sandbox.Exited:
+		return exit.Code
+	case sandbox.Signalled:
+		return signalled + int(exit.Signal)
+	case sandbox.NotStarted:
+		return notFound
+	default:
+		return killed
+	}
+}

@@ -1,0 +1,78 @@
+// Package spool turns a stream into a blob, in bounded memory.
+package spool
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"errors"
+	"hash"
+	"io"
+	"os"
+
+	"github.com/quarrylabs/quarry/internal/content"
+)
+
+// MemoryBytes is the most that a Spool holds without a file.
+const MemoryBytes = 1 << 20
+
+// ErrTooLong reports a write past a Spool's limit.
+var ErrTooLong = errors.New("too many bytes")
+
+// A Spool keeps what is written to it until Close. Its file has no name, so a crash leaves nothing.
+type Spool struct {
+	dir         string
+	size, limit int64
+	sum         hash.Hash
+	held        []byte
+	file        *os.File
+}
+
+// New returns a Spool for at most limit bytes, which makes its file in dir.
+func New(dir string, limit int64) *Spool { return &Spool{dir: dir, limit: limit, sum: sha256.New()} }
+
+// Write leaves the Spool unusable if it fails.
+func (s *Spool) Write(data []byte) (int, error) {
+	if s.size += int64(len(data)); s.size > s.limit {
+		return 0, ErrTooLong
+	}
+	if s.sum.Write(data); s.size <= MemoryBytes {
+		s.held = append(s.held, data...)
+		return len(data), nil
+	}
+	if s.file == nil {
+		if err := s.spill(); err != nil {
+			return 0, err
+		}
+	}
+	return s.file.Write(data)
+}
+
+func (s *Spool) spill() (err error) {
+	if s.file, err = os.CreateTemp(s.dir, "spool-"); err != nil {
+		return err
+	}
+	if err = os.Remove(s.file.Name()); err == nil {
+		_, err = s.file.Write(s.held)
+	}
+	s.held = nil
+	return err
+}
+
+// Blob returns all that was written.
+func (s *Spool) Blob() *content.Blob {
+	var source io.ReaderAt = bytes.NewReader(s.held)
+	if s.file != nil {
+		source = s.file
+	}
+	ref := content.Ref{Digest: content.Digest(s.sum.Sum(nil)), Size: s.size}
+	return &content.Blob{Ref: ref, Open: func() (io.ReadCloser, error) {
+		return io.NopCloser(io.NewSectionReader(source, 0, ref.Size)), nil
+	}}
+}
+
+// Close frees the file, if there is one.
+func (s *Spool) Close() {
+	if s.file != nil {
+		_ = s.file.Close() // nobody needs its bytes any more
+	}
+}

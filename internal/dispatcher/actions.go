@@ -1,0 +1,32 @@
+package dispatcher
+
+import (
+	"slices"
+
+	"github.com/quarrylabs/quarry/internal/step"
+	"github.com/quarrylabs/quarry/internal/wire"
+)
+
+// AddInvocation is AddBuild for the actions of one run of a tool such as Bazel. The ledger knows nothing of it,
+// so where a build would start again on another image, its wants get an empty answer.
+func (bd *board) AddInvocation(id, user string) {
+	bd.AddBuild(id, user, wire.Priority_PRIORITY_NORMAL, false)
+	bd.builds[id].invoked = true
+	bd.Rested(id)
+}
+
+// WantAction is Want for an invocation. Only a resumed want takes the failure of a run that an earlier leader began.
+func (bd *board) WantAction(id string, wanted *step.Task, resumed bool) {
+	b := bd.builds[id]
+	const slack = 64
+	if len(b.tasks) > 2*(b.inLine.waiting+b.running)+slack { // an invocation may never end
+		b.tasks, b.inLine.first = slices.DeleteFunc(b.tasks, func(t *task) bool { return t.state == ended }), 0
+	}
+	b.inherited = resumed
+	bd.Want(id, []step.Want{{Task: wanted}})
+}
+
+// WithdrawActions gives some of an invocation's wants an empty answer, and stops those that no other needs.
+func (bd *board) WithdrawActions(id string, unwanted map[step.ID]bool) {
+	bd.withdraw(bd.builds[id], func(t *task) bool { return t.state != ended && unwanted[t.id] }, nil)
+}

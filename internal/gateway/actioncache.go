@@ -1,0 +1,82 @@
+package gateway
+
+import (
+	"context"
+	"encoding/binary"
+
+	repb "github.com/bazelbuild/remote-apis/build/bazel/remote/execution/v2"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/step"
+	"github.com/quarrylabs/quarry/internal/wire"
+)
+
+// triedRoots is how many pinned directories a look-up tries as the action's image. With any other, the hit is Execute's.
+const triedRoots = 16
+
+var errMiss = status.Error(codes.NotFound, "the action has no result")
+
+// keyOf returns an action's step.Action.Key. A pin's name can come to mean another image, so one that the action names
+// is part of the key. So is the nonce of a run that nobody shares.
+func keyOf(action content.Ref, pin content.Entry, nonce string) content.Digest {
+	var scratch [160]byte
+	text := binary.BigEndian.AppendUint64(append(scratch[:0], action.Digest[:]...), uint64(action.Size))
+	text = binary.AppendUvarint(append(text, pin.Digest[:]...), uint64(len(pin.Name)))
+	return content.Sum(append(append(text, pin.Name...), nonce...))
+}
+
+// candidates lists the identities that an action may have, whatever it says of its platform.
+func candidates(action content.Ref, images []*wire.PlatformImage, roots []content.Entry) []step.ID {
+	roots = roots[:min(len(roots), triedRoots)]
+	ids, key := make([]step.ID, 0, len(images)*(2+len(roots))), keyOf(action, content.Entry{}, "")
+	try := func(key content.Digest, ownRoot bool) {
+		for _, pool := range images {
+			ids = append(ids, step.IdentifyAction(key, pool.GetPlatform(), wire.ToDigest(pool.GetImage()), ownRoot))
+		}
+	}
+	try(key, false)
+	try(key, true)
+	for _, pin := range roots {
+		try(keyOf(action, pin, ""), true)
+	}
+	return ids
+}
+
+// GetActionResult implements repb.ActionCacheServer.
+func (g *gateway) GetActionResult(ctx context.Context, request *repb.GetActionResultRequest) (*repb.ActionResult, error) {
+	action, err := toRefBy(request.GetDigestFunction(), request.GetActionDigest())
+	if err != nil {
+		return nil, err
+	}
+	c, err := g.identify(ctx)
+	if err != nil {
+		return nil, err
+	}
+	result, _, err := g.results.lookUp(ctx, candidates(action, *c.images.Load(), g.lookout.now().roots)...)
+	if err != nil {
+		return nil, err
+	} else if result == nil {
+		return nil, errMiss
+	}
+	g.hits.Add(1)
+	return result, nil
+}
+
+// UpdateActionResult implements repb.ActionCacheServer.
+func (*gateway) UpdateActionResult(context.Context, *repb.UpdateActionResultRequest) (*repb.ActionResult, error) {
+	return nil, status.Error(codes.PermissionDenied,
+		"only the cluster's builders make results: give Bazel --remote_upload_local_results=false")
+}
+
+func (g *gateway) findActions(ctx context.Context, ids []step.ID) (all []*wire.FoundAction, err error) {
+	err = g.link.Do(ctx, patience, func(ctx context.Context, conn *grpc.ClientConn) error {
+		request := &wire.FindActionsRequest{Ids: wire.PackDigests(ids), Term: g.lookout.now().GetTerm()}
+		found, err := wire.NewActionsClient(conn).FindActions(ctx, request)
+		all = found.GetFound()
+		return err
+	})
+	return all, err
+}

@@ -1,0 +1,216 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"io"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/quarrylabs/quarry/internal/cache"
+	"github.com/quarrylabs/quarry/internal/cache/chunk"
+	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/memo"
+)
+
+const (
+	// smallBytes is the size up to which blobs are joined across calls, and remembered.
+	smallBytes  = 64 << 10
+	recentBytes = 64 << 20
+	maxStamps   = 1 << 21
+	slotBytes   = 128
+)
+
+// blobs is the way to the cache. Whatever a client lacks it can upload or build again, so a blob that only silent
+// nodes may have counts as missing.
+type blobs struct {
+	store   content.Store
+	lookout *lookout
+	stamped *memo.Table[stamp]
+	recent  *memo.Table[[]byte]
+
+	writes  *joiner[*content.Blob, struct{}]
+	reads   *joiner[content.Ref, []byte]
+	retains *joiner[content.Ref, bool]
+}
+
+// A stamp says that a blob was durable in an epoch, and will be kept for the retention time.
+type stamp struct {
+	size  int64
+	epoch uint64
+}
+
+func newBlobs(ctx context.Context, store content.Store, lookout *lookout) *blobs {
+	b := &blobs{
+		store: store, lookout: lookout, stamped: memo.New(maxStamps, func(stamp) int64 { return 1 }),
+		recent: memo.New(recentBytes, func(data []byte) int64 { return slotBytes + int64(len(data)) }),
+	}
+	b.writes = newJoiner(ctx, func(ctx context.Context, all []*content.Blob) ([]struct{}, error) {
+		return make([]struct{}, len(all)), b.upload(ctx, all...)
+	})
+	b.reads, b.retains = newJoiner(ctx, b.fetch), newJoiner(ctx, b.retain)
+	return b
+}
+
+func presuming(ctx context.Context) context.Context {
+	return content.WithPresumption(ctx, new(content.Presumption))
+}
+
+func (b *blobs) isStamped(ref content.Ref) bool {
+	known, ok := b.stamped.Get(ref.Digest)
+	return ref == content.Empty || ok && known == stamp{ref.Size, b.lookout.epoch.Load()}
+}
+
+// doubt takes blobs that were found missing.
+func (b *blobs) doubt(refs []content.Ref) {
+	if slices.ContainsFunc(refs, b.isStamped) {
+		b.lookout.epoch.Add(1)
+	}
+}
+
+// missing returns those of refs that the cache lacks, and has the others stamped.
+func (b *blobs) missing(ctx context.Context, refs []content.Ref) (missing []content.Ref, err error) {
+	unknown := slices.DeleteFunc(slices.Clone(refs), b.isStamped)
+	held, err := b.retains.do(ctx, unknown...)
+	for i := range held {
+		if !held[i] {
+			missing = append(missing, unknown[i])
+		}
+	}
+	return missing, err
+}
+
+func (b *blobs) retain(ctx context.Context, refs []content.Ref) ([]bool, error) {
+	ctx = presuming(ctx)
+	epoch, held := b.lookout.epoch.Load(), make(map[content.Ref]bool, len(refs))
+	var large []content.Ref
+	var digests []content.Digest
+	for _, ref := range refs {
+		if held[ref] = true; chunk.Large(ref.Size) {
+			large, digests = append(large, ref), append(digests, ref.Digest)
+		}
+	}
+	// Retain finds a large blob missing only after nodes have made room for it.
+	sizes, err := b.store.Sizes(ctx, digests)
+	if err != nil {
+		return nil, err
+	}
+	for i, ref := range large {
+		if sizes[i] != ref.Size {
+			delete(held, ref)
+		}
+	}
+	_, missing, err := b.store.Retain(ctx, slices.Collect(maps.Keys(held)))
+	if err != nil {
+		return nil, err
+	}
+	for _, ref := range missing {
+		delete(held, ref)
+	}
+	answers := make([]bool, len(refs))
+	for i, ref := range refs {
+		if answers[i] = held[ref]; answers[i] {
+			b.stamped.Replace(ref.Digest, stamp{ref.Size, epoch})
+		}
+	}
+	return answers, nil
+}
+
+// write makes blobs durable.
+func (b *blobs) write(ctx context.Context, all ...*content.Blob) error {
+	if slices.ContainsFunc(all, func(blob *content.Blob) bool { return blob.Size > smallBytes }) {
+		return b.upload(ctx, all...)
+	}
+	_, err := b.writes.do(ctx, all...)
+	return err
+}
+
+func (b *blobs) upload(ctx context.Context, all ...*content.Blob) error {
+	var bundle content.Bundle
+	bundle.Add(all...)
+	epoch, refs := b.lookout.epoch.Load(), make([]content.Ref, len(all))
+	for i, blob := range all {
+		refs[i] = blob.Ref
+	}
+	if _, err := b.store.Upload(cache.RefusedWhenFull(ctx), &bundle, refs); err != nil {
+		return err
+	}
+	for _, blob := range all {
+		if b.stamped.Replace(blob.Digest, stamp{blob.Size, epoch}); blob.Size <= smallBytes {
+			b.remember(blob) // it may be an Action or a Command, which Execute is about to read
+		}
+	}
+	return nil
+}
+
+func (b *blobs) remember(blob *content.Blob) {
+	if reader, err := blob.Open(); err == nil {
+		defer reader.Close()
+		data := make([]byte, blob.Size)
+		if _, err := io.ReadFull(reader, data); err == nil {
+			b.recent.Add(blob.Digest, data)
+		}
+	}
+}
+
+// read returns the bytes of each blob, which must not be changed, or nil for one that is missing.
+func (b *blobs) read(ctx context.Context, refs ...content.Ref) ([][]byte, error) {
+	if len(refs) == 1 && b.isStamped(refs[0]) {
+		if data, ok := b.recent.Get(refs[0].Digest); ok {
+			return [][]byte{data}, nil
+		}
+	}
+	if slices.ContainsFunc(refs, func(ref content.Ref) bool { return ref.Size > smallBytes }) {
+		return b.fetch(ctx, refs)
+	}
+	return b.reads.do(ctx, refs...)
+}
+
+// readOne gives a *content.MissingError for a blob that is missing.
+func (b *blobs) readOne(ctx context.Context, ref content.Ref) ([]byte, error) {
+	found, err := b.read(ctx, ref)
+	if err != nil {
+		return nil, err
+	} else if found[0] == nil {
+		return nil, &content.MissingError{Refs: []content.Ref{ref}}
+	}
+	return found[0], nil
+}
+
+func (b *blobs) fetch(ctx context.Context, refs []content.Ref) ([][]byte, error) {
+	var mu sync.Mutex
+	fetched := make(map[content.Ref][]byte, len(refs))
+	err := b.store.Fetch(presuming(ctx), refs, func(ref content.Ref, data []byte) error {
+		mu.Lock()
+		defer mu.Unlock()
+		fetched[ref] = data
+		return nil
+	})
+	if missing, some := errors.AsType[*content.MissingError](err); some {
+		b.doubt(missing.Refs)
+	} else if err != nil {
+		return nil, err
+	}
+	found := make([][]byte, len(refs))
+	for i, ref := range refs {
+		found[i] = fetched[ref]
+	}
+	return found, nil
+}
+
+// copy is readOne in bounded memory.
+func (b *blobs) copy(ctx context.Context, ref content.Ref, to io.Writer) error {
+	if !chunk.Large(ref.Size) {
+		data, err := b.readOne(ctx, ref)
+		if err == nil {
+			_, err = to.Write(data)
+		}
+		return err
+	}
+	err := b.store.Copy(presuming(ctx), ref, to)
+	if missing, some := errors.AsType[*content.MissingError](err); some {
+		b.doubt(missing.Refs)
+	}
+	return err
+}

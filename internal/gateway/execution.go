@@ -1,0 +1,181 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	repb "github.com/bazelbuild/remote-apis/build/bazel/remote/execution/v2"
+	"google.golang.org/genproto/googleapis/rpc/errdetails"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/step"
+	"github.com/quarrylabs/quarry/internal/wire"
+)
+
+const (
+	maxTries = 8
+	// maxViolations keeps a list of missing blobs within one message.
+	maxViolations = 20_000
+)
+
+var errAgain = errors.New("the builders' system keeps changing, or the cache keeps losing the action's outputs")
+
+// An execution is one call's way to an operation's result.
+type execution struct {
+	*gateway
+	operation
+	caller     *caller
+	job        *job
+	resumed    bool // some leader may have had its want
+	unrecorded bool // its response is in no entry
+}
+
+func (e *execution) run(ctx context.Context) (response *repb.ExecuteResponse, err error) {
+	for range maxTries {
+		if response, err = e.try(ctx); !errors.Is(err, errAgain) {
+			break
+		}
+	}
+	return response, err
+}
+
+func (e *execution) try(ctx context.Context) (*repb.ExecuteResponse, error) {
+	j, images := e.job, *e.caller.images.Load()
+	at := slices.IndexFunc(images, func(p *wire.PlatformImage) bool { return p.GetPlatform() == j.command.Platform })
+	if at < 0 {
+		return nil, status.Errorf(codes.FailedPrecondition,
+			"the Pool %.200q is unknown: no builder has had that platform", j.command.Platform)
+	}
+	want := &wire.ActionWant{
+		User: e.caller.user, Invocation: e.caller.key[:], Name: []byte(e.label()),
+		Image: images[at].GetImage(), Inputs: wire.FromMounts(j.inputs),
+	}
+	action := j.command.Action
+	action.Key, action.Unrecorded = keyOf(e.action, j.pin, ""), j.doNotCache
+	if !j.doNotCache {
+		ownRoot := step.OwnImage(j.inputs) != nil
+		id := step.IdentifyAction(action.Key, j.command.Platform, wire.ToDigest(want.GetImage()), ownRoot)
+		switch result, next, err := e.results.lookUp(ctx, id); {
+		case err != nil:
+			return nil, err
+		case result == nil:
+			want.Generation = next
+		case e.fresh:
+			action.Unrecorded = true
+		default:
+			e.hits.Add(1)
+			return &repb.ExecuteResponse{Result: result, CachedResult: true}, nil
+		}
+	}
+	if action.Unrecorded {
+		action.Key = keyOf(e.action, j.pin, e.nonce)
+	}
+	want.Command = j.command.Append(nil)
+	e.runs.Add(1)
+	var answer *wire.ActionAnswer
+	err := e.link.Do(ctx, 0, func(ctx context.Context, conn *grpc.ClientConn) (err error) {
+		want.Resumed, e.resumed = e.resumed, true
+		answer, err = wire.NewActionsClient(conn).RunAction(ctx, want)
+		return err
+	})
+	if e.resumed = false; err != nil {
+		return nil, err
+	}
+	return e.conclude(ctx, answer)
+}
+
+// label names the action for people, and for the dispatcher's guesses at its time and memory.
+func (e *execution) label() string {
+	told := strings.TrimSpace(e.caller.told.GetActionMnemonic() + " " + e.caller.told.GetTargetId())
+	if paths := e.job.command.Action.Paths; len(paths) > 0 {
+		told = paths[0]
+	}
+	return step.Shorten(cmp.Or(told, e.action.Digest.Hex()), step.MaxLabelBytes)
+}
+
+func (e *execution) conclude(ctx context.Context, answer *wire.ActionAnswer) (_ *repb.ExecuteResponse, err error) {
+	response, root := new(repb.ExecuteResponse), e.job.inputs[0].Node.Ref
+	switch failure := wire.ToFailure(answer.GetFailure()); {
+	case answer.GetEntry() != nil:
+		response.Result, err = e.results.ofEntry(ctx, wire.ToEntry(answer.GetEntry()))
+	case failure != nil:
+		if response.Status = statusOf(errorOf(failure)); failure.Reports.Size > 0 {
+			response.Result, err = e.results.ofFailure(ctx, failure)
+		}
+		e.unrecorded = err == nil
+	case len(answer.GetMissing()) > 0:
+		return nil, e.listMissing(ctx, root, wire.ToRefs(answer.GetMissing()))
+	default: // the invocation's image may have no builder left
+		return nil, cmp.Or(e.pin(ctx, e.caller.invocation, e.lookout.now().asked), errAgain)
+	}
+	if isMissing(err) { // an output may be an input that only the builder still had
+		return nil, cmp.Or(e.listMissing(ctx, root, nil), errAgain)
+	}
+	return response, err
+}
+
+// errorOf returns nil for a failure that the exit code tells.
+func errorOf(failure *step.Failure) error {
+	code := codes.Internal
+	switch failure.Name {
+	case step.StepFailed, step.Unrecorded:
+		if failure.Reports.Size > 0 {
+			return nil
+		}
+	case step.Timeout:
+		code = codes.DeadlineExceeded
+	case step.InvalidRecipe, step.InputConflict:
+		code = codes.InvalidArgument
+	case step.MissingOutput, step.NoBuilder:
+		code = codes.FailedPrecondition
+	case step.LimitExceeded:
+		code = codes.ResourceExhausted
+	case step.BuilderLost, step.CacheUnavailable:
+		code = codes.Unavailable
+	default:
+	}
+	return status.Error(code, strings.ToValidUTF8(failure.Message, "\uFFFD"))
+}
+
+// listMissing returns the error that names some lost blobs and all that is missing of a tree, or nil if there are none.
+func (g *gateway) listMissing(ctx context.Context, root content.Ref, lost []content.Ref) error {
+	g.blobs.doubt(lost)
+	var files []content.Ref
+	directories, err := g.walk(ctx, root, func(directory *repb.Directory) error {
+		for _, file := range directory.GetFiles() {
+			ref, err := toRef(file.GetDigest())
+			if err != nil {
+				return err
+			}
+			files = append(files, ref)
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	if files, err = g.blobs.missing(ctx, files); err != nil || len(lost)+len(directories)+len(files) == 0 {
+		return err
+	}
+	return errMissing(slices.Concat(lost, directories, files))
+}
+
+func errMissing(refs []content.Ref) error {
+	slices.SortFunc(refs, func(a, b content.Ref) int { return a.Digest.Compare(b.Digest) })
+	refs = slices.Compact(refs)
+	details := new(errdetails.PreconditionFailure)
+	for _, ref := range refs[:min(len(refs), maxViolations)] {
+		details.Violations = append(details.Violations, &errdetails.PreconditionFailure_Violation{
+			Type: "MISSING", Subject: fmt.Sprintf("blobs/%s/%d", ref.Digest.Hex(), ref.Size),
+		})
+	}
+	failed, err := status.New(codes.FailedPrecondition, (&content.MissingError{Refs: refs}).Error()).WithDetails(details)
+	return cmp.Or(err, failed.Err())
+}

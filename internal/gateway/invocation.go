@@ -1,0 +1,86 @@
+package gateway
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	repb "github.com/bazelbuild/remote-apis/build/bazel/remote/execution/v2"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/membership/trust"
+	"github.com/quarrylabs/quarry/internal/memo"
+	"github.com/quarrylabs/quarry/internal/wire"
+)
+
+const (
+	metadataHeader = "build.bazel.remote.execution.v2.requestmetadata-bin"
+	// imageWait is how long a new invocation waits for builders whose system keeps changing.
+	imageWait = 20 * time.Second
+	// invocationLull is the silence after which an invocation takes the present images.
+	invocationLull = 10 * time.Minute
+	maxInvocations = 1 << 17
+)
+
+// An invocation is one run of a user's tool. Like a build, it keeps the images with which it began.
+type invocation struct {
+	images atomic.Pointer[[]*wire.PlatformImage]
+	called atomic.Int64 // last, as a time since invocations.born
+}
+
+type invocations struct {
+	table *memo.Table[*invocation]
+	born  time.Time
+}
+
+func newInvocations() *invocations {
+	return &invocations{memo.New(maxInvocations, func(*invocation) int64 { return 1 }), time.Now()}
+}
+
+// A caller is whom an action is for.
+type caller struct {
+	*invocation
+	user string
+	key  content.Digest // of the invocation
+	told repb.RequestMetadata
+}
+
+// identify finds a call's invocation. A call that names none goes by the present images.
+func (g *gateway) identify(ctx context.Context) (*caller, error) {
+	c := &caller{user: trust.IdentityOf(callerOf(ctx)).Name}
+	for _, header := range metadata.ValueFromIncomingContext(ctx, metadataHeader) {
+		if err := proto.Unmarshal([]byte(header), &c.told); err != nil {
+			return nil, invalid("the RequestMetadata header: %v", err)
+		}
+	}
+	id, now := c.told.GetToolInvocationId(), time.Since(g.invocations.born)
+	c.key = content.Sum([]byte(c.user + "\n" + id))
+	c.invocation, _ = g.invocations.table.Get(c.key)
+	if c.invocation == nil || now-time.Duration(c.called.Load()) > invocationLull {
+		c.invocation = new(invocation)
+		if id == "" {
+			return c, g.pin(ctx, c.invocation, time.Time{})
+		}
+		if err := g.pin(ctx, c.invocation, time.Now()); err != nil {
+			return nil, err
+		}
+		defer g.invocations.table.Replace(c.key, c.invocation)
+	}
+	c.called.Store(int64(now))
+	return c, nil
+}
+
+// pin gives an invocation the images that new builds have used at some time since a moment.
+func (g *gateway) pin(ctx context.Context, in *invocation, moment time.Time) error {
+	o, err := g.lookout.since(ctx, moment)
+	for began := time.Now(); err == nil && !o.GetSettled() && time.Since(began) < imageWait; {
+		pause(ctx, wire.OutlookInterval)
+		o, err = g.lookout.since(ctx, o.asked)
+	}
+	if err == nil {
+		in.images.Store(&o.Images)
+	}
+	return err
+}

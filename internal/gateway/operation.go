@@ -1,0 +1,129 @@
+package gateway
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"strings"
+	"time"
+
+	"cloud.google.com/go/longrunning/autogen/longrunningpb"
+	repb "github.com/bazelbuild/remote-apis/build/bazel/remote/execution/v2"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/types/known/anypb"
+
+	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/memo"
+)
+
+const (
+	// updateInterval keeps clients and proxies from taking a stream for dead, as some do after a minute.
+	updateInterval = 15 * time.Second
+	endedBytes     = 32 << 20
+)
+
+// An operation is all in its name, so any gateway can take it up, and under any leader.
+type operation struct {
+	action content.Ref
+	fresh  bool // it takes no result from the trace
+	nonce  string
+}
+
+// operations has the responses that no entry holds, by the sum of the name. Without one, the action runs again.
+type operations = memo.Table[*repb.ExecuteResponse]
+
+func newOperations() *operations {
+	return memo.New(endedBytes, func(response *repb.ExecuteResponse) int64 {
+		return weigh(response.GetResult()) + int64(len(response.GetStatus().GetMessage()))
+	})
+}
+
+func (o operation) name() string {
+	return fmt.Sprintf("operations/%s-%d-%t-%s", o.action.Digest.Hex(), o.action.Size, o.fresh, o.nonce)
+}
+
+func parseOperation(name string) (operation, error) {
+	if parts := strings.Split(strings.TrimPrefix(name, "operations/"), "-"); len(parts) == 4 && parts[3] != "" {
+		action, err := parseRef(parts[0], parts[1])
+		if o := (operation{action, parts[2] == "true", parts[3]}); err == nil && o.name() == name {
+			return o, nil
+		}
+	}
+	return operation{}, status.Errorf(codes.NotFound, "no operation has the name %.300q", name)
+}
+
+// Execute implements repb.ExecutionServer.
+func (g *gateway) Execute(request *repb.ExecuteRequest, stream repb.Execution_ExecuteServer) error {
+	action, err := toRefBy(request.GetDigestFunction(), request.GetActionDigest())
+	if err != nil {
+		return err
+	}
+	return g.operate(stream, operation{action, request.GetSkipCacheLookup(), rand.Text()}, false)
+}
+
+// WaitExecution implements repb.ExecutionServer.
+func (g *gateway) WaitExecution(request *repb.WaitExecutionRequest, stream repb.Execution_WaitExecutionServer) error {
+	o, err := parseOperation(request.GetName())
+	if err != nil {
+		return err
+	}
+	if response, ended := g.operations.Get(content.Sum([]byte(o.name()))); ended {
+		return o.send(stream, response)
+	}
+	return g.operate(stream, o, true)
+}
+
+func (g *gateway) operate(stream repb.Execution_ExecuteServer, o operation, resumed bool) (err error) {
+	ctx, cancel := context.WithCancel(stream.Context())
+	defer cancel()
+	e := &execution{gateway: g, operation: o, resumed: resumed}
+	if e.caller, err = g.identify(ctx); err != nil {
+		return err
+	}
+	if e.job, err = g.load(ctx, o.action); err != nil {
+		return err
+	}
+	var response *repb.ExecuteResponse
+	ended := make(chan error, 1)
+	go func() {
+		var err error
+		response, err = e.run(ctx)
+		ended <- err
+	}()
+	for {
+		if err := o.send(stream, nil); err != nil {
+			return err
+		}
+		select {
+		case <-time.After(updateInterval):
+			if err := g.admit(ctx); err != nil {
+				return err
+			}
+		case err := <-ended:
+			if err != nil {
+				response = &repb.ExecuteResponse{Status: statusOf(err)}
+			} else if e.unrecorded {
+				g.operations.Replace(content.Sum([]byte(o.name())), response)
+			}
+			return o.send(stream, response)
+		}
+	}
+}
+
+// send tells of the operation's end, or with nil that it goes on. A gateway does not hear when a builder starts.
+func (o operation) send(stream repb.Execution_ExecuteServer, response *repb.ExecuteResponse) (err error) {
+	update := &longrunningpb.Operation{Name: o.name(), Done: response != nil}
+	about := &repb.ExecuteOperationMetadata{Stage: repb.ExecutionStage_EXECUTING, ActionDigest: fromRef(o.action)}
+	if response != nil {
+		packed, err := anypb.New(response)
+		if err != nil {
+			return status.Errorf(codes.FailedPrecondition, "the result cannot be sent: %v", err)
+		}
+		about.Stage, update.Result = repb.ExecutionStage_COMPLETED, &longrunningpb.Operation_Response{Response: packed}
+	}
+	if update.Metadata, err = anypb.New(about); err != nil {
+		return err
+	}
+	return stream.Send(update)
+}

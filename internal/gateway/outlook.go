@@ -1,0 +1,94 @@
+package gateway
+
+import (
+	"bytes"
+	"context"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/rpc/failover"
+	"github.com/quarrylabs/quarry/internal/wire"
+)
+
+// An outlook is immutable.
+type outlook struct {
+	*wire.ClusterOutlook
+	roots    []content.Entry // the pinned directories, sorted by name
+	asked    time.Time       // it was true at some time since
+	outdated chan struct{}   // closed when there is a later one
+}
+
+// A lookout keeps the latest outlook.
+type lookout struct {
+	latest atomic.Pointer[outlook]
+	wanted chan struct{}
+	// epoch rises before an outlook with another epoch is shown, and when this gateway sees a loss for itself.
+	epoch atomic.Uint64
+}
+
+func newLookout() *lookout {
+	l := &lookout{wanted: make(chan struct{}, 1)}
+	l.latest.Store(&outlook{outdated: make(chan struct{})})
+	return l
+}
+
+func (l *lookout) now() *outlook { return l.latest.Load() }
+
+// since returns an outlook that was asked for after a moment.
+func (l *lookout) since(ctx context.Context, moment time.Time) (*outlook, error) {
+	o := l.now()
+	for ; !o.asked.After(moment); o = l.now() {
+		select {
+		case l.wanted <- struct{}{}:
+		default:
+		}
+		select {
+		case <-o.outdated:
+		case <-time.After(patience):
+			return nil, failover.ErrNoLeader
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+	return o, nil
+}
+
+func (l *lookout) show(next *outlook) {
+	if !bytes.Equal(next.GetEpoch(), l.now().GetEpoch()) {
+		l.epoch.Add(1)
+		defer l.epoch.Add(1) // a call in between may have gone by either outlook
+	}
+	close(l.latest.Swap(next).outdated)
+}
+
+func (l *lookout) follow(ctx context.Context, link *failover.Link, address string) error {
+	for {
+		err := link.Do(ctx, 0, func(ctx context.Context, conn *grpc.ClientConn) error {
+			return l.poll(ctx, wire.NewActionsClient(conn), address)
+		})
+		if !pause(ctx, time.Second) {
+			return nil
+		}
+		slog.Warn("cannot follow the leader", "error", err)
+	}
+}
+
+func (l *lookout) poll(ctx context.Context, leader wire.ActionsClient, address string) error {
+	for {
+		asked := time.Now()
+		told, err := leader.Outlook(ctx, &wire.OutlookRequest{Address: address})
+		if err != nil {
+			return err
+		}
+		l.show(&outlook{told, wire.ToOutputs(told.GetRoots()), asked, make(chan struct{})})
+		select {
+		case <-l.wanted:
+		case <-time.After(wire.OutlookInterval):
+		case <-ctx.Done():
+		}
+	}
+}

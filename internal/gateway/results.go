@@ -1,0 +1,187 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"net/url"
+	"strconv"
+	"strings"
+
+	repb "github.com/bazelbuild/remote-apis/build/bazel/remote/execution/v2"
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/memo"
+	"github.com/quarrylabs/quarry/internal/step"
+	"github.com/quarrylabs/quarry/internal/wire"
+)
+
+const hitsBytes = 512 << 20
+
+// results turns what builders have stored into ActionResults. It gives none before all that it names is stamped.
+// Where some of that is gone, its error is a *content.MissingError.
+type results struct {
+	blobs *blobs
+	finds *joiner[step.ID, *wire.FoundAction]
+	hits  *memo.Table[hit] // by the identity of the first generation
+}
+
+type hit struct {
+	result *repb.ActionResult
+	epoch  uint64
+}
+
+func weigh(result *repb.ActionResult) int64 { return 4*slotBytes + 3*int64(proto.Size(result)) }
+
+func newResults(
+	ctx context.Context, blobs *blobs, find func(context.Context, []step.ID) ([]*wire.FoundAction, error),
+) *results {
+	return &results{blobs, newJoiner(ctx, find), memo.New(hitsBytes, func(h hit) int64 { return weigh(h.result) })}
+}
+
+// lookUp returns the result of one of the identities. Without any, it returns the generation in which to run the last.
+func (r *results) lookUp(ctx context.Context, ids ...step.ID) (_ *repb.ActionResult, next uint32, err error) {
+	epoch := r.blobs.lookout.epoch.Load()
+	for _, id := range ids {
+		if known, ok := r.hits.Get(id); ok && known.epoch == epoch {
+			return known.result, 0, nil
+		}
+	}
+	all, err := r.finds.do(ctx, ids...)
+	for i, found := range all {
+		if next = found.GetNext(); found.GetEntry() == nil {
+			continue
+		}
+		result, err := r.ofEntry(ctx, wire.ToEntry(found.GetEntry()))
+		if err == nil {
+			r.hits.Replace(ids[i], hit{result, epoch})
+		}
+		if !isMissing(err) {
+			return result, next, err
+		}
+	}
+	return nil, next, err
+}
+
+func isMissing(err error) bool {
+	_, missing := errors.AsType[*content.MissingError](err)
+	return missing
+}
+
+func (r *results) ofEntry(ctx context.Context, entry *step.Entry) (*repb.ActionResult, error) {
+	started := timestamppb.New(entry.Started)
+	return r.assemble(ctx, entry.Outputs, entry.Reports, &repb.ExecutedActionMetadata{
+		Worker: entry.Builder, WorkerStartTimestamp: started, WorkerCompletedTimestamp: timestamppb.New(entry.Recorded),
+	})
+}
+
+func (r *results) ofFailure(ctx context.Context, failure *step.Failure) (*repb.ActionResult, error) {
+	return r.assemble(ctx, nil, failure.Reports, &repb.ExecutedActionMetadata{Worker: failure.Builder})
+}
+
+// An assembly is a result, and all the blobs that it needs.
+type assembly struct {
+	*repb.ActionResult
+	blobs *blobs
+	needs []content.Ref
+}
+
+func (r *results) assemble(
+	ctx context.Context, parts []content.Entry, reports content.Ref, about *repb.ExecutedActionMetadata,
+) (*repb.ActionResult, error) {
+	a := &assembly{ActionResult: &repb.ActionResult{ExecutionMetadata: about}, blobs: r.blobs}
+	more, err := a.list(ctx, reports)
+	if err != nil {
+		return nil, err
+	}
+	for _, part := range append(more, parts...) {
+		switch part.Name {
+		case step.ActionStdout:
+			a.StdoutDigest = a.need(part.Ref)
+		case step.ActionStderr:
+			a.StderrDigest = a.need(part.Ref)
+		case step.ActionExit:
+			var code int64
+			code, err = strconv.ParseInt(part.Target, 10, 32)
+			a.ExitCode = int32(code)
+		case step.ActionOutputs:
+			err = a.addOutputs(ctx, part.Ref)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	if missing, err := r.blobs.missing(ctx, a.needs); err != nil {
+		return nil, err
+	} else if len(missing) > 0 {
+		return nil, &content.MissingError{Refs: missing}
+	}
+	return a.ActionResult, nil
+}
+
+func (a *assembly) need(ref content.Ref) *repb.Digest {
+	a.needs = append(a.needs, ref)
+	return fromRef(ref)
+}
+
+func (a *assembly) list(ctx context.Context, ref content.Ref) ([]content.Entry, error) {
+	if ref.Size == 0 {
+		return nil, nil
+	}
+	a.needs = append(a.needs, ref)
+	data, err := a.blobs.readOne(ctx, ref)
+	if err != nil {
+		return nil, err
+	}
+	directory, err := content.DecodeDirectory(data)
+	if err != nil {
+		return nil, err
+	}
+	return directory.Entries, nil
+}
+
+func (a *assembly) addOutputs(ctx context.Context, ref content.Ref) error {
+	outputs, err := a.list(ctx, ref)
+	for _, output := range outputs {
+		path, err := url.PathUnescape(output.Name)
+		switch {
+		case err != nil:
+			return err
+		case strings.HasSuffix(output.Name, step.TreeSuffix):
+		case output.Kind == content.KindFile:
+			file := &repb.OutputFile{Path: path, Digest: a.need(output.Ref), IsExecutable: output.Executable}
+			a.OutputFiles = append(a.OutputFiles, file)
+		case output.Kind == content.KindLink:
+			a.OutputSymlinks = append(a.OutputSymlinks, &repb.OutputSymlink{Path: path, Target: output.Target})
+		default:
+			if err := a.addDirectory(ctx, path, output.Ref, content.Find(outputs, output.Name+step.TreeSuffix)); err != nil {
+				return err
+			}
+		}
+	}
+	return err
+}
+
+var errBadTree = errors.New("a builder has stored a directory without a sound Tree")
+
+func (a *assembly) addDirectory(ctx context.Context, path string, root content.Ref, tree *content.Node) error {
+	if tree == nil {
+		return errBadTree
+	} else if path == "." {
+		path = ""
+	}
+	a.OutputDirectories = append(a.OutputDirectories,
+		&repb.OutputDirectory{Path: path, TreeDigest: a.need(tree.Ref), RootDirectoryDigest: a.need(root)})
+	rest, err := a.blobs.readOne(ctx, tree.Ref)
+	for len(rest) > 0 { // each field has a tag of one byte, and is a Directory
+		data, length := protowire.ConsumeBytes(rest[1:])
+		directory, err := content.DecodeDirectory(data)
+		if length < 0 || err != nil {
+			return errBadTree
+		}
+		a.needs, rest = append(a.needs, directory.Below()...), rest[1+length:]
+	}
+	return err
+}

@@ -1,0 +1,28 @@
+package recipe
+
+import (
+	"fmt"
+	"path"
+
+	"github.com/quarrylabs/quarry/internal/step"
+)
+
+// CheckAction is CheckCommand for a command that has an Action.
+func CheckAction(c *step.Command) error {
+	if c.Workspace != nil || c.Seals || c.Unreproducible || len(c.Outputs)+len(c.Reports) > 0 {
+		return errNotCanonical
+	}
+	if err := CheckPath(c.Action.Dir); err != nil {
+		return fmt.Errorf("bad working directory %q: %w", c.Action.Dir, err)
+	}
+	for _, output := range c.Action.Paths {
+		for _, spelling := range []string{output, path.Join(c.Action.Dir, output)} {
+			if err := CheckPath(spelling); err != nil {
+				return fmt.Errorf("bad output path %q: %w", output, err)
+			}
+		}
+	}
+	plain := *c
+	plain.Action = nil
+	return CheckCommand(&plain)
+}

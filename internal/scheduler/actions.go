@@ -1,0 +1,100 @@
+package scheduler
+
+import (
+	"context"
+	"math"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/quarrylabs/quarry/internal/leader"
+	"github.com/quarrylabs/quarry/internal/step"
+	"github.com/quarrylabs/quarry/internal/wire"
+)
+
+// actions serves the calls of gateways.
+type actions struct {
+	wire.UnimplementedActionsServer
+	s *scheduler
+}
+
+// FindActions implements wire.ActionsServer. An action's last generation counts, so an entry whose outputs are gone
+// needs no fact to set it aside: that it has a successor says so.
+func (a actions) FindActions(ctx context.Context, request *wire.FindActionsRequest) (*wire.FoundActions, error) {
+	ids, ok := wire.UnpackDigests(request.GetIds())
+	if !ok {
+		return nil, status.Error(codes.InvalidArgument, "an id is no digest")
+	}
+	all := make([]*wire.FoundAction, len(ids))
+	for i := range all {
+		all[i] = new(wire.FoundAction)
+	}
+	return &wire.FoundActions{Found: all}, a.s.lead(ctx, func(_ context.Context, t *term) error {
+		if t.number < request.GetTerm() {
+			return errNotLeading
+		}
+		quarantine := t.ledger.State().Quarantine(math.MaxUint64)
+		for open := all; len(open) > 0; {
+			entries, err := t.ledger.State().Lookup(ids)
+			if err != nil {
+				return err
+			}
+			asked := open
+			open, ids = nil, ids[:0]
+			for i, entry := range entries {
+				if found := asked[i]; entry != nil {
+					if found.Entry, found.Next = nil, found.GetNext()+1; !quarantine.Holds(entry) {
+						found.Entry = wire.FromEntry(entry)
+					}
+					open, ids = append(open, found), append(ids, step.Successor(entry.ID))
+				}
+			}
+		}
+		return nil
+	})
+}
+
+// RunAction implements wire.ActionsServer.
+func (a actions) RunAction(ctx context.Context, want *wire.ActionWant) (*wire.ActionAnswer, error) {
+	task := &step.Task{
+		Name: string(want.GetName()), Command: step.EncodedCommand(want.GetCommand()),
+		Image: wire.ToDigest(want.GetImage()), Inputs: wire.ToMounts(want.GetInputs()), Generation: want.GetGeneration(),
+	}
+	action := task.Command.Action()
+	if action == nil {
+		return nil, status.Error(codes.InvalidArgument, "the command is not an action's")
+	}
+	task.ID = task.ActionID(action.Key) // so not even a gateway can make the entry of a recipe's step
+	call := &leader.ActionCall{
+		User: want.GetUser(), Invocation: wire.ToDigest(want.GetInvocation()).Hex(),
+		Task: task, Resumed: want.GetResumed(),
+	}
+	response := new(wire.ActionAnswer)
+	return response, a.s.lead(ctx, func(ctx context.Context, t *term) error {
+		answer, err := t.runAction(ctx, call)
+		if err == nil && !t.ledger.State().Quarantine(math.MaxUint64).Holds(answer.Entry) {
+			response.Entry, response.Failure = wire.FromEntry(answer.Entry), wire.FromFailure(answer.Failure)
+			response.Missing = wire.FromRefs(answer.Missing)
+		}
+		return err
+	})
+}
+
+func (t *term) runAction(ctx context.Context, call *leader.ActionCall) (*step.Answer, error) {
+	if call.Resumed { // the dispatcher knows only the entries that are in memory
+		if _, err := t.ledger.State().Lookup([]step.ID{call.Task.ID}); err != nil {
+			return nil, err
+		}
+	}
+	answer, err := await(ctx, t, func(reply func(*step.Answer)) {
+		if call.Reply = reply; !t.leader.WantAction(call) {
+			reply(nil)
+		}
+	})
+	if err != nil {
+		t.post(func() { t.leader.LeaveAction(call) })
+	} else if answer == nil {
+		err = status.Error(codes.ResourceExhausted, "too many actions are waiting: try again later, or lower --jobs")
+	}
+	return answer, err
+}

@@ -1,0 +1,76 @@
+package step
+
+import (
+	"encoding/binary"
+
+	"github.com/quarrylabs/quarry/internal/content"
+)
+
+const actionDomain = "quarry action 1\n"
+
+// An Action is what a command of the Remote Execution API has beyond a step's. No recipe can hold one.
+type Action struct {
+	Key        content.Digest // stands for the whole command, and for its inputs
+	Dir        string         // where it starts, below the inputs' root; clean and relative
+	Paths      []string       // of what it may leave behind, relative to Dir; they may be nested
+	Unrecorded bool           // even a success makes no entry
+}
+
+// Unrecorded is how the success of such an action travels. No build fails by it.
+const Unrecorded FailureName = "unrecorded"
+
+// An action's entry has the one output ActionOutputs, and its Reports hold the streams that are not empty.
+// The Reports of a failure hold all of those, and ActionExit. These names are part of the stored format.
+const (
+	// ActionOutputs is a directory with a member for each of Action.Paths that was there, named by url.PathEscape.
+	ActionOutputs = "outputs"
+	// TreeSuffix, after the name of a directory in ActionOutputs, names a file with its Tree message.
+	TreeSuffix   = " tree"
+	ActionStdout = "stdout"
+	ActionStderr = "stderr"
+	// ActionExit is a link, whose target is the exit code.
+	ActionExit = "exit"
+)
+
+// IdentifyAction returns the identity of an action on a platform whose builders have an image.
+// The platform counts, because a look-up tries each, and one may still have the image that another has left behind.
+func IdentifyAction(key content.Digest, platform string, image content.Digest, ownRoot bool) ID {
+	if ownRoot {
+		image = WithoutSystem(image)
+	}
+	var scratch [128]byte
+	text := append(scratch[:0], actionDomain...)
+	text = append(append(text, key[:]...), image[:]...)
+	return content.Sum(append(text, platform...))
+}
+
+// ActionID returns the identity that the task of an action with that key must have.
+func (t *Task) ActionID(key content.Digest) ID {
+	platform, _ := t.Command.Placement()
+	return InGeneration(IdentifyAction(key, platform, t.Image, OwnImage(t.Inputs) != nil), t.Generation)
+}
+
+// Action returns that field of e without decoding the rest.
+func (e EncodedCommand) Action() *Action { return e.traits().Action }
+
+func (a *Action) append(out []byte) []byte {
+	out = appendFlag(appendText(appendText(out, string(a.Key[:])), a.Dir), a.Unrecorded)
+	out = binary.AppendUvarint(out, uint64(len(a.Paths)))
+	for _, path := range a.Paths {
+		out = appendText(out, path)
+	}
+	return out
+}
+
+func (r *reader) action() *Action {
+	if r.rest == "" {
+		return nil
+	}
+	a := new(Action)
+	copy(a.Key[:], r.text())
+	a.Dir, a.Unrecorded = r.text(), r.number() == 1
+	for range r.count() {
+		a.Paths = append(a.Paths, r.text())
+	}
+	return a
+}
