@@ -17,6 +17,8 @@ import (
 	"github.com/quarrylabs/quarry/internal/membership/trust"
 )
 
+var errNoGateway = errors.New("no gateway is up: see 'quarry up --gateways' or 'quarry cluster add-gateway'")
+
 func newBazelrcCommand() *cobra.Command {
 	var dir string
 	command := &cobra.Command{
@@ -50,7 +52,7 @@ credential that you have now: then run it again.`,
 // bazelrc writes a pass into dir, and returns the lines that use it.
 func bazelrc(pass *client.GatewayPass, dir string) (string, error) {
 	if len(pass.Gateways) == 0 {
-		return "", errors.New("no gateway is up: see 'quarry up --gateways' or 'quarry cluster add-gateway'")
+		return "", errNoGateway
 	}
 	dir, err := filepath.Abs(dir)
 	if err != nil {

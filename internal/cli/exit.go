@@ -69,7 +69,7 @@ func exitCode(err error) int {
 	case isA[*client.RefusedError](err):
 		return exitOverloaded
 	case errors.Is(err, failover.ErrNoAnswer), errors.Is(err, failover.ErrNoLeader),
-		errors.Is(err, client.ErrStalled), errors.Is(err, content.ErrUnavailable):
+		errors.Is(err, client.ErrStalled), errors.Is(err, content.ErrUnavailable), errors.Is(err, errNoGateway):
 		return exitUnreachable
 	}
 	return exitFailed
