@@ -88,7 +88,7 @@ func newAddGatewayCommand(dir *string) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "add-gateway --dir D NAME HOST:PORT",
 		Short: "Write the file of a gateway, which serves Bazel",
-		Long:  "Write D/config/NAME.json. Users reach the gateway at HOST:PORT once it starts. No other node has to change.",
+		Long:  "Write D/config/NAME.json. Users reach the gateway at HOST:PORT once it starts.",
 		Example: `  quarry cluster add-gateway --dir farm gateway-1 10.0.0.9:7003
   quarry node farm/config/gateway-1.json`,
 		Args: cobra.ExactArgs(2),

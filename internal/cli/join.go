@@ -116,7 +116,8 @@ func (o *joinOptions) holder(token *enrol.Token) (trust.Identity, error) {
 // prepare finds all that could go wrong on this machine, before the token is spent.
 func (o *joinOptions) prepare(holder trust.Identity) error {
 	switch {
-	case holder.Role == trust.RoleGateway && (o.address != "" || !o.replace) && cluster.CheckGatewayAddress(o.address) != nil:
+	case holder.Role == trust.RoleGateway && (o.address != "" || !o.replace) &&
+		cluster.CheckGatewayAddress(o.address) != nil:
 		return fmt.Errorf("give --address HOST:PORT, at which users reach %s", holder)
 	case o.address != "" && !holder.Role.Serves() && holder.Role != trust.RoleGateway:
 		return fmt.Errorf("--address is for a scheduler, cache node or gateway, and the token is for %s", holder)

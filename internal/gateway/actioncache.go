@@ -14,7 +14,7 @@ import (
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
-// triedRoots is how many pinned directories a look-up tries as the action's image. With any other, the hit is Execute's.
+// triedRoots is how many pinned directories a look-up tries as the image. With any other, the hit is Execute's.
 const triedRoots = 16
 
 var errMiss = status.Error(codes.NotFound, "the action has no result")
@@ -46,7 +46,9 @@ func candidates(action content.Ref, images []*wire.PlatformImage, roots []conten
 }
 
 // GetActionResult implements repb.ActionCacheServer.
-func (g *gateway) GetActionResult(ctx context.Context, request *repb.GetActionResultRequest) (*repb.ActionResult, error) {
+func (g *gateway) GetActionResult(
+	ctx context.Context, request *repb.GetActionResultRequest,
+) (*repb.ActionResult, error) {
 	action, err := toRefBy(request.GetDigestFunction(), request.GetActionDigest())
 	if err != nil {
 		return nil, err

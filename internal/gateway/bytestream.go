@@ -189,7 +189,8 @@ func receive(kept *spool.Spool, from io.Reader, r resource) (_ *content.Blob, er
 	}
 	blob := kept.Blob()
 	if blob.Ref != r.Ref {
-		return nil, invalid("the upload of %s/%d has the digest %s/%d", r.Digest.Hex(), r.Size, blob.Digest.Hex(), blob.Size)
+		return nil, invalid("the upload of %s/%d has the digest %s/%d",
+			r.Digest.Hex(), r.Size, blob.Digest.Hex(), blob.Size)
 	}
 	return blob, nil
 }

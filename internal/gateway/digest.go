@@ -22,7 +22,8 @@ func toRef(digest *repb.Digest) (ref content.Ref, err error) {
 	}
 	ref.Size = digest.GetSizeBytes()
 	if ref.Size < 0 || ref.Size > content.MaxBlobBytes {
-		return ref, invalid("the size of %s is %d, and must be from 0 to %d GiB", hash, ref.Size, content.MaxBlobBytes>>30)
+		return ref, invalid("the size of %s is %d, and must be from 0 to %d GiB",
+			hash, ref.Size, content.MaxBlobBytes>>30)
 	} else if (ref.Size == 0) != (ref.Digest == content.Empty.Digest) {
 		return ref, invalid("no blob of %d bytes has the hash %s", ref.Size, hash)
 	}

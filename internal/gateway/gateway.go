@@ -122,11 +122,11 @@ func (g *gateway) unary(ctx context.Context, in any, _ *grpc.UnaryServerInfo, ha
 	return out, toStatus(err)
 }
 
-func (g *gateway) stream(service any, call grpc.ServerStream, _ *grpc.StreamServerInfo, handle grpc.StreamHandler) error {
+func (g *gateway) stream(srv any, call grpc.ServerStream, _ *grpc.StreamServerInfo, handle grpc.StreamHandler) error {
 	if err := g.admit(call.Context()); err != nil {
 		return toStatus(err)
 	}
-	return toStatus(handle(service, call))
+	return toStatus(handle(srv, call))
 }
 
 // toStatus takes what has no code of its own for the cluster's trouble, after which a client tries again.

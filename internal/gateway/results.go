@@ -156,7 +156,8 @@ func (a *assembly) addOutputs(ctx context.Context, ref content.Ref) error {
 		case output.Kind == content.KindLink:
 			a.OutputSymlinks = append(a.OutputSymlinks, &repb.OutputSymlink{Path: path, Target: output.Target})
 		default:
-			if err := a.addDirectory(ctx, path, output.Ref, content.Find(outputs, output.Name+step.TreeSuffix)); err != nil {
+			tree := content.Find(outputs, output.Name+step.TreeSuffix)
+			if err := a.addDirectory(ctx, path, output.Ref, tree); err != nil {
 				return err
 			}
 		}

@@ -143,8 +143,8 @@ func (j *job) obey(name, value string, pins []content.Entry) (err error) {
 		}
 		j.inputs = append(j.inputs[:1], content.Mount{Path: content.ImagePath, Node: image})
 	default:
-		return invalid("the platform property %.200q is unknown: there are Pool, container-image, cpus, memory and OSFamily",
-			name)
+		return invalid("the platform property %.200q is unknown: "+
+			"there are Pool, container-image, cpus, memory and OSFamily", name)
 	}
 	if err != nil {
 		return invalid("the platform property %s: %.300s", name, err.Error())

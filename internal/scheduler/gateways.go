@@ -115,7 +115,8 @@ func (a actions) Certify(ctx context.Context, request *wire.CertifyRequest) (*wi
 	signed := new(wire.Certified)
 	return signed, a.s.lead(ctx, func(context.Context, *term) (err error) {
 		_, signed.Gateways = a.s.gateways.list()
-		signed.Authority, signed.Certificate, err = authority.SignForGateways(holder, request.GetKey(), request.GetHost())
+		signed.Authority, signed.Certificate, err = authority.SignForGateways(
+			holder, request.GetKey(), request.GetHost())
 		if err != nil {
 			return invalid(err)
 		}

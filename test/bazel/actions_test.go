@@ -20,6 +20,7 @@ import (
 )
 
 func TestActions(t *testing.T) {
+	t.Parallel()
 	each(t, up(t), map[string]func(*testing.T, *harness.Cluster, *session){
 		"outputs are optional and may be nested": outputs, "streams are whole and separate": streams,
 		"skip_cache_lookup leaves the entry": skipCache, "do_not_cache shares nothing": doNotCache,
@@ -31,8 +32,10 @@ func TestActions(t *testing.T) {
 
 func outputs(t *testing.T, _ *harness.Cluster, s *session) {
 	inner := remote.Encode(&repb.Directory{
-		Files:       []*repb.FileNode{{Name: "in", Digest: s.put("input\n")}},
-		Directories: []*repb.DirectoryNode{{Name: "d", Digest: remote.Digest("")}, {Name: "e", Digest: remote.Digest("")}},
+		Files: []*repb.FileNode{{Name: "in", Digest: s.put("input\n")}},
+		Directories: []*repb.DirectoryNode{
+			{Name: "d", Digest: remote.Digest("")}, {Name: "e", Digest: remote.Digest("")},
+		},
 	})
 	root := remote.Encode(&repb.Directory{Directories: []*repb.DirectoryNode{{Name: "w", Digest: s.put(inner)}}})
 	command := script("cp in d/x/f; chmod +x d/x/f; cp -a d/x d/y; ln -s /no/where l", "absent", "d", "d/x/f", "e", "l")

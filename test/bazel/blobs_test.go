@@ -87,7 +87,8 @@ func unfinished(t *testing.T, _ *harness.Cluster, s *session) {
 	for phrase, offset := range map[string]int64{"finish_write": 0, "write_offset": 50} {
 		stream, err := s.Write(s.ctx)
 		harness.Check(t, err)
-		harness.Check(t, stream.Send(&bytestream.WriteRequest{ResourceName: name, WriteOffset: offset, Data: []byte(blob[:50])}))
+		half := &bytestream.WriteRequest{ResourceName: name, WriteOffset: offset, Data: []byte(blob[:50])}
+		harness.Check(t, stream.Send(half))
 		_, err = stream.CloseAndRecv()
 		refused(t, err, codes.InvalidArgument, phrase)
 	}
@@ -130,10 +131,11 @@ func fullBatch(t *testing.T, _ *harness.Cluster, s *session) {
 func mixedBatch(t *testing.T, _ *harness.Cluster, s *session) {
 	good, bad := noise(20), noise(20)
 	digests := []*repb.Digest{remote.Digest(bad), remote.Digest(good)}
-	written, err := s.BatchUpdateBlobs(s.ctx, &repb.BatchUpdateBlobsRequest{Requests: []*repb.BatchUpdateBlobsRequest_Request{
+	items := []*repb.BatchUpdateBlobsRequest_Request{
 		{Digest: digests[0], Data: []byte(good)},
 		{Digest: digests[1], Data: []byte(pack(good)), Compressor: repb.Compressor_ZSTD},
-	}})
+	}
+	written, err := s.BatchUpdateBlobs(s.ctx, &repb.BatchUpdateBlobsRequest{Requests: items})
 	harness.Check(t, err)
 	equal(t, "the bad one", codes.Code(written.GetResponses()[0].GetStatus().GetCode()), codes.InvalidArgument)
 	equal(t, "the good one", codes.Code(written.GetResponses()[1].GetStatus().GetCode()), codes.OK)
@@ -174,10 +176,12 @@ func badUploads(t *testing.T, _ *harness.Cluster, s *session) {
 func treePages(t *testing.T, _ *harness.Cluster, s *session) {
 	leaf := remote.Encode(&repb.Directory{Files: []*repb.FileNode{{Name: "f", Digest: remote.Digest(noise(9))}}})
 	root := remote.Encode(&repb.Directory{Directories: []*repb.DirectoryNode{
-		{Name: "a", Digest: s.put(leaf)}, {Name: "b", Digest: s.put(leaf)}, {Name: "gone", Digest: remote.Digest(noise(9))},
+		{Name: "a", Digest: s.put(leaf)}, {Name: "b", Digest: s.put(leaf)},
+		{Name: "gone", Digest: remote.Digest(noise(9))},
 	}})
 	page := func(token string) (*repb.GetTreeResponse, error) {
-		stream, err := s.GetTree(s.ctx, &repb.GetTreeRequest{RootDigest: remote.Digest(root), PageSize: 1, PageToken: token})
+		request := &repb.GetTreeRequest{RootDigest: remote.Digest(root), PageSize: 1, PageToken: token}
+		stream, err := s.GetTree(s.ctx, request)
 		harness.Check(t, err)
 		return stream.Recv()
 	}

@@ -59,7 +59,8 @@ func offline(w *harness.Workspace) string {
 	w.Write("platforms/host/BUILD", public+"platform(name = 'host', constraint_values = "+host+")\n")
 	w.Write("platforms/host/constraints.bzl", "HOST_CONSTRAINTS = "+host+"\n")
 	w.Write("rules_shell/shell/BUILD", "")
-	w.Write("rules_shell/shell/sh_binary.bzl", "def sh_binary(name, srcs):\n  native.filegroup(name = name, srcs = srcs)\n")
+	w.Write("rules_shell/shell/sh_binary.bzl",
+		"def sh_binary(name, srcs):\n  native.filegroup(name = name, srcs = srcs)\n")
 	w.Write("registry/empty", "")
 	var lines strings.Builder
 	fmt.Fprintf(&lines, "common --registry=file://%s --lockfile_mode=off --repository_disable_download "+

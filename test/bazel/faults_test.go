@@ -50,6 +50,7 @@ func TestAnotherGatewayFinishesAnOperationUnderAnotherLeader(t *testing.T) {
 }
 
 func TestTheFirstOfTwoResultsWins(t *testing.T) {
+	t.Parallel()
 	c, gate := up(t), harness.NewGate(t)
 	w, one, other := c.Workspace(t), open(t, c), open(t, c)
 	action := one.action(script(statusAt(gate)+"; echo "+w.Salt+"$s > out", "out"), &repb.Action{})
@@ -152,7 +153,8 @@ func TestOnlyTheClustersUsersAreServedUntilTheyAreRevoked(t *testing.T) {
 	refused(t, err, codes.PermissionDenied, "revoked")
 	ada.Quarry("bazelrc").Expect(t, 77)
 
-	flags, theirs := remote.Flags(w.Quarry("bazelrc").Stdout), remote.Flags(foreign.Workspace(t).Quarry("bazelrc").Stdout)
+	flags := remote.Flags(w.Quarry("bazelrc").Stdout)
+	theirs := remote.Flags(foreign.Workspace(t).Quarry("bazelrc").Stdout)
 	flags["tls_client_key"], flags["tls_client_certificate"] = theirs["tls_client_key"], theirs["tls_client_certificate"]
 	stranger, err := remote.Dial(flags)
 	harness.Check(t, err)

@@ -21,7 +21,8 @@ func TestAPinsNewImageGivesNoOldHit(t *testing.T) {
 		w.Shell("cp -L --parents /bin/sh $(ldd /bin/sh | grep -o '/[^ ]*') root")
 		reference := harness.Decode[struct{ Reference string }](t, w.JSON(0, "put", "root")).Reference
 		w.Quarry("pin", name, reference).Expect(t, 0)
-		for _, action := range []*repb.Digest{byName, s.action(command, on(map[string]string{"container-image": reference}))} {
+		byReference := s.action(command, on(map[string]string{"container-image": reference}))
+		for _, action := range []*repb.Digest{byName, byReference} {
 			equal(t, "a look-up", s.lookUp(action), nil)
 			equal(t, "the image's release", s.out(s.run(action).GetResult()), release)
 			equal(t, "the hit", s.out(s.lookUp(action)), release)

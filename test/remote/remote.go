@@ -60,7 +60,8 @@ func Dial(flags map[string]string) (*Client, error) {
 // InInvocation returns a context for the calls of one run of a tool.
 func InInvocation(ctx context.Context, id string) context.Context {
 	header := Encode(&repb.RequestMetadata{ToolInvocationId: id})
-	return metadata.NewOutgoingContext(ctx, metadata.Pairs("build.bazel.remote.execution.v2.requestmetadata-bin", header))
+	const name = "build.bazel.remote.execution.v2.requestmetadata-bin"
+	return metadata.NewOutgoingContext(ctx, metadata.Pairs(name, header))
 }
 
 // Encode panics on text that is not UTF-8.

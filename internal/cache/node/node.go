@@ -46,7 +46,9 @@ import (
 const peerPatience = 30 * time.Second
 
 var policy = rpc.Policy{
-	wire.Cache_ServiceDesc.ServiceName:       {trust.RoleUser, trust.RoleAdmin, trust.RoleBuilder, trust.RoleGateway, trust.RoleScheduler, trust.RoleCache},
+	wire.Cache_ServiceDesc.ServiceName: {
+		trust.RoleUser, trust.RoleAdmin, trust.RoleBuilder, trust.RoleGateway, trust.RoleScheduler, trust.RoleCache,
+	},
 	wire.CacheKeeper_ServiceDesc.ServiceName: {trust.RoleScheduler},
 	wire.CachePeer_ServiceDesc.ServiceName:   {trust.RoleCache},
 }
