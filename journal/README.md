@@ -17,6 +17,9 @@ and a decision that a later one has overturned is marked **superseded**.
 | [A recipe that lists every header](repeated-references.md) | Repeated references are kept once, and pages are written again on demand: a quarter of the CPU, and under 1 GiB. |
 | [Following the leader](client.md) | A client listens to every scheduler and believes the highest term. Every call is safe to repeat. |
 | [Starting a cluster on one machine](local-cluster.md) | A dead node's port stays reserved by a UDP socket, and a node locks its directory itself. |
+| [Reports](reports.md) | One directory for each run, and a row for each rerun. |
+| [Successors for steps that do not repeat](unreproducible-steps.md) | A proved loss makes the entry lapse, and the build is evaluated anew. |
+| [Stored content and pins](stored-content-and-pins.md) | A pin holds the horizon at its last renewal. |
 
 ## Evaluating and dispatching
 
@@ -41,6 +44,11 @@ and a decision that a later one has overturned is marked **superseded**.
 | [Limiting mounts beside a large build](hog-turnstile.md) | Built and dropped. It gained nothing once most steps needed no mount. |
 | [Telling a frozen builder from a busy one](silence.md) | A late builder gets work last, and loses its steps after 4 s. A limit of 1.5 s ran steps twice. |
 | [Limits and full disks](limits.md) | Memory is asked for before it is used, and generators that branch without end meet stated limits. |
+| [Priorities, preemption and superseding](priorities.md) | A line for each priority. Superseding needs no fact. |
+| [Builders that are taken away](spot-builders.md) | Announced losses do not count, and halving parts lost steps. |
+| [Stragglers and backups](stragglers.md) | Runs are compared with their likes, and doubt goes against a backup. |
+| [Placing steps by memory](memory-for-steps.md) | Declared memory is a need, and learnt memory a guess. |
+| [Admitting builds that need no slot](admitting-hits.md) | A build is evaluated before it is refused. |
 
 ## The ledger
 
@@ -55,6 +63,10 @@ and a decision that a later one has overturned is marked **superseded**.
 | [Leaving a bad entry behind](quarantine.md) | A rule gives the step a new identity in later builds. No entry changes. |
 | [Cut and slow links](links.md) | Followers relay bytes, a leader gives way to one that is better placed, and large facts travel in parts. |
 | [Joining, revoking and renewing](credentials.md) | Schedulers sign credentials, a token is itself a credential, and revocation goes by a count for each name. |
+| [One wait for the disk in a commit](one-wait-a-commit.md) | The watermark holds a copy of the batch, so both syncs overlap. |
+| [Upgrades without a stop](upgrades.md) | The ledger holds a cluster protocol, which gates each new fact. |
+| [Years of trace](years-of-trace.md) | Only the filters that fit the cache are used. Bounding the trace is not worth its risk. |
+| [One token for a scaling group](group-tokens.md) | A credential names its group, so the ledger records nothing for a machine. |
 
 ## The cache
 
@@ -73,6 +85,7 @@ and a decision that a later one has overturned is marked **superseded**.
 | [The cost of a write, a commit and a byte](transport-speed.md) | A write waits for two copies, and the third comes later. Writing zeros ahead of the files gained nothing, and was removed. |
 | [Proving a bucket](bucket-proof.md) | A bucket is proved by use at the start. What minio-go leaves to its caller. |
 | [Zones](zones.md) | Writers keep to two zones first, and readers rely on that last. A dead node only moves to the end of the line. |
+| [A filling cache refuses builds in time](filling-cache.md) | Above the reserve, nodes turn away the sources of new builds. |
 
 ## Builders and the sandbox
 
@@ -105,6 +118,7 @@ and a decision that a later one has overturned is marked **superseded**.
 | [Cgroups for steps](cgroups-for-steps.md) | Where the builder's cgroup is delegated, each cell has one, and its counters end or void a run. |
 | [Telling a step its memory limit](telling-the-memory-limit.md) | Under a low limit the supervisor answers `sysinfo`. |
 | [What authors vouch for](what-authors-vouch-for.md) | Why no line of the manual's list can leave it. |
+| [A step on disk gets a volume](volumes.md) | A checked file system with no name. |
 
 ## Ninja builds
 
@@ -125,6 +139,8 @@ and a decision that a later one has overturned is marked **superseded**.
 | [Eight rules for the user's disk](ninja-rules.md) | A pure verdict replaces the undo, the warden and the guesses at owners. It **supersedes** the local half of the entries above. |
 | [A view that can do no harm](ninja-view.md) | An overlay, with Landlock and seccomp for what a read-only mount lets through. |
 | [How the tests judge a build](ninja-oracles.md) | Real runs must be ninja's, outputs those of a fresh directory, and no byte lost. |
+| [A generator that is a hit after an edit](workspace-generators.md) | Sealing is a second step, so CMake is a hit after an edit. |
+| [One command for the recipe, and a step for each test](translated-tests.md) | `quarry init`, and the project's own tool for each test. |
 
 ## Looking into builds
 
@@ -133,6 +149,8 @@ and a decision that a later one has overturned is marked **superseded**.
 | [Explaining builds](insight.md) | Answers come from evaluating the build again. Only its timings are stored, after its end. |
 | [The dashboard and the metrics](watching.md) | The dashboard is a client on loopback. All viewers share one snapshot a second. |
 | [A dashboard for many tabs](dashboard-tabs.md) | Tabs poll, and share each answer and log. Thirty tabs add a fifth of the load that they did. |
+| [Events, labels and cancelling](events.md) | Watchers read the timeline's recording, and the client fills gaps. |
+| [Where the farm's past is kept](usage.md) | A day in the leader's memory. |
 
 ## Tests, measurements and other systems
 

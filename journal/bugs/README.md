@@ -14,12 +14,12 @@ Those that are still open are the [known issues](../../docs/known-issues.md). De
 | [The builder's past reached results](builders-past.md) | The inputs alone choose the way of staging, and a skeleton of directories tops each overlay. |
 | [Endless nesting](deep-trees.md) | One walk, with one descriptor, measures and removes. |
 | [A close that was reported late](late-closes.md) | Inputs are verified only after a run. |
-| [A child killed from outside](killed-children.md) | Builders listen to tracepoints, or else run the step again. Open: some kills on unprivileged builders. |
+| [A child killed from outside](killed-children.md) | Guarded builders count every signal. For unguarded ones the rest has no fix. |
 | [A step's own signals were taken for intruders](lost-forks.md) | After lost events, an unknown sender only makes a run suspect. **Superseded** by [running steps](../running-steps.md). |
 | [Traced steps gave wrong results](traced-steps.md) | Ordinary steps do not run under `ptrace`. |
-| [A pause cut a write short](paused-steps.md) | A run that was stopped or frozen is discarded. Open: brief pauses of one process. |
+| [A pause cut a write short](paused-steps.md) | Guarded builders count every signal. For unguarded ones the rest has no fix. |
 | [An ignored signal cut a write short](cut-transfers.md) | The tracer has the thread finish its call. Or else the step runs again unobserved. Open: local edges. |
-| [Refusals without a trace](unseen-refusals.md) | Each `fallocate` is seen, quotas and counted errors are measured, and strict overcommit is refused. Open: other I/O errors. |
+| [Refusals without a trace](unseen-refusals.md) | The rest has no fix, and authors vouch for it. |
 | [A disk turned read-only under a step](read-only-disk.md) | A run counts only if the disk takes a change afterwards. |
 | [Rot in files that are not inputs](unverified-files.md) | Each read is checked, and a step writes to memory. |
 | [Directories by way of staging](directories-by-staging.md) | A step's directories lie in a tmpfs or a view. |
@@ -29,7 +29,7 @@ Those that are still open are the [known issues](../../docs/known-issues.md). De
 | [Borrowed memory counted twice](borrowed-memory.md) | A child of `vfork` is left out. |
 | [Memory after the first thread](memory-after-the-first-thread.md) | Another thread is measured. |
 | [A line of its log failed a sound step](log-names-fallocate.md) | The log counts only where calls are not held. |
-| [A hard link to an input was copied short](links-to-inputs.md) | `copy_file_range` is refused at a stale size. A step that links an input runs again. Open: a link that is gone by the end, unobserved. |
+| [A hard link to an input was copied short](links-to-inputs.md) | A step that may have split a link runs again on copies. |
 | [A temporary name was left out of a record](temporary-names.md) | Nothing shows that a name was random, so it is recorded by its shape. |
 | [Two looks that the tracer missed](missed-looks.md) | A name that ends in ` (deleted)`, and a way through `/dev/shm`. |
 | [A portable result was checked only against the run that made it](portable-results.md) | A record now sets terms for the mounts of the step that takes it. |
@@ -50,9 +50,9 @@ Those that are still open are the [known issues](../../docs/known-issues.md). De
 | [A step that hangs on an input and its link is not run again](link-then-timeout.md) | Such a step runs again. |
 | [A failed removal hid a link to an input](failed-removal-hides-a-link.md) | The guess at links from observed calls is gone. |
 | [Another program adds a file under a step](visitors-add-files.md) | Another user's file is noticed. Open: a directory does not say who changed it. |
-| [A quarantine missed what a wrong clock had recorded](quarantine-under-wrong-clocks.md) | Entries carry a stopwatch that reads no clock. |
+| [A quarantine missed what a wrong clock had recorded](quarantine-under-wrong-clocks.md) | Rules go by the ledger's stopwatch, and spare nothing before a break. |
 | [Open: a signal can make `sysinfo` fail](held-sysinfo.md) | It interrupts the held call. |
-| [Open: small gaps of the translation](translation-small-gaps.md) | Times of access, a high limit on processes, and `#import`. |
+| [Small gaps of the translation](translation-small-gaps.md) | Authors vouch for them. In each, ninja's own result depends on the clock or the machine. |
 | [Emptying a builder's directory cut a run on disk short](emptied-under-a-run-on-disk.md) | Marks beside its files go first, and void the run. |
 
 ## Bugs in `quarry ninja`
@@ -84,9 +84,10 @@ Those that are still open are the [known issues](../../docs/known-issues.md). De
 | [Real ninja after a killed rerun](ninja-after-a-killed-rerun.md) | A second process undoes the rerun. Open: a loss of power. **Superseded** by [ninja's rules](../ninja-rules.md). |
 | [Edges that shared a depfile failed](shared-depfile.md) | They now take turns. |
 | [Small differences from a clean build](ninja-small-differences.md) | Open: a status time, a directory's mode, the name `.quarry`, and four changes that go unheeded. **Superseded** by [ninja's rules](../ninja-rules.md). |
-| [Open: a file that the generator writes only once stays](cached-configuration.md) | Its cache counts as the user's configuration. |
-| [Open: old bytecode is used](old-bytecode.md) | Python goes by size and time. |
-| [Open: a swapped dyndep file makes a script run](swapped-dyndep-file.md) | Ninja would have kept the old file, and skipped the script. |
+| [A file that the generator writes only once stays](cached-configuration.md) | It is listed as unverified. |
+| [Old bytecode is used](old-bytecode.md) | It is listed as unverified. |
+| [A swapped dyndep file makes a script run](swapped-dyndep-file.md) | A swap that could change a dyndep file fails by name. |
+| [Open: a kill just after a swap can make the next build fail needlessly](killed-after-a-swap.md) | By the old record, the new file looks edited. |
 
 ## Bugs in the ledger and the cache
 
@@ -144,7 +145,7 @@ Those that are still open are the [known issues](../../docs/known-issues.md). De
 | [`overrule` lacked the present members](overrule-without-the-list.md) | The cache nodes give the list. |
 | [No build was accepted after an overrule](overrule-kept-an-old-list.md) | The leader records the list in force again. |
 | [A scheduler was removed beside a dead disk](removal-beside-a-dead-disk.md) | The voters must first store an entry. |
-| [Partly open: detached builds never mended a lost source](marks-over-lost-sources.md) | The leader names lost blobs, and a restore begins a period. |
+| [Detached builds never mended a lost source](marks-over-lost-sources.md) | A detached build of up to 2,000 files looks past the marks. For more, that costs too much. |
 | [A lost output that only a hit names](lost-intermediate-output.md) | A line says what is gone, and a small build makes it again. |
 | [Open: a quarantine reaches back over an election](quarantine-reaches-back.md) | The stopwatch does not count time without a leader. |
 
@@ -183,7 +184,7 @@ Those that are still open are the [known issues](../../docs/known-issues.md). De
 | [On an overloaded machine, a fault of one link cost more than 5 s](links-under-overload.md) | Overload does not excuse what the kernel sees of a link. |
 | [A step that its builder repeated looked stuck](repeats-look-stuck.md) | The builder tells of each further run. |
 | [Outputs outlasted their receipts for ever](outdated-receipts.md) | The build ends after five such tries. |
-| [A starved builder holds builds for minutes](starved-builder-holds-builds.md) | Partly open: moving its steps would run them twice. It gets no new ones while others are sound. |
+| [A starved builder holds builds for minutes](starved-builder-holds-builds.md) | The step gets a backup. |
 | [A rerun has no log](rerun-has-no-log.md) | The last rerun's log lies beside the entry. |
 | [Neighbours got a step killed three times](killed-by-neighbours.md) | Its last try has a builder to itself. |
 | [A check that joined late](late-joiner.md) | The builder hears who joins its rerun, so the next leader knows whom a difference fails. |
@@ -321,7 +322,7 @@ Those that are still open are the [known issues](../../docs/known-issues.md). De
 | [A long answer on a slow link was given up, or begun again](slow-answers.md) | The kernel's count of bytes shows that it moves, and stand-ins that are no quicker are called off. |
 | [Partly open: a transfer stayed on a slow way](slow-way-kept.md) | Stand-ins that are somewhat quicker stay, and an answer leaves a link that drops packets. |
 | [A distant leader did not give way after a failover](distant-leader-stays.md) | Distance passed for a link that is full of work. |
-| [Partly open: a portable result held a part of its path](portable-part-of-a-path.md) | Outputs are also searched for parents, their neighbours and last names. |
+| [A portable result held a part of its path](portable-part-of-a-path.md) | It has no fix, and authors vouch for it. |
 | [Partly open: memory that no process maps escaped the limit](unmapped-memory.md) | Open memfd files and System V segments count. |
 | [`wait -o` deleted sources](wait-replaces-sources.md) | Where a source may lie, only an unchanged earlier output is replaced. |
 | [Cancelling erased a build's failures](cancel-forgot-failures.md) | The leader adds those that it knows. |

@@ -97,7 +97,7 @@ func (l *Log) Since(now time.Time, window time.Duration) *wire.FarmUsage {
 		return now.Sub(p.start) >= window+periodLength
 	})
 	since := periods[0].start
-	stretch := (now.Sub(since)/maxPoints/pointLength + 1) * pointLength
+	stretch := (now.Sub(since) / maxPoints).Truncate(pointLength) + pointLength
 	usage := &wire.FarmUsage{Since: since.UnixMicro(), Until: now.UnixMicro()}
 	points, all := make([]sums, max(now.Sub(since), 0)/stretch+1), period{slotTime: map[string]time.Duration{}}
 	for _, p := range periods {
