@@ -148,14 +148,35 @@ func (c *Client) Reachable(ctx context.Context) error {
 
 // List reads on in a node's log, and gives up after a lull of patience. Only a cache node may call it.
 func (c *Client) List(ctx context.Context, name string, request *wire.ListRequest, patience time.Duration) (*wire.ListResponse, error) {
-	nodes := c.latest.Load().all.nodes
-	i := slices.IndexFunc(nodes, func(n *node) bool { return n.name == name })
-	if i < 0 {
+	n := c.named(name)
+	if n == nil {
 		return nil, errOutdated
 	}
-	ctx, cancel := nodes[i].whileMoving(ctx, patience)
+	ctx, cancel := n.whileMoving(ctx, patience)
 	defer cancel()
-	return wire.NewCachePeerClient(nodes[i].connection).List(ctx, request)
+	return wire.NewCachePeerClient(n.connection).List(ctx, request)
+}
+
+func (c *Client) named(name string) *node {
+	nodes := c.latest.Load().all.nodes
+	if i := slices.IndexFunc(nodes, func(n *node) bool { return n.name == name }); i >= 0 {
+		return nodes[i]
+	}
+	return nil
+}
+
+// Owned returns the sizes of those blobs that a node owns under a revision of the list, and durably holds with
+// these stamps or later ones. It returns nil if the node does not answer.
+func (c *Client) Owned(ctx context.Context, name string, revision uint64, blobs []content.Stamp) []int64 {
+	n := c.named(name)
+	if n == nil {
+		return nil
+	}
+	ctx, cancel := n.whileMoving(ctx, censusTime)
+	defer cancel()
+	digests, periods := wire.PackStamps(blobs)
+	response, _ := n.Has(ctx, &wire.HasRequest{Digests: digests, Stamps: periods, OwnedUnder: &revision})
+	return response.GetSizes()
 }
 
 // Census asks every node once, and returns which durably hold each blob with its stamp

@@ -26,6 +26,20 @@ const (
 
 // Fetch implements content.Store.
 func (c *Client) Fetch(ctx context.Context, refs []content.Ref, receive func(content.Ref, []byte) error) error {
+	return c.fetch(ctx, refs, plainly, receive)
+}
+
+// FetchPacked is Fetch for small blobs that are to be stored again. It verifies them, and leaves them packed.
+func (c *Client) FetchPacked(ctx context.Context, refs []content.Ref, receive func(content.Ref, []byte) error) error {
+	return c.fetch(ctx, refs, asPacked, receive)
+}
+
+// A manner is how chunks are read.
+type manner struct{ mayRefer, packed bool }
+
+var plainly, asPacked = manner{mayRefer: true}, manner{mayRefer: true, packed: true}
+
+func (c *Client) fetch(ctx context.Context, refs []content.Ref, how manner, receive func(content.Ref, []byte) error) error {
 	wanted, seen := make([]content.Ref, 0, len(refs)), make(map[content.Ref]bool, len(refs))
 	for _, ref := range refs {
 		if !seen[ref] && ref != content.Empty {
@@ -42,7 +56,7 @@ func (c *Client) Fetch(ctx context.Context, refs []content.Ref, receive func(con
 	var missing []content.Ref
 	batches := cutBatches(wanted)
 	err := inParallel(ctx, len(batches), func(ctx context.Context, index int) error {
-		outcomes, unfinished := c.readBatch(ctx, batches[index])
+		outcomes, unfinished := c.readBatch(ctx, batches[index], how)
 		for i, o := range outcomes {
 			if ref := batches[index][i]; !o.held {
 				mu.Lock()
@@ -61,9 +75,9 @@ func (c *Client) Fetch(ctx context.Context, refs []content.Ref, receive func(con
 	return &content.MissingError{Refs: missing}
 }
 
-func (c *Client) readBatch(ctx context.Context, batch []content.Ref) ([]outcome[[]byte], error) {
+func (c *Client) readBatch(ctx context.Context, batch []content.Ref, how manner) ([]outcome[[]byte], error) {
 	if !chunk.Large(batch[0].Size) {
-		return c.readChunks(ctx, batch, 0, true)
+		return c.readChunks(ctx, batch, 0, how)
 	}
 	var whole bytes.Buffer // grows with what arrives: the size may be forged
 	held, err := c.copyLarge(ctx, batch[0], &whole)
@@ -71,26 +85,40 @@ func (c *Client) readBatch(ctx context.Context, batch []content.Ref) ([]outcome[
 }
 
 // readChunks reads the same chunk of each blob. Small blobs are verified here.
-func (c *Client) readChunks(ctx context.Context, refs []content.Ref, index int64, mayRefer bool) ([]outcome[[]byte], error) {
+func (c *Client) readChunks(ctx context.Context, refs []content.Ref, index int64, how manner) ([]outcome[[]byte], error) {
 	return question[[]byte]{
 		goal: quorum.Find, refs: refs, turn: int(index), revocable: true,
 		weight: func(ref content.Ref) int64 { return int64(chunk.Length(ref.Size, index)) },
 		ask: func(ctx context.Context, f *flight) (answer[[]byte], error) {
 			asked := pick(refs, f.Blobs)
 			digests, sizes := wire.PackRefs(asked)
-			response, err := f.node.Read(ctx, &wire.ReadRequest{Digests: digests, Sizes: sizes, Chunk: index, MayRefer: mayRefer})
+			response, err := f.node.Read(ctx, &wire.ReadRequest{Digests: digests, Sizes: sizes, Chunk: index, MayRefer: how.mayRefer})
 			if response.GetRefers() {
 				response, err = c.readReferred(ctx, f.node, &wire.ReadRequest{Digests: digests, Sizes: sizes, Chunk: index, Referred: true})
 			}
 			a := answer[[]byte]{values: response.GetChunks()}
 			for i, data := range a.values[:min(len(a.values), len(asked))] {
-				ref := asked[i]
-				good := len(data) > 0 && len(data) == chunk.Length(ref.Size, index) && (chunk.Large(ref.Size) || content.Sum(data) == ref.Digest)
-				a.replies = append(a.replies, c.replyOf(good, response.GetIntact() && len(data) == 0))
+				a.values[i] = how.check(asked[i], index, data)
+				a.replies = append(a.replies, c.replyOf(len(a.values[i]) > 0, response.GetIntact() && len(data) == 0))
 			}
 			return a, err
 		},
 	}.pursue(ctx, c)
+}
+
+// check returns a chunk as the reader wants it, or nothing if it is not good.
+func (how manner) check(ref content.Ref, index int64, packed []byte) []byte {
+	if len(packed) == 0 || how.packed && chunk.Large(ref.Size) {
+		return packed
+	}
+	plain, err := chunk.Unpack(packed, chunk.Length(ref.Size, index), new([]byte))
+	switch {
+	case err != nil || !chunk.Large(ref.Size) && content.Sum(plain) != ref.Digest:
+		return nil
+	case how.packed:
+		return packed
+	}
+	return plain
 }
 
 // readReferred has some other node fetch a popular chunk. Only the owner's answer can be a no.
@@ -106,9 +134,9 @@ func (c *Client) readReferred(ctx context.Context, owner *node, request *wire.Re
 	return owner.Read(ctx, request)
 }
 
-// Chunk returns one chunk of a blob straight from a holder, or nil. A large blob's is verified only by that node.
+// Chunk returns one packed chunk straight from a holder, or nil. A large blob's is verified only by that node.
 func (c *Client) Chunk(ctx context.Context, ref content.Ref, index int64) ([]byte, error) {
-	outcomes, err := c.readChunks(ctx, []content.Ref{ref}, index, false)
+	outcomes, err := c.readChunks(ctx, []content.Ref{ref}, index, manner{packed: true})
 	return outcomes[0].value, err
 }
 
@@ -127,9 +155,33 @@ func (c *Client) Copy(ctx context.Context, ref content.Ref, w io.Writer) error {
 	return err
 }
 
-// copyLarge makes each chunk a round of its own, so a node that dies or finds rot
-// half way costs one request.
+// CopyPacked hands a large blob's chunks to a store, which must verify them.
+func (c *Client) CopyPacked(ctx context.Context, ref content.Ref, w chunk.Writer) error {
+	held, err := c.eachChunk(ctx, ref, asPacked, w.WritePacked)
+	if err == nil && !held {
+		return &content.MissingError{Refs: []content.Ref{ref}}
+	}
+	return err
+}
+
 func (c *Client) copyLarge(ctx context.Context, ref content.Ref, w io.Writer) (held bool, err error) {
+	hash := sha256.New()
+	held, err = c.eachChunk(ctx, ref, plainly, func(data []byte) error {
+		var hashing sync.WaitGroup
+		defer hashing.Wait()
+		hashing.Go(func() { hash.Write(data) })
+		_, err := w.Write(data)
+		return err
+	})
+	if held && content.Digest(hash.Sum(nil)) != ref.Digest {
+		return false, fmt.Errorf("%w: a node sent wrong bytes for %s", content.ErrUnavailable, ref.Digest)
+	}
+	return held, err
+}
+
+// eachChunk makes each chunk a round of its own, so a node that dies or finds rot
+// half way costs one request.
+func (c *Client) eachChunk(ctx context.Context, ref content.Ref, how manner, take func([]byte) error) (bool, error) {
 	type result struct {
 		outcome[[]byte]
 		err error
@@ -137,13 +189,12 @@ func (c *Client) copyLarge(ctx context.Context, ref content.Ref, w io.Writer) (h
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var window []chan result
-	hash := sha256.New()
 	for next, count := int64(0), chunk.Count(ref.Size); next < count || len(window) > 0; window = window[1:] {
 		for ; next < count && len(window) < readAhead; next++ {
 			done := make(chan result, 1)
 			window = append(window, done)
 			go func(index int64) {
-				outcomes, err := c.readChunks(ctx, []content.Ref{ref}, index, true)
+				outcomes, err := c.readChunks(ctx, []content.Ref{ref}, index, how)
 				done <- result{outcomes[0], err}
 			}(next)
 		}
@@ -151,15 +202,9 @@ func (c *Client) copyLarge(ctx context.Context, ref content.Ref, w io.Writer) (h
 		if r.err != nil || !r.held {
 			return false, r.err
 		}
-		var hashing sync.WaitGroup
-		hashing.Go(func() { hash.Write(r.value) })
-		_, err := w.Write(r.value)
-		if hashing.Wait(); err != nil {
+		if err := take(r.value); err != nil {
 			return false, err
 		}
-	}
-	if content.Digest(hash.Sum(nil)) != ref.Digest {
-		return false, fmt.Errorf("%w: a node sent wrong bytes for %s", content.ErrUnavailable, ref.Digest)
 	}
 	return true, nil
 }

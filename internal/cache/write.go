@@ -19,13 +19,6 @@ import (
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
-const (
-	// streamMessageBytes keeps a message of a stream within a pooled buffer of 1 MiB.
-	streamMessageBytes = 1<<20 - 1024
-	// streamsPerNode keeps a client that stalls from holding more than a few of a node's slots.
-	streamsPerNode = 8
-)
-
 // errGateways ends a round that wrote to several nodes.
 var errGateways = sourceError{chunk.ErrWriteOnce}
 
@@ -67,7 +60,7 @@ func (c *Client) deliver(ctx context.Context, goal quorum.Goal, bundle *content.
 		weight: func(ref content.Ref) int64 { return min(ref.Size, batchBytes) },
 	}
 	if chunk.Large(refs[0].Size) {
-		blob := bundle.Get(refs[0].Digest)
+		blob := &largeBlob{Blob: bundle.Get(refs[0].Digest)}
 		q.revocable = true
 		q.ask = func(ctx context.Context, f *flight) (answer[struct{}], error) {
 			response, err := stream(ctx, f, blob, &wire.WriteLargeRequest{
@@ -82,18 +75,19 @@ func (c *Client) deliver(ctx context.Context, goal quorum.Goal, bundle *content.
 		}
 		q.ask = func(ctx context.Context, f *flight) (answer[struct{}], error) {
 			digests, sizes := wire.PackRefs(pick(refs, f.Blobs))
-			ctx = chunk.Announce(ctx, sizes)
+			picked := pick(blobs, f.Blobs)
+			ctx = chunk.Announce(ctx, lengths(picked))
 			if f.retry { // the bytes go again only once the node would take them
 				if response, err := f.node.Write(ctx, &wire.WriteRequest{Once: once}); err != nil {
 					return written(f, response, err)
 				}
 			}
 			response, err := f.node.Write(ctx, &wire.WriteRequest{
-				Digests: digests, Blobs: pick(blobs, f.Blobs), Once: once, Bulk: bundle.Bulk, Refusable: refusable,
+				Digests: digests, Sizes: sizes, Blobs: picked, Once: once, Bulk: bundle.Bulk, Refusable: refusable,
 			})
 			if status.Code(err) == codes.InvalidArgument {
 				for _, i := range f.Blobs {
-					if content.RefOf(blobs[i]) != refs[i] {
+					if plain, _ := chunk.Unpack(blobs[i], int(refs[i].Size), new([]byte)); content.RefOf(plain) != refs[i] {
 						err = sourceError{changed(bundle.Get(refs[i].Digest))}
 						break
 					}
@@ -106,6 +100,14 @@ func (c *Client) deliver(ctx context.Context, goal quorum.Goal, bundle *content.
 	return err
 }
 
+func lengths(blobs [][]byte) []int64 {
+	all := make([]int64, len(blobs))
+	for i, blob := range blobs {
+		all[i] = int64(len(blob))
+	}
+	return all
+}
+
 func written(f *flight, response *wire.WriteResponse, err error) (answer[struct{}], error) {
 	if errors.Is(err, chunk.ErrWriteOnce) {
 		err = errGateways
@@ -116,7 +118,7 @@ func written(f *flight, response *wire.WriteResponse, err error) (answer[struct{
 	}, err
 }
 
-// readSmall leaves the digests to the node, which checks them anyway.
+// readSmall returns the blobs packed. It leaves the digests to the node, which checks them anyway.
 func readSmall(bundle *content.Bundle, refs []content.Ref) ([][]byte, error) {
 	blobs := make([][]byte, len(refs))
 	for i, ref := range refs {
@@ -131,56 +133,11 @@ func readSmall(bundle *content.Bundle, refs []content.Ref) ([][]byte, error) {
 		if err != nil {
 			return nil, sourceTrouble(blob, err)
 		}
-		if blobs[i] = data[:n]; int64(n) != ref.Size {
+		if blobs[i] = chunk.Pack(data[:n]); int64(n) != ref.Size {
 			return nil, changed(blob)
 		}
 	}
 	return blobs, nil
-}
-
-// stream sends a large blob to one node, once that gives the go-ahead. Each node
-// has its own reader, so none holds up another. The node checks the digest.
-func stream(ctx context.Context, f *flight, blob *content.Blob, first *wire.WriteLargeRequest) (*wire.WriteResponse, error) {
-	select {
-	case f.node.streams <- struct{}{}:
-		defer func() { <-f.node.streams }()
-	case <-ctx.Done():
-		return nil, ctx.Err()
-	}
-	call, err := f.node.WriteLarge(ctx)
-	if err != nil {
-		return nil, err
-	}
-	// Send and Header fail once the node has answered, and CloseAndRecv then has that answer.
-	_ = call.Send(first)
-	if header, _ := call.Header(); chunk.IsGoAhead(header) {
-		if err := sendBytes(call, f, blob); err != nil {
-			return nil, sourceError{sourceTrouble(blob, err)}
-		}
-	}
-	response, err := call.CloseAndRecv()
-	if status.Code(err) == codes.InvalidArgument {
-		return nil, sourceError{changed(blob)}
-	}
-	return response, err
-}
-
-// sendBytes returns only the errors of reading blob.
-func sendBytes(call wire.Cache_WriteLargeClient, f *flight, blob *content.Blob) error {
-	f.moved()
-	reader, err := blob.Open()
-	if err != nil {
-		return err
-	}
-	defer reader.Close()
-	data := make([]byte, streamMessageBytes) // Send has copied it when it returns
-	for {
-		n, err := fill(reader, data)
-		if err != nil || n == 0 || call.Send(&wire.WriteLargeRequest{Data: data[:n]}) != nil {
-			return err
-		}
-		f.moved()
-	}
 }
 
 // fill reads until buffer is full or the bytes end.

@@ -189,7 +189,9 @@ type HasRequest struct {
 	Verify    bool                   `protobuf:"varint,4,opt,name=verify,proto3" json:"verify,omitempty"`       // read the bytes back first
 	Uploading bool                   `protobuf:"varint,5,opt,name=uploading,proto3" json:"uploading,omitempty"` // the asker has the bytes, so a wrong no costs only a write
 	// Without `receipt`: for each blob, the earliest stamp that counts. Empty: any.
-	Stamps        []uint32 `protobuf:"varint,20,rep,packed,name=stamps,proto3" json:"stamps,omitempty"`
+	Stamps []uint32 `protobuf:"varint,20,rep,packed,name=stamps,proto3" json:"stamps,omitempty"`
+	// The asker would shed these blobs. Count only those that the node owns, and only under the list with this revision.
+	OwnedUnder    *uint64 `protobuf:"varint,21,opt,name=owned_under,json=ownedUnder,proto3,oneof" json:"owned_under,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -264,6 +266,13 @@ func (x *HasRequest) GetStamps() []uint32 {
 		return x.Stamps
 	}
 	return nil
+}
+
+func (x *HasRequest) GetOwnedUnder() uint64 {
+	if x != nil && x.OwnedUnder != nil {
+		return *x.OwnedUnder
+	}
+	return 0
 }
 
 type HasResponse struct {
@@ -482,6 +491,7 @@ type WriteRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Digests       []byte                 `protobuf:"bytes,1,opt,name=digests,proto3" json:"digests,omitempty"`
 	Blobs         [][]byte               `protobuf:"bytes,2,rep,name=blobs,proto3" json:"blobs,omitempty"`
+	Sizes         []int64                `protobuf:"varint,5,rep,packed,name=sizes,proto3" json:"sizes,omitempty"`  // of the plain blobs. Empty if none is compressed
 	Once          bool                   `protobuf:"varint,90,opt,name=once,proto3" json:"once,omitempty"`          // the writer sends this to one node only. A gateway to a bucket demands that, with FAILED_PRECONDITION
 	Bulk          bool                   `protobuf:"varint,3,opt,name=bulk,proto3" json:"bulk,omitempty"`           // of a large build, so other writes go first
 	Refusable     bool                   `protobuf:"varint,4,opt,name=refusable,proto3" json:"refusable,omitempty"` // for no accepted build, so a node that is nearly full does not take it
@@ -533,6 +543,13 @@ func (x *WriteRequest) GetBlobs() [][]byte {
 	return nil
 }
 
+func (x *WriteRequest) GetSizes() []int64 {
+	if x != nil {
+		return x.Sizes
+	}
+	return nil
+}
+
 func (x *WriteRequest) GetOnce() bool {
 	if x != nil {
 		return x.Once
@@ -559,6 +576,7 @@ type WriteLargeRequest struct {
 	Digest        []byte                 `protobuf:"bytes,1,opt,name=digest,proto3" json:"digest,omitempty"` // in the first message
 	Size          int64                  `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`    // in the first message
 	Data          []byte                 `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
+	Packed        bool                   `protobuf:"varint,6,opt,name=packed,proto3" json:"packed,omitempty"`       // data is one whole chunk, compressed. Otherwise it is any number of plain bytes
 	Once          bool                   `protobuf:"varint,90,opt,name=once,proto3" json:"once,omitempty"`          // as in WriteRequest
 	Bulk          bool                   `protobuf:"varint,4,opt,name=bulk,proto3" json:"bulk,omitempty"`           // likewise
 	Refusable     bool                   `protobuf:"varint,5,opt,name=refusable,proto3" json:"refusable,omitempty"` // likewise
@@ -615,6 +633,13 @@ func (x *WriteLargeRequest) GetData() []byte {
 		return x.Data
 	}
 	return nil
+}
+
+func (x *WriteLargeRequest) GetPacked() bool {
+	if x != nil {
+		return x.Packed
+	}
+	return false
 }
 
 func (x *WriteLargeRequest) GetOnce() bool {
@@ -867,20 +892,80 @@ func (*MarkResponse) Descriptor() ([]byte, []int) {
 	return file_cache_proto_rawDescGZIP(), []int{14}
 }
 
+// The asker holds each blob of a share that the node's log has before a position. See package cache/repair.
+type Coverage struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Share         []byte                 `protobuf:"bytes,1,opt,name=share,proto3" json:"share,omitempty"`
+	Epoch         uint64                 `protobuf:"fixed64,2,opt,name=epoch,proto3" json:"epoch,omitempty"` // of the position. If the node does not know it, the position counts as 0
+	Position      uint64                 `protobuf:"varint,3,opt,name=position,proto3" json:"position,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Coverage) Reset() {
+	*x = Coverage{}
+	mi := &file_cache_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Coverage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Coverage) ProtoMessage() {}
+
+func (x *Coverage) ProtoReflect() protoreflect.Message {
+	mi := &file_cache_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Coverage.ProtoReflect.Descriptor instead.
+func (*Coverage) Descriptor() ([]byte, []int) {
+	return file_cache_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *Coverage) GetShare() []byte {
+	if x != nil {
+		return x.Share
+	}
+	return nil
+}
+
+func (x *Coverage) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Coverage) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
 type ListRequest struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// A position means something only within one incarnation. With another, the
-	// list starts at the beginning.
-	Incarnation   uint64 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	Position      uint64 `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"`
-	WithUnread    bool   `protobuf:"varint,3,opt,name=with_unread,json=withUnread,proto3" json:"with_unread,omitempty"` // also the copies that cannot be read for now, which may be the only ones
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FirstScan     bool                   `protobuf:"varint,3,opt,name=first_scan,json=firstScan,proto3" json:"first_scan,omitempty"` // also the copies that cannot be read for now, which may be the only ones
+	Present       *Coverage              `protobuf:"bytes,4,opt,name=present,proto3" json:"present,omitempty"`
+	Known         *Coverage              `protobuf:"bytes,5,opt,name=known,proto3" json:"known,omitempty"`            // from an earlier plan, or from before the asker started
+	Recovering    bool                   `protobuf:"varint,6,opt,name=recovering,proto3" json:"recovering,omitempty"` // also the blobs of others that may have too few copies
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_cache_proto_msgTypes[15]
+	mi := &file_cache_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -892,7 +977,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cache_proto_msgTypes[15]
+	mi := &file_cache_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -905,33 +990,40 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_cache_proto_rawDescGZIP(), []int{15}
+	return file_cache_proto_rawDescGZIP(), []int{16}
 }
 
-func (x *ListRequest) GetIncarnation() uint64 {
+func (x *ListRequest) GetFirstScan() bool {
 	if x != nil {
-		return x.Incarnation
+		return x.FirstScan
 	}
-	return 0
+	return false
 }
 
-func (x *ListRequest) GetPosition() uint64 {
+func (x *ListRequest) GetPresent() *Coverage {
 	if x != nil {
-		return x.Position
+		return x.Present
 	}
-	return 0
+	return nil
 }
 
-func (x *ListRequest) GetWithUnread() bool {
+func (x *ListRequest) GetKnown() *Coverage {
 	if x != nil {
-		return x.WithUnread
+		return x.Known
+	}
+	return nil
+}
+
+func (x *ListRequest) GetRecovering() bool {
+	if x != nil {
+		return x.Recovering
 	}
 	return false
 }
 
 type ListResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Incarnation   uint64                 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Epoch         uint64                 `protobuf:"fixed64,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Next          uint64                 `protobuf:"varint,2,opt,name=next,proto3" json:"next,omitempty"`
 	More          bool                   `protobuf:"varint,3,opt,name=more,proto3" json:"more,omitempty"`
 	Digests       []byte                 `protobuf:"bytes,4,opt,name=digests,proto3" json:"digests,omitempty"`
@@ -947,7 +1039,7 @@ type ListResponse struct {
 
 func (x *ListResponse) Reset() {
 	*x = ListResponse{}
-	mi := &file_cache_proto_msgTypes[16]
+	mi := &file_cache_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -959,7 +1051,7 @@ func (x *ListResponse) String() string {
 func (*ListResponse) ProtoMessage() {}
 
 func (x *ListResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cache_proto_msgTypes[16]
+	mi := &file_cache_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -972,12 +1064,12 @@ func (x *ListResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResponse.ProtoReflect.Descriptor instead.
 func (*ListResponse) Descriptor() ([]byte, []int) {
-	return file_cache_proto_rawDescGZIP(), []int{16}
+	return file_cache_proto_rawDescGZIP(), []int{17}
 }
 
-func (x *ListResponse) GetIncarnation() uint64 {
+func (x *ListResponse) GetEpoch() uint64 {
 	if x != nil {
-		return x.Incarnation
+		return x.Epoch
 	}
 	return 0
 }
@@ -1055,7 +1147,7 @@ const file_cache_proto_rawDesc = "" +
 	"\astalled\x18\x01 \x01(\x03R\astalled\"\x0f\n" +
 	"\rLocateRequest\"(\n" +
 	"\x0eLocateResponse\x12\x16\n" +
-	"\x06bucket\x18\x01 \x01(\tR\x06bucket\"\xa6\x01\n" +
+	"\x06bucket\x18\x01 \x01(\tR\x06bucket\"\xdc\x01\n" +
 	"\n" +
 	"HasRequest\x12\x18\n" +
 	"\adigests\x18\x01 \x01(\fR\adigests\x12\x18\n" +
@@ -1063,7 +1155,10 @@ const file_cache_proto_rawDesc = "" +
 	"\x06marked\x18\x03 \x01(\bR\x06marked\x12\x16\n" +
 	"\x06verify\x18\x04 \x01(\bR\x06verify\x12\x1c\n" +
 	"\tuploading\x18\x05 \x01(\bR\tuploading\x12\x16\n" +
-	"\x06stamps\x18\x14 \x03(\rR\x06stamps\"\x89\x01\n" +
+	"\x06stamps\x18\x14 \x03(\rR\x06stamps\x12$\n" +
+	"\vowned_under\x18\x15 \x01(\x04H\x00R\n" +
+	"ownedUnder\x88\x01\x01B\x0e\n" +
+	"\f_owned_under\"\x89\x01\n" +
 	"\vHasResponse\x12\x14\n" +
 	"\x05sizes\x18\x01 \x03(\x12R\x05sizes\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x16\n" +
@@ -1079,17 +1174,19 @@ const file_cache_proto_rawDesc = "" +
 	"\fReadResponse\x12\x16\n" +
 	"\x06chunks\x18\x01 \x03(\fR\x06chunks\x12\x16\n" +
 	"\x06intact\x18\x02 \x01(\bR\x06intact\x12\x16\n" +
-	"\x06refers\x18\x03 \x01(\bR\x06refers\"\x84\x01\n" +
+	"\x06refers\x18\x03 \x01(\bR\x06refers\"\x9a\x01\n" +
 	"\fWriteRequest\x12\x18\n" +
 	"\adigests\x18\x01 \x01(\fR\adigests\x12\x14\n" +
-	"\x05blobs\x18\x02 \x03(\fR\x05blobs\x12\x12\n" +
+	"\x05blobs\x18\x02 \x03(\fR\x05blobs\x12\x14\n" +
+	"\x05sizes\x18\x05 \x03(\x03R\x05sizes\x12\x12\n" +
 	"\x04once\x18Z \x01(\bR\x04once\x12\x12\n" +
 	"\x04bulk\x18\x03 \x01(\bR\x04bulk\x12\x1c\n" +
-	"\trefusable\x18\x04 \x01(\bR\trefusable\"\x99\x01\n" +
+	"\trefusable\x18\x04 \x01(\bR\trefusable\"\xb1\x01\n" +
 	"\x11WriteLargeRequest\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04data\x12\x12\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\x12\x16\n" +
+	"\x06packed\x18\x06 \x01(\bR\x06packed\x12\x12\n" +
 	"\x04once\x18Z \x01(\bR\x04once\x12\x12\n" +
 	"\x04bulk\x18\x04 \x01(\bR\x04bulk\x12\x1c\n" +
 	"\trefusable\x18\x05 \x01(\bR\trefusable\"]\n" +
@@ -1103,14 +1200,21 @@ const file_cache_proto_rawDesc = "" +
 	"\vMarkRequest\x12\x18\n" +
 	"\adigests\x18\x01 \x01(\fR\adigests\x12\x16\n" +
 	"\x06period\x18\x02 \x01(\rR\x06period\"\x0e\n" +
-	"\fMarkResponse\"l\n" +
-	"\vListRequest\x12 \n" +
-	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1a\n" +
-	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x1f\n" +
-	"\vwith_unread\x18\x03 \x01(\bR\n" +
-	"withUnread\"\x84\x02\n" +
-	"\fListResponse\x12 \n" +
-	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x12\n" +
+	"\fMarkResponse\"R\n" +
+	"\bCoverage\x12\x14\n" +
+	"\x05share\x18\x01 \x01(\fR\x05share\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\x06R\x05epoch\x12\x1a\n" +
+	"\bposition\x18\x03 \x01(\x04R\bposition\"\xb2\x01\n" +
+	"\vListRequest\x12\x1d\n" +
+	"\n" +
+	"first_scan\x18\x03 \x01(\bR\tfirstScan\x12-\n" +
+	"\apresent\x18\x04 \x01(\v2\x13.quarry.v1.CoverageR\apresent\x12)\n" +
+	"\x05known\x18\x05 \x01(\v2\x13.quarry.v1.CoverageR\x05known\x12\x1e\n" +
+	"\n" +
+	"recovering\x18\x06 \x01(\bR\n" +
+	"recoveringJ\x04\b\x01\x10\x02J\x04\b\x02\x10\x03\"\xf8\x01\n" +
+	"\fListResponse\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x06R\x05epoch\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\x04R\x04next\x12\x12\n" +
 	"\x04more\x18\x03 \x01(\bR\x04more\x12\x18\n" +
 	"\adigests\x18\x04 \x01(\fR\adigests\x12\x14\n" +
@@ -1145,7 +1249,7 @@ func file_cache_proto_rawDescGZIP() []byte {
 	return file_cache_proto_rawDescData
 }
 
-var file_cache_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_cache_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_cache_proto_goTypes = []any{
 	(*PulseRequest)(nil),      // 0: quarry.v1.PulseRequest
 	(*PulseResponse)(nil),     // 1: quarry.v1.PulseResponse
@@ -1162,33 +1266,36 @@ var file_cache_proto_goTypes = []any{
 	(*SuggestResponse)(nil),   // 12: quarry.v1.SuggestResponse
 	(*MarkRequest)(nil),       // 13: quarry.v1.MarkRequest
 	(*MarkResponse)(nil),      // 14: quarry.v1.MarkResponse
-	(*ListRequest)(nil),       // 15: quarry.v1.ListRequest
-	(*ListResponse)(nil),      // 16: quarry.v1.ListResponse
+	(*Coverage)(nil),          // 15: quarry.v1.Coverage
+	(*ListRequest)(nil),       // 16: quarry.v1.ListRequest
+	(*ListResponse)(nil),      // 17: quarry.v1.ListResponse
 }
 var file_cache_proto_depIdxs = []int32{
-	4,  // 0: quarry.v1.Cache.Has:input_type -> quarry.v1.HasRequest
-	6,  // 1: quarry.v1.Cache.Read:input_type -> quarry.v1.ReadRequest
-	8,  // 2: quarry.v1.Cache.Write:input_type -> quarry.v1.WriteRequest
-	9,  // 3: quarry.v1.Cache.WriteLarge:input_type -> quarry.v1.WriteLargeRequest
-	11, // 4: quarry.v1.Cache.Suggest:input_type -> quarry.v1.SuggestRequest
-	0,  // 5: quarry.v1.Cache.Pulse:input_type -> quarry.v1.PulseRequest
-	15, // 6: quarry.v1.CachePeer.List:input_type -> quarry.v1.ListRequest
-	2,  // 7: quarry.v1.CachePeer.Locate:input_type -> quarry.v1.LocateRequest
-	13, // 8: quarry.v1.CachePeer.Mark:input_type -> quarry.v1.MarkRequest
-	5,  // 9: quarry.v1.Cache.Has:output_type -> quarry.v1.HasResponse
-	7,  // 10: quarry.v1.Cache.Read:output_type -> quarry.v1.ReadResponse
-	10, // 11: quarry.v1.Cache.Write:output_type -> quarry.v1.WriteResponse
-	10, // 12: quarry.v1.Cache.WriteLarge:output_type -> quarry.v1.WriteResponse
-	12, // 13: quarry.v1.Cache.Suggest:output_type -> quarry.v1.SuggestResponse
-	1,  // 14: quarry.v1.Cache.Pulse:output_type -> quarry.v1.PulseResponse
-	16, // 15: quarry.v1.CachePeer.List:output_type -> quarry.v1.ListResponse
-	3,  // 16: quarry.v1.CachePeer.Locate:output_type -> quarry.v1.LocateResponse
-	14, // 17: quarry.v1.CachePeer.Mark:output_type -> quarry.v1.MarkResponse
-	9,  // [9:18] is the sub-list for method output_type
-	0,  // [0:9] is the sub-list for method input_type
-	0,  // [0:0] is the sub-list for extension type_name
-	0,  // [0:0] is the sub-list for extension extendee
-	0,  // [0:0] is the sub-list for field type_name
+	15, // 0: quarry.v1.ListRequest.present:type_name -> quarry.v1.Coverage
+	15, // 1: quarry.v1.ListRequest.known:type_name -> quarry.v1.Coverage
+	4,  // 2: quarry.v1.Cache.Has:input_type -> quarry.v1.HasRequest
+	6,  // 3: quarry.v1.Cache.Read:input_type -> quarry.v1.ReadRequest
+	8,  // 4: quarry.v1.Cache.Write:input_type -> quarry.v1.WriteRequest
+	9,  // 5: quarry.v1.Cache.WriteLarge:input_type -> quarry.v1.WriteLargeRequest
+	11, // 6: quarry.v1.Cache.Suggest:input_type -> quarry.v1.SuggestRequest
+	0,  // 7: quarry.v1.Cache.Pulse:input_type -> quarry.v1.PulseRequest
+	16, // 8: quarry.v1.CachePeer.List:input_type -> quarry.v1.ListRequest
+	2,  // 9: quarry.v1.CachePeer.Locate:input_type -> quarry.v1.LocateRequest
+	13, // 10: quarry.v1.CachePeer.Mark:input_type -> quarry.v1.MarkRequest
+	5,  // 11: quarry.v1.Cache.Has:output_type -> quarry.v1.HasResponse
+	7,  // 12: quarry.v1.Cache.Read:output_type -> quarry.v1.ReadResponse
+	10, // 13: quarry.v1.Cache.Write:output_type -> quarry.v1.WriteResponse
+	10, // 14: quarry.v1.Cache.WriteLarge:output_type -> quarry.v1.WriteResponse
+	12, // 15: quarry.v1.Cache.Suggest:output_type -> quarry.v1.SuggestResponse
+	1,  // 16: quarry.v1.Cache.Pulse:output_type -> quarry.v1.PulseResponse
+	17, // 17: quarry.v1.CachePeer.List:output_type -> quarry.v1.ListResponse
+	3,  // 18: quarry.v1.CachePeer.Locate:output_type -> quarry.v1.LocateResponse
+	14, // 19: quarry.v1.CachePeer.Mark:output_type -> quarry.v1.MarkResponse
+	11, // [11:20] is the sub-list for method output_type
+	2,  // [2:11] is the sub-list for method input_type
+	2,  // [2:2] is the sub-list for extension type_name
+	2,  // [2:2] is the sub-list for extension extendee
+	0,  // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_cache_proto_init() }
@@ -1196,13 +1303,14 @@ func file_cache_proto_init() {
 	if File_cache_proto != nil {
 		return
 	}
+	file_cache_proto_msgTypes[4].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cache_proto_rawDesc), len(file_cache_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

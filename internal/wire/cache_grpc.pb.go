@@ -33,6 +33,7 @@ const (
 //
 // What every role calls on cache nodes. A blob of at most one chunk (2 MiB) is
 // small and travels in batches; a larger one travels chunk by chunk.
+// A chunk that is shorter than its blob's size says is a zstd frame: see package cache/chunk.
 //
 // `digests` is always 32-byte digests end to end: one allocation for thousands.
 // Writes fail with INVALID_ARGUMENT if bytes do not match their digest, and with
@@ -130,6 +131,7 @@ type Cache_PulseClient = grpc.BidiStreamingClient[PulseRequest, PulseResponse]
 //
 // What every role calls on cache nodes. A blob of at most one chunk (2 MiB) is
 // small and travels in batches; a larger one travels chunk by chunk.
+// A chunk that is shorter than its blob's size says is a zstd frame: see package cache/chunk.
 //
 // `digests` is always 32-byte digests end to end: one allocation for thousands.
 // Writes fail with INVALID_ARGUMENT if bytes do not match their digest, and with
@@ -332,7 +334,7 @@ const (
 //
 // What cache nodes call on one another.
 type CachePeerClient interface {
-	// Reads on in the node's log of all that it holds.
+	// Reads on in the node's log, and lists what the asker has a use for.
 	List(ctx context.Context, in *ListRequest, opts ...grpc.CallOption) (*ListResponse, error)
 	Locate(ctx context.Context, in *LocateRequest, opts ...grpc.CallOption) (*LocateResponse, error)
 	// Marks trees that the caller has proved to be whole. Those that the node does not hold are ignored.
@@ -383,7 +385,7 @@ func (c *cachePeerClient) Mark(ctx context.Context, in *MarkRequest, opts ...grp
 //
 // What cache nodes call on one another.
 type CachePeerServer interface {
-	// Reads on in the node's log of all that it holds.
+	// Reads on in the node's log, and lists what the asker has a use for.
 	List(context.Context, *ListRequest) (*ListResponse, error)
 	Locate(context.Context, *LocateRequest) (*LocateResponse, error)
 	// Marks trees that the caller has proved to be whole. Those that the node does not hold are ignored.

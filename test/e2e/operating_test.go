@@ -195,7 +195,7 @@ func TestANewSigningKeyLeavesTheOldOnesRevocationsBehind(t *testing.T) {
 
 func TestANodeWhoseDataGoWhileItRunsStops(t *testing.T) {
 	for _, c := range []struct{ role, name string }{
-		{"scheduler", ""}, {"scheduler", "store"}, {"cache", ""}, {"cache", "blobs-v2"}, {"cache", "witness"},
+		{"scheduler", ""}, {"scheduler", "store"}, {"cache", ""}, {"cache", "blobs-v3"}, {"cache", "witness"},
 	} {
 		t.Run(c.role+"/"+c.name, func(t *testing.T) {
 			farm, w := onOwn(t, "--builders=1")

@@ -23,6 +23,8 @@ const (
 	// callTimeout stands in for the keep-alive that drops a dead connection.
 	callTimeout = 3 * time.Second
 	pageBlobs   = 64
+	// hotEntries is so few that most of an index is read from the disk.
+	hotEntries = 16
 )
 
 type cacheNode struct {
@@ -37,6 +39,7 @@ type cacheLife struct {
 	*kernel.Process
 	self        *cacheNode
 	store       *disk.Store
+	lister      *repair.Lister
 	witness     *witness.Server
 	incarnation uint64
 	state       repair.State
@@ -65,7 +68,7 @@ func newCacheNode(c *cluster, index int) *cacheNode {
 
 func (n *cacheNode) remount() {
 	var err error
-	n.store, err = disk.Open(unlockedFS{n.fs}, cacheDir)
+	n.store, err = disk.OpenWith(unlockedFS{n.fs}, cacheDir, hotEntries)
 	n.cluster.must(err)
 	if n.lost {
 		n.inspect()
@@ -92,7 +95,8 @@ func (n *cacheNode) boot(p *kernel.Process) {
 		Process: p, self: n, store: n.store, witness: server, incarnation: max(n.Random.Uint64(), 1),
 		state: repair.State{Inspected: true, Period: n.store.Period()},
 	}
-	l.members = n.cluster.lists[0]
+	l.members, l.lister = n.cluster.lists[0], repair.NewLister(n.store, n.Name)
+	l.state.Recall(n.store.Note())
 	l.state.Adopt(l.Monotonic(), repair.NewPlan(l.members, n.Name))
 	n.life = l
 }
@@ -175,13 +179,10 @@ func (l *cacheLife) write(refs []content.Ref, blobs []storage.Blob) holding {
 	return l.has(refs, true, false)
 }
 
-func (l *cacheLife) list(cursor repair.Cursor, horizon content.Period) *repair.Page {
-	if cursor.Incarnation != l.incarnation {
-		cursor.Position = 0
-	}
-	listing := l.store.List(cursor.Position, pageBlobs)
+func (l *cacheLife) list(query repair.Query, horizon content.Period) *repair.Page {
+	listing := l.lister.List(query, pageBlobs)
 	page := repair.NewPage(listing.Refs, listing.Stamps, listing.Marked, horizon)
-	page.Next, page.More = repair.Cursor{Incarnation: l.incarnation, Position: listing.Next}, listing.Next < listing.End
+	page.Next, page.More = storage.Cursor{Epoch: l.store.Epoch(), Position: listing.Next}, listing.Next < listing.End
 	page.Intact, page.Revision = l.intact(), l.members.Revision
 	return page
 }

@@ -171,7 +171,7 @@ func (n *nemesis) outdateReceipts() {
 
 // rot flips a bit in one of a stopped cache node's packs, or cuts the pack short.
 func (n *nemesis) rot() {
-	const packDir = cacheDir + "/blobs-v2/packs/"
+	const packDir = cacheDir + "/blobs-v3/packs/"
 	victim := n.expendableCache()
 	fs := syncedPart(victim.fs)
 	names, err := fs.List(packDir)

@@ -21,6 +21,8 @@ const (
 	listPatience = 2 * time.Second
 	copyPatience = 5 * time.Second
 	censusTime   = time.Second
+
+	checkpointTurns = 4
 )
 
 // A repairer is one task of a cache node, with a client of the other nodes.
@@ -50,6 +52,7 @@ func (l *cacheLife) startRepair() {
 	}
 	start(repairer.tend)
 	start(repairer.collect)
+	start(repairer.shed)
 }
 
 func (r repairer) follow(follower *repair.Follower, peer *cacheNode) {
@@ -60,7 +63,7 @@ func (r repairer) follow(follower *repair.Follower, peer *cacheNode) {
 		}
 		if task.Page == nil {
 			target := peer.life
-			if page, ok := kernel.Ask(t, target.Process, listPatience, func(reply func(*repair.Page)) { reply(target.list(task.Cursor, r.state.Horizon)) }); ok {
+			if page, ok := kernel.Ask(t, target.Process, listPatience, func(reply func(*repair.Page)) { reply(target.list(task.Query, r.state.Horizon)) }); ok {
 				r.state.Hear(target.state.Period, 0)
 				follower.Listed(r.Monotonic(), page)
 			} else {
@@ -127,9 +130,12 @@ func (r repairer) census(
 
 // tend saves marks, replaces damaged blobs, and writes off those that no peer has.
 func (r repairer) tend() {
-	for r.current() {
+	for turn := 1; r.current(); turn++ {
 		r.peers.task.Sleep(repair.Interval)
-		r.store.Tend()
+		if r.store.Tend(); turn%checkpointTurns == 0 {
+			r.store.Remember(r.state.Note())
+			_, _ = r.store.Checkpoint() // a full disk goes without
+		}
 		damaged := r.store.Damaged()
 		if len(damaged) == 0 {
 			continue
@@ -164,6 +170,39 @@ func (r repairer) collect() {
 				checker.tally[tallyCollected] += gone
 				checker.diskChanged()
 			}
+		}
+	}
+}
+
+const tallyShed = "surplus copies shed"
+
+// shed gives up the copies that all their owners have.
+func (r repairer) shed() {
+	c := r.self.cluster
+	for position := uint64(0); r.current(); r.peers.task.Sleep(repair.Interval) {
+		if !r.state.MayShed() {
+			continue
+		}
+		revision, listing := r.members.Revision, r.store.List(position, pageBlobs)
+		page := repair.NewPage(listing.Refs, listing.Stamps, listing.Marked, r.state.Horizon)
+		surplus, all := r.state.Plan.Surplus(page.Refs, func(name string, refs []content.Ref) []int64 {
+			owner, asked := c.caches[c.cacheIndex(name)].life, page.Stamps.Of(refs)
+			sizes, _ := kernel.Ask(r.peers.task, owner.Process, censusTime, func(reply func([]int64)) {
+				sure := owner.intact() && owner.members.Revision == revision
+				reply(owner.state.Plan.Vouch(sure, asked, owner.store.Sizes(asked, false)))
+			})
+			return sizes
+		})
+		if len(surplus) > 0 && r.current() {
+			r.Notef("%s sheds %d blobs", r.Name, len(surplus))
+			r.store.Remember(r.state.Note())
+			r.store.Shed(page.Stamps.Of(surplus))
+			_ = r.store.Collect(context.Background(), 0) // or else a later one frees the room
+			c.checker.tally[tallyShed] += len(surplus)
+			c.checker.diskChanged()
+		}
+		if all {
+			position = listing.Next
 		}
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
-	"io"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -58,7 +57,7 @@ func writeIn(ctx context.Context, s *Store, period content.Period, ref content.R
 	if !chunk.Large(ref.Size) {
 		return s.Write(ctx, []storage.Blob{{Digest: ref.Digest, Data: data, Stamp: period}}, storage.Foreground)
 	}
-	return s.WriteLarge(ctx, ref, period, storage.Foreground, func(w io.Writer) error {
+	return s.WriteLarge(ctx, ref, period, storage.Foreground, func(w chunk.Writer) error {
 		for piece := range slices.Chunk(data, 1_000_003) {
 			if _, err := w.Write(piece); err != nil {
 				return err
@@ -122,7 +121,7 @@ func TestOnSeaweedFS(t *testing.T) {
 	t.Run("a large blob is not sent again", func(t *testing.T) {
 		ref, data := randomBlob(onePart)
 		check(t, write(t, writer, ref, data))
-		check(t, open(t, settings).WriteLarge(t.Context(), ref, now, storage.Foreground, func(io.Writer) error { return errors.New("it asked for the bytes") }))
+		check(t, open(t, settings).WriteLarge(t.Context(), ref, now, storage.Foreground, func(chunk.Writer) error { return errors.New("it asked for the bytes") }))
 	})
 	t.Run("wrong bytes leave no object", func(t *testing.T) {
 		for _, size := range []int{small, onePart, twoParts} {

@@ -6,7 +6,6 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"hash"
-	"io"
 
 	"github.com/minio/minio-go/v7"
 
@@ -21,11 +20,11 @@ const partBytes = 4 * frameBytes
 // Write implements storage.Store.
 func (s *Store) Write(ctx context.Context, blobs []storage.Blob, _ storage.Priority) error {
 	return each(ctx, len(blobs), func(ctx context.Context, i int) error {
-		blob := blobs[i]
-		if chunk.Large(int64(len(blob.Data))) || content.Sum(blob.Data) != blob.Digest {
-			return storage.ErrMismatch
+		plain, err := blobs[i].Plain(new([]byte))
+		if err != nil {
+			return err
 		}
-		return s.writeSmall(ctx, blob)
+		return s.writeSmall(ctx, storage.Blob{Digest: blobs[i].Digest, Data: plain, Stamp: blobs[i].Stamp})
 	})
 }
 
@@ -59,7 +58,7 @@ func (s *Store) saveMarks(ctx context.Context) error {
 }
 
 // WriteLarge implements storage.Store. It holds one part in memory.
-func (s *Store) WriteLarge(ctx context.Context, ref content.Ref, stamp content.Period, _ storage.Priority, fill func(io.Writer) error) error {
+func (s *Store) WriteLarge(ctx context.Context, ref content.Ref, stamp content.Period, _ storage.Priority, fill func(chunk.Writer) error) error {
 	if !chunk.Large(ref.Size) || ref.Size > content.MaxBlobBytes {
 		return storage.ErrMismatch
 	}
@@ -96,6 +95,7 @@ type upload struct {
 	hash    hash.Hash
 	written int64
 	part    []byte
+	plain   []byte // room for one chunk
 	id      string // of the multipart upload, once there is one
 	sent    []minio.CompletePart
 }
@@ -121,6 +121,16 @@ func (u *upload) Write(data []byte) (int, error) {
 		}
 	}
 	return len(data), nil
+}
+
+// WritePacked implements chunk.Writer. Objects are plain, since their lengths give their blobs' sizes.
+func (u *upload) WritePacked(packed []byte) error {
+	plain, err := chunk.Unpack(packed, chunk.Length(u.ref.Size, u.written/chunk.Bytes), &u.plain)
+	if err != nil {
+		return storage.ErrMismatch
+	}
+	_, err = u.Write(plain)
+	return err
 }
 
 func (u *upload) sendPart() error {

@@ -13,119 +13,156 @@ import (
 )
 
 // Invariants of collection:
-//   - A blob leaves the index under the turn, which stamping holds too. Its file goes afterwards.
-//   - A pack is deleted only if all its stamps are before the horizon. So the record of
-//     a living blob's stamp is in a pack that stays, and never needs to be moved.
-//   - A pack is deleted only once its living blobs are synced in another.
+//   - A blob leaves the index under the turn, which stamping holds too. Its file goes after the next checkpoint.
+//   - A pack is deleted only once its living blobs, and its stamps that still count, are synced in another.
+//   - Nothing is deleted on the word of an index that is broken.
 
 const (
-	// entriesPerTurn bounds the time for which collection holds up writers and readers.
-	entriesPerTurn    = 4096
 	movedBytesPerTurn = 1 << 20
+	// movedBlobsPerPass bounds the memory for the digests of blobs that are to be moved.
+	movedBlobsPerPass = 1 << 22
 
 	// A pack is rewritten once one part in so many is dead.
 	wasteShare         = 4
 	wasteShareWhenFull = 64
+	// Most of a disk is in packs whose stamps still count, so there a small gain would rewrite all of it.
+	youngWasteShareWhenFull = 16
 )
+
+// Shed gives up copies that other nodes keep, unless they have later stamps than these by now.
+// The next collection frees their room.
+func (s *Store) Shed(stamps []content.Stamp) {
+	s.collecting.Lock()
+	defer s.collecting.Unlock()
+	for batch := range slices.Chunk(stamps, entriesPerTurn) {
+		_ = s.withTurn(func() error {
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			for _, stamp := range batch {
+				if e, position, held := s.locate(stamp.Digest); held && e.stamp <= stamp.Period {
+					s.discard(position, e.Digest)
+				}
+			}
+			return nil
+		})
+	}
+}
 
 // Collect deletes the blobs that are stamped before horizon. One call may run at a time.
 func (s *Store) Collect(ctx context.Context, horizon content.Period) error {
 	s.collecting.Lock()
 	defer s.collecting.Unlock()
-	var spent []packID
+	packs := map[packID]*survivors{}
 	_ = s.withTurn(func() error {
 		s.endPack() // so that a pack holds about one period's blobs, and most of them die together
-		for id, latest := range s.commits.latest {
-			if latest < horizon {
-				spent = append(spent, id)
-			}
+		for id, info := range s.commits.packs {
+			packs[id] = &survivors{id: id, info: info, young: info.Latest >= horizon}
 		}
 		return nil
 	})
-	living := s.expire(horizon, spent)
-	err := s.removeLarge(ctx)
-	// The emptiest go first, to make room for moving the others.
-	slices.SortFunc(spent, func(a, b packID) int {
-		return cmp.Or(cmp.Compare(living[a].bytes, living[b].bytes), cmp.Compare(a.number, b.number))
-	})
-	for _, id := range spent {
-		if ctx.Err() != nil {
-			return ctx.Err()
+	if err := s.expire(ctx, horizon, func(e entry) {
+		if pack := packs[e.pack]; pack != nil {
+			_, bytes := e.record()
+			pack.blobs, pack.bytes = pack.blobs+1, pack.bytes+int64(bytes)
 		}
-		err = cmp.Or(err, s.reclaim(id, living[id]))
+	}); err != nil {
+		return err
 	}
-	return err
+	full := s.NearlyFull()
+	doomed := slices.DeleteFunc(slices.Collect(maps.Values(packs)), func(p *survivors) bool { return !p.wasteful(full) })
+	// The emptiest go first, to make room for moving the others.
+	slices.SortFunc(doomed, func(a, b *survivors) int { return cmp.Or(cmp.Compare(a.bytes, b.bytes), a.id.compare(b.id)) })
+	s.doom(doomed, true)
+	defer s.doom(doomed, false)
+	if err := s.checkpointOrNone(); err != nil {
+		return err
+	}
+	return cmp.Or(s.removeLarge(ctx), s.reclaimAll(ctx, horizon, doomed))
 }
 
 // survivors are the living blobs of a pack. One may be counted twice.
 type survivors struct {
-	digests []content.Digest
-	bytes   int64
+	id    packID
+	info  *packInfo
+	young bool // it may have stamps that still count
+	blobs int
+	bytes int64
 }
 
-// expire takes the dead out of the index, and returns what lives on in each of the packs.
-func (s *Store) expire(horizon content.Period, packs []packID) map[packID]survivors {
-	living := make(map[packID]survivors, len(packs))
-	for _, id := range packs {
-		living[id] = survivors{}
+// wasteful reports whether deleting the pack frees enough.
+func (p *survivors) wasteful(full bool) bool {
+	size := int64(p.info.Synced)
+	waste, share := size-p.bytes, int64(wasteShareWhenFull)
+	if p.young {
+		waste, share = int64(p.info.BlobBytes)-p.bytes, youngWasteShareWhenFull
 	}
+	if !full {
+		share = wasteShare
+	}
+	return waste*share >= size && (waste > 0 || !p.young)
+}
+
+func (s *Store) doom(packs []*survivors, doomed bool) {
+	_ = s.withTurn(func() error {
+		for _, pack := range packs {
+			pack.info.Doomed = doomed
+		}
+		return nil
+	})
+}
+
+// expire takes the dead out of the index, and shows living each small blob that is left.
+func (s *Store) expire(ctx context.Context, horizon content.Period, living func(entry)) error {
 	// To the very end, since a blob that is stamped meanwhile moves there.
-	for position, more := uint64(0), true; more; {
+	for position, more := uint64(0), true; more && ctx.Err() == nil; {
+		s.mu.RLock()
+		position = max(position, s.first)
+		entries := s.stretch(position, entriesPerTurn)
+		s.mu.RUnlock()
 		_ = s.withTurn(func() error {
-			position, more = s.expireFrom(position, horizon, living)
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			for _, e := range entries {
+				s.expireOne(position, e, horizon, living)
+				position++
+			}
+			more = position < s.end() && s.check() == nil
 			return nil
 		})
 	}
-	return living
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	maps.DeleteFunc(s.damaged, func(_ content.Digest, d damage) bool { return d.stamp < horizon })
+	return cmp.Or(s.check(), ctx.Err())
 }
 
-func (x *index) expireFrom(position uint64, horizon content.Period, living map[packID]survivors) (next uint64, more bool) {
-	x.mu.Lock()
-	defer x.mu.Unlock()
-	position = max(position, x.first)
-	for next = min(position+entriesPerTurn, x.end()); position < next; position++ {
-		e := &x.log[position-x.first]
-		if e.stale = e.stale || e.stamp < horizon; e.stale {
-			if position == x.first && (e.stamp < horizon || !x.isUnread(e)) {
-				x.cutFirst()
-			}
-		} else if pack, counted := living[e.pack]; counted && !chunk.Large(e.Size) {
-			living[e.pack] = survivors{append(pack.digests, e.Digest), pack.bytes + headerBytes + e.Size}
+func (x *index) expireOne(position uint64, e entry, horizon content.Period, living func(entry)) {
+	switch {
+	case position < x.first:
+	case x.isStale(position):
+		if position == x.first {
+			x.cutFirst()
 		}
+	case e.stamp < horizon:
+		x.discard(position, e.Digest)
+	case !chunk.Large(e.Size):
+		living(e)
 	}
-	if more = next < x.end(); !more {
-		maps.DeleteFunc(x.damaged, func(_ content.Digest, d damage) bool { return d.stamp < horizon })
-	}
-	return next, more
 }
 
-// cutFirst removes the log's first entry, which is stale.
-func (x *index) cutFirst() {
-	if gap, _ := x.locate(x.log[0].Digest); x.positions[gap] == uint32(x.first) {
-		delete(x.positions, gap)
-		// A later key that was reached across the gap moves into it.
-		for key := gap + 1; ; key++ {
-			position, taken := x.positions[key]
-			if !taken {
-				break
-			}
-			if key-x.home(x.at(position).Digest) >= key-gap {
-				delete(x.positions, key)
-				x.positions[gap], gap = position, key
-			}
-		}
-	}
-	x.log, x.first = x.log[1:], x.first+1
-}
-
-// removeLarge deletes the files of large blobs that are not in the index.
+// removeLarge deletes the files of large blobs that the index does not name.
 func (s *Store) removeLarge(ctx context.Context) error {
 	names, err := s.list(s.largeDir())
 	for i := 0; i < len(names) && ctx.Err() == nil; i++ {
-		if ref, ok := parseLargeName(names[i]); ok && !s.Has(ref) && s.stampOf(ref.Digest) == 0 {
+		file, ok := parseLargeName(names[i])
+		named := func() bool {
+			e, known := s.heldOrDamaged(file.Digest)
+			return known && e.largeName() == names[i] || s.check() != nil
+		}
+		if ok && !named() {
 			s.naming.Lock()
-			if !s.Has(ref) {
-				err = cmp.Or(err, s.remove(s.largePath(ref)))
+			if !named() {
+				err = cmp.Or(err, s.remove(s.largePath(file)))
 			}
 			s.naming.Unlock()
 		}
@@ -140,20 +177,71 @@ func (s *Store) remove(path string) error {
 	return nil
 }
 
-// reclaim deletes a pack that has no living stamp, if that frees enough.
-func (s *Store) reclaim(id packID, living survivors) error {
-	if living.bytes > 0 {
-		share := int64(wasteShare)
-		if s.NearlyFull() {
-			share = wasteShareWhenFull
+// reclaimAll deletes packs in their order. One that fails does not hold up the others.
+func (s *Store) reclaimAll(ctx context.Context, horizon content.Period, doomed []*survivors) (err error) {
+	for len(doomed) > 0 {
+		count, blobs, living := 0, 0, map[packID][]content.Digest{}
+		for ; count < len(doomed) && blobs < movedBlobsPerPass; count++ {
+			blobs, living[doomed[count].id] = blobs+doomed[count].blobs, nil
 		}
-		info, err := s.fs.Stat(s.packPath(id))
-		if err != nil || (info.Size()-living.bytes)*share < info.Size() {
+		if blobs > 0 {
+			if err := s.expire(ctx, horizon, func(e entry) {
+				if digests, wanted := living[e.pack]; wanted {
+					living[e.pack] = append(digests, e.Digest)
+				}
+			}); err != nil {
+				return err
+			}
+		}
+		for _, pack := range doomed[:count] {
+			if ctx.Err() != nil {
+				return ctx.Err()
+			}
+			err = cmp.Or(err, s.reclaim(pack.id, pack.young, living[pack.id]))
+		}
+		doomed = doomed[count:]
+	}
+	return err
+}
+
+// carryStamps writes those of a pack's stamps that still count to the newest one. It reports whether it has seen all.
+func (s *Store) carryStamps(id packID) (all bool, err error) {
+	file, err := s.fs.Open(s.packPath(id))
+	if err != nil {
+		return false, err
+	}
+	scan, _, err := s.scanPack(file, id, 0)
+	if err = errors.Join(err, file.Close()); err != nil || scan.gaps {
+		return false, err
+	}
+	stamps := slices.DeleteFunc(scan.stamps, func(stamp content.Stamp) bool { return s.stampOf(stamp.Digest) != stamp.Period })
+	return true, s.writeStamps(stamps)
+}
+
+// writeStamps syncs records of stamps that the index has already.
+func (s *Store) writeStamps(stamps []content.Stamp) error {
+	if len(stamps) == 0 {
+		return nil
+	}
+	return s.withTurn(func() error {
+		return s.appendToPack(func(pack *packWriter) error {
+			for _, stamp := range stamps {
+				s.addStamp(pack, stamp)
+			}
+			return s.syncPack(pack)
+		})
+	})
+}
+
+// reclaim deletes a pack, after it has moved what lives on.
+func (s *Store) reclaim(id packID, young bool, living []content.Digest) error {
+	if young {
+		if all, err := s.carryStamps(id); !all || err != nil {
 			return err
 		}
-		if err := s.evacuate(id, living.digests); err != nil {
-			return err
-		}
+	}
+	if err := cmp.Or(s.evacuate(id, living), s.check()); err != nil {
+		return err
 	}
 	if s.mayStillServe(id) {
 		return nil
@@ -162,7 +250,7 @@ func (s *Store) reclaim(id packID, living survivors) error {
 		return err
 	}
 	return s.withTurn(func() error {
-		delete(s.commits.latest, id)
+		delete(s.commits.packs, id)
 		return nil
 	})
 }
@@ -195,7 +283,8 @@ func (s *Store) evacuate(id packID, digests []content.Digest) error {
 				return err
 			}
 			if data != nil { // or else it is damaged, and repair brings it back
-				blobs, size = append(blobs, storage.Blob{Digest: e.Digest, Data: data}), size+headerBytes+e.Size
+				blobs = append(blobs, storage.Blob{Digest: e.Digest, Data: data, Size: int(e.Size)})
+				size += headerBytes + int64(len(data))
 			}
 		}
 		if err := s.withTurn(func() error { return s.move(id, blobs) }); err != nil {
@@ -220,8 +309,9 @@ func (s *Store) move(from packID, blobs []storage.Blob) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, moved := range entries {
-		if _, e := s.locate(moved.Digest); e != nil && e.pack == from {
+		if e, position, held := s.locate(moved.Digest); held && e.pack == from {
 			e.location = moved.location
+			s.replace(position, e)
 		}
 	}
 	return nil

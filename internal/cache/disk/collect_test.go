@@ -2,9 +2,9 @@ package disk
 
 import (
 	"errors"
-	"io"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -21,9 +21,15 @@ import (
 func putIn(s *Store, period content.Period, data []byte) error {
 	ref := content.RefOf(data)
 	if !chunk.Large(ref.Size) {
-		return s.Put([]storage.Blob{{Digest: ref.Digest, Data: data, Stamp: period}}, storage.Foreground)
+		blob := storage.Blob{Digest: ref.Digest, Data: chunk.Pack(data), Size: len(data), Stamp: period}
+		return s.Put([]storage.Blob{blob}, storage.Foreground)
 	}
-	return s.PutLarge(ref, period, storage.Foreground, func(w io.Writer) error { _, err := w.Write(data); return err })
+	return s.PutLarge(ref, period, storage.Foreground, func(w chunk.Writer) (err error) {
+		for plain := range slices.Chunk(data, chunk.Bytes) {
+			err = errors.Join(err, w.WritePacked(chunk.Pack(plain)))
+		}
+		return err
+	})
 }
 
 func stampOf(data []byte, period content.Period) []content.Stamp {
@@ -38,8 +44,12 @@ func keep(t *testing.T, s *Store, data []byte, period content.Period) bool {
 	return s.Sizes(stampOf(data, period), false)[0] >= 0
 }
 
-func storedBytes(t *testing.T, s *Store) (bytes int64) {
-	for _, dir := range []string{s.packDir(), s.largeDir(), s.summaryDir()} {
+func storedBytes(t *testing.T, s *Store) int64 {
+	return bytesIn(t, s, s.packDir(), s.largeDir(), s.summaryDir())
+}
+
+func bytesIn(t *testing.T, s *Store, dirs ...string) (bytes int64) {
+	for _, dir := range dirs {
 		names, err := s.list(dir)
 		check(t, err)
 		for _, name := range names {
@@ -146,8 +156,12 @@ func TestDiskAndIndexStayLevel(t *testing.T) {
 			t.Fatalf("in period %d, a peer heard of %d blobs", period, len(listing.Refs))
 		}
 	}
-	if most := periods * (perPeriod + 1); len(s.log) > most || len(s.positions) > most || storedBytes(t, s) > int64(most)*size*3/2 {
-		t.Errorf("%d entries, %d keys and %d bytes are left", len(s.log), len(s.positions), storedBytes(t, s))
+	const most = periods * (perPeriod + 1)
+	if entries := s.end() - s.first; entries > most || s.keys() > most || storedBytes(t, s) > most*size*3/2 {
+		t.Errorf("%d entries, %d keys and %d bytes are left", entries, s.keys(), storedBytes(t, s))
+	}
+	if bytes := bytesIn(t, s, s.indexDir()); bytes > 2*most*(entryBytes+keyBytes) {
+		t.Errorf("the index has %d bytes", bytes)
 	}
 }
 
@@ -198,7 +212,8 @@ func TestStoreWithoutStampsOpensInPeriod0(t *testing.T) {
 	check(t, put(s, small))
 	check(t, put(s, large))
 	check(t, s.Close())
-	check(t, memory.Rename("/data/blobs-v2", "/data/blobs-v1"))
+	check(t, memory.RemoveAll(s.indexDir()))
+	check(t, memory.Rename("/data/blobs-v3", "/data/blobs-v1"))
 	s = open(t, memory)
 	check(t, s.Collect(t.Context(), 0))
 	if !readable(t, s, small) || !readable(t, s, large) {
@@ -210,11 +225,33 @@ func TestStoreWithoutStampsOpensInPeriod0(t *testing.T) {
 }
 
 func TestBlobOutlivesAnotherWithItsHash(t *testing.T) {
-	x := newIndex()
-	first, second := colliding(&x)
+	x := open(t, vfs.NewMem())
+	first, second := colliding(&x.index)
 	second.stamp = 1
 	x.publish(first, second)
-	if x.expireFrom(0, 1, nil); x.Has(first.Ref) || !x.Has(second.Ref) || len(x.positions) != 1 {
-		t.Errorf("has the first: %t, the second: %t, with %d keys", x.Has(first.Ref), x.Has(second.Ref), len(x.positions))
+	if check(t, x.Collect(t.Context(), 1)); x.Has(first.Ref) || !x.Has(second.Ref) || x.keys() != 1 {
+		t.Errorf("has the first: %t, the second: %t, with %d keys", x.Has(first.Ref), x.Has(second.Ref), x.keys())
+	}
+}
+
+func TestShedCopiesFreeTheirRoomAndCostNoOtherItsStamp(t *testing.T) {
+	memory := vfs.NewCrashableMem()
+	s, old, kept, renewed := open(t, memory), noise(1, 100), noise(2, 100), noise(3, 100)
+	surplus := [][]byte{noise(4, 50_000), noise(5, chunk.Bytes+1)}
+	check(t, putIn(s, 1, old))
+	check(t, s.Collect(t.Context(), 1)) // which ends its pack
+	for _, data := range append(surplus, old, kept, renewed) {
+		check(t, putIn(s, 5, data))
+	}
+	keep(t, s, renewed, 6)
+	s.Shed(slices.Concat(stampOf(surplus[0], 5), stampOf(surplus[1], 5), stampOf(renewed, 5)))
+	if check(t, s.Collect(t.Context(), 1)); storedBytes(t, s) > 2000 {
+		t.Errorf("%d bytes are left", storedBytes(t, s))
+	}
+	memory = memory.CrashClone(vfs.CrashCloneCfg{})
+	check(t, memory.RemoveAll(s.indexDir()))
+	s = open(t, memory)
+	if check(t, s.Collect(t.Context(), 5)); !readable(t, s, old) || !readable(t, s, kept) || !readable(t, s, renewed) {
+		t.Error("the packs alone no longer have a blob, or its stamp")
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/quarrylabs/quarry/internal/cache/chunk"
 	"github.com/quarrylabs/quarry/internal/cache/storage"
 	"github.com/quarrylabs/quarry/internal/content"
 )
@@ -33,11 +32,11 @@ type committer struct {
 	turn       chan struct{} // its holder owns the fields below
 	pack       *packWriter   // nil until needed
 	lastNumber uint32
-	latest     map[packID]content.Period // the latest stamp in each pack that can be read
+	packs      map[packID]*packInfo
 }
 
 func newCommitter() committer {
-	return committer{gathering: &group{done: make(chan struct{})}, turn: make(chan struct{}, 1), latest: map[packID]content.Period{}}
+	return committer{gathering: &group{done: make(chan struct{})}, turn: make(chan struct{}, 1), packs: map[packID]*packInfo{}}
 }
 
 // Put returns once the store durably holds a good copy of every blob, with its stamp or a later one.
@@ -151,13 +150,20 @@ func (s *Store) join(blobs []storage.Blob, stamps []content.Stamp) error {
 	return g.err
 }
 
+// plainBuffers hold chunks that are unpacked only to be hashed.
+var plainBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
 // sift verifies blobs, and returns those of which the store has no good copy with a late enough stamp.
 func (s *Store) sift(blobs []storage.Blob) (fresh []storage.Blob, size int64, err error) {
 	reader := s.NewReader()
 	defer reader.Close()
+	buffer := plainBuffers.Get().(*[]byte)
+	defer plainBuffers.Put(buffer)
 	for _, blob := range blobs {
-		if chunk.Large(int64(len(blob.Data))) || content.Sum(blob.Data) != blob.Digest {
-			return nil, 0, storage.ErrMismatch
+		if !blob.Checked {
+			if _, err := blob.Plain(buffer); err != nil {
+				return nil, 0, err
+			}
 		}
 		good, err := reader.Verify(blob.Digest)
 		if err != nil {
@@ -188,7 +194,7 @@ func (s *Store) commit(g *group) error {
 	})
 	if err == nil {
 		s.publish(entries...)
-		s.raise(stamps, true)
+		s.raise(stamps...)
 	}
 	return err
 }
@@ -224,7 +230,7 @@ func (s *Store) plan(g *group) (fresh []storage.Blob, stamps []content.Stamp) {
 func (s *Store) addStamp(pack *packWriter, stamp content.Stamp) {
 	if stamp.Period > 0 {
 		pack.add(noteHeader(stampRecord, stamp), nil)
-		s.commits.latest[pack.id] = max(s.commits.latest[pack.id], stamp.Period)
+		pack.info.Latest = max(pack.info.Latest, stamp.Period)
 	}
 }
 

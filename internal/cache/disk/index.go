@@ -1,8 +1,9 @@
 package disk
 
 import (
-	"hash/maphash"
 	"log/slog"
+	"math/bits"
+	"math/rand/v2"
 	"slices"
 	"sync"
 
@@ -15,14 +16,16 @@ type location struct {
 	pack     packID // for a large blob, only the salt is set, to tell copies apart
 	offset   uint32
 	checksum uint32
+	packed   uint32 // a small blob's length if it is compressed; for a large one, 1 if its chunks may be
 }
 
 type entry struct {
 	content.Ref
 	location
 	stamp  content.Period
-	marked bool // as whole, in the period of stamp
-	stale  bool // dropped, or moved further down the log
+	ends   uint32 // how far back the entry lies that this one makes stale, if any
+	marked bool   // as whole, in the period of stamp
+	void   bool   // it is in the log only to end another
 }
 
 // A damage is a copy that has left the index.
@@ -32,51 +35,47 @@ type damage struct {
 	unread bool  // it could not be read, so its bytes may be good
 }
 
-// An index is a log of the blobs held, in the order in which they arrived, were stamped or were marked.
-// So what is not stamped again drifts to the front, where collection cuts it off.
+// An index is a log of the blobs held, in the order in which they arrived, or were stamped, marked or moved.
+// So what is not stamped again drifts to the front, where collection cuts it off, and what one build uses lies
+// together near the end. The table has exactly the entries that are not stale, at most one for a blob.
 type index struct {
-	mu        sync.RWMutex
-	log       []entry
-	first     uint64         // the position of log[0]
-	latest    content.Period // of all stamps
-	seed      maphash.Seed
-	positions map[uint32]uint32 // of each blob's last entry, modulo 2^32, by the key that locate gives
-	damaged   map[content.Digest]damage
-	losses    uint64
-	unsaved   []content.Stamp // marks that are not yet in a pack
+	mu sync.RWMutex
+	log
+	table   table
+	seed    uint64
+	latest  content.Period // of all stamps
+	damaged map[content.Digest]damage
+	losses  uint64
+	unsaved []content.Stamp // marks that are not yet in a pack
+	// eclipsed has the entries that a mark has ended since the last checkpoint, each with that mark's position.
+	eclipsed map[uint64]uint64
 }
 
-func newIndex() index {
-	return index{seed: maphash.MakeSeed(), positions: map[uint32]uint32{}, damaged: map[content.Digest]damage{}}
-}
-
-// reserve makes room in an empty index, so that filling it copies nothing.
-func (x *index) reserve(blobs int) {
-	x.log, x.positions = make([]entry, 0, blobs+blobs/8), make(map[uint32]uint32, blobs)
-}
-
-// locate returns a blob's key, and its entry if it is held. The key is a short hash,
-// or the next number that no other blob has, so that only the log pays for whole digests.
-func (x *index) locate(digest content.Digest) (key uint32, held *entry) {
-	for key = x.home(digest); ; key++ {
-		position, taken := x.positions[key]
-		if !taken {
-			return key, nil
-		}
-		if e := x.at(position); e.Digest == digest {
-			if e.stale {
-				return key, nil
-			}
-			return key, e
-		}
+// reset makes the index empty. Nobody else may be using it.
+func (x *index) reset() {
+	x.closeSegments()
+	*x = index{
+		log: log{broken: make(chan struct{})}, seed: rand.Uint64(),
+		damaged: map[content.Digest]damage{}, eclipsed: map[uint64]uint64{},
 	}
 }
 
-func (x *index) home(digest content.Digest) uint32 { return uint32(maphash.Bytes(x.seed, digest[:])) }
+// hash is seeded, so that nobody can choose blobs that crowd one part of the table.
+func (x *index) hash(digest content.Digest) uint32 {
+	high, low := bits.Mul64(order.Uint64(digest[:])^x.seed, order.Uint64(digest[8:])^0x9e3779b97f4a7c15)
+	return uint32((high ^ low) * 0xbf58476d1ce4e5b9 >> 32)
+}
 
-func (x *index) at(position uint32) *entry { return &x.log[position-uint32(x.first)] }
-
-func (x *index) end() uint64 { return x.first + uint64(len(x.log)) }
+// locate returns a blob's entry, and its position.
+func (x *index) locate(digest content.Digest) (_ entry, _ uint64, held bool) {
+	for low := range x.table.positions(x.hash(digest)) {
+		position := x.first + uint64(low-uint32(x.first))
+		if found := x.stretch(position, 1); len(found) > 0 && found[0].Digest == digest {
+			return found[0], position, true
+		}
+	}
+	return entry{}, 0, false
+}
 
 // Period returns the latest stamp that any blob has had.
 func (x *index) Period() content.Period {
@@ -89,11 +88,9 @@ func (x *index) Period() content.Period {
 // stamp than is asked for, or is not marked though onlyMarked is set.
 func (x *index) Sizes(asked []content.Stamp, onlyMarked bool) []int64 {
 	sizes := make([]int64, len(asked))
-	x.mu.RLock()
-	defer x.mu.RUnlock()
-	for i := range asked {
+	for i := range asked { // each takes the lock, since it may wait for the disk
 		sizes[i] = -1
-		if _, e := x.locate(asked[i].Digest); e != nil && e.stamp >= asked[i].Period && (!onlyMarked || e.marked) {
+		if e, held := x.find(asked[i].Digest); held && e.stamp >= asked[i].Period && (!onlyMarked || e.marked) {
 			sizes[i] = e.Size
 		}
 	}
@@ -116,52 +113,14 @@ func (x *index) Has(ref content.Ref) bool {
 // Mark notes that trees are whole, if they are held with just those stamps. A later
 // stamp ends a mark, and a crash may forget it.
 func (x *index) Mark(trees []content.Stamp) {
-	x.mu.Lock()
-	defer x.mu.Unlock()
 	for _, tree := range trees {
-		if _, held := x.locate(tree.Digest); held != nil && !held.marked && held.stamp == tree.Period {
-			e := *held
-			e.marked = true
-			x.appendLocked(e)
-			x.unsaved = append(x.unsaved, tree)
+		x.mu.Lock()
+		if e, position, held := x.locate(tree.Digest); held && !e.marked && e.stamp == tree.Period {
+			e.marked, x.eclipsed[position], x.unsaved = true, x.end(), append(x.unsaved, tree)
+			x.replace(position, e)
 		}
+		x.mu.Unlock()
 	}
-}
-
-// A Listing is a stretch of the log.
-type Listing struct {
-	Refs   []content.Ref
-	Stamps []content.Stamp
-	Marked []bool
-	Next   uint64 // where to go on
-	End    uint64 // of the log
-}
-
-// List returns up to limit blobs from a position on. Positions last until Close.
-func (x *index) List(position uint64, limit int) Listing { return x.list(position, limit, false) }
-
-// ListWithUnread also lists the copies that were dropped since they cannot be read for now.
-// It is for those who must account for every blob, since such a copy may be the only one.
-func (x *index) ListWithUnread(position uint64, limit int) Listing {
-	return x.list(position, limit, true)
-}
-
-func (x *index) isUnread(e *entry) bool {
-	d := x.damaged[e.Digest]
-	return d.unread && d.location == e.location && d.stamp == e.stamp
-}
-
-func (x *index) list(position uint64, limit int, withUnread bool) Listing {
-	x.mu.RLock()
-	defer x.mu.RUnlock()
-	listing := Listing{End: x.end()}
-	for listing.Next = min(max(position, x.first), listing.End); listing.Next < listing.End && len(listing.Refs) < limit; listing.Next++ {
-		if e := &x.log[listing.Next-x.first]; !e.stale || withUnread && x.isUnread(e) {
-			listing.Refs, listing.Marked = append(listing.Refs, e.Ref), append(listing.Marked, e.marked)
-			listing.Stamps = append(listing.Stamps, content.Stamp{Digest: e.Digest, Period: e.stamp})
-		}
-	}
-	return listing
 }
 
 // Damaged returns the blobs that were found bad and have not been written again.
@@ -176,10 +135,13 @@ func (x *index) Damaged() []content.Ref {
 	return refs
 }
 
-// DamagedCount returns the length of Damaged.
+// DamagedCount returns the length of Damaged, and one more if the index itself is broken.
 func (x *index) DamagedCount() int {
 	x.mu.RLock()
 	defer x.mu.RUnlock()
+	if x.check() != nil {
+		return len(x.damaged) + 1
+	}
 	return len(x.damaged)
 }
 
@@ -203,7 +165,7 @@ func (x *index) takeBack(d damage) {
 	defer x.mu.Unlock()
 	if x.damaged[d.Digest] == d {
 		delete(x.damaged, d.Digest)
-		x.appendLocked(d.entry)
+		x.add(d.entry)
 	}
 }
 
@@ -217,70 +179,104 @@ func (x *index) WriteOff(digest content.Digest) {
 func (x *index) find(digest content.Digest) (entry, bool) {
 	x.mu.RLock()
 	defer x.mu.RUnlock()
-	if _, e := x.locate(digest); e != nil {
-		return *e, true
-	}
-	return entry{}, false
+	e, _, held := x.locate(digest)
+	return e, held
 }
 
+// publish takes copies that have been synced. Each keeps the stamp and the mark of the one that it replaces.
 func (x *index) publish(entries ...entry) {
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	for _, e := range entries {
-		before := x.damaged[e.Digest].entry
-		if _, held := x.locate(e.Digest); held != nil {
-			before = *held
+		before, position, held := x.locate(e.Digest)
+		if !held {
+			before = x.damaged[e.Digest].entry
 		}
 		if e.stamp = max(e.stamp, before.stamp); before.marked && e.stamp == before.stamp {
 			e.marked, x.unsaved = true, append(x.unsaved, content.Stamp{Digest: e.Digest, Period: e.stamp})
 		}
-		delete(x.damaged, e.Digest)
-		x.appendLocked(e)
+		if delete(x.damaged, e.Digest); held {
+			x.replace(position, e)
+		} else {
+			x.add(e)
+		}
 	}
 }
 
-// raise takes stamps that have been synced. With relist, peers will see the blobs again.
-func (x *index) raise(stamps []content.Stamp, relist bool) {
-	x.mu.Lock()
-	defer x.mu.Unlock()
+// raise takes stamps that have been synced.
+func (x *index) raise(stamps ...content.Stamp) {
 	for _, stamp := range stamps {
+		x.mu.Lock()
 		x.latest = max(x.latest, stamp.Period)
-		if _, e := x.locate(stamp.Digest); e != nil && e.stamp < stamp.Period {
-			if e.stamp, e.marked = stamp.Period, false; relist {
-				x.appendLocked(*e)
-			}
+		if e, position, held := x.locate(stamp.Digest); held && e.stamp < stamp.Period {
+			e.stamp, e.marked = stamp.Period, false
+			x.replace(position, e)
 		}
+		x.mu.Unlock()
 	}
 }
 
 // stampOf returns the stamp of a blob that is held or damaged, or else 0.
 func (x *index) stampOf(digest content.Digest) content.Period {
-	x.mu.RLock()
-	defer x.mu.RUnlock()
-	if _, e := x.locate(digest); e != nil {
-		return e.stamp
-	}
-	return x.damaged[digest].stamp
+	e, _ := x.heldOrDamaged(digest)
+	return e.stamp
 }
 
-func (x *index) appendLocked(e entry) {
-	key, held := x.locate(e.Digest)
-	if held != nil {
-		held.stale = true
+func (x *index) heldOrDamaged(digest content.Digest) (entry, bool) {
+	x.mu.RLock()
+	defer x.mu.RUnlock()
+	if e, _, held := x.locate(digest); held {
+		return e, true
 	}
-	x.positions[key], x.latest = uint32(x.end()), max(x.latest, e.stamp)
-	x.log = append(x.log, e)
+	d, damaged := x.damaged[digest]
+	return d.entry, damaged
+}
+
+// add appends the entry of a blob that is not held. The caller holds the lock, as for the next two.
+func (x *index) add(e entry) {
+	e.ends = 0
+	x.enter(e)
+}
+
+// replace ends the entry at a position with another of the same blob, which may be void.
+func (x *index) replace(position uint64, e entry) {
+	x.forget(position, e.Digest)
+	e.ends = uint32(x.end() - position)
+	x.enter(e)
+}
+
+// discard ends the entry at a position.
+func (x *index) discard(position uint64, digest content.Digest) {
+	if position > x.first {
+		x.replace(position, entry{Ref: content.Ref{Digest: digest}, void: true})
+		return
+	}
+	x.forget(position, digest)
+	x.cutFirst()
+}
+
+func (x *index) enter(e entry) {
+	if !e.void {
+		x.table.insert(x.hash(e.Digest), uint32(x.end()))
+	}
+	x.latest = max(x.latest, e.stamp)
+	x.push(e)
+}
+
+func (x *index) forget(position uint64, digest content.Digest) {
+	x.table.remove(x.hash(digest), uint32(position))
+	x.setStale(position)
 }
 
 // drop forgets a bad copy, unless a new one has already replaced it.
 func (x *index) drop(bad entry, chunk int64, cause error) {
 	x.mu.Lock()
-	_, held := x.locate(bad.Digest)
-	ok := held != nil && held.location == bad.location
+	e, position, held := x.locate(bad.Digest)
+	ok := held && e.location == bad.location
 	if ok {
-		x.damaged[bad.Digest] = damage{*held, chunk, !isBad(cause)}
+		x.damaged[bad.Digest] = damage{e, chunk, !isBad(cause)}
 		x.losses++
-		held.stale = true
+		x.discard(position, e.Digest)
 	}
 	x.mu.Unlock()
 	if ok {

@@ -3,23 +3,35 @@ package disk
 import (
 	"encoding/binary"
 	"errors"
+	"flag"
+	"math/rand/v2"
 	"runtime"
 	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/quarrylabs/quarry/internal/content"
 )
 
 func numbered(number int) entry {
-	e := entry{Ref: content.Ref{Size: int64(number)}}
+	e := entry{Ref: content.Ref{Size: int64(number%1000 + 1)}}
 	binary.BigEndian.PutUint64(e.Digest[:], uint64(number))
 	return e
+}
+
+func (x *index) keys() (count int) {
+	for _, shard := range x.table {
+		count += shard.used
+	}
+	return count
 }
 
 // colliding returns two blobs with the same hash.
 func colliding(x *index) (first, second entry) {
 	for number, seen := 0, map[uint32]int{}; second.Size == 0; number++ {
 		e := numbered(number)
-		hash := x.home(e.Digest)
+		hash := x.hash(e.Digest)
 		if earlier, collides := seen[hash]; collides {
 			first, second = numbered(earlier), e
 		}
@@ -29,8 +41,8 @@ func colliding(x *index) (first, second entry) {
 }
 
 func TestBlobsWithOneHashAreToldApart(t *testing.T) {
-	x := newIndex()
-	first, second := colliding(&x)
+	x := open(t, vfs.NewMem())
+	first, second := colliding(&x.index)
 	expect := func(hasFirst, hasSecond bool) {
 		t.Helper()
 		if a, b := x.Has(first.Ref), x.Has(second.Ref); a != hasFirst || b != hasSecond {
@@ -52,19 +64,38 @@ func TestBlobsWithOneHashAreToldApart(t *testing.T) {
 	}
 }
 
-func BenchmarkIndexOf3MillionBlobs(b *testing.B) {
-	const blobs = 3_000_000
-	var x index
-	for b.Loop() {
-		x = newIndex()
-		x.reserve(blobs)
-		for number := range blobs {
-			x.publish(numbered(number))
+var indexedBlobs = flag.Int("blobs", 3_000_000, "how many BenchmarkStartWithALargeIndex has")
+
+func BenchmarkStartWithALargeIndex(b *testing.B) {
+	dir := b.TempDir()
+	s, err := Open(vfs.Default, dir)
+	check(b, err)
+	for number := range *indexedBlobs {
+		if s.publish(numbered(number)); number%defaultHotEntries == 0 {
+			_, err = s.Checkpoint()
+			check(b, err)
 		}
 	}
+	for b.Loop() {
+		b.StopTimer()
+		check(b, s.Close())
+		s.reset()
+		runtime.GC()
+		b.StartTimer()
+		s, err = Open(vfs.Default, dir)
+		check(b, err)
+	}
+	const looks = 1_000_000
+	began := time.Now()
+	for range looks {
+		if !s.Has(numbered(rand.N(*indexedBlobs)).Ref) {
+			b.Fatal("a blob is lost")
+		}
+	}
+	b.ReportMetric(float64(time.Since(began))/looks, "ns/hit")
 	var memory runtime.MemStats
 	runtime.GC()
 	runtime.ReadMemStats(&memory)
-	runtime.KeepAlive(&x)
-	b.ReportMetric(float64(memory.HeapAlloc)/blobs, "bytes/blob")
+	b.ReportMetric(float64(memory.HeapAlloc)/float64(*indexedBlobs), "bytes/blob")
+	check(b, s.Close())
 }

@@ -2,7 +2,6 @@ package disk
 
 import (
 	"cmp"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -19,10 +18,18 @@ import (
 
 // A large blob's file holds each chunk followed by its checksum, so rot is found
 // before a reader is given any of it, and the reader can go on at another node.
+// The chunks are packed, and come after a table of where each begins and the last one ends, in 8 bytes each.
+// A file from before version 3 has no suffix, no table, and plain chunks.
+const (
+	packedSuffix = ".z"
+	offsetBytes  = 8
+)
+
+func largeEntry(ref content.Ref) entry { return entry{Ref: ref, location: location{packed: 1}} }
 
 // PutLarge returns once the store durably holds the blob that fill writes, with that
 // stamp or a later one. It calls fill only if it needs the bytes.
-func (s *Store) PutLarge(ref content.Ref, stamp content.Period, priority storage.Priority, fill func(io.Writer) error) error {
+func (s *Store) PutLarge(ref content.Ref, stamp content.Period, priority storage.Priority, fill func(chunk.Writer) error) error {
 	if !chunk.Large(ref.Size) || ref.Size > content.MaxBlobBytes {
 		return fmt.Errorf("%w: a large blob cannot have %d bytes", storage.ErrMismatch, ref.Size)
 	}
@@ -53,28 +60,28 @@ func (s *Store) PutLarge(ref content.Ref, stamp content.Period, priority storage
 func (s *Store) admitLarge(partial string, ref content.Ref, stamp content.Period) error {
 	s.naming.RLock()
 	defer s.naming.RUnlock()
-	if err := s.fs.Rename(partial, s.largePath(ref)); err != nil {
+	e := largeEntry(ref)
+	if err := s.fs.Rename(partial, s.largePath(e)); err != nil {
 		return err
 	}
 	if err := s.syncDir(s.largeDir()); err != nil {
 		return err
 	}
-	e := entry{Ref: ref, location: location{pack: packID{salt: rand.Uint32()}}, stamp: max(stamp, s.stampOf(ref.Digest))}
-	if e.stamp > 0 {
-		if err := s.withTurn(func() error {
-			return s.appendToPack(func(pack *packWriter) error {
-				s.addStamp(pack, content.Stamp{Digest: e.Digest, Period: e.stamp})
-				return s.syncPack(pack)
-			})
-		}); err != nil {
-			return err
+	return s.withTurn(func() error {
+		e.pack.salt, e.stamp = rand.Uint32(), max(stamp, s.stampOf(ref.Digest))
+		err := s.appendToPack(func(pack *packWriter) error {
+			pack.add(header{kind: largeRecord, digest: e.Digest, blobSize: e.Size}, nil)
+			s.addStamp(pack, content.Stamp{Digest: e.Digest, Period: e.stamp})
+			return s.syncPack(pack)
+		})
+		if err == nil {
+			s.publish(e)
 		}
-	}
-	s.publish(e)
-	return nil
+		return err
+	})
 }
 
-func (s *Store) writeLarge(path string, ref content.Ref, priority storage.Priority, fill func(io.Writer) error) error {
+func (s *Store) writeLarge(path string, ref content.Ref, priority storage.Priority, fill func(chunk.Writer) error) error {
 	file, err := s.fs.Create(path, vfs.WriteCategoryUnspecified)
 	if isGone(err) {
 		err = errors.Join(err, s.makeDirs()) // for the writer's next attempt
@@ -91,41 +98,85 @@ func (s *Store) writeLarge(path string, ref content.Ref, priority storage.Priori
 
 // chunkChecksum also fails for a good chunk in the wrong place.
 func chunkChecksum(digest content.Digest, index int64, data []byte) uint32 {
-	return checksum(binary.LittleEndian.Uint32(digest[:])+uint32(index), data)
+	return checksum(order.Uint32(digest[:])+uint32(index), data)
 }
 
-// readLargeChunk fills raw with a chunk and its checksum.
-func readLargeChunk(file io.ReaderAt, digest content.Digest, index int64, raw []byte) error {
-	if _, err := file.ReadAt(raw, index*(chunk.Bytes+crcBytes)); err != nil {
-		return err
+// readLargeChunk returns a packed chunk, inside buffer.
+func readLargeChunk(file io.ReaderAt, e entry, index int64, buffer *[]byte) ([]byte, error) {
+	start, length, err := findChunk(file, e, index)
+	if err != nil {
+		return nil, err
 	}
-	length := len(raw) - crcBytes
-	if binary.LittleEndian.Uint32(raw[length:]) != chunkChecksum(digest, index, raw[:length]) {
-		return errChecksum
+	raw := resized(buffer, length+crcBytes)
+	if _, err := file.ReadAt(raw, start); err != nil {
+		return nil, err
 	}
-	return nil
+	if order.Uint32(raw[length:]) != chunkChecksum(e.Digest, index, raw[:length]) {
+		return nil, errChecksum
+	}
+	return raw[:length], nil
 }
 
-func (s *Store) largePath(ref content.Ref) string {
-	return s.fs.PathJoin(s.largeDir(), ref.Digest.Hex()+"-"+strconv.FormatInt(ref.Size, 10))
+// findChunk says where a chunk lies, without its checksum. That also shows whether the table was right.
+func findChunk(file io.ReaderAt, e entry, index int64) (start int64, length int, err error) {
+	length = chunk.Length(e.Size, index)
+	if e.packed == 0 {
+		return index * (chunk.Bytes + crcBytes), length, nil
+	}
+	var bounds [2 * offsetBytes]byte
+	if _, err := file.ReadAt(bounds[:], index*offsetBytes); err != nil {
+		return 0, 0, err
+	}
+	from, to := order.Uint64(bounds[:]), order.Uint64(bounds[offsetBytes:])
+	if from > 2*content.MaxBlobBytes || to <= from+crcBytes || to > from+crcBytes+uint64(length) {
+		return 0, 0, errChecksum
+	}
+	return int64(from), int(to-from) - crcBytes, nil
 }
 
-func parseLargeName(name string) (content.Ref, bool) {
+func (e entry) largeName() string {
+	name := e.Digest.Hex() + "-" + strconv.FormatInt(e.Size, 10)
+	if e.packed > 0 {
+		name += packedSuffix
+	}
+	return name
+}
+
+func (s *Store) largePath(e entry) string { return s.fs.PathJoin(s.largeDir(), e.largeName()) }
+
+func parseLargeName(name string) (entry, bool) {
+	name, packed := strings.CutSuffix(name, packedSuffix)
 	digits, sizeText, _ := strings.Cut(name, "-")
 	digest, digestErr := content.ParseDigest("sha256:" + digits)
 	size, sizeErr := strconv.ParseInt(sizeText, 10, 64)
-	return content.Ref{Digest: digest, Size: size}, digestErr == nil && sizeErr == nil && chunk.Large(size)
+	e := entry{Ref: content.Ref{Digest: digest, Size: size}}
+	if packed {
+		e = largeEntry(e.Ref)
+	}
+	return e, digestErr == nil && sizeErr == nil && chunk.Large(size) && size <= content.MaxBlobBytes
 }
 
+// isWhole reports whether a large blob's file is there, and not known to be cut short.
+func (s *Store) isWhole(e entry) bool {
+	info, err := s.fs.Stat(s.largePath(e))
+	if err != nil {
+		return false
+	}
+	file, err := s.fs.Open(s.largePath(e))
+	if err != nil {
+		return !isBad(err)
+	}
+	defer func() { _ = file.Close() }()
+	start, length, err := findChunk(file, e, chunk.Count(e.Size)-1)
+	return !isBad(err) && info.Size() >= start+int64(length)+crcBytes
+}
+
+// loadLarge enters the files of large blobs. Of two for one blob, the later kind comes last.
 func (s *Store) loadLarge() error {
 	names, err := s.list(s.largeDir())
 	for _, name := range names {
-		ref, ok := parseLargeName(name)
-		if !ok {
-			continue
-		}
-		if info, err := s.fs.Stat(s.largePath(ref)); err == nil && info.Size() >= ref.Size+crcBytes*chunk.Count(ref.Size) {
-			s.publish(entry{Ref: ref})
+		if e, ok := parseLargeName(name); ok && s.isWhole(e) {
+			s.publish(e)
 		}
 	}
 	return err

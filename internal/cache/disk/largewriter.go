@@ -3,7 +3,6 @@ package disk
 import (
 	"cmp"
 	"crypto/sha256"
-	"encoding/binary"
 	"hash"
 	"sync"
 
@@ -33,6 +32,8 @@ type largeWriter struct {
 	priority storage.Priority
 
 	index     int64
+	offset    int64  // where its chunk begins
+	table     []byte // up to and with that
 	gathering *chunkBuffer
 	gathered  int
 	previous  *chunkBuffer // in use until work has ended
@@ -40,7 +41,9 @@ type largeWriter struct {
 }
 
 func newLargeWriter(file vfs.File, ref content.Ref, queue *bulkQueue, priority storage.Priority) *largeWriter {
+	start := (chunk.Count(ref.Size) + 1) * offsetBytes
 	return &largeWriter{
+		offset: start, table: order.AppendUint64(nil, uint64(start)),
 		file: file, ref: ref, hash: sha256.New(), queue: queue, priority: priority,
 		gathering: chunkBuffers.Get().(*chunkBuffer), previous: chunkBuffers.Get().(*chunkBuffer),
 	}
@@ -54,7 +57,7 @@ func (w *largeWriter) Write(data []byte) (int, error) {
 		}
 		taken := copy(w.gathering[w.gathered:length], rest)
 		if w.gathered, rest = w.gathered+taken, rest[taken:]; w.gathered == length {
-			if err := w.endChunk(); err != nil {
+			if err := w.endChunk(w.gathering[:length]); err != nil {
 				return 0, err
 			}
 		}
@@ -62,21 +65,34 @@ func (w *largeWriter) Write(data []byte) (int, error) {
 	return len(data), nil
 }
 
-func (w *largeWriter) endChunk() error {
-	index, data := w.index, w.gathering[:w.gathered]
-	w.hash.Write(data) // first, since a vfs.File may change what it is given
+// WritePacked implements chunk.Writer.
+func (w *largeWriter) WritePacked(packed []byte) error {
+	buffer := plainBuffers.Get().(*[]byte)
+	defer plainBuffers.Put(buffer)
+	plain, err := chunk.Unpack(packed, chunk.Length(w.ref.Size, w.index), buffer)
+	if err != nil || len(plain) == 0 || w.gathered > 0 {
+		return storage.ErrMismatch
+	}
+	w.gathered = copy(w.gathering[:], packed)
+	return w.endChunk(plain)
+}
+
+func (w *largeWriter) endChunk(plain []byte) error {
+	index, start, data := w.index, w.offset, w.gathering[:w.gathered]
+	w.hash.Write(plain) // first, since a vfs.File may change what it is given
 	if err := w.work.Wait(); err != nil {
 		return err
 	}
-	w.work.Go(func() error { return w.store(index, data) })
+	w.work.Go(func() error { return w.store(index, start, data) })
+	w.offset += int64(len(data)) + crcBytes
+	w.table = order.AppendUint64(w.table, uint64(w.offset))
 	w.index, w.gathered, w.gathering, w.previous = index+1, 0, w.previous, w.gathering
 	return nil
 }
 
 // store returns once a chunk is on the disk.
-func (w *largeWriter) store(index int64, data []byte) error {
-	start := index * int64(len(chunkBuffer{}))
-	written, err := w.file.Write(binary.LittleEndian.AppendUint32(data, chunkChecksum(w.ref.Digest, index, data)))
+func (w *largeWriter) store(index, start int64, data []byte) error {
+	written, err := w.file.WriteAt(order.AppendUint32(data, chunkChecksum(w.ref.Digest, index, data)), start)
 	if err == nil {
 		err = w.queue.do(w.priority, int64(written), w.ref.Size-index*chunk.Bytes, func() error {
 			_, begun := w.file.SyncTo(start + int64(written))
@@ -97,6 +113,9 @@ func (w *largeWriter) finish() error {
 	chunkBuffers.Put(w.previous)
 	if err == nil && (w.index != chunk.Count(w.ref.Size) || content.Digest(w.hash.Sum(nil)) != w.ref.Digest) {
 		return storage.ErrMismatch
+	}
+	if err == nil {
+		_, err = w.file.Write(w.table) // at the start, where the file's own offset still is
 	}
 	return err
 }

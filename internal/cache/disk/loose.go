@@ -49,14 +49,7 @@ func (s *Store) fasten(needed func(loose map[content.Digest]bool) bool) error {
 			return err
 		}
 	}
-	err := s.withTurn(func() error {
-		return s.appendToPack(func(pack *packWriter) error {
-			for _, stamp := range l.stamps {
-				s.addStamp(pack, stamp)
-			}
-			return s.syncPack(pack)
-		})
-	})
+	err := s.writeStamps(l.stamps)
 	if err == nil {
 		l.blobs, l.stamps, l.digests = nil, nil, nil
 		l.some.Store(false)

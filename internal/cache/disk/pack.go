@@ -15,9 +15,18 @@ const (
 	packBufferBytes = 1 << 20
 )
 
+// A packInfo is what the store remembers of each pack that can be read. Checkpoints store it.
+type packInfo struct {
+	Latest    content.Period // of its stamps
+	Synced    uint32         // so much of it is durable, and reflected in the index
+	BlobBytes uint32         // in its records of blobs, living or dead
+	Doomed    bool           // a collection is about to delete it
+}
+
 // A packWriter appends records to the newest pack. Its first error sticks.
 type packWriter struct {
 	id      packID
+	info    *packInfo
 	file    vfs.File
 	buffer  []byte
 	headers []byte // for the summary
@@ -28,23 +37,38 @@ type packWriter struct {
 
 func (p *packWriter) addBlob(blob storage.Blob) entry {
 	h := header{kind: blobRecord, size: uint32(len(blob.Data)), checksum: checksum(0, blob.Data), digest: blob.Digest}
+	if h.blobSize = int64(blob.Length()); blob.Length() != len(blob.Data) {
+		h.kind = packedRecord
+	}
 	e := h.entry(p.id, p.add(h, blob.Data))
-	e.stamp = blob.Stamp
+	e.stamp, p.info.BlobBytes = blob.Stamp, p.info.BlobBytes+uint32(h.length())
 	return e
 }
 
 // entry describes the blob of the record at offset.
 func (h header) entry(pack packID, offset uint32) entry {
-	return entry{
-		Ref:      content.Ref{Digest: h.digest, Size: int64(h.size)},
+	e := entry{
+		Ref:      content.Ref{Digest: h.digest, Size: h.blobSize},
 		location: location{pack: pack, offset: offset, checksum: h.checksum},
 	}
+	if h.kind == packedRecord {
+		e.packed = h.size
+	}
+	return e
+}
+
+// record returns the lengths of a small blob's header, and of all its record.
+func (e entry) record() (header, whole int) {
+	if e.packed > 0 {
+		return maxHeaderBytes, maxHeaderBytes + int(e.packed)
+	}
+	return headerBytes, headerBytes + int(e.Size)
 }
 
 func (p *packWriter) add(h header, data []byte) (offset uint32) {
 	offset, h.synced = p.written+uint32(len(p.buffer)), p.synced
 	p.headers = h.append(p.headers, p.id, offset)
-	p.buffer = append(append(p.buffer, p.headers[len(p.headers)-headerBytes:]...), data...)
+	p.buffer = append(append(p.buffer, p.headers[len(p.headers)-h.kind.headerBytes():]...), data...)
 	if len(p.buffer) >= packBufferBytes {
 		p.err = p.flush()
 	}
@@ -71,7 +95,7 @@ func (s *Store) syncPack(p *packWriter) error {
 	if _, err := s.fs.Stat(s.packPath(p.id)); err != nil {
 		return err
 	}
-	p.synced = p.written
+	p.synced, p.info.Synced = p.written, p.written
 	return s.noteWrite(nil)
 }
 
@@ -113,7 +137,8 @@ func (s *Store) beginPack() error {
 	if err != nil {
 		return err
 	}
-	c.pack, c.latest[id] = &packWriter{id: id, file: file}, 0
+	c.packs[id] = new(packInfo)
+	c.pack = &packWriter{id: id, info: c.packs[id], file: file}
 	return s.syncDir(s.packDir())
 }
 
@@ -126,8 +151,8 @@ func (s *Store) endPack() {
 	p.add(header{kind: checkpointRecord}, nil) // spares the next start from reading the last group back
 	if err := errors.Join(p.flush(), p.file.Close()); err == nil {
 		s.writeSummary(p)
-	} else if p.synced == 0 {
-		_ = s.fs.Remove(s.packPath(p.id)) // nothing refers to it
+	} else if p.synced == 0 && s.fs.Remove(s.packPath(p.id)) == nil { // nothing refers to it
+		delete(s.commits.packs, p.id)
 	}
 }
 

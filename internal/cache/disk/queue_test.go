@@ -2,7 +2,6 @@ package disk
 
 import (
 	"encoding/binary"
-	"io"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -90,7 +89,7 @@ func TestASmallWriteWaitsBehindFewBytes(t *testing.T) {
 		for range 24 {
 			begin(func() error {
 				blob := fresh(4 * chunk.Bytes)
-				return s.PutLarge(content.RefOf(blob.Data), 0, storage.Foreground, func(w io.Writer) error { _, err := w.Write(blob.Data); return err })
+				return s.PutLarge(content.RefOf(blob.Data), 0, storage.Foreground, func(w chunk.Writer) error { _, err := w.Write(blob.Data); return err })
 			})
 		}
 		for range 2048 { // the outputs of a large build

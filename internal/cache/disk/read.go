@@ -34,7 +34,7 @@ func (r *Reader) Close() {
 	}
 }
 
-// Chunk returns one verified chunk of a blob, or nil if there is no good copy.
+// Chunk returns one verified chunk of a blob, packed, or nil if there is no good copy.
 // An error says nothing about the blob.
 func (r *Reader) Chunk(ref content.Ref, index int64) ([]byte, error) {
 	e, ok := r.store.find(ref.Digest)
@@ -79,22 +79,20 @@ func (r *Reader) read(e entry, index int64, buffer *[]byte) ([]byte, error) {
 	return nil, nil
 }
 
+func resized(buffer *[]byte, length int) []byte {
+	*buffer = slices.Grow((*buffer)[:0], length)[:length]
+	return *buffer
+}
+
 func (r *Reader) try(e entry, index int64, buffer *[]byte) (data []byte, err error) {
-	sized := func(length int) []byte {
-		*buffer = slices.Grow((*buffer)[:0], length)[:length]
-		return *buffer
-	}
-	length := chunk.Length(e.Size, index)
 	file, err := r.open(e)
 	switch {
 	case err != nil:
 	case chunk.Large(e.Size):
-		raw := sized(length + crcBytes)
-		data, err = raw[:length], readLargeChunk(file, e.Digest, index, raw)
+		data, err = readLargeChunk(file, e, index, buffer)
 		_ = file.Close()
 	default:
-		raw := sized(headerBytes + length)
-		data, err = raw[headerBytes:], readPacked(file, e, raw)
+		data, err = readRecord(file, e, buffer)
 	}
 	if err != nil {
 		return nil, err
@@ -119,7 +117,7 @@ func (r *Reader) Recheck(digest content.Digest) (hope bool) {
 
 func (r *Reader) open(e entry) (vfs.File, error) {
 	if chunk.Large(e.Size) {
-		return r.store.fs.Open(r.store.largePath(e.Ref))
+		return r.store.fs.Open(r.store.largePath(e))
 	}
 	if r.pack == nil || r.id != e.pack {
 		r.Close()
@@ -132,16 +130,18 @@ func (r *Reader) open(e entry) (vfs.File, error) {
 	return r.pack, nil
 }
 
-// readPacked fills raw with e's record. It checks the header too, without which
-// the next start would not find the blob.
-func readPacked(pack io.ReaderAt, e entry, raw []byte) error {
+// readRecord returns the bytes of e's record, inside buffer. It checks the header too, without which
+// a new index would not find the blob.
+func readRecord(pack io.ReaderAt, e entry, buffer *[]byte) ([]byte, error) {
+	start, length := e.record()
+	raw := resized(buffer, length)
 	if _, err := pack.ReadAt(raw, int64(e.offset)); err != nil {
-		return err
+		return nil, err
 	}
-	if _, ok := parseHeader(raw, e.pack, e.offset); !ok || checksum(0, raw[headerBytes:]) != e.checksum {
-		return errChecksum
+	if _, ok := parseHeader(raw, e.pack, e.offset); !ok || checksum(0, raw[start:]) != e.checksum {
+		return nil, errChecksum
 	}
-	return nil
+	return raw[start:], nil
 }
 
 func isGone(err error) bool { return errors.Is(err, fs.ErrNotExist) }

@@ -1,6 +1,6 @@
 // Package disk stores one cache node's blobs. Small blobs are appended to packs,
-// many to one sync; each large blob is a file. The index is memory only, and is
-// read back from those files, so it can never disagree with them for long.
+// many to one sync; each large blob is a file. The index follows from those files, and is made again
+// from them whenever it is in doubt. Memory holds its newest entries, and about 12 bytes for each of the others.
 //
 // Invariants:
 //   - A blob is in the index only after its SHA-256 was checked and its bytes synced, but see looseTails.
@@ -18,6 +18,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"sync"
@@ -26,21 +27,28 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/quarrylabs/quarry/internal/cache/storage"
 	"github.com/quarrylabs/quarry/internal/content"
 )
 
 const (
 	formatPrefix = "blobs-v"
-	formatName   = formatPrefix + "2"
-	// Version 1 is version 2 with no stamps, and becomes it by a change of name.
-	unstampedName = formatPrefix + "1"
+	formatName   = formatPrefix + "3"
+
+	// defaultHotEntries take 36 MiB.
+	defaultHotEntries = 1 << 19
 )
+
+// Each earlier version is this one without some kinds of records and files, and becomes it by a change of name.
+var earlierNames = []string{formatPrefix + "1", formatPrefix + "2"}
 
 var (
 	// ErrFull reports that the disk has no room.
 	ErrFull = errors.New("the cache node's disk is full")
 	// ErrBusy reports that too many bytes are waiting for the disk.
 	ErrBusy = errors.New("the cache node's disk is too far behind")
+	// ErrBroken reports that the store must be opened again.
+	ErrBroken = errors.New("the cache node's index is damaged")
 )
 
 // A Store is safe for concurrent use.
@@ -49,6 +57,10 @@ type Store struct {
 	fs           vfs.FS
 	dir          string
 	lock         io.Closer
+	hotEntries   int // of the index, which stay in memory
+	epoch        uint64
+	pastEpochs   []storage.Cursor
+	saver        saver
 	commits      committer
 	bulk         bulkQueue
 	loose        looseTails
@@ -63,8 +75,15 @@ type Store struct {
 }
 
 // Open reads the store under dir, or makes an empty one.
-func Open(fs vfs.FS, dir string) (*Store, error) {
-	s := &Store{fs: fs, dir: fs.PathJoin(dir, formatName), index: newIndex(), commits: newCommitter()}
+func Open(fs vfs.FS, dir string) (*Store, error) { return OpenWith(fs, dir, defaultHotEntries) }
+
+// OpenWith is Open for a store that keeps so many of its index's entries in memory.
+func OpenWith(fs vfs.FS, dir string, hotEntries int) (*Store, error) {
+	s := &Store{
+		fs: fs, dir: fs.PathJoin(dir, formatName), commits: newCommitter(),
+		hotEntries: hotEntries, epoch: max(rand.Uint64(), 1),
+	}
+	s.reset()
 	if err := fs.MkdirAll(dir, 0o700); err != nil {
 		return nil, err
 	}
@@ -73,20 +92,23 @@ func Open(fs vfs.FS, dir string) (*Store, error) {
 		return nil, err
 	}
 	for _, name := range names {
-		if strings.HasPrefix(name, formatPrefix) && name != formatName && name != unstampedName {
+		if strings.HasPrefix(name, formatPrefix) && name != formatName && !slices.Contains(earlierNames, name) {
 			return nil, fmt.Errorf("%s is in a format that this version does not know: it reads %s", fs.PathJoin(dir, name), formatName)
 		}
 	}
 	if s.lock, err = fs.Lock(fs.PathJoin(dir, "blobs.lock")); err != nil {
 		return nil, fmt.Errorf("locking %s, which another cache node may be using: %w", dir, err)
 	}
-	if slices.Contains(names, unstampedName) {
-		err = fs.Rename(fs.PathJoin(dir, unstampedName), s.dir)
+	for _, name := range earlierNames {
+		if err == nil && slices.Contains(names, name) {
+			err = fs.Rename(fs.PathJoin(dir, name), s.dir)
+		}
 	}
 	if err == nil {
 		err = s.load()
 	}
 	if err != nil {
+		s.closeSegments()
 		return nil, errors.Join(err, s.lock.Close())
 	}
 	return s, nil
@@ -96,6 +118,10 @@ func Open(fs vfs.FS, dir string) (*Store, error) {
 func (s *Store) Close() error {
 	s.Tend()
 	s.endPack()
+	if _, err := s.Checkpoint(); errors.Is(err, ErrBroken) {
+		_ = s.removeCheckpoint() // or else the damage is found again
+	}
+	s.closeSegments()
 	return s.lock.Close()
 }
 
@@ -119,7 +145,7 @@ func (s *Store) noteWrite(err error) error {
 
 // makeDirs creates the store's directories, and makes every name on the way to them durable.
 func (s *Store) makeDirs() error {
-	for _, dir := range []string{s.largeDir(), s.partialDir(), s.packDir(), s.summaryDir()} {
+	for _, dir := range []string{s.largeDir(), s.partialDir(), s.packDir(), s.summaryDir(), s.indexDir()} {
 		if err := s.fs.MkdirAll(dir, 0o700); err != nil {
 			return err
 		}

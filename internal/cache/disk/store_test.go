@@ -51,6 +51,7 @@ func readable(t testing.TB, s *Store, data []byte) bool {
 		if check(t, err); got == nil {
 			return false
 		}
+		got, _ = chunk.Unpack(got, chunk.Length(ref.Size, index), new([]byte))
 		if !bytes.Equal(got, data[index*chunk.Bytes:][:chunk.Length(ref.Size, index)]) {
 			t.Fatal("wrong bytes")
 		}
@@ -71,6 +72,13 @@ func rewrite(t testing.TB, fs vfs.FS, dir string, edit func([]byte) []byte) (ori
 	_, err = file.Write(edit(bytes.Clone(original)))
 	check(t, errors.Join(err, file.Close()))
 	return original
+}
+
+func cloneOf(t testing.TB, fs vfs.FS) *vfs.MemFS {
+	clone := vfs.NewCrashableMem()
+	_, err := vfs.Clone(fs, clone, "/", "/", vfs.CloneSync)
+	check(t, err)
+	return clone
 }
 
 func TestPowerLossAtEveryOperation(t *testing.T) {
@@ -170,11 +178,14 @@ func TestAnyFlipOrCutCostsOnlyTheRecordsThatItTouches(t *testing.T) {
 		check(t, put(s, data))
 	}
 	check(t, s.Close())
-	pack := rewrite(t, memory, s.packDir(), bytes.Clone)
+	sound, pack := memory, rewrite(t, memory, s.packDir(), bytes.Clone)
 	for at := range pack {
 		flipped := bytes.Clone(pack)
 		flipped[at] ^= 1
-		for _, damaged := range [][]byte{flipped, pack[:at]} {
+		for i, damaged := range [][]byte{flipped, pack[:at], flipped, pack[:at]} {
+			if memory = cloneOf(t, sound); i >= 2 {
+				check(t, memory.RemoveAll(s.indexDir()))
+			}
 			rewrite(t, memory, s.packDir(), func([]byte) []byte { return bytes.Clone(damaged) })
 			s = open(t, memory)
 			for i, data := range blobs {
@@ -203,6 +214,7 @@ func TestASummaryIsUsedOnlyIfItIsWhole(t *testing.T) {
 		flipped[at] ^= 1
 		for _, damaged := range [][]byte{flipped, summary[:at]} {
 			rewrite(t, memory, s.summaryDir(), func([]byte) []byte { return bytes.Clone(damaged) })
+			check(t, memory.RemoveAll(s.indexDir()))
 			s = open(t, memory)
 			if !readable(t, s, data) || s.Sizes(content.Stamps([]content.Digest{content.Sum(data)}, 0), true)[0] < 0 {
 				t.Fatalf("damage at %d cost the blob or its mark", at)
@@ -268,8 +280,8 @@ func TestWritersShareASync(t *testing.T) {
 
 func TestAnUnknownFormatIsRefused(t *testing.T) {
 	memory := vfs.NewMem()
-	check(t, memory.MkdirAll("/data/blobs-v3", 0o700))
-	if _, err := Open(memory, "/data"); err == nil || !strings.Contains(err.Error(), "blobs-v3") {
+	check(t, memory.MkdirAll("/data/blobs-v4", 0o700))
+	if _, err := Open(memory, "/data"); err == nil || !strings.Contains(err.Error(), "blobs-v4") {
 		t.Errorf("got %v", err)
 	}
 }
@@ -279,9 +291,9 @@ func FuzzScanRecords(f *testing.F) {
 	f.Add(append(header{kind: blobRecord, size: 3}.append(nil, id, 0), "abc"...))
 	f.Add(header{kind: markRecord}.append([]byte(recordMagic), id, 3))
 	f.Fuzz(func(t *testing.T, pack []byte) {
-		scan := scanRecords(bytes.NewReader(pack), int64(len(pack)), id)
+		scan := scanRecords(bytes.NewReader(pack), 0, int64(len(pack)), id)
 		for _, e := range scan.entries {
-			if int64(e.offset)+headerBytes+e.Size > int64(len(pack)) {
+			if _, length := e.record(); int(e.offset)+length > len(pack) {
 				t.Fatalf("%+v is outside the pack", e)
 			}
 		}

@@ -8,7 +8,7 @@ import (
 )
 
 // A summary is a finished pack's headers without the bytes between them, and then a checksum.
-// It spares a start one read for each blob. It is never synced: if it is absent or
+// It spares a new index one read for each blob. It is never synced: if it is absent or
 // does not fit, the pack itself is scanned.
 
 // maxSummaryBytes ends a pack of tiny blobs, since its summary grows in memory.
@@ -37,12 +37,12 @@ func (s *Store) readSummary(id packID, size int64) (scan packScan, ok bool) {
 		return packScan{}, false
 	}
 	scan.entries = make([]entry, 0, end/headerBytes)
-	for offset, headers := int64(0), data[:end]; len(headers) > 0; headers = headers[headerBytes:] {
+	for offset, headers := int64(0), data[:end]; len(headers) > 0; {
 		h, ok := parseHeader(headers, id, uint32(offset))
 		if !ok || !scan.add(h, id, offset, size) {
 			return packScan{}, false
 		}
-		offset += headerBytes + int64(h.size)
+		offset, headers = offset+h.length(), headers[h.kind.headerBytes():]
 	}
 	return scan, true
 }

@@ -13,6 +13,9 @@ import (
 // collectionRest is the pause after a collection that failed, or left the disk full.
 const collectionRest = 30 * time.Second
 
+// restFactor bounds the share of the time that goes into freeing the room of surplus copies.
+const restFactor = 100
+
 func (n *node) calendar() (period, horizon content.Period) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
@@ -48,16 +51,21 @@ func (n *node) lacksRoom() bool {
 // collect deletes what each new horizon has passed, from a time on.
 func (n *node) collect(ctx context.Context, from time.Time) {
 	var collected content.Period
-	var again time.Time // zero unless the same horizon needs another try
+	var again time.Time  // zero unless the same horizon needs another try
+	var rested time.Time // before which surplus copies are no reason for one
 	for sleep(ctx, repair.Interval) {
 		_, horizon := n.calendar()
 		due := horizon > collected || n.revived.Load() || !again.IsZero() && time.Now().After(again)
+		due = due || n.hasShed.Load() && time.Now().After(rested)
 		if !due || time.Now().Before(from) || !n.mayCollect(horizon) {
 			continue
 		}
 		n.cramped.Store(false)
 		n.revived.Store(false)
+		n.hasShed.Store(false)
+		began := time.Now()
 		err := n.blobs.Collect(ctx, horizon)
+		rested = time.Now().Add(max(shedRest, restFactor*time.Since(began)))
 		if collected, again = horizon, (time.Time{}); err != nil || n.nearlyFull() {
 			again = time.Now().Add(collectionRest)
 		}

@@ -23,7 +23,7 @@ type smallDisk struct {
 
 func (d smallDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
 	usage := vfs.DiskUsage{TotalBytes: 1 << 20, AvailBytes: 1 << 30}
-	if names, _ := d.List("/data/blobs-v2/large"); len(names) > 0 && d.limited.Load() {
+	if names, _ := d.List("/data/blobs-v3/large"); len(names) > 0 && d.limited.Load() {
 		usage.AvailBytes = chunk.Bytes
 	}
 	return usage, nil
@@ -53,10 +53,11 @@ func TestALoneNodeCollectsNothingWhoseStampMayHaveRotted(t *testing.T) {
 	f.tell(7, 0)
 	tr.upload(t, client)
 	m.stop()
-	check(t, m.fs.RemoveAll("/data/blobs-v2/summaries"))
-	names, err := m.fs.List("/data/blobs-v2/packs")
+	check(t, m.fs.RemoveAll("/data/blobs-v3/summaries"))
+	check(t, m.fs.RemoveAll("/data/blobs-v3/index"))
+	names, err := m.fs.List("/data/blobs-v3/packs")
 	check(t, err)
-	file, err := m.fs.OpenReadWrite("/data/blobs-v2/packs/"+names[0], vfs.WriteCategoryUnspecified)
+	file, err := m.fs.OpenReadWrite("/data/blobs-v3/packs/"+names[0], vfs.WriteCategoryUnspecified)
 	check(t, err)
 	pack, err := io.ReadAll(file)
 	check(t, err)

@@ -3,7 +3,6 @@ package node
 import (
 	"context"
 	"errors"
-	"io"
 	"sync"
 	"time"
 
@@ -46,7 +45,8 @@ func (r *repairer) copyIn(ctx context.Context, refs []content.Ref, stamps conten
 	copies.Go(func() error { return noteRoom(r.copySmall(ctx, small, stamps)) })
 	for _, ref := range large {
 		copies.Go(func() error {
-			return noteRoom(r.store.PutLarge(ref, stamps[ref.Digest], storage.Background, func(w io.Writer) error { return r.peers.Copy(ctx, ref, w) }))
+			fill := func(w chunk.Writer) error { return r.peers.CopyPacked(ctx, ref, w) }
+			return noteRoom(r.store.PutLarge(ref, stamps[ref.Digest], storage.Background, fill))
 		})
 	}
 	return copies.Wait()
@@ -56,10 +56,11 @@ func (r *repairer) copySmall(ctx context.Context, refs []content.Ref, stamps con
 	var mu sync.Mutex
 	var batch []storage.Blob
 	bytes := 0
-	err := r.peers.Fetch(ctx, refs, func(ref content.Ref, data []byte) error {
+	err := r.peers.FetchPacked(ctx, refs, func(ref content.Ref, data []byte) error {
 		var full []storage.Blob
+		blob := storage.Blob{Digest: ref.Digest, Data: data, Size: int(ref.Size), Stamp: stamps[ref.Digest], Checked: true}
 		mu.Lock()
-		batch, bytes = append(batch, storage.Blob{Digest: ref.Digest, Data: data, Stamp: stamps[ref.Digest]}), bytes+len(data)
+		batch, bytes = append(batch, blob), bytes+len(data)
 		if bytes >= copyBatchBytes {
 			full, batch, bytes = batch, nil, 0
 		}

@@ -3,8 +3,9 @@ package node
 import (
 	"context"
 	"errors"
-	"io"
+	"log/slog"
 	"sync"
+	"time"
 
 	"github.com/quarrylabs/quarry/internal/cache/chunk"
 	"github.com/quarrylabs/quarry/internal/cache/disk"
@@ -66,7 +67,7 @@ func (s *diskStore) Write(_ context.Context, blobs []storage.Blob, priority stor
 	return s.Put(blobs, priority)
 }
 
-func (s *diskStore) WriteLarge(_ context.Context, ref content.Ref, stamp content.Period, priority storage.Priority, fill func(io.Writer) error) error {
+func (s *diskStore) WriteLarge(_ context.Context, ref content.Ref, stamp content.Period, priority storage.Priority, fill func(chunk.Writer) error) error {
 	return s.PutLarge(ref, stamp, priority, fill)
 }
 
@@ -76,7 +77,38 @@ func (n *node) tendDisk(ctx context.Context) {
 	defer tasks.Wait()
 	tasks.Go(func() { n.scrub(ctx) })
 	tasks.Go(func() { n.forecastRoom(ctx) })
+	tasks.Go(func() { n.checkpoint(ctx) })
 	for sleep(ctx, repair.Interval) {
 		n.store.Tend()
+	}
+}
+
+// A crash costs the peers a listing of what came after the last checkpoint. A large one is written less often.
+const checkpointRest, checkpointRestPerByte = 4 * time.Second, 30 * time.Microsecond
+
+// checkpoint saves the index, with repair's cursors, until ctx ends.
+func (n *node) checkpoint(ctx context.Context) {
+	for size, failing := 0, false; sleep(ctx, checkpointRest+time.Duration(size)*checkpointRestPerByte); {
+		n.remember()
+		var err error
+		if size, err = n.store.Checkpoint(); err != nil && !failing {
+			slog.Warn("cannot save the cache's index, so the next start may be slow", "error", err)
+		}
+		failing = err != nil
+	}
+}
+
+// remember hands the store repair's cursors. The lock keeps a note from overtaking a later one.
+func (n *node) remember() {
+	n.update(func(state *repair.State) { n.store.Remember(state.Note()) })
+}
+
+// watchIndex returns an error if the store must be opened again before ctx ends.
+func (n *node) watchIndex(ctx context.Context) error {
+	select {
+	case <-n.store.Broken():
+		return disk.ErrBroken
+	case <-ctx.Done():
+		return nil
 	}
 }

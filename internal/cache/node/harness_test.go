@@ -216,7 +216,7 @@ func (m *machine) put(data []byte) (incarnation uint64, err error) {
 
 // rot flips a bit at that share of the length of each file of blobs.
 func (m *machine) rot(share float64) {
-	for _, dir := range []string{"/data/blobs-v2/packs", "/data/blobs-v2/large"} {
+	for _, dir := range []string{"/data/blobs-v3/packs", "/data/blobs-v3/large"} {
 		names, err := m.fs.List(dir)
 		check(m.t, err)
 		for _, name := range names {

@@ -75,7 +75,8 @@ func (n *node) vacate(ctx context.Context, config *cluster.NodeConfig, plan repa
 	}
 	defer heirs.Close()
 	for position, done := uint64(0), false; ctx.Err() == nil; {
-		listing := n.store.ListWithUnread(position, pageBlobs)
+		listing := n.store.List(position, pageBlobs)
+		repair.AddUnread(n.store, &listing)
 		_, horizon := n.calendar()
 		page := repair.NewPage(listing.Refs, listing.Stamps, listing.Marked, horizon)
 		endangered := page.Refs
@@ -86,7 +87,7 @@ func (n *node) vacate(ctx context.Context, config *cluster.NodeConfig, plan repa
 		if len(endangered) == 0 {
 			position = listing.Next
 		}
-		if vacated := position == listing.End; vacated != done {
+		if vacated := position == listing.End && len(endangered) == 0; vacated != done {
 			done = vacated
 			n.update(func(state *repair.State) { state.Vacated = vacated })
 			slog.Info("draining", "done", vacated)

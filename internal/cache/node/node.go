@@ -55,6 +55,7 @@ var policy = rpc.Policy{
 
 type node struct {
 	revived   atomic.Bool               // see noteCopied
+	hasShed   atomic.Bool               // since the last collection
 	cramped   atomic.Bool               // repair has lacked room since the last collection
 	crampedAt atomic.Pointer[time.Time] // when it last did
 	daysLeft  atomic.Int32              // see forecastRoom
@@ -67,8 +68,9 @@ type node struct {
 	blobs         storage.Store // one of the next two
 	store         *disk.Store
 	bucket        *bucket.Store
-	cache         *cache.Client // of all cache nodes, this one too
-	held, relayed *sharedChunks // from its own disk, and from other nodes
+	lister        *repair.Lister // of store
+	cache         *cache.Client  // of all cache nodes, this one too
+	held, relayed *sharedChunks  // from its own disk, and from other nodes
 	name          string
 	witness       *witness.Server
 	vouches       atomic.Bool // the witness has said so, and need not be asked again while it syncs
@@ -83,13 +85,17 @@ type node struct {
 	revision uint64 // of the list that state.Plan is for
 }
 
-// Run serves until ctx ends.
+// Run serves until ctx ends. If the disk's index breaks, it begins again as a new incarnation.
 func Run(ctx context.Context, config *cluster.NodeConfig) error {
-	listener, err := (&net.ListenConfig{KeepAlive: -1}).Listen(ctx, "tcp", config.Listen)
-	if err != nil {
-		return err
+	for {
+		listener, err := (&net.ListenConfig{KeepAlive: -1}).Listen(ctx, "tcp", config.Listen)
+		if err != nil {
+			return err
+		}
+		if err := Serve(ctx, config, vfs.Default, listener); !errors.Is(err, disk.ErrBroken) || !sleep(ctx, time.Second) {
+			return err
+		}
 	}
-	return Serve(ctx, config, vfs.Default, listener)
 }
 
 // Serve is Run on a given file system and listener, which it closes.
@@ -140,6 +146,9 @@ func Serve(ctx context.Context, config *cluster.NodeConfig, fs vfs.FS, listener 
 			return err
 		}
 		defer n.store.Close()
+		n.lister = repair.NewLister(n.store, config.Name)
+		n.state.Recall(n.store.Note())
+		defer n.remember()
 		n.blobs, upkeep, n.state.Period = &diskStore{n.store}, n.tendDisk, n.store.Period()
 	}
 	owner.save(fs, config.Dir)
@@ -168,6 +177,9 @@ func Serve(ctx context.Context, config *cluster.NodeConfig, fs vfs.FS, listener 
 	tasks.Go(func() error { return n.compareStores(ctx, config) })
 	tasks.Go(func() error { n.proveSuggestions(ctx); return nil })
 	tasks.Go(func() error { upkeep(ctx); return nil })
+	if n.store != nil {
+		tasks.Go(func() error { return n.watchIndex(ctx) })
+	}
 	tasks.Go(func() error { n.collect(ctx, owner.HeldUntil); return nil })
 	tasks.Go(func() error {
 		<-ctx.Done()

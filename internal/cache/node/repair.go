@@ -12,6 +12,7 @@ import (
 	"github.com/quarrylabs/quarry/internal/cache/disk"
 	"github.com/quarrylabs/quarry/internal/cache/placement"
 	"github.com/quarrylabs/quarry/internal/cache/repair"
+	"github.com/quarrylabs/quarry/internal/cache/storage"
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/membership/trust"
 	"github.com/quarrylabs/quarry/internal/wire"
@@ -57,6 +58,7 @@ func (n *node) repair(ctx context.Context, credential trust.Credential, plan rep
 	for i := range peers {
 		followers.Go(func() { r.follow(ctx, i) })
 	}
+	followers.Go(func() { r.shed(ctx) })
 	for sleep(ctx, repair.Interval) {
 		for damaged := range slices.Chunk(n.store.Damaged(), pageBlobs) {
 			r.mend(ctx, damaged)
@@ -97,8 +99,10 @@ func (r *repairer) follow(ctx context.Context, peer int) {
 }
 
 func (r *repairer) list(ctx context.Context, peer string, task repair.Task) (*repair.Page, bool) {
-	// Only a first scan vouches for what the peer had. A later one need not be held up by a copy that nobody can read.
-	request := &wire.ListRequest{Incarnation: task.Cursor.Incarnation, Position: task.Cursor.Position, WithUnread: task.FirstScan}
+	request := &wire.ListRequest{
+		Present: fromCoverage(task.Coverage), Known: fromCoverage(task.Known),
+		FirstScan: task.FirstScan, Recovering: task.Recovering,
+	}
 	response, err := r.peers.List(ctx, peer, request, listPatience)
 	refs, ok := wire.UnpackRefs(response.GetDigests(), response.GetSizes())
 	stamps, stamped := wire.UnpackStamps(response.GetDigests(), response.GetStamps())
@@ -109,9 +113,18 @@ func (r *repairer) list(ctx context.Context, peer string, task repair.Task) (*re
 	r.update(func(state *repair.State) { state.Hear(content.Period(response.GetPeriod()), 0) })
 	_, horizon := r.calendar()
 	page := repair.NewPage(refs, stamps, response.GetMarked(), horizon)
-	page.Next, page.More = repair.Cursor{Incarnation: response.GetIncarnation(), Position: response.GetNext()}, response.GetMore()
+	page.Next, page.More = storage.Cursor{Epoch: response.GetEpoch(), Position: response.GetNext()}, response.GetMore()
 	page.Intact, page.Revision = response.GetIntact(), response.GetRevision()
 	return page, true
+}
+
+func fromCoverage(c repair.Coverage) *wire.Coverage {
+	return &wire.Coverage{Share: []byte(c.Share), Epoch: c.Cursor.Epoch, Position: c.Cursor.Position}
+}
+
+func toCoverage(c *wire.Coverage) repair.Coverage {
+	cursor := storage.Cursor{Epoch: c.GetEpoch(), Position: c.GetPosition()}
+	return repair.Coverage{Share: placement.Share(c.GetShare()), Cursor: cursor}
 }
 
 // pull brings in all that the node should hold of a page. A mark is a fact about

@@ -12,6 +12,7 @@ import (
 
 	"github.com/quarrylabs/quarry/internal/cache/chunk"
 	"github.com/quarrylabs/quarry/internal/cache/disk"
+	"github.com/quarrylabs/quarry/internal/cache/repair"
 	"github.com/quarrylabs/quarry/internal/cache/storage"
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/wire"
@@ -54,6 +55,12 @@ func (n *node) standing() (revision uint64, zone string) {
 	return n.revision, n.state.Plan.Zone
 }
 
+func (n *node) listAndPlan() (revision uint64, plan repair.Plan) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.revision, n.state.Plan
+}
+
 func (n *node) receipt(period content.Period) *wire.WriteResponse {
 	_, zone := n.standing()
 	return &wire.WriteResponse{Incarnation: n.incarnation, Period: uint32(period), Zone: zone}
@@ -88,9 +95,13 @@ func (n *node) Has(ctx context.Context, request *wire.HasRequest) (*wire.HasResp
 		question.Keep = !question.Marked
 	}
 	wasIntact := n.intact()
+	revision, plan := n.listAndPlan()
 	sizes, err := n.blobs.Ask(ctx, question)
 	if err != nil {
 		return nil, toStatus(err)
+	}
+	if request.OwnedUnder != nil {
+		sizes = plan.Vouch(wasIntact && request.GetOwnedUnder() == revision, asked, sizes)
 	}
 	if response.Sizes, response.Intact = sizes, wasIntact && n.intact(); request.GetReceipt() {
 		_, response.Zone = n.standing()
@@ -114,6 +125,9 @@ func (n *node) Read(ctx context.Context, request *wire.ReadRequest) (*wire.ReadR
 	if err != nil {
 		return nil, toStatus(err)
 	}
+	for i := 0; n.bucket != nil && i < len(chunks); i++ {
+		chunks[i] = chunk.Pack(chunks[i])
+	}
 	// This very read may have found damage.
 	return &wire.ReadResponse{Chunks: chunks, Intact: wasIntact && n.intact()}, nil
 }
@@ -121,7 +135,7 @@ func (n *node) Read(ctx context.Context, request *wire.ReadRequest) (*wire.ReadR
 // Write implements wire.CacheServer.
 func (n *node) Write(ctx context.Context, request *wire.WriteRequest) (*wire.WriteResponse, error) {
 	digests, ok := wire.UnpackDigests(request.GetDigests())
-	if !ok || len(digests) != len(request.GetBlobs()) {
+	if !ok || len(digests) != len(request.GetBlobs()) || !fitInBatch(request.GetSizes(), len(digests)) {
 		return nil, errMalformed
 	}
 	if n.bucket != nil && !request.GetOnce() {
@@ -145,10 +159,24 @@ func (n *node) Write(ctx context.Context, request *wire.WriteRequest) (*wire.Wri
 	for i, data := range request.GetBlobs() {
 		blobs[i] = storage.Blob{Digest: digests[i], Data: data, Stamp: period}
 	}
+	for i, size := range request.GetSizes() {
+		blobs[i].Size = int(size)
+	}
 	if err := n.blobs.Write(ctx, blobs, priorityOf(request.GetBulk())); err != nil {
 		return nil, toStatus(err)
 	}
 	return n.receipt(period), nil
+}
+
+// fitInBatch reports whether those can be the sizes of a write's blobs. It bounds the work of unpacking them.
+func fitInBatch(sizes []int64, blobs int) bool {
+	var total int64
+	for _, size := range sizes {
+		if total += size; size <= 0 || chunk.Large(size) || total > MaxRequestBytes {
+			return false
+		}
+	}
+	return len(sizes) == 0 || len(sizes) == blobs
 }
 
 // WriteLarge implements wire.CacheServer.
@@ -183,9 +211,14 @@ func (n *node) WriteLarge(stream grpc.ClientStreamingServer[wire.WriteLargeReque
 			return err
 		}
 	}
-	err = n.blobs.WriteLarge(ctx, ref, period, priorityOf(message.GetBulk()), func(w io.Writer) (err error) {
+	err = n.blobs.WriteLarge(ctx, ref, period, priorityOf(message.GetBulk()), func(w chunk.Writer) (err error) {
 		for err = stream.SendHeader(chunk.GoAhead()); err == nil; {
-			if _, err := w.Write(message.GetData()); err != nil {
+			if message.GetPacked() {
+				err = w.WritePacked(message.GetData())
+			} else {
+				_, err = w.Write(message.GetData())
+			}
+			if err != nil {
 				return err
 			}
 			message, err = receive()
@@ -213,22 +246,18 @@ func (n *node) List(_ context.Context, request *wire.ListRequest) (*wire.ListRes
 	if n.bucket != nil {
 		return nil, status.Error(codes.FailedPrecondition, "this cache node keeps its blobs in a bucket")
 	}
-	position := uint64(0)
-	if request.GetIncarnation() == n.incarnation {
-		position = request.GetPosition()
+	query := repair.Query{
+		Coverage: toCoverage(request.GetPresent()), Known: toCoverage(request.GetKnown()),
+		FirstScan: request.GetFirstScan(), Recovering: request.GetRecovering(),
 	}
 	intact := n.intact() // first, so that the log has all that made it so
 	revision, _ := n.standing()
-	list := n.store.List
-	if request.GetWithUnread() {
-		list = n.store.ListWithUnread
-	}
-	listing := list(position, pageBlobs)
+	listing := n.lister.List(query, pageBlobs)
 	digests, sizes := wire.PackRefs(listing.Refs)
 	_, stamps := wire.PackStamps(listing.Stamps)
 	period, _ := n.calendar()
 	return &wire.ListResponse{
-		Incarnation: n.incarnation, Next: listing.Next, More: listing.Next < listing.End, Revision: revision,
+		Epoch: n.store.Epoch(), Next: listing.Next, More: listing.Next < listing.End, Revision: revision,
 		Digests: digests, Sizes: sizes, Marked: listing.Marked, Stamps: stamps, Period: uint32(period), Intact: intact,
 	}, nil
 }

@@ -38,13 +38,21 @@ func New(nodes []cluster.Member, byZone bool) Table {
 		if node.Absent {
 			t.absent[i] = true
 		}
-		sum := content.Sum([]byte(node.Name))
-		if t.seeds = append(t.seeds, binary.LittleEndian.Uint64(sum[:])); labelled {
+		if t.seeds = append(t.seeds, ID(node.Name)); labelled {
 			t.zones = append(t.zones, slices.IndexFunc(nodes, func(m cluster.Member) bool { return m.Zone == node.Zone }))
 		}
 	}
 	return t
 }
+
+// ID returns the number that stands for a node's name.
+func ID(name string) uint64 {
+	sum := content.Sum([]byte(name))
+	return binary.LittleEndian.Uint64(sum[:])
+}
+
+// ID returns that of a node.
+func (t Table) ID(node int) uint64 { return t.seeds[node] }
 
 // Domain returns a node's failure domain, as a number below Nodes.
 func (t Table) Domain(node int) int {
@@ -97,16 +105,33 @@ func (t Table) interleave(order []int) {
 
 // Owns reports whether node is one of the blob's owners.
 func (t Table) Owns(node int, digest content.Digest) bool {
-	if t.zones != nil || t.absent != nil {
-		return slices.Index(t.AppendOrder(make([]int, 0, len(t.seeds)), digest), node) < Owners
-	}
-	own, ahead := t.score(node, &digest), 0
+	own, ahead, zonesAhead := t.score(node, &digest), 0, make([]int, 0, Owners)
+	zones := 0
 	for other := range t.seeds {
-		if t.score(other, &digest) > own {
+		before := t.score(other, &digest) > own
+		if t.absent != nil && t.absent[other] != t.absent[node] {
+			before = t.absent[node]
+		}
+		if before {
 			ahead++
 		}
+		if t.zones == nil {
+			continue
+		}
+		if t.zones[other] == other {
+			zones++
+		}
+		if before && len(zonesAhead) < Owners && !slices.Contains(zonesAhead, t.zones[other]) {
+			zonesAhead = append(zonesAhead, t.zones[other])
+		}
 	}
-	return ahead < Owners
+	switch {
+	case t.zones == nil:
+		return ahead < Owners
+	case zones >= Owners: // only the first of a zone can be one
+		return len(zonesAhead) < Owners && !slices.Contains(zonesAhead, t.zones[node])
+	}
+	return slices.Index(t.AppendOrder(make([]int, 0, len(t.seeds)), digest), node) < Owners
 }
 
 // score is the SplitMix64 finalizer. It is a bijection, so nodes never tie.

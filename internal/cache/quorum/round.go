@@ -133,7 +133,7 @@ func (r *Round) Next() []Request {
 		}
 		// Between two noes, repair may have copied the blob to the node that gave the first, and so
 		// let the other become intact without it. After a pass in which all were intact, it cannot.
-		if r.goal == Find && !r.rechecked[blob] && r.ruledOut(blob) {
+		if r.goal == Find && !r.rechecked[blob] && (r.ruledOut(blob) || r.silent(blob) == 0 && r.blobsMove()) {
 			r.forgetNoes(blob)
 			r.rechecked[blob] = true
 		}
@@ -323,11 +323,14 @@ func (r *Round) decided(blob int) bool {
 		hopeful := func(node int) bool { return replies[node] == Yes || replies[node] == asked && r.health[node] == prompt }
 		return r.domains(answered) >= r.need && r.domains(hopeful) < r.need
 	case r.goal == Find:
-		return r.silent(blob) == 0 || r.rechecked[blob] && r.ruledOut(blob)
+		return r.silent(blob) == 0 && (r.rechecked[blob] || !r.blobsMove()) || r.rechecked[blob] && r.ruledOut(blob)
 	default:
 		return false
 	}
 }
+
+// blobsMove reports whether a node may shed a blob between two noes. Its owners have it by then, so a second pass finds it.
+func (r *Round) blobsMove() bool { return len(r.health) > placement.Owners }
 
 // ruledOut reports whether some nodes are slow or failed, all others lack the blob, and it is of no use to wait.
 func (r *Round) ruledOut(blob int) bool {

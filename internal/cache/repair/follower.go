@@ -3,6 +3,7 @@
 //
 // Each node lists what it holds as a log, and follows the log of every peer. A
 // cursor passes a page only when the node has all that it should of that page.
+// Cursors are stored with the blobs, and a page leaves out what its reader has no use for (see Lister).
 //
 // Why an intact node has made good the loss of its disk: following begins only
 // once the ledger has the node's new incarnation, so every receipt of the old one
@@ -23,6 +24,7 @@ package repair
 import (
 	"time"
 
+	"github.com/quarrylabs/quarry/internal/cache/storage"
 	"github.com/quarrylabs/quarry/internal/content"
 )
 
@@ -41,15 +43,12 @@ const (
 	retryDelay = 50 * time.Millisecond
 )
 
-// A Cursor is a position in the log of one incarnation of a peer.
-type Cursor struct{ Incarnation, Position uint64 }
-
 // A Page is a stretch of a peer's log.
 type Page struct {
 	Refs     []content.Ref
 	Stamps   content.StampSet
 	Marked   []content.Stamp // those of Refs that are whole trees
-	Next     Cursor
+	Next     storage.Cursor
 	More     bool
 	Intact   bool   // the peer was, before it listed the page
 	Revision uint64 // of its list by then
@@ -72,15 +71,11 @@ func NewPage(refs []content.Ref, stamps []content.Stamp, marked []bool, horizon 
 	return page
 }
 
-// A Task is a Follower's next move: to pull Page if there is one, else to list from Cursor.
+// A Task is a Follower's next move: to pull Page if there is one, else to ask Query.
 type Task struct {
-	At     time.Time // not before
-	Cursor Cursor
-	Page   *Page
-	// FirstScan says that the peer's log has not yet been read to its end under the present plan.
-	FirstScan bool
-	// Recovering says that it has not been under any plan, since the node started.
-	Recovering bool
+	At   time.Time // not before
+	Page *Page
+	Query
 }
 
 // A Follower tracks one peer's log. Its zero value starts at the beginning.
@@ -88,7 +83,8 @@ type Follower struct {
 	pause       time.Duration // between polls, if more than Interval
 	since       uint64        // a peer with an earlier list may still take blobs that the first scan has to find
 	due         time.Time
-	cursor      Cursor
+	present     Coverage
+	known       Coverage // until present has reached the log's end
 	page        *Page
 	listedAt    time.Time // when page arrived
 	scanned     bool      // the log has been read to its end, in this incarnation
@@ -101,7 +97,7 @@ type Follower struct {
 
 // Next returns the task to do. It ends in Listed, ListFailed, Pulled or PullFailed.
 func (f *Follower) Next() Task {
-	return Task{At: f.due, Cursor: f.cursor, Page: f.page, FirstScan: !f.swept, Recovering: !f.scanned}
+	return Task{f.due, f.page, Query{Coverage: f.present, Known: f.known, FirstScan: !f.swept, Recovering: !f.scanned}}
 }
 
 func (f *Follower) overdue(now time.Time) bool { return f.page == nil && now.Sub(f.due) > ListPatience }
@@ -127,9 +123,9 @@ func (f *Follower) ListFailed(now time.Time) {
 func (f *Follower) Pulled(now time.Time) {
 	if !f.page.More {
 		f.scanned, f.currentAt, f.peerIntact = true, f.listedAt, f.page.Intact
-		f.swept = f.swept || f.page.Revision >= f.since
+		f.swept, f.known = f.swept || f.page.Revision >= f.since, Coverage{}
 	}
-	f.cursor, f.page, f.due = f.page.Next, nil, now
+	f.present.Cursor, f.page, f.due = f.page.Next, nil, now
 }
 
 // PullFailed drops the page. Listing it again leaves out what the peer has since found rotten.

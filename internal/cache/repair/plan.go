@@ -19,10 +19,14 @@ type Plan struct {
 	// Zone is the one for which the node's copies count, or "" if the list is not zoned.
 	Zone string
 
-	table placement.Table // of the serving nodes
-	self  int
-	zoned bool
-	since uint64 // until the list is spread, the revision that a peer needs for its log to be complete
+	serving   []cluster.Member
+	table     placement.Table // of those
+	share     placement.Share
+	self      int
+	zoned     bool
+	steady    bool
+	spreading bool
+	revision  uint64
 }
 
 // NewPlan returns the part of the node with that name, among caches that are not drained.
@@ -32,9 +36,8 @@ func NewPlan(members cluster.Members, name string) Plan {
 		Peers: slices.DeleteFunc(members.HoldingCaches(), isSelf), Zone: quorum.ZoneOf(members, name),
 		table: placement.New(serving, members.Zoned()), self: slices.IndexFunc(serving, isSelf), zoned: members.Zoned(),
 	}
-	if p.Serving = p.self >= 0; p.zoned && !members.Spread {
-		p.since = members.Revision
-	}
+	p.Serving, p.serving, p.share = p.self >= 0, serving, p.table.Share(placement.ID(name))
+	p.steady, p.spreading, p.revision = isSteady(members), p.zoned && !members.Spread, members.Revision
 	return p
 }
 
@@ -44,15 +47,18 @@ func (p Plan) Heirs() []cluster.Member { return cluster.Members{Caches: p.Peers}
 // Owns reports whether the node should hold a blob.
 func (p Plan) Owns(digest content.Digest) bool { return p.Serving && p.table.Owns(p.self, digest) }
 
-// Adopt moves to another plan. No task of the last may still be running. Every log is read again from
-// its start, since the node may now own what it passed over.
+// Adopt moves to another plan. No task of the last may still be running. Every peer goes through
+// its log again, since the node may now own what it passed over.
 func (s *State) Adopt(now time.Time, plan Plan) {
 	// A node that has made good its own loss does not lose that to a newcomer's log.
 	whole := s.Recorded && !slices.ContainsFunc(s.Followers, func(f Follower) bool { return !f.scanned })
-	followers := make([]Follower, len(plan.Peers))
+	followers, coverages := make([]Follower, len(plan.Peers)), s.coverages()
 	for i, peer := range plan.Peers {
 		followers[i] = Follower{pause: min(time.Duration(len(plan.Peers))*pausePerPeer, maxPause), due: now, scanned: whole, currentAt: now, peerIntact: whole}
-		followers[i].since = plan.since
+		followers[i].present.Share, followers[i].known = plan.share, coverages[peer.Name]
+		if plan.spreading || peer.State != cluster.Leaving { // a leaver may hang, and vouches for its blobs itself
+			followers[i].since = plan.revision
+		}
 		if last := slices.IndexFunc(s.Plan.Peers, func(m cluster.Member) bool { return m.Name == peer.Name }); last >= 0 {
 			followers[i].scanned, followers[i].peerIntact = s.Followers[last].scanned, s.Followers[last].peerIntact
 		}

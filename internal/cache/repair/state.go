@@ -24,6 +24,8 @@ type State struct {
 	Spread bool
 	// Vacated says that a quorum of serving nodes has each blob of this node, which is draining.
 	Vacated bool
+
+	recalled map[string]Coverage
 }
 
 // Intact reports whether the node has made good all that it may have lost, given how many of its blobs

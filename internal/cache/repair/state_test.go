@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/quarrylabs/quarry/internal/cache/repair"
+	"github.com/quarrylabs/quarry/internal/cache/storage"
 	"github.com/quarrylabs/quarry/internal/membership/cluster"
 )
 
@@ -18,7 +19,7 @@ func TestSyncedFollowsThePeersLog(t *testing.T) {
 		}
 	}
 	list := func(next uint64, more bool) {
-		f.Listed(now, &repair.Page{Next: repair.Cursor{Position: next}, More: more})
+		f.Listed(now, &repair.Page{Next: storage.Cursor{Position: next}, More: more})
 	}
 
 	f.ListFailed(now)

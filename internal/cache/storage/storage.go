@@ -3,10 +3,11 @@
 package storage
 
 import (
+	"cmp"
 	"context"
 	"errors"
-	"io"
 
+	"github.com/quarrylabs/quarry/internal/cache/chunk"
 	"github.com/quarrylabs/quarry/internal/content"
 )
 
@@ -17,7 +18,48 @@ var ErrMismatch = errors.New("the bytes do not match their digest")
 type Blob struct {
 	Digest content.Digest
 	Data   []byte
+	Size   int // of the plain bytes, if Data is packed (see package chunk); otherwise it may be 0
 	Stamp  content.Period
+	// Checked says that this process has compared Data with Digest already.
+	Checked bool
+}
+
+// Length returns the number of plain bytes.
+func (b Blob) Length() int { return cmp.Or(b.Size, len(b.Data)) }
+
+// Plain returns the blob's plain bytes, perhaps in *buffer, or ErrMismatch.
+func (b Blob) Plain(buffer *[]byte) ([]byte, error) {
+	plain, err := chunk.Unpack(b.Data, b.Length(), buffer)
+	if err != nil || chunk.Large(int64(len(plain))) || content.Sum(plain) != b.Digest {
+		return nil, ErrMismatch
+	}
+	return plain, nil
+}
+
+// A Cursor is a place in a disk's log of its blobs. Each opening of the disk begins a new epoch.
+type Cursor struct{ Epoch, Position uint64 }
+
+// A Logged is one entry of that log.
+type Logged struct {
+	content.Ref
+	Position uint64
+	Stamp    content.Period
+	Marked   bool
+}
+
+// A Listing is a stretch of that log.
+type Listing struct {
+	Refs   []content.Ref
+	Stamps []content.Stamp
+	Marked []bool
+	Next   uint64 // where to go on
+	End    uint64 // of the log
+}
+
+// Add appends an entry.
+func (l *Listing) Add(e Logged) {
+	l.Refs, l.Marked = append(l.Refs, e.Ref), append(l.Marked, e.Marked)
+	l.Stamps = append(l.Stamps, content.Stamp{Digest: e.Digest, Period: e.Stamp})
 }
 
 // A Priority says who waits for a write. The first is the most urgent.
@@ -52,13 +94,13 @@ type Store interface {
 	Ask(ctx context.Context, question Question) ([]int64, error)
 	// Verify reads blobs back, after which Ask counts no bad copy.
 	Verify(ctx context.Context, blobs []content.Stamp) error
-	// Read returns the same chunk of each blob, verified, or nil where there is no good copy.
+	// Read returns the same chunk of each blob, verified and perhaps packed, or nil where there is no good copy.
 	// The bytes must not be changed.
 	Read(ctx context.Context, refs []content.Ref, index int64) ([][]byte, error)
 	// Write returns once a good copy of every blob is durable.
 	Write(ctx context.Context, blobs []Blob, priority Priority) error
 	// WriteLarge is Write for the blob that fill writes. It calls fill only if it needs the bytes.
-	WriteLarge(ctx context.Context, ref content.Ref, stamp content.Period, priority Priority, fill func(io.Writer) error) error
+	WriteLarge(ctx context.Context, ref content.Ref, stamp content.Period, priority Priority, fill func(chunk.Writer) error) error
 	// Mark notes that trees are whole. A crash may forget it.
 	Mark(trees []content.Stamp)
 	// Collect deletes the blobs that are stamped before horizon. One call may run at a time.

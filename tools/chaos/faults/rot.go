@@ -14,7 +14,7 @@ import (
 // The files at which rot is aimed, below a node's directory.
 const (
 	logFiles     = "store/*.log"
-	packFiles    = "blobs-v2/packs/*"
+	packFiles    = "blobs-v3/packs/*"
 	witnessFiles = "witness/witness"
 )
 

@@ -1,0 +1,49 @@
+package repair
+
+import (
+	"encoding/json"
+
+	"github.com/quarrylabs/quarry/internal/cache/placement"
+	"github.com/quarrylabs/quarry/internal/cache/storage"
+)
+
+// A savedCoverage is part of the store's format.
+type savedCoverage struct {
+	Share    []byte `json:"share"`
+	Epoch    uint64 `json:"epoch"`
+	Position uint64 `json:"position"`
+}
+
+// Note returns how far the node has come in each peer's log. It must be kept with the blobs of which it speaks, so that
+// an old disk has an old note, and an empty one none.
+func (s *State) Note() []byte {
+	saved := map[string]savedCoverage{}
+	for peer, c := range s.coverages() {
+		saved[peer] = savedCoverage{[]byte(c.Share), c.Cursor.Epoch, c.Cursor.Position}
+	}
+	note, _ := json.Marshal(saved) // it cannot fail
+	return note
+}
+
+// Recall takes the note that the disk had. It comes before the first Adopt.
+func (s *State) Recall(note []byte) {
+	var saved map[string]savedCoverage
+	_ = json.Unmarshal(note, &saved) // without one, every log is read from its start
+	s.recalled = map[string]Coverage{}
+	for peer, c := range saved {
+		s.recalled[peer] = Coverage{placement.Share(c.Share), storage.Cursor{Epoch: c.Epoch, Position: c.Position}}
+	}
+}
+
+func (s *State) coverages() map[string]Coverage {
+	if s.Followers == nil {
+		return s.recalled
+	}
+	coverages := map[string]Coverage{}
+	for i, f := range s.Followers {
+		if coverages[s.Plan.Peers[i].Name] = f.known; f.known == (Coverage{}) {
+			coverages[s.Plan.Peers[i].Name] = f.present
+		}
+	}
+	return coverages
+}

@@ -1,0 +1,128 @@
+package cache
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/quarrylabs/quarry/internal/cache/chunk"
+	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/wire"
+)
+
+const (
+	// streamMessageBytes keeps a message of plain bytes within a pooled buffer of 1 MiB.
+	streamMessageBytes = 1<<20 - 1024
+	// streamsPerNode keeps a client that stalls from holding more than a few of a node's slots.
+	streamsPerNode = 8
+	// packAhead is how many chunks of one stream are being packed at a time. One processor packs slower than a link sends.
+	packAhead = 3
+	// sharedPackings is how far one stream of a blob may be behind another, and still be spared the packing.
+	sharedPackings = 8
+)
+
+var chunkBuffers = sync.Pool{New: func() any { return new([chunk.Bytes]byte) }}
+
+// A largeBlob is one that is being sent to several nodes.
+type largeBlob struct {
+	*content.Blob
+	mu       sync.Mutex
+	packings [sharedPackings]packing // by index, modulo their number
+}
+
+type packing struct {
+	index int
+	frame func() []byte // nil if the chunk goes as it is
+}
+
+// pack begins to pack a chunk, unless another stream has. plain is in use until the result has been called.
+func (b *largeBlob) pack(index int, plain []byte) (frame func() []byte) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	shared := &b.packings[index%sharedPackings]
+	if shared.frame == nil || shared.index != index {
+		*shared = packing{index, sync.OnceValue(func() []byte {
+			if packed := chunk.Pack(plain); len(packed) < len(plain) {
+				return packed
+			}
+			return nil
+		})}
+		go shared.frame()
+	}
+	return shared.frame
+}
+
+// stream sends a large blob to one node, once that gives the go-ahead. Each node
+// has its own reader, so none holds up another. The node checks the digest.
+func stream(ctx context.Context, f *flight, blob *largeBlob, first *wire.WriteLargeRequest) (*wire.WriteResponse, error) {
+	select {
+	case f.node.streams <- struct{}{}:
+		defer func() { <-f.node.streams }()
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	call, err := f.node.WriteLarge(ctx)
+	if err != nil {
+		return nil, err
+	}
+	// Send and Header fail once the node has answered, and CloseAndRecv then has that answer.
+	_ = call.Send(first)
+	if header, _ := call.Header(); chunk.IsGoAhead(header) {
+		if err := sendBytes(call, f, blob); err != nil {
+			return nil, sourceError{sourceTrouble(blob.Blob, err)}
+		}
+	}
+	response, err := call.CloseAndRecv()
+	if status.Code(err) == codes.InvalidArgument {
+		return nil, sourceError{changed(blob.Blob)}
+	}
+	return response, err
+}
+
+// sendBytes returns only the errors of reading blob.
+func sendBytes(call wire.Cache_WriteLargeClient, f *flight, blob *largeBlob) error {
+	f.moved()
+	reader, err := blob.Open()
+	if err != nil {
+		return err
+	}
+	defer reader.Close()
+	type pending struct {
+		plain []byte
+		frame func() []byte
+	}
+	var window []pending
+	for index, more := 0, true; more || len(window) > 0; window = window[1:] {
+		for ; more && len(window) < packAhead; index++ {
+			buffer := chunkBuffers.Get().(*[chunk.Bytes]byte)
+			n, err := fill(reader, buffer[:])
+			if err != nil {
+				return err
+			}
+			window, more = append(window, pending{buffer[:n], blob.pack(index, buffer[:n])}), n == chunk.Bytes
+		}
+		if !sendChunk(call, f, window[0].plain, window[0].frame()) {
+			return nil
+		}
+		chunkBuffers.Put((*[chunk.Bytes]byte)(window[0].plain[:chunk.Bytes])) // Send has copied it
+	}
+	return nil
+}
+
+// sendChunk reports whether the node still listens.
+func sendChunk(call wire.Cache_WriteLargeClient, f *flight, plain, frame []byte) bool {
+	defer f.moved()
+	if frame != nil {
+		return call.Send(&wire.WriteLargeRequest{Data: frame, Packed: true}) == nil
+	}
+	for piece := range slices.Chunk(plain, streamMessageBytes) {
+		if call.Send(&wire.WriteLargeRequest{Data: piece}) != nil {
+			return false
+		}
+		f.moved()
+	}
+	return true
+}
