@@ -40,7 +40,7 @@ func save(ctx context.Context, store content.Store, outputs []content.Entry, dir
 		noteChosen(chosen, dir)
 		return chosen, nil
 	}
-	return filetree.WriteChosen(ctx, store, outputs, dir, choose)
+	return filetree.WriteChosen(ctx, withPresentFiles(store, outputs, dir), outputs, dir, choose)
 }
 
 // noteChosen comes before the writing, so that a kill leaves nothing unnoted. If it fails, a later -o only refuses more.
