@@ -77,3 +77,25 @@ func TestAnAbsentNodesShareStaysInItsZone(t *testing.T) {
 		}
 	}
 }
+
+func TestAShareOwnsWhatTheOrderSays(t *testing.T) {
+	for shape := range 300 {
+		nodes := make([]cluster.Member, 1+shape%10)
+		for i := range nodes {
+			nodes[i] = cluster.Member{Name: fmt.Sprint(shape, "-", i), Absent: (shape+i)%7 < shape%3}
+			if zones := shape / 10 % 6; zones > 0 {
+				nodes[i].Zone = fmt.Sprint(i % zones)
+			}
+		}
+		table := placement.New(nodes, false)
+		parsed, id := table.Share(7).Parse()
+		for i := range 30 {
+			digest := content.Sum(fmt.Append(nil, i))
+			for place, node := range table.AppendOrder(nil, digest) {
+				if id != 7 || parsed.Owns(node, digest) != (place < placement.Owners) {
+					t.Fatalf("among %v, Owns is wrong about place %d", nodes, place)
+				}
+			}
+		}
+	}
+}

@@ -164,3 +164,19 @@ func TestAStandInIsRecalledOnlyForANodeThatHasRecovered(t *testing.T) {
 		t.Errorf("after a failure, the requests are %v", again)
 	}
 }
+
+// The last node in line sheds its copy just before it is asked, once the owners, who have said no, have it.
+func TestABlobThatIsShedBetweenTwoNoesIsFound(t *testing.T) {
+	const nodes = 5
+	round := quorum.NewRound(quorum.Find, table(nodes), []content.Ref{content.RefOf([]byte{1})}, 0)
+	for answers, requests := 0, round.Next(); !round.Decided(); answers, requests = answers+1, round.Next() {
+		reply := quorum.No
+		if answers >= nodes-1 && slices.Contains(round.Owners(0), requests[0].Node) {
+			reply = quorum.Yes
+		}
+		round.Answer(requests[0].Node, 0, reply)
+	}
+	if !round.Held(0) {
+		t.Error("it is called missing")
+	}
+}

@@ -52,7 +52,7 @@ var layouts = map[trust.Role]layout{
 	trust.RoleCache: {
 		names:   []string{"blobs-v*", "blobs.lock", "witness"},
 		signs:   [][]string{{"blobs-v*/packs"}, {"witness/witness"}},
-		lasting: []string{"blobs.lock", "blobs-v2/packs", "blobs-v2/large", "blobs-v3/packs", "blobs-v3/large", "witness"},
+		lasting: []string{"blobs.lock", "blobs-v3/packs", "blobs-v3/large", "witness"},
 	},
 }
 
