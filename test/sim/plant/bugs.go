@@ -218,8 +218,13 @@ var bugs = []bug{
 	},
 	{
 		"a pack that is deleted with its living blobs", "internal/cache/disk/collect.go",
-		"if living.bytes > 0 {", "if false {",
+		"if blobs > 0 {", "if false {",
 		collectingStorms,
+	},
+	{
+		"a copy that is shed before its owners have it", "internal/cache/repair/surplus.go",
+		"lacking[ref] = true", "delete(lacking, ref)",
+		storms,
 	},
 	{
 		"a horizon that passes an unfinished build", "internal/ledger/state/calendar.go",
