@@ -2,6 +2,7 @@ package cache
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"testing"
 	"time"
@@ -65,7 +66,9 @@ func TestACallInHasteWaitsForASlowNodeButNotForOneOutOfReach(t *testing.T) {
 			defer cancel()
 			client, link := reachSluggish(ctx, t)
 			c.fault(link)
-			blob, bundle := content.BytesBlob(make([]byte, 10_000)), new(content.Bundle)
+			noise := make([]byte, 10_000)
+			_, _ = rand.Read(noise)
+			blob, bundle := content.BytesBlob(noise), new(content.Bundle)
 			bundle.Add(blob)
 			if _, err := client.Upload(content.InHaste(ctx), bundle, []content.Ref{blob.Ref}); !errors.Is(err, c.want) || ctx.Err() != nil {
 				t.Errorf("got %v, want %v", err, c.want)
