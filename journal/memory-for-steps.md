@@ -6,12 +6,12 @@ Only slots counted, so six steps of 2 GiB started together wherever they landed.
 
 ## The choices
 
-**What is declared is a need, and what is learnt is a guess.** A need that no builder meets fails the step. A guess is cut down to the largest builder, so learning can never fail one.
+**What is declared is a need, and what is learnt is a guess.** A need that no builder meets fails the step. A guess is cut down to the largest builder, so learning can never fail one. If builds share a step, the least that one declares is the need, and the most a guess.
 
 **Peaks are the leader's memory, not facts.** They sit with the [likes](stragglers.md#what-is-alike), by name and command and then by command. A peak in each trace entry would outlast a failover, but entries are found by identity, which the next commit changes.
 The cost is that a new leader's first large steps may be ended and run again.
 
-**Nothing is set aside below 64 MiB.** A trivial step measures about 30 MiB, mostly shared pages. Counting that would have asked 15 GiB for 512 such steps.
+**Nothing is set aside below 64 MiB.** So small a peak is mostly pages that processes share, and would leave the slots of a small builder empty.
 
 **A rerun gets twice as much, three times, and then a whole builder's.** An operator's `step_memory_bytes` stays a hard bound: a recipe must not be able to raise it.
 

@@ -13,10 +13,14 @@ The time is the process's own. Builders therefore say in their heartbeats which 
 
 ## Resting
 
-Each run is late, on time, or says nothing. A builder is an outlier when its smoothed share of late runs is a half above the others'. So overload, which makes all late, rests nobody.
-The usual time may double at each run. So a step that an edit has made ten times slower is late twice, and it takes three in a row to rest a builder.
+Each run is late, on time, or says nothing. A builder is an outlier when its share of late runs, over about 10 s, is a half above the others'. So overload, which makes all late, rests nobody.
+The usual time may double at each run. So a step that an edit has made ten times slower is late twice, and it takes three to rest a builder.
 
 A rested builder is the emptiest, and would be flooded when its rest ends. So it gets one step at a time until it has proved itself, and a backup covers that step.
+
+**A wrong guess: that three late runs in a row show a slow builder.** A Day at half as much again as four cores could carry rested all four builders by turns, over twenty times, and ran 16,140 processes for 16,138 steps.
+Overload strikes in clumps, and a builder that ends fifty steps a second meets three late ones at any stall. So the share now goes by time. And a run during which most builders' processors were full gets 5 s more before it is late, and 10 s more before a backup.
+The same load, for two thirds as long, then rested none and ran each step once.
 
 ## Backups
 

@@ -78,6 +78,9 @@ func (as *assigner) watchRuns(everySecond bool) {
 			if t == nil || t.spec == nil || a.slots == 0 && (a.proposed || !b.IsStarved()) {
 				continue
 			}
+			if as.now-a.started <= 2*t.usual+lateMargin { // most are, and need no look-up
+				continue
+			}
 			if as.describe(t); a.began > 0 {
 				as.judge(a, as.now-a.began, false)
 			}

@@ -127,11 +127,7 @@ func (bd *board) join(t *task, b *build, want step.Want) {
 		t.roams = step.OwnImage(want.Inputs) != nil
 		t.pool.Work.tasks++
 	}
-	if need := needOf(want.Command); need.Holds(t.need) {
-		t.countDemand(-1)
-		t.need = need
-		t.countDemand(1)
-	}
+	bd.require(t, needOf(want.Command))
 	t.failure = nil
 	bd.addWaiter(t, b, want.Remaining)
 	bd.noteSpec(t, want.Task)

@@ -22,7 +22,7 @@ func TestBuildersWantedFollowTheDemandFromNoneAndBack(t *testing.T) {
 	want(0, 0, 31, 31, 1)
 	b := f.addWithMemory("b", 8*gib)
 	want(8, 8, 23, 1, 4)
-	f.submit("links", "u", hungry("link", 10, 4*gib)...)
+	f.submit("links", "u", hungry("link", 10, 9*gib)...)
 	f.submit("more", "u", hungry("link", 10, 8*gib)...)
 	want(8, 8, 33, 1, 10)
 	for _, id := range []string{"build", "links", "more"} {

@@ -56,6 +56,15 @@ func TestAStepWaitsForABuilderWithItsMemory(t *testing.T) {
 	f.wantAnswers("never", step.NoBuilder)
 }
 
+func TestABuildThatAsksForTooMuchMemoryFailsNoOther(t *testing.T) {
+	f := newFarm(t)
+	b := f.addWithMemory("b", gib)
+	f.submit("greedy", "u", hungry("s", 1, 100*gib)...)
+	f.submit("modest", "v", series("s", 1)...)
+	f.succeed(b)
+	f.wantAnswers("modest", "entry")
+}
+
 func TestAPeakIsLearntForTheNextCommit(t *testing.T) {
 	f := newFarm(t)
 	b := f.addWithMemory("b", 5*gib)

@@ -64,7 +64,7 @@ func (as *assigner) placeFirst(t *task, s *share, ahead int) (b *builder, wait b
 		return nil, false
 	}
 	b = as.Fleet.Named(chosen.Name)
-	if like, _ := as.likes.Times(t.likeKeys); like.Usual >= longStep {
+	if t.usual >= longStep {
 		if senior := as.mostLasting(t); senior != nil && t.suits(senior) && as.seniority(senior) > as.seniority(b) {
 			return senior, false
 		}

@@ -14,10 +14,8 @@ import (
 // is a guess, so it is cut down to the largest builder, and can never leave a step without one.
 const (
 	// A peak below smallPeak is mostly pages that processes share, and nothing is set aside for it.
-	// Nor for one of up to four times that, if a builder holds smallPerBuilder of them.
-	smallPeak       = 64 << 20
-	smallPerBuilder = 64
-	peakMargin      = 16
+	smallPeak  = 64 << 20
+	peakMargin = 16
 	// maxDoublings is how often a step that ran out of memory gets twice as much, before it gets all of a builder's.
 	maxDoublings = 3
 )
@@ -27,10 +25,22 @@ func needOf(command step.EncodedCommand) fleet.Size {
 	return fleet.Size{Slots: max(cpus, 1), Memory: command.Handling().Memory}
 }
 
+// require takes what one more build asks for. The step gets the most, but needs only the least: one recipe's
+// mistake must not fail another's build.
+func (bd *board) require(t *task, need fleet.Size) {
+	if t.guess = max(t.guess, need.Memory); t.need.Slots > 0 && need.Holds(t.need) {
+		return
+	}
+	t.countDemand(-1)
+	t.need = need
+	if t.countDemand(1); t.state == parked && bd.settle(t) {
+		bd.enqueue(t)
+	}
+}
+
 // guessMemory goes by the step's likes.
 func (as *assigner) guessMemory(t *task) {
-	if peak := as.likes.Peak(t.likeKeys); peak >= smallPeak && t.need.Memory == 0 &&
-		peak >= min(t.pool.MostMemory(1)/smallPerBuilder, 4*smallPeak) {
+	if peak := as.likes.Peak(t.likeKeys); peak >= smallPeak && t.need.Memory == 0 {
 		t.guess = max(t.guess, peak+peak/peakMargin)
 	}
 }

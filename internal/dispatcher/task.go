@@ -44,7 +44,7 @@ type task struct {
 	taskKey
 	spec      *step.Task   // nil until a build wants it
 	specs     []*step.Task // its keys in bySpec
-	need      fleet.Size   // the most that a build's recipe asks for
+	need      fleet.Size   // the least that a build's recipe asks for
 	guess     int64        // at its memory
 	doublings int          // of that
 	created   time.Duration

@@ -24,6 +24,7 @@ type term struct {
 	*leader.Leader
 	t        *testing.T
 	ledger   *state.State
+	wall     time.Time
 	proposed []*wire.Fact
 	barriers map[leader.Assurance][]func()
 	peers    []*peer
@@ -43,7 +44,7 @@ func newTerm(t *testing.T, ledger *state.State) *term {
 	return h
 }
 
-func (*term) Now() time.Time                { return time.Time{} }
+func (h *term) Now() time.Time              { return h.wall }
 func (h *term) Stopwatch() time.Duration    { return h.elapsed }
 func (*term) Backlog() time.Duration        { return 0 }
 func (*term) Began(*leader.Build)           {}

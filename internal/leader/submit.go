@@ -57,7 +57,8 @@ func (l *Leader) admit(s *submission) {
 		applicant := admission.Applicant{
 			ID: s.accepted.GetId(), User: s.user(), Priority: s.accepted.GetRequest().GetPriority(), Terms: s.terms,
 		}
-		if refusal := l.gate.Check(applicant, l.pressure(s), l.host.Now()); refusal != nil {
+		steady := time.Time{}.Add(l.now) // places in line must outlast a jump of the clock
+		if refusal := l.gate.Check(applicant, l.pressure(s), steady); refusal != nil {
 			s.reply(Submitted{Refusal: refusal})
 			return
 		}
