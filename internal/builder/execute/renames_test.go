@@ -17,7 +17,8 @@ func TestAGuardedOverlayRenamesDirectoriesAsCopiesDo(t *testing.T) {
 			one, other := paths.Draw(c, "one"), paths.Draw(c, "other")
 			rename := fmt.Sprintf("rename %q, %q;", one, other)
 			script += rapid.SampledFrom([]string{
-				rename, rename, fmt.Sprintf("mkdir %q;", one), fmt.Sprintf("unlink <%s/?>; rmdir %q;", one, one),
+				rename, rename, fmt.Sprintf("mkdir %q;", one),
+				fmt.Sprintf(`unlink map "%s/$_", qw(a b f g h); rmdir %q;`, one, one),
 			}).Draw(c, "call")
 		}
 		command := shell("perl -e '"+script+"'; find t | sort >listing; mv listing t", "t")

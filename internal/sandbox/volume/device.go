@@ -77,6 +77,9 @@ func attach(served *os.File) (*os.File, error) {
 		return nil, os.NewSyscallError("open a volume", err)
 	}
 	defer func() { _ = unix.Close(fd) }()
+	if err := unix.Fstat(fd, new(unix.Stat_t)); err != nil { // older kernels take the size that they last heard of
+		return nil, os.NewSyscallError("examine a volume", err)
+	}
 	config := &unix.LoopConfig{Fd: uint32(fd), Size: blockBytes, Info: unix.LoopInfo64{Flags: unix.LO_FLAGS_AUTOCLEAR}}
 	for tries := 1000; ; tries-- { // another process may take a device between the two calls
 		number, err := unix.IoctlRetInt(int(control.Fd()), unix.LOOP_CTL_GET_FREE)
