@@ -126,6 +126,7 @@ func (b *build) tryGenerator(ctx context.Context) error {
 			}
 		}
 		made.SortWrites()
+		b.recordUnlisted(made, result)
 		if old != nil {
 			old.Wrote = slices.DeleteFunc(old.Wrote, func(w state.Write) bool { return b.isSetting(w.File) })
 		}

@@ -79,13 +79,20 @@ func (b *build) listUnverified() {
 	}
 }
 
-// unverifiedManifest returns a task for the manifest, if its generator lists an input of unknown origin.
+// unverifiedManifest returns a task for the manifest, if its generator lists an input of unknown origin, or if one that
+// it does not list has changed.
 func (b *build) unverifiedManifest() []*task {
+	because := func(reason string) []*task {
+		edge := b.graph.Node(b.options.File).Producer
+		return []*task{{Edge: edge, name: edge.Name(), unverified: reason}}
+	}
 	for _, name := range b.generatorInputs() {
 		if id := b.locate(name); b.isScratch(id) && b.files.Stat(id).Exists() && !b.isKnown(id) {
-			edge := b.graph.Node(b.options.File).Producer
-			return []*task{{Edge: edge, name: edge.Name(), unverified: b.readsUnknown(id)}}
+			return because(b.readsUnknown(id))
 		}
+	}
+	if names := b.changedUnlisted(); len(names) > 0 {
+		return because(describeUnlisted(names))
 	}
 	return nil
 }

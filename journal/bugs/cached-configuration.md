@@ -14,6 +14,6 @@ A generator that writes such an input each time makes it again, and it is known.
 
 **Price.** Nothing tells a fresh template from a stale one, so zlib is listed from its first build, and never passes `--strict`. The same holds for a file that a user puts in the build directory for the generator.
 
-**Not covered.** The cache itself, and sources that the generator reads without listing them, are configuration, and taken as they are. The manual says so.
+**Not covered.** The cache itself, and sources that the generator reads without listing them: see [unlisted sources](unlisted-generator-sources.md).
 
 **Tests.** `cmake/header_guarded_by_a_cached_variable` and `cmake/flags_guarded_by_a_cached_variable`.

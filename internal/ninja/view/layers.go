@@ -52,14 +52,17 @@ func (l *layers) lay(job Job) error {
 		}
 	}
 	hidden = outermost(hidden)
-	writable := writableDirs(job)
-	wanted := slices.Clone(writable)
-	for _, at := range hidden {
-		wanted = append(wanted, path.Dir(at))
-	}
 	mounts, err := procfs.GetMounts()
 	if err != nil {
 		return err
+	}
+	// With a mount below, each entry would take an overlay. In a temporary directory they are other programs', and many.
+	writable := slices.DeleteFunc(writableDirs(job), func(dir string) bool {
+		return slices.Contains(temporaryDirs, dir) && dir != job.Dir && hasMountBelow(dir, mounts)
+	})
+	wanted := slices.Clone(writable)
+	for _, at := range hidden {
+		wanted = append(wanted, path.Dir(at))
 	}
 	for _, dir := range outermost(wanted) {
 		l.Roots = append(l.Roots, coverable(dir, mounts)...)
@@ -150,15 +153,19 @@ func outermost(paths []string) (kept []string) {
 
 var mountEscapes = strings.NewReplacer(`\040`, " ", `\011`, "\t", `\012`, "\n", `\134`, `\`)
 
+func hasMountBelow(dir string, mounts []*procfs.MountInfo) bool {
+	return slices.ContainsFunc(mounts, func(mount *procfs.MountInfo) bool {
+		point := mountEscapes.Replace(mount.MountPoint)
+		return point != dir && step.Within(point, dir)
+	})
+}
+
 // coverable returns the largest trees in dir that an overlay can cover, which are those with no mount below.
 func coverable(dir string, mounts []*procfs.MountInfo) (roots []string) {
 	if dir == "/proc" || dir == "/sys" || path.Dir(dir) == "/dev" && dir != "/dev/shm" {
 		return nil
 	}
-	if !slices.ContainsFunc(mounts, func(mount *procfs.MountInfo) bool {
-		point := mountEscapes.Replace(mount.MountPoint)
-		return point != dir && step.Within(point, dir)
-	}) {
+	if !hasMountBelow(dir, mounts) {
 		var system unix.Statfs_t
 		if unix.Access(dir, unix.X_OK) != nil || unix.Statfs(dir, &system) != nil || system.Flags&unix.ST_RDONLY != 0 {
 			return nil
