@@ -1,5 +1,7 @@
 # Observing what a step looks up
 
+Guarded builders now [log the commonest calls](logging-look-ups.md) in place of holding them.
+
 ## The problem
 
 A workspace step is reused while all that it looked at is unchanged, absences included. So the sandbox must hear of every look-up, by

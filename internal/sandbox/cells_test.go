@@ -102,7 +102,8 @@ func TestABuildDirectoryThatStaysMountedKeepsNothingOfAStep(t *testing.T) {
 		"mkdir -p a/b; : >a/b/c; chmod 0 a/b a .", "chmod 3777 .; touch -d 1999-01-01 .",
 		python + `os.setxattr('.', 'user.left', b'')"`,
 		python + `fcntl.ioctl(os.open('.', 0), 0x40086602, struct.pack('i', 0xc0))"`, // chattr +dA
-		python + `os.setxattr('.', 'system.posix_acl_default', struct.pack('I' + 'HHi' * 3, 2, 1,7,-1, 4,7,-1, 32,7,-1))"`,
+		python + `os.setxattr('.', 'system.posix_acl_default',
+			struct.pack('I' + 'HHi' * 3, 2, 1,7,-1, 4,7,-1, 32,7,-1))"`,
 	} {
 		for _, lower := range []Dir{{}, f.layer(map[string]string{"in": ""})} {
 			f.inTurn(f.shell(mark, lower)) // which a kernel may refuse
