@@ -63,7 +63,7 @@ func (c *initCommand) run(cmd *cobra.Command, targets []string) error {
 	if err = errors.Join(err, file.Close()); err != nil {
 		return errors.Join(err, os.Remove(name))
 	}
-	c.notef("Wrote %s. Build it with 'quarry build %[1]s'.", command.Join(name))
+	c.notef("Wrote %s. Give it to 'quarry build'.", name)
 	built, _ := fs.Glob(os.DirFS(c.dir), "*/build.ninja") // the pattern is valid
 	for _, manifest := range built {
 		c.notef("Each build uploads the whole project, so move the build directory %s out of it.", filepath.Dir(manifest))

@@ -17,6 +17,7 @@ import (
 	"syscall"
 	"unicode/utf8"
 
+	"github.com/quarrylabs/quarry/internal/ninja/command"
 	"github.com/quarrylabs/quarry/internal/ninja/manifest"
 	"github.com/quarrylabs/quarry/internal/ninja/offline"
 	"github.com/quarrylabs/quarry/internal/ninja/translate"
@@ -225,6 +226,9 @@ func (x *Translation) fill(u *unit, s *translate.Step, run *offline.Run) {
 			}
 		}
 		s.Directories = nil // its script makes them
+		if call := u.job.Calls[0]; len(u.job.Calls) == 1 && call.Tool == command.Driver && call.Output+s.Rspfile == "" {
+			s.Words = command.Parse(s.Text)[0].Words // the job has dropped any launcher
+		}
 	}
 }
 

@@ -45,6 +45,9 @@ func (s *Step) rewritesDepfile() bool { return s.Depfile != "" && s.Portability.
 
 // arguments returns what runs a step's command as ninja would.
 func (t *Translator) arguments(s *Step) []string {
+	if s.Words != nil {
+		return s.Words
+	}
 	var before, after []string
 	if len(s.Directories) > 0 {
 		before = append(before, "mkdir -p "+command.Join(s.Directories...))

@@ -40,6 +40,7 @@ type Step struct {
 	Rspfile, RspfileContent string
 	Depfile                 string   // only if ninja would not keep it
 	Directories             []string // that it must make first
+	Words                   []string // if set, they do all that Text does, and need no shell
 	AlsoWrites              []string // absolute: what a plain command names beside its outputs
 	Portability             command.Portability
 }

@@ -1,0 +1,77 @@
+# A one-line edit through a generator
+
+**The problem.** A one-line edit of a CMake project of 20,002 edges took 18.7 s through a generator, and 0.6 s under a warm ninja. The aim was 1 s beyond ninja at 40,000 edges, from a new client.
+[Workspace generators](workspace-generators.md) took out CMake and the translation. This entry has the rest.
+
+All figures are from four cores of a busy machine, which ran the client and all eight nodes. Trust the counts and the CPU times more than the wall times.
+The project has 800 static libraries of 49 one-line files, and one program.
+
+## Where the time goes, at 40,000 edges
+
+| stage | floor | with the first three changes below | now |
+| --- | --- | --- | --- |
+| The client hashes 40,800 files and the program | 0.09 s: 0.35 s of CPU, on four cores | 0.09 | 0.10 |
+| Sealing | 0.02: my estimate for hashing the text once | 0.06 | 0.05 |
+| Evaluation | 0.04: about what a walk of as many ordinary hits takes | 0.74 | 0.23 |
+| The compile and the archive | 0.10, as under ninja | 0.17 | 0.16 |
+| The link | 3.5, as under ninja | 3.94 | 4.01 |
+| Ninja reads its manifest and asks about each file | | 0.7 to 0.9 | |
+
+Five edits, taken in turn: ninja 4.40, 4.17, 4.35, 4.28 and 4.47 s, and Quarry 5.14, 4.29, 4.30, 4.71 and 4.61 s. The medians differ by 0.26 s.
+That was before the probe described below. The first edit after a restart of all nodes takes 11 s, and the second 5.3 to 5.6 s.
+I had expected the link to be slow because of the sandbox. It takes 3.5 s under ninja too.
+
+## A target without the build directory
+
+Every output passed through a step that took each edge's layer twice, and ran after each edit: 8.4 s at 20,002 edges.
+Now a target's tree has its ancestors, and then the edges that are not plain or that name its path. With only plain edges that is a merge, and no step runs. Otherwise a step of 15 ms carries out the removals.
+
+The check for two unordered writers is a step of its own. It takes plain edges' outputs from the plan, so it runs again only when another edge's layer changes.
+What is lost: two unordered plain edges that write one file which is no output fail only a build of `build-directory`. That still has the old step and its cost.
+And a target no longer builds the plain edges that nothing else needs: `git2` of libgit2 takes 260 steps, of 772 edges.
+
+## Layers merge as a tree
+
+The link's view was one merge of 40,000 layers, each six directories deep. Groups of about 32 now merge first, cut where the hash of a name says, so an edit redoes a few small merges. I did not measure this alone.
+Laying trees over each other is associative but for one case: a directory, then a file, then a directory at one path. That now fails by name.
+
+## Plain edges start under a script
+
+One byte more in the program ran all steps again. A script now starts a compile, link or archive, and calls the program only if earlier edges have left removals, dates or files in `/tmp`.
+A single call of a compiler gets no second shell. I did not measure the time that either saves.
+
+## Carrying results over
+
+Each edit gives every workspace step a new tree. For each, the evaluator merged that tree, hashed an identity, looked for it in the ledger in vain, and then looked up the entry that matched.
+The 800 archives were worst: each merged two directories of 800 entries.
+
+| option | |
+| --- | --- |
+| Give an archive no sources. | A guess about what `ar` reads, and no help to links. |
+| Merge in parallel. | The same work. |
+| Skip whole subgraphs by a union of their observations. | It would cost only what changed. But the build must still count, retain and list each step, and shared steps would count twice. Not built. |
+| **Compare the layers, and keep the last result.** | Chosen. One comparison for each changed layer, and a few binary searches for each step. |
+
+Such a step has no identity, so the build's list of matches names it by a hash of its family and inputs, and a query does the same.
+My first version let a query use an identity that another build had left on the page. The random test of overlapping builds failed for that in 11 seeds.
+
+By itself this took evaluation from 0.74 to 0.23 s, and the three schedulers' CPU for an edit from 1.6 or 1.7 s to 0.8 s, leaving out edits during which a follower rehearsed.
+It is still a visit of each step, and a list of 64 bytes for each.
+
+A comparison needs the changed directories, and a new test showed that they came only with the first batch of 2,048 searches. So the first step that lacks one is searched for at once.
+That took an edit of 1,020 steps from 2,002 look-ups to at most 20.
+
+## Real projects
+
+Three edits each, from a new client, with the recipe of `quarry init`. None was tuned to.
+
+| project | edges | ninja | Quarry | what ran |
+| --- | --- | --- | --- | --- |
+| libgit2, CMake | 772 | 0.27 to 0.28 s | 0.53 to 0.55 s | the compile, the link, the offer |
+| libpng, CMake | 68 | 0.23 to 0.25 s | 0.69 to 0.76 s | five edges, the check, the offer |
+| OpenBLAS, CMake | 7,474 | 5.8 to 6.3 s | 9.1 to 9.8 s | the compile, the archive, the offer |
+| FriBidi, Meson | 73 | 0.26 to 0.27 s | 2.25 to 2.40 s | the generator, four edges, the offer |
+
+Meson calls `stat` on each source, so it runs again after any edit that changes a size. That is 1.6 s of FriBidi's time.
+OpenBLAS misses the aim too. Its one archive of about 7,300 objects takes 8.4 s as a step, and ninja's whole build 5.9 s. All else takes 0.85 s. I did not profile that step.
+Its cold build took 375 s, and ninja's 248 s. I did not compare these projects' files with ninja's, which built them at other paths.
