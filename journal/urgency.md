@@ -1,0 +1,43 @@
+# One urgency for each step
+
+This replaces the rule of [pacing.md](pacing.md).
+
+## The problem
+
+The tail of Day follows bursts. A rebuild was spread over a third of its slack, 8 s at most, and a line of 1,024 steps or fewer not at all. So every rebuild ended in a burst of 1,024, and a hundred files were a burst of their own.
+Pacing, niceness, the slots for short steps and back-pressure each had their own idea of a large build.
+
+## The choice
+
+One function gives a step its urgency: its slack, whether its build is bulky, and its niceness. The priority enters there: an urgent step has no slack, and a batch step always has 5 s.
+
+**Slack is measured against a running step.** A step must end before the build's longest does, less a fifth of that one's time and 0.3 s. Both times are those of [the same step in earlier commits](stragglers.md#what-is-alike).
+The evaluator's paths mix measured times with guesses, such as a minute for a generator. That is why the old rule took the 64th longest, and could not serve small builds. Now a path can only shorten the slack.
+
+**The gap between two starts is the slack divided by the steps in line.** That is the lowest even rate that meets the deadline, and needs no figure for what a start costs.
+
+**Headroom only quickens the pace.** While builders' processors are under a third busy, storing takes under twice its best time and the ledger keeps up, the pace doubles each second. Otherwise the excess halves at each tick.
+
+| option | |
+| --- | --- |
+| A rate from idle cores ÷ the cost of a start. | Builders that share a machine each report all its cores. Not built. |
+| Hold steps back past their slack while there is no headroom. | Real compiles keep processors full by design, and each build that inherits the rebuild would wait too. Not built. |
+| Only the even rate. | A compile error would come up to a minute late on an idle farm. Not built. |
+
+The builder's [wait for a free processor](free-processors.md) stays, with its own bound of 1,024 steps, for the steps that no pace has spread out.
+
+## Figures on four cores
+
+`small-day --steps 1200 --builds 45 --rate 0.7 --package-scale 1 --builders 2`, alternately. Other work ran on the machine's other cores, so the times are only a sign. Every run ran each step once.
+
+| seeds 5; 6; 7 | before (80f4c5b7) | after (5f2e6fbe) |
+| --- | --- | --- |
+| added p50, s | 0.21; 0.38; 0.44 | 0.17; 0.22; 0.23 |
+| added p99, s | 2.11; 1.21; 3.24 | 0.43; 0.67; 0.75 |
+| the worst large build, beyond 1.1 × its bound, s | 0.23; −0.32; −1.53 | −1.10; −1.03; −1.04 |
+| builders' CPU for a step, ms | 5.4; 5.8; 6.0 | 5.5; 6.2; 5.6 |
+
+## What it costs
+
+A new leader knows no times, so it paces no step until it has seen that one run. The old rule did, from the evaluator's times.
+With builders that start no process, the leader took 93 and 99 µs a step, against 89 and 83 at 6cd45bc1. That covers priorities, memory and likes too. Some look-ups have been taken out since, and it was not measured again.
