@@ -160,7 +160,8 @@ func makeTrialDir() (string, error) {
 	if err != nil {
 		return "", err
 	}
-	dir, err := os.MkdirTemp(parent, "quarry-trial")
+	swept.Do(func() { sweepTrials(parent) })
+	dir, err := os.MkdirTemp(parent, trialPrefix)
 	for name, text := range trialFiles {
 		if err == nil {
 			err = os.WriteFile(dir+"/"+name, []byte(text), 0o644)
