@@ -227,3 +227,9 @@ func failBuilds(name string) func(*record.Event) {
 		}
 	}
 }
+
+// The first round's build is forgotten long before the check could ask about it.
+func TestABuildThatAFaultOffersIsWaitedFor(t *testing.T) {
+	mustPass(t, "--loopback", "--seed=1", "--duration=45s", "--clients=1", "--pause=2s", "--shared-steps=0",
+		"--builders=2", "--retention=20s", "--faults=crashloop")
+}

@@ -11,6 +11,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/quarrylabs/quarry/tools/chaos/record"
 )
 
@@ -26,6 +28,8 @@ type bounds struct {
 	client  record.Client  // the operator's
 	most    map[string]int // of each role, how many may be lost
 	least   map[string]int // and how many that leaves
+
+	offered errgroup.Group // waits for the builds that faults have submitted
 
 	mu     sync.Mutex // also guards the cluster's lists of nodes
 	leader *Node      // the last that was seen

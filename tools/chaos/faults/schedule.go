@@ -56,6 +56,8 @@ type director struct {
 // Run starts rounds for so long, and returns when the cluster has recovered from the last, or has failed to.
 // Faults and failures to recover go into the record.
 func (s Schedule) Run(ctx context.Context, length time.Duration) (recovered bool, err error) {
+	ctx, abandon := context.WithCancel(ctx)
+	defer abandon()
 	d := &director{bounds: newBounds(ctx, s.Cluster, s.Client), kinds: s.Kinds}
 	watching, stop := context.WithCancel(ctx)
 	var watcher sync.WaitGroup
@@ -64,7 +66,10 @@ func (s Schedule) Run(ctx context.Context, length time.Duration) (recovered bool
 	defer watcher.Wait()
 	defer stop()
 	err = d.run(rand.New(rand.NewPCG(s.Seed, 0)), time.Now().Add(length))
-	if errors.Is(err, errUnsettled) {
+	if err != nil {
+		abandon()
+	}
+	if err = cmp.Or(err, d.offered.Wait()); errors.Is(err, errUnsettled) {
 		return false, nil
 	}
 	return err == nil, err
@@ -265,11 +270,18 @@ func ownJob(shape workload.Shape, revision int) workload.Job {
 	return workload.Job{Run: run, Shape: shape, Revision: revision, User: "operator", Key: run}
 }
 
-// offer submits a build of so many steps for the fault to meet, and leaves its end to the check.
+// offer submits a build of so many steps for the fault to meet. It is waited for meanwhile, since it may rightly be
+// forgotten before the check.
 func (s *strike) offer(shape workload.Shape, steps int) error {
 	job := ownJob(shape, steps)
 	job.Detach = true
-	_, err := s.client.Submit(s.ctx, job)
+	submitted, err := s.client.Submit(s.ctx, job)
+	if id := record.Answer[record.Build](submitted).ID; id != "" {
+		s.offered.Go(func() error {
+			_, err := s.client.Ask(s.ctx, record.OpWait, id)
+			return err
+		})
+	}
 	return err
 }
 
