@@ -18,6 +18,10 @@ func (k *checker) stepStarts(lease *wire.Lease, tree content.Digest) {
 	if k.starts[id]++; step.InGeneration(first, lease.GetGeneration()) != id {
 		k.failf(ruleInputsFirst, "%s starts with inputs that are not those of its identity", lease.GetStepName())
 	}
+	k.varying[id] = step.EncodedCommand(lease.GetCommand()).Unreproducible()
+	if n := lease.GetGeneration(); n > 0 && !k.varying[step.InGeneration(first, n-1)] {
+		k.failf(ruleWriteOnce, "%s starts as the successor of no unreproducible run", lease.GetStepName())
+	}
 	for _, input := range wire.ToMounts(lease.GetInputs()) {
 		if input.Node.Kind != content.KindLink {
 			k.keep(ruleInputsFirst, input.Node.Ref)

@@ -54,6 +54,7 @@ type checker struct {
 	attempts  map[step.ID][]map[string]*model.Value // what each run made
 	leases    map[step.ID][]*leaseFate
 	starts    map[step.ID]int
+	varying   map[step.ID]bool // by their commands, whatever their entries say
 	idleSince map[*leader.Build]time.Duration
 
 	below    map[content.Ref]func() []content.Ref
@@ -76,6 +77,7 @@ func newChecker(c *cluster) *checker {
 	return &checker{
 		cluster: c, tally: map[string]int{}, trace: map[step.ID]*step.Entry{}, builds: map[string]*wire.Build{},
 		recipes: map[content.Ref]*model.Value{}, cancelled: map[string]bool{},
+		varying:  map[step.ID]bool{},
 		attempts: map[step.ID][]map[string]*model.Value{}, leases: map[step.ID][]*leaseFate{}, starts: map[step.ID]int{}, idleSince: map[*leader.Build]time.Duration{},
 		below: map[content.Ref]func() []content.Ref{}, promised: map[content.Ref]rule{}, claims: map[string]*claim{}, fastestPace: 1, rerunInVain: map[step.ID]bool{},
 	}
@@ -199,6 +201,9 @@ func (k *checker) noteEntry(entry *step.Entry) {
 		return
 	}
 	k.trace[entry.ID], k.entries = entry, append(k.entries, entry)
+	if entry.Unreproducible != k.varying[entry.ID] {
+		k.failf(ruleWriteOnce, "the entry of %s is wrong about whether its step is reproducible", entry.ID)
+	}
 	if k.recordedAttempt(entry.ID) == nil {
 		k.failf(ruleWriteOnce, "the outputs in the entry of %s are not those of one attempt", entry.ID)
 	}
