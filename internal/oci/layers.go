@@ -2,6 +2,7 @@ package oci
 
 import (
 	"archive/tar"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -41,7 +42,7 @@ var (
 
 // A place is one path of the image.
 type place struct {
-	node     content.Node // of a directory, only its Kind
+	node     content.Node // of a directory, only its Kind; zero for a device or pipe, which is dropped at the end
 	offset   int64        // of a file, in the spool
 	layer    int          // the last that wrote at or below it
 	parent   *place       // the root's is itself
@@ -96,7 +97,7 @@ func (r *root) applyEntry(header *tar.Header, body io.Reader) error {
 		return nil
 	}
 	dir, name, err := r.locate(header.Name)
-	if err != nil || name == "." {
+	if err != nil || dir == nil || name == "." {
 		return err
 	}
 	if hidden, isWhiteout := strings.CutPrefix(name, whiteoutPrefix); name == opaqueWhiteout {
@@ -121,8 +122,7 @@ func (r *root) applyEntry(header *tar.Header, body io.Reader) error {
 	case tar.TypeLink:
 		made, err = r.copyOf(header.Linkname)
 	case tar.TypeChar, tar.TypeBlock, tar.TypeFifo:
-		delete(dir.children, name)
-		return nil
+		made = new(place)
 	default:
 		err = fmt.Errorf("its type %q is unknown", header.Typeflag)
 	}
@@ -139,7 +139,8 @@ func (r *root) put(dir *place, name string, p *place) {
 	}
 }
 
-// locate returns the directory of a path in a layer, and its last name.
+// locate returns the directory of a path in a layer, and its last name. The first is nil for a whiteout whose directory
+// has gone: some tools write one for each file of a tree that the layer removes or replaces.
 func (r *root) locate(written string) (dir *place, name string, err error) {
 	clean := path.Clean(strings.TrimLeft(written, "/"))
 	names := strings.Split(clean, "/")
@@ -148,12 +149,14 @@ func (r *root) locate(written string) (dir *place, name string, err error) {
 	} else if len(clean) >= maxPathBytes || len(path.Base(clean)) > maxNameBytes {
 		return nil, "", errTooLong
 	}
-	dir, err = r.makeDirectory(names[:len(names)-1])
-	return dir, path.Base(clean), err
+	name = path.Base(clean)
+	dir, err = r.directory(names[:len(names)-1], strings.HasPrefix(name, whiteoutPrefix) && name != opaqueWhiteout)
+	return dir, name, err
 }
 
-// makeDirectory follows links as a process would that had the image as its root.
-func (r *root) makeDirectory(names []string) (*place, error) {
+// directory follows links as a process would that had the image as its root. Unless it seeks only what lower layers
+// have, it makes what is missing.
+func (r *root) directory(names []string, onlyLower bool) (*place, error) {
 	at := r.top
 	for links := 0; len(names) > 0; {
 		name := names[0]
@@ -164,6 +167,8 @@ func (r *root) makeDirectory(names []string) (*place, error) {
 			at = at.parent
 		case len(name) > maxNameBytes:
 			return nil, errTooLong
+		case onlyLower && (next == nil || next.children == nil && next.layer == r.layer):
+			return nil, nil //nolint:nilnil // there is none, and that is no fault
 		case next == nil:
 			r.put(at, name, newDirectory())
 			at = at.children[name]
@@ -209,7 +214,7 @@ func (r *root) copyOf(target string) (*place, error) {
 	if err != nil {
 		return nil, err
 	}
-	p := dir.children[name]
+	p := cmp.Or(dir, new(place)).children[name]
 	if p == nil || p.children != nil {
 		return nil, fmt.Errorf("it is a hard link to %.200q, where there is no file", target)
 	}
@@ -235,8 +240,9 @@ func (r *root) hash(p *place, at string, bundle *content.Bundle) (content.Node, 
 		node, err := r.hash(p.children[name], at+"/"+name, bundle)
 		if err != nil {
 			return node, err
+		} else if node.Kind != 0 {
+			entries = append(entries, content.Entry{Name: name, Node: node})
 		}
-		entries = append(entries, content.Entry{Name: name, Node: node})
 	}
 	directory := content.NewDirectory(entries)
 	if bundle.Add(directory.Blob()); directory.Size > content.MaxDirectoryBytes {

@@ -119,6 +119,10 @@ func describeLayers(t *testing.T, text string) string {
 func TestLayersAreAppliedInOrder(t *testing.T) {
 	for layers, want := range map[string]string{
 		"./ ./a=1 /b/c*=2 d/ e->/a .git/x=3":            ".git/x=3 a=1 b/c*=2 d/ e->/a",
+		"a=1 b=2 null! | b=>null c=>b d=3":              "a=1 d=3",
+		"d/x=1 | d=2 d/.wh.x":                           "d=2",
+		"a=1 d/e/x=1 | .wh.d d/.wh.e d/e/.wh.x":         "a=1",
+		"lib/x=1 usr/x=2 | lib->usr lib/.wh.x":          "lib->usr usr/x=2",
 		"a=1 d/x=2 | d/ d/y=3 | a=4":                    "a=4 d/x=2 d/y=3",
 		"a=1 d/x=2 | .wh.a .wh.d .wh.absent b=3":        "b=3",
 		"d/x=1 d/e/y=2 | d/e/z=3 d/.wh..wh..opq d/w=4":  "d/e/z=3 d/w=4",
