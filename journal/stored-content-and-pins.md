@@ -28,7 +28,7 @@ An image that umoci made, with a whiteout, gave the same digest as `put` of the 
 | **Both: the pin holds the horizon at its last renewal.** | Chosen. A failed renewal costs disk, and never content. |
 
 A pin is renewed at three periods, and the horizon trails by seven. The cache needed no change. A renewal evaluates the build again, as `steps` does.
-Renewals run one at a time, and have not been tried with thousands of pins.
+Renewals run one at a time, which [does for 3,000 pins](bugs/tests-and-releases.md#what-held).
 
 ## Times
 

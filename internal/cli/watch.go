@@ -37,6 +37,7 @@ type watcher struct {
 	eventsFile   string
 	events       *eventLog // nil without that
 	cancelOnExit bool
+	cancelled    *client.Result // of the build, once that flag has ended it
 	// hearsFailures is set if the build may keep going, so that its failures come before its end.
 	hearsFailures bool
 	clock         stopwatch
@@ -66,11 +67,21 @@ func (w *watcher) begin() error {
 	if err != nil || w.eventsFile == "" {
 		return err
 	}
-	file, err := os.OpenFile(w.eventsFile, os.O_WRONLY|os.O_CREATE|os.O_TRUNC|os.O_APPEND, 0o666)
+	file, err := openEvents(w.eventsFile)
 	if w.events = (&eventLog{file: file}); err != nil {
 		return usageErrorf("--events: %w", err)
 	}
 	return nil
+}
+
+// openEvents shares the descriptor of a standard stream. Opening /dev/stdout anew would empty the job's log.
+func openEvents(name string) (*os.File, error) {
+	if fd, isStream := map[string]int{"/dev/stdout": syscall.Stdout, "/dev/stderr": syscall.Stderr}[name]; isStream {
+		fd, err := syscall.Dup(fd)
+		syscall.CloseOnExec(fd)
+		return os.NewFile(uintptr(fd), name), err
+	}
+	return os.OpenFile(name, os.O_WRONLY|os.O_CREATE|os.O_TRUNC|os.O_APPEND, 0o666)
 }
 
 // untilHangUp has the loss of the terminal count as an interrupt, if that would cancel the build.
@@ -131,7 +142,7 @@ func (w *watcher) await(ctx context.Context, farm *client.Client, id string) (*c
 	case code == exitUsage || code == exitNotAllowed:
 		return nil, err
 	case w.cancelOnExit && ctx.Err() != nil && w.cancel(ctx, farm, id):
-		return nil, fmt.Errorf("%w; build %s is cancelled, unless it had just ended", errInterrupted, id)
+		return w.cancelled, nil
 	}
 	return nil, fmt.Errorf("%w\nBuild %s is not cancelled, and goes on without this command.\n"+
 		"  to wait for it:  quarry wait %[2]s\n  to stop it:      quarry cancel %[2]s", orInterrupted(ctx, err), id)
@@ -145,6 +156,7 @@ func (w *watcher) cancel(ctx context.Context, farm *client.Client, id string) bo
 	if err == nil && w.events != nil && w.events.build == id {
 		w.events.end(ctx, farm, result)
 	}
+	w.cancelled = result
 	return err == nil
 }
 
@@ -179,8 +191,22 @@ func (w *watcher) saveReports(ctx context.Context, farm *client.Client, id strin
 	return nil
 }
 
-// conclude writes the outputs and the reports, and then prints the result.
+// conclude gives even a job that is being stopped its result and its reports, if that is quick.
 func (w *watcher) conclude(ctx context.Context, farm *client.Client, id string, result *client.Result) error {
+	if w.cancelled == nil {
+		return w.deliver(ctx, farm, id, result)
+	}
+	ctx, stop := context.WithTimeout(context.WithoutCancel(ctx), cancelPatience)
+	defer stop()
+	note := ""
+	if err := w.deliver(ctx, farm, id, result); err != nil { // the exit code stays that of the signal
+		note = "\n" + err.Error()
+	}
+	return fmt.Errorf("%w; build %s is cancelled, unless it had just ended%s", errInterrupted, id, note)
+}
+
+// deliver writes the outputs and the reports, and then prints the result.
+func (w *watcher) deliver(ctx context.Context, farm *client.Client, id string, result *client.Result) error {
 	var saveErr error
 	if result.Failure == nil && w.outputDir != "" {
 		w.draw("writing outputs")

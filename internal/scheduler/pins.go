@@ -24,6 +24,8 @@ const (
 	pinTries = 3
 )
 
+var errNotHeld = status.Error(codes.NotFound, "the cluster does not hold all of that: put or build it again")
+
 // pinning serves the calls that keep content.
 type pinning struct {
 	wire.UnimplementedPinningServer
@@ -57,6 +59,11 @@ func (p pinning) AddPin(ctx context.Context, asked *wire.Pin) (added *wire.Pin, 
 	err = p.scheduler.lead(ctx, func(ctx context.Context, t *term) error {
 		for tries := 0; ; tries++ {
 			switch added = t.ledger.State().Pin(pin.GetName()); {
+			case added != nil && added.KeepsAs(pin) && tries == 0:
+				if err := t.pinAgain(ctx, added); err != nil {
+					return err
+				}
+				continue
 			case added != nil:
 				return t.ledger.ConfirmWitnessed(ctx)
 			case len(t.ledger.State().Pins()) >= wire.MaxPins:
@@ -90,9 +97,26 @@ func (t *term) tryPin(ctx context.Context, pin *wire.Pin) error {
 	} else if err != nil {
 		return err
 	} else if pin.GetLost() {
-		return status.Error(codes.NotFound, "the cluster does not hold all of that: put or build it again")
+		return errNotHeld
 	}
 	return t.changePin(ctx, &wire.Fact{Kind: &wire.Fact_PinAdded{PinAdded: pin}})
+}
+
+// pinAgain answers a repeated call by what the cache holds now, and not by the last renewal.
+func (t *term) pinAgain(ctx context.Context, held *wire.Pin) error {
+	lost, err := t.recordRenewal(ctx, held)
+	if err == nil && lost {
+		return errNotHeld
+	}
+	return err
+}
+
+func (t *term) recordRenewal(ctx context.Context, held *wire.Pin) (lost bool, err error) {
+	renewed, err := t.renew(ctx, held)
+	if err != nil {
+		return false, err
+	}
+	return renewed.GetLost(), t.changePin(ctx, &wire.Fact{Kind: &wire.Fact_PinRenewed{PinRenewed: renewed}})
 }
 
 func (t *term) changePin(ctx context.Context, fact *wire.Fact) error {
@@ -116,11 +140,7 @@ func (t *term) renewPins() {
 	complaints := rate.Sometimes{Interval: time.Minute}
 	for sleep(t.ctx, renewalPoll) == nil {
 		for _, pin := range t.ledger.State().DuePins() {
-			renewed, err := t.renew(t.ctx, pin)
-			if err == nil {
-				err = t.changePin(t.ctx, &wire.Fact{Kind: &wire.Fact_PinRenewed{PinRenewed: renewed}})
-			}
-			if err != nil && t.ctx.Err() == nil {
+			if _, err := t.recordRenewal(t.ctx, pin); err != nil && t.ctx.Err() == nil {
 				complaints.Do(func() {
 					slog.Warn("could not renew a pin; if that lasts, collection stops", "pin", string(pin.GetName()), "error", err)
 				})

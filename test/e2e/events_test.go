@@ -86,3 +86,25 @@ func TestLabels(t *testing.T) {
 		w.Quarry("build", file, job, "--label", bad).Expect(t, 2, "label")
 	}
 }
+
+func TestACancelledJobGetsItsResultAndItsReports(t *testing.T) {
+	w, gate := onShared(t), harness.NewGate(t)
+	file := w.WriteRecipe("build.json", suite(steps{
+		"bad": testStep("printf lost >results/junit.xml; exit 3"), "hangs": testStep(gate.Command()),
+	}))
+	build := w.Start("build", file, "--keep-going", "--cancel-on-exit", "--json", "--reports", "reports")
+	harness.Await(t, "the failure's name", func() bool { return strings.Contains(build.Stderr(), "Step bad ") })
+	build.Signal(syscall.SIGTERM)
+	result := build.Wait()
+	result.Expect(t, 130, "is cancelled")
+	equal(t, "the state", harness.Decode[struct{ State string }](t, result).State, "failed")
+	equal(t, "the report", w.Read("reports/bad/junit"), "lost")
+}
+
+func TestEventsOnStandardOutputLeaveTheJobsLog(t *testing.T) {
+	w := onShared(t)
+	file := w.WriteRecipe("build.json", only(shell(": >out", nil)))
+	w.StartProgram([]string{"QUARRY_CONFIG=" + w.Config, "XDG_CACHE_HOME=" + t.TempDir()}, "sh", "-ec",
+		`{ echo before; "$0" build "$1" --events /dev/stdout; } >log`, harness.Program(t), file).Wait().Expect(t, 0)
+	contains(t, "the log", w.Read("log"), "before\n{\"event\"")
+}

@@ -104,3 +104,16 @@ func TestOnlyItsOwnerOrAnAdminRemovesAPin(t *testing.T) {
 		remover.Quarry("unpin", "hers").Expect(t, 0)
 	}
 }
+
+// A backup holds the pin, and not its content.
+func TestARepeatedPinLooksAtTheContent(t *testing.T) {
+	_, w := onOwn(t, small()...)
+	stored, backup := put(t, w, w.Write("file", "text")), t.TempDir()+"/backup"
+	w.Quarry("pin", "tool", stored).Expect(t, 0)
+	w.Quarry("cluster", "backup", backup).Expect(t, 0)
+	w = harness.Up(t, append(small(), "--restore", backup)...).Workspace(t)
+	w.Quarry("pin", "tool", stored).Expect(t, 2, "does not hold")
+	contains(t, "the list", w.JSON(0, "pins").Stdout, `"lost":true`)
+	put(t, w, w.Write("file", "text"))
+	equal(t, "lost", harness.Decode[struct{ Lost bool }](t, w.JSON(0, "pin", "tool", stored)).Lost, false)
+}

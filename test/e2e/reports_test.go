@@ -142,3 +142,10 @@ func TestAHitWhoseReportsAreGoneRunsAgainOnce(t *testing.T) {
 	}
 	equal(t, "the conflicts", w.JSON(0, "conflicts").Stdout, "")
 }
+
+func TestAPipeInAReportCostsNoOtherFile(t *testing.T) {
+	w := onShared(t)
+	test := testStep("mkdir -p more/run; printf kept >more/log; mkfifo more/run/pipe results/junit.xml; exit 1")
+	w.Quarry("build", w.WriteRecipe("build.json", only(test)), "--reports", "reports").Expect(t, 1)
+	equal(t, "the report", w.Read("reports/only/more/log"), "kept")
+}

@@ -28,6 +28,7 @@ var buffers = sync.Pool{New: func() any { return new([256 << 10]byte) }}
 
 // A batch is the written files and directories that still need a hash.
 type batch struct {
+	lenient     bool // a directory may hold sockets and pipes, which are left out
 	files       []*place
 	directories []*place // children first
 }
@@ -53,7 +54,7 @@ func (c *collector) gather(p *place, b *batch) error {
 			if isUnreachable(err) { // a deleted input
 				continue
 			}
-			if err == nil {
+			if err == nil && (child.node.Kind != 0 || !b.lenient) {
 				err = c.gather(child, b)
 			}
 			if err != nil {
@@ -190,7 +191,7 @@ func (c *collector) hashDirectory(p *place) error {
 		}
 	}
 	for name, child := range p.children {
-		if child.written {
+		if child.written && child.node.Kind != 0 {
 			add(name, child.node, child.tree)
 		}
 	}

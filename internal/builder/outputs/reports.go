@@ -30,7 +30,7 @@ func CollectReports(ctx context.Context, source Source, declared []step.Report, 
 
 func (c *collector) collectReports(ctx context.Context, declared []step.Report) (*content.Directory, error) {
 	found := map[string]*place{}
-	var pending batch
+	pending := batch{lenient: true} // a test that crashes leaves its sockets
 	for _, report := range declared {
 		p, err := c.resolve(report.Path, true, c.child)
 		if err == nil {
