@@ -84,6 +84,9 @@ that, it starts one for the length of the run. The last line is the headline fig
 	flags.BoolVar(&o.keep, "keep", false, "keep the scratch directory, with the cluster's logs")
 	flags.Uint64Var(&o.settings.Seed, "seed", 0, "seed of the repository and the arrivals (default: a new one)")
 	flags.Float64Var(&o.settings.TimeScale, "time-scale", 0.02, "multiplies the durations of steps; at 1 the median compile takes 1.7 s")
+	// Shows what compression saves and costs. Off, so that figures compare with earlier ones, and since noise is the
+	// worst case for disks and links. Turn it on to count the CPU of real outputs; see journal/compression.md.
+	flags.BoolVar(&o.settings.Compressible, "compressible", false, "make outputs that compress as real ones do")
 	flags.Float64Var(&o.settings.OutputScale, "output-scale", 0.05, "multiplies the sizes of outputs; at 1 they average 125 KB")
 	flags.Float64Var(&o.sourceScale, "source-scale", 0.1, "multiplies the sizes of sources; at 1 the tree is 300 MB")
 	flags.IntVar(&o.builders, "builders", 8, "builders of a cluster that it starts")

@@ -153,7 +153,7 @@ func (s Settings) link(module Module) Step {
 		file := link.Name + "." + name
 		size := s.size(Release, file)
 		if name == "stamp" {
-			size += int(s.PackageScale * (1 << 20))
+			size += int(s.PackageScale*(1<<20)) &^ 1 // see Compresses
 		}
 		link.Outputs = append(link.Outputs, Output{name, file, size})
 	}

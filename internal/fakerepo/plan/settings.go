@@ -18,20 +18,27 @@ type Settings struct {
 	ConfigureScale float64
 	// PackageScale multiplies the megabyte of each program that the last step packs. At 0 it takes only stamps.
 	PackageScale float64
+	// Compressible makes outputs that zstd shrinks to about a quarter, as it does real ones. Otherwise they are noise.
+	Compressible bool
 }
 
-const settingsFormat = "v2,%d,%g,%g,%g,%g"
+// Compresses reports whether the output of a size compresses. A command states only sizes, so the odd ones do.
+func Compresses(size int) bool { return size%2 == 1 }
+
+const settingsFormat = "v3,%d,%g,%g,%g,%g,%t"
 
 // String gives the one word that ParseSettings reads.
 func (s Settings) String() string {
-	return fmt.Sprintf(settingsFormat, s.Seed, s.TimeScale, s.OutputScale, s.ConfigureScale, s.PackageScale)
+	return fmt.Sprintf(settingsFormat,
+		s.Seed, s.TimeScale, s.OutputScale, s.ConfigureScale, s.PackageScale, s.Compressible)
 }
 
 // ParseSettings reads what String wrote.
 func ParseSettings(text string) (Settings, error) {
 	var s Settings
-	if _, err := fmt.Sscanf(text, settingsFormat, &s.Seed, &s.TimeScale, &s.OutputScale, &s.ConfigureScale, &s.PackageScale); err != nil {
-		return s, fmt.Errorf("%q is not v2,SEED and four scales: %w", text, err)
+	if _, err := fmt.Sscanf(text, settingsFormat,
+		&s.Seed, &s.TimeScale, &s.OutputScale, &s.ConfigureScale, &s.PackageScale, &s.Compressible); err != nil {
+		return s, fmt.Errorf("%q is not v3,SEED, four scales and a switch: %w", text, err)
 	}
 	return s, nil
 }
@@ -73,7 +80,11 @@ func (s Settings) size(verb Verb, file string) int {
 	default:
 		size = LogNormal(draw, 2e3, 0.5)
 	}
-	return max(int(size*s.OutputScale), MinSize)
+	even := max(int(size*s.OutputScale), MinSize) &^ 1
+	if s.Compressible {
+		return even + 1
+	}
+	return even
 }
 
 // LogNormal turns any number into a draw from a log-normal distribution.

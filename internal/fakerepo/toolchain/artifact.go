@@ -9,7 +9,7 @@ import (
 	"github.com/quarrylabs/quarry/internal/fakerepo/plan"
 )
 
-// An artifact is its magic, key and size, then noise that follows from the key.
+// An artifact is its magic, key and size, then words that follow from the key.
 const (
 	magic      = "\x7fFAKEv1\x00"
 	headerSize = len(magic) + 16
@@ -24,18 +24,27 @@ func Term(pathHash, meaning uint64) uint64 { return plan.Mix(pathHash + plan.Mix
 // Key is the meaning of the artifact that a step writes at a path, given the sum of its inputs' terms.
 func Key(pathHash, sum uint64) uint64 { return plan.Mix(pathHash ^ plan.Mix(sum)) }
 
-// Artifact returns the bytes of an output. They do not compress. size is at least plan.MinSize.
+// Artifact returns the bytes of an output. size is at least plan.MinSize.
 func Artifact(key uint64, size int) []byte {
 	data := append(make([]byte, 0, size+8), magic...)
 	data = binary.LittleEndian.AppendUint64(data, key)
 	data = binary.LittleEndian.AppendUint64(data, uint64(size))
 	for len(data) < size {
-		data = binary.LittleEndian.AppendUint64(data, noise(key, len(data)))
+		data = binary.LittleEndian.AppendUint64(data, word(key, size, len(data)))
 	}
 	return data[:size]
 }
 
-func noise(key uint64, offset int) uint64 { return plan.Mix(key + uint64(offset)) }
+// word returns 8 bytes of an artifact. In one that compresses, most phrases of 16 bytes are among a few common ones.
+func word(key uint64, size, offset int) uint64 {
+	const phraseBytes, commonPhrases, rareShare = 16, 64, 8
+	if plan.Compresses(size) {
+		if choice := plan.Mix(^key + uint64(offset/phraseBytes)); choice%rareShare != 0 {
+			offset = int(choice/rareShare%commonPhrases)*phraseBytes + offset%phraseBytes
+		}
+	}
+	return plan.Mix(key + uint64(offset))
+}
 
 // SourceMeaning is a hash of the lines that are not comments.
 func SourceMeaning(source []byte) uint64 {
@@ -59,9 +68,9 @@ func meaning(data []byte) (uint64, error) {
 		return 0, errDamaged
 	}
 	key, at := binary.LittleEndian.Uint64(data[len(magic):]), headerSize
-	for ; at+8 <= len(data) && binary.LittleEndian.Uint64(data[at:]) == noise(key, at); at += 8 {
+	for ; at+8 <= len(data) && binary.LittleEndian.Uint64(data[at:]) == word(key, len(data), at); at += 8 {
 	}
-	if !bytes.HasPrefix(binary.LittleEndian.AppendUint64(nil, noise(key, at)), data[at:]) {
+	if !bytes.HasPrefix(binary.LittleEndian.AppendUint64(nil, word(key, len(data), at)), data[at:]) {
 		return 0, errDamaged
 	}
 	return key, nil
