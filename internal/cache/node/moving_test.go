@@ -89,3 +89,20 @@ func TestAFrameThatIsNotItsBlobIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestARestartThatHasMissedNothingListsNothing(t *testing.T) {
+	t.Parallel()
+	f := newFarm(t, 5)
+	m := f.nodes[0]
+	restart := func() int64 {
+		m.stop()
+		before := f.received()
+		m.start()
+		m.awaitSynced()
+		return f.received() - before
+	}
+	empty := restart()
+	newTree(files(1, 4000, 10)...).upload(t, f.client(patient))
+	// Once all have caught up. A census of 300 blobs would be more.
+	eventually(t, "a restart costs what an empty node's does", func() bool { return restart() < empty+40_000 })
+}

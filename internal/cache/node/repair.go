@@ -69,7 +69,8 @@ func (n *node) repair(ctx context.Context, credential trust.Credential, plan rep
 }
 
 func (r *repairer) follow(ctx context.Context, peer int) {
-	task := new(repair.Follower).Next()
+	var task repair.Task
+	r.update(func(state *repair.State) { task = state.Followers[peer].Next() })
 	report := func(event func(*repair.Follower, time.Time)) {
 		r.update(func(state *repair.State) {
 			event(&state.Followers[peer], time.Now())
