@@ -169,14 +169,16 @@ func (f *inFlight) strike(ctx context.Context, name string) error {
 			return err
 		}
 		defer undo()
-		start := time.Now()
+		before, start := f.farm.usage(), time.Now()
 		cached, err := f.timeCached(ctx)
 		if err = errors.Join(err, f.awaitEvaluated(ctx, sample)); err != nil {
 			return err
 		}
 		f.printf("  %s: a cached build took %.3f s; %d sampled builds were evaluated again after %.3f s\n",
 			name, cached.Seconds(), len(sample), time.Since(start).Seconds())
-		return f.awaitEvaluated(ctx, f.ids)
+		err = f.awaitEvaluated(ctx, f.ids)
+		f.printf("  %s\n", f.farm.usage().since(before, 0, 0, f.builds))
+		return err
 	})
 	return errors.Join(err, gateExecutions(executions, 0))
 }
