@@ -150,6 +150,7 @@ func (b *buildCommand) seal(ctx context.Context, source client.Source) (*client.
 func (b *buildCommand) build(ctx context.Context, farm *client.Client, sealed *client.Sealed) error {
 	b.draw("uploading")
 	b.options.Refused, b.options.Final = b.noteRefusal, b.detach || b.options.Key != ""
+	b.options.Waits = !b.detach
 	b.options.Uploaded = func() { b.clock.lap("upload") }
 	id, err := farm.Submit(ctx, sealed, b.options)
 	if unknown, sent := errors.AsType[*client.UnknownFateError](err); sent && b.cancelOnExit && ctx.Err() != nil {
@@ -198,7 +199,7 @@ func (b *buildCommand) build(ctx context.Context, farm *client.Client, sealed *c
 func (b *buildCommand) cancelUnanswered(ctx context.Context, farm *client.Client, sealed *client.Sealed, key string) bool {
 	ctx, stop := context.WithTimeout(context.WithoutCancel(ctx), cancelPatience)
 	defer stop()
-	b.options.Key, b.options.NoRetry = key, true
+	b.options.Key, b.options.NoRetry, b.options.Waits = key, true, false
 	id, err := farm.Submit(ctx, sealed, b.options)
 	return err == nil && b.cancel(ctx, farm, id)
 }

@@ -68,6 +68,9 @@ type Listener struct {
 
 // Follow is Wait with more to tell.
 func (c *Client) Follow(ctx context.Context, id string, listener Listener) (result *Result, err error) {
+	if last := c.accepted.Load(); last.GetId() == id && last.GetResult() != nil {
+		return toResult(last.GetResult()), nil
+	}
 	progress := listener.Progress
 	request := &wire.WatchRequest{Id: id, Progress: progress != nil}
 	request.Events, request.Failures = listener.AllEvents, listener.Event != nil

@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -62,7 +63,8 @@ type Client struct {
 	link       *failover.Link
 	store      store
 	suggesting sync.WaitGroup
-	hasty      bool // see ReportCacheAtOnce
+	accepted   atomic.Pointer[wire.SubmitResponse] // the last, which may have its build's result
+	hasty      bool                                // see ReportCacheAtOnce
 }
 
 // Connect starts to connect to the schedulers and caches and returns at once,

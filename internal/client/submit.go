@@ -37,6 +37,8 @@ type Options struct {
 	// Canary has it run on the builders of a new release, before other builds move there.
 	Canary  bool
 	NoRetry bool
+	// Waits says that the caller will wait for the result, which may then come with the acceptance.
+	Waits bool
 	// Final says that the caller cannot mend a lost source by submitting again: it will have gone, or has named a key.
 	Final    bool
 	Priority wire.Priority
@@ -134,6 +136,7 @@ func (s *submission) run(ctx context.Context) error {
 		}
 		if s.id = response.GetId(); s.id != "" {
 			s.lost, _ = wire.UnpackDigests(response.GetLost())
+			s.client.accepted.Store(response)
 			return nil
 		}
 		refusal := &RefusedError{time.Duration(max(response.GetRetryAfterS(), 1)) * time.Second, response.GetReason()}
@@ -214,6 +217,7 @@ func (s *submission) send(ctx context.Context) (response *wire.SubmitResponse, e
 		Labels:   s.options.Labels,
 		Receipts: wire.FromReceipts(s.upload.Receipts),
 		Returns:  !s.options.NoRetry,
+		Waits:    s.options.Waits,
 	}
 	request.Request.Priority, request.Request.Supersede = s.options.Priority, []byte(s.options.Supersede)
 	if name := s.sealed.source.Output; name != nil {

@@ -125,6 +125,7 @@ func (l *Leader) update(b *Build, update *shard.Update) {
 		b.recorded, l.recorded = b.recorded+len(update.Wants), l.recorded+len(update.Wants)
 		b.Recording.Wanted(update.Wants, l.host.Now(), l.recorded > manyRecorded)
 		l.Dispatcher.Want(id, update.Wants)
+		b.dismissHitWatchers()
 	}
 	l.Dispatcher.Expect(id, update.Upcoming)
 	if status.Rested {

@@ -20,7 +20,10 @@ type Ending struct {
 	Err    error
 }
 
-type watcher struct{ reply func(Ending) }
+type watcher struct {
+	reply    func(Ending)
+	onlyHits bool
+}
 
 // Find looks for a build. That there is none is confirmed. That one has ended is not.
 func (l *Leader) Find(id string, reply func(Found)) { l.find(id, false, reply) }
@@ -44,15 +47,35 @@ func (l *Leader) find(id string, confirmed bool, reply func(Found)) {
 
 // Watch replies once a build has ended, unless stop is called first.
 func (l *Leader) Watch(id string, reply func(Ending)) (stop func()) {
-	w := &watcher{reply}
+	return l.watch(id, &watcher{reply: reply})
+}
+
+// WatchHits is Watch that gives up, with an empty Ending, as soon as the build has wanted a step.
+func (l *Leader) WatchHits(id string, reply func(Ending)) (stop func()) {
+	return l.watch(id, &watcher{reply: reply, onlyHits: true})
+}
+
+// dismissHitWatchers follows a want, and a new watcher.
+func (b *Build) dismissHitWatchers() {
+	b.watchers = slices.DeleteFunc(b.watchers, func(w *watcher) bool {
+		dismissed := w.onlyHits && b.recorded > 0
+		if dismissed {
+			w.reply(Ending{})
+		}
+		return dismissed
+	})
+}
+
+func (l *Leader) watch(id string, w *watcher) (stop func()) {
 	var watched *Build
 	l.Find(id, func(found Found) {
 		if watched = found.Active; watched != nil {
 			watched.watchers = append(watched.watchers, w)
+			watched.dismissHitWatchers()
 		} else if result := found.Record.GetResult(); result != nil {
-			l.host.Confirm(Durable, func() { reply(Ending{Result: result}) })
+			l.host.Confirm(Durable, func() { w.reply(Ending{Result: result}) })
 		} else {
-			reply(Ending{Err: found.Err})
+			w.reply(Ending{Err: found.Err})
 		}
 	})
 	return func() {

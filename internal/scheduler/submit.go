@@ -41,9 +41,23 @@ func (s *scheduler) Submit(ctx context.Context, request *wire.SubmitRequest) (re
 		if err == nil {
 			response, err = t.respond(accepted, submitted)
 		}
+		// A client that hears of lost blobs may have them, and the build waits for that.
+		if request.GetWaits() && response.GetId() != "" && len(response.GetLost()) == 0 {
+			response.Result = t.resultOfHits(ctx, response.GetId())
+		}
 		return err
 	})
 	return response, err
+}
+
+// resultOfHits spares a build that needs no builder the round trip of a Watch. For others it returns nil.
+func (t *term) resultOfHits(ctx context.Context, id string) *wire.BuildResult {
+	ctx, cancel := context.WithTimeout(ctx, progressInterval)
+	defer cancel()
+	var stop func() // the loop's own
+	defer t.post(func() { stop() })
+	ending, _ := await(ctx, t, func(reply func(leader.Ending)) { stop = t.leader.WatchHits(id, reply) })
+	return ending.Result
 }
 
 func acceptance(caller trust.Identity, request *wire.SubmitRequest) (*wire.BuildAccepted, error) {

@@ -152,6 +152,7 @@ type SubmitRequest struct {
 	// KEY=VALUE. A repeated key gives the build with the labels that it had.
 	Labels        []string `protobuf:"bytes,150,rep,name=labels,proto3" json:"labels,omitempty"`
 	Returns       bool     `protobuf:"varint,140,opt,name=returns,proto3" json:"returns,omitempty"` // after a refusal, so that its place in line is worth keeping
+	Waits         bool     `protobuf:"varint,160,opt,name=waits,proto3" json:"waits,omitempty"`     // for the result, so that the answer may wait a moment for a build that is all hits
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -221,13 +222,21 @@ func (x *SubmitRequest) GetReturns() bool {
 	return false
 }
 
+func (x *SubmitRequest) GetWaits() bool {
+	if x != nil {
+		return x.Waits
+	}
+	return false
+}
+
 type SubmitResponse struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Id          string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"` // empty if refused
 	RetryAfterS int32                  `protobuf:"varint,2,opt,name=retry_after_s,json=retryAfterS,proto3" json:"retry_after_s,omitempty"`
 	Reason      string                 `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
 	// Packed digests of blobs for whose loss builds have failed lately. A mark may have hidden that from the upload.
-	Lost          []byte `protobuf:"bytes,4,opt,name=lost,proto3" json:"lost,omitempty"`
+	Lost          []byte       `protobuf:"bytes,4,opt,name=lost,proto3" json:"lost,omitempty"`
+	Result        *BuildResult `protobuf:"bytes,160,opt,name=result,proto3" json:"result,omitempty"` // see waits
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -286,6 +295,13 @@ func (x *SubmitResponse) GetReason() string {
 func (x *SubmitResponse) GetLost() []byte {
 	if x != nil {
 		return x.Lost
+	}
+	return nil
+}
+
+func (x *SubmitResponse) GetResult() *BuildResult {
+	if x != nil {
+		return x.Result
 	}
 	return nil
 }
@@ -1196,18 +1212,20 @@ const file_scheduler_proto_rawDesc = "" +
 	"\aleading\x18\x02 \x01(\bR\aleading\x12\x16\n" +
 	"\x06leader\x18\x03 \x01(\tR\x06leader\x12\x18\n" +
 	"\aproblem\x18\x04 \x01(\tR\aproblem\x12/\n" +
-	"\amembers\x18\x1e \x01(\v2\x15.quarry.v1.MemberListR\amembers\"\xb8\x01\n" +
+	"\amembers\x18\x1e \x01(\v2\x15.quarry.v1.MemberListR\amembers\"\xcf\x01\n" +
 	"\rSubmitRequest\x121\n" +
 	"\arequest\x18\x01 \x01(\v2\x17.quarry.v1.BuildRequestR\arequest\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12.\n" +
 	"\breceipts\x18\x03 \x03(\v2\x12.quarry.v1.ReceiptR\breceipts\x12\x17\n" +
 	"\x06labels\x18\x96\x01 \x03(\tR\x06labels\x12\x19\n" +
-	"\areturns\x18\x8c\x01 \x01(\bR\areturns\"p\n" +
+	"\areturns\x18\x8c\x01 \x01(\bR\areturns\x12\x15\n" +
+	"\x05waits\x18\xa0\x01 \x01(\bR\x05waits\"\xa1\x01\n" +
 	"\x0eSubmitResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\"\n" +
 	"\rretry_after_s\x18\x02 \x01(\x05R\vretryAfterS\x12\x16\n" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\x12\x12\n" +
-	"\x04lost\x18\x04 \x01(\fR\x04lost\"\x1b\n" +
+	"\x04lost\x18\x04 \x01(\fR\x04lost\x12/\n" +
+	"\x06result\x18\xa0\x01 \x01(\v2\x16.quarry.v1.BuildResultR\x06result\"\x1b\n" +
 	"\tBuildName\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\"p\n" +
 	"\fWatchRequest\x12\x0e\n" +
@@ -1326,8 +1344,8 @@ var file_scheduler_proto_goTypes = []any{
 	(*MemberList)(nil),         // 17: quarry.v1.MemberList
 	(*BuildRequest)(nil),       // 18: quarry.v1.BuildRequest
 	(*Receipt)(nil),            // 19: quarry.v1.Receipt
-	(*Progress)(nil),           // 20: quarry.v1.Progress
-	(*BuildResult)(nil),        // 21: quarry.v1.BuildResult
+	(*BuildResult)(nil),        // 20: quarry.v1.BuildResult
+	(*Progress)(nil),           // 21: quarry.v1.Progress
 	(*Failure)(nil),            // 22: quarry.v1.Failure
 	(*TraceEntry)(nil),         // 23: quarry.v1.TraceEntry
 	(*Ref)(nil),                // 24: quarry.v1.Ref
@@ -1337,38 +1355,39 @@ var file_scheduler_proto_depIdxs = []int32{
 	17, // 0: quarry.v1.Standing.members:type_name -> quarry.v1.MemberList
 	18, // 1: quarry.v1.SubmitRequest.request:type_name -> quarry.v1.BuildRequest
 	19, // 2: quarry.v1.SubmitRequest.receipts:type_name -> quarry.v1.Receipt
-	20, // 3: quarry.v1.BuildUpdate.progress:type_name -> quarry.v1.Progress
-	21, // 4: quarry.v1.BuildUpdate.result:type_name -> quarry.v1.BuildResult
-	7,  // 5: quarry.v1.BuildUpdate.events:type_name -> quarry.v1.StepEvent
-	22, // 6: quarry.v1.StepEvent.failure:type_name -> quarry.v1.Failure
-	21, // 7: quarry.v1.CancelResponse.result:type_name -> quarry.v1.BuildResult
-	10, // 8: quarry.v1.StepsBatch.steps:type_name -> quarry.v1.StepLine
-	23, // 9: quarry.v1.StepLine.entry:type_name -> quarry.v1.TraceEntry
-	24, // 10: quarry.v1.StepLine.later_log:type_name -> quarry.v1.Ref
-	24, // 11: quarry.v1.StepLine.reports:type_name -> quarry.v1.Ref
-	23, // 12: quarry.v1.TraceBatch.entries:type_name -> quarry.v1.TraceEntry
-	16, // 13: quarry.v1.ClusterStatus.nodes:type_name -> quarry.v1.NodeStatus
-	0,  // 14: quarry.v1.Scheduler.WatchLeader:input_type -> quarry.v1.WatchLeaderRequest
-	2,  // 15: quarry.v1.Scheduler.Submit:input_type -> quarry.v1.SubmitRequest
-	5,  // 16: quarry.v1.Scheduler.Watch:input_type -> quarry.v1.WatchRequest
-	4,  // 17: quarry.v1.Scheduler.Cancel:input_type -> quarry.v1.BuildName
-	4,  // 18: quarry.v1.Scheduler.Steps:input_type -> quarry.v1.BuildName
-	11, // 19: quarry.v1.Scheduler.Trace:input_type -> quarry.v1.TraceRequest
-	13, // 20: quarry.v1.Scheduler.Conflicts:input_type -> quarry.v1.ConflictsRequest
-	14, // 21: quarry.v1.Scheduler.Status:input_type -> quarry.v1.StatusRequest
-	1,  // 22: quarry.v1.Scheduler.WatchLeader:output_type -> quarry.v1.Standing
-	3,  // 23: quarry.v1.Scheduler.Submit:output_type -> quarry.v1.SubmitResponse
-	6,  // 24: quarry.v1.Scheduler.Watch:output_type -> quarry.v1.BuildUpdate
-	8,  // 25: quarry.v1.Scheduler.Cancel:output_type -> quarry.v1.CancelResponse
-	9,  // 26: quarry.v1.Scheduler.Steps:output_type -> quarry.v1.StepsBatch
-	12, // 27: quarry.v1.Scheduler.Trace:output_type -> quarry.v1.TraceBatch
-	25, // 28: quarry.v1.Scheduler.Conflicts:output_type -> quarry.v1.Conflict
-	15, // 29: quarry.v1.Scheduler.Status:output_type -> quarry.v1.ClusterStatus
-	22, // [22:30] is the sub-list for method output_type
-	14, // [14:22] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	20, // 3: quarry.v1.SubmitResponse.result:type_name -> quarry.v1.BuildResult
+	21, // 4: quarry.v1.BuildUpdate.progress:type_name -> quarry.v1.Progress
+	20, // 5: quarry.v1.BuildUpdate.result:type_name -> quarry.v1.BuildResult
+	7,  // 6: quarry.v1.BuildUpdate.events:type_name -> quarry.v1.StepEvent
+	22, // 7: quarry.v1.StepEvent.failure:type_name -> quarry.v1.Failure
+	20, // 8: quarry.v1.CancelResponse.result:type_name -> quarry.v1.BuildResult
+	10, // 9: quarry.v1.StepsBatch.steps:type_name -> quarry.v1.StepLine
+	23, // 10: quarry.v1.StepLine.entry:type_name -> quarry.v1.TraceEntry
+	24, // 11: quarry.v1.StepLine.later_log:type_name -> quarry.v1.Ref
+	24, // 12: quarry.v1.StepLine.reports:type_name -> quarry.v1.Ref
+	23, // 13: quarry.v1.TraceBatch.entries:type_name -> quarry.v1.TraceEntry
+	16, // 14: quarry.v1.ClusterStatus.nodes:type_name -> quarry.v1.NodeStatus
+	0,  // 15: quarry.v1.Scheduler.WatchLeader:input_type -> quarry.v1.WatchLeaderRequest
+	2,  // 16: quarry.v1.Scheduler.Submit:input_type -> quarry.v1.SubmitRequest
+	5,  // 17: quarry.v1.Scheduler.Watch:input_type -> quarry.v1.WatchRequest
+	4,  // 18: quarry.v1.Scheduler.Cancel:input_type -> quarry.v1.BuildName
+	4,  // 19: quarry.v1.Scheduler.Steps:input_type -> quarry.v1.BuildName
+	11, // 20: quarry.v1.Scheduler.Trace:input_type -> quarry.v1.TraceRequest
+	13, // 21: quarry.v1.Scheduler.Conflicts:input_type -> quarry.v1.ConflictsRequest
+	14, // 22: quarry.v1.Scheduler.Status:input_type -> quarry.v1.StatusRequest
+	1,  // 23: quarry.v1.Scheduler.WatchLeader:output_type -> quarry.v1.Standing
+	3,  // 24: quarry.v1.Scheduler.Submit:output_type -> quarry.v1.SubmitResponse
+	6,  // 25: quarry.v1.Scheduler.Watch:output_type -> quarry.v1.BuildUpdate
+	8,  // 26: quarry.v1.Scheduler.Cancel:output_type -> quarry.v1.CancelResponse
+	9,  // 27: quarry.v1.Scheduler.Steps:output_type -> quarry.v1.StepsBatch
+	12, // 28: quarry.v1.Scheduler.Trace:output_type -> quarry.v1.TraceBatch
+	25, // 29: quarry.v1.Scheduler.Conflicts:output_type -> quarry.v1.Conflict
+	15, // 30: quarry.v1.Scheduler.Status:output_type -> quarry.v1.ClusterStatus
+	23, // [23:31] is the sub-list for method output_type
+	15, // [15:23] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_scheduler_proto_init() }
