@@ -13,6 +13,7 @@ import (
 const (
 	batchBytes = 4 << 20
 	batchBlobs = 512
+	readBlobs  = 4096
 	// questionBlobs bounds a request that moves no bytes of blobs.
 	questionBlobs = 8192
 	// parallelBatches bounds one call's rounds at a time, and so its memory.
@@ -20,7 +21,14 @@ const (
 )
 
 // cutBatches groups small blobs, keeping their order. Each large blob is a batch alone.
-func cutBatches(refs []content.Ref) [][]content.Ref {
+func cutBatches(refs []content.Ref) [][]content.Ref { return cutBatchesOf(refs, batchBlobs) }
+
+// cutReads makes longer batches of many tiny blobs, which would else take many round trips and leave the link idle.
+func cutReads(refs []content.Ref) [][]content.Ref {
+	return cutBatchesOf(refs, min(max(len(refs)/parallelBatches+1, batchBlobs), readBlobs))
+}
+
+func cutBatchesOf(refs []content.Ref, blobs int) [][]content.Ref {
 	var batches [][]content.Ref
 	batch := make([]content.Ref, 0, len(refs)) // each batch begins where the last one ends
 	var bytes int64
@@ -29,7 +37,7 @@ func cutBatches(refs []content.Ref) [][]content.Ref {
 			batches = append(batches, refs[i:i+1])
 			continue
 		}
-		if len(batch) == batchBlobs || bytes+ref.Size > batchBytes {
+		if len(batch) == blobs || bytes+ref.Size > batchBytes {
 			batches, batch, bytes = append(batches, slices.Clip(batch)), batch[len(batch):], 0
 		}
 		batch, bytes = append(batch, ref), bytes+ref.Size

@@ -18,8 +18,10 @@ import (
 )
 
 const (
-	// readAhead is how many chunks of one large blob are on their way at a time.
+	// readAhead is how many chunks of one large blob are on their way at a time, at least.
 	readAhead = 6
+	// sharedAhead is divided among the large blobs that a client is reading, if that gives each more.
+	sharedAhead = 16
 	// relayPatience is the lull after which a reader that was referred to another node goes back.
 	relayPatience = 2 * time.Second
 )
@@ -54,7 +56,7 @@ func (c *Client) fetch(ctx context.Context, refs []content.Ref, how manner, rece
 	}
 	var mu sync.Mutex
 	var missing []content.Ref
-	batches := cutBatches(wanted)
+	batches := cutReads(wanted)
 	err := inParallel(ctx, len(batches), func(ctx context.Context, index int) error {
 		outcomes, unfinished := c.readBatch(ctx, batches[index], how)
 		for i, o := range outcomes {
@@ -188,9 +190,11 @@ func (c *Client) eachChunk(ctx context.Context, ref content.Ref, how manner, tak
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	c.reading.Add(1)
+	defer c.reading.Add(-1)
 	var window []chan result
 	for next, count := int64(0), chunk.Count(ref.Size); next < count || len(window) > 0; window = window[1:] {
-		for ; next < count && len(window) < readAhead; next++ {
+		for ; next < count && len(window) < max(readAhead, sharedAhead/int(c.reading.Load())); next++ {
 			done := make(chan result, 1)
 			window = append(window, done)
 			go func(index int64) {
