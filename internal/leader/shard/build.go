@@ -25,10 +25,10 @@ type build struct {
 	latest     Status
 	waited     int // ticks
 
-	evaluations uint32           // that it has had
-	wants       step.Table[want] // not yet answered
-	wantsBytes  int64            // that their tasks weigh
-	hintsBytes  int64            // of all that it has announced
+	evaluations uint32  // that it has had
+	wants       wantSet // not yet answered
+	wantsBytes  int64   // that their tasks weigh
+	hintsBytes  int64   // of all that it has announced
 	// failed has the answers that were failures, or a new evaluation would run those steps again. Any other
 	// answer can be had again for nothing, and an evaluation that wants a rerun is not evicted.
 	failed map[step.ID]*step.Answer
@@ -36,16 +36,6 @@ type build struct {
 	eviction
 	outbox
 }
-
-// A want is small, since hundreds of cold builds have millions.
-type want struct {
-	task      *step.Task
-	remaining float32 // a time.Duration
-	by        uint32  // the last evaluation to ask
-}
-
-// Identity implements step.Identified.
-func (w want) Identity() *step.ID { return &w.task.ID }
 
 func (b *build) activity() Activity {
 	switch {
@@ -103,27 +93,29 @@ func (s *Shard) drop(b *build) {
 		s.detach(b)
 		e.task.Stop()
 	}
-	for w := range b.wants.All() {
-		s.release(b, w.task)
+	for w := range b.wants.all() {
+		s.release(b, w.held)
 	}
-	b.dropped, b.wants, b.outbox = true, step.Table[want]{}, outbox{}
+	b.dropped, b.wants, b.outbox = true, wantSet{}, outbox{}
 	delete(s.builds, b.handle)
 }
 
 // want passes on what is not under way already.
 func (s *Shard) want(e *Evaluation, wants []step.Want) {
 	b := e.build
+	b.unsent = slices.Grow(b.unsent, len(wants))
 	for _, w := range wants {
 		e.reran = e.reran || w.Rerun
+		shared, _ := s.memory.steps.Get(w.ID)
 		if answer, ok := b.failed[w.ID]; ok {
 			e.news.Answers = append(e.news.Answers, answer)
-		} else if known, ok := b.wants.Get(w.ID); ok {
-			b.wants.Put(want{known.task, known.remaining, b.evaluations})
-		} else if failure := s.hold(b, w.Task); failure != nil {
+		} else if known := b.wants.get(shared.number()); known.held != nil {
+			b.wants.put(want{known.held, known.remaining, b.evaluations})
+		} else if held, failure := s.hold(b, w.Task, shared); failure != nil {
 			e.news.Answers = append(e.news.Answers, &step.Answer{ID: w.ID, Failure: failure})
 		} else {
-			b.wants.Put(want{w.Task, float32(w.Remaining), b.evaluations})
-			b.unsent = append(b.unsent, w)
+			b.wants.put(want{held, float32(w.Remaining), b.evaluations})
+			b.unsent = append(b.unsent, unsentWant{held, w.Remaining})
 		}
 	}
 	s.noteChanged(b)
@@ -135,9 +127,11 @@ func (s *Shard) answer(b *build, answers []*step.Answer) {
 		if entry := answer.Entry; entry != nil && (s.told == nil || entry.Index > s.told.Index) {
 			s.told = entry
 		}
-		w, wanted := b.wants.Take(answer.ID)
+		shared, _ := s.memory.steps.Get(answer.ID)
+		w := b.wants.take(shared.number())
+		wanted := w.held != nil
 		if wanted {
-			s.release(b, w.task)
+			s.release(b, w.held)
 		}
 		if wanted && e != nil && w.by == b.evaluations {
 			e.news.Answers = append(e.news.Answers, answer)
@@ -151,22 +145,23 @@ func (s *Shard) answer(b *build, answers []*step.Answer) {
 	}
 	if e != nil { // also without news: it may wait for room
 		s.wake(e)
-	} else if b.answered = b.evicted; b.evicted && (b.wants.Len() == 0 || anyFailed) {
+	} else if b.answered = b.evicted; b.evicted && (b.wants.count == 0 || anyFailed) {
 		s.revive(b)
 	}
 }
 
 // restate has all that the build waits for sent on the present stream, the most urgent first.
 func (s *Shard) restate(b *build) {
-	b.outbox = outbox{session: s.session, account: &account{session: s.session}, unsent: make([]step.Want, 0, b.wants.Len())}
-	for w := range b.wants.All() {
-		b.unsent = append(b.unsent, step.Want{Task: w.task, Remaining: time.Duration(w.remaining)})
+	b.outbox = outbox{session: s.session, account: &account{session: s.session}}
+	b.unsent = make([]unsentWant, 0, b.wants.count)
+	for w := range b.wants.all() {
+		b.unsent = append(b.unsent, unsentWant{w.held, time.Duration(w.remaining)})
 	}
-	slices.SortFunc(b.unsent, func(a, b step.Want) int {
-		if a.Remaining != b.Remaining {
-			return cmp.Compare(b.Remaining, a.Remaining)
+	slices.SortFunc(b.unsent, func(a, b unsentWant) int {
+		if a.remaining != b.remaining {
+			return cmp.Compare(b.remaining, a.remaining)
 		}
-		return slices.Compare(a.ID[:], b.ID[:])
+		return a.held.step.id.Compare(b.held.step.id)
 	})
 	if len(b.unsent) > 0 {
 		b.queued, s.session.backlog = true, append(s.session.backlog, b)

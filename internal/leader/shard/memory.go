@@ -21,7 +21,9 @@ type memory struct {
 	used      int64 // by evaluations
 	wants     int64 // by unanswered wants
 	count     int   // of those
-	tasks     map[*step.Task]heldTask
+	tasks     map[*step.Task]*heldTask
+	steps     step.Table[*heldStep]
+	serial    uint64   // of the last of those
 	allowance int64    // of the leader's memory, as it last said
 	revived   []*build // they wait for room, in order
 }
@@ -71,7 +73,7 @@ func (s *Shard) makeRoom(bytes int64, asker Handle) bool {
 		case !e.reran && s.memory.used+bytes > limit-limit/10:
 			s.detach(b)
 			e.task.Stop()
-			b.evicted, b.answered = true, b.wants.Len() == 0
+			b.evicted, b.answered = true, b.wants.count == 0
 		}
 	}
 	return first || s.memory.used+bytes <= limit

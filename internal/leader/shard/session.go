@@ -40,7 +40,7 @@ type outbox struct {
 	account  *account
 	queued   bool
 	blocked  bool // its next want waits for room on the leader
-	unsent   []step.Want
+	unsent   []unsentWant
 	upcoming []step.Upcoming
 	reported Status
 	ended    bool

@@ -94,7 +94,7 @@ type Shard struct {
 // New returns a Shard that has no build.
 func New(config Config, host Host) *Shard {
 	s := &Shard{config: config, host: host, load: Load{Processors: config.Processors}}
-	s.memory.tasks, s.memory.allowance = map[*step.Task]heldTask{}, config.BuildsBytes
+	s.memory.tasks, s.memory.allowance = map[*step.Task]*heldTask{}, config.BuildsBytes
 	s.reset()
 	return s
 }

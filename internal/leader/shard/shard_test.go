@@ -17,7 +17,7 @@ import (
 // A host runs no evaluation: the test speaks for each.
 type host struct {
 	*Shard
-	t       *testing.T
+	t       testing.TB
 	ledger  *state.State
 	term    uint64
 	stream  *stream
@@ -41,7 +41,7 @@ func (h *host) Start(e *Evaluation) Task {
 	return idleTask{}
 }
 
-func newHost(t *testing.T) *host {
+func newHost(t testing.TB) *host {
 	h := &host{t: t, ledger: statetest.New(t)}
 	h.Shard = New(Config{Ledger: h.ledger, Processors: 1, MemoBytes: 1 << 20, BuildsBytes: 1 << 30, MaxBuildBytes: 1 << 30}, h)
 	h.elect()

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"slices"
+	"time"
 
 	"github.com/quarrylabs/quarry/internal/step"
 )
@@ -20,7 +21,33 @@ const (
 	fewWantsDivisor = 1024
 )
 
+// A heldStep is an identity that some build wants.
+type heldStep struct {
+	id     step.ID
+	serial uint64    // from 1, and never used again
+	tasks  int       // that are held for it; nearly always one
+	latest *heldTask // one of those, or nil
+}
+
+// Identity implements step.Identified.
+func (h *heldStep) Identity() *step.ID { return &h.id }
+
+// number returns the serial, or for nil one that no step has.
+func (h *heldStep) number() uint64 {
+	if h == nil {
+		return 0
+	}
+	return h.serial
+}
+
+type unsentWant struct {
+	held      *heldTask
+	remaining time.Duration
+}
+
 type heldTask struct {
+	task  *step.Task
+	step  *heldStep
 	wants int32
 	bytes int64
 	payer *account // of the first build to send it to a leader
@@ -34,51 +61,72 @@ type account struct {
 
 func (a *account) add(bytes int64) { a.bytes, a.session.sent = a.bytes+bytes, a.session.sent+bytes }
 
-// hold counts a new want, unless its task is too large.
-func (s *Shard) hold(b *build, task *step.Task) *step.Failure {
+// hold counts a new want, unless its task is too large. shared is the task's step, if that is held.
+func (s *Shard) hold(b *build, task *step.Task, shared *heldStep) (*heldTask, *step.Failure) {
 	m := &s.memory
-	held := m.tasks[task]
-	if held.wants++; held.wants == 1 {
-		if held.bytes = task.Weight(); held.bytes > MaxTaskBytes && task.TextBytes() > MaxTaskBytes {
+	held := m.find(task, shared)
+	if held == nil {
+		bytes := task.Weight()
+		if bytes > MaxTaskBytes && task.TextBytes() > MaxTaskBytes {
 			failure := step.Fail(step.LimitExceeded, "the step's command, and the paths and link targets of its inputs, take more than %d MiB", MaxTaskBytes>>20)
 			failure.ID = task.ID
-			return failure
+			return nil, failure
 		}
-		m.wants += held.bytes
+		if shared == nil {
+			m.serial++
+			shared = &heldStep{id: task.ID, serial: m.serial}
+			m.steps.Put(shared)
+		}
+		held = &heldTask{task: task, step: shared, bytes: bytes}
+		shared.latest, shared.tasks = held, shared.tasks+1
+		m.tasks[task], m.wants = held, m.wants+bytes
 	}
-	m.tasks[task], m.wants, m.count = held, m.wants+wantBytes, m.count+1
+	held.wants++
+	m.wants, m.count = m.wants+wantBytes, m.count+1
 	b.wantsBytes += held.bytes
-	return nil
+	return held, nil
 }
 
-func (s *Shard) release(b *build, task *step.Task) {
-	m := &s.memory
-	held := m.tasks[task]
+func (m *memory) find(task *step.Task, shared *heldStep) *heldTask {
+	switch {
+	case shared == nil:
+		return nil
+	case shared.latest != nil && shared.latest.task == task:
+		return shared.latest
+	}
+	return m.tasks[task]
+}
+
+func (s *Shard) release(b *build, held *heldTask) {
+	m, shared := &s.memory, held.step
 	m.wants, m.count = m.wants-wantBytes, m.count-1
 	b.wantsBytes -= held.bytes
 	if held.wants--; held.wants > 0 {
-		m.tasks[task] = held
 		return
 	}
-	delete(m.tasks, task)
+	delete(m.tasks, held.task)
+	if shared.tasks--; shared.tasks == 0 {
+		m.steps.Take(shared.id)
+	} else if shared.latest == held {
+		shared.latest = nil
+	}
 	if held.payer != nil {
 		held.payer.add(-held.bytes)
 	}
 	if m.wants -= held.bytes; s.session != nil {
-		s.session.released = append(s.session.released, task)
+		s.session.released = append(s.session.released, held.task)
 	}
 }
 
 // isFull says whether b must not add to the wants. No eviction frees those, but builders do, whatever evaluations wait for.
 // New builds are refused long before, so this is for accepted ones whose generators turn out to make too much.
 func (s *Shard) isFull(b *build) bool {
-	few := s.isSmall(int64(b.wants.Len())*wantBytes) && b.wantsBytes <= s.config.BuildsBytes/fewWantsDivisor
+	few := s.isSmall(int64(b.wants.count)*wantBytes) && b.wantsBytes <= s.config.BuildsBytes/fewWantsDivisor
 	return s.memory.wants > min(s.config.BuildsBytes, s.memory.allowance) && !few
 }
 
 // price returns what a task would add to the leader's memory.
-func (s *Shard) price(task *step.Task) int64 {
-	held := s.memory.tasks[task]
+func (s *Shard) price(held *heldTask) int64 {
 	if held.payer != nil && held.payer.session == s.session {
 		return 0
 	}
@@ -92,23 +140,23 @@ func (s *Shard) affords(b *build, bytes int64) bool {
 }
 
 func (s *Shard) maySend(b *build) bool {
-	return len(b.unsent) == 0 || s.affords(b, s.price(b.unsent[0].Task))
+	return len(b.unsent) == 0 || s.affords(b, s.price(b.unsent[0].held))
 }
 
 // takeWants returns the next of a build's wants for the leader, and their weight.
 func (s *Shard) takeWants(b *build) (wants []step.Want, bytes int64) {
 	taken := 0
-	wants, b.blocked = b.unsent[:0], false
-	for _, w := range b.unsent[:min(len(b.unsent), wantsPerTurn)] {
-		if current, _ := b.wants.Get(w.ID); current.task == w.Task {
-			price := s.price(w.Task)
+	turn := b.unsent[:min(len(b.unsent), wantsPerTurn)]
+	wants, b.blocked = slices.Grow(wants, len(turn)), false
+	for _, w := range turn {
+		if held := w.held; b.wants.get(held.step.serial).held == held {
+			price := s.price(held)
 			if b.blocked = !s.affords(b, price); b.blocked || bytes > wantsPerTurn*bytesPerWant {
 				break
 			}
-			if wants, bytes = append(wants, w), bytes+price; price > 0 {
-				held := s.memory.tasks[w.Task]
+			wants, bytes = append(wants, step.Want{Task: held.task, Remaining: w.remaining}), bytes+price
+			if price > 0 {
 				held.payer = b.account
-				s.memory.tasks[w.Task] = held
 				b.account.add(price)
 			}
 		}

@@ -82,6 +82,7 @@ func (e *Encoder) Encode(report *Report) *wire.EvaluatorReport {
 	for _, update := range report.Updates {
 		encoded := &wire.EvaluationUpdate{Build: update.Build, Status: update.Status.wire(), Result: update.Result, GaveUp: update.GaveUp, Error: []byte(update.Error)}
 		encoded.Lapsed = wire.FromDigests(update.Lapsed)
+		encoded.Wants, encoded.Remaining = make([]uint64, 0, len(update.Wants)), make([]int64, 0, len(update.Wants))
 		for _, want := range update.Wants {
 			number, sent := e.numbers[want.Task]
 			if !sent {
