@@ -36,6 +36,8 @@ const (
 	// A build counts as worked on for one or two periods.
 	period       = 2 * time.Second
 	lookInterval = 20 * time.Millisecond
+	// While no build is being worked on, a death could blame none.
+	idleInterval = 500 * time.Millisecond
 )
 
 // A Box is safe for concurrent use.
@@ -44,6 +46,7 @@ type Box struct {
 	deaths [][]uint64
 	died   bool // the last process did
 	stop   func()
+	noted  chan struct{} // has a token after a new mark
 
 	mu              sync.Mutex
 	current, before map[uint64]bool
@@ -58,7 +61,7 @@ type Box struct {
 func Open(dir string, memoryLimit int64) *Box { return open(dir, memoryLimit, "/") }
 
 func open(dir string, memoryLimit int64, k kernel) *Box {
-	b := &Box{dir: filepath.Join(dir, folder), current: map[uint64]bool{}}
+	b := &Box{dir: filepath.Join(dir, folder), current: map[uint64]bool{}, noted: make(chan struct{}, 1)}
 	if err := errors.Join(b.investigate(k), b.begin()); err != nil {
 		slog.Warn("a crash of this scheduler may leave no record of its builds", "error", err)
 	}
@@ -125,7 +128,14 @@ func (b *Box) Note(mark uint64) {
 	known := b.current[mark] || b.before[mark]
 	b.current[mark] = true
 	b.mu.Unlock()
-	if b.died && !known {
+	if known {
+		return
+	}
+	select {
+	case b.noted <- struct{}{}:
+	default:
+	}
+	if b.died {
 		b.writing.Lock()
 		defer b.writing.Unlock()
 		b.write(binary.LittleEndian.AppendUint64(append(b.written, make([]byte, max(8-len(b.written), 0))...), mark), len(b.written))
@@ -143,11 +153,16 @@ func (b *Box) write(data []byte, same int) {
 
 func (b *Box) watch(ctx context.Context, memory *gauge) {
 	began, saved := time.Now(), -1
-	for ticks := time.Tick(lookInterval); ; {
+	for idle := false; ; {
+		pause, woken := lookInterval, chan struct{}(nil)
+		if idle {
+			pause, woken = idleInterval, b.noted
+		}
 		select {
 		case <-ctx.Done():
 			return
-		case <-ticks:
+		case <-woken:
+		case <-time.After(pause):
 		}
 		plight := memory.read()
 		b.mu.Lock()
@@ -155,6 +170,7 @@ func (b *Box) watch(ctx context.Context, memory *gauge) {
 			b.current, b.before, began, saved = map[uint64]bool{}, b.current, time.Now(), -1
 		}
 		noted := len(b.current)
+		idle = noted+len(b.before) == 0
 		b.mu.Unlock()
 		if noted != saved || plight != b.plight {
 			saved, b.plight = noted, plight
