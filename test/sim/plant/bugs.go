@@ -122,7 +122,7 @@ var bugs = []bug{
 	},
 	{
 		"a want that is not restated", "internal/leader/shard/build.go",
-		"b.unsent = append(b.unsent, step.Want{Task: w.task, Remaining: time.Duration(w.remaining)})", "_ = time.Duration(w.remaining)",
+		"b.unsent = append(b.unsent, unsentWant{w.held, time.Duration(w.remaining)})", "_ = time.Duration(w.remaining)",
 		storms,
 	},
 	{
