@@ -28,7 +28,7 @@ The bound was 1 s at first, which gave a step of a minute about 100 looks in pla
 
 ## Links
 
-I expected `index=on` to be what joins an input and a hard link to it. With `index=off`, the test's names were one file all the same. What joins them is that root's overlay can follow a file handle back to the lower file. The index is kept, since the kernel then logs it when it cannot.
+I expected `index=on` to be what joins an input and a hard link to it. With `index=off`, the test's names were one file all the same. What joins them is that root's overlay can follow a file handle back to the lower file. The index was kept at first, since the kernel then logs it when it cannot. It went because it [costs each step a look-up for each input](builder-cost.md).
 
 ## What is left
 

@@ -57,15 +57,13 @@ func (p *plan) mountBuild(r *request, guarded bool) systemCall {
 	if r.Lower == "" {
 		return p.bind(r.Space+upperName, build)
 	}
-	// An input and a hard link to it are one file only if the overlay can follow file handles, as an index needs too.
-	// That takes root.
-	index := "index=off"
-	if guarded {
-		if index = "index=on"; r.Redirects {
-			index += ",redirect_dir=on"
-		}
+	// An input and a hard link to it are one file if the overlay can follow file handles, which takes root.
+	// An index would serve only inputs that already have several names, and none has.
+	options := "index=off"
+	if guarded && r.Redirects {
+		options += ",redirect_dir=on"
 	}
 	// Without volatile, each unmount would sync the whole disk.
-	return p.overlay(build, 0, guarded, index+",volatile,upperdir="+r.Space+upperName+
+	return p.overlay(build, 0, guarded, options+",volatile,upperdir="+r.Space+upperName+
 		",workdir="+r.Space+workName+",lowerdir="+overlayEscaper.Replace(r.Lower))
 }

@@ -86,9 +86,9 @@ func TestAGuardedInputAndItsLinkAreOneFile(t *testing.T) {
 	onlyIf(t, true)
 	f := start(t, Config{})
 	const script = `ln a b; stat -c %i a b | uniq | wc -l; flock a flock -n b echo apart
-		echo longer >a; cp b c; echo longer still >b; cp a d; cat c d; grep -o index=on /proc/self/mountinfo`
+		echo longer >a; cp b c; echo longer still >b; cp a d; cat c d`
 	for _, f := range []fixture{f, f.disk()} {
-		f.expect(f.shell(script, f.layer(map[string]string{"a": "x"})), "1\nlonger\nlonger still\nindex=on")
+		f.expect(f.shell(script, f.layer(map[string]string{"a": "x"})), "1\nlonger\nlonger still")
 	}
 }
 

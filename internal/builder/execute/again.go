@@ -61,7 +61,7 @@ func (a *Attempt) cleared() bool {
 }
 
 // toRaise returns nil if a run's outcome stands. Otherwise the run may have seen an input and a hard link to it as two
-// files, as an overlay without an index shows them, and the next must have these inputs in its upper directory from the
+// files, as an ordinary user's overlay shows them, and the next must have these inputs in its upper directory from the
 // start. A second run that links yet others is followed by one with all.
 func (a *Attempt) toRaise(outcome error) *trees.Tree {
 	failure, failed := errors.AsType[*step.Failure](outcome)

@@ -63,7 +63,7 @@ func Serve(device *os.File, cache *blobs.Cache, step, system Owner) (*Server, er
 	s.kernel, err = fuse.NewServer(files, fmt.Sprintf("/dev/fd/%d", fd), &fuse.MountOptions{
 		MaxBackground: maxBackground, DisableXAttrs: true, DisableSplice: true,
 		EnableSymlinkCaching: true, ExplicitDataCacheControl: true,
-		ExtraCapabilities:    fuse.CAP_EXPORT_SUPPORT, // an overlay with an index finds files by their handles
+		ExtraCapabilities:    fuse.CAP_EXPORT_SUPPORT, // root's overlay finds files by their handles
 		DisabledCapabilities: fuse.CAP_PASSTHROUGH,    // which would use up a level of stacking
 		Logger:               slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),
 		// The library would answer with EIO, which a step could pass over.
