@@ -40,7 +40,7 @@ Five busy processors, so trust only the CPU times. The first two rows are 320 st
 | lines in `builder` and `sandbox`, without tests | 17,096 | about 14,800 |
 
 Two rows are losses. Kept copies went with the watchers that made them safe, so every step's small inputs are written and removed again. That is most of the builder's 10 ms.
-Two ways are open, and neither was measured: to move recurring directories in from a shelf, or to lower the bounds so that compiles share views. The second changes `step.Behaviour`.
+Guarded builders have since got [lower bounds](builder-cost.md).
 Every step now mounts, so every step of a large build takes a turn at [the mount lock](mount-lock.md).
 
 ## Three modes, three images

@@ -20,7 +20,7 @@ So nothing is sampled: after the run, the builder asks the server one question, 
 
 The server is a process of its own. The builder reads the outputs, and ext4 waits for its metadata uninterruptibly. A builder that served those blocks itself could not be killed.
 
-**Costs.** The first version's run of a trivial step, with `mkfs.ext4`, took about 30 ms. The sums take a thousandth of what is written. Steps in memory pay nothing.
+**Costs.** A trivial step with its `mkfs.ext4` took about 30 ms, in one run. The sums take a thousandth of what is written. Steps in memory pay nothing.
 The machine needs loop devices and `mkfs.ext4`. Without them the builder still joins, and such a step fails with `limit_exceeded` and says what lacks. Falling back to a directory would have kept the wrong result.
 
 **What is left.** Root can still write through `/proc/PID/root`, as it can to the step's memory. No walk of the disk leads there.
@@ -31,3 +31,5 @@ The test that writes 200 MB twice took 4.1 s with it, against 1.2 s on ext4, so 
 Before Linux 6.6 an unguarded overlay cannot lie on a tmpfs, so each step under one pays for such a volume there. Other steps now stay in memory on those kernels too.
 
 **A wrong turn.** The visitor's test first passed while no volume could be made at all, since a void run and an empty listing looked alike. It now demands the step's own file in the listing.
+
+**Linux 6.1**, in qemu, found that its loop driver takes the size that the kernel has cached, which was zero. With a `fstat` first, the volumes' tests pass there, and so does a step of either kind of builder, the unguarded one as an ordinary user.
