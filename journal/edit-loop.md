@@ -75,3 +75,8 @@ Three edits each, from a new client, with the recipe of `quarry init`. None was 
 Meson calls `stat` on each source, so it runs again after any edit that changes a size. That is 1.6 s of FriBidi's time.
 OpenBLAS misses the aim too. Its one archive of about 7,300 objects takes 8.4 s as a step, and ninja's whole build 5.9 s. All else takes 0.85 s. I did not profile that step.
 Its cold build took 375 s, and ninja's 248 s. I did not compare these projects' files with ninja's, which built them at other paths.
+
+## Tests
+
+`TestRecipeSeeds` passed the new seeds 820001 to 820550. Three in four now use a workspace generator, and each offered target is compared with the build directory's.
+With the comparison of outlines taken out of the carrying, the random test of overlapping builds fails in 41 seeds.

@@ -115,3 +115,27 @@ func TestWorkspaceGeneratorWhoseRecipeIsAnInput(t *testing.T) {
 		equal(t, "text", w.Cat(w.Steps(build.ID)[0].Outputs["r"]), text)
 	}
 }
+
+// One workspace generator leads to the recipe's image, and so passes over it. Another hands it on.
+func TestWorkspaceGeneratorsAndTheDefaultImage(t *testing.T) {
+	w := onShared(t)
+	w.WriteRecipe("system.json", only(shell(
+		"mkdir out; echo $SALT >out/release; cp -L --parents /bin/sh $(ldd /bin/sh | grep -o '/[^ ]*') out", nil)))
+	w.WriteRecipe("user.json", only(shell("read r </release; echo $r >out", nil)))
+	generator := func(file string) string {
+		return `{"inputs": {"r": "./` + file + `"}, "run": ["sh", "-c", ":"], "recipes": {"r": "r"}, "workspace": {}}`
+	}
+	w.Write("build.json", `{"image": "maker^r^out", "outputs": {"out": "user^r^out"},
+		"steps": {"maker": `+generator("system.json")+`, "user": `+generator("user.json")+`}}`)
+	equal(t, "release", w.Cat(w.Build("build.json").Outputs["out"]), w.Salt+"\n")
+}
+
+// Or else stat would tell of their bytes.
+func TestEqualInputsAreTwoFiles(t *testing.T) {
+	w := onShared(t)
+	w.Shell("mkdir src; echo 1 | tee src/a >src/b")
+	w.Build(w.WriteRecipe("build.json", only(step{
+		Inputs: inputs{".": "./src"}, Workspace: &harness.StepWorkspace{},
+		Run: []string{"sh", "-ec", "test $(stat -c %i a) != $(stat -c %i b); test $(stat -c %h a) = 1"},
+	})))
+}
