@@ -39,7 +39,7 @@ func startFleet(ctx context.Context, dir string, o options) (*fleet, error) {
 		return nil, err
 	}
 	f := &fleet{options: o}
-	if f.success, err = storeOutput(ctx, definition); err != nil {
+	if f.success, err = storeOutput(ctx, definition, o.attach != ""); err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithCancel(ctx)
@@ -76,7 +76,7 @@ func follow(definition *cluster.Definition, index int) (*failover.Link, error) {
 }
 
 // storeOutput uploads the one output, so that reports carry real receipts.
-func storeOutput(ctx context.Context, definition *cluster.Definition) (*wire.Success, error) {
+func storeOutput(ctx context.Context, definition *cluster.Definition, ofAction bool) (*wire.Success, error) {
 	config, err := builderConfig(definition, 0)
 	if err != nil {
 		return nil, err
@@ -89,12 +89,18 @@ func storeOutput(ctx context.Context, definition *cluster.Definition) (*wire.Suc
 	var bundle content.Bundle
 	blob := content.BytesBlob([]byte("no process wrote this\n"))
 	bundle.Add(blob)
-	upload, err := store.Upload(ctx, &bundle, []content.Ref{blob.Ref})
+	output := content.Entry{Name: outputName, Node: content.File(blob.Ref, false)}
+	if ofAction {
+		all := content.NewDirectory([]content.Entry{output})
+		bundle.Add(all.Blob())
+		output = content.Entry{Name: step.ActionOutputs, Node: all.Node()}
+	}
+	upload, err := store.Upload(ctx, &bundle, []content.Ref{output.Ref})
 	if err != nil {
 		return nil, err
 	}
 	return &wire.Success{
-		Outputs:  wire.FromOutputs([]content.Entry{{Name: outputName, Node: content.File(blob.Ref, false)}}),
+		Outputs:  wire.FromOutputs([]content.Entry{output}),
 		Receipts: wire.FromReceipts(upload.Receipts), Started: time.Now().UnixMicro(),
 	}, nil
 }

@@ -27,7 +27,7 @@ import (
 )
 
 type options struct {
-	quarry                         string
+	quarry, attach                 string
 	builders, slots, builds, steps int
 	duration                       time.Duration
 }
@@ -35,13 +35,15 @@ type options struct {
 func main() {
 	var o options
 	flag.StringVar(&o.quarry, "quarry", "", "the quarry program")
+	// It lets gatewayload measure without processes. Off, since it measures nothing itself. See journal/gateway.md.
+	flag.StringVar(&o.attach, "attach", "", "only add the fake builders to the cluster in this `directory`")
 	flag.IntVar(&o.builders, "builders", 1000, "fake builders")
 	flag.IntVar(&o.slots, "slots", 32, "slots of each")
 	flag.IntVar(&o.builds, "builds", 8, "builds at once, which share no step")
 	flag.IntVar(&o.steps, "steps", 40_000, "steps in each")
 	flag.DurationVar(&o.duration, "duration", 100*time.Millisecond, "mean time for which a step holds its slot")
 	flag.Parse()
-	if o.quarry == "" || min(o.builders, o.slots, o.builds, o.steps) < 1 || o.duration < 0 || flag.NArg() > 0 {
+	if o.quarry+o.attach == "" || min(o.builders, o.slots, o.builds, o.steps) < 1 || o.duration < 0 || flag.NArg() > 0 {
 		flag.Usage()
 		os.Exit(2)
 	}
@@ -55,6 +57,14 @@ func main() {
 }
 
 func run(ctx context.Context, out io.Writer, o options) (err error) {
+	if o.attach != "" {
+		fleet, err := startFleet(ctx, o.attach, o)
+		if err == nil {
+			<-ctx.Done()
+			fleet.stop()
+		}
+		return err
+	}
 	dir, err := os.MkdirTemp("", "quarry-schedload-")
 	if err != nil {
 		return err
