@@ -32,6 +32,7 @@ type blobs struct {
 
 	writes  *joiner[*content.Blob, struct{}]
 	reads   *joiner[content.Ref, []byte]
+	offers  *joiner[content.Ref, bool]
 	retains *joiner[content.Ref, bool]
 }
 
@@ -49,7 +50,12 @@ func newBlobs(ctx context.Context, store content.Store, lookout *lookout) *blobs
 	b.writes = newJoiner(ctx, func(ctx context.Context, all []*content.Blob) ([]struct{}, error) {
 		return make([]struct{}, len(all)), b.upload(ctx, all...)
 	})
-	b.reads, b.retains = newJoiner(ctx, b.fetch), newJoiner(ctx, b.retain)
+	retaining := func(mayBeNew bool) *joiner[content.Ref, bool] {
+		return newJoiner(ctx, func(ctx context.Context, refs []content.Ref) ([]bool, error) {
+			return b.retain(ctx, refs, mayBeNew)
+		})
+	}
+	b.reads, b.offers, b.retains = newJoiner(ctx, b.fetch), retaining(true), retaining(false)
 	return b
 }
 
@@ -69,10 +75,21 @@ func (b *blobs) doubt(refs []content.Ref) {
 	}
 }
 
-// missing returns those of refs that the cache lacks, and has the others stamped.
-func (b *blobs) missing(ctx context.Context, refs []content.Ref) (missing []content.Ref, err error) {
+// missing returns those of refs that the cache lacks, and has the others stamped. Most are expected to be there.
+func (b *blobs) missing(ctx context.Context, refs []content.Ref) ([]content.Ref, error) {
+	return b.missingBy(ctx, b.retains, refs)
+}
+
+// unsent is missing for blobs that may well be new.
+func (b *blobs) unsent(ctx context.Context, refs []content.Ref) ([]content.Ref, error) {
+	return b.missingBy(ctx, b.offers, refs)
+}
+
+func (b *blobs) missingBy(
+	ctx context.Context, way *joiner[content.Ref, bool], refs []content.Ref,
+) (missing []content.Ref, err error) {
 	unknown := slices.DeleteFunc(slices.Clone(refs), b.isStamped)
-	held, err := b.retains.do(ctx, unknown...)
+	held, err := way.do(ctx, unknown...)
 	for i := range held {
 		if !held[i] {
 			missing = append(missing, unknown[i])
@@ -81,22 +98,29 @@ func (b *blobs) missing(ctx context.Context, refs []content.Ref) (missing []cont
 	return missing, err
 }
 
-func (b *blobs) retain(ctx context.Context, refs []content.Ref) ([]bool, error) {
-	ctx = presuming(ctx)
+// A call with this key does not wait to hear of the newest cache nodes before it finds a blob missing.
+// That takes a round of Raft, and being wrong costs only an upload.
+type casualKey struct{}
+
+// retain first asks for the sizes of those blobs that Retain would be slow to find missing. It tries to read each,
+// and has nodes make room for a large one.
+func (b *blobs) retain(ctx context.Context, refs []content.Ref, mayBeNew bool) ([]bool, error) {
+	if ctx = presuming(ctx); mayBeNew {
+		ctx = context.WithValue(ctx, casualKey{}, true)
+	}
 	epoch, held := b.lookout.epoch.Load(), make(map[content.Ref]bool, len(refs))
-	var large []content.Ref
+	var doubted []content.Ref
 	var digests []content.Digest
 	for _, ref := range refs {
-		if held[ref] = true; chunk.Large(ref.Size) {
-			large, digests = append(large, ref), append(digests, ref.Digest)
+		if held[ref] = true; mayBeNew || chunk.Large(ref.Size) {
+			doubted, digests = append(doubted, ref), append(digests, ref.Digest)
 		}
 	}
-	// Retain finds a large blob missing only after nodes have made room for it.
 	sizes, err := b.store.Sizes(ctx, digests)
 	if err != nil {
 		return nil, err
 	}
-	for i, ref := range large {
+	for i, ref := range doubted {
 		if sizes[i] != ref.Size {
 			delete(held, ref)
 		}

@@ -162,7 +162,7 @@ func (g *gateway) QueryWriteStatus(
 	if err != nil {
 		return nil, err
 	}
-	if missing, err := g.blobs.missing(ctx, []content.Ref{r.Ref}); err != nil || len(missing) > 0 {
+	if missing, err := g.blobs.unsent(ctx, []content.Ref{r.Ref}); err != nil || len(missing) > 0 {
 		return new(bytestream.QueryWriteStatusResponse), err
 	}
 	return &bytestream.QueryWriteStatusResponse{CommittedSize: r.sizeIfPresent(), Complete: true}, nil

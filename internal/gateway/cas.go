@@ -36,7 +36,7 @@ func (g *gateway) FindMissingBlobs(
 			return nil, err
 		}
 	}
-	missing, err := g.blobs.missing(ctx, refs)
+	missing, err := g.blobs.unsent(ctx, refs)
 	response := new(repb.FindMissingBlobsResponse)
 	for _, ref := range missing {
 		response.MissingBlobDigests = append(response.MissingBlobDigests, fromRef(ref))

@@ -76,7 +76,12 @@ func Run(ctx context.Context, config *cluster.NodeConfig) error {
 		return err
 	}
 	defer g.link.Close()
-	refresh := func(ctx context.Context) error { return g.link.Refresh(ctx, patience) }
+	refresh := func(ctx context.Context) error {
+		if ctx.Value(casualKey{}) != nil {
+			return nil
+		}
+		return g.link.Refresh(ctx, patience)
+	}
 	store, err := cache.Follow(config.Credential, g.link.Roster(), refresh, patience)
 	if err != nil {
 		return err
