@@ -199,6 +199,7 @@ func badActions(t *testing.T, _ *harness.Cluster, s *session) {
 		_, err := s.try(s.dice("", on(map[string]string{name: "unheard-of"})), false)
 		refused(t, err, codes.FailedPrecondition, name, `"unheard-of"`)
 	}
+	s.run(s.dice("", on(map[string]string{"OSFamily": "Linux", "Pool": "default", "cpus": "2", "memory": "64MiB"})))
 	_, err := remote.Await(s.WaitExecution(s.ctx, &repb.WaitExecutionRequest{Name: "operations/1"}))
 	refused(t, err, codes.NotFound)
 }

@@ -46,17 +46,17 @@ func TestBazelBuildsAndTestsAndASecondCheckoutIsAllHits(t *testing.T) {
 	w.checkOutputs(t)
 	checkAllHits(t, newCheckout(t, c))
 
-	result := w.bazel("test", "//:fails", "//:hangs", "--test_timeout=5").Wait().Expect(t, 3)
-	contains(t, result.Stdout, "FAILED in", "TIMEOUT in")
-	contains(t, w.Read("bazel-testlogs/fails/test.log"), "it is broken")
+	result := w.bazel("test", "//:hangs", "--test_timeout=5").Wait().Expect(t, 3)
+	contains(t, result.Stdout, "TIMEOUT in")
 	contains(t, w.Read("bazel-testlogs/hangs/test.log"), "so far")
 
 	gate := harness.NewGate(t)
 	w.Write("flaky.txt", statusAt(gate)+"; [ $s = 137 ]")
-	running := w.bazel("test", "//:flaky")
+	running := w.bazel("test", "//:flaky", "//:fails")
 	openOtherwise(t, gate)
 	gate.Open()
-	contains(t, running.Wait().Expect(t, 0).Stdout, "FLAKY, failed in 1 out of 2")
+	contains(t, running.Wait().Expect(t, 3).Stdout, "FLAKY, failed in 1 out of 2", "FAILED in")
+	contains(t, w.Read("bazel-testlogs/fails/test.log"), "it is broken")
 }
 
 func TestBazelOutlivesTheLeaderABuilderAndACacheNode(t *testing.T) {
