@@ -85,7 +85,7 @@ func (rc *recorder) Applied(fact *wire.Fact, entry *step.Entry) {
 		rc.conclude(first, step.Answer{Entry: entry})
 	}
 	if t != nil && t.rerun {
-		rc.conclude(t, compare(entry, wire.ToOutputs(fact.GetStepSucceeded().GetEntry().GetOutputs())))
+		rc.conclude(t, compare(entry, fact.GetStepSucceeded().GetEntry()))
 	}
 }
 
@@ -111,9 +111,12 @@ func (a *attempt) outdated(receipts []*wire.Receipt, now time.Duration) bool {
 	return a.outdatings >= MaxOutdated && now-a.firstRefused >= outdatedPatience
 }
 
-func compare(entry *step.Entry, outputs []content.Entry) step.Answer {
+func compare(entry *step.Entry, rerun *wire.TraceEntry) step.Answer {
+	outputs := wire.ToOutputs(rerun.GetOutputs())
 	if entry.Admits(outputs) {
 		return step.Answer{Entry: entry}
 	}
-	return step.Answer{Failure: step.Fail(step.Nondeterministic, "%s", entry.DescribeDifference(outputs))}
+	failure := step.Fail(step.Nondeterministic, "%s", entry.DescribeDifference(outputs))
+	failure.Reports = wire.ToRef(rerun.GetReports())
+	return step.Answer{Failure: failure}
 }

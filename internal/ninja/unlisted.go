@@ -5,6 +5,7 @@ package ninja
 
 import (
 	"os"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -14,6 +15,9 @@ import (
 	"github.com/quarrylabs/quarry/internal/ninja/state"
 	"github.com/quarrylabs/quarry/internal/ninja/view"
 )
+
+// editorsFile matches what comes and goes with an ordinary edit.
+var editorsFile = regexp.MustCompile(`~$|^\..*\.sw[a-p]$|^#.*#$|^\.#`)
 
 // recordUnlisted notes what the generator's try looked at in the project. The run that wrote the manifest came earlier,
 // so what has changed in between is disk.Unknown.
@@ -86,7 +90,8 @@ func (b *build) changedUnlisted() (names []string) {
 		listed[b.locate(name)] = true
 	}
 	for _, id := range changed {
-		if !listed[id] && len(b.makersOf(id)) == 0 && !b.parents[id] && !b.isScratch(id) && !b.isCache(id) {
+		if !listed[id] && len(b.makersOf(id)) == 0 && !b.parents[id] && !b.isScratch(id) && !b.isCache(id) &&
+			!editorsFile.MatchString(b.files.Name(id)) {
 			names = append(names, b.files.Path(id))
 		}
 	}

@@ -7,6 +7,7 @@ All are fixed.
 | `put oci:` lost a file, brought back a removed directory, or refused the image. | A layer may replace a directory and also have a whiteout for each of its files. Their paths were followed like any other, through the layer's own new link. A whiteout now seeks only what lower layers have. | `TestLayersAreAppliedInOrder` |
 | A hard link to a device refused the image. | Devices were dropped at once, and are now dropped at the end. | the same |
 | One socket in a report's directory lost all of the report. | Reports were gathered as strictly as outputs. A crashed test is just the one that leaves sockets. | `TestAPipeInAReportCostsNoOtherFile` |
+| A step that failed as `nondeterministic` had no reports. | The leader makes that failure, and left them out. | `TestARerunThatDiffersHasItsReports` |
 | Repeating `pin` succeeded with the content gone, and said `lost` after it was back. | It answered from the last renewal, which may be days old. It now renews. | `TestARepeatedPinLooksAtTheContent` |
 | `--cancel-on-exit` printed `accepted`, and wrote no reports. | It left by the path of an interrupt that does not know the result. | `TestACancelledJobGetsItsResultAndItsReports` |
 | `--events /dev/stdout` emptied a job's log. | Opening that name opens the file anew. | `TestEventsOnStandardOutputLeaveTheJobsLog` |

@@ -149,3 +149,15 @@ func TestAPipeInAReportCostsNoOtherFile(t *testing.T) {
 	w.Quarry("build", w.WriteRecipe("build.json", only(test)), "--reports", "reports").Expect(t, 1)
 	equal(t, "the report", w.Read("reports/only/more/log"), "kept")
 }
+
+func TestARerunThatDiffersHasItsReports(t *testing.T) {
+	_, w := onOwn(t, small()...)
+	test := testStep("date +%s%N >results/junit.xml; date +%s%N. >out")
+	test.Outputs = names{"out": "out"}
+	file := w.WriteRecipe("build.json", only(test))
+	w.Build(file, "--reports", "first")
+	w.BuildFails("nondeterministic", file, "--check", "--reports", "second")
+	if w.Read("first/only/junit") == w.Read("second/only/junit") {
+		t.Error("the check gave the first run's report")
+	}
+}
