@@ -20,6 +20,7 @@ and a decision that a later one has overturned is marked **superseded**.
 | [Reports](reports.md) | One directory for each run, and a row for each rerun. |
 | [Successors for steps that do not repeat](unreproducible-steps.md) | A proved loss makes the entry lapse, and the build is evaluated anew. |
 | [Stored content and pins](stored-content-and-pins.md) | A pin holds the horizon at its last renewal. |
+| [The gateway](gateway.md) | An action is one want, and hits rest on a short lease from the leader. |
 
 ## Evaluating and dispatching
 
@@ -39,7 +40,7 @@ and a decision that a later one has overturned is marked **superseded**.
 | [Which step runs first](step-order.md) | The longest remaining path, with durations kept by step name. A rebuild took 5 s in place of 7. |
 | [Where a step runs](placement.md) | A step with a large input prefers a builder that has staged one like it. That took 0.6 s off the median build. **Superseded** by [one estimate](one-estimate.md). |
 | [One estimate, and fetching ahead](one-estimate.md) | Trees in demand are kept current on enough builders, and wide steps book a builder early. Day's p99 fell from 8.8 s to 3.7 s on the same farm. |
-| [Pacing a rebuild](pacing.md) | Steps with slack start at an even pace, since a rebuild's burst filled every processor for four seconds. |
+| [Pacing a rebuild](pacing.md) | Steps with slack start at an even pace, since a rebuild's burst filled every processor for four seconds. **Superseded** by [one urgency](urgency.md). |
 | [Fair shares of the processors](processor-shares.md) | A large build's steps run at a lower priority. Small builds gained little, and the large one 14%. |
 | [Limiting mounts beside a large build](hog-turnstile.md) | Built and dropped. It gained nothing once most steps needed no mount. |
 | [Telling a frozen builder from a busy one](silence.md) | A late builder gets work last, and loses its steps after 4 s. A limit of 1.5 s ran steps twice. |
@@ -49,6 +50,7 @@ and a decision that a later one has overturned is marked **superseded**.
 | [Stragglers and backups](stragglers.md) | Runs are compared with their likes, and doubt goes against a backup. |
 | [Placing steps by memory](memory-for-steps.md) | Declared memory is a need, and learnt memory a guess. |
 | [Admitting builds that need no slot](admitting-hits.md) | A build is evaluated before it is refused. |
+| [One urgency for each step](urgency.md) | Steps start within their slack, and sooner while there is room. |
 
 ## The ledger
 
@@ -86,6 +88,9 @@ and a decision that a later one has overturned is marked **superseded**.
 | [Proving a bucket](bucket-proof.md) | A bucket is proved by use at the start. What minio-go leaves to its caller. |
 | [Zones](zones.md) | Writers keep to two zones first, and readers rely on that last. A dead node only moves to the end of the line. |
 | [A filling cache refuses builds in time](filling-cache.md) | Above the reserve, nodes turn away the sources of new builds. |
+| [Repair by stored cursors, and surplus copies](repair-by-cursors.md) | Stored cursors and filtered pages, in place of placement groups. |
+| [The cache's index on disk](cache-index.md) | The log is on disk, with 8-byte slots in memory. |
+| [Compression](compression.md) | The writer packs each chunk once. It saves bytes, not CPU. |
 
 ## Builders and the sandbox
 
@@ -119,6 +124,9 @@ and a decision that a later one has overturned is marked **superseded**.
 | [Telling a step its memory limit](telling-the-memory-limit.md) | Under a low limit the supervisor answers `sysinfo`. |
 | [What authors vouch for](what-authors-vouch-for.md) | Why no line of the manual's list can leave it. |
 | [A step on disk gets a volume](volumes.md) | A checked file system with no name. |
+| [What a step costs its builder](builder-cost.md) | What each change saved, and what only moved into the step. |
+| [Having the kernel log look-ups](logging-look-ups.md) | BPF logs them. Where the log cannot tell, the step runs again with its calls held. |
+| [What the supervisor costs a step](cost-of-a-cell.md) | Rarer looks, and a `/build` that stays mounted. |
 
 ## Ninja builds
 
@@ -141,6 +149,7 @@ and a decision that a later one has overturned is marked **superseded**.
 | [How the tests judge a build](ninja-oracles.md) | Real runs must be ninja's, outputs those of a fresh directory, and no byte lost. |
 | [A generator that is a hit after an edit](workspace-generators.md) | Sealing is a second step, so CMake is a hit after an edit. |
 | [One command for the recipe, and a step for each test](translated-tests.md) | `quarry init`, and the project's own tool for each test. |
+| [A one-line edit through a generator](edit-loop.md) | Most stages now cost what changed. |
 
 ## Looking into builds
 

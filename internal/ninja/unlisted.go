@@ -4,6 +4,7 @@ package ninja
 // when they change, and so neither may Quarry. The manifest is then unverified.
 
 import (
+	"bytes"
 	"os"
 	"regexp"
 	"slices"
@@ -24,7 +25,7 @@ var editorsFile = regexp.MustCompile(`~$|^\..*\.sw[a-p]$|^#.*#$|^\.#`)
 func (b *build) recordUnlisted(r *state.Record, try *view.Result) {
 	written := b.statOf(b.options.File)
 	copied := disk.Born(b.runner.Path(b.options.File)) > written.Modified // with its sources, in no order
-	differs := sync.OnceValue(func() bool { return b.hasOtherCommands(try) })
+	differs := sync.OnceValue(func() bool { return b.hasOtherCommands(try) || b.hasOtherFiles(r, try) })
 	files := b.identify(try.Observation)
 	for id, seen := range files {
 		if !b.inProject(id) || b.isScratch(id) || b.isCache(id) {
@@ -59,6 +60,20 @@ func (b *build) hasOtherCommands(try *view.Result) bool {
 	})
 	return err != nil || !slices.EqualFunc(fresh.Edges, b.graph.Edges, func(x, y *manifest.Edge) bool {
 		return x.Command() == y.Command()
+	})
+}
+
+// hasOtherFiles reports whether a try wrote other bytes than the user has. The logs of ninja and CMake
+// differ in every run.
+func (b *build) hasOtherFiles(r *state.Record, try *view.Result) bool {
+	return slices.ContainsFunc(r.Wrote, func(w state.Write) bool {
+		name := b.files.Path(w.File)
+		if strings.HasPrefix(b.files.Name(w.File), ".ninja_") || b.files.Name(b.files.Parent(w.File)) == "CMakeFiles" {
+			return false
+		}
+		fresh, unwritten := os.ReadFile(try.Locate(name))
+		old, absent := os.ReadFile(name)
+		return unwritten == nil && absent == nil && !bytes.Equal(fresh, old)
 	})
 }
 

@@ -88,6 +88,9 @@ Those that are still open are the [known issues](../../docs/known-issues.md). De
 | [Old bytecode is used](old-bytecode.md) | It is listed as unverified. |
 | [A swapped dyndep file makes a script run](swapped-dyndep-file.md) | A swap that could change a dyndep file fails by name. |
 | [Open: a kill just after a swap can make the next build fail needlessly](killed-after-a-swap.md) | By the old record, the new file looks edited. |
+| [A source that the generator does not list changed, and nothing was said](unlisted-generator-sources.md) | Its try's looks were thrown away. A cached value has no fix. |
+| [A marker that came just after the generator had run was missed](unlisted-marker.md) | The generated files' bytes tell it from an edit. |
+| [A mount below /tmp cost an overlay for each of its entries](crowded-tmp.md) | Most were left by killed builds. |
 
 ## Bugs in the ledger and the cache
 
@@ -339,3 +342,4 @@ Those that are still open are the [known issues](../../docs/known-issues.md). De
 | [`steps` came in several orders](steps-order.md) | It sorts by name and id. |
 | [Questions failed at once without a cache](questions-without-a-cache.md) | They ask again for 60 s, and exit with 69. |
 | [A script took an old `ready` for the new one](stale-ready-line.md) | It must remove the old log first. |
+| [Faults found by trying reports, images, pins and events](tests-and-releases.md) | Seven in the product, and what held. |

@@ -11,7 +11,7 @@
 | Try it again, and compare the manifests. | Costs a try for each edit, and misses the other files that it writes. |
 | **List it.** | Chosen. It needs no further try. |
 
-**The gap before the try.** The user's own run of the generator is not observed. A file that the try reads counts as changed if its status changed after the manifest's. One that it only asks about counts if the try's manifest also has other commands, since a new marker looks just like a header that an editor saved. Comparing the manifests' bytes would not do: CMake's first run lists more inputs than its second. [One case](unlisted-marker.md) is still missed.
+**The gap before the try.** The user's own run of the generator is not observed. A file that the try reads counts as changed if its status changed after the manifest's. One that it only asks about counts if the try's manifest also has other commands, since a new marker looks just like a header that an editor saved. Comparing the manifests' bytes would not do: CMake's first run lists more inputs than its second. It also counts if [another generated file differs](unlisted-marker.md).
 
 **Price.** A new file in a globbed directory is listed even if the pattern would not match it, unless it is an editor's backup or lock. A project that asks git for its version is rightly listed after each commit, and with `--dirty` it may be after an edit.
 

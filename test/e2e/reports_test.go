@@ -161,3 +161,11 @@ func TestARerunThatDiffersHasItsReports(t *testing.T) {
 		t.Error("the check gave the first run's report")
 	}
 }
+
+func TestAFailureSaysThatItsReportsWerePastALimit(t *testing.T) {
+	t.Parallel()
+	w := harness.Shared(t).Workspace(t)
+	script := ": " + w.Salt + "; mkdir more; for i in $(seq 64); do truncate -s 8G more/$i; done; echo last; false"
+	file := w.WriteRecipe("build.json", suite(steps{"huge": testStep(script)}))
+	w.Quarry("build", file).Expect(t, 1, "step_failed", "its reports were not kept", "last")
+}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"strings"
 	"slices"
 
 	"github.com/quarrylabs/quarry/internal/builder/outputs"
@@ -37,7 +38,9 @@ func (a *Attempt) collectReports(
 		a.Reports = reports
 		return err
 	}
-	if _, pastLimit := errors.AsType[*step.Failure](err); pastLimit {
+	if limit, pastLimit := errors.AsType[*step.Failure](err); pastLimit {
+		reason, _, _ := strings.Cut(failure.Message, "\n") // the rest is the step's last output
+		failure.Message = reason + " (its reports were not kept: " + limit.Message + ")" + failure.Message[len(reason):]
 		return outcome
 	}
 	failure.Reports = reports
