@@ -9,12 +9,13 @@ import (
 	"time"
 
 	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
 )
 
 // usage is what the nodes on this machine have used since they started.
 type usage struct {
 	cpu           map[string]float64 // seconds by role; a builder's includes its supervisor, but no step
-	machine       float64            // seconds of all processors
+	machine       float64            // seconds of all processors that the run may use
 	schedulerPeak uint64             // the largest resident size that any scheduler has had, in bytes
 }
 
@@ -26,8 +27,11 @@ func (f *farm) usage() usage {
 	}
 	if fs, err := procfs.NewDefaultFS(); err == nil {
 		stat, _ := fs.Stat()
-		all := stat.CPUTotal
-		u.machine = all.User + all.Nice + all.System + all.IRQ + all.SoftIRQ
+		for number, cpu := range stat.CPU {
+			if f.mayUse(int(number)) {
+				u.machine += cpu.User + cpu.Nice + cpu.System + cpu.IRQ + cpu.SoftIRQ
+			}
+		}
 	}
 	processes, _ := procfs.AllProcs()
 	own, ofChildren := map[int]float64{}, map[int]float64{}
@@ -46,6 +50,18 @@ func (f *farm) usage() usage {
 		}
 	}
 	return u
+}
+
+// mayUse reports whether this process or a node may run on a processor.
+func (f *farm) mayUse(processor int) bool {
+	pids := []int{0}
+	for _, node := range f.nodes {
+		pids = append(pids, node.PID)
+	}
+	return slices.ContainsFunc(pids, func(pid int) bool {
+		var allowed unix.CPUSet
+		return unix.SchedGetaffinity(pid, &allowed) == nil && allowed.IsSet(processor)
+	})
 }
 
 // since describes the use after an earlier reading, beside that of the clients, in which so many steps and builds ran.
