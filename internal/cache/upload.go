@@ -37,15 +37,19 @@ func (c *Client) UploadThoroughly(ctx context.Context, bundle *content.Bundle, r
 }
 
 func (c *Client) upload(ctx context.Context, bundle *content.Bundle, roots []content.Ref, thorough bool) (*content.Upload, error) {
-	trustMarks := !thorough && !bundle.Fresh && !isTiny(bundle, roots)
+	usual := !thorough && !bundle.Fresh
+	tiny := usual && isTiny(bundle, roots)
 	for {
 		copies := c.latest.Load().copies()
 		u := &upload{client: c, bundle: bundle, thorough: thorough, marked: map[content.Digest]bool{}}
-		if err := u.descend(ctx, roots, trustMarks); err != nil {
+		if err := u.descend(ctx, roots, usual && !tiny); err != nil {
 			return nil, err
 		}
 		if err := u.send(ctx); err != nil {
 			return nil, err
+		}
+		if tiny {
+			u.trees = nil // the next such upload asks for no marks either, so they are not worth a suggestion
 		}
 		// If a node restarted meanwhile, the ledger would refuse its earlier receipt. If
 		// a lone node has gained a peer, the ledger could not tell that the first blobs have one copy.

@@ -40,7 +40,7 @@ type Upload struct {
 	// Sent counts the blobs whose bytes were sent.
 	Sent     int
 	Receipts []Receipt // one for each cache node that was relied on
-	Trees    []Digest  // the directories and recipes that were not yet known to be whole
+	Trees    []Digest  // the directories and recipes that were not yet known to be whole, if marks would help
 }
 
 // A Receipt counts only while its incarnation is the node's current one: a node

@@ -225,3 +225,12 @@ func TestBadRequestsAreRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestATinyUploadHasNothingToSuggest(t *testing.T) {
+	t.Parallel()
+	client, tr := newFarm(t, 3).client(patient), newTree(files(1, 3, 100)...)
+	if trees := tr.upload(t, client).Trees; len(trees) > 0 {
+		t.Errorf("it would suggest %d trees", len(trees))
+	}
+	tr.verify(t, client)
+}
