@@ -1,0 +1,64 @@
+# What one more build costs
+
+Figures are from three cores of a busy machine, with a fifth of the monorepo: 8,000 steps and 9,310 files. Trust only the counts and CPU times. Nothing here was run at full size.
+
+## Round trips
+
+A proxy put 200 ms between the client and all nodes. It does not delay TCP's handshake, so a real link has one trip more. Seconds, from the start of the process to its exit:
+
+| a cached build | before | after |
+| --- | --- | --- |
+| of one step | 1.05, 1.05, 1.05 | 0.86, 0.86, 0.85 |
+| with `-o` of one file of 200 MB of zeros | 4.51, 4.54 | 2.22, 2.19 |
+| with `-o` of 40,000 tiny files | 3.46 | 1.73 |
+
+So six trips became five. For `-o` itself, 17 became 7, and 12 became 4. But compression arrived between the two programs, and spares the proxy the zeros. By count, the window alone makes 16 trips 6.
+
+**Reads.** A read of middling blobs could have 32 MiB on its way, but one of tiny blobs only 4,096, and a large blob 12 MiB. Batches now grow to 4,096 blobs, and a client's large blobs share 16 chunks, with at least 6 each.
+A lone large read therefore holds up to 20 MiB more. Directories still take one trip a level.
+
+**The result comes with the acceptance.** The leader holds its answer until the build ends or wants a step, for 0.1 s at most. `--timings` counts that time under *accept*.
+A fixed wait was rejected: a step could then be running while the client had no id to print on an interrupt. A stream that does both calls would have to outlive a change of leader.
+
+That alone gained nothing for a small recipe, which I had not expected. The client suggested its trees for marking beside the Watch, and waited for that at its exit.
+An upload that is small enough to be sent blind asks for no marks, so now it suggests none. Both changes are needed for the first row. With only the first, it stayed at 1.05 s.
+
+The aim was three trips of the six. Three are TCP, TLS and gRPC's settings, which run beside the hashing. The upload's trip gives the receipts that the submission needs.
+
+## The warm storm
+
+CPU for each of 40 builds at once, in ms: client 113, builders 75, schedulers 46, cache nodes 35. In a profile of 100 builds, no cost but the client's scan is large:
+
+| role | largest parts, ms a build |
+| --- | --- |
+| client | [scanning](scanning.md) 78 |
+| builders | serving configure's view 21, starting nine steps 16, sealing 5 |
+| schedulers | evaluating 10, the ledger 6 |
+| cache nodes | writing 6 |
+
+Go's monitor thread takes about a tenth of every role, since it sleeps 20 µs at a time and a timer is dear in a virtual machine. Go's own profiles leave it out.
+A larger timer slack for that thread was rejected untried: it needs a capability, and the threads that the monitor starts would inherit it. Nothing was changed for either storm.
+
+A cold storm of 60 builds of 2,000 steps took 1.5 s beyond 1.25 times one build, in one run. Each further build cost its client 109 ms, and builders 15, cache nodes 29 and schedulers 27, with its ten new steps.
+
+## A restart with many builds in flight
+
+Resuming a cluster with 200 unfinished builds, each with 240 scattered new steps, took the three schedulers 7.3 CPU seconds in all. Walking is 33% of that, decoding and comparing pages 16%, and receiving and hashing them about 15%.
+Scaled by steps and builds, 2,000 of full size need about 300 CPU seconds, or 10 s of 32 cores. So the target of 10 s is at best just met.
+
+My guess was that builds which start together on an empty memo cache each identify all their steps. So I let an evaluator's window open slowly, as TCP's does. With `GOMAXPROCS=32` that took 7.7 and 9.4 CPU seconds against 9.1 and 9.7.
+That is within the noise, and it was not kept. On 32 real cores more builds overlap, so it may deserve another trial there.
+
+The real cost is that 3% of scattered edits change nearly every page. Only recipes that are stored as changes to a base would end that.
+
+## Idle schedulers
+
+Three used 128, 122 and 114 ms of CPU a second. The black box woke 50 times a second, though with no build at work it has nobody to blame. Now that it sleeps until one is, they use 107, 101 and 112.
+A busy scheduler gains nothing. The rest is waking for about eight timers and for heartbeats, on which the time of a failover depends.
+
+## A period's first build
+
+Unchanged: 197 ms against 17 in `BenchmarkAllHitsByPeriod`, one run. About 40 are the test's store, 40 the look-ups of a new epoch, and 100 the tables of 80,000 blobs.
+
+A stamp of one period also serves the next. So a scheduler could renew stamps in the background, a period ahead, and no build would wait.
+That changes when lost content is noticed, and was not built. A build that runs steps already stamps most of its hits while it waits for them.
