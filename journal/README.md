@@ -51,6 +51,8 @@ and a decision that a later one has overturned is marked **superseded**.
 | [Placing steps by memory](memory-for-steps.md) | Declared memory is a need, and learnt memory a guess. |
 | [Admitting builds that need no slot](admitting-hits.md) | A build is evaluated before it is refused. |
 | [One urgency for each step](urgency.md) | Steps start within their slack, and sooner while there is room. |
+| [Wants at 40 builds a second](shared-wants.md) | A want is recognized by its shared task, which halves its cost. |
+| [What one more build costs](cost-of-a-build.md) | Fewer round trips. Storms, restarts and stamping are measured, and not mended. |
 
 ## The ledger
 
