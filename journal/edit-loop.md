@@ -28,6 +28,7 @@ Now a target's tree has its ancestors, and then the edges that are not plain or 
 
 The check for two unordered writers is a step of its own. It takes plain edges' outputs from the plan, so it runs again only when another edge's layer changes.
 What is lost: two unordered plain edges that write one file which is no output fail only a build of `build-directory`. That still has the old step and its cost.
+Each of them writes the whole file, so the result is that of one of ninja's orders. That is not so if one of the two is a custom edge, which may add to the file. At first that went unchecked too. The plan now lists such files of plain edges.
 And a target no longer builds the plain edges that nothing else needs: `git2` of libgit2 takes 260 steps, of 772 edges.
 
 ## Layers merge as a tree

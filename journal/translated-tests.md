@@ -22,4 +22,14 @@ I first took the variables from that listing, which drops what `env.prepend('PAT
 
 All that a workspace step writes is its output, and logs hold the clock. So tests are `"reproducible": false`, and `--check` passes over them.
 
+**Faults found by use.** In the first two, `tests` passed where the project's own tool failed.
+
+| fault | fix |
+| --- | --- |
+| Meson's listing lacks the default `add_test_setup`, and a cross build's wrapper. Tests ran without their variables, wrapper, timeout factor and excluded suites. | They come from the pickles too. |
+| Tests did not wait for the check for unordered writers. Of two such edits that kept a file's size, they found only one. | The step that lists them has that check's empty output as a layer. |
+| `quarry init` did not pass its targets on. So it could offer no file outside `all`, and of a program or library with a `VERSION` only a link that led nowhere. | It passes them. |
+
+I also compared targets and verdicts with those of a fresh ninja build, in 88 states of three small projects, with two users, a quarantine and a change of leader. None differed.
+
 **Limits.** CTest reads the list of all tests, so a new test runs the others again. A fixture runs once for each test that needs it. Tests wait for all edges, since neither tool says which files a test uses.

@@ -72,20 +72,25 @@ func (c *initCommand) run(cmd *cobra.Command, targets []string) error {
 }
 
 // script configures and translates. A project that has the files of both tools gets CMake.
-func (c *initCommand) script(options []string) (string, error) {
+func (c *initCommand) script(targets, options []string) (string, error) {
 	has := func(name string) bool {
 		_, err := os.Stat(filepath.Join(c.dir, name))
 		return err == nil
 	}
-	configure, translation := "cmake -G Ninja -S project -B build", "./quarry ninja -C build --recipe generated.json"
+	configure, translation := "cmake -G Ninja -S project -B build", "./quarry ninja -C build --recipe generated.json all"
 	if !has("CMakeLists.txt") {
 		if !has("meson.build") {
 			return "", usageErrorf("%s has neither a CMakeLists.txt nor a meson.build", c.dir)
 		}
-		configure, translation = "meson setup build project", translation+" all meson-test-prereq"
+		configure, translation = "meson setup build project", translation+" meson-test-prereq"
 	}
 	if len(options) > 0 {
 		configure += " " + command.Join(options...)
+	}
+	for _, target := range targets { // "all" need not list it
+		if target != translate.BuildOutput {
+			translation += " " + command.Join(target)
+		}
 	}
 	if c.platform != "" {
 		translation += " " + command.Join("--platform="+c.platform)
@@ -94,7 +99,7 @@ func (c *initCommand) script(options []string) (string, error) {
 }
 
 func (c *initCommand) recipe(targets, options []string) ([]byte, error) {
-	script, err := c.script(options)
+	script, err := c.script(targets, options)
 	if err != nil {
 		return nil, err
 	}

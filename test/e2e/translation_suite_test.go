@@ -97,3 +97,65 @@ func TestTranslatedTestsOfCTestShareWhatTheyDeclare(t *testing.T) {
 	w.Build("p/build.json^tests", "-o", "result")
 	equal(t, "tests", w.Shell("cd result/tests; echo *"), "found read setup write\n")
 }
+
+func TestTranslatedTestsOfMesonHaveTheDefaultSetup(t *testing.T) {
+	testkit.Need(t, "/usr/bin/ninja", "/usr/bin/meson")
+	w := onShared(t)
+	w.Write("p/meson.build", `project('p') # `+w.Salt+`
+		sh = find_program('sh')
+		add_test_setup('other', env: ['STRICT=no'])
+		add_test_setup('usual', is_default: true, env: ['STRICT=yes'], exe_wrapper: ['env', 'WRAPPED=yes'],
+			exclude_suites: ['slow', 'p:flaky', 'q:quick'], timeout_multiplier: 600)
+		env = environment()
+		env.append('STRICT', 'more')
+		test('env', sh, args: ['-c', 'test "$STRICT" = yes:more'], env: env, suite: 'quick')
+		test('wrapper', sh, args: ['-c', 'test "$WRAPPED" = yes'])
+		test('timeout', sh, args: ['-c', 'sleep 2'], timeout: 1)
+		test('slow', sh, args: ['-c', 'false'], suite: 'slow')
+		test('flaky', sh, args: ['-c', 'false'], suite: ['quick', 'flaky'])
+		`)
+	w.Quarry("init", "-C", "p").Expect(t, 0)
+	w.Build("p/build.json^tests", "-o", "result")
+	equal(t, "tests", w.Shell("cd result/tests; echo *"), "env timeout wrapper\n")
+}
+
+func TestTranslatedTestsOfMesonRunUnderTheEmulator(t *testing.T) {
+	testkit.Need(t, "/usr/bin/cc", "/usr/bin/ninja", "/usr/bin/meson")
+	w := onShared(t)
+	w.Write("p/cross", "[binaries]\nc = 'cc'\nexe_wrapper = ['env', 'EMULATED=1']\n"+
+		"[properties]\nneeds_exe_wrapper = true\n")
+	w.Write("p/meson.build", "project('p', 'c')\ntest('a', executable('a', 'a.c')) # "+w.Salt+"\n")
+	w.Write("p/a.c", "#include <stdlib.h>\nint main(void) { return !getenv(\"EMULATED\"); }\n")
+	w.Quarry("init", "-C", "p", "--", "--cross-file", "project/cross").Expect(t, 0)
+	w.Build("p/build.json^tests", "-o", "result")
+	equal(t, "tests", w.Shell("ls result/tests"), "a\n")
+}
+
+// In either order ninja makes both edits. Their layers, merged, have only one.
+func TestTranslatedTestsRefuseUnorderedWriters(t *testing.T) {
+	testkit.Need(t, "/usr/bin/ninja", "/usr/bin/cmake")
+	w := onShared(t)
+	w.Write("p/CMakeLists.txt", `cmake_minimum_required(VERSION 3.20) # `+w.Salt+`
+		project(p NONE)
+		enable_testing()
+		file(WRITE ${CMAKE_BINARY_DIR}/shared ab)
+		add_custom_target(a ALL sed -i s/a/A/ shared)
+		add_custom_target(b ALL sed -i s/b/B/ shared)
+		add_test(NAME lost COMMAND grep -v AB shared)`)
+	w.Quarry("init", "-C", "p").Expect(t, 0)
+	equal(t, "failed step", w.BuildFails("step_failed", "p/build.json^tests").Failure.Step, "|check")
+}
+
+func TestInitOffersFilesThatAreNoDefaultTarget(t *testing.T) {
+	testkit.Need(t, "/usr/bin/cc", "/usr/bin/ninja", "/usr/bin/cmake")
+	w := onShared(t)
+	w.Write("p/CMakeLists.txt", `cmake_minimum_required(VERSION 3.20) # `+w.Salt+`
+		project(p C)
+		add_executable(app a.c)
+		set_target_properties(app PROPERTIES VERSION 1.2)
+		add_executable(extra EXCLUDE_FROM_ALL a.c)`)
+	w.Write("p/a.c", "int main(void) { return 0; }\n")
+	w.Quarry("init", "-C", "p", "app", "app-1.2", "extra", "build-directory").Expect(t, 0)
+	w.Build("p/build.json", "-o", "result")
+	equal(t, "the link", w.Shell("result/app && result/extra && readlink result/app"), "app-1.2\n")
+}

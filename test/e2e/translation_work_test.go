@@ -28,6 +28,11 @@ func TestOfferedTargetIsAsTheLastEdgeLeavesIt(t *testing.T) {
 			output: "map", edges: object + "build map: sh\n  c = touch map\n" +
 				"build app: sh a.o map\n  c = cc a.o -o app -Wl,-Map=map\ndefault map app",
 		},
+		"map that an unordered edge changes": {
+			output: "copy", failure: "both change /build/p/build/map",
+			edges: object + "build app: sh a.o\n  c = cc a.o -o app -Wl,-Map=map\n" +
+				"build n.a: sh\n  c = echo note >>map; touch n.a\nbuild copy: sh app n.a\n  c = cp map copy",
+		},
 		"as the generator left it": {
 			output: "l", configure: "ln -s nowhere p/build/l", edges: "build l: sh\n  c = ln -sf nowhere l",
 		},

@@ -180,6 +180,9 @@ func (x *Translation) add(u *unit) error {
 	default:
 		x.fill(u, s, &run)
 		edge.Plain, edge.Outputs = run.Plain, run.Outputs
+		edge.Others = slices.DeleteFunc(slices.Clone(s.AlsoWrites), func(file string) bool {
+			return run.Depfile != "" && file == x.locate(run.Depfile)
+		})
 	}
 	s.Env, x.runs[s] = x.env, run
 	u.added, u.index = true, x.push(s, edge)

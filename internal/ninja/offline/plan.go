@@ -62,6 +62,7 @@ type Edge struct {
 	// Plain says that it only compiles, links or archives. So it neither minds modes and times, nor leaves more than bytes.
 	Plain   bool     `json:",omitempty"`
 	Outputs []string `json:",omitempty"` // absolute; only if it is plain
+	Others  []string `json:",omitempty"` // likewise: what its command says that it leaves too, as a linker's map
 	Group   *Group   `json:",omitempty"` // if it stands for several
 }
 
@@ -127,7 +128,8 @@ func (p *Plan) ancestors(edge int) []bool {
 type act uint8
 
 const (
-	wrote act = iota
+	wrote     act = iota
+	overwrote     // as one of a plain edge's Others; of several, ninja too leaves any one
 	removed
 	linked
 	touched // it may have changed only the time

@@ -64,6 +64,9 @@ func check() (*Plan, error) {
 		acts := actsOf(noted.Changes)
 		if lookAt(layer) == nil {
 			addOutputs(acts, edge.Outputs)
+			for _, file := range edge.Others {
+				acts[Path(file)] = overwrote
+			}
 		} else {
 			err = errors.Join(addLayer(acts, filepath.Join(layer, BuildMount), step.DefaultDir),
 				addLayer(acts, filepath.Join(layer, PartsMount, TempDir), temp))

@@ -25,26 +25,51 @@ type mesonTest struct {
 	ShouldFail bool
 	Variables  map[string]string
 	Unset      []string
+	Wrapper    []string // comes before Cmd
+	Patience   int      // multiplies Timeout
+	Excluded   bool
 }
 
-// printTheRest gets from Meson's pickle what its listing lacks: there, a variable has lost what it was added to.
-// Meson's modules need not be at hand.
+// printTheRest gets from Meson's pickles what its listing lacks: there, a variable has lost what it was added to, and
+// neither the default setup nor a cross build's wrapper shows. Meson's modules need not be at hand.
 const printTheRest = `
-import json, os, pickle, sys
+import json, os, pickle, shlex, sys
+class Anything:
+    def __new__(cls, *_, **__): return object.__new__(cls)
+    def __setstate__(self, state): vars(self).update(state if isinstance(state, dict) else {})
+    __init__ = __setitem__ = append = extend = add = lambda *_, **__: None
 class Reader(pickle.Unpickler):
     def find_class(self, module, name):
         if name == 'getattr':
             return lambda _, member: self.find_class('', member)
-        return type(name, (), {'__init__': lambda *_: None})
+        return type(name, (Anything,), {})
+def load(name):
+    return Reader(open(sys.argv[1] + '/' + name, 'rb')).load()
+build = load('build.dat')
+setup = build.test_setups.get(build.test_setup_default_name)
+def spellings(suite):
+    project, _, own = suite.partition(':')
+    return {suite, project, own, project + ':', ':' + own}
 def describe(test):
-    env = {}
-    for method, name, values, separator in test['env'].envvars:
-        old = [text for text in [env.get(name, os.environ.get(name))] if text is not None]
-        parts = {'set': values, 'append': old + values, 'prepend': values + old}
-        env[name] = separator.join(parts[method.__name__.split('_')[-1]])
+    env, unset = {}, set()
+    for changes in ([setup.env] if setup else []) + [test['env']]:
+        for method, name, values, separator in changes.envvars:
+            old = [text for text in [env.get(name, os.environ.get(name))] if text is not None and name not in unset]
+            parts = {'set': values, 'append': old + values, 'prepend': values + old}
+            env[name] = separator.join(parts[method.__name__.split('_')[-1]])
+            unset.discard(name)
+        unset.update(getattr(changes, 'unset_vars', []))
     fails = test['should_fail'] if 'should_fail' in test else test['expected_fail']
-    return dict(ShouldFail=fails, Variables=env, Unset=sorted(getattr(test['env'], 'unset_vars', [])))
-print(json.dumps([describe(vars(test)) for test in Reader(open(sys.argv[1], 'rb')).load()]))
+    rest = dict(ShouldFail=fails, Variables=env, Unset=sorted(unset), Wrapper=[], Patience=1)
+    if setup:
+        excluded = any(spellings(suite) & set(setup.exclude_suites) for suite in test['suite'])
+        rest.update(Wrapper=list(setup.exe_wrapper), Patience=max(setup.timeout_multiplier, 0), Excluded=excluded)
+    emulator = test['is_cross_built'] and test['needs_exe_wrapper'] and test['exe_wrapper']
+    if emulator and all(emulator.command):
+        env['MESON_EXE_WRAPPER'] = shlex.join(emulator.command)
+        rest['Wrapper'] += emulator.command if test['cmd_is_exe'] else []
+    return rest
+print(json.dumps([describe(vars(test)) for test in load('meson_test_setup.dat')]))
 `
 
 // MesonListing is the file by which a build directory is known to have tests for OfMeson.
@@ -55,7 +80,7 @@ func OfMeson(dir string) (tests []Test, _ error) {
 	var listed []*mesonTest
 	text, err := os.ReadFile(filepath.Join(dir, MesonListing))
 	if err = cmp.Or(err, json.Unmarshal(text, &listed)); err == nil && len(listed) > 0 {
-		text, err = output("python3", "-IB", "-c", printTheRest, dir+"/meson-private/meson_test_setup.dat")
+		text, err = output("python3", "-IB", "-c", printTheRest, dir+"/meson-private")
 		err = cmp.Or(err, json.Unmarshal(text, &listed)) // it adds to the same members
 	}
 	if err != nil {
@@ -63,6 +88,9 @@ func OfMeson(dir string) (tests []Test, _ error) {
 	}
 	taken := map[string]bool{}
 	for _, test := range listed {
+		if test.Excluded {
+			continue
+		}
 		name := test.Name
 		for n := 2; taken[name]; n++ {
 			name = fmt.Sprintf("%s (%d)", test.Name, n)
@@ -99,8 +127,8 @@ func (t mesonTest) project(dir string) string {
 	}
 	return fmt.Sprintf("project('tests')\ntest(%s, find_program('/bin/sh'), args: [%s], env: {%s}, workdir: %s, "+
 		"protocol: %s, timeout: %d, should_fail: %t)\n",
-		quote(t.Name), quote(append([]string{"-c", script, "sh"}, t.Cmd...)...), strings.Join(env, ", "),
-		quote(cmp.Or(t.Workdir, dir)), quote(cmp.Or(t.Protocol, "exitcode")), t.Timeout, t.ShouldFail)
+		quote(t.Name), quote(slices.Concat([]string{"-c", script, "sh"}, t.Wrapper, t.Cmd)...), strings.Join(env, ", "),
+		quote(cmp.Or(t.Workdir, dir)), quote(cmp.Or(t.Protocol, "exitcode")), t.Timeout*t.Patience, t.ShouldFail)
 }
 
 func (t Test) runMeson(dir string, execute func([]string) error) error {

@@ -58,7 +58,7 @@ func (t *Translator) Standalone(b Build) ([]byte, error) {
 	tree.Layers = append([]string{output(baseStep)}, r.layering.stack(tree.Layers)...)
 	r.Steps[treeStep] = tree
 	offers := t.newOffering(b, r.layering)
-	t.addTests(r, b, tree.Layers)
+	t.addTests(r, b, append(slices.Clip(tree.Layers), output(checkStep))) // which is empty
 	byName := map[string][]Offer{BuildOutput: {{Name: "the build directory", Path: t.Workspace.Dir}}}
 	for _, offer := range b.Offers {
 		if name := OutputName(offer.Name); recipe.CheckOutputName(name) == nil {
