@@ -97,9 +97,12 @@ func (g *Gate) Finished(now time.Time) {
 // Check returns nil if a build may enter.
 func (g *Gate) Check(applicant Applicant, pressure Pressure, now time.Time) *Refusal {
 	t := g.ticketOf(applicant, now)
-	ahead := g.ahead(t, now)
+	ahead := g.ahead(t, now, true)
 	// It is as if the refused builds had been in line, up to a bound that keeps the real line short.
 	pressure.Turn += time.Duration(ahead)*pressure.PerTurn - min(now.Sub(t.since), maxTurn)
+	if g.total+ahead >= g.limit {
+		ahead = g.ahead(t, now, false)
+	}
 	refusal := g.judge(applicant, ahead, pressure)
 	if refusal == nil {
 		delete(g.tickets, t.ID)

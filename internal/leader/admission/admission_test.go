@@ -125,3 +125,18 @@ func TestALackOfSlotsRefusesNoHitsAndCountsTheTimeWaited(t *testing.T) {
 		t.Fatal(refusal)
 	}
 }
+
+func TestBuildsThatWaitForSlotsHoldNoPlaceUnderTheLimit(t *testing.T) {
+	gate, full := flooded(5, 2), admission.Pressure{Turn: time.Minute, PerTurn: time.Second}
+	for i := range 10 {
+		gate.Check(patient(fmt.Sprint("user", i)), full, start)
+	}
+	cached, later := once("cached"), start.Add(time.Second)
+	if refusal := gate.Check(cached, full, later); refusal == nil || !refusal.ForSlots {
+		t.Fatalf("with 2 of 5 builds unfinished, got %v", refusal)
+	}
+	cached.AllHits = true
+	if refusal := gate.Check(cached, full, later); refusal != nil {
+		t.Fatal(refusal)
+	}
+}

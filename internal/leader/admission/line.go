@@ -30,19 +30,20 @@ type Terms struct {
 type ticket struct {
 	Applicant
 	since, until time.Time
+	forSlots     bool // it was last refused for those, so a place under the limit would not let it in
 }
 
 // ticketOf returns a new ticket for a build that has none, or has stayed away too long.
 func (g *Gate) ticketOf(applicant Applicant, now time.Time) ticket {
 	if held := g.tickets[applicant.ID]; !now.After(held.until) && held.ID != "" {
-		return ticket{applicant, held.since, held.until}
+		return ticket{Applicant: applicant, since: held.since}
 	}
 	return ticket{Applicant: applicant, since: now}
 }
 
 func (g *Gate) keep(t ticket, refusal *Refusal, now time.Time) {
 	if _, held := g.tickets[t.ID]; held || len(g.tickets) < maxTickets {
-		t.until = now.Add(2*refusal.RetryAfter + shortestWait)
+		t.until, t.forSlots = now.Add(2*refusal.RetryAfter+shortestWait), refusal.ForSlots
 		g.tickets[t.ID] = t
 	}
 }
@@ -52,7 +53,7 @@ func (g *Gate) keep(t ticket, refusal *Refusal, now time.Time) {
 //
 // A client that does not return by itself may never do so. Its place is kept only from a user who keeps running
 // into refusals with several builds unfinished, and would otherwise take every one that comes free.
-func (g *Gate) ahead(own ticket, now time.Time) (builds int) {
+func (g *Gate) ahead(own ticket, now time.Time, forSlotsToo bool) (builds int) {
 	sure, unsure, pushes := map[string]bool{}, map[string]bool{}, false
 	for id, other := range g.tickets {
 		if now.After(other.until) {
@@ -63,6 +64,7 @@ func (g *Gate) ahead(own ticket, now time.Time) (builds int) {
 		lighter := g.unfinished[own.User] - g.unfinished[other.User]
 		switch before := lighter > 0 || lighter == 0 && other.Returns && own.since.Sub(other.since) > crowd; {
 		case other.Priority < own.Priority || other.Priority == own.Priority && !before:
+		case other.forSlots && !forSlotsToo:
 		case !other.Returns:
 			unsure[other.User] = true
 		case other.User == own.User:
