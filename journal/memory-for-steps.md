@@ -13,6 +13,9 @@ The cost is that a new leader's first large steps may be ended and run again.
 
 **Nothing is set aside below 64 MiB.** So small a peak is mostly pages that processes share, and would leave the slots of a small builder empty.
 
+**A command's peak fades with every run, also for the steps in line.** At first a step kept the guess that it had when first looked at, and a run too small to measure said nothing.
+So after one step of 450 MiB, 24 small ones with its command ran two at a time on two builders of 600 MiB: 12.3 s in place of 2. Now they take 6.3 s, in one run each.
+
 **A rerun gets twice as much, three times, and then a whole builder's.** An operator's `step_memory_bytes` stays a hard bound: a recipe must not be able to raise it.
 
 **A reservation is a quantity.** It used to take a builder out of use. A step that waits for memory needs one slot, and would have idled the other 31.

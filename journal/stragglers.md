@@ -30,8 +30,11 @@ Without faults a step must run once, so the doubt goes against a backup.
 | --- | --- |
 | is a straggler | twice the usual time |
 | is starved | twice the longest like and 10 s; a minute if the step has no likes |
-| seems well, and has ended nothing on time since | three times the longest of at least three likes with that command, and 1 s; 10 s for trivial steps |
+| seems well, and has ended nothing on time since | three times the longest of at least three likes with that name and command, and 1 s; 10 s for trivial steps |
 | has ended a later step on time | never: the step is slow by its nature |
+
+**A wrong guess: that the command alone makes a like on a builder that seems well.** With tests that all ran `sh t.sh`, each new long one got a backup on a sound, idle farm: five of five.
+A step that an edit has made over three times slower still gets one, if its builder ends nothing else meanwhile. Nothing tells that from a builder that has just become slow.
 
 The backup needs a builder whose own runs are on time, and a pool in which nothing waits. So none starts while all are equally slow.
 The starved step without likes is a judgement: nothing says how long it should take, but a minute without a processor is beyond what a build should bear.

@@ -47,6 +47,9 @@ func (as *assigner) assign(p *pool) {
 		if p.Holds(t.need) {
 			as.move(t, p)
 		}
+		if t.learnt > 0 { // its likes may have run while it was in line
+			as.guessMemory(t)
+		}
 		u := as.urgencyOf(t, s)
 		if p.Holds(t.need) && as.mustWait(t, s, u) {
 			passedOver = append(passedOver, s)

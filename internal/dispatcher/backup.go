@@ -20,7 +20,7 @@ const (
 	leastJudged = 100 * time.Millisecond
 	lateFactor  = 3
 	lateMargin  = 300 * time.Millisecond
-	// On a builder that seems well, a step may be slow by its nature. So it must pass its longest like by far,
+	// On a builder that seems well, a step may be slow by its nature. So it must pass its own longest run by far,
 	// with at least leastRuns of those, and by the margin of its kind.
 	leastRuns                    = 3
 	overdueMargin, trivialMargin = time.Second, 10 * time.Second
@@ -107,7 +107,7 @@ func (as *assigner) isOverdue(a *attempt) bool {
 		return false
 	case b.Straggling():
 		return took > 2*like.Usual+lateMargin
-	case onlyNamed || like.Runs < leastRuns || b.Work.punctual >= a.started:
+	case a.task.usual == 0 || like.Runs < leastRuns || b.Work.punctual >= a.started:
 		return false
 	case like.Usual < leastJudged:
 		return took > lateFactor*like.Longest+trivialMargin

@@ -163,3 +163,23 @@ func TestALongStepGoesToABuilderThatHasLasted(t *testing.T) {
 	f.submit("second", "u", edited("second", wants("link"))...)
 	f.succeed(old)
 }
+
+// ofOneCommand makes steps differ only in their names and inputs, as tests that are each called test.sh do.
+func ofOneCommand(all []step.Want) []step.Want {
+	for _, want := range all {
+		want.Command = wide("test.sh", 1).Command
+	}
+	return all
+}
+
+func TestNoBackupOnASoundBuilderForOutlastingOtherStepsOfItsCommand(t *testing.T) {
+	f := practised(t)
+	f.submit("short", "u", ofOneCommand(series("short", 12))...)
+	f.finish(time.Second, f.builders...)
+	f.pass(time.Minute)
+	f.started = nil
+	f.submit("long", "u", ofOneCommand(series("long", 1))...)
+	f.begin()
+	f.pass(2 * time.Minute)
+	f.wantCount("runs", len(f.started), 1)
+}

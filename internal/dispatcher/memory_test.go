@@ -110,3 +110,22 @@ func TestAWideStepNeitherIdlesABuilderNorStarves(t *testing.T) {
 	}
 	f.wantCount("wide steps", b.count("wide"), 1)
 }
+
+// A builder reports no peak for a step that is too small to measure.
+func TestOneLargeRunDoesNotCrowdOutTheSmallOnesOfItsCommand(t *testing.T) {
+	f := newFarm(t)
+	b := f.addWithMemory("b", 5*gib)
+	f.submit("first", "u", ofOneCommand(series("known", 8))...)
+	f.finish(time.Millisecond, b)
+	f.submit("large", "u", ofOneCommand(series("large", 1))...)
+	report := success(f.take(b), "x")
+	report.PeakMemory = 4 * gib
+	f.send(b, report)
+	f.submit("second", "u", edited("second", ofOneCommand(series("known", 8)))...)
+	f.wantCount("steps at once that are known to be small", len(b.running), 8)
+	f.submit("many", "u", ofOneCommand(series("many", 100))...)
+	for range 30 {
+		f.succeed(b)
+	}
+	f.wantCount("new steps at once, after many small ones", len(b.running), 8)
+}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/quarrylabs/quarry/internal/dispatcher"
 	"github.com/quarrylabs/quarry/internal/step"
+	"github.com/quarrylabs/quarry/internal/testkit"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
@@ -119,6 +120,30 @@ func TestAStepIsStoppedAtMostTwiceUnderAnyLeader(t *testing.T) {
 	f.succeed(b)
 	f.succeed(b)
 	f.wantAnswers("b", "entry", "entry")
+}
+
+func TestAStepThatIsInLineAtAFailoverIsStoppedAtMostTwice(t *testing.T) {
+	testkit.KnownBug(t, "stops-forgotten-in-line", "stops of two steps")
+	f := newFarm(t)
+	b := f.addBuilder("b", 2)
+	batch, stopped := series("batch", 2), 0
+	f.submitAt(wire.Batch, "b", batch...)
+	for i := range 8 {
+		id := fmt.Sprint("normal", i)
+		f.submitAt(wire.Normal, id, wants(id)...)
+		stopped += f.obey(b)
+		f.elect()
+		f.connect(b)
+		f.submitAt(wire.Batch, "b", batch...)
+		f.submitAt(wire.Normal, id, wants(id)...)
+		lease := b.running[1]
+		b.running = b.running[:1]
+		f.send(b, success(lease, "x"))
+		f.commit()
+	}
+	if stopped > 2*dispatcher.MaxPreemptions {
+		t.Errorf("%d stops of two steps", stopped)
+	}
 }
 
 func TestASharedStepHasTheHighestPriorityOfItsBuilds(t *testing.T) {

@@ -40,16 +40,17 @@ func (bd *board) require(t *task, need fleet.Size) {
 
 // guessMemory goes by the step's likes.
 func (as *assigner) guessMemory(t *task) {
+	t.learnt = 0
 	if peak := as.likes.Peak(t.likeKeys); peak >= smallPeak && t.need.Memory == 0 {
-		t.guess = max(t.guess, peak+peak/peakMargin)
+		t.learnt = peak + peak/peakMargin
 	}
 }
 
 // size returns what is set aside for t.
 func (t *task) size() fleet.Size {
 	size := t.need
-	if t.guess > size.Memory {
-		size.Memory = max(size.Memory, min(t.guess, t.pool.MostMemory(size.Slots)))
+	if guess := max(t.guess, t.learnt); guess > size.Memory {
+		size.Memory = max(size.Memory, min(guess, t.pool.MostMemory(size.Slots)))
 	}
 	return size
 }

@@ -45,7 +45,8 @@ type task struct {
 	spec      *step.Task   // nil until a build wants it
 	specs     []*step.Task // its keys in bySpec
 	need      fleet.Size   // the least that a build's recipe asks for
-	guess     int64        // at its memory
+	guess     int64        // at its memory, from its builds and its own runs
+	learnt    int64        // the same, from its likes
 	doublings int          // of that
 	created   time.Duration
 

@@ -80,7 +80,7 @@ func (t *Table) Peak(keys Keys) int64 {
 	return cmp.Or(t.get(keys[same]).Peak, t.get(keys[sameCommand]).Peak)
 }
 
-// Add takes a run. A time or a peak of 0 says nothing.
+// Add takes a run. A time of 0 says nothing. A peak of 0 was too small to measure, which is worth knowing.
 func (t *Table) Add(keys Keys, took time.Duration, peak int64) {
 	for _, key := range keys {
 		r := t.get(key)
@@ -88,9 +88,7 @@ func (t *Table) Add(keys Keys, took time.Duration, peak int64) {
 			usual := cmp.Or(r.Usual, took)
 			r.Runs, r.Usual, r.Longest = r.Runs+1, min((usual+took)/2, 2*usual), fade(r.Longest, took)
 		}
-		if peak > 0 {
-			r.Peak = fade(r.Peak, peak)
-		}
+		r.Peak = fade(r.Peak, max(peak, 1))
 		t.put(key, r)
 	}
 }
