@@ -37,6 +37,26 @@ The builder's [wait for a free processor](free-processors.md) stays, with its ow
 | the worst large build, beyond 1.1 × its bound, s | 0.23; −0.32; −1.53 | −1.10; −1.03; −1.04 |
 | builders' CPU for a step, ms | 5.4; 5.8; 6.0 | 5.5; 6.2; 5.6 |
 
+## Small Day on 32 cores
+
+Seed 5, on a machine of its own, alternately. "Before" is dd7119a0 with only this change reverted. Every run passed its gates.
+
+| | before | after |
+| --- | --- | --- |
+| added p50, s | 0.511; 0.384; 0.261 | 0.252; 0.242; 0.258 |
+| added p99, s | 2.903; 1.395; 0.469 | 0.468; 0.393; 0.413 |
+| the worst, s | 4.268; 1.837; 0.473 | 0.496; 0.397; 0.466 |
+| waiting for the host's processors, s | 210; 44; 7 | 14; 7; 32 |
+| CPU for a step, ms: builders | 20.4; 17.2; 12.5 | 13.9; 13.1; 13.4 |
+| cache nodes | 11.3; 8.7; 6.4 | 6.9; 6.7; 6.8 |
+| schedulers | 6.5; 6.3; 4.9 | 5.9; 5.6; 5.7 |
+| clients | 2.0; 1.6; 1.2 | 1.3; 1.3; 1.3 |
+
+The host disturbed the first two runs of the old rule most, so their ratio overstates the gain. Between the two calmest runs, the p99 fell from 0.47 to 0.39 s, for 5% more of the builders' CPU and 13% more of the schedulers'.
+So the old bursts just fit a calm machine, and the gain is mostly where processors are short.
+
+The slowest builds now all inherit a rebuild. Most lose 0.13 to 0.24 s in the link after its longest compile, 0.1 s in and before configure, and up to 0.1 s in the last step. All of them come to that link at once, without slack, so no pace can spread it.
+
 ## What it costs
 
 A new leader knows no times, so it paces no step until it has seen that one run. The old rule did, from the evaluator's times.
