@@ -24,7 +24,7 @@ import (
 // Invariants:
 //   - All that a checkpoint names was synced before it.
 //   - No file is deleted that the checkpoint on the disk needs. If none can be written first, that one is removed.
-//   - Its note is no newer than its index, and goes wherever that goes.
+//   - Its note is of the same moment as its index, and goes wherever that goes. An older one might claim a shed copy.
 type checkpoint struct {
 	checkpointHead
 	epochs   []storage.Cursor // each with the position up to which it has this log
@@ -117,13 +117,14 @@ func (s *Store) Checkpoint() (size int, err error) {
 
 // snapshot returns a checkpoint but for its segments. It holds the turn, so all that is synced is in the index.
 func (s *Store) snapshot() *checkpoint {
-	c, unsureBefore := &checkpoint{note: s.Note()}, s.unsureBefore
+	c, unsureBefore := new(checkpoint), s.unsureBefore
 	if !s.Firm() {
 		unsureBefore = math.MaxUint32
 	}
 	_ = s.withTurn(func() error {
 		s.mu.RLock()
 		defer s.mu.RUnlock()
+		c.note = s.Note()
 		c.checkpointHead = checkpointHead{s.seed, s.first, s.end(), s.latest, unsureBefore, s.commits.lastNumber}
 		for id, info := range s.commits.packs {
 			c.packs = append(c.packs, savedPack{id.number, id.salt, *info})

@@ -12,6 +12,7 @@ import (
 	"slices"
 	"syscall"
 	"testing"
+	"testing/synctest"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -221,6 +222,26 @@ func TestANoteAndCursorsLastOnlyWhileAllFilesDo(t *testing.T) {
 			t.Errorf("after %s, the note is %q, and a cursor goes on at %d", name, s.Note(), s.Resume(cursor))
 		}
 	}
+}
+
+func TestACheckpointWithoutAShedCopyHasTheNoteThatGaveItUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		memory, data := vfs.NewMem(), noise(1, 10)
+		s := open(t, memory)
+		check(t, put(s, data))
+		s.Remember([]byte("owned"))
+		check(t, s.withTurn(func() error { // as Shed does, which has overtaken the checkpoint
+			go func() { _, _ = s.Checkpoint() }()
+			synctest.Wait()
+			s.Remember([]byte("given up"))
+			s.discard(0, content.Sum(data))
+			return nil
+		}))
+		synctest.Wait()
+		if s := open(t, cloneOf(t, memory)); readable(t, s, data) || string(s.Note()) != "given up" {
+			t.Errorf("the blob is held: %t, and the note says %q", readable(t, s, data), s.Note())
+		}
+	})
 }
 
 func TestAnOldImageOfADiskTakesCursorsBack(t *testing.T) {

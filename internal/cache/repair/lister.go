@@ -87,9 +87,10 @@ func (r *reach) covers(e storage.Logged) bool { return e.Position < r.position &
 type claim struct{ present, known reach }
 
 // under returns the position before which the node has all that it owns in the table of a share.
+// What it knows may be another node's share, since a disk can be copied or moved with its cursors.
 func (c claim) under(share placement.Share) (position uint64) {
 	for _, r := range []reach{c.present, c.known} {
-		if r.share.SameTable(share) {
+		if r.id == c.present.id && r.share.SameTable(share) {
 			position = max(position, r.position)
 		}
 	}

@@ -55,6 +55,9 @@ func TestAPageHasOnlyWhatItsReaderHasAUseFor(t *testing.T) {
 		lister.List(repair.Query{Coverage: upTo(six, node, blobs)}, 1)
 	}
 	expect("a restart", restart, func(at uint64, d content.Digest) bool { return at >= 900 && six.Owns(5, d) })
+	restart.Known = upTo(six, 4, blobs)
+	expect("on another node's disk", restart,
+		func(_ uint64, d content.Digest) bool { return six.Owns(5, d) && !six.Owns(4, d) })
 	lister.List(repair.Query{Coverage: upTo(six, 5, blobs)}, 1)
 	expect("a newcomer", repair.Query{Coverage: upTo(seven, 6, 0), Recovering: true},
 		func(_ uint64, d content.Digest) bool { return seven.Owns(6, d) })
