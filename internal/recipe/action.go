@@ -3,6 +3,7 @@ package recipe
 import (
 	"fmt"
 	"path"
+	"strings"
 
 	"github.com/quarrylabs/quarry/internal/step"
 )
@@ -16,7 +17,14 @@ func CheckAction(c *step.Command) error {
 		return fmt.Errorf("bad working directory %q: %w", c.Action.Dir, err)
 	}
 	for _, output := range c.Action.Paths {
-		for _, spelling := range []string{output, path.Join(c.Action.Dir, output)} {
+		descent := output // it may first go up, as far as the inputs' root
+		for strings.HasPrefix(descent, "../") {
+			descent = descent[len("../"):]
+		}
+		if descent == ".." {
+			descent = "."
+		}
+		for _, spelling := range []string{descent, path.Join(c.Action.Dir, output)} {
 			if err := CheckPath(spelling); err != nil {
 				return fmt.Errorf("bad output path %q: %w", output, err)
 			}

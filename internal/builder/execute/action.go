@@ -70,7 +70,7 @@ func (a *Attempt) collectAction(ctx context.Context, inputs *trees.Inputs, outco
 		return outcome
 	}
 	a.hooks.Printed.Reset() // the streams are stored in place of a log
-	if a.result, err = outputs.CollectAction(ctx, a.source(inputs), a.action.Action); err != nil {
+	if a.result, err = outputs.CollectAction(ctx, a.source(inputs), a.action.Action, failed); err != nil {
 		return err
 	}
 	streams := map[string]*content.Blob{
