@@ -16,7 +16,25 @@ Teams on Bazel could not use Quarry. A gateway serves them the Remote Execution 
 | A gateway dies | The operation's name has the action and the nonce. The leader keeps a deserted action for 5 s. | Operations in the ledger. Without them, a result with no entry that nobody took is made again. |
 | TLS | A P-256 chain whose keys are derived from the Ed25519 ones. | A second stored authority, which every existing cluster would have to be given. |
 
-A failure is kept through an election only for a call that an earlier leader may have had. If a flaky test's retry meets an election, before the builder has heard that its report arrived, it can get the last failure again.
+## A failure through an election
+
+A builder repeats a report until it is acknowledged, and a new leader cannot know whether the last one passed it on. At first, any call that an earlier leader may have had took such a failure, and so did any want that came before the report.
+We guessed that the window was too short to matter. Eight clients retried failing actions through ten elections, and none of 5,337 got an old failure. But with the builders paused from 100 ms before each election, 3 of 5,063 did.
+
+| option | outcome |
+| --- | --- |
+| Drop each failure that was not seen running under this leader | An action that fails during an election would start again. |
+| A gateway remembers the failures that it has passed on | The retry may come through another gateway, and two runs may fail alike. |
+| **A run names the operation that it was made for.** If an earlier leader began it, only that operation takes its failure. | 0 of 5,539. Nothing is remembered. |
+
+The price: a second caller who shared a run through an election runs it again if it fails. So does any caller of a run that an earlier leader began, if it passed a limit or its inputs or outputs were refused.
+
+## Odd outputs
+
+- A failing test that left a pipe or socket among its outputs lost its exit code and log, and Bazel showed `NO STATUS`. Now a failure leaves out what the API cannot carry.
+- A name that is not UTF-8 made an entry that no client could parse. Now the builder refuses it by name.
+- An output may start with `..` if it stays within the inputs' root. The specification asks only for a path that is relative to the working directory.
+- Bazel takes 4 MiB in one message, so an action with 30,000 declared outputs failed there. A tree artifact of 20,000 files worked.
 
 ## Cost
 

@@ -59,6 +59,7 @@ func (e *execution) try(ctx context.Context) (*repb.ExecuteResponse, error) {
 	}
 	action := j.command.Action
 	action.Key, action.Unrecorded = keyOf(e.action, j.pin, ""), j.doNotCache
+	action.Asker = content.Sum([]byte(e.nonce)).Hex()
 	if !j.doNotCache {
 		ownRoot := step.OwnImage(j.inputs) != nil
 		id := step.IdentifyAction(action.Key, j.command.Platform, wire.ToDigest(want.GetImage()), ownRoot)

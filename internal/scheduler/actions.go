@@ -72,12 +72,20 @@ func (a actions) RunAction(ctx context.Context, want *wire.ActionWant) (*wire.Ac
 	response := new(wire.ActionAnswer)
 	return response, a.s.lead(ctx, func(ctx context.Context, t *term) error {
 		answer, err := t.runAction(ctx, call)
-		if err == nil && !t.ledger.State().Quarantine(math.MaxUint64).Holds(answer.Entry) {
-			response.Entry, response.Failure = wire.FromEntry(answer.Entry), wire.FromFailure(answer.Failure)
-			response.Missing = wire.FromRefs(answer.Missing)
+		if err != nil || mayBeReplay(answer, action) || t.ledger.State().Quarantine(math.MaxUint64).Holds(answer.Entry) {
+			return err
 		}
-		return err
+		response.Entry, response.Failure = wire.FromEntry(answer.Entry), wire.FromFailure(answer.Failure)
+		response.Missing = wire.FromRefs(answer.Missing)
+		return nil
 	})
+}
+
+// mayBeReplay reports whether a failure may be older than the operation. A builder repeats a report until it is
+// acknowledged, so the leader that began the run may have passed it on, and this may be the retry.
+func mayBeReplay(answer *step.Answer, action *step.Action) bool {
+	failure, adopted := answer.Failure, answer.Run == nil || answer.Run.Leased.IsZero()
+	return failure != nil && failure.Builder != "" && adopted && failure.Step != action.Asker
 }
 
 func (t *term) runAction(ctx context.Context, call *leader.ActionCall) (*step.Answer, error) {

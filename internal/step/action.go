@@ -14,6 +14,8 @@ type Action struct {
 	Dir        string         // where it starts, below the inputs' root; clean and relative
 	Paths      []string       // of what it may leave behind, relative to Dir; they may be nested
 	Unrecorded bool           // even a success makes no entry
+	// Asker stands for the operation that wants the run, and is no part of Key. It comes back as a Failure's Step.
+	Asker string
 }
 
 // Unrecorded is how the success of such an action travels. No build fails by it.
@@ -55,7 +57,7 @@ func (e EncodedCommand) Action() *Action { return e.traits().Action }
 
 func (a *Action) append(out []byte) []byte {
 	out = appendFlag(appendText(appendText(out, string(a.Key[:])), a.Dir), a.Unrecorded)
-	out = binary.AppendUvarint(out, uint64(len(a.Paths)))
+	out = binary.AppendUvarint(appendText(out, a.Asker), uint64(len(a.Paths)))
 	for _, path := range a.Paths {
 		out = appendText(out, path)
 	}
@@ -68,7 +70,7 @@ func (r *reader) action() *Action {
 	}
 	a := new(Action)
 	copy(a.Key[:], r.text())
-	a.Dir, a.Unrecorded = r.text(), r.number() == 1
+	a.Dir, a.Unrecorded, a.Asker = r.text(), r.number() == 1, r.text()
 	for range r.count() {
 		a.Paths = append(a.Paths, r.text())
 	}

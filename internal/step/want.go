@@ -38,7 +38,7 @@ type Answer struct {
 	Run     *Run          // nil if this leader knows of no attempt
 }
 
-// A Run says where and when a step's latest attempt was made. It is for people: nothing is decided by it.
+// A Run says where and when a step's latest attempt was made. Nothing is decided by its times.
 type Run struct {
 	Builder                 string
 	Leased                  time.Time // zero if an earlier leader did that

@@ -1,6 +1,7 @@
 package bazel
 
 import (
+	"context"
 	"slices"
 	"strings"
 	"syscall"
@@ -61,27 +62,65 @@ func TestTheFirstOfTwoResultsWins(t *testing.T) {
 	paused.Signal(t, syscall.SIGSTOP)
 	harness.Await(t, "a second run", func() bool { return len(gate.Waiting()) == 2 })
 	// With no leader to stop either, both runs end and report.
-	for _, node := range c.Role("scheduler") {
-		node.Signal(t, syscall.SIGSTOP)
-	}
+	signalSchedulers(t, c, syscall.SIGSTOP)
 	paused.Signal(t, syscall.SIGCONT)
 	openOtherwise(t, gate)
 	gate.Open()
 	for _, out := range []string{w.Salt + "137", w.Salt + "143"} {
-		harness.Await(t, "an output to be stored", func() bool {
-			return len(slices.DeleteFunc(c.Role("cache"), func(node *harness.Node) bool {
-				return w.StartProgram(nil, "grep", "-rq", out, node.Dir).Wait().Code != 0
-			})) >= 2
-		})
+		awaitStored(t, c, out)
 	}
-	for _, node := range c.Role("scheduler") {
-		node.Signal(t, syscall.SIGCONT)
-	}
+	signalSchedulers(t, c, syscall.SIGCONT)
 	out := one.out(one.await(first, nil))
 	equal(t, "the other caller's result", other.out(other.await(second, nil)), out)
 	harness.Await(t, "a conflict", func() bool { return w.JSON(0, "conflicts").Stdout != "" })
 	contains(t, w.JSON(0, "conflicts").Stdout, entries(t, w)[0].ID)
 	equal(t, "the entry", one.out(open(t, c).lookUp(action)), out)
+}
+
+func signalSchedulers(t *testing.T, c *harness.Cluster, signal syscall.Signal) {
+	t.Helper()
+	for _, node := range c.Role("scheduler") {
+		node.Signal(t, signal)
+	}
+}
+
+func awaitStored(t *testing.T, c *harness.Cluster, text string) {
+	t.Helper()
+	w := c.Workspace(t)
+	harness.Await(t, "an output to be stored", func() bool {
+		return len(slices.DeleteFunc(c.Role("cache"), func(node *harness.Node) bool {
+			return w.StartProgram(nil, "grep", "-rq", text, node.Dir).Wait().Code != 0
+		})) >= 2
+	})
+}
+
+// The builder repeats its report to the next leader, which cannot know whether the last one passed it on.
+func TestARetryDoesNotGetAFailureFromBeforeAnElection(t *testing.T) {
+	t.Parallel()
+	c, gate := up(t, "--builders", "1"), harness.NewGate(t)
+	w, s, builder := c.Workspace(t), open(t, c), c.Role("builder")[0]
+	action := s.action(script(statusAt(gate)+"; echo "+w.Salt+"$s; [ $s = 137 ]"), &repb.Action{})
+	first := *s
+	ctx, leave := context.WithCancel(s.ctx)
+	first.ctx = ctx
+	first.begin(action)
+	gate.AwaitArrival()
+	leader := c.Leader(t)
+	signalSchedulers(t, c, syscall.SIGSTOP)
+	openOtherwise(t, gate)
+	awaitStored(t, c, w.Salt+"143")
+	leave()
+	builder.Signal(t, syscall.SIGSTOP)
+	leader.Kill(t)
+	leader.Restart(t)
+	signalSchedulers(t, c, syscall.SIGCONT)
+	_, retry := s.begin(action)
+	for range 3 { // by then its want is most likely with the leader
+		equal(t, "a look-up", s.lookUp(action), nil)
+	}
+	builder.Signal(t, syscall.SIGCONT)
+	keepOpen(t, gate)
+	equal(t, "the retry's exit code", s.await(retry, nil).GetExitCode(), 0)
 }
 
 func TestNoGatewayServesAnEntryInQuarantine(t *testing.T) {

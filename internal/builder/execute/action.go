@@ -95,7 +95,7 @@ func (a *Attempt) collectAction(ctx context.Context, inputs *trees.Inputs, outco
 	}
 	if failure != nil {
 		exit := content.Entry{Name: step.ActionExit, Node: content.Link(strconv.Itoa(exitCode(a.exit)))}
-		entries = append(entries, a.result.Outputs[0], exit)
+		entries, failure.Step = append(entries, a.result.Outputs[0], exit), a.action.Asker
 	}
 	if len(entries) > 0 {
 		reports := content.NewDirectory(entries)
