@@ -14,7 +14,8 @@ The time is the process's own. Builders therefore say in their heartbeats which 
 ## Resting
 
 Each run is late, on time, or says nothing. A builder is an outlier when its share of late runs, over about 10 s, is a half above the others'. So overload, which makes all late, rests nobody.
-The usual time may double at each run. So a step that an edit has made ten times slower is late twice, and it takes three to rest a builder.
+The usual time may double at each run, but only once two builders have found the step slow. At first one sufficed. On busy processors a straggler then went unnoticed, probably because its own steps, which stay with it, soon made its times the usual ones.
+The cost: a step that an edit has made ten times slower can rest a builder that runs little else.
 
 A rested builder is the emptiest, and would be flooded when its rest ends. So it gets one step at a time until it has proved itself, and a backup covers that step.
 

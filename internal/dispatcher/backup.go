@@ -63,7 +63,7 @@ func (as *assigner) learnLikes(a *attempt, report *wire.Report) {
 	if as.judge(a, took, true); a.builder.Straggling() || a.builder.IsStarved() {
 		took = 0
 	}
-	as.likes.Add(a.task.likeKeys, took, min(report.GetPeakMemory(), step.MaxMemory))
+	as.likes.Add(a.task.likeKeys, a.builder.Name, took, min(report.GetPeakMemory(), step.MaxMemory))
 }
 
 // watchRuns looks for late runs once a second, and at each tick on the builders that are known to be slow.

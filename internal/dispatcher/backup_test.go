@@ -183,3 +183,19 @@ func TestNoBackupOnASoundBuilderForOutlastingOtherStepsOfItsCommand(t *testing.T
 	f.pass(2 * time.Minute)
 	f.wantCount("runs", len(f.started), 1)
 }
+
+func TestAStragglerDoesNotMakeItsOwnTimesTheUsualOnes(t *testing.T) {
+	f := practised(t)
+	for _, b := range f.builders {
+		b.state.Busy = 1
+	}
+	for i := range 20 {
+		f.begin()
+		f.finish(time.Second, f.builders[1:]...)
+		f.finish(time.Duration(1+9*min(i/5, 1))*time.Second, f.builders[0])
+		f.submit(fmt.Sprint(i), "u", edited(fmt.Sprint(i), series("s", 12))...)
+	}
+	if f.problemOf(f.builders[0]) == "" {
+		t.Error("it was not rested")
+	}
+}

@@ -99,7 +99,7 @@ func (as *assigner) giveMore(t *task, a *attempt, report *wire.Report) bool {
 		return true
 	}
 	as.describe(t)
-	as.likes.Add(t.likeKeys, 0, peak)
+	as.likes.Add(t.likeKeys, a.builder.Name, 0, peak)
 	return a.memory < max(t.pool.MostMemory(t.need.Slots), a.builder.Size().Memory)
 }
 

@@ -14,6 +14,10 @@ import (
 // generation bounds the table: a record that is not used while so many others are added may be forgotten.
 const generation = 1 << 18
 
+// A step tends to stay on one builder. So until a second one finds it slow too, its usual time rises by only one part
+// in unconfirmedRise, or a straggler would set the measure for itself.
+const unconfirmedRise = 32
+
 // A Record sums up some runs.
 type Record struct {
 	Runs int
@@ -22,6 +26,8 @@ type Record struct {
 	// Longest and Peak are maximums that fade with each run.
 	Longest time.Duration
 	Peak    int64
+
+	slowOn uint64 // the builder of the first of the latest slow runs
 }
 
 func fade[N ~int64](most, latest N) N { return max(latest, most-most/8) }
@@ -81,12 +87,18 @@ func (t *Table) Peak(keys Keys) int64 {
 }
 
 // Add takes a run. A time of 0 says nothing. A peak of 0 was too small to measure, which is worth knowing.
-func (t *Table) Add(keys Keys, took time.Duration, peak int64) {
+func (t *Table) Add(keys Keys, builder string, took time.Duration, peak int64) {
 	for _, key := range keys {
 		r := t.get(key)
 		if took > 0 {
 			usual := cmp.Or(r.Usual, took)
-			r.Runs, r.Usual, r.Longest = r.Runs+1, min((usual+took)/2, 2*usual), fade(r.Longest, took)
+			most := 2 * usual
+			if took <= most {
+				r.slowOn = 0
+			} else if on := xxhash.Sum64String(builder); cmp.Or(r.slowOn, on) == on {
+				r.slowOn, most = on, usual+usual/unconfirmedRise
+			}
+			r.Runs, r.Usual, r.Longest = r.Runs+1, min((usual+took)/2, most), fade(r.Longest, took)
 		}
 		r.Peak = fade(r.Peak, max(peak, 1))
 		t.put(key, r)
