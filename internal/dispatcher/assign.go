@@ -100,7 +100,7 @@ func (as *assigner) assign(p *pool) {
 func (as *assigner) serve(t *task, s *share, u urgency, b *builder) {
 	s.Serve()
 	as.keepPace(t, s, u)
-	if !t.fits(b) {
+	if !b.Room().Holds(t.sizeOn(b)) { // room that t has made is its own, even on a builder that is kept for another
 		as.reserve(t, s, b)
 	} else if short := as.shortStep(s, u, b); short != nil && !as.describe(t).Heavy() {
 		as.lease(short, s, b, true)

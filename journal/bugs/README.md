@@ -189,6 +189,7 @@ Those that are still open are the [known issues](../../docs/known-issues.md). De
 | [Outputs outlasted their receipts for ever](outdated-receipts.md) | The build ends after five such tries. |
 | [A starved builder holds builds for minutes](starved-builder-holds-builds.md) | The step gets a backup. |
 | [A failover forgets the stops of a step in line](stops-forgotten-in-line.md) | Open: the count travels only in the lease. |
+| [A builder was kept twice, and the leader crashed](builder-kept-twice.md) | A step starts in the room that it has made. |
 | [A rerun has no log](rerun-has-no-log.md) | The last rerun's log lies beside the entry. |
 | [Neighbours got a step killed three times](killed-by-neighbours.md) | Its last try has a builder to itself. |
 | [A check that joined late](late-joiner.md) | The builder hears who joins its rerun, so the next leader knows whom a difference fails. |
