@@ -30,6 +30,9 @@ A builder without FUSE has no volume: see [the report](bugs/visitors-add-files.m
 The test that writes 200 MB twice took 4.1 s with it, against 1.2 s on ext4, so root keeps the loop device. A property test compares both kinds with the machine's own disk.
 Before Linux 6.6 an unguarded overlay cannot lie on a tmpfs, so each step under one pays for such a volume there. Other steps now stay in memory on those kernels too.
 
+**Where a volume differed from memory.** One script, run in memory and on each kind, showed that the ordinary user's refused to punch holes and gave every directory one link. A step that passed over the refusal had other bytes under the same identity. Both are as in tmpfs now.
+Still apart: ext4 cuts a time after the year 2446 back to that year.
+
 **A wrong turn.** The visitor's test first passed while no volume could be made at all, since a void run and an empty listing looked alike. It now demands the step's own file in the listing.
 
 **Linux 6.1**, in qemu, found that its loop driver takes the size that the kernel has cached, which was zero. With a `fstat` first, the volumes' tests pass there, and so does a step of either kind of builder, the unguarded one as an ordinary user.

@@ -3,6 +3,8 @@ package volume
 // The bytes of files. Invariant: those of a spare extent, and those past a file's size, are zero.
 
 import (
+	"math"
+
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 )
@@ -51,18 +53,23 @@ func (f *files) transfer(n *node, data []byte, offset uint64, writing bool) {
 	}
 }
 
-func (f *files) resize(n *node, size uint64) {
-	if _, found := n.extents[size/extentBytes]; found && size < n.Size && size%extentBytes > 0 {
-		f.transfer(n, make([]byte, min(n.Size-size, extentBytes-size%extentBytes)), size, true)
-	}
-	if size <= n.Size {
-		for extent, start := range n.extents {
-			if extent*extentBytes >= size {
-				f.discard(start, extentBytes)
-				f.spare = append(f.spare, start)
-				delete(n.extents, extent)
-			}
+// punch makes a range of a file zero, and frees the extents that lie within it.
+func (f *files) punch(n *node, from, to uint64) {
+	for extent, start := range n.extents {
+		low, high := max(from, extent*extentBytes), min(to, (extent+1)*extentBytes)
+		if low+extentBytes == high {
+			f.discard(start, extentBytes)
+			f.spare = append(f.spare, start)
+			delete(n.extents, extent)
+		} else if high = min(high, n.Size); low < high {
+			f.transfer(n, make([]byte, high-low), low, true)
 		}
+	}
+}
+
+func (f *files) resize(n *node, size uint64) {
+	if size <= n.Size {
+		f.punch(n, size, math.MaxUint64)
 	}
 	n.Size = size
 	n.modified()
@@ -84,10 +91,14 @@ func (f *files) Write(_ cancel, in *fuse.WriteIn, data []byte) (uint32, fuse.Sta
 }
 
 func (f *files) Fallocate(_ cancel, in *fuse.FallocateIn) fuse.Status {
-	if in.Mode&^unix.FALLOC_FL_KEEP_SIZE != 0 {
+	n, end := f.nodes[in.NodeId], in.Offset+in.Length
+	if mode := in.Mode &^ unix.FALLOC_FL_KEEP_SIZE; mode == unix.FALLOC_FL_PUNCH_HOLE {
+		f.punch(n, in.Offset, end)
+		n.modified()
+		return fuse.OK
+	} else if mode != 0 { // as in tmpfs
 		return fuse.ENOTSUP
 	}
-	n, end := f.nodes[in.NodeId], in.Offset+in.Length
 	for at := in.Offset / extentBytes * extentBytes; at < end; at += extentBytes {
 		f.place(n, at)
 	}

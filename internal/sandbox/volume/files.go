@@ -28,6 +28,7 @@ type node struct {
 	children   map[string]*link
 	listing    []*link // by serial, with some that have been removed
 	parent     uint64
+	subdirs    uint32
 }
 
 type link struct {
@@ -69,7 +70,11 @@ func (n *node) modified() { now := time.Now(); n.SetTimes(nil, &now, &now) }
 func (n *node) attr() fuse.Attr {
 	const sectorBytes = 512
 	n.Blocks = min(uint64(len(n.extents))*extentBytes, (n.Size+blockBytes-1)/blockBytes*blockBytes) / sectorBytes
-	return n.Attr
+	attr := n.Attr
+	if n.IsDir() && n.Nlink > 0 {
+		attr.Nlink = 2 + n.subdirs
+	}
+	return attr
 }
 
 func (n *node) handOver(out *fuse.EntryOut) fuse.Status {
@@ -82,7 +87,9 @@ func (f *files) attach(dir *node, name string, n *node) *node {
 	f.serial++
 	l := &link{name, f.serial, n}
 	dir.children[name], dir.listing, n.parent = l, append(dir.listing, l), dir.Ino
-	n.Nlink++
+	if n.Nlink++; n.IsDir() {
+		dir.subdirs++
+	}
 	n.changed()
 	dir.modified()
 	return n
@@ -98,7 +105,9 @@ func (dir *node) detach(name string) (n *node) {
 	if delete(dir.children, name); len(dir.listing) > 2*len(dir.children) {
 		dir.listing = slices.DeleteFunc(dir.listing, func(l *link) bool { return l.node == nil })
 	}
-	n.Nlink--
+	if n.Nlink--; n.IsDir() {
+		dir.subdirs--
+	}
 	n.changed()
 	dir.modified()
 	return n

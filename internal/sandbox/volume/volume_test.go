@@ -176,3 +176,40 @@ func contents(dir string) (text string) {
 	}
 	return text
 }
+
+func TestAPunchedHoleReadsAsZeros(t *testing.T) {
+	ofEachKind(t, func(t *testing.T) {
+		v, _ := open(t)
+		const size, punch = 3*extentBytes + 7, unix.FALLOC_FL_PUNCH_HOLE | unix.FALLOC_FL_KEEP_SIZE
+		edges := []int64{0, 1, blockBytes, extentBytes - 1, extentBytes, 2*extentBytes + 1, size, 1 << 40}
+		for i, start := range edges {
+			for _, end := range edges[i+1:] {
+				want := bytes.Repeat([]byte{1}, size)
+				must(t, writeOut(v, want))
+				clear(want[start:min(end, size)])
+				file, err := os.OpenFile(pathOf(v.Mount)+"/file", os.O_RDWR, 0)
+				must(t, err)
+				must(t, errors.Join(unix.Fallocate(int(file.Fd()), punch, start, end-start),
+					file.Sync(), unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED), file.Close()))
+				if got, err := os.ReadFile(file.Name()); err != nil || !bytes.Equal(got, want) {
+					t.Errorf("a hole from %d to %d left other bytes, %v", start, end, err)
+				}
+			}
+		}
+	})
+}
+
+func TestADirectoryHasALinkForEachInIt(t *testing.T) {
+	ofEachKind(t, func(t *testing.T) {
+		v, _ := open(t)
+		top := pathOf(v.Mount)
+		must(t, errors.Join(os.MkdirAll(top+"/a/b/c", 0o755), os.Mkdir(top+"/a/d", 0o755), os.Symlink("d", top+"/a/l"),
+			os.Rename(top+"/a/b/c", top+"/a/c"), os.Remove(top+"/a/d")))
+		for path, want := range map[string]int{"/a": 4, "/a/b": 2} {
+			var stat unix.Stat_t
+			if must(t, unix.Stat(top+path, &stat)); int(stat.Nlink) != want {
+				t.Errorf("%s has %d links, want %d", path, stat.Nlink, want)
+			}
+		}
+	})
+}
