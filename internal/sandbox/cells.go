@@ -27,7 +27,7 @@ type cell struct {
 	cgroup    cgroup         // empty if there is none
 	memory    int64          // its limit
 	root      string         // what stays mounted at stepRoot, if anything
-	bound     bool           // see request.binds
+	bound     uint64         // the request.Upper that is still mounted at /build, or zero
 }
 
 // newCell makes a tmpfs unless it is given files.

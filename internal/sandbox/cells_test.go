@@ -146,3 +146,23 @@ func TestAStepCannotChangeAFileBehindItsTimes(t *testing.T) {
 	spec.Lower = f.tools()
 	f.expect(spec, unix.ENOTTY.Error())
 }
+
+func TestARunThatLackedDescriptorsTakesNoInputsFromTheNext(t *testing.T) {
+	f := start(t, Config{})
+	lower := f.layer(map[string]string{"in": "old"})
+	f.inTurn(f.shell("true"))
+	starved := f.shell("true", lower)
+	var limit unix.Rlimit
+	must(t, unix.Getrlimit(unix.RLIMIT_NOFILE, &limit))
+	must(t, unix.Setrlimit(unix.RLIMIT_NOFILE, &unix.Rlimit{Cur: 3, Max: limit.Max}))
+	_, err := f.Run(t.Context(), starved)
+	must(t, unix.Setrlimit(unix.RLIMIT_NOFILE, &limit))
+	if starved.Space.Release(); err == nil {
+		t.Fatal("it ran without descriptors")
+	}
+	next := f.shell("cat in")
+	f.fill(next.Space.Upper()+"/", map[string]string{"in": "new"})
+	if _, got := f.inTurn(next); got != "new" {
+		t.Errorf("the next step saw %q", got)
+	}
+}

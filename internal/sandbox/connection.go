@@ -109,9 +109,10 @@ type line struct {
 	files, init *os.File // the cell's tmpfs, and a pidfd
 	namespace   *os.File // of process ids. While it is open, no other has its number
 	number      uint32
-	initID      int32 // as this process knows it
-	called      bool  // since it was last settled
-	furnished   bool  // its tmpfs has the directories of a Space, which no overlay has used
+	initID      int32  // as this process knows it
+	called      bool   // since it was last settled
+	furnished   bool   // its tmpfs has the directories of a Space, which no overlay has used
+	uppers      uint64 // how many have been made there
 	stopped     atomic.Bool
 	expiry      *time.Timer
 }
@@ -148,6 +149,9 @@ func (l *line) alive() bool { return !hasEvent(l.init, unix.POLLIN) }
 // call runs a step. The end of ctx kills it.
 func (l *line) call(ctx context.Context, r *request, spec *Spec) (reply, error) {
 	l.furnished = l.furnished && (r.binds() || r.onDisk())
+	if r.binds() {
+		r.Upper = l.uppers
+	}
 	pipes := 1
 	if spec.Errors != nil {
 		pipes++

@@ -44,6 +44,7 @@ type request struct {
 	Dir                         string
 	Argv, Env                   []string
 	Nice                        int
+	Upper                       uint64 // if it binds one: a number that no other of the cell has had
 	SetAside                    int64
 	Observed, Hindered, Console bool
 	ObserveRoot, Redirects      bool

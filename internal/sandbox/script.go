@@ -70,16 +70,16 @@ func (s *supervisor) planTurn(c *cell, r *request, filter stepFilter) (p *plan, 
 			t.before = append(t.before, p.unmount(stepRoot))
 		}
 		t.before = slices.Concat(t.before, p.mountRoot(r.Root, s.Guarded), c.tmp.mount)
-	} else if c.bound && !r.binds() {
+	} else if c.bound != 0 && c.bound != r.Upper {
 		t.before = append(t.before, p.unmount(stepRoot+WorkingDirectory))
 	}
 	if len(r.Places) > 0 {
 		t.after = append(t.after, p.unmount(sceneRoot))
 	}
-	if c.root != r.Root || !c.bound || !r.binds() {
+	if c.root != r.Root || c.bound == 0 || c.bound != r.Upper {
 		t.before = append(t.before, p.mountBuild(r, s.Guarded))
 	}
-	if c.bound = r.binds(); !c.bound {
+	if c.bound = r.Upper; c.bound == 0 {
 		t.after = append(t.after, p.unmount(stepRoot+WorkingDirectory))
 	}
 	if r.Spilled {

@@ -62,6 +62,7 @@ func (s *Sandbox) newSpace(onDisk, spilled bool) (*Space, error) {
 		return space, nil
 	} else {
 		l.furnished = true
+		l.uppers++
 	}
 	return space.furnish()
 }
