@@ -108,11 +108,17 @@ func (s *Store) Checkpoint() (size int, err error) {
 		return 0, err
 	}
 	s.saver.last = data
-	s.mu.Lock()
-	maps.DeleteFunc(s.eclipsed, func(_, mark uint64) bool { return mark < c.End })
-	s.mu.Unlock()
+	s.settle(c.End)
 	s.dropSegments(c.First)
 	return len(data), nil
+}
+
+// settle notes that no start can keep a cursor, and yet undo an entry before a position.
+func (x *index) settle(end uint64) {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	maps.DeleteFunc(x.eclipsed, func(_, by uint64) bool { return by < end })
+	maps.DeleteFunc(x.shed, func(_ content.Digest, by uint64) bool { return by < end })
 }
 
 // snapshot returns a checkpoint but for its segments. It holds the turn, so all that is synced is in the index.
@@ -244,9 +250,10 @@ func (s *Store) removeCheckpoint() error {
 	s.saver.Lock()
 	defer s.saver.Unlock()
 	s.saver.last = nil
-	if err := cmp.Or(s.remove(s.checkpointPath()), s.syncDir(s.indexDir())); !isGone(err) {
+	if err := cmp.Or(s.remove(s.checkpointPath()), s.syncDir(s.indexDir())); err != nil && !isGone(err) {
 		return err
 	}
+	s.settle(math.MaxUint64)
 	return nil
 }
 

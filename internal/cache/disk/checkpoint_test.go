@@ -244,6 +244,27 @@ func TestACheckpointWithoutAShedCopyHasTheNoteThatGaveItUp(t *testing.T) {
 	})
 }
 
+func TestAShedCopyIsListedWhileACrashCanBringItBack(t *testing.T) {
+	s := open(t, vfs.NewMem())
+	for i, settle := range []func() error{s.checkpointOrNone, s.removeCheckpoint} {
+		data := noise(byte(i), 10)
+		listed := func() (found bool) {
+			s.Walk(0, math.MaxUint64, func(e storage.Logged) bool {
+				found = e.Ref == content.RefOf(data)
+				return !found
+			})
+			return found
+		}
+		check(t, errors.Join(putIn(s, 5, data), s.checkpointOrNone()))
+		if s.Shed(stampOf(data, 5)); readable(t, s, data) || !listed() {
+			t.Errorf("the copy is held: %t, and listed: %t", readable(t, s, data), listed())
+		}
+		if check(t, settle()); listed() {
+			t.Error("it is listed for good")
+		}
+	}
+}
+
 func TestAnOldImageOfADiskTakesCursorsBack(t *testing.T) {
 	memory := vfs.NewMem()
 	s := open(t, memory)

@@ -47,8 +47,10 @@ type index struct {
 	damaged map[content.Digest]damage
 	losses  uint64
 	unsaved []content.Stamp // marks that are not yet in a pack
-	// eclipsed has the entries that a mark has ended since the last checkpoint, each with that mark's position.
+	// eclipsed has the entries that Mark or Shed has ended since the last checkpoint, and shed the latter's blobs.
+	// Each comes with the position of the entry that ended it.
 	eclipsed map[uint64]uint64
+	shed     map[content.Digest]uint64
 }
 
 // reset makes the index empty. Nobody else may be using it.
@@ -56,7 +58,7 @@ func (x *index) reset() {
 	x.closeSegments()
 	*x = index{
 		log: log{broken: make(chan struct{})}, seed: rand.Uint64(),
-		damaged: map[content.Digest]damage{}, eclipsed: map[uint64]uint64{},
+		damaged: map[content.Digest]damage{}, eclipsed: map[uint64]uint64{}, shed: map[content.Digest]uint64{},
 	}
 }
 
@@ -232,7 +234,7 @@ func (x *index) heldOrDamaged(digest content.Digest) (entry, bool) {
 	return d.entry, damaged
 }
 
-// add appends the entry of a blob that is not held. The caller holds the lock, as for the next two.
+// add appends the entry of a blob that is not held. The caller holds the lock, as for the next three.
 func (x *index) add(e entry) {
 	e.ends = 0
 	x.enter(e)
@@ -245,10 +247,15 @@ func (x *index) replace(position uint64, e entry) {
 	x.enter(e)
 }
 
-// discard ends the entry at a position.
+// annul ends the entry at a position with a void one.
+func (x *index) annul(position uint64, digest content.Digest) {
+	x.replace(position, entry{Ref: content.Ref{Digest: digest}, void: true})
+}
+
+// discard ends the entry at a position, and cuts it off if it is the first.
 func (x *index) discard(position uint64, digest content.Digest) {
 	if position > x.first {
-		x.replace(position, entry{Ref: content.Ref{Digest: digest}, void: true})
+		x.annul(position, digest)
 		return
 	}
 	x.forget(position, digest)

@@ -17,6 +17,7 @@ func (e entry) logged(position uint64) storage.Logged {
 // It returns where to go on, and the log's end. visit must not use the store.
 //
 // A blob may come twice. A crash can undo a mark, and its blob is then back at a position that the walker has passed.
+// It can undo Shed too, so a shed blob comes until the next checkpoint. Its owners have the bytes.
 func (x *index) Walk(position, span uint64, visit func(storage.Logged) bool) (next, end uint64) {
 	return x.walk(position, span, true, visit)
 }
@@ -31,7 +32,9 @@ func (x *index) walk(next, span uint64, withEclipsed bool, visit func(storage.Lo
 		for _, e := range entries {
 			held := !x.isStale(next)
 			if !held && withEclipsed && x.eclipsed[next] > 0 {
-				e, _, held = x.locate(e.Digest)
+				if held = x.shed[e.Digest] > 0; !held {
+					e, _, held = x.locate(e.Digest)
+				}
 			}
 			if !held && x.check() != nil || held && !visit(e.logged(next)) {
 				return false
