@@ -208,7 +208,7 @@ var bugs = []bug{
 	},
 	{
 		"a skipped fsync (a stamp)", "internal/cache/disk/commit.go",
-		"if len(fresh) == 0 && len(stamps) == 0 {", "if len(fresh) == 0 {\ns.raise(stamps, true)",
+		"if len(fresh) == 0 && len(stamps) == 0 {", "if len(fresh) == 0 {\ns.raise(stamps...)",
 		collectingStorms,
 	},
 	{
