@@ -116,6 +116,7 @@ Those that are still open are the [known issues](../../docs/known-issues.md). De
 | [A new ledger and old content disagreed about the period](calendar-catches-up.md) | The calendar skips to the cache's period. |
 | [Collection deleted objects of the bucket's owner](foreign-objects.md) | Only a cluster's own folders go. |
 | [A cache node collected another cluster's disk](another-clusters-disk.md) | A directory names its cluster, and whether it has served a bucket. |
+| [A cache node on another node's disk said `synced` without its share](another-nodes-cursors.md) | A cursor counts only for the node that it names. |
 | [A nearly full cache node neither collected nor synced](nearly-full-node.md) | Each waited for the other. |
 | [A slow transfer was taken for a dead one](slow-transfers.md) | Calls end for a lull, never for their length. |
 | [A rotten object in the bucket was never replaced](bucket-rot.md) | An answer that always breaks off at one byte shows rot. |
