@@ -26,6 +26,18 @@ The report now has builder and supervisor in one row, and the rest of the machin
 
 ## The first figures
 
-`docs/performance.md` has them. Between the two programs the whole way of running a step was replaced, for the sake of right answers, and nothing was tuned. The median p99 fell from 9.5 to 2.6 s, and a builder's CPU for a step by a third.
+0.7 and 0.8 at `8767b3bc` ran alternately under one `tools/load small-day --seed 5`, on a machine that ran nothing else. Each cell has all three runs.
+The host was short of processors in the third run of each, and in the second of 0.8.
+
+| builds with at most 1,000 new steps | 0.7 | 0.8 | target |
+| --- | --- | --- | --- |
+| added p50, s | 1.17; 1.10; 3.87 | 0.29; 0.54; 0.64 | 0.25: **missed** |
+| added p99, s | 11.6; 7.3; 9.5 | 1.56; 2.61; 2.70 | 0.8: **missed** |
+| total wait, p50, s | 20.2; 19.0; 20.6 | 16.6; 17.3; 17.0 | |
+| CPU of builder and supervisor for a step, ms | 38; 34; 41 | 23; 26; 28 | 9: **missed** |
+| of the cache nodes | 7.2; 5.9; 7.3 | 6.3; 6.9; 7.3 | |
+| of the schedulers | 3.3; 3.3; 3.5 | 4.4; 4.1; 4.7 | |
+
+Between the two programs the whole way of running a step was replaced, for the sake of right answers, and nothing was tuned. The median p99 fell from 9.5 to 2.6 s, and a builder's CPU for a step by a third.
 The parts of that change were not measured apart here. The schedulers' CPU for a step rose by about 30% in all three pairs, and the cause is not known.
 Of 0.7's tail, much lay at the client's exit: up to 9.7 s, against 1.5 s. That was not looked into. Three of the six runs waited 440 to 920 s in all for the host's processors, so only the first pair is clean.

@@ -129,7 +129,7 @@ func TestAnUnguardedBuilderRunsAStepAgainAfterAKill(t *testing.T) {
 
 func TestAnUnguardedBuilderIsNotMisledByTwoKills(t *testing.T) {
 	needConnector(t)
-	testkit.KnownLimit(t, "killed-children", "a result without its last line")
+	testkit.KnownBug(t, "killed-children", "a result without its last line")
 	if withoutFuse.newRig(t, 1<<30).killed(t, "", 2) == "first\n" {
 		t.Error("a result without its last line was taken")
 	}
@@ -194,7 +194,7 @@ func TestABriefPauseOfOneProcessSpoilsTheRun(t *testing.T) {
 	inEachMode(t, func(t *testing.T, m mode) {
 		r := m.newRig(t, 1<<30)
 		if m != guarded {
-			testkit.KnownLimit(t, "paused-steps", "a short write was taken")
+			testkit.KnownBug(t, "paused-steps", "a short write was taken")
 		}
 		for range 50 { // an unguarded builder may happen to look during one of them
 			if got := r.paused(t, 0); got != "" && got != "1000000" {
