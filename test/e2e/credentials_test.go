@@ -221,6 +221,8 @@ func TestCredentialsAreRenewedWhileBuildsRun(t *testing.T) {
 	harness.Program(t) // before the credentials start to age
 	w.Quarry("cluster", "init", "--dir=farm", "--builders=0", "--lifetime=30s", "--schedulers", addresses(), "--caches", addresses()).Expect(t, 0)
 	w.Quarry("cluster", "add-builder", "--dir=farm", "builder-1", "--slots=2").Expect(t, 0)
+	// Its stop would otherwise wait for the held step, while the idle admin's credential runs out.
+	setField(t, w, "farm/config/builder-1.json", "term_grace", "0s")
 	w.Quarry("cluster", "add-user", "--dir=farm", "absent").Expect(t, 0)
 	nodes := map[string]*harness.Process{}
 	startAll := func() {

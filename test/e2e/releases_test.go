@@ -79,6 +79,7 @@ func adoptKey(t *testing.T, w *harness.Workspace) {
 		file := "cluster/config/" + name + ".json"
 		config := w.Read(file)
 		setField(t, w, file, "listen", unusedAddress(t))
+		setField(t, w, file, "monitor", unusedAddress(t))
 		node := w.Start("node", file)
 		harness.Await(t, name+" to take the key", func() bool { return node.Exited() || w.Read(owner) != stored })
 		node.Terminate().Expect(t, 0)
