@@ -14,9 +14,23 @@ import (
 	"github.com/quarrylabs/quarry/internal/testkit"
 )
 
+// caches outlasts each test, since a watcher that is ending may still write there.
+var caches string
+
 func TestMain(m *testing.M) {
 	unix.Umask(0o022) // so that all may read the tests' files
-	os.Exit(m.Run())
+	var err error
+	if caches, err = os.MkdirTemp("", "caches"); err != nil {
+		panic(err)
+	}
+	defer os.RemoveAll(caches)
+	m.Run()
+}
+
+func newCache(t *testing.T) string {
+	dir, err := os.MkdirTemp(caches, "")
+	must(t, err)
+	return dir
 }
 
 func must(t testing.TB, err error) {
@@ -35,7 +49,7 @@ type machine struct {
 
 func newMachine(t *testing.T) machine {
 	root := t.TempDir()
-	m := machine{t, root, Options{root: root, CacheDir: t.TempDir()}}
+	m := machine{t, root, Options{root: root, CacheDir: newCache(t)}}
 	m.install()
 	return m
 }

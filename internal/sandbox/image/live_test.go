@@ -18,6 +18,12 @@ func (m machine) live() (*Watcher, *System) {
 	return w, s
 }
 
+// awaitLiveTruth confirms each import, as a builder does. One that nobody confirms can lag by a minute.
+func (m machine) awaitLiveTruth(w *Watcher) *System {
+	testkit.Returns(m.t, func() { await(w, func(s *System) bool { return s.Confirm(nil) == nil }) })
+	return m.awaitTruth(w)
+}
+
 func TestAWriteThroughANewNameVoidsARunOnLiveFiles(t *testing.T) {
 	for _, lacksWatches := range []bool{false, true} {
 		t.Run(fmt.Sprint(lacksWatches), func(t *testing.T) {
@@ -34,11 +40,26 @@ func TestAWriteThroughANewNameVoidsARunOnLiveFiles(t *testing.T) {
 					t.Fatalf("a change that was undone gave %v", err)
 				}
 			}
-			if must(t, m.awaitTruth(w).Confirm([]string{"/usr/bin/cc"})); w.Doubt() != nil {
+			if must(t, m.awaitLiveTruth(w).Confirm([]string{"/usr/bin/cc"})); w.Doubt() != nil {
 				t.Error("it was taken for rot")
 			}
 		})
 	}
+}
+
+func TestASystemImportedBetweenTwoUnheardWritesServesNoRunOnLiveFiles(t *testing.T) {
+	m := newMachine(t)
+	change := unheard["through another name"](m)
+	time.Sleep(20 * time.Millisecond) // a tick of the files' clock
+	w, _ := m.live()
+	change()
+	_ = w.Current().Confirm(nil) // it finds the change, if no watch has
+	between := m.awaitTruth(w)
+	m.write("elsewhere", "one")
+	if err := between.Confirm(nil); !errors.Is(err, ErrChanged) {
+		t.Errorf("got %v", err)
+	}
+	m.awaitTruth(w)
 }
 
 func TestAnUnheardChangeOfAFileThatARunUsedVoidsIt(t *testing.T) {
