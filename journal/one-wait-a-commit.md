@@ -26,5 +26,18 @@ Copies take two slots in turn. With one, a torn commit destroys the copy of the 
 So a disk whose sync takes 0.1 ms gains nothing that shows. A slow one halves the time, if it serves two syncs at once, as the added sleep assumes.
 
 **Cost.** The log's bytes are written twice, and there are as many syncs as before. Over 64 KiB between two syncs, a commit takes them in a row and copies nothing.
-Rot in both the last batch and its copy now goes unnoticed by this scheduler, where the mark alone would have caught it. A cut in both files is still caught, by the file's fixed size.
 The file of earlier stores, a bare mark, is read as before.
+
+## Rot in the last batch and in its copy
+
+At first a copy with a bad checksum passed for a torn one. So rot in both files lost an acknowledged batch unnoticed, where the two syncs in a row had caught it. So did a watermark that was cut to just 12 bytes, which looked like a bare mark.
+Peers, witnesses and the bookmark notice such a disk only if they are in reach, or the machine has not restarted. The contract allows that for a disk that is rolled back, but not for a damaged one.
+
+| option | why not |
+| --- | --- |
+| Advance the mark in the background, after the answer | A third sync for a lone commit, and the batch is still uncovered until it ends. |
+| Take every bad copy for damage | A loss of power in a commit puts all disks in doubt at once. |
+
+**The choice.** Each sector of 512 bytes has its own checksum, and the file is written in full when the store opens. A torn write then leaves sound sectors, old or new, and rot leaves a bad one, which is damage.
+That needs no further sync and leaves no gap. It costs 0.8% more bytes. It rests on what the mark already assumed: that a disk writes a sector whole.
+Rot in an unused part of the file now also makes the scheduler fetch the ledger again. `TestDamageToTheLastBatchAndItsCopyIsNoticed` failed in 6 of its 12 cases before.

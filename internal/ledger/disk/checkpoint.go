@@ -32,7 +32,7 @@ func (d *Disk) Checkpoint(path string) (err error) {
 	if err := d.db.Checkpoint(path, pebble.WithFlushedWAL()); err != nil {
 		return err
 	}
-	if err := d.createWatermark(path, markBytes); err != nil {
+	if err := d.createWatermark(path, encodeWatermark(d.batches)); err != nil {
 		return err
 	}
 	// Nothing else reads the write-ahead log, so rot in it would spoil every later checkpoint too.

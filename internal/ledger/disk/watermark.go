@@ -20,17 +20,21 @@ import (
 //
 // The mark counts only batches whose sync has ended. It is overwritten in place, and fits a sector, which a disk
 // writes whole. A copy claims nothing, so it can be synced at the same time as the log. Copies take two slots in
-// turn, so that a crash tears none that the mark has yet to cover. See journal/one-wait-a-commit.md.
+// turn, so that a crash tears none that the mark has yet to cover. Each sector has a checksum, which tells a copy
+// that was torn, and so never acknowledged, from one that has rotted. See journal/one-wait-a-commit.md.
 //
-//	file = mark [padding slot slot]
+//	file = sectors(mark padding slot slot) | mark checksum
 //	slot = checksum length batchesBefore batch*
+//
+// Checkpoints and stores of version 5 have the second form.
 const (
 	watermarkFile = "watermark"
 	// watermarkVersion is the first format version whose stores have one.
 	watermarkVersion = 5
 	markBytes        = 8 + crc32.Size
 
-	slotsAt, slotBytes, slots = 4 << 10, 64 << 10, 2
+	// These count the sectors' payloads. No two parts share a block of 4 KiB.
+	slotsAt, slotBytes, slots = 8 * payloadBytes, 128 * payloadBytes, 2
 	slotHeadBytes             = crc32.Size + 4 + 8
 	slottedBytes              = slotsAt + slots*slotBytes
 )
@@ -39,9 +43,10 @@ const (
 type watermark struct {
 	file    vfs.File
 	synced  uint64 // batches
-	slot    int64  // the next to be written
+	slot    int    // the next to be written
 	pending []byte // the batches since the last sync, unless they overflow a slot
 	spilled bool
+	sectors []byte // room to encode a slot
 }
 
 func encodeWatermark(batches uint64) []byte {
@@ -49,11 +54,9 @@ func encodeWatermark(batches uint64) []byte {
 	return binary.BigEndian.AppendUint32(data, crc32.ChecksumIEEE(data))
 }
 
-// createWatermark says, in a database's directory, that all batches so far are durable there.
-func (d *Disk) createWatermark(dir string, size int) error {
-	return WriteFile(d.fs, d.fs.PathJoin(dir, watermarkFile), func(string) ([]byte, error) {
-		return append(encodeWatermark(d.batches), make([]byte, size-markBytes)...), nil
-	})
+// createWatermark replaces the file in a database's directory.
+func (d *Disk) createWatermark(dir string, file []byte) error {
+	return WriteFile(d.fs, d.fs.PathJoin(dir, watermarkFile), func(string) ([]byte, error) { return file, nil })
 }
 
 // openWatermark checks and completes a database that Pebble has just opened, and has thereby made durable.
@@ -70,22 +73,26 @@ func (d *Disk) openWatermark(version uint64) error {
 	} else if !errors.Is(err, fs.ErrNotExist) || version >= watermarkVersion {
 		return d.openError(err)
 	}
-	if err := d.createWatermark(d.live, slottedBytes); err != nil {
+	payload := make([]byte, slottedBytes)
+	binary.BigEndian.PutUint64(payload, d.batches)
+	sectors := appendSectors(make([]byte, 0, slottedBytes/payloadBytes*sectorBytes), 0, payload)
+	if err := d.createWatermark(d.live, sectors); err != nil {
 		return err
 	}
 	file, err := d.fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return d.openError(err)
 	}
-	d.watermark = watermark{file: file, synced: d.batches}
+	d.watermark = watermark{file: file, synced: d.batches, sectors: sectors}
 	return nil
 }
 
 // complete commits the copied batches that the database lacks.
 func (d *Disk) complete(file []byte) error {
-	whole := len(file) == markBytes || len(file) == slottedBytes
-	if !whole || !bytes.HasPrefix(file, encodeWatermark(binary.BigEndian.Uint64(file))) {
-		return d.Damaged(fmt.Errorf("%s is not intact", d.fs.PathJoin(d.live, watermarkFile)))
+	if len(file) != markBytes || !bytes.Equal(file, encodeWatermark(binary.BigEndian.Uint64(file))) {
+		if file = decodeSectors(file); len(file) != slottedBytes {
+			return d.Damaged(fmt.Errorf("%s is not intact", d.fs.PathJoin(d.live, watermarkFile)))
+		}
 	}
 	runs := []run{{before: binary.BigEndian.Uint64(file)}}
 	for slot := range slices.Chunk(file[min(slotsAt, len(file)):], slotBytes) {
@@ -157,7 +164,7 @@ func (w *watermark) copyPending() error {
 	slot = binary.BigEndian.AppendUint32(slot, uint32(len(w.pending)))
 	slot = append(binary.BigEndian.AppendUint64(slot, w.synced), w.pending...)
 	binary.BigEndian.PutUint32(slot, crc32.ChecksumIEEE(slot[crc32.Size:]))
-	if _, err := w.file.WriteAt(slot, slotsAt+w.slot*slotBytes); err != nil {
+	if err := w.writeAt(slot, slotsAt+w.slot*slotBytes); err != nil {
 		return err
 	}
 	w.slot = (w.slot + 1) % slots
@@ -165,8 +172,14 @@ func (w *watermark) copyPending() error {
 }
 
 func (w *watermark) mark(batches uint64) error {
-	if _, err := w.file.WriteAt(encodeWatermark(batches), 0); err != nil {
+	if err := w.writeAt(binary.BigEndian.AppendUint64(nil, batches), 0); err != nil {
 		return err
 	}
 	return w.file.SyncData()
+}
+
+func (w *watermark) writeAt(payload []byte, at int) error {
+	first := at / payloadBytes
+	_, err := w.file.WriteAt(appendSectors(w.sectors[:0], first, payload), int64(first)*sectorBytes)
+	return err
 }

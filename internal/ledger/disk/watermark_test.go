@@ -2,6 +2,7 @@ package disk
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -46,7 +47,8 @@ func TestNoSyncedBatchIsLostUnnoticed(t *testing.T) {
 			sound := readFile(t, image, path)
 			damages := map[string][]byte{"deleted": nil}
 			for place := range sound {
-				head := name == watermarkFile && (place < markBytes || place >= slotsAt && (place-slotsAt)%slotBytes < 6)
+				at := place / sectorBytes * payloadBytes
+				head := name == watermarkFile && place%sectorBytes < markBytes && (at == 0 || at%slotBytes == slotsAt)
 				if !head && place%(1+len(sound)/12) != 0 {
 					continue
 				}
@@ -88,8 +90,8 @@ func TestEarlierStoreGetsAWatermark(t *testing.T) {
 	must(t, d.db.Set(versionKey, []byte{watermarkVersion - 1}, pebble.Sync))
 	must(t, memory.Remove("/ledger/store/"+watermarkFile))
 	must(t, reopen(t, d))
-	if got := readFile(t, memory, "/ledger/store/"+watermarkFile); !bytes.HasPrefix(got, encodeWatermark(1)) {
-		t.Errorf("the watermark is %x", got)
+	if got := binary.BigEndian.Uint64(decodeSectors(readFile(t, memory, "/ledger/store/"+watermarkFile))); got != 1 {
+		t.Errorf("the watermark is %d", got)
 	}
 }
 
@@ -143,9 +145,7 @@ func TestATornCommitNeitherDamagesNorUncoversTheLast(t *testing.T) {
 
 	for image, acknowledged := range images {
 		rotten := image.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: random})
-		names, err := rotten.List("/ledger/store")
-		must(t, err)
-		log := "/ledger/store/" + names[slices.IndexFunc(names, func(n string) bool { return strings.HasSuffix(n, ".log") })]
+		log := logPath(t, rotten)
 		data := readFile(t, rotten, log)
 		data[bytes.Index(data, []byte(name(acknowledged)))] ^= 1
 		must(t, WriteFile(rotten, log, func(string) ([]byte, error) { return data, nil }))
@@ -160,6 +160,69 @@ func TestATornCommitNeitherDamagesNorUncoversTheLast(t *testing.T) {
 				}
 			}
 			must(t, d.Close())
+		}
+	}
+}
+
+// logPath returns the path of the one write-ahead log.
+func logPath(t *testing.T, fs vfs.FS) string {
+	names, err := fs.List("/ledger/store")
+	must(t, err)
+	return "/ledger/store/" + names[slices.IndexFunc(names, func(n string) bool { return strings.HasSuffix(n, ".log") })]
+}
+
+// The log and the watermark may both be damaged, just where each holds the last batch.
+func TestDamageToTheLastBatchAndItsCopyIsNoticed(t *testing.T) {
+	damages := map[string]func(data []byte, at int) []byte{
+		"flipped":       func(data []byte, at int) []byte { data[at] ^= 1; return data },
+		"cleared":       func(data []byte, at int) []byte { clear(data[at&^511 : min(at|511+1, len(data))]); return data },
+		"cut":           func(data []byte, at int) []byte { return data[:at] },
+		"cut to a mark": func(data []byte, _ int) []byte { return data[:markBytes] },
+	}
+	memory := vfs.NewCrashableMem()
+	d := open(t, memory)
+	defer d.Close()
+	for i := range 3 {
+		key := fmt.Sprintf("key %d.", i)
+		must(t, write(d, key))
+		for how, damage := range damages {
+			fs := memory.CrashClone(vfs.CrashCloneCfg{})
+			for _, path := range []string{logPath(t, fs), "/ledger/store/" + watermarkFile} {
+				data := readFile(t, fs, path)
+				data = damage(data, bytes.Index(data, []byte(key)))
+				must(t, WriteFile(fs, path, func(string) ([]byte, error) { return data, nil }))
+			}
+			after, err := Lock(fs, "/ledger")
+			must(t, err)
+			if err := after.Open(); !errors.Is(err, ErrDamaged) {
+				t.Errorf("write %d was %s in both files, and opening gave %v", i, how, err)
+			}
+			must(t, after.Close())
+		}
+	}
+}
+
+// A loss of power leaves any choice of a commit's sectors.
+func TestNoMixOfOldAndNewSectorsIsDamage(t *testing.T) {
+	const path = "/ledger/store/" + watermarkFile
+	memory, random := vfs.NewCrashableMem(), rand.New(rand.NewPCG(1, 1))
+	d := open(t, memory)
+	defer d.Close()
+	for i := range 4 {
+		before, batch := memory.CrashClone(vfs.CrashCloneCfg{}), d.NewBatch()
+		batch.Set(MetaKey("key"), bytes.Repeat([]byte{byte(i + 1)}, 1200))
+		must(t, d.Commit(batch, true))
+		written := readFile(t, memory, path)
+		for range 16 {
+			fs := before.CrashClone(vfs.CrashCloneCfg{})
+			mixed := readFile(t, fs, path)
+			for at := 0; at < len(mixed); at += 512 {
+				if random.IntN(2) == 0 {
+					copy(mixed[at:at+512], written[at:])
+				}
+			}
+			must(t, WriteFile(fs, path, func(string) ([]byte, error) { return mixed, nil }))
+			must(t, open(t, fs).Close())
 		}
 	}
 }
