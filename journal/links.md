@@ -180,3 +180,13 @@ That is 4% less throughput. A follower uses 18 µs a step in place of 15, and I 
 
 Go's resolver waits 5 s for each server, which was also the limit for a whole attempt to connect. A longer limit would add 5 s to every connection. So after 200 ms a second attempt
 starts, whose resolver is refused the first server that it asks for. That needs no reading of `resolv.conf`.
+
+## What slow followers add, in short
+
+| all followers at | work | added |
+| --- | --- | --- |
+| 1 Mbit/s | new recipes of 3 MB, with up to 64 builds under way | 2 to 4 s |
+| 1 Mbit/s | the same, with more builds, when every follower fetches recipes | 6 to 10 s |
+| 500 kbit/s | a build of 2,000 steps | 3 s, and up to 5 s for builds beside it |
+| 250 kbit/s | the same | 8 s, and up to 5 s for builds beside it |
+| 32 kbit/s | a build of 600 steps | about 40 s, and perhaps an election |

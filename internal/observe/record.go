@@ -1,8 +1,3 @@
-// Package observe says what a step saw of its input tree, and whether another tree
-// would have looked the same to it. It does no I/O.
-//
-// The guarantee: if a Resolver made a Record from a run's accesses in one tree, and another
-// tree has the same Fingerprint for it, then each of those accesses has the same answer in both.
 package observe
 
 import (

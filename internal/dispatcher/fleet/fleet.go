@@ -1,6 +1,3 @@
-// Package fleet keeps track of the builders: which are connected, which are fit for work, and in which pool.
-// It knows nothing of steps. The dispatcher keeps those in the Work of each builder and pool, and is told
-// when one of them is affected. Like the dispatcher, it has no I/O, clock or goroutine.
 package fleet
 
 import (

@@ -1,14 +1,3 @@
-// Package retain keeps in the cache all that a build needs or reports, and finds the steps to rerun for what is gone.
-//
-// To retain a blob for a build is to have it durable, with a stamp no earlier than the period before the
-// build's acceptance. The horizon stays behind that until the build is forgotten.
-//
-// Invariants:
-//   - What a step takes from hits is retained before it is sent to run. Everything is before the build waits or ends.
-//   - Only a step's files may be taken on the word of its receipts, and only if it was recorded in the build's
-//     period or later. Trees are always walked, since an upload stamps only what its sender has of them.
-//   - What has been retained for one build serves all that were accepted no later. That is noted as a Season.
-//   - Merges and match lists are stored once in each epoch, and each period begins an epoch.
 package retain
 
 import (

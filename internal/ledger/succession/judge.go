@@ -3,6 +3,9 @@
 //
 // It compares, and never judges a leader alone: if nobody is clearly better placed, nothing changes.
 // A wrong decision costs a hand-over, and no answer depends on it.
+//
+// A leader whose link is only full of its own work stays, because that work would follow the lead. A scheduler whose
+// link has recovered can take 5 s to count as better placed.
 package succession
 
 import (
