@@ -54,5 +54,7 @@ The newcomer's own disk needs 25 hours for its share, or 5 if that is compressed
 - A restart still cost 3 MB, and adding a node 21. Each follower's first query was a zero value, with no share or cursor. The simulator has its own loop, and could not show it.
 - A mark ends a blob's entry and is not synced. A crash could bring the entry back behind a cursor that had skipped it. So a walk lists such an entry until the mark is in a checkpoint.
 - A shed copy came back in the same way, and could then get a receipt that no follower heard of. The test of crash histories, whose disks are not seeded, failed in 4 runs of 13 for that. A walk now lists such a copy as it does a marked one.
-  Both can still hide if a collection cuts them off the log's front, a follower passes, and the node crashes before that collection's checkpoint. A shed blob is in its three owners' logs.
-- The same can happen to a copy that was dropped as unreadable just before a crash. The other holder's log covers that. If both could not read it, the third copy is made only when the blob is next stamped.
+- Those two special cases left three holes: a collection cut either entry off the log's front before its checkpoint, a copy was dropped as unreadable, or one expired. A follower passed, the node crashed, and the copy was back behind the cursor.
+  So one rule replaced them (`disk/eclipse.go`): **a walk lists every entry that a checkpoint on the disk may have alive**, whatever ended it. That costs a bit for each entry that ended since the last checkpoint.
+  Only a copy whose bytes are proved bad is left out, since followers would wait for it. `TestNoCursorPassesACopyThatACrashBringsBack` failed in all four ways before. Random histories did not find them, even with a follower in each collection.
+  Not chosen: a synced record for each ending (a new format, and a full disk cannot write it); a walk that waits for the checkpoint (4 s of lag); a new epoch at each ending (a crash then costs a listing of the whole log).

@@ -6,7 +6,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
-	"maps"
 	"math"
 	"slices"
 	"sync"
@@ -108,17 +107,11 @@ func (s *Store) Checkpoint() (size int, err error) {
 		return 0, err
 	}
 	s.saver.last = data
-	s.settle(c.End)
+	s.mu.Lock()
+	s.eclipse.settle(c.First)
+	s.mu.Unlock()
 	s.dropSegments(c.First)
 	return len(data), nil
-}
-
-// settle notes that no start can keep a cursor, and yet undo an entry before a position.
-func (x *index) settle(end uint64) {
-	x.mu.Lock()
-	defer x.mu.Unlock()
-	maps.DeleteFunc(x.eclipsed, func(_, by uint64) bool { return by < end })
-	maps.DeleteFunc(x.shed, func(_ content.Digest, by uint64) bool { return by < end })
 }
 
 // snapshot returns a checkpoint but for its segments. It holds the turn, so all that is synced is in the index.
@@ -128,8 +121,9 @@ func (s *Store) snapshot() *checkpoint {
 		unsureBefore = math.MaxUint32
 	}
 	_ = s.withTurn(func() error {
-		s.mu.RLock()
-		defer s.mu.RUnlock()
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.eclipse.begin(s.end())
 		c.note = s.Note()
 		c.checkpointHead = checkpointHead{s.seed, s.first, s.end(), s.latest, unsureBefore, s.commits.lastNumber}
 		for id, info := range s.commits.packs {
@@ -253,7 +247,9 @@ func (s *Store) removeCheckpoint() error {
 	if err := cmp.Or(s.remove(s.checkpointPath()), s.syncDir(s.indexDir())); err != nil && !isGone(err) {
 		return err
 	}
-	s.settle(math.MaxUint64)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.eclipse = newEclipse(s.first, 0)
 	return nil
 }
 

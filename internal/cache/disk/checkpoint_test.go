@@ -70,6 +70,8 @@ func (h *history) act() int {
 	case 0:
 		h.period++
 		maps.DeleteFunc(h.promised, func(_ int, stamp content.Period) bool { return stamp < h.period-3 })
+		_ = s.expire(h.Context(), h.period-3, func(entry) {})
+		h.follow(uint64(h.IntN(20))) // in the middle of the collection
 		_ = s.Collect(h.Context(), h.period-3)
 	case 1:
 		delete(h.promised, i)
@@ -261,6 +263,33 @@ func TestAShedCopyIsListedWhileACrashCanBringItBack(t *testing.T) {
 		}
 		if check(t, settle()); listed() {
 			t.Error("it is listed for good")
+		}
+	}
+}
+
+func TestNoCursorPassesACopyThatACrashBringsBack(t *testing.T) {
+	data := noise(1, 10)
+	for name, end := range map[string]func(*Store){
+		"shed":    func(s *Store) { s.Shed(stampOf(data, 5)) },
+		"marked":  func(s *Store) { s.Mark(stampOf(data, 5)) },
+		"expired": func(s *Store) { check(t, s.expire(t.Context(), 6, func(entry) {})) },
+		"unread": func(s *Store) {
+			e, _ := s.find(content.Sum(data))
+			s.drop(e, 0, syscall.EIO)
+		},
+	} {
+		h := &history{T: t, memory: vfs.NewCrashableMem(), followed: map[content.Digest]content.Period{}}
+		h.start()
+		check(t, errors.Join(putIn(h.store, 5, data), h.store.checkpointOrNone()))
+		end(h.store)
+		check(t, h.store.expire(t.Context(), 0, func(entry) {})) // a collection, up to its checkpoint
+		if h.follow(0); h.cursor.Position == 0 {
+			h.follow(1)
+		}
+		h.memory = h.memory.CrashClone(vfs.CrashCloneCfg{})
+		h.start()
+		if h.follow(math.MaxUint64); !readable(t, h.store, data) || h.followed[content.Sum(data)] != 5 {
+			t.Errorf("a copy that was %s is back: %t, and its follower has not seen it", name, readable(t, h.store, data))
 		}
 	}
 }

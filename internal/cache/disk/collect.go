@@ -40,8 +40,7 @@ func (s *Store) Shed(stamps []content.Stamp) {
 			defer s.mu.Unlock()
 			for _, stamp := range batch {
 				if e, position, held := s.locate(stamp.Digest); held && e.stamp <= stamp.Period {
-					s.eclipsed[position], s.shed[e.Digest] = s.end(), s.end()
-					s.annul(position, e.Digest)
+					s.discard(position, e.Digest)
 				}
 			}
 			return nil

@@ -47,10 +47,7 @@ type index struct {
 	damaged map[content.Digest]damage
 	losses  uint64
 	unsaved []content.Stamp // marks that are not yet in a pack
-	// eclipsed has the entries that Mark or Shed has ended since the last checkpoint, and shed the latter's blobs.
-	// Each comes with the position of the entry that ended it.
-	eclipsed map[uint64]uint64
-	shed     map[content.Digest]uint64
+	eclipse eclipse
 }
 
 // reset makes the index empty. Nobody else may be using it.
@@ -58,7 +55,7 @@ func (x *index) reset() {
 	x.closeSegments()
 	*x = index{
 		log: log{broken: make(chan struct{})}, seed: rand.Uint64(),
-		damaged: map[content.Digest]damage{}, eclipsed: map[uint64]uint64{}, shed: map[content.Digest]uint64{},
+		damaged: map[content.Digest]damage{}, eclipse: newEclipse(0, 0),
 	}
 }
 
@@ -118,7 +115,7 @@ func (x *index) Mark(trees []content.Stamp) {
 	for _, tree := range trees {
 		x.mu.Lock()
 		if e, position, held := x.locate(tree.Digest); held && !e.marked && e.stamp == tree.Period {
-			e.marked, x.eclipsed[position], x.unsaved = true, x.end(), append(x.unsaved, tree)
+			e.marked, x.unsaved = true, append(x.unsaved, tree)
 			x.replace(position, e)
 		}
 		x.mu.Unlock()
@@ -234,7 +231,7 @@ func (x *index) heldOrDamaged(digest content.Digest) (entry, bool) {
 	return d.entry, damaged
 }
 
-// add appends the entry of a blob that is not held. The caller holds the lock, as for the next three.
+// add appends the entry of a blob that is not held. The caller holds the lock, as for the next two.
 func (x *index) add(e entry) {
 	e.ends = 0
 	x.enter(e)
@@ -247,15 +244,10 @@ func (x *index) replace(position uint64, e entry) {
 	x.enter(e)
 }
 
-// annul ends the entry at a position with a void one.
-func (x *index) annul(position uint64, digest content.Digest) {
-	x.replace(position, entry{Ref: content.Ref{Digest: digest}, void: true})
-}
-
 // discard ends the entry at a position, and cuts it off if it is the first.
 func (x *index) discard(position uint64, digest content.Digest) {
 	if position > x.first {
-		x.annul(position, digest)
+		x.replace(position, entry{Ref: content.Ref{Digest: digest}, void: true})
 		return
 	}
 	x.forget(position, digest)
@@ -273,6 +265,7 @@ func (x *index) enter(e entry) {
 func (x *index) forget(position uint64, digest content.Digest) {
 	x.table.remove(x.hash(digest), uint32(position))
 	x.setStale(position)
+	x.eclipse.add(position)
 }
 
 // drop forgets a bad copy, unless a new one has already replaced it.
@@ -283,7 +276,9 @@ func (x *index) drop(bad entry, chunk int64, cause error) {
 	if ok {
 		x.damaged[bad.Digest] = damage{e, chunk, !isBad(cause)}
 		x.losses++
-		x.discard(position, e.Digest)
+		if x.discard(position, e.Digest); isBad(cause) {
+			x.eclipse.waive(position) // or followers would wait for it
+		}
 	}
 	x.mu.Unlock()
 	if ok {

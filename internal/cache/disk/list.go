@@ -16,8 +16,7 @@ func (e entry) logged(position uint64) storage.Logged {
 // Walk shows visit the blobs from a position on, until it declines one or so many positions have passed.
 // It returns where to go on, and the log's end. visit must not use the store.
 //
-// A blob may come twice. A crash can undo a mark, and its blob is then back at a position that the walker has passed.
-// It can undo Shed too, so a shed blob comes until the next checkpoint. Its owners have the bytes.
+// It also shows the entries in the eclipse. So a blob may come twice, or until the next checkpoint after it has gone.
 func (x *index) Walk(position, span uint64, visit func(storage.Logged) bool) (next, end uint64) {
 	return x.walk(position, span, true, visit)
 }
@@ -27,16 +26,15 @@ func (x *index) walk(next, span uint64, withEclipsed bool, visit func(storage.Lo
 		x.mu.RLock()
 		defer x.mu.RUnlock()
 		end = x.end()
-		next = min(max(next, x.first), end)
+		front := x.first
+		if withEclipsed {
+			front = x.eclipse.front
+		}
+		next = min(max(next, front), end)
 		entries := x.stretch(next, int(min(span, entriesPerTurn)))
 		for _, e := range entries {
-			held := !x.isStale(next)
-			if !held && withEclipsed && x.eclipsed[next] > 0 {
-				if held = x.shed[e.Digest] > 0; !held {
-					e, _, held = x.locate(e.Digest)
-				}
-			}
-			if !held && x.check() != nil || held && !visit(e.logged(next)) {
+			listed := next >= x.first && !x.isStale(next) || withEclipsed && x.eclipse.has(next)
+			if listed && !visit(e.logged(next)) {
 				return false
 			}
 			next, span = next+1, span-1

@@ -29,6 +29,7 @@ func (s *Store) restore(ids []packID) (*checkpoint, error) {
 		return nil, err
 	}
 	s.seed, s.latest, s.first, s.saved, s.base = c.Seed, c.Latest, c.First, c.End, c.End
+	s.eclipse = newEclipse(c.First, c.End)
 	hashes, err := s.readKeys(c.segments)
 	if err != nil {
 		return nil, err
