@@ -24,14 +24,14 @@ The server is a process of its own. The builder reads the outputs, and ext4 wait
 The machine needs loop devices and `mkfs.ext4`. Without them the builder still joins, and such a step fails with `limit_exceeded` and says what lacks. Falling back to a directory would have kept the wrong result.
 
 **What is left.** Root can still write through `/proc/PID/root`, as it can to the step's memory. No walk of the disk leads there.
-A builder without FUSE has no volume: see [the report](bugs/visitors-add-files.md).
+A builder without FUSE has no volume, and [refuses such a step](bugs/visitors-add-files.md).
 
 **An ordinary user has no loop device.** There the same server is a whole file system, with names and attributes in its memory and bytes in the same checked blocks. I had guessed thousands of lines. It took 380, since the kernel checks permissions, kinds and whether names exist.
 The test that writes 200 MB twice took 4.1 s with it, against 1.2 s on ext4, so root keeps the loop device. A property test compares both kinds with the machine's own disk.
 Before Linux 6.6 an unguarded overlay cannot lie on a tmpfs, so each step under one pays for such a volume there. Other steps now stay in memory on those kernels too.
 
 **Where a volume differed from memory.** One script, run in memory and on each kind, showed that the ordinary user's refused to punch holes and gave every directory one link. A step that passed over the refusal had other bytes under the same identity. Both are as in tmpfs now.
-Still apart: ext4 cuts a time after the year 2446 back to that year.
+Still apart: ext4 cuts a time after the year 2446 back to that year. That is among [what an author vouches for](what-authors-vouch-for.md).
 
 **A wrong turn.** The visitor's test first passed while no volume could be made at all, since a void run and an empty listing looked alike. It now demands the step's own file in the listing.
 

@@ -116,9 +116,6 @@ func TestABuildDirectoryThatStaysMountedKeepsNothingOfAStep(t *testing.T) {
 
 func TestACellServesAgainAndCountsEachStepAlone(t *testing.T) {
 	f := start(t, Config{})
-	if !f.config.Guarded { // a volume's cell serves only one step
-		f = f.disk()
-	}
 	// An entry of a proc gets its times when it is first looked up.
 	const cell = `stat -c %z /proc/sys; `
 	_, first := f.inTurn(f.shell(cell + "head -c 4000000 /dev/zero >big; exit 1"))

@@ -7,6 +7,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"golang.org/x/sys/unix"
 )
 
 func TestMain(m *testing.M) {
@@ -109,6 +111,9 @@ func (f fixture) tools() Dir {
 }
 
 func (f fixture) spec(argv ...string) Spec {
+	if (f.onDisk || f.diskOnly) && unix.Access(fuseDevice, unix.R_OK|unix.W_OK) != nil {
+		f.t.Skip("a volume takes", fuseDevice)
+	}
 	space, err := f.NewSpace(f.onDisk)
 	must(f.t, err)
 	f.t.Cleanup(space.Release)

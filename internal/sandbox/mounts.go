@@ -55,7 +55,7 @@ func (p *plan) mountRoot(root string, guarded bool) []systemCall {
 func (p *plan) mountBuild(r *request, guarded bool) systemCall {
 	const build = stepRoot + WorkingDirectory
 	if r.Lower == "" {
-		return p.bind(r.Space+upperName, build)
+		return p.bind(spaceDir+upperName, build)
 	}
 	// An input and a hard link to it are one file if the overlay can follow file handles, which takes root.
 	// An index would serve only inputs that already have several names, and none has.
@@ -64,6 +64,6 @@ func (p *plan) mountBuild(r *request, guarded bool) systemCall {
 		options += ",redirect_dir=on"
 	}
 	// Without volatile, each unmount would sync the whole disk.
-	return p.overlay(build, 0, guarded, options+",volatile,upperdir="+r.Space+upperName+
-		",workdir="+r.Space+workName+",lowerdir="+overlayEscaper.Replace(r.Lower))
+	return p.overlay(build, 0, guarded, options+",volatile,upperdir="+spaceDir+upperName+
+		",workdir="+spaceDir+workName+",lowerdir="+overlayEscaper.Replace(r.Lower))
 }

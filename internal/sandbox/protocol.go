@@ -39,7 +39,7 @@ type settings struct {
 
 // A request has its paths as a cell's init sees them.
 type request struct {
-	Space, Lower, Root          string
+	Lower, Root                 string
 	Places                      []Place
 	Dir                         string
 	Argv, Env                   []string
@@ -48,11 +48,11 @@ type request struct {
 	SetAside                    int64
 	Observed, Hindered, Console bool
 	ObserveRoot, Redirects      bool
-	Spilled                     bool // /tmp is in the Space
+	Spilled                     bool // the Space is a volume, and holds /tmp too
 	Announced                   bool // a byte goes before the output, when the sandbox is set up
 }
 
-func (r *request) onDisk() bool { return r.Spilled || r.Space != spaceDir }
+func (r *request) onDisk() bool { return r.Spilled }
 
 func (r *request) limits(usual Limits) Limits {
 	usual.MemoryBytes = max(usual.MemoryBytes, r.SetAside)
@@ -99,14 +99,11 @@ func newRequest(spec *Spec) (*request, error) {
 		return nil, errors.New("the space has served a run already")
 	}
 	r := &request{
-		Space: spaceDir, Lower: spec.Lower.path(), Root: cmp.Or(spec.Root.path(), systemDir),
+		Lower: spec.Lower.path(), Root: cmp.Or(spec.Root.path(), systemDir),
 		Places: spec.Places, Dir: cmp.Or(spec.Dir, WorkingDirectory), Argv: spec.Argv, Env: spec.Env, Nice: spec.Nice,
 		Observed: spec.Observe != nil, Hindered: spec.Hindered || spec.Console != nil, Console: spec.Console != nil,
-		Announced: spec.Started != nil && spec.Console == nil, Spilled: spec.Space.spilled,
+		Announced: spec.Started != nil && spec.Console == nil, Spilled: spec.Space.OnDisk(),
 		ObserveRoot: spec.ObserveRoot, Redirects: spec.Redirects, SetAside: spec.SetAside,
-	}
-	if spec.Space.marks != nil {
-		r.Space = filepath.Join(builderDir, filepath.Base(filepath.Dir(spec.Space.dir)), filepath.Base(spec.Space.dir))
 	}
 	return r, nil
 }

@@ -118,23 +118,22 @@ func (s *Sandbox) configure(config Config) (err error) {
 	return err
 }
 
-// rehearse goes through all of a run, on disk too unless that takes root, up to a program that does not exist.
-func (s *Sandbox) rehearse() error {
+// rehearse goes through all of a run, up to a program that does not exist.
+func (s *Sandbox) rehearse() (err error) {
 	empty := Dir{Shelf: true, Name: "empty"} // no cell keeps it, since one whose step did not start is spent
 	if err := os.Mkdir(s.Shelf()+"/"+empty.Name, 0o755); err != nil {
 		return err
 	}
-	for _, onDisk := range []bool{!s.config.Guarded, false} {
-		space, err := s.NewSpace(onDisk)
-		if err != nil {
-			return err
-		}
-		_, err = s.Run(context.Background(), Spec{Space: space, Lower: empty, Root: empty, Argv: []string{"./absent"}})
-		if space.Release(); err != nil {
-			return err
-		}
+	spec, newSpace := Spec{Root: empty, Argv: []string{"./absent"}}, s.NewPlainSpace
+	if s.CanOverlay() {
+		spec.Lower, newSpace = empty, s.NewSpace
 	}
-	return os.Remove(s.Shelf() + "/" + empty.Name)
+	if spec.Space, err = newSpace(false); err != nil {
+		return err
+	}
+	_, err = s.Run(context.Background(), spec)
+	spec.Space.Release()
+	return errors.Join(err, os.Remove(s.Shelf()+"/"+empty.Name))
 }
 
 // Limits returns the bounds on each step, with the defaults filled in.

@@ -83,7 +83,7 @@ func (s *supervisor) planTurn(c *cell, r *request, filter stepFilter) (p *plan, 
 		t.after = append(t.after, p.unmount(stepRoot+WorkingDirectory))
 	}
 	if r.Spilled {
-		t.before = append(t.before, p.bind(r.Space+tmpName, stepRoot+"/tmp"))
+		t.before = append(t.before, p.bind(spaceDir+tmpName, stepRoot+"/tmp"))
 		t.after = append(t.after, c.tmp.unmount)
 	}
 	if c.cgroup != "" {

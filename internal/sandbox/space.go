@@ -3,7 +3,6 @@ package sandbox
 import (
 	"errors"
 	"os"
-	"path/filepath"
 	"slices"
 	"time"
 
@@ -18,28 +17,25 @@ const cellLife = 5 * time.Minute
 // The directories of a Space.
 const upperName, workName, tmpName = "/upper", "/work", "/tmp"
 
-// A Space holds the files of one run. In memory it is the tmpfs of a cell, which the Space has to itself.
+// A Space holds the files of one run, which have no path on the machine.
+// It is the tmpfs of a cell, or else a volume, and has that to itself.
 type Space struct {
 	sandbox *Sandbox
 	line    *line
 	dir     string
-	volume  *volume.Volume // on disk, if guarded
-	marks   []string       // on disk, if not: see placeOnDisk
-	onDisk  bool
-	spilled bool // its /tmp is there too
+	volume  *volume.Volume // nil in memory
 }
 
-// NewSpace returns an empty Space. One on disk, below Config.Dir, is for a step that Outgrew its memory,
-// and holds its /tmp too. With FUSE that one is a volume, and may give volume.ErrUnsupported.
-func (s *Sandbox) NewSpace(onDisk bool) (*Space, error) {
-	return s.newSpace(onDisk || s.diskOnly, onDisk)
-}
+// CanOverlay reports whether a run can have a Lower. Unguarded, before Linux 6.6, that takes a volume.
+func (s *Sandbox) CanOverlay() bool { return !s.diskOnly || s.fuse != nil }
+
+// NewSpace returns an empty Space. One on disk is for a step that Outgrew its memory, and holds its /tmp too.
+// That one takes /dev/fuse, and may give volume.ErrUnsupported.
+func (s *Sandbox) NewSpace(onDisk bool) (*Space, error) { return s.NewPlainSpace(onDisk || s.diskOnly) }
 
 // NewPlainSpace is NewSpace for a run with no Lower, which can be in memory on any kernel.
-func (s *Sandbox) NewPlainSpace(onDisk bool) (*Space, error) { return s.newSpace(onDisk, onDisk) }
-
-func (s *Sandbox) newSpace(onDisk, spilled bool) (*Space, error) {
-	if onDisk && (s.fuse != nil || s.config.Guarded) {
+func (s *Sandbox) NewPlainSpace(onDisk bool) (*Space, error) {
+	if onDisk {
 		return s.newVolume()
 	}
 	l := s.takeIdle()
@@ -52,18 +48,12 @@ func (s *Sandbox) newSpace(onDisk, spilled bool) (*Space, error) {
 			return nil, s.explain(err)
 		}
 	}
-	space := &Space{sandbox: s, line: l, dir: pathOf(l.files), onDisk: onDisk, spilled: spilled}
-	if space.onDisk {
-		if space.dir, space.marks, err = placeOnDisk(s.config.Dir); err != nil {
-			l.close()
-			return nil, err
-		}
-	} else if l.furnished {
+	space := &Space{sandbox: s, line: l, dir: pathOf(l.files)}
+	if l.furnished {
 		return space, nil
-	} else {
-		l.furnished = true
-		l.uppers++
 	}
+	l.furnished = true
+	l.uppers++
 	return space.furnish()
 }
 
@@ -83,12 +73,12 @@ func (s *Sandbox) newVolume() (*Space, error) {
 		<-v.Done()
 		l.stop()
 	}()
-	return (&Space{sandbox: s, line: l, dir: pathOf(l.files), volume: v, onDisk: true, spilled: true}).furnish()
+	return (&Space{sandbox: s, line: l, dir: pathOf(l.files), volume: v}).furnish()
 }
 
 func (s *Space) furnish() (*Space, error) {
 	err := errors.Join(s.mkdir(upperName, 0o755), os.Mkdir(s.dir+workName, 0o700))
-	if s.onDisk {
+	if s.OnDisk() {
 		err = errors.Join(err, s.mkdir(tmpName, os.ModeSticky|0o777))
 	}
 	if err != nil {
@@ -109,7 +99,15 @@ func (s *Space) mkdir(name string, mode os.FileMode) error {
 func (s *Space) Upper() string { return s.dir + upperName }
 
 // OnDisk may be true unasked, before Linux 6.6.
-func (s *Space) OnDisk() bool { return s.onDisk }
+func (s *Space) OnDisk() bool { return s.volume != nil }
+
+// Intact fails if the disk has failed the Space by now. All that came of its files is then void.
+func (s *Space) Intact() error {
+	if s.volume == nil {
+		return nil
+	}
+	return s.volume.Err()
+}
 
 // Owner returns the ids that the builder must give to what it creates in Upper, or -1 where they are its own.
 func (s *Space) Owner() (uid, gid int) {
@@ -130,10 +128,8 @@ func (s *Space) Release() {
 		defer s.volume.Close()
 		reusable = false
 		_, _ = RemoveAll(s.Upper()), RemoveAll(s.dir+tmpName) // or else they are written out first
-	} else if s.onDisk {
-		_ = RemoveAll(filepath.Dir(s.dir)) // the next builder to start there tries again
 	}
-	if reusable && (s.onDisk || s.clear(l.furnished)) {
+	if reusable && s.clear(l.furnished) {
 		s.sandbox.addIdle(l)
 	} else {
 		l.close()

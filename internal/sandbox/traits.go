@@ -50,3 +50,13 @@ func probeOrder(dir string) (string, error) {
 	then(os.Link(dir+"/a", dir+"/h"))
 	return strings.Join(listings, " "), errors.Join(errs...)
 }
+
+// listing returns a directory's names in the file system's order.
+func listing(dir string) ([]string, error) {
+	opened, err := os.Open(dir)
+	if err != nil {
+		return nil, err
+	}
+	defer release(opened)
+	return opened.Readdirnames(0)
+}

@@ -67,10 +67,7 @@ func (s *supervisor) newWatchdog(c *cell, r *request) *watchdog {
 		w.tmp = append(w.tmp, c.proc("root")+sceneRoot+sharedMemory)
 	}
 	if r.onDisk() {
-		space := r.Space
-		if space == spaceDir {
-			space = pathOf(c.files)
-		}
+		space := pathOf(c.files)
 		w.onDisk = []string{space + upperName, space + tmpName}
 		w.given, w.written = limits.diskUse(w.onDisk...), c.written()
 	} else {

@@ -50,11 +50,11 @@ Those that are still open are the [known issues](../../docs/known-issues.md). De
 | [Open: a link to an input makes a step run twice](links-run-twice.md) | Nothing shows whether the first run saw the two names apart. |
 | [A step that hangs on an input and its link is not run again](link-then-timeout.md) | Such a step runs again. |
 | [A failed removal hid a link to an input](failed-removal-hides-a-link.md) | The guess at links from observed calls is gone. |
-| [Another program adds a file under a step](visitors-add-files.md) | Another user's file is noticed. Open: a directory does not say who changed it. |
+| [Another program adds a file under a step](visitors-add-files.md) | A step's files have no path, or the step is refused. |
 | [A quarantine missed what a wrong clock had recorded](quarantine-under-wrong-clocks.md) | Rules go by the ledger's stopwatch, and spare nothing before a break. |
 | [Open: a signal can make `sysinfo` fail](held-sysinfo.md) | It interrupts the held call. |
 | [Small gaps of the translation](translation-small-gaps.md) | Authors vouch for them. In each, ninja's own result depends on the clock or the machine. |
-| [Emptying a builder's directory cut a run on disk short](emptied-under-a-run-on-disk.md) | Marks beside its files go first, and void the run. |
+| [Emptying a builder's directory cut a run on disk short](emptied-under-a-run-on-disk.md) | A run on disk has a volume with no name. |
 
 ## Bugs in `quarry ninja`
 

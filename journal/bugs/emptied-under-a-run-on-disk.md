@@ -9,4 +9,6 @@
 **Options.** A file system in a file without a name would be out of all reach, but needs root and `mkfs`. Hearing who opens the directory would bring back [the reruns for `du`](visitors-rerun-steps.md). The old sentinel searched for a name that is listed early enough.
 
 **Fix.** The files lie in one of three sibling directories, which is first neither in the listing nor by name. The others each hold a mark, so a removal of the tree takes a mark first (`sandbox/marks.go`). The run counts only if both are there once its outputs are hashed. All six builds are then right.
-`TestARunOnDiskIsVoidOnceItsDirectoryIsBeingEmptied` fails without it. A program that picks out single files [is still unseen](visitors-add-files.md).
+`TestARunOnDiskIsVoidOnceItsDirectoryIsBeingEmptied` fails without it. A program that picks out single files [was still unseen](visitors-add-files.md).
+
+**Since then** the directory has gone, and the marks with it. `TestEmptyingTheBuildersDirectoryReachesNoRunOnDisk` demands the right result.

@@ -2,9 +2,14 @@
 
 **Closed** by [files that have no path](../running-steps.md). `TestNothingOnTheBuildersDiskReachesARunningStep` shows it. With FUSE, a step on disk has [a volume](../volumes.md).
 
-**Open without FUSE**, for a step on disk, where rot can reach it too. An ordinary user may mount only tmpfs, ramfs, overlays and FUSE, and a directory that has been removed takes no entries.
-So without FUSE, a tree that does not fit in memory has a path, and the kernel neither names its writers nor checks its bytes. No design can both run that step and protect it.
-Raise `step_memory_bytes`, or give the builder `/dev/fuse`.
+**Without FUSE** a step on disk had a plain directory, where rot could reach it too. An ordinary user may mount only tmpfs, ramfs, overlays and FUSE, so there a tree that does not fit in memory has a path.
+I first argued that no design can both run that step and protect it. That is true, but it need not be run. The plain directory is deleted, with its marks:
+
+- A step whose files outgrow its memory fails with `limit_exceeded`, which names `/dev/fuse`. No other builder could take it, since FUSE is part of the image.
+- Inputs stay in memory up to all of `step_memory_bytes`, where a quarter of that used to send them to disk.
+- Before Linux 6.6, where an ordinary user's overlay cannot lie on a tmpfs, all inputs are copies. A workspace step's changes are found by hashing them again, which is slow and right.
+
+`TestAFileThatAVisitorAddsReachesNoStepOnDisk` was a known bug there, and now demands the refusal. `go test ./internal/builder/execute -mode only-copies` runs the tests as on such a kernel.
 
 The rest of this report tells how things stood before.
 

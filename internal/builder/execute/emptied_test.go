@@ -1,7 +1,6 @@
 package execute
 
 import (
-	"errors"
 	"os"
 	"slices"
 	"strings"
@@ -10,7 +9,6 @@ import (
 	"testing"
 
 	"github.com/quarrylabs/quarry/internal/insight/steplog"
-	"github.com/quarrylabs/quarry/internal/step"
 )
 
 // removeUntil removes the files of a tree as rm -r meets them, or by their names, and stops after the one named last.
@@ -33,24 +31,20 @@ func removeUntil(dir, last string, sorted bool) (reached bool) {
 	})
 }
 
-func TestARunOnDiskIsVoidOnceItsDirectoryIsBeingEmptied(t *testing.T) {
+func TestEmptyingTheBuildersDirectoryReachesNoRunOnDisk(t *testing.T) {
 	inEachMode(t, func(t *testing.T, m mode) {
 		for _, sorted := range []bool{false, true} {
 			for _, ending := range []string{"echo last >>out", "cat out"} {
 				r, reached := m.newRig(t, 1<<30), false
-				r.onDisk = true
+				r.useDisk()
 				meddle := sync.OnceFunc(func() {
 					reached = removeUntil(r.config.Dir, "out", sorted)
 					_ = syscall.Kill(process("perl"), syscall.SIGURG)
 				})
 				hooks := Hooks{Printed: &steplog.Buffer{Echo: onPrint(meddle)}}
 				attempt, err := r.tryWith(hooks, shell("echo first >out; "+awaitMeddler+ending, "out"))
-				if m != withoutFuse { // its files have no path
-					if reached || err != nil || !strings.HasPrefix(string(r.bytes(attempt.Outputs[0].Ref)), "first\n") {
-						t.Errorf("its file was removed: %t, and it gave %v, %v", reached, attempt.Outputs, err)
-					}
-				} else if _, blamed := errors.AsType[*step.Failure](err); !reached || err == nil || blamed {
-					t.Errorf("sorted %t, %q: its file was removed: %t, and it gave %v", sorted, ending, reached, err)
+				if reached || err != nil || !strings.HasPrefix(string(r.bytes(attempt.Outputs[0].Ref)), "first\n") {
+					t.Errorf("its file was removed: %t, and it gave %v, %v", reached, attempt.Outputs, err)
 				}
 			}
 		}

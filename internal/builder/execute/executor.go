@@ -98,6 +98,7 @@ func Open(config Config) (*Executor, error) {
 	}
 	e.stager = staging.New(staging.Config{
 		Sandbox: e.sandbox, Views: e.views, Blobs: e.blobs, Turns: e.turns, Guarded: config.Guarded,
+		NoOverlay: !e.sandbox.CanOverlay(),
 	})
 	if err := e.TestSandbox(context.Background()); err != nil {
 		return nil, errors.Join(SandboxError{err}, e.Close())

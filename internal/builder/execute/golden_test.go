@@ -77,7 +77,7 @@ func TestAStepInheritsNothingFromTheDataDirectory(t *testing.T) {
 		t.Fatal(err)
 	}
 	r := mode(*chosenMode).openRig(t, Config{Dir: dir, CacheBytes: 1 << 30})
-	r.onDisk = true
+	r.useDisk()
 	got := r.text(printing("touch file; mkdir dir; stat -c '%a %g' file dir in; "), r.mounts(files{"in": ""})...)
 	if got != "644 1000\n755 1000\n644 1000\n" {
 		t.Errorf("got\n%s", got)

@@ -32,6 +32,7 @@ const (
 	guarded     mode = "guarded"
 	unguarded   mode = "unguarded"
 	withoutFuse mode = "without-fuse"
+	onlyCopies  mode = "only-copies" // as without FUSE before Linux 6.6
 )
 
 var chosenMode = flag.String(
@@ -83,7 +84,7 @@ func (m mode) openRig(tb testing.TB, config Config) *rig {
 	if err := sandbox.CanGuard(); err != nil && m == guarded {
 		tb.Skip(err)
 	} else {
-		config.Guarded, config.NoFuse = err == nil && (m == guarded || m == ""), m == withoutFuse
+		config.Guarded, config.NoFuse = err == nil && (m == guarded || m == ""), m == withoutFuse || m == onlyCopies
 	}
 	if held, ok := config.Store.(heldStore); ok {
 		config.Store = heldStore{r.store, held.opened}
@@ -105,6 +106,7 @@ func (m mode) openRig(tb testing.TB, config Config) *rig {
 			tb.Error(err)
 		}
 	})
+	r.stager.NoOverlay = r.stager.NoOverlay || m == onlyCopies
 	if m == unguarded && r.views == nil {
 		tb.Skip("it takes /dev/fuse")
 	}
@@ -231,4 +233,11 @@ func (r *rig) requireWhole(node content.Node) {
 func (r *rig) text(command step.Command, inputs ...content.Mount) string {
 	r.Helper()
 	return string(r.bytes(r.output(command, inputs...).Ref))
+}
+
+// useDisk has steps keep their files there from their first run.
+func (r *rig) useDisk() {
+	if r.onDisk = true; r.views == nil {
+		r.Skip("it takes /dev/fuse")
+	}
 }

@@ -200,7 +200,8 @@ func TestAFileThatAVisitorAddsReachesNoStepOnDisk(t *testing.T) {
 	inEachMode(t, func(t *testing.T, m mode) {
 		r := m.newRig(t, 1<<30)
 		if r.onDisk = true; m == withoutFuse {
-			testkit.KnownBug(t, "visitors-add-files", "the step saw")
+			r.requireRefusal(shell(": >out", "out"))
+			return
 		}
 		got := r.meddled(awaitMeddler+"find . /tmp -name added -o -name out >out", func() {
 			r.addEverywhere("added")
@@ -210,6 +211,26 @@ func TestAFileThatAVisitorAddsReachesNoStepOnDisk(t *testing.T) {
 			t.Errorf("the step saw %s", got)
 		}
 	})
+}
+
+func (r *rig) requireRefusal(command step.Command, inputs ...content.Mount) {
+	r.Helper()
+	_, err := r.try(command, inputs...)
+	failure, ok := errors.AsType[*step.Failure](err)
+	if !ok || failure.Name != step.LimitExceeded || !strings.Contains(failure.Message, "/dev/fuse") {
+		r.Errorf("got %v, want a refusal that names /dev/fuse", err)
+	}
+}
+
+func TestWithoutFuseInputsThatOutgrowMemoryAreRefused(t *testing.T) {
+	r := withoutFuse.openRig(t, Config{CacheBytes: 1 << 30, Limits: sandbox.Limits{MemoryBytes: 32 << 20}})
+	for _, r.stager.NoOverlay = range []bool{r.stager.NoOverlay, true} {
+		count := shell("wc -c <in >out", "out")
+		if got := r.text(count, r.mounts(files{"in": strings.Repeat("x", 20e6)})...); got != "20000000\n" {
+			t.Errorf("got %q", got)
+		}
+		r.requireRefusal(count, r.mounts(files{"in": strings.Repeat("x", 40e6)})...)
+	}
 }
 
 func TestSystemFilesHaveFixedTimes(t *testing.T) {

@@ -7,7 +7,6 @@ import (
 	"sync"
 	"syscall"
 	"testing"
-	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -25,8 +24,8 @@ func onSmallDisk(t *testing.T, options string) *rig {
 		if err := unix.Mount("small", os.TempDir(), "tmpfs", 0, options); err != nil {
 			t.Fatal(err)
 		}
-		r := withoutFuse.newRig(t, 1<<30)
-		r.onDisk = true
+		r := unguarded.newRig(t, 1<<30)
+		r.useDisk()
 		return r
 	}
 	child := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$", "-test.timeout=5m")
@@ -42,12 +41,18 @@ func onSmallDisk(t *testing.T, options string) *rig {
 	return nil
 }
 
-func (r *rig) requireFault(script string) {
+// requireRightOrFault takes what the script writes on a roomy disk.
+func (r *rig) requireRightOrFault(want, script string) {
 	r.Helper()
-	_, err := r.try(shell(script, "out"))
-	if !errors.Is(err, shortage.ErrDiskFull) && !errors.Is(err, errDoubtful) {
-		r.Errorf("%s: got %v", script, err)
+	attempt, err := r.try(shell(script, "out"))
+	if !isFault(err) && (err != nil || string(r.bytes(attempt.Outputs[0].Ref)) != want+"\n") {
+		r.Errorf("%s: got %v, %v", script, attempt.Outputs, err)
 	}
+}
+
+func isFault(err error) bool {
+	_, blamed := errors.AsType[*step.Failure](err)
+	return err != nil && !blamed
 }
 
 func TestASuccessThatMetAFullDiskIsAFault(t *testing.T) {
@@ -59,16 +64,20 @@ func TestASuccessThatMetAFullDiskIsAFault(t *testing.T) {
 	if err := os.WriteFile(filler, make([]byte, 28<<20), 0o600); err != nil {
 		t.Fatal(err)
 	}
-	r.requireFault("(head -c 8000000 /dev/zero >part || true; cat part; rm part) | wc -c >out")
-	r.requireFault("(head -c 8000000 /dev/zero >part || true; cat part; rm part) 2>/dev/null | wc -c >out")
-	r.requireFault("mkdir d; (cd d; seq 3000 | xargs touch || true); n=$(ls d | wc -l); rm -r d; echo $n >out")
-	r.requireFault("fallocate -l 8M part 2>/dev/null || true; n=$(wc -c <part); rm part; echo $n >out")
+	r.requireRightOrFault("8000000",
+		"(head -c 8000000 /dev/zero >part || true; cat part; rm part) | wc -c >out")
+	r.requireRightOrFault("8000000",
+		"(head -c 8000000 /dev/zero >part || true; cat part; rm part) 2>/dev/null | wc -c >out")
+	r.requireRightOrFault("3000",
+		"mkdir d; (cd d; seq 3000 | xargs touch || true); n=$(ls d | wc -l); rm -r d; echo $n >out")
+	r.requireRightOrFault("8388608",
+		"fallocate -l 8M part 2>/dev/null || true; n=$(wc -c <part); rm part; echo $n >out")
 	r.output(shell("head -c 1000000 /dev/zero >out", "out"))
 }
 
 func TestOnlyTheBuildersRefusalOfAReservationFailsAStep(t *testing.T) {
 	r := newRig(t, 1<<30)
-	r.onDisk = true
+	r.useDisk()
 	r.output(shell(`(trap '' XFSZ; ulimit -f 1; fallocate -l 1M part) || : >out`, "out"))
 	_, err := r.try(shell("fallocate -l 1P part || : >out", "out"))
 	if failure, ok := errors.AsType[*step.Failure](err); !ok || failure.Name != step.LimitExceeded {
@@ -88,10 +97,10 @@ func TestAShortageThatANeighbourCausedCountsAfterItHasPassed(t *testing.T) {
 	filler := os.TempDir() + "/filler"
 	r.starting = func() { _ = os.WriteFile(filler, make([]byte, 32<<20), 0o600) }
 	// The step goes on only once there is room again.
-	const script = "head -c 100000 /dev/zero >part 2>/dev/null || true; echo tried; until echo >>probe; do sleep 0.01; done 2>/dev/null; wc -c <part >out"
+	const script = "head -c 100000 /dev/zero >part 2>/dev/null && sync part || true; echo tried; until echo >>probe; do sleep 0.01; done 2>/dev/null; wc -c <part >out"
 	makeRoom := onPrint(sync.OnceFunc(func() { _ = os.Remove(filler) }))
 	_, err := r.tryWith(Hooks{Starting: r.starting, Printed: &steplog.Buffer{Echo: makeRoom}}, shell(script, "out"))
-	if !errors.Is(err, shortage.ErrDiskFull) {
+	if !isFault(err) {
 		t.Errorf("got %v", err)
 	}
 }
@@ -166,27 +175,6 @@ func TestARunIsJudgedByWhatWasMeasured(t *testing.T) {
 	}
 }
 
-func TestARunCountsForNothingIfTheDiskTurnedReadOnly(t *testing.T) {
-	r := onSmallDisk(t, "size=32m")
-	if r == nil {
-		return
-	}
-	remount := func(flags uintptr) {
-		for unix.Mount("", os.TempDir(), "", unix.MS_REMOUNT|flags, "") == unix.EBUSY { // while a file is being written or removed
-			time.Sleep(time.Millisecond)
-		}
-	}
-	for _, ending := range []string{"|| true", ""} {
-		script := "echo first >out; echo ready; while [ -w . ]; do sleep 0.01; done; echo last >>out " + ending
-		spoil := onPrint(sync.OnceFunc(func() { remount(unix.MS_RDONLY) }))
-		_, err := r.tryWith(Hooks{Printed: &steplog.Buffer{Echo: spoil}}, shell(script, "out"))
-		remount(0)
-		if !errors.Is(err, unix.EROFS) {
-			t.Errorf("%s: got %v", script, err)
-		}
-	}
-}
-
 func TestAFullDiskIsNothingToAStepInMemory(t *testing.T) {
 	r := onSmallDisk(t, "size=32m")
 	if r == nil {
@@ -207,6 +195,10 @@ func TestAStepWhoseFilesOutgrowItsMemoryRunsAgainOnDisk(t *testing.T) {
 		r := m.openRig(t, Config{CacheBytes: 1 << 30, Limits: sandbox.Limits{MemoryBytes: 64 << 20}})
 		for _, tree := range []files{{"in": "x"}, overlaid(files{"in": "x"})} {
 			const script = "head -c 200000000 /dev/zero >part 2>/dev/null || true; cat in part | wc -c >out"
+			if m == withoutFuse {
+				r.requireRefusal(shell(script, "out"), r.mounts(tree)...)
+				continue
+			}
 			attempt, err := r.try(shell(script, "out"), r.mounts(tree)...)
 			if err != nil || !attempt.stage.Space.OnDisk() || string(r.bytes(attempt.Outputs[0].Ref)) != "200000001\n" {
 				t.Errorf("got %v, %v", attempt.Outputs, err)

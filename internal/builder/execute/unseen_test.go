@@ -12,7 +12,7 @@ import (
 
 func TestASilentlyRefusedReservationSpoilsTheRun(t *testing.T) {
 	r := newRig(t, 1<<30)
-	r.onDisk = true
+	r.useDisk()
 	var disk syscall.Statfs_t
 	if err := syscall.Statfs(r.config.Dir, &disk); err != nil {
 		t.Fatal(err)
@@ -41,7 +41,7 @@ func TestARefusedDescriptorSpoilsTheRun(t *testing.T) {
 
 func TestAStepCanHaveASeccompListenerOfItsOwn(t *testing.T) {
 	r := newRig(t, 1<<30)
-	r.onDisk = true // where the builder has a listener
+	r.useDisk() // where the builder has a listener
 	script := fmt.Sprintf(
 		`test ! -e mark; touch mark; perl -e '$allow = pack "SCCL", %d, 0, 0, %d; $program = pack "S x6 P", 1, $allow;
 		print syscall(%d, %d, %d, $program) > 0 ? "listening" : $!' >out`,

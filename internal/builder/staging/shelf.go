@@ -42,8 +42,8 @@ func (s *shelf) open(ctx context.Context, tree *trees.Tree) (dir string, release
 	if room(tree) > s.largest {
 		return "", nil, step.Fail(
 			step.LimitExceeded,
-			"a builder without /dev/fuse holds a step's image or workspace in memory, "+
-				"and this one takes %d MiB, which is more than step_memory_bytes",
+			"a builder without /dev/fuse holds a step's image and inputs in memory, "+
+				"and these take %d MiB, which is more than step_memory_bytes",
 			room(tree)>>20,
 		)
 	}

@@ -34,6 +34,9 @@ func (s *Stager) MostCopied() (entries, bytes int64) {
 	return 1024, 8 << 20
 }
 
+// errNoFuse refuses a step whose files would have to lie in a plain directory, where other programs could change them.
+var errNoFuse = errors.New("it takes /dev/fuse")
+
 // A Config describes a Stager.
 type Config struct {
 	Sandbox *sandbox.Sandbox
@@ -41,6 +44,8 @@ type Config struct {
 	Blobs   *blobs.Cache
 	Turns   *priority.Queue
 	Guarded bool
+	// NoOverlay has all inputs copied, for a Sandbox that can give a run no Lower.
+	NoOverlay bool
 }
 
 // A Stager is safe for concurrent use.
@@ -112,7 +117,7 @@ func (s *Stager) fill(st *Stage, r Request) (err error) {
 	copies := r.Inputs
 	mostEntries, mostBytes := s.MostCopied()
 	large := r.Inputs.Weight > mostEntries || r.Inputs.Bytes > mostBytes
-	if r.Overlay && r.Inputs.Weight > 0 || large && (s.Views != nil || room(r.Inputs) <= s.mostInMemory()) {
+	if !s.NoOverlay && (large || r.Overlay && r.Inputs.Weight > 0) {
 		serve := func() (*views.View, error) { return s.Views.Inputs(st.ctx, r.Inputs) }
 		if st.lower, err = st.show(r.Inputs, s.inputs, serve); err != nil {
 			return err
@@ -123,8 +128,12 @@ func (s *Stager) fill(st *Stage, r Request) (err error) {
 	if st.lower == (sandbox.Dir{}) {
 		newSpace = s.Sandbox.NewPlainSpace
 	}
-	st.Space, err = newSpace(r.OnDisk || large && room(copies) > s.mostInMemory())
-	if errors.Is(err, volume.ErrUnsupported) {
+	if s.Views == nil && (r.OnDisk || room(copies) > s.Sandbox.Limits().MemoryBytes) {
+		err = errNoFuse
+	} else {
+		st.Space, err = newSpace(r.OnDisk || s.Views != nil && large && room(copies) > s.mostInMemory())
+	}
+	if errors.Is(err, volume.ErrUnsupported) || errors.Is(err, errNoFuse) {
 		return step.Fail(step.LimitExceeded,
 			"the step's files passed its limit of %d MiB of memory, and its builder cannot keep them on disk: %v",
 			s.Sandbox.Limits().MemoryBytes>>20, err)
