@@ -63,7 +63,7 @@ func (c *Client) uploadVouched(ctx context.Context, bundle *content.Bundle, root
 		if err != nil || !stale {
 			return err
 		}
-		if err := cmp.Or(past.note(upload.Sent, took, pause, "cache nodes keep restarting"), sleep(ctx, pause)); err != nil {
+		if err := cmp.Or(past.note(upload, took, pause, "cache nodes keep restarting"), sleep(ctx, pause)); err != nil {
 			return err
 		}
 	}

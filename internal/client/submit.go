@@ -176,7 +176,7 @@ func (s *submission) offer(ctx context.Context) (response *wire.SubmitResponse, 
 		if response, err = s.send(ctx); status.Code(err) != codes.Aborted {
 			return response, err
 		}
-		if err := past.note(s.upload.Sent, took, pause, status.Convert(err).Message()); err != nil {
+		if err := past.note(s.upload, took, pause, status.Convert(err).Message()); err != nil {
 			return nil, err
 		}
 		s.upload = nil
@@ -190,16 +190,19 @@ func (s *submission) offer(ctx context.Context) (response *wire.SubmitResponse, 
 type staleness struct {
 	uploads   int
 	firstSent int
+	period    content.Period // in which the last began
 	repeating time.Duration
 }
 
 // note takes one more, and returns an error if another would be of no use.
-func (s *staleness) note(sent int, took, pause time.Duration, message string) error {
-	if s.uploads++; s.uploads == 1 {
-		s.firstSent = sent
+func (s *staleness) note(upload *content.Upload, took, pause time.Duration, message string) error {
+	// A node's restart also makes an upload stale, and its repeat long. Only the calendar tells the two apart.
+	expired := s.period < upload.Period().Oldest()
+	if s.uploads, s.period = s.uploads+1, upload.Period(); s.uploads == 1 {
+		s.firstSent = upload.Sent
 		return nil
 	}
-	if took >= cluster.MinRetention && 2*sent > s.firstSent {
+	if expired && took >= cluster.MinRetention && 2*upload.Sent > s.firstSent {
 		return fmt.Errorf("%w: the upload takes %v, and its first files were collected before it ended: it needs a longer retention time, or a faster link",
 			content.ErrUnavailable, took.Round(time.Second))
 	}

@@ -56,17 +56,22 @@ func TestStaleUploadsAreRepeatedOnlyWhileThatCanHelp(t *testing.T) {
 	for name, c := range map[string]struct {
 		sent    int // by each repeat, after 500 by the first upload
 		took    time.Duration
+		periods content.Period // that pass in each
 		repeats int
 		message string
 	}{
-		"all was collected":       {450, 40 * time.Second, 1, "longer retention time"},
-		"stamping alone is slow":  {0, 40 * time.Second, staleRepeats, "stale"},
-		"a node keeps restarting": {500, time.Second, 61, "stale"},
+		"all was collected":        {450, 40 * time.Second, 2, 1, "longer retention time"},
+		"stamping alone is slow":   {0, 40 * time.Second, 2, staleRepeats, "stale"},
+		"a node keeps restarting":  {500, time.Second, 0, 61, "stale"},
+		"restarts in long uploads": {500, 6 * time.Second, 0, 11, "stale"},
+		"the same, as periods end": {500, 6 * time.Second, 1, 11, "stale"},
 	} {
 		var past staleness
-		err, repeats := past.note(500, time.Hour, 0, "stale"), 0
-		for ; err == nil && repeats < 1000; repeats++ {
-			err = past.note(c.sent, c.took, 0, "stale")
+		upload := &content.Upload{Sent: 500, Receipts: []content.Receipt{{Period: 7}}}
+		err, repeats := past.note(upload, time.Hour, 0, "stale"), 0
+		for upload.Sent = c.sent; err == nil && repeats < 1000; repeats++ {
+			upload.Receipts[0].Period += c.periods
+			err = past.note(upload, c.took, 0, "stale")
 		}
 		if repeats != c.repeats || err == nil || !strings.Contains(err.Error(), c.message) {
 			t.Errorf("%s: after %d repeats: %v", name, repeats, err)
