@@ -45,4 +45,4 @@ I built about a hundred small projects both ways on a running cluster. Each of t
 | `chmod` of `/tmp` itself | Only its entries were surveyed. | Fails by name. |
 | Two writers in a group | They ran in the order of the targets, and ninja takes that of the manifest. | Right. |
 
-`--together` also refused the name of a CMake library, since no target needs that alias. [Three small gaps](bugs/translation-small-gaps.md) are open. I measured no time.
+`--together` also refused the name of a CMake library, since no target needs that alias. [Three small gaps](bugs/translation-small-gaps.md) were closed later. I measured no time.

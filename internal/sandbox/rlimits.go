@@ -21,12 +21,26 @@ var fixedLimits = []struct {
 	{unix.RLIMIT_STACK, 's', 1024, 8 << 20},
 }
 
+// MostFiles is the highest limit on open files that a step gets: systemd's default.
+const MostFiles = 512 << 10
+
 func fixLimits(guarded bool) error {
 	if guarded { // all steps share one user, and nothing counts the forks that this limit refuses it
 		var limit unix.Rlimit
 		_ = unix.Getrlimit(unix.RLIMIT_NPROC, &limit)
 		if unix.Setrlimit(unix.RLIMIT_NPROC, &unix.Rlimit{Cur: unix.RLIM_INFINITY, Max: unix.RLIM_INFINITY}) != nil {
 			_ = unix.Setrlimit(unix.RLIMIT_NPROC, &unix.Rlimit{Cur: limit.Max, Max: limit.Max}) // without CAP_SYS_RESOURCE
+		}
+	}
+	// With a soft limit just below the hard one, a translation can tell the builder's limits from its generator's.
+	for resource, most := range map[int]uint64{unix.RLIMIT_NOFILE: MostFiles, unix.RLIMIT_NPROC: unix.RLIM_INFINITY} {
+		var limit unix.Rlimit
+		err := unix.Getrlimit(resource, &limit)
+		if most = min(most, limit.Max); err == nil && most != unix.RLIM_INFINITY {
+			err = unix.Setrlimit(resource, &unix.Rlimit{Cur: most - 1, Max: most})
+		}
+		if err != nil {
+			return os.NewSyscallError("setrlimit", err)
 		}
 	}
 	for _, fixed := range fixedLimits {

@@ -27,7 +27,7 @@ func (s *Sandbox) probe() error {
 	var files, stack unix.Rlimit
 	err = errors.Join(err, unix.Getrlimit(unix.RLIMIT_NOFILE, &files), unix.Getrlimit(unix.RLIMIT_STACK, &stack))
 	s.traits = fmt.Sprintf("guarded %t\nfuse %t\norder %s\nattributes %t\nopen files %d\nstack %d\netc %x\n",
-		s.config.Guarded, s.fuse != nil, order, attributes, min(files.Max, 512<<10), stack.Max,
+		s.config.Guarded, s.fuse != nil, order, attributes, min(files.Max, MostFiles), stack.Max,
 		sha256.Sum256(fmt.Append(nil, FixedFiles)))
 	return errors.Join(err, RemoveAll(dir))
 }

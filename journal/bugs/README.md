@@ -53,8 +53,8 @@ Those that are still open are the [known issues](../../docs/known-issues.md). De
 | [Another program adds a file under a step](visitors-add-files.md) | A step's files have no path, or the step is refused. |
 | [A quarantine missed what a wrong clock had recorded](quarantine-under-wrong-clocks.md) | Rules go by the ledger's stopwatch, and spare nothing before a break. |
 | [Open: a signal can make `sysinfo` fail](held-sysinfo.md) | It interrupts the held call. |
-| [Small gaps of the translation](translation-small-gaps.md) | Authors vouch for them. In each, ninja's own result depends on the clock or the machine. |
 | [Emptying a builder's directory cut a run on disk short](emptied-under-a-run-on-disk.md) | A run on disk has a volume with no name. |
+| [Small gaps of the translation](translation-small-gaps.md) | `#import`, a chosen time of access and high limits are now as under ninja. |
 
 ## Bugs in `quarry ninja`
 

@@ -12,7 +12,7 @@
 | An edge writes a file's time down in a form of its own, and a later one compares it. | [Searching outputs for dates](translated-noted-times.md). | [`--check` names the edge](../translation-clock-times.md), and `--together` mends it. |
 | An edge leaves something in `/tmp` under a name that the project does not spell out. | Searching the project's text for the name. | Right. |
 | An edge asks where a file's holes are. | [Making holes of all zeros](translated-holes.md). | A named failure for a hole of 4 MiB, and right with `--together`. Smaller ones cannot be told. |
-| The generator sets a high `ulimit -u` or hard `ulimit -n`. | [Handing on low ones](translated-low-limits.md). | [Open](translation-small-gaps.md): a step cannot tell it from the builder's own. |
+| The generator sets a high `ulimit -u` or hard `ulimit -n`. | [Handing on low ones](translated-low-limits.md). | [Handed on](translation-small-gaps.md), since a step can now tell it from the builder's own. |
 | Outside a step, a directory beyond the project is absent. | [Reading the shell's text](translated-shell-text.md). | That mode is deleted. |
 
 **Fix.** [A translation that does not guess](../translation-without-guesses.md) has the design, its cost, and the proofs of what cannot be told.

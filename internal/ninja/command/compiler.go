@@ -15,6 +15,7 @@ type Compiler struct {
 	Links bool
 
 	Sources  []string
+	Depfile  string // from -MF, or ""
 	Language string // from -x, or ""
 	// Forced are the headers that it includes unasked, and Includes the directories that it is told to search.
 	Forced, Includes []string
@@ -168,7 +169,9 @@ func (c *Compiler) valued(flag, value string) error {
 		c.Libraries = append(c.Libraries, value)
 	case "-T": // a script's patterns are matched against the paths of inputs
 		c.Inputs, c.job.Opaque = append(c.Inputs, value), true
-	case "-o", "-MF":
+	case "-MF":
+		c.Depfile, c.job.Writes = value, append(c.job.Writes, value)
+	case "-o":
 		c.job.Writes = append(c.job.Writes, value)
 	case "-x":
 		if !sourceLanguages[value] {

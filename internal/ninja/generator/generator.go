@@ -172,7 +172,7 @@ func (x *Translation) add(u *unit) error {
 	name := u.edges[len(u.edges)-1].Name()
 	s, edge := &translate.Step{Output: name}, offline.Edge{Name: name, Needs: needs}
 	run := x.surroundings()
-	run.Name, run.Timeless = name, !u.together && hasPrecompiledHeader(u.edges[0])
+	run.Name, run.Timeless = name, !u.together && x.hasPrecompiledHeader(u.edges[0])
 	switch edge.Phony = !slices.ContainsFunc(u.edges, x.hasWork); {
 	case edge.Phony:
 	case u.together:
@@ -222,7 +222,7 @@ func (x *Translation) fill(u *unit, s *translate.Step, run *offline.Run) {
 	s.Directories = slices.Sorted(maps.Keys(dirs))
 	// An output that exists may keep its mode.
 	if u.job != nil && !u.job.Copies && x.umask == sandbox.Umask && !slices.ContainsFunc(files, x.exists) {
-		run.Plain, run.Outputs = true, files
+		run.Plain, run.Outputs, run.Listing = true, files, offline.ListingOf(u.job)
 		for _, name := range u.job.Writes {
 			if file := x.locate(name); !slices.Contains(files, file) {
 				s.AlsoWrites = append(s.AlsoWrites, file)
@@ -312,9 +312,14 @@ func followsRestat(edge *manifest.Edge) bool {
 }
 
 // hasPrecompiledHeader reports whether an edge makes or takes a file of Clang's that holds the times of headers, and
-// is refused if they differ.
-func hasPrecompiledHeader(edge *manifest.Edge) bool {
+// is refused if they differ. GCC's have one ending, which Clang takes too.
+func (x *Translation) hasPrecompiledHeader(edge *manifest.Edge) bool {
+	isClang := func(word string) bool {
+		return strings.Contains(path.Base(word)+" "+path.Base(x.tools.Program(word)), "clang")
+	}
 	return slices.ContainsFunc(slices.Concat(edge.AllOutputs(), edge.AllInputs()), func(node *manifest.Node) bool {
-		return slices.Contains([]string{".pch", ".gch", ".pcm"}, path.Ext(node.Path))
+		ending := path.Ext(node.Path)
+		return ending == ".pch" || ending == ".pcm" ||
+			ending == ".gch" && slices.ContainsFunc(strings.Fields(x.command(edge)), isClang)
 	})
 }

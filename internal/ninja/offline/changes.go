@@ -9,6 +9,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"reflect"
 	"slices"
 	"syscall"
 	"time"
@@ -27,6 +28,8 @@ type Change struct {
 	// Time is a date that was chosen, and Tick one that was kept or copied from an earlier edge's file. With neither, it is the clock's.
 	Time *int64 `json:",omitempty"`
 	Tick int64  `json:",omitempty"`
+	// Access is a time of access that was chosen apart from the Time.
+	Access *int64 `json:",omitempty"`
 	// Clock is the time that the file really had, if that may have been written down: see noted.go.
 	Clock      int64      `json:",omitempty"`
 	Attributes attributes `json:",omitempty"`
@@ -146,6 +149,9 @@ func (s survey) since(t turn) ([]Change, error) {
 		} else {
 			change.Written = !now.kind.IsDir() && !isLock(path, now.info)
 		}
+		if access := t.past[path].Access; now.kind.IsRegular() || change.Access != nil {
+			same = same && reflect.DeepEqual(change.Access, access)
+		}
 		if !same || !slices.Equal(change.Attributes, t.past[path].Attributes) {
 			changes[path], linked = change, linked || hasOtherNames(now.info)
 		}
@@ -167,6 +173,7 @@ func (s survey) since(t turn) ([]Change, error) {
 func (t turn) fileChange(path Path, info fs.FileInfo) (change Change, err error) {
 	change = Change{Path: path, Mode: info.Mode(), Sparse: isSparse(path, info)}
 	t.clock.read(&change, info.ModTime())
+	change.Access = t.clock.chosenAccess(info)
 	change.Attributes, err = readAttributes(path, info)
 	return change, err
 }

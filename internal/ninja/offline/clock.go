@@ -6,9 +6,13 @@ package offline
 import (
 	"cmp"
 	"fmt"
+	"io/fs"
 	"os"
 	"strconv"
+	"syscall"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/quarrylabs/quarry/internal/builder/blobs"
 )
@@ -18,6 +22,9 @@ const tick = int64(time.Second)
 
 // maxSkew is how long an edge waits for its clock to reach that of an earlier one.
 const maxSkew = time.Minute
+
+// slack allows for the coarser clock from which files get their times.
+const slack = 2 * time.Second
 
 const stagedTime = blobs.FixedTime * int64(time.Second)
 
@@ -76,10 +83,34 @@ func (c clock) timeOf(change Change) int64 {
 // read gives a change the time of its file: a tick that the command has kept or copied, a date that it has chosen,
 // or neither.
 func (c clock) read(change *Change, modified time.Time) {
-	const slack = 2 * time.Second // files get their times from a coarser clock
 	if since := modified.Sub(time.Unix(0, c.start)); since >= time.Duration(tick) && since <= time.Duration(c.last) {
 		change.Tick = int64(since)
-	} else if modified.Before(time.Unix(0, c.began).Add(-slack)) || time.Until(modified) > slack {
+	} else if !c.hasShown(modified) {
 		change.Time = new(modified.UnixNano())
 	}
+}
+
+// hasShown reports whether a time has passed while the command ran.
+func (c clock) hasShown(t time.Time) bool {
+	return !t.Before(time.Unix(0, c.began).Add(-slack)) && time.Until(t) <= slack
+}
+
+// chosenAccess returns a file's time of access if a command has set just that. One with a fraction of a second may be
+// that of some earlier read on this builder, which "cp -p" has copied, and would not repeat.
+func (c clock) chosenAccess(info fs.FileInfo) *int64 {
+	access := time.Unix(info.Sys().(*syscall.Stat_t).Atim.Unix())
+	if access.Nanosecond() != 0 || access.UnixNano() == stagedTime || access.Equal(info.ModTime()) || c.hasShown(access) {
+		return nil
+	}
+	return new(access.UnixNano())
+}
+
+// accessOf returns the time of access that a file has if nothing has read it since a change.
+func (c clock) accessOf(change Change) unix.Timespec {
+	if chosen := cmp.Or(change.Access, change.Time); chosen != nil {
+		return unix.NsecToTimespec(*chosen)
+	} else if c.start <= stagedTime {
+		return unix.Timespec{Nsec: unix.UTIME_OMIT}
+	}
+	return unix.NsecToTimespec(c.timeOf(change) | 1) // with a fraction, since nobody chose it
 }

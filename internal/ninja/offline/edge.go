@@ -22,6 +22,7 @@ import (
 const (
 	edgeVerb   = "--as-edge"
 	plainVerb  = "--as-plain-edge"
+	retimeVerb = "--as-retiming"
 	checkVerb  = "--as-check"
 	removeVerb = "--as-removal"
 	resultVerb = "--as-result"
@@ -37,6 +38,8 @@ func Main() {
 		err = given(args[1], func(run Run) error { return run.do(args[2:]) })
 	case len(args) > 5 && args[0] == plainVerb && slices.Contains(args[4:], endOfOutputs):
 		err = given(args[1], func(run Run) error { return run.doPlain(args[2:]) })
+	case len(args) == 2 && args[0] == retimeVerb:
+		err = retime(args[1])
 	case len(args) == 2 && args[0] == listVerb:
 		err = given(args[1], Listing.write)
 	case len(args) == 2 && args[0] == testVerb:
@@ -88,6 +91,8 @@ type Run struct {
 	Timeless bool `json:",omitempty"`
 	// Compiles says that the command gives a compiler a source.
 	Compiles bool `json:",omitempty"`
+	// Listing is that of a plain compile: see ListingOf.
+	Listing string `json:"-"`
 	// Packs gives the files of earlier edges the same times in each run, so that an archive of them repeats.
 	Packs bool `json:",omitempty"`
 	// Limits are commands of the shell that set the generator's, and unset the variables that it lacks.
@@ -128,8 +133,9 @@ func (r Run) do(command []string) error {
 	} else {
 		err = r.executeAndNote(command)
 	}
+	depfile, _ := filepath.Abs(r.Depfile) // the script of a plain edge has yet to remove it
 	for _, path := range gone {
-		if err == nil && lookAt(path) != nil {
+		if err == nil && lookAt(path) != nil && (r.Depfile == "" || path != depfile) {
 			err = writePart(removalsDir, path, nil)
 		}
 	}
@@ -145,7 +151,7 @@ func (r Run) execute(command []string) error {
 	process.Stdout, process.Stderr = piped, piped
 	own := syscall.Umask(r.Umask)
 	err := process.Run()
-	if syscall.Umask(own); err == nil && r.Depfile != "" {
+	if syscall.Umask(own); err == nil && r.Depfile != "" && !r.Plain {
 		if err = os.Remove(r.Depfile); errors.Is(err, fs.ErrNotExist) {
 			return nil
 		}
@@ -201,6 +207,9 @@ func (r Run) executeAndNote(command []string) error {
 		return err
 	}
 	before, err := takeSurvey(append(inTemp, step.DefaultDir), ofBuild)
+	if err == nil {
+		err = past.undoListing(before)
+	}
 	if err == nil {
 		err = before.awaitTick()
 	}

@@ -9,16 +9,9 @@ import (
 	"github.com/quarrylabs/quarry/internal/sandbox"
 )
 
-const (
-	// lowLimit is below the kernel's default limit on processes.
-	lowLimit = 4096
-	// manyFiles is the least hard limit on open files that is no part of a system image.
-	manyFiles = 512 << 10
-)
-
 // GeneratorsLimits returns the commands by which the shell of an edge gets the limits that this step has set.
-// Those on open files and processes begin as the builder's, which must not reach the recipe. So they count only
-// if no builder is likely to have them, or if every builder with this system image has.
+// That on processes begins as the builder's, which must not reach the recipe. A step inherits a soft limit that is
+// one below the hard one, so any other was set.
 func GeneratorsLimits() ([]string, error) {
 	commands := sandbox.ChangedLimits()
 	var files, processes unix.Rlimit
@@ -32,14 +25,14 @@ func GeneratorsLimits() ([]string, error) {
 	if err != nil {
 		return nil, fmt.Errorf("read the generator's limits: %w", err)
 	}
-	if files.Max < manyFiles {
+	if files.Max < sandbox.MostFiles { // it was set, or is part of the system image
 		commands = append(commands, fmt.Sprintf(`[ "$(ulimit -H -n)" -le %d ] || ulimit -n %[1]d`, files.Max))
 	}
-	if files.Cur+1 < files.Max { // a step starts with a soft limit that Go has raised
+	if files.Cur+1 != files.Max {
 		commands = append(commands, fmt.Sprintf("ulimit -S -n %d", files.Cur))
 	}
-	if processes.Cur < lowLimit {
-		// One flag is bash's, and the other dash's.
+	if processes.Cur+1 != processes.Max && processes.Cur != unix.RLIM_INFINITY {
+		// One flag is bash's, and the other dash's. An edge fails on a builder that cannot grant this.
 		commands = append(commands,
 			fmt.Sprintf("ulimit %s-u %d 2>/dev/null || ulimit %[1]s-p %d", softFlag(processes), processes.Cur))
 	}

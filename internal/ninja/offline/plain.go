@@ -4,6 +4,7 @@ package offline
 // left more than bytes. So as a rule such a step does not depend on the program, and outlasts a new version of it.
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -13,10 +14,11 @@ import (
 	"github.com/quarrylabs/quarry/internal/ninja/command"
 )
 
-const compileKind, endOfOutputs = "compile", "--"
+const endOfOutputs = "--"
 
 // plainScript sets no variable, since the command may have one of any name.
-const plainScript = `# The arguments: "compile" or "", a depfile to remove or "", the outputs, "--", and the command.
+const plainScript = `# The arguments: the listing of a compile or "", a depfile to remove or "", the outputs,
+# "--", and the command.
 needs_program() {
 	[ -e %[1]s/` + TempDir + ` ] || [ -e %[1]s/` + removalsDir + ` ] && return
 	[ -n "$1" ] && [ -e %[1]s/` + DatesDir + ` ] && return
@@ -36,33 +38,57 @@ execute() {
 	%[2]s
 	exec "$@"
 }
-if needs_program "$@"; then exec %[3]s "$@"; fi
+may_import() (
+	list() { command -p sed 's/^[^ ]*://; s/\\$//'; }
+	set -f
+	LC_ALL=C command -p grep -aqE %[5]s -- /dev/null $(eval "$1")
+	[ $? != 1 ]
+) 2>/dev/null
+retime() (
+	list() { command -p cat; }
+	said=$(eval "$1" 2>/dev/null | %[1]s/` + ProgramFile + " " + retimeVerb + ` "$2") || exit 2
+	[ -n "$said" ] && echo "$said"
+)
+# This takes the status of the command before the other arguments.
+conclude() {
+	if [ "${2:-:}" != : ] && may_import "$2"; then
+		retime "$2" "$4"
+		case $? in
+		0) shift; (execute "$@"); set -- $? "$@" ;;
+		1) ;;
+		*) exit 1 ;;
+		esac
+	fi
+	[ "$1" = 0 ] && [ -n "$3" ] || exit "$1"
+	command -p rm -f -- "$3"
+	exit
+}
+if needs_program "$@"; then %[3]s "$@"; conclude $? "$@"; fi
 if [ -n "$1" ] && [ -e %[1]s/` + TwinsDir + ` ]; then command -p touch -cmd @%[4]d %[1]s/` + TwinsDir + `/* || exit; fi
-[ -n "$2" ] || execute "$@"
+[ -n "$1$2" ] || execute "$@"
 (execute "$@")
-set -- $? "$2"
-[ "$1" = 0 ] || exit "$1"
-command -p rm -f -- "$2"
+conclude $? "$@"
 `
 
 // PlainScript returns the text of the PlainFile, for edges that share r's umask and limits.
 func (r Run) PlainScript() []byte {
 	return fmt.Appendf(nil, plainScript,
-		PartsDir, strings.Join(r.Limits, "; "), command.Join(callWith(plainVerb, r)...), twinTime/tick)
+		PartsDir, strings.Join(r.Limits, "; "), command.Join(callWith(plainVerb, r)...), twinTime/tick,
+		command.Join(importStart))
 }
 
 func (r Run) plainArguments(command []string) []string {
-	var kind string
+	var listing string
 	if r.Compiles {
-		kind = compileKind
+		listing = cmp.Or(r.Listing, ":")
 	}
-	script := []string{"/bin/sh", PartsDir + "/" + PlainFile, kind, r.Depfile}
+	script := []string{"/bin/sh", PartsDir + "/" + PlainFile, listing, r.Depfile}
 	return slices.Concat(script, r.Outputs, []string{endOfOutputs}, command)
 }
 
 // doPlain takes the script's arguments.
 func (r Run) doPlain(args []string) error {
-	r.Plain, r.Compiles, r.Depfile, args = true, args[0] == compileKind, args[1], args[2:]
+	r.Plain, r.Compiles, r.Depfile, args = true, args[0] != "", args[1], args[2:]
 	end := slices.Index(args, endOfOutputs)
 	r.Outputs = args[:end]
 	return r.do(args[end+1:])

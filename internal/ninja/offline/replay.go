@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"slices"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -205,10 +206,28 @@ func (h history) replay(c *clock) error {
 			errs = append(errs, os.Chmod(name, change.Mode))
 		}
 		if c != nil {
-			errs = append(errs, unix.UtimesNanoAt(unix.AT_FDCWD, name, []unix.Timespec{{Nsec: unix.UTIME_OMIT}, unix.NsecToTimespec(c.timeOf(change))}, unix.AT_SYMLINK_NOFOLLOW))
+			times := []unix.Timespec{c.accessOf(change), unix.NsecToTimespec(c.timeOf(change))}
+			errs = append(errs, unix.UtimesNanoAt(unix.AT_FDCWD, name, times, unix.AT_SYMLINK_NOFOLLOW))
 		}
 		if err := errors.Join(errs...); err != nil {
 			return err
+		}
+	}
+	return nil
+}
+
+// undoListing gives directories their chosen times of access again, which taking a survey has moved.
+func (h history) undoListing(s survey) error {
+	for path, change := range h {
+		if chosen := cmp.Or(change.Access, change.Time); chosen != nil && s[path].kind.IsDir() {
+			if err := os.Chtimes(string(path), time.Unix(0, *chosen), time.Time{}); err != nil {
+				return err
+			}
+			info, err := peek(path)
+			if err != nil {
+				return err
+			}
+			s[path] = sight{fs.ModeDir, info}
 		}
 	}
 	return nil
