@@ -9,7 +9,7 @@ Fair shares only decide who gets the next free slot. Beside five users of CI, an
 **A line for each priority.** The next slot goes to the highest priority that holds less than a tenth, and else to the highest that waits. One slot cannot be split in tenths, so a priority that stays short also gets every tenth turn.
 With plain turns among those that are short, an urgent build would have had only a third of a one-slot pool. A user's slots count only within one priority, so their nightly build costs their own edit nothing.
 
-**A stopped step's slots are handed over at once.** The abort and the new lease travel in one message.
+**A stopped step's slots are handed over at once.**
 
 | option | |
 | --- | --- |
@@ -18,7 +18,7 @@ With plain turns among those that are short, an urgent build would have had only
 | **Hand over at once.** | For the milliseconds of a kill, a builder has one process too many. |
 
 The youngest steps are stopped, and only if that makes room on one builder. So a wide step never stops some and then waits for the rest. A batch step whose loss would leave its priority below the tenth stays, even if it is wide.
-The count of stops is in the lease, so a running step keeps it through a failover. One that is in line just then starts again at 0.
+The count of stops is [in the ledger](bugs/stops-forgotten-in-line.md).
 
 **Superseding needs no fact.** The group is part of the request. The leader proposes the earlier build's end when it activates the later one, and so before that can end. A new leader that finds both unfinished does the same.
 A rule in the ledger would have made it atomic. But every reader of a build's end would then have had a second kind of end to know, without the progress and failures that only the leader has.

@@ -57,6 +57,7 @@ type attempt struct {
 	short     bool // chosen by shortStep
 	judged    bool // see judge
 	proposed  bool // its result is on the way into the ledger
+	stopping  bool // its stop is on the way into the ledger
 	doubted   bool // a failure that it reports may be the farm's
 	onSuspect bool // its builder had faulted before it began
 }
@@ -120,7 +121,7 @@ func (ls *lessor) token(builder string, key taskKey, families []content.Digest) 
 func (tm *term) abort(a *attempt) {
 	a.detach()
 	a.started = tm.now
-	if !a.proposed {
+	if !a.proposed && !a.stopping {
 		outbox := tm.Fleet.Outbox(a.builder)
 		outbox.Aborts = append(outbox.Aborts, a.name.wire())
 	}

@@ -146,6 +146,7 @@ func (as *assigner) backUp(a *attempt) {
 		a.judged = true
 		as.Fleet.Judge(a.builder, true)
 	}
+	as.totals.backups++
 	as.lease(t, t.keenest().shareIn(t.pool), as.Fleet.Named(chosen.Name), false)
 }
 

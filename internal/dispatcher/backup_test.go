@@ -72,6 +72,7 @@ func TestAStragglersStepsGetOneBackupEach(t *testing.T) {
 	f.wantCount("runs within twice the usual time", len(f.started), 12)
 	f.pass(20 * time.Second)
 	f.wantCount("runs", len(f.started), 15)
+	f.wantCount("backups in the metrics", int(f.Queues().GetBackups()), 3)
 	f.finish(time.Second, sound...)
 	f.wantCount("entries", len(f.answers["build"]), 12)
 	f.wantCount("twins that are stopped", f.obey(slow), 3)

@@ -21,6 +21,7 @@ type board struct {
 	toAnswer         []*build
 	orphans          []*task // adopted from an earlier leader, oldest first
 	takeover         takeover
+	stops            stops
 }
 
 // AddBuild admits a build's wants. An inherited build was accepted under an
@@ -275,6 +276,7 @@ func (bd *board) end(t *task) {
 	}
 	if t.spec != nil {
 		t.pool.Work.tasks--
+		bd.forgetStops(t.id)
 	}
 	t.spec, t.inputs, t.waiters = nil, nil, nil
 }

@@ -30,6 +30,7 @@ type Config struct {
 	Images         []*wire.PlatformImage
 	NoBuilderAfter time.Duration // 0 for the default
 	Roster         []*wire.BuilderSeen
+	Stops          []*wire.StepStopped
 }
 
 // Effects is what the dispatcher asks of its surroundings.
@@ -62,7 +63,7 @@ type Dispatcher struct {
 func New(config Config) *Dispatcher {
 	config.NoBuilderAfter = cmp.Or(config.NoBuilderAfter, NoBuilderAfter)
 	bd := &board{
-		term: term{config: config}, bySpec: map[*step.Task]*task{},
+		term: term{config: config}, bySpec: map[*step.Task]*task{}, stops: inheritStops(config.Stops),
 		tasks: map[taskKey]*task{}, builds: map[string]*build{}, largeBuilds: map[string]bool{},
 	}
 	ls := &lessor{board: bd, signer: hmac.New(sha256.New, config.LeaseKey)}

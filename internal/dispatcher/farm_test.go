@@ -25,6 +25,7 @@ type farm struct {
 	streams  fleet.Connection
 	trace    map[step.ID]*step.Entry
 	roster   []*wire.BuilderSeen
+	stops    []*wire.StepStopped
 	results  []*wire.Fact // proposed, not yet applied
 	answers  map[string][]*step.Answer
 	started  []string // step names, in the order of their leases
@@ -59,11 +60,13 @@ func (f *farm) elect() {
 	}
 	f.Dispatcher = dispatcher.New(dispatcher.Config{
 		Term: f.term, LeaseKey: []byte("key"), Hot: func(id step.ID) *step.Entry { return f.trace[id] }, Roster: f.roster,
+		Stops: f.stops,
 	})
 }
 
-func (f *farm) flush() {
-	effects := f.Flush()
+func (f *farm) flush() { f.carryOut(f.Flush()) }
+
+func (f *farm) carryOut(effects dispatcher.Effects) {
 	for _, message := range effects.Messages {
 		b := f.builders[slices.IndexFunc(f.builders, func(b *builder) bool { return b.connection == message.Connection })]
 		for _, lease := range message.Body.GetLeases() {
@@ -79,6 +82,11 @@ func (f *farm) flush() {
 			f.roster = append(slices.DeleteFunc(f.roster, func(old *wire.BuilderSeen) bool { return old.GetName() == seen.GetName() }), seen)
 		} else if name := fact.GetBuilderRemoved(); name != "" {
 			f.roster = slices.DeleteFunc(f.roster, func(old *wire.BuilderSeen) bool { return old.GetName() == name })
+		} else if stop := fact.GetStepStopped(); stop != nil {
+			f.stops = slices.DeleteFunc(append(f.stops, stop), func(old *wire.StepStopped) bool {
+				return old.GetTimes() == 0 || old != stop && slices.Equal(old.GetId(), stop.GetId())
+			})
+			f.StopRecorded(fact)
 		} else if image := fact.GetPlatformImage(); image != nil {
 			f.Fleet.ImageRecorded(image)
 		} else {
@@ -87,6 +95,9 @@ func (f *farm) flush() {
 	}
 	for _, delivery := range effects.Deliveries {
 		f.answers[delivery.Build] = append(f.answers[delivery.Build], delivery.Answers...)
+	}
+	if slices.ContainsFunc(effects.Facts, func(fact *wire.Fact) bool { return fact.GetStepStopped() != nil }) {
+		f.flush()
 	}
 }
 

@@ -64,6 +64,7 @@ func (bd *board) Queues() *wire.ClusterSnapshot {
 	}
 	return &wire.ClusterSnapshot{
 		Running: int64(bd.running), Waiting: int64(bd.waiting), Platforms: bd.platformLoads(),
+		Backups: bd.totals.backups, Stops: bd.totals.stops,
 		Queues: slices.SortedFunc(maps.Values(users), func(a, b *wire.UserQueue) int { return bytes.Compare(a.GetUser(), b.GetUser()) }),
 	}
 }

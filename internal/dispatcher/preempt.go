@@ -60,9 +60,9 @@ func (t *task) passOn(from *build) {
 	}
 }
 
-func (a *attempt) preemptible() bool {
+func (as *assigner) mayStop(a *attempt) bool {
 	t := a.task
-	if t == nil || a.slots == 0 || t.preemptions >= MaxPreemptions {
+	if t == nil || a.slots == 0 || as.stops.times[t.id] >= MaxPreemptions {
 		return false
 	}
 	keenest := t.keenest()
@@ -82,7 +82,7 @@ func (as *assigner) victimsOn(b *builder, t *task) (victims []*attempt) {
 	for _, a := range slices.Backward(attemptsOn(b)) {
 		// A build that has yet to state its wants may need an adopted step.
 		unclaimed := as.takeover.unheard && a.name.term != as.config.Term
-		if !a.listed || unclaimed || a.slots > surplus || !a.preemptible() {
+		if !a.listed || unclaimed || a.slots > surplus || !as.mayStop(a) {
 			continue
 		}
 		if a.memory == 0 && room.Slots >= t.sizeOn(b).Slots && !room.Holds(t.sizeOn(b)) {
@@ -100,7 +100,7 @@ func (as *assigner) victimsOn(b *builder, t *task) (victims []*attempt) {
 func (as *assigner) youngestVictims(t *task) *builder {
 	w := &t.pool.Work
 	for i, tried := len(w.batch)-1, 0; i >= 0 && tried < maxVictimsTried; i-- {
-		if a := w.batch[i]; !a.preemptible() {
+		if a := w.batch[i]; !as.mayStop(a) {
 			a.listed, w.batch = false, slices.Delete(w.batch, i, i+1)
 		} else if tried++; as.victimsOn(a.builder, t) != nil {
 			return a.builder
@@ -127,11 +127,7 @@ func (as *assigner) preempt(t *task, s *share) *builder {
 		}
 	}
 	for _, a := range as.victimsOn(b, t) {
-		victim := a.task
-		victim.preemptions++
-		as.abort(a)
-		a.occupy(0) // a kill takes less time than the next step's staging
-		as.retryIfIdle(victim)
+		as.stop(a)
 	}
 	return b
 }

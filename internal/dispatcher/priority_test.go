@@ -11,7 +11,6 @@ import (
 
 	"github.com/quarrylabs/quarry/internal/dispatcher"
 	"github.com/quarrylabs/quarry/internal/step"
-	"github.com/quarrylabs/quarry/internal/testkit"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
@@ -123,7 +122,6 @@ func TestAStepIsStoppedAtMostTwiceUnderAnyLeader(t *testing.T) {
 }
 
 func TestAStepThatIsInLineAtAFailoverIsStoppedAtMostTwice(t *testing.T) {
-	testkit.KnownBug(t, "stops-forgotten-in-line", "stops of two steps")
 	f := newFarm(t)
 	b := f.addBuilder("b", 2)
 	batch, stopped := series("batch", 2), 0
@@ -144,6 +142,28 @@ func TestAStepThatIsInLineAtAFailoverIsStoppedAtMostTwice(t *testing.T) {
 	if stopped > 2*dispatcher.MaxPreemptions {
 		t.Errorf("%d stops of two steps", stopped)
 	}
+}
+
+func TestAStopIsRecordedBeforeItIsMadeAndForgottenWithItsStep(t *testing.T) {
+	f := newFarm(t)
+	b := f.addBuilder("b", 3)
+	f.submitAt(wire.Batch, "b", series("batch", 3)...)
+	f.AddBuild("n", "u", wire.Normal, false)
+	f.Want("n", series("normal", 2))
+	effects := f.Flush()
+	f.wantCount("leases before the commit", len(effects.Messages[0].Body.GetLeases()), 2)
+	f.wantCount("stops before it", len(effects.Messages[0].Body.GetAborts()), 0)
+	f.carryOut(effects)
+	f.wantCount("stops after it", f.obey(b), 2)
+	f.wantCount("stops in the metrics", int(f.Queues().GetStops()), 2)
+	f.elect()
+	f.connect(b)
+	f.submitAt(wire.Batch, "b", series("batch", 2)...)
+	f.pass(time.Minute)
+	f.wantCount("counts that are kept while one step is wanted", len(f.stops), 1)
+	f.DropBuild("b")
+	f.flush()
+	f.wantCount("counts that are kept", len(f.stops), 0)
 }
 
 func TestASharedStepHasTheHighestPriorityOfItsBuilds(t *testing.T) {

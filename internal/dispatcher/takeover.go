@@ -63,7 +63,6 @@ func (ls *lessor) adopt(b *builder, lease *wire.Lease) *attempt {
 		t.losses = max(t.losses-1, 0)
 	}
 	t.failure, t.failed = nil, max(t.failed, a.failedRuns)
-	t.preemptions = max(t.preemptions, int(lease.GetPreemptions()))
 	t.backedUp = t.backedUp || lease.GetBackedUp()
 	a.attach(t)
 	t.beginRun(b)
@@ -106,5 +105,8 @@ func (bd *board) dropOrphans() {
 			}
 			bd.end(t)
 		}
+	}
+	if bd.now >= orphanWait {
+		bd.forgetUnwantedStops()
 	}
 }

@@ -64,7 +64,6 @@ type task struct {
 	handBacks       int      // attempts whose builder left in order
 	cohort          *cohort  // of its latest loss, from halveAfterLosses on
 	recalls         int      // attempts that their builder gave back
-	preemptions     int      // attempts that were stopped to make room
 	kills           int      // attempts that SIGKILL ended
 	hearsay         int      // those of them of which only the log tells
 	stalls          int      // attempts that waited in vain for the cache

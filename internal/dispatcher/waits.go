@@ -204,7 +204,7 @@ func (as *assigner) whyQueued(t *task, share *share) *wire.Wait {
 	if memory := t.size().Memory; memory > 0 {
 		wait.Message = fmt.Appendf(wait.Message, ". The step needs %s of memory", bytesText(memory))
 	}
-	if t.preemptions > 0 {
+	if as.stops.times[t.id] > 0 {
 		wait.Message = append(wait.Message, ". The step was stopped to make room for a higher priority"...)
 	}
 	wait.Place = int64(place)

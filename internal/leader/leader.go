@@ -103,7 +103,7 @@ func New(config Config, host Host) *Leader {
 	return &Leader{
 		Dispatcher: dispatcher.New(dispatcher.Config{
 			Term: config.Term, LeaseKey: config.LeaseKey, Hot: ledger.Hot, Images: ledger.Images(), Roster: ledger.Builders(),
-			NoBuilderAfter: config.NoBuilderAfter,
+			NoBuilderAfter: config.NoBuilderAfter, Stops: ledger.Stops(),
 		}),
 		registrar:  newRegistrar(host),
 		timekeeper: newTimekeeper(host, ledger, config.Retention),
@@ -184,6 +184,8 @@ func (l *Leader) Applied(outcomes []state.Outcome) {
 				outcome.Entry = nil
 			}
 			l.Dispatcher.Applied(outcome.Fact, outcome.Entry)
+		case *wire.Fact_StepStopped:
+			l.Dispatcher.StopRecorded(outcome.Fact)
 		case *wire.Fact_BuildAccepted:
 			if outcome.Verdict == state.Recorded {
 				l.place(l.activate(outcome.Build, false))

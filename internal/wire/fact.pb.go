@@ -50,6 +50,7 @@ type Fact struct {
 	//	*Fact_PinAdded
 	//	*Fact_PinRenewed
 	//	*Fact_PinRemoved
+	//	*Fact_StepStopped
 	Kind          isFact_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -297,6 +298,15 @@ func (x *Fact) GetPinRemoved() *Pin {
 	return nil
 }
 
+func (x *Fact) GetStepStopped() *StepStopped {
+	if x != nil {
+		if x, ok := x.Kind.(*Fact_StepStopped); ok {
+			return x.StepStopped
+		}
+	}
+	return nil
+}
+
 type isFact_Kind interface {
 	isFact_Kind()
 }
@@ -394,6 +404,10 @@ type Fact_PinRemoved struct {
 	PinRemoved *Pin `protobuf:"bytes,153,opt,name=pin_removed,json=pinRemoved,proto3,oneof"`
 }
 
+type Fact_StepStopped struct {
+	StepStopped *StepStopped `protobuf:"bytes,140,opt,name=step_stopped,json=stepStopped,proto3,oneof"`
+}
+
 func (*Fact_BuildAccepted) isFact_Kind() {}
 
 func (*Fact_BuildFinished) isFact_Kind() {}
@@ -437,6 +451,8 @@ func (*Fact_PinAdded) isFact_Kind() {}
 func (*Fact_PinRenewed) isFact_Kind() {}
 
 func (*Fact_PinRemoved) isFact_Kind() {}
+
+func (*Fact_StepStopped) isFact_Kind() {}
 
 // A piece of a large encoded Fact, which is applied with its last piece. Other facts may come between the pieces.
 type FactPart struct {
@@ -951,6 +967,59 @@ func (x *StepSucceeded) GetTentative() bool {
 	return false
 }
 
+// How often a batch step has been stopped to make room. It comes before the stop.
+type StepStopped struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Times         uint32                 `protobuf:"varint,2,opt,name=times,proto3" json:"times,omitempty"` // 0 once no build waits for the step
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StepStopped) Reset() {
+	*x = StepStopped{}
+	mi := &file_fact_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StepStopped) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StepStopped) ProtoMessage() {}
+
+func (x *StepStopped) ProtoReflect() protoreflect.Message {
+	mi := &file_fact_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StepStopped.ProtoReflect.Descriptor instead.
+func (*StepStopped) Descriptor() ([]byte, []int) {
+	return file_fact_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *StepStopped) GetId() []byte {
+	if x != nil {
+		return x.Id
+	}
+	return nil
+}
+
+func (x *StepStopped) GetTimes() uint32 {
+	if x != nil {
+		return x.Times
+	}
+	return 0
+}
+
 // Tells a new leader which builders may be running steps.
 type BuilderSeen struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -967,7 +1036,7 @@ type BuilderSeen struct {
 
 func (x *BuilderSeen) Reset() {
 	*x = BuilderSeen{}
-	mi := &file_fact_proto_msgTypes[9]
+	mi := &file_fact_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -979,7 +1048,7 @@ func (x *BuilderSeen) String() string {
 func (*BuilderSeen) ProtoMessage() {}
 
 func (x *BuilderSeen) ProtoReflect() protoreflect.Message {
-	mi := &file_fact_proto_msgTypes[9]
+	mi := &file_fact_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -992,7 +1061,7 @@ func (x *BuilderSeen) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuilderSeen.ProtoReflect.Descriptor instead.
 func (*BuilderSeen) Descriptor() ([]byte, []int) {
-	return file_fact_proto_rawDescGZIP(), []int{9}
+	return file_fact_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *BuilderSeen) GetName() string {
@@ -1048,7 +1117,7 @@ type WarmLineage struct {
 
 func (x *WarmLineage) Reset() {
 	*x = WarmLineage{}
-	mi := &file_fact_proto_msgTypes[10]
+	mi := &file_fact_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1060,7 +1129,7 @@ func (x *WarmLineage) String() string {
 func (*WarmLineage) ProtoMessage() {}
 
 func (x *WarmLineage) ProtoReflect() protoreflect.Message {
-	mi := &file_fact_proto_msgTypes[10]
+	mi := &file_fact_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1073,7 +1142,7 @@ func (x *WarmLineage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WarmLineage.ProtoReflect.Descriptor instead.
 func (*WarmLineage) Descriptor() ([]byte, []int) {
-	return file_fact_proto_rawDescGZIP(), []int{10}
+	return file_fact_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *WarmLineage) GetKey() []byte {
@@ -1096,7 +1165,7 @@ const file_fact_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
 	"fact.proto\x12\tquarry.v1\x1a\fcommon.proto\x1a\x11credentials.proto\x1a\rmembers.proto\x1a\n" +
-	"pins.proto\x1a\x0eremedies.proto\x1a\x0fretention.proto\"\xb7\n" +
+	"pins.proto\x1a\x0eremedies.proto\x1a\x0fretention.proto\"\xf5\n" +
 	"\n" +
 	"\x04Fact\x12\x1a\n" +
 	"\bproposal\x18\x01 \x01(\x04R\bproposal\x12A\n" +
@@ -1126,7 +1195,8 @@ const file_fact_proto_rawDesc = "" +
 	"\vpin_renewed\x18\x98\x01 \x01(\v2\x0e.quarry.v1.PinH\x00R\n" +
 	"pinRenewed\x122\n" +
 	"\vpin_removed\x18\x99\x01 \x01(\v2\x0e.quarry.v1.PinH\x00R\n" +
-	"pinRemovedB\x06\n" +
+	"pinRemoved\x12<\n" +
+	"\fstep_stopped\x18\x8c\x01 \x01(\v2\x16.quarry.v1.StepStoppedH\x00R\vstepStoppedB\x06\n" +
 	"\x04kind\"J\n" +
 	"\bFactPart\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x12\n" +
@@ -1163,7 +1233,10 @@ const file_fact_proto_rawDesc = "" +
 	"\x06family\x18\x03 \x01(\fR\x06family\x12 \n" +
 	"\vfingerprint\x18\x04 \x01(\fR\vfingerprint\x12)\n" +
 	"\x06origin\x18F \x01(\v2\x11.quarry.v1.OriginR\x06origin\x12\x1c\n" +
-	"\ttentative\x18G \x01(\bR\ttentative\"\xa9\x01\n" +
+	"\ttentative\x18G \x01(\bR\ttentative\"3\n" +
+	"\vStepStopped\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\fR\x02id\x12\x14\n" +
+	"\x05times\x18\x02 \x01(\rR\x05times\"\xa9\x01\n" +
 	"\vBuilderSeen\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02up\x18\x02 \x01(\bR\x02up\x12\x14\n" +
@@ -1187,7 +1260,7 @@ func file_fact_proto_rawDescGZIP() []byte {
 	return file_fact_proto_rawDescData
 }
 
-var file_fact_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_fact_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_fact_proto_goTypes = []any{
 	(*Fact)(nil),            // 0: quarry.v1.Fact
 	(*FactPart)(nil),        // 1: quarry.v1.FactPart
@@ -1198,59 +1271,61 @@ var file_fact_proto_goTypes = []any{
 	(*BuildTimed)(nil),      // 6: quarry.v1.BuildTimed
 	(*BuildListed)(nil),     // 7: quarry.v1.BuildListed
 	(*StepSucceeded)(nil),   // 8: quarry.v1.StepSucceeded
-	(*BuilderSeen)(nil),     // 9: quarry.v1.BuilderSeen
-	(*WarmLineage)(nil),     // 10: quarry.v1.WarmLineage
-	(*PlatformImage)(nil),   // 11: quarry.v1.PlatformImage
-	(*Receipt)(nil),         // 12: quarry.v1.Receipt
-	(*QuarantineRule)(nil),  // 13: quarry.v1.QuarantineRule
-	(*TimePassed)(nil),      // 14: quarry.v1.TimePassed
-	(*BuildsForgotten)(nil), // 15: quarry.v1.BuildsForgotten
-	(*Revocation)(nil),      // 16: quarry.v1.Revocation
-	(*TokenUsed)(nil),       // 17: quarry.v1.TokenUsed
-	(*MemberList)(nil),      // 18: quarry.v1.MemberList
-	(*Pin)(nil),             // 19: quarry.v1.Pin
-	(*BuildRequest)(nil),    // 20: quarry.v1.BuildRequest
-	(*BuildResult)(nil),     // 21: quarry.v1.BuildResult
-	(*Ref)(nil),             // 22: quarry.v1.Ref
-	(*TraceEntry)(nil),      // 23: quarry.v1.TraceEntry
-	(*Origin)(nil),          // 24: quarry.v1.Origin
+	(*StepStopped)(nil),     // 9: quarry.v1.StepStopped
+	(*BuilderSeen)(nil),     // 10: quarry.v1.BuilderSeen
+	(*WarmLineage)(nil),     // 11: quarry.v1.WarmLineage
+	(*PlatformImage)(nil),   // 12: quarry.v1.PlatformImage
+	(*Receipt)(nil),         // 13: quarry.v1.Receipt
+	(*QuarantineRule)(nil),  // 14: quarry.v1.QuarantineRule
+	(*TimePassed)(nil),      // 15: quarry.v1.TimePassed
+	(*BuildsForgotten)(nil), // 16: quarry.v1.BuildsForgotten
+	(*Revocation)(nil),      // 17: quarry.v1.Revocation
+	(*TokenUsed)(nil),       // 18: quarry.v1.TokenUsed
+	(*MemberList)(nil),      // 19: quarry.v1.MemberList
+	(*Pin)(nil),             // 20: quarry.v1.Pin
+	(*BuildRequest)(nil),    // 21: quarry.v1.BuildRequest
+	(*BuildResult)(nil),     // 22: quarry.v1.BuildResult
+	(*Ref)(nil),             // 23: quarry.v1.Ref
+	(*TraceEntry)(nil),      // 24: quarry.v1.TraceEntry
+	(*Origin)(nil),          // 25: quarry.v1.Origin
 }
 var file_fact_proto_depIdxs = []int32{
 	2,  // 0: quarry.v1.Fact.build_accepted:type_name -> quarry.v1.BuildAccepted
 	3,  // 1: quarry.v1.Fact.build_finished:type_name -> quarry.v1.BuildFinished
 	8,  // 2: quarry.v1.Fact.step_succeeded:type_name -> quarry.v1.StepSucceeded
-	11, // 3: quarry.v1.Fact.platform_image:type_name -> quarry.v1.PlatformImage
-	12, // 4: quarry.v1.Fact.cache_started:type_name -> quarry.v1.Receipt
-	9,  // 5: quarry.v1.Fact.builder_seen:type_name -> quarry.v1.BuilderSeen
-	13, // 6: quarry.v1.Fact.quarantined:type_name -> quarry.v1.QuarantineRule
-	14, // 7: quarry.v1.Fact.time_passed:type_name -> quarry.v1.TimePassed
-	15, // 8: quarry.v1.Fact.builds_forgotten:type_name -> quarry.v1.BuildsForgotten
-	16, // 9: quarry.v1.Fact.revoked:type_name -> quarry.v1.Revocation
-	17, // 10: quarry.v1.Fact.token_used:type_name -> quarry.v1.TokenUsed
+	12, // 3: quarry.v1.Fact.platform_image:type_name -> quarry.v1.PlatformImage
+	13, // 4: quarry.v1.Fact.cache_started:type_name -> quarry.v1.Receipt
+	10, // 5: quarry.v1.Fact.builder_seen:type_name -> quarry.v1.BuilderSeen
+	14, // 6: quarry.v1.Fact.quarantined:type_name -> quarry.v1.QuarantineRule
+	15, // 7: quarry.v1.Fact.time_passed:type_name -> quarry.v1.TimePassed
+	16, // 8: quarry.v1.Fact.builds_forgotten:type_name -> quarry.v1.BuildsForgotten
+	17, // 9: quarry.v1.Fact.revoked:type_name -> quarry.v1.Revocation
+	18, // 10: quarry.v1.Fact.token_used:type_name -> quarry.v1.TokenUsed
 	6,  // 11: quarry.v1.Fact.build_timed:type_name -> quarry.v1.BuildTimed
 	7,  // 12: quarry.v1.Fact.build_listed:type_name -> quarry.v1.BuildListed
-	18, // 13: quarry.v1.Fact.members_changed:type_name -> quarry.v1.MemberList
+	19, // 13: quarry.v1.Fact.members_changed:type_name -> quarry.v1.MemberList
 	1,  // 14: quarry.v1.Fact.part:type_name -> quarry.v1.FactPart
 	4,  // 15: quarry.v1.Fact.build_restarted:type_name -> quarry.v1.BuildRestarted
 	5,  // 16: quarry.v1.Fact.entries_lapsed:type_name -> quarry.v1.EntriesLapsed
-	19, // 17: quarry.v1.Fact.pin_added:type_name -> quarry.v1.Pin
-	19, // 18: quarry.v1.Fact.pin_renewed:type_name -> quarry.v1.Pin
-	19, // 19: quarry.v1.Fact.pin_removed:type_name -> quarry.v1.Pin
-	20, // 20: quarry.v1.BuildAccepted.request:type_name -> quarry.v1.BuildRequest
-	12, // 21: quarry.v1.BuildAccepted.receipts:type_name -> quarry.v1.Receipt
-	11, // 22: quarry.v1.BuildAccepted.images:type_name -> quarry.v1.PlatformImage
-	21, // 23: quarry.v1.BuildFinished.result:type_name -> quarry.v1.BuildResult
-	22, // 24: quarry.v1.BuildTimed.timeline:type_name -> quarry.v1.Ref
-	22, // 25: quarry.v1.BuildListed.listing:type_name -> quarry.v1.Ref
-	23, // 26: quarry.v1.StepSucceeded.entry:type_name -> quarry.v1.TraceEntry
-	12, // 27: quarry.v1.StepSucceeded.receipts:type_name -> quarry.v1.Receipt
-	24, // 28: quarry.v1.StepSucceeded.origin:type_name -> quarry.v1.Origin
-	10, // 29: quarry.v1.BuilderSeen.warm:type_name -> quarry.v1.WarmLineage
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	20, // 17: quarry.v1.Fact.pin_added:type_name -> quarry.v1.Pin
+	20, // 18: quarry.v1.Fact.pin_renewed:type_name -> quarry.v1.Pin
+	20, // 19: quarry.v1.Fact.pin_removed:type_name -> quarry.v1.Pin
+	9,  // 20: quarry.v1.Fact.step_stopped:type_name -> quarry.v1.StepStopped
+	21, // 21: quarry.v1.BuildAccepted.request:type_name -> quarry.v1.BuildRequest
+	13, // 22: quarry.v1.BuildAccepted.receipts:type_name -> quarry.v1.Receipt
+	12, // 23: quarry.v1.BuildAccepted.images:type_name -> quarry.v1.PlatformImage
+	22, // 24: quarry.v1.BuildFinished.result:type_name -> quarry.v1.BuildResult
+	23, // 25: quarry.v1.BuildTimed.timeline:type_name -> quarry.v1.Ref
+	23, // 26: quarry.v1.BuildListed.listing:type_name -> quarry.v1.Ref
+	24, // 27: quarry.v1.StepSucceeded.entry:type_name -> quarry.v1.TraceEntry
+	13, // 28: quarry.v1.StepSucceeded.receipts:type_name -> quarry.v1.Receipt
+	25, // 29: quarry.v1.StepSucceeded.origin:type_name -> quarry.v1.Origin
+	11, // 30: quarry.v1.BuilderSeen.warm:type_name -> quarry.v1.WarmLineage
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_fact_proto_init() }
@@ -1287,6 +1362,7 @@ func file_fact_proto_init() {
 		(*Fact_PinAdded)(nil),
 		(*Fact_PinRenewed)(nil),
 		(*Fact_PinRemoved)(nil),
+		(*Fact_StepStopped)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1294,7 +1370,7 @@ func file_fact_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fact_proto_rawDesc), len(file_fact_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

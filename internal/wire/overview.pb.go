@@ -58,12 +58,15 @@ func (*SnapshotRequest) Descriptor() ([]byte, []int) {
 }
 
 type ClusterSnapshot struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Status        *ClusterStatus         `protobuf:"bytes,1,opt,name=status,proto3" json:"status,omitempty"`
-	Queues        []*UserQueue           `protobuf:"bytes,2,rep,name=queues,proto3" json:"queues,omitempty"`       // of the users who have unfinished builds, by name
-	Running       int64                  `protobuf:"varint,3,opt,name=running,proto3" json:"running,omitempty"`    // distinct steps on builders
-	Waiting       int64                  `protobuf:"varint,4,opt,name=waiting,proto3" json:"waiting,omitempty"`    // distinct steps that have no builder yet
-	Platforms     []*PlatformLoad        `protobuf:"bytes,5,rep,name=platforms,proto3" json:"platforms,omitempty"` // by name
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Status    *ClusterStatus         `protobuf:"bytes,1,opt,name=status,proto3" json:"status,omitempty"`
+	Queues    []*UserQueue           `protobuf:"bytes,2,rep,name=queues,proto3" json:"queues,omitempty"`       // of the users who have unfinished builds, by name
+	Running   int64                  `protobuf:"varint,3,opt,name=running,proto3" json:"running,omitempty"`    // distinct steps on builders
+	Waiting   int64                  `protobuf:"varint,4,opt,name=waiting,proto3" json:"waiting,omitempty"`    // distinct steps that have no builder yet
+	Platforms []*PlatformLoad        `protobuf:"bytes,5,rep,name=platforms,proto3" json:"platforms,omitempty"` // by name
+	// Under this leader:
+	Backups       int64 `protobuf:"varint,6,opt,name=backups,proto3" json:"backups,omitempty"`
+	Stops         int64 `protobuf:"varint,7,opt,name=stops,proto3" json:"stops,omitempty"` // of batch steps, to make room
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -131,6 +134,20 @@ func (x *ClusterSnapshot) GetPlatforms() []*PlatformLoad {
 		return x.Platforms
 	}
 	return nil
+}
+
+func (x *ClusterSnapshot) GetBackups() int64 {
+	if x != nil {
+		return x.Backups
+	}
+	return 0
+}
+
+func (x *ClusterSnapshot) GetStops() int64 {
+	if x != nil {
+		return x.Stops
+	}
+	return 0
 }
 
 type PlatformLoad struct {
@@ -307,13 +324,15 @@ var File_overview_proto protoreflect.FileDescriptor
 const file_overview_proto_rawDesc = "" +
 	"\n" +
 	"\x0eoverview.proto\x12\tquarry.v1\x1a\x0fscheduler.proto\"\x11\n" +
-	"\x0fSnapshotRequest\"\xdc\x01\n" +
+	"\x0fSnapshotRequest\"\x8c\x02\n" +
 	"\x0fClusterSnapshot\x120\n" +
 	"\x06status\x18\x01 \x01(\v2\x18.quarry.v1.ClusterStatusR\x06status\x12,\n" +
 	"\x06queues\x18\x02 \x03(\v2\x14.quarry.v1.UserQueueR\x06queues\x12\x18\n" +
 	"\arunning\x18\x03 \x01(\x03R\arunning\x12\x18\n" +
 	"\awaiting\x18\x04 \x01(\x03R\awaiting\x125\n" +
-	"\tplatforms\x18\x05 \x03(\v2\x17.quarry.v1.PlatformLoadR\tplatforms\"\xb3\x01\n" +
+	"\tplatforms\x18\x05 \x03(\v2\x17.quarry.v1.PlatformLoadR\tplatforms\x12\x18\n" +
+	"\abackups\x18\x06 \x01(\x03R\abackups\x12\x14\n" +
+	"\x05stops\x18\a \x01(\x03R\x05stops\"\xb3\x01\n" +
 	"\fPlatformLoad\x12\x1a\n" +
 	"\bplatform\x18\x01 \x01(\fR\bplatform\x12\x14\n" +
 	"\x05slots\x18\x02 \x01(\x03R\x05slots\x12\x12\n" +

@@ -834,8 +834,6 @@ type Lease struct {
 	Origin *Origin `protobuf:"bytes,100,opt,name=origin,proto3" json:"origin,omitempty"`
 	// How many earlier runs of the step have failed.
 	FailedRuns uint32 `protobuf:"varint,101,opt,name=failed_runs,json=failedRuns,proto3" json:"failed_runs,omitempty"`
-	// How many were stopped to make room.
-	Preemptions uint32 `protobuf:"varint,140,opt,name=preemptions,proto3" json:"preemptions,omitempty"`
 	// The step has had its one backup, or this is it.
 	BackedUp bool `protobuf:"varint,141,opt,name=backed_up,json=backedUp,proto3" json:"backed_up,omitempty"`
 	// The bytes that are set aside for it.
@@ -1010,13 +1008,6 @@ func (x *Lease) GetOrigin() *Origin {
 func (x *Lease) GetFailedRuns() uint32 {
 	if x != nil {
 		return x.FailedRuns
-	}
-	return 0
-}
-
-func (x *Lease) GetPreemptions() uint32 {
-	if x != nil {
-		return x.Preemptions
 	}
 	return 0
 }
@@ -1588,7 +1579,7 @@ const file_work_proto_rawDesc = "" +
 	"\x04data\x18\x04 \x01(\fR\x04data\"7\n" +
 	"\tLeaseName\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x16\n" +
-	"\x06serial\x18\x02 \x01(\x04R\x06serial\"\xad\x05\n" +
+	"\x06serial\x18\x02 \x01(\x04R\x06serial\"\x8a\x05\n" +
 	"\x05Lease\x12(\n" +
 	"\x04name\x18\x01 \x01(\v2\x14.quarry.v1.LeaseNameR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12\x14\n" +
@@ -1615,8 +1606,7 @@ const file_work_proto_rawDesc = "" +
 	"\tgives_way\x18\\ \x01(\bR\bgivesWay\x12)\n" +
 	"\x06origin\x18d \x01(\v2\x11.quarry.v1.OriginR\x06origin\x12\x1f\n" +
 	"\vfailed_runs\x18e \x01(\rR\n" +
-	"failedRuns\x12!\n" +
-	"\vpreemptions\x18\x8c\x01 \x01(\rR\vpreemptions\x12\x1c\n" +
+	"failedRuns\x12\x1c\n" +
 	"\tbacked_up\x18\x8d\x01 \x01(\bR\bbackedUp\x12\x17\n" +
 	"\x06memory\x18\x8e\x01 \x01(\x03R\x06memory\"\xe9\x02\n" +
 	"\x06Report\x12&\n" +

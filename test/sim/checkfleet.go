@@ -37,21 +37,19 @@ func (k *checker) noteProtected(t *term, record *wire.Build) {
 	}
 }
 
-// checkPreemption takes a first run's lease, and those of its step before it.
-func (k *checker) checkPreemption(lease *wire.Lease, earlier []*leaseFate) {
-	if lease.GetPreemptions() > dispatcher.MaxPreemptions {
-		k.failf(ruleAnswer, "%s was stopped %d times", lease.GetStepName(), lease.GetPreemptions())
-	}
-	if len(earlier) == 0 || lease.GetRerun() {
-		return
-	}
-	last := earlier[len(earlier)-1]
-	if last.name.Term != lease.GetName().GetTerm() || last.preemptions >= lease.GetPreemptions() {
-		return
+// checkStop takes a stop that the leader of a term proposes.
+func (k *checker) checkStop(stop *wire.StepStopped, term uint64) {
+	id := wire.ToDigest(stop.GetId())
+	if stop.GetTimes() > dispatcher.MaxPreemptions {
+		k.failf(ruleAnswer, "%s was stopped %d times", id, stop.GetTimes())
 	}
 	k.tally["preemptions"]++
-	if last.protector != "" && k.builds[last.protector].GetResult() == nil {
-		k.failf(ruleAnswer, "%s was stopped, though %q waited for it", lease.GetStepName(), last.protector)
+	if len(k.leases[id]) == 0 {
+		return
+	}
+	last := k.leases[id][len(k.leases[id])-1]
+	if last.name.Term == term && !last.rerun && last.protector != "" && k.builds[last.protector].GetResult() == nil {
+		k.failf(ruleAnswer, "%s was stopped, though %q waited for it", id, last.protector)
 	}
 }
 

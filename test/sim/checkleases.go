@@ -10,20 +10,19 @@ import (
 type leaseFate struct {
 	name     leases.Name
 	stream   *workStream
+	rerun    bool
 	arrived  bool
 	reported bool
 	answered bool // on the same stream, and with no fault of the builder's
 
-	announced   bool // the leader has heard that its builder leaves
-	preemptions uint32
-	protector   string // a build above batch that has waited for it
+	announced bool   // the leader has heard that its builder leaves
+	protector string // a build above batch that has waited for it
 }
 
 func (k *checker) leased(stream *workStream, sent []*wire.Lease) (fates []*leaseFate) {
 	for _, lease := range sent {
 		id, fate := wire.ToDigest(lease.GetId()), &leaseFate{name: leases.NameOf(lease.GetName()), stream: stream}
-		fate.preemptions = lease.GetPreemptions()
-		k.checkPreemption(lease, k.leases[id])
+		fate.rerun = lease.GetRerun()
 		k.leases[id], fates = append(k.leases[id], fate), append(fates, fate)
 		if lease.GetBackedUp() {
 			k.tally["backups"]++

@@ -88,6 +88,8 @@ func (t *term) Propose(facts ...*wire.Fact) {
 	for _, fact := range facts {
 		if end := fact.GetBuildFinished(); end != nil {
 			t.ending[end.GetId()] = true
+		} else if stop := fact.GetStepStopped(); stop.GetTimes() > 0 {
+			t.cluster.checker.checkStop(stop, t.number)
 		}
 	}
 	t.propose(t.number, facts...)

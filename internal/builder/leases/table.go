@@ -155,7 +155,7 @@ func (t *Table) take(lease *wire.Lease, effects *Effects) {
 		Name: lease.GetName(), Id: lease.GetId(), Token: lease.GetToken(),
 		Slots: lease.GetSlots(), Rerun: lease.GetRerun(), Image: lease.GetImage(), FailedRuns: lease.GetFailedRuns(),
 		Families: lease.GetFamilies(), Against: lease.GetAgainst(), Audit: lease.GetAudit(), Tentative: lease.GetTentative(),
-		Origin: lease.GetOrigin(), Preemptions: lease.GetPreemptions(), BackedUp: lease.GetBackedUp(),
+		Origin: lease.GetOrigin(), BackedUp: lease.GetBackedUp(),
 		Memory: lease.GetMemory(),
 	}}
 	t.entries[name] = e

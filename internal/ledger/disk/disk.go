@@ -26,6 +26,7 @@ const (
 	PrefixMembers       = 'M' // which list
 	PrefixPin           = 'P' // name
 	PrefixRevocation    = 'R' // name
+	PrefixStops         = 'S' // step id
 	PrefixUsedToken     = 'T' // the token's serial number
 	PrefixUnfinished    = 'a' // build id
 	PrefixFinished      = 'b' // build id

@@ -120,10 +120,12 @@ func (a *application) apply(fact *wire.Fact) Outcome {
 		return a.forget(kind.BuildsForgotten)
 	case *wire.Fact_BuilderSeen:
 		return put(a, disk.PrefixBuilder, a.builders, kind.BuilderSeen.GetName(), kind.BuilderSeen)
+	case *wire.Fact_StepStopped:
+		return a.noteStop(kind.StepStopped)
 	case *wire.Fact_ProtocolRaised:
 		return a.raiseProtocol(kind.ProtocolRaised)
 	case *wire.Fact_BuilderRemoved:
-		return a.forgetBuilder(kind.BuilderRemoved)
+		return remove(a, disk.PrefixBuilder, a.builders, kind.BuilderRemoved)
 	}
 	return Outcome{Verdict: Unknown}
 }
@@ -221,14 +223,6 @@ func (a *application) flag(entry, rejected *step.Entry, origin *wire.Origin) {
 	})
 }
 
-func (a *application) forgetBuilder(name string) Outcome {
-	a.batch.Delete(disk.Key(disk.PrefixBuilder, name))
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	delete(a.builders, name)
-	return Outcome{Verdict: Recorded}
-}
-
 func (a *application) stale(receipts []*wire.Receipt) bool {
 	list := a.members[decidedList]
 	return tooFew(list, receipts) || slices.ContainsFunc(receipts, func(receipt *wire.Receipt) bool {
@@ -255,6 +249,15 @@ func put[R proto.Message](a *application, prefix byte, table map[string]R, name 
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	table[name] = row
+	return Outcome{Verdict: Recorded}
+}
+
+// remove undoes put.
+func remove[R any](a *application, prefix byte, table map[string]R, name string) Outcome {
+	a.batch.Delete(disk.Key(prefix, name))
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	delete(table, name)
 	return Outcome{Verdict: Recorded}
 }
 

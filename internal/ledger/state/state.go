@@ -41,6 +41,7 @@ type State struct {
 	builds       map[string]*wire.Build // the unfinished, and those that the batch being applied has finished
 	images       map[string]*wire.PlatformImage
 	builders     map[string]*wire.BuilderSeen
+	stops        map[string]*wire.StepStopped
 	revocations  map[string]*wire.Revocation
 	usedTokens   map[string]*wire.TokenUsed
 	incarnations map[string]*wire.Receipt
@@ -82,6 +83,7 @@ func (s *State) Load() error {
 		loadTable(s.disk, disk.PrefixPin, &s.pins),
 		loadTable(s.disk, disk.PrefixImage, &s.images),
 		loadTable(s.disk, disk.PrefixBuilder, &s.builders),
+		loadTable(s.disk, disk.PrefixStops, &s.stops),
 		loadTable(s.disk, disk.PrefixIncarnation, &s.incarnations),
 		loadTable(s.disk, disk.PrefixMembers, &s.members),
 	)

@@ -1,0 +1,76 @@
+package dispatcher
+
+import (
+	"slices"
+
+	"github.com/quarrylabs/quarry/internal/step"
+	"github.com/quarrylabs/quarry/internal/wire"
+)
+
+// stops counts how often each batch step has been stopped to make room.
+// Invariant: a builder hears of a stop only once the ledger has its count, so no failover can forget one.
+type stops struct {
+	times      map[step.ID]uint32  // as last proposed
+	unrecorded map[uint64]*attempt // by proposal
+	inherited  []step.ID           // until it is known which of them builds still want
+}
+
+func inheritStops(recorded []*wire.StepStopped) stops {
+	s := stops{times: map[step.ID]uint32{}, unrecorded: map[uint64]*attempt{}}
+	for _, stop := range recorded {
+		id := wire.ToDigest(stop.GetId())
+		s.times[id], s.inherited = stop.GetTimes(), append(s.inherited, id)
+	}
+	return s
+}
+
+func (bd *board) proposeStops(id step.ID) (proposal uint64) {
+	stop := &wire.StepStopped{Id: id[:], Times: bd.stops.times[id]}
+	bd.propose(&wire.Fact{Proposal: bd.nextSerial(), Kind: &wire.Fact_StepStopped{StepStopped: stop}})
+	return bd.serial
+}
+
+// stop frees an attempt's slots at once, since a commit and a kill take about as long as the next step's staging.
+func (bd *board) stop(a *attempt) {
+	t := a.task
+	bd.stops.times[t.id]++
+	bd.totals.stops++
+	a.stopping, bd.stops.unrecorded[bd.proposeStops(t.id)] = true, a
+	bd.abort(a)
+	a.occupy(0)
+	bd.retryIfIdle(t)
+}
+
+// StopRecorded tells of an applied StepStopped fact.
+func (bd *board) StopRecorded(fact *wire.Fact) {
+	if a := bd.stops.unrecorded[fact.GetProposal()]; a != nil {
+		delete(bd.stops.unrecorded, fact.GetProposal())
+		if a.stopping = false; a.builder.Work.attempts[a.name] == a {
+			bd.abort(a)
+		}
+	}
+}
+
+func (bd *board) forgetStops(id step.ID) {
+	if bd.stops.times[id] > 0 {
+		delete(bd.stops.times, id)
+		bd.proposeStops(id)
+	}
+}
+
+// forgetUnwantedStops is for when every inherited build has stated its wants.
+func (bd *board) forgetUnwantedStops() {
+	if len(bd.stops.inherited) == 0 {
+		return
+	}
+	wanted := map[step.ID]bool{}
+	for key := range bd.tasks {
+		if bd.stops.times[key.id] > 0 {
+			wanted[key.id] = true
+		}
+	}
+	for _, id := range slices.DeleteFunc(bd.stops.inherited, func(id step.ID) bool { return wanted[id] }) {
+		bd.forgetStops(id)
+	}
+	bd.stops.inherited = nil
+}
