@@ -96,6 +96,7 @@ func (s *Shard) drop(b *build) {
 	for w := range b.wants.all() {
 		s.release(b, w.held)
 	}
+	s.memory.wants -= b.wants.bytes()
 	b.dropped, b.wants, b.outbox = true, wantSet{}, outbox{}
 	delete(s.builds, b.handle)
 }
@@ -103,6 +104,7 @@ func (s *Shard) drop(b *build) {
 // want passes on what is not under way already.
 func (s *Shard) want(e *Evaluation, wants []step.Want) {
 	b := e.build
+	defer s.chargePages(b, b.wants.bytes())
 	b.unsent = slices.Grow(b.unsent, len(wants))
 	for _, w := range wants {
 		e.reran = e.reran || w.Rerun
@@ -122,6 +124,7 @@ func (s *Shard) want(e *Evaluation, wants []step.Want) {
 }
 
 func (s *Shard) answer(b *build, answers []*step.Answer) {
+	defer s.chargePages(b, b.wants.bytes())
 	e, anyFailed := b.evaluation, false
 	for _, answer := range answers {
 		if entry := answer.Entry; entry != nil && (s.told == nil || entry.Index > s.told.Index) {

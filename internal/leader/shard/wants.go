@@ -13,8 +13,8 @@ import (
 const (
 	// MaxTaskBytes bounds the texts of one step: its name, its command, and its inputs' paths and link targets.
 	MaxTaskBytes = 128 << 20
-	// wantBytes is about what each want takes, besides the task that it may share.
-	wantBytes = 40
+	// wantBytes is about what each want takes, besides its page and the task that it may share.
+	wantBytes = 24
 	// extrasDivisor gives the part of the builds' memory that one build's hints may take, and also its audits.
 	extrasDivisor = 16
 	// Once wants fill their memory, a build may still have a few, which take the part given by fewWantsDivisor at most.
@@ -87,6 +87,8 @@ func (s *Shard) hold(b *build, task *step.Task, shared *heldStep) (*heldTask, *s
 	return held, nil
 }
 
+func (s *Shard) chargePages(b *build, before int64) { s.memory.wants += b.wants.bytes() - before }
+
 func (m *memory) find(task *step.Task, shared *heldStep) *heldTask {
 	switch {
 	case shared == nil:
@@ -121,7 +123,7 @@ func (s *Shard) release(b *build, held *heldTask) {
 // isFull says whether b must not add to the wants. No eviction frees those, but builders do, whatever evaluations wait for.
 // New builds are refused long before, so this is for accepted ones whose generators turn out to make too much.
 func (s *Shard) isFull(b *build) bool {
-	few := s.isSmall(int64(b.wants.count)*wantBytes) && b.wantsBytes <= s.config.BuildsBytes/fewWantsDivisor
+	few := s.isSmall(int64(b.wants.count)*wantBytes+b.wants.bytes()) && b.wantsBytes <= s.config.BuildsBytes/fewWantsDivisor
 	return s.memory.wants > min(s.config.BuildsBytes, s.memory.allowance) && !few
 }
 

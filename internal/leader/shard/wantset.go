@@ -1,6 +1,9 @@
 package shard
 
-import "iter"
+import (
+	"iter"
+	"unsafe"
+)
 
 // A want is small, since hundreds of cold builds have millions.
 type want struct {
@@ -20,6 +23,9 @@ type wantSet struct {
 const wantsPerPage = 16
 
 type wantPage [wantsPerPage]want
+
+// bytes returns what the pages take, however few wants are on them.
+func (s *wantSet) bytes() int64 { return int64(len(s.pages)) * int64(unsafe.Sizeof(wantPage{})) }
 
 func (s *wantSet) get(serial uint64) (w want) {
 	if page := s.pages[serial/wantsPerPage]; page != nil {

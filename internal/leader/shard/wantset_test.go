@@ -57,3 +57,20 @@ func TestBuildsMayWantOneStepThroughDifferentTasks(t *testing.T) {
 		t.Errorf("it still holds %+v", m)
 	}
 }
+
+func TestWantsThatAreAloneOnTheirPagesAreChargedForThose(t *testing.T) {
+	h := newHost(t)
+	var all, scattered []step.Want
+	for i := range 10 * wantsPerPage {
+		if all = append(all, step.Want{Task: &step.Task{ID: step.ID{1, byte(i)}}}); i%wantsPerPage == 0 {
+			scattered = append(scattered, all[i])
+		}
+	}
+	h.begin("all", 0)
+	h.begin("scattered", 0)
+	(&world{e: h.started[0]}).Want(all)
+	before := h.memory.wants
+	if (&world{e: h.started[1]}).Want(scattered); h.memory.wants-before < 10*256 {
+		t.Errorf("ten pages are charged %d bytes", h.memory.wants-before)
+	}
+}
