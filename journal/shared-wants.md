@@ -35,4 +35,4 @@ The real loop flushes once for all the events that have gathered, so that cost s
 Each build had a table by identity, beside the shard's table by task, and a want took twelve look-ups in them. Now the shard has one table by identity, which numbers the steps as they come.
 A build keeps its wants in pages of 16 numbers. Builds that inherit a rebuild fill their pages, and one answer for many builds finds the shared table in the processor's cache.
 
-A want on a full page takes 16 bytes. One that is alone on its page takes 256, though it is charged 40. Each distinct step takes about 100 bytes more than before.
+A want on a full page takes 16 bytes. One that is alone on its page takes 256, so pages are charged whole. Each distinct step takes about 100 bytes more than before.
