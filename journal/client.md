@@ -114,3 +114,8 @@ I expected the trips or the handshakes to be the loss. But all of them, at 2.5 m
 | a build of one small file, with 3 cache nodes; with 32 | 29 and 30; 57 and 56 |
 
 SHA-256 is a quarter of the client's time, and opening files a fifth. So a client with 8 cores needs about 0.08 s, whatever the cluster does.
+
+## A collection before `main`
+
+With the gateway's and the bucket's libraries, 352 packages allocate 2.2 MB at their start, and that had come to set off a collection before `main` could put it off. It starts a worker for each core.
+A package that imports nothing of ours now does so in its `init`, as the 184th. `quarry build --help` on 32 busy cores, CPU in ms, means of 60: 24.7, 27.3 and 25.5 before; 17.2, 17.0 and 15.6 after. It has 400 fewer page faults.

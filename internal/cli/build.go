@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/quarrylabs/quarry/internal/cli/heap"
 	"github.com/quarrylabs/quarry/internal/client"
 	"github.com/quarrylabs/quarry/internal/filetree"
 	"github.com/quarrylabs/quarry/internal/step"
@@ -133,7 +134,7 @@ func (b *buildCommand) seal(ctx context.Context, source client.Source) (*client.
 		return nil, b.notAccepted(ctx, err)
 	}
 	b.clock.lap("seal")
-	releaseGarbage()
+	heap.ReleaseGarbage()
 	if b.outputDir != "" {
 		for _, name := range sealed.Outputs {
 			if err := filetree.CheckName(name); err != nil {

@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
 
+	"github.com/quarrylabs/quarry/internal/cli/heap"
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/safe"
 )
@@ -38,7 +39,7 @@ func (c *console) addFlag(command *cobra.Command) {
 // run makes work a command's RunE, with the console open while it runs.
 func (c *console) run(work func(*cobra.Command, []string) error) func(*cobra.Command, []string) error {
 	return func(command *cobra.Command, args []string) error {
-		postponeCollection()
+		heap.PostponeCollection()
 		c.out, c.stderr = bufio.NewWriterSize(command.OutOrStdout(), 64<<10), command.ErrOrStderr()
 		c.table = tabwriter.NewWriter(c.out, 0, 0, 2, ' ', 0)
 		if file, ok := c.stderr.(*os.File); ok && term.IsTerminal(int(file.Fd())) && os.Getenv("TERM") != "dumb" {

@@ -1,6 +1,8 @@
-package cli
+// Package heap suits the garbage collector to a command that lives for a moment.
+package heap
 
 import (
+	"os"
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
@@ -10,9 +12,17 @@ import (
 // uncollectedBytes is more than a client allocates for an ordinary build.
 const uncollectedBytes = 256 << 20
 
-// postponeCollection puts off the first garbage collection until the process
+// The program's packages allocate enough at their start for a collection, which costs a third of that start. This
+// package imports none of them, so Go initializes it before most.
+func init() {
+	if len(os.Args) > 1 && (os.Args[1] == "build" || os.Args[1] == "ninja") {
+		PostponeCollection()
+	}
+}
+
+// PostponeCollection puts off the first garbage collection until the process
 // holds uncollectedBytes. After that one, the collector's own settings apply.
-var postponeCollection = sync.OnceFunc(func() {
+var PostponeCollection = sync.OnceFunc(func() {
 	percent, limit := debug.SetGCPercent(-1), debug.SetMemoryLimit(-1)
 	debug.SetMemoryLimit(min(limit, uncollectedBytes))
 	runtime.AddCleanup(new([64]byte), func(struct{}) {
@@ -24,9 +34,9 @@ var postponeCollection = sync.OnceFunc(func() {
 // slowExitBytes take the kernel about 10 ms to free.
 const slowExitBytes = 64 << 20
 
-// releaseGarbage gives a large heap's garbage back while the command waits for the cluster. Otherwise that is
+// ReleaseGarbage gives a large heap's garbage back while the command waits for the cluster. Otherwise that is
 // done when the process exits, and whoever started it waits.
-func releaseGarbage() {
+func ReleaseGarbage() {
 	heap := []metrics.Sample{{Name: "/memory/classes/heap/objects:bytes"}}
 	if metrics.Read(heap); heap[0].Value.Uint64() > slowExitBytes {
 		go debug.FreeOSMemory()
