@@ -38,7 +38,8 @@ var errStuck = errors.New("the builder's disk or sandbox does not answer")
 
 // incurable are the faults that only a new runner mends.
 var incurable = []error{
-	blobs.ErrDamaged, views.ErrDisconnected, sandbox.ErrGone, shortage.ErrDiskFull, syscall.ENOSPC, syscall.EIO,
+	blobs.ErrDamaged, views.ErrDisconnected, sandbox.ErrGone, shortage.ErrDiskFull,
+	syscall.ENOSPC, syscall.EDQUOT, syscall.EIO,
 }
 
 // A runner is an executor in a directory of its own. A builder has one cure for

@@ -292,7 +292,7 @@ func (a *Attempt) spawn(ctx context.Context, task *step.Task, command *step.Comm
 	a.Started = time.Now()
 	call(a.hooks.Starting)
 	e.running.Add(1)
-	endMeasuring := e.meter.Begin(a.stage.Space.OnDisk())
+	endMeasuring := e.meter.Begin()
 	a.exit, err = a.stage.Run(e.sandbox, spec)
 	found := endMeasuring()
 	e.running.Add(-1)

@@ -6,7 +6,6 @@
 package execute
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -81,12 +80,12 @@ func (e SandboxError) Unwrap() error { return e.error }
 
 // Open returns an Executor with an empty cache.
 func Open(config Config) (*Executor, error) {
-	if err := cmp.Or(shortage.CheckDisk(config.Dir), disinherit(config.Dir)); err != nil {
+	if err := shortage.CheckDisk(config.Dir); err != nil {
 		return nil, err
 	}
 	e := &Executor{
 		config: config, trees: trees.NewCache(config.Store), turns: priority.NewQueue(priority.Processors),
-		starts: newStartQueue(monitor.RunQueue), meter: shortage.NewMeter(config.Dir),
+		starts: newStartQueue(monitor.RunQueue), meter: shortage.NewMeter(),
 		sealed: seal.NewMemory(), samples: newSamples(), verdicts: newVerdicts(),
 	}
 	var err error

@@ -25,15 +25,14 @@ var errPaused = errors.New("the step was paused from outside, which can cut a wr
 // the builder starved.
 func judge(exit sandbox.Exit, output *log, found shortage.Findings, limits sandbox.Limits) error {
 	saysFull := output.mentions(syscall.ENOSPC.Error(), syscall.EDQUOT.Error())
-	// A reservation takes its room at once, or is refused without taking any. Of a call that was not held, only the log
-	// tells. The small ones never are, but none is refused before most of the room has gone.
-	reserves := (exit.Unheld || found.LeastFreeBytes < found.FreeBytes/2) && (output.blamesFallocate(syscall.ENOSPC) || output.blamesFallocate(syscall.EDQUOT))
 	switch {
 	case exit.Ending == sandbox.LimitPassed:
 		return failure(step.LimitExceeded, exit, output)
 	case exit.Starved != "":
 		return fmt.Errorf("%w: %s", errDoubtful, exit.Starved)
-	case exit.Unheld && output.blamesFallocate(sandbox.ErrUnreservable):
+	// Of a reservation that was not held, only the log tells. A volume is full only far past the limit.
+	case exit.Unmet,
+		exit.Unheld && (output.blamesFallocate(sandbox.ErrUnreservable) || output.blamesFallocate(syscall.ENOSPC)):
 		return failure(step.LimitExceeded, limits.PassedDisk(), output)
 	case errors.Is(found.Shortage, shortage.ErrNoMemory) && !exit.Success(): // it may be the cause itself
 		return errors.Join(ownFailure(exit, output), ErrKilled)
@@ -43,12 +42,6 @@ func judge(exit sandbox.Exit, output *log, found shortage.Findings, limits sandb
 		return fmt.Errorf("%w: %d (%v)", errIntruder, int(exit.Intruder), exit.Intruder)
 	case exit.Paused && exit.Success():
 		return errPaused
-	case exit.Unmet:
-		return fmt.Errorf("%w of room on its disk, of which the step asked for more than was free", errDoubtful)
-	case found.Blind && (saysFull || exit.Written > found.FreeBytes) || reserves && found.FreeBytes < limits.DiskBytes:
-		if exit.Success() || exit.Written > found.FreeBytes {
-			return fmt.Errorf("%w of room on its disk, which had %d KiB to spare", errDoubtful, found.FreeBytes>>10)
-		}
 	case exit.Success() && found.Burst > 0 && (exit.Forks >= found.Burst || couldNotFork(output)):
 		return fmt.Errorf("%w of processes, with %d to spare", errDoubtful, found.Burst)
 	}

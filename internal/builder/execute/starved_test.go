@@ -114,14 +114,7 @@ func TestARunIsJudgedByWhatWasMeasured(t *testing.T) {
 	exited := func(code int) sandbox.Exit { return sandbox.Exit{Ending: sandbox.Exited, Code: code} }
 	type findings = shortage.Findings
 	unheld := sandbox.Exit{Ending: sandbox.Exited, Unheld: true}
-	roomy, tight := findings{
-		FreeBytes:      400 << 20,
-		LeastFreeBytes: 390 << 20,
-	}, findings{
-		FreeBytes: 1 << 20,
-		Burst:     10,
-		Blind:     true,
-	}
+	roomy, tight := findings{}, findings{Burst: 10}
 	for i, c := range []struct {
 		exit  sandbox.Exit
 		log   string
@@ -133,24 +126,20 @@ func TestARunIsJudgedByWhatWasMeasured(t *testing.T) {
 		{exited(1), full, tight, again},
 		{exited(1), "", tight, failed},
 		{exited(0), "", tight, sound},
-		{exited(0), full, tight, fault},
+		{exited(0), full, tight, sound},
 		{exited(0), noFork, tight, fault},
-		{sandbox.Exit{Ending: sandbox.Exited, Written: 2 << 20}, "", tight, fault},
 		{sandbox.Exit{Ending: sandbox.Exited, Forks: 9}, "", tight, sound},
 		{sandbox.Exit{Ending: sandbox.Exited, Forks: 10}, "", tight, fault},
 		{sandbox.Exit{Ending: sandbox.Exited, Forks: 100000}, "", roomy, sound},
 		{exited(0), "", findings{Shortage: shortage.ErrNoProcesses}, fault},
 		{exited(0), "", findings{Shortage: shortage.ErrNoMemory}, fault},
 		{exited(1), "", findings{Shortage: shortage.ErrNoMemory}, again},
-		{exited(1), "", findings{Shortage: shortage.ErrDiskFull}, fault},
 		{unheld, "fallocate: fallocate failed: No buffer space available", roomy, failed},
 		{exited(0), "ok 2 - fallocate reports No buffer space available", roomy, sound},
 		{exited(0), "ok 3 - fallocate reports No space left on device", roomy, sound},
-		{exited(0), "fallocate: fallocate failed: No space left on device", findings{FreeBytes: 400 << 20, LeastFreeBytes: 40 << 20}, fault},
+		{unheld, "fallocate: fallocate failed: No space left on device", roomy, failed},
+		{unheld, "    os.posix_fallocate(fd, 0, n)\n    ~~~^^^\nOSError: [Errno 28] No space left on device", roomy, failed},
 		{unheld, "checking for fallocate... yes\nsend: No buffer space available", roomy, sound},
-		{unheld, "fallocate: fallocate failed: No space left on device", roomy, fault},
-		{unheld, "    os.posix_fallocate(fd, 0, n)\n    ~~~^^^\nOSError: [Errno 28] No space left on device", roomy, fault},
-		{sandbox.Exit{Ending: sandbox.Exited, Code: 1, Unmet: true}, "", roomy, fault},
 		{sandbox.Exit{Ending: sandbox.Exited, Intruder: syscall.SIGTERM}, "", roomy, fault},
 		{sandbox.Exit{Ending: sandbox.Exited, Code: 1, Intruder: syscall.SIGUSR1}, "", roomy, again},
 		{unheld, "checking for fallocate... yes\n" + full, roomy, sound},

@@ -1,15 +1,14 @@
 // Package shortage measures whether the machine ran short of anything while a step ran.
 //
-// A step may pass over a write or a fork that was refused, or a child that was killed, and exit with 0. Nothing tells
-// its parent of that. The kernel counts kills for memory, the forks that a cgroup refuses, and a file system's errors.
-// Room for processes is sampled while any step runs, and room on the disk while any has its files there, the more often
-// the less there is, and counts as gone a little before it is.
+// A step may pass over a fork that was refused, or a child that was killed, and exit with 0. Nothing tells its parent
+// of that. The kernel counts kills for memory, and the forks that a cgroup refuses. Room for processes is sampled while
+// any step runs, the more often the less there is, and counts as gone a little before it is.
 package shortage
 
 import (
 	"cmp"
 	"errors"
-	"fmt"
+	"math"
 	"os"
 	"sync"
 	"time"
@@ -17,13 +16,12 @@ import (
 
 const (
 	shortestPause, longestPause = time.Millisecond, 10 * time.Millisecond
-	// calmPause is the longest while no run is on disk, and there is ample room for processes.
+	// calmPause is the longest while there is ample room for processes.
 	calmPause = time.Second
-	// A step takes no more than these in a millisecond.
-	fastestBytes, fastestInodes, fastestForks = 4 << 20, 512, 32
+	// fastestForks is the most that a step makes in a millisecond.
+	fastestForks = 32
 	// fewProcesses is more than a step can have at once by default.
 	fewProcesses = 9000
-	plenty       = 1 << 40
 )
 
 var (
@@ -44,87 +42,52 @@ var ownCounters = sync.OnceValues(func() (refusals, kills counter) {
 
 // A Meter is safe for concurrent use. It is busy only between a Begin and its end.
 type Meter struct {
-	dir               string
-	refusals, kills   counter
-	limits            processLimits
-	forks, diskErrors func() int64
+	refusals, kills counter
+	limits          processLimits
+	forks           func() int64
 
-	mu     sync.Mutex
-	runs   map[*Findings]bool // whether each writes to the disk
-	onDisk int
-	next   *time.Timer // of the next sample, while there are runs
-	last   sample
+	mu   sync.Mutex
+	runs map[*Findings]bool
+	next *time.Timer // of the next sample, while there are runs
+	last sample
 }
 
-// NewMeter returns a Meter for steps that write below dir.
-func NewMeter(dir string) *Meter {
-	m := &Meter{
-		dir:        dir,
-		limits:     readProcessLimits(),
-		forks:      machineForks,
-		diskErrors: diskErrors(dir),
-		runs:       map[*Findings]bool{},
-	}
+// NewMeter returns a Meter of this machine.
+func NewMeter() *Meter {
+	m := &Meter{limits: readProcessLimits(), forks: machineForks, runs: map[*Findings]bool{}}
 	m.refusals, m.kills = ownCounters()
 	return m
 }
 
 // Findings are what was measured during one run.
 type Findings struct {
-	// Shortage is ErrDiskFull, ErrNoProcesses, ErrDiskError or ErrNoMemory if one was seen, or why the disk could not
-	// be measured.
+	// Shortage is ErrNoProcesses or ErrNoMemory, if one was seen.
 	Shortage error
-	// FreeBytes is the room on the disk at the start, and LeastFreeBytes the least that was seen.
-	FreeBytes, LeastFreeBytes int64
-	// Blind says that the disk had so little room that a step could have filled it, unseen, between two samples.
-	Blind bool
 	// Burst, unless it is zero, is the fewest forks that could have used up the room for processes unseen: the machine
 	// made that many between two samples.
 	Burst int64
 }
 
-// A sample is the room beyond the reserves.
 type sample struct {
-	at                       time.Time
-	bytes, inodes, processes int64
-	forks                    int64 // the machine's so far, or zero if there was too much room to count them
+	processes int64 // the room beyond the reserve
+	forks     int64 // the machine's so far, or zero if there was too much room to count them
 }
 
-// lasts returns how long the disk's room lasts at least.
-func (s sample) lasts() time.Duration {
-	return time.Duration(min(s.bytes/fastestBytes, s.inodes/fastestInodes)) * time.Millisecond
-}
-
-// Begin follows a run until end is called. The disk is nothing to a run whose files are in memory.
-func (m *Meter) Begin(onDisk bool) (end func() Findings) {
-	refusals, kills, diskErrors := m.refusals.count(), m.kills.count(), int64(0)
-	if onDisk {
-		diskErrors = m.diskErrors()
-	}
+// Begin follows a run until end is called.
+func (m *Meter) Begin() (end func() Findings) {
+	refusals, kills, found := m.refusals.count(), m.kills.count(), new(Findings)
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if onDisk {
-		m.onDisk++
-	}
-	ofDisk, ofProcesses := m.measure()
-	found := &Findings{Shortage: ofProcesses, FreeBytes: plenty, LeastFreeBytes: plenty}
-	if onDisk {
-		*found = Findings{Shortage: cmp.Or(ofDisk, ofProcesses), FreeBytes: m.last.bytes, LeastFreeBytes: m.last.bytes}
-	}
-	m.runs[found] = onDisk
+	found.Shortage = m.measure()
+	m.runs[found] = true
 	m.plan(0)
 	return func() Findings {
 		m.mu.Lock()
-		_, _ = m.measure()
-		if delete(m.runs, found); onDisk {
-			m.onDisk--
-		}
+		_ = m.measure()
+		delete(m.runs, found)
 		m.mu.Unlock()
 		if m.refusals.count() > refusals {
 			found.Shortage = cmp.Or(found.Shortage, ErrNoProcesses)
-		}
-		if onDisk {
-			found.Shortage = cmp.Or(found.Shortage, m.diskFault(diskErrors))
 		}
 		if m.kills.count() > kills {
 			found.Shortage = cmp.Or(found.Shortage, ErrNoMemory)
@@ -133,31 +96,20 @@ func (m *Meter) Begin(onDisk bool) (end func() Findings) {
 	}
 }
 
-func (m *Meter) diskFault(errorsBefore int64) error {
-	if m.diskErrors() > errorsBefore {
-		return ErrDiskError
-	}
-	// A file system that meets an error may refuse all changes until it is mounted again.
-	if err := os.Chtimes(m.dir, time.Time{}, time.Now()); err != nil {
-		return fmt.Errorf("the builder's disk takes no more writes: %w", err)
-	}
-	return nil
-}
-
 func (m *Meter) sampleAgain() {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if began := time.Now(); len(m.runs) > 0 {
-		_, _ = m.measure()
+		_ = m.measure()
 		m.plan(time.Since(began))
 	}
 }
 
 // plan follows a sample that took so long. Each wakes a builder that may have nothing else to do.
 func (m *Meter) plan(took time.Duration) {
-	lasts := min(m.last.lasts(), time.Duration(min(m.last.processes/fastestForks, plenty))*time.Millisecond)
+	lasts := time.Duration(min(m.last.processes/fastestForks, math.MaxInt32)) * time.Millisecond
 	pause := max(shortestPause, min(max(lasts/16, 2*took), longestPause)) // counting a user's threads is slow
-	if m.onDisk == 0 && m.last.processes >= 2*fewProcesses {
+	if m.last.processes >= 2*fewProcesses {
 		pause = min(lasts/4, calmPause)
 	}
 	if m.next == nil {
@@ -167,30 +119,23 @@ func (m *Meter) plan(took time.Duration) {
 }
 
 // measure takes a sample, with m.mu held, and notes it for every run.
-func (m *Meter) measure() (ofDisk, ofProcesses error) {
-	now := sample{bytes: plenty, inodes: plenty}
+func (m *Meter) measure() (shortage error) {
+	var now sample
 	if m.last.processes < fewProcesses {
 		now.forks = m.forks()
 	}
 	if now.processes = m.limits.room(); now.processes < 0 {
-		ofProcesses = ErrNoProcesses
+		shortage = ErrNoProcesses
 	}
-	if m.onDisk > 0 {
-		now.bytes, now.inodes, ofDisk = measureDisk(m.dir)
-	}
-	now.at = time.Now()
-	blind := now.at.Sub(m.last.at) > min(m.last.lasts(), now.lasts())
 	burst := max(m.last.processes, 1)
-	for found, onDisk := range m.runs {
-		if onDisk {
-			found.Shortage, found.Blind = cmp.Or(found.Shortage, ofDisk), found.Blind || blind
-			found.LeastFreeBytes = min(found.LeastFreeBytes, now.bytes)
-		}
-		found.Shortage = cmp.Or(found.Shortage, ofProcesses)
-		if m.last.forks > 0 && now.forks-m.last.forks >= burst {
+	hasBurst := m.last.forks > 0 && now.forks-m.last.forks >= burst
+	if m.last = now; shortage == nil && !hasBurst {
+		return nil
+	}
+	for found := range m.runs {
+		if found.Shortage = cmp.Or(found.Shortage, shortage); hasBurst {
 			found.Burst = min(cmp.Or(found.Burst, burst), burst)
 		}
 	}
-	m.last = now
-	return ofDisk, ofProcesses
+	return shortage
 }

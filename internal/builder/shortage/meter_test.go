@@ -19,11 +19,11 @@ func TestAKillForMemorySpoilsOnlyTheRunsThatItOverlaps(t *testing.T) {
 			}
 		}
 		write("3")
-		m := NewMeter(root)
+		m := NewMeter()
 		m.kills, m.refusals = memoryKills(root, c.memberships), counter{}
-		overlapping := m.Begin(true)
+		overlapping := m.Begin()
 		write("4")
-		later := m.Begin(true)
+		later := m.Begin()
 		if first, second := overlapping().Shortage, later().Shortage; !errors.Is(first, ErrNoMemory) || second != nil {
 			t.Errorf("%s: got %v, and then %v", name, first, second)
 		}
@@ -32,12 +32,12 @@ func TestAKillForMemorySpoilsOnlyTheRunsThatItOverlaps(t *testing.T) {
 
 func TestALimitOnProcessesCountsAfterTheShortageHasPassed(t *testing.T) {
 	for name, limits := range map[string]processLimits{"machine": {1, math.MaxInt64}, "user": {math.MaxInt64, 1}} {
-		m := NewMeter(t.TempDir())
+		m := NewMeter()
 		m.kills, m.refusals = counter{}, counter{}
-		usual, end := m.limits, m.Begin(true)
+		usual, end := m.limits, m.Begin()
 		m.mu.Lock()
 		m.limits = limits
-		_, _ = m.measure()
+		_ = m.measure()
 		m.limits = usual
 		m.mu.Unlock()
 		if got := end().Shortage; !errors.Is(got, ErrNoProcesses) {
@@ -51,10 +51,10 @@ func TestForksBetweenTwoSamplesCountIfTheyCouldHaveUsedUpTheRoom(t *testing.T) {
 		t.Error("the machine's forks are not counted")
 	}
 	for pace, want := range map[int64]bool{0: false, fewProcesses: true} {
-		m, forks := NewMeter(t.TempDir()), int64(1)
+		m, forks := NewMeter(), int64(1)
 		m.limits = processLimits{fewProcesses, math.MaxInt64}
 		m.forks = func() int64 { forks += pace; return forks }
-		if found := m.Begin(true)(); found.Burst > 0 != want {
+		if found := m.Begin()(); found.Burst > 0 != want {
 			t.Errorf("with %d forks between samples: %+v", pace, found)
 		}
 	}
