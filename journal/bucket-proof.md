@@ -75,4 +75,6 @@ Tried on MinIO: a plain, a versioned, a suspended, an expiring and an absent buc
 ## Mock buckets that cannot list
 
 Two older scenarios, of a bucket that asks for fewer requests and of a new signing key on a bucket, use a mock that answers a listing with `NoSuchKey`, and can neither serve a range nor delete. That is the very answer which lost outputs, so the proof refuses it, and the scenarios cannot start.
-With those three calls added to the mock, and nothing else changed, both pass. `TestABucketThatAsksForLessIsNotSentMore` covers the first in the suite. The second has no equal there yet: the nearest tries a copy and a restore, and no new key.
+With those three calls added to the mock, and nothing else changed, both pass. `TestABucketThatAsksForLessIsNotSentMore` covers the first in the suite. Its bound is 3,750 requests, where the scenario allows 10,000.
+The second demands that a node which has served a bucket refuses to start without one, after a new key. The rows "a bucket left out" and "a released bucket, left out" in `cache/node/owner_test.go` demand that very refusal.
+No product can pass these two and also refuse a bucket that is named by the host, since the listings of both get the same answer.

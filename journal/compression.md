@@ -36,3 +36,8 @@ In a profile from before, the nodes spent 24% in system calls, 15% on SHA-256 an
 **`-o`** takes a file from the place where it is about to be written, if its digest is right. It still writes it anew, so that replacing stays one rename.
 
 A check of slow uploads that sends zeros no longer has slow uploads. `TestAFewSlowUploadersLeaveSlotsForOthers` covers that ground.
+
+## A scenario that compression outdates
+
+An older scenario has 16 users upload 320 MB of zeros each at 8 Mbit/s, and demands that a build succeeds meanwhile. Zeros now shrink to almost nothing, so the uploads end before it can judge.
+With noise in their place it passes. `TestAFewSlowUploadersLeaveSlotsForOthers` is stricter, since its uploaders send nothing at all.

@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -46,21 +47,32 @@ func (s *scheduler) unwritable() bool { return !s.caches.Writable() }
 var (
 	errNoCache  = errors.New("no cache node answers, and they have the build's recipes and logs: 'quarry status' shows them")
 	errNoStamps = errors.New("too few cache nodes work to keep what this build lists: 'quarry status' shows them")
+	errNoProof  = errors.New("only a cache node that is down may have this build's files: 'quarry status' shows it")
 )
 
 // An impatientStore gives up once the cache cannot do what is asked. A build waits for its return, but whoever asks must be able to give up.
 type impatientStore struct {
 	content.Store
 	allDead    func() bool
+	someDead   func() bool
 	unwritable func() bool
 }
 
 func (s *scheduler) storeForQuestions() content.Store {
-	return impatientStore{s.store, func() bool { return s.caches.Dead() >= len(s.roster.Members().Caches) }, s.unwritable}
+	allDead := func() bool { return s.caches.Dead() >= len(s.roster.Members().Caches) }
+	return impatientStore{s.store, allDead, func() bool { return s.caches.Dead() > 0 }, s.unwritable}
 }
 
 func (s impatientStore) Fetch(ctx context.Context, refs []content.Ref, receive func(content.Ref, []byte) error) error {
-	return giveUpWhen(ctx, s.allDead, errNoCache, func(ctx context.Context) error { return s.Store.Fetch(ctx, refs, receive) })
+	var unproved content.Presumption
+	presuming := content.WithPresumption(ctx, cmp.Or(content.PresumptionOf(ctx), &unproved))
+	fetch := func(ctx context.Context) error { return s.Store.Fetch(ctx, refs, receive) }
+	err := giveUpWhen(presuming, s.allDead, errNoCache, fetch)
+	if missing, some := errors.AsType[*content.MissingError](err); some && unproved.Made.Load() {
+		refs = missing.Refs
+		return giveUpWhen(ctx, s.someDead, errNoProof, fetch)
+	}
+	return err
 }
 
 func (s impatientStore) Retain(ctx context.Context, refs []content.Ref) (receipts []content.Receipt, missing []content.Ref, err error) {

@@ -225,7 +225,8 @@ func (s *scheduler) lead(ctx context.Context, call func(context.Context, *term) 
 	if err != nil && (t.ctx.Err() != nil || errors.Is(err, ledger.ErrNotLeader)) {
 		return errNotLeading
 	}
-	if errors.Is(err, errNoCache) || errors.Is(err, errNoStamps) { // the client knows this prefix, and decides how long to ask again
+	if errors.Is(err, errNoCache) || errors.Is(err, errNoStamps) || errors.Is(err, errNoProof) {
+		// The client knows this prefix, and decides how long to ask again.
 		return status.Errorf(codes.Aborted, "%v: %v", content.ErrUnavailable, err)
 	}
 	if missing, lost := errors.AsType[*content.MissingError](err); lost {

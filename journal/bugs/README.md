@@ -123,7 +123,7 @@ Those that are still open are the [known issues](../../docs/known-issues.md). De
 | [A differing rerun beside a silent cache node was not flagged](unflagged-reruns.md) | After the wait, the step runs once more, and counts. |
 | [Three wrong endings around the cache](cache-endings.md) | A full cache, a collected log, and an upload that outlasts the retention time. |
 | [A build that was cut short listed outputs that it did not keep](listed-but-not-kept.md) | A line says what is gone, and what may not have been reached. |
-| [Partly open: `steps` of a failed build waited for a dead cache node](listing-waits-for-proof.md) | Its stamping presumes, and then names no loss. |
+| [`steps` of a failed build waited for a dead cache node](listing-waits-for-proof.md) | Its stamping presumes, and then names no loss. |
 | [A call for an object that the bucket always refuses never ended](endless-refusals.md) | Its repeats passed for progress. |
 | [One slow link made every cache node unsynced](slow-peer.md) | A slow peer is excused like one out of reach. |
 | [A pulse waited behind the upload that it was to watch](pulse-behind-a-queue.md) | It now goes first. |
@@ -150,7 +150,7 @@ Those that are still open are the [known issues](../../docs/known-issues.md). De
 | [`overrule` lacked the present members](overrule-without-the-list.md) | The cache nodes give the list. |
 | [No build was accepted after an overrule](overrule-kept-an-old-list.md) | The leader records the list in force again. |
 | [A scheduler was removed beside a dead disk](removal-beside-a-dead-disk.md) | The voters must first store an entry. |
-| [Detached builds never mended a lost source](marks-over-lost-sources.md) | A detached build of up to 2,000 files looks past the marks. For more, that costs too much. |
+| [Partly open: detached builds never mended a lost source](marks-over-lost-sources.md) | A detached build of up to 2,000 files looks past the marks. For more, that costs too much. |
 | [A lost output that only a hit names](lost-intermediate-output.md) | A line says what is gone, and a small build makes it again. |
 | [Open: a quarantine reaches back over an election](quarantine-reaches-back.md) | The stopwatch does not count time without a leader. |
 

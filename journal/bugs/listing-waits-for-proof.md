@@ -10,7 +10,10 @@ A build presumes a loss there. The listing had no presumption, and waited for pr
 
 **Rejected.** Naming presumed losses: the stored list would keep them for good. Presuming in the evaluation too: the list would be short, and [grow later](steps-grow-later.md).
 
-**Open.** A listing still waits if the evaluation itself needs a blob that only the silent node may have, such as a directory that is selected from.
-The client gives up after 60 s, just before the leader would, and blames the leader: `TestAListingThatNeedsADeadNodeDoesNotWaitItOut`. A plain deadline would also end a slow fetch that is getting on.
+**If the evaluation itself needs such a blob**, as a directory that is selected from, no right list exists without the node. The client gave up after 60 s, just before the leader would, and blamed the leader.
+Now a question's fetch presumes while a node is dead, and turns a presumed miss into an error that says so. The dashboard shows that at once. A command asks again for 60 s, as it does when no cache node answers, and then names the cause.
+
+The marked test demanded an end before those 60 s. That was wrong: it would fail a listing that a node's return in a few seconds lets succeed.
+`TestAListingThatNeedsADeadNodeSaysSo` demands the right blame instead, and an answer once the node is back.
 
 **Limit.** Until the node is back, a directory that lacks only something below its top is listed without a warning.

@@ -36,3 +36,4 @@ So a larger checkout pays with one failed build, and one more after a change of 
 **Cost.** A field in protocol 7. A restore opens each disk's store, and the first builds after it stamp their blobs again. Unmeasured.
 
 **Tests.** `TestTheFirstDetachedBuildMendsALostSource`, `TestTheFirstBuildWithAKeyMendsALostSource`, `TestADetachedBuildMendsASourceThatAnotherFailedFor` and `TestARestoredClusterTrustsNoOldMark`.
+`TestTheFirstDetachedBuildOfManyFilesMendsALostSource` is expected to fail.

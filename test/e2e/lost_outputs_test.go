@@ -2,11 +2,10 @@ package e2e_test
 
 import (
 	"reflect"
+	"strings"
 	"testing"
-	"time"
 
 	"github.com/quarrylabs/quarry/internal/cache/bucket/buckettest"
-	"github.com/quarrylabs/quarry/internal/testkit"
 	"github.com/quarrylabs/quarry/test/harness"
 )
 
@@ -128,13 +127,12 @@ func TestAListingNeitherWaitsForADeadNodeNorCallsLostWhatThatMayHave(t *testing.
 	}
 }
 
-func TestAListingThatNeedsADeadNodeDoesNotWaitItOut(t *testing.T) {
+func TestAListingThatNeedsADeadNodeSaysSo(t *testing.T) {
 	if testing.Short() {
 		t.Skip("takes a minute")
 	}
 	t.Parallel()
-	testkit.KnownBug(t, "listing-waits-for-proof", "it ran out of patience")
-	w, id, _ := cancelledBesideADeadNode(t, func(gate *harness.Gate) recipe {
+	w, id, dead := cancelledBesideADeadNode(t, func(gate *harness.Gate) recipe {
 		return recipe{
 			Steps: steps{
 				"hit": shell(gate.Then("mkdir out; echo a >out/a"), nil),
@@ -143,8 +141,12 @@ func TestAListingThatNeedsADeadNodeDoesNotWaitItOut(t *testing.T) {
 			Outputs: names{"out": "use^out"},
 		}
 	})
-	start := time.Now()
-	if listing := w.Quarry("steps", id); listing.Code != 0 && time.Since(start) >= documentedWait {
-		t.Errorf("it ran out of patience: %s", listing.Stderr)
+	listing := w.Quarry("steps", id)
+	if listing.Expect(t, 69); !strings.Contains(listing.Stderr, "only a cache node that is down") {
+		t.Errorf("it blames another: %s", listing.Stderr)
+	}
+	dead.Restart(t)
+	if listing = w.Quarry("steps", id); listing.Code == 69 {
+		t.Errorf("the node is back, and yet: %s", listing.Stderr)
 	}
 }

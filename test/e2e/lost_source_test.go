@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/quarrylabs/quarry/internal/cache/bucket/buckettest"
+	"github.com/quarrylabs/quarry/internal/testkit"
 	"github.com/quarrylabs/quarry/test/harness"
 )
 
@@ -48,6 +49,13 @@ func TestTheFirstDetachedBuildMendsALostSource(t *testing.T) {
 	t.Parallel()
 	w, project := withLostSources(t, 100)
 	w.Wait(w.Detach(project(1)))
+}
+
+func TestTheFirstDetachedBuildOfManyFilesMendsALostSource(t *testing.T) {
+	t.Parallel()
+	testkit.KnownBug(t, "marks-over-lost-sources", "cache_unavailable")
+	w, project := withLostSources(t, 2100)
+	w.Quarry("wait", w.Detach(project(1)), "--json").Expect(t, 0)
 }
 
 func TestTheFirstBuildWithAKeyMendsALostSource(t *testing.T) {
