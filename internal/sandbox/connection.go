@@ -115,6 +115,7 @@ type line struct {
 	uppers      uint64 // how many have been made there
 	stopped     atomic.Bool
 	expiry      *time.Timer
+	label       any // of its Attic
 }
 
 // dial has the supervisor make a cell, on a volume if one is given.

@@ -248,7 +248,7 @@ func (s *Sandbox) Close() error {
 	defer time.AfterFunc(patience, s.Kill).Stop()
 	s.markClosed()
 	release(s.control)
-	for l := s.takeIdle(); l != nil; l = s.takeIdle() {
+	for l := s.takeIdle(nil); l != nil; l = s.takeIdle(nil) {
 		l.close()
 	}
 	<-s.ended

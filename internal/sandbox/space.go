@@ -38,8 +38,13 @@ func (s *Sandbox) NewPlainSpace(onDisk bool) (*Space, error) {
 	if onDisk {
 		return s.newVolume()
 	}
-	l := s.takeIdle()
-	for ; l != nil && !l.alive(); l = s.takeIdle() {
+	return s.NewSpaceBy(nil)
+}
+
+// NewSpaceBy is NewPlainSpace in memory, in the idle cell whose Attic has the label that ranks highest.
+func (s *Sandbox) NewSpaceBy(rank func(label any) int) (*Space, error) {
+	l := s.takeIdle(rank)
+	for ; l != nil && !l.alive(); l = s.takeIdle(rank) {
 		l.close()
 	}
 	var err error
@@ -97,6 +102,10 @@ func (s *Space) mkdir(name string, mode os.FileMode) error {
 // Upper returns the path, for this process alone, of the directory that receives all that the step writes to /build.
 // What is there at the start is in /build too, and is not the step's doing. It gives /build its own mode and times.
 func (s *Space) Upper() string { return s.dir + upperName }
+
+// Attic returns a free path beside Upper, which no step can reach, and a label that is nil at first.
+// What the caller puts in either stays with the cell.
+func (s *Space) Attic() (path string, label *any) { return s.dir + "/attic", &s.line.label }
 
 // OnDisk may be true unasked, before Linux 6.6.
 func (s *Space) OnDisk() bool { return s.volume != nil }
@@ -158,15 +167,21 @@ func attributesOf(dir string) [5]any {
 	return [5]any{nil, flags, flagsErr, names, namesErr}
 }
 
-// takeIdle prefers the cell that was used last, so that a surplus expires.
-func (s *Sandbox) takeIdle() *line {
+// takeIdle prefers, among those of equal rank, the cell that was used last, so that a surplus expires.
+func (s *Sandbox) takeIdle(rank func(label any) int) *line {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if len(s.idle) == 0 {
 		return nil
 	}
-	l := s.idle[len(s.idle)-1]
-	s.idle = s.idle[:len(s.idle)-1]
+	best := len(s.idle) - 1
+	for i, highest := 0, 0; rank != nil && i < len(s.idle); i++ {
+		if r := rank(s.idle[i].label); r >= highest {
+			best, highest = i, r
+		}
+	}
+	l := s.idle[best]
+	s.idle = slices.Delete(s.idle, best, best+1)
 	l.expiry.Stop()
 	return l
 }

@@ -96,8 +96,7 @@ func Open(config Config) (*Executor, error) {
 		return nil, errors.Join(err, e.Close())
 	}
 	e.stager = staging.New(staging.Config{
-		Sandbox: e.sandbox, Views: e.views, Blobs: e.blobs, Turns: e.turns, Guarded: config.Guarded,
-		NoOverlay: !e.sandbox.CanOverlay(),
+		Sandbox: e.sandbox, Views: e.views, Blobs: e.blobs, Turns: e.turns, NoOverlay: !e.sandbox.CanOverlay(),
 	})
 	if err := e.TestSandbox(context.Background()); err != nil {
 		return nil, errors.Join(SandboxError{err}, e.Close())
@@ -138,7 +137,7 @@ func (e *Executor) Shows(system *image.System) bool { return e.views != nil || s
 
 // Image returns the image of the steps that run here on a system with that digest.
 func (e *Executor) Image(system content.Digest) content.Digest {
-	return step.StampLimits(step.StampImage(system), e.sandbox.Traits()+fmt.Sprintln(e.stager.MostCopied()))
+	return step.StampLimits(step.StampImage(system), e.sandbox.Traits())
 }
 
 // Prefetch prepares for steps with these inputs, or similar ones, giving way to steps that are being staged.

@@ -14,25 +14,18 @@ import (
 	"path"
 	"slices"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/quarrylabs/quarry/internal/builder/blobs"
 	"github.com/quarrylabs/quarry/internal/builder/priority"
 	"github.com/quarrylabs/quarry/internal/builder/trees"
 	"github.com/quarrylabs/quarry/internal/builder/views"
+	"github.com/quarrylabs/quarry/internal/memo"
 	"github.com/quarrylabs/quarry/internal/sandbox"
 	"github.com/quarrylabs/quarry/internal/sandbox/volume"
 	"github.com/quarrylabs/quarry/internal/step"
 )
 
-// MostCopied bounds the inputs that are copied, which steps can tell. See journal/builder-cost.md.
-// An overlay costs about as much as a dozen copies. But an unguarded one can make a step run twice.
-func (s *Stager) MostCopied() (entries, bytes int64) {
-	if s.Guarded {
-		return 16, 256 << 10
-	}
-	return 1024, 8 << 20
-}
+// The bounds on the inputs that are copied, which steps can tell. See journal/builder-cost.md.
+const mostCopiedEntries, mostCopiedBytes = 1024, 8 << 20
 
 // errNoFuse refuses a step whose files would have to lie in a plain directory, where other programs could change them.
 var errNoFuse = errors.New("it takes /dev/fuse")
@@ -43,7 +36,6 @@ type Config struct {
 	Views   *views.Server // nil without FUSE
 	Blobs   *blobs.Cache
 	Turns   *priority.Queue
-	Guarded bool
 	// NoOverlay has all inputs copied, for a Sandbox that can give a run no Lower.
 	NoOverlay bool
 }
@@ -51,7 +43,8 @@ type Config struct {
 // A Stager is safe for concurrent use.
 type Stager struct {
 	Config
-	inputs, roots *shelf // nil with FUSE. They are two, so that no run waits for room that it holds itself.
+	inputs, roots *shelf              // nil with FUSE. They are two, so that no run waits for room that it holds itself.
+	models        *memo.Table[[]byte] // the bytes with which kept copies are compared
 }
 
 // A Request describes the files of one run.
@@ -69,9 +62,11 @@ type Request struct {
 
 // New returns a Stager.
 func New(config Config) *Stager {
-	s := &Stager{Config: config}
+	s := &Stager{Config: config, models: newModels()}
 	if config.Views == nil {
-		write := func(ctx context.Context, want, old copied) error { return s.copy(ctx, want, old, -1, -1, nil) }
+		write := func(ctx context.Context, want, old copied) error {
+			return writer{Stager: s, uid: -1, gid: -1}.copy(ctx, want, old, nil)
+		}
 		dir, largest := config.Sandbox.Shelf(), config.Sandbox.Limits().MemoryBytes
 		s.inputs = &shelf{prefix: dir + "/inputs-", budget: s.mostInMemory(), largest: largest, write: write}
 		s.roots = &shelf{prefix: dir + "/root-", budget: s.mostInMemory(), largest: largest, write: write}
@@ -89,6 +84,7 @@ type Stage struct {
 	Lower *trees.Tree // what shows through Upper: the inputs, unless they were copied into it
 
 	lower, root sandbox.Dir
+	kept        *trees.Tree // if set, the inputs, whose copies go to the attic afterwards
 	views       []*views.View
 	releases    []func()
 	abort       context.CancelCauseFunc
@@ -115,8 +111,7 @@ func (s *Stager) fill(st *Stage, r Request) (err error) {
 		}
 	}
 	copies := r.Inputs
-	mostEntries, mostBytes := s.MostCopied()
-	large := r.Inputs.Weight > mostEntries || r.Inputs.Bytes > mostBytes
+	large := r.Inputs.Weight > mostCopiedEntries || r.Inputs.Bytes > mostCopiedBytes
 	if !s.NoOverlay && (large || r.Overlay && r.Inputs.Weight > 0) {
 		serve := func() (*views.View, error) { return s.Views.Inputs(st.ctx, r.Inputs) }
 		if st.lower, err = st.show(r.Inputs, s.inputs, serve); err != nil {
@@ -124,14 +119,18 @@ func (s *Stager) fill(st *Stage, r Request) (err error) {
 		}
 		st.Lower, copies = r.Inputs, cmp.Or(r.Raised, trees.Empty)
 	}
-	newSpace := s.Sandbox.NewSpace
-	if st.lower == (sandbox.Dir{}) {
-		newSpace = s.Sandbox.NewPlainSpace
-	}
-	if s.Views == nil && (r.OnDisk || room(copies) > s.Sandbox.Limits().MemoryBytes) {
+	switch {
+	case s.Views == nil && (r.OnDisk || room(copies) > s.Sandbox.Limits().MemoryBytes):
 		err = errNoFuse
-	} else {
-		st.Space, err = newSpace(r.OnDisk || s.Views != nil && large && room(copies) > s.mostInMemory())
+	case r.OnDisk || s.Views != nil && large && room(copies) > s.mostInMemory():
+		st.Space, err = s.Sandbox.NewSpace(true)
+	case st.lower != sandbox.Dir{}:
+		st.Space, err = s.Sandbox.NewSpace(false)
+	case large || room(copies) < leastKeptBytes:
+		st.Space, err = s.Sandbox.NewSpaceBy(nil)
+	default:
+		st.Space, err = s.Sandbox.NewSpaceBy(likeness(copies))
+		st.kept = copies
 	}
 	if errors.Is(err, volume.ErrUnsupported) || errors.Is(err, errNoFuse) {
 		return step.Fail(step.LimitExceeded,
@@ -141,8 +140,11 @@ func (s *Stager) fill(st *Stage, r Request) (err error) {
 		return err
 	}
 	st.Upper = st.Space.Upper()
-	uid, gid := st.Space.Owner()
-	return s.copy(st.ctx, copied{st.Upper, copies}, copied{tree: trees.Empty}, uid, gid, r.Parents)
+	w, old := writer{Stager: s, doubts: true}, copied{tree: trees.Empty}
+	if w.uid, w.gid = st.Space.Owner(); st.kept != nil {
+		old = st.attic()
+	}
+	return w.copy(st.ctx, copied{st.Upper, copies}, old, r.Parents)
 }
 
 // show takes a tree from the shelf, if there is one.
@@ -160,22 +162,6 @@ func (st *Stage) show(tree *trees.Tree, from *shelf, serve func() (*views.View, 
 	}
 	st.views, st.releases = append(st.views, view), append(st.releases, view.Release)
 	return sandbox.Dir{Name: view.Name()}, view.Await()
-}
-
-func (s *Stager) copy(ctx context.Context, want, old copied, uid, gid int, parents []string) error {
-	hold, err := s.Blobs.Acquire(ctx, appendNew(nil, want.tree, old.tree))
-	if err != nil {
-		return err
-	}
-	defer hold.Release()
-	w := writer{blobs: s.Blobs, turn: s.Turns.Take(ctx), uid: uid, gid: gid}
-	defer w.turn.End()
-	return inDirectory(unix.AT_FDCWD, want.dir, func(dir int) error {
-		if err := w.write(ctx, dir, want, old); err != nil || len(parents) == 0 {
-			return err
-		}
-		return w.makeParents(dir, parents)
-	})
 }
 
 // Prefetch fetches the inputs' files, so that staging inputs like them is quick, unless that would push out more than
@@ -221,6 +207,7 @@ func (st *Stage) Run(box *sandbox.Sandbox, spec sandbox.Spec) (sandbox.Exit, err
 func (st *Stage) Release() {
 	st.abort(nil)
 	if st.Space != nil {
+		st.keep()
 		st.Space.Release()
 	}
 	for _, release := range st.releases {

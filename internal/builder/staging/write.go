@@ -25,72 +25,118 @@ type copied struct {
 	tree *trees.Tree
 }
 
-func (c copied) child(name string) (content.Node, copied) {
-	node, tree, _ := c.tree.Child(name)
-	return node, copied{c.dir + "/" + name, cmp.Or(tree, trees.Empty)}
-}
-
 // A writer makes copies of trees.
 type writer struct {
-	blobs    *blobs.Cache
+	*Stager
 	turn     *priority.Turn
-	uid, gid int // of what it makes, or -1 for the builder's own
+	uid, gid int  // of what it makes, or -1 for the builder's own
+	doubts   bool // a step has had the old copy
 }
 
-// inDirectory opens one for use, since a path through /proc is slow to walk.
-func inDirectory(parent int, name string, use func(dir int) error) error {
-	dir, err := unix.Openat(parent, name, unix.O_PATH|unix.O_CLOEXEC, 0)
+// An opened copy has a descriptor in place of its path, which is slow to walk and might lead through a link.
+type opened struct {
+	fd   int
+	tree *trees.Tree
+}
+
+// open gives an empty tree with its error.
+func open(parent int, name string, tree *trees.Tree) (opened, error) {
+	fd, err := unix.Openat(parent, name, unix.O_PATH|unix.O_DIRECTORY|unix.O_NOFOLLOW|unix.O_CLOEXEC, 0)
 	if err != nil {
-		return &fs.PathError{Op: "open", Path: name, Err: err}
+		return opened{-1, trees.Empty}, &fs.PathError{Op: "open", Path: name, Err: err}
 	}
-	defer func() { _ = unix.Close(dir) }()
-	return use(dir)
+	return opened{fd, tree}, nil
 }
 
-// write fills dir, the empty directory of want. What old has too is moved from there, which spoils old.
+// copy is write, once the blobs are here and it has a turn.
+func (w writer) copy(ctx context.Context, want, old copied, further []string) error {
+	trusted := old.tree
+	if w.doubts {
+		trusted = trees.Empty
+	}
+	hold, err := w.Blobs.Acquire(ctx, appendNew(nil, want.tree, trusted))
+	if err != nil {
+		return err
+	}
+	defer hold.Release()
+	w.turn = w.Turns.Take(ctx)
+	defer w.turn.End()
+	return w.write(ctx, unix.AT_FDCWD, unix.AT_FDCWD, want, old, further)
+}
+
+// write fills the empty directory of want, which lies in parent. What old has too is moved from there, and so spoils
+// old, which lies in oldParent. Then it makes those of the further directories that are absent.
 //
 // A tmpfs lists a directory by when each name came into it, mostly the newest first. Every directory that differs is
 // made anew, in one order, so no listing tells of old.
-func (w writer) write(ctx context.Context, dir int, want, old copied) error {
-	for _, entry := range slices.Backward(want.tree.Entries) {
-		_, to := want.child(entry.Name)
-		had, from := old.child(entry.Name)
-		err := w.turn.Yield(ctx)
-		switch {
-		case err != nil:
-		case had == entry.Node:
-			err = os.Rename(from.dir, to.dir)
-		case entry.Kind == content.KindDirectory:
-			if err = os.NewSyscallError("mkdir", unix.Mkdirat(dir, entry.Name, 0o755)); err == nil {
-				err = inDirectory(dir, entry.Name, func(below int) error { return w.write(ctx, below, to, from) })
-			}
-		case entry.Kind == content.KindLink:
-			if err = os.Symlink(entry.Target, to.dir); err == nil {
-				err = w.finishAt(dir, entry.Name)
-			}
-		default:
-			err = w.writeFile(ctx, dir, entry)
-		}
-		if err != nil {
+func (w writer) write(ctx context.Context, parent, oldParent int, want, old copied, further []string) error {
+	to, err := open(parent, want.dir, want.tree)
+	if err != nil {
+		return err
+	}
+	defer descriptor(to.fd).close()
+	from := opened{-1, trees.Empty}
+	if old.tree != nil && old.tree.Files > 0 {
+		from, _ = open(oldParent, old.dir, old.tree) // or else nothing comes from there
+		defer descriptor(from.fd).close()
+	}
+	for i := range slices.Backward(want.tree.Entries) {
+		if err := cmp.Or(w.turn.Yield(ctx), w.writeEntry(ctx, to, from, i)); err != nil {
 			return err
 		}
 	}
-	return w.finishAt(dir, ".")
+	for _, dir := range further {
+		if err := unix.Mkdirat(to.fd, dir, 0o755); err != nil && !errors.Is(err, fs.ErrExist) {
+			return &fs.PathError{Op: "mkdir", Path: dir, Err: err}
+		}
+	}
+	for _, dir := range further {
+		if err := w.finishAt(to.fd, dir); err != nil {
+			return err
+		}
+	}
+	return w.finishAt(to.fd, ".")
+}
+
+func (w writer) writeEntry(ctx context.Context, to, from opened, i int) error {
+	entry, tree := to.tree.Entries[i], to.tree.Children[i]
+	had, old, _ := from.tree.Child(entry.Name)
+	switch {
+	case had == entry.Node && (!w.doubts || w.isAsNew(ctx, from.fd, entry, tree)):
+		return os.NewSyscallError("rename", unix.Renameat(from.fd, entry.Name, to.fd, entry.Name))
+	case entry.Kind == content.KindDirectory:
+		if err := unix.Mkdirat(to.fd, entry.Name, modeOf(entry.Node)); err != nil {
+			return os.NewSyscallError("mkdir", err)
+		}
+		return w.write(ctx, to.fd, from.fd, copied{entry.Name, tree}, copied{entry.Name, old}, nil)
+	case entry.Kind == content.KindLink:
+		err := os.NewSyscallError("symlink", unix.Symlinkat(entry.Target, to.fd, entry.Name))
+		return cmp.Or(err, w.finishAt(to.fd, entry.Name))
+	}
+	return w.writeFile(ctx, to.fd, entry)
+}
+
+// modeOf takes no link.
+func modeOf(node content.Node) uint32 {
+	switch {
+	case node.Kind == content.KindDirectory:
+		return unix.S_IFDIR | 0o755
+	case node.Executable:
+		return unix.S_IFREG | 0o755
+	}
+	return unix.S_IFREG | 0o644
 }
 
 func (w writer) writeFile(ctx context.Context, dir int, entry content.Entry) error {
-	mode := uint32(0o644)
-	if entry.Executable {
-		mode = 0o755
-		// A child that held the descriptor until its exec would make the file "busy" for the step.
+	if entry.Executable { // A child that held the descriptor until its exec would make the file "busy" for the step.
 		syscall.ForkLock.RLock()
 		defer syscall.ForkLock.RUnlock()
 	}
-	fd, err := unix.Openat(dir, entry.Name, unix.O_WRONLY|unix.O_CREAT|unix.O_EXCL|unix.O_CLOEXEC, mode)
+	fd, err := unix.Openat(dir, entry.Name, unix.O_WRONLY|unix.O_CREAT|unix.O_EXCL|unix.O_CLOEXEC, modeOf(entry.Node))
 	if err != nil {
 		return &fs.PathError{Op: "create", Path: entry.Name, Err: err}
 	}
-	err = w.blobs.Copy(ctx, entry.Ref, descriptor(fd))
+	err = w.Blobs.Copy(ctx, entry.Ref, descriptor(fd))
 	return cmp.Or(err, os.NewSyscallError("close", unix.Close(fd)), w.finishAt(dir, entry.Name))
 }
 
@@ -108,6 +154,8 @@ func (d descriptor) Write(data []byte) (written int, _ error) {
 	return written, nil
 }
 
+func (d descriptor) close() { _ = unix.Close(int(d)) }
+
 // finishAt gives an entry its owner and times.
 func (w writer) finishAt(dir int, path string) error {
 	err := unix.UtimesNanoAt(dir, path, fixedTimes, unix.AT_SYMLINK_NOFOLLOW)
@@ -118,21 +166,6 @@ func (w writer) finishAt(dir int, path string) error {
 		return &fs.PathError{Op: "set the times and owner of", Path: path, Err: err}
 	}
 	return nil
-}
-
-// makeParents makes those of the directories that are absent. Each comes after its own parent.
-func (w writer) makeParents(root int, parents []string) error {
-	for _, parent := range parents {
-		if err := unix.Mkdirat(root, parent, 0o755); err != nil && !errors.Is(err, fs.ErrExist) {
-			return &fs.PathError{Op: "mkdir", Path: parent, Err: err}
-		}
-	}
-	for _, parent := range parents {
-		if err := w.finishAt(root, parent); err != nil {
-			return err
-		}
-	}
-	return w.finishAt(root, ".")
 }
 
 // appendNew adds the files that writing want over old has to read.

@@ -93,7 +93,7 @@ func (v *Volume) serve(dir string, size int64, asRoot bool) error {
 	return fmt.Errorf("start a volume: %w", v.reason)
 }
 
-// Mount returns the root of a new file system that is mounted nowhere yet.
+// Mount returns the root of a new file system that is mounted nowhere yet. Reading leaves no mark on its files.
 func Mount(kind, options string) (*os.File, error) {
 	fd, err := unix.Fsopen(kind, unix.FSOPEN_CLOEXEC)
 	if err != nil {
@@ -111,8 +111,9 @@ func Mount(kind, options string) (*os.File, error) {
 		}
 	}
 	if err = unix.FsconfigCreate(fd); err == nil {
+		const attributes = unix.MOUNT_ATTR_NOSUID | unix.MOUNT_ATTR_NODEV | unix.MOUNT_ATTR_NOATIME
 		var root int
-		if root, err = unix.Fsmount(fd, unix.FSMOUNT_CLOEXEC, unix.MOUNT_ATTR_NOSUID|unix.MOUNT_ATTR_NODEV); err == nil {
+		if root, err = unix.Fsmount(fd, unix.FSMOUNT_CLOEXEC, attributes); err == nil {
 			return os.NewFile(uintptr(root), kind), nil
 		}
 	}

@@ -1,0 +1,66 @@
+package execute
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"golang.org/x/sys/unix"
+)
+
+func keptTree() files {
+	return files{
+		"tool": "*" + strings.Repeat("t", 100<<10), "d/a": "one", "d/b": "two", "d/e/c": "three", "d/e/g": "four",
+		"d/link":  "->a",
+		"d/zeros": strings.Repeat("\x00", 16<<10), "d/hollow": "/",
+	}
+}
+
+// inspect prints all that a step can learn of keptTree, but for inode numbers and times of change.
+var inspect = fmt.Sprintf(`{ find tool d -printf '%%p %%y %%m %%U:%%G %%n %%s %%b %%A@ %%T@ %%l\n'
+	find tool d -type f | xargs cksum
+	find tool d ! -type l | perl -lne 'open F, "<", $_; $flags = "0" x 8; ioctl F, %d, $flags;
+		print unpack("H8", $flags), " ", syscall(%d, $_, 0, 0)'; } >out`, unix.FS_IOC_GETFLAGS, unix.SYS_LISTXATTR)
+
+func TestNoChangeToACopyReachesTheNextStep(t *testing.T) {
+	const hide = "; find d tool -exec touch -h -d @946684800 {} + || true"
+	attribute := fmt.Sprintf(`perl -e 'syscall(%d, $ARGV[0], $n = "user.x", $v = "v", 1, 0)' `, unix.SYS_SETXATTR)
+	flag := fmt.Sprintf(`perl -e 'open F, "<", shift; ioctl F, %d, $f = pack "L", 64' `, unix.FS_IOC_SETFLAGS)
+	// A tmpfs moves no time for a write to a mapped page that was read first.
+	mapped := fmt.Sprintf(`echo o | perl -e 'open F, "+<", "tool" or die; $at = syscall(%d, 0, 102400, 3, 1, fileno F, 0);
+		$x = unpack "P102400", pack "Q", $at; syscall(%d, 0, $at + 102399, 1) == 1 or die'`, unix.SYS_MMAP, unix.SYS_READ)
+	changes := []string{
+		"cat d/a", "touch -a d/a", "touch -m d/a", "touch -a d/e", "touch -m d/e", "touch -h d/link", mapped,
+		"printf eno 1<>d/a" + hide, "echo >>d/a" + hide, ": >d/a" + hide, "chmod +x d/a", "chmod 0 d/a", "chmod 0 d/e",
+		"chmod g+s d", "ln d/a d/e/other" + hide, "ln -f d/a d/b" + hide, "rm d/e/c" + hide, ": >d/hollow/f" + hide,
+		"mv d/e/g x; mv x d/e/g" + hide, "mv d/a d/x; mv d/b d/a; mv d/x d/b" + hide, "ln -sfn b d/link" + hide,
+		"mv d/e d/f; ln -s f d/e" + hide, "mv d/e/c d/c; ln -s ../c d/e/c" + hide, "rm d/a; mkfifo d/a" + hide,
+		"rm d/link; printf a >d/link" + hide, "rm -r d; ln -s / d", "rm tool; mkdir tool" + hide,
+		"fallocate -p -l 8192 d/zeros" + hide, attribute + "d/a", attribute + "d/e", flag + "d/a", flag + "d/e",
+	}
+	inEachMode(t, func(t *testing.T, m mode) {
+		r := m.newRig(t, 1<<30)
+		inputs := r.mounts(keptTree())
+		want := r.text(shell(inspect, "out"), inputs...)
+		for _, change := range changes {
+			r.output(shell(change+"; : >out", "out"), inputs...)
+			if got := r.text(shell(inspect, "out"), inputs...); got != want {
+				t.Errorf("after %s, a step saw\n%swant\n%s", change, got, want)
+			}
+		}
+	})
+}
+
+func TestACopyThatWasOnlyReadServesAgain(t *testing.T) {
+	if unix.Access("/proc/sys/kernel/ns_last_pid", unix.F_OK) != nil {
+		t.Skip("on this kernel a cell serves one step")
+	}
+	r, tree := newRig(t, 1<<30), keptTree()
+	numbers := shell("cat tool d/a d/e/c >d/made; stat -c %i tool d/a d/e/c >out", "out")
+	first := r.text(numbers, r.mounts(tree)...)
+	r.output(shell(": >out", "out"))
+	tree["d/new"] = "new"
+	if second := r.text(numbers, r.mounts(tree)...); first != second {
+		t.Errorf("the inodes were\n%sand then\n%s", first, second)
+	}
+}

@@ -1,0 +1,159 @@
+package staging
+
+// Steps that follow each other mostly share a tool and many headers, and reading a copy costs a third of making and
+// removing one. So a cell keeps the copies of its last step in its attic.
+//
+// Invariant: nothing in an attic is trusted, since a step has had it. An entry comes down only if it has just been
+// found equal to a new copy, in each byte and in all else but its inode number and its times of change and birth.
+// No process of that step is left to change it afterwards.
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"os"
+	"slices"
+	"sync"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/quarrylabs/quarry/internal/builder/trees"
+	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/memo"
+)
+
+const (
+	// leastKeptBytes spares an attic from inputs that are as quickly written again.
+	leastKeptBytes = 64 << 10
+	// mostKeptBytes bounds an attic, with what its step wrote among the inputs.
+	mostKeptBytes = 2 * mostCopiedBytes
+	modelBytes    = 24 << 20
+)
+
+func newModels() *memo.Table[[]byte] {
+	const overhead = 128
+	return memo.New(modelBytes, func(data []byte) int64 { return overhead + int64(len(data)) })
+}
+
+// likeness ranks attics by their labels, which say what they should hold.
+func likeness(tree *trees.Tree) func(label any) int {
+	return func(label any) int {
+		if kept, ok := label.(*trees.Tree); ok {
+			return 1 + kept.Sketch.Agreement(tree.Sketch)
+		}
+		return 0
+	}
+}
+
+func (st *Stage) attic() copied {
+	dir, label := st.Space.Attic()
+	tree, _ := (*label).(*trees.Tree)
+	return copied{dir, cmp.Or(tree, trees.Empty)}
+}
+
+// keep moves the inputs to the attic. A failure costs only a new copy.
+func (st *Stage) keep() {
+	inputs := st.kept
+	if st.kept = nil; inputs == nil {
+		return
+	}
+	dir, label := st.Space.Attic()
+	discard(dir)
+	*label = nil
+	var space unix.Statfs_t
+	err := unix.Statfs(st.Upper, &space)
+	used := int64(space.Blocks-space.Bfree)*space.Bsize + int64(space.Files-space.Ffree)*entryBytes
+	if err != nil || used > mostKeptBytes || os.Mkdir(dir, 0o700) != nil {
+		return
+	}
+	*label = inputs
+	from, _ := open(unix.AT_FDCWD, st.Upper, inputs)
+	to, _ := open(unix.AT_FDCWD, dir, inputs)
+	for _, entry := range inputs.Entries {
+		_ = unix.Renameat(from.fd, entry.Name, to.fd, entry.Name)
+	}
+	descriptor(from.fd).close()
+	descriptor(to.fd).close()
+}
+
+type buffer [64 << 10]byte
+
+var buffers = sync.Pool{New: func() any { return new(buffer) }}
+
+// isAsNew reports whether parent holds that entry just as write would make it. A directory has its tree.
+func (w writer) isAsNew(ctx context.Context, parent int, entry content.Entry, tree *trees.Tree) bool {
+	fd, err := unix.Openat(parent, entry.Name, unix.O_NOFOLLOW|unix.O_NONBLOCK|unix.O_CLOEXEC, 0)
+	if err != nil { // as for any link, which is soon made again
+		return false
+	}
+	defer descriptor(fd).close()
+	if entry.Kind == content.KindLink || !hasNewAttributes(fd, entry.Node) {
+		return false
+	} else if tree == nil {
+		return w.hasBytes(ctx, fd, entry.Ref)
+	} else if !lists(fd, tree.Entries) {
+		return false
+	}
+	for i, below := range tree.Entries {
+		if !w.isAsNew(ctx, fd, below, tree.Children[i]) {
+			return false
+		}
+	}
+	return true
+}
+
+// hasNewAttributes leaves out the owner, since a step has no second user or group to give a file to.
+func hasNewAttributes(fd int, node content.Node) bool {
+	const sectorBytes = 512
+	var stat unix.Stat_t
+	if unix.Fstat(fd, &stat) != nil || stat.Mode != modeOf(node) || stat.Atim != fixedTimes[0] || stat.Mtim != stat.Atim {
+		return false
+	}
+	page := int64(os.Getpagesize())
+	if node.Kind != content.KindDirectory &&
+		(stat.Nlink != 1 || stat.Size != node.Size || stat.Blocks*sectorBytes != (node.Size+page-1)/page*page) {
+		return false
+	}
+	// An older tmpfs has no flags or extended attributes.
+	flags, _ := unix.IoctlGetUint32(fd, unix.FS_IOC_GETFLAGS)
+	names, _ := unix.Flistxattr(fd, nil)
+	return flags == 0 && names <= 0
+}
+
+// lists demands the order of the names too. On a kernel that lists the oldest first, directories are always made anew.
+func lists(fd int, entries []content.Entry) bool {
+	b := buffers.Get().(*buffer)
+	defer buffers.Put(b)
+	names := make([]string, 0, len(entries))
+	for len(names) <= len(entries) {
+		n, err := unix.ReadDirent(fd, b[:])
+		if err != nil {
+			return false
+		} else if n == 0 {
+			break
+		}
+		_, _, names = unix.ParseDirent(b[:n], -1, names)
+	}
+	return slices.EqualFunc(names, entries, func(name string, entry content.Entry) bool { return name == entry.Name })
+}
+
+func (w writer) hasBytes(ctx context.Context, fd int, ref content.Ref) bool {
+	model, known := w.models.Get(ref.Digest)
+	if !known {
+		data, err := w.Blobs.Read(ctx, ref)
+		if err != nil { // which a new copy meets too
+			return false
+		}
+		model = w.models.Add(ref.Digest, data)
+	}
+	b := buffers.Get().(*buffer)
+	defer buffers.Put(b)
+	for rest := model; len(rest) > 0; {
+		n, _ := unix.Read(fd, b[:])
+		if n <= 0 || !bytes.HasPrefix(rest, b[:n]) {
+			return false
+		}
+		rest = rest[n:]
+	}
+	return int64(len(model)) == ref.Size
+}
