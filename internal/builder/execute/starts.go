@@ -10,8 +10,7 @@ import (
 )
 
 const (
-	// Mounts queue for one lock of the whole machine in order of arrival, so an urgent step would wait behind all that
-	// had begun.
+	// The run queue shows a step only once it has started, so few may act on one look at it.
 	startsAtOnce = 2
 	// shortRunQueue is in threads for each processor. With fewer, processors idle.
 	shortRunQueue = 1.25
@@ -33,11 +32,11 @@ func newStartQueue(runQueue func() float64) *startQueue {
 
 // await returns nil if the step needs no turn, and else a function that ends it.
 func (q *startQueue) await(ctx context.Context, task *step.Task) (started func()) {
-	if task.Nice == 0 {
+	if task.Nice == 0 || !task.GivesWay {
 		return nil
 	}
 	turn := q.turns.Take(ctx)
-	for began := time.Now(); task.GivesWay && ctx.Err() == nil && time.Since(began) < roomPatience && q.runQueue() > shortRunQueue; {
+	for began := time.Now(); ctx.Err() == nil && time.Since(began) < roomPatience && q.runQueue() > shortRunQueue; {
 		time.Sleep(roomPoll)
 	}
 	return sync.OnceFunc(turn.End)
