@@ -122,7 +122,7 @@ func (s *supervisor) attempt(c *cell, o *order, stopped <-chan *order, builder *
 	s.crowd.note(dog, 0)
 	verdict.Exit.PeakMemory = max(dog.peak, s.beyondOwn(c.turn.largest<<10)+dog.files)
 	if exit := &verdict.Exit; exit.Ending == Exited && c.pid > 0 {
-		exit.Unheld = r.onDisk() && !filter.listens
+		exit.Unheld = r.OnDisk && !filter.listens
 		if c.wasStopped() {
 			exit.Intruder = unix.SIGSTOP // whoever paused the builder's processes took the step's along
 		}
@@ -204,9 +204,6 @@ func (c *cell) outcome(r *request, dog *watchdog) reply {
 	exit := Exit{Ending: Exited, Code: t.status.ExitStatus(), Forks: t.forks()}
 	if t.status.Signaled() {
 		exit = Exit{Ending: Signalled, Signal: t.status.Signal()}
-	}
-	if r.onDisk() {
-		exit.Written = max(t.blocks*512, c.written()-dog.written)
 	}
 	return reply{Exit: exit}
 }

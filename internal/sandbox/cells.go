@@ -83,12 +83,6 @@ func (c *cell) wasStopped() bool {
 	return err == nil && news.Signo != 0
 }
 
-// written returns the bytes that the cell's steps have written. Unlike blocks, they count on any file system.
-func (c *cell) written() int64 {
-	counts, _ := os.ReadFile(c.proc("io")) // a kernel may not keep them
-	return field(counts, "wchar")
-}
-
 // usedLoopback reports whether a packet has passed, after which a port can stay taken though no process is left.
 func (c *cell) usedLoopback() bool {
 	devices, err := os.ReadFile(c.proc("net/dev"))

@@ -149,7 +149,7 @@ func (l *line) alive() bool { return !hasEvent(l.init, unix.POLLIN) }
 
 // call runs a step. The end of ctx kills it.
 func (l *line) call(ctx context.Context, r *request, spec *Spec) (reply, error) {
-	l.furnished = l.furnished && (r.binds() || r.onDisk())
+	l.furnished = l.furnished && r.binds()
 	if r.binds() {
 		r.Upper = l.uppers
 	}

@@ -63,7 +63,7 @@ func TestOneReservationCannotFillTheDisk(t *testing.T) {
 	for _, c := range []struct {
 		mode, bytes int64
 		want        string
-	}{{0, f.config.Reservable + 1, refused}, {0, 1 << 60, refused}, {0, f.config.Reservable, "Bad file descriptor"}, {3, 1 << 60, "Bad file descriptor"}} {
+	}{{0, f.Limits().DiskBytes + 1, refused}, {0, 1 << 60, refused}, {0, f.Limits().DiskBytes, "Bad file descriptor"}, {3, 1 << 60, "Bad file descriptor"}} {
 		spec := f.shell(fmt.Sprintf(try, unix.SYS_FALLOCATE, c.mode, c.bytes))
 		if exit, output := f.run(spec); output != c.want || c.want == refused && exit != f.Limits().PassedDisk() || c.want != refused && !exit.Success() {
 			t.Errorf("%q %v and printed %s", spec.Argv, exit, output)

@@ -6,12 +6,10 @@ import (
 	"os"
 	"sync"
 	"time"
-
-	"golang.org/x/sys/unix"
 )
 
 // A usage is what a step or the whole machine has in use.
-type usage struct{ memory, threads, disk int64 }
+type usage struct{ memory, threads int64 }
 
 // machineUse is sampled once for all steps, and usually spares a look at each.
 type machineUse struct {
@@ -31,10 +29,7 @@ func (m *machineUse) sample() usage {
 	if round := time.Now().Truncate(watchInterval); !round.Equal(m.round) {
 		meminfo, _ := os.ReadFile("/proc/meminfo")
 		loadavg, _ := os.ReadFile("/proc/loadavg")
-		var disk unix.Statfs_t
-		_ = unix.Statfs(builderDir, &disk) // or else the disk never seems to fill
 		m.round, m.used = round, parseUsage(meminfo, loadavg)
-		m.used.disk = int64(disk.Blocks-disk.Bfree)*disk.Bsize + int64(disk.Files-disk.Ffree)*leastFileBytes
 	}
 	return m.used
 }

@@ -30,16 +30,12 @@ func (s *supervisor) filterFor(r *request) stepFilter {
 	if r.limits(s.Limits).toldMemory() > 0 {
 		held = hold(unix.SYS_SYSINFO)
 	}
-	if r.onDisk() {
+	if r.OnDisk {
 		if !r.Observed && (r.Hindered || !s.canListen) {
 			refusal := unix.SECCOMP_RET_ERRNO | uint32(ErrUnreservable)
-			return stepFilter{program: slices.Concat(onReservation(s.Reservable, refusal), allow)}
+			return stepFilter{program: slices.Concat(onReservation(s.Limits.DiskBytes, refusal), allow)}
 		}
-		// A smaller fallocate is refused only if most of the room goes while the step runs.
-		var disk unix.Statfs_t
-		_ = unix.Statfs(builderDir, &disk) // or else all are held
-		large := min(s.Reservable, int64(disk.Bavail)*disk.Bsize/8)
-		held = slices.Concat(held, onReservation(large, unix.SECCOMP_RET_USER_NOTIF))
+		held = slices.Concat(held, onReservation(s.Limits.DiskBytes, unix.SECCOMP_RET_USER_NOTIF))
 	}
 	switch {
 	case r.Observed && !r.Hindered && s.log != nil && s.log.Acquire():
@@ -153,7 +149,7 @@ type observation struct {
 func (s *supervisor) observe(c *cell, r *request, log *lookups.Log) *observation {
 	pidfd := c.pidfd
 	end := func() { _ = unix.PidfdSendSignal(descriptorOf(pidfd), unix.SIGKILL, nil, 0) } // it may have ended
-	step := tracer.Step{View: r.view(), Reservable: s.Reservable, MemoryBytes: r.limits(s.Limits).toldMemory(), End: end}
+	step := tracer.Step{View: r.view(), MemoryBytes: r.limits(s.Limits).toldMemory(), End: end}
 	if log != nil {
 		step.Follow = func() tracer.Log { return log.Follow(c.namespace) }
 	}
@@ -200,7 +196,7 @@ func (o *observation) complete(verdict reply, limits Limits) reply {
 	case o.conduct.Unreservable:
 		*exit = limits.PassedDisk()
 	default:
-		exit.Unmet, exit.Woken = o.conduct.Unmet, o.conduct.Woken
+		exit.Woken = o.conduct.Woken
 	}
 	return verdict
 }

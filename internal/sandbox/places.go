@@ -146,7 +146,7 @@ func (s scene) copy(name string, kind fs.FileMode) error {
 	return nil
 }
 
-// place must follow no link of the tree: the process still has its capabilities, and sees builderDir.
+// place must follow no link of the tree: the process still has its capabilities, and sees the supervisor's root.
 func (s scene) place(p Place) {
 	source := stepRoot + WorkingDirectory + "/" + p.Name
 	isDir := p.Link == "" && !p.File

@@ -46,8 +46,8 @@ func TestPlacesNestAndStandSideBySide(t *testing.T) {
 func TestImpossiblePlacesAreTheStepsFault(t *testing.T) {
 	f := start(t, Config{})
 	throughLink, linkedSource, noDir := f.placed("true", "/p", "/p/link/x"), f.placed("true", "/p"), f.placed("true", "/p")
-	must(t, os.Symlink(builderDir, f.path(throughLink.Lower)+"/0/link"))
-	must(t, os.Symlink(builderDir, f.path(linkedSource.Lower)+"/link"))
+	must(t, os.Symlink(shelfDir, f.path(throughLink.Lower)+"/0/link"))
+	must(t, os.Symlink(shelfDir, f.path(linkedSource.Lower)+"/link"))
 	linkedSource.Places[0].Name, noDir.Dir = "link", "/p/absent"
 	for want, spec := range map[string]Spec{
 		`"/p/link" must be a directory`: throughLink,

@@ -32,9 +32,8 @@ import (
 // settings are a Config with its defaults filled in, and Dir without links.
 type settings struct {
 	Config
-	Kernel     bpf.Layout // if guarded
-	CgroupDir  string
-	Reservable int64 // the most that one fallocate may ask of the disk, since that is faster than any watchdog
+	Kernel    bpf.Layout // if guarded
+	CgroupDir string
 }
 
 // A request has its paths as a cell's init sees them.
@@ -48,11 +47,9 @@ type request struct {
 	SetAside                    int64
 	Observed, Hindered, Console bool
 	ObserveRoot, Redirects      bool
-	Spilled                     bool // the Space is a volume, and holds /tmp too
+	OnDisk                      bool // the Space is a volume, and holds /tmp too
 	Announced                   bool // a byte goes before the output, when the sandbox is set up
 }
-
-func (r *request) onDisk() bool { return r.Spilled }
 
 func (r *request) limits(usual Limits) Limits {
 	usual.MemoryBytes = max(usual.MemoryBytes, r.SetAside)
@@ -60,7 +57,7 @@ func (r *request) limits(usual Limits) Limits {
 }
 
 // binds reports whether /build is just the cell's Upper. It then stays mounted for the next such step.
-func (r *request) binds() bool { return r.Lower == "" && !r.onDisk() }
+func (r *request) binds() bool { return r.Lower == "" && !r.OnDisk }
 
 // top returns what the step has as /.
 func (r *request) top() string {
@@ -102,7 +99,7 @@ func newRequest(spec *Spec) (*request, error) {
 		Lower: spec.Lower.path(), Root: cmp.Or(spec.Root.path(), systemDir),
 		Places: spec.Places, Dir: cmp.Or(spec.Dir, WorkingDirectory), Argv: spec.Argv, Env: spec.Env, Nice: spec.Nice,
 		Observed: spec.Observe != nil, Hindered: spec.Hindered || spec.Console != nil, Console: spec.Console != nil,
-		Announced: spec.Started != nil && spec.Console == nil, Spilled: spec.Space.OnDisk(),
+		Announced: spec.Started != nil && spec.Console == nil, OnDisk: spec.Space.OnDisk(),
 		ObserveRoot: spec.ObserveRoot, Redirects: spec.Redirects, SetAside: spec.SetAside,
 	}
 	return r, nil

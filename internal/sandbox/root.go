@@ -22,7 +22,6 @@ const (
 	shelfDir   = "/shelf"   // see Sandbox.Shelf
 	systemDir  = "/system"  // Config.System, as a root
 	pointsDir  = "/points"  // the top layer of every other root
-	builderDir = "/builder" // Config.Dir
 	cgroupsDir = "/cgroups" // the builder's cgroup, if it is delegated
 	usersPath  = "/users"   // see prepareUsers
 )
@@ -149,7 +148,6 @@ func cutGrafts(config settings) (grafts []graft, err error) {
 		g, cutErr := cut(source, path, attributes)
 		grafts, err = append(grafts, g), errors.Join(err, cutErr)
 	}
-	add(config.Dir, builderDir, unix.MOUNT_ATTR_NOSUID|unix.MOUNT_ATTR_NODEV)
 	if config.CgroupDir != "" {
 		add(config.CgroupDir, cgroupsDir, 0)
 	}

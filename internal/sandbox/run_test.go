@@ -192,7 +192,7 @@ func TestGreedyStepsFailAlone(t *testing.T) {
 		`head -c 39000000 /dev/zero >/tmp/x; sleep 1000`:                      "32 MiB of memory",
 		`for i in $(seq 30); do sleep 1000 & done; wait`:                      "20 processes and threads",
 		`for i in 1 2 3; do head -c 20000000 /dev/zero >$i; done; sleep 1000`: "40 MiB of disk",
-		`exec truncate -s 1G x`:                                               "40 MiB of disk",
+		`exec fallocate -l 1G x`:                                              "40 MiB of disk",
 	} {
 		f.onDisk = strings.HasSuffix(want, "disk")
 		spec := f.shell(script, f.layer(nil))

@@ -110,11 +110,8 @@ func (s *Sandbox) configure(config Config) (err error) {
 	}
 	s.config.Config = config
 	if config.Cgroup {
-		if s.config.CgroupDir, err = takeCgroup(); err != nil {
-			return err
-		}
+		s.config.CgroupDir, err = takeCgroup()
 	}
-	s.config.Reservable, err = config.Limits.reservable(config.Dir)
 	return err
 }
 

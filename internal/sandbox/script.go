@@ -82,7 +82,7 @@ func (s *supervisor) planTurn(c *cell, r *request, filter stepFilter) (p *plan, 
 	if c.bound = r.Upper; c.bound == 0 {
 		t.after = append(t.after, p.unmount(stepRoot+WorkingDirectory))
 	}
-	if r.Spilled {
+	if r.OnDisk {
 		t.before = append(t.before, p.bind(spaceDir+tmpName, stepRoot+"/tmp"))
 		t.after = append(t.after, c.tmp.unmount)
 	}

@@ -21,7 +21,7 @@ var unconfinedCalls = []uint32{
 // moveExtents is EXT4_IOC_MOVE_EXT, which changes a file's bytes and none of its times.
 const moveExtents = 0xc028660f
 
-// ErrUnreservable is the error of an fallocate of more than the disk can spare, and than Limits.DiskBytes.
+// ErrUnreservable is the error of an fallocate of more than Limits.DiskBytes.
 const ErrUnreservable = tracer.ErrUnreservable
 
 const number, architecture, firstArgument, secondArgument, fourthArgument = 0, 4, 16, 24, 40 // offsets in struct seccomp_data

@@ -93,13 +93,6 @@ var machineMemory = sync.OnceValue(func() int64 {
 	return int64(machine.Totalram) * int64(machine.Unit)
 })
 
-// reservable is past the step's limit if the disk can spare that. The step then fails by name, whatever it makes of a refusal.
-func (l Limits) reservable(dir string) (int64, error) {
-	var disk unix.Statfs_t
-	err := unix.Statfs(dir, &disk)
-	return max(l.DiskBytes, int64(disk.Bavail)*disk.Bsize/2), os.NewSyscallError("statfs", err)
-}
-
 // A Dir is a directory of the FUSE mount, or of the shelf. The zero value is none.
 type Dir struct {
 	Shelf bool
@@ -127,7 +120,7 @@ type Spec struct {
 	Observe *tracer.Report
 	// ObserveRoot reports looks into Root as accesses too.
 	ObserveRoot bool
-	// Hindered is for a step that gave ErrHindered. Its Exit has no Unmet. Nor has that of a step with a Console.
+	// Hindered is for a step that gave ErrHindered.
 	Hindered bool
 	// SetAside is the memory that was reserved for this run. It is the run's limit if Limits.MemoryBytes is less.
 	SetAside int64
@@ -188,8 +181,6 @@ type Exit struct {
 	Outgrew bool
 	// Starved, if set, says why the counters of its cgroup void the run, which is then Signalled.
 	Starved string
-	// Written is what a step on disk wrote, to pipes too, even if it deleted that.
-	Written int64
 	// Forks is how many processes and threads it started. The count begins again near 300 when the process ids are used up.
 	Forks int64
 	// Intruder is a signal that one of its processes got from outside the step, or zero.
@@ -199,11 +190,9 @@ type Exit struct {
 	Paused bool
 	// Suspect says that one was killed or stopped, perhaps by the step itself. A guarded step is never that.
 	Suspect bool
-	// Unmet says that it asked fallocate for more room than the disk had.
-	Unmet bool
 	// Woken says that observing it may have cut one of its transfers short.
 	Woken bool
-	// Unheld says that it ran on disk and none of its calls was held, so Unmet tells nothing.
+	// Unheld says that it ran on disk and none of its calls was held, so only its log can tell of ErrUnreservable.
 	Unheld bool
 }
 

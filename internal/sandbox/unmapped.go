@@ -13,21 +13,15 @@ import (
 )
 
 // memfdBytes returns what the memfd files take that some processes hold open. Each is a directory in /proc.
-func memfdBytes(processes []string) int64 {
-	return openBytes(processes, func(link string, file *unix.Stat_t) bool {
-		target, _ := os.Readlink(link)
-		return strings.HasPrefix(target, "/memfd:") && unix.Stat(link, file) == nil
-	})
-}
-
-// openBytes adds up the open files of one file system that pick accepts, and fills in. Each counts once.
-func openBytes(processes []string, pick func(link string, file *unix.Stat_t) bool) (bytes int64) {
+func memfdBytes(processes []string) (bytes int64) {
 	counted := map[uint64]bool{}
 	for _, process := range processes {
 		descriptors, _ := os.ReadDir(process + "/fd")
 		for _, fd := range descriptors {
 			var file unix.Stat_t
-			if pick(process+"/fd/"+fd.Name(), &file) && !counted[file.Ino] {
+			link := process + "/fd/" + fd.Name()
+			target, _ := os.Readlink(link)
+			if strings.HasPrefix(target, "/memfd:") && unix.Stat(link, &file) == nil && !counted[file.Ino] {
 				bytes, counted[file.Ino] = bytes+file.Blocks*512, true
 			}
 		}

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -22,62 +21,39 @@ const (
 	restFactor = 200
 	countRest  = time.Second
 	maxRest    = 2 * time.Second
-	// diskBytesPerMillisecond, several times what a step can write, spaces the looks at a large limit.
-	diskBytesPerMillisecond = 32 << 20
-	// calmFactor spaces them further while the disk hardly fills.
-	calmFactor = 8
-	// leastFileBytes is what a file counts at least, so that empty ones cannot use up the inodes.
-	leastFileBytes = 4096
 )
 
 // A watchdog bounds one step from outside. It measures what no cgroup bounds for it.
 type watchdog struct {
-	limits              Limits
-	machine             *machineUse
-	crowd               *crowd
-	setAside            int64
-	peak, files         int64 // of memory: the most at any look, and what its files took at the last
-	init                int
-	cgroup              cgroup
-	root                string
-	space               *os.File // the cell's tmpfs
-	tmp                 []string // where else it can keep files in memory
-	onDisk              []string // where it keeps files otherwise
-	spilled             bool
-	given               int64 // the room that its Space took at the start, which is not its doing
-	written             int64 // by the cell's earlier steps
-	counts, tasks, disk look
-	used                usage // by the step, at the last looks
-	least               usage // by the machine, since then
+	limits        Limits
+	machine       *machineUse
+	crowd         *crowd
+	setAside      int64
+	peak, files   int64 // of memory: the most at any look, and what its files took at the last
+	init          int
+	cgroup        cgroup
+	root          string
+	space         *os.File // the cell's tmpfs or volume
+	tmp           []string // where else it can keep files in memory
+	onDisk        bool
+	given         int64 // the room that its Space took at the start, which is not its doing
+	counts, tasks look
+	used          usage // by the step, at the last looks
+	least         usage // by the machine, since then
 }
 
 func (s *supervisor) newWatchdog(c *cell, r *request) *watchdog {
-	limits := r.limits(s.Limits)
+	root, began := c.proc("root")+stepRoot, look{last: time.Now()}
 	w := &watchdog{
-		limits: limits, machine: &s.machine, init: c.pid, cgroup: c.cgroup, root: c.proc("root") + stepRoot, space: c.files,
-		spilled: r.Spilled, crowd: &s.crowd, setAside: r.SetAside,
-		counts: look{last: time.Now()}, tasks: look{last: time.Now()},
-		disk: look{last: time.Now(), next: time.Now().Add(limits.diskRest())}, least: s.machine.sample(),
-	}
-	w.least.disk = math.MaxInt64
-	if !r.Spilled {
-		w.tmp = []string{w.root + "/tmp"}
+		limits: r.limits(s.Limits), machine: &s.machine, crowd: &s.crowd, setAside: r.SetAside,
+		init: c.pid, cgroup: c.cgroup, root: root, space: c.files, tmp: []string{root + "/tmp"}, onDisk: r.OnDisk,
+		counts: began, tasks: began, least: s.machine.sample(),
 	}
 	if slices.ContainsFunc(r.Places, func(p Place) bool { return holds(sharedMemory, p.Path) && p.Path != sharedMemory }) {
 		w.tmp = append(w.tmp, c.proc("root")+sceneRoot+sharedMemory)
 	}
-	if r.onDisk() {
-		space := pathOf(c.files)
-		w.onDisk = []string{space + upperName, space + tmpName}
-		w.given, w.written = limits.diskUse(w.onDisk...), c.written()
-	} else {
-		w.given = w.inSpace()
-	}
+	w.given = w.inSpace()
 	return w
-}
-
-func (l Limits) diskRest() time.Duration {
-	return min(time.Duration(l.DiskBytes/diskBytesPerMillisecond)*time.Millisecond, maxRest)
 }
 
 func passed(format string, limit int64) Exit {
@@ -105,13 +81,18 @@ func tmpfsUse(tmp *unix.Statfs_t) int64 {
 	return int64(tmp.Blocks-tmp.Bfree)*tmp.Bsize + int64(tmp.Files-tmp.Ffree)*bytesPerFile
 }
 
-// inSpace returns the memory that the step has taken for files in /build.
+// inSpace returns the room that the step has taken in its Space, with files that it has deleted and holds open.
 func (w *watchdog) inSpace() int64 {
+	const leastFileBytes = 4096 // on average, so that empty ones cannot use up a volume's inodes
 	var space unix.Statfs_t
-	if w.onDisk != nil || unix.Fstatfs(descriptorOf(w.space), &space) != nil {
+	if unix.Fstatfs(descriptorOf(w.space), &space) != nil {
 		return 0
 	}
-	return max(tmpfsUse(&space)-w.given, 0)
+	used := tmpfsUse(&space)
+	if w.onDisk {
+		used = max(int64(space.Blocks-space.Bfree)*space.Bsize, int64(space.Files-space.Ffree)*leastFileBytes)
+	}
+	return max(used-w.given, 0)
 }
 
 func (w *watchdog) inTmp() (bytes int64) {
@@ -131,10 +112,10 @@ func (w *watchdog) inTmp() (bytes int64) {
 // when that could take it halfway to a limit, and now and then, since others may have shrunk.
 func (w *watchdog) inspect() (Exit, bool) {
 	now, limits := w.machine.sample(), w.limits
-	w.least = usage{min(w.least.memory, now.memory), min(w.least.threads, now.threads), min(w.least.disk, now.disk)}
+	w.least = usage{min(w.least.memory, now.memory), min(w.least.threads, now.threads)}
 	var exit Exit
 	files := w.files + now.memory - w.least.memory
-	if w.counts.isDue(now.memory == 0 || 2*files >= min(limits.MemoryBytes, limits.DiskBytes), countRest) {
+	if w.counts.isDue(w.onDisk || now.memory == 0 || 2*files >= min(limits.MemoryBytes, limits.DiskBytes), countRest) {
 		_ = unix.Kill(w.init, unix.SIGCONT) // a stopped init would never report
 		exit = w.count(w.inTmp())
 	}
@@ -147,28 +128,17 @@ func (w *watchdog) inspect() (Exit, bool) {
 		// Past its limit a step must be seen before the kernel refuses it a fork, however costly the look.
 		if threads > int64(limits.Processes) && !bounded || w.tasks.isDue(near, maxRest) {
 			w.least.memory, w.least.threads = now.memory, now.threads
-			exit = w.tasks.make(0, w.inspectTasks)
+			exit = w.tasks.make(w.inspectTasks)
 		}
-	}
-	near := 2*(w.used.disk+now.disk-w.least.disk) >= limits.DiskBytes
-	if exit.Ending == 0 && w.onDisk != nil && w.disk.isDue(near, calmFactor*limits.diskRest()) {
-		w.least.disk = now.disk
-		exit = w.disk.make(limits.diskRest(), w.inspectDisk)
 	}
 	return exit, exit.Ending != 0
 }
 
 // conclude is inspect for a step that has ended, and has left so much in /tmp and so many processes.
 func (w *watchdog) conclude(tmp *unix.Statfs_t, leftovers int) (Exit, bool) {
-	var inTmp int64
-	if !w.spilled { // the disk may be a tmpfs too
-		inTmp = tmpfsUse(tmp)
-	}
-	exit := w.count(inTmp)
+	exit := w.count(tmpfsUse(tmp))
 	if exit.Ending == 0 && leftovers >= w.limits.Processes {
 		exit = w.limits.passedProcesses()
-	} else if exit.Ending == 0 && w.onDisk != nil {
-		exit = w.inspectDisk()
 	}
 	return exit, exit.Ending != 0
 }
@@ -176,29 +146,24 @@ func (w *watchdog) conclude(tmp *unix.Statfs_t, leftovers int) (Exit, bool) {
 // count goes by what the kernel counts anyway.
 func (w *watchdog) count(inTmp int64) Exit {
 	inSpace := w.inSpace()
-	w.files, w.counts.last = inSpace+inTmp, time.Now()
+	if w.files, w.counts.last = inTmp, time.Now(); !w.onDisk {
+		w.files += inSpace
+	}
 	exit, met := w.cgroup.verdict(w.limits)
 	switch {
 	case inSpace > w.limits.DiskBytes:
 		return w.limits.PassedDisk()
-	case exit == w.limits.passedMemory() || !met && inSpace+inTmp >= w.limits.MemoryBytes:
-		return w.passedMemory(inSpace + inTmp)
+	case exit == w.limits.passedMemory() || !met && w.files >= w.limits.MemoryBytes:
+		return w.passedMemory()
 	}
 	return exit
 }
 
-func (w *watchdog) passedMemory(files int64) Exit {
+func (w *watchdog) passedMemory() Exit {
 	const realPart = 16
 	exit := w.limits.passedMemory()
-	exit.Outgrew = !w.spilled && files >= w.limits.MemoryBytes/realPart
+	exit.Outgrew = !w.onDisk && w.files >= w.limits.MemoryBytes/realPart
 	return exit
-}
-
-func (w *watchdog) inspectDisk() Exit {
-	if w.used.disk = w.limits.diskUse(w.onDisk...) + w.deletedFiles() - w.given; w.used.disk > w.limits.DiskBytes {
-		return w.limits.PassedDisk()
-	}
-	return Exit{}
 }
 
 // A look is one kind of measuring, paced by what it costs.
@@ -208,11 +173,11 @@ func (l *look) isDue(nearLimit bool, calmRest time.Duration) bool {
 	return !time.Now().Before(l.next) && (nearLimit || time.Since(l.last) >= calmRest)
 }
 
-func (l *look) make(leastRest time.Duration, measure func() Exit) Exit {
+func (l *look) make(measure func() Exit) Exit {
 	l.last = time.Now()
 	exit := measure()
 	took := time.Since(l.last)
-	l.next = time.Now().Add(max(min(took*restFactor, maxRest), 4*took, leastRest))
+	l.next = time.Now().Add(max(min(took*restFactor, maxRest), 4*took))
 	return exit
 }
 
@@ -244,17 +209,6 @@ func processesIn(root string) (pids []int) {
 		}
 	}
 	return pids
-}
-
-// deletedFiles returns the bytes of the files on the disk that the step holds open, and that have no name.
-func (w *watchdog) deletedFiles() int64 {
-	var build, tmp unix.Stat_t
-	if unix.Stat(w.root+WorkingDirectory, &build) != nil || unix.Stat(w.root+"/tmp", &tmp) != nil {
-		return 0
-	}
-	return openBytes(w.processes(), func(link string, file *unix.Stat_t) bool {
-		return unix.Stat(link, file) == nil && (file.Dev == build.Dev || file.Dev == tmp.Dev) && file.Nlink == 0
-	})
 }
 
 func (w *watchdog) inspectTasks() Exit {
@@ -296,7 +250,7 @@ func (w *watchdog) holds(memory int64) Exit {
 	w.used.memory, w.peak = memory, max(w.peak, memory)
 	switch w.crowd.note(w, memory); {
 	case memory >= w.limits.MemoryBytes:
-		return w.passedMemory(w.files)
+		return w.passedMemory()
 	case w.crowd.mustYield(w):
 		return outOfMemory("memory, since the builder's steps may hold only %d MiB together", w.limits.TotalMemoryBytes)
 	}
@@ -329,25 +283,4 @@ func field(text []byte, name string) int64 {
 		return number
 	}
 	return 0
-}
-
-// diskUse returns the bytes that some trees take. A file that is longer than the limit counts in full, even if it is sparse.
-func (l Limits) diskUse(paths ...string) (total int64) {
-	counted := map[uint64]bool{} // the inodes with several names
-	measure := walker{visit: func(_ int, _ string, stat *unix.Stat_t) error {
-		if counted[stat.Ino] {
-			return nil
-		}
-		if total += max(stat.Blocks*512, leastFileBytes); stat.Size > l.DiskBytes {
-			total += min(stat.Size, 2*l.DiskBytes)
-		}
-		if stat.Mode&unix.S_IFMT != unix.S_IFDIR && stat.Nlink > 1 {
-			counted[stat.Ino] = true
-		}
-		return nil
-	}}
-	for _, path := range paths {
-		_ = measure.walk(path) // what the step has just moved is met at the next look
-	}
-	return total
 }

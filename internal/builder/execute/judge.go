@@ -31,8 +31,7 @@ func judge(exit sandbox.Exit, output *log, found shortage.Findings, limits sandb
 	case exit.Starved != "":
 		return fmt.Errorf("%w: %s", errDoubtful, exit.Starved)
 	// Of a reservation that was not held, only the log tells. A volume is full only far past the limit.
-	case exit.Unmet,
-		exit.Unheld && (output.blamesFallocate(sandbox.ErrUnreservable) || output.blamesFallocate(syscall.ENOSPC)):
+	case exit.Unheld && (output.blamesFallocate(sandbox.ErrUnreservable) || output.blamesFallocate(syscall.ENOSPC)):
 		return failure(step.LimitExceeded, limits.PassedDisk(), output)
 	case errors.Is(found.Shortage, shortage.ErrNoMemory) && !exit.Success(): // it may be the cause itself
 		return errors.Join(ownFailure(exit, output), ErrKilled)

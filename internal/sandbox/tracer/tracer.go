@@ -26,8 +26,6 @@ type View struct {
 // A Step says how to trace one.
 type Step struct {
 	View
-	// Reservable is the most that one fallocate may ask for.
-	Reservable int64
 	// MemoryBytes, if set, is what a held sysinfo tells as the machine's memory.
 	MemoryBytes int64
 	// End kills the step.

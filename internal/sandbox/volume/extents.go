@@ -73,6 +73,14 @@ func (f *files) resize(n *node, size uint64) {
 	}
 	n.Size = size
 	n.modified()
+	f.recount(n)
+}
+
+// recount follows each change of a file's size or extents.
+func (f *files) recount(n *node) {
+	const sectorBytes = 512
+	taken := min(uint64(len(n.extents))*extentBytes, (n.Size+blockBytes-1)/blockBytes*blockBytes)
+	f.taken, n.Blocks = f.taken+taken-n.Blocks*sectorBytes, taken/sectorBytes
 }
 
 func (f *files) Read(_ cancel, in *fuse.ReadIn, data []byte) (fuse.ReadResult, fuse.Status) {
@@ -87,11 +95,13 @@ func (f *files) Write(_ cancel, in *fuse.WriteIn, data []byte) (uint32, fuse.Sta
 	f.transfer(n, data, in.Offset, true)
 	n.Size = max(n.Size, in.Offset+uint64(len(data)))
 	n.modified()
+	f.recount(n)
 	return uint32(len(data)), fuse.OK
 }
 
 func (f *files) Fallocate(_ cancel, in *fuse.FallocateIn) fuse.Status {
 	n, end := f.nodes[in.NodeId], in.Offset+in.Length
+	defer f.recount(n)
 	if mode := in.Mode &^ unix.FALLOC_FL_KEEP_SIZE; mode == unix.FALLOC_FL_PUNCH_HOLE {
 		f.punch(n, in.Offset, end)
 		n.modified()

@@ -45,6 +45,7 @@ type files struct {
 	serial uint64
 	end    uint64   // of the extents that were ever used
 	spare  []uint64 // empty ones below that
+	taken  uint64   // bytes, by all files
 }
 
 func newFiles(b *blocks) *files {
@@ -68,8 +69,6 @@ func (n *node) changed()  { n.SetTimes(nil, nil, new(time.Now())) }
 func (n *node) modified() { now := time.Now(); n.SetTimes(nil, &now, &now) }
 
 func (n *node) attr() fuse.Attr {
-	const sectorBytes = 512
-	n.Blocks = min(uint64(len(n.extents))*extentBytes, (n.Size+blockBytes-1)/blockBytes*blockBytes) / sectorBytes
 	attr := n.Attr
 	if n.IsDir() && n.Nlink > 0 {
 		attr.Nlink = 2 + n.subdirs
@@ -271,7 +270,10 @@ func (f *files) RemoveXAttr(_ cancel, in *fuse.InHeader, name string) fuse.Statu
 }
 
 func (f *files) StatFs(_ cancel, _ *fuse.InHeader, out *fuse.StatfsOut) fuse.Status {
-	return f.describe(out)
+	status := f.describe(out)
+	out.Bfree -= min(f.taken/blockBytes, out.Bfree)
+	out.Bavail, out.Files, out.Ffree = out.Bfree, out.Blocks+uint64(len(f.nodes)), out.Blocks
+	return status
 }
 
 // Ioctl answers as other file systems do, or else an overlay fails to copy a file up.

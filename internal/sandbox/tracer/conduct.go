@@ -6,16 +6,14 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// An fallocate takes its room faster than any watchdog looks, or is refused without taking any, so it leaves
-// no sign for those who measure. Hence the filter of every step holds one that is large enough to be refused.
-
-// ErrUnreservable is the error of an fallocate of more than Step.Reservable. Neither a disk nor a step's own ulimit gives that call this one.
+// ErrUnreservable is the error of a held fallocate. A filter holds one that a volume might refuse without a trace.
+// Neither a disk nor a step's own ulimit gives that call this error.
 const ErrUnreservable = unix.ENOBUFS
 
 // A Conduct is what a step asked for, of which its exit code need not tell.
 type Conduct struct {
-	// Unmet says that it asked fallocate for more room than the disk had, and Unreservable for more than it may.
-	Unmet, Unreservable bool
+	// Unreservable says that it met ErrUnreservable.
+	Unreservable bool
 	// Hindered says that it was ended because it wants a listener of its own, or because its Log does not tell enough.
 	Hindered bool
 	// Woken says that a signal which it ignores may have cut a transfer short, in a way that the tracer cannot mend.
@@ -42,7 +40,7 @@ func (t *trace) examineConduct() bool {
 	case t.now.architecture != nativeArchitecture:
 		return false
 	case t.now.number == unix.SYS_FALLOCATE:
-		t.examineReservation()
+		t.conduct.Unreservable, t.refusal = true, ErrUnreservable
 	case t.now.number == unix.SYS_SYSINFO && t.step.MemoryBytes > 0:
 		t.tellMemory()
 	case t.now.number == unix.SYS_SECCOMP:
@@ -51,21 +49,4 @@ func (t *trace) examineConduct() bool {
 		return false
 	}
 	return true
-}
-
-func (t *trace) examineReservation() {
-	const takesNone = unix.FALLOC_FL_PUNCH_HOLE | unix.FALLOC_FL_COLLAPSE_RANGE | unix.FALLOC_FL_INSERT_RANGE
-	if t.argument(2)&takesNone != 0 {
-		return
-	}
-	link, bytes := descriptorOf(int(t.now.thread), t.argument(1)), int64(t.argument(4))
-	var file unix.Stat_t
-	var disk unix.Statfs_t
-	if bytes > t.step.Reservable {
-		t.conduct.Unreservable, t.refusal = true, ErrUnreservable
-	} else if unix.Stat(link, &file) == nil && file.Mode&unix.S_IFMT == unix.S_IFREG && unix.Statfs(link, &disk) == nil && disk.Blocks > 0 {
-		const overhead = 64                                   // a file system needs less than this part for its own records
-		bytes -= max(file.Blocks*512-int64(t.argument(3)), 0) // what it may have of that range already
-		t.conduct.Unmet = t.conduct.Unmet || bytes+bytes/overhead > int64(disk.Bavail)*disk.Bsize
-	}
 }
