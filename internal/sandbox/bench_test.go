@@ -1,6 +1,7 @@
 package sandbox
 
 import (
+	"os"
 	"os/exec"
 	"slices"
 	"sync"
@@ -129,4 +130,18 @@ func BenchmarkLongSteps(b *testing.B) {
 		})
 	}
 	slots.Wait()
+}
+
+// BenchmarkBystander gives the time of another program's system call, while eight sandboxes each observe a step.
+func BenchmarkBystander(b *testing.B) {
+	for range 8 {
+		f := start(b, Config{})
+		spec := f.shell("echo; sleep 1000")
+		spec.Observe = new(tracer.Report)
+		step := f.background(spec)
+		defer func() { step.cancel(); _ = <-step.ended }()
+	}
+	for b.Loop() {
+		os.Getppid()
+	}
 }

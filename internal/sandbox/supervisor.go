@@ -93,7 +93,7 @@ func (s *supervisor) isolate() (files []*os.File, err error) {
 		return nil, err
 	}
 	if s.Guarded {
-		s.log = lookups.New(s.Kernel, tracer.Logged())
+		s.log = lookups.New(s.Kernel, namespaceOf("self", "pid"), tracer.Logged())
 	}
 	if files, err = enterRoot(s.settings); err != nil {
 		return nil, err

@@ -17,6 +17,9 @@ import (
 type Layout struct {
 	Parent, PID, Level, Numbers, NumberBytes, Number, Namespace, Inode int32
 
+	// These lead to task->nsproxy->pid_ns_for_children, and from that to the namespace around it and to its init.
+	Namespaces, ForChildren, Outer, Init int32
+
 	// These lead from a task's working directory up to its root.
 	FS, Root, Pwd, PathMount, PathDentry, Above, Name, Hashed, VFSMount, MountRoot, MountParent, MountPoint int32
 }
@@ -45,6 +48,9 @@ func ReadLayout() (Layout, error) {
 		Parent: at("task_struct", "parent"), PID: at("task_struct", "thread_pid"),
 		Level: at("pid", "level"), Numbers: at("pid", "numbers"), Number: at("upid", "nr"),
 		Inode: at("pid_namespace", "ns") + at("ns_common", "inum"),
+
+		Namespaces: at("task_struct", "nsproxy"), ForChildren: at("nsproxy", "pid_ns_for_children"),
+		Outer: at("pid_namespace", "parent"), Init: at("pid_namespace", "child_reaper"),
 
 		FS: at("task_struct", "fs"), Root: at("fs_struct", "root"), Pwd: at("fs_struct", "pwd"),
 		PathMount: at("path", "mnt"), PathDentry: at("path", "dentry"), Above: at("dentry", "d_parent"),
@@ -91,11 +97,16 @@ type code = asm.Instructions
 
 // FindRow goes to "end" unless Task belongs to a step. Its init does not: the supervisor wakes that, or sees it die.
 func (l Layout) FindRow(table *ebpf.Map) code {
-	return append(l.ToNamespace(),
-		asm.JEq.Imm(Spare, 1, "end"),
-		asm.StoreMem(asm.RFP, Key, Task, asm.Word),
+	return slices.Concat(l.ToNamespace(),
+		code{asm.JEq.Imm(Spare, 1, "end"), asm.StoreMem(asm.RFP, Key, Task, asm.Word)}, LookUp(table))
+}
+
+// LookUp goes to "end" unless Key has a Row.
+func LookUp(table *ebpf.Map) code {
+	return code{
 		asm.LoadMapPtr(asm.R1, table.FD()), asm.Mov.Reg(asm.R2, asm.RFP), asm.Add.Imm(asm.R2, Key),
-		asm.FnMapLookupElem.Call(), asm.JEq.Imm(asm.R0, 0, "end"), asm.Mov.Reg(Row, asm.R0))
+		asm.FnMapLookupElem.Call(), asm.JEq.Imm(asm.R0, 0, "end"), asm.Mov.Reg(Row, asm.R0),
+	}
 }
 
 // ToNamespace also leaves in Spare the id that the task has there.

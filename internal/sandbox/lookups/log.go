@@ -27,7 +27,7 @@ const (
 	TakeInterval = 100 * time.Millisecond
 	ringBytes    = 32 << 20
 	// linger is how long the program stays after the last step. Meanwhile it slows each call of the machine a little.
-	linger = 10 * time.Second
+	linger = 3 * time.Second
 )
 
 // A Call is a system call that has returned.
@@ -40,8 +40,9 @@ type Call struct {
 
 // A Log serves the steps of one supervisor, which must be root.
 type Log struct {
-	layout bpf.Layout
-	paths  map[uint32]int
+	layout     bpf.Layout
+	supervisor uint32 // its PID namespace
+	paths      map[uint32]int
 
 	mutex sync.Mutex
 	tables
@@ -56,9 +57,10 @@ type Log struct {
 }
 
 // New takes the calls to log, each with the index of its path among the arguments. It loads nothing yet.
-func New(layout bpf.Layout, paths map[uint32]int) *Log {
+func New(layout bpf.Layout, supervisor uint32, paths map[uint32]int) *Log {
 	_, _ = ebpf.PossibleCPU() // the library remembers that for load, when /sys is out of reach
-	l := &Log{layout: layout, paths: paths, broken: len(paths) == 0, queues: map[uint32]*[]byte{}}
+	l := &Log{layout: layout, supervisor: supervisor, paths: paths, broken: len(paths) == 0}
+	l.queues = map[uint32]*[]byte{}
 	l.idle = time.AfterFunc(linger, func() {
 		l.mutex.Lock()
 		defer l.mutex.Unlock()
@@ -123,7 +125,7 @@ func (l *Log) load() (err error) {
 		return err
 	}
 	l.reader.SetDeadline(time.Unix(1, 0)) // so that it never waits
-	l.program, err = bpf.Load(assemble(l.layout, l.tables, l.paths))
+	l.program, err = bpf.Load(assemble(l.layout, l.supervisor, l.tables, l.paths))
 	return err
 }
 

@@ -31,52 +31,62 @@ type code = asm.Instructions
 type tables struct{ steps, scratch, ring *ebpf.Map }
 
 // assemble returns the program for the tracepoint sys_exit. By then the kernel has read the path, so that is in memory.
-func assemble(l bpf.Layout, t tables, paths map[uint32]int) code {
+// Every call of the machine runs it, so a few plain loads turn away all that are not under this supervisor.
+func assemble(l bpf.Layout, supervisor uint32, t tables, paths map[uint32]int) code {
 	// Places on the stack, and registers, beyond those of package bpf.
-	const path, zero, rootMount, rootDentry, mount, levels, registers = -24, -32, -40, -48, -56, -64, -72
-	const record, length, dentry = bpf.Arguments, bpf.Spare, bpf.Task
+	const path, zero, rootMount, rootDentry, mount, levels = -24, -32, -40, -48, -56, -64
+	const record, length, registers, dentry = bpf.Arguments, bpf.Spare, bpf.Spare, bpf.Task
 	keep := func(at int16, from asm.Register) asm.Instruction { return asm.StoreMem(asm.RFP, at, from, asm.DWord) }
 	recall := func(into asm.Register, at int16) asm.Instruction { return asm.LoadMem(into, asm.RFP, at, asm.DWord) }
 	label := func(name string) asm.Instruction { return asm.Mov.Imm(asm.R0, 0).WithSymbol(name) }
+	// The verifier allows a plain load only from a pointer whose type it has followed from the task.
+	load := func(into, from asm.Register, offset int32) asm.Instruction {
+		return asm.LoadMem(into, from, int16(offset), asm.DWord)
+	}
 	read := func(into, from asm.Register, offset int32) code { return bpf.Read(into, from, offset, asm.DWord) }
 	var c code
 	add := func(parts ...code) { c = append(c, slices.Concat(parts...)...) }
 
-	add(code{asm.Mov.Reg(bpf.Arguments, asm.R1), bpf.Argument(bpf.Task, 0), keep(registers, bpf.Task)},
-		bpf.Read(record, bpf.Task, numberRegister, asm.Word))
+	// No process of a step can change the namespace of its children.
+	add(code{
+		asm.FnGetCurrentTaskBtf.Call(), load(asm.R1, asm.R0, l.Namespaces), load(asm.R1, asm.R1, l.ForChildren),
+		load(asm.R2, asm.R1, l.Outer), asm.JEq.Imm(asm.R2, 0, "end"),
+		asm.LoadMem(asm.R2, asm.R2, int16(l.Inode), asm.Word), asm.JNE.Imm32(asm.R2, int32(supervisor), "end"),
+		load(asm.R2, asm.R1, l.Init), asm.JEq.Reg(asm.R2, asm.R0, "end"),
+		asm.LoadMem(asm.R1, asm.R1, int16(l.Inode), asm.Word), asm.StoreMem(asm.RFP, bpf.Key, asm.R1, asm.Word),
+		asm.Mov.Reg(bpf.Task, asm.R0), asm.Mov.Reg(asm.R1, asm.R0), asm.FnTaskPtRegs.Call(),
+		asm.Mov.Reg(registers, asm.R0), load(asm.R1, registers, numberRegister),
+	})
 	for _, number := range slices.Sorted(maps.Keys(paths)) {
-		add(code{asm.Mov.Imm(asm.R0, argumentRegisters[paths[number]]), asm.JEq.Imm(record, int32(number), "logged")})
+		add(code{load(asm.R0, registers, argumentRegisters[paths[number]]), asm.JEq.Imm32(asm.R1, int32(number), "logged")})
 	}
-	add(code{asm.Ja.Label("end"), asm.Add.Reg(asm.R0, bpf.Task).WithSymbol("logged"), keep(path, asm.R0)},
-		code{asm.FnGetCurrentTask.Call(), asm.Mov.Reg(bpf.Task, asm.R0)},
-		l.FindRow(t.steps), code{
-			asm.Mov.Reg(length, record),
-			asm.Mov.Imm(asm.R0, 0), keep(zero, asm.R0), keep(levels, asm.R0),
-			asm.LoadMapPtr(asm.R1, t.scratch.FD()), asm.Mov.Reg(asm.R2, asm.RFP), asm.Add.Imm(asm.R2, zero),
-			asm.FnMapLookupElem.Call(), asm.JEq.Imm(asm.R0, 0, "lost"), asm.Mov.Reg(record, asm.R0),
-			asm.StoreMem(record, numberAt, length, asm.Word),
-			asm.LoadMem(asm.R0, asm.RFP, bpf.Key, asm.Word), asm.StoreMem(record, stepAt, asm.R0, asm.Word),
-			recall(bpf.Task, registers),
-		})
+	add(code{asm.Ja.Label("end"), keep(path, asm.R0).WithSymbol("logged")}, bpf.LookUp(t.steps), code{
+		asm.Mov.Imm(asm.R0, 0), keep(zero, asm.R0), keep(levels, asm.R0),
+		asm.LoadMapPtr(asm.R1, t.scratch.FD()), asm.Mov.Reg(asm.R2, asm.RFP), asm.Add.Imm(asm.R2, zero),
+		asm.FnMapLookupElem.Call(), asm.JEq.Imm(asm.R0, 0, "lost"), asm.Mov.Reg(record, asm.R0),
+		load(asm.R0, registers, numberRegister), asm.StoreMem(record, numberAt, asm.R0, asm.Word),
+		asm.LoadMem(asm.R0, asm.RFP, bpf.Key, asm.Word), asm.StoreMem(record, stepAt, asm.R0, asm.Word),
+	})
 	for i, register := range argumentRegisters {
-		add(bpf.Read(asm.R0, bpf.Task, register, asm.Word),
-			code{asm.StoreMem(record, int16(argumentsAt+4*i), asm.R0, asm.Word)})
+		add(code{load(asm.R0, registers, register), asm.StoreMem(record, int16(argumentsAt+4*i), asm.R0, asm.Word)})
 	}
 
 	// The path. The kernel looks up neither an empty one, whose length is 0 on older kernels, nor one too long.
-	add(code{recall(asm.R0, path)}, read(asm.R3, asm.R0, 0), code{
+	add(code{
+		recall(asm.R3, path),
 		asm.Mov.Reg(asm.R1, record), asm.Add.Imm(asm.R1, textAt), asm.Mov.Imm(asm.R2, unix.PathMax+1),
 		asm.JEq.Imm(asm.R3, 0, "end"), asm.FnProbeReadUserStr.Call(),
 		asm.JSLT.Imm(asm.R0, 0, "unreadable"), asm.JLE.Imm(asm.R0, 1, "end"), asm.JGT.Imm(asm.R0, unix.PathMax, "end"),
 		asm.Mov.Reg(length, asm.R0), asm.Add.Imm(length, textAt),
 		asm.LoadMem(asm.R0, record, textAt, asm.Byte), asm.JEq.Imm(asm.R0, '/', "send"),
-		asm.FnGetCurrentTask.Call(),
-	}, read(bpf.Task, asm.R0, l.FS))
+		load(bpf.Task, bpf.Task, l.FS),
+	})
 
 	// The working directory, as getcwd finds it.
-	add(read(asm.R0, bpf.Task, l.Root+l.PathMount), code{keep(rootMount, asm.R0)},
-		read(asm.R0, bpf.Task, l.Root+l.PathDentry), code{keep(rootDentry, asm.R0)},
-		read(asm.R0, bpf.Task, l.Pwd+l.PathMount), code{keep(mount, asm.R0)},
+	add(code{
+		load(asm.R0, bpf.Task, l.Root+l.PathMount), keep(rootMount, asm.R0),
+		load(asm.R0, bpf.Task, l.Root+l.PathDentry), keep(rootDentry, asm.R0),
+	}, read(asm.R0, bpf.Task, l.Pwd+l.PathMount), code{keep(mount, asm.R0)},
 		read(dentry, bpf.Task, l.Pwd+l.PathDentry), code{
 			label("climb"), recall(asm.R0, levels), asm.JGE.Imm(asm.R0, mostLevels, "unreadable"),
 			asm.Add.Imm(asm.R0, 1), keep(levels, asm.R0), asm.JGT.Imm(length, longestRecord, "unreadable"),
