@@ -149,7 +149,7 @@ func (b *Build) Run(ctx context.Context) (Result, error) {
 	case err != nil:
 		return Result{}, err
 	default:
-		result.Outputs, result.Audits = b.graph.Outputs, b.graph.Audits()
+		result.Outputs, result.Audits = b.graph.Outputs, b.graph.Resolver.Audits()
 	}
 	return result, nil
 }
@@ -175,7 +175,7 @@ func (b *Build) turn(ctx context.Context) (done bool, err error) {
 	if err := b.evaluate(ctx); err != nil {
 		return false, err
 	}
-	if g.Outputs == nil && (g.Ended() || !g.AwaitsAnswer()) {
+	if g.Outputs == nil && (g.Ended() || !g.Waits.AwaitsAnswer()) {
 		if g.MakeUntaken() {
 			return false, nil
 		}
@@ -187,7 +187,7 @@ func (b *Build) turn(ctx context.Context) (done bool, err error) {
 		g.FailCycles()
 		return false, g.Failures()[0]
 	}
-	if upcoming := g.Upcoming(); len(upcoming) > 0 && g.Outputs == nil {
+	if upcoming := g.Hints.Upcoming(); len(upcoming) > 0 && g.Outputs == nil {
 		b.world.Expect(upcoming)
 	}
 	if err := b.keeper.All(ctx); err != nil {
@@ -236,14 +236,14 @@ func (b *Build) evaluate(ctx context.Context) error {
 func (b *Build) meetNeeds(ctx context.Context) error {
 	g := b.graph
 	// Merged directories go first: the wanted steps may have them as inputs.
-	urgent, err := g.StoreUrgent(b.store(ctx))
+	urgent, err := g.Merger.StoreUrgent(b.store(ctx))
 	if !urgent && err == nil {
-		err = g.StoreMerges(b.store(ctx))
+		err = g.Merger.StoreMerges(b.store(ctx))
 	}
 	if err != nil {
 		return err
 	}
-	if err := g.LookUp(b.world.Lookup); err != nil {
+	if err := g.Resolver.LookUp(b.world.Lookup); err != nil {
 		return err
 	}
 	asks := g.Asks
@@ -252,7 +252,7 @@ func (b *Build) meetNeeds(ctx context.Context) error {
 		return err
 	}
 	if len(g.Searches) > 0 {
-		g.ShedDirectories()
+		g.Stalls.ShedDirectories()
 		if err := b.finder.Search(ctx, g.Searches, reuse.Present); err != nil {
 			return err
 		}
@@ -288,10 +288,10 @@ func (b *Build) place(ctx context.Context, asks []*graph.Ask) error {
 	var wants []step.Want
 	for _, ask := range asks {
 		if ask.Entry != nil && b.trusts(ask.ID, ask.Entry) {
-			b.graph.Hit(ask)
+			b.graph.Resolver.Hit(ask)
 			continue
 		}
-		want := b.graph.Want(ask)
+		want := b.graph.Waits.Want(ask)
 		if want.Rerun { // so no other build has its task
 			want.Tentative = !b.mustCheck(ask.ID, ask.Entry) && b.keeper.Presumes()
 		}
@@ -308,7 +308,7 @@ func (b *Build) place(ctx context.Context, asks []*graph.Ask) error {
 		return nil
 	}
 	for _, want := range wants { // the graph starts again, or the build ends
-		b.graph.Answer(&step.Answer{ID: want.ID})
+		b.graph.Resolver.Answer(&step.Answer{ID: want.ID})
 	}
 	return err
 }
@@ -331,7 +331,7 @@ func (b *Build) await(ctx context.Context, stated bool) error {
 				b.checked[answer.ID] = true
 			}
 			if entry.Observed != (content.Ref{}) && entry.ID == answer.ID {
-				if workspace := b.graph.Awaited(answer.ID); workspace != nil {
+				if workspace := b.graph.Waits.Awaited(answer.ID); workspace != nil {
 					b.finder.NoteRun(workspace, entry)
 				}
 			}
@@ -342,7 +342,7 @@ func (b *Build) await(ctx context.Context, stated bool) error {
 			inVain = true
 			delete(b.compared, answer.ID)
 		}
-		b.graph.Answer(answer)
+		b.graph.Resolver.Answer(answer)
 	}
 	if b.graph.Ended() {
 		return nil
@@ -386,7 +386,7 @@ func (b *Build) store(ctx context.Context) func([]*content.Blob) error {
 }
 
 func (b *Build) storeMatches(ctx context.Context) (content.Ref, error) {
-	return b.finder.StoreMatches(b.graph.Matches(b.compared), b.memo.Graphs.Epoch(), b.store(ctx))
+	return b.finder.StoreMatches(b.graph.Resolver.Matches(b.compared), b.memo.Graphs.Epoch(), b.store(ctx))
 }
 
 func (b *Build) trusts(id step.ID, entry *step.Entry) bool {

@@ -37,14 +37,14 @@ func (b *Build) retainListed(ctx context.Context, failure *step.Failure) {
 		if !g.HasBatch() {
 			continue
 		}
-		if g.LookUp(b.world.Lookup) != nil || len(g.Searches) > 0 && finder.Search(ctx, g.Searches, reuse.Present) != nil {
+		if g.Resolver.LookUp(b.world.Lookup) != nil || len(g.Searches) > 0 && finder.Search(ctx, g.Searches, reuse.Present) != nil {
 			return
 		}
 		asks := slices.Concat(g.Asks, g.TakeSearches())
 		g.Asks = nil
 		for _, ask := range asks {
 			if ask.Entry != nil && passes.Accepts(ask.ID, ask.Entry) {
-				g.Hit(ask)
+				g.Resolver.Hit(ask)
 			}
 		}
 		if blobs := g.ToFetch(); len(blobs) > 0 {
@@ -53,7 +53,7 @@ func (b *Build) retainListed(ctx context.Context, failure *step.Failure) {
 			}
 			g.Resume()
 		}
-		g.ShedMerges()
+		g.Merger.ShedMerges()
 	}
 }
 

@@ -46,21 +46,21 @@ type lead struct {
 }
 
 // findLeads takes a recipe that no build has opened before.
-func (g *Graph) findLeads(in *instance) {
-	if len(in.pages) < leastLeadPages || !g.runsSteps() {
+func (r *recipes) findLeads(in *instance) {
+	if len(in.pages) < leastLeadPages || !r.runsSteps() {
 		return
 	}
 	pages := []*Page{in.first}
 	for i := 1; i < len(in.pages); i++ {
-		if p := g.working.Page(in.pageBlob(uint32(i))); p != nil {
+		if p := r.working.Page(in.pageBlob(uint32(i))); p != nil {
 			pages = append(pages, p)
 		}
 	}
 	names, spreads := changedSteps(pages)
 	if spreads {
-		names = append(names, g.memo.durations.longest(pages)...)
+		names = append(names, r.memo.durations.longest(pages)...)
 	}
-	c, t := g.memo.consumers, &g.turn
+	c, t := r.memo.consumers, &r.turn
 	if t.leads == nil {
 		t.leads = map[lead]bool{}
 	}
@@ -125,18 +125,18 @@ func (d durations) longest(pages []*Page) (names []string) {
 	return names
 }
 
-func (g *Graph) isLead(in *instance, name string) bool {
-	return len(g.turn.leads) > 0 && g.turn.leads[lead{in, g.memo.consumers.place(name)}]
+func (k *walker) isLead(in *instance, name string) bool {
+	return len(k.turn.leads) > 0 && k.turn.leads[lead{in, k.memo.consumers.place(name)}]
 }
 
 // lookAhead begins the most urgent of a step's dependencies, and says whether the others should wait.
-func (g *Graph) lookAhead(n *node, p *pageState, uses []int32) (pause bool) {
-	t := &g.turn
-	leads := g.isLead(n.in, n.name)
-	if !leads && (!p.opensSeveral || len(uses) < 2 || !g.runsSteps()) || t.early >= maxEarlyWants {
+func (k *walker) lookAhead(n *node, p *pageState, uses []int32) (pause bool) {
+	t := &k.turn
+	leads := k.isLead(n.in, n.name)
+	if !leads && (!p.opensSeveral || len(uses) < 2 || !k.runsSteps()) || t.early >= maxEarlyWants {
 		return false
 	}
-	found := g.unsent()
+	found := k.unsent()
 	for _, dependency := range uses {
 		var name string
 		var selections []recipe.Selection
@@ -145,26 +145,27 @@ func (g *Graph) lookAhead(n *node, p *pageState, uses []int32) (pause bool) {
 		} else if leads {
 			name, _ = p.Source(dependency)
 		}
-		if name == "" || p.targets[dependency] > 0 || !g.hasBudget() {
+		if name == "" || p.targets[dependency] > 0 || !k.hasBudget() {
 			continue
 		}
-		if isLead := leads && g.isLead(n.in, name); isLead || opensRecipe(selections) {
-			if at, atHand := g.find(n.in, name); atHand && n.in.cellAt(at).result == nil {
-				g.beginStep(n, at, selections)
+		if isLead := leads && k.isLead(n.in, name); isLead || opensRecipe(selections) {
+			if at, atHand := k.recipes.find(n.in, name); atHand && n.in.cellAt(at).result == nil {
+				k.beginStep(n, at, selections)
 				pause = pause || isLead
 			}
 		}
 	}
-	return pause || g.unsent() > found
+	return pause || k.unsent() > found
 }
 
 // unsent counts the steps that may be about to be wanted.
-func (g *Graph) unsent() int { return len(g.Asks) + g.turn.unidentified.Len() }
+func (g *ground) unsent() int { return len(g.Asks) + g.turn.unidentified.Len() }
 
 // hasEarlyWants says whether looking ahead has found steps that should leave before the walk goes on.
 func (g *Graph) hasEarlyWants() bool {
 	t := &g.turn
-	return len(g.agenda) == 0 && len(t.paused) > 0 && t.paused[0].next == 0 && g.unsent() > 0 && t.early < maxEarlyWants
+	return len(g.nodes.agenda) == 0 && len(t.paused) > 0 && t.paused[0].next == 0 &&
+		g.unsent() > 0 && t.early < maxEarlyWants
 }
 
 func (g *Graph) sendEarly() {
@@ -173,7 +174,7 @@ func (g *Graph) sendEarly() {
 		t.early = maxEarlyWants
 	}
 	for t.unidentified.Len() > 0 && len(g.Asks) < longestLeads && g.hasBudget() {
-		g.identifyBatch()
+		g.Resolver.identifyBatch()
 	}
 	t.unidentified.batch = 0
 }

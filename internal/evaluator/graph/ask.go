@@ -33,8 +33,8 @@ func (a *Ask) Workspace() *Workspace { return a.resolution.workspace }
 // A step whose entry is in quarantine takes the successor of its identity, and so on. A build goes by the
 // rules from before its acceptance. All that they cover is in the trace by then, so a look-up finds
 // it, no run is answered with it, and a later query sees what the build saw.
-func (g *Graph) LookUp(lookUp func([]step.ID) ([]*step.Entry, error)) error {
-	for _, list := range [...]*[]*Ask{&g.Asks, &g.Searches} {
+func (rs *resolver) LookUp(lookUp func([]step.ID) ([]*step.Entry, error)) error {
+	for _, list := range [...]*[]*Ask{&rs.Asks, &rs.Searches} {
 		for done := 0; done < len(*list); {
 			open := (*list)[done:]
 			ids := make([]step.ID, len(open))
@@ -48,7 +48,7 @@ func (g *Graph) LookUp(lookUp func([]step.ID) ([]*step.Entry, error)) error {
 			var held []*Ask
 			*list = (*list)[:done]
 			for i, ask := range open {
-				if ask.Entry = entries[i]; g.config.Quarantine.Holds(ask.Entry) {
+				if ask.Entry = entries[i]; rs.config.Quarantine.Holds(ask.Entry) {
 					held = append(held, ask)
 				} else {
 					*list = append(*list, ask)
@@ -56,7 +56,7 @@ func (g *Graph) LookUp(lookUp func([]step.ID) ([]*step.Entry, error)) error {
 			}
 			done = len(*list)
 			for _, ask := range held {
-				g.succeed(ask)
+				rs.succeed(ask)
 			}
 		}
 	}
@@ -64,8 +64,8 @@ func (g *Graph) LookUp(lookUp func([]step.ID) ([]*step.Entry, error)) error {
 }
 
 // AskAgain has the steps that wait for their identities resolved once more, if the trace may now have entries for them.
-func (g *Graph) AskAgain(lookUp func([]step.ID) ([]*step.Entry, error)) error {
-	waits := slices.Collect(g.waits.All())
+func (ws *waits) AskAgain(lookUp func([]step.ID) ([]*step.Entry, error)) error {
+	waits := slices.Collect(ws.table.All())
 	ids := make([]step.ID, len(waits))
 	for i, w := range waits {
 		ids[i] = w.resolution.id
@@ -75,34 +75,35 @@ func (g *Graph) AskAgain(lookUp func([]step.ID) ([]*step.Entry, error)) error {
 		if entry == nil && waits[i].resolution.workspace == nil {
 			continue
 		}
-		for n := g.takeWait(ids[i]); n != nil; n = n.twin {
-			g.agenda = append(g.agenda, waiter{node: n, reference: wholeNode})
+		for n := ws.takeWait(ids[i]); n != nil; n = n.twin {
+			ws.nodes.agenda = append(ws.nodes.agenda, waiter{node: n, reference: wholeNode})
 		}
 	}
 	return err
 }
 
-func (g *Graph) succeed(held *Ask) {
-	for n := g.takeWait(held.ID); n != nil; {
+func (rs *resolver) succeed(held *Ask) {
+	for n := rs.waits.takeWait(held.ID); n != nil; {
 		twin := n.twin
-		g.remember(n, n.awaited, held.Entry)
-		g.awaitIdentity(n, n.awaited.successor(), &Ask{Made: held.Made, page: held.page, index: held.index, inputs: held.inputs})
+		rs.remember(n, n.awaited, held.Entry)
+		ask := &Ask{Made: held.Made, page: held.page, index: held.index, inputs: held.inputs}
+		rs.waits.awaitIdentity(n, n.awaited.successor(), ask)
 		n = twin
 	}
 }
 
 // Hit answers an ask with its entry.
-func (g *Graph) Hit(ask *Ask) {
-	if g.sample.draws(ask.Entry, &g.config) {
-		g.audit(ask)
+func (rs *resolver) Hit(ask *Ask) {
+	if rs.sample.draws(ask.Entry, &rs.config) {
+		rs.audit(ask)
 	}
-	g.Answer(&step.Answer{ID: ask.ID, Entry: ask.Entry})
+	rs.Answer(&step.Answer{ID: ask.ID, Entry: ask.Entry})
 }
 
 // Want returns the want for an ask. If that has an entry, it is for a rerun.
-func (g *Graph) Want(ask *Ask) step.Want {
-	want := step.Want{Task: ask.sharedTask(), Remaining: g.pathToEnd(ask.node)}
-	g.noteWanted(ask.node, want.Task)
+func (ws *waits) Want(ask *Ask) step.Want {
+	want := step.Want{Task: ask.sharedTask(), Remaining: ws.nodes.pathToEnd(ask.node)}
+	ws.noteWanted(ask.node, want.Task)
 	return want
 }
 

@@ -34,9 +34,10 @@ func (s *sample) draws(entry *step.Entry, config *Config) bool {
 		draw(entry, config) < s.share
 }
 
-func (g *Graph) audit(hit *Ask) {
-	s := &g.sample
-	s.hits = append(s.hits, drawnHit{step.Audit{Task: hit.task(), Builder: hit.Entry.Builder}, draw(hit.Entry, &g.config)})
+func (rs *resolver) audit(hit *Ask) {
+	s := &rs.sample
+	audit := step.Audit{Task: hit.task(), Builder: hit.Entry.Builder}
+	s.hits = append(s.hits, drawnHit{audit, draw(hit.Entry, &rs.config)})
 	for len(s.hits) > MaxAudits {
 		s.share *= 0.75
 		s.hits = slices.DeleteFunc(s.hits, func(hit drawnHit) bool { return hit.draw >= s.share })
@@ -44,8 +45,8 @@ func (g *Graph) audit(hit *Ask) {
 }
 
 // Audits returns a share of the build's hits, as reruns.
-func (g *Graph) Audits() (audits []step.Audit) {
-	for _, hit := range g.sample.hits {
+func (rs *resolver) Audits() (audits []step.Audit) {
+	for _, hit := range rs.sample.hits {
 		audits = append(audits, hit.Audit)
 	}
 	return audits

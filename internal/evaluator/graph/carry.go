@@ -108,31 +108,31 @@ func (c *carrier) forgetPartial() {
 }
 
 // carry completes a workspace step with the result of its last visit, or returns false.
-func (g *Graph) carry(n *node, page *Page, inputs []*content.Node, last *lastVisit) bool {
-	r, t := last.resolution, &g.turn
+func (rs *resolver) carry(n *node, page *Page, inputs []*content.Node, last *lastVisit) bool {
+	r, t := last.resolution, &rs.turn
 	result := cmp.Or(last.carried, r.result.Load())
-	if g.carrier.outlines == nil || result == nil || result.epoch.Load() < g.epoch || result.Entry.Unreproducible ||
-		r.image != t.image || !r.workspace.serves(g.config.Quarantine) || result.isIn(g.config.Quarantine) ||
-		g.sample.draws(&result.Entry, &g.config) {
+	if rs.carrier.outlines == nil || result == nil || result.epoch.Load() < rs.epoch || result.Entry.Unreproducible ||
+		r.image != t.image || !r.workspace.serves(rs.config.Quarantine) || result.isIn(rs.config.Quarantine) ||
+		rs.sample.draws(&result.Entry, &rs.config) {
 		return false
 	}
-	now := g.mount(page, int(n.at.index), inputs)
+	now := rs.mount(page, int(n.at.index), inputs)
 	t.mounts = page.AppendMounts(now, int(n.at.index), last.inputs)
-	holds, work := g.carrier.holds(r.workspace, result, t.mounts[len(now):], now)
+	holds, work := rs.carrier.holds(r.workspace, result, t.mounts[len(now):], now)
 	if t.budget -= work; !holds {
-		if g.carrier.wantsProbe() {
+		if rs.carrier.wantsProbe() {
 			t.budget, t.sendsEarly = 0, true
 		}
 		return false
 	}
 	key := keyOf(r.workspace.Families, now)
-	if !g.config.Policy.Accepts(key, &result.Entry) {
+	if !rs.config.Policy.Accepts(key, &result.Entry) {
 		return false
 	}
 	if !last.had(inputs) {
 		page.noteCarried(n.at.index, r, result, inputs)
 	}
-	g.needRetained(result)
-	g.completeWith(n, g.matches.carry(key, result, g.usage.steps))
+	rs.needRetained(result)
+	rs.completeWith(n, rs.matches.carry(key, result, rs.limits.steps))
 	return true
 }

@@ -45,14 +45,15 @@ type frame struct {
 
 // PathTo returns the chain of steps that held up the step last, and ends with that. Each is the
 // last to end of all that the next one needed. ended has the steps that the build waited for.
-// All Recipes must be in the working set.
+// All recipes must be in the working set.
 func (x Inspector) PathTo(last step.ID, ended map[step.ID]int64) (path []step.ID) {
 	f := pathFinder{
 		Inspector: x, ended: ended, links: map[step.ID]*link{}, cells: map[*cell]*link{},
 		generators: map[*instance]*link{}, references: map[*instance][][]knownLink{},
 	}
-	for i := range x.graph.requested {
-		f.stack = append(f.stack, frame{stop: stop{in: x.graph.opened[0], cell: new(cell), output: &x.graph.requested[i]}})
+	for i := range x.graph.build.requested {
+		output := stop{in: x.graph.Recipes.opened[0], cell: new(cell), output: &x.graph.build.requested[i]}
+		f.stack = append(f.stack, frame{stop: output})
 		for len(f.stack) > 0 {
 			if top := &f.stack[len(f.stack)-1]; f.advance(top) {
 				f.finish(top)

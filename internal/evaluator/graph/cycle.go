@@ -9,14 +9,14 @@ import (
 
 // FailCycles names the cycles among the pending nodes, which must have nothing else to wait for. Of those that overlap, it names one.
 func (g *Graph) FailCycles() {
-	if !g.failures.final && !g.checkNesting() {
+	if !g.failures.final && !g.Recipes.checkNesting() {
 		return
 	}
 	s := cycleSearch{graph: g, places: map[*node]int{}}
-	for _, in := range g.opened {
+	for _, in := range g.Recipes.opened {
 		for _, cells := range [...][]cell{in.outputs, in.steps} {
 			for i := range cells {
-				if n := g.pending[&cells[i]]; n != nil && s.places[n] == 0 && !g.failures.final {
+				if n := g.Recipes.pending[&cells[i]]; n != nil && s.places[n] == 0 && !g.failures.final {
 					s.from(n)
 				}
 			}
@@ -49,7 +49,7 @@ func (s *cycleSearch) from(start *node) {
 		if top.waiter++; s.places[n] == 0 {
 			s.enter(n)
 		} else if s.places[n] > named {
-			s.graph.failCycle(s.trail[s.places[n]-1:])
+			s.graph.failures.failCycle(s.trail[s.places[n]-1:])
 			named = len(s.trail)
 		}
 	}
@@ -61,7 +61,7 @@ func (s *cycleSearch) enter(n *node) {
 }
 
 // failCycle takes nodes of which each needs the one before, and the first the last.
-func (g *Graph) failCycle(cycle []trailStop) {
+func (f *failures) failCycle(cycle []trailStop) {
 	start := cycle[0].node
 	names := []string{start.describe()}
 	for i := len(cycle) - 1; i > 0 && len(names) < maxChain; i-- {
@@ -69,9 +69,9 @@ func (g *Graph) failCycle(cycle []trailStop) {
 	}
 	failure := step.Fail(step.Cycle, "%s needs %s", strings.Join(names, " needs "), names[0])
 	if start.kind == outputNode {
-		failure.Step = g.referenceOf(waiter{node: start}).Step
+		failure.Step = waiter{node: start}.target().Step
 	}
-	g.fail(start, failure)
+	f.fail(start, failure)
 }
 
 func (n *node) describe() string {

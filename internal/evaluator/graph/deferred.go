@@ -43,10 +43,10 @@ func (m *merging) noteTaken(inputs []*content.Node) {
 // it restarts the graph to make those, since they may have conflicts, and returns true.
 func (g *Graph) MakeUntaken() (restarted bool) {
 	f := &g.failures
-	if !g.config.KeepGoing || g.Ended() || g.merging.mustDefer() {
+	if !g.config.KeepGoing || g.Ended() || g.Merger.mustDefer() {
 		return false
 	}
-	for _, d := range g.merging.deferred {
+	for _, d := range g.Merger.deferred {
 		if !d.taken {
 			if f.undeferred == nil {
 				f.undeferred = map[culprit]bool{}
@@ -61,21 +61,22 @@ func (g *Graph) MakeUntaken() (restarted bool) {
 }
 
 // deferMerge completes n without merging, and returns false if n must be merged.
-func (g *Graph) deferMerge(n *node, page *Page, inputs []*content.Node) bool {
-	m := &g.merging
-	if m.isEager() || !n.forMerge || g.failures.undeferred[n.culprit()] && !m.mustDefer() {
+func (mg *merger) deferMerge(n *node, page *Page, inputs []*content.Node) bool {
+	m := &mg.merging
+	if m.isEager() || !n.forMerge || mg.failures.undeferred[n.culprit()] && !m.mustDefer() {
 		return false
 	}
-	mounts := g.mount(page, int(n.at.index), inputs)
+	mounts := mg.mount(page, int(n.at.index), inputs)
 	if !m.isDeferrable(mounts) {
 		return false
 	}
 	_, _, mounts = detach("", "", mounts)
 	value := content.Node{Ref: content.Ref{Size: int64(len(m.deferred))}, Kind: kindDeferred}
 	m.credit += flattenings * len(mounts)
-	m.deferred, g.usage.bytes = append(m.deferred, deferred{mounts: mounts, step: n.culprit()}), g.usage.bytes+int64(resolutionBytes+mountBytes*len(mounts))
+	m.deferred = append(m.deferred, deferred{mounts: mounts, step: n.culprit()})
+	mg.charged += int64(resolutionBytes + mountBytes*len(mounts))
 	m.noteTaken(inputs)
-	g.complete(n, valueResult(recipe.MergedOutput, value))
+	mg.nodes.complete(n, valueResult(recipe.MergedOutput, value))
 	return true
 }
 
@@ -102,14 +103,14 @@ const kindDeferred content.Kind = 0x11
 func isDeferred(value *content.Node) bool { return value.Kind == kindDeferred }
 
 // reopen makes a deferred step's cell untouched, unless a merge may take its value as it is.
-func (g *Graph) reopen(c *cell, forMerge bool) {
-	if len(g.merging.deferred) > 0 && c.result != nil && isDeferred(&c.result.output[0].Node) && (g.merging.isEager() || !forMerge) {
-		g.merging.deferred[c.result.output[0].Size].taken, c.result = true, nil
+func (mg *merger) reopen(c *cell, forMerge bool) {
+	if len(mg.deferred) > 0 && c.result != nil && isDeferred(&c.result.output[0].Node) && (mg.isEager() || !forMerge) {
+		mg.deferred[c.result.output[0].Size].taken, c.result = true, nil
 	}
 }
 
 // flatten puts the mounts of deferred merges in their places. It returns false if that cannot be done.
-func (g *Graph) flatten(mounts []content.Mount) (flat []content.Mount, ok bool) {
+func (mg *merger) flatten(mounts []content.Mount) (flat []content.Mount, ok bool) {
 	seen := map[content.Mount]bool{}
 	for open := slices.Clone(mounts); len(open) > 0; open = open[1:] {
 		switch mount := open[0]; {
@@ -119,28 +120,28 @@ func (g *Graph) flatten(mounts []content.Mount) (flat []content.Mount, ok bool) 
 			return nil, false
 		case !seen[mount]:
 			seen[mount] = true
-			for _, inner := range g.merging.deferred[mount.Node.Size].mounts {
+			for _, inner := range mg.deferred[mount.Node.Size].mounts {
 				open = append(open, content.Mount{Path: path.Join(mount.Path, inner.Path), Node: inner.Node})
 			}
 		}
 	}
-	g.turn.budget -= len(flat)
-	g.merging.credit -= len(flat) + len(seen)
-	return flat, g.merging.credit >= -smallMergeEntries || g.merging.mustDefer()
+	mg.turn.budget -= len(flat)
+	mg.credit -= len(flat) + len(seen)
+	return flat, mg.credit >= -smallMergeEntries || mg.mustDefer()
 }
 
 // turnEager has n visited again.
-func (g *Graph) turnEager(n *node) {
-	g.merging.eager, g.agenda = true, append(g.agenda, waiter{node: n, reference: wholeNode})
+func (mg *merger) turnEager(n *node) {
+	mg.eager, mg.nodes.agenda = true, append(mg.nodes.agenda, waiter{node: n, reference: wholeNode})
 }
 
 // recount has the graph start again, link by link, and returns false if that cannot lower its count of content.
 //
 // The end of a deferred chain also makes the subdirectories of its links, and those count. Link by link they do not,
 // and that count is the lowest of any walk. So a build is past the limit only if it is so link by link.
-func (g *Graph) recount() bool {
-	if g.merging.flattened && !g.failures.linkByLink {
-		g.failures.linkByLink, g.merging.recounts = true, true
+func (l *limits) recount() bool {
+	if l.flattened && !l.failures.linkByLink {
+		l.failures.linkByLink, l.turn.recounts = true, true
 	}
-	return g.merging.recounts
+	return l.turn.recounts
 }

@@ -21,6 +21,7 @@ const (
 
 // failures outlast a restart. On other images, only answered does.
 type failures struct {
+	config   *Config
 	answered map[step.ID]*step.Failure // so that no failed step runs again
 	list     []*step.Failure
 	listed   map[culprit]bool
@@ -52,24 +53,23 @@ func (f *failures) noteAnswered(answer *step.Answer) {
 }
 
 // failRun is fail for a step whose identity has been answered with a failure.
-func (g *Graph) failRun(n *node, id step.ID) {
-	g.listFailure(n, culprit{digest: id}, g.failures.answered[id])
+func (f *failures) failRun(n *node, id step.ID) {
+	f.listFailure(n, culprit{digest: id}, f.answered[id])
 }
 
 // fail leaves n, which may be nil, pending for ever. A limit ends even a build that keeps going.
-func (g *Graph) fail(n *node, failure *step.Failure) {
+func (f *failures) fail(n *node, failure *step.Failure) {
 	var blamed culprit
 	if n != nil {
 		blamed = n.culprit()
 	}
-	if g.listFailure(n, blamed, failure); failure.Name == step.LimitExceeded {
-		g.failures.final = g.runsSteps()
+	if f.listFailure(n, blamed, failure); failure.Name == step.LimitExceeded {
+		f.final = f.config.RunsSteps
 	}
 }
 
 // listFailure copies the failure, which may be shared with other builds, and gives it this build's names.
-func (g *Graph) listFailure(n *node, blamed culprit, shared *step.Failure) {
-	f := &g.failures
+func (f *failures) listFailure(n *node, blamed culprit, shared *step.Failure) {
 	if f.final || f.isFull() || f.listed[blamed] {
 		return
 	}
@@ -92,26 +92,26 @@ func (g *Graph) listFailure(n *node, blamed culprit, shared *step.Failure) {
 		f.listed = map[culprit]bool{}
 	}
 	f.list, f.listed[blamed] = append(f.list, &failure), true
-	f.final = g.runsSteps() && (!g.config.KeepGoing || f.isFull())
+	f.final = f.config.RunsSteps && (!f.config.KeepGoing || f.isFull())
 }
 
 func (f *failures) isFull() bool { return len(f.list) >= MaxFailures || f.bytes >= maxFailureBytes }
 
 // failReference returns what follow does for a reference that leads nowhere.
-func (g *Graph) failReference(w waiter, name step.FailureName, format string, args ...any) *content.Node {
-	if g.failures.final || g.failures.isFull() { // the message may be long
+func (f *failures) failReference(w waiter, name step.FailureName, format string, args ...any) *content.Node {
+	if f.final || f.isFull() { // the message may be long
 		return nil
 	}
-	reference := g.referenceOf(w)
+	reference := w.target()
 	failure := step.Fail(name, "in %s: %s", reference, fmt.Sprintf(format, args...))
 	failure.Step = reference.Step // stands unless a step needed the reference
-	g.fail(w.node, failure)
+	f.fail(w.node, failure)
 	return nil
 }
 
 // suggest is costly, so it serves only the first failure.
-func (g *Graph) suggest(name string, candidates func() []string) string {
-	if len(g.failures.list) > 0 {
+func (f *failures) suggest(name string, candidates func() []string) string {
+	if len(f.list) > 0 {
 		return ""
 	}
 	return recipe.Suggest(name, candidates())

@@ -13,11 +13,7 @@
 package graph
 
 import (
-	"strings"
-	"time"
-
 	"github.com/quarrylabs/quarry/internal/content"
-	"github.com/quarrylabs/quarry/internal/recipe"
 	"github.com/quarrylabs/quarry/internal/step"
 )
 
@@ -65,40 +61,46 @@ type Needs struct {
 }
 
 // A Graph is one evaluation of a build. It is not safe for concurrent use.
+//
+// It only divides the work into turns. Each other job has a part, which knows only parts that are listed before it.
 type Graph struct {
+	ground
+	Stalls     stalls     // what waits for content to be fetched
+	limits     limits     // what the build may take
+	Recipes    recipes    // the opened recipes, with their pages and cells
+	Hints      hints      // the steps that will soon be wanted
+	nodes      nodes      // what is unfinished, and who waits for it
+	Merger     merger     // steps without a command, and the trees of all steps
+	Waits      waits      // steps that wait for an answer about their identities
+	identifier identifier // from a step's inputs to its identity
+	Resolver   resolver   // from there to its result
+	walker     walker     // follows references, and begins the steps that they name
+
+	build *instance // that of the build's own node
+}
+
+// ground is what all the parts of a Graph work on.
+type ground struct {
 	Needs
 	Outputs  []content.Entry // not nil once the build has them all
 	Reported []*step.Entry   // those that it has used, and that have reports
 
+	config   Config
+	memo     *Memo
+	working  *WorkingSet
+	epoch    uint64 // the Memo's, when the graph began
+	charged  int64  // the memory of its instances, and of the shared things that it was the first to need
 	failures failures
-
-	config  Config
-	memo    *Memo
-	working *WorkingSet
-	epoch   uint64 // the Memo's, when the graph began
-
-	requested []recipe.Reference
-	instances map[content.Digest]*instance
-	opened    []*instance     // in order, since maps have none
-	pending   map[*cell]*node // but for those on the stack
-	agenda    []waiter
-	waits     step.Table[wait]
-	waiting   int // the waits that have nodes
-	progress  Progress
-
-	stalls  stalls
-	merging merging
-	hints   hints
-	matches matches
-	carrier carrier
-	sample  sample
-	usage   usage
-	turn    turn
+	progress Progress
+	turn     turn
 }
 
 // turn is the scratch space of Advance.
 type turn struct {
-	budget int     // of work
+	budget   int   // of work
+	merged   int64 // bytes
+	recounts bool  // the turn ends, and the graph restarts
+
 	stack  []*node // being visited, each within the one before
 	spare  []*node
 	values []*content.Node // a stack: what the dependencies of those steps give
@@ -116,89 +118,51 @@ type turn struct {
 	image    content.Digest
 }
 
-// A cell holds a result, or nil if it is untouched, or one of the two sentinels.
-type cell struct{ result *Result }
-
-var cellPending, cellWanted = new(Result), new(Result)
-
-func (c cell) done() *Result {
-	if c.result == cellPending || c.result == cellWanted {
-		return nil
-	}
-	return c.result
-}
-
-type nodeKind uint8
-
-const (
-	buildNode nodeKind = iota
-	outputNode
-	mergeNode
-	commandNode
-)
-
-// A node is an unfinished step, an unfinished output of a recipe, or the build itself.
-type node struct {
-	in   *instance
-	cell *cell
-	name string
-	at   position // of a step; an output has only an index
-
-	waiters []waiter
-	parent  *node       // the first to need it, which cannot finish before it
-	twin    *node       // the next node that resolved to the same identity
-	awaited *resolution // while it waits on its identity
-	hint    *hint
-
-	remaining  time.Duration // see pathToEnd; 0 until asked for
-	unresolved int32         // the references that it still waits for
-	next       int32         // while it is paused: the dependency to go on with
-	far        int32         // those references that wait on a node that is not near
-
-	kind      nodeKind
-	generator bool
-	leading   bool // see generatedPath
-	large     bool // its merge needs more than the usual room
-	entered   bool // its first visit has begun
-	visited   bool // and ended
-	listed    bool // in Graph.pending
-	forMerge  bool // its parent has no command, and takes its value whole
-	needsMade bool // it is a merge that cannot take deferred ones
-	standIn   bool // for one that was dropped: see wait.go
-	near      bool // see upcoming.go
-}
-
-func (n *node) isStep() bool { return n.kind >= mergeNode }
-
-// A waiter is one reference of a node: a step's dependency, or one of the build's outputs.
-type waiter struct {
-	node      *node
-	reference int32 // or wholeNode
-	plain     bool  // it selects nothing, so it is known as soon as its step is done
-}
-
-const wholeNode = -1
-
 // New returns a Graph that has done nothing yet. Close it.
 func New(config Config, memo *Memo) *Graph {
-	g := &Graph{config: config, memo: memo, working: &WorkingSet{memo: memo}}
-	g.Restart()
+	g := &Graph{ground: ground{config: config, memo: memo, working: &WorkingSet{memo: memo}}}
+	g.assemble()
 	return g
 }
 
 // Restart forgets all progress, but not which identities have been wanted.
 func (g *Graph) Restart() {
-	g.forgetNodes()
+	g.Waits.forgetNodes()
+	g.assemble()
+}
+
+// assemble makes all the parts anew.
+func (g *Graph) assemble() {
+	on, build := &g.ground, new(instance)
 	*g = Graph{
-		config: g.config, memo: g.memo, working: g.working, epoch: g.memo.Epoch(), waits: g.waits,
-		instances: map[content.Digest]*instance{},
-		pending:   map[*cell]*node{},
-		agenda:    []waiter{{node: &node{in: &instance{}}, reference: wholeNode}},
-		sample:    sample{share: g.config.AuditShare},
-		carrier:   carrier{outlines: g.config.Outlines, working: g.working},
-		failures:  g.failures,
-		merging:   merging{eager: g.failures.linkByLink},
+		ground: ground{config: g.config, memo: g.memo, working: g.working, epoch: g.memo.Epoch(), failures: g.failures},
+		Stalls: stalls{ground: on},
+		limits: limits{ground: on},
+		Recipes: recipes{
+			ground: on, stalls: &g.Stalls, limits: &g.limits,
+			instances: map[content.Digest]*instance{}, pending: map[*cell]*node{},
+		},
+		Hints: hints{ground: on, recipes: &g.Recipes},
+		nodes: nodes{
+			ground: on, limits: &g.limits, recipes: &g.Recipes, hints: &g.Hints,
+			agenda: []waiter{{node: &node{in: build}, reference: wholeNode}},
+		},
+		Merger: merger{
+			ground: on, stalls: &g.Stalls, limits: &g.limits, nodes: &g.nodes, merging: merging{eager: g.failures.linkByLink},
+		},
+		Waits:      waits{ground: on, hints: &g.Hints, nodes: &g.nodes, table: g.Waits.table},
+		identifier: identifier{ground: on, nodes: &g.nodes, merger: &g.Merger},
+		Resolver: resolver{
+			ground: on, limits: &g.limits, nodes: &g.nodes, merger: &g.Merger, waits: &g.Waits, identifier: &g.identifier,
+			sample: sample{share: g.config.AuditShare}, carrier: carrier{outlines: g.config.Outlines, working: g.working},
+		},
+		walker: walker{
+			ground: on, stalls: &g.Stalls, limits: &g.limits, recipes: &g.Recipes, hints: &g.Hints, nodes: &g.nodes,
+			merger: &g.Merger, resolver: &g.Resolver,
+		},
+		build: build,
 	}
+	g.failures.config = &g.config
 }
 
 // SetImages restarts the graph on other system images. A failure counts again only if the graph comes to it there.
@@ -208,26 +172,28 @@ func (g *Graph) SetImages(images map[string]content.Digest) {
 }
 
 // WorkingSet returns the content that the graph can see.
-func (g *Graph) WorkingSet() *WorkingSet { return g.working }
+func (g *ground) WorkingSet() *WorkingSet { return g.working }
 
 // Progress counts the steps so far.
 func (g *Graph) Progress() Progress {
 	progress := g.progress
 	if !g.Ended() {
-		progress.Wanted = g.waits.Len()
+		progress.Wanted = g.Waits.table.Len()
 	}
 	return progress
 }
 
-func (g *Graph) runsSteps() bool { return g.config.RunsSteps }
+func (g *ground) runsSteps() bool { return g.config.RunsSteps }
 
 // Ended says whether there is nothing more to find out.
-func (g *Graph) Ended() bool { return g.Outputs != nil || g.failures.final }
+func (g *ground) Ended() bool { return g.Outputs != nil || g.failures.final }
 
 // Busy says whether Advance has work.
-func (g *Graph) Busy() bool { return (g.walking() || g.turn.unidentified.Len() > 0) && !g.Ended() }
+func (g *Graph) Busy() bool {
+	return (g.nodes.walking() || g.turn.unidentified.Len() > 0) && !g.Ended()
+}
 
-func (g *Graph) walking() bool { return len(g.agenda)+len(g.turn.paused) > 0 }
+func (ns *nodes) walking() bool { return len(ns.agenda)+len(ns.turn.paused) > 0 }
 
 // The work of one turn, which keeps a large build from holding a processor for long.
 const (
@@ -239,145 +205,33 @@ const (
 	maxSpareNodes = asksPerBatch
 )
 
-func (g *Graph) hasBudget() bool {
-	return g.turn.budget > 0 && g.merging.bytes < mergedBytesPerTurn && !g.merging.recounts
+func (g *ground) hasBudget() bool {
+	return g.turn.budget > 0 && g.turn.merged < mergedBytesPerTurn && !g.turn.recounts
 }
 
 // Advance does one turn's work.
 func (g *Graph) Advance() {
-	if g.work(); g.merging.recounts && !g.Ended() {
+	if g.work(); g.turn.recounts && !g.Ended() {
 		g.Restart()
 	}
 }
 
 func (g *Graph) work() {
-	stalled := len(g.stalls.waiters)
+	stalled := len(g.Stalls.waiters)
 	g.turn.sendsEarly = false
-	for g.turn.budget, g.merging.bytes = WorkPerTurn, 0; g.hasBudget() && g.Busy(); g.turn.budget-- {
+	for g.turn.budget, g.turn.merged = WorkPerTurn, 0; g.hasBudget() && g.Busy(); g.turn.budget-- {
 		switch {
 		case g.hasEarlyWants():
 			g.sendEarly()
 			return
-		case len(g.agenda) > 0 && g.turn.unidentified.Len() < maxUnidentified:
-			g.wake()
-		case g.walking() && g.turn.unidentified.Len() < maxUnidentified:
-			g.unpause()
-		case !g.walking() && len(g.stalls.waiters) > stalled:
+		case len(g.nodes.agenda) > 0 && g.turn.unidentified.Len() < maxUnidentified:
+			g.walker.wake()
+		case g.nodes.walking() && g.turn.unidentified.Len() < maxUnidentified:
+			g.walker.unpause()
+		case !g.nodes.walking() && len(g.Stalls.waiters) > stalled:
 			return // what is stalled may be more urgent
-		case g.identifyBatch():
+		case g.Resolver.identifyBatch():
 			return // so that its wants leave now
-		}
-	}
-}
-
-// wake takes the last waiter on the agenda.
-func (g *Graph) wake() {
-	last := len(g.agenda) - 1
-	w := g.agenda[last]
-	g.agenda = g.agenda[:last]
-	switch n := w.node; {
-	case w.reference == wholeNode:
-		g.visit(n)
-	case w.plain || g.follow(w) != nil: // or else w waits again
-		if n.unresolved--; n.unresolved == 0 {
-			g.visit(n)
-		} else {
-			g.considerHint(n)
-		}
-	}
-}
-
-func (g *Graph) spareNode() (n *node) {
-	t := &g.turn
-	if len(t.spare) == 0 {
-		return &node{}
-	}
-	n, t.spare = t.spare[len(t.spare)-1], t.spare[:len(t.spare)-1]
-	return n
-}
-
-// begin starts on a cell that has no node and no result, whose node is as given. It may be done at once.
-func (g *Graph) begin(template *node) {
-	n := g.spareNode()
-	template.waiters = n.waiters[:0]
-	*n = *template
-	n.cell.result = cellPending
-	if len(g.turn.stack) < maxVisitDepth && g.hasBudget() {
-		g.visit(n)
-	} else {
-		g.agenda = append(g.agenda, waiter{node: n, reference: wholeNode})
-	}
-	if template.cell.result == cellPending {
-		n.listed, n.name, g.pending[n.cell] = true, strings.Clone(n.name), n
-		g.usage.mostPending = max(g.usage.mostPending, len(g.pending))
-		if n.isStep() {
-			n.in.pages[n.at.page].pending++
-		}
-	}
-}
-
-// await returns the result of a cell that has been begun, or else leaves w waiting for it.
-func (g *Graph) await(c *cell, w waiter) *Result {
-	if c.result != cellPending {
-		return c.result
-	}
-	n := g.pending[c]
-	for i := 0; n == nil; i++ {
-		if g.turn.stack[i].cell == c {
-			n = g.turn.stack[i]
-		}
-	}
-	if n.waiters = append(n.waiters, w); !n.near {
-		w.node.far++
-	}
-	return nil
-}
-
-func (g *Graph) complete(n *node, result *Result) {
-	g.working.used = true
-	if n.listed || len(n.waiters) > 0 {
-		g.noteNear(n)
-		g.agenda = append(g.agenda, n.waiters...)
-	}
-	g.unlist(n)
-	g.retire(n, result)
-}
-
-func (g *Graph) unlist(n *node) {
-	if !n.listed {
-		return
-	}
-	if delete(g.pending, n.cell); n.isStep() {
-		n.in.pages[n.at.page].pending--
-	}
-}
-
-func (g *Graph) retire(n *node, result *Result) {
-	if n.cell.result = result; len(g.turn.spare) < maxSpareNodes {
-		g.turn.spare = append(g.turn.spare, n)
-	}
-}
-
-// Entries yields the trace entries that the build has used so far.
-func (g *Graph) Entries(yield func(*step.Entry) bool) {
-	for _, in := range g.opened {
-		for _, c := range in.steps {
-			if result := c.done(); result != nil && result.Entry.ID != (step.ID{}) && !yield(&result.Entry) {
-				return
-			}
-		}
-	}
-}
-
-// Values yields all that the finished steps give, merges too.
-func (g *Graph) Values(yield func(content.Node) bool) {
-	for _, in := range g.opened {
-		for _, c := range in.steps {
-			for i := 0; c.done() != nil && i < len(c.result.Entry.Outputs); i++ {
-				if value := &c.result.Entry.Outputs[i].Node; !isDeferred(value) && !yield(*value) {
-					return
-				}
-			}
 		}
 	}
 }

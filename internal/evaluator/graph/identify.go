@@ -32,6 +32,13 @@ const (
 	identifiedBytesPerTurn = 2 * mergedBytesPerTurn
 )
 
+// An identifier finds identities. Each is a function of the step's command, image and inputs alone.
+type identifier struct {
+	*ground
+	nodes  *nodes
+	merger *merger
+}
+
 // unidentified is a heap of steps whose inputs are known.
 type unidentified struct {
 	jobs   []*identification
@@ -70,29 +77,33 @@ type identification struct {
 }
 
 // identify returns nil if n is put off or the build has failed.
-func (g *Graph) identify(n *node, page *Page, inputs []*content.Node) *resolution {
-	index, light := int(n.at.index), g.identifyWork(n, page) < heavyWork
-	if n.large || light && g.memo.durations.last(n.name) == 0 {
-		job := identification{node: n, page: page, inputs: inputs, image: g.turn.image}
-		job.run(g.mount(page, index, inputs), g.mergeLimit(), g.working)
+func (d *identifier) identify(n *node, page *Page, inputs []*content.Node) *resolution {
+	index, light := int(n.at.index), d.identifyWork(n, page) < heavyWork
+	if n.large || light && d.memo.durations.last(n.name) == 0 {
+		job := identification{node: n, page: page, inputs: inputs, image: d.turn.image}
+		job.run(d.mount(page, index, inputs), d.merger.mergeLimit(), d.working)
 		if job.isNew {
-			g.turn.budget -= mergeWork
+			d.turn.budget -= mergeWork
 		}
-		return g.conclude(&job)
+		return d.conclude(&job)
 	}
 	if light && page.visits[index].Load() == nil { // often only the page is new
-		if r, _ := g.memo.resolutions.Get(memoKey(page.Command(index), g.turn.image, g.mount(page, index, inputs))); r != nil {
+		key := memoKey(page.Command(index), d.turn.image, d.mount(page, index, inputs))
+		if r, _ := d.memo.resolutions.Get(key); r != nil {
 			return r
 		}
 	}
-	u := &g.turn.unidentified
+	u := &d.turn.unidentified
 	u.serial++
-	heap.Push(u, &identification{remaining: g.pathToEnd(n), serial: u.serial, node: n, page: page, inputs: slices.Clone(inputs), image: g.turn.image})
+	heap.Push(u, &identification{
+		remaining: d.nodes.pathToEnd(n), serial: u.serial,
+		node: n, page: page, inputs: slices.Clone(inputs), image: d.turn.image,
+	})
 	return nil
 }
 
-func (g *Graph) identifyWork(n *node, page *Page) int {
-	return min(resolveWork+mergeWork+page.Inputs(int(n.at.index))+int(g.merging.last/mergedBytesPerWork), maxStepWork)
+func (d *identifier) identifyWork(n *node, page *Page) int {
+	return min(resolveWork+mergeWork+page.Inputs(int(n.at.index))+int(d.merger.last/mergedBytesPerWork), maxStepWork)
 }
 
 func (j *identification) run(mounts []content.Mount, limit int, working *WorkingSet) {
@@ -109,49 +120,49 @@ func (j *identification) run(mounts []content.Mount, limit int, working *Working
 	}
 }
 
-func (g *Graph) conclude(job *identification) *resolution {
-	if g.merging.last = job.madeBytes; job.isNew {
-		g.usage.bytes += resolutionBytes
+func (d *identifier) conclude(job *identification) *resolution {
+	if d.merger.last = job.madeBytes; job.isNew {
+		d.charged += resolutionBytes
 	}
-	if !g.acceptMerge(job.node, job.madeBytes, job.err) {
+	if !d.merger.acceptMerge(job.node, job.madeBytes, job.err) {
 		return nil
 	}
 	return job.resolution
 }
 
 // identifyBatch says whether it was as large as it might be.
-func (g *Graph) identifyBatch() (full bool) {
-	u, work := &g.turn.unidentified, 0
+func (rs *resolver) identifyBatch() (full bool) {
+	u, work := &rs.turn.unidentified, 0
 	var jobs []*identification
 	for size := max(firstBatch, 2*u.batch); u.Len() > 0 && !full; {
 		job := heap.Pop(u).(*identification)
 		if visit := job.page.visits[job.node.at.index].Load(); visit.had(job.inputs) && visit.resolution.image == job.image {
-			g.resolveAs(job.node, job.page, visit, nil) // another build has come to it meanwhile
+			rs.resolveAs(job.node, job.page, visit, nil) // another build has come to it meanwhile
 			work += resolveWork + mergeWork
 			full = work >= WorkPerTurn
 			continue
 		}
-		work += g.identifyWork(job.node, job.page)
+		work += rs.identifier.identifyWork(job.node, job.page)
 		jobs = append(jobs, job)
 		full = len(jobs) == size || work >= WorkPerTurn
 	}
-	u.batch, g.turn.budget = len(jobs), g.turn.budget-work
-	done := g.runJobs(jobs, min(1+work/workPerWorker, runtime.GOMAXPROCS(0), maxWorkers))
+	u.batch, rs.turn.budget = len(jobs), rs.turn.budget-work
+	done := rs.identifier.runJobs(jobs, min(1+work/workPerWorker, runtime.GOMAXPROCS(0), maxWorkers))
 	for _, job := range jobs[done:] {
 		heap.Push(u, job)
 	}
 	for _, job := range jobs[:done] {
 		if n := job.node; errors.Is(job.err, content.ErrMergeTooLarge) {
-			n.large, g.agenda = true, append(g.agenda, waiter{node: n, reference: wholeNode})
-		} else if r := g.conclude(job); r != nil {
-			g.resolveAs(n, job.page, job.page.noteVisit(n.at.index, r, job.inputs), nil)
+			n.large, rs.nodes.agenda = true, append(rs.nodes.agenda, waiter{node: n, reference: wholeNode})
+		} else if r := rs.identifier.conclude(job); r != nil {
+			rs.resolveAs(n, job.page, job.page.noteVisit(n.at.index, r, job.inputs), nil)
 		}
 	}
 	return full || done < len(jobs)
 }
 
 // runJobs returns how many it has run. What a merge costs is known only afterwards, so each worker stops once it has done a turn's worth.
-func (g *Graph) runJobs(jobs []*identification, workers int) (done int) {
+func (d *identifier) runJobs(jobs []*identification, workers int) (done int) {
 	var taken atomic.Int64
 	inParallel(workers, func() {
 		var mounts []content.Mount
@@ -162,7 +173,7 @@ func (g *Graph) runJobs(jobs []*identification, workers int) (done int) {
 			}
 			job := jobs[i]
 			mounts = job.page.AppendMounts(mounts[:0], int(job.node.at.index), job.inputs)
-			job.run(mounts, g.smallLimit(), g.working)
+			job.run(mounts, d.merger.smallLimit(), d.working)
 			if bytes += job.madeBytes; errors.Is(job.err, content.ErrMergeTooLarge) {
 				bytes += mergedBytesPerTurn
 			}
@@ -192,7 +203,7 @@ func inParallel(workers int, work func()) {
 }
 
 // mount pairs a step's inputs with their paths. The result lasts until the next call.
-func (g *Graph) mount(page *Page, index int, inputs []*content.Node) []content.Mount {
+func (g *ground) mount(page *Page, index int, inputs []*content.Node) []content.Mount {
 	t := &g.turn
 	t.mounts = page.AppendMounts(t.mounts[:0], index, inputs)
 	t.budget -= resolveWork + len(t.mounts)

@@ -26,10 +26,10 @@ type Description struct {
 	Sources []string // for each input, the step with a command that made it, or ""
 }
 
-// Recipes returns those that the graph has opened.
-func (g *Graph) Recipes() []content.Node {
-	blobs := make([]content.Node, len(g.opened))
-	for i, in := range g.opened {
+// Blobs returns the recipes that the graph has opened.
+func (r *recipes) Blobs() []content.Node {
+	blobs := make([]content.Node, len(r.opened))
+	for i, in := range r.opened {
 		blobs[i] = in.blob
 	}
 	return blobs
@@ -43,9 +43,9 @@ func (g *Graph) Inspect() Inspector { return Inspector{g} }
 
 // Steps yields the steps that were resolved, of those pages that are at hand. Those of one identity are yielded each.
 func (x Inspector) Steps(yield func(Step) bool) {
-	for _, in := range x.graph.opened {
+	for _, in := range x.graph.Recipes.opened {
 		for page := range uint32(len(in.pages)) {
-			p := x.graph.hold(in, page)
+			p := x.graph.Recipes.hold(in, page)
 			for i := 0; p != nil && i < p.Len(); i++ {
 				if s := x.stepAt(in, position{page, uint32(i)}); s.ID != (step.ID{}) && !yield(s) {
 					return
@@ -57,11 +57,11 @@ func (x Inspector) Steps(yield func(Step) bool) {
 
 // HasPagesOfDone says whether Steps will leave out none that is done.
 func (x Inspector) HasPagesOfDone() bool {
-	for _, in := range x.graph.opened {
+	for _, in := range x.graph.Recipes.opened {
 		steps := in.steps
 		for page := len(in.pages) - 1; page >= 0; page-- {
 			start := in.pages[page].start
-			if x.graph.hold(in, uint32(page)) == nil && slices.ContainsFunc(steps[start:], func(c cell) bool { return c.done() != nil }) {
+			if x.graph.Recipes.hold(in, uint32(page)) == nil && slices.ContainsFunc(steps[start:], func(c cell) bool { return c.done() != nil }) {
 				return false
 			}
 			steps = steps[:start]
@@ -84,7 +84,7 @@ func (x Inspector) identity(c *cell) step.ID {
 	if result := c.done(); result != nil {
 		return result.Entry.ID
 	}
-	if n := x.graph.pending[c]; n != nil && n.awaited != nil {
+	if n := x.graph.Recipes.pending[c]; n != nil && n.awaited != nil {
 		return n.awaited.id
 	}
 	return step.ID{}
@@ -93,23 +93,23 @@ func (x Inspector) identity(c *cell) step.ID {
 // Describe returns the steps of one name, of which each recipe may have one. If it returns
 // blobs too, the steps are incomplete: put those in the working set, and call it again.
 func (x Inspector) Describe(name string) (steps []*Description, missing []content.Node) {
-	others := x.graph.stalls
-	x.graph.stalls = stalls{}
-	defer func() { x.graph.stalls = others }()
-	for _, in := range x.graph.opened {
+	others := x.graph.Stalls
+	x.graph.Stalls = stalls{ground: others.ground}
+	defer func() { x.graph.Stalls = others }()
+	for _, in := range x.graph.Recipes.opened {
 		at, found := x.locate(in, name)
 		if !found || in.pages[at.page].Command(int(at.index)) == "" {
 			continue
 		}
 		c := in.cellAt(at)
-		if n := x.graph.pending[c]; c.done() != nil || n != nil && n.visited && n.unresolved == 0 {
+		if n := x.graph.Recipes.pending[c]; c.done() != nil || n != nil && n.visited && n.unresolved == 0 {
 			steps = append(steps, x.describe(in, at))
 		}
 	}
-	if x.graph.stalls.malformed {
+	if x.graph.Stalls.malformed {
 		return nil, nil
 	}
-	return steps, x.graph.stalls.blobs
+	return steps, x.graph.Stalls.blobs
 }
 
 // describe takes a step whose inputs are known, so following them again can only stall.
@@ -119,7 +119,7 @@ func (x Inspector) describe(in *instance, at position) *Description {
 	values := make([]*content.Node, len(uses))
 	unfilled := p.AppendMounts(nil, index, values)
 	for i, dependency := range uses {
-		values[i] = x.graph.followInput(waiter{node: probe, reference: dependency}, p)
+		values[i] = x.graph.walker.followInput(waiter{node: probe, reference: dependency}, p)
 	}
 	d := &Description{Step: x.stepAt(in, at), Image: *x.graph.imageFor(p.Command(index)), Sources: make([]string, len(unfilled))}
 	d.Name, d.Command, d.Inputs = detach(d.Name, p.Command(index), p.AppendMounts(nil, index, values))
@@ -133,8 +133,8 @@ func (x Inspector) describe(in *instance, at position) *Description {
 
 // locate returns a step and holds its page. It finds none if that has to be fetched, and asks for it.
 func (x Inspector) locate(in *instance, name string) (at position, found bool) {
-	if at, found = x.graph.find(in, name); in.pages[at.page].Page == nil {
-		x.graph.needFetched(in.pageBlob(at.page))
+	if at, found = x.graph.Recipes.find(in, name); in.pages[at.page].Page == nil {
+		x.graph.Stalls.needFetched(in.pageBlob(at.page))
 	}
 	return at, found
 }
@@ -169,7 +169,7 @@ func (x Inspector) stops(in *instance, reference *recipe.Reference) iter.Seq[sto
 			if len(selection.Path) > 0 || value == nil {
 				return
 			}
-			opened, c := x.graph.outputCell(value, selection.Output)
+			opened, c := x.graph.Recipes.outputCell(value, selection.Output)
 			if c == nil || !yield(stop{in: opened, cell: c, output: opened.root.Output(selection.Output)}) || c.done() == nil {
 				return
 			}

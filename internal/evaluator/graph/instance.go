@@ -9,6 +9,20 @@ import (
 	"github.com/quarrylabs/quarry/internal/step"
 )
 
+// recipes has one instance for each recipe that the build has opened, however it was reached.
+type recipes struct {
+	*ground
+	stalls *stalls
+	limits *limits
+
+	instances   map[content.Digest]*instance
+	opened      []*instance     // in order, since maps have none
+	pending     map[*cell]*node // but for those on the stack
+	mostPending int
+	held        []*pageState
+	targets     int // in all pageStates
+}
+
 // An instance is a recipe as opened by one build.
 type instance struct {
 	blob           content.Node
@@ -19,6 +33,7 @@ type instance struct {
 	last           position // of the step that was last searched for
 	depth          int      // by the first route to it
 	leadsTo        []*instance
+	requested      []recipe.Reference // only in that of the build's own node, which has nothing else
 }
 
 // A pageState is what one build knows of a page.
@@ -58,18 +73,18 @@ func (in *instance) findOutput(name string) (index int, found bool) {
 
 // open returns the build's one instance of a recipe that another leads to.
 // If it returns nil, w is stalled or the build has failed.
-func (g *Graph) open(w waiter, value content.Node, from *instance) *instance {
-	if in := g.instances[value.Digest]; in != nil {
-		g.noteRoute(from, in)
+func (r *recipes) open(w waiter, value content.Node, from *instance) *instance {
+	if in := r.instances[value.Digest]; in != nil {
+		r.limits.noteRoute(from, in)
 		return in
 	}
-	first := g.working.Page(value)
+	first := r.working.Page(value)
 	if first == nil {
-		g.stall(w, value)
+		r.stalls.stall(w, value)
 		return nil
 	}
 	root := first.Root
-	if !g.admit(w.node, value.Ref, root, from.depth) {
+	if !r.limits.admit(w.node, value.Ref, root, from.depth, len(r.opened)) {
 		return nil
 	}
 	in := &instance{
@@ -80,37 +95,38 @@ func (g *Graph) open(w waiter, value content.Node, from *instance) *instance {
 		in.pages[i].start = int32(start)
 		start += root.Pages[i-1].Steps
 	}
-	if g.usage.bytes += int64(instanceBytes + len(in.pages)*pageStateBytes); !first.charged.Swap(true) {
-		g.usage.bytes += first.weigh()
-		g.findLeads(in)
+	if r.charged += int64(instanceBytes + len(in.pages)*pageStateBytes); !first.charged.Swap(true) {
+		r.charged += first.weigh()
+		r.findLeads(in)
 	}
-	g.instances[value.Digest], g.opened = in, append(g.opened, in)
-	g.noteRoute(from, in)
+	r.instances[value.Digest], r.opened = in, append(r.opened, in)
+	r.limits.noteRoute(from, in)
 	return in
 }
 
 // hold returns a page, and keeps it at hand until the graph rests. It returns nil if the page has to be fetched.
-func (g *Graph) hold(in *instance, page uint32) *pageState {
+func (r *recipes) hold(in *instance, page uint32) *pageState {
 	p := &in.pages[page]
 	if p.Page != nil {
 		return p
 	}
 	found := in.first
 	if page > 0 {
-		if found = g.working.Page(in.pageBlob(page)); found == nil {
+		if found = r.working.Page(in.pageBlob(page)); found == nil {
 			return nil
 		}
 		if found.Len() != in.root.Pages[page-1].Steps {
-			g.fail(nil, step.Fail(step.InvalidRecipe, "%s: its pages do not hold as many steps as it says", in.blob.Digest))
-			g.stalls.malformed, g.failures.final = true, g.runsSteps()
+			const message = "%s: its pages do not hold as many steps as it says"
+			r.failures.fail(nil, step.Fail(step.InvalidRecipe, message, in.blob.Digest))
+			r.stalls.malformed, r.failures.final = true, r.runsSteps()
 			return nil
 		}
 	}
-	p.Page, g.usage.held = found, append(g.usage.held, p)
+	p.Page, r.held = found, append(r.held, p)
 	dependencies, uses := p.Dependencies()
 	if p.targets == nil {
 		p.targets = make([]int32, dependencies)
-		g.usage.targets += dependencies
+		r.targets += dependencies
 	}
 	if uses > 2*dependencies {
 		p.keepValues()
@@ -129,32 +145,32 @@ func (p *pageState) keepValues() {
 }
 
 // pageOf holds the page of w's step. If it returns nil, w is stalled.
-func (g *Graph) pageOf(w waiter) *pageState {
+func (r *recipes) pageOf(w waiter) *pageState {
 	n := w.node
-	p := g.hold(n.in, n.at.page)
+	p := r.hold(n.in, n.at.page)
 	if p == nil {
-		g.stall(w, n.in.pageBlob(n.at.page))
+		r.stalls.stall(w, n.in.pageBlob(n.at.page))
 	}
 	return p
 }
 
 // findStep returns a step of w's recipe, and holds its page. from is the page of w's step, or nil.
 // If it finds none, w is stalled or the build has failed.
-func (g *Graph) findStep(w waiter, from *pageState, name string) (at position, found bool) {
+func (r *recipes) findStep(w waiter, from *pageState, name string) (at position, found bool) {
 	in := w.node.in
 	if from != nil {
 		at = unpack(from.positions[w.reference].Load())
-		found = g.isAt(in, at, name)
+		found = r.isAt(in, at, name)
 	}
 	if !found {
 		// Dependencies tend to be in the order of their steps.
-		if at = (position{in.last.page, in.last.index + 1}); !g.isAt(in, at, name) {
-			if at, found = g.find(in, name); in.pages[at.page].Page == nil {
-				g.stall(w, in.blob) // all that is missing of it, or each level of the graph would take a round trip
+		if at = (position{in.last.page, in.last.index + 1}); !r.isAt(in, at, name) {
+			if at, found = r.find(in, name); in.pages[at.page].Page == nil {
+				r.stalls.stall(w, in.blob) // all that is missing of it, or each level of the graph would take a round trip
 				return at, false
 			}
 			if !found {
-				g.failReference(w, step.InvalidRecipe, "the sealed recipe has no step %q", name)
+				r.failures.failReference(w, step.InvalidRecipe, "the sealed recipe has no step %q", name)
 				return at, false
 			}
 		}
@@ -169,9 +185,9 @@ func (g *Graph) findStep(w waiter, from *pageState, name string) (at position, f
 }
 
 // find returns a step and holds its page, if that is at hand. It returns the page's number in any case.
-func (g *Graph) find(in *instance, name string) (at position, found bool) {
+func (r *recipes) find(in *instance, name string) (at position, found bool) {
 	at.page = in.pageFor(name)
-	p := g.hold(in, at.page)
+	p := r.hold(in, at.page)
 	if p == nil {
 		return at, false
 	}
@@ -179,10 +195,34 @@ func (g *Graph) find(in *instance, name string) (at position, found bool) {
 	return position{at.page, uint32(index)}, found
 }
 
-func (g *Graph) isAt(in *instance, at position, name string) bool {
+func (r *recipes) isAt(in *instance, at position, name string) bool {
 	if int(at.page) >= len(in.pages) {
 		return false
 	}
-	p := g.hold(in, at.page)
+	p := r.hold(in, at.page)
 	return p != nil && int(at.index) < p.Len() && p.Name(int(at.index)) == name
+}
+
+// Entries yields the trace entries that the build has used so far.
+func (r *recipes) Entries(yield func(*step.Entry) bool) {
+	for _, in := range r.opened {
+		for _, c := range in.steps {
+			if result := c.done(); result != nil && result.Entry.ID != (step.ID{}) && !yield(&result.Entry) {
+				return
+			}
+		}
+	}
+}
+
+// Values yields all that the finished steps give, merges too.
+func (r *recipes) Values(yield func(content.Node) bool) {
+	for _, in := range r.opened {
+		for _, c := range in.steps {
+			for i := 0; c.done() != nil && i < len(c.result.Entry.Outputs); i++ {
+				if value := &c.result.Entry.Outputs[i].Node; !isDeferred(value) && !yield(*value) {
+					return
+				}
+			}
+		}
+	}
 }

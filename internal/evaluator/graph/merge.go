@@ -20,18 +20,24 @@ type Merge struct {
 	storedInEpoch atomic.Uint64
 }
 
+// A merger makes trees, within bounds on each turn's time and memory, and has them stored before any step needs them.
+type merger struct {
+	*ground
+	stalls *stalls
+	limits *limits
+	nodes  *nodes
+	merging
+}
+
 // merging is the state of one graph's merges.
 type merging struct {
 	room       int        // the entries that the next merge may visit, if it is not a small one
-	bytes      int64      // merged in this turn
 	last       int64      // bytes of the last merge for an identity
 	searched   int64      // bytes, merged for searches that are yet to be placed
 	unstored   int64      // bytes
 	deferred   []deferred // see deferred.go
 	credit     int        // mounts that may yet be flattened
 	eager      bool
-	flattened  bool                    // a merge has taken deferred ones
-	recounts   bool                    // the turn ends, and the graph restarts
 	needless   int64                   // bytes, merged though that could have been deferred
 	deferrable map[content.Digest]bool // the trees of merges that were made all the same
 	unspent    map[*cell]int64         // see spendMerge
@@ -49,13 +55,13 @@ const (
 )
 
 // mostEntries bounds any merge, and thereby the directories that it opens: they fit in directoryRoom.
-func (g *Graph) mostEntries() int {
-	return int(min(g.config.Room/content.MergeBytesPerEntry, content.MaxMergeEntries))
+func (mg *merger) mostEntries() int {
+	return int(min(mg.config.Room/content.MergeBytesPerEntry, content.MaxMergeEntries))
 }
 
-func (g *Graph) smallLimit() int { return min(smallMergeEntries, g.mostEntries()) }
+func (mg *merger) smallLimit() int { return min(smallMergeEntries, mg.mostEntries()) }
 
-func (g *Graph) mergeLimit() int { return max(g.merging.room, g.smallLimit()) }
+func (mg *merger) mergeLimit() int { return max(mg.room, mg.smallLimit()) }
 
 func (m *merging) footprint() int64 {
 	return int64(m.room*content.MergeBytesPerEntry) + (m.searched+m.unstored)*parsedPerEncodedByte
@@ -63,17 +69,17 @@ func (m *merging) footprint() int64 {
 
 // HasBatch says whether the Needs should be met now. Asks go at once, unless that takes a round trip.
 func (g *Graph) HasBatch() bool {
-	return !g.walking() || g.turn.sendsEarly || g.Ended() ||
-		g.stalls.isDue(true) || len(g.Asks) > 0 && len(g.Store) == 0 && len(g.Retain) == 0 && len(g.Searches) == 0 ||
-		len(g.Asks)+len(g.Searches) >= asksPerBatch || g.merging.searched >= mergedBytesPerBatch ||
-		g.merging.unstored >= mergedBytesPerBatch
+	return !g.nodes.walking() || g.turn.sendsEarly || g.Ended() ||
+		g.Stalls.isDue(true) || len(g.Asks) > 0 && len(g.Store) == 0 && len(g.Retain) == 0 && len(g.Searches) == 0 ||
+		len(g.Asks)+len(g.Searches) >= asksPerBatch || g.Merger.searched >= mergedBytesPerBatch ||
+		g.Merger.unstored >= mergedBytesPerBatch
 }
 
 // TakeSearches empties Needs.Searches.
 func (g *Graph) TakeSearches() []*Ask {
 	searches := g.Searches
-	g.Searches, g.merging.searched = nil, 0
-	g.carrier.forgetPartial()
+	g.Searches, g.Merger.searched = nil, 0
+	g.Resolver.carrier.forgetPartial()
 	return searches
 }
 
@@ -82,26 +88,26 @@ func (g *Graph) TakeSearches() []*Ask {
 const keptBytes = 16 << 10
 
 // resolveMerge finishes a step that has no command.
-func (g *Graph) resolveMerge(n *node, page *Page, inputs []*content.Node) {
+func (mg *merger) resolveMerge(n *node, page *Page, inputs []*content.Node) {
 	const pinnedBytesPerInput = 256
 	var m *Merge
-	if visit := page.visits[n.at.index].Load(); visit.had(inputs) && g.serves(visit.resolution.merge) {
+	if visit := page.visits[n.at.index].Load(); visit.had(inputs) && mg.serves(visit.resolution.merge) {
 		m = visit.resolution.merge
-	} else if g.deferMerge(n, page, inputs) {
+	} else if mg.deferMerge(n, page, inputs) {
 		return
 	} else {
-		if m, _ = g.merge(n, page, inputs); m == nil {
+		if m, _ = mg.merge(n, page, inputs); m == nil {
 			return
 		}
-		g.merging.noteTaken(inputs)
+		mg.noteTaken(inputs)
 		// A page may keep a merge alive only if that is about the page's own weight.
-		if m.heldBytes() <= pinnedBytesPerInput*int64(len(g.turn.mounts)) && !slices.ContainsFunc(inputs, isDeferred) {
+		if m.heldBytes() <= pinnedBytesPerInput*int64(len(mg.turn.mounts)) && !slices.ContainsFunc(inputs, isDeferred) {
 			page.noteVisit(n.at.index, &resolution{merge: m}, inputs)
 		}
 	}
-	if g.spendMerge(n, m, g.mount(page, int(n.at.index), inputs)) {
-		g.needStored(m)
-		g.complete(n, m.result)
+	if mg.spendMerge(n, m, mg.mount(page, int(n.at.index), inputs)) {
+		mg.needStored(m)
+		mg.nodes.complete(n, m.result)
 	}
 }
 
@@ -113,82 +119,83 @@ func (m *Merge) heldBytes() int64 {
 }
 
 // serves says whether m's directories are stored, or can be.
-func (g *Graph) serves(m *Merge) bool {
-	return m.heldBytes() == m.bytes || m.storedInEpoch.Load() == g.memo.Epoch()
+func (mg *merger) serves(m *Merge) bool {
+	return m.heldBytes() == m.bytes || m.storedInEpoch.Load() == mg.memo.Epoch()
 }
 
 // merge returns the tree of n's inputs, which all steps with those inputs share.
 // It returns nil if n is put off or the build has failed.
-func (g *Graph) merge(n *node, page *Page, inputs []*content.Node) (m *Merge, isNew bool) {
-	mounts := g.mount(page, int(n.at.index), inputs)
+func (mg *merger) merge(n *node, page *Page, inputs []*content.Node) (m *Merge, isNew bool) {
+	mounts := mg.mount(page, int(n.at.index), inputs)
 	flattened := slices.ContainsFunc(inputs, isDeferred)
 	if flattened {
 		var ok bool
-		if mounts, ok = g.flatten(mounts); !ok {
-			n.needsMade = g.merging.mustDefer()
-			g.turnEager(n)
+		if mounts, ok = mg.flatten(mounts); !ok {
+			n.needsMade = mg.mustDefer()
+			mg.turnEager(n)
 			return nil, false
 		}
-		g.merging.flattened = true
+		mg.limits.flattened = true
 	}
 	key := memoKey("", content.Digest{}, mounts)
-	if m, known := g.memo.stored.Get(key); known && g.serves(m) {
+	if m, known := mg.memo.stored.Get(key); known && mg.serves(m) {
 		return m, false
 	}
-	if m, known := g.memo.merges.Get(key); known {
+	if m, known := mg.memo.merges.Get(key); known {
 		return m, false
 	}
-	g.turn.budget -= mergeWork
-	g.memo.consumers.record(n)
+	mg.turn.budget -= mergeWork
+	mg.memo.consumers.record(n)
 	_, _, mounts = detach("", "", mounts) // the directories' names are parts of the paths
-	tree, made, err := content.MergeWithin(g.mergeLimit(), mounts, g.working.Directory)
-	if _, missing := errors.AsType[*content.MissingError](err); flattened && err != nil && !missing && !g.merging.mustDefer() {
-		g.turnEager(n)
+	tree, made, err := content.MergeWithin(mg.mergeLimit(), mounts, mg.working.Directory)
+	if _, missing := errors.AsType[*content.MissingError](err); flattened && err != nil && !missing && !mg.mustDefer() {
+		mg.turnEager(n)
 		return nil, false
 	}
 	m = &Merge{key: key, result: valueResult(recipe.MergedOutput, tree), made: made}
 	for _, directory := range made {
 		m.bytes += directory.Size
 	}
-	if !g.acceptMerge(n, m.bytes, err) {
+	if !mg.acceptMerge(n, m.bytes, err) {
 		return nil, false
 	}
-	g.usage.bytes += resolutionBytes
-	return g.memo.merges.Add(key, m), true
+	mg.charged += resolutionBytes
+	return mg.memo.merges.Add(key, m), true
 }
 
-func (g *Graph) needStored(m *Merge) {
-	if _, queued := g.merging.storing[m]; queued || len(m.made) == 0 || m.storedInEpoch.Load() == g.memo.Epoch() {
+func (mg *merger) needStored(m *Merge) {
+	if _, queued := mg.storing[m]; queued || len(m.made) == 0 || m.storedInEpoch.Load() == mg.memo.Epoch() {
 		return
 	}
-	if g.merging.storing == nil {
-		g.merging.storing, g.working.unstored = map[*Merge]struct{}{}, map[content.Digest]*content.Directory{}
+	if mg.storing == nil {
+		mg.storing, mg.working.unstored = map[*Merge]struct{}{}, map[content.Digest]*content.Directory{}
 	}
-	g.merging.storing[m], g.Store = struct{}{}, append(g.Store, m)
-	g.merging.unstored += m.bytes
-	if g.merging.unstored >= mergedBytesPerBatch { // which ends the turn, also if they were only remembered
-		g.merging.bytes = mergedBytesPerTurn
+	mg.storing[m], mg.Store = struct{}{}, append(mg.Store, m)
+	mg.unstored += m.bytes
+	if mg.unstored >= mergedBytesPerBatch { // which ends the turn, also if they were only remembered
+		mg.turn.merged = mergedBytesPerTurn
 	}
 	for _, directory := range m.made {
-		g.working.unstored[directory.Digest] = g.working.Offer(directory)
+		mg.working.unstored[directory.Digest] = mg.working.Offer(directory)
 	}
 }
 
 // StoreUrgent makes durable only the directories that the first wants of a rebuild need, and says whether those are the Asks.
 // The others' may be thousands.
-func (g *Graph) StoreUrgent(store func([]*content.Blob) error) (urgent bool, err error) {
-	if u := &g.turn.unidentified; u.Len() == 0 || u.batch != firstBatch || len(g.Asks) > firstBatch || len(g.Searches) > 0 {
+func (mg *merger) StoreUrgent(store func([]*content.Blob) error) (urgent bool, err error) {
+	u := &mg.turn.unidentified
+	if u.Len() == 0 || u.batch != firstBatch || len(mg.Asks) > firstBatch || len(mg.Searches) > 0 {
 		return false, nil
 	}
 	var blobs []*content.Blob
 	var open []content.Ref
-	for _, ask := range g.Asks {
+	for _, ask := range mg.Asks {
 		for _, input := range ask.inputs {
 			open = append(open, input.Ref)
 		}
 	}
 	for seen := map[content.Digest]bool{}; len(open) > 0; open = open[1:] {
-		if directory := g.working.unstored[open[0].Digest]; directory != nil && !seen[directory.Digest] {
+		if directory := mg.working.unstored[open[0].Digest]; directory != nil && !seen[directory.Digest] {
 			seen[directory.Digest], blobs, open = true, append(blobs, directory.Blob()), append(open, directory.Below()...)
 		}
 	}
@@ -199,71 +206,71 @@ func (g *Graph) StoreUrgent(store func([]*content.Blob) error) (urgent bool, err
 }
 
 // StoreMerges empties Needs.Store, once store has made its directories durable.
-func (g *Graph) StoreMerges(store func([]*content.Blob) error) error {
-	if len(g.Store) == 0 {
+func (mg *merger) StoreMerges(store func([]*content.Blob) error) error {
+	if len(mg.Store) == 0 {
 		return nil
 	}
 	var blobs []*content.Blob
-	for _, m := range g.Store {
+	for _, m := range mg.Store {
 		for _, directory := range m.made {
 			blobs = append(blobs, directory.Blob())
 		}
 	}
-	epoch := g.memo.Epoch()
+	epoch := mg.memo.Epoch()
 	if err := store(blobs); err != nil {
 		return err
 	}
-	for _, m := range g.Store {
+	for _, m := range mg.Store {
 		if m.storedInEpoch.Store(epoch); m.bytes > keptBytes {
 			light := &Merge{key: m.key, result: m.result, bytes: m.bytes}
 			light.storedInEpoch.Store(epoch)
-			g.memo.stored.Replace(m.key, light)
+			mg.memo.stored.Replace(m.key, light)
 		}
 	}
-	g.forgetMerges()
+	mg.forgetMerges()
 	return nil
 }
 
 // ShedMerges is a query's StoreMerges. The build has stored all that it went on from, so many need not be held.
-func (g *Graph) ShedMerges() {
-	if g.merging.unstored >= mergedBytesPerBatch {
-		g.forgetMerges()
+func (mg *merger) ShedMerges() {
+	if mg.unstored >= mergedBytesPerBatch {
+		mg.forgetMerges()
 	}
 }
 
-func (g *Graph) forgetMerges() {
-	g.Store, g.merging.storing, g.merging.unstored, g.working.unstored = nil, nil, 0, nil
+func (mg *merger) forgetMerges() {
+	mg.Store, mg.storing, mg.unstored, mg.working.unstored = nil, nil, 0, nil
 }
 
 // acceptMerge takes the outcome of a merge within the limit. It returns false if n is
 // put off or the build has failed.
-func (g *Graph) acceptMerge(n *node, madeBytes int64, err error) bool {
-	m, w := &g.merging, waiter{node: n, reference: wholeNode}
-	most := g.mostEntries()
-	if room := g.mergeLimit(); errors.Is(err, content.ErrMergeTooLarge) && room < most {
+func (mg *merger) acceptMerge(n *node, madeBytes int64, err error) bool {
+	m, w := &mg.merging, waiter{node: n, reference: wholeNode}
+	most := mg.mostEntries()
+	if room := mg.mergeLimit(); errors.Is(err, content.ErrMergeTooLarge) && room < most {
 		// n comes first in the next turn, by when the scheduler has granted the memory.
-		m.room, m.bytes = min(4*room, most), mergedBytesPerTurn
-		g.agenda = append(g.agenda, w)
+		m.room, mg.turn.merged = min(4*room, most), mergedBytesPerTurn
+		mg.nodes.agenda = append(mg.nodes.agenda, w)
 		return false
 	}
 	if m.room > 0 {
-		m.room, m.bytes = 0, mergedBytesPerTurn
+		m.room, mg.turn.merged = 0, mergedBytesPerTurn
 	}
 	if err == nil {
-		m.bytes += madeBytes
+		mg.turn.merged += madeBytes
 		return true
 	}
 	if missing, ok := errors.AsType[*content.MissingError](err); ok {
-		g.stallOnDirectories(w, missing.Refs...)
-		if g.stalls.misses += len(missing.Refs); g.stalls.misses >= missesPerFetch {
-			m.bytes = mergedBytesPerTurn
+		mg.stalls.stallOnDirectories(w, missing.Refs...)
+		if mg.stalls.misses += len(missing.Refs); mg.stalls.misses >= missesPerFetch {
+			mg.turn.merged = mergedBytesPerTurn
 		}
 	} else if errors.Is(err, content.ErrMergeTooLarge) && most < content.MaxMergeEntries {
-		g.fail(n, g.noRoom())
+		mg.failures.fail(n, mg.noRoom())
 	} else if errors.Is(err, content.ErrMergeTooLarge) {
-		g.fail(n, step.Fail(step.LimitExceeded, "%v", err))
+		mg.failures.fail(n, step.Fail(step.LimitExceeded, "%v", err))
 	} else {
-		g.fail(n, step.Fail(step.InputConflict, "%v", err))
+		mg.failures.fail(n, step.Fail(step.InputConflict, "%v", err))
 	}
 	return false
 }

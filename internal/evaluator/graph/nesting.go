@@ -8,12 +8,12 @@ import "github.com/quarrylabs/quarry/internal/step"
 // A route leads from a recipe to one that it refers to.
 type route struct{ from, to *instance }
 
-func (g *Graph) noteRoute(from, to *instance) {
-	if r := (route{from, to}); from.root != nil && !g.usage.routes[r] {
-		if g.usage.routes == nil {
-			g.usage.routes = map[route]bool{}
+func (l *limits) noteRoute(from, to *instance) {
+	if r := (route{from, to}); from.root != nil && !l.routes[r] {
+		if l.routes == nil {
+			l.routes = map[route]bool{}
 		}
-		g.usage.routes[r], g.usage.bytes = true, g.usage.bytes+takenBytes
+		l.routes[r], l.charged = true, l.charged+takenBytes
 		from.leadsTo = append(from.leadsTo, to)
 	}
 }
@@ -34,13 +34,13 @@ func countDepth(depth int, deepRecipes *int) *step.Failure {
 
 // checkNesting takes a graph that has come to all of its routes, and fails it if the longest are past a limit.
 // Recipes that lead to each other count as if a route went through them all.
-func (g *Graph) checkNesting() bool {
-	if !g.runsSteps() || len(g.opened) <= DeepNesting {
+func (r *recipes) checkNesting() bool {
+	if !r.runsSteps() || len(r.opened) <= DeepNesting {
 		return true
 	}
-	s := circleSearch{marks: make(map[*instance]*circleMark, len(g.opened))}
+	s := circleSearch{marks: make(map[*instance]*circleMark, len(r.opened))}
 	var failure *step.Failure
-	if s.from(g.opened[0], 0); s.tooDeep {
+	if s.from(r.opened[0], 0); s.tooDeep {
 		failure = countDepth(MaxNesting+1, nil)
 	}
 	for i, deepRecipes := len(s.circles)-1, 0; i >= 0 && failure == nil; i-- {
@@ -57,7 +57,7 @@ func (g *Graph) checkNesting() bool {
 		}
 	}
 	if failure != nil {
-		g.fail(nil, failure)
+		r.failures.fail(nil, failure)
 	}
 	return failure == nil
 }

@@ -47,10 +47,10 @@ const assumedGeneratedPath = time.Minute
 // generatedPath orders generators so that a build past a limit meets it after few runs. The first at each
 // depth leads the way down. The others go breadth first, since each run then counts all the generators that it names.
 // Once one has passed DeepNesting, the limits on depth are nearer, and all go depth first.
-func (g *Graph) generatedPath(n *node) time.Duration {
+func (ns *nodes) generatedPath(n *node) time.Duration {
 	const usualNesting = 3
 	levels := max(0, n.in.depth-usualNesting)
-	if n.leading || g.usage.deepRecipes > 0 {
+	if n.leading || ns.limits.deepRecipes > 0 {
 		return assumedGeneratedPath * time.Duration(1+levels)
 	}
 	return assumedGeneratedPath - time.Duration(levels)*assumedGeneratedPath/DeepNesting
@@ -58,7 +58,7 @@ func (g *Graph) generatedPath(n *node) time.Duration {
 
 // pathToEnd estimates the time from n's start to the build's end, along the
 // nodes that first needed it.
-func (g *Graph) pathToEnd(n *node) time.Duration {
+func (ns *nodes) pathToEnd(n *node) time.Duration {
 	path := make([]*node, 0, 8)
 	for ; n != nil && n.remaining == 0; n = n.parent {
 		path = append(path, n)
@@ -69,10 +69,10 @@ func (g *Graph) pathToEnd(n *node) time.Duration {
 	}
 	for _, n := range slices.Backward(path) {
 		if n.kind == commandNode {
-			remaining += cmp.Or(g.memo.durations.last(n.name), assumedDuration)
+			remaining += cmp.Or(ns.memo.durations.last(n.name), assumedDuration)
 		}
 		if n.generator {
-			remaining += g.generatedPath(n)
+			remaining += ns.generatedPath(n)
 		}
 		n.remaining = remaining
 	}

@@ -5,59 +5,74 @@ import (
 	"github.com/quarrylabs/quarry/internal/step"
 )
 
+// A resolver finishes the steps that have a command.
+// It takes a result only from an answer, or if the policy accepts it.
+type resolver struct {
+	*ground
+	limits     *limits
+	nodes      *nodes
+	merger     *merger
+	waits      *waits
+	identifier *identifier
+
+	matches matches
+	carrier carrier
+	sample  sample
+}
+
 // resolveCommand finds the identity of a step whose inputs are all known, and
 // then either its entry or the way to one.
-func (g *Graph) resolveCommand(n *node, page *Page, inputs []*content.Node) {
+func (rs *resolver) resolveCommand(n *node, page *Page, inputs []*content.Node) {
 	index := int(n.at.index)
-	image, visit := g.imageFor(page.Command(index)), page.visits[index].Load()
+	image, visit := rs.imageFor(page.Command(index)), page.visits[index].Load()
 	var tree *Merge
 	if !visit.identifies(inputs) || visit.resolution.image != *image ||
-		!visit.resolution.workspace.serves(g.config.Quarantine) || g.config.wasCarried(visit.resolution.workspace) {
+		!visit.resolution.workspace.serves(rs.config.Quarantine) || rs.config.wasCarried(visit.resolution.workspace) {
 		var r *resolution
 		if visit != nil && visit.resolution.workspace != nil || visit == nil && page.Command(index).HasWorkspace() {
-			if visit != nil && g.carry(n, page, inputs, visit) {
+			if visit != nil && rs.carry(n, page, inputs, visit) {
 				return
 			}
-			r, tree = g.identifyWorkspace(n, page, inputs, visit)
+			r, tree = rs.identifier.identifyWorkspace(n, page, inputs, visit)
 		} else {
-			r = g.identify(n, page, inputs)
+			r = rs.identifier.identify(n, page, inputs)
 		}
 		if r == nil {
 			return
 		}
 		visit = page.noteVisit(n.at.index, r, inputs)
 	}
-	g.resolveAs(n, page, visit, tree)
+	rs.resolveAs(n, page, visit, tree)
 }
 
 // resolveAs takes the tree of a workspace step, if that is at hand.
-func (g *Graph) resolveAs(n *node, page *Page, visit *lastVisit, tree *Merge) {
+func (rs *resolver) resolveAs(n *node, page *Page, visit *lastVisit, tree *Merge) {
 	index := int(n.at.index)
-	r, result := g.recall(n, visit.resolution)
+	r, result := rs.recall(n, visit.resolution)
 	switch {
-	case result != nil && g.config.Policy.Accepts(r.id, &result.Entry):
-		if g.sample.draws(&result.Entry, &g.config) {
-			g.audit(&Ask{ID: r.id, Entry: &result.Entry, page: page, index: index, inputs: visit.inputs, resolution: r})
+	case result != nil && rs.config.Policy.Accepts(r.id, &result.Entry):
+		if rs.sample.draws(&result.Entry, &rs.config) {
+			rs.audit(&Ask{ID: r.id, Entry: &result.Entry, page: page, index: index, inputs: visit.inputs, resolution: r})
 		}
-		g.completeCommand(n, r, result)
-	case g.failures.answered[r.id] != nil:
-		g.failRun(n, r.id)
+		rs.completeCommand(n, r, result)
+	case rs.failures.answered[r.id] != nil:
+		rs.failures.failRun(n, r.id)
 	default:
 		ask := &Ask{page: page, index: index, inputs: visit.inputs}
 		if r.workspace != nil {
 			if tree == nil {
-				if tree = g.mergeForSearch(n, page, visit.inputs); tree == nil {
+				if tree = rs.merger.mergeForSearch(n, page, visit.inputs); tree == nil {
 					return
 				}
 			}
 			ask.Made = tree.made
 		}
-		g.awaitIdentity(n, r, ask)
+		rs.waits.awaitIdentity(n, r, ask)
 	}
 }
 
 // imageFor returns zero, which no builder has, until the platform has an image.
-func (g *Graph) imageFor(command step.EncodedCommand) *content.Digest {
+func (g *ground) imageFor(command step.EncodedCommand) *content.Digest {
 	t := &g.turn
 	if platform, _ := command.Placement(); platform != t.platform {
 		t.platform, t.image = platform, g.config.Images[platform]
@@ -66,13 +81,13 @@ func (g *Graph) imageFor(command step.EncodedCommand) *content.Digest {
 }
 
 // recall returns the first generation of r that is not known to be in quarantine, and its result if that is at hand.
-func (g *Graph) recall(n *node, r *resolution) (*resolution, *Result) {
+func (rs *resolver) recall(n *node, r *resolution) (*resolution, *Result) {
 	for ; ; r = r.successor() {
 		result := r.result.Load()
-		if result == nil || result.Matched || result.epoch.Load() < g.epoch {
-			result = g.refresh(n, r, result)
+		if result == nil || result.Matched || result.epoch.Load() < rs.epoch {
+			result = rs.refresh(n, r, result)
 		}
-		if result == nil || !result.isIn(g.config.Quarantine) {
+		if result == nil || !result.isIn(rs.config.Quarantine) {
 			return r, result
 		}
 		if result.Matched {
@@ -82,55 +97,55 @@ func (g *Graph) recall(n *node, r *resolution) (*resolution, *Result) {
 }
 
 // refresh asks the hot trace. A step's own entry comes before last, which may be nil.
-func (g *Graph) refresh(n *node, r *resolution, last *Result) *Result {
-	entry := g.config.Policy.Hot(r.id)
+func (rs *resolver) refresh(n *node, r *resolution, last *Result) *Result {
+	entry := rs.config.Policy.Hot(r.id)
 	if entry == nil && last != nil && last.Matched {
-		if last.epoch.Load() >= g.epoch {
+		if last.epoch.Load() >= rs.epoch {
 			return last
 		}
-		if entry = g.config.Policy.Hot(last.Entry.ID); entry != nil && entry.Observed != last.Entry.Observed {
+		if entry = rs.config.Policy.Hot(last.Entry.ID); entry != nil && entry.Observed != last.Entry.Observed {
 			return nil
 		}
 	}
 	if entry == nil {
 		return nil
 	}
-	return g.remember(n, r, entry)
+	return rs.remember(n, r, entry)
 }
 
 // remember leaves r's entry for the next build to come to r.
-func (g *Graph) remember(n *node, r *resolution, entry *step.Entry) *Result {
-	result, isNew := r.settle(entry, g.epoch)
+func (rs *resolver) remember(n *node, r *resolution, entry *step.Entry) *Result {
+	result, isNew := r.settle(entry, rs.epoch)
 	if isNew {
-		g.memo.durations.record(n.name, entry)
-		g.memo.consumers.record(n)
+		rs.memo.durations.record(n.name, entry)
+		rs.memo.consumers.record(n)
 	}
 	return result
 }
 
-func (g *Graph) needRetained(result *Result) {
-	if result.Retained.Load() < g.config.Season {
-		g.Retain = append(g.Retain, result)
+func (rs *resolver) needRetained(result *Result) {
+	if result.Retained.Load() < rs.config.Season {
+		rs.Retain = append(rs.Retain, result)
 	}
 }
 
-func (g *Graph) completeCommand(n *node, r *resolution, result *Result) {
-	if g.needRetained(result); r.workspace != nil {
-		result = g.matches.take(r, result, g.usage.steps)
+func (rs *resolver) completeCommand(n *node, r *resolution, result *Result) {
+	if rs.needRetained(result); r.workspace != nil {
+		result = rs.matches.take(r, result, rs.limits.steps)
 	}
-	g.completeWith(n, result)
+	rs.completeWith(n, result)
 }
 
-func (g *Graph) completeWith(n *node, result *Result) {
+func (rs *resolver) completeWith(n *node, result *Result) {
 	if result.Entry.Reports.Size > 0 {
-		g.Reported = append(g.Reported, &result.Entry)
+		rs.Reported = append(rs.Reported, &result.Entry)
 	}
 	switch {
 	case step.IsSealerName(n.name):
-	case result.Entry.Index > g.config.AcceptedIndex || g.config.Check && !result.Entry.Unreproducible:
-		g.progress.Ran++
+	case result.Entry.Index > rs.config.AcceptedIndex || rs.config.Check && !result.Entry.Unreproducible:
+		rs.progress.Ran++
 	default:
-		g.progress.Cached++
+		rs.progress.Cached++
 	}
-	g.complete(n, result)
+	rs.nodes.complete(n, result)
 }

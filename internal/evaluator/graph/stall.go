@@ -8,6 +8,7 @@ import (
 
 // stalls is what waits for content to be fetched.
 type stalls struct {
+	*ground
 	waiters   []waiter
 	blobs     []content.Node
 	lacks     []lack
@@ -33,20 +34,19 @@ type lack struct {
 const missesPerFetch = 128 << 10
 
 // stall sets w aside until blob has been fetched.
-func (g *Graph) stall(w waiter, blob content.Node) {
-	g.needFetched(blob)
-	g.stalls.waiters = append(g.stalls.waiters, w)
+func (s *stalls) stall(w waiter, blob content.Node) {
+	s.needFetched(blob)
+	s.waiters = append(s.waiters, w)
 }
 
-func (g *Graph) stallOnDirectories(w waiter, refs ...content.Ref) {
+func (s *stalls) stallOnDirectories(w waiter, refs ...content.Ref) {
 	for _, ref := range refs {
-		g.needFetched(content.Node{Ref: ref, Kind: content.KindDirectory})
+		s.needFetched(content.Node{Ref: ref, Kind: content.KindDirectory})
 	}
-	g.stalls.waiters, g.stalls.lacks = append(g.stalls.waiters, w), append(g.stalls.lacks, lack{seeker{w.node.cell, w.reference}, refs})
+	s.waiters, s.lacks = append(s.waiters, w), append(s.lacks, lack{seeker{w.node.cell, w.reference}, refs})
 }
 
-func (g *Graph) needFetched(blob content.Node) {
-	s := &g.stalls
+func (s *stalls) needFetched(blob content.Node) {
 	if _, again := s.listed[blob]; again {
 		return
 	}
@@ -65,19 +65,20 @@ func (s *stalls) isDue(walking bool) bool {
 
 // ToFetch returns directories, pages and whole recipes to put in the WorkingSet before Resume. It returns none while more
 // may gather for the same round trip. A build of hits comes to all its directories at once, so it may leave some for the next.
-func (g *Graph) ToFetch() []content.Node {
-	s := &g.stalls
-	if !s.isDue(g.walking()) {
+func (g *Graph) ToFetch() []content.Node { return g.Stalls.toFetch(g.nodes.walking()) }
+
+func (s *stalls) toFetch(walking bool) []content.Node {
+	if !s.isDue(walking) {
 		return nil
 	}
-	if solo := g.working.soloist; solo != nil {
+	if solo := s.working.soloist; solo != nil {
 		if i := slices.IndexFunc(s.lacks, func(l lack) bool { return l.seeker == *solo }); i >= 0 {
-			return g.serveAlone(&s.lacks[i])
+			return s.serveAlone(&s.lacks[i])
 		}
 	}
-	g.ShedDirectories()
+	s.ShedDirectories()
 	var blobs []content.Node
-	room := g.config.Room / fetchDivisor
+	room := s.config.Room / fetchDivisor
 	for _, blob := range s.blobs {
 		if blob.Kind != content.KindDirectory {
 			blobs = append(blobs, blob)
@@ -85,17 +86,17 @@ func (g *Graph) ToFetch() []content.Node {
 			blobs, room = append(blobs, blob), room-blob.Size
 		}
 	}
-	if g.Fitting(blobs) < len(blobs) {
-		g.working.ReleaseDirectories()
-		return g.serveAlone(&s.lacks[0])
+	if s.Fitting(blobs) < len(blobs) {
+		s.working.ReleaseDirectories()
+		return s.serveAlone(&s.lacks[0])
 	}
 	s.partly = len(blobs) < len(s.blobs)
 	return blobs
 }
 
 // serveAlone is for when the waiters do not all fit. One at a time does, unless it is past a limit whatever is remembered.
-func (g *Graph) serveAlone(l *lack) (blobs []content.Node) {
-	g.working.soloist, g.stalls.partly = &l.seeker, true
+func (s *stalls) serveAlone(l *lack) (blobs []content.Node) {
+	s.working.soloist, s.partly = &l.seeker, true
 	for _, ref := range l.refs {
 		blobs = append(blobs, content.Node{Ref: ref, Kind: content.KindDirectory})
 	}
@@ -103,9 +104,9 @@ func (g *Graph) serveAlone(l *lack) (blobs []content.Node) {
 }
 
 // Fitting returns how many of blobs, from the first on, may be fetched beside the directories that are held. Ask it before each fetch but those of ToFetch.
-func (g *Graph) Fitting(blobs []content.Node) int {
-	g.working.soloist = nil
-	room, counted := g.directoryRoom()-g.working.directoryBytes, map[content.Digest]bool{}
+func (s *stalls) Fitting(blobs []content.Node) int {
+	s.working.soloist = nil
+	room, counted := s.directoryRoom()-s.working.directoryBytes, map[content.Digest]bool{}
 	for i, blob := range blobs {
 		if blob.Kind == content.KindDirectory && !counted[blob.Digest] {
 			if counted[blob.Digest], room = true, room-blob.Size; room < 0 {
@@ -117,16 +118,16 @@ func (g *Graph) Fitting(blobs []content.Node) int {
 }
 
 // ShedDirectories lets go of the directories if they are many. It waits until some have served, so that one step can gather all that it needs.
-func (g *Graph) ShedDirectories() {
-	if w := g.working; w.used && w.directoryBytes > g.config.Room/heldDivisor {
+func (s *stalls) ShedDirectories() {
+	if w := s.working; w.used && w.directoryBytes > s.config.Room/heldDivisor {
 		w.ReleaseDirectories()
 	}
 }
 
 // Resume retries all that was stalled.
 func (g *Graph) Resume() {
-	if g.stalls.partly { // those that were served stay first in line
-		slices.Reverse(g.stalls.waiters)
+	if g.Stalls.partly { // those that were served stay first in line
+		slices.Reverse(g.Stalls.waiters)
 	}
-	g.agenda, g.stalls = append(g.agenda, g.stalls.waiters...), stalls{}
+	g.nodes.agenda, g.Stalls = append(g.nodes.agenda, g.Stalls.waiters...), stalls{ground: &g.ground}
 }

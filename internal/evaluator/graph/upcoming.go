@@ -39,44 +39,47 @@ type hint struct {
 	wide      bool
 }
 
+// hints finds the upcoming steps. It changes no result.
 type hints struct {
+	*ground
+	recipes *recipes
+
 	candidates    []*node
 	steps, inputs int // announced, and looked at
 }
 
 func (h *hints) areSpent() bool { return h.steps >= maxHints || h.inputs >= maxHintedInputs }
 
-func (g *Graph) approach(n *node) {
+func (h *hints) approach(n *node) {
 	if !n.generator {
-		g.noteNear(n)
+		h.noteNear(n)
 	}
 }
 
 // noteNear is also for a node that is done, whose waiters no longer count it.
-func (g *Graph) noteNear(n *node) {
+func (h *hints) noteNear(n *node) {
 	if n.near {
 		return
 	}
 	n.near = true
 	for _, w := range n.waiters {
 		w.node.far--
-		g.considerHint(w.node)
+		h.considerHint(w.node)
 	}
 }
 
 func (n *node) isUpcoming() bool { return n.far == 0 || n.hint != nil && n.hint.wide }
 
 // considerWaiting is for a step that was found to wait, with so many inputs in all.
-func (g *Graph) considerWaiting(n *node, inputs int) {
-	if n.hint == nil && n.far > 0 && inputs >= wideInputs && n.kind == commandNode && g.runsSteps() {
+func (h *hints) considerWaiting(n *node, inputs int) {
+	if n.hint == nil && n.far > 0 && inputs >= wideInputs && n.kind == commandNode && h.runsSteps() {
 		n.hint = &hint{examineAt: int32(inputs / examineDivisor), wide: true}
 	}
-	g.considerHint(n)
+	h.considerHint(n)
 }
 
-func (g *Graph) considerHint(n *node) {
-	h := &g.hints
-	if !n.isUpcoming() || n.awaited != nil || n.kind == buildNode || !g.runsSteps() || h.areSpent() {
+func (h *hints) considerHint(n *node) {
+	if !n.isUpcoming() || n.awaited != nil || n.kind == buildNode || !h.runsSteps() || h.areSpent() {
 		return
 	}
 	if n.hint == nil {
@@ -88,12 +91,11 @@ func (g *Graph) considerHint(n *node) {
 }
 
 // Upcoming returns what there is to announce since the last call. The graph must not be busy.
-func (g *Graph) Upcoming() (news []step.Upcoming) {
-	h := &g.hints
+func (h *hints) Upcoming() (news []step.Upcoming) {
 	for ; len(h.candidates) > 0; h.candidates = h.candidates[1:] {
 		// A node that is done since may stand for another by now.
 		n := h.candidates[0]
-		if n.hint == nil || !n.hint.queued || g.pending[n.cell] != n {
+		if n.hint == nil || !n.hint.queued || h.recipes.pending[n.cell] != n {
 			continue
 		}
 		if n.hint.queued = false; !n.isUpcoming() || n.unresolved == 0 {
@@ -103,8 +105,8 @@ func (g *Graph) Upcoming() (news []step.Upcoming) {
 			n.hint.examineAt = max(n.hint.examineAt, 1)
 		}
 		if n.kind != commandNode {
-			g.passOn(n)
-		} else if upcoming, worth := g.examine(n); worth {
+			h.passOn(n)
+		} else if upcoming, worth := h.examine(n); worth {
 			news = append(news, upcoming)
 		}
 	}
@@ -113,23 +115,22 @@ func (g *Graph) Upcoming() (news []step.Upcoming) {
 }
 
 // passOn has the waiters of a node that runs nothing examined, since more of their inputs are known.
-func (g *Graph) passOn(n *node) {
-	g.noteNear(n)
+func (h *hints) passOn(n *node) {
+	h.noteNear(n)
 	for _, w := range n.waiters {
-		if g.hints.inputs++; w.node.hint != nil {
+		if h.inputs++; w.node.hint != nil {
 			w.node.hint.examineAt = w.node.unresolved
-			g.considerHint(w.node)
+			h.considerHint(w.node)
 		}
 	}
 }
 
-func (g *Graph) examine(n *node) (upcoming step.Upcoming, worth bool) {
-	h := &g.hints
+func (h *hints) examine(n *node) (upcoming step.Upcoming, worth bool) {
 	if h.areSpent() {
 		return upcoming, false
 	}
-	known := g.knownInputs(n, g.turn.mounts[:0], 0)
-	g.turn.mounts = known
+	known := h.knownInputs(n, h.turn.mounts[:0], 0)
+	h.turn.mounts = known
 	var weight int64
 	for i := range known {
 		if node := &known[i].Node; node.Kind == content.KindDirectory {
@@ -147,40 +148,40 @@ func (g *Graph) examine(n *node) (upcoming step.Upcoming, worth bool) {
 	h.steps, n.hint.weight = h.steps+1, weight
 	command := n.in.pages[n.at.page].Command(int(n.at.index))
 	upcoming.Name, upcoming.Command, upcoming.Inputs = detach(n.name, command, known)
-	upcoming.Image = *g.imageFor(command)
+	upcoming.Image = *h.imageFor(command)
 	return upcoming, true
 }
 
 // knownInputs appends those of n's inputs that are at hand, and looks through the steps without a command that it waits for.
-func (g *Graph) knownInputs(n *node, known []content.Mount, depth int) []content.Mount {
-	p := g.hold(n.in, n.at.page)
-	if p == nil || g.hints.areSpent() {
+func (h *hints) knownInputs(n *node, known []content.Mount, depth int) []content.Mount {
+	p := h.recipes.hold(n.in, n.at.page)
+	if p == nil || h.areSpent() {
 		return known
 	}
-	index, t := int(n.at.index), &g.turn
+	index, t := int(n.at.index), &h.turn
 	t.values = t.values[:0]
 	var merges []*node // for each value that is unknown; nil unless it is a merge's
 	for _, dependency := range p.Uses(index) {
-		value := g.peek(n.in, p, dependency)
+		value := h.recipes.peek(n.in, p, dependency)
 		if t.values = append(t.values, value); value != nil {
 			continue
 		}
 		var merge *node
 		if place := p.targets[dependency]; place > 0 && depth < maxHintDepth && p.Selecting(dependency) == nil {
-			merge = g.pending[&n.in.steps[place-1]]
+			merge = h.recipes.pending[&n.in.steps[place-1]]
 		}
 		merges = append(merges, merge)
 	}
 	start := len(known)
 	known, t.values = p.AppendMounts(known, index, t.values), t.values[:0]
-	g.hints.inputs += len(known) - start
+	h.inputs += len(known) - start
 	for i, end := start, len(known); i < end; i++ {
 		if known[i].Node.Kind != 0 {
 			continue
 		}
 		before, merge := len(known), merges[0]
 		if merges = merges[1:]; merge != nil && merge.kind == mergeNode {
-			known = g.knownInputs(merge, known, depth+1)
+			known = h.knownInputs(merge, known, depth+1)
 		}
 		for inner := before; inner < len(known); inner++ {
 			known[inner].Path = path.Join(known[i].Path, known[inner].Path)
@@ -191,7 +192,7 @@ func (g *Graph) knownInputs(n *node, known []content.Mount, depth int) []content
 }
 
 // peek returns what a dependency gives, or nil if that takes any waiting or fetching.
-func (g *Graph) peek(in *instance, p *pageState, dependency int32) *content.Node {
+func (r *recipes) peek(in *instance, p *pageState, dependency int32) *content.Node {
 	reference := p.Selecting(dependency)
 	var value *content.Node
 	if place := p.targets[dependency]; place > 0 {
@@ -207,7 +208,7 @@ func (g *Graph) peek(in *instance, p *pageState, dependency int32) *content.Node
 	for i := 0; value != nil && i < len(reference.Selections); i++ {
 		selection := &reference.Selections[i]
 		if len(selection.Path) == 0 {
-			_, c := g.outputCell(value, selection.Output)
+			_, c := r.outputCell(value, selection.Output)
 			if value = nil; c != nil && c.done() != nil {
 				value = &c.done().Entry.Outputs[0].Node
 			}
@@ -216,7 +217,7 @@ func (g *Graph) peek(in *instance, p *pageState, dependency int32) *content.Node
 			if value == nil || value.Kind != content.KindDirectory {
 				return nil
 			}
-			directory := g.working.Directory(value.Ref)
+			directory := r.working.Directory(value.Ref)
 			if directory == nil {
 				return nil
 			}
@@ -227,8 +228,8 @@ func (g *Graph) peek(in *instance, p *pageState, dependency int32) *content.Node
 }
 
 // outputCell returns nil unless value is a recipe that is open, and has that output.
-func (g *Graph) outputCell(value *content.Node, name string) (*instance, *cell) {
-	if in := g.instances[value.Digest]; in != nil && value.Kind == content.KindRecipe {
+func (r *recipes) outputCell(value *content.Node, name string) (*instance, *cell) {
+	if in := r.instances[value.Digest]; in != nil && value.Kind == content.KindRecipe {
 		if index, found := in.findOutput(name); found {
 			return in, &in.outputs[index]
 		}

@@ -2,28 +2,78 @@ package graph
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/recipe"
 )
 
+// A walker goes depth first from the build's outputs. It begins a step only for a node that needs it.
+type walker struct {
+	*ground
+	stalls   *stalls
+	limits   *limits
+	recipes  *recipes
+	hints    *hints
+	nodes    *nodes
+	merger   *merger
+	resolver *resolver
+}
+
+// wake takes the last waiter on the agenda.
+func (k *walker) wake() {
+	last := len(k.nodes.agenda) - 1
+	w := k.nodes.agenda[last]
+	k.nodes.agenda = k.nodes.agenda[:last]
+	switch n := w.node; {
+	case w.reference == wholeNode:
+		k.visit(n)
+	case w.plain || k.follow(w) != nil: // or else w waits again
+		if n.unresolved--; n.unresolved == 0 {
+			k.visit(n)
+		} else {
+			k.hints.considerHint(n)
+		}
+	}
+}
+
+// begin starts on a cell that has no node and no result, whose node is as given. It may be done at once.
+func (k *walker) begin(template *node) {
+	n := k.nodes.spareNode()
+	template.waiters = n.waiters[:0]
+	*n = *template
+	n.cell.result = cellPending
+	if len(k.turn.stack) < maxVisitDepth && k.hasBudget() {
+		k.visit(n)
+	} else {
+		k.nodes.agenda = append(k.nodes.agenda, waiter{node: n, reference: wholeNode})
+	}
+	if template.cell.result == cellPending {
+		n.listed, n.name, k.recipes.pending[n.cell] = true, strings.Clone(n.name), n
+		k.recipes.mostPending = max(k.recipes.mostPending, len(k.recipes.pending))
+		if n.isStep() {
+			n.in.pages[n.at.page].pending++
+		}
+	}
+}
+
 // visit follows all of a node's references, and finishes with it if none has to wait.
-func (g *Graph) visit(n *node) {
-	t := &g.turn
+func (k *walker) visit(n *node) {
+	t := &k.turn
 	t.budget--
 	t.stack = append(t.stack, n)
 	switch n.kind {
 	case buildNode:
-		g.visitBuild(n)
+		k.visitBuild(n)
 	case outputNode:
-		if value := g.follow(waiter{node: n}); value != nil {
-			g.complete(n, valueResult("", *value))
+		if value := k.follow(waiter{node: n}); value != nil {
+			k.nodes.complete(n, valueResult("", *value))
 		} else {
 			n.unresolved++
-			g.considerHint(n)
+			k.hints.considerHint(n)
 		}
 	default:
-		g.visitStep(n)
+		k.visitStep(n)
 	}
 	t.stack = t.stack[:len(t.stack)-1]
 }
@@ -33,23 +83,23 @@ var underWay = new(content.Node)
 
 // visitStep spares a step that must wait anyway a waiter on each dependency that is under way:
 // hundreds of headers tend to arrive together. It does so once, lest each arrival cost a visit.
-func (g *Graph) visitStep(n *node) {
-	p := g.pageOf(waiter{node: n, reference: wholeNode})
+func (k *walker) visitStep(n *node) {
+	p := k.recipes.pageOf(waiter{node: n, reference: wholeNode})
 	if p == nil {
 		return
 	}
-	t := &g.turn
+	t := &k.turn
 	uses, base, first, from := p.Uses(int(n.at.index)), len(t.values), !n.visited, int(n.next)
 	if !n.entered {
-		if n.entered = true; g.lookAhead(n, p, uses) {
-			g.pause(n, 0)
+		if n.entered = true; k.lookAhead(n, p, uses) {
+			k.nodes.pause(n, 0)
 			return
 		}
 	}
 	n.next, t.values = 0, slices.Grow(t.values, len(uses))
 	for i, dependency := range uses[from:] {
-		if first && i > 0 && !g.hasBudget() {
-			g.pause(n, from+i)
+		if first && i > 0 && !k.hasBudget() {
+			k.nodes.pause(n, from+i)
 			t.values = t.values[:base]
 			return
 		}
@@ -58,12 +108,13 @@ func (g *Graph) visitStep(n *node) {
 			value = p.values[dependency]
 		}
 		if value == nil || (value == underWay && (!first || n.unresolved == 0)) {
-			if value = g.followInput(waiter{node: n, reference: dependency}, p); value == nil {
+			if value = k.followInput(waiter{node: n, reference: dependency}, p); value == nil {
 				n.unresolved++
 				value = underWay
 			}
 			// Another kind of step must follow it too, if it is a merge that has not been paid for.
-			if p.values != nil && !isDeferred(value) && (n.kind != mergeNode || value == underWay || len(g.merging.unspent) == 0) {
+			if p.values != nil && !isDeferred(value) &&
+				(n.kind != mergeNode || value == underWay || len(k.merger.unspent) == 0) {
 				p.values[dependency] = value
 			}
 		}
@@ -72,53 +123,54 @@ func (g *Graph) visitStep(n *node) {
 	n.visited = true
 	switch inputs := t.values[base:]; {
 	case n.unresolved > 0:
-		g.considerWaiting(n, len(uses))
+		k.hints.considerWaiting(n, len(uses))
 	case from > 0: // it lacks the values from before its pause
-		g.visitStep(n)
+		k.visitStep(n)
 	case n.kind == mergeNode:
-		g.resolveMerge(n, p.Page, inputs)
+		k.merger.resolveMerge(n, p.Page, inputs)
 	default:
-		g.resolveCommand(n, p.Page, inputs)
+		k.resolver.resolveCommand(n, p.Page, inputs)
 	}
 	t.values = t.values[:base]
 }
 
 // pause sets a first visit aside, or else each dependency that is left would get a node. The rest of the visit counts as a reference that is far.
-func (g *Graph) pause(n *node, next int) {
+func (ns *nodes) pause(n *node, next int) {
 	n.next, n.unresolved, n.far = int32(next), n.unresolved+1, n.far+1
-	g.turn.paused = append(g.turn.paused, n)
+	ns.turn.paused = append(ns.turn.paused, n)
 }
 
-func (g *Graph) unpause() {
-	n := g.turn.paused[0]
-	g.turn.paused, n.unresolved, n.far = g.turn.paused[1:], n.unresolved-1, n.far-1
-	g.visit(n)
+func (k *walker) unpause() {
+	n := k.turn.paused[0]
+	k.turn.paused, n.unresolved, n.far = k.turn.paused[1:], n.unresolved-1, n.far-1
+	k.visit(n)
 }
 
-func (g *Graph) visitBuild(n *node) {
-	root := content.Node{Ref: g.config.Recipe, Kind: content.KindRecipe}
-	in := g.open(waiter{node: n, reference: wholeNode}, root, n.in)
+func (k *walker) visitBuild(n *node) {
+	root := content.Node{Ref: k.config.Recipe, Kind: content.KindRecipe}
+	in := k.recipes.open(waiter{node: n, reference: wholeNode}, root, n.in)
 	if in == nil {
 		return
 	}
-	if g.requested == nil {
+	if n.in.requested == nil {
 		names := in.root.OutputNames()
-		if g.config.Target != nil {
-			names = []string{*g.config.Target}
+		if k.config.Target != nil {
+			names = []string{*k.config.Target}
 		}
 		for _, name := range names {
-			g.requested = append(g.requested, recipe.Reference{Content: root, Selections: []recipe.Selection{{Output: name}}})
+			output := recipe.Reference{Content: root, Selections: []recipe.Selection{{Output: name}}}
+			n.in.requested = append(n.in.requested, output)
 		}
 	}
-	outputs := make([]content.Entry, len(g.requested))
+	outputs := make([]content.Entry, len(n.in.requested))
 	for i := range outputs {
-		if value := g.follow(waiter{node: n, reference: int32(i)}); value != nil {
-			outputs[i] = content.Entry{Name: g.requested[i].Selections[0].Output, Node: *value}
+		if value := k.follow(waiter{node: n, reference: int32(i)}); value != nil {
+			outputs[i] = content.Entry{Name: n.in.requested[i].Selections[0].Output, Node: *value}
 		} else {
 			n.unresolved++
 		}
 	}
-	if n.unresolved == 0 && g.checkNesting() {
-		g.Outputs = outputs
+	if n.unresolved == 0 && k.recipes.checkNesting() {
+		k.Outputs = outputs
 	}
 }

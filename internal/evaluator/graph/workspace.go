@@ -31,34 +31,36 @@ func (w *Workspace) serves(quarantine *step.Quarantine) bool {
 
 // identifyWorkspace is identify for a workspace step. last is what its page remembers, or nil.
 // Each edit gives all such steps a new tree, so only pages remember their resolutions.
-func (g *Graph) identifyWorkspace(n *node, page *Page, inputs []*content.Node, last *lastVisit) (*resolution, *Merge) {
-	command, image := page.Command(int(n.at.index)), g.turn.image
-	mounts := page.AppendMounts(g.turn.mounts[:0], int(n.at.index), inputs)
+func (d *identifier) identifyWorkspace(
+	n *node, page *Page, inputs []*content.Node, last *lastVisit,
+) (*resolution, *Merge) {
+	command, image := page.Command(int(n.at.index)), d.turn.image
+	mounts := page.AppendMounts(d.turn.mounts[:0], int(n.at.index), inputs)
 	system := step.System(image, mounts)
-	w := &Workspace{system: system, quarantine: g.config.Quarantine}
+	w := &Workspace{system: system, quarantine: d.config.Quarantine}
 	if last != nil && last.resolution.workspace.system == system {
 		w.Families = last.resolution.workspace.Families
 	} else {
 		exact, portable := step.Families(command, system)
 		w.Families = slices.DeleteFunc([]content.Digest{exact, portable}, func(family content.Digest) bool { return family == content.Digest{} })
 	}
-	if w.key = keyOf(w.Families, mounts); g.config.wasCarried(w) {
-		g.usage.bytes += resolutionBytes
+	if w.key = keyOf(w.Families, mounts); d.config.wasCarried(w) {
+		d.charged += resolutionBytes
 		return &resolution{id: w.key, image: image, workspace: w}, new(Merge)
 	}
-	tree := g.mergeForSearch(n, page, inputs)
+	tree := d.merger.mergeForSearch(n, page, inputs)
 	if tree == nil {
 		return nil, nil
 	}
 	w.Tree = tree.result.output[0].Ref
-	g.usage.bytes += resolutionBytes
+	d.charged += resolutionBytes
 	return &resolution{id: step.Identify(command, w.Tree.Digest, system), image: image, workspace: w}, tree
 }
 
-func (g *Graph) mergeForSearch(n *node, page *Page, inputs []*content.Node) *Merge {
-	tree, isNew := g.merge(n, page, inputs)
+func (mg *merger) mergeForSearch(n *node, page *Page, inputs []*content.Node) *Merge {
+	tree, isNew := mg.merge(n, page, inputs)
 	if isNew {
-		g.merging.searched += tree.bytes
+		mg.searched += tree.bytes
 	}
 	return tree
 }
@@ -108,10 +110,10 @@ func (m *matches) list(id step.ID, result *Result, steps int) {
 
 // Matches returns, in the order in which they were taken, each identity or key that took another's entry,
 // followed by that entry's id. It adds those of compared that have taken nothing.
-func (g *Graph) Matches(compared map[step.ID]step.ID) []byte {
-	pairs := slices.Clip(g.matches.pairs)
+func (rs *resolver) Matches(compared map[step.ID]step.ID) []byte {
+	pairs := slices.Clip(rs.matches.pairs)
 	for id, entry := range compared {
-		if g.matches.taken[id] == nil {
+		if rs.matches.taken[id] == nil {
 			pairs = append(append(pairs, id[:]...), entry[:]...)
 		}
 	}

@@ -94,7 +94,7 @@ func (l *Loader) Blobs(ctx context.Context, blobs []content.Node) error {
 }
 
 // Fitting is the graph's.
-func (l *Loader) Fitting(blobs []content.Node) int { return l.graph.Fitting(blobs) }
+func (l *Loader) Fitting(blobs []content.Node) int { return l.graph.Stalls.Fitting(blobs) }
 
 // A batch is the blobs of one round trip.
 type batch struct {
@@ -178,7 +178,7 @@ func (l *Loader) fetch(ctx context.Context, refs []content.Ref, isDirectory func
 		return nil
 	}
 	for _, ref := range refs {
-		if err := l.graph.Fetching(ref.Size, isDirectory(ref)); err != nil {
+		if err := l.graph.Stalls.Fetching(ref.Size, isDirectory(ref)); err != nil {
 			return err
 		}
 	}

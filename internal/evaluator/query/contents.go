@@ -16,7 +16,7 @@ func (v *View) Contents(ctx context.Context, record *wire.Build) ([]content.Node
 	files := []content.Ref{v.ending.Matches, wire.ToRef(record.GetTimeline()), wire.ToRef(record.GetListing())}
 	var reports []content.Ref
 	var ids []step.ID
-	for entry := range v.graph.Entries {
+	for entry := range v.graph.Recipes.Entries {
 		files, reports, ids = append(files, entry.Log, entry.Observed), append(reports, entry.Reports), append(ids, entry.ID)
 	}
 	for _, failure := range v.ending.Failures {
@@ -24,7 +24,7 @@ func (v *View) Contents(ctx context.Context, record *wire.Build) ([]content.Node
 	}
 	laterLogs, logsErr := v.world.LaterLogs(ids)
 	laterReports, reportsErr := v.world.LaterReports(ids, v.ending.Index)
-	roots := slices.AppendSeq([]content.Node{{Ref: v.request.Recipe, Kind: content.KindRecipe}}, v.graph.Values)
+	roots := slices.AppendSeq([]content.Node{{Ref: v.request.Recipe, Kind: content.KindRecipe}}, v.graph.Recipes.Values)
 	for _, ref := range slices.Concat(files, laterLogs) {
 		roots = append(roots, content.File(ref, false))
 	}

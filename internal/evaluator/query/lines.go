@@ -127,7 +127,7 @@ func (v *View) loadAll(ctx context.Context) error {
 	} else if v.atLimit && v.isShort() {
 		return fmt.Errorf("%w: some lie beyond the limit that ended it", ErrIncomplete)
 	}
-	err := v.loader.Whole(ctx, v.graph.Recipes())
+	err := v.loader.Whole(ctx, v.graph.Recipes.Blobs())
 	if failure, failed := errors.AsType[*step.Failure](err); failed {
 		return fmt.Errorf("%w: %s", ErrIncomplete, failure.Message)
 	} else if !v.succeeded() && load.IgnoreMissing(err) == nil && v.graph.Inspect().HasPagesOfDone() {

@@ -116,7 +116,7 @@ func (v *View) catchUp(ctx context.Context) (err error) {
 			return err
 		}
 	case v.ending.Index == SoFar.Index:
-		if err := v.graph.AskAgain(v.world.Lookup); err != nil {
+		if err := v.graph.Waits.AskAgain(v.world.Lookup); err != nil {
 			return err
 		}
 	}
@@ -185,14 +185,14 @@ func (v *View) evaluate(ctx context.Context, finder *reuse.Finder) error {
 		if err := v.fetch(ctx); err != nil {
 			return err
 		}
-		g.ShedMerges()
+		g.Merger.ShedMerges()
 	}
 	return nil
 }
 
 func (v *View) answerAsks(ctx context.Context, finder *reuse.Finder) error {
 	g := v.graph
-	if err := g.LookUp(v.world.Lookup); err != nil {
+	if err := g.Resolver.LookUp(v.world.Lookup); err != nil {
 		return err
 	}
 	searches := g.TakeSearches()
@@ -201,7 +201,7 @@ func (v *View) answerAsks(ctx context.Context, finder *reuse.Finder) error {
 	}
 	for _, ask := range slices.Concat(g.Asks, searches) {
 		if v.wentOn(ask.ID, ask.Entry) {
-			g.Hit(ask)
+			g.Resolver.Hit(ask)
 		} else if v.onlyHits {
 			return errMiss
 		} else if ask.Entry != nil && ask.Entry.Index <= v.ending.Index {
@@ -246,7 +246,7 @@ func (v *View) fetch(ctx context.Context) error {
 	}
 	if v.missing = err; err == nil || v.loader.Pinned() > pinned {
 		g.Resume()
-	} else if len(g.Recipes()) == 0 {
+	} else if len(g.Recipes.Blobs()) == 0 {
 		return err
 	}
 	return nil

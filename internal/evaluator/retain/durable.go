@@ -88,7 +88,7 @@ func (k *Keeper) fewOutputs() (refs []content.Ref) {
 	if k.graph.Progress().Total > alwaysVerified {
 		return nil
 	}
-	for entry := range k.graph.Entries {
+	for entry := range k.graph.Recipes.Entries {
 		for _, output := range entry.Outputs {
 			if refs = append(refs, output.Ref); len(refs) > alwaysVerified {
 				return nil

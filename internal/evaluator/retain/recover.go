@@ -183,7 +183,7 @@ func (k *Keeper) Recover(ctx context.Context, heldUp content.Digest, missing []c
 		return err
 	}
 	k.noteMissing(missing)
-	entries := slices.Collect(k.graph.Entries)
+	entries := slices.Collect(k.graph.Recipes.Entries)
 	var outputs []content.Node
 	for _, entry := range entries {
 		for _, output := range entry.Outputs {

@@ -193,7 +193,7 @@ var bugs = []bug{
 	},
 	{
 		"a hit that is not retained", "internal/evaluator/graph/resolve.go",
-		"if result.Retained.Load() < g.config.Season {", "if false {",
+		"if result.Retained.Load() < rs.config.Season {", "if false {",
 		collectingStorms,
 	},
 	{

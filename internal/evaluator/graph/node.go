@@ -1,0 +1,127 @@
+package graph
+
+import "time"
+
+// A cell holds a result, or nil if it is untouched, or one of the two sentinels.
+type cell struct{ result *Result }
+
+var cellPending, cellWanted = new(Result), new(Result)
+
+func (c cell) done() *Result {
+	if c.result == cellPending || c.result == cellWanted {
+		return nil
+	}
+	return c.result
+}
+
+type nodeKind uint8
+
+const (
+	buildNode nodeKind = iota
+	outputNode
+	mergeNode
+	commandNode
+)
+
+// A node is an unfinished step, an unfinished output of a recipe, or the build itself.
+type node struct {
+	in   *instance
+	cell *cell
+	name string
+	at   position // of a step; an output has only an index
+
+	waiters []waiter
+	parent  *node       // the first to need it, which cannot finish before it
+	twin    *node       // the next node that resolved to the same identity
+	awaited *resolution // while it waits on its identity
+	hint    *hint
+
+	remaining  time.Duration // see pathToEnd; 0 until asked for
+	unresolved int32         // the references that it still waits for
+	next       int32         // while it is paused: the dependency to go on with
+	far        int32         // those references that wait on a node that is not near
+
+	kind      nodeKind
+	generator bool
+	leading   bool // see generatedPath
+	large     bool // its merge needs more than the usual room
+	entered   bool // its first visit has begun
+	visited   bool // and ended
+	listed    bool // in Graph.pending
+	forMerge  bool // its parent has no command, and takes its value whole
+	needsMade bool // it is a merge that cannot take deferred ones
+	standIn   bool // for one that was dropped: see wait.go
+	near      bool // see upcoming.go
+}
+
+func (n *node) isStep() bool { return n.kind >= mergeNode }
+
+// A waiter is one reference of a node: a step's dependency, or one of the build's outputs.
+type waiter struct {
+	node      *node
+	reference int32 // or wholeNode
+	plain     bool  // it selects nothing, so it is known as soon as its step is done
+}
+
+const wholeNode = -1
+
+// nodes keeps the count of what each node waits for. When a node is done, all its waiters go on the agenda.
+type nodes struct {
+	*ground
+	limits  *limits
+	recipes *recipes
+	hints   *hints
+
+	agenda []waiter
+}
+
+func (ns *nodes) spareNode() (n *node) {
+	t := &ns.turn
+	if len(t.spare) == 0 {
+		return &node{}
+	}
+	n, t.spare = t.spare[len(t.spare)-1], t.spare[:len(t.spare)-1]
+	return n
+}
+
+// await returns the result of a cell that has been begun, or else leaves w waiting for it.
+func (ns *nodes) await(c *cell, w waiter) *Result {
+	if c.result != cellPending {
+		return c.result
+	}
+	n := ns.recipes.pending[c]
+	for i := 0; n == nil; i++ {
+		if ns.turn.stack[i].cell == c {
+			n = ns.turn.stack[i]
+		}
+	}
+	if n.waiters = append(n.waiters, w); !n.near {
+		w.node.far++
+	}
+	return nil
+}
+
+func (ns *nodes) complete(n *node, result *Result) {
+	ns.working.used = true
+	if n.listed || len(n.waiters) > 0 {
+		ns.hints.noteNear(n)
+		ns.agenda = append(ns.agenda, n.waiters...)
+	}
+	ns.unlist(n)
+	ns.retire(n, result)
+}
+
+func (ns *nodes) unlist(n *node) {
+	if !n.listed {
+		return
+	}
+	if delete(ns.recipes.pending, n.cell); n.isStep() {
+		n.in.pages[n.at.page].pending--
+	}
+}
+
+func (ns *nodes) retire(n *node, result *Result) {
+	if n.cell.result = result; len(ns.turn.spare) < maxSpareNodes {
+		ns.turn.spare = append(ns.turn.spare, n)
+	}
+}
