@@ -26,3 +26,17 @@
 | `Dispatcher` | | all | 8 |
 
 The calls already pointed one way: only three had to name another part, and no test changed. `board` is still large, and about a third of it only answers questions.
+
+## A second cut
+
+Priorities, memory, backups and pacing left `Dispatcher` at 8 methods, but took `board` to 56 and `assigner` to 36. Five more parts came out of those two, again with no change of behaviour.
+
+| part | does | knows | methods |
+| --- | --- | --- | --- |
+| `board` | as before | `term` | 36 |
+| `estimator` | learns times, memory and where inputs are | `board` | 11 |
+| `pacer` | holds back steps that can wait | `estimator`, `recorder` | 7 |
+| `preemptor` | stops batch steps | `estimator` | 6 |
+| `assigner` | hands out slots | those, and `lessor` | 9 |
+| `watchdog` | gives late runs a backup | `estimator`, `assigner` | 4 |
+| `inspector` | answers questions | `board`, `pacer` | 13 |

@@ -3,11 +3,8 @@ package dispatcher
 import (
 	"math"
 	"slices"
-	"time"
 
 	"github.com/quarrylabs/quarry/internal/dispatcher/fleet"
-	"github.com/quarrylabs/quarry/internal/dispatcher/likes"
-	"github.com/quarrylabs/quarry/internal/dispatcher/placement"
 	"github.com/quarrylabs/quarry/internal/dispatcher/queue"
 	"github.com/quarrylabs/quarry/internal/step"
 	"github.com/quarrylabs/quarry/internal/wire"
@@ -18,14 +15,10 @@ const maxPassedOver = 256
 
 // An assigner decides which step gets a free slot, and on which builder.
 type assigner struct {
-	*board
-	leases  *lessor
-	results *recorder // for the ledger's headroom
-
-	placer  *placement.Placer
-	likes   likes.Table
-	stores  storeTimes
-	meanRun time.Duration
+	*estimator
+	leases *lessor
+	pace   *pacer
+	room   *preemptor
 }
 
 // assign hands out a pool's free slots.
@@ -38,7 +31,7 @@ func (as *assigner) assign(p *pool) {
 	var passedOver []*share
 	// So is a step that waits for a builder that has its inputs, but not the rest of its build.
 	var setAside []queue.SetAside[*task, *buildInPool]
-	tooWide, behind := fleet.Size{Slots: math.MaxInt, Memory: math.MaxInt64}, as.results.ledgerIsBehind()
+	tooWide, behind := fleet.Size{Slots: math.MaxInt, Memory: math.MaxInt64}, as.pace.results.ledgerIsBehind()
 	for len(p.Free) > 0 || p.Widest == 0 || mayPreempt(p) && p.Work.queue.WaitsAbove(wire.Batch) {
 		s, t := p.Work.queue.Next()
 		if t == nil || (behind || len(p.Free) == 0) && len(passedOver) >= maxPassedOver {
@@ -50,8 +43,8 @@ func (as *assigner) assign(p *pool) {
 		if t.learnt > 0 { // its likes may have run while it was in line
 			as.guessMemory(t)
 		}
-		u := as.urgencyOf(t, s)
-		if p.Holds(t.need) && as.mustWait(t, s, u) {
+		u := as.pace.urgencyOf(t, s)
+		if p.Holds(t.need) && as.pace.mustWait(t, s, u) {
 			passedOver = append(passedOver, s)
 			s.PassOver(true)
 			continue
@@ -99,10 +92,10 @@ func (as *assigner) assign(p *pool) {
 // serve gives a build its turn on b.
 func (as *assigner) serve(t *task, s *share, u urgency, b *builder) {
 	s.Serve()
-	as.keepPace(t, s, u)
+	as.pace.keepPace(t, s, u)
 	if !b.Room().Holds(t.sizeOn(b)) { // room that t has made is its own, even on a builder that is kept for another
 		as.reserve(t, s, b)
-	} else if short := as.shortStep(s, u, b); short != nil && !as.describe(t).Heavy() {
+	} else if short := as.pace.shortStep(s, u, b); short != nil && !as.describe(t).Heavy() {
 		as.lease(short, s, b, true)
 	} else {
 		as.lease(t, s, b, false)
@@ -114,7 +107,7 @@ func (as *assigner) lease(t *task, share *share, b *builder, short bool) *wire.L
 		name: leaseName{as.config.Term, as.nextSerial()}, key: t.taskKey, families: t.spec.Families,
 		builder: b, started: as.now, onSuspect: b.Suspect(), short: short, failedRuns: t.failed, cohort: t.cohort,
 	}
-	u := as.urgencyOf(t, share)
+	u := as.pace.urgencyOf(t, share)
 	as.move(t, b.Pool)
 	b.Work.attempts[a.name], b.LastLeased = a, a.name.serial
 	a.attach(t)
@@ -128,7 +121,7 @@ func (as *assigner) lease(t *task, share *share, b *builder, short bool) *wire.L
 	lease := &wire.Lease{
 		Name: a.name.wire(), Id: t.spec.ID[:], Token: as.leases.token(b.Name, a.key, a.families), Slots: int32(a.slots), Rerun: t.rerun, Nice: u.nice,
 		StepName: []byte(t.spec.Name), Command: []byte(t.spec.Command), Image: t.spec.Image[:], Inputs: wire.FromMounts(t.spec.Inputs),
-		Families: wire.FromDigests(a.families), Generation: t.spec.Generation, Returnable: t.recalls == 0, Tentative: t.tentative, GivesWay: as.givesWay(share, u),
+		Families: wire.FromDigests(a.families), Generation: t.spec.Generation, Returnable: t.recalls == 0, Tentative: t.tentative, GivesWay: as.pace.givesWay(share, u),
 		Sample: wire.FromMounts(as.placer.Sample(as.describe(t))), FailedRuns: uint32(t.failed),
 		BackedUp: t.backedUp, Memory: a.memory,
 	}

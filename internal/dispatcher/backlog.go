@@ -55,20 +55,20 @@ type Backlog struct {
 }
 
 // Backlog returns the pressure that a build of a user adds to. Those of lower priorities are not in its way.
-func (bd *board) Backlog(user string, priority wire.Priority) Backlog {
-	backlog := Backlog{Steps: bd.waiting}
+func (in *inspector) Backlog(user string, priority wire.Priority) Backlog {
+	backlog := Backlog{Steps: in.waiting}
 	var largest *pool
-	for _, p := range bd.Fleet.Staffed {
+	for _, p := range in.Fleet.Staffed {
 		if largest == nil || p.Slots > largest.Slots {
 			largest = p
 		}
 		if builds := p.Work.queue.BuildsWaiting(user, priority); p.Work.queued > 0 && builds > backlog.Builds {
-			backlog.Builds, backlog.Standing, backlog.Drain = builds, bd.now-p.Work.line.since, timeFor(p, p.Work.queued, bd.now)
+			backlog.Builds, backlog.Standing, backlog.Drain = builds, in.now-p.Work.line.since, timeFor(p, p.Work.queued, in.now)
 		}
 	}
 	if largest != nil && largest.Work.queued > 0 {
-		backlog.Turn = timeFor(largest, largest.Work.queue.Unserved(priority), bd.now)
-		backlog.PerTurn = timeFor(largest, 1, bd.now)
+		backlog.Turn = timeFor(largest, largest.Work.queue.Unserved(priority), in.now)
+		backlog.PerTurn = timeFor(largest, 1, in.now)
 	}
 	return backlog
 }

@@ -30,6 +30,12 @@ const (
 	longStep = time.Minute
 )
 
+// A watchdog looks for late runs.
+type watchdog struct {
+	*estimator
+	slots *assigner
+}
+
 // excuse returns the time that a run may have lost while the whole pool's processors were full. That hits some runs
 // far harder than others, and says nothing of their builders.
 func (tm *term) excuse(a *attempt) time.Duration {
@@ -40,36 +46,36 @@ func (tm *term) excuse(a *attempt) time.Duration {
 }
 
 // judge tells the fleet, once for each run, that it is late, or that it has ended on time.
-func (as *assigner) judge(a *attempt, took time.Duration, ended bool) {
-	like, _ := as.likes.Times(a.task.likeKeys)
+func (es *estimator) judge(a *attempt, took time.Duration, ended bool) {
+	like, _ := es.likes.Times(a.task.likeKeys)
 	usual := like.Usual
-	late := took > lateFactor*usual+lateMargin+as.excuse(a)/2
+	late := took > lateFactor*usual+lateMargin+es.excuse(a)/2
 	if a.judged || usual < leastJudged || !late && (!ended || took > 2*usual) {
 		return
 	}
 	a.judged = true
-	if as.Fleet.Judge(a.builder, late); !late {
+	if es.Fleet.Judge(a.builder, late); !late {
 		a.builder.Work.punctual = max(a.builder.Work.punctual, a.started)
 	}
 }
 
 // learnLikes keeps what a successful run says about its likes.
-func (as *assigner) learnLikes(a *attempt, report *wire.Report) {
+func (es *estimator) learnLikes(a *attempt, report *wire.Report) {
 	if a.task == nil || a.task.spec == nil {
 		return
 	}
-	as.describe(a.task)
+	es.describe(a.task)
 	took := time.Duration(report.GetSuccess().GetTiming().GetRun()) * time.Microsecond
-	if as.judge(a, took, true); a.builder.Straggling() || a.builder.IsStarved() {
+	if es.judge(a, took, true); a.builder.Straggling() || a.builder.IsStarved() {
 		took = 0
 	}
-	as.likes.Add(a.task.likeKeys, a.builder.Name, took, min(report.GetPeakMemory(), step.MaxMemory))
+	es.likes.Add(a.task.likeKeys, a.builder.Name, took, min(report.GetPeakMemory(), step.MaxMemory))
 }
 
 // watchRuns looks for late runs once a second, and at each tick on the builders that are known to be slow.
-func (as *assigner) watchRuns(everySecond bool) {
+func (wd *watchdog) watchRuns(everySecond bool) {
 	var overdue []*attempt
-	for _, b := range as.Fleet.Roster() {
+	for _, b := range wd.Fleet.Roster() {
 		if !everySecond && !b.Straggling() {
 			continue
 		}
@@ -78,31 +84,31 @@ func (as *assigner) watchRuns(everySecond bool) {
 			if t == nil || t.spec == nil || a.slots == 0 && (a.proposed || !b.IsStarved()) {
 				continue
 			}
-			if as.now-a.started <= 2*t.usual+lateMargin { // most are, and need no look-up
+			if wd.now-a.started <= 2*t.usual+lateMargin { // most are, and need no look-up
 				continue
 			}
-			if as.describe(t); a.began > 0 {
-				as.judge(a, as.now-a.began, false)
+			if wd.describe(t); a.began > 0 {
+				wd.judge(a, wd.now-a.began, false)
 			}
-			if !t.backedUp && !t.rerun && len(t.attempts) == 1 && t.pool.Work.queued == 0 && as.isOverdue(a) {
+			if !t.backedUp && !t.rerun && len(t.attempts) == 1 && t.pool.Work.queued == 0 && wd.isOverdue(a) {
 				overdue = append(overdue, a)
 			}
 		}
 	}
 	slices.SortFunc(overdue, compareAttempts)
 	for _, a := range overdue {
-		as.backUp(a)
+		wd.backUp(a)
 	}
 }
 
-func (as *assigner) isOverdue(a *attempt) bool {
-	b, took := a.builder, as.now-a.began-as.excuse(a)
-	like, onlyNamed := as.likes.Times(a.task.likeKeys)
+func (wd *watchdog) isOverdue(a *attempt) bool {
+	b, took := a.builder, wd.now-a.began-wd.excuse(a)
+	like, onlyNamed := wd.likes.Times(a.task.likeKeys)
 	switch {
 	case b.IsStarved() && (like.Runs == 0 || onlyNamed):
-		return as.now-a.started > starvedPatience
+		return wd.now-a.started > starvedPatience
 	case b.IsStarved(): // it may not have had the time to say that the step began
-		return as.now-a.started > 2*like.Longest+trivialMargin
+		return wd.now-a.started > 2*like.Longest+trivialMargin
 	case a.began == 0 || like.Runs == 0:
 		return false
 	case b.Straggling():
@@ -116,38 +122,38 @@ func (as *assigner) isOverdue(a *attempt) bool {
 }
 
 // holdsUp reports whether a run that began now would still end b's path later than its steps on other builders do.
-func (as *assigner) holdsUp(a *attempt, b *build) bool {
+func (wd *watchdog) holdsUp(a *attempt, b *build) bool {
 	return !b.dropped && !slices.ContainsFunc(b.started, func(other *task) bool {
 		if other.state != running || len(other.attempts) == 0 {
 			return false
 		}
 		first := other.attempts[0]
-		like, _ := as.likes.Times(other.likeKeys)
+		like, _ := wd.likes.Times(other.likeKeys)
 		return first.builder != a.builder && !first.builder.Straggling() &&
-			first.started+min(other.remaining, 2*like.Longest) > as.now+a.task.remaining
+			first.started+min(other.remaining, 2*like.Longest) > wd.now+a.task.remaining
 	})
 }
 
-func (as *assigner) backUp(a *attempt) {
+func (wd *watchdog) backUp(a *attempt) {
 	t := a.task
-	options := as.options(t)
+	options := wd.options(t)
 	options.Suits = func(candidate *placement.Builder) bool {
-		b := as.Fleet.Named(candidate.Name)
-		return b != nil && b != a.builder && t.startsOn(b) && b.Punctual() && !b.IsStarved() && !as.isShyOf(t, b)
+		b := wd.Fleet.Named(candidate.Name)
+		return b != nil && b != a.builder && t.startsOn(b) && b.Punctual() && !b.IsStarved() && !wd.isShyOf(t, b)
 	}
 	free := slices.IndexFunc(t.pool.Free, func(b *builder) bool { return options.Suits(&b.Builder) })
-	if free < 0 || !slices.ContainsFunc(t.waiters, func(w waiter) bool { return as.holdsUp(a, w.build) }) {
+	if free < 0 || !slices.ContainsFunc(t.waiters, func(w waiter) bool { return wd.holdsUp(a, w.build) }) {
 		return
 	}
 	options.Emptiest = &t.pool.Free[free].Builder
-	chosen, _ := as.placer.Choose(t.inputs, options)
+	chosen, _ := wd.placer.Choose(t.inputs, options)
 	slog.Info("running an overdue step a second time", "step", t.id, "slow", a.builder.Name, "builder", chosen.Name)
 	if t.backedUp = true; !a.judged { // it may be stopped before it is late
 		a.judged = true
-		as.Fleet.Judge(a.builder, true)
+		wd.Fleet.Judge(a.builder, true)
 	}
-	as.totals.backups++
-	as.lease(t, t.keenest().shareIn(t.pool), as.Fleet.Named(chosen.Name), false)
+	wd.totals.backups++
+	wd.slots.lease(t, t.keenest().shareIn(t.pool), wd.Fleet.Named(chosen.Name), false)
 }
 
 // hasTwin is for a task of which one attempt has just ended.

@@ -280,14 +280,3 @@ func (bd *board) end(t *task) {
 	}
 	t.spec, t.inputs, t.waiters = nil, nil, nil
 }
-
-// Timing returns where builders spent their time on a build's steps. It changes until the build is dropped.
-func (bd *board) Timing(buildID string) *wire.Timing { return bd.builds[buildID].timing }
-
-// Running returns how many of the steps that a build waits for are on builders.
-func (bd *board) Running(buildID string) int {
-	if b := bd.builds[buildID]; b != nil {
-		return b.running
-	}
-	return 0
-}

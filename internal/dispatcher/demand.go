@@ -47,13 +47,13 @@ func (l *platformLoad) buildersWanted() int64 {
 		wanted(l.busy.mebibytes+l.waiting.mebibytes, l.builders.mebibytes)))
 }
 
-func (bd *board) platformLoads() (listed []*wire.PlatformLoad) {
+func (in *inspector) platformLoads() (listed []*wire.PlatformLoad) {
 	loads := map[string]*platformLoad{}
-	for name := range bd.Fleet.Known() {
+	for name := range in.Fleet.Known() {
 		loads[name] = &platformLoad{}
 	}
 	most := len(loads) + maxUnknownListed
-	for _, p := range bd.Fleet.Pools {
+	for _, p := range in.Fleet.Pools {
 		name := p.Platform.Name
 		if loads[name] == nil && (len(loads) >= most || len(name) > maxListedName || !utf8.ValidString(name)) {
 			name = ""

@@ -55,8 +55,13 @@ type Dispatcher struct {
 	*restarter
 	*lessor
 	*recorder
+	*estimator
+	*pacer
+	*preemptor
 	*assigner
+	*watchdog
 	*auditor
+	*inspector
 }
 
 // New returns the dispatcher of a term that has just begun.
@@ -68,8 +73,12 @@ func New(config Config) *Dispatcher {
 	}
 	ls := &lessor{board: bd, signer: hmac.New(sha256.New, config.LeaseKey)}
 	rc := &recorder{board: bd, proposals: map[uint64]*attempt{}}
-	as := &assigner{board: bd, leases: ls, results: rc, placer: placement.New(), meanRun: time.Second}
-	d := &Dispatcher{bd, &restarter{bd}, ls, rc, as, &auditor{board: bd, slots: as}}
+	es := &estimator{board: bd, placer: placement.New(), meanRun: time.Second}
+	pc, pr := &pacer{es, rc}, &preemptor{es}
+	as := &assigner{es, ls, pc, pr}
+	d := &Dispatcher{
+		bd, &restarter{bd}, ls, rc, es, pc, pr, as, &watchdog{es, as}, &auditor{board: bd, slots: as}, &inspector{bd, pc},
+	}
 	d.Fleet = fleet.New(employer{d}, as.placer, config.Images, config.Roster)
 	return d
 }

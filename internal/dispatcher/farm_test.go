@@ -19,7 +19,7 @@ var image = content.Sum([]byte("image"))
 // A farm plays the builders, the ledger and the evaluators around one dispatcher.
 type farm struct {
 	*dispatcher.Dispatcher
-	t        *testing.T
+	t        testing.TB
 	term     uint64
 	builders []*builder
 	streams  fleet.Connection
@@ -44,7 +44,7 @@ type builder struct {
 	acks          []*wire.Acknowledgement
 }
 
-func newFarm(t *testing.T) *farm {
+func newFarm(t testing.TB) *farm {
 	t.Helper()
 	f := &farm{t: t, trace: map[step.ID]*step.Entry{}}
 	f.elect()

@@ -27,21 +27,21 @@ func (h *haste) shorten(gap time.Duration) time.Duration {
 }
 
 // adjustHaste comes at each tick. Builders' figures are some ticks old, so it doubles only in a second.
-func (as *assigner) adjustHaste(p *pool) {
+func (pc *pacer) adjustHaste(p *pool) {
 	const growth = 1.07
-	if h := &p.Work.haste; h.used && as.hasHeadroom(p) {
+	if h := &p.Work.haste; h.used && pc.hasHeadroom(p) {
 		*h = haste{extra: min((1+h.extra)*growth-1, mostHaste)}
 	} else {
 		*h = haste{extra: h.extra / 2}
 	}
 }
 
-func (as *assigner) hasHeadroom(p *pool) bool {
+func (pc *pacer) hasHeadroom(p *pool) bool {
 	var busy, cores float64
 	for _, b := range p.Members {
 		busy, cores = busy+b.Busy*float64(b.Cores), cores+float64(b.Cores)
 	}
-	return busy < busyProcessors*cores && as.stores.recent <= slowStores*as.stores.best && !as.results.ledgerIsBehind()
+	return busy < busyProcessors*cores && pc.stores.recent <= slowStores*pc.stores.best && !pc.results.ledgerIsBehind()
 }
 
 // storeTimes follows how long steps take to store their outputs. That covers the cache's processors, disks and links.

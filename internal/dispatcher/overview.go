@@ -33,22 +33,22 @@ func (bd *board) countWaiting(t *task, next taskState) {
 	}
 }
 
-func (bd *board) longestWait(b *build) time.Duration {
+func (in *inspector) longestWait(b *build) time.Duration {
 	if b.inLine.waiting == 0 {
 		return 0
 	}
 	for ; b.inLine.first < len(b.tasks); b.inLine.first++ {
 		if t := b.tasks[b.inLine.first]; t.state.waiting() {
-			return bd.now - max(t.created, b.added)
+			return in.now - max(t.created, b.added)
 		}
 	}
 	return 0
 }
 
 // Queues describes each user's unfinished builds. It leaves the status unset.
-func (bd *board) Queues() *wire.ClusterSnapshot {
+func (in *inspector) Queues() *wire.ClusterSnapshot {
 	users := map[string]*wire.UserQueue{}
-	for _, b := range bd.builds {
+	for _, b := range in.builds {
 		queue := users[b.user]
 		if queue == nil {
 			queue = &wire.UserQueue{User: []byte(b.user)}
@@ -57,14 +57,14 @@ func (bd *board) Queues() *wire.ClusterSnapshot {
 		queue.Builds++
 		queue.Running += int64(b.running)
 		queue.Waiting += int64(b.inLine.waiting)
-		queue.LongestWait = max(queue.GetLongestWait(), bd.longestWait(b).Microseconds())
+		queue.LongestWait = max(queue.GetLongestWait(), in.longestWait(b).Microseconds())
 		for _, share := range b.shares {
 			queue.Slots += int64(share.Held())
 		}
 	}
 	return &wire.ClusterSnapshot{
-		Running: int64(bd.running), Waiting: int64(bd.waiting), Platforms: bd.platformLoads(),
-		Backups: bd.totals.backups, Stops: bd.totals.stops,
+		Running: int64(in.running), Waiting: int64(in.waiting), Platforms: in.platformLoads(),
+		Backups: in.totals.backups, Stops: in.totals.stops,
 		Queues: slices.SortedFunc(maps.Values(users), func(a, b *wire.UserQueue) int { return bytes.Compare(a.GetUser(), b.GetUser()) }),
 	}
 }
@@ -78,4 +78,15 @@ func (t *task) lengthenChains(run time.Duration) {
 
 // Chain returns the longest sum of run times over a build's steps of which each was wanted
 // after the one before had ended. That is its critical path, or somewhat more.
-func (bd *board) Chain(buildID string) time.Duration { return bd.builds[buildID].chain }
+func (in *inspector) Chain(buildID string) time.Duration { return in.builds[buildID].chain }
+
+// Timing returns where builders spent their time on a build's steps. It changes until the build is dropped.
+func (in *inspector) Timing(buildID string) *wire.Timing { return in.builds[buildID].timing }
+
+// Running returns how many of the steps that a build waits for are on builders.
+func (in *inspector) Running(buildID string) int {
+	if b := in.builds[buildID]; b != nil {
+		return b.running
+	}
+	return 0
+}

@@ -14,12 +14,22 @@ import (
 
 // This file puts the dispatcher's questions to package placement, and carries out its answers.
 
-func (as *assigner) describe(t *task) *placement.Step {
+// An estimator learns from runs what later steps will take, and where their inputs are.
+type estimator struct {
+	*board
+
+	placer  *placement.Placer
+	likes   likes.Table
+	stores  storeTimes
+	meanRun time.Duration
+}
+
+func (es *estimator) describe(t *task) *placement.Step {
 	if t.inputs == nil {
-		t.inputs = as.placer.Describe(t.spec.Name, string(t.spec.Command), t.spec.Inputs)
+		t.inputs = es.placer.Describe(t.spec.Name, string(t.spec.Command), t.spec.Inputs)
 		t.likeKeys = likes.Of(t.spec.Name, string(t.spec.Command))
-		t.usual = as.likes.Usual(t.likeKeys)
-		as.guessMemory(t)
+		t.usual = es.likes.Usual(t.likeKeys)
+		es.guessMemory(t)
 	}
 	return t.inputs
 }
@@ -42,7 +52,7 @@ func (as *assigner) place(t *task, s *share, ahead int) (b *builder, wait bool) 
 		b = t.soonest()
 	}
 	if !wait && (b == nil || !t.fits(b)) {
-		b = cmp.Or(as.preempt(t, s), b)
+		b = cmp.Or(as.room.preempt(t, s), b)
 	}
 	if b != nil && t.keepsOff(b) || b == nil && t.cohort != nil && len(t.pool.Free) > 0 {
 		return nil, true
@@ -72,14 +82,14 @@ func (as *assigner) placeFirst(t *task, s *share, ahead int) (b *builder, wait b
 	return b, wait
 }
 
-func (as *assigner) options(t *task) placement.Options {
+func (es *estimator) options(t *task) placement.Options {
 	options := placement.Options{
 		Suits: func(candidate *placement.Builder) bool {
-			b := as.Fleet.Named(candidate.Name)
+			b := es.Fleet.Named(candidate.Name)
 			return b != nil && t.suits(b)
 		},
-		Fits:    func(candidate *placement.Builder) bool { return t.startsOn(as.Fleet.Named(candidate.Name)) },
-		MeanRun: as.meanRun,
+		Fits:    func(candidate *placement.Builder) bool { return t.startsOn(es.Fleet.Named(candidate.Name)) },
+		MeanRun: es.meanRun,
 	}
 	if len(t.pool.Free) > 0 {
 		options.Emptiest = &t.pool.Free[0].Builder
@@ -88,8 +98,8 @@ func (as *assigner) options(t *task) placement.Options {
 }
 
 // Expect takes hints of steps that a build will want, and has their inputs fetched meanwhile.
-func (as *assigner) Expect(buildID string, upcoming []step.Upcoming) {
-	b := as.builds[buildID]
+func (es *estimator) Expect(buildID string, upcoming []step.Upcoming) {
+	b := es.builds[buildID]
 	if b == nil {
 		return
 	}
@@ -98,13 +108,13 @@ func (as *assigner) Expect(buildID string, upcoming []step.Upcoming) {
 	}
 	for _, hint := range upcoming {
 		platform, _ := hint.Command.Placement()
-		p := as.Fleet.Pool(platform, hint.Image)
+		p := es.Fleet.Pool(platform, hint.Image)
 		if len(p.Members) == 0 {
 			continue
 		}
-		options := as.options(&task{pool: p, need: needOf(hint.Command)})
-		options.Another = &p.Members[as.nextSerial()*stride%uint64(len(p.Members))].Builder // a booking leaves the emptiest as it is
-		b.bookings[hint.Name] = as.placer.Anticipate(as.placer.Describe(hint.Name, string(hint.Command), hint.Inputs), b.bookings[hint.Name], options)
+		options := es.options(&task{pool: p, need: needOf(hint.Command)})
+		options.Another = &p.Members[es.nextSerial()*stride%uint64(len(p.Members))].Builder // a booking leaves the emptiest as it is
+		b.bookings[hint.Name] = es.placer.Anticipate(es.placer.Describe(hint.Name, string(hint.Command), hint.Inputs), b.bookings[hint.Name], options)
 	}
 }
 
@@ -119,32 +129,32 @@ func (b *build) cancelBooking(name string) {
 }
 
 // keepWarm has more builders fetch t's inputs, if they are a large tree that is in demand.
-func (as *assigner) keepWarm(t *task) {
-	if !as.describe(t).Heavy() {
+func (es *estimator) keepWarm(t *task) {
+	if !es.describe(t).Heavy() {
 		return
 	}
 	members := func(yield func(*placement.Builder) bool) {
 		_ = slices.ContainsFunc(t.pool.Members, func(b *builder) bool { return !yield(&b.Builder) })
 	}
-	as.placer.KeepWarm(t.inputs, members, len(t.pool.Members), as.options(t).Suits)
+	es.placer.KeepWarm(t.inputs, members, len(t.pool.Members), es.options(t).Suits)
 }
 
-func (as *assigner) sendPrefetches() {
-	for _, prefetch := range as.placer.Due() {
-		if b := as.Fleet.Named(prefetch.Builder.Name); b != nil {
-			outbox := as.Fleet.Outbox(b)
+func (es *estimator) sendPrefetches() {
+	for _, prefetch := range es.placer.Due() {
+		if b := es.Fleet.Named(prefetch.Builder.Name); b != nil {
+			outbox := es.Fleet.Outbox(b)
 			outbox.Prefetches = append(outbox.Prefetches, &wire.Prefetch{Serial: prefetch.Serial, Inputs: wire.FromMounts(prefetch.Inputs)})
 		}
 	}
 }
 
 // learn keeps what a run says about where later steps should go, and how long they take.
-func (as *assigner) learn(a *attempt, report *wire.Report) {
+func (es *estimator) learn(a *attempt, report *wire.Report) {
 	const smoothing = 64
 	success := report.GetSuccess()
 	timing := success.GetTiming()
-	as.stores.add(time.Duration(timing.GetStore()) * time.Microsecond)
-	as.meanRun += (time.Duration(timing.GetRun())*time.Microsecond - as.meanRun) / smoothing
+	es.stores.add(time.Duration(timing.GetStore()) * time.Microsecond)
+	es.meanRun += (time.Duration(timing.GetRun())*time.Microsecond - es.meanRun) / smoothing
 	if a.task != nil {
 		a.task.absolveFiles()
 		a.task.lengthenChains(time.Duration(timing.GetRun()) * time.Microsecond)
@@ -153,12 +163,12 @@ func (as *assigner) learn(a *attempt, report *wire.Report) {
 		a.share.Build.lastBuilder = a.builder
 		a.share.Build.timing.Add(timing)
 	}
-	as.learnLikes(a, report)
-	as.learnPlacement(a, success)
+	es.learnLikes(a, report)
+	es.learnPlacement(a, success)
 }
 
 // learnPlacement keeps what a run says about where later steps should go.
-func (as *assigner) learnPlacement(a *attempt, success *wire.Success) {
+func (es *estimator) learnPlacement(a *attempt, success *wire.Success) {
 	t := a.task
 	// A workspace step's tree is large, but all steps of its build share most of it, whatever their names.
 	if t == nil || t.spec == nil || len(a.families) > 0 {
@@ -172,9 +182,9 @@ func (as *assigner) learnPlacement(a *attempt, success *wire.Success) {
 	for _, output := range wire.ToOutputs(success.GetOutputs()) {
 		outcome.Outputs, outcome.Generator = append(outcome.Outputs, output.Ref), outcome.Generator || output.Kind == content.KindRecipe
 	}
-	as.placer.Finish(as.describe(t), &a.builder.Builder, a.placed, outcome)
+	es.placer.Finish(es.describe(t), &a.builder.Builder, a.placed, outcome)
 	if outcome.Generator {
-		as.placer.Offer(t.inputs, wire.ToMounts(success.GetSample()))
-		as.keepWarm(t)
+		es.placer.Offer(t.inputs, wire.ToMounts(success.GetSample()))
+		es.keepWarm(t)
 	}
 }

@@ -77,16 +77,16 @@ func (bd *board) park(t *task) {
 }
 
 // failParked waits one tick more than NoBuilderAfter, since a step is parked at the time of the tick before.
-func (bd *board) failParked(p *pool) {
+func (rs *restarter) failParked(p *pool) {
 	var excused []*task
-	for len(p.Work.parked) > 0 && (p.Work.parked[0].state != parked || bd.now-p.Work.parked[0].since > bd.config.NoBuilderAfter) {
+	for len(p.Work.parked) > 0 && (p.Work.parked[0].state != parked || rs.now-p.Work.parked[0].since > rs.config.NoBuilderAfter) {
 		t := p.Work.parked[0]
 		switch p.Work.parked = p.Work.parked[1:]; {
 		case t.state != parked:
-		case bd.now-t.excused <= bd.config.NoBuilderAfter:
+		case rs.now-t.excused <= rs.config.NoBuilderAfter:
 			excused = append(excused, t)
 		default:
-			bd.conclude(t, step.Answer{Failure: bd.whyNoBuilder(t)})
+			rs.conclude(t, step.Answer{Failure: rs.whyNoBuilder(t)})
 		}
 	}
 	if excused != nil {
@@ -94,13 +94,13 @@ func (bd *board) failParked(p *pool) {
 	}
 }
 
-func (bd *board) whyNoBuilder(t *task) *step.Failure {
+func (rs *restarter) whyNoBuilder(t *task) *step.Failure {
 	p := t.pool
 	switch name := p.Platform.Name; {
 	case p.Platform.Slots() > 0:
 		return step.Fail(step.NoBuilder, "the step %s", t.describeLack())
 	default:
 		return step.Fail(step.NoBuilder, "platform %.200q has had no working builder for %s",
-			name, bd.config.NoBuilderAfter)
+			name, rs.config.NoBuilderAfter)
 	}
 }

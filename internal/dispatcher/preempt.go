@@ -18,6 +18,9 @@ const (
 	maxVictimsTried = 64
 )
 
+// A preemptor stops batch steps to make room.
+type preemptor struct{ *estimator }
+
 // keenest returns the build with the highest priority of those that need t, or nil.
 func (t *task) keenest() (best *build) {
 	for _, w := range t.waiters {
@@ -60,9 +63,9 @@ func (t *task) passOn(from *build) {
 	}
 }
 
-func (as *assigner) mayStop(a *attempt) bool {
+func (pr *preemptor) mayStop(a *attempt) bool {
 	t := a.task
-	if t == nil || a.slots == 0 || as.stops.times[t.id] >= MaxPreemptions {
+	if t == nil || a.slots == 0 || pr.stops.times[t.id] >= MaxPreemptions {
 		return false
 	}
 	keenest := t.keenest()
@@ -74,15 +77,15 @@ func mayPreempt(p *pool) bool {
 }
 
 // victimsOn returns the youngest attempts on b that make room for t, or nil if that cannot be done.
-func (as *assigner) victimsOn(b *builder, t *task) (victims []*attempt) {
-	if b.Pool != t.pool || b.Resting() || as.isShyOf(t, b) {
+func (pr *preemptor) victimsOn(b *builder, t *task) (victims []*attempt) {
+	if b.Pool != t.pool || b.Resting() || pr.isShyOf(t, b) {
 		return nil
 	}
 	room, surplus := b.Room(), b.Pool.Work.queue.Surplus(wire.Batch)
 	for _, a := range slices.Backward(attemptsOn(b)) {
 		// A build that has yet to state its wants may need an adopted step.
-		unclaimed := as.takeover.unheard && a.name.term != as.config.Term
-		if !a.listed || unclaimed || a.slots > surplus || !as.mayStop(a) {
+		unclaimed := pr.takeover.unheard && a.name.term != pr.config.Term
+		if !a.listed || unclaimed || a.slots > surplus || !pr.mayStop(a) {
 			continue
 		}
 		if a.memory == 0 && room.Slots >= t.sizeOn(b).Slots && !room.Holds(t.sizeOn(b)) {
@@ -97,12 +100,12 @@ func (as *assigner) victimsOn(b *builder, t *task) (victims []*attempt) {
 }
 
 // youngestVictims returns a builder on which t would find room at the least loss of work, or nil.
-func (as *assigner) youngestVictims(t *task) *builder {
+func (pr *preemptor) youngestVictims(t *task) *builder {
 	w := &t.pool.Work
 	for i, tried := len(w.batch)-1, 0; i >= 0 && tried < maxVictimsTried; i-- {
-		if a := w.batch[i]; !as.mayStop(a) {
+		if a := w.batch[i]; !pr.mayStop(a) {
 			a.listed, w.batch = false, slices.Delete(w.batch, i, i+1)
-		} else if tried++; as.victimsOn(a.builder, t) != nil {
+		} else if tried++; pr.victimsOn(a.builder, t) != nil {
 			return a.builder
 		}
 	}
@@ -110,24 +113,24 @@ func (as *assigner) youngestVictims(t *task) *builder {
 }
 
 // preempt makes room for t, at the turn of s. It returns the builder, or nil if it has stopped nothing.
-func (as *assigner) preempt(t *task, s *share) *builder {
+func (pr *preemptor) preempt(t *task, s *share) *builder {
 	if s.Priority() == wire.Batch || !mayPreempt(t.pool) {
 		return nil
 	}
-	b := as.youngestVictims(t)
+	b := pr.youngestVictims(t)
 	if b == nil {
 		return nil
 	}
-	if as.describe(t).Heavy() {
-		options := as.options(t)
+	if pr.describe(t).Heavy() {
+		options := pr.options(t)
 		options.Emptiest = &b.Builder
-		options.Fits = func(c *placement.Builder) bool { return as.victimsOn(as.Fleet.Named(c.Name), t) != nil }
-		if warm, wait := as.placer.Choose(t.inputs, options); warm != nil && !wait {
-			b = as.Fleet.Named(warm.Name)
+		options.Fits = func(c *placement.Builder) bool { return pr.victimsOn(pr.Fleet.Named(c.Name), t) != nil }
+		if warm, wait := pr.placer.Choose(t.inputs, options); warm != nil && !wait {
+			b = pr.Fleet.Named(warm.Name)
 		}
 	}
-	for _, a := range as.victimsOn(b, t) {
-		as.stop(a)
+	for _, a := range pr.victimsOn(b, t) {
+		pr.stop(a)
 	}
 	return b
 }

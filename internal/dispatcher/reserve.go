@@ -59,7 +59,7 @@ func (as *assigner) honour(p *pool, b *builder) {
 		if at := slices.IndexFunc(others, takes); at >= 0 {
 			chosen = others[at]
 		} else {
-			chosen = as.preempt(r.task, r.share)
+			chosen = as.room.preempt(r.task, r.share)
 		}
 	}
 	if chosen != nil {

@@ -39,9 +39,9 @@ func (bd *board) require(t *task, need fleet.Size) {
 }
 
 // guessMemory goes by the step's likes.
-func (as *assigner) guessMemory(t *task) {
+func (es *estimator) guessMemory(t *task) {
 	t.learnt = 0
-	if peak := as.likes.Peak(t.likeKeys); peak >= smallPeak && t.need.Memory == 0 {
+	if peak := es.likes.Peak(t.likeKeys); peak >= smallPeak && t.need.Memory == 0 {
 		t.learnt = peak + peak/peakMargin
 	}
 }
@@ -84,7 +84,7 @@ func (t *task) spareOn(b *builder) float64 {
 }
 
 // giveMore takes a run that may have lacked memory, and reports whether the next can have more.
-func (as *assigner) giveMore(t *task, a *attempt, report *wire.Report) bool {
+func (es *estimator) giveMore(t *task, a *attempt, report *wire.Report) bool {
 	peak := min(report.GetPeakMemory(), step.MaxMemory)
 	if !report.GetOutOfMemory() {
 		if report.GetKilled() && peak >= smallPeak { // perhaps by the kernel
@@ -98,8 +98,8 @@ func (as *assigner) giveMore(t *task, a *attempt, report *wire.Report) bool {
 	if t.spec == nil {
 		return true
 	}
-	as.describe(t)
-	as.likes.Add(t.likeKeys, a.builder.Name, 0, peak)
+	es.describe(t)
+	es.likes.Add(t.likeKeys, a.builder.Name, 0, peak)
 	return a.memory < max(t.pool.MostMemory(t.need.Slots), a.builder.Size().Memory)
 }
 

@@ -31,22 +31,22 @@ func (bd *board) proposeStops(id step.ID) (proposal uint64) {
 }
 
 // stop frees an attempt's slots at once, since a commit and a kill take about as long as the next step's staging.
-func (bd *board) stop(a *attempt) {
+func (pr *preemptor) stop(a *attempt) {
 	t := a.task
-	bd.stops.times[t.id]++
-	bd.totals.stops++
-	a.stopping, bd.stops.unrecorded[bd.proposeStops(t.id)] = true, a
-	bd.abort(a)
+	pr.stops.times[t.id]++
+	pr.totals.stops++
+	a.stopping, pr.stops.unrecorded[pr.proposeStops(t.id)] = true, a
+	pr.abort(a)
 	a.occupy(0)
-	bd.retryIfIdle(t)
+	pr.retryIfIdle(t)
 }
 
 // StopRecorded tells of an applied StepStopped fact.
-func (bd *board) StopRecorded(fact *wire.Fact) {
-	if a := bd.stops.unrecorded[fact.GetProposal()]; a != nil {
-		delete(bd.stops.unrecorded, fact.GetProposal())
+func (pr *preemptor) StopRecorded(fact *wire.Fact) {
+	if a := pr.stops.unrecorded[fact.GetProposal()]; a != nil {
+		delete(pr.stops.unrecorded, fact.GetProposal())
 		if a.stopping = false; a.builder.Work.attempts[a.name] == a {
-			bd.abort(a)
+			pr.abort(a)
 		}
 	}
 }
@@ -59,18 +59,18 @@ func (bd *board) forgetStops(id step.ID) {
 }
 
 // forgetUnwantedStops is for when every inherited build has stated its wants.
-func (bd *board) forgetUnwantedStops() {
-	if len(bd.stops.inherited) == 0 {
+func (ls *lessor) forgetUnwantedStops() {
+	if len(ls.stops.inherited) == 0 {
 		return
 	}
 	wanted := map[step.ID]bool{}
-	for key := range bd.tasks {
-		if bd.stops.times[key.id] > 0 {
+	for key := range ls.tasks {
+		if ls.stops.times[key.id] > 0 {
 			wanted[key.id] = true
 		}
 	}
-	for _, id := range slices.DeleteFunc(bd.stops.inherited, func(id step.ID) bool { return wanted[id] }) {
-		bd.forgetStops(id)
+	for _, id := range slices.DeleteFunc(ls.stops.inherited, func(id step.ID) bool { return wanted[id] }) {
+		ls.forgetStops(id)
 	}
-	bd.stops.inherited = nil
+	ls.stops.inherited = nil
 }

@@ -74,10 +74,10 @@ func (ls *lessor) adopt(b *builder, lease *wire.Lease) *attempt {
 }
 
 // SetUnheard says whether some inherited build has yet to state its wants. Until all have, no adopted step is stopped.
-func (bd *board) SetUnheard(unheard bool) { bd.takeover.unheard = unheard }
+func (ls *lessor) SetUnheard(unheard bool) { ls.takeover.unheard = unheard }
 
 // Restate lets a build repeat wants from now on, as it does when its evaluator has changed or reconnected.
-func (bd *board) Restate(buildID string) { bd.builds[buildID].restating = true }
+func (ls *lessor) Restate(buildID string) { ls.builds[buildID].restating = true }
 
 // keepForUnheard spares an adopted step that has lost its last waiter, if another may yet come.
 func (bd *board) keepForUnheard(t *task) bool {
@@ -88,25 +88,25 @@ func (bd *board) keepForUnheard(t *task) bool {
 	return true
 }
 
-func (bd *board) dropOrphans() {
-	if bd.takeover.unheard {
+func (ls *lessor) dropOrphans() {
+	if ls.takeover.unheard {
 		return
 	}
-	for _, t := range bd.takeover.abandoned {
+	for _, t := range ls.takeover.abandoned {
 		if t.needed == 0 && t.state != ended {
-			bd.end(t)
+			ls.end(t)
 		}
 	}
-	bd.takeover.abandoned = nil
-	for ; len(bd.orphans) > 0; bd.orphans = bd.orphans[1:] {
-		if t := bd.orphans[0]; t.spec == nil && t.state != ended {
-			if bd.now-t.since < orphanWait {
+	ls.takeover.abandoned = nil
+	for ; len(ls.orphans) > 0; ls.orphans = ls.orphans[1:] {
+		if t := ls.orphans[0]; t.spec == nil && t.state != ended {
+			if ls.now-t.since < orphanWait {
 				return
 			}
-			bd.end(t)
+			ls.end(t)
 		}
 	}
-	if bd.now >= orphanWait {
-		bd.forgetUnwantedStops()
+	if ls.now >= orphanWait {
+		ls.forgetUnwantedStops()
 	}
 }

@@ -38,6 +38,12 @@ const (
 	niceSlack = 1500 * time.Millisecond
 )
 
+// A pacer gives steps their urgency, and holds back those that can wait.
+type pacer struct {
+	*estimator
+	results *recorder // for the ledger's headroom
+}
+
 // A pace is what a build keeps for the urgency of its steps.
 type pace struct {
 	longest       *task // of its running steps, the one that should end last
@@ -65,16 +71,16 @@ func (p *pace) latestStart(t *task) time.Duration {
 	return p.started + shorter - p.longest.usual/marginParts - leastMargin
 }
 
-func (as *assigner) urgencyOf(t *task, s *share) urgency {
+func (pc *pacer) urgencyOf(t *task, s *share) urgency {
 	const fewSlots, nicePerDoubling = 8, 2
-	as.describe(t)
+	pc.describe(t)
 	latest, p := min(s.Build.pace.latestStart(t), t.created+mostSlack), s.Build.pool
 	if s.Priority() == wire.Batch {
 		latest = max(latest, t.created+batchSlack)
 	}
 	// Where slots are scarce, the wait for one uses up the slack.
-	forSlots := as.meanRun * time.Duration(max(p.Work.queued-p.Slots, 0)) / time.Duration(max(p.Slots, 1))
-	u := urgency{slack: max(latest-forSlots-as.now, 0), bulky: s.Len() > manySteps, nice: mostNice}
+	forSlots := pc.meanRun * time.Duration(max(p.Work.queued-p.Slots, 0)) / time.Duration(max(p.Slots, 1))
+	u := urgency{slack: max(latest-forSlots-pc.now, 0), bulky: s.Len() > manySteps, nice: mostNice}
 	if s.Priority() == wire.Urgent || s.Build.inLine.waiting <= fewSteps {
 		u.slack = 0
 	}
@@ -85,8 +91,8 @@ func (as *assigner) urgencyOf(t *task, s *share) urgency {
 	return u
 }
 
-// pacer returns the build that first wanted t. All that inherit its rebuild keep its pace, or they would multiply it.
-func (t *task) pacer(s *share) *build {
+// pacemaker returns the build that first wanted t. All that inherit its rebuild keep its pace, or they would multiply it.
+func (t *task) pacemaker(s *share) *build {
 	if first := t.waiters[0].build; !first.dropped {
 		return first
 	}
@@ -94,15 +100,15 @@ func (t *task) pacer(s *share) *build {
 }
 
 // mustWait reports whether t should wait although a slot is free.
-func (as *assigner) mustWait(t *task, s *share, u urgency) bool {
-	return u.bulky && as.results.ledgerIsBehind() || u.slack > 0 && t.pacer(s).pace.next > as.now
+func (pc *pacer) mustWait(t *task, s *share, u urgency) bool {
+	return u.bulky && pc.results.ledgerIsBehind() || u.slack > 0 && t.pacemaker(s).pace.next > pc.now
 }
 
 // keepPace notes that t starts.
-func (as *assigner) keepPace(t *task, s *share, u urgency) {
-	if b := t.pacer(s); u.slack > 0 {
+func (pc *pacer) keepPace(t *task, s *share, u urgency) {
+	if b := t.pacemaker(s); u.slack > 0 {
 		gap := min(u.slack/time.Duration(max(b.inLine.waiting, 1)), longestGap)
-		b.pace.next = max(b.pace.next, as.now-paceCredit) + t.pool.Work.haste.shorten(gap)
+		b.pace.next = max(b.pace.next, pc.now-paceCredit) + t.pool.Work.haste.shorten(gap)
 	}
 }
 
@@ -111,8 +117,8 @@ const largeBuild = 1024
 
 // givesWay reports whether a step that no pace has spread out should wait for a free processor on its builder.
 // That slows its build, so only small ones are worth it.
-func (bd *board) givesWay(s *share, u urgency) bool {
-	return u.slack == 0 && bd.largeBuilds[s.Build.id] && len(bd.builds) > len(bd.largeBuilds)
+func (pc *pacer) givesWay(s *share, u urgency) bool {
+	return u.slack == 0 && pc.largeBuilds[s.Build.id] && len(pc.builds) > len(pc.largeBuilds)
 }
 
 // A bulky build starts its longest steps first, so if they filled the pool, no slot would come free for
@@ -127,17 +133,17 @@ const (
 )
 
 // shortStep returns a short step of the build if b's next slot should have one, or else nil.
-func (as *assigner) shortStep(s *share, u urgency, b *builder) *task {
+func (pc *pacer) shortStep(s *share, u urgency, b *builder) *task {
 	if !u.bulky || b.Pool.Slots < minSlotsForShort || b.Free()+b.Work.short > b.Slots/slotsPerShort {
 		return nil
 	}
 	var best claim
-	for c := range s.Short(shortSample, as.serial) {
+	for c := range s.Short(shortSample, pc.serial) {
 		if t := c.Step; t.fits(b) && len(t.spoilers) == 0 && (best.Step == nil || c.Remaining < best.Remaining) {
 			best = c
 		}
 	}
-	if best.Step == nil || as.describe(best.Step).Heavy() || !best.Step.fits(b) {
+	if best.Step == nil || pc.describe(best.Step).Heavy() || !best.Step.fits(b) {
 		return nil
 	}
 	return best.Step

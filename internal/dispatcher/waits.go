@@ -12,7 +12,11 @@ import (
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
-// This file answers questions about one build. Only refreshParked walks the steps that wait in line.
+// An inspector answers questions. Only refreshParked walks the steps that wait in line.
+type inspector struct {
+	*board
+	pace *pacer
+}
 
 // noteStarted keeps b.started within a few times the steps that are running.
 func (b *build) noteStarted(t *task) {
@@ -79,8 +83,8 @@ type Running struct {
 }
 
 // OnBuilders returns the running steps that a build waits for, oldest first.
-func (bd *board) OnBuilders(buildID string) (steps []Running) {
-	for t := range bd.runningFor(buildID) {
+func (in *inspector) OnBuilders(buildID string) (steps []Running) {
+	for t := range in.runningFor(buildID) {
 		steps = append(steps, Running{ID: t.id, Name: t.spec.Name, Run: *t.run, Storing: t.attempts[0].slots == 0})
 		if t.backedUp && len(t.attempts) > 1 {
 			steps[len(steps)-1].Overdue = t.attempts[0].builder.Name
@@ -89,9 +93,9 @@ func (bd *board) OnBuilders(buildID string) (steps []Running) {
 	return steps
 }
 
-func (bd *board) runningFor(buildID string) iter.Seq[*task] {
+func (in *inspector) runningFor(buildID string) iter.Seq[*task] {
 	return func(yield func(*task) bool) {
-		if b := bd.builds[buildID]; b != nil {
+		if b := in.builds[buildID]; b != nil {
 			for _, t := range b.started {
 				if t.state == running && len(t.attempts) > 0 && !yield(t) {
 					return
@@ -102,8 +106,8 @@ func (bd *board) runningFor(buildID string) iter.Seq[*task] {
 }
 
 // Locate returns the builder and the lease under which a step of a build runs, or "" and nil.
-func (bd *board) Locate(buildID string, id step.ID) (string, *wire.LeaseName) {
-	for t := range bd.runningFor(buildID) {
+func (in *inspector) Locate(buildID string, id step.ID) (string, *wire.LeaseName) {
+	for t := range in.runningFor(buildID) {
 		if t.id == id || t.against == id {
 			a := t.attempts[len(t.attempts)-1]
 			return a.builder.Name, a.name.wire()
@@ -120,22 +124,22 @@ func (tm *term) AskForLog(builder string, question *wire.LogExcerpt) {
 }
 
 // Obstacles says what keeps a build's steps off the builders, naming the next step for each cause.
-func (as *assigner) Obstacles(buildID string) (waits []*wire.Wait) {
-	b := as.builds[buildID]
+func (in *inspector) Obstacles(buildID string) (waits []*wire.Wait) {
+	b := in.builds[buildID]
 	if b == nil {
 		return nil
 	}
 	b.refreshParked()
 	for _, t := range b.parked {
-		left := (as.config.NoBuilderAfter - (as.now - max(t.since, t.excused))).Round(time.Second)
+		left := (in.config.NoBuilderAfter - (in.now - max(t.since, t.excused))).Round(time.Second)
 		wait := t.wait(wire.WaitNoBuilder, "%s; the build fails in %s unless one joins", t.lack(), left)
-		if platform := t.pool.Platform; t.excused == as.now && platform.Rereading(t.need) {
+		if platform := t.pool.Platform; t.excused == in.now && platform.Rereading(t.need) {
 			wait = t.wait(wire.WaitNoBuilder, "the builders of platform %q are reading their system, after a change to %s", platform.Name, cmp.Or(platform.LastChange, "a system directory"))
 		}
-		wait.Waited = (as.now - t.since).Microseconds()
+		wait.Waited = (in.now - t.since).Microseconds()
 		waits = append(waits, wait)
 	}
-	for _, p := range as.Fleet.Staffed {
+	for _, p := range in.Fleet.Staffed {
 		for _, holder := range p.Work.reserving {
 			if r := holder.Work.reservation; r.task.state == reserved && r.task.isWantedBy(b) {
 				needs, free := fmt.Sprint(r.size.Slots, " slots at once"), fmt.Sprint(holder.Free())
@@ -151,7 +155,7 @@ func (as *assigner) Obstacles(buildID string) (waits []*wire.Wait) {
 	}
 	for _, share := range b.shares {
 		if t, found := share.Front(); found {
-			waits = append(waits, as.whyQueued(t, share))
+			waits = append(waits, in.whyQueued(t, share))
 		}
 	}
 	return waits
@@ -176,10 +180,10 @@ func (t *task) lack() string {
 	}
 }
 
-func (as *assigner) whyQueued(t *task, share *share) *wire.Wait {
+func (in *inspector) whyQueued(t *task, share *share) *wire.Wait {
 	p := t.pool
-	if as.Fleet.Expected() > 0 {
-		return t.wait(wire.WaitTakeover, "a new leader waits for %d builders to say what they run", as.Fleet.Expected())
+	if in.Fleet.Expected() > 0 {
+		return t.wait(wire.WaitTakeover, "a new leader waits for %d builders to say what they run", in.Fleet.Expected())
 	}
 	if (t.cohort != nil || t.isLastTry()) && len(p.Free) > 0 {
 		return t.wait(wire.WaitSlot, "after %d runs that were lost or killed, it waits to run apart from other such steps",
@@ -187,11 +191,11 @@ func (as *assigner) whyQueued(t *task, share *share) *wire.Wait {
 	}
 	if t.awaited != nil && len(p.Free) > 0 {
 		wait := t.wait(wire.WaitWarmBuilder, "its input is large, so it waits for a slot on a builder that has most of it")
-		wait.Builder, wait.Waited = t.awaited.Name, (as.now - t.since).Microseconds()
+		wait.Builder, wait.Waited = t.awaited.Name, (in.now - t.since).Microseconds()
 		return wait
 	}
-	switch u := as.urgencyOf(t, share); {
-	case len(p.Free) == 0 || !as.mustWait(t, share, u):
+	switch u := in.pace.urgencyOf(t, share); {
+	case len(p.Free) == 0 || !in.pace.mustWait(t, share, u):
 	case u.slack > 0:
 		return t.wait(wire.WaitPaced, "it can wait %s without holding up the build, whose steps start evenly to spare others",
 			u.slack.Round(time.Second/10))
@@ -204,7 +208,7 @@ func (as *assigner) whyQueued(t *task, share *share) *wire.Wait {
 	if memory := t.size().Memory; memory > 0 {
 		wait.Message = fmt.Appendf(wait.Message, ". The step needs %s of memory", bytesText(memory))
 	}
-	if as.stops.times[t.id] > 0 {
+	if in.stops.times[t.id] > 0 {
 		wait.Message = append(wait.Message, ". The step was stopped to make room for a higher priority"...)
 	}
 	wait.Place = int64(place)
@@ -270,4 +274,4 @@ func occupancy(p *pool) string {
 }
 
 // Inherited says whether an earlier leader accepted the build.
-func (bd *board) Inherited(buildID string) bool { return bd.builds[buildID].inherited }
+func (in *inspector) Inherited(buildID string) bool { return in.builds[buildID].inherited }

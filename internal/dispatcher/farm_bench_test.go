@@ -1,0 +1,74 @@
+package dispatcher_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/quarrylabs/quarry/internal/wire"
+)
+
+// peakFarm has 1,000 builders of 32 slots, and 2,000 builds on 9,400 of those. 150 builds share a paced rebuild.
+func peakFarm(b *testing.B) *farm {
+	f := newFarm(b)
+	for i := range 1000 {
+		f.addBuilder(fmt.Sprint("b", i), 32).state.Busy = 1
+	}
+	f.submit("base", "u", edited("base", rebuild(0)[:100])...)
+	f.finish(40*time.Second, f.builders...)
+	f.submit("rest", "u", edited("base", rebuild(0)[100:])...)
+	f.finish(time.Second, f.builders...)
+	shared := rebuild(time.Second)
+	for i := range 2000 {
+		if id := fmt.Sprint(i); i < 150 {
+			f.submit(id, id, shared...)
+		} else {
+			f.submit(id, id, series(id+"-", 5)...)
+		}
+	}
+	f.begin()
+	f.pass(time.Second)
+	return f
+}
+
+// BenchmarkAtThePeak times events that change next to nothing, so that whatever grows with the farm shows.
+func BenchmarkAtThePeak(b *testing.B) {
+	f := peakFarm(b)
+	b.Run("heartbeat", func(b *testing.B) {
+		for b.Loop() {
+			f.Receive(f.builders[0].connection, &wire.BuilderMessage{State: f.builders[0].state})
+			f.Flush()
+		}
+	})
+	b.Run("build", func(b *testing.B) {
+		for b.Loop() {
+			f.Backlog("u", wire.Normal)
+			f.AddBuild("small", "u", wire.Normal, false)
+			f.Want("small", wants("edit"))
+			message := f.Flush().Messages[0]
+			reports := []*wire.Report{failure(message.Body.GetLeases()[0])}
+			f.Receive(message.Connection, &wire.BuilderMessage{State: f.builders[0].state, Reports: reports})
+			f.DropBuild("small")
+			f.Flush()
+		}
+	})
+	b.Run("snapshot", func(b *testing.B) {
+		for b.Loop() {
+			f.Queues()
+		}
+	})
+	b.Run("second", func(b *testing.B) {
+		var ticks time.Duration
+		for b.Loop() {
+			for range time.Second / tick {
+				for _, each := range f.builders {
+					f.Receive(each.connection, &wire.BuilderMessage{State: each.state})
+				}
+				began := time.Now()
+				f.Tick(tick)
+				ticks += time.Since(began)
+			}
+		}
+		b.ReportMetric(float64(ticks)/float64(b.N), "ns/op")
+	})
+}
