@@ -108,6 +108,9 @@ func (as *assigner) lease(t *task, share *share, b *builder, short bool) *wire.L
 		builder: b, started: as.now, onSuspect: b.Suspect(), short: short, failedRuns: t.failed, cohort: t.cohort,
 	}
 	u := as.pace.urgencyOf(t, share)
+	if u.slack > 0 {
+		a.paced = &t.pacemaker(share).pace
+	}
 	as.move(t, b.Pool)
 	b.Work.attempts[a.name], b.LastLeased = a, a.name.serial
 	a.attach(t)

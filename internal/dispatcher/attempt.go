@@ -40,6 +40,7 @@ type attempt struct {
 	task       *task            // nil once nobody waits for it
 	builder    *builder
 	cohort     *cohort       // of its task, when it began
+	paced      *pace         // that it has yet to prove right or wrong
 	share      *share        // nil until a build wants it, if it was adopted
 	slots      int           // 0 once it is storing or has reported
 	memory     int64         // set aside for it

@@ -45,11 +45,16 @@ func (tm *term) excuse(a *attempt) time.Duration {
 	return trivialMargin
 }
 
+func (tm *term) isLate(a *attempt, took, usual time.Duration) bool {
+	return took > lateFactor*usual+lateMargin+tm.excuse(a)/2
+}
+
 // judge tells the fleet, once for each run, that it is late, or that it has ended on time.
 func (es *estimator) judge(a *attempt, took time.Duration, ended bool) {
 	like, _ := es.likes.Times(a.task.likeKeys)
 	usual := like.Usual
-	late := took > lateFactor*usual+lateMargin+es.excuse(a)/2
+	late := es.isLate(a, took, usual)
+	es.checkPace(a, took, ended)
 	if a.judged || usual < leastJudged || !late && (!ended || took > 2*usual) {
 		return
 	}

@@ -17,6 +17,7 @@ type board struct {
 	bySpec           map[*step.Task]*task // see joining.go
 	waiting, running int                  // of the tasks
 	builds           map[string]*build
+	attended         int             // those of them that are above batch
 	largeBuilds      map[string]bool // those of them that have wanted many steps
 	toAnswer         []*build
 	orphans          []*task // adopted from an earlier leader, oldest first
@@ -29,6 +30,7 @@ type board struct {
 func (bd *board) AddBuild(id, user string, priority wire.Priority, inherited bool) {
 	bd.builds[id] = bd.newBuild(id, user, inherited)
 	bd.builds[id].priority = priority
+	bd.attended += count(priority > wire.Batch)
 }
 
 func (bd *board) newBuild(id, user string, inherited bool) *build {
@@ -43,6 +45,7 @@ func (bd *board) DropBuild(id string) {
 	}
 	delete(bd.builds, id)
 	delete(bd.largeBuilds, id)
+	bd.attended -= count(b.priority > wire.Batch)
 	b.dropped = true
 	for name := range b.bookings {
 		b.cancelBooking(name)
@@ -51,7 +54,7 @@ func (bd *board) DropBuild(id string) {
 		s.Close()
 	}
 	for _, t := range b.tasks {
-		t.needed--
+		t.countWaiter(b, -1)
 		bd.release(b, t)
 	}
 	bd.renounce(b)
@@ -140,7 +143,7 @@ func (bd *board) addWaiter(t *task, b *build, remaining time.Duration) {
 	}
 	t.waiters = append(t.waiters, waiter{build: b, after: b.chain})
 	b.inLine.waiting += count(t.state.waiting())
-	t.needed++
+	t.countWaiter(b, 1)
 	b.tasks = append(b.tasks, t)
 	for _, a := range t.attempts {
 		if t.needed == 1 { // adopted or bequeathed, and so far nobody's
@@ -167,6 +170,10 @@ func (bd *board) addWaiter(t *task, b *build, remaining time.Duration) {
 		b.noteParked(t)
 	default:
 	}
+}
+
+func (t *task) countWaiter(b *build, change int) {
+	t.needed, t.attended = t.needed+change, t.attended+change*count(b.priority > wire.Batch)
 }
 
 // setState keeps the counts that depend on a task's state.

@@ -2,6 +2,7 @@ package dispatcher_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -29,6 +30,7 @@ func (f *farm) wantStartedBetween(least, most int) {
 }
 
 // rebuilding returns a farm of one builder, with busy processors, that has run those steps in an earlier commit.
+// One build is at work, which needs none of them.
 func rebuilding(t *testing.T, slots int32, all []step.Want) (*farm, *builder) {
 	f := newFarm(t)
 	b, took := f.addBuilder("b", slots), map[string]time.Duration{}
@@ -43,6 +45,7 @@ func rebuilding(t *testing.T, slots int32, all []step.Want) (*farm, *builder) {
 		f.send(b, report)
 	}
 	f.DropBuild("base")
+	f.submit("bystander", "v")
 	f.pass(time.Second)
 	f.started = nil
 	return f, b
@@ -144,4 +147,47 @@ func TestALargeBuildGivesWayOnlyWhileASmallOneIsAtWork(t *testing.T) {
 	wantNext("after the large one's end", true)
 	f.DropBuild("small")
 	wantNext("alone", false)
+}
+
+func TestNoStepWaitsUnlessABuildCouldGainByThat(t *testing.T) {
+	for _, priority := range []wire.Priority{wire.Normal, wire.Batch} {
+		f, _ := rebuilding(t, 10_000, rebuild(time.Second))
+		f.submitAt(priority, "rebuild", rebuild(time.Second)...)
+		f.submitAt(wire.Batch, "nightly", rebuild(time.Second)...)
+		f.submit("heir", "w", rebuild(time.Second)...)
+		f.submitAt(wire.Batch, "unattended")
+		f.pass(tick)
+		f.wantStartedBetween(1, 1000)
+		f.DropBuild("bystander")
+		f.pass(tick)
+		f.wantStartedBetween(10_000, 10_000)
+	}
+}
+
+func TestSlackShrinksOnceTheStepsOverrunTheirUsualTimes(t *testing.T) {
+	for _, grown := range []bool{false, true} {
+		edit := func() []step.Want { return rebuild(100 * time.Millisecond)[99:600] }
+		f, b := rebuilding(t, 1000, edit())
+		b.state.Busy = 0.5
+		f.pass(tick)
+		f.submit("edit", "u", edit()...)
+		for range 25 {
+			earlier := len(b.running)
+			f.pass(tick)
+			message := &wire.BuilderMessage{State: b.state}
+			for _, lease := range b.running[earlier:] {
+				message.Begun = append(message.Begun, lease.GetName())
+			}
+			if f.Receive(b.connection, message); !grown {
+				longest := f.take(b)
+				f.finish(100*time.Millisecond, b)
+				b.running = slices.Insert(b.running, 0, longest)
+			}
+		}
+		if grown {
+			f.wantStartedBetween(501, 501)
+		} else {
+			f.wantStartedBetween(90, 120)
+		}
+	}
 }

@@ -65,11 +65,7 @@ func (t *task) passOn(from *build) {
 
 func (pr *preemptor) mayStop(a *attempt) bool {
 	t := a.task
-	if t == nil || a.slots == 0 || pr.stops.times[t.id] >= MaxPreemptions {
-		return false
-	}
-	keenest := t.keenest()
-	return keenest == nil || keenest.priority == wire.Batch
+	return t != nil && a.slots > 0 && t.attended == 0 && pr.stops.times[t.id] < MaxPreemptions
 }
 
 func mayPreempt(p *pool) bool {

@@ -125,7 +125,7 @@ func (bd *board) withdraw(b *build, chosen func(*task) bool, failure *step.Failu
 		b.inLine.waiting -= count(t.state.waiting())
 		b.running -= count(t.state == running)
 		t.waiters = slices.DeleteFunc(t.waiters, func(w waiter) bool { return w.build == b })
-		t.needed--
+		t.countWaiter(b, -1)
 		bd.release(b, t)
 		return true
 	})

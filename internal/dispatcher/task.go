@@ -35,6 +35,7 @@ type task struct {
 	state     taskState
 	roams     bool          // see roaming.go
 	needed    int           // waiters that are not dropped
+	attended  int           // those of them that are above batch
 	waiters   []waiter      // dropped builds stay in the list
 	remaining time.Duration // the longest that a build has given
 	pool      *pool

@@ -10,8 +10,9 @@ import (
 // The queue says whose turn it is. A step's urgency says how it treats the others on that turn: whether it starts now,
 // which slots it may take, and how its process shares the builder. Invariants:
 //   - Only a step with slack, or of a bulky build, is ever held back from a free slot.
+//   - Slack is spent only for the sake of a bystander: a build above batch that does not need the step.
 //   - Slack is measured against a step that is running, and only between times that this leader has seen.
-//     So a wrong guess costs a build at most the step's own path.
+//     It counts only for the part of the build's paced runs that have kept to those times.
 //   - A build's steps with slack start evenly, and fast enough for the last to start within it.
 type urgency struct {
 	slack time.Duration // for how long it can wait without holding up its build
@@ -49,6 +50,7 @@ type pace struct {
 	longest       *task // of its running steps, the one that should end last
 	started, ends time.Duration
 	next          time.Duration // when its next step with slack may start
+	kept, overran int           // of the runs that had slack, those known to have kept to their usual time, or not
 }
 
 // noteRunning takes a step that the build waits for, and that has just started or been joined.
@@ -81,9 +83,11 @@ func (pc *pacer) urgencyOf(t *task, s *share) urgency {
 	// Where slots are scarce, the wait for one uses up the slack.
 	forSlots := pc.meanRun * time.Duration(max(p.Work.queued-p.Slots, 0)) / time.Duration(max(p.Slots, 1))
 	u := urgency{slack: max(latest-forSlots-pc.now, 0), bulky: s.Len() > manySteps, nice: mostNice}
-	if s.Priority() == wire.Urgent || s.Build.inLine.waiting <= fewSteps {
+	if s.Priority() == wire.Urgent || s.Build.inLine.waiting <= fewSteps || t.attended == pc.attended {
 		u.slack = 0
 	}
+	pace := &t.pacemaker(s).pace
+	u.slack = u.slack * time.Duration(1+pace.kept) / time.Duration(1+pace.kept+pace.overran)
 	if u.slack < niceSlack && s.Priority() != wire.Batch {
 		// Fair shares go on to the processors: the more slots a build holds, the less its next step weighs.
 		u.nice = int32(min(nicePerDoubling*bits.Len(uint(s.Held())/fewSlots), mostNice))
@@ -91,10 +95,17 @@ func (pc *pacer) urgencyOf(t *task, s *share) urgency {
 	return u
 }
 
+// checkPace takes the time that a run has had so far, or in all.
+func (tm *term) checkPace(a *attempt, took time.Duration, ended bool) {
+	if p, late := a.paced, tm.isLate(a, took, a.task.usual); p != nil && (late || ended) {
+		a.paced, p.kept, p.overran = nil, p.kept+count(!late), p.overran+count(late)
+	}
+}
+
 // pacemaker returns the build that first wanted t. All that inherit its rebuild keep its pace, or they would multiply it.
 func (t *task) pacemaker(s *share) *build {
-	if first := t.waiters[0].build; !first.dropped {
-		return first
+	if len(t.waiters) > 0 && !t.waiters[0].build.dropped {
+		return t.waiters[0].build
 	}
 	return s.Build.build
 }
