@@ -45,8 +45,11 @@ func (as *assigner) assign(p *pool) {
 		}
 		u := as.pace.urgencyOf(t, s)
 		if p.Holds(t.need) && as.pace.mustWait(t, s, u) {
-			passedOver = append(passedOver, s)
-			s.PassOver(true)
+			if s.PassOver(true); u.slack > 0 && !behind {
+				p.Work.paced = append(p.Work.paced, s)
+			} else {
+				passedOver = append(passedOver, s)
+			}
 			continue
 		}
 		if !p.Holds(t.need) {

@@ -97,6 +97,7 @@ func (d *Dispatcher) Tick(elapsed time.Duration) {
 		d.failParked(p)
 		d.startAudits(p)
 		d.adjustHaste(p)
+		wakePaced(p)
 	}
 	d.dropOrphans()
 }

@@ -115,6 +115,14 @@ func (pc *pacer) mustWait(t *task, s *share, u urgency) bool {
 	return u.bulky && pc.results.ledgerIsBehind() || u.slack > 0 && t.pacemaker(s).pace.next > pc.now
 }
 
+// wakePaced comes at each tick. No time passes between those, so a build that had to wait need not be asked again.
+func wakePaced(p *pool) {
+	for _, s := range p.Work.paced {
+		s.PassOver(false)
+	}
+	p.Work.paced = nil
+}
+
 // keepPace notes that t starts.
 func (pc *pacer) keepPace(t *task, s *share, u urgency) {
 	if b := t.pacemaker(s); u.slack > 0 {

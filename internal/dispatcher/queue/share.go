@@ -52,12 +52,15 @@ func (s *Share[S, B]) rerank() {
 	s.user.class.waiting.Set(s.user, len(s.user.waiting) > 0)
 }
 
-// Add puts claims in line, and keeps the slice.
+// Add puts claims in line, and keeps the slice. A build that was passed over is back in turn.
 func (s *Share[S, B]) Add(claims []Claim[S]) {
 	if len(claims) > 0 {
 		slices.SortStableFunc(claims, func(a, b Claim[S]) int { return cmp.Compare(b.Remaining, a.Remaining) })
 		s.queue.turns++
 		s.add(&batch[S]{claims: claims, serial: s.queue.turns})
+		if s.passedOver {
+			s.PassOver(false)
+		}
 	}
 }
 
