@@ -171,7 +171,7 @@ func TestSlackShrinksOnceTheStepsOverrunTheirUsualTimes(t *testing.T) {
 		b.state.Busy = 0.5
 		f.pass(tick)
 		f.submit("edit", "u", edit()...)
-		for range 25 {
+		for range 32 {
 			earlier := len(b.running)
 			f.pass(tick)
 			message := &wire.BuilderMessage{State: b.state}
@@ -187,7 +187,7 @@ func TestSlackShrinksOnceTheStepsOverrunTheirUsualTimes(t *testing.T) {
 		if grown {
 			f.wantStartedBetween(501, 501)
 		} else {
-			f.wantStartedBetween(90, 120)
+			f.wantStartedBetween(120, 150)
 		}
 	}
 }
