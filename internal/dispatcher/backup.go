@@ -95,7 +95,7 @@ func (wd *watchdog) watchRuns(everySecond bool) {
 			if wd.describe(t); a.began > 0 {
 				wd.judge(a, wd.now-a.began, false)
 			}
-			if !t.backedUp && !t.rerun && len(t.attempts) == 1 && t.pool.Work.queued == 0 && wd.isOverdue(a) {
+			if !t.backedUp && !t.rerun && len(t.attempts) == 1 && wd.isOverdue(a) {
 				overdue = append(overdue, a)
 			}
 		}
@@ -141,6 +141,9 @@ func (wd *watchdog) holdsUp(a *attempt, b *build) bool {
 
 func (wd *watchdog) backUp(a *attempt) {
 	t := a.task
+	if _, next := t.pool.Work.queue.Next(); next != nil { // paced steps wait for no slot, and are not in turn
+		return
+	}
 	options := wd.options(t)
 	options.Suits = func(candidate *placement.Builder) bool {
 		b := wd.Fleet.Named(candidate.Name)

@@ -200,3 +200,34 @@ func TestAStragglerDoesNotMakeItsOwnTimesTheUsualOnes(t *testing.T) {
 		t.Error("it was not rested")
 	}
 }
+
+func TestPacedStepsHoldUpNoBackup(t *testing.T) {
+	f := practised(t)
+	for i := range 300 {
+		f.addBuilder(fmt.Sprint("spare", i), 8).state.Busy = 0.5
+	}
+	edit := func() []step.Want { return rebuild(time.Second)[99:1000] }
+	f.finish(time.Second, f.builders[1:]...)
+	f.submit("long", "v", edited("base", edit()[:1])...)
+	f.finish(40*time.Second, f.builders[1:]...)
+	f.submit("short", "v", edited("base", edit()[1:])...)
+	f.finish(time.Second, f.builders[1:]...)
+	f.submit("paced", "v", edit()...)
+	f.pass(6 * time.Second)
+	if snapshot := f.Queues(); snapshot.GetWaiting() == 0 || snapshot.GetBackups() != 3 {
+		t.Errorf("%d backups, while %d steps are paced", snapshot.GetBackups(), snapshot.GetWaiting())
+	}
+}
+
+func TestAStragglerIsTriedEverMoreRarely(t *testing.T) {
+	f := practised(t)
+	slow, trials := f.builders[0], -3
+	for i := range 360 {
+		trials += len(slow.running)
+		f.finish(time.Second, f.builders[1:]...)
+		f.finish(10*time.Second, slow)
+		f.pass(10 * time.Second)
+		f.submit(fmt.Sprint(i), "u", edited(fmt.Sprint(i), series("s", 12))...)
+	}
+	f.wantCount("its steps in an hour", trials, 9)
+}

@@ -14,8 +14,9 @@ const (
 	keptRuns, leastRuns = 3, 5
 	punctualLateness    = 0.1
 	outlierLateness     = 0.5
-	stragglerRest       = 30 * time.Second
-	// latenessMemory is how long a late run counts if no other follows.
+	// Each trial that fails costs a build twice a step's time, so the rest after it is four times as long.
+	shortestRest, longestRest = 30 * time.Second, 8 * time.Minute
+	// latenessMemory is how long a late run counts, beyond the rest, if no other follows.
 	latenessMemory = 5 * time.Minute
 )
 
@@ -25,6 +26,7 @@ const fullProcessors = 0.9
 type punctuality struct {
 	runs, late float64
 	lastLate   time.Duration
+	rest       time.Duration
 	restsUntil time.Duration
 	straggling bool
 	limited    bool // to one step at a time
@@ -42,7 +44,7 @@ func (p *punctuality) fade(now, elapsed time.Duration) {
 		kept := max(1-float64(elapsed)/float64(latenessWindow), least/p.runs)
 		p.runs, p.late = p.runs*kept, p.late*kept
 	}
-	if now-p.lastLate > latenessMemory {
+	if now-p.lastLate > p.rest+latenessMemory {
 		p.late = 0
 	}
 }
@@ -50,8 +52,13 @@ func (p *punctuality) fade(now, elapsed time.Duration) {
 // Judge notes whether a run on b took far longer than its likes.
 func (f *Fleet[B, P]) Judge(b *Builder[B, P], late bool) {
 	p := &b.punctuality
+	if !p.straggling {
+		p.rest = shortestRest
+	} else if late && p.limited && !p.rests {
+		p.rest = min(4*p.rest, longestRest)
+	}
 	if p.runs, p.restsUntil = p.runs+1, 0; late {
-		p.late, p.lastLate, p.restsUntil = p.late+1, f.now, f.now+stragglerRest
+		p.late, p.lastLate, p.restsUntil = p.late+1, f.now, f.now+p.rest
 	}
 }
 
