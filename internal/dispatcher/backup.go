@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/quarrylabs/quarry/internal/dispatcher/likes"
 	"github.com/quarrylabs/quarry/internal/dispatcher/placement"
 	"github.com/quarrylabs/quarry/internal/step"
 	"github.com/quarrylabs/quarry/internal/wire"
@@ -51,7 +52,7 @@ func (tm *term) isLate(a *attempt, took, usual time.Duration) bool {
 
 // judge tells the fleet, once for each run, that it is late, or that it has ended on time.
 func (es *estimator) judge(a *attempt, took time.Duration, ended bool) {
-	like, _ := es.likes.Times(a.task.likeKeys)
+	like, _ := es.likes.Times(a.task.likeKey)
 	usual := like.Usual
 	late := es.isLate(a, took, usual)
 	es.checkPace(a, took, ended)
@@ -65,7 +66,7 @@ func (es *estimator) judge(a *attempt, took time.Duration, ended bool) {
 }
 
 // learnLikes keeps what a successful run says about its likes.
-func (es *estimator) learnLikes(a *attempt, report *wire.Report) {
+func (es *estimator) learnLikes(a *attempt, report *wire.Report, result *wire.StepSucceeded) {
 	if a.task == nil || a.task.spec == nil {
 		return
 	}
@@ -74,7 +75,11 @@ func (es *estimator) learnLikes(a *attempt, report *wire.Report) {
 	if es.judge(a, took, true); a.builder.Straggling() || a.builder.IsStarved() {
 		took = 0
 	}
-	es.likes.Add(a.task.likeKeys, a.builder.Name, took, min(report.GetPeakMemory(), step.MaxMemory))
+	peak := min(report.GetPeakMemory(), step.MaxMemory)
+	es.likes.Add(a.task.likeKey, a.builder.Name, took, peak)
+	if max(took, a.task.usual) >= leastJudged || max(peak, a.task.learnt) >= smallPeak {
+		likes.Tell(result, a.task.likeKey, took, peak)
+	}
 }
 
 // watchRuns looks for late runs once a second, and at each tick on the builders that are known to be slow.
@@ -108,7 +113,7 @@ func (wd *watchdog) watchRuns(everySecond bool) {
 
 func (wd *watchdog) isOverdue(a *attempt) bool {
 	b, took := a.builder, wd.now-a.began-wd.excuse(a)
-	like, onlyNamed := wd.likes.Times(a.task.likeKeys)
+	like, onlyNamed := wd.likes.Times(a.task.likeKey)
 	switch {
 	case b.IsStarved() && (like.Runs == 0 || onlyNamed):
 		return wd.now-a.started > starvedPatience
@@ -133,7 +138,7 @@ func (wd *watchdog) holdsUp(a *attempt, b *build) bool {
 			return false
 		}
 		first := other.attempts[0]
-		like, _ := wd.likes.Times(other.likeKeys)
+		like, _ := wd.likes.Times(other.likeKey)
 		return first.builder != a.builder && !first.builder.Straggling() &&
 			first.started+min(other.remaining, 2*like.Longest) > wd.now+a.task.remaining
 	})

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/quarrylabs/quarry/internal/dispatcher/fleet"
+	"github.com/quarrylabs/quarry/internal/dispatcher/likes"
 	"github.com/quarrylabs/quarry/internal/dispatcher/placement"
 	"github.com/quarrylabs/quarry/internal/step"
 	"github.com/quarrylabs/quarry/internal/wire"
@@ -31,6 +32,7 @@ type Config struct {
 	NoBuilderAfter time.Duration // 0 for the default
 	Roster         []*wire.BuilderSeen
 	Stops          []*wire.StepStopped
+	Likes          *likes.Table // nil if it has seen no run
 }
 
 // Effects is what the dispatcher asks of its surroundings.
@@ -74,6 +76,7 @@ func New(config Config) *Dispatcher {
 	ls := &lessor{board: bd, signer: hmac.New(sha256.New, config.LeaseKey)}
 	rc := &recorder{board: bd, proposals: map[uint64]*attempt{}}
 	es := &estimator{board: bd, placer: placement.New(), meanRun: time.Second}
+	es.likes = cmp.Or(config.Likes, new(likes.Table))
 	pc, pr := &pacer{es, rc}, &preemptor{es}
 	as := &assigner{es, ls, pc, pr}
 	d := &Dispatcher{

@@ -8,6 +8,7 @@ import (
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/dispatcher"
 	"github.com/quarrylabs/quarry/internal/dispatcher/fleet"
+	"github.com/quarrylabs/quarry/internal/dispatcher/likes"
 	"github.com/quarrylabs/quarry/internal/step"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
@@ -26,6 +27,7 @@ type farm struct {
 	trace    map[step.ID]*step.Entry
 	roster   []*wire.BuilderSeen
 	stops    []*wire.StepStopped
+	follower *likes.Table
 	results  []*wire.Fact // proposed, not yet applied
 	answers  map[string][]*step.Answer
 	started  []string // step names, in the order of their leases
@@ -60,8 +62,9 @@ func (f *farm) elect() {
 	}
 	f.Dispatcher = dispatcher.New(dispatcher.Config{
 		Term: f.term, LeaseKey: []byte("key"), Hot: func(id step.ID) *step.Entry { return f.trace[id] }, Roster: f.roster,
-		Stops: f.stops,
+		Stops: f.stops, Likes: f.follower,
 	})
+	f.follower = new(likes.Table)
 }
 
 func (f *farm) flush() { f.carryOut(f.Flush()) }
@@ -108,6 +111,7 @@ func (f *farm) commit() {
 		if f.trace[entry.ID] == nil {
 			f.trace[entry.ID] = entry
 		}
+		f.follower.Hear(fact.GetStepSucceeded())
 		f.Applied(fact, f.trace[entry.ID])
 	}
 	f.results = nil

@@ -19,7 +19,7 @@ type estimator struct {
 	*board
 
 	placer  *placement.Placer
-	likes   likes.Table
+	likes   *likes.Table
 	stores  storeTimes
 	meanRun time.Duration
 }
@@ -27,8 +27,8 @@ type estimator struct {
 func (es *estimator) describe(t *task) *placement.Step {
 	if t.inputs == nil {
 		t.inputs = es.placer.Describe(t.spec.Name, string(t.spec.Command), t.spec.Inputs)
-		t.likeKeys = likes.Of(t.spec.Name, string(t.spec.Command))
-		t.usual = es.likes.Usual(t.likeKeys)
+		t.likeKey = likes.Of(t.spec.Name, string(t.spec.Command))
+		t.usual = es.likes.Usual(t.likeKey)
 		es.guessMemory(t)
 	}
 	return t.inputs
@@ -149,7 +149,7 @@ func (es *estimator) sendPrefetches() {
 }
 
 // learn keeps what a run says about where later steps should go, and how long they take.
-func (es *estimator) learn(a *attempt, report *wire.Report) {
+func (es *estimator) learn(a *attempt, report *wire.Report, result *wire.StepSucceeded) {
 	const smoothing = 64
 	success := report.GetSuccess()
 	timing := success.GetTiming()
@@ -163,7 +163,7 @@ func (es *estimator) learn(a *attempt, report *wire.Report) {
 		a.share.Build.lastBuilder = a.builder
 		a.share.Build.timing.Add(timing)
 	}
-	es.learnLikes(a, report)
+	es.learnLikes(a, report, result)
 	es.learnPlacement(a, success)
 }
 

@@ -18,8 +18,8 @@ type recorder struct {
 	commits   commitRate
 }
 
-// record proposes a result. Its time of recording is for the proposer to stamp.
-func (rc *recorder) record(a *attempt, success *wire.Success) {
+// resultOf leaves the time of recording for the proposer to stamp.
+func (rc *recorder) resultOf(a *attempt, success *wire.Success) *wire.StepSucceeded {
 	id := cmp.Or(a.key.against, a.key.id) // so the ledger compares a rerun, and makes no second entry of it
 	entry := &wire.TraceEntry{
 		Id: id[:], Outputs: success.GetOutputs(), Log: success.GetLog(), Observed: success.GetObserved(),
@@ -34,7 +34,7 @@ func (rc *recorder) record(a *attempt, success *wire.Success) {
 	if slices.Contains(a.families, wire.ToDigest(success.GetFamily())) {
 		result.Family, result.Fingerprint = success.GetFamily(), success.GetFingerprint()
 	}
-	rc.proposeResult(a, result)
+	return result
 }
 
 func (rc *recorder) proposeResult(a *attempt, result *wire.StepSucceeded) {

@@ -35,8 +35,9 @@ func (d *Dispatcher) report(b *builder, report *wire.Report) {
 	}
 	if success := report.GetSuccess(); success != nil {
 		b.Absolve()
-		d.learn(a, report)
-		d.record(a, success)
+		result := d.resultOf(a, success)
+		d.learn(a, report, result)
+		d.proposeResult(a, result)
 		return
 	}
 	delete(b.Work.attempts, name)

@@ -110,7 +110,7 @@ func (as *assigner) mayBorrow(t *task, s *share, b *builder) bool {
 		(waited < lendUpwardsFor || b.Pool.Work.queue.Surplus(keeper.Priority) >= r.size.Slots):
 	case s.Priority() == keeper.Priority && s.User().Held() < keeper.Held()-keeper.Kept():
 	default:
-		like, _ := as.likes.Times(t.likeKeys)
+		like, _ := as.likes.Times(t.likeKey)
 		return waited >= max(idleFor, like.Longest) && as.isBlocked(b)
 	}
 	return true

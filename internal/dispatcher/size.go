@@ -41,7 +41,7 @@ func (bd *board) require(t *task, need fleet.Size) {
 // guessMemory goes by the step's likes.
 func (es *estimator) guessMemory(t *task) {
 	t.learnt = 0
-	if peak := es.likes.Peak(t.likeKeys); peak >= smallPeak && t.need.Memory == 0 {
+	if peak := es.likes.Peak(t.likeKey); peak >= smallPeak && t.need.Memory == 0 {
 		t.learnt = peak + peak/peakMargin
 	}
 }
@@ -99,7 +99,7 @@ func (es *estimator) giveMore(t *task, a *attempt, report *wire.Report) bool {
 		return true
 	}
 	es.describe(t)
-	es.likes.Add(t.likeKeys, a.builder.Name, 0, peak)
+	es.likes.Add(t.likeKey, a.builder.Name, 0, peak)
 	return a.memory < max(t.pool.MostMemory(t.need.Slots), a.builder.Size().Memory)
 }
 

@@ -55,7 +55,7 @@ type task struct {
 	enqueued        time.Duration   // when it last began to wait for a slot
 	excused         time.Duration   // when it last waited for a builder that was reading its system
 	inputs          *placement.Step // see describe
-	likeKeys        likes.Keys      // likewise
+	likeKey         likes.Key       // likewise
 	usual           time.Duration   // of the same step in earlier commits, or 0; likewise
 	backedUp        bool
 	heldFailure     func()   // takes the failure of one twin, once the other has ended

@@ -8,6 +8,7 @@ import (
 
 	"github.com/quarrylabs/quarry/internal/dispatcher"
 	"github.com/quarrylabs/quarry/internal/dispatcher/fleet"
+	"github.com/quarrylabs/quarry/internal/dispatcher/likes"
 	"github.com/quarrylabs/quarry/internal/leader/admission"
 	"github.com/quarrylabs/quarry/internal/leader/shard"
 	"github.com/quarrylabs/quarry/internal/ledger/state"
@@ -56,6 +57,7 @@ type Config struct {
 	Term           uint64
 	Ledger         *state.State
 	Caches         *CacheWatch
+	Likes          *likes.Table // what the scheduler has learnt so far, or nil
 	LeaseKey       []byte
 	Retention      time.Duration
 	NoBuilderAfter time.Duration // 0 for the default
@@ -103,7 +105,7 @@ func New(config Config, host Host) *Leader {
 	return &Leader{
 		Dispatcher: dispatcher.New(dispatcher.Config{
 			Term: config.Term, LeaseKey: config.LeaseKey, Hot: ledger.Hot, Images: ledger.Images(), Roster: ledger.Builders(),
-			NoBuilderAfter: config.NoBuilderAfter, Stops: ledger.Stops(),
+			NoBuilderAfter: config.NoBuilderAfter, Stops: ledger.Stops(), Likes: config.Likes,
 		}),
 		registrar:  newRegistrar(host),
 		timekeeper: newTimekeeper(host, ledger, config.Retention),

@@ -19,6 +19,7 @@ import (
 
 	"github.com/quarrylabs/quarry/internal/cache"
 	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/dispatcher/likes"
 	"github.com/quarrylabs/quarry/internal/leader"
 	"github.com/quarrylabs/quarry/internal/leader/shard"
 	"github.com/quarrylabs/quarry/internal/ledger"
@@ -77,6 +78,7 @@ type scheduler struct {
 	builders   builderCalls
 	tallies    *tallies
 	gateways   gateways
+	likes      likes.Table
 
 	mu         sync.Mutex
 	term       *term         // nil unless this node leads
@@ -188,6 +190,9 @@ func (s *scheduler) Applied(outcomes []ledger.Outcome) {
 		s.tallies.applied(outcomes)
 	} else {
 		s.noteFinished(outcomes)
+		for i := range outcomes {
+			s.likes.Hear(outcomes[i].Fact.GetStepSucceeded())
+		}
 	}
 }
 

@@ -42,7 +42,7 @@ func startTerm(s *scheduler, number uint64) *term {
 	t.leader = leader.New(leader.Config{
 		Name: s.config.Name, Term: number, Ledger: s.ledger.State(), Caches: s.caches,
 		LeaseKey: s.config.LeaseKey, Retention: retention, MaxBuilds: s.config.MaxBuilds, StepsBytes: s.heap / buildsDivisor,
-		AtWork: s.box.Note, NoBuilderAfter: noBuilderAfter,
+		AtWork: s.box.Note, NoBuilderAfter: noBuilderAfter, Likes: &s.likes,
 	}, t)
 	t.leader.Dispatcher.Fleet.Calling = s.builders.calling
 	t.leader.Dispatcher.Fleet.Departed(s.builders.departed())

@@ -887,10 +887,14 @@ type StepSucceeded struct {
 	Entry    *TraceEntry            `protobuf:"bytes,1,opt,name=entry,proto3" json:"entry,omitempty"`
 	Receipts []*Receipt             `protobuf:"bytes,2,rep,name=receipts,proto3" json:"receipts,omitempty"`
 	// Of a workspace step: where a new entry is filed, and what its observations saw.
-	Family        []byte  `protobuf:"bytes,3,opt,name=family,proto3" json:"family,omitempty"`
-	Fingerprint   []byte  `protobuf:"bytes,4,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
-	Origin        *Origin `protobuf:"bytes,70,opt,name=origin,proto3" json:"origin,omitempty"`        // only if the step is known to have an entry
-	Tentative     bool    `protobuf:"varint,71,opt,name=tentative,proto3" json:"tentative,omitempty"` // as in its Lease
+	Family      []byte  `protobuf:"bytes,3,opt,name=family,proto3" json:"family,omitempty"`
+	Fingerprint []byte  `protobuf:"bytes,4,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
+	Origin      *Origin `protobuf:"bytes,70,opt,name=origin,proto3" json:"origin,omitempty"`        // only if the step is known to have an entry
+	Tentative   bool    `protobuf:"varint,71,opt,name=tentative,proto3" json:"tentative,omitempty"` // as in its Lease
+	// Not stored, and only of a run that took much: which steps are like it, its time, and its peak of memory.
+	Likes         uint64 `protobuf:"fixed64,5,opt,name=likes,proto3" json:"likes,omitempty"`
+	Milliseconds  uint32 `protobuf:"varint,6,opt,name=milliseconds,proto3" json:"milliseconds,omitempty"`
+	Mebibytes     uint32 `protobuf:"varint,7,opt,name=mebibytes,proto3" json:"mebibytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -967,6 +971,27 @@ func (x *StepSucceeded) GetTentative() bool {
 	return false
 }
 
+func (x *StepSucceeded) GetLikes() uint64 {
+	if x != nil {
+		return x.Likes
+	}
+	return 0
+}
+
+func (x *StepSucceeded) GetMilliseconds() uint32 {
+	if x != nil {
+		return x.Milliseconds
+	}
+	return 0
+}
+
+func (x *StepSucceeded) GetMebibytes() uint32 {
+	if x != nil {
+		return x.Mebibytes
+	}
+	return 0
+}
+
 // How often a batch step has been stopped to make room. It comes before the stop.
 type StepStopped struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1028,8 +1053,10 @@ type BuilderSeen struct {
 	Slots int32                  `protobuf:"varint,3,opt,name=slots,proto3" json:"slots,omitempty"`
 	Warm  []*WarmLineage         `protobuf:"bytes,5,rep,name=warm,proto3" json:"warm,omitempty"`
 	// An admin has said to give it no work.
-	Draining      bool   `protobuf:"varint,40,opt,name=draining,proto3" json:"draining,omitempty"`
-	Zone          string `protobuf:"bytes,120,opt,name=zone,proto3" json:"zone,omitempty"`
+	Draining bool   `protobuf:"varint,40,opt,name=draining,proto3" json:"draining,omitempty"`
+	Zone     string `protobuf:"bytes,120,opt,name=zone,proto3" json:"zone,omitempty"`
+	// Its steps take far longer than on the others.
+	Straggling    bool `protobuf:"varint,140,opt,name=straggling,proto3" json:"straggling,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1104,6 +1131,13 @@ func (x *BuilderSeen) GetZone() string {
 		return x.Zone
 	}
 	return ""
+}
+
+func (x *BuilderSeen) GetStraggling() bool {
+	if x != nil {
+		return x.Straggling
+	}
+	return false
 }
 
 // A step, in any commit, whose large inputs a builder holds.
@@ -1226,24 +1260,30 @@ const file_fact_proto_rawDesc = "" +
 	"\btimeline\x18\x02 \x01(\v2\x0e.quarry.v1.RefR\btimeline\"G\n" +
 	"\vBuildListed\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12(\n" +
-	"\alisting\x18\x02 \x01(\v2\x0e.quarry.v1.RefR\alisting\"\xef\x01\n" +
+	"\alisting\x18\x02 \x01(\v2\x0e.quarry.v1.RefR\alisting\"\xc7\x02\n" +
 	"\rStepSucceeded\x12+\n" +
 	"\x05entry\x18\x01 \x01(\v2\x15.quarry.v1.TraceEntryR\x05entry\x12.\n" +
 	"\breceipts\x18\x02 \x03(\v2\x12.quarry.v1.ReceiptR\breceipts\x12\x16\n" +
 	"\x06family\x18\x03 \x01(\fR\x06family\x12 \n" +
 	"\vfingerprint\x18\x04 \x01(\fR\vfingerprint\x12)\n" +
 	"\x06origin\x18F \x01(\v2\x11.quarry.v1.OriginR\x06origin\x12\x1c\n" +
-	"\ttentative\x18G \x01(\bR\ttentative\"3\n" +
+	"\ttentative\x18G \x01(\bR\ttentative\x12\x14\n" +
+	"\x05likes\x18\x05 \x01(\x06R\x05likes\x12\"\n" +
+	"\fmilliseconds\x18\x06 \x01(\rR\fmilliseconds\x12\x1c\n" +
+	"\tmebibytes\x18\a \x01(\rR\tmebibytes\"3\n" +
 	"\vStepStopped\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x14\n" +
-	"\x05times\x18\x02 \x01(\rR\x05times\"\xa9\x01\n" +
+	"\x05times\x18\x02 \x01(\rR\x05times\"\xca\x01\n" +
 	"\vBuilderSeen\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02up\x18\x02 \x01(\bR\x02up\x12\x14\n" +
 	"\x05slots\x18\x03 \x01(\x05R\x05slots\x12*\n" +
 	"\x04warm\x18\x05 \x03(\v2\x16.quarry.v1.WarmLineageR\x04warm\x12\x1a\n" +
 	"\bdraining\x18( \x01(\bR\bdraining\x12\x12\n" +
-	"\x04zone\x18x \x01(\tR\x04zoneJ\x04\b\x04\x10\x05\"7\n" +
+	"\x04zone\x18x \x01(\tR\x04zone\x12\x1f\n" +
+	"\n" +
+	"straggling\x18\x8c\x01 \x01(\bR\n" +
+	"stragglingJ\x04\b\x04\x10\x05\"7\n" +
 	"\vWarmLineage\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x16\n" +
 	"\x06weight\x18\x02 \x01(\x03R\x06weightB,Z*github.com/quarrylabs/quarry/internal/wireb\x06proto3"

@@ -217,9 +217,10 @@ func (f *Fleet[B, P]) update(b *Builder[B, P], state *wire.BuilderState) {
 // publish proposes what the next leader should know of b, if that has changed.
 func (f *Fleet[B, P]) publish(b *Builder[B, P], up bool) {
 	if b.seen.GetUp() != up || int(b.seen.GetSlots()) != b.Slots || b.seen.GetDraining() != b.draining ||
-		b.WarmthChanged() || b.seen.GetZone() != b.zone {
+		b.WarmthChanged() || b.seen.GetZone() != b.zone || b.seen.GetStraggling() != b.Straggling() {
 		b.seen = &wire.BuilderSeen{
 			Name: b.Name, Up: up, Slots: int32(b.Slots), Draining: b.draining, Warm: fromLineages(b.Warmth()), Zone: b.zone,
+			Straggling: b.Straggling(),
 		}
 		f.employer.Propose(&wire.Fact{Kind: &wire.Fact_BuilderSeen{BuilderSeen: b.seen}})
 	}

@@ -83,6 +83,9 @@ func New[B, P any](employer Employer[B, P], placer *placement.Placer, images []*
 		b := f.enlist(seen.GetName())
 		b.Slots, b.draining, b.zone, b.seen = int(seen.GetSlots()), seen.GetDraining(), seen.GetZone(), seen
 		placer.Restore(&b.Builder, toLineages(seen.GetWarm()))
+		if seen.GetStraggling() {
+			b.punctuality = provenSlow
+		}
 		if b.expected = seen.GetUp(); b.expected {
 			f.rollCall.expected++
 		}

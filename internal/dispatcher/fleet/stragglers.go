@@ -33,6 +33,12 @@ type punctuality struct {
 	rests      bool
 }
 
+// provenSlow is that of a builder which the last leader took for a straggler.
+var provenSlow = punctuality{
+	runs: leastRuns, late: keptRuns, rest: shortestRest, restsUntil: shortestRest, straggling: true,
+	limited: true, rests: true,
+}
+
 func (p *punctuality) lateness() float64 { return p.late / max(p.runs, leastRuns) }
 
 func (p *punctuality) fade(now, elapsed time.Duration) {

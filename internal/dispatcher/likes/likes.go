@@ -1,14 +1,18 @@
 // Package likes remembers what runs have taken, in time and memory, to tell what a step like them will.
 //
 // A step's likes are the runs with its name and command, which is the same step in other commits. Without any,
-// they are those with its command, and then those with its name. All of it is a guess, and lasts for one term.
+// they are those with its command, and then those with its name. All of it is a guess.
+// Followers learn it from the ledger's facts, so it outlasts a leader.
 package likes
 
 import (
 	"cmp"
+	"sync"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
+
+	"github.com/quarrylabs/quarry/internal/wire"
 )
 
 // generation bounds the table: a record that is not used while so many others are added may be forgotten.
@@ -32,8 +36,8 @@ type Record struct {
 
 func fade[N ~int64](most, latest N) N { return max(latest, most-most/8) }
 
-// Keys name a step's likes, the closest first.
-type Keys [3]uint64
+// A Key has 32 bits of a step's name, and 32 of its command.
+type Key uint64
 
 const (
 	same = iota
@@ -41,33 +45,41 @@ const (
 	sameName
 )
 
-// Of returns the keys of a step.
-func Of(name, command string) Keys {
-	const odd = 0x9e3779b97f4a7c15
-	n, c := xxhash.Sum64String(name), xxhash.Sum64String(command)
-	return Keys{same: n*odd + c, sameCommand: c, sameName: n}
+// Of returns the key of a step.
+func Of(name, command string) Key {
+	return Key(xxhash.Sum64String(name)<<32 | xxhash.Sum64String(command)>>32)
 }
 
-// A Table is ready for use when it is zero.
-type Table struct{ young, old map[uint64]Record }
+// all returns the keys of a step's likes, the closest first.
+func (k Key) all() [3]Key {
+	return [3]Key{same: k, sameCommand: k << 32 >> 32, sameName: k >> 32 << 32}
+}
 
-func (t *Table) get(key uint64) Record {
+// A Table is ready for use when it is zero, and safe for concurrent use.
+type Table struct {
+	mu         sync.Mutex
+	young, old map[Key]Record
+}
+
+func (t *Table) get(key Key) Record {
 	if r, found := t.young[key]; found {
 		return r
 	}
 	return t.old[key]
 }
 
-func (t *Table) put(key uint64, r Record) {
+func (t *Table) put(key Key, r Record) {
 	if t.young == nil || len(t.young) >= generation {
-		t.young, t.old = map[uint64]Record{}, t.young
+		t.young, t.old = map[Key]Record{}, t.young
 	}
 	t.young[key] = r
 }
 
 // Times returns the closest record that has a run, or the zero one. named says that only the name is alike.
-func (t *Table) Times(keys Keys) (r Record, named bool) {
-	for kind, key := range keys {
+func (t *Table) Times(of Key) (r Record, named bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for kind, key := range of.all() {
 		if r = t.get(key); r.Runs > 0 {
 			if kind != same { // those runs differ among themselves
 				r.Usual = max(r.Usual, r.Longest/2)
@@ -79,16 +91,24 @@ func (t *Table) Times(keys Keys) (r Record, named bool) {
 }
 
 // Usual returns the time of the runs with both the step's name and its command, or 0.
-func (t *Table) Usual(keys Keys) time.Duration { return t.get(keys[same]).Usual }
+func (t *Table) Usual(of Key) time.Duration {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.get(of).Usual
+}
 
 // Peak returns the most memory that the step's command is known to take, or 0.
-func (t *Table) Peak(keys Keys) int64 {
-	return cmp.Or(t.get(keys[same]).Peak, t.get(keys[sameCommand]).Peak)
+func (t *Table) Peak(of Key) int64 {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return cmp.Or(t.get(of).Peak, t.get(of.all()[sameCommand]).Peak)
 }
 
 // Add takes a run. A time of 0 says nothing. A peak of 0 was too small to measure, which is worth knowing.
-func (t *Table) Add(keys Keys, builder string, took time.Duration, peak int64) {
-	for _, key := range keys {
+func (t *Table) Add(of Key, builder string, took time.Duration, peak int64) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, key := range of.all() {
 		r := t.get(key)
 		if took > 0 {
 			usual := cmp.Or(r.Usual, took)
@@ -102,5 +122,18 @@ func (t *Table) Add(keys Keys, builder string, took time.Duration, peak int64) {
 		}
 		r.Peak = fade(r.Peak, max(peak, 1))
 		t.put(key, r)
+	}
+}
+
+// Tell has a result carry a run to the followers.
+func Tell(result *wire.StepSucceeded, of Key, took time.Duration, peak int64) {
+	result.Likes, result.Milliseconds, result.Mebibytes = uint64(of), uint32(took.Milliseconds()), uint32(peak>>20)
+}
+
+// Hear is Add for what another scheduler has told. result may be nil.
+func (t *Table) Hear(result *wire.StepSucceeded) {
+	if of := Key(result.GetLikes()); of != 0 {
+		took := time.Duration(result.GetMilliseconds()) * time.Millisecond
+		t.Add(of, result.GetEntry().GetBuilder(), took, int64(result.GetMebibytes())<<20)
 	}
 }
