@@ -45,7 +45,7 @@ func (as *assigner) assign(p *pool) {
 		}
 		u := as.pace.urgencyOf(t, s)
 		if p.Holds(t.need) && as.pace.mustWait(t, s, u) {
-			if s.PassOver(true); u.slack > 0 && !behind {
+			if s.PassOver(true); !behind {
 				p.Work.paced = append(p.Work.paced, s)
 			} else {
 				passedOver = append(passedOver, s)

@@ -84,7 +84,7 @@ func (d *Dispatcher) receive(connection fleet.Connection, message *wire.BuilderM
 	for _, name := range message.GetStoring() {
 		if a := b.Work.attempts[toLeaseName(name)]; a != nil {
 			a.storing = cmp.Or(a.storing, d.now)
-			a.occupy(0)
+			d.vacate(a)
 		}
 	}
 	for _, report := range message.GetReports() {

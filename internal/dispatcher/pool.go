@@ -25,9 +25,10 @@ type poolWork struct {
 	demand, stranded demand // of the steps that wait, and of those that are parked
 	line             line
 	haste            haste
-	paced            []*share // passed over until the next tick, or until they have more steps
-	parked           []*task  // oldest first
-	delays           delays   // since it last had none parked
+	hopEnds          time.Duration // see lingers
+	paced            []*share      // passed over until the next tick, or until they have more steps
+	parked           []*task       // oldest first
+	delays           delays        // since it last had none parked
 	reserving        []*builder
 	lastTries        []*task    // all that have a builder to themselves, and some that had
 	batch            []*attempt // oldest first: see preempt.go

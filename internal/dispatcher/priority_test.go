@@ -166,6 +166,24 @@ func TestAStopIsRecordedBeforeItIsMadeAndForgottenWithItsStep(t *testing.T) {
 	f.wantCount("counts that are kept", len(f.stops), 0)
 }
 
+func TestAChainOfStepsStopsOnlyOneBatchStep(t *testing.T) {
+	f := newFarm(t)
+	b, stopped := f.addBuilder("b", 4), 0
+	f.submitAt(wire.Batch, "b", series("batch", 8)...)
+	f.submit("chain", "u")
+	for _, hop := range series("hop", 5) {
+		f.Want("chain", []step.Want{hop})
+		f.flush()
+		stopped += f.obey(b)
+		slices.Reverse(b.running)
+		f.succeed(b)
+		f.pass(tick)
+	}
+	f.wantCount("stops", stopped, 1)
+	f.pass(time.Second)
+	f.wantCount("batch steps a second later", b.count("batch"), 4)
+}
+
 func TestASharedStepHasTheHighestPriorityOfItsBuilds(t *testing.T) {
 	for _, first := range []wire.Priority{wire.Batch, wire.Normal} {
 		f := newFarm(t)

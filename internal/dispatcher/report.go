@@ -23,7 +23,7 @@ func (d *Dispatcher) report(b *builder, report *wire.Report) {
 	if a.proposed {
 		return
 	}
-	a.occupy(0)
+	d.vacate(a)
 	if b.Pool != nil {
 		b.Pool.Work.line.noteEnded(d.now)
 	}

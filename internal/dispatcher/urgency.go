@@ -9,7 +9,7 @@ import (
 
 // The queue says whose turn it is. A step's urgency says how it treats the others on that turn: whether it starts now,
 // which slots it may take, and how its process shares the builder. Invariants:
-//   - Only a step with slack, or of a bulky build, is ever held back from a free slot.
+//   - Only a step with slack, or of a bulky or a batch build, is ever held back from a free slot.
 //   - Slack is spent only for the sake of a bystander: a build above batch that does not need the step.
 //   - Slack is measured against a step that is running, and only between times that this leader has seen.
 //     It counts only for the part of the build's paced runs that have kept to those times.
@@ -29,6 +29,8 @@ const (
 	mostSlack   = time.Minute
 	// batchSlack is what every batch step has, since nobody waits for it by the second.
 	batchSlack = 5 * time.Second
+	// longestHop is how soon after a step's end its build is expected to want the next.
+	longestHop = time.Second
 	// No build is paced below one step in longestGap, so that its first error comes soon.
 	longestGap = 25 * time.Millisecond
 	// paceCredit is how far the pace may fall behind, and be made up at once.
@@ -112,7 +114,23 @@ func (t *task) pacemaker(s *share) *build {
 
 // mustWait reports whether t should wait although a slot is free.
 func (pc *pacer) mustWait(t *task, s *share, u urgency) bool {
-	return u.bulky && pc.results.ledgerIsBehind() || u.slack > 0 && t.pacemaker(s).pace.next > pc.now
+	return u.bulky && pc.results.ledgerIsBehind() || u.slack > 0 && t.pacemaker(s).pace.next > pc.now || pc.lingers(s)
+}
+
+// vacate frees the slots of a run whose process has ended.
+func (pc *pacer) vacate(a *attempt) {
+	if a.occupy(0); a.task != nil && a.task.attended > 0 {
+		a.task.pool.Work.hopEnds = pc.now + longestHop
+	}
+}
+
+// lingers reports whether a batch build should leave the last free slots to those whose steps have just freed them.
+// Else each hop of theirs would stop a batch step, and soon none could be stopped any more.
+func (pc *pacer) lingers(s *share) bool {
+	const slotsPerBuild = 4
+	w := &s.Build.pool.Work
+	return s.Priority() == wire.Batch && pc.now < w.hopEnds && pc.attended > 0 && w.queue.Surplus(wire.Batch) >= 0 &&
+		w.queue.Spare(slotsPerBuild*pc.attended) <= 0
 }
 
 // wakePaced comes at each tick. No time passes between those, so a build that had to wait need not be asked again.

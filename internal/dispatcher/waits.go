@@ -196,6 +196,8 @@ func (in *inspector) whyQueued(t *task, share *share) *wire.Wait {
 	}
 	switch u := in.pace.urgencyOf(t, share); {
 	case len(p.Free) == 0 || !in.pace.mustWait(t, share, u):
+	case in.pace.lingers(share):
+		return t.wait(wire.WaitPaced, "the last free slots are kept for the next steps of higher priorities")
 	case u.slack > 0:
 		return t.wait(wire.WaitPaced, "it can wait %s without holding up the build, whose steps start evenly to spare others",
 			u.slack.Round(time.Second/10))

@@ -62,3 +62,12 @@ func (q *Queue[S, B]) from(priority wire.Priority) []class[S, B] {
 func (q *Queue[S, B]) WaitsAbove(priority wire.Priority) bool {
 	return slices.ContainsFunc(q.from(priority+1), func(c class[S, B]) bool { return len(c.waiting) > 0 })
 }
+
+// Spare returns how many slots are free beyond so many, or beyond a tenth of all if that is fewer.
+func (q *Queue[S, B]) Spare(kept int) int {
+	spare := q.Slots - min(kept, q.floor())
+	for i := range q.classes {
+		spare -= q.classes[i].held
+	}
+	return spare
+}
