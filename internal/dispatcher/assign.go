@@ -98,6 +98,8 @@ func (as *assigner) serve(t *task, s *share, u urgency, b *builder) {
 	as.pace.keepPace(t, s, u)
 	if !b.Room().Holds(t.sizeOn(b)) { // room that t has made is its own, even on a builder that is kept for another
 		as.reserve(t, s, b)
+	} else if slow := t.trial(u); slow != nil {
+		as.lease(t, s, slow, false)
 	} else if short := as.pace.shortStep(s, u, b); short != nil && !as.describe(t).Heavy() {
 		as.lease(short, s, b, true)
 	} else {

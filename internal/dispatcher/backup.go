@@ -15,7 +15,7 @@ import (
 // a second run beside the first. Invariants:
 //   - A step gets one backup at most, and a rerun none, since its result is compared.
 //   - The first result wins. A twin's failure is held until the other has ended, and its fault is passed over.
-//   - A backup takes only a slot for which no step waits.
+//   - A backup takes only a slot for which no step waits, but batch steps give way to that of a higher priority.
 const (
 	// Runs whose likes take less than leastJudged are mostly noise.
 	leastJudged = 100 * time.Millisecond
@@ -146,28 +146,62 @@ func (wd *watchdog) holdsUp(a *attempt, b *build) bool {
 
 func (wd *watchdog) backUp(a *attempt) {
 	t := a.task
-	if _, next := t.pool.Work.queue.Next(); next != nil { // paced steps wait for no slot, and are not in turn
+	line := &t.pool.Work.queue
+	if _, next := line.Next(); line.WaitsAbove(wire.Batch) || next != nil && t.attended == 0 { // paced steps are not in turn
 		return
 	}
-	options := wd.options(t)
-	options.Suits = func(candidate *placement.Builder) bool {
-		b := wd.Fleet.Named(candidate.Name)
-		return b != nil && b != a.builder && t.startsOn(b) && b.Punctual() && !b.IsStarved() && !wd.isShyOf(t, b)
-	}
-	free := slices.IndexFunc(t.pool.Free, func(b *builder) bool { return options.Suits(&b.Builder) })
-	if free < 0 || !slices.ContainsFunc(t.waiters, func(w waiter) bool { return wd.holdsUp(a, w.build) }) {
+	if !slices.ContainsFunc(t.waiters, func(w waiter) bool { return wd.holdsUp(a, w.build) }) {
 		return
 	}
-	options.Emptiest = &t.pool.Free[free].Builder
-	chosen, _ := wd.placer.Choose(t.inputs, options)
+	share := t.keenest().shareIn(t.pool)
+	chosen := wd.idleFor(t)
+	if chosen == nil {
+		if chosen = wd.slots.room.preempt(t, share); chosen == nil {
+			return
+		}
+	}
 	slog.Info("running an overdue step a second time", "step", t.id, "slow", a.builder.Name, "builder", chosen.Name)
 	if t.backedUp = true; !a.judged { // it may be stopped before it is late
 		a.judged = true
 		wd.Fleet.Judge(a.builder, true)
 	}
 	wd.totals.backups++
-	wd.slots.lease(t, t.keenest().shareIn(t.pool), wd.Fleet.Named(chosen.Name), false)
+	wd.slots.lease(t, share, chosen, false)
+}
+
+// mayBackUpOn takes a step that is running.
+func (t *task) mayBackUpOn(b *builder) bool {
+	return b != t.attempts[0].builder && b.Punctual() && !b.IsStarved()
+}
+
+// idleFor returns a builder with room for t's backup, or nil.
+func (wd *watchdog) idleFor(t *task) *builder {
+	options := wd.options(t)
+	options.Suits = func(candidate *placement.Builder) bool {
+		b := wd.Fleet.Named(candidate.Name)
+		return b != nil && t.startsOn(b) && t.mayBackUpOn(b) && !wd.isShyOf(t, b)
+	}
+	free := slices.IndexFunc(t.pool.Free, func(b *builder) bool { return options.Suits(&b.Builder) })
+	if free < 0 {
+		return nil
+	}
+	options.Emptiest = &t.pool.Free[free].Builder
+	chosen, _ := wd.placer.Choose(t.inputs, options)
+	return wd.Fleet.Named(chosen.Name)
 }
 
 // hasTwin is for a task of which one attempt has just ended.
 func (t *task) hasTwin() bool { return t.backedUp && len(t.attempts) > 0 }
+
+// trial returns a straggler to try t on, if no build would suffer from that. Then none is tried with a step that matters.
+func (t *task) trial(u urgency) *builder {
+	if t.usual < leastJudged || t.inputs.Heavy() || u.slack < lateFactor*t.usual+overdueMargin {
+		return nil
+	}
+	for _, b := range t.pool.Triable {
+		if b.Pool == t.pool && b.Used == 0 && !b.Suspect() && !b.IsStarved() && len(t.spoilers) == 0 && t.fits(b) {
+			return b
+		}
+	}
+	return nil
+}

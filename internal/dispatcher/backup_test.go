@@ -231,3 +231,35 @@ func TestAStragglerIsTriedEverMoreRarely(t *testing.T) {
 	}
 	f.wantCount("its steps in an hour", trials, 9)
 }
+
+func TestAStragglerIsTriedWithStepsThatHaveSlack(t *testing.T) {
+	f := practised(t)
+	slow, tried := f.builders[0], 0
+	f.submit("known", "v", edited("known", series("nightly", 17))...)
+	f.finish(time.Second, f.builders[1:]...)
+	f.finish(10*time.Second, slow)
+	for i := range 30 {
+		f.pass(5 * time.Second)
+		f.submit(fmt.Sprint(i), "u", edited(fmt.Sprint(i), series("s", 4))...)
+		f.submitAt(wire.Batch, fmt.Sprint("batch", i), edited(fmt.Sprint(i), series("nightly", 17))...)
+		f.wantCount("steps that matter on it", slow.count("s"), 0)
+		tried += len(slow.running)
+		f.finish(time.Second, f.builders[1:]...)
+		f.finish(10*time.Second, slow)
+	}
+	if tried == 0 {
+		t.Error("it was never tried")
+	}
+}
+
+func TestABatchStepGivesWayToABackup(t *testing.T) {
+	f := practised(t)
+	f.finish(time.Second, f.builders[1:]...)
+	f.submitAt(wire.Batch, "nightly", series("nightly", 100)...)
+	f.pass(6 * time.Second)
+	f.wantCount("backups", int(f.Queues().GetBackups()), 3)
+	f.wantCount("steps stopped on the straggler", len(f.builders[0].aborted), 0)
+	if f.pass(time.Minute); f.problemOf(f.builders[0]) == "" {
+		t.Error("the batch steps' wait has ended its rest")
+	}
+}

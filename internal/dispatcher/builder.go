@@ -104,7 +104,7 @@ func (e employer) InUse(p *pool) bool      { return p.Work.tasks > 0 || !p.Work.
 
 func (e employer) Waited(p *pool) time.Duration {
 	since := e.now
-	if _, t := p.Work.queue.Next(); t != nil {
+	if _, t := p.Work.queue.Next(); t != nil && t.attended > 0 { // batch steps wait long by design
 		since = t.enqueued
 	}
 	for _, b := range p.Work.reserving {

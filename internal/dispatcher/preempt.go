@@ -74,7 +74,7 @@ func mayPreempt(p *pool) bool {
 
 // victimsOn returns the youngest attempts on b that make room for t, or nil if that cannot be done.
 func (pr *preemptor) victimsOn(b *builder, t *task) (victims []*attempt) {
-	if b.Pool != t.pool || b.Resting() || pr.isShyOf(t, b) {
+	if b.Pool != t.pool || b.Resting() || pr.isShyOf(t, b) || len(t.attempts) > 0 && !t.mayBackUpOn(b) {
 		return nil
 	}
 	room, surplus := b.Room(), b.Pool.Work.queue.Surplus(wire.Batch)

@@ -18,6 +18,8 @@ type Pool[B, P any] struct {
 	Free    queue.Ranking[*Builder[B, P]] // members that can take a step now
 	Slots   int
 	Widest  int // the slots of its largest member
+	// Triable are the stragglers that have had half of their rest.
+	Triable []*Builder[B, P]
 	// Saturated is when the processors of most members were last full.
 	Saturated time.Duration
 

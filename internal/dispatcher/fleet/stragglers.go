@@ -91,12 +91,16 @@ func (f *Fleet[B, P]) restStragglers(p *Pool[B, P], elapsed time.Duration) {
 	if 2*full > len(p.Members) {
 		p.Saturated = f.now
 	}
+	p.Triable = nil
 	needed := sound < len(p.Members) && f.employer.Waited(p) >= starvedSilence
 	for _, b := range p.Members {
 		next := b.punctuality
 		next.straggling = 2*sound >= len(p.Members) && next.lateness()-total/float64(sound) >= outlierLateness
 		next.limited = next.straggling && !needed && widestSound >= b.Slots
-		if next.rests = next.limited && f.now < next.restsUntil; next == b.punctuality {
+		if next.rests = next.limited && f.now < next.restsUntil; next.limited && f.now >= next.restsUntil-next.rest/2 {
+			p.Triable = append(p.Triable, b)
+		}
+		if next == b.punctuality {
 			continue
 		}
 		if next.limited && !b.punctuality.limited {
