@@ -116,6 +116,9 @@ func (as *assigner) lease(t *task, share *share, b *builder, short bool) *wire.L
 	if u.slack > 0 {
 		a.paced = &t.pacemaker(share).pace
 	}
+	if t.attended == 0 && as.stops.times[t.id] >= MaxPreemptions {
+		a.final = b.Pool
+	}
 	as.move(t, b.Pool)
 	b.Work.attempts[a.name], b.LastLeased = a, a.name.serial
 	a.attach(t)

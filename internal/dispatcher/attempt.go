@@ -40,6 +40,7 @@ type attempt struct {
 	task       *task            // nil once nobody waits for it
 	builder    *builder
 	cohort     *cohort       // of its task, when it began
+	final      *pool         // in which it counts as unstoppable
 	paced      *pace         // that it has yet to prove right or wrong
 	share      *share        // nil until a build wants it, if it was adopted
 	slots      int           // 0 once it is storing or has reported
@@ -95,6 +96,9 @@ func (a *attempt) occupy(slots int) {
 	before, change := a.size(), slots-a.slots
 	a.slots = slots
 	a.builder.Occupy(a.size().Minus(before))
+	if a.final != nil {
+		a.final.Work.unstoppable += change
+	}
 	if a.share != nil {
 		a.share.Hold(change)
 	}

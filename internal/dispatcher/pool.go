@@ -25,7 +25,8 @@ type poolWork struct {
 	demand, stranded demand // of the steps that wait, and of those that are parked
 	line             line
 	haste            haste
-	hopEnds          time.Duration // see lingers
+	vacated          time.Duration // when a step above batch last ended; see linger.go
+	unstoppable      int           // slots; likewise
 	paced            []*share      // passed over until the next tick, or until they have more steps
 	parked           []*task       // oldest first
 	delays           delays        // since it last had none parked

@@ -184,6 +184,25 @@ func TestAChainOfStepsStopsOnlyOneBatchStep(t *testing.T) {
 	f.wantCount("batch steps a second later", b.count("batch"), 4)
 }
 
+func TestStepsThatCannotBeStoppedAgainLeaveHalfOfABusyPool(t *testing.T) {
+	f := newFarm(t)
+	b := f.addBuilder("b", 20)
+	f.submitAt(wire.Batch, "b", series("batch", 30)...)
+	for i := range 50 {
+		id := fmt.Sprint("normal", i, "-")
+		f.submit(id, "u", series(id, 10)...)
+		f.obey(b)
+		f.wantCount("normal steps that start at once", b.count("normal"), 10)
+		for slices.Reverse(b.running); b.count("normal") > 0; {
+			f.succeed(b)
+		}
+		f.DropBuild(id)
+		f.pass(5 * time.Second)
+	}
+	f.pass(6 * time.Second)
+	f.wantCount("batch steps after a lull", b.count("batch"), 20)
+}
+
 func TestASharedStepHasTheHighestPriorityOfItsBuilds(t *testing.T) {
 	for _, first := range []wire.Priority{wire.Batch, wire.Normal} {
 		f := newFarm(t)

@@ -29,8 +29,6 @@ const (
 	mostSlack   = time.Minute
 	// batchSlack is what every batch step has, since nobody waits for it by the second.
 	batchSlack = 5 * time.Second
-	// longestHop is how soon after a step's end its build is expected to want the next.
-	longestHop = time.Second
 	// No build is paced below one step in longestGap, so that its first error comes soon.
 	longestGap = 25 * time.Millisecond
 	// paceCredit is how far the pace may fall behind, and be made up at once.
@@ -114,23 +112,7 @@ func (t *task) pacemaker(s *share) *build {
 
 // mustWait reports whether t should wait although a slot is free.
 func (pc *pacer) mustWait(t *task, s *share, u urgency) bool {
-	return u.bulky && pc.results.ledgerIsBehind() || u.slack > 0 && t.pacemaker(s).pace.next > pc.now || pc.lingers(s)
-}
-
-// vacate frees the slots of a run whose process has ended.
-func (pc *pacer) vacate(a *attempt) {
-	if a.occupy(0); a.task != nil && a.task.attended > 0 {
-		a.task.pool.Work.hopEnds = pc.now + longestHop
-	}
-}
-
-// lingers reports whether a batch build should leave the last free slots to those whose steps have just freed them.
-// Else each hop of theirs would stop a batch step, and soon none could be stopped any more.
-func (pc *pacer) lingers(s *share) bool {
-	const slotsPerBuild = 4
-	w := &s.Build.pool.Work
-	return s.Priority() == wire.Batch && pc.now < w.hopEnds && pc.attended > 0 && w.queue.Surplus(wire.Batch) >= 0 &&
-		w.queue.Spare(slotsPerBuild*pc.attended) <= 0
+	return u.bulky && pc.results.ledgerIsBehind() || u.slack > 0 && t.pacemaker(s).pace.next > pc.now || pc.lingers(t, s)
 }
 
 // wakePaced comes at each tick. No time passes between those, so a build that had to wait need not be asked again.

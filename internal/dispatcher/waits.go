@@ -196,7 +196,7 @@ func (in *inspector) whyQueued(t *task, share *share) *wire.Wait {
 	}
 	switch u := in.pace.urgencyOf(t, share); {
 	case len(p.Free) == 0 || !in.pace.mustWait(t, share, u):
-	case in.pace.lingers(share):
+	case in.pace.lingers(t, share):
 		return t.wait(wire.WaitPaced, "the last free slots are kept for the next steps of higher priorities")
 	case u.slack > 0:
 		return t.wait(wire.WaitPaced, "it can wait %s without holding up the build, whose steps start evenly to spare others",

@@ -1,0 +1,34 @@
+package dispatcher
+
+import (
+	"time"
+
+	"github.com/quarrylabs/quarry/internal/wire"
+)
+
+// A batch step can be stopped only twice. If every slot that came free went straight back to batch, a few minutes of
+// small builds would use up those stops, and later ones would wait for whole steps. So beyond its floor:
+//   - batch leaves the last few slots free for longestHop after a higher step has ended, and
+//   - for longestLull after that, steps that cannot be stopped again take at most half of the slots.
+const (
+	longestHop, longestLull = time.Second, 10 * time.Second
+	slotsPerBuild           = 4
+)
+
+// vacate frees the slots of a run whose process has ended.
+func (pc *pacer) vacate(a *attempt) {
+	if a.occupy(0); a.task != nil && a.task.attended > 0 {
+		a.task.pool.Work.vacated = max(pc.now, 1)
+	}
+}
+
+// lingers reports whether t should leave a free slot to higher priorities that have yet to ask for it.
+func (pc *pacer) lingers(t *task, s *share) bool {
+	p := s.Build.pool
+	if s.Priority() != wire.Batch || p.Work.vacated == 0 || p.Work.queue.Surplus(wire.Batch) < 0 {
+		return false
+	}
+	calm := pc.now - p.Work.vacated
+	return calm < longestHop && pc.attended > 0 && p.Work.queue.Spare(slotsPerBuild*pc.attended) <= 0 ||
+		calm < longestLull && 2*p.Work.unstoppable >= p.Slots && pc.stops.times[t.id] >= MaxPreemptions
+}

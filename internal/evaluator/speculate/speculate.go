@@ -1,0 +1,102 @@
+// Package speculate guesses at the recipe that a running generator will write. It takes what the generator wrote
+// for the nearest earlier inputs, and puts the new digests of the changed files and directories in place of the old.
+//
+// A guess is an ordinary sealed recipe, which is evaluated apart from the build, and never stands for the generator's
+// result. So each of its steps is resolved and recorded like any other, and a wrong one is only never asked for.
+package speculate
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/evaluator"
+	"github.com/quarrylabs/quarry/internal/evaluator/graph"
+	"github.com/quarrylabs/quarry/internal/evaluator/load"
+	"github.com/quarrylabs/quarry/internal/memo"
+	"github.com/quarrylabs/quarry/internal/recipe"
+	"github.com/quarrylabs/quarry/internal/step"
+)
+
+// keptRuns is how many of a generator's runs are remembered. Several projects or branches may share its name and command.
+const keptRuns = 8
+
+// A Run is one of a generator that has succeeded.
+type Run struct {
+	Task    *step.Task
+	Outputs []content.Entry
+}
+
+// A History has the latest runs of each generator. It is safe for concurrent use.
+type History struct{ runs *memo.Table[[]Run] }
+
+// NewHistory returns one that holds about limit bytes at most.
+func NewHistory(limit int64) *History {
+	return &History{memo.New(limit, func(runs []Run) (bytes int64) {
+		for _, run := range runs {
+			bytes += run.Task.Weight()
+		}
+		return bytes
+	})}
+}
+
+func keyOf(generator *step.Task) content.Digest {
+	return content.Sum([]byte(generator.Name + "^" + string(generator.Command)))
+}
+
+// Before returns the runs with a generator's name and command, the latest first.
+func (h *History) Before(generator *step.Task) []Run {
+	runs, _ := h.runs.Get(keyOf(generator))
+	return runs
+}
+
+// Note remembers a run.
+func (h *History) Note(run Run) {
+	runs := h.Before(run.Task)
+	if !slices.ContainsFunc(runs, func(known Run) bool { return known.Task.ID == run.Task.ID }) {
+		h.runs.Replace(keyOf(run.Task), append([]Run{run}, runs[:min(len(runs), keptRuns-1)]...))
+	}
+}
+
+// An Occasion is a generator that a build has begun to wait for.
+type Occasion struct {
+	Generator *step.Task
+	Asked     []recipe.Reference // what the build takes of its outputs
+	Earlier   []Run
+}
+
+// ErrNoGuess says that no earlier run was near enough, or wrote what is asked for.
+var ErrNoGuess = errors.New("there is nothing to guess from")
+
+// Guess stores a recipe whose outputs are what is asked for, and returns it.
+func Guess(ctx context.Context, o *Occasion, shared *evaluator.Memo, world evaluator.World) (content.Ref, error) {
+	g := graph.New(graph.Config{Room: world.Room()}, shared.Graphs) // only for its working set
+	defer g.Close()
+	loader := load.New(g, &shared.Fetches, world)
+	nearest, err := findNearest(ctx, loader, o)
+	if err != nil {
+		return content.Ref{}, err
+	}
+	r := &rewriter{loader: loader, replaced: nearest.replaced}
+	root := &recipe.Root{First: &recipe.Page{}}
+	for i, asked := range o.Asked {
+		written := content.Find(nearest.Outputs, asked.Output)
+		if written == nil || written.Kind != content.KindRecipe {
+			continue
+		}
+		guessed, err := r.replace(ctx, *written)
+		if err != nil {
+			return content.Ref{}, err
+		}
+		reference := recipe.Reference{Content: guessed, Selections: asked.Selections}
+		root.Outputs = append(root.Outputs, recipe.Output{Name: fmt.Sprintf("%08d", i), Reference: reference})
+	}
+	if len(r.roots) == 0 {
+		return content.Ref{}, ErrNoGuess
+	}
+	guess := r.add(root.Append(nil))
+	_, err = world.Upload(ctx, &r.bundle, r.roots)
+	return guess, err
+}
