@@ -18,6 +18,7 @@ import (
 	"github.com/quarrylabs/quarry/internal/ninja"
 	"github.com/quarrylabs/quarry/internal/safe"
 	"github.com/quarrylabs/quarry/internal/step"
+	"github.com/quarrylabs/quarry/internal/wire"
 )
 
 type ninjaCommand struct {
@@ -89,11 +90,13 @@ func (n *ninjaCommand) run(command *cobra.Command, targets []string) error {
 		ctx, stop = signal.NotifyContext(ctx, syscall.SIGHUP)
 		defer stop()
 	}
-	switch {
+	switch badLabel := wire.CheckLabels(append([]string{wire.PartOf}, n.options.Submit.Labels...)); {
 	case n.json && (n.dryRun || n.recipe != "" || command.Flags().Changed("tool") || command.Flags().Changed("version")):
 		return usageErrorf("--json prints a build, so it cannot go with -n, -t, --version or --recipe")
 	case len(n.together) > 0 && n.recipe == "":
 		return usageErrorf("--together needs --recipe")
+	case badLabel != nil:
+		return usageErrorf("--label: %w", badLabel)
 	case n.options.Jobs < 0:
 		return usageErrorf("-j takes a number that is not negative")
 	case n.options.Jobs == 0:

@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/quarrylabs/quarry/internal/client"
+	"github.com/quarrylabs/quarry/internal/wire"
 )
 
 func newStepsCommand() *cobra.Command {
@@ -18,7 +19,7 @@ func newStepsCommand() *cobra.Command {
   quarry steps "$id" --json | jq -r 'select(.how == "ran").name'`,
 		Args: buildID,
 		RunE: c.runWithClient(func(ctx context.Context, farm *client.Client, args []string) error {
-			steps, err := farm.Steps(ctx, args[0])
+			steps, err := stepsOfAllParts(ctx, farm, args[0])
 			if err != nil {
 				return err
 			}
@@ -54,4 +55,29 @@ func newStepsCommand() *cobra.Command {
 	}
 	c.addFlag(command)
 	return command
+}
+
+// stepsOfAllParts lists a step that several builds of one command had as the last one did, or the one that ran it.
+func stepsOfAllParts(ctx context.Context, farm *client.Client, id string) (steps []client.Step, _ error) {
+	page, err := farm.Builds(ctx, &wire.BuildsRequest{Id: id})
+	if err != nil {
+		return nil, err
+	} else if len(page.GetBuilds()) == 0 || len(page.GetBuilds()[0].GetParts()) < 2 {
+		return farm.Steps(ctx, id)
+	}
+	places := map[string]int{}
+	for _, part := range page.GetBuilds()[0].GetParts() {
+		more, err := farm.Steps(ctx, part)
+		if err != nil {
+			return nil, err
+		}
+		for _, s := range more {
+			if at, met := places[s.Name]; !met {
+				places[s.Name], steps = len(steps), append(steps, s)
+			} else if s.ID != steps[at].ID || steps[at].Entry == nil {
+				steps[at] = s
+			}
+		}
+	}
+	return steps, nil
 }

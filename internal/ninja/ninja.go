@@ -78,7 +78,7 @@ type Event struct {
 
 // An Outcome is how a build ended.
 type Outcome struct {
-	ID string // of the last round, if there was one
+	ID string // of the last round, if there was one; it stands for all
 	// Outputs are the files that the targets stand for and that steps made, as the manifest names them.
 	Outputs []content.Entry
 	Failure *step.Failure // the first
@@ -108,6 +108,7 @@ type Project struct {
 	logs       *logs.Logs
 
 	farm        *client.Client
+	builds      builds
 	offline     bool // no cluster is in reach
 	temporaries int
 	keeping     string // the directory for the files that this command has swapped out, once there is one

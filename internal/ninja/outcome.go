@@ -10,7 +10,8 @@ import (
 )
 
 func (b *build) outcome() *Outcome {
-	outcome := &Outcome{ID: b.id, Unverified: b.reportUnverified()}
+	b.adviseMaps()
+	outcome := &Outcome{ID: b.builds.last, Unverified: b.reportUnverified()}
 	counts := map[how]*int{upToDate: &outcome.UpToDate, cached: &outcome.Cached, ranOnCluster: &outcome.Ran, ranHere: &outcome.Here}
 	for _, t := range b.tasks {
 		if !b.runsNothing(t) && (t.phase == done || t.how != upToDate) {

@@ -14,6 +14,10 @@ func (v *verifier) place(o *offer, result *result, record *state.Record) (err er
 	t := o.task
 	record.Entry = result.entry.ID
 	v.gatherFacts(t)
+	var miss string
+	if result.ran {
+		miss = v.whyMissed(o, result.seen)
+	}
 	a := &attempt{record: record, staged: map[disk.ID]string{}}
 	a.run.Output, a.run.Deps = result.output, result.deps
 	a.obstacle = v.findSpoilt(t, record)
@@ -35,7 +39,7 @@ func (v *verifier) place(o *offer, result *result, record *state.Record) (err er
 		}
 	}
 	if result.ran {
-		v.explain(t, "ran on the cluster")
+		v.explain(t, "ran on the cluster, since "+miss)
 		v.show(t, ranOnCluster, Event{Output: result.output})
 	} else {
 		v.explain(t, "is cached")

@@ -1,9 +1,12 @@
 package ninja
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/quarrylabs/quarry/internal/client"
@@ -12,6 +15,7 @@ import (
 	"github.com/quarrylabs/quarry/internal/ninja/snapshot"
 	"github.com/quarrylabs/quarry/internal/ninja/translate"
 	"github.com/quarrylabs/quarry/internal/step"
+	"github.com/quarrylabs/quarry/internal/wire"
 )
 
 const (
@@ -33,6 +37,12 @@ type round struct {
 	results       map[*offer]*result
 	accepted      bool               // each of its tasks is done or has been released
 	wrote         map[disk.ID]*offer // by those that have been accepted
+}
+
+// builds ties the rounds of one command together.
+type builds struct {
+	mu          sync.Mutex // held while one is submitted, so that the last here is the cluster's newest
+	first, last string
 }
 
 // runRound returns once each task of a round is done or has been released.
@@ -73,7 +83,7 @@ func (b *build) runRound(ctx context.Context, r *round) (err error) {
 			culprit = o
 		}
 	}
-	if b.id = r.id; r.failure != nil && (culprit == nil || !isOwnFault(r.failure)) {
+	if r.failure != nil && (culprit == nil || !isOwnFault(r.failure)) {
 		b.abandon(r.failure, culprit)
 		return nil
 	}
@@ -153,7 +163,12 @@ func (b *build) build(ctx context.Context, r *round, sealed *client.Sealed, opti
 	if refused := options.Refused; refused != nil {
 		options.Refused = func(refusal *client.RefusedError) { b.locked(func() { refused(refusal) }) }
 	}
-	r.id, err = b.farm.Submit(ctx, sealed, options)
+	b.builds.mu.Lock()
+	options.Labels = append(slices.Clip(options.Labels), wire.PartOf+b.builds.first)
+	if r.id, err = b.farm.Submit(ctx, sealed, options); err == nil {
+		b.builds.first, b.builds.last = cmp.Or(b.builds.first, r.id), r.id
+	}
+	b.builds.mu.Unlock()
 	if unknown, is := errors.AsType[*client.UnknownFateError](err); is && ctx.Err() != nil {
 		options.Key = unknown.Key
 		b.cancelRound(ctx, func(ctx context.Context) (string, error) { return b.farm.Submit(ctx, sealed, options) })

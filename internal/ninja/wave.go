@@ -28,8 +28,8 @@ const maxWaves = 16
 
 // cluster is what a build knows of its steps.
 type cluster struct {
-	id        string // of the last round to end
-	spurious  bool   // a step has failed that did not fail here
+	unmapped  int  // see adviseMaps
+	spurious  bool // a step has failed that did not fail here
 	learnt    map[disk.ID]disk.Sight
 	withheld  map[disk.ID]bool // from some wave, since they may be private
 	trials    map[string]*trial
@@ -70,6 +70,8 @@ type offer struct {
 	path   []string
 	tools  map[*command.Compiler][]*trial
 	all    []*trial
+	// checkout is unset if no result may leave this one.
+	checkout command.Checkout
 
 	ancestors map[*offer]bool // once they are wanted
 }
@@ -305,6 +307,6 @@ func (b *build) judgePortability(offers []*offer) {
 				checkout.Canonical = append(checkout.Canonical, trial.Includes...)
 			}
 		}
-		o.Portability = o.task.job.Portability(checkout)
+		o.checkout, o.Portability = checkout, o.task.job.Portability(checkout)
 	})
 }

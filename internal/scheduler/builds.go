@@ -15,19 +15,24 @@ const buildsPerPage = 1000
 func (s *scheduler) Builds(ctx context.Context, request *wire.BuildsRequest) (*wire.BuildsPage, error) {
 	page := &wire.BuildsPage{}
 	return page, s.lead(ctx, func(ctx context.Context, t *term) (err error) {
+		if request.GetId() != "" {
+			summary, _, err := t.findWhole(ctx, request.GetId())
+			page.Builds = []*wire.BuildSummary{summary}
+			return err
+		}
 		if page.Builds, page.Next, err = t.selectBuilds(ctx, request); err != nil {
 			return err
 		}
-		return t.addProgress(ctx, page.GetBuilds()...)
+		if err := t.addProgress(ctx, page.GetBuilds()...); err != nil || request.GetState() == wire.StateAccepted {
+			return err // whoever lists those may want to cancel each
+		}
+		page.Builds, err = t.foldParts(ctx, page.GetBuilds(), request.GetBefore() == 0 && request.GetState() == "")
+		return err
 	})
 }
 
 // selectBuilds also says where the next page begins. It holds no record, since each may have a large result.
 func (t *term) selectBuilds(ctx context.Context, request *wire.BuildsRequest) (builds []*wire.BuildSummary, next uint64, err error) {
-	if request.GetId() != "" {
-		record, _, err := t.find(ctx, request.GetId())
-		return []*wire.BuildSummary{record.Summary()}, 0, err
-	}
 	limit := int(request.GetLimit())
 	if limit <= 0 || limit > buildsPerPage {
 		limit = buildsPerPage
@@ -37,14 +42,19 @@ func (t *term) selectBuilds(ctx context.Context, request *wire.BuildsRequest) (b
 		filter.User = new(string(request.GetUser()))
 	}
 	var last uint64
+	rows, met := 0, map[whole]bool{}
 	err = t.catalog.Each(filter, func(record *wire.Build) bool {
 		if slices.ContainsFunc(request.GetLabels(), func(l string) bool { return !slices.Contains(record.GetLabels(), l) }) {
 			return ctx.Err() == nil
 		}
-		if len(builds) == limit {
-			next = last
-			return false
+		w, isPart := wholeOf(record.Summary())
+		if !met[w] || request.GetState() == wire.StateAccepted {
+			if rows++; rows > limit {
+				next = last
+				return false
+			}
 		}
+		met[w] = isPart
 		builds, last = append(builds, record.Summary()), record.GetAcceptedIndex()
 		return true
 	})
@@ -53,7 +63,7 @@ func (t *term) selectBuilds(ctx context.Context, request *wire.BuildsRequest) (b
 
 // addProgress gives unfinished builds their present progress.
 func (t *term) addProgress(ctx context.Context, builds ...*wire.BuildSummary) error {
-	unfinished := slices.DeleteFunc(slices.Clone(builds), func(build *wire.BuildSummary) bool { return build.GetState() != wire.StateAccepted })
+	unfinished := slices.DeleteFunc(slices.Clone(builds), func(b *wire.BuildSummary) bool { return !isUnfinished(b) })
 	if len(unfinished) == 0 {
 		return nil
 	}

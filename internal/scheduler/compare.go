@@ -48,10 +48,7 @@ func (s *scheduler) Compare(ctx context.Context, request *wire.CompareRequest) (
 			search.inputs[input] = true
 		}
 		if request.GetAgainst() != "" {
-			var other *wire.Build
-			if other, _, err = t.find(ctx, request.GetAgainst()); err == nil {
-				err = search.try(ctx, other)
-			}
+			err = search.against(ctx, request.GetAgainst())
 		} else if found.How != query.Cached {
 			everyone := catalog.Filter{Before: record.GetAcceptedIndex()}
 			own := everyone
@@ -63,12 +60,26 @@ func (s *scheduler) Compare(ctx context.Context, request *wire.CompareRequest) (
 	})
 }
 
+func (s *search) against(ctx context.Context, build string) error {
+	parts, err := s.findParts(ctx, build)
+	for i := 0; i < len(parts) && err == nil; i++ {
+		var other *wire.Build
+		if other, _, err = s.find(ctx, parts[i].GetId()); err == nil {
+			err = s.try(ctx, other)
+		}
+	}
+	return err
+}
+
 // among stops early at a step with one difference, since no older one would say more.
 func (s *search) among(ctx context.Context, filter catalog.Filter) (err error) {
 	limit, skimmed, deadline := len(s.seen)+comparedBuilds, 0, time.Now().Add(searchTime)
 	listErr := s.catalog.Each(filter, func(record *wire.Build) bool {
 		if skimmed++; s.distance <= 1 || len(s.seen) >= limit || skimmed > skimmedBuilds || time.Now().After(deadline) {
 			return false
+		}
+		if w, isPart := wholeOf(record.Summary()); isPart && w.first != record.GetId() {
+			limit++ // a command counts once
 		}
 		err = s.try(ctx, record)
 		if _, lost := errors.AsType[*content.MissingError](err); lost {

@@ -37,7 +37,24 @@ type resolved struct {
 // resolve returns the build even if it has no such step, which is codes.NotFound.
 // A caller that will wait for the step is spared a search of an unfinished build for a similar name.
 func (t *term) resolve(ctx context.Context, request *wire.StepRequest, waits bool) (*wire.Build, *resolved, error) {
-	record, active, err := t.find(ctx, request.GetBuild())
+	parts, err := t.findParts(ctx, request.GetBuild())
+	var record *wire.Build
+	var hit *resolved
+	for i, part := range parts {
+		other, found, otherErr := t.resolveIn(ctx, part.GetId(), string(request.GetStep()), waits)
+		switch {
+		case found == nil && status.Code(otherErr) != codes.NotFound,
+			found != nil && found.How != query.Cached && (hit == nil || found.How == query.Ran):
+			return other, found, otherErr
+		case i == 0 || found != nil && hit == nil: // an earlier part may have run what this one found
+			record, hit, err = other, found, otherErr
+		}
+	}
+	return record, hit, err
+}
+
+func (t *term) resolveIn(ctx context.Context, build, asked string, waits bool) (*wire.Build, *resolved, error) {
+	record, active, err := t.find(ctx, build)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -49,7 +66,6 @@ func (t *term) resolve(ctx context.Context, request *wire.StepRequest, waits boo
 		return startsID(text, line.ID) || startsID(text, outcomes.runID(&line)) ||
 			line.Failure != nil && startsID(text, line.Failure.ID)
 	}
-	asked := string(request.GetStep())
 	var found []*query.Resolved
 	var others []query.Line
 	err = t.query(ctx, record, func(view *query.View) (err error) {

@@ -14,35 +14,44 @@ const stepsPerSearch = 100
 
 // Search implements wire.InsightServer.
 func (s *scheduler) Search(ctx context.Context, request *wire.SearchRequest) (*wire.SearchResult, error) {
-	result, sought := &wire.SearchResult{}, strings.ToLower(string(request.GetText()))
+	result := &wire.SearchResult{}
 	return result, s.lead(ctx, func(ctx context.Context, t *term) error {
-		record, active, err := t.find(ctx, request.GetBuild())
-		if active != nil {
-			record, err = t.ledger.State().Build(record.GetId()) // it may have gained a platform's image
+		parts, err := t.findParts(ctx, request.GetBuild())
+		for i := len(parts) - 1; i >= 0 && err == nil; i-- {
+			err = t.searchIn(ctx, parts[i].GetId(), request, result)
 		}
-		if err != nil {
-			return err
-		}
-		outcomes, err := t.outcomesOf(ctx, record, active)
-		if err != nil {
-			return err
-		}
-		return t.query(ctx, record, func(view *query.View) error {
-			lines, err := view.Steps(ctx)
-			for _, line := range lines {
-				if !strings.Contains(strings.ToLower(line.Name), sought) {
-					continue
-				}
-				if result.Total++; result.GetTotal() > request.GetSkip() && len(result.GetSteps()) < stepsPerSearch {
-					outcomes.correct(&line)
-					found := &wire.StepLine{Name: timeline.NameOf(line.Name), Id: line.ID[:], How: line.How}
-					if line.Entry != nil {
-						found.Entry = &wire.TraceEntry{Builder: line.Entry.Builder}
-					}
-					result.Steps = append(result.Steps, found)
-				}
+		return err
+	})
+}
+
+func (t *term) searchIn(ctx context.Context, id string, request *wire.SearchRequest, result *wire.SearchResult) error {
+	sought := strings.ToLower(string(request.GetText()))
+	record, active, err := t.find(ctx, id)
+	if active != nil {
+		record, err = t.ledger.State().Build(record.GetId()) // it may have gained a platform's image
+	}
+	if err != nil {
+		return err
+	}
+	outcomes, err := t.outcomesOf(ctx, record, active)
+	if err != nil {
+		return err
+	}
+	return t.query(ctx, record, func(view *query.View) error {
+		lines, err := view.Steps(ctx)
+		for _, line := range lines {
+			if !strings.Contains(strings.ToLower(line.Name), sought) {
+				continue
 			}
-			return err
-		})
+			if result.Total++; result.GetTotal() > request.GetSkip() && len(result.GetSteps()) < stepsPerSearch {
+				outcomes.correct(&line)
+				found := &wire.StepLine{Name: timeline.NameOf(line.Name), Id: line.ID[:], How: line.How}
+				if line.Entry != nil {
+					found.Entry = &wire.TraceEntry{Builder: line.Entry.Builder}
+				}
+				result.Steps = append(result.Steps, found)
+			}
+		}
+		return err
 	})
 }

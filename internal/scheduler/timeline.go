@@ -83,44 +83,55 @@ func (t *term) storeTimings(ctx context.Context, record *wire.Build, ended *ende
 
 // Timeline implements wire.InsightServer.
 func (s *scheduler) Timeline(call context.Context, request *wire.TimelineRequest) (*wire.BuildTimeline, error) {
-	answer := &wire.BuildTimeline{}
-	return answer, s.lead(call, func(ctx context.Context, t *term) error {
-		record, _, err := t.find(ctx, request.GetBuild())
+	var answer *wire.BuildTimeline
+	err := s.lead(call, func(ctx context.Context, t *term) error {
+		sum, parts, err := t.findWhole(ctx, request.GetBuild())
 		if err != nil {
 			return err
 		}
-		summary := record.Summary()
-		if err := t.addProgress(ctx, summary); err != nil {
+		if err := t.answers.reserve(ctx, call, sum.GetProgress()); err != nil {
 			return err
 		}
-		if err := t.answers.reserve(ctx, call, summary.GetProgress()); err != nil {
-			return err
+		timelines := make([]*wire.BuildTimeline, len(parts))
+		for i, part := range parts {
+			timelines[i] = new(wire.BuildTimeline)
+			if err := t.fillTimeline(ctx, part.GetId(), timelines[i]); err != nil {
+				return err
+			}
 		}
-		record, active, err := t.find(ctx, request.GetBuild()) // it may have ended during the wait
-		if err != nil {
-			return err
+		if answer = timelines[0]; len(parts) > 1 {
+			answer = joinTimelines(sum, timelines)
 		}
-		if answer.Build = record.Summary(); active == nil {
-			return t.finishedTimeline(ctx, record, answer)
-		}
-		var progress *wire.Progress
-		var inherited bool
-		running, err := ask(ctx, t, func() []dispatcher.Running {
-			progress, inherited = t.leader.Progress(active), t.leader.Dispatcher.Inherited(record.GetId())
-			return t.leader.Dispatcher.OnBuilders(record.GetId())
-		})
-		if err != nil {
-			return err
-		}
-		answer.Build.Progress, answer.Spans = progress, spansOf(active.Recording, running)
-		if answer.Now = active.Recording.Offset(time.Now()); !inherited {
-			return nil
-		}
-		return t.query(ctx, record, func(view *query.View) error { // for the steps that ended under an earlier leader
-			lines, err := view.Steps(ctx)
-			answer.Spans = complete(&wire.StoredSpans{Spans: answer.GetSpans()}, lines, active.Recording, record)
-			return err
-		})
+		return nil
+	})
+	return answer, err
+}
+
+func (t *term) fillTimeline(ctx context.Context, id string, answer *wire.BuildTimeline) error {
+	record, active, err := t.find(ctx, id) // it may have ended during the wait
+	if err != nil {
+		return err
+	}
+	if answer.Build = record.Summary(); active == nil {
+		return t.finishedTimeline(ctx, record, answer)
+	}
+	var progress *wire.Progress
+	var inherited bool
+	running, err := ask(ctx, t, func() []dispatcher.Running {
+		progress, inherited = t.leader.Progress(active), t.leader.Dispatcher.Inherited(record.GetId())
+		return t.leader.Dispatcher.OnBuilders(record.GetId())
+	})
+	if err != nil {
+		return err
+	}
+	answer.Build.Progress, answer.Spans = progress, spansOf(active.Recording, running)
+	if answer.Now = active.Recording.Offset(time.Now()); !inherited {
+		return nil
+	}
+	return t.query(ctx, record, func(view *query.View) error { // for the steps that ended under an earlier leader
+		lines, err := view.Steps(ctx)
+		answer.Spans = complete(&wire.StoredSpans{Spans: answer.GetSpans()}, lines, active.Recording, record)
+		return err
 	})
 }
 

@@ -2,6 +2,7 @@ package scheduler
 
 import (
 	"context"
+	"slices"
 
 	"github.com/quarrylabs/quarry/internal/step"
 	"github.com/quarrylabs/quarry/internal/wire"
@@ -12,7 +13,11 @@ const failuresShown = 20
 // Waits implements wire.InsightServer.
 func (s *scheduler) Waits(ctx context.Context, request *wire.WaitsRequest) (answer *wire.BuildWaits, err error) {
 	err = s.lead(ctx, func(ctx context.Context, t *term) error {
-		record, active, err := t.find(ctx, request.GetBuild())
+		parts, err := t.findParts(ctx, request.GetBuild())
+		if err != nil {
+			return err
+		}
+		record, active, err := t.find(ctx, parts[max(slices.IndexFunc(parts, isUnfinished), 0)].GetId())
 		var failed []*step.Answer
 		if answer = (&wire.BuildWaits{Build: record.Summary()}); active != nil {
 			answer, err = ask(ctx, t, func() *wire.BuildWaits {
@@ -26,6 +31,9 @@ func (s *scheduler) Waits(ctx context.Context, request *wire.WaitsRequest) (answ
 			for _, failure := range failures[:min(len(failures), failuresShown)] {
 				answer.Failures = append(answer.Failures, wire.FromFailure(failure))
 			}
+		}
+		if _, isPart := wholeOf(parts[0]); isPart && err == nil {
+			answer.Build, err = t.sumUp(ctx, parts)
 		}
 		return err
 	})

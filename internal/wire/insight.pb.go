@@ -265,6 +265,7 @@ type BuildSummary struct {
 	Failure       string                 `protobuf:"bytes,7,opt,name=failure,proto3" json:"failure,omitempty"` // its name
 	FailedStep    []byte                 `protobuf:"bytes,8,opt,name=failed_step,json=failedStep,proto3" json:"failed_step,omitempty"`
 	Labels        []string               `protobuf:"bytes,150,rep,name=labels,proto3" json:"labels,omitempty"`
+	Parts         []string               `protobuf:"bytes,151,rep,name=parts,proto3" json:"parts,omitempty"` // the builds that this sums up, oldest first; see PartOf
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -358,6 +359,13 @@ func (x *BuildSummary) GetFailedStep() []byte {
 func (x *BuildSummary) GetLabels() []string {
 	if x != nil {
 		return x.Labels
+	}
+	return nil
+}
+
+func (x *BuildSummary) GetParts() []string {
+	if x != nil {
+		return x.Parts
 	}
 	return nil
 }
@@ -1484,7 +1492,7 @@ const file_insight_proto_rawDesc = "" +
 	"\n" +
 	"BuildsPage\x12/\n" +
 	"\x06builds\x18\x01 \x03(\v2\x17.quarry.v1.BuildSummaryR\x06builds\x12\x12\n" +
-	"\x04next\x18\x02 \x01(\x04R\x04next\"\xa4\x02\n" +
+	"\x04next\x18\x02 \x01(\x04R\x04next\"\xbb\x02\n" +
 	"\fBuildSummary\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x121\n" +
 	"\arequest\x18\x02 \x01(\v2\x17.quarry.v1.BuildRequestR\arequest\x12\x14\n" +
@@ -1495,7 +1503,8 @@ const file_insight_proto_rawDesc = "" +
 	"\afailure\x18\a \x01(\tR\afailure\x12\x1f\n" +
 	"\vfailed_step\x18\b \x01(\fR\n" +
 	"failedStep\x12\x17\n" +
-	"\x06labels\x18\x96\x01 \x03(\tR\x06labels\"$\n" +
+	"\x06labels\x18\x96\x01 \x03(\tR\x06labels\x12\x15\n" +
+	"\x05parts\x18\x97\x01 \x03(\tR\x05parts\"$\n" +
 	"\fWaitsRequest\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\tR\x05build\"\xe4\x01\n" +
 	"\n" +

@@ -11,6 +11,10 @@ const (
 	maxLabelBytes = 1024
 )
 
+// PartOf begins the label of each build of a command that submits several. The first has no more, and the others have
+// the first one's id.
+const PartOf = "quarry.part-of="
+
 // CheckLabels says why a build cannot have these labels, or returns nil.
 func CheckLabels(labels []string) error {
 	if len(labels) > maxLabels {
