@@ -32,7 +32,8 @@ func (as *assigner) assign(p *pool) {
 	// So is a step that waits for a builder that has its inputs, but not the rest of its build.
 	var setAside []queue.SetAside[*task, *buildInPool]
 	tooWide, behind := fleet.Size{Slots: math.MaxInt, Memory: math.MaxInt64}, as.pace.results.ledgerIsBehind()
-	for len(p.Free) > 0 || p.Widest == 0 || mayPreempt(p) && p.Work.queue.WaitsAbove(wire.Batch) {
+	guessed := len(p.Work.guesses.running) > 0
+	for len(p.Free) > 0 || p.Widest == 0 || guessed || mayPreempt(p) && p.Work.queue.WaitsAbove(wire.Batch) {
 		s, t := p.Work.queue.Next()
 		if t == nil || (behind || len(p.Free) == 0) && len(passedOver) >= maxPassedOver {
 			break
@@ -146,6 +147,12 @@ func (as *assigner) lease(t *task, share *share, b *builder, short bool) *wire.L
 	outbox := as.Fleet.Outbox(b)
 	outbox.Leases = append(outbox.Leases, lease)
 	return lease
+}
+
+// leaseForNobody charges the slots of a task that no build wants to a share of its own.
+func (as *assigner) leaseForNobody(t *task, b *builder) *wire.Lease {
+	t.pool.Work.tasks++
+	return as.lease(t, as.newBuild("", "", false).shareIn(&pool{}), b, false)
 }
 
 // suits reports whether b is a builder to prefer for t, when it has room.

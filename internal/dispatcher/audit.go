@@ -128,7 +128,8 @@ func (au *auditor) startAudits(p *pool) {
 			a.waiting = append(a.waiting[1:], audit)
 			return
 		}
-		au.leaseAudit(t, b)
+		lease := au.slots.leaseForNobody(t, b)
+		lease.Audit, lease.Nice = true, auditNice
 		room, a.running = room-t.need.Slots, append(a.running, runningAudit{audit, t})
 	}
 }
@@ -143,11 +144,4 @@ func (t *task) auditedOn(maker string) *builder {
 		}
 	}
 	return nil
-}
-
-// leaseAudit charges the slots to a share that is nobody's.
-func (au *auditor) leaseAudit(t *task, b *builder) {
-	t.pool.Work.tasks++
-	lease := au.slots.lease(t, au.newBuild("", "", false).shareIn(&pool{}), b, false)
-	lease.Audit, lease.Nice = true, auditNice
 }

@@ -259,6 +259,7 @@ func (bd *board) conclude(t *task, answer step.Answer) {
 	for _, w := range t.waiters {
 		bd.answer(w.build, &answer)
 	}
+	t.tellGuesses(answer.Entry)
 	bd.end(t)
 }
 
@@ -275,6 +276,7 @@ func (bd *board) answer(b *build, answer *step.Answer) {
 // end forgets a task, and aborts what is left of its attempts. A build that
 // wants the step afterwards starts a new task.
 func (bd *board) end(t *task) {
+	t.tellGuesses(nil)
 	bd.setState(t, ended)
 	delete(bd.tasks, t.taskKey)
 	bd.forgetSpecs(t)

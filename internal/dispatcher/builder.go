@@ -100,7 +100,10 @@ func (e employer) Propose(fact *wire.Fact) { e.propose(fact) }
 func (e employer) Leases(b *builder) int   { return len(b.Work.attempts) }
 func (e employer) Inspect(b *builder)      { e.dropStuck(b) }
 func (e employer) Widened(p *pool)         { e.unpark(p); e.welcomeRoamers(p) }
-func (e employer) InUse(p *pool) bool      { return p.Work.tasks > 0 || !p.Work.queue.Empty() }
+
+func (e employer) InUse(p *pool) bool {
+	return p.Work.tasks > 0 || !p.Work.queue.Empty() || !p.Work.guesses.line.Empty()
+}
 
 func (e employer) Waited(p *pool) time.Duration {
 	since := e.now

@@ -64,6 +64,7 @@ type Dispatcher struct {
 	*watchdog
 	*auditor
 	*inspector
+	*speculator
 }
 
 // New returns the dispatcher of a term that has just begun.
@@ -81,6 +82,7 @@ func New(config Config) *Dispatcher {
 	as := &assigner{es, ls, pc, pr}
 	d := &Dispatcher{
 		bd, &restarter{bd}, ls, rc, es, pc, pr, as, &watchdog{es, as}, &auditor{board: bd, slots: as}, &inspector{bd, pc},
+		&speculator{assigner: as},
 	}
 	d.Fleet = fleet.New(employer{d}, as.placer, config.Images, config.Roster)
 	return d
@@ -101,6 +103,7 @@ func (d *Dispatcher) Tick(elapsed time.Duration) {
 		d.startAudits(p)
 		d.adjustHaste(p)
 		wakePaced(p)
+		p.Work.guesses.tick()
 	}
 	d.dropOrphans()
 }
@@ -112,9 +115,11 @@ func (d *Dispatcher) Flush() Effects {
 		for _, p := range d.Fleet.Staffed {
 			d.assign(p)
 			d.yieldAudits(p)
+			d.startGuessed(p)
 		}
 	}
 	d.sendPrefetches()
+	d.deliverGuessed()
 	d.effects.Messages, d.effects.HangUp = d.Fleet.Flush()
 	for _, b := range d.toAnswer {
 		if !b.dropped {

@@ -33,6 +33,7 @@ type poolWork struct {
 	reserving        []*builder
 	lastTries        []*task    // all that have a builder to themselves, and some that had
 	batch            []*attempt // oldest first: see preempt.go
+	guesses          guesses
 	audits           audits
 }
 

@@ -72,22 +72,26 @@ func mayPreempt(p *pool) bool {
 	return len(p.Work.batch) > 0 && p.Work.queue.Surplus(wire.Batch) > 0
 }
 
-// victimsOn returns the youngest attempts on b that make room for t, or nil if that cannot be done.
-func (pr *preemptor) victimsOn(b *builder, t *task) (victims []*attempt) {
+// victimsOn returns the attempts on b that make room for t, or nil if that cannot be done. Guessed steps go first,
+// and then batch steps with up to surplus slots; of each the youngest.
+func (pr *preemptor) victimsOn(b *builder, t *task, surplus int) (victims []*attempt) {
 	if b.Pool != t.pool || b.Resting() || pr.isShyOf(t, b) || len(t.attempts) > 0 && !t.mayBackUpOn(b) {
 		return nil
 	}
-	room, surplus := b.Room(), b.Pool.Work.queue.Surplus(wire.Batch)
-	for _, a := range slices.Backward(attemptsOn(b)) {
+	room, attempts := b.Room(), attemptsOn(b)
+	slices.SortStableFunc(attempts, func(a, b *attempt) int {
+		return count(a.task.isGuessed()) - count(b.task.isGuessed())
+	})
+	for _, a := range slices.Backward(attempts) {
 		// A build that has yet to state its wants may need an adopted step.
-		unclaimed := pr.takeover.unheard && a.name.term != pr.config.Term
-		if !a.listed || unclaimed || a.slots > surplus || !pr.mayStop(a) {
+		unclaimed, guessed := pr.takeover.unheard && a.name.term != pr.config.Term, a.task.isGuessed()
+		if !pr.mayStop(a) || !guessed && (!a.listed || unclaimed || a.slots > surplus) {
 			continue
 		}
 		if a.memory == 0 && room.Slots >= t.sizeOn(b).Slots && !room.Holds(t.sizeOn(b)) {
 			continue // it has none of what is lacking
 		}
-		victims, room, surplus = append(victims, a), room.Plus(a.size()), surplus-a.slots
+		victims, room, surplus = append(victims, a), room.Plus(a.size()), surplus-a.slots*count(!guessed)
 		if room.Holds(t.sizeOn(b)) {
 			return victims
 		}
@@ -95,13 +99,12 @@ func (pr *preemptor) victimsOn(b *builder, t *task) (victims []*attempt) {
 	return nil
 }
 
-// youngestVictims returns a builder on which t would find room at the least loss of work, or nil.
-func (pr *preemptor) youngestVictims(t *task) *builder {
-	w := &t.pool.Work
-	for i, tried := len(w.batch)-1, 0; i >= 0 && tried < maxVictimsTried; i-- {
-		if a := w.batch[i]; !pr.mayStop(a) {
-			a.listed, w.batch = false, slices.Delete(w.batch, i, i+1)
-		} else if tried++; pr.victimsOn(a.builder, t) != nil {
+// youngestVictims returns the builder, of those of some attempts, on which t would find room at the least loss; or nil.
+func (pr *preemptor) youngestVictims(t *task, list *[]*attempt, surplus int) *builder {
+	for i, tried := len(*list)-1, 0; i >= 0 && tried < maxVictimsTried; i-- {
+		if a := (*list)[i]; !pr.mayStop(a) {
+			a.listed, *list = a.listed && list != &t.pool.Work.batch, slices.Delete(*list, i, i+1)
+		} else if tried++; pr.victimsOn(a.builder, t, surplus) != nil {
 			return a.builder
 		}
 	}
@@ -110,22 +113,24 @@ func (pr *preemptor) youngestVictims(t *task) *builder {
 
 // preempt makes room for t, at the turn of s. It returns the builder, or nil if it has stopped nothing.
 func (pr *preemptor) preempt(t *task, s *share) *builder {
-	if s.Priority() == wire.Batch || !mayPreempt(t.pool) {
-		return nil
+	w, surplus := &t.pool.Work, 0
+	b := pr.youngestVictims(t, &w.guesses.running, surplus)
+	if b == nil && s.Priority() != wire.Batch && mayPreempt(t.pool) {
+		surplus = w.queue.Surplus(wire.Batch)
+		b = pr.youngestVictims(t, &w.batch, surplus)
 	}
-	b := pr.youngestVictims(t)
 	if b == nil {
 		return nil
 	}
 	if pr.describe(t).Heavy() {
 		options := pr.options(t)
 		options.Emptiest = &b.Builder
-		options.Fits = func(c *placement.Builder) bool { return pr.victimsOn(pr.Fleet.Named(c.Name), t) != nil }
+		options.Fits = func(c *placement.Builder) bool { return pr.victimsOn(pr.Fleet.Named(c.Name), t, surplus) != nil }
 		if warm, wait := pr.placer.Choose(t.inputs, options); warm != nil && !wait {
 			b = pr.Fleet.Named(warm.Name)
 		}
 	}
-	for _, a := range pr.victimsOn(b, t) {
+	for _, a := range pr.victimsOn(b, t, surplus) {
 		pr.stop(a)
 	}
 	return b

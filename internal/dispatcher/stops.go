@@ -33,9 +33,11 @@ func (bd *board) proposeStops(id step.ID) (proposal uint64) {
 // stop frees an attempt's slots at once, since a commit and a kill take about as long as the next step's staging.
 func (pr *preemptor) stop(a *attempt) {
 	t := a.task
-	pr.stops.times[t.id]++
-	pr.totals.stops++
-	a.stopping, pr.stops.unrecorded[pr.proposeStops(t.id)] = true, a
+	if !t.isGuessed() {
+		pr.stops.times[t.id]++
+		pr.totals.stops++
+		a.stopping, pr.stops.unrecorded[pr.proposeStops(t.id)] = true, a
+	}
 	pr.abort(a)
 	a.occupy(0)
 	pr.retryIfIdle(t)

@@ -57,6 +57,8 @@ type task struct {
 	inputs          *placement.Step // see describe
 	likeKey         likes.Key       // likewise
 	usual           time.Duration   // of the same step in earlier commits, or 0; likewise
+	speculative     bool            // it was started for a guess
+	guesses         []*Guess        // that listen
 	backedUp        bool
 	heldFailure     func()   // takes the failure of one twin, once the other has ended
 	awaited         *builder // for whose slot it was set aside, since that one has its inputs

@@ -15,7 +15,7 @@ type term struct {
 	now     time.Duration // since the term began
 	serial  uint64        // numbers leases, proposals and turns
 	effects Effects
-	totals  struct{ backups, stops int64 }
+	totals  struct{ backups, stops, guessed int64 }
 }
 
 func (tm *term) nextSerial() uint64 {

@@ -17,6 +17,7 @@ import (
 	"github.com/quarrylabs/quarry/internal/evaluator/load"
 	"github.com/quarrylabs/quarry/internal/evaluator/retain"
 	"github.com/quarrylabs/quarry/internal/evaluator/reuse"
+	"github.com/quarrylabs/quarry/internal/recipe"
 	"github.com/quarrylabs/quarry/internal/step"
 )
 
@@ -91,6 +92,9 @@ type World interface {
 
 // A Build evaluates one Request. It is not safe for concurrent use.
 type Build struct {
+	// Speculate, if set, hears of each generator with that field that is about to be wanted.
+	Speculate func(generator *step.Task, asked []recipe.Reference)
+
 	request Request
 	memo    *Memo
 	world   World
@@ -291,7 +295,7 @@ func (b *Build) place(ctx context.Context, asks []*graph.Ask) error {
 			b.graph.Resolver.Hit(ask)
 			continue
 		}
-		want := b.graph.Waits.Want(ask)
+		want := b.want(ask)
 		if want.Rerun { // so no other build has its task
 			want.Tentative = !b.mustCheck(ask.ID, ask.Entry) && b.keeper.Presumes()
 		}
@@ -311,6 +315,16 @@ func (b *Build) place(ctx context.Context, asks []*graph.Ask) error {
 		b.graph.Resolver.Answer(&step.Answer{ID: want.ID})
 	}
 	return err
+}
+
+func (b *Build) want(ask *graph.Ask) step.Want {
+	if !ask.Command().Handling().Speculate || b.Speculate == nil || b.request.Check || ask.Entry != nil {
+		return b.graph.Waits.Want(ask)
+	}
+	asked := b.graph.Recipes.Asked(ask)
+	want := b.graph.Waits.Want(ask)
+	b.Speculate(want.Task, asked)
+	return want
 }
 
 func (b *Build) await(ctx context.Context, stated bool) error {

@@ -180,6 +180,7 @@ func (b *Build) started() {
 func (b *Build) release() {
 	if b.evaluator != nil {
 		b.started()
+		b.endGuesses()
 		b.evaluator.drop(b)
 		b.evaluator = nil
 	}

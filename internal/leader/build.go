@@ -40,6 +40,7 @@ type Build struct {
 	recorded  int
 	failures  []*step.Answer // for each new evaluator, or the step would run again
 	watchers  []*watcher
+	guesses   []guess
 }
 
 // User returns whose build it is.

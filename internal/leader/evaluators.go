@@ -155,6 +155,8 @@ func (l *Leader) Report(e *Evaluator, stream EvaluatorStream, report *shard.Repo
 				shard.NoteAtWork(l.config.AtWork, shard.MarkOf(b.Record), l.trial.accused)
 			}
 			l.update(b, &report.Updates[i])
+		} else {
+			l.updateGuess(e, &report.Updates[i])
 		}
 		e.taken += len(report.Updates[i].Wants)
 	}

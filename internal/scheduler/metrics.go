@@ -129,6 +129,7 @@ func (s *scheduler) Report(ctx context.Context, scrape monitor.Scrape) {
 	scrape.Gauge("quarry_queue_age_seconds", "How long the oldest waiting step has waited.", float64(longestWait)/1e6)
 	scrape.Counter("quarry_step_backups_total", "Second runs of overdue steps.", float64(snapshot.GetBackups()))
 	scrape.Counter("quarry_step_stops_total", "Batch steps stopped to make room.", float64(snapshot.GetStops()))
+	scrape.Counter("quarry_steps_guessed_total", "Runs that speculate began.", float64(snapshot.GetGuessed()))
 	reportNodes(scrape, snapshot.GetStatus().GetNodes())
 	for _, load := range snapshot.GetPlatforms() {
 		gauge := func(name, help string, value int64) {

@@ -19,6 +19,9 @@ const MaxMemory = 1 << 50
 type Handling struct {
 	Retries int   // how often the step may run again after it has failed: one less than "attempts"
 	Memory  int64 // the bytes to set aside for it; zero leaves that to be learnt
+	// Speculate has spare slots run the steps that a generator is likely to write, while it runs. That can hide all of its
+	// time. It is off since wrong guesses waste runs: turn it on for a slow generator. See journal/speculation.md.
+	Speculate bool
 }
 
 // handlingMark is a number in a longer form than it needs, so no command begins with it.
@@ -30,6 +33,7 @@ func (h Handling) appendHandling(out []byte) []byte {
 	}
 	fields := binary.AppendUvarint(nil, uint64(h.Retries))
 	fields = binary.AppendUvarint(fields, uint64(h.Memory))
+	fields = appendFlag(fields, h.Speculate)
 	// Defaults at the end are left out, so a new field changes no older encoding.
 	return appendText(append(out, handlingMark...), strings.TrimRight(string(fields), "\x00"))
 }
@@ -55,6 +59,11 @@ func (e EncodedCommand) identified() EncodedCommand {
 // Handling returns that part of e without decoding the rest. It is within the limits, even if e is forged.
 func (e EncodedCommand) Handling() Handling {
 	handling, _ := e.split()
+	if handling == "" {
+		return Handling{}
+	}
 	r := reader{rest: string(handling)}
-	return Handling{Retries: int(min(r.number(), MaxAttempts-1)), Memory: int64(min(r.number(), MaxMemory))}
+	return Handling{
+		Retries: int(min(r.number(), MaxAttempts-1)), Memory: int64(min(r.number(), MaxMemory)), Speculate: r.number() == 1,
+	}
 }

@@ -66,7 +66,8 @@ type ClusterSnapshot struct {
 	Platforms []*PlatformLoad        `protobuf:"bytes,5,rep,name=platforms,proto3" json:"platforms,omitempty"` // by name
 	// Under this leader:
 	Backups       int64 `protobuf:"varint,6,opt,name=backups,proto3" json:"backups,omitempty"`
-	Stops         int64 `protobuf:"varint,7,opt,name=stops,proto3" json:"stops,omitempty"` // of batch steps, to make room
+	Stops         int64 `protobuf:"varint,7,opt,name=stops,proto3" json:"stops,omitempty"`     // of batch steps, to make room
+	Guessed       int64 `protobuf:"varint,8,opt,name=guessed,proto3" json:"guessed,omitempty"` // runs for a generator with speculate
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -146,6 +147,13 @@ func (x *ClusterSnapshot) GetBackups() int64 {
 func (x *ClusterSnapshot) GetStops() int64 {
 	if x != nil {
 		return x.Stops
+	}
+	return 0
+}
+
+func (x *ClusterSnapshot) GetGuessed() int64 {
+	if x != nil {
+		return x.Guessed
 	}
 	return 0
 }
@@ -324,7 +332,7 @@ var File_overview_proto protoreflect.FileDescriptor
 const file_overview_proto_rawDesc = "" +
 	"\n" +
 	"\x0eoverview.proto\x12\tquarry.v1\x1a\x0fscheduler.proto\"\x11\n" +
-	"\x0fSnapshotRequest\"\x8c\x02\n" +
+	"\x0fSnapshotRequest\"\xa6\x02\n" +
 	"\x0fClusterSnapshot\x120\n" +
 	"\x06status\x18\x01 \x01(\v2\x18.quarry.v1.ClusterStatusR\x06status\x12,\n" +
 	"\x06queues\x18\x02 \x03(\v2\x14.quarry.v1.UserQueueR\x06queues\x12\x18\n" +
@@ -332,7 +340,8 @@ const file_overview_proto_rawDesc = "" +
 	"\awaiting\x18\x04 \x01(\x03R\awaiting\x125\n" +
 	"\tplatforms\x18\x05 \x03(\v2\x17.quarry.v1.PlatformLoadR\tplatforms\x12\x18\n" +
 	"\abackups\x18\x06 \x01(\x03R\abackups\x12\x14\n" +
-	"\x05stops\x18\a \x01(\x03R\x05stops\"\xb3\x01\n" +
+	"\x05stops\x18\a \x01(\x03R\x05stops\x12\x18\n" +
+	"\aguessed\x18\b \x01(\x03R\aguessed\"\xb3\x01\n" +
 	"\fPlatformLoad\x12\x1a\n" +
 	"\bplatform\x18\x01 \x01(\fR\bplatform\x12\x14\n" +
 	"\x05slots\x18\x02 \x01(\x03R\x05slots\x12\x12\n" +

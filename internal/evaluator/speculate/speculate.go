@@ -93,7 +93,7 @@ func Guess(ctx context.Context, o *Occasion, shared *evaluator.Memo, world evalu
 		reference := recipe.Reference{Content: guessed, Selections: asked.Selections}
 		root.Outputs = append(root.Outputs, recipe.Output{Name: fmt.Sprintf("%08d", i), Reference: reference})
 	}
-	if len(r.roots) == 0 {
+	if len(root.Outputs) == 0 {
 		return content.Ref{}, ErrNoGuess
 	}
 	guess := r.add(root.Append(nil))

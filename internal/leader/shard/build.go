@@ -33,6 +33,10 @@ type build struct {
 	// answer can be had again for nothing, and an evaluation that wants a rerun is not evicted.
 	failed map[step.ID]*step.Answer
 
+	guess      *guess             // nil for a real build
+	generators map[step.ID]*guess // those with speculate that it has wanted
+	guesses    []*build
+
 	eviction
 	outbox
 }
@@ -89,6 +93,9 @@ func (s *Shard) detach(b *build) {
 }
 
 func (s *Shard) drop(b *build) {
+	for _, guessed := range b.guesses {
+		s.drop(guessed)
+	}
 	if e := b.evaluation; e != nil {
 		s.detach(b)
 		e.task.Stop()
@@ -104,6 +111,9 @@ func (s *Shard) drop(b *build) {
 // want passes on what is not under way already.
 func (s *Shard) want(e *Evaluation, wants []step.Want) {
 	b := e.build
+	if b.guess != nil && !s.mayGuess(b, wants) {
+		return
+	}
 	defer s.chargePages(b, b.wants.bytes())
 	b.unsent = slices.Grow(b.unsent, len(wants))
 	for _, w := range wants {
@@ -129,6 +139,9 @@ func (s *Shard) answer(b *build, answers []*step.Answer) {
 	for _, answer := range answers {
 		if entry := answer.Entry; entry != nil && (s.told == nil || entry.Index > s.told.Index) {
 			s.told = entry
+		}
+		if b.generators != nil {
+			s.noteGenerated(b, answer)
 		}
 		shared, _ := s.memory.steps.Get(answer.ID)
 		w := b.wants.take(shared.number())

@@ -53,7 +53,7 @@ const unreadablePause = time.Second
 // Run evaluates the build.
 func (e *Evaluation) Run(ctx context.Context, runtime Runtime) (evaluator.Result, error) {
 	ledger := e.shard.config.Ledger
-	result, err := evaluator.NewBuild(e.request, e.memo, &world{runtime, ledger, e}).Run(ctx)
+	result, err := e.evaluate(ctx, &world{runtime, ledger, e})
 	if err != nil {
 		err = ledger.Reliably(func() error { return err })
 	}
@@ -79,7 +79,9 @@ func (e *Evaluation) Finish(result evaluator.Result, err error) {
 		return
 	}
 	s.noteEvaluating(e)
-	if s.detach(b); errors.Is(err, errNoRoom) || errors.Is(err, state.ErrUnreliable) {
+	if s.detach(b); b.guess != nil {
+		s.endGuess(b)
+	} else if errors.Is(err, errNoRoom) || errors.Is(err, state.ErrUnreliable) {
 		s.revive(b)
 	} else {
 		b.ending, b.latest.Progress, b.latest.Rested = ending, result.Progress, ending.Result != nil

@@ -50,6 +50,9 @@ func (s *Shard) pressure() float64 {
 func (s *Shard) occupy(e *Evaluation, bytes int64) error {
 	b := e.build
 	e.asked, b.peak, bytes = bytes, max(b.peak, bytes), max(bytes, e.reserved)
+	if b.guess != nil && float64(s.memory.used+bytes-e.bytes) > roomForGuesses*float64(s.config.BuildsBytes) {
+		return errNoRoom
+	}
 	if growth := bytes - e.bytes; growth > 0 && !s.isSmall(bytes) && !s.makeRoom(growth, b.handle) && !e.reran {
 		return errNoRoom
 	}
@@ -81,6 +84,10 @@ func (s *Shard) makeRoom(bytes int64, asker Handle) bool {
 
 // revive puts a build without an evaluation in line for one.
 func (s *Shard) revive(b *build) {
+	if b.guess != nil {
+		s.endGuess(b)
+		return
+	}
 	b.evicted, b.revived, s.memory.revived = false, true, append(s.memory.revived, b)
 }
 

@@ -20,6 +20,7 @@ import (
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/evaluator"
 	"github.com/quarrylabs/quarry/internal/evaluator/query"
+	"github.com/quarrylabs/quarry/internal/evaluator/speculate"
 	"github.com/quarrylabs/quarry/internal/ledger/state"
 	"github.com/quarrylabs/quarry/internal/step"
 	"github.com/quarrylabs/quarry/internal/wire"
@@ -75,6 +76,7 @@ type Shard struct {
 	mu      sync.Mutex
 	memo    *evaluator.Memo
 	views   *query.Cache
+	history *speculate.History
 	loads   uint64 // of the ledger's copy, when the memo was new
 	builds  map[Handle]*build
 	pending []*build // they wait for the copy to have their acceptance
@@ -108,6 +110,7 @@ func (s *Shard) reset() {
 		s.session.stream.HangUp()
 	}
 	s.memo, s.loads = evaluator.NewMemo(s.config.MemoBytes), s.config.Ledger.Position().Loads
+	s.history = speculate.NewHistory(s.config.MemoBytes / viewsDivisor)
 	s.views = query.NewCache(s.config.MemoBytes/viewsDivisor, s.memo)
 	s.builds, s.relied, s.session, s.told = map[Handle]*build{}, map[content.Receipt]uint64{}, nil, nil
 }
@@ -182,6 +185,9 @@ func (s *Shard) Tick(deadCaches int) {
 	s.catchUp()
 	s.load.DeadCaches, s.load.Stalled, s.load.Queued = deadCaches, 0, 0
 	for _, b := range s.sorted() {
+		if b.guess != nil {
+			s.tickGuess(b)
+		}
 		s.load.Stalled += count(b.sample())
 		s.load.Queued += count(b.activity() == AwaitingProcessor)
 		if b.evicted && b.answered && s.memory.used < s.config.BuildsBytes/2 {

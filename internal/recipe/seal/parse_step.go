@@ -14,7 +14,7 @@ import (
 var (
 	stepFields = []string{
 		"attempts", "cpus", "env", "image", "inputs", "layers", "memory", "outputs", "platform", "recipes",
-		"reports", "reproducible", "run", "timeout", "workspace",
+		"reports", "reproducible", "run", "speculate", "timeout", "workspace",
 	}
 	mergedOutputs = []string{recipe.MergedOutput}
 )
@@ -72,6 +72,9 @@ func (p *parser) parseStep() draftStep {
 	if parsed.takesImage = !s.hasImage && !hasRoot; s.hasImage && hasRoot {
 		p.fail(name.at, `step %q has both an "image" and a workspace's "root", and can take only one`, name.text)
 	}
+	if s.Speculate && !slices.ContainsFunc(s.Outputs, func(o step.Output) bool { return o.Recipe }) {
+		p.fail(name.at, `step %q has no "recipes", and only a generator takes "speculate"`, name.text)
+	}
 	p.settleOutputs()
 	s.encoded = s.Append(s.encoded[:0])
 	parsed.command = step.EncodedCommand(p.texts.copy(s.encoded))
@@ -118,6 +121,8 @@ func (p *parser) parseField(field key) {
 		p.parseMemory()
 	case "reports":
 		p.parseReports()
+	case "speculate":
+		p.step.Speculate = p.boolean()
 	case "reproducible":
 		p.step.Unreproducible = !p.boolean()
 	default:

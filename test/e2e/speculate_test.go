@@ -1,0 +1,71 @@
+package e2e_test
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"testing"
+
+	"github.com/quarrylabs/quarry/test/harness"
+)
+
+// speculating writes a generator that waits at a gate, and then offers the recipe src/inner.json.
+func speculating(t *testing.T, w *harness.Workspace, gate *harness.Gate) string {
+	run, err := json.Marshal([]string{"sh", "-c", gate.Then("cp outer.json out.json")})
+	harness.Check(t, err)
+	w.Write("src/outer.json", `{"outputs": {"out": "./inner.json^out"}}`)
+	w.Write("generator.json", fmt.Sprintf(`{"outputs": {"recipe": "configure^out"}, "steps": {"configure":
+		{"run": %s, "inputs": {".": "./src"}, "recipes": {"out": "out.json"}, "speculate": true}}}`, run))
+	return w.Write("build.json", `{"outputs": {"out": "./generator.json^recipe^out"}}`)
+}
+
+func writeInner(w *harness.Workspace, compile string) {
+	steps := harness.Steps{
+		"a":    shell(compile, harness.Inputs{"c": "./a.c"}),
+		"z":    shell("cat d/* >out", harness.Inputs{"d": "./lib"}),
+		"link": shell("cat a z >out", harness.Inputs{"a": "a^out", "z": "z^out"}),
+	}
+	for i := range 1000 { // so that there are several pages
+		steps[fmt.Sprint("unasked", i)] = shell(fmt.Sprint("echo >out ", i), harness.Inputs{"c": "./a.c"})
+	}
+	outputs := harness.Names{"out": "link^out", "unasked": "unasked0^out"}
+	w.WriteRecipe("src/inner.json", harness.Recipe{Outputs: outputs, Steps: steps})
+}
+
+func TestStepsRunWhileTheirGeneratorDoes(t *testing.T) {
+	c, w := onOwn(t, "--schedulers=1", "--caches=1", "--builders=1", "--slots=4")
+	gate := harness.NewGate(t)
+	file := speculating(t, w, gate)
+	build := func(a, b string, guessed, recorded, executions int) {
+		t.Helper()
+		w.Write("src/a.c", a)
+		w.Write("src/lib/b.c", b)
+		id := w.Detach(file)
+		gate.AwaitArrival()
+		awaitAnswer(t, c.Leader(t), "/metrics", http.StatusOK, "quarry_steps_running 1\n",
+			fmt.Sprintln("quarry_steps_guessed_total", guessed), fmt.Sprintln("quarry_steps_recorded_total", recorded))
+		gate.Open()
+		equal(t, "the output", w.Cat(w.Wait(id).Outputs["out"]), a+b)
+		awaitAnswer(t, c.Role("builder")[0], "/metrics", http.StatusOK,
+			fmt.Sprintln("quarry_builder_executions_total", executions))
+	}
+	writeInner(w, "grep -qv new c && cp c out")
+	build("1", "2", 0, 0, 4)
+	t.Log("a right guess runs all three steps, and none runs again")
+	build("3", "4", 3, 7, 8)
+	t.Log("a wrong one runs a step that fails")
+	writeInner(w, "cp c out")
+	build("new", "4", 4, 8, 12)
+}
+
+func TestOnlyAGeneratorSpeculatesAndThatIsNoPartOfItsIdentity(t *testing.T) {
+	w := onShared(t)
+	recipe := func(fields string) string {
+		return w.Write("build.json", fmt.Sprintf(`{"outputs": {"out": "g^out"}, "steps": {"g":
+			{"run": ["sh", "-c", "cp in r", %q], "inputs": {"in": "./r.json"}, %s}}}`, w.Salt, fields))
+	}
+	w.WriteRecipe("r.json", only(shell("touch out", nil)))
+	w.Quarry("build", recipe(`"outputs": {"out": "r"}, "speculate": true`)).Expect(t, 2, "only a generator")
+	w.Build(recipe(`"recipes": {"out": "r"}, "speculate": false`))
+	equal(t, "the generator", w.Steps(w.Build(recipe(`"recipes": {"out": "r"}, "speculate": true`)).ID)[0].How, "cached")
+}
