@@ -144,9 +144,10 @@ func (l *Leader) Flush() {
 	effects := l.Dispatcher.Flush()
 	now := l.host.Now()
 	if len(effects.Facts) > 0 {
+		ticks := l.timekeeper.ticks()
 		for _, fact := range effects.Facts {
 			if entry := fact.GetStepSucceeded().GetEntry(); entry != nil {
-				entry.Recorded, entry.Ticks = now.UnixMicro(), l.timekeeper.ticks()
+				entry.Recorded, entry.Ticks = now.UnixMicro(), ticks
 			} else if rule := fact.GetQuarantined(); rule != nil {
 				rule.Time, rule.Since = now.UnixMicro(), new(now.UnixMicro()+rule.GetSince())
 				rule.Epoch = new(l.Epoch(now))

@@ -36,9 +36,14 @@ func eachNewer(m protoreflect.Message, protocol int, visit func(protoreflect.Mes
 		visit(m, nil)
 	}
 	for _, f := range worthALook(m.Descriptor()) {
+		if f.oneof != nil {
+			if set := m.WhichOneof(f.oneof); set != nil {
+				f = f.members[set.Number()]
+			}
+		}
 		field := f.field
 		switch {
-		case !m.Has(field):
+		case field == nil || !m.Has(field):
 		case f.since > protocol:
 			visit(m, field)
 		case field.Message() == nil || field.IsMap() && field.MapValue().Message() == nil:
@@ -57,9 +62,12 @@ func eachNewer(m protoreflect.Message, protocol int, visit func(protoreflect.Mes
 	}
 }
 
+// A datedField may instead stand for a oneof, since a fact has dozens of kinds to ask about.
 type datedField struct {
-	field protoreflect.FieldDescriptor
-	since int
+	oneof   protoreflect.OneofDescriptor
+	members map[protoreflect.FieldNumber]datedField
+	field   protoreflect.FieldDescriptor
+	since   int
 }
 
 var datedFields sync.Map // of []datedField, by protoreflect.MessageDescriptor
@@ -75,8 +83,17 @@ func worthALook(message protoreflect.MessageDescriptor) []datedField {
 	fields, _ := cached.([]datedField)
 	if !known {
 		for i := range message.Fields().Len() {
-			if field := message.Fields().Get(i); field.Message() != nil || since(field) > 0 {
-				fields = append(fields, datedField{field, since(field)})
+			field := message.Fields().Get(i)
+			dated, oneof := datedField{field: field, since: since(field)}, field.ContainingOneof()
+			switch {
+			case field.Message() == nil && dated.since == 0:
+			case oneof == nil:
+				fields = append(fields, dated)
+			default:
+				if len(fields) == 0 || fields[len(fields)-1].oneof != oneof { // its members are adjacent
+					fields = append(fields, datedField{oneof: oneof, members: map[protoreflect.FieldNumber]datedField{}})
+				}
+				fields[len(fields)-1].members[field.Number()] = dated
 			}
 		}
 		datedFields.Store(message, fields)
