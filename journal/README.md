@@ -50,6 +50,7 @@ and a decision that a later one has overturned is marked **superseded**.
 | [Stragglers and backups](stragglers.md) | Runs are compared with their likes, and doubt goes against a backup. |
 | [Placing steps by memory](memory-for-steps.md) | Declared memory is a need, and learnt memory a guess. |
 | [Admitting builds that need no slot](admitting-hits.md) | A build is evaluated before it is refused. |
+| [Speculation](speculation.md) | A guess is a recipe of its own, whose steps take only spare slots. |
 | [One urgency for each step](urgency.md) | Steps start within their slack, and sooner while there is room. |
 | [Wants at 40 builds a second](shared-wants.md) | A want is recognized by its shared task, which halves its cost. |
 | [What one more build costs](cost-of-a-build.md) | Fewer round trips. Storms, restarts and stamping are measured, and not mended. |
