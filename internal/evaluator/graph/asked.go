@@ -9,7 +9,7 @@ import (
 // maxAsked bounds the references that Asked follows.
 const maxAsked = 1024
 
-// Asked returns what the build is so far known to take of the outputs of an ask's step. Only their Output and Selections count.
+// Asked returns what the build is so far known to take of an ask's outputs. Only Output and Selections count.
 func (r *recipes) Asked(ask *Ask) (asked []recipe.Reference) {
 	budget := maxAsked
 	var follow func(n *node, taken recipe.Reference)
