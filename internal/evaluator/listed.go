@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/evaluator/graph"
 	"github.com/quarrylabs/quarry/internal/evaluator/load"
 	"github.com/quarrylabs/quarry/internal/evaluator/retain"
@@ -22,22 +23,32 @@ func (b *Build) retainListed(ctx context.Context, failure *step.Failure) {
 	for _, other := range b.graph.Failures() {
 		passes.failed[other.ID] = true
 	}
-	config := b.request.Config(b.world)
+	b.memo.retainHits(ctx, &b.request, season, passes, b.world)
+}
+
+// StampAhead retains the hits of an earlier build for a period that has begun, so that the first builds of that period
+// need not. It runs nothing, and gives up quietly.
+func (m *Memo) StampAhead(ctx context.Context, request *Request, period content.Period, world World) {
+	m.retainHits(ctx, request, m.retained.SeasonAhead(period), hitsOnly{Reader: world}, world)
+}
+
+func (m *Memo) retainHits(ctx context.Context, request *Request, season retain.Season, passes hitsOnly, world World) {
+	config := request.Config(world)
 	config.Season, config.Policy = season.Number, passes
-	g := graph.New(config, b.memo.Graphs)
+	g := graph.New(config, m.Graphs)
 	defer g.Close()
-	loader := load.New(g, &b.memo.Fetches, b.world)
-	finder := reuse.NewFinder(config.Quarantine, loader, b.memo.Matches, b.world)
-	keeper := retain.NewKeeper(b.request.Recipe, season, g, loader, b.memo.retained, b.world)
+	loader := load.New(g, &m.Fetches, world)
+	finder := reuse.NewFinder(config.Quarantine, loader, m.Matches, world)
+	keeper := retain.NewKeeper(request.Recipe, season, g, loader, m.retained, world)
 	defer keeper.AtFailure(ctx)
 	for ctx := keeper.Context(ctx); g.Busy(); {
-		if b.world.Compute(ctx, g.Advance) != nil || loader.Occupy(ctx) != nil {
+		if world.Compute(ctx, g.Advance) != nil || loader.Occupy(ctx) != nil {
 			return
 		}
 		if !g.HasBatch() {
 			continue
 		}
-		if g.Resolver.LookUp(b.world.Lookup) != nil || len(g.Searches) > 0 && finder.Search(ctx, g.Searches, reuse.Present) != nil {
+		if g.Resolver.LookUp(world.Lookup) != nil || len(g.Searches) > 0 && finder.Search(ctx, g.Searches, reuse.Present) != nil {
 			return
 		}
 		asks := slices.Concat(g.Asks, g.TakeSearches())

@@ -47,6 +47,29 @@ func TestBuildsOfOnePeriodRetainEachBlobOnce(t *testing.T) {
 	}
 }
 
+func TestStampingAheadSparesAPeriodsFirstBuildAllButWhatIsGone(t *testing.T) {
+	const width = 1000
+	f, commit := newFarm(t, 1, hasher), wide(width, "")
+	first := f.submit(commit, inPeriod(1))
+	f.finish()
+	f.retained = nil
+	if f.memo.StampAhead(t.Context(), &first.request, 2, idle{first}); len(f.retained) < 2*width {
+		t.Errorf("only %d blobs were stamped ahead", len(f.retained))
+	}
+	f.retained = nil
+	result := f.build(commit, inPeriod(2))
+	if result.Failure != nil || len(f.retained) > 0 {
+		t.Fatalf("the first build retained %d blobs (%v)", len(f.retained), result.Failure)
+	}
+	f.store.Delete(result.Outputs[0].Digest)
+	f.memo.StampAhead(t.Context(), &first.request, 3, idle{first})
+	gone := []content.Digest{result.Outputs[0].Digest}
+	result = f.build(commit, inPeriod(3))
+	if sizes, _ := f.store.Sizes(t.Context(), gone); result.Failure != nil || sizes[0] < 0 {
+		t.Errorf("an output that was gone is not made again (%v)", result.Failure)
+	}
+}
+
 func TestBuildsOfANewPeriodRetainEachBlobOnce(t *testing.T) {
 	const width = 5000
 	f, commit := newFarm(t, 1, hasher), wide(width, "")
@@ -235,13 +258,18 @@ func TestCancelledBuildIsListedAroundACollectedHit(t *testing.T) {
 }
 
 func BenchmarkAllHitsByPeriod(b *testing.B) {
-	for name, step := range map[string]content.Period{"same": 0, "next": 1} {
+	for name, step := range map[string]content.Period{"same": 0, "next": 1, "ahead": 1} {
 		b.Run(name, func(b *testing.B) {
 			f := newFarm(b, 1, hasher)
 			first := f.submit(wide(40_000, ""), inPeriod(1))
 			f.finish()
 			for request := first.request; b.Loop(); f.retained = nil {
 				request.Period, request.AcceptedIndex = request.Period+step, f.index
+				if name == "ahead" {
+					b.StopTimer()
+					f.memo.StampAhead(b.Context(), &first.request, request.Period, idle{first})
+					b.StartTimer()
+				}
 				if result, err := evaluator.NewBuild(request, f.memo, idle{first}).Run(b.Context()); err != nil || result.Failure != nil {
 					b.Fatal(err, result.Failure)
 				}

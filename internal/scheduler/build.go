@@ -20,9 +20,7 @@ func (t *term) Ended(b *leader.Build) {
 		"took", took, "evaluate", b.Status.Evaluating,
 		"stage", sum(builders.GetStage()), "run", sum(builders.GetRun()), "seal", sum(builders.GetSeal()), "store", sum(builders.GetStore()),
 		"commit", time.Since(time.UnixMicro(b.Record.GetFinished())), "evaluator", b.Evaluator())
-	if b.Evaluator() != t.config.Name {
-		t.offerRehearsal(b.Record)
-	}
+	t.offerRehearsal(b.Record, b.Evaluator() == t.config.Name)
 	t.losses.note(result, t.ledger.State().Period())
 	t.catalog.Note(b.Record)
 	t.keepTimings(b.Record, b.Recording)

@@ -9,6 +9,7 @@ import (
 	"net"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -74,7 +75,8 @@ type scheduler struct {
 	queries *semaphore.Weighted
 	// processors keeps evaluation from starving Raft and the builders' streams.
 	processors *semaphore.Weighted
-	finished   *mailbox[*wire.Build] // see rehearse
+	finished   *mailbox[*wire.Build]      // see rehearse
+	lastLarge  atomic.Pointer[wire.Build] // for stampAhead
 	builders   builderCalls
 	tallies    *tallies
 	gateways   gateways
@@ -162,6 +164,7 @@ func Run(ctx context.Context, config *cluster.NodeConfig) error {
 	group.Go(func() error { s.enforceRevocations(ctx); return nil })
 	group.Go(func() error { s.driveShard(ctx); return nil })
 	group.Go(func() error { s.rehearse(ctx); return nil })
+	group.Go(func() error { s.stampAhead(ctx); return nil })
 	group.Go(func() error { return s.watchCaches(ctx) })
 	<-ctx.Done()
 	s.handOver()

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/ledger"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
@@ -23,14 +24,16 @@ const (
 func (s *scheduler) noteFinished(outcomes []ledger.Outcome) {
 	for _, outcome := range outcomes {
 		if outcome.Fact.GetBuildFinished() != nil {
-			s.offerRehearsal(outcome.Build)
+			s.offerRehearsal(outcome.Build, false)
 		}
 	}
 }
 
-func (s *scheduler) offerRehearsal(record *wire.Build) {
+func (s *scheduler) offerRehearsal(record *wire.Build, evaluatedHere bool) {
 	if result := record.GetResult(); result.GetFailure() == nil && result.GetProgress().GetTotal() >= rehearsedSteps {
-		s.finished.put(record)
+		if s.lastLarge.Store(record); !evaluatedHere {
+			s.finished.put(record)
+		}
 	}
 }
 
@@ -51,6 +54,24 @@ func (s *scheduler) rehearse(ctx context.Context) {
 		if sleep(ctx, s.rehearseOne(ctx, records[len(records)-1])) != nil {
 			return
 		}
+	}
+}
+
+// stampAhead does for each new period what its first build would otherwise wait for. It uses a build only once, so
+// that an idle cluster still empties its cache.
+func (s *scheduler) stampAhead(ctx context.Context) {
+	for stamped := content.Period(0); sleep(ctx, shortestRest) == nil; {
+		period := s.ledger.State().Period()
+		if period == stamped || s.queries.Acquire(ctx, 1) != nil {
+			continue
+		}
+		stamped = period
+		if record := s.lastLarge.Swap(nil); record != nil && !isChoked(s.cacheRoundTrips()) {
+			task := s.newTask()
+			task.Store = s.storeForQuestions()
+			_, _ = contain(func() (struct{}, error) { s.shard.StampAhead(ctx, task, record); return struct{}{}, nil })
+		}
+		s.queries.Release(1)
 	}
 }
 

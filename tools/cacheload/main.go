@@ -49,6 +49,7 @@ func main() {
 		clients[i] = must(cache.NewClient(config.Credential, config.Caches, time.Minute))
 		check(clients[i].Reachable(context.Background()))
 	}
+	time.Sleep(repairTime) // for the other handshakes
 	f, caches, self := farm{source: source()}, cachePIDs(), []int{os.Getpid()}
 	nodesBefore, ownBefore, due := usageOf(caches), usageOf(self), time.Now()
 	waits := make([]time.Duration, *steps)

@@ -49,6 +49,16 @@ func (c *closure) eachKey(visit func(content.Ref, content.Digest)) {
 	}
 }
 
+// trees returns the deepest last.
+func (c *closure) trees() (digests []content.Digest) {
+	for i, ref := range c.refs {
+		if c.kinds[i] != 1<<content.KindFile {
+			digests = append(digests, ref.Digest)
+		}
+	}
+	return digests
+}
+
 // above returns refs and every blob that they are below.
 func (c *closure) above(refs []content.Ref) map[content.Ref]bool {
 	if len(refs) == 0 {

@@ -48,9 +48,16 @@ func (m *Memo) SeasonOf(period content.Period, accepted uint64) Season {
 	if m.period < period {
 		m.period, m.began = period, accepted
 		m.graphs.Doubt()
+	} else if m.period == period {
+		m.began = min(m.began, accepted)
 	}
 	return Season{Number: uint64(period), period: period, accepted: accepted, fresh: min(m.began, accepted)}
 }
+
+// SeasonAhead is for no build. It does not know when the period began, and so takes no step's receipts on trust.
+func (m *Memo) SeasonAhead(period content.Period) Season { return m.SeasonOf(period, math.MaxUint64) }
+
+func (s Season) isAhead() bool { return s.accepted == math.MaxUint64 }
 
 // WarySeason is for a build that another cluster may have accepted. It takes no step's receipts on trust, since those may
 // be that cluster's, and so it must not tell the Memo when its period began. Stamps of period 0 serve period 1 too.

@@ -324,6 +324,9 @@ func (k *Keeper) retainWalk(
 			k.memo.retained.Replace(key, k.season.Number)
 		}
 	})
+	if k.season.isAhead() { // marks end with their period too, and the first client would ask about every file
+		k.world.Suggest(ctx, &content.Upload{Trees: tree.trees()})
+	}
 	return gone, missing, nil
 }
 

@@ -150,6 +150,12 @@ func (s *Shard) Query(ctx context.Context, runtime Runtime, record *wire.Build, 
 	return views.Ask(ctx, record, &world{runtime, s.config.Ledger, &Evaluation{shard: s}}, question)
 }
 
+// StampAhead retains for the present period what a finished build has used. Its memory is the caller's to bound.
+func (s *Shard) StampAhead(ctx context.Context, runtime Runtime, record *wire.Build) {
+	ledger, request := s.config.Ledger, evaluator.RequestOf(record)
+	s.Memo().StampAhead(ctx, &request, ledger.Period(), &world{runtime, ledger, &Evaluation{shard: s}})
+}
+
 func (w *world) Current(receipts []content.Receipt) bool { return w.e.shard.current(receipts) }
 
 func (w *world) Lookup(ids []step.ID) ([]*step.Entry, error) { return w.LookupWanted(ids) }
