@@ -11,6 +11,8 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/grpc"
+
 	"github.com/quarrylabs/quarry/internal/cache/chunk"
 	"github.com/quarrylabs/quarry/internal/cache/quorum"
 	"github.com/quarrylabs/quarry/internal/content"
@@ -94,7 +96,8 @@ func (c *Client) readChunks(ctx context.Context, refs []content.Ref, index int64
 		ask: func(ctx context.Context, f *flight) (answer[[]byte], error) {
 			asked := pick(refs, f.Blobs)
 			digests, sizes := wire.PackRefs(asked)
-			response, err := f.node.Read(ctx, &wire.ReadRequest{Digests: digests, Sizes: sizes, Chunk: index, MayRefer: how.mayRefer})
+			request := &wire.ReadRequest{Digests: digests, Sizes: sizes, Chunk: index, MayRefer: how.mayRefer}
+			response, err := f.node.read(ctx, request)
 			if response.GetRefers() {
 				response, err = c.readReferred(ctx, f.node, &wire.ReadRequest{Digests: digests, Sizes: sizes, Chunk: index, Referred: true})
 			}
@@ -108,14 +111,37 @@ func (c *Client) readChunks(ctx context.Context, refs []content.Ref, index int64
 	}.pursue(ctx, c)
 }
 
+var carrying = grpc.ForceCodecV2(chunk.NewCodec())
+
+// read puts a large blob's chunk in a chunk.Buffer.
+func (n *node) read(ctx context.Context, request *wire.ReadRequest) (*wire.ReadResponse, error) {
+	if !chunk.Large(request.GetSizes()[0]) {
+		return n.Read(ctx, request)
+	}
+	const chunksField = 1
+	response := new(wire.ReadResponse)
+	carrier := chunk.Carrier{Message: response, Field: chunksField}
+	if err := n.connection.Invoke(ctx, wire.Cache_Read_FullMethodName, request, &carrier, carrying); err != nil {
+		return nil, err
+	}
+	response.Chunks = [][]byte{carrier.Data}
+	return response, nil
+}
+
 // check returns a chunk as the reader wants it, or nothing if it is not good.
 func (how manner) check(ref content.Ref, index int64, packed []byte) []byte {
-	if len(packed) == 0 || how.packed && chunk.Large(ref.Size) {
+	length, large := chunk.Length(ref.Size, index), chunk.Large(ref.Size)
+	if len(packed) == 0 || large && (how.packed || len(packed) == length) {
 		return packed
 	}
-	plain, err := chunk.Unpack(packed, chunk.Length(ref.Size, index), new([]byte))
+	var buffer []byte
+	if large {
+		buffer = chunk.Buffer()
+		defer chunk.Recycle(packed)
+	}
+	plain, err := chunk.Unpack(packed, length, &buffer)
 	switch {
-	case err != nil || !chunk.Large(ref.Size) && content.Sum(plain) != ref.Digest:
+	case err != nil || !large && content.Sum(plain) != ref.Digest:
 		return nil
 	case how.packed:
 		return packed
@@ -129,11 +155,11 @@ func (c *Client) readReferred(ctx context.Context, owner *node, request *wire.Re
 	if relay := nodes[rand.IntN(len(nodes))]; !relay.suspect.Load() {
 		ctx, cancel := relay.whileMoving(ctx, relayPatience)
 		defer cancel()
-		if response, _ := relay.Read(ctx, request); len(response.GetChunks()) == 1 && len(response.GetChunks()[0]) > 0 {
+		if response, _ := relay.read(ctx, request); len(response.GetChunks()) == 1 && len(response.GetChunks()[0]) > 0 {
 			return response, nil
 		}
 	}
-	return owner.Read(ctx, request)
+	return owner.read(ctx, request)
 }
 
 // Chunk returns one packed chunk straight from a holder, or nil. A large blob's is verified only by that node.
@@ -182,7 +208,7 @@ func (c *Client) copyLarge(ctx context.Context, ref content.Ref, w io.Writer) (h
 }
 
 // eachChunk makes each chunk a round of its own, so a node that dies or finds rot
-// half way costs one request.
+// half way costs one request. take must not keep the bytes.
 func (c *Client) eachChunk(ctx context.Context, ref content.Ref, how manner, take func([]byte) error) (bool, error) {
 	type result struct {
 		outcome[[]byte]
@@ -209,6 +235,7 @@ func (c *Client) eachChunk(ctx context.Context, ref content.Ref, how manner, tak
 		if err := take(r.value); err != nil {
 			return false, err
 		}
+		chunk.Recycle(r.value)
 	}
 	return true, nil
 }

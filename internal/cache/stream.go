@@ -24,8 +24,6 @@ const (
 	sharedPackings = 8
 )
 
-var chunkBuffers = sync.Pool{New: func() any { return new([chunk.Bytes]byte) }}
-
 // A largeBlob is one that is being sent to several nodes.
 type largeBlob struct {
 	*content.Blob
@@ -97,8 +95,8 @@ func sendBytes(call wire.Cache_WriteLargeClient, f *flight, blob *largeBlob) err
 	var window []pending
 	for index, more := 0, true; more || len(window) > 0; window = window[1:] {
 		for ; more && len(window) < packAhead; index++ {
-			buffer := chunkBuffers.Get().(*[chunk.Bytes]byte)
-			n, err := fill(reader, buffer[:])
+			buffer := chunk.Buffer()
+			n, err := fill(reader, buffer)
 			if err != nil {
 				return err
 			}
@@ -107,7 +105,7 @@ func sendBytes(call wire.Cache_WriteLargeClient, f *flight, blob *largeBlob) err
 		if !sendChunk(call, f, window[0].plain, window[0].frame()) {
 			return nil
 		}
-		chunkBuffers.Put((*[chunk.Bytes]byte)(window[0].plain[:chunk.Bytes])) // Send has copied it
+		chunk.Recycle(window[0].plain) // Send has copied it
 	}
 	return nil
 }

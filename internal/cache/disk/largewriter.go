@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"hash"
-	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
@@ -19,10 +18,6 @@ import (
 // next step read it at once, which a cloud disk would make slow. A larger one would push out too many others.
 const cachedBlobBytes = 1 << 30
 
-type chunkBuffer [chunk.Bytes + crcBytes]byte
-
-var chunkBuffers = sync.Pool{New: func() any { return new(chunkBuffer) }}
-
 // A largeWriter gathers and hashes one chunk while the one before is written. It must be finished.
 type largeWriter struct {
 	file     vfs.File
@@ -34,9 +29,9 @@ type largeWriter struct {
 	index     int64
 	offset    int64  // where its chunk begins
 	table     []byte // up to and with that
-	gathering *chunkBuffer
+	gathering []byte
 	gathered  int
-	previous  *chunkBuffer // in use until work has ended
+	previous  []byte // in use until work has ended
 	work      errgroup.Group
 }
 
@@ -45,7 +40,7 @@ func newLargeWriter(file vfs.File, ref content.Ref, queue *bulkQueue, priority s
 	return &largeWriter{
 		offset: start, table: order.AppendUint64(nil, uint64(start)),
 		file: file, ref: ref, hash: sha256.New(), queue: queue, priority: priority,
-		gathering: chunkBuffers.Get().(*chunkBuffer), previous: chunkBuffers.Get().(*chunkBuffer),
+		gathering: chunk.Buffer(), previous: chunk.Buffer(),
 	}
 }
 
@@ -109,8 +104,8 @@ func (w *largeWriter) store(index, start int64, data []byte) error {
 // finish returns nil if exactly the blob was written.
 func (w *largeWriter) finish() error {
 	err := w.work.Wait()
-	chunkBuffers.Put(w.gathering)
-	chunkBuffers.Put(w.previous)
+	chunk.Recycle(w.gathering)
+	chunk.Recycle(w.previous)
 	if err == nil && (w.index != chunk.Count(w.ref.Size) || content.Digest(w.hash.Sum(nil)) != w.ref.Digest) {
 		return storage.ErrMismatch
 	}

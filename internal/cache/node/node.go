@@ -22,11 +22,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/encoding"
-	"google.golang.org/grpc/encoding/proto"
 
 	"github.com/quarrylabs/quarry/internal/cache"
 	"github.com/quarrylabs/quarry/internal/cache/bucket"
+	"github.com/quarrylabs/quarry/internal/cache/chunk"
 	"github.com/quarrylabs/quarry/internal/cache/disk"
 	"github.com/quarrylabs/quarry/internal/cache/repair"
 	"github.com/quarrylabs/quarry/internal/cache/storage"
@@ -158,7 +157,8 @@ func Serve(ctx context.Context, config *cluster.NodeConfig, fs vfs.FS, listener 
 	}
 	defer n.witness.Close()
 	calls, counting := countCalls()
-	options := append(slices.Concat(boundTransit(), boundUnsent(MaxUnsentBytes), watchCalls()), counting, rpc.PingSeldom(), grpc.ForceServerCodecV2(sharingCodec{encoding.GetCodecV2(proto.Name)}))
+	options := append(slices.Concat(boundTransit(), boundUnsent(MaxUnsentBytes), watchCalls()),
+		counting, rpc.PingSeldom(), grpc.ForceServerCodecV2(sharingCodec{chunk.NewCodec()}))
 	gate := rpc.OpenGate(config, roster)
 	server, err := gate.NewServer(options, policy, witness.Policy)
 	if err != nil {

@@ -40,7 +40,7 @@ type sharedChunks = otter.Cache[chunkName, *sharedChunk]
 func newSharedChunks() *sharedChunks {
 	return otter.Must(&otter.Options[chunkName, *sharedChunk]{
 		MaximumWeight:    maxSharedBytes,
-		Weigher:          func(_ chunkName, c *sharedChunk) uint32 { return uint32(len(c.data)) },
+		Weigher:          func(_ chunkName, c *sharedChunk) uint32 { return uint32(cap(c.data)) },
 		ExpiryCalculator: otter.ExpiryWriting[chunkName, *sharedChunk](sharedTime),
 	})
 }

@@ -192,10 +192,17 @@ func (n *node) WriteLarge(stream grpc.ClientStreamingServer[wire.WriteLargeReque
 	}
 	defer release()
 	progress := storage.ProgressOf(ctx)
+	const dataField = 3
+	carrier := chunk.Carrier{Field: dataField, Data: chunk.Buffer()}
+	defer chunk.Recycle(carrier.Data)
 	receive := func() (*wire.WriteLargeRequest, error) {
 		progress.AwaitCaller()
 		defer progress.Note()
-		return stream.Recv()
+		message := new(wire.WriteLargeRequest)
+		carrier.Message = message
+		err := stream.RecvMsg(&carrier)
+		message.Data = carrier.Data
+		return message, err
 	}
 	message, err := receive()
 	if err != nil {
