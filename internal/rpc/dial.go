@@ -30,6 +30,9 @@ const (
 	streamWindow     = 8 << 20
 	connectionWindow = 32 << 20
 
+	// TLS has a buffer of its own. With a small one here, most of a long frame is copied once less.
+	readBufferBytes = 2 << 10
+
 	serverPingInterval = 5 * time.Second
 	// gRPC lets a client ping no more often than this.
 	clientPingInterval = 10 * time.Second
@@ -87,6 +90,7 @@ func dial(credential trust.Credential, peer trust.Identity, open func(context.Co
 		}),
 		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: clientPingInterval, Timeout: longestSilence}),
 		grpc.WithIdleTimeout(0),
+		grpc.WithReadBufferSize(readBufferBytes),
 		grpc.WithStaticStreamWindowSize(streamWindow),
 		grpc.WithStaticConnWindowSize(connectionWindow),
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(MaxMessageSize), grpc.MaxCallSendMsgSize(MaxMessageSize)),
