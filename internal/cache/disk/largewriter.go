@@ -68,7 +68,7 @@ func (w *largeWriter) WritePacked(packed []byte) error {
 	if err != nil || len(plain) == 0 || w.gathered > 0 {
 		return storage.ErrMismatch
 	}
-	w.gathered = copy(w.gathering[:], packed)
+	w.gathered = copy(w.gathering, packed)
 	return w.endChunk(plain)
 }
 
