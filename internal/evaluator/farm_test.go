@@ -55,6 +55,7 @@ type farm struct {
 
 	decoded    map[content.Ref]*content.Directory
 	evaluating time.Duration
+	dispatch   func(*build, []step.Want) // if set, it takes all wants
 }
 
 type run struct {
@@ -364,6 +365,10 @@ func (b *build) Full() bool { return b.farm.mostWants != 0 && b.wants > max(b.fa
 func (b *build) Want(wants []step.Want) {
 	f := b.farm
 	f.wants, b.wants = f.wants+len(wants), b.wants+len(wants)
+	if f.dispatch != nil {
+		f.dispatch(b, wants)
+		return
+	}
 	others := map[step.ID][]*run{}
 	for _, want := range wants {
 		others[want.ID] = nil

@@ -4,7 +4,9 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"testing"
+	"time"
 
+	"github.com/quarrylabs/quarry/internal/step"
 	"github.com/quarrylabs/quarry/test/model"
 )
 
@@ -67,10 +69,45 @@ func BenchmarkEdits(b *testing.B) {
 			}
 			b.ReportAllocs()
 			b.ResetTimer()
-			for _, build := range builds {
-				f.running = nil
-				build.rest()
+			for _, each := range builds {
+				f.dispatch = func(*build, []step.Want) {}
+				each.rest()
 			}
 		})
+	}
+}
+
+// Many builds wait for the same steps, which end in no order, some hundreds at a time.
+func BenchmarkColdCrowd(b *testing.B) {
+	const compiles, crowd, batch = 40_000, 30, 400
+	for commit := layered(compiles, "", 0, 0); b.Loop(); {
+		f, runs := newFarm(b, 1, hasher), map[step.ID]*run{}
+		f.losesNothing = true
+		f.dispatch = func(from *build, wants []step.Want) {
+			defer func(began time.Time) { f.evaluating -= time.Since(began) }(time.Now())
+			for _, want := range wants {
+				if runs[want.ID] == nil {
+					runs[want.ID] = &run{Want: want}
+					f.running = append(f.running, runs[want.ID])
+				}
+				runs[want.ID].waiters = append(runs[want.ID].waiters, from)
+			}
+		}
+		for range crowd {
+			f.submit(commit, inPeriod(1))
+		}
+		for f.builds[crowd-1].result == nil {
+			began := time.Now()
+			for _, each := range f.builds {
+				each.rest()
+			}
+			f.evaluating += time.Since(began)
+			for range min(batch, len(f.running)) {
+				i, last := f.random.IntN(len(f.running)), len(f.running)-1
+				f.running[i], f.running[last] = f.running[last], f.running[i]
+				f.complete(last)
+			}
+		}
+		b.ReportMetric(float64(f.evaluating)/float64(f.wants), "ns/want")
 	}
 }

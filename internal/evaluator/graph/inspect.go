@@ -61,7 +61,8 @@ func (x Inspector) HasPagesOfDone() bool {
 		steps := in.steps
 		for page := len(in.pages) - 1; page >= 0; page-- {
 			start := in.pages[page].start
-			if x.graph.Recipes.hold(in, uint32(page)) == nil && slices.ContainsFunc(steps[start:], func(c cell) bool { return c.done() != nil }) {
+			if x.graph.Recipes.hold(in, uint32(page)) == nil &&
+				slices.ContainsFunc(steps[start:], func(c cell) bool { return c.done() != nil }) {
 				return false
 			}
 			steps = steps[:start]
