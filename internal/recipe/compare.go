@@ -5,6 +5,9 @@ import "github.com/quarrylabs/quarry/internal/content"
 // Compare calls same for each step i of t that is step j of other in all but where its dependencies lead: in its name,
 // its command, the paths of its inputs, and its plain content. It returns t's Contents, less some or all that other has.
 func (t *Table) Compare(other *Table, same func(i, j int)) (own []content.Node) {
+	if t.SameShape(other) {
+		return t.compareVariants(other, same)
+	}
 	shared := make([]bool, len(t.references))
 	for i, j := 0, 0; i < t.Len() && j < other.Len(); {
 		switch name, otherName := t.Name(i), other.Name(j); {
@@ -21,7 +24,7 @@ func (t *Table) Compare(other *Table, same func(i, j int)) (own []content.Node) 
 	}
 	for i, at := range t.references {
 		var node content.Node
-		if !shared[i] && t.data[at] != tagStep {
+		if !shared[i] && t.reference(at)[0] != tagStep {
 			t.content(at, &node)
 			own = append(own, node)
 		}
@@ -58,12 +61,12 @@ func (t *Table) sameStep(i int, other *Table, j int, shared []bool) bool {
 
 // plainContent returns the encoding of a reference, or "" if it is a dependency.
 func (t *Table) plainContent(reference uint64) string {
-	at := t.references[reference]
-	if t.data[at] == tagStep {
+	data := t.reference(t.references[reference])
+	if data[0] == tagStep {
 		return ""
 	}
-	if _, end := t.number(at + 1 + uint32(len(content.Digest{}))); t.data[end] == 0 {
-		return t.data[at:end]
+	if _, end := numberAt(data, 1+uint32(len(content.Digest{}))); data[end] == 0 {
+		return data[:end]
 	}
 	return ""
 }

@@ -84,6 +84,7 @@ func IndexPage(data []byte) (*Table, error) {
 	if d.require(page.Len() > 0, "a page is empty"); d.err != nil {
 		return nil, d.err
 	}
+	page.head = string(data[:len(data)-len(page.data)])
 	return page, nil
 }
 
@@ -125,6 +126,7 @@ func (d *decoder) fail(reason string) {
 func (d *decoder) body() *Table {
 	t := &Table{data: d.rest}
 	numbers := d.references(t)
+	t.referencesEnd, t.users = t.offset(d), make([]users, len(numbers))
 	inputs, previous, needed := int64(d.count(minInputBytes)), "", int64(firstVersion)
 	t.steps = make([]tableStep, d.count(minStepBytes))
 	t.uses = make([]int32, 0, min(int(inputs), len(t.dependencies)+len(t.steps)))
@@ -147,7 +149,13 @@ func (d *decoder) body() *Table {
 			} else {
 				d.require(path == content.LayerPath || CheckPath(path) == nil, "an input has a bad path")
 			}
-			if d.require(last <= path, "inputs are out of order"); d.err == nil && numbers[reference] >= 0 {
+			if d.require(last <= path, "inputs are out of order"); d.err != nil {
+				break
+			}
+			if t.users[reference].end == 0 {
+				t.users[reference].first = int32(i)
+			}
+			if t.users[reference].end = int32(i + 1); numbers[reference] >= 0 {
 				t.uses = append(t.uses, numbers[reference])
 			}
 			last = path

@@ -17,11 +17,18 @@ import (
 // A dependency is a reference that has to be followed: any but plain content. They are numbered from 0.
 type Table struct {
 	data         string
-	references   []uint32 // where each begins in data
+	references   []uint32 // where each begins in data, or past its end in own
 	dependencies []uint32
 	selecting    []*Reference // by dependency, if any has selections
 	steps        []tableStep
 	uses         []int32
+
+	// See vary.go.
+	head          string // what the blob has before data; "" in a recipe's first page
+	referencesEnd uint32
+	users         []users // by reference
+	base          *Table  // of a variant
+	own           string
 }
 
 type tableStep struct{ name, command, usesEnd uint32 }
@@ -123,7 +130,8 @@ func (t *Table) Contents() iter.Seq[content.Node] {
 // Bytes estimates the memory that t takes.
 func (t *Table) Bytes() int64 {
 	const selectingBytes = 200
-	return int64(len(t.data) + 8*len(t.references) + 12*len(t.steps) + 4*cap(t.uses) + selectingBytes*len(t.selecting))
+	return int64(len(t.data) + len(t.own) + 20*len(t.references) + 12*len(t.steps) + 4*cap(t.uses) +
+		selectingBytes*len(t.selecting))
 }
 
 // Page returns t as a Page.
@@ -132,6 +140,7 @@ func (t *Table) Page() *Page {
 	d := &decoder{rest: t.data}
 	for i := range d.count(minReferenceBytes) {
 		d.reference(&page.References[i])
+		t.content(t.references[i], &page.References[i].Content)
 	}
 	inputs := make([]Input, d.count(minInputBytes))
 	for i := range d.count(minStepBytes) {
@@ -148,14 +157,22 @@ func (t *Table) Page() *Page {
 
 // content reads what the reference at an offset starts at, unless that is a step, and says whether it is all of it.
 func (t *Table) content(at uint32, node *content.Node) (plain bool) {
-	tag := t.data[at]
-	if tag == tagStep {
+	data := t.reference(at)
+	if data[0] == tagStep {
 		return false
 	}
-	node.Kind, node.Executable = kindOf(tag), tag == tagExecutable
-	size, at := t.number(at + 1 + uint32(copy(node.Digest[:], t.data[at+1:])))
+	node.Kind, node.Executable = kindOf(data[0]), data[0] == tagExecutable
+	size, end := numberAt(data, 1+uint32(copy(node.Digest[:], data[1:])))
 	node.Size = int64(size)
-	return t.data[at] == 0
+	return data[end] == 0
+}
+
+// reference returns text that begins with the reference at an offset.
+func (t *Table) reference(at uint32) string {
+	if int(at) < len(t.data) {
+		return t.data[at:]
+	}
+	return t.own[int(at)-len(t.data):]
 }
 
 func (t *Table) offset(d *decoder) uint32 { return uint32(len(t.data) - len(d.rest)) }
@@ -165,9 +182,11 @@ func (t *Table) text(at uint32) (text string, next uint32) {
 	return t.data[at : at+uint32(length)], at + uint32(length)
 }
 
-func (t *Table) number(at uint32) (value uint64, next uint32) {
+func (t *Table) number(at uint32) (value uint64, next uint32) { return numberAt(t.data, at) }
+
+func numberAt(data string, at uint32) (value uint64, next uint32) {
 	for shift := 0; ; shift += 7 {
-		b := t.data[at]
+		b := data[at]
 		if at, value = at+1, value|uint64(b&0x7f)<<shift; b < 0x80 {
 			return value, at
 		}

@@ -29,10 +29,51 @@ type Page struct {
 	charged      atomic.Bool // a build has counted it as its own
 }
 
-// NewPage takes a nil root for any page but a recipe's first. It is safe for concurrent use.
-func (w *WorkingSet) NewPage(ref content.Ref, table *recipe.Table, root *recipe.Root) *Page {
+// ReadPage decodes a page, or the first page of a recipe. It is safe for concurrent use.
+// firstName, which may be wrong or empty, is the name of the page's first step.
+func (w *WorkingSet) ReadPage(blob content.Node, firstName string, data []byte) (_ *Page, err error) {
+	var root *recipe.Root
+	var table *recipe.Table
+	if blob.Kind == content.KindRecipe {
+		root, table, err = recipe.IndexRoot(data)
+	} else if variant := w.memo.sibling(firstName).vary(blob.Ref, data); variant != nil {
+		return variant, nil
+	} else {
+		table, err = recipe.IndexPage(data)
+	}
+	if err != nil {
+		return nil, err
+	}
+	p := newPage(blob.Ref, table, root)
+	if p.hasSiblings() {
+		p.inherit(w.memo.sibling(p.Name(0)))
+	}
+	return p, nil
+}
+
+// vary returns nil if p is, or unless data is a variant of it.
+func (p *Page) vary(ref content.Ref, data []byte) *Page {
+	if p == nil {
+		return nil
+	}
+	table := p.Vary(data)
+	if table == nil {
+		return nil
+	}
+	variant := &Page{
+		Table: table, ref: ref, visits: make([]atomic.Pointer[lastVisit], p.Len()),
+		positions: p.positions, selected: p.selected, opensSeveral: p.opensSeveral,
+	}
+	variant.inherit(p)
+	return variant
+}
+
+func newPage(ref content.Ref, table *recipe.Table, root *recipe.Root) *Page {
 	dependencies, _ := table.Dependencies()
-	p := &Page{ref: ref, Table: table, Root: root, visits: make([]atomic.Pointer[lastVisit], table.Len()), positions: make([]atomic.Uint64, dependencies)}
+	p := &Page{
+		Table: table, Root: root, ref: ref,
+		visits: make([]atomic.Pointer[lastVisit], table.Len()), positions: make([]atomic.Uint64, dependencies),
+	}
 	selects, generators := false, 0
 	for dependency := range int32(dependencies) {
 		if reference := table.Selecting(dependency); reference != nil {
@@ -44,36 +85,39 @@ func (w *WorkingSet) NewPage(ref content.Ref, table *recipe.Table, root *recipe.
 	if p.opensSeveral = generators > 1; selects {
 		p.selected = make([]atomic.Pointer[content.Node], dependencies)
 	}
-	if p.hasSiblings() {
-		if last, known := w.memo.siblings.Get(p.siblingKey()); known {
-			p.inherit(last, w.memo)
-		}
-	}
 	return p
 }
 
 // hasSiblings is false for a recipe of one page, since unrelated ones tend to begin with the same name.
 func (p *Page) hasSiblings() bool { return p.Root == nil || len(p.Root.Pages) > 0 && p.Len() > 0 }
 
-func (p *Page) siblingKey() content.Digest { return content.Sum([]byte(p.Name(0))) }
+// sibling returns the last page offered that begins with that step, or nil.
+func (m *Memo) sibling(firstName string) (p *Page) {
+	if ref, known := m.siblings.Get(content.Sum([]byte(firstName))); known {
+		p, _ = m.pages.Get(ref.Digest)
+	}
+	return p
+}
 
 // offer lets later pages inherit from one that a build has been through. One that
 // has only been loaded may know nothing yet, and would pass that on for as long as builds overlap.
 func (p *Page) offer(memo *Memo) {
 	if p.hasSiblings() && !p.offered.Load() && !p.offered.Swap(true) {
-		memo.siblings.Replace(p.siblingKey(), p.ref)
+		memo.siblings.Replace(content.Sum([]byte(p.Name(0))), p.ref)
 	}
 }
 
-// inherit takes what another page remembers of the steps that both have. An edit changes
+// inherit takes what another page, if any, remembers of the steps that both have. An edit changes
 // one step of a page, and scattered edits change nearly every page.
-func (p *Page) inherit(ref content.Ref, memo *Memo) {
-	sibling, _ := memo.pages.Get(ref.Digest)
+func (p *Page) inherit(sibling *Page) {
 	if sibling == nil {
 		return
 	}
+	sharesPositions := p.SameShape(sibling.Table)
 	added := p.Compare(sibling.Table, func(i, j int) {
-		p.visits[i].Store(sibling.visits[j].Load())
+		if p.visits[i].Store(sibling.visits[j].Load()); sharesPositions {
+			return
+		}
 		theirs := sibling.Uses(j)
 		for k, dependency := range p.Uses(i) {
 			if position := sibling.positions[theirs[k]].Load(); p.positions[dependency].Load() != position {
@@ -82,7 +126,7 @@ func (p *Page) inherit(ref content.Ref, memo *Memo) {
 		}
 	})
 	if sibling.Root == nil && len(added) <= p.Len()/2 {
-		p.Sibling, p.Added = ref, added
+		p.Sibling, p.Added = sibling.ref, added
 	}
 }
 

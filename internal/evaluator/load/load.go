@@ -10,7 +10,6 @@ import (
 
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/evaluator/graph"
-	"github.com/quarrylabs/quarry/internal/recipe"
 	"github.com/quarrylabs/quarry/internal/step"
 )
 
@@ -30,6 +29,8 @@ type Loader struct {
 	graph   *graph.Graph
 	fetches *Claims
 	world   World
+
+	firstNames map[content.Digest]string // of the pages that Whole is fetching
 }
 
 // New takes the claims on fetches that all of a scheduler's builds share.
@@ -44,13 +45,17 @@ func (l *Loader) Whole(ctx context.Context, blobs []content.Node) error {
 		return err
 	}
 	var pages []content.Node
+	l.firstNames = map[content.Digest]string{}
+	defer func() { l.firstNames = nil }()
 	for _, blob := range blobs {
 		if blob.Kind != content.KindRecipe {
 			continue
 		}
 		if page := l.Page(blob); page != nil {
 			for _, ref := range page.Root.Pages {
-				pages = append(pages, content.Node{Ref: ref.Ref, Kind: graph.KindPage})
+				if blob := (content.Node{Ref: ref.Ref, Kind: graph.KindPage}); !l.Pin(blob) {
+					pages, l.firstNames[ref.Digest] = append(pages, blob), ref.FirstName
+				}
 			}
 		}
 	}
@@ -152,18 +157,10 @@ func (l *Loader) fetchBatch(ctx context.Context, b *batch) error {
 }
 
 func (l *Loader) decode(kind content.Kind, ref content.Ref, data []byte) (directory *content.Directory, page *graph.Page, err error) {
-	var root *recipe.Root
-	var table *recipe.Table
-	switch kind {
-	case content.KindRecipe:
-		root, table, err = recipe.IndexRoot(data)
-	case graph.KindPage:
-		table, err = recipe.IndexPage(data)
-	default:
+	if kind == content.KindRecipe || kind == graph.KindPage {
+		page, err = l.ReadPage(content.Node{Ref: ref, Kind: kind}, l.firstNames[ref.Digest], data)
+	} else {
 		directory, err = content.DecodeDirectory(data)
-	}
-	if table != nil {
-		page = l.NewPage(ref, table, root)
 	}
 	return directory, page, err
 }
