@@ -37,3 +37,17 @@ func TestATableIsAMapThoughPrefixesClash(t *testing.T) {
 		}
 	}
 }
+
+func TestATableGrowsAndShrinks(t *testing.T) {
+	var table step.Table[numbered]
+	const count = 3000
+	id := func(i int) step.ID { return step.ID{0: byte(i), 1: byte(i >> 9), 31: byte(i >> 8)} }
+	for i := range count {
+		table.Put(numbered{id(i), i})
+	}
+	for left, i := range slices.Backward(rand.Perm(count)) {
+		if got, _ := table.Take(id(i)); got != (numbered{id(i), i}) || table.Len() != left {
+			t.Fatalf("took %v for %d, which left %d values, want %d", got, i, table.Len(), left)
+		}
+	}
+}

@@ -150,7 +150,7 @@ func (k *walker) lookAhead(n *node, p *pageState, uses []int32) (pause bool) {
 		}
 		if isLead := leads && k.isLead(n.in, name); isLead || opensRecipe(selections) {
 			if at, atHand := k.recipes.find(n.in, name); atHand && n.in.cellAt(at).result == nil {
-				k.beginStep(n, at, selections)
+				k.begin(k.newStep(n, at, selections))
 				pause = pause || isLead
 			}
 		}

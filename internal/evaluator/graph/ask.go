@@ -3,23 +3,35 @@ package graph
 import (
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/step"
 )
 
 // An Ask is a resolved step whose entry is not at hand, or not accepted. The driver looks it
-// up, and then calls Hit or Want, all before the graph next advances or rests.
+// up, and then calls Hit or Want, all before the graph next advances or rests. It must not keep it.
 type Ask struct {
 	ID    step.ID
 	Entry *step.Entry          // once found
 	Made  []*content.Directory // those of a workspace step's tree that are stored nowhere
 
-	node       *node
+	node       *node         // nil if it was given up at once
+	remaining  time.Duration // in that case
 	page       *Page
 	index      int
 	inputs     []*content.Node
 	resolution *resolution
+}
+
+// newAsk takes its memory from those that have been dealt with.
+func (g *ground) newAsk(page *Page, index int, inputs []*content.Node) *Ask {
+	t := &g.turn
+	if len(t.asks) == cap(t.asks) {
+		t.asks = make([]Ask, 0, min(1+4*len(t.asks), asksPerBatch))
+	}
+	t.asks = append(t.asks, Ask{page: page, index: index, inputs: inputs})
+	return &t.asks[len(t.asks)-1]
 }
 
 // Command returns the step's command.
@@ -102,8 +114,11 @@ func (rs *resolver) Hit(ask *Ask) {
 
 // Want returns the want for an ask. If that has an entry, it is for a rerun.
 func (ws *waits) Want(ask *Ask) step.Want {
-	want := step.Want{Task: ask.sharedTask(), Remaining: ws.nodes.pathToEnd(ask.node)}
-	ws.noteWanted(ask.node, want.Task)
+	want := step.Want{Task: ask.sharedTask(), Remaining: ask.remaining}
+	if ask.node != nil {
+		want.Remaining = ws.nodes.pathToEnd(ask.node)
+		ws.noteWanted(ask.node, want.Task)
+	}
 	return want
 }
 

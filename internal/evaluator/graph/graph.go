@@ -103,6 +103,7 @@ type turn struct {
 
 	stack  []*node // being visited, each within the one before
 	spare  []*node
+	asks   []Ask
 	values []*content.Node // a stack: what the dependencies of those steps give
 	mounts []content.Mount
 
@@ -218,7 +219,9 @@ func (g *Graph) Advance() {
 
 func (g *Graph) work() {
 	stalled := len(g.Stalls.waiters)
-	g.turn.sendsEarly = false
+	if g.turn.sendsEarly = false; len(g.Asks)+len(g.Searches) == 0 {
+		g.turn.asks = g.turn.asks[:0]
+	}
 	for g.turn.budget, g.turn.merged = WorkPerTurn, 0; g.hasBudget() && g.Busy(); g.turn.budget-- {
 		switch {
 		case g.hasEarlyWants():

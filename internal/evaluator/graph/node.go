@@ -50,11 +50,15 @@ type node struct {
 	listed    bool // in Graph.pending
 	forMerge  bool // its parent has no command, and takes its value whole
 	needsMade bool // it is a merge that cannot take deferred ones
+	plain     bool // its parent is about to be a plain waiter, unless it is listed
 	standIn   bool // for one that was dropped: see wait.go
 	near      bool // see upcoming.go
 }
 
 func (n *node) isStep() bool { return n.kind >= mergeNode }
+
+// isBrief reports whether n has just been begun by its only waiter, which is plain and not yet among its waiters.
+func (n *node) isBrief() bool { return n.plain && !n.listed && len(n.waiters) == 0 }
 
 // A waiter is one reference of a node: a step's dependency, or one of the build's outputs.
 type waiter struct {
@@ -75,19 +79,23 @@ type nodes struct {
 	agenda []waiter
 }
 
+// spareNode returns one that is blank.
 func (ns *nodes) spareNode() (n *node) {
 	t := &ns.turn
 	if len(t.spare) == 0 {
 		return &node{}
 	}
 	n, t.spare = t.spare[len(t.spare)-1], t.spare[:len(t.spare)-1]
+	waiters := n.waiters[:0]
+	*n = node{}
+	n.waiters = waiters
 	return n
 }
 
 // await returns the result of a cell that has been begun, or else leaves w waiting for it.
 func (ns *nodes) await(c *cell, w waiter) *Result {
 	if c.result != cellPending {
-		return c.result
+		return c.done() // the wait of one that is wanted stands for w: see isBrief
 	}
 	n := ns.recipes.pending[c]
 	for i := 0; n == nil; i++ {

@@ -80,7 +80,9 @@ func (k *walker) stepOutput(w waiter, p *pageState, name, output string, selecti
 		}
 		c = in.cellAt(at)
 		if k.merger.reopen(c, forMerge); c.result == nil || c.result == cellWanted {
-			k.beginStep(w.node, at, selections)
+			n := k.newStep(w.node, at, selections)
+			n.plain = len(selections) == 0
+			k.begin(n)
 		}
 	}
 	if opensRecipe(selections) && !step.IsSealerName(name) && !k.limits.countGenerator(w.node, c) {
@@ -119,10 +121,11 @@ func takesWhole(n *node, selections []recipe.Selection) bool {
 	return n.kind == mergeNode && !n.needsMade && len(selections) == 0
 }
 
-// beginStep takes a step whose page is held, and what parent selects of its output.
-func (k *walker) beginStep(parent *node, at position, selections []recipe.Selection) {
-	n := node{parent: parent, at: at, generator: opensRecipe(selections), forMerge: takesWhole(parent, selections)}
-	n.in = n.parent.in
+// newStep takes a step whose page is held, and what parent selects of its output.
+func (k *walker) newStep(parent *node, at position, selections []recipe.Selection) *node {
+	n := k.nodes.spareNode()
+	n.in, n.parent, n.at = parent.in, parent, at
+	n.generator, n.forMerge = opensRecipe(selections), takesWhole(parent, selections)
 	p, index := &n.in.pages[n.at.page], int(n.at.index)
 	if n.cell, n.name, n.kind = n.in.cellAt(n.at), p.Name(index), mergeNode; p.Command(index) != "" {
 		if n.kind = commandNode; n.cell.result == nil && !step.IsSealerName(n.name) {
@@ -132,7 +135,7 @@ func (k *walker) beginStep(parent *node, at position, selections []recipe.Select
 	if n.generator && n.in.depth > k.limits.deepestGenerator {
 		n.leading, k.limits.deepestGenerator = true, n.in.depth
 	}
-	k.begin(&n)
+	return n
 }
 
 // selectOutput takes the recipe through which w has come, and also returns the one that it opens.

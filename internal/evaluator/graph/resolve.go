@@ -58,7 +58,7 @@ func (rs *resolver) resolveAs(n *node, page *Page, visit *lastVisit, tree *Merge
 	case rs.failures.answered[r.id] != nil:
 		rs.failures.failRun(n, r.id)
 	default:
-		ask := &Ask{page: page, index: index, inputs: visit.inputs}
+		ask := rs.newAsk(page, index, visit.inputs)
 		if r.workspace != nil {
 			if tree == nil {
 				if tree = rs.merger.mergeForSearch(n, page, visit.inputs); tree == nil {

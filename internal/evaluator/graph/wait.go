@@ -47,6 +47,14 @@ func (ws *waits) awaitIdentity(n *node, r *resolution, ask *Ask) {
 			ws.Asks = append(ws.Asks, ask)
 		}
 	}
+	// A step that another build wants most likely has no entry, so it need not keep its node even until that is known.
+	task := r.task.Load()
+	if task != nil && !asked && n.isBrief() && ws.runsSteps() && task.Name == n.name {
+		ask.node, ask.remaining = nil, ws.nodes.pathToEnd(n)
+		ws.table.Put(wait{r, task, n.parent, n.cell})
+		ws.nodes.retire(n, cellWanted)
+		return
+	}
 	ws.table.Put(w)
 	ws.hints.approach(n)
 }
@@ -54,7 +62,8 @@ func (ws *waits) awaitIdentity(n *node, r *resolution, ask *Ask) {
 // noteWanted gives the wait for n its task, and drops n if the wait can stand for it.
 func (ws *waits) noteWanted(n *node, task *step.Task) {
 	w, _ := ws.table.Get(task.ID)
-	if w.task = task; w.node == n && n.twin == nil && n.near && len(n.waiters) == 1 && n.waiters[0].plain {
+	w.task = task
+	if w.node == n && n.twin == nil && !n.standIn && n.near && len(n.waiters) == 1 && n.waiters[0].plain {
 		w.node, w.cell = n.waiters[0].node, n.cell
 		ws.nodes.unlist(n)
 		ws.nodes.retire(n, cellWanted)

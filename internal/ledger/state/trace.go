@@ -23,29 +23,33 @@ func (s *State) Hot(id step.ID) *step.Entry { return s.hot.get(id) }
 
 // Lookup returns the entry of each id, or nil where the trace has none, and makes them hot.
 func (s *State) Lookup(ids []step.ID) ([]*step.Entry, error) {
-	return s.lookup(ids, func(step.ID) bool { return false })
+	return s.lookup(ids, func(int) bool { return false })
 }
 
 // LookupWanted is Lookup for steps that many builds ask about until they have run. It remembers absences.
 func (s *State) LookupWanted(ids []step.ID) ([]*step.Entry, error) {
 	tables := s.hot.current.Load()
-	entries, err := s.lookup(ids, func(id step.ID) bool {
-		_, absent := tables.absent.Get(id)
-		return absent && s.hot.current.Load() == tables
+	var read []int
+	entries, err := s.lookup(ids, func(i int) bool {
+		if _, absent := tables.absent.Get(ids[i]); absent && s.hot.current.Load() == tables {
+			return true
+		}
+		read = append(read, i)
+		return false
 	})
-	for i, entry := range entries {
-		if entry == nil && err == nil {
+	for _, i := range read {
+		if entries[i] == nil && err == nil {
 			tables.absent.Add(ids[i], struct{}{})
 		}
 	}
 	return entries, err
 }
 
-func (s *State) lookup(ids []step.ID, stillAbsent func(step.ID) bool) ([]*step.Entry, error) {
+func (s *State) lookup(ids []step.ID, stillAbsent func(int) bool) ([]*step.Entry, error) {
 	entries := make([]*step.Entry, len(ids))
 	var cold []int
 	for i, id := range ids {
-		if entries[i] = s.hot.get(id); entries[i] == nil && !stillAbsent(id) {
+		if entries[i] = s.hot.get(id); entries[i] == nil && !stillAbsent(i) {
 			cold = append(cold, i)
 		}
 	}
