@@ -90,6 +90,7 @@ type Ledger struct {
 	meter     *commit.Meter
 	roster    *cluster.Roster
 	inbox     *inbox
+	gatherer  *gatherer
 	host      *provenance.Host
 	suspect   chan struct{}
 
@@ -127,6 +128,7 @@ func Open(config Config, observer Observer) (*Ledger, error) {
 		return nil, err
 	}
 	l := &Ledger{name: config.Name, reach: config.Reach, meter: commit.NewMeter(), roster: config.Roster, inbox: newInbox(), suspect: make(chan struct{}, 1)}
+	l.gatherer = newGatherer(l.inbox.post)
 	l.leader.Store(&knownLeader{replaced: make(chan struct{})})
 	l.transport = transport.New(transport.Config{Name: config.Name, Roster: config.Roster, Credential: config.Credential, Post: l.inbox.post, Receive: l.inbox.receive})
 	l.host = provenance.OpenHost(config.Credential, config.Dir)
@@ -218,15 +220,11 @@ func (l *Ledger) Backlog() Backlog { return l.meter.Backlog(time.Now()) }
 // They keep their order, except that a large one may be overtaken. They are dropped if this node does not lead term.
 // Fields that the cluster's protocol lacks are left out, so a kind of fact that it lacks has the verdict Unknown.
 func (l *Ledger) Propose(term uint64, facts ...*wire.Fact) {
-	proposals := make([]replica.Proposal, len(facts))
+	proposals := make([]gathered, len(facts))
 	for i, fact := range facts {
-		proposals[i] = replica.Encode(wire.Within(fact, l.State().Protocol()))
+		proposals[i] = gathered{term, replica.Encode(wire.Within(fact, l.State().Protocol()))}
 	}
-	l.inbox.post(func(r *replica.Replica) {
-		for _, proposal := range proposals {
-			r.Lead.Propose(term, proposal)
-		}
-	})
+	l.gatherer.add(proposals)
 }
 
 // Confirm is the barrier between reading the state and telling a client: read first.

@@ -1,0 +1,30 @@
+package ledger
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/quarrylabs/quarry/internal/ledger/replica"
+)
+
+func TestOnlyABusyLeaderGathersItsFacts(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		batches := make(chan bool, 10_000)
+		g := newGatherer(func(func(*replica.Replica)) bool { batches <- true; return true })
+		for i := range 100 {
+			if g.add([]gathered{{}}); len(batches) != i+1 {
+				t.Fatalf("hop %d of a chain had to wait", i)
+			}
+			time.Sleep(3 * time.Millisecond)
+		}
+		for range 5000 {
+			g.add([]gathered{{}})
+			time.Sleep(time.Second / 5000)
+		}
+		time.Sleep(5 * time.Millisecond)
+		if synctest.Wait(); len(batches)-100 > 220 || len(g.pending) > 0 {
+			t.Errorf("a busy second took %d commits, and left %d facts", len(batches)-100, len(g.pending))
+		}
+	})
+}
