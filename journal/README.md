@@ -33,6 +33,7 @@ and a decision that a later one has overturned is marked **superseded**.
 | [Monorepos of other shapes](other-shapes.md) | A reference that many steps share is followed once. Eight million selections take 0.25 s, down from 1.97. |
 | [Many cold builds at once](cold-storm.md) | The leader remembers which steps are absent, and large builds give up their timings. Its memory halved. |
 | [Cheap waiting builds, and storms](waiting-builds.md) | A waiting build holds no page. Scattered edits cost a third as much. Its following and its windows are **superseded** by [stating all wants](stating-wants.md). |
+| [Pages that differ only in their sources](page-variants.md) | Such a page shares the bytes and the index of an earlier one. |
 | [Every build states all its wants](stating-wants.md) | A want takes about 100 bytes, so no build follows another or holds wants back. A rebuild wants its longest steps first. |
 | [Wants before the walk](leads.md) | A build walks first towards what has changed, or takes longest. An edit's first want leaves after 1 ms, down from 24 to 38. |
 | [Starved clusters](starved-clusters.md) | Overload looked like a dead or slow builder, and steps ran twice. Signs of overload now lengthen the patience. See also [starved builders](bugs/starved-builders.md). |
@@ -69,6 +70,7 @@ and a decision that a later one has overturned is marked **superseded**.
 | [Cut and slow links](links.md) | Followers relay bytes, a leader gives way to one that is better placed, and large facts travel in parts. |
 | [Joining, revoking and renewing](credentials.md) | Schedulers sign credentials, a token is itself a credential, and revocation goes by a count for each name. |
 | [One wait for the disk in a commit](one-wait-a-commit.md) | The watermark holds a copy of the batch, so both syncs overlap. |
+| [Gathering a busy leader's facts](gathering-facts.md) | Half as many commits under load, and no sleep in a sync. |
 | [Upgrades without a stop](upgrades.md) | The ledger holds a cluster protocol, which gates each new fact. |
 | [Years of trace](years-of-trace.md) | Only the filters that fit the cache are used. Bounding the trace is not worth its risk. |
 | [One token for a scaling group](group-tokens.md) | A credential names its group, so the ledger records nothing for a machine. |

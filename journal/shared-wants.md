@@ -36,3 +36,14 @@ Each build had a table by identity, beside the shard's table by task, and a want
 A build keeps its wants in pages of 16 numbers. Builds that inherit a rebuild fill their pages, and one answer for many builds finds the shared table in the processor's cache.
 
 A want on a full page takes 16 bytes. One that is alone on its page takes 256, so pages are charged whole. Each distinct step takes about 100 bytes more than before.
+
+## The evaluator
+
+Three schedulers restarted with 120 builds that each want 40,000 steps. A third of the walk went into the table of waits, and a fifth of all CPU into the collector.
+
+- A step that another build already wants gives up its node at once, and not after the look-up. That spares a copy of its name and two tables.
+- The table of waits is open-addressed, so a look-up misses the processor's cache once. It also shrinks.
+- Asks reuse their memory, and an absence that is known is not noted again.
+
+Together they took the schedulers from 37 and 38 CPU seconds to 28 in one run, and `BenchmarkColdCrowd` from 2.7 to 2.2 µs a want. They were not measured apart.
+Skipping the look-up for a step that another build wants was rejected: its entry may have been recorded and have left the hot set meanwhile.

@@ -14,5 +14,5 @@ Syncing both files at once would be quicker, but a loss of power between the two
 
 **Tests.** `TestNoSyncedBatchIsLostUnnoticed` and `TestStormsOfRottingLogs`. With the check taken out, the storm loses a build at seed 18.
 
-**Cost.** Two syncs in a row for each write of the log, where there was one. They [now overlap](../one-wait-a-commit.md). To stay under a cloud disk's 1,000 syncs a second, the log is now synced at most 450 times a second, not 700. Neither is measured.
+**Cost.** Two syncs in a row for each write of the log, where there was one. They [now overlap](../one-wait-a-commit.md). To stay under a cloud disk's 1,000 syncs a second, a busy leader [gathers its facts](../gathering-facts.md).
 The watermark relies on a disk writing a sector whole. If one tears it, the store is fetched again.
