@@ -33,6 +33,8 @@ func (r *recipes) Asked(ask *Ask) (asked []recipe.Reference) {
 			}
 		}
 	}
-	follow(ask.node, recipe.Reference{})
+	if ask.node != nil { // or else its only waiter selects nothing
+		follow(ask.node, recipe.Reference{})
+	}
 	return asked
 }
