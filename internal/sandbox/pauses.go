@@ -1,59 +1,50 @@
 package sandbox
 
-// A cgroup's freezer, and a machine's sleep, end a waiting write as a signal does, although none is sent. They
-// end an epoll_wait too, with EINTR. So the supervisor, which shares its steps' cgroup, always has a thread in one.
+// A cgroup's freezer, and a machine's sleep, end a waiting write as a signal does, although none is sent. So the
+// supervisor, which shares its steps' cgroup, has a thread that waits at a pipe for ever, and that nothing else wakes.
 
 import (
+	"bytes"
 	"os"
-	"sync"
+	"runtime"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
 
-// A pauseCounter counts the times that this process was frozen or stopped.
-type pauseCounter struct {
-	mutex   sync.Mutex
-	ask     int // an eventfd
-	answers chan int
-}
+// A pauseCounter is that thread's status, open.
+type pauseCounter int
 
-func newPauseCounter() (*pauseCounter, error) {
-	poll, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
-	if err != nil {
-		return nil, os.NewSyscallError("epoll_create1", err)
+func newPauseCounter() (pauseCounter, error) {
+	var silent [2]int
+	if err := unix.Pipe2(silent[:], unix.O_CLOEXEC); err != nil {
+		return 0, os.NewSyscallError("pipe", err)
 	}
-	p := &pauseCounter{answers: make(chan int)}
-	if p.ask, err = unix.Eventfd(0, unix.EFD_CLOEXEC); err != nil {
-		return nil, os.NewSyscallError("eventfd", err)
-	}
-	if err := unix.EpollCtl(poll, unix.EPOLL_CTL_ADD, p.ask, &unix.EpollEvent{Events: unix.EPOLLIN}); err != nil {
-		return nil, os.NewSyscallError("epoll_ctl", err)
-	}
-	go p.wait(poll)
-	return p, nil
-}
-
-func (p *pauseCounter) wait(poll int) {
-	const forever = ^uintptr(0)
-	var event unix.EpollEvent
-	var asked [8]byte
-	allSignals := ^uint64(0)
-	for pauses := 0; ; {
-		_, _, errno := unix.Syscall6(unix.SYS_EPOLL_PWAIT, uintptr(poll), uintptr(unsafe.Pointer(&event)), 1, forever, uintptr(unsafe.Pointer(&allSignals)), 8)
-		if errno != 0 {
-			pauses++
-			continue
+	var status int
+	opened := make(chan error)
+	go func() {
+		runtime.LockOSThread()
+		err := unix.PthreadSigmask(unix.SIG_BLOCK, &unix.Sigset_t{Val: [16]uint64{^uint64(0)}}, nil)
+		if err == nil {
+			status, err = unix.Open("/proc/thread-self/status", unix.O_RDONLY|unix.O_CLOEXEC, 0)
 		}
-		_, _ = unix.Read(p.ask, asked[:]) // it is readable
-		p.answers <- pauses
-	}
+		for opened <- err; ; {
+			_, _ = unix.Read(silent[0], make([]byte, 1))
+		}
+	}()
+	err := <-opened
+	return pauseCounter(status), os.NewSyscallError("watch for pauses", err)
 }
 
-// count asks the waiting thread, which may not have run since the last pause.
-func (p *pauseCounter) count() int {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	_, _ = unix.Write(p.ask, []byte{1, 0, 0, 0, 0, 0, 0, 0}) // an eventfd that is zero takes it
-	return <-p.answers
+// count rises each time that this process is frozen or stopped.
+func (p pauseCounter) count() int64 {
+	for ; ; time.Sleep(time.Millisecond) {
+		var status [8 << 10]byte
+		n, _, errno := unix.RawSyscall6(unix.SYS_PREAD64,
+			uintptr(p), uintptr(unsafe.Pointer(&status)), uintptr(len(status)), 0, 0, 0)
+		if errno == 0 && bytes.Contains(status[:n], []byte("\nState:\tS")) {
+			return field(status[:n], "voluntary_ctxt_switches")
+		}
+	}
 }

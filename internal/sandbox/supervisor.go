@@ -46,7 +46,7 @@ type supervisor struct {
 	tracers   tracers
 	log       *lookups.Log // nil unless guarded
 	ownPeak   atomic.Int64 // of memory, when it was last read
-	pauses    *pauseCounter
+	pauses    pauseCounter
 }
 
 func supervise() error {
@@ -86,9 +86,6 @@ func (s *supervisor) isolate() (files []*os.File, err error) {
 	unix.Umask(Umask)
 	// An ignored signal stays ignored across exec, as under nohup. A handled one is reset.
 	signal.Notify(make(chan os.Signal, 1), unix.SIGHUP, unix.SIGINT, unix.SIGTSTP, unix.SIGTTIN, unix.SIGTTOU)
-	if s.pauses, err = newPauseCounter(); err != nil {
-		return nil, err
-	}
 	if err := errors.Join(dropTerminal(), fixLimits(s.Guarded)); err != nil {
 		return nil, err
 	}
@@ -96,6 +93,9 @@ func (s *supervisor) isolate() (files []*os.File, err error) {
 		s.log = lookups.New(s.Kernel, namespaceOf("self", "pid"), tracer.Logged())
 	}
 	if files, err = enterRoot(s.settings); err != nil {
+		return nil, err
+	}
+	if s.pauses, err = newPauseCounter(); err != nil {
 		return nil, err
 	}
 	if err := prepareUsers(s.Guarded); err != nil {
