@@ -8,19 +8,12 @@ import (
 	"os"
 	"slices"
 	"strconv"
-	"time"
 
 	"golang.org/x/sys/unix"
 )
 
-// An order is a request with the step's standard output and error.
-type order struct {
-	request
-	output []*os.File
-}
-
 // serve makes a cell, and runs steps in it until it is spent or the builder has done with it.
-func (s *supervisor) serve(socket, files *os.File) {
+func (s *supervisor) serve(socket int, files *os.File) {
 	defer release(files)
 	builder, err := openChannel(socket)
 	if err != nil {
@@ -37,21 +30,9 @@ func (s *supervisor) serve(socket, files *os.File) {
 		_ = builder.send(reply{Fault: newFault(err, true)}) // it may be gone
 		return
 	}
-	orders := make(chan *order, 1) // the builder sends one at a time
-	go func() {
-		defer close(orders)
-		for {
-			o := new(order)
-			files, err := builder.receive(&o.request)
-			if err != nil {
-				return
-			}
-			o.output = files
-			orders <- o
-		}
-	}()
-	for o := range orders {
-		if !s.attempt(c, o, orders, builder) || builder.send(reply{}) != nil {
+	for {
+		var r request
+		if output, err := builder.receive(&r); err != nil || !s.attempt(c, &r, output, builder) {
 			return
 		}
 	}
@@ -65,13 +46,12 @@ func (c *cell) introduce(builder *channel) error {
 	}
 	defer release(namespace)
 	c.namespace = namespaceOf(c.pid, "pid")
-	return builder.send(reply{Namespace: c.namespace}, c.files, c.pidfd, namespace)
+	return builder.send(reply{Namespace: c.namespace},
+		descriptorOf(c.files), descriptorOf(c.pidfd), descriptorOf(namespace))
 }
 
 // attempt runs one step, answers the builder, and reports whether the cell is as new again.
-// The closing of stopped kills the step.
-func (s *supervisor) attempt(c *cell, o *order, stopped <-chan *order, builder *channel) (reusable bool) {
-	r := &o.request
+func (s *supervisor) attempt(c *cell, r *request, output []int, builder *channel) (reusable bool) {
 	filter, pauses, dog := s.filterFor(r), s.pauses.count(), s.newWatchdog(c, r)
 	if filter.log != nil {
 		defer filter.log.Release()
@@ -88,12 +68,15 @@ func (s *supervisor) attempt(c *cell, o *order, stopped <-chan *order, builder *
 		err = setControl(string(c.cgroup), "memory.max", c.memory)
 	}
 	if err == nil {
-		if err = c.cue(t, o.output); err != nil {
+		if err = c.cue(t, output); err != nil {
 			c.destroy()
 			err = cmp.Or(c.failure(), err)
 		}
 	}
-	if releaseAll(o.output); errors.As(err, new(unplaceable)) {
+	if err != nil {
+		closeDescriptors(output...)
+	}
+	if errors.As(err, new(unplaceable)) {
 		_ = builder.send(reply{Exit: Exit{Ending: NotStarted, Reason: err.Error()}})
 		return false
 	} else if err != nil {
@@ -105,16 +88,16 @@ func (s *supervisor) attempt(c *cell, o *order, stopped <-chan *order, builder *
 		c.forgetSystem()
 	}
 
-	found, seen, done := takeCensus(c.pid, !s.Guarded), s.observe(c, r, filter.log), make(chan struct{})
-	go func() {
-		defer close(done)
-		seen.lost(c.await(found.endBeforeSweep, seen.trace))
-	}()
-	verdict, decided := c.watch(dog, done, stopped)
-	found.end()
-	if decided || !c.turn.reaped {
+	found, seen := takeCensus(c.pid, !s.Guarded), s.observe(c, r, filter.log)
+	var verdict reply
+	var decided bool
+	err = c.await(found.endBeforeSweep, seen.trace, func() bool {
+		verdict.Exit, decided = dog.inspect()
+		return !decided
+	})
+	seen.lost(err)
+	if found.end(); decided || !c.turn.reaped {
 		c.destroy()
-		<-done
 	}
 	if !decided {
 		verdict = c.outcome(r, dog)
@@ -128,8 +111,12 @@ func (s *supervisor) attempt(c *cell, o *order, stopped <-chan *order, builder *
 		}
 		exit.Paused, exit.Suspect = found.debugged || s.pauses.count() != pauses, found.suspect
 	}
-	return builder.send(seen.complete(verdict, s.Limits)) == nil && c.pid > 0 && c.await(nil, nil) == nil &&
-		verdict.Exit.Ending == Exited && c.turn.leftovers == 0 && !c.usedLoopback()
+	reusable = err == nil && c.pid > 0 && verdict.Exit.Ending == Exited && c.turn.leftovers == 0 && c.turn.reset
+	verdict = seen.complete(verdict, s.Limits)
+	verdict.Ready = reusable && c.turn.tidy && verdict.Exit.Ending == Exited
+	closeDescriptors(output...) // only now, so that the builder wakes once for their end and the reply
+	return builder.send(verdict) == nil && reusable &&
+		(verdict.Ready || !c.turn.tidy && c.await(nil, nil, nil) == nil && builder.send(reply{}) == nil)
 }
 
 // beyondOwn returns zero for a peak of memory that may be the supervisor's, which a main process has up to its exec.
@@ -142,25 +129,6 @@ func (s *supervisor) beyondOwn(peak int64) int64 {
 		return 0
 	}
 	return peak
-}
-
-// watch waits for init's outcome. If the builder or a limit ends the step first, it returns that verdict.
-func (c *cell) watch(dog *watchdog, done <-chan struct{}, stopped <-chan *order) (verdict reply, decided bool) {
-	timer := time.NewTimer(watchInterval)
-	defer timer.Stop()
-	for {
-		select {
-		case <-done:
-			return reply{}, false
-		case <-stopped:
-			return reply{Stopped: true}, true
-		case <-timer.C:
-			if exit, met := dog.inspect(); met {
-				return reply{Exit: exit}, true
-			}
-			timer.Reset(untilNextRound())
-		}
-	}
 }
 
 // failure returns the error of the call at which p's script stopped, if any.
@@ -192,7 +160,7 @@ func (c *cell) outcome(r *request, dog *watchdog) reply {
 	case t.cloneErrno != 0:
 		return reply{Fault: newFault(fmt.Errorf("start a process: %w", t.cloneErrno), false)}
 	case !t.reaped:
-		return reply{Fault: &fault{Message: "the step's init was killed"}}
+		return reply{Stopped: true}
 	case slices.Contains([]unix.Errno{unix.ENOMEM, unix.EAGAIN, unix.ENFILE, unix.EIO, unix.ENOTCONN}, errno):
 		return reply{Fault: newFault(fmt.Errorf("load %q: %w", r.Argv[0], errno), false)}
 	case errno != 0:

@@ -139,7 +139,11 @@ func BenchmarkBystander(b *testing.B) {
 		spec := f.shell("echo; sleep 1000")
 		spec.Observe = new(tracer.Report)
 		step := f.background(spec)
-		defer func() { step.cancel(); _ = <-step.ended }()
+		defer func() {
+			if step.cancel(); <-step.ended == nil {
+				b.Error("a step ended early")
+			}
+		}()
 	}
 	for b.Loop() {
 		os.Getppid()

@@ -3,9 +3,10 @@ package sandbox
 import (
 	"errors"
 	"fmt"
-	"net"
 	"os"
 	"syscall"
+	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -22,7 +23,7 @@ type cell struct {
 	namespace uint32         // the number of its PID namespace
 	procDir   string         // init's, with a final slash
 	known     *tracer.System // of root, or nil
-	socket    *net.UnixConn  // to init
+	socket    *channel       // to init
 	files     *os.File       // the tmpfs
 	cgroup    cgroup         // empty if there is none
 	memory    int64          // its limit
@@ -52,11 +53,12 @@ func newCell(config settings, files *os.File) (c *cell, err error) {
 	if err != nil {
 		return c, err
 	}
-	defer release(initEnd)
-	c.socket, c.plan = socket.UnixConn, planInit(config.Limits, descriptorOf(initEnd), descriptorOf(c.files))
+	defer closeDescriptors(initEnd)
+	c.socket, c.plan = socket, planInit(config.Limits, initEnd, descriptorOf(c.files))
 	if c.pid = clone(&c.clone, c.process, runInit); c.pid < 0 {
 		return c, fmt.Errorf("create a PID namespace: %w", syscall.Errno(-c.pid))
 	}
+	c.planRound()
 	c.procDir = fmt.Sprint("/proc/", c.pid, "/")
 	_ = unix.SetNonblock(int(c.process.pidfd), true) // or else destroy blocks a thread
 	c.pidfd = os.NewFile(uintptr(c.process.pidfd), "pidfd")
@@ -67,10 +69,10 @@ func newCell(config settings, files *os.File) (c *cell, err error) {
 func (c *cell) proc(name string) string { return c.procDir + name }
 
 // cue has init take a turn. It fails if init has ended.
-func (c *cell) cue(t turn, output []*os.File) error {
+func (c *cell) cue(t turn, output []int) error {
 	c.turn = t
 	c.wasStopped() // that was before this step
-	if err := sendFiles(c.socket, output...); err != nil {
+	if err := c.socket.hand(output...); err != nil {
 		return fmt.Errorf("cue the step's init: %w", err)
 	}
 	return nil
@@ -79,22 +81,22 @@ func (c *cell) cue(t turn, output []*os.File) error {
 // wasStopped reports whether init has been stopped since the last call, which no step can do to it.
 func (c *cell) wasStopped() bool {
 	var news unix.Siginfo
-	err := unix.Waitid(unix.P_PID, c.pid, &news, unix.WSTOPPED|unix.WCONTINUED|unix.WNOHANG, nil)
-	return err == nil && news.Signo != 0
-}
-
-// usedLoopback reports whether a packet has passed, after which a port can stay taken though no process is left.
-func (c *cell) usedLoopback() bool {
-	devices, err := os.ReadFile(c.proc("net/dev"))
-	return err != nil || field(devices, "    lo") > 0
+	_, _, errno := unix.RawSyscall6(unix.SYS_WAITID, // raw for the reason in channel.go
+		unix.P_PID, uintptr(c.pid), uintptr(unsafe.Pointer(&news)), unix.WSTOPPED|unix.WCONTINUED|unix.WNOHANG, 0, 0)
+	return errno == 0 && news.Signo != 0
 }
 
 // await reads init's socket up to its next report. It holds a sweep back until beforeSweep has returned,
-// and passes on the listener of a step's filter.
-func (c *cell) await(beforeSweep func(), listen func(listener *os.File)) error {
+// and passes on the listener of a step's filter. It asks mayGoOn at each round, and returns at a no.
+func (c *cell) await(beforeSweep func(), listen func(listener int), mayGoOn func() bool) error {
 	for {
-		mark, files, err := receiveFiles(c.socket)
+		var mark byte
+		files, err := c.socket.receive(&mark)
 		switch {
+		case errors.Is(err, os.ErrDeadlineExceeded):
+			if c.planRound(); mayGoOn != nil && !mayGoOn() {
+				return err
+			}
 		case err != nil:
 			return err
 		case len(files) > 0:
@@ -106,6 +108,11 @@ func (c *cell) await(beforeSweep func(), listen func(listener *os.File)) error {
 			return nil
 		}
 	}
+}
+
+// planRound sets a deadline that outlasts the step, so that short ones set no timer.
+func (c *cell) planRound() {
+	_ = c.socket.readable.SetReadDeadline(time.Now().Add(untilNextRound())) // or else the next read fails too
 }
 
 // destroy returns when init has ended, and so all of its namespace. It may be called again.

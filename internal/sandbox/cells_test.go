@@ -6,6 +6,7 @@ import (
 	"os"
 	"strings"
 	"testing"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -14,13 +15,20 @@ import (
 
 // marks are ways in which a step can try to leave something to the next. Some are refused.
 var marks = map[string]func(){
-	"nothing":     func() {},
-	"file":        func() { _ = os.WriteFile("/tmp/left", []byte("x"), 0o644) },
-	"gone again":  func() { _, _ = os.Mkdir("/tmp/left", 0o755), os.Remove("/tmp/left") },
-	"mode":        func() { _ = os.Chmod("/tmp", 0o500) },
-	"times":       func() { _ = unix.Utimes("/tmp", make([]unix.Timeval, 2)) },
-	"attribute":   func() { _ = unix.Setxattr("/tmp", "user.left", []byte("x"), 0) },
-	"ipc":         func() { _, _ = unix.SysvShmGet(42, 4096, unix.IPC_CREAT|0o600) },
+	"nothing":    func() {},
+	"file":       func() { _ = os.WriteFile("/tmp/left", []byte("x"), 0o644) },
+	"gone again": func() { _, _ = os.Mkdir("/tmp/left", 0o755), os.Remove("/tmp/left") },
+	"mode":       func() { _ = os.Chmod("/tmp", 0o500) },
+	"times":      func() { _ = unix.Utimes("/tmp", make([]unix.Timeval, 2)) },
+	"attribute":  func() { _ = unix.Setxattr("/tmp", "user.left", []byte("x"), 0) },
+	"ipc":        func() { _, _ = unix.SysvShmGet(42, 4096, unix.IPC_CREAT|0o600) },
+	"ipc gone again": func() {
+		id, _ := unix.SysvShmGet(42, 4096, unix.IPC_CREAT|0o600)
+		_, _ = unix.SysvShmCtl(id, unix.IPC_RMID, nil)
+	},
+	"semaphore":   func() { _, _, _ = unix.Syscall(unix.SYS_SEMGET, 42, 1, unix.IPC_CREAT|0o600) },
+	"messages":    func() { _, _, _ = unix.Syscall(unix.SYS_MSGGET, 42, unix.IPC_CREAT|0o600, 0) },
+	"queue":       func() { _ = makeQueue() },
 	"input flags": func() { _ = unix.SetNonblock(0, true) },
 	"locks": func() {
 		for _, path := range []string{"/tmp", "/proc"} {
@@ -57,6 +65,12 @@ var marks = map[string]func(){
 	},
 }
 
+func makeQueue() unix.Errno {
+	name := []byte("left\x00")
+	_, _, errno := unix.Syscall(unix.SYS_MQ_OPEN, uintptr(unsafe.Pointer(&name[0])), unix.O_CREAT|unix.O_EXCL, 0o600)
+	return errno
+}
+
 // describe prints what a mark could change.
 func describe(string) {
 	var tmp unix.Stat_t
@@ -66,6 +80,12 @@ func describe(string) {
 	fmt.Println(os.Getpid(), tmp.Mode, tmp.Mtim == tmp.Ctim, space.Blocks-space.Bfree, space.Files-space.Ffree, processors.Count())
 	fmt.Println(unix.Listxattr("/tmp", nil))
 	fmt.Println(unix.SysvShmGet(42, 0, 0))
+	fmt.Println(unix.SysvShmGet(unix.IPC_PRIVATE, 4096, 0o600))
+	for _, call := range []uintptr{unix.SYS_SEMGET, unix.SYS_MSGGET} {
+		id, _, errno := unix.Syscall(call, unix.IPC_PRIVATE, 1, 0)
+		fmt.Println(id, errno)
+	}
+	fmt.Println(makeQueue() == unix.EEXIST)
 	fmt.Println(unix.FcntlInt(0, unix.F_GETFL, 0))
 	fmt.Println(unix.Getpriority(unix.PRIO_PROCESS, 0))
 	for _, path := range []string{"/tmp", "/proc"} {

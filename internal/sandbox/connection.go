@@ -1,14 +1,12 @@
 package sandbox
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"os"
 	"os/exec"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -32,13 +30,13 @@ func (s *Sandbox) startSupervisor() error {
 	if err != nil {
 		return err
 	}
-	command := supervisorCommand(theirs, program, s.config.Guarded)
+	command := supervisorCommand(os.NewFile(uintptr(theirs), "control"), program, s.config.Guarded)
 	err = command.Start()
-	if release(theirs); err != nil {
+	if release(command.ExtraFiles[0]); err != nil {
 		release(control)
 		return newFault(fmt.Errorf("create namespaces: %w", err), true)
 	}
-	s.supervisor, s.control = command.Process, control.UnixConn
+	s.supervisor, s.control = command.Process, control
 	go func() {
 		_ = command.Wait() // its calls report its death
 		close(s.ended)
@@ -46,7 +44,7 @@ func (s *Sandbox) startSupervisor() error {
 
 	var ready reply
 	var files []*os.File
-	if err = errors.Join(control.SetReadDeadline(time.Now().Add(patience)), control.send(s.config)); err == nil {
+	if err = errors.Join(control.readable.SetReadDeadline(time.Now().Add(patience)), control.send(s.config)); err == nil {
 		ready, files, err = control.reply()
 	}
 	if err == nil { // no identity covers this program, so no step may run or read it
@@ -82,11 +80,10 @@ func supervisorCommand(control, program *os.File, guarded bool) *exec.Cmd {
 			attributes.AmbientCaps = append(attributes.AmbientCaps, capability)
 		}
 	}
-	processors := max(2, runtime.GOMAXPROCS(0)/4) // its Go code has about that part of a trivial step
 	return &exec.Cmd{
 		Path:        fmt.Sprint("/proc/self/fd/", programFD),
 		Args:        []string{supervisorName},
-		Env:         []string{fmt.Sprint("GOMAXPROCS=", processors), "GORACE=atexit_sleep_ms=0"},
+		Env:         []string{"GOMAXPROCS=1", "GORACE=atexit_sleep_ms=0"}, // more would only wake each other
 		Stderr:      os.Stderr,
 		ExtraFiles:  []*os.File{control, program},
 		SysProcAttr: attributes,
@@ -99,7 +96,7 @@ func (s *Sandbox) isGone() bool {
 	case <-s.ended:
 		return true
 	case <-time.After(100 * time.Millisecond):
-		return hasEvent(s.control, unix.POLLRDHUP)
+		return hasEvent(s.control.socket, unix.POLLRDHUP)
 	}
 }
 
@@ -110,6 +107,7 @@ type line struct {
 	namespace   *os.File // of process ids. While it is open, no other has its number
 	number      uint32
 	initID      int32  // as this process knows it
+	ready       bool   // by the last reply
 	called      bool   // since it was last settled
 	furnished   bool   // its tmpfs has the directories of a Space, which no overlay has used
 	uppers      uint64 // how many have been made there
@@ -124,8 +122,12 @@ func (s *Sandbox) dial(volume ...*os.File) (*line, error) {
 	if err != nil {
 		return nil, err
 	}
-	err = sendFiles(s.control, append([]*os.File{theirs}, volume...)...)
-	release(theirs)
+	fds := []int{theirs}
+	for _, mount := range volume {
+		fds = append(fds, descriptorOf(mount))
+	}
+	err = s.control.hand(fds...)
+	closeDescriptors(theirs)
 	var ready reply
 	var files []*os.File
 	if err == nil {
@@ -158,11 +160,15 @@ func (l *line) call(ctx context.Context, r *request, spec *Spec) (reply, error) 
 		pipes++
 	}
 	readEnds, writeEnds, err := openPipes(pipes, spec.Space)
-	defer releaseAll(readEnds)
-	if l.called = err == nil; err == nil { // with a Console the pipes stay empty
-		err = l.send(r, cmp.Or(spec.Console, writeEnds[0]), cmp.Or(spec.Console, writeEnds[pipes-1]))
+	for _, end := range readEnds {
+		defer release(end)
 	}
-	if releaseAll(writeEnds); err != nil {
+	if l.called, l.ready = err == nil, false; err == nil && spec.Console != nil { // the pipes then stay empty
+		err = l.send(r, descriptorOf(spec.Console), descriptorOf(spec.Console))
+	} else if err == nil {
+		err = l.send(r, writeEnds[0], writeEnds[pipes-1])
+	}
+	if closeDescriptors(writeEnds...); err != nil {
 		return reply{}, err
 	}
 	disarm := context.AfterFunc(ctx, func() {
@@ -187,19 +193,26 @@ func (l *line) call(ctx context.Context, r *request, spec *Spec) (reply, error) 
 	}
 	copyErr := errors.Join(l.copyOutput(spec.Output, readEnds[0]), errorsCopied.Wait())
 	answer, _, err := l.reply()
-	if copyErr != nil {
+	_, refused := errors.AsType[*fault](err)
+	switch l.ready = answer.Ready; {
+	case copyErr != nil:
 		return reply{}, fmt.Errorf("copy the step's output: %w", copyErr)
+	case refused && l.stopped.Load():
+		return reply{Stopped: true}, nil
+	case answer.Stopped && !l.stopped.Load():
+		return reply{}, &fault{Message: "the step's init was killed"}
 	}
 	return answer, err
 }
 
 // openPipes returns what it has opened also with an error.
-func openPipes(count int, space *Space) (readEnds, writeEnds []*os.File, err error) {
+func openPipes(count int, space *Space) (readEnds []*os.File, writeEnds []int, err error) {
 	for len(readEnds) < count && err == nil {
-		var read, write *os.File
+		var read *os.File
+		var write int
 		if read, write, err = pipe(); err == nil {
 			readEnds, writeEnds = append(readEnds, read), append(writeEnds, write)
-			err = write.Chown(space.Owner()) // or else the step could not open /dev/stdout
+			err = read.Chown(space.Owner()) // or else the step could not open /dev/stdout
 		}
 	}
 	return readEnds, writeEnds, err
@@ -223,10 +236,18 @@ func (l *line) copyOutput(to io.Writer, output io.Reader) error {
 	return err
 }
 
-// stop asks for the step to be killed, and its cell with it.
+// stop kills the step, and its cell with it.
 func (l *line) stop() {
 	l.stopped.Store(true)
-	_, _ = l.CloseWrite(), l.SetDeadline(time.Now().Add(patience)) // they fail only when the line is closed
+	_ = l.readable.SetDeadline(time.Now().Add(patience)) // it fails only when the line is closed
+	kill(l.init)
+}
+
+// kill ends the process of a pidfd, unless that has ended or is closed.
+func kill(pidfd *os.File) {
+	if raw, err := pidfd.SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) { _ = unix.PidfdSendSignal(int(fd), unix.SIGKILL, nil, 0) })
+	}
 }
 
 // settle waits until the last step's mounts are gone, and reports whether the cell can serve another.
@@ -234,7 +255,9 @@ func (l *line) settle() bool {
 	if !l.called {
 		return true
 	}
-	l.called = false
+	if l.called = false; l.ready {
+		return !l.stopped.Load()
+	}
 	defer time.AfterFunc(patience, l.stop).Stop()
 	_, _, err := l.reply()
 	return err == nil && !l.stopped.Load()

@@ -8,7 +8,7 @@ package sandbox
 //     never allocate, panic or store a pointer.
 //   - All that they touch hangs from one process value on the heap, which the
 //     supervisor keeps alive, and leaves alone, until init has ended. The
-//     one exception is the turn, which is init's only from a cue to its second report.
+//     one exception is the turn, which is init's only from a cue to its last report.
 //   - Init has no signal handlers. As PID 1 it is then deaf to its step.
 //   - Init keeps its capabilities and the step has none, so the step can neither
 //     trace it nor see it in /proc.
@@ -20,13 +20,16 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// socketFD is init's socket to the supervisor, and its only descriptor between steps.
+// socketFD is init's socket to the supervisor, and between steps its only descriptor below keptFD.
 // A cue comes with the step's standard output and error, which arrive as 1 and 2. Init
-// writes one byte when the turn's outcome is complete, and one when it has tidied.
+// writes one byte when the turn's outcome is complete, and unless that says tidy, another when it has tidied.
 const socketFD = 0
 
 // spareFD is the next descriptor that init or a main process gets during a turn.
 const spareFD = socketFD + 3
+
+// keptFD is the first of the files that init keeps open. A main process loses them at its exec.
+const keptFD = 16
 
 // sweepMark is what init writes before it kills what a step has left behind. It then waits for a byte.
 const sweepMark = 1
@@ -52,8 +55,10 @@ type process struct {
 	// For an init:
 	receive systemCall   // waits for a cue
 	message unix.Msghdr  // of receive
-	count   []systemCall // fills in the turn's loadavg
+	count   []systemCall // fills in the turn's loadavg, and the gauges
 	tidying []systemCall // leaves the cell as new, but for /tmp and the turn's mounts
+	gauges  *[2]gauges   // as they are, and as they were before the first step
+	setting []systemCall // opens and sets those. If that fails, the cell serves once
 	tmp     tmpMount
 	turn    turn
 
@@ -70,11 +75,20 @@ type turn struct {
 	made              int           // of before
 	errno, cloneErrno syscall.Errno // of the next of those, and of starting main
 	reaped            bool          // status is main's, and no other process is left
+	reset             bool          // the cell can serve again
+	tidy              bool          // nothing is left to undo
 	status            syscall.WaitStatus
 	leftovers         int      // processes that outlived main
 	blocks            int64    // written by all processes
 	largest           int64    // KiB, the most that one had resident. Up to its exec, main has the supervisor's
 	loadavg           [80]byte // the cell's, which ends with its last process id
+}
+
+// gauges show whether a step has used its cell's network or IPC namespace. See planGauges.
+type gauges struct {
+	devices [128]uint64
+	nextIDs [3]uint64
+	queues  unix.Stat_t
 }
 
 // A tmpMount is a cell's /tmp. It serves the next step only if the last one left no mark on it.
@@ -102,8 +116,9 @@ func clone(args *cloneArgs, p *process, run func(*process)) int
 //go:nosplit
 //go:norace
 func runInit(p *process) {
-	for ready := p.followScript(); ready; {
-		ready = p.awaitCue() && p.turn.prepare() && p.turn.run() && p.finishTurn()
+	ready := p.followScript()
+	for set := ready && succeeds(p.setting); ready; {
+		ready = p.awaitCue() && p.turn.prepare() && p.turn.run() && p.finishTurn(set)
 	}
 	_, _, _ = syscall.RawSyscall6(unix.SYS_EXIT_GROUP, 0, 0, 0, 0, 0, 0)
 }
@@ -191,15 +206,19 @@ func (t *turn) run() bool {
 	}
 }
 
-// finishTurn reports first and tidies then, since an unmount waits for every processor.
+// finishTurn reports before it unmounts, since an unmount waits for every processor.
 //
 //go:nosplit
 //go:norace
-func (p *process) finishTurn() bool {
-	_ = succeeds(p.count)
+func (p *process) finishTurn(set bool) bool {
+	unused := succeeds(p.count) && set && p.gauges[0].equal(&p.gauges[1])
 	untouched := succeeds(p.tmp.inspect) && p.tmp.untouched()
-	p.turn.reaped = true
-	return report() && succeeds(p.tidying) && succeeds(p.turn.after) &&
+	p.turn.reset = succeeds(p.tidying) && unused
+	p.turn.tidy = p.turn.reset && untouched && len(p.turn.after) == 0
+	if p.turn.reaped = true; p.turn.tidy {
+		return report()
+	}
+	return report() && succeeds(p.turn.after) &&
 		(untouched || p.tmp.unmount.make() == 0 && succeeds(p.tmp.mount)) && report()
 }
 
@@ -221,6 +240,19 @@ func announceSweep() {
 	_, _, _ = syscall.RawSyscall6(unix.SYS_READ, socketFD, uintptr(unsafe.Pointer(&mark)), 1, 0, 0, 0)
 	name := [...]byte{'i', 'n', 'i', 't', 0}
 	_, _, _ = syscall.RawSyscall6(unix.SYS_PRCTL, unix.PR_SET_NAME, uintptr(unsafe.Pointer(&name)), 0, 0, 0, 0)
+}
+
+//go:nosplit
+//go:norace
+func (g *gauges) equal(other *gauges) bool {
+	var differences uint64
+	for i := range g.devices {
+		differences |= g.devices[i] ^ other.devices[i]
+	}
+	for i := range g.nextIDs {
+		differences |= g.nextIDs[i] ^ other.nextIDs[i]
+	}
+	return differences == 0 && g.queues.Size == other.queues.Size
 }
 
 // untouched relies on the ctime for entries, mode, attributes and set times. A file without a name shows only as an inode.

@@ -148,7 +148,7 @@ type observation struct {
 
 func (s *supervisor) observe(c *cell, r *request, log *lookups.Log) *observation {
 	pidfd := c.pidfd
-	end := func() { _ = unix.PidfdSendSignal(descriptorOf(pidfd), unix.SIGKILL, nil, 0) } // it may have ended
+	end := func() { kill(pidfd) }
 	step := tracer.Step{View: r.view(), MemoryBytes: r.limits(s.Limits).toldMemory(), End: end}
 	if log != nil {
 		step.Follow = func() tracer.Log { return log.Follow(c.namespace) }
@@ -157,12 +157,9 @@ func (s *supervisor) observe(c *cell, r *request, log *lookups.Log) *observation
 }
 
 // trace serves the step's listener.
-func (o *observation) trace(file *os.File) {
-	var listener int
-	if o.step.System, o.err = o.cell.system(); o.err == nil {
-		listener, o.err = unix.FcntlInt(uintptr(descriptorOf(file)), unix.F_DUPFD_CLOEXEC, 0) // for Trace to close
-	}
-	if release(file); o.err != nil {
+func (o *observation) trace(listener int) {
+	if o.step.System, o.err = o.cell.system(); o.err != nil {
+		defer closeDescriptors(listener)
 		o.step.End()
 		return
 	}

@@ -4,26 +4,19 @@ package sandbox
 //
 // On the control socket the builder sends its settings, and gets a reply with the shelf and the FUSE connection.
 // From then on it sends one new socket for each cell. On that the supervisor replies with the cell's descriptors.
-// Each request, which comes with the step's output, then gets one reply when the step has ended, and another when
-// the cell is as new. If it will not be, the supervisor closes the socket instead, once the step's mounts are gone.
-// If the builder shuts the socket, or dies, the cell is killed.
+// Each request, which comes with the step's output, then gets a reply when the step has ended. Unless that is Ready,
+// another follows when the cell is as new. If it will not be, the supervisor closes the socket instead, once the step's
+// mounts are gone. The builder stops a step by killing its init.
 // A volume may come with a cell's socket, to take the place of its tmpfs. Three descriptors are a ping, which the
 // supervisor answers by closing them.
 
 import (
 	"cmp"
-	"encoding/gob"
 	"errors"
 	"fmt"
-	"io"
-	"net"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
-	"syscall"
-
-	"golang.org/x/sys/unix"
 
 	"github.com/quarrylabs/quarry/internal/sandbox/bpf"
 	"github.com/quarrylabs/quarry/internal/sandbox/tracer"
@@ -69,7 +62,8 @@ func (r *request) top() string {
 
 type reply struct {
 	Exit      Exit
-	Stopped   bool // killed at the builder's wish
+	Stopped   bool // its init was killed
+	Ready     bool // the cell is as new
 	Hindered  bool // see ErrHindered
 	Fault     *fault
 	Observed  *tracer.Report // if the step was observed, and got so far
@@ -113,135 +107,4 @@ func (d Dir) path() string {
 		return shelfDir + "/" + d.Name
 	}
 	return servedDir + "/" + d.Name
-}
-
-// A channel carries messages, each of which is one byte with its descriptors, and then a value.
-type channel struct {
-	*net.UnixConn
-	encoder *gob.Encoder
-	decoder *gob.Decoder
-}
-
-// newChannel returns one end, and the socket from which openChannel makes the other.
-func newChannel() (*channel, *os.File, error) {
-	pair, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
-	if err != nil {
-		return nil, nil, os.NewSyscallError("socketpair", err)
-	}
-	ours, err := openChannel(os.NewFile(uintptr(pair[0]), "channel"))
-	if err != nil {
-		closeDescriptors(pair[1])
-		return nil, nil, err
-	}
-	return ours, os.NewFile(uintptr(pair[1]), "channel"), nil
-}
-
-// openChannel closes socket.
-func openChannel(socket *os.File) (*channel, error) {
-	defer release(socket)
-	conn, err := net.FileConn(socket)
-	if err != nil {
-		return nil, err
-	}
-	return &channel{conn.(*net.UnixConn), gob.NewEncoder(conn), gob.NewDecoder(unbuffered{conn})}, nil
-}
-
-// unbuffered keeps a decoder from reading into the next message, and losing its descriptors, as it would
-// without a ReadByte.
-type unbuffered struct{ io.Reader }
-
-func (u unbuffered) ReadByte() (byte, error) {
-	var b [1]byte
-	_, err := io.ReadFull(u.Reader, b[:])
-	return b[0], err
-}
-
-func (c *channel) send(value any, files ...*os.File) error {
-	if err := sendFiles(c.UnixConn, files...); err != nil {
-		return err
-	}
-	return c.encoder.Encode(value)
-}
-
-func (c *channel) receive(value any) ([]*os.File, error) {
-	_, files, err := receiveFiles(c.UnixConn)
-	if err == nil {
-		err = c.decoder.Decode(value)
-	}
-	if err != nil {
-		releaseAll(files)
-		return nil, err
-	}
-	return files, nil
-}
-
-func (c *channel) reply() (r reply, files []*os.File, err error) {
-	if files, err = c.receive(&r); err != nil {
-		return reply{}, nil, fmt.Errorf("no answer from the sandbox's supervisor: %w", err)
-	} else if r.Fault != nil {
-		return reply{}, nil, r.Fault
-	}
-	return r, files, nil
-}
-
-func sendFiles(conn *net.UnixConn, files ...*os.File) error {
-	var fds []int
-	for _, file := range files {
-		fds = append(fds, descriptorOf(file))
-	}
-	_, _, err := conn.WriteMsgUnix([]byte{0}, unix.UnixRights(fds...), nil)
-	return err
-}
-
-// receiveFiles reads one byte. Its error is EMFILE if descriptors were lost.
-func receiveFiles(conn *net.UnixConn) (mark byte, files []*os.File, err error) {
-	const mostFiles = 3
-	data, rights := make([]byte, 1), make([]byte, unix.CmsgSpace(mostFiles*4))
-	n, length, flags, _, err := conn.ReadMsgUnix(data, rights)
-	if err != nil || n == 0 {
-		return 0, nil, cmp.Or(err, io.EOF)
-	}
-	messages, _ := unix.ParseSocketControlMessage(rights[:length]) // the kernel wrote them
-	for _, message := range messages {
-		fds, _ := unix.ParseUnixRights(&message)
-		for _, fd := range fds {
-			files = append(files, os.NewFile(uintptr(fd), "received"))
-		}
-	}
-	if flags&unix.MSG_CTRUNC != 0 {
-		releaseAll(files)
-		return 0, nil, os.NewSyscallError("receive a descriptor", unix.EMFILE)
-	}
-	return data[0], files, nil
-}
-
-// pipe returns a read end for Go's poller, and a write end that blocks, as other programs expect.
-func pipe() (read, write *os.File, err error) {
-	var ends [2]int
-	if err := unix.Pipe2(ends[:], unix.O_CLOEXEC); err != nil {
-		return nil, nil, os.NewSyscallError("pipe", err)
-	}
-	_, _ = unix.FcntlInt(uintptr(ends[0]), unix.F_SETFL, unix.O_NONBLOCK) // or else reading takes a thread
-	return os.NewFile(uintptr(ends[0]), "pipe"), os.NewFile(uintptr(ends[1]), "pipe"), nil
-}
-
-// descriptorOf leaves the file's mode alone, unlike File.Fd. It returns -1 for a closed file.
-func descriptorOf(file syscall.Conn) int {
-	number := -1
-	if raw, err := file.SyscallConn(); err == nil {
-		_ = raw.Control(func(fd uintptr) { number = int(fd) })
-	}
-	return number
-}
-
-func closeDescriptors(fds ...int) {
-	for _, fd := range fds {
-		_ = unix.Close(fd)
-	}
-}
-
-func releaseAll(files []*os.File) {
-	for _, file := range files {
-		release(file)
-	}
 }

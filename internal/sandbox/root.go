@@ -18,6 +18,7 @@ const (
 	stepRoot   = "/step"    // in a cell, what its step sees as /
 	sceneRoot  = "/scene"   // the same for a step with places
 	spaceDir   = "/space"   // in a cell, its tmpfs
+	queuesDir  = "/queues"  // in a cell, its POSIX message queues
 	servedDir  = "/served"  // the FUSE mount
 	shelfDir   = "/shelf"   // see Sandbox.Shelf
 	systemDir  = "/system"  // Config.System, as a root
@@ -52,7 +53,7 @@ type graft struct {
 
 // enterRoot builds the supervisor's root, and lets go of the host's.
 // It returns the shelf, and the FUSE connection if there is one.
-func enterRoot(config settings) ([]*os.File, error) {
+func enterRoot(config settings) ([]int, error) {
 	if err := unix.Mount("", "/", "", unix.MS_REC|unix.MS_PRIVATE, ""); err != nil {
 		return nil, fmt.Errorf("make mounts private: %w", err)
 	}
@@ -119,13 +120,14 @@ func pivot(root string) error {
 }
 
 // mountStores mounts the shelf and, if it can, FUSE.
-func mountStores(root string, config settings) ([]*os.File, error) {
-	shelf, err := newTmpfs()
+func mountStores(root string, config settings) ([]int, error) {
+	var shelf int
+	err := unix.Mount("shelf", root+shelfDir, "tmpfs", unix.MS_NOSUID|unix.MS_NODEV, tmpfsOptions()+",mode=700")
 	if err == nil {
-		err = unix.MoveMount(descriptorOf(shelf), "", unix.AT_FDCWD, root+shelfDir, unix.MOVE_MOUNT_F_EMPTY_PATH)
+		shelf, err = unix.Open(root+shelfDir, unix.O_PATH|unix.O_CLOEXEC, 0)
 	}
 	if err != nil || config.NoFuse {
-		return []*os.File{shelf}, os.NewSyscallError("mount the shelf", err)
+		return []int{shelf}, os.NewSyscallError("mount the shelf", err)
 	}
 	fd, err := unix.Open(fuseDevice, unix.O_RDWR|unix.O_CLOEXEC, 0)
 	if err == nil {
@@ -133,14 +135,14 @@ func mountStores(root string, config settings) ([]*os.File, error) {
 		options := fmt.Sprintf(format, fd, os.Getuid(), os.Getgid())
 		err = unix.Mount("quarry", root+servedDir, "fuse", unix.MS_RDONLY|unix.MS_NOSUID|unix.MS_NODEV, options)
 		if err == nil {
-			return []*os.File{shelf, os.NewFile(uintptr(fd), fuseDevice)}, nil
+			return []int{shelf, fd}, nil
 		}
 		closeDescriptors(fd)
 	}
 	if config.Guarded {
 		return nil, fmt.Errorf("mount FUSE: %w", err)
 	}
-	return []*os.File{shelf}, nil
+	return []int{shelf}, nil
 }
 
 func cutGrafts(config settings) (grafts []graft, err error) {
@@ -213,6 +215,7 @@ func (g graft) attach(root string) error {
 func furnish(root string) error {
 	errs := []error{os.WriteFile(root+usersPath, nil, 0)}
 	dirs := []string{"/proc", "/dev/pts", stepRoot, sceneRoot, spaceDir, servedDir, shelfDir, systemDir + "/etc"}
+	dirs = append(dirs, queuesDir)
 	for _, point := range mountPoints {
 		dirs = append(dirs, pointsDir+point, systemDir+point)
 	}

@@ -22,7 +22,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
 	"os"
 	"path/filepath"
 	"sync"
@@ -53,7 +52,7 @@ type Sandbox struct {
 
 	supervisor  *os.Process
 	ended       chan struct{} // closed when the supervisor has
-	control     *net.UnixConn
+	control     *channel
 	shelf, fuse *os.File
 	namespace   uint32 // the supervisor's, of process ids
 
@@ -227,8 +226,8 @@ func (s *Sandbox) explain(err error) error {
 func (s *Sandbox) Ping() {
 	if ours, theirs, err := pipe(); err == nil { // the next step will meet the error itself
 		defer release(ours)
-		_ = sendFiles(s.control, theirs, theirs, theirs)
-		release(theirs)
+		_ = s.control.hand(theirs, theirs, theirs)
+		closeDescriptors(theirs)
 		_, _ = ours.Read(make([]byte, 1))
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -43,12 +44,7 @@ func planInit(limits Limits, socket, files int) *plan {
 	cue, rights := &unix.Iovec{Base: new(byte), Len: 1}, make([]byte, unix.CmsgSpace(2*4))
 	p.message = unix.Msghdr{Iov: cue, Iovlen: 1, Control: &rights[0], Controllen: uint64(len(rights))}
 	p.receive = newCall("", unix.SYS_RECVMSG, socketFD, pin(p, &p.message))
-	p.count = []systemCall{
-		newCall("", unix.SYS_CLOSE_RANGE, spareFD, spareFD), p.open("/proc/loadavg", unix.O_RDONLY),
-		newCall("", unix.SYS_READ, spareFD, pin(p, &p.turn.loadavg), uintptr(len(p.turn.loadavg))),
-	}
-	// Every step is process 2.
-	p.tidying = append([]systemCall{closeOthers, newIPC}, p.set("/proc/sys/kernel/ns_last_pid", 1)...)
+	p.planGauges(newIPC)
 
 	tmp := p.text(stepRoot + "/tmp")
 	stat := func(into *unix.Stat_t) systemCall {
@@ -59,6 +55,45 @@ func planInit(limits Limits, socket, files int) *plan {
 	p.tmp.mount = []systemCall{p.mount("tmpfs", stepRoot+"/tmp", 0, tmpfsOptions()), stat(&p.tmp.fresh)}
 	p.tmp.unmount = p.unmount(stepRoot + "/tmp")
 	return p
+}
+
+// planGauges plans how init tells that a cell is as new. After a packet, a port can stay taken though no process is
+// left. A new IPC namespace for each step would take several locks of the whole machine. So init chooses the next id of
+// each kind of object, a choice that the first such object uses up, even if the step removes it again.
+func (p *plan) planGauges(newIPC systemCall) {
+	p.gauges = new([2]gauges)
+	now, fresh, fd := &p.gauges[0], &p.gauges[1], uintptr(keptFD-1)
+	closeLow := newCall("", unix.SYS_CLOSE_RANGE, socketFD+1, keptFD-1)
+	keep := func(path string, flags uintptr) {
+		fd++
+		p.setting = append(p.setting,
+			p.open(path, flags), newCall("", unix.SYS_DUP3, socketFD+1, fd, unix.O_CLOEXEC), closeLow)
+	}
+	read := func(into, size uintptr) systemCall { return newCall("", unix.SYS_PREAD64, fd, into, size) }
+	gauge := func(path string, now, fresh, size uintptr) {
+		keep(path, unix.O_RDONLY)
+		p.setting, p.count = append(p.setting, read(fresh, size)), append(p.count, read(now, size))
+	}
+	keep("/proc/loadavg", unix.O_RDONLY)
+	p.count = []systemCall{read(pin(p, &p.turn.loadavg), uintptr(len(p.turn.loadavg)))}
+	keep("/proc/sys/kernel/ns_last_pid", unix.O_WRONLY)
+	p.tidying = []systemCall{closeLow, newCall("", unix.SYS_PWRITE64, fd, p.text("1"), 1)} // every step is process 2
+	gauge("/proc/net/dev", pin(p, &now.devices), pin(p, &fresh.devices), unsafe.Sizeof(now.devices))
+	if !kernelIsAtLeast(5, 19) { // only root could choose ids
+		p.tidying = append(p.tidying, newIPC)
+		return
+	}
+	for i, kind := range [len(now.nextIDs)]string{"msg", "sem", "shm"} {
+		const distantID = 1 << 30 // the following ones start at 0
+		path := "/proc/sys/kernel/" + kind + "_next_id"
+		p.setting = append(p.setting, p.set(path, distantID)...)
+		gauge(path, pin(p, &now.nextIDs[i]), pin(p, &fresh.nextIDs[i]), unsafe.Sizeof(now.nextIDs[i]))
+	}
+	stat := func(into *unix.Stat_t) systemCall {
+		return newCall("", unix.SYS_NEWFSTATAT, 0, p.text(queuesDir), pin(p, into))
+	}
+	p.setting = append(p.setting, p.mount("mqueue", queuesDir, 0, ""), stat(&fresh.queues))
+	p.count = append(p.count, stat(&now.queues))
 }
 
 // planTurn plans a step's main process, and what init does around that. The plan must be unpinned even after an error.
@@ -127,8 +162,7 @@ func (p *plan) planMain(r *request, filter stepFilter, guarded bool) {
 	}
 	p.add(newCall("unblock signals", unix.SYS_RT_SIGPROCMASK, unix.SIG_SETMASK, pin(p, new(uint64)), 0, 8))
 	if r.Nice > 0 {
-		priority, _ := unix.Getpriority(unix.PRIO_PROCESS, 0) // 20 less the niceness; it cannot fail for the caller itself
-		p.add(newCall("lower the priority", unix.SYS_SETPRIORITY, unix.PRIO_PROCESS, 0, uintptr(20-priority+r.Nice)))
+		p.add(newCall("lower the priority", unix.SYS_SETPRIORITY, unix.PRIO_PROCESS, 0, uintptr(niceness()+r.Nice)))
 	}
 	if r.Announced {
 		p.add(newCall("announce the start", unix.SYS_WRITE, 1, p.text(""), 1))
@@ -138,6 +172,12 @@ func (p *plan) planMain(r *request, filter stepFilter, guarded bool) {
 		p.programs = append(p.programs, newCall("", unix.SYS_EXECVE, p.text(path), argv, env))
 	}
 }
+
+// niceness is the supervisor's, which it has from its builder.
+var niceness = sync.OnceValue(func() int {
+	priority, _ := unix.Getpriority(unix.PRIO_PROCESS, 0) // it cannot fail for the caller itself
+	return 20 - priority
+})
 
 // searchPath lists the places where a program may be, in order.
 func searchPath(program string, env []string) []string {

@@ -51,7 +51,7 @@ type supervisor struct {
 
 func supervise() error {
 	closeDescriptors(programFD)
-	control, err := openChannel(os.NewFile(controlFD, "control"))
+	control, err := openChannel(controlFD)
 	if err != nil {
 		return err
 	}
@@ -65,14 +65,14 @@ func supervise() error {
 	}
 	// With the builder's copy of the FUSE connection the only one, its death ends every wait for it.
 	err = control.send(reply{Namespace: namespaceOf("self", "pid")}, files...)
-	releaseAll(files)
+	closeDescriptors(files...)
 	for err == nil || errors.Is(err, unix.EMFILE) { // then only that one cell fails
-		if _, files, err = receiveFiles(control.UnixConn); len(files) == 1 {
+		if files, err = control.receive(new(byte)); len(files) == 1 {
 			go s.serve(files[0], nil)
 		} else if len(files) == 2 {
-			go s.serve(files[0], files[1])
+			go s.serve(files[0], os.NewFile(uintptr(files[1]), "volume"))
 		} else {
-			releaseAll(files)
+			closeDescriptors(files...)
 		}
 	}
 	if errors.Is(err, io.EOF) || errors.Is(err, unix.ECONNRESET) {
@@ -82,7 +82,7 @@ func supervise() error {
 }
 
 // isolate sets up, once, all that steps inherit. It returns the shelf, and the FUSE connection if there is one.
-func (s *supervisor) isolate() (files []*os.File, err error) {
+func (s *supervisor) isolate() (files []int, err error) {
 	unix.Umask(Umask)
 	// An ignored signal stays ignored across exec, as under nohup. A handled one is reset.
 	signal.Notify(make(chan os.Signal, 1), unix.SIGHUP, unix.SIGINT, unix.SIGTSTP, unix.SIGTTIN, unix.SIGTTOU)

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strconv"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -85,13 +86,12 @@ func tmpfsUse(tmp *unix.Statfs_t) int64 {
 func (w *watchdog) inSpace() int64 {
 	const leastFileBytes = 4096 // on average, so that empty ones cannot use up a volume's inodes
 	var space unix.Statfs_t
-	if unix.Fstatfs(descriptorOf(w.space), &space) != nil {
-		return 0
+	if !w.onDisk { // raw for the reason in channel.go
+		_, _, _ = unix.RawSyscall(unix.SYS_FSTATFS, uintptr(descriptorOf(w.space)), uintptr(unsafe.Pointer(&space)), 0)
+		return max(tmpfsUse(&space)-w.given, 0)
 	}
-	used := tmpfsUse(&space)
-	if w.onDisk {
-		used = max(int64(space.Blocks-space.Bfree)*space.Bsize, int64(space.Files-space.Ffree)*leastFileBytes)
-	}
+	_ = unix.Fstatfs(descriptorOf(w.space), &space) // or else the volume has ended
+	used := max(int64(space.Blocks-space.Bfree)*space.Bsize, int64(space.Files-space.Ffree)*leastFileBytes)
 	return max(used-w.given, 0)
 }
 
