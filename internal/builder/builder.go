@@ -93,7 +93,6 @@ func Run(stop, notice context.Context, config *cluster.NodeConfig) error {
 	defer watched.Close()
 	ctx, cancel := context.WithCancel(context.WithoutCancel(stop))
 	defer cancel()
-	defer runtime.KeepAlive(newBallast())
 	runtime.GOMAXPROCS(max(priority.Processors, minThreads))
 	roster := cluster.OpenRoster(config)
 	link, err := failover.FollowRoster(config.Credential, roster)

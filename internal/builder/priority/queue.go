@@ -26,37 +26,16 @@ const (
 // Processors is how many the process may use, whatever GOMAXPROCS is set to later.
 var Processors = runtime.GOMAXPROCS(0)
 
-// A Level is the niceness of some work. Nil stands for 0, the most urgent.
-type Level struct{ nice atomic.Int32 }
+type niceKey struct{}
 
-type levelKey struct{}
-
-// With gives the work under a context a Level of its own.
+// With gives the work under a context a niceness. Without one it has 0, the most urgent.
 func With(ctx context.Context, nice int) context.Context {
-	level := new(Level)
-	level.nice.Store(int32(nice))
-	return context.WithValue(ctx, levelKey{}, level)
+	return context.WithValue(ctx, niceKey{}, nice)
 }
 
-// Of returns the Level of the work under a context.
-func Of(ctx context.Context) *Level {
-	level, _ := ctx.Value(levelKey{}).(*Level)
-	return level
-}
-
-// Nice returns the present niceness.
-func (l *Level) Nice() int {
-	if l == nil {
-		return 0
-	}
-	return int(l.nice.Load())
-}
-
-// Inherit makes l at least as urgent as the work under ctx, which is about to wait for it.
-func (l *Level) Inherit(ctx context.Context) {
-	for want, have := Of(ctx).Nice(), l.Nice(); want < have; have = l.Nice() {
-		l.nice.CompareAndSwap(int32(have), int32(want))
-	}
+func niceOf(ctx context.Context) int {
+	nice, _ := ctx.Value(niceKey{}).(int)
+	return nice
 }
 
 // A Queue hands out a number of turns, earliest deadline first. Work of niceness 0 gets its
@@ -76,19 +55,19 @@ func NewQueue(size int) *Queue { return &Queue{size: size} }
 // A Turn belongs to one goroutine, which must not take a second.
 type Turn struct {
 	queue   *Queue
-	level   *Level
+	nice    int
 	asked   time.Time // from which its deadline counts
 	began   time.Time
 	granted chan struct{}
 }
 
-func (t *Turn) deadline() time.Time { return t.asked.Add(time.Duration(t.level.Nice()) * patience) }
+func (t *Turn) deadline() time.Time { return t.asked.Add(time.Duration(t.nice) * patience) }
 
 // Take waits for a turn, or for the end of ctx. End must follow in both cases.
 func (q *Queue) Take(ctx context.Context) *Turn {
-	t := &Turn{queue: q, level: Of(ctx), asked: time.Now()}
+	t := &Turn{queue: q, nice: niceOf(ctx), asked: time.Now()}
 	q.mu.Lock()
-	t.await(ctx, t.level.Nice() == 0)
+	t.await(ctx, t.nice == 0)
 	return t
 }
 
@@ -119,7 +98,6 @@ func (q *Queue) dispatch() {
 	q.queued.Store(len(q.waiting) > 0 || q.holders > q.size)
 }
 
-// next searches the queue, since a Level may change while it waits.
 func (q *Queue) next() int {
 	return slices.Index(q.waiting, slices.MinFunc(q.waiting, func(a, b *Turn) int { return a.deadline().Compare(b.deadline()) }))
 }
@@ -164,7 +142,7 @@ func (t *Turn) End() {
 // Workers returns how many goroutines the work under ctx should use, of so many that a large machine would.
 // More on a small one would only put more bytes ahead of a step's.
 func Workers(ctx context.Context, most int) int {
-	if Of(ctx).Nice() == Background {
+	if niceOf(ctx) == Background {
 		return min(most, Processors)
 	}
 	return min(most, 4*Processors)

@@ -43,14 +43,13 @@ func (r *rig) expect(t *testing.T, want ...string) {
 
 func TestWorkGoesByNicenessAndThenByArrival(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		r, shared := newRig(), With(t.Context(), Background)
+		r, shared := newRig(), With(t.Context(), 4)
 		r.start(With(t.Context(), Background), "background", 5)
 		r.start(shared, "shared", 5)
 		r.start(With(t.Context(), 15), "first", 5)
 		r.start(With(t.Context(), 15), "second", 5)
 		r.start(With(t.Context(), 2), "small", 5)
 		r.start(t.Context(), "critical", 10)
-		Of(shared).Inherit(With(t.Context(), 4))
 		cancelled, cancel := context.WithCancel(With(t.Context(), 1))
 		r.start(cancelled, "cancelled", 5)
 		cancel()
