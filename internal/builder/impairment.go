@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/quarrylabs/quarry/internal/beat"
 	"github.com/quarrylabs/quarry/internal/builder/health"
 	"github.com/quarrylabs/quarry/internal/builder/leases"
 	"github.com/quarrylabs/quarry/internal/monitor"
@@ -30,7 +31,7 @@ func (b *builder) probe(ctx context.Context, reach func(context.Context) error) 
 		for once() != nil && pause(ctx, eagerProbeInterval) {
 		}
 		end()
-		interval := probeInterval
+		interval := beat.Until(probeInterval)
 		if b.monitor.Probed(time.Since(began)) {
 			interval = eagerProbeInterval
 		}
@@ -44,7 +45,7 @@ func (b *builder) probe(ctx context.Context, reach func(context.Context) error) 
 
 // judge keeps the builder's state in step with its monitor, until ctx ends.
 func (b *builder) judge(ctx context.Context) {
-	for pause(ctx, health.TickInterval) {
+	for pause(ctx, beat.Until(health.TickInterval)) {
 		verdict := b.monitor.Tick(b.backlog())
 		doubtful := b.monitor.InDoubt()
 		if doubtful {

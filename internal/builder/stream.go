@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/quarrylabs/quarry/internal/beat"
 	"github.com/quarrylabs/quarry/internal/rpc"
 	"github.com/quarrylabs/quarry/internal/rpc/failover"
 	"github.com/quarrylabs/quarry/internal/wire"
@@ -49,7 +50,7 @@ func stayConnected(ctx context.Context, attend func(context.Context) error) {
 
 // resetWhenStuck applies maxBacklog until ctx ends.
 func resetWhenStuck(ctx context.Context, link *failover.Link) {
-	for pause(ctx, heartbeat/2) {
+	for pause(ctx, beat.Until(100*time.Millisecond)) {
 		link.ResetIfStuck(maxBacklog)
 	}
 }
@@ -129,8 +130,7 @@ func (m *trafficMeter) sample() {
 
 // speak batches by itself: news that arrives during one Send goes in the next.
 func (b *builder) speak(ctx context.Context, stream wire.Dispatch_WorkClient, measures <-chan int32) {
-	ticker := time.NewTicker(heartbeat)
-	defer ticker.Stop()
+	tick := beat.After(heartbeat)
 	var traffic trafficMeter
 	var processors processorMeter
 	traffic.sample()
@@ -155,8 +155,8 @@ func (b *builder) speak(ctx context.Context, stream wire.Dispatch_WorkClient, me
 			due = false
 		case padding = <-measures:
 			due = true
-		case <-ticker.C:
-			due = true
+		case <-tick:
+			due, tick = true, beat.After(heartbeat)
 			traffic.sample()
 			if processors.busy = 0; !idle { // a thousand idle builders may share one machine
 				processors.sample()

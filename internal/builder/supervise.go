@@ -12,6 +12,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/quarrylabs/quarry/internal/beat"
 	"github.com/quarrylabs/quarry/internal/builder/blobs"
 	"github.com/quarrylabs/quarry/internal/builder/execute"
 	"github.com/quarrylabs/quarry/internal/builder/health"
@@ -162,9 +163,7 @@ func (r *runner) suspect(err error) {
 
 // watch returns why the runner can serve no longer.
 func (r *runner) watch(monitor *health.Monitor) error {
-	ticker := time.NewTicker(checkInterval)
-	defer ticker.Stop()
-	results := make(chan error, 1)
+	tick, results := beat.After(checkInterval), make(chan error, 1)
 	waited := -1 // intervals since the test that is under way began
 	for {
 		doubts := r.doubts
@@ -179,7 +178,8 @@ func (r *runner) watch(monitor *health.Monitor) error {
 		case <-doubts:
 			waited = 0
 			r.jobs.Go(func() { results <- r.TestSandbox(r.ctx) })
-		case <-ticker.C:
+		case <-tick:
+			tick = beat.After(checkInterval)
 			if waited++; waited == 0 {
 				r.jobs.Go(func() {
 					defer monitor.Begin(health.DiskTest)()

@@ -167,16 +167,17 @@ func (e *Executor) TestPulse() error {
 	return e.TestDisk()
 }
 
-// TestDisk checks that the disk has room and takes a file.
+// TestDisk checks that the disk has room and takes a write.
 func (e *Executor) TestDisk() error {
 	if err := shortage.CheckDisk(e.config.Dir); err != nil {
 		return err
 	}
-	probe := e.config.Dir + "/probe"
-	if err := os.WriteFile(probe, []byte("probe\n"), 0o600); err != nil {
+	probe, err := os.OpenFile(e.config.Dir+"/probe", os.O_WRONLY|os.O_CREATE, 0o600)
+	if err != nil {
 		return err
 	}
-	return os.Remove(probe)
+	_, err = probe.WriteString("probe\n")
+	return errors.Join(err, probe.Close())
 }
 
 // TestSandbox goes through all of a run, up to a program that does not exist.

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/quarrylabs/quarry/internal/beat"
 	"github.com/quarrylabs/quarry/internal/rpc"
 )
 
@@ -37,9 +38,9 @@ func (l *Link) Named() bool {
 }
 
 func (l *Link) keepReviewing(ctx context.Context) {
-	for ticks := time.Tick(reviewInterval); ; {
+	for {
 		select {
-		case <-ticks:
+		case <-beat.After(reviewInterval):
 			l.review()
 		case <-ctx.Done():
 			return
