@@ -114,7 +114,7 @@ func (in *interpreter) step(sealed *Value, name string) map[string]*Value {
 		if value != nil && value.Recipe != nil {
 			value = File(string(value.Data))
 		}
-		if value != nil && input.Path != "." && input.Path != content.LayerPath {
+		if value != nil && input.Path != "." && input.Path != content.LayerPath && input.Path != content.ImagePath {
 			value = At(input.Path, value)
 		}
 		placed = append(placed, value)
@@ -122,9 +122,11 @@ func (in *interpreter) step(sealed *Value, name string) map[string]*Value {
 	if slices.Contains(placed, nil) {
 		return nil
 	}
-	tree := Directory(nil)
+	tree, system := Directory(nil), in.image
 	for i, value := range placed {
-		if s.Inputs[i].Path == content.LayerPath {
+		if s.Inputs[i].Path == content.ImagePath {
+			system = step.System(in.image, []content.Mount{{Path: content.ImagePath, Node: value.Node}})
+		} else if s.Inputs[i].Path == content.LayerPath {
 			tree = Cover(tree, value)
 		} else if tree = Overlay(tree, value); tree == nil {
 			in.fail(step.InputConflict)
@@ -136,7 +138,7 @@ func (in *interpreter) step(sealed *Value, name string) map[string]*Value {
 	}
 	var outputs map[string]*Value
 	if s.Program.Workspace == nil {
-		in.Steps[step.Identify(s.Program.Command(), tree.Digest, in.image)] = tree
+		in.Steps[step.Identify(s.Program.Command(), tree.Digest, system)] = tree
 		outputs = s.Program.Run(tree.Digest)
 	} else if _, outputs = s.Program.sight(tree.Node, tree.directories()); outputs != nil {
 		in.Workspaces[name] = outputs[step.WorkspaceOutput].Node

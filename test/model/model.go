@@ -51,8 +51,9 @@ type Reference struct {
 
 // A Program stands in for a process. What it does depends only on its input tree.
 type Program struct {
-	Number int
-	Traits step.Traits
+	Number   int
+	Traits   step.Traits
+	Handling step.Handling
 	// Run returns the outputs by name, or nil if the process fails.
 	Run func(tree content.Digest) map[string]*Value
 
@@ -65,7 +66,7 @@ type Program struct {
 // Command returns the command that names p.
 func (p *Program) Command() step.EncodedCommand {
 	command := step.Command{Platform: step.DefaultPlatform, CPUs: 1, Timeout: step.DefaultTimeout, Run: []string{strconv.Itoa(p.Number)}}
-	command.Workspace, command.Traits = p.Workspace, p.Traits
+	command.Workspace, command.Traits, command.Handling = p.Workspace, p.Traits, p.Handling
 	return command.Encode()
 }
 

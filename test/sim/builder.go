@@ -21,8 +21,9 @@ const (
 type builder struct {
 	*node
 	life     *builderLife
-	slowness int  // a factor on its steps' times; with 0 they are not timed
-	draining bool // as an admin wants it
+	image    content.Digest // from its next start
+	slowness int            // a factor on its steps' times; with 0 they are not timed
+	draining bool           // as an admin wants it
 }
 
 type builderLife struct {
@@ -30,6 +31,7 @@ type builderLife struct {
 	self    *builder
 	cluster *cluster
 	link    link
+	image   content.Digest
 	table   *leases.Table
 	jobs    map[leases.Name]*job
 	blobs   map[content.Ref][]byte // its local cache
@@ -41,7 +43,7 @@ type builderLife struct {
 }
 
 func newBuilder(c *cluster, index int) *builder {
-	b := &builder{}
+	b := &builder{image: image}
 	b.node = newNode(c, fmt.Sprint("builder-", index+1), b)
 	b.life = &builderLife{Process: b.Process, link: link{process: b.Process}}
 	return b
@@ -55,9 +57,10 @@ func (b *builder) boot(p *kernel.Process) {
 		Process: p, self: b, cluster: b.cluster, table: leases.NewTable("default", b.cluster.shape.slots, 1),
 		jobs: map[leases.Name]*job{}, blobs: map[content.Ref][]byte{},
 	}
+	l.image, l.table.Memory = b.image, b.cluster.shape.memory
 	b.life, l.link = l, link{process: p, onChange: l.connect}
 	p.After(p.Within(50*time.Millisecond), func() {
-		l.table.SetImage(image[:])
+		l.table.SetImage(l.image[:])
 		l.speak(false)
 	})
 	p.Every(heartbeat, func() bool {
@@ -146,6 +149,7 @@ func (l *builderLife) apply(effects leases.Effects) {
 	}
 	for _, name := range effects.Stop {
 		l.jobs[name].task.Stop()
+		l.jobs[name].running = false
 		l.table.Finish(name, leases.Fault(wire.Fault_CAUSE_ABORTED, ""))
 	}
 	l.speak(false)

@@ -5,16 +5,15 @@ import (
 	"time"
 
 	"github.com/quarrylabs/quarry/internal/content"
-	"github.com/quarrylabs/quarry/internal/dispatcher"
 	"github.com/quarrylabs/quarry/internal/leader/shard"
 	"github.com/quarrylabs/quarry/internal/step"
 	"github.com/quarrylabs/quarry/internal/wire"
 	"github.com/quarrylabs/quarry/test/model"
 )
 
-func (k *checker) stepStarts(lease *wire.Lease, tree content.Digest) {
-	id := wire.ToDigest(lease.GetId())
-	first := step.Identify(step.EncodedCommand(lease.GetCommand()), tree, image)
+func (k *checker) stepStarts(lease *wire.Lease, tree, builders content.Digest) {
+	id, system := wire.ToDigest(lease.GetId()), step.System(builders, wire.ToMounts(lease.GetInputs()))
+	first := step.Identify(step.EncodedCommand(lease.GetCommand()), tree, system)
 	if k.starts[id]++; step.InGeneration(first, lease.GetGeneration()) != id {
 		k.failf(ruleInputsFirst, "%s starts with inputs that are not those of its identity", lease.GetStepName())
 	}
@@ -41,7 +40,7 @@ func (k *checker) judge(record *wire.Build) {
 		k.failf(ruleAnswer, "%s outlasted %s, which superseded it", record.GetId(), later.GetId())
 	}
 	k.judged = record
-	want := model.Interpret(k.recipes[wire.ToRef(record.GetRequest().GetRecipe())], image)
+	want := model.Interpret(k.recipes[wire.ToRef(record.GetRequest().GetRecipe())], k.judgedImage())
 	if failure := wire.ToFailure(record.GetResult().GetFailure()); failure != nil {
 		if !k.excuses(record, want, failure) {
 			k.failf(ruleAnswer, "%s failed for no good reason: %v (the interpreter allows %v)", record.GetId(), failure, want.Failures)
@@ -74,7 +73,7 @@ func (k *checker) judge(record *wire.Build) {
 }
 
 func (k *checker) rollsDice(id step.ID, tree *model.Value) bool {
-	return tree != nil && step.Identify(k.cluster.workload.dice.Command(), tree.Digest, image) == id
+	return tree != nil && step.Identify(k.cluster.workload.dice.Command(), tree.Digest, k.judgedImage()) == id
 }
 
 func (k *checker) excuses(record *wire.Build, want model.Expectation, failure *step.Failure) bool {
@@ -82,12 +81,18 @@ func (k *checker) excuses(record *wire.Build, want model.Expectation, failure *s
 	switch failure.Name {
 	case step.Cancelled:
 		return k.cancelled[record.GetId()] || k.successor(record, false) != nil
+	case step.LimitExceeded:
+		handedBack := func(f *leaseFate) bool { return f.announced }
+		return want.Failures[failure.Name] || needed != nil && k.count(failure.ID, handedBack) >= mostHandBacks
 	case step.StepFailed:
+		if flaky := k.cluster.workload.flaky; flaky != nil { // then no other program fails
+			return needed != nil && k.count(failure.ID, (*leaseFate).failed) >= flakyAttempts
+		}
 		return want.Failures[failure.Name] && needed != nil && !k.rollsDice(failure.ID, needed)
 	case step.Nondeterministic:
 		return k.rollsDice(failure.ID, needed) && (record.GetRequest().GetCheck() || k.bytesLost || k.mayHaveExpired(record, k.trace[failure.ID]))
 	case step.BuilderLost:
-		return needed != nil && k.losses(failure.ID) >= dispatcher.MaxLosses
+		return needed != nil && k.losses(failure.ID) >= mostLosses
 	case step.NoBuilder:
 		return k.outage
 	case step.CacheUnavailable:

@@ -25,6 +25,9 @@ const (
 	ruleInputsFirst rule = "promise 3 (inputs first)"
 	ruleEnds        rule = "promise 4 (every build ends)"
 	ruleKept        rule = "promise 5 (accepted is kept)"
+	ruleOnce        rule = "the count of runs"
+	ruleShares      rule = "the order of priorities and users"
+	ruleRoom        rule = "a builder's slots and memory"
 	ruleAlive       rule = "the invariant (every wait is alive)"
 	ruleAnswer      rule = "the interpreter"
 	ruleScenario    rule = "the scenario"
@@ -57,6 +60,10 @@ type checker struct {
 	varying   map[step.ID]bool // by their commands, whatever their entries say
 	idleSince map[*leader.Build]time.Duration
 
+	granted, aborted []*leaseFate             // in this turn of a leader's loop
+	quickest         map[string]time.Duration // of the runs with each command, and with each name
+	quiet            *quietWatch              // nil if faults may strike
+
 	below    map[content.Ref]func() []content.Ref
 	promised map[content.Ref]rule
 	kept     []content.Ref // the keys of promised, in order
@@ -77,7 +84,7 @@ func newChecker(c *cluster) *checker {
 	return &checker{
 		cluster: c, tally: map[string]int{}, trace: map[step.ID]*step.Entry{}, builds: map[string]*wire.Build{},
 		recipes: map[content.Ref]*model.Value{}, cancelled: map[string]bool{},
-		varying:  map[step.ID]bool{},
+		varying: map[step.ID]bool{}, quickest: map[string]time.Duration{},
 		attempts: map[step.ID][]map[string]*model.Value{}, leases: map[step.ID][]*leaseFate{}, starts: map[step.ID]int{}, idleSince: map[*leader.Build]time.Duration{},
 		below: map[content.Ref]func() []content.Ref{}, promised: map[content.Ref]rule{}, claims: map[string]*claim{}, fastestPace: 1, rerunInVain: map[step.ID]bool{},
 	}
@@ -176,6 +183,13 @@ func (k *checker) applied(term uint64, ledger *state.State, outcomes []state.Out
 		if result := outcome.Fact.GetStepSucceeded(); result != nil {
 			k.cluster.Notef("fact %d: the result of %.4x is %s", outcome.Index, result.GetEntry().GetId(), outcome.Verdict)
 			k.tally["results "+outcome.Verdict.String()]++
+		}
+		if outcome.Fact.GetBuildRestarted() != nil && outcome.Verdict == state.Recorded {
+			k.restarted(outcome.Fact.GetBuildRestarted().GetId())
+			continue
+		}
+		if len(outcome.Fact.GetBuildAccepted().GetImages()) > 0 {
+			k.tally[tallyCanaries]++
 		}
 		if outcome.Fact.GetTimePassed() != nil {
 			k.checkRemembered(ledger)

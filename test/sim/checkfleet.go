@@ -2,10 +2,23 @@ package sim
 
 import (
 	"bytes"
+	"cmp"
+	"slices"
 
 	"github.com/quarrylabs/quarry/internal/builder/leases"
-	"github.com/quarrylabs/quarry/internal/dispatcher"
+	"github.com/quarrylabs/quarry/internal/step"
 	"github.com/quarrylabs/quarry/internal/wire"
+)
+
+// The manual's numbers are stated here again, so that a change to the dispatcher's does not change the check.
+const mostStops, mostLosses, mostHandBacks = 2, 5, 20
+
+const (
+	tallyPreemptions = "preemptions"
+	tallyBackups     = "backups"
+	tallyNotices     = "notices"
+	tallyDrained     = "ticks with a builder drained"
+	tallyOutOfMemory = "runs out of memory"
 )
 
 // successor returns a later build of the same user and group that has ended or not, as asked; or nil.
@@ -40,24 +53,75 @@ func (k *checker) noteProtected(t *term, record *wire.Build) {
 // checkStop takes a stop that the leader of a term proposes.
 func (k *checker) checkStop(stop *wire.StepStopped, term uint64) {
 	id := wire.ToDigest(stop.GetId())
-	if stop.GetTimes() > dispatcher.MaxPreemptions {
+	if stop.GetTimes() > mostStops {
 		k.failf(ruleAnswer, "%s was stopped %d times", id, stop.GetTimes())
 	}
-	k.tally["preemptions"]++
-	if len(k.leases[id]) == 0 {
+	k.tally[tallyPreemptions]++
+	runs := slices.DeleteFunc(slices.Clone(k.leases[id]), func(f *leaseFate) bool { return f.report != nil || f.aborted })
+	for _, f := range runs {
+		f.stopping = true
+	}
+	if len(runs) != 1 || runs[0].name.Term != term { // the abort will say which it was
 		return
 	}
-	last := k.leases[id][len(k.leases[id])-1]
-	if last.name.Term == term && !last.rerun && last.protector != "" && k.builds[last.protector].GetResult() == nil {
+	last := runs[0]
+	last.aborted, k.aborted = true, append(k.aborted, last)
+	if !last.lease.GetRerun() && last.protector != "" && k.builds[last.protector].GetResult() == nil {
 		k.failf(ruleAnswer, "%s was stopped, though %q waited for it", id, last.protector)
 	}
 }
 
 // announced notes that a leader has heard of a builder's leaving, so that no loss on that stream may count.
 func (k *checker) announced(stream *workStream) {
-	for _, fates := range k.leases {
-		for _, fate := range fates {
-			fate.announced = fate.announced || fate.stream == stream && !stream.end.Closed() && !fate.reported
+	for _, fate := range stream.fates {
+		fate.announced = fate.announced || !stream.end.Closed() && !fate.reported
+	}
+}
+
+// judgeTurn takes all that a leader has sent in one turn of its loop, since a stop and a lease may go on two streams.
+func (k *checker) judgeTurn(t *term) {
+	granted, aborted := k.granted, k.aborted
+	k.granted, k.aborted = nil, nil
+	for _, f := range granted {
+		k.checkRoom(f.stream)
+		for _, first := range k.leases[f.id()] {
+			if first.name.Term == f.name.Term && first.name.Serial < f.name.Serial && first.underWay() &&
+				!first.lease.GetRerun() && !f.lease.GetRerun() {
+				k.checkBackup(first, f)
+			}
 		}
 	}
+	if k.quiet != nil {
+		k.quiet.judge(t, granted, aborted)
+	}
+}
+
+// checkRoom demands that a builder has the slots and the memory that its steps have asked for.
+func (k *checker) checkRoom(stream *workStream) {
+	slots, memory := 0, int64(0)
+	for _, f := range stream.fates {
+		if f.holdsSlots() {
+			slots, memory = slots+1, memory+step.EncodedCommand(f.lease.GetCommand()).Handling().Memory
+		}
+	}
+	if has := k.cluster.shape; slots > has.slots || has.memory > 0 && memory > has.memory {
+		k.failf(ruleRoom, "%s is given %d steps that ask for %d bytes", stream.builder.Name, slots, memory)
+	}
+}
+
+// checkBackup takes a run that begins beside another. A leader whose timers run fast may be that much early.
+func (k *checker) checkBackup(first, second *leaseFate) {
+	second.backup = true
+	k.tally[tallyBackups]++
+	like := cmp.Or(k.quickest[string(first.lease.GetCommand())], k.quickest[first.String()])
+	like = min(like, cmp.Or(k.quickest[first.String()], like))
+	switch took := k.cluster.Now() - first.sent; {
+	case first.backup || first.backedUp:
+		k.failf(ruleOnce, "%s gets a second backup", first)
+	case first.stream.builder == second.stream.builder:
+		k.failf(ruleOnce, "%s runs twice at once on %s", first, first.stream.builder.Name)
+	case like == 0 || float64(took) <= 2*float64(like)*k.fastestPace:
+		k.failf(ruleOnce, "%s gets a backup after %v, and the quickest of its likes took %v", first, took, like)
+	}
+	first.backedUp = true
 }

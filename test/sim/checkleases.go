@@ -1,6 +1,10 @@
 package sim
 
 import (
+	"cmp"
+	"slices"
+	"time"
+
 	"github.com/quarrylabs/quarry/internal/builder/leases"
 	"github.com/quarrylabs/quarry/internal/step"
 	"github.com/quarrylabs/quarry/internal/wire"
@@ -8,49 +12,92 @@ import (
 
 // A leaseFate is what became of a lease, whatever the leader believes.
 type leaseFate struct {
-	name     leases.Name
-	stream   *workStream
-	rerun    bool
-	arrived  bool
-	reported bool
-	answered bool // on the same stream, and with no fault of the builder's
+	lease  *wire.Lease
+	name   leases.Name
+	stream *workStream
+	sent   time.Duration
+	report *wire.Report // on any stream
 
-	announced bool   // the leader has heard that its builder leaves
-	protector string // a build above batch that has waited for it
+	arrived   bool
+	storing   bool
+	reported  bool // on the same stream
+	answered  bool // that too, and with no fault of the builder's
+	aborted   bool
+	stopping  bool // a stop of its step was proposed, so the leader may have given its slots away
+	announced bool // the leader has heard that its builder leaves
+
+	backup, backedUp bool   // it began beside another run; another began beside it
+	protector        string // a build above batch that has waited for it
 }
 
-func (k *checker) leased(stream *workStream, sent []*wire.Lease) (fates []*leaseFate) {
-	for _, lease := range sent {
-		id, fate := wire.ToDigest(lease.GetId()), &leaseFate{name: leases.NameOf(lease.GetName()), stream: stream}
-		fate.rerun = lease.GetRerun()
-		k.leases[id], fates = append(k.leases[id], fate), append(fates, fate)
-		if lease.GetBackedUp() {
-			k.tally["backups"]++
+func (f *leaseFate) String() string { return string(f.lease.GetStepName()) }
+func (f *leaseFate) id() step.ID    { return wire.ToDigest(f.lease.GetId()) }
+func (f *leaseFate) underWay() bool {
+	return !f.reported && !f.aborted && !f.stopping && !f.stream.end.Closed()
+}
+
+func (f *leaseFate) holdsSlots() bool { return f.underWay() && !f.storing }
+func (f *leaseFate) succeeded() bool  { return f.report.GetSuccess() != nil }
+func (f *leaseFate) failed() bool     { return f.report.GetFailure() != nil && !f.report.GetOutOfMemory() }
+
+// count returns how many of a step's leases pass a test.
+func (k *checker) count(id step.ID, test func(*leaseFate) bool) (count int) {
+	for _, fate := range k.leases[id] {
+		if test(fate) {
+			count++
 		}
+	}
+	return count
+}
+
+func (f *leaseFate) isAmong(names []*wire.LeaseName) bool {
+	return slices.ContainsFunc(names, func(name *wire.LeaseName) bool { return leases.NameOf(name) == f.name })
+}
+
+// sent takes a leader's message, and returns the fates of its leases.
+func (k *checker) sent(stream *workStream, message *wire.LeaderMessage) (fates []*leaseFate) {
+	for _, lease := range message.GetLeases() {
+		fate := &leaseFate{lease: lease, name: leases.NameOf(lease.GetName()), stream: stream, sent: k.cluster.Now()}
+		k.leases[fate.id()], fates = append(k.leases[fate.id()], fate), append(fates, fate)
 		if lease.GetAudit() {
 			k.tally["audits"]++
+		}
+	}
+	stream.fates, k.granted = append(stream.fates, fates...), append(k.granted, fates...)
+	for _, fate := range stream.fates {
+		if !fate.aborted && fate.isAmong(message.GetAborts()) {
+			fate.aborted, k.aborted = true, append(k.aborted, fate)
 		}
 	}
 	return fates
 }
 
-func (k *checker) reported(stream *workStream, reports []*wire.Report) {
-	for _, report := range reports {
+// heard takes a builder's message, as the leader gets it.
+func (k *checker) heard(stream *workStream, message *wire.BuilderMessage) {
+	for _, fate := range stream.fates {
+		fate.storing = fate.storing || fate.isAmong(message.GetStoring())
+	}
+	for _, report := range message.GetReports() {
 		handedBack := report.GetFault() != nil && report.GetFault().GetCause() == wire.Fault_CAUSE_BUILDER
 		for _, fate := range k.leases[wire.ToDigest(report.GetLease().GetId())] {
-			if fate.stream == stream && fate.name == leases.NameOf(report.GetLease().GetName()) {
+			if fate.name != leases.NameOf(report.GetLease().GetName()) {
+				continue
+			}
+			if fate.report = report; fate.stream == stream {
 				fate.answered, fate.reported = !handedBack, true
+			}
+			if took := time.Duration(report.GetSuccess().GetTiming().GetRun()) * time.Microsecond; took > 0 {
+				for _, key := range []string{string(fate.lease.GetCommand()), fate.String()} {
+					k.quickest[key] = min(took, cmp.Or(k.quickest[key], took))
+				}
 			}
 		}
 	}
 }
 
 // losses counts the builders that died with a step's lease, or had it and then failed or lost the leader.
-func (k *checker) losses(id step.ID) (count int) {
-	for _, fate := range k.leases[id] {
-		if !fate.answered && !fate.announced && (fate.arrived || !fate.stream.builder.Alive()) {
-			count++
-		}
-	}
-	return count
+func (k *checker) losses(id step.ID) int {
+	return k.count(id, func(f *leaseFate) bool {
+		return !f.answered && !f.announced && (f.arrived || !f.stream.builder.Alive())
+	})
 }

@@ -13,7 +13,7 @@ import (
 	"github.com/quarrylabs/quarry/test/sim/kernel"
 )
 
-// image is the system image of every builder.
+// image is the system image of every builder, until an upgrade.
 var image = step.StampImage(content.Sum([]byte("image")))
 
 // A shape says how a cluster is made.
@@ -22,6 +22,7 @@ type shape struct {
 	logBytes                            uint64 // little makes followers catch up by checkpoint
 	memoBytes                           int64  // 0 makes evaluators forget at once
 	buildsBytes                         int64  // little makes evaluations evict each other; 0 is plenty
+	memory                              int64  // of each builder; 0 is plenty
 	auditShare                          float64
 	heavy                               bool // builders report that inputs were large, so placement waits for warm ones
 	maxBuilds                           int

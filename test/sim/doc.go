@@ -7,7 +7,7 @@
 // the sandbox is mirrored here, and each such file names what it mirrors.
 //
 // A step's process is a function of its input tree, from test/model. Admission, credentials, the sandbox, staging, sealing, large
-// blobs, changing images and damage to a scheduler's tables are absent.
+// blobs, gateways and damage to a scheduler's tables are absent.
 //
 // # A storm
 //
@@ -71,6 +71,15 @@
 //
 // TestStormsOfAFleet adds priorities, builds that supersede others, builders that get notice, and one that is ten times slower.
 // No step that a build above batch waits for may be stopped, none more than twice, and no announced loss may count.
+// In every run, a builder gets no more than its slots and memory. A step gets one backup at most, elsewhere, and
+// only after twice the time of the quickest of its likes.
+//
+//   - TestStormsOfShares and TestStormsOfStops have no faults. After each turn of the leader's loop, each slot must
+//     have gone to the right priority and user, and batch steps must have been stopped just as far as allowed.
+//   - TestStormsOfAFullFarm has backups, drains, memory and attempts. Without faults, each extra run needs a reason.
+//   - TestStormsOfSpotBuilders hands steps back over and over. Only the twentieth time may fail a build.
+//   - TestStormsOfAnUpgrade restarts every node, and builders come back with another behaviour or system. No build
+//     may fail for that, and each must have all its steps from the image in its record.
 //
 // # Zones
 //

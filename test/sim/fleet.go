@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/quarrylabs/quarry/internal/builder/leases"
-	"github.com/quarrylabs/quarry/internal/wire"
 	"github.com/quarrylabs/quarry/test/sim/kernel"
 )
 
@@ -19,7 +18,7 @@ func fleetStorm(c *cluster) {
 		o := &order{
 			user: fmt.Sprint("user-", c.Random.IntN(2)), key: fmt.Sprint(i), recipe: c.workload.randomRecipe(),
 			check: c.Chance(5), group: kernel.Pick(c.Kernel, []string{"", "", "a", "b"}),
-			priority: kernel.Pick(c.Kernel, []wire.Priority{wire.Batch, wire.Batch, wire.Normal, wire.Urgent}),
+			priority: kernel.Pick(c.Kernel, priorities),
 		}
 		c.Schedule(c.Within(length), func() { c.users.build(o) })
 	}
@@ -43,22 +42,30 @@ func fleetStorm(c *cluster) {
 
 // giveNotice mirrors SIGTERM. The machine may go before the builder has handed its steps back.
 func (n *nemesis) giveNotice() {
-	victim := kernel.Pick(n.Kernel, n.builders)
-	l, grace := victim.life, n.Within(time.Second)
-	if !victim.up() || !l.Alive() {
+	if victim, grace := kernel.Pick(n.Kernel, n.builders), n.Within(time.Second); victim.up() {
+		n.dismiss(victim, grace, n.Within(2*grace+time.Millisecond))
+	}
+}
+
+// dismiss has a builder hand its steps back after its grace, and replaces it once it has stayed so long.
+func (n *nemesis) dismiss(victim *builder, grace, stay time.Duration) {
+	l := victim.life
+	if !l.Alive() {
 		return
 	}
 	n.Notef("%s gets notice", victim.Name)
-	n.checker.tally["notices"]++
+	n.checker.tally[tallyNotices]++
 	l.After(0, func() { l.table.Leave(); l.speak(false) })
 	l.After(grace, func() { l.apply(l.table.Quit()) })
-	n.Schedule(n.Within(2*grace+time.Millisecond), func() {
+	n.Schedule(stay, func() {
 		if l.Alive() {
 			victim.kill()
 			victim.start()
 		}
 	})
 }
+
+const longRun = 20 * time.Second
 
 // runTime begins a step's process, and returns how long that takes.
 func (j *job) runTime() time.Duration {
@@ -68,5 +75,8 @@ func (j *job) runTime() time.Duration {
 	}
 	j.builder.table.CountExecution(leases.NameOf(j.lease.GetName()))
 	j.took = time.Duration(slowness) * (j.cluster.workload.spread + took) / 2
+	if long := j.cluster.workload.long; long != nil && string(j.lease.GetCommand()) == string(long.Command()) {
+		j.took = longRun
+	}
 	return j.took
 }

@@ -31,6 +31,7 @@ type job struct {
 	reports *model.Value // nil if it declares none
 	upload  *content.Upload
 	took    time.Duration // if it is timed
+	running bool          // its process is
 
 	directories map[content.Ref]*content.Directory // of its inputs
 	seen        model.Observation                  // of a workspace step
@@ -123,15 +124,21 @@ func (j *job) execute(tree content.Digest) error {
 	c, self, command := j.cluster, j.builder.self, step.EncodedCommand(j.lease.GetCommand())
 	id := wire.ToDigest(j.lease.GetId())
 	c.Notef("%s runs %s (%.8s, rerun: %t)", self.Name, j.lease.GetStepName(), id.Hex(), j.lease.GetRerun())
-	c.checker.stepStarts(j.lease, tree)
+	c.checker.stepStarts(j.lease, tree, j.builder.image)
+	j.running = true
 	j.task.Sleep(j.runTime())
+	err := j.mishap()
+	if j.running = false; err != nil {
+		return err
+	}
 	if command == c.workload.poison.Command() {
 		self.kill()
 		c.Schedule(c.Within(time.Second), self.start)
 		j.task.WaitFor(func() bool { return false })
 	}
 	if command.HasWorkspace() {
-		j.seen = c.workload.project.Program(command).Observe(wire.ToMounts(j.lease.GetInputs()), j.directory, image)
+		inputs := wire.ToMounts(j.lease.GetInputs())
+		j.seen = c.workload.project.Program(command).Observe(inputs, j.directory, j.builder.image)
 		j.outputs = j.seen.Outputs
 	} else {
 		j.outputs = c.workload.run(command, tree)
@@ -188,7 +195,12 @@ func (j *job) report(err error) *wire.Report {
 		return &wire.Report{Outcome: &wire.Report_Success{Success: success}}
 	}
 	if failure, ok := errors.AsType[*step.Failure](err); ok {
-		return &wire.Report{Outcome: &wire.Report_Failure{Failure: wire.FromFailure(failure)}}
+		report := &wire.Report{Outcome: &wire.Report_Failure{Failure: wire.FromFailure(failure)}}
+		if errors.Is(err, errOutOfMemory) {
+			j.cluster.checker.tally[tallyOutOfMemory]++
+			report.OutOfMemory, report.PeakMemory = true, builderMemory-hungryMemory
+		}
+		return report
 	}
 	j.cluster.Notef("%s hands back %s: %v", j.builder.Name, j.lease.GetStepName(), err)
 	report := leases.Fault(wire.Fault_CAUSE_BUILDER, err.Error())

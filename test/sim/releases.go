@@ -27,7 +27,7 @@ func (w *workload) addTests() {
 	w.tested = &model.Program{Run: w.steady.Run, Traits: step.Traits{Reports: reports}}
 	w.stamping = &model.Program{Traits: step.Traits{Reports: reports, Unreproducible: true}}
 	w.stamping.Run = func(tree content.Digest) map[string]*model.Value {
-		return k.recordedAttempt(k.generationOf(step.Identify(w.stamping.Command(), tree, image)))
+		return k.recordedAttempt(k.generationOf(step.Identify(w.stamping.Command(), tree, k.judgedImage())))
 	}
 	w.programs[w.tested.Command()], w.programs[w.stamping.Command()] = w.tested, w.stamping
 }

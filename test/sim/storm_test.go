@@ -73,7 +73,7 @@ func TestStormsOfWorkspaceSteps(t *testing.T) {
 	})
 }
 
-func runStorms(t *testing.T, seeds uint64, script func(*cluster)) {
+func runStorms(t *testing.T, seeds uint64, script func(*cluster)) map[string]int {
 	t.Helper()
 	var mu sync.Mutex
 	tally := map[string]int{}
@@ -91,6 +91,7 @@ func runStorms(t *testing.T, seeds uint64, script func(*cluster)) {
 	for _, what := range slices.Sorted(maps.Keys(tally)) {
 		t.Logf("%9d %s", tally[what], what)
 	}
+	return tally
 }
 
 func TestSeedReplaysItsRun(t *testing.T) {

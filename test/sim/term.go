@@ -39,10 +39,11 @@ type workStream struct {
 	builder    *builderLife
 	connection fleet.Connection
 	greeted    bool
+	fates      []*leaseFate // of the leases that went on it
 }
 
 func (s *workStream) Send(message *wire.LeaderMessage) {
-	fates := s.builder.cluster.checker.leased(s, message.GetLeases())
+	fates := s.builder.cluster.checker.sent(s, message)
 	s.end.Send(func() {
 		for _, fate := range fates {
 			fate.arrived = true
@@ -127,7 +128,7 @@ func (t *term) drainBuilders() {
 		switch {
 		case builders.Named(b.Name) == nil:
 		case b.draining && builders.Drain(b.Name) == "":
-			t.cluster.checker.tally["ticks with a builder drained"]++
+			t.cluster.checker.tally[tallyDrained]++
 		case !b.draining && t.replica.State().Builder(b.Name).GetDraining():
 			builders.Undrain(b.Name)
 		}
@@ -170,6 +171,7 @@ func (t *term) turn() {
 		event()
 	}
 	t.leader.Flush()
+	t.cluster.checker.judgeTurn(t)
 	t.cluster.checker.waitsAreAlive(t)
 }
 
@@ -179,7 +181,7 @@ func (t *term) receive(stream *workStream, message *wire.BuilderMessage) {
 	case t.ended:
 		stream.HangUp()
 	case stream.greeted:
-		t.cluster.checker.reported(stream, message.GetReports())
+		t.cluster.checker.heard(stream, message)
 		t.post(func() { t.leader.Dispatcher.Receive(stream.connection, message) })
 	default:
 		stream.greeted = true

@@ -30,6 +30,7 @@ type order struct {
 	user, key string
 	recipe    *model.Value
 	check     bool
+	canary    bool
 	priority  wire.Priority
 	group     string
 
@@ -42,7 +43,7 @@ func (o *order) id() string { return o.user + "/" + o.key }
 func (o *order) request() *wire.BuildRequest {
 	return &wire.BuildRequest{
 		User: []byte(o.user), Recipe: wire.FromRef(o.recipe.Ref), Check: o.check,
-		Priority: o.priority, Supersede: []byte(o.group),
+		Priority: o.priority, Supersede: []byte(o.group), Canary: o.canary,
 	}
 }
 

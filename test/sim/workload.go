@@ -29,6 +29,9 @@ type workload struct {
 	// These are nil unless addTests has been called.
 	tested   *model.Program // steady, with other reports at every run
 	stamping *model.Program // dice that say so, with reports too
+	// These are nil unless addSizes has been called.
+	flaky, hungry *model.Program
+	long          *model.Program // if not nil, it takes longRun where steps are timed
 }
 
 func newWorkload(c *cluster) *workload {
@@ -41,7 +44,7 @@ func newWorkload(c *cluster) *workload {
 	w.failing = w.define(func(content.Digest) map[string]*model.Value { return nil })
 	// To the interpreter, the right roll is the one that the trace has.
 	w.dice = w.define(func(tree content.Digest) map[string]*model.Value {
-		return c.checker.recordedAttempt(step.Identify(w.dice.Command(), tree, image))
+		return c.checker.recordedAttempt(step.Identify(w.dice.Command(), tree, c.checker.judgedImage()))
 	})
 	return w
 }

@@ -12,6 +12,10 @@ const (
 	storms           = "TestStorms"
 	collectingStorms = "TestCollectingStorms"
 	zoneStorms       = "TestStormsOfZones"
+	shareStorms      = "TestStormsOfShares"
+	farmStorms       = "TestStormsOfAFullFarm"
+	spotStorms       = "TestStormsOfSpotBuilders"
+	upgradeStorms    = "TestStormsOfAnUpgrade"
 	movingPartitions = "TestStormsOfMovingPartitions"
 )
 
@@ -280,5 +284,85 @@ var bugs = []bug{
 		"a lost zone whose nodes wait for each other", "internal/cache/repair/plan.go",
 		"|| s.Spread && len(zones) == 1", "|| false && len(zones) == 1",
 		"TestALostZoneIsRemoved",
+	},
+	{
+		"a farm: a lower priority without its tenth", "internal/dispatcher/queue/priority.go",
+		"return len(c.waiting) > 0 && c.held < q.floor()", "return false",
+		shareStorms,
+	},
+	{
+		"a farm: priorities that all count alike", "internal/dispatcher/queue/priority.go",
+		"case next == nil,", "case next == nil, c.held < next.held,",
+		shareStorms,
+	},
+	{
+		"a farm: a batch step that is never stopped", "internal/dispatcher/preempt.go",
+		"if s.Priority() == wire.Batch || !mayPreempt(t.pool) {", "if true {",
+		shareStorms,
+	},
+	{
+		"a farm: a stop within the tenth", "internal/dispatcher/queue/priority.go",
+		"return q.class(priority).held - q.floor()", "return q.class(priority).held",
+		shareStorms,
+	},
+	{
+		"a farm: a third stop", "internal/dispatcher/preempt.go",
+		"MaxPreemptions = 2", "MaxPreemptions = 3",
+		"TestStormsOfStops",
+	},
+	{
+		"a farm: a backup before its time", "internal/dispatcher/backup.go",
+		"case a.began == 0 || like.Runs == 0:\n\t\treturn false", "case a.began == 0 || like.Runs == 0:\nreturn true",
+		farmStorms,
+	},
+	{
+		"a farm: a second backup", "internal/dispatcher/backup.go",
+		"!t.backedUp && !t.rerun && len(t.attempts) == 1 &&", "!t.rerun &&",
+		farmStorms,
+	},
+	{
+		"a farm: memory that is not set aside", "internal/dispatcher/size.go",
+		"Memory: command.Handling().Memory}", "Memory: 0}",
+		farmStorms,
+	},
+	{
+		"a farm: a step that gets no more memory", "internal/dispatcher/report.go",
+		"case d.giveMore(t, a, report):", "case false:",
+		farmStorms,
+	},
+	{
+		"a farm: an attempt too few", "internal/dispatcher/report.go",
+		"t.failed <= t.retries", "t.failed < t.retries",
+		farmStorms,
+	},
+	{
+		"a farm: an attempt too many", "internal/dispatcher/report.go",
+		"t.failed <= t.retries", "t.failed <= t.retries+1",
+		farmStorms,
+	},
+	{
+		"a farm: a builder that leaves and counts as dead", "internal/dispatcher/losses.go",
+		"if t.handBacks++;", "if t.losses++;",
+		spotStorms,
+	},
+	{
+		"a farm: too few hand-backs", "internal/dispatcher/losses.go",
+		"MaxHandBacks = 20", "MaxHandBacks = 10",
+		spotStorms,
+	},
+	{
+		"a farm: a build that waits for the last release's builders", "internal/dispatcher/restart.go",
+		"if widest == nil || waited < strandedAfter {", "if true {",
+		upgradeStorms,
+	},
+	{
+		"a farm: a builder that runs steps of another behaviour", "test/sim/builder.go",
+		"l.table.SetImage(l.image[:])", "l.table.SetImage(image[:])",
+		upgradeStorms,
+	},
+	{
+		"a farm: an evaluator that takes no later behaviour", "internal/evaluator/record.go",
+		">= oldestBehaviour", "== oldestBehaviour",
+		upgradeStorms,
 	},
 }
