@@ -41,7 +41,7 @@ func Flags(bazelrc string) map[string]string {
 }
 
 // Dial connects as Bazel would with those flags.
-func Dial(flags map[string]string) (*Client, error) {
+func Dial(flags map[string]string, options ...grpc.DialOption) (*Client, error) {
 	own, badKey := tls.LoadX509KeyPair(flags["tls_client_certificate"], flags["tls_client_key"])
 	authority, err := os.ReadFile(flags["tls_certificate"])
 	if err := cmp.Or(badKey, err); err != nil {
@@ -50,7 +50,8 @@ func Dial(flags map[string]string) (*Client, error) {
 	config := &tls.Config{Certificates: []tls.Certificate{own}, RootCAs: x509.NewCertPool()}
 	config.RootCAs.AppendCertsFromPEM(authority)
 	address := strings.TrimPrefix(flags["remote_executor"], "grpcs://")
-	conn, err := grpc.NewClient("passthrough:///"+address, grpc.WithTransportCredentials(credentials.NewTLS(config)))
+	options = append(options, grpc.WithTransportCredentials(credentials.NewTLS(config)))
+	conn, err := grpc.NewClient("passthrough:///"+address, options...)
 	return &Client{
 		repb.NewActionCacheClient(conn), repb.NewCapabilitiesClient(conn), repb.NewContentAddressableStorageClient(conn),
 		repb.NewExecutionClient(conn), bytestream.NewByteStreamClient(conn), conn,

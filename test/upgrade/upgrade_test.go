@@ -1,8 +1,11 @@
+// Package upgrade_test upgrades real clusters, node by node, to a program that stands for the next release.
 package upgrade_test
 
 import (
 	"context"
 	"fmt"
+	"os/exec"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -19,6 +22,17 @@ const (
 	// longEnough is more than a leader waits before it raises the protocol.
 	longEnough = 13 * time.Second
 )
+
+func TestMain(m *testing.M) { harness.Main(m) }
+
+func buildNext(t *testing.T) string {
+	program := filepath.Join(t.TempDir(), "quarry")
+	build := exec.Command("go", "run", "-C", harness.SourcePath(t, "."), "./test/upgrade/next", program)
+	if output, err := build.CombinedOutput(); err != nil {
+		t.Fatalf("building the next release: %v\n%s", err, output)
+	}
+	return program
+}
 
 type farm struct {
 	*harness.Cluster

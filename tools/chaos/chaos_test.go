@@ -20,6 +20,12 @@ import (
 // mustPass runs a cluster under faults for some seconds, and returns the directory of the run.
 func mustPass(t *testing.T, flags ...string) string {
 	t.Helper()
+	struck := func(v *audit.Verdict) bool { return v.Faults >= 2 } // one comes before the check
+	return mustProve(t, struck, append([]string{"run"}, flags...)...)
+}
+
+func mustProve(t *testing.T, enough func(*audit.Verdict) bool, args ...string) string {
+	t.Helper()
 	if testing.Short() {
 		t.Skip("runs a cluster for half a minute")
 	}
@@ -28,12 +34,12 @@ func mustPass(t *testing.T, flags ...string) string {
 	if out, err := exec.Command("go", "build", "-o", program, "github.com/quarrylabs/quarry/cmd/quarry").CombinedOutput(); err != nil {
 		t.Fatalf("building quarry: %v\n%s", err, out)
 	}
-	verdict, err := execute(t.Context(), append([]string{"run", "--quarry", program, "--dir", dir}, flags...))
+	verdict, err := execute(t.Context(), append(args, "--quarry", program, "--dir", dir))
 	if err != nil {
 		t.Fatal(err)
 	}
 	verdict.Print(t.Output())
-	if len(verdict.Violations) > 0 || verdict.Faults < 2 { // one comes before the check
+	if len(verdict.Violations) > 0 || !enough(verdict) {
 		logs, _ := filepath.Glob(filepath.Join(dir, "cluster", "logs", "*"))
 		for _, path := range logs {
 			text, _ := os.ReadFile(path)
@@ -58,6 +64,24 @@ func TestPromisesHoldThroughPartitions(t *testing.T) {
 func TestPromisesHoldThroughTheLossOfZones(t *testing.T) {
 	mustPass(t, "--loopback", "--seed=1", "--duration=15s", "--clients=3", "--pause=400ms", "--shared-steps=0",
 		"--zones=3", "--caches=6", "--faults=zone-wipe,zone-relapse")
+}
+
+func TestPromisesHoldThroughAnUpgrade(t *testing.T) {
+	next := filepath.Join(t.TempDir(), "next")
+	if !testing.Short() {
+		if out, err := exec.Command("go", "run", "-C", "../..", "./test/upgrade/next", next).CombinedOutput(); err != nil {
+			t.Fatalf("building the next release: %v\n%s", err, out)
+		}
+	}
+	mustPass(t, "--loopback", "--seed=1", "--duration=20s", "--clients=2", "--pause=700ms", "--shared-steps=0",
+		"--upgrade-to", next, "--faults=drain,switch")
+}
+
+func TestEveryRunHasAReason(t *testing.T) {
+	if _, err := os.Stat("/proc/thread-self/children"); err != nil {
+		t.Skip("this kernel does not list a process's children")
+	}
+	mustProve(t, func(v *audit.Verdict) bool { return v.Stops > 0 }, "fleet", "--starve=0", "--builders=2", "--slots=3")
 }
 
 // TestPromisesHoldThroughFaults is a short run that needs no privileges. Its record is then doctored in one way after

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	cryptorand "crypto/rand"
 	"fmt"
@@ -22,14 +23,15 @@ var priorities = []string{"", "batch", "", "batch", "urgent"}
 type load struct {
 	client    record.Client
 	sites     []record.Site // among which the clients are spread
+	programs  []string      // and so they are among these releases
 	seed      uint64
 	clients   int
 	pause     time.Duration // the mean rest between one client's scenarios
 	retention time.Duration // 0 if nothing will be collected
 
-	later     func(time.Duration, func() error) // acts at a later time, unless the load has ended
-	run       string
-	scenarios atomic.Int64
+	later              func(time.Duration, func() error) // acts at a later time, unless the load has ended
+	run                string
+	scenarios, actions atomic.Int64
 }
 
 // until starts scenarios until stop is closed, and returns when the last has ended.
@@ -62,15 +64,15 @@ func (l *load) until(ctx context.Context, stop <-chan struct{}) error {
 	}
 	for i := range l.clients {
 		rng, client := rand.New(rand.NewPCG(l.seed, uint64(i)+1)), l.client
-		client.Site = l.sites[i%len(l.sites)]
+		client.Site, client.Program = l.sites[i%len(l.sites)], l.programs[i%len(l.programs)]
 		repeat(func() time.Duration { return time.Millisecond + time.Duration(2*rng.Float64()*float64(l.pause)) },
 			func() error { return l.scenario(session{ctx: ctx, client: client}, rng) })
 	}
-	if l.retention > 0 {
-		rng, r := rand.New(rand.NewPCG(l.seed, 0)), &release{load: l}
-		repeat(func() time.Duration { return time.Duration(3 * rng.Float64() * float64(l.retention)) },
-			func() error { return r.revisit(ctx) })
-	}
+	rng, r := rand.New(rand.NewPCG(l.seed, 0)), &release{load: l}
+	repeat(func() time.Duration {
+		return time.Duration(3 * rng.Float64() * float64(cmp.Or(l.retention, 5*time.Second)))
+	},
+		func() error { return r.revisit(ctx) })
 	// Snapshots thin out as the trace grows, so that the record stays linear in it.
 	began := time.Now()
 	repeat(func() time.Duration { return max(time.Second, time.Since(began)/10) }, func() error {
@@ -82,6 +84,9 @@ func (l *load) until(ctx context.Context, stop <-chan struct{}) error {
 
 // scenario submits one job and follows it to its end, as some user might.
 func (l *load) scenario(s session, rng *rand.Rand) error {
+	if s.client.Bazelrc != "" && rng.IntN(4) == 0 {
+		return l.action(s, rng)
+	}
 	n := int(l.scenarios.Add(1))
 	oneIn := func(n int) bool { return rng.IntN(n) == 0 }
 	job := workload.Job{
@@ -95,8 +100,13 @@ func (l *load) scenario(s session, rng *rand.Rand) error {
 		job.Detach, job.Endless = true, oneIn(2)
 	case oneIn(7):
 		job.Flaw = workload.Flaws[rng.IntN(len(workload.Flaws))]
+	case oneIn(3):
+		job.Shape = []workload.Shape{workload.Coin, workload.Rooted, workload.Observed}[n%3]
 	case oneIn(2):
 		job.Shape = workload.Witness
+	}
+	if superseded := cancel && oneIn(2); superseded || !cancel && oneIn(4) {
+		job.Group = fmt.Sprint("branch-", rng.IntN(2))
 	}
 	if !cancel && oneIn(6) {
 		job.Key = ""
@@ -106,6 +116,7 @@ func (l *load) scenario(s session, rng *rand.Rand) error {
 		age(&job, rng)
 	}
 
+	s.client.Reports = job.Shape == workload.Coin
 	submitted := time.Now()
 	build := s.submit(job)
 	if build.ID == "" {
@@ -113,7 +124,7 @@ func (l *load) scenario(s session, rng *rand.Rand) error {
 	}
 	if cancel {
 		time.Sleep(time.Duration(rng.IntN(400)) * time.Millisecond)
-		if s.ask(record.OpCancel, build.ID).Exit != 0 {
+		if !s.cancel(job, build.ID) {
 			return s.err
 		}
 	}
@@ -136,7 +147,7 @@ func (l *load) scenario(s session, rng *rand.Rand) error {
 		return s.err
 	}
 	if l.retention > 0 && oneIn(2) {
-		l.revisit(s.ctx, build.ID, submitted, rng)
+		l.revisit(s, build.ID, submitted, rng)
 	}
 	steps, _ := record.Lines[record.Step](s.ask(record.OpSteps, build.ID))
 	if len(steps) > 0 {
@@ -149,7 +160,7 @@ func (l *load) scenario(s session, rng *rand.Rand) error {
 			break
 		}
 	}
-	if build.State == record.Succeeded && oneIn(5) {
+	if build.State == record.Succeeded && job.Shape != workload.Coin && oneIn(5) {
 		job.Check, job.Detach, job.Key = true, false, fmt.Sprint(l.run, "-check-", n)
 		if s.submit(job).State == record.Failed {
 			s.ask(record.OpConflicts, "")
@@ -166,11 +177,23 @@ type session struct {
 }
 
 func (s *session) submit(job workload.Job) record.Build {
-	var e record.Event
+	return record.Answer[record.Build](s.send(job))
+}
+
+func (s *session) send(job workload.Job) (e record.Event) {
 	if s.err == nil {
 		e, s.err = s.client.Submit(s.ctx, job)
 	}
-	return record.Answer[record.Build](e)
+	return e
+}
+
+// cancel reports whether the job's build must now end. One of a group is superseded instead.
+func (s *session) cancel(job workload.Job, id string) bool {
+	if job.Group == "" {
+		return s.ask(record.OpCancel, id).Exit == 0
+	}
+	job.Endless, job.Detach, job.Key = false, false, job.Key+"-next"
+	return s.submit(job).ID != ""
 }
 
 func (s *session) ask(op record.Op, subject string) (e record.Event) {

@@ -54,10 +54,10 @@ func execute(ctx context.Context, args []string) (verdict *audit.Verdict, err er
 	here := record.Site{Name: machine, Config: os.Getenv("QUARRY_CONFIG")}
 	add("load", "Record load on the cluster that QUARRY_CONFIG names",
 		func(s settings) (*audit.Verdict, error) { return s.recorded(ctx, here, s.load) },
-		clientFlags, recordFlags, loadFlags, retentionFlag(0))
+		clientFlags, recordFlags, loadFlags, retentionFlag(0), gatewayFlag(0))
 	add("check", "After the faults, complete a record from that cluster and judge it",
 		func(s settings) (*audit.Verdict, error) { return s.recorded(ctx, here, s.check) },
-		clientFlags, recordFlags, clockFlags, retentionFlag(0))
+		clientFlags, recordFlags, clockFlags, retentionFlag(0), gatewayFlag(0))
 	add("judge", "Judge a completed record again, without the cluster",
 		func(s settings) (*audit.Verdict, error) {
 			events, err := record.Read(s.record)
@@ -65,7 +65,13 @@ func execute(ctx context.Context, args []string) (verdict *audit.Verdict, err er
 		}, recordFlags, clockFlags, retentionFlag(0))
 	add("run", "Start a cluster, strike it with faults under load, and check",
 		func(s settings) (*audit.Verdict, error) { return s.run(ctx) },
-		clientFlags, loadFlags, clusterFlags(3, 4), faultFlags, retentionFlag(0))
+		clientFlags, loadFlags, clusterFlags(3, 4), faultFlags, retentionFlag(0), gatewayFlag(1))
+	add("fleet", "Start a cluster, and account for every run under priorities, memory and starved builders",
+		func(s settings) (*audit.Verdict, error) { return s.fleet(ctx) },
+		clientFlags, clusterFlags(3, 4), func(f *pflag.FlagSet, s *settings) {
+			f.Uint64Var(&s.seed, "seed", 1, "for the choice of builders")
+			f.IntVar(&s.starvings, "starve", 6, "how often to starve builders, for 30 s; any needs root")
+		})
 	add("soak", "Start a cluster with a short retention, print each node's disk and memory under steady load, and check",
 		func(s settings) (*audit.Verdict, error) { return s.soak(ctx) },
 		clientFlags, loadFlags, clusterFlags(2, 2), retentionFlag(time.Minute), func(f *pflag.FlagSet, s *settings) {
@@ -105,6 +111,12 @@ func retentionFlag(initial time.Duration) flagGroup {
 	}
 }
 
+func gatewayFlag(initial int) flagGroup {
+	return func(f *pflag.FlagSet, s *settings) {
+		f.IntVar(&s.shape.Gateways, "gateways", initial, "how many gateways; with any, clients also call as Bazel does")
+	}
+}
+
 func loadFlags(f *pflag.FlagSet, s *settings) {
 	f.Uint64Var(&s.seed, "seed", 1, "for the choice of builds and faults")
 	f.DurationVar(&s.duration, "duration", time.Minute, "how long to start new work")
@@ -135,9 +147,8 @@ func faultFlags(f *pflag.FlagSet, s *settings) {
 	// placement, repair or witnesses. The gain is unmeasured; see journal/zones.md.
 	f.IntVar(&s.shape.Zones, "zones", 0, "into how many zones the nodes are dealt: 3 or more, with two cache nodes each")
 	// Has the faults strike a cluster of two releases. Off, since it needs a second program. Turn it on before a
-	// release, with the last one as --quarry, if both have one step.Behaviour: the judge assumes one image.
-	// See journal/upgrades.md.
-	f.StringVar(&s.next, "upgrade-to", "", "the path of the `program` with which nodes start again")
+	// release, with the last one as --quarry. See journal/upgrades.md.
+	f.StringVar(&s.next, "upgrade-to", "", "the path of the `program` of the next release")
 	f.IntVar(&s.sharedSteps, "shared-steps", 1500, "how many steps several builds share before the faults, each of which must run once")
 	f.DurationVar(&s.shape.Lifetime, "lifetime", 0, "the lifetime of the cluster's credentials")
 }

@@ -2,68 +2,53 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"log/slog"
-	"maps"
-	"os"
 
 	"github.com/quarrylabs/quarry/tools/chaos/record"
 	"github.com/quarrylabs/quarry/tools/chaos/workload"
 )
 
-// A release is a user who comes back after any part of three retention times. Their pinned build must give what it
-// gave, and their unreproducible recipe must build, from one run of each step. The record's rules allow for neither,
-// so this judges the answers itself, and records only problems.
+// A release is a user who pins a build and an image, and comes back after any part of three retention times. They
+// fetch that build, build on that image without storing it again, and repeat a recipe that is not reproducible.
 type release struct {
 	*load
-	pinned string
-	files  map[string]workload.File
+	build, image string // once pinned
+	visits       int
 }
 
-func (r *release) revisit(ctx context.Context) (err error) {
-	s := session{ctx: ctx, client: r.client}
-	if s.client.Log, err = record.Append(os.DevNull); err != nil {
-		return err
+func (r *release) revisit(ctx context.Context) error {
+	s := &session{ctx: ctx, client: r.client}
+	job := func(shape workload.Shape, revision int) workload.Job {
+		return workload.Job{Run: r.run + "-release", Shape: shape, Revision: revision, User: "operator"}
 	}
-	branch := workload.Job{Run: r.run + "-release", Shape: workload.Witness, User: "operator", Varying: true}
-	if e, built := r.build(&s, branch); built {
-		want, _ := branch.Expected(e.Files)
-		r.demand(maps.Equal(e.Files, want), e, "a build mixes two runs of an unreproducible step")
+	r.visits++
+	varying, rooted := job(workload.Witness, 0), job(workload.Rooted, r.visits*workload.Images)
+	varying.Varying, rooted.Reference = true, r.image
+	if passing := s.submit(varying); passing.State == record.Succeeded && r.pin(s, "passing", passing.ID) != "" {
+		s.ask(record.OpUnpin, r.pinName("passing"))
 	}
-	if branch.Revision++; r.pinned == "" {
-		r.pin(&s, branch)
-	} else if e := s.ask(record.OpWait, r.pinned); s.err == nil && e.Exit != record.ExitUnreachable {
-		r.demand(maps.Equal(e.Files, r.files), e, "a pinned build does not give what it gave")
-		slog.Info("fetched a pinned build", "build", r.pinned)
+	if e := s.send(rooted); r.image == "" && e.Op == record.OpBuild && e.Exit == 0 {
+		r.image = r.pin(s, "image", e.Job.Reference)
 	}
-	return errors.Join(s.err, s.client.Log.Close())
+	if r.build != "" {
+		s.fetchAll(r.build)
+	} else if built := s.submit(job(workload.Witness, r.visits)); built.State == record.Succeeded {
+		r.build = r.pin(s, "build", built.ID)
+	}
+	s.ask(record.OpPins, "")
+	return s.err
 }
 
-func (r *release) build(s *session, job workload.Job) (e record.Event, built bool) {
+func (r *release) pinName(kind string) string { return fmt.Sprint(r.run, "-", kind, "-", r.visits) }
+
+// pin returns its target, or "" if that may not be pinned.
+func (r *release) pin(s *session, kind, target string) string {
+	var e record.Event
 	if s.err == nil {
-		e, s.err = s.client.Submit(s.ctx, job)
+		e, s.err = s.client.Pin(s.ctx, r.pinName(kind), target)
 	}
-	build := record.Answer[record.Build](e)
-	r.demand(build.Failure.Name != "nondeterministic", e, "an unreproducible step was compared")
-	return e, build.State == record.Succeeded && e.Exit == 0
-}
-
-func (r *release) pin(s *session, job workload.Job) {
-	if e, built := r.build(s, job); built {
-		id := record.Answer[record.Build](e).ID
-		var pinning record.Event
-		if pinning, s.err = s.client.Pin(s.ctx, id); s.err == nil && pinning.Exit == 0 {
-			r.pinned, r.files = id, e.Files
-		}
+	if s.err != nil || e.Exit != 0 {
+		return ""
 	}
-}
-
-func (r *release) demand(holds bool, e record.Event, otherwise string) {
-	if !holds {
-		r.client.Log.Add(record.Event{
-			Op: record.OpProblem, Subject: string(record.OutputsKept), Start: e.Start, End: e.End,
-			Stderr: fmt.Sprintf("%s: exit %d, %s%s", otherwise, e.Exit, e.Stdout, e.Stderr),
-		})
-	}
+	return target
 }

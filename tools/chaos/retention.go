@@ -1,7 +1,6 @@
 package main
 
 import (
-	"context"
 	"math/rand/v2"
 	"time"
 
@@ -27,22 +26,26 @@ func age(job *workload.Job, rng *rand.Rand) {
 
 // revisit fetches all of a build again near the end of its retention time. Now and
 // then it comes long after, to show that something is collected.
-func (l *load) revisit(ctx context.Context, id string, submitted time.Time, rng *rand.Rand) {
+func (l *load) revisit(s session, id string, submitted time.Time, rng *rand.Rand) {
 	wait := l.retention * 9 / 10
 	if rng.IntN(10) == 0 {
 		wait = l.retention * 2
 	}
 	l.later(wait-time.Since(submitted), func() error {
-		s := session{ctx: ctx, client: l.client}
-		if record.Answer[record.Build](s.ask(record.OpWait, id)).State != record.Succeeded {
-			return s.err
-		}
-		steps, _ := record.Lines[record.Step](s.ask(record.OpSteps, id))
-		for _, step := range steps {
-			for _, digest := range step.Digests() {
-				s.ask(record.OpCat, digest)
-			}
-		}
+		s.client.Site = l.client.Site
+		s.fetchAll(id)
 		return s.err
 	})
+}
+
+func (s *session) fetchAll(id string) {
+	if record.Answer[record.Build](s.ask(record.OpWait, id)).State != record.Succeeded {
+		return
+	}
+	steps, _ := record.Lines[record.Step](s.ask(record.OpSteps, id))
+	for _, step := range steps {
+		for _, digest := range step.Digests() {
+			s.ask(record.OpCat, digest)
+		}
+	}
 }

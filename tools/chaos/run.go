@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -33,6 +34,7 @@ type settings struct {
 	clocks   audit.Clocks
 
 	shape                         faults.Shape
+	starvings                     int
 	nonVoters, sharedSteps        int
 	loopback                      bool
 	faults                        []string
@@ -51,8 +53,26 @@ func (s settings) recorded(ctx context.Context, site record.Site, prove proof) (
 	if err != nil {
 		return nil, err
 	}
-	verdict, err := prove(ctx, record.Client{Program: s.program, Site: site, Patience: s.patience, Log: log})
+	client := record.Client{Program: s.program, Site: site, Patience: s.patience, Log: log}
+	if s.shape.Gateways > 0 {
+		prove = withGateway(prove)
+	}
+	verdict, err := prove(ctx, client)
 	return verdict, errors.Join(err, log.Close())
+}
+
+func withGateway(prove proof) proof {
+	return func(ctx context.Context, client record.Client) (*audit.Verdict, error) {
+		keys, err := os.MkdirTemp("", "chaos-keys-")
+		if err != nil {
+			return nil, err
+		}
+		defer os.RemoveAll(keys)
+		if client, err = client.Gateway(ctx, keys); err != nil {
+			return nil, err
+		}
+		return prove(ctx, client)
+	}
 }
 
 // local runs a proof against a new cluster. The record and the cluster's files stay in s.dir.
@@ -60,12 +80,11 @@ func (s settings) local(ctx context.Context, prove func(*faults.Cluster) proof) 
 	if entries, _ := os.ReadDir(s.dir); len(entries) > 0 {
 		return nil, fmt.Errorf("%s is not empty", s.dir)
 	}
-	program, err := exec.LookPath(s.program)
-	if err != nil {
-		return nil, err
-	}
-	if s.program, err = filepath.Abs(program); err != nil {
-		return nil, err
+	var err error
+	for _, program := range []*string{&s.program, &s.next} {
+		if *program, err = locate(*program); err != nil {
+			return nil, err
+		}
 	}
 	if s.dir, err = filepath.Abs(s.dir); err != nil {
 		return nil, err
@@ -81,16 +100,29 @@ func (s settings) local(ctx context.Context, prove func(*faults.Cluster) proof) 
 	}
 	defer cluster.Stop()
 	if s.next != "" {
-		if err := cluster.UpgradeTo(s.next); err != nil {
-			return nil, err
-		}
+		cluster.UpgradeTo(s.next)
 	}
 	s.record = filepath.Join(s.dir, "record.jsonl")
 	return s.recorded(ctx, cluster.Operator, prove(cluster))
 }
 
+// locate returns the absolute path of a program, if one is named.
+func locate(program string) (string, error) {
+	if program == "" {
+		return "", nil
+	}
+	path, err := exec.LookPath(program)
+	if err != nil {
+		return "", err
+	}
+	return filepath.Abs(path)
+}
+
 func (s settings) newLoad(client record.Client, sites ...record.Site) *load {
-	return &load{client: client, sites: sites, seed: s.seed, clients: s.clients, pause: s.pause, retention: s.clocks.Retention}
+	return &load{
+		client: client, sites: sites, programs: []string{s.program, cmp.Or(s.next, s.program)},
+		seed: s.seed, clients: s.clients, pause: s.pause, retention: s.clocks.Retention,
+	}
 }
 
 func (s settings) load(ctx context.Context, client record.Client) (*audit.Verdict, error) {

@@ -20,13 +20,9 @@ func newFan(width int) workload.Job {
 func share(ctx context.Context, client record.Client, width int) error {
 	const builds, cancelled = 8, 6
 	s := session{ctx: ctx, client: client}
-	executions := func() int {
-		time.Sleep(record.StatusAge)
-		return record.Answer[record.Status](s.ask(record.OpStatus, "")).Executions
-	}
 	job := newFan(width)
 	job.Detach = true
-	began, before := time.Now(), executions()
+	began, before := time.Now(), s.executions()
 	var ids []string
 	for i := range builds {
 		job.User, job.Key = users[i%len(users)], fmt.Sprint(job.Run, "-", i)
@@ -39,11 +35,16 @@ func share(ctx context.Context, client record.Client, width int) error {
 		s.ask(record.OpWait, id)
 	}
 	_, steps := job.Expected(nil)
-	if ran := executions() - before; ran != steps && s.err == nil {
+	if ran := s.executions() - before; ran != steps && s.err == nil {
 		client.Log.Add(record.Event{
 			Op: record.OpProblem, Subject: string(record.RunsOnce), Start: began, End: time.Now(),
 			Stderr: fmt.Sprintf("builds %v share %d steps, and the builders ran %d", ids, steps, ran),
 		})
 	}
 	return s.err
+}
+
+func (s *session) executions() int {
+	time.Sleep(record.StatusAge)
+	return record.Answer[record.Status](s.ask(record.OpStatus, "")).Executions
 }

@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/quarrylabs/quarry/tools/chaos/record"
+	"github.com/quarrylabs/quarry/tools/chaos/workload"
 )
 
 // errGaveUp ends a collection from a cluster that does not answer. The verdict lists what was left out.
@@ -47,7 +48,10 @@ func Collect(ctx context.Context, client record.Client, parallel int, retention 
 			return all
 		},
 		func(h *history) []question {
-			all := []question{{record.OpTrace, record.AllEntries}, {record.OpConflicts, ""}}
+			all := []question{{record.OpTrace, record.AllEntries}, {record.OpConflicts, ""}, {record.OpPins, ""}}
+			for action := range h.keptActions() {
+				all = append(all, question{record.OpLookUp, action})
+			}
 			for digest := range h.promised() {
 				all = append(all, question{record.OpCat, digest})
 			}
@@ -61,9 +65,18 @@ func Collect(ctx context.Context, client record.Client, parallel int, retention 
 		}
 		group, ctx := errgroup.WithContext(ctx)
 		group.SetLimit(parallel)
-		for _, q := range round(replayWithin(events, retention)) {
+		h := replayWithin(events, retention)
+		actions := h.keptActions()
+		ask := func(client record.Client, q question) (record.Event, error) {
+			if q.op == record.OpLookUp {
+				return client.Act(ctx, q.op, *actions[q.subject].Job)
+			}
+			client.Reports = q.op == record.OpWait && h.builds[q.subject].job.Shape == workload.Coin
+			return client.Ask(ctx, q.op, q.subject)
+		}
+		for _, q := range round(h) {
 			group.Go(func() error {
-				e, err := client.Ask(ctx, q.op, q.subject)
+				e, err := ask(client, q)
 				if err == nil && (e.Exit == record.ExitUnreachable || e.Exit == record.Hung) {
 					return errGaveUp
 				}

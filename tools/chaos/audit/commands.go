@@ -15,7 +15,7 @@ func (v *Verdict) commands(h *history) {
 		case record.OpFault:
 			v.Faults++
 			continue
-		case record.OpOutage:
+		case record.OpOutage, record.OpRun, record.OpCount, record.OpBazelrc:
 			continue
 		case record.OpProblem:
 			v.Broke(record.Promise(e.Subject), "at %s: %s", e.End.UTC().Format(time.TimeOnly), e.Stderr)
@@ -88,6 +88,10 @@ func (v *Verdict) exitCode(e record.Event) {
 		if e.Exit == record.ExitUsage {
 			return // refused, and repeated until it works
 		}
+	case record.OpUnpin:
+		return // a repeat finds no such pin, and the rule on pins sees whether it is gone
+	case record.OpPin:
+		promise = record.Pinned
 	case record.OpCat:
 		promise = record.OutputsKept
 	case record.OpSteps, record.OpCancel:

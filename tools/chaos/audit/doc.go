@@ -53,7 +53,25 @@
 //     gets in within three tries, with another recipe under a refused key.
 //   - The user who floods is refused first. Check: A user who offers a tenth of the capacity is never refused.
 //
-// This check leaves these to the end-to-end tests and the simulator: fair shares,
+// # Later promises
+//
+//   - Promise 6. No build fails in an upgrade. Check: With --upgrade-to, nodes and clients of two releases are mixed.
+//     A random recipe may then have one result for each, and the cluster must at last take the new protocol.
+//   - A builder that leaves in order did not die. Check: spot excuses no builder_lost. After 20 notices it excuses
+//     limit_exceeded.
+//   - Only a later build of the same user and group supersedes one. Check: On each cancelled build. Some that are
+//     superseded would never end otherwise.
+//   - What put stored, and what is pinned, is kept. Check: As a build's outputs are. No loss is excused under a pin.
+//   - An unreproducible step runs anew only once its outputs are gone. Check: A witness that says so may change only
+//     after a retention time unused.
+//   - A report is of the last attempt, and a step fails only after all its attempts. Check: On each coin.
+//   - An image counts in an identity, and a workspace generator's recipe is sealed anew. Check: By their outputs.
+//   - A gateway names only bytes that it has, and takes no client's result. Check: Each result is fetched at once. An
+//     action has one, which is a hit after the faults. A failure is never a hit.
+//   - Only two stops of a batch step, or one backup of an overdue step, add runs. Each priority gets its turn, and no
+//     builder more than its memory. Check: chaos fleet watches the steps' processes, and the executions in status.
+//
+// This check leaves these to the end-to-end tests and the simulator: exact shares,
 // that unneeded steps are stopped, the limits, credentials, the sandbox, how long a fault delays a build, restores, and what
 // happens after an operator overrules a wait or two histories meet.
 package audit

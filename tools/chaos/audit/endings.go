@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"strings"
@@ -40,7 +41,7 @@ func (v *Verdict) ending(h *history, b *build) {
 	switch {
 	case b.job.Endless:
 		want = "cancelled"
-	case b.job.Check && b.job.Shape == workload.Witness:
+	case b.job.Check && b.job.Shape == workload.Witness && !h.foundNoEntry(b):
 		want = "nondeterministic"
 	}
 	switch {
@@ -51,10 +52,13 @@ func (v *Verdict) ending(h *history, b *build) {
 		}
 	case failure.Name == "cancelled":
 		v.Cancelled++
-		if b.cancelled.IsZero() || b.cancelled.After(b.end.End) {
+		if (b.cancelled.IsZero() || b.cancelled.After(b.end.End)) && !h.maySupersede(b) {
 			v.Broke(record.BuildsEnd, "build %s of %+v was cancelled by nobody", b.id, b.job)
 		}
-	case failure.Name == "builder_lost" && h.mostDeaths(b.submitted, b.end.End) >= 5,
+	case failure.Name == "step_failed" && b.job.Shape == workload.Coin: // see reports
+		v.Failed++
+	case failure.Name == "limit_exceeded" && h.notices(b.submitted, b.end.End) >= 20,
+		failure.Name == "builder_lost" && h.mostDeaths(b.submitted, b.end.End) >= 5,
 		h.longOutage(shortOf[failure.Name], b.submitted, b.end.End):
 		v.Failed++
 		v.Excused++
@@ -65,6 +69,57 @@ func (v *Verdict) ending(h *history, b *build) {
 				b.submitted.UTC().Format("15:04:05.000"), b.end.End.UTC().Format("15:04:05.000"), failure, want)
 		}
 	}
+}
+
+// foundNoEntry reports whether a check succeeded as the first build of its recipe on the builders of another release.
+func (h *history) foundNoEntry(b *build) bool {
+	sent := h.submissions[b.submission()].from
+	older := func(step record.Step) bool { return step.Recorded.Before(sent) }
+	return h.releases > 1 && b.result.State == record.Succeeded && !slices.ContainsFunc(b.steps(), older)
+}
+
+// A submission is all tries of one user's key, or one command without a key.
+type submission struct{ user, group, key string }
+
+func submissionOf(e record.Event) submission {
+	return submission{e.Job.User, e.Job.Group, cmp.Or(e.Job.Key, e.Start.String())}
+}
+
+func (b *build) submission() submission { return submissionOf(b.answers[0]) }
+
+// findSubmissions returns the span in which each was accepted, if it was.
+func (h *history) findSubmissions() map[submission]span {
+	spans, answered := map[submission]span{}, map[submission]bool{}
+	for _, e := range h.events {
+		if e.Op != record.OpBuild || e.Job == nil || answered[submissionOf(e)] {
+			continue
+		}
+		s := submissionOf(e)
+		spans[s], answered[s] = span{cmp.Or(spans[s].from, e.Start), e.End}, record.Answer[record.Build](e).ID != ""
+	}
+	return spans
+}
+
+// maySupersede reports whether another build of the same user and group can have been accepted while b ran.
+func (h *history) maySupersede(b *build) bool {
+	own, all := b.submission(), h.submissions
+	for other, s := range all {
+		if own.group != "" && other.user == own.user && other.group == own.group && other.key != own.key &&
+			s.to.After(all[own].from) && s.from.Before(b.end.End) {
+			return true
+		}
+	}
+	return false
+}
+
+// notices counts the builders that were told to leave during a span.
+func (h *history) notices(from, to time.Time) (count int) {
+	for _, e := range h.events {
+		if e.Op == record.OpFault && e.End.After(from) && e.Start.Before(to) {
+			count += strings.Count(strings.Join(e.Args, " "), record.Notice)
+		}
+	}
+	return count
 }
 
 // blamesRightly reports whether the failure of a step's process names the flawed step, and quotes its last output.

@@ -11,10 +11,17 @@ import (
 
 // history is a record, arranged by build.
 type history struct {
-	events  []record.Event // by their ends
-	builds  map[string]*build
-	outages []record.Event
-	mishaps []record.Event
+	events      []record.Event // by their ends
+	builds      map[string]*build
+	outages     []record.Event
+	mishaps     []record.Event
+	puts        []record.Event // that succeeded
+	pins        []*pin
+	submissions map[submission]span
+
+	releases int       // that the nodes have run
+	upgraded time.Time // when the last node left the first
+	horizon  time.Time // what was last used before it may be gone
 	// underWay is, for each recipe, from its first submission to its first success. All its entries were made then.
 	underWay map[string]span
 	gone     int // questions that came after the retention time, and found nothing
@@ -34,7 +41,7 @@ type build struct {
 }
 
 func replay(events []record.Event) *history {
-	h := &history{events: slices.Clone(events), builds: map[string]*build{}, underWay: map[string]span{}}
+	h := &history{events: slices.Clone(events), builds: map[string]*build{}, underWay: map[string]span{}, releases: 1}
 	slices.SortStableFunc(h.events, func(a, b record.Event) int { return a.End.Compare(b.End) })
 	for _, e := range h.events {
 		if e.Op == record.OpOutage {
@@ -42,6 +49,16 @@ func replay(events []record.Event) *history {
 		}
 		if e.Op == record.OpMishap {
 			h.mishaps = append(h.mishaps, e)
+		}
+		if e.Op == record.OpPut && e.Exit == 0 {
+			h.puts = append(h.puts, e)
+		}
+		if e.Op == record.OpFault && slices.Contains(e.Args, record.Upgrade) {
+			h.releases, h.upgraded = 2, e.End
+		}
+		if e.Op == record.OpPin || e.Op == record.OpUnpin {
+			h.notePin(e)
+			continue
 		}
 		id := e.Subject
 		if e.Op == record.OpBuild && e.Job != nil {
@@ -54,6 +71,7 @@ func replay(events []record.Event) *history {
 		}
 	}
 	h.findSpans()
+	h.submissions = h.findSubmissions()
 	return h
 }
 
@@ -107,12 +125,19 @@ func (b *build) fetched() (files map[string]workload.File) {
 	return files
 }
 
-// promised returns the digests that the builds keep, but for those that have lapsed.
+// promised returns the digests that the builds and puts keep, but for those that have lapsed.
 func (h *history) promised() map[string]bool {
 	all := map[string]bool{}
 	for _, b := range h.builds {
 		if !b.lapsed {
 			maps.Copy(all, b.promised())
+		}
+	}
+	for _, put := range h.puts {
+		if put.Start.After(h.horizon) || len(h.pinsOf(record.Answer[record.Stored](put).Reference)) > 0 {
+			for _, digest := range storedBy(put) {
+				all[digest] = true
+			}
 		}
 	}
 	return all

@@ -66,7 +66,8 @@ func (v *Verdict) listings(b *build) {
 		how := map[string]string{}
 		for _, step := range lines[record.Step](e) {
 			how[step.ID] = step.How
-			if want := b.job.Printed(step.Name, files); files != nil && step.Log != want {
+			want := b.job.Printed(step.Name, files)
+			if files != nil && step.Log != want && b.job.Shape != workload.Coin {
 				v.Broke(record.OutputsKept, "%s gives %s the log %q; want %q", cite(e), step.Name, step.Log, want)
 			}
 		}

@@ -1,39 +1,50 @@
 package audit
 
 import (
+	"maps"
 	"slices"
 	"time"
 
 	"github.com/quarrylabs/quarry/tools/chaos/record"
 )
 
-// replayWithin is replay without the questions that found a build or a digest gone when it may have been.
+// replayWithin is replay without the questions that found a build or content gone when it may have been.
 // The promise runs from a build's end, which only the cluster knows, so it is counted from the submission.
 func replayWithin(events []record.Event, retention time.Duration) *history {
 	h := replay(events)
 	if retention == 0 || len(events) == 0 {
 		return h
 	}
-	submitted := map[string]time.Time{} // of each build, and the latest build that needed each digest
-	for _, b := range h.builds {
-		submitted[b.id] = b.submitted
-		for digest := range b.promised() {
-			if submitted[digest].Before(b.submitted) {
-				submitted[digest] = b.submitted
+	used := map[string]time.Time{} // when each build, reference and digest was last submitted or stored
+	pinned := map[string][]*pin{}
+	use := func(holder string, at time.Time, digests ...string) {
+		for _, subject := range append(digests, holder) {
+			if used[subject].Before(at) {
+				used[subject] = at
 			}
+			pinned[subject] = append(pinned[subject], h.pinsOf(holder)...)
 		}
+	}
+	for _, b := range h.builds {
+		use(b.id, b.submitted, slices.Collect(maps.Keys(b.promised()))...)
+	}
+	for _, put := range h.puts {
+		use(record.Answer[record.Stored](put).Reference, put.Start, storedBy(put)...)
 	}
 	last := h.events[len(h.events)-1].End
 	h = replay(slices.DeleteFunc(h.events, func(e record.Event) bool {
-		since, known := submitted[e.Subject]
+		since, known := used[e.Subject]
 		// Beside a silent cache node, cat cannot tell that a blob was collected.
-		gone := e.Exit > 0 && (e.Exit != record.ExitUnreachable || e.Op == record.OpCat && e.Start.Sub(since) > retention) &&
-			(e.Op != record.OpWait || record.Answer[record.Build](e).State != record.Failed)
-		return known && gone && e.End.Sub(since) > retention
+		gone := e.Exit > 0 && record.Answer[record.Build](e).State != record.Failed &&
+			(e.Exit != record.ExitUnreachable || e.Op == record.OpCat && e.Start.Sub(since) > retention) &&
+			(e.Op != record.OpBuild || e.Exit == record.ExitUsage)
+		return known && gone && e.End.Sub(since) > retention &&
+			!slices.ContainsFunc(pinned[e.Subject], func(p *pin) bool { return p.covers(e) })
 	}))
-	h.gone = len(events) - len(h.events)
+	h.gone, h.horizon = len(events)-len(h.events), last.Add(-retention)
 	for _, b := range h.builds {
-		b.lapsed = last.Sub(b.submitted) > retention
+		b.lapsed = b.submitted.Before(h.horizon) &&
+			!slices.ContainsFunc(h.pinsOf(b.id), func(p *pin) bool { return p.released.IsZero() })
 	}
 	return h
 }

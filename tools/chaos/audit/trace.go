@@ -77,24 +77,8 @@ func (v *Verdict) trace(h *history, clocks Clocks) map[string]sighting {
 		}
 	}
 	v.Entries = len(entries)
-	v.sameRecipeSameOutputs(h)
+	v.sameRecipeSameOutputs(h, clocks.Retention)
 	return entries
-}
-
-// sameRecipeSameOutputs checks that all builds of one recipe agree, however random its steps are.
-func (v *Verdict) sameRecipeSameOutputs(h *history) {
-	firsts := map[string]*build{}
-	for _, b := range h.builds {
-		if b.result.State != record.Succeeded {
-			continue
-		}
-		if first := firsts[b.job.Name()]; first == nil {
-			firsts[b.job.Name()] = b
-		} else if !maps.Equal(first.result.Outputs, b.result.Outputs) {
-			v.Broke(record.WriteOnce, "one recipe gave other outputs in build %s, %s, than in build %s, %s. Has the system image changed between them?",
-				first.id, cite(first.end), b.id, cite(b.end))
-		}
-	}
 }
 
 // conflicts checks that each conflict is a random step's and agrees with the trace, that none disappears, and that

@@ -25,6 +25,8 @@ type Verdict struct {
 	Digests, Files, Entries, Snapshots   int
 	Conflicts, Orderings                 int
 	Commands, Unreachable, Faults        int
+	Actions, Pins, Reports               int
+	Stops, Backups                       int           // where runs were watched
 	Excused                              int           // builds that failed by faults beyond the bounds
 	Gone                                 int           // when asked for after the retention time
 	Slowest                              time.Duration // of all commands
@@ -38,6 +40,7 @@ func Judge(events []record.Event, clocks Clocks) *Verdict {
 	v.keys(h)
 	for _, b := range h.builds {
 		v.ending(h, b)
+		v.reports(b)
 		if b.result.State == record.Succeeded {
 			v.files(b)
 			v.listings(b)
@@ -45,6 +48,9 @@ func Judge(events []record.Event, clocks Clocks) *Verdict {
 		}
 	}
 	v.digests(h)
+	v.pins(h)
+	v.actions(h, clocks.Retention)
+	v.episodes(h)
 	v.conflicts(h, v.trace(h, clocks), clocks)
 	if v.Succeeded == 0 {
 		v.Broke(record.BuildsEnd, "no build succeeded, so the record proves nothing")
@@ -74,9 +80,11 @@ func (v *Verdict) Print(w io.Writer) {
 		word = "FAIL"
 	}
 	fmt.Fprintf(w, "%s violations=%d faults=%d builds=%d succeeded=%d failed=%d cancelled=%d excused=%d digests=%d files=%d "+
-		"entries=%d snapshots=%d conflicts=%d orderings=%d commands=%d unreachable=%d gone=%d slowest=%s\n",
+		"entries=%d snapshots=%d conflicts=%d orderings=%d actions=%d pins=%d reports=%d stops=%d backups=%d "+
+		"commands=%d unreachable=%d gone=%d slowest=%s\n",
 		word, len(v.Violations), v.Faults, v.Builds, v.Succeeded, v.Failed, v.Cancelled, v.Excused, v.Digests, v.Files,
-		v.Entries, v.Snapshots, v.Conflicts, v.Orderings, v.Commands, v.Unreachable, v.Gone, v.Slowest.Round(time.Millisecond))
+		v.Entries, v.Snapshots, v.Conflicts, v.Orderings, v.Actions, v.Pins, v.Reports, v.Stops, v.Backups,
+		v.Commands, v.Unreachable, v.Gone, v.Slowest.Round(time.Millisecond))
 }
 
 // cite names a command so that it can be found in the record.

@@ -8,6 +8,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -41,7 +42,9 @@ func newBounds(ctx context.Context, cluster *Cluster, client record.Client) *bou
 	schedulers := len(cluster.withRole(scheduler))
 	return &bounds{
 		ctx: ctx, cluster: cluster, client: client, busy: map[*Node]bool{}, lost: map[*Node]time.Time{},
-		most:  map[string]int{scheduler: (schedulers - 1) / 2, cache: 1, builder: math.MaxInt, nonVoter: math.MaxInt},
+		most: map[string]int{
+			scheduler: (schedulers - 1) / 2, cache: 1, builder: math.MaxInt, nonVoter: math.MaxInt, gateway: math.MaxInt,
+		},
 		least: map[string]int{scheduler: schedulers/2 + 1, cache: len(cluster.withRole(cache)) - 1},
 	}
 }
@@ -111,7 +114,10 @@ func (b *bounds) look(but ...*Node) (whole bool, e record.Event, err error) {
 		if n.Name == status.Leader {
 			b.leader, led = n, true
 		}
-		if !status.Synced(n.Name) {
+		// In an upgrade, builders of the smaller pool are as well as they can be.
+		shown := status.Node(n.Name)
+		aside := b.cluster.next != "" && strings.Contains(shown.Problem, "system image")
+		if !shown.Up || !shown.Synced && !aside {
 			whole = false
 		} else if !b.busy[n] && e.Start.Sub(b.lost[n]) > record.StatusAge {
 			delete(b.lost, n)

@@ -29,6 +29,7 @@ type Cluster struct {
 	up *exec.Cmd // on loopback
 
 	program, dir string
+	next         string // the program of the next release, if there is one
 	network      *network.Network
 	userHosts    []*network.Host
 	removed      []*Node        // former members, which may still run
@@ -47,6 +48,9 @@ func Up(program, dir string, shape Shape) (*Cluster, error) {
 	}
 	if shape.Zones > 0 {
 		flags = append(flags, fmt.Sprint("--zones=", shape.Zones))
+	}
+	if shape.Gateways > 0 {
+		flags = append(flags, fmt.Sprint("--gateways=", shape.Gateways))
 	}
 	site := record.Site{Config: filepath.Join(dir, "client.json")}
 	c := &Cluster{Operator: site, Users: []record.Site{site}, slots: shape.Builders * shape.Slots}
@@ -85,6 +89,9 @@ func (c *Cluster) adopt(path string) error {
 	for _, n := range nodes {
 		if n.pidfd, err = unix.PidfdOpen(n.PID, 0); err != nil {
 			return fmt.Errorf("%s: %w", n.Name, err)
+		}
+		if n.Role == gateway {
+			n.Zone = "" // its users know no other, so it does not stay down with a zone
 		}
 		n.alive.Store(true)
 		c.Nodes = append(c.Nodes, n)

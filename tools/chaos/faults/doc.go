@@ -13,6 +13,8 @@
 //   - lossy, slow: Drops 15% of the packets between two sides; limits what some hosts send or receive to between 1 and 20 Mbit/s.
 //   - kill, pause: Kills and restarts a node; stops it for 3 to 9 s.
 //   - notice: Sends a builder SIGTERM twice, and starts it again once it has left.
+//   - drain: Drains a builder, which must then start nothing, and puts it back.
+//   - switch: Stops any node with SIGTERM. With --upgrade-to, it starts again with the other release.
 //   - wipe, rollback: Restarts it with an empty directory; with an earlier one, as a copy or written into the same files.
 //   - flip, truncate, rot: Damages its files while it is down; flips bits while it runs.
 //   - rot-log, rot-pack, rot-witness: Flips a bit or zeroes a sector, mostly near the end of a scheduler's log, of a cache node's
@@ -28,6 +30,9 @@
 //   - amnesia: A bare majority commits entries. One of it returns with an empty or old disk while the others are paused.
 //   - decay: The same, but it returns with rot in its log.
 //   - crashloop: Kills one builder again and again, while long steps keep the others busy.
+//   - spot: Gives all builders notice six times over, under long steps.
+//   - starve: Leaves a builder almost no processor time for 30 s, so that its steps get backups.
+//   - upgrade: With --upgrade-to, after two thirds of the run, takes the remaining nodes to the next release in turn.
 //   - crawl: Limits the nodes of a role to between 8 and 40 Mbit/s, until a build with large files and many outputs has ended.
 //   - siege: Cuts off a minority for over a minute, wipes some of it meanwhile, and restarts another cache node.
 //   - moving, moving-old: Cuts off a minority, which falls behind. Others then join it with empty disks for up to 80 s, or with

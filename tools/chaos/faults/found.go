@@ -22,7 +22,7 @@ const (
 // Shape is the size of a new cluster, and its settings. A zero time is the default.
 type Shape struct {
 	Schedulers, Caches, Builders, Slots int
-	Zones                               int
+	Zones, Gateways                     int
 	Retention                           time.Duration
 	Lifetime                            time.Duration // of credentials
 }
@@ -83,6 +83,17 @@ func (c *Cluster) found(shape Shape) error {
 			return err
 		}
 	}
+	for range shape.Gateways {
+		n, err := c.newNode(gateway)
+		if err != nil {
+			return err
+		}
+		c.Nodes = append(c.Nodes, n)
+		add := exec.Command(c.program, "cluster", "add-gateway", "--dir", c.farm(), n.Name, n.address())
+		if out, err := add.CombinedOutput(); err != nil {
+			return fmt.Errorf("quarry cluster add-gateway: %w: %s", err, out)
+		}
+	}
 	for _, n := range c.Nodes {
 		if err := c.install(n); err != nil {
 			return err
@@ -96,17 +107,21 @@ func (c *Cluster) seatClients() error {
 	if err != nil {
 		return err
 	}
-	c.Operator = record.Site{Name: host.Name, Config: filepath.Join(c.farm(), "client.json"), Enter: host.Enter()}
+	c.Operator = siteOn(host, filepath.Join(c.farm(), "client.json"))
 	for i := range userSites {
 		name := fmt.Sprint("users-", i+1)
 		host, err := c.network.Add(name)
 		if err := errors.Join(err, copyFile(c.Operator.Config, c.file(name))); err != nil {
 			return err
 		}
-		c.Users = append(c.Users, record.Site{Name: name, Config: c.file(name), Enter: host.Enter()})
+		c.Users = append(c.Users, siteOn(host, c.file(name)))
 		c.userHosts = append(c.userHosts, host)
 	}
 	return nil
+}
+
+func siteOn(host *network.Host, config string) record.Site {
+	return record.Site{Name: host.Name, Config: config, Enter: host.Enter(), Dial: host.Dial}
 }
 
 // newNode makes the host of the next node of a role. The node has no file yet.

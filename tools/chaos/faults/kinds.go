@@ -8,6 +8,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/quarrylabs/quarry/tools/chaos/record"
 	"github.com/quarrylabs/quarry/tools/chaos/workload"
 )
 
@@ -25,6 +26,8 @@ var nodeFaults = map[string]struct {
 	"kill":        {act: func(s *strike) error { return s.restart(func() error { return nil }) }},
 	"pause":       {act: (*strike).pause},
 	"notice":      {act: (*strike).giveNotice, only: builder},
+	"drain":       {act: (*strike).drain, only: builder},
+	"switch":      {act: (*strike).switchRelease},
 	"wipe":        {act: (*strike).wipe, loss: true},
 	rollback:      {act: (*strike).rollBack, loss: true},
 	"flip":        {act: func(s *strike) error { return s.restart(func() error { return s.damage(flipBits) }) }, loss: true},
@@ -40,10 +43,12 @@ var nodeFaults = map[string]struct {
 
 // clusterFaults are fixed sequences that begin with a whole cluster, and need no private network.
 var clusterFaults = map[string]func(*strike) error{
-	"blackout":  (*strike).blackout,
-	"amnesia":   func(s *strike) error { return s.amnesia(s.emptyOrOld) },
-	"decay":     func(s *strike) error { return s.amnesia(s.rottenLog) },
-	"crashloop": (*strike).crashLoop,
+	"blackout":      (*strike).blackout,
+	"amnesia":       func(s *strike) error { return s.amnesia(s.emptyOrOld) },
+	"decay":         func(s *strike) error { return s.amnesia(s.rottenLog) },
+	"spot":          (*strike).spot,
+	record.Starving: (*strike).straggle,
+	"crashloop":     (*strike).crashLoop,
 }
 
 // restart kills the victim, and does something to its disk before it starts again.
@@ -59,17 +64,6 @@ func (s *strike) pause() error {
 	s.hold(3000, 9000)
 	s.victim.signal(syscall.SIGCONT)
 	return nil
-}
-
-// giveNotice takes a builder away as a cloud does. The second SIGTERM has it hand back what it has not finished.
-func (s *strike) giveNotice() error {
-	s.victim.alive.Store(false)
-	s.victim.signal(syscall.SIGTERM)
-	s.hold(50, 2000)
-	if s.victim.signal(syscall.SIGTERM); !s.victim.exits(90_000) {
-		return errors.New(s.victim.Name + " did not exit after SIGTERM")
-	}
-	return s.victim.start()
 }
 
 func (s *strike) wipe() error { return s.restart(func() error { return empty(s.victim.Dir) }) }

@@ -42,7 +42,7 @@ func (s *strike) heir(old *Node) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	n.Zone = old.Zone
+	n.Zone, n.holdsBack = old.Zone, old.holdsBack
 	s.cluster.Nodes, s.busy[n] = append(s.cluster.Nodes, n), true
 	s.note(old.Name + ">" + n.Name)
 	return n, nil

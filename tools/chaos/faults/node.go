@@ -19,6 +19,7 @@ const (
 	scheduler = "scheduler"
 	cache     = "cache"
 	builder   = "builder"
+	gateway   = "gateway"
 	nonVoter  = "non-voter" // a scheduler that only evaluates
 )
 
@@ -36,8 +37,10 @@ type Node struct {
 	pidfd int                     // signals go through it, so that none can reach a later owner of PID
 	fate  func() *os.ProcessState // how the process ended; nil while it is a child of quarry up
 
-	alive, paused atomic.Bool  // as far as the faults go
-	blows         atomic.Int64 // how often it was killed, or its disk filled
+	holdsBack bool // it stays on the old release until the end of an upgrade
+
+	alive, paused, drained atomic.Bool  // as far as the faults go
+	blows                  atomic.Int64 // how often it was killed, or its disk filled
 }
 
 // detached ties a child's life to this process alone. In the session of a shell, a paused node is sent SIGHUP

@@ -47,7 +47,8 @@ func (b *bounds) lacks() []string {
 	usable := func(from *Node, nodes []*Node) []*Node {
 		return slices.DeleteFunc(slices.Clone(nodes), func(n *Node) bool {
 			_, lost := b.lost[n]
-			return !n.running() || lost && n.Role != builder || b.cluster.network != nil && !b.cluster.network.Linked(from.host, n.host)
+			return !n.running() || n.drained.Load() || lost && n.Role != builder ||
+				b.cluster.network != nil && !b.cluster.network.Linked(from.host, n.host)
 		})
 	}
 	var stored, staffed bool

@@ -106,7 +106,8 @@ func (s *strike) moving(oldDisks bool) (err error) {
 	for end := time.Now().Add(stay); err == nil && time.Now().Before(end); time.Sleep(time.Second) {
 		var e record.Event
 		e, err = s.client.Ask(s.ctx, record.OpStatus, "")
-		if e.Start.After(end.Add(record.StatusAge-stay)) && record.Answer[record.Status](e).Synced(victims[0].Name) {
+		shown := record.Answer[record.Status](e).Node(victims[0].Name)
+		if e.Start.After(end.Add(record.StatusAge-stay)) && shown.Up && shown.Synced {
 			s.problem(record.OldDisk, "%s shows as synced, and reaches no scheduler that has the last builds (%v): %s", victims[0].Name, s.details, e.Stdout)
 			time.Sleep(time.Until(end))
 		}

@@ -25,7 +25,9 @@ const stormLength = 25 * time.Second
 // Kinds lists the names of the faults for a cluster on loopback or in a private network, with zones or without.
 func Kinds(loopback, zones bool) []string {
 	kinds := slices.Concat(slices.Collect(maps.Keys(nodeFaults)), slices.Collect(maps.Keys(clusterFaults)))
-	if !loopback {
+	if loopback {
+		kinds = without(kinds, record.Starving) // which needs root
+	} else {
 		kinds = slices.AppendSeq(slices.AppendSeq(append(kinds, replacement), maps.Keys(linkFaults)), maps.Keys(partitions))
 	}
 	for kind, fault := range zoneFaults {
@@ -118,7 +120,8 @@ func (s Schedule) Maim(ctx context.Context) error {
 
 func (d *director) run(rng *rand.Rand, end time.Time) error {
 	var deck []string // dealt without replacement, so that a short run sees many kinds
-	for overlap := false; time.Now().Before(end); {
+	lastThird := end.Add(-time.Until(end) / 3)
+	for overlap := false; time.Now().Before(end) || d.cluster.upgrading(); {
 		if len(deck) == 0 {
 			deck = shuffled(rng, d.kinds)
 		}
@@ -132,6 +135,9 @@ func (d *director) run(rng *rand.Rand, end time.Time) error {
 		}
 		if sequence == nil {
 			sequence = zoneFaults[kind].act
+		}
+		if d.cluster.upgrading() && time.Now().After(lastThird) {
+			kind, sequence = record.Upgrade, (*strike).finishUpgrade
 		}
 		replaces := slices.Contains([]string{replacement, usurpation, refounding, zoneReplacement}, kind)
 		if !overlap || sequence != nil || replaces {
@@ -189,9 +195,12 @@ func (d *director) storm(rng *rand.Rand, first string) (overlap bool, err error)
 			})
 		}
 	}
-	roles := append(slices.Repeat([]string{scheduler}, d.most[scheduler]), cache, builder, nonVoter)
+	roles := append(slices.Repeat([]string{scheduler}, d.most[scheduler]), cache, builder, nonVoter, gateway)
 	for _, role := range roles {
 		kinds := slices.DeleteFunc(slices.Clone(ofNodes), func(kind string) bool { return cmp.Or(nodeFaults[kind].only, role) != role })
+		if role == gateway && rng.IntN(3) > 0 { // mostly it must bear the faults of the others
+			continue
+		}
 		if rng := fork(rng); len(kinds) > 0 {
 			group.Go(func() error { return d.harmNodes(rng, role, first, kinds, end) })
 		}

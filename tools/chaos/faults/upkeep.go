@@ -20,18 +20,6 @@ func (c *Cluster) Reconfigure(role, setting string, value int64) error {
 	return nil
 }
 
-// UpgradeTo has each node run another program from its next start on.
-func (c *Cluster) UpgradeTo(program string) (err error) {
-	if c.program, err = filepath.Abs(program); err != nil {
-		return err
-	}
-	for _, n := range c.Nodes {
-		n.Argv[0] = c.program
-	}
-	_, err = os.Stat(c.program)
-	return err
-}
-
 // configure changes settings in a node's file.
 func configure(path string, changes map[string]any) error {
 	text, err := os.ReadFile(path)

@@ -5,13 +5,19 @@
 package network
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"net"
+	"os"
 	"os/exec"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
 	"syscall"
+
+	"golang.org/x/sys/unix"
 )
 
 // Network is a hub and its hosts. It is safe for concurrent use.
@@ -139,6 +145,27 @@ func (n *Network) Close() {
 
 // Enter returns the words that, put before a command, run it on the host in the same process.
 func (h *Host) Enter() []string { return []string{"nsenter", "--net=" + h.namespace()} }
+
+// Dial connects from the host to an IP address and port.
+func (h *Host) Dial(ctx context.Context, address string) (net.Conn, error) {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	home, homeErr := os.Open("/proc/thread-self/ns/net")
+	there, err := os.Open(h.namespace())
+	defer home.Close()
+	defer there.Close()
+	if err := errors.Join(homeErr, err); err != nil {
+		return nil, err
+	}
+	if err := unix.Setns(int(there.Fd()), unix.CLONE_NEWNET); err != nil {
+		return nil, err
+	}
+	conn, err := new(net.Dialer).DialContext(ctx, "tcp4", address) // for one address, on this goroutine
+	if stuck := unix.Setns(int(home.Fd()), unix.CLONE_NEWNET); stuck != nil {
+		panic(stuck) // the thread cannot be ended either, since the nodes that it started would die with it
+	}
+	return conn, err
+}
 
 func (h *Host) namespace() string { return fmt.Sprintf("/proc/%d/ns/net", h.holder.Process.Pid) }
 

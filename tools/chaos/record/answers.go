@@ -53,12 +53,16 @@ type Step struct {
 	Started  time.Time `json:"started"`
 	Recorded time.Time `json:"recorded"`
 	Log      string    `json:"log"`
+	Reports  Outputs   `json:"reports"`
+	Attempts int       `json:"attempts"`
 }
 
-// Digests lists the step's outputs, and its log if it printed anything.
+// Digests lists the step's outputs and reports, and its log if it printed anything.
 func (s Step) Digests() (all []string) {
-	for _, output := range s.Outputs {
-		all = append(all, output.Digest)
+	for _, outputs := range []Outputs{s.Outputs, s.Reports} {
+		for _, output := range outputs {
+			all = append(all, output.Digest)
+		}
 	}
 	if s.Log != "" {
 		all = append(all, s.Log)
@@ -81,22 +85,50 @@ type Status struct {
 	Leader        string `json:"leader"`
 	Executions    int    `json:"executions"`
 	BearsZoneLoss bool   `json:"bears_zone_loss"`
-	Nodes         []struct {
-		Name   string `json:"name"`
-		Up     bool   `json:"up"`
-		Synced bool   `json:"synced"`
-	} `json:"nodes"`
+	Protocol      int    `json:"protocol"`
+	Nodes         []Node `json:"nodes"`
 }
 
-// Synced reports whether a node is up and synced.
-func (s Status) Synced(name string) bool {
+// Node is what status says of one.
+type Node struct {
+	Name       string `json:"name"`
+	Up         bool   `json:"up"`
+	Synced     bool   `json:"synced"`
+	Problem    string `json:"problem"`
+	Protocol   int    `json:"protocol"`
+	Executions int    `json:"executions"`
+}
+
+// Node returns the zero Node for one that is not listed.
+func (s Status) Node(name string) Node {
 	for _, n := range s.Nodes {
 		if n.Name == name {
-			return n.Up && n.Synced
+			return n
 		}
 	}
-	return false
+	return Node{}
 }
+
+// Stored is the answer of put.
+type Stored struct {
+	Reference string `json:"reference"`
+}
+
+// Pin is a line of pins.
+type Pin struct {
+	Name string `json:"name"`
+	Lost bool   `json:"lost"`
+}
+
+// Action is how a call at a gateway ended.
+type Action struct {
+	Code     string `json:"code"` // gRPC's
+	ExitCode int    `json:"exit_code"`
+	Cached   bool   `json:"cached"`
+}
+
+// OK is the Code of a call that gave a result.
+const OK = "OK"
 
 // Lines decodes what a command printed, up to the first line that is not a T.
 func Lines[T any](e Event) ([]T, error) { return decodeAll[T](strings.NewReader(e.Stdout)) }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -22,6 +23,8 @@ type Site struct {
 	Name   string
 	Config string   // its QUARRY_CONFIG
 	Enter  []string // the words that take a command there, if it is not this machine
+	// Dial connects from there, likewise.
+	Dial func(ctx context.Context, address string) (net.Conn, error)
 }
 
 // Client runs quarry commands and records each one. Its methods return an error only for the harness's own
@@ -31,11 +34,19 @@ type Client struct {
 	Site     Site
 	Patience time.Duration // after which a command counts as hung
 	Final    bool          // the faults are over
+	Reports  bool          // wait fetches those too
+	Bazelrc  string        // if the cluster has a gateway
 	Log      *Log
 }
 
 // Submit runs build. It fetches the outputs unless the job detaches, and the sources are gone when it returns.
 func (c Client) Submit(ctx context.Context, job workload.Job) (Event, error) {
+	if job.Shape == workload.Rooted && job.Reference == "" {
+		e, err := c.put(ctx, job)
+		if job.Reference = Answer[Stored](e).Reference; err != nil || e.Exit != 0 {
+			return e, err
+		}
+	}
 	sources, err := os.MkdirTemp("", "chaos-sources-")
 	if err != nil {
 		return Event{}, err
@@ -45,11 +56,23 @@ func (c Client) Submit(ctx context.Context, job workload.Job) (Event, error) {
 	if err != nil {
 		return Event{}, err
 	}
-	e := Event{Op: OpBuild, Job: &job, Args: append([]string{recipe, "--json"}, job.Flags()...)}
+	e := Event{Op: OpBuild, Subject: job.Reference, Job: &job, Args: append([]string{recipe, "--json"}, job.Flags()...)}
 	if job.Key == "" { // a repeat would be another build
 		return c.once(ctx, e, !job.Detach)
 	}
 	return c.persist(ctx, e, !job.Detach)
+}
+
+func (c Client) put(ctx context.Context, job workload.Job) (Event, error) {
+	image, err := os.MkdirTemp("", "chaos-image-")
+	if err != nil {
+		return Event{}, err
+	}
+	defer os.RemoveAll(image)
+	if err := job.WriteImage(image); err != nil {
+		return Event{}, err
+	}
+	return c.persist(ctx, Event{Op: OpPut, Job: &job, Args: []string{image, "--json"}}, false)
 }
 
 // Ask runs any other command, on a subject if it takes one. Wait fetches the outputs.
@@ -67,9 +90,9 @@ func (c Client) Ask(ctx context.Context, op Op, subject string) (Event, error) {
 	return c.persist(ctx, e, op == OpWait)
 }
 
-// Pin pins a build, with its id for a name.
-func (c Client) Pin(ctx context.Context, id string) (Event, error) {
-	return c.persist(ctx, Event{Op: "pin", Subject: id, Args: []string{id, id, "--json"}}, false)
+// Pin pins a build or a reference.
+func (c Client) Pin(ctx context.Context, name, target string) (Event, error) {
+	return c.persist(ctx, Event{Op: OpPin, Subject: target, Args: []string{name, target, "--json"}}, false)
 }
 
 // Administer runs one of the cluster commands, once.
@@ -95,7 +118,10 @@ func (c Client) once(ctx context.Context, e Event, fetch bool) (Event, error) {
 			return e, err
 		}
 		defer os.RemoveAll(out)
-		args = append(args, "-o", out)
+		args = append(args, "-o", out+"/outputs")
+		if c.Reports || e.Job != nil && e.Job.Shape == workload.Coin {
+			args = append(args, "--reports", out+"/reports")
+		}
 	}
 	patient, cancel := context.WithTimeout(ctx, c.Patience)
 	defer cancel()
@@ -119,7 +145,12 @@ func (c Client) once(ctx context.Context, e Event, fetch bool) (Event, error) {
 		e.Blob, e.Stdout = &blob, ""
 	}
 	if fetch && e.Exit == 0 {
-		if e.Files, err = describeTree(out); err != nil {
+		if e.Files, err = describeTree(out + "/outputs"); err != nil {
+			return e, err
+		}
+	}
+	if fetch {
+		if e.Reports, err = describeTree(out + "/reports"); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return e, err
 		}
 	}

@@ -3,13 +3,18 @@ package record
 // Promise names what a violation broke.
 type Promise string
 
-// The five promises, and the rest of what the manual says.
+// The six promises, and the rest of what the manual says.
 const (
 	OutputsKept Promise = "1 outputs"
 	WriteOnce   Promise = "2 write once"
 	InputsFirst Promise = "3 inputs first"
 	BuildsEnd   Promise = "4 every build ends"
 	Kept        Promise = "5 accepted is kept"
+	NoStop      Promise = "6 no stop"
+	Pinned      Promise = "pins"
+	Reported    Promise = "reports and attempts"
+	Scheduling  Promise = "priorities, memory and drains"
+	Gateway     Promise = "gateways"
 	OldDisk     Promise = "a disk that may be old"
 	RunsOnce    Promise = "an identity runs once"
 	Commands    Promise = "commands"

@@ -14,7 +14,7 @@ import (
 )
 
 // Version is the format of an Event, and of the workload that it describes.
-const Version = 2
+const Version = 3
 
 // Op says what an event is: a quarry command by its name, or something that the harness did or saw.
 type Op string
@@ -30,10 +30,27 @@ const (
 	OpCat       Op = "cat"
 	OpStatus    Op = "status"
 	OpCluster   Op = "cluster"
+	OpPut       Op = "put"
+	OpPin       Op = "pin" // Subject is what is pinned, and Args begins with the name
+	OpUnpin     Op = "unpin"
+	OpPins      Op = "pins"
+	OpBazelrc   Op = "bazelrc"
+	OpLookUp    Op = "look-up" // at a gateway, as are the next two
+	OpExecute   Op = "execute"
+	OpForge     Op = "forge"   // a client offers a result of its own
+	OpRun       Op = "run"     // a step's process was seen on the builder Site: Args names its job and the step
+	OpCount     Op = "count"   // the builders started Runs processes on Slots, without a fault
 	OpOutage    Op = "outage"  // a stretch of faults beyond the bounds: Subject is the role that was short
 	OpMishap    Op = "mishap"  // the faults may have cost the builder Subject its steps, while the builders in Args were sound
 	OpFault     Op = "fault"   // Args names it, and Subject is the role of its victim
 	OpProblem   Op = "problem" // what the faults saw break: Subject is the Promise, and Stderr the evidence
+)
+
+// Words among the Args of a fault, by which the judge goes.
+const (
+	Notice   = "sigterm" // once for each builder that was told to leave
+	Starving = "starve"  // then come the builders
+	Upgrade  = "upgrade" // the last nodes went on to the next release
 )
 
 // Exit codes of quarry, and Hung for a command that was killed when patience ran out.
@@ -65,6 +82,10 @@ type Event struct {
 	Job   *workload.Job            `json:"job,omitempty"`   // what build submitted
 	Files map[string]workload.File `json:"files,omitempty"` // what -o wrote, by path
 	Blob  *workload.File           `json:"blob,omitempty"`  // what cat printed
+
+	Reports map[string]workload.File `json:"reports,omitempty"` // what --reports wrote, by path
+	Runs    int                      `json:"runs,omitempty"`
+	Slots   int                      `json:"slots,omitempty"`
 }
 
 // Took is how long the event lasted.

@@ -1,7 +1,7 @@
 // Package workload makes the recipes of the load, and knows without running them what each must give.
 // Their steps need only sh and coreutils.
 //
-// There are three kinds of recipe:
+// These are the main kinds of recipe, and Shape has the others:
 //
 //   - tree: Three nested generators, six compiles and a link. Neighbouring builds share compiles. The checker computes every byte
 //     itself.
@@ -9,16 +9,15 @@
 //     they read. If it ever runs twice, the results differ.
 //   - flawed: A tree with one more step, which brings about one of nine named failures, or never ends.
 //
-// Several users submit them, with and without --detach and --key. They repeat keys, cancel, and use --check. Sources are deleted
-// as soon as build returns. After the faults, run kills a minority of the schedulers and one cache node, and asks the rest about
-// every build again.
+// Several users submit them, with and without --detach and --key. They repeat keys, cancel, supersede, and use
+// --check. Sources are deleted as soon as build returns. After the faults, run kills a minority of the schedulers and
+// one cache node, and asks the rest about every build again.
 package workload
 
 import (
 	"crypto/sha256"
 	"encoding/json"
 	"fmt"
-	"os"
 	"path/filepath"
 	"strings"
 	"unicode/utf8"
@@ -37,6 +36,10 @@ const (
 	Long     Shape = "long"     // a Fan whose steps each hold a slot for LongSeconds
 	Careless Shape = "careless" // a Fan whose steps write for seconds, and exit with 0 whatever became of the writes
 	Heavy    Shape = "heavy"    // one step with a large source, a large output and many small ones
+	Coin     Shape = "coin"     // a test that fails by chance, with attempts and a report
+	Rooted   Shape = "rooted"   // two steps on an image that put has stored
+	Observed Shape = "observed" // a workspace generator, and a step on a source that it did not read
+	Timed    Shape = "timed"    // Revision steps that take Seconds, and whose processes can be told apart
 )
 
 // Job is one submission. Jobs of one Run and Shape with near Revisions share steps.
@@ -48,6 +51,10 @@ type Job struct {
 	Endless  bool   `json:"endless,omitempty"`
 	Varying  bool   `json:"varying,omitempty"` // the steps of a Witness say that they are not reproducible
 
+	Reference string `json:"reference,omitempty"` // the image of a Rooted job; without one, it is stored first
+	Seconds   int    `json:"seconds,omitempty"`   // that each step of a Timed job takes
+	Mebibytes int    `json:"mebibytes,omitempty"` // and asks for
+
 	User    string `json:"user"`
 	Key     string `json:"key,omitempty"`
 	Detach  bool   `json:"detach,omitempty"`
@@ -56,6 +63,7 @@ type Job struct {
 	Clash   bool   `json:"clash,omitempty"` // Key already names a build of another recipe
 
 	Priority string `json:"priority,omitempty"`
+	Group    string `json:"group,omitempty"` // for --supersede
 }
 
 // Flags are the job's arguments to quarry build.
@@ -72,6 +80,9 @@ func (j Job) Flags() []string {
 	}
 	if j.Priority != "" {
 		flags = append(flags, "--priority", j.Priority)
+	}
+	if j.Group != "" {
+		flags = append(flags, "--supersede", j.Group)
 	}
 	if j.NoRetry {
 		flags = append(flags, "--no-retry")
@@ -91,10 +102,15 @@ type step struct {
 	Recipes table    `json:"recipes,omitempty"`
 	Timeout string   `json:"timeout,omitempty"`
 
-	Reproducible *bool `json:"reproducible,omitempty"`
+	Reproducible *bool     `json:"reproducible,omitempty"`
+	Reports      table     `json:"reports,omitempty"`
+	Attempts     int       `json:"attempts,omitempty"`
+	Memory       string    `json:"memory,omitempty"`
+	Workspace    *struct{} `json:"workspace,omitempty"`
 }
 
 type recipe struct {
+	Image   string          `json:"image,omitempty"`
 	Steps   map[string]step `json:"steps"`
 	Outputs table           `json:"outputs"`
 }
@@ -120,6 +136,14 @@ func (j Job) plan() (r recipe, sources table) {
 		r, sources = j.fan(carelessScript)
 	case Heavy:
 		r, sources = j.heavy()
+	case Coin:
+		r, sources = j.coin()
+	case Rooted:
+		r, sources = j.rooted()
+	case Observed:
+		r, sources = j.observed()
+	case Timed:
+		r, sources = j.timed()
 	default:
 		r, sources = j.nap()
 	}
@@ -135,16 +159,7 @@ func (j Job) Write(dir string) (string, error) {
 		return "", err
 	}
 	sources["build.json"] = string(text)
-	for name, content := range sources {
-		path := filepath.Join(dir, name)
-		if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
-			return "", err
-		}
-		if err := os.WriteFile(path, []byte(content), 0o644); err != nil {
-			return "", err
-		}
-	}
-	return filepath.Join(dir, "build.json"), nil
+	return filepath.Join(dir, "build.json"), writeAll(dir, sources, 0o644)
 }
 
 // Expected returns all that -o must write, by path, and how many distinct steps the build needs.
@@ -157,6 +172,14 @@ func (j Job) Expected(got map[string]File) (files map[string]File, steps int) {
 		return j.witnessFiles(got), witnessSteps
 	case Bulk:
 		return map[string]File{"out": regular(strings.Repeat(j.Name()+"\n", j.bulkLines()))}, 1
+	case Coin:
+		return map[string]File{"out": {Kind: KindDirectory}}, 1
+	case Rooted:
+		return map[string]File{"out": regular(j.Mark().Text + j.Mark().Text + j.Name() + "\n")}, 2
+	case Observed:
+		return map[string]File{"out": regular(j.readSource() + j.Name())}, 2
+	case Timed:
+		return j.timedFiles(), j.Revision
 	case Fan, Long:
 		return map[string]File{"out": regular(strings.Repeat(j.Name(), j.Revision))}, j.Revision + 1
 	case Careless:

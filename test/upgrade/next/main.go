@@ -1,15 +1,18 @@
-// Package upgrade_test upgrades real clusters, node by node, to a program that stands for the next release.
-package upgrade_test
+// Command next builds a program that stands for the next release, from this tree under an overlay.
+//
+// Run it in the repository's root: go run ./test/upgrade/next PROGRAM
+package main
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
+	"log"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
-	"testing"
 
 	generator "google.golang.org/protobuf/cmd/protoc-gen-go/internal_gengo"
 	"google.golang.org/protobuf/compiler/protogen"
@@ -21,10 +24,7 @@ import (
 
 	"github.com/quarrylabs/quarry/internal/version"
 	"github.com/quarrylabs/quarry/internal/wire"
-	"github.com/quarrylabs/quarry/test/harness"
 )
-
-func TestMain(m *testing.M) { harness.Main(m) }
 
 // The next release has another behaviour, a new field in a build's request, and a new fact. That adds a rule of
 // quarantine which covers nothing, so that a scheduler which skipped it would show. Its leaders propose it all the
@@ -44,34 +44,50 @@ var nextRelease = []struct{ file, after, insert string }{
 		}()`},
 }
 
-// buildNext builds that program, from this tree under an overlay.
-func buildNext(t *testing.T) string {
-	dir, sources, replace := t.TempDir(), nextMessages(t), map[string]string{}
+func main() {
+	if len(os.Args) != 2 {
+		log.Fatal("usage: next PROGRAM")
+	}
+	if err := build(os.Args[1]); err != nil {
+		log.Fatal(err)
+	}
+}
+
+func build(program string) error {
+	sources, err := nextMessages()
+	if err != nil {
+		return err
+	}
 	for _, edit := range nextRelease {
-		source, err := os.ReadFile(harness.SourcePath(t, edit.file))
+		source, err := os.ReadFile(edit.file)
 		if err != nil || !strings.Contains(string(source), edit.after) {
-			t.Fatalf("%s lacks %q: %v", edit.file, edit.after, err)
+			return errors.Join(err, fmt.Errorf("%s lacks %q", edit.file, edit.after))
 		}
 		sources[edit.file] = strings.Replace(string(source), edit.after, edit.after+edit.insert, 1)
 	}
+	dir, err := os.MkdirTemp("", "next")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(dir)
+	replace := map[string]string{}
 	for file, source := range sources {
-		path := filepath.Join(dir, fmt.Sprint(len(replace)))
-		replace[harness.SourcePath(t, file)] = path
-		harness.Check(t, os.WriteFile(path, []byte(source), 0o600))
+		replace[file] = filepath.Join(dir, fmt.Sprint(len(replace)))
+		if err := os.WriteFile(replace[file], []byte(source), 0o600); err != nil {
+			return err
+		}
 	}
 	overlay, err := json.Marshal(struct{ Replace map[string]string }{replace})
-	harness.Check(t, err)
-	harness.Check(t, os.WriteFile(dir+"/overlay", overlay, 0o600))
-	build := exec.Command("go", "build", "-buildvcs=false", "-overlay", dir+"/overlay", "-o", dir, "./cmd/quarry")
-	build.Dir = harness.SourcePath(t, ".")
-	if output, err := build.CombinedOutput(); err != nil {
-		t.Fatalf("building the next release: %v\n%s", err, output)
+	if err := errors.Join(err, os.WriteFile(dir+"/overlay", overlay, 0o600)); err != nil {
+		return err
 	}
-	return dir + "/quarry"
+	compile := exec.Command("go", "build", "-buildvcs=false", "-overlay", dir+"/overlay", "-o", program, "./cmd/quarry")
+	compile.Stderr = os.Stderr
+	return compile.Run()
 }
 
 // nextMessages returns its generated code, by path.
-func nextMessages(t *testing.T) map[string]string {
+func nextMessages() (map[string]string, error) {
 	request := &pluginpb.CodeGeneratorRequest{}
 	describe(wire.File_fact_proto, request)
 	for _, file := range request.GetProtoFile() {
@@ -83,14 +99,18 @@ func nextMessages(t *testing.T) map[string]string {
 		}
 	}
 	plugin, err := protogen.Options{}.New(request)
-	harness.Check(t, err)
+	if err != nil {
+		return nil, err
+	}
 	sources := map[string]string{}
 	for _, name := range request.GetFileToGenerate() {
 		source, err := generator.GenerateFile(plugin, plugin.FilesByPath[name]).Content()
-		harness.Check(t, err)
+		if err != nil {
+			return nil, err
+		}
 		sources["internal/wire/"+strings.TrimSuffix(name, ".proto")+".pb.go"] = string(source)
 	}
-	return sources
+	return sources, nil
 }
 
 func describe(file protoreflect.FileDescriptor, request *pluginpb.CodeGeneratorRequest) {

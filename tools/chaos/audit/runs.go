@@ -1,0 +1,166 @@
+package audit
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/quarrylabs/quarry/tools/chaos/record"
+	"github.com/quarrylabs/quarry/tools/chaos/workload"
+)
+
+const (
+	mostStops = 2
+	// inLineWithin is ample for an accepted build's steps to take their turn.
+	inLineWithin = 3 * time.Second
+)
+
+// An episode is a time without faults, in which only Timed jobs ran, and their processes were watched.
+type episode struct {
+	record.Event
+	builds   map[string]*build // by their jobs' names
+	runs     []record.Event
+	steps    map[[2]string][]record.Event // the runs of each, in order
+	starving []record.Event
+}
+
+func (h *history) episode(count record.Event) *episode {
+	p := &episode{Event: count, builds: map[string]*build{}, steps: map[[2]string][]record.Event{}}
+	within := func(t time.Time) bool { return !t.Before(count.Start) && !t.After(count.End) }
+	for _, b := range h.builds {
+		if within(b.submitted) {
+			p.builds[b.job.Name()] = b
+		}
+	}
+	for _, e := range h.events {
+		if e.Op == record.OpRun && p.builds[e.Args[0]] != nil {
+			p.runs = append(p.runs, e)
+		} else if e.Op == record.OpFault && within(e.Start) && e.Args[0] == record.Starving {
+			p.starving = append(p.starving, e)
+		}
+	}
+	slices.SortFunc(p.runs, func(a, b record.Event) int { return a.Start.Compare(b.Start) })
+	for _, run := range p.runs {
+		p.steps[[2]string(run.Args)] = append(p.steps[[2]string(run.Args)], run)
+	}
+	return p
+}
+
+func (p *episode) job(run record.Event) workload.Job { return p.builds[run.Args[0]].job }
+
+func (v *Verdict) episodes(h *history) {
+	for _, e := range h.events {
+		if e.Op == record.OpCount {
+			p := h.episode(e)
+			v.extraRuns(p)
+			v.memory(p)
+			for b := range maps.Values(p.builds) {
+				v.turn(p, b)
+			}
+		}
+	}
+}
+
+// extraRuns checks that a step runs once, but for two stops of a batch step and one backup of an overdue one.
+// The builders' count also covers runs that were too short to be seen.
+func (v *Verdict) extraRuns(p *episode) {
+	least, spare := 0, 0
+	for _, b := range p.builds {
+		least += b.job.Revision
+	}
+	for name, runs := range p.steps {
+		extra := 0
+		if p.job(runs[0]).Priority == "batch" {
+			extra, v.Stops = mostStops, v.Stops+len(runs)-1
+		} else if p.mayHaveBackup(runs) {
+			extra, v.Backups = 1, v.Backups+1
+		}
+		if spare += extra; len(runs) > 1+extra {
+			v.Broke(record.RunsOnce, "%v ran %d times, first as %s and last as %s",
+				name, len(runs), cite(runs[0]), cite(runs[len(runs)-1]))
+		}
+	}
+	if p.Runs < least || p.Runs > least+spare {
+		v.Broke(record.RunsOnce, "%s: %d steps had %d runs, and only %d more have a reason",
+			cite(p.Event), least, p.Runs, spare)
+	}
+	if 2*len(p.steps) < least {
+		v.Broke(record.RunsOnce, "%d of %d steps were seen, so the record proves nothing", len(p.steps), least)
+	}
+}
+
+// starvedAlone returns the builder that was starved during a build while others were not, or "".
+func (p *episode) starvedAlone(b *build) string {
+	for _, e := range p.starving {
+		if e.Subject != "all" && e.Start.Before(b.end.End) && e.End.After(b.submitted) {
+			return e.Args[1]
+		}
+	}
+	return ""
+}
+
+// mayHaveBackup reports whether a run began elsewhere once the step had taken twice its usual time. A starved
+// builder may be slow even to start its run, and the step's time then counts from its build's. While all builders
+// are starved, no step is slower than its likes.
+func (p *episode) mayHaveBackup(runs []record.Event) bool {
+	b := p.builds[runs[0].Args[0]]
+	slow, since := runs[0].Site, runs[0].Start
+	if starved := p.starvedAlone(b); starved != "" {
+		slow, since = starved, b.submitted
+	} else if len(p.starving) > 0 {
+		return false
+	}
+	elsewhere := slices.DeleteFunc(slices.Clone(runs), func(run record.Event) bool { return run.Site == slow })
+	return len(elsewhere) == 1 && elsewhere[0].Start.Sub(since) > 2*time.Duration(b.job.Seconds)*time.Second
+}
+
+// memory checks that the steps which run together on a builder have asked for no more than it has.
+func (v *Verdict) memory(p *episode) {
+	for _, run := range p.runs {
+		asked := 0
+		for _, other := range p.runs {
+			if other.Site == run.Site && !other.Start.After(run.Start) && other.End.After(run.Start) {
+				asked += p.job(other).Mebibytes
+			}
+		}
+		if asked > workload.BuilderMebibytes {
+			v.Broke(record.Scheduling, "with %s, the steps there ask for %d MiB", cite(run), asked)
+		}
+	}
+}
+
+// turn checks what happened while a build waited for its first slot. If no other of its priority held one, the next was
+// its own. And batch steps that had a stop left ran on through that wait only within their tenth.
+func (v *Verdict) turn(p *episode, b *build) {
+	at := slices.IndexFunc(p.runs, func(run record.Event) bool { return run.Args[0] == b.job.Name() })
+	if at < 0 {
+		return
+	}
+	from, to := b.answers[0].End.Add(inLineWithin), p.runs[at].Start
+	ahead, unstopped := 0, 0
+	for _, run := range p.runs[:at] {
+		priority := p.job(run).Priority
+		if run.End.Before(from) || to.Before(from) {
+			continue
+		} else if priority == b.job.Priority {
+			return
+		}
+		if all := p.steps[[2]string(run.Args)]; run.Start.After(from) {
+			ahead++
+		} else if priority == "batch" && run.Start.Equal(all[len(all)-1].Start) {
+			unstopped++
+		}
+	}
+	if ahead > p.Slots {
+		v.Broke(record.Scheduling, "build %s had no slot, while %d steps of other priorities started", b.id, ahead)
+	}
+	stoppers := 0 // a run may be stopped before it is seen
+	for _, other := range p.builds {
+		if other.job.Priority != "batch" && other.submitted.Before(b.submitted) {
+			stoppers++
+		}
+	}
+	if stoppers < mostStops && unstopped > max(p.Slots/10, 1, p.Slots-b.job.Revision) {
+		v.Broke(record.Scheduling, "build %s had no slot, and %d batch steps were not stopped", b.id, unstopped)
+	}
+}
