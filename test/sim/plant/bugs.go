@@ -297,7 +297,7 @@ var bugs = []bug{
 	},
 	{
 		"a farm: a batch step that is never stopped", "internal/dispatcher/preempt.go",
-		"if s.Priority() == wire.Batch || !mayPreempt(t.pool) {", "if true {",
+		"MaxPreemptions = 2", "MaxPreemptions = 0",
 		shareStorms,
 	},
 	{
