@@ -5,6 +5,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"github.com/quarrylabs/quarry/internal/fakerepo/plan"
 )
@@ -66,7 +67,11 @@ func (c *Checkout) fill(place func(index int) error) error {
 			return err
 		}
 	}
-	return os.WriteFile(c.Recipe(), []byte(plan.TopRecipe), 0o644)
+	recipe := plan.TopRecipe
+	if c.repo.Speculate {
+		recipe = strings.Replace(recipe, `"recipes"`, `"speculate": true, "recipes"`, 1)
+	}
+	return os.WriteFile(c.Recipe(), []byte(recipe), 0o644)
 }
 
 func (c *Checkout) write(index int, version Version) error {

@@ -51,29 +51,37 @@ func (r *Repo) History(count, lag int) []Commit {
 		if i >= lag {
 			trunk = trunk.With(changes[i-lag]...)
 		}
-		revision := uint32(i + 1)
-		changes[i] = append(r.editSources(random, revision), Edit{File: r.First(RevisionFile), Revision: revision})
-		also := func(kind Kind) {
-			changes[i] = append(changes[i], Edit{File: r.pick(random, kind), Revision: revision})
-		}
-		switch percent := random.IntN(100); {
-		case i%50 == 25:
-			// Always the same header: two that landed together would rebuild everything once more.
-			changes[i] = append(changes[i], Edit{File: r.First(CoreHeader), Revision: revision})
-		case i%20 == 10:
-			for range 100 {
-				changes[i] = append(changes[i], Edit{File: r.byKind[Source][random.IntN(len(r.byKind[Source]))], Revision: revision})
-			}
-		case percent < 3:
-			also(AreaHeader)
-		case percent < 5:
-			also(SchemaFile)
-		case percent < 30:
-			also(ModuleHeader)
-		}
+		changes[i] = r.Change(random, i, uint32(i+1))
 		commits[i] = trunk.With(changes[i]...)
 	}
 	return commits
+}
+
+// Change returns the edits of the ith change of a series with History's mix.
+func (r *Repo) Change(random *rand.Rand, i int, revision uint32) []Edit {
+	edits := r.SmallChange(random, revision)
+	also := func(file int) { edits = append(edits, Edit{File: file, Revision: revision}) }
+	switch percent := random.IntN(100); {
+	case i%50 == 25:
+		// Always the same header: two that landed together would rebuild everything once more.
+		also(r.First(CoreHeader))
+	case i%20 == 10:
+		for range 100 {
+			also(r.byKind[Source][random.IntN(len(r.byKind[Source]))])
+		}
+	case percent < 3:
+		also(r.pick(random, AreaHeader))
+	case percent < 5:
+		also(r.pick(random, SchemaFile))
+	case percent < 30:
+		also(r.pick(random, ModuleHeader))
+	}
+	return edits
+}
+
+// SmallChange returns the edits of a change to a few sources.
+func (r *Repo) SmallChange(random *rand.Rand, revision uint32) []Edit {
+	return append(r.editSources(random, revision), Edit{File: r.First(RevisionFile), Revision: revision})
 }
 
 // Branches returns distinct commits that are each a few sources away from the first.

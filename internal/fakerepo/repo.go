@@ -33,6 +33,8 @@ type Options struct {
 	Steps int
 	// SourceScale multiplies the sizes of files. At 1, the tree for 40,000 steps is about 300 MB.
 	SourceScale float64
+	// Speculate sets that field of the configure step.
+	Speculate bool
 }
 
 // Kind is the part that a file plays, which decides how much an edit of it rebuilds.

@@ -10,6 +10,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -28,13 +29,18 @@ type options struct {
 	sourceScale          float64
 	builders, slots      int
 	pins                 []string
-	timeout              time.Duration
+	timeout, retention   time.Duration
 }
 
 // shape holds the flags that differ between workloads. One whose default is zero has no such flag.
 type shape struct {
 	steps, builds, lag int
 	rate, packageScale float64
+	rates              []float64
+	stepMemory         int  // in MiB
+	fitTime            bool // no --time-scale was given, so a workload may shrink durations to fit the slots
+	speculate, hold    bool
+	targetsFile        string
 	users, checkouts   int
 	faults             []string
 	faultAfter         time.Duration
@@ -51,6 +57,10 @@ func (s shape) check(defaults shape) error {
 	if s.steps < 1 || defaults.builds > 0 && s.builds < 1 || defaults.lag > 0 && s.lag < 1 ||
 		defaults.rate > 0 && (s.rate <= 0 || s.checkouts < 1) {
 		return errors.New("--steps, --builds, --lag, --rate and --checkouts must be above 0")
+	}
+	if defaults.rates != nil && (len(s.rates) == 0 || slices.Min(s.rates) <= 0 || s.checkouts < 1) ||
+		defaults.stepMemory > 0 && s.stepMemory < 1 {
+		return errors.New("--rates, --checkouts and --step-memory must be above 0")
 	}
 	if defaults.builds > 0 && (s.member < 0 || s.member >= s.members || (s.members > 1) != (s.firstDriver != "")) {
 		return errors.New("--drivers goes with --members above 1, and --member must be from 0 to one less than that")
@@ -83,7 +93,8 @@ func (b *benchmark) run(ctx context.Context, w workload) (err error) {
 	}
 	joining, cancel := context.WithTimeout(ctx, b.timeout)
 	defer cancel()
-	workload := fmt.Sprint(w.name, " ", b.settings, b.sourceScale, b.steps, b.builds, b.lag, b.rate, b.packageScale, b.users, b.members)
+	workload := fmt.Sprint(w.name, " ", b.settings, b.sourceScale, b.steps, b.builds, b.lag, b.rate, b.packageScale,
+		b.users, b.members, b.rates, b.stepMemory, b.fitTime, b.speculate, b.hold)
 	if b.drivers, err = joinDrivers(joining, b.firstDriver, max(b.members, 1), b.member, workload); err != nil {
 		return err
 	}
@@ -108,6 +119,11 @@ func (b *benchmark) run(ctx context.Context, w workload) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, b.farm.stop()) }()
+	slots, err := exchange(ctx, b.drivers, map[int]int{b.member: b.farm.slots})
+	if err != nil {
+		return err
+	}
+	b.farm.slots = slots[0] // some workloads follow from it, so all drivers must have one count
 	b.printf("%s, seed %d, on %s; this machine has %d cores\n", w.name, b.settings.Seed, b.farm.description, runtime.NumCPU())
 	return w.run(ctx, b)
 }

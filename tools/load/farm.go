@@ -3,7 +3,6 @@ package main
 import (
 	"bufio"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -31,13 +30,6 @@ type farm struct {
 	stop            func() error
 }
 
-// localNode is an entry of nodes.json.
-type localNode struct {
-	Name, Role string
-	PID        int
-	Argv       []string
-}
-
 // openFarm finds the cluster that QUARRY_CONFIG names, or starts one.
 func (b *benchmark) openFarm(ctx context.Context) (f *farm, err error) {
 	f = &farm{config: os.Getenv("QUARRY_CONFIG"), stop: func() error { return nil }}
@@ -45,6 +37,7 @@ func (b *benchmark) openFarm(ctx context.Context) (f *farm, err error) {
 	if f.config == "" {
 		dir := filepath.Join(b.dir, "farm")
 		f.config, nodesFile = filepath.Join(dir, "client.json"), filepath.Join(dir, "nodes.json")
+		b.targetsFile = filepath.Join(dir, "targets.json")
 		start := time.Now()
 		if f.stop, err = b.up(ctx, dir); err != nil {
 			return nil, err
@@ -71,6 +64,13 @@ func (b *benchmark) up(ctx context.Context, dir string) (stop func() error, err 
 	command := exec.Command(b.quarry, "up", "--dir", dir, "--builders", strconv.Itoa(b.builders), "--slots", strconv.Itoa(b.slots))
 	if len(b.pins) > 0 {
 		command.Args = append(command.Args, "--schedulers", strconv.Itoa(len(b.pins)))
+	}
+	if b.retention > 0 {
+		command.Args = append(command.Args, "--retention", b.retention.String())
+	}
+	if b.stepMemory > 0 { // a hard day's farm, with twice the usual memory for each slot, and room for the largest step
+		memory := fmt.Sprint(2*b.stepMemory*max(b.slots, 32), "MiB")
+		command.Args = append(command.Args, "--zones", "3", "--caches", "6", "--builder-memory", memory)
 	}
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGTERM}
 	var stderr strings.Builder
@@ -125,11 +125,7 @@ func (f *farm) inspect(ctx context.Context, nodesFile string) error {
 	if nodesFile == "" {
 		return nil
 	}
-	data, err := os.ReadFile(nodesFile)
-	if err != nil {
-		return err
-	}
-	return json.Unmarshal(data, &f.nodes)
+	return readJSON(nodesFile, &f.nodes)
 }
 
 // countExecutions returns how many step processes the builders start during do.

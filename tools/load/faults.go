@@ -5,13 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"os/exec"
 	"slices"
 	"strings"
 	"syscall"
 	"time"
-
-	"github.com/prometheus/procfs"
 )
 
 // A fault is a signal to one node with a role, or to all of them. The one scheduler is the leader.
@@ -77,63 +74,34 @@ func (f *farm) restart(ctx context.Context, role string) error {
 		if node.Role != role {
 			continue
 		}
-		for node.exists() { // it may hold its port until then
-			if err := sleep(ctx, 5*time.Millisecond); err != nil {
-				return err
-			}
-		}
-		argv := node.Argv
+		var front []string
 		if role == "scheduler" && len(pins) > 0 {
-			argv, pins = append([]string{"taskset", "-c", pins[0]}, argv...), pins[1:]
+			front, pins = []string{"taskset", "-c", pins[0]}, pins[1:]
 		}
-		command := exec.Command(argv[0], argv[1:]...)
-		if err := command.Start(); err != nil {
+		if err := node.awaitEnd(ctx); err != nil {
 			return err
 		}
-		f.nodes[i].PID = command.Process.Pid
-		go func() { _ = command.Wait() }()
-		if stop := f.stop; f.startedIn > 0 {
-			f.stop = func() error {
-				_ = command.Process.Kill()
-				return stop()
-			}
+		if err := f.start(&f.nodes[i], front...); err != nil {
+			return err
 		}
 	}
 	return nil
 }
 
 // victim finds a live node with a role.
-func (f *farm) victim(ctx context.Context, role string) (localNode, error) {
+func (f *farm) victim(ctx context.Context, role string) (*localNode, error) {
 	var leader string
 	if role == "scheduler" {
 		status, err := f.observer.Status(ctx)
 		if err != nil {
-			return localNode{}, err
+			return nil, err
 		}
 		leader = status.Leader
 	}
-	for _, node := range f.nodes {
+	for i, node := range f.nodes {
 		if node.Role == role && (role != "scheduler" || node.Name == leader) && node.runs() {
-			return node, nil
+			return &f.nodes[i], nil
 		}
 	}
-	return localNode{}, errors.New("no such " + role + " is running on this machine")
-}
-
-func (n localNode) exists() bool { return syscall.Kill(n.PID, 0) == nil }
-
-// runs checks the command line, since a pid in nodes.json may have passed to another process.
-func (n localNode) runs() bool {
-	process, err := procfs.NewProc(n.PID)
-	if err != nil {
-		return false
-	}
-	argv, err := process.CmdLine()
-	return err == nil && len(argv) > 0 && slices.Equal(argv, n.Argv)
-}
-
-func (n localNode) signal(signal syscall.Signal) {
-	if n.runs() {
-		_ = syscall.Kill(n.PID, signal)
-	}
+	return nil, errors.New("no such " + role + " is running on this machine")
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"os"
 	"strconv"
@@ -13,6 +14,7 @@ import (
 	"time"
 
 	"github.com/quarrylabs/quarry/internal/fakerepo/oracle"
+	"github.com/quarrylabs/quarry/internal/fakerepo/plan"
 	"github.com/quarrylabs/quarry/internal/fakerepo/runner"
 )
 
@@ -28,6 +30,11 @@ func TestOnARealCluster(t *testing.T) {
 		{"main --steps 70", "comment edit: ran 2 of"},
 		{"day --steps 70 --builds 6 --rate 20 --checkouts 2 --lag 2", "6 builds in"},
 		{"small-day --steps 70 --builds 3 --rate 20 --linked", "sources × 1, packaged inputs × 3"},
+		{"capacity --steps 70 --builds 2 --rates 40,20 --checkouts 2", "day at 20 builds/s"},
+		{"day --steps 70 --builds 2 --rate 20 --onlookers", "calls of why and logs"},
+		{"small-hard-day --steps 40 --builds 6 --rate 20 --builders 5 --step-memory 1", "2 zones are left"},
+		{"straggler --steps 40 --builds 1", "the slow builder started"},
+		{"batch --steps 40 --builds 1", "batch steps started meanwhile"},
 		{"warm-storm --steps 70 --builds 2", "s: configure on builder-"},
 		{"in-flight --steps 70 --builds 8 --fault restart-schedulers", "sampled builds were evaluated again"},
 		{"evaluation --steps 120 --builds 3", "builds a second"},
@@ -41,8 +48,8 @@ func TestOnARealCluster(t *testing.T) {
 			var out strings.Builder
 			command := newRootCommand()
 			command.SetOut(&out)
-			command.SetArgs(append(strings.Fields(c.args),
-				"--quarry", quarry, "--dir", scratch, "--seed=1", "--builders=2", "--slots=4", "--time-scale=0"))
+			command.SetArgs(append([]string{"--quarry", quarry, "--dir", scratch, "--seed=1", "--builders=2",
+				"--slots=4", "--time-scale=0"}, strings.Fields(c.args)...))
 			if err := command.ExecuteContext(t.Context()); err != nil || !strings.Contains(out.String(), c.want) {
 				t.Fatalf("want %q, got %v after:\n%s", c.want, err, &out)
 			}
@@ -50,6 +57,35 @@ func TestOnARealCluster(t *testing.T) {
 				t.Errorf("it left %v behind", left)
 			}
 		})
+	}
+}
+
+// TestASlowBuilderIsSlow fails if the sandbox stops passing on what marks such a builder.
+func TestASlowBuilderIsSlow(t *testing.T) {
+	t.Setenv("QUARRY_CONFIG", "")
+	b := &benchmark{out: io.Discard, options: options{parent: t.TempDir(), builders: 1, slots: 1, timeout: time.Hour}}
+	err := b.run(t.Context(), workload{run: func(ctx context.Context, b *benchmark) error {
+		l := b.newListing()
+		l.checkout = b.dir
+		_, unbuilt := b.program(ctx, "", "tools/faketool")
+		builder, err := b.farm.victim(ctx, "builder")
+		if err := errors.Join(unbuilt, err); err != nil {
+			return err
+		}
+		step := copyStep(0, "./faketool")
+		step.Run = []string{"./in0", plan.ToolWord, "compile", "300ms", "out=64"}
+		steps := map[string]listedStep{"s": step}
+		if err := errors.Join(b.slowDown(ctx, builder), l.writeRecipe(steps, "s^out")); err != nil {
+			return err
+		}
+		build, err := b.build(ctx, b.newClient(), l.recipe())
+		if took := build.End.Sub(build.Start); took < 3*time.Second {
+			t.Errorf("a step of 0.3 s took only %v", took)
+		}
+		return err
+	}})
+	if err != nil {
+		t.Fatal(err)
 	}
 }
 
@@ -96,7 +132,21 @@ func TestGates(t *testing.T) {
 		return []*job{{err: err, build: runner.Build{Outputs: runner.Outputs{"app": {Digest: digest, Kind: "file"}}},
 			forecast: oracle.Forecast{Outputs: map[string]string{"app": "right"}}}}
 	}
+	cancelled := func(rival *job) []*job {
+		j := &job{err: errors.New("cancelled"), rival: rival}
+		j.build.Failure.Name, j.build.End = "cancelled", time.Now()
+		return []*job{j}
+	}
+	if err := (&round{jobs: cancelled(&job{})}).gates(); err != nil {
+		t.Errorf("a superseded build is allowed, but got %v", err)
+	}
+	for _, rival := range []*job{nil, cancelled(nil)[0], {start: time.Now().Add(time.Hour)}} {
+		if (&round{jobs: cancelled(rival)}).gates() == nil {
+			t.Errorf("a build may not be cancelled for the rival %+v", rival)
+		}
+	}
 	for want, r := range map[string]round{
+		"1 executions": {jobs: build("right", nil), executions: 1, needed: 2, speculate: true},
 		"1 wrong":      {jobs: build("wrong", nil), faults: []string{"kill-cache"}},
 		"1 failed":     {jobs: build("right", errors.New("exit status 1"))},
 		"1 unfinished": {jobs: build("right", context.DeadlineExceeded)},

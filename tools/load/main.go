@@ -38,7 +38,12 @@ const smallDay = "small-day"
 
 // presets are the defaults that some workloads have for the flags of all.
 var presets = map[string]map[string]string{
-	smallDay: {"time-scale": "0.5", "source-scale": "1", "builders": "4", "slots": "512"},
+	smallDay:         {"time-scale": "0.5", "source-scale": "1", "builders": "4", "slots": "512"},
+	"capacity":       {"time-scale": "1", "source-scale": "1", "output-scale": "0.2"},
+	"hard-day":       {"time-scale": "1", "source-scale": "1", "output-scale": "0.2"},
+	"small-hard-day": {"time-scale": "1", "source-scale": "1", "output-scale": "0.2", "builders": "12", "slots": "64"},
+	"straggler":      {"time-scale": "0.25", "slots": "64"},
+	"batch":          {"time-scale": "0.25", "builders": "4", "slots": "16"},
 }
 
 var workloads = []workload{
@@ -46,6 +51,16 @@ var workloads = []workload{
 	{"day", "Submit a history of commits at a steady rate, open loop", shape{steps: 40000, builds: 1000, rate: 4, lag: 100, packageScale: 1}, runDay},
 	{smallDay, "A day that fits one machine of 32 cores, with steps long enough to show what they cost",
 		shape{steps: 3000, builds: 120, rate: 1.2, lag: 10, packageScale: 3}, runDay},
+	{"capacity", "Play days at rising rates, with durations shrunk until the highest needs half of the slots",
+		shape{steps: 40000, builds: 1000, rates: []float64{10, 17, 25, 40}, lag: 100, packageScale: 1}, runCapacity},
+	{"hard-day", "A day with tests, CI's bursts, a slow builder, builders that are taken away, and the loss of a zone",
+		shape{steps: 30000, builds: 2400, rate: 10, lag: 100, packageScale: 1.3, stepMemory: 8}, runHardDay},
+	{"small-hard-day", "A hard day that fits one machine of 32 cores",
+		shape{steps: 1000, builds: 300, rate: 2, lag: 10, packageScale: 1, stepMemory: 8}, runHardDay},
+	{"straggler", "Play a small day, and then another while one builder of eight is ten times slower",
+		shape{steps: 200, builds: 100, rate: 1.5, lag: 10, packageScale: 1}, runStraggler},
+	{"batch", "Submit small builds while batch builds of long steps fill the farm",
+		shape{steps: 500, builds: 40, rate: 1}, runBatch},
 	{"warm-storm", "Submit many commits at once, each a few files from a built base", shape{steps: 40000, builds: 200}, runWarmStorm},
 	{"cold-storm", "Submit many commits at once, with nothing built", shape{steps: 40000, builds: 200}, runColdStorm},
 	{"hog", "Submit small builds while one cold build fills the farm", shape{steps: 40000, builds: 40, rate: 2}, runHog},
@@ -93,6 +108,7 @@ that, it starts one for the length of the run. The last line is the headline fig
 	flags.IntVar(&o.slots, "slots", runtime.NumCPU(), "slots of each of those builders")
 	flags.StringSliceVar(&o.pins, "pin", nil, "start a scheduler on each of these sets of processors, such as 0-1,2-3,4-5; use taskset to keep all else off them")
 	flags.DurationVar(&o.timeout, "timeout", 10*time.Minute, "when a build counts as unfinished")
+	flags.DurationVar(&o.retention, "retention", 0, "retention time of a cluster that it starts (default: a week)")
 	for _, w := range workloads {
 		root.AddCommand(newWorkloadCommand(w, &o))
 	}
@@ -112,6 +128,7 @@ func newWorkloadCommand(w workload, o *options) *cobra.Command {
 					}
 				}
 			}
+			s.fitTime = !command.Flag("time-scale").Changed
 			if err := s.check(w.defaults); err != nil {
 				return err
 			}
@@ -136,17 +153,33 @@ func newWorkloadCommand(w workload, o *options) *cobra.Command {
 		flags.StringVar(&s.firstDriver, "drivers", "", "to share the builds among several machines, run the same command on each, with this HOST:PORT of member 0")
 		flags.IntVar(&s.members, "members", 1, "machines that share the builds")
 		flags.IntVar(&s.member, "member", 0, "which of them this is, from 0")
+		// Lets faults from outside be timed. Off, since the run then waits. Turn it on for a hard day on separate
+		// machines. Unmeasured; see journal/hard-day.md.
+		flags.BoolVar(&s.hold, "hold", false, "once all is ready, wait for SIGUSR1 to member 0")
 		flags.StringVar(&s.timeline, "timeline", "", "write each build's times to this CSV file")
 	}
 	if s.rate > 0 {
 		flags.Float64Var(&s.rate, "rate", s.rate, "builds a second")
+	}
+	if s.rates != nil {
+		flags.Float64SliceVar(&s.rates, "rates", s.rates, "builds a second; each rate gets all of --builds")
+	}
+	if s.stepMemory > 0 {
+		flags.IntVar(&s.stepMemory, "step-memory", s.stepMemory, "MiB that the usual step holds")
+	}
+	if s.rate > 0 || s.rates != nil {
 		flags.IntVar(&s.checkouts, "checkouts", 100, "checkouts on disk, and so the most builds in flight")
 	}
 	if s.lag > 0 {
 		flags.IntVar(&s.lag, "lag", s.lag, "a commit lands on the trunk this many commits after it is built; 1 is a straight line")
 		// Shows what watching costs a cluster. Off, so that runs stay comparable. Turn it on after a change to the
 		// dashboard or the queries. The gain is unmeasured; see journal/dashboard-tabs.md.
-		flags.BoolVar(&s.onlookers, "onlookers", false, "meanwhile keep dashboards open, and call why and logs 100 times a second")
+		flags.BoolVar(&s.onlookers, "onlookers", false,
+			"meanwhile keep dashboards open, read metrics, and call why and logs 100 times a second")
+		flags.StringVar(&s.targetsFile, "targets", "", "for --onlookers: targets.json of the QUARRY_CONFIG cluster")
+		// Shows what speculation saves of the total wait, and what it wastes. Off, since executions then have no
+		// upper gate. Turn it on beside a run without it. Unmeasured; see journal/hard-day.md.
+		flags.BoolVar(&s.speculate, "speculate", false, "set speculate on the configure step")
 		// Saves the disk a tree for each checkout. Off, since checkouts then share inodes and have no .git, as no
 		// engineer's does. Turn it on if they do not fit. See journal/small-day.md.
 		flags.BoolVar(&s.linked, "linked", false, "make checkouts of hard links, in place of Git clones")

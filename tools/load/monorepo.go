@@ -21,16 +21,25 @@ type monorepo struct {
 	repo   *fakerepo.Repo
 	base   *fakerepo.Checkout // only ever cloned
 	oracle *oracle.Oracle
-	epoch  time.Time // zero on the oracle's clock
+	epoch  time.Time            // zero on the oracle's clock
+	idle   []*fakerepo.Checkout // Git clones that are free for the next round
+	first  *job                 // the build of the first commit
+	// beside, if set, runs beside the builds of a round, which began at start.
+	beside func(ctx context.Context, start time.Time) error
+}
+
+func (b *benchmark) newRepo(seed uint64) *fakerepo.Repo {
+	options := fakerepo.Options{Settings: b.settings, Steps: b.steps, SourceScale: b.sourceScale}
+	options.Seed, options.Speculate = seed, b.speculate
+	return fakerepo.New(options)
 }
 
 func (b *benchmark) newMonorepo(ctx context.Context, seed uint64) (m *monorepo, err error) {
 	if b.tool, err = b.program(ctx, b.tool, "tools/faketool"); err != nil {
 		return nil, err
 	}
-	options := fakerepo.Options{Settings: b.settings, Steps: b.steps, SourceScale: b.sourceScale}
-	options.Seed = seed
-	m = &monorepo{benchmark: b, repo: fakerepo.New(options), epoch: time.Now()}
+	m = &monorepo{benchmark: b, repo: b.newRepo(seed), epoch: time.Now()}
+	options := m.repo.Options
 	if m.base, err = m.repo.Checkout(b.newPath("base"), b.tool); err != nil {
 		return nil, err
 	}
@@ -104,6 +113,11 @@ func (b *benchmark) newBuiltMonorepo(ctx context.Context) (*monorepo, error) {
 	if err != nil {
 		return nil, err
 	}
-	_, err = m.buildOne(ctx, "base", nil)
+	if b.onlookers && b.ownsFiles() { // or a short retention time could pass while they are made
+		if m.idle, err = m.cloneFor(ctx, make([]fakerepo.Commit, b.checkouts), min(b.checkouts, b.builds)); err != nil {
+			return nil, err
+		}
+	}
+	m.first, err = m.buildOne(ctx, "base", nil)
 	return m, err
 }

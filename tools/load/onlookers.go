@@ -9,6 +9,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"net/http"
+	"os/exec"
 	"slices"
 	"sync"
 	"time"
@@ -42,19 +43,24 @@ func (b *benchmark) ask(ctx context.Context, interval time.Duration, next func(i
 }
 
 // lookOn plays people who follow the newest builds, until done is closed. All drivers together make
-// 100 calls a second, and each keeps a dashboard open.
+// 100 calls a second and read every node's metrics, and each keeps a dashboard open.
 func (b *benchmark) lookOn(ctx context.Context, done <-chan struct{}) error {
 	dashboard, stop, err := b.farm.observer.Dashboard(ctx)
 	if err != nil {
 		return err
 	}
 	defer stop()
-	var ids []string
+	var finished, unfinished []string
 	var pages errgroup.Group
+	pages.Go(func() error { return b.scrape(ctx, done) })
 	interval, random := questionInterval*time.Duration(max(b.members, 1)), rand.New(rand.NewPCG(b.settings.Seed, uint64(b.member)))
 	took, asking := b.ask(ctx, interval, func(i int) []string {
 		if i%int(time.Second/interval) == 0 {
-			ids, err = b.newestBuilds(ctx)
+			if finished, err = b.newestBuilds(ctx, "succeeded"); len(finished) == 0 {
+				err = errors.Join(err, errors.New("no builds are listed"))
+			} else if err == nil {
+				unfinished, err = b.newestBuilds(ctx, "accepted")
+			}
 			for _, page := range []string{"", "queue", "builders", "caches"} {
 				pages.Go(func() error { return get(ctx, dashboard+page) })
 			}
@@ -67,6 +73,10 @@ func (b *benchmark) lookOn(ctx context.Context, done <-chan struct{}) error {
 				return nil
 			}
 		}
+		ids := finished // whose configure steps have ended
+		if i%3 == 0 && len(unfinished) > 0 {
+			ids = unfinished
+		}
 		id := ids[random.IntN(len(ids))]
 		return [][]string{{"why", id}, {"why", id, "configure"}, {"logs", id, "configure"}}[i%3]
 	})
@@ -74,19 +84,49 @@ func (b *benchmark) lookOn(ctx context.Context, done <-chan struct{}) error {
 	return errors.Join(err, asking, pages.Wait())
 }
 
-// newestBuilds leaves out the very newest, whose configure steps may not have ended.
-func (b *benchmark) newestBuilds(ctx context.Context) (ids []string, err error) {
-	const unconfigured = 60
-	out, _, err := b.farm.observer.Run(ctx, "builds", "--limit", "200")
+func (b *benchmark) newestBuilds(ctx context.Context, state string) (ids []string, err error) {
+	out, _, err := b.farm.observer.Run(ctx, "builds", "--state", state)
 	for decoder := json.NewDecoder(bytes.NewReader(out)); err == nil && decoder.More(); {
 		var build struct{ ID string }
 		err = decoder.Decode(&build)
 		ids = append(ids, build.ID)
 	}
-	if err != nil || len(ids) == 0 {
-		return nil, errors.Join(err, errors.New("no builds are listed"))
+	return ids, err
+}
+
+// scrape reads the metrics of this driver's share of the nodes, as the manual's Prometheus does, until done is closed.
+func (b *benchmark) scrape(ctx context.Context, done <-chan struct{}) error {
+	const interval = 15 * time.Second
+	var groups []struct{ Targets []string }
+	if err := readJSON(b.targetsFile, &groups); err != nil {
+		return fmt.Errorf("--targets: %w", err)
 	}
-	return ids[min(unconfigured, len(ids)-1):], nil
+	var own []string
+	for i := b.member; i < len(groups); i += b.members {
+		own = append(own, groups[i].Targets...)
+	}
+	for i := 0; len(own) > 0; i++ {
+		next := time.After(interval / time.Duration(len(own)))
+		if err := get(ctx, "http://"+own[i%len(own)]+"/metrics"); err != nil && !b.disturbed && len(b.faults) == 0 {
+			return err
+		}
+		select {
+		case <-done:
+			return nil
+		case <-next:
+		}
+	}
+	return nil
+}
+
+// reportCollection says whether the cache has removed an output of the first build that later ones do not need.
+func (m *monorepo) reportCollection(ctx context.Context) {
+	_, _, err := m.farm.observer.Run(ctx, "get", m.first.forecast.Outputs["release"], "-o", m.newPath("release"))
+	if exit := new(exec.ExitError); errors.As(err, &exit) && exit.ExitCode() == 1 {
+		m.printf("  collection ran meanwhile\n")
+	} else {
+		m.printf("  no collection was seen: that needs a --retention well below the length of the run\n")
+	}
 }
 
 func get(ctx context.Context, url string) error {

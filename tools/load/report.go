@@ -30,11 +30,31 @@ func (m *monorepo) measure(ctx context.Context, jobs []*job, checkouts int) (*ro
 	m.printf("%d builds in %.1f s: 0 wrong, 0 failed, 0 unfinished\n", len(jobs), r.elapsed.Seconds())
 	m.printf("  %d distinct new steps, %.1f%% of a build on average; %d executions\n",
 		r.needed, 100*float64(r.needed)/float64(len(jobs)*last.forecast.Steps), r.executions)
+	if m.speculate {
+		m.printf("  speculation wasted %d runs\n", r.executions-r.needed)
+	}
+	if m.onlookers {
+		m.reportCollection(ctx)
+	}
+	var bytes int
+	for _, j := range jobs {
+		bytes += j.forecast.NewBytes
+	}
+	m.printf("  they wrote %d MiB, and up to %d builds were in flight\n", bytes>>20, mostInFlight(jobs))
 	m.printf("  %s\n", r.usage)
 	m.printf("  the latest start of a client was %.3f s after it was due, which counts as added wait\n", r.latest.Seconds())
 	m.printf("  added wait of all builds: %s s\n", addedWaits(jobs))
 	m.printf("  total wait of all builds: %s s\n", totalWaits(jobs))
 	return r, nil
+}
+
+func mostInFlight(jobs []*job) (most int) {
+	var flying []*job
+	for _, j := range jobs {
+		flying = append(slices.DeleteFunc(flying, func(other *job) bool { return other.build.End.Before(j.start) }), j)
+		most = max(most, len(flying))
+	}
+	return most
 }
 
 // timeline is a CSV table of the builds, with times in seconds. Ids and Unix times match the nodes' logs.
@@ -77,6 +97,9 @@ func (s sample) percentile(percent int) float64 {
 }
 
 func (s sample) String() string {
+	if len(s) == 0 {
+		return "-"
+	}
 	return fmt.Sprintf("p50 %.3f, p99 %.3f, max %.3f", s.percentile(50), s.percentile(99), s.percentile(100))
 }
 

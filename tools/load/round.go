@@ -5,6 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
+	"os"
+	"os/signal"
 	"slices"
 	"sync"
 	"time"
@@ -21,6 +24,8 @@ import (
 type job struct {
 	commit fakerepo.Commit
 	user   string
+	flags  []string
+	rival  *job          // the other build of its --supersede group
 	due    time.Duration // after the start of the round
 
 	start    time.Time // when it was due, so that a late start is added wait and hides nothing
@@ -32,11 +37,18 @@ type job struct {
 func (j *job) wait() time.Duration  { return j.build.End.Sub(j.start) }
 func (j *job) added() time.Duration { return j.wait() - j.forecast.CriticalPath }
 
+// superseded reports whether the job was rightly cancelled. Whichever of two rivals is accepted last goes on.
+func (j *job) superseded() bool {
+	return j.build.Failure.Name == "cancelled" && j.rival != nil && j.rival.err == nil &&
+		j.rival.start.Before(j.build.End)
+}
+
 // round is a set of builds that were measured together.
 type round struct {
 	jobs               []*job
 	faults             []string
 	disturbed          bool
+	speculate          bool
 	executions, needed int
 	elapsed, latest    time.Duration // latest is the longest that the driver kept a build waiting
 	usage              string
@@ -46,13 +58,25 @@ type round struct {
 // a new client, at a path that no client has seen. The oracle runs afterwards, off the clock.
 func (m *monorepo) play(ctx context.Context, jobs []*job, checkouts int, faults []string) (*round, error) {
 	own := m.drivers.share(jobs)
-	pool, err := m.cloneFor(ctx, own, min(checkouts, len(own)))
+	commits := make([]fakerepo.Commit, len(own))
+	for i, j := range own {
+		commits[i] = j.commit
+	}
+	pool, err := m.cloneFor(ctx, commits, min(checkouts, len(own)))
 	if err != nil {
 		return nil, err
 	}
-	r := &round{jobs: jobs, faults: faults, disturbed: m.disturbed}
+	if m.ownsFiles() {
+		m.idle = append(m.idle, pool...)
+	}
+	r := &round{jobs: jobs, faults: faults, disturbed: m.disturbed, speculate: m.speculate}
 	before := m.farm.usage()
 	r.executions, err = m.farm.countExecutions(ctx, func() error {
+		if m.hold && len(jobs) > 1 {
+			if err := m.awaitSignal(ctx); err != nil {
+				return err
+			}
+		}
 		if err := m.drivers.meet(ctx); err != nil {
 			return err
 		}
@@ -70,6 +94,9 @@ func (m *monorepo) play(ctx context.Context, jobs []*job, checkouts int, faults 
 		if m.onlookers && len(jobs) > 1 {
 			meanwhile.Go(func() error { return m.lookOn(ctx, submitting.Done()) })
 		}
+		if m.beside != nil {
+			meanwhile.Go(func() error { return m.beside(ctx, start) })
+		}
 		err := m.submit(ctx, own, pool)
 		if err == nil {
 			err = m.drivers.pool(ctx, jobs)
@@ -83,7 +110,11 @@ func (m *monorepo) play(ctx context.Context, jobs []*job, checkouts int, faults 
 	after := m.farm.usage()
 	var clients time.Duration
 	for _, j := range jobs {
-		j.forecast = m.oracle.Build(j.commit, j.start.Sub(m.epoch), j.build.End.Sub(m.epoch))
+		done := j.build.End.Sub(m.epoch)
+		if j.superseded() {
+			done = math.MaxInt64 // its steps stay open
+		}
+		j.forecast = m.oracle.Build(j.commit, j.start.Sub(m.epoch), done)
 		r.needed += len(j.forecast.New)
 		r.elapsed = max(r.elapsed, j.build.End.Sub(jobs[0].start))
 		r.latest = max(r.latest, j.build.Start.Sub(j.start))
@@ -93,19 +124,30 @@ func (m *monorepo) play(ctx context.Context, jobs []*job, checkouts int, faults 
 	return r, nil
 }
 
-// cloneFor makes the checkouts of the first jobs. It flushes them, or the cluster's fsyncs would.
-func (m *monorepo) cloneFor(ctx context.Context, jobs []*job, count int) ([]*fakerepo.Checkout, error) {
-	commits := make([]fakerepo.Commit, len(jobs))
-	for i, j := range jobs {
-		commits[i] = j.commit
+// awaitSignal has the first driver wait for SIGUSR1, once all are ready.
+func (m *monorepo) awaitSignal(ctx context.Context) error {
+	if err := m.drivers.meet(ctx); err != nil || m.member > 0 {
+		return err
 	}
+	signalled, stop := signal.NotifyContext(ctx, unix.SIGUSR1)
+	defer stop()
+	m.printf("ready: the builds begin at SIGUSR1 to process %d\n", os.Getpid())
+	<-signalled.Done()
+	return ctx.Err()
+}
+
+// cloneFor makes the checkouts of the first commits. It flushes them, or the cluster's fsyncs would.
+func (m *monorepo) cloneFor(ctx context.Context, commits []fakerepo.Commit, count int) ([]*fakerepo.Checkout, error) {
 	pool := make([]*fakerepo.Checkout, count)
+	m.idle = m.idle[copy(pool, m.idle):]
 	err := inParallel(ctx, count, func(i int) (err error) {
 		future := commits
-		if count == len(jobs) {
+		if count == len(commits) {
 			future = commits[i : i+1]
 		}
-		if m.ownsFiles() {
+		if pool[i] != nil {
+			err = pool[i].Move(m.newPath("checkout"))
+		} else if m.ownsFiles() {
 			pool[i], err = m.base.GitClone(m.newPath("checkout"))
 		} else {
 			pool[i], err = m.base.Clone(m.newPath("checkout"), future)
@@ -141,9 +183,9 @@ func (m *monorepo) submit(ctx context.Context, jobs []*job, pool []*fakerepo.Che
 				if errs[i] = sleep(ctx, time.Until(j.start)); errs[i] != nil {
 					return
 				}
-				var flags []string
+				flags := j.flags
 				if j.user != "" {
-					flags = []string{"--user", j.user}
+					flags = append([]string{"--user", j.user}, flags...)
 				}
 				j.build, j.err = m.build(ctx, m.newClient(), checkout.Recipe(), flags...)
 				if j = <-rest; j != nil {
@@ -167,6 +209,7 @@ func (r *round) gates() error {
 		switch got := j.build.Outputs.FileDigests(); {
 		case errors.Is(j.err, context.DeadlineExceeded):
 			unfinished = append(unfinished, fmt.Errorf("build %d: %w", i, j.err))
+		case j.superseded():
 		case j.err != nil:
 			failed = append(failed, fmt.Errorf("build %d: %w", i, j.err))
 		case !maps.Equal(got, j.forecast.Outputs):
@@ -177,7 +220,7 @@ func (r *round) gates() error {
 		return fmt.Errorf("gate missed: of %d builds, %d wrong, %d failed and %d unfinished; the first:\n%w",
 			len(r.jobs), len(wrong), len(failed), len(unfinished), errors.Join(all[:min(len(all), 3)]...))
 	}
-	if len(r.faults) > 0 || r.disturbed {
+	if len(r.faults) > 0 || r.disturbed || r.speculate && r.executions > r.needed {
 		return nil
 	}
 	return gateExecutions(r.executions, r.needed)

@@ -11,9 +11,6 @@ import (
 	"github.com/quarrylabs/quarry/internal/fakerepo"
 )
 
-// smallBuild is the most new steps that a build may have, and be held to the targets for added wait.
-const smallBuild = 1000
-
 func runMainJob(ctx context.Context, b *benchmark) error {
 	m, err := b.newMonorepo(ctx, b.settings.Seed)
 	if err != nil {
@@ -56,42 +53,6 @@ func (b *benchmark) arrivals(commits []fakerepo.Commit) []*job {
 		}
 	}
 	return jobs
-}
-
-func runDay(ctx context.Context, b *benchmark) error {
-	b.settings.ConfigureScale, b.settings.PackageScale = b.settings.TimeScale, b.packageScale
-	m, err := b.newBuiltMonorepo(ctx)
-	if err != nil {
-		return err
-	}
-	r, err := m.measure(ctx, b.arrivals(m.repo.History(b.builds, b.lag)), b.checkouts)
-	if err != nil {
-		return err
-	}
-	var small, alone, large []*job
-	for _, j := range r.jobs {
-		if len(j.forecast.New) <= smallBuild {
-			small = append(small, j)
-		}
-		if j.forecast.Open <= smallBuild {
-			alone = append(alone, j)
-		} else {
-			large = append(large, j)
-		}
-	}
-	if len(large) > 0 {
-		b.printf("  %d builds that waited for more steps, wait − 1.1 × max(critical path, work ÷ slots): %s s\n", len(large),
-			sampleOf(large, func(j *job) float64 { return j.wait().Seconds() - 1.1*j.lowerBound(b.farm.slots).Seconds() }))
-	}
-	if err := m.explain(ctx, small); err != nil {
-		return err
-	}
-	added := addedWaits(small)
-	b.printf("  %d builds that waited for at most %d steps, their own or others', added wait: %s s\n", len(alone), smallBuild, addedWaits(alone))
-	b.printf("  %d builds with at most %d new steps, added wait: %s s; total wait: %s s\n",
-		len(small), smallBuild, added, totalWaits(small))
-	b.printf("day at %g builds/s: added p99 %.3f s\n", b.rate, added.percentile(99))
-	return nil
 }
 
 func runWarmStorm(ctx context.Context, b *benchmark) error {

@@ -59,6 +59,11 @@ type Forecast struct {
 	Steps int
 	// New are the names of those that no earlier build needed. Each must run exactly once.
 	New []string
+	// NewWork is the sum of their durations, NewTestWork that of the tests, and NewCompiles counts the compiles.
+	NewWork, NewTestWork time.Duration
+	NewCompiles          int
+	// NewBytes is the size of their outputs.
+	NewBytes int
 	// Open counts those that no build had finished with at the start; Work is the sum of their durations.
 	Open int
 	Work time.Duration
@@ -66,6 +71,20 @@ type Forecast struct {
 	CriticalPath time.Duration
 	// Configure is the duration of the first step.
 	Configure time.Duration
+}
+
+func (f *Forecast) addNew(step *plan.Step) {
+	f.New = append(f.New, step.Name)
+	f.NewWork += step.Duration
+	switch step.Verb {
+	case plan.Test:
+		f.NewTestWork += step.Duration
+	case plan.Compile:
+		f.NewCompiles++
+	}
+	for _, output := range step.Outputs {
+		f.NewBytes += output.Size
+	}
 }
 
 // New returns the oracle of a cluster that has built nothing of repo. configure is the least time that that step's work takes.
@@ -121,7 +140,7 @@ func (o *Oracle) Build(commit fakerepo.Commit, start, end time.Duration) Forecas
 			if r = o.runs[identity]; r == nil {
 				r = &run{identity, ready + step.Duration, end}
 				o.runs[identity] = r
-				forecast.New = append(forecast.New, step.Name)
+				forecast.addNew(step)
 			}
 			o.latest[index] = r
 		}

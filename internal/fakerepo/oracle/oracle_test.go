@@ -202,6 +202,35 @@ func TestCriticalPathCountsWhatIsLeftOfSharedSteps(t *testing.T) {
 	}
 }
 
+func TestPathWithRerunsExcusesOnlyTheReruns(t *testing.T) {
+	repo := fakerepo.New(fakerepo.Options{Settings: plan.Settings{Seed: 7, TimeScale: 1, TestSeconds: 1}, Steps: 70})
+	const s = time.Second
+	o := oracle.New(repo, s)
+	forecast, program := o.Build(nil, 0, time.Hour), repo.Modules[0].Dir+"/program"
+	for name, c := range map[string]struct { // the test takes 100 s, and can begin when configure ends after 1 s
+		linked time.Duration
+		test   oracle.Run
+		losses []time.Duration
+		path   time.Duration
+	}{
+		"cached":               {-900 * s, oracle.Run{Started: -500 * s}, nil, s},
+		"begun for another":    {-900 * s, oracle.Run{Started: -60 * s}, nil, 40 * s},
+		"queued":               {-900 * s, oracle.Run{Started: 50 * s}, nil, 101 * s},
+		"flaky":                {-900 * s, oracle.Run{Started: 105 * s, FailedBefore: 1}, nil, 201 * s},
+		"flaky for another":    {-900 * s, oracle.Run{Started: 20 * s, FailedBefore: 1}, nil, 120 * s},
+		"lost":                 {-900 * s, oracle.Run{Started: 34 * s}, []time.Duration{30 * s}, 130 * s},
+		"outlived a loss":      {-900 * s, oracle.Run{Started: 5 * s}, []time.Duration{30 * s}, 101 * s},
+		"ready after the loss": {32 * s, oracle.Run{Started: 34 * s}, []time.Duration{30 * s}, 101 * s},
+	} {
+		runs := map[string]oracle.Run{
+			"configure": {Recorded: s}, program: {Started: -999 * s, Recorded: c.linked}, program + ".test0": c.test,
+		}
+		if got := o.PathWithReruns(forecast, runs, c.losses); got != c.path {
+			t.Errorf("%s: the path is %v, not %v", name, got, c.path)
+		}
+	}
+}
+
 // BenchmarkDay reports the shape of the full-size history, as well as the oracle's time for it.
 func BenchmarkDay(b *testing.B) {
 	repo := fakerepo.New(fakerepo.Options{Settings: plan.Settings{Seed: 1, TimeScale: 1, OutputScale: 1}, Steps: 40000, SourceScale: 1})

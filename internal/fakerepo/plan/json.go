@@ -9,6 +9,12 @@ import (
 // such as quarry itself, serve as the tool.
 const ToolWord = "fake-toolchain"
 
+// These words among a step's arguments give its Memory and say that it is Flaky.
+const (
+	MemoryWord = "+memory"
+	FlakyWord  = "+flaky"
+)
+
 // TopRecipe is the recipe that is checked in, beside the directory src.
 const TopRecipe = `{
   "steps": {
@@ -76,10 +82,20 @@ func (t *text) addStep(settings Settings, step *Step) {
 		return
 	}
 	t.add(strconv.FormatInt(step.Duration.Microseconds(), 10), `us"`)
+	if step.Memory > 0 {
+		t.add(`,"`+MemoryWord+`=`, strconv.Itoa(step.Memory), `"`)
+	}
+	if step.Flaky {
+		t.add(`,"` + FlakyWord + `"`)
+	}
 	for _, output := range step.Outputs {
 		t.add(`,"`, output.Path, `=`, strconv.Itoa(output.Size), `"`)
 	}
-	t.add(`],"outputs":{`)
+	t.add(`],`)
+	if step.Verb == Test {
+		t.add(`"attempts":10,`)
+	}
+	t.add(`"outputs":{`)
 	for i, output := range step.Outputs {
 		t.separate(i)
 		t.add(`"`, output.Name, `":"`, output.Path, `"`)

@@ -34,6 +34,8 @@ const (
 	Compile   Verb = "compile"
 	Archive   Verb = "archive"
 	Link      Verb = "link"
+	Test      Verb = "test"
+	Summary   Verb = "summary"
 	Release   Verb = "release"
 )
 
@@ -51,6 +53,8 @@ type Step struct {
 	Name     string
 	Verb     Verb
 	Duration time.Duration
+	Memory   int  // the bytes that it holds while it runs
+	Flaky    bool // some of its runs fail
 	Inputs   []Input
 	// Outputs are the files that it writes. A generator's are the sources of its recipe.
 	Outputs []Output
@@ -95,6 +99,7 @@ func (s Settings) Root(modules []Module) *Recipe {
 		steps = s.appendModule(steps, module)
 	}
 	var stamps []Input
+	var programs []string
 	app := Offer{Name: "app"}
 	for _, module := range modules {
 		if len(module.Program) == 0 {
@@ -106,6 +111,11 @@ func (s Settings) Root(modules []Module) *Recipe {
 		if app.From == "" {
 			app.From, app.Path = link.Name+"^out", link.Name
 		}
+		programs = append(programs, link.Name)
+	}
+	for i := 0; s.TestSeconds > 0 && i < len(programs); i++ {
+		steps = s.appendTests(steps, programs[i], len(programs)-1-i)
+		stamps = append(stamps, outputOf(steps[len(steps)-1].Name))
 	}
 	release := s.step(Release, "release", stamps)
 	if s.PackageScale > 0 {
@@ -117,7 +127,7 @@ func (s Settings) Root(modules []Module) *Recipe {
 
 // step makes a step whose one output is at the path that is also its name.
 func (s Settings) step(verb Verb, name string, inputs []Input) Step {
-	return Step{Name: name, Verb: verb, Duration: s.duration(verb, name), Inputs: inputs,
+	return Step{Name: name, Verb: verb, Duration: s.duration(verb, name), Memory: s.memory(name), Inputs: inputs,
 		Outputs: []Output{{"out", name, s.size(verb, name)}}}
 }
 

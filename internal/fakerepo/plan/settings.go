@@ -20,25 +20,29 @@ type Settings struct {
 	PackageScale float64
 	// Compressible makes outputs that zstd shrinks to about a quarter, as it does real ones. Otherwise they are noise.
 	Compressible bool
+	// TestSeconds is the duration of the median test, before TimeScale. At 0 there are no tests.
+	TestSeconds float64
+	// Memory is how many bytes the usual step holds. One in 100 holds 8 to 30 times as many, and none declares any.
+	Memory int
 }
 
 // Compresses reports whether the output of a size compresses. A command states only sizes, so the odd ones do.
 func Compresses(size int) bool { return size%2 == 1 }
 
-const settingsFormat = "v3,%d,%g,%g,%g,%g,%t"
+const settingsFormat = "v4,%d,%g,%g,%g,%g,%t,%g,%d"
 
 // String gives the one word that ParseSettings reads.
 func (s Settings) String() string {
 	return fmt.Sprintf(settingsFormat,
-		s.Seed, s.TimeScale, s.OutputScale, s.ConfigureScale, s.PackageScale, s.Compressible)
+		s.Seed, s.TimeScale, s.OutputScale, s.ConfigureScale, s.PackageScale, s.Compressible, s.TestSeconds, s.Memory)
 }
 
 // ParseSettings reads what String wrote.
 func ParseSettings(text string) (Settings, error) {
 	var s Settings
-	if _, err := fmt.Sscanf(text, settingsFormat,
-		&s.Seed, &s.TimeScale, &s.OutputScale, &s.ConfigureScale, &s.PackageScale, &s.Compressible); err != nil {
-		return s, fmt.Errorf("%q is not v3,SEED, four scales and a switch: %w", text, err)
+	if _, err := fmt.Sscanf(text, settingsFormat, &s.Seed, &s.TimeScale, &s.OutputScale, &s.ConfigureScale,
+		&s.PackageScale, &s.Compressible, &s.TestSeconds, &s.Memory); err != nil {
+		return s, fmt.Errorf("%q does not have the form %s: %w", text, settingsFormat, err)
 	}
 	return s, nil
 }
@@ -66,6 +70,15 @@ func (s Settings) duration(verb Verb, name string) time.Duration {
 	}
 	seconds := min(LogNormal(Hash(name)^s.Seed, median, sigma), longest) * s.TimeScale
 	return time.Duration(seconds*1e6) * time.Microsecond
+}
+
+func (s Settings) memory(name string) int {
+	const hungryOneIn, least, most = 100, 8, 30
+	draw := Mix(Hash(name) + s.Seed)
+	if draw%hungryOneIn != 0 {
+		return s.Memory
+	}
+	return int(float64(s.Memory) * (least + (most-least)*uniform(draw)))
 }
 
 // size makes outputs average about 125 KB. Archives and programs are the 4% that pass 2 MiB.

@@ -56,13 +56,15 @@ type Step struct {
 	Name, How, Builder string
 	Outputs            Outputs
 	Started, Recorded  time.Time
+	Attempts           int
 }
 
 // Status is what `quarry status` prints.
 type Status struct {
-	Leader string
-	Nodes  []struct {
-		Name, Role        string
+	Leader     string
+	Executions int
+	Nodes      []struct {
+		Name, Role, Zone  string
 		Up                bool
 		Slots, Executions int
 	}

@@ -39,7 +39,7 @@ func configure(dir string) error {
 	if err := writeRecipe(dir, settings, settings.Root(modules)); err != nil {
 		return err
 	}
-	time.Sleep(settings.ConfigureTime(SourceMeaning(revision)) - time.Since(start))
+	sleepOut(start, settings.ConfigureTime(SourceMeaning(revision)))
 	return nil
 }
 

@@ -29,6 +29,11 @@ func Run(dir string, args []string) error {
 	if err != nil {
 		return err
 	}
+	release, err := hold(step.Memory)
+	if err != nil {
+		return err
+	}
+	defer release()
 	sum, err := sumInputs(dir, "", new(bytes.Buffer))
 	if err != nil {
 		return err
@@ -44,7 +49,10 @@ func Run(dir string, args []string) error {
 			return err
 		}
 	}
-	time.Sleep(step.Duration - time.Since(start))
+	sleepOut(start, step.Duration)
+	if step.Flaky && plan.Mix(uint64(start.UnixNano()))%flakeOneIn == 0 {
+		return errFlake
+	}
 	return nil
 }
 
@@ -64,12 +72,20 @@ func parseStep(args []string) (step plan.Step, settings plan.Settings, err error
 		return step, settings, err
 	}
 	for _, arg := range args[2:] {
+		if arg == plan.FlakyWord {
+			step.Flaky = true
+			continue
+		}
 		file, digits, _ := strings.Cut(arg, "=")
 		size, err := strconv.ParseInt(digits, 10, 32)
 		if err != nil || size < plan.MinSize {
 			return step, settings, fmt.Errorf("%q is not PATH=SIZE with a size of at least %d", arg, plan.MinSize)
 		}
-		step.Outputs = append(step.Outputs, plan.Output{Path: file, Size: int(size)})
+		if file == plan.MemoryWord {
+			step.Memory = int(size)
+		} else {
+			step.Outputs = append(step.Outputs, plan.Output{Path: file, Size: int(size)})
+		}
 	}
 	return step, settings, nil
 }

@@ -1,0 +1,38 @@
+package toolchain
+
+import (
+	"errors"
+	"syscall"
+	"time"
+)
+
+// A fake step sleeps, so slow processors would not slow it, and its command and files are the same on all builders.
+// What it does inherit from its builder is the kernel's timer slack. So a builder that is started with SlowSlack,
+// in nanoseconds, plays one that is SlowFactor times slower. See journal/hard-day.md.
+const (
+	SlowSlack  = 500_000
+	SlowFactor = 10
+)
+
+// flakeOneIn is rare enough that ten attempts all fail once in ten million steps.
+const flakeOneIn = 5
+
+var errFlake = errors.New("this test is flaky, and failed by chance")
+
+// sleepOut returns when a step that began at start has lasted as long as it does on this builder.
+func sleepOut(start time.Time, duration time.Duration) {
+	if slack, _, _ := syscall.RawSyscall(syscall.SYS_PRCTL, syscall.PR_GET_TIMERSLACK, 0, 0); slack == SlowSlack {
+		duration *= SlowFactor
+	}
+	time.Sleep(duration - time.Since(start))
+}
+
+// hold keeps so many bytes resident until release is called.
+func hold(bytes int) (release func(), err error) {
+	if bytes == 0 {
+		return func() {}, nil
+	}
+	const flags = syscall.MAP_PRIVATE | syscall.MAP_ANONYMOUS | syscall.MAP_POPULATE
+	memory, err := syscall.Mmap(-1, 0, bytes, syscall.PROT_READ|syscall.PROT_WRITE, flags)
+	return func() { _ = syscall.Munmap(memory) }, err
+}
