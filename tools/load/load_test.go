@@ -32,7 +32,7 @@ func TestOnARealCluster(t *testing.T) {
 		{"small-day --steps 70 --builds 3 --rate 20 --linked", "sources × 1, packaged inputs × 3"},
 		{"capacity --steps 70 --builds 2 --rates 40,20 --checkouts 2", "day at 20 builds/s"},
 		{"day --steps 70 --builds 2 --rate 20 --onlookers", "calls of why and logs"},
-		{"small-hard-day --steps 40 --builds 6 --rate 20 --builders 5 --step-memory 1", "2 zones are left"},
+		{"small-hard-day --steps 40 --builds 6 --rate 20 --builders 5", "2 zones are left"},
 		{"straggler --steps 40 --builds 1", "the slow builder started"},
 		{"batch --steps 40 --builds 1", "batch steps started meanwhile"},
 		{"warm-storm --steps 70 --builds 2", "s: configure on builder-"},

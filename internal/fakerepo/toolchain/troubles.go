@@ -27,9 +27,10 @@ func sleepOut(start time.Time, duration time.Duration) {
 	time.Sleep(duration - time.Since(start))
 }
 
-// hold keeps so many bytes resident until release is called.
+// hold keeps so many bytes resident, with the tool's own, until release is called.
 func hold(bytes int) (release func(), err error) {
-	if bytes == 0 {
+	const own = 2 << 20
+	if bytes -= own; bytes <= 0 {
 		return func() {}, nil
 	}
 	const flags = syscall.MAP_PRIVATE | syscall.MAP_ANONYMOUS | syscall.MAP_POPULATE
