@@ -30,6 +30,8 @@ type hardships struct {
 }
 
 func (b *benchmark) planHardships(ctx context.Context) (*hardships, error) {
+	ctx, cancel := context.WithTimeout(ctx, b.timeout)
+	defer cancel()
 	status, err := b.farm.observer.Status(ctx)
 	if err != nil {
 		return nil, err
@@ -42,6 +44,12 @@ func (b *benchmark) planHardships(ctx context.Context) (*hardships, error) {
 	}
 	if len(zones) != 3 || b.farm.builders < 5 {
 		return nil, errors.New("a hard day needs three zones and at least five builders")
+	}
+	for !status.BearsZoneLoss { // as in a new cluster's first seconds
+		status, err = b.farm.observer.Status(ctx)
+		if err := errors.Join(err, sleep(ctx, 200*time.Millisecond)); err != nil {
+			return nil, fmt.Errorf("waiting until the cluster bears the loss of a zone: %w", err)
+		}
 	}
 	return h, nil
 }

@@ -61,9 +61,10 @@ type Step struct {
 
 // Status is what `quarry status` prints.
 type Status struct {
-	Leader     string
-	Executions int
-	Nodes      []struct {
+	Leader        string
+	Executions    int
+	BearsZoneLoss bool `json:"bears_zone_loss"`
+	Nodes         []struct {
 		Name, Role, Zone  string
 		Up                bool
 		Slots, Executions int
