@@ -49,7 +49,8 @@ func (m *monorepo) explain(ctx context.Context, jobs []*job) error {
 	stride, losses := max(len(jobs)/sampled, 1), map[string]sample{}
 	for rank, j := range jobs {
 		inSample, slow := rank%stride == 0, rank >= len(jobs)-slowest
-		if !inSample && !slow {
+		soonForgotten := m.retention > 0 && time.Since(j.build.End) > m.retention*3/4
+		if !inSample && !slow || soonForgotten {
 			continue
 		}
 		hops, exit, err := m.criticalPath(ctx, j)

@@ -158,6 +158,7 @@ func (m *monorepo) judgeHardDay(ctx context.Context, engineers []*job, h *hardsh
 	m.printf("    %d builds in flight at the zone's loss: %s s\n", len(struck), addedWaits(struck))
 	m.printf("    %d others with over %d new steps: %s s\n", len(large), smallBuild, addedWaits(large))
 	m.printf("    the other %d: %s s; total wait: %s s\n", len(small), addedWaits(small), totalWaits(small))
+	m.printSettled(small)
 	m.printf("hard day at %g builds/s: 0 failed; engineers' added p99 %.3f s\n",
 		2*m.rate, addedWaits(small).percentile(99))
 	return nil

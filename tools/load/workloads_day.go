@@ -23,9 +23,9 @@ func runDay(ctx context.Context, b *benchmark) error {
 	if err != nil {
 		return err
 	}
-	p99, err := m.playDay(ctx, m.repo.History(b.builds, b.lag))
+	small, err := m.playDay(ctx, m.repo.History(b.builds, b.lag))
 	if err == nil {
-		b.printf("day at %g builds/s: added p99 %.3f s\n", b.rate, p99)
+		b.printf("day at %g builds/s: added p99 %.3f s\n", b.rate, addedWaits(small).percentile(99))
 	}
 	return err
 }
@@ -46,10 +46,11 @@ func runCapacity(ctx context.Context, b *benchmark) error {
 	verdict := fmt.Sprintf("under %g", rates[0])
 	for i, rate := range rates {
 		b.rate = rate
-		p99, err := m.playDay(ctx, history[i*b.builds:][:b.builds])
+		small, err := m.playDay(ctx, history[i*b.builds:][:b.builds])
 		if err != nil {
 			return fmt.Errorf("at %g builds/s: %w", rate, err)
 		}
+		p99 := addedWaits(small).percentile(99)
 		b.printf("day at %g builds/s: added p99 %.3f s\n", rate, p99)
 		if p99 >= carried {
 			break
@@ -86,11 +87,11 @@ func (b *benchmark) newDay(ctx context.Context) (*monorepo, error) {
 	return b.newBuiltMonorepo(ctx)
 }
 
-// playDay submits commits at the benchmark's rate, and returns the added p99 of the small builds.
-func (m *monorepo) playDay(ctx context.Context, commits []fakerepo.Commit) (p99 float64, err error) {
+// playDay submits commits at the benchmark's rate, and returns the small builds.
+func (m *monorepo) playDay(ctx context.Context, commits []fakerepo.Commit) ([]*job, error) {
 	r, err := m.measure(ctx, m.arrivals(commits), m.checkouts)
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
 	var small, alone, large []*job
 	for _, j := range r.jobs {
@@ -109,12 +110,11 @@ func (m *monorepo) playDay(ctx context.Context, commits []fakerepo.Commit) (p99 
 			len(large), sampleOf(large, beyond))
 	}
 	if err := m.explain(ctx, small); err != nil {
-		return 0, err
+		return nil, err
 	}
-	added := addedWaits(small)
 	m.printf("  %d builds that waited for at most %d steps, their own or others', added wait: %s s\n",
 		len(alone), smallBuild, addedWaits(alone))
 	m.printf("  %d builds with at most %d new steps, added wait: %s s; total wait: %s s\n",
-		len(small), smallBuild, added, totalWaits(small))
-	return added.percentile(99), nil
+		len(small), smallBuild, addedWaits(small), totalWaits(small))
+	return small, nil
 }
