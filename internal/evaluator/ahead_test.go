@@ -90,3 +90,22 @@ func TestLeadsChangeNothingButTheOrder(t *testing.T) {
 		}
 	}
 }
+
+func TestAnEditedStepWaitsForTheWalkOfNoOtherOutput(t *testing.T) {
+	for _, small := range []string{"first", "last"} {
+		commit := func(edit string) *model.Value {
+			steps := map[string]*model.Step{"small": {Program: hasher, Inputs: []model.Input{source(edit)}}}
+			for i := range 2000 {
+				steps[fmt.Sprint(i)] = &model.Step{Program: hasher, Inputs: []model.Input{source(fmt.Sprint(i))}}
+				gather(steps, fmt.Sprint(i))
+			}
+			outputs := map[string]model.Reference{small: from("small"), "huge": from("all")}
+			return (&model.Recipe{Steps: steps, Outputs: outputs}).Seal(pageSteps)
+		}
+		f := newFarm(t, 1, hasher)
+		f.build(commit(""))
+		if wanted, walked := f.submit(commit("edit")).firstWants(); wanted != 1 || walked > 2 {
+			t.Errorf("the %s output: %d steps are wanted after a walk of %d", small, wanted, walked)
+		}
+	}
+}

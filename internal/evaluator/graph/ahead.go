@@ -132,9 +132,14 @@ func (k *walker) isLead(in *instance, name string) bool {
 // lookAhead begins the most urgent of a step's dependencies, and says whether the others should wait.
 func (k *walker) lookAhead(n *node, p *pageState, uses []int32) (pause bool) {
 	t := &k.turn
-	leads := k.isLead(n.in, n.name)
-	if !leads && (!p.opensSeveral || len(uses) < 2 || !k.runsSteps()) || t.early >= maxEarlyWants {
+	if t.early >= maxEarlyWants {
 		return false
+	}
+	// The leads may lie below another of the recipe's outputs.
+	pause = len(t.leads) > 0 && !n.parent.isStep() && len(uses) > 0 && len(t.paused) < maxEarlyWants
+	leads := k.isLead(n.in, n.name)
+	if !leads && (!p.opensSeveral || len(uses) < 2 || !k.runsSteps()) {
+		return pause
 	}
 	found := k.unsent()
 	for _, dependency := range uses {
