@@ -5,6 +5,8 @@ import (
 	"io"
 	"path"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/recipe/seal"
 )
@@ -63,11 +65,26 @@ func (c *collector) Read(ctx context.Context, name string) ([]byte, error) {
 	if err := c.admitRecipe(ctx, name, info.Size()); err != nil {
 		return nil, err
 	}
-	data := make([]byte, info.Size())
-	if _, err = io.ReadFull(file, data); len(data) > len(c.result.LargestRecipe.Text) {
+	data, err := readInParts(file, int(info.Size()))
+	if len(data) > len(c.result.LargestRecipe.Text) {
 		c.result.LargestRecipe = RecipeFile{name, data}
 	}
 	return data, err
+}
+
+// readInParts copies on several cores, since every build waits for its generator's megabytes.
+func readInParts(file io.ReaderAt, size int) ([]byte, error) {
+	const partBytes, atOnce = 2 << 20, 8
+	data := make([]byte, size)
+	var parts errgroup.Group
+	parts.SetLimit(atOnce)
+	for at := 0; at < size; at += partBytes {
+		parts.Go(func() error {
+			_, err := file.ReadAt(data[at:min(at+partBytes, size)], int64(at))
+			return err
+		})
+	}
+	return data, parts.Wait()
 }
 
 // Listing implements seal.Lister, for the directories that are untouched inputs.

@@ -17,7 +17,7 @@ func (s *Sealer) resolveLocals(ctx context.Context, d *draft) error {
 	var slots []slot
 	var paths []string // distinct, as Files takes them
 	var seen index
-	listings := newListings(s.files)
+	listings := newListings(s.files, 4*len(d.sections))
 	for i := range d.sections {
 		section := &d.sections[i]
 		for _, reference := range section.recallLocals(listings) {

@@ -33,12 +33,12 @@ func (s *section) groupLocals() (directories []directory) {
 }
 
 // newListings returns a function that asks files about each directory once.
-func newListings(files Files) func(path string) *content.Directory {
+func newListings(files Files, expected int) func(path string) *content.Directory {
 	lister, ok := files.(Lister)
 	if !ok {
 		return func(string) *content.Directory { return nil }
 	}
-	known := map[string]*content.Directory{}
+	known := make(map[string]*content.Directory, expected)
 	return func(path string) *content.Directory {
 		listing, asked := known[path]
 		if !asked {
@@ -51,6 +51,10 @@ func newListings(files Files) func(path string) *content.Directory {
 
 // recallLocals fills in the nodes that listings settle. It returns the other local references, in order.
 func (s *placedSection) recallLocals(listingOf func(path string) *content.Directory) (open []int32) {
+	if last := s.unchangedLocals(listingOf); last != nil {
+		s.locals = *last // with no reference open, nothing writes to them
+		return nil
+	}
 	s.nodes = make([]*content.Node, len(s.references))
 	if s.remembered == nil {
 		for i := range s.references {
@@ -84,6 +88,20 @@ func (s *placedSection) recallLocals(listingOf func(path string) *content.Direct
 	return open
 }
 
+// unchangedLocals returns those of the last file to have the section, if the same listings settle them all.
+func (s *section) unchangedLocals(listingOf func(path string) *content.Directory) *locals {
+	if s.remembered == nil {
+		return nil
+	}
+	last := s.last.Load()
+	for i := 0; last != nil && i < len(s.directories); i++ {
+		if listing := listingOf(s.directories[i].path); listing == nil || listing.Digest != last.listings[i] {
+			return nil
+		}
+	}
+	return last
+}
+
 func isPlain(node *content.Node) bool {
 	return node != nil && (node.Kind == content.KindFile || node.Kind == content.KindDirectory)
 }
@@ -92,7 +110,7 @@ func isPlain(node *content.Node) bool {
 func (d *draft) keySteps() {
 	for i := range d.sections {
 		s := &d.sections[i]
-		if s.remembered == nil {
+		if s.remembered == nil || s.keys != nil {
 			continue
 		}
 		last := s.last.Load()

@@ -35,7 +35,12 @@ func (f editedFiles) Resolve(ctx context.Context, paths []string) ([]content.Nod
 }
 
 func TestMemoryChangesNoResultAndNoFault(t *testing.T) {
-	base, memory := string(monorepo(2500)), NewMemory()
+	checkEditsWithMemory(t, 2500)
+	checkEditsWithMemory(t, 5000) // which are compared in shares
+}
+
+func checkEditsWithMemory(t *testing.T, steps int) {
+	base, memory := string(monorepo(steps)), NewMemory()
 	textEdits := [][2]string{
 		{`"-O2"`, `"-O2"`}, {`"-O2"`, `"-O3"`}, {`,"obj/`, ",\n \"new\":{},\"obj/"}, {`,"obj/`, `,"headers":{},"obj/`},
 		{`.o":{"inputs"`, `.gone":{"inputs"`}, {`"headers^out"`, `"lib/0^out"`}, {`"out":"lib.a"`, `"a":"lib.a"`},

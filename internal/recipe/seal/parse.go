@@ -19,6 +19,7 @@ type parser struct {
 	draft       draft
 	parsedBytes int // of sections that memory lacked
 	shares      int
+	ahead       comparedAhead
 
 	// The section that is being read.
 	origin      place
@@ -91,7 +92,7 @@ const sectionBytes = 64 << 10
 // nextSection reads steps that begin before end, at least one, and reports whether more follow.
 func (p *parser) nextSection(end place) (more bool) {
 	p.openSection()
-	s := p.memory.recall(p.source, p.origin)
+	s := p.recall()
 	if s != nil {
 		p.at += len(s.text)
 		more = p.more('}')
