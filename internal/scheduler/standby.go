@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/evaluator/query"
 	"github.com/quarrylabs/quarry/internal/ledger"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
@@ -92,7 +93,7 @@ func (s *scheduler) rehearseOne(ctx context.Context, record *wire.Build) time.Du
 		}
 	}()
 	began := time.Now()
-	if _, _, err := s.list(ctx, record); ctx.Err() != nil {
+	if err := s.query(ctx, record, func(view *query.View) error { return view.CatchUp(ctx) }); ctx.Err() != nil {
 		return chokedRest
 	} else if err != nil {
 		slog.Warn("could not rehearse a build", "error", err)

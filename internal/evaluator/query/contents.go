@@ -12,7 +12,7 @@ import (
 
 // Contents returns all that is kept with a finished build. Beside an error, it returns as much as it could find.
 func (v *View) Contents(ctx context.Context, record *wire.Build) ([]content.Node, error) {
-	evaluating := v.catchUp(ctx)
+	evaluating := v.CatchUp(ctx)
 	files := []content.Ref{v.ending.Matches, wire.ToRef(record.GetTimeline()), wire.ToRef(record.GetListing())}
 	var reports []content.Ref
 	var ids []step.ID

@@ -77,7 +77,7 @@ func (v *View) line(s graph.Step) Line {
 // Find returns the steps of one name that have a command and known inputs. Each recipe of a build may have one.
 // Once the view has been evaluated, it costs what those steps do, and for an unfinished build what that waits for.
 func (v *View) Find(ctx context.Context, name string) ([]*Resolved, error) {
-	if err := v.catchUp(ctx); err != nil {
+	if err := v.CatchUp(ctx); err != nil {
 		return nil, err
 	}
 	for {
@@ -122,7 +122,7 @@ func (v *View) PathTo(ctx context.Context, last step.ID, ended map[step.ID]int64
 }
 
 func (v *View) loadAll(ctx context.Context) error {
-	if err := v.catchUp(ctx); err != nil {
+	if err := v.CatchUp(ctx); err != nil {
 		return err
 	} else if v.atLimit && v.isShort() {
 		return fmt.Errorf("%w: some lie beyond the limit that ended it", ErrIncomplete)

@@ -107,8 +107,8 @@ func (v *View) wentOn(id step.ID, entry *step.Entry) bool {
 	return entry != nil && entry.Index <= v.ending.Index && (v.succeeded() || v.failures[id] == nil)
 }
 
-// catchUp evaluates the build as far as it has come.
-func (v *View) catchUp(ctx context.Context) (err error) {
+// CatchUp evaluates the build as far as it has come.
+func (v *View) CatchUp(ctx context.Context) (err error) {
 	finder := reuse.NewFinder(v.quarantine, v.loader, v.memo.Matches, v.world)
 	switch {
 	case !v.evaluated:
