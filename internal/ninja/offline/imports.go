@@ -28,7 +28,7 @@ func ListingOf(job *command.Job) string {
 			listings = append(listings, c.Preprocessing()+" -M | list")
 		}
 	}
-	return strings.Join(listings, "; ")
+	return strings.Join(listings, " || ")
 }
 
 // importStart matches, for grep, each line on which the name of that directive can begin. Before the name is the

@@ -38,20 +38,21 @@ execute() {
 	%[2]s
 	exec "$@"
 }
-may_import() (
-	list() { command -p sed 's/^[^ ]*://; s/\\$//'; }
+list() {
+	local target files
+	read target files || return
 	set -f
-	LC_ALL=C command -p grep -aqE %[5]s -- /dev/null $(eval "$1")
+	LC_ALL=C command -p grep -aqsE %[5]s -- /dev/null $files
 	[ $? != 1 ]
-) 2>/dev/null
+}
 retime() (
-	list() { command -p cat; }
+	list() { ! command -p cat; }
 	said=$(eval "$1" 2>/dev/null | %[1]s/` + ProgramFile + " " + retimeVerb + ` "$2") || exit 2
 	[ -n "$said" ] && echo "$said"
 )
 # This takes the status of the command before the other arguments.
 conclude() {
-	if [ "${2:-:}" != : ] && may_import "$2"; then
+	if [ "${2:-:}" != : ] && eval "$2" 2>/dev/null; then
 		retime "$2" "$4"
 		case $? in
 		0) shift; (execute "$@"); set -- $? "$@" ;;
@@ -60,8 +61,7 @@ conclude() {
 		esac
 	fi
 	[ "$1" = 0 ] && [ -n "$3" ] || exit "$1"
-	command -p rm -f -- "$3"
-	exit
+	PATH=/usr/bin:/bin exec rm -f -- "$3"
 }
 if needs_program "$@"; then %[3]s "$@"; conclude $? "$@"; fi
 if [ -n "$1" ] && [ -e %[1]s/` + TwinsDir + ` ]; then command -p touch -cmd @%[4]d %[1]s/` + TwinsDir + `/* || exit; fi
