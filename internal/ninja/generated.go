@@ -18,8 +18,8 @@ import (
 
 // settings match what CMake, Meson and GN need of a build directory to configure it again. CMake downloads into _deps.
 var settings = []string{
-	"CMakeCache.txt", "CMakeFiles/[0-9]*", "CMakeFiles/cmake.check_cache", "_deps/*-src", "_deps/*-subbuild",
-	"meson-private", "meson-info", "meson-logs", "args.gn",
+	"CMakeCache.txt", "CMakeFiles/[0-9]*", "CMakeFiles/cmake.check_cache", "CMakeFiles/VerifyGlobs.cmake",
+	"_deps/*-src", "_deps/*-subbuild", "meson-private", "meson-info", "meson-logs", "args.gn",
 }
 
 // generatorTasks returns the edges with a command that write the manifest.

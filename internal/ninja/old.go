@@ -87,7 +87,7 @@ func (b *build) made(m *task, id disk.ID) bool {
 	case !stat.Exists():
 		return false
 	case m.Edge != nil && m.declares(id) && b.isScratch(id):
-		return m.creates(id) && (m.record != nil || !b.logs.Started(m.name).IsZero()) &&
+		return m.creates(id) && (m.record != nil || b.logs.Has(m.name)) &&
 			b.state.Generator.Write(id) == nil
 	default:
 		return m.creates(id) && (stat.IsDir() || b.isUnedited(m, id))

@@ -3,6 +3,7 @@ package ninja
 import (
 	"context"
 	"os"
+	"slices"
 
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/ninja/disk"
@@ -71,6 +72,9 @@ func (b *build) stage(a *attempt, files []file) {
 // replace puts a step's files where the command would have written them, had ninja run it.
 func (b *build) replace(t *task, a *attempt, files []file) error {
 	before, r := b.outputTimes(t), a.record
+	if err := b.swapOut(t, b.spared(t, files)); err != nil {
+		return err
+	}
 	if err := b.logs.Forget(t.outputNames()...); err != nil {
 		return err
 	}
@@ -94,6 +98,18 @@ func (b *build) replace(t *task, a *attempt, files []file) error {
 	b.commit(t, r)
 	b.finish(t)
 	return nil
+}
+
+// spared returns the files that a step replaces, of which ninja's run would keep some bytes, and that no record has.
+func (b *build) spared(t *task, files []file) (ids []disk.ID) {
+	for _, name := range t.job.Spares {
+		id := b.locate(name)
+		if w := t.record.Write(id); b.files.Stat(id).Size > 0 && (w == nil || w.After != b.files.Sign(id, disk.Bytes)) &&
+			slices.ContainsFunc(files, func(f file) bool { return f.id == id && f.node != b.files.Node(id) }) {
+			ids = append(ids, id)
+		}
+	}
+	return ids
 }
 
 // put makes a file appear whole.

@@ -159,7 +159,10 @@ func (b *build) recordRun(t *task, o *local.Observation, run local.Run, old []di
 		if own && (seen.Consulted || !seen.Replaced) && !command.ExtractsSymbols(t.command()) {
 			r.Command = 0
 		}
-		if !own && (!seen.Changed || seen.First == now || seen.First.IsDir() && now.IsDir()) || !b.isProduct(t, id) {
+		// An output that was there may have made the command leave it alone, as under "cp -n".
+		heeded := t.declares(id) && seen.First.IsRegular() && !command.ExtractsSymbols(t.command())
+		if !own && !heeded && (!seen.Changed || seen.First == now || seen.First.IsDir() && now.IsDir()) ||
+			!b.isProduct(t, id) {
 			continue
 		}
 		if seen.First.IsRegular() && !seen.Removed && (!b.hasNewMode(now) || command.HandlesFiles(t.command())) {

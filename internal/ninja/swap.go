@@ -160,9 +160,12 @@ func (b *build) swap(t *task, a *attempt, differing []*state.Write) error {
 
 // swapOutEdits takes away the edited outputs of a task that --redo is about to run, which could else build on them.
 func (b *build) swapOutEdits(t *task) error {
-	edits := slices.DeleteFunc(slices.Clone(t.outputs), func(id disk.ID) bool {
+	return b.swapOut(t, slices.DeleteFunc(slices.Clone(t.outputs), func(id disk.ID) bool {
 		return !b.made(t, id) || b.files.Stat(id).IsDir() || b.isUnedited(t, id) || b.isTracked(id)
-	})
+	}))
+}
+
+func (b *build) swapOut(t *task, edits []disk.ID) error {
 	if len(edits) == 0 {
 		return nil
 	}
@@ -172,10 +175,12 @@ func (b *build) swapOutEdits(t *task) error {
 		return err
 	}
 	for _, id := range edits {
+		isEdited := !b.isUnedited(t, id)
 		if err := b.exchange(&state.Write{File: id}, "", kept); err != nil {
 			return fmt.Errorf("keep %s, an edited file of %s: %w", b.files.Path(id), t.name, err)
+		} else if isEdited {
+			b.report.Note(b.files.Path(id) + " had been edited, and is kept in " + kept)
 		}
-		b.report.Note(b.files.Path(id) + " had been edited, and is kept in " + kept)
 	}
 	return nil
 }

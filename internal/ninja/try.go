@@ -294,11 +294,23 @@ func (b *build) judge(t *task, a *attempt, f *verdict.Facts) (differing []*state
 	}
 	if len(differing) == 0 || clean {
 		f.Trial, why = verdict.Equal, ""
+	} else if why == "" && b.mayBeChangedLater(t, differing) {
+		why = "it needs " + b.files.Path(differing[0].File) + " as it was before an edge changed it"
 	} else if why == "" {
 		why = b.hindrance(t, differing)
 		f.Trial, f.Swappable = verdict.Different, why == ""
 	}
 	return differing, why
+}
+
+// mayBeChangedLater reports whether only undeclared files differ, which t is not known to make otherwise than before,
+// and a script after t has run and left no record.
+func (b *build) mayBeChangedLater(t *task, differing []*state.Write) bool {
+	return !slices.ContainsFunc(differing, func(w *state.Write) bool {
+		last := t.record.Write(w.File)
+		return t.declares(w.File) || !b.files.Stat(w.File).Exists() || last != nil && last.After != w.After ||
+			b.isUnedited(t, w.File)
+	}) && slices.ContainsFunc(b.tasks, func(m *task) bool { return b.ranUnseen(m) && b.dependsOn(m, t) })
 }
 
 // wasOvertaken reports whether something that an attempt read or missed in the project has changed since.

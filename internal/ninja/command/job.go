@@ -39,6 +39,8 @@ type Job struct {
 	Reads, Writes []string
 	// Owns are those that it makes or removes with no regard to what they held. They must be outputs of its edge.
 	Owns []string
+	// Spares are those of Owns whose old bytes it would add to or leave, where a step starts from none.
+	Spares []string
 	// Copies says that its outputs may be text that a compile includes, and may get the modes of its inputs.
 	Copies bool
 	// Opaque says that a path that it is given, or its working directory, may reach an output in a form that no search finds.
@@ -183,9 +185,19 @@ func (j *Job) archives(name string, words []string) bool {
 	}
 	files, ok := operands(words, "-D", "--thin")
 	if ok {
+		j.spare(files[0])
 		j.Owns, j.Reads = append(j.Owns, files[0]), append(j.Reads, files[1:]...)
 	}
 	return ok && (name != "ranlib" || len(files) == 1)
+}
+
+// spare passes over the files that an earlier call has made or removed.
+func (j *Job) spare(files ...string) {
+	for _, file := range files {
+		if !slices.Contains(j.Owns, file) {
+			j.Spares = append(j.Spares, file)
+		}
+	}
 }
 
 func (j *Job) fileTool(name string, words []string) bool {
@@ -196,7 +208,10 @@ func (j *Job) fileTool(name string, words []string) bool {
 		return false
 	case name == "cat":
 		j.Reads, j.Copies = append(j.Reads, files...), true
-	case name == "rm" || name == "touch":
+	case name == "touch":
+		j.spare(files...)
+		fallthrough
+	case name == "rm":
 		j.Owns = append(j.Owns, files...)
 	case len(files) != 2:
 		return false

@@ -3,10 +3,8 @@ package layout
 import (
 	"fmt"
 	"os"
-	"os/exec"
 	"path"
 	"slices"
-	"strings"
 )
 
 // An Index tells which files git tracks, in any repository above them: a submodule, a clone that an edge has made, or the user's home.
@@ -60,17 +58,11 @@ func (r *repository) read() {
 		return
 	}
 	r.tracked = map[string]bool{}
-	list := exec.Command("git", "ls-files", "-z")
-	// In a hook, these name another repository.
-	list.Dir, list.Env = r.top, slices.DeleteFunc(os.Environ(), func(variable string) bool {
-		name, _, _ := strings.Cut(variable, "=")
-		return slices.Contains([]string{"GIT_DIR", "GIT_WORK_TREE", "GIT_INDEX_FILE", "GIT_COMMON_DIR"}, name)
-	})
-	names, err := list.Output()
+	names, err := git(r.top, "", "ls-files", "-z")
 	if err != nil {
 		r.err = fmt.Errorf("git ls-files fails in %s: %w", r.top, err)
 	}
-	for name := range strings.SplitSeq(string(names), "\x00") {
-		r.tracked[path.Join(r.top, name)] = name != ""
+	for _, name := range names {
+		r.tracked[path.Join(r.top, name)] = true
 	}
 }

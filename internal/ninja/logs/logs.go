@@ -93,6 +93,12 @@ func (l *Logs) read(name string, decode func([]byte) error) error {
 // Outputs returns, in order, every path that a command is known to have made, forgotten or not.
 func (l *Logs) Outputs() []string { return slices.Sorted(maps.Keys(l.commands.entries)) }
 
+// Has reports whether an output is among the Outputs.
+func (l *Logs) Has(output string) bool {
+	_, logged := l.commands.entries[output]
+	return logged
+}
+
 // Current reports whether the log says that this command made the output.
 func (l *Logs) Current(output, command, rspfileContent string) bool {
 	entry, ok := l.commands.entries[output]

@@ -86,7 +86,10 @@ func playSeeds(t *testing.T, seeds ...uint64) {
 }
 
 // TestSeedsThatOnceFailed has a stale dyndep file, and overwritten outputs on which their commands would build.
-func TestSeedsThatOnceFailed(t *testing.T) { playSeeds(t, 716, 725, 749, 839) }
+// The later ones are in journal/bugs/two-thousand-seeds.md.
+func TestSeedsThatOnceFailed(t *testing.T) {
+	playSeeds(t, 716, 725, 749, 839, 300335, 300829, 301132)
+}
 
 func workDir(t *testing.T, seed uint64) string {
 	if *keep == "" {
@@ -136,6 +139,7 @@ func play(u user, turns []turn) {
 	references := references(u, turns)
 	// settled says of a checkout that its last build was Quarry's, and succeeded.
 	settled, unseen := map[string]bool{}, map[string]map[string]bool{}
+	listed := map[string][]string{} // as unverified, by the last build of a checkout, if that left wrong files
 	for i, turn := range turns {
 		t.Logf("turn %d: %v", i, turn)
 		p, want := turn.project, references[i]
@@ -174,12 +178,14 @@ func play(u user, turns []turn) {
 			noteUnseen(before, first.files)
 			before = first.files
 		}
-		got := buildUntilRight(u, p, want.clean)
+		got := buildUntilRight(u, p, want.clean, listed[p.root]...)
+		listed[p.root] = got.report.Unverified
 		if settled[p.root] = want.clean.code == 0; !settled[p.root] {
 			checkFailure(t, p, got, unseen[p.root])
 			continue
 		}
 		if settled[p.root] = checkFiles(t, p, got, want.clean.files, before, unseen[p.root]); settled[p.root] {
+			listed[p.root] = nil
 			checkNothingIsLeftToDo(u, p, got, want.again, p.fixed(fmt.Sprint("who follows turn ", i), 3))
 		}
 	}
@@ -188,12 +194,15 @@ func play(u user, turns []turn) {
 var removal = regexp.MustCompile(`Remove (/.*?)(?:[,.] | to |\.?$)`)
 
 // buildUntilRight lets Quarry refuse only where ninja would be wrong. Its advice must then get the build through.
-func buildUntilRight(u user, p *project, clean outcome) outcome {
+// The exception is an edge that was listed, and whose source changes: it cannot be tried, and may be right by chance.
+func buildUntilRight(u user, p *project, clean outcome, listed ...string) outcome {
 	t := u.t
 	before, ninjas := readTree(t, p), u.rehearse(p)
 	got := u.quarry(p)
 	checkAgainstNinja(t, p, before, got, ninjas)
-	if got.isRefusal(p) && ninjas.code == clean.code && len(differences(ninjas.files, clean.files)) == 0 {
+	untried := slices.Contains(listed, got.report.Failure.Step) &&
+		strings.Contains(got.report.Failure.Message, " has changed. It cannot be tried")
+	if got.isRefusal(p) && !untried && ninjas.code == clean.code && len(differences(ninjas.files, clean.files)) == 0 {
 		t.Fatalf("Quarry refuses, though ninja would have been right\n%s", got.output)
 	}
 	const mostRefusals = 8
@@ -277,12 +286,13 @@ func checkFiles(t *testing.T, p *project, got outcome, clean, before tree, unsee
 var unverifiedLine = regexp.MustCompile(`(?m)^quarry: (\S+) is unverified: .*/(?:build|debug)/([^\s,]+)(.*)`)
 
 // excused returns the edges that are listed for a file which explains a difference: one of which Quarry can have no
-// record, or to which an edge that was due has added once more.
+// record, or to which an edge that was due has added once more. An edge that cannot be tried for such a file has
+// all its files unchecked.
 func (o outcome) excused(clean tree, unseen map[string]bool) (edges []string) {
 	differs := func(name string) bool { return o.files[name].String() != clean[name].String() }
 	for _, match := range unverifiedLine.FindAllStringSubmatch(o.output, -1) {
 		edge, file, why := match[1], match[2], match[3]
-		explains := differs(file) && (unseen[file] || why == " as it was before an edge changed it") ||
+		explains := unseen[file] && (differs(file) || why == " again") || why == " as it was before an edge changed it" ||
 			differs(edge) && unseen[file] && strings.HasPrefix(why, ", which neither")
 		for name := range o.files { // An edge is listed for only one file of a directory, or for that itself.
 			dir := filepath.Dir(name)

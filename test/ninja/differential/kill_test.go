@@ -64,10 +64,11 @@ type event struct {
 
 const trapped = 4 // CLD_TRAPPED
 
-// await returns an event of the calling thread's own tracees.
+// await returns an event of the calling thread's own tracees. WCLONE leaves out the children that other goroutines have
+// started on that thread, and has no effect on tracees.
 func await(kind, id, options int) (e event, err error) {
 	for err = unix.EINTR; err == unix.EINTR; {
-		err = unix.Waitid(kind, id, (*unix.Siginfo)(unsafe.Pointer(&e)), options|unix.WALL|unix.WNOTHREAD, nil)
+		err = unix.Waitid(kind, id, (*unix.Siginfo)(unsafe.Pointer(&e)), options|unix.WCLONE|unix.WNOTHREAD, nil)
 	}
 	return e, err
 }
