@@ -66,6 +66,7 @@ func RemoveAll(path string) error { return remove(path, false) }
 
 func remove(path string, keepTop bool) error {
 	remover := walker{
+		settles: func(parent int, name string) bool { return unix.Unlinkat(parent, name, 0) == nil },
 		visit: func(parent int, name string, stat *unix.Stat_t) error {
 			if stat.Mode&unix.S_IFMT == unix.S_IFDIR {
 				return unlock(parent, name, stat)

@@ -10,6 +10,8 @@ import (
 // A walker visits a step's tree, which may be deeper than a path can be long or a process can have descriptors.
 // It follows no link, holds one directory open at a time, and climbs back through "..".
 type walker struct {
+	// settles, if set, is tried on each entry before it is examined, and reports whether that was all.
+	settles func(parent int, name string) bool
 	// visit is called for each entry that still exists, before the entries below it.
 	visit func(parent int, name string, stat *unix.Stat_t) error
 	// leave, if set, is called for each directory after those.
@@ -78,6 +80,9 @@ func (w walker) walk(root string) (first error) {
 
 // step visits one entry. It returns it opened if it is a directory with entries.
 func (w walker) step(parent int, name string) (level, *os.File, error) {
+	if w.settles != nil && w.settles(parent, name) {
+		return level{}, nil, nil
+	}
 	var stat unix.Stat_t
 	if err := unix.Fstatat(parent, name, &stat, unix.AT_SYMLINK_NOFOLLOW); err != nil {
 		return level{}, nil, err

@@ -183,18 +183,10 @@ func (st *Stage) Run(box *sandbox.Sandbox, spec sandbox.Spec) (sandbox.Exit, err
 	spec.Stalled = func() bool {
 		return stalled != nil && stalled() || slices.ContainsFunc(st.views, (*views.View).Stalled)
 	}
-	ended := make(chan struct{})
 	for _, view := range st.views {
-		go func() {
-			select {
-			case <-view.Done():
-				st.abort(view.Err())
-			case <-ended:
-			}
-		}()
+		defer context.AfterFunc(view.Void(), func() { st.abort(view.Err()) })()
 	}
 	exit, err := box.Run(st.ctx, spec)
-	close(ended)
 	for _, view := range st.views {
 		if view.Err() != nil {
 			return sandbox.Exit{}, cmp.Or(context.Cause(st.ctx), view.Err())

@@ -95,7 +95,7 @@ func (w writer) write(ctx context.Context, parent, oldParent int, want, old copi
 			return err
 		}
 	}
-	return w.finishAt(to.fd, ".")
+	return w.finishAt(to.fd, "")
 }
 
 func (w writer) writeEntry(ctx context.Context, to, from opened, i int) error {
@@ -137,7 +137,7 @@ func (w writer) writeFile(ctx context.Context, dir int, entry content.Entry) err
 		return &fs.PathError{Op: "create", Path: entry.Name, Err: err}
 	}
 	err = w.Blobs.Copy(ctx, entry.Ref, descriptor(fd))
-	return cmp.Or(err, os.NewSyscallError("close", unix.Close(fd)), w.finishAt(dir, entry.Name))
+	return cmp.Or(err, w.finishAt(fd, ""), os.NewSyscallError("close", unix.Close(fd)))
 }
 
 // A descriptor saves an os.File's system call and finalizer.
@@ -156,11 +156,12 @@ func (d descriptor) Write(data []byte) (written int, _ error) {
 
 func (d descriptor) close() { _ = unix.Close(int(d)) }
 
-// finishAt gives an entry its owner and times.
+// finishAt gives an entry its owner and times. With no path, dir is the entry itself, which spares two look-ups.
 func (w writer) finishAt(dir int, path string) error {
-	err := unix.UtimesNanoAt(dir, path, fixedTimes, unix.AT_SYMLINK_NOFOLLOW)
+	const flags = unix.AT_SYMLINK_NOFOLLOW | unix.AT_EMPTY_PATH
+	err := unix.UtimesNanoAt(dir, path, fixedTimes, flags)
 	if err == nil && w.uid >= 0 {
-		err = unix.Fchownat(dir, path, w.uid, w.gid, unix.AT_SYMLINK_NOFOLLOW)
+		err = unix.Fchownat(dir, path, w.uid, w.gid, flags)
 	}
 	if err != nil {
 		return &fs.PathError{Op: "set the times and owner of", Path: path, Err: err}

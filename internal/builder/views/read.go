@@ -86,12 +86,3 @@ func (s *Server) stall(in *inode, delta int) {
 		delete(s.fetchings, in)
 	}
 }
-
-func (v *View) fail(err error) {
-	v.mu.Lock()
-	defer v.mu.Unlock()
-	if v.err == nil {
-		v.err = err
-		close(v.void)
-	}
-}

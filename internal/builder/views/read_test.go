@@ -123,7 +123,7 @@ func TestAFailedReadVoidsOnlyTheRunsThatCouldHaveMadeIt(t *testing.T) {
 		if !errors.As(v.Err(), new(*content.MissingError)) {
 			t.Fatalf("the view has %v", v.Err())
 		}
-		<-v.Done()
+		<-v.Void().Done()
 		v.Release()
 	}
 	f.expect(other, "a")
@@ -160,7 +160,7 @@ func TestAStalledCacheHoldsUpOnlyItsReaders(t *testing.T) {
 		t.Error("a run that waits for nothing is stalled")
 	}
 	kill() // the read was being made on its behalf
-	<-killed.Done()
+	<-killed.Void().Done()
 	close(g.opened)
 	if reading.Wait(); waiting.Stalled() {
 		t.Error("still stalled")

@@ -4,7 +4,6 @@ import (
 	"context"
 	"slices"
 	"strconv"
-	"sync"
 
 	"github.com/quarrylabs/quarry/internal/builder/blobs"
 	"github.com/quarrylabs/quarry/internal/builder/trees"
@@ -42,10 +41,8 @@ type View struct {
 
 	ctx    context.Context // of its fetches
 	cancel context.CancelFunc
-	void   chan struct{}
-
-	mu  sync.Mutex
-	err error
+	void   context.Context // ends, with the reason, once its run is void
+	fail   context.CancelCauseFunc
 }
 
 // Inputs shows a tree that belongs to the step's user. It waits for no file: see Await.
@@ -121,10 +118,8 @@ func (s *Server) nearest(tree *trees.Tree) *top {
 func isNear(a, b *trees.Tree) bool { return 2*a.Sketch.Agreement(b.Sketch) > len(a.Sketch) }
 
 func (s *Server) newView(ctx context.Context, t *top, host Host) *View {
-	v := &View{
-		server: s, top: t, tree: t.tree, host: host, hold: s.cache.Hold(),
-		void: make(chan struct{}),
-	}
+	v := &View{server: s, top: t, tree: t.tree, host: host, hold: s.cache.Hold()}
+	v.void, v.fail = context.WithCancelCause(context.Background())
 	v.ctx, v.cancel = context.WithCancel(ctx)
 	t.holders++
 	s.views = append(slices.Clip(s.views), v)
@@ -149,17 +144,15 @@ func (v *View) Stalled() bool {
 	return v.server.awaitsFetch(v.top)
 }
 
-// Done is closed when the run is known to be void. Err has the last word.
-func (v *View) Done() <-chan struct{} { return v.void }
+// Void ends when the run is known to be void. Err has the last word.
+func (v *View) Void() context.Context { return v.void }
 
 // Err returns why a read failed that the run may have made. The run is then void, whatever it made of that.
 func (v *View) Err() error {
 	if !v.server.connected() {
 		v.fail(ErrDisconnected)
 	}
-	v.mu.Lock()
-	defer v.mu.Unlock()
-	return v.err
+	return context.Cause(v.void)
 }
 
 // Release must be called once, after the run's processes and its overlay are gone.
