@@ -6,20 +6,20 @@ import (
 	"sync"
 
 	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/memo"
 	"github.com/quarrylabs/quarry/internal/step"
 )
 
-// generationEntries bounds a Cache: it holds two generations of about 130 MB each.
-const generationEntries = 1 << 20
+// mostEntries bounds a Cache to about 260 MB.
+const mostEntries = 2 << 20
 
 // A Cache is a bounded cache of trees in front of a store. It is safe for concurrent use.
 type Cache struct {
 	store content.Store
+	known *memo.Table[*Tree]
 
-	mu           sync.Mutex
-	young, old   map[content.Ref]*Tree
-	youngEntries int
-	fetching     map[content.Ref]*fetch
+	mu       sync.Mutex
+	fetching map[content.Ref]*fetch
 }
 
 // A fetch is one batch of directories, shared by the loads that overlap it.
@@ -30,7 +30,8 @@ type fetch struct {
 
 // NewCache returns an empty Cache.
 func NewCache(store content.Store) *Cache {
-	return &Cache{store: store, young: map[content.Ref]*Tree{}, fetching: map[content.Ref]*fetch{}}
+	known := memo.New(mostEntries, func(tree *Tree) int64 { return int64(len(tree.Entries)) + 2 })
+	return &Cache{store: store, known: known, fetching: map[content.Ref]*fetch{}}
 }
 
 // Inputs are a step's mounts, with every directory among them loaded.
@@ -116,29 +117,5 @@ func (c *Cache) Join(directory *content.Directory, subtree func(content.Ref) (*T
 	if err != nil {
 		return nil, err
 	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if known := c.find(tree.Ref); known != nil {
-		return known, nil
-	}
-	c.remember(tree)
-	return tree, nil
-}
-
-func (c *Cache) find(ref content.Ref) *Tree {
-	tree := c.young[ref]
-	if tree == nil {
-		if tree = c.old[ref]; tree != nil {
-			c.remember(tree)
-		}
-	}
-	return tree
-}
-
-func (c *Cache) remember(tree *Tree) {
-	if c.youngEntries > generationEntries {
-		c.old, c.young, c.youngEntries = c.young, map[content.Ref]*Tree{}, 0
-	}
-	c.young[tree.Ref] = tree
-	c.youngEntries += len(tree.Entries) + 2
+	return c.known.Add(tree.Digest, tree), nil
 }

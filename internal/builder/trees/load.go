@@ -108,7 +108,7 @@ func (l *load) claim(level []content.Ref, own *fetch) (mine []content.Ref, share
 		if _, asked := l.loose[ref]; asked || l.trees[ref] != nil {
 			continue
 		}
-		if tree := c.find(ref); tree != nil {
+		if tree, known := c.known.Get(ref.Digest); known && tree.Ref == ref {
 			l.trees[ref] = tree
 			continue
 		}
