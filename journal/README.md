@@ -129,6 +129,7 @@ and a decision that a later one has overturned is marked **superseded**.
 | [Telling a step its memory limit](telling-the-memory-limit.md) | Under a low limit the supervisor answers `sysinfo`. |
 | [What authors vouch for](what-authors-vouch-for.md) | Why no line of the manual's list can leave it. |
 | [A step on disk gets a volume](volumes.md) | A checked file system with no name. |
+| [Copies that are compared](compared-copies.md) | A cell keeps its copies, and trusts none. A cold build took 24 s in place of 44. |
 | [What a step costs its builder](builder-cost.md) | What each change saved, and what only moved into the step. |
 | [Having the kernel log look-ups](logging-look-ups.md) | BPF logs them. Where the log cannot tell, the step runs again with its calls held. |
 | [What the supervisor costs a step](cost-of-a-cell.md) | Rarer looks, and a `/build` that stays mounted. |

@@ -6,6 +6,8 @@ All figures are from four cores of a busy machine, so trust only processor times
 
 ## Copies or views
 
+**Superseded** by [copies that are compared](compared-copies.md).
+
 | option | outcome |
 | --- | --- |
 | **Lower the bounds for copies, to 16 entries and 256 KiB** | Built, for guarded builders. An unguarded overlay can make a step run twice, so those keep 1,024 and 8 MiB. The new bounds are an estimate, and were not swept. |
