@@ -176,6 +176,7 @@ and a decision that a later one has overturned is marked **superseded**.
 | [What others do](prior-art.md) | What Quarry takes from other build systems, and what it leaves. |
 | [Simulating the cluster](simulation.md) | The real decision code runs on a simulated network, disk and clock, and one seed replays a failure. |
 | [The recorded check under partitions](recorded-check.md) | Faults overlap in a private network, and fixed sequences aim at the forks that chance misses. |
+| [Judging the promises of 0.8](judging-the-new-promises.md) | Which check judges what, and how a lawful backup is told from a needless run. |
 | [Past runs of the checks](past-checks.md) | Each version's runs, and the bugs that were planted in the simulator. |
 | [Serious bugs](bugs.md) | Each bug that could lose data, hang a build or give a wrong answer. Reading found most of them. |
 | [The load model](load-model.md) | A fake monorepo whose right outputs are known without Quarry, so that every measured run is checked. |

@@ -23,7 +23,7 @@ Loosening that check alone would have been worse: a scheduler skipped a fact tha
 | A command that raises the protocol | Forgotten, it leaves features off, and makes the next upgrade unsafe. One old builder gives the same hold. |
 | Refuse old builders after the raise | Builders that were cut off for 10 s during the upgrade would be locked out, and their platform's builds would fail. |
 | Raise the store's version with each release | A store takes it at its first write, which bars the step back. |
-| Fake two versions in one program | It would share the generated messages, so no field would ever be unknown. That is also why the simulator draws no upgrade. |
+| Fake two versions in one program | It would share the generated messages, so no field would ever be unknown. |
 
 **Cost.** Looking through a result with several outputs takes 2.4 µs of CPU, once when it is proposed and once on each scheduler.
 
@@ -42,7 +42,7 @@ With the gate taken out of `Propose`, that test fails: the old schedulers stop a
 | The same with two behaviours | Failed, since it waits for every builder to be synced, and one of the smaller pool is not. |
 | The same, with that builder let pass | 5 violations, as the pools changed places. Builds of one recipe with random steps differed, and one `--check` found no entry to differ from. No such pair shared an identity. |
 
-That judge assumes one image, so `--upgrade-to` is for programs of one behaviour. The manual's script was run as written, with stand-ins for `ssh`, `sudo` and `systemctl`.
+That judge assumed one image. It [now allows two](judging-the-new-promises.md). The manual's script was run as written, with stand-ins for `ssh`, `sudo` and `systemctl`.
 
 `TestMessagesChangeOnlyByAdditionAndNewFactsAreGated` compares the messages with the last release's. It has nothing to compare with until protocol 9, so `TestABreachOfTheSchemaIsFound` tries it on altered schemas.
 

@@ -1,5 +1,5 @@
 // Package sim runs a whole cluster on a simulated network, disk and clock, strikes
-// it with faults, and checks the five promises all the while. One seed replays a run.
+// it with faults, and checks the promises all the while. One seed replays a run.
 //
 // These are the production code: all that a leader decides, each scheduler's shard of the evaluation, the
 // evaluator, the dispatcher, the ledger (Raft, Pebble, rules and witnesses), the cache's disk, placement,
@@ -80,6 +80,7 @@
 //   - TestStormsOfSpotBuilders hands steps back over and over. Only the twentieth time may fail a build.
 //   - TestStormsOfAnUpgrade restarts every node, and builders come back with another behaviour or system. No build
 //     may fail for that, and each must have all its steps from the image in its record.
+//   - TestStormsOfSpeculation has generators that speculate, which must change no answer.
 //
 // # Zones
 //

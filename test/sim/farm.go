@@ -24,14 +24,9 @@ var priorities = []wire.Priority{wire.Batch, wire.Batch, wire.Normal, wire.Urgen
 
 // addSizes defines programs that ask for memory or for attempts, and one that takes memory without asking.
 func (w *workload) addSizes() []*model.Program {
-	handled := func(handling step.Handling) *model.Program {
-		program := w.define(w.steady.Run)
-		program.Handling = handling
-		w.programs[program.Command()] = program
-		return program
-	}
-	w.flaky, w.hungry = handled(step.Handling{Retries: flakyAttempts - 1}), w.define(w.steady.Run)
-	return []*model.Program{w.steady, w.steady, w.flaky, w.hungry, handled(step.Handling{Memory: builderMemory / 2})}
+	w.flaky, w.hungry = w.defineWith(step.Handling{Retries: flakyAttempts - 1}, w.steady.Run), w.define(w.steady.Run)
+	large := w.defineWith(step.Handling{Memory: builderMemory / 2}, w.steady.Run)
+	return []*model.Program{w.steady, w.steady, w.flaky, w.hungry, large}
 }
 
 // fan returns a recipe of like steps, which no recipe of another name shares. Each has the given inputs too.

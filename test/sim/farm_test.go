@@ -40,3 +40,7 @@ func TestStormsOfAnUpgrade(t *testing.T) {
 		upgradeStorm(c)
 	}), tallyCanaries, tallyRestarts)
 }
+
+func TestStormsOfSpeculation(t *testing.T) {
+	mustReach(t, runStorms(t, *seedCount/4, speculationStorm), tallyGuesses)
+}

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/quarrylabs/quarry/test/sim/kernel"
 )
 
@@ -79,4 +81,36 @@ func TestDisksWithASignMakeNoMajority(t *testing.T) {
 			build()
 		})
 	}
+}
+
+// Two schedulers and a witness start before their volumes are mounted. The others in reach missed a build.
+func TestAWitnessWithoutItsDiskVouchesForNothing(t *testing.T) {
+	t.Parallel()
+	play(t, 1, usual, func(c *cluster) {
+		build := func() { c.expect(c.order(c.workload.around(c.workload.steady, source), false), succeeded) }
+		build()
+		c.wait(time.Second)
+		followers := slices.DeleteFunc(slices.Clone(c.schedulers), func(s *scheduler) bool { return s == c.leader() })
+		followers[0].Isolate()
+		c.caches[0].Isolate()
+		build()
+		var volumes []*vfs.MemFS
+		unmounted := []*node{c.leader().node, followers[1].node, c.caches[1].node}
+		for _, n := range unmounted {
+			n.losePower()
+			n.lost = true
+			volumes = append(volumes, n.fs)
+			n.swapDisk(vfs.NewCrashableMem())
+			n.start()
+		}
+		c.Heal()
+		c.caches[2].Isolate()
+		c.wait(2 * time.Minute)
+		c.demand(c.leader() == nil, "there is a leader, though no node in reach knows the last build")
+		for i, n := range unmounted {
+			n.swapDisk(volumes[i])
+		}
+		c.restore()
+		build()
+	})
 }

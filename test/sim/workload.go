@@ -50,8 +50,12 @@ func newWorkload(c *cluster) *workload {
 }
 
 func (w *workload) define(run func(content.Digest) map[string]*model.Value) *model.Program {
+	return w.defineWith(step.Handling{}, run)
+}
+
+func (w *workload) defineWith(handling step.Handling, run func(content.Digest) map[string]*model.Value) *model.Program {
 	const pastTheUniverse = 1000
-	program := &model.Program{Number: pastTheUniverse + len(w.programs), Run: run}
+	program := &model.Program{Number: pastTheUniverse + len(w.programs), Run: run, Handling: handling}
 	w.programs[program.Command()] = program
 	return program
 }

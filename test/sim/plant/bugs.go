@@ -102,7 +102,7 @@ var bugs = []bug{
 	{
 		"an old disk: any majority of the witnesses is believed", "internal/ledger/rejoin/poll.go",
 		"return refilled >= needed || vouching > needed ||", "return refilled >= needed || p.count(has) >= needed ||",
-		movingPartitions,
+		"TestAWitnessWithoutItsDiskVouchesForNothing", // too rare in random runs
 	},
 	{
 		"an old disk: rot in the log passes for a torn write", "internal/ledger/disk/watermark.go",

@@ -104,6 +104,7 @@ type step struct {
 
 	Reproducible *bool     `json:"reproducible,omitempty"`
 	Reports      table     `json:"reports,omitempty"`
+	Speculate    bool      `json:"speculate,omitempty"`
 	Attempts     int       `json:"attempts,omitempty"`
 	Memory       string    `json:"memory,omitempty"`
 	Workspace    *struct{} `json:"workspace,omitempty"`

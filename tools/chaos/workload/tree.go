@@ -37,7 +37,7 @@ func (j Job) tree() (recipe, table) {
 		Steps: map[string]step{"generate": {
 			Inputs:  table{"generate.sh": "./generate.sh", "parent": "./header", "src": "./src"},
 			Run:     []string{"sh", "-e", "generate.sh", fmt.Sprint(treeDepth), fmt.Sprint(j.padding())},
-			Recipes: table{"out": "build.json"},
+			Recipes: table{"out": "build.json"}, Speculate: j.Revision%3 > 0,
 		}},
 		Outputs: table{
 			"app":    "generate^out^app",

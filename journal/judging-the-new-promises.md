@@ -1,0 +1,66 @@
+# Judging the promises of 0.8
+
+## The problem
+
+The simulator and the recorded check passed, but judged little of what 0.8 adds. A count showed how little: 100 storms of a fleet drew no backup, and no rule looked at one.
+The recorded check never called a gateway, and took two behaviours for a changed entry. No test opened a whole cluster of 0.7.
+
+## What judges what
+
+A dash says that a check lacks the promise. The end-to-end tests have each of those, without random faults.
+
+| promise | `tools/chaos` | `test/sim` |
+| --- | --- | --- |
+| 1 to 5, old disks, changes of members, retention | `run` | all storms |
+| The loss of a zone, also in repair and in a replacement | `run --zones` | `Zones` |
+| 6, no stop | `run --upgrade-to`, with two real programs | `AnUpgrade`, without unknown fields |
+| Each priority's tenth, two stops, the user with the fewest | `fleet`, coarsely, and not users | `Shares` and `Stops`, at each slot |
+| One backup, of an overdue step only | `fleet`; `run` draws them, and judges results | every storm; `AFullFarm` draws them |
+| Leaving in order is no death; 20 hand-backs | `spot`, but not the number | `SpotBuilders` |
+| Drains | `drain`: nothing starts there | results, and no extra run |
+| Declared memory; more after a shortage | `fleet`; – | `AFullFarm` |
+| Superseding | `run` | `AFleet` |
+| `attempts` | `run` | `AFullFarm` |
+| `reports` | `run`, also of failures | `TestsAndReleases`, of successes |
+| `reproducible: false`, pins | `run --retention` | `TestsAndReleases`, without pinned content |
+| `put` | `run` | – |
+| `image` | `run` | `AnUpgrade` |
+| Workspace generators | `run` | `WorkspaceSteps`, `AnUpgrade` |
+| `speculate` fails no build | `run` | `Speculation` |
+| Gateways | `run` | –, since they have goroutines |
+| Refusals under overload | `overload` | only `max_builds` |
+| Spoiled runs are not recorded; slow transfers end | `brim`; `crawl` | – |
+| A filling cache refuses early; hits are not refused | – | – |
+| `--events`, `quarry ninja`, `-o` beside sources, credentials, the sandbox, limits, restores, builds that crash schedulers | – | – |
+
+## Choices
+
+**Counting runs from outside.** A check that demands as many runs as entries fails at each lawful backup. Allowing one more for every step would pass a leader that runs all steps twice.
+
+| option | |
+| --- | --- |
+| The leader's log or metric of backups | That is the word of the one who is judged. |
+| `--events` | It tells of one start for each step. |
+| **Watch the builders' descendants in `/proc`** | Each run has its builder and times. The count in `status` covers runs that were too short to see. |
+
+So a second run must be on another builder, and begin after twice the step's time. Beside starving, the first must be on the one starved builder, and there may be none while all starve.
+In one run the judge found 2 backups, and the leader had logged 2.
+
+**An upgrade in the simulator.** One program has one set of messages, so gates stay with the real programs. But two pools, canaries, steps back and builds that start again need no second program, and the simulator tries thousands of orders of those.
+
+**Each new storm must reach what it is for.** Its test fails if the count of backups, stops or restarts is zero.
+
+## That the rules can fail
+
+Sixteen new planted bugs are each caught, within 26 seeds. The recorded check's new rules have hand-written records, with a forgery for each clause.
+Of the 51 older planted bugs, one was no longer caught in 2,500 runs: believing any majority of the witnesses. A scenario now catches it, in which most schedulers lack their disks.
+
+## Wrong guesses
+
+All first alarms were the judges' own.
+
+- A backup's failure is no attempt.
+- A build that starts again on another image no longer shields its old steps from a stop.
+- A build's short last step stopped batch steps before the watcher had seen them run. Watched builds now have no such step.
+- The watcher took a shell's child for a second run, when it read the parent just before an `exec`.
+- Niceness starved no builder, since the kernel shared processors among sessions first. No backup was drawn until the session's niceness was set too.
