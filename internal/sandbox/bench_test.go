@@ -1,8 +1,10 @@
 package sandbox
 
 import (
+	"fmt"
 	"os"
 	"os/exec"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -17,6 +19,27 @@ func BenchmarkPlainProcess(b *testing.B) {
 	for b.Loop() {
 		must(b, exec.CommandContext(b.Context(), "/bin/true").Run())
 	}
+}
+
+// BenchmarkPlainThroughput is that for BenchmarkThroughput.
+func BenchmarkPlainThroughput(b *testing.B) {
+	var shells sync.WaitGroup
+	for range runtime.NumCPU() { // each starts its own, since threads of one process would wait for each other
+		script := fmt.Sprintf("for i in $(seq %d); do /bin/true; done", b.N/runtime.NumCPU())
+		shells.Go(func() { must(b, exec.CommandContext(b.Context(), "sh", "-c", script).Run()) })
+	}
+	shells.Wait()
+	b.ReportMetric(float64(b.N)/b.Elapsed().Seconds(), "steps/s")
+}
+
+// BenchmarkScratch runs steps that make a file in /tmp and remove it, as compilers do.
+func BenchmarkScratch(b *testing.B) {
+	f := start(b, Config{})
+	b.RunParallel(func(pb *testing.PB) {
+		for pb.Next() {
+			f.inTurn(f.shell(": >/tmp/x; exec rm /tmp/x"))
+		}
+	})
 }
 
 func withAndWithoutLayers(b *testing.B, measure func(b *testing.B, layered bool)) {

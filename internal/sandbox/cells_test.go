@@ -21,7 +21,11 @@ var marks = map[string]func(){
 	"mode":       func() { _ = os.Chmod("/tmp", 0o500) },
 	"times":      func() { _ = unix.Utimes("/tmp", make([]unix.Timeval, 2)) },
 	"attribute":  func() { _ = unix.Setxattr("/tmp", "user.left", []byte("x"), 0) },
-	"ipc":        func() { _, _ = unix.SysvShmGet(42, 4096, unix.IPC_CREAT|0o600) },
+	"flags": func() {
+		fd, _ := unix.Open("/tmp", unix.O_RDONLY, 0)
+		_ = unix.IoctlSetPointerInt(fd, unix.FS_IOC_SETFLAGS, 0xc0) // chattr +dA
+	},
+	"ipc": func() { _, _ = unix.SysvShmGet(42, 4096, unix.IPC_CREAT|0o600) },
 	"ipc gone again": func() {
 		id, _ := unix.SysvShmGet(42, 4096, unix.IPC_CREAT|0o600)
 		_, _ = unix.SysvShmCtl(id, unix.IPC_RMID, nil)
@@ -91,6 +95,7 @@ func describe(string) {
 	for _, path := range []string{"/tmp", "/proc"} {
 		fd, err := unix.Open(path, unix.O_RDONLY, 0)
 		fmt.Println(err, unix.Flock(fd, unix.LOCK_EX|unix.LOCK_NB))
+		fmt.Println(unix.IoctlGetUint32(fd, unix.FS_IOC_GETFLAGS))
 	}
 }
 

@@ -55,8 +55,8 @@ type process struct {
 	// For an init:
 	receive systemCall   // waits for a cue
 	message unix.Msghdr  // of receive
-	count   []systemCall // fills in the turn's loadavg, and the gauges
-	tidying []systemCall // leaves the cell as new, but for /tmp and the turn's mounts
+	count   []systemCall // fills in tmp's space, the turn's loadavg, and the gauges
+	tidying []systemCall // leaves the cell as new, but for the files in /tmp and the turn's mounts
 	gauges  *[2]gauges   // as they are, and as they were before the first step
 	setting []systemCall // opens and sets those. If that fails, the cell serves once
 	tmp     tmpMount
@@ -84,21 +84,17 @@ type turn struct {
 	loadavg           [80]byte // the cell's, which ends with its last process id
 }
 
-// gauges show whether a step has used its cell's network or IPC namespace. See planGauges.
+// gauges show whether a step has used its cell's network or IPC namespace, or left attributes on /tmp.
 type gauges struct {
-	devices [128]uint64
-	nextIDs [3]uint64
-	queues  unix.Stat_t
+	texts  [160]uint64 // of files and calls, each in its own words
+	queues unix.Stat_t
 }
 
-// A tmpMount is a cell's /tmp. It serves the next step only if the last one left no mark on it.
+// A tmpMount is a cell's /tmp. It serves the next step only if the last one left no file there, not even a nameless one.
 type tmpMount struct {
-	inspect    []systemCall // fills in now and space
-	mount      []systemCall // mounts a new one, and fills in fresh
-	unmount    systemCall
-	exactTimes bool // every change to a directory after a stat gives it another ctime
-	fresh, now unix.Stat_t
-	space      unix.Statfs_t
+	mount   []systemCall
+	unmount systemCall
+	space   unix.Statfs_t // at the end of the last step
 }
 
 // cloneArgs is the kernel's struct clone_args, in its third version.
@@ -212,14 +208,14 @@ func (t *turn) run() bool {
 //go:norace
 func (p *process) finishTurn(set bool) bool {
 	unused := succeeds(p.count) && set && p.gauges[0].equal(&p.gauges[1])
-	untouched := succeeds(p.tmp.inspect) && p.tmp.untouched()
+	empty := p.tmp.space.Files-p.tmp.space.Ffree == 1
 	p.turn.reset = succeeds(p.tidying) && unused
-	p.turn.tidy = p.turn.reset && untouched && len(p.turn.after) == 0
+	p.turn.tidy = p.turn.reset && empty && len(p.turn.after) == 0
 	if p.turn.reaped = true; p.turn.tidy {
 		return report()
 	}
 	return report() && succeeds(p.turn.after) &&
-		(untouched || p.tmp.unmount.make() == 0 && succeeds(p.tmp.mount)) && report()
+		(empty || p.tmp.unmount.make() == 0 && succeeds(p.tmp.mount)) && report()
 }
 
 //go:nosplit
@@ -246,21 +242,10 @@ func announceSweep() {
 //go:norace
 func (g *gauges) equal(other *gauges) bool {
 	var differences uint64
-	for i := range g.devices {
-		differences |= g.devices[i] ^ other.devices[i]
-	}
-	for i := range g.nextIDs {
-		differences |= g.nextIDs[i] ^ other.nextIDs[i]
+	for i := range g.texts {
+		differences |= g.texts[i] ^ other.texts[i]
 	}
 	return differences == 0 && g.queues.Size == other.queues.Size
-}
-
-// untouched relies on the ctime for entries, mode, attributes and set times. A file without a name shows only as an inode.
-//
-//go:nosplit
-//go:norace
-func (t *tmpMount) untouched() bool {
-	return t.exactTimes && t.now.Ctim == t.fresh.Ctim && t.now.Atim == t.fresh.Atim && t.space.Files-t.space.Ffree == 1
 }
 
 // exec tries each program as execvp does, but implies no shell. It returns only if none starts.

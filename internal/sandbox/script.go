@@ -14,7 +14,8 @@ import (
 // A plan is a process with its scripts. Its owner unpins it when the process has ended.
 type plan struct {
 	*process
-	pins runtime.Pinner // holds all whose address is in a script
+	pins   runtime.Pinner // holds all whose address is in a script
+	gauged int            // the words of its gauges that are in use
 }
 
 // planInit plans a cell's init, which talks to the supervisor over socket, and mounts the tmpfs files.
@@ -45,15 +46,7 @@ func planInit(limits Limits, socket, files int) *plan {
 	p.message = unix.Msghdr{Iov: cue, Iovlen: 1, Control: &rights[0], Controllen: uint64(len(rights))}
 	p.receive = newCall("", unix.SYS_RECVMSG, socketFD, pin(p, &p.message))
 	p.planGauges(newIPC)
-
-	tmp := p.text(stepRoot + "/tmp")
-	stat := func(into *unix.Stat_t) systemCall {
-		return newCall("examine /tmp", unix.SYS_NEWFSTATAT, 0 /* unused: the path is absolute */, tmp, pin(p, into))
-	}
-	p.tmp.exactTimes = kernelIsAtLeast(6, 13)
-	p.tmp.inspect = []systemCall{newCall("", unix.SYS_STATFS, tmp, pin(p, &p.tmp.space)), stat(&p.tmp.now)}
-	p.tmp.mount = []systemCall{p.mount("tmpfs", stepRoot+"/tmp", 0, tmpfsOptions()), stat(&p.tmp.fresh)}
-	p.tmp.unmount = p.unmount(stepRoot + "/tmp")
+	p.planTmp()
 	return p
 }
 
@@ -69,31 +62,54 @@ func (p *plan) planGauges(newIPC systemCall) {
 		p.setting = append(p.setting,
 			p.open(path, flags), newCall("", unix.SYS_DUP3, socketFD+1, fd, unix.O_CLOEXEC), closeLow)
 	}
-	read := func(into, size uintptr) systemCall { return newCall("", unix.SYS_PREAD64, fd, into, size) }
-	gauge := func(path string, now, fresh, size uintptr) {
+	gauge := func(path string, words int) {
 		keep(path, unix.O_RDONLY)
-		p.setting, p.count = append(p.setting, read(fresh, size)), append(p.count, read(now, size))
+		p.setting = append(p.setting, p.gauge(words, unix.SYS_PREAD64, fd))
 	}
 	keep("/proc/loadavg", unix.O_RDONLY)
-	p.count = []systemCall{read(pin(p, &p.turn.loadavg), uintptr(len(p.turn.loadavg)))}
+	p.count = []systemCall{newCall("", unix.SYS_PREAD64, fd, pin(p, &p.turn.loadavg), uintptr(len(p.turn.loadavg)))}
 	keep("/proc/sys/kernel/ns_last_pid", unix.O_WRONLY)
 	p.tidying = []systemCall{closeLow, newCall("", unix.SYS_PWRITE64, fd, p.text("1"), 1)} // every step is process 2
-	gauge("/proc/net/dev", pin(p, &now.devices), pin(p, &fresh.devices), unsafe.Sizeof(now.devices))
+	gauge("/proc/net/dev", 128)
 	if !kernelIsAtLeast(5, 19) { // only root could choose ids
 		p.tidying = append(p.tidying, newIPC)
 		return
 	}
-	for i, kind := range [len(now.nextIDs)]string{"msg", "sem", "shm"} {
+	for _, kind := range []string{"msg", "sem", "shm"} {
 		const distantID = 1 << 30 // the following ones start at 0
 		path := "/proc/sys/kernel/" + kind + "_next_id"
 		p.setting = append(p.setting, p.set(path, distantID)...)
-		gauge(path, pin(p, &now.nextIDs[i]), pin(p, &fresh.nextIDs[i]), unsafe.Sizeof(now.nextIDs[i]))
+		gauge(path, 1)
 	}
 	stat := func(into *unix.Stat_t) systemCall {
 		return newCall("", unix.SYS_NEWFSTATAT, 0, p.text(queuesDir), pin(p, into))
 	}
 	p.setting = append(p.setting, p.mount("mqueue", queuesDir, 0, ""), stat(&fresh.queues))
 	p.count = append(p.count, stat(&now.queues))
+}
+
+// gauge plans a call that fills so many words after each step, and returns the one that tells what they should hold.
+func (p *plan) gauge(words int, number, subject uintptr) systemCall {
+	at := p.gauged
+	p.gauged += words
+	fill := func(g *gauges) systemCall {
+		return newCall("examine a cell", number, subject, pin(p, &g.texts[at:p.gauged][0]), uintptr(8*words))
+	}
+	p.count = append(p.count, fill(&p.gauges[0]))
+	return fill(&p.gauges[1])
+}
+
+// planTmp resets what else a step can change of /tmp, since an unmount would wait for every processor.
+func (p *plan) planTmp() {
+	const fd, path = socketFD + 1, stepRoot + "/tmp"
+	tmp := p.text(path)
+	p.count = slices.Insert(p.count, 0, newCall("", unix.SYS_STATFS, tmp, pin(p, &p.tmp.space)))
+	p.tmp.mount = []systemCall{p.mount("tmpfs", path, 0, tmpfsOptions()), p.gauge(16, unix.SYS_LISTXATTR, tmp)}
+	p.tmp.unmount = p.unmount(path)
+	clearFlags := newCall("", unix.SYS_IOCTL, fd, unix.FS_IOC_SETFLAGS, pin(p, new(int64)))
+	clearFlags.harmless = unix.ENOTTY // it has none before Linux 6.0
+	p.tidying = append(p.tidying, newCall("", unix.SYS_FCHMODAT, 0, tmp, unix.S_ISVTX|0o777), p.open(path, unix.O_RDONLY),
+		clearFlags, newCall("", unix.SYS_UTIMENSAT, fd), newCall("", unix.SYS_CLOSE, fd))
 }
 
 // planTurn plans a step's main process, and what init does around that. The plan must be unpinned even after an error.
