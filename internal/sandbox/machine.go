@@ -6,6 +6,8 @@ import (
 	"os"
 	"sync"
 	"time"
+
+	"github.com/quarrylabs/quarry/internal/beat"
 )
 
 // A usage is what a step or the whole machine has in use.
@@ -14,22 +16,22 @@ type usage struct{ memory, threads int64 }
 // machineUse is sampled once for all steps, and usually spares a look at each.
 type machineUse struct {
 	mutex sync.Mutex
-	round time.Time // in which used was found
+	until time.Time // the end of the round in which used was found
 	used  usage
 }
 
 // untilNextRound makes all steps' timers fall together, so that they share a wake-up and a look at the machine. It is never zero.
 func untilNextRound() time.Duration {
-	return watchInterval - time.Duration(time.Now().UnixNano())%watchInterval
+	return beat.Until(watchInterval)
 }
 
 func (m *machineUse) sample() usage {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if round := time.Now().Truncate(watchInterval); !round.Equal(m.round) {
+	if now := time.Now(); now.After(m.until) {
 		meminfo, _ := os.ReadFile("/proc/meminfo")
 		loadavg, _ := os.ReadFile("/proc/loadavg")
-		m.round, m.used = round, parseUsage(meminfo, loadavg)
+		m.until, m.used = now.Add(untilNextRound()-time.Millisecond), parseUsage(meminfo, loadavg)
 	}
 	return m.used
 }

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/quarrylabs/quarry/internal/beat"
 )
 
 // changes are the events that can alter the image. A write through a mapping shows only as IN_CLOSE_WRITE.
@@ -16,7 +18,7 @@ const changes = unix.IN_MODIFY | unix.IN_CLOSE_WRITE | unix.IN_ATTRIB | unix.IN_
 var errCannotWatch = errors.New("the system directories cannot be watched")
 
 // mountInterval is how soon a change of the mounts, or a new path, leads to a new import.
-const mountInterval = 500 * time.Millisecond
+const mountInterval = time.Second
 
 // A tripwire is an inotify instance whose events are never read, so the first leaves it readable for ever, in all the
 // processes that hold it. A change of the mounts trips it too.
@@ -89,9 +91,10 @@ func (t *tripwire) intact() (empty bool) {
 	return empty && t.on.holds()
 }
 
-// wait returns when the tripwire is tripped or closed, or after mountInterval.
+// wait returns when the tripwire is tripped or closed, or within mountInterval.
 func (t *tripwire) wait() {
-	if raw, err := t.file.SyscallConn(); err == nil && t.file.SetReadDeadline(time.Now().Add(mountInterval)) == nil {
+	rest := beat.Until(mountInterval)
+	if raw, err := t.file.SyscallConn(); err == nil && t.file.SetReadDeadline(time.Now().Add(rest)) == nil {
 		_ = raw.Read(func(fd uintptr) bool { return !isEmpty(fd) })
 	}
 }
