@@ -132,7 +132,7 @@ and a decision that a later one has overturned is marked **superseded**.
 | [Copies that are compared](compared-copies.md) | A cell keeps its copies, and trusts none. A cold build took 24 s in place of 44. |
 | [What a step costs its builder](builder-cost.md) | What each change saved, and what only moved into the step. |
 | [Having the kernel log look-ups](logging-look-ups.md) | BPF logs them. Where the log cannot tell, the step runs again with its calls held. |
-| [What the supervisor costs a step](cost-of-a-cell.md) | Rarer looks, and a `/build` that stays mounted. |
+| [What the supervisor costs a step](cost-of-a-cell.md) | Rarer looks, two wake-ups, and mounts and namespaces that stay until a step marks them. |
 
 ## Ninja builds
 

@@ -15,12 +15,47 @@ With the first, a step that fills memory with empty files, or meets its cgroup's
 
 Two changes are not measured apart. The tracer reads a shielded thread's status only if a signal may have cut its call, which was 0.35 ms an edge in a profile. And the supervisor has a quarter of a large builder's processors: at 0.35 ms of Go code a step, two would bound it to 5,700 a second.
 
-**What is left** of the 1.3 ms: about 0.7 is the process itself, with its clone and exec. The builder's side has 0.2. The rest is spread out: Go's scheduler 0.12, a new IPC namespace 0.05, the look at the loopback 0.04.
+**What was then left** of the 1.3 ms: about 0.7 is the process itself, with its clone and exec. The builder's side has 0.2. The rest is spread out: Go's scheduler 0.12, a new IPC namespace 0.05, the look at the loopback 0.04.
 
 | not built | why |
 | --- | --- |
-| Keeping the IPC namespace if it is empty | The next step's ids would tell what ran before it. |
 | A cheaper unmount of an overlay | Most of it is freeing an entry for each file that the step touched. An overlay cannot outlive its upper directory. |
 | Sparing the kernel's line about `xino` | It comes with any overlay over two file systems that [keeps its inode numbers](private-files.md). |
 
 **A step's peak of memory** comes from `wait4` and from the looks. A main process shares the supervisor's memory up to its exec, so trivial steps seemed to hold up to 88 MB. A peak within the supervisor's own now counts as none.
+
+## Wake-ups, and what a cell keeps
+
+A profile of the whole machine gave supervisor and init 0.67 ms a trivial step, of which clone and exec were 0.14. The rest was mostly a dozen wake-ups of idle threads, and a new IPC namespace.
+
+| change | µs a step on one busy core, guarded and then unguarded |
+| --- | --- |
+| none | 1,008; 1,089; 1,017 and 980; 1,272; 1,274 |
+| The count of pauses is read from a sleeping thread's status, in place of two round trips to it. | 1,210; 1,236; 1,002 and 915; 1,161; 1,135: no gain by itself |
+| One goroutine serves a cell, on one processor, with raw calls. The builder stops a step by killing its init. One reply is enough if nothing is to be unmounted. | 895; 877; 1,014 and 800; 924; 871 |
+| The IPC namespace stays until a step uses it. | 983; 1,010; 967 and 814; 783; 880: within the noise, though it was 7% of the supervisor's profile |
+
+I had ruled the last out, since ids would tell what ran before. But init can choose the next id of each kind, and the kernel forgets that choice when it is used. So even an object that was removed again shows, and the cell then ends.
+Go's poller also waits for room to write, so each read by the peer woke the writer. It now gets an epoll instance that waits only for input.
+
+Together, on a quiet machine of 32 cores, in turn:
+
+| | before | after |
+| --- | --- | --- |
+| `load trivial`, steps a second | 4,845; 5,257; 5,213 | 6,048; 6,045; 5,957 |
+| its builders' CPU, ms a step | 2.06; 2.02; 2.03 | 1.45; 1.46; 1.48 |
+| steps and all else | 2.91; 2.80; 2.80 | 2.57; 2.59; 2.59 |
+| a hop, ms | 6.31; 6.29; 7.22 | 5.99; 6.14; 6.68 |
+| the sandbox alone with `true`, guarded, steps a second | 7,550; 8,448; 7,887 | 11,259; 11,289; 11,375 |
+| one such run, ms; a plain process took 0.84 to 1.05 | 1.67; 1.52; 1.66 | 1.19; 1.11; 1.29 |
+
+Later, on four busy cores:
+
+| change | gain |
+| --- | --- |
+| An empty `/tmp` is reset, not mounted anew. | None measured in time: 437; 436; 504 µs before and 439; 443; 501 after. It spares two turns at the mount lock, and needs no exact ctime. |
+| The supervisor's `sysmon` thread gets 2 ms of timer slack. | 0.7 ms an observed compile, in one profile each. |
+| A distant timeout ticks once a second. | 0.18 ms for a step of 1.3 s, likewise. |
+| No `CLONE_VFORK`, so that the exec does not wake init. | None, so it was undone. |
+
+Supervisor and init now take 0.44 ms of a trivial step, and 0.9 ms of a step of 1.3 s. Letting the builder cue init itself might save 0.2 more, but the watchdog would have to move with it, and an ordinary user's builder cannot enter a step's IPC namespace.

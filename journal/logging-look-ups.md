@@ -37,5 +37,8 @@ Under Linux 6.1 every run was discarded at first, since the helper there gives a
 The machine was quieter during the first 20 and 41. The last column includes another change: a cell now keeps what its tracers learnt of its root. That alone gave 6.8; 7.4; 6.8 in the last row, and unguarded builders with FUSE have it too.
 libgit2 is at 1.19 times ninja on average, from 1.31. A tiny edge still costs about 25 ms more than ninja's: 9 in schedulers and caches, 4.5 each in builder and supervisor, and 7 in the step.
 
-**What it costs elsewhere.** While observed steps run, and for 10 s more, every system call of the machine runs the program once for each builder. With the steps' own calls, that was 0.4 ms an edge in a profile. The ring takes 32 MiB from the first observed step on.
+**What it costs elsewhere.** While observed steps run, and for 3 s more, every system call of the machine runs the program once for each builder. With the steps' own calls, that was 0.4 ms an edge in a profile. The ring takes 32 MiB from the first observed step on.
 A kernel that preempts its own code may skip the program soon, and then gains nothing. I had none to try.
+
+**Making that cheaper.** The program now turns other processes away with five plain loads, where it had called a helper for each. I expected most of the cost to go. But eight observing builders added 457, 409 and 272 ns to another program's call before, and 416, 384 and 267 after (`BenchmarkBystander`): most is the kernel's own work for each program.
+Programs at the ends of the four functions would spare all other calls. I wrote them, but the test machine's kernel refuses that kind even to root, so they were dropped untried.

@@ -36,3 +36,5 @@ Still apart: ext4 cuts a time after the year 2446 back to that year. That is amo
 **A wrong turn.** The visitor's test first passed while no volume could be made at all, since a void run and an empty listing looked alike. It now demands the step's own file in the listing.
 
 **Linux 6.1**, in qemu, found that its loop driver takes the size that the kernel has cached, which was zero. With a `fstat` first, the volumes' tests pass there, and so does a step of either kind of builder, the unguarded one as an ordinary user.
+
+**The limit on disk** is now judged by the volume's own count of blocks and inodes, as that in memory is. That replaced a walk of the tree and of each process's open files. A sparse file no longer counts in full while the step runs, only as an output.

@@ -141,8 +141,9 @@ func TestABuildDirectoryThatStaysMountedKeepsNothingOfAStep(t *testing.T) {
 
 func TestACellServesAgain(t *testing.T) {
 	f := start(t, Config{})
+	f.diskOnly = false // these steps have no overlay
 	// An entry of a proc gets its times when it is first looked up.
-	const cell = `stat -c %z /proc/sys; `
+	const cell = `stat -c %z /proc/sys; : >/tmp/x; rm /tmp/x; grep /tmp /proc/self/mountinfo; `
 	_, first := f.inTurn(f.shell(cell + "head -c 4000000 /dev/zero >big; exit 1"))
 	_, second := f.inTurn(f.shell(cell + "exit 1"))
 	if _, err := os.Stat("/proc/sys/kernel/ns_last_pid"); err == nil && (first != second || strings.Contains(first, "stat")) {

@@ -207,11 +207,6 @@ func TestAPauseOfTheSupervisorIsTheSteps(t *testing.T) {
 	f := start(t, Config{})
 	supervisor := f.supervisor
 	if exit := f.meddled(waitingVictim, func(int) {
-		threads := func() []string {
-			found, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/syscall", supervisor.Pid))
-			return found
-		}
-		await(func() bool { return slices.ContainsFunc(threads(), holding(" 0x1 0xffffffffffffffff ")) }) // the counter waits
 		must(t, supervisor.Signal(syscall.SIGSTOP))
 		var news unix.Siginfo
 		for unix.Waitid(unix.P_PID, supervisor.Pid, &news, unix.WSTOPPED|unix.WNOWAIT, nil) == unix.EINTR {
