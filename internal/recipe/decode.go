@@ -2,8 +2,10 @@ package recipe
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/step"
@@ -264,19 +266,20 @@ func (d *decoder) count(memberBytes int) int {
 	return n
 }
 
+func uvarint(text string) (value uint64, length int) {
+	return binary.Uvarint([]byte(text[:min(len(text), binary.MaxVarintLen64)]))
+}
+
 func (d *decoder) number(most int64) int64 {
-	const longest = 8 // bytes: more than any limit takes, and too few to overflow
-	var value int64
-	for i := range min(len(d.rest), longest) {
-		b := d.rest[i]
-		if value |= int64(b&0x7f) << (7 * i); b >= 0x80 {
-			continue
-		}
-		if value > most || (b == 0 && i > 0) {
-			break
-		}
-		d.rest = d.rest[i+1:]
+	if d.rest != "" && int64(d.rest[0]) <= min(most, math.MaxInt8) { // as nearly all are
+		value := int64(d.rest[0])
+		d.rest = d.rest[1:]
 		return value
+	}
+	value, length := uvarint(d.rest)
+	if shortest := length == 1 || length > 1 && d.rest[length-1] != 0; shortest && most >= 0 && value <= uint64(most) {
+		d.rest = d.rest[length:]
+		return int64(value)
 	}
 	d.fail("a number is missing or out of range")
 	return 0
