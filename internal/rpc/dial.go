@@ -51,17 +51,10 @@ func Dial(credential trust.Credential, member cluster.Member, role trust.Role) (
 const seldomPingInterval = 20 * time.Second
 
 // DialIdle is DialPath for a caller that has other nodes to turn to, and so need not hear of a cut before it calls.
-func DialIdle(credential trust.Credential, member cluster.Member, role trust.Role) (p *Path, err error) {
-	p = &Path{}
-	p.ClientConn, err = dial(credential, trust.Identity{Name: member.Name, Role: role}, func(ctx context.Context) (net.Conn, error) {
-		conn, err := DialContext(ctx, "tcp", member.Address)
-		if tcp, ok := conn.(*net.TCPConn); ok {
-			_ = tcp.SetKeepAlivePeriod(seldomPingInterval + silenceLimit) // a failure costs only packets
-			p.socket.Store(&socket{conn: tcp})
-		}
-		return conn, err
+func DialIdle(credential trust.Credential, member cluster.Member, role trust.Role) (*Path, error) {
+	return dialPath(credential, member, role, func(tcp *net.TCPConn) {
+		_ = tcp.SetKeepAlivePeriod(seldomPingInterval + silenceLimit) // a failure costs only packets
 	})
-	return p, err
 }
 
 // PingSeldom is the option for the servers of such callers.

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/connectivity"
 
 	"github.com/quarrylabs/quarry/internal/membership/cluster"
 	"github.com/quarrylabs/quarry/internal/membership/trust"
@@ -22,11 +23,18 @@ type Path struct {
 }
 
 // DialPath is Dial for a Path.
-func DialPath(credential trust.Credential, member cluster.Member, role trust.Role) (p *Path, err error) {
+func DialPath(credential trust.Credential, member cluster.Member, role trust.Role) (*Path, error) {
+	return dialPath(credential, member, role, func(*net.TCPConn) {})
+}
+
+func dialPath(
+	credential trust.Credential, member cluster.Member, role trust.Role, prepare func(*net.TCPConn),
+) (p *Path, err error) {
 	p = &Path{}
 	p.ClientConn, err = dial(credential, trust.Identity{Name: member.Name, Role: role}, func(ctx context.Context) (net.Conn, error) {
 		conn, err := DialContext(ctx, "tcp", member.Address)
 		if tcp, ok := conn.(*net.TCPConn); ok {
+			prepare(tcp)
 			p.socket.Store(&socket{conn: tcp})
 		}
 		return conn, err
@@ -47,6 +55,51 @@ func (p *Path) RoundTrip() (roundTrip time.Duration) {
 func (p *Path) Backlog() (backlog time.Duration) {
 	p.inspect(func(s *socket, info *unix.TCPInfo) { backlog = s.acks.backlog(info, time.Now()) })
 	return backlog
+}
+
+// Forever is the Silence of a path that has no connection.
+const Forever = time.Duration(math.MaxInt64)
+
+// The kernel of a paused peer still acknowledges fewSegments, which show nothing.
+const fewSegments = 4
+
+// Silence returns the time since bytes last came from the peer, or were taken from a queue for it.
+func (p *Path) Silence() time.Duration {
+	silence := Forever
+	if p.GetState() == connectivity.Ready {
+		p.inspect(func(_ *socket, info *unix.TCPInfo) {
+			last := info.Last_data_recv
+			if info.Notsent_bytes > 0 || info.Unacked > fewSegments {
+				last = min(last, info.Last_ack_recv)
+			}
+			silence = time.Duration(last) * time.Millisecond
+		})
+	}
+	return silence
+}
+
+// Reached reports whether the peer has ever taken a connection.
+func (p *Path) Reached() bool { return p.socket.Load() != nil }
+
+// Received counts the bytes that the present connection has brought in order, and the packets that came ahead of their turn.
+func (p *Path) Received() (bytes, early int64) {
+	p.inspect(func(_ *socket, info *unix.TCPInfo) {
+		bytes, early = int64(info.Bytes_received), int64(info.Rcv_ooopack)
+	})
+	return bytes, early
+}
+
+// stuckTimeouts in a row take TCP over a second.
+const stuckTimeouts = 3
+
+// Stuck reports whether the path has no connection, or one that sends the same packet again and again in vain.
+// A link that is only slow does neither.
+func (p *Path) Stuck() bool { return p.LosesPackets() || p.GetState() != connectivity.Ready }
+
+// LosesPackets is Stuck by the kernel's word alone.
+func (p *Path) LosesPackets() (loses bool) {
+	p.inspect(func(_ *socket, info *unix.TCPInfo) { loses = info.Retransmits >= stuckTimeouts })
+	return loses
 }
 
 // Reset breaks the present connection with one small packet, ahead of all that waits on it.
