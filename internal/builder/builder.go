@@ -105,6 +105,9 @@ func Run(stop, notice context.Context, config *cluster.NodeConfig) error {
 		return err
 	}
 	defer store.Close()
+	if err := store.ReadThrough(config.SiteCache); err != nil {
+		return err
+	}
 	watcher, err := image.Watch(ctx, image.Options{})
 	if err != nil {
 		return err

@@ -39,6 +39,7 @@ type Client struct {
 	spread     int             // so that the readers of a popular blob start at different owners
 	alive      context.Context // ends at Close
 	close      context.CancelFunc
+	site       *site // or nil
 
 	gateways  atomic.Bool             // a node has said that they share a bucket
 	quickest  atomic.Pointer[[]*node] // to answer Reachable

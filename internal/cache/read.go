@@ -88,8 +88,9 @@ func (c *Client) readBatch(ctx context.Context, batch []content.Ref, how manner)
 	return []outcome[[]byte]{{held, whole.Bytes()}}, err
 }
 
-// readChunks reads the same chunk of each blob. Small blobs are verified here.
-func (c *Client) readChunks(ctx context.Context, refs []content.Ref, index int64, how manner) ([]outcome[[]byte], error) {
+func (c *Client) readFromNodes(
+	ctx context.Context, refs []content.Ref, index int64, how manner,
+) ([]outcome[[]byte], error) {
 	return question[[]byte]{
 		goal: quorum.Find, refs: refs, turn: int(index), revocable: true,
 		weight: func(ref content.Ref) int64 { return int64(chunk.Length(ref.Size, index)) },
@@ -162,10 +163,15 @@ func (c *Client) readReferred(ctx context.Context, owner *node, request *wire.Re
 	return owner.read(ctx, request)
 }
 
-// Chunk returns one packed chunk straight from a holder, or nil. A large blob's is verified only by that node.
-func (c *Client) Chunk(ctx context.Context, ref content.Ref, index int64) ([]byte, error) {
-	outcomes, err := c.readChunks(ctx, []content.Ref{ref}, index, manner{packed: true})
-	return outcomes[0].value, err
+// Chunks returns the same packed chunk of each blob straight from a holder, or nil. A large blob must come alone, and
+// is verified only by that node.
+func (c *Client) Chunks(ctx context.Context, refs []content.Ref, index int64) ([][]byte, error) {
+	outcomes, err := c.readFromNodes(ctx, refs, index, manner{packed: true})
+	chunks := make([][]byte, len(refs))
+	for i, o := range outcomes {
+		chunks[i] = o.value
+	}
+	return chunks, err
 }
 
 // Copy implements content.Store.
@@ -202,7 +208,10 @@ func (c *Client) copyLarge(ctx context.Context, ref content.Ref, w io.Writer) (h
 		return err
 	})
 	if held && content.Digest(hash.Sum(nil)) != ref.Digest {
-		return false, fmt.Errorf("%w: a node sent wrong bytes for %s", content.ErrUnavailable, ref.Digest)
+		held, err = false, fmt.Errorf("%w: a node sent wrong bytes for %s", content.ErrUnavailable, ref.Digest)
+		if c.site != nil {
+			c.site.fail(err)
+		}
 	}
 	return held, err
 }

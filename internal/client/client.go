@@ -80,6 +80,9 @@ func Connect(config *cluster.ClientConfig) (*Client, error) {
 		return nil, err
 	}
 	caches, err := cache.Follow(credential, roster, func(ctx context.Context) error { return refresh(ctx, link) }, Patience)
+	if err == nil {
+		err = caches.ReadThrough(config.SiteCache)
+	}
 	if err != nil {
 		link.Close()
 		return nil, err

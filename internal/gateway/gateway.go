@@ -26,6 +26,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/quarrylabs/quarry/internal/cache"
+	"github.com/quarrylabs/quarry/internal/cache/node"
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/membership/cluster"
 	"github.com/quarrylabs/quarry/internal/monitor"
@@ -99,6 +100,9 @@ func Run(ctx context.Context, config *cluster.NodeConfig) error {
 	group.Go(func() error { return server.Serve(listener) })
 	group.Go(func() error { return g.keepCertified(ctx) })
 	group.Go(func() error { return g.lookout.follow(ctx, g.link, config.Address) })
+	if config.SiteListen != "" {
+		group.Go(func() error { return node.ServeSite(ctx, config, g.link, store) })
+	}
 	<-ctx.Done()
 	server.Stop()
 	return group.Wait()

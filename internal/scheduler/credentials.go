@@ -26,7 +26,7 @@ var credentialsPolicy = rpc.Policy{
 	wire.Credentials_Join_FullMethodName:             {trust.RoleInvited},
 	wire.Scheduler_WatchLeader_FullMethodName:        {trust.RoleInvited},
 	wire.Credentials_Renew_FullMethodName:            {trust.RoleUser, trust.RoleBuilder, trust.RoleCache, trust.RoleScheduler},
-	wire.Credentials_WatchRevocations_FullMethodName: {trust.RoleAdmin, trust.RoleCache},
+	wire.Credentials_WatchRevocations_FullMethodName: {trust.RoleAdmin, trust.RoleCache, trust.RoleGateway},
 }
 
 var errNoAuthority = status.Error(codes.FailedPrecondition,

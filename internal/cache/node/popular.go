@@ -68,7 +68,10 @@ func (n *node) readShared(ctx context.Context, ref content.Ref, request *wire.Re
 		return reader.Chunk(ref, name.index)
 	})
 	if shared == nil && request.GetReferred() {
-		shared = share(ctx, n.relayed, name, func() ([]byte, error) { return n.cache.Chunk(ctx, ref, name.index) })
+		shared = share(ctx, n.relayed, name, func() ([]byte, error) {
+			chunks, err := n.cache.Chunks(ctx, []content.Ref{ref}, name.index)
+			return chunks[0], err
+		})
 	}
 	switch {
 	case shared == nil:

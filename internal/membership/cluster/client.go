@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/quarrylabs/quarry/internal/membership/trust"
@@ -10,6 +11,7 @@ import (
 type ClientConfig struct {
 	Version int `json:"version"`
 	Members
+	SiteCache  SiteCache        `json:"site_cache,omitzero"`
 	Credential trust.Credential `json:"credential"`
 }
 
@@ -20,7 +22,7 @@ func LoadClientConfig(path string) (*ClientConfig, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := config.validate(); err != nil {
+	if err := cmp.Or(config.validate(), config.SiteCache.validate()); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	return config, nil

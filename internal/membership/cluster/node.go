@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net/netip"
@@ -35,6 +36,9 @@ type NodeConfig struct {
 	Listen string `json:"listen,omitempty"`
 	// Address is where users reach a gateway, perhaps through a load balancer. Its certificate names that host.
 	Address string `json:"address,omitempty"`
+	// SiteListen is an address at which a gateway serves those whose SiteCache it is.
+	SiteListen string    `json:"site_listen,omitempty"`
+	SiteCache  SiteCache `json:"site_cache,omitzero"`
 	// Dir holds the node's data. It may be empty or absent.
 	Dir string `json:"dir"`
 	// Pprof is a loopback address at which to serve Go's profiles, if set.
@@ -163,7 +167,7 @@ func (c *NodeConfig) Validate() error {
 			return badSetting("listen", err)
 		}
 	}
-	if err := c.validateGateway(); err != nil {
+	if err := cmp.Or(c.validateGateway(), c.validateSite()); err != nil {
 		return err
 	}
 	if err := c.validateZone(); err != nil {

@@ -160,7 +160,7 @@ func sign(issuer tls.Certificate, grant Grant, key ed25519.PublicKey, dates Date
 	if grant.Group != "" {
 		template.Subject.Province = []string{string(grant.Group)}
 	}
-	if grant.Role.Serves() {
+	if grant.Role.Serves() || grant.Role == RoleGateway { // which may be a site's cache
 		template.DNSNames = []string{grant.hostName()}
 		template.ExtKeyUsage = append(template.ExtKeyUsage, x509.ExtKeyUsageServerAuth)
 	}
