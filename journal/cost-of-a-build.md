@@ -58,7 +58,20 @@ A busy scheduler gains nothing. The rest is waking for about eight timers and fo
 
 ## A period's first build
 
-Unchanged: 197 ms against 17 in `BenchmarkAllHitsByPeriod`, one run. About 40 are the test's store, 40 the look-ups of a new epoch, and 100 the tables of 80,000 blobs.
+It took 197 ms against 17 in `BenchmarkAllHitsByPeriod`. About 40 are the test's store, 40 the look-ups of a new epoch, and 100 the tables of 80,000 blobs. Its client also asked about every file, since marks end with their period.
 
-A stamp of one period also serves the next. So a scheduler could renew stamps in the background, a period ahead, and no build would wait.
-That changes when lost content is noticed, and was not built. A build that runs steps already stamps most of its hits while it waits for them.
+| option | |
+| --- | --- |
+| Let a stamp serve the next period too, and renew it meanwhile | It changes the rule of retention, and when a loss is noticed. A fresh entry's receipts are not kept, so most of a day's hits would still wait. |
+| Cheaper tables | At best half. |
+| **As a period begins, each scheduler retains the last large build that succeeded, and suggests its trees** | No rule changes: it is the walk that a failed build makes of its hits. |
+
+| the first build, and others | before | after |
+| --- | --- | --- |
+| that benchmark, ms, one run | 206; 17 | 12; 17 |
+| a real cluster, 10,101 cached steps, periods of 10 s: ms | 186, 165, 148, 156; 59 to 68 | 109, 84, 73; 66 to 75 |
+
+It keeps that one build's blobs for one period more. A build is used only once, so an idle cluster still empties its cache.
+Still slow are a build within the second before the scheduler looks (203 ms in that run), the first after a restart or a period without builds, and that of another project.
+
+**Wrong guess.** That the evaluator was all of it. Two fifths were the client's questions, hence the suggestion.

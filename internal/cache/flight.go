@@ -36,14 +36,14 @@ var errBackedUp = errors.New("it has left too many requests unanswered")
 // A flight is one request on its way.
 type flight struct {
 	quorum.Request
-	node   *node
-	goal   quorum.Goal
-	read   bool // it brings bytes of blobs
-	retry  bool // the round's last request to node failed
-	timely bool // the round had not yet lost patience when it began
-	weight int64
-	cancel context.CancelFunc
-	ended  context.Context
+	node    *node
+	goal    quorum.Goal
+	carries bool // bytes of blobs, to or from a disk
+	retry   bool // the round's last request to node failed
+	timely  bool // the round had not yet lost patience when it began
+	weight  int64
+	cancel  context.CancelFunc
+	ended   context.Context
 
 	pace    *pace         // of node
 	rivals  []*pace       // of the other owners of its first blob
@@ -110,7 +110,7 @@ func (f *flight) finish(err error) {
 		f.pace.withdraw(waited)
 		return
 	}
-	if f.read && err == nil && waited < pulseAfter {
+	if f.carries && err == nil && waited < pulseAfter {
 		f.pace.inflow.forget()
 	}
 	f.node.suspect.Store(err != nil || f.overdue(now, 0))

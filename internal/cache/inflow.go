@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/quarrylabs/quarry/internal/cache/quorum"
 	"github.com/quarrylabs/quarry/internal/rpc"
 )
 
@@ -18,7 +19,7 @@ const (
 	// leastBytes between two samples are more than pulses.
 	leastBytes = 500
 	// Above narrowRate, in bytes a second, a spare request costs little.
-	narrowRate = 2 << 20
+	narrowRate = 16 << 20
 	// bearableLead is how much quicker a stand-in may be, and still be called off. The node may get no quicker
 	// without it, so the read can then take that much longer.
 	bearableLead = 1.5
@@ -26,7 +27,7 @@ const (
 	longestBearable = 30 * time.Second
 )
 
-// An inflow follows one node's bytes while long reads wait for them.
+// An inflow follows the bytes from or to one node, while long transfers wait for them.
 type inflow struct {
 	mu              sync.Mutex
 	sampled         time.Time // zero if nothing is known
@@ -44,7 +45,7 @@ type gauge struct {
 	longest   time.Duration // of the pauses that have ended
 }
 
-func (i *inflow) sample(now time.Time, path *rpc.Path) {
+func (i *inflow) sample(now time.Time, path *rpc.Path, goal quorum.Goal) {
 	i.mu.Lock()
 	defer i.mu.Unlock()
 	since := now.Sub(i.sampled)
@@ -52,6 +53,9 @@ func (i *inflow) sample(now time.Time, path *rpc.Path) {
 		return
 	}
 	received, early := path.Received()
+	if goal == quorum.Write {
+		received, early = path.Sent(), 0
+	}
 	if since > rateLife {
 		i.span, i.bytes, i.seconds, i.gauge = 0, 0, 0, gauge{}
 	} else if since <= leastSpan { // or else no read was waiting
@@ -80,10 +84,10 @@ func (i *inflow) read(now time.Time) (g gauge, known bool) {
 	return i.gauge, i.span >= leastSpan && now.Sub(i.sampled) <= rateLife
 }
 
-// keepsUp reports whether f is a read from a node whose bytes arrive about as fast as any other owner's have.
+// keepsUp reports whether f is a transfer whose bytes arrive about as fast as any other owner's have.
 // It may pause for as long as the link has lately made any of them.
 func (f *flight) keepsUp(now time.Time) bool {
-	if !f.read || time.Duration(f.node.pulse.stalled.Load()) >= pulseAfter {
+	if !f.carries || time.Duration(f.node.pulse.stalled.Load()) >= pulseAfter {
 		return false
 	}
 	own, known := f.pace.inflow.read(now)

@@ -15,7 +15,7 @@ func measured(rate float64, roundTrip, age time.Duration) *pace {
 
 // staysBeside reports whether a read of 100 kB/s does without two stand-ins like that.
 func staysBeside(rival *pace) bool {
-	f := &flight{node: &node{}, read: true, start: moment, pace: measured(100e3, time.Millisecond, 0), rivals: []*pace{rival, rival}}
+	f := &flight{node: &node{}, carries: true, start: moment, pace: measured(100e3, time.Millisecond, 0), rivals: []*pace{rival, rival}}
 	return f.keepsUp(moment)
 }
 

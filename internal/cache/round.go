@@ -182,7 +182,7 @@ func (r *round[T]) full() bool {
 
 func (r *round[T]) launch(request quorum.Request) {
 	f := &flight{Request: request, node: r.nodes[request.Node], weight: baseWeight, start: time.Now(), retry: r.failures[request.Node] != nil, timely: !r.impatient()}
-	f.read = r.revocable && r.goal == quorum.Find
+	f.carries = r.revocable && r.goal == quorum.Find || r.goal == quorum.Write
 	if r.weight != nil {
 		for _, blob := range request.Blobs {
 			f.weight += r.weight(r.refs[blob])
@@ -290,8 +290,8 @@ func (r *round[T]) advance(tick time.Duration) {
 	now, standIns := time.Now(), r.state.Overdue()
 	for f := range r.flights {
 		if age := now.Sub(f.start); age >= pulseAfter {
-			if f.read {
-				f.pace.inflow.sample(now, f.node.connection)
+			if f.carries {
+				f.pace.inflow.sample(now, f.node.connection, f.goal)
 			}
 			lull := f.node.lull()
 			r.quiet, r.moving = min(r.quiet, lull), r.moving || f.timely && lull < briefLull
@@ -317,7 +317,7 @@ func (r *round[T]) advance(tick time.Duration) {
 	}
 }
 
-// callOffStandIns ends the reads that only share a narrow link with those that they stand in for.
+// callOffStandIns ends the transfers that only share a narrow link with those that they stand in for.
 // A repeat does not count, since its stand-in is further on.
 func (r *round[T]) callOffStandIns(now time.Time) {
 	recovered := false

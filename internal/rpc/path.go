@@ -89,6 +89,12 @@ func (p *Path) Received() (bytes, early int64) {
 	return bytes, early
 }
 
+// Sent counts the bytes that the peer has acknowledged on the present connection.
+func (p *Path) Sent() (bytes int64) {
+	p.inspect(func(_ *socket, info *unix.TCPInfo) { bytes = int64(info.Bytes_acked) })
+	return bytes
+}
+
 // stuckTimeouts in a row take TCP over a second.
 const stuckTimeouts = 3
 

@@ -21,7 +21,7 @@ It cost time, and gave no wrong answer. Both causes came with [the fix for slow 
 
 **Cost.** The last two rows, and 8 to 9 s where the client's own link of 300 kbit/s drops packets. The sixth version took 29 to 44 s for that `cat`.
 
-**Still open.** A node's rate stands for a minute. If all were slow and the others recover, a read stays with the slow one for that long. An answer also stays behind a slow proxy that buffers it and loses nothing, even if only the leader is behind it. That looks like a proxy on the client's own link, where a second try would double the bytes.
+**Still open.** A node's rate stands for a minute. If all were slow and the others recover, a read stays with the slow one for that long, and so does [a write](../second-office.md). Deleting the rates would end that, and cost every narrow link half as many bytes again, or more. An answer also stays behind a slow proxy that buffers it and loses nothing, even if only the leader is behind it. That looks like a proxy on the client's own link, where a second try would double the bytes.
 
 **What failed.** Keeping rates for 10 s. Stand-ins were then asked so often that `cat` at 2 Mbit/s took up to 33 s, about as long as without calling them off.
 

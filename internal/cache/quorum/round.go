@@ -202,13 +202,17 @@ func (r *Round) Recover(node int) bool {
 	return true
 }
 
-// Recall takes back a request of a Find, and reports so, if each of its blobs is held or awaited from a prompt node earlier in line.
-// The request must then end in neither Answer nor Fail.
+// Recall takes back a request, and reports so, if each of its blobs is held, or will be once the prompt nodes that are
+// earlier in line have answered. The request must then end in neither Answer nor Fail.
 func (r *Round) Recall(request Request) bool {
 	for _, blob := range request.Blobs {
 		order, replies := r.orders[blob*len(r.health):][:len(r.health)], r.repliesOf(blob)
-		awaited := func(node int) bool { return replies[node] == asked && r.health[node] == prompt }
-		if r.goal != Find || !r.Held(blob) && !slices.ContainsFunc(order[:slices.Index(order, request.Node)], awaited) {
+		earlier := order[:slices.Index(order, request.Node)]
+		counts := func(node int) bool {
+			hopeful := replies[node] == Yes || replies[node] == asked && r.health[node] == prompt
+			return hopeful && slices.Contains(earlier, node)
+		}
+		if !r.Held(blob) && r.domains(counts) < r.need {
 			return false
 		}
 	}

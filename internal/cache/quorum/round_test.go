@@ -165,6 +165,24 @@ func TestAStandInIsRecalledOnlyForANodeThatHasRecovered(t *testing.T) {
 	}
 }
 
+func TestAWritesStandInIsRecalledOnlyOnceBothOwnersHaveRecovered(t *testing.T) {
+	round := quorum.NewRound(quorum.Write, table(3), []content.Ref{content.RefOf([]byte{1})}, 0)
+	owners := round.Next()
+	round.Slow(owners[0].Node)
+	round.Slow(owners[1].Node)
+	standIn := round.Next()[0]
+	if round.Recover(owners[0].Node); round.Recall(standIn) {
+		t.Fatal("it was recalled for one prompt node")
+	}
+	round.Recover(owners[1].Node)
+	if round.Recall(owners[0]) || round.Recall(owners[1]) || !round.Recall(standIn) || len(round.Next()) > 0 {
+		t.Fatal("the owners were not left to themselves")
+	}
+	if round.Answer(owners[0].Node, 0, quorum.Yes); round.Decided() {
+		t.Error("one copy is enough")
+	}
+}
+
 // The last node in line sheds its copy just before it is asked, once the owners, who have said no, have it.
 func TestABlobThatIsShedBetweenTwoNoesIsFound(t *testing.T) {
 	const nodes = 5

@@ -1,0 +1,38 @@
+# A second office
+
+**Problem.** A user and two builders share a link of 50 Mbit/s. One input of 40 MB cost 120 MB up and as much down.
+
+## A cache for the site
+
+| option | |
+| --- | --- |
+| Cache nodes in the office, as a zone | They would own blobs, so everyone's writes would wait for the link. |
+| Builders serve each other | Builders accept no connections, and come and go. |
+| A new role | Its own commands, tokens, status and upgrade, for one call. |
+| **A gateway serves `Read`** | It is no member, holds nothing that matters, and has a client of the cache. Its certificate now allows it to serve under its own name. |
+
+It keeps packed chunks in memory, and readers of one chunk share a fetch. A disk would hold more, and need a format and eviction of its own.
+It has no say: readers verify its bytes, and ask the cache nodes for whatever it does not give. After a failure they pass over it for a minute. A paused one costs them the 15 s until the connection is dropped.
+
+## Writes that move
+
+[Stand-ins for reads](bugs/slow-answers.md) were already called off if they proved no quicker, but only below 2 MB/s for each node, and never those for writes. Now writes are measured too, by their acknowledged bytes, and the bound is 16 MB/s.
+The price is that a write can now also [stay on a slow way](bugs/slow-way-kept.md).
+
+## Figures
+
+All on one host behind `tc tbf`, without added delay, on a busy machine. Two builds each.
+
+| | MB up | MB down | s |
+| --- | --- | --- | --- |
+| before | 118; 121 | 126; 107 | 43; 40 |
+| the site's cache alone | 120; 120 | 50; 72 | 31; 34 |
+| calling off alone | 84; 84 | 118; 110 | 37; 35 |
+| both | 83; 83 | 51; 41 | 25; 24 |
+| least, with two copies | 80 | 40 | 20 |
+
+## Not built
+
+- **One copy up.** A node would have to pass the bytes on and bring back another's receipt.
+- **A tree in one call.** A directory's children lie on other nodes, so one would have to gather them. A tree still takes a round trip for each level, though only its first reader in an office pays the long ones.
+- Nothing was measured at 80 ms: the machine's kernel cannot delay packets.
