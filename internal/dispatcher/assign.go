@@ -11,6 +11,7 @@ import (
 )
 
 // maxPassedOver bounds the search, in one call, for a build whose next step can start.
+// While slots are free, it goes on to the end once in each tick.
 const maxPassedOver = 256
 
 // An assigner decides which step gets a free slot, and on which builder.
@@ -32,10 +33,12 @@ func (as *assigner) assign(p *pool) {
 	// So is a step that waits for a builder that has its inputs, but not the rest of its build.
 	var setAside []queue.SetAside[*task, *buildInPool]
 	tooWide, behind := fleet.Size{Slots: math.MaxInt, Memory: math.MaxInt64}, as.pace.results.ledgerIsBehind()
+	thorough := p.Work.searched != as.now
+	p.Work.searched = as.now
 	guessed := len(p.Work.guesses.running) > 0
 	for len(p.Free) > 0 || p.Widest == 0 || guessed || mayPreempt(p) && p.Work.queue.WaitsAbove(wire.Batch) {
 		s, t := p.Work.queue.Next()
-		if t == nil || (behind || len(p.Free) == 0) && len(passedOver) >= maxPassedOver {
+		if t == nil || (behind || !thorough || len(p.Free) == 0) && len(passedOver) >= maxPassedOver {
 			break
 		}
 		if p.Holds(t.need) {

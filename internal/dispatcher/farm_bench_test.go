@@ -72,3 +72,33 @@ func BenchmarkAtThePeak(b *testing.B) {
 		b.ReportMetric(float64(ticks)/float64(b.N), "ns/op")
 	})
 }
+
+// BenchmarkOnAFullFarm times a heartbeat while 2,000 builds ask for more than 1,000 builders have.
+// One step in 20 needs most of a builder's memory.
+func BenchmarkOnAFullFarm(b *testing.B) {
+	f := newFarm(b)
+	for i := range 1000 {
+		each := f.addBuilder(fmt.Sprint("b", i), 32)
+		each.state.Memory = 32 * gib
+	}
+	for i := range 2000 {
+		id := fmt.Sprint(i)
+		all := series(id+"-", 25)
+		for n, want := range all {
+			command, _ := want.Command.Decode()
+			if command.Memory = gib; (i*25+n)%20 == 0 {
+				command.Memory = 20 * gib
+			}
+			want.Command = command.Encode()
+		}
+		if i%100 == 0 {
+			f.pass(time.Second)
+		}
+		f.submitAt([]wire.Priority{wire.Batch, wire.Normal}[i%2], id, all...)
+	}
+	f.pass(10 * time.Second)
+	for b.Loop() {
+		f.Receive(f.builders[0].connection, &wire.BuilderMessage{State: f.builders[0].state})
+		f.Flush()
+	}
+}

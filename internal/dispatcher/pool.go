@@ -25,6 +25,7 @@ type poolWork struct {
 	demand, stranded demand // of the steps that wait, and of those that are parked
 	line             line
 	haste            haste
+	searched         time.Duration // when assign last ran
 	vacated          time.Duration // when a step above batch last ended; see linger.go
 	unstoppable      int           // slots; likewise
 	paced            []*share      // passed over until the next tick, or until they have more steps

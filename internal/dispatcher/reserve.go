@@ -14,14 +14,17 @@ type reservation struct {
 	share  *share
 	size   fleet.Size
 	since  time.Duration
-	serial uint64        // of the latest lease before it
-	looked time.Duration // when all other builders were last considered
+	serial uint64 // of the latest lease before it
+	looks  int
+	looked time.Duration // when other builders were last considered
 }
 
 const (
 	// lendUpwardsFor is how long what is kept goes to any step of a higher priority.
 	// After that, a wide step within its priority's floor has its turn.
 	lendUpwardsFor = time.Minute
+	// othersPerTick bounds the builders that a reservation looks at, since a full pool has one on nearly each.
+	othersPerTick = 64
 	// idleFor is how long what is kept may stand idle behind steps that do not end.
 	idleFor = 3 * time.Second
 )
@@ -51,7 +54,9 @@ func (as *assigner) honour(p *pool, b *builder) {
 	}
 	others := p.Free[:min(len(p.Free), 1)]
 	if r.looked != as.now {
-		others, b.Work.reservation.looked = p.Free, as.now
+		from := r.looks % (len(p.Free)/othersPerTick + 1) * othersPerTick
+		b.Work.reservation.looks++
+		others, b.Work.reservation.looked = p.Free[from:min(from+othersPerTick, len(p.Free))], as.now
 	}
 	takes := func(b *builder) bool { return !b.Resting() && r.task.fits(b) && !as.isShyOf(r.task, b) }
 	chosen := b
