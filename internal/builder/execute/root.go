@@ -55,37 +55,36 @@ func (e *Executor) withFixedFiles(system *trees.Tree) (*trees.Tree, error) {
 	if last := e.furnished.Load(); last != nil && last[0] == system {
 		return last[1], nil
 	}
-	var fixed []content.Entry
-	for path, text := range sandbox.FixedFiles {
-		fixed = append(
-			fixed,
-			content.Entry{
-				Name: strings.TrimPrefix(path, "/etc/"),
-				Node: content.File(e.blobs.Keep([]byte(text)), false),
-			},
-		)
-	}
 	_, etc, _ := system.Child("etc")
-	etc, err := replacing(cmp.Or(etc, trees.Empty), nil, fixed...)
+	draft := draftWithout(cmp.Or(etc, trees.Empty), isFixed)
+	for path, text := range sandbox.FixedFiles {
+		draft.Add(strings.TrimPrefix(path, "/etc/"), content.File(e.blobs.Keep([]byte(text)), false), nil)
+	}
+	etc, err := draft.Tree()
 	if err != nil {
 		return nil, err
 	}
-	tree, err := replacing(system, etc, content.Entry{Name: "etc", Node: etc.Node()})
+	draft = draftWithout(system, func(name string) bool { return name == "etc" })
+	draft.Add("etc", etc.Node(), etc)
+	tree, err := draft.Tree()
 	if err == nil {
 		e.furnished.Store(&[2]*trees.Tree{system, tree})
 	}
 	return tree, err
 }
 
-// replacing returns dir with these entries, of which one may be the directory subtree.
-func replacing(dir, subtree *trees.Tree, entries ...content.Entry) (*trees.Tree, error) {
-	kept := slices.DeleteFunc(slices.Clone(dir.Entries), func(old content.Entry) bool {
-		return slices.ContainsFunc(entries, func(entry content.Entry) bool { return entry.Name == old.Name })
-	})
-	subtrees := append([]*trees.Tree{subtree}, dir.Children...)
-	return trees.Assemble(content.NewDirectory(append(kept, entries...)), func(ref content.Ref) (*trees.Tree, error) {
-		return subtrees[slices.IndexFunc(subtrees, func(t *trees.Tree) bool { return t != nil && t.Ref == ref })], nil
-	})
+func isFixed(inEtc string) bool {
+	_, fixed := sandbox.FixedFiles["/etc/"+inEtc]
+	return fixed
+}
+
+func draftWithout(dir *trees.Tree, omit func(name string) bool) (draft trees.Draft) {
+	for i, entry := range dir.Entries {
+		if !omit(entry.Name) {
+			draft.Add(entry.Name, entry.Node, dir.Children[i])
+		}
+	}
+	return draft
 }
 
 // furnish leaves the builder's system to the sandbox if no server can show it.
@@ -111,7 +110,7 @@ func (r root) paths() (paths []string) {
 	for i, entry := range r.tree.Entries {
 		if entry.Name == "etc" && r.system != nil {
 			for _, name := range r.tree.Children[i].Names() {
-				if _, fixed := sandbox.FixedFiles["/etc/"+name]; !fixed {
+				if !isFixed(name) {
 					paths = append(paths, "/etc/"+name)
 				}
 			}

@@ -70,8 +70,7 @@ func (c *collector) changesIn(dir *place, before *trees.Tree) (*trees.Tree, erro
 		names = append(names, before.Names()...)
 	}
 	slices.Sort(names)
-	var entries []content.Entry
-	subtrees := map[content.Ref]*trees.Tree{}
+	var draft trees.Draft
 	for _, name := range slices.Compact(names) {
 		was, subtree, isInput := before.Child(name)
 		switch now := dir.children[name]; {
@@ -85,13 +84,13 @@ func (c *collector) changesIn(dir *place, before *trees.Tree) (*trees.Tree, erro
 				return nil, err
 			}
 			if subtree == nil || len(changed.Entries) > 0 {
-				entries, subtrees[changed.Ref] = append(entries, content.Entry{Name: name, Node: changed.Node()}), changed
+				draft.Add(name, now.node, changed)
 			}
 		case now.node != was:
-			if entries = append(entries, content.Entry{Name: name, Node: now.node}); now.node.Kind == content.KindFile {
+			if draft.Add(name, now.node, nil); now.node.Kind == content.KindFile {
 				c.result.Written = append(c.result.Written, c.fileAt(now))
 			}
 		}
 	}
-	return c.join(dir, entries, subtrees)
+	return c.join(dir, &draft)
 }

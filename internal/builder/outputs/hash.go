@@ -177,37 +177,33 @@ func (f countedFile) Read(buffer []byte) (int, error) {
 	return n, err
 }
 
-func (c *collector) hashDirectory(p *place) error {
-	var entries []content.Entry
-	subtrees := map[content.Ref]*trees.Tree{}
-	add := func(name string, node content.Node, tree *trees.Tree) {
-		if entries = append(entries, content.Entry{Name: name, Node: node}); tree != nil {
-			subtrees[tree.Ref] = tree
-		}
-	}
+func (c *collector) hashDirectory(p *place) (err error) {
+	var draft trees.Draft
 	for i, entry := range p.lower.Entries {
 		if _, written := p.upper[entry.Name]; !written {
-			add(entry.Name, entry.Node, p.lower.Children[i])
+			draft.Add(entry.Name, entry.Node, p.lower.Children[i])
 		}
 	}
 	for name, child := range p.children {
 		if child.written && child.node.Kind != 0 {
-			add(name, child.node, child.tree)
+			draft.Add(name, child.node, child.tree)
 		}
 	}
-	tree, err := c.join(p, entries, subtrees)
-	if err == nil {
-		p.node, p.tree = tree.Node(), tree
+	if p.tree, err = c.join(p, &draft); err == nil {
+		p.node = p.tree.Node()
 	}
 	return err
 }
 
 // join makes the tree of the directory at p, and puts its blob in the bundle.
-func (c *collector) join(p *place, entries []content.Entry, subtrees map[content.Ref]*trees.Tree) (*trees.Tree, error) {
-	directory := content.NewDirectory(entries)
-	if directory.Size > content.MaxDirectoryBytes {
-		return nil, step.Fail(step.LimitExceeded, "listing the directory %q takes more than %d MiB", p.path, content.MaxDirectoryBytes>>20)
+func (c *collector) join(p *place, draft *trees.Draft) (*trees.Tree, error) {
+	tree, err := draft.Tree()
+	if err != nil {
+		return nil, err
+	} else if tree.Size > content.MaxDirectoryBytes {
+		return nil, step.Fail(step.LimitExceeded, "listing the directory %q takes more than %d MiB",
+			p.path, content.MaxDirectoryBytes>>20)
 	}
-	c.result.Bundle.Add(directory.Blob())
-	return c.Trees.Join(directory, func(ref content.Ref) (*trees.Tree, error) { return subtrees[ref], nil })
+	c.result.Bundle.Add(tree.Blob())
+	return c.Trees.Remember(tree), nil
 }

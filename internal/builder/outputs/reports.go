@@ -68,21 +68,17 @@ func (c *collector) collectReports(ctx context.Context, declared []step.Report) 
 // without returns a tree less what it has at a path. The path "" is all of it.
 func (c *collector) without(tree *trees.Tree, path string) (_ *trees.Tree, err error) {
 	name, rest, deeper := strings.Cut(path, "/")
-	var entries []content.Entry
-	subtrees := map[content.Ref]*trees.Tree{}
-	for _, entry := range tree.Entries {
-		_, subtree, _ := tree.Child(entry.Name)
+	var draft trees.Draft
+	for i, entry := range tree.Entries {
+		subtree := tree.Children[i]
 		if path == "" || entry.Name == name && !deeper {
 			continue
 		} else if entry.Name == name && subtree != nil {
 			if subtree, err = c.without(subtree, rest); err != nil {
 				return nil, err
 			}
-			entry.Node = subtree.Node()
 		}
-		if entries = append(entries, entry); subtree != nil {
-			subtrees[entry.Ref] = subtree
-		}
+		draft.Add(entry.Name, entry.Node, subtree)
 	}
-	return c.join(c.root, entries, subtrees)
+	return c.join(c.root, &draft)
 }

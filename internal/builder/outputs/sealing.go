@@ -83,8 +83,7 @@ func apply(in *trees.Inputs, tree, layer *trees.Tree, removed []string) (*trees.
 			gone[name] = true
 		}
 	}
-	var entries []content.Entry
-	subtrees := map[content.Ref]*trees.Tree{}
+	var draft trees.Draft
 	for _, name := range slices.Compact(slices.Sorted(slices.Values(append(tree.Names(), layer.Names()...)))) {
 		node, lower, _ := tree.Child(name)
 		written, upper, isWritten := layer.Child(name)
@@ -99,13 +98,14 @@ func apply(in *trees.Inputs, tree, layer *trees.Tree, removed []string) (*trees.
 			if err != nil {
 				return nil, err
 			}
-			node, subtrees[subtree.Ref] = subtree.Node(), subtree
-		}
-		if node.Kind != 0 {
-			entries = append(entries, content.Entry{Name: name, Node: node})
+			draft.Add(name, node, subtree)
+		} else if node.Kind != 0 {
+			draft.Add(name, node, nil)
 		}
 	}
-	directory := content.NewDirectory(entries)
-	in.Merged = append(in.Merged, directory)
-	return trees.Assemble(directory, func(ref content.Ref) (*trees.Tree, error) { return subtrees[ref], nil })
+	tree, err := draft.Tree()
+	if err == nil {
+		in.Merged = append(in.Merged, tree.Directory)
+	}
+	return tree, err
 }

@@ -1,11 +1,9 @@
 package staging
 
 import (
-	"cmp"
 	"os"
 
 	"github.com/quarrylabs/quarry/internal/builder/trees"
-	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/sandbox"
 )
 
@@ -21,21 +19,16 @@ func covered(upper string, lower *trees.Tree) *trees.Tree {
 	if err != nil || sandbox.IsOpaque(upper) {
 		return lower
 	}
-	var entries []content.Entry
-	subtrees := map[content.Ref]*trees.Tree{}
+	var draft trees.Draft
 	for _, entry := range written {
 		node, below, isInput := lower.Child(entry.Name())
 		if below != nil && entry.IsDir() {
 			below = covered(upper+"/"+entry.Name(), below)
-			node = below.Node()
 		}
 		if isInput && (below == nil || below.Files > 0) {
-			entries = append(entries, content.Entry{Name: entry.Name(), Node: node})
-			subtrees[node.Ref] = cmp.Or(below, subtrees[node.Ref])
+			draft.Add(entry.Name(), node, below)
 		}
 	}
-	// A part of a tree is within the limits.
-	subtree := func(ref content.Ref) (*trees.Tree, error) { return subtrees[ref], nil }
-	tree, _ := trees.Assemble(content.NewDirectory(entries), subtree)
+	tree, _ := draft.Tree() // a part of a tree is within the limits
 	return tree
 }

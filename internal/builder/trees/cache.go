@@ -111,11 +111,5 @@ func (in *Inputs) merge(mounts []content.Mount) (*Tree, []*content.Directory, er
 	return known[root.Ref], merged, nil
 }
 
-// Join returns the tree of a directory whose subtrees are at hand, and remembers it.
-func (c *Cache) Join(directory *content.Directory, subtree func(content.Ref) (*Tree, error)) (*Tree, error) {
-	tree, err := Assemble(directory, subtree)
-	if err != nil {
-		return nil, err
-	}
-	return c.known.Add(tree.Digest, tree), nil
-}
+// Remember returns the tree, or an equal one that it knew before.
+func (c *Cache) Remember(tree *Tree) *Tree { return c.known.Add(tree.Digest, tree) }

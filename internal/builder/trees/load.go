@@ -161,7 +161,9 @@ func (l *load) tree(ref content.Ref, depth int) (*Tree, error) {
 	if depth > MaxPathBytes/2 {
 		return nil, errTooLarge()
 	}
-	tree, err := l.cache.Join(l.loose[ref], func(child content.Ref) (*Tree, error) { return l.tree(child, depth+1) })
-	l.trees[ref] = tree
-	return tree, err
+	tree, err := Assemble(l.loose[ref], func(child content.Ref) (*Tree, error) { return l.tree(child, depth+1) })
+	if err == nil {
+		l.trees[ref] = l.cache.Remember(tree)
+	}
+	return l.trees[ref], err
 }

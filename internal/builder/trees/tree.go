@@ -114,6 +114,28 @@ func Assemble(directory *content.Directory, subtree func(content.Ref) (*Tree, er
 	return t, nil
 }
 
+// A Draft gathers a tree's entries, in any order. Its zero value has none.
+type Draft struct {
+	entries  []content.Entry
+	subtrees map[content.Ref]*Tree
+}
+
+// Add takes a directory's tree, or else nil and a node.
+func (d *Draft) Add(name string, node content.Node, tree *Tree) {
+	if tree != nil {
+		if d.subtrees == nil {
+			d.subtrees = map[content.Ref]*Tree{}
+		}
+		node, d.subtrees[tree.Ref] = tree.Node(), tree
+	}
+	d.entries = append(d.entries, content.Entry{Name: name, Node: node})
+}
+
+// Tree is Assemble for what was added.
+func (d *Draft) Tree() (*Tree, error) {
+	return Assemble(content.NewDirectory(d.entries), func(ref content.Ref) (*Tree, error) { return d.subtrees[ref], nil })
+}
+
 func errTooLarge() error {
 	return step.Fail(step.LimitExceeded, "a tree of inputs or outputs has more than %d entries or %d GiB, or a path of more than %d bytes",
 		MaxEntries, MaxBytes>>30, MaxPathBytes)
