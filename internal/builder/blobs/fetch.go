@@ -18,7 +18,8 @@ import (
 // One call has at most parallelFetches × batchBytes in memory.
 const (
 	parallelFetches = 16
-	batchBytes      = 4 << 20 // a larger blob streams
+	batchBytes      = 4 << 20
+	streamBytes     = 2 << 20 // a larger blob goes to its pack as it arrives
 	batchBlobs      = 512
 )
 
@@ -45,8 +46,10 @@ func (h *Hold) Fetch(ctx context.Context, refs []content.Ref) error {
 	absent := h.take(refs)
 	for len(absent) > 0 && ctx.Err() == nil {
 		count, bytes := 1, absent[0].Size
-		for ; count < min(len(absent), batchBlobs) && bytes+absent[count].Size <= batchBytes; count++ {
-			bytes += absent[count].Size
+		for ; count < min(len(absent), batchBlobs) && max(absent[0].Size, absent[count].Size) <= streamBytes; count++ {
+			if bytes += absent[count].Size; bytes > batchBytes {
+				break
+			}
 		}
 		batch := absent[:count]
 		absent = absent[count:]
@@ -146,7 +149,7 @@ func (h *Hold) download(ctx context.Context, refs []content.Ref) error {
 	switch store := h.cache.store; {
 	case len(refs) == 0:
 		return nil
-	case refs[0].Size > batchBytes:
+	case refs[0].Size > streamBytes:
 		return h.stream(refs[0], func(w io.Writer) error { return store.Copy(ctx, refs[0], w) })
 	default:
 		buffer := buffers.Get().(*[bufferBytes]byte)
