@@ -17,7 +17,7 @@ A dash says that a check lacks the promise. The end-to-end tests have each of th
 | Each priority's tenth, two stops, the user with the fewest | `fleet`, coarsely, and not users | `Shares` and `Stops`, at each slot |
 | One backup, of an overdue step only | `fleet`; `run` draws them, and judges results | every storm; `AFullFarm` draws them |
 | Leaving in order is no death; 20 hand-backs | `spot`, but not the number | `SpotBuilders` |
-| Drains | `drain`: nothing starts there | results, and no extra run |
+| A drained builder starts nothing | `drain` | every storm |
 | Declared memory; more after a shortage | `fleet`; – | `AFullFarm` |
 | Superseding | `run` | `AFleet` |
 | `attempts` | `run` | `AFullFarm` |
@@ -52,7 +52,8 @@ In one run the judge found 2 backups, and the leader had logged 2.
 
 ## That the rules can fail
 
-Sixteen new planted bugs are each caught, within 26 seeds. The recorded check's new rules have hand-written records, with a forgery for each clause.
+Seventeen new planted bugs are each caught, within 26 seeds. The recorded check's new rules have hand-written records, with a forgery for each clause.
+It also failed real programs with a third stop, no tenth, no memory set aside, hand-backs that count as deaths, a drain that is ignored, and a protocol that never rises.
 Of the 51 older planted bugs, one was no longer caught in 2,500 runs: believing any majority of the witnesses. A scenario now catches it, in which most schedulers lack their disks.
 
 ## Wrong guesses

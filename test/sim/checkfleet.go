@@ -79,11 +79,14 @@ func (k *checker) announced(stream *workStream) {
 }
 
 // judgeTurn takes all that a leader has sent in one turn of its loop, since a stop and a lease may go on two streams.
-func (k *checker) judgeTurn(t *term) {
+// drained is as it was before that turn.
+func (k *checker) judgeTurn(t *term, drained map[*builder]bool) {
 	granted, aborted := k.granted, k.aborted
 	k.granted, k.aborted = nil, nil
 	for _, f := range granted {
-		k.checkRoom(f.stream)
+		if k.checkRoom(f.stream); drained[f.stream.builder.self] && t.drained[f.stream.builder.self] {
+			k.failf(ruleRoom, "%s is drained, and is given %s", f.stream.builder.Name, f)
+		}
 		for _, first := range k.leases[f.id()] {
 			if first.name.Term == f.name.Term && first.name.Serial < f.name.Serial && first.underWay() &&
 				!first.lease.GetRerun() && !f.lease.GetRerun() {

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"errors"
+	"maps"
 	"slices"
 	"time"
 
@@ -31,6 +32,7 @@ type term struct {
 	ending   map[string]bool // the builds whose end is on its way into the ledger
 	streams  []*kernel.End
 	employed map[string]*evaluatorStream // by scheduler
+	drained  map[*builder]bool           // as this leader was last told
 }
 
 // A workStream is the leader's end of a builder's stream.
@@ -56,6 +58,7 @@ func (s *workStream) HangUp() { s.end.Close() }
 
 func startTerm(l *schedulerLife, number uint64) *term {
 	t := &term{schedulerLife: l, number: number, ending: map[string]bool{}, employed: map[string]*evaluatorStream{}}
+	t.drained = map[*builder]bool{}
 	t.leader = leader.New(leader.Config{
 		Name: l.Name, Term: number, Ledger: l.replica.State(), Caches: l.caches,
 		LeaseKey: []byte("key"), Retention: l.cluster.shape.retention, MaxBuilds: l.cluster.shape.maxBuilds, StepsBytes: 1 << 30,
@@ -125,6 +128,9 @@ func (t *term) Confirm(assurance leader.Assurance, done func()) {
 func (t *term) drainBuilders() {
 	builders := t.leader.Dispatcher.Fleet
 	for _, b := range t.cluster.builders {
+		if delete(t.drained, b); b.draining && builders.Named(b.Name) != nil {
+			t.drained[b] = true
+		}
 		switch {
 		case builders.Named(b.Name) == nil:
 		case b.draining && builders.Drain(b.Name) == "":
@@ -167,11 +173,12 @@ func (t *term) turn() {
 	if t.events = nil; t.ended {
 		return
 	}
+	drained := maps.Clone(t.drained)
 	for _, event := range events {
 		event()
 	}
 	t.leader.Flush()
-	t.cluster.checker.judgeTurn(t)
+	t.cluster.checker.judgeTurn(t, drained)
 	t.cluster.checker.waitsAreAlive(t)
 }
 

@@ -331,6 +331,11 @@ var bugs = []bug{
 		farmStorms,
 	},
 	{
+		"a farm: a drained builder that gets steps", "internal/dispatcher/fleet/pool.go",
+		"|| b.draining ||", "||",
+		farmStorms,
+	},
+	{
 		"a farm: an attempt too few", "internal/dispatcher/report.go",
 		"t.failed <= t.retries", "t.failed < t.retries",
 		farmStorms,

@@ -65,6 +65,7 @@ func (s *strike) drain() error {
 	brief, cancel := context.WithTimeout(s.ctx, 10*time.Second)
 	defer cancel()
 	if e, err := s.client.Administer(brief, "drain", s.victim.Name); err == nil && e.Exit == 0 {
+		s.note("done")
 		var counts []int
 		for range 2 {
 			time.Sleep(2 * record.StatusAge)
