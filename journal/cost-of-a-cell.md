@@ -32,7 +32,7 @@ A profile of the whole machine gave supervisor and init 0.67 ms a trivial step, 
 | --- | --- |
 | none | 1,008; 1,089; 1,017 and 980; 1,272; 1,274 |
 | The count of pauses is read from a sleeping thread's status, in place of two round trips to it. | 1,210; 1,236; 1,002 and 915; 1,161; 1,135: no gain by itself |
-| One goroutine serves a cell, on one processor, with raw calls. The builder stops a step by killing its init. One reply is enough if nothing is to be unmounted. | 895; 877; 1,014 and 800; 924; 871 |
+| One goroutine serves a cell, with raw calls. There is one processor, and more only from 16 cells on. The builder stops a step by killing its init. One reply is enough if nothing is to be unmounted. | 895; 877; 1,014 and 800; 924; 871 |
 | The IPC namespace stays until a step uses it. | 983; 1,010; 967 and 814; 783; 880: within the noise, though it was 7% of the supervisor's profile |
 
 I had ruled the last out, since ids would tell what ran before. But init can choose the next id of each kind, and the kernel forgets that choice when it is used. So even an object that was removed again shows, and the cell then ends.
@@ -55,6 +55,7 @@ Later, on four busy cores:
 | --- | --- |
 | An empty `/tmp` is reset, not mounted anew. | None measured in time: 437; 436; 504 µs before and 439; 443; 501 after. It spares two turns at the mount lock, and needs no exact ctime. |
 | The supervisor's `sysmon` thread gets 2 ms of timer slack. | 0.7 ms an observed compile, in one profile each. |
+| The same slack, of 1 ms, for the builder. | 8.6 and 8.8 ms a compile became 8.2 and 8.5 on a shrunk day. Left out, since its FUSE server keeps many threads in system calls, whose processors would come back late. |
 | A distant timeout ticks once a second. | 0.18 ms for a step of 1.3 s, likewise. |
 | No `CLONE_VFORK`, so that the exec does not wake init. | None, so it was undone. |
 

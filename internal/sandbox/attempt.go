@@ -20,6 +20,8 @@ func (s *supervisor) serve(socket int, files *os.File) {
 		return
 	}
 	defer release(builder)
+	s.processors.claim(cellShare)
+	defer s.processors.claim(-cellShare)
 	c, err := newCell(s.settings, files)
 	if err == nil {
 		defer c.forgetSystem()

@@ -83,7 +83,7 @@ func supervisorCommand(control, program *os.File, guarded bool) *exec.Cmd {
 	return &exec.Cmd{
 		Path:        fmt.Sprint("/proc/self/fd/", programFD),
 		Args:        []string{supervisorName},
-		Env:         []string{"GOMAXPROCS=1", "GORACE=atexit_sleep_ms=0"}, // more would only wake each other
+		Env:         []string{"GOMAXPROCS=1", "GORACE=atexit_sleep_ms=0"}, // see processors
 		Stderr:      os.Stderr,
 		ExtraFiles:  []*os.File{control, program},
 		SysProcAttr: attributes,

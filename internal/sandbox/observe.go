@@ -3,7 +3,6 @@ package sandbox
 import (
 	"errors"
 	"os"
-	"runtime"
 	"slices"
 	"sync"
 
@@ -136,14 +135,14 @@ func (p *plan) dropHandlers() []systemCall {
 
 // An observation is the tracing of one step.
 type observation struct {
-	tracers *tracers
-	cell    *cell
-	step    tracer.Step
-	traced  sync.WaitGroup
-	wanted  bool // the report
-	report  *tracer.Report
-	conduct tracer.Conduct
-	err     error
+	processors *processors
+	cell       *cell
+	step       tracer.Step
+	traced     sync.WaitGroup
+	wanted     bool // the report
+	report     *tracer.Report
+	conduct    tracer.Conduct
+	err        error
 }
 
 func (s *supervisor) observe(c *cell, r *request, log *lookups.Log) *observation {
@@ -153,7 +152,7 @@ func (s *supervisor) observe(c *cell, r *request, log *lookups.Log) *observation
 	if log != nil {
 		step.Follow = func() tracer.Log { return log.Follow(c.namespace) }
 	}
-	return &observation{tracers: &s.tracers, cell: c, step: step, wanted: r.Observed}
+	return &observation{processors: &s.processors, cell: c, step: step, wanted: r.Observed}
 }
 
 // trace serves the step's listener.
@@ -164,7 +163,8 @@ func (o *observation) trace(listener int) {
 		return
 	}
 	o.traced.Go(func() {
-		defer o.tracers.enter()()
+		o.processors.claim(tracerShare)
+		defer o.processors.claim(-tracerShare)
 		o.report = new(tracer.Report)
 		*o.report, o.conduct, o.err = tracer.Trace(listener, o.step, !kernelIsAtLeast(6, 11))
 	})
@@ -196,30 +196,4 @@ func (o *observation) complete(verdict reply, limits Limits) reply {
 		exit.Woken = o.conduct.Woken
 	}
 	return verdict
-}
-
-// tracers keeps GOMAXPROCS above their number. One that had to win a processor
-// back from the runtime after each wait would hold its step up.
-type tracers struct {
-	mutex         sync.Mutex
-	running, room int
-	// ballast is never touched, and so takes no memory. It makes collections rare, each of which stops every tracer and its step.
-	ballast []byte
-}
-
-func (t *tracers) enter() (leave func()) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if t.running++; t.running > t.room {
-		t.room = 2 * t.running
-		runtime.GOMAXPROCS(max(runtime.GOMAXPROCS(0), 2+2*t.room)) // each may have a shield
-		if t.ballast == nil {
-			t.ballast = make([]byte, 64<<20)
-		}
-	}
-	return func() {
-		t.mutex.Lock()
-		defer t.mutex.Unlock()
-		t.running--
-	}
 }

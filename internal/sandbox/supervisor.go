@@ -40,13 +40,13 @@ func Main() {
 // A supervisor is PID 1 of a namespace that holds every step, so none outlives it.
 type supervisor struct {
 	settings
-	canListen bool
-	crowd     crowd
-	machine   machineUse
-	tracers   tracers
-	log       *lookups.Log // nil unless guarded
-	ownPeak   atomic.Int64 // of memory, when it was last read
-	pauses    pauseCounter
+	canListen  bool
+	crowd      crowd
+	machine    machineUse
+	processors processors
+	log        *lookups.Log // nil unless guarded
+	ownPeak    atomic.Int64 // of memory, when it was last read
+	pauses     pauseCounter
 }
 
 func supervise() error {
