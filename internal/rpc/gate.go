@@ -147,10 +147,12 @@ func (t gatedTransport) ServerHandshake(socket net.Conn) (net.Conn, credentials.
 	LimitUnsent(socket)
 	under := socketOf(socket)
 	_ = socket.SetDeadline(time.Now().Add(2 * silenceOn(under))) // gRPC lifts it after the greeting
-	conn, info, err := t.TransportCredentials.ServerHandshake(socket)
+	below := &gatherer{Conn: socket}
+	conn, info, err := t.TransportCredentials.ServerHandshake(below)
 	if err != nil {
 		return nil, nil, err
 	}
+	conn = &gatheredConn{Conn: conn, below: below}
 	v := &visitor{gate: t.gate, socket: socket}
 	v.TLSInfo, _ = info.(credentials.TLSInfo)
 	certificate := v.State.PeerCertificates[0]

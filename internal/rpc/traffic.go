@@ -35,10 +35,12 @@ func (t countedTransport) ClientHandshake(ctx context.Context, authority string,
 	under := socketOf(socket)
 	ctx, cancel := context.WithTimeout(ctx, silenceOn(under))
 	defer cancel()
-	conn, info, err := t.TransportCredentials.ClientHandshake(ctx, authority, socket)
+	below := &gatherer{Conn: socket}
+	conn, info, err := t.TransportCredentials.ClientHandshake(ctx, authority, below)
 	if err != nil {
 		return nil, nil, err
 	}
+	conn = &gatheredConn{Conn: conn, below: below}
 	tunnel, _ := socket.(tunnelConn)
 	return &patientConn{Conn: countedConn{conn}, socket: under, carrier: tunnel.carrier, pingInterval: clientPingInterval, probeAfter: probeAfter(under)}, info, nil
 }

@@ -8,7 +8,6 @@ import (
 	"encoding/json"
 	"flag"
 	"fmt"
-	"io"
 	"log"
 	"math"
 	"math/rand/v2"
@@ -35,6 +34,8 @@ var (
 	size     = flag.Float64("bytes", 25000, "the mean size of an output")
 	sigma    = flag.Float64("sigma", 1, "of the sizes, which are log-normal")
 	reads    = flag.Int("reads", 2, "calls that read, for each step")
+	blobs    = flag.Int("blobs", 1, "that each such call reads")
+	stored   = flag.Int("stored", 1, "outputs that are there at the start")
 	sample   = flag.String("sample", "", "a file to cut the outputs from (default: noise)")
 )
 
@@ -49,8 +50,11 @@ func main() {
 		clients[i] = must(cache.NewClient(config.Credential, config.Caches, time.Minute))
 		check(clients[i].Reachable(context.Background()))
 	}
-	time.Sleep(repairTime) // for the other handshakes
 	f, caches, self := farm{source: source()}, cachePIDs(), []int{os.Getpid()}
+	for range max(*stored, 1) {
+		f.write(clients[0])
+	}
+	time.Sleep(repairTime) // also for the other handshakes
 	nodesBefore, ownBefore, due := usageOf(caches), usageOf(self), time.Now()
 	waits := make([]time.Duration, *steps)
 	var running sync.WaitGroup
@@ -80,9 +84,17 @@ func (f *farm) step(client *cache.Client) {
 	f.mu.Lock()
 	earlier := f.written
 	f.mu.Unlock()
-	for range min(*reads, len(earlier)) {
-		check(client.Copy(context.Background(), earlier[rand.IntN(len(earlier))], io.Discard))
+	for range *reads {
+		refs := make([]content.Ref, *blobs)
+		for i := range refs {
+			refs[i] = earlier[rand.IntN(len(earlier))]
+		}
+		check(client.Fetch(context.Background(), refs, func(content.Ref, []byte) error { return nil }))
 	}
+	f.write(client)
+}
+
+func (f *farm) write(client *cache.Client) {
 	length := min(int(*size*math.Exp(*sigma*(rand.NormFloat64()-*sigma/2))), len(f.source)/2)
 	unique := binary.LittleEndian.AppendUint64(nil, rand.Uint64())
 	blob := content.BytesBlob(append(unique, f.source[rand.IntN(len(f.source)/2):][:length]...))
