@@ -390,3 +390,32 @@ func TestLeasesOfAGeneratorNameItsFirstSampleForAnHour(t *testing.T) {
 		t.Errorf("the leases had the samples %q", got)
 	}
 }
+
+// After a rebuild, the last steps of all the builds that shared it are ready at once, and each needs a core.
+func TestHeavyStepsThatAreReadyTogetherShareCoresAtMostInPairs(t *testing.T) {
+	for _, cores := range []int{1, 8, 32} {
+		f := newFarm(t)
+		for i := range 1000 {
+			f.addBuilder(strconv.Itoa(i), 32).state.Cores = int32(cores)
+		}
+		f.pass(time.Second)
+		link := wideLink()
+		for i := range 50 {
+			f.submit(strconv.Itoa(i), "u")
+			f.Expect(strconv.Itoa(i), []step.Upcoming{{Name: "link", Command: link.Command, Image: image, Inputs: link.Inputs}})
+		}
+		f.flush()
+		told, running, most := f.finishPrefetches(), 0, 0
+		for i := range 50 {
+			f.Want(strconv.Itoa(i), edited(strconv.Itoa(i), []step.Want{wideLink()}))
+		}
+		f.flush()
+		for _, b := range told {
+			running, most = running+len(b.running), max(most, len(b.running))
+		}
+		t.Logf("%d builders of %d cores fetched ahead, and run %d steps, up to %d each", len(told), cores, running, most)
+		if running != 50 || most > 2*cores {
+			t.Fail()
+		}
+	}
+}
