@@ -126,7 +126,7 @@ func Run(stop, notice context.Context, config *cluster.NodeConfig) error {
 func newBuilder(config *cluster.NodeConfig, store content.Store, watcher systemWatcher) *builder {
 	b := &builder{
 		news: make(chan struct{}, 1), dismissed: make(chan struct{}, 1), doubts: make(chan struct{}, 1),
-		table: leases.NewTable(config.Platform, config.Slots, runtime.NumCPU()), jobs: map[leases.Name]*job{},
+		table: leases.NewTable(config.Platform, config.Slots, priority.Processors), jobs: map[leases.Name]*job{},
 		backlog: func() time.Duration { return 0 }, hasBadLink: func() bool { return false }, watcher: watcher,
 	}
 	b.executor = execute.Config{
