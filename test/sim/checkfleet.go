@@ -50,14 +50,17 @@ func (k *checker) noteProtected(t *term, record *wire.Build) {
 	}
 }
 
-// checkStop takes a stop that the leader of a term proposes.
-func (k *checker) checkStop(stop *wire.StepStopped, term uint64) {
+// checkStop takes a stop that the leader of a term has proposed, perhaps in the very turn of the lease.
+func (k *checker) checkStop(fact *wire.Fact, term uint64) {
+	stop := fact.GetStepStopped()
 	id := wire.ToDigest(stop.GetId())
 	if stop.GetTimes() > mostStops {
 		k.failf(ruleAnswer, "%s was stopped %d times", id, stop.GetTimes())
 	}
 	k.tally[tallyPreemptions]++
-	runs := slices.DeleteFunc(slices.Clone(k.leases[id]), func(f *leaseFate) bool { return f.report != nil || f.aborted })
+	runs := slices.DeleteFunc(slices.Clone(k.leases[id]), func(f *leaseFate) bool {
+		return f.report != nil || f.aborted || f.name.Term == term && f.name.Serial > fact.GetProposal()
+	})
 	for _, f := range runs {
 		f.stopping = true
 	}
@@ -81,6 +84,10 @@ func (k *checker) announced(stream *workStream) {
 // judgeTurn takes all that a leader has sent in one turn of its loop, since a stop and a lease may go on two streams.
 // drained is as it was before that turn.
 func (k *checker) judgeTurn(t *term, drained map[*builder]bool) {
+	for _, fact := range t.stops {
+		k.checkStop(fact, t.number)
+	}
+	t.stops = nil
 	granted, aborted := k.granted, k.aborted
 	k.granted, k.aborted = nil, nil
 	for _, f := range granted {

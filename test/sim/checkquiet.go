@@ -22,6 +22,7 @@ type fanWatch struct {
 	*order
 	steps []step.ID
 	began time.Duration // when the leader was first seen to have it
+	paced time.Duration // the tick in which it last was, for the rest of which it waits
 }
 
 // inLineWithin is ample for an accepted build's steps to reach the dispatcher.
@@ -113,8 +114,10 @@ func (q *quietWatch) takeCensus(t *term) census {
 			inLine = inLine || q.count(id, func(f *leaseFate) bool { return !f.aborted || f.succeeded() }) == 0
 		}
 		paced := func(wait *wire.Wait) bool { return wait.GetReason() == wire.WaitPaced }
-		if inLine && q.cluster.Now()-w.began > inLineWithin &&
-			!slices.ContainsFunc(t.leader.Dispatcher.Obstacles(w.id()), paced) {
+		if slices.ContainsFunc(t.leader.Dispatcher.Obstacles(w.id()), paced) {
+			w.paced = t.age
+		}
+		if inLine && q.cluster.Now()-w.began > inLineWithin && w.paced < t.age {
 			c.waiting = append(c.waiting, owner)
 		}
 	}

@@ -30,6 +30,7 @@ type term struct {
 	leader   *leader.Leader
 	builds   []*leader.Build // in order, since maps have none
 	ending   map[string]bool // the builds whose end is on its way into the ledger
+	stops    []*wire.Fact    // proposed in this turn
 	streams  []*kernel.End
 	employed map[string]*evaluatorStream // by scheduler
 	drained  map[*builder]bool           // as this leader was last told
@@ -92,8 +93,8 @@ func (t *term) Propose(facts ...*wire.Fact) {
 	for _, fact := range facts {
 		if end := fact.GetBuildFinished(); end != nil {
 			t.ending[end.GetId()] = true
-		} else if stop := fact.GetStepStopped(); stop.GetTimes() > 0 {
-			t.cluster.checker.checkStop(stop, t.number)
+		} else if fact.GetStepStopped().GetTimes() > 0 {
+			t.stops = append(t.stops, fact)
 		}
 	}
 	t.propose(t.number, facts...)
