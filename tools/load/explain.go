@@ -47,27 +47,38 @@ func (m *monorepo) explain(ctx context.Context, jobs []*job) error {
 	}
 	jobs = slices.SortedFunc(slices.Values(jobs), func(a, b *job) int { return cmp.Compare(a.added(), b.added()) })
 	stride, losses := max(len(jobs)/sampled, 1), map[string]sample{}
+	type path struct {
+		hops           []hop
+		exit           time.Duration
+		inSample, slow bool
+	}
+	paths := make([]path, len(jobs))
+	err := inParallel(ctx, len(jobs), func(rank int) (err error) {
+		if m.soonForgets(jobs[rank].build.End) {
+			return nil
+		}
+		p := &paths[rank]
+		if p.inSample, p.slow = rank%stride == 0, rank >= len(jobs)-slowest; p.inSample || p.slow {
+			p.hops, p.exit, err = m.criticalPath(ctx, jobs[rank])
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
 	for rank, j := range jobs {
-		inSample, slow := rank%stride == 0, rank >= len(jobs)-slowest
-		soonForgotten := m.retention > 0 && time.Since(j.build.End) > m.retention*3/4
-		if !inSample && !slow || soonForgotten {
-			continue
-		}
-		hops, exit, err := m.criticalPath(ctx, j)
-		if err != nil {
-			return err
-		}
-		if inSample {
+		p := paths[rank]
+		if p.inSample {
 			note := func(what string, lost time.Duration) { losses[what] = append(losses[what], max(lost, 0).Seconds()) }
-			for _, h := range hops {
+			for _, h := range p.hops {
 				note(string(h.Verb)+", before its start", h.before)
 				note(string(h.Verb)+", beyond its duration", h.beyond)
 			}
-			note("the client's exit", exit)
+			note("the client's exit", p.exit)
 		}
-		if slow {
+		if p.slow {
 			m.printf("  build %s began at %.0f s, waited for %d steps, and added %.3f s:\n", j.build.ID, j.due.Seconds(), j.forecast.Open, j.added().Seconds())
-			for _, h := range hops {
+			for _, h := range p.hops {
 				m.printf("    %+.3f s before it started, %+.3f s beyond its own %.3f s: %s on %s\n",
 					h.before.Seconds(), h.beyond.Seconds(), h.Duration.Seconds(), h.Name, h.builder)
 			}

@@ -87,11 +87,20 @@ func (b *benchmark) lookOn(ctx context.Context, done <-chan struct{}) error {
 func (b *benchmark) newestBuilds(ctx context.Context, state string) (ids []string, err error) {
 	out, _, err := b.farm.observer.Run(ctx, "builds", "--state", state)
 	for decoder := json.NewDecoder(bytes.NewReader(out)); err == nil && decoder.More(); {
-		var build struct{ ID string }
-		err = decoder.Decode(&build)
-		ids = append(ids, build.ID)
+		var build struct {
+			ID       string
+			Finished time.Time
+		}
+		if err = decoder.Decode(&build); len(ids) == 0 || !b.soonForgets(build.Finished) {
+			ids = append(ids, build.ID)
+		}
 	}
 	return ids, err
+}
+
+// soonForgets reports whether a build that ended then, if it has, is near the end of the retention time.
+func (b *benchmark) soonForgets(ended time.Time) bool {
+	return b.retention > 0 && !ended.IsZero() && time.Since(ended) > b.retention*2/3
 }
 
 // scrape reads the metrics of this driver's share of the nodes, as the manual's Prometheus does, until done is closed.

@@ -30,23 +30,32 @@ func runDay(ctx context.Context, b *benchmark) error {
 	return err
 }
 
-// runCapacity plays one history at rising rates, until one is too much. The farm is idle between them.
+// runCapacity plays one history at rising rates, after a warm-up, until one is too much. The farm idles between them.
 func runCapacity(ctx context.Context, b *benchmark) error {
 	b.settings.ConfigureScale, b.settings.PackageScale = b.settings.TimeScale, b.packageScale
 	rates, repo := slices.Sorted(slices.Values(b.rates)), b.newRepo(b.settings.Seed)
-	history := repo.History(len(rates)*b.builds, b.lag)
+	warmUp := (b.builds + 9) / 10
+	history := repo.History(warmUp+len(rates)*b.builds, b.lag)
 	if b.fitTime {
-		work, _ := meanWork(repo, history)
+		work, _ := meanWork(repo, history[:b.builds])
 		b.shrinkTime(work.Seconds()*slices.Max(rates), float64(b.farm.slots)/2)
 	}
 	m, err := b.newDay(ctx)
 	if err != nil {
 		return err
 	}
+	b.rate = rates[0] / 2
+	r, err := m.play(ctx, b.arrivals(history[:warmUp]), b.checkouts, nil)
+	if err == nil {
+		err = r.gates()
+	}
+	if err != nil {
+		return fmt.Errorf("warming up: %w", err)
+	}
 	verdict := fmt.Sprintf("under %g", rates[0])
 	for i, rate := range rates {
 		b.rate = rate
-		small, err := m.playDay(ctx, history[i*b.builds:][:b.builds])
+		small, err := m.playDay(ctx, history[warmUp+i*b.builds:][:b.builds])
 		if err != nil {
 			return fmt.Errorf("at %g builds/s: %w", rate, err)
 		}
@@ -116,5 +125,13 @@ func (m *monorepo) playDay(ctx context.Context, commits []fakerepo.Commit) ([]*j
 		len(alone), smallBuild, addedWaits(alone))
 	m.printf("  %d builds with at most %d new steps, added wait: %s s; total wait: %s s\n",
 		len(small), smallBuild, addedWaits(small), totalWaits(small))
+	m.printSettled(small)
 	return small, nil
+}
+
+// printSettled leaves out the builds that met a cold farm, or a slow builder that it could not yet know.
+func (b *benchmark) printSettled(jobs []*job) {
+	const warmUp = 30 * time.Second
+	jobs = slices.DeleteFunc(slices.Clone(jobs), func(j *job) bool { return j.due < warmUp })
+	b.printf("  %d of those that began after the first %v: %s s\n", len(jobs), warmUp, addedWaits(jobs))
 }

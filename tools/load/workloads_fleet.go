@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"slices"
 	"strconv"
 	"time"
 )
@@ -39,17 +38,9 @@ func runStraggler(ctx context.Context, b *benchmark) error {
 		return err
 	}
 	b.printf("  the slow builder started %d steps\n", executions[slow.Name])
-	b.printSettled(slowed)
 	with, without := addedWaits(slowed).percentile(99), addedWaits(sound).percentile(99)
 	b.printf("straggler: added p99 %.3f s ÷ %.3f s = %.2f\n", with, without, with/without)
 	return nil
-}
-
-// printSettled leaves out the builds that began before the farm could know its slow builder.
-func (b *benchmark) printSettled(jobs []*job) {
-	const warmUp = 30 * time.Second
-	jobs = slices.DeleteFunc(slices.Clone(jobs), func(j *job) bool { return j.due < warmUp })
-	b.printf("  %d that began at least %v after the slowing, added wait: %s s\n", len(jobs), warmUp, addedWaits(jobs))
 }
 
 func runBatch(ctx context.Context, b *benchmark) (err error) {

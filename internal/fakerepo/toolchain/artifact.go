@@ -35,15 +35,39 @@ func Artifact(key uint64, size int) []byte {
 	return data[:size]
 }
 
-// word returns 8 bytes of an artifact. In one that compresses, most phrases of 16 bytes are among a few common ones.
+// In an artifact that compresses, most phrases are among a few common ones.
+const phraseBytes, commonPhrases, rareShare = 16, 64, 8
+
+// word returns 8 bytes of an artifact.
 func word(key uint64, size, offset int) uint64 {
-	const phraseBytes, commonPhrases, rareShare = 16, 64, 8
+	at := uint64(offset)
 	if plan.Compresses(size) {
-		if choice := plan.Mix(^key + uint64(offset/phraseBytes)); choice%rareShare != 0 {
-			offset = int(choice/rareShare%commonPhrases)*phraseBytes + offset%phraseBytes
+		at = phrase(key, at/phraseBytes) + at%phraseBytes
+	}
+	return plan.Mix(key + at)
+}
+
+// phrase returns the offset, in an artifact of noise, of the nth phrase of one that compresses.
+func phrase(key, n uint64) uint64 {
+	choice := plan.Mix(^key + n)
+	common := choice / rareShare % commonPhrases
+	if choice%rareShare != 0 {
+		n = common
+	}
+	return n * phraseBytes
+}
+
+// soundPhrases returns how far the phrases of an artifact that compresses are right, from the start of one.
+// It is word's rule at half the cost, which the step that packs 330 MB needs to stay within its time.
+func soundPhrases(key uint64, data []byte, at int) int {
+	for ; at+phraseBytes <= len(data); at += phraseBytes {
+		seed, words := key+phrase(key, uint64(at)/phraseBytes), data[at:at+phraseBytes]
+		if binary.LittleEndian.Uint64(words) != plan.Mix(seed) ||
+			binary.LittleEndian.Uint64(words[8:]) != plan.Mix(seed+8) {
+			break
 		}
 	}
-	return plan.Mix(key + uint64(offset))
+	return at
 }
 
 // SourceMeaning is a hash of the lines that are not comments.
@@ -68,6 +92,10 @@ func meaning(data []byte) (uint64, error) {
 		return 0, errDamaged
 	}
 	key, at := binary.LittleEndian.Uint64(data[len(magic):]), headerSize
+	if plan.Compresses(len(data)) && at+8 <= len(data) &&
+		binary.LittleEndian.Uint64(data[at:]) == word(key, len(data), at) { // the header ends half way through a phrase
+		at = soundPhrases(key, data, at+8)
+	}
 	for ; at+8 <= len(data) && binary.LittleEndian.Uint64(data[at:]) == word(key, len(data), at); at += 8 {
 	}
 	if !bytes.HasPrefix(binary.LittleEndian.AppendUint64(nil, word(key, len(data), at)), data[at:]) {

@@ -11,6 +11,9 @@ func FuzzDamageToAnArtifactIsNoticed(f *testing.F) {
 	f.Add(uint64(1), uint16(100), uint16(3))
 	f.Add(uint64(2), uint16(0), uint16(12))
 	f.Add(uint64(3), uint16(999), uint16(1000))
+	for at := range uint16(101) { // each byte of one that compresses
+		f.Add(uint64(4), uint16(69), at)
+	}
 	f.Fuzz(func(t *testing.T, key uint64, extra, at uint16) {
 		data := Artifact(key, 32+int(extra))
 		if got, err := meaning(data); got != key || err != nil {
