@@ -182,6 +182,8 @@ and a decision that a later one has overturned is marked **superseded**.
 | [Past runs of the checks](past-checks.md) | Each version's runs, and the bugs that were planted in the simulator. |
 | [Serious bugs](bugs.md) | Each bug that could lose data, hang a build or give a wrong answer. Reading found most of them. |
 | [The load model](load-model.md) | A fake monorepo whose right outputs are known without Quarry, so that every measured run is checked. |
+| [Hard Day](hard-day.md) | Its scales are fitted by the oracle, and a slow builder is marked by its timer slack. Sixteen client machines can submit 40 builds a second. |
+| [Loss of power, and jumps of the clock](power-and-clocks.md) | No promise was broken on virtual machines that lost power singly, by zones and all at once. |
 | [Figures on one machine](one-machine.md) | Those of the second and third versions. |
 | [A small Day that tells the truth](small-day.md) | Long steps, commits that land, Git clones, and the CPU of each role. |
 | [The baseline](baseline.md) | The figures of the first whole version, before any tuning. |

@@ -1,0 +1,91 @@
+# Hard Day, and the other workloads that the targets lacked
+
+## The problem
+
+Priorities, memory, spot builders, stragglers and zones each had tests of their own, and had never met under one load. Hard Day is Day at 10 builds a second with all of them.
+`load hard-day` is that load, and `load small-hard-day` fits one machine. In a cluster that it starts, the driver causes the faults. In another it prints their times, waits with `--hold`, and checks afterwards that a zone is gone and new builders serve.
+
+## The load
+
+The oracle plays the history once beforehand, and the driver derives the scales from that. So they hold for any farm and seed, and it prints how they came out.
+
+| asked for | how | at full size, seed 5 |
+| --- | --- | --- |
+| Engineers need half of the slots that survive | Durations shrink, unless `--time-scale` is given. Two thirds of the slots count as surviving. | × 0.40 |
+| Tests are half of the slot time | Each program has 40, and the release waits for them all. Their median is fitted to the history, since edits rerun another mix than a cold build. | 9,500 tests, median 0.44 s |
+| 1.5% are flaky; a few are very long | A flaky one fails one run in five, with ten attempts. One in 2,000 takes 100 medians. | 5 of 44 s |
+| One step in 100 needs 8 to 30 times the memory | Each holds 4 MiB, and a builder has twice that for each slot. | 32 to 120 MiB, of 256 |
+| CI's bursts ask for 150% of the slots | A burst takes builds until their compiles number 1.5 × the slots. They arrive as fast as keeps that many slots busy. | one each 30 s |
+| A third are superseded | Every other first push, by a small change on top of it, once its compiles are under way. | 400 of 1,200 |
+| The faults | A fifth of the builders go a quarter of the way through. The leader's zone goes at the peak of the burst nearest to two thirds. | |
+
+That is 2,400 builds and 4.3 million steps, or 17,800 a second. Builds last a minute, so with 1,000 most would be in flight at the zone's loss, and left out.
+The builders that are taken, and the slow one, lie outside that zone, or its loss would hide them.
+
+**A wrong guess: that holding memory is free.** At 8 MiB a step, the tool took over a third of all samples, much of it in charging pages. A real compile's 200 MiB cannot be had on builders with a fraction of a core.
+
+## A slow builder
+
+Fake steps sleep, and their command, files and system must be the same on all builders.
+
+| option | outcome |
+| --- | --- |
+| Fewer or slower processors | A sleep takes as long. Only the builder's own work is slowed, which is [starvation](starved-clusters.md). |
+| Pausing the builder by turns | A pause voids the run. |
+| A file or variable that says so | It changes the identity, or does not reach the step. |
+| **The timer slack** | It is inherited through the sandbox and needs no privilege. At 500 µs the tool sleeps ten times as long. `TestASlowBuilderIsSlow` fails if it stops arriving. |
+
+## What counts as added
+
+The figure leaves out a build's own reruns. Day's perfect farm does not do here: it starts a shared step at once, so a test of 44 s that a rebuild started 5 s late would add 5 s to each of hundreds of builds.
+
+`--events` would name the builder of a step's first run. But it tells of one start for each step, and 500 watchers would change the load. So the driver lists the steps afterwards, of the builds that added half a second or more.
+The oracle then takes only three facts from the cluster: when the last run started, when it was recorded, and how many attempts failed. Durations and dependencies are its own, and a build may not have run more steps than it says were open.
+
+- It is lenient in one place. A step that was ready before builders went away and started afterwards counts as lost with them, though it may only have queued. That excuses at most one duration for each such time, and nothing after the loss.
+- A run on the slow builder, or one that was ended for its memory, is not excused.
+- The clocks of driver and cluster must agree. The figure without any allowance is printed too.
+
+As in Day, the headline is of builds with at most 1,000 new steps. Executions have no gate, and those of dead builders are not all counted.
+
+## First results
+
+`small-hard-day --seed 5 --steps 500 --builds 120 --rate 1 --slots 20`, on four cores that other work shared; one run each. No build failed or was wrong.
+
+| engineers' added p50; p99, s | at first | once a new leader knew times and stragglers |
+| --- | --- | --- |
+| the headline; its target is 2 s | 3.1; 70.7 | 0.92; 10.7 |
+| without the first 30 s | | 1.0; 3.8 |
+| in flight at the zone's loss | 6.0; 78.6 | 1.5; 2.5 |
+
+The first run found what no single test had: the zone took the leader with it, and its successor gave the slow builder a full load for 53 s. What is left of the tail are the first builds to meet that builder, before anything is known of it.
+
+## The other workloads
+
+| command | for | a first run, on those cores |
+| --- | --- | --- |
+| `straggler` | One builder of eight is ten times slower. Two halves of one history are compared. | p99 × 2.3, with `--builds 30` |
+| `batch` | Small builds, while endless batch steps ask for 150% of the slots. | p99 0.34 s, with `--builds 15` |
+| `capacity` | Days at rising rates, with one scale of durations, fitted to the highest. A scale for each would need a cold build for each. | |
+| `day --speculate` | Runs beyond those needed are counted as waste. | median total wait × 0.80, none wasted |
+| `day --onlookers --retention 90s` | Dashboards, metrics, collection, and 100 calls a second. | A call costs the nodes 5 ms. Its client's start filled the cores, so the wait says nothing. |
+
+The last two had 40 builds of 300 steps.
+
+## Can client machines make 40 checkouts a second?
+
+One virtual machine of 8 cores submitted checkouts of 46,000 files, with a recipe that runs nothing. Each build cost 0.83 s of CPU. Switching a Git clone to its next commit cost 0.4 s more.
+
+| builds a second; their wait's p50; max, s | 0.8 | 2.5 | 5 |
+| --- | --- | --- | --- |
+| Git clones | 0.24; 0.36 | 0.28; 0.76 | 0.91; 1.88 |
+| `--linked` | 0.22; 0.35 | 0.22; 0.43 | 0.33; 0.77 |
+
+So they can, with sixteen such machines and `--linked`. The builders give out sooner. Thirty guarded ones on 12 cores, twenty of them on one machine, built 39,928 steps in 102 s, each once. That is 30 ms of a machine for a step, tunnels included.
+Fifty machines of 8 cores thus carry 13,000 steps a second: Day, but neither Hard Day nor more than 11 builds a second.
+
+## The questions for 1,000 builders
+
+- **Day.** Is the added p99 under 1 s? On those 12 cores, the step that packs 330 MB lost 5 s at the median, on cold builders that shared a core. The small Day cannot show that.
+- **Capacity.** With a core for each builder, at which rate does the p99 pass 2 s, and what is full then?
+- **Hard Day.** Does any build fail, and is the engineers' p99 under 2 s?
