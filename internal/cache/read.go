@@ -24,6 +24,8 @@ const (
 	readAhead = 6
 	// sharedAhead is divided among the large blobs that a client is reading, if that gives each more.
 	sharedAhead = 16
+	// pooledBytes is the size from which a blob that is only copied is worth a whole chunk.Buffer.
+	pooledBytes = chunk.Bytes / 4
 	// relayPatience is the lull after which a reader that was referred to another node goes back.
 	relayPatience = 2 * time.Second
 )
@@ -39,7 +41,10 @@ func (c *Client) FetchPacked(ctx context.Context, refs []content.Ref, receive fu
 }
 
 // A manner is how chunks are read.
-type manner struct{ mayRefer, packed bool }
+type manner struct {
+	mayRefer, packed bool
+	pooled           bool // the one chunk comes in a chunk.Buffer
+}
 
 var plainly, asPacked = manner{mayRefer: true}, manner{mayRefer: true, packed: true}
 
@@ -84,7 +89,7 @@ func (c *Client) readBatch(ctx context.Context, batch []content.Ref, how manner)
 		return c.readChunks(ctx, batch, 0, how)
 	}
 	var whole bytes.Buffer // grows with what arrives: the size may be forged
-	held, err := c.copyLarge(ctx, batch[0], &whole)
+	held, err := c.copyChunks(ctx, batch[0], &whole)
 	return []outcome[[]byte]{{held, whole.Bytes()}}, err
 }
 
@@ -98,9 +103,10 @@ func (c *Client) readFromNodes(
 			asked := pick(refs, f.Blobs)
 			digests, sizes := wire.PackRefs(asked)
 			request := &wire.ReadRequest{Digests: digests, Sizes: sizes, Chunk: index, MayRefer: how.mayRefer}
-			response, err := f.node.read(ctx, request)
+			response, err := f.node.read(ctx, request, how)
 			if response.GetRefers() {
-				response, err = c.readReferred(ctx, f.node, &wire.ReadRequest{Digests: digests, Sizes: sizes, Chunk: index, Referred: true})
+				request = &wire.ReadRequest{Digests: digests, Sizes: sizes, Chunk: index, Referred: true}
+				response, err = c.readReferred(ctx, f.node, request, how)
 			}
 			a := answer[[]byte]{values: response.GetChunks()}
 			for i, data := range a.values[:min(len(a.values), len(asked))] {
@@ -114,9 +120,8 @@ func (c *Client) readFromNodes(
 
 var carrying = grpc.ForceCodecV2(chunk.NewCodec())
 
-// read puts a large blob's chunk in a chunk.Buffer.
-func (n *node) read(ctx context.Context, request *wire.ReadRequest) (*wire.ReadResponse, error) {
-	if !chunk.Large(request.GetSizes()[0]) {
+func (n *node) read(ctx context.Context, request *wire.ReadRequest, how manner) (*wire.ReadResponse, error) {
+	if !how.pooled {
 		return n.Read(ctx, request)
 	}
 	const chunksField = 1
@@ -136,7 +141,7 @@ func (how manner) check(ref content.Ref, index int64, packed []byte) []byte {
 		return packed
 	}
 	var buffer []byte
-	if large {
+	if how.pooled && len(packed) != length && !how.packed {
 		buffer = chunk.Buffer()
 		defer chunk.Recycle(packed)
 	}
@@ -151,16 +156,19 @@ func (how manner) check(ref content.Ref, index int64, packed []byte) []byte {
 }
 
 // readReferred has some other node fetch a popular chunk. Only the owner's answer can be a no.
-func (c *Client) readReferred(ctx context.Context, owner *node, request *wire.ReadRequest) (*wire.ReadResponse, error) {
+func (c *Client) readReferred(
+	ctx context.Context, owner *node, request *wire.ReadRequest, how manner,
+) (*wire.ReadResponse, error) {
 	nodes := c.latest.Load().serving.nearest(c.roster.Zone())
 	if relay := nodes[rand.IntN(len(nodes))]; !relay.suspect.Load() {
 		ctx, cancel := relay.whileMoving(ctx, relayPatience)
 		defer cancel()
-		if response, _ := relay.read(ctx, request); len(response.GetChunks()) == 1 && len(response.GetChunks()[0]) > 0 {
+		response, _ := relay.read(ctx, request, how)
+		if len(response.GetChunks()) == 1 && len(response.GetChunks()[0]) > 0 {
 			return response, nil
 		}
 	}
-	return owner.read(ctx, request)
+	return owner.read(ctx, request, how)
 }
 
 // Chunks returns the same packed chunk of each blob straight from a holder, or nil. A large blob must come alone, and
@@ -176,13 +184,13 @@ func (c *Client) Chunks(ctx context.Context, refs []content.Ref, index int64) ([
 
 // Copy implements content.Store.
 func (c *Client) Copy(ctx context.Context, ref content.Ref, w io.Writer) error {
-	if !chunk.Large(ref.Size) {
+	if ref.Size < pooledBytes {
 		return c.Fetch(ctx, []content.Ref{ref}, func(_ content.Ref, data []byte) error {
 			_, err := w.Write(data)
 			return err
 		})
 	}
-	held, err := c.copyLarge(ctx, ref, w)
+	held, err := c.copyChunks(ctx, ref, w)
 	if err == nil && !held {
 		return &content.MissingError{Refs: []content.Ref{ref}}
 	}
@@ -198,7 +206,13 @@ func (c *Client) CopyPacked(ctx context.Context, ref content.Ref, w chunk.Writer
 	return err
 }
 
-func (c *Client) copyLarge(ctx context.Context, ref content.Ref, w io.Writer) (held bool, err error) {
+func (c *Client) copyChunks(ctx context.Context, ref content.Ref, w io.Writer) (held bool, err error) {
+	if !chunk.Large(ref.Size) { // it is verified as it comes
+		return c.eachChunk(ctx, ref, plainly, func(data []byte) error {
+			_, err := w.Write(data)
+			return err
+		})
+	}
 	hash := sha256.New()
 	held, err = c.eachChunk(ctx, ref, plainly, func(data []byte) error {
 		var hashing sync.WaitGroup
@@ -227,6 +241,7 @@ func (c *Client) eachChunk(ctx context.Context, ref content.Ref, how manner, tak
 	defer cancel()
 	c.reading.Add(1)
 	defer c.reading.Add(-1)
+	how.pooled = true
 	var window []chan result
 	for next, count := int64(0), chunk.Count(ref.Size); next < count || len(window) > 0; window = window[1:] {
 		for ; next < count && len(window) < max(readAhead, sharedAhead/int(c.reading.Load())); next++ {

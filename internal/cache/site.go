@@ -45,7 +45,7 @@ func (s *site) chunks(ctx context.Context, refs []content.Ref, index int64, how 
 		return outcomes
 	}
 	digests, sizes := wire.PackRefs(refs)
-	response, err := s.read(ctx, &wire.ReadRequest{Digests: digests, Sizes: sizes, Chunk: index})
+	response, err := s.read(ctx, &wire.ReadRequest{Digests: digests, Sizes: sizes, Chunk: index}, how)
 	if err != nil && ctx.Err() == nil {
 		s.fail(err)
 	}

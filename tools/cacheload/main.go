@@ -8,6 +8,7 @@ import (
 	"encoding/json"
 	"flag"
 	"fmt"
+	"io"
 	"log"
 	"math"
 	"math/rand/v2"
@@ -89,7 +90,11 @@ func (f *farm) step(client *cache.Client) {
 		for i := range refs {
 			refs[i] = earlier[rand.IntN(len(earlier))]
 		}
-		check(client.Fetch(context.Background(), refs, func(content.Ref, []byte) error { return nil }))
+		if len(refs) == 1 {
+			check(client.Copy(context.Background(), refs[0], io.Discard))
+		} else {
+			check(client.Fetch(context.Background(), refs, func(content.Ref, []byte) error { return nil }))
+		}
 	}
 	f.write(client)
 }

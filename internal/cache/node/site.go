@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"slices"
 	"sync"
 
 	"github.com/maypok86/otter/v2"
@@ -97,8 +96,7 @@ func (s *siteCache) fetch(ctx context.Context, names []chunkName) (map[chunkName
 	found := map[chunkName][]byte{}
 	for i, data := range chunks {
 		if len(data) > 0 {
-			found[names[i]] = slices.Clone(data)
-			chunk.Recycle(data)
+			found[names[i]] = data
 		}
 	}
 	return found, err

@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -233,4 +234,26 @@ func TestATinyUploadHasNothingToSuggest(t *testing.T) {
 		t.Errorf("it would suggest %d trees", len(trees))
 	}
 	tr.verify(t, client)
+}
+
+func TestCopiesThatShareBuffersKeepTheirOwnBytes(t *testing.T) {
+	t.Parallel()
+	var files [][]byte
+	for i, size := range []int{chunk.Bytes / 4, chunk.Bytes, chunk.Bytes + 1000} {
+		files = append(files, noise(i, size), bytes.Repeat(noise(i, 8), size/8))
+	}
+	client := newFarm(t, 1).client(patient)
+	newTree(files...).upload(t, client)
+	var copies sync.WaitGroup
+	defer copies.Wait()
+	for _, data := range files {
+		copies.Go(func() {
+			for range 5 {
+				var got bytes.Buffer
+				if err := client.Copy(t.Context(), content.RefOf(data), &got); err != nil || !bytes.Equal(got.Bytes(), data) {
+					t.Errorf("a copy of %d bytes differs (%v)", len(data), err)
+				}
+			}
+		})
+	}
 }
