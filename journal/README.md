@@ -96,6 +96,7 @@ and a decision that a later one has overturned is marked **superseded**.
 | [Repair by stored cursors, and surplus copies](repair-by-cursors.md) | Stored cursors and filtered pages, in place of placement groups. |
 | [The cache's index on disk](cache-index.md) | The log is on disk, with 8-byte slots in memory. |
 | [Compression](compression.md) | The writer packs each chunk once. It saves bytes, not CPU. |
+| [The cache's roofline](cache-roofline.md) | What a step and a byte cost. At the capacity, disks fill before processors do. |
 | [A second office](second-office.md) | A gateway keeps content for its site, and stand-ins of writes are called off. |
 | [What reads `TCP_INFO`](reading-tcp-info.md) | Each part, with the fault that needs it. |
 
