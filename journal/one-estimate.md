@@ -77,3 +77,8 @@ Its commits took 11 to 16 ms on average, where an earlier Day had 4. The leader 
 The next things to try are a profile of the leader's loop in the first second of a rebuild, and passing the holders of large files on to the next leader.
 
 Day was not run on 1,000 separate machines, and no row was run three times: one Day of 1,000 builds costs 160 core-hours on this farm.
+
+## How far heavy steps spread
+
+With 1,000 builders, and 50 last steps of 300 MB that are ready at once, all 50 run where their inputs were fetched ahead: on 25 builders of one core, 5 of eight, or 4 of 32.
+Counting a whole core for each made that 50, 13 and 4, which doubles the bytes, and was not kept. It all depends on the cores that a builder reports, so those now heed its cgroup's quota.

@@ -32,3 +32,14 @@ Once it runs, it is a task that no build needs, like one adopted after a failove
 ## What was checked
 
 With the field on every program, 600 seeds of the simulator's storms broke no rule.
+
+`load day --steps 1000 --builds 60 --rate 0.5 --lag 10 --time-scale 1 --builders 4 --slots 256 --seed 5`, once each, on four busy cores:
+
+| | without | with `--speculate` |
+| --- | --- | --- |
+| total wait p50; p99, s | 35.7; 46.0 | 29.8; 35.9 |
+| runs, for 7,313 needed | 7,313 | 7,313 |
+| the schedulers' CPU, s | 35.4 | 33.3 |
+
+The median fell by 16%, and the aim was a quarter. The median build here waits for a rebuild, and configure is only a quarter of that wait, so no guess could reach 0.6.
+These commits add and remove no file, so no guess was wrong. Real ones will waste some runs. The two programs were a few commits apart, so the CPU shows only that guessing is cheap.

@@ -37,11 +37,41 @@ Without faults a step must run once, so the doubt goes against a backup.
 **A wrong guess: that the command alone makes a like on a builder that seems well.** With tests that all ran `sh t.sh`, each new long one got a backup on a sound, idle farm: five of five.
 A step that an edit has made over three times slower still gets one, if its builder ends nothing else meanwhile. Nothing tells that from a builder that has just become slow.
 
-The backup needs a builder whose own runs are on time, and a pool in which nothing waits. So none starts while all are equally slow.
+The backup needs a builder whose own runs are on time, and a slot for which nothing of its priority waits. So none starts while all are equally slow.
+At first any step in line barred it. In Day some are always paced, and in a hard day batch steps always wait, so backups came a minute late.
 The starved step without likes is a judgement: nothing says how long it should take, but a minute without a processor is beyond what a build should bear.
 
 The loser is stopped when the winner is recorded, so a difference is seen only if both end at about the same time. Waiting for it would have kept a slow builder's slots for nothing that a build needs.
 
 ## What was checked
 
-Four builders, of which one sleeps ten times as long, ran builds of twelve steps of 1.2 s. After a warm-up of 30 s, at most two of 15 took over four times as long as usual. The added p99 of a whole Day beside a straggler was not measured.
+Four builders, of which one sleeps ten times as long, ran builds of twelve steps of 1.2 s. After a warm-up of 30 s, at most two of 15 took over four times as long as usual.
+
+On four busy cores, `load straggler --rate 0.6 --builds 80` gave an added p99 of 2.87 s against 0.91. None of the four slowest builds had a critical step on the slow builder, so that is mostly the machine's noise.
+At 1.5 builds a second, which fills those cores, and before trials with slack, it was 15.9 against 5.6 s: builds that met the builder before it was known waited for backups.
+A second run is promised only after twice the usual time, so those first builds cannot be helped.
+
+## What a new leader knows
+
+It used to know no times, peaks or stragglers. In a small hard day it gave the slow builder a full load, and rested it 53 s later. Its first rebuild was also a burst.
+
+| option | |
+| --- | --- |
+| Builders repeat their latest runs to a new leader. | Steps stay with one builder, so a lost zone takes a third of the times along. Not built. |
+| Store the table in the ledger. | It would outlast a restart of all schedulers, for a write with each step. Not built. |
+| **Results carry about 15 bytes more, from which followers learn.** | Only runs of 0.1 s or 64 MiB do. A straggler is noted in its builder's record. |
+
+A failed trial costs a build twice a step's time. So a straggler is tried with a step that has slack, if one comes in the second half of its rest, and otherwise the rest grows fourfold.
+With these changes and those to backups, the engineers' added p99 in that hard day fell from 71 s to 15.9, and to 3.2 without its first 30 s (one run each). The gain of each alone was not measured.
+
+## Would one rule do?
+
+Detection has three corrections: the share goes by time, full processors excuse a run, and a rise needs two builders. These were weighed in their place, by argument alone.
+
+| rule | where it fails |
+| --- | --- |
+| A builder whose last run was late gets work last. | A farm that batch keeps full gives it work anyway. |
+| Compare only with runs on other builders. | A step stays with one builder, so most have no such run. |
+| A builder is slow if its steps lose to their backups. | A true experiment, and no edit can fool it. But a first backup needs three earlier runs of the step, so the first rebuilds go unprotected. |
+
+Each correction answers another cause of lateness: a stall, overload, or an edit. So they stay.

@@ -57,7 +57,32 @@ So the old bursts just fit a calm machine, and the gain is mostly where processo
 
 The slowest builds now all inherit a rebuild. Most lose 0.13 to 0.24 s in the link after its longest compile, 0.1 s in and before configure, and up to 0.1 s in the last step. All of them come to that link at once, without slack, so no pace can spread it.
 
-## What it costs
+## Slack is for a bystander
 
-A new leader knows no times, so it paces no step until it has seen that one run. The old rule did, from the evaluator's times.
-With builders that start no process, the leader took 93 and 99 µs a step, against 89 and 83 at 6cd45bc1. That covers priorities, memory and likes too. Some look-ups have been taken out since, and it was not measured again.
+Two builds on an otherwise idle farm were slower for the pace. One had a step of 15 s, and 400 that an edit had taken from 0.1 to 14 s. The other had 200 trivial steps at `batch`.
+
+A pace helps only a build that does not need the step. So a step has slack only while such a build, above `batch`, is at work. And slack is a prediction, so it is multiplied by the part of the build's paced runs that were not late.
+
+| s; one run each, on four busy cores | before | after |
+| --- | --- | --- |
+| grown steps, alone | 22.6 | 15.1 |
+| beside another build | 23.5 | 16.9 |
+| `batch`, alone | 4.5 | 0.2 |
+| beside another build | 4.5 | 4.5 |
+
+The cost: a build that arrives during a lone rebuild's first seconds meets its burst. Ending the pace at the first late run was not built, since one straggler would release 40,000 steps.
+A cold build has no known times, and so no pace. In one of 4,000 steps, a profile had 16 samples in the dispatcher and 357 in the ledger.
+
+## What the leader's loop pays
+
+CPU time on busy cores, old and new alternately.
+
+| µs for a heartbeat and its flush | before | after |
+| --- | --- | --- |
+| 2,000 builds, of which 150 share a paced rebuild (`BenchmarkAtThePeak`) | 55; 54; 59 | 0.32; 0.35; 0.34 |
+| 2,000 builds on a farm whose memory is full (`BenchmarkOnAFullFarm`) | 1,375; 1,235; 1,046 | 258; 296; 518 |
+
+Each flush had asked every waiting build again. Time moves only at ticks, so a paced build now stays out of turn until the next, and other searches stop at 256 builds between ticks. The ticks themselves take 4.5 ms a second at the peak.
+
+With builders that start no process, the loop takes 27 µs a step and the whole leader 80 to 108. Asking a fact for its kind once took `wire.Fits` from 2.4 to 1.4 µs, which that total does not show.
+Holding acknowledgements until the next lease or tick gave 90, 88 and 94 µs against 108, 95 and 94. That is within the noise, and was not kept.

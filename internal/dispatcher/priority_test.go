@@ -138,6 +138,7 @@ func TestAStepThatIsInLineAtAFailoverIsStoppedAtMostTwice(t *testing.T) {
 		b.running = b.running[:1]
 		f.send(b, success(lease, "x"))
 		f.commit()
+		f.pass(2 * time.Second) // until batch has the slot again
 	}
 	if stopped > 2*dispatcher.MaxPreemptions {
 		t.Errorf("%d stops of two steps", stopped)
