@@ -60,3 +60,6 @@ Later, on four busy cores:
 | No `CLONE_VFORK`, so that the exec does not wake init. | None, so it was undone. |
 
 Supervisor and init now take 0.44 ms of a trivial step, and 0.9 ms of a step of 1.3 s. Letting the builder cue init itself might save 0.2 more, but the watchdog would have to move with it, and an ordinary user's builder cannot enter a step's IPC namespace.
+
+**The floor.** On the 32 cores, 32 shells with no sandbox ran `cp` 13,000 times a second, at 1.95 ms of CPU each. With 0.75 ms for schedulers and caches, a builder that cost nothing would reach about 11,500 steps a second. Steps and all else take 2.55 ms. I have not split the 0.6 between them; the root's overlay is one suspect.
+The shells ran `true` 24,000 times a second, and four sandboxes 10,000 to 11,000. Each of those has one processor for its supervisor, which may be their bound.

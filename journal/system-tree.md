@@ -74,3 +74,8 @@ An unobserved step's result can therefore still be wrong for up to an hour. Thes
 | Read what inotify says was opened | It does not say by whom. So one builder's reading would be the next one's work, without end, and each needs its own 17,000 watches. Not built. |
 
 Without FUSE, an ordinary user has no other way to learn what a step read, or to stand between it and the disk.
+
+## A test that hung
+
+`TestAWriteThroughANewNameVoidsARunOnLiveFiles` writes a file twice through a hard link. Once, on a busy machine, it waited for a minute. Forcing the next import to fall between the two writes gave the same failure three times of three.
+Nothing hears the second write until that import is shown to steps. A builder does that at once, and then finds the change. The test did not, so it waited for the look each minute. It now confirms each import, and `TestASystemImportedBetweenTwoUnheardWritesServesNoRunOnLiveFiles` forces that order.
