@@ -56,12 +56,18 @@ Seventeen new planted bugs are each caught, within 26 seeds. The recorded check'
 It also failed real programs with a third stop, no tenth, no memory set aside, hand-backs that count as deaths, a drain that is ignored, and a protocol that never rises.
 Of the 51 older planted bugs, one was no longer caught in 2,500 runs: believing any majority of the witnesses. A scenario now catches it, in which most schedulers lack their disks.
 
+## What new seeds found
+
+- A build succeeded on its first image just after its record had moved to the next, in one of about 2,000 storms of an upgrade.
+- A flipped bit in the version of a cache node's marker file passed for a later release, and the node would not start.
+
 ## Wrong guesses
 
-All first alarms were the judges' own.
+The other alarms were the judges' own.
 
 - A backup's failure is no attempt.
 - A build that starts again on another image no longer shields its old steps from a stop.
+- Pacing lasts to the end of a tick, and a full farm hides it. A step can also be leased and stopped in one turn.
 - A build's short last step stopped batch steps before the watcher had seen them run. Watched builds now have no such step.
 - The watcher took a shell's child for a second run, when it read the parent just before an `exec`.
 - Niceness starved no builder, since the kernel shared processors among sessions first. No backup was drawn until the session's niceness was set too.

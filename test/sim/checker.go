@@ -185,6 +185,7 @@ func (k *checker) applied(term uint64, ledger *state.State, outcomes []state.Out
 			k.tally["results "+outcome.Verdict.String()]++
 		}
 		if outcome.Fact.GetBuildRestarted() != nil && outcome.Verdict == state.Recorded {
+			k.cluster.Notef("fact %d: %s starts again", outcome.Index, outcome.Build.GetId())
 			k.restarted(outcome.Fact.GetBuildRestarted().GetId())
 			continue
 		}
