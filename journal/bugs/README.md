@@ -152,6 +152,7 @@ Those that are still open are the [known issues](../../docs/known-issues.md). De
 | [No build was accepted after an overrule](overrule-kept-an-old-list.md) | The leader records the list in force again. |
 | [A scheduler was removed beside a dead disk](removal-beside-a-dead-disk.md) | The voters must first store an entry. |
 | [Partly open: detached builds never mended a lost source](marks-over-lost-sources.md) | A detached build of up to 2,000 files looks past the marks. For more, that costs too much. |
+| [A flipped bit in a version kept a node from starting](rotten-version.md) | A file with a right checksum of version 1 counts as damaged. |
 | [A lost output that only a hit names](lost-intermediate-output.md) | A line says what is gone, and a small build makes it again. |
 | [Open: a quarantine reaches back over an election](quarantine-reaches-back.md) | The stopwatch does not count time without a leader. |
 

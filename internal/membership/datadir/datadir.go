@@ -5,6 +5,7 @@
 package datadir
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -101,11 +102,25 @@ func Check(dir string, role trust.Role) error {
 		return fmt.Errorf("%s: %w", dir, ErrLinked)
 	}
 	for _, path := range []string{markPath(dir, role), filepath.Join(dir, cluster.RosterFile), filepath.Join(dir, rpc.RevocationsFile)} {
-		if _, err := cluster.ReadFile[struct{}](path); errors.Is(err, cluster.ErrLaterVersion) {
+		if _, err := cluster.ReadFile[struct{}](path); errors.Is(err, cluster.ErrLaterVersion) && !hasRottenVersion(path) {
 			return fmt.Errorf("%w: run that release, or delete the file if none has run here", err)
 		}
 	}
 	return nil
+}
+
+// hasRottenVersion reports whether a file has a checksum that is right by this version's rule, which leaves the version
+// out. So the checksum of any later version must cover its version.
+func hasRottenVersion(path string) bool {
+	var file struct {
+		mark
+		cluster.Members
+		Revoked trust.Revocations `json:"revoked"`
+	}
+	data, _ := os.ReadFile(path)
+	return json.Unmarshal(data, &file) == nil && slices.Contains([]cluster.Checksum{
+		cluster.ChecksumOf(file.Cluster), cluster.ChecksumOf(file.Members), cluster.ChecksumOf(file.Revoked),
+	}, file.Checksum)
 }
 
 func checkOwner(dir string, role trust.Role) error {

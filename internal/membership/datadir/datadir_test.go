@@ -1,0 +1,36 @@
+package datadir
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/quarrylabs/quarry/internal/membership/cluster"
+	"github.com/quarrylabs/quarry/internal/membership/trust"
+	"github.com/quarrylabs/quarry/internal/rpc"
+	"github.com/quarrylabs/quarry/internal/rpc/rpctest"
+)
+
+func TestRotInAVersionDoesNotPassForALaterRelease(t *testing.T) {
+	config := rpctest.NewCluster(t, 1, 1).NodeConfig(trust.RoleCache, 0)
+	config.Dir = t.TempDir()
+	if err := Claim(config.Dir, config.Role, "farm"); err != nil {
+		t.Fatal(err)
+	}
+	roster, members := cluster.OpenRoster(config), config.Members
+	members.Revision++
+	roster.Learn(members)
+	rpc.OpenGate(config, roster).Learn(trust.Revocations{"ada": 1})
+	for _, name := range []string{markPath("", config.Role), cluster.RosterFile, rpc.RevocationsFile} {
+		path := filepath.Join(config.Dir, name)
+		data, _ := os.ReadFile(path)
+		rotten := bytes.Replace(data, []byte(`"version": 1`), []byte(`"version": 3`), 1)
+		if err := os.WriteFile(path, rotten, 0o600); err != nil || bytes.Equal(rotten, data) {
+			t.Fatalf("%s did not rot (%v)", name, err)
+		}
+		if err := Claim(config.Dir, config.Role, "farm"); err != nil {
+			t.Error(err)
+		}
+	}
+}
