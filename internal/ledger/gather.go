@@ -16,16 +16,17 @@ const loneCommitsPerSecond, commitBurst = 400, 16
 
 // A gatherer passes proposals on in batches, in their order. It is safe for concurrent use.
 type gatherer struct {
-	post  func(func(*replica.Replica)) bool
-	turns *rate.Limiter
+	post      func(func(*replica.Replica)) bool
+	turns     *rate.Limiter
+	releasing sync.Mutex
 
 	mu      sync.Mutex
 	pending []gathered // a release is due unless it is empty
 }
 
 type gathered struct {
-	term     uint64
-	proposal replica.Proposal
+	term   uint64
+	encode func() replica.Proposal
 }
 
 func newGatherer(post func(func(*replica.Replica)) bool) *gatherer {
@@ -47,15 +48,21 @@ func (g *gatherer) add(proposals []gathered) {
 }
 
 func (g *gatherer) release() {
+	g.releasing.Lock()
+	defer g.releasing.Unlock()
 	g.mu.Lock()
-	defer g.mu.Unlock()
 	batch := g.pending
 	if g.pending = nil; len(batch) > 1 {
 		g.turns.Reserve()
 	}
+	g.mu.Unlock()
+	proposals := make([]replica.Proposal, len(batch))
+	for i, each := range batch {
+		proposals[i] = each.encode()
+	}
 	g.post(func(r *replica.Replica) {
-		for _, each := range batch {
-			r.Lead.Propose(each.term, each.proposal)
+		for i, each := range batch {
+			r.Lead.Propose(each.term, proposals[i])
 		}
 	})
 }

@@ -12,14 +12,15 @@ func TestOnlyABusyLeaderGathersItsFacts(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		batches := make(chan bool, 10_000)
 		g := newGatherer(func(func(*replica.Replica)) bool { batches <- true; return true })
+		fact := []gathered{{encode: func() replica.Proposal { return replica.Proposal{} }}}
 		for i := range 100 {
-			if g.add([]gathered{{}}); len(batches) != i+1 {
+			if g.add(fact); len(batches) != i+1 {
 				t.Fatalf("hop %d of a chain had to wait", i)
 			}
 			time.Sleep(3 * time.Millisecond)
 		}
 		for range 5000 {
-			g.add([]gathered{{}})
+			g.add(fact)
 			time.Sleep(time.Second / 5000)
 		}
 		time.Sleep(5 * time.Millisecond)

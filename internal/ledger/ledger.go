@@ -219,10 +219,16 @@ func (l *Ledger) Backlog() Backlog { return l.meter.Backlog(time.Now()) }
 // Propose adds facts to the log, and never blocks. They are applied, or else the observer's Follow is called.
 // They keep their order, except that a large one may be overtaken. They are dropped if this node does not lead term.
 // Fields that the cluster's protocol lacks are left out, so a kind of fact that it lacks has the verdict Unknown.
+// A step's result must not be changed afterwards: to spare the caller's loop, it may be encoded later.
 func (l *Ledger) Propose(term uint64, facts ...*wire.Fact) {
 	proposals := make([]gathered, len(facts))
 	for i, fact := range facts {
-		proposals[i] = gathered{term, replica.Encode(wire.Within(fact, l.State().Protocol()))}
+		encode := func() replica.Proposal { return replica.Encode(wire.Within(fact, l.State().Protocol())) }
+		if fact.GetStepSucceeded() == nil {
+			encoded := encode()
+			encode = func() replica.Proposal { return encoded }
+		}
+		proposals[i] = gathered{term, encode}
 	}
 	l.gatherer.add(proposals)
 }
