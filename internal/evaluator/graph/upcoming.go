@@ -22,6 +22,7 @@ const (
 	examineDivisor = 2
 	restateBytes   = 2 << 20
 	wideInputs     = 64
+	tellingInputs  = 16 // say what the others will weigh
 	// One build's hints are bounded, since each of 40,000 compiles may wait for one header with hundreds known.
 	maxHints        = 512
 	maxHintedInputs = 1 << 20
@@ -139,7 +140,7 @@ func (h *hints) examine(n *node) (upcoming step.Upcoming, worth bool) {
 			weight += bytesPerFile + node.Size
 		}
 	}
-	if len(known) >= int(n.unresolved) && len(known) >= wideInputs/2 && 2*weight < heavyBytes {
+	if len(known) >= int(n.unresolved) && len(known) >= tellingInputs && 2*weight < heavyBytes {
 		n.hint.examineAt = 0 // the rest would have to be unlike these
 	}
 	if weight < heavyBytes || weight < n.hint.weight+restateBytes || h.steps >= maxHints-reservedHints && weight < reservedBytes {

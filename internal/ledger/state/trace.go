@@ -11,7 +11,7 @@ import (
 )
 
 // lookupShare is the fewest cold ids that are worth another goroutine.
-const lookupShare = 128
+const lookupShare = 48
 
 func traceKey(buffer []byte, id *step.ID) []byte {
 	return append(append(buffer[:0], disk.PrefixTrace), id[:]...)
