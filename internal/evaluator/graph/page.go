@@ -103,6 +103,7 @@ func (m *Memo) sibling(firstName string) (p *Page) {
 // has only been loaded may know nothing yet, and would pass that on for as long as builds overlap.
 func (p *Page) offer(memo *Memo) {
 	if p.hasSiblings() && !p.offered.Load() && !p.offered.Swap(true) {
+		memo.pages.Replace(p.ref.Digest, p) // builds that began meanwhile may have pushed it out
 		memo.siblings.Replace(content.Sum([]byte(p.Name(0))), p.ref)
 	}
 }
