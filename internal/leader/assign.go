@@ -13,6 +13,8 @@ const (
 	quietBuilds = 2
 	// startsPerProcessor paces builds that have lost their evaluator, so that new builds need not wait behind them.
 	startsPerProcessor = 2
+	// Builds that start together on an empty memo cache each do all the work. So the pace rises from firstStarts.
+	firstStarts = 4
 	// ownBuilds is the most that the leader goes on evaluating while others have time, since a failover repeats them all.
 	ownBuilds = 64
 )
@@ -111,7 +113,7 @@ func (l *Leader) assignWaiting() {
 		}
 		anyFit := !b.homeOnly && slices.ContainsFunc(l.evaluators, func(e *Evaluator) bool { return e.serves() && e.trouble == 0 })
 		e := l.choose(b, func(e *Evaluator) bool {
-			return (e.trouble == 0 || !anyFit) && e.starting < startsPerProcessor*e.load.Processors
+			return (e.trouble == 0 || !anyFit) && e.starting < min(startsPerProcessor*e.load.Processors, firstStarts+e.started)
 		})
 		if e == nil {
 			return
@@ -173,6 +175,7 @@ func (b *Build) started() {
 	if b.starting {
 		b.starting = false
 		b.evaluator.starting--
+		b.evaluator.started++
 	}
 }
 

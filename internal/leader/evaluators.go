@@ -65,6 +65,7 @@ type connection struct {
 	builds   map[shard.Handle]*Build
 	taken    int // wants, since it was last told
 	starting int // builds that have not yet come to rest
+	started  int // those that have
 
 	checked   uint64 // the last Report whose receipts were current, and that no barrier has followed
 	verifying bool
