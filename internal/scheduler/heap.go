@@ -39,11 +39,9 @@ func limitHeap(setting int64) int64 {
 	return int64(limit)
 }
 
-// Go lets a heap double between collections. A large one may grow only by garbageBytes, or by leastGrowthPercent if that is more.
-const (
-	garbageBytes       = 384 << 20
-	leastGrowthPercent = 25
-)
+// Go lets a heap double between collections. A middling one may grow only by garbageBytes. That would keep the
+// collector of a large one at work all the time, so it may grow by two thirds of what it has beyond largeHeapBytes.
+const garbageBytes, largeHeapBytes = 384 << 20, 1 << 30
 
 // boundGarbage sets the collector's pace now and after each collection, unless GOGC does.
 var boundGarbage = sync.OnceFunc(func() {
@@ -55,7 +53,8 @@ var boundGarbage = sync.OnceFunc(func() {
 func setGrowth(percent int) {
 	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
 	metrics.Read(live)
-	wanted := int(min(max(100*garbageBytes/max(live[0].Value.Uint64(), 1), leastGrowthPercent), 100))
+	bytes := max(int(live[0].Value.Uint64()), 1)
+	wanted := min(100*max(garbageBytes, (bytes-largeHeapBytes)*2/3)/bytes, 100)
 	if wanted != percent { // setting it stops the world
 		debug.SetGCPercent(wanted)
 	}
