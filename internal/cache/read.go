@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/mem"
 
 	"github.com/quarrylabs/quarry/internal/cache/chunk"
 	"github.com/quarrylabs/quarry/internal/cache/quorum"
@@ -32,7 +33,13 @@ const (
 
 // Fetch implements content.Store.
 func (c *Client) Fetch(ctx context.Context, refs []content.Ref, receive func(content.Ref, []byte) error) error {
-	return c.fetch(ctx, refs, plainly, receive)
+	if !content.IsBorrowing(ctx) {
+		return c.fetch(ctx, refs, plainly, receive)
+	}
+	return c.fetch(ctx, refs, manner{mayRefer: true, lent: true}, func(ref content.Ref, data []byte) error {
+		defer mem.DefaultBufferPool().Put(&data)
+		return receive(ref, data)
+	})
 }
 
 // FetchPacked is Fetch for small blobs that are to be stored again. It verifies them, and leaves them packed.
@@ -44,6 +51,7 @@ func (c *Client) FetchPacked(ctx context.Context, refs []content.Ref, receive fu
 type manner struct {
 	mayRefer, packed bool
 	pooled           bool // the one chunk comes in a chunk.Buffer
+	lent             bool // each is unpacked into one of gRPC's buffers
 }
 
 var plainly, asPacked = manner{mayRefer: true}, manner{mayRefer: true, packed: true}
@@ -144,6 +152,8 @@ func (how manner) check(ref content.Ref, index int64, packed []byte) []byte {
 	if how.pooled && len(packed) != length && !how.packed {
 		buffer = chunk.Buffer()
 		defer chunk.Recycle(packed)
+	} else if how.lent && len(packed) != length {
+		buffer = *mem.DefaultBufferPool().Get(length)
 	}
 	plain, err := chunk.Unpack(packed, length, &buffer)
 	switch {

@@ -307,7 +307,12 @@ func (b *build) Fetch(ctx context.Context, refs []content.Ref, receive func(cont
 	if b.farm.fetched += len(refs); b.farm.slowCache {
 		_ = b.pause()
 	}
-	return b.Store.Fetch(ctx, refs, receive)
+	return b.Store.Fetch(ctx, refs, func(ref content.Ref, data []byte) error {
+		if content.IsBorrowing(ctx) {
+			defer clear(data)
+		}
+		return receive(ref, data)
+	})
 }
 
 func (b *build) Occupy(_ context.Context, bytes int64) error {

@@ -138,7 +138,7 @@ func (l *Loader) fetchBatch(ctx context.Context, b *batch) error {
 		}
 	}()
 	isDirectory := func(ref content.Ref) bool { return b.kinds[ref][0] == content.KindDirectory }
-	return l.fetch(ctx, b.refs, isDirectory, func(ref content.Ref, data []byte) error {
+	return l.fetch(content.Borrowing(ctx), b.refs, isDirectory, func(ref content.Ref, data []byte) error {
 		for _, kind := range b.kinds[ref] {
 			directory, page, err := l.decode(kind, ref, data)
 			if err != nil {
