@@ -77,7 +77,7 @@ func changedSteps(pages []*Page) (names []string, spreads bool) {
 	for _, p := range pages {
 		steps += p.Len()
 		for i := 0; !p.offered.Load() && i < p.Len(); i++ {
-			if p.visits[i].Load() != nil {
+			if p.inherited != nil && p.inherited[i] || p.visits[i].Load() != nil {
 				continue
 			}
 			if changed++; p.Command(i) == "" {

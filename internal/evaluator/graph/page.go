@@ -23,6 +23,7 @@ type Page struct {
 	visits       []atomic.Pointer[lastVisit]    // by step
 	positions    []atomic.Uint64                // by dependency: where the step that it names was
 	selected     []atomic.Pointer[content.Node] // by dependency: what it selected; nil if none selects
+	inherited    []bool                         // by step: its sibling has the same; nil without a sibling
 	ref          content.Ref
 	opensSeveral bool        // generators
 	offered      atomic.Bool // to later pages, as their sibling
@@ -114,8 +115,10 @@ func (p *Page) inherit(sibling *Page) {
 	if sibling == nil {
 		return
 	}
+	p.inherited = make([]bool, p.Len())
 	sharesPositions := p.SameShape(sibling.Table)
 	added := p.Compare(sibling.Table, func(i, j int) {
+		p.inherited[i] = true
 		if p.visits[i].Store(sibling.visits[j].Load()); sharesPositions {
 			return
 		}
