@@ -33,7 +33,7 @@ const (
 
 // Fetch implements content.Store.
 func (c *Client) Fetch(ctx context.Context, refs []content.Ref, receive func(content.Ref, []byte) error) error {
-	if !content.IsBorrowing(ctx) {
+	if !content.IsBorrowing(ctx) || c.site != nil {
 		return c.fetch(ctx, refs, plainly, receive)
 	}
 	return c.fetch(ctx, refs, manner{mayRefer: true, lent: true}, func(ref content.Ref, data []byte) error {
