@@ -76,7 +76,8 @@ type users struct{ first, end int32 }
 
 // compareVariants is Compare for tables of the same shape. It looks only at the steps that may take what differs.
 func (t *Table) compareVariants(other *Table, same func(i, j int)) (own []content.Node) {
-	open := make([]int32, t.Len()+1) // ranges of users that begin at a step, less those that end
+	// The ranges of users that begin at each step, less those that end.
+	open := append(make([]int32, 0, 256), make([]int32, t.Len()+1)...)
 	for i, at := range t.references {
 		if at == other.references[i] && int(at) < len(t.data) || t.plainContent(uint64(i)) == other.plainContent(uint64(i)) {
 			continue
@@ -86,9 +87,8 @@ func (t *Table) compareVariants(other *Table, same func(i, j int)) (own []conten
 		open[t.users[i].first]++
 		open[t.users[i].end]--
 	}
-	shared := make([]bool, len(t.references))
 	for i, ranges := 0, int32(0); i < t.Len(); i++ {
-		if ranges += open[i]; ranges == 0 || t.sameStep(i, other, i, shared) {
+		if ranges += open[i]; ranges == 0 || t.sameStep(i, other, i, nil) {
 			same(i, i)
 		}
 	}
