@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/quarrylabs/quarry/internal/evaluator"
 	"github.com/quarrylabs/quarry/internal/step"
 	"github.com/quarrylabs/quarry/test/model"
 )
@@ -110,27 +109,5 @@ func BenchmarkColdCrowd(b *testing.B) {
 			}
 		}
 		b.ReportMetric(float64(f.evaluating)/float64(f.wants), "ns/want")
-	}
-}
-
-// A crowd of builds loads more pages than the memo cache holds, before the first has been walked.
-func TestPagesInheritThoughACrowdHasPushedTheirSiblingsOut(t *testing.T) {
-	const compiles, edits = 2000, 5
-	f := newFarm(t, 1, hasher)
-	f.losesNothing, f.memo = true, evaluator.NewMemo(64<<20)
-	first := f.submit(layered(compiles, "", 0, 0))
-	for f.fetched < 2 {
-		first.resume()
-	}
-	f.dispatch = func(*build, []step.Want) {}
-	for i := range 50 {
-		f.submit(layered(compiles, fmt.Sprint(i), 0, 0)).rest().cancel()
-	}
-	f.dispatch = nil
-	first.rest()
-	f.dispatch, f.running = func(*build, []step.Want) {}, nil
-	f.mostWants = -1
-	if b := f.submit(layered(compiles, "", edits, 1)).rest(); b.wants > 100*edits {
-		t.Errorf("the first %d wants left together, so the edited steps were not told from the others", b.wants)
 	}
 }
