@@ -60,6 +60,9 @@ As in Day, the headline is of builds with at most 1,000 new steps. Executions ha
 
 The first run found what no single test had: the zone took the leader with it, and its successor gave the slow builder a full load for 53 s. What is left of the tail are the first builds to meet that builder, before anything is known of it.
 
+On 13 virtual machines, with 30 builders on 12 cores, the full graph had 36 builds at half a build a second and durations × 0.2 (e53f7198). None failed, but the p99 was 16.9 s.
+The slow builder was never rested, and no step got a backup. Why is not known. Most steps had run only once before, and the processors were full in bursts.
+
 ## The other workloads
 
 | command | for | a first run, on those cores |
@@ -81,8 +84,8 @@ One virtual machine of 8 cores submitted checkouts of 46,000 files, with a recip
 | Git clones | 0.24; 0.36 | 0.28; 0.76 | 0.91; 1.88 |
 | `--linked` | 0.22; 0.35 | 0.22; 0.43 | 0.33; 0.77 |
 
-So they can, with sixteen such machines and `--linked`. The builders give out sooner. Thirty guarded ones on 12 cores, twenty of them on one machine, built 39,928 steps in 102 s, each once. That is 30 ms of a machine for a step, tunnels included.
-Fifty machines of 8 cores thus carry 13,000 steps a second: Day, but neither Hard Day nor more than 11 builds a second.
+So they can, with sixteen such machines and `--linked`. The builders give out sooner. Thirty guarded ones on 12 cores, twenty of them on one machine, built 39,928 steps in 102 s, each once. That is 30 ms of a machine for a step, tunnels included. Later code took 23 on Hard Day's graph, on other machines.
+At 30 ms, fifty machines of 8 cores carry 13,000 steps a second: Day, but neither Hard Day nor more than 11 builds a second.
 
 ## The questions for 1,000 builders
 
