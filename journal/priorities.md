@@ -23,6 +23,7 @@ The count of stops is [in the ledger](bugs/stops-forgotten-in-line.md).
 **Batch does not get every free slot back at once.** Each hop of a small build stopped a batch step, and a step can be stopped only twice. In `load batch`, 40 builds made 170 stops, and then the p99 of their added wait was 57 s.
 Batch now leaves the last few slots free for a second after a higher step ends. That alone gave 66 stops and 0.49 s (one run each, on four busy cores).
 It only delays the day when no step can be stopped. So steps that were stopped twice take at most half of a pool, until no higher step has ended for 10 s. That can idle the other half, if batch has nothing else.
+With both rules, on 12 cores of a machine of its own, the p99 was 0.44 and 0.36 s, with 63 and 56 stops.
 
 **Superseding needs no fact.** The group is part of the request. The leader proposes the earlier build's end when it activates the later one, and so before that can end. A new leader that finds both unfinished does the same.
 A rule in the ledger would have made it atomic. But every reader of a build's end would then have had a second kind of end to know, without the progress and failures that only the leader has.

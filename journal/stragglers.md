@@ -49,7 +49,9 @@ Four builders, of which one sleeps ten times as long, ran builds of twelve steps
 
 On four busy cores, `load straggler --rate 0.6 --builds 80` gave an added p99 of 2.87 s against 0.91. None of the four slowest builds had a critical step on the slow builder, so that is mostly the machine's noise.
 At 1.5 builds a second, which fills those cores, and before trials with slack, it was 15.9 against 5.6 s: builds that met the builder before it was known waited for backups.
-A second run is promised only after twice the usual time, so those first builds cannot be helped.
+On 20 cores of a machine of its own, with 80 builds, it was 14.6 against 0.56 s, while the median stayed at 0.25. So the aim of twice is missed.
+A hard day of 40,000 steps on small machines rested its slow builder never, and ran no backup. Most steps had one like, from full processors; that cause is untested.
+A second run is allowed only after twice the usual time, so those first builds cannot be helped.
 
 ## What a new leader knows
 

@@ -86,3 +86,6 @@ Each flush had asked every waiting build again. Time moves only at ticks, so a p
 
 With builders that start no process, the loop takes 27 µs a step and the whole leader 80 to 108. Asking a fact for its kind once took `wire.Fits` from 2.4 to 1.4 µs, which that total does not show.
 Holding acknowledgements until the next lease or tick gave 90, 88 and 94 µs against 108, 95 and 94. That is within the noise, and was not kept.
+
+On 32 cores, `tools/schedload` ran 25,472, 25,103 and 25,019 steps a second at f81b4a7b, so the aim of 35,000 is missed. The leader took 188 to 233 µs a step there. The limit is probably its one loop, which was not profiled on that machine.
+A fifth of the loop encodes facts, and could move off it.
