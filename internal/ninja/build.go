@@ -51,6 +51,7 @@ type build struct {
 	dyndeps   map[*manifest.Node]disk.Signature
 
 	inputs  map[string]*input
+	logged  []*input               // by their numbers in ninja's log, once they are wanted
 	clock   int                    // counts what has happened, from 1
 	renewed map[*manifest.Node]int // when each output was last made anew
 	readers map[disk.ID][]*task    // for which ninja has each file as an input, once that is wanted

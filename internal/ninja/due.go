@@ -37,11 +37,12 @@ func (b *build) inputNamed(name string) *input {
 
 // inputsOf leaves out order-only inputs. It reports whether what the task's depfile named is known.
 func (b *build) inputsOf(t *task) (inputs []*input, known bool) {
+	var logged []uint32
 	var deps []string
 	switch known = true; {
 	case t.Phony:
 	case t.Deps() != "":
-		deps, known = b.logs.Deps(t.name)
+		logged, known = b.logs.NumberedDeps(t.name)
 	case t.Depfile() != "":
 		if t.depfile == nil {
 			t.depfile = new(readDepfile(b.runner.Path(t.Depfile())))
@@ -49,9 +50,17 @@ func (b *build) inputsOf(t *task) (inputs []*input, known bool) {
 		depfile := t.depfile
 		deps, known = depfile.Inputs, len(depfile.Outputs) > 0 && manifest.Canonical(depfile.Outputs[0]) == t.name
 	}
-	inputs = make([]*input, 0, len(t.Inputs)+len(t.Implicit)+len(deps))
+	inputs = make([]*input, 0, len(t.Inputs)+len(t.Implicit)+len(deps)+len(logged))
 	for _, name := range append(paths(slices.Concat(t.Inputs, t.Implicit)), deps...) {
 		inputs = append(inputs, b.inputNamed(name))
+	}
+	names := b.logs.Paths()
+	b.logged = append(b.logged, make([]*input, len(names)-len(b.logged))...)
+	for _, number := range logged {
+		if b.logged[number] == nil {
+			b.logged[number] = b.inputNamed(names[number])
+		}
+		inputs = append(inputs, b.logged[number])
 	}
 	return inputs, known
 }
@@ -69,11 +78,10 @@ func readDepfile(name string) manifest.Depfile {
 // timeOf is 0 for a file that is missing. A phony edge's output has the time of its newest input.
 func (b *build) timeOf(in *input) int64 {
 	stat := b.files.Stat(in.file)
-	if in.maker != nil || stat.IsLink() { // an edge may have made a link since it was resolved
+	if in.node != nil && (in.maker != nil || stat.IsLink()) { // an edge may have made a link since it was resolved
+		stat = b.statOf(in.node.Path)
+	} else if stat.IsLink() {
 		stat = b.statOf(b.files.Path(in.file))
-		if in.node != nil {
-			stat = b.statOf(in.node.Path)
-		}
 	}
 	switch {
 	case stat.Exists():
@@ -95,7 +103,9 @@ func (b *build) newestOf(inputs []*input) (newest int64) {
 // that this build has made anew since can make it due.
 func (b *build) isDue(t *task) bool {
 	inputs, known := b.inputsOf(t)
-	if t.forced || slices.ContainsFunc(inputs, func(in *input) bool { return b.renewed[in.node] > t.turn }) {
+	if t.forced || slices.ContainsFunc(inputs, func(in *input) bool {
+		return in.node != nil && b.renewed[in.node] > t.turn
+	}) {
 		return true
 	} else if t.turn > 0 {
 		return false

@@ -145,6 +145,7 @@ func (b *build) runHere(ctx context.Context, t *task, a *attempt) (ended bool, e
 	b.report.Lap("here")
 	b.files.Rescan()
 	if t.Console() { // it may have run ninja
+		b.logged = nil
 		if err := b.reopenLogs(); err != nil {
 			return true, err
 		}

@@ -38,7 +38,7 @@ func (b *build) comesLater(m, t *task) bool {
 func (b *build) isOld(t *task, id disk.ID) bool {
 	makers := b.makersOf(id)
 	if len(makers) == 0 {
-		return b.parents[id] && b.isEarlyParent(t, id)
+		return b.files.Stat(id).IsDir() && b.parents[id] && b.isEarlyParent(t, id)
 	}
 	earlier := func(m *task) bool { return b.dependsOn(t, m) && (m.declares(id) || m.leaves(id)) }
 	later := func(m *task) bool { return (m == t || b.comesLater(m, t)) && b.made(m, id) }
@@ -49,7 +49,7 @@ func (b *build) isOld(t *task, id disk.ID) bool {
 }
 
 // isLeftover is isOld for the files of other edges.
-func (b *build) isLeftover(t *task, id disk.ID) bool { return !t.creates(id) && b.isOld(t, id) }
+func (b *build) isLeftover(t *task, id disk.ID) bool { return b.isOld(t, id) && !t.creates(id) }
 
 // isGone reports whether a file comes only from edges that no manifest has any more.
 func (b *build) isGone(id disk.ID) bool {
@@ -59,7 +59,7 @@ func (b *build) isGone(id disk.ID) bool {
 
 // isEarlyParent reports whether a directory is there only for old files. Ninja makes it when their turn comes.
 func (b *build) isEarlyParent(t *task, dir disk.ID) bool {
-	if !t.planned || b.isPlain(t) || !b.isScratch(dir) || !b.files.Stat(dir).IsDir() || b.mayBeGenerated(dir) {
+	if !t.planned || b.isPlain(t) || !b.isScratch(dir) || b.mayBeGenerated(dir) {
 		return false
 	}
 	// Most that a command meets hold one of its inputs, and need not be listed.

@@ -259,7 +259,7 @@ func (b *build) loadDyndep(file *manifest.Node) error {
 	}
 	b.dyndeps[file] = b.files.Sign(b.locate(file.Path), disk.Bytes)
 	clear(b.inputs)
-	b.readers = nil
+	b.readers, b.logged = nil, nil
 	var changed []*task
 	var outputs []*manifest.Node
 	for _, edge := range file.Consumers {

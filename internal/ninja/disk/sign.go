@@ -49,9 +49,15 @@ func (t *Table) Sign(id ID, sight Sight) Signature {
 		return t.signOwned(id, f)
 	case sight == Backdated:
 		return t.chosenTime(id)
-	case sight == Glanced:
-		sight = Bytes
+	case sight != Bytes && sight != Glanced:
+		return t.sign(id, f, sight)
+	case f.bytes == Absent:
+		f.bytes = t.sign(id, f, Bytes)
 	}
+	return f.bytes
+}
+
+func (t *Table) sign(id ID, f *found, sight Sight) Signature {
 	var scratch [96]byte
 	text := binary.LittleEndian.AppendUint32(scratch[:0], f.stat.Mode)
 	if f.stat.IsLink() || f.stat.IsRegular() && sight != Examined {
@@ -191,7 +197,7 @@ func (t *Table) Hash(ids []ID) {
 func (t *Table) Wrote(id ID, node content.Node) {
 	if t.Refresh(id); t.files[id].found != nil && node.Kind == content.KindFile {
 		f := t.files[id].found
-		f.node, f.hashed, f.racy = node, true, false
+		f.node, f.hashed, f.racy, f.bytes = node, true, false, Absent
 		file, err := Open(t.Path(id))
 		if f.lasting = f.lasting && err == nil && !mayHaveWriter(file); err == nil {
 			file.Close()

@@ -41,7 +41,8 @@ type Table struct {
 	effort   int64
 	versions uint32 // counts the states in which directories have been
 
-	trusted map[uint64]bool // by mount: its files' times tell of every change
+	resolved map[child]ID    // the directories that paths led to, since anything may have changed
+	trusted  map[uint64]bool // by mount: its files' times tell of every change
 }
 
 type child struct {
@@ -64,6 +65,7 @@ type found struct {
 	lasting bool // a later build may go by its stat
 	hashed  bool
 	node    content.Node // no Kind if it is no content, or cannot be read
+	bytes   Signature    // once it is wanted
 	version uint32
 
 	attributes    int64 // a hash of the extended ones
@@ -85,7 +87,7 @@ func (t *Table) Len() int { return len(t.files) }
 func (t *Table) WorthSaving() bool { return t.effort >= effortWorthSaving }
 
 // Rescan has every later answer come from the disk as it is by then.
-func (t *Table) Rescan() { t.epoch++ }
+func (t *Table) Rescan() { t.epoch, t.resolved = t.epoch+1, nil }
 
 // Child returns the ID of a name in a directory.
 func (t *Table) Child(dir ID, name string) ID {
@@ -150,7 +152,7 @@ func (t *Table) Refused(id ID) bool { return t.examine(id) == nil && t.files[id]
 
 // Refresh is Rescan for one file that the caller has just changed.
 func (t *Table) Refresh(id ID) {
-	t.files[id].epoch = t.epoch
+	t.files[id].epoch, t.resolved = t.epoch, nil
 	t.update(id)
 	if parent := t.files[t.Parent(id)].found; parent != nil {
 		parent.names, parent.sought = nil, 0
@@ -219,6 +221,21 @@ func (t *Table) trusts(mount uint64, id ID) bool {
 // Resolve follows a path from dir as the kernel does, and calls visit, if that is set, with all that
 // it passes. Past an absent directory it goes by the spelling alone.
 func (t *Table) Resolve(dir ID, path string, follow bool, visit func(ID)) ID {
+	if slash := strings.LastIndexByte(path, '/'); slash > 0 && visit == nil {
+		way := child{dir, path[:slash+1]}
+		end, known := t.resolved[way]
+		if !known {
+			if end = t.walk(dir, way.name, true, nil); t.resolved == nil {
+				t.resolved = map[child]ID{}
+			}
+			t.resolved[way] = end
+		}
+		dir, path = end, path[slash+1:]
+	}
+	return t.walk(dir, path, follow, visit)
+}
+
+func (t *Table) walk(dir ID, path string, follow bool, visit func(ID)) ID {
 	if strings.HasPrefix(path, "/") {
 		dir = Root
 	}

@@ -51,19 +51,6 @@ func (d *depsLog) intern(path string) uint32 {
 	return id
 }
 
-func (d *depsLog) lookUp(output string) ([]string, bool) {
-	id, known := d.ids[output]
-	record, ok := d.records[id]
-	if !known || !ok {
-		return nil, false
-	}
-	inputs := make([]string, len(record.inputs))
-	for i, input := range record.inputs {
-		inputs[i] = d.paths[input]
-	}
-	return inputs, true
-}
-
 // set reports whether the format can hold the record.
 func (d *depsLog) set(output string, mtime int64, inputs []string) bool {
 	unfit := func(path string) bool { return path == "" || len(path)+2*wordBytes > maxBodyBytes }

@@ -114,7 +114,26 @@ func (l *Logs) Started(output string) time.Time {
 }
 
 // Deps returns what the command that made an output read, if that is logged.
-func (l *Logs) Deps(output string) ([]string, bool) { return l.deps.lookUp(output) }
+func (l *Logs) Deps(output string) ([]string, bool) {
+	numbers, known := l.NumberedDeps(output)
+	inputs := make([]string, len(numbers))
+	for i, number := range numbers {
+		inputs[i] = l.deps.paths[number]
+	}
+	return inputs, known
+}
+
+// NumberedDeps is Deps, as places in Paths. The caller must not change them.
+func (l *Logs) NumberedDeps(output string) ([]uint32, bool) {
+	id, known := l.deps.ids[output]
+	if record, ok := l.deps.records[id]; known && ok {
+		return record.inputs, true
+	}
+	return nil, false
+}
+
+// Paths returns those of the log of dependencies. The list only grows.
+func (l *Logs) Paths() []string { return l.deps.paths }
 
 // Span returns times between which ninja last ran the command for an output. They are zero if that is not logged.
 func (l *Logs) Span(output string) (from, to time.Time) {

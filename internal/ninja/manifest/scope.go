@@ -79,6 +79,15 @@ func (e *Edge) variable(name string) string {
 
 // evaluate returns a variable as the edge's rule sees it. Load has checked that it has a value.
 func (e *Edge) evaluate(name string, quote func(string) string) string {
+	if late, has := e.rule.bindings[name]; !strings.Contains(string(late), "$") && name != "in" && name != "in_newline" &&
+		name != "out" {
+		if value, ok := e.own(name); ok {
+			return value
+		} else if has {
+			return string(late)
+		}
+		return e.scope.variable(name)
+	}
 	text := make([]byte, 0, 4096) // on the stack, and enough for most commands
 	_ = e.walk(name, nil, func(piece string, isPath bool) {
 		if isPath {
