@@ -4,12 +4,14 @@
 package state
 
 import (
+	"bufio"
 	"bytes"
 	"cmp"
 	"encoding/binary"
 	"encoding/gob"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path"
@@ -19,16 +21,17 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/quarrylabs/quarry/internal/ninja/disk"
+	"github.com/quarrylabs/quarry/internal/step"
 )
 
 // Dir is the directory, in a build directory, that holds all that is Quarry's own.
 const Dir = ".quarry"
 
-// The file is the header, a stored as a gob, and an XXH64 of both.
+// The file is the header, a stored as a gob, padding to a word, the lists of its Edges, and an XXH64 of all that.
 // Any change to what it holds takes a new header.
 const (
 	file          = Dir + "/state"
-	header        = "quarry ninja state 6\n"
+	header        = "quarry ninja state 7\n"
 	checksumBytes = 8
 )
 
@@ -81,6 +84,13 @@ func newKept(dir string) Kept {
 type stored struct {
 	Kept  Kept
 	Files disk.Saved
+	Edges []storedRecord // in place of Kept.Records
+}
+
+// A storedRecord lacks the lists. A gob is slow at arrays, so the Entry is text.
+type storedRecord struct {
+	Name, Entry string
+	Record      Record
 }
 
 // Load reads the state of a build directory. With an error it returns an empty one, which is fit for use.
@@ -126,8 +136,22 @@ func read(name string, into *stored) error {
 	if end < len(header) || binary.LittleEndian.Uint64(data[end:]) != xxhash.Sum64(data[:end]) {
 		return fmt.Errorf("%s is damaged", name)
 	}
-	from := gob.NewDecoder(bytes.NewReader(data[len(header):end]))
+	unread := bytes.NewReader(data[len(header):end])
+	from := gob.NewDecoder(unread)
 	switch strings.TrimPrefix(string(data[:len(header)]), "quarry ninja state ") {
+	case "7\n":
+		if err := from.Decode(into); err != nil {
+			return err
+		}
+		start := end - unread.Len()
+		lists := data[start+padding(start):]
+		into.Kept.Records = make(map[string]*Record, len(into.Edges))
+		for i := range into.Edges {
+			edge, r := &into.Edges[i], &into.Edges[i].Record
+			copy(r.Entry[:], edge.Entry)
+			lists, into.Kept.Records[edge.Name] = cutList(cutList(cutList(lists, &r.Found), &r.Missed), &r.Wrote), r
+		}
+		return nil
 	case "6\n":
 		return from.Decode(into)
 	case "3\n", "4\n", "5\n":
@@ -182,16 +206,45 @@ func (s *State) Save() error {
 	if s.Compacted == 0 {
 		s.Compacted = s.Files.Len()
 	}
-	out := bytes.NewBufferString(header)
-	if err := gob.NewEncoder(out).Encode(stored{s.Kept, s.Files.Save()}); err != nil {
-		return err
-	}
-	data := binary.LittleEndian.AppendUint64(out.Bytes(), xxhash.Sum64(out.Bytes()))
 	// With no sync, since the checksum finds what a crash leaves.
 	name := path.Join(s.Dir, file)
-	if err := errors.Join(os.MkdirAll(path.Dir(name), 0o777), os.WriteFile(name+".new", data, 0o666)); err != nil {
+	if err := os.MkdirAll(path.Dir(name), 0o777); err != nil {
+		return err
+	}
+	out, err := os.Create(name + ".new")
+	if err != nil {
+		return err
+	} else if err := errors.Join(s.write(out), out.Close()); err != nil {
 		return err
 	}
 	s.Changed = false
 	return os.Rename(name+".new", name)
+}
+
+func (s *State) write(file io.Writer) error {
+	saved := stored{s.Kept, s.Files.Save(), make([]storedRecord, 0, len(s.Records))}
+	saved.Kept.Records = nil
+	for name, r := range s.Records {
+		bare := *r
+		bare.Entry, bare.Found, bare.Missed, bare.Wrote = step.ID{}, nil, nil, nil
+		saved.Edges = append(saved.Edges, storedRecord{name, string(r.Entry[:]), bare})
+	}
+	head := bytes.NewBufferString(header)
+	if err := gob.NewEncoder(head).Encode(saved); err != nil {
+		return err
+	}
+	head.Write(make([]byte, padding(head.Len())))
+	hash := xxhash.New()
+	out := bufio.NewWriterSize(io.MultiWriter(file, hash), 256<<10)
+	_, _ = head.WriteTo(out) // out keeps the error
+	for _, edge := range saved.Edges {
+		r := s.Records[edge.Name]
+		writeList(out, r.Found)
+		writeList(out, r.Missed)
+		writeList(out, r.Wrote)
+	}
+	if err := out.Flush(); err != nil {
+		return err
+	}
+	return binary.Write(file, binary.LittleEndian, hash.Sum64())
 }
