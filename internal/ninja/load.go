@@ -30,7 +30,12 @@ func (p *Project) load() (err error) {
 	var group sync.WaitGroup
 	defer group.Wait()
 	if p.state == nil {
-		group.Go(func() { p.state, stateErr = state.Load(p.runner.Dir) })
+		group.Go(func() {
+			p.state, stateErr = state.Load(p.runner.Dir)
+			p.state.Files.ExamineAll()
+		})
+	} else {
+		p.state.Files.Rescan()
 	}
 	if p.graph, err = manifest.Load(p.options.File, func(name string) ([]byte, error) { return os.ReadFile(p.runner.Path(name)) }); err != nil {
 		return &InputError{err}
@@ -155,7 +160,6 @@ func (p *Project) sourcesReplaced() (source string, replaced bool) {
 // the manifest did.
 func (p *Project) generated() (now state.Generated, touched string) {
 	files := p.state.Files
-	files.Rescan()
 	dir := files.Below(disk.Root, p.runner.Dir)
 	made := files.Stat(files.Resolve(dir, p.options.File, true, nil))
 	now.Manifest = made.Modified
@@ -190,6 +194,7 @@ func (p *Project) runGenerator(ctx context.Context, edge *manifest.Edge) (*Outco
 	started, _ := p.runner.Newest(edge, p.logs)
 	p.report.Edge(Event{Edge: edge, Total: 1, Ran: true})
 	run := p.runner.RunEdge(ctx, edge, local.Command{Text: edge.Command()})
+	p.state.Files.Rescan()
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}

@@ -16,6 +16,7 @@ import (
 
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/filetree"
+	"github.com/quarrylabs/quarry/internal/ninja/parallel"
 )
 
 // An ID stands for an absolute path whose parents are no links.
@@ -41,6 +42,7 @@ type Table struct {
 	effort   int64
 	versions uint32 // counts the states in which directories have been
 
+	ahead    []answer        // by ID, during ExamineAll
 	resolved map[child]ID    // the directories that paths led to, since anything may have changed
 	trusted  map[uint64]bool // by mount: its files' times tell of every change
 }
@@ -193,9 +195,48 @@ func (t *Table) lacks(dir ID, name string) bool {
 	return f.names != nil && !f.names[strings.ToLower(name)]
 }
 
+// An answer is what the disk said of a path, at some time after it was asked.
+type answer struct {
+	asked int64
+	stat  Stat
+	mount uint64
+	err   error
+}
+
+func (t *Table) ask(id ID) answer {
+	a := answer{asked: CoarseNow()}
+	a.stat, a.mount, a.err = statOnMount(t.Path(id))
+	return a
+}
+
+// ExamineAll asks on all processors about every file that was there when it was last seen. It pays if most are wanted.
+func (t *Table) ExamineAll() {
+	var ids []ID
+	for id := range t.files {
+		if f := &t.files[id]; f.epoch != t.epoch && f.found != nil {
+			ids = append(ids, ID(id))
+		}
+	}
+	if ids == nil {
+		return
+	}
+	t.ahead = make([]answer, len(t.files))
+	parallel.For(len(ids), func(i int) { t.ahead[ids[i]] = t.ask(ids[i]) })
+	for _, id := range ids {
+		t.examine(id)
+	}
+	t.ahead = nil
+}
+
 func (t *Table) update(id ID) *found {
-	f, now := &t.files[id], CoarseNow()
-	stat, mount, err := statOnMount(t.Path(id))
+	var a answer
+	if int(id) < len(t.ahead) {
+		a = t.ahead[id]
+	}
+	if a.asked == 0 {
+		a = t.ask(id)
+	}
+	f, stat, mount, now, err := &t.files[id], a.stat, a.mount, a.asked, a.err
 	f.refused = err != nil && !errors.Is(err, unix.ENOENT) && !errors.Is(err, unix.ENOTDIR) && !errors.Is(err, unix.ENAMETOOLONG)
 	switch {
 	case !stat.Exists():

@@ -6,13 +6,10 @@ import (
 	"sync"
 )
 
-// leastShare is the fewest turns that are worth a goroutine.
-const leastShare = 64
-
 // For calls do with each number below n, and returns once all calls have.
 func For(n int, do func(i int)) {
 	var group sync.WaitGroup
-	workers := min(runtime.GOMAXPROCS(0), n/leastShare+1)
+	workers := min(runtime.GOMAXPROCS(0), n)
 	for worker := range workers {
 		group.Go(func() {
 			for i := worker; i < n; i += workers {
