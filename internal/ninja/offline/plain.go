@@ -39,10 +39,11 @@ execute() {
 	exec "$@"
 }
 list() {
-	local target files
-	read target files || return
+	local IFS=' :\
+' files="$(PATH=/usr/bin:/bin exec cat)"
 	set -f
-	LC_ALL=C command -p grep -aqsE %[5]s -- /dev/null $files
+	set -- ${files#*:}
+	LC_ALL=C command -p grep -aqsE %[5]s -- /dev/null $*
 	[ $? != 1 ]
 }
 retime() (
