@@ -29,7 +29,8 @@ var loaderDirs, _ = filepath.Glob("/lib/*-linux-*")
 // takeSnapshot gathers what the offers name, what they and their tools have been seen to read, and what they may include.
 func (b *build) takeSnapshot(ctx context.Context, offers []*offer) *snapshot.Snapshot {
 	var guessed []predict.Guess
-	b.await(func() { guessed = b.guess(offers) })
+	followed := b.followedBefore(offers)
+	b.await(func() { guessed = b.guess(offers, followed) })
 	b.files.Rescan()
 	outputs := map[disk.ID]bool{}
 	for _, o := range offers {
@@ -166,9 +167,28 @@ func (o *offer) compile() *command.Compiler {
 	return nil
 }
 
+// followedBefore returns the files that are as the offers' last steps found them, if each has had one. The records
+// have all that those led to, unless a macro now leads elsewhere.
+func (b *build) followedBefore(offers []*offer) map[string]bool {
+	met, paths := make([]bool, b.files.Len()), map[string]bool{}
+	for _, o := range offers {
+		r := o.task.record
+		if r == nil || !r.Remote || o.task.attempts > 0 || r.Command != b.hashCommand(o.task, r) {
+			return nil
+		}
+		for _, look := range r.Found {
+			if id := look.File; !met[id] && look == b.lookAt(id, disk.Bytes) {
+				met[id], paths[b.files.Path(id)] = true, true
+			}
+		}
+	}
+	return paths
+}
+
 // guess returns the files that the offers' sources and libraries lead to. It needs no lock.
-func (b *build) guess(offers []*offer) []predict.Guess {
+func (b *build) guess(offers []*offer, followed map[string]bool) []predict.Guess {
 	scanner := predict.NewScanner(b.runner.Dir)
+	scanner.Followed = followed
 	for _, o := range offers {
 		scanner.Expect(o.task.outputNames())
 	}

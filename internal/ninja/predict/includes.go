@@ -18,6 +18,9 @@ import (
 
 // A Scanner follows #include lines and libraries, whatever conditions they are under. It reads each file once, and is safe for concurrent use.
 type Scanner struct {
+	// Followed has the real paths of files that it need not read.
+	Followed map[string]bool
+
 	dir      *entry
 	root     *entry
 	real     sync.Map        // entries of directories, by their real paths
@@ -254,7 +257,7 @@ func (s *Scanner) include(c *command.Compiler, search *search, depth int, from *
 
 func (s *Scanner) read(c *command.Compiler, search *search, depth int, v visit) {
 	file := v.file
-	if file == nil || file.isDir || depth > maxChain || !first(search, search.visited, v) {
+	if file == nil || file.isDir || depth > maxChain || !first(search, search.visited, v) || s.Followed[file.path] {
 		return
 	}
 	file.parsing.Do(func() { file.includes = parseIncludes(head(file.path, maxSourceBytes)) })

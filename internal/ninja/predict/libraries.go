@@ -90,7 +90,8 @@ func (s *Scanner) seek(search *search, depth int, odds Odds, names ...string) {
 
 // follow adds the files that one of the linker's inputs names.
 func (s *Scanner) follow(search *search, depth int, file *entry, odds Odds) {
-	if file == nil || file.isDir || depth > maxChain || path.Ext(file.path) == ".o" || !first(search, search.visited, visit{file, odds}) {
+	if file == nil || file.isDir || depth > maxChain || path.Ext(file.path) == ".o" ||
+		!first(search, search.visited, visit{file, odds}) || s.Followed[file.path] {
 		return
 	}
 	file.parsing.Do(func() { file.includes = parseLibrary(file.path) })
