@@ -74,6 +74,7 @@ func (b *build) doubtOfLooks(t *task, r *state.Record, onlyMade bool) (d doubt) 
 	for _, look := range r.Found {
 		switch id := look.File; {
 		case passes(id):
+		case r.Remote && look.Sight == disk.Bytes && b.makersOf(id) == nil && b.files.Sign(id, disk.Bytes) == look.Signature:
 		case look.Sight != disk.Listed && (!r.Remote || !b.files.Stat(id).IsDir()) && b.isLeftover(t, id):
 			d.raise(b.usesOld(verdict.Leftover, id))
 		case !b.lookHolds(t, r, look):
