@@ -9,10 +9,11 @@ All are fixed, or end in rule 6 or 7. The seeds were 300001 to 302000.
 | A needless failure. Two scripts write one undeclared file, and the second ran with no record. The first then seemed to make another file. Seeds 300335, 300829 and six more. | That a file which no record has was edited. | Rule 7. |
 | Each project with `CONFIGURE_DEPENDS` had an unverified manifest, as yaml-cpp did. | That CMake needs only its cache to configure again. It first runs `VerifyGlobs.cmake`, which the try had hidden. | That file is a setting. |
 
-Three faults were the test's own:
+These faults were the test's own:
 
 - Its tracer waited for any child of its thread, and so reaped a `cp` that another goroutine had started there (seed 300759).
-- It excused an unverified edge only if the very file that prevented the try was wrong. But such an edge has all its files unchecked, and rule 7 asks only that it be listed (300601, 300842).
+- It excused an unverified edge only if the very file that prevented the try was wrong. But such an edge has all its files unchecked, and rule 7 asks only that it be listed (300601, 300842). Likewise for an object with a random seed, after a new umask (310121).
 - It allowed no refusal where ninja is right. Rule 6 demands one if the source of an edge that cannot be tried changes, also if it changes back (300945). That is now allowed, only for an edge that the build before has listed.
+- It expected ninja to do after Quarry what it does after a clean build. A command that leaves an old, equal output alone stays due after ninja too (310822).
 
 **Tests.** `rules/due_edge_would_keep_an_edit`, `rules/copy_that_spares_an_unknown_output`, `rules/killed_before_a_copy_that_spares_its_output`, `cmake/glob_and_stamp` and `TestSeedsThatOnceFailed`.

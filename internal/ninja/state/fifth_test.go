@@ -1,6 +1,7 @@
 package state
 
 import (
+	"reflect"
 	"testing"
 
 	"github.com/quarrylabs/quarry/internal/ninja/disk"
@@ -24,5 +25,23 @@ func TestTheFifthVersionsStateKeepsOnlyItsWrites(t *testing.T) {
 		if w := r.Write(id(name)); w == nil || w.Before != disk.Absent || w.After == disk.Absent {
 			t.Errorf("its write of %s is %+v", name, w)
 		}
+	}
+}
+
+// The sixth version wrote this for the same edge. Never change it either.
+func TestTheSixthVersionsStateIsWholeAfterASave(t *testing.T) {
+	old := stored{Kept: newKept("")}
+	check(t, read("testdata/f4f53a56", &old))
+	s := &State{Kept: old.Kept, Changed: true}
+	s.Files, _ = old.Files.Load(nil)
+	s.Dir = t.TempDir()
+	want := s.Records["out"]
+	if want.Entry[7] = 1; want.Command == 0 || len(want.Found) == 0 || len(want.Missed) == 0 || len(want.Wrote) != 2 {
+		t.Fatalf("got %+v", want)
+	}
+	check(t, s.Save())
+	s, err := Load(s.Dir)
+	if check(t, err); !reflect.DeepEqual(s.Records["out"], want) {
+		t.Errorf("got %+v, want %+v", s.Records["out"], want)
 	}
 }

@@ -218,6 +218,7 @@ func buildUntilRight(u user, p *project, clean outcome, listed ...string) outcom
 		}
 		got = u.quarry(p, "--redo")
 	}
+	got.next = ninjas.next
 	return got
 }
 
@@ -293,6 +294,7 @@ func (o outcome) excused(clean tree, unseen map[string]bool) (edges []string) {
 	for _, match := range unverifiedLine.FindAllStringSubmatch(o.output, -1) {
 		edge, file, why := match[1], match[2], match[3]
 		explains := unseen[file] && (differs(file) || why == " again") || why == " as it was before an edge changed it" ||
+			differs(file) && why == " differs from run to run" ||
 			differs(edge) && unseen[file] && strings.HasPrefix(why, ", which neither")
 		for name := range o.files { // An edge is listed for only one file of a directory, or for that itself.
 			dir := filepath.Dir(name)
@@ -311,7 +313,8 @@ func checkNothingIsLeftToDo(u user, p *project, built, ninjaAgain outcome, who i
 	write(u.t, filepath.Join(p.root, "src/notes/readme"), file{mode: 0o644}, replaced)
 	switch who {
 	case 1:
-		if again := u.ninja(p); again.code != 0 || !slices.Equal(again.edges(), ninjaAgain.edges()) {
+		again := u.ninja(p) // A command that leaves its old output alone stays due, also after ninja.
+		if again.code != 0 || !slices.Equal(again.edges(), ninjaAgain.edges()) && !slices.Equal(again.edges(), built.next) {
 			u.t.Fatalf("with no edit after Quarry, ninja ran %q, but after itself %q\n%s", again.edges(), ninjaAgain.edges(), again.output)
 		}
 	case 2:
