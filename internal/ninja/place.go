@@ -72,7 +72,7 @@ func (b *build) stage(a *attempt, files []file) {
 // replace puts a step's files where the command would have written them, had ninja run it.
 func (b *build) replace(t *task, a *attempt, files []file) error {
 	before, r := b.outputTimes(t), a.record
-	if err := b.swapOut(t, b.spared(t, files)); err != nil {
+	if err := b.keepEdits(t, files); err != nil {
 		return err
 	}
 	if err := b.logs.Forget(t.outputNames()...); err != nil {
@@ -100,16 +100,30 @@ func (b *build) replace(t *task, a *attempt, files []file) error {
 	return nil
 }
 
-// spared returns the files that a step replaces, of which ninja's run would keep some bytes, and that no record has.
-func (b *build) spared(t *task, files []file) (ids []disk.ID) {
-	for _, name := range t.job.Spares {
-		id := b.locate(name)
-		if w := t.record.Write(id); b.files.Stat(id).Size > 0 && (w == nil || w.After != b.files.Sign(id, disk.Bytes)) &&
-			slices.ContainsFunc(files, func(f file) bool { return f.id == id && f.node != b.files.Node(id) }) {
-			ids = append(ids, id)
+// keepEdits copies the files that a step is about to replace, and that ninja might leave: it heeds a header that an
+// edge writes undeclared only in its next build. Where the command spares old bytes, only a record vouches for them.
+func (b *build) keepEdits(t *task, files []file) error {
+	var edits []disk.ID
+	for _, f := range files {
+		stat, w := b.files.Stat(f.id), t.record.Write(f.id)
+		if !stat.IsRegular() || stat.Size == 0 || b.files.Node(f.id) == f.node ||
+			w != nil && w.After == b.files.Sign(f.id, disk.Bytes) {
+			continue
+		}
+		isSpared := func(name string) bool { return b.locate(name) == f.id }
+		if slices.ContainsFunc(t.job.Spares, isSpared) || w != nil && !b.ranElsewhere(t) && !b.isUnedited(t, f.id) {
+			edits = append(edits, f.id)
 		}
 	}
-	return ids
+	if edits == nil {
+		return nil
+	}
+	kept, err := b.newKeepingDir(t)
+	if err != nil {
+		return err
+	}
+	b.noteOnce("outputs that may have been edited are kept in " + b.runner.Path(replacedDir))
+	return b.keepCopies(edits, kept)
 }
 
 // put makes a file appear whole.

@@ -14,6 +14,7 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -138,14 +139,10 @@ func (b *build) swap(t *task, a *attempt, differing []*state.Write) error {
 	if err != nil {
 		return err
 	}
-	for ; len(b.atRisk) > 0; b.atRisk = b.atRisk[1:] {
-		name := b.files.Path(b.atRisk[0])
-		if to := kept + name[len(b.runner.Dir):]; !disk.StatOf(to).Exists() {
-			if err := cmp.Or(os.MkdirAll(path.Dir(to), 0o777), copyFile(name, to)); err != nil {
-				return fmt.Errorf("keep %s: %w", name, err)
-			}
-		}
+	if err := b.keepCopies(b.atRisk, kept); err != nil {
+		return err
 	}
+	b.atRisk = nil
 	for _, w := range differing { // each directory before its files
 		if err := b.exchange(w, a.staged[w.File], kept); err != nil {
 			return fmt.Errorf("replace %s, a stale file of %s: %w", b.files.Path(w.File), t.name, err)
@@ -158,14 +155,24 @@ func (b *build) swap(t *task, a *attempt, differing []*state.Write) error {
 	return nil
 }
 
-// swapOutEdits takes away the edited outputs of a task that --redo is about to run, which could else build on them.
-func (b *build) swapOutEdits(t *task) error {
-	return b.swapOut(t, slices.DeleteFunc(slices.Clone(t.outputs), func(id disk.ID) bool {
-		return !b.made(t, id) || b.files.Stat(id).IsDir() || b.isUnedited(t, id) || b.isTracked(id)
-	}))
+// keepCopies keeps a file outside the build directory under its whole path.
+func (b *build) keepCopies(files []disk.ID, kept string) error {
+	for _, id := range files {
+		name := b.files.Path(id)
+		if to := path.Join(kept, strings.TrimPrefix(name, b.runner.Dir+"/")); !disk.StatOf(to).Exists() {
+			if err := cmp.Or(os.MkdirAll(path.Dir(to), 0o777), copyFile(name, to)); err != nil {
+				return fmt.Errorf("keep %s: %w", name, err)
+			}
+		}
+	}
+	return nil
 }
 
-func (b *build) swapOut(t *task, edits []disk.ID) error {
+// swapOutEdits takes away the edited outputs of a task that --redo is about to run, which could else build on them.
+func (b *build) swapOutEdits(t *task) error {
+	edits := slices.DeleteFunc(slices.Clone(t.outputs), func(id disk.ID) bool {
+		return !b.made(t, id) || b.files.Stat(id).IsDir() || b.isUnedited(t, id) || b.isTracked(id)
+	})
 	if len(edits) == 0 {
 		return nil
 	}
@@ -175,12 +182,10 @@ func (b *build) swapOut(t *task, edits []disk.ID) error {
 		return err
 	}
 	for _, id := range edits {
-		isEdited := !b.isUnedited(t, id)
 		if err := b.exchange(&state.Write{File: id}, "", kept); err != nil {
 			return fmt.Errorf("keep %s, an edited file of %s: %w", b.files.Path(id), t.name, err)
-		} else if isEdited {
-			b.report.Note(b.files.Path(id) + " had been edited, and is kept in " + kept)
 		}
+		b.report.Note(b.files.Path(id) + " had been edited, and is kept in " + kept)
 	}
 	return nil
 }

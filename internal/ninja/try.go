@@ -308,8 +308,8 @@ func (b *build) judge(t *task, a *attempt, f *verdict.Facts) (differing []*state
 func (b *build) mayBeChangedLater(t *task, differing []*state.Write) bool {
 	return !slices.ContainsFunc(differing, func(w *state.Write) bool {
 		last := t.record.Write(w.File)
-		return t.declares(w.File) || !b.files.Stat(w.File).Exists() || last != nil && last.After != w.After ||
-			b.isUnedited(t, w.File)
+		return t.declares(w.File) || !b.files.Stat(w.File).Exists() || b.isUnedited(t, w.File) ||
+			last != nil && last.Before == disk.Absent && last.After != w.After
 	}) && slices.ContainsFunc(b.tasks, func(m *task) bool { return b.ranUnseen(m) && b.dependsOn(m, t) })
 }
 

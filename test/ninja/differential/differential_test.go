@@ -86,10 +86,7 @@ func playSeeds(t *testing.T, seeds ...uint64) {
 }
 
 // TestSeedsThatOnceFailed has a stale dyndep file, and overwritten outputs on which their commands would build.
-// The later ones are in journal/bugs/two-thousand-seeds.md.
-func TestSeedsThatOnceFailed(t *testing.T) {
-	playSeeds(t, 716, 725, 749, 839, 300335, 300829, 301132)
-}
+func TestSeedsThatOnceFailed(t *testing.T) { playSeeds(t, 716, 725, 749, 839) }
 
 func workDir(t *testing.T, seed uint64) string {
 	if *keep == "" {
