@@ -52,8 +52,9 @@ type Result struct {
 	Failure       *step.Failure
 	LaterFailures []*step.Failure // if it kept going
 	Progress      Progress
-	Matches       content.Ref  // a durable reuse.MatchList, if a workspace step took another identity's entry
-	Audits        []step.Audit // if it succeeded
+	Images        map[string]content.Digest // by platform, as it last heard of them
+	Matches       content.Ref               // a durable reuse.MatchList, if a workspace step took another identity's entry
+	Audits        []step.Audit              // if it succeeded
 	// GaveUp says that its last failure is only that this World could not use the cache. Another may.
 	GaveUp bool
 	// Lapsed, if not empty, says that the build has not ended. It must start again without these entries.
@@ -125,7 +126,7 @@ func NewBuild(request Request, memo *Memo, world World) *Build {
 func (b *Build) Run(ctx context.Context) (Result, error) {
 	defer b.graph.Close()
 	err := b.runToEnd(ctx)
-	result := Result{}
+	result := Result{Images: b.request.Images}
 	if err == nil {
 		result.Matches, err = b.storeMatches(ctx)
 	}
@@ -372,6 +373,7 @@ func (b *Build) await(ctx context.Context, stated bool) error {
 		}
 	}
 	if news.Images != nil {
+		b.request.Images = news.Images
 		b.graph.SetImages(news.Images)
 	}
 	return nil

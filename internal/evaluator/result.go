@@ -1,6 +1,9 @@
 package evaluator
 
 import (
+	"maps"
+	"slices"
+
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrylabs/quarry/internal/wire"
@@ -13,6 +16,10 @@ func (r Result) Wire() *wire.BuildResult {
 	}
 	for _, later := range r.LaterFailures {
 		result.LaterFailures = append(result.LaterFailures, wire.FromFailure(later))
+	}
+	for _, platform := range slices.Sorted(maps.Keys(r.Images)) {
+		image := r.Images[platform]
+		result.Images = append(result.Images, &wire.PlatformImage{Platform: platform, Image: image[:]})
 	}
 	if proto.Size(result) > wire.MaxResultBytes {
 		result.Outputs, result.Failure, result.LaterFailures = nil, wire.FromFailure(wire.ResultTooLarge()), nil

@@ -863,6 +863,8 @@ type BuildResult struct {
 	Progress      *Progress              `protobuf:"bytes,3,opt,name=progress,proto3" json:"progress,omitempty"`
 	Matches       *Ref                   `protobuf:"bytes,4,opt,name=matches,proto3" json:"matches,omitempty"`                                   // the entries that workspace steps took in place of a run, if any did
 	LaterFailures []*Failure             `protobuf:"bytes,90,rep,name=later_failures,json=laterFailures,proto3" json:"later_failures,omitempty"` // of a build that kept going
+	// Those that the evaluation used. The ledger moves them to the build's record, which a restart may just have changed.
+	Images        []*PlatformImage `protobuf:"bytes,5,rep,name=images,proto3" json:"images,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -928,6 +930,13 @@ func (x *BuildResult) GetMatches() *Ref {
 func (x *BuildResult) GetLaterFailures() []*Failure {
 	if x != nil {
 		return x.LaterFailures
+	}
+	return nil
+}
+
+func (x *BuildResult) GetImages() []*PlatformImage {
+	if x != nil {
+		return x.Images
 	}
 	return nil
 }
@@ -1314,13 +1323,14 @@ const file_common_proto_rawDesc = "" +
 	"keep_going\x18Z \x01(\bR\tkeepGoing\x120\n" +
 	"\bpriority\x18\x8c\x01 \x01(\x0e2\x13.quarry.v1.PriorityR\bpriority\x12\x1d\n" +
 	"\tsupersede\x18\x8d\x01 \x01(\fR\tsupersedeB\t\n" +
-	"\a_target\"\x81\x02\n" +
+	"\a_target\"\xb3\x02\n" +
 	"\vBuildResult\x12.\n" +
 	"\aoutputs\x18\x01 \x03(\v2\x14.quarry.v1.NamedNodeR\aoutputs\x12,\n" +
 	"\afailure\x18\x02 \x01(\v2\x12.quarry.v1.FailureR\afailure\x12/\n" +
 	"\bprogress\x18\x03 \x01(\v2\x13.quarry.v1.ProgressR\bprogress\x12(\n" +
 	"\amatches\x18\x04 \x01(\v2\x0e.quarry.v1.RefR\amatches\x129\n" +
-	"\x0elater_failures\x18Z \x03(\v2\x12.quarry.v1.FailureR\rlaterFailures\"j\n" +
+	"\x0elater_failures\x18Z \x03(\v2\x12.quarry.v1.FailureR\rlaterFailures\x120\n" +
+	"\x06images\x18\x05 \x03(\v2\x18.quarry.v1.PlatformImageR\x06images\"j\n" +
 	"\bProgress\x12\x14\n" +
 	"\x05total\x18\x01 \x01(\x03R\x05total\x12\x10\n" +
 	"\x03ran\x18\x02 \x01(\x03R\x03ran\x12\x16\n" +
@@ -1400,17 +1410,18 @@ var file_common_proto_depIdxs = []int32{
 	11, // 13: quarry.v1.BuildResult.progress:type_name -> quarry.v1.Progress
 	1,  // 14: quarry.v1.BuildResult.matches:type_name -> quarry.v1.Ref
 	4,  // 15: quarry.v1.BuildResult.later_failures:type_name -> quarry.v1.Failure
-	9,  // 16: quarry.v1.Build.request:type_name -> quarry.v1.BuildRequest
-	12, // 17: quarry.v1.Build.images:type_name -> quarry.v1.PlatformImage
-	10, // 18: quarry.v1.Build.result:type_name -> quarry.v1.BuildResult
-	1,  // 19: quarry.v1.Build.timeline:type_name -> quarry.v1.Ref
-	1,  // 20: quarry.v1.Build.listing:type_name -> quarry.v1.Ref
-	8,  // 21: quarry.v1.Build.differences:type_name -> quarry.v1.Difference
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	12, // 16: quarry.v1.BuildResult.images:type_name -> quarry.v1.PlatformImage
+	9,  // 17: quarry.v1.Build.request:type_name -> quarry.v1.BuildRequest
+	12, // 18: quarry.v1.Build.images:type_name -> quarry.v1.PlatformImage
+	10, // 19: quarry.v1.Build.result:type_name -> quarry.v1.BuildResult
+	1,  // 20: quarry.v1.Build.timeline:type_name -> quarry.v1.Ref
+	1,  // 21: quarry.v1.Build.listing:type_name -> quarry.v1.Ref
+	8,  // 22: quarry.v1.Build.differences:type_name -> quarry.v1.Difference
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_common_proto_init() }

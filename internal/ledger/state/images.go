@@ -57,3 +57,14 @@ func (a *application) restart(fact *wire.BuildRestarted) Outcome {
 	outcome.Build, outcome.Image = build, image
 	return outcome
 }
+
+// keepImagesOfResult undoes a restart that came too late for the evaluation, since questions go by the record.
+func keepImagesOfResult(build *wire.Build) {
+	for _, image := range build.GetResult().GetImages() {
+		if place, has := findImage(build, image.GetPlatform()); has {
+			build.Images[place] = image
+		}
+	}
+	build.Result = proto.CloneOf(build.GetResult())
+	build.Result.Images = nil
+}

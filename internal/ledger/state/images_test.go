@@ -35,3 +35,22 @@ func TestARestartMovesOneUnfinishedBuildToTheCurrentImage(t *testing.T) {
 		}
 	})
 }
+
+func TestABuildThatEndsAsItIsRestartedKeepsTheImageOfItsResult(t *testing.T) {
+	ended := finished("build", "")
+	old := image("linux", "old").GetPlatformImage()
+	ended.GetBuildFinished().Result = &wire.BuildResult{Images: []*wire.PlatformImage{old}}
+	restarted := &wire.BuildRestarted{Id: "build", Platform: "linux"}
+	play(t, []turn{
+		{image("linux", "old"), Recorded},
+		{accepted("build", "ada"), Recorded},
+		{image("linux", "new"), Recorded},
+		{&wire.Fact{Kind: &wire.Fact_BuildRestarted{BuildRestarted: restarted}}, Recorded},
+		{ended, Recorded},
+	}, func(t *testing.T, s *State, _ []Outcome) {
+		build, err := s.Build("build")
+		if err != nil || string(build.GetImages()[0].GetImage()) != "old" || build.GetResult().GetImages() != nil {
+			t.Errorf("got %v, %v", build, err)
+		}
+	})
+}

@@ -161,6 +161,7 @@ func (a *application) finish(fact *wire.BuildFinished) Outcome {
 	if build.Result == nil {
 		build.Result = &wire.BuildResult{}
 	}
+	keepImagesOfResult(build)
 	if failForDifferences(build); build.GetResult().GetFailure() == nil {
 		a.dropReruns(build)
 	}
