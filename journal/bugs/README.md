@@ -99,6 +99,7 @@ Those that are still open are the [known issues](../../docs/known-issues.md). De
 | bug | cause or cure |
 | --- | --- |
 | [One flipped bit lost accepted builds](ledger-rot.md) | Pebble took rot for a torn write, so a watermark now says what was durable. |
+| [A build's record named an image that its result was not of](restart-after-the-result.md) | A restart crossed the result, so a result now names its images. |
 | [A second founding](single-permit.md) | The permit left the nodes' files for the operator's directory, and a ledger with builds never gives way. |
 | [The two guards of the one exception](answers-without-witnesses.md) | Witnesses cut the 50 s short for answers that they had missed, and a fork could raise no alarm. |
 | [Rot on the leader made `wait` exit with 1](store-errors.md) | A store's error reached the client as an answer. |
