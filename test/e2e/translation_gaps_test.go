@@ -23,6 +23,14 @@ func TestTranslationTellsEqualHeadersApart(t *testing.T) {
 			files: names{"p/a.c": "int a[] = {\n#import \"a.h\"\n%:im\\\nport <b c.h>\n};\n"},
 			edges: chain("cp ../a.h 'b c.h'") + listed,
 		},
+		"name that reads as two others": {
+			files: names{"p/a.c": "int a[] = {\n#include \"a.h b.h\"\n};\n", "p/a.h b.h": both},
+			edges: copied + listed,
+		},
+		"last of a long list": {
+			files: names{"p/a.c": "#include <stdio.h>\nint a[] = {\n#include \"c.h\"\n};\n", "p/c.h": both},
+			edges: copied + compile + "-I. -MD -MP -MF a.d",
+		},
 		"first run fails": {
 			files: names{"p/a.c": "int a[] = {\n" + both + "};\n_Static_assert(sizeof a > sizeof *a, \"\");\n"},
 			edges: copied + listed,

@@ -38,12 +38,20 @@ execute() {
 	%[2]s
 	exec "$@"
 }
+# This succeeds if the program must look closer, as at a name with an escape.
+# read makes a system call for each byte, so sed takes over if the first rule is long.
 list() {
-	local IFS=' :\
-' files="$(PATH=/usr/bin:/bin exec cat)"
+	local line rule=
+	while read -r line || return; rule="$rule ${line%% \\}"; [ "${line%% \\}" != "$line" ]; do
+		[ ${#rule} -lt 512 ] && continue
+		rule="$rule $(LC_ALL=C command -p sed -e 's/ \\$//' -e t -e q)" || return 0
+		break
+	done
+	case $rule in *[\\$]*) return 0 ;; esac
 	set -f
-	set -- ${files#*:}
-	LC_ALL=C command -p grep -aqsE %[5]s -- /dev/null $*
+	set -- $rule
+	shift
+	LC_ALL=C command -p grep -aqsE %[5]s -- /dev/null "$@"
 	[ $? != 1 ]
 }
 retime() (
