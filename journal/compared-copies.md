@@ -29,7 +29,7 @@ After a run, the builder moves the inputs to the cell's attic, which steps canno
 A file or directory comes down only if its bytes, mode, links, size, blocks, times, flags, attributes and listing are those of a new copy. All else is written anew.
 Bytes are compared with the blob's own, since a step could forge the packs' checksum. The tmpfs is `noatime`, or reading would spoil every copy.
 
-`TestNoChangeToACopyReachesTheNextStep` makes 31 kinds of change, most with the times put back.
+`TestNoChangeToACopyReachesTheNextStep` makes 35 kinds of change, most with the times put back. [Four of them](bugs/past-a-copys-end.md) passed at first.
 
 Guarded and unguarded builders have one bound again: 1,024 entries and 8 MiB.
 

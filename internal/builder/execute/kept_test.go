@@ -17,26 +17,35 @@ func keptTree() files {
 }
 
 // inspect prints all that a step can learn of keptTree, but for inode numbers and times of change.
+// A mapping shows a file's last page whole.
 var inspect = fmt.Sprintf(`{ find tool d -printf '%%p %%y %%m %%U:%%G %%n %%s %%b %%A@ %%T@ %%l\n'
 	find tool d -type f | xargs cksum
-	find tool d ! -type l | perl -lne 'open F, "<", $_; $flags = "0" x 8; ioctl F, %d, $flags;
-		print unpack("H8", $flags), " ", syscall(%d, $_, 0, 0)'; } >out`, unix.FS_IOC_GETFLAGS, unix.SYS_LISTXATTR)
+	find tool d ! -type l | perl -lne 'open F, "<", $_; $flags = $hint = "0" x 8;
+		ioctl F, %d, $flags; fcntl F, %d, $hint;
+		print unpack("H8", $flags), unpack("H8", $hint), " ", syscall(%d, $_, 0, 0), " ", -f && sysseek F, 0, %d'
+	perl -e 'open F, "<", "d/a";
+		print unpack "P4096", pack "Q", syscall(%d, 0, 4096, 1, 1, fileno F, 0)' | cksum; } >out`,
+	unix.FS_IOC_GETFLAGS, unix.F_GET_RW_HINT, unix.SYS_LISTXATTR, unix.SEEK_HOLE, unix.SYS_MMAP)
 
 func TestNoChangeToACopyReachesTheNextStep(t *testing.T) {
 	const hide = "; find d tool -exec touch -h -d @946684800 {} + || true"
 	attribute := fmt.Sprintf(`perl -e 'syscall(%d, $ARGV[0], $n = "user.x", $v = "v", 1, 0)' `, unix.SYS_SETXATTR)
 	flag := fmt.Sprintf(`perl -e 'open F, "<", shift; ioctl F, %d, $f = pack "L", 64' `, unix.FS_IOC_SETFLAGS)
 	// A tmpfs moves no time for a write to a mapped page that was read first.
-	mapped := fmt.Sprintf(`echo o | perl -e 'open F, "+<", "tool" or die; $at = syscall(%d, 0, 102400, 3, 1, fileno F, 0);
-		$x = unpack "P102400", pack "Q", $at; syscall(%d, 0, $at + 102399, 1) == 1 or die'`, unix.SYS_MMAP, unix.SYS_READ)
+	mapped := fmt.Sprintf(`echo o | perl -e 'open F, "+<", shift or die; $n = 0 + shift;
+		$at = syscall(%d, 0, $n, 3, 1, fileno F, 0); $x = unpack "P$n", pack "Q", $at;
+		syscall(%d, 0, $at + $n - 1, 1) == 1 or die' `, unix.SYS_MMAP, unix.SYS_READ)
+	hint := fmt.Sprintf(`perl -e 'open F, "<", "d/a"; fcntl F, %d, $h = pack "Q", 3'`, unix.F_SET_RW_HINT)
+	const punch = "fallocate -p -l 8192 d/zeros"
 	changes := []string{
-		"cat d/a", "touch -a d/a", "touch -m d/a", "touch -a d/e", "touch -m d/e", "touch -h d/link", mapped,
+		"cat d/a", "touch -a d/a", "touch -m d/a", "touch -a d/e", "touch -m d/e", "touch -h d/link",
 		"printf eno 1<>d/a" + hide, "echo >>d/a" + hide, ": >d/a" + hide, "chmod +x d/a", "chmod 0 d/a", "chmod 0 d/e",
 		"chmod g+s d", "ln d/a d/e/other" + hide, "ln -f d/a d/b" + hide, "rm d/e/c" + hide, ": >d/hollow/f" + hide,
 		"mv d/e/g x; mv x d/e/g" + hide, "mv d/a d/x; mv d/b d/a; mv d/x d/b" + hide, "ln -sfn b d/link" + hide,
 		"mv d/e d/f; ln -s f d/e" + hide, "mv d/e/c d/c; ln -s ../c d/e/c" + hide, "rm d/a; mkfifo d/a" + hide,
 		"rm d/link; printf a >d/link" + hide, "rm -r d; ln -s / d", "rm tool; mkdir tool" + hide,
-		"fallocate -p -l 8192 d/zeros" + hide, attribute + "d/a", attribute + "d/e", flag + "d/a", flag + "d/e",
+		attribute + "d/a", attribute + "d/e", flag + "d/a", flag + "d/e", hint, mapped + "tool 102400", mapped + "d/a 4",
+		punch + hide, punch + "; fallocate -l 8192 d/zeros" + hide, punch + "; fallocate -n -o 16K -l 8K d/zeros" + hide,
 	}
 	inEachMode(t, func(t *testing.T, m mode) {
 		r := m.newRig(t, 1<<30)

@@ -14,6 +14,8 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"syscall"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -82,7 +84,15 @@ var buffers = sync.Pool{New: func() any { return new(buffer) }}
 
 // isAsNew reports whether parent holds that entry just as write would make it. A directory has its tree.
 func (w writer) isAsNew(ctx context.Context, parent int, entry content.Entry, tree *trees.Tree) bool {
-	fd, err := unix.Openat(parent, entry.Name, unix.O_NOFOLLOW|unix.O_NONBLOCK|unix.O_CLOEXEC, 0)
+	flags := unix.O_NOFOLLOW | unix.O_NONBLOCK | unix.O_CLOEXEC
+	if tree == nil {
+		flags |= unix.O_RDWR
+	}
+	if entry.Executable { // as in writeFile
+		syscall.ForkLock.RLock()
+		defer syscall.ForkLock.RUnlock()
+	}
+	fd, err := unix.Openat(parent, entry.Name, flags, 0)
 	if err != nil { // as for any link, which is soon made again
 		return false
 	}
@@ -90,7 +100,7 @@ func (w writer) isAsNew(ctx context.Context, parent int, entry content.Entry, tr
 	if entry.Kind == content.KindLink || !hasNewAttributes(fd, entry.Node) {
 		return false
 	} else if tree == nil {
-		return w.hasBytes(ctx, fd, entry.Ref)
+		return w.hasBytes(ctx, fd, entry.Ref) && clearsTail(fd, entry.Size)
 	} else if !lists(fd, tree.Entries) {
 		return false
 	}
@@ -117,7 +127,17 @@ func hasNewAttributes(fd int, node content.Node) bool {
 	// An older tmpfs has no flags or extended attributes.
 	flags, _ := unix.IoctlGetUint32(fd, unix.FS_IOC_GETFLAGS)
 	names, _ := unix.Flistxattr(fd, nil)
-	return flags == 0 && names <= 0
+	var hint uint64
+	_, _, _ = unix.RawSyscall(unix.SYS_FCNTL, uintptr(fd), unix.F_GET_RW_HINT, uintptr(unsafe.Pointer(&hint)))
+	return flags == 0 && names <= 0 && hint == 0
+}
+
+// clearsTail zeroes the rest of a file's last page, which no read shows, though a mapping can write and read it.
+// It fails for a file with a hole, which a page that was only reserved is too.
+func clearsTail(fd int, size int64) bool {
+	hole, _ := unix.Seek(fd, 0, unix.SEEK_HOLE) // an empty file gives -1
+	return max(hole, 0) == size && unix.Ftruncate(fd, size) == nil &&
+		unix.UtimesNanoAt(fd, "", fixedTimes, unix.AT_EMPTY_PATH) == nil
 }
 
 // lists demands the order of the names too. On a kernel that lists the oldest first, directories are always made anew.

@@ -102,8 +102,9 @@ func (w writer) writeEntry(ctx context.Context, to, from opened, i int) error {
 	entry, tree := to.tree.Entries[i], to.tree.Children[i]
 	had, old, _ := from.tree.Child(entry.Name)
 	switch {
-	case had == entry.Node && (!w.doubts || w.isAsNew(ctx, from.fd, entry, tree)):
-		return os.NewSyscallError("rename", unix.Renameat(from.fd, entry.Name, to.fd, entry.Name))
+	case had == entry.Node && (!w.doubts || w.isAsNew(ctx, from.fd, entry, tree)) &&
+		unix.Renameat(from.fd, entry.Name, to.fd, entry.Name) == nil: // a step may have left its directory read-only
+		return nil
 	case entry.Kind == content.KindDirectory:
 		if err := unix.Mkdirat(to.fd, entry.Name, modeOf(entry.Node)); err != nil {
 			return os.NewSyscallError("mkdir", err)

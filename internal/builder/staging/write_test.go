@@ -1,0 +1,43 @@
+package staging
+
+import (
+	"errors"
+	"os"
+	"runtime"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/quarrylabs/quarry/internal/builder/blobs"
+	"github.com/quarrylabs/quarry/internal/builder/priority"
+	"github.com/quarrylabs/quarry/internal/builder/trees"
+	"github.com/quarrylabs/quarry/internal/content/contenttest"
+)
+
+func TestACopyInADirectoryThatWasLeftReadOnlyIsMadeAgain(t *testing.T) {
+	store, tree := &contenttest.Store{}, treeOf(t, "a")
+	store.Put([]byte("a"))
+	cache, err := blobs.New(t.TempDir(), store, 1<<20)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer cache.Close()
+	stager := &Stager{Config: Config{Blobs: cache, Turns: priority.NewQueue(1)}, models: newModels()}
+	w := writer{Stager: stager, uid: -1, gid: -1}
+	old, want := copied{t.TempDir(), tree}, copied{t.TempDir(), tree}
+	defer discard(old.dir)
+	err = errors.Join(w.copy(t.Context(), old, copied{tree: trees.Empty}, nil), os.Chmod(old.dir, 0o555))
+	if err != nil {
+		t.Fatal(err)
+	}
+	done := make(chan error)
+	go func() {
+		runtime.LockOSThread() // so the thread ends too
+		err := unix.Capset(&unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3}, &new([2]unix.CapUserData)[0])
+		done <- errors.Join(err, w.copy(t.Context(), want, old, nil))
+	}()
+	err = <-done
+	if data, _ := os.ReadFile(want.dir + "/a"); err != nil || string(data) != "a" {
+		t.Errorf("got %q, %v", data, err)
+	}
+}
