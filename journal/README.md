@@ -34,6 +34,7 @@ and a decision that a later one has overturned is marked **superseded**.
 | [Many cold builds at once](cold-storm.md) | The leader remembers which steps are absent, and large builds give up their timings. Its memory halved. |
 | [Cheap waiting builds, and storms](waiting-builds.md) | A waiting build holds no page. Scattered edits cost a third as much. Its following and its windows are **superseded** by [stating all wants](stating-wants.md). |
 | [Pages that differ only in their sources](page-variants.md) | Such a page shares the bytes and the index of an earlier one. |
+| [Restarting with 2,000 builds in flight](restarting-with-many-builds.md) | Builds that started together pushed each other's pages out. It now takes about half the CPU. |
 | [Every build states all its wants](stating-wants.md) | A want takes about 100 bytes, so no build follows another or holds wants back. A rebuild wants its longest steps first. |
 | [Wants before the walk](leads.md) | A build walks first towards what has changed, or takes longest. An edit's first want leaves after 1 ms, down from 24 to 38. |
 | [Starved clusters](starved-clusters.md) | Overload looked like a dead or slow builder, and steps ran twice. Signs of overload now lengthen the patience. See also [starved builders](bugs/starved-builders.md). |

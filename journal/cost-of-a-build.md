@@ -1,6 +1,6 @@
 # What one more build costs
 
-Figures are from three cores of a busy machine, with a fifth of the monorepo: 8,000 steps and 9,310 files. Trust only the counts and CPU times. Nothing here was run at full size.
+Figures are from three cores of a busy machine, with a fifth of the monorepo: 8,000 steps and 9,310 files. Trust only the counts and CPU times. Only the last three sections are of full size.
 
 ## Round trips
 
@@ -75,3 +75,46 @@ It keeps that one build's blobs for one period more. A build is used only once, 
 Still slow are a build within the second before the scheduler looks (203 ms in that run), the first after a restart or a period without builds, and that of another project.
 
 **Wrong guess.** That the evaluator was all of it. Two fifths were the client's questions, hence the suggestion.
+
+## One edit on an idle cluster, from acceptance on
+
+This is at full size, on five cores: medians of 11 edits to the source that `load main` edits, in ms, while the machine was calm. When it was busy, each row took about half as long again.
+
+| stage | before | after | floor |
+| --- | --- | --- | --- |
+| acceptance, and evaluating up to configure | 1.7 | 1.7 | 0.5: one sync |
+| staging five steps | 15 | 13 | 2 |
+| sealing and storing configure's 14 MB | 14 | 13 | 3: read and compare the text, and one sync |
+| evaluating up to the edited step's want | 16 | 1.5 | 0.5: two fetches |
+| evaluating the later hops | 0.6 | 0.9 | 0 |
+| storing four results | 5.6 | 6.1 | 2 |
+| recording five results | 6.9 | 7.4 | 2.5 |
+
+**The walk.** The edited step was found at once, but its want waited until the recipe's other output had been walked. Most sources lie below that other output, so edits at random did not show it. Now each output's first step pauses while there are leads.
+
+**Sealing.** Reading the file and comparing it with the remembered sections now use several cores, and an unchanged section shares its locals.
+`BenchmarkSealNextCommit`, which reads no file, went from 9.6, 11.1 and 11.9 ms to 8.8, 10.0 and 9.6. I had expected 5 ms, but the busy machine's memory seems to be the bound.
+Reading, comparing and looking up directories still take about 3 ms each. Using the file's buffer again would spare the collector, and was rejected: one string that still pointed into it would make a wrong recipe.
+
+A rehearsal no longer lists the build's steps, which was two thirds of it.
+
+## The schedulers' budget at capacity
+
+40 builds and 36,000 steps a second leave a scheduler of 8 cores 200 ms for a build, or 220 µs for a step. Each of its loops has an eighth of that.
+One run on five busy cores had 1,000 builders that start no process, and 100 listed builds of 39,000 steps at 3.4 a second, with two edits to a core header. By arithmetic about 80,000 steps ran, for 690,000 wants.
+
+| part | ms a build, beyond idling | builds a second that fill it |
+| --- | --- | --- |
+| the leader, which idles at 0.3 cores | 175 | 44 |
+| its loop | 35 | 28 |
+| the ledger's loop | 20 | 50 |
+| each of two followers | 110 | 70 |
+
+So the leader's loop is the first bound. Encoding results, an eighth of it, has since been moved off it. Each part batches more as it fills, which these figures leave out, as they do real reports and a large trace.
+A client that waits costs the leader another 0.4 ms a second, and storing timelines 2 µs a want.
+
+## A flat directory
+
+`load flat` cost the builders 3.7 ms a step at 4,000 steps and 7.1 at 16,000, and the schedulers 0.5 and 0.7. That is 0.29 and 0.016 µs for each pair of step and file.
+It must stay quadratic, since each identity hashes its own directory from the added name on, and the schedulers are at that floor.
+A builder also copies the entries, sums them, looks each up in its cache, and compares them with the last view. A tree that knew its base would spare it those, and was not built.
