@@ -4,7 +4,6 @@ package ninja
 
 import (
 	"fmt"
-	"os"
 	"path"
 	"slices"
 	"strings"
@@ -15,7 +14,6 @@ import (
 	"github.com/quarrylabs/quarry/internal/ninja/predict"
 	"github.com/quarrylabs/quarry/internal/ninja/snapshot"
 	"github.com/quarrylabs/quarry/internal/ninja/state"
-	"github.com/quarrylabs/quarry/internal/step"
 )
 
 // pinMapped ties to this checkout each offer whose map of /x/w could also rewrite /x/w-sdk. It then neither gives
@@ -40,31 +38,17 @@ func (b *build) pinMapped(offers []*offer, base *snapshot.Snapshot) {
 // verifyMove judges a result that may have been made in another checkout.
 func (v *verifier) verifyMove(o *offer, r *state.Record) error {
 	maps, links := slices.ContainsFunc(o.job.Calls, command.Call.MapsPaths), o.job.Links()
+	spellings := v.translator.Workspace.Spellings()
 	for _, look := range r.Found {
 		if links && v.placesSections(look.File) {
 			return fmt.Errorf("%s is a linker script, whose patterns may match the checkout's path", v.files.Path(look.File))
 		}
 		// As in #line. A step that had met that here would have been tied to this checkout.
-		if maps && v.namesCheckout(look.File) {
+		if maps && v.textHas(look.File, v.naming, spellings.HeldBy) {
 			return fmt.Errorf("%s names a path that is mapped only in this checkout", v.files.Path(look.File))
 		}
 	}
 	return nil
-}
-
-// namesCheckout reports whether a file spells a mount. It spares the system's files and the tools.
-func (v *verifier) namesCheckout(id disk.ID) bool {
-	node := v.files.Node(id)
-	names, known := v.naming[node.Digest]
-	if known || node.Kind != content.KindFile {
-		return names
-	}
-	if name := v.files.Path(id); v.inProject(id) || !step.Within(name, "/usr") && !node.Executable {
-		text, err := os.ReadFile(name)
-		names = err != nil || v.translator.Workspace.Spellings().HeldBy(text)
-	}
-	v.naming[node.Digest] = names
-	return names
 }
 
 // placesSections finds the scripts that a link meets without -T, among its inputs.

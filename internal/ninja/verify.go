@@ -313,7 +313,7 @@ func (v *verifier) verifyFiles(o *offer, r *state.Record) error {
 		if node.Kind != content.KindFile || node.Size == 0 {
 			continue
 		}
-		if v.comparesTimes(look.File, node) {
+		if v.textHas(look.File, v.timing, comparesTimes) {
 			return fmt.Errorf("%s has the compiler compare the times of files", v.files.Path(look.File))
 		}
 		twin, has := v.owners[node.Digest]
@@ -338,18 +338,24 @@ func (v *verifier) verifyFiles(o *offer, r *state.Record) error {
 // dependencyPragmas are two, since a pattern that begins with fixed text is found much faster.
 var dependencyPragmas = []*regexp.Regexp{regexp.MustCompile(`GCC[\s\\]+dependency`), regexp.MustCompile(`clang[\s\\]+dependency`)}
 
-// comparesTimes reports whether a file has "#pragma GCC dependency". It spares the system's files and the tools.
-func (v *verifier) comparesTimes(id disk.ID, node content.Node) bool {
-	compares, known := v.timing[node.Digest]
-	if known {
-		return compares
+// comparesTimes reports whether a text has "#pragma GCC dependency".
+func comparesTimes(text []byte) bool {
+	return slices.ContainsFunc(dependencyPragmas, func(pragma *regexp.Regexp) bool { return pragma.Match(text) })
+}
+
+// textHas searches a file unless the answers have its content. It spares the system's files and the tools.
+func (v *verifier) textHas(id disk.ID, answers map[content.Digest]bool, search func([]byte) bool) bool {
+	node := v.files.Node(id)
+	has, known := answers[node.Digest]
+	if known || node.Kind != content.KindFile {
+		return has
 	}
 	if name := v.files.Path(id); v.inProject(id) || !step.Within(name, "/usr") && !node.Executable {
 		text, err := os.ReadFile(name)
-		compares = err != nil || slices.ContainsFunc(dependencyPragmas, func(pragma *regexp.Regexp) bool { return pragma.Match(text) })
+		has = err != nil || search(text)
 	}
-	v.timing[node.Digest] = compares
-	return compares
+	answers[node.Digest] = has
+	return has
 }
 
 // aboutItself begins the kernel's paths at which the tools that are understood look as they start, whatever their work is.
