@@ -156,6 +156,7 @@ and a decision that a later one has overturned is marked **superseded**.
 | [Translated edges find the clock's times](translation-clock-times.md) | Fixed ticks were wrong unseen, so the times of the entry above are undone. Nine more silent differences are closed. |
 | [Eight rules for the user's disk](ninja-rules.md) | A pure verdict replaces the undo, the warden and the guesses at owners. It **supersedes** the local half of the entries above. |
 | [One id for one `quarry ninja`](ninja-one-id.md) | A label ties its rounds, and the leader joins them in its answers. |
+| [Small builds of `quarry ninja`, and its size](ninja-quick-builds.md) | Twice ninja's time with nothing to do, at 8,000 edges. The aims for an edit and for size are missed. |
 | [A view that can do no harm](ninja-view.md) | An overlay, with Landlock and seccomp for what a read-only mount lets through. |
 | [How the tests judge a build](ninja-oracles.md) | Real runs must be ninja's, outputs those of a fresh directory, and no byte lost. |
 | [A generator that is a hit after an edit](workspace-generators.md) | Sealing is a second step, so CMake is a hit after an edit. |

@@ -1,13 +1,13 @@
 # What 2,000 more seeds and eight real projects found
 
-All are fixed, or end in rule 6 or 7. The seeds were 300001 to 302000.
+All are fixed, or end in rule 6 or 7. Of the seeds 300001 to 302000, 21 failed. After the fixes for those, 3 of 310001 to 312000 did.
 
 | what went wrong | the wrong guess | now |
 | --- | --- | --- |
 | **Lost bytes.** A user added to an archive, or wrote into a stamp. The edge became due, and the cluster's file took its place. Seeds 300437 and 301132. | That ninja's run replaces an output. `ar r` adds to it, and `touch` leaves its bytes. | Such a file is kept in `.quarry/replaced`, unless the edge's record has it. Ninja's log was not enough: it vouched for an edit just after a run. |
 | **Lost bytes.** An edited object became due in mid-build, by an undeclared header. Seed 311348. | That ninja would overwrite it too. It does so one build later. | An edited output that the cluster's replaces is kept. |
 | **A stale file, unlisted.** `cp -n` found its old output after a killed build. Seed 301139. | That an edge whose time in the log is 0 has never run. Quarry writes that 0 just before a run. And that an output which a command leaves alone is what it made. | Any line in the log counts. With none, the edge is unverified. |
-| A needless failure. Two scripts write one undeclared file, and the second ran with no record. The first then seemed to make another file. Seeds 300335, 300829 and six more. | That a file which no record has was edited. | Rule 7. |
+| A needless failure. Two scripts write one undeclared file, and the second ran with no record. The first then seemed to make another file. Seeds 300335, 300829 and others. | That a file which no record has was edited. | Rule 7. |
 | Each project with `CONFIGURE_DEPENDS` had an unverified manifest, as yaml-cpp did. | That CMake needs only its cache to configure again. It first runs `VerifyGlobs.cmake`, which the try had hidden. | That file is a setting. |
 
 These faults were the test's own:
