@@ -244,7 +244,7 @@ func (s *Sandbox) Close() error {
 	defer time.AfterFunc(patience, s.Kill).Stop()
 	s.markClosed()
 	release(s.control)
-	for l := s.takeIdle(nil); l != nil; l = s.takeIdle(nil) {
+	for l := s.takeIdle(true, nil); l != nil; l = s.takeIdle(true, nil) {
 		l.close()
 	}
 	<-s.ended

@@ -31,7 +31,12 @@ func (s *Sandbox) CanOverlay() bool { return !s.diskOnly || s.fuse != nil }
 
 // NewSpace returns an empty Space. One on disk is for a step that Outgrew its memory, and holds its /tmp too.
 // That one takes /dev/fuse, and may give volume.ErrUnsupported.
-func (s *Sandbox) NewSpace(onDisk bool) (*Space, error) { return s.NewPlainSpace(onDisk || s.diskOnly) }
+func (s *Sandbox) NewSpace(onDisk bool) (*Space, error) {
+	if onDisk || s.diskOnly {
+		return s.newVolume()
+	}
+	return s.inMemory(false, nil)
+}
 
 // NewPlainSpace is NewSpace for a run with no Lower, which can be in memory on any kernel.
 func (s *Sandbox) NewPlainSpace(onDisk bool) (*Space, error) {
@@ -42,9 +47,11 @@ func (s *Sandbox) NewPlainSpace(onDisk bool) (*Space, error) {
 }
 
 // NewSpaceBy is NewPlainSpace in memory, in the idle cell whose Attic has the label that ranks highest.
-func (s *Sandbox) NewSpaceBy(rank func(label any) int) (*Space, error) {
-	l := s.takeIdle(rank)
-	for ; l != nil && !l.alive(); l = s.takeIdle(rank) {
+func (s *Sandbox) NewSpaceBy(rank func(label any) int) (*Space, error) { return s.inMemory(true, rank) }
+
+func (s *Sandbox) inMemory(plain bool, rank func(label any) int) (*Space, error) {
+	l := s.takeIdle(plain, rank)
+	for ; l != nil && !l.alive(); l = s.takeIdle(plain, rank) {
 		l.close()
 	}
 	var err error
@@ -167,16 +174,22 @@ func attributesOf(dir string) [5]any {
 	return [5]any{nil, flags, flagsErr, names, namesErr}
 }
 
-// takeIdle prefers, among those of equal rank, the cell that was used last, so that a surplus expires.
-func (s *Sandbox) takeIdle(rank func(label any) int) *line {
+// takeIdle prefers a cell whose last run was as plain as the next, since a change takes an unmount, which waits for
+// every processor. Then it goes by rank, and then takes the cell that was used last, so that a surplus expires.
+func (s *Sandbox) takeIdle(plain bool, rank func(label any) int) *line {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if len(s.idle) == 0 {
 		return nil
 	}
-	best := len(s.idle) - 1
-	for i, highest := 0, 0; rank != nil && i < len(s.idle); i++ {
-		if r := rank(s.idle[i].label); r >= highest {
+	best, highest := len(s.idle)-1, -1
+	for i, l := range slices.Backward(s.idle) {
+		if l.furnished != plain {
+			continue
+		} else if rank == nil {
+			best = i
+			break
+		} else if r := rank(l.label); r > highest {
 			best, highest = i, r
 		}
 	}
