@@ -19,7 +19,7 @@ import (
 const (
 	parallelFetches = 16
 	batchBytes      = 4 << 20
-	streamBytes     = 2 << 20 // a larger blob goes to its pack as it arrives
+	streamBytes     = 512 << 10 // a larger blob goes to its pack as it arrives
 	batchBlobs      = 512
 )
 
