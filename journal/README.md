@@ -119,7 +119,7 @@ and a decision that a later one has overturned is marked **superseded**.
 | [Verifying what a step read](verifying-inputs.md) | A checksum of each input that was opened, taken once it is closed. A long step waits 2 ms for it. Its use of inotify for opens is **superseded** by the next. So is verifying at a close, by [verifying after the run](bugs/late-closes.md). **Superseded** by [packs](packs.md). |
 | [Why the storms got slower](hearing-opens.md) | Listings overflowed inotify's queue, so opens now come through fanotify. A configure step costs its builder 85 ms, down from 455. **Superseded** by [running steps](running-steps.md). |
 | [An urgent step beside a burst](urgent-steps.md) | A builder's work takes turns by niceness, and few sandboxes start at once. A small step waits 0.1 s in place of 1 to 2. |
-| [Starting on free processors](free-processors.md) | Two sandboxes start at once, and beside small builds only while the run queue is short. Beside a rebuild, those added 0.4 s in place of 1.6, and it took 30% longer. |
+| [Starting on free processors](free-processors.md) | Two sandboxes start at once, and beside small builds only while the run queue is short. Beside a rebuild, those added 0.4 s in place of 1.6, and it took 30% longer. **Deleted**, once it gained nothing. |
 | [Slow and cut-off builders](slow-builders.md) | A builder says how it fares, and the leader ejects outliers. |
 | [A large tree: ahead, or lazily](trees-ahead-or-lazy.md) | Both were built. FUSE wins only for an unforeseen step that reads little, and was removed. |
 | [Builders that are alive but stuck](stuck-builders.md) | A builder tests its disk and its sandbox, and a stall does not count towards a step's timeout. |

@@ -49,3 +49,15 @@ The slowest large build went from 7 to 14 s beyond its bound to 13 to 18 s. I di
 **That short slices would let a woken holder run at once.** With a long line they made it worse, and with a short one the gain was within the noise.
 
 I first measured this beside other work on the same kernel, on cores of my own. That showed nothing of use: the cores were half idle and the build four times slower, probably since the lock is the whole machine's.
+
+## Deleted
+
+Compiles [no longer mount anything](compared-copies.md), and pacing spreads most rebuilds. So both the two starts at once and the wait were measured again, on 32 quiet cores, with and without in turn.
+
+| small builds' added wait, s | with | without |
+| --- | --- | --- |
+| the hog above, p50 | 0.23; 0.21; 0.25 | 0.19; 0.20; 0.31 |
+| p99 | 1.23; 0.54; 1.39 | 0.59; 0.65; 1.03 |
+| with `--time-scale 0.1`, p99 | 2.19; 2.29; 2.19 | 2.42; 3.39; 2.21 |
+
+One workload is better without them and one worse, by no more than runs differ. So they are gone, and only the dispatcher decides when a step starts.

@@ -151,15 +151,6 @@ func TestACellServesAgain(t *testing.T) {
 	}
 }
 
-func TestTheStartIsAnnouncedOutsideTheOutput(t *testing.T) {
-	f := start(t, Config{})
-	spec, calls := f.shell("echo first"), 0
-	spec.Started = func() { calls++ }
-	if f.expect(spec, "first"); calls != 1 {
-		t.Errorf("it was announced %d times", calls)
-	}
-}
-
 func TestAStepCannotChangeAFileBehindItsTimes(t *testing.T) {
 	f := start(t, Config{})
 	spec := f.disk().spec("./test", "move extents", "file")

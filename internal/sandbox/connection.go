@@ -186,11 +186,6 @@ func (l *line) call(ctx context.Context, r *request, spec *Spec) (reply, error) 
 	if spec.Errors != nil {
 		errorsCopied.Go(func() error { return l.copyOutput(spec.Errors, readEnds[1]) })
 	}
-	if r.Announced {
-		if _, err := readEnds[0].Read(make([]byte, 1)); err == nil { // or else the copy meets it too
-			spec.Started()
-		}
-	}
 	copyErr := errors.Join(l.copyOutput(spec.Output, readEnds[0]), errorsCopied.Wait())
 	answer, _, err := l.reply()
 	_, refused := errors.AsType[*fault](err)

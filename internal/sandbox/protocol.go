@@ -41,7 +41,6 @@ type request struct {
 	Observed, Hindered, Console bool
 	ObserveRoot, Redirects      bool
 	OnDisk                      bool // the Space is a volume, and holds /tmp too
-	Announced                   bool // a byte goes before the output, when the sandbox is set up
 }
 
 func (r *request) limits(usual Limits) Limits {
@@ -93,7 +92,7 @@ func newRequest(spec *Spec) (*request, error) {
 		Lower: spec.Lower.path(), Root: cmp.Or(spec.Root.path(), systemDir),
 		Places: spec.Places, Dir: cmp.Or(spec.Dir, WorkingDirectory), Argv: spec.Argv, Env: spec.Env, Nice: spec.Nice,
 		Observed: spec.Observe != nil, Hindered: spec.Hindered || spec.Console != nil, Console: spec.Console != nil,
-		Announced: spec.Started != nil && spec.Console == nil, OnDisk: spec.Space.OnDisk(),
+		OnDisk:      spec.Space.OnDisk(),
 		ObserveRoot: spec.ObserveRoot, Redirects: spec.Redirects, SetAside: spec.SetAside,
 	}
 	return r, nil

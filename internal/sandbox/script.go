@@ -180,9 +180,6 @@ func (p *plan) planMain(r *request, filter stepFilter, guarded bool) {
 	if r.Nice > 0 {
 		p.add(newCall("lower the priority", unix.SYS_SETPRIORITY, unix.PRIO_PROCESS, 0, uintptr(niceness()+r.Nice)))
 	}
-	if r.Announced {
-		p.add(newCall("announce the start", unix.SYS_WRITE, 1, p.text(""), 1))
-	}
 	argv, env := p.list(r.Argv), p.list(r.Env)
 	for _, path := range searchPath(r.Argv[0], r.Env) {
 		p.programs = append(p.programs, newCall("", unix.SYS_EXECVE, p.text(path), argv, env))

@@ -130,7 +130,6 @@ type Spec struct {
 	Timeout time.Duration // zero: none
 	Stalled func() bool   // if set, tells whether the machine is holding steps up, which Timeout does not count
 	Nice    int           // added to the builder's own
-	Started func()        // if set, is called once the sandbox is set up, unless the step has a Console or does not get so far
 	Output  io.Writer     // standard output and error, in the order written; nil discards them
 	Errors  io.Writer     // if set, takes standard error in place of Output, and is written to concurrently
 

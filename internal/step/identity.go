@@ -39,8 +39,6 @@ type Task struct {
 	Families []content.Digest
 	// Nice is how far the process gives way to others. The lease sets it.
 	Nice int
-	// GivesWay has a step with some niceness wait for a free processor, since small builds are at work. The lease sets it.
-	GivesWay bool
 	// SetAside is the memory that is reserved for the run. The lease sets it.
 	SetAside int64
 	// Sample has the text of a recipe that a step like this has written, or nothing. The lease sets it.

@@ -275,17 +275,11 @@ func (a *Attempt) prepare(ctx context.Context, task *step.Task, command *step.Co
 
 func (a *Attempt) spawn(ctx context.Context, task *step.Task, command *step.Command, output *log) (err error) {
 	e := a.executor
-	started := e.starts.await(ctx, task)
-	if started != nil {
-		defer started()
-		a.Timing.Stage += a.lap()
-	}
 	if err := ctx.Err(); err != nil {
 		return err
 	}
 	spec := a.spec(command)
-	spec.Nice, spec.Output, spec.Started, spec.Hindered = task.Nice, output, started, a.way.unheld
-	spec.SetAside = task.SetAside
+	spec.Nice, spec.Output, spec.SetAside, spec.Hindered = task.Nice, output, task.SetAside, a.way.unheld
 	if a.action != nil {
 		a.action.furnish(&spec)
 	}

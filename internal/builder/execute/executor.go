@@ -19,7 +19,6 @@ import (
 	"github.com/quarrylabs/quarry/internal/builder/trees"
 	"github.com/quarrylabs/quarry/internal/builder/views"
 	"github.com/quarrylabs/quarry/internal/content"
-	"github.com/quarrylabs/quarry/internal/monitor"
 	"github.com/quarrylabs/quarry/internal/recipe/seal"
 	"github.com/quarrylabs/quarry/internal/sandbox"
 	"github.com/quarrylabs/quarry/internal/sandbox/image"
@@ -65,7 +64,6 @@ type Executor struct {
 	stager   *staging.Stager
 	sandbox  *sandbox.Sandbox
 	turns    *priority.Queue
-	starts   *startQueue
 	meter    *shortage.Meter
 
 	furnished atomic.Pointer[[2]*trees.Tree] // the latest system, without and with the fixed files
@@ -85,7 +83,7 @@ func Open(config Config) (*Executor, error) {
 	}
 	e := &Executor{
 		config: config, trees: trees.NewCache(config.Store), turns: priority.NewQueue(priority.Processors),
-		starts: newStartQueue(monitor.RunQueue), meter: shortage.NewMeter(),
+		meter:  shortage.NewMeter(),
 		sealed: seal.NewMemory(), samples: newSamples(), verdicts: newVerdicts(),
 	}
 	var err error
