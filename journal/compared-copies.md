@@ -62,6 +62,9 @@ Writing and removing what differs took 0.9 ms. A trivial step costs 1.4. So this
 | --- | --- | --- |
 | Set times and owner by descriptor, and unlink before any `stat`. `load headers`, builders' ms | 7.8; 7.9; 8.4 | 7.7; 7.6; 8.6: nothing that shows |
 | Give a builder's timers one phase, and test its disk without making a file. An idle builder's ms a second | 11.3; 11.9; 10.9 | 8.9; 8.7; 8.6 |
+| Stream blobs of 2 to 4 MiB to their packs. A builder's seconds to fetch and serve 330 MB | 1.73; 1.64; 1.46 | 1.15; 1.14; 1.07 |
+
+Two changes were not measured apart: streaming from 512 KiB, and giving a step under an overlay a cell that last had one, which spares it an unmount.
 
 Two thirds of the idle cost is Go's scheduler and monitor thread waking up. An idle builder has 14 threads and 69 MB of its own, and its supervisor 7 and 33 MB.
 

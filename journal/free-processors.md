@@ -61,3 +61,7 @@ Compiles [no longer mount anything](compared-copies.md), and pacing spreads most
 | with `--time-scale 0.1`, p99 | 2.19; 2.29; 2.19 | 2.42; 3.39; 2.21 |
 
 One workload is better without them and one worse, by no more than runs differ. So they are gone, and only the dispatcher decides when a step starts.
+
+Small builds now lose their time in configure, probably since each of its calls to FUSE waits behind staging, which is not niced. Eight builders on 32 cores let 256 threads stage at once.
+So staging gets half of a builder's processors, and `quarry up` gives a builder twice its share of the cores in place of eight times. Together, with `--time-scale 0.1`, p99 went from 4.3, 2.7 and 4.7 s to 2.3, 1.2 and 4.2 s.
+The host was disturbed in three of those six runs, so trust only the direction. What fewer threads cost a lone generator's sealing was not measured.

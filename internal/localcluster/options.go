@@ -191,5 +191,5 @@ func (s *shape) builderCacheBytes() int64 {
 // thousand builders do not each start a thread and a heap cache for every core.
 func (s *shape) builderThreads() int {
 	cores := runtime.GOMAXPROCS(0)
-	return min(s.share(8*cores, 2), cores)
+	return min(s.share(2*cores, 2), cores)
 }

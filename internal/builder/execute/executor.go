@@ -81,8 +81,9 @@ func Open(config Config) (*Executor, error) {
 	if err := shortage.CheckDisk(config.Dir); err != nil {
 		return nil, err
 	}
+	turns := (priority.Processors + 1) / 2 // staging is not niced, so it must leave processors to urgent steps
 	e := &Executor{
-		config: config, trees: trees.NewCache(config.Store), turns: priority.NewQueue(priority.Processors),
+		config: config, trees: trees.NewCache(config.Store), turns: priority.NewQueue(turns),
 		meter:  shortage.NewMeter(),
 		sealed: seal.NewMemory(), samples: newSamples(), verdicts: newVerdicts(),
 	}
