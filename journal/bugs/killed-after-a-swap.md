@@ -2,6 +2,8 @@
 
 **How it shows.** In seed 1117 of the differential test, a script appends to an undeclared file. Quarry swaps in the right file, and is killed before it saves the record. The next build fails with `stale`, and names the edge and the file, although all files are right. Nothing is lost.
 
+In seeds 320151 and 320243, a build also fails needlessly after a kill: for a file that two scripts write, and for an object.
+
 **Cause.** By the old record the new file looks edited. So the try does not go without it, and would append to it again.
 
 **Cure, not tried.** Save the new signatures beside the old ones before each swap. That is a log of intent, which the [rules](../ninja-rules.md) have done without. Until then, remove the file and build with `--redo`. With `--redo` alone the edge appends again, and is listed as unverified.

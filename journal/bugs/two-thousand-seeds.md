@@ -1,6 +1,6 @@
 # What 2,000 more seeds and eight real projects found
 
-All are fixed, or end in rule 6 or 7. Of the seeds 300001 to 302000, 21 failed. After the fixes for those, 3 of 310001 to 312000 did.
+Of the seeds 300001 to 302000, 21 failed. After the fixes for those, 3 of 310001 to 312000 did.
 
 | what went wrong | the wrong guess | now |
 | --- | --- | --- |
@@ -16,5 +16,11 @@ These faults were the test's own:
 - It excused an unverified edge only if the very file that prevented the try was wrong. But such an edge has all its files unchecked, and rule 7 asks only that it be listed (300601, 300842). Likewise for an object with a random seed, after a new umask (310121).
 - It allowed no refusal where ninja is right. Rule 6 demands one if the source of an edge that cannot be tried changes, also if it changes back (300945). That is now allowed, only for an edge that the build before has listed.
 - It expected ninja to do after Quarry what it does after a clean build. A command that leaves an old, equal output alone stays due after ninja too (310822).
+
+A third run, from 320001, still failed about one seed in 200. Of those that I read, none was a loss or a wrong file:
+
+- Two are [needless failures after a kill](killed-after-a-swap.md).
+- In 320546, a swapped depfile names a header that is newer than the object. The next build then finds the edge due, and dates the object anew.
+- 320081 is like 310822, beside an edge with `restat`, which the test does not allow for.
 
 **Tests.** `rules/due_edge_would_keep_an_edit`, `rules/copy_that_spares_an_unknown_output`, `rules/killed_before_a_copy_that_spares_its_output`, `cmake/glob_and_stamp`, `rules/two_unrecorded_writers` and `rules/edited_object_becomes_due`.
