@@ -22,7 +22,7 @@ Three schedulers, six cache nodes and three machines of guarded builders lay in 
 | builders; disks' operations a second | 30; 3,000 | 6; 1,000 | 30; no cap |
 | load | 16 clients for 215 s | 8 for 330 s | 8 for 100 s |
 | power cuts of one machine; a zone; all | 3; 3; 2 | 6; 9; 6 | 1; 2; 3 |
-| settings of a clock | 84 | 249 | 60 |
+| settings of a clock | 84 | 240 | 60 |
 | builds; digests fetched; entries | 2,669; 7,529; 4,886 | 2,158; 1,769; 3,858 | 1,024; 2,526; 1,798 |
 | **violations; failures excused; exits with 69** | **0; 0; 0** | **0; 0; 0** | **0; 0; 0** |
 | the slowest command | 11.4 s | 13.7 s | 7.8 s |
