@@ -52,13 +52,14 @@ As in Day, the headline is of builds with at most 1,000 new steps. Executions ha
 
 `small-hard-day --seed 5 --steps 500 --builds 120 --rate 1 --slots 20`, on four cores that other work shared; one run each. No build failed or was wrong.
 
-| engineers' added p50; p99, s | at first | once a new leader knew times and stragglers |
-| --- | --- | --- |
-| the headline; its target is 2 s | 3.1; 70.7 | 0.92; 10.7 |
-| without the first 30 s | | 1.0; 3.8 |
-| in flight at the zone's loss | 6.0; 78.6 | 1.5; 2.5 |
+| engineers' added p50; p99, s | at first | once a new leader knew times and stragglers | again, at a9dbe0c7 |
+| --- | --- | --- | --- |
+| the headline; its target is 2 s | 3.1; 70.7 | 0.92; 10.7 | 1.8; 15.6 |
+| without the first 30 s | | 1.0; 3.8 | 1.8; 13.2 |
+| in flight at the zone's loss | 6.0; 78.6 | 1.5; 2.5 | 3.0; 7.0 |
 
-The first run found what no single test had: the zone took the leader with it, and its successor gave the slow builder a full load for 53 s. What is left of the tail are the first builds to meet that builder, before anything is known of it.
+The first run found what no single test had: the zone took the leader with it, and its successor gave the slow builder a full load for 53 s. The second run's tail is the first builds to meet that builder, before anything is known of it.
+In the third, steps also waited 8 to 10 s to start after the zone's loss. That was not traced.
 
 On 13 virtual machines, with 30 builders on 12 cores, the full graph had 36 builds at half a build a second and durations × 0.2 (e53f7198). None failed, but the p99 was 16.9 s.
 The slow builder was never rested, and no step got a backup. Why is not known. Most steps had run only once before, and the processors were full in bursts.
