@@ -29,7 +29,8 @@ func newInitCommand() *cobra.Command {
 		Long: `Write DIR/build.json, which configures, builds and tests the project in DIR on the cluster.
 
 Its outputs are "tests" and each TARGET, which is a file's path in the build
-directory. With no TARGET, that whole directory is the output "build-directory".
+directory, or CMake's name for a program or library. With no TARGET, that whole
+directory is the output "build-directory".
 Each OPTION goes to cmake, or to 'meson setup'.`,
 		Example: `  quarry init app -- -DCMAKE_BUILD_TYPE=Release
   quarry build build.json^app -o ../out

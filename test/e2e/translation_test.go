@@ -118,6 +118,17 @@ func TestTranslationLeavesNinjasFiles(t *testing.T) {
 		"clash":               {edges: twoNames, output: "tools-dump", failure: "tools-dump could mean"},
 		"clash with an alias": {edges: chain(":") + "build a/b: stamp\n  c = :\nbuild a-b: phony sx", output: "a-b", failure: "a-b could mean"},
 		"two writers":         {edges: "build a: stamp\n  c = echo 1 >>index\nbuild b: stamp\n  c = echo 1 >>index", failure: "both change /build/p/build/index"},
+		"alias, named twice": {
+			edges: "build src/app: sh\n  c = echo 1 >src/app\nbuild app: phony src/app",
+			flags: "app app", output: "app", file: "/src/app",
+		},
+		"alias with the name that its file gets": {
+			edges: "build a/b: stamp\n  c = :\nbuild a-b: phony a/b", flags: "a-b", output: "a-b", file: "/a/b",
+		},
+		"clash of aliases": {
+			edges: chain(":", ":") + "build a/b: phony sx\nbuild a-b: phony sxx",
+			flags: "a/b a-b", output: "a-b", failure: "a-b could mean",
+		},
 		"two writers and a reader": {
 			edges: "build a: stamp\n  c = echo a >>index\nbuild b: stamp\n  c = echo b >>index\nbuild c: stamp a b\n  c = grep a index && grep b index", failure: "both change /build/p/build/index",
 		},

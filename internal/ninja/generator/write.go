@@ -119,5 +119,26 @@ func (x *Translation) offers() (offers []translate.Offer) {
 			offers = append(offers, translate.Offer{Name: other.Path})
 		}
 	}
-	return offers
+	return append(offers, x.aliases(offers)...)
+}
+
+// aliases offers a file again as each phony target that stands for it alone, as CMake's "app" does for "src/app".
+// An alias never takes a name that has another meaning.
+func (x *Translation) aliases(offers []translate.Offer) (aliases []translate.Offer) {
+	taken := map[string]bool{translate.BuildOutput: true, translate.AllTests: true, offline.TestsOutput: true}
+	byName := map[string]translate.Offer{}
+	for _, offer := range offers {
+		taken[translate.OutputName(offer.Name)], byName[offer.Name] = true, offer
+	}
+	for i, target := range x.targets {
+		if taken[translate.OutputName(target.Path)] || slices.Contains(x.targets[:i], target) {
+			continue
+		}
+		if files := manifest.Files([]*manifest.Node{target}); len(files) == 1 && byName[files[0].Path].Maker != nil {
+			alias := byName[files[0].Path]
+			alias.Name = target.Path
+			aliases = append(aliases, alias)
+		}
+	}
+	return aliases
 }
