@@ -174,13 +174,14 @@ func (o *joinOptions) write(holder trust.Identity, admission *enrol.Admission) (
 	if !holder.Role.IsNode() {
 		config := admission.Client()
 		if o.replace {
-			old, err := cluster.ReadFile[cluster.ClientConfig](o.path)
-			if err != nil {
+			issued := config
+			if config, err = cluster.ReadFile[cluster.ClientConfig](o.path); err != nil {
 				return "", "", err
 			}
-			if old.Credential.Authority == config.Credential.Authority {
-				kept = o.keepAddresses(holder, old.Members, config.Members)
+			if config.Credential.Authority == issued.Credential.Authority {
+				kept = o.keepAddresses(holder, config.Members, issued.Members)
 			}
+			config.Version, config.Members, config.Credential = issued.Version, issued.Members, issued.Credential
 		}
 		return "Set " + configVariable + " to that file.", kept, cluster.WriteFile(o.path, config)
 	}

@@ -43,3 +43,14 @@ func TestASitesCacheKeepsWhatABuilderReadAndIsNeverNeeded(t *testing.T) {
 	w.Write("new", "text")
 	w.Build(w.WriteRecipe("build.json", only(shell("cat a a >out", inputs{"a": "./new"}))))
 }
+
+func TestAUsersSiteCacheOutlastsTheCredential(t *testing.T) {
+	_, admin := onOwn(t, small()...)
+	admin.Quarry("join", tokenFor(t, admin, "ada", "user"), "-o", "ada.json").Expect(t, 0)
+	site := cluster.SiteCache{Name: "gateway-1", Address: unusedAddress(t)}
+	setField(t, admin, "ada.json", "site_cache", site)
+	admin.With(admin.Path("ada.json")).Quarry("renew").Expect(t, 0)
+	equal(t, "the setting after renew", readJSON[cluster.ClientConfig](t, admin, "ada.json").SiteCache, site)
+	admin.Quarry("join", tokenFor(t, admin, "ada", "user"), "-o", "ada.json", "--replace").Expect(t, 0)
+	equal(t, "the setting after join", readJSON[cluster.ClientConfig](t, admin, "ada.json").SiteCache, site)
+}
