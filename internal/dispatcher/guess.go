@@ -169,7 +169,8 @@ func (sp *speculator) startGuessed(p *pool) {
 		options.Ahead = math.MaxInt // so it waits for no builder
 		if chosen, _ := sp.placer.Choose(sp.describe(t), options); chosen != nil {
 			sp.tasks[t.taskKey] = t
-			sp.leaseForNobody(t, sp.Fleet.Named(chosen.Name)).Nice = mostNice
+			lease := sp.leaseForNobody(t, sp.Fleet.Named(chosen.Name))
+			lease.Nice, lease.Guessed = mostNice, true
 			line.Build.listen(want.Want)
 			gs.running = append(gs.running, t.attempts[0])
 			sp.totals.guessed++

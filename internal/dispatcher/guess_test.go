@@ -65,6 +65,20 @@ func TestAGuessedStepsFailureOrLossIsNoBuilds(t *testing.T) {
 	f.wantAnswers("build", "entry")
 }
 
+func TestAJoinedGuessThatGaveUpItsMemoryRunsAgainAsAnyStep(t *testing.T) {
+	f := newFarm(t)
+	b := f.addWithMemory("b", 2*gib)
+	f.guess("guess", wants("s")...)
+	f.submit("build", "u", wants("s")...)
+	report := failure(f.take(b))
+	report.OutOfMemory, report.PeakMemory = true, gib
+	if f.send(b, report); b.running[0].GetGuessed() || b.running[0].GetMemory() != 0 {
+		t.Errorf("its second lease is %v", b.running[0])
+	}
+	f.succeed(b)
+	f.wantAnswers("build", "entry")
+}
+
 func TestAGuessedRebuildIsNoBurst(t *testing.T) {
 	f := newFarm(t)
 	f.addBuilder("b", 10_000).state.Busy = 1

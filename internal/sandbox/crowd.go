@@ -26,16 +26,17 @@ func (c *crowd) passes(limits Limits, more int64) bool {
 	return limits.TotalMemoryBytes > 0 && c.total+more > limits.TotalMemoryBytes
 }
 
-// mustYield reports whether the steps have passed their limit, and this one is furthest beyond what was set aside.
+// mustYield reports whether the steps have passed their limit, and this one is expendable,
+// or else none is and it is furthest beyond what was set aside.
 func (c *crowd) mustYield(w *watchdog) bool {
-	if !c.passes(w.limits, 0) {
-		return false
+	if passed := c.passes(w.limits, 0); !passed || w.expendable {
+		return passed
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	beyond := c.steps[w] - w.setAside
 	for other, memory := range c.steps {
-		if memory-other.setAside > beyond {
+		if other.expendable || memory-other.setAside > beyond {
 			return false
 		}
 	}

@@ -38,6 +38,7 @@ type request struct {
 	Nice                        int
 	Upper                       uint64 // if it binds one: a number that no other of the cell has had
 	SetAside                    int64
+	Expendable                  bool
 	Observed, Hindered, Console bool
 	ObserveRoot, Redirects      bool
 	OnDisk                      bool // the Space is a volume, and holds /tmp too
@@ -93,7 +94,7 @@ func newRequest(spec *Spec) (*request, error) {
 		Places: spec.Places, Dir: cmp.Or(spec.Dir, WorkingDirectory), Argv: spec.Argv, Env: spec.Env, Nice: spec.Nice,
 		Observed: spec.Observe != nil, Hindered: spec.Hindered || spec.Console != nil, Console: spec.Console != nil,
 		OnDisk:      spec.Space.OnDisk(),
-		ObserveRoot: spec.ObserveRoot, Redirects: spec.Redirects, SetAside: spec.SetAside,
+		ObserveRoot: spec.ObserveRoot, Redirects: spec.Redirects, SetAside: spec.SetAside, Expendable: spec.Expendable,
 	}
 	return r, nil
 }

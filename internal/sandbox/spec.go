@@ -124,6 +124,8 @@ type Spec struct {
 	Hindered bool
 	// SetAside is the memory that was reserved for this run. It is the run's limit if Limits.MemoryBytes is less.
 	SetAside int64
+	// Expendable runs end before any other when Limits.TotalMemoryBytes is passed.
+	Expendable bool
 
 	Argv    []string
 	Env     []string      // NAME=value: the whole environment

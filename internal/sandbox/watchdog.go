@@ -30,6 +30,7 @@ type watchdog struct {
 	machine       *machineUse
 	crowd         *crowd
 	setAside      int64
+	expendable    bool
 	peak, files   int64 // of memory: the most at any look, and what its files took at the last
 	init          int
 	cgroup        cgroup
@@ -48,7 +49,7 @@ func (s *supervisor) newWatchdog(c *cell, r *request) *watchdog {
 	w := &watchdog{
 		limits: r.limits(s.Limits), machine: &s.machine, crowd: &s.crowd, setAside: r.SetAside,
 		init: c.pid, cgroup: c.cgroup, root: root, space: c.files, tmp: []string{root + "/tmp"}, onDisk: r.OnDisk,
-		counts: began, tasks: began, least: s.machine.sample(),
+		counts: began, tasks: began, least: s.machine.sample(), expendable: r.Expendable,
 	}
 	if slices.ContainsFunc(r.Places, func(p Place) bool { return holds(sharedMemory, p.Path) && p.Path != sharedMemory }) {
 		w.tmp = append(w.tmp, c.proc("root")+sceneRoot+sharedMemory)

@@ -41,6 +41,8 @@ type Task struct {
 	Nice int
 	// SetAside is the memory that is reserved for the run. The lease sets it.
 	SetAside int64
+	// Guessed says that the run gives its memory up to any other. The lease sets it.
+	Guessed bool
 	// Sample has the text of a recipe that a step like this has written, or nothing. The lease sets it.
 	Sample []content.Mount
 }

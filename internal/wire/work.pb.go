@@ -837,7 +837,9 @@ type Lease struct {
 	// The step has had its one backup, or this is it.
 	BackedUp bool `protobuf:"varint,141,opt,name=backed_up,json=backedUp,proto3" json:"backed_up,omitempty"`
 	// The bytes that are set aside for it.
-	Memory        int64 `protobuf:"varint,142,opt,name=memory,proto3" json:"memory,omitempty"`
+	Memory int64 `protobuf:"varint,142,opt,name=memory,proto3" json:"memory,omitempty"`
+	// No build needed it when it was leased, so it ends first if memory runs short.
+	Guessed       bool `protobuf:"varint,143,opt,name=guessed,proto3" json:"guessed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1024,6 +1026,13 @@ func (x *Lease) GetMemory() int64 {
 		return x.Memory
 	}
 	return 0
+}
+
+func (x *Lease) GetGuessed() bool {
+	if x != nil {
+		return x.Guessed
+	}
+	return false
 }
 
 // Every lease ends with one report, which frees any slots that it still holds.
@@ -1579,7 +1588,7 @@ const file_work_proto_rawDesc = "" +
 	"\x04data\x18\x04 \x01(\fR\x04data\"7\n" +
 	"\tLeaseName\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x16\n" +
-	"\x06serial\x18\x02 \x01(\x04R\x06serial\"\x8a\x05\n" +
+	"\x06serial\x18\x02 \x01(\x04R\x06serial\"\xa5\x05\n" +
 	"\x05Lease\x12(\n" +
 	"\x04name\x18\x01 \x01(\v2\x14.quarry.v1.LeaseNameR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12\x14\n" +
@@ -1608,7 +1617,8 @@ const file_work_proto_rawDesc = "" +
 	"\vfailed_runs\x18e \x01(\rR\n" +
 	"failedRuns\x12\x1c\n" +
 	"\tbacked_up\x18\x8d\x01 \x01(\bR\bbackedUp\x12\x17\n" +
-	"\x06memory\x18\x8e\x01 \x01(\x03R\x06memory\"\xe9\x02\n" +
+	"\x06memory\x18\x8e\x01 \x01(\x03R\x06memory\x12\x19\n" +
+	"\aguessed\x18\x8f\x01 \x01(\bR\aguessed\"\xe9\x02\n" +
 	"\x06Report\x12&\n" +
 	"\x05lease\x18\x01 \x01(\v2\x10.quarry.v1.LeaseR\x05lease\x12.\n" +
 	"\asuccess\x18\x02 \x01(\v2\x12.quarry.v1.SuccessH\x00R\asuccess\x12.\n" +

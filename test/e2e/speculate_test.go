@@ -69,3 +69,28 @@ func TestOnlyAGeneratorSpeculatesAndThatIsNoPartOfItsIdentity(t *testing.T) {
 	w.Build(recipe(`"recipes": {"out": "r"}, "speculate": false`))
 	equal(t, "the generator", w.Steps(w.Build(recipe(`"recipes": {"out": "r"}, "speculate": true`)).ID)[0].How, "cached")
 }
+
+func TestAGuessedStepGivesUpItsMemoryToARealOne(t *testing.T) {
+	c, w := onOwn(t, small("--slots=4", "--builder-memory=400MiB")...)
+	generator, guessed, wanted := harness.NewGate(t), harness.NewGate(t), harness.NewGate(t)
+	// dd holds its buffer while the pipe is full.
+	hold := func(size string, gate *harness.Gate) string {
+		return "dd if=/dev/zero count=1 bs=" + size + " | (head -c 1 >out; " + gate.Command() + ")"
+	}
+	file := speculating(t, w, generator)
+	w.WriteRecipe("src/inner.json", only(shell("grep old c >out || "+hold("180M", guessed), inputs{"c": "./c"})))
+	w.Write("src/c", "old")
+	first := w.Detach(file)
+	generator.Open()
+	w.Wait(first)
+
+	w.Write("src/c", "new")
+	w.Detach(file)
+	guess := guessed.AwaitArrival()
+	id := w.Detach(w.WriteRecipe("wanted.json", only(shell(hold("260M", wanted), nil))))
+	harness.AwaitDeath(t, guess)
+	wanted.Open()
+	w.Wait(id)
+	t.Log("the generator has run twice, its step twice, and the real one once")
+	awaitAnswer(t, c.Role("builder")[0], "/metrics", http.StatusOK, "quarry_builder_executions_total 5\n")
+}

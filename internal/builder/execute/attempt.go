@@ -280,6 +280,7 @@ func (a *Attempt) spawn(ctx context.Context, task *step.Task, command *step.Comm
 	}
 	spec := a.spec(command)
 	spec.Nice, spec.Output, spec.SetAside, spec.Hindered = task.Nice, output, task.SetAside, a.way.unheld
+	spec.Expendable = task.Guessed
 	if a.action != nil {
 		a.action.furnish(&spec)
 	}

@@ -156,7 +156,7 @@ func (t *Table) take(lease *wire.Lease, effects *Effects) {
 		Slots: lease.GetSlots(), Rerun: lease.GetRerun(), Image: lease.GetImage(), FailedRuns: lease.GetFailedRuns(),
 		Families: lease.GetFamilies(), Against: lease.GetAgainst(), Audit: lease.GetAudit(), Tentative: lease.GetTentative(),
 		Origin: lease.GetOrigin(), BackedUp: lease.GetBackedUp(),
-		Memory: lease.GetMemory(),
+		Memory: lease.GetMemory(), Guessed: lease.GetGuessed(),
 	}}
 	t.entries[name] = e
 	switch {
