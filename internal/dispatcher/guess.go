@@ -13,7 +13,8 @@ import (
 //   - A guessed step waits in a line of its own, and becomes a task only as it starts. So it is in no build's way,
 //     and counts in no figure of waiting or demand.
 //   - A guess only listens to a task. While no build needs that, it is stopped for any other, and is never tried again.
-//   - A build that wants the step joins its task as it would any other.
+//   - A build that wants the step joins its task as it would any other. If the guessed run then fails, the step
+//     runs again, since it may have failed only for the processors or memory that it gave up.
 type speculator struct {
 	*assigner
 	toDeliver []*Guess

@@ -65,18 +65,23 @@ func TestAGuessedStepsFailureOrLossIsNoBuilds(t *testing.T) {
 	f.wantAnswers("build", "entry")
 }
 
-func TestAJoinedGuessThatGaveUpItsMemoryRunsAgainAsAnyStep(t *testing.T) {
-	f := newFarm(t)
-	b := f.addWithMemory("b", 2*gib)
-	f.guess("guess", wants("s")...)
-	f.submit("build", "u", wants("s")...)
-	report := failure(f.take(b))
-	report.OutOfMemory, report.PeakMemory = true, gib
-	if f.send(b, report); b.running[0].GetGuessed() || b.running[0].GetMemory() != 0 {
-		t.Errorf("its second lease is %v", b.running[0])
+func TestAJoinedGuessThatFailsRunsAgainAsAnyStep(t *testing.T) {
+	for _, outOfMemory := range []bool{false, true} {
+		f := newFarm(t)
+		b := f.addWithMemory("b", 2*gib)
+		f.guess("guess", wants("s")...)
+		f.submit("build", "u", wants("s")...)
+		report := failure(f.take(b))
+		report.OutOfMemory, report.PeakMemory = outOfMemory, gib
+		f.send(b, report)
+		f.wantAnswers("build")
+		second := f.take(b)
+		if second.GetGuessed() || second.GetNice() != 0 || second.GetMemory() != 0 {
+			t.Errorf("its second lease is %v", second)
+		}
+		f.send(b, failure(second))
+		f.wantAnswers("build", step.StepFailed)
 	}
-	f.succeed(b)
-	f.wantAnswers("build", "entry")
 }
 
 func TestAGuessedRebuildIsNoBurst(t *testing.T) {

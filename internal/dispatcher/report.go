@@ -47,7 +47,7 @@ func (d *Dispatcher) report(b *builder, report *wire.Report) {
 	case failure == nil:
 		d.fault(a, t, report.GetFault())
 	case t == nil:
-	case d.giveMore(t, a, report):
+	case report.GetLease().GetGuessed(), d.giveMore(t, a, report):
 		d.retryIfIdle(t)
 	case b.Leaving() && (a.doubted || report.GetKilled()):
 		d.handBack(t)

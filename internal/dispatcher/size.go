@@ -92,9 +92,6 @@ func (es *estimator) giveMore(t *task, a *attempt, report *wire.Report) bool {
 		}
 		return false
 	}
-	if report.GetLease().GetGuessed() { // it may only have given way
-		return true
-	}
 	if t.guess, t.doublings = 2*max(peak, a.memory, smallPeak), t.doublings+1; t.doublings > maxDoublings {
 		t.guess = step.MaxMemory
 	}

@@ -351,4 +351,4 @@ Those that are still open are the [known issues](../../docs/known-issues.md). De
 | [Questions failed at once without a cache](questions-without-a-cache.md) | They ask again for 60 s, and exit with 69. |
 | [A script took an old `ready` for the new one](stale-ready-line.md) | It must remove the old log first. |
 | [Faults found by trying reports, images, pins and events](tests-and-releases.md) | Seven in the product, and what held. |
-| [Faults in speculation, a site's cache and an upgrade](guesses-sites-and-upgrades.md) | Guesses give up their memory first, `join --replace` keeps `site_cache`, and the runbook upgrades gateways. |
+| [Faults in speculation, a site's cache and an upgrade](guesses-sites-and-upgrades.md) | A guessed run fails no build and gives up its memory first, `join --replace` keeps `site_cache`, and the runbook upgrades gateways. |

@@ -1,15 +1,23 @@
 # Faults found by trying speculation, a site's cache and an upgrade
 
+## A guess failed a build
+
+A step that needs 1.5 s of processor time had a `timeout` of 10 s, beside four busy steps on three cores. Without `speculate` it passed. With it, the build joined the guessed run, which kept its niceness of 15, starved, and failed the build as `timeout`.
+
+**Fix.** A guessed run's failure counts for nothing, so a joined one runs again as any step. A step that truly fails may so run twice. Lowering the niceness at the join would save the lost time too, but must reach every process of a running step. So a joined guess is still slow on full processors.
+
+**Test.** `TestAJoinedGuessThatFailsRunsAgainAsAnyStep`.
+
 ## A real step was killed for the memory that guesses held
 
 On a builder of 600 MiB, two wrong guesses held 220 MiB each. Another build's step then took 350 MiB, and was killed, since it was furthest beyond its share. It ran twice, and took 11.6 s in place of 7.
 
 **Cause.** The leader stopped guesses for slots and for memory that is set aside. Only the builder sees the rest, and it could not tell a guess from any other step.
 
-**Fix.** A lease says that it is guessed, and such runs end first in a crowd. One that a build has joined meanwhile ends too, and runs again as any step, with nothing held against it.
+**Fix.** A lease says that it is guessed, and such runs end first in a crowd. One that a build has joined meanwhile ends too, and runs again.
 Ending them one at a time would keep more, but each takes a look of 100 ms, during which a greedy step would grow unchecked.
 
-**Tests.** `TestAGuessedStepGivesUpItsMemoryToARealOne`, `TestAJoinedGuessThatGaveUpItsMemoryRunsAgainAsAnyStep`.
+**Test.** `TestAGuessedStepGivesUpItsMemoryToARealOne`.
 
 ## The runbook's upgrade never ended beside a gateway
 
