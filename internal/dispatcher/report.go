@@ -47,7 +47,9 @@ func (d *Dispatcher) report(b *builder, report *wire.Report) {
 	case failure == nil:
 		d.fault(a, t, report.GetFault())
 	case t == nil:
-	case report.GetLease().GetGuessed(), d.giveMore(t, a, report):
+	case report.GetLease().GetGuessed(): // see speculator
+		d.retryIfIdle(t)
+	case d.giveMore(t, a, report):
 		d.retryIfIdle(t)
 	case b.Leaving() && (a.doubted || report.GetKilled()):
 		d.handBack(t)
