@@ -40,28 +40,35 @@ type watchdog struct {
 // excuse returns the time that a run may have lost while the whole pool's processors were full. That hits some runs
 // far harder than others, and says nothing of their builders.
 func (tm *term) excuse(a *attempt) time.Duration {
-	if a.task.pool.Saturated <= a.started {
-		return 0
-	}
-	return trivialMargin
+	part := float64(a.task.pool.Saturated-a.saturated) / float64(max(tm.now-a.started, 1))
+	return time.Duration(min(max(part, 0), 1) * float64(trivialMargin))
 }
 
-func (tm *term) isLate(a *attempt, took, usual time.Duration) bool {
-	return took > lateFactor*usual+lateMargin+tm.excuse(a)/2
+// lateAfter returns the time from which a run is late beyond doubt.
+func (tm *term) lateAfter(a *attempt, usual time.Duration) time.Duration {
+	return lateFactor*usual + lateMargin + tm.excuse(a)/2
 }
 
-// judge tells the fleet, once for each run, that it is late, or that it has ended on time.
+// judge takes the time that a run has had so far, or in all. Each run has one vote on its builder, and casts as much of
+// it as it is sure of: all at its usual time, none at twice that, and all again once it is late.
 func (es *estimator) judge(a *attempt, took time.Duration, ended bool) {
-	like, _ := es.likes.Times(a.task.likeKey)
-	usual := like.Usual
-	late := es.isLate(a, took, usual)
 	es.checkPace(a, took, ended)
-	if a.judged || usual < leastJudged || !late && (!ended || took > 2*usual) {
-		return
+	like, _ := es.likes.Times(a.task.likeKey)
+	switch usual := like.Usual; {
+	case usual < leastJudged:
+	case took > 2*usual+lateMargin:
+		es.accuse(a, min(float64(took)/float64(es.lateAfter(a, usual)), 1))
+	case ended && took < 2*usual && a.accused == 0:
+		es.Fleet.Judge(a.builder, false, min(2-float64(took)/float64(usual), 1))
+		a.noteOnTime()
 	}
-	a.judged = true
-	if es.Fleet.Judge(a.builder, late); !late {
-		a.builder.Work.punctual = max(a.builder.Work.punctual, a.started)
+}
+
+// accuse raises the part of a run's vote that is against its builder.
+func (tm *term) accuse(a *attempt, part float64) {
+	if a.builder.Work.overdue = tm.now; part > a.accused {
+		tm.Fleet.Judge(a.builder, true, part-a.accused)
+		a.accused = part
 	}
 }
 
@@ -82,11 +89,11 @@ func (es *estimator) learnLikes(a *attempt, report *wire.Report, result *wire.St
 	}
 }
 
-// watchRuns looks for late runs once a second, and at each tick on the builders that are known to be slow.
+// watchRuns looks for late runs once a second, and at each tick on the builders that have had some.
 func (wd *watchdog) watchRuns(everySecond bool) {
 	var overdue []*attempt
 	for _, b := range wd.Fleet.Roster() {
-		if !everySecond && !b.Straggling() {
+		if !everySecond && b.Punctual() {
 			continue
 		}
 		for _, a := range b.Work.attempts {
@@ -122,7 +129,7 @@ func (wd *watchdog) isOverdue(a *attempt) bool {
 	case a.began == 0 || like.Runs == 0:
 		return false
 	case b.Straggling():
-		return took > 2*like.Usual+lateMargin
+		return wd.now-a.began > 2*like.Usual+lateMargin
 	case a.task.usual == 0 || like.Runs < leastRuns || b.Work.punctual >= a.started:
 		return false
 	case like.Usual < leastJudged:
@@ -161,17 +168,18 @@ func (wd *watchdog) backUp(a *attempt) {
 		}
 	}
 	slog.Info("running an overdue step a second time", "step", t.id, "slow", a.builder.Name, "builder", chosen.Name)
-	if t.backedUp = true; !a.judged { // it may be stopped before it is late
-		a.judged = true
-		wd.Fleet.Judge(a.builder, true)
-	}
+	t.backedUp = true
+	wd.accuse(a, 1) // it may be stopped before it is late
 	wd.totals.backups++
 	wd.slots.lease(t, share, chosen, false)
 }
 
 // mayBackUpOn takes a step that is running.
-func (t *task) mayBackUpOn(b *builder) bool {
-	return b != t.attempts[0].builder && b.Punctual() && !b.IsStarved()
+func (tm *term) mayBackUpOn(t *task, b *builder) bool {
+	first := t.attempts[0]
+	// Full processors may be slowing all alike, unless b has shown otherwise.
+	overloaded := tm.excuse(first) > overdueMargin && !first.builder.IsStarved()
+	return b != first.builder && b.Punctual() && !b.IsStarved() && (!overloaded || isProven(b, first.started))
 }
 
 // idleFor returns a builder with room for t's backup, or nil.
@@ -179,7 +187,7 @@ func (wd *watchdog) idleFor(t *task) *builder {
 	options := wd.options(t)
 	options.Suits = func(candidate *placement.Builder) bool {
 		b := wd.Fleet.Named(candidate.Name)
-		return b != nil && t.startsOn(b) && t.mayBackUpOn(b) && !wd.isShyOf(t, b)
+		return b != nil && t.startsOn(b) && wd.mayBackUpOn(t, b) && !wd.isShyOf(t, b)
 	}
 	free := slices.IndexFunc(t.pool.Free, func(b *builder) bool { return options.Suits(&b.Builder) })
 	if free < 0 {
@@ -195,7 +203,7 @@ func (t *task) hasTwin() bool { return t.backedUp && len(t.attempts) > 0 }
 
 // trial returns a straggler to try t on, if no build would suffer from that. Then none is tried with a step that matters.
 func (t *task) trial(u urgency) *builder {
-	if t.usual < leastJudged || t.inputs.Heavy() || u.slack < lateFactor*t.usual+overdueMargin {
+	if t.usual < leastJudged || t.inputs.Heavy() || u.stake > 0 {
 		return nil
 	}
 	for _, b := range t.pool.Triable {

@@ -3,6 +3,7 @@ package dispatcher_test
 import (
 	"fmt"
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
@@ -261,5 +262,85 @@ func TestABatchStepGivesWayToABackup(t *testing.T) {
 	f.wantCount("steps stopped on the straggler", len(f.builders[0].aborted), 0)
 	if f.pass(time.Minute); f.problemOf(f.builders[0]) == "" {
 		t.Error("the batch steps' wait has ended its rest")
+	}
+}
+
+func TestACriticalStepGoesToABuilderThatHasShownItsSpeed(t *testing.T) {
+	f := practised(t)
+	f.finish(time.Second, f.builders...)
+	f.pass(time.Minute)
+	steps := edited("next", series("s", 12))
+	f.submit("next", "u", steps[0])
+	proven := f.builders[slices.IndexFunc(f.builders, func(b *builder) bool { return len(b.running) > 0 })]
+	f.finish(time.Second, proven)
+	f.Want("next", steps[1:5])
+	f.flush()
+	f.wantCount("steps on it", len(proven.running), 4)
+	f.Want("next", steps[5:])
+	f.flush()
+	f.wantCount("once half of its slots are taken", len(proven.running), 4)
+}
+
+func (f *farm) setBusy(part float32) {
+	for _, b := range f.builders {
+		b.state.Busy = part
+	}
+}
+
+func TestAMomentOfFullProcessorsHidesNoStraggler(t *testing.T) {
+	f := practised(t)
+	f.setBusy(1)
+	f.pass(tick)
+	f.setBusy(0)
+	f.finish(time.Second, f.builders[1:]...)
+	f.pass(5 * time.Second)
+	f.wantCount("backups", int(f.Queues().GetBackups()), 3)
+}
+
+func TestOnFullProcessorsABackupNeedsABuilderThatHasShownItsSpeed(t *testing.T) {
+	for others, want := range map[time.Duration]int{time.Second: 6, 5 * time.Second: 0} {
+		f := practised(t)
+		f.setBusy(1)
+		f.submit("more", "u", edited("more", series("s", 12))...)
+		f.begin()
+		f.pass(others)
+		f.finish(others, f.builders[1:]...)
+		f.pass(10*time.Second - others)
+		f.wantCount("early backups", int(f.Queues().GetBackups()), want)
+		f.pass(20 * time.Second)
+		f.wantCount("backups", int(f.Queues().GetBackups()), want)
+	}
+}
+
+// A cold build fills the processors, so its times are too long, and a straggler's shortest steps keep to them.
+func TestAStragglerRestsAlthoughItsLikesRanOnFullProcessors(t *testing.T) {
+	f := newFarm(t)
+	for i := range 4 {
+		f.addBuilder(fmt.Sprint(i), 16)
+	}
+	deciles := []time.Duration{65, 120, 175, 230, 300, 385, 500, 665, 960, 1760}
+	f.setBusy(1)
+	for _, commit := range []string{"cold", "next"} {
+		f.submit(commit, "u", edited(commit, series("s", 64))...)
+		f.begin()
+		for i, b := range f.builders {
+			for len(b.running) > 0 {
+				report := success(f.take(b), "x")
+				number, _ := strconv.Atoi(string(report.GetLease().GetStepName()[1:]))
+				took := deciles[number*len(deciles)/64] * time.Millisecond
+				if commit == "cold" {
+					took += time.Second
+				} else if i == 0 {
+					took *= 10
+				}
+				report.GetSuccess().Timing = &wire.Timing{Run: took.Microseconds()}
+				f.send(b, report)
+			}
+		}
+		f.commit()
+		f.pass(time.Second)
+	}
+	if f.problemOf(f.builders[0]) == "" {
+		t.Error("it was not rested")
 	}
 }

@@ -26,6 +26,7 @@ type builderWork struct {
 	reservation reservation
 	fallen      *cohort       // the latest
 	punctual    time.Duration // when the latest of its runs that ended on time was leased
+	overdue     time.Duration // when one was last seen to have taken over twice its usual time
 	received    uint64        // the serial of the latest lease of this term that it has
 }
 

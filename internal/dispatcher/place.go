@@ -36,12 +36,12 @@ func (es *estimator) describe(t *task) *placement.Step {
 
 // place returns the builder on which t should run, or which it should reserve, or for
 // which it should wait, as ahead others already do. It may also wait for none in particular.
-func (as *assigner) place(t *task, s *share, ahead int) (b *builder, wait bool) {
+func (as *assigner) place(t *task, s *share, u urgency, ahead int) (b *builder, wait bool) {
 	switch {
 	case t.awaitsLastTry():
 		return nil, true
 	case len(t.spoilers) == 0 && t.handBacks == 0:
-		b, wait = as.placeFirst(t, s, ahead)
+		b, wait = as.placeFirst(t, s, u, ahead)
 	default:
 		if b = as.mostLasting(t); b == nil && as.now < t.shyUntil {
 			b = t.leastTried()
@@ -61,13 +61,16 @@ func (as *assigner) place(t *task, s *share, ahead int) (b *builder, wait bool) 
 }
 
 // placeFirst is place for a step that has met no trouble. It returns nil if placement knows of no builder with room.
-func (as *assigner) placeFirst(t *task, s *share, ahead int) (b *builder, wait bool) {
+func (as *assigner) placeFirst(t *task, s *share, u urgency, ahead int) (b *builder, wait bool) {
 	options := as.options(t)
 	if options.Ahead = ahead; t.awaited != nil {
 		options.Waited = as.now - t.since
 	}
 	if previous := s.Build.lastBuilder; previous != nil && s.Held() == 0 {
 		options.Another = &previous.Builder // all that a build waits for is likely to need its last outputs
+	}
+	if u.stake > 0 {
+		as.weighRisk(&options, t.pool, u.stake, max(s.Build.added, as.now-proofLasts))
 	}
 	chosen, wait := as.placer.Choose(as.describe(t), options)
 	if chosen == nil {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/quarrylabs/quarry/internal/dispatcher/fleet"
+	"github.com/quarrylabs/quarry/internal/dispatcher/placement"
 	"github.com/quarrylabs/quarry/internal/dispatcher/queue"
 	"github.com/quarrylabs/quarry/internal/step"
 )
@@ -25,12 +26,13 @@ type poolWork struct {
 	demand, stranded demand // of the steps that wait, and of those that are parked
 	line             line
 	haste            haste
-	searched         time.Duration // when assign last ran
-	vacated          time.Duration // when a step above batch last ended; see linger.go
-	unstoppable      int           // slots; likewise
-	paced            []*share      // passed over until the next tick, or until they have more steps
-	parked           []*task       // oldest first
-	delays           delays        // since it last had none parked
+	searched         time.Duration        // when assign last ran
+	vacated          time.Duration        // when a step above batch last ended; see linger.go
+	unstoppable      int                  // slots; likewise
+	paced            []*share             // passed over until the next tick, or until they have more steps
+	parked           []*task              // oldest first
+	delays           delays               // since it last had none parked
+	proven           []*placement.Builder // the latest to end a run on time: see risk.go
 	reserving        []*builder
 	lastTries        []*task    // all that have a builder to themselves, and some that had
 	batch            []*attempt // oldest first: see preempt.go

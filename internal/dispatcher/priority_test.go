@@ -262,3 +262,37 @@ func TestAnHeirKeepsTheRunningStepsThatItNeeds(t *testing.T) {
 	f.wantAnswers("new", "entry")
 	f.wantStarted("same", "stale")
 }
+
+func TestABatchStepIsNotLeasedAndStoppedAtOnce(t *testing.T) {
+	f := newFarm(t)
+	b := f.addBuilder("b", 4)
+	f.submitAt(wire.Batch, "floor", wants("floor")...)
+	f.submitAt(wire.Normal, "first", series("first", 3)...)
+	f.submitAt(wire.Batch, "wide", wide("wide", 2))
+	b.running = b.running[1:]
+	f.succeed(b)
+	f.pass(2 * time.Second)
+	f.AddBuild("second", "u", wire.Normal, false)
+	f.Want("second", wants("second"))
+	f.succeed(b)
+	f.wantCount("normal steps", b.count("second"), 1)
+	f.wantCount("leases of the wide step", b.count("wide"), 0)
+	f.wantCount("stops", len(f.stops), 0)
+	f.finish(time.Second, b)
+	f.pass(2 * time.Second)
+	f.succeed(b)
+	f.wantCount("its runs", f.answers["wide"][0].Run.Attempts, 1)
+}
+
+func TestTheFirstLeasesLeaveBeforeALargeFarmIsFull(t *testing.T) {
+	f := newFarm(t)
+	f.addBuilder("b", 3000)
+	f.AddBuild("build", "u", wire.Normal, false)
+	f.Want("build", series("s", 3000))
+	effects := f.Flush()
+	if len(effects.Leased) == 3000 || !effects.Unfinished {
+		t.Errorf("one flush has %d leases", len(effects.Leased))
+	}
+	f.carryOut(effects)
+	f.wantCount("leases, with no further event", len(f.started), 3000)
+}

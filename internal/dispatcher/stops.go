@@ -33,6 +33,10 @@ func (bd *board) proposeStops(id step.ID) (proposal uint64) {
 // stop frees an attempt's slots at once, since a commit and a kill take about as long as the next step's staging.
 func (pr *preemptor) stop(a *attempt) {
 	t := a.task
+	if pr.retract(a) {
+		pr.retryIfIdle(t)
+		return
+	}
 	if !t.isGuessed() {
 		pr.stops.times[t.id]++
 		pr.totals.stops++
@@ -41,6 +45,20 @@ func (pr *preemptor) stop(a *attempt) {
 	pr.abort(a)
 	a.occupy(0)
 	pr.retryIfIdle(t)
+}
+
+// retract takes back a lease if it has yet to leave. That counts as neither a run nor a stop.
+func (tm *term) retract(a *attempt) bool {
+	outbox := tm.Fleet.Outbox(a.builder)
+	at := slices.IndexFunc(outbox.GetLeases(), func(l *wire.Lease) bool { return toLeaseName(l.GetName()) == a.name })
+	if at < 0 {
+		return false
+	}
+	outbox.Leases = slices.Delete(outbox.GetLeases(), at, at+1)
+	delete(a.builder.Work.attempts, a.name)
+	a.occupy(0)
+	a.detach().run.Attempts--
+	return true
 }
 
 // StopRecorded tells of an applied StepStopped fact.

@@ -16,6 +16,7 @@ import (
 //   - A build's steps with slack start evenly, and fast enough for the last to start within it.
 type urgency struct {
 	slack time.Duration // for how long it can wait without holding up its build
+	stake time.Duration // see risk.go
 	bulky bool          // its build has enough in line to fill the farm by itself
 	nice  int32
 }
@@ -83,6 +84,7 @@ func (pc *pacer) urgencyOf(t *task, s *share) urgency {
 	// Where slots are scarce, the wait for one uses up the slack.
 	forSlots := pc.meanRun * time.Duration(max(p.Work.queued-p.Slots, 0)) / time.Duration(max(p.Slots, 1))
 	u := urgency{slack: max(latest-forSlots-pc.now, 0), bulky: s.Len() > manySteps, nice: mostNice}
+	u.stake = t.stake(u.slack)
 	if s.Priority() == wire.Urgent || s.Build.inLine.waiting <= fewSteps || t.attended == pc.attended {
 		u.slack = 0
 	}
@@ -97,7 +99,7 @@ func (pc *pacer) urgencyOf(t *task, s *share) urgency {
 
 // checkPace takes the time that a run has had so far, or in all.
 func (tm *term) checkPace(a *attempt, took time.Duration, ended bool) {
-	if p, late := a.paced, tm.isLate(a, took, a.task.usual); p != nil && (late || ended) {
+	if p, late := a.paced, took > tm.lateAfter(a, a.task.usual); p != nil && (late || ended) {
 		a.paced, p.kept, p.overran = nil, p.kept+count(!late), p.overran+count(late)
 	}
 }

@@ -20,7 +20,7 @@ type Pool[B, P any] struct {
 	Widest  int // the slots of its largest member
 	// Triable are the stragglers that have had half of their rest.
 	Triable []*Builder[B, P]
-	// Saturated is when the processors of most members were last full.
+	// Saturated is for how long in all the processors of most members have been full.
 	Saturated time.Duration
 
 	staffed bool

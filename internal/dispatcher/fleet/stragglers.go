@@ -55,16 +55,16 @@ func (p *punctuality) fade(now, elapsed time.Duration) {
 	}
 }
 
-// Judge notes whether a run on b took far longer than its likes.
-func (f *Fleet[B, P]) Judge(b *Builder[B, P], late bool) {
+// Judge notes whether a run on b took far longer than its likes. The weights of one run add up to 1 at most.
+func (f *Fleet[B, P]) Judge(b *Builder[B, P], late bool, weight float64) {
 	p := &b.punctuality
 	if !p.straggling {
 		p.rest = shortestRest
 	} else if late && p.limited && !p.rests {
 		p.rest = min(4*p.rest, longestRest)
 	}
-	if p.runs, p.restsUntil = p.runs+1, 0; late {
-		p.late, p.lastLate, p.restsUntil = p.late+1, f.now, f.now+p.rest
+	if p.runs, p.restsUntil = p.runs+weight, 0; late {
+		p.late, p.lastLate, p.restsUntil = p.late+weight, f.now, f.now+p.rest
 	}
 }
 
@@ -89,7 +89,7 @@ func (f *Fleet[B, P]) restStragglers(p *Pool[B, P], elapsed time.Duration) {
 		}
 	}
 	if 2*full > len(p.Members) {
-		p.Saturated = f.now
+		p.Saturated += elapsed
 	}
 	p.Triable = nil
 	needed := sound < len(p.Members) && f.employer.Waited(p) >= starvedSilence

@@ -52,6 +52,9 @@ type Options struct {
 	Suits, Fits func(*Builder) bool
 	// Emptiest is the builder with the most free slots, and Another is one more to consider. Each may be nil.
 	Emptiest, Another *Builder
+	// Risk, if set, is what the step is expected to lose in case a builder is slow. Proven are more to consider.
+	Risk   func(*Builder) time.Duration
+	Proven []*Builder
 	// Waited is how long the step has waited for a better builder, and Ahead how many others do so before it.
 	Waited time.Duration
 	Ahead  int
@@ -66,14 +69,18 @@ func (p *Placer) Choose(s *Step, o Options) (best *Builder, wait bool) {
 	var bestCost, fullBestCost time.Duration
 	fullSlots := 0
 	p.candidates(s, o, func(b *Builder) {
+		var risk time.Duration
+		if o.Risk != nil {
+			risk = o.Risk(b)
+		}
 		switch fits := o.Fits(b); {
 		case fits:
-			if cost := p.estimate(s, b); best == nil || cost < bestCost {
+			if cost := p.estimate(s, b) + risk; best == nil || cost < bestCost {
 				best, bestCost = b, cost
 			}
 		case s.Heavy():
 			fullSlots += b.Slots
-			if cost := p.estimate(s, b); full == nil || cost < fullBestCost {
+			if cost := p.estimate(s, b) + risk; full == nil || cost < fullBestCost {
 				full, fullBestCost = b, cost
 			}
 		}
@@ -118,6 +125,9 @@ func (p *Placer) candidates(s *Step, o Options, visit func(*Builder)) {
 		offer(s.files[i].last)
 	}
 	offer(o.Emptiest)
+	for _, b := range o.Proven {
+		offer(b)
+	}
 }
 
 // estimate returns how long s would be held up on b once it had a slot there.

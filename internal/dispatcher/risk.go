@@ -1,0 +1,52 @@
+package dispatcher
+
+import (
+	"slices"
+	"time"
+
+	"github.com/quarrylabs/quarry/internal/dispatcher/placement"
+)
+
+// A backup may start only after twice a step's time, which is too late for a critical path. So a step that cannot
+// spare that time prefers a builder that has shown its speed since the build began. The others show theirs with the
+// steps that can. It is one more term of placement's estimate, so it holds back no step, and adds no run.
+// See journal/stragglers.md.
+const (
+	// slowOdds are against a builder being slow, while it has shown nothing.
+	slowOdds = 32
+	// maxProven bounds the builders that are considered for having ended a run on time.
+	maxProven = 4
+	// proofLasts is how far back a long build looks.
+	proofLasts = 30 * time.Second
+)
+
+func (a *attempt) noteOnTime() {
+	b, proven := a.builder, &a.task.pool.Work.proven
+	if b.Work.punctual = max(b.Work.punctual, a.started); !slices.Contains(*proven, &b.Builder) {
+		*proven = append((*proven)[max(len(*proven)+1-maxProven, 0):], &b.Builder)
+	}
+}
+
+// isProven reports whether b has begun and ended a run on time since then, and has had none that was overdue.
+func isProven(b *builder, since time.Duration) bool {
+	return b.Work.punctual >= since && b.Work.overdue < since
+}
+
+// stake returns what t's build would lose if t needed a backup.
+func (t *task) stake(slack time.Duration) time.Duration {
+	if t.usual < leastJudged {
+		return 0
+	}
+	return max(2*t.usual+overdueMargin-slack, 0)
+}
+
+func (tm *term) weighRisk(options *placement.Options, p *pool, stake, since time.Duration) {
+	options.Proven = p.Work.proven
+	options.Risk = func(candidate *placement.Builder) time.Duration {
+		// A record says nothing of a builder that is crowded. A straggler is a candidate only when its trial is overdue.
+		if b := tm.Fleet.Named(candidate.Name); isProven(b, since) && 2*b.Used < b.Slots || b.Straggling() {
+			return 0
+		}
+		return stake / slowOdds
+	}
+}
