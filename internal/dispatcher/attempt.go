@@ -55,14 +55,15 @@ type attempt struct {
 	firstRefused time.Duration
 	outdatings   int // see outdated
 
-	placed    placement.Run
-	accused   float64 // see judge
-	listed    bool    // in its pool's batch
-	short     bool    // chosen by shortStep
-	proposed  bool    // its result is on the way into the ledger
-	stopping  bool    // its stop is on the way into the ledger
-	doubted   bool    // a failure that it reports may be the farm's
-	onSuspect bool    // its builder had faulted before it began
+	placed     placement.Run
+	accused    float64 // see judge
+	listed     bool    // in its pool's batch
+	short      bool    // chosen by shortStep
+	widespread bool    // a like has been as slow beside it, on another builder
+	proposed   bool    // its result is on the way into the ledger
+	stopping   bool    // its stop is on the way into the ledger
+	doubted    bool    // a failure that it reports may be the farm's
+	onSuspect  bool    // its builder had faulted before it began
 }
 
 func compareAttempts(a, b *attempt) int {

@@ -25,7 +25,7 @@ const (
 	// with at least leastRuns of those, and by the margin of its kind.
 	leastRuns                    = 3
 	overdueMargin, trivialMargin = time.Second, 10 * time.Second
-	// starvedPatience is how long a step without likes stays alone on a starved builder.
+	// starvedPatience is how long a step that its likes say nothing of stays alone on a starved builder.
 	starvedPatience = time.Minute
 	// longStep is the time from which a step is worth a builder that has lasted.
 	longStep = time.Minute
@@ -44,6 +44,8 @@ func (tm *term) excuse(a *attempt) time.Duration {
 	return time.Duration(min(max(part, 0), 1) * float64(trivialMargin))
 }
 
+func (tm *term) isOverloaded(a *attempt) bool { return tm.excuse(a) > overdueMargin }
+
 // lateAfter returns the time from which a run is late beyond doubt.
 func (tm *term) lateAfter(a *attempt, usual time.Duration) time.Duration {
 	return lateFactor*usual + lateMargin + tm.excuse(a)/2
@@ -56,6 +58,8 @@ func (es *estimator) judge(a *attempt, took time.Duration, ended bool) {
 	like, _ := es.likes.Times(a.task.likeKey)
 	switch usual := like.Usual; {
 	case usual < leastJudged:
+	case took > 2*usual+lateMargin && a.widespread:
+		a.builder.Work.overdue = es.now
 	case took > 2*usual+lateMargin:
 		es.accuse(a, min(float64(took)/float64(es.lateAfter(a, usual)), 1))
 	case ended && took < 2*usual && a.accused == 0:
@@ -89,32 +93,50 @@ func (es *estimator) learnLikes(a *attempt, report *wire.Report, result *wire.St
 	}
 }
 
-// watchRuns looks for late runs once a second, and at each tick on the builders that have had some.
+// watchRuns looks for late runs once a second, and at each tick while a straggler has any.
 func (wd *watchdog) watchRuns(everySecond bool) {
-	var overdue []*attempt
+	pressing := func(b *builder) bool { return b.Straggling() && b.Used > 0 }
+	if !everySecond && !slices.ContainsFunc(wd.Fleet.Roster(), pressing) {
+		return
+	}
+	var long []*attempt
 	for _, b := range wd.Fleet.Roster() {
-		if !everySecond && b.Punctual() {
-			continue
-		}
 		for _, a := range b.Work.attempts {
 			t := a.task
 			if t == nil || t.spec == nil || a.slots == 0 && (a.proposed || !b.IsStarved()) {
 				continue
 			}
-			if wd.now-a.started <= 2*t.usual+lateMargin { // most are, and need no look-up
-				continue
-			}
-			if wd.describe(t); a.began > 0 {
-				wd.judge(a, wd.now-a.began, false)
-			}
-			if !t.backedUp && !t.rerun && len(t.attempts) == 1 && wd.isOverdue(a) {
-				overdue = append(overdue, a)
+			if wd.describe(t); wd.now-a.started > 2*t.usual+lateMargin {
+				long = append(long, a)
 			}
 		}
 	}
-	slices.SortFunc(overdue, compareAttempts)
-	for _, a := range overdue {
-		wd.backUp(a)
+	slices.SortFunc(long, compareAttempts)
+	markWidespread(long)
+	for _, a := range long {
+		if a.began > 0 {
+			wd.judge(a, wd.now-a.began, false)
+		}
+	}
+	for _, a := range long {
+		if t := a.task; t != nil && !t.backedUp && !t.rerun && len(t.attempts) == 1 && wd.isOverdue(a) {
+			wd.backUp(a)
+		}
+	}
+}
+
+// markWidespread finds the steps that take long on several builders at once, for different commits.
+func markWidespread(long []*attempt) {
+	only := map[likes.Key]*builder{}
+	for _, a := range long {
+		if b, seen := only[a.task.likeKey]; !seen {
+			only[a.task.likeKey] = a.builder
+		} else if b != a.builder {
+			only[a.task.likeKey] = nil
+		}
+	}
+	for _, a := range long {
+		a.widespread = a.widespread || only[a.task.likeKey] == nil
 	}
 }
 
@@ -122,11 +144,11 @@ func (wd *watchdog) isOverdue(a *attempt) bool {
 	b, took := a.builder, wd.now-a.began-wd.excuse(a)
 	like, onlyNamed := wd.likes.Times(a.task.likeKey)
 	switch {
-	case b.IsStarved() && (like.Runs == 0 || onlyNamed):
+	case b.IsStarved() && (like.Runs == 0 || onlyNamed || a.widespread || wd.isOverloaded(a)):
 		return wd.now-a.started > starvedPatience
 	case b.IsStarved(): // it may not have had the time to say that the step began
 		return wd.now-a.started > 2*like.Longest+trivialMargin
-	case a.began == 0 || like.Runs == 0:
+	case a.began == 0 || like.Runs == 0 || a.widespread:
 		return false
 	case b.Straggling():
 		return wd.now-a.began > 2*like.Usual+lateMargin
@@ -178,7 +200,7 @@ func (wd *watchdog) backUp(a *attempt) {
 func (tm *term) mayBackUpOn(t *task, b *builder) bool {
 	first := t.attempts[0]
 	// Full processors may be slowing all alike, unless b has shown otherwise.
-	overloaded := tm.excuse(first) > overdueMargin && !first.builder.IsStarved()
+	overloaded := tm.isOverloaded(first) && !first.builder.IsStarved()
 	return b != first.builder && b.Punctual() && !b.IsStarved() && (!overloaded || isProven(b, first.started))
 }
 

@@ -344,3 +344,34 @@ func TestAStragglerRestsAlthoughItsLikesRanOnFullProcessors(t *testing.T) {
 		t.Error("it was not rested")
 	}
 }
+
+// A storm's generators crowd some builders, while the others end their few on time.
+func TestNoBackupForAStepThatIsAsSlowOnAnotherBuilder(t *testing.T) {
+	f := practised(t)
+	f.finish(time.Second, f.builders...)
+	f.pass(time.Minute)
+	for i := range 24 {
+		f.submit(fmt.Sprint(i), "u", edited(fmt.Sprint(i), series("s", 1))...)
+	}
+	f.begin()
+	f.finish(time.Second, f.builders[2:]...)
+	f.pass(20 * time.Second)
+	f.finish(20*time.Second, f.builders[1])
+	f.pass(2 * time.Minute)
+	f.wantCount("backups", int(f.Queues().GetBackups()), 0)
+	if problem := f.problemOf(f.builders[0]); problem != "" {
+		t.Error(problem)
+	}
+}
+
+func TestAStarvedBuilderOfAnOverloadedPoolKeepsItsStepsLonger(t *testing.T) {
+	f := practised(t)
+	f.setBusy(1)
+	f.finish(time.Second, f.builders[1:]...)
+	f.builders[0].silent = true
+	for range 20 {
+		f.Fleet.Probed(f.builders[0].connection, true)
+		f.pass(time.Second)
+	}
+	f.wantCount("runs", len(f.started), 12)
+}
