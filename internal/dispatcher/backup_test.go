@@ -318,7 +318,7 @@ func TestAStragglerRestsAlthoughItsLikesRanOnFullProcessors(t *testing.T) {
 	for i := range 4 {
 		f.addBuilder(fmt.Sprint(i), 16)
 	}
-	deciles := []time.Duration{65, 120, 175, 230, 300, 385, 500, 665, 960, 1760}
+	deciles := []int{65, 120, 175, 230, 300, 385, 500, 665, 960, 1760}
 	f.setBusy(1)
 	for _, commit := range []string{"cold", "next"} {
 		f.submit(commit, "u", edited(commit, series("s", 64))...)
@@ -327,7 +327,7 @@ func TestAStragglerRestsAlthoughItsLikesRanOnFullProcessors(t *testing.T) {
 			for len(b.running) > 0 {
 				report := success(f.take(b), "x")
 				number, _ := strconv.Atoi(string(report.GetLease().GetStepName()[1:]))
-				took := deciles[number*len(deciles)/64] * time.Millisecond
+				took := time.Duration(deciles[number*len(deciles)/64]) * time.Millisecond
 				if commit == "cold" {
 					took += time.Second
 				} else if i == 0 {

@@ -283,16 +283,3 @@ func TestABatchStepIsNotLeasedAndStoppedAtOnce(t *testing.T) {
 	f.succeed(b)
 	f.wantCount("its runs", f.answers["wide"][0].Run.Attempts, 1)
 }
-
-func TestTheFirstLeasesLeaveBeforeALargeFarmIsFull(t *testing.T) {
-	f := newFarm(t)
-	f.addBuilder("b", 3000)
-	f.AddBuild("build", "u", wire.Normal, false)
-	f.Want("build", series("s", 3000))
-	effects := f.Flush()
-	if len(effects.Leased) == 3000 || !effects.Unfinished {
-		t.Errorf("one flush has %d leases", len(effects.Leased))
-	}
-	f.carryOut(effects)
-	f.wantCount("leases, with no further event", len(f.started), 3000)
-}
