@@ -148,7 +148,9 @@ func (wd *watchdog) isOverdue(a *attempt) bool {
 		return wd.now-a.started > starvedPatience
 	case b.IsStarved(): // it may not have had the time to say that the step began
 		return wd.now-a.started > 2*like.Longest+trivialMargin
-	case a.began == 0 || like.Runs == 0 || a.widespread:
+	case a.began == 0 || like.Runs == 0:
+		return false
+	case a.widespread: // a backup would be as slow
 		return false
 	case b.Straggling():
 		return wd.now-a.began > 2*like.Usual+lateMargin
