@@ -15,6 +15,7 @@ func holdFor(mebibytes int, seconds float64) string {
 func TestThePeakOfMemoryIsTold(t *testing.T) {
 	testkit.Need(t, "python3")
 	f := start(t, Config{})
+	f.diskOnly = false // files on a volume take no memory
 	if exit, err := f.Run(t.Context(), f.shell("true")); err != nil || exit.PeakMemory > 8<<20 {
 		t.Errorf("a trivial step: %#v, %v", exit, err)
 	}

@@ -51,7 +51,7 @@ func TestWhatAStepSeesHasItsVersion(t *testing.T) {
 		r := m.newRig(t, 1<<30)
 		golden := fmt.Sprintf("testdata/behaviour-%d.txt", step.Behaviour)
 		want, err := os.ReadFile(golden)
-		if m == guarded { // which is part of a step's identity
+		if m == guarded || r.stager.NoOverlay { // both follow from traits, which are part of a step's identity
 			want = []byte(strings.Replace(string(want), "Invalid cross-device link", "renamed", 1))
 		}
 		if got := r.view(); got != string(want) {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"os/exec"
+	"strings"
 	"sync"
 	"syscall"
 	"testing"
@@ -45,14 +46,14 @@ func onSmallDisk(t *testing.T, options string) *rig {
 func (r *rig) requireRightOrFault(want, script string) {
 	r.Helper()
 	attempt, err := r.try(shell(script, "out"))
-	if !isFault(err) && (err != nil || string(r.bytes(attempt.Outputs[0].Ref)) != want+"\n") {
+	if !blamesFullDisk(err) && (err != nil || string(r.bytes(attempt.Outputs[0].Ref)) != want+"\n") {
 		r.Errorf("%s: got %v, %v", script, attempt.Outputs, err)
 	}
 }
 
-func isFault(err error) bool {
+func blamesFullDisk(err error) bool {
 	_, blamed := errors.AsType[*step.Failure](err)
-	return err != nil && !blamed
+	return err != nil && !blamed && strings.Contains(err.Error(), syscall.ENOSPC.Error())
 }
 
 func TestASuccessThatMetAFullDiskIsAFault(t *testing.T) {
@@ -100,7 +101,7 @@ func TestAShortageThatANeighbourCausedCountsAfterItHasPassed(t *testing.T) {
 	const script = "head -c 100000 /dev/zero >part 2>/dev/null && sync part || true; echo tried; until echo >>probe; do sleep 0.01; done 2>/dev/null; wc -c <part >out"
 	makeRoom := onPrint(sync.OnceFunc(func() { _ = os.Remove(filler) }))
 	_, err := r.tryWith(Hooks{Starting: r.starting, Printed: &steplog.Buffer{Echo: makeRoom}}, shell(script, "out"))
-	if !isFault(err) {
+	if !blamesFullDisk(err) {
 		t.Errorf("got %v", err)
 	}
 }
