@@ -43,9 +43,17 @@ var marks = map[string]func(){
 	"file without a name": func() {
 		fd, _ := unix.Open("/tmp", unix.O_TMPFILE|unix.O_WRONLY, 0o600)
 		_, _ = unix.Write(fd, []byte("x"))
-		// In flight between two sockets, it outlives its process.
-		pair, _ := unix.Socketpair(unix.AF_UNIX, unix.SOCK_DGRAM, 0)
-		_ = unix.Sendmsg(pair[0], []byte{0}, unix.UnixRights(fd, pair[0], pair[1]), nil, 0)
+		leaveInFlight(fd)
+	},
+	"lock in flight": func() {
+		fd, _ := unix.Open("/tmp", unix.O_RDONLY, 0)
+		_ = unix.Flock(fd, unix.LOCK_EX)
+		leaveInFlight(fd)
+	},
+	"socket in flight": func() {
+		fd, _ := unix.Socket(unix.AF_UNIX, unix.SOCK_STREAM, 0)
+		_ = unix.Bind(fd, &unix.SockaddrUnix{Name: "@left"})
+		leaveInFlight(fd)
 	},
 	"port": func() { // the side that closes first keeps it for a minute
 		listener, _ := net.Listen("tcp", "127.0.0.1:8080")
@@ -67,6 +75,12 @@ var marks = map[string]func(){
 		_, _ = unix.Setpriority(unix.PRIO_PROCESS, 1, 19), unix.SchedSetaffinity(1, &one)
 		_ = os.WriteFile("/proc/1/oom_score_adj", []byte("500"), 0)
 	},
+}
+
+// leaveInFlight makes a descriptor outlive its process, until the kernel next collects such cycles.
+func leaveInFlight(fd int) {
+	pair, _ := unix.Socketpair(unix.AF_UNIX, unix.SOCK_DGRAM, 0)
+	_ = unix.Sendmsg(pair[0], []byte{0}, unix.UnixRights(fd, pair[0], pair[1]), nil, 0)
 }
 
 func makeQueue() unix.Errno {
@@ -102,7 +116,8 @@ func describe(string) {
 func TestACellKeepsNothingOfAStep(t *testing.T) {
 	f := start(t, Config{})
 	tools := f.tools()
-	const look = `echo /proc/[0-9]*; sh -c 'echo $$'; cat /proc/self/oom_score_adj /proc/net/tcp
+	const look = `while read -r line; do echo "$line"; done </proc/net/unix
+		echo /proc/[0-9]*; sh -c 'echo $$'; cat /proc/self/oom_score_adj /proc/net/tcp
 		stat -c '%n %a' . * /dev/pts/*; wc -l </proc/self/mountinfo; exec ./test describe -`
 	_, want := f.inTurn(f.shell(look, tools))
 	for name := range marks {

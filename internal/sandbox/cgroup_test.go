@@ -3,11 +3,14 @@ package sandbox
 import (
 	"fmt"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
+
+	"github.com/quarrylabs/quarry/internal/testkit"
 )
 
-// These tests use plain directories in the place of cgroups.
+// All but the last of these tests use plain directories in the place of cgroups.
 
 func write(t *testing.T, dir string, files map[string]string) {
 	must(t, os.MkdirAll(dir, 0o755))
@@ -74,5 +77,26 @@ func TestACgroupsCountersEndOrVoidARun(t *testing.T) {
 		if exit.Reason != c.reason || exit.Starved != c.starved || met != (c.reason+c.starved != "") || exit.Success() {
 			t.Errorf("%+v: %#v", c, exit)
 		}
+	}
+}
+
+func TestAFreezeOfOneCellIsAPause(t *testing.T) {
+	const variable = "QUARRY_TEST_CGROUP"
+	dir := os.Getenv(variable)
+	if onlyIf(t, true); dir == "" {
+		t.Skip(variable, "names no empty cgroup that this test may take over")
+	}
+	testkit.KnownBug(t, "frozen-cell", "the pause went unseen")
+	must(t, setControl(dir, "cgroup.procs", os.Getpid()))
+	exit := start(t, Config{Cgroup: true}).meddled(waitingVictim, func(int) {
+		cells, _ := filepath.Glob(dir + "/cell-*")
+		for _, cell := range cells {
+			must(t, setControl(cell, "cgroup.freeze", 1))
+			await(func() bool { return holding("frozen 1")(cell + "/cgroup.events") })
+			must(t, setControl(cell, "cgroup.freeze", 0))
+		}
+	})
+	if !exit.Paused {
+		t.Error("the pause went unseen")
 	}
 }

@@ -71,7 +71,8 @@ func (p *plan) planGauges(newIPC systemCall) {
 	keep("/proc/sys/kernel/ns_last_pid", unix.O_WRONLY)
 	p.tidying = []systemCall{closeLow, newCall("", unix.SYS_PWRITE64, fd, p.text("1"), 1)} // every step is process 2
 	gauge("/proc/net/dev", 128)
-	if !kernelIsAtLeast(5, 19) { // only root could choose ids
+	gauge("/proc/net/sockstat", 2) // "sockets: used 0". One in flight outlives its step, and can hold files and locks
+	if !kernelIsAtLeast(5, 19) {   // only root could choose ids
 		p.tidying = append(p.tidying, newIPC)
 		return
 	}
