@@ -187,6 +187,10 @@ func TestFreshToolsAreNeverBusy(t *testing.T) {
 
 func TestGreedyStepsFailAlone(t *testing.T) {
 	f := start(t, Config{Limits: Limits{MemoryBytes: 32 << 20, DiskBytes: 40 << 20, Processes: 20}})
+	lower := f.layer(nil)
+	if f.diskOnly { // here an overlay would put every step's files on disk
+		f.diskOnly, lower = false, Dir{}
+	}
 	neighbour := f.background(f.shell("echo; sleep 1000"))
 	for script, want := range map[string]string{
 		`x=$(head -c 40000000 /dev/zero | tr '\0' x); sleep 1000; echo $x`:    "32 MiB of memory",
@@ -196,7 +200,7 @@ func TestGreedyStepsFailAlone(t *testing.T) {
 		`exec fallocate -l 1G x`:                                              "40 MiB of disk",
 	} {
 		f.onDisk = strings.HasSuffix(want, "disk")
-		spec := f.shell(script, f.layer(nil))
+		spec := f.shell(script, lower)
 		spec.Timeout = time.Minute
 		if exit, output := f.run(spec); exit.Ending != LimitPassed || exit.Reason != want {
 			t.Errorf("%s: %v, want %s\n%s", script, exit, want, output)
