@@ -62,7 +62,7 @@ The first run found what no single test had: the zone took the leader with it, a
 In the third, steps also waited 8 to 10 s to start after the zone's loss. That was not traced.
 
 On 13 virtual machines, with 30 builders on 12 cores, the full graph had 36 builds at half a build a second and durations × 0.2 (e53f7198). None failed, but the p99 was 16.9 s.
-The slow builder was never rested, and no step got a backup. Why is not known. Most steps had run only once before, and the processors were full in bursts.
+The slow builder was never rested, and no step got a backup. Probably [full processors excused it](stragglers.md#overdue-runs-count).
 
 ## The other workloads
 

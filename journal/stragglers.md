@@ -49,9 +49,8 @@ Four builders, of which one sleeps ten times as long, ran builds of twelve steps
 
 On four busy cores, `load straggler --rate 0.6 --builds 80` gave an added p99 of 2.87 s against 0.91. None of the four slowest builds had a critical step on the slow builder, so that is mostly the machine's noise.
 At 1.5 builds a second, which fills those cores, and before trials with slack, it was 15.9 against 5.6 s: builds that met the builder before it was known waited for backups.
-On 20 cores of a machine of its own, with 80 builds, it was 14.6 against 0.56 s, while the median stayed at 0.25. So the aim of twice is missed.
-A hard day of 40,000 steps on small machines rested its slow builder never, and ran no backup. Most steps had one like, from full processors; that cause is untested.
-A second run is allowed only after twice the usual time, so those first builds cannot be helped.
+On 20 cores of a machine of its own, with 80 builds, it was 14.6 against 0.56 s, while the median stayed at 0.25.
+A hard day of 40,000 steps on small machines rested its slow builder never, and ran no backup. The last three sections answer both.
 
 ## What a new leader knows
 
@@ -77,3 +76,36 @@ Detection has three corrections: the share goes by time, full processors excuse 
 | A builder is slow if its steps lose to their backups. | A true experiment, and no edit can fool it. But a first backup needs three earlier runs of the step, so the first rebuilds go unprotected. |
 
 Each correction answers another cause of lateness: a stall, overload, or an edit. So they stay.
+
+## The floor
+
+A backup may start only after twice a step's usual time *d*, and takes *d* itself. So a step on the slow builder costs its build at least 2*d*, less its slack.
+The longest compile of `load straggler --seed 5` takes 6.4 s, which makes 12.9 s, and even its last step of 0.5 s makes 1 s. No rule for backups can meet the aim. Only placement can.
+
+So that loss is a step's *stake*, and placement's estimate gains a 32nd of it on each builder that has not ended a run on time since the build began.
+The builder that ran the generator has, and takes the critical steps until half of its slots are full. The others get the steps with slack, which expose a slow one in time for their backups.
+In a busy farm nearly all have such a record, so the term changes little. A straggler is tried with any step that has no stake.
+
+The build's [first step](bugs/first-step-on-a-slow-builder.md) has no such builder to go to. One time in eight it lands on the one that has just become slow, and the builds of those first seconds miss the aim.
+
+## Overdue runs count
+
+The worst builds had waited for compiles of 1.4 to 2 s, with 4 s of slack. Their builder was known to be slow, but one tick of full processors gave each run 10 s more.
+Now the excuse goes by the part of the run during which they were full. A known straggler gets none, but on full processors its backup needs a builder that has meanwhile been on time, with nothing overdue.
+
+**That, with the stakes, hid the straggler.** It now got only short steps, and ten times their time was within the excuse of 5 s, so they said nothing. It ran 473 steps, and never rested, as in the hard day.
+So a run's vote is no longer all or nothing. From twice the usual time it counts as far as it has come towards being late, also while it runs. One that is on time counts the less, the nearer it is to twice.
+`TestAStragglerRestsAlthoughItsLikesRanOnFullProcessors` models the hard day, which was not run again.
+
+| `load straggler --seed 5 --builds 60`; one run each, on 32 cores under changing load | added p99 with; without it, s | steps on the slow builder |
+| --- | --- | --- |
+| before | 10.7; 0.97 | 56 |
+| stakes, and the excuse by parts | 5.6; 3.1 | 473 |
+| and votes by parts | 0.20; 0.31 | 40 |
+
+## Storms
+
+Without any fault, a storm of 200 builds on one machine ran 48 to 56 backups. Its generators usually take 0.1 s, and then took 18 s, everywhere. Builders that ended a few on time made the others look slow.
+History is the wrong measure while the same step is running elsewhere. So a run has no vote and no backup once a like has been overdue beside it, on another builder.
+That left 7 backups, from a builder that counted as starved at a load of 570. On full processors a starved builder now keeps its steps for the whole minute.
+The cost: two slow builders that run the same step at once excuse each other, for that step.

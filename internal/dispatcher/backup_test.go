@@ -9,6 +9,7 @@ import (
 
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/step"
+	"github.com/quarrylabs/quarry/internal/testkit"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
@@ -374,4 +375,19 @@ func TestAStarvedBuilderOfAnOverloadedPoolKeepsItsStepsLonger(t *testing.T) {
 		f.pass(time.Second)
 	}
 	f.wantCount("runs", len(f.started), 12)
+}
+
+func TestALoneStepOnABuilderThatHasJustBecomeSlowGetsABackup(t *testing.T) {
+	testkit.KnownBug(t, "first-step-on-a-slow-builder", "backups: 0")
+	f := newFarm(t)
+	for i := range 8 {
+		f.addBuilder(fmt.Sprint(i), 8)
+	}
+	f.submit("first", "u", wants("configure")...)
+	f.finish(2*time.Second, f.builders...)
+	f.pass(time.Minute)
+	f.submit("second", "u", edited("second", wants("configure"))...)
+	f.begin()
+	f.pass(18 * time.Second)
+	f.wantCount("backups", int(f.Queues().GetBackups()), 1)
 }
