@@ -22,3 +22,20 @@ The limit of 450 was a sleep inside each sync. While the leader slept it heard n
 
 **Cost.** The third row leaves out the wait for a turn, which by arithmetic rose from 1.1 to 2.3 ms. So a fact takes about as long as before.
 With all cores busy, as under `load trivial`, commits were already rare, and nothing changed.
+
+## The scheduler alone
+
+`tools/schedload` has fallen below its 35,000 steps a second, and is not restored. By profiles on four cores, a step costs the leader's loop 25 µs against 19 in 0.4, and the ledger's loop 11 against 9.
+The check of each fact against the protocol, by reflection, is about 2 µs of each. Under such load a commit's turn has always come, so the leader's loop still encoded the results: 15% of its time. Now it hands on all but a few.
+
+**A wrong guess: that the loop, the ledger and the builders only take turns.** They do, but making them overlap gave smaller messages, more CPU and no more steps. The last two rows were dropped.
+
+| `-builds 3` on 32 cores; the host was busy in the third runs | thousand steps a second | the leader's µs a step |
+| --- | --- | --- |
+| 0.4 | 28.5; 38.4; 30.8 | 172; 159; 196 |
+| before | 31.7; 32.4; 23.8 | 175; 195; 203 |
+| encoding off the loop | 31.8; 29.4; 15.9 | 170; 190; 348 |
+| and a flush each 5 ms | 32.2; 32.2; 26.8 | 234; 237; 255 |
+| and at most 1,024 leases in a flush | 28.1; 33.8; 17.3 | 285; 236; 374 |
+
+So even the first shows no gain, and the loop may not be the limit. The next suspects are the ledger's window of 2 MiB, and the dispatcher's brake while the ledger is behind.

@@ -102,6 +102,10 @@ So a run's vote is no longer all or nothing. From twice the usual time it counts
 | before | 10.7; 0.97 | 56 |
 | stakes, and the excuse by parts | 5.6; 3.1 | 473 |
 | and votes by parts | 0.20; 0.31 | 40 |
+| and the rules for storms, below, at a load of over 300 | 1.34; 1.34 | 45 |
+| the same with seed 7 | 6.2; 1.8 | 281 |
+
+So the aim is not met in every run. In the last, no step got a backup.
 
 ## Storms
 

@@ -14,6 +14,9 @@ import (
 // have nothing to wait for, and may go twice as often. See journal/gathering-facts.md.
 const loneCommitsPerSecond, commitBurst = 400, 16
 
+// fewFacts are not worth waking another goroutine to encode them.
+const fewFacts = 8
+
 // A gatherer passes proposals on in batches, in their order. It is safe for concurrent use.
 type gatherer struct {
 	post      func(func(*replica.Replica)) bool
@@ -40,7 +43,7 @@ func (g *gatherer) add(proposals []gathered) {
 	if g.mu.Unlock(); !first {
 		return
 	}
-	if delay := g.turns.Reserve().Delay(); delay > 0 {
+	if delay := g.turns.Reserve().Delay(); delay > 0 || len(proposals) > fewFacts {
 		time.AfterFunc(delay, g.release)
 	} else {
 		g.release()

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -27,5 +28,15 @@ func TestOnlyABusyLeaderGathersItsFacts(t *testing.T) {
 		if synctest.Wait(); len(batches)-100 > 220 || len(g.pending) > 0 {
 			t.Errorf("a busy second took %d commits, and left %d facts", len(batches)-100, len(g.pending))
 		}
+	})
+}
+
+func TestManyFactsAreNotEncodedByTheirProposer(t *testing.T) {
+	synctest.Test(t, func(*testing.T) {
+		added, posted := make(chan bool), make(chan bool)
+		g := newGatherer(func(func(*replica.Replica)) bool { close(posted); return true })
+		g.add(slices.Repeat([]gathered{{encode: func() replica.Proposal { <-added; return replica.Proposal{} }}}, 100))
+		close(added)
+		<-posted // a deadlock fails the test
 	})
 }
