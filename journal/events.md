@@ -7,7 +7,7 @@ Pushing each event from the dispatcher would save up to 100 ms, but put a queue 
 
 A new leader knows nothing of the last one's events. So the client drops repeats, and at the end takes what it has missed from `steps`. The same covers a build that ended before it was watched,
 and one whose timings the leader gave up under load. In those cases events come late, and by name instead of in order.
-5,000 steps gave 10,001 lines for 0.14 s of the client's CPU time (one run).
+5,000 steps gave 10,001 lines for 0.14 s of the client's CPU time (one run). One step takes 0.03 s, with or without `--events` (three runs).
 
 Labels are no part of the request, so a job that repeats its key with another label, such as its attempt's number, still finds its build.
 

@@ -36,4 +36,6 @@ Single runs, with the whole cluster on three cores of a busy machine, so they sh
 | again, over the first | 2.1 s | 2.9 s |
 | `steps --json` | 0.11 s | 0.11 s |
 
+A hit of one step takes 0.03 s of CPU time, with or without `--reports` (three runs).
+
 The tests of toolz, under pytest, ran as 12 steps beside a failing and a flaky one. The manual's lines merged their reports into one JUnit file, with 182 cases and one failure.

@@ -6,14 +6,9 @@ import (
 	"os"
 
 	"github.com/quarrylabs/quarry/internal/cli"
-	"github.com/quarrylabs/quarry/internal/ninja"
-	"github.com/quarrylabs/quarry/internal/ninja/offline"
-	"github.com/quarrylabs/quarry/internal/sandbox"
 )
 
 func main() {
-	sandbox.Main()
-	ninja.Main()
-	offline.Main()
+	runAsChild()
 	os.Exit(cli.Main())
 }

@@ -75,3 +75,25 @@ func (d *durationValue) Set(text string) error {
 	*d = durationValue(duration)
 	return nil
 }
+
+// A zoneValue is a flag that names a zone.
+type zoneValue string
+
+func (z *zoneValue) String() string { return string(*z) }
+func (*zoneValue) Type() string     { return "name" }
+
+func (z *zoneValue) Set(name string) error {
+	*z = zoneValue(name)
+	return checkZoneName(name)
+}
+
+func checkZoneName(name string) error {
+	if name == "" {
+		return errors.New("a zone's name cannot be empty")
+	}
+	return cluster.ValidateZone(name)
+}
+
+func addZoneFlag(command *cobra.Command, zone *string) {
+	command.Flags().Var((*zoneValue)(zone), "zone", "the `name` of the node's zone")
+}

@@ -13,8 +13,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/quarrylabs/quarry/internal/client"
-	"github.com/quarrylabs/quarry/internal/membership/cluster"
-	"github.com/quarrylabs/quarry/internal/membership/trust"
 )
 
 var errNoGateway = errors.New("no gateway is up: see 'quarry up --gateways' or 'quarry cluster add-gateway'")
@@ -82,30 +80,3 @@ func bazelrc(pass *client.GatewayPass, dir string) (string, error) {
 }
 
 var bazelrcQuoting = strings.NewReplacer(`\`, `\\`, " ", `\ `, "\t", "\\\t", `"`, `\"`, `'`, `\'`, "#", `\#`)
-
-func newAddGatewayCommand(dir *string) *cobra.Command {
-	var zone string
-	command := &cobra.Command{
-		Use:   "add-gateway --dir D NAME HOST:PORT",
-		Short: "Write the file of a gateway, which serves Bazel",
-		Long:  "Write D/config/NAME.json. Users reach the gateway at HOST:PORT once it starts.",
-		Example: `  quarry cluster add-gateway --dir farm gateway-1 10.0.0.9:7003
-  quarry node farm/config/gateway-1.json`,
-		Args: cobra.ExactArgs(2),
-		RunE: func(command *cobra.Command, args []string) error {
-			identity := trust.Identity{Name: args[0], Role: trust.RoleGateway}
-			config, err := issue(*dir, identity, (*cluster.Definition).Node)
-			if err != nil {
-				return err
-			}
-			config.ServeAt(args[1])
-			config.Zone = zone
-			if err := config.Validate(); err != nil {
-				return usageErrorf("%w", err)
-			}
-			return writeNewConfig(command, cluster.NodeFile(*dir, config.Name), config)
-		},
-	}
-	addZoneFlag(command, &zone)
-	return command
-}

@@ -1,3 +1,5 @@
+//go:build linux && !portable
+
 package cli
 
 import (
@@ -214,4 +216,31 @@ func writeNewConfig[T any](command *cobra.Command, path string, config *T) error
 	}
 	_, err := fmt.Fprintln(command.OutOrStdout(), path)
 	return err
+}
+
+func newAddGatewayCommand(dir *string) *cobra.Command {
+	var zone string
+	command := &cobra.Command{
+		Use:   "add-gateway --dir D NAME HOST:PORT",
+		Short: "Write the file of a gateway, which serves Bazel",
+		Long:  "Write D/config/NAME.json. Users reach the gateway at HOST:PORT once it starts.",
+		Example: `  quarry cluster add-gateway --dir farm gateway-1 10.0.0.9:7003
+  quarry node farm/config/gateway-1.json`,
+		Args: cobra.ExactArgs(2),
+		RunE: func(command *cobra.Command, args []string) error {
+			identity := trust.Identity{Name: args[0], Role: trust.RoleGateway}
+			config, err := issue(*dir, identity, (*cluster.Definition).Node)
+			if err != nil {
+				return err
+			}
+			config.ServeAt(args[1])
+			config.Zone = zone
+			if err := config.Validate(); err != nil {
+				return usageErrorf("%w", err)
+			}
+			return writeNewConfig(command, cluster.NodeFile(*dir, config.Name), config)
+		},
+	}
+	addZoneFlag(command, &zone)
+	return command
 }

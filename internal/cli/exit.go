@@ -11,8 +11,6 @@ import (
 
 	"github.com/quarrylabs/quarry/internal/client"
 	"github.com/quarrylabs/quarry/internal/content"
-	"github.com/quarrylabs/quarry/internal/membership/restore"
-	"github.com/quarrylabs/quarry/internal/ninja"
 	"github.com/quarrylabs/quarry/internal/rpc"
 	"github.com/quarrylabs/quarry/internal/rpc/failover"
 	"github.com/quarrylabs/quarry/internal/safe"
@@ -64,7 +62,7 @@ func exitCode(err error) int {
 	case errors.Is(err, client.ErrNotAllowed), errors.Is(err, failover.ErrRefused),
 		rpc.IsRefusedCredential(err), status.Code(err) == codes.PermissionDenied:
 		return exitNotAllowed
-	case isA[*usageError](err), isA[restore.Refusal](err), isA[*client.InputError](err), isA[*ninja.InputError](err):
+	case isA[*usageError](err), isA[*client.InputError](err), isLinuxUsageError(err):
 		return exitUsage
 	case isA[*client.RefusedError](err):
 		return exitOverloaded

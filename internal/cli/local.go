@@ -1,3 +1,5 @@
+//go:build linux && !portable
+
 package cli
 
 import (
@@ -6,15 +8,12 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
-	"time"
 
 	"github.com/quarrylabs/quarry/internal/client"
 	"github.com/quarrylabs/quarry/internal/localcluster"
 	"github.com/quarrylabs/quarry/internal/membership/cluster"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
-
-const localCancelPatience = 3 * time.Second
 
 // withLocalCluster runs work against a cluster that lasts as long as the call.
 // Its data stays in the user's cache directory, which commands take turns to use. One that another has started shares that one's cluster.
@@ -73,14 +72,4 @@ func awaitLock(ctx context.Context, path string, waiting func()) (*os.File, erro
 		return nil, err
 	}
 	return file, orInterrupted(ctx, cluster.Lock(ctx, file, waiting))
-}
-
-// cancelLocal ends a build that nobody will wait for, so that its steps stop now.
-func cancelLocal(ctx context.Context, farm *client.Client, id string, cause error) error {
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), localCancelPatience)
-	defer cancel()
-	if _, err := farm.Cancel(ctx, id); err != nil {
-		return fmt.Errorf("%w; the build stops with its cluster, and the next --local build cancels it", cause)
-	}
-	return fmt.Errorf("%w; the build is cancelled, and the steps that finished are kept", cause)
 }

@@ -1,3 +1,5 @@
+//go:build linux && !portable
+
 package cli
 
 // "quarry ninja" can be CMake's CMAKE_MAKE_PROGRAM or Meson's NINJA. They also call on ninja for what

@@ -33,8 +33,6 @@ Commands find the cluster, and their credential, in the file that QUARRY_CONFIG 
 	}
 	root.AddCommand(
 		newBuildCommand(),
-		newNinjaCommand(),
-		newInitCommand(),
 		newWaitCommand(),
 		newCancelCommand(),
 		newBuildsCommand(),
@@ -42,7 +40,6 @@ Commands find the cluster, and their credential, in the file that QUARRY_CONFIG 
 		newWhyCommand(),
 		newTimelineCommand(),
 		newLogsCommand(),
-		newReplayCommand(),
 		newGetCommand(),
 		newBazelrcCommand(),
 		newPutCommand(),
@@ -54,14 +51,10 @@ Commands find the cluster, and their credential, in the file that QUARRY_CONFIG 
 		newCatCommand(),
 		newStatusCommand(),
 		newDashboardCommand(),
-		newUpCommand(),
-		newNodeCommand(),
-		newClusterCommand(),
 		newJoinCommand(),
 		newRenewCommand(),
-		newDemoCommand(),
-		newFakeToolchainCommand(),
 	)
+	root.AddCommand(linuxCommands()...)
 	return root
 }
 

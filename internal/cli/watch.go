@@ -271,3 +271,15 @@ func describeFailure(id string, failure *step.Failure) string {
 	}
 	return text
 }
+
+const localCancelPatience = 3 * time.Second
+
+// cancelLocal ends a build that nobody will wait for, so that its steps stop now.
+func cancelLocal(ctx context.Context, farm *client.Client, id string, cause error) error {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), localCancelPatience)
+	defer cancel()
+	if _, err := farm.Cancel(ctx, id); err != nil {
+		return fmt.Errorf("%w; the build stops with its cluster, and the next --local build cancels it", cause)
+	}
+	return fmt.Errorf("%w; the build is cancelled, and the steps that finished are kept", cause)
+}

@@ -1,8 +1,9 @@
+//go:build linux && !portable
+
 package cli
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"strconv"
@@ -16,28 +17,6 @@ import (
 	"github.com/quarrylabs/quarry/internal/membership/trust"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
-
-// A zoneValue is a flag that names a zone.
-type zoneValue string
-
-func (z *zoneValue) String() string { return string(*z) }
-func (*zoneValue) Type() string     { return "name" }
-
-func (z *zoneValue) Set(name string) error {
-	*z = zoneValue(name)
-	return checkZoneName(name)
-}
-
-func checkZoneName(name string) error {
-	if name == "" {
-		return errors.New("a zone's name cannot be empty")
-	}
-	return cluster.ValidateZone(name)
-}
-
-func addZoneFlag(command *cobra.Command, zone *string) {
-	command.Flags().Var((*zoneValue)(zone), "zone", "the `name` of the node's zone")
-}
 
 // parseZones reads the number of zones, or their names.
 func parseZones(values []string) ([]string, error) {

@@ -122,8 +122,14 @@ func writeBelow(ctx context.Context, store content.Store, placed []content.Entry
 	}
 	err = filetree.WriteAll(ctx, store, numbered, dir+"/"+scratch)
 	for i := 0; i < len(placed) && err == nil; i++ {
+		err = cmp.Or(root.MkdirAll(path.Dir(placed[i].Name), 0o777), root.RemoveAll(placed[i].Name))
+	}
+	for i := 0; i < len(placed) && err == nil; i++ {
 		to := placed[i].Name
-		err = cmp.Or(root.MkdirAll(path.Dir(to), 0o777), root.RemoveAll(to), root.Rename(scratch+"/"+numbered[i].Name, to))
+		if _, free := root.Lstat(to); free == nil {
+			return fmt.Errorf("the disk of %s takes %q for another report, as when names differ only in case", dir, to)
+		}
+		err = root.Rename(scratch+"/"+numbered[i].Name, to)
 	}
 	return err
 }

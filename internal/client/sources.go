@@ -7,7 +7,6 @@ import (
 	"context"
 	"os"
 	"path/filepath"
-	"strings"
 	"sync"
 	"syscall"
 
@@ -47,24 +46,21 @@ func (s *Sealed) CheckSave(dir string) error {
 }
 
 // checkSave also reports whether something to replace lies inside a source, where it may be an earlier output too.
+// It compares files and not names, since a disk that ignores case has many names for each.
 func checkSave(dir string, outputs, sources []string) (inSource bool, _ error) {
-	replaced := map[string]bool{}
+	target, replaced := locateTarget(dir), map[fileID]string{}
 	for _, name := range outputs {
-		if _, err := os.Lstat(filepath.Join(dir, name)); err == nil {
-			replaced[name] = true
+		if id, found := target.fix(filepath.Join(dir, name)); found {
+			replaced[id] = name
 		}
 	}
 	if len(replaced) == 0 {
 		return false, nil
 	}
-	parents, inside := map[string]string{}, strings.TrimSuffix(dir, "/")+"/"
-	refuse := func(name string) error {
-		return inputErrorf("-o would replace %s, which is, leads to or holds sources of this build; write the outputs elsewhere", inside+name)
-	}
 	check := func(place string) error {
-		rest, found := strings.CutPrefix(place, inside)
-		if name, _, _ := strings.Cut(rest, "/"); found && replaced[name] {
-			return refuse(name)
+		if name, taken := replaced[target.memberAt(place)]; taken {
+			return inputErrorf("-o would replace %s, which is, leads to or holds sources of this build; "+
+				"write the outputs elsewhere", filepath.Join(dir, name))
 		}
 		return nil
 	}
@@ -76,6 +72,7 @@ func checkSave(dir string, outputs, sources []string) (inSource bool, _ error) {
 		}
 		return end, err
 	}
+	parents := map[string]string{}
 	for _, path := range sources {
 		var err error
 		parent, name := filepath.Split(path)
@@ -83,13 +80,15 @@ func checkSave(dir string, outputs, sources []string) (inSource bool, _ error) {
 			parents[parent], err = follow(absolute(parent))
 		}
 		source := filepath.Join(parents[parent], name)
-		if err == nil && isLink(source) { // sealing has followed it
+		id, link := target.identify(source)
+		if err == nil && link { // sealing has followed it
 			source, err = follow(source)
+			id, _ = target.identify(source)
 		}
 		if err = cmp.Or(err, check(source)); err != nil {
 			return false, err
 		}
-		inSource = inSource || strings.HasPrefix(inside, strings.TrimSuffix(source, "/")+"/")
+		inSource = inSource || target.holders[id]
 	}
 	return inSource, nil
 }

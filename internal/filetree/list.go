@@ -1,50 +1,33 @@
 package filetree
 
 import (
-	"bytes"
-	"encoding/binary"
 	"errors"
 	"slices"
 	"strings"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/quarrylabs/quarry/internal/content"
 )
 
-// Where the fields are in a record of getdents64.
-const (
-	direntLength = unsafe.Offsetof(unix.Dirent{}.Reclen)
-	direntType   = unsafe.Offsetof(unix.Dirent{}.Type)
-	direntName   = unsafe.Offsetof(unix.Dirent{}.Name)
-)
-
-// list returns the names and kinds of an open directory's members. It makes no
-// os.File, whose finalizer would close that number in another thread's table.
+// list returns the names and kinds of an open directory's members.
 func (r *reader) list(fd int, at location, options *Options) ([]content.Entry, error) {
 	r.listed = r.listed[:0]
-	for {
-		n, err := uninterrupted(func() (int, error) { return unix.Getdents(fd, r.buffer) })
-		if err != nil {
-			return nil, err
+	err := eachMember(fd, r.buffer, func(name string, listedAs byte) error {
+		if name == "." || name == ".." || (options.SkipGit && name == ".git") {
+			return nil
 		}
-		if n == 0 {
-			return sortedEntries(r.listed), nil
+		kind, err := kindOfMember(fd, name, listedAs)
+		if err != nil && (options.Filter == nil || !errors.Is(err, errSpecial)) {
+			return explain(at.child(name), err)
 		}
-		for rest := r.buffer[:n]; len(rest) > 0; rest = rest[binary.NativeEndian.Uint16(rest[direntLength:]):] {
-			text, _, _ := bytes.Cut(rest[direntName:], []byte{0})
-			name := string(text)
-			if name == "." || name == ".." || (options.SkipGit && name == ".git") {
-				continue
-			}
-			kind, err := kindOfMember(fd, name, rest[direntType])
-			if err != nil && (options.Filter == nil || !errors.Is(err, errSpecial)) {
-				return nil, explain(at.child(name), err)
-			}
-			r.listed = append(r.listed, member{name, kind})
-		}
+		r.listed = append(r.listed, member{name, kind})
+		return nil
+	})
+	if err != nil {
+		return nil, err
 	}
+	return sortedEntries(r.listed), nil
 }
 
 type member struct {
@@ -64,12 +47,26 @@ func sortedEntries(members []member) []content.Entry {
 }
 
 func kindOfMember(directory int, name string, listedAs byte) (content.Kind, error) {
-	const typeShift = 12 // a listing gives the top bits of the mode
-	stat := unix.Stat_t{Mode: uint32(listedAs) << typeShift}
-	if listedAs == unix.DT_UNKNOWN {
-		if _, err := uninterrupted(func() (int, error) { return 0, unix.Fstatat(directory, name, &stat, unix.AT_SYMLINK_NOFOLLOW) }); err != nil {
+	switch listedAs {
+	case unix.DT_REG:
+		return content.KindFile, nil
+	case unix.DT_DIR:
+		return content.KindDirectory, nil
+	case unix.DT_LNK:
+		return content.KindLink, nil
+	case unix.DT_UNKNOWN:
+		stat, err := statMember(directory, name)
+		if err != nil {
 			return 0, err
 		}
+		return kindOf(&stat)
 	}
-	return kindOf(&stat)
+	return 0, errSpecial
+}
+
+func statMember(directory int, name string) (stat unix.Stat_t, err error) {
+	_, err = uninterrupted(func() (int, error) {
+		return 0, unix.Fstatat(directory, name, &stat, unix.AT_SYMLINK_NOFOLLOW)
+	})
+	return stat, err
 }

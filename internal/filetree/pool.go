@@ -4,9 +4,6 @@ import (
 	"context"
 	"runtime"
 	"sync"
-	"time"
-
-	"golang.org/x/sys/unix"
 )
 
 // maxReaders leaves a large machine some cores for the work that goes on beside a scan.
@@ -69,23 +66,6 @@ func (c *pool) work() {
 	}
 	c.changed.Broadcast()
 }
-
-// ownDescriptorTable gives the calling goroutine a thread with a copy of the
-// process's descriptors, which ends with it. Threads that share a table spend more
-// time on its lock than on small files. If the kernel refuses, that is the only cost.
-func ownDescriptorTable() {
-	startPoller()
-	runtime.LockOSThread()
-	// The main thread never ends, so its copy would keep connections open. The range to close is empty.
-	const beyondAll = 1<<32 - 1
-	if unix.Gettid() == unix.Getpid() || unix.CloseRange(beyondAll, beyondAll, unix.CLOSE_RANGE_UNSHARE) != nil {
-		runtime.UnlockOSThread()
-	}
-}
-
-// startPoller has the runtime open the descriptors that it uses from any thread,
-// as it does for its first timer, so that they are in every copy.
-var startPoller = sync.OnceFunc(func() { time.AfterFunc(time.Hour, func() {}).Stop() })
 
 // A join collects the outcomes of jobs. Of several errors it keeps the one of the
 // least rank, so that the same tree always gives the same message.

@@ -27,7 +27,7 @@ type reader struct {
 }
 
 func newReader(c *pool) *reader {
-	return &reader{pool: c, buffer: make([]byte, bufferBytes), noAccessTime: unix.O_NOATIME}
+	return &reader{pool: c, buffer: make([]byte, bufferBytes), noAccessTime: noAccessTime}
 }
 
 func (r *reader) open(directory int, path string, flags int) (int, error) {
@@ -100,7 +100,7 @@ func (r *reader) consume(fd int) (content.Node, error) {
 	return fileNode(digest, stat.Size, stat.Mode), nil
 }
 
-func fileNode(digest content.Digest, size int64, mode uint32) content.Node {
+func fileNode[Mode uint16 | uint32](digest content.Digest, size int64, mode Mode) content.Node {
 	return content.File(content.Ref{Digest: digest, Size: size}, mode&unix.S_IXUSR != 0)
 }
 

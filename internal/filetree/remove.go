@@ -1,15 +1,12 @@
 package filetree
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/quarrylabs/quarry/internal/content"
 )
 
 // checkNoMount refuses a tree with a mount at or below it, since removing the tree would remove files that live elsewhere.
@@ -29,12 +26,7 @@ func checkTree(root *os.Root, name string, modes bool) error {
 
 func checkTreeAt(parent *os.File, name string, modes bool) error {
 	path := filepath.Join(parent.Name(), name)
-	fd, err := uninterrupted(func() (int, error) {
-		return unix.Openat2(int(parent.Fd()), name, &unix.OpenHow{
-			Flags:   unix.O_RDONLY | unix.O_DIRECTORY | unix.O_NOFOLLOW | unix.O_CLOEXEC,
-			Resolve: unix.RESOLVE_NO_XDEV,
-		})
-	})
+	fd, err := uninterrupted(func() (int, error) { return openOnSameMount(int(parent.Fd()), name) })
 	if modes && errors.Is(err, unix.EACCES) {
 		return closedDirectory(path)
 	}
@@ -48,7 +40,7 @@ func checkTreeAt(parent *os.File, name string, modes bool) error {
 	}
 	dir := os.NewFile(uintptr(fd), path)
 	defer func() { _ = dir.Close() }()
-	if modes && errors.Is(unix.Faccessat2(int(parent.Fd()), name, unix.W_OK|unix.X_OK, unix.AT_EACCESS), unix.EACCES) {
+	if modes && errors.Is(mayChange(int(parent.Fd()), name), unix.EACCES) {
 		return closedDirectory(path)
 	}
 	entries, err := dir.Readdirnames(0)
@@ -62,35 +54,4 @@ func checkTreeAt(parent *os.File, name string, modes bool) error {
 
 func closedDirectory(path string) error {
 	return fmt.Errorf("you may not change the directory %s: make it writable, or remove it", path)
-}
-
-// removeAll removes a tree that holds no mount. A pool first unlinks what it can, in parallel.
-// RemoveAll then takes the directories and the rest, and reports any failure.
-func removeAll(root *os.Root, name string) error {
-	if top, err := root.Open("."); err == nil {
-		runJobs(context.Background(), nil, []job{unlinkFiles(int(top.Fd()), location{name})})
-		_ = top.Close()
-	}
-	return root.RemoveAll(name)
-}
-
-func unlinkFiles(top int, at location) job {
-	return func(r *reader) {
-		fd, err := unix.Openat2(top, at.path, &unix.OpenHow{
-			Flags:   unix.O_RDONLY | unix.O_DIRECTORY | unix.O_CLOEXEC,
-			Resolve: unix.RESOLVE_BENEATH | unix.RESOLVE_NO_SYMLINKS,
-		})
-		if err != nil {
-			return
-		}
-		defer closeRead(fd)
-		entries, _ := r.list(fd, at, &Options{})
-		for _, entry := range entries {
-			if entry.Kind == content.KindDirectory {
-				r.pool.add(unlinkFiles(top, at.child(entry.Name)))
-			} else {
-				_ = unix.Unlinkat(fd, entry.Name, 0)
-			}
-		}
-	}
 }

@@ -11,8 +11,6 @@ import (
 	"path/filepath"
 	"strings"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/quarrylabs/quarry/internal/content"
 )
 
@@ -92,7 +90,10 @@ func write(
 		return err
 	}
 	defer func() { _ = staging.Close() }()
-	if err := unpack(ctx, store, entries, listings, staging, sync); err != nil {
+	if err := unpack(ctx, store, entries, listings, staging, sync); errors.Is(err, fs.ErrExist) {
+		//nolint:errorlint // An fs.ErrExist would say that the destination is taken.
+		return fmt.Errorf("the disk of %s takes two names for one, as when they differ only in case: %v", dir, err)
+	} else if err != nil {
 		return err
 	}
 	for _, entry := range entries {
@@ -111,11 +112,6 @@ func write(
 		}
 	}
 	return nil
-}
-
-func syncFile(fd int) error {
-	_, err := uninterrupted(func() (int, error) { return 0, unix.Fsync(fd) })
-	return err
 }
 
 // CheckName refuses a name that cannot be that of one entry in a directory.

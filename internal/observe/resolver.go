@@ -16,8 +16,8 @@ import (
 	"strings"
 
 	"github.com/quarrylabs/quarry/internal/content"
-	"github.com/quarrylabs/quarry/internal/sandbox/tracer"
 	"github.com/quarrylabs/quarry/internal/step"
+	"github.com/quarrylabs/quarry/internal/step/traced"
 )
 
 // HoldsPathMarker is the path that a step looks up to say that its result depends on where its mounts are.
@@ -45,8 +45,8 @@ type resolution struct {
 	root      *spot
 	spellings step.Spellings
 	workLeft  int
-	creating  bool          // the access being resolved is a tracer.Create
-	glance    tracer.Glance // of that access
+	creating  bool          // the access being resolved is a traced.Create
+	glance    traced.Glance // of that access
 
 	outside, programs, scratch     map[string]bool
 	holdsPath, holdsLayout, unsure bool
@@ -55,7 +55,7 @@ type resolution struct {
 // Resolve takes the mounts and the working directory to have been made if they were absent.
 // It leaves Removed to the caller, and sets HoldsPath and Terms only for what the accesses show.
 // If directories that it needs are not at hand, the error is a *content.MissingError.
-func (r *Resolver) Resolve(report *tracer.Report) (*Record, error) {
+func (r *Resolver) Resolve(report *traced.Report) (*Record, error) {
 	s := r.start()
 	if name := r.Workspace.Root; name != "" {
 		s.root.inTree, s.root.node = name, scaffold(s.entry(r.Root, name))
@@ -71,9 +71,9 @@ func (r *Resolver) Resolve(report *tracer.Report) (*Record, error) {
 	clear(s.outside)
 	clear(s.scratch)
 	s.root.forgetLooks()
-	s.see(tracer.Access{Kind: tracer.Look, Path: r.Workspace.Dir})
+	s.see(traced.Access{Kind: traced.Look, Path: r.Workspace.Dir})
 	for _, mount := range r.Workspace.Mounts {
-		s.see(tracer.Access{Kind: tracer.Look, Path: mount.Path})
+		s.see(traced.Access{Kind: traced.Look, Path: mount.Path})
 	}
 	for _, access := range report.Accesses {
 		s.see(access)
@@ -102,18 +102,18 @@ func (r *resolution) spend() bool {
 }
 
 // learnChanges marks the spots that accesses may have changed, and reports whether it marked any anew.
-func (r *resolution) learnChanges(accesses []tracer.Access) (learnt bool) {
+func (r *resolution) learnChanges(accesses []traced.Access) (learnt bool) {
 	set := func(flag *bool) { learnt, *flag = learnt || !*flag, true }
 	for _, access := range accesses {
 		switch access.Kind {
-		case tracer.Create:
+		case traced.Create:
 			r.lookUp(access.Path, false, func(s *spot) { set(&s.made) })
-		case tracer.Symlink:
+		case traced.Symlink:
 			r.lookUp(access.Path, false, func(s *spot) { learnt = s.addLink(access.Other) || learnt })
-		case tracer.Rename, tracer.HardLink:
+		case traced.Rename, traced.HardLink:
 			r.lookUp(access.Path, access.Follow, func(from *spot) {
 				r.lookUp(access.Other, false, func(to *spot) {
-					if set(&to.made); access.Kind == tracer.Rename {
+					if set(&to.made); access.Kind == traced.Rename {
 						set(&to.moved)
 						r.unsure = r.unsure || r.holdsLinks(from) // they now lead elsewhere
 					}
@@ -126,7 +126,7 @@ func (r *resolution) learnChanges(accesses []tracer.Access) (learnt bool) {
 					}
 				})
 			})
-		case tracer.Look, tracer.List, tracer.Execute, tracer.Remove:
+		case traced.Look, traced.List, traced.Execute, traced.Remove:
 		}
 	}
 	return learnt
@@ -140,25 +140,25 @@ func (s *spot) forgetLooks() {
 	}
 }
 
-func (r *resolution) see(access tracer.Access) {
-	aside := access.Path == tracer.SharedMemory || r.Workspace.Root != "" && isKernels(access.Path)
-	if access.Path == tracer.Processors || aside && !r.Workspace.Above(access.Path) {
+func (r *resolution) see(access traced.Access) {
+	aside := access.Path == traced.SharedMemory || r.Workspace.Root != "" && isKernels(access.Path)
+	if access.Path == traced.Processors || aside && !r.Workspace.Above(access.Path) {
 		r.outside[access.Path] = true
 		return
 	}
 	r.holdsPath = r.holdsPath || r.mirrorsMount(access.Path)
-	r.creating, r.glance = access.Kind == tracer.Create, access.Glance
+	r.creating, r.glance = access.Kind == traced.Create, access.Glance
 	r.lookUp(access.Path, access.Follow, func(s *spot) {
 		switch {
-		case access.Kind == tracer.Execute && (s.zone == zoneSystem || s.zone == zoneRoot && s.node.Kind == content.KindFile):
+		case access.Kind == traced.Execute && (s.zone == zoneSystem || s.zone == zoneRoot && s.node.Kind == content.KindFile):
 			r.programs[s.path] = true
-		case access.Kind == tracer.List:
+		case access.Kind == traced.List:
 			r.list(s)
-		case access.Kind == tracer.Rename && s.isDirectory():
+		case access.Kind == traced.Rename && s.isDirectory():
 			s.sight = Whole
 		}
 	})
-	if access.Kind == tracer.Rename || access.Kind == tracer.HardLink {
+	if access.Kind == traced.Rename || access.Kind == traced.HardLink {
 		r.lookUp(access.Other, false, func(s *spot) {
 			if s.isDirectory() { // only an empty one can be replaced
 				r.list(s)

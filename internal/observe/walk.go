@@ -6,8 +6,8 @@ import (
 	"strings"
 
 	"github.com/quarrylabs/quarry/internal/content"
-	"github.com/quarrylabs/quarry/internal/sandbox/tracer"
 	"github.com/quarrylabs/quarry/internal/step"
+	"github.com/quarrylabs/quarry/internal/step/traced"
 )
 
 // maxLinks is how many links one path may pass through, as in Linux.
@@ -79,7 +79,7 @@ func (r *resolution) pass(w walk, s *spot, last bool) {
 		s.sight, s.temporary = Node, r.creating && last
 	}
 	if last { // a file on the way only ends the walk
-		s.read, s.measured = s.read || r.glance == tracer.NoGlance, s.measured || r.glance == tracer.AtStatus
+		s.read, s.measured = s.read || r.glance == traced.NoGlance, s.measured || r.glance == traced.AtStatus
 	}
 	if s.zone == zoneKernel && !slices.Contains(plainDevices, s.path) {
 		r.unsure = true

@@ -2,8 +2,6 @@ package rpc
 
 import (
 	"time"
-
-	"golang.org/x/sys/unix"
 )
 
 // A queueMeter times a round trip that has not ended: how long this end's bytes have gone unacknowledged while the
@@ -18,7 +16,7 @@ type queueMeter struct {
 // bulkBytes between two measurements are more than standings, heartbeats and pings.
 const bulkBytes = 1000
 
-func (m *queueMeter) wait(info *unix.TCPInfo, now time.Time) time.Duration {
+func (m *queueMeter) wait(info *tcpInfo, now time.Time) time.Duration {
 	if info.Unacked == 0 || info.Bytes_acked != m.acked || m.since.IsZero() {
 		m.since, m.waited = time.Time{}, 0
 		if info.Unacked > 0 {
@@ -67,7 +65,7 @@ const (
 )
 
 // excuse returns how much of the present trouble is no sign of a cut. It grows only while the peer gives signs of life.
-func (m *troubleMeter) excuse(info *unix.TCPInfo, now time.Time) time.Duration {
+func (m *troubleMeter) excuse(info *tcpInfo, now time.Time) time.Duration {
 	acked, heard := info.Bytes_acked != m.acked, info.Bytes_received != m.received
 	shut := info.Unacked == 0 && info.Notsent_bytes > 0 // as by a relay or proxy in front of a narrow link
 	full := time.Duration(info.Rtt)*time.Microsecond >= time.Duration(info.Min_rtt)*time.Microsecond+fullQueue

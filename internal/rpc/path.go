@@ -8,7 +8,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sys/unix"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/connectivity"
 
@@ -46,14 +45,14 @@ func dialPath(
 // plus the likely wait for a lost packet. The kernel acknowledges within 40 ms however busy a process is,
 // so load is not mistaken for a bad link.
 func (p *Path) RoundTrip() (roundTrip time.Duration) {
-	p.inspect(func(s *socket, info *unix.TCPInfo) { roundTrip = s.loss.roundTrip(info) })
+	p.inspect(func(s *socket, info *tcpInfo) { roundTrip = s.loss.roundTrip(info) })
 	return roundTrip
 }
 
 // Backlog returns how long what was on its way at an earlier call has gone unacknowledged, though the peer's
 // own data still arrives. It shows a full uplink before the first delayed round trip has ended.
 func (p *Path) Backlog() (backlog time.Duration) {
-	p.inspect(func(s *socket, info *unix.TCPInfo) { backlog = s.acks.backlog(info, time.Now()) })
+	p.inspect(func(s *socket, info *tcpInfo) { backlog = s.acks.backlog(info, time.Now()) })
 	return backlog
 }
 
@@ -67,7 +66,7 @@ const fewSegments = 4
 func (p *Path) Silence() time.Duration {
 	silence := Forever
 	if p.GetState() == connectivity.Ready {
-		p.inspect(func(_ *socket, info *unix.TCPInfo) {
+		p.inspect(func(_ *socket, info *tcpInfo) {
 			last := info.Last_data_recv
 			if info.Notsent_bytes > 0 || info.Unacked > fewSegments {
 				last = min(last, info.Last_ack_recv)
@@ -83,7 +82,7 @@ func (p *Path) Reached() bool { return p.socket.Load() != nil }
 
 // Received counts the bytes that the present connection has brought in order, and the packets that came ahead of their turn.
 func (p *Path) Received() (bytes, early int64) {
-	p.inspect(func(_ *socket, info *unix.TCPInfo) {
+	p.inspect(func(_ *socket, info *tcpInfo) {
 		bytes, early = int64(info.Bytes_received), int64(info.Rcv_ooopack)
 	})
 	return bytes, early
@@ -91,7 +90,7 @@ func (p *Path) Received() (bytes, early int64) {
 
 // Sent counts the bytes that the peer has acknowledged on the present connection.
 func (p *Path) Sent() (bytes int64) {
-	p.inspect(func(_ *socket, info *unix.TCPInfo) { bytes = int64(info.Bytes_acked) })
+	p.inspect(func(_ *socket, info *tcpInfo) { bytes = int64(info.Bytes_acked) })
 	return bytes
 }
 
@@ -104,7 +103,7 @@ func (p *Path) Stuck() bool { return p.LosesPackets() || p.GetState() != connect
 
 // LosesPackets is Stuck by the kernel's word alone.
 func (p *Path) LosesPackets() (loses bool) {
-	p.inspect(func(_ *socket, info *unix.TCPInfo) { loses = info.Retransmits >= stuckTimeouts })
+	p.inspect(func(_ *socket, info *tcpInfo) { loses = info.Retransmits >= stuckTimeouts })
 	return loses
 }
 
@@ -117,20 +116,10 @@ func (p *Path) Reset() {
 }
 
 // inspect calls read unless there is no connection.
-func (p *Path) inspect(read func(*socket, *unix.TCPInfo)) {
+func (p *Path) inspect(read func(*socket, *tcpInfo)) {
 	if s := p.socket.Load(); s != nil {
 		s.inspect(read)
 	}
-}
-
-func (s *socket) inspect(read func(*socket, *unix.TCPInfo)) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.control(func(fd int) {
-		if info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
-			read(s, info)
-		}
-	})
 }
 
 type socket struct {
@@ -146,7 +135,7 @@ type ackMeter struct {
 	since time.Time // zero if nothing waited
 }
 
-func (m *ackMeter) backlog(info *unix.TCPInfo, now time.Time) time.Duration {
+func (m *ackMeter) backlog(info *tcpInfo, now time.Time) time.Duration {
 	if m.since.IsZero() || info.Bytes_acked != m.acked {
 		m.acked, m.since = info.Bytes_acked, time.Time{}
 		if info.Unacked > 0 || info.Notsent_bytes > 0 {
@@ -174,7 +163,7 @@ type lossMeter struct {
 	share        float64
 }
 
-func (m *lossMeter) roundTrip(info *unix.TCPInfo) time.Duration {
+func (m *lossMeter) roundTrip(info *tcpInfo) time.Duration {
 	if sent := float64(info.Data_segs_out - m.sent); sent > 0 {
 		latest := min(float64(info.Total_retrans-m.resent)/sent, 1)
 		m.share = latest + (m.share-latest)*math.Pow(1-lossGain, sent)

@@ -3,13 +3,11 @@ package rpc
 import (
 	"testing"
 	"time"
-
-	"golang.org/x/sys/unix"
 )
 
 func TestLostPacketsCountAsDelay(t *testing.T) {
 	var meter lossMeter
-	info := unix.TCPInfo{Rtt: 100}
+	info := tcpInfo{Rtt: 100}
 	for _, phase := range []struct {
 		name        string
 		turns       int
@@ -38,15 +36,15 @@ func TestABacklogIsWhatALivePeerHasNotAcknowledged(t *testing.T) {
 	var meter ackMeter
 	for second, c := range []struct {
 		name string
-		info unix.TCPInfo
+		info tcpInfo
 		want time.Duration
 	}{
-		{"idle", unix.TCPInfo{Bytes_acked: 5}, 0},
-		{"just sent", unix.TCPInfo{Bytes_acked: 5, Unacked: 1}, 0},
-		{"the next just sent", unix.TCPInfo{Bytes_acked: 9, Unacked: 1}, 0},
-		{"the peer is silent", unix.TCPInfo{Bytes_acked: 9, Unacked: 1, Last_data_recv: 1200}, 0},
-		{"the peer speaks", unix.TCPInfo{Bytes_acked: 9, Unacked: 2, Last_data_recv: 300}, 2 * time.Second},
-		{"all acknowledged", unix.TCPInfo{Bytes_acked: 20}, 0},
+		{"idle", tcpInfo{Bytes_acked: 5}, 0},
+		{"just sent", tcpInfo{Bytes_acked: 5, Unacked: 1}, 0},
+		{"the next just sent", tcpInfo{Bytes_acked: 9, Unacked: 1}, 0},
+		{"the peer is silent", tcpInfo{Bytes_acked: 9, Unacked: 1, Last_data_recv: 1200}, 0},
+		{"the peer speaks", tcpInfo{Bytes_acked: 9, Unacked: 2, Last_data_recv: 300}, 2 * time.Second},
+		{"all acknowledged", tcpInfo{Bytes_acked: 20}, 0},
 	} {
 		if got := meter.backlog(&c.info, time.Unix(int64(second), 0)); got != c.want {
 			t.Errorf("%s: got %v", c.name, got)

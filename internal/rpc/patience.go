@@ -22,7 +22,7 @@ const (
 )
 
 // silenceFor returns the silence to bear on a connection. The kernel times the round trips, so a busy peer does not stretch them.
-func silenceFor(info *unix.TCPInfo) time.Duration {
+func silenceFor(info *tcpInfo) time.Duration {
 	return silenceAfter(time.Duration(info.Rtt+4*info.Rttvar) * time.Microsecond) // RFC 6298
 }
 
@@ -104,7 +104,7 @@ func (c *patientConn) measure(now time.Time) {
 	}
 	if c.measured = now; c.socket == nil {
 		if c.limit = silenceLimit; c.carrier != nil {
-			c.carrier.inspect(func(_ *socket, info *unix.TCPInfo) {
+			c.carrier.inspect(func(_ *socket, info *tcpInfo) {
 				if info.Bytes_received >= c.queue.received+bulkBytes {
 					c.trickled = now
 				}
@@ -114,7 +114,7 @@ func (c *patientConn) measure(now time.Time) {
 		return
 	}
 	limit, timeout := silenceLimit, silenceLimit
-	c.socket.inspect(func(_ *socket, info *unix.TCPInfo) {
+	c.socket.inspect(func(_ *socket, info *tcpInfo) {
 		if info.Bytes_received != c.queue.received {
 			c.trickled = now.Add(-time.Duration(info.Last_data_recv) * time.Millisecond)
 		}
@@ -127,31 +127,22 @@ func (c *patientConn) measure(now time.Time) {
 	})
 	if timeout != c.timeout {
 		c.timeout = timeout
-		c.socket.set(unix.TCP_USER_TIMEOUT, int(timeout.Milliseconds()))
+		c.socket.setTimeout(timeout)
 	}
 	if limit == c.limit {
 		return
 	}
 	if c.limit = limit; c.probeAfter > 0 { // the probes alone could fill a narrow link
 		stretch, usual := float64(limit/silenceLimit), dialer.KeepAliveConfig
-		c.socket.set(unix.TCP_KEEPIDLE, int(max(c.probeAfter.Seconds(), stretch*usual.Idle.Seconds())))
-		c.socket.set(unix.TCP_KEEPINTVL, int(stretch*usual.Interval.Seconds()))
+		idle := max(c.probeAfter.Seconds(), stretch*usual.Idle.Seconds())
+		c.socket.setProbes(int(idle), int(stretch*usual.Interval.Seconds()))
 	}
-}
-
-// probeAfter returns the silence after which TCP probes, or 0 for a tunnel.
-func probeAfter(s *socket) time.Duration {
-	var seconds int
-	if s != nil {
-		s.control(func(fd int) { seconds, _ = unix.GetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_KEEPIDLE) })
-	}
-	return time.Duration(seconds) * time.Second
 }
 
 func silenceOn(s *socket) time.Duration {
 	limit := silenceLimit
 	if s != nil {
-		s.inspect(func(_ *socket, info *unix.TCPInfo) { limit = silenceFor(info) })
+		s.inspect(func(_ *socket, info *tcpInfo) { limit = silenceFor(info) })
 	}
 	return limit
 }

@@ -6,8 +6,6 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
-
-	"golang.org/x/sys/unix"
 )
 
 func TestTheSilenceToBearFollowsTheRoundTrip(t *testing.T) {
@@ -16,7 +14,7 @@ func TestTheSilenceToBearFollowsTheRoundTrip(t *testing.T) {
 		roundTrip, variation uint32
 		want                 time.Duration
 	}{{0, 0, 5 * time.Second}, {200 * ms, 100 * ms, 5 * time.Second}, {2000 * ms, 100 * ms, 19 * time.Second}, {9000 * ms, 0, 30 * time.Second}} {
-		if got := silenceFor(&unix.TCPInfo{Rtt: c.roundTrip, Rttvar: c.variation}); got != c.want {
+		if got := silenceFor(&tcpInfo{Rtt: c.roundTrip, Rttvar: c.variation}); got != c.want {
 			t.Errorf("%+v: got %v", c, got)
 		}
 	}

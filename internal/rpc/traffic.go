@@ -35,7 +35,7 @@ func (t countedTransport) ClientHandshake(ctx context.Context, authority string,
 	under := socketOf(socket)
 	ctx, cancel := context.WithTimeout(ctx, silenceOn(under))
 	defer cancel()
-	below := &gatherer{Conn: socket}
+	below := &gatherer{Conn: metered(socket)}
 	conn, info, err := t.TransportCredentials.ClientHandshake(ctx, authority, below)
 	if err != nil {
 		return nil, nil, err

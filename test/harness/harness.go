@@ -51,6 +51,12 @@ var program = sync.OnceValues(func() (string, error) {
 	if path := os.Getenv("QUARRY_PROGRAM"); path != "" {
 		return filepath.Abs(path)
 	}
+	return build("quarry")
+})
+
+var portableProgram = sync.OnceValues(func() (string, error) { return build("portable", "-tags=portable") })
+
+func build(name string, flags ...string) (string, error) {
 	root, err := moduleRoot()
 	if err != nil {
 		return "", err
@@ -62,14 +68,14 @@ var program = sync.OnceValues(func() (string, error) {
 			return "", err
 		}
 	}
-	path := filepath.Join(scratch, "quarry")
-	build := exec.Command("go", "build", "-buildvcs=false", "-o", path, "./cmd/quarry")
-	build.Dir = root
+	path := filepath.Join(scratch, name)
+	build := exec.Command("go", "build", "-buildvcs=false", "-o", path)
+	build.Args, build.Dir = append(append(build.Args, flags...), "./cmd/quarry"), root
 	if output, err := build.CombinedOutput(); err != nil {
 		return "", fmt.Errorf("building quarry: %w\n%s", err, output)
 	}
 	return path, nil
-})
+}
 
 // Program returns the path of quarry, which it builds once, unless QUARRY_PROGRAM names one.
 // That tries another version, and is off so that the tests judge this tree. Set it to see a new test fail without its
@@ -77,6 +83,14 @@ var program = sync.OnceValues(func() (string, error) {
 func Program(t testing.TB) string {
 	t.Helper()
 	path, err := program()
+	Check(t, err)
+	return path
+}
+
+// PortableProgram returns the path of the client for macOS, built for this machine.
+func PortableProgram(t testing.TB) string {
+	t.Helper()
+	path, err := portableProgram()
 	Check(t, err)
 	return path
 }

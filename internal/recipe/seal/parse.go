@@ -169,7 +169,8 @@ func (p *parser) parseUse(name, what string) use {
 			reference.path = p.texts.join(p.directory, strings.TrimPrefix(reference.start, "./"))
 		}
 		if text.text == recipe.ProgramReference {
-			reference.path = "/proc/self/exe"
+			reference.path, err = ownProgram()
+			p.check("reference", text, err)
 		}
 		p.references, p.spellings = append(p.references, reference), append(p.spellings, text.text)
 	}

@@ -1,0 +1,29 @@
+//go:build !portable
+
+package cli
+
+import (
+	"github.com/spf13/cobra"
+
+	"github.com/quarrylabs/quarry/internal/membership/restore"
+	"github.com/quarrylabs/quarry/internal/ninja"
+)
+
+// linuxCommands returns the commands that the client for macOS refuses.
+func linuxCommands() []*cobra.Command {
+	return []*cobra.Command{
+		newNinjaCommand(),
+		newInitCommand(),
+		newReplayCommand(),
+		newUpCommand(),
+		newNodeCommand(),
+		newClusterCommand(),
+		newDemoCommand(),
+		newFakeToolchainCommand(),
+	}
+}
+
+// isLinuxUsageError reports whether one of those commands was given bad input.
+func isLinuxUsageError(err error) bool {
+	return isA[restore.Refusal](err) || isA[*ninja.InputError](err)
+}
