@@ -45,7 +45,7 @@ var machines = map[string]string{
 func TestTheRunbooksUpgradeAsWritten(t *testing.T) {
 	testkit.Need(t, "jq")
 	f := &farm{t: t, programs: map[int]string{old: harness.Program(t), next: buildNext(t)}}
-	f.Cluster = harness.Up(t, "--schedulers=3", "--caches=3", "--builders=3", "--slots=2")
+	f.Cluster = harness.Up(t, "--schedulers=3", "--caches=3", "--builders=3", "--slots=2", "--gateways=1")
 	f.admin = f.client(old)
 	w := f.admin
 	for name, script := range machines {
@@ -64,7 +64,7 @@ func TestTheRunbooksUpgradeAsWritten(t *testing.T) {
 	defer f.load()()
 
 	script := startScript(t, w, fromRunbook(t, "Upgrading", block), "archive=next.tar.gz")
-	for _, role := range []string{"scheduler", "cache", "builder"} {
+	for _, role := range []string{"scheduler", "cache", "gateway", "builder"} {
 		for _, node := range f.Role(role) {
 			request := w.Path(node.Name + "/restart-quarry-" + role)
 			harness.Await(t, node.Name+"'s turn", func() bool {
