@@ -12,11 +12,13 @@
 The first round has the label `quarry.part-of=`, and the others add its id. So the search for the parts goes back through the user's builds, and stops at the first. Builds without the label cost nothing.
 Any part's id stands for all. The one that is printed and listed is the newest, since `wait` gives only that build's own result, and an earlier round may have failed for want of a header that a later one got. Rounds are submitted one at a time, so that client and leader agree on the newest.
 
-**Limits.** The cluster does not learn of a failure on the user's machine, so such a command is listed as its last round ended. `cancel` ends one round, and with that the command; `builds --state accepted` lists each. `wait --events` is of one round.
+**Limits.** The cluster does not learn of a failure on the user's machine, so such a command is listed as its last round ended. `builds --state accepted` lists each round, and `wait` is of one, so it can report success while the command goes on. `cancel` tries every round, since the newest may end first; between rounds it finds none to end.
+
+A pin holds one round. On the printed id it succeeded, and the other rounds' outputs and logs went with the retention time. `pin` now refuses such an id, and advises `quarry put`: the files that the user's machine made were never on the cluster anyway.
 
 ## The reason for a miss
 
 `--explain` asks the cluster nothing. If the edge has a record, its doubt is the reason. If it has none, either the step is tied to its checkout, or nobody has run it on these files, and `why` can then say what differs.
 The advice on `-ffile-prefix-map` counts the tied compiles that the same judgement would let move with the map. It comes once, at the end: under `--explain`, or unasked from 20 new compiles on.
 
-**Tests.** `TestOneNinjaCommandHasOneID` and `TestNinjaExplainsMissesAndAdvisesAMapOnce`.
+**Tests.** Those of `test/e2e/ninja_insight_test.go`.

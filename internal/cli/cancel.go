@@ -19,14 +19,14 @@ func newCancelCommand() *cobra.Command {
 		Args:    buildID,
 		RunE: c.runWithClient(func(ctx context.Context, farm *client.Client, args []string) error {
 			id := args[0]
-			switch result, err := farm.Cancel(ctx, id); {
+			switch result, err := cancelAllParts(ctx, farm, id); {
 			case err != nil:
 				return err
 			case c.json:
 				c.printJSON(toBuildJSON(id, result))
 			case result.Failure == nil:
 				c.notef("Build %s had already succeeded.", id)
-			case result.Failure.Name == step.Cancelled:
+			case isCancelled(result):
 				c.notef("Build %s is cancelled.", id)
 			default:
 				c.notef("Build %s had already failed: %s.", id, result.Failure.Name)
@@ -36,4 +36,25 @@ func newCancelCommand() *cobra.Command {
 	}
 	c.addFlag(command)
 	return command
+}
+
+// cancelAllParts returns the result of a part that is cancelled, if there is one. The newest may end before the others.
+func cancelAllParts(ctx context.Context, farm *client.Client, id string) (*client.Result, error) {
+	result, err := farm.Cancel(ctx, id)
+	if err != nil || isCancelled(result) { // its command then ends the others
+		return result, err
+	}
+	parts, err := partsOf(ctx, farm, id)
+	for _, part := range parts {
+		if other, err := farm.Cancel(ctx, part); err != nil {
+			return nil, err
+		} else if isCancelled(other) {
+			result = other
+		}
+	}
+	return result, err
+}
+
+func isCancelled(result *client.Result) bool {
+	return result.Failure != nil && result.Failure.Name == step.Cancelled
 }

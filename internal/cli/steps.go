@@ -57,16 +57,25 @@ func newStepsCommand() *cobra.Command {
 	return command
 }
 
+// partsOf returns the builds of the command that submitted one, if that may submit several.
+func partsOf(ctx context.Context, farm *client.Client, id string) ([]string, error) {
+	page, err := farm.Builds(ctx, &wire.BuildsRequest{Id: id})
+	if err != nil || len(page.GetBuilds()) == 0 {
+		return nil, err
+	}
+	return page.GetBuilds()[0].GetParts(), nil
+}
+
 // stepsOfAllParts lists a step that several builds of one command had as the last one did, or the one that ran it.
 func stepsOfAllParts(ctx context.Context, farm *client.Client, id string) (steps []client.Step, _ error) {
-	page, err := farm.Builds(ctx, &wire.BuildsRequest{Id: id})
+	parts, err := partsOf(ctx, farm, id)
 	if err != nil {
 		return nil, err
-	} else if len(page.GetBuilds()) == 0 || len(page.GetBuilds()[0].GetParts()) < 2 {
+	} else if len(parts) < 2 {
 		return farm.Steps(ctx, id)
 	}
 	places := map[string]int{}
-	for _, part := range page.GetBuilds()[0].GetParts() {
+	for _, part := range parts {
 		more, err := farm.Steps(ctx, part)
 		if err != nil {
 			return nil, err

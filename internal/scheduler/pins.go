@@ -89,6 +89,12 @@ func (t *term) tryPin(ctx context.Context, pin *wire.Pin) error {
 		if err != nil {
 			return err
 		}
+		if parts, err := t.findParts(ctx, pin.GetBuild()); err != nil {
+			return err
+		} else if len(parts) > 1 {
+			return status.Errorf(codes.InvalidArgument, "that 'quarry ninja' took %d rounds, and a pin "+
+				"would keep only one: store its files with 'quarry put', and pin that", len(parts))
+		}
 		pin.BuildIndex = record.GetAcceptedIndex()
 	}
 	pin, err := t.renew(ctx, pin)

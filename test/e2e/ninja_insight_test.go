@@ -91,3 +91,35 @@ func TestNinjaExplainsMissesAndAdvisesAMapOnce(t *testing.T) {
 	equal(t, "pieces of advice with the map", strings.Count(said, "-ffile-prefix-map"), 0)
 	contains(t, "another checkout with the map", build(checkOut(true)), "a.o is cached")
 }
+
+func TestPinRefusesANinjaCommandOfSeveralRounds(t *testing.T) {
+	t.Parallel()
+	w := harness.Up(t, "--schedulers", "1", "--caches", "1", "--builders", "1").Workspace(t)
+	w.Write("build.ninja", aroundAScript)
+	pin := func(target string) harness.Result {
+		w.Write("in", target)
+		var build harness.Build
+		harness.Check(t, json.Unmarshal([]byte(w.Quarry("ninja", "--json", target).Expect(t, 0).Stdout), &build))
+		return w.Quarry("pin", target, build.ID)
+	}
+	pin("early").Expect(t, 0)
+	pin("late").Expect(t, 2, "quarry put")
+}
+
+func TestCancelEndsANinjaCommandWhoseNewestRoundHasEnded(t *testing.T) {
+	t.Parallel()
+	w := harness.Up(t, "--schedulers", "1", "--caches", "1", "--builders", "1", "--slots", "2").Workspace(t)
+	gate := harness.NewGate(t)
+	w.Write("build.ninja", aroundAScript+"rule slow\n  command = "+gate.Then("cp $in $out")+"\nbuild slow: slow in\n")
+	w.Write("quarry-hermetic.json", `[{"rule": "slow"}]`)
+	w.Write("in", "text\n")
+	command := w.Start("ninja")
+	gate.AwaitArrival()
+	harness.Await(t, "the newest round to end", func() bool {
+		return strings.Contains(command.Stdout()+command.Stderr(), "sorted late")
+	})
+	var build struct{ ID string }
+	harness.Check(t, json.Unmarshal([]byte(w.Quarry("builds", "--json", "-n", "1").Expect(t, 0).Stdout), &build))
+	w.Quarry("cancel", build.ID).Expect(t, 0, "is cancelled")
+	command.Wait().Expect(t, 1, "cancelled")
+}
