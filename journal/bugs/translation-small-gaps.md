@@ -41,6 +41,12 @@ A step now starts with a soft limit one below the hard one, as Go's programs do 
 
 A generator that lowers the hard limit on processes and then the soft one further hands on only the soft one, which is the one that counts. It is in the state of one on a builder with that hard limit, and no step may depend on that.
 
+## What these fixes broke
+
+- `cc -c … && ar qc …` with an `#import` ran twice, so the archive held the wrong object and then the right one. A compile whose edge adds to an output now runs as a script does: once, with the times.
+- Hard links are found by giving each name a time of access, and those marks were handed on as chosen ones. The chosen times are now read first.
+- `ulimit -n 1000; ulimit -S -n 999` gave edges 1000. For processes, that state is a builder's own, and is still not handed on.
+
 ## Tests
 
 `TestTranslationTellsEqualHeadersApart`, `TestTranslationHandsOnTimesOfAccess` and `TestTranslationHandsOnHighLimits`.

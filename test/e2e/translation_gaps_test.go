@@ -31,6 +31,9 @@ func TestTranslationTellsEqualHeadersApart(t *testing.T) {
 			files: names{"p/a.c": "#include <stdio.h>\nint a[] = {\n#include \"c.h\"\n};\n", "p/c.h": both},
 			edges: copied + compile + "-I. -MD -MP -MF a.d",
 		},
+		"then archived": {
+			edges: copied + "build a.a a.o: sh ../a.c || sx\n  c = cc -I. -c ../a.c -o a.o && ar qc a.a a.o",
+		},
 		"first run fails": {
 			files: names{"p/a.c": "int a[] = {\n" + both + "};\n_Static_assert(sizeof a > sizeof *a, \"\");\n"},
 			edges: copied + listed,
@@ -60,6 +63,8 @@ func TestTranslationHandsOnTimesOfAccess(t *testing.T) {
 		"with the other":     {edges: chain("touch -d @1200000000 a", show)},
 		"of an earlier file": {edges: chain("echo 1 >a", "touch -a -d @1200000000 a", "chmod 600 a", show)},
 		"of a directory":     {edges: chain("mkdir a; touch -a -d @1200000000 a", ":", show)},
+		"with two names":     {edges: chain("touch -a -d @1200000000 b", "ln b a", show)},
+		"of a new link":      {edges: chain("touch a; ln a b", "find a b -atime +1 >old")},
 		"of a new file":      {edges: chain("touch a", "find a -atime +1 >old")},
 		"the generator's":    {configure: "touch -a -d @1200000000 p/build/a", edges: chain(show)},
 	} {
@@ -72,6 +77,7 @@ func TestTranslationHandsOnHighLimits(t *testing.T) {
 	for name, configure := range map[string]string{
 		"processes":          high + "ulimit -u $((n - 9)) || ulimit -p $((n - 9))",
 		"soft, on processes": high + "ulimit -S -u $((n - 9)) || ulimit -S -p $((n - 9))",
+		"one below the hard": "ulimit -n 1000; ulimit -S -n 999",
 		"the builder's own":  high + "ulimit -u $n || ulimit -p $n; ulimit -n $(ulimit -Hn)",
 	} {
 		t.Run(name, translated{configure: configure, edges: chain("grep -e files -e proc /proc/self/limits >limits")}.check)

@@ -220,8 +220,9 @@ func (x *Translation) fill(u *unit, s *translate.Step, run *offline.Run) {
 	}
 	delete(dirs, x.Dir)
 	s.Directories = slices.Sorted(maps.Keys(dirs))
-	// An output that exists may keep its mode.
-	if u.job != nil && !u.job.Copies && x.umask == sandbox.Umask && !slices.ContainsFunc(files, x.exists) {
+	// An output that exists may keep its mode. A compile with #import runs twice, and must not add to its first run.
+	if u.job != nil && !u.job.Copies && x.umask == sandbox.Umask && !slices.ContainsFunc(files, x.exists) &&
+		(u.job.Spares == nil || !u.job.Compiles()) {
 		run.Plain, run.Outputs, run.Listing = true, files, offline.ListingOf(u.job)
 		for _, name := range u.job.Writes {
 			if file := x.locate(name); !slices.Contains(files, file) {

@@ -182,15 +182,20 @@ func (t turn) fileChange(path Path, info fs.FileInfo) (change Change, err error)
 func (s survey) addLinks(changes map[Path]Change, t turn) error {
 	// An overlay gives two names of one file different inode numbers. So each gets a time of access, and the last of each file's stays.
 	var names []Path
+	chosen := map[Path]*int64{}
 	for _, path := range slices.Sorted(maps.Keys(s)) {
 		if !s[path].kind.IsRegular() {
 			continue
 		}
 		info, err := peek(path)
-		if err == nil && hasOtherNames(info) {
-			names, err = append(names, path), os.Chtimes(string(path), time.Unix(int64(len(names)), 0), time.Time{})
-		}
 		if err != nil {
+			return err
+		} else if hasOtherNames(info) {
+			names, chosen[path] = append(names, path), t.clock.chosenAccess(info)
+		}
+	}
+	for i, path := range names {
+		if err := os.Chtimes(string(path), time.Unix(int64(i), 0), time.Time{}); err != nil {
 			return err
 		}
 	}
@@ -204,6 +209,7 @@ func (s survey) addLinks(changes map[Path]Change, t turn) error {
 		if err != nil {
 			return err
 		}
+		change.Access = chosen[path]
 		last := info.Sys().(*syscall.Stat_t).Atim.Sec
 		files[last] = append(files[last], change)
 	}

@@ -26,7 +26,8 @@ func GeneratorsLimits() ([]string, error) {
 		return nil, fmt.Errorf("read the generator's limits: %w", err)
 	}
 	if files.Max < sandbox.MostFiles { // it was set, or is part of the system image
-		commands = append(commands, fmt.Sprintf(`[ "$(ulimit -H -n)" -le %d ] || ulimit -n %[1]d`, files.Max))
+		commands = append(commands,
+			fmt.Sprintf(`[ "$(ulimit -H -n)" -le %d ] || { ulimit -n %[1]d; ulimit -S -n %d; }`, files.Max, files.Cur))
 	}
 	if files.Cur+1 != files.Max {
 		commands = append(commands, fmt.Sprintf("ulimit -S -n %d", files.Cur))
