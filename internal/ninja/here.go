@@ -121,6 +121,8 @@ func (b *build) runHere(ctx context.Context, t *task, a *attempt) (ended bool, e
 		if err := b.checkAction(ctx, t); err != nil || t.phase == failed {
 			return true, err
 		}
+	} else if err := b.keepEdits(t, t.outputs, nil); err != nil {
+		return true, err
 	}
 	b.jobOf(t)
 	if b.explain(t, "runs on this machine, since "+cmp.Or(t.here, "it is due")); t.Console() {

@@ -72,7 +72,13 @@ func (b *build) stage(a *attempt, files []file) {
 // replace puts a step's files where the command would have written them, had ninja run it.
 func (b *build) replace(t *task, a *attempt, files []file) error {
 	before, r := b.outputTimes(t), a.record
-	if err := b.keepEdits(t, files); err != nil {
+	var changing []disk.ID
+	for _, f := range files {
+		if b.files.Node(f.id) != f.node {
+			changing = append(changing, f.id)
+		}
+	}
+	if err := b.keepEdits(t, changing, t.job.Spares); err != nil {
 		return err
 	}
 	if err := b.logs.Forget(t.outputNames()...); err != nil {
@@ -100,19 +106,20 @@ func (b *build) replace(t *task, a *attempt, files []file) error {
 	return nil
 }
 
-// keepEdits copies the files that a step is about to replace, and that ninja might leave: it heeds a header that an
-// edge writes undeclared only in its next build. Where the command spares old bytes, only a record vouches for them.
-func (b *build) keepEdits(t *task, files []file) error {
+// keepEdits copies the edited files among those that a due task is about to replace. Ninja might leave them: it heeds
+// a header that an edge writes undeclared only in its next build. For the spared ones, whose old bytes ninja's run
+// would keep, only a record vouches.
+func (b *build) keepEdits(t *task, files []disk.ID, spared []string) error {
 	var edits []disk.ID
-	for _, f := range files {
-		stat, w := b.files.Stat(f.id), t.record.Write(f.id)
-		if !stat.IsRegular() || stat.Size == 0 || b.files.Node(f.id) == f.node ||
-			w != nil && w.After == b.files.Sign(f.id, disk.Bytes) {
+	for _, id := range files {
+		stat, w := b.files.Stat(id), t.record.Write(id)
+		if !stat.IsRegular() || stat.Size == 0 || w != nil && w.After == b.files.Sign(id, disk.Bytes) {
 			continue
 		}
-		isSpared := func(name string) bool { return b.locate(name) == f.id }
-		if slices.ContainsFunc(t.job.Spares, isSpared) || w != nil && !b.ranElsewhere(t) && !b.isUnedited(t, f.id) {
-			edits = append(edits, f.id)
+		known := (w != nil || t.declares(id)) && !b.logs.Started(t.name).IsZero() // or else ninja runs it too
+		if slices.ContainsFunc(spared, func(name string) bool { return b.locate(name) == id }) ||
+			known && !b.isUnedited(t, id) {
+			edits = append(edits, id)
 		}
 	}
 	if edits == nil {

@@ -160,7 +160,7 @@ func (b *build) recordRun(t *task, o *local.Observation, run local.Run, old []di
 			r.Command = 0
 		}
 		// An output that was there may have made the command leave it alone, as under "cp -n".
-		heeded := t.declares(id) && seen.First.IsRegular() && !command.ExtractsSymbols(t.command())
+		heeded := t.declares(id) && seen.First.Exists() && !seen.First.IsDir() && !command.ExtractsSymbols(t.command())
 		if !own && !heeded && (!seen.Changed || seen.First == now || seen.First.IsDir() && now.IsDir()) ||
 			!b.isProduct(t, id) {
 			continue

@@ -20,7 +20,19 @@ These faults were the test's own:
 A third run, from 320001, still failed about one seed in 200. Of those that I read, none was a loss or a wrong file:
 
 - Two are [needless failures after a kill](killed-after-a-swap.md).
-- In 320546, a swapped depfile names a header that is newer than the object. The next build then finds the edge due, and dates the object anew.
-- 320081 is like 310822, beside an edge with `restat`, which the test does not allow for.
+- In 320546, [a swapped depfile](swapped-depfile.md) leaves its edge due.
+- 320081 is like 310822, beside an edge with `restat`. The test asked `ninja -n`, which lists all that follows such an edge, and also the compiles that an undeclared header has made due. It now allows only what ninja really runs in its third build in a row.
 
-**Tests.** `rules/due_edge_would_keep_an_edit`, `rules/copy_that_spares_an_unknown_output`, `rules/killed_before_a_copy_that_spares_its_output`, `cmake/glob_and_stamp`, `rules/two_unrecorded_writers` and `rules/edited_object_becomes_due`.
+## A second reading
+
+Two of the test's new excuses were wider than their reasons. A file "as it was before an edge changed it" must now differ or have been written unseen. One that "differs from run to run" must be one that the project makes so.
+
+Variants of the cases above, built by hand, showed that the fixes were too narrow:
+
+| what went wrong | now |
+| --- | --- |
+| **Lost bytes.** The edited object that becomes due in mid-build was kept only if Quarry had built it last, and only if the cluster replaced it. | Ninja's log tells of the edit too, and the same copy is made before a run on the user's disk. |
+| **Lost bytes.** A file stood in the place of a link, with no line in the log. Ninja's `ln -s` fails there, and the step's did not. | Without `-f`, `ln` spares old bytes as `touch` does. |
+| **A stale file, unlisted.** The output that `cp -n` left alone was a symbolic link. | It is listed as a file is. |
+
+**Tests.** `rules/due_edge_would_keep_an_edit`, `rules/copy_that_spares_an_unknown_output`, `rules/killed_before_a_copy_that_spares_its_output`, `cmake/glob_and_stamp`, `rules/two_unrecorded_writers`, `rules/edited_object_*`, `rules/link_would_spare_an_edit` and `rules/copy_that_spares_an_unknown_link`.

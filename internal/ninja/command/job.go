@@ -218,8 +218,16 @@ func (j *Job) fileTool(name string, words []string) bool {
 	case name == "cp":
 		j.Reads, j.Owns, j.Copies = append(j.Reads, files[0]), append(j.Owns, files[1]), true
 	default: // a hard link shares more than bytes
+		has := func(flag string) bool {
+			return slices.ContainsFunc(words, func(word string) bool {
+				return strings.HasPrefix(word, "-") && strings.Contains(word, flag)
+			})
+		}
+		if !has("f") {
+			j.spare(files[1])
+		}
 		j.Owns, j.Copies, j.linked = append(j.Owns, files[1]), true, true
-		return slices.ContainsFunc(words, func(word string) bool { return word[0] == '-' && strings.Contains(word, "s") })
+		return has("s")
 	}
 	return ok
 }

@@ -194,7 +194,11 @@ var removal = regexp.MustCompile(`Remove (/.*?)(?:[,.] | to |\.?$)`)
 // The exception is an edge that was listed, and whose source changes: it cannot be tried, and may be right by chance.
 func buildUntilRight(u user, p *project, clean outcome, listed ...string) outcome {
 	t := u.t
-	before, ninjas := readTree(t, p), u.rehearse(p)
+	var restless []string
+	before, ninjas := readTree(t, p), u.rehearse(p, func() {
+		u.ninja(p) // This heeds the headers that the first build has written undeclared.
+		restless = u.ninja(p).edges()
+	})
 	got := u.quarry(p)
 	checkAgainstNinja(t, p, before, got, ninjas)
 	untried := slices.Contains(listed, got.report.Failure.Step) &&
@@ -215,7 +219,7 @@ func buildUntilRight(u user, p *project, clean outcome, listed ...string) outcom
 		}
 		got = u.quarry(p, "--redo")
 	}
-	got.next = ninjas.next
+	got.next = restless
 	return got
 }
 
@@ -290,8 +294,9 @@ func (o outcome) excused(clean tree, unseen map[string]bool) (edges []string) {
 	differs := func(name string) bool { return o.files[name].String() != clean[name].String() }
 	for _, match := range unverifiedLine.FindAllStringSubmatch(o.output, -1) {
 		edge, file, why := match[1], match[2], match[3]
-		explains := unseen[file] && (differs(file) || why == " again") || why == " as it was before an edge changed it" ||
-			differs(file) && why == " differs from run to run" ||
+		explains := unseen[file] && (differs(file) || why == " again") ||
+			(unseen[file] || differs(file)) && why == " as it was before an edge changed it" ||
+			differs(file) && clean[file].content == unstableContent && why == " differs from run to run" ||
 			differs(edge) && unseen[file] && strings.HasPrefix(why, ", which neither")
 		for name := range o.files { // An edge is listed for only one file of a directory, or for that itself.
 			dir := filepath.Dir(name)
