@@ -74,10 +74,52 @@ Three edits each, from a new client, with the recipe of `quarry init`. None was 
 | FriBidi, Meson | 73 | 0.26 to 0.27 s | 2.25 to 2.40 s | the generator, four edges, the offer |
 
 Meson calls `stat` on each source, so it runs again after any edit that changes a size. That is 1.6 s of FriBidi's time.
-OpenBLAS misses the aim too. Its one archive of about 7,300 objects takes 8.4 s as a step, and ninja's whole build 5.9 s. All else takes 0.85 s. I did not profile that step.
+OpenBLAS misses the aim too. Its one archive of about 7,300 objects takes 8.4 s as a step, and ninja's whole build 5.9 s. All else takes 0.85 s.
 Its cold build took 375 s, and ninja's 248 s. I did not compare these projects' files with ninja's, which built them at other paths.
+
+## Four projects, measured later
+
+Five edits each, ninja and a new client in turn. Each edit appends a variable to one source. The first three projects are new, and the machine's load was 70 to 400.
+
+| project | edges | ninja | Quarry | the medians differ by |
+| --- | --- | --- | --- | --- |
+| FLINT 3.0.1, CMake, without LTO | 5,492 | 1.88 to 2.05 s | 2.48 to 2.85 s | 0.73 s |
+| libwebp 1.2.4, CMake | 101 | 0.27 to 0.38 s | 0.72 to 1.55 s | 0.44 s |
+| Pixman 0.42.2, Meson | 37 | 0.13 to 0.21 s | 2.72 to 3.37 s | 2.84 s |
+| OpenBLAS, CMake | 7,295 | 6.03 to 8.51 s | 6.96 to 8.30 s | 1.30 s |
+
+**OpenBLAS.** The five pairs differ by 0.05, -0.48, 0.41, 0.50 and 2.27 s, so the noise exceeds the aim. All but the archive takes 0.7 s.
+I had suspected the staging of its inputs. But an archive of 7,300 synthetic objects took 7.17 s as a step, and `ar` and `ranlib` took 7.09 s of that.
+Outside a step they took 4.7 to 5.5 s, and five whole builds took 5.6 to 8.1 s. So what is lost is lost inside the tools, whose calls pass the overlay, FUSE and the observer. No one of those stood out in a profile.
+
+**Meson.** The floor is `meson setup` itself: 2.1 s for Pixman on a plain disk, and 2.3 s in the step. The translation takes 0.05 s.
+Meson calls `stat` twice on the edited source, and nothing outside its process can tell whether it uses the size.
+
+| option | why not |
+| --- | --- |
+| Configure with empty sources, or ignore sizes. | Wrong for a project that calls `fs.size`, or compiles a source in a check. |
+| Patch Python's `os.path.isfile` to call `access`. | It changes the user's tool, and must follow Meson's versions. Not built. |
+| Run the edges on a guess while Meson runs. | `speculate` leaves workspace generators out. It could hide 0.6 s of Pixman's 2.8. |
+
+## Cold builds
+
+CPU seconds of all eight nodes, the steps and the client, against those of CMake and ninja. Each is one run, and the load changed between the two builds.
+
+| project | ninja's mean edge | ninja | Quarry | of which nodes, sandbox |
+| --- | --- | --- | --- | --- |
+| FLINT | 0.14 s | 783 | 991, or 1.27 times | 142, 33 |
+| OpenBLAS, with Quarry under far more load | 0.20 s | 1,431 | 2,136, or 1.49 times | 320, 62 |
+| Pixman | 0.44 s | 18.2 | 22.0, or 1.21 times | 2.9, 0.6 |
+| 1,500 tiny files | 0.025 s | 37.8 | 81.0, or 29 ms more for each | 25, 6 |
+
+In a profile of FLINT, the compiler and assembler had 79% of the samples, the nodes 8.5%, the supervisor 2.2%, and the script around each compile 3.9%.
+Schedulers, caches and builders had about equal shares. The builders also compare the times of the system's files once a minute, which was a sixth of the nodes' CPU on tiny files.
+
+The script's search for `#import` split the depfile at an escaped space. If both halves of such a name were files, it searched those, and a compile could differ from ninja's.
+Now any escape sends the list to the program. The shell reads the first 512 bytes itself, so a tiny compile starts one process fewer. I did not measure that alone.
 
 ## Tests
 
 `TestRecipeSeeds` passed the new seeds 820001 to 820550. Three in four now use a workspace generator, and each offered target is compared with the build directory's.
+It later passed 930001 to 931000, and 940001 to 941000 with the depfile read exactly.
 With the comparison of outlines taken out of the carrying, the random test of overlapping builds fails in 41 seeds.
