@@ -104,8 +104,9 @@ So a run's vote is no longer all or nothing. From twice the usual time it counts
 | and votes by parts | 0.20; 0.31 | 40 |
 | and the rules for storms, below, at a load of over 300 | 1.34; 1.34 | 45 |
 | the same with seed 7 | 6.2; 1.8 | 281 |
+| seed 7 again, on a calm machine | 0.17; 0.15 | 6 |
 
-So the aim is not met in every run. In the last, no step got a backup.
+So an overloaded machine can still hide a straggler: none of its 281 steps got a backup. The cause was not found. One suspect is that a single slow run elsewhere lets all its later ones raise the usual time.
 
 ## Storms
 
