@@ -189,6 +189,7 @@ and a decision that a later one has overturned is marked **superseded**.
 | [Hard Day](hard-day.md) | Its scales are fitted by the oracle, and a slow builder is marked by its timer slack. Sixteen client machines can submit 40 builds a second. |
 | [Loss of power, and jumps of the clock](power-and-clocks.md) | No promise was broken on virtual machines that lost power singly, by zones and all at once. |
 | [Figures on one machine](one-machine.md) | Those of the second and third versions. |
+| [Figures of earlier releases](earlier-figures.md) | Day on 1,000 builders, the peers, real projects and a large trace, from 0.2 to 0.4. |
 | [A small Day that tells the truth](small-day.md) | Long steps, commits that land, Git clones, and the CPU of each role. |
 | [The baseline](baseline.md) | The figures of the first whole version, before any tuning. |
 | [On 400 and 1,000 machines](scale.md) | The second version's aims for added wait, 1 s and 2 s, were met on 400 builders and missed on 1,000. Today's are stricter. |

@@ -13,3 +13,8 @@
 **Fix.** `requireRecovery` allows that one step to be handed back, and then demands a success as before. The old bookmarks were removed by hand. The product is unchanged, so there is no cost.
 
 **Test.** `TestAStepWhoseDirectoryIsBeingRemovedIsHandedBack` then passed 70 runs. By a second reading, the race is narrowed and not closed: a builder whose own test lasts longer could hand back one more step.
+
+## Waiting for a cluster to start
+
+The harness's wait for a synced cluster failed at once if `status` exited with 69, which that does after 10 s without an answer. So each test that restarts all schedulers asserted that they start within 10 s.
+With five copies of one test on three cores of an overloaded machine, they once took 16 s, for no reason that the logs show. Cache nodes were as late, which points at the disk. That exit now counts as "not yet", within the wait's own limit.

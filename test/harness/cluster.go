@@ -155,7 +155,11 @@ func (c *Cluster) AwaitSynced(t testing.TB) {
 	t.Helper()
 	w := c.Workspace(t)
 	Await(t, "every node to be up and synced", func() bool {
-		status := w.Status()
+		result := w.Quarry("status", "--json")
+		if result.Code == 69 { // no scheduler has finished starting
+			return false
+		}
+		status := Decode[Status](t, result.Expect(t, 0))
 		return status.Leader != "" && !slices.ContainsFunc(c.Nodes, func(n *Node) bool {
 			return !status.Node(n.Name).Up || !status.Node(n.Name).Synced
 		})
