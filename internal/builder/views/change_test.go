@@ -14,7 +14,17 @@ import (
 
 // Few names make edits meet what the kernel has cached: a miss, a listing, or another kind of file.
 func TestAViewShowsItsTreeWhateverItShowedBefore(t *testing.T) {
+	t.Run("full listings", func(t *testing.T) { checkHistories(t, false) })
+	t.Run("bare listings", func(t *testing.T) { checkHistories(t, true) })
+}
+
+func checkHistories(t *testing.T, bare bool) {
 	f := mount(t, nil)
+	if bare {
+		f.mu.Lock()
+		f.mostListedInFull = 0
+		f.mu.Unlock()
+	}
 	paths := rapid.Map(rapid.SliceOfN(rapid.SampledFrom([]string{"a", "b", "c"}), 1, 3), func(names []string) string {
 		return strings.Join(names, "/")
 	})

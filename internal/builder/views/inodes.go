@@ -33,6 +33,7 @@ type inode struct {
 	parent   *inode
 	name     string
 	children map[string]*inode // the directories in it that the kernel knows
+	demand   *demand           // shared by all below one top; nil if their listings are always full
 }
 
 var directoryNode = content.Node{Kind: content.KindDirectory}
@@ -61,7 +62,10 @@ func (s *Server) child(dir *inode, name string, id identity, tree *trees.Tree) *
 		s.files[id] = in
 	} else {
 		in.node, in.tree, in.parent, in.name, in.children = directoryNode, tree, dir, name, map[string]*inode{}
-		dir.children[name] = in
+		dir.children[name], in.demand = in, dir.demand
+		if dir.id == fuse.FUSE_ROOT_ID && !id.isRoot && tree.Weight > s.mostListedInFull {
+			in.demand = new(demand)
+		}
 	}
 	return in
 }
@@ -152,6 +156,9 @@ func (f fileSystem) Lookup(_ <-chan struct{}, header *fuse.InHeader, name string
 		*out = fuse.EntryOut{EntryValid: forever} // a miss
 		if node, tree, found := dir.tree.Child(name); found {
 			f.child(dir, name, dir.below(name, node), tree).handOver(out)
+			if tree == nil && dir.demand != nil {
+				dir.demand.asked++
+			}
 		}
 	}
 	return fuse.OK
@@ -182,32 +189,6 @@ func (f fileSystem) Readlink(_ <-chan struct{}, header *fuse.InHeader) ([]byte, 
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	return []byte(f.inodes[header.NodeId].node.Target), fuse.OK
-}
-
-// ReadDirPlus is the only listing that the kernel asks for.
-func (f fileSystem) ReadDirPlus(_ <-chan struct{}, in *fuse.ReadIn, out *fuse.DirEntryList) fuse.Status {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	dir := f.inodes[in.NodeId]
-	// The dots also give an empty directory's listing a page, without which the kernel could not be made to drop it.
-	dots := [...]fuse.DirEntry{
-		{Name: ".", Mode: unix.S_IFDIR, Ino: dir.number()}, {Name: "..", Mode: unix.S_IFDIR, Ino: dir.parent.number()},
-	}
-	for at := in.Offset; at < uint64(len(dots)+len(dir.tree.Entries)); at++ {
-		i := int(at) - len(dots)
-		if i < 0 {
-			out.AddDirLookupEntry(dots[at])
-			continue
-		}
-		entry := &dir.tree.Entries[i]
-		id := dir.below(entry.Name, entry.Node)
-		found := out.AddDirLookupEntry(fuse.DirEntry{Name: entry.Name, Mode: id.mode(), Ino: id.number()})
-		if found == nil {
-			break
-		}
-		f.child(dir, entry.Name, id, dir.tree.Children[i]).handOver(found)
-	}
-	return fuse.OK
 }
 
 func (fileSystem) StatFs(_ <-chan struct{}, _ *fuse.InHeader, out *fuse.StatfsOut) fuse.Status {

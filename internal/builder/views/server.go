@@ -37,6 +37,8 @@ type Server struct {
 	kernel       *fuse.Server
 	step, system Owner
 
+	mostListedInFull int64 // entries of a view: see listing.go
+
 	mu        sync.Mutex
 	inodes    map[uint64]*inode // all that the kernel knows
 	files     map[identity]*inode
@@ -54,7 +56,7 @@ func Serve(device *os.File, cache *blobs.Cache, step, system Owner) (*Server, er
 		return nil, errors.Join(err, device.Close())
 	}
 	s := &Server{
-		cache: cache, device: device, step: step, system: system,
+		cache: cache, device: device, step: step, system: system, mostListedInFull: mostCounted,
 		inodes: map[uint64]*inode{}, files: map[identity]*inode{}, lastID: fuse.FUSE_ROOT_ID,
 		tops: map[string]*top{}, fetchings: map[*inode]int{},
 	}
