@@ -139,7 +139,7 @@ func (as *assigner) lease(t *task, share *share, b *builder, short bool) *wire.L
 		StepName: []byte(t.spec.Name), Command: []byte(t.spec.Command), Image: t.spec.Image[:], Inputs: wire.FromMounts(t.spec.Inputs),
 		Families: wire.FromDigests(a.families), Generation: t.spec.Generation, Returnable: t.recalls == 0, Tentative: t.tentative, GivesWay: as.pace.givesWay(share, u),
 		Sample: wire.FromMounts(as.placer.Sample(as.describe(t))), FailedRuns: uint32(t.failed),
-		BackedUp: t.backedUp, Memory: a.memory,
+		BackedUp: t.backedUp, Memory: a.memory, Usual: t.usual.Microseconds(),
 	}
 	if t.rerun {
 		a.origin = a.originNow()

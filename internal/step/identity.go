@@ -45,6 +45,8 @@ type Task struct {
 	Guessed bool
 	// Sample has the text of a recipe that a step like this has written, or nothing. The lease sets it.
 	Sample []content.Mount
+	// Usual is how long the same step has run in earlier commits, or 0. The lease sets it.
+	Usual time.Duration
 }
 
 // An Entry is the trace's record of one successful attempt. It is immutable.

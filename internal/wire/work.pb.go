@@ -830,6 +830,8 @@ type Lease struct {
 	Sample []*NamedNode `protobuf:"bytes,91,rep,name=sample,proto3" json:"sample,omitempty"`
 	// Small builds are at work, so a step with some niceness should not start on full processors.
 	GivesWay bool `protobuf:"varint,92,opt,name=gives_way,json=givesWay,proto3" json:"gives_way,omitempty"`
+	// The microseconds that the same step has usually run for in earlier commits, or 0.
+	Usual int64 `protobuf:"varint,93,opt,name=usual,proto3" json:"usual,omitempty"`
 	// Of a rerun. A later leader may have its result before those builds have asked again.
 	Origin *Origin `protobuf:"bytes,100,opt,name=origin,proto3" json:"origin,omitempty"`
 	// How many earlier runs of the step have failed.
@@ -998,6 +1000,13 @@ func (x *Lease) GetGivesWay() bool {
 		return x.GivesWay
 	}
 	return false
+}
+
+func (x *Lease) GetUsual() int64 {
+	if x != nil {
+		return x.Usual
+	}
+	return 0
 }
 
 func (x *Lease) GetOrigin() *Origin {
@@ -1588,7 +1597,7 @@ const file_work_proto_rawDesc = "" +
 	"\x04data\x18\x04 \x01(\fR\x04data\"7\n" +
 	"\tLeaseName\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x16\n" +
-	"\x06serial\x18\x02 \x01(\x04R\x06serial\"\xa5\x05\n" +
+	"\x06serial\x18\x02 \x01(\x04R\x06serial\"\xbb\x05\n" +
 	"\x05Lease\x12(\n" +
 	"\x04name\x18\x01 \x01(\v2\x14.quarry.v1.LeaseNameR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12\x14\n" +
@@ -1612,7 +1621,8 @@ const file_work_proto_rawDesc = "" +
 	"returnable\x18Z \x01(\bR\n" +
 	"returnable\x12,\n" +
 	"\x06sample\x18[ \x03(\v2\x14.quarry.v1.NamedNodeR\x06sample\x12\x1b\n" +
-	"\tgives_way\x18\\ \x01(\bR\bgivesWay\x12)\n" +
+	"\tgives_way\x18\\ \x01(\bR\bgivesWay\x12\x14\n" +
+	"\x05usual\x18] \x01(\x03R\x05usual\x12)\n" +
 	"\x06origin\x18d \x01(\v2\x11.quarry.v1.OriginR\x06origin\x12\x1f\n" +
 	"\vfailed_runs\x18e \x01(\rR\n" +
 	"failedRuns\x12\x1c\n" +

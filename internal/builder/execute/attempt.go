@@ -39,6 +39,7 @@ type Attempt struct {
 	hooks     Hooks
 	way       way
 	stage     *staging.Stage
+	leaveLine func() // may be nil
 	root      root
 	result    *outputs.Result
 	sample    *content.Blob
@@ -263,6 +264,9 @@ func (a *Attempt) prepare(ctx context.Context, task *step.Task, command *step.Co
 	if err != nil {
 		return nil, err
 	}
+	if isBriefGenerator(task, command, inputs.Root) {
+		a.leaveLine = a.executor.generators.enter(ctx, machineIsBusy)
+	}
 	a.root.find(inputs, command)
 	request := staging.Request{
 		Inputs: inputs.Root, Parents: parents,
@@ -368,4 +372,5 @@ func (a *Attempt) Release() {
 	if a.stage != nil {
 		a.stage.Release()
 	}
+	call(a.leaveLine)
 }

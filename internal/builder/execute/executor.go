@@ -66,6 +66,8 @@ type Executor struct {
 	turns    *priority.Queue
 	meter    *shortage.Meter
 
+	generators line
+
 	furnished atomic.Pointer[[2]*trees.Tree] // the latest system, without and with the fixed files
 	running   atomic.Int32                   // steps in the sandbox
 	stalled   atomic.Bool
@@ -84,7 +86,7 @@ func Open(config Config) (*Executor, error) {
 	turns := (priority.Processors + 1) / 2 // staging is not niced, so it must leave processors to urgent steps
 	e := &Executor{
 		config: config, trees: trees.NewCache(config.Store), turns: priority.NewQueue(turns),
-		meter:  shortage.NewMeter(),
+		meter: shortage.NewMeter(), generators: newLine(max(turns, 2)),
 		sealed: seal.NewMemory(), samples: newSamples(), verdicts: newVerdicts(),
 	}
 	var err error

@@ -1,0 +1,57 @@
+package execute
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/prometheus/procfs"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/quarrylabs/quarry/internal/builder/trees"
+	"github.com/quarrylabs/quarry/internal/step"
+)
+
+// Generators that run at once need a view each, and filling a new one costs a brief generator several times its work.
+// So on a busy machine those stand in line, and each takes over the view of one before it. Generators that are long,
+// or whose time is unknown, never wait. See journal/warm-storm.md.
+const (
+	briefRun     = 2 * time.Second // the only run so far may have filled a view
+	largeEntries = 4 << 10
+	// The usual time is only a guess, so neither a place nor the wait for one lasts.
+	longestPlace, longestLineWait = 3 * time.Second, 10 * time.Second
+)
+
+// machineIsBusy reports whether half of the processors have other work at this instant. An average would miss a burst.
+func machineIsBusy() bool {
+	proc, err := procfs.NewDefaultFS()
+	if err != nil {
+		return false
+	}
+	stat, err := proc.Stat()
+	return err == nil && 2*(int(stat.ProcessesRunning)-1) >= len(stat.CPU)
+}
+
+func isBriefGenerator(task *step.Task, command *step.Command, inputs *trees.Tree) bool {
+	return task.Usual > 0 && task.Usual < briefRun && inputs.Weight > largeEntries &&
+		slices.ContainsFunc(command.Outputs, func(o step.Output) bool { return o.Recipe })
+}
+
+type line struct{ *semaphore.Weighted }
+
+func newLine(places int) line { return line{semaphore.NewWeighted(int64(places))} }
+
+// enter takes a place. It waits for one only if isBusy, and then not for long, nor past the end of ctx.
+func (l line) enter(ctx context.Context, isBusy func() bool) (leave func()) {
+	if !l.TryAcquire(1) {
+		ctx, cancel := context.WithTimeout(ctx, longestLineWait)
+		defer cancel()
+		if !isBusy() || l.Acquire(ctx, 1) != nil {
+			return func() {}
+		}
+	}
+	leave = sync.OnceFunc(func() { l.Release(1) })
+	time.AfterFunc(longestPlace, leave)
+	return leave
+}
