@@ -134,6 +134,7 @@ and a decision that a later one has overturned is marked **superseded**.
 | [What authors vouch for](what-authors-vouch-for.md) | Why no line of the manual's list can leave it. |
 | [A step on disk gets a volume](volumes.md) | A checked file system with no name. |
 | [Copies that are compared](compared-copies.md) | A cell keeps its copies, and trusts none. A cold build took 24 s in place of 44. |
+| [The warm storm](warm-storm.md) | Large views list files without their inodes, and brief generators stand in line for a warm view. |
 | [What a step costs its builder](builder-cost.md) | What each change saved, and what only moved into the step. |
 | [Having the kernel log look-ups](logging-look-ups.md) | BPF logs them. Where the log cannot tell, the step runs again with its calls held. |
 | [What the supervisor costs a step](cost-of-a-cell.md) | Rarer looks, two wake-ups, and mounts and namespaces that stay until a step marks them. |
