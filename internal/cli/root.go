@@ -46,6 +46,7 @@ Commands find the cluster, and their credential, in the file that QUARRY_CONFIG 
 		newPinCommand(),
 		newUnpinCommand(),
 		newPinsCommand(),
+		newAttestCommand(),
 		newTraceCommand(),
 		newConflictsCommand(),
 		newCatCommand(),

@@ -17,7 +17,11 @@ func (s *scheduler) Builds(ctx context.Context, request *wire.BuildsRequest) (*w
 	return page, s.lead(ctx, func(ctx context.Context, t *term) (err error) {
 		if request.GetId() != "" {
 			summary, _, err := t.findWhole(ctx, request.GetId())
-			page.Builds = []*wire.BuildSummary{summary}
+			if page.Builds = []*wire.BuildSummary{summary}; err != nil || summary.GetState() != wire.StateSucceeded {
+				return err
+			}
+			record, _, err := t.find(ctx, summary.GetId())
+			summary.Images = record.GetImages()
 			return err
 		}
 		if page.Builds, page.Next, err = t.selectBuilds(ctx, request); err != nil {

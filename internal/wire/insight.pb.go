@@ -265,7 +265,8 @@ type BuildSummary struct {
 	Failure       string                 `protobuf:"bytes,7,opt,name=failure,proto3" json:"failure,omitempty"` // its name
 	FailedStep    []byte                 `protobuf:"bytes,8,opt,name=failed_step,json=failedStep,proto3" json:"failed_step,omitempty"`
 	Labels        []string               `protobuf:"bytes,150,rep,name=labels,proto3" json:"labels,omitempty"`
-	Parts         []string               `protobuf:"bytes,151,rep,name=parts,proto3" json:"parts,omitempty"` // the builds that this sums up, oldest first; see PartOf
+	Parts         []string               `protobuf:"bytes,151,rep,name=parts,proto3" json:"parts,omitempty"`   // the builds that this sums up, oldest first; see PartOf
+	Images        []*PlatformImage       `protobuf:"bytes,152,rep,name=images,proto3" json:"images,omitempty"` // only if it has succeeded, and was asked for by its id
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -366,6 +367,13 @@ func (x *BuildSummary) GetLabels() []string {
 func (x *BuildSummary) GetParts() []string {
 	if x != nil {
 		return x.Parts
+	}
+	return nil
+}
+
+func (x *BuildSummary) GetImages() []*PlatformImage {
+	if x != nil {
+		return x.Images
 	}
 	return nil
 }
@@ -1492,7 +1500,7 @@ const file_insight_proto_rawDesc = "" +
 	"\n" +
 	"BuildsPage\x12/\n" +
 	"\x06builds\x18\x01 \x03(\v2\x17.quarry.v1.BuildSummaryR\x06builds\x12\x12\n" +
-	"\x04next\x18\x02 \x01(\x04R\x04next\"\xbb\x02\n" +
+	"\x04next\x18\x02 \x01(\x04R\x04next\"\xee\x02\n" +
 	"\fBuildSummary\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x121\n" +
 	"\arequest\x18\x02 \x01(\v2\x17.quarry.v1.BuildRequestR\arequest\x12\x14\n" +
@@ -1504,7 +1512,8 @@ const file_insight_proto_rawDesc = "" +
 	"\vfailed_step\x18\b \x01(\fR\n" +
 	"failedStep\x12\x17\n" +
 	"\x06labels\x18\x96\x01 \x03(\tR\x06labels\x12\x15\n" +
-	"\x05parts\x18\x97\x01 \x03(\tR\x05parts\"$\n" +
+	"\x05parts\x18\x97\x01 \x03(\tR\x05parts\x121\n" +
+	"\x06images\x18\x98\x01 \x03(\v2\x18.quarry.v1.PlatformImageR\x06images\"$\n" +
 	"\fWaitsRequest\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\tR\x05build\"\xe4\x01\n" +
 	"\n" +
@@ -1642,58 +1651,60 @@ var file_insight_proto_goTypes = []any{
 	(*LogPiece)(nil),            // 19: quarry.v1.LogPiece
 	(*BuildRequest)(nil),        // 20: quarry.v1.BuildRequest
 	(*Progress)(nil),            // 21: quarry.v1.Progress
-	(*Failure)(nil),             // 22: quarry.v1.Failure
-	(*Timing)(nil),              // 23: quarry.v1.Timing
-	(*NamedNode)(nil),           // 24: quarry.v1.NamedNode
-	(*TraceEntry)(nil),          // 25: quarry.v1.TraceEntry
-	(*StepLine)(nil),            // 26: quarry.v1.StepLine
-	(*UsageRequest)(nil),        // 27: quarry.v1.UsageRequest
-	(*FarmUsage)(nil),           // 28: quarry.v1.FarmUsage
+	(*PlatformImage)(nil),       // 22: quarry.v1.PlatformImage
+	(*Failure)(nil),             // 23: quarry.v1.Failure
+	(*Timing)(nil),              // 24: quarry.v1.Timing
+	(*NamedNode)(nil),           // 25: quarry.v1.NamedNode
+	(*TraceEntry)(nil),          // 26: quarry.v1.TraceEntry
+	(*StepLine)(nil),            // 27: quarry.v1.StepLine
+	(*UsageRequest)(nil),        // 28: quarry.v1.UsageRequest
+	(*FarmUsage)(nil),           // 29: quarry.v1.FarmUsage
 }
 var file_insight_proto_depIdxs = []int32{
 	4,  // 0: quarry.v1.BuildsPage.builds:type_name -> quarry.v1.BuildSummary
 	20, // 1: quarry.v1.BuildSummary.request:type_name -> quarry.v1.BuildRequest
 	21, // 2: quarry.v1.BuildSummary.progress:type_name -> quarry.v1.Progress
-	4,  // 3: quarry.v1.BuildWaits.build:type_name -> quarry.v1.BuildSummary
-	7,  // 4: quarry.v1.BuildWaits.waits:type_name -> quarry.v1.Wait
-	22, // 5: quarry.v1.BuildWaits.failures:type_name -> quarry.v1.Failure
-	4,  // 6: quarry.v1.BuildTimeline.build:type_name -> quarry.v1.BuildSummary
-	10, // 7: quarry.v1.BuildTimeline.spans:type_name -> quarry.v1.Span
-	23, // 8: quarry.v1.Span.timing:type_name -> quarry.v1.Timing
-	10, // 9: quarry.v1.StoredSpans.spans:type_name -> quarry.v1.Span
-	4,  // 10: quarry.v1.ResolvedStep.build:type_name -> quarry.v1.BuildSummary
-	24, // 11: quarry.v1.ResolvedStep.inputs:type_name -> quarry.v1.NamedNode
-	25, // 12: quarry.v1.ResolvedStep.entry:type_name -> quarry.v1.TraceEntry
-	22, // 13: quarry.v1.ResolvedStep.failure:type_name -> quarry.v1.Failure
-	10, // 14: quarry.v1.ResolvedStep.rerun:type_name -> quarry.v1.Span
-	26, // 15: quarry.v1.SearchResult.steps:type_name -> quarry.v1.StepLine
-	12, // 16: quarry.v1.CompareRequest.step:type_name -> quarry.v1.StepRequest
-	13, // 17: quarry.v1.Comparison.step:type_name -> quarry.v1.ResolvedStep
-	13, // 18: quarry.v1.Comparison.earlier:type_name -> quarry.v1.ResolvedStep
-	12, // 19: quarry.v1.LogRequest.step:type_name -> quarry.v1.StepRequest
-	2,  // 20: quarry.v1.Insight.Builds:input_type -> quarry.v1.BuildsRequest
-	5,  // 21: quarry.v1.Insight.Waits:input_type -> quarry.v1.WaitsRequest
-	8,  // 22: quarry.v1.Insight.Timeline:input_type -> quarry.v1.TimelineRequest
-	12, // 23: quarry.v1.Insight.Resolve:input_type -> quarry.v1.StepRequest
-	14, // 24: quarry.v1.Insight.Search:input_type -> quarry.v1.SearchRequest
-	16, // 25: quarry.v1.Insight.Compare:input_type -> quarry.v1.CompareRequest
-	18, // 26: quarry.v1.Insight.Log:input_type -> quarry.v1.LogRequest
-	0,  // 27: quarry.v1.Insight.Quarantined:input_type -> quarry.v1.QuarantinedRequest
-	27, // 28: quarry.v1.Insight.Usage:input_type -> quarry.v1.UsageRequest
-	3,  // 29: quarry.v1.Insight.Builds:output_type -> quarry.v1.BuildsPage
-	6,  // 30: quarry.v1.Insight.Waits:output_type -> quarry.v1.BuildWaits
-	9,  // 31: quarry.v1.Insight.Timeline:output_type -> quarry.v1.BuildTimeline
-	13, // 32: quarry.v1.Insight.Resolve:output_type -> quarry.v1.ResolvedStep
-	15, // 33: quarry.v1.Insight.Search:output_type -> quarry.v1.SearchResult
-	17, // 34: quarry.v1.Insight.Compare:output_type -> quarry.v1.Comparison
-	19, // 35: quarry.v1.Insight.Log:output_type -> quarry.v1.LogPiece
-	1,  // 36: quarry.v1.Insight.Quarantined:output_type -> quarry.v1.QuarantinedResponse
-	28, // 37: quarry.v1.Insight.Usage:output_type -> quarry.v1.FarmUsage
-	29, // [29:38] is the sub-list for method output_type
-	20, // [20:29] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	22, // 3: quarry.v1.BuildSummary.images:type_name -> quarry.v1.PlatformImage
+	4,  // 4: quarry.v1.BuildWaits.build:type_name -> quarry.v1.BuildSummary
+	7,  // 5: quarry.v1.BuildWaits.waits:type_name -> quarry.v1.Wait
+	23, // 6: quarry.v1.BuildWaits.failures:type_name -> quarry.v1.Failure
+	4,  // 7: quarry.v1.BuildTimeline.build:type_name -> quarry.v1.BuildSummary
+	10, // 8: quarry.v1.BuildTimeline.spans:type_name -> quarry.v1.Span
+	24, // 9: quarry.v1.Span.timing:type_name -> quarry.v1.Timing
+	10, // 10: quarry.v1.StoredSpans.spans:type_name -> quarry.v1.Span
+	4,  // 11: quarry.v1.ResolvedStep.build:type_name -> quarry.v1.BuildSummary
+	25, // 12: quarry.v1.ResolvedStep.inputs:type_name -> quarry.v1.NamedNode
+	26, // 13: quarry.v1.ResolvedStep.entry:type_name -> quarry.v1.TraceEntry
+	23, // 14: quarry.v1.ResolvedStep.failure:type_name -> quarry.v1.Failure
+	10, // 15: quarry.v1.ResolvedStep.rerun:type_name -> quarry.v1.Span
+	27, // 16: quarry.v1.SearchResult.steps:type_name -> quarry.v1.StepLine
+	12, // 17: quarry.v1.CompareRequest.step:type_name -> quarry.v1.StepRequest
+	13, // 18: quarry.v1.Comparison.step:type_name -> quarry.v1.ResolvedStep
+	13, // 19: quarry.v1.Comparison.earlier:type_name -> quarry.v1.ResolvedStep
+	12, // 20: quarry.v1.LogRequest.step:type_name -> quarry.v1.StepRequest
+	2,  // 21: quarry.v1.Insight.Builds:input_type -> quarry.v1.BuildsRequest
+	5,  // 22: quarry.v1.Insight.Waits:input_type -> quarry.v1.WaitsRequest
+	8,  // 23: quarry.v1.Insight.Timeline:input_type -> quarry.v1.TimelineRequest
+	12, // 24: quarry.v1.Insight.Resolve:input_type -> quarry.v1.StepRequest
+	14, // 25: quarry.v1.Insight.Search:input_type -> quarry.v1.SearchRequest
+	16, // 26: quarry.v1.Insight.Compare:input_type -> quarry.v1.CompareRequest
+	18, // 27: quarry.v1.Insight.Log:input_type -> quarry.v1.LogRequest
+	0,  // 28: quarry.v1.Insight.Quarantined:input_type -> quarry.v1.QuarantinedRequest
+	28, // 29: quarry.v1.Insight.Usage:input_type -> quarry.v1.UsageRequest
+	3,  // 30: quarry.v1.Insight.Builds:output_type -> quarry.v1.BuildsPage
+	6,  // 31: quarry.v1.Insight.Waits:output_type -> quarry.v1.BuildWaits
+	9,  // 32: quarry.v1.Insight.Timeline:output_type -> quarry.v1.BuildTimeline
+	13, // 33: quarry.v1.Insight.Resolve:output_type -> quarry.v1.ResolvedStep
+	15, // 34: quarry.v1.Insight.Search:output_type -> quarry.v1.SearchResult
+	17, // 35: quarry.v1.Insight.Compare:output_type -> quarry.v1.Comparison
+	19, // 36: quarry.v1.Insight.Log:output_type -> quarry.v1.LogPiece
+	1,  // 37: quarry.v1.Insight.Quarantined:output_type -> quarry.v1.QuarantinedResponse
+	29, // 38: quarry.v1.Insight.Usage:output_type -> quarry.v1.FarmUsage
+	30, // [30:39] is the sub-list for method output_type
+	21, // [21:30] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_insight_proto_init() }

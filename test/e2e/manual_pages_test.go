@@ -59,7 +59,7 @@ func TestThePageOnTestsAsWritten(t *testing.T) {
 }
 
 func TestThePageOnReleasesAsWritten(t *testing.T) {
-	testkit.Need(t, "jq")
+	testkit.Need(t, "jq", "openssl")
 	c, w := onOwn(t, "--schedulers=1", "--caches=1", "--builders=1")
 	w.Shell(`tar -chPf layer.tar /bin/sh /bin/date $(ldd /bin/sh /bin/date | grep -o '/[^ ]* ' | sort -u)`)
 	layer, err := tarball.LayerFromFile(w.Path("layer.tar"))
@@ -81,5 +81,7 @@ func TestThePageOnReleasesAsWritten(t *testing.T) {
 	w.Quarry("wait", unpinned.ID).Expect(t, 2)
 	runBlock(t, w, blocks[1], 0)
 	equal(t, "the release", w.Read("v1.0/built"), w.Read("then/built"))
+	runBlock(t, w, "id=$(quarry pins --json | jq -r '.build // empty')\n"+blocks[2], 0)
+	contains(t, "its provenance", w.Shell("jq -r .payload provenance.json | base64 -d"), `{"name":"/",`)
 	equal(t, "its step, in a new build", w.Steps(w.Build("release.json").ID)[0].How, "cached")
 }

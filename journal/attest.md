@@ -1,0 +1,24 @@
+# Attesting a build
+
+Whoever received a release could not check what it was built from.
+
+| who signs | why not |
+| --- | --- |
+| Each builder, in its entries. | The strongest, but it changes the stored format, and earlier entries have no signature. |
+| The leader, with the cluster's authority. | The key that issues credentials would sign users' text. |
+| **The client, with a key of the user's.** | Chosen. It says that the key's holder read this from the cluster, and no more. |
+
+The statement is SLSA provenance 1. go-securesystemslib makes the envelope. Only ECDSA keys in a file are taken.
+
+- Other tools cannot compute a directory's digest, so each file below an output is a subject too. Sources that are directories have only Quarry's digest.
+- The system images are those of the build's record, so a platform that no step used is listed too. Asking for each step's image would take a call for each.
+- A build with a step in quarantine is refused. So is a part of a command that took several builds.
+- A step's builder is that of its entry, even if another has since made the same bytes again.
+
+cosign 3.0.4 verified a right file and refused a wrong one, with
+`cosign verify-blob-attestation --key key.pub --signature provenance.json --type slsaprovenance1 --insecure-ignore-tlog FILE`. The test suite checks the signature with openssl.
+
+| steps, each with an output | wall, three runs on a busy machine | size |
+| --- | --- | --- |
+| 1 | 0.04 to 0.05 s | 2 kB |
+| 2,000 | 0.17 to 0.19 s | 872 kB |
