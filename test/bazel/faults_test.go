@@ -6,8 +6,10 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	repb "github.com/bazelbuild/remote-apis/build/bazel/remote/execution/v2"
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 
 	"github.com/quarrylabs/quarry/test/harness"
@@ -178,6 +180,44 @@ func TestAGatewayForgetsWhatTheCacheHasLost(t *testing.T) {
 	s = open(t, c)
 	equal(t, "a look-up", s.lookUp(action), nil)
 	equal(t, "the action is missing", s.lacks(action), true)
+}
+
+// A miss would not help, since nothing can be stored, and would have the action run again although nothing is lost.
+func TestALookUpIsHeldWhileTwoOfThreeCacheNodesAreDead(t *testing.T) {
+	t.Parallel()
+	c := up(t)
+	s, dead := open(t, c), c.Role("cache")[:2]
+	action := s.dice("", &repb.Action{})
+	out := s.out(s.run(action).GetResult())
+	for _, node := range dead {
+		node.Kill(t)
+		c.AwaitDown(t, node)
+	}
+	gateway := c.Role("gateway")[0] // it must not answer from memory
+	gateway.Kill(t)
+	gateway.Restart(t)
+	s = open(t, c)
+	_, err := s.GetCapabilities(s.ctx, &repb.GetCapabilitiesRequest{}, grpc.WaitForReady(true))
+	harness.Check(t, err)
+	equal(t, "a look-up of what has no entry", s.lookUp(remote.Digest("no action")), nil)
+
+	var result *repb.ActionResult
+	ended := make(chan error, 1)
+	go func() {
+		var err error
+		result, err = s.GetActionResult(s.ctx, &repb.GetActionResultRequest{ActionDigest: action})
+		ended <- err
+	}()
+	select {
+	case err := <-ended:
+		t.Fatalf("the look-up was not held: %v, %v", result, err)
+	case <-time.After(10 * time.Second): // past Bazel's retries, and the wait before a presumption
+	}
+	for _, node := range dead {
+		node.Restart(t)
+	}
+	harness.Check(t, <-ended)
+	equal(t, "the hit", s.out(result), out)
 }
 
 func TestOnlyTheClustersUsersAreServedUntilTheyAreRevoked(t *testing.T) {

@@ -1,6 +1,7 @@
 package bazel
 
 import (
+	"fmt"
 	"testing"
 
 	repb "github.com/bazelbuild/remote-apis/build/bazel/remote/execution/v2"
@@ -17,6 +18,7 @@ func TestOddOutputs(t *testing.T) {
 		"a failure is told whatever it leaves behind":   oddFailure,
 		"a result that no client can read has no entry": unreadableResult,
 		"they may lie above the working directory":      outputsAbove,
+		"a failure past a limit keeps its exit code":    failurePastALimit,
 	})
 }
 
@@ -66,4 +68,34 @@ func outputsAbove(t *testing.T, _ *harness.Cluster, s *session) {
 		_, err := s.try(leaving(path), false)
 		refused(t, err, codes.InvalidArgument, path)
 	}
+}
+
+func failurePastALimit(t *testing.T, _ *harness.Cluster, s *session) {
+	const huge = "echo why >&2; truncate -s 100G out || exit 9; "
+	result := s.run(s.action(script(huge+"exit 3", "out"), &repb.Action{})).GetResult()
+	equal(t, "the exit code", result.GetExitCode(), 3)
+	equal(t, "output files", len(result.GetOutputFiles()), 0)
+	contains(t, s.get(result.GetStderrDigest()), "why\n", `the outputs were not kept: with "out"`)
+
+	success := s.action(script(huge+"exit 0", "out"), &repb.Action{})
+	_, err := s.try(success, false)
+	refused(t, err, codes.ResourceExhausted, `with "out"`)
+	equal(t, "a look-up", s.lookUp(success), nil)
+}
+
+func TestARunThatALimitEndsKeepsItsStreams(t *testing.T) {
+	t.Parallel()
+	c := up(t, "--builders", "1", "--schedulers", "1", "--caches", "1")
+	builder := c.Role("builder")[0]
+	builder.Kill(t)
+	c.AwaitDown(t, builder)
+	c.Workspace(t).Shell(fmt.Sprintf(`sed -i '1s/{/{"step_disk_bytes": %d,/' '%s/config/%s.json'`,
+		16<<20, c.Dir, builder.Name))
+	builder.Restart(t)
+	s := open(t, c)
+	command := script("echo so far; head -c 20000000 /dev/zero > out", "out")
+	response, err := s.try(s.action(command, &repb.Action{}), false)
+	refused(t, err, codes.ResourceExhausted, "16 MiB of disk")
+	equal(t, "it failed", response.GetResult().GetExitCode() != 0, true)
+	equal(t, "stdout", s.get(response.GetResult().GetStdoutDigest()), "so far\n")
 }

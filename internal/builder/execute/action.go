@@ -66,11 +66,11 @@ func (s stream) Write(data []byte) (int, error) {
 // collectAction takes what has become of a run, and returns that unless something worse happens.
 func (a *Attempt) collectAction(ctx context.Context, inputs *trees.Inputs, outcome error) (err error) {
 	failure, failed := errors.AsType[*step.Failure](outcome)
-	if outcome != nil && (!failed || failure.Name == step.LimitExceeded) {
+	if outcome != nil && !failed {
 		return outcome
 	}
 	a.hooks.Printed.Reset() // the streams are stored in place of a log
-	if a.result, err = outputs.CollectAction(ctx, a.source(inputs), a.action.Action, failed); err != nil {
+	if a.result, err = a.action.collect(ctx, a.source(inputs), failure); err != nil {
 		return err
 	}
 	streams := map[string]*content.Blob{
@@ -105,6 +105,22 @@ func (a *Attempt) collectAction(ctx context.Context, inputs *trees.Inputs, outco
 		}
 	}
 	return outcome
+}
+
+// collect does without the outputs of a failure that is past a limit, so that its exit code and streams are told.
+func (c *action) collect(ctx context.Context, source outputs.Source, failure *step.Failure) (*outputs.Result, error) {
+	if failure == nil || failure.Name != step.LimitExceeded {
+		result, err := outputs.CollectAction(ctx, source, c.Action, failure != nil)
+		refusal, refused := errors.AsType[*step.Failure](err)
+		if failure == nil || !refused {
+			return result, err
+		}
+		_, err = io.WriteString(c.stderr, "\nquarry: the outputs were not kept: "+refusal.Message+"\n")
+		if err != nil && !errors.Is(err, spool.ErrTooLong) {
+			return nil, err
+		}
+	}
+	return outputs.CollectAction(ctx, source, new(step.Action), true)
 }
 
 // exitCode is as a shell has it.

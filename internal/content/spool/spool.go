@@ -30,11 +30,12 @@ type Spool struct {
 // New returns a Spool for at most limit bytes, which makes its file in dir.
 func New(dir string, limit int64) *Spool { return &Spool{dir: dir, limit: limit, sum: sha256.New()} }
 
-// Write leaves the Spool unusable if it fails.
+// Write leaves the Spool as it was with ErrTooLong, and unusable with any other error.
 func (s *Spool) Write(data []byte) (int, error) {
-	if s.size += int64(len(data)); s.size > s.limit {
+	if s.size+int64(len(data)) > s.limit {
 		return 0, ErrTooLong
 	}
+	s.size += int64(len(data))
 	if s.sum.Write(data); s.size <= MemoryBytes {
 		s.held = append(s.held, data...)
 		return len(data), nil
