@@ -18,6 +18,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/quarrylabs/quarry/internal/builder/enclosed"
 	"github.com/quarrylabs/quarry/internal/builder/execute"
 	"github.com/quarrylabs/quarry/internal/builder/health"
 	"github.com/quarrylabs/quarry/internal/builder/leases"
@@ -132,7 +133,8 @@ func newBuilder(config *cluster.NodeConfig, store content.Store, watcher systemW
 	b.executor = execute.Config{
 		Dir: config.Dir, CacheBytes: config.CacheBytes, System: watcher.Current,
 		Guarded: !config.Unguarded, Cgroup: config.OwnsCgroup,
-		Store: health.Store{Store: store, Monitor: &b.monitor, Reading: b.table.Reading}, Sending: b.monitor.Moved,
+		Store:   enclosed.Store{Store: health.Store{Store: store, Monitor: &b.monitor, Reading: b.table.Reading}},
+		Sending: b.monitor.Moved,
 	}
 	b.executor.Limits = limitsOf(config)
 	b.table.Memory, b.stepMemory = b.executor.Limits.TotalMemoryBytes, cmp.Or(config.StepMemoryBytes, math.MaxInt64)

@@ -28,7 +28,7 @@ type blobs struct {
 	store   content.Store
 	lookout *lookout
 	stamped *memo.Table[stamp]
-	recent  *memo.Table[[]byte]
+	recent  *memo.Table[*arrival]
 
 	writes  *joiner[*content.Blob, struct{}]
 	reads   *joiner[content.Ref, []byte]
@@ -45,7 +45,7 @@ type stamp struct {
 func newBlobs(ctx context.Context, store content.Store, lookout *lookout) *blobs {
 	b := &blobs{
 		store: store, lookout: lookout, stamped: memo.New(maxStamps, func(stamp) int64 { return 1 }),
-		recent: memo.New(recentBytes, func(data []byte) int64 { return slotBytes + int64(len(data)) }),
+		recent: memo.New(recentBytes, func(a *arrival) int64 { return slotBytes + int64(len(a.data)) }),
 	}
 	b.writes = newJoiner(ctx, func(ctx context.Context, all []*content.Blob) ([]struct{}, error) {
 		return make([]struct{}, len(all)), b.upload(ctx, all...)
@@ -173,7 +173,7 @@ func (b *blobs) remember(blob *content.Blob) {
 		defer reader.Close()
 		data := make([]byte, blob.Size)
 		if _, err := io.ReadFull(reader, data); err == nil {
-			b.recent.Add(blob.Digest, data)
+			b.recent.Add(blob.Digest, &arrival{data: data})
 		}
 	}
 }
@@ -181,8 +181,8 @@ func (b *blobs) remember(blob *content.Blob) {
 // read returns the bytes of each blob, which must not be changed, or nil for one that is missing.
 func (b *blobs) read(ctx context.Context, refs ...content.Ref) ([][]byte, error) {
 	if len(refs) == 1 && b.isStamped(refs[0]) {
-		if data, ok := b.recent.Get(refs[0].Digest); ok {
-			return [][]byte{data}, nil
+		if known, ok := b.recent.Get(refs[0].Digest); ok {
+			return [][]byte{known.data}, nil
 		}
 	}
 	if slices.ContainsFunc(refs, func(ref content.Ref) bool { return ref.Size > smallBytes }) {

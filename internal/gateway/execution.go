@@ -78,6 +78,7 @@ func (e *execution) try(ctx context.Context) (*repb.ExecuteResponse, error) {
 	if action.Unrecorded {
 		action.Key = keyOf(e.action, j.pin, e.nonce)
 	}
+	action.Enclosed = e.blobs.enclose(j.inputs[0].Node.Ref)
 	want.Command = j.command.Append(nil)
 	e.runs.Add(1)
 	var answer *wire.ActionAnswer

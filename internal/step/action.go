@@ -16,6 +16,8 @@ type Action struct {
 	Unrecorded bool           // even a success makes no entry
 	// Asker stands for the operation that wants the run, and is no part of Key. It comes back as a Failure's Step.
 	Asker string
+	// Enclosed has the bytes of some inputs, which a builder then need not fetch. It is no part of Key either.
+	Enclosed []string
 }
 
 // Unrecorded is how the success of such an action travels. No build fails by it.
@@ -57,9 +59,12 @@ func (e EncodedCommand) Action() *Action { return e.traits().Action }
 
 func (a *Action) append(out []byte) []byte {
 	out = appendFlag(appendText(appendText(out, string(a.Key[:])), a.Dir), a.Unrecorded)
-	out = binary.AppendUvarint(appendText(out, a.Asker), uint64(len(a.Paths)))
-	for _, path := range a.Paths {
-		out = appendText(out, path)
+	out = appendText(out, a.Asker)
+	for _, texts := range [...][]string{a.Paths, a.Enclosed} {
+		out = binary.AppendUvarint(out, uint64(len(texts)))
+		for _, text := range texts {
+			out = appendText(out, text)
+		}
 	}
 	return out
 }
@@ -73,6 +78,9 @@ func (r *reader) action() *Action {
 	a.Dir, a.Unrecorded, a.Asker = r.text(), r.number() == 1, r.text()
 	for range r.count() {
 		a.Paths = append(a.Paths, r.text())
+	}
+	for range r.count() {
+		a.Enclosed = append(a.Enclosed, r.text())
 	}
 	return a
 }

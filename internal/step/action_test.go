@@ -9,6 +9,7 @@ import (
 
 func TestAnActionSurvivesItsEncoding(t *testing.T) {
 	action := &Action{Key: content.Digest{1}, Dir: "w", Paths: []string{"d", "d/f"}, Unrecorded: true}
+	action.Enclosed = []string{"\x00\xff", "text"}
 	command := &Command{Platform: "p", CPUs: 1, Run: []string{"true"}, Traits: Traits{Action: action}}
 	encoded := command.Encode()
 	if decoded, err := encoded.Decode(); err != nil || !reflect.DeepEqual(decoded, command) {

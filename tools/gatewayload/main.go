@@ -75,7 +75,7 @@ func runAction(ctx context.Context, c *remote.Client) (*repb.Digest, error) {
 	name := rand.Text()
 	inner := remote.Encode(&repb.Directory{Files: []*repb.FileNode{{Name: "in", Digest: add(name)}}})
 	root := remote.Encode(&repb.Directory{Directories: []*repb.DirectoryNode{{Name: "src", Digest: add(inner)}}})
-	command := remote.Encode(&repb.Command{Arguments: []string{"cp", "src/in", name}, OutputPaths: []string{name}})
+	command := remote.Encode(&repb.Command{Arguments: []string{"/bin/cp", "src/in", name}, OutputPaths: []string{name}})
 	action := add(remote.Encode(&repb.Action{CommandDigest: add(command), InputRootDigest: add(root)}))
 	_, err := c.GetActionResult(ctx, &repb.GetActionResultRequest{ActionDigest: action})
 	if status.Code(err) != codes.NotFound {

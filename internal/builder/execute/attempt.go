@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/quarrylabs/quarry/internal/builder/enclosed"
 	"github.com/quarrylabs/quarry/internal/builder/outputs"
 	"github.com/quarrylabs/quarry/internal/builder/priority"
 	"github.com/quarrylabs/quarry/internal/builder/staging"
@@ -82,7 +83,7 @@ func (e *Executor) runFrom(ctx context.Context, task *step.Task, hooks Hooks, ne
 	if hooks.Printed == nil {
 		hooks.Printed = new(steplog.Buffer)
 	}
-	ctx = priority.With(ctx, task.Nice)
+	ctx = enclosed.With(priority.With(ctx, task.Nice), task)
 	for ; ; hooks.Printed.Reset() {
 		a := &Attempt{executor: e, hooks: hooks, lapStart: time.Now(), rerun: task.Rerun, way: next}
 		err := a.run(ctx, task, &log{Buffer: hooks.Printed})
