@@ -30,7 +30,8 @@ func (c *Client) Sizes(ctx context.Context, digests []content.Digest) ([]int64, 
 			refs, places = append(refs, content.Ref{Digest: digest}), append(places, i)
 		}
 	}
-	outcomes, err := askInBatches(ctx, c, question[int64]{goal: quorum.Find, refs: refs}, scrutiny{})
+	doubted := content.PresumptionOf(ctx) != nil
+	outcomes, err := askInBatches(ctx, c, question[int64]{goal: quorum.Find, refs: refs, doubted: doubted}, scrutiny{})
 	if err != nil {
 		return nil, err
 	}

@@ -44,6 +44,8 @@ type question[T any] struct {
 	refs []content.Ref
 	// turn varies the node that is asked first, so that a blob's chunks come over several connections.
 	turn int
+	// doubted says that the blobs may well be missing, and that an answer has no bytes.
+	doubted bool
 	// weight returns the bytes in memory that one blob adds to a request. It may be nil.
 	weight func(content.Ref) int64
 	// ask puts the question to f.node, for f.Blobs. It may outlive the round.
@@ -112,6 +114,9 @@ func (q question[T]) pursueIn(ctx context.Context, c *Client, v *view) ([]outcom
 	r.state.Presumption, r.hasty = content.PresumptionOf(ctx), content.IsInHaste(ctx)
 	if zone := c.roster.Zone(); zone != "" {
 		r.state.Prefer(func(node int) bool { return g.listed[node].Zone == zone })
+	}
+	if q.doubted {
+		r.state.AskAllOwners()
 	}
 	if content.AwaitsProof(ctx) {
 		r.idle = g.waitedFor(c.patience)

@@ -124,6 +124,10 @@ func (r *Round) Prefer(near func(node int) bool) {
 	}
 }
 
+// AskAllOwners has a Find ask each blob's owners at once. In turn, a few missing blobs take three round trips and
+// about seven requests, since each has an order of its own. Call it before Next.
+func (r *Round) AskAllOwners() { r.width = placement.Owners }
+
 // Next returns the requests to send now. Each must end in Answer, Fail or Recall, if it ends.
 func (r *Round) Next() []Request {
 	requests := make([]Request, len(r.health))

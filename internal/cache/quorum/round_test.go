@@ -21,6 +21,20 @@ func table(nodes int) placement.Table {
 	return placement.New(members, false)
 }
 
+func TestAskingAllOwnersFindsBlobsMissingInOneRoundTrip(t *testing.T) {
+	refs := []content.Ref{content.RefOf([]byte{1}), content.RefOf([]byte{2}), content.RefOf([]byte{3})}
+	round := quorum.NewRound(quorum.Find, table(3), refs, 0)
+	round.AskAllOwners()
+	for _, request := range round.Next() {
+		for _, blob := range request.Blobs {
+			round.Answer(request.Node, blob, quorum.No)
+		}
+	}
+	if more := round.Next(); len(more) > 0 || !round.Decided() {
+		t.Fatalf("the round goes on, with %v", more)
+	}
+}
+
 // One node is wiped, silent or failing, and the others are late in any order.
 // Writes still reach a quorum, and a blob with two copies is never called missing.
 func TestOneBadNodeDecidesNothing(t *testing.T) {
@@ -34,6 +48,9 @@ func TestOneBadNodeDecidesNothing(t *testing.T) {
 			holders[blob] = rapid.SliceOfNDistinct(rapid.IntRange(0, nodes-1), 2, 2, rapid.ID).Draw(t, "holders")
 		}
 		round := quorum.NewRound(goal, table(nodes), refs, rapid.IntRange(0, 2).Draw(t, "spread"))
+		if goal == quorum.Find && rapid.Bool().Draw(t, "all at once") {
+			round.AskAllOwners()
+		}
 		var yeses [3][]int
 		flights := round.Next()
 		for ; !round.Decided(); flights = append(flights, round.Next()...) {
