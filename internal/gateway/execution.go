@@ -60,9 +60,9 @@ func (e *execution) try(ctx context.Context) (*repb.ExecuteResponse, error) {
 	action := j.command.Action
 	action.Key, action.Unrecorded = keyOf(e.action, j.pin, ""), j.doNotCache
 	action.Asker = content.Sum([]byte(e.nonce)).Hex()
+	epoch, ownRoot := e.lookout.epoch.Load(), step.OwnImage(j.inputs) != nil
+	id := step.IdentifyAction(action.Key, j.command.Platform, wire.ToDigest(want.GetImage()), ownRoot)
 	if !j.doNotCache {
-		ownRoot := step.OwnImage(j.inputs) != nil
-		id := step.IdentifyAction(action.Key, j.command.Platform, wire.ToDigest(want.GetImage()), ownRoot)
 		switch result, next, err := e.results.lookUp(ctx, id); {
 		case err != nil:
 			return nil, err
@@ -90,7 +90,11 @@ func (e *execution) try(ctx context.Context) (*repb.ExecuteResponse, error) {
 	if e.resumed = false; err != nil {
 		return nil, err
 	}
-	return e.conclude(ctx, answer)
+	response, err := e.conclude(ctx, answer)
+	if err == nil && answer.GetEntry() != nil {
+		e.results.hits.Replace(id, hit{response.GetResult(), epoch})
+	}
+	return response, err
 }
 
 // label names the action for people, and for the dispatcher's guesses at its time and memory.
