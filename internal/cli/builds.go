@@ -61,6 +61,7 @@ func newBuildsCommand() *cobra.Command {
 	var c console
 	var user, state string
 	var limit int
+	var invocations bool
 	var labels []string
 	command := &cobra.Command{
 		Use:   "builds",
@@ -77,6 +78,9 @@ func newBuildsCommand() *cobra.Command {
 			return oneOf("--state", state, wire.StateAccepted, wire.StateSucceeded, wire.StateFailed)
 		},
 		RunE: c.runWithClient(func(ctx context.Context, farm *client.Client, _ []string) error {
+			if invocations {
+				return c.printInvocations(ctx, farm, user, cmp.Or(limit, math.MaxInt))
+			}
 			request := &wire.BuildsRequest{State: state, Labels: labels}
 			if user != "" {
 				request.User = []byte(user)
@@ -105,7 +109,35 @@ func newBuildsCommand() *cobra.Command {
 	command.Flags().StringVar(&state, "state", "", "list only those in `STATE`: accepted, succeeded or failed")
 	command.Flags().StringArrayVar(&labels, "label", nil, "list only those that have the label `KEY=VALUE`")
 	command.Flags().IntVarP(&limit, "limit", "n", 20, "list at most `N`; 0 lists all")
+	command.Flags().BoolVar(&invocations, "invocations", false, "list instead the runs of Bazel that have actions now")
+	command.MarkFlagsMutuallyExclusive("invocations", "state")
+	command.MarkFlagsMutuallyExclusive("invocations", "label")
 	return command
+}
+
+type invocationJSON struct {
+	ID      string `json:"id"`
+	User    string `json:"user"`
+	Running int64  `json:"running"`
+	Waiting int64  `json:"waiting"`
+}
+
+func (c *console) printInvocations(ctx context.Context, farm *client.Client, user string, limit int) error {
+	snapshot, err := farm.Snapshot(ctx)
+	if err != nil {
+		return err
+	} else if !c.json {
+		c.printRow("ID", "FOR", "USER", "RUNNING", "WAITING")
+	}
+	all := snapshot.InvocationsOf(user)
+	for _, in := range all[:min(len(all), limit)] {
+		if row := (invocationJSON{string(in.GetName()), string(in.GetUser()), in.GetRunning(), in.GetWaiting()}); c.json {
+			c.printJSON(row)
+		} else {
+			c.printRow(row.ID, took(in.GetAge()), row.User, fmt.Sprint(row.Running), fmt.Sprint(row.Waiting))
+		}
+	}
+	return nil
 }
 
 func (c *console) printSummary(b *wire.BuildSummary) {

@@ -54,13 +54,19 @@ type buildsView struct {
 	*wire.BuildsPage
 	Filter buildsFilter
 	Totals totals
+
+	Invocations excerpt[*wire.InvocationLoad]
 }
 
 func (d *Dashboard) builds(r *http.Request, now *health) (buildsView, error) {
 	filter := buildsFilter{User: fromField(r.FormValue("user")), State: r.FormValue("state")}
 	filter.before, _ = strconv.ParseUint(r.FormValue("before"), 10, 64) // or else from the newest
 	builds, err := d.ask.builds(filter)
-	return buildsView{builds, filter, total(now.snapshot)}, err
+	view := buildsView{BuildsPage: builds, Filter: filter, Totals: total(now.snapshot)}
+	if filter.before == 0 && filter.State != wire.StateSucceeded && filter.State != wire.StateFailed {
+		view.Invocations = first(buildsPerPage, now.snapshot.InvocationsOf(filter.User))
+	}
+	return view, err
 }
 
 type buildState struct {

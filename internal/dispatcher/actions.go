@@ -1,6 +1,8 @@
 package dispatcher
 
 import (
+	"bytes"
+	"cmp"
 	"slices"
 
 	"github.com/quarrylabs/quarry/internal/step"
@@ -9,10 +11,25 @@ import (
 
 // AddInvocation is AddBuild for the actions of one run of a tool such as Bazel. The ledger knows nothing of it,
 // so where a build would start again on another image, its wants get an empty answer.
-func (bd *board) AddInvocation(id, user string) {
+func (bd *board) AddInvocation(id, user, name string) {
 	bd.AddBuild(id, user, wire.Priority_PRIORITY_NORMAL, false)
-	bd.builds[id].invoked = true
+	bd.builds[id].invoked, bd.builds[id].invocation = true, name
 	bd.Rested(id)
+}
+
+func (in *inspector) invocationLoads() (all []*wire.InvocationLoad) {
+	for _, b := range in.builds {
+		if b.invoked {
+			all = append(all, &wire.InvocationLoad{
+				Name: []byte(b.invocation), User: []byte(b.user), Age: (in.now - b.added).Microseconds(),
+				Running: int64(b.running), Waiting: int64(b.inLine.waiting),
+			})
+		}
+	}
+	slices.SortFunc(all, func(a, b *wire.InvocationLoad) int {
+		return cmp.Or(cmp.Compare(a.GetAge(), b.GetAge()), bytes.Compare(a.GetName(), b.GetName()))
+	})
+	return all
 }
 
 // WantAction is Want for an invocation. Only a resumed want takes the failure of a run that an earlier leader began.

@@ -65,7 +65,8 @@ func (in *inspector) Queues() *wire.ClusterSnapshot {
 	return &wire.ClusterSnapshot{
 		Running: int64(in.running), Waiting: int64(in.waiting), Platforms: in.platformLoads(),
 		Backups: in.totals.backups, Stops: in.totals.stops, Guessed: in.totals.guessed,
-		Queues: slices.SortedFunc(maps.Values(users), func(a, b *wire.UserQueue) int { return bytes.Compare(a.GetUser(), b.GetUser()) }),
+		Invocations: in.invocationLoads(),
+		Queues:      slices.SortedFunc(maps.Values(users), func(a, b *wire.UserQueue) int { return bytes.Compare(a.GetUser(), b.GetUser()) }),
 	}
 }
 

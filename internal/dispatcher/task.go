@@ -83,6 +83,7 @@ type waiter struct {
 
 type build struct {
 	id, user         string
+	invocation       string // its name, if it is one: see AddInvocation
 	priority         wire.Priority
 	heir             *build  // see Bequeath
 	legacy           []*task // bequeathed to it

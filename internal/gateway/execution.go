@@ -56,6 +56,7 @@ func (e *execution) try(ctx context.Context) (*repb.ExecuteResponse, error) {
 	want := &wire.ActionWant{
 		User: e.caller.user, Invocation: e.caller.key[:], Name: []byte(e.label()),
 		Image: images[at].GetImage(), Inputs: wire.FromMounts(j.inputs),
+		InvocationName: []byte(step.Shorten(cmp.Or(e.caller.told.GetToolInvocationId(), "-"), step.MaxLabelBytes)),
 	}
 	action := j.command.Action
 	action.Key, action.Unrecorded = keyOf(e.action, j.pin, ""), j.doNotCache

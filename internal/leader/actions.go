@@ -18,6 +18,7 @@ const ActionLinger = 5 * time.Second
 // An ActionCall is one caller's wait for an action.
 type ActionCall struct {
 	User, Invocation string
+	InvocationName   string // for people
 	Task             *step.Task
 	Resumed          bool // an earlier leader may have had it
 	// Reply is called once at most. After an empty answer, the caller may want the action anew.
@@ -57,7 +58,7 @@ func (l *Leader) WantAction(call *ActionCall) bool {
 		}
 		in = &invocation{actions: map[step.ID]*action{}}
 		all.byID[id] = in
-		l.Dispatcher.AddInvocation(id, call.User)
+		l.Dispatcher.AddInvocation(id, call.User, call.InvocationName)
 	}
 	if call.action = in.actions[call.Task.ID]; call.action == nil {
 		call.action = &action{bytes: bytesPerCall + 2*int64(len(call.Task.Command))}

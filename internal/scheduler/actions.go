@@ -67,7 +67,7 @@ func (a actions) RunAction(ctx context.Context, want *wire.ActionWant) (*wire.Ac
 	task.ID = task.ActionID(action.Key) // so not even a gateway can make the entry of a recipe's step
 	call := &leader.ActionCall{
 		User: want.GetUser(), Invocation: wire.ToDigest(want.GetInvocation()).Hex(),
-		Task: task, Resumed: want.GetResumed(),
+		Task: task, Resumed: want.GetResumed(), InvocationName: string(want.GetInvocationName()),
 	}
 	response := new(wire.ActionAnswer)
 	return response, a.s.lead(ctx, func(ctx context.Context, t *term) error {

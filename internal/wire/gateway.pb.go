@@ -299,17 +299,18 @@ func (x *FoundAction) GetNext() uint32 {
 }
 
 type ActionWant struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	User          string                 `protobuf:"bytes,1,opt,name=user,proto3" json:"user,omitempty"`
-	Invocation    []byte                 `protobuf:"bytes,2,opt,name=invocation,proto3" json:"invocation,omitempty"`
-	Name          []byte                 `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
-	Command       []byte                 `protobuf:"bytes,4,opt,name=command,proto3" json:"command,omitempty"`
-	Image         []byte                 `protobuf:"bytes,5,opt,name=image,proto3" json:"image,omitempty"`
-	Inputs        []*NamedNode           `protobuf:"bytes,6,rep,name=inputs,proto3" json:"inputs,omitempty"`
-	Generation    uint32                 `protobuf:"varint,7,opt,name=generation,proto3" json:"generation,omitempty"`
-	Resumed       bool                   `protobuf:"varint,8,opt,name=resumed,proto3" json:"resumed,omitempty"` // an earlier leader may have had it, so a run that failed meanwhile was the caller's
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	User           string                 `protobuf:"bytes,1,opt,name=user,proto3" json:"user,omitempty"`
+	Invocation     []byte                 `protobuf:"bytes,2,opt,name=invocation,proto3" json:"invocation,omitempty"`
+	Name           []byte                 `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
+	Command        []byte                 `protobuf:"bytes,4,opt,name=command,proto3" json:"command,omitempty"`
+	Image          []byte                 `protobuf:"bytes,5,opt,name=image,proto3" json:"image,omitempty"`
+	Inputs         []*NamedNode           `protobuf:"bytes,6,rep,name=inputs,proto3" json:"inputs,omitempty"`
+	Generation     uint32                 `protobuf:"varint,7,opt,name=generation,proto3" json:"generation,omitempty"`
+	Resumed        bool                   `protobuf:"varint,8,opt,name=resumed,proto3" json:"resumed,omitempty"`                                    // an earlier leader may have had it, so a run that failed meanwhile was the caller's
+	InvocationName []byte                 `protobuf:"bytes,9,opt,name=invocation_name,json=invocationName,proto3" json:"invocation_name,omitempty"` // for people
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ActionWant) Reset() {
@@ -396,6 +397,13 @@ func (x *ActionWant) GetResumed() bool {
 		return x.Resumed
 	}
 	return false
+}
+
+func (x *ActionWant) GetInvocationName() []byte {
+	if x != nil {
+		return x.InvocationName
+	}
+	return nil
 }
 
 // With none of these, the caller looks again at the trace and the images.
@@ -595,7 +603,7 @@ const file_gateway_proto_rawDesc = "" +
 	"\x05found\x18\x01 \x03(\v2\x16.quarry.v1.FoundActionR\x05found\"N\n" +
 	"\vFoundAction\x12+\n" +
 	"\x05entry\x18\x01 \x01(\v2\x15.quarry.v1.TraceEntryR\x05entry\x12\x12\n" +
-	"\x04next\x18\x02 \x01(\rR\x04next\"\xec\x01\n" +
+	"\x04next\x18\x02 \x01(\rR\x04next\"\x95\x02\n" +
 	"\n" +
 	"ActionWant\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x1e\n" +
@@ -609,7 +617,8 @@ const file_gateway_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\a \x01(\rR\n" +
 	"generation\x12\x18\n" +
-	"\aresumed\x18\b \x01(\bR\aresumed\"\x93\x01\n" +
+	"\aresumed\x18\b \x01(\bR\aresumed\x12'\n" +
+	"\x0finvocation_name\x18\t \x01(\fR\x0einvocationName\"\x93\x01\n" +
 	"\fActionAnswer\x12+\n" +
 	"\x05entry\x18\x01 \x01(\v2\x15.quarry.v1.TraceEntryR\x05entry\x12,\n" +
 	"\afailure\x18\x02 \x01(\v2\x12.quarry.v1.FailureR\afailure\x12(\n" +

@@ -65,9 +65,10 @@ type ClusterSnapshot struct {
 	Waiting   int64                  `protobuf:"varint,4,opt,name=waiting,proto3" json:"waiting,omitempty"`    // distinct steps that have no builder yet
 	Platforms []*PlatformLoad        `protobuf:"bytes,5,rep,name=platforms,proto3" json:"platforms,omitempty"` // by name
 	// Under this leader:
-	Backups       int64 `protobuf:"varint,6,opt,name=backups,proto3" json:"backups,omitempty"`
-	Stops         int64 `protobuf:"varint,7,opt,name=stops,proto3" json:"stops,omitempty"`     // of batch steps, to make room
-	Guessed       int64 `protobuf:"varint,8,opt,name=guessed,proto3" json:"guessed,omitempty"` // runs for a generator with speculate
+	Backups       int64             `protobuf:"varint,6,opt,name=backups,proto3" json:"backups,omitempty"`
+	Stops         int64             `protobuf:"varint,7,opt,name=stops,proto3" json:"stops,omitempty"`             // of batch steps, to make room
+	Guessed       int64             `protobuf:"varint,8,opt,name=guessed,proto3" json:"guessed,omitempty"`         // runs for a generator with speculate
+	Invocations   []*InvocationLoad `protobuf:"bytes,20,rep,name=invocations,proto3" json:"invocations,omitempty"` // newest first
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -158,6 +159,90 @@ func (x *ClusterSnapshot) GetGuessed() int64 {
 	return 0
 }
 
+func (x *ClusterSnapshot) GetInvocations() []*InvocationLoad {
+	if x != nil {
+		return x.Invocations
+	}
+	return nil
+}
+
+// A run of a tool such as Bazel, which has had a gateway ask for an action's run in the last few seconds.
+type InvocationLoad struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          []byte                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"` // as the tool has it
+	User          []byte                 `protobuf:"bytes,2,opt,name=user,proto3" json:"user,omitempty"`
+	Running       int64                  `protobuf:"varint,3,opt,name=running,proto3" json:"running,omitempty"`
+	Waiting       int64                  `protobuf:"varint,4,opt,name=waiting,proto3" json:"waiting,omitempty"`
+	Age           int64                  `protobuf:"varint,5,opt,name=age,proto3" json:"age,omitempty"` // in microseconds
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *InvocationLoad) Reset() {
+	*x = InvocationLoad{}
+	mi := &file_overview_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *InvocationLoad) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*InvocationLoad) ProtoMessage() {}
+
+func (x *InvocationLoad) ProtoReflect() protoreflect.Message {
+	mi := &file_overview_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use InvocationLoad.ProtoReflect.Descriptor instead.
+func (*InvocationLoad) Descriptor() ([]byte, []int) {
+	return file_overview_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *InvocationLoad) GetName() []byte {
+	if x != nil {
+		return x.Name
+	}
+	return nil
+}
+
+func (x *InvocationLoad) GetUser() []byte {
+	if x != nil {
+		return x.User
+	}
+	return nil
+}
+
+func (x *InvocationLoad) GetRunning() int64 {
+	if x != nil {
+		return x.Running
+	}
+	return 0
+}
+
+func (x *InvocationLoad) GetWaiting() int64 {
+	if x != nil {
+		return x.Waiting
+	}
+	return 0
+}
+
+func (x *InvocationLoad) GetAge() int64 {
+	if x != nil {
+		return x.Age
+	}
+	return 0
+}
+
 type PlatformLoad struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Platform       []byte                 `protobuf:"bytes,1,opt,name=platform,proto3" json:"platform,omitempty"` // empty for the rest, if recipes name many that no builder has had
@@ -172,7 +257,7 @@ type PlatformLoad struct {
 
 func (x *PlatformLoad) Reset() {
 	*x = PlatformLoad{}
-	mi := &file_overview_proto_msgTypes[2]
+	mi := &file_overview_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -184,7 +269,7 @@ func (x *PlatformLoad) String() string {
 func (*PlatformLoad) ProtoMessage() {}
 
 func (x *PlatformLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_overview_proto_msgTypes[2]
+	mi := &file_overview_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -197,7 +282,7 @@ func (x *PlatformLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlatformLoad.ProtoReflect.Descriptor instead.
 func (*PlatformLoad) Descriptor() ([]byte, []int) {
-	return file_overview_proto_rawDescGZIP(), []int{2}
+	return file_overview_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *PlatformLoad) GetPlatform() []byte {
@@ -257,7 +342,7 @@ type UserQueue struct {
 
 func (x *UserQueue) Reset() {
 	*x = UserQueue{}
-	mi := &file_overview_proto_msgTypes[3]
+	mi := &file_overview_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -269,7 +354,7 @@ func (x *UserQueue) String() string {
 func (*UserQueue) ProtoMessage() {}
 
 func (x *UserQueue) ProtoReflect() protoreflect.Message {
-	mi := &file_overview_proto_msgTypes[3]
+	mi := &file_overview_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -282,7 +367,7 @@ func (x *UserQueue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UserQueue.ProtoReflect.Descriptor instead.
 func (*UserQueue) Descriptor() ([]byte, []int) {
-	return file_overview_proto_rawDescGZIP(), []int{3}
+	return file_overview_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *UserQueue) GetUser() []byte {
@@ -332,7 +417,7 @@ var File_overview_proto protoreflect.FileDescriptor
 const file_overview_proto_rawDesc = "" +
 	"\n" +
 	"\x0eoverview.proto\x12\tquarry.v1\x1a\x0fscheduler.proto\"\x11\n" +
-	"\x0fSnapshotRequest\"\xa6\x02\n" +
+	"\x0fSnapshotRequest\"\xe3\x02\n" +
 	"\x0fClusterSnapshot\x120\n" +
 	"\x06status\x18\x01 \x01(\v2\x18.quarry.v1.ClusterStatusR\x06status\x12,\n" +
 	"\x06queues\x18\x02 \x03(\v2\x14.quarry.v1.UserQueueR\x06queues\x12\x18\n" +
@@ -341,7 +426,14 @@ const file_overview_proto_rawDesc = "" +
 	"\tplatforms\x18\x05 \x03(\v2\x17.quarry.v1.PlatformLoadR\tplatforms\x12\x18\n" +
 	"\abackups\x18\x06 \x01(\x03R\abackups\x12\x14\n" +
 	"\x05stops\x18\a \x01(\x03R\x05stops\x12\x18\n" +
-	"\aguessed\x18\b \x01(\x03R\aguessed\"\xb3\x01\n" +
+	"\aguessed\x18\b \x01(\x03R\aguessed\x12;\n" +
+	"\vinvocations\x18\x14 \x03(\v2\x19.quarry.v1.InvocationLoadR\vinvocations\"~\n" +
+	"\x0eInvocationLoad\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\fR\x04name\x12\x12\n" +
+	"\x04user\x18\x02 \x01(\fR\x04user\x12\x18\n" +
+	"\arunning\x18\x03 \x01(\x03R\arunning\x12\x18\n" +
+	"\awaiting\x18\x04 \x01(\x03R\awaiting\x12\x10\n" +
+	"\x03age\x18\x05 \x01(\x03R\x03age\"\xb3\x01\n" +
 	"\fPlatformLoad\x12\x1a\n" +
 	"\bplatform\x18\x01 \x01(\fR\bplatform\x12\x14\n" +
 	"\x05slots\x18\x02 \x01(\x03R\x05slots\x12\x12\n" +
@@ -371,25 +463,27 @@ func file_overview_proto_rawDescGZIP() []byte {
 	return file_overview_proto_rawDescData
 }
 
-var file_overview_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_overview_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_overview_proto_goTypes = []any{
 	(*SnapshotRequest)(nil), // 0: quarry.v1.SnapshotRequest
 	(*ClusterSnapshot)(nil), // 1: quarry.v1.ClusterSnapshot
-	(*PlatformLoad)(nil),    // 2: quarry.v1.PlatformLoad
-	(*UserQueue)(nil),       // 3: quarry.v1.UserQueue
-	(*ClusterStatus)(nil),   // 4: quarry.v1.ClusterStatus
+	(*InvocationLoad)(nil),  // 2: quarry.v1.InvocationLoad
+	(*PlatformLoad)(nil),    // 3: quarry.v1.PlatformLoad
+	(*UserQueue)(nil),       // 4: quarry.v1.UserQueue
+	(*ClusterStatus)(nil),   // 5: quarry.v1.ClusterStatus
 }
 var file_overview_proto_depIdxs = []int32{
-	4, // 0: quarry.v1.ClusterSnapshot.status:type_name -> quarry.v1.ClusterStatus
-	3, // 1: quarry.v1.ClusterSnapshot.queues:type_name -> quarry.v1.UserQueue
-	2, // 2: quarry.v1.ClusterSnapshot.platforms:type_name -> quarry.v1.PlatformLoad
-	0, // 3: quarry.v1.Overview.Snapshot:input_type -> quarry.v1.SnapshotRequest
-	1, // 4: quarry.v1.Overview.Snapshot:output_type -> quarry.v1.ClusterSnapshot
-	4, // [4:5] is the sub-list for method output_type
-	3, // [3:4] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	5, // 0: quarry.v1.ClusterSnapshot.status:type_name -> quarry.v1.ClusterStatus
+	4, // 1: quarry.v1.ClusterSnapshot.queues:type_name -> quarry.v1.UserQueue
+	3, // 2: quarry.v1.ClusterSnapshot.platforms:type_name -> quarry.v1.PlatformLoad
+	2, // 3: quarry.v1.ClusterSnapshot.invocations:type_name -> quarry.v1.InvocationLoad
+	0, // 4: quarry.v1.Overview.Snapshot:input_type -> quarry.v1.SnapshotRequest
+	1, // 5: quarry.v1.Overview.Snapshot:output_type -> quarry.v1.ClusterSnapshot
+	5, // [5:6] is the sub-list for method output_type
+	4, // [4:5] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_overview_proto_init() }
@@ -404,7 +498,7 @@ func file_overview_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_overview_proto_rawDesc), len(file_overview_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
