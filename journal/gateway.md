@@ -32,9 +32,15 @@ The price: a second caller who shared a run through an election runs it again if
 ## Odd outputs
 
 - A failing test that left a pipe or socket among its outputs lost its exit code and log, and Bazel showed `NO STATUS`. Now a failure leaves out what the API cannot carry.
+- A failure with an output past a size limit lost them too. Now it goes without its outputs, and a last line of its standard error says why. A run that a limit ends is `RESOURCE_EXHAUSTED`, with its streams.
 - A name that is not UTF-8 made an entry that no client could parse. Now the builder refuses it by name.
 - An output may start with `..` if it stays within the inputs' root. The specification asks only for a path that is relative to the working directory.
 - Bazel takes 4 MiB in one message, so an action with 30,000 declared outputs failed there. A tree artifact of 20,000 files worked.
+
+## Most cache nodes dead
+
+With two of three dead, a look-up that is not in memory ends in `UNAVAILABLE`. We took that for a fault, but it is first held for 60 s, as a build is, and hits if the nodes return; a test now shows the hold and the hit.
+A miss would not help, since neither inputs nor outputs can be stored. Within `Execute` it would give a successor to an entry that has lost nothing. An action with no entry misses at once.
 
 ## Cost
 
@@ -50,13 +56,44 @@ Three cores of a busy machine held the whole cluster and the client, so trust on
 | One of 2,000 trivial genrules under Bazel, with the sandboxes' supervisors | 2,900–3,400 | 3,400–4,100 | 3,900–4,600 | 3,000–3,500 | 60–70 |
 
 The last row sums to 13.2, 15.6 and 15.6 ms, and misses the target of about 10. Bazel set the pace, so little was joined, and about 4 ms is what the cluster uses when idle for as long.
-Buildbarn was not run beside it. 100,000 look-ups and 10,000 actions a second were not shown: by the table they take about 3 and 10 cores. Whether the leader's one loop allows the latter is unmeasured.
 
 - Finding new blobs missing in one round, without asking the leader for its members, took that sum from 16.2, 15.3 and 17.8 ms.
 - Starting joined rounds at least 5 ms apart gained nothing that three runs could show, against the guess: 14.5, 15.9 and 14.3 ms under Bazel, and 0.91, 0.93 and 1.16 ms against 0.98, 0.97 and 1.07 without processes. It was dropped.
 - Every start of the program pays about 0.4 ms to register the API's messages (one run).
 
+## Beside Buildbarn
+
+One Bazel server ran 4,000 `cp` actions with 128 jobs against each farm in turn, all on four cores of a machine whose load was 75 to 175. The rule and Buildbarn's versions and layout are those of [peers.md](peers.md): no TLS, no sandbox, one copy, no sync.
+Each figure is one run, and is the CPU of all servers without the action. The same program varied by two thirds, so only large ratios and counts mean much.
+
+| | Buildbarn | Quarry before | Quarry after |
+| --- | --- | --- | --- |
+| An action under Bazel, ms | 6.4; 7.6 | 11.0; 14.5; 15.4; 18.5 | 13.6 |
+| An action by `gatewayload`, 256 at once, ms (Quarry's without sandbox supervisors, about 0.5) | 5.9 | 4.3 | 4.4; 4.9 |
+| A repeated hit by `gatewayload`, µs | 191 | 36 | 45; 36 |
+| A first hit by `gatewayload`, µs | 305 | 123 | 50; 35 |
+| A first hit under Bazel, µs | 320; 310 | 700; 920 | 570 |
+| The gateway's part of that | | 330; 330 | 160 |
+
+**A hit meets its target under load. An action misses: under Bazel it costs about twice Buildbarn's, and the aim was half.** We had assumed 20 ms for Buildbarn, from busier cores.
+One Bazel gives 100 to 200 actions a second, at which hardly any calls or syncs are joined. No function stands out in the profiles: syncs take about 8% of schedulers and cache nodes, and Go's scheduler and monitor over 20%.
+In the 4 s after a build, the eleven nodes also used 0.27 to 0.29 of a core, and Buildbarn nothing. That is about 2 ms for each action, and most of a hit under Bazel.
+
+| change | gain by itself, for each action |
+| --- | --- |
+| A want encloses up to 4 KiB of inputs that were just uploaded. The builder finds them by their digests. The leader holds them while the action waits. | Builders' reads fall from 3.0 to 0. Under `gatewayload`, builders and caches take 2.4 ms for 2.8. |
+| `Sizes` asks all owners at once, if the caller can do without the blobs. | The gateway's `Has` calls fall from 10.1 to 6.0. |
+| A run's result is remembered as a hit. | A first hit through that gateway asks no other node. |
+| Dropped: joined rounds at least 20 ms apart. | 14.4 ms for 15.3, within the noise, and every action would wait. |
+| Dropped: 128 MiB more ballast. It is in the last "after" figure of each row. | 31 µs for 35 at the gateway for a hit, within the noise. |
+
+With `schedload --attach` and 2,048 callers on 32 cores, at a load above 500, `GOGC=400` gave 142,000 hits and 4,200 actions a second, at 44 µs and 1.2 ms. The default gave 2,200 actions, and its hits were cut off by the run's time limit.
+So neither rate is shown for the defaults. By CPU time, 100,000 hits and 10,000 actions take about 4 and 12 cores.
+
+What is left for each action is 6 writes, 6 `Has` calls, a read and a commit. Next, the builder's report could carry the list of outputs and its receipts, which would save the read and about half of the `Has` calls.
+
 ## Not built
 
+The leader lists an invocation from its first want until 5 s after its last answer. It hears of no hits and keeps no history, so `logs` and `why` have nothing to tell.
 The simulator and `tools/chaos` have no gateway. `test/bazel` has one test of real nodes that are paused, killed and wiped under clients that never retry.
 Links are reported only in `output_symlinks`, which clients of version 2.0 do not read. An operation is `EXECUTING` even while it is queued.
