@@ -118,6 +118,19 @@ Schedulers, caches and builders had about equal shares. The builders also compar
 The script's search for `#import` split the depfile at an escaped space. If both halves of such a name were files, it searched those, and a compile could differ from ninja's.
 Now any escape sends the list to the program. The shell reads the first 512 bytes itself, so a tiny compile starts one process fewer. I did not measure that alone.
 
+## On a quiet machine of 32 cores
+
+One cold build and five edits each, with two builders of 16 slots. GEOS is a new project.
+
+| project | edges | cold: ninja, Quarry | cold CPU: ninja, Quarry | median edit: ninja, Quarry |
+| --- | --- | --- | --- | --- |
+| tiny files | 40,000 | 46 s, 117 s | | 4.72 s, 5.05 s |
+| tiny files | 8,000 | 9.9 s, 23.4 s | 219 s, 466 s | 0.99 s, 1.16 s |
+| GEOS 3.11.1, CMake | 384 | 15.1 s, 19.3 s | 411 s, 480 s | 0.66 s, 1.99 s |
+
+I had expected a quiet machine to bring a tiny edge under 20 ms beyond ninja. It takes 31: 13 in the nodes, 12 in the step's processes and 6 in the sandbox.
+GEOS configures again after each edit, for 0.9 s. It finds its sources with `GLOB_RECURSE`, which asks for the status of each, and so depends on its size.
+
 ## Tests
 
 `TestRecipeSeeds` passed the new seeds 820001 to 820550. Three in four now use a workspace generator, and each offered target is compared with the build directory's.
