@@ -4,6 +4,8 @@
 
 **Cause.** The checksums of the mark, the list of members and the revocations leave out the version.
 
-**Fix.** A file whose checksum is right by version 1's rule is of version 1, and counts as damaged. So a later version's checksum must cover its version.
+**A fix that failed.** A file whose checksum was right by version 1's rule counted as damaged. But rot seldom flips only one bit, and the recorded check soon hit the version and another field together.
 
-**Tests.** `TestRotInAVersionDoesNotPassForALaterRelease`, and `TestANodeRefusesTheListsOfALaterRelease` for the other side.
+**Fix.** A file with a string as long as version 1's checksum is of version 1, since flipped bits change no length. So a later version must spell its checksum with another length.
+
+**Tests.** `TestRotInAVersionDoesNotPassForALaterRelease`, `TestNorDoesRotInAVersionAndElsewhere`, and `TestANodeRefusesTheListsOfALaterRelease` for the other side.

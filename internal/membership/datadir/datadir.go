@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -109,18 +110,14 @@ func Check(dir string, role trust.Role) error {
 	return nil
 }
 
-// hasRottenVersion reports whether a file has a checksum that is right by this version's rule, which leaves the version
-// out. So the checksum of any later version must cover its version.
+// hasRottenVersion reports whether a file has a value as long as a checksum of version 1. Rot can change any of a
+// file's bytes, but not their number. So a later version must spell its checksum with another length.
 func hasRottenVersion(path string) bool {
-	var file struct {
-		mark
-		cluster.Members
-		Revoked trust.Revocations `json:"revoked"`
-	}
+	var fields map[string]json.RawMessage
 	data, _ := os.ReadFile(path)
-	return json.Unmarshal(data, &file) == nil && slices.Contains([]cluster.Checksum{
-		cluster.ChecksumOf(file.Cluster), cluster.ChecksumOf(file.Members), cluster.ChecksumOf(file.Revoked),
-	}, file.Checksum)
+	checksum, _ := json.Marshal(cluster.ChecksumOf(""))
+	isChecksum := func(value json.RawMessage) bool { return len(value) == len(checksum) && value[0] == '"' }
+	return json.Unmarshal(data, &fields) == nil && slices.ContainsFunc(slices.Collect(maps.Values(fields)), isChecksum)
 }
 
 func checkOwner(dir string, role trust.Role) error {

@@ -2,6 +2,7 @@ package datadir
 
 import (
 	"bytes"
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -31,6 +32,25 @@ func TestRotInAVersionDoesNotPassForALaterRelease(t *testing.T) {
 		}
 		if err := Claim(config.Dir, config.Role, "farm"); err != nil {
 			t.Error(err)
+		}
+	}
+}
+
+func TestNorDoesRotInAVersionAndElsewhere(t *testing.T) {
+	dir := t.TempDir()
+	if err := Claim(dir, trust.RoleCache, "farm"); err != nil {
+		t.Fatal(err)
+	}
+	path := markPath(dir, trust.RoleCache)
+	data, _ := os.ReadFile(path)
+	if !bytes.Contains(data, []byte(`"version": 1`)) {
+		t.Fatal("a new version needs a checksum of another length: see hasRottenVersion")
+	}
+	for bit := range 8 * len(data) {
+		rotten := bytes.Replace(data, []byte(`"version": 1`), []byte(`"version": 5`), 1)
+		rotten[bit/8] ^= 1 << (bit % 8)
+		if err := errors.Join(os.WriteFile(path, rotten, 0o600), Check(dir, trust.RoleCache)); err != nil {
+			t.Fatalf("%q: %v", rotten, err)
 		}
 	}
 }
