@@ -63,3 +63,8 @@ Supervisor and init now take 0.44 ms of a trivial step, and 0.9 ms of a step of 
 
 **The floor.** On the 32 cores, 32 shells with no sandbox ran `cp` 13,000 times a second, at 1.95 ms of CPU each. With 0.75 ms for schedulers and caches, a builder that cost nothing would reach about 11,500 steps a second. Steps and all else take 2.55 ms. I have not split the 0.6 between them; the root's overlay is one suspect.
 The shells ran `true` 24,000 times a second, and four sandboxes 10,000 to 11,000. Each of those has one processor for its supervisor, which may be their bound.
+
+## The monitor's longer sleep was taken back
+
+Threads that the monitor starts inherit its timer slack, and so did the steps of cells that such a thread made. Some steps thus had 2 ms of slack, by chance. `TestASlowBuilderIsSlow` showed it once, under load.
+The load tool marks a slow builder by its timer slack. So in runs of `straggler` and Hard Day that had this change, that builder may have run some steps at full speed. Those figures must be taken again.

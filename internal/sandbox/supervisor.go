@@ -95,8 +95,6 @@ func (s *supervisor) isolate() (files []int, err error) {
 	if files, err = enterRoot(s.settings); err != nil {
 		return nil, err
 	}
-	// The runtime's monitor, which is the first thread that it starts, would wake 50 times after each call that blocks.
-	_ = os.WriteFile("/proc/2/timerslack_ns", []byte("2000000"), 0) // a failure costs only that
 	if s.pauses, err = newPauseCounter(); err != nil {
 		return nil, err
 	}
