@@ -111,7 +111,7 @@ func TestAWaitSaysWhoHoldsTheSlots(t *testing.T) {
 	b.await("#waits", path, "all 8 slots are busy; bob holds 8")
 	for _, width := range []int64{400, 640} {
 		b.resize(width)
-		b.expect("(box => box.width > 250 && box.right <= innerWidth)(document.querySelector('#waits .wrap').getBoundingClientRect())")
+		b.awaitTrue("(box => box.width > 250 && box.right <= innerWidth)(document.querySelector('#waits .wrap').getBoundingClientRect())")
 	}
 	b.look("waiting")
 	b.click("#waits a")
