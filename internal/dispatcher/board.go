@@ -17,8 +17,7 @@ type board struct {
 	bySpec           map[*step.Task]*task // see joining.go
 	waiting, running int                  // of the tasks
 	builds           map[string]*build
-	attended         int             // those of them that are above batch
-	largeBuilds      map[string]bool // those of them that have wanted many steps
+	attended         int // those of them that are above batch
 	toAnswer         []*build
 	orphans          []*task // adopted from an earlier leader, oldest first
 	takeover         takeover
@@ -44,7 +43,6 @@ func (bd *board) DropBuild(id string) {
 		return
 	}
 	delete(bd.builds, id)
-	delete(bd.largeBuilds, id)
 	bd.attended -= count(b.priority > wire.Batch)
 	b.dropped = true
 	for name := range b.bookings {
@@ -108,9 +106,6 @@ func (bd *board) Want(buildID string, wants []step.Want) {
 			continue
 		}
 		bd.join(t, b, want)
-	}
-	if len(b.tasks) > largeBuild {
-		bd.largeBuilds[buildID] = true
 	}
 	for _, s := range b.shares {
 		s.Add(append([]claim(nil), s.Build.claims...))

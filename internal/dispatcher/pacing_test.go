@@ -128,27 +128,6 @@ func TestABuildThatOvertakesAnotherInOneRebuildIsPacedToo(t *testing.T) {
 	f.wantStartedBetween(100, 500)
 }
 
-func TestALargeBuildGivesWayOnlyWhileASmallOneIsAtWork(t *testing.T) {
-	f := newFarm(t)
-	b := f.addBuilder("b", 1)
-	wantNext := func(when string, givesWay bool) {
-		t.Helper()
-		f.succeed(b)
-		if lease := b.running[0]; lease.GetGivesWay() != givesWay {
-			t.Errorf("%s, the lease for %s gives way: %v", when, lease.GetStepName(), !givesWay)
-		}
-	}
-	f.submit("rebuild", "u", rebuild(time.Second)...)
-	f.submit("twin", "u", rebuild(time.Second)...)
-	wantNext("beside a large build", false)
-	f.submit("small", "v")
-	wantNext("beside a small one", true)
-	f.DropBuild("twin")
-	wantNext("after the large one's end", true)
-	f.DropBuild("small")
-	wantNext("alone", false)
-}
-
 func TestNoStepWaitsUnlessABuildCouldGainByThat(t *testing.T) {
 	for _, priority := range []wire.Priority{wire.Normal, wire.Batch} {
 		f, _ := rebuilding(t, 10_000, rebuild(time.Second))

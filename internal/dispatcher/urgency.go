@@ -133,15 +133,6 @@ func (pc *pacer) keepPace(t *task, s *share, u urgency) {
 	}
 }
 
-// largeBuild is the number of wanted steps from which a build leaves processors to the small ones.
-const largeBuild = 1024
-
-// givesWay reports whether a step that no pace has spread out should wait for a free processor on its builder.
-// That slows its build, so only small ones are worth it.
-func (pc *pacer) givesWay(s *share, u urgency) bool {
-	return u.slack == 0 && pc.largeBuilds[s.Build.id] && len(pc.builds) > len(pc.largeBuilds)
-}
-
 // A bulky build starts its longest steps first, so if they filled the pool, no slot would come free for
 // seconds. In a large pool it therefore runs short steps in each builder's last slots. No slot is held
 // idle for this, and none goes to another build: a free one belongs to whoever's turn it is.

@@ -828,8 +828,6 @@ type Lease struct {
 	Returnable bool `protobuf:"varint,90,opt,name=returnable,proto3" json:"returnable,omitempty"`
 	// At most one: the text of a recipe that a step like this has written. The builder may seal it while the step runs.
 	Sample []*NamedNode `protobuf:"bytes,91,rep,name=sample,proto3" json:"sample,omitempty"`
-	// Small builds are at work, so a step with some niceness should not start on full processors.
-	GivesWay bool `protobuf:"varint,92,opt,name=gives_way,json=givesWay,proto3" json:"gives_way,omitempty"`
 	// The microseconds that the same step has usually run for in earlier commits, or 0.
 	Usual int64 `protobuf:"varint,93,opt,name=usual,proto3" json:"usual,omitempty"`
 	// Of a rerun. A later leader may have its result before those builds have asked again.
@@ -993,13 +991,6 @@ func (x *Lease) GetSample() []*NamedNode {
 		return x.Sample
 	}
 	return nil
-}
-
-func (x *Lease) GetGivesWay() bool {
-	if x != nil {
-		return x.GivesWay
-	}
-	return false
 }
 
 func (x *Lease) GetUsual() int64 {
@@ -1597,7 +1588,7 @@ const file_work_proto_rawDesc = "" +
 	"\x04data\x18\x04 \x01(\fR\x04data\"7\n" +
 	"\tLeaseName\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x16\n" +
-	"\x06serial\x18\x02 \x01(\x04R\x06serial\"\xbb\x05\n" +
+	"\x06serial\x18\x02 \x01(\x04R\x06serial\"\xa4\x05\n" +
 	"\x05Lease\x12(\n" +
 	"\x04name\x18\x01 \x01(\v2\x14.quarry.v1.LeaseNameR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12\x14\n" +
@@ -1620,15 +1611,14 @@ const file_work_proto_rawDesc = "" +
 	"\n" +
 	"returnable\x18Z \x01(\bR\n" +
 	"returnable\x12,\n" +
-	"\x06sample\x18[ \x03(\v2\x14.quarry.v1.NamedNodeR\x06sample\x12\x1b\n" +
-	"\tgives_way\x18\\ \x01(\bR\bgivesWay\x12\x14\n" +
+	"\x06sample\x18[ \x03(\v2\x14.quarry.v1.NamedNodeR\x06sample\x12\x14\n" +
 	"\x05usual\x18] \x01(\x03R\x05usual\x12)\n" +
 	"\x06origin\x18d \x01(\v2\x11.quarry.v1.OriginR\x06origin\x12\x1f\n" +
 	"\vfailed_runs\x18e \x01(\rR\n" +
 	"failedRuns\x12\x1c\n" +
 	"\tbacked_up\x18\x8d\x01 \x01(\bR\bbackedUp\x12\x17\n" +
 	"\x06memory\x18\x8e\x01 \x01(\x03R\x06memory\x12\x19\n" +
-	"\aguessed\x18\x8f\x01 \x01(\bR\aguessed\"\xe9\x02\n" +
+	"\aguessed\x18\x8f\x01 \x01(\bR\aguessedJ\x04\b\\\x10]\"\xe9\x02\n" +
 	"\x06Report\x12&\n" +
 	"\x05lease\x18\x01 \x01(\v2\x10.quarry.v1.LeaseR\x05lease\x12.\n" +
 	"\asuccess\x18\x02 \x01(\v2\x12.quarry.v1.SuccessH\x00R\asuccess\x12.\n" +
