@@ -10,6 +10,8 @@ import (
 	"strings"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/quarrylabs/quarry/internal/sandbox/tracer"
 )
 
 // attributes are a file's, sorted. Their type is Path since they may hold any bytes.
@@ -17,11 +19,20 @@ type attributes []attribute
 
 type attribute struct{ Name, Value Path }
 
-func readAttributes(path Path, info fs.FileInfo) (attributes, error) {
-	if !info.IsDir() && !info.Mode().IsRegular() || !mayHaveAttributes(path) {
-		return nil, nil
+// hasAttributes takes a file or a directory. A file system may have none.
+func hasAttributes(path Path) bool {
+	file, err := tracer.OpenUnseen(string(path), unix.O_RDONLY)
+	if err != nil { // so it is no untouched input
+		size, _ := unix.Llistxattr(string(path), nil)
+		return size > 0
 	}
-	if size, _ := unix.Llistxattr(string(path), nil); size <= 0 { // a file system may have none
+	defer file.Close()
+	size, _ := unix.Flistxattr(int(file.Fd()), nil)
+	return size > 0
+}
+
+func readAttributes(path Path, info fs.FileInfo) (attributes, error) {
+	if !info.IsDir() && !info.Mode().IsRegular() || !hasAttributes(path) {
 		return nil, nil
 	}
 	const mostBytes = 64 << 10 // of a list or a value

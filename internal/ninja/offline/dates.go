@@ -4,10 +4,8 @@ package offline
 // one that they are staged with.
 
 import (
-	"bufio"
 	"bytes"
 	"errors"
-	"io"
 	"io/fs"
 	"os"
 	"os/exec"
@@ -68,7 +66,7 @@ func noteTimes(parts string, changes []Change) error {
 func (r Run) replayDates(arguments []string) error {
 	dated := history{}
 	date := func(path Path, time int64) { dated[path] = Change{Path: path, Time: &time, plain: true} }
-	err := eachPart(TwinsDir, func(link string) error {
+	err := eachEntry(filepath.Join(PartsDir, TwinsDir), func(link string) error {
 		target, err := os.Readlink(link)
 		if filepath.IsAbs(target) {
 			date(Path(target), twinTime)
@@ -76,7 +74,7 @@ func (r Run) replayDates(arguments []string) error {
 		return err
 	})
 	prints := sync.OnceValue(func() bool { return r.Compiles && mayPrintTime(arguments) })
-	err = errors.Join(err, eachPart(DatesDir, func(file string) error {
+	err = errors.Join(err, eachEntry(filepath.Join(PartsDir, DatesDir), func(file string) error {
 		var note dateNote
 		err := readJSON(file, &note)
 		if note.IsTwin || prints() {
@@ -85,17 +83,6 @@ func (r Run) replayDates(arguments []string) error {
 		return err
 	}))
 	return errors.Join(err, dated.replay(&clock{}))
-}
-
-func eachPart(dir string, visit func(path string) error) error {
-	entries, err := os.ReadDir(filepath.Join(PartsDir, dir))
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	}
-	for _, entry := range entries {
-		err = errors.Join(err, visit(filepath.Join(PartsDir, dir, entry.Name())))
-	}
-	return err
 }
 
 // mayPrintTime asks the preprocessor of a compile. The shell's arguments have the command as the script, or as $0.
@@ -111,28 +98,12 @@ func mayPrintTime(arguments []string) bool {
 // mayBeTwin reports whether a file may be a header with #pragma once, or its _Pragma. GCC takes two such for one if
 // their bytes and times are equal. Looking for its like would make the step depend on every source.
 func mayBeTwin(path Path) (bool, error) {
-	text, err := readSource(path)
-	return bytes.Contains(text, []byte("ragma")) && bytes.Contains(text, []byte("once")), ignoreClosed(err)
-}
-
-// readSource returns nothing for a file that begins as no text does.
-func readSource(path Path) ([]byte, error) {
-	file, err := os.Open(string(path))
-	if err != nil {
-		return nil, err
+	var pragma, once bool
+	err := scanText(string(path), func(text []byte) {
+		pragma, once = pragma || bytes.Contains(text, []byte("ragma")), once || bytes.Contains(text, []byte("once"))
+	})
+	if errors.Is(err, fs.ErrPermission) { // no compiler could read it either
+		err = nil
 	}
-	defer file.Close()
-	reader := bufio.NewReader(file)
-	if start, _ := reader.Peek(reader.Size()); bytes.IndexByte(start, 0) >= 0 { // ReadAll meets any error again
-		return nil, nil
-	}
-	return io.ReadAll(reader)
-}
-
-// ignoreClosed drops the error of a file that no compiler could read either.
-func ignoreClosed(err error) error {
-	if errors.Is(err, fs.ErrPermission) {
-		return nil
-	}
-	return err
+	return pragma && once, err
 }

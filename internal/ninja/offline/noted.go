@@ -112,19 +112,20 @@ func areGiven(words, command []string, changed map[Path]bool) bool {
 	return len(words) == 0
 }
 
-// scanText visits a file in pieces that overlap, as far as it is text.
+// scanText visits a file in pieces that overlap, unless it begins as no text does.
 func scanText(name string, visit func([]byte)) error {
 	file, err := os.Open(name)
 	if err != nil {
 		return err
 	}
 	defer file.Close()
-	const window, overlap = 64 << 10, 512 // longer than any date
-	for reader := bufio.NewReaderSize(file, window); ; {
+	const start, window, overlap = 4 << 10, 64 << 10, 512 // the last is longer than any date
+	reader := bufio.NewReaderSize(file, window)
+	if text, _ := reader.Peek(start); bytes.IndexByte(text, 0) >= 0 { // the loop meets any error again
+		return nil
+	}
+	for {
 		text, err := reader.Peek(window)
-		if bytes.IndexByte(text, 0) >= 0 {
-			return nil
-		}
 		if visit(text); errors.Is(err, io.EOF) {
 			return nil
 		} else if err != nil {

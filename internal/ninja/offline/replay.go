@@ -17,24 +17,29 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// readRemovals returns the paths that the layers hold and that are gone, sorted.
-func readRemovals(parts string) (paths []string, _ error) {
-	dir := filepath.Join(parts, removalsDir)
+// eachEntry visits the paths in a directory, which may be absent.
+func eachEntry(dir string, visit func(path string) error) error {
 	entries, err := os.ReadDir(dir)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, err
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
 	}
 	for _, entry := range entries {
-		path, err := os.ReadFile(filepath.Join(dir, entry.Name()))
-		if err != nil {
-			return nil, err
-		}
+		err = errors.Join(err, visit(filepath.Join(dir, entry.Name())))
+	}
+	return err
+}
+
+// readRemovals returns the paths that the layers hold and that are gone, sorted.
+func readRemovals(parts string) (paths []string, _ error) {
+	err := eachEntry(filepath.Join(parts, removalsDir), func(file string) error {
+		path, err := os.ReadFile(file)
 		if len(path) > 0 {
 			paths = append(paths, string(path))
 		}
-	}
+		return err
+	})
 	slices.Sort(paths)
-	return paths, nil
+	return paths, err
 }
 
 func writePart(dir, name string, data []byte) error {

@@ -61,14 +61,3 @@ func peek(path Path) (fs.FileInfo, error) {
 	info, err := file.Stat()
 	return info, errors.Join(err, file.Close())
 }
-
-// mayHaveAttributes takes a file or a directory. One that cannot be opened is no untouched input.
-func mayHaveAttributes(path Path) bool {
-	file, err := tracer.OpenUnseen(string(path), unix.O_RDONLY)
-	if err != nil {
-		return true
-	}
-	defer file.Close()
-	size, _ := unix.Flistxattr(int(file.Fd()), nil) // a file system may have none
-	return size > 0
-}

@@ -25,21 +25,17 @@ func isLock(path Path, info fs.FileInfo) bool {
 
 // listTemp returns the entries of /tmp, with those of its caches that are wanted in place of that directory.
 // What ccache keeps never changes a result, and never repeats.
-func listTemp(wantsCache func(Path) bool) (paths []string, _ error) {
+func listTemp(wantsCache func(Path) bool) (paths []string, err error) {
 	for _, dir := range []string{temp, caches} {
-		entries, err := os.ReadDir(dir)
-		if err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return nil, err
-		}
-		for _, entry := range entries {
-			path := filepath.Join(dir, entry.Name())
+		err = errors.Join(err, eachEntry(dir, func(path string) error {
 			if !slices.Contains([]string{caches, caches + "/ccache", temp + "/.ccache"}, path) &&
 				(dir == temp || wantsCache(Path(path))) {
 				paths = append(paths, path)
 			}
-		}
+			return nil
+		}))
 	}
-	return paths, nil
+	return paths, err
 }
 
 // keepTemp copies entries of /tmp among the parts, in place of their older copies.
