@@ -2,6 +2,7 @@ package recipe
 
 import (
 	"iter"
+	"math"
 	"slices"
 	"sort"
 	"strings"
@@ -185,12 +186,11 @@ func (t *Table) text(at uint32) (text string, next uint32) {
 func (t *Table) number(at uint32) (value uint64, next uint32) { return numberAt(t.data, at) }
 
 func numberAt(data string, at uint32) (value uint64, next uint32) {
-	for shift := 0; ; shift += 7 {
-		b := data[at]
-		if at, value = at+1, value|uint64(b&0x7f)<<shift; b < 0x80 {
-			return value, at
-		}
+	if first := data[at]; first <= math.MaxInt8 { // as nearly all are
+		return uint64(first), at + 1
 	}
+	value, length := uvarint(data[at:])
+	return value, at + uint32(length)
 }
 
 func kindOf(tag byte) content.Kind {
