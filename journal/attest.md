@@ -18,6 +18,14 @@ The statement is SLSA provenance 1. go-securesystemslib makes the envelope. Only
 cosign 3.0.4 verified a right file and refused a wrong one, with
 `cosign verify-blob-attestation --key key.pub --signature provenance.json --type slsaprovenance1 --insecure-ignore-tlog FILE`. The test suite checks the signature with openssl.
 
+A second reader tried odd keys, names and outputs, generators, a tree of 2²⁶ paths, quarantine by builder and a killed leader, and found three faults, all mended:
+
+- Every subject had a `sha256`, so an empty file passed for a test's empty directory, and a file that held a link's target for the link. Now only files have one.
+- The statement did not say which output was asked for, though SLSA wants every external parameter.
+- A key from `openssl ecparam -genkey`, or with a byte-order mark, was refused.
+
+Bytes of a name that are not UTF-8 become U+FFFD. Sources that the chosen output did not need are listed too.
+
 | steps, each with an output | wall, three runs on a busy machine | size |
 | --- | --- | --- |
 | 1 | 0.04 to 0.05 s | 2 kB |

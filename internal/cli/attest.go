@@ -1,8 +1,10 @@
 package cli
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
+	"encoding/pem"
 	"errors"
 	"os"
 
@@ -59,6 +61,11 @@ func loadSigner(file string) (*dsse.EnvelopeSigner, error) {
 	text, err := os.ReadFile(file)
 	if err != nil {
 		return nil, err
+	}
+	text = bytes.TrimPrefix(text, []byte("\ufeff"))
+	// "openssl ecparam -genkey" writes the curve first.
+	if first, rest := pem.Decode(text); first != nil && first.Type == "EC PARAMETERS" {
+		text = rest
 	}
 	key, err := signerverifier.LoadKey(text)
 	if err != nil {

@@ -28,6 +28,7 @@ type buildDefinition struct {
 	Type     string `json:"buildType"`
 	External struct {
 		Recipe string   `json:"recipe"`
+		Target *string  `json:"target,omitempty"`
 		User   string   `json:"user"`
 		Labels []string `json:"labels,omitempty"`
 	} `json:"externalParameters"`
@@ -60,8 +61,14 @@ type resource struct {
 	Digest map[string]string `json:"digest"`
 }
 
-func resourceOf(name string, digest content.Digest) resource {
-	return resource{name, map[string]string{"sha256": digest.Hex()}}
+// resourceOf gives only a file a "sha256". Verifiers compare that with any file's, whatever the name,
+// and an empty file has the digest of an empty directory.
+func resourceOf(name string, kind content.Kind, digest content.Digest) resource {
+	algorithm := "quarry-" + kind.String()
+	if kind == content.KindFile {
+		algorithm = "sha256"
+	}
+	return resource{name, map[string]string{algorithm: digest.Hex()}}
 }
 
 // Provenance describes a build that has succeeded. It refuses one that used an entry which is now in quarantine.
@@ -80,12 +87,15 @@ func (c *Client) Provenance(ctx context.Context, id string) (*Statement, error) 
 	definition, run, sealed := &s.Predicate.Definition, &s.Predicate.Run, wire.ToRef(build.GetRequest().GetRecipe())
 	definition.Type, definition.External.Recipe = "urn:quarry:build:1", sealed.Digest.String()
 	definition.External.User, definition.External.Labels = string(build.GetRequest().GetUser()), build.GetLabels()
+	if target := build.GetRequest().GetTarget(); target != nil {
+		definition.External.Target = new(string(target))
+	}
 	run.Builder.ID, run.Metadata.ID = "urn:quarry:cluster:"+content.Sum([]byte(c.credential.Authority)).Hex(), id
 	run.Metadata.Started = time.UnixMicro(build.GetAccepted()).UTC()
 	run.Metadata.Finished = time.UnixMicro(build.GetFinished()).UTC()
 	for _, image := range build.GetImages() {
 		definition.Internal.SystemImages = append(definition.Internal.SystemImages,
-			resourceOf(image.GetPlatform(), wire.ToDigest(image.GetImage())))
+			resourceOf(image.GetPlatform(), content.KindDirectory, wire.ToDigest(image.GetImage())))
 	}
 	if definition.Internal.Steps, err = c.stepOrigins(ctx, id); err != nil {
 		return nil, err
@@ -152,7 +162,7 @@ func (c *Client) sourcesOf(
 				return nil, err
 			}
 		}
-		sources = append(append(sources, resourceOf(source.Name, source.Digest)), below...)
+		sources = append(append(sources, resourceOf(source.Name, source.Kind, source.Digest)), below...)
 	}
 	return sources, nil
 }
@@ -182,7 +192,7 @@ func (c *Client) subjectsOf(ctx context.Context, id string) (subjects []resource
 	for queue := slices.Clone(result.Outputs); len(queue) > 0; queue = queue[1:] {
 		entry := queue[0]
 		if entry.Kind == content.KindFile || !strings.Contains(entry.Name, "/") {
-			subjects = append(subjects, resourceOf(entry.Name, entry.Digest))
+			subjects = append(subjects, resourceOf(entry.Name, entry.Kind, entry.Digest))
 		}
 		if entry.Kind == content.KindDirectory {
 			for _, member := range listings[entry.Ref] {

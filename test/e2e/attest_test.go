@@ -36,6 +36,14 @@ func TestAttestSignsWhatABuildUsedAndMade(t *testing.T) {
 	contains(t, "the statement", statement, fmt.Sprintf(`"id":%q,"builder":"builder-1"`, ran.ID))
 	contains(t, "the statement", statement, `"systemImages":[{`)
 
+	w.Shell(`(printf '\357\273\277'; openssl ecparam -genkey -name prime256v1) >saved.pem`)
+	empty := w.Build(w.WriteRecipe("empty.json", only(shell("mkdir out", nil))) + "^out")
+	harness.Check(t, json.Unmarshal(
+		[]byte(w.Quarry("attest", empty.ID, "--key", "saved.pem").Expect(t, 0).Stdout), &envelope))
+	contains(t, "the statement", string(envelope.Payload), `"target":"out"`)
+	// An empty file has the same digest, and must not pass for it.
+	contains(t, "the statement", string(envelope.Payload), `"subject":[{"name":"out","digest":{"quarry-directory":"e3b0`)
+
 	w.Quarry("attest", built.ID, "--key", "key.pub").Expect(t, 2, "private key")
 	w.Quarry("attest", built.ID, "--key", "src").Expect(t, 2, "private key")
 	w.Quarry("attest", "unknown", "--key", "key.pem").Expect(t, 2, "no build")
