@@ -10,9 +10,22 @@
 | **A label on each round, and the leader's answers join them** | Chosen. Nothing that decides or stores has changed. |
 
 The first round has the label `quarry.part-of=`, and the others add its id. So the search for the parts goes back through the user's builds, and stops at the first. Builds without the label cost nothing.
-Any part's id stands for all. The one that is printed and listed is the newest, since `wait` gives only that build's own result, and an earlier round may have failed for want of a header that a later one got. Rounds are submitted one at a time, so that client and leader agree on the newest.
+Any part's id stands for all. The one that is printed and listed is the first, so it does not change while the command runs.
 
-**Limits.** The cluster does not learn of a failure on the user's machine, so such a command is listed as its last round ended. `builds --state accepted` lists each round, and `wait` is of one, so it can report success while the command goes on. `cancel` tries every round, since the newest may end first; between rounds it finds none to end.
+## The command's end
+
+At first the whole had its newest round's state. That was a wrong answer: `wait` and `builds` said "succeeded" between rounds, and after a script had failed on the user's machine.
+
+| option | why not |
+| --- | --- |
+| `wait` refuses every such id, and `builds` shows no state | The list would never say whether such a build worked. |
+| A build that stays open while the client lives | It needs a lease on clients, in the ledger. |
+| **The command submits one more, empty build, whose label `quarry.end-of=` holds its failure** | Chosen. Nothing that decides or stores has changed. It costs one submission, and only if there was a round. |
+
+Until that part comes, or a round is cancelled, the whole is `accepted`. The leader cannot tell a killed command from one in a long script, so `wait` refuses by name instead of hanging. So does `cancel`, if it finds no round to end.
+The leader's `Watch` answers for the whole unless the caller asks for the part, so the dashboard has the same answer.
+
+**Limits.** A killed command stays `accepted` in the list until its rounds are collected. `builds --state accepted` lists the unfinished rounds, since whoever asks may want to cancel each.
 
 A pin holds one round. On the printed id it succeeded, and the other rounds' outputs and logs went with the retention time. `pin` now refuses such an id, and advises `quarry put`: the files that the user's machine made were never on the cluster anyway.
 

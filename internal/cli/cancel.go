@@ -38,7 +38,7 @@ func newCancelCommand() *cobra.Command {
 	return command
 }
 
-// cancelAllParts returns the result of a part that is cancelled, if there is one. The newest may end before the others.
+// cancelAllParts returns the result of a part that is cancelled, if there is one, and else that of the whole.
 func cancelAllParts(ctx context.Context, farm *client.Client, id string) (*client.Result, error) {
 	result, err := farm.Cancel(ctx, id)
 	if err != nil || isCancelled(result) { // its command then ends the others
@@ -51,6 +51,9 @@ func cancelAllParts(ctx context.Context, farm *client.Client, id string) (*clien
 		} else if isCancelled(other) {
 			result = other
 		}
+	}
+	if len(parts) > 0 && !isCancelled(result) {
+		return farm.Wait(ctx, id, nil)
 	}
 	return result, err
 }

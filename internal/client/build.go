@@ -64,6 +64,8 @@ type Listener struct {
 	// After a failover, events may be repeated or missing.
 	Event     func(*wire.StepEvent)
 	AllEvents bool
+	// Part asks for the build's own result, and not that of the command which it is a part of.
+	Part bool
 }
 
 // Follow is Wait with more to tell.
@@ -72,7 +74,7 @@ func (c *Client) Follow(ctx context.Context, id string, listener Listener) (resu
 		return toResult(last.GetResult()), nil
 	}
 	progress := listener.Progress
-	request := &wire.WatchRequest{Id: id, Progress: progress != nil}
+	request := &wire.WatchRequest{Id: id, Progress: progress != nil, Part: listener.Part}
 	request.Events, request.Failures = listener.AllEvents, listener.Event != nil
 	err = c.atLeader(ctx, func(ctx context.Context, scheduler wire.SchedulerClient) error {
 		stream, err := scheduler.Watch(ctx, request)

@@ -78,7 +78,7 @@ type Event struct {
 
 // An Outcome is how a build ended.
 type Outcome struct {
-	ID string // of the last round, if there was one; it stands for all
+	ID string // of the first round, if there was one; it stands for all
 	// Outputs are the files that the targets stand for and that steps made, as the manifest names them.
 	Outputs []content.Entry
 	Failure *step.Failure // the first
@@ -148,12 +148,20 @@ func Main() {
 
 // Build brings the manifest and then the targets up to date. If it is interrupted, it cancels what is on the cluster.
 // With no farm, or none that answers, every edge that is due runs on this machine.
-func (p *Project) Build(ctx context.Context, farm *client.Client) (_ *Outcome, err error) {
+func (p *Project) Build(ctx context.Context, farm *client.Client) (*Outcome, error) {
+	p.farm, p.offline = farm, farm == nil
+	outcome, err := p.buildAll(ctx)
+	if err != nil {
+		outcome = nil
+	}
+	return outcome, cmp.Or(err, p.announce(ctx, outcome))
+}
+
+func (p *Project) buildAll(ctx context.Context) (_ *Outcome, err error) {
 	if err := cmp.Or(p.refuseFilesAside(), state.IgnoreInGit(p.runner.Dir)); err != nil {
 		return nil, err
 	}
 	defer p.tidyUp()
-	p.farm, p.offline = farm, farm == nil
 	if err := p.unlessUnreachable(p.dropQuarantined(ctx)); err != nil {
 		return nil, err
 	}

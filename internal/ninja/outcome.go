@@ -1,17 +1,29 @@
 package ninja
 
 import (
+	"cmp"
 	"context"
+	"fmt"
+	"slices"
+	"time"
 
+	"github.com/quarrylabs/quarry/internal/client"
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/ninja/disk"
 	"github.com/quarrylabs/quarry/internal/ninja/manifest"
 	"github.com/quarrylabs/quarry/internal/ninja/snapshot"
+	"github.com/quarrylabs/quarry/internal/step"
+	"github.com/quarrylabs/quarry/internal/wire"
+)
+
+const (
+	endPatience = 20 * time.Second
+	endRecipe   = `{"steps": {"end": {}}, "outputs": {"end": "end^out"}}`
 )
 
 func (b *build) outcome() *Outcome {
 	b.adviseMaps()
-	outcome := &Outcome{ID: b.builds.last, Unverified: b.reportUnverified()}
+	outcome := &Outcome{Unverified: b.reportUnverified()}
 	counts := map[how]*int{upToDate: &outcome.UpToDate, cached: &outcome.Cached, ranOnCluster: &outcome.Ran, ranHere: &outcome.Here}
 	for _, t := range b.tasks {
 		if !b.runsNothing(t) && (t.phase == done || t.how != upToDate) {
@@ -24,7 +36,7 @@ func (b *build) outcome() *Outcome {
 	return outcome
 }
 
-// describe gives a successful outcome an id, and as outputs the targets that steps made. Those of
+// describe gives a successful outcome as outputs the targets that steps made. Those of
 // edges on this machine stay here. It sees to it that each digest can be fetched.
 func (b *build) describe(ctx context.Context, outcome *Outcome) (err error) {
 	earlier, none := snapshot.New(b.files, func(disk.ID) bool { return true }), true
@@ -57,10 +69,43 @@ func (b *build) describe(ctx context.Context, outcome *Outcome) (err error) {
 			return err
 		}
 	}
-	if outcome.ID == "" {
-		r := &round{base: earlier}
-		err = b.submit(ctx, r, b.options.Submit)
-		outcome.ID, outcome.Failure = r.id, r.failure
+	return nil
+}
+
+// announce tells the cluster how the command has ended, which no round's result says. Without an outcome, it was
+// interrupted. A command that has had no round tells nothing, unless it must have an id.
+func (p *Project) announce(ctx context.Context, outcome *Outcome) error {
+	if outcome == nil {
+		outcome = &Outcome{Failure: &step.Failure{Name: step.Cancelled}}
+	}
+	if outcome.ID = p.builds.first; p.offline || outcome.ID == "" && (!p.options.Describe || outcome.Failure != nil) {
+		return nil
+	} else if outcome.ID == "" {
+		return p.unlessUnreachable(p.submitEnd(ctx, outcome))
+	}
+	patience := endPatience
+	if ctx.Err() != nil {
+		ctx, patience = context.WithoutCancel(ctx), cancelPatience
+	}
+	ctx, stop := context.WithTimeout(ctx, patience)
+	defer stop()
+	if err := p.submitEnd(ctx, outcome); err != nil {
+		p.report.Note(fmt.Sprintf("warning: the cluster may go on listing build %s as unfinished: %v", outcome.ID, err))
+	}
+	return nil
+}
+
+func (p *Project) submitEnd(ctx context.Context, outcome *Outcome) error {
+	sealed, err := snapshot.New(nil, nil).Seal(ctx, []byte(endRecipe))
+	if err != nil {
+		return err
+	}
+	options := p.options.Submit
+	options.Labels = append(slices.Clip(options.Labels), wire.EndLabel(outcome.ID, outcome.Failure))
+	options.Waits = true
+	id, err := p.farm.Submit(ctx, sealed, options)
+	if outcome.ID = cmp.Or(outcome.ID, id); err == nil {
+		_, err = p.farm.Follow(ctx, id, client.Listener{Part: true})
 	}
 	return err
 }

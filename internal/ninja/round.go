@@ -41,8 +41,8 @@ type round struct {
 
 // builds ties the rounds of one command together.
 type builds struct {
-	mu          sync.Mutex // held while one is submitted, so that the last here is the cluster's newest
-	first, last string
+	mu    sync.Mutex // held while one is submitted, so that only one is the first
+	first string
 }
 
 // runRound returns once each task of a round is done or has been released.
@@ -166,7 +166,7 @@ func (b *build) build(ctx context.Context, r *round, sealed *client.Sealed, opti
 	b.builds.mu.Lock()
 	options.Labels = append(slices.Clip(options.Labels), wire.PartOf+b.builds.first)
 	if r.id, err = b.farm.Submit(ctx, sealed, options); err == nil {
-		b.builds.first, b.builds.last = cmp.Or(b.builds.first, r.id), r.id
+		b.builds.first = cmp.Or(b.builds.first, r.id)
 	}
 	b.builds.mu.Unlock()
 	if unknown, is := errors.AsType[*client.UnknownFateError](err); is && ctx.Err() != nil {
@@ -182,7 +182,7 @@ func (b *build) build(ctx context.Context, r *round, sealed *client.Sealed, opti
 	if b.options.Progress != nil {
 		progress = func(p client.Progress) { b.locked(func() { b.showProgress(r, p) }) }
 	}
-	result, err := b.farm.Wait(ctx, r.id, progress)
+	result, err := b.farm.Follow(ctx, r.id, client.Listener{Progress: progress, Part: true})
 	if err != nil {
 		b.cancelRound(ctx, func(context.Context) (string, error) { return r.id, nil })
 	}

@@ -31,6 +31,9 @@ func (s *scheduler) Builds(ctx context.Context, request *wire.BuildsRequest) (*w
 			return err // whoever lists those may want to cancel each
 		}
 		page.Builds, err = t.foldParts(ctx, page.GetBuilds(), request.GetBefore() == 0 && request.GetState() == "")
+		page.Builds = slices.DeleteFunc(page.GetBuilds(), func(sum *wire.BuildSummary) bool {
+			return request.GetState() != "" && sum.GetState() != request.GetState()
+		})
 		return err
 	})
 }

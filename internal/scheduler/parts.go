@@ -7,11 +7,13 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"strings"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrylabs/quarry/internal/scheduler/catalog"
+	"github.com/quarrylabs/quarry/internal/step"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
@@ -19,10 +21,8 @@ import (
 type whole struct{ user, first string }
 
 func wholeOf(build *wire.BuildSummary) (w whole, isPart bool) {
-	for _, label := range build.GetLabels() {
-		if first, found := strings.CutPrefix(label, wire.PartOf); found {
-			return whole{string(build.GetRequest().GetUser()), cmp.Or(first, build.GetId())}, true
-		}
+	if role := wire.PartRoleOf(build.GetLabels()); role.IsPart {
+		return whole{string(build.GetRequest().GetUser()), cmp.Or(role.First, build.GetId())}, true
 	}
 	return whole{}, false
 }
@@ -53,8 +53,24 @@ func (t *term) partsOf(ctx context.Context, builds ...*wire.BuildSummary) (map[w
 	return parts, cmp.Or(err, ctx.Err())
 }
 
-// findParts returns a build and any other parts of its command, newest first.
+func isEnd(build *wire.BuildSummary) bool { return wire.PartRoleOf(build.GetLabels()).IsEnd }
+
+// withSteps leaves out the part that only tells of the end, unless there is no other.
+func withSteps(parts []*wire.BuildSummary) []*wire.BuildSummary {
+	if len(parts) > 1 && isEnd(parts[0]) {
+		return parts[1:]
+	}
+	return parts
+}
+
+// findParts returns the builds in which to look for the steps of this one, newest first.
 func (t *term) findParts(ctx context.Context, id string) ([]*wire.BuildSummary, error) {
+	parts, err := t.findAllParts(ctx, id)
+	return withSteps(parts), err
+}
+
+// findAllParts returns a build and any other parts of its command, newest first.
+func (t *term) findAllParts(ctx context.Context, id string) ([]*wire.BuildSummary, error) {
 	record, _, err := t.find(ctx, id)
 	if err != nil {
 		return nil, err
@@ -70,40 +86,78 @@ func (t *term) findParts(ctx context.Context, id string) ([]*wire.BuildSummary, 
 
 // findWhole is findParts, with their sum.
 func (t *term) findWhole(ctx context.Context, id string) (*wire.BuildSummary, []*wire.BuildSummary, error) {
-	parts, err := t.findParts(ctx, id)
+	parts, err := t.findAllParts(ctx, id)
 	if err != nil {
 		return nil, nil, err
 	} else if _, isPart := wholeOf(parts[0]); !isPart {
 		return parts[0], parts, t.addProgress(ctx, parts[0])
 	}
 	sum, err := t.sumUp(ctx, parts)
-	return sum, parts, err
+	return sum, withSteps(parts), err
 }
 
-// sumUp returns a summary with the id of the newest part. It has that one's end, once all have ended: an earlier part
-// may have failed for want of a file that a later one got.
+// endOf returns the part that says how the command has ended, or nil. No other part's result says it, since the command
+// may yet mend a failure, or fail on its own machine. But it never outlives a cancellation.
+func endOf(parts []*wire.BuildSummary) *wire.BuildSummary {
+	i := slices.IndexFunc(parts, func(part *wire.BuildSummary) bool {
+		return isEnd(part) || part.GetFailure() == string(step.Cancelled)
+	})
+	if i < 0 || slices.ContainsFunc(parts, isUnfinished) {
+		return nil
+	}
+	return parts[i]
+}
+
+// resultOfWhole returns how the command ended that a build is a part of, or nil if it is no part.
+func (t *term) resultOfWhole(ctx context.Context, id string) (*wire.BuildResult, error) {
+	parts, err := t.findAllParts(ctx, id)
+	if err != nil || !wire.PartRoleOf(parts[0].GetLabels()).IsPart {
+		return nil, err
+	}
+	sum, err := t.sumUp(ctx, parts)
+	if err != nil {
+		return nil, err
+	} else if isUnfinished(sum) {
+		return nil, status.Errorf(codes.FailedPrecondition, "build %s is a 'quarry ninja' that has not told the cluster "+
+			"of its end. It still runs or was killed, so wait for that command itself", id)
+	}
+	result := &wire.BuildResult{Progress: sum.GetProgress(), Failure: wire.PartRoleOf(parts[0].GetLabels()).Failure}
+	for _, part := range parts {
+		if part.GetFailure() != sum.GetFailure() || !slices.Equal(part.GetFailedStep(), sum.GetFailedStep()) {
+			continue
+		}
+		record, _, err := t.find(ctx, part.GetId())
+		if own := record.GetResult().GetFailure(); own != nil || err != nil { // that has a message and a log
+			result.Failure = own
+			return result, err
+		}
+	}
+	return result, nil
+}
+
+// sumUp returns a summary with the id of the first part.
 func (t *term) sumUp(ctx context.Context, parts []*wire.BuildSummary) (*wire.BuildSummary, error) {
 	if err := t.addProgress(ctx, parts...); err != nil {
 		return nil, err
 	}
-	newest := parts[0]
+	first := parts[len(parts)-1]
 	sum := &wire.BuildSummary{
-		Id: newest.GetId(), Request: newest.GetRequest(), Accepted: parts[len(parts)-1].GetAccepted(),
-		State: newest.GetState(), Failure: newest.GetFailure(), FailedStep: newest.GetFailedStep(),
+		Id: first.GetId(), Request: first.GetRequest(), Accepted: first.GetAccepted(), State: wire.StateAccepted,
 		Progress: new(wire.Progress),
-		Labels: slices.DeleteFunc(slices.Clone(newest.GetLabels()), func(label string) bool {
-			return strings.HasPrefix(label, wire.PartOf)
+		Labels: slices.DeleteFunc(slices.Clone(first.GetLabels()), func(label string) bool {
+			return wire.PartRoleOf([]string{label}).IsPart
 		}),
 	}
-	for _, part := range slices.Backward(parts) {
-		sum.Parts, sum.Finished = append(sum.Parts, part.GetId()), max(sum.GetFinished(), part.GetFinished())
+	for _, part := range slices.Backward(withSteps(parts)) {
+		sum.Parts = append(sum.Parts, part.GetId())
 		sum.Progress.Total += part.GetProgress().GetTotal()
 		sum.Progress.Ran += part.GetProgress().GetRan()
 		sum.Progress.Cached += part.GetProgress().GetCached()
 		sum.Progress.Running += part.GetProgress().GetRunning()
 	}
-	if slices.ContainsFunc(parts, isUnfinished) {
-		sum.State, sum.Finished, sum.Failure, sum.FailedStep = wire.StateAccepted, 0, "", nil
+	if end := endOf(parts); end != nil {
+		sum.State, sum.Finished = end.GetState(), end.GetFinished()
+		sum.Failure, sum.FailedStep = end.GetFailure(), end.GetFailedStep()
 	}
 	return sum, nil
 }

@@ -13,7 +13,7 @@ const failuresShown = 20
 // Waits implements wire.InsightServer.
 func (s *scheduler) Waits(ctx context.Context, request *wire.WaitsRequest) (answer *wire.BuildWaits, err error) {
 	err = s.lead(ctx, func(ctx context.Context, t *term) error {
-		parts, err := t.findParts(ctx, request.GetBuild())
+		sum, parts, err := t.findWhole(ctx, request.GetBuild())
 		if err != nil {
 			return err
 		}
@@ -33,7 +33,7 @@ func (s *scheduler) Waits(ctx context.Context, request *wire.WaitsRequest) (answ
 			}
 		}
 		if _, isPart := wholeOf(parts[0]); isPart && err == nil {
-			answer.Build, err = t.sumUp(ctx, parts)
+			answer.Build = sum
 		}
 		return err
 	})

@@ -54,6 +54,13 @@ func (t *term) watch(ctx context.Context, id string, ticks <-chan time.Time, tic
 // Watch implements wire.SchedulerServer.
 func (s *scheduler) Watch(request *wire.WatchRequest, stream wire.Scheduler_WatchServer) error {
 	return s.lead(stream.Context(), func(ctx context.Context, t *term) error {
+		if !request.GetPart() {
+			if result, err := t.resultOfWhole(ctx, request.GetId()); err != nil {
+				return err
+			} else if result != nil {
+				return stream.Send(&wire.BuildUpdate{Progress: result.GetProgress(), Result: result})
+			}
+		}
 		events, err := t.eventsFor(ctx, request, stream)
 		if err != nil {
 			return err

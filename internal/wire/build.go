@@ -18,19 +18,27 @@ func (b *Build) State() string {
 	switch result := b.GetResult(); {
 	case result == nil:
 		return StateAccepted
-	case result.GetFailure() == nil:
+	case b.failure() == nil:
 		return StateSucceeded
 	}
 	return StateFailed
 }
 
+// failure is the build's own, or that of the command whose end it tells of.
+func (b *Build) failure() *Failure {
+	if b.GetResult() == nil {
+		return nil
+	}
+	return cmp.Or(PartRoleOf(b.GetLabels()).Failure, b.GetResult().GetFailure())
+}
+
 // Summary returns what lists show of the build. An unfinished one's has no progress.
 func (b *Build) Summary() *BuildSummary {
-	result := b.GetResult()
+	result, failure := b.GetResult(), b.failure()
 	return &BuildSummary{
 		Id: b.GetId(), Request: b.GetRequest(), State: b.State(), Accepted: b.GetAccepted(), Finished: b.GetFinished(),
-		Progress: result.GetProgress(), Failure: result.GetFailure().GetName(), Labels: b.GetLabels(),
-		FailedStep: []byte(step.Shorten(string(result.GetFailure().GetStep()), step.MaxLabelBytes)),
+		Progress: result.GetProgress(), Failure: failure.GetName(), Labels: b.GetLabels(),
+		FailedStep: []byte(step.Shorten(string(failure.GetStep()), step.MaxLabelBytes)),
 	}
 }
 

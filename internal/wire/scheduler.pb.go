@@ -356,6 +356,7 @@ type WatchRequest struct {
 	Progress      bool                   `protobuf:"varint,2,opt,name=progress,proto3" json:"progress,omitempty"`
 	Events        bool                   `protobuf:"varint,150,opt,name=events,proto3" json:"events,omitempty"`     // all that this leader knows of, also from before the call
 	Failures      bool                   `protobuf:"varint,151,opt,name=failures,proto3" json:"failures,omitempty"` // only the events of failed steps, and only if the build keeps going
+	Part          bool                   `protobuf:"varint,152,opt,name=part,proto3" json:"part,omitempty"`         // the result is this build's own, and not that of a command which it is a part of; see PartOf
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -414,6 +415,13 @@ func (x *WatchRequest) GetEvents() bool {
 func (x *WatchRequest) GetFailures() bool {
 	if x != nil {
 		return x.Failures
+	}
+	return false
+}
+
+func (x *WatchRequest) GetPart() bool {
+	if x != nil {
+		return x.Part
 	}
 	return false
 }
@@ -1227,12 +1235,13 @@ const file_scheduler_proto_rawDesc = "" +
 	"\x04lost\x18\x04 \x01(\fR\x04lost\x12/\n" +
 	"\x06result\x18\xa0\x01 \x01(\v2\x16.quarry.v1.BuildResultR\x06result\"\x1b\n" +
 	"\tBuildName\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\tR\x02id\"p\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\"\x85\x01\n" +
 	"\fWatchRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1a\n" +
 	"\bprogress\x18\x02 \x01(\bR\bprogress\x12\x17\n" +
 	"\x06events\x18\x96\x01 \x01(\bR\x06events\x12\x1b\n" +
-	"\bfailures\x18\x97\x01 \x01(\bR\bfailures\"\x9d\x01\n" +
+	"\bfailures\x18\x97\x01 \x01(\bR\bfailures\x12\x13\n" +
+	"\x04part\x18\x98\x01 \x01(\bR\x04part\"\x9d\x01\n" +
 	"\vBuildUpdate\x12/\n" +
 	"\bprogress\x18\x01 \x01(\v2\x13.quarry.v1.ProgressR\bprogress\x12.\n" +
 	"\x06result\x18\x02 \x01(\v2\x16.quarry.v1.BuildResultR\x06result\x12-\n" +

@@ -3,6 +3,7 @@ package e2e_test
 import (
 	"encoding/json"
 	"fmt"
+	"os"
 	"strings"
 	"testing"
 
@@ -122,4 +123,36 @@ func TestCancelEndsANinjaCommandWhoseNewestRoundHasEnded(t *testing.T) {
 	harness.Check(t, json.Unmarshal([]byte(w.Quarry("builds", "--json", "-n", "1").Expect(t, 0).Stdout), &build))
 	w.Quarry("cancel", build.ID).Expect(t, 0, "is cancelled")
 	command.Wait().Expect(t, 1, "cancelled")
+}
+
+func TestANinjaCommandEndsOnlyAsItselfSays(t *testing.T) {
+	t.Parallel()
+	w := harness.Up(t, "--schedulers", "1", "--caches", "1", "--builders", "1").Workspace(t)
+	w.Write("build.ninja", aroundAScript+`rule last
+  command = touch began; for i in $$(seq 3000); do test -e verdict && break; sleep 0.1; done; grep -q good verdict
+  pool = console
+build last: last late
+`)
+	listed := func(args ...string) (build struct{ ID, State string }) {
+		line := w.Quarry(append([]string{"builds", "--json", "-n", "1"}, args...)...).Expect(t, 0).Stdout
+		harness.Check(t, json.Unmarshal([]byte(line), &build))
+		return build
+	}
+	for code, verdict := range []string{"good", "bad"} {
+		state := []string{"succeeded", "failed"}[code]
+		w.Write("in", verdict)
+		command := w.Start("ninja")
+		harness.Await(t, "the last edge", func() bool { return os.Remove(w.Path("began")) == nil })
+		running := listed()
+		equal(t, "the state after the rounds", running.State, "accepted")
+		w.Quarry("wait", running.ID).Expect(t, 2, "still runs or was killed")
+		w.Quarry("cancel", running.ID).Expect(t, 2, "still runs or was killed")
+		w.Write("verdict.new", verdict)
+		harness.Check(t, os.Rename(w.Path("verdict.new"), w.Path("verdict")))
+		command.Wait().Expect(t, code)
+		harness.Check(t, os.Remove(w.Path("verdict")))
+		equal(t, "the state at the end", listed().State, state)
+		equal(t, "the id at the end", listed("--state", state).ID, running.ID)
+		contains(t, "wait", w.Quarry("wait", "--json", running.ID).Expect(t, code).Stdout, state)
+	}
 }
