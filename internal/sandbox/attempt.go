@@ -54,7 +54,8 @@ func (c *cell) introduce(builder *channel) error {
 
 // attempt runs one step, answers the builder, and reports whether the cell is as new again.
 func (s *supervisor) attempt(c *cell, r *request, output []int, builder *channel) (reusable bool) {
-	filter, pauses, dog := s.filterFor(r), s.pauses.count(), s.newWatchdog(c, r)
+	filter, dog := s.filterFor(r), s.newWatchdog(c, r)
+	pauses, watched := s.pausesOf(c)
 	if filter.log != nil {
 		defer filter.log.Release()
 	}
@@ -111,9 +112,11 @@ func (s *supervisor) attempt(c *cell, r *request, output []int, builder *channel
 		if c.wasStopped() {
 			exit.Intruder = unix.SIGSTOP // whoever paused the builder's processes took the step's along
 		}
-		exit.Paused, exit.Suspect = found.debugged || s.pauses.count() != pauses, found.suspect
+		now, known := s.pausesOf(c)
+		watched = watched && known
+		exit.Paused, exit.Suspect = found.debugged || !watched || now != pauses, found.suspect
 	}
-	reusable = err == nil && c.pid > 0 && verdict.Exit.Ending == Exited && c.turn.leftovers == 0 && c.turn.reset
+	reusable = err == nil && c.pid > 0 && watched && verdict.Exit.Ending == Exited && c.turn.leftovers == 0 && c.turn.reset
 	verdict = seen.complete(verdict, s.Limits)
 	verdict.Ready = reusable && c.turn.tidy && verdict.Exit.Ending == Exited
 	closeDescriptors(output...) // only now, so that the builder wakes once for their end and the reply

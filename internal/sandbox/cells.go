@@ -27,6 +27,7 @@ type cell struct {
 	files     *os.File       // the tmpfs
 	cgroup    cgroup         // empty if there is none
 	memory    int64          // its limit
+	sleeper   cellSleeper    // in it
 	root      string         // what stays mounted at stepRoot, if anything
 	bound     uint64         // the request.Upper that is still mounted at /build, or zero
 }
@@ -41,6 +42,9 @@ func newCell(config settings, files *os.File) (c *cell, err error) {
 	}()
 	if config.CgroupDir != "" {
 		if c.cgroup, err = newCgroup(cgroupsDir, config.Limits); err != nil {
+			return c, err
+		}
+		if c.sleeper, err = startSleeper(c.cgroup); err != nil {
 			return c, err
 		}
 	}
@@ -127,6 +131,7 @@ func (c *cell) destroy() {
 	}
 	release(c.files)
 	if c.cgroup != "" {
+		c.sleeper.end()
 		_ = unix.Rmdir(string(c.cgroup)) // or else the next builder does
 	}
 }

@@ -91,7 +91,7 @@ func newCgroup(parent string, limits Limits) (cgroup, error) {
 	}
 	_ = setControl(dir, "memory.swap.max", 0) // a kernel may not count swap
 	return cgroup(dir), errors.Join(setControl(dir, "memory.max", limits.MemoryBytes),
-		setControl(dir, "memory.oom.group", 1), setControl(dir, "pids.max", limits.Processes))
+		setControl(dir, "memory.oom.group", 1), setControl(dir, "pids.max", limits.Processes+1)) // with the sleeper
 }
 
 // verdict reports whether the kernel has refused the step something, or killed a part of it, and how it then ended.
@@ -123,7 +123,7 @@ func (g cgroup) verdict(limits Limits) (exit Exit, met bool) {
 func (g cgroup) reached(processes int) bool {
 	text, _ := os.ReadFile(string(g) + "/pids.peak") // from Linux 6.1
 	peak, err := strconv.Atoi(strings.TrimSpace(string(text)))
-	return err != nil || peak >= processes
+	return err != nil || peak > processes
 }
 
 // counter returns the number on a line such as "oom 2", or 0.

@@ -4,10 +4,11 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"testing"
 
-	"github.com/quarrylabs/quarry/internal/testkit"
+	"golang.org/x/sys/unix"
 )
 
 // All but the last of these tests use plain directories in the place of cgroups.
@@ -52,7 +53,7 @@ func TestABuilderDividesOnlyItsOwnCgroup(t *testing.T) {
 func TestACgroupsCountersEndOrVoidARun(t *testing.T) {
 	limits := Limits{MemoryBytes: 64 << 20, Processes: 20}
 	g, err := newCgroup(t.TempDir(), limits)
-	if must(t, err); !holding("67108864")(string(g)+"/memory.max") || !holding("20")(string(g)+"/pids.max") {
+	if must(t, err); !holding("67108864")(string(g)+"/memory.max") || !holding("21")(string(g)+"/pids.max") {
 		t.Error("the limits were not set")
 	}
 	if exit, _ := g.verdict(limits); exit.Starved == "" {
@@ -71,7 +72,7 @@ func TestACgroupsCountersEndOrVoidARun(t *testing.T) {
 	} {
 		write(t, string(g), map[string]string{
 			"memory.events": fmt.Sprintf("low 0\nhigh 0\nmax 70\noom %d\noom_kill %d\noom_group_kill 0\n", c.oom, c.killed),
-			"pids.events":   fmt.Sprintln("max", c.refused), "pids.peak": fmt.Sprintln(c.peak),
+			"pids.events":   fmt.Sprintln("max", c.refused), "pids.peak": fmt.Sprintln(c.peak + 1),
 		})
 		exit, met := g.verdict(limits)
 		if exit.Reason != c.reason || exit.Starved != c.starved || met != (c.reason+c.starved != "") || exit.Success() {
@@ -84,19 +85,59 @@ func TestAFreezeOfOneCellIsAPause(t *testing.T) {
 	const variable = "QUARRY_TEST_CGROUP"
 	dir := os.Getenv(variable)
 	if onlyIf(t, true); dir == "" {
-		t.Skip(variable, "names no empty cgroup that this test may take over")
+		t.Skip(variable, "names no empty cgroup, just below the first, that this test may take over")
 	}
-	testkit.KnownBug(t, "frozen-cell", "the pause went unseen")
 	must(t, setControl(dir, "cgroup.procs", os.Getpid()))
-	exit := start(t, Config{Cgroup: true}).meddled(waitingVictim, func(int) {
-		cells, _ := filepath.Glob(dir + "/cell-*")
-		for _, cell := range cells {
-			must(t, setControl(cell, "cgroup.freeze", 1))
-			await(func() bool { return holding("frozen 1")(cell + "/cgroup.events") })
-			must(t, setControl(cell, "cgroup.freeze", 0))
+	f := start(t, Config{Cgroup: true, Limits: Limits{MemoryBytes: 64 << 20, Processes: 20}})
+	must(t, setControl(filepath.Dir(dir), "cgroup.procs", os.Getpid())) // or else it would freeze itself
+	cells := func() []string {
+		found, _ := filepath.Glob(dir + "/cell-*")
+		return found
+	}
+	freeze := func(cgroups ...string) {
+		for _, g := range cgroups {
+			must(t, setControl(g, "cgroup.freeze", 1))
+			await(func() bool { return holding("frozen 1")(g + "/cgroup.events") })
+			must(t, setControl(g, "cgroup.freeze", 0))
 		}
-	})
-	if !exit.Paused {
-		t.Error("the pause went unseen")
+	}
+	for name, pause := range map[string]func(int){
+		"the cell":    func(int) { freeze(cells()...) },
+		"the service": func(int) { freeze(dir) },
+		"the builder": func(int) { freeze(dir + "/" + builderLeaf) },
+		"the cell, for no time": func(int) {
+			for _, g := range cells() {
+				must(t, setControl(g, "cgroup.freeze", 1))
+				must(t, setControl(g, "cgroup.freeze", 0))
+			}
+		},
+		"the cell without its sleeper": func(int) {
+			for _, g := range cells() {
+				members, _ := os.ReadFile(g + "/cgroup.procs")
+				for _, member := range strings.Fields(string(members)) {
+					if pid, _ := strconv.Atoi(member); namespaceOf(pid, "pid") == f.namespace {
+						must(t, unix.Kill(pid, unix.SIGKILL))
+					}
+				}
+			}
+			freeze(cells()...)
+		},
+	} {
+		if !f.meddled(waitingVictim, pause).Paused {
+			t.Error("a freeze went unseen:", name)
+		}
+		if f.meddled(waitingVictim, func(int) {}).Paused {
+			t.Error("a freeze counted for the next step too:", name)
+		}
+	}
+	// The sleeper takes none of the step's processes, and its death for the step's memory spares the supervisor.
+	for _, c := range [][2]string{
+		{`perl -e '$x = "x" x 2e8'`, "64 MiB of memory"},
+		{`exec perl -e 'fork or exit for 2..21'`, "20 processes and threads"},
+		{`exec perl -e 'fork or exit for 2..20'`, ""},
+	} {
+		if exit, _ := f.inTurn(f.shell(c[0])); exit.Reason != c[1] || exit.Success() != (c[1] == "") || exit.Paused {
+			t.Errorf("%s: %#v", c[0], exit)
+		}
 	}
 }

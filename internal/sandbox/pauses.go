@@ -1,10 +1,12 @@
 package sandbox
 
-// A cgroup's freezer, and a machine's sleep, end a waiting write as a signal does, although none is sent. So the
-// supervisor, which shares its steps' cgroup, has a thread that waits at a pipe for ever, and that nothing else wakes.
+// A cgroup's freezer, and a machine's sleep, end a waiting write as a signal does, although none is sent. So each
+// cgroup that holds a step, or its init, also holds a sleeper: a thread that waits for ever, with all signals blocked.
+// Only a pause wakes it, and the kernel counts how often it went back to sleep.
 
 import (
 	"bytes"
+	"fmt"
 	"os"
 	"runtime"
 	"time"
@@ -13,9 +15,10 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// A pauseCounter is that thread's status, open.
+// A pauseCounter is a sleeper's status, open.
 type pauseCounter int
 
+// newPauseCounter starts the sleeper of the supervisor's own cgroup.
 func newPauseCounter() (pauseCounter, error) {
 	var silent [2]int
 	if err := unix.Pipe2(silent[:], unix.O_CLOEXEC); err != nil {
@@ -37,14 +40,68 @@ func newPauseCounter() (pauseCounter, error) {
 	return pauseCounter(status), os.NewSyscallError("watch for pauses", err)
 }
 
-// count rises each time that this process is frozen or stopped.
-func (p pauseCounter) count() int64 {
+// count rises each time that the sleeper is frozen or stopped. It is not known of one that is dead or stopped now.
+func (p pauseCounter) count() (count int64, known bool) {
 	for ; ; time.Sleep(time.Millisecond) {
 		var status [8 << 10]byte
 		n, _, errno := unix.RawSyscall6(unix.SYS_PREAD64,
 			uintptr(p), uintptr(unsafe.Pointer(&status)), uintptr(len(status)), 0, 0, 0)
-		if errno == 0 && bytes.Contains(status[:n], []byte("\nState:\tS")) {
-			return field(status[:n], "voluntary_ctxt_switches")
+		if errno != 0 {
+			return 0, false
+		}
+		switch _, state, _ := bytes.Cut(status[:n], []byte("\nState:\t")); state[0] {
+		case 'R', 'D':
+		case 'S':
+			return field(status[:n], "voluntary_ctxt_switches"), true
+		default:
+			return 0, false
 		}
 	}
+}
+
+// A cellSleeper is the sleeper of a cell's cgroup. It has its own copy of the supervisor's memory,
+// since a kill for the step's memory takes every process that shares any with one in the cgroup.
+type cellSleeper struct {
+	pid    int // zero if there is none
+	pauses pauseCounter
+}
+
+func startSleeper(g cgroup) (cellSleeper, error) {
+	dir, err := unix.Open(string(g), unix.O_PATH|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return cellSleeper{}, os.NewSyscallError("open a cell's cgroup", err)
+	}
+	defer closeDescriptors(dir)
+	p := newPlan(unix.CLONE_INTO_CGROUP | unix.CLONE_CLEAR_SIGHAND)
+	defer p.pins.Unpin()
+	p.clone.flags, p.clone.cgroup = p.clone.flags&^unix.CLONE_VM, uint64(dir)
+	p.add(newCall("", unix.SYS_RT_SIGPROCMASK, unix.SIG_SETMASK, pin(p, new(^uint64(0))), 0, 8),
+		newCall("", unix.SYS_CLOSE_RANGE, 0, uintptr(^uint32(0))), newCall("", unix.SYS_PPOLL))
+	pid := clone(&p.clone, p.process, runMain)
+	if pid < 0 {
+		return cellSleeper{}, fmt.Errorf("start a process in a cell's cgroup: %w", unix.Errno(-pid))
+	}
+	status, err := unix.Open(fmt.Sprint("/proc/", pid, "/status"), unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	return cellSleeper{pid, pauseCounter(status)}, os.NewSyscallError("watch a cell for pauses", err)
+}
+
+func (s *cellSleeper) end() {
+	if s.pid == 0 {
+		return
+	}
+	_ = unix.Kill(s.pid, unix.SIGKILL)
+	for unix.Waitid(unix.P_PID, s.pid, new(unix.Siginfo), unix.WEXITED, nil) == unix.EINTR {
+		continue
+	}
+	closeDescriptors(int(s.pauses))
+	s.pid = 0
+}
+
+// pausesOf counts those of the cgroups that hold a cell's processes.
+func (s *supervisor) pausesOf(c *cell) (count int64, known bool) {
+	if count, known = s.pauses.count(); !known || c.cgroup == "" {
+		return count, known
+	}
+	own, known := c.sleeper.pauses.count()
+	return count + own, known
 }

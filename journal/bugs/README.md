@@ -32,7 +32,7 @@ Those that are still open are the [known issues](../../docs/known-issues.md). De
 | [A step ran in a removed directory](removed-build-directory.md) | A cell keeps `/build` mounted only for the very directory that it bound. |
 | [Bytes past the end of a copy reached the next step](past-a-copys-end.md) | A kept copy is truncated to its own size. |
 | [Descriptors in flight outlived their step](left-in-flight.md) | A cell ends if a socket is left in it. |
-| [A freeze of one cell's cgroup goes unseen](frozen-cell.md) | Open. |
+| [A freeze of one cell's cgroup went unseen](frozen-cell.md) | Each cell's cgroup holds a process that counts its pauses. |
 | [A hard link to an input was copied short](links-to-inputs.md) | A step that may have split a link runs again on copies. |
 | [A temporary name was left out of a record](temporary-names.md) | Nothing shows that a name was random, so it is recorded by its shape. |
 | [Two looks that the tracer missed](missed-looks.md) | A name that ends in ` (deleted)`, and a way through `/dev/shm`. |
