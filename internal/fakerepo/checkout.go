@@ -1,11 +1,16 @@
 package fakerepo
 
 import (
+	"cmp"
 	"errors"
 	"maps"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/quarrylabs/quarry/internal/fakerepo/plan"
 )
@@ -25,10 +30,15 @@ func (r *Repo) Checkout(dir, tool string) (*Checkout, error) {
 		return nil, err
 	}
 	c := &Checkout{repo: r, dir: dir}
-	if err := c.fill(func(index int) error { return c.write(index, Version{}) }); err != nil {
+	if err := c.fill(nil, nil); err != nil {
 		return nil, err
 	}
 	return c, os.WriteFile(c.Path(plan.ToolPath), program, 0o755)
+}
+
+// Found returns the checkout of a commit that was left at dir.
+func (r *Repo) Found(dir string, commit Commit) *Checkout {
+	return &Checkout{repo: r, dir: dir, commit: commit}
 }
 
 // Clone makes another checkout of the same commit, mostly of hard links. The files that any of the
@@ -40,30 +50,36 @@ func (c *Checkout) Clone(dir string, commits []Commit) (*Checkout, error) {
 		maps.Copy(edited, commit)
 	}
 	clone := &Checkout{repo: c.repo, dir: dir, commit: c.commit}
-	err := clone.fill(func(index int) error {
-		if _, private := edited[index]; private {
-			return clone.write(index, c.commit[index])
-		}
-		file := c.repo.Files[index].Path
-		return os.Link(c.Path(file), clone.Path(file))
-	})
-	if err != nil {
+	if err := clone.fill(c, edited); err != nil {
 		return nil, err
 	}
 	return clone, os.Link(c.Path(plan.ToolPath), clone.Path(plan.ToolPath))
 }
 
-// fill makes the directories and the top recipe, and calls place for each file.
-func (c *Checkout) fill(place func(index int) error) error {
-	made := map[string]bool{}
+// fill makes the tree and the top recipe. With a base, it links to that one's files, but for the edited.
+func (c *Checkout) fill(base *Checkout, edited Commit) error {
+	members := map[string][]int{}
 	for index, file := range c.repo.Files {
-		if dir := filepath.Dir(file.Path); !made[dir] {
-			made[dir] = true
-			if err := os.MkdirAll(c.Path(dir), 0o755); err != nil {
-				return err
+		dir := filepath.Dir(file.Path)
+		members[dir] = append(members[dir], index)
+	}
+	// Clones that are made at once begin at different places, or they would wait for each other at each inode.
+	dirs := slices.Sorted(maps.Keys(members))
+	first := rand.N(len(dirs))
+	for _, dir := range slices.Concat(dirs[first:], dirs[:first]) {
+		err := os.MkdirAll(c.Path(dir), 0o755)
+		var linked []string
+		for _, index := range members[dir] {
+			if _, private := edited[index]; private || base == nil {
+				err = cmp.Or(err, c.write(index, c.commit[index]))
+			} else {
+				linked = append(linked, filepath.Base(c.repo.Files[index].Path))
 			}
 		}
-		if err := place(index); err != nil {
+		if err == nil && len(linked) > 0 {
+			err = linkAll(base.Path(dir), c.Path(dir), linked)
+		}
+		if err != nil {
 			return err
 		}
 	}
@@ -72,6 +88,26 @@ func (c *Checkout) fill(place func(index int) error) error {
 		recipe = strings.Replace(recipe, `"recipes"`, `"speculate": true, "recipes"`, 1)
 	}
 	return os.WriteFile(c.Recipe(), []byte(recipe), 0o644)
+}
+
+// linkAll has the kernel look up two names for each link, and not two whole paths.
+func linkAll(from, to string, names []string) error {
+	source, err := os.Open(from)
+	if err != nil {
+		return err
+	}
+	defer source.Close()
+	target, err := os.Open(to)
+	if err != nil {
+		return err
+	}
+	defer target.Close()
+	for _, name := range names {
+		if err := unix.Linkat(int(source.Fd()), name, int(target.Fd()), name, 0); err != nil {
+			return &os.LinkError{Op: "link", Old: filepath.Join(from, name), New: filepath.Join(to, name), Err: err}
+		}
+	}
+	return nil
 }
 
 func (c *Checkout) write(index int, version Version) error {

@@ -42,6 +42,7 @@ type shape struct {
 	speculate, hold    bool
 	targetsFile        string
 	users, checkouts   int
+	checkoutsDir       string
 	faults             []string
 	faultAfter         time.Duration
 	nodesFile          string

@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quarrylabs/quarry/internal/fakerepo"
 	"github.com/quarrylabs/quarry/internal/fakerepo/oracle"
 	"github.com/quarrylabs/quarry/internal/fakerepo/plan"
 	"github.com/quarrylabs/quarry/internal/fakerepo/runner"
@@ -57,6 +58,32 @@ func TestOnARealCluster(t *testing.T) {
 				t.Errorf("it left %v behind", left)
 			}
 		})
+	}
+}
+
+func TestAKeptCheckoutServesOnlyItsOwnCommit(t *testing.T) {
+	b := &benchmark{dir: t.TempDir(), shape: shape{steps: 40, checkoutsDir: t.TempDir() + "/kept"}}
+	b.tool = "load_test.go" // any file
+	keep := func(seed uint64, revision uint32) string {
+		m := &monorepo{benchmark: b, repo: b.newRepo(seed)}
+		var err error
+		if m.base, err = m.repo.Checkout(b.newPath("base"), b.tool); err != nil {
+			t.Fatal(err)
+		}
+		commit := fakerepo.Commit(nil).With(fakerepo.Edit{Revision: revision})
+		checkout, err := m.keptCheckout(commit)
+		if err != nil {
+			t.Fatal(err)
+		}
+		for i, file := range m.repo.Files {
+			if text, _ := os.ReadFile(checkout.Path(file.Path)); string(text) != string(m.repo.Content(i, commit[i])) {
+				t.Fatalf("%s is not that of seed %d and revision %d", file.Path, seed, revision)
+			}
+		}
+		return checkout.Recipe()
+	}
+	if first := keep(1, 1); keep(1, 1) != first || keep(1, 2) == first || keep(2, 1) == first {
+		t.Error("a checkout must be used again for the same seed and commit, and for no other")
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 	"os/signal"
 	"runtime"
 	"slices"
+	"strings"
 	"syscall"
 	"time"
 
@@ -157,6 +158,12 @@ func newWorkloadCommand(w workload, o *options) *cobra.Command {
 		// machines. Unmeasured; see journal/hard-day.md.
 		flags.BoolVar(&s.hold, "hold", false, "once all is ready, wait for SIGUSR1 to member 0")
 		flags.StringVar(&s.timeline, "timeline", "", "write each build's times to this CSV file")
+	}
+	if strings.HasSuffix(w.name, "-storm") {
+		// Spares each further run the making and removing of nine million links. Off, since they stay on the disk.
+		// Turn it on to compare two programs. See journal/warm-storm.md.
+		flags.StringVar(&s.checkoutsDir, "checkouts-in", "",
+			"leave the checkouts here, on the disk of --dir, for later storms with the same --seed and --tool")
 	}
 	if s.rate > 0 {
 		flags.Float64Var(&s.rate, "rate", s.rate, "builds a second")

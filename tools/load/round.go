@@ -149,6 +149,8 @@ func (m *monorepo) cloneFor(ctx context.Context, commits []fakerepo.Commit, coun
 			err = pool[i].Move(m.newPath("checkout"))
 		} else if m.ownsFiles() {
 			pool[i], err = m.base.GitClone(m.newPath("checkout"))
+		} else if m.checkoutsDir != "" {
+			pool[i], err = m.keptCheckout(commits[i])
 		} else {
 			pool[i], err = m.base.Clone(m.newPath("checkout"), future)
 		}
