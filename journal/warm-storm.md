@@ -16,7 +16,7 @@ Of the generators' 457 CPU seconds, 250 were such walks, mostly in listings. A k
 The kernel caches less, and nothing in a new way. The property test runs with both kinds of listing.
 
 **The line.** Half as many brief generators as a builder has processors run at once, and each takes over the view of one before it. On one builder, 32 of them used four views.
-Brief means that the lease gives a usual time under 2 s. Nobody waits unless half of the machine's processors have work. A place lapses after 3 s and a wait after 10, in case the guess was wrong.
+Brief means that the lease gives a usual time under 2 s. Nobody waits unless half of the machine's processors have work. The first in line looks again every 25 ms: looking once had let a burst of 0.2 s hold generators for 3 and 6 s behind one that slept. A place lapses after 3 s and a wait after 10, in case the guess was wrong.
 
 These are CPU seconds of the whole storm, from one run each, with the generators' by `perf`. Other work kept the machine's load above 200, so wall times mean little. The first run was the most disturbed, and an earlier one had the builders at 89.
 

@@ -21,6 +21,7 @@ const (
 	largeEntries = 4 << 10
 	// The usual time is only a guess, so neither a place nor the wait for one lasts.
 	longestPlace, longestLineWait = 3 * time.Second, 10 * time.Second
+	lookAgain                     = 25 * time.Millisecond
 )
 
 // machineIsBusy reports whether half of the processors have other work at this instant. An average would miss a burst.
@@ -38,20 +39,35 @@ func isBriefGenerator(task *step.Task, command *step.Command, inputs *trees.Tree
 		slices.ContainsFunc(command.Outputs, func(o step.Output) bool { return o.Recipe })
 }
 
-type line struct{ *semaphore.Weighted }
+type line struct{ places, head *semaphore.Weighted }
 
-func newLine(places int) line { return line{semaphore.NewWeighted(int64(places))} }
+func newLine(places int) line {
+	return line{semaphore.NewWeighted(int64(places)), semaphore.NewWeighted(1)}
+}
 
-// enter takes a place. It waits for one only if isBusy, and then not for long, nor past the end of ctx.
+// enter takes a place. It waits for one only while isBusy, and then not for long, nor past the end of ctx.
 func (l line) enter(ctx context.Context, isBusy func() bool) (leave func()) {
-	if !l.TryAcquire(1) {
-		ctx, cancel := context.WithTimeout(ctx, longestLineWait)
-		defer cancel()
-		if !isBusy() || l.Acquire(ctx, 1) != nil {
-			return func() {}
-		}
+	if !l.places.TryAcquire(1) && (!isBusy() || !l.await(ctx, isBusy)) {
+		return func() {}
 	}
-	leave = sync.OnceFunc(func() { l.Release(1) })
+	leave = sync.OnceFunc(func() { l.places.Release(1) })
 	time.AfterFunc(longestPlace, leave)
 	return leave
+}
+
+// await reports whether it got a place. Only the first in line looks at the machine, so one calm instant lets one pass.
+func (l line) await(ctx context.Context, isBusy func() bool) bool {
+	ctx, cancel := context.WithTimeout(ctx, longestLineWait)
+	defer cancel()
+	if l.head.Acquire(ctx, 1) != nil {
+		return false
+	}
+	defer l.head.Release(1)
+	for {
+		moment, cancel := context.WithTimeout(ctx, lookAgain)
+		err := l.places.Acquire(moment, 1)
+		if cancel(); err == nil || ctx.Err() != nil || !isBusy() {
+			return err == nil
+		}
+	}
 }

@@ -58,3 +58,21 @@ func TestNoWaitInLineLasts(t *testing.T) {
 		enter(t.Context(), "behind many that stay", longestLineWait)
 	})
 }
+
+func TestTheLineMovesOnceTheMachineIsCalm(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l, calm := newLine(1), time.Now().Add(200*time.Millisecond)
+		isBusy := func() bool { return time.Now().Before(calm) }
+		l.enter(t.Context(), isBusy) // and sleeps
+		passed := make(chan time.Duration)
+		for range 2 {
+			go func() {
+				l.enter(t.Context(), isBusy)
+				passed <- time.Since(calm)
+			}()
+		}
+		if first, second := <-passed, <-passed; first < 0 || second == first || second > 100*time.Millisecond {
+			t.Errorf("they went on %v and %v after the burst, and not soon and one by one", first, second)
+		}
+	})
+}
