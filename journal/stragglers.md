@@ -1,5 +1,7 @@
 # Stragglers and backups
 
+[Comparing builders](comparing-builders.md) has since replaced the votes and the excuse that are described here.
+
 ## The problem
 
 One builder of eight that ran steps ten times slower took the added p99 from 0.41 to 13.6 s. It passed all its own tests, so only a comparison can show it.

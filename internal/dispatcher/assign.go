@@ -115,7 +115,7 @@ func (as *assigner) lease(t *task, share *share, b *builder, short bool) *wire.L
 	a := &attempt{
 		name: leaseName{as.config.Term, as.nextSerial()}, key: t.taskKey, families: t.spec.Families,
 		builder: b, started: as.now, onSuspect: b.Suspect(), short: short, failedRuns: t.failed, cohort: t.cohort,
-		saturated: b.Pool.Saturated,
+		saturated: b.Saturated,
 	}
 	u := as.pace.urgencyOf(t, share)
 	if u.slack > 0 {

@@ -46,7 +46,7 @@ type attempt struct {
 	slots      int           // 0 once it is storing or has reported
 	memory     int64         // set aside for it
 	started    time.Duration // or when it was aborted
-	saturated  time.Duration // its pool's Saturated, when it was leased
+	saturated  time.Duration // its builder's Saturated, when it was leased
 	repeated   time.Duration // when its builder last began the step again, with a whole timeout
 	began      time.Duration // when its builder said that its latest process had started, if it has
 	storing    time.Duration // since when, if it has said so
@@ -56,14 +56,14 @@ type attempt struct {
 	outdatings   int // see outdated
 
 	placed     placement.Run
-	accused    float64 // see judge
-	listed     bool    // in its pool's batch
-	short      bool    // chosen by shortStep
-	widespread bool    // a like has been as slow beside it, on another builder
-	proposed   bool    // its result is on the way into the ledger
-	stopping   bool    // its stop is on the way into the ledger
-	doubted    bool    // a failure that it reports may be the farm's
-	onSuspect  bool    // its builder had faulted before it began
+	vote       fleet.Vote
+	listed     bool // in its pool's batch
+	short      bool // chosen by shortStep
+	widespread bool // a like has been as slow beside it, on another builder
+	proposed   bool // its result is on the way into the ledger
+	stopping   bool // its stop is on the way into the ledger
+	doubted    bool // a failure that it reports may be the farm's
+	onSuspect  bool // its builder had faulted before it began
 }
 
 func compareAttempts(a, b *attempt) int {

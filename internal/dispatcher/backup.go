@@ -2,6 +2,7 @@ package dispatcher
 
 import (
 	"log/slog"
+	"math"
 	"slices"
 	"time"
 
@@ -21,10 +22,17 @@ const (
 	leastJudged = 100 * time.Millisecond
 	lateFactor  = 3
 	lateMargin  = 300 * time.Millisecond
-	// On a builder that seems well, a step may be slow by its nature. So it must pass its own longest run by far,
-	// with at least leastRuns of those, and by the margin of its kind.
-	leastRuns                    = 3
+	// Nor does so much more say anything of a builder.
+	jitter = 200 * time.Millisecond
+	// On a builder that seems well, a step may be slow by its nature. So it must pass its own longest run by far, and by
+	// the margin of its kind. With fewer than enoughRuns it must do so by more, and a trivial one gets no backup.
+	enoughRuns                   = 3
 	overdueMargin, trivialMargin = time.Second, 10 * time.Second
+	// Full processors excuse thrice what they have lately cost a run elsewhere, up to mostExcused. They excuse
+	// leastExcused anyway, unless the builder is a straggler among others that are as full.
+	leastExcused, mostExcused = 10 * time.Second, time.Minute
+	// A pool's overrun fades by one part in overrunFading each second.
+	overrunFading = 16
 	// starvedPatience is how long a step that its likes say nothing of stays alone on a starved builder.
 	starvedPatience = time.Minute
 	// longStep is the time from which a step is worth a builder that has lasted.
@@ -37,43 +45,59 @@ type watchdog struct {
 	slots *assigner
 }
 
-// excuse returns the time that a run may have lost while the whole pool's processors were full. That hits some runs
-// far harder than others, and says nothing of their builders.
-func (tm *term) excuse(a *attempt) time.Duration {
-	part := float64(a.task.pool.Saturated-a.saturated) / float64(max(tm.now-a.started, 1))
-	return time.Duration(min(max(part, 0), 1) * float64(trivialMargin))
+// crowded returns for how much of a run its builder's processors were full.
+func (a *attempt) crowded() time.Duration { return a.builder.Saturated - a.saturated }
+
+// excuse returns how much of that it may have lost. The farm's own work may have filled them, and that hits some runs
+// far harder than others.
+func (a *attempt) excuse() time.Duration {
+	worst := a.task.pool.Work.overruns
+	bound := min(lateFactor*worst[count(worst[0].builder == a.builder)].lost, mostExcused)
+	if !a.builder.Straggling() || !a.task.pool.Overloaded() {
+		bound = max(bound, leastExcused)
+	}
+	return min(a.crowded(), bound)
 }
 
-func (tm *term) isOverloaded(a *attempt) bool { return tm.excuse(a) > overdueMargin }
-
-// lateAfter returns the time from which a run is late beyond doubt.
-func (tm *term) lateAfter(a *attempt, usual time.Duration) time.Duration {
-	return lateFactor*usual + lateMargin + tm.excuse(a)/2
-}
-
-// judge takes the time that a run has had so far, or in all. Each run has one vote on its builder, and casts as much of
-// it as it is sure of: all at its usual time, none at twice that, and all again once it is late.
+// judge takes the time that a run has had so far, or in all.
 func (es *estimator) judge(a *attempt, took time.Duration, ended bool) {
-	es.checkPace(a, took, ended)
+	a.checkPace(took, ended)
 	like, _ := es.likes.Times(a.task.likeKey)
-	switch usual := like.Usual; {
-	case usual < leastJudged:
-	case took > 2*usual+lateMargin && a.widespread:
+	overdue := took > 2*like.Usual+lateMargin
+	if like.Usual < leastJudged || !overdue && !ended {
+		return
+	}
+	if !a.widespread {
+		es.Fleet.Judge(a.builder, &a.vote, float64(took+jitter)/float64(like.Usual+jitter), ended)
+	}
+	if overdue {
 		a.builder.Work.overdue = es.now
-	case took > 2*usual+lateMargin:
-		es.accuse(a, min(float64(took)/float64(es.lateAfter(a, usual)), 1))
-	case ended && took < 2*usual && a.accused == 0:
-		es.Fleet.Judge(a.builder, false, min(2-float64(took)/float64(usual), 1))
+		a.builder.Work.overrun = max(a.builder.Work.overrun, min(took-like.Usual, a.crowded()))
+	} else if took < 2*like.Usual {
 		a.noteOnTime()
 	}
 }
 
-// accuse raises the part of a run's vote that is against its builder.
-func (tm *term) accuse(a *attempt, part float64) {
-	if a.builder.Work.overdue = tm.now; part > a.accused {
-		tm.Fleet.Judge(a.builder, true, part-a.accused)
-		a.accused = part
+// An overrun is the most that a run on some builder has lately lost, perhaps to full processors.
+type overrun struct {
+	builder *builder
+	lost    time.Duration
+}
+
+// measureOverruns comes once a second.
+func measureOverruns(p *pool) {
+	var worst [2]overrun
+	for _, b := range p.Members {
+		b.Work.overrun -= b.Work.overrun / overrunFading
+		switch own := (overrun{b, b.Work.overrun}); {
+		case b.Straggling():
+		case own.lost > worst[0].lost:
+			worst = [2]overrun{own, worst[0]}
+		case own.lost > worst[1].lost:
+			worst[1] = own
+		}
 	}
+	p.Work.overruns = worst
 }
 
 // learnLikes keeps what a successful run says about its likes.
@@ -118,6 +142,9 @@ func (wd *watchdog) watchRuns(everySecond bool) {
 			wd.judge(a, wd.now-a.began, false)
 		}
 	}
+	for i := 0; everySecond && i < len(wd.Fleet.Staffed); i++ {
+		measureOverruns(wd.Fleet.Staffed[i])
+	}
 	for _, a := range long {
 		if t := a.task; t != nil && !t.backedUp && !t.rerun && len(t.attempts) == 1 && wd.isOverdue(a) {
 			wd.backUp(a)
@@ -141,10 +168,10 @@ func markWidespread(long []*attempt) {
 }
 
 func (wd *watchdog) isOverdue(a *attempt) bool {
-	b, took := a.builder, wd.now-a.began-wd.excuse(a)
+	b, took := a.builder, wd.now-a.began-a.excuse()
 	like, onlyNamed := wd.likes.Times(a.task.likeKey)
 	switch {
-	case b.IsStarved() && (like.Runs == 0 || onlyNamed || a.widespread || wd.isOverloaded(a)):
+	case b.IsStarved() && (like.Runs == 0 || onlyNamed || a.widespread || a.task.pool.Overloaded()):
 		return wd.now-a.started > starvedPatience
 	case b.IsStarved(): // it may not have had the time to say that the step began
 		return wd.now-a.started > 2*like.Longest+trivialMargin
@@ -153,13 +180,13 @@ func (wd *watchdog) isOverdue(a *attempt) bool {
 	case a.widespread: // a backup would be as slow
 		return false
 	case b.Straggling():
-		return wd.now-a.began > 2*like.Usual+lateMargin
-	case a.task.usual == 0 || like.Runs < leastRuns || b.Work.punctual >= a.started:
+		return took > 2*like.Usual+lateMargin
+	case a.task.usual == 0 || b.Work.punctual >= a.started:
 		return false
 	case like.Usual < leastJudged:
-		return took > lateFactor*like.Longest+trivialMargin
+		return like.Runs >= enoughRuns && took > lateFactor*like.Longest+trivialMargin
 	}
-	return took > lateFactor*like.Longest+overdueMargin
+	return took > time.Duration(lateFactor+max(enoughRuns-like.Runs, 0))*like.Longest+overdueMargin
 }
 
 // holdsUp reports whether a run that began now would still end b's path later than its steps on other builders do.
@@ -193,17 +220,17 @@ func (wd *watchdog) backUp(a *attempt) {
 	}
 	slog.Info("running an overdue step a second time", "step", t.id, "slow", a.builder.Name, "builder", chosen.Name)
 	t.backedUp = true
-	wd.accuse(a, 1) // it may be stopped before it is late
+	wd.Fleet.Judge(a.builder, &a.vote, math.Inf(1), false) // it may be stopped before it shows how slow it is
 	wd.totals.backups++
 	wd.slots.lease(t, share, chosen, false)
 }
 
 // mayBackUpOn takes a step that is running.
-func (tm *term) mayBackUpOn(t *task, b *builder) bool {
+func (t *task) mayBackUpOn(b *builder) bool {
 	first := t.attempts[0]
 	// Full processors may be slowing all alike, unless b has shown otherwise.
-	overloaded := tm.isOverloaded(first) && !first.builder.IsStarved()
-	return b != first.builder && b.Punctual() && !b.IsStarved() && (!overloaded || isProven(b, first.started))
+	overloaded := t.pool.Overloaded() && !first.builder.IsStarved() && !first.builder.Straggling()
+	return b != first.builder && b.Outpaces(first.builder) && !b.IsStarved() && (!overloaded || isProven(b, first.started))
 }
 
 // idleFor returns a builder with room for t's backup, or nil.
@@ -211,7 +238,7 @@ func (wd *watchdog) idleFor(t *task) *builder {
 	options := wd.options(t)
 	options.Suits = func(candidate *placement.Builder) bool {
 		b := wd.Fleet.Named(candidate.Name)
-		return b != nil && t.startsOn(b) && wd.mayBackUpOn(t, b) && !wd.isShyOf(t, b)
+		return b != nil && t.startsOn(b) && t.mayBackUpOn(b) && !wd.isShyOf(t, b)
 	}
 	free := slices.IndexFunc(t.pool.Free, func(b *builder) bool { return options.Suits(&b.Builder) })
 	if free < 0 {

@@ -9,7 +9,6 @@ import (
 
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/step"
-	"github.com/quarrylabs/quarry/internal/testkit"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
@@ -298,7 +297,7 @@ func TestAMomentOfFullProcessorsHidesNoStraggler(t *testing.T) {
 	f.wantCount("backups", int(f.Queues().GetBackups()), 3)
 }
 
-func TestOnFullProcessorsABackupNeedsABuilderThatHasShownItsSpeed(t *testing.T) {
+func TestOnFullProcessorsABackupWaitsForTwiceWhatTheOthersTake(t *testing.T) {
 	for others, want := range map[time.Duration]int{time.Second: 6, 5 * time.Second: 0} {
 		f := practised(t)
 		f.setBusy(1)
@@ -309,7 +308,7 @@ func TestOnFullProcessorsABackupNeedsABuilderThatHasShownItsSpeed(t *testing.T) 
 		f.pass(10*time.Second - others)
 		f.wantCount("early backups", int(f.Queues().GetBackups()), want)
 		f.pass(20 * time.Second)
-		f.wantCount("backups", int(f.Queues().GetBackups()), want)
+		f.wantCount("backups", int(f.Queues().GetBackups()), 6)
 	}
 }
 
@@ -378,7 +377,6 @@ func TestAStarvedBuilderOfAnOverloadedPoolKeepsItsStepsLonger(t *testing.T) {
 }
 
 func TestALoneStepOnABuilderThatHasJustBecomeSlowGetsABackup(t *testing.T) {
-	testkit.KnownBug(t, "first-step-on-a-slow-builder", "backups: 0")
 	f := newFarm(t)
 	for i := range 8 {
 		f.addBuilder(fmt.Sprint(i), 8)
@@ -390,4 +388,17 @@ func TestALoneStepOnABuilderThatHasJustBecomeSlowGetsABackup(t *testing.T) {
 	f.begin()
 	f.pass(18 * time.Second)
 	f.wantCount("backups", int(f.Queues().GetBackups()), 1)
+}
+
+func TestABuildsFirstStepAvoidsABuilderThatHasShownNothing(t *testing.T) {
+	f := practised(t)
+	f.finish(time.Second, f.builders...)
+	f.pass(time.Minute)
+	f.submit("first", "u", edited("first", series("s", 1))...)
+	last := f.builders[slices.IndexFunc(f.builders, func(b *builder) bool { return len(b.running) > 0 })]
+	f.finish(time.Second, last)
+	f.kill(last)
+	f.connect(last)
+	f.submit("next", "u", edited("next", series("s", 1))...)
+	f.wantCount("steps on it", len(last.running), 0)
 }

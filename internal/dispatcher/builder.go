@@ -27,6 +27,7 @@ type builderWork struct {
 	fallen      *cohort       // the latest
 	punctual    time.Duration // when the latest of its runs that ended on time was leased
 	overdue     time.Duration // when one was last seen to have taken over twice its usual time
+	overrun     time.Duration // see that type
 	received    uint64        // the serial of the latest lease of this term that it has
 }
 
@@ -40,6 +41,9 @@ func (d *Dispatcher) Connect(name string, connection fleet.Connection, hello *wi
 	b := d.Fleet.Connect(name, connection)
 	if b.Work.attempts == nil {
 		b.Work.attempts = map[leaseName]*attempt{}
+	}
+	if !hello.GetReconnected() {
+		b.Work.punctual = 0
 	}
 	restated := map[leaseName]bool{}
 	for _, lease := range hello.GetRunning() {
@@ -74,12 +78,12 @@ func (d *Dispatcher) receive(connection fleet.Connection, message *wire.BuilderM
 	}
 	for _, lease := range repeated {
 		if a := b.Work.attempts[toLeaseName(lease.GetName())]; a != nil {
-			a.repeated = d.now
+			a.repeated, a.began = d.now, 0
 		}
 	}
 	for _, name := range message.GetBegun() {
 		if a := b.Work.attempts[toLeaseName(name)]; a != nil {
-			a.began = d.now
+			a.began = cmp.Or(a.began, d.now)
 		}
 	}
 	for _, name := range message.GetStoring() {

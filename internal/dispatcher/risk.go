@@ -12,8 +12,12 @@ import (
 // steps that can. It is one more term of placement's estimate, so it holds back no step, and adds no run.
 // See journal/stragglers.md.
 const (
-	// slowOdds are against a builder being slow, while it has shown nothing.
-	slowOdds = 32
+	// slowOdds are against a builder being slow, while it has shown nothing to a build; newOdds while its process has
+	// shown nothing at all.
+	slowOdds, newOdds = 32, 8
+	// A slow builder is taken to be slowFactor times slower. Steps shorter than leastStaked lose little even so.
+	slowFactor  = 10
+	leastStaked = 15 * time.Millisecond
 	// maxProven bounds the builders that are considered for having ended a run on time.
 	maxProven = 4
 	// proofLasts is how far back a long build looks.
@@ -32,19 +36,24 @@ func isProven(b *builder, since time.Duration) bool {
 	return b.Work.punctual >= since && b.Work.overdue < since
 }
 
-// stake returns what t's build would lose if t needed a backup.
+// stake returns what t's build would lose if t ran on a slow builder, with or without a backup.
 func (t *task) stake(slack time.Duration) time.Duration {
-	if t.usual < leastJudged {
+	if t.usual < leastStaked {
 		return 0
 	}
-	return max(2*t.usual+overdueMargin-slack, 0)
+	return max(min((slowFactor-1)*t.usual, 2*t.usual+overdueMargin)-slack, 0)
 }
 
 func (tm *term) weighRisk(options *placement.Options, p *pool, stake, since time.Duration) {
 	options.Proven = p.Work.proven
 	options.Risk = func(candidate *placement.Builder) time.Duration {
 		// A record says nothing of a builder that is crowded. A straggler is a candidate only when its trial is overdue.
-		if b := tm.Fleet.Named(candidate.Name); isProven(b, since) && 2*b.Used < b.Slots || b.Straggling() {
+		switch b := tm.Fleet.Named(candidate.Name); {
+		case b.Straggling():
+			return 0
+		case b.Work.punctual == 0 && len(options.Proven) > 0:
+			return stake / newOdds
+		case isProven(b, since) && 2*b.Used < b.Slots:
 			return 0
 		}
 		return stake / slowOdds

@@ -60,3 +60,16 @@ func TestANewLeaderGoesOnRestingAStraggler(t *testing.T) {
 	f.submit("next", "u", edited("next", series("s", 12))...)
 	f.wantCount("its steps", len(f.builders[0].running), 0)
 }
+
+func TestANewLeaderBacksUpAStragglersSteps(t *testing.T) {
+	f := practised(t)
+	f.finish(time.Second, f.builders[1:]...)
+	f.elect()
+	for _, b := range f.builders {
+		f.connect(b)
+	}
+	f.submit("build", "u", edited("build", series("s", 12))...)
+	f.begin()
+	f.pass(8 * time.Second)
+	f.wantCount("backups", int(f.Queues().GetBackups()), 3)
+}

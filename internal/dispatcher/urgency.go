@@ -98,8 +98,8 @@ func (pc *pacer) urgencyOf(t *task, s *share) urgency {
 }
 
 // checkPace takes the time that a run has had so far, or in all.
-func (tm *term) checkPace(a *attempt, took time.Duration, ended bool) {
-	if p, late := a.paced, took > tm.lateAfter(a, a.task.usual); p != nil && (late || ended) {
+func (a *attempt) checkPace(took time.Duration, ended bool) {
+	if p, late := a.paced, took > lateFactor*a.task.usual+lateMargin+a.excuse()/2; p != nil && (late || ended) {
 		a.paced, p.kept, p.overran = nil, p.kept+count(!late), p.overran+count(late)
 	}
 }

@@ -90,7 +90,7 @@ type BuilderMessage struct {
 	Logs        []*LogExcerpt `protobuf:"bytes,70,rep,name=logs,proto3" json:"logs,omitempty"`               // one for each that was asked for
 	// The serials of prefetches that have ended, whether done, failed or dropped. Sent at once.
 	Prefetched []uint64 `protobuf:"varint,80,rep,packed,name=prefetched,proto3" json:"prefetched,omitempty"`
-	// Their processes have started since the last message, and still run.
+	// Their processes have started since the last message of this stream, and still run.
 	Begun         []*LeaseName `protobuf:"bytes,140,rep,name=begun,proto3" json:"begun,omitempty"`
 	Rot           *Rot         `protobuf:"bytes,90,opt,name=rot,proto3" json:"rot,omitempty"` // the latest that this process has found, in every message from then on
 	unknownFields protoimpl.UnknownFields

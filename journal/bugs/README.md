@@ -197,7 +197,7 @@ Those that are still open are the [known issues](../../docs/known-issues.md). De
 | [A step that its builder repeated looked stuck](repeats-look-stuck.md) | The builder tells of each further run. |
 | [Outputs outlasted their receipts for ever](outdated-receipts.md) | The build ends after five such tries. |
 | [A starved builder holds builds for minutes](starved-builder-holds-builds.md) | The step gets a backup. |
-| [The first step on a slow builder](first-step-on-a-slow-builder.md) | Open: one overdue run is too little evidence for a backup. |
+| [The first step on a slow builder](first-step-on-a-slow-builder.md) | A lone overdue run got no backup unless its step had run three times. |
 | [A failover forgot the stops of a step in line](stops-forgotten-in-line.md) | The ledger has the count before the stop. |
 | [A builder was kept twice, and the leader crashed](builder-kept-twice.md) | A step starts in the room that it has made. |
 | [A rerun has no log](rerun-has-no-log.md) | The last rerun's log lies beside the entry. |

@@ -381,6 +381,8 @@ func (t *Table) greet(message *wire.BuilderMessage) {
 		e := t.entries[name]
 		if message.Running = append(message.Running, e.stub); e.storing || e.phase == reported {
 			message.Storing = append(message.Storing, e.stub.GetName())
+		} else if e.started && e.phase == running && !e.ran {
+			message.Begun = append(message.Begun, e.stub.GetName())
 		}
 		if e.phase == reported {
 			t.unsent = append(t.unsent, name)

@@ -251,3 +251,16 @@ func TestTheLeaderHearsOfEachFurtherRunUnderALease(t *testing.T) {
 		}
 	}
 }
+
+func TestANewStreamIsToldWhichProcessesRun(t *testing.T) {
+	table := NewTable("default", 2, 1)
+	table.SetImage(image)
+	table.Receive(grant(1))
+	table.Receive(grant(2))
+	table.CountExecution(Name{1, 2})
+	table.Next()
+	table.Connect()
+	if begun := table.Next().GetBegun(); len(begun) != 1 || begun[0].GetSerial() != 2 {
+		t.Errorf("begun: %v", begun)
+	}
+}

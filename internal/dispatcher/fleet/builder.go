@@ -25,6 +25,8 @@ type Builder[B, P any] struct {
 	Born time.Duration
 	// Busy is the part of its processors' time that has lately been used.
 	Busy float64
+	// Saturated is for how long in all they have been full.
+	Saturated time.Duration
 
 	seen        *wire.BuilderSeen // as last proposed
 	expected    bool              // was up under the last leader, and is not back yet
@@ -187,7 +189,7 @@ func (f *Fleet[B, P]) withdraw(b *Builder[B, P]) {
 func (f *Fleet[B, P]) update(b *Builder[B, P], state *wire.BuilderState) {
 	if state.GetExecutions() < b.executions {
 		b.Cool() // it has restarted
-		b.punctuality.runs, b.punctuality.late = 0, 0
+		b.punctuality.forget()
 	}
 	b.executions, b.Cores = state.GetExecutions(), max(int(state.GetCores()), 1)
 	b.Busy = float64(state.GetBusy())

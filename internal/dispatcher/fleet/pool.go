@@ -20,8 +20,9 @@ type Pool[B, P any] struct {
 	Widest  int // the slots of its largest member
 	// Triable are the stragglers that have had half of their rest.
 	Triable []*Builder[B, P]
-	// Saturated is for how long in all the processors of most members have been full.
-	Saturated time.Duration
+
+	slowness float64       // see stragglers.go
+	overload time.Duration // for how much longer it counts as Overloaded
 
 	staffed bool
 	sizes   map[Size]int // the number of members of each

@@ -31,7 +31,7 @@ type Record struct {
 	Longest time.Duration
 	Peak    int64
 
-	slowOn uint64 // the builder of the first of the latest slow runs
+	slowOn uint64 // the builder of the latest run, if that was slow
 }
 
 func fade[N ~int64](most, latest N) N { return max(latest, most-most/8) }
@@ -117,6 +117,8 @@ func (t *Table) Add(of Key, builder string, took time.Duration, peak int64) {
 				r.slowOn = 0
 			} else if on := xxhash.Sum64String(builder); cmp.Or(r.slowOn, on) == on {
 				r.slowOn, most = on, usual+usual/unconfirmedRise
+			} else {
+				r.slowOn = on // each rise needs another witness
 			}
 			r.Runs, r.Usual, r.Longest = r.Runs+1, min((usual+took)/2, most), fade(r.Longest, took)
 		}
