@@ -21,6 +21,7 @@ and a decision that a later one has overturned is marked **superseded**.
 | [Successors for steps that do not repeat](unreproducible-steps.md) | A proved loss makes the entry lapse, and the build is evaluated anew. |
 | [Stored content and pins](stored-content-and-pins.md) | A pin holds the horizon at its last renewal. |
 | [The gateway](gateway.md) | An action is one want, and hits rest on a short lease from the leader. |
+| [Go's build cache](go-cache.md) | An index in a gateway's memory, which only trusted roles write. |
 
 ## Evaluating and dispatching
 

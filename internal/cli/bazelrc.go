@@ -2,7 +2,6 @@ package cli
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"hash/crc32"
 	"os"
@@ -14,8 +13,6 @@ import (
 
 	"github.com/quarrylabs/quarry/internal/client"
 )
-
-var errNoGateway = errors.New("no gateway is up: see 'quarry up --gateways' or 'quarry cluster add-gateway'")
 
 func newBazelrcCommand() *cobra.Command {
 	var dir string
@@ -49,9 +46,6 @@ credential that you have now: then run it again.`,
 
 // bazelrc writes a pass into dir, and returns the lines that use it.
 func bazelrc(pass *client.GatewayPass, dir string) (string, error) {
-	if len(pass.Gateways) == 0 {
-		return "", errNoGateway
-	}
 	dir, err := filepath.Abs(dir)
 	if err != nil {
 		return "", err

@@ -67,7 +67,7 @@ func exitCode(err error) int {
 	case isA[*client.RefusedError](err):
 		return exitOverloaded
 	case errors.Is(err, failover.ErrNoAnswer), errors.Is(err, failover.ErrNoLeader),
-		errors.Is(err, client.ErrStalled), errors.Is(err, content.ErrUnavailable), errors.Is(err, errNoGateway):
+		errors.Is(err, client.ErrStalled), errors.Is(err, content.ErrUnavailable), errors.Is(err, client.ErrNoGateway):
 		return exitUnreachable
 	}
 	return exitFailed

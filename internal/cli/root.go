@@ -42,6 +42,7 @@ Commands find the cluster, and their credential, in the file that QUARRY_CONFIG 
 		newLogsCommand(),
 		newGetCommand(),
 		newBazelrcCommand(),
+		newGocacheprogCommand(),
 		newPutCommand(),
 		newPinCommand(),
 		newUnpinCommand(),

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/x509"
 	"encoding/pem"
+	"errors"
 	"time"
 
 	"google.golang.org/grpc"
@@ -13,6 +14,9 @@ import (
 
 // gatewayWait gives gateways the time to find a new leader.
 const gatewayWait = 3 * time.Second
+
+// ErrNoGateway reports that the leader hears from none.
+var ErrNoGateway = errors.New("no gateway is up: see 'quarry up --gateways' or 'quarry cluster add-gateway'")
 
 // A GatewayPass is what a tool such as Bazel needs to use the cluster as this user.
 type GatewayPass struct {
@@ -41,6 +45,8 @@ func (c *Client) GatewayPass(ctx context.Context) (*GatewayPass, error) {
 	}
 	if err := c.unlessSilent(ctx, func(ctx context.Context) error { return c.do(ctx, certify) }); err != nil {
 		return nil, err
+	} else if len(signed.GetGateways()) == 0 {
+		return nil, ErrNoGateway
 	}
 	text := func(kind string, der []byte) []byte { return pem.EncodeToMemory(&pem.Block{Type: kind, Bytes: der}) }
 	return &GatewayPass{

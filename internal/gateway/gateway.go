@@ -120,6 +120,7 @@ func (g *gateway) newServer() *grpc.Server {
 	repb.RegisterContentAddressableStorageServer(server, g)
 	repb.RegisterExecutionServer(server, g)
 	bytestream.RegisterByteStreamServer(server, g)
+	wire.RegisterGoCacheServer(server, newGoCache(g.blobs))
 	return server
 }
 

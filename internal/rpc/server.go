@@ -22,7 +22,7 @@ const streamWorkers = 32
 // A Policy grants methods to roles. A key is a full method name,
 // "/quarry.v1.Scheduler/Submit", or a service, "/quarry.v1.Scheduler/", for those of its
 // methods that have no key of their own. The outer slashes are optional.
-// An admin has all that is granted to users.
+// The roles ci and admin have all that is granted to users.
 type Policy = map[string][]trust.Role
 
 // NewServer returns a server behind the gate, which denies whatever the policies do not grant. The options come after its own.
@@ -84,7 +84,7 @@ func (g grants) authorize(ctx context.Context, method string) error {
 		roles = g[path.Dir(method)]
 	}
 	caller := Caller(ctx)
-	if slices.Contains(roles, caller.Role) || caller.Role == trust.RoleAdmin && slices.Contains(roles, trust.RoleUser) {
+	if slices.Contains(roles, caller.Role) || caller.Role.IsUser() && slices.Contains(roles, trust.RoleUser) {
 		return nil
 	}
 	if slices.Contains(roles, trust.RoleAdmin) {

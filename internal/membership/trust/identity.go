@@ -24,6 +24,8 @@ const (
 	RoleBuilder   Role = "builder"
 	RoleGateway   Role = "gateway"
 	RoleUser      Role = "user"
+	// RoleCI is a user whose own Go builds others may rely on.
+	RoleCI Role = "ci"
 	// RoleAdmin is a user who may act for others.
 	RoleAdmin Role = "admin"
 	// RoleInvited is the holder of a token, who may only exchange it for a credential.
@@ -32,6 +34,12 @@ const (
 
 // IsNode reports whether the role is that of a cluster's process, not a person's.
 func (r Role) IsNode() bool { return r.Serves() || r == RoleBuilder || r == RoleGateway }
+
+// IsUser reports whether the role has all that is granted to users.
+func (r Role) IsUser() bool { return r == RoleUser || r == RoleCI || r == RoleAdmin }
+
+// SharesGoResults reports whether the role may write Go's shared build cache.
+func (r Role) SharesGoResults() bool { return r == RoleCI || r == RoleAdmin }
 
 // Serves reports whether nodes of this role accept connections from other nodes.
 func (r Role) Serves() bool { return r == RoleScheduler || r == RoleCache }
@@ -55,7 +63,7 @@ func (i Identity) Validate() error {
 		if !nodeName.MatchString(i.Name) {
 			return fmt.Errorf("%q cannot name a node: use 1 to 63 lower-case letters, digits and inner hyphens", i.Name)
 		}
-	case i.Role == RoleUser || i.Role == RoleAdmin:
+	case i.Role.IsUser():
 		if i.Name == "" || len(i.Name) > MaxUserName || !utf8.ValidString(i.Name) || strings.ContainsFunc(i.Name, unicode.IsControl) {
 			return fmt.Errorf("%q cannot name a user: use 1 to %d bytes of printable text", i.Name, MaxUserName)
 		}

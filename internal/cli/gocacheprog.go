@@ -1,0 +1,44 @@
+package cli
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"github.com/quarrylabs/quarry/internal/client"
+	"github.com/quarrylabs/quarry/internal/client/gocacheprog"
+	"github.com/quarrylabs/quarry/internal/safe"
+)
+
+func newGocacheprogCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "gocacheprog",
+		Short: "Let the go command share its build cache through the cluster",
+		Long: `Serve the go command as its build cache. The cluster needs a gateway.
+
+Every user reads the shared results. Only the roles ci and admin write them.`,
+		Example: `  GOCACHEPROG='quarry gocacheprog' go test -trimpath ./...`,
+		Args:    exactly(),
+		RunE: func(command *cobra.Command, _ []string) error {
+			caches, err := os.UserCacheDir()
+			if err != nil {
+				return usageErrorf("%w", err)
+			}
+			warn := func(err error) {
+				if command.Context().Err() == nil {
+					command.PrintErrln("quarry: Go goes on without the shared cache:", safe.Text(err.Error()))
+				}
+			}
+			err = withClient(func(farm *client.Client) error {
+				dir := filepath.Join(caches, "quarry", "go-1")
+				return gocacheprog.Serve(command.Context(), farm, dir, command.InOrStdin(), command.OutOrStdout(), warn)
+			})
+			if errors.Is(err, gocacheprog.ErrProtocol) {
+				return usageErrorf("%w", err)
+			}
+			return err
+		},
+	}
+}
