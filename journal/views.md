@@ -48,7 +48,7 @@ Two errors do not pass through a read. If the connection is aborted, the kernel 
 
 ## Fetching ahead
 
-A step starts only once the builder holds all of its files, and they stay until it ends. So only damage makes a read wait, and one that waits a second voids the run. It took three tries to get there.
+A step starts only once the builder holds all of its files, and they stay until it ends. So only damage makes a read wait, and one that waits a second voids the run. It took three tries to get there. Generators have since got [habits](habits.md) again.
 
 | design | what went wrong |
 | --- | --- |

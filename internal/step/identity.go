@@ -43,7 +43,7 @@ type Task struct {
 	SetAside int64
 	// Guessed says that the run gives its memory up to any other. The lease sets it.
 	Guessed bool
-	// Sample has the text of a recipe that a step like this has written, or nothing. The lease sets it.
+	// Sample has what a generator like this has written and read, or nothing. The lease sets it.
 	Sample []content.Mount
 	// Usual is how long the same step has run in earlier commits, or 0. The lease sets it.
 	Usual time.Duration

@@ -80,8 +80,11 @@ func New(dir string, store content.Store, budget int64) (*Cache, error) {
 // Close follows the release of every Hold, and removes the packs.
 func (c *Cache) Close() { c.evict(-1) }
 
-// Fits reports whether so many blobs, of so many bytes together, would leave half of the budget to others.
-func (c *Cache) Fits(count, bytes int64) bool { return max(bytes, count*leastWeight) <= c.budget/2 }
+// Weight is about what so many blobs, of so many bytes together, take of a budget.
+func Weight(count, bytes int64) int64 { return max(bytes, count*leastWeight) }
+
+// Fits reports whether such blobs would leave half of the budget to others.
+func (c *Cache) Fits(count, bytes int64) bool { return Weight(count, bytes) <= c.budget/2 }
 
 // Keep makes a small blob that no store holds readable for good.
 func (c *Cache) Keep(data []byte) content.Ref {

@@ -34,7 +34,7 @@ type Attempt struct {
 	Started                time.Time
 	Timing                 Timing
 	InputFiles, InputBytes int64
-	Sample                 []content.Mount // one or none: see warmup.go
+	Sample                 []content.Mount // see warmup.go
 
 	executor  *Executor
 	hooks     Hooks
@@ -43,7 +43,7 @@ type Attempt struct {
 	leaveLine func() // may be nil
 	root      root
 	result    *outputs.Result
-	sample    *content.Blob
+	sample    []*content.Blob
 	workspace *workspace // nil for an ordinary step
 	action    *action    // nil for the step of a recipe
 	adopting  sync.WaitGroup
@@ -123,7 +123,7 @@ func (a *Attempt) run(ctx context.Context, task *step.Task, output *log) error {
 	}
 	a.Timing.Stage = a.lap()
 
-	if len(task.Sample) > 0 {
+	if len(task.Sample) > 0 && task.Sample[0].Path != habitName {
 		warming, stop := context.WithCancel(ctx)
 		defer stop()
 		go e.warmUp(warming, task.Sample[0], inputs.Root)
@@ -153,7 +153,7 @@ func (a *Attempt) run(ctx context.Context, task *step.Task, output *log) error {
 	} else if !a.cleared() {
 		return errSuspect
 	}
-	if a.addLog(output); len(task.Sample) == 0 {
+	if a.addLog(output); len(task.Sample) == 0 && isGenerator(command) {
 		a.offerSample()
 	}
 	a.result.LargestRecipe = outputs.RecipeFile{}
@@ -272,6 +272,9 @@ func (a *Attempt) prepare(ctx context.Context, task *step.Task, command *step.Co
 	request := staging.Request{
 		Inputs: inputs.Root, Parents: parents,
 		Overlay: a.workspace != nil, Raised: a.way.raised, OnDisk: a.way.onDisk,
+	}
+	if !a.way.stalled {
+		request.Habit = a.executor.habitIn(ctx, task.Sample)
 	}
 	a.root.furnish(&request, a.executor.views != nil)
 	a.stage, err = a.executor.stager.Stage(ctx, request)

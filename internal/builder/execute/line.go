@@ -35,8 +35,11 @@ func machineIsBusy() bool {
 }
 
 func isBriefGenerator(task *step.Task, command *step.Command, inputs *trees.Tree) bool {
-	return task.Usual > 0 && task.Usual < briefRun && inputs.Weight > largeEntries &&
-		slices.ContainsFunc(command.Outputs, func(o step.Output) bool { return o.Recipe })
+	return task.Usual > 0 && task.Usual < briefRun && inputs.Weight > largeEntries && isGenerator(command)
+}
+
+func isGenerator(command *step.Command) bool {
+	return slices.ContainsFunc(command.Outputs, func(o step.Output) bool { return o.Recipe })
 }
 
 type line struct{ places, head *semaphore.Weighted }

@@ -3,10 +3,12 @@ package execute
 import (
 	"context"
 	"path"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/quarrylabs/quarry/internal/builder/trees"
+	"github.com/quarrylabs/quarry/internal/builder/views"
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/memo"
 	"github.com/quarrylabs/quarry/internal/recipe/seal"
@@ -21,6 +23,9 @@ const (
 	// sampleInterval keeps a storm of generators that have no sample yet from storing one each.
 	sampleInterval = time.Minute
 	knownSamples   = 1024
+	// A sample may end with the generator's views.Habit, under a name that no recipe has.
+	habitName      = "/habit"
+	mostHabitBytes = 16 << 20
 )
 
 type samples struct {
@@ -56,15 +61,37 @@ func (e *Executor) warmUp(ctx context.Context, sample content.Mount, inputs *tre
 	})
 }
 
-// offerSample sets a.Sample, if the step wrote a large recipe.
+// habitIn returns the habit in a sample. A failure costs only time.
+func (e *Executor) habitIn(ctx context.Context, sample []content.Mount) views.Habit {
+	for _, file := range sample {
+		if file.Path == habitName && file.Node.Size > 0 && file.Node.Size <= mostHabitBytes {
+			if paths, err := e.blobs.Read(ctx, file.Node.Ref); err == nil {
+				return views.Habit(paths)
+			}
+		}
+	}
+	return ""
+}
+
+// offerSample sets a.Sample, if the generator wrote a large recipe or read little of a large tree.
 func (a *Attempt) offerSample() {
 	s, largest := a.executor.samples, a.result.LargestRecipe
-	if !isSampleSize(int64(len(largest.Text))) || !s.mayOffer() {
+	isLarge := isSampleSize(int64(len(largest.Text)))
+	if !isLarge && !views.MayHaveHabit(a.stage.Lower) || !s.mayOffer() {
 		return
 	}
-	a.sample = content.BytesBlob(largest.Text)
-	a.Sample = []content.Mount{{Path: largest.Path, Node: content.File(a.sample.Ref, false)}}
-	s.known.Add(a.sample.Digest, true)
+	add := func(name string, data []byte) {
+		blob := content.BytesBlob(data)
+		a.sample = append(a.sample, blob)
+		a.Sample = append(a.Sample, content.Mount{Path: name, Node: content.File(blob.Ref, false)})
+		s.known.Add(blob.Digest, true)
+	}
+	if isLarge {
+		add(largest.Path, largest.Text)
+	}
+	if habit := a.stage.Habit(); habit != "" {
+		add(habitName, []byte(habit))
+	}
 }
 
 func (s *samples) mayOffer() bool {
@@ -79,10 +106,10 @@ func (s *samples) mayOffer() bool {
 
 // StoreSample uploads the Sample, if there is one. No build waits for that, and a failure costs only time.
 func (a *Attempt) StoreSample(ctx context.Context) {
-	if a.sample != nil {
+	for _, blob := range slices.Backward(a.sample) { // the small one first
 		bundle := &content.Bundle{Bulk: true}
-		bundle.Add(a.sample)
-		_, _ = a.executor.config.Store.Upload(ctx, bundle, []content.Ref{a.sample.Ref})
+		bundle.Add(blob)
+		_, _ = a.executor.config.Store.Upload(ctx, bundle, []content.Ref{blob.Ref})
 	}
 }
 

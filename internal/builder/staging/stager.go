@@ -50,7 +50,8 @@ type Stager struct {
 // A Request describes the files of one run.
 type Request struct {
 	Inputs  *trees.Tree
-	Parents []string // directories to make, each after its own parent
+	Parents []string    // directories to make, each after its own parent
+	Habit   views.Habit // of steps like this, if it is known
 
 	Root *trees.Tree // nil, which needs a builder without FUSE, is the machine's own system
 	Host views.Host  // has those of Root's files that the cache does not
@@ -106,7 +107,7 @@ func (s *Stager) Stage(ctx context.Context, r Request) (*Stage, error) {
 func (s *Stager) fill(st *Stage, r Request) (err error) {
 	if r.Root != nil {
 		serve := func() (*views.View, error) { return s.Views.Root(st.ctx, r.Root, r.Host) }
-		if st.root, err = st.show(r.Root, s.roots, serve); err != nil {
+		if st.root, err = st.show(r.Root, "", s.roots, serve); err != nil {
 			return err
 		}
 	}
@@ -114,7 +115,7 @@ func (s *Stager) fill(st *Stage, r Request) (err error) {
 	large := r.Inputs.Weight > mostCopiedEntries || r.Inputs.Bytes > mostCopiedBytes
 	if !s.NoOverlay && (large || r.Overlay && r.Inputs.Weight > 0) {
 		serve := func() (*views.View, error) { return s.Views.Inputs(st.ctx, r.Inputs) }
-		if st.lower, err = st.show(r.Inputs, s.inputs, serve); err != nil {
+		if st.lower, err = st.show(r.Inputs, r.Habit, s.inputs, serve); err != nil {
 			return err
 		}
 		st.Lower, copies = r.Inputs, cmp.Or(r.Raised, trees.Empty)
@@ -148,7 +149,9 @@ func (s *Stager) fill(st *Stage, r Request) (err error) {
 }
 
 // show takes a tree from the shelf, if there is one.
-func (st *Stage) show(tree *trees.Tree, from *shelf, serve func() (*views.View, error)) (sandbox.Dir, error) {
+func (st *Stage) show(
+	tree *trees.Tree, habit views.Habit, from *shelf, serve func() (*views.View, error),
+) (sandbox.Dir, error) {
 	if from != nil {
 		dir, release, err := from.open(st.ctx, tree)
 		if err == nil {
@@ -161,7 +164,17 @@ func (st *Stage) show(tree *trees.Tree, from *shelf, serve func() (*views.View, 
 		return sandbox.Dir{}, err
 	}
 	st.views, st.releases = append(st.views, view), append(st.releases, view.Release)
-	return sandbox.Dir{Name: view.Name()}, view.Await()
+	return sandbox.Dir{Name: view.Name()}, view.Await(habit)
+}
+
+// Habit returns what the run has read of its inputs, if that is little.
+func (st *Stage) Habit() views.Habit {
+	for _, view := range st.views {
+		if view.Name() == st.lower.Name {
+			return view.Habit()
+		}
+	}
+	return ""
 }
 
 // Prefetch fetches the inputs' files, so that staging inputs like them is quick, unless that would push out more than
@@ -188,7 +201,7 @@ func (st *Stage) Run(box *sandbox.Sandbox, spec sandbox.Spec) (sandbox.Exit, err
 	}
 	exit, err := box.Run(st.ctx, spec)
 	for _, view := range st.views {
-		if view.Err() != nil {
+		if view.Settle() != nil {
 			return sandbox.Exit{}, cmp.Or(context.Cause(st.ctx), view.Err())
 		}
 	}

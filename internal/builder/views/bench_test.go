@@ -24,7 +24,7 @@ func BenchmarkOneEditInAMillionFiles(b *testing.B) {
 	tree := f.sources(1000, 1000, 0, "")
 	v, err := f.Inputs(b.Context(), tree)
 	must(b, err)
-	must(b, v.Await())
+	must(b, v.Await(""))
 	f.shell("find " + v.Name() + " -name none")
 	for i := 0; b.Loop(); i++ {
 		v.Release()
@@ -42,7 +42,7 @@ func BenchmarkOneEditInAMillionFiles(b *testing.B) {
 		b.StartTimer()
 		v, err = f.Inputs(b.Context(), tree)
 		must(b, err)
-		must(b, v.Await())
+		must(b, v.Await(""))
 		f.expect(v, "0/0")
 	}
 }
@@ -56,7 +56,7 @@ func BenchmarkReading800Of40000NewFiles(b *testing.B) {
 		b.StartTimer()
 		v, err := f.Inputs(b.Context(), tree)
 		must(b, err)
-		must(b, v.Await())
+		must(b, v.Await(""))
 		f.shell("cd " + v.Name() + " && seq -f %g/0 0 799 | xargs cat >/dev/null")
 		v.Release()
 	}

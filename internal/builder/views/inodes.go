@@ -27,6 +27,7 @@ type inode struct {
 	id       uint64
 	owner    Owner
 	lookups  uint64
+	wasRead  bool
 
 	// Directories only.
 	tree     *trees.Tree

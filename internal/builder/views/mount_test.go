@@ -22,7 +22,6 @@ import (
 // As in a builder, another process has the mount, in namespaces of its own. It looks at the files for the tests.
 func TestMain(m *testing.M) {
 	if len(os.Args) != 3 || os.Args[1] != "mount" {
-		longestWait = time.Hour // tests hold reads for as long as they like
 		os.Exit(m.Run())
 	}
 	const socket = 3
@@ -183,6 +182,7 @@ func mount(t testing.TB, wrap func(content.Store) content.Store) *fixture {
 	t.Cleanup(func() { _ = f.looker.Close() })
 	f.Server, err = Serve(os.NewFile(uintptr(fds[0]), "fuse"), cache, Owner{}, Owner{})
 	must(t, err)
+	f.longestWait = time.Hour // tests hold reads for as long as they like
 	return f
 }
 

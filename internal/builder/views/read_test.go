@@ -103,7 +103,7 @@ func TestAnInodeNumberOutlastsTheKernelsMemory(t *testing.T) {
 func TestRotIsFetchedAgain(t *testing.T) {
 	f := mount(t, nil)
 	v := f.inputs(files{"a": "text"})
-	must(t, v.Await())
+	must(t, v.Await(""))
 	f.rot()
 	f.expect(v, "a")
 }
@@ -112,8 +112,8 @@ func TestAFailedReadVoidsOnlyTheRunsThatCouldHaveMadeIt(t *testing.T) {
 	f := mount(t, nil)
 	all := files{"a": "rots", "far/b": "lost"}
 	reader, twin, other := f.inputs(all), f.inputs(files{"a": "rots"}), f.inputs(files{"b": "rots", "a": "sound"})
-	must(t, twin.Await())
-	must(t, reader.Await())
+	must(t, twin.Await(""))
+	must(t, reader.Await(""))
 	f.rot()
 	f.store.Delete(content.Sum([]byte("rots")))
 	if got := f.shell("cat " + reader.Name() + "/a 2>/dev/null || echo passed over"); got != "passed over" {
@@ -137,7 +137,7 @@ func TestAllMissingFilesAreNamedAtOnce(t *testing.T) {
 	f.store.Delete(content.Sum([]byte("two")))
 	v, err := f.Inputs(t.Context(), tree)
 	must(t, err)
-	err = v.Await()
+	err = v.Await("")
 	if missing, ok := errors.AsType[*content.MissingError](err); !ok || len(missing.Refs) != 2 {
 		t.Error(err)
 	}

@@ -17,6 +17,7 @@ import (
 	"log/slog"
 	"os"
 	"sync"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -38,6 +39,7 @@ type Server struct {
 	step, system Owner
 
 	mostListedInFull int64 // entries of a view: see listing.go
+	longestWait      time.Duration
 
 	mu        sync.Mutex
 	inodes    map[uint64]*inode // all that the kernel knows
@@ -56,7 +58,7 @@ func Serve(device *os.File, cache *blobs.Cache, step, system Owner) (*Server, er
 		return nil, errors.Join(err, device.Close())
 	}
 	s := &Server{
-		cache: cache, device: device, step: step, system: system, mostListedInFull: mostCounted,
+		cache: cache, device: device, step: step, system: system, mostListedInFull: mostCounted, longestWait: longestWait,
 		inodes: map[uint64]*inode{}, files: map[identity]*inode{}, lastID: fuse.FUSE_ROOT_ID,
 		tops: map[string]*top{}, fetchings: map[*inode]int{},
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"strconv"
+	"sync"
 
 	"github.com/quarrylabs/quarry/internal/builder/blobs"
 	"github.com/quarrylabs/quarry/internal/builder/trees"
@@ -43,6 +44,9 @@ type View struct {
 	cancel context.CancelFunc
 	void   context.Context // ends, with the reason, once its run is void
 	fail   context.CancelCauseFunc
+
+	surprises    chan struct{} // see habit.go
+	fetchingRest sync.WaitGroup
 }
 
 // Inputs shows a tree that belongs to the step's user. It waits for no file: see Await.
@@ -119,19 +123,12 @@ func isNear(a, b *trees.Tree) bool { return 2*a.Sketch.Agreement(b.Sketch) > len
 
 func (s *Server) newView(ctx context.Context, t *top, host Host) *View {
 	v := &View{server: s, top: t, tree: t.tree, host: host, hold: s.cache.Hold()}
+	v.surprises = make(chan struct{}, mostSurprises)
 	v.void, v.fail = context.WithCancelCause(context.Background())
 	v.ctx, v.cancel = context.WithCancel(ctx)
 	t.holders++
 	s.views = append(slices.Clip(s.views), v)
 	return v
-}
-
-// Await fetches all of the view's files, and keeps them until Release. Only damage then makes a read wait.
-func (v *View) Await() error {
-	if v.host != nil {
-		return nil
-	}
-	return v.hold.FetchTree(v.ctx, v.tree)
 }
 
 // Name returns the view's directory in the mount.
@@ -165,5 +162,6 @@ func (v *View) Release() {
 	}
 	s.mu.Unlock()
 	v.cancel()
+	v.fetchingRest.Wait()
 	v.hold.Release()
 }

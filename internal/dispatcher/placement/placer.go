@@ -205,7 +205,9 @@ func (p *Placer) Finish(s *Step, b *Builder, r Run, outcome Outcome) {
 	if r.builder == nil {
 		s.heldBy(b)
 	}
-	p.measure(b, r.missing, outcome.Staging)
+	if p.Sample(s) == nil { // with one, the builder may have fetched only a part
+		p.measure(b, r.missing, outcome.Staging)
+	}
 	for _, output := range outcome.Outputs {
 		if output.Size >= largeFile {
 			p.part(output.Digest).heldBy(b)

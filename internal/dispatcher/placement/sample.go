@@ -9,7 +9,7 @@ import (
 // sampleLife is how long a sample is taken to resemble what its generator writes. Then a builder offers another.
 const sampleLife = time.Hour
 
-// A sample is the text of a recipe that a generator has written. Sealing it prepares a builder for the next.
+// A sample is what a generator has written and read. It prepares a builder for the next run.
 type sample struct {
 	file    []content.Mount
 	expires time.Duration
@@ -25,7 +25,7 @@ func (p *Placer) Sample(s *Step) []content.Mount {
 
 // Offer takes what a run of s offers as a sample. The first stays, since every builder would fetch a new one.
 func (p *Placer) Offer(s *Step, file []content.Mount) {
-	if len(file) == 1 && p.Sample(s) == nil {
+	if len(file) > 0 && p.Sample(s) == nil {
 		s.lineage.sample = &sample{file, p.now + sampleLife}
 	}
 }

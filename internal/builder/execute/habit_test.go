@@ -1,0 +1,89 @@
+package execute
+
+import (
+	"errors"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/quarrylabs/quarry/internal/content"
+)
+
+// A habitual generator reads the file that "which" names, and passes over any failure.
+type habitual struct {
+	*rig
+	sample []content.Mount
+	runs   int
+}
+
+func unread() string { return strings.Repeat("x", 32<<20) }
+
+// newHabitual returns a builder that has seen nothing, with the sample of another.
+func newHabitual(t *testing.T, m mode, store content.Store) *habitual {
+	first := &habitual{rig: m.newRig(t, 1<<30)}
+	if first.views == nil {
+		t.Skip("it takes /dev/fuse")
+	}
+	attempt, err := first.generate("usual")
+	if err != nil || len(attempt.Sample) != 1 {
+		t.Fatalf("got the sample %v, and %v", attempt.Sample, err)
+	}
+	attempt.StoreSample(t.Context())
+	h := &habitual{rig: m.openRig(t, Config{CacheBytes: 1 << 30, Store: store}), sample: attempt.Sample}
+	h.blobs.Keep(first.bytes(attempt.Sample[0].Node.Ref))
+	return h
+}
+
+func (h *habitual) generate(which string, lost ...string) (*Attempt, error) {
+	command := shell(`echo '{"steps":{}}' >recipe; cat $(cat which) >out || echo no >out`, "out")
+	command.Outputs = append(command.Outputs, command.Outputs[0])
+	command.Outputs[1].Name, command.Outputs[1].Path, command.Outputs[1].Recipe = "recipe", "recipe", true
+	tree := files{"which": which, "usual": "as ever", "other": "news", "unread": unread()}
+	task := h.taskOf(command, h.mounts(tree))
+	for _, data := range lost {
+		h.store.Delete(content.Sum([]byte(data)))
+	}
+	task.Sample, h.runs = h.sample, 0
+	attempt, err := h.Run(h.Context(), task, Hooks{Starting: func() { h.runs++ }})
+	attempt.Release()
+	return attempt, err
+}
+
+func (h *habitual) expect(which, want string, lost ...string) {
+	h.Helper()
+	attempt, err := h.generate(which, lost...)
+	if err != nil {
+		h.Fatal(err)
+	} else if got := string(h.bytes(attempt.Outputs[0].Ref)); got != want {
+		h.Errorf("got %q, want %q", got, want)
+	}
+}
+
+func TestAGeneratorWaitsOnlyForWhatItReads(t *testing.T) {
+	inEachMode(t, func(t *testing.T, m mode) {
+		h := newHabitual(t, m, nil)
+		if h.expect("usual", "as ever", unread(), "news"); h.runs != 1 {
+			t.Error("runs:", h.runs)
+		}
+		if _, err := h.generate("other", unread(), "news"); !errors.As(err, new(*content.MissingError)) {
+			t.Errorf("it passed over a lost file, and got %v", err)
+		}
+		h.expect("other", "news", unread())
+	})
+}
+
+func TestAGeneratorThatLeavesItsHabitWhileTheCacheStallsRunsAgain(t *testing.T) {
+	opened := make(chan struct{})
+	h := newHabitual(t, mode(*chosenMode), heldStore{opened: opened})
+	h.blobs.Keep([]byte("other"))
+	h.blobs.Keep([]byte("as ever"))
+	go func() { // only a second run asks for the large file, which a heldStore does not hold back
+		for large := content.RefOf([]byte(unread())); t.Context().Err() == nil && !h.blobs.Peek(large, nil, 0); {
+			time.Sleep(10 * time.Millisecond)
+		}
+		close(opened)
+	}()
+	if h.expect("other", "news"); h.runs != 2 {
+		t.Error("runs:", h.runs)
+	}
+}

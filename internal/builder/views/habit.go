@@ -1,0 +1,89 @@
+package views
+
+// A generator lists a large tree and opens little of it, much the same in each commit. Given that habit, its run waits
+// only for those files. Any other is fetched when it is read, as a damaged one is (read.go). So a wrong habit costs
+// time, and never a result. See journal/habits.md.
+
+import (
+	"strings"
+
+	"github.com/quarrylabs/quarry/internal/builder/blobs"
+	"github.com/quarrylabs/quarry/internal/builder/priority"
+	"github.com/quarrylabs/quarry/internal/builder/trees"
+	"github.com/quarrylabs/quarry/internal/content"
+)
+
+// A Habit is the paths of the files that a step has read, each followed by a zero byte.
+type Habit string
+
+const (
+	// A habit is worth having if the tree weighs leastSpared, and habitShare times as much as the files in it.
+	leastSpared, habitShare = 32 << 20, 4
+	// After mostSurprises reads that had to wait, the rest of the tree is fetched beside the step.
+	mostSurprises = 64
+)
+
+// MayHaveHabit reports whether a tree is large enough for one.
+func MayHaveHabit(tree *trees.Tree) bool { return blobs.Weight(tree.Files, tree.Bytes) >= leastSpared }
+
+// Habit returns those of the view's files that any step has read while the kernel knew them, or none if they are many.
+func (v *View) Habit() Habit {
+	if !MayHaveHabit(v.tree) {
+		return ""
+	}
+	var read []identity
+	v.server.mu.Lock()
+	for id, in := range v.server.files {
+		if in.wasRead {
+			read = append(read, id)
+		}
+	}
+	v.server.mu.Unlock()
+	var habit strings.Builder
+	var files, bytes int64
+	for _, id := range read {
+		if id.isIn(v.tree, v.top.isRoot) {
+			habit.WriteString(id.path + "\x00")
+			files, bytes = files+1, bytes+id.node.Size
+		}
+	}
+	if blobs.Weight(files, bytes) > blobs.Weight(v.tree.Files, v.tree.Bytes)/habitShare {
+		return ""
+	}
+	return Habit(habit.String())
+}
+
+// Await fetches the files of a habit, and keeps them until Release. Without one that suits the tree it does so for
+// all, and only damage then makes a read wait.
+func (v *View) Await(habit Habit) error {
+	if v.host != nil {
+		return nil
+	}
+	var refs []content.Ref
+	for path := range strings.SplitSeq(string(habit), "\x00") {
+		if node := v.tree.Find(path); node.Kind == content.KindFile {
+			refs = append(refs, node.Ref)
+		}
+	}
+	if 2*len(refs) <= strings.Count(string(habit), "\x00") {
+		return v.hold.FetchTree(v.ctx, v.tree)
+	}
+	v.fetchingRest.Go(func() {
+		for range mostSurprises {
+			select {
+			case <-v.surprises:
+			case <-v.ctx.Done():
+				return
+			}
+		}
+		_ = v.hold.FetchTree(priority.With(v.ctx, priority.Background), v.tree) // a read meets the error itself
+	})
+	return v.hold.Fetch(v.ctx, refs)
+}
+
+func (v *View) noteSurprise() {
+	select {
+	case v.surprises <- struct{}{}:
+	default:
+	}
+}
