@@ -57,8 +57,11 @@ func runHardDay(ctx context.Context, b *benchmark) error {
 	if err := h.gate(ctx); err != nil {
 		return err
 	}
+	if b.farm.startedIn == 0 {
+		err = b.gateKnownSlow(ctx)
+	}
 	m.describeHardDay(engineers, ci, len(peaks))
-	return m.judgeHardDay(ctx, engineers, h)
+	return errors.Join(err, m.judgeHardDay(ctx, engineers, h))
 }
 
 // survivingSlots is how many slots are left when one zone of three is lost.

@@ -79,7 +79,10 @@ func (h *hardships) prepare(ctx context.Context, length time.Duration, peaks []t
 			h.taken, h.replacements = append(h.taken, node), append(h.replacements, replacement)
 		}
 	}
-	return h.slowDown(ctx, slow)
+	if err := h.slowDown(ctx, slow); err != nil {
+		return err
+	}
+	return h.gateSlow(ctx, slow.Name)
 }
 
 // losses are the times at which running steps are lost.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"net"
 	"os"
 	"strconv"
@@ -15,7 +14,6 @@ import (
 
 	"github.com/quarrylabs/quarry/internal/fakerepo"
 	"github.com/quarrylabs/quarry/internal/fakerepo/oracle"
-	"github.com/quarrylabs/quarry/internal/fakerepo/plan"
 	"github.com/quarrylabs/quarry/internal/fakerepo/runner"
 )
 
@@ -88,34 +86,6 @@ func TestAKeptCheckoutServesOnlyItsOwnCommit(t *testing.T) {
 }
 
 // TestASlowBuilderIsSlow fails if the sandbox stops passing on what marks such a builder.
-func TestASlowBuilderIsSlow(t *testing.T) {
-	t.Setenv("QUARRY_CONFIG", "")
-	b := &benchmark{out: io.Discard, options: options{parent: t.TempDir(), builders: 1, slots: 1, timeout: time.Hour}}
-	err := b.run(t.Context(), workload{run: func(ctx context.Context, b *benchmark) error {
-		l := b.newListing()
-		l.checkout = b.dir
-		_, unbuilt := b.program(ctx, "", "tools/faketool")
-		builder, err := b.farm.victim(ctx, "builder")
-		if err := errors.Join(unbuilt, err); err != nil {
-			return err
-		}
-		step := copyStep(0, "./faketool")
-		step.Run = []string{"./in0", plan.ToolWord, "compile", "300ms", "out=64"}
-		steps := map[string]listedStep{"s": step}
-		if err := errors.Join(b.slowDown(ctx, builder), l.writeRecipe(steps, "s^out")); err != nil {
-			return err
-		}
-		build, err := b.build(ctx, b.newClient(), l.recipe())
-		if took := build.End.Sub(build.Start); took < 3*time.Second {
-			t.Errorf("a step of 0.3 s took only %v", took)
-		}
-		return err
-	}})
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 // TestSeveralDrivers has two drivers share a workload. Each checks all the builds, and the count of executions.
 func TestSeveralDrivers(t *testing.T) {
 	b := &benchmark{dir: t.TempDir(), options: options{builders: 2, slots: 4, timeout: time.Minute}}

@@ -28,6 +28,13 @@ func runStraggler(ctx context.Context, b *benchmark) error {
 	if err := b.slowDown(ctx, slow); err != nil {
 		return err
 	}
+	if err := b.gateSlow(ctx, slow.Name); err != nil {
+		return err
+	}
+	probes, _, err := b.farm.executions(ctx)
+	if err != nil {
+		return err
+	}
 	b.disturbed = true // by backups
 	slowed, err := m.playDay(ctx, history[b.builds:])
 	if err != nil {
@@ -37,7 +44,7 @@ func runStraggler(ctx context.Context, b *benchmark) error {
 	if err != nil {
 		return err
 	}
-	b.printf("  the slow builder started %d steps\n", executions[slow.Name])
+	b.printf("  the slow builder started %d steps\n", executions[slow.Name]-probes[slow.Name])
 	with, without := addedWaits(slowed).percentile(99), addedWaits(sound).percentile(99)
 	b.printf("straggler: added p99 %.3f s ÷ %.3f s = %.2f\n", with, without, with/without)
 	return nil
