@@ -39,3 +39,5 @@ So it finds a slow builder sooner, and backs its steps up under loads where the 
 - A new leader never learnt that an adopted step's process had begun, so such a step had no vote and no backup. Builders now say so on each new stream.
 - A restarted builder is the emptiest, and got the steps too short to have had a stake. A step of 60 ms costs its build 0.5 s there. Those have a stake now, and a process that has never been on time counts as four times the risk.
   `load straggler` restarts its builder to slow it, so it gains from this. A builder that turns slow while it runs does not.
+- Odds of one in 32 suit a small pool. Among 1,000 builders, the first four to be punctual after a cold build each got 24 steps of one edit, to start on one core. The odds are now one in the pool's size, and none gets more than four.
+  Counting 8 ms of a core for each start made that two, but split steps that share headers, and was not kept.

@@ -84,10 +84,12 @@ type overrun struct {
 	lost    time.Duration
 }
 
-// measureOverruns comes once a second.
-func measureOverruns(p *pool) {
+// survey sums up a pool's members. It comes once a second.
+func survey(p *pool) {
 	var worst [2]overrun
+	p.Work.untried = 0
 	for _, b := range p.Members {
+		p.Work.untried += count(b.Work.punctual == 0)
 		b.Work.overrun -= b.Work.overrun / overrunFading
 		switch own := (overrun{b, b.Work.overrun}); {
 		case b.Straggling():
@@ -143,7 +145,7 @@ func (wd *watchdog) watchRuns(everySecond bool) {
 		}
 	}
 	for i := 0; everySecond && i < len(wd.Fleet.Staffed); i++ {
-		measureOverruns(wd.Fleet.Staffed[i])
+		survey(wd.Fleet.Staffed[i])
 	}
 	for _, a := range long {
 		if t := a.task; t != nil && !t.backedUp && !t.rerun && len(t.attempts) == 1 && wd.isOverdue(a) {

@@ -419,3 +419,24 @@ func TestHeavyStepsThatAreReadyTogetherShareCoresAtMostInPairs(t *testing.T) {
 		}
 	}
 }
+
+// After a cold build, few builders have had a run with likes, by which to show their speed.
+func TestStepsDoNotCrowdTheFirstFewBuildersThatWerePunctual(t *testing.T) {
+	f := newFarm(t)
+	for i := range 1000 {
+		f.addBuilder(strconv.Itoa(i), 32)
+	}
+	f.submit("cold", "u", series("s", 100)...)
+	f.finish(2*time.Second, f.builders...)
+	f.pass(time.Second)
+	steps := edited("edit", series("s", 100))
+	f.submit("edit", "u", steps[:4]...)
+	f.finish(2*time.Second, f.builders...)
+	f.Want("edit", steps[4:])
+	f.flush()
+	for _, b := range f.builders {
+		if len(b.running) > 4 {
+			t.Errorf("%s starts %d steps at once on its one core", b.name, len(b.running))
+		}
+	}
+}

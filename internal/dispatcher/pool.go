@@ -33,6 +33,7 @@ type poolWork struct {
 	parked           []*task              // oldest first
 	delays           delays               // since it last had none parked
 	proven           []*placement.Builder // the latest to end a run on time: see risk.go
+	untried          int                  // members that have yet to
 	overruns         [2]overrun           // the largest of its members', but for stragglers
 	reserving        []*builder
 	lastTries        []*task    // all that have a builder to themselves, and some that had

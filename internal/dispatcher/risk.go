@@ -12,8 +12,8 @@ import (
 // steps that can. It is one more term of placement's estimate, so it holds back no step, and adds no run.
 // See journal/stragglers.md.
 const (
-	// slowOdds are against a builder being slow, while it has shown nothing to a build; newOdds while its process has
-	// shown nothing at all.
+	// slowOdds are against a builder being slow, while it has shown nothing to a build. In a large pool they are those
+	// against its being the one. newOdds hold while its process has shown nothing at all, and most others have.
 	slowOdds, newOdds = 32, 8
 	// A slow builder is taken to be slowFactor times slower. Steps shorter than leastStaked lose little even so.
 	slowFactor  = 10
@@ -51,11 +51,11 @@ func (tm *term) weighRisk(options *placement.Options, p *pool, stake, since time
 		switch b := tm.Fleet.Named(candidate.Name); {
 		case b.Straggling():
 			return 0
-		case b.Work.punctual == 0 && len(options.Proven) > 0:
+		case b.Work.punctual == 0 && 2*p.Work.untried < len(p.Members):
 			return stake / newOdds
 		case isProven(b, since) && 2*b.Used < b.Slots:
 			return 0
 		}
-		return stake / slowOdds
+		return stake / time.Duration(max(slowOdds, len(p.Members)))
 	}
 }
