@@ -72,9 +72,9 @@ The other alarms were the judges' own.
 - The watcher took a shell's child for a second run, when it read the parent just before an `exec`.
 - Niceness starved no builder, since the kernel shared processors among sessions first. No backup was drawn until the session's niceness was set too.
 
-## Two excuses that are too wide
+## Two excuses that were too wide
 
-A second reading found these in `tools/chaos`. Neither is tightened yet.
+A second reading found these in `tools/chaos`.
 
-- `audit/endings.go` excuses any `limit_exceeded` after 20 notices, summed over all builders. The rule is 20 hand-backs of one step, and one `spot` fault gives 24 notices to four builders for 6 of those. The simulator has the exact rule.
-- In `faults/bounds.go`, `aside` never ends. So an upgrade passes even if a builder is still on another image once all nodes are upgraded.
+- Any `limit_exceeded` was excused after 20 notices, summed over all builders. The rule is 20 hand-backs of one step, and one `spot` fault gave 24 notices to four builders for 6 of those. Builders that leave together now count once, and the message must name that limit.
+- A builder on another image counted as well for ever after an upgrade began. It now does only until every node is upgraded.

@@ -57,7 +57,7 @@ func (v *Verdict) ending(h *history, b *build) {
 		}
 	case failure.Name == "step_failed" && b.job.Shape == workload.Coin: // see reports
 		v.Failed++
-	case failure.Name == "limit_exceeded" && h.notices(b.submitted, b.end.End) >= 20,
+	case blamesHandBacks(failure) && h.notices(b.submitted, b.end.End) >= 20,
 		failure.Name == "builder_lost" && h.mostDeaths(b.submitted, b.end.End) >= 5,
 		h.longOutage(shortOf[failure.Name], b.submitted, b.end.End):
 		v.Failed++
@@ -112,7 +112,11 @@ func (h *history) maySupersede(b *build) bool {
 	return false
 }
 
-// notices counts the builders that were told to leave during a span.
+func blamesHandBacks(f record.Failure) bool {
+	return f.Name == "limit_exceeded" && strings.Contains(f.Message, "builders in turn left")
+}
+
+// notices counts how often builders were told to leave during a span. Each time, a step is handed back at most once.
 func (h *history) notices(from, to time.Time) (count int) {
 	for _, e := range h.events {
 		if e.Op == record.OpFault && e.End.After(from) && e.Start.Before(to) {

@@ -96,6 +96,20 @@ func TestRulesOnPinsAndStoredContent(t *testing.T) {
 	)
 }
 
+func TestOnlyTwentyNoticesExcuseTheLimitOfHandBacks(t *testing.T) {
+	const blamed = "failed with {Name:limit_exceeded"
+	expectCaught(t, Clocks{}, func() events {
+		build := built("one", workload.Job{}, "limit_exceeded")
+		build.Stdout = strings.Replace(build.Stdout, "7 failed", "20 builders in turn left", 1)
+		notices := record.Event{Op: record.OpFault, Args: slices.Repeat([]string{record.Notice}, 20)}
+		return events{during(5, 9, build), during(6, 8, notices)}
+	},
+		forgery{blamed, edit(0, func(e *record.Event) { e.Stdout = built("one", *e.Job, "limit_exceeded").Stdout })},
+		forgery{blamed, edit(1, func(e *record.Event) { e.Args = e.Args[1:] })},
+		forgery{blamed, edit(1, func(e *record.Event) { *e = during(1, 4, *e) })},
+	)
+}
+
 func TestRulesOnSuperseding(t *testing.T) {
 	expectCaught(t, Clocks{}, func() events {
 		job := workload.Job{User: "ada", Group: "main"}

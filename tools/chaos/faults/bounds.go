@@ -116,7 +116,7 @@ func (b *bounds) look(but ...*Node) (whole bool, e record.Event, err error) {
 		}
 		// In an upgrade, builders of the smaller pool are as well as they can be.
 		shown := status.Node(n.Name)
-		aside := b.cluster.next != "" && strings.Contains(shown.Problem, "system image")
+		aside := b.cluster.upgrading() && strings.Contains(shown.Problem, "system image")
 		if !shown.Up || !shown.Synced && !aside {
 			whole = false
 		} else if !b.busy[n] && e.Start.Sub(b.lost[n]) > record.StatusAge {

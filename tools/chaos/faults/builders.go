@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"os/exec"
+	"slices"
 	"syscall"
 	"time"
 
@@ -32,9 +33,11 @@ func (s *strike) terminate(nodes ...*Node) (err error) {
 		n.signal(syscall.SIGTERM)
 	}
 	s.hold(50, 2000)
+	if slices.ContainsFunc(nodes, func(n *Node) bool { return n.Role == builder }) {
+		s.note(record.Notice)
+	}
 	for _, n := range nodes {
 		if n.Role == builder {
-			s.note(record.Notice)
 			n.signal(syscall.SIGTERM)
 		}
 	}

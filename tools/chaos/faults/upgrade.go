@@ -30,7 +30,6 @@ func (s *strike) switchRelease() error {
 // finishUpgrade goes as the manual does, and demands that the cluster then takes its nodes' protocol.
 func (s *strike) finishUpgrade() error {
 	c := s.cluster
-	c.program = c.next
 	for _, n := range shuffled(s.rng, c.Nodes) {
 		if n.Argv[0] == c.next {
 			continue
@@ -44,6 +43,7 @@ func (s *strike) finishUpgrade() error {
 			return err
 		}
 	}
+	c.program = c.next
 	for began := time.Now(); ; time.Sleep(time.Second) {
 		whole, e, err := s.look()
 		status := record.Answer[record.Status](e)

@@ -48,7 +48,7 @@ const (
 
 // Words among the Args of a fault, by which the judge goes.
 const (
-	Notice   = "sigterm" // once for each builder that was told to leave
+	Notice   = "sigterm" // once for all builders that were told to leave together
 	Starving = "starve"  // then come the builders
 	Upgrade  = "upgrade" // the last nodes went on to the next release
 )
