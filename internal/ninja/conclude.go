@@ -51,7 +51,7 @@ func (b *build) conclude(ctx context.Context, t *task, a *attempt, f verdict.Fac
 	})
 	if len(suspect) > 0 || len(differing) > 0 && a.result != nil && verdict.Of(willing) == verdict.Stale &&
 		(f.Doubt < verdict.Changed || f.Trial == verdict.Impossible) {
-		if err := b.findNoisy(ctx, t, a); err != nil {
+		if err := cmp.Or(b.findNoisy(ctx, t, a), b.findOverwritten(ctx, t, a, differing)); err != nil {
 			return false, err
 		}
 		if i := slices.IndexFunc(suspect, func(w *state.Write) bool { return !a.noisy[w.File] }); i >= 0 {

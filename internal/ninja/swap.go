@@ -2,6 +2,7 @@ package ninja
 
 // This file has the only way in which Quarry changes a file that ninja would leave alone: an exchange that keeps the
 // old one. It needs no recovery, since an edge that has only some of its new files is in doubt like any other.
+// Ninja's log gets their time first, and so vouches for them until a record does.
 
 import (
 	"cmp"
@@ -34,7 +35,7 @@ const edited = "it has been edited"
 var dyndepWord, dyndepEscape = regexp.MustCompile(`(\$.|[^\s:|$])+`), regexp.MustCompile(`\$(.)`)
 
 // hindrance says why a task's files may not be swapped, or is "".
-func (b *build) hindrance(t *task, differing []*state.Write) string {
+func (b *build) hindrance(t *task, a *attempt, differing []*state.Write) string {
 	for _, w := range differing {
 		id, why := w.File, ""
 		switch stat := b.files.Stat(id); {
@@ -49,12 +50,33 @@ func (b *build) hindrance(t *task, differing []*state.Write) string {
 		default:
 			// Its directory gets a new time too.
 			why = cmp.Or(b.harmAfter(id), b.harmAfter(b.files.Parent(id)))
+			for _, output := range b.outdatedBy(t, a, id) {
+				why = cmp.Or(why, b.harmAfter(output))
+			}
 		}
 		if why != "" {
 			return "Quarry cannot replace " + b.files.Path(id) + ": " + why
 		}
 	}
 	return ""
+}
+
+// outdatedBy returns the outputs that must get a later time if a file is swapped, since that is a depfile which names
+// a newer input. With their old times, the edge would be due.
+func (b *build) outdatedBy(t *task, a *attempt, id disk.ID) (outputs []disk.ID) {
+	if t.Depfile() == "" || t.Restat() || id != b.locate(t.Depfile()) {
+		return nil
+	}
+	var newest int64
+	for _, name := range readDepfile(a.staged[id]).Inputs {
+		newest = max(newest, b.timeOf(b.inputNamed(name)))
+	}
+	for _, name := range t.outputNames() {
+		if b.statOf(name).Modified < newest {
+			outputs = append(outputs, b.locate(name))
+		}
+	}
+	return outputs
 }
 
 // harmAfter says how a new file could make an edge run that is neither harmless nor due anyway, or is "". It follows
@@ -143,16 +165,27 @@ func (b *build) swap(t *task, a *attempt, differing []*state.Write) error {
 		return err
 	}
 	b.atRisk = nil
+	now := time.Unix(0, disk.CoarseNow())
+	if err := b.logs.Renew(now, t.outputNames()...); err != nil {
+		return err
+	}
+	var outdated []disk.ID
 	for _, w := range differing { // each directory before its files
-		if err := b.exchange(w, a.staged[w.File], kept); err != nil {
+		outdated = append(outdated, b.outdatedBy(t, a, w.File)...)
+		if err := b.exchange(w, a.staged[w.File], kept, now); err != nil {
 			return fmt.Errorf("replace %s, a stale file of %s: %w", b.files.Path(w.File), t.name, err)
 		}
 	}
 	b.files.Rescan()
+	for _, id := range outdated {
+		if err := b.touch(id, now.UnixNano()); err != nil {
+			return err
+		}
+	}
 	b.explain(t, "is replaced")
 	b.noteOnce("stale files have been replaced, and the old ones are kept in " + b.runner.Path(replacedDir))
 	b.log(t, before, local.Run{Deps: a.run.Deps}, true)
-	return nil
+	return b.logs.Renew(now, t.outputNames()...) // also if only undeclared files are new
 }
 
 // keepCopies keeps a file outside the build directory under its whole path.
@@ -182,7 +215,7 @@ func (b *build) swapOutEdits(t *task) error {
 		return err
 	}
 	for _, id := range edits {
-		if err := b.exchange(&state.Write{File: id}, "", kept); err != nil {
+		if err := b.exchange(&state.Write{File: id}, "", kept, time.Time{}); err != nil {
 			return fmt.Errorf("keep %s, an edited file of %s: %w", b.files.Path(id), t.name, err)
 		}
 		b.report.Note(b.files.Path(id) + " had been edited, and is kept in " + kept)
@@ -210,7 +243,7 @@ func (b *build) newKeepingDir(t *task) (string, error) {
 }
 
 // exchange moves the new file to where the old one is to be kept, and then has the two trade places in one call.
-func (b *build) exchange(w *state.Write, staged, keeping string) error {
+func (b *build) exchange(w *state.Write, staged, keeping string, now time.Time) error {
 	name := b.files.Path(w.File)
 	kept, old, made := keeping+name[len(b.runner.Dir):], disk.StatOf(name), disk.StatOf(staged)
 	if !made.Exists() && !old.Exists() { // it has gone with its directory
@@ -233,7 +266,6 @@ func (b *build) exchange(w *state.Write, staged, keeping string) error {
 			return err
 		}
 	case made.IsRegular() && !w.Dated:
-		now := time.Unix(0, disk.CoarseNow())
 		if err := os.Chtimes(staged, now, now); err != nil {
 			return err
 		}

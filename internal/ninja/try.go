@@ -31,7 +31,8 @@ type attempt struct {
 	met doubt
 
 	// noisy has the files that came out otherwise in a second try, if there was one.
-	noisy map[disk.ID]bool
+	noisy       map[disk.ID]bool
+	overwritten bool // see findOverwritten
 
 	seen   *local.Observation // nil on the cluster
 	result *view.Result       // nil there too, and if the view stopped it
@@ -294,10 +295,10 @@ func (b *build) judge(t *task, a *attempt, f *verdict.Facts) (differing []*state
 	}
 	if len(differing) == 0 || clean {
 		f.Trial, why = verdict.Equal, ""
-	} else if why == "" && b.mayBeChangedLater(t, differing) {
+	} else if why == "" && b.mayBeChangedLater(t, a, differing) {
 		why = "it needs " + b.files.Path(differing[0].File) + " as it was before an edge changed it"
 	} else if why == "" {
-		why = b.hindrance(t, differing)
+		why = b.hindrance(t, a, differing)
 		f.Trial, f.Swappable = verdict.Different, why == ""
 	}
 	return differing, why
@@ -305,12 +306,34 @@ func (b *build) judge(t *task, a *attempt, f *verdict.Facts) (differing []*state
 
 // mayBeChangedLater reports whether only undeclared files differ, which t is not known to make otherwise than before,
 // and a script after t has run and left no record.
-func (b *build) mayBeChangedLater(t *task, differing []*state.Write) bool {
+func (b *build) mayBeChangedLater(t *task, a *attempt, differing []*state.Write) bool {
 	return !slices.ContainsFunc(differing, func(w *state.Write) bool {
 		last := t.record.Write(w.File)
 		return t.declares(w.File) || !b.files.Stat(w.File).Exists() || b.isUnedited(t, w.File) ||
 			last != nil && last.Before == disk.Absent && last.After != w.After
-	}) && slices.ContainsFunc(b.tasks, func(m *task) bool { return b.ranUnseen(m) && b.dependsOn(m, t) })
+	}) && (a.overwritten || slices.ContainsFunc(b.tasks, func(m *task) bool {
+		return b.ranUnseen(m) && b.dependsOn(m, t)
+	}))
+}
+
+// findOverwritten tries the scripts after t that a kill has cut short, and so left due. One may have changed the files
+// that differ. That does no harm if it writes them afresh.
+func (b *build) findOverwritten(ctx context.Context, t *task, a *attempt, differing []*state.Write) error {
+	for _, m := range b.tasks {
+		if !b.logs.Has(m.name) || !b.logs.Started(m.name).IsZero() || m.Phony || b.isPlain(m) || !b.dependsOn(m, t) {
+			continue
+		}
+		tried, err := b.try(ctx, m)
+		if err != nil {
+			return err
+		}
+		a.overwritten = a.overwritten || tried.isWhole() && !slices.ContainsFunc(differing, func(w *state.Write) bool {
+			seen := tried.seenAt(b.files.Path(w.File))
+			return !seen.Replaced || seen.Consulted
+		})
+		tried.close()
+	}
+	return nil
 }
 
 // wasOvertaken reports whether something that an attempt read or missed in the project has changed since.

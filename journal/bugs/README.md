@@ -91,8 +91,8 @@ Those that are still open are the [known issues](../../docs/known-issues.md). De
 | [A file that the generator writes only once stays](cached-configuration.md) | It is listed as unverified. |
 | [Old bytecode is used](old-bytecode.md) | It is listed as unverified. |
 | [A swapped dyndep file makes a script run](swapped-dyndep-file.md) | A swap that could change a dyndep file fails by name. |
-| [Open: a kill just after a swap can make the next build fail needlessly](killed-after-a-swap.md) | By the old record, the new file looks edited. |
-| [Open: a swapped depfile leaves its edge due](swapped-depfile.md) | It names a header that is newer than the object. |
+| [A kill just after a swap made the next build fail needlessly](killed-after-a-swap.md) | By the old record, the new file looked edited. |
+| [A swapped depfile left its edge due](swapped-depfile.md) | It named a header that was newer than the object. |
 | [What 2,000 more seeds found](two-thousand-seeds.md) | An edited archive was lost, and `cp -n` stayed stale. |
 | [A source that the generator does not list changed, and nothing was said](unlisted-generator-sources.md) | Its try's looks were thrown away. A cached value has no fix. |
 | [A marker that came just after the generator had run was missed](unlisted-marker.md) | The generated files' bytes tell it from an edit. |

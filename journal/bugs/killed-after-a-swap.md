@@ -1,11 +1,24 @@
-# Open: a kill just after a swap can make the next build fail needlessly
+# A kill just after a swap made the next build fail needlessly
 
-**How it shows.** In seed 1117 of the differential test, a script appends to an undeclared file. Quarry swaps in the right file, and is killed before it saves the record. The next build fails with `stale`, and names the edge and the file, although all files are right. Nothing is lost.
+**How it showed.** Quarry swapped in a right file, and was killed before it saved the record. By the old record the new file looked edited, so the next build failed with `stale`. Nothing was lost.
+Mostly a try gives the same bytes and ends the doubt. It does not for a file that a script appends to (seed 1117), an object with LTO (320243) or a precompiled header (330087).
 
-In seeds 320151 and 320243, a build also fails needlessly after a kill: for a file that two scripts write, and for an object with LTO, whose bytes no second try gives. Neither can be told from an edit.
+| option | why not |
+| --- | --- |
+| Save the record before the swap | After a kill between the two, the old file looks edited. |
+| Save both signatures | A log of intent, and a write of the whole state for each swap. |
+| After any kill, swap also edited files, and keep them | It moves a real edit, which rule 5 forbids. |
+| **Write the swap's time to ninja's log first** | Chosen. |
 
-**Cause.** By the old record the new file looks edited. So the try does not go without it, and would append to it again.
+That log already vouches for the files of a run that left no record, as ninja's own do. So a killed swap is now the same case as a turn of ninja's: one more line is appended, and nothing is recovered.
+Each file of a swap gets the logged time, so an edit after the kill is still an edit.
 
-**Cure, not tried.** Save the new signatures beside the old ones before each swap. That is a log of intent, which the [rules](../ninja-rules.md) have done without. Until then, remove the file and build with `--redo`. With `--redo` alone the edge appends again, and is listed as unverified.
+The price: if the kill falls between that line and the exchange, a changed source counts as a slight doubt, as after ninja's run. The edge is still tried and swapped. If by then it cannot be tried, it is unverified and not stale.
 
-**Tests.** `rules/killed_between_a_swap_and_its_record`, `rules/killed_after_a_second_writer` and `rules/killed_after_the_swap_of_a_varying_output` are marked.
+## A second writer
+
+In seed 320151, two scripts write one undeclared file, and the kill came while the second ran. Rule 7 already covered a later script that had run and left no record. One that had only begun was missed, since its time in the log is 0. 
+To count every such script was too wide, as `rules/killed_while_an_edge_adds_to_a_shared_file` showed: one that appends leaves a wrong file, and must still be refused. So before a refusal that script is tried, and counts only if it writes the file afresh.
+
+**Tests.** `rules/killed_between_a_swap_and_its_record`, `rules/killed_after_the_swap_of_a_varying_output` and `rules/killed_after_a_second_writer`. The last two stood for a kill by putting back the old log too. No kill leaves that, since the log is written first, so they now keep or add that line.
+`TestAKillAtAnyPoint` kills for real, and its script now appends. It also passed once with an object with LTO, which took too long to keep.

@@ -1,7 +1,9 @@
-# Open: a swapped depfile leaves its edge due
+# A swapped depfile left its edge due
 
-**How it shows.** In seed 320546 of the differential test, a new header hides another, and the object comes out equal. Quarry swaps only the depfile, which now names a header that is newer than the object. The next build, Quarry's or ninja's, finds the edge due, and with it those after it. All files are right throughout.
+**How it showed.** In seed 320546 of the differential test, a new header hides another, and the object comes out equal. Quarry swapped only the depfile, which named a header that was newer than the object. The next build, Quarry's or ninja's, found the edge due, and with it those after it.
 
-**Cures, not taken.** To date the object anew makes the later edges due at once, which ninja would skip. To count it as differing makes rule 5 refuse wherever a script follows, although no byte is stale. One more build is the smaller harm.
+**Wrong guess.** That one more build was the smaller harm. That build could run a script which ninja would have skipped, and rule 5 is there to prevent just this.
 
-**Test.** `rules/swapped_depfile_names_a_newer_header` is marked.
+**Cure.** Such outputs get the swap's time, and rule 5 asks about the edges after them. Where a script follows, the build fails with `stale`, as for any other swap. An edge with `deps` or `restat` is not concerned.
+
+**Test.** `rules/swapped_depfile_names_a_newer_header`.

@@ -174,6 +174,17 @@ func (l *Logs) Forget(outputs ...string) error {
 	return l.append(CommandsFile, lines)
 }
 
+// Renew moves the outputs' last run forward to the given time. That is on the disk when it returns.
+func (l *Logs) Renew(to time.Time, outputs ...string) error {
+	for _, output := range outputs {
+		if entry := l.commands.entries[output]; entry.hash != 0 {
+			l.commands.set(output, max(entry.mtime, timestamp(to)), entry.hash)
+			l.recorded = append(l.recorded, output)
+		}
+	}
+	return l.Checkpoint()
+}
+
 func (l *Logs) append(name string, data []byte) error {
 	file, err := os.OpenFile(filepath.Join(l.dir, name), os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o666)
 	if err != nil {

@@ -128,7 +128,7 @@ func survivesAKill(u user, root string, n int) bool {
 		p.source("unlisted", value+"\n")
 		p.source("listed", value+"\n")
 		p.source("main.c", "#include <stdio.h>\nint main(void) { printf(\"%d\",\n#include \"value.h\"\n); }\n")
-		p.edge("value.h", "", "sort $s/unlisted >$out && mkdir -p gen && sort $s/unlisted >gen/side")
+		p.edge("value.h", "", "sort $s/unlisted >$out && mkdir -p gen && sort $s/unlisted >>gen/side")
 		p.edge("main.o", "$s/main.c | value.h", "gcc -I. -MD -MF $out.d -c $in -o $out",
 			"depfile = $out.d", "deps = gcc")
 		p.edge("app", "main.o", "gcc $in -o $out")
