@@ -4,6 +4,19 @@
 //
 // It has no I/O or clock of its own. A Build drives a graph.Graph through a World, with the help of
 // packages load, reuse and retain. Package query drives one for questions about a build.
+//
+// Every build walks its whole graph, so a hit must be cheap. A sealed recipe is cut into pages of
+// about 64 steps, and neighbouring commits share nearly all their pages. Each scheduler keeps pages
+// in a memo cache, with the entry that each step last led to. The walk goes first to the steps that
+// have changed, to generators, and in a rebuild to the longest steps, which then run while the rest
+// is walked.
+//
+// A build wants every step that is no hit, even if hundreds of other builds need it too. That gives
+// it its fair share, and keeps the step going when the others are cancelled.
+//
+// A list of a build's steps is stored only if it depends on content that was gone, when it is first
+// asked for. The one outcome that cannot be derived again is a rerun that differs, which the ledger
+// notes in the build's record.
 package evaluator
 
 import (

@@ -1,6 +1,12 @@
 // Package leader is all that a leader decides during one term: which builds it admits, which scheduler
 // evaluates each, who hears of what, and what a client may be told. It has no I/O, clock or goroutine:
 // package scheduler gives it real ones, and the simulator its own.
+//
+// Leases and wants are not in the ledger, so a new leader asks for them. It hands out nothing until
+// the builders are back, and stops nothing until every build has stated its wants. Only the last
+// leader's own builds are evaluated anew, so a leader keeps few while other schedulers have time
+// for the rest. Each shard may fill only its part of the leader's memory with wants, and keeps the
+// rest until there is room.
 package leader
 
 import (
