@@ -1,0 +1,29 @@
+# Day on 1,000 builders
+
+**The problem.** The small Day met its target on a calm machine. But its packaging step is small, its builders are few and always warm, and its rebuilds end before the next begins. [Three questions](hard-day.md#the-questions-for-1000-builders) needed separate machines.
+The plan was to ask them only once the idle build and the storms met their targets. They did not, and we asked anyway, since the main figure would otherwise have stayed unknown. We should have asked much sooner.
+
+**The farm.** Twenty builders of 32 slots share each of 50 virtual machines of 8 cores, each pinned to one core, with 870 MiB of cache. There are 3 schedulers of 8 cores, 24 cache nodes of 4 in three zones, and 8 client machines.
+Traffic goes through tunnels on the machines' own cores, and a round trip takes 2 ms.
+
+    load day --seed 11 --time-scale 1 --source-scale 1 --output-scale 1 --compressible --checkouts 36
+
+## The first run, at 2564edc8
+
+The 896 builds with at most 1,000 new steps added **5.7 s at the median, and 25.7 s at the 99th percentile**. The run also missed a gate: without any fault, 49 steps got a backup. So it has no figure, only findings.
+
+| finding | evidence |
+| --- | --- |
+| Builds end in herds. | 906 of 1,000 inherited an open rebuild. Dozens then get their last program at one instant, and each packs its own 330 MB. The other 94 added 0.8 and 2.6 s. |
+| Packaging was most of the wait. | Alone it runs for 2.03 s. Here it mostly waited up to 4 s to start, and ran for up to 9. Several on one builder ran for 25. |
+| The client added 0.5 to 0.6 s. | It spent 1.2 s of CPU on a checkout of 300 MB. |
+| Configure lost up to 1 s in about a quarter of the sampled builds. | Probably on cold builders. |
+| Writing fetched blobs was a quarter of the builders' CPU. | That is more than hashing and decompressing together. |
+| `quarry timeline` was blind. | It had lost the timings of 134 of 144 builds. |
+
+Builders' machines were about 70% busy, as were the caches', and disks were no limit.
+
+**What went wrong in the running.** One machine's 20 builders had another system image, for a reason that we did not find, so 980 did the work. The script waited 400 s for them.
+And `load` printed nothing in the minute after the last build, so the figures come from its CSV, and its verdict on the outputs was never seen.
+
+**The question for the next run.** With those mended, is the p99 under 1 s, and if not, in which phase is the rest?
