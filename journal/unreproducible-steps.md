@@ -15,7 +15,7 @@ Running steps go on meanwhile. `steps` goes by the same place, and so lists what
 
 The entry itself says that its step is unreproducible. So checks, audits and the ledger need no command, and a new leader needs no memory, to know that another result is no conflict.
 
-A lapse changes what everyone gets, so it takes proof. Other reruns may presume a loss while nodes are silent; this waits, and fails with `cache_unavailable` if they stay so.
+A lapse changes what everyone gets, so it takes proof. Other reruns may presume a loss while nodes are silent; this waits. If they stay so, it fails with `cache_unavailable`, unless they are one failure domain and the others have [only restarted](bugs/lapse-beside-a-restart.md).
 
 One thing was missed at first. A workspace step's observations age out with its outputs, so the next build found no match, and ran. That brought the observations back, and with them the match to the lost entry, which cost one more run.
 A new entry is now filed after any that may lapse.

@@ -92,7 +92,7 @@ func askInBatches(ctx context.Context, c *Client, q question[int64], how scrutin
 			a := answer[int64]{values: response.GetSizes(), incarnation: response.GetIncarnation(), period: content.Period(response.GetPeriod())}
 			a.zone, a.replies = response.GetZone(), make([]quorum.Reply, len(a.values))
 			for i, size := range a.values {
-				a.replies[i] = c.replyOf(size >= 0, response.GetIntact())
+				a.replies[i] = c.replyOf(size >= 0, response)
 				if size == chunk.Unread && how.unread != nil && i < len(f.Blobs) {
 					how.unread(f.node.name, batches[index][f.Blobs[i]].Digest)
 				}

@@ -119,7 +119,10 @@ func (c *Client) readFromNodes(
 			a := answer[[]byte]{values: response.GetChunks()}
 			for i, data := range a.values[:min(len(a.values), len(asked))] {
 				a.values[i] = how.check(asked[i], index, data)
-				a.replies = append(a.replies, c.replyOf(len(a.values[i]) > 0, response.GetIntact() && len(data) == 0))
+				a.replies = append(a.replies, c.replyOf(len(data) > 0, response))
+				if len(data) > 0 && len(a.values[i]) == 0 { // its bytes are wrong
+					a.replies[i] = quorum.Unsure
+				}
 			}
 			return a, err
 		},

@@ -362,16 +362,15 @@ func (r *round[T]) explain() error {
 	return errors.Join(causes...)
 }
 
+// A standing is what a node says of itself in an answer.
+type standing interface {
+	GetIntact() bool
+	GetUnharmed() bool
+}
+
 // replyOf turns a node's word on one blob into a Reply.
-func (c *Client) replyOf(has, intact bool) quorum.Reply {
-	switch {
-	case has:
-		return quorum.Yes
-	case intact && !c.partial:
-		return quorum.No
-	default:
-		return quorum.Unsure
-	}
+func (c *Client) replyOf(has bool, s standing) quorum.Reply {
+	return quorum.ReplyOf(has, s.GetIntact() && !c.partial, s.GetUnharmed() && !c.partial)
 }
 
 // pick returns the elements of all at the given indexes.

@@ -73,6 +73,9 @@ type Presumption struct {
 
 	Made atomic.Bool // some call has done so
 	Wide atomic.Bool // and passed over several nodes
+	// Weak says that a durable blob could be on the silent nodes alone: they are in several failure domains, or another
+	// node's disk shows a sign of loss. Without it, only a disk that was rolled back unseen makes the presumption wrong.
+	Weak atomic.Bool
 }
 
 // Note records that a call has presumed.

@@ -56,7 +56,8 @@ func (silentStore) Retain(ctx context.Context, _ []content.Ref) ([]content.Recei
 func TestAQuestionNamesACacheThatCannotStamp(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		looks := 0
-		store := impatientStore{silentStore{}, nil, nil, func() bool { looks++; return looks%2 == 0 || looks > 100 }}
+		unwritable := func() bool { looks++; return looks%2 == 0 || looks > 100 }
+		store := impatientStore{Store: silentStore{}, unwritable: unwritable}
 		if _, _, err := store.Retain(t.Context(), nil); !errors.Is(err, errNoStamps) || looks < 100 {
 			t.Fatalf("got %v after %d looks", err, looks)
 		}
@@ -66,7 +67,7 @@ func TestAQuestionNamesACacheThatCannotStamp(t *testing.T) {
 func TestAQuestionNamesADeadCache(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		looks := 0
-		store := impatientStore{silentStore{}, func() bool { looks++; return looks > 3 }, nil, nil}
+		store := impatientStore{Store: silentStore{}, allDead: func() bool { looks++; return looks > 3 }}
 		if err := store.Fetch(t.Context(), nil, nil); !errors.Is(err, errNoCache) || looks != 4 {
 			t.Fatalf("got %v after %d looks", err, looks)
 		}

@@ -19,7 +19,9 @@ func (s *scheduler) query(ctx context.Context, record *wire.Build, question func
 	}
 	defer s.queries.Release(1)
 	task := s.newTask()
-	task.Store = s.storeForQuestions()
+	store := s.storeForQuestions()
+	store.trustsRestarts = true
+	task.Store = store
 	_, err := contain(func() (struct{}, error) { return struct{}{}, s.shard.Query(ctx, task, record, question) })
 	return err
 }
@@ -56,31 +58,52 @@ type impatientStore struct {
 	allDead    func() bool
 	someDead   func() bool
 	unwritable func() bool
+	// trustsRestarts takes the word of nodes that have restarted unharmed, once the node that they cannot ask is dead.
+	trustsRestarts bool
 }
 
-func (s *scheduler) storeForQuestions() content.Store {
+func (s *scheduler) storeForQuestions() impatientStore {
 	allDead := func() bool { return s.caches.Dead() >= len(s.roster.Members().Caches) }
-	return impatientStore{s.store, allDead, func() bool { return s.caches.Dead() > 0 }, s.unwritable}
+	someDead := func() bool { return s.caches.Dead() > 0 }
+	return impatientStore{Store: s.store, allDead: allDead, someDead: someDead, unwritable: s.unwritable}
 }
 
 func (s impatientStore) Fetch(ctx context.Context, refs []content.Ref, receive func(content.Ref, []byte) error) error {
-	var unproved content.Presumption
-	presuming := content.WithPresumption(ctx, cmp.Or(content.PresumptionOf(ctx), &unproved))
-	fetch := func(ctx context.Context) error { return s.Store.Fetch(ctx, refs, receive) }
-	err := giveUpWhen(presuming, s.allDead, errNoCache, fetch)
-	if missing, some := errors.AsType[*content.MissingError](err); some && unproved.Made.Load() {
-		refs = missing.Refs
-		return giveUpWhen(ctx, s.someDead, errNoProof, fetch)
-	}
-	return err
+	return s.settle(ctx, func(ctx context.Context) error {
+		fetch := func(ctx context.Context) error { return s.Store.Fetch(ctx, refs, receive) }
+		err := giveUpWhen(ctx, s.allDead, errNoCache, fetch)
+		if missing, some := errors.AsType[*content.MissingError](err); some {
+			refs = missing.Refs
+		}
+		return err
+	})
 }
 
 func (s impatientStore) Retain(ctx context.Context, refs []content.Ref) (receipts []content.Receipt, missing []content.Ref, err error) {
-	err = whileWritable(ctx, s.unwritable, func(ctx context.Context) (err error) {
-		receipts, missing, err = s.Store.Retain(ctx, refs)
-		return err
+	err = s.settle(ctx, func(ctx context.Context) error {
+		return whileWritable(ctx, s.unwritable, func(ctx context.Context) error {
+			got, lacking, err := s.Store.Retain(ctx, refs)
+			if err == nil {
+				receipts, missing = got, lacking
+			}
+			return err
+		})
 	})
 	return receipts, missing, err
+}
+
+// settle lets a call presume. If it had to, it is repeated for proof, but not for longer than every node lives.
+func (s impatientStore) settle(ctx context.Context, call func(context.Context) error) error {
+	var unproved content.Presumption
+	presumed := call(content.WithPresumption(ctx, cmp.Or(content.PresumptionOf(ctx), &unproved)))
+	if !unproved.Made.Load() || presumed != nil && !isMissing(presumed) {
+		return presumed
+	}
+	err := giveUpWhen(ctx, s.someDead, errNoProof, call)
+	if s.trustsRestarts && errors.Is(err, errNoProof) && !unproved.Weak.Load() {
+		return presumed
+	}
+	return err
 }
 
 func whileWritable(ctx context.Context, unwritable func() bool, call func(context.Context) error) error {

@@ -280,6 +280,7 @@ type HasResponse struct {
 	Sizes         []int64                `protobuf:"zigzag64,1,rep,packed,name=sizes,proto3" json:"sizes,omitempty"`     // -1: not here. -2, only without `receipt` and `stamps`: here, but it cannot be read for now
 	Incarnation   uint64                 `protobuf:"fixed64,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"` // only with `receipt`
 	Intact        bool                   `protobuf:"varint,3,opt,name=intact,proto3" json:"intact,omitempty"`            // the node has made good whatever its disk may have lost, so its no can be relied on
+	Unharmed      bool                   `protobuf:"varint,4,opt,name=unharmed,proto3" json:"unharmed,omitempty"`        // if not: it was before it restarted, and its disk shows no sign of having lost these blobs since
 	Period        uint32                 `protobuf:"varint,20,opt,name=period,proto3" json:"period,omitempty"`           // only with `receipt`: the blobs that are here have been stamped with it
 	Zone          string                 `protobuf:"bytes,120,opt,name=zone,proto3" json:"zone,omitempty"`               // only with `receipt`: as in WriteResponse
 	unknownFields protoimpl.UnknownFields
@@ -333,6 +334,13 @@ func (x *HasResponse) GetIncarnation() uint64 {
 func (x *HasResponse) GetIntact() bool {
 	if x != nil {
 		return x.Intact
+	}
+	return false
+}
+
+func (x *HasResponse) GetUnharmed() bool {
+	if x != nil {
+		return x.Unharmed
 	}
 	return false
 }
@@ -429,9 +437,10 @@ func (x *ReadRequest) GetReferred() bool {
 
 type ReadResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Chunks        [][]byte               `protobuf:"bytes,1,rep,name=chunks,proto3" json:"chunks,omitempty"`  // empty: not here
-	Intact        bool                   `protobuf:"varint,2,opt,name=intact,proto3" json:"intact,omitempty"` // as in HasResponse
-	Refers        bool                   `protobuf:"varint,3,opt,name=refers,proto3" json:"refers,omitempty"` // in place of the chunk: see may_refer
+	Chunks        [][]byte               `protobuf:"bytes,1,rep,name=chunks,proto3" json:"chunks,omitempty"`      // empty: not here
+	Intact        bool                   `protobuf:"varint,2,opt,name=intact,proto3" json:"intact,omitempty"`     // as in HasResponse
+	Refers        bool                   `protobuf:"varint,3,opt,name=refers,proto3" json:"refers,omitempty"`     // in place of the chunk: see may_refer
+	Unharmed      bool                   `protobuf:"varint,4,opt,name=unharmed,proto3" json:"unharmed,omitempty"` // as in HasResponse
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -483,6 +492,13 @@ func (x *ReadResponse) GetIntact() bool {
 func (x *ReadResponse) GetRefers() bool {
 	if x != nil {
 		return x.Refers
+	}
+	return false
+}
+
+func (x *ReadResponse) GetUnharmed() bool {
+	if x != nil {
+		return x.Unharmed
 	}
 	return false
 }
@@ -1158,11 +1174,12 @@ const file_cache_proto_rawDesc = "" +
 	"\x06stamps\x18\x14 \x03(\rR\x06stamps\x12$\n" +
 	"\vowned_under\x18\x15 \x01(\x04H\x00R\n" +
 	"ownedUnder\x88\x01\x01B\x0e\n" +
-	"\f_owned_under\"\x89\x01\n" +
+	"\f_owned_under\"\xa5\x01\n" +
 	"\vHasResponse\x12\x14\n" +
 	"\x05sizes\x18\x01 \x03(\x12R\x05sizes\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x16\n" +
-	"\x06intact\x18\x03 \x01(\bR\x06intact\x12\x16\n" +
+	"\x06intact\x18\x03 \x01(\bR\x06intact\x12\x1a\n" +
+	"\bunharmed\x18\x04 \x01(\bR\bunharmed\x12\x16\n" +
 	"\x06period\x18\x14 \x01(\rR\x06period\x12\x12\n" +
 	"\x04zone\x18x \x01(\tR\x04zone\"\x8c\x01\n" +
 	"\vReadRequest\x12\x18\n" +
@@ -1170,11 +1187,12 @@ const file_cache_proto_rawDesc = "" +
 	"\x05sizes\x18\x02 \x03(\x03R\x05sizes\x12\x14\n" +
 	"\x05chunk\x18\x03 \x01(\x03R\x05chunk\x12\x1b\n" +
 	"\tmay_refer\x18\x04 \x01(\bR\bmayRefer\x12\x1a\n" +
-	"\breferred\x18\x05 \x01(\bR\breferred\"V\n" +
+	"\breferred\x18\x05 \x01(\bR\breferred\"r\n" +
 	"\fReadResponse\x12\x16\n" +
 	"\x06chunks\x18\x01 \x03(\fR\x06chunks\x12\x16\n" +
 	"\x06intact\x18\x02 \x01(\bR\x06intact\x12\x16\n" +
-	"\x06refers\x18\x03 \x01(\bR\x06refers\"\x9a\x01\n" +
+	"\x06refers\x18\x03 \x01(\bR\x06refers\x12\x1a\n" +
+	"\bunharmed\x18\x04 \x01(\bR\bunharmed\"\x9a\x01\n" +
 	"\fWriteRequest\x12\x18\n" +
 	"\adigests\x18\x01 \x01(\fR\adigests\x12\x14\n" +
 	"\x05blobs\x18\x02 \x03(\fR\x05blobs\x12\x14\n" +

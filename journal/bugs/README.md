@@ -129,7 +129,8 @@ Those that are still open are the [known issues](../../docs/known-issues.md). De
 | [A differing rerun beside a silent cache node was not flagged](unflagged-reruns.md) | After the wait, the step runs once more, and counts. |
 | [Three wrong endings around the cache](cache-endings.md) | A full cache, a collected log, and an upload that outlasts the retention time. |
 | [A build that was cut short listed outputs that it did not keep](listed-but-not-kept.md) | A line says what is gone, and what may not have been reached. |
-| [`steps` of a failed build waited for a dead cache node](listing-waits-for-proof.md) | Its stamping presumes, and then names no loss. |
+| [`steps` of a failed build waited for a dead cache node](listing-waits-for-proof.md) | It takes the word of nodes that have restarted unharmed. |
+| [An unreproducible step failed beside a dead and a restarted cache node](lapse-beside-a-restart.md) | A disk with no sign of loss counts as a plain restart. |
 | [A call for an object that the bucket always refuses never ended](endless-refusals.md) | Its repeats passed for progress. |
 | [One slow link made every cache node unsynced](slow-peer.md) | A slow peer is excused like one out of reach. |
 | [A pulse waited behind the upload that it was to watch](pulse-behind-a-queue.md) | It now goes first. |

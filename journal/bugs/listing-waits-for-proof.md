@@ -10,10 +10,14 @@ A build presumes a loss there. The listing had no presumption, and waited for pr
 
 **Rejected.** Naming presumed losses: the stored list would keep them for good. Presuming in the evaluation too: the list would be short, and [grow later](steps-grow-later.md).
 
-**If the evaluation itself needs such a blob**, as a directory that is selected from, no right list exists without the node. The client gave up after 60 s, just before the leader would, and blamed the leader.
-Now a question's fetch presumes while a node is dead, and turns a presumed miss into an error that says so. The dashboard shows that at once. A command asks again for 60 s, as it does when no cache node answers, and then names the cause.
+**If the evaluation itself needs such a blob**, as a directory that is selected from, the client gave up after 60 s, just before the leader would, and blamed the leader.
 
-The marked test demanded an end before those 60 s. That was wrong: it would fail a listing that a node's return in a few seconds lets succeed.
-`TestAListingThatNeedsADeadNodeSaysSo` demands the right blame instead, and an answer once the node is back.
+**A wrong turn.** The first answer was to name the dead node after those 60 s, to replace the marked test, and to state that as a limit. The reason given was that no right list exists without the node.
+But one dead node and a restart of the others are within the promise. The list was wrong only if one of those others had lost data, and nothing asked whether it had.
+
+**Second fix.** Nodes now say that they have [restarted unharmed](lapse-beside-a-restart.md). Once the silent node counts as dead, a listing takes their word, goes around the blob, and is stored like any such list.
+It does not wait 60 s first, as a lapse does, because being wrong costs only a short list of a build that did not succeed. Pins never take that word.
+`TestAListingThatNeedsADeadNodeDoesNotWaitItOut` is back, and now demands exit 0 and the same list after the node's return.
+If a disk is lost as well, the command names the dead node after 60 s: `TestAListingBesideADeadNodeAndALostDiskSaysSo`.
 
 **Limit.** Until the node is back, a directory that lacks only something below its top is listed without a warning.

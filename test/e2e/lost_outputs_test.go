@@ -80,11 +80,11 @@ func TestACancelledBuildListsTheSameOnceACollectedDirectoryIsBack(t *testing.T) 
 	}
 }
 
-// cancelledBesideADeadNode cancels a build whose gated hit was collected. Then it restarts two cache nodes beside a
-// dead one, so that they cannot rule out that it has what they lack.
+// cancelledBesideADeadNode cancels a build whose gated hit was collected. Then it restarts two cache nodes beside the
+// dead first one, so that they cannot rule out that it has what they lack.
 func cancelledBesideADeadNode(
 	t *testing.T, around func(*harness.Gate) recipe,
-) (w *harness.Workspace, id string, dead *harness.Node) {
+) (w *harness.Workspace, id string, caches []*harness.Node) {
 	t.Helper()
 	cluster := harness.Up(t, "--schedulers=1", "--caches=3", "--builders=1", "--retention=5s")
 	w, gate := cluster.Workspace(t), harness.NewGate(t)
@@ -101,18 +101,18 @@ func cancelledBesideADeadNode(
 	gate.AwaitArrival()
 	w.Quarry("cancel", id).Expect(t, 0)
 	gate.AwaitEmpty()
-	caches := cluster.Role("cache")
+	caches = cluster.Role("cache")
 	for _, node := range caches {
 		node.Kill(t)
 	}
 	caches[1].Restart(t)
 	caches[2].Restart(t)
-	return w, id, caches[0]
+	return w, id, caches
 }
 
 func TestAListingNeitherWaitsForADeadNodeNorCallsLostWhatThatMayHave(t *testing.T) {
 	t.Parallel()
-	w, id, dead := cancelledBesideADeadNode(t, func(gate *harness.Gate) recipe {
+	w, id, caches := cancelledBesideADeadNode(t, func(gate *harness.Gate) recipe {
 		return harness.Only(shell(gate.Then("echo a >out"), nil))
 	})
 	listing := w.JSON(0, "steps", id)
@@ -121,31 +121,49 @@ func TestAListingNeitherWaitsForADeadNodeNorCallsLostWhatThatMayHave(t *testing.
 	if len(lines) != 1 || len(lines[0].Outputs) != 1 || len(lines[0].LostOutputs) != 0 {
 		t.Fatalf("while a node is dead, it lists %+v", lines)
 	}
-	dead.Restart(t)
+	caches[0].Restart(t)
 	if lines = stepsOnceTheCacheAnswers(t, w, id); len(lines) != 1 || len(lines[0].LostOutputs) != 1 {
 		t.Errorf("once it is back, it lists %+v", lines)
 	}
 }
 
-func TestAListingThatNeedsADeadNodeSaysSo(t *testing.T) {
+func selectingFromAHit(gate *harness.Gate) recipe {
+	return recipe{
+		Steps: steps{
+			"hit": shell(gate.Then("mkdir out; echo a >out/a"), nil),
+			"use": shell("cat a a >out", inputs{"a": "hit^out/a"}),
+		},
+		Outputs: names{"out": "use^out"},
+	}
+}
+
+func TestAListingThatNeedsADeadNodeDoesNotWaitItOut(t *testing.T) {
+	t.Parallel()
+	w, id, caches := cancelledBesideADeadNode(t, selectingFromAHit)
+	first := harness.DecodeLines[harness.StepLine](t, w.JSON(0, "steps", id))
+	if len(first) != 1 || len(first[0].LostOutputs) != 1 {
+		t.Fatalf("while a node is dead, it lists %+v", first)
+	}
+	caches[0].Restart(t)
+	if later := stepsOnceTheCacheAnswers(t, w, id); !reflect.DeepEqual(first, later) {
+		t.Errorf("it listed %+v, and once the node is back %+v", first, later)
+	}
+}
+
+func TestAListingBesideADeadNodeAndALostDiskSaysSo(t *testing.T) {
 	if testing.Short() {
 		t.Skip("takes a minute")
 	}
 	t.Parallel()
-	w, id, dead := cancelledBesideADeadNode(t, func(gate *harness.Gate) recipe {
-		return recipe{
-			Steps: steps{
-				"hit": shell(gate.Then("mkdir out; echo a >out/a"), nil),
-				"use": shell("cat a a >out", inputs{"a": "hit^out/a"}),
-			},
-			Outputs: names{"out": "use^out"},
-		}
-	})
+	w, id, caches := cancelledBesideADeadNode(t, selectingFromAHit)
+	caches[1].Kill(t)
+	caches[1].Wipe(t)
+	caches[1].Restart(t)
 	listing := w.Quarry("steps", id)
 	if listing.Expect(t, 69); !strings.Contains(listing.Stderr, "only a cache node that is down") {
 		t.Errorf("it blames another: %s", listing.Stderr)
 	}
-	dead.Restart(t)
+	caches[0].Restart(t)
 	if listing = w.Quarry("steps", id); listing.Code == 69 {
 		t.Errorf("the node is back, and yet: %s", listing.Stderr)
 	}

@@ -55,3 +55,27 @@ func TestAnUnreproducibleStepGetsASuccessorOnceItsOutputIsGone(t *testing.T) {
 		t.Errorf("the message names no cure: %s", message)
 	}
 }
+
+func TestAnUnreproducibleStepRunsAgainBesideADeadNodeAndARestartedOne(t *testing.T) {
+	if testing.Short() {
+		t.Skip("takes a minute")
+	}
+	t.Parallel()
+	cluster := harness.Up(t, "--schedulers=1", "--caches=3", "--builders=1", "--retention=5s")
+	w, stamp := cluster.Workspace(t), shell("date +%s%N >out", nil)
+	stamp.Reproducible = new(false)
+	file := w.WriteRecipe("build.json", harness.Only(stamp))
+	first := w.Build(file)
+	awaitCollection(t, cluster)
+	cluster.Process().Terminate().Expect(t, 0)
+	cluster.Resume(t, "--retention=1h")
+	cluster.AwaitSynced(t)
+
+	caches := cluster.Role("cache")
+	caches[0].Kill(t)
+	caches[1].Kill(t)
+	caches[1].Restart(t)
+	if second := w.Build(file); second.Outputs["out"] == first.Outputs["out"] {
+		t.Errorf("it gave %+v again, which is gone", second.Outputs)
+	}
+}

@@ -55,6 +55,7 @@ type holding struct {
 	incarnation uint64
 	period      content.Period
 	intact      bool
+	unharmed    bool
 	zone        string
 }
 
@@ -96,7 +97,7 @@ func (n *cacheNode) boot(p *kernel.Process) {
 		state: repair.State{Inspected: true, Period: n.store.Period()},
 	}
 	l.members, l.lister = n.cluster.lists[0], repair.NewLister(n.store, n.Name)
-	l.state.Recall(n.store.Note())
+	l.state.Recall(n.store.Note(), n.machine.Identify(cacheDir))
 	l.state.Adopt(l.Monotonic(), repair.NewPlan(l.members, n.Name))
 	n.life = l
 }
@@ -114,6 +115,11 @@ func (l *cacheLife) probe(recorded uint64, firstStart bool, period, horizon cont
 	if recorded == l.incarnation && !l.state.Recorded {
 		l.state.Recorded, l.state.FirstStart = true, firstStart
 		l.startRepair()
+	}
+	if !l.state.Unharmed && l.intact() {
+		l.state.Unharmed = true
+		l.store.Remember(l.state.Note())
+		_, _ = l.store.Checkpoint() // a full disk goes without
 	}
 	if l.self.lost && l.synced() {
 		l.Notef("%s is synced", l.Name)
@@ -143,6 +149,7 @@ func (l *cacheLife) attest(told *wire.Attestation) func(func(*wire.Attestation))
 
 func (l *cacheLife) has(refs []content.Ref, receipt, marked bool) holding {
 	answer := holding{refused: receipt && !l.givesReceipts(), incarnation: l.incarnation, intact: l.intact()}
+	answer.unharmed = !answer.intact && l.state.Unharmed && !slices.ContainsFunc(digestsOf(refs), l.store.MayHaveLost)
 	if receipt {
 		answer.period, answer.zone = l.state.Period, l.state.Plan.Zone
 	}

@@ -51,6 +51,44 @@ func TestNoEntryLapsesWithoutProof(t *testing.T) {
 	})
 }
 
+func TestAnEntryLapsesBesideADeadNodeAndPlainRestarts(t *testing.T) {
+	playTests(t, func(c *cluster) {
+		recipe := c.workload.around(c.workload.stamping, source)
+		c.expect(c.order(recipe, false), succeeded)
+		c.awaitEmptyCaches()
+		for _, n := range c.caches {
+			n.losePower()
+		}
+		c.caches[1].start()
+		c.caches[2].start()
+		c.expect(c.order(recipe, false), succeeded)
+		c.demand(c.checker.tally[tallyLapses] == 1, "there were %d lapses", c.checker.tally[tallyLapses])
+	})
+}
+
+func TestNoEntryLapsesBesideADeadNodeAndALostDisk(t *testing.T) {
+	for _, how := range []loss{emptied, copied} {
+		t.Run(string(how), func(t *testing.T) {
+			playTests(t, func(c *cluster) {
+				recipe := c.workload.around(c.workload.stamping, source)
+				c.expect(c.order(recipe, false), succeeded)
+				c.awaitEmptyCaches()
+				c.checker.outage = true // two nodes are lost
+				c.caches[0].kill()
+				c.caches[1].backUp()
+				c.caches[1].lose(how)
+				for range 2 { // the sign must outlast a restart
+					c.caches[1].kill()
+					c.caches[1].start()
+					c.wait(time.Second)
+				}
+				c.expect(c.order(recipe, false), step.CacheUnavailable)
+				c.demand(c.checker.tally[tallyLapses] == 0, "the entry lapsed, though the dead node might have had its outputs")
+			})
+		})
+	}
+}
+
 func TestAPinKeepsItsBuildAndNoOther(t *testing.T) {
 	playTests(t, func(c *cluster) {
 		dice := c.workload.around(c.workload.dice, source)

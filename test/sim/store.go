@@ -182,13 +182,8 @@ func (r *round) launch(request quorum.Request) {
 func (r *round) land(request quorum.Request, answer holding) {
 	r.quiet = 0
 	for i, blob := range request.Blobs {
-		reply := quorum.Unsure
-		if answer.sizes[i] >= 0 {
-			reply = quorum.Yes
-		} else if answer.intact && !r.partial {
-			reply = quorum.No
-		}
-		r.unsure = r.unsure || reply == quorum.Unsure
+		reply := quorum.ReplyOf(answer.sizes[i] >= 0, answer.intact && !r.partial, answer.unharmed && !r.partial)
+		r.unsure = r.unsure || reply > quorum.No
 		if !r.state.Answer(request.Node, blob, reply) {
 			continue
 		}

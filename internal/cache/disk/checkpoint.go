@@ -71,6 +71,7 @@ func (s *Store) checkpointPath() string { return s.fs.PathJoin(s.indexDir(), che
 func (s *Store) Remember(note []byte) { s.saver.note.Store(&note) }
 
 // Note returns the last note. After a start that may be an earlier one, or none, as fits what the disk still holds.
+// There is none if the start found that synced records are lost.
 func (s *Store) Note() []byte {
 	if note := s.saver.note.Load(); note != nil {
 		return *note

@@ -144,6 +144,12 @@ func (x *index) DamagedCount() int {
 	return len(x.damaged)
 }
 
+// MayHaveLost reports whether a blob is among the damaged, or the index itself is broken.
+func (x *index) MayHaveLost(digest content.Digest) bool {
+	_, damaged := x.damageOf(digest)
+	return damaged || x.check() != nil
+}
+
 // Losses counts the copies that have been dropped.
 func (x *index) Losses() uint64 {
 	x.mu.RLock()

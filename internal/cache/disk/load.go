@@ -27,6 +27,7 @@ type packScan struct {
 	stamps    []content.Stamp
 	stampsAt  []uint32 // their offsets
 	gaps      bool     // it has bytes that are no record
+	firstGap  int64
 	rotten    []entry
 	readable  bool
 	loose     bool   // the records past synced could not be made durable
@@ -143,6 +144,9 @@ func (s *Store) replay(ids []packID) {
 
 func (r *replay) note(id packID, scan packScan) {
 	r.commits.lastNumber = id.number
+	if !scan.readable || scan.gaps && scan.firstGap < int64(scan.synced) { // a loss of power tears only what follows
+		r.Remember(nil)
+	}
 	info := cmp.Or(r.commits.packs[id], new(packInfo))
 	if delete(r.commits.packs, id); !scan.readable {
 		r.unsureBefore = math.MaxUint32 // it may have any stamp
@@ -270,6 +274,9 @@ func scanRecords(file io.ReaderAt, from, size int64, id packID) (scan packScan) 
 	buffer := make([]byte, scanWindowBytes)
 	var window []byte // the bytes from offset on
 	for offset := from; offset+headerBytes <= size; {
+		if !scan.gaps {
+			scan.firstGap = offset
+		}
 		if len(window) < maxHeaderBytes {
 			n, _ := file.ReadAt(buffer, offset)
 			if window = buffer[:n]; n < headerBytes { // an unreadable stretch

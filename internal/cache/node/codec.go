@@ -10,9 +10,10 @@ import (
 
 // The fields of a ReadResponse.
 const (
-	chunksField = 1
-	intactField = 2
-	refersField = 3
+	chunksField   = 1
+	intactField   = 2
+	refersField   = 3
+	unharmedField = 4
 )
 
 // pooledBytes is a capacity at which gRPC hands a buffer back to its pool. It never does with a tiny one.
@@ -45,6 +46,8 @@ func encodeChunks(answer *wire.ReadResponse) mem.BufferSlice {
 
 func appendFlags(out []byte, answer *wire.ReadResponse) []byte {
 	out = protowire.AppendVarint(protowire.AppendTag(out, intactField, protowire.VarintType), protowire.EncodeBool(answer.GetIntact()))
+	out = protowire.AppendTag(out, unharmedField, protowire.VarintType)
+	out = protowire.AppendVarint(out, protowire.EncodeBool(answer.GetUnharmed()))
 	return protowire.AppendVarint(protowire.AppendTag(out, refersField, protowire.VarintType), protowire.EncodeBool(answer.GetRefers()))
 }
 

@@ -78,6 +78,7 @@ func (n *node) tendDisk(ctx context.Context) {
 	tasks.Go(func() { n.scrub(ctx) })
 	tasks.Go(func() { n.forecastRoom(ctx) })
 	tasks.Go(func() { n.checkpoint(ctx) })
+	tasks.Go(func() { n.noteUnharmed(ctx) })
 	for sleep(ctx, repair.Interval) {
 		n.store.Tend()
 	}

@@ -57,6 +57,7 @@ type node struct {
 	hasShed   atomic.Bool               // since the last collection
 	cramped   atomic.Bool               // repair has lacked room since the last collection
 	crampedAt atomic.Pointer[time.Time] // when it last did
+	unnoted   atomic.Bool               // see noteUnharmed
 	daysLeft  atomic.Int32              // see forecastRoom
 
 	wire.UnimplementedCacheServer
@@ -146,8 +147,6 @@ func Serve(ctx context.Context, config *cluster.NodeConfig, fs vfs.FS, listener 
 		}
 		defer n.store.Close()
 		n.lister = repair.NewLister(n.store, config.Name)
-		n.state.Recall(n.store.Note())
-		defer n.remember()
 		n.blobs, upkeep, n.state.Period = &diskStore{n.store}, n.tendDisk, n.store.Period()
 	}
 	owner.save(fs, config.Dir)
@@ -156,6 +155,10 @@ func Serve(ctx context.Context, config *cluster.NodeConfig, fs vfs.FS, listener 
 		return err
 	}
 	defer n.witness.Close()
+	if n.store != nil {
+		n.recall(fs, config.Dir, host)
+		defer n.remember()
+	}
 	calls, counting := countCalls()
 	options := append(slices.Concat(boundTransit(), boundUnsent(MaxUnsentBytes), watchCalls()),
 		counting, rpc.PingSeldom(), grpc.ForceServerCodecV2(sharingCodec{chunk.NewCodec()}))
@@ -242,7 +245,7 @@ func (n *node) witnessLacks() bool {
 	return !n.vouches.Load() && slices.Contains(n.roster.Members().Explicit().Witnesses, n.name)
 }
 
-func (n *node) synced() bool { return n.hasAllBlobs() && !n.witnessLacks() }
+func (n *node) synced() bool { return n.hasAllBlobs() && !n.witnessLacks() && !n.unnoted.Load() }
 
 func (n *node) hasAllBlobs() bool {
 	n.mu.Lock()

@@ -103,6 +103,7 @@ func (n *node) Has(ctx context.Context, request *wire.HasRequest) (*wire.HasResp
 	if request.OwnedUnder != nil {
 		sizes = plan.Vouch(wasIntact && request.GetOwnedUnder() == revision, asked, sizes)
 	}
+	response.Unharmed = !wasIntact && n.unharmed(request.GetDigests())
 	if response.Sizes, response.Intact = sizes, wasIntact && n.intact(); request.GetReceipt() {
 		_, response.Zone = n.standing()
 	}
@@ -129,7 +130,8 @@ func (n *node) Read(ctx context.Context, request *wire.ReadRequest) (*wire.ReadR
 		chunks[i] = chunk.Pack(chunks[i])
 	}
 	// This very read may have found damage.
-	return &wire.ReadResponse{Chunks: chunks, Intact: wasIntact && n.intact()}, nil
+	intact, unharmed := wasIntact && n.intact(), !wasIntact && n.unharmed(request.GetDigests())
+	return &wire.ReadResponse{Chunks: chunks, Intact: intact, Unharmed: unharmed}, nil
 }
 
 // Write implements wire.CacheServer.

@@ -47,9 +47,25 @@ const (
 	asked
 	Yes
 	No
-	// Unsure is the no of a node that is not intact: it may have lost the blob with its disk.
+	// Unchecked is the no of a node that has restarted unharmed, but is not yet intact: see repair.State.
+	Unchecked
+	// Unsure is the no of any other node that is not intact: it may have lost the blob with its disk.
 	Unsure
 )
+
+// ReplyOf turns a node's word on one blob, and on itself, into a Reply.
+func ReplyOf(has, intact, unharmed bool) Reply {
+	switch {
+	case has:
+		return Yes
+	case intact:
+		return No
+	case unharmed:
+		return Unchecked
+	default:
+		return Unsure
+	}
+}
 
 type health uint8
 
@@ -178,7 +194,7 @@ func (r *Round) holdsPlace(node int, reply Reply) bool {
 	switch reply {
 	case Yes:
 		return true
-	case No, Unsure:
+	case No, Unchecked, Unsure:
 		return r.goal == Check
 	case asked:
 		return r.health[node] != failed
@@ -241,7 +257,7 @@ func (r *Round) Widen() {
 func (r *Round) forgetNoes(blob int) {
 	replies := r.repliesOf(blob)
 	for node, reply := range replies {
-		if reply == No || reply == Unsure {
+		if reply >= No {
 			replies[node] = unasked
 		}
 	}
@@ -262,7 +278,7 @@ func (r *Round) Overdue() int {
 // Doubtful reports whether a blob is undecided that some node, which is not intact, lacks.
 func (r *Round) Doubtful() bool {
 	for blob := range r.blobs() {
-		if slices.Contains(r.repliesOf(blob), Unsure) && !r.decided(blob) {
+		if slices.Max(r.repliesOf(blob)) > No && !r.decided(blob) {
 			return true
 		}
 	}
@@ -316,6 +332,9 @@ func (r *Round) Decided() bool {
 	for blob := 0; r.goal == Find && r.Presumption != nil && blob < r.blobs(); blob++ {
 		if silent := r.silent(blob); !r.Held(blob) && silent > 0 && !r.proved(blob) {
 			r.Presumption.Note(silent > 1)
+			if replies := r.repliesOf(blob); r.domains(func(n int) bool { return replies[n] < No || replies[n] == Unsure }) > 1 {
+				r.Presumption.Weak.Store(true)
+			}
 		}
 	}
 	return true

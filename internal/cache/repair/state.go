@@ -24,7 +24,11 @@ type State struct {
 	Spread bool
 	// Vacated says that a quorum of serving nodes has each blob of this node, which is draining.
 	Vacated bool
+	// Unharmed says that the node has been intact, perhaps before it started, and that its disk has shown no sign of loss
+	// since. That is all that it can know until it has read every peer's log, and a dead peer's is never read.
+	Unharmed bool
 
+	disk     string // see Recall
 	recalled map[string]Coverage
 }
 

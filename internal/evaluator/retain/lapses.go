@@ -11,7 +11,9 @@ import (
 )
 
 // No rerun brings back an output of an unreproducible step, so its entry lapses, and the step gets another identity.
-// That changes what all later builds give. So it takes proof, and neither a presumption nor a wait in vain will do.
+// That changes what all later builds give. So it takes proof: all nodes outside one failure domain lack the output, and
+// have lost nothing. Those that have restarted cannot be sure of that without the silent ones, so the build waits
+// for these first. After that, a disk with no sign of loss counts as a plain restart, as it does for a scheduler.
 
 // ErrLapsed says that the build cannot go on with the entries that Lapsed returns.
 var ErrLapsed = errors.New("the outputs of an unreproducible step are gone")
@@ -22,6 +24,7 @@ func (l *losses) Lapsed() []step.ID { return slices.SortedFunc(maps.Keys(l.lapsi
 // ProveLapses decides about each entry of an unreproducible step whose outputs have seemed lost.
 // It returns nil only if they are all whole, and retained.
 func (k *Keeper) ProveLapses(ctx context.Context) error {
+	var inVain error // how the wait ended
 	for looks := 0; len(k.lapsing) > 0; looks++ {
 		if looks == maxRecoveries {
 			return step.Fail(step.CacheUnavailable, "outputs of the step %s keep coming and going", k.Lapsed()[0])
@@ -46,10 +49,19 @@ func (k *Keeper) ProveLapses(ctx context.Context) error {
 			}
 		}
 		proved := missing
-		if presumption.Made.Load() {
-			if proved, err = k.provenAbsent(content.AwaitingProof(ctx), missing); err != nil {
-				return err
-			}
+		switch weak := presumption.Weak.Load(); {
+		case weak && inVain != nil:
+			err = inVain
+		case weak:
+			proved, err = k.provenAbsent(content.AwaitingProof(ctx), missing)
+		case presumption.Made.Load() && inVain == nil:
+			proved, err = k.absent(content.AwaitingProof(ctx), missing)
+		}
+		if inVain == nil && errors.Is(err, content.ErrUnavailable) {
+			inVain = err
+			continue
+		} else if err != nil {
+			return err
 		}
 		if len(k.lapsing) > 0 && len(proved) == len(missing) {
 			return ErrLapsed

@@ -1,0 +1,27 @@
+# An unreproducible step failed beside a dead and a restarted cache node
+
+**How it showed.** The output of a step with `"reproducible": false` had been collected. One cache node of three stayed down, and another had restarted. The next build failed with `cache_unavailable` after 60 s, which breaks promise 4.
+
+**Found by.** The simulator, in one run of 20,864: seed 33050070 of `TestStormsOfTestsAndReleases`.
+
+**Cause.** A [lapse](../unreproducible-steps.md) takes proof, and only an *intact* node's no counts for that. A node is intact once it has read every peer's log since it started, and a dead peer's is never read.
+So the cache treated every restart as the possible loss of a disk, and one dead node and one restart as two losses.
+
+| option | outcome |
+| --- | --- |
+| Lapse after any wait in vain. | Rejected. Beside an emptied disk, the silent node may well have the output, and it would lapse for a silence alone. |
+| Let a restarted node become intact after a wait. | Rejected. Removals, drains and the shedding of copies rest on that too, and would delete data on a guess. |
+| Remember each blob that was collected. | Rejected. It grows for ever, and the silent node's copy may have been stamped since. |
+| **Tell a plain restart from a loss, and use that only for lapses and listings.** | Chosen. It is the rule that [schedulers' disks](../old-disks.md) have. |
+
+**Fix.** A node is *unharmed* if it has been intact, and its disk has shown no sign of loss since. It notes that beside its cursors, in the index's checkpoint, before it counts as synced. So the note goes whenever the blobs do. These are the signs:
+
+- The note is missing: the disk is empty, or a pack is gone, cut short, unreadable, or rotten in a part that was synced.
+- The directory is a copy, or the node's witness has seen that it is an old one.
+- The very blob that is asked for is known to be damaged. Other damage does not count, since a loss of power can tear a record, and that cannot be written off beside a dead peer.
+
+The build still waits 60 s for the silent node. If all nodes outside its failure domain are then intact or unharmed, and lack the output, the entry lapses.
+
+**Limit.** A disk that was rolled back unseen passes for unharmed. If the only other copy is silent for 60 s too, the step runs again needlessly, under a new identity. No entry changes, and nothing is deleted.
+
+**Tests.** `TestAnEntryLapsesBesideADeadNodeAndPlainRestarts` and `TestNoEntryLapsesBesideADeadNodeAndALostDisk` in the simulator, and `TestAnUnreproducibleStepRunsAgainBesideADeadNodeAndARestartedOne` on real nodes.
