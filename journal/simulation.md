@@ -135,3 +135,8 @@ Seeds 30,000,000 to 30,099,999 were divided among all eight kinds of storm. **`-
 After a loss of all power, one scheduler and one cache node stay down. The two schedulers look for a node that knows better for 50 s. Their build then reruns its collected steps for 10 s, and the last is unreproducible.
 Its bytes cannot be proved missing, so the build waits the documented 60 s, and fails with `cache_unavailable` 0.5 s after the test's limit. It would have ended within it, but its evaluation began again and repeated that rerun,
 because the leader [took the wait for a stall](bugs/unflagged-reruns.md).
+
+## What a run costs
+
+Half of all bytes that the storms allocated were the tables of a memo of 1 GiB, made at each start of a scheduler. With 32 MiB, a collector that runs a quarter as often, and a smaller buffer for a pack's tail, the same seeds took 22.1 s of CPU in place of 27.7 (`-run 'Storms($|Of)' -from 42000000 -seeds 24`, one run each, on a busy machine; the three were not measured apart).
+The rest of the profile is flat. The queue of events is the largest part, at 8%.

@@ -16,6 +16,9 @@ import (
 // image is the system image of every builder, until an upgrade.
 var image = step.StampImage(content.Sum([]byte("image")))
 
+// ampleMemo holds all of any run. A larger one only takes longer to allocate, at each start of a scheduler.
+const ampleMemo = 32 << 20
+
 // A shape says how a cluster is made.
 type shape struct {
 	schedulers, caches, builders, slots int

@@ -9,7 +9,9 @@ import (
 	"github.com/quarrylabs/quarry/test/model"
 )
 
-var roomy = shape{schedulers: 3, caches: 3, builders: 2, slots: 8, logBytes: 1 << 30, memoBytes: 1 << 30, batchBlobs: 64}
+var roomy = shape{
+	schedulers: 3, caches: 3, builders: 2, slots: 8, logBytes: 1 << 30, memoBytes: ampleMemo, batchBlobs: 64,
+}
 
 // inFlight returns builds that each have a step running, and another to come.
 func (c *cluster) inFlight(builds int, stepsTake time.Duration) (orders []*order) {

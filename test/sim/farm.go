@@ -44,7 +44,7 @@ func fan(name string, program *model.Program, width int, inputs ...model.Input) 
 func foundFarm(c *cluster, builders, slots int) *nemesis {
 	c.found(shape{
 		schedulers: 3, caches: 3, builders: builders, slots: slots, memory: builderMemory,
-		logBytes: 1 << 30, memoBytes: 1 << 30, batchBlobs: 64,
+		logBytes: 1 << 30, memoBytes: ampleMemo, batchBlobs: 64,
 	})
 	for _, b := range c.builders {
 		b.slowness = 1

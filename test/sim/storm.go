@@ -35,7 +35,8 @@ func randomShape(c *cluster) shape {
 	return shape{
 		schedulers: kernel.Pick(c.Kernel, []int{3, 3, 3, 3, 3, 5}), caches: kernel.Pick(c.Kernel, []int{3, 3, 3, 4, 5}),
 		builders: 1 + c.Random.IntN(4), slots: 1 + c.Random.IntN(3),
-		logBytes: kernel.Pick(c.Kernel, []uint64{4 << 10, 1 << 30, 1 << 30}), memoBytes: kernel.Pick(c.Kernel, []int64{0, 1 << 30, 1 << 30}),
+		logBytes:   kernel.Pick(c.Kernel, []uint64{4 << 10, 1 << 30, 1 << 30}),
+		memoBytes:  kernel.Pick(c.Kernel, []int64{0, ampleMemo, ampleMemo}),
 		batchBlobs: kernel.Pick(c.Kernel, []int{2, 64, 64}), trustMarks: c.Chance(2), heavy: c.Chance(3),
 		buildsBytes: kernel.Pick(c.Kernel, []int64{0, 0, 20 << 10}), maxBuilds: kernel.Pick(c.Kernel, []int{0, 0, 0, 3}), auditShare: kernel.Pick(c.Kernel, []float64{0, 1}),
 	}

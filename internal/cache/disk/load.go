@@ -262,7 +262,8 @@ func (s *Store) rewriteTail(id packID, from, size int64) error {
 	if err != nil {
 		return err
 	}
-	_, err = io.CopyBuffer(io.NewOffsetWriter(file, from), io.NewSectionReader(file, from, size-from), make([]byte, packBufferBytes))
+	buffer := make([]byte, max(1, min(size-from, packBufferBytes)))
+	_, err = io.CopyBuffer(io.NewOffsetWriter(file, from), io.NewSectionReader(file, from, size-from), buffer)
 	if err == nil {
 		err = file.SyncData()
 	}
