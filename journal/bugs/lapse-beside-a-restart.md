@@ -25,3 +25,8 @@ The build still waits 60 s for the silent node. If all nodes outside its failure
 **Limit.** A disk that was rolled back unseen passes for unharmed. If the only other copy is silent for 60 s too, the step runs again needlessly, under a new identity. No entry changes, and nothing is deleted.
 
 **Tests.** `TestAnEntryLapsesBesideADeadNodeAndPlainRestarts` and `TestNoEntryLapsesBesideADeadNodeAndALostDisk` in the simulator, and `TestAnUnreproducibleStepRunsAgainBesideADeadNodeAndARestartedOne` on real nodes.
+
+## The same beside a dead zone
+
+Seed 41000522 of `TestStormsOfZones` had a rerun that differed, beside a dead zone and a restarted node. Beside one dead node, such a build ends as `nondeterministic` after 60 s. Here it waited three minutes and blamed the cache, as it does beyond the promise, because the rule counted silent nodes and not zones.
+After its first wait a build now looks again, and treats one silent zone beside unharmed nodes like one silent node: `TestARerunThatDiffersIsFlaggedBesideADeadZone`.

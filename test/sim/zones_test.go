@@ -7,6 +7,7 @@ import (
 
 	"github.com/quarrylabs/quarry/internal/leader"
 	config "github.com/quarrylabs/quarry/internal/membership/cluster"
+	"github.com/quarrylabs/quarry/internal/step"
 )
 
 func TestStormsOfZones(t *testing.T) { runStorms(t, *seedCount/2, zoneStorm) }
@@ -26,6 +27,25 @@ func (c *cluster) setDisks(state diskState, indexes ...int) {
 	for _, i := range indexes {
 		c.caches[i].setDisk(state)
 	}
+}
+
+// A whole zone is silent as one node would be. Seed 41000522 of the storms waited three minutes, and blamed the cache.
+func TestARerunThatDiffersIsFlaggedBesideADeadZone(t *testing.T) {
+	t.Parallel()
+	s := collecting()
+	s.caches, s.zones = 6, zoneCount
+	play(t, 1, s, func(c *cluster) {
+		c.complete(spread)
+		dice := c.workload.around(c.workload.dice, source)
+		c.expect(c.order(dice, false), succeeded)
+		c.awaitEmptyCaches()
+		for _, each := range c.zone("zone-1") {
+			each.kill()
+		}
+		c.caches[1].kill()
+		c.caches[1].start()
+		c.expect(c.order(dice, false), step.Nondeterministic)
+	})
 }
 
 // The nodes go one after the other, while the rest of their zone is still dead, and with no force.

@@ -49,19 +49,15 @@ func (k *Keeper) ProveLapses(ctx context.Context) error {
 			}
 		}
 		proved := missing
-		switch weak := presumption.Weak.Load(); {
-		case weak && inVain != nil:
-			err = inVain
-		case weak:
-			proved, err = k.provenAbsent(content.AwaitingProof(ctx), missing)
-		case presumption.Made.Load() && inVain == nil:
-			proved, err = k.absent(content.AwaitingProof(ctx), missing)
-		}
-		if inVain == nil && errors.Is(err, content.ErrUnavailable) {
-			inVain = err
-			continue
-		} else if err != nil {
-			return err
+		if inVain != nil && presumption.Weak.Load() {
+			return inVain
+		} else if inVain == nil && presumption.Made.Load() {
+			if proved, err = k.provenAbsent(content.AwaitingProof(ctx), missing); errors.Is(err, content.ErrUnavailable) {
+				inVain = err
+				continue
+			} else if err != nil {
+				return err
+			}
 		}
 		if len(k.lapsing) > 0 && len(proved) == len(missing) {
 			return ErrLapsed

@@ -24,7 +24,8 @@ const (
 // Making bytes again needs no proof, but failing for them does.
 // So a build may presume, and its reruns are then tentative. If that gets it
 // nowhere, it waits for each blob to turn up or be proved missing. If that wait is in vain, its next reruns count.
-// But if several nodes are silent, they may well have the blob, so the build then fails for the cache's sake.
+// But if nodes of several zones are silent, they may well have the blob,
+// so the build then fails for the cache's sake.
 type losses struct {
 	presumption content.Presumption
 	presumed    []content.Ref
@@ -79,12 +80,26 @@ func (k *Keeper) AwaitProof(ctx context.Context) error {
 	return err
 }
 
-// provenAbsent is absent without a presumption. It waits the longer if several nodes were passed over.
+// provenAbsent is absent without a presumption. It waits the longer if several nodes were passed over,
+// unless all that are still silent after the first wait are of one zone, which counts as one node.
 func (k *Keeper) provenAbsent(ctx context.Context, refs []content.Ref) ([]content.Ref, error) {
 	for waits := 1; ; waits++ {
 		absent, err := k.absent(content.WithPresumption(ctx, nil), refs)
 		if waits == wideWaits || !k.presumption.Wide.Load() || !errors.Is(err, content.ErrUnavailable) {
 			return absent, err
+		}
+		if waits > 1 {
+			continue
+		}
+		var now content.Presumption
+		switch absent, failed := k.absent(content.WithPresumption(ctx, &now), refs); {
+		case failed != nil:
+			waits++
+		case !now.Made.Load():
+			return absent, nil
+		case !now.Weak.Load():
+			k.presumption.Wide.Store(false)
+			return nil, err
 		}
 	}
 }
