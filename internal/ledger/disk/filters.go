@@ -19,11 +19,15 @@ const (
 const (
 	// DefaultCacheBytes is also the least that a scheduler has.
 	DefaultCacheBytes = 256 << 20
-	// tableBytesPerFilterByte follows from 10 bits for a trace entry of about 96 bytes.
-	tableBytesPerFilterByte = 76
+	// tableBytesPerFilterByte follows from filterBits, for a trace entry of about 96 bytes.
+	tableBytesPerFilterByte = 73
 	// weighInterval is in commits.
 	weighInterval = 4096
 )
+
+// filterBits is for each key, by level. A false yes costs the same read in every level, so the small ones get more bits.
+// A miss then reads about as much however many levels there are.
+var filterBits = [...]int{16, 16, 16, 16, 16, 14, 10}
 
 // SetCacheBytes bounds the memory for the database's blocks, from the next Open on.
 func (d *Disk) SetCacheBytes(size int64) { d.cacheBytes = size }

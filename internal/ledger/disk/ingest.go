@@ -17,6 +17,12 @@ import (
 func (d *Disk) Ingest(tables int, fill func(table int, set func(key, value []byte) error) error) error {
 	options := d.options()
 	options.EnsureDefaults()
+	levels := d.db.Metrics().Levels
+	level := len(levels) - 1 // a guess, which decides only the size of the filters
+	for level > 0 && levels[level].TablesSize > 0 {
+		level--
+	}
+	writing := options.MakeWriterOptions(level, d.db.TableFormat())
 	paths := make([]string, tables)
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
@@ -27,7 +33,7 @@ func (d *Disk) Ingest(tables int, fill func(table int, set func(key, value []byt
 			if err != nil {
 				return err
 			}
-			writer := sstable.NewWriter(objstorageprovider.NewFileWritable(file), options.MakeWriterOptions(len(options.Levels)-1, d.db.TableFormat()))
+			writer := sstable.NewWriter(objstorageprovider.NewFileWritable(file), writing)
 			return errors.Join(fill(table, writer.Set), writer.Close())
 		})
 	}

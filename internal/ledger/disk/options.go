@@ -35,7 +35,7 @@ func (d *Disk) options() *pebble.Options {
 		FlushDelayDeleteRange:       time.Minute,
 	}
 	for level := range options.Levels {
-		options.Levels[level].FilterPolicy = bloom.FilterPolicy(10)
+		options.Levels[level].FilterPolicy = bloom.FilterPolicy(filterBits[level])
 		// A filter is read whole, so tables stay small.
 		options.TargetFileSizes[level] = 16 << 20
 	}
