@@ -13,7 +13,9 @@ import (
 const succeeded step.FailureName = ""
 
 var (
-	usual  = shape{schedulers: 3, caches: 3, builders: 2, slots: 2, logBytes: 1 << 30, memoBytes: ampleMemo, batchBlobs: 64}
+	usual = shape{
+		schedulers: 3, caches: 3, builders: 2, slots: 2, logBytes: 1 << 30, memoBytes: ampleMemo, batchBlobs: 64,
+	}
 	source = model.Reference{Local: model.File("source")}
 )
 

@@ -19,8 +19,8 @@ import (
 func (n *node) recall(fs vfs.FS, nodeDir string, machine provenance.Machine) {
 	dir := fs.PathJoin(nodeDir, witness.Dir)
 	n.state.Recall(n.store.Note(), machine.Identify(dir))
-	origin, err := provenance.Open(fs, dir, machine)
-	if err != nil || origin.Doubt() != provenance.None && origin.Doubt() != provenance.Empty { // Empty: it may be no witness
+	origin, err := provenance.Open(fs, dir, machine) // one that is no witness stays Empty
+	if err != nil || origin.Doubt() != provenance.None && origin.Doubt() != provenance.Empty {
 		n.state.Unharmed = false
 	}
 	n.unnoted.Store(!n.state.Unharmed)

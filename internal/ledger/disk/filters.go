@@ -25,7 +25,7 @@ const (
 	weighInterval = 4096
 )
 
-// filterBits is for each key, by level. A false yes costs the same read in every level, so the small ones get more bits.
+// filterBits is for each key, by level. A false yes costs the same in every level, so the small ones get more bits.
 // A miss then reads about as much however many levels there are.
 var filterBits = [...]int{16, 16, 16, 16, 16, 14, 10}
 
