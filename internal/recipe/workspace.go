@@ -1,6 +1,7 @@
 package recipe
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -91,6 +92,35 @@ func CheckWorkspace(w *step.Workspace) error {
 	}
 	if err := checkAbsolute(w.Dir); err != nil {
 		return fmt.Errorf("bad working directory %q: %w", w.Dir, err)
+	}
+	return cmp.Or(checkWrapper(w.Wrapper), checkPathsInMounts(w))
+}
+
+func checkWrapper(w step.Wrapper) error {
+	if hasCondition := w.IfTwins || len(w.IfPresent) > 0; !hasCondition && len(w.Run) == 0 {
+		return nil
+	} else if !hasCondition || len(w.Run) == 0 || w.Run[0] == "" {
+		return errors.New(`a "wrapper" needs a program in "run", and "if_present" or "if_twins"`)
+	}
+	for _, word := range w.Run {
+		if err := CheckArgument(word); err != nil {
+			return fmt.Errorf("bad argument of the wrapper: %w", err)
+		}
+	}
+	return nil
+}
+
+func checkPathsInMounts(w *step.Workspace) error {
+	paths := slices.Concat(w.Directories, w.Discard, w.Wrapper.IfPresent)
+	if w.Portable && len(paths)+len(w.Wrapper.Run) > 0 {
+		return errors.New(`a portable workspace takes no "directories", "discard" or "wrapper"`)
+	}
+	for _, path := range paths {
+		if err := checkAbsolute(path); err != nil {
+			return fmt.Errorf("bad path %q: %w", path, err)
+		} else if !slices.ContainsFunc(w.Places(), func(p step.Place) bool { return step.Within(path, p.Path) }) {
+			return fmt.Errorf("the path %q must lie in a mount", path)
+		}
 	}
 	return nil
 }

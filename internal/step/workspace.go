@@ -38,7 +38,22 @@ type Workspace struct {
 	Portable bool // the result may serve at other mount paths, unless it is seen to hold them
 	// Root, if set, names the top-level directory of the input tree that appears at /, in place of the system image.
 	Root string
+
+	// These have absolute paths in the mounts. A portable workspace has none of them.
+	Directories []string // made before the run, as far as no link is on the way
+	Discard     []string // files that are left out of WorkspaceOutput
+	Wrapper     Wrapper
 }
+
+// A Wrapper starts a step's command in the few runs that need more than that. See journal/cost-of-an-edge.md.
+type Wrapper struct {
+	Run       []string // the words before the command's; none if there is no wrapper
+	IfPresent []string // it is used if the inputs have one of these paths, or a link on the way to it
+	IfTwins   bool     // it is used, with TwinsVariable, after a run that may have taken two equal files for one
+}
+
+// TwinsVariable is set for the run that follows one with twins: see observe.MayConfuse.
+const TwinsVariable = "QUARRY_TWINS"
 
 // A Place says where a top-level directory of the input tree appears.
 type Place struct{ Name, Path string }
@@ -77,10 +92,25 @@ func (w *Workspace) append(out []byte) []byte {
 	for _, place := range w.Mounts {
 		out = appendText(appendText(out, place.Name), place.Path)
 	}
-	if out = appendFlag(appendText(out, w.Dir), w.Portable); w.Root != "" {
+	out = appendFlag(appendText(out, w.Dir), w.Portable)
+	hasMore := len(w.Directories)+len(w.Discard)+len(w.Wrapper.Run) > 0
+	if w.Root != "" || hasMore {
 		out = appendText(out, w.Root)
 	}
+	if hasMore {
+		for _, list := range w.lists() {
+			out = binary.AppendUvarint(out, uint64(len(*list)))
+			for _, text := range *list {
+				out = appendText(out, text)
+			}
+		}
+		out = appendFlag(out, w.Wrapper.IfTwins)
+	}
 	return out
+}
+
+func (w *Workspace) lists() [4]*[]string {
+	return [...]*[]string{&w.Directories, &w.Discard, &w.Wrapper.Run, &w.Wrapper.IfPresent}
 }
 
 func (r *reader) workspace() *Workspace {
@@ -89,6 +119,12 @@ func (r *reader) workspace() *Workspace {
 		w.Mounts = append(w.Mounts, Place{r.text(), r.text()})
 	}
 	w.Dir, w.Portable, w.Root = r.text(), r.number() == 1, r.text()
+	for _, list := range w.lists() {
+		for range r.count() {
+			*list = append(*list, r.text())
+		}
+	}
+	w.Wrapper.IfTwins = r.number() == 1
 	return w
 }
 

@@ -18,6 +18,7 @@ var (
 	errOutgrew = errors.New("the step's files outgrew its memory")
 	// A run that was cut may have looked at less, so the next is unobserved, and its result depends on all inputs.
 	errWoken = errors.New("observing the step may have cut a transfer short")
+	errTwins = errors.New("it may have taken two equal files for one, and has a wrapper for that")
 
 	// Only an unguarded builder has these two.
 	errLinked  = errors.New("it may have made a hard link to an input in an overlay")
@@ -30,6 +31,7 @@ type way struct {
 
 	raised   *trees.Tree       // see toRaise
 	suspects [][]content.Entry // the outputs of the runs that gave errSuspect
+	twins    *tracer.Report    // of the run that gave errTwins
 }
 
 // learn takes the outcome of a run, and reports whether another must follow.
@@ -43,6 +45,8 @@ func (w *way) learn(a *Attempt, err error) bool {
 		w.unobserved = true
 	case errors.Is(err, sandbox.ErrHindered):
 		w.unheld = true
+	case errors.Is(err, errTwins):
+		w.twins = &a.workspace.report
 	case errors.Is(err, errLinked):
 		w.raised = a.way.raised
 	case errors.Is(err, errSuspect):

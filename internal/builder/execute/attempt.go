@@ -147,6 +147,8 @@ func (a *Attempt) run(ctx context.Context, task *step.Task, output *log) error {
 	}
 	if _, failed := errors.AsType[*step.Failure](err); a.exit.Woken && (err == nil || failed) {
 		return errWoken
+	} else if twins := a.checkTwins(ctx); twins != nil {
+		return twins
 	} else if err != nil {
 		a.attachLog(ctx, err, output)
 		return a.storeReports(ctx, err)
@@ -324,6 +326,7 @@ func (a *Attempt) spec(command *step.Command) sandbox.Spec {
 	}
 	if a.workspace != nil {
 		a.workspace.furnish(&spec)
+		a.workspace.wrap(&spec, a.way.twins != nil)
 	}
 	if a.way.unobserved {
 		spec.Observe, a.workspace.report = nil, tracer.Report{Unsure: errWoken.Error()}

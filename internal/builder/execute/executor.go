@@ -19,6 +19,8 @@ import (
 	"github.com/quarrylabs/quarry/internal/builder/trees"
 	"github.com/quarrylabs/quarry/internal/builder/views"
 	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/memo"
+	"github.com/quarrylabs/quarry/internal/observe"
 	"github.com/quarrylabs/quarry/internal/recipe/seal"
 	"github.com/quarrylabs/quarry/internal/sandbox"
 	"github.com/quarrylabs/quarry/internal/sandbox/image"
@@ -57,14 +59,16 @@ type Executor struct {
 	sealed   *seal.Memory
 	samples  *samples
 	verdicts *verdicts // whether an input holds the path of a mount
-	trees    *trees.Cache
-	blobs    *blobs.Cache
-	views    *views.Server // nil without FUSE
-	bound    *image.System // without FUSE, the one that the sandbox shows
-	stager   *staging.Stager
-	sandbox  *sandbox.Sandbox
-	turns    *priority.Queue
-	meter    *shortage.Meter
+
+	directives *memo.Table[observe.Directives]
+	trees      *trees.Cache
+	blobs      *blobs.Cache
+	views      *views.Server // nil without FUSE
+	bound      *image.System // without FUSE, the one that the sandbox shows
+	stager     *staging.Stager
+	sandbox    *sandbox.Sandbox
+	turns      *priority.Queue
+	meter      *shortage.Meter
 
 	generators line
 
@@ -87,7 +91,7 @@ func Open(config Config) (*Executor, error) {
 	e := &Executor{
 		config: config, trees: trees.NewCache(config.Store), turns: priority.NewQueue(turns),
 		meter: shortage.NewMeter(), generators: newLine(max(turns, 2)),
-		sealed: seal.NewMemory(), samples: newSamples(), verdicts: newVerdicts(),
+		sealed: seal.NewMemory(), samples: newSamples(), verdicts: newVerdicts(), directives: observe.NewDirectives(),
 	}
 	var err error
 	if e.blobs, err = blobs.New(config.Dir+"/blobs", config.Store, config.CacheBytes); err != nil {

@@ -121,19 +121,24 @@ func (s *pathSearch) searchInput(ctx context.Context, path string) error {
 	)
 }
 
-// searchSystem takes a path without links. Those in a workspace's own root are inputs.
+// searchSystem takes a path without links.
 func (s *pathSearch) searchSystem(ctx context.Context, path string) error {
-	node := s.root.tree.Find(path[1:])
-	if _, fixed := sandbox.FixedFiles[path]; node.Kind != content.KindFile || s.workspace.Root != "" ||
-		fixed && s.root.system != nil {
-		return nil
+	if file, found := s.systemFile(ctx, path); found {
+		return s.search(ctx, observe.Tool, file.Digest, file.Read)
 	}
-	return s.search(ctx, observe.Tool, node.Digest, func(into io.Writer) error {
-		if s.root.system != nil {
-			return s.root.system.Copy(path[1:], node.Ref, into)
+	return nil
+}
+
+// systemFile takes a path without links. Those in a workspace's own root are inputs.
+func (a *Attempt) systemFile(ctx context.Context, path string) (_ observe.File, found bool) {
+	node := a.root.tree.Find(path[1:])
+	_, fixed := sandbox.FixedFiles[path]
+	return observe.File{Ref: node.Ref, Read: func(into io.Writer) error {
+		if a.root.system != nil {
+			return a.root.system.Copy(path[1:], node.Ref, into)
 		}
-		return s.executor.blobs.Copy(ctx, node.Ref, into)
-	})
+		return a.executor.blobs.Copy(ctx, node.Ref, into)
+	}}, node.Kind == content.KindFile && a.workspace.Root == "" && (!fixed || a.root.system == nil)
 }
 
 // search reads a file, unless it has been searched for these mounts before.

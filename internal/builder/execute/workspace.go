@@ -1,6 +1,7 @@
 package execute
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"path"
@@ -27,6 +28,7 @@ type workspace struct {
 	inputs *trees.Inputs
 	report tracer.Report
 	made   []tracer.Access // by the builder, for the step
+	record *observe.Record // once the run is over, unless it ended in a fault
 }
 
 // directories lists the mounts, the working directory, and the parents of that and of what the step leaves behind,
@@ -51,6 +53,13 @@ func (w *workspace) directories(left []step.Output) (paths []string, err error) 
 	}
 	for _, output := range left {
 		paths = append(paths, w.parentsOf(output.Path)...)
+	}
+	for _, dir := range w.Directories {
+		inTree, _ := w.InTree(dir)
+		paths = append(paths, w.parentsOf(path.Join(inTree, "_"))...)
+	}
+	for _, name := range slices.Concat(w.Discard, w.Wrapper.IfPresent) {
+		w.made = append(w.made, tracer.Access{Kind: tracer.Look, Path: name, Glance: tracer.AtKind})
 	}
 	slices.Sort(paths)
 	return slices.Compact(paths), nil
@@ -109,7 +118,7 @@ func (w *workspace) placeCovered(spec *sandbox.Spec, tree *trees.Tree, i int, di
 }
 
 // resolve takes what the step left, or nil if it failed.
-func (a *Attempt) resolve(left *trees.Tree) (*observe.Record, error) {
+func (a *Attempt) resolve(left *trees.Tree) (_ *observe.Record, err error) {
 	w := a.workspace
 	resolver := observe.Resolver{
 		Workspace:   w.Workspace,
@@ -123,7 +132,11 @@ func (a *Attempt) resolve(left *trees.Tree) (*observe.Record, error) {
 	}
 	report := w.report
 	report.Accesses = append(slices.Clip(report.Accesses), w.made...)
-	return resolver.Resolve(&report)
+	if first := a.way.twins; first != nil { // what that saw has decided how this ran
+		report.Accesses, report.Unsure = append(report.Accesses, first.Accesses...), cmp.Or(report.Unsure, first.Unsure)
+	}
+	w.record, err = resolver.Resolve(&report)
+	return w.record, err
 }
 
 // observe records what a step that succeeded looked at.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"maps"
+	"path"
 	"slices"
 
 	"github.com/quarrylabs/quarry/internal/builder/trees"
@@ -24,6 +25,9 @@ type Changes struct {
 func CollectChanges(ctx context.Context, source Source, recipes []step.Output) (*Result, error) {
 	return unlocking(source, func(c *collector) error {
 		var pending batch
+		if err := c.discard(); err != nil {
+			return err
+		}
 		if err := c.gatherWritten(c.root, &pending); err != nil {
 			return err
 		}
@@ -39,6 +43,20 @@ func CollectChanges(ctx context.Context, source Source, recipes []step.Output) (
 		c.result.Changes.Tree, c.result.Outputs = tree, []content.Entry{{Name: step.WorkspaceOutput, Node: tree.Node()}}
 		return c.addTexts(recipes)
 	})
+}
+
+// discard forgets that the step wrote the files which its workspace says to leave out.
+func (c *collector) discard() error {
+	for i := 0; c.Workspace != nil && i < len(c.Workspace.Discard); i++ {
+		inTree, _ := c.Workspace.InTree(c.Workspace.Discard[i])
+		if p, err := c.resolve(inTree, false, c.child); err != nil && !isUnreachable(err) {
+			return err
+		} else if err == nil && p.node.Kind != content.KindDirectory {
+			delete(p.parent.upper, path.Base(p.path))
+			delete(p.parent.children, path.Base(p.path))
+		}
+	}
+	return nil
 }
 
 // gatherWritten adds to b the files below a directory of Upper.

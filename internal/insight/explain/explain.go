@@ -146,6 +146,17 @@ func fields(c *step.Command) map[string]string {
 		if w.Root != "" {
 			all["workspace.root"] = strconv.Quote(w.Root)
 		}
+		for name, list := range map[string][]string{
+			"directories": w.Directories, "discard": w.Discard,
+			"wrapper.run": w.Wrapper.Run, "wrapper.if_present": w.Wrapper.IfPresent,
+		} {
+			if len(list) > 0 {
+				all["workspace."+name] = fmt.Sprintf("%q", list)
+			}
+		}
+		if w.Wrapper.IfTwins {
+			all["workspace.wrapper.if_twins"] = "true"
+		}
 		for _, mount := range w.Mounts {
 			all["workspace.mounts."+mount.Name] = strconv.Quote(mount.Path)
 		}

@@ -173,6 +173,7 @@ func (x *Translation) add(u *unit) error {
 	s, edge := &translate.Step{Output: name}, offline.Edge{Name: name, Needs: needs}
 	run := x.surroundings()
 	run.Name, run.Timeless = name, !u.together && x.hasPrecompiledHeader(u.edges[0])
+	run.ComparesTimes = run.Timeless && !x.namesClang(u.edges[0])
 	switch edge.Phony = !slices.ContainsFunc(u.edges, x.hasWork); {
 	case edge.Phony:
 	case u.together:
@@ -181,7 +182,7 @@ func (x *Translation) add(u *unit) error {
 		x.fill(u, s, &run)
 		edge.Plain, edge.Outputs = run.Plain, run.Outputs
 		edge.Others = slices.DeleteFunc(slices.Clone(s.AlsoWrites), func(file string) bool {
-			return run.Depfile != "" && file == x.locate(run.Depfile)
+			return slices.Contains(s.Discard, file)
 		})
 	}
 	s.Env, x.runs[s] = x.env, run
@@ -220,16 +221,22 @@ func (x *Translation) fill(u *unit, s *translate.Step, run *offline.Run) {
 	}
 	delete(dirs, x.Dir)
 	s.Directories = slices.Sorted(maps.Keys(dirs))
-	// An output that exists may keep its mode. A compile with #import runs twice, and must not add to its first run.
-	if u.job != nil && !u.job.Copies && x.umask == sandbox.Umask && !slices.ContainsFunc(files, x.exists) &&
-		(u.job.Spares == nil || !u.job.Compiles()) {
-		run.Plain, run.Outputs, run.Listing = true, files, offline.ListingOf(u.job)
+	// An output that exists may keep its mode.
+	if u.job != nil && !u.job.Copies && x.umask == sandbox.Umask && !slices.ContainsFunc(files, x.exists) {
+		run.Plain, run.Outputs, run.Limits = true, files, offline.PlainLimits(run.Limits)
+		run.ComparesTimes = slices.ContainsFunc(u.job.Calls, func(call command.Call) bool {
+			return call.Compiler != nil && !call.Compiler.Clang && len(call.Compiler.Sources) > 0 // Clang goes by inodes
+		})
 		for _, name := range u.job.Writes {
 			if file := x.locate(name); !slices.Contains(files, file) {
 				s.AlsoWrites = append(s.AlsoWrites, file)
 			}
 		}
-		s.Directories = nil // its script makes them
+		if run.Depfile != "" && step.Within(x.locate(run.Depfile), step.DefaultDir) {
+			s.Discard = []string{x.locate(run.Depfile)}
+		}
+		// If an earlier edge has removed one, the wrapper makes it again.
+		s.NewDirectories, s.Directories = slices.DeleteFunc(s.Directories, x.exists), nil
 		if call := u.job.Calls[0]; len(u.job.Calls) == 1 && call.Tool == command.Driver && call.Output+s.Rspfile == "" {
 			s.Words = command.Parse(s.Text)[0].Words // the job has dropped any launcher
 		}
@@ -315,12 +322,14 @@ func followsRestat(edge *manifest.Edge) bool {
 // hasPrecompiledHeader reports whether an edge makes or takes a file of Clang's that holds the times of headers, and
 // is refused if they differ. GCC's have one ending, which Clang takes too.
 func (x *Translation) hasPrecompiledHeader(edge *manifest.Edge) bool {
-	isClang := func(word string) bool {
-		return strings.Contains(path.Base(word)+" "+path.Base(x.tools.Program(word)), "clang")
-	}
 	return slices.ContainsFunc(slices.Concat(edge.AllOutputs(), edge.AllInputs()), func(node *manifest.Node) bool {
 		ending := path.Ext(node.Path)
-		return ending == ".pch" || ending == ".pcm" ||
-			ending == ".gch" && slices.ContainsFunc(strings.Fields(x.command(edge)), isClang)
+		return ending == ".pch" || ending == ".pcm" || ending == ".gch" && x.namesClang(edge)
+	})
+}
+
+func (x *Translation) namesClang(edge *manifest.Edge) bool {
+	return slices.ContainsFunc(strings.Fields(x.command(edge)), func(word string) bool {
+		return strings.Contains(path.Base(word)+" "+path.Base(x.tools.Program(word)), "clang")
 	})
 }

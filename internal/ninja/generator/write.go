@@ -69,9 +69,6 @@ func (x *Translation) writeParts(file string) (map[string]string, error) {
 	if err == nil {
 		err = x.plan.Write(parts)
 	}
-	if err == nil {
-		err = os.WriteFile(filepath.Join(parts, offline.PlainFile), x.surroundings().PlainScript(), 0o666)
-	}
 	if err == nil && tests != nil {
 		err = os.WriteFile(filepath.Join(parts, offline.MesonTestsFile), tests, 0o666)
 	}
@@ -89,7 +86,7 @@ func (x *Translation) writeParts(file string) (map[string]string, error) {
 	}
 	base := map[string]string{offline.BuildMount: step.DefaultDir, offline.PartsMount + "/" + offline.ProgramFile: program}
 	for _, name := range []string{
-		offline.PlanFile, offline.PlainFile, offline.TempDir, offline.TwinsDir, offline.DatesDir, offline.MesonTestsFile,
+		offline.PlanFile, offline.TempDir, offline.DatesDir, offline.MesonTestsFile,
 	} {
 		if part := filepath.Join(parts, name); x.exists(part) {
 			base[offline.PartsMount+"/"+name] = part

@@ -21,8 +21,6 @@ import (
 // The first arguments with which steps run the program.
 const (
 	edgeVerb   = "--as-edge"
-	plainVerb  = "--as-plain-edge"
-	retimeVerb = "--as-retiming"
 	checkVerb  = "--as-check"
 	removeVerb = "--as-removal"
 	resultVerb = "--as-result"
@@ -36,10 +34,6 @@ func Main() {
 	switch args := os.Args[1:]; {
 	case len(args) > 2 && args[0] == edgeVerb:
 		err = given(args[1], func(run Run) error { return run.do(args[2:]) })
-	case len(args) > 5 && args[0] == plainVerb && slices.Contains(args[4:], endOfOutputs):
-		err = given(args[1], func(run Run) error { return run.doPlain(args[2:]) })
-	case len(args) == 2 && args[0] == retimeVerb:
-		err = retime(args[1])
 	case len(args) == 2 && args[0] == listVerb:
 		err = given(args[1], Listing.write)
 	case len(args) == 2 && args[0] == testVerb:
@@ -80,9 +74,9 @@ func given[T any](text string, work func(T) error) error {
 	return work(value)
 }
 
-// A Run is what the step of an edge is told. That of a plain edge never reads the plan, and so does not depend on it.
+// A Run is what the step of an edge is told. That of a plain edge seldom reads the plan, or depends on it.
 type Run struct {
-	Name    string
+	Name    string   `json:",omitempty"`
 	Plain   bool     `json:",omitempty"`
 	Outputs []string `json:",omitempty"` // as in its Edge
 	Umask   int      // the generator's
@@ -91,8 +85,8 @@ type Run struct {
 	Timeless bool `json:",omitempty"`
 	// Compiles says that the command gives a compiler a source.
 	Compiles bool `json:",omitempty"`
-	// Listing is that of a plain compile: see ListingOf.
-	Listing string `json:"-"`
+	// ComparesTimes says that a plain or Timeless edge may call GCC, which tells equal headers apart by their times.
+	ComparesTimes bool `json:"-"`
 	// Packs gives the files of earlier edges the same times in each run, so that an archive of them repeats.
 	Packs bool `json:",omitempty"`
 	// Limits are commands of the shell that set the generator's, and unset the variables that it lacks.
@@ -102,9 +96,17 @@ type Run struct {
 // Arguments returns what runs a command as the edge.
 func (r Run) Arguments(command []string) []string {
 	if r.Plain {
-		return r.plainArguments(command)
+		return append(r.limiter(), command...)
 	}
 	return append(callWith(edgeVerb, r), command...)
+}
+
+// limiter returns the words that give a command the Limits.
+func (r Run) limiter() []string {
+	if len(r.Limits) == 0 {
+		return nil
+	}
+	return []string{"/bin/sh", "-ec", strings.Join(r.Limits, "; ") + `; exec "$@"`, "sh"}
 }
 
 // restoreTree fills /tmp, and removes what earlier edges have. It returns the paths of those.
@@ -121,8 +123,13 @@ func restoreTree() (gone []string, err error) {
 }
 
 func (r Run) do(command []string) error {
+	if r.Plain {
+		command = command[len(r.limiter()):]
+	}
 	gone, err := restoreTree()
-	if err == nil && (r.Plain || r.Timeless) {
+	if err == nil && os.Getenv(step.TwinsVariable) != "" {
+		err = r.retime()
+	} else if err == nil && (r.Plain || r.Timeless) {
 		err = r.replayDates(command)
 	}
 	if err != nil {
@@ -133,7 +140,7 @@ func (r Run) do(command []string) error {
 	} else {
 		err = r.executeAndNote(command)
 	}
-	depfile, _ := filepath.Abs(r.Depfile) // the script of a plain edge has yet to remove it
+	depfile, _ := filepath.Abs(r.Depfile) // the builder has yet to discard that of a plain edge
 	for _, path := range gone {
 		if err == nil && lookAt(path) != nil && (r.Depfile == "" || path != depfile) {
 			err = writePart(removalsDir, path, nil)
@@ -143,9 +150,7 @@ func (r Run) do(command []string) error {
 }
 
 func (r Run) execute(command []string) error {
-	if len(r.Limits) > 0 {
-		command = append([]string{"/bin/sh", "-ec", strings.Join(r.Limits, "; ") + `; exec "$@"`, "sh"}, command...)
-	}
+	command = append(r.limiter(), command...)
 	process := exec.Command(command[0], command[1:]...)
 	piped := struct{ io.Writer }{os.Stdout} // so that, like ninja, it waits for all processes that could still print
 	process.Stdout, process.Stderr = piped, piped

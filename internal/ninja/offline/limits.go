@@ -3,6 +3,7 @@ package offline
 import (
 	"fmt"
 	"os/exec"
+	"strings"
 
 	"golang.org/x/sys/unix"
 
@@ -27,7 +28,7 @@ func GeneratorsLimits() ([]string, error) {
 	}
 	if files.Max < sandbox.MostFiles { // it was set, or is part of the system image
 		commands = append(commands,
-			fmt.Sprintf(`[ "$(ulimit -H -n)" -le %d ] || { ulimit -n %[1]d; ulimit -S -n %d; }`, files.Max, files.Cur))
+			fmt.Sprintf(ifMoreFiles+`%d ] || { ulimit -n %[1]d; ulimit -S -n %d; }`, files.Max, files.Cur))
 	}
 	if files.Cur+1 != files.Max {
 		commands = append(commands, fmt.Sprintf("ulimit -S -n %d", files.Cur))
@@ -39,6 +40,17 @@ func GeneratorsLimits() ([]string, error) {
 	}
 	return commands, nil
 }
+
+// PlainLimits returns the commands that a plain edge needs. A builder's own limit on open files is worth no shell,
+// since a higher one changes nothing that a compiler or linker writes.
+func PlainLimits(commands []string) []string {
+	if len(commands) == 1 && strings.HasPrefix(commands[0], ifMoreFiles) {
+		return nil
+	}
+	return commands
+}
+
+const ifMoreFiles = `[ "$(ulimit -H -n)" -le `
 
 func softFlag(limit unix.Rlimit) string {
 	if limit.Cur < limit.Max {

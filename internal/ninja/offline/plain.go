@@ -1,106 +1,49 @@
 package offline
 
-// This file starts a compile, link or archive. A script does that, and calls the program only if earlier edges have
-// left more than bytes. So as a rule such a step does not depend on the program, and outlasts a new version of it.
+// This file starts a compile, link or archive. The builder calls the program only if earlier edges have left more than
+// bytes. So as a rule such a step has no process but its command's, and outlasts a new version of the program.
 
 import (
-	"cmp"
-	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 
-	"github.com/quarrylabs/quarry/internal/ninja/command"
+	"github.com/quarrylabs/quarry/internal/step"
 )
 
-const endOfOutputs = "--"
-
-// plainScript sets no variable, since the command may have one of any name.
-const plainScript = `# The arguments: the listing of a compile or "", a depfile to remove or "", the outputs,
-# "--", and the command.
-needs_program() {
-	[ -e %[1]s/` + TempDir + ` ] || [ -e %[1]s/` + removalsDir + ` ] && return
-	[ -n "$1" ] && [ -e %[1]s/` + DatesDir + ` ] && return
-	shift 2
-	while [ "$1" != -- ]; do
-		[ -e "$1" ] || [ -L "$1" ] && return
-		[ -d "${1%%/*}" ] || command -p mkdir -p "${1%%/*}" || exit
-		shift
-	done
-	return 1
-}
-execute() {
-	shift 2
-	while [ "$1" != -- ]; do shift; done
-	shift
-	set -e
-	%[2]s
-	exec "$@"
-}
-# This succeeds if the program must look closer, as at a name with an escape.
-# read makes a system call for each byte, so sed takes over if the first rule is long.
-list() {
-	local line rule=
-	while read -r line || return; rule="$rule ${line%% \\}"; [ "${line%% \\}" != "$line" ]; do
-		[ ${#rule} -lt 512 ] && continue
-		rule="$rule $(LC_ALL=C command -p sed -e 's/ \\$//' -e t -e q)" || return 0
-		break
-	done
-	case $rule in *[\\$]*) return 0 ;; esac
-	set -f
-	set -- $rule
-	shift
-	LC_ALL=C command -p grep -aqsE %[5]s -- /dev/null "$@"
-	[ $? != 1 ]
-}
-retime() (
-	list() { ! command -p cat; }
-	said=$(eval "$1" 2>/dev/null | %[1]s/` + ProgramFile + " " + retimeVerb + ` "$2") || exit 2
-	[ -n "$said" ] && echo "$said"
-)
-# This takes the status of the command before the other arguments.
-conclude() {
-	if [ "${2:-:}" != : ] && eval "$2" 2>/dev/null; then
-		retime "$2" "$4"
-		case $? in
-		0) shift; (execute "$@"); set -- $? "$@" ;;
-		1) ;;
-		*) exit 1 ;;
-		esac
-	fi
-	[ "$1" = 0 ] && [ -n "$3" ] || exit "$1"
-	PATH=/usr/bin:/bin exec rm -f -- "$3"
-}
-if needs_program "$@"; then %[3]s "$@"; conclude $? "$@"; fi
-if [ -n "$1" ] && [ -e %[1]s/` + TwinsDir + ` ]; then command -p touch -cmd @%[4]d %[1]s/` + TwinsDir + `/* || exit; fi
-[ -n "$1$2" ] || execute "$@"
-(execute "$@")
-conclude $? "$@"
-`
-
-// PlainScript returns the text of the PlainFile, for edges that share r's umask and limits.
-func (r Run) PlainScript() []byte {
-	return fmt.Appendf(nil, plainScript,
-		PartsDir, strings.Join(r.Limits, "; "), command.Join(callWith(plainVerb, r)...), twinTime/tick,
-		command.Join(importStart))
-}
-
-func (r Run) plainArguments(command []string) []string {
-	var listing string
-	if r.Compiles {
-		listing = cmp.Or(r.Listing, ":")
+// Wrapper returns that of the edge's workspace.
+func (r Run) Wrapper() step.Wrapper {
+	if !r.Plain && r.ComparesTimes { // it has the program anyway, and needs only the variable
+		return step.Wrapper{Run: []string{"/bin/sh", "-c", `exec "$@"`, "sh"}, IfTwins: true}
+	} else if !r.Plain {
+		return step.Wrapper{}
 	}
-	script := []string{"/bin/sh", PartsDir + "/" + PlainFile, listing, r.Depfile}
-	return slices.Concat(script, r.Outputs, []string{endOfOutputs}, command)
+	paths := []string{PartsDir + "/" + TempDir, PartsDir + "/" + removalsDir}
+	if r.Compiles {
+		paths = append(paths, PartsDir+"/"+DatesDir)
+	}
+	r.Name = "" // which only a step that writes notes needs
+	return step.Wrapper{Run: callWith(edgeVerb, r), IfPresent: append(paths, r.Outputs...), IfTwins: r.ComparesTimes}
 }
 
-// doPlain takes the script's arguments.
-func (r Run) doPlain(args []string) error {
-	r.Plain, r.Compiles, r.Depfile, args = true, args[0] != "", args[1], args[2:]
-	end := slices.Index(args, endOfOutputs)
-	r.Outputs = args[:end]
-	return r.do(args[end+1:])
+// retime gives all built files their times, for a compile that has read two equal ones.
+func (r Run) retime() error {
+	var plan Plan
+	if err := readJSON(filepath.Join(PartsDir, PlanFile), &plan); err != nil {
+		return err
+	}
+	edge := slices.IndexFunc(plan.Edges, func(e Edge) bool { return slices.Equal(e.Outputs, r.Outputs) })
+	past, err := plan.historyOf(edge)
+	if err != nil {
+		return err
+	}
+	times, dated := past.fixedClock(), history{}
+	for path, change := range past {
+		if !change.plain && !change.Removed {
+			dated.date(path, times.timeOf(change))
+		}
+	}
+	return dated.replay(&times)
 }
 
 // executePlain looks only at the outputs, since a plain edge can remove nothing else.

@@ -25,13 +25,9 @@ const (
 
 	ProgramFile = "quarry"
 	PlanFile    = "plan.json"
-	PlainFile   = "plain.sh"
 	// TempDir is a copy of what the generator and the edges have handed on in /tmp.
 	TempDir = "tmp"
-	// TwinsDir has a link to each built header that GCC may tell from another by its time alone.
-	TwinsDir = "twins"
-	// DatesDir has a dateNote for each file with a chosen date. A compile gets those only if its preprocessor prints a
-	// time, or if they are such headers.
+	// DatesDir has a dateNote for each file with a chosen date, which a compile gets if its preprocessor prints a time.
 	DatesDir = "dates"
 
 	notesDir    = "notes"    // those of each edge that is not plain

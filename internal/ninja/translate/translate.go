@@ -42,6 +42,7 @@ type Step struct {
 	Directories             []string // that it must make first
 	Words                   []string // if set, they do all that Text does, and need no shell
 	AlsoWrites              []string // absolute: what a plain command names beside its outputs
+	NewDirectories, Discard []string // of a plain command's step.Workspace
 	Portability             command.Portability
 }
 
@@ -77,6 +78,16 @@ type workspaceJSON struct {
 	Dir      string            `json:"dir"`
 	Portable bool              `json:"portable,omitempty"`
 	Root     string            `json:"root,omitempty"`
+
+	Directories []string    `json:"directories,omitempty"`
+	Discard     []string    `json:"discard,omitempty"`
+	Wrapper     wrapperJSON `json:"wrapper,omitzero"`
+}
+
+type wrapperJSON struct {
+	Run       []string `json:"run"`
+	IfPresent []string `json:"if_present"`
+	IfTwins   bool     `json:"if_twins,omitempty"`
 }
 
 // A Translator is safe for concurrent use.
@@ -121,7 +132,9 @@ func (t *Translator) translate(steps []*Step, base map[string]string, command fu
 		if before := r.layering.before(i); s.Text != "" {
 			r.Steps[s.Name()] = &stepJSON{
 				Layers: append([]string{output(baseStep)}, before...), Run: commands[i], Env: s.Env, Platform: t.platform, Timeout: stepTimeout,
-				Workspace: &workspaceJSON{t.mounts, t.Workspace.Dir, s.Portability.Possible, t.Workspace.Root},
+				Workspace: &workspaceJSON{
+					Mounts: t.mounts, Dir: t.Workspace.Dir, Portable: s.Portability.Possible, Root: t.Workspace.Root,
+				},
 			}
 		}
 	}

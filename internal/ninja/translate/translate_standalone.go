@@ -52,6 +52,8 @@ func (t *Translator) Standalone(b Build) ([]byte, error) {
 	}
 	for _, s := range b.Steps {
 		if s.Text != "" {
+			w := r.Steps[s.Name()].Workspace
+			w.Directories, w.Discard, w.Wrapper = s.NewDirectories, s.Discard, wrapperJSON(b.Runs[s].Wrapper())
 			tree.Layers, tree.Inputs[layerPath(s)] = append(tree.Layers, output(s.Name())), output(s.Name())
 		}
 	}

@@ -9,7 +9,10 @@ import (
 	"github.com/quarrylabs/quarry/internal/step"
 )
 
-var workspaceFields = []string{"dir", "mounts", "portable", "root"}
+var (
+	workspaceFields = []string{"dir", "directories", "discard", "mounts", "portable", "root", "wrapper"}
+	wrapperFields   = []string{"if_present", "if_twins", "run"}
+)
 
 func (p *parser) parseLayers() {
 	for range p.elements("a list of references") {
@@ -30,6 +33,12 @@ func (p *parser) parseWorkspace() {
 			w.Portable = p.boolean()
 		case field.text == "root":
 			w.Root = p.value("the name of a directory").text
+		case field.text == "directories":
+			w.Directories = p.parseTexts()
+		case field.text == "discard":
+			w.Discard = p.parseTexts()
+		case field.text == "wrapper":
+			w.Wrapper = p.parseWrapper()
 		default:
 			w.Mounts = p.parseMounts()
 		}
@@ -49,4 +58,28 @@ func (p *parser) parseMounts() (mounts []step.Place) {
 	}
 	slices.SortFunc(mounts, func(a, b step.Place) int { return strings.Compare(a.Name, b.Name) })
 	return mounts
+}
+
+func (p *parser) parseWrapper() (w step.Wrapper) {
+	for field := range p.members("a wrapper: an object") {
+		switch {
+		case !slices.Contains(wrapperFields, field.text):
+			p.unknownField(field, wrapperFields)
+		case p.acceptNull():
+		case field.text == "run":
+			w.Run = p.parseTexts()
+		case field.text == "if_present":
+			w.IfPresent = p.parseTexts()
+		default:
+			w.IfTwins = p.boolean()
+		}
+	}
+	return w
+}
+
+func (p *parser) parseTexts() (texts []string) {
+	for range p.elements("a list of strings") {
+		texts = append(texts, p.value("a string").text)
+	}
+	return texts
 }
