@@ -124,6 +124,7 @@ func (c *initCommand) recipe(targets, options []string) ([]byte, error) {
 	configure := fields{
 		"inputs": fields{"project": "./", "quarry": recipe.ProgramReference}, "run": []string{"sh", "-ec", script},
 		"recipes": fields{"build": "generated.json"}, "workspace": fields{},
+		"speculate": true, // Meson, and CMake with GLOB_RECURSE, run after most edits and write the same again
 	}
 	whole := fields{"steps": fields{"configure": configure}, "outputs": outputs}
 	if c.platform != "" {

@@ -58,6 +58,35 @@ func TestStepsRunWhileTheirGeneratorDoes(t *testing.T) {
 	build("new", "4", 4, 8, 12)
 }
 
+func TestStepsRunWhileTheirWorkspaceGeneratorDoes(t *testing.T) {
+	c, w := onOwn(t, "--schedulers=1", "--caches=1", "--builders=1", "--slots=4")
+	gate := harness.NewGate(t)
+	run, err := json.Marshal([]string{"sh", "-c", gate.Then("test -s a.c && mv inner.json out.json")})
+	harness.Check(t, err)
+	file := w.Write("build.json", fmt.Sprintf(`{"outputs": {"out": "configure^r^out"}, "steps": {"configure":
+		{"run": %s, "inputs": {".": "./src"}, "recipes": {"r": "out.json"}, "workspace": {}, "speculate": true}}}`, run))
+	build := func(a, want string, guessed, recorded, executions int) {
+		t.Helper()
+		w.Write("src/a.c", a)
+		id := w.Detach(file)
+		gate.AwaitArrival()
+		awaitAnswer(t, c.Leader(t), "/metrics", http.StatusOK, "quarry_steps_running 1\n",
+			fmt.Sprintln("quarry_steps_guessed_total", guessed), fmt.Sprintln("quarry_steps_recorded_total", recorded))
+		gate.Open()
+		equal(t, "the output", w.Cat(w.Wait(id).Outputs["out"]), want)
+		awaitAnswer(t, c.Role("builder")[0], "/metrics", http.StatusOK,
+			fmt.Sprintln("quarry_builder_executions_total", executions))
+	}
+	w.Write("src/lib/b.c", "b")
+	writeInner(w, "cp c out")
+	build("1", "1b", 0, 0, 4)
+	t.Log("a right guess seals the recipe and runs two steps, and none runs again")
+	build("22", "22b", 3, 8, 7)
+	t.Log("a wrong one has the old command")
+	writeInner(w, "cat c c >out")
+	build("333", "333333b", 6, 12, 12)
+}
+
 func TestOnlyAGeneratorSpeculatesAndThatIsNoPartOfItsIdentity(t *testing.T) {
 	w := onShared(t)
 	recipe := func(fields string) string {

@@ -1,5 +1,6 @@
 // Package speculate guesses at the recipe that a running generator will write. It takes what the generator wrote
 // for the nearest earlier inputs, and puts the new digests of the changed files and directories in place of the old.
+// A workspace generator has written only text, which is sealed against the present inputs.
 //
 // A guess is an ordinary sealed recipe, which is evaluated apart from the build, and never stands for the generator's
 // result. So each of its steps is resolved and recorded like any other, and a wrong one is only never asked for.
@@ -81,16 +82,24 @@ func Guess(ctx context.Context, o *Occasion, shared *evaluator.Memo, world evalu
 	}
 	r := &rewriter{loader: loader, replaced: nearest.replaced}
 	root := &recipe.Root{First: &recipe.Page{}}
-	for i, asked := range o.Asked {
-		written := content.Find(nearest.Outputs, asked.Output)
-		if written == nil || written.Kind != content.KindRecipe {
-			continue
-		}
-		guessed, err := r.replace(ctx, *written)
-		if err != nil {
+	isText := o.Generator.Command.HasWorkspace()
+	if isText {
+		if root.First, err = sealerOf(o.Generator, nearest.Outputs); err != nil {
 			return content.Ref{}, err
 		}
-		reference := recipe.Reference{Content: guessed, Selections: asked.Selections}
+	}
+	for i, asked := range o.Asked {
+		reference := recipe.Reference{Selections: asked.Selections}
+		switch written := content.Find(nearest.Outputs, asked.Output); {
+		case written != nil && isText && asked.Output != step.WorkspaceOutput && asked.Output != step.RemovedOutput:
+			reference.Step, reference.Output = root.First.Steps[0].Name, asked.Output
+		case written != nil && written.Kind == content.KindRecipe:
+			if reference.Content, err = r.replace(ctx, *written); err != nil {
+				return content.Ref{}, err
+			}
+		default:
+			continue
+		}
 		root.Outputs = append(root.Outputs, recipe.Output{Name: fmt.Sprintf("%08d", i), Reference: reference})
 	}
 	if len(root.Outputs) == 0 {
