@@ -34,6 +34,14 @@ func TestTranslationTellsEqualHeadersApart(t *testing.T) {
 		"then archived": {
 			edges: copied + "build a.a a.o: sh ../a.c || sx\n  c = cc -I. -c ../a.c -o a.o && ar qc a.a a.o",
 		},
+		"copy of the system's": {
+			files: names{"p/a.c": "#import <assert.h>\n#undef assert\n#import <b.h>\n#ifdef assert\nint both;\n#endif\n"},
+			edges: chain("cp /usr/include/assert.h b.h") + listed,
+		},
+		"beside a file that is named as Clang's": {
+			edges: chain("cp ../a.h b.h") + "build x.pch: sh\n  c = touch x.pch\n" +
+				"build a.o: sh ../a.c x.pch || sx\n  c = (cc -I. -c ../a.c -o a.o)",
+		},
 		"first run fails": {
 			files: names{"p/a.c": "int a[] = {\n" + both + "};\n_Static_assert(sizeof a > sizeof *a, \"\");\n"},
 			edges: copied + listed,

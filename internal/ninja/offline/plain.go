@@ -32,7 +32,9 @@ func (r Run) retime() error {
 	if err := readJSON(filepath.Join(PartsDir, PlanFile), &plan); err != nil {
 		return err
 	}
-	edge := slices.IndexFunc(plan.Edges, func(e Edge) bool { return slices.Equal(e.Outputs, r.Outputs) })
+	edge := slices.IndexFunc(plan.Edges, func(e Edge) bool {
+		return e.Name == r.Name || r.Plain && slices.Equal(e.Outputs, r.Outputs)
+	})
 	past, err := plan.historyOf(edge)
 	if err != nil {
 		return err
