@@ -166,6 +166,7 @@ and a decision that a later one has overturned is marked **superseded**.
 | [A generator that is a hit after an edit](workspace-generators.md) | Sealing is a second step, so CMake is a hit after an edit. |
 | [One command for the recipe, and a step for each test](translated-tests.md) | `quarry init`, and the project's own tool for each test. |
 | [A one-line edit through a generator](edit-loop.md) | Most stages now cost what changed. |
+| [What a translated edge costs](cost-of-an-edge.md) | A compile starts with no script. The builder calls a wrapper at need. |
 
 ## Looking into builds
 

@@ -16,6 +16,8 @@ GCC takes two imported files for one if their bytes and the seconds of their tim
 | After a compile, look for equal checksums among the files of its depfile. | I built it, and it found nothing: GCC does not list the file that it leaves out. |
 | **After a compile, search the files of its depfile for `#import`.** | `grep` after each of GCC's compiles, and a run of the preprocessor if the command has no `-MD`. A compile that imports runs twice. |
 
+The third way [has since replaced the last](../cost-of-an-edge.md).
+
 Up to its first `#import`, a compile reads what it would under ninja, so the depfile lists the file with that directive. No macro can make a directive. So the search is no guess if it finds every spelling: digraphs, trigraphs, comments and spliced lines.
 `grep` finds too much rather than too little. If it finds a line, or the shell cannot read the list, `quarry` looks closer. It then gives all built files their times, and the compile runs again, also after a failure.
 `-MMD` does not serve, because it leaves out all that is below `-isystem`. Clang goes by inodes, and is spared.
