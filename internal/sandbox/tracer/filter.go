@@ -76,10 +76,30 @@ func verdict(number uint32) []unix.SockFilter {
 		return []unix.SockFilter{allow}
 	case c.pass != 0:
 		return []unix.SockFilter{load(low(c.pass) + 4), {Code: equal, K: Pass, Jf: 1}, allow, hold}
+	case c.form == handling:
+		return slices.Concat(allowUnshielded(), holdUnlessNull(c.needs))
 	case c.needs != 0:
-		return []unix.SockFilter{load(low(c.needs)), {Code: equal, Jf: 3}, load(low(c.needs) + 4), {Code: equal, Jf: 1}, allow, hold}
+		return holdUnlessNull(c.needs)
 	default:
 		return []unix.SockFilter{hold}
+	}
+}
+
+func holdUnlessNull(a argument) []unix.SockFilter {
+	return []unix.SockFilter{load(low(a)), {Code: equal, Jf: 3}, load(low(a) + 4), {Code: equal, Jf: 1}, allow, hold}
+}
+
+// allowUnshielded lets by the handlers that examineHandler would. A compile sets 18 of them.
+func allowUnshielded() []unix.SockFilter {
+	var signals uint32
+	for _, signal := range unshielded {
+		signals |= 1 << signal
+	}
+	return []unix.SockFilter{
+		load(low(1)), {Code: unix.BPF_JMP | unix.BPF_JGE | unix.BPF_K, K: 32, Jt: 5},
+		{Code: unix.BPF_MISC | unix.BPF_TAX}, {Code: unix.BPF_LD | unix.BPF_IMM, K: 1},
+		{Code: unix.BPF_ALU | unix.BPF_LSH | unix.BPF_X},
+		{Code: unix.BPF_JMP | unix.BPF_JSET | unix.BPF_K, K: signals, Jf: 1}, allow,
 	}
 }
 
