@@ -125,14 +125,17 @@ func (s *supervisor) planTurn(c *cell, r *request, filter stepFilter) (p *plan, 
 	} else if c.bound != 0 && c.bound != r.Upper {
 		t.before = append(t.before, p.unmount(stepRoot+WorkingDirectory))
 	}
-	if len(r.Places) > 0 {
-		t.after = append(t.after, p.unmount(sceneRoot))
-	}
 	if c.root != r.Root || c.bound == 0 || c.bound != r.Upper {
 		t.before = append(t.before, p.mountBuild(r, s.Guarded))
 	}
-	if c.bound = r.Upper; c.bound == 0 {
+	if c.bound = r.Upper; c.bound == 0 && len(r.Places) == 0 {
 		t.after = append(t.after, p.unmount(stepRoot+WorkingDirectory))
+	} else if c.bound == 0 { // it goes with the scene, since each unmount interrupts every processor
+		t.after = append(t.after, newCall("move the step's files into its scene", unix.SYS_MOUNT,
+			p.text(stepRoot+WorkingDirectory), p.text(sceneRoot+"/proc"), 0, unix.MS_MOVE))
+	}
+	if len(r.Places) > 0 {
+		t.after = append(t.after, p.unmount(sceneRoot))
 	}
 	if r.OnDisk {
 		t.before = append(t.before, p.bind(spaceDir+tmpName, stepRoot+"/tmp"))
