@@ -235,8 +235,8 @@ func (x *Translation) fill(u *unit, s *translate.Step, run *offline.Run) {
 		if run.Depfile != "" && step.Within(x.locate(run.Depfile), step.DefaultDir) {
 			s.Discard = []string{x.locate(run.Depfile)}
 		}
-		// If an earlier edge has removed one, the wrapper makes it again.
-		s.NewDirectories, s.Directories = slices.DeleteFunc(s.Directories, x.exists), nil
+		// The builder makes even those that exist, which is quicker than the overlay's copying them.
+		s.NewDirectories, s.Directories = s.Directories, nil
 		if call := u.job.Calls[0]; len(u.job.Calls) == 1 && call.Tool == command.Driver && call.Output+s.Rspfile == "" {
 			s.Words = command.Parse(s.Text)[0].Words // the job has dropped any launcher
 		}
