@@ -27,6 +27,7 @@ type farm struct {
 	trace    map[step.ID]*step.Entry
 	roster   []*wire.BuilderSeen
 	stops    []*wire.StepStopped
+	sample   []content.Mount // that generators offer
 	follower *likes.Table
 	results  []*wire.Fact // proposed, not yet applied
 	answers  map[string][]*step.Answer

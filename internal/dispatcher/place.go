@@ -107,7 +107,7 @@ func (es *estimator) Expect(buildID string, upcoming []step.Upcoming) {
 		return
 	}
 	if b.bookings == nil {
-		b.bookings = map[string]placement.Booking{}
+		b.bookings = map[string]*placement.Booking{}
 	}
 	for _, hint := range upcoming {
 		platform, _ := hint.Command.Placement()

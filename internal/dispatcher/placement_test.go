@@ -31,6 +31,7 @@ func (f *farm) configure(b *builder, commit string, staging time.Duration) {
 	f.submit(commit, "u", version("configure", commit))
 	report := success(f.take(b), "x")
 	result := report.GetSuccess()
+	result.Sample = wire.FromMounts(f.sample)
 	result.InputFiles, result.InputBytes, result.Timing = 40_000, 300e6, &wire.Timing{Stage: staging.Microseconds(), Run: (8 * time.Second).Microseconds()}
 	result.Outputs = wire.FromOutputs([]content.Entry{{Name: "out", Node: content.Node{Ref: content.RefOf([]byte("x")), Kind: content.KindRecipe}}})
 	f.send(b, report)
@@ -257,17 +258,15 @@ func TestWideStepsThatWillBeReadyTogetherAreSpreadAhead(t *testing.T) {
 		f.addBuilder(strconv.Itoa(i), 8).state.Cores = 8
 	}
 	f.pass(time.Second)
-	link := wideLink()
 	for i := range 40 {
+		link := linkOfBuild(i, 0)
 		f.submit(strconv.Itoa(i), "u")
 		f.Expect(strconv.Itoa(i), []step.Upcoming{{Name: link.Name, Command: link.Command, Image: image, Inputs: link.Inputs}})
 	}
 	f.flush()
 	told := f.finishPrefetches()
 	for i := range 40 {
-		want := wideLink()
-		want.ID[0] = byte(i)
-		f.Want(strconv.Itoa(i), []step.Want{want})
+		f.Want(strconv.Itoa(i), []step.Want{linkOfBuild(i, 0)})
 	}
 	f.flush()
 	running := 0
@@ -357,8 +356,8 @@ func TestFewBuildersFetchHeavyInputsAtOnce(t *testing.T) {
 	for i := range 50 {
 		f.addBuilder(strconv.Itoa(i), 8)
 	}
-	link := wideLink()
 	for i := range 40 {
+		link := linkOfBuild(i, 0)
 		f.submit(strconv.Itoa(i), "u")
 		f.Expect(strconv.Itoa(i), []step.Upcoming{{Name: link.Name, Command: link.Command, Image: image, Inputs: link.Inputs}})
 	}
@@ -391,35 +390,6 @@ func TestLeasesOfAGeneratorNameItsFirstSampleForAnHour(t *testing.T) {
 	}
 }
 
-// After a rebuild, the last steps of all the builds that shared it are ready at once, and each needs a core.
-func TestHeavyStepsThatAreReadyTogetherShareCoresAtMostInPairs(t *testing.T) {
-	for _, cores := range []int{1, 8, 32} {
-		f := newFarm(t)
-		for i := range 1000 {
-			f.addBuilder(strconv.Itoa(i), 32).state.Cores = int32(cores)
-		}
-		f.pass(time.Second)
-		link := wideLink()
-		for i := range 50 {
-			f.submit(strconv.Itoa(i), "u")
-			f.Expect(strconv.Itoa(i), []step.Upcoming{{Name: "link", Command: link.Command, Image: image, Inputs: link.Inputs}})
-		}
-		f.flush()
-		told, running, most := f.finishPrefetches(), 0, 0
-		for i := range 50 {
-			f.Want(strconv.Itoa(i), edited(strconv.Itoa(i), []step.Want{wideLink()}))
-		}
-		f.flush()
-		for _, b := range told {
-			running, most = running+len(b.running), max(most, len(b.running))
-		}
-		t.Logf("%d builders of %d cores fetched ahead, and run %d steps, up to %d each", len(told), cores, running, most)
-		if running != 50 || most > 2*cores {
-			t.Fail()
-		}
-	}
-}
-
 // After a cold build, few builders have had a run with likes, by which to show their speed.
 func TestStepsDoNotCrowdTheFirstFewBuildersThatWerePunctual(t *testing.T) {
 	f := newFarm(t)
@@ -437,6 +407,24 @@ func TestStepsDoNotCrowdTheFirstFewBuildersThatWerePunctual(t *testing.T) {
 	for _, b := range f.builders {
 		if len(b.running) > 4 {
 			t.Errorf("%s starts %d steps at once on its one core", b.name, len(b.running))
+		}
+	}
+}
+
+func TestAGeneratorWithAHabitSpreadsWithoutItsTree(t *testing.T) {
+	f := newFarm(t)
+	for i := range 100 {
+		f.addBuilder(strconv.Itoa(i), 32)
+	}
+	f.sample = []content.Mount{{Path: step.HabitName, Node: content.File(content.Empty, false)}}
+	f.warmUp(f.builders[0])
+	for i := range 30 {
+		f.submit(strconv.Itoa(i), "u", version("configure", strconv.Itoa(i)))
+		f.pass(3 * tick)
+	}
+	for _, b := range f.builders {
+		if len(b.running) > 2 || len(b.prefetches) > 0 {
+			t.Errorf("%s runs %d, and fetches %d trees", b.name, len(b.running), len(b.prefetches))
 		}
 	}
 }

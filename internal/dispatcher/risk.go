@@ -1,6 +1,7 @@
 package dispatcher
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -18,6 +19,8 @@ const (
 	// A slow builder is taken to be slowFactor times slower. Steps shorter than leastStaked lose little even so.
 	slowFactor  = 10
 	leastStaked = 15 * time.Millisecond
+	// busyCost is what a step loses in staging and storing if it finds no processor free.
+	busyCost = 100 * time.Millisecond
 	// maxProven bounds the builders that are considered for having ended a run on time.
 	maxProven = 4
 	// proofLasts is how far back a long build looks.
@@ -47,15 +50,21 @@ func (t *task) stake(slack time.Duration) time.Duration {
 func (tm *term) weighRisk(options *placement.Options, p *pool, stake, since time.Duration) {
 	options.Proven = p.Work.proven
 	options.Risk = func(candidate *placement.Builder) time.Duration {
-		// A record says nothing of a builder that is crowded. A straggler is a candidate only when its trial is overdue.
-		switch b := tm.Fleet.Named(candidate.Name); {
-		case b.Straggling():
-			return 0
-		case b.Work.punctual == 0 && 2*p.Work.untried < len(p.Members):
-			return stake / newOdds
-		case isProven(b, since) && 2*b.Used < b.Slots:
-			return 0
-		}
-		return stake / time.Duration(max(slowOdds, len(p.Members)))
+		b := tm.Fleet.Named(candidate.Name)
+		allBusy := math.Pow(b.Busy, float64(b.Cores+1))
+		return riskOfSlowness(b, stake, since) + time.Duration(allBusy*float64(busyCost))
+	}
+}
+
+func riskOfSlowness(b *builder, stake, since time.Duration) time.Duration {
+	switch members := len(b.Pool.Members); {
+	case b.Straggling(): // it is a candidate only when its trial is overdue
+		return 0
+	case b.Work.punctual == 0 && 2*b.Pool.Work.untried < members:
+		return stake / newOdds
+	case isProven(b, since) && 2*b.Used < b.Slots: // a record says nothing of a builder that is crowded
+		return 0
+	default:
+		return stake / time.Duration(max(slowOdds, members))
 	}
 }

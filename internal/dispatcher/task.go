@@ -106,7 +106,7 @@ type build struct {
 	inLine           inLine
 	chain            time.Duration // see Chain
 	pace             pace
-	bookings         map[string]placement.Booking // by step name
+	bookings         map[string]*placement.Booking // by step name
 	answers          []*step.Answer
 	timing           *wire.Timing // of the steps that were run at its turn
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/memo"
 	"github.com/quarrylabs/quarry/internal/recipe/seal"
+	"github.com/quarrylabs/quarry/internal/step"
 )
 
 // Sealing a large recipe takes ten times as long on a builder that has sealed none like it. So one builder stores the text that a
@@ -24,7 +25,7 @@ const (
 	sampleInterval = time.Minute
 	knownSamples   = 1024
 	// A sample may end with the generator's views.Habit, under a name that no recipe has.
-	habitName      = "/habit"
+	habitName      = step.HabitName
 	mostHabitBytes = 16 << 20
 )
 

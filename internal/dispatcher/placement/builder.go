@@ -27,6 +27,8 @@ type Builder struct {
 	bookedLoad int64
 	rate       float64 // 0 until it has been measured
 
+	bulkyRuns, bulkyBookings int
+
 	stagedAt   time.Duration // when it should have done its own work for those steps
 	fetchedAt  time.Duration // when it should have all that it was told of
 	prefetches []prefetch
@@ -50,13 +52,17 @@ func (p *Placer) Register(b *Builder) {
 
 // Promised returns how many of b's slots heavy steps are expected to want. Others take those last.
 func (b *Builder) Promised() int {
+	promised := b.bookings + b.bulkyRuns/max(b.Cores, 1)*b.Slots
 	for _, w := range b.warmFor {
 		if w.generator {
-			return b.bookings + b.Slots/2
+			return promised + b.Slots/2
 		}
 	}
-	return b.bookings
+	return promised
 }
+
+// bulkyPerCore is 0 while b has a core that no bulky step has or expects.
+func (b *Builder) bulkyPerCore() int { return (b.bulkyRuns + b.bulkyBookings) / max(b.Cores, 1) }
 
 // backlog returns how long b will go on fetching. A prefetch gives way to steps, so it may take
 // far longer than was expected: until it has ended, at least half the time that it has had is thought to be left.

@@ -22,6 +22,8 @@ const (
 	fullCost = 40 * time.Millisecond
 	// meetingOdds is against two steps on one builder needing its processors at the same time.
 	meetingOdds = 4
+	// lightCrowding is what a step with small inputs loses on a core that a bulky one has.
+	lightCrowding = 200 * time.Millisecond
 	// warmShare says how much cheaper a step's own staging and sealing are than fetching its inputs.
 	warmShare = 16
 )
@@ -133,13 +135,24 @@ func (p *Placer) candidates(s *Step, o Options, visit func(*Builder)) {
 // estimate returns how long s would be held up on b once it had a slot there.
 func (p *Placer) estimate(s *Step, b *Builder) time.Duration {
 	// A builder's first run of a generator seals the whole recipe, and later ones only what differs.
+	// With a sample it does so while the step runs.
 	var firstSeal time.Duration
-	if w := s.lineage.warm; w != nil && w.generator && w.ranOn.Bit(b.bit) == 0 {
+	if w := s.lineage.warm; w != nil && w.generator && !s.lazy && w.ranOn.Bit(b.bit) == 0 {
 		firstSeal = p.timeToStage(b, s.weight()) / 2
 	}
 	// Steps that were started a while ago are past their staging, but their sealing and storing may yet meet this one.
 	others := p.timeToStage(b, b.load)
-	return firstSeal + p.fetchCost(s, b) + min(others, max(b.stagedAt-p.now, others/meetingOdds)) + b.fullness(0)
+	others = min(others, max(b.stagedAt-p.now, others/meetingOdds))
+	return firstSeal + p.fetchCost(s, b) + others + p.crowding(s, b) + b.fullness(0)
+}
+
+// crowding returns what s loses, and makes others lose, if bulky steps have all of b's cores. Two bulky ones on a core
+// lose as much between them as a fetch takes. Those that are booked count too, since they tend to be ready together.
+func (p *Placer) crowding(s *Step, b *Builder) time.Duration {
+	if !s.bulky() {
+		return lightCrowding * time.Duration(b.bulkyRuns/max(b.Cores, 1))
+	}
+	return p.timeToFetch(&Builder{}, s.large) * time.Duration(b.bulkyPerCore())
 }
 
 // fetchCost counts missing bytes half as much again, since fetching also slows others. So
@@ -163,17 +176,21 @@ type Run struct {
 	builder    *Builder
 	load       int64 // 0 once its slots are free
 	missing    int64 // 0 unless the builder was fetching nothing else
-	seemedWarm bool  // and the builder had nothing else to fetch or stage
+	bulky      bool
+	seemedWarm bool // and the builder had nothing else to fetch or stage
 }
 
 // Start notes that b was given s.
 func (p *Placer) Start(s *Step, b *Builder) Run {
 	idle := b.stagedAt <= p.now
-	run := Run{builder: b, load: s.weight()}
+	run := Run{builder: b, load: s.load(), bulky: s.bulky()}
+	if run.bulky {
+		b.bulkyRuns++
+	}
 	b.load, b.stagedAt = b.load+run.load, min(max(b.stagedAt, p.now), p.now+p.timeToStage(b, b.load))+p.timeToStage(b, run.load)
 	if s.Heavy() {
 		if missing, alone := p.expect(s, b); alone {
-			run.missing, run.seemedWarm = missing, idle && missing < run.load/warmShare
+			run.missing, run.seemedWarm = missing, idle && !s.lazy && missing < s.weight()/warmShare
 		}
 	}
 	if set := s.lineage.warm; set != nil {
@@ -188,6 +205,10 @@ func (r *Run) Release() {
 	if r.load > 0 {
 		r.builder.load -= r.load
 		r.load = 0
+	}
+	if r.bulky {
+		r.builder.bulkyRuns--
+		r.bulky = false
 	}
 }
 

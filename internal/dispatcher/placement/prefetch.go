@@ -8,13 +8,9 @@ import (
 )
 
 const (
-	// minPrefetch is the least missing weight that is worth a message.
-	minPrefetch = 1 << 20
-	// aheadDiscount says how much less it costs to fetch while the step waits for other inputs anyway.
-	aheadDiscount = 6
 	// Heavy prefetches come dozens at a time, and would take all that the cache nodes can send. So only
 	// minFetchers builders are at one at once, or one in buildersPerFetcher. A turn ends after longestTurn.
-	minFetchers, buildersPerFetcher = 4, 128
+	minFetchers, buildersPerFetcher = 4, 32
 	longestTurn                     = 10 * time.Second
 )
 
@@ -23,51 +19,6 @@ type Prefetch struct {
 	Builder *Builder
 	Serial  uint64
 	Inputs  []content.Mount
-}
-
-// A Booking is a builder's expectation of a step. Steps that wait for one shared input become ready
-// all at once, so bookings count as load when further ones are made.
-type Booking struct {
-	builder *Builder
-	load    int64
-}
-
-// Cancel ends a booking. The zero Booking needs none.
-func (k Booking) Cancel() {
-	if k.builder != nil {
-		k.builder.bookings, k.builder.bookedLoad = k.builder.bookings-1, k.builder.bookedLoad-k.load
-	}
-}
-
-// Anticipate books a builder for a step of which only some inputs are known, and has it fetch those.
-// The step itself then goes there too, unless another builder has become better. earlier is the step's
-// last booking, which ends.
-func (p *Placer) Anticipate(s *Step, earlier Booking, o Options) Booking {
-	earlier.Cancel()
-	var best *Builder
-	var bestCost time.Duration
-	p.candidates(s, o, func(b *Builder) {
-		cost := p.fetchCost(s, b)/aheadDiscount + p.timeToStage(b, b.load+b.bookedLoad) + b.fullness(b.bookings)
-		if b == earlier.builder {
-			cost /= 2 // what it has fetched would be wasted
-		} else if 2*b.bookings >= b.Slots {
-			cost += time.Minute
-		}
-		if best == nil || cost < bestCost {
-			best, bestCost = b, cost
-		}
-	})
-	if best == nil {
-		return Booking{}
-	}
-	booking := Booking{best, s.weight()}
-	best.bookings, best.bookedLoad = best.bookings+1, best.bookedLoad+booking.load
-	if s.missing(best) >= minPrefetch {
-		if p.prefetch(s, best); s.Heavy() {
-			s.lineage.keepWarm(s.key, best)
-		}
-	}
-	return booking
 }
 
 func (p *Placer) prefetch(s *Step, b *Builder) {

@@ -1,9 +1,11 @@
 package placement
 
 import (
+	"slices"
 	"time"
 
 	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/step"
 )
 
 // sampleLife is how long a sample is taken to resemble what its generator writes. Then a builder offers another.
@@ -26,6 +28,10 @@ func (p *Placer) Sample(s *Step) []content.Mount {
 // Offer takes what a run of s offers as a sample. The first stays, since every builder would fetch a new one.
 func (p *Placer) Offer(s *Step, file []content.Mount) {
 	if len(file) > 0 && p.Sample(s) == nil {
-		s.lineage.sample = &sample{file, p.now + sampleLife}
+		s.lineage.sample, s.lazy = &sample{file, p.now + sampleLife}, hasHabit(file)
 	}
+}
+
+func hasHabit(sample []content.Mount) bool {
+	return slices.ContainsFunc(sample, func(file content.Mount) bool { return file.Path == step.HabitName })
 }

@@ -17,6 +17,8 @@ const (
 	unknownWeight = 4 << 20
 	// heavyWeight is the weight from which a step may wait for a builder that has its inputs.
 	heavyWeight = 64 << 20
+	// A generator with a habit starts once a builder has what it read before: one part in lazyShare of its tree.
+	lazyShare = 64
 	// maxRecent bounds the holders of a heavy set of directories that are candidates.
 	maxRecent = 32
 )
@@ -27,12 +29,13 @@ type File = content.Ref
 // A part is something that builders hold: a large file, a set of directories, or a lineage. A lineage is
 // one step in all commits. Its inputs change little from one to the next, which their digests do not show.
 type part struct {
-	holders big.Int // a bit for each builder
-	last    *Builder
-	recent  []*Builder // if it is heavy
-	weight  int64      // as last counted; of a lineage, without its large files
-	warm    *warmSet   // of a heavy lineage
-	sample  *sample    // of a generator's lineage
+	holders  big.Int // a bit for each builder
+	last     *Builder
+	recent   []*Builder // if it is heavy
+	weight   int64      // as last counted; of a lineage, without its large files
+	warm     *warmSet   // of a heavy lineage
+	bookings []*Booking // of a lineage
+	sample   *sample    // of a generator's lineage
 }
 
 func (p *Placer) part(key content.Digest) *part {
@@ -66,6 +69,7 @@ type Step struct {
 	files       []file
 	large       int64 // the weight of files
 	small       int64 // and of the other files that it names
+	lazy        bool  // see lazyShare
 }
 
 // Describe looks up a step's inputs, which need not be all of them.
@@ -93,6 +97,7 @@ func (p *Placer) Describe(name, command string, inputs []content.Mount) *Step {
 	}
 	s.key = content.Sum(shape)
 	s.lineage = p.part(s.key)
+	s.lazy = hasHabit(p.Sample(s))
 	return s
 }
 
@@ -111,8 +116,20 @@ func (s *Step) rest() int64 {
 
 func (s *Step) weight() int64 { return s.large + s.rest() }
 
+// load is what s gives a builder's processors to do, as a weight. Large files count for more, since they will be read.
+func (s *Step) load() int64 {
+	const reading = 4
+	if s.bulky() { // crowding covers that
+		return s.weight()
+	}
+	return reading*s.large + s.rest()
+}
+
 // Heavy reports whether a builder without the inputs would need long to fetch them.
 func (s *Step) Heavy() bool { return s.weight() >= heavyWeight }
+
+// bulky reports whether reading its large files will keep a core busy for a while. Of a tree, most may go unread.
+func (s *Step) bulky() bool { return s.large >= heavyWeight }
 
 // missing returns the weight of the inputs that b is thought to lack.
 func (s *Step) missing(b *Builder) (weight int64) {
@@ -127,6 +144,8 @@ func (s *Step) missing(b *Builder) (weight int64) {
 	}
 	switch {
 	case s.directories != nil && s.directories.isOn(b):
+	case s.lineage.warm != nil && s.lazy:
+		weight += int64(float64(s.rest()/lazyShare) * s.lineage.warm.staleness(b))
 	case s.lineage.warm != nil:
 		weight += int64(float64(s.rest()) * s.lineage.warm.staleness(b))
 	case !ranIt:

@@ -117,7 +117,7 @@ func (b *Builder) cool(sets int) {
 // build waits for its generators, so one run of those is demand enough. pool has so many builders.
 func (p *Placer) KeepWarm(s *Step, pool iter.Seq[*Builder], builders int, suits func(*Builder) bool) {
 	w := s.lineage.warm
-	if w == nil || s.directories == nil || s.rest() < heavyWeight || !w.generator && w.gap >= demandGap {
+	if w == nil || s.lazy || s.directories == nil || s.rest() < heavyWeight || !w.generator && w.gap >= demandGap {
 		return
 	}
 	least := min(2+builders/buildersPerWarm, builders)

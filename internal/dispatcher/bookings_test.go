@@ -1,0 +1,125 @@
+package dispatcher_test
+
+import (
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/step"
+)
+
+// Forty builds wait for one rebuild. Each announces the same links as their libraries appear, and each link runs once.
+func TestInputsAreFetchedOnceForAStepThatManyBuildsExpect(t *testing.T) {
+	const builds, links, libraries = 40, 100, 12
+	f, random := newFarm(t), rand.New(rand.NewPCG(1, 1))
+	for i := range 1000 {
+		f.addBuilder(strconv.Itoa(i), 32).state.Cores = 1
+	}
+	f.pass(time.Second)
+	for i := range builds {
+		f.submit(strconv.Itoa(i), "u")
+	}
+	inputs := make([][]content.Mount, links)
+	for i := range inputs {
+		for _, library := range random.Perm(4 * links)[:libraries] {
+			name := strconv.Itoa(library)
+			file := content.File(content.Ref{Digest: content.Sum([]byte(name)), Size: 3 << 20}, false)
+			inputs[i] = append(inputs[i], content.Mount{Path: name, Node: file})
+		}
+	}
+	fetchers := map[*builder]bool{}
+	for _, known := range []int{6, 9, 11} {
+		var hints []step.Upcoming
+		for i := range inputs {
+			link := wide("link"+strconv.Itoa(i), 1)
+			hints = append(hints, step.Upcoming{Name: link.Name, Command: link.Command, Image: image, Inputs: inputs[i][:known]})
+		}
+		for i := range builds {
+			f.Expect(strconv.Itoa(i), hints)
+		}
+		f.flush()
+		for _, b := range f.finishPrefetches() {
+			fetchers[b] = true
+		}
+	}
+	if t.Logf("%d builders fetched", len(fetchers)); len(fetchers) > links*5/4 {
+		t.Errorf("that is too many for %d links", links)
+	}
+}
+
+// linkOfBuild returns a wide link with one input of its own.
+func linkOfBuild(build, own int) step.Want {
+	link := wideLink()
+	link.ID = content.Sum([]byte("build " + strconv.Itoa(build)))
+	link.Inputs[own].Node.Digest = link.ID
+	return link
+}
+
+// herd announces the last step of 50 builds, as ever more of its inputs are known. Each has one input of its own,
+// unless that is at -1. It returns the steps, and the builders that fetched for them.
+func herd(f *farm, cores, own int) (steps []step.Want, told map[*builder]bool) {
+	for i := range 1000 {
+		f.addBuilder(strconv.Itoa(i), 32).state.Cores = int32(cores)
+	}
+	f.pass(time.Second)
+	for i := range 50 {
+		f.submit(strconv.Itoa(i), "u")
+		if steps = append(steps, wideLink()); own >= 0 {
+			steps[i] = linkOfBuild(i, own)
+		}
+	}
+	told = map[*builder]bool{}
+	for _, known := range []int{150, 225, 299} {
+		for i, link := range steps {
+			hint := step.Upcoming{Name: link.Name, Command: link.Command, Image: image, Inputs: link.Inputs[:known]}
+			f.Expect(strconv.Itoa(i), []step.Upcoming{hint})
+		}
+		f.flush()
+		for _, b := range f.finishPrefetches() {
+			told[b] = true
+		}
+	}
+	return steps, told
+}
+
+// After a rebuild, the last steps of all the builds that shared it are ready at once, and each needs a core.
+func TestBulkyStepsThatAreReadyTogetherHaveACoreEach(t *testing.T) {
+	for cores, own := range map[int]int{1: 0, 2: 200, 8: 0, 32: 0} {
+		f := newFarm(t)
+		steps, told := herd(f, cores, own)
+		for i := range steps {
+			f.Want(strconv.Itoa(i), steps[i:i+1])
+		}
+		f.flush()
+		running, most := 0, 0
+		for b := range told {
+			running, most = running+len(b.running), max(most, len(b.running))
+		}
+		if running != len(steps) || most > cores {
+			t.Errorf("%d builders of %d cores fetched ahead, and run %d steps, up to %d each", len(told), cores, running, most)
+		}
+	}
+}
+
+func TestOneBuilderFetchesForABulkyStepThatAllBuildsShare(t *testing.T) {
+	if _, told := herd(newFarm(t), 1, -1); len(told) != 1 {
+		t.Errorf("%d builders fetched", len(told))
+	}
+}
+
+func TestEditsOfDifferentInputsShareNoBooking(t *testing.T) {
+	f := newFarm(t)
+	for i := range 100 {
+		f.addBuilder(strconv.Itoa(i), 32)
+	}
+	for i := range 3 {
+		link := wideLink()
+		f.submit(strconv.Itoa(i), "u")
+		known := slices.Delete(link.Inputs, i, i+1)
+		f.Expect(strconv.Itoa(i), []step.Upcoming{{Name: link.Name, Command: link.Command, Image: image, Inputs: known}})
+	}
+	f.wantCount("builders that fetch", len(f.finishPrefetches()), 3)
+}

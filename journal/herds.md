@@ -1,0 +1,36 @@
+# Placing the last steps of a herd
+
+## The problem
+
+Day on 1,000 builders, with two or three to a core, added 5.7 s at the median and 25.7 s at the 99th percentile (2564edc8).
+Nine builds in ten inherit an open rebuild, so 10 to 40 of them get their last program in the same instant. Each then packs its own 330 MB, which takes a core for about 1.2 s.
+
+- Up to twenty of those steps ran on one core, for up to 25 s in place of 2. [The estimate](one-estimate.md) took a step's own work for a sixteenth of a fetch, so a builder that had the inputs beat any that was still fetching.
+- Builders were still fetching because only seven could at a time, and because of the next point.
+- Every build booked a builder for every link, though a link that they share runs once. Bookings repel each other, so 40 builds of 100 links had all 1,000 builders fetch.
+
+## The changes
+
+1. **Builds share a booking.** A step is *bulky* if its large files pass 64 MiB. Any other joins its lineage's open booking. A bulky one does so only while its known inputs agree, since a real link can be both bulky and shared.
+2. **A bulky step books a core of its own,** and keeps its builder. When it starts, sharing a core counts as much as a fetch. While it runs, light steps keep off a core that it has.
+3. One builder in 32 may be at a heavy prefetch, in place of one in 128.
+4. Large files count four times in a builder's load, since they will be read. The links that one archive sets free then spread.
+5. A generator with [a habit](habits.md) needs no warm tree, so none is fetched for it. It spreads to two for each core.
+6. A step that its build waits for loses 0.1 s by the estimate on full processors, whoever fills them.
+
+## A model
+
+A throwaway test drove the real dispatcher with the links and last steps of Day's first 500 builds (seed 11), at the oracle's times. Each of 1,000 builders shared one core among its fetches and its steps' reading, and cached 750 MB.
+It has no compiles and no cache nodes, and its ticks add about 0.1 s. So it shows 1 to 4 only. At 50 MB/s it is about as bad as the real run.
+
+| added p50; p99, s, if a core fetches | 200 MB/s | 100 | 50 | GB fetched |
+| --- | --- | --- | --- | --- |
+| before | 0.47; 6.12 | 0.56; 3.74 | 5.76; 47.5 | 1,230 |
+| 1 to 3 | 0.16; 1.38 | 0.26; 3.32 | 0.61; 4.71 | 445 |
+| and a link is announced once it lacks only one input | 0.14; 0.69 | 0.20; 1.48 | 0.42; 4.90 | 360 |
+| and 4 | 0.13; 0.68 | 0.20; 1.34 | 0.35; 4.74 | 420 |
+
+**The floor.** Four builds a second need about five cores to read their last steps' inputs, and thirteen to fetch them all anew at 100 MB/s. So a builder for each is cheap. An earlier round had paired them, to halve the bytes.
+
+**A wrong guess: that announcements agree unless some input differs.** Two small edits differ in just the inputs that each still lacks. So one must also know all that the other does.
+Builds that differ only in the one input that they all lack still share a booking, and all but two must then fetch when they start.
