@@ -21,9 +21,9 @@ const (
 	blocksDivisor = 8 // the ledger's cache
 )
 
-// limitHeap sets Go's memory limit and returns it. A setting of 0 means three
+// limitHeap sets Go's memory limit, and returns it without the trace's extra. A setting of 0 means three
 // quarters of the machine's or the cgroup's memory, up to maxDefaultHeap.
-func limitHeap(setting int64) int64 {
+func limitHeap(setting, forTrace int64) int64 {
 	limit := uint64(setting)
 	if setting == 0 {
 		limit = maxDefaultHeap
@@ -33,9 +33,9 @@ func limitHeap(setting int64) int64 {
 			}
 		}
 	}
-	debug.SetMemoryLimit(int64(limit))
+	debug.SetMemoryLimit(int64(limit) + forTrace)
 	boundGarbage()
-	slog.Info("limiting memory", "memory_bytes", limit)
+	slog.Info("limiting memory", "memory_bytes", limit, "trace_cache_bytes", forTrace)
 	return int64(limit)
 }
 

@@ -117,7 +117,7 @@ func Run(ctx context.Context, config *cluster.NodeConfig) error {
 	if err != nil {
 		return err
 	}
-	heap, processors := limitHeap(config.MemoryBytes), max(runtime.GOMAXPROCS(0)*3/4, 1)
+	heap, processors := limitHeap(config.MemoryBytes, config.TraceCacheBytes), max(runtime.GOMAXPROCS(0)*3/4, 1)
 	s = &scheduler{
 		config: config, roster: roster, store: store, applied: newSignal(), heap: heap, cachePaths: map[string]*rpc.Path{},
 		changed: make(chan struct{}), finished: newMailbox[*wire.Build](),
@@ -128,12 +128,12 @@ func Run(ctx context.Context, config *cluster.NodeConfig) error {
 	}
 	s.ledger, err = ledger.Open(ledger.Config{
 		Name: config.Name, Dir: config.Dir, Roster: roster, Credential: config.Credential, Reach: s.reach,
-		CacheBytes: heap / blocksDivisor,
+		CacheBytes: heap/blocksDivisor + config.TraceCacheBytes,
 	}, s)
 	if err != nil {
 		return errors.Join(err, listener.Close())
 	}
-	s.box = blackbox.Open(config.Dir, heap)
+	s.box = blackbox.Open(config.Dir, heap+config.TraceCacheBytes)
 	defer s.box.Close()
 	s.gate, s.relay = gate, rpc.NewRelay(roster)
 	s.shard = shard.New(shard.Config{

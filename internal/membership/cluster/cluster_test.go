@@ -57,6 +57,7 @@ func TestBadSettingIsNamed(t *testing.T) {
 		{`"dir"`, `"retention": 7, "dir"`, `"retention": expected a string`},
 		{`"dir"`, `"bucket": "s3://b", "dir"`, `"bucket": expected an object`},
 		{`"dir"`, `"slots": -1, "dir"`, `"slots"`},
+		{`"dir"`, `"trace_cache_bytes": -1, "dir"`, `"trace_cache_bytes"`},
 		{`"dir"`, `"max_builds": -1, "dir"`, `"max_builds"`},
 		{`"dir"`, `"pprof": ":6060", "dir"`, `"pprof"`},
 		{`"data/scheduler-1"`, `""`, `"dir"`},

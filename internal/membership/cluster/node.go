@@ -21,6 +21,8 @@ const (
 	LeaseKeySize      = 32
 	MinMemoryBytes    = 256 << 20
 	MinBuilderMemory  = 16 << 20
+
+	maxTraceCacheBytes = 1 << 44
 )
 
 // A NodeConfig is all that a node needs in order to start.
@@ -58,6 +60,9 @@ type NodeConfig struct {
 	MaxBuilds int `json:"max_builds,omitempty"`
 	// MemoryBytes bounds a scheduler's heap, or a builder's steps together. With 0 it follows from the machine.
 	MemoryBytes int64 `json:"memory_bytes,omitempty"`
+	// TraceCacheBytes is more memory for a scheduler's trace, beyond MemoryBytes. At 3 bytes an entry, a miss reads a
+	// hundredth as much. Off, since the default suffices for 900 million entries. See journal/years-of-trace.md.
+	TraceCacheBytes int64 `json:"trace_cache_bytes,omitempty"`
 	// Retention counts while this scheduler leads. Without it, the last leader's does.
 	Retention Retention `json:"retention,omitempty"`
 	// RepairAfter is how long a cache node is dead before others take over its share, while this scheduler leads.
@@ -209,6 +214,10 @@ func (c *NodeConfig) Validate() error {
 		return badSetting("repair_after", errors.New("it has an effect only in the schedulers' files"))
 	case c.AuditShare < 0 || c.AuditShare > 1:
 		return badSetting("audit_share", fmt.Errorf("%v is not between 0 and 1", c.AuditShare))
+	case c.TraceCacheBytes != 0 && c.Role != trust.RoleScheduler:
+		return badSetting("trace_cache_bytes", errors.New("it has an effect only in the schedulers' files"))
+	case c.TraceCacheBytes < 0 || c.TraceCacheBytes > maxTraceCacheBytes:
+		return badSetting("trace_cache_bytes", fmt.Errorf("it is not between 0 and %d", int64(maxTraceCacheBytes)))
 	case c.MaxBuilds < 0:
 		return badSetting("max_builds", errors.New("it is negative"))
 	case c.MemoryBytes != 0 && c.MemoryBytes < leastMemory(c.Role):
