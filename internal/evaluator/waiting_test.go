@@ -162,6 +162,22 @@ func TestHeavyStepsAreAnnouncedOnceTheyAreNext(t *testing.T) {
 	}
 }
 
+func TestALinkIsAnnouncedWhileItsLastInputIsFarOff(t *testing.T) {
+	commit := func(edit string) *model.Value {
+		steps := wide(10, "").Recipe.Steps
+		steps["compile"] = &model.Step{Program: hasher, Inputs: []model.Input{source("text" + edit)}}
+		steps["archive"] = &model.Step{Program: hasher, Inputs: []model.Input{{Path: "o", Reference: from("compile")}}}
+		steps["link"].Inputs = append(steps["link"].Inputs,
+			model.Input{Path: "archive", Reference: from("archive")}, source(strings.Repeat("x", 8<<20)))
+		return seal(steps, from("link"))
+	}
+	f := newFarm(t, 1, hasher)
+	f.build(commit(""))
+	if b := f.submit(commit("edited")).rest(); len(b.upcoming) != 1 || b.upcoming[0].Name != "link" {
+		t.Fatalf("during the compile there are %d hints", len(b.upcoming))
+	}
+}
+
 func TestAQuestionCostsItsStepOnceTheBuildIsKnown(t *testing.T) {
 	const compiles, name = 2000, "components/module3/lib.a"
 	f := newFarm(t, 1, hasher)

@@ -1,6 +1,7 @@
 package graph
 
 import (
+	"math"
 	"path"
 	"slices"
 
@@ -11,6 +12,7 @@ import (
 // A node is near if it waits for a builder, or runs nothing itself and waits only for near nodes. A generator never is, since
 // what it adds is unknown. A step that waits only for near nodes is upcoming, and is announced if its known inputs are heavy.
 // So is a wide step that has half of its inputs, however far off the others are: its bytes take long to move.
+// And so is one with several inputs that lacks only one: a link may wait long for an archive that is then made at once.
 
 const (
 	// A file is as costly to stage as so many bytes are.
@@ -22,6 +24,7 @@ const (
 	examineDivisor = 2
 	restateBytes   = 2 << 20
 	wideInputs     = 64
+	severalInputs  = 8
 	tellingInputs  = 16 // say what the others will weigh
 	// One build's hints are bounded, since each of 40,000 compiles may wait for one header with hundreds known.
 	maxHints        = 512
@@ -36,8 +39,8 @@ const (
 type hint struct {
 	weight    int64
 	examineAt int32 // references that it waits for
+	farAt     int32 // likewise, from when on it is upcoming although they are far
 	queued    bool
-	wide      bool
 }
 
 // hints finds the upcoming steps. It changes no result.
@@ -69,12 +72,15 @@ func (h *hints) noteNear(n *node) {
 	}
 }
 
-func (n *node) isUpcoming() bool { return n.far == 0 || n.hint != nil && n.hint.wide }
+func (n *node) isUpcoming() bool { return n.far == 0 || n.hint != nil && n.unresolved <= n.hint.farAt }
 
 // considerWaiting is for a step that was found to wait, with so many inputs in all.
 func (h *hints) considerWaiting(n *node, inputs int) {
-	if n.hint == nil && n.far > 0 && inputs >= wideInputs && n.kind == commandNode && h.runsSteps() {
-		n.hint = &hint{examineAt: int32(inputs / examineDivisor), wide: true}
+	if n.hint == nil && n.far > 0 && inputs >= severalInputs && n.kind == commandNode && h.runsSteps() {
+		n.hint = &hint{examineAt: n.unresolved, farAt: 1}
+		if half := int32(inputs / examineDivisor); inputs >= wideInputs {
+			n.hint.examineAt, n.hint.farAt = half, math.MaxInt32
+		}
 	}
 	h.considerHint(n)
 }
