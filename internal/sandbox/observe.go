@@ -148,7 +148,7 @@ type observation struct {
 func (s *supervisor) observe(c *cell, r *request, log *lookups.Log) *observation {
 	pidfd := c.pidfd
 	end := func() { kill(pidfd) }
-	step := tracer.Step{View: r.view(), MemoryBytes: r.limits(s.Limits).toldMemory(), End: end}
+	step := tracer.Step{View: r.view(), MemoryBytes: r.limits(s.Limits).toldMemory(), Quiet: !r.Observed, End: end}
 	if log != nil {
 		step.Follow = func() tracer.Log { return log.Follow(c.namespace) }
 	}
@@ -163,8 +163,10 @@ func (o *observation) trace(listener int) {
 		return
 	}
 	o.traced.Go(func() {
-		o.processors.claim(tracerShare)
-		defer o.processors.claim(-tracerShare)
+		if !o.step.Quiet {
+			o.processors.claim(tracerShare)
+			defer o.processors.claim(-tracerShare)
+		}
 		o.report = new(tracer.Report)
 		*o.report, o.conduct, o.err = tracer.Trace(listener, o.step, !kernelIsAtLeast(6, 11))
 	})

@@ -28,6 +28,8 @@ type Step struct {
 	View
 	// MemoryBytes, if set, is what a held sysinfo tells as the machine's memory.
 	MemoryBytes int64
+	// Quiet says that its filter holds few calls. The tracer then waits without a thread.
+	Quiet bool
 	// End kills the step.
 	End func()
 	// Follow must be set under a LogFilter. It begins the step's Log.
@@ -94,7 +96,7 @@ type trace struct {
 // Trace serves the listener of a Filter until no process is under it, and closes it.
 // mustPoll is for kernels before 6.11, which leave a receiver waiting at that point.
 //
-// It keeps a thread and one of GOMAXPROCS busy. The caller must be allowed to ptrace the step.
+// Unless the step is Quiet, it keeps a thread and one of GOMAXPROCS busy. The caller must be allowed to ptrace the step.
 func Trace(listener int, step Step, mustPoll bool) (Report, Conduct, error) {
 	t := newTrace(listener, step.View, -1)
 	t.step = step
@@ -140,11 +142,21 @@ func newTrace(listener int, view View, stop int) *trace {
 func (t *trace) serve(mustPoll bool) (Report, error) {
 	listener := t.listener
 	defer t.streak.end()
-	defer unix.Close(listener)
+	await := func() (deserted bool) { return mustPoll && t.deserted(-1) }
+	if t.step.Quiet && unix.SetNonblock(listener, true) == nil {
+		file := os.NewFile(uintptr(listener), "listener")
+		defer file.Close()
+		await = func() bool {
+			awaitEvent(file)
+			return t.deserted(-1)
+		}
+	} else {
+		defer unix.Close(listener)
+	}
 	// Step and tracer take turns on one processor, which spares waking another. Kernels before 6.6 refuse.
 	_ = unix.IoctlSetInt(listener, unix.SECCOMP_IOCTL_NOTIF_SET_FLAGS, unix.SECCOMP_USER_NOTIF_FD_SYNC_WAKE_UP)
 	for {
-		if mustPoll && t.deserted(-1) {
+		if await() {
 			return t.report, nil
 		}
 		t.now = notification{}
@@ -166,6 +178,15 @@ func (t *trace) serve(mustPoll bool) (Report, error) {
 			return t.report, nil
 		}
 	}
+}
+
+// awaitEvent waits in Go's poller, if it can.
+func awaitEvent(listener *os.File) {
+	raw, _ := listener.SyscallConn() // it fails only for nil
+	_ = raw.Read(func(fd uintptr) bool {
+		events, _ := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN}}, 0)
+		return events != 0
+	})
 }
 
 // deserted waits for a call, and reports whether instead the last process has ended.
