@@ -11,6 +11,7 @@ import (
 	"github.com/quarrylabs/quarry/internal/builder/leases"
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/insight/steplog"
+	"github.com/quarrylabs/quarry/internal/stack"
 	"github.com/quarrylabs/quarry/internal/step"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
@@ -56,6 +57,7 @@ func (b *builder) apply(effects leases.Effects) {
 }
 
 func (b *builder) work(ctx context.Context, r *runner, j *job, lease *wire.Lease) {
+	stack.Grow()
 	name := leases.NameOf(lease.GetName())
 	whileLeased := func(change func()) func() {
 		return func() {

@@ -14,6 +14,7 @@ import (
 	"github.com/quarrylabs/quarry/internal/cache/quorum"
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/rpc"
+	"github.com/quarrylabs/quarry/internal/stack"
 )
 
 const (
@@ -206,6 +207,7 @@ func (r *round[T]) launch(request quorum.Request) {
 	f.ended, f.cancel = context.WithCancel(r.client.alive)
 	r.flights[f] = true
 	go func() {
+		stack.Grow()
 		defer f.cancel()
 		l := landing[T]{flight: f, err: errBackedUp}
 		if f.node.abandoned.Load() < maxAbandoned {

@@ -1,6 +1,7 @@
 package sandbox
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -54,8 +55,7 @@ func (c *cell) introduce(builder *channel) error {
 
 // attempt runs one step, answers the builder, and reports whether the cell is as new again.
 func (s *supervisor) attempt(c *cell, r *request, output []int, builder *channel) (reusable bool) {
-	filter, dog := s.filterFor(r), s.newWatchdog(c, r)
-	pauses, watched := s.pausesOf(c)
+	filter, paused, dog := s.filterFor(r), s.watchPauses(c), s.newWatchdog(c, r)
 	if filter.log != nil {
 		defer filter.log.Release()
 	}
@@ -112,11 +112,10 @@ func (s *supervisor) attempt(c *cell, r *request, output []int, builder *channel
 		if c.wasStopped() {
 			exit.Intruder = unix.SIGSTOP // whoever paused the builder's processes took the step's along
 		}
-		now, known := s.pausesOf(c)
-		watched = watched && known
-		exit.Paused, exit.Suspect = found.debugged || !watched || now != pauses, found.suspect
+		exit.Paused, exit.Suspect = paused() || found.debugged, found.suspect
 	}
-	reusable = err == nil && c.pid > 0 && watched && verdict.Exit.Ending == Exited && c.turn.leftovers == 0 && c.turn.reset
+	reusable = err == nil && c.pid > 0 && c.pauses.known && verdict.Exit.Ending == Exited &&
+		c.turn.leftovers == 0 && c.turn.reset
 	verdict = seen.complete(verdict, s.Limits)
 	verdict.Ready = reusable && c.turn.tidy && verdict.Exit.Ending == Exited
 	closeDescriptors(output...) // only now, so that the builder wakes once for their end and the reply
@@ -183,9 +182,9 @@ func (c *cell) outcome(r *request, dog *watchdog) reply {
 
 // forks is the last process id, less those of init and main. It is unbounded if init could not read that.
 func (t *turn) forks() int64 {
-	var unused string
-	var last int64
-	if _, err := fmt.Sscan(string(t.loadavg[:]), &unused, &unused, &unused, &unused, &last); err != nil {
+	text, _, _ := bytes.Cut(t.loadavg[:], []byte("\n"))
+	last, err := strconv.ParseInt(string(text[bytes.LastIndexByte(text, ' ')+1:]), 10, 64)
+	if err != nil {
 		return math.MaxInt64
 	}
 	return last - 2

@@ -28,6 +28,7 @@ type cell struct {
 	cgroup    cgroup         // empty if there is none
 	memory    int64          // its limit
 	sleeper   cellSleeper    // in it
+	pauses    pauseReading   // the latest
 	root      string         // what stays mounted at stepRoot, if anything
 	bound     uint64         // the request.Upper that is still mounted at /build, or zero
 }

@@ -113,7 +113,8 @@ type line struct {
 	uppers      uint64 // how many have been made there
 	stopped     atomic.Bool
 	expiry      *time.Timer
-	label       any // of its Attic
+	label       any    // of its Attic
+	fresh       [5]any // the attributes of a new directory there
 }
 
 // dial has the supervisor make a cell, on a volume if one is given.

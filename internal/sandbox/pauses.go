@@ -97,11 +97,32 @@ func (s *cellSleeper) end() {
 	s.pid = 0
 }
 
-// pausesOf counts those of the cgroups that hold a cell's processes.
-func (s *supervisor) pausesOf(c *cell) (count int64, known bool) {
-	if count, known = s.pauses.count(); !known || c.cgroup == "" {
-		return count, known
+// A pauseReading counts those of the cgroups that hold a cell's processes.
+type pauseReading struct {
+	count int64
+	known bool
+	at    time.Time
+}
+
+func (s *supervisor) readPauses(c *cell) pauseReading {
+	count, known := s.pauses.count()
+	if known && c.cgroup != "" {
+		var own int64
+		own, known = c.sleeper.pauses.count()
+		count += own
 	}
-	own, known := c.sleeper.pauses.count()
-	return count + own, known
+	return pauseReading{count, known, time.Now()}
+}
+
+// watchPauses is for the start of a step. The last one's reading serves if it is recent: an old one misses nothing.
+func (s *supervisor) watchPauses(c *cell) (paused func() bool) {
+	const recent = 20 * time.Millisecond
+	if time.Since(c.pauses.at) > recent {
+		c.pauses = s.readPauses(c)
+	}
+	return func() bool {
+		before := c.pauses
+		c.pauses = s.readPauses(c)
+		return !before.known || !c.pauses.known || before.count != c.pauses.count
+	}
 }

@@ -23,7 +23,7 @@ func (p *processors) claim(shares int) {
 	if p.shares += shares; p.shares >= wholeShare*runtime.GOMAXPROCS(0) {
 		runtime.GOMAXPROCS(2 * p.shares / wholeShare)
 	}
-	if p.ballast == nil && shares == tracerShare {
-		p.ballast = make([]byte, 64<<20)
+	if size := min(16<<20*shares, 64<<20); size > len(p.ballast) {
+		p.ballast = make([]byte, size)
 	}
 }

@@ -145,7 +145,7 @@ func (s *Space) Release() {
 		reusable = false
 		_, _ = RemoveAll(s.Upper()), RemoveAll(s.dir+tmpName) // or else they are written out first
 	}
-	if reusable && s.clear(l.furnished) {
+	if reusable && s.clear(l) {
 		s.sandbox.addIdle(l)
 	} else {
 		l.close()
@@ -153,12 +153,15 @@ func (s *Space) Release() {
 }
 
 // clear reports whether a Space in memory is as new again. An Upper that is kept may still be mounted.
-func (s *Space) clear(keep bool) bool {
-	if !keep {
+func (s *Space) clear(l *line) bool {
+	if !l.furnished {
 		return errors.Join(RemoveAll(s.Upper()), RemoveAll(s.dir+workName)) == nil
 	}
+	if l.fresh == [5]any{} {
+		l.fresh = attributesOf(s.dir + workName) // which no step can reach
+	}
 	err := errors.Join(remove(s.Upper(), true), unix.Chmod(s.Upper(), 0o755), unix.Utimes(s.Upper(), nil))
-	return err == nil && attributesOf(s.Upper()) == attributesOf(s.dir+workName) // which no step can reach
+	return err == nil && attributesOf(s.Upper()) == l.fresh
 }
 
 // attributesOf returns a directory's flags, and the length of the names of its extended attributes.

@@ -154,7 +154,7 @@ func (w *watchdog) count(inTmp int64) Exit {
 	switch {
 	case inSpace > w.limits.DiskBytes:
 		return w.limits.PassedDisk()
-	case exit == w.limits.passedMemory() || !met && w.files >= w.limits.MemoryBytes:
+	case exit.OutOfMemory || !met && w.files >= w.limits.MemoryBytes:
 		return w.passedMemory()
 	}
 	return exit
