@@ -11,6 +11,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"math"
 	"runtime"
 	"sync"
@@ -74,6 +75,7 @@ type builder struct {
 	excerpts    []*wire.LogExcerpt // that the leader has asked for, and not been sent
 	verdict     health.Verdict
 	prefetching int
+	loggedImage content.Digest
 	doubt       *image.Doubt // the latest
 	rots        []rot        // oldest first
 	rotsTold    int          // on the present stream
@@ -186,7 +188,10 @@ func (b *builder) noteImage() {
 			b.table.SetImage(nil)
 		case r.Shows(system):
 			digest := r.Image(system.Tree.Digest)
-			b.table.SetImage(digest[:])
+			if b.table.SetImage(digest[:]); digest != b.loggedImage {
+				b.loggedImage = digest
+				slog.Info("the builder has an image", "image", digest.Hex(), "parts", r.ImageParts(system))
+			}
 		default:
 			b.table.SetImage(nil)
 			for name := range b.jobs {

@@ -2,6 +2,7 @@ package execute
 
 import (
 	"cmp"
+	"fmt"
 	"io/fs"
 	"slices"
 	"strings"
@@ -71,6 +72,20 @@ func (e *Executor) withFixedFiles(system *trees.Tree) (*trees.Tree, error) {
 		e.furnished.Store(&[2]*trees.Tree{system, tree})
 	}
 	return tree, err
+}
+
+// ImageParts describes what makes the builder's image, so that two builders' logs show where they differ.
+func (e *Executor) ImageParts(system *image.System) string {
+	parts := strings.Split(strings.TrimSpace(e.sandbox.Traits()), "\n")
+	for i, top := range system.Tree.Entries {
+		parts = append(parts, fmt.Sprintf("/%s %.3x", top.Name, top.Digest[:]))
+		if dir := system.Tree.Children[i]; dir != nil && (top.Name == "usr" || top.Name == "etc") {
+			for _, entry := range dir.Entries {
+				parts = append(parts, fmt.Sprintf("/%s/%s %.3x", top.Name, entry.Name, entry.Digest[:]))
+			}
+		}
+	}
+	return strings.Join(parts, ", ")
 }
 
 func isFixed(inEtc string) bool {
