@@ -139,11 +139,11 @@ func (t *Turn) End() {
 	t.queue.dispatch()
 }
 
-// Workers returns how many goroutines the work under ctx should use, of so many that a large machine would.
-// More on a small one would only put more bytes ahead of a step's.
+// Workers returns how many fetches the work under ctx should make at once, of so many that a large machine would.
+// Even one processor needs several, since a busy cache takes many times as long to answer as it does to check that.
 func Workers(ctx context.Context, most int) int {
 	if niceOf(ctx) == Background {
-		return min(most, Processors)
+		return min(most, 4*Processors)
 	}
-	return min(most, 4*Processors)
+	return min(most, 12*Processors)
 }

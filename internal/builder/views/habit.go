@@ -34,7 +34,7 @@ func (v *View) Habit() Habit {
 	var read []identity
 	v.server.mu.Lock()
 	for id, in := range v.server.files {
-		if in.wasRead {
+		if in.served > 0 {
 			read = append(read, id)
 		}
 	}

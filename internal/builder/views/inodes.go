@@ -27,7 +27,7 @@ type inode struct {
 	id       uint64
 	owner    Owner
 	lookups  uint64
-	wasRead  bool
+	served   int64 // bytes
 
 	// Directories only.
 	tree     *trees.Tree

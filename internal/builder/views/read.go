@@ -27,12 +27,13 @@ func (f fileSystem) Read(_ <-chan struct{}, request *fuse.ReadIn, buffer []byte)
 		f.mu.Unlock()
 		return nil, fuse.EIO
 	}
-	in.wasRead = true
-	f.mu.Unlock()
 	offset := int64(min(request.Offset, uint64(in.node.Size)))
-	buffer = buffer[:min(int64(request.Size), in.node.Size-offset)]
+	length, before := min(int64(request.Size), in.node.Size-offset), in.served
+	buffer, in.served = buffer[:length], before+length
+	f.mu.Unlock()
 	// Those of inputs are nearly always in the cache. Finding who asks costs a search of each view.
 	if !in.isRoot && f.cache.Peek(in.node.Ref, buffer, offset) {
+		f.follow(in, offset, offset+length, before)
 		return fuse.ReadResultData(buffer), fuse.OK
 	}
 	for _, v := range views {
