@@ -96,7 +96,8 @@ type trace struct {
 // Trace serves the listener of a Filter until no process is under it, and closes it.
 // mustPoll is for kernels before 6.11, which leave a receiver waiting at that point.
 //
-// Unless the step is Quiet, it keeps a thread and one of GOMAXPROCS busy. The caller must be allowed to ptrace the step.
+// Unless the step is Quiet, it keeps a thread and one of GOMAXPROCS busy.
+// The caller must be allowed to ptrace the step.
 func Trace(listener int, step Step, mustPoll bool) (Report, Conduct, error) {
 	t := newTrace(listener, step.View, -1)
 	t.step = step
