@@ -223,7 +223,7 @@ func (l *Ledger) Backlog() Backlog { return l.meter.Backlog(time.Now()) }
 func (l *Ledger) Propose(term uint64, facts ...*wire.Fact) {
 	proposals := make([]gathered, len(facts))
 	for i, fact := range facts {
-		encode := func() replica.Proposal { return replica.Encode(wire.Within(fact, l.State().Protocol())) }
+		encode := func() replica.Proposal { return replica.Encode(fact).Within(l.State().Protocol()) }
 		if fact.GetStepSucceeded() == nil {
 			encoded := encode()
 			encode = func() replica.Proposal { return encoded }

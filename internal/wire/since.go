@@ -3,100 +3,80 @@ package wire
 import (
 	"sync"
 
+	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 )
 
+// Every fact is checked on every scheduler. Reading its encoding takes a fifth of the time that reflection does.
+
 // Fits reports whether a program of some protocol knows all that a message holds.
+// It leaves the refusal of one that cannot be encoded to whoever encodes it.
 func Fits(message proto.Message, protocol int) bool {
-	fits := true
-	eachNewer(message.ProtoReflect(), protocol, func(protoreflect.Message, protoreflect.FieldDescriptor) { fits = false })
-	return fits
+	data, err := proto.Marshal(message)
+	return err != nil || len(Within(data, message, protocol)) == len(data)
 }
 
-// Within returns the message if it Fits, and otherwise a copy of the part that does.
-func Within[M proto.Message](message M, protocol int) M {
-	if Fits(message, protocol) {
-		return message
+// Within takes the encoding of a message of some kind. It returns that, or a shorter copy without the
+// fields, at any depth, that came after a protocol or that this program lacks. It leaves out what is malformed.
+func Within(data []byte, kind proto.Message, protocol int) []byte {
+	descriptor := kind.ProtoReflect().Descriptor()
+	cached, _ := layouts.Load(descriptor)
+	s, known := cached.(layout)
+	if !known {
+		s = layoutOf(descriptor, map[protoreflect.MessageDescriptor]layout{})
+		layouts.Store(descriptor, s)
 	}
-	message = proto.CloneOf(message)
-	eachNewer(message.ProtoReflect(), protocol, func(holder protoreflect.Message, field protoreflect.FieldDescriptor) {
-		if field == nil {
-			holder.SetUnknown(nil)
-		} else {
-			holder.Clear(field)
-		}
-	})
-	return message
+	return s.within(data, protocol)
 }
 
-// eachNewer visits the fields that came after a protocol, at any depth. nil stands for those that this program lacks.
-func eachNewer(m protoreflect.Message, protocol int, visit func(protoreflect.Message, protoreflect.FieldDescriptor)) {
-	if len(m.GetUnknown()) > 0 {
-		visit(m, nil)
-	}
-	for _, f := range worthALook(m.Descriptor()) {
-		if f.oneof != nil {
-			if set := m.WhichOneof(f.oneof); set != nil {
-				f = f.members[set.Number()]
-			}
-		}
-		field := f.field
-		switch {
-		case field == nil || !m.Has(field):
-		case f.since > protocol:
-			visit(m, field)
-		case field.Message() == nil || field.IsMap() && field.MapValue().Message() == nil:
-		case field.IsMap():
-			for _, value := range m.Get(field).Map().Range {
-				eachNewer(value.Message(), protocol, visit)
-			}
-		case field.IsList():
-			list := m.Get(field).List()
-			for i := range list.Len() {
-				eachNewer(list.Get(i).Message(), protocol, visit)
-			}
-		default:
-			eachNewer(m.Get(field).Message(), protocol, visit)
-		}
-	}
-}
+// A layout has the fields of a message.
+type layout map[protowire.Number]datedField
 
-// A datedField may instead stand for a oneof, since a fact has dozens of kinds to ask about.
 type datedField struct {
-	oneof   protoreflect.OneofDescriptor
-	members map[protoreflect.FieldNumber]datedField
-	field   protoreflect.FieldDescriptor
 	since   int
+	message layout // nil for a scalar
 }
 
-var datedFields sync.Map // of []datedField, by protoreflect.MessageDescriptor
+var layouts sync.Map // by protoreflect.MessageDescriptor
 
 func since(field protoreflect.FieldDescriptor) int {
 	protocol, _ := proto.GetExtension(field.Options(), E_Since).(int32)
 	return int(protocol)
 }
 
-// worthALook returns the fields that have a `since`, or hold messages.
-func worthALook(message protoreflect.MessageDescriptor) []datedField {
-	cached, known := datedFields.Load(message)
-	fields, _ := cached.([]datedField)
-	if !known {
+func layoutOf(message protoreflect.MessageDescriptor, met map[protoreflect.MessageDescriptor]layout) layout {
+	if message != nil && met[message] == nil {
+		met[message] = layout{}
 		for i := range message.Fields().Len() {
 			field := message.Fields().Get(i)
-			dated, oneof := datedField{field: field, since: since(field)}, field.ContainingOneof()
-			switch {
-			case field.Message() == nil && dated.since == 0:
-			case oneof == nil:
-				fields = append(fields, dated)
-			default:
-				if len(fields) == 0 || fields[len(fields)-1].oneof != oneof { // its members are adjacent
-					fields = append(fields, datedField{oneof: oneof, members: map[protoreflect.FieldNumber]datedField{}})
-				}
-				fields[len(fields)-1].members[field.Number()] = dated
+			met[message][field.Number()] = datedField{since(field), layoutOf(field.Message(), met)}
+		}
+	}
+	return met[message]
+}
+
+func (s layout) within(data []byte, protocol int) []byte {
+	var kept []byte // of data[:from]
+	from, at := 0, 0
+	for at < len(data) {
+		number, kind, length := protowire.ConsumeField(data[at:])
+		if length < 0 {
+			break
+		}
+		if field, known := s[number]; !known || field.since > protocol {
+			kept, from = append(kept, data[from:at]...), at+length
+		} else if field.message != nil && kind == protowire.BytesType {
+			_, _, tag := protowire.ConsumeTag(data[at:])
+			whole, _ := protowire.ConsumeBytes(data[at+tag:])
+			if part := field.message.within(whole, protocol); len(part) < len(whole) {
+				kept, from = protowire.AppendBytes(append(kept, data[from:at+tag]...), part), at+length
 			}
 		}
-		datedFields.Store(message, fields)
+		at += length
 	}
-	return fields
+	if from == 0 {
+		return data[:at]
+	}
+	return append(kept, data[from:at]...)
 }

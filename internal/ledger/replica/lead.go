@@ -33,6 +33,11 @@ func Encode(fact *wire.Fact) Proposal {
 	return Proposal{data, fact.GetQuarantined() != nil} // a rule covers only the entries before it
 }
 
+// Within leaves out the fields that a protocol lacks.
+func (p Proposal) Within(protocol int) Proposal {
+	return Proposal{wire.Within(p.data, (*wire.Fact)(nil), protocol), p.last}
+}
+
 // A Lead joins package commit to Raft, for the terms that this node leads.
 type Lead struct {
 	*base

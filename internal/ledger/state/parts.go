@@ -21,9 +21,13 @@ func (s *State) loadParts() error {
 	})
 }
 
+func hasParts(facts []*wire.Fact) bool {
+	return slices.ContainsFunc(facts, func(fact *wire.Fact) bool { return fact.GetPart() != nil })
+}
+
 // joinParts takes the parts out of the facts, and puts each whole fact in the place of its last part.
 func (s *State) joinParts(facts []*wire.Fact, batch disk.Batch) []*wire.Fact {
-	if !slices.ContainsFunc(facts, func(fact *wire.Fact) bool { return fact.GetPart() != nil }) {
+	if !hasParts(facts) {
 		return facts
 	}
 	var joined []*wire.Fact

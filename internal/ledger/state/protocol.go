@@ -38,14 +38,14 @@ func checkProtocol(protocol uint64) error {
 
 // checkKnown comes before any of the facts is applied. To skip one, or a field of one, would fork the state.
 // Releases that recorded no protocol may have logged fields that have since been deleted.
-func (s *State) checkKnown(facts []*wire.Fact) error {
+func (s *State) checkKnown(facts []*wire.Fact, fit bool) error {
 	strict := s.RecordedProtocol() > 0
 	for _, fact := range facts {
 		if err := checkProtocol(uint64(fact.GetProtocolRaised())); err != nil {
 			return err
 		}
 		strict = strict || fact.GetProtocolRaised() > 0
-		if (strict || fact.GetKind() == nil) && !wire.Fits(fact, version.Protocol) {
+		if !fit && (strict || fact.GetKind() == nil) && !wire.Fits(fact, version.Protocol) {
 			return fmt.Errorf("%w: quarry %s does not know all of a fact", ErrOutdated, version.Own())
 		}
 	}

@@ -24,11 +24,17 @@ func withUnknownField[M proto.Message](message M) M {
 func TestAnUnknownFactStopsTheStateAndDamagesNothing(t *testing.T) {
 	deep := succeeded(richEntry())
 	withUnknownField(deep.GetStepSucceeded().GetEntry().GetOutputs()[0])
+	encoded := func(facts ...*wire.Fact) []byte {
+		data, _ := proto.Marshal(&wire.FactBatch{Facts: facts})
+		return data
+	}
+	whole, _ := proto.Marshal(deep)
 	for name, fact := range map[string]*wire.Fact{
+		"a part": {Kind: &wire.Fact_Part{Part: &wire.FactPart{Data: whole, Last: true}}},
 		"a kind": withUnknownField(new(wire.Fact)), "a field": deep, "a protocol": raised(version.Protocol + 1),
 	} {
 		s := open(t, vfs.NewMem(), "/ledger")
-		_, err := s.Apply(1, []*wire.Fact{raised(version.Protocol), succeeded(richEntry()), fact})
+		_, err := s.ApplyEncoded(1, [][]byte{encoded(raised(version.Protocol)), encoded(succeeded(richEntry()), fact)})
 		if !errors.Is(err, ErrOutdated) || s.disk.Failure() != nil {
 			t.Errorf("%s: got %v, and the disk has %v", name, err, s.disk.Failure())
 		}
@@ -36,7 +42,9 @@ func TestAnUnknownFactStopsTheStateAndDamagesNothing(t *testing.T) {
 			t.Errorf("%s: the entry counts as applied", name)
 		}
 	}
-	if got := wire.Within(deep, version.Protocol); !proto.Equal(got, succeeded(richEntry())) || proto.Equal(got, deep) {
+	plain := succeeded(richEntry())
+	got := wire.Within(encoded(plain, deep, plain), new(wire.FactBatch), version.Protocol)
+	if string(got) != string(encoded(plain, plain, plain)) {
 		t.Errorf("a leader would propose %v for %v", got, deep)
 	}
 }

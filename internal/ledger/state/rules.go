@@ -29,9 +29,14 @@ type application struct {
 // Apply applies the facts of the log entries up to index, in order and atomically.
 // It does not sync: the log can replay them. After an error the state must be loaded again.
 func (s *State) Apply(index uint64, facts []*wire.Fact) ([]Outcome, error) {
+	return s.applyAll(index, facts, false)
+}
+
+// applyAll is told whether the facts are already known to fit this program's protocol.
+func (s *State) applyAll(index uint64, facts []*wire.Fact, fit bool) ([]Outcome, error) {
 	batch := s.disk.NewBatch()
 	facts = s.joinParts(facts, batch)
-	if err := s.checkKnown(facts); err != nil {
+	if err := s.checkKnown(facts, fit); err != nil {
 		return nil, err
 	}
 	trace, err := s.entriesFor(facts)

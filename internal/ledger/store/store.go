@@ -97,14 +97,12 @@ func (s *Store) Applied() raftlog.Position { return s.Log.At(s.State.Applied()) 
 
 // Apply takes committed entries, at least one.
 func (s *Store) Apply(entries []*raftpb.Entry) ([]state.Outcome, error) {
-	var batch wire.FactBatch
-	for _, entry := range entries {
-		if err := (proto.UnmarshalOptions{Merge: true}).Unmarshal(entry.GetData(), &batch); err != nil {
-			return nil, s.Disk.Damaged(err)
-		}
+	data := make([][]byte, len(entries))
+	for i, entry := range entries {
+		data[i] = entry.GetData()
 	}
 	last := entries[len(entries)-1]
-	outcomes, err := s.State.Apply(last.GetIndex(), batch.GetFacts())
+	outcomes, err := s.State.ApplyEncoded(last.GetIndex(), data)
 	if err != nil {
 		return nil, err
 	}
