@@ -13,7 +13,7 @@ import (
 type board struct {
 	term
 
-	tasks            map[taskKey]*task
+	tasks            taskTable
 	bySpec           map[*step.Task]*task // see joining.go
 	waiting, running int                  // of the tasks
 	builds           map[string]*build
@@ -77,7 +77,7 @@ func (bd *board) Want(buildID string, wants []step.Want) {
 			continue
 		}
 		key := taskKey{id: want.ID, rerun: want.Rerun, against: want.Against, tentative: want.Tentative}
-		t := bd.tasks[key]
+		t := bd.tasks.get(key)
 		if t == nil && !want.Rerun {
 			// It may have been recorded since the evaluator looked.
 			if entry := bd.config.Hot(want.ID); entry != nil {
@@ -115,7 +115,7 @@ func (bd *board) Want(buildID string, wants []step.Want) {
 
 func (bd *board) newTask(key taskKey) *task {
 	t := &task{taskKey: key, created: bd.now}
-	bd.tasks[key] = t
+	bd.tasks.put(t)
 	return t
 }
 
@@ -273,7 +273,7 @@ func (bd *board) answer(b *build, answer *step.Answer) {
 func (bd *board) end(t *task) {
 	t.tellGuesses(nil)
 	bd.setState(t, ended)
-	delete(bd.tasks, t.taskKey)
+	bd.tasks.remove(t.taskKey)
 	bd.forgetSpecs(t)
 	for _, a := range slices.Clone(t.attempts) {
 		bd.abort(a)

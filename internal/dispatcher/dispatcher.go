@@ -72,7 +72,7 @@ func New(config Config) *Dispatcher {
 	config.NoBuilderAfter = cmp.Or(config.NoBuilderAfter, NoBuilderAfter)
 	bd := &board{
 		term: term{config: config}, bySpec: map[*step.Task]*task{}, stops: inheritStops(config.Stops),
-		tasks: map[taskKey]*task{}, builds: map[string]*build{},
+		tasks: taskTable{others: map[taskKey]*task{}}, builds: map[string]*build{},
 	}
 	ls := &lessor{board: bd, signer: hmac.New(sha256.New, config.LeaseKey)}
 	rc := &recorder{board: bd, proposals: map[uint64]*attempt{}}

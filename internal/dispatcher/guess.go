@@ -76,7 +76,7 @@ func (g *Guess) Want(wants []step.Want) {
 
 // listen reports whether the step has a task or an entry already.
 func (g *Guess) listen(want step.Want) bool {
-	if t := g.speculator.tasks[taskKey{id: want.ID}]; t != nil {
+	if t := g.speculator.tasks.get(taskKey{id: want.ID}); t != nil {
 		t.guesses, g.tasks = append(t.guesses, g), append(g.tasks, t)
 		return true
 	}
@@ -169,7 +169,7 @@ func (sp *speculator) startGuessed(p *pool) {
 		options := sp.options(t)
 		options.Ahead = math.MaxInt // so it waits for no builder
 		if chosen, _ := sp.placer.Choose(sp.describe(t), options); chosen != nil {
-			sp.tasks[t.taskKey] = t
+			sp.tasks.put(t)
 			lease := sp.leaseForNobody(t, sp.Fleet.Named(chosen.Name))
 			lease.Nice, lease.Guessed = mostNice, true
 			line.Build.listen(want.Want)

@@ -79,7 +79,7 @@ func (rc *recorder) Applied(fact *wire.Fact, entry *step.Entry) {
 	}
 	first := t
 	if key := (taskKey{id: entry.ID}); t == nil || t.taskKey != key {
-		first = rc.tasks[key]
+		first = rc.tasks.get(key)
 	}
 	if first != nil {
 		rc.conclude(first, step.Answer{Entry: entry})

@@ -84,10 +84,11 @@ func (ls *lessor) forgetUnwantedStops() {
 		return
 	}
 	wanted := map[step.ID]bool{}
-	for key := range ls.tasks {
-		if ls.stops.times[key.id] > 0 {
-			wanted[key.id] = true
-		}
+	for key := range ls.tasks.others {
+		wanted[key.id] = true
+	}
+	for _, id := range ls.stops.inherited {
+		wanted[id] = wanted[id] || ls.tasks.get(taskKey{id: id}) != nil
 	}
 	for _, id := range slices.DeleteFunc(ls.stops.inherited, func(id step.ID) bool { return wanted[id] }) {
 		ls.forgetStops(id)

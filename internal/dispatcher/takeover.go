@@ -52,7 +52,7 @@ func (ls *lessor) adopt(b *builder, lease *wire.Lease) *attempt {
 	lostHere := a.name.term == ls.config.Term
 	a.doubted = lostHere || !b.Awaited
 
-	t := ls.tasks[key]
+	t := ls.tasks.get(key)
 	if t == nil {
 		if lostHere || key.audit || (!key.rerun && ls.config.Hot(key.id) != nil) {
 			return a

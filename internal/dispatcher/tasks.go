@@ -1,0 +1,38 @@
+package dispatcher
+
+import "github.com/quarrylabs/quarry/internal/step"
+
+// A taskTable holds tasks by their keys. A new leader fills it with millions, nearly all of them first runs.
+type taskTable struct {
+	first  step.Table[*task]
+	others map[taskKey]*task
+}
+
+// Identity implements step.Identified.
+func (t *task) Identity() *step.ID { return &t.id }
+
+func (k taskKey) isFirst() bool { return k == taskKey{id: k.id} }
+
+func (tt *taskTable) get(key taskKey) *task {
+	if !key.isFirst() {
+		return tt.others[key]
+	}
+	t, _ := tt.first.Get(key.id)
+	return t
+}
+
+func (tt *taskTable) put(t *task) {
+	if t.isFirst() {
+		tt.first.Put(t)
+	} else {
+		tt.others[t.taskKey] = t
+	}
+}
+
+func (tt *taskTable) remove(key taskKey) {
+	if key.isFirst() {
+		tt.first.Take(key.id)
+	} else {
+		delete(tt.others, key)
+	}
+}
