@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"slices"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/quarrylabs/quarry/internal/step"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
@@ -29,9 +27,6 @@ func (d *Dispatcher) report(b *builder, report *wire.Report) {
 	}
 	if a.task != nil {
 		a.task.endRun(b, cmp.Or(report.GetSuccess().GetTiming(), report.GetTiming()))
-	}
-	if proto.Size(report) > wire.MaxResultBytes {
-		report = &wire.Report{Outcome: &wire.Report_Failure{Failure: wire.FromFailure(wire.ResultTooLarge())}}
 	}
 	if success := report.GetSuccess(); success != nil {
 		b.Absolve()

@@ -7,6 +7,7 @@ import (
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrylabs/quarry/internal/dispatcher/fleet"
 	"github.com/quarrylabs/quarry/internal/ledger"
@@ -29,7 +30,7 @@ func (s *scheduler) Work(stream wire.Dispatch_WorkServer) error {
 		if err := wire.ReceivePieces(stream, hello, func() {}); err != nil {
 			return err
 		}
-		dateRot(hello.GetRot(), time.Now())
+		screen(hello)
 		ctx, hangUp := context.WithCancel(ctx)
 		defer hangUp()
 		name, b := rpc.Caller(ctx).Name, &builderStream{outbox: newMailbox[*wire.LeaderMessage](), hangUp: hangUp}
@@ -51,7 +52,7 @@ func (s *scheduler) Work(stream wire.Dispatch_WorkServer) error {
 					return
 				}
 				quiet.Reset(fleet.QuietAfter)
-				dateRot(message.GetRot(), time.Now())
+				screen(message)
 				t.post(func() {
 					t.leader.Dispatcher.Receive(connection, message)
 					t.hearLogs(name, message.GetLogs())
@@ -110,6 +111,16 @@ func (c *builderCalls) usesRelay(builder string) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.open[builder].relayed > 0
+}
+
+// screen does for a message what need not take the loop's time.
+func screen(message *wire.BuilderMessage) {
+	dateRot(message.GetRot(), time.Now())
+	for _, report := range message.GetReports() {
+		if proto.Size(report) > wire.MaxResultBytes {
+			report.Outcome = &wire.Report_Failure{Failure: wire.FromFailure(wire.ResultTooLarge())}
+		}
+	}
 }
 
 // dateRot makes rot, which may be nil, as old as either the builder's clock or this one has it.
