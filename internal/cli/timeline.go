@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"os"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -84,7 +85,7 @@ func writePerfetto(path string, build *wire.BuildTimeline) error {
 
 func (c *console) printCriticalPath(build *wire.BuildTimeline) {
 	legs, total := timeline.CriticalPath(build)
-	coarse := timeline.Lost(build)
+	coarse := slices.ContainsFunc(legs, func(leg timeline.Leg) bool { return leg.GetCoarse() })
 	if c.json {
 		answer := timelineJSON{toSummaryJSON(build.GetBuild()), seconds(build.GetNow()), coarse, toPhasesJSON(total), []legJSON{}}
 		for _, leg := range legs {

@@ -14,7 +14,7 @@ import (
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
-// manyRecorded is the number of wants, in all unfinished builds, from which large builds give up their timings.
+// manyRecorded is the number of wants, in all unfinished builds, from which large builds keep few timings.
 const manyRecorded = 1 << 20
 
 // maxKeptFailureBytes bounds the messages of a build that the leader ends, so that they cannot make its result too large.

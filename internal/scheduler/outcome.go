@@ -41,7 +41,7 @@ func (t *term) outcomesOf(ctx context.Context, record *wire.Build, active *leade
 			return nil, err
 		}
 		if check { // after the failures, so that none of those is still running
-			spans = spansOf(active.Recording, now.running)
+			spans = active.Recording.Spans(runsOf(now.running))
 		}
 		for _, answer := range now.failures {
 			o.failures[answer.ID] = answer.Failure

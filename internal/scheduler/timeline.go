@@ -31,15 +31,15 @@ type endedRecording struct {
 }
 
 func (e *endedRecording) timings() *wire.StoredSpans {
-	return &wire.StoredSpans{Spans: spansOf(e.Recording, e.running), Whole: !e.partial && !e.Abandoned()}
+	return &wire.StoredSpans{Spans: e.ToStore(runsOf(e.running)), Whole: !e.partial && !e.Thin()}
 }
 
-func spansOf(recording *timeline.Recording, running []dispatcher.Running) []*wire.Span {
+func runsOf(running []dispatcher.Running) map[step.ID]*step.Run {
 	runs := make(map[step.ID]*step.Run, len(running))
 	for i := range running {
 		runs[running[i].ID] = &running[i].Run
 	}
-	return recording.Spans(runs)
+	return runs
 }
 
 // keepTimings is for the loop, at a build's end.
@@ -124,7 +124,7 @@ func (t *term) fillTimeline(ctx context.Context, id string, answer *wire.BuildTi
 	if err != nil {
 		return err
 	}
-	answer.Build.Progress, answer.Spans = progress, spansOf(active.Recording, running)
+	answer.Build.Progress, answer.Spans = progress, active.Recording.Spans(runsOf(running))
 	if answer.Now = active.Recording.Offset(time.Now()); !inherited {
 		return nil
 	}

@@ -2,6 +2,7 @@ package step
 
 import (
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/quarrylabs/quarry/internal/content"
@@ -47,6 +48,22 @@ type Task struct {
 	Sample []content.Mount
 	// Usual is how long the same step has run in earlier commits, or 0. The lease sets it.
 	Usual time.Duration
+
+	label atomic.Pointer[Label]
+}
+
+// A Label is the little of a task that is worth keeping once it has run.
+type Label struct {
+	ID   ID
+	Name string
+}
+
+// Label returns the same to all builds that share the task.
+func (t *Task) Label() *Label {
+	if t.label.Load() == nil {
+		t.label.Store(&Label{t.ID, t.Name})
+	}
+	return t.label.Load()
 }
 
 // An Entry is the trace's record of one successful attempt. It is immutable.

@@ -34,15 +34,15 @@ func (f *Follower) Next(running iter.Seq2[step.ID, string]) (events []*wire.Step
 	wants, answers := r.wanted, r.answered
 	r.mu.Unlock()
 	for ; f.wants < len(wants); f.wants++ {
-		for _, w := range wants[f.wants] {
-			f.waiting[w.id] = awaited{name: w.name}
+		for _, w := range wants[f.wants].steps {
+			f.waiting[w.ID] = awaited{name: w.Name}
 		}
 	}
 	for ; f.answers < len(answers); f.answers++ {
-		for _, answer := range answers[f.answers] {
-			if s, waits := f.waiting[answer.id]; waits {
-				events = append(events, answer.event(s.name))
-				delete(f.waiting, answer.id)
+		for _, answer := range answers[f.answers].answers {
+			if s, waits := f.waiting[answer.ID]; waits && isFinal(answer) {
+				events = append(events, eventOf(answer, s.name))
+				delete(f.waiting, answer.ID)
 			}
 		}
 	}
@@ -55,14 +55,14 @@ func (f *Follower) Next(running iter.Seq2[step.ID, string]) (events []*wire.Step
 	return events
 }
 
-func (a answered) event(name string) *wire.StepEvent {
-	event := &wire.StepEvent{Name: NameOf(name), Id: a.id[:]}
-	if f := a.failure; f != nil {
+func eventOf(a *step.Answer, name string) *wire.StepEvent {
+	event := &wire.StepEvent{Name: NameOf(name), Id: a.ID[:]}
+	if f := a.Failure; f != nil {
 		event.State, event.Builder, event.FailedRuns = wire.SpanFailed, f.Builder, uint32(f.FailedRuns)
 		event.Failure = &wire.Failure{Name: string(f.Name), Message: []byte(step.Shorten(f.Message, maxEventText))}
 	} else {
-		event.State, event.Builder, event.FailedRuns = wire.SpanRan, a.entry.Builder, uint32(a.entry.FailedRuns)
-		event.Entry = a.entry.ID[:]
+		event.State, event.Builder, event.FailedRuns = wire.SpanRan, a.Entry.Builder, uint32(a.Entry.FailedRuns)
+		event.Entry = a.Entry.ID[:]
 	}
 	return event
 }

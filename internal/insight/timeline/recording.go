@@ -7,11 +7,13 @@ package timeline
 import (
 	"bytes"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/step"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
@@ -21,28 +23,27 @@ import (
 type Recording struct {
 	accepted time.Time
 
-	mu        sync.Mutex
-	wanted    [][]wanted
-	answered  [][]answered
-	wants     int
-	abandoned bool
+	mu       sync.Mutex
+	wanted   []wanted
+	answered []answered
+	wants    int
+	thin     bool
 }
 
-// wantsUnderLoad is how many steps a Recording keeps when many builds wait for the same cold ones.
-const wantsUnderLoad = 1024
+// Hundreds of builds may wait for the same 40,000 steps. Each takes only two pointers for a step, but its spans
+// would take long to make and to store. So under load, a Recording of more than wantsUnderLoad turns thin.
+// It stores only the failures, and what is likely to be on the critical path: the generators,
+// the first steps to end, and the last.
+const wantsUnderLoad, thinFirst, thinLast = 1024, 64, 2048
 
 type wanted struct {
-	id   step.ID
-	name string
-	at   int64
+	at    int64
+	steps []*step.Label
 }
 
 type answered struct {
-	id      step.ID
 	at      int64
-	run     *step.Run
-	entry   *step.Entry
-	failure *step.Failure
+	answers []*step.Answer
 }
 
 // NewRecording returns an empty Recording of a build.
@@ -56,75 +57,91 @@ func (r *Recording) Offset(moment time.Time) int64 {
 	return 1
 }
 
-// Wanted notes that the build has begun to wait for steps. Under load, a large
-// Recording gives up and forgets all, which leaves the times of the trace's entries.
+// Wanted notes that the build has begun to wait for steps.
 func (r *Recording) Wanted(wants []step.Want, now time.Time, loaded bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.wants += len(wants); r.abandoned || loaded && r.wants > wantsUnderLoad {
-		r.abandoned, r.wanted, r.answered = true, nil, nil
-		return
-	}
-	batch, at := make([]wanted, len(wants)), r.Offset(now)
+	r.wants += len(wants)
+	r.thin = r.thin || loaded && r.wants > wantsUnderLoad
+	batch := wanted{r.Offset(now), make([]*step.Label, len(wants))}
 	for i, want := range wants {
-		batch[i] = wanted{want.ID, want.Name, at}
+		batch.steps[i] = want.Label()
 	}
 	r.wanted = append(r.wanted, batch)
 }
 
-// Abandoned says whether the Recording has given up.
-func (r *Recording) Abandoned() bool {
+// Thin says whether ToStore may leave out steps.
+func (r *Recording) Thin() bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return r.abandoned
+	return r.thin
 }
 
-// Answered notes that it has stopped waiting for some.
+// Answered notes that it has stopped waiting for some. It keeps the slice.
 func (r *Recording) Answered(answers []*step.Answer, now time.Time) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.abandoned {
-		return
-	}
-	batch, at := make([]answered, 0, len(answers)), r.Offset(now)
-	for _, answer := range answers {
-		if answer.Entry != nil || answer.Failure != nil {
-			batch = append(batch, answered{answer.ID, at, answer.Run, answer.Entry, answer.Failure})
-		}
-	}
-	r.answered = append(r.answered, batch)
+	r.answered = append(r.answered, answered{r.Offset(now), answers})
 }
 
 // NameOf returns a step's name as a span has it.
 func NameOf(name string) []byte { return []byte(step.Shorten(name, step.MaxLabelBytes)) }
 
 // Spans returns the steps in the order in which they were wanted. running has those that are on builders.
-func (r *Recording) Spans(running map[step.ID]*step.Run) (spans []*wire.Span) {
+func (r *Recording) Spans(running map[step.ID]*step.Run) []*wire.Span { return r.spans(running, nil) }
+
+// ToStore is Spans for a build that has ended.
+func (r *Recording) ToStore(running map[step.ID]*step.Run) []*wire.Span {
+	r.mu.Lock()
+	answers, thin := r.answered, r.thin
+	if r.mu.Unlock(); !thin {
+		return r.Spans(running)
+	}
+	before, after, kept := 0, 0, map[Key]bool{}
+	for _, batch := range answers {
+		after += len(batch.answers)
+	}
+	isRecipe := func(output content.Entry) bool { return output.Kind == content.KindRecipe }
+	for _, batch := range answers {
+		for _, a := range batch.answers {
+			if before < thinFirst || after <= thinLast || a.Entry == nil || slices.ContainsFunc(a.Entry.Outputs, isRecipe) {
+				kept[Key(a.ID[:])] = true
+			}
+			before, after = before+1, after-1
+		}
+	}
+	return r.spans(running, kept)
+}
+
+// spans returns all unless kept is set.
+func (r *Recording) spans(running map[step.ID]*step.Run, kept map[Key]bool) (spans []*wire.Span) {
 	r.mu.Lock()
 	wants, answers := r.wanted, r.answered
 	r.mu.Unlock()
 	byID := map[step.ID]*wire.Span{}
 	for _, batch := range wants {
-		for i := range batch {
-			if w := &batch[i]; byID[w.id] == nil {
-				span := &wire.Span{Name: NameOf(w.name), Id: w.id[:], State: wire.SpanQueued, Wanted: w.at}
-				if run := running[w.id]; run != nil {
+		for _, w := range batch.steps {
+			if (kept == nil || kept[Key(w.ID[:])]) && byID[w.ID] == nil {
+				span := &wire.Span{Name: NameOf(w.Name), Id: w.ID[:], State: wire.SpanQueued, Wanted: batch.at}
+				if run := running[w.ID]; run != nil {
 					span.State = wire.SpanRunning
 					r.place(span, run)
 				}
-				byID[w.id], spans = span, append(spans, span)
+				byID[w.ID], spans = span, append(spans, span)
 			}
 		}
 	}
 	for _, batch := range answers {
-		for i := range batch {
-			if span := byID[batch[i].id]; span != nil {
-				r.conclude(span, &batch[i])
+		for _, answer := range batch.answers {
+			if span := byID[answer.ID]; span != nil && isFinal(answer) {
+				r.conclude(span, answer, batch.at)
 			}
 		}
 	}
 	return spans
 }
+
+func isFinal(answer *step.Answer) bool { return answer.Entry != nil || answer.Failure != nil }
 
 func (r *Recording) place(span *wire.Span, run *step.Run) {
 	span.Builder, span.Attempts = run.Builder, int32(run.Attempts)
@@ -133,17 +150,17 @@ func (r *Recording) place(span *wire.Span, run *step.Run) {
 	}
 }
 
-func (r *Recording) conclude(span *wire.Span, answer *answered) {
-	if span.State, span.Ended = wire.SpanFailed, answer.at; answer.failure == nil {
-		span.State, span.Id, span.Builder = wire.SpanRan, answer.entry.ID[:], answer.entry.Builder
-		span.Flaky = answer.entry.FailedRuns > 0 && !answer.entry.Recorded.Before(r.accepted)
+func (r *Recording) conclude(span *wire.Span, answer *step.Answer, at int64) {
+	if span.State, span.Ended = wire.SpanFailed, at; answer.Failure == nil {
+		span.State, span.Id, span.Builder = wire.SpanRan, answer.Entry.ID[:], answer.Entry.Builder
+		span.Flaky = answer.Entry.FailedRuns > 0 && !answer.Entry.Recorded.Before(r.accepted)
 	}
-	if run := answer.run; run != nil {
+	if run := answer.Run; run != nil {
 		r.place(span, run)
 		span.Timing = &wire.Timing{Stage: run.Stage.Microseconds(), Run: run.Run.Microseconds(), Seal: run.Seal.Microseconds(), Store: run.Store.Microseconds()}
 	}
-	if span.GetCoarse() && answer.failure == nil {
-		span.Wanted = r.Offset(answer.entry.Started)
+	if span.GetCoarse() && answer.Failure == nil {
+		span.Wanted = r.Offset(answer.Entry.Started)
 		span.Leased, span.Timing = span.GetWanted(), nil
 	}
 }
