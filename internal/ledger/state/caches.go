@@ -28,16 +28,26 @@ func (s *State) Outlived(cache string) bool {
 
 // tooFew reports the receipts of a writer that still takes the cluster to have a single cache node, or no zones.
 // Receipts do not say which blobs they are for, so it takes quorum.Agree to keep each blob to two zones.
-func tooFew(list *wire.MemberList, receipts []*wire.Receipt) bool {
+func (a *application) tooFew(list *wire.MemberList, receipts []*wire.Receipt) bool {
 	if len(receipts) == 0 || list == nil {
 		return false
 	}
-	members := wire.ToMembers(list)
-	needed, zoned := min(placement.Quorum, len(members.Caches)), members.Zoned()
-	givers := slices.DeleteFunc(members.Caches, func(cache cluster.Member) bool {
-		return !slices.ContainsFunc(receipts, func(receipt *wire.Receipt) bool { return receipt.GetNode() == cache.Name })
-	})
-	return len(receipts) < needed || zoned && len(cluster.Domains(givers, true)) < needed
+	if a.zonesOf != list {
+		a.zonesOf, a.zones = list, map[string]string{}
+		if members := wire.ToMembers(list); members.Zoned() {
+			for _, cache := range members.Caches {
+				a.zones[cache.Name] = cache.Domain(true)
+			}
+		}
+	}
+	zones := make([]string, 0, placement.Quorum)
+	for _, receipt := range receipts {
+		if zone, known := a.zones[receipt.GetNode()]; known && !slices.Contains(zones, zone) {
+			zones = append(zones, zone)
+		}
+	}
+	needed := min(placement.Quorum, len(list.GetCaches()))
+	return len(receipts) < needed || len(a.zones) > 0 && len(zones) < needed
 }
 
 func (a *application) startCache(started *wire.Receipt) Outcome {

@@ -231,7 +231,7 @@ func (a *application) flag(entry, rejected *step.Entry, origin *wire.Origin) {
 
 func (a *application) stale(receipts []*wire.Receipt) bool {
 	list := a.members[decidedList]
-	return tooFew(list, receipts) || slices.ContainsFunc(receipts, func(receipt *wire.Receipt) bool {
+	return a.tooFew(list, receipts) || slices.ContainsFunc(receipts, func(receipt *wire.Receipt) bool {
 		if receipt.Period != nil && content.Period(receipt.GetPeriod()) < a.Period().Oldest() {
 			return true
 		}

@@ -36,6 +36,8 @@ type State struct {
 	applied uint64 // the index of the last log entry
 	facts   uint64 // the index of the last fact
 	parts   []byte // the start of a large fact
+	zonesOf *wire.MemberList
+	zones   map[string]string // by cache node of that list; empty unless it is zoned
 
 	mu           sync.RWMutex
 	builds       map[string]*wire.Build // the unfinished, and those that the batch being applied has finished
