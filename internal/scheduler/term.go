@@ -134,6 +134,10 @@ func (t *term) watchLoad() {
 	}
 }
 
+// longestTurn bounds how long a batch of events keeps its effects back. Or else the loop, the ledger and the
+// builders would take turns at the whole farm's results. See journal/gathering-facts.md.
+const longestTurn = 10 * time.Millisecond
+
 func (t *term) loop() {
 	ticker := time.NewTicker(leader.TickInterval)
 	defer ticker.Stop()
@@ -146,7 +150,12 @@ func (t *term) loop() {
 		case <-ticker.C:
 			ticked = true
 		}
+		flushed := time.Now()
 		for _, event := range t.events.take() {
+			if time.Since(flushed) > longestTurn {
+				t.leader.Flush()
+				flushed = time.Now()
+			}
 			event()
 		}
 		if ticked {
