@@ -3,12 +3,11 @@ package evaluator
 import (
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/step"
-	"github.com/quarrylabs/quarry/internal/version"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
-// A release raises the behaviour by one at most.
-const oldestBehaviour = step.Behaviour - (version.Protocol - version.Oldest)
+// A release raises the behaviour by one at most, and a builder may be a release behind.
+const oldestBehaviour = step.Behaviour - 1
 
 // RequestOf returns what the ledger's record of a build asks for.
 func RequestOf(record *wire.Build) Request {

@@ -16,6 +16,12 @@ func TestOnlyAFinishedBuildKeepsTheImageOfAnotherBehaviour(t *testing.T) {
 	if images := evaluator.RequestOf(record).Images; len(images) != 1 || images["current"] != current {
 		t.Errorf("an unfinished build has %v", images)
 	}
+	last := current
+	last[len(last)-1]--
+	upgrading := &wire.Build{Images: []*wire.PlatformImage{{Platform: "last", Image: last[:]}}}
+	if images := evaluator.RequestOf(upgrading).Images; images["last"] != last {
+		t.Errorf("a build on builders that are yet to be upgraded has %v", images)
+	}
 	record.Result = &wire.BuildResult{}
 	if images := evaluator.RequestOf(record).Images; images["old"] != old || images["current"] != current {
 		t.Errorf("a finished build has %v", images)
