@@ -2,6 +2,9 @@ package execute
 
 import (
 	"context"
+	"fmt"
+	"os"
+	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -26,13 +29,18 @@ const (
 
 // machineIsBusy reports whether half of the processors have other work at this instant. An average would miss a burst.
 func machineIsBusy() bool {
-	proc, err := procfs.NewDefaultFS()
-	if err != nil {
-		return false
-	}
-	stat, err := proc.Stat()
-	return err == nil && 2*(int(stat.ProcessesRunning)-1) >= len(stat.CPU)
+	text, _ := os.ReadFile("/proc/loadavg") // without it, nobody waits
+	var average float64
+	var runnable int
+	_, err := fmt.Sscanf(string(text), "%f %f %f %d", &average, &average, &average, &runnable)
+	return err == nil && 2*(runnable-1) >= machineProcessors()
 }
+
+var machineProcessors = sync.OnceValue(func() int {
+	proc, _ := procfs.NewDefaultFS()
+	stat, _ := proc.Stat()
+	return max(len(stat.CPU), runtime.NumCPU())
+})
 
 func isBriefGenerator(task *step.Task, command *step.Command, inputs *trees.Tree) bool {
 	return task.Usual > 0 && task.Usual < briefRun && inputs.Weight > largeEntries && isGenerator(command)
