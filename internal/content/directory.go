@@ -38,7 +38,9 @@ type Directory struct {
 // NewDirectory takes entries with distinct, valid names, and sorts them in place.
 func NewDirectory(entries []Entry) *Directory {
 	slices.SortFunc(entries, compareNames)
-	return &Directory{Ref: RefOf(appendEntries(make([]byte, 0, typicalEntryBytes*len(entries)), entries)), Entries: entries}
+	var room [8 << 10]byte // most fit on the stack
+	encoded := appendEntries(slices.Grow(room[:0], typicalEntryBytes*len(entries)), entries)
+	return &Directory{Ref: RefOf(encoded), Entries: entries}
 }
 
 // The sizes of an encoded entry.
