@@ -14,7 +14,12 @@ type catalog struct {
 	batches []batch
 	entries int
 	table   index[slot] // nil until it is needed
+
+	// An upload asks about the files of the directories that it has listed. While those are few, they spare the table.
+	listed map[content.Digest]slot
 }
+
+const mostListed = 4096
 
 // A batch holds entries whose paths are prefix and their names.
 type batch struct {
@@ -26,10 +31,35 @@ type batch struct {
 type slot struct{ batch, entry int32 }
 
 // add takes entries that no longer change.
-func (c *catalog) add(prefix string, entries []content.Entry) {
+func (c *catalog) add(prefix string, entries []content.Entry) (number int32) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.batches, c.entries, c.table = append(c.batches, batch{prefix, entries}), c.entries+len(entries), nil
+	return int32(len(c.batches))
+}
+
+// addDirectory adds a directory's files, and returns its own blob.
+func (c *catalog) addDirectory(path string, directory *content.Directory) *content.Blob {
+	blob, number := directory.Blob(), c.add(path+"/", directory.Entries)
+	blob.Below = func() []content.Ref {
+		c.noteListed(number)
+		return directory.Below()
+	}
+	return blob
+}
+
+func (c *catalog) noteListed(number int32) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	entries := c.batches[number-1].entries
+	if c.table != nil || len(c.listed)+len(entries) > mostListed {
+		return
+	}
+	for i := range entries {
+		if entries[i].Kind == content.KindFile {
+			c.listed[entries[i].Digest] = slot{number, int32(i)}
+		}
+	}
 }
 
 // Size implements content.Catalog.
@@ -54,10 +84,13 @@ func (c *catalog) Blob(digest content.Digest) *content.Blob {
 func (c *catalog) find(digest content.Digest) (prefix string, entry *content.Entry) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.table == nil {
-		c.index()
+	found, listed := c.listed[digest]
+	if !listed {
+		if c.table == nil {
+			c.index()
+		}
+		found = *c.slotOf(&digest)
 	}
-	found := c.slotOf(&digest)
 	if found.batch == 0 {
 		return "", nil
 	}

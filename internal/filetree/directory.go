@@ -95,8 +95,7 @@ func (s *Scanner) encode(d *scan) (content.Node, error) {
 	if directory.Size > content.MaxDirectoryBytes {
 		return content.Node{}, fmt.Errorf("%w: a directory may hold about a million entries", ErrTooLarge)
 	}
-	s.bundle.Add(directory.Blob())
-	s.files.add(d.at.path+"/", directory.Entries)
+	s.bundle.Add(s.files.addDirectory(d.at.path, directory))
 	if s.options.Visit != nil {
 		s.options.Visit(d.at.path, directory)
 	}

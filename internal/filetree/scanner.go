@@ -41,6 +41,7 @@ type Scanner struct {
 // NewScanner returns a Scanner that adds what it finds to bundle.
 func NewScanner(bundle *content.Bundle, options Options) *Scanner {
 	s := &Scanner{bundle: bundle, options: options, scans: map[location]*scan{}}
+	s.files.listed = map[content.Digest]slot{}
 	bundle.Offer(&s.files)
 	return s
 }
