@@ -24,6 +24,7 @@ type reader struct {
 
 	device        uint64 // of the last file that might be remembered
 	deviceIsLocal bool
+	smallFile     int64 // the number that a StatCache gave the last
 }
 
 func newReader(c *pool) *reader {

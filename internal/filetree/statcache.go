@@ -125,7 +125,7 @@ func (r *reader) mayRemember(fd int, stat *unix.Stat_t) bool {
 		return false
 	}
 	if stat.Size < largeFileBytes {
-		if small := c.hashed.Add(1); small <= smallCheckout && (!c.seen || small > smallPerScan) {
+		if small := r.numberSmallFile(c); small <= smallCheckout && (!c.seen || small > smallPerScan) {
 			return false
 		}
 	}
@@ -145,6 +145,16 @@ func (r *reader) mayRemember(fd int, stat *unix.Stat_t) bool {
 	}
 	_, err := unix.FcntlInt(uintptr(fd), unix.F_SETLEASE, unix.F_RDLCK) // refused while any process has it open for writing
 	return err == nil
+}
+
+// numberSmallFile takes numbers in blocks, or all readers would pass one counter around for each file.
+func (r *reader) numberSmallFile(c *StatCache) int64 {
+	const block = 32
+	if r.smallFile%block == 0 {
+		r.smallFile = c.hashed.Add(block) - block
+	}
+	r.smallFile++
+	return r.smallFile
 }
 
 // remember takes the digest of a file that is still open, and had stat before it was read.

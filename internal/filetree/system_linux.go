@@ -29,7 +29,10 @@ func ownDescriptorTable() {
 	const beyondAll = 1<<32 - 1
 	if unix.Gettid() == unix.Getpid() || unix.CloseRange(beyondAll, beyondAll, unix.CLOSE_RANGE_UNSHARE) != nil {
 		runtime.UnlockOSThread()
+		return
 	}
+	// Each open file counts itself in its opener's credentials. Setting this flag as it is gives the thread a copy.
+	_ = unix.Prctl(unix.PR_SET_KEEPCAPS, 0, 0, 0, 0)
 }
 
 // startPoller has the runtime open the descriptors that it uses from any thread,
