@@ -104,7 +104,7 @@ func (s *Sealed) mayLieAt(dir string, placed []content.Entry) bool {
 	for i := range placed {
 		names[i], _, _ = strings.Cut(placed[i].Name, "/")
 	}
-	inSource, err := checkSave(dir, names, s.files.paths)
+	inSource, err := checkSave(dir, names, s.paths)
 	return inSource || err != nil
 }
 

@@ -26,7 +26,7 @@ func save(ctx context.Context, store content.Store, outputs []content.Entry, dir
 		dir, doubt := realPath(dir), true
 		if sealed != nil {
 			var err error
-			if doubt, err = checkSave(dir, sealed.Outputs, sealed.files.paths); err != nil {
+			if doubt, err = checkSave(dir, sealed.Outputs, sealed.paths); err != nil {
 				return nil, err
 			}
 		}

@@ -3,13 +3,11 @@ package client
 import (
 	"context"
 	"errors"
-	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 
+	"github.com/quarrylabs/quarry/internal/client/checkout"
 	"github.com/quarrylabs/quarry/internal/content"
-	"github.com/quarrylabs/quarry/internal/filetree"
 	"github.com/quarrylabs/quarry/internal/recipe"
 	"github.com/quarrylabs/quarry/internal/recipe/seal"
 )
@@ -57,7 +55,7 @@ type Sealed struct {
 	recipe  content.Ref
 	bundle  *content.Bundle
 	sealer  *seal.Sealer
-	files   *notingFiles // nil after SealFrom
+	paths   []string // of the recipe files and the sources; nil after SealFrom
 	reseals int
 }
 
@@ -71,7 +69,8 @@ func Seal(ctx context.Context, source Source) (*Sealed, error) {
 // source changes before it is uploaded, Submit's error holds a *content.ChangedError.
 func SealFrom(ctx context.Context, files seal.Files, bundle *content.Bundle, file string) (*Sealed, error) {
 	sealed := &Sealed{source: Source{File: file}, reseals: maxReseals}
-	return sealed, sealed.sealFrom(ctx, files, bundle)
+	snapshot, err := checkout.SealFrom(ctx, files, bundle, file)
+	return sealed, sealed.take(ctx, snapshot, err)
 }
 
 // resealAfter seals again if err says that a source changed. Otherwise it returns err.
@@ -91,30 +90,20 @@ func isChanged(err error) bool {
 }
 
 func (s *Sealed) seal(ctx context.Context) error {
-	bundle, options := new(content.Bundle), filetree.Options{SkipGit: true}
-	cache, noCache := os.UserCacheDir()
-	if file, err := filepath.Abs(s.source.File); err == nil && noCache == nil {
-		options.Stats = filetree.OpenStatCache(filepath.Join(cache, "quarry", "stat"), file)
-	}
-	s.files = &notingFiles{Files: filetree.NewScanner(bundle, options)}
-	err := s.sealFrom(ctx, s.files, bundle)
-	if err == nil && options.Stats != nil {
-		_ = options.Stats.Save() // without it, the next build only hashes more
-	}
-	return err
+	snapshot, err := checkout.Seal(ctx, s.source.File)
+	return s.take(ctx, snapshot, err)
 }
 
-func (s *Sealed) sealFrom(ctx context.Context, files seal.Files, bundle *content.Bundle) error {
-	s.bundle, s.sealer = bundle, seal.NewSealer(files, bundle)
-	s.sealer.TakesStored = true
-	node, outputs, err := s.sealer.Seal(ctx, s.source.File)
+// take has s stand for the outcome of sealing.
+func (s *Sealed) take(ctx context.Context, snapshot *checkout.Snapshot, err error) error {
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}
 	if err != nil {
 		return &InputError{err}
 	}
-	s.recipe, s.Outputs = node.Ref, outputs
+	s.recipe, s.Outputs = snapshot.Recipe, snapshot.Outputs
+	s.bundle, s.sealer, s.paths = snapshot.Bundle, snapshot.Sealer, snapshot.Paths
 	if name := s.source.Output; name != nil {
 		if !slices.Contains(s.Outputs, *name) {
 			return inputErrorf("%s has no output %q%s", s.source.File, *name, recipe.Suggest(*name, s.Outputs))

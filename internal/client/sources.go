@@ -4,44 +4,17 @@ package client
 
 import (
 	"cmp"
-	"context"
 	"os"
 	"path/filepath"
-	"sync"
 	"syscall"
 
-	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/filetree"
-	"github.com/quarrylabs/quarry/internal/recipe/seal"
 )
-
-// notingFiles notes the paths of the recipe files and the sources that a sealer asks for.
-type notingFiles struct {
-	seal.Files
-	mu    sync.Mutex
-	paths []string
-}
-
-func (f *notingFiles) note(paths ...string) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	f.paths = append(f.paths, paths...)
-}
-
-func (f *notingFiles) Locate(ctx context.Context, path string) (string, error) {
-	f.note(path)
-	return f.Files.Locate(ctx, path)
-}
-
-func (f *notingFiles) Resolve(ctx context.Context, paths []string) ([]content.Node, error) {
-	f.note(paths...)
-	return f.Files.Resolve(ctx, paths)
-}
 
 // CheckSave returns an error if saving the outputs in dir would replace a source of this build, a directory that
 // holds one, or a link on the way to one. It takes what Seal returned.
 func (s *Sealed) CheckSave(dir string) error {
-	_, err := checkSave(realPath(dir), s.Outputs, s.files.paths)
+	_, err := checkSave(realPath(dir), s.Outputs, s.paths)
 	return err
 }
 

@@ -1,0 +1,78 @@
+// Package checkout seals a recipe file on the user's disk, which hashes all the sources that it names.
+package checkout
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+
+	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/filetree"
+	"github.com/quarrylabs/quarry/internal/recipe/seal"
+)
+
+// A Snapshot is a sealed recipe, with what its upload needs.
+type Snapshot struct {
+	Recipe  content.Ref
+	Outputs []string
+	Bundle  *content.Bundle
+	Sealer  *seal.Sealer
+	Paths   []string // of the recipe files and the sources; only from Seal
+
+	stats *filetree.StatCache // may be nil
+}
+
+// Seal reads the disk as it is at some time after this process began, and after any earlier call.
+func Seal(ctx context.Context, file string) (*Snapshot, error) {
+	read := read
+	if early := headStart.Swap(nil); early != nil {
+		read = *early
+	}
+	snapshot, err := read(ctx, file)
+	if err == nil {
+		_ = snapshot.stats.Save() // without it, the next build only hashes more
+	}
+	return snapshot, err
+}
+
+// read writes nothing.
+func read(ctx context.Context, file string) (*Snapshot, error) {
+	bundle, options := new(content.Bundle), filetree.Options{SkipGit: true}
+	cache, noCache := os.UserCacheDir()
+	if file, err := filepath.Abs(file); err == nil && noCache == nil {
+		options.Stats = filetree.OpenStatCache(filepath.Join(cache, "quarry", "stat"), file)
+	}
+	files := &notingFiles{Files: filetree.NewScanner(bundle, options)}
+	snapshot, err := SealFrom(ctx, files, bundle, file)
+	if err == nil {
+		snapshot.Paths, snapshot.stats = files.paths, options.Stats
+	}
+	return snapshot, err
+}
+
+// SealFrom seals a recipe as files show it, which put their blobs in bundle.
+func SealFrom(ctx context.Context, files seal.Files, bundle *content.Bundle, file string) (*Snapshot, error) {
+	sealer := seal.NewSealer(files, bundle)
+	sealer.TakesStored = true
+	node, outputs, err := sealer.Seal(ctx, file)
+	if err != nil {
+		return nil, err
+	}
+	return &Snapshot{Recipe: node.Ref, Outputs: outputs, Bundle: bundle, Sealer: sealer}, nil
+}
+
+// notingFiles notes the paths that a sealer asks for.
+type notingFiles struct {
+	seal.Files
+	paths []string
+}
+
+func (f *notingFiles) Locate(ctx context.Context, path string) (string, error) {
+	f.paths = append(f.paths, path)
+	return f.Files.Locate(ctx, path)
+}
+
+func (f *notingFiles) Resolve(ctx context.Context, paths []string) ([]content.Node, error) {
+	f.paths = append(f.paths, paths...)
+	return f.Files.Resolve(ctx, paths)
+}
