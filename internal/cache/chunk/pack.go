@@ -24,13 +24,14 @@ const (
 // ErrMalformed reports bytes that do not unpack to a chunk of the stated length.
 var ErrMalformed = errors.New("the bytes do not unpack to their size")
 
-// Neither can fail, with these options. Each serves as many calls at a time as there are processors.
+// Neither can fail, with these options. One shared encoder would take its tables, one for each processor, in turn,
+// so that each call would meet a cold one.
 var (
-	encoder = sync.OnceValue(func() *zstd.Encoder {
+	encoders = sync.Pool{New: func() any {
 		e, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderCRC(false),
-			zstd.WithWindowSize(Bytes), zstd.WithLowerEncoderMem(true))
+			zstd.WithWindowSize(Bytes), zstd.WithLowerEncoderMem(true), zstd.WithEncoderConcurrency(1))
 		return e
-	})
+	}}
 	decoder = sync.OnceValue(func() *zstd.Decoder {
 		d, _ := zstd.NewReader(nil, zstd.WithDecoderConcurrency(0), zstd.WithDecoderMaxMemory(2*Bytes),
 			zstd.WithDecodeAllCapLimit(true))
@@ -38,12 +39,18 @@ var (
 	})
 )
 
+func encode(plain, buffer []byte) []byte {
+	encoder := encoders.Get().(*zstd.Encoder)
+	defer encoders.Put(encoder)
+	return encoder.EncodeAll(plain, buffer)
+}
+
 // Pack returns a chunk's packed form, which may be plain itself.
 func Pack(plain []byte) []byte {
 	if len(plain) < minPackedBytes || !mayShrink(plain) {
 		return plain
 	}
-	if packed := encoder().EncodeAll(plain, make([]byte, 0, len(plain)/3)); saves(packed, plain) {
+	if packed := encode(plain, make([]byte, 0, len(plain)/3)); saves(packed, plain) {
 		return packed
 	}
 	return plain
@@ -58,7 +65,7 @@ func mayShrink(plain []byte) bool {
 	}
 	scratch := make([]byte, 0, sampleBytes+slack)
 	for i := range samples {
-		if sample := plain[i*stride+stride/2:][:sampleBytes]; saves(encoder().EncodeAll(sample, scratch), sample) {
+		if sample := plain[i*stride+stride/2:][:sampleBytes]; saves(encode(sample, scratch), sample) {
 			return true
 		}
 	}
