@@ -25,6 +25,8 @@ func TestAGeneratedRecipeNamesAnInputAsTheStepLeftIt(t *testing.T) {
 	for _, c := range []struct{ input, script, want string }{
 		{"first", ":", "first"}, {"second", ":", "second"}, {"first", "touch src/d0/other", "first"},
 		{"first", "printf changed >src/d0/f", "changed"}, {"first", "chmod +x src/d0/f", "*first"},
+		{"first", ":", "first"}, {"first", "rm src/d0/f; printf linked >g; ln -s ../../g src/d0/f", "linked"},
+		{"second", "rm -r src/d1", "second"}, {"second", "rm -r src; mkdir -p src/d0; printf new >src/d0/f", "new"},
 	} {
 		root, err := recipe.DecodeRoot(r.bytes(r.output(naming(c.script), inputs(c.input)).Ref))
 		if err != nil || root.First.References[0].Content != r.node(c.want) {

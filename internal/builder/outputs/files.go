@@ -4,6 +4,8 @@ import (
 	"context"
 	"io"
 	"path"
+	"slices"
+	"strings"
 
 	"golang.org/x/sync/errgroup"
 
@@ -87,14 +89,27 @@ func readInParts(file io.ReaderAt, size int) ([]byte, error) {
 	return data, parts.Wait()
 }
 
-// Listing implements seal.Lister, for the directories that are untouched inputs.
+// Listing implements seal.Lister. It gives those of a directory's entries that are untouched inputs.
 func (c *collector) Listing(path string) *content.Directory {
-	p, err := c.resolve(path, true, c.child)
-	if err != nil || p.written || p.lower == nil {
+	c.usesInputDirectory = true // the recipe may name one that merging the inputs has made
+	if c.list(c.root) != nil {
 		return nil
 	}
-	c.usesInputDirectory = true // the recipe may name one that merging the inputs has made
-	return p.lower.Directory
+	top, _, _ := strings.Cut(path, "/")
+	if _, written := c.root.upper[top]; !written {
+		if _, tree := c.root.lower.Locate(strings.TrimSuffix(path, "/")); tree != nil {
+			return tree.Directory // as most are, which spares making their places
+		}
+	}
+	p, err := c.resolve(path, true, c.child)
+	if err != nil || p.node.Kind != content.KindDirectory || c.list(p) != nil {
+		return nil
+	}
+	isWritten := func(entry content.Entry) bool { _, written := p.upper[entry.Name]; return written }
+	if !slices.ContainsFunc(p.lower.Entries, isWritten) {
+		return p.lower.Directory
+	}
+	return content.NewDirectory(slices.DeleteFunc(slices.Clone(p.lower.Entries), isWritten))
 }
 
 // Resolve implements seal.Files.

@@ -32,6 +32,7 @@ type Files interface {
 // A Lister is Files that knows some directories without reading them, which spares a Memory most look-ups.
 type Lister interface {
 	// Listing returns the directory at a path, or nil. All that is below it must be stored, or go in the bundle.
+	// It may leave entries out, which Resolve is then asked for.
 	Listing(path string) *content.Directory
 }
 

@@ -78,8 +78,7 @@ func (s *placedSection) recallLocals(listingOf func(path string) *content.Direct
 			continue
 		}
 		for _, reference := range d.references {
-			r := &s.references[reference]
-			if s.nodes[reference] = content.Find(listing.Entries, r.path[len(d.path):]); !isPlain(s.nodes[reference]) || len(r.selections) > 0 {
+			if s.nodes[reference] = s.find(reference, d, listing); s.nodes[reference] == nil {
 				open, s.listings[i] = append(open, reference), content.Digest{}
 			}
 		}
@@ -88,22 +87,36 @@ func (s *placedSection) recallLocals(listingOf func(path string) *content.Direct
 	return open
 }
 
-// unchangedLocals returns those of the last file to have the section, if the same listings settle them all.
+// unchangedLocals returns those of the last file to have the section, if listings settle them all, and as they were.
+// Nearly every section names a tool in a directory that changes with each commit, such as the root.
 func (s *section) unchangedLocals(listingOf func(path string) *content.Directory) *locals {
 	if s.remembered == nil {
 		return nil
 	}
 	last := s.last.Load()
 	for i := 0; last != nil && i < len(s.directories); i++ {
-		if listing := listingOf(s.directories[i].path); listing == nil || listing.Digest != last.listings[i] {
+		d := s.directories[i]
+		listing := listingOf(d.path)
+		differs := func(reference int32) bool {
+			node := s.find(reference, d, listing)
+			return node == nil || *node != *last.nodes[reference]
+		}
+		if listing == nil || listing.Digest != last.listings[i] && slices.ContainsFunc(d.references, differs) {
 			return nil
 		}
 	}
 	return last
 }
 
-func isPlain(node *content.Node) bool {
-	return node != nil && (node.Kind == content.KindFile || node.Kind == content.KindDirectory)
+// find returns what a reference into d stands for, or nil if d's listing does not settle that.
+func (s *section) find(reference int32, d directory, listing *content.Directory) *content.Node {
+	r := &s.references[reference]
+	node := content.Find(listing.Entries, r.path[len(d.path):])
+	isPlain := node != nil && (node.Kind == content.KindFile || node.Kind == content.KindDirectory)
+	if !isPlain || len(r.selections) > 0 || r.isStored() {
+		return nil
+	}
+	return node
 }
 
 // keySteps gives each step a digest of all that its encoding depends on: its text, and what its local paths hold.
