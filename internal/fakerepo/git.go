@@ -33,7 +33,8 @@ func (c *Checkout) commitFiles() error {
 // git ignores the user's settings, and any repository that the environment names.
 func git(dir string, args ...string) error {
 	settings := []string{"-c", "user.name=fakerepo", "-c", "user.email=", "-c", "gc.auto=0", "-c", "maintenance.auto=false"}
-	command := exec.Command("git", append(settings, args...)...)
+	// An engineer's Git has ended before the build begins, so this one gives way to the clients that are being timed.
+	command := exec.Command("nice", slices.Concat([]string{"-n19", "git"}, settings, args)...)
 	command.Dir = dir
 	command.Env = slices.DeleteFunc(os.Environ(), func(variable string) bool { return strings.HasPrefix(variable, "GIT_") })
 	command.Env = append(command.Env, "GIT_CONFIG_GLOBAL="+os.DevNull, "GIT_CONFIG_NOSYSTEM=1")

@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -30,6 +31,7 @@ type options struct {
 	builders, slots      int
 	pins                 []string
 	timeout, retention   time.Duration
+	explainFor           time.Duration
 }
 
 // shape holds the flags that differ between workloads. One whose default is zero has no such flag.
@@ -111,7 +113,13 @@ func (b *benchmark) run(ctx context.Context, w workload) (err error) {
 	if b.keep {
 		b.printf("scratch directory: %s\n", b.dir)
 	} else {
-		defer func() { err = errors.Join(err, removeTree(b.dir)) }()
+		defer func() {
+			if err != nil { // the removal can take minutes
+				reason, _, _ := strings.Cut(err.Error(), "\n")
+				b.printf("cleaning up after: %s\n", reason)
+			}
+			err = errors.Join(err, removeTree(b.dir))
+		}()
 	}
 	if b.quarry, err = b.program(ctx, b.quarry, "cmd/quarry"); err != nil {
 		return err

@@ -123,10 +123,11 @@ func (c *drivers) share(jobs []*job) (own []*job) {
 // An outcome is what one member tells the others of a job. Its times count from when the job was due,
 // so the members' clocks need not agree.
 type outcome struct {
-	Build           runner.Build
-	Late, Wait, CPU time.Duration
-	Error           string
-	Unfinished      bool
+	Build      runner.Build
+	Cost       runner.Cost
+	Late, Wait time.Duration
+	Error      string
+	Unfinished bool
 }
 
 // pool fills in the jobs that the other members submitted.
@@ -134,7 +135,7 @@ func (c *drivers) pool(ctx context.Context, jobs []*job) error {
 	outcomes := map[int]outcome{}
 	for i := c.place; i < len(jobs); i += c.size {
 		j := jobs[i]
-		o := outcome{Build: j.build, Late: j.build.Start.Sub(j.start), Wait: j.wait(), CPU: j.build.CPU}
+		o := outcome{Build: j.build, Late: j.build.Start.Sub(j.start), Wait: j.wait(), Cost: j.build.Cost}
 		if j.err != nil {
 			o.Error, o.Unfinished = j.err.Error(), errors.Is(j.err, context.DeadlineExceeded)
 		}
@@ -147,7 +148,7 @@ func (c *drivers) pool(ctx context.Context, jobs []*job) error {
 	for i, j := range jobs {
 		o := outcomes[i]
 		j.build = o.Build
-		j.build.Start, j.build.End, j.build.CPU = j.start.Add(o.Late), j.start.Add(o.Wait), o.CPU
+		j.build.Start, j.build.End, j.build.Cost = j.start.Add(o.Late), j.start.Add(o.Wait), o.Cost
 		if o.Unfinished {
 			j.err = fmt.Errorf("%w: %s", context.DeadlineExceeded, o.Error)
 		} else if o.Error != "" {

@@ -53,17 +53,24 @@ func (m *monorepo) explain(ctx context.Context, jobs []*job) error {
 		inSample, slow bool
 	}
 	paths := make([]path, len(jobs))
-	err := inParallel(ctx, len(jobs), func(rank int) (err error) {
+	listing, cancel := context.WithTimeout(ctx, m.explainFor)
+	defer cancel()
+	err := inParallel(listing, len(jobs), func(i int) (err error) {
+		rank := len(jobs) - 1 - i // the slowest matter most
 		if m.soonForgets(jobs[rank].build.End) {
 			return nil
 		}
-		p := &paths[rank]
-		if p.inSample, p.slow = rank%stride == 0, rank >= len(jobs)-slowest; p.inSample || p.slow {
-			p.hops, p.exit, err = m.criticalPath(ctx, jobs[rank])
+		p := path{inSample: rank%stride == 0, slow: rank >= len(jobs)-slowest}
+		if p.inSample || p.slow {
+			if p.hops, p.exit, err = m.criticalPath(listing, jobs[rank]); err == nil {
+				paths[rank] = p
+			}
 		}
 		return err
 	})
-	if err != nil {
+	if listing.Err() != nil && ctx.Err() == nil {
+		m.printf("  what follows is of the slower builds only, as many as could be listed in %v\n", m.explainFor)
+	} else if err != nil {
 		return err
 	}
 	for rank, j := range jobs {

@@ -34,7 +34,7 @@ func TestOnARealCluster(t *testing.T) {
 		{"small-hard-day --steps 40 --builds 6 --rate 20 --builders 5", "2 zones are left"},
 		{"straggler --steps 40 --builds 1", "the slow builder started"},
 		{"batch --steps 40 --builds 1", "batch steps started meanwhile"},
-		{"warm-storm --steps 70 --builds 2", "s: configure on builder-"},
+		{"warm-storm --steps 70 --builds 2 --explain-for 10m", "s: configure on builder-"},
 		{"in-flight --steps 70 --builds 8 --fault restart-schedulers", "sampled builds were evaluated again"},
 		{"evaluation --steps 120 --builds 3", "builds a second"},
 		{"headers --steps 5", "ran 0 of 5 steps"},

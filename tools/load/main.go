@@ -109,6 +109,7 @@ that, it starts one for the length of the run. The last line is the headline fig
 	flags.IntVar(&o.slots, "slots", runtime.NumCPU(), "slots of each of those builders")
 	flags.StringSliceVar(&o.pins, "pin", nil, "start a scheduler on each of these sets of processors, such as 0-1,2-3,4-5; use taskset to keep all else off them")
 	flags.DurationVar(&o.timeout, "timeout", 10*time.Minute, "when a build counts as unfinished")
+	flags.DurationVar(&o.explainFor, "explain-for", 10*time.Second, "how long to list builds, to see where time went")
 	flags.DurationVar(&o.retention, "retention", 0, "the cluster's retention time, if it is to be short")
 	for _, w := range workloads {
 		root.AddCommand(newWorkloadCommand(w, &o))

@@ -6,6 +6,7 @@ import (
 	"math"
 	"os"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -20,11 +21,13 @@ func (m *monorepo) measure(ctx context.Context, jobs []*job, checkouts int) (*ro
 			return nil, err
 		}
 	}
-	if err := r.gates(); err != nil {
-		return nil, err
-	}
 	last := jobs[len(jobs)-1]
-	if err := m.gateSteps(ctx, last.build.ID, m.oracle.StepOutputs()); err != nil {
+	if err = r.gates(); err == nil {
+		err = m.gateSteps(ctx, last.build.ID, m.oracle.StepOutputs())
+	}
+	if err != nil {
+		m.printf("A GATE IS MISSED, so these figures do not count:\n")
+		m.printWaits(r)
 		return nil, err
 	}
 	m.printf("%d builds in %.1f s: 0 wrong, 0 failed, 0 unfinished\n", len(jobs), r.elapsed.Seconds())
@@ -41,11 +44,35 @@ func (m *monorepo) measure(ctx context.Context, jobs []*job, checkouts int) (*ro
 		bytes += j.forecast.NewBytes
 	}
 	m.printf("  they wrote %d MiB, and up to %d builds were in flight\n", bytes>>20, mostInFlight(jobs))
-	m.printf("  %s\n", r.usage)
-	m.printf("  the latest start of a client was %.3f s after it was due, which counts as added wait\n", r.latest.Seconds())
-	m.printf("  added wait of all builds: %s s\n", addedWaits(jobs))
-	m.printf("  total wait of all builds: %s s\n", totalWaits(jobs))
+	m.printWaits(r)
 	return r, nil
+}
+
+func (m *monorepo) printWaits(r *round) {
+	m.printf("  %s\n", r.usage)
+	m.printf("  the latest start of a client was %.3f s after it was due, which counts as added wait\n",
+		r.latest.Seconds())
+	for _, name := range clientPhases {
+		m.printf("  the clients' %s: %s s\n", name, sampleOf(r.jobs, func(j *job) float64 { return j.phase(name) }))
+	}
+	m.printf("  added wait of all builds: %s s\n", addedWaits(r.jobs))
+	m.printf("  total wait of all builds: %s s\n", totalWaits(r.jobs))
+}
+
+const startAndExit = "start_and_exit"
+
+var clientPhases = []string{"seal", "upload", "accept", startAndExit}
+
+// phase returns the seconds that a job's client spent in one.
+func (j *job) phase(name string) float64 {
+	if name != startAndExit {
+		return j.build.Phases[name]
+	}
+	rest := j.build.End.Sub(j.build.Start).Seconds()
+	for _, seconds := range j.build.Phases {
+		rest -= seconds
+	}
+	return rest
 }
 
 func mostInFlight(jobs []*job) (most int) {
@@ -59,11 +86,16 @@ func mostInFlight(jobs []*job) (most int) {
 
 // timeline is a CSV table of the builds, with times in seconds. Ids and Unix times match the nodes' logs.
 func (r *round) timeline() []byte {
-	table := []byte("build,due,started_late,wait,critical_path,added,open_steps,new_steps,client_cpu\n")
+	table := []byte("build,due,started_late,wait,critical_path,added,open_steps,new_steps,client_cpu,")
+	table = fmt.Appendln(table, strings.Join(clientPhases, ","))
 	for _, j := range r.jobs {
-		table = fmt.Appendf(table, "%s,%.3f,%.3f,%.3f,%.3f,%.3f,%d,%d,%.3f\n", j.build.ID, float64(j.start.UnixMilli())/1000,
+		table = fmt.Appendf(table, "%s,%.3f,%.3f,%.3f,%.3f,%.3f,%d,%d,%.3f", j.build.ID, float64(j.start.UnixMilli())/1000,
 			j.build.Start.Sub(j.start).Seconds(), j.wait().Seconds(), j.forecast.CriticalPath.Seconds(), j.added().Seconds(),
 			j.forecast.Open, len(j.forecast.New), j.build.CPU.Seconds())
+		for _, name := range clientPhases {
+			table = fmt.Appendf(table, ",%.3f", j.phase(name))
+		}
+		table = append(table, '\n')
 	}
 	return table
 }

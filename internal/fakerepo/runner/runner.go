@@ -48,7 +48,8 @@ type Build struct {
 // Cost is what a process used.
 type Cost struct {
 	CPU    time.Duration
-	Memory int64 // its peak resident bytes
+	Memory int64              // its peak resident bytes
+	Phases map[string]float64 // in seconds, as --timings gave them
 }
 
 // Step is a line of `quarry steps`.
@@ -74,7 +75,7 @@ type Status struct {
 // Build builds a recipe. The error is nil only if the build succeeded; the times are set in any case.
 func (c Client) Build(ctx context.Context, recipe string, flags ...string) (Build, error) {
 	build := Build{Start: time.Now()}
-	out, cost, err := c.Run(ctx, append([]string{"build", recipe}, flags...)...)
+	out, cost, err := c.Run(ctx, append([]string{"build", recipe, "--timings"}, flags...)...)
 	build.End, build.Cost = time.Now(), cost
 	unreadable := json.Unmarshal(out, &build)
 	switch {
@@ -153,9 +154,24 @@ func (c Client) Run(ctx context.Context, args ...string) (out []byte, cost Cost,
 			cost.Memory = usage.Maxrss << 10
 		}
 	}
+	cost.Phases = parseTimings(stderr.String())
 	if err != nil {
 		last := strings.TrimSpace(stderr.String()[max(0, stderr.Len()-400):])
 		err = fmt.Errorf("quarry %s: %w: %q", args[0], errors.Join(ctx.Err(), err), last)
 	}
 	return out, cost, err
+}
+
+func parseTimings(stderr string) map[string]float64 {
+	phases := map[string]float64{}
+	_, laps, _ := strings.Cut(stderr, "Timings: ")
+	for lap := range strings.SplitSeq(laps, ", ") {
+		var name string
+		var seconds float64
+		if _, err := fmt.Sscanf(lap, "%s %f s", &name, &seconds); err != nil {
+			break
+		}
+		phases[name] = seconds
+	}
+	return phases
 }
