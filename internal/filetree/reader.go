@@ -21,6 +21,8 @@ type reader struct {
 	// noAccessTime spares the disk a write for each file of a fresh checkout. It is
 	// 0 once the reader has met another user's file, for which it is not allowed.
 	noAccessTime int
+	// While it is hasty, it waits for the bytes of no small file, unless a file system has refused that.
+	hasty, cannotHasten bool
 
 	device        uint64 // of the last file that might be remembered
 	deviceIsLocal bool
@@ -40,21 +42,29 @@ func (r *reader) open(directory int, path string, flags int) (int, error) {
 	return fd, err
 }
 
+// errOnItsWay says that a file is not in memory, and that the disk has been asked for it.
+var errOnItsWay = errors.New("on its way")
+
 // readMembers fills in the files and links among entries, which hold a name and a kind.
+// It waits for the disk only once it has asked for all that are not in memory.
 func (r *reader) readMembers(directory int, parent location, entries []content.Entry) error {
-	for i := range entries {
-		entry := &entries[i]
-		if entry.Kind == content.KindDirectory {
-			continue
+	defer func() { r.hasty = false }()
+	for _, r.hasty = range [...]bool{true, false} {
+		for i := range entries {
+			entry := &entries[i]
+			if entry.Kind == content.KindDirectory || entry.Node != (content.Node{Kind: entry.Kind}) {
+				continue
+			}
+			node, err := r.readMember(directory, entry)
+			if err == nil && node.Kind != entry.Kind {
+				err = errChanged
+			}
+			if err == nil {
+				entry.Node = node
+			} else if !r.hasty { // so the first bad entry is the one reported, whatever is in memory
+				return explain(parent.child(entry.Name), err)
+			}
 		}
-		node, err := r.readMember(directory, entry)
-		if err == nil && node.Kind != entry.Kind {
-			err = errChanged
-		}
-		if err != nil {
-			return explain(parent.child(entry.Name), err)
-		}
-		entry.Node = node
 	}
 	return nil
 }
@@ -106,6 +116,15 @@ func fileNode[Mode uint16 | uint32](digest content.Digest, size int64, mode Mode
 }
 
 func (r *reader) hash(fd int, before *unix.Stat_t) (content.Digest, error) {
+	if r.hasty && !r.cannotHasten && before.Size > 0 && before.Size < bufferBytes {
+		switch err := readFromMemory(fd, r.buffer, before.Size); {
+		case err == nil:
+			return content.Sum(r.buffer[:before.Size]), nil
+		case errors.Is(err, errOnItsWay):
+			return content.Digest{}, err
+		}
+		r.cannotHasten = true
+	}
 	read := func() (int, error) { return unix.Read(fd, r.buffer) }
 	n, err := uninterrupted(read)
 	if err == nil && int64(n) == before.Size && n < bufferBytes {

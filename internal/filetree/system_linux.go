@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/binary"
+	"errors"
 	"os"
 	"runtime"
 	"sync"
@@ -38,6 +39,18 @@ func ownDescriptorTable() {
 // startPoller has the runtime open the descriptors that it uses from any thread,
 // as it does for its first timer, so that they are in every copy.
 var startPoller = sync.OnceFunc(func() { time.AfterFunc(time.Hour, func() {}).Stop() })
+
+// readFromMemory returns nil only if a read into a longer buffer gave exactly size bytes. It leaves the file's offset.
+func readFromMemory(fd int, buffer []byte, size int64) error {
+	switch n, err := unix.Preadv2(fd, [][]byte{buffer}, 0, unix.RWF_NOWAIT); {
+	case err == nil && int64(n) == size:
+		return nil
+	case err != nil && !errors.Is(err, unix.EAGAIN):
+		return err
+	}
+	_ = unix.Fadvise(fd, 0, size, unix.FADV_WILLNEED) // or else the next read asks for them
+	return errOnItsWay
+}
 
 // Where the fields are in a record of getdents64.
 const (

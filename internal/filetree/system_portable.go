@@ -16,6 +16,8 @@ const noAccessTime = 0
 // ownDescriptorTable does nothing: all threads share one table, so any of them may make an os.File.
 func ownDescriptorTable() {}
 
+func readFromMemory(int, []byte, int64) error { return errors.ErrUnsupported }
+
 // withFile lends a descriptor to the standard library, which knows each system's calls.
 func withFile(fd int, use func(*os.File) error) error {
 	copied, err := unix.FcntlInt(uintptr(fd), unix.F_DUPFD_CLOEXEC, 0)
