@@ -55,9 +55,12 @@ func (m *monorepo) printWaits(r *round) {
 	for _, name := range clientPhases {
 		m.printf("  the clients' %s: %s s\n", name, sampleOf(r.jobs, func(j *job) float64 { return j.phase(name) }))
 	}
+	m.printf("  the clients read from disk: %s MiB\n", sampleOf(r.jobs, (*job).diskMiB))
 	m.printf("  added wait of all builds: %s s\n", addedWaits(r.jobs))
 	m.printf("  total wait of all builds: %s s\n", totalWaits(r.jobs))
 }
+
+func (j *job) diskMiB() float64 { return float64(j.build.Read) / (1 << 20) }
 
 const startAndExit = "start_and_exit"
 
@@ -87,11 +90,12 @@ func mostInFlight(jobs []*job) (most int) {
 // timeline is a CSV table of the builds, with times in seconds. Ids and Unix times match the nodes' logs.
 func (r *round) timeline() []byte {
 	table := []byte("build,due,started_late,wait,critical_path,added,open_steps,new_steps,client_cpu,")
-	table = fmt.Appendln(table, strings.Join(clientPhases, ","))
+	table = fmt.Appendln(table, "client_disk_mib,"+strings.Join(clientPhases, ","))
 	for _, j := range r.jobs {
 		table = fmt.Appendf(table, "%s,%.3f,%.3f,%.3f,%.3f,%.3f,%d,%d,%.3f", j.build.ID, float64(j.start.UnixMilli())/1000,
 			j.build.Start.Sub(j.start).Seconds(), j.wait().Seconds(), j.forecast.CriticalPath.Seconds(), j.added().Seconds(),
 			j.forecast.Open, len(j.forecast.New), j.build.CPU.Seconds())
+		table = fmt.Appendf(table, ",%.1f", j.diskMiB())
 		for _, name := range clientPhases {
 			table = fmt.Appendf(table, ",%.3f", j.phase(name))
 		}

@@ -49,6 +49,7 @@ type Build struct {
 type Cost struct {
 	CPU    time.Duration
 	Memory int64              // its peak resident bytes
+	Read   int64              // the bytes that it had the disk read
 	Phases map[string]float64 // in seconds, as --timings gave them
 }
 
@@ -151,7 +152,7 @@ func (c Client) Run(ctx context.Context, args ...string) (out []byte, cost Cost,
 	if state := command.ProcessState; state != nil {
 		cost.CPU = state.UserTime() + state.SystemTime()
 		if usage, ok := state.SysUsage().(*syscall.Rusage); ok {
-			cost.Memory = usage.Maxrss << 10
+			cost.Memory, cost.Read = usage.Maxrss<<10, usage.Inblock*512
 		}
 	}
 	cost.Phases = parseTimings(stderr.String())
