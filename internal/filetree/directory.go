@@ -51,9 +51,6 @@ func (s *Scanner) begin(r *reader, d *scan, fd int) (err error) {
 	if d.entries, err = r.list(fd, d.at, &s.options); err != nil {
 		return err
 	}
-	if s.options.Filter != nil {
-		d.entries = s.options.Filter(d.at.path, d.entries)
-	}
 	for i := range d.entries {
 		if entry := &d.entries[i]; entry.Kind == content.KindDirectory {
 			d.parts.expect(1)
@@ -96,9 +93,6 @@ func (s *Scanner) encode(d *scan) (content.Node, error) {
 		return content.Node{}, fmt.Errorf("%w: a directory may hold about a million entries", ErrTooLarge)
 	}
 	s.bundle.Add(s.files.addDirectory(d.at.path, directory))
-	if s.options.Visit != nil {
-		s.options.Visit(d.at.path, directory)
-	}
 	return directory.Node(), nil
 }
 

@@ -1,7 +1,6 @@
 package filetree
 
 import (
-	"errors"
 	"slices"
 	"strings"
 
@@ -18,7 +17,7 @@ func (r *reader) list(fd int, at location, options *Options) ([]content.Entry, e
 			return nil
 		}
 		kind, err := kindOfMember(fd, name, listedAs)
-		if err != nil && (options.Filter == nil || !errors.Is(err, errSpecial)) {
+		if err != nil {
 			return explain(at.child(name), err)
 		}
 		r.listed = append(r.listed, member{name, kind})

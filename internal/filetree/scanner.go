@@ -14,14 +14,8 @@ import (
 type Options struct {
 	// SkipGit leaves every entry called .git out of directories, as the client does.
 	SkipGit bool
-	// Filter, if set, chooses among a directory's entries, which are sorted and hold only a name
-	// and a kind. It must drop those of kind 0: sockets, named pipes and devices. It may reuse
-	// the entries' memory, and is called from several goroutines.
-	Filter func(dir string, entries []content.Entry) []content.Entry
 	// Stats, if set, spares the reading of files that have not changed since an earlier scan.
 	Stats *StatCache
-	// Visit, if set, gets each directory once it is hashed, from several goroutines.
-	Visit func(dir string, directory *content.Directory)
 }
 
 // A Scanner hashes files and directories in parallel. It implements seal.Files,
