@@ -50,7 +50,7 @@ type shape struct {
 	nodesFile          string
 	disturbed          bool
 	onlookers          bool
-	linked             bool
+	linked, pagedIn    bool
 	timeline           string
 	firstDriver        string
 	members, member    int

@@ -191,6 +191,9 @@ func newWorkloadCommand(w workload, o *options) *cobra.Command {
 		// Saves the disk a tree for each checkout. Off, since checkouts then share inodes and have no .git, as no
 		// engineer's does. Turn it on if they do not fit. See journal/small-day.md.
 		flags.BoolVar(&s.linked, "linked", false, "make checkouts of hard links, in place of Git clones")
+		// Keeps the clients' disks out of the figures. Off, since it costs 0.3 s of CPU a build. Turn it on if the
+		// report shows that they read from disk, as in a VM that drops idle pages. See journal/one-edit.md.
+		flags.BoolVar(&s.pagedIn, "page-in", false, "bring each checkout into memory just before its build is due")
 		flags.Float64Var(&s.packageScale, "package-scale", s.packageScale, "multiplies the inputs of the last step; at 1 they are 1 MiB for each 120 steps")
 	}
 	return command

@@ -182,7 +182,7 @@ func (m *monorepo) submit(ctx context.Context, jobs []*job, pool []*fakerepo.Che
 	for i, checkout := range pool {
 		running.Go(func() {
 			for j := jobs[i]; j != nil && errs[i] == nil; {
-				if errs[i] = sleep(ctx, time.Until(j.start)); errs[i] != nil {
+				if errs[i] = m.awaitDue(ctx, j, checkout); errs[i] != nil {
 					return
 				}
 				flags := j.flags
@@ -201,6 +201,16 @@ func (m *monorepo) submit(ctx context.Context, jobs []*job, pool []*fakerepo.Che
 		return ctx.Err()
 	}
 	return errors.Join(errs...)
+}
+
+func (m *monorepo) awaitDue(ctx context.Context, j *job, checkout *fakerepo.Checkout) error {
+	const lead, margin = 4 * time.Second, 200 * time.Millisecond
+	if m.pagedIn && sleep(ctx, time.Until(j.start)-lead) == nil {
+		if err := m.pageIn(checkout, j.start.Add(-margin)); err != nil {
+			return err
+		}
+	}
+	return sleep(ctx, time.Until(j.start))
 }
 
 // gates says what is wrong with a round. The final outputs follow from every step's, so a wrong step

@@ -2,9 +2,13 @@ package main
 
 import (
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/quarrylabs/quarry/internal/fakerepo"
 )
@@ -32,4 +36,18 @@ func (m *monorepo) keptCheckout(commit fakerepo.Commit) (*fakerepo.Checkout, err
 		err = checkout.Move(dir)
 	}
 	return checkout, err
+}
+
+// pageIn brings the files back into memory, where those of a new checkout are. It stops at a deadline.
+func (m *monorepo) pageIn(c *fakerepo.Checkout, deadline time.Time) error {
+	for i := 0; i < len(m.repo.Files) && time.Now().Before(deadline); i++ {
+		fd, err := unix.Open(c.Path(m.repo.Files[i].Path), unix.O_RDONLY|unix.O_CLOEXEC, 0)
+		if err == nil {
+			err = errors.Join(unix.Fadvise(fd, 0, 0, unix.FADV_WILLNEED), unix.Close(fd))
+		}
+		if err != nil {
+			return &os.PathError{Op: "page in", Path: c.Path(m.repo.Files[i].Path), Err: err}
+		}
+	}
+	return nil
 }
