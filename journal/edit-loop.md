@@ -136,3 +136,13 @@ GEOS configures again after each edit, for 0.9 s. It finds its sources with `GLO
 `TestRecipeSeeds` passed the new seeds 820001 to 820550. Three in four now use a workspace generator, and each offered target is compared with the build directory's.
 It later passed 930001 to 931000, and 940001 to 941000 with the depfile read exactly.
 With the comparison of outlines taken out of the carrying, the random test of overlapping builds fails in 41 seeds.
+
+## Generators that looked at sizes
+
+**Meson.** A trace of versions 1.0 and 1.12 showed that both of its calls come from Python's `os.path.isfile` and `os.path.isdir`. So I had been wrong that a patch must follow Meson's versions.
+`quarry meson` has those two use `access` for a file with an ending, below the working directory, that is no link. It gets into Python as `sitecustomize`, and takes itself out of the environment, so Meson's children are as before.
+No observation is weaker: the tool asks for less, and the builder sees what it asks. If a later Meson calls `stat` again, it only runs again. One answer differs: a named pipe with such a name counts as a file.
+
+**CMake** has no such hook. So `speculate` now takes a workspace generator, and `quarry init` sets it.
+Putting new digests into the sealed recipe cannot work, since that names a directory which merges the inputs with what the generator wrote. The guess is instead the sealer itself, with the present inputs and the last outputs.
+If the generator repeats them, the sealer and every edge are hits. By itself that hid all but 0.03 s of what follows Meson on Pixman, and left the edit at 2.9 s beyond ninja.

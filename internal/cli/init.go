@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -13,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/quarrylabs/quarry/internal/ninja/command"
+	"github.com/quarrylabs/quarry/internal/ninja/generator"
 	"github.com/quarrylabs/quarry/internal/ninja/offline"
 	"github.com/quarrylabs/quarry/internal/ninja/translate"
 	"github.com/quarrylabs/quarry/internal/recipe"
@@ -44,6 +46,24 @@ Each OPTION goes to cmake, or to 'meson setup'.`,
 	flags.StringVar(&c.image, "image", "", "pin the tools to the directory at `REFERENCE`, such as 'quarry put' prints")
 	flags.StringVar(&c.platform, "platform", "", "run steps on the builders of the platform `NAME`")
 	return cmd
+}
+
+func newMesonCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "meson -- ARGUMENT...",
+		Short: "Run Meson in a generator that outlasts edits",
+		Long: `Run meson so that it does not ask for the size of each source below the working
+directory. A workspace generator that does this stays a hit after an edit.`,
+		Example: "  quarry meson -- setup build project",
+		RunE: new(console).run(func(cmd *cobra.Command, arguments []string) error {
+			if len(arguments) == 0 {
+				return usageErrorf("give the arguments for meson")
+			} else if err := generator.RunMeson(cmd.Context(), arguments); err != nil {
+				return fmt.Errorf("meson: %w", err)
+			}
+			return nil
+		}),
+	}
 }
 
 func (c *initCommand) run(cmd *cobra.Command, targets []string) error {
@@ -85,7 +105,7 @@ func (c *initCommand) script(targets, options []string) (string, error) {
 		if !has("meson.build") {
 			return "", usageErrorf("%s has neither a CMakeLists.txt nor a meson.build", c.dir)
 		}
-		configure, translation = "meson setup build project", translation+" meson-test-prereq"
+		configure, translation = "./quarry meson -- setup build project", translation+" meson-test-prereq"
 	}
 	if len(options) > 0 {
 		configure += " " + command.Join(options...)
@@ -124,7 +144,7 @@ func (c *initCommand) recipe(targets, options []string) ([]byte, error) {
 	configure := fields{
 		"inputs": fields{"project": "./", "quarry": recipe.ProgramReference}, "run": []string{"sh", "-ec", script},
 		"recipes": fields{"build": "generated.json"}, "workspace": fields{},
-		"speculate": true, // Meson, and CMake with GLOB_RECURSE, run after most edits and write the same again
+		"speculate": true, // CMake with GLOB_RECURSE runs after most edits, and writes the same again
 	}
 	whole := fields{"steps": fields{"configure": configure}, "outputs": outputs}
 	if c.platform != "" {

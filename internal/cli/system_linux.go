@@ -14,6 +14,7 @@ func linuxCommands() []*cobra.Command {
 	return []*cobra.Command{
 		newNinjaCommand(),
 		newInitCommand(),
+		newMesonCommand(),
 		newReplayCommand(),
 		newUpCommand(),
 		newNodeCommand(),

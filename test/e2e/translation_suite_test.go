@@ -65,7 +65,7 @@ func TestInitAndTheTestsOfATranslation(t *testing.T) {
 			w.Build("p/build.json", "--check")
 			w.Write("p/README", "new")
 			equal(t, "tests after a new file", ranOf(w, tests(), "test "), "")
-			program("b.c", "2")
+			program("b.c", "22")
 			edited := tests()
 			equal(t, "tests after an edit", ranOf(w, edited, "test "), "b/(it's)%5E")
 			equal(t, "generators after an edit", ranOf(w, edited, "conf"), "")
@@ -158,4 +158,28 @@ func TestInitOffersFilesThatAreNoDefaultTarget(t *testing.T) {
 	w.Quarry("init", "-C", "p", "app", "app-1.2", "extra", "build-directory").Expect(t, 0)
 	w.Build("p/build.json", "-o", "result")
 	equal(t, "the link", w.Shell("result/app && result/extra && readlink result/app"), "app-1.2\n")
+}
+
+func TestMesonUnderQuarryStillSeesKindsAndSizes(t *testing.T) {
+	testkit.Need(t, "/usr/bin/ninja", "/usr/bin/meson")
+	w := onShared(t)
+	w.Write("p/meson.build", `project('p') # `+w.Salt+`
+		files('a.c')
+		path = run_command('sh', '-c', 'echo ${PYTHONPATH-unset}', check: true).stdout().strip()
+		configure_file(output: 'seen', configuration: {'SIZE': import('fs').size('b.c'), 'PATH': path})`)
+	w.Quarry("init", "-C", "p").Expect(t, 0)
+	build := func(edit string, runs bool, size string) {
+		t.Helper()
+		w.Shell("rm -rf result; cd p; " + edit)
+		ran := ranOf(w, w.Build("p/build.json^build-directory", "-o", "result"), "conf")
+		equal(t, "whether the generator ran after "+edit, ran != "", runs)
+		equal(t, "what Meson saw", w.Shell("grep define result/*/seen"), "#define PATH unset\n#define SIZE "+size+"\n")
+	}
+	build("touch a.c b.c", true, "0")
+	build("echo >a.c", false, "0")
+	build("echo >b.c", true, "1")
+	for _, edit := range []string{"rm p/a.c", "mkdir p/a.c", "rmdir p/a.c; ln -s /dev/null p/a.c"} {
+		w.Shell(edit)
+		equal(t, "the step that fails after "+edit, w.BuildFails("step_failed", "p/build.json").Failure.Step, "configure")
+	}
 }
