@@ -17,7 +17,7 @@ It has no say: readers verify its bytes, and ask the cache nodes for whatever it
 ## Writes that move
 
 [Stand-ins for reads](bugs/slow-answers.md) were already called off if they proved no quicker, but only below 2 MB/s for each node, and never those for writes. Now writes are measured too, by their acknowledged bytes, and the bound is 16 MB/s.
-The price is that a write can now also [stay on a slow way](bugs/slow-way-kept.md).
+The price is that a write can now also [stay on a slow way](bugs/slow-way-kept.md), for 10 s.
 
 ## Figures
 

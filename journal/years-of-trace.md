@@ -19,7 +19,37 @@ A year does not fit this disk, so the cache was shrunk instead, beside 20 millio
 A large batch got slower in the middle rows, because 125 of its ids share each of the 160 tables, and so its filter. On a real day 34 there are 16,000 tables, and they would not.
 In the third row the upper filters barely fit. Pebble splits its cache into shards, and at this scale each holds only a few filters, which is the likely cause.
 
-**The target is missed.** After a year a miss should read no more than on day 1, which is nothing. It reads a few blocks in each level, which grows only with the logarithm of the trace. Reading nothing takes 10 bits of memory for each entry, wherever the entries are.
+**With the default memory, the target is missed.** After a year a miss should read no more than on day 1, which is nothing. It reads a few blocks in each level, which grows only with the logarithm of the trace. Reading nothing takes 10 bits of memory for each entry, wherever the entries are.
+
+## Memory for a year's filters
+
+No design reads nothing for a miss without some bits of memory for each entry: a filter that is wrong once in 100 needs at least 6.6, which is 24 GB a year. So the question is only how dear that memory is.
+
+| option | a year | outcome |
+| --- | --- | --- |
+| Raise `memory_bytes` | 400 GiB, since the trace gets an eighth | It also raises every bound on builds. |
+| Ribbon or fuse filters | 26 to 33 GB in place of 38 | Not built. The same class of machine is needed, and old tables would need both kinds read. A false no gives one identity two results, so this is the last place for new code. |
+| A hash table on disk: one read for each miss at any size | none | Not built. It meets the letter by making day 1 forty times worse, and 36,000 misses a second do not fit 3,000 operations. |
+| **`trace_cache_bytes`, for the trace alone** | **64 GiB** | Chosen. |
+
+Each level's filter was wrong about once in 100, so a miss also grew dearer with the number of levels. The small levels now get 14 or 16 bits for each key, which takes 4% more memory. By itself that took a miss from 106 to 71 bytes with ample memory, and from 137 to 77 with a year's.
+Old tables keep their filters until they are compacted, and no format changes.
+
+The cache was scaled with the trace, as above, with `-look-up 100000`. One run each; the figures are bytes read for a single miss.
+
+| like | 5 million entries | 20 million | 50 million |
+| --- | --- | --- | --- |
+| day 1, with the old filters | | 106 | |
+| day 1 | 53 | 65 | 64 |
+| a year, with 80 GiB | 76 | 75 | 78 |
+| **a year, with 64 GiB** | **78** | **79** | **77** |
+| a year, with about 50 GiB, where the filters barely fit | 119 | 79 | 128 |
+| a year, with 8 GiB | 203,000 | | 7,100 |
+| a year, with the default | 25,000 | | 17,000 |
+
+So with 64 GiB, one miss in about 70 reads a block, on day 1 and after a year alike. In bytes that is less than day 1 was, and a fifth more than it now is, since the index blocks are not all in memory.
+These traces have three levels, and a year's has five or six. By the filters' rates, the further ones add about 10 bytes.
+The 203,000 is probably the scale's doing, as above: a shard of that cache is hardly larger than one filter. No scheduler was run with 64 GiB, and a year's 175,000 tables stay open only under a limit of 700,000 files, which the shipped service has.
 
 ## Bounding the trace: not built
 

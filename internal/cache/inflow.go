@@ -43,6 +43,7 @@ type gauge struct {
 	roundTrip time.Duration
 	pause     time.Duration // since more than a pulse came
 	longest   time.Duration // of the pauses that have ended
+	age       time.Duration // of the last sample
 }
 
 func (i *inflow) sample(now time.Time, path *rpc.Path, goal quorum.Goal) {
@@ -65,8 +66,8 @@ func (i *inflow) sample(now time.Time, path *rpc.Path, goal quorum.Goal) {
 		if received-i.received >= leastBytes || early > i.early && i.roundTrip >= cloggedRoundTrip {
 			i.pause, i.longest = 0, max(i.longest, i.pause)
 		}
-	} else {
-		i.pause = 0
+	} else if i.pause = 0; since > rateMemory { // the rate is measured anew
+		i.span, i.bytes, i.seconds = 0, 0, 0
 	}
 	i.sampled, i.received, i.early = now, received, early
 }
@@ -81,7 +82,8 @@ func (i *inflow) forget() {
 func (i *inflow) read(now time.Time) (g gauge, known bool) {
 	i.mu.Lock()
 	defer i.mu.Unlock()
-	return i.gauge, i.span >= leastSpan && now.Sub(i.sampled) <= rateLife
+	i.age = now.Sub(i.sampled)
+	return i.gauge, i.span >= leastSpan && i.age <= rateLife
 }
 
 // keepsUp reports whether f is a transfer whose bytes arrive about as fast as any other owner's have.
@@ -101,6 +103,10 @@ func (f *flight) keepsUp(now time.Time) bool {
 		}
 		rival, known := p.inflow.read(now)
 		if !known || rival.rate > bearableLead*own.rate {
+			return false
+		}
+		// Unless f got quicker without it, they shared no link: it was slow itself, and may have recovered.
+		if rival.age > rateMemory && own.rate < bearableLead*rival.rate {
 			return false
 		}
 		longest = max(longest, rival.longest)

@@ -3,8 +3,6 @@ package cache
 import (
 	"testing"
 	"time"
-
-	"github.com/quarrylabs/quarry/internal/testkit"
 )
 
 var moment = time.Unix(1e9, 0)
@@ -27,6 +25,7 @@ func TestAReadStaysOnlyWithANodeThatIsAboutAsQuickAsItsStandIns(t *testing.T) {
 		"as quick":                  {measured(110e3, time.Millisecond, 0), true},
 		"five times as quick":       {measured(500e3, time.Millisecond, 0), false},
 		"that, behind a long queue": {measured(500e3, 2*time.Second, 0), false},
+		"a third as quick, lately":  {measured(33e3, time.Millisecond, 30*time.Second), true},
 		"as quick two minutes ago":  {measured(100e3, time.Millisecond, 2*time.Minute), false},
 	} {
 		if got := staysBeside(c.rival); got != c.stays {
@@ -36,7 +35,6 @@ func TestAReadStaysOnlyWithANodeThatIsAboutAsQuickAsItsStandIns(t *testing.T) {
 }
 
 func TestAReadSoonAsksAgainWhetherOtherNodesHaveRecovered(t *testing.T) {
-	testkit.KnownBug(t, "slow-way-kept", "the read stays")
 	if staysBeside(measured(100e3, time.Millisecond, 30*time.Second)) {
 		t.Error("the read stays, by rates that are half a minute old")
 	}

@@ -21,8 +21,16 @@ It cost time, and gave no wrong answer. Both causes came with [the fix for slow 
 
 **Cost.** The last two rows, and 8 to 9 s where the client's own link of 300 kbit/s drops packets. The sixth version took 29 to 44 s for that `cat`.
 
-**Still open.** A node's rate stands for a minute. If all were slow and the others recover, a read stays with the slow one for that long, and so does [a write](../second-office.md). Deleting the rates would end that, and cost every narrow link half as many bytes again, or more. An answer also stays behind a slow proxy that buffers it and loses nothing, even if only the leader is behind it. That looks like a proxy on the client's own link, where a second try would double the bytes.
+**Old rates.** A node's rate stood for a minute, so if all were slow and the others recovered, a transfer stayed with the slow one for that long. But the two causes of equal rates can be told apart.
+If the stand-ins shared the reader's link, the transfer gets quicker once they are called off. If it does not, they were slow themselves, and asking them again costs it nothing. So a rate now stands beyond 10 s only if the transfer has become 1.5 times as quick.
+
+| `cat`, with `tc` | before | after |
+| --- | --- | --- |
+| 2 MB, each node at 400 kbit/s until two recover after 8 or 14 s: runs that stayed, and took 44 s | 3 of 10 | 0 of 10 |
+| 12 MB over one link of 2 Mbit/s | 62; 72; 118 s | 68; 70; 73 s |
+
+**Still open.** An answer stays behind a slow proxy that buffers it and loses nothing, even if only the leader is behind it. That looks like a proxy on the client's own link, where a second try would double the bytes.
 
 **What failed.** Keeping rates for 10 s. Stand-ins were then asked so often that `cat` at 2 Mbit/s took up to 33 s, about as long as without calling them off.
 
-**Tests.** `TestAReadStaysOnlyWithANodeThatIsAboutAsQuickAsItsStandIns` and `TestAnAnswerLeavesOnlyALinkThatADetourMayAvoid`, on made-up readings. Only the runs above show that real losses are noticed. `TestAReadSoonAsksAgainWhetherOtherNodesHaveRecovered` and `TestAnAnswerLeavesAProxyThatOnlyTheLeaderIsBehind` are expected to fail.
+**Tests.** `TestAReadStaysOnlyWithANodeThatIsAboutAsQuickAsItsStandIns` and `TestAnAnswerLeavesOnlyALinkThatADetourMayAvoid`, on made-up readings. Only the runs above show that real losses are noticed. `TestAReadSoonAsksAgainWhetherOtherNodesHaveRecovered` covers old rates. `TestAnAnswerLeavesAProxyThatOnlyTheLeaderIsBehind` is expected to fail.
