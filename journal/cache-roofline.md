@@ -58,3 +58,13 @@ One run each, in network namespaces.
 | 50 million blobs, files in the page cache: live heap; start | 0.65 GB; 2.2 s |
 
 So 100 million take 1.3 GB, which Go's collector may double, and 4.4 s. After a reboot, reading their keys at 125 MiB/s adds 6 s.
+
+## On 1,000 builders
+
+In Day, 24 nodes took 1.3 cores each at 5,000 steps a second, which is 6 ms a step and not 1.4. I expected calls, or stand-ins for slow reads. The profiles showed bytes: the nodes encrypted five times as much as they decrypted.
+Builders' disks filled at 12 to 20 GB a second in all, where the workload's inputs come to about 5, by a rough count. Each build that waited for a rebuild had its own builder fetch ahead for the same link, which runs once. In a model of 40 builds and 100 links, 1,000 builders fetched, and with shared bookings 100.
+Of the rest, 31% of the profile is the floor for storing: SHA-256, unpacking, and writing to the page cache.
+
+## Idle
+
+Three idle nodes with 30,000 blobs took 0.087 and 0.075 of a core, mostly for waking. The scrub woke 50 times a second. At 5 times, and the same rate, they take 0.050 and 0.057, with 15,000 switches of context in 8 s in place of 28,000.

@@ -16,7 +16,8 @@ const (
 	// A blob counts for this much more than its size, as the cost of a system call.
 	scrubOverheadBytes = 4 << 10
 	scrubRest          = 5 * time.Second
-	shortestSleep      = 20 * time.Millisecond
+	// Waking costs as much as reading 200 kB, so it reads 2 MB at a time.
+	shortestSleep = 200 * time.Millisecond
 )
 
 // scrub reads every blob back, over and over, to find rot before a reader does.
