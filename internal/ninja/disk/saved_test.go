@@ -72,7 +72,7 @@ func TestADigestHoldsForOneMountAndBoot(t *testing.T) {
 	saved.Boot++
 	wantBytes(t, saved, name, "here")
 
-	_, mount, _ := statOnMount(name)
+	_, mount, _ := statOnMount(unix.AT_FDCWD, name)
 	if table := New(); table.trusts(mount, table.Resolve(Root, name, true, nil)) {
 		wantBytes(t, elsewhere(), name, "gone") // otherwise it is remembered
 	}

@@ -17,16 +17,17 @@ type Stat struct {
 
 // StatOf follows no link at the end of the path.
 func StatOf(path string) Stat {
-	stat, _, _ := statOnMount(path)
+	stat, _, _ := statOnMount(unix.AT_FDCWD, path)
 	return stat
 }
 
 // statOnMount also returns an id that no other mount has had since the boot. That is 0 before Linux 6.8.
-func statOnMount(path string) (_ Stat, mount uint64, _ error) {
+func statOnMount(dir int, path string) (_ Stat, mount uint64, _ error) {
 	var raw unix.Statx_t
 	err := error(unix.EINTR)
 	for errors.Is(err, unix.EINTR) {
-		err = unix.Statx(unix.AT_FDCWD, path, unix.AT_SYMLINK_NOFOLLOW|unix.AT_NO_AUTOMOUNT, unix.STATX_BASIC_STATS|unix.STATX_MNT_ID_UNIQUE, &raw)
+		err = unix.Statx(dir, path, unix.AT_SYMLINK_NOFOLLOW|unix.AT_NO_AUTOMOUNT,
+			unix.STATX_BASIC_STATS|unix.STATX_MNT_ID_UNIQUE, &raw)
 	}
 	if err != nil {
 		return Stat{}, 0, err

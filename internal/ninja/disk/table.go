@@ -7,6 +7,7 @@
 package disk
 
 import (
+	"cmp"
 	"errors"
 	"os"
 	"slices"
@@ -30,6 +31,9 @@ const MaxLinks = 40
 
 // missesPerListing is how many names are sought in a directory before reading it all is cheaper.
 const missesPerListing = 16
+
+// filesPerBatch lets the processors share a large directory.
+const filesPerBatch = 128
 
 // Effort is counted in bytes hashed. Some files change in every build, and a little work is quicker done again than saved.
 const lookEffort, effortWorthSaving = 2 << 10, 16 << 20
@@ -205,7 +209,7 @@ type answer struct {
 
 func (t *Table) ask(id ID) answer {
 	a := answer{asked: CoarseNow()}
-	a.stat, a.mount, a.err = statOnMount(t.Path(id))
+	a.stat, a.mount, a.err = statOnMount(unix.AT_FDCWD, t.Path(id))
 	return a
 }
 
@@ -221,11 +225,34 @@ func (t *Table) ExamineAll() {
 		return
 	}
 	t.ahead = make([]answer, len(t.files))
-	parallel.For(len(ids), func(i int) { t.ahead[ids[i]] = t.ask(ids[i]) })
+	siblings := map[ID][]ID{}
+	for _, id := range ids {
+		siblings[t.Parent(id)] = append(siblings[t.Parent(id)], id)
+	}
+	var batches [][]ID
+	for _, all := range siblings {
+		batches = slices.AppendSeq(batches, slices.Chunk(all, filesPerBatch))
+	}
+	parallel.For(len(batches), func(i int) { t.askAhead(batches[i]) })
 	for _, id := range ids {
 		t.examine(id)
 	}
 	t.ahead = nil
+}
+
+// askAhead takes files of one directory, and has the kernel follow the path to that only once.
+func (t *Table) askAhead(ids []ID) {
+	asked := CoarseNow()
+	dir, err := unix.Open(t.Path(t.Parent(ids[0])), unix.O_PATH|unix.O_DIRECTORY|unix.O_CLOEXEC, 0)
+	if err != nil { // each is then asked about by itself
+		return
+	}
+	defer unix.Close(dir)
+	for _, id := range ids {
+		a := &t.ahead[id]
+		a.stat, a.mount, a.err = statOnMount(dir, cmp.Or(t.Name(id), "."))
+		a.asked = asked
+	}
 }
 
 func (t *Table) update(id ID) *found {
