@@ -103,7 +103,6 @@ func (p *Project) newBuild() (b *build, err error) {
 		tidied: map[disk.ID][]disk.ID{}, pools: map[string]int{}, depfiles: map[disk.ID]bool{},
 		cluster: newCluster(), cancel: func() {}, unverified: map[string]string{},
 	}
-	b.files.ExamineAll()
 	b.dir, b.checkout = b.files.Below(disk.Root, p.runner.Dir), b.files.Below(disk.Root, p.layout.Checkout)
 	for _, mount := range p.layout.Mounts {
 		b.mounts = append(b.mounts, b.files.Below(disk.Root, mount))
@@ -187,7 +186,7 @@ func (b *build) requireAllDone() error {
 func (b *build) beginPass() {
 	b.passAgain, b.forConsole = false, nil
 	clear(b.cleared)
-	b.files.ExamineAll()
+	b.files.ExamineAll(b.hasMakers)
 	for _, t := range b.tasks {
 		if t.satisfied, t.followers = 0, nil; t.phase != failed {
 			t.phase = waiting

@@ -32,7 +32,7 @@ func (p *Project) load() (err error) {
 	if p.state == nil {
 		group.Go(func() {
 			p.state, stateErr = state.Load(p.runner.Dir)
-			p.state.Files.ExamineAll()
+			p.state.Files.ExamineAll(p.state.Named(p.state.Files.Len()))
 		})
 	} else {
 		p.state.Files.Rescan()

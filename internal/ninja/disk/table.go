@@ -213,11 +213,11 @@ func (t *Table) ask(id ID) answer {
 	return a
 }
 
-// ExamineAll asks on all processors about every file that was there when it was last seen. It pays if most are wanted.
-func (t *Table) ExamineAll() {
+// ExamineAll asks on all processors about the wanted files, by ID, that were there when they were last seen.
+func (t *Table) ExamineAll(wanted []bool) {
 	var ids []ID
-	for id := range t.files {
-		if f := &t.files[id]; f.epoch != t.epoch && f.found != nil {
+	for id := range wanted {
+		if f := &t.files[id]; wanted[id] && f.epoch != t.epoch && f.found != nil {
 			ids = append(ids, ID(id))
 		}
 	}

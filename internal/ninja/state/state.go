@@ -106,13 +106,19 @@ func Load(dir string) (*State, error) {
 		s.Files, _ = saved.Files.Load(nil)
 		return s, nil
 	}
-	keep := make([]bool, len(saved.Files.Parents))
-	s.eachFile(func(id *disk.ID) { keep[*id] = true })
+	keep := s.Named(len(saved.Files.Parents))
 	var renamed []disk.ID // in the same order, so lists stay sorted
 	s.Files, renamed = saved.Files.Load(keep)
 	s.eachFile(func(id *disk.ID) { *id = renamed[*id] })
 	s.Compacted = s.Files.Len()
 	return s, nil
+}
+
+// Named says of each of the first IDs whether a record has it.
+func (s *State) Named(count int) []bool {
+	named := make([]bool, count)
+	s.eachFile(func(id *disk.ID) { named[*id] = true })
+	return named
 }
 
 func (s *State) eachFile(visit func(*disk.ID)) {
