@@ -144,8 +144,10 @@ func (b *build) findUnknown(t *task) disk.ID {
 	for _, id := range files {
 		if stat := b.files.Stat(id); stat.Exists() && (!stat.IsDir() || !r.Remote) && !b.isKnown(id) &&
 			!b.isOld(t, id) {
-			if unknown = id; !stat.IsDir() { // a file tells the user more
-				break
+			if !stat.IsDir() && !t.declares(id) { // that tells the user most
+				return id
+			} else if b.files.Stat(unknown).IsDir() {
+				unknown = id
 			}
 		}
 	}
