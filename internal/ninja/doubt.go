@@ -242,6 +242,10 @@ func (b *build) signNames(t *task, dir disk.ID, names []string) disk.Signature {
 		names = slices.Compact(slices.Sorted(slices.Values(names)))
 	}
 	var text []byte
+	var regular map[string]bool
+	if !b.inProject(dir) { // Python lists thousands of the system's files, and nothing else asks about them
+		regular = disk.RegularFiles(b.files.Path(dir))
+	}
 	for _, name := range names {
 		id := b.files.Child(dir, name)
 		makers := b.makersOf(id)
@@ -252,7 +256,11 @@ func (b *build) signNames(t *task, dir disk.ID, names []string) disk.Signature {
 			t.Edge != nil && b.isTransient(t, id) {
 			continue
 		}
-		if kind := cmp.Or(b.files.Stat(id).Mode&unix.S_IFMT, tidied[id]); kind != 0 {
+		kind := uint32(unix.S_IFREG)
+		if !regular[name] {
+			kind = cmp.Or(b.files.Stat(id).Mode&unix.S_IFMT, tidied[id])
+		}
+		if kind != 0 {
 			text = binary.AppendUvarint(append(append(text, name...), 0), uint64(kind))
 		}
 	}

@@ -38,7 +38,7 @@ func (b *build) comesLater(m, t *task) bool {
 func (b *build) isOld(t *task, id disk.ID) bool {
 	makers := b.makersOf(id)
 	if len(makers) == 0 {
-		return b.files.Stat(id).IsDir() && b.parents[id] && b.isEarlyParent(t, id)
+		return b.parents[id] && b.files.Stat(id).IsDir() && b.isEarlyParent(t, id)
 	}
 	earlier := func(m *task) bool { return b.dependsOn(t, m) && (m.declares(id) || m.leaves(id)) }
 	later := func(m *task) bool { return (m == t || b.comesLater(m, t)) && b.made(m, id) }

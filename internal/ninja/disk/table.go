@@ -343,3 +343,13 @@ func ReadNames(dir string) ([]string, error) {
 	slices.Sort(names)
 	return names, err
 }
+
+// RegularFiles returns the names of those in a directory, without a call for each.
+func RegularFiles(dir string) map[string]bool {
+	entries, _ := os.ReadDir(dir) // the caller asks about the rest
+	regular := make(map[string]bool, len(entries))
+	for _, entry := range entries {
+		regular[entry.Name()] = entry.Type().IsRegular()
+	}
+	return regular
+}
