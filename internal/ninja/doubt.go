@@ -154,13 +154,17 @@ func (b *build) doubtOfWrite(t *task, w state.Write) doubt {
 		}
 		return doubt{}
 	}
-	switch edited := b.files.Stat(id).Exists() && !b.isUnedited(t, id); {
-	case edited && t.declares(id) && b.isScratch(id):
+	switch {
+	case b.isEditedOutput(t, id):
 		return doubt{level: verdict.Changed, cause: b.files.Path(id) + " is not as it left it"}
-	case edited && w.Before != disk.Absent && b.isSource(id): // it is an input too
-		return b.changeOf(t, id, disk.Bytes)
+	case w.Before != disk.Absent && b.isSource(id) && b.files.Stat(id).Exists() && !b.isUnedited(t, id):
+		return b.changeOf(t, id, disk.Bytes) // it is an input too
 	}
 	return slight(b.files.Path(id) + " is not as it left it")
+}
+
+func (b *build) isEditedOutput(t *task, id disk.ID) bool {
+	return t.declares(id) && b.isScratch(id) && b.files.Stat(id).Exists() && !b.isUnedited(t, id)
 }
 
 // writeHolds reports whether a file is as t left it, or as an edge that need not come before t has left it since.

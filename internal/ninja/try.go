@@ -283,7 +283,7 @@ func (b *build) judge(t *task, a *attempt, f *verdict.Facts) (differing []*state
 	for _, w := range differing {
 		id, seen := w.File, a.seenAt(b.files.Path(w.File))
 		switch {
-		case w.Varies && !solid && (!a.noisy[id] || f.Doubt < verdict.Changed):
+		case w.Varies && !solid && (!a.noisy[id] || f.Doubt < verdict.Changed && !b.isEditedOutput(t, id)):
 			// If no two tries differ, the view itself may be the cause. If they do, either is as right as a clean
 			// build.
 			why = b.files.Path(id) + " differs from run to run"
