@@ -102,12 +102,12 @@ func (u *upload) descend(ctx context.Context, roots []content.Ref, trustMarks bo
 				seen[ref.Digest], trees = true, append(trees, ref)
 			}
 		}
-		if trustMarks {
+		if trustMarks && !isTiny(u.bundle, trees) { // the last few files are not worth a round trip of their own
 			if err := u.askMarks(ctx, trees); err != nil {
 				return err
 			}
-			trees = slices.DeleteFunc(trees, func(tree content.Ref) bool { return u.marked[tree.Digest] })
 		}
+		trees = slices.DeleteFunc(trees, func(tree content.Ref) bool { return u.marked[tree.Digest] })
 		for _, tree := range trees {
 			u.trees = append(u.trees, tree.Digest)
 		}
