@@ -131,6 +131,18 @@ func (t *Turn) Yield(ctx context.Context) error {
 	return ctx.Err()
 }
 
+// Spare returns a turn for a helper of the most urgent work, or nil if none is idle.
+func (t *Turn) Spare(ctx context.Context) *Turn {
+	q := t.queue
+	if q.mu.Lock(); t.nice > 0 || q.holders >= q.size {
+		q.mu.Unlock()
+		return nil
+	}
+	spare := &Turn{queue: q, asked: t.asked}
+	spare.await(ctx, true)
+	return spare
+}
+
 // End passes the turn on.
 func (t *Turn) End() {
 	t.queue.mu.Lock()

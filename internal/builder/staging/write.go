@@ -6,9 +6,9 @@ import (
 	"errors"
 	"io/fs"
 	"os"
-	"slices"
 	"syscall"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
 	"github.com/quarrylabs/quarry/internal/builder/blobs"
@@ -80,10 +80,8 @@ func (w writer) write(ctx context.Context, parent, oldParent int, want, old copi
 		from, _ = open(oldParent, old.dir, old.tree) // or else nothing comes from there
 		defer descriptor(from.fd).close()
 	}
-	for i := range slices.Backward(want.tree.Entries) {
-		if err := cmp.Or(w.turn.Yield(ctx), w.writeEntry(ctx, to, from, i)); err != nil {
-			return err
-		}
+	if err := w.writeEntries(ctx, to, from); err != nil {
+		return err
 	}
 	for _, dir := range further {
 		if err := unix.Mkdirat(to.fd, dir, 0o755); err != nil && !errors.Is(err, fs.ErrExist) {
@@ -98,19 +96,60 @@ func (w writer) write(ctx context.Context, parent, oldParent int, want, old copi
 	return w.finishAt(to.fd, "")
 }
 
-func (w writer) writeEntry(ctx context.Context, to, from opened, i int) error {
+func (w writer) writeEntries(ctx context.Context, to, from opened) (err error) {
+	var helpers errgroup.Group
+	usable := make([]bool, len(to.tree.Entries))
+	for i, entry := range to.tree.Entries {
+		had, _, _ := from.tree.Child(entry.Name)
+		if usable[i] = had == entry.Node; usable[i] && w.doubts {
+			_ = w.share(ctx, &helpers, to.tree, i, func(w writer) error {
+				usable[i] = w.turn.Yield(ctx) == nil && w.isAsNew(ctx, from.fd, entry, to.tree.Children[i])
+				return nil
+			})
+		}
+	}
+	err = helpers.Wait()
+	for i := len(usable) - 1; i >= 0 && err == nil; i-- {
+		name := to.tree.Entries[i].Name
+		if !usable[i] || unix.Renameat(from.fd, name, to.fd, name) != nil { // a step may have left its directory read-only
+			err = cmp.Or(w.turn.Yield(ctx), w.writeEntry(ctx, &helpers, to, from, i))
+		}
+	}
+	return cmp.Or(err, helpers.Wait())
+}
+
+// share does the work for one entry, or leaves it to a helper if it is much and a processor is idle.
+func (w writer) share(
+	ctx context.Context, helpers *errgroup.Group, dir *trees.Tree, i int, work func(writer) error,
+) error {
+	const leastEntries, leastBytes = 16, 256 << 10
+	if tree := dir.Children[i]; dir.Entries[i].Size >= leastBytes || tree != nil && tree.Weight >= leastEntries {
+		if spare := w.turn.Spare(ctx); spare != nil {
+			helper := w
+			helper.turn = spare
+			helpers.Go(func() error {
+				defer spare.End()
+				return work(helper)
+			})
+			return nil
+		}
+	}
+	return work(w)
+}
+
+// writeEntry makes the name at once. A directory may be filled by helpers.
+func (w writer) writeEntry(ctx context.Context, helpers *errgroup.Group, to, from opened, i int) error {
 	entry, tree := to.tree.Entries[i], to.tree.Children[i]
-	had, old, _ := from.tree.Child(entry.Name)
-	switch {
-	case had == entry.Node && (!w.doubts || w.isAsNew(ctx, from.fd, entry, tree)) &&
-		unix.Renameat(from.fd, entry.Name, to.fd, entry.Name) == nil: // a step may have left its directory read-only
-		return nil
-	case entry.Kind == content.KindDirectory:
+	switch entry.Kind {
+	case content.KindDirectory:
 		if err := unix.Mkdirat(to.fd, entry.Name, modeOf(entry.Node)); err != nil {
 			return os.NewSyscallError("mkdir", err)
 		}
-		return w.write(ctx, to.fd, from.fd, copied{entry.Name, tree}, copied{entry.Name, old}, nil)
-	case entry.Kind == content.KindLink:
+		_, old, _ := from.tree.Child(entry.Name)
+		return w.share(ctx, helpers, to.tree, i, func(w writer) error {
+			return w.write(ctx, to.fd, from.fd, copied{entry.Name, tree}, copied{entry.Name, old}, nil)
+		})
+	case content.KindLink:
 		err := os.NewSyscallError("symlink", unix.Symlinkat(entry.Target, to.fd, entry.Name))
 		return cmp.Or(err, w.finishAt(to.fd, entry.Name))
 	}
