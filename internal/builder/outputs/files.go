@@ -95,9 +95,10 @@ func (c *collector) Listing(path string) *content.Directory {
 	if c.list(c.root) != nil {
 		return nil
 	}
-	top, _, _ := strings.Cut(path, "/")
+	plain := strings.TrimSuffix(strings.TrimPrefix(path, "./"), "/")
+	top, _, _ := strings.Cut(plain, "/")
 	if _, written := c.root.upper[top]; !written {
-		if _, tree := c.root.lower.Locate(strings.TrimSuffix(path, "/")); tree != nil {
+		if _, tree := c.root.lower.Locate(plain); tree != nil {
 			return tree.Directory // as most are, which spares making their places
 		}
 	}
