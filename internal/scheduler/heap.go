@@ -7,6 +7,7 @@ import (
 	"runtime/debug"
 	"runtime/metrics"
 	"sync"
+	"sync/atomic"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
 )
@@ -43,6 +44,14 @@ func limitHeap(setting, forTrace int64) int64 {
 // collector of a large one at work all the time, so it may grow by two thirds of what it has beyond largeHeapBytes.
 const garbageBytes, largeHeapBytes = 384 << 20, 1 << 30
 
+// Garbage comes with the farm's steps, and a large farm's schedulers have machines of their own.
+const garbagePerBuilder = 2 << 20
+
+// farmSize counts the calls that builders keep open at this process.
+var farmSize atomic.Int64
+
+func memoryLimit() int64 { return debug.SetMemoryLimit(-1) }
+
 // boundGarbage sets the collector's pace now and after each collection, unless GOGC does.
 var boundGarbage = sync.OnceFunc(func() {
 	if os.Getenv("GOGC") == "" {
@@ -54,7 +63,12 @@ func setGrowth(percent int) {
 	live := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
 	metrics.Read(live)
 	bytes := max(int(live[0].Value.Uint64()), 1)
-	wanted := min(100*max(garbageBytes, (bytes-largeHeapBytes)*2/3)/bytes, 100)
+	growth := min(max(garbageBytes, (bytes-largeHeapBytes)*2/3), bytes)
+	growth = max(growth, int(min(farmSize.Load()*garbagePerBuilder, memoryLimit()/4)))
+	if bytes+growth > busyHeapBytes {
+		growOnHugePages()
+	}
+	wanted := 100 * growth / bytes
 	if wanted != percent { // setting it stops the world
 		debug.SetGCPercent(wanted)
 	}
