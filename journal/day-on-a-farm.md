@@ -27,3 +27,13 @@ Builders' machines were about 70% busy, as were the caches', and disks were no l
 And `load` printed nothing in the minute after the last build, so the figures come from its CSV, and its verdict on the outputs was never seen.
 
 **The question for the next run.** With those mended, is the p99 under 1 s, and if not, in which phase is the rest?
+
+## The second run, at c7bb90fa
+
+This had the same seed, and `--page-in`, which reads each checkout into memory before its build, as a new one is. Those builds added **1.31 s and 2.74 s**, and every gate passed: 1,250,230 executions for as many steps. Again 20 builders had another image.
+The changes went in together, so the farm does not say what each gave. [A model](herds.md) does for the largest.
+
+No one phase was left to blame. Acceptance, evaluation, recording and the client's exit rose together, by 0.1 to 0.4 s each, which points at the leader's one loop. Storing a program took up to 0.4 s.
+The three worst builds had a step paced for 10 to 14 s, though a generator waited for it.
+
+At 4 builds a second the p99 is thus over 2 s, so this farm has no capacity by the target's measure. With a core for each builder, does 10 a second stay under it, and what is full then? That run and Hard Day share one larger farm.
