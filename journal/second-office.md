@@ -31,8 +31,14 @@ All on one host behind `tc tbf`, without added delay, on a busy machine. Two bui
 | both | 83; 83 | 51; 41 | 25; 24 |
 | least, with two copies | 80 | 40 | 20 |
 
+## A tree in one call
+
+Writing a directory with `-o` took a round trip for each level. A reader that is 40 ms or more away now has one node walk the tree, for up to 4 MiB and a second. That node has no say either: each directory is named by its own bytes, and the rest is fetched as before.
+Nearer readers do not ask, since a paused node would cost them 2 s, where a stand-in takes 30 ms.
+
+At 80 ms, made by holding packets in a TUN device, an all-hit `build -o` of a tree of seven levels took 0.65, 0.63 and 0.64 s, in turn with 1.13, 1.14 and 1.11 before.
+
 ## Not built
 
 - **One copy up.** A node would have to pass the bytes on and bring back another's receipt.
-- **A tree in one call.** A directory's children lie on other nodes, so one would have to gather them. A tree still takes a round trip for each level, though only its first reader in an office pays the long ones.
-- Nothing was measured at 80 ms: the machine's kernel cannot delay packets.
+- **A builder's input in one call.** A warm builder lacks only a few directories of a tree, and all 1,400 would cost it more than its four round trips. A cold one waits far longer for the files.

@@ -33,6 +33,12 @@ const (
 
 // Fetch implements content.Store.
 func (c *Client) Fetch(ctx context.Context, refs []content.Ref, receive func(content.Ref, []byte) error) error {
+	if content.IsGathering(ctx) {
+		var err error
+		if refs, err = c.gather(ctx, refs, receive); err != nil {
+			return err
+		}
+	}
 	if !content.IsBorrowing(ctx) || c.site != nil {
 		return c.fetch(ctx, refs, plainly, receive)
 	}

@@ -20,7 +20,7 @@ func List(ctx context.Context, store content.Store, entries []content.Entry) (ma
 	return fetchListings(ctx, store, entries)
 }
 
-// fetchListings returns every directory below entries, with one fetch a level. It
+// fetchListings returns every directory below entries, with one fetch a level at most. It
 // counts the paths to each instead of following them, so it refuses too many quickly.
 func fetchListings(ctx context.Context, store content.Store, entries []content.Entry) (listings, error) {
 	top := content.Ref{Size: -1} // of no blob
@@ -57,7 +57,7 @@ func (l listings) fetch(ctx context.Context, store content.Store, level map[cont
 		return nil
 	}
 	var mu sync.Mutex
-	return store.Fetch(ctx, refs, func(ref content.Ref, data []byte) error {
+	return store.Fetch(content.Gathering(ctx), refs, func(ref content.Ref, data []byte) error {
 		directory, err := content.DecodeDirectory(data)
 		if err != nil {
 			return fmt.Errorf("%s: %w", ref.Digest, err)

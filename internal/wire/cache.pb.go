@@ -366,6 +366,7 @@ type ReadRequest struct {
 	Chunk         int64                  `protobuf:"varint,3,opt,name=chunk,proto3" json:"chunk,omitempty"`                       // which chunk of each blob
 	MayRefer      bool                   `protobuf:"varint,4,opt,name=may_refer,json=mayRefer,proto3" json:"may_refer,omitempty"` // if the one chunk is popular, the reader would rather ask another node
 	Referred      bool                   `protobuf:"varint,5,opt,name=referred,proto3" json:"referred,omitempty"`                 // it has been told so: fetch the chunk for it
+	Below         bool                   `protobuf:"varint,6,opt,name=below,proto3" json:"below,omitempty"`                       // the blobs are directories. Answer with any of them and of those below them, plain and in any order
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -431,6 +432,13 @@ func (x *ReadRequest) GetMayRefer() bool {
 func (x *ReadRequest) GetReferred() bool {
 	if x != nil {
 		return x.Referred
+	}
+	return false
+}
+
+func (x *ReadRequest) GetBelow() bool {
+	if x != nil {
+		return x.Below
 	}
 	return false
 }
@@ -1181,13 +1189,14 @@ const file_cache_proto_rawDesc = "" +
 	"\x06intact\x18\x03 \x01(\bR\x06intact\x12\x1a\n" +
 	"\bunharmed\x18\x04 \x01(\bR\bunharmed\x12\x16\n" +
 	"\x06period\x18\x14 \x01(\rR\x06period\x12\x12\n" +
-	"\x04zone\x18x \x01(\tR\x04zone\"\x8c\x01\n" +
+	"\x04zone\x18x \x01(\tR\x04zone\"\xa2\x01\n" +
 	"\vReadRequest\x12\x18\n" +
 	"\adigests\x18\x01 \x01(\fR\adigests\x12\x14\n" +
 	"\x05sizes\x18\x02 \x03(\x03R\x05sizes\x12\x14\n" +
 	"\x05chunk\x18\x03 \x01(\x03R\x05chunk\x12\x1b\n" +
 	"\tmay_refer\x18\x04 \x01(\bR\bmayRefer\x12\x1a\n" +
-	"\breferred\x18\x05 \x01(\bR\breferred\"r\n" +
+	"\breferred\x18\x05 \x01(\bR\breferred\x12\x14\n" +
+	"\x05below\x18\x06 \x01(\bR\x05below\"r\n" +
 	"\fReadResponse\x12\x16\n" +
 	"\x06chunks\x18\x01 \x03(\fR\x06chunks\x12\x16\n" +
 	"\x06intact\x18\x02 \x01(\bR\x06intact\x12\x16\n" +

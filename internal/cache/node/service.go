@@ -116,6 +116,9 @@ func (n *node) Read(ctx context.Context, request *wire.ReadRequest) (*wire.ReadR
 	if !ok {
 		return nil, errMalformed
 	}
+	if request.GetBelow() {
+		return &wire.ReadResponse{Chunks: n.gather(ctx, refs)}, nil
+	}
 	if len(refs) == 1 {
 		if response := n.readShared(ctx, refs[0], request); response != nil {
 			return response, nil

@@ -76,6 +76,9 @@ func (r *sendRoom) intercept(ctx context.Context, request any, _ *grpc.UnaryServ
 	for _, size := range read.GetSizes() {
 		bytes += int64(chunk.Length(size, read.GetChunk()))
 	}
+	if read.GetBelow() {
+		bytes = max(bytes, maxGatheredBytes)
+	}
 	if bytes > MaxReadBytes {
 		return nil, status.Errorf(codes.InvalidArgument, "one read may ask for %d bytes at most", MaxReadBytes)
 	}
