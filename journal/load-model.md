@@ -95,3 +95,10 @@ The first storm on a real cluster gave 2 wrong builds in 100. Sources were fille
 included the comment, so a comment whose number gained a digit could push out a line of code. The small tests
 had missed it, since that happens to few files. The size now leaves the comment out, and a test tries a long comment in
 every file of a 500-step repository.
+
+## Builds that overtake
+
+Over a tenth of the builds of one Day on 1,000 builders had a negative added wait, down to −3.8 s. The oracle took builds in the order of their starts, but configure takes 5 to 12 s.
+So a later build often reaches a shared step first, and the earlier one had been allowed a path that was too long. The oracle now goes over a round again until no step's end moves, which took two more passes.
+
+Worked out again from that run's table, the small builds' least added wait is 0.33 s, their median 1.44 s in place of 1.31, and their p99 2.82 in place of 2.74. **Every earlier Day's figure was flattered so**, by an amount that was not worked out.

@@ -109,12 +109,16 @@ func (m *monorepo) play(ctx context.Context, jobs []*job, checkouts int, faults 
 	}
 	after := m.farm.usage()
 	var clients time.Duration
-	for _, j := range jobs {
-		done := j.build.End.Sub(m.epoch)
+	sightings := make([]oracle.Sighting, len(jobs))
+	for i, j := range jobs {
+		sightings[i] = oracle.Sighting{Commit: j.commit, Start: j.start.Sub(m.epoch), End: j.build.End.Sub(m.epoch)}
 		if j.superseded() {
-			done = math.MaxInt64 // its steps stay open
+			sightings[i].End = math.MaxInt64 // its steps stay open
 		}
-		j.forecast = m.oracle.Build(j.commit, j.start.Sub(m.epoch), done)
+	}
+	forecasts := m.oracle.Round(sightings)
+	for i, j := range jobs {
+		j.forecast = forecasts[i]
 		r.needed += len(j.forecast.New)
 		r.elapsed = max(r.elapsed, j.build.End.Sub(jobs[0].start))
 		r.latest = max(r.latest, j.build.Start.Sub(j.start))

@@ -26,10 +26,12 @@ type Oracle struct {
 	offers    []plan.Offer
 	configure time.Duration
 	meanings  map[fileVersion]uint64
-	commit    fakerepo.Commit // the one that values holds
-	values    []value         // by slot
-	runs      map[uint64]*run // by identity
-	latest    []*run          // by node: its run in the last build, which saves most look-ups
+	commit    fakerepo.Commit   // the one that values holds
+	values    []value           // by slot
+	runs      map[uint64]*run   // by identity
+	latest    []*run            // by node: its run in the last build, which saves most look-ups
+	offered   map[uint64]string // the digests of builds' outputs, by key
+	overtaken bool              // a build has got to a step before one that began earlier
 }
 
 type fileVersion struct {
@@ -97,7 +99,7 @@ func New(repo *fakerepo.Repo, configure time.Duration) *Oracle {
 	g := newGraph(paths, root)
 	o := &Oracle{repo: repo, graph: g, offers: root.Outputs, configure: configure,
 		meanings: map[fileVersion]uint64{}, values: make([]value, len(g.pathHashes)),
-		runs: map[uint64]*run{}, latest: make([]*run, len(g.nodes)+1)}
+		runs: map[uint64]*run{}, offered: map[uint64]string{}, latest: make([]*run, len(g.nodes)+1)}
 	for file := range repo.Files {
 		o.setFile(file, fakerepo.Version{})
 	}
@@ -130,8 +132,29 @@ func (o *Oracle) switchTo(commit fakerepo.Commit) (tree uint64) {
 	return tree
 }
 
-// Build predicts a build of commit that really ran from start to end, on any one clock.
-// Builds must be given in the order of their starts.
+// A Sighting is a build that really ran from Start to End, on any one clock.
+type Sighting struct {
+	Commit     fakerepo.Commit
+	Start, End time.Duration
+}
+
+// Round predicts builds that may overlap, given in the order of their starts. One with a short configure can start
+// a shared step before an earlier build would, and so shortens that one's critical path too.
+func (o *Oracle) Round(builds []Sighting) []Forecast {
+	forecasts := make([]Forecast, len(builds))
+	for i, b := range builds {
+		forecasts[i] = o.Build(b.Commit, b.Start, b.End)
+	}
+	for o.overtaken { // each pass settles at least one more level of the graph
+		o.overtaken = false
+		for i, b := range builds {
+			forecasts[i].CriticalPath = o.Build(b.Commit, b.Start, b.End).CriticalPath
+		}
+	}
+	return forecasts
+}
+
+// Build is Round for one build, which no later one overtakes.
 func (o *Oracle) Build(commit fakerepo.Commit, start, end time.Duration) Forecast {
 	forecast := Forecast{Outputs: map[string]string{}}
 	need := func(index int, step *plan.Step, identity uint64, ready time.Duration) (ends time.Duration) {
@@ -149,6 +172,7 @@ func (o *Oracle) Build(commit fakerepo.Commit, start, end time.Duration) Forecas
 			forecast.Open++
 			forecast.Work += step.Duration
 		}
+		o.overtaken = o.overtaken || ready+step.Duration < r.ends
 		r.ends, r.seen = min(r.ends, ready+step.Duration), min(r.seen, end)
 		ends = max(ready, r.ends)
 		forecast.CriticalPath = max(forecast.CriticalPath, ends-start)
@@ -181,7 +205,11 @@ func (o *Oracle) Build(commit fakerepo.Commit, start, end time.Duration) Forecas
 		}
 	}
 	for _, offer := range o.offers {
-		forecast.Outputs[offer.Name] = o.digest(offer.Path)
+		key := o.values[o.graph.slots[offer.Path]].key
+		if o.offered[key] == "" {
+			o.offered[key] = o.digest(offer.Path)
+		}
+		forecast.Outputs[offer.Name] = o.offered[key]
 	}
 	return forecast
 }

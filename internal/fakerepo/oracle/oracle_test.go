@@ -245,3 +245,26 @@ func BenchmarkDay(b *testing.B) {
 		b.ReportMetric(100*float64(fresh)/float64(steps*len(commits)), "%new")
 	}
 }
+
+func TestALaterBuildThatConfiguresSoonerShortensAnEarlierOnesPath(t *testing.T) {
+	repo := fakerepo.New(fakerepo.Options{Steps: 70, Settings: plan.Settings{Seed: 1, TimeScale: 1, ConfigureScale: 1}})
+	var builds []oracle.Sighting
+	var alone []oracle.Forecast
+	for revision := range uint32(2) { // only configure reads that file
+		commit := fakerepo.Commit(nil).With(fakerepo.Edit{File: repo.First(fakerepo.RevisionFile), Revision: revision})
+		builds = append(builds, oracle.Sighting{Commit: commit})
+		alone = append(alone, oracle.New(repo, 0).Build(commit, 0, 0))
+	}
+	if alone[0].Configure < alone[1].Configure {
+		slices.Reverse(builds)
+		slices.Reverse(alone)
+	}
+	builds[1].Start = (alone[0].Configure - alone[1].Configure) / 2
+	got, end := oracle.New(repo, 0).Round(builds), builds[1].Start+alone[1].CriticalPath
+	if got[0].CriticalPath != end || end >= alone[0].CriticalPath || got[1].CriticalPath != alone[1].CriticalPath {
+		t.Errorf("the paths are %v and %v, but both builds end at %v", got[0].CriticalPath, got[1].CriticalPath, end)
+	}
+	if len(got[0].New) != got[0].Steps || len(got[1].New) != 1 {
+		t.Errorf("%d and %d steps count as new", len(got[0].New), len(got[1].New))
+	}
+}
