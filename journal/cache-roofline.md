@@ -65,6 +65,17 @@ In Day, 24 nodes took 1.3 cores each at 5,000 steps a second, which is 6 ms a st
 Builders' disks filled at 12 to 20 GB a second in all, where the workload's inputs come to about 5, by a rough count. Each build that waited for a rebuild had its own builder fetch ahead for the same link, which runs once. In a model of 40 builds and 100 links, 1,000 builders fetched, and with shared bookings 100.
 Of the rest, 31% of the profile is the floor for storing: SHA-256, unpacking, and writing to the page cache.
 
+With shared bookings, the nodes took 0.92 of a core, and sent about 3 GB a second in all, packed. Storing on the critical path then took:
+
+| ms | least | median | p90 |
+| --- | --- | --- | --- |
+| an object of 25 kB | 3 | 7 | 18 |
+| a library of 2.3 MB | 22 | 41 | 98 |
+| a program, with 3.3 MB | 33 | 88 | 203 |
+
+The first guess was that these wait behind bulk at the capped disks. But those wrote 35 MiB a second, and small writes, which share them, were quick. Packing takes 9 ms for each large blob, on a core that the builder shares.
+I tried packing while the go-ahead is on its way, and checking a chunk while it is written. On one machine a blob of 2.4 MB took 53, 47 and 51 ms, against 49, 71 and 47 without. Worked out, it saves 5 ms on the farm. It was dropped.
+
 ## Idle
 
 Three idle nodes with 30,000 blobs took 0.087 and 0.075 of a core, mostly for waking. The scrub woke 50 times a second. At 5 times, and the same rate, they take 0.050 and 0.057, with 15,000 switches of context in 8 s in place of 28,000.
