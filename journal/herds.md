@@ -32,5 +32,14 @@ It has no compiles and no cache nodes, and its ticks add about 0.1 s. So it show
 
 **The floor.** Four builds a second need about five cores to read their last steps' inputs, and thirteen to fetch them all anew at 100 MB/s. So a builder for each is cheap. An earlier round had paired them, to halve the bytes.
 
-**A wrong guess: that announcements agree unless some input differs.** Two small edits differ in just the inputs that each still lacks. So one must also know all that the other does.
+**A wrong guess: that announcements agree unless some input differs.** Two small edits differ in just the inputs that each still lacks. And a build that lacks thirteen may lack another's three among them. So builds join only if they know the very same inputs, which took the model's p99 of staging from 1.3 to 0.7 s.
 Builds that differ only in the one input that they all lack still share a booking, and all but two must then fetch when they start.
+
+## The real run, and a second round
+
+With all that, and changes to clients, builders and cache nodes, the same Day added 1.31 and 2.74 s, and ran each of its 1,250,230 steps once (c7bb90fa). The last step lost 0.06 s at the median.
+
+- The three worst builds each had a parser of 0.2 s wait for 10 to 14 s. It feeds a generator whose recipe another recipe only passes on, so nothing said that more would follow, and pacing gave it slack.
+  An output that its user will open now counts as a generator does.
+- One link in ten staged for 0.15 to 0.65 s. Several of its archives can come last together, and a build's 512 hints could run out before its last links.
+  A link is now announced once it lacks a quarter of its inputs, and a build has 2,048 hints. In the model at 100 MB/s, the links' p90 fell from 0.43 to 0.22 s. With half in place of a quarter it was 0.18 s, for one more hint each.

@@ -33,6 +33,23 @@ func TestDurationsOutlastAnEdit(t *testing.T) {
 	}
 }
 
+// Only the outer reference shows that the inner recipe's output is a recipe too.
+func TestAStepBeforeAGeneratorThatARecipeOffersIsFarFromTheEnd(t *testing.T) {
+	inner := seal(map[string]*model.Step{
+		"parse": {Program: hasher},
+		"stubs": {Program: hasher, Inputs: []model.Input{{Path: "ir", Reference: from("parse")}}},
+	}, from("stubs"))
+	library := model.Input{Path: "lib", Reference: model.Reference{Local: inner, Selections: []string{"^out", "^lib"}}}
+	f := newFarm(t, 1, hasher)
+	f.submit(seal(map[string]*model.Step{"link": {Program: hasher, Inputs: []model.Input{library}}}, from("link"))).rest()
+	if len(f.running) != 1 {
+		t.Fatalf("%d steps are wanted", len(f.running))
+	}
+	if got := f.running[0].Remaining; got < 30*time.Second {
+		t.Errorf("%s is only %v from the end", f.running[0].Name, got)
+	}
+}
+
 // underHeader makes all compiles of a layered recipe depend on one header.
 func underHeader(compiles int, text string) *model.Value {
 	steps := layered(compiles, "", 0, 0).Recipe.Steps

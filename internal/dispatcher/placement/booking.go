@@ -18,7 +18,7 @@ const (
 // all at once, so bookings count as load when further ones are made.
 //
 // Every build that inherits a rebuild announces the same links, each of which will run once. So builds share a booking,
-// unless it is for a bulky step and their inputs are seen to differ. See journal/herds.md.
+// but one for a bulky step only if they know the same inputs, and while those agree. See journal/herds.md.
 type Booking struct {
 	builder *Builder
 	step    *Step // as far as it is known
@@ -52,7 +52,8 @@ func (p *Placer) Anticipate(s *Step, earlier *Booking, o Options) *Booking {
 	k := earlier // its builder has fetched for s
 	if serves := s.servedBy(o); k == nil || !serves(k) {
 		earlier.Cancel()
-		if at := slices.IndexFunc(s.lineage.bookings, serves); at >= 0 {
+		joins := func(k *Booking) bool { return (!s.bulky() || len(k.step.inputs) == len(s.inputs)) && serves(k) }
+		if at := slices.IndexFunc(s.lineage.bookings, joins); at >= 0 {
 			k = s.lineage.bookings[at]
 		} else if k = p.book(s, o); k == nil {
 			return nil

@@ -59,7 +59,7 @@ func (k *walker) walk(w waiter, reference *recipe.Reference, p *pageState) *cont
 		if selection := &reference.Selections[i]; len(selection.Path) > 0 {
 			value = k.selectPath(w, value, selection.Path)
 		} else {
-			value, in = k.selectOutput(w, value, selection.Output, in)
+			value, in = k.selectOutput(w, value, selection.Output, in, opensRecipe(reference.Selections[i+1:]))
 		}
 	}
 	return value
@@ -139,7 +139,10 @@ func (k *walker) newStep(parent *node, at position, selections []recipe.Selectio
 }
 
 // selectOutput takes the recipe through which w has come, and also returns the one that it opens.
-func (k *walker) selectOutput(w waiter, from *content.Node, name string, through *instance) (*content.Node, *instance) {
+// generator says that w will open the output in turn.
+func (k *walker) selectOutput(
+	w waiter, from *content.Node, name string, through *instance, generator bool,
+) (*content.Node, *instance) {
 	if from.Kind != content.KindRecipe {
 		return k.failures.failReference(w, step.NotARecipe, "^%s is applied to a %s, not a recipe", name, from.Kind), nil
 	}
@@ -154,7 +157,8 @@ func (k *walker) selectOutput(w waiter, from *content.Node, name string, through
 	}
 	c := &in.outputs[index]
 	if c.result == nil {
-		k.begin(&node{in: in, cell: c, name: name, at: position{index: uint32(index)}, parent: w.node, kind: outputNode})
+		at := position{index: uint32(index)}
+		k.begin(&node{in: in, cell: c, name: name, at: at, parent: w.node, kind: outputNode, generator: generator})
 	}
 	if result := k.nodes.await(c, w); result != nil {
 		return &result.Entry.Outputs[0].Node, in

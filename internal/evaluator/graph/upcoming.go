@@ -12,7 +12,7 @@ import (
 // A node is near if it waits for a builder, or runs nothing itself and waits only for near nodes. A generator never is, since
 // what it adds is unknown. A step that waits only for near nodes is upcoming, and is announced if its known inputs are heavy.
 // So is a wide step that has half of its inputs, however far off the others are: its bytes take long to move.
-// And so is one with several inputs that lacks only one: a link may wait long for an archive that is then made at once.
+// So is one with several inputs that lacks a quarter: a link may wait long for an archive that is then made at once.
 
 const (
 	// A file is as costly to stage as so many bytes are.
@@ -25,9 +25,10 @@ const (
 	restateBytes   = 2 << 20
 	wideInputs     = 64
 	severalInputs  = 8
+	lackingPart    = 4
 	tellingInputs  = 16 // say what the others will weigh
 	// One build's hints are bounded, since each of 40,000 compiles may wait for one header with hundreds known.
-	maxHints        = 512
+	maxHints        = 2048
 	maxHintedInputs = 1 << 20
 	maxHintDepth    = 4 // of steps without a command that are looked through
 	// The last hints are kept for the heaviest steps, which tend to come last.
@@ -77,7 +78,7 @@ func (n *node) isUpcoming() bool { return n.far == 0 || n.hint != nil && n.unres
 // considerWaiting is for a step that was found to wait, with so many inputs in all.
 func (h *hints) considerWaiting(n *node, inputs int) {
 	if n.hint == nil && n.far > 0 && inputs >= severalInputs && n.kind == commandNode && h.runsSteps() {
-		n.hint = &hint{examineAt: n.unresolved, farAt: 1}
+		n.hint = &hint{examineAt: n.unresolved, farAt: int32(inputs / lackingPart)}
 		if half := int32(inputs / examineDivisor); inputs >= wideInputs {
 			n.hint.examineAt, n.hint.farAt = half, math.MaxInt32
 		}
