@@ -127,7 +127,7 @@ func reportOf(attempt *execute.Attempt, err error, interrupted bool) *wire.Repor
 			Outputs: wire.FromOutputs(attempt.Outputs), Log: wire.FromRef(attempt.Log),
 			Receipts: wire.FromReceipts(attempt.Upload.Receipts), Started: attempt.Started.UnixMicro(),
 			InputFiles: attempt.InputFiles, InputBytes: attempt.InputBytes, Timing: timing, Sample: wire.FromMounts(attempt.Sample),
-			Reports: wire.FromRef(attempt.Reports), Unreproducible: attempt.Unreproducible,
+			Reports: wire.FromRef(attempt.Reports), Unreproducible: attempt.Unreproducible, Listing: attempt.Listing(),
 		}
 		if seen := attempt.Observed; seen != (execute.Observed{}) {
 			success.Observed, success.Family, success.Fingerprint = wire.FromRef(seen.Record), seen.Family[:], seen.Fingerprint[:]

@@ -27,6 +27,7 @@ func (d *Dispatcher) report(b *builder, report *wire.Report) {
 	}
 	if a.task != nil {
 		a.task.endRun(b, cmp.Or(report.GetSuccess().GetTiming(), report.GetTiming()))
+		a.task.run.Listing = string(report.GetSuccess().GetListing())
 	}
 	if success := report.GetSuccess(); success != nil {
 		b.Absolve()

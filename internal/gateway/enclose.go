@@ -4,6 +4,8 @@ import (
 	"sync/atomic"
 
 	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/step"
+	"github.com/quarrylabs/quarry/internal/wire"
 )
 
 // enclosedBytes bounds what the leader holds of an action's inputs.
@@ -31,4 +33,19 @@ func (b *blobs) enclose(root content.Ref) (all []string) {
 		}
 	}
 	return all
+}
+
+// takeListing counts the outputs of a run that ended in an epoch, or later, as stamped.
+// The ledger has taken its receipts.
+func (b *blobs) takeListing(answer *wire.ActionAnswer, epoch uint64) {
+	recorded := content.Find(wire.ToOutputs(answer.GetEntry().GetOutputs()), step.ActionOutputs)
+	if recorded == nil || recorded.Size == 0 || recorded.Ref != content.RefOf(answer.GetListing()) {
+		return // another run's result may have won
+	}
+	if listing, err := content.DecodeDirectory(answer.GetListing()); err == nil {
+		b.recent.Add(recorded.Digest, &arrival{data: answer.GetListing()})
+		for _, ref := range append(listing.Below(), recorded.Ref) {
+			b.stamped.Replace(ref.Digest, stamp{ref.Size, epoch})
+		}
+	}
 }

@@ -34,6 +34,7 @@ type execution struct {
 	caller     *caller
 	job        *job
 	resumed    bool // some leader may have had its want
+	known      bool // the trace has an entry for its action
 	unrecorded bool // its response is in no entry
 }
 
@@ -63,7 +64,9 @@ func (e *execution) try(ctx context.Context) (*repb.ExecuteResponse, error) {
 	action.Asker = content.Sum([]byte(e.nonce)).Hex()
 	epoch, ownRoot := e.lookout.epoch.Load(), step.OwnImage(j.inputs) != nil
 	id := step.IdentifyAction(action.Key, j.command.Platform, wire.ToDigest(want.GetImage()), ownRoot)
-	if !j.doNotCache {
+	if _, met := e.results.hits.Get(id); !met && !e.known && !e.fresh { // most callers have just had a miss
+		want.UnlessKnown = !j.doNotCache
+	} else if !j.doNotCache {
 		switch result, next, err := e.results.lookUp(ctx, id); {
 		case err != nil:
 			return nil, err
@@ -90,7 +93,11 @@ func (e *execution) try(ctx context.Context) (*repb.ExecuteResponse, error) {
 	})
 	if e.resumed = false; err != nil {
 		return nil, err
+	} else if answer.GetKnown() {
+		e.known = true
+		return nil, errAgain
 	}
+	e.blobs.takeListing(answer, epoch)
 	response, err := e.conclude(ctx, answer)
 	if err == nil && answer.GetEntry() != nil {
 		e.results.hits.Replace(id, hit{response.GetResult(), epoch})

@@ -71,12 +71,20 @@ func (a actions) RunAction(ctx context.Context, want *wire.ActionWant) (*wire.Ac
 	}
 	response := new(wire.ActionAnswer)
 	return response, a.s.lead(ctx, func(ctx context.Context, t *term) error {
+		if call.Resumed || want.GetUnlessKnown() { // the dispatcher knows only the entries that are in memory
+			entries, err := t.ledger.State().Lookup([]step.ID{task.ID})
+			if response.Known = err == nil && want.GetUnlessKnown() && entries[0] != nil; err != nil || response.GetKnown() {
+				return err
+			}
+		}
 		answer, err := t.runAction(ctx, call)
 		if err != nil || mayBeReplay(answer, action) || t.ledger.State().Quarantine(math.MaxUint64).Holds(answer.Entry) {
 			return err
 		}
 		response.Entry, response.Failure = wire.FromEntry(answer.Entry), wire.FromFailure(answer.Failure)
-		response.Missing = wire.FromRefs(answer.Missing)
+		if response.Missing = wire.FromRefs(answer.Missing); answer.Run != nil {
+			response.Listing = []byte(answer.Run.Listing)
+		}
 		return nil
 	})
 }
@@ -89,11 +97,6 @@ func mayBeReplay(answer *step.Answer, action *step.Action) bool {
 }
 
 func (t *term) runAction(ctx context.Context, call *leader.ActionCall) (*step.Answer, error) {
-	if call.Resumed { // the dispatcher knows only the entries that are in memory
-		if _, err := t.ledger.State().Lookup([]step.ID{call.Task.ID}); err != nil {
-			return nil, err
-		}
-	}
 	answer, err := await(ctx, t, func(reply func(*step.Answer)) {
 		if call.Reply = reply; !t.leader.WantAction(call) {
 			reply(nil)

@@ -44,4 +44,6 @@ type Run struct {
 	Leased                  time.Time // zero if an earlier leader did that
 	Stage, Run, Seal, Store time.Duration
 	Attempts                int
+	// Listing, if not empty, is the directory of an action's outputs. The attempt has stored it and all that it names.
+	Listing string
 }

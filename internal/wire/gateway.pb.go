@@ -309,6 +309,7 @@ type ActionWant struct {
 	Generation     uint32                 `protobuf:"varint,7,opt,name=generation,proto3" json:"generation,omitempty"`
 	Resumed        bool                   `protobuf:"varint,8,opt,name=resumed,proto3" json:"resumed,omitempty"`                                    // an earlier leader may have had it, so a run that failed meanwhile was the caller's
 	InvocationName []byte                 `protobuf:"bytes,9,opt,name=invocation_name,json=invocationName,proto3" json:"invocation_name,omitempty"` // for people
+	UnlessKnown    bool                   `protobuf:"varint,10,opt,name=unless_known,json=unlessKnown,proto3" json:"unless_known,omitempty"`        // the caller has not looked at the trace
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -406,12 +407,21 @@ func (x *ActionWant) GetInvocationName() []byte {
 	return nil
 }
 
+func (x *ActionWant) GetUnlessKnown() bool {
+	if x != nil {
+		return x.UnlessKnown
+	}
+	return false
+}
+
 // With none of these, the caller looks again at the trace and the images.
 type ActionAnswer struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Entry         *TraceEntry            `protobuf:"bytes,1,opt,name=entry,proto3" json:"entry,omitempty"`
 	Failure       *Failure               `protobuf:"bytes,2,opt,name=failure,proto3" json:"failure,omitempty"`
 	Missing       []*Ref                 `protobuf:"bytes,3,rep,name=missing,proto3" json:"missing,omitempty"`
+	Listing       []byte                 `protobuf:"bytes,4,opt,name=listing,proto3" json:"listing,omitempty"` // with an entry: see step.Run
+	Known         bool                   `protobuf:"varint,5,opt,name=known,proto3" json:"known,omitempty"`    // for unless_known: the trace has an entry, so nothing was wanted
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -465,6 +475,20 @@ func (x *ActionAnswer) GetMissing() []*Ref {
 		return x.Missing
 	}
 	return nil
+}
+
+func (x *ActionAnswer) GetListing() []byte {
+	if x != nil {
+		return x.Listing
+	}
+	return nil
+}
+
+func (x *ActionAnswer) GetKnown() bool {
+	if x != nil {
+		return x.Known
+	}
+	return false
 }
 
 type CertifyRequest struct {
@@ -603,7 +627,7 @@ const file_gateway_proto_rawDesc = "" +
 	"\x05found\x18\x01 \x03(\v2\x16.quarry.v1.FoundActionR\x05found\"N\n" +
 	"\vFoundAction\x12+\n" +
 	"\x05entry\x18\x01 \x01(\v2\x15.quarry.v1.TraceEntryR\x05entry\x12\x12\n" +
-	"\x04next\x18\x02 \x01(\rR\x04next\"\x95\x02\n" +
+	"\x04next\x18\x02 \x01(\rR\x04next\"\xb8\x02\n" +
 	"\n" +
 	"ActionWant\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x1e\n" +
@@ -618,11 +642,15 @@ const file_gateway_proto_rawDesc = "" +
 	"generation\x18\a \x01(\rR\n" +
 	"generation\x12\x18\n" +
 	"\aresumed\x18\b \x01(\bR\aresumed\x12'\n" +
-	"\x0finvocation_name\x18\t \x01(\fR\x0einvocationName\"\x93\x01\n" +
+	"\x0finvocation_name\x18\t \x01(\fR\x0einvocationName\x12!\n" +
+	"\funless_known\x18\n" +
+	" \x01(\bR\vunlessKnown\"\xc3\x01\n" +
 	"\fActionAnswer\x12+\n" +
 	"\x05entry\x18\x01 \x01(\v2\x15.quarry.v1.TraceEntryR\x05entry\x12,\n" +
 	"\afailure\x18\x02 \x01(\v2\x12.quarry.v1.FailureR\afailure\x12(\n" +
-	"\amissing\x18\x03 \x03(\v2\x0e.quarry.v1.RefR\amissing\"6\n" +
+	"\amissing\x18\x03 \x03(\v2\x0e.quarry.v1.RefR\amissing\x12\x18\n" +
+	"\alisting\x18\x04 \x01(\fR\alisting\x12\x14\n" +
+	"\x05known\x18\x05 \x01(\bR\x05known\"6\n" +
 	"\x0eCertifyRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x12\n" +
 	"\x04host\x18\x02 \x01(\tR\x04host\"g\n" +

@@ -1204,8 +1204,9 @@ type Success struct {
 	// At most one, and only if the lease had none: a sample for later leases. It is stored after the report, if at all.
 	Sample []*NamedNode `protobuf:"bytes,11,rep,name=sample,proto3" json:"sample,omitempty"`
 	// As in TraceEntry.
-	Reports        *Ref `protobuf:"bytes,150,opt,name=reports,proto3" json:"reports,omitempty"`
-	Unreproducible bool `protobuf:"varint,151,opt,name=unreproducible,proto3" json:"unreproducible,omitempty"`
+	Reports        *Ref   `protobuf:"bytes,150,opt,name=reports,proto3" json:"reports,omitempty"`
+	Unreproducible bool   `protobuf:"varint,151,opt,name=unreproducible,proto3" json:"unreproducible,omitempty"`
+	Listing        []byte `protobuf:"bytes,152,opt,name=listing,proto3" json:"listing,omitempty"` // see step.Run
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1329,6 +1330,13 @@ func (x *Success) GetUnreproducible() bool {
 		return x.Unreproducible
 	}
 	return false
+}
+
+func (x *Success) GetListing() []byte {
+	if x != nil {
+		return x.Listing
+	}
+	return nil
 }
 
 // Microseconds.
@@ -1630,7 +1638,7 @@ const file_work_proto_rawDesc = "" +
 	"\vpeak_memory\x18\x8c\x01 \x01(\x03R\n" +
 	"peakMemory\x12#\n" +
 	"\rout_of_memory\x18\x8d\x01 \x01(\bR\voutOfMemoryB\t\n" +
-	"\aoutcome\"\xfa\x03\n" +
+	"\aoutcome\"\x95\x04\n" +
 	"\aSuccess\x12.\n" +
 	"\aoutputs\x18\x01 \x03(\v2\x14.quarry.v1.NamedNodeR\aoutputs\x12 \n" +
 	"\x03log\x18\x02 \x01(\v2\x0e.quarry.v1.RefR\x03log\x12.\n" +
@@ -1647,7 +1655,8 @@ const file_work_proto_rawDesc = "" +
 	" \x01(\fR\vfingerprint\x12,\n" +
 	"\x06sample\x18\v \x03(\v2\x14.quarry.v1.NamedNodeR\x06sample\x12)\n" +
 	"\areports\x18\x96\x01 \x01(\v2\x0e.quarry.v1.RefR\areports\x12'\n" +
-	"\x0eunreproducible\x18\x97\x01 \x01(\bR\x0eunreproducible\"Z\n" +
+	"\x0eunreproducible\x18\x97\x01 \x01(\bR\x0eunreproducible\x12\x19\n" +
+	"\alisting\x18\x98\x01 \x01(\fR\alisting\"Z\n" +
 	"\x06Timing\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\x03R\x05stage\x12\x10\n" +
 	"\x03run\x18\x02 \x01(\x03R\x03run\x12\x12\n" +

@@ -90,17 +90,18 @@ func storeOutput(ctx context.Context, definition *cluster.Definition, ofAction b
 	blob := content.BytesBlob([]byte("no process wrote this\n"))
 	bundle.Add(blob)
 	output := content.Entry{Name: outputName, Node: content.File(blob.Ref, false)}
+	var listing []byte
 	if ofAction {
 		all := content.NewDirectory([]content.Entry{output})
 		bundle.Add(all.Blob())
-		output = content.Entry{Name: step.ActionOutputs, Node: all.Node()}
+		output, listing = content.Entry{Name: step.ActionOutputs, Node: all.Node()}, all.Encode()
 	}
 	upload, err := store.Upload(ctx, &bundle, []content.Ref{output.Ref})
 	if err != nil {
 		return nil, err
 	}
 	return &wire.Success{
-		Outputs:  wire.FromOutputs([]content.Entry{output}),
+		Outputs: wire.FromOutputs([]content.Entry{output}), Listing: listing,
 		Receipts: wire.FromReceipts(upload.Receipts), Started: time.Now().UnixMicro(),
 	}, nil
 }

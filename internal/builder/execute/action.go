@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"path"
+	"slices"
 	"strconv"
 
 	"github.com/quarrylabs/quarry/internal/builder/outputs"
@@ -105,6 +106,24 @@ func (a *Attempt) collectAction(ctx context.Context, inputs *trees.Inputs, outco
 		}
 	}
 	return outcome
+}
+
+// maxListingBytes is enough for a dozen outputs.
+const maxListingBytes = 2 << 10
+
+// Listing returns that of step.Run, after Store. It spares a gateway four calls to the cache.
+func (a *Attempt) Listing() []byte {
+	bundle := &a.result.Bundle
+	if a.action == nil || a.Upload.Sent < bundle.Len() {
+		return nil
+	}
+	listing := a.result.Listing
+	if listing.Ref.Size > maxListingBytes || slices.ContainsFunc(listing.Entries, func(output content.Entry) bool {
+		return output.Kind == content.KindDirectory || output.Kind == content.KindFile && bundle.Get(output.Digest) == nil
+	}) {
+		return nil
+	}
+	return listing.Encode()
 }
 
 // collect does without the outputs of a failure that is past a limit, so that its exit code and streams are told.

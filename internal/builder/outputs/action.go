@@ -65,6 +65,7 @@ func (c *collector) collectAction(ctx context.Context, action *step.Action, fail
 		}
 	}
 	all := content.NewDirectory(entries)
+	c.result.Listing = all
 	c.result.Bundle.Add(all.Blob())
 	c.result.Outputs = []content.Entry{{Name: step.ActionOutputs, Node: all.Node()}}
 	return nil

@@ -39,7 +39,8 @@ type Result struct {
 	Written []File         // the bundle's files
 	Changes Changes        // only from CollectChanges
 
-	LargestRecipe RecipeFile // of those that the step wrote
+	LargestRecipe RecipeFile         // of those that the step wrote
+	Listing       *content.Directory // only from CollectAction: its one output
 }
 
 // A File is one that a step wrote.
