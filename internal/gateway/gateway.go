@@ -13,6 +13,7 @@ package gateway
 import (
 	"context"
 	"errors"
+	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -40,7 +41,12 @@ const (
 	// maxBatchBytes leaves room for the digests in the 4 MiB that clients take in one message.
 	maxBatchBytes   = 3 << 20
 	maxMessageBytes = 16 << 20
-	streamWorkers   = 256
+	// streamWorkers spare calls the growth of a new stack. Most calls wait, for a round or for an action.
+	streamWorkers = 2048
+	// Windows that adapt would cost a ping for nearly every call.
+	streamWindow, connectionWindow = 8 << 20, 32 << 20
+	// ballastBytes are never touched. Each call leaves 5 KB of garbage, and each collection scans all those stacks.
+	ballastBytes = 256 << 20
 )
 
 type gateway struct {
@@ -67,6 +73,7 @@ func Run(ctx context.Context, config *cluster.NodeConfig) error {
 		return err
 	}
 	defer watched.Close()
+	defer runtime.KeepAlive(make([]byte, ballastBytes))
 	listener, err := cluster.Listen(config.Listen)
 	if err != nil {
 		return err
@@ -112,6 +119,7 @@ func (g *gateway) newServer() *grpc.Server {
 	server := grpc.NewServer(
 		grpc.Creds(g.door.credentials()), grpc.UnaryInterceptor(g.unary), grpc.StreamInterceptor(g.stream),
 		grpc.NumStreamWorkers(streamWorkers), grpc.MaxRecvMsgSize(maxMessageBytes),
+		grpc.StaticStreamWindowSize(streamWindow), grpc.StaticConnWindowSize(connectionWindow),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: patience, Timeout: patience}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
 	)

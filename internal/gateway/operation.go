@@ -84,29 +84,35 @@ func (g *gateway) operate(stream repb.Execution_ExecuteServer, o operation, resu
 	if e.job, err = g.load(ctx, o.action); err != nil {
 		return err
 	}
-	var response *repb.ExecuteResponse
-	ended := make(chan error, 1)
-	go func() {
-		var err error
-		response, err = e.run(ctx)
-		ended <- err
-	}()
-	for {
-		if err := o.send(stream, nil); err != nil {
+	if err := o.send(stream, nil); err != nil {
+		return err
+	}
+	updates := make(chan error, 1)
+	first := time.AfterFunc(updateInterval, func() {
+		updates <- g.keepUpdating(ctx, stream, o)
+		cancel()
+	})
+	response, err := e.run(ctx)
+	if cancel(); !first.Stop() {
+		if err := <-updates; err != nil {
 			return err
 		}
-		select {
-		case <-time.After(updateInterval):
-			if err := g.admit(ctx); err != nil {
-				return err
-			}
-		case err := <-ended:
-			if err != nil {
-				response = &repb.ExecuteResponse{Status: statusOf(err)}
-			} else if e.unrecorded {
-				g.operations.Replace(content.Sum([]byte(o.name())), response)
-			}
-			return o.send(stream, response)
+	}
+	if err != nil {
+		response = &repb.ExecuteResponse{Status: statusOf(err)}
+	} else if e.unrecorded {
+		g.operations.Replace(content.Sum([]byte(o.name())), response)
+	}
+	return o.send(stream, response)
+}
+
+// keepUpdating returns nil once ctx ends, or else why the stream must.
+func (g *gateway) keepUpdating(ctx context.Context, stream repb.Execution_ExecuteServer, o operation) error {
+	for {
+		if err := g.admit(stream.Context()); err != nil {
+			return err
+		} else if err := o.send(stream, nil); err != nil || !pause(ctx, updateInterval) {
+			return err
 		}
 	}
 }

@@ -33,7 +33,7 @@ type hit struct {
 	epoch  uint64
 }
 
-func weigh(result *repb.ActionResult) int64 { return 4*slotBytes + 3*int64(proto.Size(result)) }
+func weigh(result *repb.ActionResult) int64 { return 4*slotBytes + int64(proto.Size(result)) }
 
 func newResults(
 	ctx context.Context, blobs *blobs, find func(context.Context, []step.ID) ([]*wire.FoundAction, error),
@@ -118,7 +118,19 @@ func (r *results) assemble(
 	} else if len(missing) > 0 {
 		return nil, &content.MissingError{Refs: missing}
 	}
-	return a.ActionResult, nil
+	return freeze(a.ActionResult)
+}
+
+// freeze returns a message that is sent as result is, but whose fields cannot be read. It is one piece of memory for
+// the collector, and is never encoded again.
+func freeze(result *repb.ActionResult) (*repb.ActionResult, error) {
+	encoded, err := proto.Marshal(result)
+	if err != nil {
+		return nil, err
+	}
+	frozen := new(repb.ActionResult)
+	frozen.ProtoReflect().SetUnknown(encoded)
+	return frozen, nil
 }
 
 func (a *assembly) need(ref content.Ref) *repb.Digest {
