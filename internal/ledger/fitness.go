@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/quarrylabs/quarry/internal/beat"
 	"github.com/quarrylabs/quarry/internal/ledger/replica"
 	"github.com/quarrylabs/quarry/internal/ledger/succession"
 	"github.com/quarrylabs/quarry/internal/rpc"
@@ -23,9 +24,9 @@ type Reach struct {
 func (l *Ledger) judgeFitness(ctx context.Context) {
 	var judge succession.Judge
 	began := time.Now()
-	for ticks := time.Tick(succession.TickInterval); ; {
+	for {
 		select {
-		case <-ticks:
+		case <-beat.After(succession.TickInterval):
 		case <-ctx.Done():
 			return
 		}

@@ -24,6 +24,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"google.golang.org/grpc"
 
+	"github.com/quarrylabs/quarry/internal/beat"
 	"github.com/quarrylabs/quarry/internal/ledger/commit"
 	"github.com/quarrylabs/quarry/internal/ledger/provenance"
 	"github.com/quarrylabs/quarry/internal/ledger/replica"
@@ -168,10 +169,9 @@ func (l *Ledger) Run(ctx context.Context) error {
 
 // loop batches without a timer: whatever arrives during one flush shares the next.
 func (l *Ledger) loop(ctx context.Context) error {
-	// A ticker drops ticks, so a node that was starved or paused does not blame its leader for the silence.
-	ticker := time.NewTicker(replica.TickInterval)
-	defer ticker.Stop()
-	for due := time.Now().Add(replica.TickInterval); ; {
+	// Late ticks are dropped, so a node that was starved or paused does not blame its leader for the silence.
+	first := beat.Until(replica.TickInterval)
+	for tick, due := time.After(first), time.Now().Add(first); ; {
 		began := time.Now()
 		if err := l.replica.Flush(); err != nil {
 			return fmt.Errorf("the ledger has stopped: %w", err)
@@ -183,7 +183,8 @@ func (l *Ledger) loop(ctx context.Context) error {
 		select {
 		case <-ctx.Done():
 			return nil
-		case <-ticker.C:
+		case <-tick:
+			tick = beat.After(replica.TickInterval)
 			l.transport.Ticked()
 			l.inbox.deliver(l.replica)
 			if lag := time.Since(due); lag >= replica.TickInterval { // some were dropped

@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 
+	"github.com/quarrylabs/quarry/internal/beat"
 	"github.com/quarrylabs/quarry/internal/leader"
 	"github.com/quarrylabs/quarry/internal/membership/cluster"
 	"github.com/quarrylabs/quarry/internal/membership/trust"
@@ -97,7 +98,7 @@ func (s *scheduler) watchCache(ctx context.Context, member cluster.Member) error
 			interval = followersPause(interval, connection.RoundTrip(), took, answer != nil)
 		}
 		select {
-		case <-time.After(interval):
+		case <-beat.After(interval):
 		case <-changed:
 		case <-ctx.Done():
 			return nil

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/quarrylabs/quarry/internal/beat"
 	"github.com/quarrylabs/quarry/internal/membership/cluster"
 	"github.com/quarrylabs/quarry/internal/membership/trust"
 	"github.com/quarrylabs/quarry/internal/rpc"
@@ -52,7 +53,7 @@ func (s *scheduler) recordedRevocations() trust.Revocations {
 
 // enforceRevocations also has a leader record those that a lost ledger had, and that only the gate still knows.
 func (s *scheduler) enforceRevocations(ctx context.Context) {
-	for sleep(ctx, revocationInterval) == nil {
+	for sleep(ctx, beat.Until(revocationInterval)) == nil {
 		enforced, recorded := s.revocations(), s.recordedRevocations()
 		for name, generation := range enforced {
 			if generation > recorded[name] {
@@ -246,7 +247,8 @@ func (c credentials) WatchRevocations(request *wire.WatchRevocationsRequest, str
 		sent := t.revocations()
 		err := stream.Send(&wire.RevocationList{Generations: sent})
 		for err == nil {
-			if err = sleep(ctx, revocationInterval); err == nil && !maps.Equal(sent, t.gate.Revocations()) {
+			err = sleep(ctx, beat.Until(revocationInterval))
+			if err == nil && !maps.Equal(sent, t.gate.Revocations()) {
 				sent = t.gate.Revocations()
 				err = stream.Send(&wire.RevocationList{Generations: sent})
 			}

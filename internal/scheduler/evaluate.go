@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/quarrylabs/quarry/internal/beat"
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/evaluator"
 	"github.com/quarrylabs/quarry/internal/leader/shard"
@@ -84,11 +85,12 @@ func (t *task) Compute(ctx context.Context, work func()) error {
 
 // driveShard gives the shard its ticks, and the news of the ledger, until ctx ends.
 func (s *scheduler) driveShard(ctx context.Context) {
-	for ticks := time.Tick(shard.TickInterval); ; {
+	for tick := beat.After(shard.TickInterval); ; {
 		select {
 		case <-ctx.Done():
 			return
-		case <-ticks:
+		case <-tick:
+			tick = beat.After(shard.TickInterval)
 			s.shard.Tick(s.caches.Dead())
 		case <-s.applied:
 			s.shard.Applied()

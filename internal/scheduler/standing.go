@@ -4,6 +4,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/quarrylabs/quarry/internal/beat"
 	"github.com/quarrylabs/quarry/internal/ledger"
 	"github.com/quarrylabs/quarry/internal/membership/trust"
 	"github.com/quarrylabs/quarry/internal/rpc"
@@ -25,12 +26,12 @@ func (s *scheduler) WatchLeader(request *wire.WatchLeaderRequest, stream wire.Sc
 		standing := &wire.Standing{}
 		var repeat <-chan time.Time
 		if t != nil {
-			standing.Term, standing.Leading, repeat = t.number, true, time.After(standingInterval)
+			standing.Term, standing.Leading, repeat = t.number, true, beat.After(standingInterval)
 		} else if leader != s.config.Name {
 			standing.Leader = leader
 		}
 		if leader == "" {
-			standing.Problem, repeat = s.ledger.Problem(), time.After(standingInterval)
+			standing.Problem, repeat = s.ledger.Problem(), beat.After(standingInterval)
 		}
 		members, outdated := s.roster.Current()
 		if members.Revision > revision {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/quarrylabs/quarry/internal/beat"
 	"github.com/quarrylabs/quarry/internal/insight/usage"
 	"github.com/quarrylabs/quarry/internal/leader"
 	"github.com/quarrylabs/quarry/internal/monitor"
@@ -139,16 +140,14 @@ func (t *term) watchLoad() {
 const longestTurn = 10 * time.Millisecond
 
 func (t *term) loop() {
-	ticker := time.NewTicker(leader.TickInterval)
-	defer ticker.Stop()
-	for {
+	for tick := beat.After(leader.TickInterval); ; {
 		ticked := false
 		select {
 		case <-t.ctx.Done():
 			return
 		case <-t.events.ready:
-		case <-ticker.C:
-			ticked = true
+		case <-tick:
+			ticked, tick = true, beat.After(leader.TickInterval)
 		}
 		flushed := time.Now()
 		for _, event := range t.events.take() {

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/quarrylabs/quarry/internal/beat"
 	"github.com/quarrylabs/quarry/internal/cache/repair"
 	"github.com/quarrylabs/quarry/internal/content"
 )
@@ -53,7 +54,7 @@ func (n *node) collect(ctx context.Context, from time.Time) {
 	var collected content.Period
 	var again time.Time  // zero unless the same horizon needs another try
 	var rested time.Time // before which surplus copies are no reason for one
-	for sleep(ctx, repair.Interval) {
+	for sleep(ctx, beat.Until(repair.Interval)) {
 		_, horizon := n.calendar()
 		due := horizon > collected || n.revived.Load() || !again.IsZero() && time.Now().After(again)
 		due = due || n.hasShed.Load() && time.Now().After(rested)

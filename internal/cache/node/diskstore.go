@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/quarrylabs/quarry/internal/beat"
 	"github.com/quarrylabs/quarry/internal/cache/chunk"
 	"github.com/quarrylabs/quarry/internal/cache/disk"
 	"github.com/quarrylabs/quarry/internal/cache/repair"
@@ -79,7 +80,7 @@ func (n *node) tendDisk(ctx context.Context) {
 	tasks.Go(func() { n.forecastRoom(ctx) })
 	tasks.Go(func() { n.checkpoint(ctx) })
 	tasks.Go(func() { n.noteUnharmed(ctx) })
-	for sleep(ctx, repair.Interval) {
+	for sleep(ctx, beat.Until(repair.Interval)) {
 		n.store.Tend()
 	}
 }

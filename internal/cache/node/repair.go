@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/quarrylabs/quarry/internal/beat"
 	"github.com/quarrylabs/quarry/internal/cache"
 	"github.com/quarrylabs/quarry/internal/cache/disk"
 	"github.com/quarrylabs/quarry/internal/cache/placement"
@@ -59,7 +60,7 @@ func (n *node) repair(ctx context.Context, credential trust.Credential, plan rep
 		followers.Go(func() { r.follow(ctx, i) })
 	}
 	followers.Go(func() { r.shed(ctx) })
-	for sleep(ctx, repair.Interval) {
+	for sleep(ctx, beat.Until(repair.Interval)) {
 		for damaged := range slices.Chunk(n.store.Damaged(), pageBlobs) {
 			r.mend(ctx, damaged)
 		}

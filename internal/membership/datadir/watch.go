@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/quarrylabs/quarry/internal/beat"
 	"github.com/quarrylabs/quarry/internal/membership/trust"
 )
 
@@ -22,14 +23,14 @@ const watchInterval = 100 * time.Millisecond
 func AwaitLoss(ctx context.Context, dir string, role trust.Role) error {
 	w := watch{dir: dir, layout: layouts[role], held: map[string]*os.File{}}
 	defer w.close()
-	for tick := time.Tick(watchInterval); ; {
+	for {
 		if name := w.lost(); name != "" {
 			return fmt.Errorf("%s was deleted or replaced while the node ran: start the node again, and it catches up", filepath.Join(dir, name))
 		}
 		select {
 		case <-ctx.Done():
 			return nil
-		case <-tick:
+		case <-beat.After(watchInterval):
 		}
 	}
 }
