@@ -16,6 +16,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -39,6 +40,7 @@ var (
 
 func main() {
 	flag.Parse()
+	defer runtime.KeepAlive(make([]byte, 1<<30)) // or this program's own collector would set the pace
 	if err := run(); err != nil {
 		log.Fatal(err)
 	}
