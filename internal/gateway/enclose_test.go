@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/step"
+	"github.com/quarrylabs/quarry/internal/wire"
 )
 
 func TestSmallNewInputsAreEnclosedOnce(t *testing.T) {
@@ -25,5 +27,23 @@ func TestSmallNewInputsAreEnclosedOnce(t *testing.T) {
 	}
 	if got := b.enclose(root); len(got) > 0 {
 		t.Errorf("got %q again", got)
+	}
+}
+
+func TestOnlyTheListingOfTheRecordedResultCountsAsStamped(t *testing.T) {
+	b := newBlobs(t.Context(), nil, newLookout())
+	listing := func(text string) *content.Directory {
+		return content.NewDirectory([]content.Entry{{Name: "o", Node: content.File(content.RefOf([]byte(text)), false)}})
+	}
+	won, lost := listing("first"), listing("second")
+	entry := &wire.TraceEntry{Outputs: wire.FromOutputs([]content.Entry{{Name: step.ActionOutputs, Node: won.Node()}})}
+	for _, run := range []*content.Directory{lost, won} {
+		b.takeListing(&wire.ActionAnswer{Entry: entry, Listing: run.Encode()}, 0)
+		if b.isStamped(run.Entries[0].Ref) != (run == won) || b.isStamped(won.Ref) != (run == won) {
+			t.Errorf("the stamps are wrong after the run that made %v", run.Entries)
+		}
+	}
+	if _, err := newResults(t.Context(), b, nil).ofEntry(t.Context(), wire.ToEntry(entry)); err != nil { // with no cache
+		t.Error(err)
 	}
 }

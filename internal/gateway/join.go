@@ -1,15 +1,20 @@
 package gateway
 
-import "context"
+import (
+	"context"
+	"time"
+)
 
 const (
 	// joinLanes is how many rounds may be under way. With more, they would be smaller and cost more.
 	joinLanes = 3
 	// joinItems is the size from which a round takes in no further caller.
 	joinItems = 2048
+
+	spacingPerCaller, maxSpacing = 3 * time.Millisecond, 10 * time.Millisecond
 )
 
-// A joiner serves in one round all callers that have come while earlier rounds were under way. It never waits for more.
+// A joiner serves in one round all callers that have come since the last began.
 type joiner[Item, Answer any] struct {
 	queue chan *joined[Item, Answer]
 }
@@ -26,14 +31,17 @@ func newJoiner[Item, Answer any](
 	ctx context.Context, round func(context.Context, []Item) ([]Answer, error),
 ) *joiner[Item, Answer] {
 	j := &joiner[Item, Answer]{make(chan *joined[Item, Answer], joinItems)}
+	turn := make(chan time.Time, 1) // from when the next round may begin
+	turn <- time.Time{}
 	for range joinLanes {
 		go func() {
-			for {
-				select {
-				case first := <-j.queue:
-					j.serve(ctx, first, round)
-				case <-ctx.Done():
-					return
+			for ctx.Err() == nil {
+				time.Sleep(time.Until(<-turn))
+				callers, items := j.gather(ctx)
+				turn <- time.Now().Add(spacing(len(callers), len(items)))
+				if len(callers) > 0 {
+					answers, err := round(ctx, items)
+					reply(callers, answers, err)
 				}
 			}
 		}()
@@ -41,21 +49,29 @@ func newJoiner[Item, Answer any](
 	return j
 }
 
-func (j *joiner[Item, Answer]) serve(
-	ctx context.Context, next *joined[Item, Answer], round func(context.Context, []Item) ([]Answer, error),
-) {
-	var callers []*joined[Item, Answer]
-	var items []Item
-	for next != nil {
-		callers, items = append(callers, next), append(items, next.items...)
-		if next = nil; len(items) < joinItems {
-			select {
-			case next = <-j.queue:
-			default:
-			}
+// spacing returns the time from the start of such a round to that of the next. A round costs the cluster as much as
+// many callers do, and those that came together foretell more. So a lone caller never waits. See journal/gateway.md.
+func spacing(callers, items int) time.Duration {
+	if items >= joinItems {
+		return 0
+	}
+	return min(time.Duration(callers-1)*spacingPerCaller, maxSpacing)
+}
+
+// gather waits for a caller, and takes all that have come. It returns none once ctx ends.
+func (j *joiner[Item, Answer]) gather(ctx context.Context) (callers []*joined[Item, Answer], items []Item) {
+	for len(callers) == 0 || len(j.queue) > 0 && len(items) < joinItems {
+		select {
+		case next := <-j.queue:
+			callers, items = append(callers, next), append(items, next.items...)
+		case <-ctx.Done():
+			return nil, nil
 		}
 	}
-	answers, err := round(ctx, items)
+	return callers, items
+}
+
+func reply[Item, Answer any](callers []*joined[Item, Answer], answers []Answer, err error) {
 	for _, c := range callers {
 		if c.err = err; err == nil {
 			c.answers, answers = answers[:len(c.items)], answers[len(c.items):]

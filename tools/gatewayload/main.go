@@ -38,6 +38,9 @@ var (
 	lookUps = flag.Int("look-ups", 300_000, "hits to ask for afterwards")
 )
 
+// waits sums the nanoseconds of all actions in each of their calls.
+var waits struct{ lookUp, findMissing, upload, execute atomic.Int64 }
+
 func main() {
 	flag.Parse()
 	defer runtime.KeepAlive(make([]byte, 1<<30)) // or this program's own collector would set the pace
@@ -59,6 +62,9 @@ func run() error {
 	if err != nil || len(digests) == 0 {
 		return err
 	}
+	mean := func(sum *atomic.Int64) float64 { return float64(sum.Load()) / 1e6 / float64(*actions) }
+	fmt.Printf("mean ms of an action: look-up %.1f, finding %.1f, uploads %.1f, execution %.1f\n",
+		mean(&waits.lookUp), mean(&waits.findMissing), mean(&waits.upload), mean(&waits.execute))
 	lookUp := func(ctx context.Context, c *remote.Client, i int) error {
 		_, err := c.GetActionResult(ctx, &repb.GetActionResultRequest{ActionDigest: digests[i%len(digests)]})
 		return err
@@ -79,13 +85,19 @@ func runAction(ctx context.Context, c *remote.Client) (*repb.Digest, error) {
 	root := remote.Encode(&repb.Directory{Directories: []*repb.DirectoryNode{{Name: "src", Digest: add(inner)}}})
 	command := remote.Encode(&repb.Command{Arguments: []string{"/bin/cp", "src/in", name}, OutputPaths: []string{name}})
 	action := add(remote.Encode(&repb.Action{CommandDigest: add(command), InputRootDigest: add(root)}))
+	last := time.Now()
+	lap := func(sum *atomic.Int64) {
+		sum.Add(int64(time.Since(last)))
+		last = time.Now()
+	}
 	_, err := c.GetActionResult(ctx, &repb.GetActionResultRequest{ActionDigest: action})
-	if status.Code(err) != codes.NotFound {
+	if lap(&waits.lookUp); status.Code(err) != codes.NotFound {
 		return nil, fmt.Errorf("a new action is no miss: %w", err)
 	}
 	if _, err := c.FindMissingBlobs(ctx, ask); err != nil {
 		return nil, err
 	}
+	lap(&waits.findMissing)
 	var uploads errgroup.Group
 	for _, blob := range blobs {
 		uploads.Go(func() error { return c.Upload(ctx, blob) })
@@ -93,6 +105,8 @@ func runAction(ctx context.Context, c *remote.Client) (*repb.Digest, error) {
 	if err := uploads.Wait(); err != nil {
 		return nil, err
 	}
+	lap(&waits.upload)
+	defer lap(&waits.execute)
 	response, err := remote.Await(c.Execute(ctx, &repb.ExecuteRequest{ActionDigest: action}))
 	if err == nil && len(response.GetResult().GetOutputFiles()) != 1 {
 		err = fmt.Errorf("an action gave %v", response)

@@ -136,16 +136,12 @@ func (r *reign) serve(
 ) (repeat bool, err error) {
 	during, cancel := context.WithCancel(ctx)
 	defer cancel()
-	go func() {
-		select {
-		case <-r.over:
-			for during.Err() == nil && stay() {
-				time.Sleep(reviewInterval)
-			}
-			cancel()
-		case <-during.Done():
+	defer context.AfterFunc(r.over, func() {
+		for during.Err() == nil && stay() {
+			time.Sleep(reviewInterval)
 		}
-	}()
+		cancel()
+	})()
 
 	var failingSince time.Time
 	for pause := firstRepeatPause; ; pause = min(2*pause, maxRepeatPause) {
@@ -162,7 +158,7 @@ func (r *reign) serve(
 		select {
 		case <-during.Done():
 			return ctx.Err() == nil, ctx.Err()
-		case <-r.over:
+		case <-r.over.Done():
 			return ctx.Err() == nil, ctx.Err()
 		case <-time.After(pause):
 		}

@@ -13,7 +13,7 @@ import (
 func TestCallOnADroppedWayIsRepeated(t *testing.T) {
 	over, end := context.WithCancel(t.Context())
 	defer end()
-	r, calls := &reign{way: &contact{}, over: over.Done()}, 0
+	r, calls := &reign{way: &contact{}, over: over}, 0
 	repeat, _ := r.serve(t.Context(), 0, func() bool { return false }, func(context.Context, *grpc.ClientConn) error {
 		if r.way.retired.Store(true); calls > 0 {
 			end() // only now does the reign's end arrive

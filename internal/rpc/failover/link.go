@@ -90,7 +90,7 @@ type view struct {
 type reign struct {
 	way  *contact
 	term uint64
-	over <-chan struct{}
+	over context.Context
 	end  context.CancelFunc
 }
 
@@ -280,7 +280,7 @@ func (l *Link) crown() bool {
 	}
 	if way != nil {
 		ctx, end := context.WithCancel(context.Background())
-		l.view.reign = &reign{way: way, term: way.standing.GetTerm(), over: ctx.Done(), end: end}
+		l.view.reign = &reign{way: way, term: way.standing.GetTerm(), over: ctx, end: end}
 	}
 	return true
 }
