@@ -43,13 +43,13 @@ var waits struct{ lookUp, findMissing, upload, execute atomic.Int64 }
 
 func main() {
 	flag.Parse()
-	defer runtime.KeepAlive(make([]byte, 1<<30)) // or this program's own collector would set the pace
 	if err := run(); err != nil {
 		log.Fatal(err)
 	}
 }
 
 func run() error {
+	defer runtime.KeepAlive(make([]byte, 1<<30)) // or this program's own collector would set the pace
 	bazelrc, err := io.ReadAll(os.Stdin)
 	if err != nil {
 		return err

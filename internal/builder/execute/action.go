@@ -118,7 +118,7 @@ func (a *Attempt) Listing() []byte {
 		return nil
 	}
 	listing := a.result.Listing
-	if listing.Ref.Size > maxListingBytes || slices.ContainsFunc(listing.Entries, func(output content.Entry) bool {
+	if listing.Size > maxListingBytes || slices.ContainsFunc(listing.Entries, func(output content.Entry) bool {
 		return output.Kind == content.KindDirectory || output.Kind == content.KindFile && bundle.Get(output.Digest) == nil
 	}) {
 		return nil
