@@ -73,7 +73,7 @@ func (b *builder) work(ctx context.Context, r *runner, j *job, lease *wire.Lease
 		Image: wire.ToDigest(lease.GetImage()), Inputs: wire.ToMounts(lease.GetInputs()), Rerun: lease.GetRerun(),
 		Nice: int(lease.GetNice()), Generation: lease.GetGeneration(), Sample: wire.ToMounts(lease.GetSample()),
 		SetAside: min(lease.GetMemory(), b.stepMemory), Guessed: lease.GetGuessed(),
-		Usual: time.Duration(lease.GetUsual()) * time.Microsecond,
+		Usual: time.Duration(lease.GetUsual()) * time.Microsecond, Unhurried: lease.GetUnhurried(),
 	}, execute.Hooks{
 		Printed: &j.log,
 		Starting: whileLeased(func() {

@@ -140,6 +140,7 @@ func (as *assigner) lease(t *task, share *share, b *builder, short bool) *wire.L
 		Families: wire.FromDigests(a.families), Generation: t.spec.Generation, Returnable: t.recalls == 0,
 		Sample: wire.FromMounts(as.placer.Sample(as.describe(t))), FailedRuns: uint32(t.failed),
 		BackedUp: t.backedUp, Memory: a.memory, Usual: t.usual.Microseconds(), Tentative: t.tentative,
+		Unhurried: u.unhurried,
 	}
 	if t.rerun {
 		a.origin = a.originNow()

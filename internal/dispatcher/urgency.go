@@ -19,6 +19,8 @@ type urgency struct {
 	stake time.Duration // see risk.go
 	bulky bool          // its build has enough in line to fill the farm by itself
 	nice  int32
+	// unhurried says that only its build waits for it, and that has two more rounds in line for the whole pool.
+	unhurried bool
 }
 
 const (
@@ -85,6 +87,7 @@ func (pc *pacer) urgencyOf(t *task, s *share) urgency {
 	forSlots := pc.meanRun * time.Duration(max(p.Work.queued-p.Slots, 0)) / time.Duration(max(p.Slots, 1))
 	u := urgency{slack: max(latest-forSlots-pc.now, 0), bulky: s.Len() > manySteps, nice: mostNice}
 	u.stake = t.stake(u.slack)
+	u.unhurried = u.bulky && u.stake == 0 && s.Len() > 2*p.Slots && len(t.waiters) == 1 && s.Priority() != wire.Urgent
 	if s.Priority() == wire.Urgent || s.Build.inLine.waiting <= fewSteps || t.attended == pc.attended {
 		u.slack = 0
 	}

@@ -44,6 +44,8 @@ type Task struct {
 	SetAside int64
 	// Guessed says that the run gives its memory up to any other. The lease sets it.
 	Guessed bool
+	// Unhurried lets the result wait a moment for others. The lease sets it.
+	Unhurried bool
 	// Sample has what a generator like this has written and read, or nothing. The lease sets it.
 	Sample []content.Mount
 	// Usual is how long the same step has run in earlier commits, or 0. The lease sets it.

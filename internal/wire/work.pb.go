@@ -839,7 +839,9 @@ type Lease struct {
 	// The bytes that are set aside for it.
 	Memory int64 `protobuf:"varint,142,opt,name=memory,proto3" json:"memory,omitempty"`
 	// No build needed it when it was leased, so it ends first if memory runs short.
-	Guessed       bool `protobuf:"varint,143,opt,name=guessed,proto3" json:"guessed,omitempty"`
+	Guessed bool `protobuf:"varint,143,opt,name=guessed,proto3" json:"guessed,omitempty"`
+	// Its build has enough other steps ready to keep the pool busy, so its result may wait a moment for others.
+	Unhurried     bool `protobuf:"varint,160,opt,name=unhurried,proto3" json:"unhurried,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1031,6 +1033,13 @@ func (x *Lease) GetMemory() int64 {
 func (x *Lease) GetGuessed() bool {
 	if x != nil {
 		return x.Guessed
+	}
+	return false
+}
+
+func (x *Lease) GetUnhurried() bool {
+	if x != nil {
+		return x.Unhurried
 	}
 	return false
 }
@@ -1596,7 +1605,7 @@ const file_work_proto_rawDesc = "" +
 	"\x04data\x18\x04 \x01(\fR\x04data\"7\n" +
 	"\tLeaseName\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x16\n" +
-	"\x06serial\x18\x02 \x01(\x04R\x06serial\"\xa4\x05\n" +
+	"\x06serial\x18\x02 \x01(\x04R\x06serial\"\xc3\x05\n" +
 	"\x05Lease\x12(\n" +
 	"\x04name\x18\x01 \x01(\v2\x14.quarry.v1.LeaseNameR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12\x14\n" +
@@ -1626,7 +1635,8 @@ const file_work_proto_rawDesc = "" +
 	"failedRuns\x12\x1c\n" +
 	"\tbacked_up\x18\x8d\x01 \x01(\bR\bbackedUp\x12\x17\n" +
 	"\x06memory\x18\x8e\x01 \x01(\x03R\x06memory\x12\x19\n" +
-	"\aguessed\x18\x8f\x01 \x01(\bR\aguessedJ\x04\b\\\x10]\"\xe9\x02\n" +
+	"\aguessed\x18\x8f\x01 \x01(\bR\aguessed\x12\x1d\n" +
+	"\tunhurried\x18\xa0\x01 \x01(\bR\tunhurriedJ\x04\b\\\x10]\"\xe9\x02\n" +
 	"\x06Report\x12&\n" +
 	"\x05lease\x18\x01 \x01(\v2\x10.quarry.v1.LeaseR\x05lease\x12.\n" +
 	"\asuccess\x18\x02 \x01(\v2\x12.quarry.v1.SuccessH\x00R\asuccess\x12.\n" +

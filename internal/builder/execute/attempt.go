@@ -163,6 +163,10 @@ func (a *Attempt) run(ctx context.Context, task *step.Task, output *log) error {
 	a.Outputs, a.Timing.Seal = a.result.Outputs, a.lap()
 	call(a.hooks.Storing)
 	a.adopting.Go(a.adopt)
+	if wait := untilStoring(task, a.Timing.Run, time.Now()); wait > 0 {
+		time.Sleep(wait)
+		a.lap() // which says nothing of the cache's speed
+	}
 	err = a.Store(ctx)
 	a.Timing.Store = a.lap()
 	return err
