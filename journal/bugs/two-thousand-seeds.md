@@ -35,4 +35,16 @@ Variants of the cases above, built by hand, showed that the fixes were too narro
 | **Lost bytes.** A file stood in the place of a link, with no line in the log. Ninja's `ln -s` fails there, and the step's did not. | Without `-f`, `ln` spares old bytes as `touch` does. |
 | **A stale file, unlisted.** The output that `cp -n` left alone was a symbolic link. | It is listed as a file is. |
 
-**Tests.** `rules/due_edge_would_keep_an_edit`, `rules/copy_that_spares_an_unknown_output`, `rules/killed_before_a_copy_that_spares_its_output`, `cmake/glob_and_stamp`, `rules/two_unrecorded_writers`, `rules/edited_object_*`, `rules/link_would_spare_an_edit` and `rules/copy_that_spares_an_unknown_link`.
+## A clean run
+
+With those three mended, and a fourth kill beside a precompiled header, 3 of the 1,400 seeds from 440001 failed. The test got no new excuse.
+
+| what went wrong | now |
+| --- | --- |
+| A user overwrote a precompiled header that ninja had made. With no record, that passed for a difference between two runs. The edge was only unverified, and the compile after it failed. Seeds 440815 and 441349. | Ninja's log shows the edit, so rule 6 refuses, and `--redo` mends it. |
+| A first build was killed after a script had appended to an undeclared file. The next one listed the edge, but named its stamp and not that file. Seed 440779. | An undeclared file is named first. |
+
+Then all of 442001 to 444000 passed, at the first try. A seed takes 6 s of processor time, so a run takes 20 minutes with eight at once.
+Where a kill falls depends on the timing, so a seed that has passed once may not have met its worst point.
+
+**Tests.** `rules/varying_output_edited_after_ninja`, `rules/killed_first_build_names_the_undeclared_file`, `rules/due_edge_would_keep_an_edit`, `rules/copy_that_spares_an_unknown_output`, `rules/killed_before_a_copy_that_spares_its_output`, `cmake/glob_and_stamp`, `rules/two_unrecorded_writers`, `rules/edited_object_*`, `rules/link_would_spare_an_edit` and `rules/copy_that_spares_an_unknown_link`.
