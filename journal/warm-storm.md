@@ -59,3 +59,10 @@ If each client took the 0.6 s of a lone one, each generator 0.115 s and the buil
 - The 32 first runs fill a view each. Fewer places would mean fewer views, but leave the cores of a large builder idle.
 
 **A wrong guess.** The lock of the kernel's hash of inodes stood out in a profile of generators alone. In the storm, it and its chains were 7% of their time.
+
+## Running it again and again
+
+Making and removing nine million links took minutes. They are now made by directory, from a different place in each clone, and `--checkouts-in` keeps them for later runs of both storms.
+Each client still has a new home and each run a new cluster. On 32 cores a whole run takes 60 s, and the first 63 to 79.
+
+An independent trial made 297 builds, six at once, of trees of 4,800 files whose kinds, modes and bytes changed at random. Each listing, size and hash in the step equalled the disk's.
