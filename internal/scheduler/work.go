@@ -61,7 +61,7 @@ func (s *scheduler) Work(stream wire.Dispatch_WorkServer) error {
 		}()
 		go func() {
 			defer hangUp()
-			b.outbox.drain(ctx, func(message *wire.LeaderMessage) error { return wire.SendInPieces(stream, message) })
+			b.carry(ctx, isLargeFarm, func(message *wire.LeaderMessage) error { return wire.SendInPieces(stream, message) })
 		}()
 		// A relay's machine answers for the builder's, but closes the connection if that leaves packets unacknowledged for 5 s.
 		var relayed bool // as of the last probe, since the builder's other calls end with this one

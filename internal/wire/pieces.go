@@ -37,6 +37,9 @@ func ReceivePieces(stream interface{ Recv() (*Piece, error) }, message proto.Mes
 		if err != nil {
 			return err
 		}
+		if piece.GetLast() && pieces == nil {
+			return proto.Unmarshal(piece.GetData(), message)
+		}
 		if pieces, size = append(pieces, piece.GetData()), size+len(piece.GetData()); piece.GetLast() {
 			return proto.Unmarshal(slices.Concat(pieces...), message)
 		}
