@@ -8,6 +8,7 @@ import (
 	"runtime/metrics"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
 )
@@ -45,10 +46,29 @@ func limitHeap(setting, forTrace int64) int64 {
 const garbageBytes, largeHeapBytes = 384 << 20, 1 << 30
 
 // Garbage comes with the farm's steps, and a large farm's schedulers have machines of their own.
-const garbagePerBuilder = 2 << 20
+const largeFarm, garbagePerBuilder = 200, 5 << 20
 
 // farmSize counts the calls that builders keep open at this process.
 var farmSize atomic.Int64
+
+func isLargeFarm() bool { return farmSize.Load() >= largeFarm }
+
+// Go begins a collection so late that a burst makes all who allocate help, or wait: the leader's loop too.
+// One that begins with two fifths of the room left needs no help. See journal/leaders-memory.md.
+var startCollectingAhead = sync.OnceFunc(func() {
+	go func() {
+		heap := []metrics.Sample{
+			{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}, {Name: "/gc/heap/goal:bytes"},
+		}
+		for range time.Tick(time.Second / 4) {
+			metrics.Read(heap)
+			live, used, goal := heap[0].Value.Uint64(), heap[1].Value.Uint64(), heap[2].Value.Uint64()
+			if isLargeFarm() && goal > live+largeHeapBytes && used > live+(goal-live)*3/5 {
+				runtime.GC()
+			}
+		}
+	}()
+})
 
 func memoryLimit() int64 { return debug.SetMemoryLimit(-1) }
 
@@ -64,7 +84,10 @@ func setGrowth(percent int) {
 	metrics.Read(live)
 	bytes := max(int(live[0].Value.Uint64()), 1)
 	growth := min(max(garbageBytes, (bytes-largeHeapBytes)*2/3), bytes)
-	growth = max(growth, int(min(farmSize.Load()*garbagePerBuilder, memoryLimit()/4)))
+	if isLargeFarm() {
+		growth = max(growth, int(min(farmSize.Load()*garbagePerBuilder, memoryLimit()/2)))
+		startCollectingAhead()
+	}
 	if bytes+growth > busyHeapBytes {
 		growOnHugePages()
 	}
