@@ -25,7 +25,7 @@ With all cores busy, as under `load trivial`, commits were already rare, and not
 
 ## The scheduler alone
 
-`tools/schedload` has fallen below its 35,000 steps a second, and is not restored. By profiles on four cores, a step costs the leader's loop 25 µs against 19 in 0.4, and the ledger's loop 11 against 9.
+`tools/schedload` had fallen below its 35,000 steps a second. By profiles on four cores, a step costs the leader's loop 25 µs against 19 in 0.4, and the ledger's loop 11 against 9.
 The check of each fact against the protocol, by reflection, is about 2 µs of each. Under such load a commit's turn has always come, so the leader's loop still encoded the results: 15% of its time. Now it hands on all but a few.
 
 **A wrong guess: that the loop, the ledger and the builders only take turns.** They do, but making them overlap gave smaller messages, more CPU and no more steps. The last two rows were dropped.
@@ -39,3 +39,15 @@ The check of each fact against the protocol, by reflection, is about 2 µs of ea
 | and at most 1,024 leases in a flush | 28.1; 33.8; 17.3 | 285; 236; 374 |
 
 So even the first shows no gain, and the loop may not be the limit. The next suspects are the ledger's window of 2 MiB, and the dispatcher's brake while the ledger is behind.
+
+**That guess was right after all.** Three builds hid it behind their start and end. With the default of eight, on 32 cores, the loop was idle for up to a third of the time in slow runs, and never in fast ones.
+One turn took the whole farm's results. The ledger was then behind, so the brake stopped all leases. Each figure is one run.
+
+| | thousand steps a second |
+| --- | --- |
+| as it was, on a busy host; with `GOGC=400`; with `GOMAXPROCS=8` | 27.0; 28.3; 42.0 |
+| without the brake, which keeps shares fair | 40.3 |
+| **a flush each 10 ms** | 39.9 |
+| no brake, and a flush each 20 ms | 41.0 |
+
+The floor is now the loop's 22 µs a step, or 45,000 a second. All rows check facts against the protocol in their encoded form, and keep first runs in a table by identity. Those two were not measured apart.

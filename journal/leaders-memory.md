@@ -7,7 +7,7 @@ Its heap could grow by only 384 MiB between collections, a bound that is there f
 | --- | --- |
 | More garbage for every scheduler | The cold storm would pass 2 GiB. |
 | More garbage while the collector is busy | It is as busy in the cold storm. |
-| **2 MiB of garbage for each connected builder, up to a quarter of `memory_bytes`** | Built. A cluster of under 190 builders sees little change. |
+| **2 MiB of garbage for each connected builder, up to a quarter of `memory_bytes`** | Built, and since raised: see *Stalls*. |
 | Generated codecs for the messages | Not tried. By the profile they would save under 5%. |
 | **Huge pages, once the heap is to pass 320 MiB** | Built. |
 
@@ -25,7 +25,18 @@ So the scheduler allocates one block of half its limit, advises it, and frees it
 
 A whole run of `schedload` is too short to gain: what the collector saves goes into first touches. Its leader took 115 µs a step before, 122 and 109 with the first change, and 106, 120 and 98 with both.
 
-**Cost.** With 1,000 builders each scheduler takes up to 1.6 GiB more. A fault on a huge page may wait for the kernel to compact memory.
+**Cost.** A fault on a huge page may wait for the kernel to compact memory.
+
+## Stalls
+
+In the next Day, which lacked those changes, acceptances took 100 to 250 ms for half a second at a time, about every two seconds, and 15 to 60 ms between. That fits the collector's marking, but the run kept no trace of it.
+From 200 builders on, a scheduler now does two more things. Neither has been measured by itself on separate machines.
+
+- Its heap may grow by 5 MiB a builder, up to half of `memory_bytes`, and it collects at three fifths of that. So whoever allocates seldom has to help.
+  In `schedload` on five cores, assists took 0.2 and 3 ms in two such collections, and 425 ms in a third, when the cores were full. With 1,000 builders a scheduler takes up to 3 GiB more.
+- An acknowledgement waits up to 250 ms for another message. By count that saves up to a third of the leader's messages to builders. A builder keeps a step's outputs that much longer.
+
+With all of this page, the leader of `schedload` took 77 µs a step in one run, where it had taken 97 and 104.
 
 ## Timings under load
 

@@ -22,3 +22,9 @@ The rest of the CPU comes later, when the leader passes its own share on, and fo
 
 **What is left.** A third of the CPU is the collector's, since each distinct want keeps about 3.7 KB alive across the evaluator, the shard and the dispatcher.
 The leader's loop takes 2 to 4 µs for each new task, so it alone needs 5 to 10 s. Hashing the pages, at 4 ms a build, is the floor of this design.
+
+**Not the loop.** With 250 builds on five cores, a build cost 100 ms: walking 33, its 1,200 wants about 25, fetching, hashing and reading its pages 25, and the loop under 3. Without any collection it was a sixth less.
+So 2,000 need 6.5 s of 32 cores, and 0.6 s for the election.
+
+**Once no scheduler answered for 15 s** after all had restarted in a test. A scheduler listens, and then makes 11 syncs in a row before it serves.
+In that log, five nodes had taken 2 to 12 s to open empty stores. With 1.3 s added to each sync the same message appears, so the disk had stalled.
