@@ -132,6 +132,7 @@ and a decision that a later one has overturned is marked **superseded**.
 | [How a step is run](running-steps.md) | Private memory, one FUSE server and guarding replace the watchers. Modes are part of the identity. |
 | [A builder's blobs lie in packs](packs.md) | Each 32 KiB is checked against memory as it is read, and fetched again if it differs. |
 | [Fresh pages](fresh-pages.md) | While memory is slow to come by, large inputs are dropped behind their reader. |
+| [Sealing ahead](sealing-ahead.md) | While a long generator runs, its last text is sealed among the new inputs, and stored. |
 | [Habits](habits.md) | A generator waits only for the files that it read last time. |
 | [Views](views.md) | One FUSE server, whose answers the kernel caches for ever. A view changes by the difference of trees. |
 | [The system is a tree like any other](system-tree.md) | It is imported in place and checked on each read, so no result depends on noticing a change. |

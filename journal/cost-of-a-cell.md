@@ -68,3 +68,26 @@ The shells ran `true` 24,000 times a second, and four sandboxes 10,000 to 11,000
 
 Threads that the monitor starts inherit its timer slack, and so did the steps of cells that such a thread made. Some steps thus had 2 ms of slack, by chance. `TestASlowBuilderIsSlow` showed it once, under load.
 The load tool marks a slow builder by its timer slack. So in runs of `straggler` and Hard Day that had this change, that builder may have run some steps at full speed. Those figures must be taken again.
+
+## The last few percent
+
+A trivial step's own process is half of its builder's cores, and nothing in builder or supervisor has more than 2%. These are shares of one profile each, before and after.
+
+| change | before, % | after |
+| --- | --- | --- |
+| A step's goroutine, and each call to the cache, grows its stack once, at its start. | 2.3 | 1.1 |
+| The supervisor collects less often. | 1.6 | 0.2 |
+| A step takes the last one's count of pauses, if that is recent. | 1.4 | 0.7 |
+| Under a low memory limit, a step's listener waits without a thread. The supervisor's share beside compiles: | 14.5 | 13.1 |
+
+On 32 quiet cores, in turn, with all other changes from 2564edc8 to b0cbfb85:
+
+| | before | after |
+| --- | --- | --- |
+| `load trivial`, steps a second | 5,420; 5,730; 6,086 | 5,256; 5,835; 6,241 |
+| its builders' CPU, ms a step | 1.49; 1.54; 1.45 | 1.56; 1.46; 1.35 |
+| the same with `--slots 8` | 2.02; 1.99; 1.92 | 1.80; 1.85; 1.84 |
+| a hop, ms | 7.16; 6.04; 5.74 | 6.04; 5.41; 5.86 |
+
+So the rate did not move beyond the noise. 7,000 would need about half of the builders' cost to go. A tenth of `cp`'s own time is loading the locale that `LANG=C.UTF-8` names.
+Of a hop, the run is 2.6 ms, storing 0.8, staging and hashing 0.2, and the way through the ledger and back 2.1.

@@ -50,6 +50,8 @@ type Attempt struct {
 	lapStart  time.Time
 	rerun     bool
 	exit      sandbox.Exit
+
+	resumeCollector func() // may be nil
 }
 
 // Timing says where an attempt's time went.
@@ -126,10 +128,13 @@ func (a *Attempt) run(ctx context.Context, task *step.Task, output *log) error {
 	if len(task.Sample) > 0 && task.Sample[0].Path != habitName {
 		warming, stop := context.WithCancel(ctx)
 		defer stop()
-		go e.warmUp(warming, task.Sample[0], inputs.Root)
+		go e.warmUp(warming, task.Sample[0], inputs.Root, task.Usual >= briefRun)
 	}
 	err = a.spawn(ctx, task, command, output)
 	a.Timing.Run = a.lap()
+	if len(task.Sample) > 0 {
+		a.resumeCollector = putOffCollector()
+	}
 	if raised := a.toRaise(err); raised != nil {
 		a.way.raised = raised
 		return errLinked
@@ -155,14 +160,18 @@ func (a *Attempt) run(ctx context.Context, task *step.Task, output *log) error {
 	} else if !a.cleared() {
 		return errSuspect
 	}
-	if a.addLog(output); len(task.Sample) == 0 && isGenerator(command) {
-		a.offerSample()
+	if a.addLog(output); isGenerator(command) {
+		a.noteSample(task.Sample)
 	}
 	a.result.LargestRecipe = outputs.RecipeFile{}
 	a.result.Bundle.Fresh, a.result.Bundle.Bulk = true, task.Nice >= bulkNice
 	a.Outputs, a.Timing.Seal = a.result.Outputs, a.lap()
 	call(a.hooks.Storing)
-	a.adopting.Go(a.adopt)
+	if priority.Processors > 1 {
+		a.adopting.Go(a.adopt)
+	} else { // it would hold up the packing
+		defer a.adopting.Go(a.adopt)
+	}
 	if wait := untilStoring(task, a.Timing.Run, time.Now()); wait > 0 {
 		time.Sleep(wait)
 		a.lap() // which says nothing of the cache's speed
@@ -384,4 +393,5 @@ func (a *Attempt) Release() {
 		a.stage.Release()
 	}
 	call(a.leaveLine)
+	call(a.resumeCollector)
 }

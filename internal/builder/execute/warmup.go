@@ -15,51 +15,75 @@ import (
 	"github.com/quarrylabs/quarry/internal/step"
 )
 
-// Sealing a large recipe takes ten times as long on a builder that has sealed none like it. So one builder stores the text that a
-// generator wrote, as a sample, and later leases of that generator name it. A builder seals the sample while the generator runs,
-// and throws the result away. Only its seal.Memory is the better for that, and a Memory never changes a result.
+// Sealing a large recipe takes ten times as long on a builder that has sealed none like it. So one builder stores the
+// text that a generator wrote, as a sample, and later leases of that generator name it. A builder seals the sample
+// while the generator runs. Only its seal.Memory is the better for that, and a Memory never changes a result.
+//
+// Beside a long generator it does so each time, among the new inputs, and stores the outcome. If the generator then
+// writes much the same, its pages are already made, and in the cache. See journal/sealing-ahead.md.
 const (
 	// leastSampleBytes take a few tens of milliseconds to seal.
 	leastSampleBytes = 2 << 20
 	// sampleInterval keeps a storm of generators that have no sample yet from storing one each.
 	sampleInterval = time.Minute
-	knownSamples   = 1024
 	// A sample may end with the generator's views.Habit, under a name that no recipe has.
 	habitName      = step.HabitName
 	mostHabitBytes = 16 << 20
 )
 
 type samples struct {
-	sealing sync.Mutex // one at a time, which bounds their memory
-	known   *memo.Table[bool]
+	sealing sync.Mutex          // one at a time, which bounds their memory
+	known   *memo.Table[[]byte] // by a sample's digest, the latest text of its generator
 
 	mu          sync.Mutex
 	lastOffered time.Time
 }
 
 func newSamples() *samples {
-	return &samples{known: memo.New(knownSamples, func(bool) int64 { return 1 })}
+	weigh := func(text []byte) int64 { return int64(len(text)) }
+	return &samples{known: memo.New(2*seal.MaxRememberedBytes, weigh)}
 }
 
 func isSampleSize(bytes int64) bool {
 	return bytes >= leastSampleBytes && bytes <= seal.MaxRememberedBytes
 }
 
-// warmUp seals a sample among a step's inputs, unless this builder has done so before.
-func (e *Executor) warmUp(ctx context.Context, sample content.Mount, inputs *trees.Tree) {
+// warmUp seals a sample among a step's inputs. For a brief step it does so only once. A failure costs only time.
+func (e *Executor) warmUp(ctx context.Context, sample content.Mount, inputs *trees.Tree, isLong bool) {
+	bundle := &content.Bundle{Fresh: true, Bulk: true}
+	if sealed, ok := e.sealSample(ctx, sample, inputs, isLong, bundle); ok && isLong {
+		_, _ = e.config.Store.Upload(ctx, bundle, []content.Ref{sealed})
+	}
+}
+
+func (e *Executor) sealSample(
+	ctx context.Context, sample content.Mount, inputs *trees.Tree, again bool, bundle *content.Bundle,
+) (sealed content.Ref, ok bool) {
 	s := e.samples
-	if _, known := s.known.Get(sample.Node.Digest); known || !isSampleSize(sample.Node.Size) || !s.sealing.TryLock() {
-		return
+	text, known := s.known.Get(sample.Node.Digest)
+	if known && !again || !isSampleSize(sample.Node.Size) || !s.sealing.TryLock() {
+		return sealed, false
 	}
 	defer s.sealing.Unlock()
-	// A failure costs only time.
-	_ = e.config.Store.Fetch(ctx, []content.Ref{sample.Node.Ref}, func(_ content.Ref, text []byte) error {
-		s.known.Add(sample.Node.Digest, true)
-		sealer := seal.NewSealer(sampleFiles{sample.Path, text, inputs}, new(content.Bundle))
-		sealer.Memory = e.sealed
-		_, _, err := sealer.Seal(ctx, sample.Path)
-		return err
-	})
+	if !known && e.config.Store.Fetch(ctx, []content.Ref{sample.Node.Ref}, func(_ content.Ref, data []byte) error {
+		text = s.known.Add(sample.Node.Digest, data)
+		return nil
+	}) != nil {
+		return sealed, false
+	}
+	sealer := seal.NewSealer(sampleFiles{sample.Path, text, inputs}, bundle)
+	sealer.Memory = e.sealed
+	node, _, err := sealer.Seal(ctx, sample.Path)
+	return node.Ref, err == nil
+}
+
+// noteSample follows a generator's run. It keeps the text for the next, or else offers a sample.
+func (a *Attempt) noteSample(leased []content.Mount) {
+	if largest := a.result.LargestRecipe; len(leased) == 0 {
+		a.offerSample()
+	} else if largest.Path == leased[0].Path && isSampleSize(int64(len(largest.Text))) {
+		a.executor.samples.known.Replace(leased[0].Node.Digest, largest.Text)
+	}
 }
 
 // habitIn returns the habit in a sample. A failure costs only time.
@@ -85,7 +109,7 @@ func (a *Attempt) offerSample() {
 		blob := content.BytesBlob(data)
 		a.sample = append(a.sample, blob)
 		a.Sample = append(a.Sample, content.Mount{Path: name, Node: content.File(blob.Ref, false)})
-		s.known.Add(blob.Digest, true)
+		s.known.Add(blob.Digest, data)
 	}
 	if isLarge {
 		add(largest.Path, largest.Text)

@@ -31,7 +31,7 @@ func TestASampleSparesTheNextSealItsWorkAndChangesNoResult(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			r.warmUp(t.Context(), attempt.Sample[0], inputs.Root)
+			r.warmUp(t.Context(), attempt.Sample[0], inputs.Root, false)
 		}
 		var before, after runtime.MemStats
 		runtime.ReadMemStats(&before)
@@ -47,6 +47,22 @@ func TestASampleSparesTheNextSealItsWorkAndChangesNoResult(t *testing.T) {
 	}
 	if got, _ := sealAfter(&first, next); got != want {
 		t.Errorf("after a sample among other inputs, got %v, want %v", got, want)
+	}
+
+	third := r.mount("src", files{"f": "third"})
+	inputs, err := r.trees.Load(t.Context(), []content.Mount{third})
+	if err != nil {
+		t.Fatal(err)
+	}
+	r.warmUp(t.Context(), attempt.Sample[0], inputs.Root, true)
+	var sealed content.Bundle
+	guess, _ := r.sealSample(t.Context(), attempt.Sample[0], inputs.Root, true, &sealed)
+	if _, stored := r.store.Get(guess.Digest); !stored {
+		t.Error("beside a long generator, a known sample was not sealed and stored again")
+	}
+	ahead := r.output(generator, third)
+	if alone, _ := sealAfter(nil, third); ahead != alone {
+		t.Errorf("after that, got %v, want %v", ahead, alone)
 	}
 
 	task := r.taskOf(generator, []content.Mount{next})

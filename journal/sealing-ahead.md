@@ -1,0 +1,22 @@
+# Sealing and storing while the generator runs
+
+**The problem.** In [the second Day on 1,000 builders](day-on-a-farm.md), sealing and storing configure's recipe took 114 ms at the median. On one core here it took 30.
+The difference was drift. Twenty-six builders shared the configures, so each met the edits of many commits at once. With 150 sources edited between runs, I got 96 to 164 ms too.
+
+A profile of one such run had 50 ms of Go's collector, 22 of encoding pages and 20 of packing them.
+
+**The choice.** A generator's text hardly differs between commits. What differs is the content that its paths name, which is known before it starts. So while it runs, the builder seals its last text among the new inputs, and stores that.
+The real seal then finds the pages in its memory, and the upload finds them in the cache. Both still check everything, so a wrong guess costs only work and some garbage. Generators that usually take under 2 s do without.
+
+Between a generator's end and its report, the heap may also grow twice as far before it is collected. I did not measure the two changes apart.
+
+| one core of a busy machine, 150 edits before each run | before | after |
+| --- | --- | --- |
+| sealing, ms | 97; 52; 51; 60 | 41; 31; 31; 31 |
+| storing, ms | 67; 43; 104; 57 | 7; 9; 10; 7 |
+| the builder's CPU, ms | 212; 140; 211; 149 | 243; 167; 180; 162 |
+| the generator's 0.2 s of work took, ms | 199; 210; 207; 210 | 401; 279; 296; 288 |
+
+So a generator that keeps a builder's only core busy throughout gains nothing. One that waits, or leaves a core free, gains about 90 ms.
+
+**Outputs.** A builder with one core now copies a step's outputs to its own cache after the upload, where it did so beside the packing. That is a few milliseconds for each megabyte [while pages are dear](fresh-pages.md), and is unmeasured.
