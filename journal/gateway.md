@@ -90,10 +90,38 @@ In the 4 s after a build, the eleven nodes also used 0.27 to 0.29 of a core, and
 With `schedload --attach` and 2,048 callers on 32 cores, at a load above 500, `GOGC=400` gave 142,000 hits and 4,200 actions a second, at 44 µs and 1.2 ms. The default gave 2,200 actions, and its hits were cut off by the run's time limit.
 So neither rate is shown for the defaults. By CPU time, 100,000 hits and 10,000 actions take about 4 and 12 cores.
 
-What is left for each action is 6 writes, 6 `Has` calls, a read and a commit. Next, the builder's report could carry the list of outputs and its receipts, which would save the read and about half of the `Has` calls.
+## On a quiet machine
+
+32 cores, old and new in turn. The rates are those of `gatewayload --users 32 --jobs 64 --actions 60000`, with `schedload --attach D --builders 100 --duration 1ms`. A new Bazel server ran 8,000 copies, and 6,000 for the last column.
+That column is another series, on later code. Its host was busy in the first run shown, and so busy in an earlier one that it did not finish.
+
+| | before | the first three changes below | and spacing |
+| --- | --- | --- | --- |
+| Thousand hits a second | 141; 164; 162 | 171; 169; 179 | 196; 210 |
+| Actions a second | 6,057; 7,183; 7,382 | 7,452; 8,999; 8,603 | 7,636; 10,621 |
+| A hit by `gatewayload`, µs | 69; 69; 69 | 60; 61; 61 | 56; 55 |
+| A hit under Bazel, µs | 348; 347; 326 | 260; 278; 253 | 240; 223 |
+| An action under Bazel, ms | 11.0; 10.1; 10.3 | 9.6; 9.0; 9.3 | 8.1; 7.6 |
+| Eleven idle nodes, cores | 0.35; 0.39; 0.37 | 0.28; 0.26; 0.25 | 0.24; 0.21 |
+
+**The rate of hits is met, and that of actions in one run. Under Bazel, an action and a hit miss half of Buildbarn's CPU: they take 1.0 to 1.3 and 0.7 to 0.8 of the figures above.** Those are from other cores and another hour, so this is not side by side.
+
+| change | gain by itself, on three busy cores, where only counts are sure |
+| --- | --- |
+| A report carries the list of outputs, whose receipts the ledger has taken. The leader looks at the trace within the want. | The gateway's `Has` calls fall from 6 to 3, its reads from 1 to 0, and its calls to the leader from 3 to 2. One run showed no gain in CPU. |
+| Fixed windows, hits kept encoded, more workers, and 256 MiB of ballast, which a busy gateway pays for in memory | Its context switches for a hit under Bazel fall from 6.1 to 4.0. |
+| Schedulers and cache nodes tick on one beat, and the scrubber wakes less often | Their idle switches fall from 6,650 to 3,870 a second. |
+| After a round of n callers, the next waits 3 × (n − 1) ms, and 10 at most | Writes fall from 4.1 to 2.3, and cache syncs from 5.3 to 4.1. A lone action's uploads take 4.9 ms for 3.0. |
+| Dropped: 30 ms at most | 1.0 writes, but four jobs made 125 actions a second for 152. |
+| Dropped: raw system calls on sockets, which do not wake Go's monitor | A tenth fewer switches, for `unsafe` code and no CPU that could be shown. |
+| Not built: fewer processors for a gateway | With `GOMAXPROCS=8` for every node on the 32 cores, one run had 12,011 actions and 240,000 hits a second, at 33 µs. It was not tried for the gateway alone, or with large blobs. |
+
+**Why Bazel's action is dearer than `gatewayload`'s.** Bazel is the slower side, so most actions pass alone. On three cores one caused 370 context switches, and still causes about seven syncs. Go's scheduler and monitor took 11% each, and system calls in all a third.
+Of the 7.6 ms, builders take 2.6, supervisors 0.3, cache nodes 1.6, schedulers 1.5 and the gateway 1.5. Idle use is 0.2 of that.
+Two guesses were wrong. Bazel's 850 actions a second on 32 cores did not join calls by themselves, since rounds were shorter too. And spinning threads are not the cause: `GOMAXPROCS=2` gave 6.9 ms.
 
 ## Not built
 
-The leader lists an invocation from its first want until 5 s after its last answer. It hears of no hits and keeps no history, so `logs` and `why` have nothing to tell.
+The leader lists an invocation from its first want until 5 s after its last answer. It hears of no hits and keeps no history, so `logs` and `why` have nothing to tell. After a failover the list is empty for about a second, and ages start again.
 The simulator and `tools/chaos` have no gateway. `test/bazel` has one test of real nodes that are paused, killed and wiped under clients that never retry.
 Links are reported only in `output_symlinks`, which clients of version 2.0 do not read. An operation is `EXECUTING` even while it is queued.
