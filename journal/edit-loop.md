@@ -146,3 +146,15 @@ No observation is weaker: the tool asks for less, and the builder sees what it a
 **CMake** has no such hook. So `speculate` now takes a workspace generator, and `quarry init` sets it.
 Putting new digests into the sealed recipe cannot work, since that names a directory which merges the inputs with what the generator wrote. The guess is instead the sealer itself, with the present inputs and the last outputs.
 If the generator repeats them, the sealer and every edge are hits. By itself that hid all but 0.03 s of what follows Meson on Pixman, and left the edit at 2.9 s beyond ninja.
+
+Five edits each, with both changes. The last three projects were chosen before any was measured. A fourth, libflame, needs a newer CMake.
+
+| project | cores | edges | ninja | Quarry | the medians differ by |
+| --- | --- | --- | --- | --- | --- |
+| GEOS | 32 quiet | 384 | 0.47 to 0.56 s | 1.07 to 1.27 s | 0.59 s; it was 1.33 |
+| Pixman | 32 quiet | 37 | 0.11 to 0.15 s | 0.59 to 0.62 s | 0.49 s; 0.64 on busy cores, where it was 2.84 |
+| curl | 3 busy | 194 | 0.30 to 0.39 s | 0.56 to 0.61 s | 0.28 s |
+| GSL | 3 busy | 784 | 0.50 to 0.58 s | 0.86 to 0.94 s | 0.38 s |
+| libuv | 3 busy | 39 | 0.27 to 0.29 s | 0.48 to 0.53 s | 0.21 s |
+
+OpenBLAS and FLINT were not measured again. In one profile, `ar` and `ranlib` took 7.8 s of CPU for 7,300 objects in a step, and 7.3 s outside.

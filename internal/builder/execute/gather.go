@@ -13,8 +13,9 @@ import (
 const storingBeat, quickestGathered, slowestGathered = 50 * time.Millisecond, 10 * time.Millisecond, time.Second / 4
 
 // untilStoring returns how long the outputs of a run that has just ended should wait.
+// Ordinary steps never do, since a gain is known only for the edges of translations.
 func untilStoring(task *step.Task, ran time.Duration, now time.Time) time.Duration {
-	if !task.Unhurried || ran < quickestGathered || ran > slowestGathered {
+	if !task.Unhurried || ran < quickestGathered || ran > slowestGathered || !task.Command.HasWorkspace() {
 		return 0
 	}
 	return now.Truncate(storingBeat).Add(storingBeat).Sub(now)

@@ -16,8 +16,13 @@ func TestOnlyShortUnhurriedStepsWaitToStore(t *testing.T) {
 		{true, 30 * ms, 1 * ms, 49 * ms}, {true, 30 * ms, 149 * ms, 1 * ms},
 		{false, 30 * ms, 1 * ms, 0}, {true, 2 * ms, 1 * ms, 0}, {true, time.Second, 1 * ms, 0},
 	} {
-		if got := untilStoring(&step.Task{Unhurried: c.unhurried}, c.ran, time.Unix(1e9, int64(c.at))); got != c.want {
+		command, now := step.Command{Workspace: &step.Workspace{Dir: step.DefaultDir}}, time.Unix(1e9, int64(c.at))
+		task := &step.Task{Unhurried: c.unhurried, Command: command.Encode()}
+		if got := untilStoring(task, c.ran, now); got != c.want {
 			t.Errorf("%+v: got %s", c, got)
+		}
+		if task.Command = new(step.Command).Encode(); untilStoring(task, c.ran, now) != 0 {
+			t.Errorf("%+v: an ordinary step waits", c)
 		}
 	}
 }
