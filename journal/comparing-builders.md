@@ -41,3 +41,24 @@ So it finds a slow builder sooner, and backs its steps up under loads where the 
   `load straggler` restarts its builder to slow it, so it gains from this. A builder that turns slow while it runs does not.
 - Odds of one in 32 suit a small pool. Among 1,000 builders, the first four to be punctual after a cold build each got 24 steps of one edit, to start on one core. The odds are now one in the pool's size, and none gets more than four.
   Counting 8 ms of a core for each start made that two, but split steps that share headers, and was not kept.
+
+## The fleet's targets, taken again
+
+The workloads now probe the slow builder first, and fail if any step there is quick. All runs were on five cores of a machine whose load was 70 to 140, so they are noisy.
+
+| seeds 5; 6; 7 | seconds | aim |
+| --- | --- | --- |
+| `load straggler`, added p99 with ÷ without (1988164f) | 3.45 ÷ 1.41; 0.44 ÷ 0.80; 1.14 ÷ 0.79 | a ratio of 2 |
+| again (f9078bc7) | 7.55 ÷ 4.03; 2.42 ÷ 0.82; 0.41 ÷ 0.34 | |
+| `load batch`, added p99 | 0.20; 0.18; 0.18 | 1 |
+| the runbook's upgrade: the longest build, where the median takes 0.36 | 0.44; 1.17; 0.43 | 3 more |
+
+So the straggler's aim is not met in every run. Seed 5 fills those cores in its second half. In seed 6's miss, the two worst builds began in the first two seconds, and look like steps that waited for a backup.
+An attempt to run four of these clusters at once on 32 other cores met a host that was short of processors. The stragglers' runs and one of `batch` timed out, and the other two gave 5.25 and 1.19 s.
+
+`small-hard-day --seed 5` failed no build. With 200 builds on 32 cores the engineers' added p99 was 6.5 s, and 1.2 s after the first 30 s. The slow builder rested after 5 s. With 120 builds of 500 steps on five cores it was 2.0 s.
+
+**The waits after a zone's loss** were traced in that second run, by logging each lease that came over a second late. Those of 6 to 8 s came before the loss too. No slot was free, batch was down to its tenth, and over 1,500 steps stood in line for 240 slots.
+Nothing was changed for them.
+
+**Backups while builders starve.** A checker that counts every extra run saw four, in a run that starved one builder of three at some times and all at others. Each left that one builder, at least 10 s into its starving. None came while all were starved.

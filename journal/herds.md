@@ -43,3 +43,5 @@ With all that, and changes to clients, builders and cache nodes, the same Day ad
   An output that its user will open now counts as a generator does.
 - One link in ten staged for 0.15 to 0.65 s. Several of its archives can come last together, and a build's 512 hints could run out before its last links.
   A link is now announced once it lacks a quarter of its inputs, and a build has 2,048 hints. In the model at 100 MB/s, the links' p90 fell from 0.43 to 0.22 s. With half in place of a quarter it was 0.18 s, for one more hint each.
+
+**Not mended:** a cold build has no likes, so it is not paced. `load hog --steps 8000 --rate 3 --time-scale 0.1 --slots 256` still costs small builds 1.63, 2.46 and 1.36 s at the 99th percentile, on 32 cores.
