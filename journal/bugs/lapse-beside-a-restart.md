@@ -30,3 +30,8 @@ The build still waits 60 s for the silent node. If all nodes outside its failure
 
 Seed 41000522 of `TestStormsOfZones` had a rerun that differed, beside a dead zone and a restarted node. Beside one dead node, such a build ends as `nondeterministic` after 60 s. Here it waited three minutes and blamed the cache, as it does beyond the promise, because the rule counted silent nodes and not zones.
 After its first wait a build now looks again, and treats one silent zone beside unharmed nodes like one silent node: `TestARerunThatDiffersIsFlaggedBesideADeadZone`.
+
+## A false sign
+
+In seed 42600099 of `TestStormsOfAbsentCaches`, a node lost its note by a mere loss of power. Collection had deleted a pack without syncing its directory, so the pack came back, and the checkpoint no longer fitted. That also made the start read every pack.
+The directory is now synced before the pack is forgotten: `TestANoteOutlastsALossOfPowerAfterACollection`.

@@ -347,3 +347,16 @@ func TestPowerFailsAtEachPointOfAMigration(t *testing.T) {
 		}
 	}
 }
+
+func TestANoteOutlastsALossOfPowerAfterACollection(t *testing.T) {
+	memory := vfs.NewCrashableMem()
+	s := open(t, memory)
+	check(t, putIn(s, 1, noise(1, 1000)))
+	check(t, s.Collect(t.Context(), 5))
+	s.Remember([]byte("note"))
+	_, err := s.Checkpoint()
+	check(t, err)
+	if note := open(t, memory.CrashClone(vfs.CrashCloneCfg{})).Note(); string(note) != "note" {
+		t.Errorf("the note is %q, so the index was made anew", note)
+	}
+}

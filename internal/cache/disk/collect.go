@@ -249,6 +249,7 @@ func (s *Store) reclaim(id packID, young bool, living []content.Digest) error {
 	if err := errors.Join(s.remove(s.summaryPath(id)), s.remove(s.packPath(id))); err != nil {
 		return err
 	}
+	_ = s.syncDir(s.packDir()) // or else it may come back, and no later checkpoint fits
 	return s.withTurn(func() error {
 		delete(s.commits.packs, id)
 		return nil
