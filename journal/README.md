@@ -131,7 +131,7 @@ and a decision that a later one has overturned is marked **superseded**.
 | [Builders that are alive but stuck](stuck-builders.md) | A builder tests its disk and its sandbox, and a stall does not count towards a step's timeout. |
 | [How a step is run](running-steps.md) | Private memory, one FUSE server and guarding replace the watchers. Modes are part of the identity. |
 | [A builder's blobs lie in packs](packs.md) | Each 32 KiB is checked against memory as it is read, and fetched again if it differs. |
-| [Fresh pages](fresh-pages.md) | While memory is slow to come by, large inputs are dropped behind their reader. |
+| [Fresh pages](fresh-pages.md) | A new virtual machine's pages are dear. Dropping them behind a reader could hang a killed builder, and was taken out. |
 | [Sealing ahead](sealing-ahead.md) | While a long generator runs, its last text is sealed among the new inputs, and stored. |
 | [Habits](habits.md) | A generator waits only for the files that it read last time. |
 | [Views](views.md) | One FUSE server, whose answers the kernel caches for ever. A view changes by the difference of trees. |

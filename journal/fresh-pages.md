@@ -29,13 +29,11 @@ The first three are the floor of a fetch, which measured 1.0 s in all. At 6 ns a
 | Keep blobs packed | It saves 1.5 s of a fetch while pages are dear, and makes the cache four times as large. But every run unpacks again, for 0.3 s. Not built. |
 | Touch the packs' room at the start | It would move 5 s a builder to a time that may be idle, and write gigabytes that may never be needed. |
 | Always drop pages behind their reader | Where pages are cheap, a second step with the same inputs ran for 0.84 to 0.97 s in place of 0.33 to 0.38, and a first for 0.93 and 1.06 in place of 0.71 and 0.87. |
-| **Drop them only while writing packs is slow** | Chosen. The builder measures its thread's time for each long write. |
+| Drop them only while writing packs is slow | Built in 7c2abe36, and **taken out again**. The builder measured its thread's time for each long write. |
 
 **Its own gain is unmeasured,** since pages were cheap on the machine at hand. In the next Day, which also spread those steps over the builders, they ran 0.03 s beyond their time at the median, and 0.07 s at p90.
 
-A file keeps its pages after four passes, so a step that reads one again and again loses little. Programs always keep theirs.
-
-**A risk that I took.** The notice waits, unkillably, for a page that an unanswered read holds. The pages are 8 MiB behind the last read, so that takes a second reader. If the builder were killed in that instant, it could stay until its connection is aborted.
+**Why it went.** The notice waits, unkillably, for a page that an unanswered read holds. That takes a second reader, and was never seen. But a builder that was killed in that instant could stay until its connection is aborted, and no measured gain paid for that.
 
 ## Fetches at once
 

@@ -13,7 +13,6 @@ import (
 	"os"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/memo"
@@ -68,9 +67,6 @@ type Cache struct {
 	weight   int64                // of packs
 	retired  []*pack              // which are still held
 	places   *memo.Table[[]*pack] // by directory: where all of the files below it were
-
-	writeCost float64 // see pages.go
-	dearUntil time.Time
 }
 
 // New creates dir, and an empty Cache in it.

@@ -73,7 +73,7 @@ func (h *Hold) add(refs []content.Ref, fill func(io.Writer, []entry) error) erro
 func (h *Hold) stream(ref content.Ref, fill func(io.Writer) error) error {
 	return h.add([]content.Ref{ref}, func(w io.Writer, entries []entry) error {
 		var summer Summer
-		err := fill(io.MultiWriter(&summer, timedWriter{w, h.cache}))
+		err := fill(io.MultiWriter(&summer, w))
 		if entries[0].sums = summer.Sums(); err == nil && summer.size != ref.Size {
 			return errSize
 		}

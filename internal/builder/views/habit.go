@@ -34,7 +34,7 @@ func (v *View) Habit() Habit {
 	var read []identity
 	v.server.mu.Lock()
 	for id, in := range v.server.files {
-		if in.served > 0 {
+		if in.wasRead {
 			read = append(read, id)
 		}
 	}

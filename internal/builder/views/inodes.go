@@ -27,7 +27,7 @@ type inode struct {
 	id       uint64
 	owner    Owner
 	lookups  uint64
-	served   int64 // bytes
+	wasRead  bool
 
 	// Directories only.
 	tree     *trees.Tree

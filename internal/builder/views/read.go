@@ -27,13 +27,12 @@ func (f fileSystem) Read(_ <-chan struct{}, request *fuse.ReadIn, buffer []byte)
 		f.mu.Unlock()
 		return nil, fuse.EIO
 	}
-	offset := int64(min(request.Offset, uint64(in.node.Size)))
-	length, before := min(int64(request.Size), in.node.Size-offset), in.served
-	buffer, in.served = buffer[:length], before+length
+	in.wasRead = true
 	f.mu.Unlock()
+	offset := int64(min(request.Offset, uint64(in.node.Size)))
+	buffer = buffer[:min(int64(request.Size), in.node.Size-offset)]
 	// Those of inputs are nearly always in the cache. Finding who asks costs a search of each view.
 	if !in.isRoot && f.cache.Peek(in.node.Ref, buffer, offset) {
-		f.follow(in, offset, offset+length, before)
 		return fuse.ReadResultData(buffer), fuse.OK
 	}
 	for _, v := range views {

@@ -40,8 +40,6 @@ type Server struct {
 
 	mostListedInFull int64 // entries of a view: see listing.go
 	longestWait      time.Duration
-	wake             wake
-	pagesAreDear     func() bool
 
 	mu        sync.Mutex
 	inodes    map[uint64]*inode // all that the kernel knows
@@ -62,7 +60,7 @@ func Serve(device *os.File, cache *blobs.Cache, step, system Owner) (*Server, er
 	s := &Server{
 		cache: cache, device: device, step: step, system: system, mostListedInFull: mostCounted, longestWait: longestWait,
 		inodes: map[uint64]*inode{}, files: map[identity]*inode{}, lastID: fuse.FUSE_ROOT_ID,
-		tops: map[string]*top{}, fetchings: map[*inode]int{}, pagesAreDear: cache.PagesAreDear,
+		tops: map[string]*top{}, fetchings: map[*inode]int{},
 	}
 	s.inodes[fuse.FUSE_ROOT_ID] = newMountRoot(system)
 	files := fileSystem{fuse.NewDefaultRawFileSystem(), s}
