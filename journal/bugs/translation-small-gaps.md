@@ -49,6 +49,13 @@ A generator that lowers the hard limit on processes and then the soft one furthe
 - Hard links are found by giving each name a time of access, and those marks were handed on as chosen ones. The chosen times are now read first.
 - `ulimit -n 1000; ulimit -S -n 999` gave edges 1000. For processes, that state is a builder's own, and is still not handed on.
 
+## Files that ninja removes
+
+Found later, in the same way. If the generator or an earlier edge had left a file where a plain edge has its depfile or response file, that old file showed again afterwards. Now it calls up the wrapper, which notes the removal.
+And a depfile behind a link was discarded where the link had first led, so it stayed if an edge moved the link. Such an edge is no longer plain. `TestTranslationLeavesNinjasFiles` has these cases.
+
+Still open: if an edge removes the generator's link to a directory, a later edge with an output below that name fails, since its directory is made where the link led.
+
 ## Tests
 
 `TestTranslationTellsEqualHeadersApart`, `TestTranslationHandsOnTimesOfAccess` and `TestTranslationHandsOnHighLimits`.

@@ -90,6 +90,19 @@ func TestTranslationLeavesNinjasFiles(t *testing.T) {
 		"variables":                {env: names{"OWN": "given"}, configure: "export LATE=set", edges: chain("echo $$OWN $$LATE >seen")},
 		"umask":                    {configure: "umask 027", edges: "build a: sh\n  c = touch a\nbuild b: sh a\n  c = stat -c %a a >b"},
 		"depfile":                  {files: header, edges: compile + "-MD -MF a.d\n  deps = gcc\n  depfile = a.d"},
+		"older depfile and response file": {
+			files: header, configure: "cd p/build; mkdir o; echo old | tee o/a.d a.rsp; cd ../..",
+			edges: compile + "-MD -MF o/a.d\n  deps = gcc\n  depfile = o/a.d\n" +
+				"build l.a: sh a.o\n  c = ar crD l.a @a.rsp\n  rspfile = a.rsp\n  rspfile_content = a.o",
+		},
+		"empty depfile": {
+			files: header, configure: "touch p/build/a.d", edges: compile + "\n  deps = gcc\n  depfile = a.d",
+		},
+		"depfile behind a link that moves": {
+			files: header, configure: "cd p/build; mkdir x y; ln -s x o; echo kept >x/a.d; cd ../..",
+			edges: chain("ln -sfn y o") + "build a.o: sh ../a.c | sx\n  c = cc -c ../a.c -o a.o -MD -MF o/a.d\n" +
+				"  deps = gcc\n  depfile = o/a.d",
+		},
 		"sibling's older layer": {edges: "build info: sh\n  c = echo draft >info\nbuild finish: stamp info\n  c = echo final >info\n" +
 			"build a: stamp info\n  c = :\nbuild b: stamp info\n  c = :\nbuild c: stamp info\n  c = :\nbuild tool: stamp a b c\n  c = :\n" +
 			"build packed: sh finish tool\n  c = cp info packed"},

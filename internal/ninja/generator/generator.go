@@ -221,8 +221,9 @@ func (x *Translation) fill(u *unit, s *translate.Step, run *offline.Run) {
 	}
 	delete(dirs, x.Dir)
 	s.Directories = slices.Sorted(maps.Keys(dirs))
-	// An output that exists may keep its mode.
-	if u.job != nil && !u.job.Copies && x.umask == sandbox.Umask && !slices.ContainsFunc(files, x.exists) {
+	// An output that exists may keep its mode, and a link may lead elsewhere by the edge's turn.
+	if u.job != nil && !u.job.Copies && x.umask == sandbox.Umask && !slices.ContainsFunc(files, x.exists) &&
+		!x.passesLink(run.Depfile) && !x.passesLink(s.Rspfile) {
 		run.Plain, run.Outputs, run.Limits = true, files, offline.PlainLimits(run.Limits)
 		run.ComparesTimes = slices.ContainsFunc(u.job.Calls, func(call command.Call) bool {
 			return call.Compiler != nil && !call.Compiler.Clang && len(call.Compiler.Sources) > 0 // Clang goes by inodes
@@ -235,12 +236,22 @@ func (x *Translation) fill(u *unit, s *translate.Step, run *offline.Run) {
 		if run.Depfile != "" && step.Within(x.locate(run.Depfile), step.DefaultDir) {
 			s.Discard = []string{x.locate(run.Depfile)}
 		}
+		if run.Fleeting = s.Discard; s.Rspfile != "" && step.Within(x.locate(s.Rspfile), step.DefaultDir) {
+			run.Fleeting = append([]string{x.locate(s.Rspfile)}, s.Discard...)
+		}
 		// The builder makes even those that exist, which is quicker than the overlay's copying them.
 		s.NewDirectories, s.Directories = s.Directories, nil
 		if call := u.job.Calls[0]; len(u.job.Calls) == 1 && call.Tool == command.Driver && call.Output+s.Rspfile == "" {
 			s.Words = command.Parse(s.Text)[0].Words // the job has dropped any launcher
 		}
 	}
+}
+
+func (x *Translation) passesLink(name string) bool {
+	if path.IsAbs(name) {
+		return x.locate(name) != path.Clean(name)
+	}
+	return name != "" && x.locate(name) != path.Join(x.Dir, name)
 }
 
 // filesOf returns the absolute paths of an edge's outputs, and of a depfile that stays.

@@ -81,6 +81,8 @@ type Run struct {
 	Outputs []string `json:",omitempty"` // as in its Edge
 	Umask   int      // the generator's
 	Depfile string   `json:",omitempty"` // only if ninja would not keep it
+	// Fleeting has the absolute paths of a plain edge's depfile and response file, if ninja removes them.
+	Fleeting []string `json:",omitempty"`
 	// Timeless leaves the times as a plain edge has them.
 	Timeless bool `json:",omitempty"`
 	// Compiles says that the command gives a compiler a source.

@@ -23,7 +23,8 @@ func (r Run) Wrapper() step.Wrapper {
 		paths = append(paths, PartsDir+"/"+DatesDir)
 	}
 	r.Name = "" // which only a step that writes notes needs
-	return step.Wrapper{Run: callWith(edgeVerb, r), IfPresent: append(paths, r.Outputs...), IfTwins: r.ComparesTimes}
+	paths = slices.Concat(paths, r.Outputs, r.Fleeting)
+	return step.Wrapper{Run: callWith(edgeVerb, r), IfPresent: paths, IfTwins: r.ComparesTimes}
 }
 
 // retime gives all built files their times, for a compile that has read two equal ones.
@@ -48,17 +49,19 @@ func (r Run) retime() error {
 	return dated.replay(&times)
 }
 
-// executePlain looks only at the outputs, since a plain edge can remove nothing else.
+// executePlain looks only at the outputs and the fleeting files, since a plain edge can remove nothing else.
 func (r Run) executePlain(command []string) error {
 	for _, output := range r.Outputs {
 		if err := os.MkdirAll(filepath.Dir(output), 0o777); err != nil {
 			return err
 		}
 	}
-	existed := slices.DeleteFunc(slices.Clone(r.Outputs), func(path string) bool { return lookAt(path) == nil })
+	isAbsent := func(path string) bool { return lookAt(path) == nil }
+	existed := slices.DeleteFunc(slices.Concat(r.Outputs, r.Fleeting), isAbsent)
 	err := r.execute(command)
 	for _, path := range existed {
-		if err == nil && lookAt(path) == nil {
+		// The builder has yet to discard the depfile. Ninja leaves an empty one.
+		if left := lookAt(path); err == nil && (left == nil || left.Size() > 0 && slices.Contains(r.Fleeting, path)) {
 			err = writePart(removalsDir, path, []byte(path))
 		}
 	}
