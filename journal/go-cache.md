@@ -27,3 +27,10 @@ Go 1.26 tested a package that imports `net/http`, on three busy cores that also 
 | The gateway is paused | 10.3, with a warning |
 
 A test program that was linked from fetched archives had the same bytes as the writer's.
+
+## A damaged local copy
+
+The local cache checked only a file's size, as Go's own does. That was too little here: after a constant in a writer's copy of one package was overwritten, the writer compiled a second package against it and shared that. A fresh machine then built a wrong program.
+Each local hit is now hashed, and a damaged one is a miss. The test is `TestGoUsesNoDamagedLocalCopy`.
+
+Two gaps are Go's own. A test's result does not depend on files outside its module. And `go clean -testcache` did not void shared results on a machine that had no `GOCACHE` directory yet. `-count=1` avoids both.

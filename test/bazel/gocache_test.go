@@ -74,6 +74,18 @@ func TestGoSharesOnlyWhatATrustedCredentialBuilt(t *testing.T) {
 	expect("a revoked writer's", laptop, "its word", true)
 }
 
+func TestGoUsesNoDamagedLocalCopy(t *testing.T) {
+	t.Parallel()
+	c := up(t, "--builders", "0", "--schedulers", "1", "--caches", "1")
+	for _, machine := range []*harness.Workspace{c.Workspace(t), c.Workspace(t)} { // the second only fetches
+		goBuild(t, machine, "right word")
+		machine.Shell("grep -rlZ 'right word' '" + machine.Home() + "/quarry' | xargs -0 sed -i 's/right w/wrong w/'")
+		if _, said := goBuild(t, machine, "right word"); strings.Contains(said, "quarry:") {
+			t.Fatal(said)
+		}
+	}
+}
+
 func TestGosResultsAreANamespaceOfTheirOwn(t *testing.T) {
 	t.Parallel()
 	c := up(t, "--builders", "0", "--schedulers", "1", "--caches", "1")

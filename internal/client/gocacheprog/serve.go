@@ -119,7 +119,7 @@ func (s *session) answer(ctx context.Context, r request) (response, error) {
 			return response{}, err
 		}
 	}
-	path, entry, err := s.local.GetFile(action)
+	path, entry, err := s.intact(action)
 	if err == nil {
 		s.share(ctx, r.ActionID, path, entry) // a hit too, since the gateway may have forgotten it
 		return response{OutputID: entry.OutputID[:], Size: entry.Size, Time: entry.Time, DiskPath: path}, nil
@@ -132,6 +132,18 @@ func (s *session) answer(ctx context.Context, r request) (response, error) {
 	}
 	answer.Miss = answer.DiskPath == ""
 	return answer, nil
+}
+
+// intact returns a local result whose bytes have their hash. Go checks only the size, and what it built from a damaged
+// file would be shared with everyone.
+func (s *session) intact(action cache.ActionID) (path string, _ cache.Entry, _ error) {
+	_, entry, err := s.local.GetBytes(action)
+	if err != nil {
+		return "", entry, err
+	}
+	path = s.local.OutputFile(entry.OutputID)
+	_, err = os.Stat(path) // GetBytes takes a missing file for an empty one
+	return path, entry, err
 }
 
 func (s *session) share(ctx context.Context, action []byte, path string, entry cache.Entry) {
@@ -158,7 +170,7 @@ func (s *session) fetch(ctx context.Context, action []byte) (response, error) {
 	}
 	output := wire.ToRef(result.GetOutput())
 	key := cache.Subkey(cache.ActionID(output.Digest), "fetched")
-	path, _, err := s.local.GetFile(key)
+	path, _, err := s.intact(key)
 	if err != nil {
 		var body bytes.Buffer
 		if err := s.shared.Copy(ctx, output, &body); err != nil {
