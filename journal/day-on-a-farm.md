@@ -30,10 +30,39 @@ And `load` printed nothing in the minute after the last build, so the figures co
 
 ## The second run, at c7bb90fa
 
-This had the same seed, and `--page-in`, which reads each checkout into memory before its build, as a new one is. Those builds added **1.31 s and 2.74 s**, and every gate passed: 1,250,230 executions for as many steps. Again 20 builders had another image.
+This had the same seed, and `--page-in`, which reads each checkout into memory before its build, as a new one is. Those builds added **1.31 s and 2.74 s**, and every gate passed: 1,250,230 executions for as many steps. Again 20 builders had another image: their machine's tmpfs lists in another order.
+Over a tenth of the added waits were negative, which showed a fault in the oracle: it missed that a later build can start a shared step first. Mended, the figures are **1.44 s and 2.82 s**. Every Day and small Day before f63e5642 was flattered in that way.
 The changes went in together, so the farm does not say what each gave. [A model](herds.md) does for the largest.
 
 No one phase was left to blame. Acceptance, evaluation, recording and the client's exit rose together, by 0.1 to 0.4 s each, which points at the leader's one loop. Storing a program took up to 0.4 s.
 The three worst builds had a step paced for 10 to 14 s, though a generator waited for it.
 
 At 4 builds a second the p99 is thus over 2 s, so this farm has no capacity by the target's measure. With a core for each builder, does 10 a second stay under it, and what is full then? That run and Hard Day share one larger farm.
+
+## Hard Day, at b0cbfb85
+
+This farm had a core for each builder, cache nodes of 8 cores, and 16 clients. It stood idle for about twelve minutes by our own delays, so **the capacity was not run**.
+
+    load hard-day --hold --seed 13 --compressible --linked --checkouts 80
+
+Durations were × 0.39. A fifth of the builders were replaced at 60 s, and the leader's zone was lost with its disks at 149 s. Of 2,400 builds, **none failed, hung or was wrong**; 400 were superseded as planned. The slow builder was the only one that was rested.
+
+But engineers' builds added **20 s at the median, and 128 s at p99**. About 17,800 steps a second were offered, and about 11,000 carried. The leader's machine was 80 to 95% busy for most of the run, also before the zone's loss, and the followers' mostly 20 to 50%.
+So the leader is probably what is full, at about 9 of Day's builds a second on such machines. The builders' meters were not fetched. Wants by the page, and a second dispatcher, are unbuilt.
+
+## The last run, at 64c42eda
+
+It had a new seed, 17, and the first farm. The 924 small builds added **1.45 s and 4.72 s**, and every gate passed.
+
+| lost by the listed builds, p50; p90, s | second run | last run |
+| --- | --- | --- |
+| before configure, the client included | 0.32; 0.44 | 0.32; 0.61 |
+| configure, beyond its time | 0.16; 0.27 | 0.09; 0.17 |
+| before a link | 0.04; 0.36 | 0.07; 0.46 |
+| packaging, beyond its time | 0.03; 0.07 | 0.04; 0.99 |
+| the client's exit | 0.05; 0.25 | 0.04; 0.12 |
+
+[Sealing ahead](sealing-ahead.md) shows in the second row. [Rarer collections](leaders-memory.md) may show in the last, but acceptance hardly moved: its p99 went from 0.26 to 0.21 s.
+
+The tail got worse, mostly in packaging. Between the runs we took out [dropping pages](fresh-pages.md), which could hang a killed builder and had no measured gain. Seeds and machines differ too, but that probably cost most of the 1.9 s.
+The next thing to try is `POSIX_FADV_DONTNEED` from the supervisor, which should pass over a locked page and not wait for it.

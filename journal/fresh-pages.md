@@ -33,7 +33,7 @@ The first three are the floor of a fetch, which measured 1.0 s in all. At 6 ns a
 
 **Its own gain is unmeasured,** since pages were cheap on the machine at hand. In the next Day, which also spread those steps over the builders, they ran 0.03 s beyond their time at the median, and 0.07 s at p90.
 
-**Why it went.** The notice waits, unkillably, for a page that an unanswered read holds. That takes a second reader, and was never seen. But a builder that was killed in that instant could stay until its connection is aborted, and no measured gain paid for that.
+**Why it went.** The notice waits, unkillably, for a page that an unanswered read holds. That takes a second reader, and was never seen. But a builder that was killed in that instant could stay until its connection is aborted, and no measured gain paid for that. [The next Day](day-on-a-farm.md#the-last-run-at-64c42eda) suggests that there was one.
 
 ## Fetches at once
 
