@@ -9,11 +9,11 @@ Its heap could grow by only 384 MiB between collections, a bound that is there f
 | More garbage while the collector is busy | It is as busy in the cold storm. |
 | **2 MiB of garbage for each connected builder, up to a quarter of `memory_bytes`** | Built, and since raised: see *Stalls*. |
 | Generated codecs for the messages | Not tried. By the profile they would save under 5%. |
-| **Huge pages, once the heap is to pass 320 MiB** | Built. |
+| Huge pages, once the heap is to pass 320 MiB | Built in e778f6ba, and taken out again. |
 
 **Huge pages.** In this virtual machine, a dependent load from 1 GiB takes 287 and 302 ns on small pages, and 153 and 165 on huge ones. Touching it first takes 0.6 s against 0.3.
 Where the kernel gives them only on advice, Go gives none, and each growth of its heap maps the range anew, which drops earlier advice.
-So the scheduler allocates one block of half its limit, advises it, and frees it untouched. Collapsing the heap after each collection was rejected untried, since it copies all of it.
+So the scheduler allocated one block of half its limit, advised it, and freed it. Collapsing the heap after each collection was rejected untried, since it copies all of it.
 
 **Gain.** All is from five cores of a busy machine.
 
@@ -25,7 +25,7 @@ So the scheduler allocates one block of half its limit, advises it, and frees it
 
 A whole run of `schedload` is too short to gain: what the collector saves goes into first touches. Its leader took 115 µs a step before, 122 and 109 with the first change, and 106, 120 and 98 with both.
 
-**Cost.** A fault on a huge page may wait for the kernel to compact memory.
+**Why huge pages went.** In one of three runs of `listed`, a scheduler's peak went from 478 to 6,406 MiB within three small builds. That is the block's size. We had assumed that Go leaves it untouched, but Go clears all of a block if any of its pages has been used before.
 
 ## Stalls
 

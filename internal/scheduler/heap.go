@@ -88,9 +88,6 @@ func setGrowth(percent int) {
 		growth = max(growth, int(min(farmSize.Load()*garbagePerBuilder, memoryLimit()/2)))
 		startCollectingAhead()
 	}
-	if bytes+growth > busyHeapBytes {
-		growOnHugePages()
-	}
 	wanted := 100 * growth / bytes
 	if wanted != percent { // setting it stops the world
 		debug.SetGCPercent(wanted)
