@@ -82,6 +82,7 @@ func (b *build) takeTurn(ctx context.Context, t *task) (err error) {
 			}
 			f.Trial = verdict.Equal // until it is compared
 		case verdict.Run:
+			edits := b.editsBefore(t, a)
 			if ended, err := b.runHere(ctx, t, a); ended || err != nil {
 				return err
 			}
@@ -90,6 +91,11 @@ func (b *build) takeTurn(ctx context.Context, t *task) (err error) {
 				t.doubt = b.doubtOf(t)
 			} else {
 				t.doubt = b.doubtOfLooks(t, t.record, false)
+			}
+			for _, edit := range edits {
+				if edit == b.lookAt(edit.File, disk.Bytes) { // as after touch
+					t.doubt.raise(doubt{level: verdict.Changed, cause: b.files.Path(edit.File) + " still has an edit"})
+				}
 			}
 			f.Doubt = t.doubt.level
 		default:
@@ -105,6 +111,19 @@ func (b *build) takeTurn(ctx context.Context, t *task) (err error) {
 			}
 		}
 	}
+}
+
+// editsBefore returns the edited outputs of a task whose attempt cannot be swapped in, and made other bytes.
+func (b *build) editsBefore(t *task, a *attempt) (edits []state.Look) {
+	if !a.isWhole() || a.obstacle == "" || t.doubt.level != verdict.Changed {
+		return nil
+	}
+	for _, w := range b.differences(t, a) {
+		if b.isEditedOutput(t, w.File) {
+			edits = append(edits, b.lookAt(w.File, disk.Bytes))
+		}
+	}
+	return edits
 }
 
 func (b *build) lineOf(t *task) string {

@@ -45,6 +45,7 @@ With those three mended, and a fourth kill beside a precompiled header, 3 of the
 | A first build was killed after a script had appended to an undeclared file. The next one listed the edge, but named its stamp and not that file. Seed 440779. | An undeclared file is named first. |
 
 Then all of 442001 to 444000 passed, at the first try. A seed takes 6 s of processor time, so a run takes 20 minutes with eight at once.
+Of 440001 to 442000, one then failed, 441758. A user overwrote a stamp, and its due script only touched that. The edge could not be tried, so it was listed as unverified, for another file. An edit that a run leaves in place is now a grave doubt, and rule 6 refuses; the case is `rules/edited_stamp_of_an_edge_that_cannot_be_tried`.
 Where a kill falls depends on the timing, so a seed that has passed once may not have met its worst point.
 
 **Tests.** `rules/varying_output_edited_after_ninja`, `rules/killed_first_build_names_the_undeclared_file`, `rules/due_edge_would_keep_an_edit`, `rules/copy_that_spares_an_unknown_output`, `rules/killed_before_a_copy_that_spares_its_output`, `cmake/glob_and_stamp`, `rules/two_unrecorded_writers`, `rules/edited_object_*`, `rules/link_would_spare_an_edit` and `rules/copy_that_spares_an_unknown_link`.
