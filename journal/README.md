@@ -77,7 +77,7 @@ and a decision that a later one has overturned is marked **superseded**.
 | [Joining, revoking and renewing](credentials.md) | Schedulers sign credentials, a token is itself a credential, and revocation goes by a count for each name. |
 | [One wait for the disk in a commit](one-wait-a-commit.md) | The watermark holds a copy of the batch, so both syncs overlap. |
 | [Gathering a busy leader's facts](gathering-facts.md) | Half as many commits under load, and no sleep in a sync. |
-| [What memory costs a busy leader](leaders-memory.md) | Garbage in step with the farm, huge pages, and timings that outlast load. |
+| [What memory costs a busy leader](leaders-memory.md) | Garbage in step with the farm, and timings that outlast load. |
 | [Upgrades without a stop](upgrades.md) | The ledger holds a cluster protocol, which gates each new fact. |
 | [Years of trace](years-of-trace.md) | Only the filters that fit the cache are used. Bounding the trace is not worth its risk. |
 | [One token for a scaling group](group-tokens.md) | A credential names its group, so the ledger records nothing for a machine. |

@@ -91,6 +91,7 @@ Those that are still open are the [known issues](../../docs/known-issues.md). De
 | [A file that the generator writes only once stays](cached-configuration.md) | It is listed as unverified. |
 | [Old bytecode is used](old-bytecode.md) | It is listed as unverified. |
 | [A swapped dyndep file makes a script run](swapped-dyndep-file.md) | A swap that could change a dyndep file fails by name. |
+| [After a swap, ninja misses a backdated source](backdated-after-a-swap.md) | The log has the swap's time. |
 | [A kill just after a swap made the next build fail needlessly](killed-after-a-swap.md) | By the old record, the new file looked edited. |
 | [A swapped depfile left its edge due](swapped-depfile.md) | It named a header that was newer than the object. |
 | [What 2,000 more seeds found](two-thousand-seeds.md) | An edited archive was lost, and `cp -n` stayed stale. |
