@@ -5,7 +5,7 @@ import "github.com/quarrylabs/quarry/internal/content"
 // Behaviour is the version of what a builder shows a step, observes of it, and takes for a sound run.
 // Raise it with any change to those: no result of an earlier version is then a hit. The golden test in
 // builder/execute holds it to what a step sees. It was 0 before there was a stamp.
-const Behaviour = 5
+const Behaviour = 6
 
 // An image's digest ends with a stamp: this mark, and then the version in one byte.
 // From version 3 on, the bytes before the mark stand for the builder's limits.

@@ -8,14 +8,14 @@ import (
 )
 
 // Release is the number at the top of the changelog.
-const Release = "0.8.0"
+const Release = "0.9.0"
 
 // Protocol numbers the messages between nodes and clients. Each release raises it by one, and only adds to them.
 // docs/contributing.md has the rules.
-const Protocol = 8
+const Protocol = 9
 
 // Oldest is the earliest protocol that this program works with. Those before 8 worked only with themselves.
-const Oldest = max(Protocol-1, 8)
+const Oldest = Protocol - 1
 
 // Suits reports whether this program works with another: one of this release, the last or the next.
 func Suits(other Version) bool { return Oldest <= other.Protocol && other.Protocol <= Protocol+1 }
