@@ -7,6 +7,10 @@ import "github.com/quarrylabs/quarry/internal/content"
 // builder/execute holds it to what a step sees. It was 0 before there was a stamp.
 const Behaviour = 6
 
+// BehaviourAt has the behaviour that came with each protocol. A cluster that takes the protocol gets that as its Floor,
+// so this is a rule of the ledger, and a row never changes.
+var BehaviourAt = map[int]int{9: 6}
+
 // An image's digest ends with a stamp: this mark, and then the version in one byte.
 // From version 3 on, the bytes before the mark stand for the builder's limits.
 const (

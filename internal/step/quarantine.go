@@ -82,6 +82,32 @@ type Quarantine struct {
 	// Lapses are many, so Holds finds them in a map, and walks only the admins' rules.
 	ruled  *Quarantine // the latest, from this one back, whose newest is an admin's
 	lapses *sync.Map   // from an ID to the place of its first lapse; later Quarantines add to it
+	floor  Floor       // the latest
+}
+
+// A Floor covers all that builders of an earlier behaviour had recorded before a place in the ledger.
+// An entry does not say which behaviour made it, but its identity depends on that, so whoever looks it up knows.
+type Floor struct {
+	Behaviour int
+	Index     uint64
+}
+
+// Outdates reports whether builders with an image are below the floor.
+func (f Floor) Outdates(image content.Digest) bool { return BehaviourOf(image) < f.Behaviour }
+
+// WithFloor returns q and a later floor, which is no lower than its own.
+func (q *Quarantine) WithFloor(floor Floor) *Quarantine {
+	later := q.WithLapse(floor.Index, nil)
+	later.floor = floor
+	return later
+}
+
+// Floor returns the latest one, or zero.
+func (q *Quarantine) Floor() Floor {
+	if q == nil {
+		return Floor{}
+	}
+	return q.floor
 }
 
 // With returns q and a later rule.
@@ -98,7 +124,7 @@ func (q *Quarantine) WithLapse(index uint64, entries []ID) *Quarantine {
 	if q == nil {
 		later.lapses = new(sync.Map)
 	} else {
-		later.ruled, later.lapses = q.ruled, q.lapses
+		later.ruled, later.lapses, later.floor = q.ruled, q.lapses, q.floor
 	}
 	for _, id := range entries {
 		later.lapses.LoadOrStore(id, index)
@@ -114,7 +140,13 @@ func (q *Quarantine) Before(index uint64) *Quarantine {
 	return q
 }
 
-// Holds reports whether an entry, which may be nil, is in quarantine.
+// Bars reports whether an entry, which may be nil, is no hit for builders of a behaviour.
+func (q *Quarantine) Bars(entry *Entry, behaviour int) bool {
+	floor := q.Floor()
+	return entry != nil && behaviour < floor.Behaviour && entry.Index < floor.Index || q.Holds(entry)
+}
+
+// Holds reports whether an entry, which may be nil, is covered by a rule or has lapsed. For a hit, ask Bars.
 func (q *Quarantine) Holds(entry *Entry) bool {
 	if q == nil || entry == nil {
 		return false

@@ -32,6 +32,7 @@ import (
 var nextRelease = []struct{ file, after, insert string }{
 	{"internal/version/version.go", "const Protocol = ", "1 + "},
 	{"internal/step/behaviour.go", "const Behaviour = ", "1 + "},
+	{"internal/step/behaviour.go", "BehaviourAt = map[int]int{", fmt.Sprint(version.Protocol+1, ": Behaviour, ")},
 	{"internal/client/submit.go", "&wire.BuildRequest{", `Novel: s.options.Key == "novel", `},
 	{"internal/ledger/state/rules.go", "switch kind := fact.GetKind().(type) {", `
 		case *wire.Fact_Novel:
