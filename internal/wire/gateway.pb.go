@@ -152,8 +152,9 @@ func (x *ClusterOutlook) GetTerm() uint64 {
 
 type FindActionsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Ids           []byte                 `protobuf:"bytes,1,opt,name=ids,proto3" json:"ids,omitempty"`    // packed, and of the first generation
-	Term          uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"` // of the outlook that the caller goes by: an earlier leader may lack a quarantine
+	Ids           []byte                 `protobuf:"bytes,1,opt,name=ids,proto3" json:"ids,omitempty"`               // packed, and of the first generation
+	Term          uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`            // of the outlook that the caller goes by: an earlier leader may lack a quarantine
+	Behaviours    []byte                 `protobuf:"bytes,3,opt,name=behaviours,proto3" json:"behaviours,omitempty"` // of each id's image. Without them, no entry from before the floor is found
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -200,6 +201,13 @@ func (x *FindActionsRequest) GetTerm() uint64 {
 		return x.Term
 	}
 	return 0
+}
+
+func (x *FindActionsRequest) GetBehaviours() []byte {
+	if x != nil {
+		return x.Behaviours
+	}
+	return nil
 }
 
 type FoundActions struct {
@@ -619,10 +627,13 @@ const file_gateway_proto_rawDesc = "" +
 	"\x04term\x18\x06 \x01(\x04R\x04term\x1a>\n" +
 	"\x10RevocationsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\":\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"Z\n" +
 	"\x12FindActionsRequest\x12\x10\n" +
 	"\x03ids\x18\x01 \x01(\fR\x03ids\x12\x12\n" +
-	"\x04term\x18\x02 \x01(\x04R\x04term\"<\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1e\n" +
+	"\n" +
+	"behaviours\x18\x03 \x01(\fR\n" +
+	"behaviours\"<\n" +
 	"\fFoundActions\x12,\n" +
 	"\x05found\x18\x01 \x03(\v2\x16.quarry.v1.FoundActionR\x05found\"N\n" +
 	"\vFoundAction\x12+\n" +

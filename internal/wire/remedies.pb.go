@@ -39,8 +39,10 @@ type QuarantineRule struct {
 	Index uint64 `protobuf:"varint,9,opt,name=index,proto3" json:"index,omitempty"`
 	// When the ledger's stopwatch would have started had it never stood still, by the clock that the bounds go by.
 	// A rule from before version 6 of the store has none.
-	Epoch         *int64 `protobuf:"varint,10,opt,name=epoch,proto3,oneof" json:"epoch,omitempty"`
-	Break         uint64 `protobuf:"varint,11,opt,name=break,proto3" json:"break,omitempty"` // as in the reading that gave the epoch
+	Epoch *int64 `protobuf:"varint,10,opt,name=epoch,proto3,oneof" json:"epoch,omitempty"`
+	Break uint64 `protobuf:"varint,11,opt,name=break,proto3" json:"break,omitempty"` // as in the reading that gave the epoch
+	// Only in the ledger's row of a floor, which covers all earlier entries of builders below this behaviour.
+	Floor         uint32 `protobuf:"varint,12,opt,name=floor,proto3" json:"floor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -148,6 +150,13 @@ func (x *QuarantineRule) GetEpoch() int64 {
 func (x *QuarantineRule) GetBreak() uint64 {
 	if x != nil {
 		return x.Break
+	}
+	return 0
+}
+
+func (x *QuarantineRule) GetFloor() uint32 {
+	if x != nil {
+		return x.Floor
 	}
 	return 0
 }
@@ -498,7 +507,7 @@ var File_remedies_proto protoreflect.FileDescriptor
 
 const file_remedies_proto_rawDesc = "" +
 	"\n" +
-	"\x0eremedies.proto\x12\tquarry.v1\"\xaf\x02\n" +
+	"\x0eremedies.proto\x12\tquarry.v1\x1a\vsince.proto\"\xcb\x02\n" +
 	"\x0eQuarantineRule\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05steps\x18\x02 \x03(\fR\x05steps\x12\x18\n" +
@@ -511,7 +520,8 @@ const file_remedies_proto_rawDesc = "" +
 	"\x05index\x18\t \x01(\x04R\x05index\x12\x19\n" +
 	"\x05epoch\x18\n" +
 	" \x01(\x03H\x02R\x05epoch\x88\x01\x01\x12\x14\n" +
-	"\x05break\x18\v \x01(\x04R\x05breakB\b\n" +
+	"\x05break\x18\v \x01(\x04R\x05break\x12\x1a\n" +
+	"\x05floor\x18\f \x01(\rB\x04\x80\xb5\x18\tR\x05floorB\b\n" +
 	"\x06_sinceB\b\n" +
 	"\x06_untilB\b\n" +
 	"\x06_epoch\"\x12\n" +
@@ -586,6 +596,7 @@ func file_remedies_proto_init() {
 	if File_remedies_proto != nil {
 		return
 	}
+	file_since_proto_init()
 	file_remedies_proto_msgTypes[0].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
