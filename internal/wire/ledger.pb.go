@@ -145,6 +145,7 @@ type OverruleRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Force         bool                   `protobuf:"varint,1,opt,name=force,proto3" json:"force,omitempty"`
 	Relist        bool                   `protobuf:"varint,2,opt,name=relist,proto3" json:"relist,omitempty"` // it is first to take the cache nodes' list of members, if its own is outdated
+	Keep          *LogPosition           `protobuf:"bytes,3,opt,name=keep,proto3" json:"keep,omitempty"`      // the end of the log that the operator was told of: it is to go on with no other
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -193,6 +194,13 @@ func (x *OverruleRequest) GetRelist() bool {
 	return false
 }
 
+func (x *OverruleRequest) GetKeep() *LogPosition {
+	if x != nil {
+		return x.Keep
+	}
+	return nil
+}
+
 type RejoinReport struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Led           bool                   `protobuf:"varint,1,opt,name=led,proto3" json:"led,omitempty"`                             // it follows a leader, or is one
@@ -201,6 +209,7 @@ type RejoinReport struct {
 	HighWater     *LogPosition           `protobuf:"bytes,4,opt,name=high_water,json=highWater,proto3" json:"high_water,omitempty"` // the latest entry that it knows to have been committed
 	Silent        []string               `protobuf:"bytes,5,rep,name=silent,proto3" json:"silent,omitempty"`                        // the schedulers and witnesses that do not answer it
 	Outdated      bool                   `protobuf:"varint,6,opt,name=outdated,proto3" json:"outdated,omitempty"`                   // with relist: a witness knew of a newer list of members
+	Refusal       string                 `protobuf:"bytes,7,opt,name=refusal,proto3" json:"refusal,omitempty"`                      // without force: why it would refuse the same request with force
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -275,6 +284,13 @@ func (x *RejoinReport) GetOutdated() bool {
 		return x.Outdated
 	}
 	return false
+}
+
+func (x *RejoinReport) GetRefusal() string {
+	if x != nil {
+		return x.Refusal
+	}
+	return ""
 }
 
 // The payload of one log entry.
@@ -1297,10 +1313,11 @@ const file_ledger_proto_rawDesc = "" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x14\n" +
 	"\x05ready\x18\x02 \x01(\bR\x05ready\x12\x16\n" +
 	"\x06agreed\x18\x03 \x01(\bR\x06agreed\x12\x14\n" +
-	"\x05begun\x18\x04 \x01(\bR\x05begun\"?\n" +
+	"\x05begun\x18\x04 \x01(\bR\x05begun\"k\n" +
 	"\x0fOverruleRequest\x12\x14\n" +
 	"\x05force\x18\x01 \x01(\bR\x05force\x12\x16\n" +
-	"\x06relist\x18\x02 \x01(\bR\x06relist\"\xd1\x01\n" +
+	"\x06relist\x18\x02 \x01(\bR\x06relist\x12*\n" +
+	"\x04keep\x18\x03 \x01(\v2\x16.quarry.v1.LogPositionR\x04keep\"\xeb\x01\n" +
 	"\fRejoinReport\x12\x10\n" +
 	"\x03led\x18\x01 \x01(\bR\x03led\x12\x18\n" +
 	"\awaiting\x18\x02 \x01(\tR\awaiting\x12*\n" +
@@ -1308,7 +1325,8 @@ const file_ledger_proto_rawDesc = "" +
 	"\n" +
 	"high_water\x18\x04 \x01(\v2\x16.quarry.v1.LogPositionR\thighWater\x12\x16\n" +
 	"\x06silent\x18\x05 \x03(\tR\x06silent\x12\x1a\n" +
-	"\boutdated\x18\x06 \x01(\bR\boutdated\"2\n" +
+	"\boutdated\x18\x06 \x01(\bR\boutdated\x12\x18\n" +
+	"\arefusal\x18\a \x01(\tR\arefusal\"2\n" +
 	"\tFactBatch\x12%\n" +
 	"\x05facts\x18\x01 \x03(\v2\x0f.quarry.v1.FactR\x05facts\"7\n" +
 	"\vLogPosition\x12\x12\n" +
@@ -1432,38 +1450,39 @@ var file_ledger_proto_goTypes = []any{
 	(*StopwatchReading)(nil), // 17: quarry.v1.StopwatchReading
 }
 var file_ledger_proto_depIdxs = []int32{
-	5,  // 0: quarry.v1.RejoinReport.last:type_name -> quarry.v1.LogPosition
-	5,  // 1: quarry.v1.RejoinReport.high_water:type_name -> quarry.v1.LogPosition
-	15, // 2: quarry.v1.FactBatch.facts:type_name -> quarry.v1.Fact
-	5,  // 3: quarry.v1.Attestation.position:type_name -> quarry.v1.LogPosition
-	5,  // 4: quarry.v1.Attestation.previous:type_name -> quarry.v1.LogPosition
-	16, // 5: quarry.v1.Attestation.members:type_name -> quarry.v1.MemberList
-	11, // 6: quarry.v1.LedgerMessage.standing:type_name -> quarry.v1.PeerStanding
-	12, // 7: quarry.v1.LedgerMessage.offer:type_name -> quarry.v1.CheckpointOffer
-	14, // 8: quarry.v1.LedgerMessage.want:type_name -> quarry.v1.CheckpointChunk
-	14, // 9: quarry.v1.LedgerMessage.chunk:type_name -> quarry.v1.CheckpointChunk
-	8,  // 10: quarry.v1.LedgerMessage.packed:type_name -> quarry.v1.PackedMessages
-	9,  // 11: quarry.v1.LedgerMessage.fitness:type_name -> quarry.v1.Fitness
-	16, // 12: quarry.v1.DeliverResponse.members:type_name -> quarry.v1.MemberList
-	5,  // 13: quarry.v1.PeerStanding.last:type_name -> quarry.v1.LogPosition
-	5,  // 14: quarry.v1.PeerStanding.seen:type_name -> quarry.v1.LogPosition
-	17, // 15: quarry.v1.PeerStanding.stopwatch:type_name -> quarry.v1.StopwatchReading
-	16, // 16: quarry.v1.PeerStanding.members:type_name -> quarry.v1.MemberList
-	5,  // 17: quarry.v1.CheckpointOffer.last:type_name -> quarry.v1.LogPosition
-	13, // 18: quarry.v1.CheckpointOffer.files:type_name -> quarry.v1.CheckpointFile
-	7,  // 19: quarry.v1.Ledger.Deliver:input_type -> quarry.v1.LedgerMessage
-	6,  // 20: quarry.v1.Witness.Attest:input_type -> quarry.v1.Attestation
-	2,  // 21: quarry.v1.Rejoin.Overrule:input_type -> quarry.v1.OverruleRequest
-	0,  // 22: quarry.v1.Rejoin.Found:input_type -> quarry.v1.FoundRequest
-	10, // 23: quarry.v1.Ledger.Deliver:output_type -> quarry.v1.DeliverResponse
-	6,  // 24: quarry.v1.Witness.Attest:output_type -> quarry.v1.Attestation
-	3,  // 25: quarry.v1.Rejoin.Overrule:output_type -> quarry.v1.RejoinReport
-	1,  // 26: quarry.v1.Rejoin.Found:output_type -> quarry.v1.FoundReport
-	23, // [23:27] is the sub-list for method output_type
-	19, // [19:23] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	5,  // 0: quarry.v1.OverruleRequest.keep:type_name -> quarry.v1.LogPosition
+	5,  // 1: quarry.v1.RejoinReport.last:type_name -> quarry.v1.LogPosition
+	5,  // 2: quarry.v1.RejoinReport.high_water:type_name -> quarry.v1.LogPosition
+	15, // 3: quarry.v1.FactBatch.facts:type_name -> quarry.v1.Fact
+	5,  // 4: quarry.v1.Attestation.position:type_name -> quarry.v1.LogPosition
+	5,  // 5: quarry.v1.Attestation.previous:type_name -> quarry.v1.LogPosition
+	16, // 6: quarry.v1.Attestation.members:type_name -> quarry.v1.MemberList
+	11, // 7: quarry.v1.LedgerMessage.standing:type_name -> quarry.v1.PeerStanding
+	12, // 8: quarry.v1.LedgerMessage.offer:type_name -> quarry.v1.CheckpointOffer
+	14, // 9: quarry.v1.LedgerMessage.want:type_name -> quarry.v1.CheckpointChunk
+	14, // 10: quarry.v1.LedgerMessage.chunk:type_name -> quarry.v1.CheckpointChunk
+	8,  // 11: quarry.v1.LedgerMessage.packed:type_name -> quarry.v1.PackedMessages
+	9,  // 12: quarry.v1.LedgerMessage.fitness:type_name -> quarry.v1.Fitness
+	16, // 13: quarry.v1.DeliverResponse.members:type_name -> quarry.v1.MemberList
+	5,  // 14: quarry.v1.PeerStanding.last:type_name -> quarry.v1.LogPosition
+	5,  // 15: quarry.v1.PeerStanding.seen:type_name -> quarry.v1.LogPosition
+	17, // 16: quarry.v1.PeerStanding.stopwatch:type_name -> quarry.v1.StopwatchReading
+	16, // 17: quarry.v1.PeerStanding.members:type_name -> quarry.v1.MemberList
+	5,  // 18: quarry.v1.CheckpointOffer.last:type_name -> quarry.v1.LogPosition
+	13, // 19: quarry.v1.CheckpointOffer.files:type_name -> quarry.v1.CheckpointFile
+	7,  // 20: quarry.v1.Ledger.Deliver:input_type -> quarry.v1.LedgerMessage
+	6,  // 21: quarry.v1.Witness.Attest:input_type -> quarry.v1.Attestation
+	2,  // 22: quarry.v1.Rejoin.Overrule:input_type -> quarry.v1.OverruleRequest
+	0,  // 23: quarry.v1.Rejoin.Found:input_type -> quarry.v1.FoundRequest
+	10, // 24: quarry.v1.Ledger.Deliver:output_type -> quarry.v1.DeliverResponse
+	6,  // 25: quarry.v1.Witness.Attest:output_type -> quarry.v1.Attestation
+	3,  // 26: quarry.v1.Rejoin.Overrule:output_type -> quarry.v1.RejoinReport
+	1,  // 27: quarry.v1.Rejoin.Found:output_type -> quarry.v1.FoundReport
+	24, // [24:28] is the sub-list for method output_type
+	20, // [20:24] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_ledger_proto_init() }
