@@ -140,6 +140,8 @@ func (*LocateRequest) Descriptor() ([]byte, []int) {
 type LocateResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Bucket        string                 `protobuf:"bytes,1,opt,name=bucket,proto3" json:"bucket,omitempty"` // its name and prefix; empty if the node keeps blobs on its disk
+	Anchor        string                 `protobuf:"bytes,2,opt,name=anchor,proto3" json:"anchor,omitempty"` // names an object that only that bucket has. Empty if the node has none
+	Claim         string                 `protobuf:"bytes,3,opt,name=claim,proto3" json:"claim,omitempty"`   // names the object that says which periods the node relies on. Likewise
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -177,6 +179,20 @@ func (*LocateResponse) Descriptor() ([]byte, []int) {
 func (x *LocateResponse) GetBucket() string {
 	if x != nil {
 		return x.Bucket
+	}
+	return ""
+}
+
+func (x *LocateResponse) GetAnchor() string {
+	if x != nil {
+		return x.Anchor
+	}
+	return ""
+}
+
+func (x *LocateResponse) GetClaim() string {
+	if x != nil {
+		return x.Claim
 	}
 	return ""
 }
@@ -449,6 +465,7 @@ type ReadResponse struct {
 	Intact        bool                   `protobuf:"varint,2,opt,name=intact,proto3" json:"intact,omitempty"`     // as in HasResponse
 	Refers        bool                   `protobuf:"varint,3,opt,name=refers,proto3" json:"refers,omitempty"`     // in place of the chunk: see may_refer
 	Unharmed      bool                   `protobuf:"varint,4,opt,name=unharmed,proto3" json:"unharmed,omitempty"` // as in HasResponse
+	Unread        bool                   `protobuf:"varint,5,opt,name=unread,proto3" json:"unread,omitempty"`     // some empty chunk is here, but cannot be read for now
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -507,6 +524,13 @@ func (x *ReadResponse) GetRefers() bool {
 func (x *ReadResponse) GetUnharmed() bool {
 	if x != nil {
 		return x.Unharmed
+	}
+	return false
+}
+
+func (x *ReadResponse) GetUnread() bool {
+	if x != nil {
+		return x.Unread
 	}
 	return false
 }
@@ -1169,9 +1193,11 @@ const file_cache_proto_rawDesc = "" +
 	"\fPulseRequest\")\n" +
 	"\rPulseResponse\x12\x18\n" +
 	"\astalled\x18\x01 \x01(\x03R\astalled\"\x0f\n" +
-	"\rLocateRequest\"(\n" +
+	"\rLocateRequest\"V\n" +
 	"\x0eLocateResponse\x12\x16\n" +
-	"\x06bucket\x18\x01 \x01(\tR\x06bucket\"\xdc\x01\n" +
+	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x16\n" +
+	"\x06anchor\x18\x02 \x01(\tR\x06anchor\x12\x14\n" +
+	"\x05claim\x18\x03 \x01(\tR\x05claim\"\xdc\x01\n" +
 	"\n" +
 	"HasRequest\x12\x18\n" +
 	"\adigests\x18\x01 \x01(\fR\adigests\x12\x18\n" +
@@ -1196,12 +1222,13 @@ const file_cache_proto_rawDesc = "" +
 	"\x05chunk\x18\x03 \x01(\x03R\x05chunk\x12\x1b\n" +
 	"\tmay_refer\x18\x04 \x01(\bR\bmayRefer\x12\x1a\n" +
 	"\breferred\x18\x05 \x01(\bR\breferred\x12\x14\n" +
-	"\x05below\x18\x06 \x01(\bR\x05below\"r\n" +
+	"\x05below\x18\x06 \x01(\bR\x05below\"\x8a\x01\n" +
 	"\fReadResponse\x12\x16\n" +
 	"\x06chunks\x18\x01 \x03(\fR\x06chunks\x12\x16\n" +
 	"\x06intact\x18\x02 \x01(\bR\x06intact\x12\x16\n" +
 	"\x06refers\x18\x03 \x01(\bR\x06refers\x12\x1a\n" +
-	"\bunharmed\x18\x04 \x01(\bR\bunharmed\"\x9a\x01\n" +
+	"\bunharmed\x18\x04 \x01(\bR\bunharmed\x12\x16\n" +
+	"\x06unread\x18\x05 \x01(\bR\x06unread\"\x9a\x01\n" +
 	"\fWriteRequest\x12\x18\n" +
 	"\adigests\x18\x01 \x01(\fR\adigests\x12\x14\n" +
 	"\x05blobs\x18\x02 \x03(\fR\x05blobs\x12\x14\n" +
