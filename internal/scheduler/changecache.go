@@ -9,6 +9,7 @@ import (
 
 	"google.golang.org/grpc/status"
 
+	"github.com/quarrylabs/quarry/internal/cache/repair"
 	"github.com/quarrylabs/quarry/internal/leader"
 	"github.com/quarrylabs/quarry/internal/membership/cluster"
 	"github.com/quarrylabs/quarry/internal/membership/trust"
@@ -155,10 +156,25 @@ func (s *scheduler) cacheWithAnotherBucket(answer *wire.ProbeResponse) string {
 	return ""
 }
 
+// sharesSince returns a revision from which on the cache nodes have had their present shares.
+func (s *scheduler) sharesSince(members cluster.Members) uint64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !repair.SameCaches(s.lastShown, members) {
+		s.sharesRevision = members.Revision
+	}
+	s.lastShown = members
+	return s.sharesRevision
+}
+
 func (s *scheduler) cacheStatuses() (nodes []*wire.NodeStatus) {
-	for _, member := range s.roster.Members().Caches {
+	members := s.roster.Members()
+	since := s.sharesSince(members)
+	for _, member := range members.Caches {
 		answer := s.caches.Report(member.Name).Answer
-		node := &wire.NodeStatus{Name: member.Name, Role: string(trust.RoleCache), Up: answer != nil, Synced: answer.GetSynced()}
+		node := &wire.NodeStatus{Name: member.Name, Role: string(trust.RoleCache), Up: answer != nil}
+		// A node speaks of its share under the list that it has. An absent one has none, and is about to get it back.
+		node.Synced = answer.GetSynced() && answer.GetRevision() >= since && !member.Absent
 		node.State = wire.DrainState(member.State != cluster.Serving, member.State == cluster.Drained)
 		node.DiskSize, node.DiskAvailable = answer.GetDiskSize(), answer.GetDiskAvailable()
 		node.Bucket = answer.GetBucket()
@@ -168,6 +184,8 @@ func (s *scheduler) cacheStatuses() (nodes []*wire.NodeStatus) {
 			node.Problem = "other nodes take over its share; start it, or remove it"
 		} else if answer.GetFull() {
 			node.Problem = "its disk is full"
+		} else if answer.GetWritesFail() {
+			node.Problem = "its writes to its disk fail or hang"
 		} else if answer.GetLacksRoom() && !answer.GetSynced() {
 			node.Problem = "its disk has no room for its share"
 		} else if answer.GetNearlyFull() {

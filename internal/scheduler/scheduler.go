@@ -86,6 +86,9 @@ type scheduler struct {
 	term       *term         // nil unless this node leads
 	changed    chan struct{} // closed when term changes
 	cachePaths map[string]*rpc.Path
+	// For sharesSince:
+	lastShown      cluster.Members
+	sharesRevision uint64
 }
 
 // newServer has open make a server with a scheduler's options and policies.

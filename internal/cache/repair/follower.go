@@ -86,7 +86,7 @@ type Follower struct {
 	present     Coverage
 	known       Coverage // until present has reached the log's end
 	page        *Page
-	listedAt    time.Time // when page arrived
+	listedAt    time.Time // when the peer listed page, near enough
 	scanned     bool      // the log has been read to its end, in this incarnation
 	swept       bool      // and under the present plan
 	currentAt   time.Time // the node has all that the peer had at this time
@@ -108,7 +108,10 @@ func (f *Follower) hindered(now time.Time) bool { return f.unreachable || f.slow
 // Listed takes the page that the peer returned.
 func (f *Follower) Listed(now time.Time, page *Page) {
 	f.slow = f.overdue(now)
-	f.page, f.listedAt, f.unreachable, f.due = page, now, false, now
+	if f.listedAt = now; f.slow && !f.due.IsZero() { // this node may have been paused, with the page at its door
+		f.listedAt = f.due
+	}
+	f.page, f.unreachable, f.due = page, false, now
 	if (f.swept || page.Revision < f.since) && !page.More && now.Sub(f.currentAt) < MaxLag {
 		f.due = now.Add(max(Interval, f.pause))
 	}

@@ -43,7 +43,7 @@ func (s *State) Intact(damaged int) bool {
 
 // Synced reports whether the node holds all that it should.
 func (s *State) Synced(now time.Time, damaged int) bool {
-	current := func(f *Follower) bool { return !f.unreachable && f.scanned && now.Sub(f.currentAt) < MaxLag }
+	current := func(f *Follower) bool { return !f.unreachable && f.swept && now.Sub(f.currentAt) < MaxLag }
 	return s.Intact(damaged) && s.covered(current) && s.all(func(f *Follower) bool { return f.hindered(now) || current(f) })
 }
 
