@@ -2,6 +2,7 @@ package cache
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"sync/atomic"
 	"time"
@@ -15,6 +16,9 @@ import (
 
 // siteRest is how long a site's cache is passed over after it has failed.
 const siteRest = time.Minute
+
+// sitePatience is how long a read waits for a site's cache before it tries the cache nodes too.
+const sitePatience = time.Second
 
 // A site is a cache near the reader. It has no say in anything: its bytes are verified as any others,
 // and whatever it does not give is asked of the cache nodes.
@@ -62,6 +66,33 @@ func (s *site) fail(err error) {
 	}
 }
 
+// readFromSite returns the site's answer, or else that of the cache nodes if they passed it. They are tried now and
+// then, for as long as the site has had by then. If they are no quicker, they may only be sharing its narrow link.
+func (c *Client) readFromSite(
+	ctx context.Context, refs []content.Ref, index int64, how manner,
+) (outcomes []outcome[[]byte], passed bool) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	began, answered := time.Now(), make(chan []outcome[[]byte], 1)
+	go func() {
+		answered <- c.site.chunks(ctx, refs, index, how)
+		cancel()
+	}()
+	for wait := sitePatience; ; wait = time.Since(began) / 2 {
+		select {
+		case outcomes := <-answered:
+			return outcomes, false
+		case <-time.After(wait):
+		}
+		trial, end := context.WithTimeout(ctx, time.Since(began))
+		outcomes, err := c.readFromNodes(trial, refs, index, how)
+		if end(); err == nil {
+			c.site.fail(errors.New("the cache nodes answer sooner"))
+			return outcomes, true
+		}
+	}
+}
+
 // readChunks reads the same chunk of each blob. Small blobs are verified here.
 func (c *Client) readChunks(
 	ctx context.Context, refs []content.Ref, index int64, how manner,
@@ -69,7 +100,10 @@ func (c *Client) readChunks(
 	if c.site == nil {
 		return c.readFromNodes(ctx, refs, index, how)
 	}
-	outcomes := c.site.chunks(ctx, refs, index, how)
+	outcomes, passed := c.readFromSite(ctx, refs, index, how)
+	if passed {
+		return outcomes, nil
+	}
 	var lacking []int
 	for i, o := range outcomes {
 		if !o.held {
