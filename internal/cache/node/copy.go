@@ -33,23 +33,25 @@ func (r *repairer) copyIn(ctx context.Context, refs []content.Ref, stamps conten
 			small = append(small, ref)
 		}
 	}
-	noteRoom := func(err error) error {
-		if errors.Is(err, disk.ErrFull) {
-			r.cramped.Store(true)
-			r.crampedAt.Store(new(time.Now()))
-		}
-		return err
-	}
 	var copies errgroup.Group
 	copies.SetLimit(1 + parallelStreams)
-	copies.Go(func() error { return noteRoom(r.copySmall(ctx, small, stamps)) })
+	copies.Go(func() error { return r.noteRoom(r.copySmall(ctx, small, stamps)) })
 	for _, ref := range large {
 		copies.Go(func() error {
 			fill := func(w chunk.Writer) error { return r.peers.CopyPacked(ctx, ref, w) }
-			return noteRoom(r.store.PutLarge(ref, stamps[ref.Digest], storage.Background, fill))
+			return r.noteRoom(r.store.PutLarge(ref, stamps[ref.Digest], storage.Background, fill))
 		})
 	}
 	return copies.Wait()
+}
+
+// noteRoom returns err, and notes if that is for lack of room.
+func (r *repairer) noteRoom(err error) error {
+	if errors.Is(err, disk.ErrFull) {
+		r.cramped.Store(true)
+		r.crampedAt.Store(new(time.Now()))
+	}
+	return err
 }
 
 func (r *repairer) copySmall(ctx context.Context, refs []content.Ref, stamps content.StampSet) error {

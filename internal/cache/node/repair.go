@@ -147,7 +147,35 @@ func (r *repairer) pull(ctx context.Context, task repair.Task) error {
 	}
 	r.pulling.Lock()
 	defer r.pulling.Unlock()
-	return r.copyIn(ctx, r.lacking(wanted, stamps), stamps)
+	taken, all := r.affordable(ctx, r.lacking(wanted, stamps), stamps)
+	if err := r.copyIn(ctx, taken, stamps); err != nil || all {
+		return err
+	}
+	return r.noteRoom(disk.ErrFull)
+}
+
+// affordable leaves out the blobs that would take the room of accepted builds, unless they have too few copies.
+func (r *repairer) affordable(
+	ctx context.Context, refs []content.Ref, stamps content.StampSet,
+) (taken []content.Ref, all bool) {
+	usage, err := r.diskUsage()
+	if err != nil {
+		return refs, true
+	}
+	var beyond []content.Ref
+	spare := disk.Spare(usage)
+	for _, ref := range refs {
+		if ref.Size <= spare {
+			taken, spare = append(taken, ref), spare-ref.Size
+		} else {
+			beyond = append(beyond, ref)
+		}
+	}
+	if len(beyond) > 0 {
+		holders, _ := r.heirs.Census(ctx, beyond, stamps)
+		taken = append(taken, r.plan.Endangered(beyond, holders)...)
+	}
+	return taken, len(taken) == len(refs)
 }
 
 func (r *repairer) lacking(refs []content.Ref, stamps content.StampSet) []content.Ref {
