@@ -51,7 +51,8 @@ func (c *Client) ConfirmMissing(ctx context.Context, refs []content.Ref) error {
 	outcomes, err := askInBatches(ctx, c, question[int64]{goal: quorum.Find, refs: refs}, scrutiny{unread: note})
 	for i, ref := range refs {
 		if node, ok := unreadAt.Load(ref.Digest); ok && !outcomes[i].held {
-			return fmt.Errorf("%w: only %s has %s, and its disk gives errors", content.ErrUnavailable, node, ref.Digest)
+			return fmt.Errorf("%w: only %s has %s, and its bucket or its disk gives errors",
+				content.ErrUnavailable, node, ref.Digest)
 		}
 	}
 	return err
@@ -91,6 +92,7 @@ func askInBatches(ctx context.Context, c *Client, q question[int64], how scrutin
 			response, err := f.node.Has(ctx, &wire.HasRequest{Digests: digests, Receipt: q.receipts != nil, Marked: how.marked, Verify: how.verify, Uploading: how.uploading})
 			a := answer[int64]{values: response.GetSizes(), incarnation: response.GetIncarnation(), period: content.Period(response.GetPeriod())}
 			a.zone, a.replies = response.GetZone(), make([]quorum.Reply, len(a.values))
+			a.unread = q.goal == quorum.Find && how.unread == nil && slices.Contains(a.values, chunk.Unread)
 			for i, size := range a.values {
 				a.replies[i] = c.replyOf(size >= 0, response)
 				if size == chunk.Unread && how.unread != nil && i < len(f.Blobs) {
@@ -156,6 +158,26 @@ func (c *Client) List(ctx context.Context, name string, request *wire.ListReques
 	ctx, cancel := n.whileMoving(ctx, patience)
 	defer cancel()
 	return wire.NewCachePeerClient(n.connection).List(ctx, request)
+}
+
+// Claims returns the name of each node's claim in the bucket, for those that answer. Only a cache node may call it.
+func (c *Client) Claims(ctx context.Context) map[string]string {
+	ctx, cancel := context.WithTimeout(ctx, censusTime)
+	defer cancel()
+	var mu sync.Mutex
+	var calls sync.WaitGroup
+	claims := map[string]string{}
+	for _, n := range c.latest.Load().all.nodes {
+		calls.Go(func() {
+			if response, err := wire.NewCachePeerClient(n.connection).Locate(ctx, &wire.LocateRequest{}); err == nil {
+				mu.Lock()
+				defer mu.Unlock()
+				claims[n.name] = response.GetClaim()
+			}
+		})
+	}
+	calls.Wait()
+	return claims
 }
 
 func (c *Client) named(name string) *node {

@@ -122,7 +122,7 @@ func (c *Client) readFromNodes(
 				request = &wire.ReadRequest{Digests: digests, Sizes: sizes, Chunk: index, Referred: true}
 				response, err = c.readReferred(ctx, f.node, request, how)
 			}
-			a := answer[[]byte]{values: response.GetChunks()}
+			a := answer[[]byte]{values: response.GetChunks(), unread: response.GetUnread()}
 			for i, data := range a.values[:min(len(a.values), len(asked))] {
 				a.values[i] = how.check(asked[i], index, data)
 				a.replies = append(a.replies, c.replyOf(len(data) > 0, response))

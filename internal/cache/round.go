@@ -12,6 +12,7 @@ import (
 
 	"github.com/quarrylabs/quarry/internal/cache/chunk"
 	"github.com/quarrylabs/quarry/internal/cache/quorum"
+	"github.com/quarrylabs/quarry/internal/cache/storage"
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/rpc"
 	"github.com/quarrylabs/quarry/internal/stack"
@@ -64,6 +65,7 @@ type answer[T any] struct {
 	incarnation uint64
 	period      content.Period
 	zone        string
+	unread      bool // some no is for a blob that the node has, but cannot read for now
 }
 
 // An outcome is what a round found out about one blob.
@@ -96,6 +98,7 @@ type round[T any] struct {
 	failures   []error         // each node's latest
 	longest    []time.Duration // that a request to each node has lasted
 	hasty      bool
+	unread     bool          // some answer was
 	moving     bool          // a timely request is getting on
 	idle       time.Duration // since the last progress
 	unheard    time.Duration // since the last progress, or sign of life from a node at work
@@ -126,6 +129,10 @@ func (q question[T]) pursueIn(ctx context.Context, c *Client, v *view) ([]outcom
 		r.state.Slow(suspect)
 	}
 	err := r.run(ctx)
+	if err == nil && r.unread && slices.ContainsFunc(r.outcomes, func(o outcome[T]) bool { return !o.held }) {
+		r.state.Presumption.Note(false)
+		r.state.Presumption.Weak.Store(true)
+	}
 	close(r.over)
 	for f := range r.flights {
 		if err != nil || q.revocable && f.weight > bulkyWeight {
@@ -228,6 +235,10 @@ func (r *round[T]) launch(request quorum.Request) {
 		if l.err == nil && r.receipts != nil && !quorum.Agree(r.view.members, f.node.name, l.answer.zone) {
 			l.err = errZone
 		}
+		// Only an asker who can make the blob again takes that for a no. To others it is as silence.
+		if l.err == nil && l.answer.unread && r.state.Presumption == nil {
+			l.err = storage.ErrUnread
+		}
 		f.finish(l.err)
 		select {
 		case r.landings <- l:
@@ -250,7 +261,7 @@ func (r *round[T]) land(l landing[T]) error {
 		r.state.Fail(f.Request)
 		return r.hopeless(l.err)
 	}
-	r.quiet = 0
+	r.quiet, r.unread = 0, r.unread || l.answer.unread
 	relied := false
 	for i, blob := range f.Blobs {
 		if r.state.Answer(f.Node, blob, l.answer.replies[i]) {

@@ -20,6 +20,11 @@ const maxCopyBytes = 128 << 20
 // Ask implements storage.Store.
 func (s *Store) Ask(ctx context.Context, question storage.Question) ([]int64, error) {
 	sizes := slices.Repeat([]int64{-1}, len(question.Blobs))
+	for i := 0; question.Keep && i < len(sizes); i++ {
+		if err := s.cover(ctx, question.Blobs[i].Period); err != nil {
+			return nil, err
+		}
+	}
 	asked, err := s.sift(ctx, question, sizes)
 	if err != nil {
 		return nil, err
@@ -32,10 +37,11 @@ func (s *Store) Ask(ctx context.Context, question storage.Question) ([]int64, er
 	}
 	lookBy := func(by measure) look {
 		return func(ctx context.Context, i int, o object) (bool, error) {
-			size, err := s.size(ctx, o, by, false)
-			if period := question.Blobs[asked[i]].Period; size >= 0 && question.Keep && !s.keeps(o.generation, period) {
-				size, err = s.renew(ctx, o, size, period)
-			} else if size >= 0 && o.generation != unstamped && o.cluster != s.cluster {
+			var size int64
+			var err error
+			if question.Keep {
+				size, err = s.stamp(ctx, o, by, question.Blobs[asked[i]].Period)
+			} else if size, err = s.size(ctx, o, by); size >= 0 && o.generation != unstamped && o.cluster != s.cluster {
 				// A build from before a restore may be about to report it,
 				// and the other cluster may delete it at any time.
 				_, _ = s.renew(ctx, o, size, content.Period(s.period.Load())) // a reader does without
@@ -49,7 +55,13 @@ func (s *Store) Ask(ctx context.Context, question storage.Question) ([]int64, er
 		return sizes, err
 	}
 	clear(q.tried) // those misses may rest on the 404 of a proxy
-	return sizes, q.everywhere(ctx, lookBy(s.sureLength))
+	err = q.everywhere(ctx, lookBy(s.sureLength))
+	for i, unread := range q.unread {
+		if unread {
+			sizes[asked[i]] = chunk.Unread
+		}
+	}
+	return sizes, err
 }
 
 // sift fills in the sizes that memory has, and returns the places of the blobs to look for. Readers get nothing from memory.
@@ -65,7 +77,7 @@ func (s *Store) sift(ctx context.Context, question storage.Question, sizes []int
 	for i, blob := range question.Blobs {
 		switch seen, ok := s.seen.GetIfPresent(blob.Digest); {
 		case unmarked[i]:
-		case ok && (question.Keep || question.Marked) && s.keeps(seen.generation, blob.Period):
+		case ok && (question.Keep && seen.whole || question.Marked) && s.keeps(seen.generation, blob.Period):
 			sizes[i] = seen.size
 		default:
 			asked = append(asked, i)
@@ -92,35 +104,26 @@ func (s *Store) Verify(ctx context.Context, blobs []content.Stamp) error {
 		digests[i] = blob.Digest
 	}
 	return s.newSearch(digests).among(ctx, s.likely, func(ctx context.Context, _ int, o object) (bool, error) {
-		_, err := s.size(ctx, o, s.length, true)
+		_, err := s.verify(ctx, o, s.length)
 		return false, err // so that each copy that an uploader may be told of is read
 	})
 }
 
-// size asks the bucket for a blob's size, which is -1 if the object is missing or known to be bad.
-func (s *Store) size(ctx context.Context, o object, by measure, verify bool) (int64, error) {
-	length, err := by(ctx, s.blobKey(o))
-	if err != nil {
+// stamp returns a blob's size once it has a good copy that outlasts a period, or -1 if this object gives none.
+func (s *Store) stamp(ctx context.Context, o object, by measure, period content.Period) (int64, error) {
+	if s.keeps(o.generation, period) {
+		return s.verify(ctx, o, by)
+	}
+	size, err := s.statedSize(ctx, o, by)
+	if size < 0 {
 		return -1, err
 	}
-	ref := content.Ref{Digest: o.digest, Size: blobSize(length)}
-	if ref.Size == 0 && ref != content.Empty {
-		ref.Size = -1
-	}
-	if verify = verify || s.isSuspect(o); verify {
-		for index := range chunk.Count(ref.Size) {
-			if data, err := s.chunk(ctx, o, ref.Size, index); data == nil {
-				return -1, err
-			}
-		}
-	}
-	s.saw(o, ref.Size, verify)
-	return ref.Size, nil
+	return s.renew(ctx, o, size, period)
 }
 
-// renew stamps a blob, by copying it to that period's generation. It returns -1 if the source has gone meanwhile.
+// renew copies a blob to that period's generation. It returns -1 if the source is bad, or has gone meanwhile.
 func (s *Store) renew(ctx context.Context, from object, size int64, period content.Period) (int64, error) {
-	if !chunk.Large(size) { // read and written, so that damage is not handed on
+	if !chunk.Large(size) {
 		data, err := s.chunk(ctx, from, size, 0)
 		if data == nil {
 			return -1, err
@@ -128,20 +131,30 @@ func (s *Store) renew(ctx context.Context, from object, size int64, period conte
 		return size, s.writeSmall(ctx, storage.Blob{Digest: from.digest, Data: data, Stamp: period})
 	}
 	to := object{s.generationOf(period), from.digest}
-	copying := s.copy(ctx, s.blobKey(from), s.blobKey(to), objectLength(size))
-	// A copy can fail after the status of its answer was sent, and servers differ in how they report a missing source.
-	if copied, err := s.size(ctx, to, s.length, false); copied == size || err != nil {
-		return copied, err
+	if there, err := s.isGood(ctx, to); there || err != nil {
+		return size, err
 	}
-	if left, err := s.size(ctx, from, s.sureLength, false); left < 0 {
+	// The source is read first, or its damage could replace a good copy that another node has just confirmed.
+	if good, err := s.verify(ctx, from, s.sureLength); good != size {
 		return -1, err
 	}
-	return -1, cmp.Or(copying, fmt.Errorf("the bucket does not show %s, which it has just copied", s.blobKey(to)))
+	if err := s.cover(ctx, period); err != nil {
+		return -1, err
+	}
+	copying := s.copy(ctx, s.blobKey(from), s.blobKey(to), objectLength(size))
+	// A copy can fail after the status of its answer was sent, and servers differ in how they report a missing source.
+	if copied, err := s.verify(ctx, to, s.length); copied == size || err != nil {
+		return copied, err
+	}
+	if left, err := s.statedSize(ctx, from, s.sureLength); left < 0 {
+		return -1, err
+	}
+	return -1, cmp.Or(copying, fmt.Errorf("the bucket has no good %s, which it has just copied", s.blobKey(to)))
 }
 
 func (s *Store) copy(ctx context.Context, from, to string, length int64) error {
-	if s.unproven.Load() {
-		return errUnproven
+	if err := s.Ready(); err != nil {
+		return err
 	}
 	bucket := s.place.Name
 	if length <= s.copyBytes {

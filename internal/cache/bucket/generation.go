@@ -9,8 +9,6 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/minio/minio-go/v7"
-
 	"github.com/quarrylabs/quarry/internal/content"
 )
 
@@ -91,38 +89,4 @@ func (s *Store) FirstPeriod(ctx context.Context) (first content.Period, err erro
 	}
 	s.Hear(first)
 	return first, err
-}
-
-// Collect implements storage.Store. Every gateway may run it, at any time.
-func (s *Store) Collect(ctx context.Context, horizon content.Period) error {
-	dead, err := s.generations(ctx)
-	dead = slices.DeleteFunc(dead, func(g generation) bool { return g.cluster != s.cluster || g.period >= horizon })
-	if err != nil || len(dead) == 0 {
-		return err
-	}
-	for _, g := range dead {
-		for _, kind := range []string{"marks", "blobs"} {
-			if err := s.writing.do(ctx, func() error { return s.removeAll(ctx, path.Join(s.folder(g), kind)+"/") }); err != nil {
-				return err
-			}
-		}
-		s.dismiss(g)
-	}
-	return nil
-}
-
-// removeAll deletes the objects under a prefix that are named by a digest.
-func (s *Store) removeAll(ctx context.Context, prefix string) error {
-	var failure error
-	err := s.remove(ctx, func(yield func(minio.ObjectInfo) bool) {
-		for item := range s.s3.ListObjectsIter(ctx, s.place.Name, minio.ListObjectsOptions{Prefix: prefix, Recursive: true}) {
-			if failure = cmp.Or(failure, item.Err); failure != nil {
-				return
-			}
-			if _, err := content.ParseDigest("sha256:" + strings.TrimPrefix(item.Key, prefix)); err == nil && !yield(item) {
-				return
-			}
-		}
-	})
-	return cmp.Or(failure, err)
 }

@@ -31,12 +31,17 @@ type memory struct {
 	unsaved map[content.Stamp]bool
 	// suspects failed a read. They count only once they are read back whole, or written again.
 	suspects map[object]bool
+	// vouched has the objects of the latest generations that builds may rely on without asking again. See scrub.go.
+	vouched map[object]bool
+	// readings has the large objects that are being read back.
+	readings map[readingName]*reading
 }
 
 // A sighting is the latest generation in which a blob was lately seen.
 type sighting struct {
 	generation generation
 	size       int64
+	whole      bool // every byte was written or read back
 }
 
 // remember starts afresh when the map is full.
@@ -60,8 +65,15 @@ func (m *memory) saw(o object, size int64, whole bool) {
 	}
 	if size < 0 {
 		m.lose(o)
-	} else if last, ok := m.seen.GetIfPresent(o.digest); !ok || last.generation.cluster != o.cluster || last.generation.period <= o.period {
-		m.seen.Set(o.digest, sighting{o.generation, size})
+		return
+	}
+	if whole {
+		remember(&m.vouched, o, true)
+	}
+	last, ok := m.seen.GetIfPresent(o.digest)
+	if !ok || last.generation.cluster != o.cluster || last.generation.period < o.period ||
+		last.generation == o.generation && (whole || !last.whole || last.size != size) {
+		m.seen.Set(o.digest, sighting{o.generation, size, whole})
 	}
 }
 

@@ -19,10 +19,12 @@ var errNoLength = errors.New("the bucket's answer has no Content-Length")
 func isAbsent(err error) bool { return minio.ToErrorResponse(err).Code == minio.NoSuchKey }
 
 func (s *Store) put(ctx context.Context, key string, data []byte, sum content.Digest) error {
-	return s.writing.do(ctx, func() error {
-		_, err := s.putOnce(ctx, key, data, sum, nil)
+	var written minio.UploadInfo
+	err := s.writing.do(ctx, func() (err error) {
+		written, err = s.putOnce(ctx, key, data, sum, nil)
 		return err
 	})
+	return cmp.Or(err, s.distrust(expiryOf(written)))
 }
 
 // putOnce sends the SHA-256 of data too, for the bucket to check.

@@ -2,6 +2,7 @@ package bucket
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -26,7 +27,7 @@ const provePatience = time.Minute
 var (
 	// ErrUnwritable says that the bucket took no write.
 	ErrUnwritable = errors.New("cannot write an object")
-	errUnproven   = errors.New("the bucket has failed its check since this node started")
+	errUnproven   = errors.New("the bucket has failed its check, and the log of this node says why")
 )
 
 // holdsOwnBlobs reports whether the bucket lists a generation of this cluster.
@@ -112,18 +113,14 @@ func (p *probe) checkRules(ctx context.Context) error {
 	if versioning, err := p.s3.GetBucketVersioning(ctx, p.place.Name); err == nil {
 		versioned = versioning.Enabled()
 	}
-	switch {
-	case versioned:
+	if versioned {
 		return errors.New("the bucket is versioned, so collection would free no room: suspend its versioning")
-	case !p.written.Expiration.IsZero():
-		return fmt.Errorf("the bucket's lifecycle rule %q expires objects that builds may need: remove it",
-			p.written.ExpirationRuleID)
 	}
-	return nil
+	return cmp.Or(expiryOf(p.written), p.checkLifecycle(ctx))
 }
 
 func (p *probe) delete(ctx context.Context) error {
-	if err := p.writing.do(ctx, func() error { return p.removeAll(ctx, p.own) }); err != nil {
+	if err := p.writing.do(ctx, func() error { return p.removeAll(ctx, p.own, nil) }); err != nil {
 		return err
 	}
 	length, err := p.sureLength(ctx, p.key)

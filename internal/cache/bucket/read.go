@@ -5,10 +5,12 @@ import (
 	"errors"
 	"io"
 	"log/slog"
+	"slices"
 
 	"github.com/minio/minio-go/v7"
 
 	"github.com/quarrylabs/quarry/internal/cache/chunk"
+	"github.com/quarrylabs/quarry/internal/cache/storage"
 	"github.com/quarrylabs/quarry/internal/content"
 )
 
@@ -21,7 +23,7 @@ func (s *Store) Read(ctx context.Context, refs []content.Ref, index int64) ([][]
 	fetch := func(ctx context.Context, i int, o object) (found bool, err error) {
 		chunks[i], err = s.chunk(ctx, o, refs[i].Size, index)
 		if chunks[i] != nil && index == 0 && chunk.Large(refs[i].Size) {
-			_, err = s.size(ctx, o, s.length, false) // so that the next chunks need no search
+			_, err = s.size(ctx, o, s.length) // so that the next chunks need no search
 		}
 		return chunks[i] != nil, err
 	}
@@ -29,18 +31,24 @@ func (s *Store) Read(ctx context.Context, refs []content.Ref, index int64) ([][]
 	if err := q.among(ctx, s.likely, fetch); err != nil {
 		return nil, err
 	}
-	return chunks, q.everywhere(ctx, fetch)
+	if err := q.everywhere(ctx, fetch); err != nil {
+		return nil, err
+	}
+	if slices.Contains(q.unread, true) {
+		return chunks, storage.ErrUnread
+	}
+	return chunks, nil
 }
 
-// rotTries is how often an answer must break off at the same byte to show that the bucket cannot read the object.
-// Some tell of a failed checksum in no other way. One that breaks off once says nothing.
+// rotTries is how often an answer must break off before the object counts as unreadable. Some buckets tell of a
+// failed checksum in no other way, but they answer just so while one of their own servers is out of reach.
 const rotTries = 4
 
-// get returns nil if the answer has another length, or the bucket cannot read the object.
+// get returns nil if the answer has another length, and storage.ErrUnread if it keeps breaking off.
 func (s *Store) get(
 	ctx context.Context, key string, options minio.GetObjectOptions, length int64,
 ) (frame []byte, err error) {
-	for cutAt, cuts, tries := 0, 0, 0; tries < rotTries; tries++ {
+	for range rotTries {
 		err = s.reading.do(ctx, func() error {
 			body, info, _, err := s.s3.GetObject(ctx, s.place.Name, key, options)
 			if err != nil {
@@ -53,23 +61,14 @@ func (s *Store) get(
 				return nil
 			}
 			frame = make([]byte, length)
-			n, err := io.ReadFull(body, frame)
-			if errors.Is(err, io.ErrUnexpectedEOF) {
-				if n != cutAt {
-					cutAt, cuts = n, 0
-				}
-				cuts++
-			}
+			_, err = io.ReadFull(body, frame)
 			return err
 		})
 		if !errors.Is(err, io.ErrUnexpectedEOF) {
-			break
-		}
-		if cuts >= rotTries {
-			return nil, nil
+			return frame, err
 		}
 	}
-	return frame, err
+	return nil, storage.ErrUnread
 }
 
 // chunk returns nil if the object is missing or bad.
@@ -90,6 +89,11 @@ func (s *Store) chunk(ctx context.Context, o object, size, index int64) ([]byte,
 	case isAbsent(err):
 		s.saw(o, -1, false)
 		return nil, nil
+	case errors.Is(err, storage.ErrUnread):
+		if s.suspect(o) {
+			slog.Error("the bucket has an object, and cannot read it: if that lasts, delete it", "key", s.blobKey(o))
+		}
+		return nil, err
 	case err != nil && minio.ToErrorResponse(err).Code != minio.InvalidRange:
 		return nil, err
 	}

@@ -2,11 +2,13 @@ package bucket
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"strings"
 
 	"github.com/minio/minio-go/v7"
 
+	"github.com/quarrylabs/quarry/internal/cache/storage"
 	"github.com/quarrylabs/quarry/internal/content"
 )
 
@@ -24,11 +26,13 @@ type search struct {
 	store   *Store
 	digests []content.Digest
 	found   []bool
+	unread  []bool // not found, but for a copy that cannot be read for now
 	tried   [][]generation
 }
 
 func (s *Store) newSearch(digests []content.Digest) *search {
-	return &search{s, digests, make([]bool, len(digests)), make([][]generation, len(digests))}
+	count := len(digests)
+	return &search{s, digests, make([]bool, count), make([]bool, count), make([][]generation, count)}
 }
 
 func (q *search) among(ctx context.Context, places func(content.Digest) []generation, try look) error {
@@ -37,6 +41,10 @@ func (q *search) among(ctx context.Context, places func(content.Digest) []genera
 			if err == nil && !q.found[i] && !slices.Contains(q.tried[i], g) {
 				q.tried[i] = append(q.tried[i], g)
 				q.found[i], err = try(ctx, i, object{g, q.digests[i]})
+				if errors.Is(err, storage.ErrUnread) {
+					q.unread[i], err = true, nil
+				}
+				q.unread[i] = q.unread[i] && !q.found[i]
 			}
 		}
 		return err

@@ -3,6 +3,7 @@ package bucket
 import (
 	"bytes"
 	"context"
+	"errors"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -127,7 +128,9 @@ func TestAnObjectThatTheBucketCannotReadIsReplaced(t *testing.T) {
 	if cuts.Store(rotTries - 1); !bytes.Equal(read(t, s, ref), data) {
 		t.Fatal("a few answers that were cut short made it missing")
 	}
-	if cuts.Store(1 << 20); read(t, s, ref) != nil || holds(t, s, ref, storage.Question{}) {
+	cuts.Store(1 << 20)
+	chunks, err := s.Read(t.Context(), []content.Ref{ref}, 0)
+	if !errors.Is(err, storage.ErrUnread) || chunks[0] != nil || holds(t, s, ref, storage.Question{}) {
 		t.Fatal("it still counts")
 	}
 	if check(t, write(t, s, ref, data)); !bytes.Equal(read(t, s, ref), data) {

@@ -8,10 +8,15 @@
 //     differ, and need no lock. A write returns only once the bucket has confirmed it.
 //   - To stamp a blob is to have a copy in that period's generation, and collection deletes only generations
 //     before the horizon. So the two never touch the same key, however long a request is delayed.
+//   - No object counts as stored or stamped for its length alone, and none is deleted in favour of a later copy that
+//     has not been read back (see verify.go).
 //   - No byte is returned unless its checksum matches. A bad object is a missing blob until it is overwritten.
+//     One that the bucket cannot read may be overwritten too, but is not missing.
 //   - A reader hears "missing" only from a bucket that has just shown its "format" object, and has
 //     said NoSuchKey in so many words, or left the blob out of a whole listing. An answer that is not S3's is an
 //     error (see transport.go).
+//   - An empty bucket, or another of the same name, gives no miss and confirms no write (see anchor.go).
+//   - No generation is deleted that a copy of the cluster relies on (see claim.go).
 package bucket
 
 import (
@@ -69,6 +74,8 @@ type Store struct {
 	unproven         atomic.Bool // it confirms no write until prove has passed
 	// writeFailed makes the next check write too: a bucket past its quota still answers reads.
 	writeFailed atomic.Bool
+	anchor      anchor
+	claim       claim
 }
 
 var _ storage.Store = (*Store)(nil)
@@ -137,6 +144,9 @@ func Check(ctx context.Context, settings cluster.Bucket) error {
 func (s *Store) checkFormat(ctx context.Context, tryWriting bool) error {
 	ctx, cancel := context.WithTimeout(ctx, checkPatience)
 	defer cancel()
+	if err := s.checkAnchor(ctx); err != nil {
+		return err
+	}
 	key := path.Join(s.place.Prefix, "format")
 	var info minio.ObjectInfo
 	stat := func() (err error) {
@@ -166,11 +176,15 @@ func (s *Store) checkFormat(ctx context.Context, tryWriting bool) error {
 	return nil
 }
 
-// Run watches the bucket's health, renews its keys and saves marks, until ctx ends.
+// Run watches the bucket's health, rules and objects, renews its keys and saves marks, until ctx ends.
 func (s *Store) Run(ctx context.Context) {
-	var renewing sync.WaitGroup
-	defer renewing.Wait()
-	renewing.Go(func() { s.keys.keepRenewed(ctx) })
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	tasks.Go(func() { s.keys.keepRenewed(ctx) })
+	tasks.Go(func() { repeat(ctx, rulesInterval, s.watchRules) })
+	tasks.Go(func() { repeat(ctx, scrubRest, s.findDeleted) })
+	tasks.Go(func() { repeat(ctx, scrubRest, s.findDamaged) })
+	tasks.Go(func() { repeat(ctx, checkInterval, s.keepClaim) })
 	for checks := time.Tick(checkInterval); ; {
 		select {
 		case <-ctx.Done():
@@ -194,7 +208,7 @@ func (s *Store) Run(ctx context.Context) {
 }
 
 // Healthy reports whether the bucket passed its latest check.
-func (s *Store) Healthy() bool { return !s.unhealthy.Load() }
+func (s *Store) Healthy() bool { return !s.unhealthy.Load() && s.Ready() == nil }
 
 // Hear takes word of the present period.
 func (s *Store) Hear(period content.Period) { s.period.Store(uint32(period)) }
@@ -203,10 +217,34 @@ func (s *Store) Hear(period content.Period) { s.period.Store(uint32(period)) }
 func (s *Store) Path() string { return s.place.Path() }
 
 // Ready implements storage.Store.
-func (*Store) Ready() error { return nil }
+func (s *Store) Ready() error {
+	switch {
+	case s.anchor.gone.Load():
+		return ErrNoAnchor
+	case s.unproven.Load():
+		return errUnproven
+	}
+	return nil
+}
 
 // Full implements storage.Store. A bucket does not tell.
 func (*Store) Full() bool { return false }
+
+// repeat does a task after each rest, until ctx ends.
+func repeat(ctx context.Context, rest time.Duration, task func(context.Context)) {
+	for sleep(ctx, rest) {
+		task(ctx)
+	}
+}
+
+// sleep reports whether ctx is still alive after the wait.
+func sleep(ctx context.Context, wait time.Duration) bool {
+	select {
+	case <-time.After(wait):
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
+}
 
 // each makes a batch's requests in parallel, and stops at the first error.
 func each(ctx context.Context, count int, do func(ctx context.Context, i int) error) error {

@@ -2,9 +2,11 @@ package bucket
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
+	"errors"
 	"hash"
 
 	"github.com/minio/minio-go/v7"
@@ -19,18 +21,25 @@ const partBytes = 4 * frameBytes
 
 // Write implements storage.Store.
 func (s *Store) Write(ctx context.Context, blobs []storage.Blob, _ storage.Priority) error {
-	return each(ctx, len(blobs), func(ctx context.Context, i int) error {
+	err := each(ctx, len(blobs), func(ctx context.Context, i int) error {
 		plain, err := blobs[i].Plain(new([]byte))
 		if err != nil {
 			return err
 		}
 		return s.writeSmall(ctx, storage.Blob{Digest: blobs[i].Digest, Data: plain, Stamp: blobs[i].Stamp})
 	})
+	if err != nil {
+		return err
+	}
+	return s.checkAnchor(ctx)
 }
 
 func (s *Store) writeSmall(ctx context.Context, blob storage.Blob) error {
-	if s.unproven.Load() {
-		return errUnproven
+	if err := s.Ready(); err != nil {
+		return err
+	}
+	if err := s.cover(ctx, blob.Stamp); err != nil {
+		return err
 	}
 	o := object{s.generationOf(blob.Stamp), blob.Digest}
 	_, err, _ := s.writes.Do(s.blobKey(o), func() (any, error) { return nil, s.put(ctx, s.blobKey(o), blob.Data, blob.Digest) })
@@ -63,11 +72,14 @@ func (s *Store) WriteLarge(ctx context.Context, ref content.Ref, stamp content.P
 		return storage.ErrMismatch
 	}
 	o := object{s.generationOf(stamp), ref.Digest}
-	if size, err := s.size(ctx, o, s.length, false); size == ref.Size || err != nil {
+	if err := s.Ready(); err != nil {
 		return err
 	}
-	if s.unproven.Load() {
-		return errUnproven
+	if err := s.cover(ctx, stamp); err != nil {
+		return err
+	}
+	if size, err := s.verify(ctx, o, s.length); size == ref.Size || err != nil && !errors.Is(err, storage.ErrUnread) {
+		return err
 	}
 	u := &upload{
 		store: s, ctx: ctx, ref: ref, key: s.blobKey(o), hash: sha256.New(),
@@ -83,7 +95,7 @@ func (s *Store) WriteLarge(ctx context.Context, ref content.Ref, stamp content.P
 		return err
 	}
 	s.saw(o, ref.Size, true)
-	return nil
+	return s.checkAnchor(ctx)
 }
 
 // An upload frames a large blob, and sends it in parts if it has more than one.
@@ -175,10 +187,13 @@ func (u *upload) finish() error {
 }
 
 func (u *upload) complete() error {
-	return u.store.writing.do(u.ctx, func() error {
-		_, err := u.store.s3.CompleteMultipartUpload(u.ctx, u.store.place.Name, u.key, u.id, u.sent, minio.PutObjectOptions{})
+	s := u.store
+	var written minio.UploadInfo
+	err := s.writing.do(u.ctx, func() (err error) {
+		written, err = s.s3.CompleteMultipartUpload(u.ctx, s.place.Name, u.key, u.id, u.sent, minio.PutObjectOptions{})
 		return err
 	})
+	return cmp.Or(err, s.distrust(expiryOf(written)))
 }
 
 // abort frees the parts. If it fails they cost only room.

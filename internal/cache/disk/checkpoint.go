@@ -117,7 +117,7 @@ func (s *Store) Checkpoint() (size int, err error) {
 
 // snapshot returns a checkpoint but for its segments. It holds the turn, so all that is synced is in the index.
 func (s *Store) snapshot() *checkpoint {
-	c, unsureBefore := new(checkpoint), s.unsureBefore
+	c, unsureBefore := new(checkpoint), s.UnsureBefore()
 	if !s.Firm() {
 		unsureBefore = math.MaxUint32
 	}

@@ -2,10 +2,12 @@ package disk
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -169,6 +171,28 @@ func (s *Store) isWhole(e entry) bool {
 	defer func() { _ = file.Close() }()
 	start, length, err := findChunk(file, e, chunk.Count(e.Size)-1)
 	return !isBad(err) && info.Size() >= start+int64(length)+crcBytes
+}
+
+// DropLostFiles finds the large blobs whose files are gone, which then count as damaged.
+func (s *Store) DropLostFiles(ctx context.Context) {
+	names, err := s.list(s.largeDir())
+	if err != nil {
+		return // which says nothing of any file
+	}
+	reader := s.NewReader()
+	defer reader.Close()
+	for position, end := uint64(0), s.List(0, 0).End; position < end && ctx.Err() == nil; {
+		listing := s.List(position, entriesPerTurn)
+		for _, ref := range listing.Refs {
+			if !chunk.Large(ref.Size) {
+				continue
+			}
+			if _, listed := slices.BinarySearch(names, largeEntry(ref).largeName()); !listed {
+				_, _ = reader.VerifyChunk(ref.Digest, 0) // it may be newer than the listing, or of the older kind
+			}
+		}
+		position = listing.Next
+	}
 }
 
 // loadLarge enters the files of large blobs. Of two for one blob, the later kind comes last.

@@ -156,7 +156,7 @@ func (r *replay) note(id packID, scan packScan) {
 	info.BlobBytes += scan.blobBytes
 	if r.commits.packs[id] = info; scan.gaps {
 		slog.Warn("a pack has records that are torn or rotten", "path", r.packPath(id))
-		r.unsureBefore = max(r.unsureBefore, info.Latest+1)
+		r.unsureBefore, r.undated = max(r.unsureBefore, info.Latest+1), true
 	}
 	if scan.loose {
 		r.loose.add(id, scan)
@@ -184,8 +184,21 @@ func (r *replay) enter(scan packScan) {
 }
 
 // UnsureBefore returns a period that is later than any stamp which the start could not read, or 0.
-// Blobs are stamped several at a time, so a pack's other records show how late a rotten one may have been.
-func (s *Store) UnsureBefore() content.Period { return s.unsureBefore }
+// Until Date has been called, it goes by the other stamps of the same pack.
+func (s *Store) UnsureBefore() content.Period {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.unsureBefore
+}
+
+// Date takes the cluster's present period, which no stamp from before the start can be later than.
+func (s *Store) Date(present content.Period) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.undated {
+		s.unsureBefore, s.undated = max(s.unsureBefore, present+1), false
+	}
+}
 
 func latestOf(stamps []content.Stamp) (latest content.Period) {
 	for _, stamp := range stamps {

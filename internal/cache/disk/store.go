@@ -65,9 +65,10 @@ type Store struct {
 	bulk         bulkQueue
 	loose        looseTails
 	writers      writers
-	unsureBefore content.Period
-	outOfRoom    atomic.Bool // a write met ENOSPC, and none has succeeded since
-	failing      atomic.Bool // likewise, an error of the disk
+	unsureBefore content.Period // under mu, as is undated
+	undated      bool           // this start met a record that may have been a stamp, and Date has yet to be called
+	outOfRoom    atomic.Bool    // a write met ENOSPC, and none has succeeded since
+	failing      atomic.Bool    // likewise, an error of the disk
 	// naming is held to read from a large blob's rename until it is in the index, and to write for its removal.
 	naming sync.RWMutex
 	// collecting keeps a copy from being taken back once a collection has counted its pack's living blobs.
@@ -134,7 +135,7 @@ func (s *Store) noteWrite(err error) error {
 	case err == nil:
 		s.outOfRoom.Store(false)
 		s.failing.Store(false)
-	case errors.Is(err, syscall.EIO), errors.Is(err, syscall.EROFS):
+	case errors.Is(err, syscall.EIO), errors.Is(err, syscall.EROFS), isShortage(err):
 		s.failing.Store(true)
 	case errors.Is(err, syscall.ENOSPC), errors.Is(err, syscall.EDQUOT):
 		s.outOfRoom.Store(true)

@@ -14,6 +14,7 @@ const (
 	intactField   = 2
 	refersField   = 3
 	unharmedField = 4
+	unreadField   = 5
 )
 
 // pooledBytes is a capacity at which gRPC hands a buffer back to its pool. It never does with a tiny one.
@@ -48,6 +49,8 @@ func appendFlags(out []byte, answer *wire.ReadResponse) []byte {
 	out = protowire.AppendVarint(protowire.AppendTag(out, intactField, protowire.VarintType), protowire.EncodeBool(answer.GetIntact()))
 	out = protowire.AppendTag(out, unharmedField, protowire.VarintType)
 	out = protowire.AppendVarint(out, protowire.EncodeBool(answer.GetUnharmed()))
+	out = protowire.AppendTag(out, unreadField, protowire.VarintType)
+	out = protowire.AppendVarint(out, protowire.EncodeBool(answer.GetUnread()))
 	return protowire.AppendVarint(protowire.AppendTag(out, refersField, protowire.VarintType), protowire.EncodeBool(answer.GetRefers()))
 }
 

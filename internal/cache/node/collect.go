@@ -35,7 +35,7 @@ func (n *node) noteCopied(refs []content.Ref, stamps content.StampSet) {
 // would only copy those blobs back. A lone node has nobody to give it back a stamp that has rotted.
 func (n *node) mayCollect(horizon content.Period) bool {
 	if n.bucket != nil { // which may be past its quota, and unusable until then
-		return true
+		return n.tenancy.mayCollect()
 	}
 	if len(n.roster.Members().Caches) == 1 && horizon < n.store.UnsureBefore() {
 		return false

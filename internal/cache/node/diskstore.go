@@ -55,13 +55,17 @@ func (s *diskStore) Read(ctx context.Context, refs []content.Ref, index int64) (
 	reader := s.NewReader()
 	defer reader.Close()
 	chunks = make([][]byte, len(refs))
+	var unread error
 	for i, ref := range refs {
 		if chunks[i], err = reader.Chunk(ref, index); err != nil {
 			return nil, err
 		}
+		if chunks[i] == nil && s.IsUnread(ref.Digest) {
+			unread = storage.ErrUnread
+		}
 		storage.ProgressOf(ctx).Note()
 	}
-	return chunks, nil
+	return chunks, unread
 }
 
 func (s *diskStore) Write(_ context.Context, blobs []storage.Blob, priority storage.Priority) error {
@@ -77,6 +81,7 @@ func (n *node) tendDisk(ctx context.Context) {
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	tasks.Go(func() { n.scrub(ctx) })
+	tasks.Go(func() { n.watchFiles(ctx) })
 	tasks.Go(func() { n.forecastRoom(ctx) })
 	tasks.Go(func() { n.checkpoint(ctx) })
 	tasks.Go(func() { n.noteUnharmed(ctx) })

@@ -2,16 +2,22 @@ package node
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/quarrylabs/quarry/internal/cache/bucket"
 	"github.com/quarrylabs/quarry/internal/cache/disk"
+	"github.com/quarrylabs/quarry/internal/cache/repair"
 	"github.com/quarrylabs/quarry/internal/membership/cluster"
 	"github.com/quarrylabs/quarry/internal/membership/trust"
 	"github.com/quarrylabs/quarry/internal/rpc"
@@ -25,7 +31,38 @@ func openBucket(ctx context.Context, config *cluster.NodeConfig, fs vfs.FS) (*bu
 	return bucket.Open(ctx, config.Bucket, config.Credential.Authority)
 }
 
-func (n *node) cutOff() bool { return n.bucket != nil && !n.bucket.Healthy() }
+func (n *node) cutOff() bool {
+	return n.bucket != nil && (!n.bucket.Healthy() || !n.tenancy.isConfirmed())
+}
+
+// awaitBucket returns nil once the node knows that it has the cluster's bucket, if it has any.
+func (n *node) awaitBucket(ctx context.Context) error {
+	if n.bucket == nil || n.tenancy.isConfirmed() {
+		return nil
+	}
+	select {
+	case <-n.tenancy.confirmed:
+		return nil
+	case <-ctx.Done():
+	case <-time.After(recordingWait):
+	}
+	return status.Error(codes.Unavailable, "this cache node is new, and has yet to meet a peer with the same bucket")
+}
+
+// tendBucket does a gateway's background work, until ctx ends.
+func (n *node) tendBucket(ctx context.Context) {
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	tasks.Go(func() { n.bucket.Run(ctx) })
+	select {
+	case <-n.tenancy.confirmed:
+	case <-ctx.Done():
+	}
+	for ctx.Err() == nil {
+		n.tenancy.meet(ctx, n.cache.Claims(ctx), n.roster.Members().Retired)
+		sleep(ctx, meetingRest)
+	}
+}
 
 func (n *node) bucketPath() string {
 	if n.bucket == nil {
@@ -36,7 +73,14 @@ func (n *node) bucketPath() string {
 
 // Locate implements wire.CachePeerServer.
 func (n *node) Locate(context.Context, *wire.LocateRequest) (*wire.LocateResponse, error) {
-	return &wire.LocateResponse{Bucket: n.bucketPath()}, nil
+	if n.bucket == nil {
+		return &wire.LocateResponse{}, nil
+	}
+	response := &wire.LocateResponse{Bucket: n.bucket.Path(), Anchor: n.bucket.Anchor()}
+	if n.tenancy.isConfirmed() { // until then it relies on nothing
+		response.Claim = n.bucket.ClaimName()
+	}
+	return response, nil
 }
 
 // compareStores stops a node that has just started, if a running peer keeps blobs elsewhere.
@@ -45,16 +89,31 @@ func (n *node) Locate(context.Context, *wire.LocateRequest) (*wire.LocateRespons
 func (n *node) compareStores(ctx context.Context, config *cluster.NodeConfig) error {
 	for {
 		peers := slices.DeleteFunc(slices.Clone(n.roster.Members().Caches), func(peer cluster.Member) bool { return peer.Name == config.Name })
-		if agreed, err := n.askForStores(ctx, config, peers); agreed || err != nil || len(peers) == 0 || !sleep(ctx, listPatience) {
+		agreed, err := n.askForStores(ctx, config, peers)
+		if err != nil {
 			return err
+		}
+		if agreed || len(peers) == 0 {
+			if n.bucket != nil {
+				n.tenancy.confirm()
+			}
+			return nil
+		}
+		if !sleep(ctx, repair.Interval) {
+			return nil
 		}
 	}
 }
 
+// askForStores reports whether enough peers agree. One will do if it is sure of its bucket, or if this node is new to
+// the cluster. Nodes that have lost their directories together may be wrong alike, so they need the word of all.
 func (n *node) askForStores(ctx context.Context, config *cluster.NodeConfig, peers []cluster.Member) (bool, error) {
 	ctx, cancel := context.WithTimeout(ctx, listPatience)
 	defer cancel()
+	var isNew bool
+	n.update(func(state *repair.State) { isNew = state.FirstStart })
 	var agreed atomic.Bool
+	var alike atomic.Int64
 	questions, ctx := errgroup.WithContext(ctx)
 	for _, peer := range peers {
 		questions.Go(func() error {
@@ -67,8 +126,21 @@ func (n *node) askForStores(ctx context.Context, config *cluster.NodeConfig, pee
 			if theirs == nil {
 				return nil
 			}
-			agreed.Store(true) // unless there is an error
-			return cluster.CheckSameBucket(peer.Name, theirs.GetBucket(), "this one", n.bucketPath())
+			if err := cluster.CheckSameBucket(peer.Name, theirs.GetBucket(), "this one", n.bucketPath()); err != nil {
+				return err
+			}
+			if n.bucket != nil && !n.tenancy.isConfirmed() {
+				err = n.bucket.FindAnchor(ctx, theirs.GetAnchor())
+			}
+			if errors.Is(err, bucket.ErrNoAnchor) {
+				return cluster.BadBucket(fmt.Errorf("all cache nodes need the same, but %s has another of the name %s",
+					peer.Name, n.bucketPath()))
+			}
+			unsure := theirs.GetAnchor() != "" && theirs.GetClaim() == ""
+			if err == nil && (!unsure || isNew || alike.Add(1) == int64(len(peers))) {
+				agreed.Store(true)
+			}
+			return nil
 		})
 	}
 	err := questions.Wait()

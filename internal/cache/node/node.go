@@ -68,6 +68,7 @@ type node struct {
 	blobs         storage.Store // one of the next two
 	store         *disk.Store
 	bucket        *bucket.Store
+	tenancy       *tenancy       // of bucket
 	lister        *repair.Lister // of store
 	cache         *cache.Client  // of all cache nodes, this one too
 	held, relayed *sharedChunks  // from its own disk, and from other nodes
@@ -137,7 +138,10 @@ func Serve(ctx context.Context, config *cluster.NodeConfig, fs vfs.FS, listener 
 		if n.bucket, err = openBucket(ctx, config, fs); err != nil {
 			return cluster.BadBucket(err)
 		}
-		n.blobs, upkeep = n.bucket, n.bucket.Run
+		if n.tenancy, err = openTenancy(ctx, n.bucket, fs, config, host); err != nil {
+			return cluster.BadBucket(err)
+		}
+		n.blobs, upkeep = n.bucket, n.tendBucket
 		if n.state.Period, err = n.bucket.FirstPeriod(ctx); err != nil {
 			return cluster.BadBucket(err)
 		}
@@ -207,6 +211,9 @@ func Serve(ctx context.Context, config *cluster.NodeConfig, fs vfs.FS, listener 
 func (n *node) Probe(_ context.Context, request *wire.ProbeRequest) (*wire.ProbeResponse, error) {
 	response := &wire.ProbeResponse{Incarnation: n.incarnation, Full: n.blobs.Full(), Bucket: n.bucket != nil, CutOff: n.cutOff(), WitnessWaits: n.witnessLacks(), Losses: n.blobs.Losses()}
 	response.Protocol = version.Protocol
+	if n.store != nil && (request.GetHorizon() > 0 || request.GetRecordedIncarnation() != 0) { // a leader's word
+		n.store.Date(content.Period(request.GetPeriod()))
+	}
 	n.update(func(state *repair.State) {
 		state.Hear(content.Period(request.GetPeriod()), content.Period(request.GetHorizon()))
 		if n.bucket != nil {

@@ -95,15 +95,23 @@ func CheckHoldsBlobs(files vfs.FS, nodeDir string) error {
 	return nil
 }
 
-// readOwner returns nil for a file that is absent or damaged.
-func readOwner(files vfs.FS, path string) (*owner, error) {
+// readNote returns what there is of a file that may be absent or damaged.
+func readNote(files vfs.FS, path string) (data []byte, err error) {
 	file, err := files.Open(path)
-	var data []byte
 	if err == nil {
 		data, err = io.ReadAll(file)
 		_ = file.Close()
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) && !ledgerdisk.IsMediaError(err) {
+		return nil, err
+	}
+	return data, nil
+}
+
+// readOwner returns nil for a file that is absent or damaged.
+func readOwner(files vfs.FS, path string) (*owner, error) {
+	data, err := readNote(files, path)
+	if err != nil {
 		return nil, err
 	}
 	var stored owner

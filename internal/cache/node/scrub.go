@@ -24,6 +24,7 @@ const (
 // The store drops bad copies, and mend replaces them.
 func (n *node) scrub(ctx context.Context) {
 	inspected := func() { n.update(func(state *repair.State) { state.Inspected = true }) }
+	n.store.DropLostFiles(ctx)
 	allowance := int64(inspectionBytes)
 	for {
 		n.scrubOnce(ctx, func(size int64) {
@@ -38,6 +39,15 @@ func (n *node) scrub(ctx context.Context) {
 		if allowance = 0; !sleep(ctx, scrubRest) {
 			return
 		}
+	}
+}
+
+// watchFiles finds a deleted file long before the scrub would come to it.
+func (n *node) watchFiles(ctx context.Context) {
+	for rest := scrubRest; sleep(ctx, rest); {
+		began := time.Now()
+		n.store.DropLostFiles(ctx)
+		rest = max(scrubRest, restFactor*time.Since(began))
 	}
 }
 

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -30,7 +31,7 @@ var errMalformed = status.Error(codes.InvalidArgument, "the request's lists do n
 func (n *node) awaitRecording(ctx context.Context) error {
 	select {
 	case <-n.recorded:
-		return n.refuseIfDraining()
+		return cmp.Or(n.refuseIfDraining(), n.awaitBucket(ctx))
 	case <-ctx.Done():
 	case <-time.After(recordingWait):
 	}
@@ -71,6 +72,9 @@ func (n *node) Has(ctx context.Context, request *wire.HasRequest) (*wire.HasResp
 	asked, ok := wire.UnpackStamps(request.GetDigests(), request.GetStamps())
 	if !ok {
 		return nil, errMalformed
+	}
+	if err := n.awaitBucket(ctx); err != nil {
+		return nil, err
 	}
 	if request.GetVerify() { // first, since it may take longer than a receipt counts
 		if err := n.blobs.Verify(ctx, asked); err != nil {
@@ -116,6 +120,9 @@ func (n *node) Read(ctx context.Context, request *wire.ReadRequest) (*wire.ReadR
 	if !ok {
 		return nil, errMalformed
 	}
+	if err := n.awaitBucket(ctx); err != nil {
+		return nil, err
+	}
 	if request.GetBelow() {
 		return &wire.ReadResponse{Chunks: n.gather(ctx, refs)}, nil
 	}
@@ -126,7 +133,8 @@ func (n *node) Read(ctx context.Context, request *wire.ReadRequest) (*wire.ReadR
 	}
 	wasIntact := n.intact()
 	chunks, err := n.blobs.Read(ctx, refs, request.GetChunk())
-	if err != nil {
+	unread := errors.Is(err, storage.ErrUnread)
+	if err != nil && !unread {
 		return nil, toStatus(err)
 	}
 	for i := 0; n.bucket != nil && i < len(chunks); i++ {
@@ -134,7 +142,7 @@ func (n *node) Read(ctx context.Context, request *wire.ReadRequest) (*wire.ReadR
 	}
 	// This very read may have found damage.
 	intact, unharmed := wasIntact && n.intact(), !wasIntact && n.unharmed(request.GetDigests())
-	return &wire.ReadResponse{Chunks: chunks, Intact: intact, Unharmed: unharmed}, nil
+	return &wire.ReadResponse{Chunks: chunks, Intact: intact, Unharmed: unharmed, Unread: unread}, nil
 }
 
 // Write implements wire.CacheServer.

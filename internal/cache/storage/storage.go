@@ -14,6 +14,9 @@ import (
 // ErrMismatch reports bytes that are not what their Ref says.
 var ErrMismatch = errors.New("the bytes do not match their digest")
 
+// ErrUnread reports a blob that is there, but cannot be read for now. That proves no loss.
+var ErrUnread = errors.New("it has a blob, but cannot read it for now")
+
 // A Blob is a small blob with its bytes.
 type Blob struct {
 	Digest content.Digest
@@ -90,12 +93,12 @@ type Question struct {
 
 // A Store is safe for concurrent use. None of its errors says that a blob is missing.
 type Store interface {
-	// Ask returns the size of each blob, or -1. A reader may get chunk.Unread instead.
+	// Ask returns the size of each blob, or -1, or chunk.Unread.
 	Ask(ctx context.Context, question Question) ([]int64, error)
 	// Verify reads blobs back, after which Ask counts no bad copy.
 	Verify(ctx context.Context, blobs []content.Stamp) error
 	// Read returns the same chunk of each blob, verified and perhaps packed, or nil where there is no good copy.
-	// The bytes must not be changed.
+	// The bytes must not be changed. With ErrUnread, it still returns the chunks that it could read.
 	Read(ctx context.Context, refs []content.Ref, index int64) ([][]byte, error)
 	// Write returns once a good copy of every blob is durable.
 	Write(ctx context.Context, blobs []Blob, priority Priority) error

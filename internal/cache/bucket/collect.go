@@ -1,0 +1,124 @@
+package bucket
+
+import (
+	"cmp"
+	"context"
+	"path"
+	"strings"
+
+	"github.com/minio/minio-go/v7"
+
+	"github.com/quarrylabs/quarry/internal/content"
+)
+
+// Collect implements storage.Store. Every gateway may run it, at any time.
+func (s *Store) Collect(ctx context.Context, horizon content.Period) error {
+	s.claim.horizon.Store(uint32(horizon))
+	all, err := s.generations(ctx)
+	if err != nil {
+		return err
+	}
+	var live, dead []generation
+	for _, g := range all {
+		if s.keeps(g, horizon) {
+			live = append(live, g)
+		} else if g.cluster == s.cluster {
+			dead = append(dead, g)
+		}
+	}
+	if dead, err = s.unclaimed(ctx, dead); err != nil || len(dead) == 0 {
+		return err
+	}
+	spared, err := s.badlyRenewed(ctx, dead, live)
+	if err != nil {
+		return err
+	}
+	if dead, err = s.unclaimed(ctx, dead); err != nil { // again, since that may have taken long
+		return err
+	}
+	for _, g := range dead {
+		err := s.writing.do(ctx, func() error {
+			if err := s.removeAll(ctx, path.Join(s.folder(g), "marks")+"/", nil); err != nil {
+				return err
+			}
+			return s.removeAll(ctx, s.blobsOf(g), spared)
+		})
+		if err != nil {
+			return err
+		}
+		s.dismiss(g)
+	}
+	return nil
+}
+
+// badlyRenewed returns the blobs of dead generations whose latest copy in a live one is not good. Their old copies
+// stay for as long as that does, and readers find them there.
+func (s *Store) badlyRenewed(ctx context.Context, dead, live []generation) (map[content.Digest]bool, error) {
+	dying := map[content.Digest]bool{}
+	for _, g := range dead {
+		if err := s.eachBlob(ctx, g, func(digest content.Digest) { dying[digest] = true }); err != nil {
+			return nil, err
+		}
+	}
+	var heirs []object
+	for i := 0; i < len(live) && len(dying) > 0; i++ {
+		err := s.eachBlob(ctx, live[i], func(digest content.Digest) {
+			if dying[digest] {
+				delete(dying, digest)
+				heirs = append(heirs, object{live[i], digest})
+			}
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	good := make([]bool, len(heirs))
+	err := each(ctx, len(heirs), func(ctx context.Context, i int) error {
+		good[i] = s.inspect(ctx, heirs[i]) >= 0
+		return nil
+	})
+	bad := map[content.Digest]bool{}
+	for i, heir := range heirs {
+		if !good[i] {
+			bad[heir.digest] = true
+		}
+	}
+	return bad, err
+}
+
+// eachBlob lists a generation. It may visit a blob more than once.
+func (s *Store) eachBlob(ctx context.Context, g generation, visit func(content.Digest)) error {
+	return s.reading.do(ctx, func() error {
+		return s.eachDigest(ctx, s.blobsOf(g), func(_ minio.ObjectInfo, digest content.Digest) bool {
+			visit(digest)
+			return true
+		})
+	})
+}
+
+// eachDigest visits the objects under a prefix that are named by a digest, until visit returns false.
+func (s *Store) eachDigest(
+	ctx context.Context, prefix string, visit func(minio.ObjectInfo, content.Digest) bool,
+) error {
+	for item := range s.s3.ListObjectsIter(ctx, s.place.Name, minio.ListObjectsOptions{Prefix: prefix, Recursive: true}) {
+		if item.Err != nil {
+			return item.Err
+		}
+		digest, err := content.ParseDigest("sha256:" + strings.TrimPrefix(item.Key, prefix))
+		if err == nil && !visit(item, digest) {
+			break
+		}
+	}
+	return ctx.Err() // a listing that is called off just ends
+}
+
+// removeAll deletes the objects under a prefix that are named by a digest, but for those that are spared.
+func (s *Store) removeAll(ctx context.Context, prefix string, spared map[content.Digest]bool) error {
+	var failure error
+	err := s.remove(ctx, func(yield func(minio.ObjectInfo) bool) {
+		failure = s.eachDigest(ctx, prefix, func(item minio.ObjectInfo, digest content.Digest) bool {
+			return spared[digest] || yield(item)
+		})
+	})
+	return cmp.Or(failure, err)
+}

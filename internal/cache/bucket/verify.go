@@ -1,0 +1,128 @@
+package bucket
+
+import (
+	"context"
+	"errors"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/quarrylabs/quarry/internal/cache/chunk"
+	"github.com/quarrylabs/quarry/internal/cache/storage"
+	"github.com/quarrylabs/quarry/internal/content"
+)
+
+// chunksInTurn is how many chunks of one object are read back at a time.
+const chunksInTurn = 4
+
+// statedSize returns the size that an object's length gives its blob, or -1 if there is none.
+func (s *Store) statedSize(ctx context.Context, o object, by measure) (int64, error) {
+	length, err := by(ctx, s.blobKey(o))
+	if err != nil {
+		return -1, err
+	}
+	size := blobSize(length)
+	if size < 0 || size == 0 && o.digest != content.Empty.Digest {
+		s.saw(o, -1, false)
+		return -1, nil
+	}
+	return size, nil
+}
+
+// size is for readers, who will verify the bytes. It returns -1 if the object is missing or known to be bad.
+func (s *Store) size(ctx context.Context, o object, by measure) (int64, error) {
+	if s.isSuspect(o) {
+		return s.verify(ctx, o, by)
+	}
+	size, err := s.statedSize(ctx, o, by)
+	if size >= 0 {
+		s.saw(o, size, false)
+	}
+	return size, err
+}
+
+// verify reads an object back. It returns its blob's size, or -1 if it is missing or bad.
+func (s *Store) verify(ctx context.Context, o object, by measure) (int64, error) {
+	size, err := s.statedSize(ctx, o, by)
+	if size < 0 {
+		return -1, err
+	}
+	r, leave := s.joinReading(readingName{o, size})
+	defer leave()
+	for done := false; !done; storage.ProgressOf(ctx).Note() {
+		var good bool
+		if good, done, err = s.readOn(ctx, r); !good {
+			return -1, err
+		}
+	}
+	s.saw(o, size, true)
+	return size, nil
+}
+
+// isGood is verify for a caller to whom an unreadable object is as bad as any.
+func (s *Store) isGood(ctx context.Context, o object) (bool, error) {
+	size, err := s.verify(ctx, o, s.length)
+	if errors.Is(err, storage.ErrUnread) {
+		return false, nil
+	}
+	return size >= 0, err
+}
+
+type readingName struct {
+	object
+	size int64
+}
+
+// A reading is one pass through an object. The calls that want it at the same time take turns at it, so a storm of
+// them reads it once, and none depends on another's patience.
+type reading struct {
+	readingName
+	callers int // under memory's lock
+	turn    *semaphore.Weighted
+	next    int64 // the chunks before this one are good
+}
+
+func (m *memory) joinReading(name readingName) (r *reading, leave func()) {
+	r = &reading{readingName: name, turn: semaphore.NewWeighted(1)}
+	if chunk.Count(name.size) <= chunksInTurn { // a wait for the only turn would show no progress
+		return r, func() {}
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if begun := m.readings[name]; begun != nil {
+		r = begun
+	}
+	r.callers++
+	remember(&m.readings, name, r)
+	return r, func() {
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		if r.callers--; r.callers == 0 {
+			delete(m.readings, name)
+		}
+	}
+}
+
+var errBadChunk = errors.New("a chunk is missing or bad")
+
+// readOn takes one turn.
+func (s *Store) readOn(ctx context.Context, r *reading) (good, done bool, err error) {
+	if err := r.turn.Acquire(ctx, 1); err != nil {
+		return false, false, err
+	}
+	defer r.turn.Release(1)
+	count := min(chunksInTurn, chunk.Count(r.size)-r.next)
+	err = each(ctx, int(count), func(ctx context.Context, i int) error {
+		data, err := s.chunk(ctx, r.object, r.size, r.next+int64(i))
+		if data == nil && err == nil {
+			return errBadChunk
+		}
+		return err
+	})
+	if errors.Is(err, errBadChunk) {
+		return false, false, nil
+	} else if err != nil {
+		return false, false, err
+	}
+	r.next += count
+	return true, r.next == chunk.Count(r.size), nil
+}
