@@ -48,6 +48,7 @@ func newClusterInitCommand(dir *string) *cobra.Command {
 	var builders uint16
 	lifetime := trust.DefaultLifetime
 	var offline bool
+	var listed string
 	command := &cobra.Command{
 		Use:   "init --dir D --schedulers HOST:PORT,... --caches HOST:PORT,...",
 		Short: "Found a cluster",
@@ -69,7 +70,12 @@ Keep D/authority.json and the schedulers' files secret: they can issue any crede
 			if err != nil {
 				return usageErrorf("--zones: %w", err)
 			}
-			members, err := foundingMembers(schedulers, caches, zones)
+			var members cluster.Members
+			if listed != "" {
+				members, err = cluster.ReadMembers(listed)
+			} else {
+				members, err = foundingMembers(schedulers, caches, zones)
+			}
 			if err != nil {
 				return usageErrorf("%w", err)
 			}
@@ -129,7 +135,11 @@ Keep D/authority.json and the schedulers' files secret: they can issue any crede
 	// journal/credentials.md.
 	flags.BoolVar(&offline, "offline-authority", false, "keep the signing key off the schedulers: no tokens, and credentials last 30 years")
 	command.MarkFlagsMutuallyExclusive("lifetime", "offline-authority")
-	cobra.CheckErr(errors.Join(command.MarkFlagRequired("schedulers"), command.MarkFlagRequired("caches")))
+	flags.StringVar(&listed, "members", "", "for a change of key: take the members from this `file` of the cluster")
+	command.MarkFlagsOneRequired("members", "schedulers")
+	command.MarkFlagsRequiredTogether("schedulers", "caches")
+	command.MarkFlagsMutuallyExclusive("members", "schedulers")
+	command.MarkFlagsMutuallyExclusive("members", "zones")
 	return command
 }
 

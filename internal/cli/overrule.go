@@ -24,6 +24,8 @@ type overruleJSON struct {
 	Witnessed uint64 `json:"witnessed"`
 	Loss      string `json:"loss"`
 	Overruled bool   `json:"overruled"`
+
+	kept raftlog.Position
 }
 
 func newOverruleCommand() *cobra.Command {
@@ -35,12 +37,13 @@ func newOverruleCommand() *cobra.Command {
 		Long: `Say whom the schedulers wait for, and what may be lost if they stop waiting. It needs an admin's QUARRY_CONFIG.
 
 Without --force it changes nothing. With it, the schedulers in reach go on with the longest ledger among
-them. They must be a majority. It is refused while the cluster has a leader.`,
+them. They must be a majority. It is refused while the cluster has a leader, or if one of them
+would keep another ledger. It then exits with 2, and none has stopped waiting.`,
 		Example: `  quarry cluster overrule
   quarry cluster overrule --force`,
 		Args: exactly(),
 		RunE: c.runWithClient(func(ctx context.Context, farm *client.Client, _ []string) error {
-			reports, err := farm.Overrule(ctx, false)
+			reports, err := farm.Holdups(ctx)
 			if err == nil && force {
 				reports, err = farm.Relist(ctx)
 			}
@@ -58,7 +61,7 @@ them. They must be a majority. It is refused while the cluster has a leader.`,
 			}
 			c.notef("%s", outcome.Loss)
 			if force {
-				_, err = farm.Overrule(ctx, true)
+				err = farm.Overrule(ctx, outcome.kept.Wire())
 				outcome.Overruled = err == nil
 			}
 			switch {
@@ -96,6 +99,7 @@ func assessOverrule(reports []client.RejoinReport) (overruleJSON, error) {
 	if len(outcome.Waiting) == 0 {
 		return outcome, usageErrorf("no scheduler in reach holds back; 'quarry status' shows which are down")
 	}
+	outcome.kept = kept
 	slices.Sort(outcome.Silent)
 	outcome.Silent, outcome.Kept, outcome.Witnessed = slices.Compact(outcome.Silent), kept.Index, witnessed.Index
 

@@ -21,7 +21,7 @@ func (s rejoinServer) Overrule(ctx context.Context, request *wire.OverruleReques
 	var report *wire.RejoinReport
 	err := s.ledger.await(ctx, func(r *replica.Replica) (done bool, err error) {
 		outdated := request.GetRelist() && r.Relist()
-		if report, err = r.Overrule(request.GetForce()); err != nil {
+		if report, err = r.OverruleFor(request.GetKeep(), request.GetForce()); err != nil {
 			return true, status.Error(codes.FailedPrecondition, err.Error())
 		}
 		report.Outdated = outdated

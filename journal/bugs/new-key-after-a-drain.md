@@ -18,7 +18,7 @@ The list is now deleted only when the disk is trusted under the new key.
 
 **Rejected.** Taking the directory with its list: after a restore at the same addresses, a scheduler that is started on its old directory would replace the new cluster's list. Resetting the ledger's list at the founding: it needs a new fact, and a change to the model that Spin checks. That model has no change of key with a later list, so this fix rests on the argument above and the tests.
 
-**What is left.** A cluster whose members really differ from the founding ones still needs a restore. So does one of more than five cache nodes, once a witness was drained, since another took its place. `cluster init` could carry the list into the new files. That was not tried.
+**Members that really differ.** `cluster init --members FILE` carries the present list into the new files, with its revision, so no directory has a later one to spread. The permit covers another key's disk at any revision. A cache node also takes its directory if the new file has the addresses that it last heard of.
 
 **Tests.** `TestTheOldKeyIsTakenBackIfTheNewOneFoundedNothing`, `TestANewSigningKeyIsTakenAfterADrainWasUndone`, `TestANewKeyGoesOnFromAListThatHasTheFoundingMembers` and `TestAStrayDiskSpreadsNoListThoughThatHasTheFoundingMembers`.
-`TestANewSigningKeyIsTakenWhileANodeIsDrained` is marked, for what is left.
+For `--members`: `TestANewSigningKeyIsTakenWhileANodeIsDrained`, `TestANewSigningKeyIsTakenAfterARemoval` and `TestANewKeyTakesOverAnyListOfMembers`.

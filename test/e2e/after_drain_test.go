@@ -61,16 +61,43 @@ func TestANewSigningKeyIsTakenAfterADrainWasUndone(t *testing.T) {
 
 func TestANewSigningKeyIsTakenWhileANodeIsDrained(t *testing.T) {
 	takeTurn(t)
-	testkit.KnownBug(t, "new-key-after-a-drain", "is of another cluster, and members have changed")
-	changeKeyAfterADrain(t, func(*harness.Workspace) {})
+	changeKeyAfterADrain(t, func(admin *harness.Workspace) {
+		admin.Quarry("cluster", "update-files", "--dir", "old").Expect(t, 0)
+	}, "--members", "old/client.json")
 }
 
-func changeKeyAfterADrain(t *testing.T, between func(admin *harness.Workspace)) {
+func TestANewSigningKeyIsTakenAfterARemoval(t *testing.T) {
+	takeTurn(t)
+	w := harness.NewWorkspace(t)
+	start := func(dir string, names ...string) (admin *harness.Workspace, nodes []*harness.Process) {
+		for _, name := range names {
+			nodes = append(nodes, w.Start("node", dir+"/config/"+name+".json", "--dir", w.Path(name)))
+		}
+		return w.With(w.Path(dir + "/client.json")), nodes
+	}
+	w.Quarry("cluster", "init", "--dir=old", "--builders=0",
+		"--schedulers", freeAddresses(t, 1), "--caches", freeAddresses(t, 4)).Expect(t, 0)
+	admin, nodes := start("old", "scheduler-1", "cache-1", "cache-2", "cache-3", "cache-4")
+	file := w.WriteRecipe("build.json", harness.Recipe{Outputs: map[string]string{"out": "./build.json"}})
+	built := admin.Build(file)
+	equal(t, "remove", change(t, admin, "remove", "cache-2"), "removed")
+	admin.Quarry("cluster", "update-files", "--dir=old").Expect(t, 0)
+	for _, node := range nodes {
+		node.Terminate()
+	}
+	w.Quarry("cluster", "init", "--dir=new", "--builders=0", "--members=old/client.json").Expect(t, 0)
+	admin, _ = start("new", "scheduler-1", "cache-1", "cache-3", "cache-4")
+	sameOutputs(t, admin.Wait(built.ID).Outputs, built.Outputs)
+	admin.Build(file)
+}
+
+func changeKeyAfterADrain(t *testing.T, between func(admin *harness.Workspace), newMembers ...string) {
 	w := harness.NewWorkspace(t)
 	scheduler, caches := freeAddresses(t, 1), freeAddresses(t, 4)
 	names := []string{"scheduler-1", "cache-1", "cache-2", "cache-3", "cache-4"}
+	members := []string{"--schedulers", scheduler, "--caches", caches}
 	found := func(dir string) (admin *harness.Workspace, nodes []*harness.Process) {
-		w.Quarry("cluster", "init", "--dir", dir, "--builders=0", "--schedulers", scheduler, "--caches", caches).Expect(t, 0)
+		w.Quarry(append([]string{"cluster", "init", "--dir", dir, "--builders=0"}, members...)...).Expect(t, 0)
 		for _, name := range names {
 			nodes = append(nodes, w.Start("node", dir+"/config/"+name+".json", "--dir", w.Path(name)))
 		}
@@ -95,8 +122,12 @@ func changeKeyAfterADrain(t *testing.T, between func(admin *harness.Workspace)) 
 	for _, node := range nodes {
 		node.Terminate()
 	}
+	if newMembers != nil {
+		members = newMembers
+	}
 	admin, _ = found("new")
 	sameOutputs(t, admin.Wait(built.ID).Outputs, built.Outputs)
+	equal(t, "a later undrain", change(t, admin, "undrain", "cache-4"), "active")
 	equal(t, "a later drain", change(t, admin, "drain", "cache-3"), "drained")
 	admin.Build(file)
 }

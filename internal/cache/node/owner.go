@@ -45,10 +45,7 @@ type owner struct {
 // claimDirectory returns the directory's owner from now on, or an error if the node must not touch it.
 func claimDirectory(files vfs.FS, config *cluster.NodeConfig, machine provenance.Machine) (*owner, error) {
 	next := &owner{Version: ownerVersion, Cluster: machine.Cluster(), Bucket: config.Bucket != cluster.Bucket{}}
-	for _, member := range slices.Concat(config.Schedulers, config.Caches) {
-		next.Addresses = append(next.Addresses, member.Address)
-	}
-	slices.Sort(next.Addresses)
+	next.Addresses = addressesOf(config.Members)
 	if !next.Bucket {
 		if err := CheckHoldsBlobs(files, config.Dir); err != nil {
 			return nil, err
@@ -69,13 +66,29 @@ func claimDirectory(files vfs.FS, config *cluster.NodeConfig, machine provenance
 		}
 	case last.Cluster == next.Cluster:
 		next.Former, next.HeldUntil = last.Former, last.HeldUntil
-	case last.Former != next.Cluster && !slices.Equal(last.Addresses, next.Addresses):
+	case last.Former != next.Cluster && !slices.Equal(last.Addresses, next.Addresses) &&
+		!slices.Equal(heardAddresses(config.Dir), next.Addresses):
 		return nil, fmt.Errorf("%s belongs to another cluster, at %v: give this node its own directory, or bring that content along with 'quarry cluster restore'",
 			config.Dir, last.Addresses)
 	}
 	next.Checksum = cluster.ChecksumOf(next)
 	next.saved = next.Checksum == last.Checksum
 	return next, nil
+}
+
+func addressesOf(members cluster.Members) (addresses []string) {
+	for _, member := range slices.Concat(members.Schedulers, members.Caches) {
+		addresses = append(addresses, member.Address)
+	}
+	slices.Sort(addresses)
+	return addresses
+}
+
+// heardAddresses returns those of the last list that the node heard of, which its file may have lacked.
+func heardAddresses(nodeDir string) []string {
+	roster := cluster.NewRoster(cluster.Members{})
+	roster.Recall(nodeDir)
+	return addressesOf(roster.Members())
 }
 
 // CheckHoldsBlobs returns an error if a directory has served a bucket, and so would pass for an empty cache without it.

@@ -10,6 +10,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -262,6 +264,16 @@ func (d *Disk) KeepAside(dir string) error {
 		return err
 	}
 	return errors.Join(SyncDir(d.fs, dir), SyncDir(d.fs, d.dir))
+}
+
+// HasAside reports whether a database lies where SetAside puts it, or KeepAside has put one in any of those folders.
+func (d *Disk) HasAside(names []string) bool {
+	exists := func(path string) bool {
+		_, err := d.fs.Stat(path)
+		return !errors.Is(err, fs.ErrNotExist)
+	}
+	return exists(d.Path(damagedDir)) ||
+		slices.ContainsFunc(names, func(name string) bool { return exists(d.fs.PathJoin(d.Path(name), liveDir)) })
 }
 
 // SetAside closes the database and moves it out of the way, over the last that was. Open comes next.

@@ -26,6 +26,9 @@ type Peer struct {
 	Seen         raftlog.Position   // the progress in the last standing of its previous start
 	Owed         bool               // it is to be sent this node's standing
 	Admitted     uint64             // the start of it that this node last said it admits
+
+	stranger *wire.PeerStanding // the latest, if that was of another ledger
+	met      raftnode.Tick      // when that came
 }
 
 // Revision returns that of the peer's list.
@@ -89,7 +92,22 @@ func (g *Group) Note(p *Peer, standing *wire.PeerStanding) {
 		}
 	}
 	p.Owed = p.Owed || standing.GetQuestion() != p.Standing.GetQuestion()
-	p.Standing = standing
+	p.Standing, p.stranger = standing, nil
+}
+
+// NoteStranger takes the standing, if any, of a scheduler that has another ledger. It serves only to tell operators.
+func (g *Group) NoteStranger(id uint64, standing *wire.PeerStanding) {
+	if p := g.Find(id); p != nil && standing != nil {
+		p.stranger, p.met = standing, g.Now
+	}
+}
+
+// Stranger returns a peer's standing if it has lately shown another ledger, and otherwise nil.
+func (g *Group) Stranger(p *Peer) *wire.PeerStanding {
+	if g.Now-p.met > Silence {
+		return nil
+	}
+	return p.stranger
 }
 
 // OweStandings notes that every peer is to be sent this node's standing.

@@ -69,6 +69,7 @@ type stored struct {
 	Former    string         `json:"former,omitempty"` // the cluster that it was of before
 	Identity  string         `json:"identity"`         // of this very file
 	Doubt     Doubt          `json:"doubt"`
+	Forgot    bool           `json:"forgot,omitempty"` // it was known to lack something when it became Foreign
 	HighWater HighWater      `json:"high_water"`
 	Permit    cluster.Permit `json:"permit,omitempty"`
 }
@@ -101,8 +102,14 @@ func Open(files vfs.FS, dir string, machine Machine) (*Record, error) {
 		return nil, fmt.Errorf("%s has format version %d, and this quarry reads only up to version %d", path, r.held.Version, formatVersion)
 	case r.held.Doubt == Foreign && r.held.Former == machine.Cluster(): // it was started with the wrong file once
 		r.held.Doubt, r.held.Former = Copied, ""
+		if r.held.Forgot {
+			r.held.Doubt = Damaged
+		}
 	case r.held.Cluster != machine.Cluster():
-		r.held.Doubt, r.held.Former, r.held.HighWater = Foreign, r.held.Cluster, HighWater{} // that was the other cluster's word
+		if r.held.Doubt != Foreign { // or else the last key never made the data its own
+			r.held.Former, r.held.Forgot = r.held.Cluster, r.held.Doubt != None && r.held.Doubt != Copied
+		}
+		r.held.Doubt, r.held.HighWater = Foreign, HighWater{} // that was the other cluster's word
 	case r.held.Doubt == None && differ(r.held.Identity, machine.Identify(path)):
 		r.held.Doubt = Copied
 	default:
@@ -167,6 +174,9 @@ func (r *Record) setPermit(permit cluster.Permit) {
 
 // Former returns the cluster that the data was taken over from, if any.
 func (r *Record) Former() string { return r.held.Former }
+
+// Forgot reports whether a Foreign disk had yet to catch up in its former cluster.
+func (r *Record) Forgot() bool { return r.held.Doubt == Foreign && r.held.Forgot }
 
 // Disown says that the other cluster's data is gone, and leaves the record of an empty disk.
 func (r *Record) Disown() { r.held, r.saved = stored{Doubt: Empty}, false }

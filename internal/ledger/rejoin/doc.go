@@ -55,6 +55,9 @@
 // starts of the schedulers. Each keeps it on its disk until it is trusted, so a founding outlasts a loss of power. A command
 // that finds a ledger removes the file too. "quarry up" also gives a permit to go on with disks which were all moved.
 //
+// A new signing key's permit takes over a ledger that most voters bring along. No permit founds an empty ledger beside
+// such a disk, or in a directory that has set one aside.
+//
 // An operator can still overrule empty disks. So each ledger also has an identity: the term of its first entry, which is random.
 // Every message and attestation carries it. Once a node has applied an entry, it votes for no log of another identity, takes
 // nothing from a node that has one, and raises the alarm. It never gives up a ledger that has builds. It gives up one that has

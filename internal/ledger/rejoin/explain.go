@@ -2,12 +2,15 @@ package rejoin
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/quarrylabs/quarry/internal/ledger/provenance"
 	"github.com/quarrylabs/quarry/internal/membership/cluster"
 )
+
+const backupBesideLedger = "it holds a backup, and another scheduler holds the ledger: empty its directory"
 
 // Silent names the schedulers that are out of touch, and the witnesses that have not answered.
 func (g *Gate) Silent(v View) (names []string) {
@@ -29,7 +32,10 @@ func (g *Gate) Waiting(v View) string {
 	if v.HasLeader || g.Supports(v.Last, v.Doubt) {
 		return ""
 	}
-	_, last, _ := g.gather(v)
+	_, last, sound := v.gather(g.highWater.Position)
+	if !sound && !g.Outdated() && slices.ContainsFunc(v.Peers, func(p Peer) bool { return p.last().Unrestored() }) {
+		return backupBesideLedger
+	}
 	whom := strings.Join(g.Silent(v), ", ")
 	var why string
 	switch {

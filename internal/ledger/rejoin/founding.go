@@ -1,6 +1,8 @@
 package rejoin
 
 import (
+	"slices"
+
 	"github.com/quarrylabs/quarry/internal/ledger/provenance"
 	"github.com/quarrylabs/quarry/internal/ledger/raftlog"
 	"github.com/quarrylabs/quarry/internal/membership/cluster"
@@ -20,18 +22,29 @@ func (g *Gate) Founds(permit cluster.Permit, d Disk) bool {
 		return d.Applied.Term != d.Last.Term
 	case permit == cluster.PermitMove:
 		return true
-	case permit != cluster.PermitFound || g.revision > 0:
+	case permit != cluster.PermitFound:
+		return false
+	case d.Doubt == provenance.Foreign: // a new key takes over any list of members
+		return true
+	case g.revision > 0:
 		return false
 	case d.Doubt == provenance.Empty:
 		return d.Applied.Index == 0 && g.highWater.Index == 0
 	}
-	return d.Doubt == provenance.Restored || d.Doubt == provenance.Foreign
+	return d.Doubt == provenance.Restored
 }
 
-// ReadyToFound reports whether a permit that all the schedulers took now would bring a leader. Disks that were moved must mostly hold a log.
+// ReadyToFound reports whether a permit that all the schedulers took now would bring a leader.
+// If the disks were moved, or any brings a ledger along, most must hold it, or else its end may be on none of them.
 func (g *Gate) ReadyToFound(permit cluster.Permit, v View) bool {
-	return v.allAnswered() && g.poll.allDoubted() && !g.Outdated() &&
-		(permit != cluster.PermitMove || v.most(v.Last.Index > 0, func(p Peer) bool { return p.last().Index > 0 }))
+	written := func(p Peer) bool { return !p.last().Unwritten() }
+	switch {
+	case !v.allAnswered() || !g.poll.allDoubted() || g.Outdated():
+		return false
+	case permit == cluster.PermitMove:
+		return v.most(v.Last.Index > 0, func(p Peer) bool { return p.last().Index > 0 })
+	}
+	return v.Last.Unwritten() && !slices.ContainsFunc(v.Peers, written) || v.most(!v.Last.Unwritten(), written)
 }
 
 // firstTerm returns the term in which a new ledger begins, from which it has its identity.

@@ -171,7 +171,7 @@ func (g *Gate) Decide(v View) {
 	if v.HasLeader || g.Outdated() || g.joined && !v.Last.Before(g.position) {
 		return
 	}
-	term, last, sound := g.gather(v)
+	term, last, sound := v.gather(g.highWater.Position)
 	if !sound {
 		return
 	}
@@ -226,15 +226,15 @@ func (g *Gate) peersSuffice(v View) bool {
 
 // gather returns the highest term that is known to have been reached, and the longest log of a peer that has answered.
 // A backup never overrules a ledger, so beside one it does not count, and is not sound if it is this node's.
-func (g *Gate) gather(v View) (term uint64, last raftlog.Position, sound bool) {
-	live := g.highWater.Unrestored() || v.Last.Unrestored() ||
+func (v View) gather(witnessed raftlog.Position) (term uint64, last raftlog.Position, sound bool) {
+	live := witnessed.Unrestored() || v.Last.Unrestored() ||
 		slices.ContainsFunc(v.Peers, func(p Peer) bool { return p.last().Unrestored() })
 	for _, p := range v.Peers {
 		if !live || !p.last().Restored() {
 			term, last = max(term, p.Answer.GetTerm()), last.Max(p.last())
 		}
 	}
-	return max(term, v.Term, g.highWater.Term), last, !live || !v.Last.Restored()
+	return max(term, v.Term, witnessed.Term), last, !live || !v.Last.Restored()
 }
 
 // nextEpoch returns a term above all that are known, and above any that elections reach from those.
@@ -248,35 +248,48 @@ func epochAfter(term, random uint64) uint64 {
 	return (term>>epochBits+1)<<epochBits | random>>(64-epochBits+1)
 }
 
-// Overrule goes on with the longest log in reach, and gives up whatever is known beyond it.
-func (g *Gate) Overrule(v View) error {
-	heard := g.highWater
-	g.highWater = provenance.HighWater{}
-	term, _, sound := g.gather(v)
-	_, last, _ := g.gather(v.among(func(p Peer) bool { return p.inTouch() && p.Votes }))
-	g.highWater = heard
-	longest := last
+// ErrOtherLog refuses an overrule that would not keep the log that the operator was told of.
+var ErrOtherLog = errors.New("it would go on with another ledger than the longest that this command reaches: " +
+	"connect the schedulers to each other, or stop those whose ledger is not wanted")
+
+// WouldKeep returns the end of the log that Overrule would go on with, or its refusal.
+func (g *Gate) WouldKeep(v View) (longest raftlog.Position, refusal error) {
+	_, _, sound := v.gather(raftlog.Position{})
+	_, longest, _ = v.among(func(p Peer) bool { return p.inTouch() && p.Votes }).gather(raftlog.Position{})
 	if v.Votes {
-		longest = last.Max(v.Last)
+		longest = longest.Max(v.Last)
 	}
 	keeper := slices.IndexFunc(v.Peers, func(p Peer) bool { return p.inTouch() && !p.Votes && longest.Before(p.last()) })
 	switch {
 	case v.HasLeader:
-		return nil
 	case g.Outdated():
-		return errors.New("its list of members is outdated, and no cache node in reach has given the present one: start more of them, or use a file that has it")
+		refusal = errors.New("its list of members is outdated, and no cache node in reach has given the present one: " +
+			"start more of them, or use a file that has it")
 	case !sound:
-		return errors.New("it holds a backup, and another scheduler holds the ledger: empty its directory")
+		refusal = errors.New(backupBesideLedger)
 	case !v.most(true, Peer.inTouch):
-		return errors.New("it reaches no majority of the schedulers: start more of them, if need be with empty directories")
+		refusal = errors.New("it reaches no majority of the schedulers: " +
+			"start more of them, if need be with empty directories, or stop it to go on without it")
 	case keeper >= 0:
-		return fmt.Errorf("%s has the longest ledger, and no vote: stop it and a voter, copy its directory over that voter's, and start both; "+
-			"or leave it stopped, to give up what only it has", v.Peers[keeper].Name)
+		refusal = fmt.Errorf("%s has the longest ledger, and no vote: stop it and a voter, copy its directory over "+
+			"that voter's, and start both; or leave it stopped, to give up what only it has", v.Peers[keeper].Name)
 	}
-	g.overruled = g.nextEpoch(max(term, heard.Term))
-	slog.Warn("an operator has overruled the wait", "longest_log", last.Max(v.Last).Index, "witnessed", heard.Index, "silent", g.Silent(v))
+	return longest, refusal
+}
+
+// Overrule goes on with the longest log in reach, and gives up whatever is known beyond it.
+func (g *Gate) Overrule(v View) error {
+	longest, err := g.WouldKeep(v)
+	if err != nil || v.HasLeader {
+		return err
+	}
+	term, _, _ := v.gather(raftlog.Position{})
+	g.overruled = g.nextEpoch(max(term, g.highWater.Term))
+	slog.Warn("an operator has overruled the wait",
+		"longest_log", longest.Index, "witnessed", g.highWater.Index, "silent", g.Silent(v))
 	g.highWater, g.trusting = provenance.HighWater{}, true
-	g.join(g.overruled, last)
+	g.join(g.overruled, longest)
+	g.position = longest // even if it had joined with less, since the operator counts on this log
 	return nil
 }
 

@@ -1,8 +1,11 @@
 package replica
 
 import (
+	"slices"
+
 	"github.com/quarrylabs/quarry/internal/ledger/election"
 	"github.com/quarrylabs/quarry/internal/ledger/group"
+	"github.com/quarrylabs/quarry/internal/ledger/provenance"
 	"github.com/quarrylabs/quarry/internal/ledger/raftlog"
 	"github.com/quarrylabs/quarry/internal/ledger/rejoin"
 	"github.com/quarrylabs/quarry/internal/membership/cluster"
@@ -35,7 +38,16 @@ func (j *joining) view() rejoin.View {
 func (j *joining) founds() bool { return j.covers(j.store.Origin.Permit()) }
 
 func (j *joining) covers(permit cluster.Permit) bool {
-	return j.gate.Founds(permit, rejoin.Disk{Doubt: j.store.Origin.Doubt(), Last: j.store.Log.Last(), Applied: j.store.Applied()})
+	d := rejoin.Disk{Doubt: j.store.Origin.Doubt(), Last: j.store.Log.Last(), Applied: j.store.Applied()}
+	foreign := func(p *group.Peer) bool { return p.Standing.GetForeign() }
+	switch blank := d.Doubt == provenance.Empty && d.Applied.Index == 0; {
+	case permit != cluster.PermitFound:
+	case blank && slices.ContainsFunc(j.group.Peers, foreign):
+		return true // it goes along with a change of key, for which most disks must have the ledger
+	case blank && j.store.HasSetAside(), j.store.Origin.Forgot():
+		return false
+	}
+	return j.gate.Founds(permit, d)
 }
 
 func (j *joining) found(request *wire.FoundRequest) *wire.FoundReport {
@@ -97,7 +109,7 @@ func (j *joining) receiveAdmission(p *group.Peer) {
 func (j *joining) noteSaved() error {
 	if last := j.store.Log.Last(); j.store.Doubted() && j.node.Leader() != 0 && last.Term == j.node.Term() && j.gate.Reached(last) {
 		j.group.OweStandings()
-		if err := j.store.Trust(j.group.Members.Revision); err != nil {
+		if err := j.store.Trust(j.group.Listed); err != nil {
 			return err
 		}
 	}
@@ -105,13 +117,20 @@ func (j *joining) noteSaved() error {
 	return nil
 }
 
-func (j *joining) overrule(force bool) (report *wire.RejoinReport, err error) {
+func (j *joining) overrule(keep *wire.LogPosition, force bool) (report *wire.RejoinReport, err error) {
 	v := j.view()
 	report = &wire.RejoinReport{
 		Led: v.HasLeader, Waiting: j.gate.Waiting(v), Silent: j.gate.Silent(v), Last: v.Last.Wire(), HighWater: j.gate.HighWater().Wire(),
 	}
-	if force {
+	kept, err := j.gate.WouldKeep(v)
+	if err == nil && !v.HasLeader && keep != nil && kept != raftlog.PositionOf(keep) {
+		err = rejoin.ErrOtherLog
+	}
+	switch {
+	case force && err == nil:
 		j.moveGate(func() { err = j.gate.Overrule(v) })
+	case !force && err != nil:
+		report.Refusal, err = err.Error(), nil
 	}
 	return report, err
 }

@@ -40,6 +40,7 @@ func TestAStrayDiskSpreadsNoListThoughThatHasTheFoundingMembers(t *testing.T) {
 	g, _, second, _ := trio(t, longLog)
 	second.crashTo(source.image())
 	second.machine.Authority = "this"
+	g.emptyOnceItStaysOut(second, other.results, "is not that of")
 	if g.converge(); g.newest().Revision != 0 || second.indexOf(other.results) != 0 {
 		t.Error("the other cluster's list or ledger was taken")
 	}

@@ -237,6 +237,9 @@ func TestStrayDiskLeavesNoEntryToWaitFor(t *testing.T) {
 	g.must(err)
 	g.must(origin.SetHighWater(provenance.HighWater{Position: raftlog.Position{Term: 1 << 40, Index: 1}})) // of no identity, as an earlier version wrote it
 	second.machine.Authority = "this"
+	second.start()
+	second.crash()
+	g.must(second.fs.RemoveAll("/ledger/store")) // it has builds, so only an operator gives it up; the record stays
 	g.converge()
 }
 

@@ -3,14 +3,17 @@ package replica
 import (
 	"go.etcd.io/raft/v3"
 
-	"github.com/quarrylabs/quarry/internal/ledger/provenance"
 	"github.com/quarrylabs/quarry/internal/ledger/raftlog"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
 // Receive takes a message from another scheduler. From one that is not a peer it takes only a newer list.
 func (r *Replica) Receive(from uint64, message *wire.LedgerMessage) {
-	if r.store.Failed() || r.meetForeign(message.GetStanding()) || r.meetLedger(message) {
+	if r.store.Failed() {
+		return
+	}
+	if r.meetForeign(message) || r.meetLedger(message) {
+		r.group.NoteStranger(from, message.GetStanding())
 		return
 	}
 	r.Learn(message.GetStanding().GetMembers())
@@ -38,17 +41,23 @@ func (r *Replica) Receive(from uint64, message *wire.LedgerMessage) {
 	}
 }
 
-// meetForeign reports whether a standing is of unrelated data. A whole cluster may take its disks along to new
-// credentials. But one disk that strays into another cluster must go, and a ledger of an earlier version has no identity to tell by.
-func (r *Replica) meetForeign(standing *wire.PeerStanding) (unrelated bool) {
-	if standing.GetLast().GetIndex() == 0 || standing.GetFormer() == r.store.Origin.Former() {
+// meetForeign reports whether a message is a standing, and one of the two disks has strayed from another cluster.
+// A whole cluster may take its disks along to new credentials. They know each other by the key that they come from, or
+// until they have a leader, by their ledger's identity. Later that proves too little, since copies of one ledger
+// may have gone on under two keys. An empty disk hears anybody.
+func (r *Replica) meetForeign(message *wire.LedgerMessage) (unrelated bool) {
+	standing, own := message.GetStanding(), r.store.Log.Identity()
+	switch {
+	case standing.GetLast().GetIndex() == 0, r.store.Log.Last().Index == 0:
 		return false
-	}
-	if r.store.Origin.Doubt() == provenance.Foreign {
+	case standing.GetFormer() == r.store.Origin.Former():
+		return false
+	case own != 0 && own == raftlog.Identity(message.GetLedger()) && r.store.Doubted() && standing.GetDoubted():
+		return false
+	case r.store.Foreign() && standing.GetLed():
 		r.store.GiveUp("this data directory was another cluster's")
-		return true
 	}
-	return standing.GetForeign()
+	return r.store.Foreign() || standing.GetForeign()
 }
 
 // meetLedger reports whether a message is from a scheduler that has another ledger for good. One whose ledger has a newer
@@ -61,12 +70,10 @@ func (r *Replica) meetLedger(message *wire.LedgerMessage) (other bool) {
 	if standing == nil {
 		return true
 	}
-	switch builds, err := r.store.HasBuilds(); {
-	case r.store.Fail(err):
-	case !builds && (theirs > own || theirs == own && standing.GetLed()):
+	if (theirs > own || theirs == own && standing.GetLed()) && r.store.Dispensable() {
 		r.Learn(standing.GetMembers())
 		r.store.GiveUp("this scheduler's ledger was founded separately from the cluster's")
-	default:
+	} else {
 		r.store.Fail(r.store.Forks.Note(raftlog.Position{Term: message.GetLedger()},
 			"another scheduler has a ledger that was founded separately; empty the directories of the schedulers whose ledger is to be given up"))
 	}
@@ -109,8 +116,13 @@ func (r *Replica) Attested(witness string, reply *wire.Attestation) {
 	}
 }
 
-// Overrule says what this node waits for. With force, it stops waiting.
-func (r *Replica) Overrule(force bool) (*wire.RejoinReport, error) { return r.joining.overrule(force) }
+// Overrule says what this node waits for. With force, it stops waiting, and goes on with the longest log in reach.
+func (r *Replica) Overrule(force bool) (*wire.RejoinReport, error) { return r.OverruleFor(nil, force) }
+
+// OverruleFor is Overrule that refuses unless that log ends at keep, if that is given.
+func (r *Replica) OverruleFor(keep *wire.LogPosition, force bool) (*wire.RejoinReport, error) {
+	return r.joining.overrule(keep, force)
+}
 
 // Relist takes the newest list that a witness has told of, and reports whether this node's was outdated.
 // Only an operator has it do so, before an overrule: while a scheduler that has that list may return, so may its ledger.

@@ -284,9 +284,8 @@ func TestBackupNeverOverrulesALedger(t *testing.T) {
 			g.each((*node).crash)
 		}
 		g.must(backup.Restore(second.fs, "/ledger", &file))
-		if g.converge(); second.replica.Forks() != 1 {
-			t.Error("the backup is not kept")
-		}
+		g.emptyOnceItStaysOut(second, 1, "it holds a backup")
+		g.converge()
 	}
 }
 
@@ -364,7 +363,8 @@ func TestDiskOfAnotherClusterIsGivenUpOrRefused(t *testing.T) {
 	g, _, second, _ := trio(t, longLog)
 	second.crashTo(source.image())
 	second.machine.Authority = "this"
-	if g.converge(); second.replica.Forks() != 1 || second.indexOf(other.results) != 0 {
+	g.emptyOnceItStaysOut(second, other.results, "is not that of")
+	if g.converge(); second.indexOf(other.results) != 0 {
 		t.Error("the two clusters' ledgers were mixed")
 	}
 

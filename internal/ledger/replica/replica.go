@@ -159,7 +159,7 @@ func (r *Replica) start() error {
 	if err := errors.Join(checkpoint.RemoveSources(r.store.Disk), r.load()); err != nil {
 		return err
 	}
-	return r.store.CheckOrigin(r.group.Members.Revision)
+	return r.store.CheckOrigin(r.group.Listed)
 }
 
 // load opens the store, and starts Raft under the newer of the list in memory and the one that is stored.
@@ -170,11 +170,15 @@ func (r *Replica) load() error {
 	}
 	r.env.Suspect()
 	members := r.group.Members
-	// Under a new key, a list that has come back to the founding members is not passed on: this disk may be a stray.
-	// If its ledger comes to lead, it brings that list into force again, like any other change.
-	list := wire.ToMembers(stored)
-	if list.Revision > members.Revision && (!r.store.Foreign() || !list.ReturnsTo(members)) {
+	switch list := wire.ToMembers(stored); {
+	case list.Revision <= members.Revision:
+	case !r.store.Foreign():
 		members = list
+	// Under a new key, a later list is not passed on: this disk may be a stray. One that has come back to the
+	// founding members can wait. If its ledger comes to lead, it brings that list into force like any other change.
+	case !list.ReturnsTo(members) && !r.store.Log.Last().Unwritten():
+		return fmt.Errorf("%s is of another cluster, and members have changed: to change that cluster's key, "+
+			"write the files with 'quarry cluster init --members'; otherwise use an empty directory", r.store.Dir)
 	}
 	if err := r.enforce(members); err != nil {
 		return err

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -101,8 +102,23 @@ func (r *Replica) tickProblem() {
 	if r.Forks() > 0 && r.group.Now%retryTicks == 0 {
 		r.store.Forks.List()
 	}
-	problems := []string{r.store.Forks.Alarm(), r.joining.gate.Waiting(r.joining.view())}
+	problems := []string{r.store.Forks.Alarm(), r.estrangement(), r.joining.gate.Waiting(r.joining.view())}
 	r.status.problem = strings.Join(slices.DeleteFunc(problems, func(problem string) bool { return problem == "" }), "; ")
+}
+
+// estrangement says why this node stays apart from some peers, unless it has a leader without them.
+func (r *Replica) estrangement() string {
+	var names []string
+	for _, p := range r.group.Peers {
+		if r.group.Stranger(p) != nil {
+			names = append(names, p.Name)
+		}
+	}
+	if len(names) == 0 || r.node.Leader() != 0 {
+		return ""
+	}
+	return fmt.Sprintf("its ledger, of %d entries, is not that of %s: stop the schedulers whose ledger is not wanted, "+
+		"and start them on their right directories, or on empty ones", r.store.Log.Last().Index, strings.Join(names, ", "))
 }
 
 // Synced reports whether this node votes and has caught up with a leader.
@@ -115,7 +131,9 @@ func (r *Replica) Forks() int { return r.store.Forks.Count() }
 func (r *Replica) Problems() map[string]string {
 	problems := map[string]string{r.group.Name: r.status.problem}
 	for _, p := range r.group.Peers {
-		if r.group.Hears(p) {
+		if stranger := r.group.Stranger(p); stranger != nil {
+			problems[p.Name] = stranger.GetProblem()
+		} else if r.group.Hears(p) {
 			problems[p.Name] = p.Standing.GetProblem()
 		}
 	}

@@ -1,10 +1,9 @@
 package store
 
 import (
-	"fmt"
-
 	"github.com/quarrylabs/quarry/internal/ledger/provenance"
 	"github.com/quarrylabs/quarry/internal/ledger/raftlog"
+	"github.com/quarrylabs/quarry/internal/wire"
 )
 
 // Doubted reports whether the disk shows a sign of having forgotten.
@@ -13,27 +12,18 @@ func (s *Store) Doubted() bool { return s.Origin.Doubt() != provenance.None }
 // Foreign reports whether the disk was written under another cluster's key.
 func (s *Store) Foreign() bool { return s.Origin.Doubt() == provenance.Foreign }
 
-// Trust ends any doubt. revision is that of the list of members in force.
-func (s *Store) Trust(revision uint64) error {
-	if err := s.dropForeignMembers(revision); err != nil {
-		return err
+// Trust ends any doubt. list is the one in force.
+func (s *Store) Trust(list *wire.MemberList) error {
+	if s.Foreign() {
+		if err := s.replaceMembers(list); err != nil {
+			return err
+		}
 	}
 	return s.Origin.Trust()
 }
 
-// dropForeignMembers deletes a list that was passed over at the start, as the disk ceases to be the other cluster's.
-// Until then the list stays, so that the node can go back to its old key.
-func (s *Store) dropForeignMembers(revision uint64) error {
-	if !s.Foreign() || revision > 0 {
-		return nil
-	}
-	batch := s.Disk.NewBatch()
-	batch.Delete(membersKey)
-	return s.Disk.Commit(batch, true)
-}
-
-// CheckOrigin looks for such signs after Load. revision is that of the list of members in force.
-func (s *Store) CheckOrigin(revision uint64) error {
+// CheckOrigin looks for such signs after Load. list is the one in force.
+func (s *Store) CheckOrigin(list *wire.MemberList) error {
 	found := provenance.None
 	if last := s.Log.Last(); last.Restored() {
 		found = provenance.Restored
@@ -41,14 +31,10 @@ func (s *Store) CheckOrigin(revision uint64) error {
 		found = provenance.Empty
 	}
 	if found != provenance.None && s.Foreign() {
-		if err := s.dropForeignMembers(revision); err != nil {
+		if err := s.replaceMembers(list); err != nil {
 			return err
 		}
 		s.Origin.Disown()
-	}
-	if s.Foreign() && revision > 0 {
-		// That cluster's list of members would spread through this one.
-		return fmt.Errorf("%s is of another cluster, and members have changed: use an empty directory, or restore a backup into one", s.Dir)
 	}
 	if err := s.Origin.Check(found, s.reach()); err != nil {
 		return err

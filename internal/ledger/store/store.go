@@ -82,13 +82,25 @@ func (s *Store) read() (*wire.MemberList, error) {
 }
 
 // SaveMembers stores a list. The first comes from the node's file, and is not stored.
+// Another cluster's disk keeps the list that it has until it is trusted, so that it can go back to its old key.
 func (s *Store) SaveMembers(list *wire.MemberList) error {
+	if list.GetRevision() == 0 || s.Foreign() {
+		return nil
+	}
+	return s.replaceMembers(list)
+}
+
+func (s *Store) replaceMembers(list *wire.MemberList) error {
 	value, err := proto.Marshal(list)
-	if err != nil || list.GetRevision() == 0 {
+	if err != nil {
 		return err
 	}
 	batch := s.Disk.NewBatch()
-	batch.Set(membersKey, value)
+	if list.GetRevision() == 0 {
+		batch.Delete(membersKey)
+	} else {
+		batch.Set(membersKey, value)
+	}
 	return s.Disk.Commit(batch, true)
 }
 
@@ -111,8 +123,14 @@ func (s *Store) Apply(entries []*raftpb.Entry) ([]state.Outcome, error) {
 	return outcomes, nil
 }
 
-// HasBuilds reports whether the state has builds, or the entries that it has yet to apply may.
-func (s *Store) HasBuilds() (bool, error) {
+// Dispensable reports whether the ledger holds nothing that users would miss.
+func (s *Store) Dispensable() bool {
+	builds, err := s.hasBuilds()
+	return !s.Fail(err) && !builds && len(s.State.Pins()) == 0
+}
+
+// hasBuilds reports whether the state has builds, or the entries that it has yet to apply may have builds or pins.
+func (s *Store) hasBuilds() (bool, error) {
 	if next, end := s.State.Applied()+1, s.Log.Last().Index+1; next < end {
 		entries, err := s.Log.Entries(next, end, math.MaxUint64)
 		if err != nil {
@@ -124,7 +142,8 @@ func (s *Store) HasBuilds() (bool, error) {
 				return false, s.Disk.Damaged(err)
 			}
 			if slices.ContainsFunc(batch.GetFacts(), func(fact *wire.Fact) bool {
-				return fact.GetBuildAccepted() != nil || fact.GetStepSucceeded() != nil || fact.GetPart() != nil
+				return fact.GetBuildAccepted() != nil || fact.GetStepSucceeded() != nil || fact.GetPart() != nil ||
+					fact.GetPinAdded() != nil
 			}) {
 				return true, nil
 			}
@@ -182,8 +201,18 @@ func (s *Store) Fail(err error) bool {
 // Failed reports whether the store must not be used.
 func (s *Store) Failed() bool { return s.Disk.Failure() != nil }
 
-// GiveUp fails the store as one of another history.
-func (s *Store) GiveUp(reason string) { s.Fail(&forkError{s.Log.Last(), reason}) }
+// GiveUp fails the store as one of another history, if it is Dispensable. Only an operator can weigh any other.
+func (s *Store) GiveUp(reason string) {
+	if s.Dispensable() {
+		s.Fail(&forkError{s.Log.Last(), reason})
+	}
+}
+
+// HasSetAside reports whether the directory keeps a store that was given up, or was damaged.
+func (s *Store) HasSetAside() bool {
+	s.Forks.List()
+	return s.Disk.HasAside(s.Forks.dirs)
+}
 
 // Replaceable reports whether a failure is of the data, so that SetAside ends it.
 func Replaceable(failure error) bool {

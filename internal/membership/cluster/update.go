@@ -86,3 +86,18 @@ func update[T any](path, authority string, members Members, parts func(*T) (auth
 	}
 	return err == nil, err
 }
+
+// ReadMembers returns the list of members in any file that has one: a definition, a configuration or a RosterFile.
+func ReadMembers(path string) (members Members, err error) {
+	fields, err := ReadFile[json.RawMessage](path)
+	if err != nil {
+		return members, err
+	}
+	if err = json.Unmarshal(*fields, &members); err == nil {
+		err = members.validate()
+	}
+	if err != nil {
+		return members, fmt.Errorf("%s: %w", path, err)
+	}
+	return members, nil
+}
