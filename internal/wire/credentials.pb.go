@@ -422,6 +422,7 @@ func (x *WatchRevocationsRequest) GetHeard() map[string]uint64 {
 type RevocationList struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Generations   map[string]uint64      `protobuf:"bytes,1,rep,name=generations,proto3" json:"generations,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	UnheardOf     bool                   `protobuf:"varint,2,opt,name=unheard_of,json=unheardOf,proto3" json:"unheard_of,omitempty"` // from Revoke: the leader knew of nobody of that name
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -461,6 +462,13 @@ func (x *RevocationList) GetGenerations() map[string]uint64 {
 		return x.Generations
 	}
 	return nil
+}
+
+func (x *RevocationList) GetUnheardOf() bool {
+	if x != nil {
+		return x.UnheardOf
+	}
+	return false
 }
 
 // Voids the name's credentials of every earlier generation.
@@ -681,9 +689,11 @@ const file_credentials_proto_rawDesc = "" +
 	"\n" +
 	"HeardEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x9e\x01\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xbd\x01\n" +
 	"\x0eRevocationList\x12L\n" +
-	"\vgenerations\x18\x01 \x03(\v2*.quarry.v1.RevocationList.GenerationsEntryR\vgenerations\x1a>\n" +
+	"\vgenerations\x18\x01 \x03(\v2*.quarry.v1.RevocationList.GenerationsEntryR\vgenerations\x12\x1d\n" +
+	"\n" +
+	"unheard_of\x18\x02 \x01(\bR\tunheardOf\x1a>\n" +
 	"\x10GenerationsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"^\n" +

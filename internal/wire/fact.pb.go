@@ -1056,7 +1056,9 @@ type BuilderSeen struct {
 	Draining bool   `protobuf:"varint,40,opt,name=draining,proto3" json:"draining,omitempty"`
 	Zone     string `protobuf:"bytes,120,opt,name=zone,proto3" json:"zone,omitempty"`
 	// Its steps take far longer than on the others.
-	Straggling    bool `protobuf:"varint,140,opt,name=straggling,proto3" json:"straggling,omitempty"`
+	Straggling bool `protobuf:"varint,140,opt,name=straggling,proto3" json:"straggling,omitempty"`
+	// The group that its credential names, or else its own name. Empty if that is not known.
+	AdmittedAs    string `protobuf:"bytes,190,opt,name=admitted_as,json=admittedAs,proto3" json:"admitted_as,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1140,6 +1142,13 @@ func (x *BuilderSeen) GetStraggling() bool {
 	return false
 }
 
+func (x *BuilderSeen) GetAdmittedAs() string {
+	if x != nil {
+		return x.AdmittedAs
+	}
+	return ""
+}
+
 // A step, in any commit, whose large inputs a builder holds.
 type WarmLineage struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1199,7 +1208,7 @@ const file_fact_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
 	"fact.proto\x12\tquarry.v1\x1a\fcommon.proto\x1a\x11credentials.proto\x1a\rmembers.proto\x1a\n" +
-	"pins.proto\x1a\x0eremedies.proto\x1a\x0fretention.proto\"\xf5\n" +
+	"pins.proto\x1a\x0eremedies.proto\x1a\x0fretention.proto\x1a\vsince.proto\"\xf5\n" +
 	"\n" +
 	"\x04Fact\x12\x1a\n" +
 	"\bproposal\x18\x01 \x01(\x04R\bproposal\x12A\n" +
@@ -1273,7 +1282,7 @@ const file_fact_proto_rawDesc = "" +
 	"\tmebibytes\x18\a \x01(\rR\tmebibytes\"3\n" +
 	"\vStepStopped\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x14\n" +
-	"\x05times\x18\x02 \x01(\rR\x05times\"\xca\x01\n" +
+	"\x05times\x18\x02 \x01(\rR\x05times\"\xf2\x01\n" +
 	"\vBuilderSeen\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02up\x18\x02 \x01(\bR\x02up\x12\x14\n" +
@@ -1283,7 +1292,9 @@ const file_fact_proto_rawDesc = "" +
 	"\x04zone\x18x \x01(\tR\x04zone\x12\x1f\n" +
 	"\n" +
 	"straggling\x18\x8c\x01 \x01(\bR\n" +
-	"stragglingJ\x04\b\x04\x10\x05\"7\n" +
+	"straggling\x12&\n" +
+	"\vadmitted_as\x18\xbe\x01 \x01(\tB\x04\x80\xb5\x18\tR\n" +
+	"admittedAsJ\x04\b\x04\x10\x05\"7\n" +
 	"\vWarmLineage\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x16\n" +
 	"\x06weight\x18\x02 \x01(\x03R\x06weightB,Z*github.com/quarrylabs/quarry/internal/wireb\x06proto3"
@@ -1379,6 +1390,7 @@ func file_fact_proto_init() {
 	file_pins_proto_init()
 	file_remedies_proto_init()
 	file_retention_proto_init()
+	file_since_proto_init()
 	file_fact_proto_msgTypes[0].OneofWrappers = []any{
 		(*Fact_BuildAccepted)(nil),
 		(*Fact_BuildFinished)(nil),
