@@ -37,6 +37,9 @@ func (g *ground) newAsk(page *Page, index int, inputs []*content.Node) *Ask {
 // Command returns the step's command.
 func (a *Ask) Command() step.EncodedCommand { return a.page.Command(a.index) }
 
+// Behaviour returns that of the builders which the step's identity names.
+func (a *Ask) Behaviour() int { return step.BehaviourOf(a.resolution.image) }
+
 // Workspace returns nil for an ordinary step.
 func (a *Ask) Workspace() *Workspace { return a.resolution.workspace }
 
@@ -60,7 +63,7 @@ func (rs *resolver) LookUp(lookUp func([]step.ID) ([]*step.Entry, error)) error 
 			var held []*Ask
 			*list = (*list)[:done]
 			for i, ask := range open {
-				if ask.Entry = entries[i]; rs.config.Quarantine.Holds(ask.Entry) {
+				if ask.Entry = entries[i]; rs.config.Quarantine.Bars(ask.Entry, ask.Behaviour()) {
 					held = append(held, ask)
 				} else {
 					*list = append(*list, ask)

@@ -112,7 +112,7 @@ func (rs *resolver) carry(n *node, page *Page, inputs []*content.Node, last *las
 	r, t := last.resolution, &rs.turn
 	result := cmp.Or(last.carried, r.result.Load())
 	if rs.carrier.outlines == nil || result == nil || result.epoch.Load() < rs.epoch || result.Entry.Unreproducible ||
-		r.image != t.image || !r.workspace.serves(rs.config.Quarantine) || result.isIn(rs.config.Quarantine) ||
+		r.image != t.image || !r.workspace.serves(rs.config.Quarantine) || result.isIn(rs.config.Quarantine, r) ||
 		rs.sample.draws(&result.Entry, &rs.config) {
 		return false
 	}

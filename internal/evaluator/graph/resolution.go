@@ -67,11 +67,11 @@ func (r *Result) is(entry *step.Entry) bool {
 }
 
 // isIn tries the rules only once for all builds that have the same.
-func (r *Result) isIn(quarantine *step.Quarantine) bool {
+func (r *Result) isIn(quarantine *step.Quarantine, of *resolution) bool {
 	if quarantine == nil || r.cleared.Load() == quarantine {
 		return false
 	}
-	if quarantine.Holds(&r.Entry) {
+	if quarantine.Bars(&r.Entry, step.BehaviourOf(of.image)) {
 		return true
 	}
 	r.cleared.Store(quarantine)

@@ -87,7 +87,7 @@ func (rs *resolver) recall(n *node, r *resolution) (*resolution, *Result) {
 		if result == nil || result.Matched || result.epoch.Load() < rs.epoch {
 			result = rs.refresh(n, r, result)
 		}
-		if result == nil || !result.isIn(rs.config.Quarantine) {
+		if result == nil || !result.isIn(rs.config.Quarantine, r) {
 			return r, result
 		}
 		if result.Matched {

@@ -103,7 +103,8 @@ func (s *searcher) tryLastMatches(ctx context.Context, open []*search) error {
 	}
 	for i, t := range held {
 		// A lastMatch outlasts a term, and with an old disk the trace can lose an entry that was never confirmed.
-		if entry := entries[i]; entry != nil && entry.Observed == t.record && !t.found() && !s.quarantine.Holds(entry) {
+		entry := entries[i]
+		if entry != nil && entry.Observed == t.record && !t.found() && !s.quarantine.Bars(entry, t.behaviour) {
 			t.search.entry = entry
 			t.heldIn.Store(new(t.Tree))
 		}

@@ -63,8 +63,9 @@ func NewFinder(quarantine *step.Quarantine, loader *load.Loader, memo *Memo, wor
 // A search is for one step.
 type search struct {
 	*graph.Workspace
-	command step.EncodedCommand
-	entry   *step.Entry // once found
+	command   step.EncodedCommand
+	behaviour int
+	entry     *step.Entry // once found
 }
 
 func (s *search) found() bool { return s.entry != nil }
@@ -84,7 +85,8 @@ func (f *Finder) Search(ctx context.Context, asks []*graph.Ask, until uint64) er
 	s := &searcher{Finder: f, until: until, made: map[content.Digest]*content.Directory{}, asked: map[content.Ref]bool{}}
 	searches, open := make([]search, len(asks)), make([]*search, 0, len(asks))
 	for i, ask := range asks {
-		if searches[i] = (search{Workspace: ask.Workspace(), command: ask.Command()}); ask.Entry != nil && ask.Entry.Index <= until {
+		searches[i] = search{Workspace: ask.Workspace(), command: ask.Command(), behaviour: ask.Behaviour()}
+		if ask.Entry != nil && ask.Entry.Index <= until {
 			searches[i].entry = ask.Entry
 		} else {
 			open = append(open, &searches[i])
@@ -180,7 +182,7 @@ func (s *searcher) try(ctx context.Context, candidates []candidate, records map[
 	if err != nil {
 		return err
 	}
-	entries, err := s.filed(keys)
+	entries, err := s.filed(candidates, keys)
 	if err != nil {
 		return err
 	}
@@ -193,9 +195,9 @@ func (s *searcher) try(ctx context.Context, candidates []candidate, records map[
 	return nil
 }
 
-// filed returns the entry that is filed under each step.MatchKey, or nil. In place of one
+// filed returns the entry that is filed under each candidate's step.MatchKey, or nil. In place of one
 // that is in quarantine, it gives what is filed under the key's successor.
-func (s *searcher) filed(keys []step.ID) ([]*step.Entry, error) {
+func (s *searcher) filed(candidates []candidate, keys []step.ID) ([]*step.Entry, error) {
 	ids, err := s.world.Matches(keys)
 	if err != nil {
 		return nil, err
@@ -205,16 +207,18 @@ func (s *searcher) filed(keys []step.ID) ([]*step.Entry, error) {
 		return nil, err
 	}
 	var places []int
+	var barred []candidate
 	var successors []step.ID
 	for i, entry := range entries {
-		if s.quarantine.Holds(entry) {
-			places, successors = append(places, i), append(successors, step.Successor(keys[i]))
+		if s.quarantine.Bars(entry, candidates[i].behaviour) {
+			places, barred = append(places, i), append(barred, candidates[i])
+			successors = append(successors, step.Successor(keys[i]))
 		}
 	}
 	if len(places) == 0 {
 		return entries, nil
 	}
-	later, err := s.filed(successors)
+	later, err := s.filed(barred, successors)
 	for i, entry := range later {
 		entries[places[i]] = entry
 	}

@@ -27,6 +27,7 @@ func (a *application) imagesFor(fact *wire.BuildAccepted) []*wire.PlatformImage 
 }
 
 func (a *application) setImage(image *wire.PlatformImage) Outcome {
+	a.renewFloor(a.images[image.GetPlatform()], image)
 	outcome := put(a, disk.PrefixImage, a.images, image.GetPlatform(), image)
 	for _, build := range a.Unfinished() {
 		place, has := findImage(build, image.GetPlatform())

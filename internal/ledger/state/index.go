@@ -98,7 +98,8 @@ func (a *application) file(entry *step.Entry, family, fingerprint content.Digest
 
 	key := step.MatchKey(family, entry.Observed.Digest, fingerprint)
 	first := a.filedUnder(key)
-	for ; a.quarantine.Load().Holds(first) || first != nil && first.Unreproducible; first = a.filedUnder(key) {
+	const unknown = 0 // the behaviour. A search that takes the first entry never looks at the successor
+	for ; a.quarantine.Load().Bars(first, unknown) || first != nil && first.Unreproducible; first = a.filedUnder(key) {
 		key = step.Successor(key)
 	}
 	if first == nil {

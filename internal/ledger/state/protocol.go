@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/quarrylabs/quarry/internal/ledger/disk"
+	"github.com/quarrylabs/quarry/internal/step"
 	"github.com/quarrylabs/quarry/internal/version"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
@@ -58,5 +59,8 @@ func (a *application) raiseProtocol(protocol uint32) Outcome {
 	}
 	a.batch.SetNumbers(protocolKey, uint64(protocol))
 	a.protocol.Store(uint64(protocol))
+	if behaviour := step.BehaviourAt[int(protocol)]; behaviour > a.Floor().Behaviour {
+		a.layFloor(behaviour)
+	}
 	return Outcome{Verdict: Recorded}
 }

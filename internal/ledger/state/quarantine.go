@@ -46,6 +46,8 @@ func (s *State) loadRules() error {
 	for _, rule := range oldestFirst(s.rules, lapses) {
 		if s.rules[rule.GetKey()] == rule {
 			quarantine = quarantine.With(wire.ToRule(rule))
+		} else if rule.GetFloor() > 0 {
+			quarantine = quarantine.WithFloor(step.Floor{Behaviour: int(rule.GetFloor()), Index: rule.GetIndex()})
 		} else {
 			quarantine = quarantine.WithLapse(rule.GetIndex(), wire.ToDigests(rule.GetSteps()))
 		}
