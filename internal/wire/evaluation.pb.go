@@ -34,6 +34,7 @@ type EvaluatorOrders struct {
 	Taken         uint64          `protobuf:"varint,9,opt,name=taken,proto3" json:"taken,omitempty"`
 	Allowance     int64           `protobuf:"varint,10,opt,name=allowance,proto3" json:"allowance,omitempty"`
 	Accused       uint64          `protobuf:"fixed64,11,opt,name=accused,proto3" json:"accused,omitempty"`
+	Applied       uint64          `protobuf:"varint,12,opt,name=applied,proto3" json:"applied,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -134,6 +135,13 @@ func (x *EvaluatorOrders) GetAllowance() int64 {
 func (x *EvaluatorOrders) GetAccused() uint64 {
 	if x != nil {
 		return x.Accused
+	}
+	return 0
+}
+
+func (x *EvaluatorOrders) GetApplied() uint64 {
+	if x != nil {
+		return x.Applied
 	}
 	return 0
 }
@@ -842,7 +850,7 @@ var File_evaluation_proto protoreflect.FileDescriptor
 
 const file_evaluation_proto_rawDesc = "" +
 	"\n" +
-	"\x10evaluation.proto\x12\tquarry.v1\x1a\fcommon.proto\x1a\fpieces.proto\"\xb6\x02\n" +
+	"\x10evaluation.proto\x12\tquarry.v1\x1a\fcommon.proto\x1a\fpieces.proto\"\xd0\x02\n" +
 	"\x0fEvaluatorOrders\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x14\n" +
@@ -854,7 +862,8 @@ const file_evaluation_proto_rawDesc = "" +
 	"\x05taken\x18\t \x01(\x04R\x05taken\x12\x1c\n" +
 	"\tallowance\x18\n" +
 	" \x01(\x03R\tallowance\x12\x18\n" +
-	"\aaccused\x18\v \x01(\x06R\aaccused\"\xdc\x01\n" +
+	"\aaccused\x18\v \x01(\x06R\aaccused\x12\x18\n" +
+	"\aapplied\x18\f \x01(\x04R\aapplied\"\xdc\x01\n" +
 	"\fSharedAnswer\x12\x16\n" +
 	"\x06builds\x18\x01 \x03(\x04R\x06builds\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12+\n" +

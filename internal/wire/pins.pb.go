@@ -120,9 +120,13 @@ type Pin struct {
 	Index      uint64     `protobuf:"varint,6,opt,name=index,proto3" json:"index,omitempty"`                             // its place in the ledger, which tells it from others of that name
 	BuildIndex uint64     `protobuf:"varint,7,opt,name=build_index,json=buildIndex,proto3" json:"build_index,omitempty"` // of the build's acceptance, likewise
 	// As of its last renewal.
-	Period        uint32 `protobuf:"varint,8,opt,name=period,proto3" json:"period,omitempty"`   // all that it keeps is stamped as for a build that was accepted then
-	Size          *int64 `protobuf:"varint,9,opt,name=size,proto3,oneof" json:"size,omitempty"` // absent while the build has not ended
-	Lost          bool   `protobuf:"varint,10,opt,name=lost,proto3" json:"lost,omitempty"`      // some of the content, or of the build's outputs, is gone
+	Period uint32      `protobuf:"varint,8,opt,name=period,proto3" json:"period,omitempty"`   // all that it keeps is stamped as for a build that was accepted then
+	Size   *int64      `protobuf:"varint,9,opt,name=size,proto3,oneof" json:"size,omitempty"` // absent while the build has not ended, and after a restore
+	Lost   bool        `protobuf:"varint,10,opt,name=lost,proto3" json:"lost,omitempty"`      // some of what it keeps is gone
+	Lists  []*KeptList `protobuf:"bytes,11,rep,name=lists,proto3" json:"lists,omitempty"`     // for each of its builds that has ended
+	// Set if the build is a part of a command. The pin then keeps all parts, also those that come later.
+	Command       *PinnedCommand `protobuf:"bytes,12,opt,name=command,proto3" json:"command,omitempty"`
+	Problem       string         `protobuf:"bytes,13,opt,name=problem,proto3" json:"problem,omitempty"` // not stored: why this leader has failed to renew it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -227,6 +231,140 @@ func (x *Pin) GetLost() bool {
 	return false
 }
 
+func (x *Pin) GetLists() []*KeptList {
+	if x != nil {
+		return x.Lists
+	}
+	return nil
+}
+
+func (x *Pin) GetCommand() *PinnedCommand {
+	if x != nil {
+		return x.Command
+	}
+	return nil
+}
+
+func (x *Pin) GetProblem() string {
+	if x != nil {
+		return x.Problem
+	}
+	return ""
+}
+
+// Where the list of all blobs is that a pin keeps for one build.
+type KeptList struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	BuildIndex    uint64                 `protobuf:"varint,1,opt,name=build_index,json=buildIndex,proto3" json:"build_index,omitempty"`
+	Blobs         *Ref                   `protobuf:"bytes,2,opt,name=blobs,proto3" json:"blobs,omitempty"`
+	Partial       bool                   `protobuf:"varint,3,opt,name=partial,proto3" json:"partial,omitempty"` // some of the build could not be found when the list was made
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeptList) Reset() {
+	*x = KeptList{}
+	mi := &file_pins_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeptList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeptList) ProtoMessage() {}
+
+func (x *KeptList) ProtoReflect() protoreflect.Message {
+	mi := &file_pins_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeptList.ProtoReflect.Descriptor instead.
+func (*KeptList) Descriptor() ([]byte, []int) {
+	return file_pins_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *KeptList) GetBuildIndex() uint64 {
+	if x != nil {
+		return x.BuildIndex
+	}
+	return 0
+}
+
+func (x *KeptList) GetBlobs() *Ref {
+	if x != nil {
+		return x.Blobs
+	}
+	return nil
+}
+
+func (x *KeptList) GetPartial() bool {
+	if x != nil {
+		return x.Partial
+	}
+	return false
+}
+
+type PinnedCommand struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	User          []byte                 `protobuf:"bytes,1,opt,name=user,proto3" json:"user,omitempty"`
+	First         string                 `protobuf:"bytes,2,opt,name=first,proto3" json:"first,omitempty"` // the id of its first part
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PinnedCommand) Reset() {
+	*x = PinnedCommand{}
+	mi := &file_pins_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PinnedCommand) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PinnedCommand) ProtoMessage() {}
+
+func (x *PinnedCommand) ProtoReflect() protoreflect.Message {
+	mi := &file_pins_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PinnedCommand.ProtoReflect.Descriptor instead.
+func (*PinnedCommand) Descriptor() ([]byte, []int) {
+	return file_pins_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *PinnedCommand) GetUser() []byte {
+	if x != nil {
+		return x.User
+	}
+	return nil
+}
+
+func (x *PinnedCommand) GetFirst() string {
+	if x != nil {
+		return x.First
+	}
+	return ""
+}
+
 type PinsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -235,7 +373,7 @@ type PinsRequest struct {
 
 func (x *PinsRequest) Reset() {
 	*x = PinsRequest{}
-	mi := &file_pins_proto_msgTypes[3]
+	mi := &file_pins_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -247,7 +385,7 @@ func (x *PinsRequest) String() string {
 func (*PinsRequest) ProtoMessage() {}
 
 func (x *PinsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pins_proto_msgTypes[3]
+	mi := &file_pins_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -260,7 +398,7 @@ func (x *PinsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinsRequest.ProtoReflect.Descriptor instead.
 func (*PinsRequest) Descriptor() ([]byte, []int) {
-	return file_pins_proto_rawDescGZIP(), []int{3}
+	return file_pins_proto_rawDescGZIP(), []int{5}
 }
 
 type PinList struct {
@@ -272,7 +410,7 @@ type PinList struct {
 
 func (x *PinList) Reset() {
 	*x = PinList{}
-	mi := &file_pins_proto_msgTypes[4]
+	mi := &file_pins_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -284,7 +422,7 @@ func (x *PinList) String() string {
 func (*PinList) ProtoMessage() {}
 
 func (x *PinList) ProtoReflect() protoreflect.Message {
-	mi := &file_pins_proto_msgTypes[4]
+	mi := &file_pins_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -297,7 +435,7 @@ func (x *PinList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinList.ProtoReflect.Descriptor instead.
 func (*PinList) Descriptor() ([]byte, []int) {
-	return file_pins_proto_rawDescGZIP(), []int{4}
+	return file_pins_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *PinList) GetPins() []*Pin {
@@ -312,11 +450,11 @@ var File_pins_proto protoreflect.FileDescriptor
 const file_pins_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"pins.proto\x12\tquarry.v1\x1a\fcommon.proto\">\n" +
+	"pins.proto\x12\tquarry.v1\x1a\fcommon.proto\x1a\vsince.proto\">\n" +
 	"\fVouchRequest\x12.\n" +
 	"\breceipts\x18\x01 \x03(\v2\x12.quarry.v1.ReceiptR\breceipts\"%\n" +
 	"\rVouchResponse\x12\x14\n" +
-	"\x05stale\x18\x01 \x01(\bR\x05stale\"\x8e\x02\n" +
+	"\x05stale\x18\x01 \x01(\bR\x05stale\"\x99\x03\n" +
 	"\x03Pin\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x14\n" +
 	"\x05build\x18\x02 \x01(\tR\x05build\x12.\n" +
@@ -329,8 +467,19 @@ const file_pins_proto_rawDesc = "" +
 	"\x06period\x18\b \x01(\rR\x06period\x12\x17\n" +
 	"\x04size\x18\t \x01(\x03H\x00R\x04size\x88\x01\x01\x12\x12\n" +
 	"\x04lost\x18\n" +
-	" \x01(\bR\x04lostB\a\n" +
-	"\x05_size\"\r\n" +
+	" \x01(\bR\x04lost\x12/\n" +
+	"\x05lists\x18\v \x03(\v2\x13.quarry.v1.KeptListB\x04\x80\xb5\x18\tR\x05lists\x128\n" +
+	"\acommand\x18\f \x01(\v2\x18.quarry.v1.PinnedCommandB\x04\x80\xb5\x18\tR\acommand\x12\x1e\n" +
+	"\aproblem\x18\r \x01(\tB\x04\x80\xb5\x18\tR\aproblemB\a\n" +
+	"\x05_size\"k\n" +
+	"\bKeptList\x12\x1f\n" +
+	"\vbuild_index\x18\x01 \x01(\x04R\n" +
+	"buildIndex\x12$\n" +
+	"\x05blobs\x18\x02 \x01(\v2\x0e.quarry.v1.RefR\x05blobs\x12\x18\n" +
+	"\apartial\x18\x03 \x01(\bR\apartial\"9\n" +
+	"\rPinnedCommand\x12\x12\n" +
+	"\x04user\x18\x01 \x01(\fR\x04user\x12\x14\n" +
+	"\x05first\x18\x02 \x01(\tR\x05first\"\r\n" +
 	"\vPinsRequest\"-\n" +
 	"\aPinList\x12\"\n" +
 	"\x04pins\x18\x01 \x03(\v2\x0e.quarry.v1.PinR\x04pins2\xd0\x01\n" +
@@ -352,33 +501,39 @@ func file_pins_proto_rawDescGZIP() []byte {
 	return file_pins_proto_rawDescData
 }
 
-var file_pins_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_pins_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_pins_proto_goTypes = []any{
 	(*VouchRequest)(nil),  // 0: quarry.v1.VouchRequest
 	(*VouchResponse)(nil), // 1: quarry.v1.VouchResponse
 	(*Pin)(nil),           // 2: quarry.v1.Pin
-	(*PinsRequest)(nil),   // 3: quarry.v1.PinsRequest
-	(*PinList)(nil),       // 4: quarry.v1.PinList
-	(*Receipt)(nil),       // 5: quarry.v1.Receipt
-	(*NamedNode)(nil),     // 6: quarry.v1.NamedNode
+	(*KeptList)(nil),      // 3: quarry.v1.KeptList
+	(*PinnedCommand)(nil), // 4: quarry.v1.PinnedCommand
+	(*PinsRequest)(nil),   // 5: quarry.v1.PinsRequest
+	(*PinList)(nil),       // 6: quarry.v1.PinList
+	(*Receipt)(nil),       // 7: quarry.v1.Receipt
+	(*NamedNode)(nil),     // 8: quarry.v1.NamedNode
+	(*Ref)(nil),           // 9: quarry.v1.Ref
 }
 var file_pins_proto_depIdxs = []int32{
-	5, // 0: quarry.v1.VouchRequest.receipts:type_name -> quarry.v1.Receipt
-	6, // 1: quarry.v1.Pin.content:type_name -> quarry.v1.NamedNode
-	2, // 2: quarry.v1.PinList.pins:type_name -> quarry.v1.Pin
-	0, // 3: quarry.v1.Pinning.Vouch:input_type -> quarry.v1.VouchRequest
-	2, // 4: quarry.v1.Pinning.AddPin:input_type -> quarry.v1.Pin
-	2, // 5: quarry.v1.Pinning.RemovePin:input_type -> quarry.v1.Pin
-	3, // 6: quarry.v1.Pinning.Pins:input_type -> quarry.v1.PinsRequest
-	1, // 7: quarry.v1.Pinning.Vouch:output_type -> quarry.v1.VouchResponse
-	2, // 8: quarry.v1.Pinning.AddPin:output_type -> quarry.v1.Pin
-	2, // 9: quarry.v1.Pinning.RemovePin:output_type -> quarry.v1.Pin
-	4, // 10: quarry.v1.Pinning.Pins:output_type -> quarry.v1.PinList
-	7, // [7:11] is the sub-list for method output_type
-	3, // [3:7] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	7,  // 0: quarry.v1.VouchRequest.receipts:type_name -> quarry.v1.Receipt
+	8,  // 1: quarry.v1.Pin.content:type_name -> quarry.v1.NamedNode
+	3,  // 2: quarry.v1.Pin.lists:type_name -> quarry.v1.KeptList
+	4,  // 3: quarry.v1.Pin.command:type_name -> quarry.v1.PinnedCommand
+	9,  // 4: quarry.v1.KeptList.blobs:type_name -> quarry.v1.Ref
+	2,  // 5: quarry.v1.PinList.pins:type_name -> quarry.v1.Pin
+	0,  // 6: quarry.v1.Pinning.Vouch:input_type -> quarry.v1.VouchRequest
+	2,  // 7: quarry.v1.Pinning.AddPin:input_type -> quarry.v1.Pin
+	2,  // 8: quarry.v1.Pinning.RemovePin:input_type -> quarry.v1.Pin
+	5,  // 9: quarry.v1.Pinning.Pins:input_type -> quarry.v1.PinsRequest
+	1,  // 10: quarry.v1.Pinning.Vouch:output_type -> quarry.v1.VouchResponse
+	2,  // 11: quarry.v1.Pinning.AddPin:output_type -> quarry.v1.Pin
+	2,  // 12: quarry.v1.Pinning.RemovePin:output_type -> quarry.v1.Pin
+	6,  // 13: quarry.v1.Pinning.Pins:output_type -> quarry.v1.PinList
+	10, // [10:14] is the sub-list for method output_type
+	6,  // [6:10] is the sub-list for method input_type
+	6,  // [6:6] is the sub-list for extension type_name
+	6,  // [6:6] is the sub-list for extension extendee
+	0,  // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_pins_proto_init() }
@@ -387,6 +542,7 @@ func file_pins_proto_init() {
 		return
 	}
 	file_common_proto_init()
+	file_since_proto_init()
 	file_pins_proto_msgTypes[2].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -394,7 +550,7 @@ func file_pins_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_pins_proto_rawDesc), len(file_pins_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

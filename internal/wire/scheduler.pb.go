@@ -626,6 +626,7 @@ func (x *CancelResponse) GetResult() *BuildResult {
 type StepsBatch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Steps         []*StepLine            `protobuf:"bytes,1,rep,name=steps,proto3" json:"steps,omitempty"`
+	Named         []*NamedStep           `protobuf:"bytes,2,rep,name=named,proto3" json:"named,omitempty"` // only in a stored listing, and not in those of release 0.8
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -667,6 +668,98 @@ func (x *StepsBatch) GetSteps() []*StepLine {
 	return nil
 }
 
+func (x *StepsBatch) GetNamed() []*NamedStep {
+	if x != nil {
+		return x.Named
+	}
+	return nil
+}
+
+// A resolved step of a finished build, under one of its names, with all that finding its log takes.
+type NamedStep struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          []byte                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Id            []byte                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	How           string                 `protobuf:"bytes,3,opt,name=how,proto3" json:"how,omitempty"`             // as in StepLine, or unfinished
+	Recorded      bool                   `protobuf:"varint,4,opt,name=recorded,proto3" json:"recorded,omitempty"`  // the build has seen the entry of that id
+	Failure       uint32                 `protobuf:"varint,5,opt,name=failure,proto3" json:"failure,omitempty"`    // its place among the build's failures, from 1
+	Workspace     []byte                 `protobuf:"bytes,6,opt,name=workspace,proto3" json:"workspace,omitempty"` // a command with only the mounts and directory of its workspace, if it has one
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NamedStep) Reset() {
+	*x = NamedStep{}
+	mi := &file_scheduler_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NamedStep) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NamedStep) ProtoMessage() {}
+
+func (x *NamedStep) ProtoReflect() protoreflect.Message {
+	mi := &file_scheduler_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NamedStep.ProtoReflect.Descriptor instead.
+func (*NamedStep) Descriptor() ([]byte, []int) {
+	return file_scheduler_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *NamedStep) GetName() []byte {
+	if x != nil {
+		return x.Name
+	}
+	return nil
+}
+
+func (x *NamedStep) GetId() []byte {
+	if x != nil {
+		return x.Id
+	}
+	return nil
+}
+
+func (x *NamedStep) GetHow() string {
+	if x != nil {
+		return x.How
+	}
+	return ""
+}
+
+func (x *NamedStep) GetRecorded() bool {
+	if x != nil {
+		return x.Recorded
+	}
+	return false
+}
+
+func (x *NamedStep) GetFailure() uint32 {
+	if x != nil {
+		return x.Failure
+	}
+	return 0
+}
+
+func (x *NamedStep) GetWorkspace() []byte {
+	if x != nil {
+		return x.Workspace
+	}
+	return nil
+}
+
 type StepLine struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Name           []byte                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -676,7 +769,7 @@ type StepLine struct {
 	Also           [][]byte               `protobuf:"bytes,5,rep,name=also,proto3" json:"also,omitempty"`                                            // the names of other workspace steps that came to this entry
 	Lost           [][]byte               `protobuf:"bytes,6,rep,name=lost,proto3" json:"lost,omitempty"`                                            // the names of the entry's outputs that were not whole, and so are not kept for this build
 	MaybeUnreached bool                   `protobuf:"varint,7,opt,name=maybe_unreached,json=maybeUnreached,proto3" json:"maybe_unreached,omitempty"` // a hit that the build needed, and may have ended before it came to
-	LaterLog       *Ref                   `protobuf:"bytes,8,opt,name=later_log,json=laterLog,proto3" json:"later_log,omitempty"`                    // of the last rerun that printed something else, for when the entry's is gone
+	LaterLog       *Ref                   `protobuf:"bytes,8,opt,name=later_log,json=laterLog,proto3" json:"later_log,omitempty"`                    // from release 0.8, for when the entry's is gone; later ones put a rerun's log in the entry
 	FailedRuns     uint32                 `protobuf:"varint,9,opt,name=failed_runs,json=failedRuns,proto3" json:"failed_runs,omitempty"`             // before the run that the line tells of: its failure, or else its entry
 	Reports        *Ref                   `protobuf:"bytes,150,opt,name=reports,proto3" json:"reports,omitempty"`                                    // of its failure, or else its entry's, or if those are gone the last rerun's
 	unknownFields  protoimpl.UnknownFields
@@ -685,7 +778,7 @@ type StepLine struct {
 
 func (x *StepLine) Reset() {
 	*x = StepLine{}
-	mi := &file_scheduler_proto_msgTypes[10]
+	mi := &file_scheduler_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -697,7 +790,7 @@ func (x *StepLine) String() string {
 func (*StepLine) ProtoMessage() {}
 
 func (x *StepLine) ProtoReflect() protoreflect.Message {
-	mi := &file_scheduler_proto_msgTypes[10]
+	mi := &file_scheduler_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -710,7 +803,7 @@ func (x *StepLine) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StepLine.ProtoReflect.Descriptor instead.
 func (*StepLine) Descriptor() ([]byte, []int) {
-	return file_scheduler_proto_rawDescGZIP(), []int{10}
+	return file_scheduler_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *StepLine) GetName() []byte {
@@ -792,7 +885,7 @@ type TraceRequest struct {
 
 func (x *TraceRequest) Reset() {
 	*x = TraceRequest{}
-	mi := &file_scheduler_proto_msgTypes[11]
+	mi := &file_scheduler_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -804,7 +897,7 @@ func (x *TraceRequest) String() string {
 func (*TraceRequest) ProtoMessage() {}
 
 func (x *TraceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_scheduler_proto_msgTypes[11]
+	mi := &file_scheduler_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -817,7 +910,7 @@ func (x *TraceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TraceRequest.ProtoReflect.Descriptor instead.
 func (*TraceRequest) Descriptor() ([]byte, []int) {
-	return file_scheduler_proto_rawDescGZIP(), []int{11}
+	return file_scheduler_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *TraceRequest) GetId() []byte {
@@ -836,7 +929,7 @@ type TraceBatch struct {
 
 func (x *TraceBatch) Reset() {
 	*x = TraceBatch{}
-	mi := &file_scheduler_proto_msgTypes[12]
+	mi := &file_scheduler_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -848,7 +941,7 @@ func (x *TraceBatch) String() string {
 func (*TraceBatch) ProtoMessage() {}
 
 func (x *TraceBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_scheduler_proto_msgTypes[12]
+	mi := &file_scheduler_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -861,7 +954,7 @@ func (x *TraceBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TraceBatch.ProtoReflect.Descriptor instead.
 func (*TraceBatch) Descriptor() ([]byte, []int) {
-	return file_scheduler_proto_rawDescGZIP(), []int{12}
+	return file_scheduler_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *TraceBatch) GetEntries() []*TraceEntry {
@@ -880,7 +973,7 @@ type ConflictsRequest struct {
 
 func (x *ConflictsRequest) Reset() {
 	*x = ConflictsRequest{}
-	mi := &file_scheduler_proto_msgTypes[13]
+	mi := &file_scheduler_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -892,7 +985,7 @@ func (x *ConflictsRequest) String() string {
 func (*ConflictsRequest) ProtoMessage() {}
 
 func (x *ConflictsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_scheduler_proto_msgTypes[13]
+	mi := &file_scheduler_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -905,7 +998,7 @@ func (x *ConflictsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConflictsRequest.ProtoReflect.Descriptor instead.
 func (*ConflictsRequest) Descriptor() ([]byte, []int) {
-	return file_scheduler_proto_rawDescGZIP(), []int{13}
+	return file_scheduler_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ConflictsRequest) GetBuild() string {
@@ -923,7 +1016,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_scheduler_proto_msgTypes[14]
+	mi := &file_scheduler_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -935,7 +1028,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_scheduler_proto_msgTypes[14]
+	mi := &file_scheduler_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -948,7 +1041,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_scheduler_proto_rawDescGZIP(), []int{14}
+	return file_scheduler_proto_rawDescGZIP(), []int{15}
 }
 
 type ClusterStatus struct {
@@ -967,7 +1060,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_scheduler_proto_msgTypes[15]
+	mi := &file_scheduler_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -979,7 +1072,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_scheduler_proto_msgTypes[15]
+	mi := &file_scheduler_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -992,7 +1085,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_scheduler_proto_rawDescGZIP(), []int{15}
+	return file_scheduler_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ClusterStatus) GetLeader() string {
@@ -1068,7 +1161,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_scheduler_proto_msgTypes[16]
+	mi := &file_scheduler_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1080,7 +1173,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_scheduler_proto_msgTypes[16]
+	mi := &file_scheduler_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1093,7 +1186,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_scheduler_proto_rawDescGZIP(), []int{16}
+	return file_scheduler_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *NodeStatus) GetName() string {
@@ -1256,10 +1349,18 @@ const file_scheduler_proto_rawDesc = "" +
 	"\afailure\x18\x06 \x01(\v2\x12.quarry.v1.FailureR\afailure\x12\x14\n" +
 	"\x05entry\x18\a \x01(\fR\x05entry\"@\n" +
 	"\x0eCancelResponse\x12.\n" +
-	"\x06result\x18\x01 \x01(\v2\x16.quarry.v1.BuildResultR\x06result\"7\n" +
+	"\x06result\x18\x01 \x01(\v2\x16.quarry.v1.BuildResultR\x06result\"c\n" +
 	"\n" +
 	"StepsBatch\x12)\n" +
-	"\x05steps\x18\x01 \x03(\v2\x13.quarry.v1.StepLineR\x05steps\"\xb7\x02\n" +
+	"\x05steps\x18\x01 \x03(\v2\x13.quarry.v1.StepLineR\x05steps\x12*\n" +
+	"\x05named\x18\x02 \x03(\v2\x14.quarry.v1.NamedStepR\x05named\"\x95\x01\n" +
+	"\tNamedStep\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\fR\x04name\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\fR\x02id\x12\x10\n" +
+	"\x03how\x18\x03 \x01(\tR\x03how\x12\x1a\n" +
+	"\brecorded\x18\x04 \x01(\bR\brecorded\x12\x18\n" +
+	"\afailure\x18\x05 \x01(\rR\afailure\x12\x1c\n" +
+	"\tworkspace\x18\x06 \x01(\fR\tworkspace\"\xb7\x02\n" +
 	"\bStepLine\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12\x10\n" +
@@ -1331,7 +1432,7 @@ func file_scheduler_proto_rawDescGZIP() []byte {
 	return file_scheduler_proto_rawDescData
 }
 
-var file_scheduler_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_scheduler_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_scheduler_proto_goTypes = []any{
 	(*WatchLeaderRequest)(nil), // 0: quarry.v1.WatchLeaderRequest
 	(*Standing)(nil),           // 1: quarry.v1.Standing
@@ -1343,60 +1444,62 @@ var file_scheduler_proto_goTypes = []any{
 	(*StepEvent)(nil),          // 7: quarry.v1.StepEvent
 	(*CancelResponse)(nil),     // 8: quarry.v1.CancelResponse
 	(*StepsBatch)(nil),         // 9: quarry.v1.StepsBatch
-	(*StepLine)(nil),           // 10: quarry.v1.StepLine
-	(*TraceRequest)(nil),       // 11: quarry.v1.TraceRequest
-	(*TraceBatch)(nil),         // 12: quarry.v1.TraceBatch
-	(*ConflictsRequest)(nil),   // 13: quarry.v1.ConflictsRequest
-	(*StatusRequest)(nil),      // 14: quarry.v1.StatusRequest
-	(*ClusterStatus)(nil),      // 15: quarry.v1.ClusterStatus
-	(*NodeStatus)(nil),         // 16: quarry.v1.NodeStatus
-	(*MemberList)(nil),         // 17: quarry.v1.MemberList
-	(*BuildRequest)(nil),       // 18: quarry.v1.BuildRequest
-	(*Receipt)(nil),            // 19: quarry.v1.Receipt
-	(*BuildResult)(nil),        // 20: quarry.v1.BuildResult
-	(*Progress)(nil),           // 21: quarry.v1.Progress
-	(*Failure)(nil),            // 22: quarry.v1.Failure
-	(*TraceEntry)(nil),         // 23: quarry.v1.TraceEntry
-	(*Ref)(nil),                // 24: quarry.v1.Ref
-	(*Conflict)(nil),           // 25: quarry.v1.Conflict
+	(*NamedStep)(nil),          // 10: quarry.v1.NamedStep
+	(*StepLine)(nil),           // 11: quarry.v1.StepLine
+	(*TraceRequest)(nil),       // 12: quarry.v1.TraceRequest
+	(*TraceBatch)(nil),         // 13: quarry.v1.TraceBatch
+	(*ConflictsRequest)(nil),   // 14: quarry.v1.ConflictsRequest
+	(*StatusRequest)(nil),      // 15: quarry.v1.StatusRequest
+	(*ClusterStatus)(nil),      // 16: quarry.v1.ClusterStatus
+	(*NodeStatus)(nil),         // 17: quarry.v1.NodeStatus
+	(*MemberList)(nil),         // 18: quarry.v1.MemberList
+	(*BuildRequest)(nil),       // 19: quarry.v1.BuildRequest
+	(*Receipt)(nil),            // 20: quarry.v1.Receipt
+	(*BuildResult)(nil),        // 21: quarry.v1.BuildResult
+	(*Progress)(nil),           // 22: quarry.v1.Progress
+	(*Failure)(nil),            // 23: quarry.v1.Failure
+	(*TraceEntry)(nil),         // 24: quarry.v1.TraceEntry
+	(*Ref)(nil),                // 25: quarry.v1.Ref
+	(*Conflict)(nil),           // 26: quarry.v1.Conflict
 }
 var file_scheduler_proto_depIdxs = []int32{
-	17, // 0: quarry.v1.Standing.members:type_name -> quarry.v1.MemberList
-	18, // 1: quarry.v1.SubmitRequest.request:type_name -> quarry.v1.BuildRequest
-	19, // 2: quarry.v1.SubmitRequest.receipts:type_name -> quarry.v1.Receipt
-	20, // 3: quarry.v1.SubmitResponse.result:type_name -> quarry.v1.BuildResult
-	21, // 4: quarry.v1.BuildUpdate.progress:type_name -> quarry.v1.Progress
-	20, // 5: quarry.v1.BuildUpdate.result:type_name -> quarry.v1.BuildResult
+	18, // 0: quarry.v1.Standing.members:type_name -> quarry.v1.MemberList
+	19, // 1: quarry.v1.SubmitRequest.request:type_name -> quarry.v1.BuildRequest
+	20, // 2: quarry.v1.SubmitRequest.receipts:type_name -> quarry.v1.Receipt
+	21, // 3: quarry.v1.SubmitResponse.result:type_name -> quarry.v1.BuildResult
+	22, // 4: quarry.v1.BuildUpdate.progress:type_name -> quarry.v1.Progress
+	21, // 5: quarry.v1.BuildUpdate.result:type_name -> quarry.v1.BuildResult
 	7,  // 6: quarry.v1.BuildUpdate.events:type_name -> quarry.v1.StepEvent
-	22, // 7: quarry.v1.StepEvent.failure:type_name -> quarry.v1.Failure
-	20, // 8: quarry.v1.CancelResponse.result:type_name -> quarry.v1.BuildResult
-	10, // 9: quarry.v1.StepsBatch.steps:type_name -> quarry.v1.StepLine
-	23, // 10: quarry.v1.StepLine.entry:type_name -> quarry.v1.TraceEntry
-	24, // 11: quarry.v1.StepLine.later_log:type_name -> quarry.v1.Ref
-	24, // 12: quarry.v1.StepLine.reports:type_name -> quarry.v1.Ref
-	23, // 13: quarry.v1.TraceBatch.entries:type_name -> quarry.v1.TraceEntry
-	16, // 14: quarry.v1.ClusterStatus.nodes:type_name -> quarry.v1.NodeStatus
-	0,  // 15: quarry.v1.Scheduler.WatchLeader:input_type -> quarry.v1.WatchLeaderRequest
-	2,  // 16: quarry.v1.Scheduler.Submit:input_type -> quarry.v1.SubmitRequest
-	5,  // 17: quarry.v1.Scheduler.Watch:input_type -> quarry.v1.WatchRequest
-	4,  // 18: quarry.v1.Scheduler.Cancel:input_type -> quarry.v1.BuildName
-	4,  // 19: quarry.v1.Scheduler.Steps:input_type -> quarry.v1.BuildName
-	11, // 20: quarry.v1.Scheduler.Trace:input_type -> quarry.v1.TraceRequest
-	13, // 21: quarry.v1.Scheduler.Conflicts:input_type -> quarry.v1.ConflictsRequest
-	14, // 22: quarry.v1.Scheduler.Status:input_type -> quarry.v1.StatusRequest
-	1,  // 23: quarry.v1.Scheduler.WatchLeader:output_type -> quarry.v1.Standing
-	3,  // 24: quarry.v1.Scheduler.Submit:output_type -> quarry.v1.SubmitResponse
-	6,  // 25: quarry.v1.Scheduler.Watch:output_type -> quarry.v1.BuildUpdate
-	8,  // 26: quarry.v1.Scheduler.Cancel:output_type -> quarry.v1.CancelResponse
-	9,  // 27: quarry.v1.Scheduler.Steps:output_type -> quarry.v1.StepsBatch
-	12, // 28: quarry.v1.Scheduler.Trace:output_type -> quarry.v1.TraceBatch
-	25, // 29: quarry.v1.Scheduler.Conflicts:output_type -> quarry.v1.Conflict
-	15, // 30: quarry.v1.Scheduler.Status:output_type -> quarry.v1.ClusterStatus
-	23, // [23:31] is the sub-list for method output_type
-	15, // [15:23] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	23, // 7: quarry.v1.StepEvent.failure:type_name -> quarry.v1.Failure
+	21, // 8: quarry.v1.CancelResponse.result:type_name -> quarry.v1.BuildResult
+	11, // 9: quarry.v1.StepsBatch.steps:type_name -> quarry.v1.StepLine
+	10, // 10: quarry.v1.StepsBatch.named:type_name -> quarry.v1.NamedStep
+	24, // 11: quarry.v1.StepLine.entry:type_name -> quarry.v1.TraceEntry
+	25, // 12: quarry.v1.StepLine.later_log:type_name -> quarry.v1.Ref
+	25, // 13: quarry.v1.StepLine.reports:type_name -> quarry.v1.Ref
+	24, // 14: quarry.v1.TraceBatch.entries:type_name -> quarry.v1.TraceEntry
+	17, // 15: quarry.v1.ClusterStatus.nodes:type_name -> quarry.v1.NodeStatus
+	0,  // 16: quarry.v1.Scheduler.WatchLeader:input_type -> quarry.v1.WatchLeaderRequest
+	2,  // 17: quarry.v1.Scheduler.Submit:input_type -> quarry.v1.SubmitRequest
+	5,  // 18: quarry.v1.Scheduler.Watch:input_type -> quarry.v1.WatchRequest
+	4,  // 19: quarry.v1.Scheduler.Cancel:input_type -> quarry.v1.BuildName
+	4,  // 20: quarry.v1.Scheduler.Steps:input_type -> quarry.v1.BuildName
+	12, // 21: quarry.v1.Scheduler.Trace:input_type -> quarry.v1.TraceRequest
+	14, // 22: quarry.v1.Scheduler.Conflicts:input_type -> quarry.v1.ConflictsRequest
+	15, // 23: quarry.v1.Scheduler.Status:input_type -> quarry.v1.StatusRequest
+	1,  // 24: quarry.v1.Scheduler.WatchLeader:output_type -> quarry.v1.Standing
+	3,  // 25: quarry.v1.Scheduler.Submit:output_type -> quarry.v1.SubmitResponse
+	6,  // 26: quarry.v1.Scheduler.Watch:output_type -> quarry.v1.BuildUpdate
+	8,  // 27: quarry.v1.Scheduler.Cancel:output_type -> quarry.v1.CancelResponse
+	9,  // 28: quarry.v1.Scheduler.Steps:output_type -> quarry.v1.StepsBatch
+	13, // 29: quarry.v1.Scheduler.Trace:output_type -> quarry.v1.TraceBatch
+	26, // 30: quarry.v1.Scheduler.Conflicts:output_type -> quarry.v1.Conflict
+	16, // 31: quarry.v1.Scheduler.Status:output_type -> quarry.v1.ClusterStatus
+	24, // [24:32] is the sub-list for method output_type
+	16, // [16:24] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_scheduler_proto_init() }
@@ -1412,7 +1515,7 @@ func file_scheduler_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_scheduler_proto_rawDesc), len(file_scheduler_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
