@@ -28,13 +28,24 @@ func keyOf(action content.Ref, pin content.Entry, nonce string) content.Digest {
 	return content.Sum(append(append(text, pin.Name...), nonce...))
 }
 
+// An identity is that of an action's first generation, on builders of a behaviour.
+type identity struct {
+	step.ID
+	behaviour byte
+}
+
+func identify(key content.Digest, pool *wire.PlatformImage, ownRoot bool) identity {
+	image := wire.ToDigest(pool.GetImage())
+	return identity{step.IdentifyAction(key, pool.GetPlatform(), image, ownRoot), byte(step.BehaviourOf(image))}
+}
+
 // candidates lists the identities that an action may have, whatever it says of its platform.
-func candidates(action content.Ref, images []*wire.PlatformImage, roots []content.Entry) []step.ID {
+func candidates(action content.Ref, images []*wire.PlatformImage, roots []content.Entry) []identity {
 	roots = roots[:min(len(roots), triedRoots)]
-	ids, key := make([]step.ID, 0, len(images)*(2+len(roots))), keyOf(action, content.Entry{}, "")
+	ids, key := make([]identity, 0, len(images)*(2+len(roots))), keyOf(action, content.Entry{}, "")
 	try := func(key content.Digest, ownRoot bool) {
 		for _, pool := range images {
-			ids = append(ids, step.IdentifyAction(key, pool.GetPlatform(), wire.ToDigest(pool.GetImage()), ownRoot))
+			ids = append(ids, identify(key, pool, ownRoot))
 		}
 	}
 	try(key, false)
@@ -73,9 +84,12 @@ func (*gateway) UpdateActionResult(context.Context, *repb.UpdateActionResultRequ
 		"only the cluster's builders make results: give Bazel --remote_upload_local_results=false")
 }
 
-func (g *gateway) findActions(ctx context.Context, ids []step.ID) (all []*wire.FoundAction, err error) {
+func (g *gateway) findActions(ctx context.Context, ids []identity) (all []*wire.FoundAction, err error) {
 	err = g.link.Do(ctx, patience, func(ctx context.Context, conn *grpc.ClientConn) error {
-		request := &wire.FindActionsRequest{Ids: wire.PackDigests(ids), Term: g.lookout.now().GetTerm()}
+		request := &wire.FindActionsRequest{Term: g.lookout.now().GetTerm()}
+		for _, id := range ids {
+			request.Ids, request.Behaviours = append(request.Ids, id.ID[:]...), append(request.Behaviours, id.behaviour)
+		}
 		found, err := wire.NewActionsClient(conn).FindActions(ctx, request)
 		all = found.GetFound()
 		return err

@@ -63,8 +63,8 @@ func (e *execution) try(ctx context.Context) (*repb.ExecuteResponse, error) {
 	action.Key, action.Unrecorded = keyOf(e.action, j.pin, ""), j.doNotCache
 	action.Asker = content.Sum([]byte(e.nonce)).Hex()
 	epoch, ownRoot := e.lookout.epoch.Load(), step.OwnImage(j.inputs) != nil
-	id := step.IdentifyAction(action.Key, j.command.Platform, wire.ToDigest(want.GetImage()), ownRoot)
-	if _, met := e.results.hits.Get(id); !met && !e.known && !e.fresh { // most callers have just had a miss
+	id := identify(action.Key, images[at], ownRoot)
+	if _, met := e.results.hits.Get(id.ID); !met && !e.known && !e.fresh { // most callers have just had a miss
 		want.UnlessKnown = !j.doNotCache
 	} else if !j.doNotCache {
 		switch result, next, err := e.results.lookUp(ctx, id); {
@@ -100,7 +100,7 @@ func (e *execution) try(ctx context.Context) (*repb.ExecuteResponse, error) {
 	e.blobs.takeListing(answer, epoch)
 	response, err := e.conclude(ctx, answer)
 	if err == nil && answer.GetEntry() != nil {
-		e.results.hits.Replace(id, hit{response.GetResult(), epoch})
+		e.results.hits.Replace(id.ID, hit{response.GetResult(), epoch})
 	}
 	return response, err
 }

@@ -24,7 +24,7 @@ const hitsBytes = 512 << 20
 // Where some of that is gone, its error is a *content.MissingError.
 type results struct {
 	blobs *blobs
-	finds *joiner[step.ID, *wire.FoundAction]
+	finds *joiner[identity, *wire.FoundAction]
 	hits  *memo.Table[hit] // by the identity of the first generation
 }
 
@@ -36,16 +36,16 @@ type hit struct {
 func weigh(result *repb.ActionResult) int64 { return 4*slotBytes + int64(proto.Size(result)) }
 
 func newResults(
-	ctx context.Context, blobs *blobs, find func(context.Context, []step.ID) ([]*wire.FoundAction, error),
+	ctx context.Context, blobs *blobs, find func(context.Context, []identity) ([]*wire.FoundAction, error),
 ) *results {
 	return &results{blobs, newJoiner(ctx, find), memo.New(hitsBytes, func(h hit) int64 { return weigh(h.result) })}
 }
 
 // lookUp returns the result of one of the identities. Without any, it returns the generation in which to run the last.
-func (r *results) lookUp(ctx context.Context, ids ...step.ID) (_ *repb.ActionResult, next uint32, err error) {
+func (r *results) lookUp(ctx context.Context, ids ...identity) (_ *repb.ActionResult, next uint32, err error) {
 	epoch := r.blobs.lookout.epoch.Load()
 	for _, id := range ids {
-		if known, ok := r.hits.Get(id); ok && known.epoch == epoch {
+		if known, ok := r.hits.Get(id.ID); ok && known.epoch == epoch {
 			return known.result, 0, nil
 		}
 	}
@@ -56,7 +56,7 @@ func (r *results) lookUp(ctx context.Context, ids ...step.ID) (_ *repb.ActionRes
 		}
 		result, err := r.ofEntry(ctx, wire.ToEntry(found.GetEntry()))
 		if err == nil {
-			r.hits.Replace(ids[i], hit{result, epoch})
+			r.hits.Replace(ids[i].ID, hit{result, epoch})
 		}
 		if !isMissing(err) {
 			return result, next, err

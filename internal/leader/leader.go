@@ -128,6 +128,7 @@ func (l *Leader) Resume() {
 		l.unassigned = append(l.unassigned, l.activate(record, true))
 	}
 	l.inherited = nil
+	l.heedFloor()
 }
 
 // Tick lets time pass. Counting ticks leaves out the time for which the process was paused or starved.
@@ -211,9 +212,11 @@ func (l *Leader) Applied(outcomes []state.Outcome) {
 			}
 		case *wire.Fact_BuildRestarted:
 			if outcome.Verdict == state.Recorded {
-				l.builds[outcome.Build.GetId()].pin(outcome.Image)
+				l.restarted(l.builds[outcome.Build.GetId()], outcome.Image)
 			}
 			l.Dispatcher.Restarted(fact.BuildRestarted.GetId(), outcome.Image)
+		case *wire.Fact_ProtocolRaised:
+			l.heedFloor()
 		case *wire.Fact_EntriesLapsed:
 			if outcome.Verdict == state.Recorded {
 				l.lapsed(outcome.Build)

@@ -26,15 +26,18 @@ func (a actions) FindActions(ctx context.Context, request *wire.FindActionsReque
 		return nil, status.Error(codes.InvalidArgument, "an id is no digest")
 	}
 	all := make([]*wire.FoundAction, len(ids))
+	behaviours := make([]byte, len(ids)) // a gateway of 0.8 states none
+	copy(behaviours, request.GetBehaviours())
+	open := make([]int, len(ids))
 	for i := range all {
-		all[i] = new(wire.FoundAction)
+		all[i], open[i] = new(wire.FoundAction), i
 	}
 	return &wire.FoundActions{Found: all}, a.s.lead(ctx, func(_ context.Context, t *term) error {
 		if t.number < request.GetTerm() {
 			return errNotLeading
 		}
 		quarantine := t.ledger.State().Quarantine(math.MaxUint64)
-		for open := all; len(open) > 0; {
+		for len(open) > 0 {
 			entries, err := t.ledger.State().Lookup(ids)
 			if err != nil {
 				return err
@@ -42,11 +45,11 @@ func (a actions) FindActions(ctx context.Context, request *wire.FindActionsReque
 			asked := open
 			open, ids = nil, ids[:0]
 			for i, entry := range entries {
-				if found := asked[i]; entry != nil {
-					if found.Entry, found.Next = nil, found.GetNext()+1; !quarantine.Holds(entry) {
+				if found := all[asked[i]]; entry != nil {
+					if found.Entry, found.Next = nil, found.GetNext()+1; !quarantine.Bars(entry, int(behaviours[asked[i]])) {
 						found.Entry = wire.FromEntry(entry)
 					}
-					open, ids = append(open, found), append(ids, step.Successor(entry.ID))
+					open, ids = append(open, asked[i]), append(ids, step.Successor(entry.ID))
 				}
 			}
 		}
@@ -78,7 +81,8 @@ func (a actions) RunAction(ctx context.Context, want *wire.ActionWant) (*wire.Ac
 			}
 		}
 		answer, err := t.runAction(ctx, call)
-		if err != nil || mayBeReplay(answer, action) || t.ledger.State().Quarantine(math.MaxUint64).Holds(answer.Entry) {
+		if err != nil || mayBeReplay(answer, action) ||
+			t.ledger.State().Quarantine(math.MaxUint64).Bars(answer.Entry, step.BehaviourOf(task.Image)) {
 			return err
 		}
 		response.Entry, response.Failure = wire.FromEntry(answer.Entry), wire.FromFailure(answer.Failure)

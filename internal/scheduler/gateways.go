@@ -93,8 +93,10 @@ func (a actions) Outlook(ctx context.Context, request *wire.OutlookRequest) (*wi
 		}
 		outlook.Settled, err = ask(ctx, t, t.leader.Dispatcher.Fleet.ImagesSettled)
 		state := t.ledger.State()
-		outlook.Epoch = fmt.Append(nil, t.number, len(state.Rules()), state.Period(), t.shard.Memo().Graphs.Epoch())
 		outlook.Term, outlook.Images, outlook.Revocations = t.number, state.Images(), t.revocations()
+		// The floor is read after the images, since a fall to an outdated one renews it.
+		outlook.Epoch = fmt.Append(nil, t.number, len(state.Rules()), state.Floor().Index, state.Period(),
+			t.shard.Memo().Graphs.Epoch())
 		var roots []content.Entry
 		for _, pin := range state.Pins() {
 			if node := pin.Node(); node.Kind == content.KindDirectory {

@@ -145,9 +145,13 @@ func (s *scheduler) Quarantined(ctx context.Context, request *wire.QuarantinedRe
 			response.Newest = fmt.Sprint(rules[len(rules)-1].GetIndex(), "@", rules[len(rules)-1].GetTime())
 		}
 		quarantine := t.ledger.State().Quarantine(math.MaxUint64)
+		if floor := quarantine.Floor(); floor.Index > 0 {
+			response.Newest += fmt.Sprint("+", floor.Index)
+		}
 		entries, err := t.ledger.State().Lookup(wire.ToDigests(request.GetSteps()))
 		for _, entry := range entries {
-			if quarantine.Holds(entry) {
+			const unknown = 0 // the behaviour. The caller asks for the step again, and a sound entry is then a hit
+			if quarantine.Bars(entry, unknown) {
 				response.Steps = append(response.Steps, entry.ID[:])
 			}
 		}

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/quarrylabs/quarry/internal/dispatcher/placement"
+	"github.com/quarrylabs/quarry/internal/step"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
@@ -55,6 +56,7 @@ type Fleet[B, P any] struct {
 	roster      []*Builder[B, P] // in order, since maps have none
 	connections map[Connection]*Builder[B, P]
 	platforms   map[string]*Platform[B, P]
+	floor       step.Floor
 	rollCall    rollCall
 	// CacheInDoubt says that several cache nodes are silent, and that the others can prove no blob missing.
 	CacheInDoubt bool

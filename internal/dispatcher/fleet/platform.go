@@ -6,10 +6,12 @@ import (
 	"time"
 
 	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/step"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
-// A Platform's new builds use the image that most of its slots have.
+// A Platform's new builds use the image that most of its slots have. Builders below the floor count only
+// while no other works.
 type Platform[B, P any] struct {
 	Name  string
 	Image content.Digest // as the ledger has it
@@ -70,7 +72,7 @@ func (f *Fleet[B, P]) PublishImages() {
 	for _, p := range f.imageStale {
 		best := f.Pool(p.Name, p.proposed)
 		for _, pool := range p.Pools {
-			if pool.Slots > best.Slots {
+			if f.outranks(pool, best) {
 				best = pool
 			}
 		}
@@ -80,6 +82,21 @@ func (f *Fleet[B, P]) PublishImages() {
 		}
 	}
 	f.imageStale = f.imageStale[:0]
+}
+
+func (f *Fleet[B, P]) outranks(p, other *Pool[B, P]) bool {
+	if outdated := f.floor.Outdates(p.Image); min(p.Slots, other.Slots) > 0 && outdated != f.floor.Outdates(other.Image) {
+		return !outdated
+	}
+	return p.Slots > other.Slots
+}
+
+// SetFloor tells of the ledger's floor.
+func (f *Fleet[B, P]) SetFloor(floor step.Floor) {
+	f.floor = floor
+	for _, p := range f.Staffed {
+		f.reconsiderImage(p.Platform)
+	}
 }
 
 // ImageRecorded tells of an applied PlatformImage fact.
