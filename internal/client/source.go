@@ -94,6 +94,16 @@ func (s *Sealed) seal(ctx context.Context) error {
 	return s.take(ctx, snapshot, err)
 }
 
+// resealAsEarlier has s stand for the same files as a release before 0.8 sealed them, which is how the build of a
+// repeated key may have them. It reports whether that is another recipe.
+func (s *Sealed) resealAsEarlier(ctx context.Context) bool {
+	if s.paths == nil {
+		return false
+	}
+	snapshot, err := checkout.SealAsEarlier(ctx, s.source.File)
+	return err == nil && snapshot.Recipe != s.recipe && s.take(ctx, snapshot, nil) == nil
+}
+
 // take has s stand for the outcome of sealing.
 func (s *Sealed) take(ctx context.Context, snapshot *checkout.Snapshot, err error) error {
 	if ctx.Err() != nil {

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	mathrand "math/rand/v2"
+	"strings"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -77,6 +78,10 @@ func (c *Client) Submit(ctx context.Context, sealed *Sealed, options Options) (s
 	options.Key = cmp.Or(options.Key, rand.Text())
 	s := submission{client: c, sealed: sealed, options: options}
 	err := c.unlessSilent(ctx, s.run)
+	if isKeyTaken(err) && sealed.resealAsEarlier(ctx) {
+		s.upload = nil
+		err = c.unlessSilent(ctx, s.run)
+	}
 	if err != nil {
 		if s.unanswered {
 			err = &UnknownFateError{options.Key, err}
@@ -87,6 +92,8 @@ func (c *Client) Submit(ctx context.Context, sealed *Sealed, options Options) (s
 	c.suggesting.Go(func() { c.store.Suggest(ctx, s.upload) })
 	return s.id, nil
 }
+
+func isKeyTaken(err error) bool { return err != nil && strings.Contains(err.Error(), wire.KeyTaken) }
 
 // restoreIfLost calls Restore if the cache still lacks one of those blobs, and it is among the sources.
 // The build has been accepted, so it is that which reports what stays lost.

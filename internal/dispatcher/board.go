@@ -85,8 +85,7 @@ func (bd *board) Want(buildID string, wants []step.Want) {
 				continue
 			}
 		}
-		if bd.refusesPlatform(b, want) {
-			failure := step.Fail(step.LimitExceeded, "the build's steps name more than %d platforms that no builder has", MaxUnknownPlatforms)
+		if failure := bd.refusal(b, want); failure != nil {
 			failure.ID = want.ID
 			bd.answer(b, &step.Answer{ID: want.ID, Failure: failure})
 			continue
@@ -111,6 +110,15 @@ func (bd *board) Want(buildID string, wants []step.Want) {
 		s.Add(append([]claim(nil), s.Build.claims...))
 		s.Build.claims = s.Build.claims[:0]
 	}
+}
+
+// refusal returns a failure that is b's alone, whoever else wants the same step.
+func (bd *board) refusal(b *build, want step.Want) *step.Failure {
+	if bd.refusesPlatform(b, want) {
+		return step.Fail(step.LimitExceeded,
+			"the build's steps name more than %d platforms that no builder has", MaxUnknownPlatforms)
+	}
+	return want.Command.CheckHandling()
 }
 
 func (bd *board) newTask(key taskKey) *task {

@@ -104,7 +104,8 @@ func (t *term) respond(accepted *wire.BuildAccepted, submitted leader.Submitted)
 	case submitted.Verdict == ledger.Stale:
 		return nil, status.Error(codes.Aborted, "a cache node restarted during the upload, or the upload is too old")
 	case submitted.Verdict == ledger.Differs:
-		return nil, status.Errorf(codes.InvalidArgument, "that key belongs to build %s, which asked for something else", accepted.GetId())
+		return nil, status.Errorf(codes.InvalidArgument,
+			"%s %s, which asked for something else", wire.KeyTaken, accepted.GetId())
 	}
 	return &wire.SubmitResponse{Id: accepted.GetId(), Lost: wire.PackDigests(t.losses.of(t.ledger.State().Period()))}, nil
 }

@@ -2,6 +2,8 @@ package scheduler
 
 import (
 	"log/slog"
+	"maps"
+	"slices"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -30,8 +32,15 @@ func (t *term) raiseProtocol() {
 	} else {
 		raise(version.Oldest)
 	}
+	lastSeen := map[trust.Identity]version.Version{}
 	for looks := 0; t.ledger.State().Protocol() < version.Protocol && sleep(t.ctx, time.Second) == nil; {
-		if looks++; !upgraded(t.roster.Members(), t.gate.Versions()) {
+		connected := t.gate.Versions()
+		maps.DeleteFunc(lastSeen, func(node trust.Identity, _ version.Version) bool { // a member must be here
+			return node.Role == trust.RoleScheduler || node.Role == trust.RoleCache
+		})
+		maps.Copy(lastSeen, connected)
+		awaited, err := t.awaitedNodes()
+		if looks++; err != nil || !upgraded(awaited, lastSeen) || !noneOlder(connected) {
 			looks = 0
 		} else if looks == steadyLooks {
 			raise(version.Protocol)
@@ -39,18 +48,31 @@ func (t *term) raiseProtocol() {
 	}
 }
 
-// upgraded waits for every member, since one that is down may come back old. Builders come and go.
-func upgraded(members cluster.Members, connected map[trust.Identity]version.Version) bool {
+// awaitedNodes are all that status lists: the members, and the builders and gateways that have not long been away.
+func (t *term) awaitedNodes() (nodes []trust.Identity, err error) {
+	members := t.roster.Members()
 	for role, listed := range map[trust.Role][]cluster.Member{
 		trust.RoleScheduler: members.Schedulers, trust.RoleCache: members.Caches,
 	} {
 		for _, member := range listed {
-			if _, known := connected[trust.Identity{Name: member.Name, Role: role}]; !known {
-				return false
-			}
+			nodes = append(nodes, trust.Identity{Name: member.Name, Role: role})
 		}
 	}
-	return noneOlder(connected)
+	gateways, _ := t.gateways.list()
+	builders, err := ask(t.ctx, t, t.leader.Dispatcher.Fleet.Builders)
+	for role, listed := range map[trust.Role][]*wire.NodeStatus{trust.RoleGateway: gateways, trust.RoleBuilder: builders} {
+		for _, node := range listed {
+			nodes = append(nodes, trust.Identity{Name: node.GetName(), Role: role})
+		}
+	}
+	return nodes, err
+}
+
+// upgraded reports whether each node had this protocol when it was last seen. One that is down may come back old.
+func upgraded(nodes []trust.Identity, lastSeen map[trust.Identity]version.Version) bool {
+	return !slices.ContainsFunc(nodes, func(node trust.Identity) bool {
+		return lastSeen[node].Protocol < version.Protocol
+	})
 }
 
 func noneOlder(connected map[trust.Identity]version.Version) bool {

@@ -2,6 +2,7 @@ package scheduler
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
@@ -30,7 +31,7 @@ func (s *scheduler) Work(stream wire.Dispatch_WorkServer) error {
 		if err := wire.ReceivePieces(stream, hello, func() {}); err != nil {
 			return err
 		}
-		screen(hello)
+		screen(hello, s.ledger.State().Protocol())
 		ctx, hangUp := context.WithCancel(ctx)
 		defer hangUp()
 		name, b := rpc.Caller(ctx).Name, &builderStream{outbox: newMailbox[*wire.LeaderMessage](), hangUp: hangUp}
@@ -52,7 +53,7 @@ func (s *scheduler) Work(stream wire.Dispatch_WorkServer) error {
 					return
 				}
 				quiet.Reset(fleet.QuietAfter)
-				screen(message)
+				screen(message, s.ledger.State().Protocol())
 				t.post(func() {
 					t.leader.Dispatcher.Receive(connection, message)
 					t.hearLogs(name, message.GetLogs())
@@ -114,11 +115,14 @@ func (c *builderCalls) usesRelay(builder string) bool {
 }
 
 // screen does for a message what need not take the loop's time.
-func screen(message *wire.BuilderMessage) {
+func screen(message *wire.BuilderMessage, protocol int) {
 	dateRot(message.GetRot(), time.Now())
 	for _, report := range message.GetReports() {
 		if proto.Size(report) > wire.MaxResultBytes {
 			report.Outcome = &wire.Report_Failure{Failure: wire.FromFailure(wire.ResultTooLarge())}
+		} else if !wire.Fits(report.GetSuccess(), protocol) { // its entry would lack that for ever
+			report.Outcome = &wire.Report_Fault{Fault: &wire.Fault{Message: fmt.Appendf(nil,
+				"its result has something that the cluster's protocol, %d, lacks: upgrade every node first", protocol)}}
 		}
 	}
 }

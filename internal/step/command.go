@@ -26,7 +26,7 @@ type Command struct {
 	CPUs     int
 	Timeout  time.Duration
 	Run      []string
-	Env      []Variable // sorted by name, without those that repeat DefaultEnv
+	Env      []Variable // sorted by name, without those that sealing leaves out
 	Outputs  []Output   // sorted by name
 
 	Workspace *Workspace // nil for an ordinary step; with one, all Outputs are recipes
@@ -107,6 +107,9 @@ func (e EncodedCommand) HasWorkspace() bool {
 	return r.rest != "" && !e.Seals()
 }
 
+var errUnknownCommand = errors.New(
+	"malformed command, or one with a field of a later release, which takes every scheduler and builder to be upgraded")
+
 // Decode returns the Command. It checks the encoding, not what the fields say.
 func (e EncodedCommand) Decode() (*Command, error) {
 	r := reader{rest: string(e.core())}
@@ -125,7 +128,7 @@ func (e EncodedCommand) Decode() (*Command, error) {
 		c.Workspace = r.workspace()
 	}
 	if c.Encode() != e {
-		return nil, errors.New("malformed command")
+		return nil, errUnknownCommand
 	}
 	return c, nil
 }

@@ -67,3 +67,15 @@ func (e EncodedCommand) Handling() Handling {
 		Retries: int(min(r.number(), MaxAttempts-1)), Memory: int64(min(r.number(), MaxMemory)), Speculate: r.number() == 1,
 	}
 }
+
+// ForBuilder returns e without its Handling, which is the leader's business. So no builder meets a field there that
+// its release lacks.
+func (e EncodedCommand) ForBuilder() EncodedCommand { return e.identified() }
+
+// CheckHandling refuses a Handling that says more than this release can obey.
+func (e EncodedCommand) CheckHandling() *Failure {
+	if known := e.Handling().appendHandling(nil); string(known) != string(e[:len(e)-len(e.identified())]) {
+		return Fail(InvalidRecipe, "%v", errUnknownCommand)
+	}
+	return nil
+}

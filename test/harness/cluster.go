@@ -1,6 +1,7 @@
 package harness
 
 import (
+	"cmp"
 	"encoding/json"
 	"net"
 	"os"
@@ -15,9 +16,10 @@ import (
 
 // A Cluster is a running "quarry up".
 type Cluster struct {
-	Dir   string
-	Nodes []*Node
-	up    *Process
+	Dir     string
+	Nodes   []*Node
+	up      *Process
+	program string // "" for this tree's
 }
 
 // A Node is an entry of nodes.json. PID follows restarts.
@@ -59,7 +61,13 @@ func Up(t testing.TB, flags ...string) *Cluster {
 // UpIn is Up in a directory that may already hold a cluster.
 func UpIn(t testing.TB, dir string, flags ...string) *Cluster {
 	t.Helper()
-	c := &Cluster{Dir: dir}
+	return UpWith(t, "", dir, flags...)
+}
+
+// UpWith is UpIn with another program than this tree's.
+func UpWith(t testing.TB, program, dir string, flags ...string) *Cluster {
+	t.Helper()
+	c := &Cluster{Dir: dir, program: program}
 	t.Cleanup(func() {
 		if c.up != nil {
 			c.up.Terminate()
@@ -94,7 +102,7 @@ func (c *Cluster) Dismiss(t testing.TB) {
 func (c *Cluster) start(t testing.TB, flags ...string) {
 	t.Helper()
 	// A relative directory shows that what "up" writes down does not depend on where it ran.
-	argv := append([]string{Program(t), "up", "--dir", filepath.Base(c.Dir)}, flags...)
+	argv := append([]string{cmp.Or(c.program, Program(t)), "up", "--dir", filepath.Base(c.Dir)}, flags...)
 	c.up = start(t, filepath.Dir(c.Dir), nil, argv...)
 	Await(t, "the cluster to be ready", func() bool { return c.up.Exited() || strings.HasPrefix(c.up.stdout.String(), "ready") })
 	if c.up.Exited() {

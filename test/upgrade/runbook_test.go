@@ -44,16 +44,19 @@ var machines = map[string]string{
 
 func TestTheRunbooksUpgradeAsWritten(t *testing.T) {
 	testkit.Need(t, "jq")
-	f := &farm{t: t, programs: map[int]string{old: harness.Program(t), next: buildNext(t)}}
-	f.Cluster = harness.Up(t, "--schedulers=3", "--caches=3", "--builders=3", "--slots=2", "--gateways=1")
-	f.admin = f.client(old)
+	t.Parallel()
+	inBoth(t, upgradeByTheRunbook)
+}
+
+func upgradeByTheRunbook(t *testing.T, r releases) {
+	old, next := r.old, r.next
+	f := found(t, r, "--schedulers=3", "--caches=3", "--builders=3", "--slots=2", "--gateways=1")
 	w := f.admin
 	for name, script := range machines {
 		w.Write("bin/"+name, "#!/bin/sh\n"+script)
 	}
 	const install = "mkdir -p %[1]s/bin; ln -s '%s' %[1]s/bin/quarry"
 	w.Shell(fmt.Sprintf(install+"; tar -czf next.tar.gz next; chmod +x bin/*", "next", f.programs[next]))
-	f.Dismiss(t)
 	for _, node := range f.Nodes {
 		w.Shell(fmt.Sprintf(install, node.Name+"/opt", f.programs[old]))
 		node.Argv[0] = w.Path(node.Name + "/opt/bin/quarry")
@@ -80,7 +83,7 @@ func TestTheRunbooksUpgradeAsWritten(t *testing.T) {
 		}
 	}
 	script.Wait().Expect(t, 0)
-	harness.Await(t, "the new protocol", func() bool { return w.Status().Protocol == next })
+	f.awaitRise()
 }
 
 func TestTheRunbooksScalingGroupAsWritten(t *testing.T) {

@@ -35,15 +35,22 @@ func Seal(ctx context.Context, file string) (*Snapshot, error) {
 	return snapshot, err
 }
 
+// SealAsEarlier gives what releases before 0.8 made of the same files.
+func SealAsEarlier(ctx context.Context, file string) (*Snapshot, error) {
+	return readWith(ctx, file, func(s *seal.Sealer) { s.Omitted = seal.OmittedEarlier })
+}
+
 // read writes nothing.
-func read(ctx context.Context, file string) (*Snapshot, error) {
+func read(ctx context.Context, file string) (*Snapshot, error) { return readWith(ctx, file) }
+
+func readWith(ctx context.Context, file string, settings ...func(*seal.Sealer)) (*Snapshot, error) {
 	bundle, options := new(content.Bundle), filetree.Options{SkipGit: true}
 	cache, noCache := os.UserCacheDir()
 	if file, err := filepath.Abs(file); err == nil && noCache == nil {
 		options.Stats = filetree.OpenStatCache(filepath.Join(cache, "quarry", "stat"), file)
 	}
 	files := &notingFiles{Files: filetree.NewScanner(bundle, options)}
-	snapshot, err := SealFrom(ctx, files, bundle, file)
+	snapshot, err := SealFrom(ctx, files, bundle, file, settings...)
 	if err == nil {
 		snapshot.Paths, snapshot.stats = files.paths, options.Stats
 	}
@@ -51,9 +58,14 @@ func read(ctx context.Context, file string) (*Snapshot, error) {
 }
 
 // SealFrom seals a recipe as files show it, which put their blobs in bundle.
-func SealFrom(ctx context.Context, files seal.Files, bundle *content.Bundle, file string) (*Snapshot, error) {
+func SealFrom(
+	ctx context.Context, files seal.Files, bundle *content.Bundle, file string, settings ...func(*seal.Sealer),
+) (*Snapshot, error) {
 	sealer := seal.NewSealer(files, bundle)
 	sealer.TakesStored = true
+	for _, set := range settings {
+		set(sealer)
+	}
 	node, outputs, err := sealer.Seal(ctx, file)
 	if err != nil {
 		return nil, err

@@ -38,7 +38,7 @@ func BenchmarkParse(b *testing.B) {
 	data := monorepo(40_000)
 	b.SetBytes(int64(len(data)))
 	for b.Loop() {
-		if _, err := parse(newSource("build.json", "build.json", data), sharesFor(len(data)), nil); err != nil {
+		if _, err := parse(newSource("build.json", "build.json", data), sharesFor(len(data)), nil, omitted); err != nil {
 			b.Fatal(err)
 		}
 	}

@@ -20,7 +20,7 @@ func TestCountsAreExact(t *testing.T) {
 		if fault := (source{text: text(limit)}).checkCounts(); fault != nil {
 			t.Errorf("at the limit of %d: %v", limit, fault)
 		}
-		_, fault := parse(source{text: text(limit + 1)}, 1, nil)
+		_, fault := parse(source{text: text(limit + 1)}, 1, nil, omitted)
 		if fault == nil || fault.Failure != step.LimitExceeded || fault.Line != 2 || fault.Column != 1 {
 			t.Errorf("past the limit of %d: %v", limit, fault)
 		}

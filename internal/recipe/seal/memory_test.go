@@ -77,7 +77,7 @@ type checkout struct {
 
 func newCheckout(recipe []byte) *checkout {
 	c, entries := &checkout{anyFiles: anyFiles{recipe}, listings: map[string]*content.Directory{}}, map[string][]content.Entry{}
-	d, _ := parse(newSource("build.json", "build.json", recipe), 1, nil)
+	d, _ := parse(newSource("build.json", "build.json", recipe), 1, nil, omitted)
 	for _, r := range d.sections[0].references {
 		if parent, name := path.Split(r.path); r.isLocal() && parent != "./" {
 			entries[parent] = append(entries[parent], content.Entry{Name: name, Node: content.File(content.RefOf([]byte(r.path)), false)})
@@ -140,9 +140,9 @@ func TestListingsChangeNoResultAndNoFault(t *testing.T) {
 
 func TestAnEditIsParsedAlone(t *testing.T) {
 	text, memory := string(monorepo(5000)), NewMemory()
-	before, _ := parse(newSource("f", "f", []byte(text)), 4, memory)
+	before, _ := parse(newSource("f", "f", []byte(text)), 4, memory, omitted)
 	text = strings.Replace(text, `"-c","src/m07919/f07.c"`, `"-g"`, 1)
-	after, _ := parse(newSource("f", "f", []byte(text)), 4, memory)
+	after, _ := parse(newSource("f", "f", []byte(text)), 4, memory, omitted)
 	fresh := slices.DeleteFunc(after.sections, func(s placedSection) bool {
 		return len(s.steps) == 0 || slices.ContainsFunc(before.sections, func(old placedSection) bool { return old.section == s.section })
 	})

@@ -8,6 +8,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/quarrylabs/quarry/internal/recipe"
+	"github.com/quarrylabs/quarry/internal/step"
 )
 
 var recipeFields = []string{"image", "outputs", "steps"}
@@ -16,6 +17,7 @@ var recipeFields = []string{"image", "outputs", "steps"}
 type parser struct {
 	lexer
 	memory      *Memory // may be nil
+	omitted     []step.Variable
 	draft       draft
 	parsedBytes int // of sections that memory lacked
 	shares      int
@@ -35,8 +37,11 @@ type parser struct {
 	names  sliceArena[string]
 }
 
-func parse(src source, shares int, memory *Memory) (*draft, *Error) {
-	p := &parser{lexer: lexer{source: src, counts: sync.OnceValue(src.checkCounts)}, memory: memory, draft: draft{source: src, memory: memory}, shares: shares}
+func parse(src source, shares int, memory *Memory, omitted []step.Variable) (*draft, *Error) {
+	p := &parser{
+		lexer: lexer{source: src, counts: sync.OnceValue(src.checkCounts)}, memory: memory, omitted: omitted,
+		draft: draft{source: src, memory: memory}, shares: shares,
+	}
 	for field := range p.members(`a recipe: an object with "steps" and "outputs"`) {
 		switch {
 		case !slices.Contains(recipeFields, field.text):

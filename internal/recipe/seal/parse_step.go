@@ -241,7 +241,7 @@ func (p *parser) parseEnv() {
 		p.check("variable name", name, recipe.CheckVariableName(name.text))
 		value := p.value("a variable's value: a string")
 		p.check("value", value, recipe.CheckArgument(value.text))
-		if variable := (step.Variable{Name: name.text, Value: value.text}); !slices.Contains(step.DefaultEnv, variable) {
+		if variable := (step.Variable{Name: name.text, Value: value.text}); !slices.Contains(p.omitted, variable) {
 			p.step.Env = append(p.step.Env, variable)
 		}
 	}

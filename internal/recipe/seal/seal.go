@@ -32,6 +32,8 @@ type Sealer struct {
 	Image *content.Node
 	// TakesStored lets references start at stored content. Call Retain before an upload vouches for that.
 	TakesStored bool
+	// Omitted are the variables to leave out. Sealers that share a Memory must agree on them.
+	Omitted []step.Variable
 
 	files   Files
 	bundle  *content.Bundle
@@ -50,7 +52,7 @@ type sealedFile struct {
 
 // NewSealer returns a Sealer that adds what it makes to bundle.
 func NewSealer(files Files, bundle *content.Bundle) *Sealer {
-	return &Sealer{files: files, bundle: bundle, sealed: map[string]*sealedFile{}}
+	return &Sealer{Omitted: omitted, files: files, bundle: bundle, sealed: map[string]*sealedFile{}}
 }
 
 // Seal seals the recipe file at path, and adds the roots and pages of it and of
@@ -111,7 +113,7 @@ func (s *Sealer) sealBytes(ctx context.Context, name, file string) (*sealedFile,
 		}
 		return s.adopt(file, data, root), nil
 	}
-	d, fault := parse(newSource(file, name, data), sharesFor(len(data)), s.Memory.forFile(len(data)))
+	d, fault := parse(newSource(file, name, data), sharesFor(len(data)), s.Memory.forFile(len(data)), s.Omitted)
 	if fault != nil {
 		return nil, fault
 	}

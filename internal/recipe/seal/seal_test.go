@@ -192,7 +192,7 @@ func TestSealedBytesAreAdoptedAndVerified(t *testing.T) {
 
 // outcome describes all that parsing in that many shares gives.
 func outcome(text string, shares int, memory *Memory) string {
-	d, err := parse(newSource("f", "f", []byte(text)), shares, memory)
+	d, err := parse(newSource("f", "f", []byte(text)), shares, memory, omitted)
 	if err != nil {
 		return err.Error()
 	}

@@ -95,7 +95,9 @@ func (p *parser) startShares() []*share {
 		if i+1 < len(shares) {
 			end = shares[i+1].start
 		}
-		s.parser = &parser{lexer: lexer{source: p.source, at: int(s.start), counts: p.counts}, memory: p.memory}
+		s.parser = &parser{
+			lexer: lexer{source: p.source, at: int(s.start), counts: p.counts}, memory: p.memory, omitted: p.omitted,
+		}
 		s.done.Go(func() { s.more = s.parser.parseStepsBefore(end) })
 	}
 	return shares

@@ -4,6 +4,7 @@
 package main
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -60,11 +61,12 @@ func build(program string) error {
 		return err
 	}
 	for _, edit := range nextRelease {
-		source, err := os.ReadFile(edit.file)
-		if err != nil || !strings.Contains(string(source), edit.after) {
+		onDisk, err := os.ReadFile(edit.file)
+		source := cmp.Or(sources[edit.file], string(onDisk))
+		if err != nil || !strings.Contains(source, edit.after) {
 			return errors.Join(err, fmt.Errorf("%s lacks %q", edit.file, edit.after))
 		}
-		sources[edit.file] = strings.Replace(string(source), edit.after, edit.after+edit.insert, 1)
+		sources[edit.file] = strings.Replace(source, edit.after, edit.after+edit.insert, 1)
 	}
 	dir, err := os.MkdirTemp("", "next")
 	if err != nil {

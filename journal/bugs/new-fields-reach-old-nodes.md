@@ -1,0 +1,13 @@
+# A later release's field failed another user's build, or was dropped from a result
+
+**Found by.** A reviewer of the design, on a trial release.
+
+**How it showed.** A new client's step had one more field of handling. An old builder refused the command, and an old client's build that shared the step failed too. By reading: an old leader recorded a new builder's result without its new fields.
+
+**Cause.** Handling is outside the identity, and a lease carried that of the first build. Nothing looked at a result's unknown fields.
+
+**Fix.** A lease has no handling, which no builder ever read. A leader that does not know all of a want's handling fails that build alone, and says why. A result that the cluster's protocol cannot hold is the builder's fault, so the step runs again.
+`TestHandlingOfALaterReleaseFailsOnlyTheBuildThatHasIt` and `TestAResultIsNotRecordedWithoutAFieldOfALaterRelease` show it.
+Any other field is part of the identity, so it reaches only builds that have it. `TestEachFieldOfACommandIsKnownToTheLastReleasesBuilders` fails when one is added.
+
+**Cost.** Each result is encoded once more, outside the leader's loop. Not measured.
