@@ -28,9 +28,9 @@ func (a actions) FindActions(ctx context.Context, request *wire.FindActionsReque
 	all := make([]*wire.FoundAction, len(ids))
 	behaviours := make([]byte, len(ids)) // a gateway of 0.8 states none
 	copy(behaviours, request.GetBehaviours())
-	open := make([]int, len(ids))
+	var open []int
 	for i := range all {
-		all[i], open[i] = new(wire.FoundAction), i
+		all[i], open = new(wire.FoundAction), append(open, i)
 	}
 	return &wire.FoundActions{Found: all}, a.s.lead(ctx, func(_ context.Context, t *term) error {
 		if t.number < request.GetTerm() {
