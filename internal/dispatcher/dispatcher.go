@@ -99,6 +99,7 @@ func (d *Dispatcher) Tick(elapsed time.Duration) {
 	for _, p := range d.Fleet.Pools {
 		d.restartStranded(p)
 		d.awaitRereading(p, elapsed)
+		d.awaitRestarting(p)
 		d.failParked(p)
 		d.startAudits(p)
 		d.adjustHaste(p)

@@ -2,8 +2,11 @@ package dispatcher_test
 
 import (
 	"testing"
+	"time"
 
+	"github.com/quarrylabs/quarry/internal/dispatcher"
 	"github.com/quarrylabs/quarry/internal/step"
+	"github.com/quarrylabs/quarry/internal/wire"
 )
 
 func TestHandlingOfALaterReleaseFailsOnlyTheBuildThatHasIt(t *testing.T) {
@@ -17,5 +20,53 @@ func TestHandlingOfALaterReleaseFailsOnlyTheBuildThatHasIt(t *testing.T) {
 	f.wantAnswers("plain")
 	if got := f.take(b).GetCommand(); string(got) != string(wide("s", 1).Command) {
 		t.Errorf("the builder is sent %q", got)
+	}
+}
+
+func TestStepsWaitForTheOnlyBuilderWhileItFinishesBeforeARestart(t *testing.T) {
+	f := newFarm(t)
+	b := f.addBuilder("b", 2)
+	f.submit("long", "u", wide("long", 1))
+	b.state.Leaving = true
+	f.pass(tick)
+	f.submit("next", "u", wide("next", 1))
+	f.submit("too wide", "u", wide("wide", 3))
+	f.pass(3 * dispatcher.NoBuilderAfter)
+	f.wantAnswers("too wide", step.NoBuilder)
+	f.succeed(b)
+	f.pass(dispatcher.NoBuilderAfter - time.Second)
+	f.wantAnswers("next")
+	f.pass(2 * time.Second)
+	f.wantAnswers("next", step.NoBuilder)
+}
+
+func TestABuildWaitsForTwoKindsOfBuilderToHaveOneImage(t *testing.T) {
+	for _, goesOn := range []bool{true, false} {
+		f, upgraded := newFarm(t), step.ID{1}
+		broad, deep := f.addWithMemory("broad", gib), f.addWithMemory("deep", 4*gib)
+		deep.state.Image, deep.state.Slots = upgraded[:], 2
+		f.pass(tick)
+		f.submit("build", "u", hungry("link", 1, 2*gib)...)
+		if f.pass(10 * time.Second); len(f.results) != 1 {
+			t.Fatalf("proposed %v", f.results)
+		}
+		f.results = nil
+		f.Restarted("build", &wire.PlatformImage{Platform: step.DefaultPlatform, Image: upgraded[:]})
+		compile := wide("compile", 4)
+		compile.Image = upgraded
+		f.Want("build", []step.Want{compile})
+		f.pass(5 * dispatcher.NoBuilderAfter)
+		if f.wantAnswers("build", "missing"); len(f.results) > 0 {
+			t.Fatalf("the build swings back: %v", f.results)
+		}
+		if !goesOn {
+			f.pass(time.Hour)
+			f.wantAnswers("build", step.NoBuilder)
+			continue
+		}
+		broad.state.Image = upgraded[:]
+		f.pass(time.Second)
+		f.succeed(broad)
+		f.wantAnswers("build", "entry")
 	}
 }

@@ -3,39 +3,18 @@ package dispatcher
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"github.com/quarrylabs/quarry/internal/step"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
 const (
-	// strandedAfter lets a builder that has the old image reconnect, since a restart repeats a whole build.
-	strandedAfter = time.Second
-	// tooWideAfter is the same for a move to an image that new builds do not use.
-	tooWideAfter = 5 * time.Second
 	// MaxRestarts is how often a build may start again on another image, and a step on one builder whose system changed under it.
 	MaxRestarts = 32
 )
 
 // A restarter sees builds through changes of the builders' system.
 type restarter struct{ *board }
-
-// refuge returns the pool on whose image the builds of a parked step should start again, or nil.
-func (tm *term) refuge(t *task) *pool {
-	platform, waited := t.pool.Platform, tm.now-t.since
-	widest := platform.Holding(t.need)
-	if widest == nil || waited < strandedAfter {
-		return nil
-	}
-	switch current := tm.Fleet.Pool(platform.Name, platform.Image); {
-	case current.Holds(t.need):
-		return current
-	case waited >= tooWideAfter:
-		return widest
-	}
-	return nil
-}
 
 // restartStranded proposes to move the builds that wait in vain for an image to one that a large enough builder has.
 // A build that has all it needs of its image is left to finish on it.
@@ -44,18 +23,22 @@ func (rs *restarter) restartStranded(p *pool) {
 		return
 	}
 	for _, t := range p.Work.parked {
-		to := rs.refuge(t)
-		if t.state != parked || to == nil {
+		if t.state != parked || rs.now-t.since < strandedAfter || p.Platform.Holding(t.need) == nil {
 			continue
 		}
 		for _, w := range slices.Clone(t.waiters) {
-			switch b := w.build; {
+			b, needs := w.build, w.build.needsWith(t)
+			switch to := rs.refuge(t, needs); {
 			case b.dropped || b.restarting:
+			case p.Platform.Holding(needs...) == nil:
+				rs.awaitOneImage(b, t)
+			case to == nil:
 			case b.invoked:
 				rs.withdraw(b, func(t *task) bool { return t.state == parked && t.pool == p }, nil)
 			case b.restarts[p.Platform.Name] == MaxRestarts:
 				rs.withdraw(b, func(t *task) bool { return t.state == parked && t.pool == p }, keepsChanging(p))
 			default:
+				b.outgrown = append(b.outgrown, platformNeed{p.Platform.Name, t.need})
 				b.restarting, b.stranded = true, p.Work.delays.upTo(rs.waited(b, t))
 				rs.propose(&wire.Fact{Kind: &wire.Fact_BuildRestarted{BuildRestarted: &wire.BuildRestarted{Id: b.id, Platform: p.Platform.Name, Image: slices.Clone(to.Image[:])}}})
 			}

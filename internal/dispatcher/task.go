@@ -94,6 +94,7 @@ type build struct {
 	restating        bool           // see Restate
 	restarting       bool           // a BuildRestarted is on its way into the ledger
 	restarts         map[string]int // by platform, under this leader
+	outgrown         []platformNeed // of the steps that caused those
 	stranded         delays         // of the wait that it ends
 	delays           delays         // before its new starts
 	shares           []*share

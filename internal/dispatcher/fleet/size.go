@@ -30,6 +30,11 @@ func (p *Pool[B, P]) Holds(need Size) bool {
 	return slices.ContainsFunc(p.largest, func(s Size) bool { return s.Holds(need) })
 }
 
+// HoldsEach is Holds for several steps, one at a time.
+func (p *Pool[B, P]) HoldsEach(needs []Size) bool {
+	return !slices.ContainsFunc(needs, func(need Size) bool { return !p.Holds(need) })
+}
+
 // MostMemory returns that of the largest member with so many slots, or 0.
 func (p *Pool[B, P]) MostMemory(slots int) (most int64) {
 	for _, s := range p.largest {
@@ -49,10 +54,10 @@ func (p *Pool[B, P]) grow(size Size) bool {
 	return true
 }
 
-// Holding returns, of the pools that hold a step, the one with the widest builder; or nil.
-func (p *Platform[B, P]) Holding(need Size) (widest *Pool[B, P]) {
+// Holding returns, of the pools that hold each of some steps, the one with the widest builder; or nil.
+func (p *Platform[B, P]) Holding(needs ...Size) (widest *Pool[B, P]) {
 	for _, pool := range p.Pools {
-		if pool.Holds(need) && (widest == nil || pool.Widest > widest.Widest) {
+		if pool.HoldsEach(needs) && (widest == nil || pool.Widest > widest.Widest) {
 			widest = pool
 		}
 	}
@@ -64,4 +69,14 @@ func (p *Platform[B, P]) Rereading(need Size) bool {
 	return slices.ContainsFunc(p.unsettled, func(b *Builder[B, P]) bool {
 		return b.problem == "" && !b.draining && !b.leaving && b.Size().Holds(need)
 	})
+}
+
+// Finishing returns the sizes of p's builders that take no work only because they will exit after their present steps.
+func (f *Fleet[B, P]) Finishing(p *Platform[B, P]) (sizes []Size) {
+	for _, b := range f.roster {
+		if b.platform == p && b.leaving && !b.draining && f.employer.Leases(b) > 0 && !slices.Contains(sizes, b.Size()) {
+			sizes = append(sizes, b.Size())
+		}
+	}
+	return sizes
 }
