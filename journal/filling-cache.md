@@ -6,7 +6,7 @@
 
 - The leader refuses builds unless two failure domains are not.
 - The node turns away new sources, which are uploaded before the leader is asked and would use up the room. It still confirms those that it has, so a repeated key finds its build.
-- It takes outputs and repair's copies until the reserve, and collects as eagerly as a full node.
+- It takes outputs until the reserve, and collects as eagerly as a full node.
 
 | how much room | why, or why not |
 | --- | --- |
@@ -15,7 +15,7 @@
 | each build's own need | It is not known until the steps have run. |
 | **a fiftieth, but 2 GiB or a tenth of a small disk** | A disk that is sized for a week takes three hours to fill that. It needs no state. |
 
-Repair may use the kept room, because a third copy of promised bytes matters more than a build. So taking over a dead node's share can still fill a disk.
+Repair uses the kept room [only for blobs with too few copies](bugs/repair-takes-the-kept-room.md).
 
 **The warning.** Room swings daily with use and collection, so a node compares the low points of its last two days. It keeps them in memory only.
 

@@ -6,4 +6,4 @@
 
 **Fix.** One that breaks off at the same byte four times in a row marks the object as bad, so a build makes it again. `TestAnObjectThatTheBucketCannotReadIsReplaced` shows it.
 
-**Cost.** A proxy that cuts every answer so makes blobs look lost, and their steps rerun. Nothing is deleted.
+**Cost.** It [took an outage for a loss](outage-taken-for-loss.md), until unreadable became an answer of its own.

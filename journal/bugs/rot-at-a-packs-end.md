@@ -8,4 +8,4 @@
 
 **Cost.** After a loss of power, a blob that was never confirmed may be logged as lost, and a lone node may not collect for one retention time.
 
-**Limit.** The pack's other stamps stand in for the rotten one. That is too early if it was the only stamp of its period.
+**A pack's only stamp.** An audit found that the pack's other stamps date a rotten one too early if it was the only one of its period. The node now takes the leader's present period: `TestAPacksOnlyStampMayHaveBeenOfThePresentPeriod`. That is saved with the next checkpoint, so a second crash within seconds of that start forgets it.

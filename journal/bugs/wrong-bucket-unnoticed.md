@@ -14,4 +14,4 @@ Now no node is synced while another answers with a different bucket, and `status
 
 **Cost.** A field in each probe's answer, and a question every 4 s from a node that has met no peer yet. If two such nodes differ, both may stop. Not measured.
 
-**Limits.** A wrong node serves for as long as it can reach no peer that is right, or has met one that is wrong alike. Only the bucket's name and prefix are compared, since one service may have several addresses.
+**Later.** A wrong node still served until it met a right peer. [Anchors](empty-bucket-passes.md) ended that.

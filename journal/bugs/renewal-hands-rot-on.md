@@ -1,0 +1,24 @@
+# A renewal in a bucket handed rot on
+
+**How it showed.** One byte rotted in the newest of three copies of a pinned file of 3 MB, and collection then deleted the good ones. A build hit a rotten large output, and reported a digest that could not be fetched.
+
+**Found by.** A tester of the store.
+
+**Cause.** A large object was copied inside the bucket unread. A write or a stamp that found an object in place went by its length.
+
+**Fix.** An object is read back before it gets a stamp, or stands in for a write. A renewal reads a large source before the copy, since a bad one could replace what another node has just confirmed, and reads the copy afterwards. On a mismatch it goes on to an older copy.
+Collection reads the latest copy of each blob whose older one it would delete, and spares the older one unless that is good.
+
+**Tests.** `TestARenewalPassesOverARottenCopy`, `TestNothingIsStampedForItsLength`, `TestAWriteReplacesARottenLargeObject` and `TestCollectionGivesUpNoGoodCopyForABadOne`.
+
+**Cost.** One reading is a `HEAD`, a `GET` for each 2 MiB, and all of the blob's bytes. These figures are counted from the code, and not measured:
+
+| when | readings added |
+| --- | --- |
+| a new blob | two, by the owners that did not write it |
+| a stamp on an object that is in place | one by each of three owners, which then remember it for a minute |
+| a renewal of a small blob | none by a node that copies it, which always read it |
+| a renewal of a large blob | two by a node that copies it |
+| a collection | one by each node for each blob that lives on, and a listing of the cluster's folders |
+
+**Limit.** Rot after a reading is found [a little later](unwatched-objects.md). A cache node of 0.8 still goes by the length.
