@@ -8,10 +8,11 @@
 
 **Fix.** An object is read back before it gets a stamp, or stands in for a write. A renewal reads a large source before the copy, since a bad one could replace what another node has just confirmed, and reads the copy afterwards. On a mismatch it goes on to an older copy.
 Collection reads the latest copy of each blob whose older one it would delete, and spares the older one unless that is good.
+That was not enough: on SeaweedFS, with pins and a retention time of 15 s, a *deleted* later copy looked like a blob that nobody needs, and the good one went before the background pass had noticed. So a renewal now leaves an empty note under `renewed/` beside its source. Release 0.8 ignores such notes, and does not delete them.
 
-**Tests.** `TestARenewalPassesOverARottenCopy`, `TestNothingIsStampedForItsLength`, `TestAWriteReplacesARottenLargeObject` and `TestCollectionGivesUpNoGoodCopyForABadOne`.
+**Tests.** `TestARenewalPassesOverARottenCopy`, `TestNothingIsStampedForItsLength`, `TestAWriteReplacesARottenLargeObject`, `TestCollectionGivesUpNoGoodCopyForABadOne` and `TestCollectionSparesACopyWhoseRenewalWasDeleted`.
 
-**Cost.** One reading is a `HEAD`, a `GET` for each 2 MiB, and all of the blob's bytes. These figures are counted from the code, and not measured:
+**Cost.** One reading is a `HEAD`, a `GET` for each 2 MiB, and all of the blob's bytes. Each renewal also adds a `PUT`. These figures are counted from the code, and not measured:
 
 | when | readings added |
 | --- | --- |

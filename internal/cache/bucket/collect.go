@@ -29,8 +29,17 @@ func (s *Store) Collect(ctx context.Context, horizon content.Period) error {
 	if dead, err = s.unclaimed(ctx, dead); err != nil || len(dead) == 0 {
 		return err
 	}
-	spared, err := s.badlyRenewed(ctx, dead, live)
+	renewals, err := s.renewalsFrom(ctx, dead)
 	if err != nil {
+		return err
+	}
+	spared := map[content.Digest]bool{}
+	for _, r := range renewals {
+		if r.to >= horizon {
+			spared[r.from.digest] = true
+		}
+	}
+	if err := s.inspectHeirs(ctx, dead, live, spared); err != nil {
 		return err
 	}
 	if dead, err = s.unclaimed(ctx, dead); err != nil { // again, since that may have taken long
@@ -41,7 +50,10 @@ func (s *Store) Collect(ctx context.Context, horizon content.Period) error {
 			if err := s.removeAll(ctx, path.Join(s.folder(g), "marks")+"/", nil); err != nil {
 				return err
 			}
-			return s.removeAll(ctx, s.blobsOf(g), spared)
+			if err := s.removeAll(ctx, s.blobsOf(g), spared); err != nil {
+				return err
+			}
+			return s.removeRenewals(ctx, renewals, g, spared)
 		})
 		if err != nil {
 			return err
@@ -51,13 +63,13 @@ func (s *Store) Collect(ctx context.Context, horizon content.Period) error {
 	return nil
 }
 
-// badlyRenewed returns the blobs of dead generations whose latest copy in a live one is not good. Their old copies
-// stay for as long as that does, and readers find them there.
-func (s *Store) badlyRenewed(ctx context.Context, dead, live []generation) (map[content.Digest]bool, error) {
+// inspectHeirs decides about the blobs of dead generations that have a copy in a live one. Each is spared unless the
+// latest such copy is good. Its old copies then stay for as long as that does, and readers find them there.
+func (s *Store) inspectHeirs(ctx context.Context, dead, live []generation, spared map[content.Digest]bool) error {
 	dying := map[content.Digest]bool{}
 	for _, g := range dead {
 		if err := s.eachBlob(ctx, g, func(digest content.Digest) { dying[digest] = true }); err != nil {
-			return nil, err
+			return err
 		}
 	}
 	var heirs []object
@@ -69,7 +81,7 @@ func (s *Store) badlyRenewed(ctx context.Context, dead, live []generation) (map[
 			}
 		})
 		if err != nil {
-			return nil, err
+			return err
 		}
 	}
 	good := make([]bool, len(heirs))
@@ -77,13 +89,10 @@ func (s *Store) badlyRenewed(ctx context.Context, dead, live []generation) (map[
 		good[i] = s.inspect(ctx, heirs[i]) >= 0
 		return nil
 	})
-	bad := map[content.Digest]bool{}
 	for i, heir := range heirs {
-		if !good[i] {
-			bad[heir.digest] = true
-		}
+		spared[heir.digest] = !good[i]
 	}
-	return bad, err
+	return err
 }
 
 // eachBlob lists a generation. It may visit a blob more than once.

@@ -233,3 +233,24 @@ func TestARuleThatIsAddedLaterStopsWritesUntilItIsRemoved(t *testing.T) {
 	b.change(func() { b.trouble = nil })
 	await(t, "writes go on", func() bool { return write(t, s, ref, data) == nil })
 }
+
+func TestCollectionSparesACopyWhoseRenewalWasDeleted(t *testing.T) {
+	for _, size := range []int{100, chunk.Bytes + 1} {
+		b := serve(t)
+		s := open(t, b.settings)
+		ref, data := randomBlob(size)
+		check(t, writeIn(t.Context(), s, now-3, ref, data))
+		keep(t, s, ref, now)
+		b.change(func() { delete(b.objects, s.keyNow(ref)) })
+		other := open(t, b.settings)
+		for range 2 {
+			if check(t, other.Collect(t.Context(), now)); !bytes.Equal(read(t, other, ref), data) {
+				t.Fatalf("the only copy of %d bytes is gone", size)
+			}
+		}
+		check(t, other.Collect(t.Context(), now+1))
+		if all, err := other.generations(t.Context()); err != nil || all[0] != unstamped {
+			t.Errorf("past its last stamp, %v are left (%v)", all, err)
+		}
+	}
+}
