@@ -103,3 +103,15 @@ func TestWipedNodesThatAreWrongAlikeServeNothing(t *testing.T) {
 		}
 	}
 }
+
+func TestANodeWhoseBucketIsOnAnotherServerStops(t *testing.T) {
+	takeTurn(t)
+	right, wrong := buckettest.Start(t), buckettest.Start(t)
+	cluster := harness.Up(t, bucketFlags(right, "farm", "--schedulers=1", "--builders=0")...)
+	node, files := cluster.Role("cache")[0], cluster.Workspace(t)
+	files.Dir = cluster.Dir
+	node.Kill(t)
+	node.Wipe(t)
+	setField(t, files, filepath.Join("config", node.Name+".json"), "bucket", wrong.Settings("farm"))
+	node.Restart(t).Wait().Expect(t, 1, "has another of the name")
+}

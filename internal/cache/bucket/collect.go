@@ -33,13 +33,8 @@ func (s *Store) Collect(ctx context.Context, horizon content.Period) error {
 	if err != nil {
 		return err
 	}
-	spared := map[content.Digest]bool{}
-	for _, r := range renewals {
-		if r.to >= horizon {
-			spared[r.from.digest] = true
-		}
-	}
-	if err := s.inspectHeirs(ctx, dead, live, spared); err != nil {
+	spared, err := s.badlyRenewed(ctx, dead, live, renewals, horizon)
+	if err != nil {
 		return err
 	}
 	if dead, err = s.unclaimed(ctx, dead); err != nil { // again, since that may have taken long
@@ -63,13 +58,20 @@ func (s *Store) Collect(ctx context.Context, horizon content.Period) error {
 	return nil
 }
 
-// inspectHeirs decides about the blobs of dead generations that have a copy in a live one. Each is spared unless the
-// latest such copy is good. Its old copies then stay for as long as that does, and readers find them there.
-func (s *Store) inspectHeirs(ctx context.Context, dead, live []generation, spared map[content.Digest]bool) error {
-	dying := map[content.Digest]bool{}
+// badlyRenewed says of the blobs of dead generations whether their latest copy, which should live on, is bad or gone.
+// Their old copies stay for as long as that would have, and readers find them there.
+func (s *Store) badlyRenewed(
+	ctx context.Context, dead, live []generation, renewals []renewal, horizon content.Period,
+) (map[content.Digest]bool, error) {
+	dying, bad, latest := map[content.Digest]bool{}, map[content.Digest]bool{}, content.StampSet{}
+	for _, r := range renewals {
+		if digest := r.from.digest; r.to >= horizon {
+			bad[digest], latest[digest] = true, max(latest[digest], r.to) // until that copy is found good
+		}
+	}
 	for _, g := range dead {
 		if err := s.eachBlob(ctx, g, func(digest content.Digest) { dying[digest] = true }); err != nil {
-			return err
+			return nil, err
 		}
 	}
 	var heirs []object
@@ -81,7 +83,7 @@ func (s *Store) inspectHeirs(ctx context.Context, dead, live []generation, spare
 			}
 		})
 		if err != nil {
-			return err
+			return nil, err
 		}
 	}
 	good := make([]bool, len(heirs))
@@ -90,9 +92,9 @@ func (s *Store) inspectHeirs(ctx context.Context, dead, live []generation, spare
 		return nil
 	})
 	for i, heir := range heirs {
-		spared[heir.digest] = !good[i]
+		bad[heir.digest] = !good[i] || heir.period < latest[heir.digest]
 	}
-	return err
+	return bad, err
 }
 
 // eachBlob lists a generation. It may visit a blob more than once.
