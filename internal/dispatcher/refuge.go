@@ -35,15 +35,36 @@ func (b *build) needsWith(t *task) []fleet.Size {
 }
 
 // refuge returns the pool on whose image a build with those needs should start again for a parked step, or nil.
-func (tm *term) refuge(t *task, needs []fleet.Size) *pool {
+func (tm *term) refuge(t *task, behaviour int, needs []fleet.Size) *pool {
 	platform := t.pool.Platform
-	if current := tm.Fleet.Pool(platform.Name, platform.Image); current.HoldsEach(needs) {
+	current := tm.Fleet.Pool(platform.Name, platform.Image)
+	if current.HoldsEach(needs) && step.BehaviourOf(current.Image) >= behaviour {
 		return current
 	}
 	if tm.now-t.since >= tooWideAfter {
-		return platform.Holding(needs...)
+		return platform.HoldingFrom(behaviour, needs)
 	}
 	return nil
+}
+
+// MarkCanary keeps a build from moving to builders of an earlier behaviour, on which its success would prove nothing.
+func (bd *board) MarkCanary(buildID string) { bd.builds[buildID].canary = true }
+
+// leastBehaviour returns the earliest to which b may move from a pool.
+func (b *build) leastBehaviour(from *pool) int {
+	if b.canary {
+		return step.BehaviourOf(from.Image)
+	}
+	return 0
+}
+
+// awaitNewBuilder is for a canary's step that only older builders could run.
+func (rs *restarter) awaitNewBuilder(b *build, t *task) {
+	if rs.now-max(t.since, t.excused) > rs.config.NoBuilderAfter {
+		rs.withdraw(b, func(other *task) bool { return other == t }, step.Fail(step.NoBuilder,
+			"the build is a canary, and for %s only builders of an earlier release could have run this step",
+			rs.config.NoBuilderAfter))
+	}
 }
 
 // awaitOneImage is for a build whose steps need builders that have different images, as during an upgrade.

@@ -1,6 +1,7 @@
 package dispatcher_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -68,5 +69,32 @@ func TestABuildWaitsForTwoKindsOfBuilderToHaveOneImage(t *testing.T) {
 		f.pass(time.Second)
 		f.succeed(broad)
 		f.wantAnswers("build", "entry")
+	}
+}
+
+func TestACanaryRunsOnlyOnBuildersOfTheNewRelease(t *testing.T) {
+	f, upgraded := newFarm(t), step.StampImage(step.ID{1})
+	f.addBuilder("old", 4)
+	f.pass(tick)
+	images := f.Fleet.CanaryImages()
+	if len(images) != 1 {
+		t.Fatalf("with no new builder, a canary gets the images %v", images)
+	}
+	for name, cpus := range map[string]int{"fits": 1, "too wide": 4} {
+		want := wide(name, cpus)
+		want.Image = wire.ToDigest(images[0].GetImage())
+		f.submit(name, "u", want)
+		f.MarkCanary(name)
+	}
+	f.pass(10 * time.Second)
+	f.addBuilder("new", 1).state.Image = upgraded[:]
+	f.pass(10 * time.Second)
+	if len(f.results) != 1 || wire.ToDigest(f.results[0].GetBuildRestarted().GetImage()) != upgraded {
+		t.Fatalf("proposed %v", f.results)
+	}
+	f.pass(dispatcher.NoBuilderAfter)
+	answers := f.answers["too wide"]
+	if f.wantAnswers("too wide", step.NoBuilder); !strings.Contains(answers[0].Failure.Message, "canary") {
+		t.Errorf("got %v", answers[0].Failure)
 	}
 }

@@ -27,11 +27,13 @@ func (rs *restarter) restartStranded(p *pool) {
 			continue
 		}
 		for _, w := range slices.Clone(t.waiters) {
-			b, needs := w.build, w.build.needsWith(t)
-			switch to := rs.refuge(t, needs); {
+			b, behaviour, needs := w.build, w.build.leastBehaviour(p), w.build.needsWith(t)
+			switch to := rs.refuge(t, behaviour, needs); {
 			case b.dropped || b.restarting:
 			case p.Platform.Holding(needs...) == nil:
 				rs.awaitOneImage(b, t)
+			case p.Platform.HoldingFrom(behaviour, needs) == nil:
+				rs.awaitNewBuilder(b, t)
 			case to == nil:
 			case b.invoked:
 				rs.withdraw(b, func(t *task) bool { return t.state == parked && t.pool == p }, nil)

@@ -90,6 +90,7 @@ type build struct {
 	rested           bool
 	inherited        bool // accepted under an earlier leader
 	invoked          bool // see AddInvocation
+	canary           bool // see MarkCanary
 	dropped          bool
 	restating        bool           // see Restate
 	restarting       bool           // a BuildRestarted is on its way into the ledger

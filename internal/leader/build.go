@@ -79,6 +79,9 @@ func (l *Leader) activate(record *wire.Build, inherited bool) *Build {
 		l.Dispatcher.SetUnheard(true)
 	}
 	l.Dispatcher.AddBuild(record.GetId(), b.User(), record.GetRequest().GetPriority(), inherited)
+	if record.GetRequest().GetCanary() {
+		l.Dispatcher.MarkCanary(record.GetId())
+	}
 	l.gate.Enter(b.User())
 	l.host.Began(b)
 	l.supersede(b)

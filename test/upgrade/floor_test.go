@@ -75,7 +75,7 @@ func TestAPlatformNeverReturnsToTheLastReleasesEntries(t *testing.T) {
 
 	kept.Kill(t)
 	harness.Await(t, "the old builder to take over", func() bool {
-		return f.admin.Status().Node(lagging.Name).Executions >= 2
+		return f.admin.Status().Node(lagging.Name).Executions > 0
 	})
 	gate.Open()
 	if slices.Contains(old, d.w.Wait(across).Outputs["plain"].Digest) {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/step"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
@@ -20,6 +21,22 @@ func (f *Fleet[B, P]) CanaryImages() (images []*wire.PlatformImage) {
 			served[p.Platform] = true
 			images = append(images, &wire.PlatformImage{Platform: p.Platform.Name, Image: p.Image[:]})
 		}
+	}
+	if images == nil {
+		return f.awaitedImages()
+	}
+	return images
+}
+
+// awaitedImages stand in for those of this release while no platform has one. No builder has them, so a canary moves
+// to the first new builder that comes.
+func (f *Fleet[B, P]) awaitedImages() (images []*wire.PlatformImage) {
+	awaited := step.StampImage(content.Digest{})
+	for _, name := range slices.Sorted(f.Known()) {
+		if step.BehaviourOf(f.platforms[name].proposed) >= step.Behaviour {
+			return nil
+		}
+		images = append(images, &wire.PlatformImage{Platform: name, Image: awaited[:]})
 	}
 	return images
 }

@@ -1,6 +1,10 @@
 package fleet
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/quarrylabs/quarry/internal/step"
+)
 
 // A Size is what a builder has, or a step takes.
 type Size struct {
@@ -55,9 +59,13 @@ func (p *Pool[B, P]) grow(size Size) bool {
 }
 
 // Holding returns, of the pools that hold each of some steps, the one with the widest builder; or nil.
-func (p *Platform[B, P]) Holding(needs ...Size) (widest *Pool[B, P]) {
+func (p *Platform[B, P]) Holding(needs ...Size) *Pool[B, P] { return p.HoldingFrom(0, needs) }
+
+// HoldingFrom is Holding among the pools of a behaviour, or of a later one.
+func (p *Platform[B, P]) HoldingFrom(behaviour int, needs []Size) (widest *Pool[B, P]) {
 	for _, pool := range p.Pools {
-		if pool.HoldsEach(needs) && (widest == nil || pool.Widest > widest.Widest) {
+		if pool.HoldsEach(needs) && step.BehaviourOf(pool.Image) >= behaviour &&
+			(widest == nil || pool.Widest > widest.Widest) {
 			widest = pool
 		}
 	}
