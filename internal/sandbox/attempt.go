@@ -35,7 +35,7 @@ func (s *supervisor) serve(socket int, files *os.File) {
 	}
 	for {
 		var r request
-		if output, err := builder.receive(&r); err != nil || !s.attempt(c, &r, output, builder) {
+		if files, err := builder.receive(&r); err != nil || !s.attempt(c, &r, files[:2], files[2:], builder) {
 			return
 		}
 	}
@@ -54,11 +54,13 @@ func (c *cell) introduce(builder *channel) error {
 }
 
 // attempt runs one step, answers the builder, and reports whether the cell is as new again.
-func (s *supervisor) attempt(c *cell, r *request, output []int, builder *channel) (reusable bool) {
+func (s *supervisor) attempt(c *cell, r *request, output, volume []int, builder *channel) (reusable bool) {
 	filter, paused, dog := s.filterFor(r), s.watchPauses(c), s.newWatchdog(c, r)
 	if filter.log != nil {
 		defer filter.log.Release()
 	}
+	held := s.watchHoldups(c, r, volume, filter.listens)
+	defer held.end()
 	step, t, err := s.planTurn(c, r, filter)
 	defer step.pins.Unpin()
 	defer func() {
@@ -99,6 +101,7 @@ func (s *supervisor) attempt(c *cell, r *request, output []int, builder *channel
 		return !decided
 	})
 	seen.lost(err)
+	waited, unwatched := held.end()
 	if found.end(); decided || !c.turn.reaped {
 		c.destroy()
 	}
@@ -117,6 +120,7 @@ func (s *supervisor) attempt(c *cell, r *request, output []int, builder *channel
 	reusable = err == nil && c.pid > 0 && c.pauses.known && verdict.Exit.Ending == Exited &&
 		c.turn.leftovers == 0 && c.turn.reset
 	verdict = seen.complete(verdict, s.Limits)
+	verdict.Waited, verdict.Unwatched = waited, unwatched
 	verdict.Ready = reusable && c.turn.tidy && verdict.Exit.Ending == Exited
 	closeDescriptors(output...) // only now, so that the builder wakes once for their end and the reply
 	return builder.send(verdict) == nil && reusable &&

@@ -151,7 +151,7 @@ func (s *Sandbox) dial(volume ...*os.File) (*line, error) {
 func (l *line) alive() bool { return !hasEvent(l.init, unix.POLLIN) }
 
 // call runs a step. The end of ctx kills it.
-func (l *line) call(ctx context.Context, r *request, spec *Spec) (reply, error) {
+func (l *line) call(ctx context.Context, r *request, spec *Spec, watch *watch) (reply, error) {
 	l.furnished = l.furnished && r.binds()
 	if r.binds() {
 		r.Upper = l.uppers
@@ -166,6 +166,8 @@ func (l *line) call(ctx context.Context, r *request, spec *Spec) (reply, error) 
 	}
 	if l.called, l.ready = err == nil, false; err == nil && spec.Console != nil { // the pipes then stay empty
 		err = l.send(r, descriptorOf(spec.Console), descriptorOf(spec.Console))
+	} else if err == nil && r.OnDisk {
+		err = l.send(r, writeEnds[0], writeEnds[pipes-1], descriptorOf(spec.Space.volume.Served()))
 	} else if err == nil {
 		err = l.send(r, writeEnds[0], writeEnds[pipes-1])
 	}
@@ -183,11 +185,12 @@ func (l *line) call(ctx context.Context, r *request, spec *Spec) (reply, error) 
 			l.stopped.Store(true)
 		}
 	}()
+	from := func(pipe *os.File) io.Reader { return &backlog{pipe: pipe, watch: watch, waits: spec.Waits} }
 	var errorsCopied errgroup.Group
 	if spec.Errors != nil {
-		errorsCopied.Go(func() error { return l.copyOutput(spec.Errors, readEnds[1]) })
+		errorsCopied.Go(func() error { return l.copyOutput(spec.Errors, from(readEnds[1])) })
 	}
-	copyErr := errors.Join(l.copyOutput(spec.Output, readEnds[0]), errorsCopied.Wait())
+	copyErr := errors.Join(l.copyOutput(spec.Output, from(readEnds[0])), errorsCopied.Wait())
 	answer, _, err := l.reply()
 	_, refused := errors.AsType[*fault](err)
 	switch l.ready = answer.Ready; {
@@ -225,7 +228,7 @@ func (l *line) copyOutput(to io.Writer, output io.Reader) error {
 	if to == nil {
 		to = io.Discard
 	}
-	_, err := io.CopyBuffer(to, struct{ io.Reader }{output}, buffer[:]) // File.WriteTo would allocate its own
+	_, err := io.CopyBuffer(to, output, buffer[:])
 	if err != nil {
 		l.stop()
 	}

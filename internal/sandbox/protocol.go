@@ -7,8 +7,8 @@ package sandbox
 // Each request, which comes with the step's output, then gets a reply when the step has ended. Unless that is Ready,
 // another follows when the cell is as new. If it will not be, the supervisor closes the socket instead, once the step's
 // mounts are gone. The builder stops a step by killing its init.
-// A volume may come with a cell's socket, to take the place of its tmpfs. Three descriptors are a ping, which the
-// supervisor answers by closing them.
+// A volume may come with a cell's socket, to take the place of its tmpfs, and its FUSE mount then follows the output.
+// Three descriptors on the control socket are a ping, which the supervisor answers by closing them.
 
 import (
 	"cmp"
@@ -20,6 +20,7 @@ import (
 
 	"github.com/quarrylabs/quarry/internal/sandbox/bpf"
 	"github.com/quarrylabs/quarry/internal/sandbox/tracer"
+	"github.com/quarrylabs/quarry/internal/sandbox/waits"
 )
 
 // settings are a Config with its defaults filled in, and Dir without links.
@@ -68,6 +69,8 @@ type reply struct {
 	Fault     *fault
 	Observed  *tracer.Report // if the step was observed, and got so far
 	Namespace uint32         // of the process ids of the new supervisor or cell
+
+	Waited, Unwatched []waits.Span // see holdups.end
 }
 
 // flaw says why no kernel could start the step, or is "".

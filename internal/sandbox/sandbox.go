@@ -29,6 +29,7 @@ import (
 
 	"github.com/quarrylabs/quarry/internal/sandbox/intruders"
 	"github.com/quarrylabs/quarry/internal/sandbox/tracer"
+	"github.com/quarrylabs/quarry/internal/sandbox/waits"
 )
 
 var (
@@ -56,6 +57,7 @@ type Sandbox struct {
 	shelf, fuse *os.File
 	namespace   uint32 // the supervisor's, of process ids
 
+	vigil      vigil
 	closed     context.Context
 	markClosed context.CancelFunc
 	mutex      sync.Mutex
@@ -171,7 +173,7 @@ func (s *Sandbox) Run(ctx context.Context, spec Spec) (Exit, error) {
 	if spec.Timeout > 0 {
 		expire(running, spec.Timeout, spec.Stalled, func() { stop(errTimeout) })
 	}
-	reply, err := s.count(spec.Space.line, func() (reply, error) { return spec.Space.line.call(running, request, &spec) })
+	reply, err := s.count(spec.Space.line, func() (reply, error) { return s.call(running, request, spec) })
 	if reply.Observed != nil {
 		*spec.Observe = *reply.Observed
 	}
@@ -187,6 +189,21 @@ func (s *Sandbox) Run(ctx context.Context, spec Spec) (Exit, error) {
 	default:
 		return Exit{}, s.explain(err)
 	}
+}
+
+// call runs a step in its cell, and fills in its Waits.
+func (s *Sandbox) call(ctx context.Context, r *request, spec Spec) (reply, error) {
+	if spec.Waits == nil {
+		spec.Waits = new(waits.Tally)
+	}
+	watch := s.vigil.join(nil)
+	defer watch.leave()
+	answer, err := spec.Space.line.call(ctx, r, &spec, watch)
+	spec.Waits.Add(answer.Waited...)
+	for _, unwatched := range answer.Unwatched { // nobody served the step, and nobody saw whether it waited
+		spec.Waits.Add(watch.gaps(unwatched)...)
+	}
+	return answer, err
 }
 
 // count adds to a call's reply what the kernel has counted meanwhile.

@@ -13,6 +13,7 @@ import (
 
 	"github.com/quarrylabs/quarry/internal/sandbox/intruders"
 	"github.com/quarrylabs/quarry/internal/sandbox/tracer"
+	"github.com/quarrylabs/quarry/internal/sandbox/waits"
 )
 
 // What every step sees, on every builder.
@@ -126,6 +127,8 @@ type Spec struct {
 	SetAside int64
 	// Expendable runs end before any other when Limits.TotalMemoryBytes is passed.
 	Expendable bool
+	// Waits, if set, is given the times at which the step waited for Quarry, however it ended.
+	Waits *waits.Tally
 
 	Argv    []string
 	Env     []string      // NAME=value: the whole environment

@@ -30,7 +30,10 @@ func Main() {
 	if len(os.Args) != 1 || os.Args[0] != supervisorName || os.Getpid() != 1 {
 		return
 	}
-	if err := supervise(); err != nil {
+	err := supervise()
+	// The kernel would end the namespace's processes only after the last thread, which may be taking a pulse.
+	_ = unix.Kill(-1, unix.SIGKILL)
+	if err != nil {
 		slog.Error("the sandbox's supervisor failed", "error", err)
 		os.Exit(1)
 	}
@@ -47,6 +50,8 @@ type supervisor struct {
 	log        *lookups.Log // nil unless guarded
 	ownPeak    atomic.Int64 // of memory, when it was last read
 	pauses     pauseCounter
+	vigil      vigil
+	views      *pulse
 }
 
 func supervise() error {
@@ -95,6 +100,12 @@ func (s *supervisor) isolate() (files []int, err error) {
 	if files, err = enterRoot(s.settings); err != nil {
 		return nil, err
 	}
+	served, err := os.OpenFile(servedDir, unix.O_PATH, 0)
+	if err != nil {
+		return nil, err
+	}
+	s.views = &pulse{mount: served, late: lateForViews}
+	s.vigil.afterLooks = s.views.ask
 	if s.pauses, err = newPauseCounter(); err != nil {
 		return nil, err
 	}

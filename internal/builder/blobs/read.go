@@ -62,8 +62,13 @@ func (h *Hold) ReadAt(ctx context.Context, ref content.Ref, p []byte, offset int
 
 // Copy writes a blob to w. Whatever w gets is right, but an error may follow some of it.
 func (c *Cache) Copy(ctx context.Context, ref content.Ref, w io.Writer) error {
-	h, buffer := c.Hold(), buffers.Get().(*[bufferBytes]byte)
+	h := c.Hold()
 	defer h.Release()
+	return h.copy(ctx, ref, w)
+}
+
+func (h *Hold) copy(ctx context.Context, ref content.Ref, w io.Writer) error {
+	buffer := buffers.Get().(*[bufferBytes]byte)
 	defer buffers.Put(buffer)
 	for offset := int64(0); offset < ref.Size; offset += bufferBytes {
 		part := buffer[:min(bufferBytes, ref.Size-offset)]

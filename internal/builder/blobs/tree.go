@@ -4,7 +4,9 @@ package blobs
 // Only damage takes a single blob from a pack, and that drops all places.
 
 import (
+	"cmp"
 	"context"
+	"io"
 	"slices"
 
 	"github.com/quarrylabs/quarry/internal/builder/trees"
@@ -24,6 +26,18 @@ func (h *Hold) FetchTree(ctx context.Context, tree *trees.Tree) error {
 		return nil
 	}
 	return h.Fetch(ctx, s.absent)
+}
+
+// CheckTree reads all of a tree's files, and so fetches those that are damaged.
+func (h *Hold) CheckTree(ctx context.Context, tree *trees.Tree) (err error) {
+	for i := 0; i < len(tree.Entries) && err == nil; i++ {
+		if child := tree.Children[i]; child != nil {
+			err = h.CheckTree(ctx, child)
+		} else if entry := &tree.Entries[i]; entry.Kind == content.KindFile {
+			err = cmp.Or(h.copy(ctx, entry.Ref, io.Discard), ctx.Err())
+		}
+	}
+	return err
 }
 
 // A survey holds what the cache has of a tree.

@@ -25,10 +25,15 @@ var (
 	errSuspect = errors.New("a process of the step was killed or stopped, perhaps from outside")
 )
 
-// A way is how a run differs from a step's first. Each field rules out the error that set it, so the runs end.
-type way struct {
-	onDisk, stalled, unobserved, unheld bool
+// mostHoldUps is how often a step runs again after errHeldUp, before another builder should try. The kernel has kept all
+// that the void run read, so the next seldom asks the builder for anything.
+const mostHoldUps = 2
 
+// A way is how a run differs from a step's first. Each field rules out or counts the error that set it, so the runs end.
+type way struct {
+	onDisk, stalled, checked, unobserved, unheld bool
+
+	holdUps  int
 	raised   *trees.Tree       // see toRaise
 	suspects [][]content.Entry // the outputs of the runs that gave errSuspect
 	twins    *tracer.Report    // of the run that gave errTwins
@@ -39,8 +44,10 @@ func (w *way) learn(a *Attempt, err error) bool {
 	switch {
 	case errors.Is(err, errOutgrew):
 		w.onDisk = true
-	case errors.Is(err, views.ErrStalled) && !w.stalled:
-		w.stalled = true
+	case errors.Is(err, views.ErrStalled) && !w.checked:
+		w.stalled, w.checked = true, !a.habitual // without a habit, only damage makes a read wait
+	case errors.Is(err, errHeldUp) && w.holdUps < mostHoldUps:
+		w.holdUps++
 	case errors.Is(err, errWoken):
 		w.unobserved = true
 	case errors.Is(err, sandbox.ErrHindered):

@@ -49,6 +49,7 @@ type Attempt struct {
 	adopting  sync.WaitGroup
 	lapStart  time.Time
 	rerun     bool
+	habitual  bool // it began with only a part of its inputs at hand
 	exit      sandbox.Exit
 
 	resumeCollector func() // may be nil
@@ -286,11 +287,12 @@ func (a *Attempt) prepare(ctx context.Context, task *step.Task, command *step.Co
 	a.root.find(inputs, command)
 	request := staging.Request{
 		Inputs: inputs.Root, Parents: parents,
-		Overlay: a.workspace != nil, Raised: a.way.raised, OnDisk: a.way.onDisk,
+		Overlay: a.workspace != nil, Raised: a.way.raised, OnDisk: a.way.onDisk, Checked: a.way.checked,
 	}
 	if !a.way.stalled {
 		request.Habit = a.executor.habitIn(ctx, task.Sample)
 	}
+	a.habitual = request.Habit != ""
 	a.root.furnish(&request, a.executor.views != nil)
 	a.stage, err = a.executor.stager.Stage(ctx, request)
 	return inputs, err
@@ -326,7 +328,11 @@ func (a *Attempt) spawn(ctx context.Context, task *step.Task, command *step.Comm
 	case a.exit.Outgrew && !a.way.onDisk:
 		return errOutgrew
 	}
-	return judge(a.exit, output, found, e.sandbox.Limits())
+	verdict := judge(a.exit, output, found, e.sandbox.Limits())
+	if e.config.AnyImage {
+		return verdict
+	}
+	return unlessHeldUp(verdict, &a.stage.Waits)
 }
 
 func (a *Attempt) spec(command *step.Command) sandbox.Spec {

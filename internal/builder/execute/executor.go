@@ -47,7 +47,8 @@ type Config struct {
 	Store                   content.Store
 	// System returns the machine's latest system, or nil while that is changing.
 	System func() *image.System
-	// AnyImage lets this machine stand in for the builders that a task names.
+	// AnyImage lets this machine stand in for the builders that a task names. Nothing records such a run, so it
+	// stands though it was held up, as by a pager.
 	AnyImage bool
 	// Sending, if set, hears of the bytes of outputs as uploads read them.
 	Sending func(bytes int)

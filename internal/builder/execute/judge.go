@@ -5,9 +5,11 @@ import (
 	"fmt"
 	"slices"
 	"syscall"
+	"time"
 
 	"github.com/quarrylabs/quarry/internal/builder/shortage"
 	"github.com/quarrylabs/quarry/internal/sandbox"
+	"github.com/quarrylabs/quarry/internal/sandbox/waits"
 	"github.com/quarrylabs/quarry/internal/step"
 )
 
@@ -20,6 +22,19 @@ var errIntruder = errors.New("a process of the step got a signal from outside")
 
 // errPaused is errIntruder for a pause that no signal made.
 var errPaused = errors.New("the step was paused from outside, which can cut a write short")
+
+// errHeldUp reports a run in which a time limit of the step's own may have passed for Quarry's sake.
+var errHeldUp = errors.New("the builder held the step up")
+
+// unlessHeldUp takes judge's verdict, and voids a success or a failure that came after too long a wait.
+func unlessHeldUp(verdict error, waited *waits.Tally) error {
+	_, failed := errors.AsType[*step.Failure](verdict)
+	if delay := waited.Delay(); delay >= waits.Limit && (verdict == nil || failed) {
+		return fmt.Errorf("%w for %v, by a pause, a slow disk or a lack of processor time",
+			errHeldUp, delay.Round(time.Millisecond))
+	}
+	return verdict
+}
 
 // judge returns nil for a sound success, a *step.Failure for the step's own failure, and any other error for a run that
 // the builder starved.

@@ -21,6 +21,7 @@ import (
 	"github.com/quarrylabs/quarry/internal/memo"
 	"github.com/quarrylabs/quarry/internal/sandbox"
 	"github.com/quarrylabs/quarry/internal/sandbox/volume"
+	"github.com/quarrylabs/quarry/internal/sandbox/waits"
 	"github.com/quarrylabs/quarry/internal/step"
 )
 
@@ -52,6 +53,7 @@ type Request struct {
 	Inputs  *trees.Tree
 	Parents []string    // directories to make, each after its own parent
 	Habit   views.Habit // of steps like this, if it is known
+	Checked bool        // damaged files are found before the run, and not by its reads
 
 	Root *trees.Tree // nil, which needs a builder without FUSE, is the machine's own system
 	Host views.Host  // has those of Root's files that the cache does not
@@ -83,6 +85,7 @@ type Stage struct {
 	Space *sandbox.Space
 	Upper string      // where the builder finds what the step wrote
 	Lower *trees.Tree // what shows through Upper: the inputs, unless they were copied into it
+	Waits waits.Tally // all of the run's, once it has ended
 
 	lower, root sandbox.Dir
 	kept        *trees.Tree // if set, the inputs, whose copies go to the attic afterwards
@@ -119,6 +122,11 @@ func (s *Stager) fill(st *Stage, r Request) (err error) {
 			return err
 		}
 		st.Lower, copies = r.Inputs, cmp.Or(r.Raised, trees.Empty)
+	}
+	for i := 0; r.Checked && i < len(st.views); i++ {
+		if err := st.views[i].Check(); err != nil {
+			return err
+		}
 	}
 	switch {
 	case s.Views == nil && (r.OnDisk || room(copies) > s.Sandbox.Limits().MemoryBytes):
@@ -191,7 +199,7 @@ func (s *Stager) Prefetch(ctx context.Context, inputs *trees.Tree) error {
 // Run runs a step on these files. If one of them could not be read meanwhile, the run is void, whatever the step made
 // of that.
 func (st *Stage) Run(box *sandbox.Sandbox, spec sandbox.Spec) (sandbox.Exit, error) {
-	spec.Space, spec.Lower, spec.Root = st.Space, st.lower, st.root
+	spec.Space, spec.Lower, spec.Root, spec.Waits = st.Space, st.lower, st.root, &st.Waits
 	stalled := spec.Stalled
 	spec.Stalled = func() bool {
 		return stalled != nil && stalled() || slices.ContainsFunc(st.views, (*views.View).Stalled)
@@ -204,6 +212,7 @@ func (st *Stage) Run(box *sandbox.Sandbox, spec sandbox.Spec) (sandbox.Exit, err
 		if view.Settle() != nil {
 			return sandbox.Exit{}, cmp.Or(context.Cause(st.ctx), view.Err())
 		}
+		st.Waits.Add(view.Waits()...)
 	}
 	return exit, err
 }

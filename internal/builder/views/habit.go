@@ -11,6 +11,7 @@ import (
 	"github.com/quarrylabs/quarry/internal/builder/priority"
 	"github.com/quarrylabs/quarry/internal/builder/trees"
 	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/sandbox/waits"
 )
 
 // A Habit is the paths of the files that a step has read, each followed by a zero byte.
@@ -59,6 +60,7 @@ func (v *View) Await(habit Habit) error {
 	if v.host != nil {
 		return nil
 	}
+	defer v.holdBack()()
 	var refs []content.Ref
 	for path := range strings.SplitSeq(string(habit), "\x00") {
 		if node := v.tree.Find(path); node.Kind == content.KindFile {
@@ -79,6 +81,21 @@ func (v *View) Await(habit Habit) error {
 		_ = v.hold.FetchTree(priority.With(v.ctx, priority.Background), v.tree) // a read meets the error itself
 	})
 	return v.hold.Fetch(v.ctx, refs)
+}
+
+// Check follows Await. It reads every file, and fetches those that are damaged, so that not even those make a read wait.
+func (v *View) Check() error {
+	if v.host != nil {
+		return nil
+	}
+	defer v.holdBack()()
+	return v.hold.CheckTree(v.ctx, v.tree)
+}
+
+// holdBack says that the run does not begin before ready is called, so that no other's wait counts for it.
+func (v *View) holdBack() (ready func()) {
+	v.readyAt.Store(notYet)
+	return func() { v.readyAt.Store(int64(waits.Now())) }
 }
 
 func (v *View) noteSurprise() {

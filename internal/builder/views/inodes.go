@@ -192,11 +192,6 @@ func (f fileSystem) Readlink(_ <-chan struct{}, header *fuse.InHeader) ([]byte, 
 	return []byte(f.inodes[header.NodeId].node.Target), fuse.OK
 }
 
-func (fileSystem) StatFs(_ <-chan struct{}, _ *fuse.InHeader, out *fuse.StatfsOut) fuse.Status {
-	*out = fuse.StatfsOut{Bsize: 4096, Frsize: 4096, NameLen: trees.MaxNameBytes}
-	return fuse.OK
-}
-
 func (fileSystem) Open(<-chan struct{}, *fuse.OpenIn, *fuse.OpenOut) fuse.Status { return fuse.ENOSYS }
 
 func (fileSystem) Flush(<-chan struct{}, *fuse.FlushIn) fuse.Status { return fuse.ENOSYS }

@@ -7,18 +7,20 @@ package views
 import (
 	"context"
 	"errors"
+	"math"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/quarrylabs/quarry/internal/builder/trees"
+	"github.com/quarrylabs/quarry/internal/sandbox/waits"
 )
 
-// longestWait is what a read may wait for the cache. A busy machine holds a step up as long.
-const longestWait = time.Second
+// ErrStalled voids a run whose waits for the cache alone reach waits.Limit, which there is no use in finishing.
+var ErrStalled = errors.New("the step's reads waited too long for the cache")
 
-// ErrStalled voids a run that a read has held up, as a pause does: a time limit of the step's own may have passed.
-var ErrStalled = errors.New("a read of the step waited too long for the cache")
+// notYet is the readyAt of a view that awaits its files.
+const notYet = math.MaxInt64
 
 func (f fileSystem) Read(_ <-chan struct{}, request *fuse.ReadIn, buffer []byte) (fuse.ReadResult, fuse.Status) {
 	f.mu.Lock()
@@ -28,6 +30,7 @@ func (f fileSystem) Read(_ <-chan struct{}, request *fuse.ReadIn, buffer []byte)
 		return nil, fuse.EIO
 	}
 	in.wasRead = true
+	defer f.reads.begin().end()
 	f.mu.Unlock()
 	offset := int64(min(request.Offset, uint64(in.node.Size)))
 	buffer = buffer[:min(int64(request.Size), in.node.Size-offset)]
@@ -36,7 +39,7 @@ func (f fileSystem) Read(_ <-chan struct{}, request *fuse.ReadIn, buffer []byte)
 		return fuse.ReadResultData(buffer), fuse.OK
 	}
 	for _, v := range views {
-		if !v.shows(in) {
+		if !v.mayRead(in) {
 			continue
 		}
 		err := v.readAt(in, buffer, offset)
@@ -48,7 +51,9 @@ func (f fileSystem) Read(_ <-chan struct{}, request *fuse.ReadIn, buffer []byte)
 	return nil, fuse.EIO
 }
 
-func (v *View) shows(in *inode) bool { return in.isIn(v.tree, v.top.isRoot) }
+func (v *View) mayRead(in *inode) bool {
+	return v.readyAt.Load() != notYet && in.isIn(v.tree, v.top.isRoot)
+}
 
 func (id identity) isIn(tree *trees.Tree, isRoot bool) bool {
 	return id.isRoot == isRoot && tree.Find(id.path) == id.node
@@ -70,14 +75,10 @@ func (v *View) readAt(in *inode, p []byte, offset int64) error {
 	defer s.stall(in, -1)
 	ctx, giveUp := context.WithCancelCause(v.ctx)
 	defer giveUp(nil)
+	began := waits.Now()
+	defer s.charge(in, began)
 	defer time.AfterFunc(s.longestWait, func() {
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		for _, reader := range s.views { // a later run may be waiting for the same page
-			if reader.shows(in) {
-				reader.fail(ErrStalled)
-			}
-		}
+		s.charge(in, began)
 		giveUp(ErrStalled)
 	}).Stop()
 	err := v.hold.ReadAt(ctx, ref, p, offset)
@@ -85,6 +86,22 @@ func (v *View) readAt(in *inode, p []byte, offset int64) error {
 		return context.Cause(ctx)
 	}
 	return err
+}
+
+// charge counts a read's wait so far for each run that may be waiting for the same page, a later one too.
+func (s *Server) charge(in *inode, began waits.Instant) {
+	s.mu.Lock()
+	views := s.views
+	s.mu.Unlock()
+	for _, v := range views {
+		if !v.mayRead(in) {
+			continue
+		}
+		v.waited.Add(waits.Span{From: max(began, waits.Instant(v.readyAt.Load())), To: waits.Now()})
+		if v.waited.Delay() >= s.longestWait {
+			v.fail(ErrStalled)
+		}
+	}
 }
 
 // Settle is Err for a run that has ended. It waits for the reads that the run may have given up on.

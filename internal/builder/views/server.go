@@ -23,6 +23,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/quarrylabs/quarry/internal/builder/blobs"
+	"github.com/quarrylabs/quarry/internal/sandbox/waits"
 )
 
 // maxBackground lets reads that wait for the cache pile up without holding up the others.
@@ -49,6 +50,8 @@ type Server struct {
 	inputs    []*top  // those of tops that may change, least recently taken first
 	views     []*View // those that are held; replaced and never changed, so that it can be read without the lock
 	fetchings map[*inode]int
+	reads     *reads // those that have begun since the last pulse
+	exposed   sync.Once
 }
 
 // Serve takes over the connection of a FUSE mount that is read-only and has default_permissions.
@@ -58,9 +61,9 @@ func Serve(device *os.File, cache *blobs.Cache, step, system Owner) (*Server, er
 		return nil, errors.Join(err, device.Close())
 	}
 	s := &Server{
-		cache: cache, device: device, step: step, system: system, mostListedInFull: mostCounted, longestWait: longestWait,
+		cache: cache, device: device, step: step, system: system, mostListedInFull: mostCounted, longestWait: waits.Limit,
 		inodes: map[uint64]*inode{}, files: map[identity]*inode{}, lastID: fuse.FUSE_ROOT_ID,
-		tops: map[string]*top{}, fetchings: map[*inode]int{},
+		tops: map[string]*top{}, fetchings: map[*inode]int{}, reads: newReads(),
 	}
 	s.inodes[fuse.FUSE_ROOT_ID] = newMountRoot(system)
 	files := fileSystem{fuse.NewDefaultRawFileSystem(), s}

@@ -5,10 +5,12 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 
 	"github.com/quarrylabs/quarry/internal/builder/blobs"
 	"github.com/quarrylabs/quarry/internal/builder/trees"
 	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/sandbox/waits"
 )
 
 // An idle view keeps its files' pages in the kernel for all others. So many are kept, with so many entries together.
@@ -44,6 +46,9 @@ type View struct {
 	cancel context.CancelFunc
 	void   context.Context // ends, with the reason, once its run is void
 	fail   context.CancelCauseFunc
+
+	waited  waits.Tally  // for the cache
+	readyAt atomic.Int64 // a waits.Instant, before which its run has not begun
 
 	surprises    chan struct{} // see habit.go
 	fetchingRest sync.WaitGroup
@@ -123,6 +128,7 @@ func isNear(a, b *trees.Tree) bool { return 2*a.Sketch.Agreement(b.Sketch) > len
 
 func (s *Server) newView(ctx context.Context, t *top, host Host) *View {
 	v := &View{server: s, top: t, tree: t.tree, host: host, hold: s.cache.Hold()}
+	v.readyAt.Store(int64(waits.Now()))
 	v.surprises = make(chan struct{}, mostSurprises)
 	v.void, v.fail = context.WithCancelCause(context.Background())
 	v.ctx, v.cancel = context.WithCancel(ctx)
@@ -140,6 +146,9 @@ func (v *View) Stalled() bool {
 	defer v.server.mu.Unlock()
 	return v.server.awaitsFetch(v.top)
 }
+
+// Waits returns the times at which the run may have waited for the cache.
+func (v *View) Waits() []waits.Span { return v.waited.Spans() }
 
 // Void ends when the run is known to be void. Err has the last word.
 func (v *View) Void() context.Context { return v.void }

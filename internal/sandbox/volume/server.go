@@ -8,6 +8,8 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
+
+	"github.com/quarrylabs/quarry/internal/sandbox/waits"
 )
 
 const (
@@ -34,7 +36,7 @@ func Main() {
 	endOn(os.NewSyscallError("open /dev/fuse", err))
 	mount, err := Mount("fuse", fmt.Sprint(options, ",user_id=0,group_id=0,fd=", connection))
 	endOn(err)
-	server, err := fuse.NewServer(system, fmt.Sprint("/dev/fd/", connection), &fuse.MountOptions{
+	server, err := fuse.NewServer(exposed{system, connection}, fmt.Sprint("/dev/fd/", connection), &fuse.MountOptions{
 		MaxWrite: 1 << 20, SingleThreaded: true, DisableSplice: true, DisableReadDirPlus: true,
 		ExplicitDataCacheControl: true, DisabledCapabilities: fuse.CAP_PASSTHROUGH | fuse.CAP_ATOMIC_O_TRUNC,
 		Logger: log.New(io.Discard, "", 0), PanicHandler: func(cause any) fuse.Status { panic(cause) },
@@ -44,6 +46,17 @@ func Main() {
 	endOn(mount.Close())
 	server.Serve()
 	os.Exit(0)
+}
+
+// An exposed file system lets the supervisor see who waits for it. That asks for statfs before the step starts.
+type exposed struct {
+	fuse.RawFileSystem
+	connection int
+}
+
+func (e exposed) StatFs(interrupted cancel, in *fuse.InHeader, out *fuse.StatfsOut) fuse.Status {
+	endOn(waits.Expose(e.connection, in))
+	return e.RawFileSystem.StatFs(interrupted, in, out)
 }
 
 // endOn answers no request with an error, which a step could pass over.

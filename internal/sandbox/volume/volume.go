@@ -122,6 +122,9 @@ func Mount(kind, options string) (*os.File, error) {
 
 func pathOf(file *os.File) string { return fmt.Sprint("/proc/self/fd/", file.Fd()) }
 
+// Served returns the FUSE mount, whose statfs waits behind the server's reads and writes.
+func (v *Volume) Served() *os.File { return v.served }
+
 // Done is closed when the server has ended. Err has the last word.
 func (v *Volume) Done() <-chan struct{} { return v.ended }
 

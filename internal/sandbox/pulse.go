@@ -1,0 +1,71 @@
+package sandbox
+
+import (
+	"os"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/quarrylabs/quarry/internal/sandbox/waits"
+)
+
+// A sound server answers sooner than this. That of a volume writes to the disk, and the kernel paces a writer with
+// pauses of up to 200 ms.
+const lateForViews, lateForVolume = 25 * time.Millisecond, 500 * time.Millisecond
+
+// A pulse tells whether a FUSE server keeps up, by asking for statfs. The kernel never caches that, and both servers
+// answer it only after the reads and writes that they have begun. Only a vigil's rounds use it.
+type pulse struct {
+	mount *os.File
+	late  time.Duration
+	last  *question // nil at first
+}
+
+type question struct {
+	asked, answered waits.Instant // read the second only after done
+	done            chan struct{}
+}
+
+// ask puts a new question, unless the last is still open.
+func (p *pulse) ask() {
+	if p.last != nil && !p.last.isAnswered() {
+		return
+	}
+	q := &question{asked: waits.Now(), done: make(chan struct{})}
+	p.last = q
+	go func() {
+		raw, _ := p.mount.SyscallConn() // it fails only for nil
+		// A server that has ended holds nobody up, and voids its runs by itself.
+		_ = raw.Control(func(fd uintptr) { _ = unix.Fstatfs(int(fd), new(unix.Statfs_t)) })
+		q.answered = waits.Now()
+		close(q.done)
+	}()
+}
+
+// isLate reports whether the last question has taken too long.
+func (p *pulse) isLate() bool { return p.last != nil && p.last.span().Length() >= p.late }
+
+func (q *question) isAnswered() bool {
+	select {
+	case <-q.done:
+		return true
+	default:
+		return false
+	}
+}
+
+// span returns the time for which it has been open.
+func (q *question) span() waits.Span {
+	if q.isAnswered() {
+		return waits.Span{From: q.asked, To: q.answered}
+	}
+	return waits.Span{From: q.asked, To: waits.Now()}
+}
+
+// settle waits for the answer, for as long as that can matter.
+func (q *question) settle() {
+	select {
+	case <-q.done:
+	case <-time.After(waits.Limit - q.span().Length()):
+	}
+}

@@ -1,0 +1,87 @@
+// Package waits adds up the time for which Quarry has held a run up, and says when that is too much.
+//
+// A step may have a time limit of its own and go on after it, so such a wait can change its result. It can wait for a
+// read that needs the cache (package views), for the server of its views or of its volume, for its tracer
+// (sandbox/holdups.go), and for room in its output pipe (sandbox/backlog.go). See journal/held-up-runs.md.
+package waits
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// Limit is the Delay that voids a run. A busy machine holds a step up for nearly as long.
+	Limit = time.Second
+	// recovery is how many seconds without a wait make up for one with. So a long run outlasts scattered short ones.
+	recovery = 8
+)
+
+// An Instant is a reading of the monotonic clock, which all processes of a builder share.
+type Instant = time.Duration
+
+// Now reads that clock.
+func Now() Instant {
+	var now unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_MONOTONIC, &now) // every kernel has it
+	return Instant(now.Nano())
+}
+
+// A Span is the time of one wait.
+type Span struct{ From, To Instant }
+
+// Length is not positive for an empty Span.
+func (s Span) Length() time.Duration { return s.To - s.From }
+
+// Within returns the part of s that lies in other.
+func (s Span) Within(other Span) Span { return Span{max(s.From, other.From), min(s.To, other.To)} }
+
+// A Tally holds the waits of one run. It is safe for concurrent use.
+type Tally struct {
+	mutex sync.Mutex
+	spans []Span // in order, and apart
+}
+
+// Add takes waits in any order. Time that two of them share counts once.
+func (t *Tally) Add(spans ...Span) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, span := range spans {
+		if span.Length() <= 0 {
+			continue
+		}
+		end := len(t.spans)
+		for end > 0 && t.spans[end-1].From > span.To {
+			end--
+		}
+		start := end
+		for start > 0 && t.spans[start-1].To >= span.From {
+			start--
+			span = Span{min(span.From, t.spans[start].From), max(span.To, t.spans[start].To)}
+		}
+		t.spans = slices.Replace(t.spans, start, end, span)
+	}
+}
+
+// Spans returns the waits so far.
+func (t *Tally) Spans() []Span {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return slices.Clone(t.spans)
+}
+
+// Delay returns the furthest that the waits have set the run back at any time.
+func (t *Tally) Delay() (most time.Duration) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	var behind time.Duration
+	var last Instant
+	for _, span := range t.spans {
+		behind = max(behind-(span.From-last)/recovery, 0) + span.Length()
+		most, last = max(most, behind), span.To
+	}
+	return most
+}

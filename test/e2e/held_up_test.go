@@ -1,0 +1,65 @@
+package e2e_test
+
+import (
+	"syscall"
+	"testing"
+
+	"github.com/quarrylabs/quarry/test/harness"
+)
+
+// A probe is a step that tries a brief command under a time limit of its own, between two gates.
+type probe struct{ before, after *harness.Gate }
+
+func newProbe(t *testing.T) probe { return probe{harness.NewGate(t), harness.NewGate(t)} }
+
+// script uses every program once beforehand, so that only the command can wait for the builder.
+func (p probe) script(command, ending string) string {
+	return "timeout 600 head -c1 /dev/zero | cat >/dev/null; : >out; " +
+		p.before.Then("answer=yes; timeout 5 "+command+" || answer=no; "+p.after.Then(ending))
+}
+
+// whilePaused lets the step try its command while a process is stopped.
+func (p probe) whilePaused(t *testing.T, pid int) {
+	harness.Check(t, syscall.Kill(pid, syscall.SIGSTOP))
+	defer func() { harness.Check(t, syscall.Kill(pid, syscall.SIGCONT)) }()
+	p.before.Open()
+	p.after.AwaitArrival()
+}
+
+// answer lets all further runs through.
+func (p probe) answer(t *testing.T, w *harness.Workspace, id string) string {
+	waiting := w.Start("wait", id)
+	harness.Await(t, "the build to end", func() bool {
+		for _, pid := range append(p.before.Waiting(), p.after.Waiting()...) {
+			_ = harness.Release(pid) // it may have gone
+		}
+		return waiting.Exited()
+	})
+	return w.Cat(w.Wait(id).Outputs["out"])
+}
+
+const passOver, insist = "echo $answer >out", "test $answer = yes || exit 1; echo $answer >out"
+
+func TestARunThatWaitedForAPausedBuilderIsVoidAndNoOther(t *testing.T) {
+	needFuse(t)
+	for name, c := range map[string]struct{ command, ending string }{
+		"an input":   {"cat bulk >/dev/null", passOver},
+		"a failure":  {"cat bulk >/dev/null", insist},
+		"its output": {"head -c 1000000 /dev/zero", passOver},
+	} {
+		t.Run(name, func(t *testing.T) {
+			cluster, w := onOwn(t, small("--slots=2")...)
+			w.Write("bulk", bulk)
+			p, idle := newProbe(t), harness.NewGate(t)
+			bystander := w.Detach(w.WriteRecipe("idle.json", only(shell(idle.Then(": >out"), nil))))
+			s := shell(p.script(c.command, c.ending), inputs{"bulk": "./bulk"})
+			id := w.Detach(w.WriteRecipe("build.json", only(s)))
+			idle.AwaitArrival()
+			p.before.AwaitArrival()
+			p.whilePaused(t, cluster.Role("builder")[0].PID)
+			equal(t, "the answer", p.answer(t, w, id), "yes\n")
+			idle.Open()
+			w.Wait(bystander) // a second run would stay at the gate
+		})
+	}
+}
