@@ -1,6 +1,7 @@
 package sandbox
 
 import (
+	"errors"
 	"io/fs"
 
 	"golang.org/x/sys/unix"
@@ -21,6 +22,12 @@ func IsOpaque(dir string) bool {
 	var value [1]byte
 	n, err := unix.Lgetxattr(dir, attribute, value[:])
 	return err == nil && n == 1 && value[0] == 'y'
+}
+
+// IsCopy reports whether an unguarded overlay may have copied a file of Upper from Lower.
+func IsCopy(file string) bool {
+	_, err := unix.Lgetxattr(file, "user.overlay.origin", nil)
+	return !errors.Is(err, unix.ENODATA)
 }
 
 // Redirect returns where in Lower a renamed directory of Upper was: a name beside it, or a path that starts with a

@@ -1,6 +1,7 @@
 package execute
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"slices"
@@ -17,11 +18,12 @@ import (
 var (
 	errOutgrew = errors.New("the step's files outgrew its memory")
 	// A run that was cut may have looked at less, so the next is unobserved, and its result depends on all inputs.
-	errWoken = errors.New("observing the step may have cut a transfer short")
-	errTwins = errors.New("it may have taken two equal files for one, and has a wrapper for that")
+	errWoken       = errors.New("observing the step may have cut a transfer short")
+	errTwins       = errors.New("it may have taken two equal files for one, and has a wrapper for that")
+	errSplit       = errors.New("an overlay may have shown it one input as two files, through a mapping or a hard link")
+	errCrossDevice = errors.New("an overlay may have refused to rename a directory, or to copy a range of an input")
 
-	// Only an unguarded builder has these two.
-	errLinked  = errors.New("it may have made a hard link to an input in an overlay")
+	// Only an unguarded builder has this.
 	errSuspect = errors.New("a process of the step was killed or stopped, perhaps from outside")
 )
 
@@ -31,7 +33,7 @@ const mostHoldUps = 2
 
 // A way is how a run differs from a step's first. Each field rules out or counts the error that set it, so the runs end.
 type way struct {
-	onDisk, stalled, checked, unobserved, unheld bool
+	onDisk, copied, stalled, checked, unobserved, unheld bool
 
 	holdUps  int
 	raised   *trees.Tree       // see toRaise
@@ -54,7 +56,9 @@ func (w *way) learn(a *Attempt, err error) bool {
 		w.unheld = true
 	case errors.Is(err, errTwins):
 		w.twins = &a.workspace.report
-	case errors.Is(err, errLinked):
+	case errors.Is(err, errCrossDevice):
+		w.copied = true
+	case errors.Is(err, errSplit):
 		w.raised = a.way.raised
 	case errors.Is(err, errSuspect):
 		w.suspects = append(w.suspects, a.result.Outputs)
@@ -71,22 +75,35 @@ func (a *Attempt) cleared() bool {
 	return !a.exit.Suspect || len(before) == 2 || len(before) == 1 && slices.Equal(before[0], a.result.Outputs)
 }
 
-// toRaise returns nil if a run's outcome stands. Otherwise the run may have seen an input and a hard link to it as two
-// files, as an ordinary user's overlay shows them, and the next must have these inputs in its upper directory from the
-// start. A second run that links yet others is followed by one with all.
+// toRaise returns nil if a run's outcome stands. Otherwise the run may have seen an input as two files: an overlay leaves
+// a mapping behind when it copies a file up, and an ordinary user's does that to a hard link too. The next run must have
+// these inputs in its upper directory from the start. A second run that splits yet others is followed by one with all.
 func (a *Attempt) toRaise(outcome error) *trees.Tree {
 	failure, failed := errors.AsType[*step.Failure](outcome)
-	if a.executor.config.Guarded || outcome != nil && (!failed || failure.Name == step.LimitExceeded) {
+	if outcome != nil && (!failed || failure.Name == step.LimitExceeded) {
+		return nil
+	} else if (a.executor.config.Guarded || !a.mayHaveLinked()) && !a.stage.MayShowOldBytes() {
 		return nil
 	}
 	covered := a.stage.Covered() // linking an input copies it up
 	switch {
-	case covered.Files == cmp.Or(a.way.raised, trees.Empty).Files || !a.mayHaveLinked():
+	case covered.Files == cmp.Or(a.way.raised, trees.Empty).Files:
 		return nil
 	case a.way.raised != nil:
 		return a.stage.Lower
 	}
 	return covered
+}
+
+// needsCopies reports whether a run may have met EXDEV only because its inputs are large. A workspace step has an overlay
+// whatever their size. The kernel tells nobody else of most such refusals, so those count only if a failure names them.
+func (a *Attempt) needsCopies(outcome error, output *log) bool {
+	_, failed := errors.AsType[*step.Failure](outcome)
+	if a.workspace != nil || a.stage.Lower == trees.Empty || outcome != nil && !failed {
+		return false
+	}
+	return a.stage.MayRefuseRename() ||
+		failed && (output.mentions("cross-device link") || bytes.Contains(output.Bytes(), []byte("EXDEV")))
 }
 
 // mayHaveLinked is false only by observation, since a link that was removed again leaves no sign.

@@ -136,9 +136,11 @@ func (a *Attempt) run(ctx context.Context, task *step.Task, output *log) error {
 	if len(task.Sample) > 0 {
 		a.resumeCollector = putOffCollector()
 	}
-	if raised := a.toRaise(err); raised != nil {
+	if a.needsCopies(err, output) {
+		return errCrossDevice
+	} else if raised := a.toRaise(err); raised != nil {
 		a.way.raised = raised
-		return errLinked
+		return errSplit
 	}
 	if a.action != nil {
 		err = a.collectAction(ctx, inputs, err)
@@ -286,8 +288,8 @@ func (a *Attempt) prepare(ctx context.Context, task *step.Task, command *step.Co
 	}
 	a.root.find(inputs, command)
 	request := staging.Request{
-		Inputs: inputs.Root, Parents: parents,
-		Overlay: a.workspace != nil, Raised: a.way.raised, OnDisk: a.way.onDisk, Checked: a.way.checked,
+		Inputs: inputs.Root, Parents: parents, Checked: a.way.checked,
+		Overlay: a.workspace != nil, Copied: a.way.copied, Raised: a.way.raised, OnDisk: a.way.onDisk,
 	}
 	if !a.way.stalled {
 		request.Habit = a.executor.habitIn(ctx, task.Sample)

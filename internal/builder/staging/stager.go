@@ -4,7 +4,7 @@
 // that the step writes to, which is in memory. Larger ones, and the root, are read-only views below an overlay.
 //
 // What a step sees must not tell what ran before it. Copies and an overlay differ in how directories look and can be
-// renamed, so the inputs alone choose between them.
+// renamed, so only the inputs and the step itself choose between them.
 package staging
 
 import (
@@ -59,6 +59,7 @@ type Request struct {
 	Host views.Host  // has those of Root's files that the cache does not
 
 	Overlay bool        // even small inputs lie below one, so that Upper holds only Parents and what the step writes
+	Copied  bool        // even large inputs lie below none
 	Raised  *trees.Tree // if set, the part of the inputs below an overlay that is copied to Upper too
 	OnDisk  bool        // Upper is not in memory
 }
@@ -90,6 +91,7 @@ type Stage struct {
 	lower, root sandbox.Dir
 	kept        *trees.Tree // if set, the inputs, whose copies go to the attic afterwards
 	views       []*views.View
+	copies      *views.Copies // after the run, if its overlay told of them
 	releases    []func()
 	abort       context.CancelCauseFunc
 	ctx         context.Context
@@ -116,7 +118,7 @@ func (s *Stager) fill(st *Stage, r Request) (err error) {
 	}
 	copies := r.Inputs
 	large := r.Inputs.Weight > mostCopiedEntries || r.Inputs.Bytes > mostCopiedBytes
-	if !s.NoOverlay && (large || r.Overlay && r.Inputs.Weight > 0) {
+	if !s.NoOverlay && !r.Copied && (large || r.Overlay && r.Inputs.Weight > 0) {
 		serve := func() (*views.View, error) { return s.Views.Inputs(st.ctx, r.Inputs) }
 		if st.lower, err = st.show(r.Inputs, r.Habit, s.inputs, serve); err != nil {
 			return err
@@ -177,12 +179,20 @@ func (st *Stage) show(
 
 // Habit returns what the run has read of its inputs, if that is little.
 func (st *Stage) Habit() views.Habit {
-	for _, view := range st.views {
-		if view.Name() == st.lower.Name {
-			return view.Habit()
-		}
+	if view := st.lowerView(); view != nil {
+		return view.Habit()
 	}
 	return ""
+}
+
+// lowerView returns nil unless the inputs are served.
+func (st *Stage) lowerView() *views.View {
+	for _, view := range st.views {
+		if view.Name() == st.lower.Name {
+			return view
+		}
+	}
+	return nil
 }
 
 // Prefetch fetches the inputs' files, so that staging inputs like them is quick, unless that would push out more than
@@ -206,6 +216,10 @@ func (st *Stage) Run(box *sandbox.Sandbox, spec sandbox.Spec) (sandbox.Exit, err
 	}
 	for _, view := range st.views {
 		defer context.AfterFunc(view.Void(), func() { st.abort(view.Err()) })()
+	}
+	if view := st.lowerView(); view != nil && box.TellsOfCopies() {
+		view.WatchCopies(st.Space.Processes())
+		defer func() { st.copies = new(view.Copies()) }()
 	}
 	exit, err := box.Run(st.ctx, spec)
 	for _, view := range st.views {

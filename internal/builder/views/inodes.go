@@ -78,10 +78,12 @@ func (in *inode) below(name string, node content.Node) identity {
 	return identity{name, node, in.isRoot}
 }
 
+// spareBits are the highest of an inode number, where an overlay puts the layer.
+const spareBits = 6
+
 // number is what a step sees of an inode. Unlike the id it outlasts the kernel's forgetting, and is equal on all
 // builders.
 func (id identity) number() uint64 {
-	const spareBits = 6 // an overlay puts the layer there
 	number := xxhash.Sum64String(id.path)>>spareBits&^1 | 2
 	if id.isRoot {
 		number++
@@ -196,8 +198,12 @@ func (fileSystem) Open(<-chan struct{}, *fuse.OpenIn, *fuse.OpenOut) fuse.Status
 
 func (fileSystem) Flush(<-chan struct{}, *fuse.FlushIn) fuse.Status { return fuse.ENOSYS }
 
-// Ioctl answers as other file systems do. Some kernels would pass ENOSYS on, and an overlay then fails to copy a file
-// up.
-func (fileSystem) Ioctl(<-chan struct{}, *fuse.IoctlIn, []byte, *fuse.IoctlOut, []byte) fuse.Status {
-	return fuse.Status(unix.ENOTTY)
+// ListXAttr finds none, as in a copied input.
+func (fileSystem) ListXAttr(<-chan struct{}, *fuse.InHeader, []byte) (uint32, fuse.Status) {
+	return 0, fuse.OK
+}
+
+// GetXAttr stays refused, since each new overlay would ask of every directory, and each exec of its program.
+func (fileSystem) GetXAttr(<-chan struct{}, *fuse.InHeader, string, []byte) (uint32, fuse.Status) {
+	return 0, fuse.ENOSYS
 }

@@ -68,7 +68,7 @@ func Serve(device *os.File, cache *blobs.Cache, step, system Owner) (*Server, er
 	s.inodes[fuse.FUSE_ROOT_ID] = newMountRoot(system)
 	files := fileSystem{fuse.NewDefaultRawFileSystem(), s}
 	s.kernel, err = fuse.NewServer(files, fmt.Sprintf("/dev/fd/%d", fd), &fuse.MountOptions{
-		MaxBackground: maxBackground, DisableXAttrs: true, DisableSplice: true,
+		MaxBackground: maxBackground, DisableSplice: true,
 		EnableSymlinkCaching: true, ExplicitDataCacheControl: true,
 		ExtraCapabilities:    fuse.CAP_EXPORT_SUPPORT, // root's overlay finds files by their handles
 		DisabledCapabilities: fuse.CAP_PASSTHROUGH,    // which would use up a level of stacking

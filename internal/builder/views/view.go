@@ -50,6 +50,9 @@ type View struct {
 	waited  waits.Tally  // for the cache
 	readyAt atomic.Int64 // a waits.Instant, before which its run has not begun
 
+	processes Processes // set once, under the server's lock
+	copies    Copies    // under that lock
+
 	surprises    chan struct{} // see habit.go
 	fetchingRest sync.WaitGroup
 }

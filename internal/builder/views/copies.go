@@ -1,0 +1,74 @@
+package views
+
+// An overlay copies an input up before its first change, and asks for its flags meanwhile. So the server can look at the
+// step in that instant. See journal/bugs/mapped-inputs.md.
+
+import (
+	"slices"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+)
+
+// longestRedirect is the kernel's default bound on the old path of a directory that an overlay moves.
+const longestRedirect = 256
+
+// Processes are those of a view's run.
+type Processes interface {
+	Include(thread uint32) bool
+	MayUse(matches func(inode uint64) bool) bool
+}
+
+// Copies tells of what a run's overlay has copied up. A step that asks for a file's flags itself adds to that.
+type Copies struct {
+	// InUse are the files that were open or mapped then. Such a mapping goes on showing the old bytes.
+	InUse []string
+	// TooDeep says that one was a directory which the overlay cannot move into another.
+	TooDeep bool
+}
+
+// WatchCopies precedes the run.
+func (v *View) WatchCopies(of Processes) {
+	v.server.mu.Lock()
+	defer v.server.mu.Unlock()
+	v.processes = of
+}
+
+// Copies follows the run.
+func (v *View) Copies() Copies {
+	v.server.mu.Lock()
+	defer v.server.mu.Unlock()
+	return v.copies
+}
+
+// Ioctl answers as other file systems do. Some kernels would pass ENOSYS on, and an overlay then fails to copy a file
+// up.
+func (f fileSystem) Ioctl(_ <-chan struct{}, request *fuse.IoctlIn, _ []byte, _ *fuse.IoctlOut, _ []byte) fuse.Status {
+	if request.Cmd == unix.FS_IOC_GETFLAGS {
+		f.noteCopy(request.NodeId, request.Pid)
+	}
+	return fuse.Status(unix.ENOTTY)
+}
+
+func (s *Server) noteCopy(id uint64, thread uint32) {
+	s.mu.Lock()
+	file := s.inodes[id].identity
+	watching := slices.DeleteFunc(slices.Clone(s.views), func(v *View) bool { return v.processes == nil })
+	s.mu.Unlock()
+	isDirectory := file.node == directoryNode
+	if file.isRoot || isDirectory && len("/"+file.path) <= longestRedirect {
+		return
+	}
+	at := slices.IndexFunc(watching, func(v *View) bool { return v.processes.Include(thread) })
+	if at < 0 {
+		return
+	}
+	v, number := watching[at], file.number()
+	inUse := !isDirectory && v.processes.MayUse(func(inode uint64) bool { return inode<<spareBits == number<<spareBits })
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if inUse {
+		v.copies.InUse = append(v.copies.InUse, file.path)
+	}
+	v.copies.TooDeep = v.copies.TooDeep || isDirectory
+}
