@@ -115,7 +115,8 @@ func (s *supervisor) attempt(c *cell, r *request, output, volume []int, builder 
 		if c.wasStopped() {
 			exit.Intruder = unix.SIGSTOP // whoever paused the builder's processes took the step's along
 		}
-		exit.Paused, exit.Suspect = paused() || found.debugged, found.suspect
+		exit.Paused = paused() || found.debugged
+		exit.Suspect, exit.Deaths = found.stopped || found.deaths != 0, found.deaths
 	}
 	reusable = err == nil && c.pid > 0 && c.pauses.known && verdict.Exit.Ending == Exited &&
 		c.turn.leftovers == 0 && c.turn.reset

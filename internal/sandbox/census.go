@@ -14,6 +14,9 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/quarrylabs/quarry/internal/sandbox/intruders"
+	"github.com/quarrylabs/quarry/internal/sandbox/tracer"
 )
 
 // The time between two looks is a part of the step's age. It is bounded, since an old step's children are no older
@@ -38,7 +41,8 @@ type census struct {
 	living map[int]int // pidfds, by the supervisor's ids
 	held   []int       // at the last look, by a tracer with no id
 
-	suspect  bool // one was stopped, or died of one of EndingSignals
+	deaths   tracer.Signals
+	stopped  bool
 	debugged bool // one was stopped by a tracer from outside the sandbox, at two looks in a row
 }
 
@@ -94,26 +98,25 @@ func (c *census) endBeforeSweep() {
 		return
 	}
 	root := "/proc/" + strconv.Itoa(c.init) + "/root" + stepRoot
-	dying := slices.ContainsFunc(processesIn(root), func(inner int) bool {
+	var dying tracer.Signals
+	for _, inner := range processesIn(root) {
 		const exitCode = 52 - 3                                                 // among the fields of proc_pid_stat(5) that follow the name
 		stat, _ := os.ReadFile(root + "/proc/" + strconv.Itoa(inner) + "/stat") // or else it has been reaped
 		fields := bytes.Fields(stat[bytes.LastIndexByte(stat, ')')+1:])
 		if len(fields) <= exitCode {
-			return false
+			continue
 		}
 		status, _ := strconv.Atoi(string(fields[exitCode]))
-		return isEnding(syscall.WaitStatus(status))
-	})
+		if state := string(fields[0]); state != "T" && state != "t" { // or else that is the signal that stopped it
+			dying |= intruders.Suspicious(syscall.WaitStatus(status))
+		}
+	}
 	c.mutex.Lock()
-	if dying && c.timer != nil {
-		c.suspect = true
+	if c.timer != nil {
+		c.deaths |= dying
 	}
 	c.mutex.Unlock()
 	c.end()
-}
-
-func isEnding(status syscall.WaitStatus) bool {
-	return slices.Contains(EndingSignals, status.Signal())
 }
 
 // look passes over what cannot be read, which has just ended.
@@ -141,7 +144,7 @@ func (c *census) noteStops(statuses map[int][]byte) {
 	heldBefore := c.held
 	c.held = nil
 	for inner, status := range statuses {
-		c.suspect = c.suspect || bytes.Contains(status, []byte("\nState:\tT"))
+		c.stopped = c.stopped || bytes.Contains(status, []byte("\nState:\tT"))
 		// A tracer from outside the supervisor's namespace has no id here. For an instant, nor has one that is letting go.
 		if bytes.Contains(status, []byte("\nState:\tt")) && field(status, "TracerPid") == 0 {
 			c.debugged, c.held = c.debugged || slices.Contains(heldBefore, inner), append(c.held, inner)
@@ -177,7 +180,7 @@ func (c *census) noteDeaths() {
 		if unix.IoctlPidfdInfo(pidfd, &info) != nil || info.Mask&unix.PIDFD_INFO_EXIT == 0 {
 			continue
 		}
-		c.suspect = c.suspect || isEnding(syscall.WaitStatus(info.Exit_code))
+		c.deaths |= intruders.Suspicious(syscall.WaitStatus(info.Exit_code))
 		c.forget(pid)
 	}
 }

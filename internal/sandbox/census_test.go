@@ -109,7 +109,7 @@ func TestOrdinaryDeathsAreNotSuspectWithoutPrivileges(t *testing.T) {
 	for _, script := range []string{
 		`sleep 100 & sleep 100 & sleep 0.3`,
 		`for i in $(seq 30); do (sleep 100; :) & done; sleep 0.3`, // a parent may reap its child before it dies of the sweep itself
-		`yes | sleep 0.3; sh -c 'sleep 0.3; exit 9'; sh -c 'sleep 0.3; kill -ABRT $$'; true`,
+		`yes | sleep 0.3; sh -c 'sleep 0.3; exit 9'; sh -c 'sleep 0.3; kill -PIPE $$'; true`,
 		`perl -Mthreads -e 'threads->create(sub { sleep 100 }); threads->create(sub { select $_, $_, $_, 0.3; exec "sleep", 0.3 })->join'`,
 	} {
 		bothWays(t, f, script, func(t *testing.T, f fixture, spec Spec) {

@@ -29,8 +29,12 @@ func (s *supervisor) filterFor(r *request) stepFilter {
 	if r.limits(s.Limits).toldMemory() > 0 {
 		held = hold(unix.SYS_SYSINFO)
 	}
+	traced := r.Observed
+	if r.HoldsSenders && s.canListen { // the rest of the tracer's filter keeps a held kill from failing with EINTR
+		held, traced = slices.Concat(held, tracer.HoldSenders()), true
+	}
 	if r.OnDisk {
-		if !r.Observed && (r.Hindered || !s.canListen) {
+		if !traced && (r.Hindered || !s.canListen) {
 			refusal := unix.SECCOMP_RET_ERRNO | uint32(ErrUnreservable)
 			return stepFilter{program: slices.Concat(onReservation(s.Limits.DiskBytes, refusal), allow)}
 		}
@@ -39,7 +43,7 @@ func (s *supervisor) filterFor(r *request) stepFilter {
 	switch {
 	case r.Observed && !r.Hindered && s.log != nil && s.log.Acquire():
 		return stepFilter{slices.Concat(held, tracer.LogFilter()), true, s.log}
-	case r.Observed:
+	case traced:
 		return stepFilter{slices.Concat(held, tracer.Filter()), true, nil}
 	case held == nil || r.Hindered || !s.canListen:
 		return stepFilter{}
@@ -140,6 +144,7 @@ type observation struct {
 	step       tracer.Step
 	traced     sync.WaitGroup
 	wanted     bool // the report
+	senders    bool // are held
 	report     *tracer.Report
 	conduct    tracer.Conduct
 	err        error
@@ -152,7 +157,9 @@ func (s *supervisor) observe(c *cell, r *request, log *lookups.Log) *observation
 	if log != nil {
 		step.Follow = func() tracer.Log { return log.Follow(c.namespace) }
 	}
-	return &observation{processors: &s.processors, cell: c, step: step, wanted: r.Observed}
+	return &observation{
+		processors: &s.processors, cell: c, step: step, wanted: r.Observed, senders: r.HoldsSenders && s.canListen,
+	}
 }
 
 // trace serves the step's listener.
@@ -184,6 +191,9 @@ func (o *observation) lost(err error) {
 func (o *observation) complete(verdict reply, limits Limits) reply {
 	if o.traced.Wait(); o.wanted {
 		verdict.Observed = o.report
+	}
+	if o.senders && o.report != nil {
+		verdict.NotOwn = ^(o.conduct.Sent | tracer.Unasked)
 	}
 	switch exit := &verdict.Exit; {
 	case o.err != nil:

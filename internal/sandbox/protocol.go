@@ -42,6 +42,7 @@ type request struct {
 	Expendable                  bool
 	Observed, Hindered, Console bool
 	ObserveRoot, Redirects      bool
+	HoldsSenders                bool
 	OnDisk                      bool // the Space is a volume, and holds /tmp too
 }
 
@@ -63,9 +64,10 @@ func (r *request) top() string {
 
 type reply struct {
 	Exit      Exit
-	Stopped   bool // its init was killed
-	Ready     bool // the cell is as new
-	Hindered  bool // see ErrHindered
+	Stopped   bool           // its init was killed
+	Ready     bool           // the cell is as new
+	Hindered  bool           // see ErrHindered
+	NotOwn    tracer.Signals // those that the step is known not to have caused
 	Fault     *fault
 	Observed  *tracer.Report // if the step was observed, and got so far
 	Namespace uint32         // of the process ids of the new supervisor or cell
@@ -96,7 +98,7 @@ func newRequest(spec *Spec) (*request, error) {
 		Lower: spec.Lower.path(), Root: cmp.Or(spec.Root.path(), systemDir),
 		Places: spec.Places, Dir: cmp.Or(spec.Dir, WorkingDirectory), Argv: spec.Argv, Env: spec.Env, Nice: spec.Nice,
 		Observed: spec.Observe != nil, Hindered: spec.Hindered || spec.Console != nil, Console: spec.Console != nil,
-		OnDisk:      spec.Space.OnDisk(),
+		OnDisk: spec.Space.OnDisk(), HoldsSenders: spec.OwnSignals != nil,
 		ObserveRoot: spec.ObserveRoot, Redirects: spec.Redirects, SetAside: spec.SetAside, Expendable: spec.Expendable,
 	}
 	return r, nil

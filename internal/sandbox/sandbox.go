@@ -177,6 +177,9 @@ func (s *Sandbox) Run(ctx context.Context, spec Spec) (Exit, error) {
 	if reply.Observed != nil {
 		*spec.Observe = *reply.Observed
 	}
+	if spec.OwnSignals != nil {
+		*spec.OwnSignals = ^reply.NotOwn
+	}
 	switch cause := context.Cause(running); {
 	case err == nil && reply.Hindered:
 		return Exit{}, ErrHindered
@@ -211,8 +214,8 @@ func (s *Sandbox) count(l *line, call func() (reply, error)) (reply, error) {
 	if s.exits != nil {
 		end := s.exits.Follow(l.initID)
 		r, err := call()
-		if killed := end(); killed && r.Exit.Ending == Exited {
-			r.Exit.Suspect = true
+		if deaths := end(); deaths != 0 && r.Exit.Ending == Exited {
+			r.Exit.Suspect, r.Exit.Deaths = true, r.Exit.Deaths|deaths
 		}
 		return r, err
 	} else if s.counter == nil {

@@ -11,7 +11,6 @@ import (
 	"github.com/KimMachineGun/automemlimit/memlimit"
 	"golang.org/x/sys/unix"
 
-	"github.com/quarrylabs/quarry/internal/sandbox/intruders"
 	"github.com/quarrylabs/quarry/internal/sandbox/tracer"
 	"github.com/quarrylabs/quarry/internal/sandbox/waits"
 )
@@ -121,6 +120,9 @@ type Spec struct {
 	Observe *tracer.Report
 	// ObserveRoot reports looks into Root as accesses too.
 	ObserveRoot bool
+	// OwnSignals, if set, is filled in by Run with those that the step may have caused itself. That takes the tracer,
+	// which a step can notice.
+	OwnSignals *tracer.Signals
 	// Hindered is for a step that gave ErrHindered.
 	Hindered bool
 	// SetAside is the memory that was reserved for this run. It is the run's limit if Limits.MemoryBytes is less.
@@ -194,6 +196,8 @@ type Exit struct {
 	Paused bool
 	// Suspect says that one was killed or stopped, perhaps by the step itself. A guarded step is never that.
 	Suspect bool
+	// Deaths are the signals that made it so.
+	Deaths tracer.Signals
 	// Woken says that observing it may have cut one of its transfers short.
 	Woken bool
 	// Unheld says that it ran on disk and none of its calls was held, so only its log can tell of ErrUnreservable.
@@ -201,7 +205,7 @@ type Exit struct {
 }
 
 // EndingSignals are those with which a person or a daemon ends a process.
-var EndingSignals = intruders.Ending
+var EndingSignals = []syscall.Signal{unix.SIGKILL, unix.SIGTERM, unix.SIGINT, unix.SIGHUP, unix.SIGQUIT}
 
 // Success reports whether the step exited with 0.
 func (e Exit) Success() bool { return e.Ending == Exited && e.Code == 0 }

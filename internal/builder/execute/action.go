@@ -88,8 +88,8 @@ func (a *Attempt) collectAction(ctx context.Context, inputs *trees.Inputs, outco
 		}
 	}
 	if !failed && a.action.Unrecorded {
-		if !a.cleared() {
-			return errSuspect
+		if err := a.clear(); err != nil {
+			return err
 		}
 		failure = step.Fail(step.Unrecorded, "the action succeeded")
 		outcome = failure

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/quarrylabs/quarry/internal/builder/trees"
 	"github.com/quarrylabs/quarry/internal/builder/views"
@@ -35,10 +36,12 @@ const mostHoldUps = 2
 type way struct {
 	onDisk, copied, stalled, checked, unobserved, unheld bool
 
-	holdUps  int
-	raised   *trees.Tree       // see toRaise
-	suspects [][]content.Entry // the outputs of the runs that gave errSuspect
-	twins    *tracer.Report    // of the run that gave errTwins
+	holdUps    int
+	raised     *trees.Tree       // see toRaise
+	suspects   [][]content.Entry // the outputs of the runs that gave errSuspect
+	ownSignals tracer.Signals    // by the inquest: see suspects.go
+	suspectRan time.Duration     // the last of suspects
+	twins      *tracer.Report    // of the run that gave errTwins
 }
 
 // learn takes the outcome of a run, and reports whether another must follow.
@@ -61,18 +64,11 @@ func (w *way) learn(a *Attempt, err error) bool {
 	case errors.Is(err, errSplit):
 		w.raised = a.way.raised
 	case errors.Is(err, errSuspect):
-		w.suspects = append(w.suspects, a.result.Outputs)
+		w.suspects, w.ownSignals, w.suspectRan = a.way.suspects, a.way.ownSignals, a.Timing.Run
 	default:
 		return false
 	}
 	return true
-}
-
-// cleared reports whether a success counts. A suspect one must agree with the run before it.
-// The third counts anyway, since a step may both kill its own children and never repeat its outputs.
-func (a *Attempt) cleared() bool {
-	before := a.way.suspects
-	return !a.exit.Suspect || len(before) == 2 || len(before) == 1 && slices.Equal(before[0], a.result.Outputs)
 }
 
 // toRaise returns nil if a run's outcome stands. Otherwise the run may have seen an input as two files: an overlay leaves

@@ -157,11 +157,13 @@ func (a *Attempt) run(ctx context.Context, task *step.Task, output *log) error {
 		return errWoken
 	} else if twins := a.checkTwins(ctx); twins != nil {
 		return twins
+	} else if a.failedInquest(err) {
+		return errSuspect
 	} else if err != nil {
 		a.attachLog(ctx, err, output)
 		return a.storeReports(ctx, err)
-	} else if !a.cleared() {
-		return errSuspect
+	} else if err := a.clear(); err != nil {
+		return err
 	}
 	if a.addLog(output); isGenerator(command) {
 		a.noteSample(task.Sample)
@@ -308,6 +310,9 @@ func (a *Attempt) spawn(ctx context.Context, task *step.Task, command *step.Comm
 	spec := a.spec(command)
 	spec.Nice, spec.Output, spec.SetAside, spec.Hindered = task.Nice, output, task.SetAside, a.way.unheld
 	spec.Expendable = task.Guessed
+	if a.way.isInquest() {
+		a.way.furnishInquest(&spec)
+	}
 	if a.action != nil {
 		a.action.furnish(&spec)
 	}
@@ -317,6 +322,7 @@ func (a *Attempt) spawn(ctx context.Context, task *step.Task, command *step.Comm
 	endMeasuring := e.meter.Begin()
 	a.exit, err = a.stage.Run(e.sandbox, spec)
 	found := endMeasuring()
+	a.exit.Woken = a.exit.Woken && spec.Observe != nil // an inquest counts only if it agrees with an untraced run
 	e.running.Add(-1)
 	if err == nil && e.views == nil {
 		err = a.root.confirm(spec.Observe)

@@ -97,7 +97,8 @@ func TestOnlyAnUnguardedBuilderRunsAStepAgainThatKillsItsOwn(t *testing.T) {
 		r := m.newRig(t, 1<<30)
 		_, deaf := intruders.Connect()
 		for script, most := range map[string]int{
-			"yes | head -1 >out; sh -c 'kill -ABRT $$' || true": 1,
+			"yes | head -1 >out; sh -c 'kill -PIPE $$' || true": 1,
+			"echo >out; sh -c 'kill -ABRT $$' || true":          2,
 			"sleep 100 & sleep 100 & echo >out":                 1,
 			killsItsOwn + "echo >out":                           2,
 			killsItsOwn + "head -c 16 /dev/urandom >out":        3,
@@ -129,7 +130,6 @@ func TestAnUnguardedBuilderRunsAStepAgainAfterAKill(t *testing.T) {
 
 func TestAnUnguardedBuilderIsNotMisledByTwoKills(t *testing.T) {
 	needConnector(t)
-	testkit.KnownBug(t, "killed-children", "a result without its last line")
 	if withoutFuse.newRig(t, 1<<30).killed(t, "", 2) == "first\n" {
 		t.Error("a result without its last line was taken")
 	}

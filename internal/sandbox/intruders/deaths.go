@@ -14,10 +14,14 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/quarrylabs/quarry/internal/sandbox/tracer"
 )
 
-// Ending are the signals with which a person or a daemon ends a process.
-var Ending = []syscall.Signal{unix.SIGKILL, unix.SIGTERM, unix.SIGINT, unix.SIGHUP, unix.SIGQUIT}
+// Suspicious returns the signal of which a process died, if any. It leaves out SIGPIPE, which every pipeline may raise.
+func Suspicious(status syscall.WaitStatus) tracer.Signals {
+	return tracer.SignalSet(status.Signal()) &^ tracer.SignalSet(unix.SIGPIPE)
+}
 
 const (
 	// The kernel keeps at least 500 events.
@@ -42,11 +46,12 @@ type Connector struct {
 }
 
 type run struct {
-	init             int32
-	threads          []int32
-	living           int
-	sweeping, killed bool
-	lossy            bool // the kernel has dropped events meanwhile
+	init     int32
+	threads  []int32
+	living   int
+	deaths   tracer.Signals
+	sweeping bool
+	lossy    bool // the kernel has dropped events meanwhile
 }
 
 // Connect returns this process's Connector. It needs the machine's first namespaces. Before Linux 6.6, and on some
@@ -86,8 +91,8 @@ func request(socket int, words ...uint32) error {
 }
 
 // Follow is for a step that an init is about to start. Init must set its own name before it kills what the step leaves
-// behind. Once no process is left, end reports whether any other died of an Ending signal.
-func (c *Connector) Follow(init int32) (end func() (killed bool)) {
+// behind. Once no process is left, end returns the Suspicious signals of which any other died.
+func (c *Connector) Follow(init int32) (end func() tracer.Signals) {
 	r := &run{init: init, threads: []int32{init}}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -95,10 +100,10 @@ func (c *Connector) Follow(init int32) (end func() (killed bool)) {
 		c.timer.Reset(drainInterval)
 	}
 	c.runs[r], c.threads[init] = true, r
-	return func() bool { return c.end(r) }
+	return func() tracer.Signals { return c.end(r) }
 }
 
-func (c *Connector) end(r *run) bool {
+func (c *Connector) end(r *run) tracer.Signals {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	deadline := time.Now().Add(exitPatience)
@@ -113,7 +118,7 @@ func (c *Connector) end(r *run) bool {
 			delete(c.threads, thread)
 		}
 	}
-	return r.killed
+	return r.deaths
 }
 
 func (c *Connector) tick() {
@@ -158,9 +163,10 @@ func (c *Connector) apply(event []byte) {
 		}
 	case exitEvent: // by the id of its process, since an exec can change a thread's
 		if r := c.threads[data(1)]; r != nil && r.init != data(1) {
-			signal := syscall.WaitStatus(data(2)).Signal()
-			swept := r.sweeping && signal == unix.SIGKILL
-			r.killed, r.living = r.killed || !swept && slices.Contains(Ending, signal), r.living-1
+			r.living--
+			if status := syscall.WaitStatus(data(2)); !r.sweeping || status.Signal() != unix.SIGKILL {
+				r.deaths |= Suspicious(status)
+			}
 		}
 	}
 }

@@ -18,6 +18,8 @@ type Conduct struct {
 	Hindered bool
 	// Woken says that a signal which it ignores may have cut a transfer short, in a way that the tracer cannot mend.
 	Woken bool
+	// Sent are the signals that its held calls asked for. See HoldSenders.
+	Sent Signals
 }
 
 // CanListen reports whether steps can have a listener here. The caller must be under no_new_privs.
@@ -46,6 +48,7 @@ func (t *trace) examineConduct() bool {
 	case t.now.number == unix.SYS_SECCOMP:
 		t.hinder()
 	default:
+		t.noteSender()
 		return false
 	}
 	return true

@@ -67,7 +67,8 @@ func restartCall(thread int, held func(*call) bool) {
 	switch errno := -int64(registers.Rax); {
 	case !known || number > newestCall:
 		return
-	case errno == restartIfAsked && held(&calls[number]) && calls[number].uninterruptible():
+	case errno == restartIfAsked && held(&calls[number]) && calls[number].uninterruptible(),
+		errno == restartIfAsked && isBriefSender(number, uint32(registers.Rsi)):
 		registers.Rax = 1<<64 - restartAlways
 	case errno == int64(unix.EINTR) && number != unix.SYS_CLOSE:
 		registers.Rax = 1<<64 - restartIfUnhandled

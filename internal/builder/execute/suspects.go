@@ -1,0 +1,51 @@
+package execute
+
+// An unguarded builder sees that a process was killed or stopped, but not by whom. So it repeats such a success under the
+// tracer, which tells which signals the step can cause itself. That second run is the inquest. A step can notice the
+// tracer, so the inquest counts only if it agrees with the first run. See journal/bugs/killed-children.md.
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/quarrylabs/quarry/internal/sandbox"
+	"github.com/quarrylabs/quarry/internal/sandbox/tracer"
+	"github.com/quarrylabs/quarry/internal/step"
+)
+
+func (w *way) isInquest() bool { return len(w.suspects) == 1 }
+
+// furnishInquest also bounds the time that is lost if the tracer makes the step hang.
+func (w *way) furnishInquest(spec *sandbox.Spec) {
+	const slowdown, spare = 10, time.Minute
+	spec.OwnSignals, spec.Timeout = &w.ownSignals, min(spec.Timeout, slowdown*w.suspectRan+spare)
+}
+
+// clear returns nil if a success counts, and errSuspect if another run must tell. The third need agree only in the
+// signals, since a step may both kill its own children and never repeat its outputs.
+func (a *Attempt) clear() error {
+	w := &a.way
+	earlier, foreign := len(w.suspects), a.exit.Deaths&^w.ownSignals != 0
+	agrees := earlier > 0 && slices.Equal(w.suspects[earlier-1], a.result.Outputs)
+	switch {
+	case earlier == 0 && !a.exit.Suspect:
+		return nil
+	case earlier == 1 && foreign, earlier == 2 && foreign && !agrees:
+		return errIntruder
+	case earlier == 2, agrees:
+		return nil
+	}
+	w.suspects, w.ownSignals = append(w.suspects, a.result.Outputs), a.exit.Deaths
+	return errSuspect
+}
+
+// failedInquest reports whether the run is one, which leaves the last word to a third. It has ruled out no signal.
+func (a *Attempt) failedInquest(outcome error) bool {
+	failure, failed := errors.AsType[*step.Failure](outcome)
+	if !a.way.isInquest() || !failed || failure.Name == step.Unrecorded { // which is a success that has been cleared
+		return false
+	}
+	a.way.suspects, a.way.ownSignals = append(a.way.suspects, nil), tracer.AnySignal
+	return true
+}
