@@ -53,20 +53,21 @@ type systemWatcher interface {
 }
 
 type builder struct {
-	executor   execute.Config // Dir is the parent of each runner's directory
-	news       chan struct{}  // the table may have a message to send
-	dismissed  chan struct{}  // the leader has no further use for this process
-	doubts     chan struct{}  // a transfer is slow: probe the cache now
-	stepMemory int64          // the most that the operator allows one step
-	born       time.Time
-	monitor    health.Monitor
-	backlog    func() time.Duration // of the connection to the leader
-	hasBadLink func() bool          // to the cache
-	watcher    systemWatcher
-	noting     sync.Mutex // held from reading the system until the table has its image
-	savingRots sync.Mutex
-	tasks      sync.WaitGroup
-	attending  atomic.Bool // a leader has spoken on the present stream
+	executor      execute.Config // Dir is the parent of each runner's directory
+	news          chan struct{}  // the table may have a message to send
+	dismissed     chan struct{}  // the leader has no further use for this process
+	doubts        chan struct{}  // a transfer is slow: probe the cache now
+	stepMemory    int64          // the most that the operator allows one step
+	mostDiskBytes int64          // see diskLimit
+	born          time.Time
+	monitor       health.Monitor
+	backlog       func() time.Duration // of the connection to the leader
+	hasBadLink    func() bool          // to the cache
+	watcher       systemWatcher
+	noting        sync.Mutex // held from reading the system until the table has its image
+	savingRots    sync.Mutex
+	tasks         sync.WaitGroup
+	attending     atomic.Bool // a leader has spoken on the present stream
 
 	mu          sync.Mutex
 	table       *leases.Table

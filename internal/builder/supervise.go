@@ -80,6 +80,9 @@ func (b *builder) openRunner(ctx context.Context) (*runner, error) {
 	if err != nil {
 		return nil, err
 	}
+	if config.Limits.DiskBytes, err = b.diskLimit(); err != nil {
+		return nil, err
+	}
 	if config.Dir, err = os.MkdirTemp(config.Dir, runnerPrefix); err != nil {
 		return nil, err
 	}
@@ -89,6 +92,16 @@ func (b *builder) openRunner(ctx context.Context) (*runner, error) {
 		return nil, err
 	}
 	return &runner{Executor: executor, dir: config.Dir, ctx: ctx, doubts: make(chan struct{}, 1), sick: make(chan error, 1)}, nil
+}
+
+// diskLimit returns that of a new runner's steps. The default never falls, since a full disk is what ends most runners.
+func (b *builder) diskLimit() (int64, error) {
+	if set := b.executor.Limits.DiskBytes; set > 0 {
+		return set, nil
+	}
+	present, err := sandbox.DefaultDiskBytes(b.executor.Dir)
+	b.mostDiskBytes = max(b.mostDiskBytes, present)
+	return b.mostDiskBytes, err
 }
 
 func remove(dir string) {

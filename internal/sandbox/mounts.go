@@ -1,7 +1,9 @@
 package sandbox
 
 import (
+	"maps"
 	"os"
+	"slices"
 	"strings"
 	"sync"
 
@@ -43,13 +45,36 @@ func (p *plan) mountRoot(root string, guarded bool) []systemCall {
 		first = p.overlay(stepRoot, unix.MS_RDONLY, guarded, "lowerdir="+pointsDir+":"+overlayEscaper.Replace(root))
 	}
 	devpts, readOnly := p.text("devpts"), uintptr(unix.MS_RDONLY|unix.MS_NOEXEC)
-	return []systemCall{
-		first, p.bind("/dev", stepRoot+"/dev"),
+	return slices.Concat([]systemCall{first}, p.mountDevices(guarded), []systemCall{
 		newCall("mount /dev/pts", unix.SYS_MOUNT,
 			devpts, p.text(stepRoot+"/dev/pts"), devpts, readOnly|unix.MS_NOSUID, p.text("ptmxmode=666,mode=620")),
 		// Read-only, because an unguarded root builder's steps own the kernel's settings.
 		p.mount("proc", stepRoot+"/proc", readOnly, "hidepid=ptraceable"),
+	})
+}
+
+// mountDevices gives a cell nodes of its own, and so locks of its own, if it is guarded. Only root can make any.
+func (p *plan) mountDevices(guarded bool) []systemCall {
+	const dir, flags = stepRoot + "/dev", unix.MS_NOSUID | unix.MS_NOEXEC
+	if !guarded {
+		return []systemCall{p.bind("/dev", dir)}
 	}
+	tmpfs := p.text("tmpfs")
+	calls := []systemCall{
+		newCall("mount /dev", unix.SYS_MOUNT, tmpfs, p.text(dir), tmpfs, flags, p.text("mode=755")),
+		newCall("make /dev/pts", unix.SYS_MKDIRAT, 0, p.text(dir+"/pts"), 0o755),
+	}
+	for _, path := range slices.Sorted(maps.Keys(fixedLinks)) {
+		calls = append(calls, newCall("link "+path, unix.SYS_SYMLINKAT, p.text(fixedLinks[path]), 0, p.text(stepRoot+path)))
+	}
+	for _, d := range devices {
+		node := p.text(stepRoot + d.path)
+		calls = append(calls,
+			newCall("make "+d.path, unix.SYS_MKNODAT, 0, node, unix.S_IFCHR, uintptr(unix.Mkdev(d.major, d.minor))),
+			newCall("open "+d.path+" to all", unix.SYS_FCHMODAT, 0, node, 0o666))
+	}
+	const readOnly = flags | unix.MS_REMOUNT | unix.MS_RDONLY
+	return append(calls, newCall("make /dev read-only", unix.SYS_MOUNT, 0, p.text(dir), 0, readOnly))
 }
 
 func (p *plan) mountBuild(r *request, guarded bool) systemCall {

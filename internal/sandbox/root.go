@@ -32,7 +32,14 @@ const fuseDevice = "/dev/fuse"
 // mountPoints are in every root.
 var mountPoints = []string{WorkingDirectory, "/dev", "/proc", "/tmp"}
 
-var devices = []string{"/dev/null", "/dev/zero", "/dev/full", "/dev/random", "/dev/urandom", "/dev/tty"}
+// devices have the same numbers under every Linux.
+var devices = []struct {
+	path         string
+	major, minor uint32
+}{
+	{"/dev/null", 1, 3}, {"/dev/zero", 1, 5}, {"/dev/full", 1, 7},
+	{"/dev/random", 1, 8}, {"/dev/urandom", 1, 9}, {"/dev/tty", 5, 0},
+}
 
 var fixedLinks = map[string]string{
 	"/dev/fd":     "/proc/self/fd",
@@ -153,8 +160,8 @@ func cutGrafts(config settings) (grafts []graft, err error) {
 	if config.CgroupDir != "" {
 		add(config.CgroupDir, cgroupsDir, 0)
 	}
-	for _, path := range devices { // read-only allows writing to them, and forbids chmod
-		add(path, path, unix.MOUNT_ATTR_RDONLY|unix.MOUNT_ATTR_NOSUID)
+	for _, d := range devices { // read-only allows writing to them, and forbids chmod
+		add(d.path, d.path, unix.MOUNT_ATTR_RDONLY|unix.MOUNT_ATTR_NOSUID)
 	}
 	return grafts, err
 }

@@ -60,23 +60,28 @@ type Limits struct {
 // DefaultProcesses is the default of Limits.Processes.
 const DefaultProcesses = 4096
 
-func (l Limits) withDefaults(dir string) (Limits, error) {
-	var disk unix.Statfs_t
-	if err := unix.Statfs(dir, &disk); err != nil {
-		return l, fmt.Errorf("measure the disk of %s: %w", dir, err)
-	}
+func (l Limits) withDefaults(dir string) (_ Limits, err error) {
 	if l.MemoryBytes <= 0 {
 		l.MemoryBytes = MachineMemory() / 2
 	}
 	if l.DiskBytes <= 0 {
-		// Without a minimum, a nearly full disk would be blamed on ordinary steps.
-		const minimum = 8 << 30
-		l.DiskBytes = min(int64(disk.Blocks)*disk.Bsize/2, max(int64(disk.Bavail)*disk.Bsize/2, minimum))
+		l.DiskBytes, err = DefaultDiskBytes(dir)
 	}
 	if l.Processes <= 0 {
 		l.Processes = DefaultProcesses
 	}
-	return l, nil
+	return l, err
+}
+
+// DefaultDiskBytes returns the default of Limits.DiskBytes, as the disk is now.
+func DefaultDiskBytes(dir string) (int64, error) {
+	var disk unix.Statfs_t
+	if err := unix.Statfs(dir, &disk); err != nil {
+		return 0, fmt.Errorf("measure the disk of %s: %w", dir, err)
+	}
+	// Without a minimum, a nearly full disk would be blamed on ordinary steps.
+	const minimum = 8 << 30
+	return min(int64(disk.Blocks)*disk.Bsize/2, max(int64(disk.Bavail)*disk.Bsize/2, minimum)), nil
 }
 
 // MachineMemory returns the machine's memory, or the bound of this process's cgroup if that is less.

@@ -18,17 +18,24 @@ type counter struct {
 	line  string // its first word
 }
 
+// unknown stands for a number that could not be read.
+const unknown = -1
+
 func (c counter) count() (total int64) {
 	for _, file := range c.files {
-		total += numberAfter(file, "\n"+c.line+" ")
+		n := numberAfter(file, "\n"+c.line+" ")
+		if n == unknown {
+			return unknown
+		}
+		total += n
 	}
 	return total
 }
 
 var texts = sync.Pool{New: func() any { return &[16 << 10]byte{'\n'} }}
 
-// numberAfter usually takes one system call. A file that cannot be read counts nothing.
-func numberAfter(file *os.File, mark string) (n int64) {
+// numberAfter usually takes one system call. The file may be nil.
+func numberAfter(file *os.File, mark string) int64 {
 	text := texts.Get().(*[16 << 10]byte)
 	defer texts.Put(text)
 	length, _ := unix.Pread(int(file.Fd()), text[1:], 0)
@@ -37,10 +44,12 @@ func numberAfter(file *os.File, mark string) (n int64) {
 	}
 	_, rest, _ := bytes.Cut(text[:1+length], []byte(mark))
 	for word := range bytes.FieldsSeq(rest) {
-		n, _ = strconv.ParseInt(string(word), 10, 64)
+		if n, err := strconv.ParseInt(string(word), 10, 64); err == nil {
+			return n
+		}
 		break
 	}
-	return n
+	return unknown
 }
 
 // forkRefusals counts the forks that the builder's cgroups have refused.
@@ -53,13 +62,12 @@ func forkRefusals(root, memberships string) counter {
 // nearest cgroup that keeps such a count, or else on the machine.
 func memoryKills(root, memberships string) counter {
 	files := openInCgroups(root, memberships, "memory", "memory.events", "memory.oom_control")
-	if machine, err := os.Open("/proc/vmstat"); err == nil {
-		files = append(files, machine)
-	}
-	for _, outer := range files[min(1, len(files)):] {
+	machine, _ := os.Open("/proc/vmstat") // or else its count is unknown
+	files = append(files, machine)
+	for _, outer := range files[1:] {
 		_ = outer.Close()
 	}
-	return counter{files[:min(1, len(files))], "oom_kill"}
+	return counter{files[:1], "oom_kill"}
 }
 
 // openInCgroups opens the first of names in each cgroup, from the innermost on. It takes the lines of /proc/PID/cgroup, of either version.

@@ -31,25 +31,29 @@ var (
 	)
 	// ErrNoMemory reports a kill for memory beside a run, or in it.
 	ErrNoMemory = errors.New("the kernel killed a process for lack of memory")
+	// ErrUncounted reports that either of those may have happened unseen.
+	ErrUncounted = errors.New("the builder could not read the kernel's count of refused forks, or of kills for memory")
 )
 
 // ownCounters are of this process.
-var ownCounters = sync.OnceValues(func() (refusals, kills counter) {
+var ownCounters = sync.OnceValues(openCounters)
+
+func openCounters() (refusals, kills counter) {
 	const root = "/sys/fs/cgroup"
 	memberships, _ := os.ReadFile("/proc/self/cgroup") // without cgroups there is no such limit
 	return forkRefusals(root, string(memberships)), memoryKills(root, string(memberships))
-})
+}
 
 // A Meter is safe for concurrent use. It is busy only between a Begin and its end.
 type Meter struct {
-	refusals, kills counter
-	limits          processLimits
-	forks           func() int64
+	limits processLimits
+	forks  func() int64
 
-	mu   sync.Mutex
-	runs map[*Findings]bool
-	next *time.Timer // of the next sample, while there are runs
-	last sample
+	mu              sync.Mutex
+	refusals, kills counter
+	runs            map[*Findings]bool
+	next            *time.Timer // of the next sample, while there are runs
+	last            sample
 }
 
 // NewMeter returns a Meter of this machine.
@@ -61,7 +65,7 @@ func NewMeter() *Meter {
 
 // Findings are what was measured during one run.
 type Findings struct {
-	// Shortage is ErrNoProcesses or ErrNoMemory, if one was seen.
+	// Shortage is ErrNoProcesses or ErrNoMemory, if one was seen, or ErrUncounted.
 	Shortage error
 	// Burst, unless it is zero, is the fewest forks that could have used up the room for processes unseen: the machine
 	// made that many between two samples.
@@ -75,7 +79,7 @@ type sample struct {
 
 // Begin follows a run until end is called.
 func (m *Meter) Begin() (end func() Findings) {
-	refusals, kills, found := m.refusals.count(), m.kills.count(), new(Findings)
+	counted, found := m.beginCounting(), new(Findings)
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	found.Shortage = m.measure()
@@ -86,13 +90,30 @@ func (m *Meter) Begin() (end func() Findings) {
 		_ = m.measure()
 		delete(m.runs, found)
 		m.mu.Unlock()
-		if m.refusals.count() > refusals {
-			found.Shortage = cmp.Or(found.Shortage, ErrNoProcesses)
-		}
-		if m.kills.count() > kills {
-			found.Shortage = cmp.Or(found.Shortage, ErrNoMemory)
-		}
+		found.Shortage = cmp.Or(found.Shortage, counted())
 		return *found
+	}
+}
+
+// beginCounting is Begin for the shortages that the kernel counts.
+func (m *Meter) beginCounting() (end func() error) {
+	m.mu.Lock()
+	refusals, kills := m.refusals, m.kills
+	m.mu.Unlock()
+	refusedBefore, killedBefore := refusals.count(), kills.count()
+	return func() error {
+		switch refused, killed := refusals.count(), kills.count(); {
+		case min(refusedBefore, killedBefore, refused, killed) == unknown: // as once the builder has left its cgroup
+			m.mu.Lock()
+			defer m.mu.Unlock()
+			m.refusals, m.kills = openCounters() // the collector closes the old ones
+			return ErrUncounted
+		case refused > refusedBefore:
+			return ErrNoProcesses
+		case killed > killedBefore:
+			return ErrNoMemory
+		}
+		return nil
 	}
 }
 

@@ -38,13 +38,16 @@ func usable(limit int64) int64 {
 }
 
 var loadavg = sync.OnceValue(func() *os.File {
-	file, _ := os.Open("/proc/loadavg") // or else it counts nothing
+	file, _ := os.Open("/proc/loadavg") // or else there is no room
 	return file
 })
 
 // room returns how many more processes can surely start.
 func (l processLimits) room() int64 {
 	all := numberAfter(loadavg(), "/")
+	if all == unknown {
+		return unknown
+	}
 	own := all
 	if own >= usable(l.user)/2 { // only then is it worth counting
 		own = threadsOf(uint32(os.Getuid()))
