@@ -3,6 +3,7 @@ package sandbox
 // A memfd file and a System V segment take memory even while no process maps them, and then no process's status shows it.
 
 import (
+	"fmt"
 	"os"
 	"runtime"
 	"strconv"
@@ -12,21 +13,39 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// memfdBytes returns what the memfd files take that some processes hold open. Each is a directory in /proc.
+// memfdBytes returns what the memfd files take that some processes hold. Each is a directory in /proc.
 func memfdBytes(processes []string) (bytes int64) {
 	counted := map[uint64]bool{}
 	for _, process := range processes {
-		descriptors, _ := os.ReadDir(process + "/fd")
-		for _, fd := range descriptors {
+		for _, link := range memfdLinks(process) {
 			var file unix.Stat_t
-			link := process + "/fd/" + fd.Name()
-			target, _ := os.Readlink(link)
-			if strings.HasPrefix(target, "/memfd:") && unix.Stat(link, &file) == nil && !counted[file.Ino] {
+			if unix.Stat(link, &file) == nil && !counted[file.Ino] {
 				bytes, counted[file.Ino] = bytes+file.Blocks*512, true
 			}
 		}
 	}
 	return bytes
+}
+
+// memfdLinks lists a process's links to such files, and to the like that lies behind an anonymous shared mapping.
+// Only root can follow those of mappings.
+func memfdLinks(process string) (links []string) {
+	descriptors, _ := os.ReadDir(process + "/fd")
+	for _, fd := range descriptors {
+		link := process + "/fd/" + fd.Name()
+		if target, _ := os.Readlink(link); strings.HasPrefix(target, "/memfd:") {
+			links = append(links, link)
+		}
+	}
+	mappings, _ := os.ReadFile(process + "/maps")
+	for line := range strings.Lines(string(mappings)) {
+		if strings.Contains(line, " /memfd:") || strings.HasSuffix(line, " /dev/zero (deleted)\n") {
+			var from, to uint64
+			_, _ = fmt.Sscanf(line, "%x-%x", &from, &to) // each line starts so
+			links = append(links, fmt.Sprintf("%s/map_files/%x-%x", process, from, to))
+		}
+	}
+	return links
 }
 
 // segmentBytes returns what the segments in a process's IPC namespace take. The kernel tells that only to a member.

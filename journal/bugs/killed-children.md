@@ -7,6 +7,14 @@ One mechanism would be better than two, but the kernel refuses the connector to 
 
 **Why no design closes the rest.** Take two runs: in one a step sends SIGTERM to its own child, and in the other a stranger does. They differ only in the sender. The kernel tells that to the receiver's handler, to its tracer, and to tracepoints and the audit log, which take privileges. So an unprivileged builder must trace every step, which [gave wrong results](traced-steps.md), or judge both runs alike. If it voids both, a step that uses `timeout` never has a result.
 
+**That left one way, which works.** A tester of the promises saw one SIGUSR1 recorded in 60 of 60 tries, and two SIGKILLs in 29 of 29. Now every fatal signal but SIGPIPE makes a success suspect. The second run, the inquest, is under the tracer, which holds each call that can send a signal (`sandbox/tracer/signals.go`). A death by one that the step never asked for voids the run, as the builder's fault.
+The inquest counts only if it agrees with the first run. Otherwise a third, untraced, counts if it agrees with the inquest in its outputs or has no death that the inquest lacked. If the inquest fails, the third counts as it is.
+`TestAnUnguardedBuilderSuspectsEveryFatalSignal`, `TestNoNumberOfEqualKillsMisleadsAnUnguardedBuilder` and `TestAnUnguardedBuilderIsNotMisledByTwoKills` show it. Two older tests demanded that a child's SIGABRT is not suspect, and now demand that of SIGPIPE.
+At first a held `kill` failed with `EINTR` when an earlier victim's SIGCHLD came, and `kill $all; wait` hung. The tracer now repeats such a call, and an inquest ends after ten times the first run's time and a minute.
+It costs a second run for a step whose child aborts or crashes, as in a death test, and a third after a real kill.
+
+**What is left.** A signal that the victim handles, SIGPIPE, and two equal kills by a signal that the step also sends, or can get unasked, such as SIGSEGV or SIGALRM. `TestAnUnguardedBuilderIsNotMisledByKillsLikeTheStepsOwn` is marked. Without the connector, the builder also misses a child that dies before the supervisor's next look, which comes later on a loaded machine.
+
 The rest of this report tells how things stood before.
 
 **How it showed.** A person, or a daemon such as earlyoom, killed a child of a step. The step passed over that, as `a | b` does, and its short result was recorded.
@@ -44,5 +52,5 @@ A kill from outside goes unnoticed:
 - with only the connector, if the kernel tells of a SIGKILL only after the victim has been reaped, and the step has ended and left other processes behind;
 - with the tracepoints in the same ways, in a run for which the kernel [dropped events](lost-forks.md). It keeps about 2,000 for each processor, and what `net.core.rmem_max` allows for the connector. Discarding those runs would repeat steps whenever a machine is very busy.
 
-`TestAnUnguardedBuilderIsNotMisledByTwoKills` shows the second.
+`TestAnUnguardedBuilderIsNotMisledByTwoKills` showed the second.
 Only the receiver of a signal, its tracer and a privileged listener learn the sender. Tracing and holding calls both gave wrong results, so without a capability in the builder's unit no fix is left to try.

@@ -16,6 +16,8 @@
 
 ## Still open
 
+A guarded builder now opens the file behind each such mapping, and counts it. The rest holds for an unguarded one, and the message on a socket for both.
+
 Shared memory that only a mapping keeps alive counts only as far as a process has touched it through that. A memfd file in a message on a socket does not count at all. `TestAMemfdFileThatIsOnlyMappedCounts` shows the first.
 Mapped shared memory may be the same pages as those files, so only the larger of the two sums counts.
 

@@ -118,13 +118,10 @@ func TestABuilderThatIsKilledDuringAReadLeavesNothing(t *testing.T) {
 	builder, gate := cluster.Role("builder")[0], harness.NewGate(t)
 	w.Write("bulk", bulk)
 	w.Detach(w.WriteRecipe("build.json", only(shell(gate.Then("cat bulk >out"), inputs{"bulk": "./bulk"}))))
-	gate.AwaitArrival()
-	harmPacks(t, w, builder, rot)
-	cluster.Role("cache")[0].Signal(t, syscall.SIGSTOP)
-	defer cluster.Role("cache")[0].Signal(t, syscall.SIGCONT)
-	gate.Open()
+	cache := cluster.Role("cache")[0]
+	defer cache.Signal(t, syscall.SIGCONT)
 	var below []int
-	harness.Await(t, "the step to read", func() bool {
+	isReading := func() bool {
 		below = nil
 		for _, word := range strings.Fields(w.Shell(fmt.Sprintf(
 			`f() { for p in $(cat /proc/$1/task/*/children); do echo $p; f $p; done; }
@@ -132,12 +129,29 @@ func TestABuilderThatIsKilledDuringAReadLeavesNothing(t *testing.T) {
 			pid, _ := strconv.Atoi(word)
 			below = append(below, pid)
 		}
-		log, _ := os.ReadFile(builder.Log) // the builder ends such a read after a second, which a busy test can miss
-		return strings.Contains(string(log), "waited too long") || slices.ContainsFunc(below, func(pid int) bool {
-			name, _ := os.ReadFile(fmt.Sprintf("/proc/%d/comm", pid))
-			return string(name) == "cat\n"
+		return slices.ContainsFunc(below, func(pid int) bool {
+			stat, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", pid))
+			return strings.Contains(string(stat), " (cat) D ")
 		})
-	})
+	}
+	givenUp := func() int {
+		log, _ := os.ReadFile(builder.Log)
+		return strings.Count(string(log), "waited too long")
+	}
+	for { // the builder ends such a read after a second, which a busy test can miss
+		gate.AwaitArrival()
+		harmPacks(t, w, builder, rot)
+		cache.Signal(t, syscall.SIGSTOP)
+		missed := givenUp()
+		gate.Open()
+		harness.Await(t, "the step to read", func() bool { return isReading() || givenUp() > missed })
+		if builder.Signal(t, syscall.SIGSTOP); isReading() {
+			break
+		}
+		builder.Signal(t, syscall.SIGCONT)
+		harness.Await(t, "the read to be given up", func() bool { return givenUp() > missed })
+		cache.Signal(t, syscall.SIGCONT)
+	}
 	mounts, err := os.ReadFile(fmt.Sprintf("/proc/%d/mountinfo", builder.PID))
 	if harness.Check(t, err); strings.Contains(string(mounts), builder.Dir) ||
 		strings.Contains(string(mounts), " fuse quarry ") {

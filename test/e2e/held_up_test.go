@@ -3,6 +3,7 @@ package e2e_test
 import (
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/quarrylabs/quarry/test/harness"
 )
@@ -23,7 +24,8 @@ func (p probe) whilePaused(t *testing.T, pid int) {
 	harness.Check(t, syscall.Kill(pid, syscall.SIGSTOP))
 	defer func() { harness.Check(t, syscall.Kill(pid, syscall.SIGCONT)) }()
 	p.before.Open()
-	p.after.AwaitArrival()
+	began := time.Now() // its shell too may need a page that the kernel lacks, and then gets no further
+	harness.Await(t, "the probe", func() bool { return len(p.after.Waiting()) > 0 || time.Since(began) > 10*time.Second })
 }
 
 // answer lets all further runs through.

@@ -93,3 +93,20 @@ func TestASilentCopyOfARangeWorksWithLargeInputs(t *testing.T) {
 		t.Errorf("got %q, want %q", large, small)
 	}
 }
+
+func TestDirectoriesHaveOneOrderInMemoryAndOnDisk(t *testing.T) {
+	testkit.KnownBug(t, "order-on-disk", "in another order")
+	r := guarded.newRig(t, 1<<30)
+	command := shell("mkdir d; (cd d; touch $(seq 20)); find d >out", "out")
+	inMemory := r.text(command)
+	if r.useDisk(); r.text(command) != inMemory {
+		t.Error("on disk, the step found its files in another order")
+	}
+}
+
+func TestAStepThatChangesAnOpenInputRunsOnce(t *testing.T) {
+	testkit.KnownBug(t, "mapped-inputs", "it ran 2 times")
+	if runs := guarded.newRig(t, 1<<30).runsOf("exec 3<a; echo >>a", false); runs != 1 {
+		t.Errorf("it ran %d times", runs)
+	}
+}

@@ -1,0 +1,25 @@
+package execute
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/quarrylabs/quarry/internal/insight/steplog"
+	"github.com/quarrylabs/quarry/internal/sandbox/waits"
+)
+
+func TestAStepThatIsHeldUpInEachRunIsHandedBack(t *testing.T) {
+	runs, held := 0, 0
+	holdUp := func() {
+		if held < runs {
+			held++
+			time.Sleep(3 * waits.Limit)
+		}
+	}
+	hooks := Hooks{Starting: func() { runs++ }, Printed: &steplog.Buffer{Echo: onPrint(holdUp)}}
+	_, err := newRig(t, 1<<30).tryWith(hooks, shell(`perl -e 'syswrite STDOUT, "x" x 1e6'; exit 1`, "out"))
+	if !errors.Is(err, errHeldUp) || runs != 1+mostHoldUps {
+		t.Errorf("after %d runs, got %.100v", runs, err)
+	}
+}

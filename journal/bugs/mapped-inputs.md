@@ -1,0 +1,22 @@
+# A mapped input kept its old bytes
+
+**How it showed.** A step read an SQLite database among its inputs through a mapping, changed a row through a second connection, and read the old row. That took over 8 MiB or 1,024 inputs, or a workspace.
+
+**Found by.** A tester of the sandbox.
+
+**Cause.** Such inputs lie below an overlay, which copies a file up before its first change. A mapping stays with the lower file, and so does one that is made later from an older descriptor.
+
+**Fix.** From Linux 5.15 an overlay asks for a file's flags as it copies it, so the file server hears of each copy while the step waits. It then looks for that file among the step's descriptors and mappings. If it is there, the step runs again with the changed inputs in its upper directory from the start.
+A builder without FUSE, or with an older kernel, repeats each run that leaves an input changed in place.
+
+**Tests.** `TestLargeInputsGiveTheResultOfSmallOnes` and `TestAWorkspaceStepsMappingFollowsItsWrite`. `TestAWriteToAnInputThatIsNoLongerOpenTakesOneRun` guards the cost.
+
+**Cost.** Each copy reads the descriptors and mappings of the step's processes.COPYCOST
+
+**What was not chosen.** Repeating every run that changes an input would double most steps of a ninja build in an old directory. Holding `mmap` with seccomp can fail it with `EINTR`.
+
+## Still open
+
+A step that changes an input while it has that open runs twice with no fault, since it might map it later. `TestAStepThatChangesAnOpenInputRunsOnce` is marked.
+
+Two ways to an old mapping are left, and neither was seen. A second process may open the file in the instant between the look and the end of the copy. And without FUSE, a workspace step may remove the file after writing it, or put its time back.

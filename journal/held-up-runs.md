@@ -1,0 +1,34 @@
+# Runs that Quarry has held up
+
+**Problem.** A step such as `if timeout 3 python3 -c pass; then ...` has a time limit of its own, and goes on after it. If Quarry makes it wait, [the wrong branch is recorded](bugs/timed-out-probes.md). A step reads the clock without a system call, so nothing tells which steps have such a limit. But a run that never waited must not be void, and nor may those of a cluster that is only busy.
+
+**Where a step waits, and who sees it.** All of these go into one `waits.Tally`, and `unlessHeldUp` judges that.
+
+| it waits for | who notes it | what counts |
+| --- | --- | --- |
+| The cache, for a damaged input or one outside a [habit](habits.md) | the file server | every such wait |
+| The file server, which is paused or starved, or reads a slow disk | the supervisor | the time in which a `statfs` took 25 ms or more, if a thread stayed in one wait for files over two looks, which are 100 ms apart |
+| The server of its volume, or that one's disk | the supervisor | the same, from 500 ms. The kernel paces a sound writer with pauses of up to 200 ms. |
+| The tracer | the supervisor | its own gaps of 300 ms or more, for a step whose calls can be held |
+| The file server, while the supervisor cannot look | both | the gaps that both have |
+| Room in its output pipe | the builder | its gaps and slow writes of 300 ms or more, if the pipe is then full |
+
+A run is void once it is a second behind. Eight seconds without a wait make up for one, so that an hour's step outlasts scattered waits. A run that was seen waiting is charged all of the server's silence, since its own limit may end its wait after half a second.
+
+**The next run.** After waits for the cache it has all of its files first, and after damage it also checks them first. Otherwise the void run goes on to its end, so the kernel has all that it read, and the next needs no server. After three such runs the step is handed back as the builder's fault.
+
+**What was not chosen.**
+
+| way | why not |
+| --- | --- |
+| Void every run over a gap in the builder's ticks | A step that only computed would lose its work. It also misses a slow disk. |
+| Time requests in the server | A request bears no time. Worse, the kernel withdraws an unread one when its process is killed, so after the probe above the server sees nothing at all. |
+| Look at all threads in every round | It reads several files for each process of each step, ten times a second. Asking the server is one call for all steps. |
+| Know a wait for FUSE by `wchan` | The names differ between kernels, and some give none. The server instead declines interrupts, after which the kernel shows each such wait as `D`. `wchan` only clears a parent in `vfork`. |
+| Drop habits | That would end most waits for the cache, but a new builder would fetch a whole tree for each generator. |
+| A larger pipe | It counts against the user's pipe pages, past which the kernel shrinks the steps' own pipes. |
+
+**What is not counted.** A wait of under 0.1 to 0.3 s for the builder, however many there are, and so a limit as short as that. A busy machine delays any program as much.
+
+**Cost.** While a step runs, the builder and the supervisor each wake ten times a second, with one FUSE request.
+FIGURES
