@@ -26,7 +26,7 @@ A warm builder gains too, since it no longer fetches the sources that a commit h
 
 ## What it costs
 
-A generator that reads a file outside its habit, which its builder lacks, waits for the cache. If that takes a second, the run is void, and the next holds everything.
+A generator that reads a file outside its habit, which its builder lacks, waits for the cache. If such waits [add up to a second](held-up-runs.md), the run is void, and the next holds everything.
 
 Rereading that rule found two holes, which only damage could reach before. A step could give up on a read, by a limit of its own under a second, and end before the rule struck. Now a run's verdict waits for its reads (`TestARunThatGivesUpOnAStalledReadIsVoid`).
 And a run that began during another's read could wait for the same page unseen. Now the read is given up after its second, and voids all who then show the file.

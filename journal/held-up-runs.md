@@ -31,4 +31,3 @@ A run is void once it is a second behind. Eight seconds without a wait make up f
 **What is not counted.** A wait of under 0.1 to 0.3 s for the builder, however many there are, and so a limit as short as that. A busy machine delays any program as much.
 
 **Cost.** While a step runs, the builder and the supervisor each wake ten times a second, with one FUSE request.
-FIGURES

@@ -91,4 +91,4 @@ It gets [a volume](volumes.md) if the builder is guarded, and otherwise a direct
 
 ## A weak test
 
-`TestABuilderThatIsKilledDuringAReadLeavesNothing` has only the second that a read may wait in which to kill. If it misses it, it checks the mounts with no read pending, and does not say so.
+`TestABuilderThatIsKilledDuringAReadLeavesNothing` has only the second that a read may wait in which to kill. If it misses it, it tries again with the next run.

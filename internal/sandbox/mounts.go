@@ -74,7 +74,11 @@ func (p *plan) mountDevices(guarded bool) []systemCall {
 			newCall("open "+d.path+" to all", unix.SYS_FCHMODAT, 0, node, 0o666))
 	}
 	const readOnly = flags | unix.MS_REMOUNT | unix.MS_RDONLY
-	return append(calls, newCall("make /dev read-only", unix.SYS_MOUNT, 0, p.text(dir), 0, readOnly))
+	calls = append(calls, newCall("make /dev read-only", unix.SYS_MOUNT, 0, p.text(dir), 0, readOnly))
+	for _, d := range devices { // so that a step finds the same mounts on every builder
+		calls = append(calls, p.bind(stepRoot+d.path, stepRoot+d.path))
+	}
+	return calls
 }
 
 func (p *plan) mountBuild(r *request, guarded bool) systemCall {
