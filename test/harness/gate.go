@@ -25,7 +25,8 @@ func NewGate(t testing.TB) *Gate {
 
 // Command returns the shell command that waits at the gate. It always succeeds.
 func (g *Gate) Command() string {
-	return `( (trap "exit 137" URG; trap "exit 143" WINCH; setpriv --pdeathsig PIPE sleep ` + g.duration + ` & wait) || true) 2>/dev/null`
+	return `( (trap "exit 137" URG; trap "exit 143" WINCH; setpriv --pdeathsig PIPE sleep ` + g.duration +
+		` & wait) || true) 2>/dev/null`
 }
 
 // Then returns a script that waits at the gate and then runs the rest.

@@ -28,11 +28,12 @@ var (
 	errSuspect = errors.New("a process of the step was killed or stopped, perhaps from outside")
 )
 
-// mostHoldUps is how often a step runs again after errHeldUp, before another builder should try. The kernel has kept all
-// that the void run read, so the next seldom asks the builder for anything.
+// mostHoldUps is how often a step runs again after errHeldUp, before another builder should try. The kernel has kept
+// all that the void run read, so the next seldom asks the builder for anything.
 const mostHoldUps = 2
 
-// A way is how a run differs from a step's first. Each field rules out or counts the error that set it, so the runs end.
+// A way is how a run differs from a step's first. Each field rules out or counts the error that set it, so the runs
+// end.
 type way struct {
 	onDisk, copied, stalled, checked, unobserved, unheld bool
 
@@ -71,9 +72,10 @@ func (w *way) learn(a *Attempt, err error) bool {
 	return true
 }
 
-// toRaise returns nil if a run's outcome stands. Otherwise the run may have seen an input as two files: an overlay leaves
-// a mapping behind when it copies a file up, and an ordinary user's does that to a hard link too. The next run must have
-// these inputs in its upper directory from the start. A second run that splits yet others is followed by one with all.
+// toRaise returns nil if a run's outcome stands. Otherwise the run may have seen an input as two files: an overlay
+// leaves a mapping behind when it copies a file up, and an ordinary user's does that to a hard link too. The next run
+// must have these inputs in its upper directory from the start. A second run that splits yet others is followed by one
+// with all.
 func (a *Attempt) toRaise(outcome error) *trees.Tree {
 	failure, failed := errors.AsType[*step.Failure](outcome)
 	if outcome != nil && (!failed || failure.Name == step.LimitExceeded) {
@@ -91,8 +93,9 @@ func (a *Attempt) toRaise(outcome error) *trees.Tree {
 	return covered
 }
 
-// needsCopies reports whether a run may have met EXDEV only because its inputs are large. A workspace step has an overlay
-// whatever their size. The kernel tells nobody else of most such refusals, so those count only if a failure names them.
+// needsCopies reports whether a run may have met EXDEV only because its inputs are large. A workspace step has an
+// overlay whatever their size. The kernel tells nobody else of most such refusals, so those count only if a failure
+// names them.
 func (a *Attempt) needsCopies(outcome error, output *log) bool {
 	_, failed := errors.AsType[*step.Failure](outcome)
 	if a.workspace != nil || a.stage.Lower == trees.Empty || outcome != nil && !failed {

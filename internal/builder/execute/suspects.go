@@ -1,8 +1,8 @@
 package execute
 
-// An unguarded builder sees that a process was killed or stopped, but not by whom. So it repeats such a success under the
-// tracer, which tells which signals the step can cause itself. That second run is the inquest. A step can notice the
-// tracer, so the inquest counts only if it agrees with the first run. See journal/bugs/killed-children.md.
+// An unguarded builder sees that a process was killed or stopped, but not by whom. So it repeats such a success under
+// the tracer, which tells which signals the step can cause itself. That second run is the inquest. A step can notice
+// the tracer, so the inquest counts only if it agrees with the first run. See journal/bugs/killed-children.md.
 
 import (
 	"errors"

@@ -41,7 +41,8 @@ print(subprocess.run(["flock", "-n", "a", "true"]).returncode)`,
 			"a directory":      `os.rename("shallow", "d/moved"); print(os.listdir("d/moved"))`,
 			"attributes":       `print(os.listxattr("a"))`,
 			"a range":          `f = open("a"); os.copy_file_range(f.fileno(), 1, 3)`,
-			"a range, written": `f = open("a"); write("b"); os.copy_file_range(f.fileno(), os.open("b", 1), 2); print(*open("b"))`,
+			"a range, written": `f = open("a"); write("b"); os.copy_file_range(f.fileno(), os.open("b", 1), 2)
+print(*open("b"))`,
 		} {
 			command := shell(python(program)+" >out", "out")
 			want := r.text(command, r.mounts(thresholdInputs())...)

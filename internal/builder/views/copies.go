@@ -1,7 +1,7 @@
 package views
 
-// An overlay copies an input up before its first change, and asks for its flags meanwhile. So the server can look at the
-// step in that instant. See journal/bugs/mapped-inputs.md.
+// An overlay copies an input up before its first change, and asks for its flags meanwhile. So the server can look at
+// the step in that instant. See journal/bugs/mapped-inputs.md.
 
 import (
 	"slices"

@@ -83,7 +83,8 @@ func (v *View) Await(habit Habit) error {
 	return v.hold.Fetch(v.ctx, refs)
 }
 
-// Check follows Await. It reads every file, and fetches those that are damaged, so that not even those make a read wait.
+// Check follows Await. It reads every file, and fetches those that are damaged, so that not even those make a read
+// wait.
 func (v *View) Check() error {
 	if v.host != nil {
 		return nil
