@@ -10,7 +10,7 @@ import (
 
 // Shares are handed over after a moment's silence, and back, amid all else.
 func TestStormsOfAbsentCaches(t *testing.T) {
-	runStorms(t, *seedCount/3, func(c *cluster) {
+	runStorms(t, seedsOver(3), func(c *cluster) {
 		c.operate(markAbsent(c.Within(2 * time.Second)))
 		[]func(*cluster){zoneStorm, zoneStorm, whileCachesChange(storm), whileCachesChange(longStorm)}[c.Random.IntN(4)](c)
 		c.checker.tally["lists with an absent node"] += len(slices.DeleteFunc(slices.Clone(c.lists), func(m config.Members) bool {

@@ -11,10 +11,10 @@ import (
 )
 
 // Three of the first cache nodes are replaced in a storm, one at a time or all at once.
-func TestStormsOfChangingCaches(t *testing.T) { runStorms(t, *seedCount/3, whileCachesChange(storm)) }
+func TestStormsOfChangingCaches(t *testing.T) { runStorms(t, seedsOver(3), whileCachesChange(storm)) }
 
 func TestLongStormsOfChangingCaches(t *testing.T) {
-	runStorms(t, *seedCount/6, whileCachesChange(longStorm))
+	runStorms(t, seedsOver(6), whileCachesChange(longStorm))
 }
 
 // With this seed, a node stays dead beside one that has restarted, and a deep build finds its hits collected one by one.
@@ -42,7 +42,7 @@ func TestAWitnessIsReplacedBeforeItGoes(t *testing.T) {
 
 // Each of the first cache nodes, which are the witnesses, is drained in a storm, and then put back to use or removed.
 func TestStormsOfDrainedCaches(t *testing.T) {
-	runStorms(t, *seedCount/6, func(c *cluster) {
+	runStorms(t, seedsOver(6), func(c *cluster) {
 		c.spareCaches = 3
 		var finished func() bool
 		c.founded = func() {

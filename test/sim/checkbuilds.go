@@ -90,6 +90,9 @@ func (k *checker) excuses(record *wire.Build, want model.Expectation, failure *s
 		}
 		return want.Failures[failure.Name] && needed != nil && !k.rollsDice(failure.ID, needed)
 	case step.Nondeterministic:
+		if needed == nil {
+			return k.differedOnAnEarlierImage(record, failure.ID)
+		}
 		return k.rollsDice(failure.ID, needed) && (record.GetRequest().GetCheck() || k.bytesLost || k.mayHaveExpired(record, k.trace[failure.ID]))
 	case step.BuilderLost:
 		return needed != nil && k.losses(failure.ID) >= mostLosses

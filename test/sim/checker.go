@@ -54,6 +54,7 @@ type checker struct {
 	buildIDs  []string
 	recipes   map[content.Ref]*model.Value
 	cancelled map[string]bool
+	imagesHad map[string][]content.Digest           // by build
 	attempts  map[step.ID][]map[string]*model.Value // what each run made
 	leases    map[step.ID][]*leaseFate
 	starts    map[step.ID]int
@@ -150,6 +151,7 @@ func (k *checker) inherit(known, record *wire.Build) {
 	if known != nil && !k.mayForget(known.GetAcceptedIndex()) && !proto.Equal(known.GetRequest(), record.GetRequest()) {
 		k.failf(ruleKept, "the leader of term %d has lost or changed %s", k.term, known.GetId())
 	}
+	k.noteImages(record)
 	switch {
 	case record != nil && proto.Equal(known.GetResult(), record.GetResult()):
 	case known.GetResult() != nil && !k.mayForget(known.GetFinishedIndex()):
@@ -186,6 +188,7 @@ func (k *checker) applied(term uint64, ledger *state.State, outcomes []state.Out
 		}
 		if outcome.Fact.GetBuildRestarted() != nil && outcome.Verdict == state.Recorded {
 			k.cluster.Notef("fact %d: %s starts again", outcome.Index, outcome.Build.GetId())
+			k.noteImages(outcome.Build)
 			k.restarted(outcome.Fact.GetBuildRestarted().GetId())
 			continue
 		}
@@ -264,6 +267,7 @@ func (k *checker) noteBuild(record *wire.Build) {
 		k.failf(ruleKept, "%s was accepted or finished twice", record.GetId())
 	}
 	if k.builds[record.GetId()] = record; record.GetResult() == nil {
+		k.noteImages(record)
 		k.keep(ruleKept, wire.ToRef(record.GetRequest().GetRecipe()))
 		k.claim(record.GetId(), wire.ToRef(record.GetRequest().GetRecipe()))
 	} else {

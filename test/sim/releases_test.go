@@ -9,7 +9,7 @@ import (
 )
 
 func TestStormsOfTestsAndReleases(t *testing.T) {
-	runStorms(t, *seedCount/4, func(c *cluster) {
+	runStorms(t, seedsOver(4), func(c *cluster) {
 		c.workload.addTests()
 		if c.workload.pins = !c.Chance(3); c.workload.pins {
 			longStorm(c)

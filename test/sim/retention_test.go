@@ -18,10 +18,10 @@ func collecting() shape {
 	return s
 }
 
-func TestCollectingStorms(t *testing.T) { runStorms(t, *seedCount/3, longStorm) }
+func TestCollectingStorms(t *testing.T) { runStorms(t, seedsOver(3), longStorm) }
 
 func TestCollectingStormsOfWorkspaceSteps(t *testing.T) {
-	runStorms(t, *seedCount/10, func(c *cluster) {
+	runStorms(t, seedsOver(10), func(c *cluster) {
 		c.workload.project = model.NewProject(c.Random, false)
 		longStorm(c)
 	})

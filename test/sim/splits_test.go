@@ -10,11 +10,11 @@ import (
 	"github.com/quarrylabs/quarry/test/sim/kernel"
 )
 
-func TestStormsOfMovingPartitions(t *testing.T) { runStorms(t, *seedCount/2, splitStorm) }
+func TestStormsOfMovingPartitions(t *testing.T) { runStorms(t, seedsOver(2), splitStorm) }
 
-func TestStormsOfRottingLogs(t *testing.T) { runStorms(t, *seedCount/6, rotStorm) }
+func TestStormsOfRottingLogs(t *testing.T) { runStorms(t, seedsOver(6), rotStorm) }
 
-func TestStormsOfUnmountedVolumes(t *testing.T) { runStorms(t, *seedCount/10, unmountedStorm) }
+func TestStormsOfUnmountedVolumes(t *testing.T) { runStorms(t, seedsOver(10), unmountedStorm) }
 
 // These seeds once left a majority that needed the vote of a forked scheduler. Any change can lead a seed
 // elsewhere, so TestForkedSchedulerKeepsItsVote in package replica stages that.

@@ -38,9 +38,15 @@ func transcript() io.Writer {
 	return nil
 }
 
+// seedsOver returns a costlier storm's part of the runs. It rounds up, so that one seed replays in every storm.
+func seedsOver(divisor uint64) uint64 { return (*seedCount + divisor - 1) / divisor }
+
 // eachSeed shares seeds among the processors. With -failfast it stops at the first failure.
 func eachSeed(t *testing.T, first, count uint64, run func(seed uint64) error) {
 	t.Helper()
+	if count == 0 {
+		t.Fatal("a run of no seeds checks nothing")
+	}
 	failFast := flag.Lookup("test.failfast").Value.String() == "true"
 	var next atomic.Uint64
 	var workers sync.WaitGroup
@@ -66,10 +72,10 @@ func TestStormInWhichParkedStepsFailInTurn(t *testing.T) {
 	}
 }
 
-func TestStormsOfAFleet(t *testing.T) { runStorms(t, *seedCount/2, fleetStorm) }
+func TestStormsOfAFleet(t *testing.T) { runStorms(t, seedsOver(2), fleetStorm) }
 
 func TestStormsOfWorkspaceSteps(t *testing.T) {
-	runStorms(t, *seedCount/3, func(c *cluster) {
+	runStorms(t, seedsOver(3), func(c *cluster) {
 		c.workload.project = model.NewProject(c.Random, false)
 		storm(c)
 	})
@@ -97,7 +103,7 @@ func runStorms(t *testing.T, seeds uint64, script func(*cluster)) map[string]int
 }
 
 func TestSeedReplaysItsRun(t *testing.T) {
-	eachSeed(t, *firstSeed, *seedCount/6, func(seed uint64) error {
+	eachSeed(t, *firstSeed, seedsOver(6), func(seed uint64) error {
 		var first, second bytes.Buffer
 		_, _ = simulate(seed, &first, storm), simulate(seed, &second, storm)
 		if first.Len() == 0 || !bytes.Equal(first.Bytes(), second.Bytes()) {

@@ -8,7 +8,7 @@ import (
 
 // Two schedulers join in a storm, and two leave: in turn, or after both have joined.
 func TestStormsOfChangingSchedulers(t *testing.T) {
-	runStorms(t, *seedCount/3, func(c *cluster) {
+	runStorms(t, seedsOver(3), func(c *cluster) {
 		var finished func() bool
 		c.founded = func() {
 			founders := c.shape.schedulers

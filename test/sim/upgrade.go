@@ -110,3 +110,23 @@ func (k *checker) restarted(id string) {
 		}
 	}
 }
+
+// noteImages takes a build's record, which may be nil.
+func (k *checker) noteImages(record *wire.Build) {
+	if k.imagesHad == nil {
+		k.imagesHad = map[string][]content.Digest{}
+	}
+	for _, had := range record.GetImages() {
+		k.imagesHad[record.GetId()] = append(k.imagesHad[record.GetId()], wire.ToDigest(had.GetImage()))
+	}
+}
+
+// differedOnAnEarlierImage reports whether a check needed a random step on an image that it has had, and that step has
+// run twice. A new start does not undo what a check has found.
+func (k *checker) differedOnAnEarlierImage(record *wire.Build, id step.ID) bool {
+	return record.GetRequest().GetCheck() && len(k.attempts[id]) > 1 &&
+		slices.ContainsFunc(k.imagesHad[record.GetId()], func(had content.Digest) bool {
+			tree := model.Interpret(k.recipes[wire.ToRef(record.GetRequest().GetRecipe())], had).Steps[id]
+			return tree != nil && step.Identify(k.cluster.workload.dice.Command(), tree.Digest, had) == id
+		})
+}

@@ -10,7 +10,7 @@ import (
 	"github.com/quarrylabs/quarry/internal/step"
 )
 
-func TestStormsOfZones(t *testing.T) { runStorms(t, *seedCount/2, zoneStorm) }
+func TestStormsOfZones(t *testing.T) { runStorms(t, seedsOver(2), zoneStorm) }
 
 func inZones(t *testing.T, caches int, script func(c *cluster)) {
 	t.Helper()

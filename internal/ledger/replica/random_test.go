@@ -104,6 +104,9 @@ func TestRandomFaults(t *testing.T) { runStorms(t, 1500, false) }
 func TestRandomFaultsWhileMembersChange(t *testing.T) { runStorms(t, 2500, true) }
 
 func runStorms(t *testing.T, ticks int, changing bool) {
+	if *seeds == 0 {
+		t.Fatal("a run of no seeds checks nothing")
+	}
 	for seed := range *seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
