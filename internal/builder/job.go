@@ -69,8 +69,9 @@ func (b *builder) work(ctx context.Context, r *runner, j *job, lease *wire.Lease
 		}
 	}
 	attempt, err := r.Run(ctx, &step.Task{
-		ID: wire.ToDigest(lease.GetId()), Name: string(lease.GetStepName()), Command: step.EncodedCommand(lease.GetCommand()),
-		Image: wire.ToDigest(lease.GetImage()), Inputs: wire.ToMounts(lease.GetInputs()), Rerun: lease.GetRerun(),
+		ID: wire.ToDigest(lease.GetId()), Name: string(lease.GetStepName()),
+		Command: step.EncodedCommand(lease.GetCommand()).ForBuilder(),
+		Image:   wire.ToDigest(lease.GetImage()), Inputs: wire.ToMounts(lease.GetInputs()), Rerun: lease.GetRerun(),
 		Nice: int(lease.GetNice()), Generation: lease.GetGeneration(), Sample: wire.ToMounts(lease.GetSample()),
 		SetAside: min(lease.GetMemory(), b.stepMemory), Guessed: lease.GetGuessed(),
 		Usual: time.Duration(lease.GetUsual()) * time.Microsecond, Unhurried: lease.GetUnhurried(),

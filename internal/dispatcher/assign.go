@@ -136,7 +136,7 @@ func (as *assigner) lease(t *task, share *share, b *builder, short bool) *wire.L
 	as.keepWarm(t)
 	lease := &wire.Lease{
 		Name: a.name.wire(), Id: t.spec.ID[:], Token: as.leases.token(b.Name, a.key, a.families), Slots: int32(a.slots), Rerun: t.rerun, Nice: u.nice,
-		StepName: []byte(t.spec.Name), Command: []byte(t.spec.Command.ForBuilder()),
+		StepName: []byte(t.spec.Name), Command: []byte(t.spec.Command),
 		Image: t.spec.Image[:], Inputs: wire.FromMounts(t.spec.Inputs),
 		Families: wire.FromDigests(a.families), Generation: t.spec.Generation, Returnable: t.recalls == 0,
 		Sample: wire.FromMounts(as.placer.Sample(as.describe(t))), FailedRuns: uint32(t.failed),

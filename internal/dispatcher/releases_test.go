@@ -18,10 +18,8 @@ func TestHandlingOfALaterReleaseFailsOnlyTheBuildThatHasIt(t *testing.T) {
 	f.submit("later", "u", later)
 	f.submit("plain", "u", withAttempts(2))
 	f.wantAnswers("later", step.InvalidRecipe)
-	f.wantAnswers("plain")
-	if got := f.take(b).GetCommand(); string(got) != string(wide("s", 1).Command) {
-		t.Errorf("the builder is sent %q", got)
-	}
+	f.succeed(b)
+	f.wantAnswers("plain", "entry")
 }
 
 func TestStepsWaitForTheOnlyBuilderWhileItFinishesBeforeARestart(t *testing.T) {

@@ -68,7 +68,7 @@ func (e EncodedCommand) Handling() Handling {
 	}
 }
 
-// ForBuilder returns e without its Handling, which is the leader's business. So no builder meets a field there that
+// ForBuilder returns e without its Handling, which is the leader's business. So no builder refuses a field there that
 // its release lacks.
 func (e EncodedCommand) ForBuilder() EncodedCommand { return e.identified() }
 

@@ -131,7 +131,7 @@ func (m *machine) start() {
 		return true
 	})
 	fs := errorfs.Wrap(m.fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
-		if op.Kind == errorfs.OpFileSyncData {
+		if op.Kind == errorfs.OpFileSyncData && !strings.Contains(op.Path, "/index/") { // which no write waits for
 			m.syncs.Add(1)
 		}
 		if op.Kind == errorfs.OpCreate && strings.Contains(op.Path, "partial") {
