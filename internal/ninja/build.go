@@ -47,7 +47,8 @@ type build struct {
 	tasks     []*task // those that are planned
 	commands  int     // how many of them have one
 	targets   []*manifest.Node
-	ancestors map[*task][]bool // by index
+	defaults  map[*manifest.Edge]bool // see isDefault
+	ancestors map[*task][]bool        // by index
 	dyndeps   map[*manifest.Node]disk.Signature
 
 	inputs  map[string]*input
@@ -81,7 +82,8 @@ type build struct {
 
 	cluster
 	err        error
-	cancel     context.CancelFunc // ends all
+	interrupt  context.Context    // only its end reaches the commands on the user's disk
+	cancel     context.CancelFunc // ends all else
 	stopRounds context.CancelFunc
 	failures   []failure
 	reported   int
@@ -134,7 +136,7 @@ func (b *build) run(ctx context.Context) error {
 	defer cancel()
 	rounds, stopRounds := context.WithCancel(work)
 	defer stopRounds()
-	b.cancel, b.stopRounds = cancel, stopRounds
+	b.interrupt, b.cancel, b.stopRounds = ctx, cancel, stopRounds
 	b.spawn(func() error { return b.tryGenerator(work) }) // in a first build, nothing needs its files' names sooner
 	for {
 		if b.abort(ctx.Err()); !b.stopped() {

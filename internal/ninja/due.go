@@ -286,13 +286,28 @@ func isCMakeTarget(edge *manifest.Edge) bool {
 		!strings.HasSuffix(name, "-complete") && (path.Ext(name) == "" || path.Ext(name) == ".util")
 }
 
-// isAction reports whether a task is one such as "install" or "test": it writes no output, and no command needs it.
+// isAction reports whether a task is one such as "install" or "test": it writes no output, and neither a command nor
+// the default targets need it.
 func (b *build) isAction(t *task) bool {
 	return (t.Console() || isCMakeTarget(t.Edge) || t.record != nil && t.record.Keeps) && b.endsInNothing(t)
 }
 
 func (b *build) endsInNothing(t *task) bool {
-	return !b.exists(t.name) && !feedsCommand(t.Edge, map[*manifest.Edge]bool{})
+	return !slices.ContainsFunc(t.outputNames(), b.exists) && !feedsCommand(t.Edge, map[*manifest.Edge]bool{}) &&
+		!b.isDefault(t)
+}
+
+// isDefault reports whether the default targets need a task.
+func (b *build) isDefault(t *task) bool {
+	if b.defaults == nil {
+		b.defaults = map[*manifest.Edge]bool{}
+		targets, _ := b.graph.Targets(nil) // with a cycle, they cannot be built
+		edges, _ := b.graph.Needed(targets)
+		for _, edge := range edges {
+			b.defaults[edge] = true
+		}
+	}
+	return b.defaults[t.Edge]
 }
 
 func feedsCommand(edge *manifest.Edge, seen map[*manifest.Edge]bool) bool {

@@ -2,8 +2,8 @@ package ninja
 
 // This file carries out the verdicts on an edge that does not go to the cluster.
 //
-// Invariant: a command on the user's disk runs as under ninja. It finds the files as they are, is never stopped or
-// undone, and is observed only if it is plain. Any other gets its record from a try just before.
+// Invariant: a command on the user's disk runs as under ninja. It finds the files as they are, is stopped only by
+// the user's signal, and is observed only if it is plain. Any other gets its record from a try just before.
 
 import (
 	"cmp"
@@ -160,11 +160,17 @@ func (b *build) runHere(ctx context.Context, t *task, a *attempt) (ended bool, e
 	if err := cmp.Or(b.logs.Checkpoint(), b.logs.Forget(t.outputNames()...)); err != nil {
 		return true, err
 	}
-	before := b.outputTimes(t)
+	before, stats := b.outputTimes(t), b.outputStats(t.Edge)
 	var run local.Run
-	b.await(func() { run = b.runner.RunEdge(ctx, t.Edge, line) })
+	b.await(func() { run = b.runner.RunEdge(b.interrupt, t.Edge, line) })
 	b.report.Lap("here")
 	b.files.Rescan()
+	if interrupt := b.interrupt.Err(); interrupt != nil || run.Interrupted() {
+		run.Err = cmp.Or(interrupt, run.Err)
+		if err := b.setAside(t, writtenSince(stats)); err != nil {
+			return true, err
+		}
+	}
 	if t.Console() { // it may have run ninja
 		b.logged = nil
 		if err := b.reopenLogs(); err != nil {
@@ -178,7 +184,7 @@ func (b *build) runHere(ctx context.Context, t *task, a *attempt) (ended bool, e
 	} else {
 		r = b.recordAfter(t, a, run, earlier)
 	}
-	if run.Err = cmp.Or(run.Err, ctx.Err()); b.endsInNothing(t) && (run.Err == nil || t.facts.Action) {
+	if b.endsInNothing(t) && (run.Err == nil || t.facts.Action) {
 		r, line.Observation = b.recordAction(t, r), nil
 	}
 	switch {
@@ -192,7 +198,7 @@ func (b *build) runHere(ctx context.Context, t *task, a *attempt) (ended bool, e
 	if b.commit(t, r); line.Observation != nil {
 		b.signListings(t, r, line.Observation)
 	}
-	if err := cmp.Or(b.logs.Checkpoint(), ctx.Err()); err != nil {
+	if err := cmp.Or(b.logs.Checkpoint(), b.interrupt.Err(), ctx.Err()); err != nil {
 		return true, err
 	} else if run.Err != nil {
 		b.failHere(t, run)

@@ -37,7 +37,7 @@ func (p *Project) load() (err error) {
 	} else {
 		p.state.Files.Rescan()
 	}
-	if p.graph, err = manifest.Load(p.options.File, func(name string) ([]byte, error) { return os.ReadFile(p.runner.Path(name)) }); err != nil {
+	if p.graph, err = manifest.Load(p.options.File, p.readFile); err != nil {
 		return &InputError{err}
 	}
 	group.Go(func() { p.layout = layout.New(p.runner.Dir, p.graph) })
@@ -57,6 +57,8 @@ func (p *Project) load() (err error) {
 	p.report.Lap("load")
 	return nil
 }
+
+func (p *Project) readFile(name string) ([]byte, error) { return os.ReadFile(p.runner.Path(name)) }
 
 func (p *Project) reopenLogs() error {
 	opened, err := logs.Open(p.runner.Path(p.graph.BuildDir()), logs.InstalledNinja)
@@ -104,6 +106,12 @@ func (p *Project) regenerate(ctx context.Context) (*Outcome, error) {
 	if _, err := p.manifestEdges(); err != nil { // all else would follow a cycle for ever
 		return nil, err
 	}
+	if name := p.unfinishedGenerator(); name == manifest.Canonical(p.options.File) && len(p.generators) == 0 {
+		message := name + " may be half written, since its generator did not end well. Run that, and remove " +
+			p.runner.Path(unfinishedFile) + "."
+		p.report.Note(message)
+		return &Outcome{Failure: &step.Failure{Name: Stale, Step: name, Message: message}}, nil
+	}
 	source, replaced := p.sourcesReplaced()
 	force := replaced && p.options.Redo
 	for range MaxRegenerations {
@@ -113,7 +121,8 @@ func (p *Project) regenerate(ctx context.Context) (*Outcome, error) {
 		}
 		before, ran := p.manifestStats(), false
 		for _, edge := range edges {
-			if !p.runner.Outdated(edge, p.logs) && (!force || !p.generators[edge]) {
+			if !p.runner.Outdated(edge, p.logs) && (!force || !p.generators[edge]) &&
+				edge.Name() != p.unfinishedGenerator() {
 				continue
 			}
 			if outcome, err := p.runGenerator(ctx, edge); outcome != nil || err != nil {
@@ -193,10 +202,26 @@ func (p *Project) manifestStats() (stats []disk.Stat) {
 func (p *Project) runGenerator(ctx context.Context, edge *manifest.Edge) (*Outcome, error) {
 	started, _ := p.runner.Newest(edge, p.logs)
 	p.report.Edge(Event{Edge: edge, Total: 1, Ran: true})
+	// An edge that runs before the unfinished one, as CMake's check of its globs does, must leave that one's mark.
+	unfinished := p.unfinishedGenerator()
+	marks := p.generators[edge] && (unfinished == edge.Name() || p.graph.Nodes[unfinished] == nil)
+	if marks {
+		if err := os.WriteFile(p.runner.Path(unfinishedFile), []byte(edge.Name()), 0o666); err != nil {
+			return nil, err
+		}
+	}
+	before := p.outputStats(edge)
 	run := p.runner.RunEdge(ctx, edge, local.Command{Text: edge.Command()})
 	p.state.Files.Rescan()
-	if err := ctx.Err(); err != nil {
-		return nil, err
+	if interrupt := ctx.Err(); interrupt != nil || run.Err != nil {
+		err := cmp.Or(p.leaveDue(edge, writtenSince(before), interrupt != nil || run.Interrupted()), interrupt)
+		if err != nil {
+			return nil, err
+		}
+	} else if marks {
+		if err := os.RemoveAll(p.runner.Path(unfinishedFile)); err != nil {
+			return nil, err
+		}
 	}
 	if p.report.Edge(Event{Edge: edge, Done: 1, Total: 1, Output: run.Output, Failed: run.Err != nil}); run.Err != nil {
 		return &Outcome{Failure: failureHere(edge, run.Output, run.Err), Position: edge.Position}, nil

@@ -4,7 +4,6 @@ package ninja
 // records and ninja's log. A file that none of those names is a source.
 
 import (
-	"os"
 	"path"
 	"slices"
 	"time"
@@ -144,14 +143,13 @@ func (b *build) otherManifests() *names {
 	for name := range b.graph.Nodes {
 		b.named.files[b.locate(name)] = true
 	}
-	read := func(name string) ([]byte, error) { return os.ReadFile(b.runner.Path(name)) }
 	entries, _ := disk.ReadNames(b.runner.Dir) // the manifest has just been read from there
 	for _, name := range entries {
 		isThis := func(file string) bool { return b.locate(file) == b.locate(name) }
 		if path.Ext(name) != ".ninja" || slices.ContainsFunc(b.graph.Files, isThis) {
 			continue
 		}
-		other, err := manifest.Load(name, read)
+		other, err := manifest.Load(name, b.readFile)
 		for i := 0; err == nil && i < len(other.Edges); i++ { // or else it is only a part of one
 			edge := other.Edges[i]
 			b.named.edges[edge.Name()] = true

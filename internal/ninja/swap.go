@@ -224,14 +224,14 @@ func (b *build) swapOutEdits(t *task) error {
 }
 
 // newKeepingDir returns the directory for this command's old files. A task that has used that gets another.
-func (b *build) newKeepingDir(t *task) (string, error) {
-	if b.keeping == "" || t.swapped {
-		if err := os.MkdirAll(b.runner.Path(replacedDir), 0o777); err != nil {
+func (p *Project) newKeepingDir(t *task) (string, error) {
+	if p.keeping == "" || t.swapped {
+		if err := os.MkdirAll(p.runner.Path(replacedDir), 0o777); err != nil {
 			return "", err
 		}
 		for n := 1; ; n++ {
-			b.keeping = b.runner.Path(replacedDir) + "/" + time.Now().Format("2006-01-02T15.04.05-") + strconv.Itoa(n)
-			if err := os.Mkdir(b.keeping, 0o777); err == nil {
+			p.keeping = p.runner.Path(replacedDir) + "/" + time.Now().Format("2006-01-02T15.04.05-") + strconv.Itoa(n)
+			if err := os.Mkdir(p.keeping, 0o777); err == nil {
 				break
 			} else if !errors.Is(err, os.ErrExist) {
 				return "", err
@@ -239,7 +239,7 @@ func (b *build) newKeepingDir(t *task) (string, error) {
 		}
 	}
 	t.swapped = true
-	return b.keeping, nil
+	return p.keeping, nil
 }
 
 // exchange moves the new file to where the old one is to be kept, and then has the two trade places in one call.

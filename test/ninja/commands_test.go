@@ -266,11 +266,11 @@ func (s *session) awaitGate(argv []string) {
 	s.gate.AwaitEmpty()
 }
 
-// "killed SIGNAL [ARG...]" runs quarry ninja, and sends it KILL or HUP once a command waits in $GATE or $TRY_GATE.
+// "killed SIGNAL [ARG...]" runs quarry ninja, and sends it that signal once a command waits in $GATE or $TRY_GATE.
 // A try must end with the build. A command on the disk may outlive a kill, as under ninja, and is then killed too.
 func (s *session) killed(args []string) {
 	s.needQuarry()
-	argv := s.inBuildDir(args[1:], "--default-signal=HUP", s.ts.Getenv("QUARRY"), "ninja")
+	argv := s.inBuildDir(args[1:], "--default-signal=HUP,INT", s.ts.Getenv("QUARRY"), "ninja")
 	// A shell gives the build the script's environment.
 	before := s.read()
 	s.mustRun(append([]string{"sh", "-c", `env "$@" >"$WORK/killed.log" 2>&1 & echo $!`, "sh"}, argv...)...)

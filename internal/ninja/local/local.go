@@ -18,8 +18,9 @@ import (
 	"github.com/quarrylabs/quarry/internal/ninja/manifest"
 )
 
-// stopPatience is how long an interrupted command has to end.
-const stopPatience = 2 * time.Second
+// outputPatience is how long to wait for the processes that keep a command's output open, once its shell has ended in
+// the console pool or after an interrupt.
+const outputPatience = 5 * time.Second
 
 // Shell runs every command.
 const Shell = "/bin/sh"
@@ -54,6 +55,7 @@ func (r *Runner) RunEdge(ctx context.Context, edge *manifest.Edge, command Comma
 	if err := r.prepare(edge); err != nil {
 		return Run{Err: err}
 	}
+	defer holdFurtherSignals(ctx)()
 	command.Console = edge.Console()
 	began := time.Now()
 	run := r.Run(ctx, command)
@@ -81,36 +83,45 @@ func (run *Run) CutIncludes(edge *manifest.Edge) {
 	run.Output = kept.String()
 }
 
-// Run returns once a command has ended, and all that it started have closed its output.
+// Run returns once a command has ended, and all that it started have closed its output. If ctx ends first, the
+// command gets the signal that ended it, and as much time as it takes.
 func (r *Runner) Run(ctx context.Context, command Command) Run {
 	// Once the command has ended, nothing may stop what it has left running.
 	outer := ctx
 	ctx, cancel := context.WithCancel(context.WithoutCancel(outer))
 	defer context.AfterFunc(outer, cancel)()
+	if command.Console { // it is in our process group, so the terminal's signals reach it. Ninja sends it none.
+		ctx = context.WithoutCancel(ctx)
+	}
 	process := exec.CommandContext(ctx, Shell, "-c", command.Text)
 	// With no Env, package exec would set PWD, which ninja leaves alone.
-	if process.Dir, process.Env, process.WaitDelay = r.Dir, command.Env, stopPatience; command.Env == nil {
+	if process.Dir, process.Env = r.Dir, command.Env; command.Env == nil {
 		process.Env = os.Environ()
 	}
 	var output bytes.Buffer
 	started, drain := func() {}, func() {}
 	if command.Console {
 		process.Stdin, process.Stdout, process.Stderr = r.Stdin, r.Stdout, r.Stderr
-		process.Cancel = func() error { return process.Process.Signal(syscall.SIGTERM) }
+		process.WaitDelay = outputPatience
 	} else {
 		reader, writer, err := os.Pipe()
 		if err != nil {
 			return Run{Err: err}
 		}
 		defer reader.Close()
-		defer context.AfterFunc(ctx, func() { _ = reader.SetReadDeadline(time.Now().Add(stopPatience)) })()
 		process.Stdout, process.Stderr, process.SysProcAttr = writer, writer, &syscall.SysProcAttr{Setpgid: true}
-		process.Cancel = func() error { return syscall.Kill(-process.Process.Pid, syscall.SIGTERM) }
+		process.Cancel = func() error {
+			go func() {
+				awaitExit(process.Process.Pid)
+				_ = reader.SetReadDeadline(time.Now().Add(outputPatience)) // it may be closed by now
+			}()
+			return syscall.Kill(-process.Process.Pid, signalOf(outer))
+		}
 		started, drain = func() { _ = writer.Close() }, func() { _, _ = output.ReadFrom(reader) }
 	}
 	var err error
 	if command.Observation != nil {
-		command.Observation.abort = cancel
+		command.Observation.abort = func() { _ = process.Cancel() } // it may have ended
 		err = runObserved(process, command.Observation, started, drain)
 	} else {
 		err = process.Start()
