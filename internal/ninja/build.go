@@ -103,7 +103,7 @@ func (p *Project) newBuild() (b *build, err error) {
 		inputs: map[string]*input{}, clock: 1, renewed: map[*manifest.Node]int{}, cleared: map[*task]bool{},
 		makers: map[disk.ID][]*task{}, parents: map[disk.ID]bool{}, written: map[disk.ID]bool{},
 		tidied: map[disk.ID][]disk.ID{}, pools: map[string]int{}, depfiles: map[disk.ID]bool{},
-		cluster: newCluster(), cancel: func() {}, unverified: map[string]string{},
+		cluster: newCluster(), cancel: func() {}, stopRounds: func() {}, unverified: map[string]string{},
 	}
 	b.dir, b.checkout = b.files.Below(disk.Root, p.runner.Dir), b.files.Below(disk.Root, p.layout.Checkout)
 	for _, mount := range p.layout.Mounts {
@@ -137,7 +137,6 @@ func (b *build) run(ctx context.Context) error {
 	rounds, stopRounds := context.WithCancel(work)
 	defer stopRounds()
 	b.interrupt, b.cancel, b.stopRounds = ctx, cancel, stopRounds
-	b.spawn(func() error { return b.tryGenerator(work) }) // in a first build, nothing needs its files' names sooner
 	for {
 		if b.abort(ctx.Err()); !b.stopped() {
 			for i := 0; i < len(b.ready) && !b.stopped(); i++ {
@@ -171,6 +170,7 @@ func (b *build) run(ctx context.Context) error {
 			b.goHere(work, b.forConsole[0])
 			b.forConsole = b.forConsole[1:]
 		default:
+			b.refuseConfigured()
 			b.listUnverified()
 			return b.requireAllDone()
 		}

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/quarrylabs/quarry/internal/ninja/disk"
 	"github.com/quarrylabs/quarry/internal/ninja/local"
@@ -25,39 +26,66 @@ const (
 	Unverified step.FailureName = "unverified"
 )
 
-// conclude ends the turn of a task that is not due, unless it reports that --redo has it run.
-func (b *build) conclude(ctx context.Context, t *task, a *attempt, f verdict.Facts) (redo bool, err error) {
-	d := t.doubt
-	if a.met.level == verdict.Leftover || t.ranHere {
-		d.raise(a.met)
+// weigh fills in the facts about a task that has been tried, and returns the gravest reason for doubt with what judge
+// does. Here alone it is decided whether a task that cannot be checked is stale or only unverified.
+func (b *build) weigh(ctx context.Context, t *task, a *attempt, f *verdict.Facts) (
+	d doubt, differing []*state.Write, why string, err error,
+) {
+	d, f.Shared = t.doubt, false
+	compare := func() {
+		if a.met.level >= verdict.Leftover || t.ranHere {
+			d.raise(a.met)
+		}
+		if f.Doubt = d.level; f.Plain && a.run.Err != nil && t.record != nil && !t.ranHere {
+			f.Doubt = verdict.Changed // a view lacks nothing that it needs, so it fails in a clean build too
+		}
+		differing, why = b.judge(t, a, f)
 	}
-	if f.Doubt, f.Shared = d.level, false; f.Plain && a.run.Err != nil && t.record != nil && !t.ranHere {
-		f.Doubt = verdict.Changed // a view lacks nothing that it needs, so it fails in a clean build too
+	endsAs := func(v verdict.Verdict) bool {
+		willing := *f
+		willing.Redo = false
+		return verdict.Of(willing) == v
 	}
-	differing, why := b.judge(t, a, &f)
-	if t.checking && len(differing) > 0 {
-		message := fmt.Sprintf("%s is declared hermetic, but %s differs between the cluster and this machine",
-			t.name, b.files.Path(differing[0].File))
-		b.fail(t, &step.Failure{Name: step.Nondeterministic, Step: t.name, Message: message}, message)
-		return false, nil
+	if compare(); t.checking {
+		return d, differing, why, nil
 	}
-	willing := f
-	willing.Redo = false
 	// Differences that would fail the build may mean nothing. Those of a clean run may mean that the view misleads.
 	suspect := slices.DeleteFunc(slices.Clone(differing), func(w *state.Write) bool {
 		last := t.record.Write(w.File)
 		return f.Trial != verdict.Equal || !w.Varies || !t.declares(w.File) ||
 			last != nil && last.Varies && t.record.Unverified == ""
 	})
-	if len(suspect) > 0 || len(differing) > 0 && a.result != nil && verdict.Of(willing) == verdict.Stale &&
+	if endsAs(verdict.Unverified) {
+		reuse, err := b.doubtOfReuse(ctx, t, a, differing)
+		if err != nil {
+			return d, nil, "", err
+		}
+		d.raise(reuse)
+		compare()
+	}
+	if len(suspect) > 0 || len(differing) > 0 && a.result != nil && endsAs(verdict.Stale) &&
 		(f.Doubt < verdict.Changed || f.Trial == verdict.Impossible) {
-		if err := cmp.Or(b.findNoisy(ctx, t, a), b.findOverwritten(ctx, t, a, differing)); err != nil {
-			return false, err
+		if err := cmp.Or(b.findNoisy(ctx, t, a, differing), b.findOverwritten(ctx, t, a, differing)); err != nil {
+			return d, nil, "", err
 		}
 		if i := slices.IndexFunc(suspect, func(w *state.Write) bool { return !a.noisy[w.File] }); i >= 0 {
 			a.obstacle = "it makes another " + b.files.Path(suspect[i].File) + " in a view than on the disk"
 		}
-		differing, why = b.judge(t, a, &f)
+		compare()
+	}
+	return d, differing, why, nil
+}
+
+// conclude ends the turn of a task that is not due, unless it reports that --redo has it run.
+func (b *build) conclude(ctx context.Context, t *task, a *attempt, f verdict.Facts) (redo bool, err error) {
+	d, differing, why, err := b.weigh(ctx, t, a, &f)
+	if err != nil {
+		return false, err
+	} else if t.checking && len(differing) > 0 {
+		message := fmt.Sprintf("%s is declared hermetic, but %s differs between the cluster and this machine",
+			t.name, b.files.Path(differing[0].File))
+		b.fail(t, &step.Failure{Name: step.Nondeterministic, Step: t.name, Message: message}, message)
+		return false, nil
 	}
 	switch verdict.Of(f) {
 	case verdict.Run:
@@ -101,6 +129,7 @@ func (b *build) conclude(ctx context.Context, t *task, a *attempt, f verdict.Fac
 // adopt commits an attempt's record, with the files that differed as they now are on the disk.
 func (b *build) adopt(t *task, a *attempt, differing []*state.Write) {
 	r := a.record
+	r.Basis.At = time.Now().UnixNano()
 	for _, w := range differing {
 		made, now := w.After, b.files.Sign(w.File, disk.Bytes)
 		if w.After = now; now != made && now != disk.Absent && !b.isUnedited(t, w.File) {

@@ -6,6 +6,7 @@ package ninja
 import (
 	"cmp"
 	"encoding/binary"
+	"regexp"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
@@ -15,6 +16,8 @@ import (
 	"github.com/quarrylabs/quarry/internal/ninja/state"
 	"github.com/quarrylabs/quarry/internal/ninja/verdict"
 )
+
+var gitReference = regexp.MustCompile(`\.git(/worktrees/[^/]+)?/HEAD$|\.git/refs/(heads|tags)/`)
 
 // A doubt is the gravest reason for which a record does not hold.
 type doubt struct {
@@ -133,14 +136,15 @@ func (b *build) changeOf(t *task, id disk.ID, sight disk.Sight) doubt {
 }
 
 // isSurroundings reports whether a file is the system's, a setting, a cache or part of a repository, and so no source.
+// A repository's HEAD, branches and tags are sources, since versions come from them.
 func (b *build) isSurroundings(id disk.ID) bool {
 	if b.isCache(id) || !b.inProject(id) && !b.files.Within(id, b.checkout) &&
 		b.layout.IsSurroundings(b.files.Path(id)) {
 		return true
 	}
-	for ; id != disk.Root; id = b.files.Parent(id) {
+	for file := id; id != disk.Root; id = b.files.Parent(id) {
 		if b.files.Stat(b.files.Child(id, "HEAD")).IsRegular() && b.files.Stat(b.files.Child(id, "objects")).IsDir() {
-			return true
+			return b.files.Within(id, b.dir) && b.layout.Separate || !gitReference.MatchString(b.files.Path(file))
 		}
 	}
 	return false

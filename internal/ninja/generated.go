@@ -1,26 +1,38 @@
 package ninja
 
-// The generator is tried in an emptied build directory, to learn which files there are its. Only their names are used.
+// This file tries the generator in a build directory that is as nearly fresh as it can be.
 
 import (
 	"context"
 	"io/fs"
-	"maps"
 	"os"
 	"path"
+	"regexp"
 	"slices"
 	"strings"
 
 	"github.com/quarrylabs/quarry/internal/ninja/disk"
+	"github.com/quarrylabs/quarry/internal/ninja/layout"
+	"github.com/quarrylabs/quarry/internal/ninja/local"
 	"github.com/quarrylabs/quarry/internal/ninja/state"
 	"github.com/quarrylabs/quarry/internal/ninja/view"
 )
 
-// settings match what CMake, Meson and GN need of a build directory to configure it again. CMake downloads into _deps.
-var settings = []string{
-	"CMakeCache.txt", "CMakeFiles/[0-9]*", "CMakeFiles/cmake.check_cache", "CMakeFiles/VerifyGlobs.cmake",
-	"_deps/*-src", "_deps/*-subbuild", "meson-private", "meson-info", "meson-logs", "args.gn",
-}
+var (
+	// settings match what CMake, Meson and GN need of a build directory to configure it again.
+	settings = []string{
+		cmakeCache, "CMakeFiles/[0-9]*", "CMakeFiles/cmake.check_cache", "CMakeFiles/VerifyGlobs.cmake",
+		"meson-private", "meson-info", "meson-logs", "args.gn",
+	}
+	// fetched match what CMake's FetchContent downloads and patches, which it does only once.
+	fetched = []string{"_deps/*-src", "_deps/*-subbuild"}
+	// notes matches what generators write for themselves and for editors, and the manifests, whose commands count
+	// instead. Meson keeps the packageFiles among them.
+	notes = regexp.MustCompile(`/(CMakeCache\.txt|compile_commands\.json|[^/]*\.ninja|CMakeFiles/[^/]*)$|` +
+		`/(CMakeFiles/([0-9.]+(-[^/]*)?|CMakeScratch|CMakeTmp)|\.cmake|\.git|_deps/[^/]*-subbuild|` +
+		`meson-(private|info|logs))(/|$)`)
+	packageFiles = regexp.MustCompile(`/meson-private/[^/]*\.(pc|cmake)$`)
+)
 
 // generatorTasks returns the edges with a command that write the manifest.
 func (b *build) generatorTasks() (tasks []*task) {
@@ -44,15 +56,31 @@ func (b *build) generatorInputs() (names []string) {
 	return names
 }
 
+// glob returns the files of the build directory that match.
+func (b *build) glob(patterns []string) (names []string) {
+	for _, pattern := range patterns {
+		found, _ := fs.Glob(os.DirFS(b.runner.Dir), pattern) // the patterns are sound
+		for _, name := range found {
+			names = append(names, b.pathOf(name))
+		}
+	}
+	return names
+}
+
+func (b *build) isNote(id disk.ID) bool {
+	name, within := strings.CutPrefix(b.files.Path(id), b.runner.Dir+"/")
+	return b.isCache(id) || within && notes.MatchString("/"+name) && !packageFiles.MatchString("/"+name) ||
+		slices.ContainsFunc(b.graph.Files, func(file string) bool { return within && b.locate(file) == id })
+}
+
 // keptForGenerator returns the files and trees that stay in the emptied directory. Of the generator's inputs, those
 // that no edge makes go too: if it wrote one only once, a fresh build directory may have another.
 func (b *build) keptForGenerator() map[disk.ID]bool {
 	if b.kept == nil {
 		b.kept = map[disk.ID]bool{}
-		names := slices.Clone(b.graph.Files)
-		for _, pattern := range settings {
-			found, _ := fs.Glob(os.DirFS(b.runner.Dir), pattern) // the patterns are sound
-			names = append(names, found...)
+		names := slices.Concat(b.graph.Files, b.glob(settings))
+		if b.state.Configured.Unverified != "" {
+			names = append(names, b.glob(fetched)...)
 		}
 		for _, name := range b.generatorInputs() {
 			if node := b.graph.Nodes[name]; node != nil && node.Producer != nil && !node.Producer.Phony {
@@ -84,54 +112,89 @@ func (b *build) mayBeGenerated(id disk.ID) bool {
 	return b.hasGenerator() && (made == nil || made.Unverified != "" || made.Write(id) != nil || b.isSetting(id))
 }
 
-// tryGenerator brings state.Generator up to date with the manifest.
-func (b *build) tryGenerator(ctx context.Context) error {
-	old, stamp := b.state.Generator, b.statOf(b.options.File).Modified
-	if !b.layout.Separate || !b.hasGenerator() || old != nil && old.Logged == stamp {
-		return nil
+// A configuration is an attempt of the generator's.
+type configuration struct {
+	attempt
+	job view.Job
+	// failed is the attempt in an emptier directory in whose place it stands, or nil.
+	failed *configuration
+	// first is the attempt that has made the files which the generator writes only once, or nil.
+	first *configuration
+}
+
+// trouble says why it made nothing.
+func (c *configuration) trouble() string {
+	if c.obstacle != "" {
+		return "its generator cannot be tried: " + c.obstacle
 	}
-	var kept, lines []string
-	for id := range maps.Keys(b.keptForGenerator()) {
-		kept = append(kept, b.files.Path(id))
-	}
-	generators := b.generatorTasks()
-	if len(generators) == 0 {
-		return nil
-	}
-	for _, t := range generators {
+	return "its generator fails when it is tried"
+}
+
+// tryGenerator goes without all but the settings. A generator that needs more gets what it has fetched, and then all.
+func (b *build) tryGenerator(ctx context.Context, tasks []*task) (*configuration, error) {
+	var lines, kept []string
+	for _, t := range tasks {
 		lines = append(lines, "(\n"+t.command()+"\n)")
 	}
-	job := b.viewJob(generators[len(generators)-1], view.AllBut(b.runner.Dir, kept))
+	inPlace := []string{b.runner.Path(state.Dir)}
+	emptied, downloads := inPlace, b.glob(fetched)
+	if b.layout.Separate {
+		for id := range b.keptForGenerator() {
+			kept = append(kept, b.files.Path(id))
+		}
+		emptied = view.AllBut(b.runner.Dir, append(kept, downloads...))
+	}
+	job := b.viewJob(tasks[len(tasks)-1], slices.Concat(emptied, downloads))
 	job.Text = strings.Join(lines, " && ")
-	b.explain(generators[len(generators)-1], "is tried, to learn which files it makes")
+	first, err := b.configure(ctx, job)
+	if err == nil {
+		first, err = b.addWrittenOnce(ctx, first)
+	}
+	if err != nil || first.isWhole() {
+		return first, err
+	}
+	for _, hidden := range [][]string{emptied, inPlace} {
+		if slices.Equal(hidden, job.Hide) {
+			continue
+		}
+		job.Hide = hidden
+		next, err := b.configure(ctx, job)
+		if err != nil {
+			return nil, err
+		} else if next.failed = first; next.isWhole() {
+			return next, nil
+		}
+	}
+	return first, nil
+}
+
+// configure returns an error only if it is interrupted. Its record has only the writes. Its files are swept up at the
+// end of the build.
+func (b *build) configure(ctx context.Context, job view.Job) (*configuration, error) {
 	result, obstacle, err := b.enterView(ctx, job, tryPatience)
-	if result != nil {
-		defer result.Close()
-	}
 	if b.report.Lap("generator"); err != nil {
-		return err
+		return nil, err
 	}
-	made := &state.Record{Logged: stamp}
-	if obstacle != nil || result.Err != nil {
-		// Its old files are then of unknown origin, and none is taken for a leftover.
-		made.Unverified = "it fails in an emptied build directory"
-		if obstacle != nil {
-			made.Unverified = obstacle.Reason
-		}
-		b.explain(generators[len(generators)-1], "cannot be tried: "+made.Unverified)
-	} else {
-		for _, name := range result.Written {
-			if id := b.files.Below(disk.Root, path.Clean(name)); b.isScratch(id) && !b.isSetting(id) && !b.isCache(id) {
-				made.Wrote = append(made.Wrote, state.Write{File: id, After: b.files.Sign(id, disk.Bytes)})
-			}
-		}
-		made.SortWrites()
-		b.recordUnlisted(made, result)
-		if old != nil {
-			old.Wrote = slices.DeleteFunc(old.Wrote, func(w state.Write) bool { return b.isSetting(w.File) })
-		}
-		b.addOrphans(old, made)
+	c := &configuration{attempt: attempt{record: new(state.Record), result: result}, job: job}
+	if obstacle != nil {
+		c.obstacle, c.seen = obstacle.Reason, obstacle.Observation
+		return c, nil
 	}
-	b.state.Generator, b.state.Changed = made, true
-	return nil
+	c.seen, c.run = result.Observation, local.Run{Err: result.Err, Output: result.Output}
+	c.staged = map[disk.ID]string{}
+	staging := disk.New()
+	for _, name := range slices.Concat(result.Written, result.Removed) {
+		id := b.files.Below(disk.Root, path.Clean(name))
+		if b.isCache(id) || b.isSetting(id) && b.isNote(id) ||
+			!b.isScratch(id) && (!b.inProject(id) && !b.files.Within(id, b.checkout) || layout.IsGits(name)) {
+			continue
+		}
+		w := state.Write{File: id}
+		if c.staged[id] = result.Locate(name); c.staged[id] != "" {
+			w.After = staging.Sign(staging.Resolve(disk.Root, c.staged[id], false, nil), disk.Bytes)
+		}
+		c.record.Wrote = append(c.record.Wrote, w)
+	}
+	c.record.SortWrites()
+	return c, nil
 }

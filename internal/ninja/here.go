@@ -137,7 +137,9 @@ func (b *build) lineOf(t *task) string {
 // turn.
 func (b *build) runHere(ctx context.Context, t *task, a *attempt) (ended bool, err error) {
 	if t.facts.Action {
-		if err := b.checkAction(ctx, t); err != nil || t.phase == failed {
+		if b.refuseConfigured() {
+			return true, nil
+		} else if err := b.checkAction(ctx, t); err != nil || t.phase == failed {
 			return true, err
 		}
 	} else if err := b.keepEdits(t, t.outputs, nil); err != nil {

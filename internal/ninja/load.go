@@ -10,8 +10,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
-
 	"github.com/quarrylabs/quarry/internal/ninja/disk"
 	"github.com/quarrylabs/quarry/internal/ninja/layout"
 	"github.com/quarrylabs/quarry/internal/ninja/local"
@@ -102,7 +100,7 @@ func (p *Project) manifestEdges() ([]*manifest.Edge, error) {
 }
 
 // regenerate brings the manifest up to date on this machine. It returns an outcome only if an edge fails.
-func (p *Project) regenerate(ctx context.Context) (*Outcome, error) {
+func (p *Project) regenerate(ctx context.Context, force bool) (*Outcome, error) {
 	if _, err := p.manifestEdges(); err != nil { // all else would follow a cycle for ever
 		return nil, err
 	}
@@ -112,14 +110,12 @@ func (p *Project) regenerate(ctx context.Context) (*Outcome, error) {
 		p.report.Note(message)
 		return &Outcome{Failure: &step.Failure{Name: Stale, Step: name, Message: message}}, nil
 	}
-	source, replaced := p.sourcesReplaced()
-	force := replaced && p.options.Redo
 	for range MaxRegenerations {
 		edges, err := p.manifestEdges()
 		if err != nil {
 			return nil, err
 		}
-		before, ran := p.manifestStats(), false
+		before, began, ran := p.manifestStats(), disk.CoarseNow(), false
 		for _, edge := range edges {
 			if !p.runner.Outdated(edge, p.logs) && (!force || !p.generators[edge]) &&
 				edge.Name() != p.unfinishedGenerator() {
@@ -128,67 +124,17 @@ func (p *Project) regenerate(ctx context.Context) (*Outcome, error) {
 			if outcome, err := p.runGenerator(ctx, edge); outcome != nil || err != nil {
 				return outcome, err
 			}
-			idle := !p.generators[edge] || edge.Restat() && !edge.Console() && slices.Equal(before, p.manifestStats())
-			replaced = replaced && idle && !force
 			ran = true
 		}
-		if replaced {
-			return p.refuseManifest(source), nil
-		}
 		if force = false; !ran || slices.Equal(before, p.manifestStats()) {
-			if now, _ := p.generated(); now != p.state.Generated {
-				p.state.Generated, p.state.Changed = now, true
-			}
 			return nil, nil
 		}
+		p.regenerated = began
 		if err := p.load(); err != nil {
 			return nil, err
 		}
 	}
 	return nil, &InputError{fmt.Errorf("%s is still out of date after it was regenerated %d times; is the time of one of its inputs in the future?", p.options.File, MaxRegenerations)}
-}
-
-func (p *Project) refuseManifest(source string) *Outcome {
-	edge := p.graph.Node(p.options.File).Producer
-	message := p.options.File + " is out of date, since " + cmp.Or(source, "one of its sources") +
-		" has been replaced by an older file. With --redo, the generator is run."
-	p.report.Note(message)
-	return &Outcome{Failure: &step.Failure{Name: Stale, Step: edge.Name(), Message: message}, Position: edge.Position}
-}
-
-// sourcesReplaced reports whether a source of the generator's has changed, even to a file with an older time, which ninja overlooks.
-func (p *Project) sourcesReplaced() (source string, replaced bool) {
-	now, touched := p.generated()
-	if now.Manifest == p.state.Generated.Manifest {
-		return touched, now != p.state.Generated
-	}
-	return touched, touched != ""
-}
-
-// generated describes the generator's sources as they are, and names one of the user's that got its name or bytes after
-// the manifest did.
-func (p *Project) generated() (now state.Generated, touched string) {
-	files := p.state.Files
-	dir := files.Below(disk.Root, p.runner.Dir)
-	made := files.Stat(files.Resolve(dir, p.options.File, true, nil))
-	now.Manifest = made.Modified
-	copied := disk.Born(p.runner.Path(p.options.File)) > made.Modified // with its sources, in no order
-	for edge := range p.generators {
-		names, _ := p.runner.Inputs(edge, p.logs) // without its depfile it runs anyway
-		for _, name := range names {
-			if node := p.graph.Nodes[name]; node == nil || node.Producer == nil || node.Producer.Phony {
-				id := files.Resolve(dir, name, true, func(id disk.ID) {
-					stat := files.Stat(id)
-					if !copied && !stat.IsDir() && stat.Changed > made.Changed &&
-						(!p.layout.Separate || !files.Within(id, dir)) {
-						touched = files.Path(id)
-					}
-				})
-				now.Sources += xxhash.Sum64(fmt.Append(nil, name, files.Sign(id, disk.Bytes)))
-			}
-		}
-	}
-	return now, touched
 }
 
 func (p *Project) manifestStats() (stats []disk.Stat) {

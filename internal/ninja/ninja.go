@@ -101,7 +101,7 @@ type Project struct {
 	runner  *local.Runner
 
 	graph *manifest.Graph
-	// generators are the edges that write the manifest. They run before all else, if ninja would run them or their sources have changed.
+	// generators are the edges that write the manifest. They run before all else, if ninja would run them.
 	generators map[*manifest.Edge]bool
 	layout     *layout.Layout
 	state      *state.State
@@ -111,6 +111,8 @@ type Project struct {
 	builds      builds
 	offline     bool // no cluster is in reach
 	temporaries int
+	regenerated int64  // when this command last began to write the manifest, or 0
+	redone      bool   // --redo has had the generator run
 	keeping     string // the directory for the files that this command has swapped out, once there is one
 	noted       map[string]bool
 }
@@ -166,11 +168,13 @@ func (p *Project) buildAll(ctx context.Context) (_ *Outcome, err error) {
 		return nil, err
 	}
 	for range MaxRegenerations {
-		if outcome, err := p.regenerate(ctx); outcome != nil || err != nil {
+		if outcome, err := p.regenerate(ctx, errors.Is(err, errRegenerate)); outcome != nil || err != nil {
 			return outcome, err
 		}
 		var outcome *Outcome
-		if outcome, err = p.buildTargets(ctx); !errors.Is(err, errReload) {
+		if outcome, err = p.buildTargets(ctx); errors.Is(err, errRegenerate) {
+			p.redone = true
+		} else if !errors.Is(err, errReload) {
 			return outcome, err
 		} else if err := p.load(); err != nil {
 			return nil, err
@@ -181,16 +185,22 @@ func (p *Project) buildAll(ctx context.Context) (_ *Outcome, err error) {
 
 func (p *Project) buildTargets(ctx context.Context) (*Outcome, error) {
 	b, err := p.newBuild()
-	isBuilt := func(name string) bool {
-		return p.graph.Nodes[name] == nil || !p.generators[p.graph.Nodes[name].Producer]
-	}
-	// There may be old files.
-	if err == nil && (p.state.Generator != nil || slices.ContainsFunc(p.logs.Outputs(), isBuilt)) {
-		b.locked(func() { err = b.tryGenerator(ctx) })
-	}
 	if err != nil {
 		return nil, err
-	} else if err := cmp.Or(b.planTargets(), p.logs.Save()); err != nil {
+	}
+	var tried bool
+	b.findMakers()
+	if b.locked(func() { tried, err = b.checkGenerator(ctx) }); err != nil {
+		return nil, err
+	} else if len(b.failures) > 0 {
+		return b.outcome(), nil
+	} else if tried {
+		if b, err = p.newBuild(); err != nil {
+			return nil, err
+		}
+		b.findMakers()
+	}
+	if err := cmp.Or(b.plan(b.targets), p.logs.Save()); err != nil {
 		return nil, err
 	}
 	p.report.Lap("plan")

@@ -15,7 +15,11 @@ import (
 	"github.com/quarrylabs/quarry/internal/ninja/state"
 )
 
-const bytecodeDir = "__pycache__"
+const (
+	bytecodeDir = "__pycache__"
+	// javaCounters begins the name of the directory in which each JVM keeps a file, and opens those of all others.
+	javaCounters = "hsperfdata_"
+)
 
 var (
 	// bookkeeping names what the build tools keep for themselves in a build directory.
@@ -94,7 +98,8 @@ func (b *build) made(m *task, id disk.ID) bool {
 	}
 }
 
-// isUnedited reports whether a file is as m or another edge left it. One that git tracks among the sources never is.
+// isUnedited reports whether a file is as m, another edge or the generator left it. One that git tracks among the
+// sources never is.
 func (b *build) isUnedited(m *task, id disk.ID) bool {
 	now := b.files.Sign(id, disk.Bytes)
 	asLeft := func(m *task) bool {
@@ -106,6 +111,10 @@ func (b *build) isUnedited(m *task, id disk.ID) bool {
 		stat := b.files.Stat(id)
 		return b.ranElsewhere(m) && !to.IsZero() && stat.Modified <= to.UnixNano() &&
 			(m.declares(id) || b.isScratch(id) && stat.Changed >= from.UnixNano())
+	}
+	if made := b.state.Generator; made.Write(id) != nil && made.Command != 0 && b.isScratch(id) &&
+		!m.declares(id) && made.Write(id).After == now {
+		return true
 	}
 	return (asLeft(m) || slices.ContainsFunc(b.makersOf(id), asLeft)) && !b.isTracked(id)
 }
@@ -179,7 +188,8 @@ func (b *build) isCache(id disk.ID) bool {
 		return true
 	}
 	for ; !b.files.Within(b.dir, id) && !b.files.Within(b.checkout, id); id = b.files.Parent(id) {
-		if name := b.files.Name(id); slices.Contains(cacheNames, name) || name == ".cache" && !b.inProject(id) {
+		if name := b.files.Name(id); slices.Contains(cacheNames, name) ||
+			(name == ".cache" || strings.HasPrefix(name, javaCounters)) && !b.inProject(id) {
 			return true
 		}
 	}

@@ -33,6 +33,9 @@ type attempt struct {
 	// noisy has the files that came out otherwise in a second try, if there was one.
 	noisy       map[disk.ID]bool
 	overwritten bool // see findOverwritten
+	// alike has the files that differ from the user's only in the times of access that they store.
+	alike map[disk.ID]bool
+	job   view.Job
 
 	seen   *local.Observation // nil on the cluster
 	result *view.Result       // nil there too, and if the view stopped it
@@ -54,8 +57,9 @@ func (b *build) try(ctx context.Context, t *task) (*attempt, error) {
 		return &attempt{record: b.newRecord(t, seen), seen: seen, obstacle: "it is in the console pool"}, nil
 	}
 	var own []string // that it writes over, although no record has them
+	var bytecode []string
 	for wide := t.record != nil && t.record.Wide; ; {
-		a, err := b.tryWithout(ctx, t, append(b.oldFiles(t, wide), own...))
+		a, err := b.tryJob(ctx, t, b.viewJob(t, slices.Concat(b.oldFiles(t, wide), own, bytecode)))
 		if err != nil {
 			return nil, err
 		}
@@ -63,7 +67,10 @@ func (b *build) try(ctx context.Context, t *task) (*attempt, error) {
 			wide = true
 		} else if own == nil && kept != nil {
 			own = kept
+		} else if old := b.oldBytecode(a); len(old) > 0 {
+			bytecode = append(bytecode, old...)
 		} else {
+			b.doubtBytecode(a, bytecode)
 			a.record.Wide = wide
 			return a, nil
 		}
@@ -140,11 +147,11 @@ func (b *build) enterView(ctx context.Context, job view.Job, patience time.Durat
 	return result, obstacle, ctx.Err()
 }
 
-func (b *build) tryWithout(ctx context.Context, t *task, hidden []string) (*attempt, error) {
-	began := time.Now()
-	result, obstacle, err := b.enterView(ctx, b.viewJob(t, hidden), tryPatience)
+func (b *build) tryJob(ctx context.Context, t *task, job view.Job) (*attempt, error) {
+	began, hidden := time.Now(), job.Hide
+	result, obstacle, err := b.enterView(ctx, job, tryPatience)
 	b.report.Lap("view")
-	a := &attempt{result: result}
+	a := &attempt{result: result, job: job}
 	switch {
 	case err != nil:
 		a.close()
@@ -162,7 +169,7 @@ func (b *build) tryWithout(ctx context.Context, t *task, hidden []string) (*atte
 		b.recordStaged(t, a, began)
 	}
 	b.recordLooks(t, a.record, a.seen)
-	a.met = b.hiddenFrom(t, a, hidden)
+	a.met, a.record.Basis = b.hiddenFrom(t, a, hidden), b.basisOf(t, a)
 	b.addDropped(t, a, hidden)
 	listed := *a.record
 	b.signListings(t, &listed, a.seen)
@@ -293,7 +300,7 @@ func (b *build) judge(t *task, a *attempt, f *verdict.Facts) (differing []*state
 		f.OnlySources = f.OnlySources && !t.declares(id) && !b.isScratch(id) &&
 			(!b.files.Within(id, b.dir) || w.Before != disk.Absent)
 	}
-	if len(differing) == 0 || clean {
+	if clean || !slices.ContainsFunc(differing, func(w *state.Write) bool { return !a.alike[w.File] }) {
 		f.Trial, why = verdict.Equal, ""
 	} else if why == "" && b.mayBeChangedLater(t, a, differing) {
 		why = "it needs " + b.files.Path(differing[0].File) + " as it was before an edge changed it"
@@ -316,11 +323,15 @@ func (b *build) mayBeChangedLater(t *task, a *attempt, differing []*state.Write)
 	}))
 }
 
-// findOverwritten tries the scripts after t that a kill has cut short, and so left due. One may have changed the files
-// that differ. That does no harm if it writes them afresh.
+// findOverwritten tries the scripts after t that a kill may have cut short, and so left due. One may have changed the
+// files that differ. That does no harm if it writes them afresh.
 func (b *build) findOverwritten(ctx context.Context, t *task, a *attempt, differing []*state.Write) error {
 	for _, m := range b.tasks {
-		if !b.logs.Has(m.name) || !b.logs.Started(m.name).IsZero() || m.Phony || b.isPlain(m) || !b.dependsOn(m, t) {
+		if !b.logs.Has(m.name) || m.Phony || b.isPlain(m) || !b.dependsOn(m, t) {
+			continue
+		}
+		// A kill of ninja leaves no sign in its log.
+		if !b.logs.Started(m.name).IsZero() && (m.record.Write(differing[0].File) == nil || !b.isDue(m)) {
 			continue
 		}
 		tried, err := b.try(ctx, m)
@@ -350,20 +361,4 @@ func (a *attempt) seenAt(name string) *local.Seen {
 		return new(local.Seen)
 	}
 	return a.seen.Files[name]
-}
-
-// findNoisy tries a task once more. It waits first, since many files hold the time in seconds.
-func (b *build) findNoisy(ctx context.Context, t *task, a *attempt) error {
-	b.await(func() { time.Sleep(time.Second) })
-	again, err := b.try(ctx, t)
-	if err != nil {
-		return err
-	}
-	defer again.close()
-	a.noisy = map[disk.ID]bool{}
-	for _, w := range a.record.Wrote {
-		other := again.record.Write(w.File)
-		a.noisy[w.File] = again.isWhole() && (other == nil || other.After != w.After)
-	}
-	return nil
 }

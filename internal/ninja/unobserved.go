@@ -3,6 +3,7 @@ package ninja
 // This file says what is known of a run on the user's disk that nobody watched.
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -27,8 +28,9 @@ func (b *build) missedEdit(t *task, r *state.Record, run local.Run) bool {
 func (b *build) recordAction(t *task, r *state.Record) *state.Record {
 	action := &state.Record{Keeps: true}
 	for _, w := range r.Wrote {
-		if slices.ContainsFunc(b.makersOf(w.File), func(m *task) bool { return m != t && m.creates(w.File) }) &&
-			w.After == b.files.Sign(w.File, disk.Bytes) && w.After != disk.Absent {
+		made := b.state.Generator.Write(w.File) != nil ||
+			slices.ContainsFunc(b.makersOf(w.File), func(m *task) bool { return m != t && m.creates(w.File) })
+		if made && w.After == b.files.Sign(w.File, disk.Bytes) && w.After != disk.Absent {
 			w.Before = disk.Unknown
 			action.Wrote = append(action.Wrote, w)
 		}
@@ -83,9 +85,14 @@ func (b *build) recordAfter(t *task, a *attempt, run local.Run, earlier []state.
 	return r
 }
 
-// filesBefore returns the files of the edges that t needs, which a command that nobody sees may change, as by signing
-// them.
+// filesBefore returns the files of the generator and of the edges that t needs, which a command that nobody sees may
+// change, as by signing them.
 func (b *build) filesBefore(t *task) (files []state.Look) {
+	for _, w := range cmp.Or(b.state.Generator, new(state.Record)).Wrote {
+		if b.files.Stat(w.File).IsRegular() && b.isConfigured(w.File) {
+			files = append(files, b.lookAt(w.File, disk.Bytes))
+		}
+	}
 	for _, m := range b.tasks {
 		for i := 0; m.record != nil && b.dependsOn(t, m) && i < len(m.record.Wrote); i++ {
 			if look := b.lookAt(m.record.Wrote[i].File, disk.Bytes); look.Signature != disk.Absent {

@@ -10,7 +10,6 @@ import (
 	"maps"
 	"path/filepath"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/quarrylabs/quarry/internal/ninja/disk"
@@ -63,6 +62,7 @@ func (b *build) listUnverified() {
 				t.unverified = "it cannot be checked: " + t.unverified
 			} else if id := b.findUnknown(t); id != disk.Root {
 				t.unverified = b.readsUnknown(id)
+				b.suspectOnce(id)
 			}
 		}
 		if t.unverified != "" {
@@ -79,22 +79,26 @@ func (b *build) listUnverified() {
 	}
 }
 
-// unverifiedManifest returns a task for the manifest, if its generator lists an input of unknown origin, or if one that
-// it does not list has changed.
+// unverifiedManifest returns a task for the manifest, if its generator cannot be tried, makes other files for no known
+// cause, or lists an input of unknown origin.
 func (b *build) unverifiedManifest() []*task {
-	because := func(reason string) []*task {
-		edge := b.graph.Node(b.options.File).Producer
-		return []*task{{Edge: edge, name: edge.Name(), unverified: reason}}
+	if len(b.generatorTasks()) == 0 {
+		return nil
+	}
+	t, known := b.manifestTask(), b.state.Configured
+	t.unverified = known.Unverified
+	for _, name := range slices.Sorted(maps.Keys(known.Odd)) {
+		if !known.Odd[name].Right {
+			t.unverified = cmp.Or(t.unverified, "its generator makes another "+name+
+				" when it is tried, although no source is known to have changed")
+		}
 	}
 	for _, name := range b.generatorInputs() {
 		if id := b.locate(name); b.isScratch(id) && b.files.Stat(id).Exists() && !b.isKnown(id) {
-			return because(b.readsUnknown(id))
+			t.unverified = cmp.Or(t.unverified, b.readsUnknown(id))
 		}
 	}
-	if names := b.changedUnlisted(); len(names) > 0 {
-		return because(describeUnlisted(names))
-	}
-	return nil
+	return []*task{t}
 }
 
 func (b *build) readsUnknown(id disk.ID) string {
@@ -175,20 +179,6 @@ func (b *build) isKnown(id disk.ID) bool {
 		b.state.Generator.Write(id) != nil || b.isCache(id) && !b.isOldBytecode(id) || b.isSetting(id) ||
 		len(b.makersOf(id)) == 0 && !b.hasGenerator() && b.otherManifests().files[id] ||
 		b.isTracked(id)
-}
-
-// isOldBytecode reports whether a file is Python's cache of a module that has changed since. Python goes by the
-// module's time in seconds, and so is sure to notice only if that is the clock's, and later than the cache's.
-func (b *build) isOldBytecode(id disk.ID) bool {
-	dir, cache := b.files.Parent(id), b.files.Stat(id)
-	if b.files.Name(dir) != bytecodeDir {
-		return false
-	}
-	name, _, _ := strings.Cut(b.files.Name(id), ".")
-	entry := b.files.Child(b.files.Parent(dir), name+".py")
-	module := b.statOf(b.files.Path(entry))
-	noticed := module.Modified/1e9 > cache.Modified/1e9 && module.Modified <= module.Changed
-	return max(module.Changed, b.files.Stat(entry).Changed) > cache.Modified && !noticed
 }
 
 // reportUnverified returns their names.

@@ -31,6 +31,8 @@ const (
 	Glanced         // as Bytes, of a generated file that was only asked about
 	Owned           // only the owner, the extended attributes and a device's number
 	Backdated       // only the time, if that was chosen and not given by the clock
+	Kind            // only that
+	Content         // as Bytes, without the mode
 )
 
 // A Signature is a hash of a Sight of a file.
@@ -49,6 +51,11 @@ func (t *Table) Sign(id ID, sight Sight) Signature {
 		return t.signOwned(id, f)
 	case sight == Backdated:
 		return t.chosenTime(id)
+	case sight == Kind:
+		return Signature(f.stat.Mode & unix.S_IFMT)
+	case sight == Content:
+		digest := t.Node(id).Digest
+		return t.Sign(id, Kind) + Signature(xxhash.Sum64(digest[:]))
 	case sight != Bytes && sight != Glanced:
 		return t.sign(id, f, sight)
 	case f.bytes == Absent:

@@ -34,6 +34,15 @@ type Record struct {
 	Logged int64
 	// Committed is when the record was made.
 	Committed int64
+	// Basis is what its outputs were last found to come from. It is zero unless that was in a view.
+	Basis Basis
+}
+
+// A Basis has hashes of what a command worked from, without its surroundings.
+type Basis struct {
+	Declared uint64 // its text, and the inputs in the manifest
+	Read     uint64 // those, and all other files of the user's that it read
+	At       int64
 }
 
 // A Look is at something that was there.

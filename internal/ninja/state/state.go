@@ -31,7 +31,7 @@ const Dir = ".quarry"
 // Any change to what it holds takes a new header.
 const (
 	file          = Dir + "/state"
-	header        = "quarry ninja state 7\n"
+	header        = "quarry ninja state 8\n"
 	checksumBytes = 8
 )
 
@@ -61,20 +61,14 @@ type Kept struct {
 	// Quarantine names the newest of the cluster's rules that no record's entry falls under.
 	Quarantine string
 	// Generator has, as its writes, what the generator makes in an emptied build directory. Its Logged is the time of
-	// the manifest. It is nil until that has been tried.
+	// the manifest. It is nil until that has been tried. Before version 8 it had no Command, and so vouches for nothing.
 	Generator *Record
-	// Generated is what the generator's sources were when the manifest was last found up to date.
-	Generated Generated
+	// Configured is what else the generator's last try has shown.
+	Configured Configured
 	// Unseen says that a script has run here and left no record, as under ninja. Its undeclared files may remain.
 	Unseen bool
 	// Compacted is how many files there were when those of no record were last dropped.
 	Compacted int
-}
-
-// Generated ties a manifest, by its time, to a hash of the files that it was made from.
-type Generated struct {
-	Manifest int64
-	Sources  uint64
 }
 
 func newKept(dir string) Kept {
@@ -146,6 +140,9 @@ func read(name string, into *stored) error {
 	from := gob.NewDecoder(unread)
 	switch strings.TrimPrefix(string(data[:len(header)]), "quarry ninja state ") {
 	case "7\n":
+		defer doubtVarying(&into.Kept)
+		fallthrough
+	case "8\n":
 		if err := from.Decode(into); err != nil {
 			return err
 		}
@@ -159,6 +156,7 @@ func read(name string, into *stored) error {
 		}
 		return nil
 	case "6\n":
+		defer doubtVarying(&into.Kept)
 		return from.Decode(into)
 	case "3\n", "4\n", "5\n":
 		defer keepOnlyWrites(&into.Kept)
@@ -167,6 +165,15 @@ func read(name string, into *stored) error {
 		return readCreated(from, into)
 	}
 	return fmt.Errorf("%s is from another version of Quarry", name)
+}
+
+// doubtVarying takes back the excuse that earlier releases had for each output which differs from run to run.
+func doubtVarying(kept *Kept) {
+	for _, r := range kept.Records {
+		if strings.HasSuffix(r.Unverified, " differs from run to run") {
+			r.Basis = Basis{Read: uint64(disk.Unknown), At: r.Committed}
+		}
+	}
 }
 
 // keepOnlyWrites puts the edges of an earlier release in doubt. Where Varies is now, that marked its guesses.

@@ -152,5 +152,12 @@ func furnish(job Job) (err error) {
 	for name, text := range job.Files {
 		err = errors.Join(err, os.WriteFile(name, []byte(text), 0o666))
 	}
+	for _, name := range job.Accessed {
+		const step = 0x05010101 // in seconds: it changes each byte, and no read moves a time that is yet to come
+		var file unix.Stat_t
+		if unix.Stat(name, &file) == nil {
+			_ = os.Chtimes(name, time.Unix(file.Atim.Sec+step, 0), time.Time{}) // only its owner may
+		}
+	}
 	return err
 }

@@ -51,6 +51,8 @@ type Job struct {
 	// It may change those directories too.
 	Mkdirs []string
 	Files  map[string]string
+	// Accessed are files that get another time of access in the view, if they can.
+	Accessed []string
 }
 
 // An Obstacle is why a command cannot be tried.

@@ -1,0 +1,202 @@
+package ninja
+
+// This file says what the generator has looked at, whether it lists that or not, and what has changed since.
+
+import (
+	"path"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/quarrylabs/quarry/internal/ninja/disk"
+	"github.com/quarrylabs/quarry/internal/ninja/local"
+	"github.com/quarrylabs/quarry/internal/ninja/state"
+)
+
+var (
+	// editorsFile matches what comes and goes with an ordinary edit.
+	editorsFile = regexp.MustCompile(`~$|^\..*\.sw[a-p]$|^#.*#$|^\.#`)
+	// compiledFile matches what a generator asks about to learn that it is there.
+	compiledFile = regexp.MustCompile(`\.([ch](c|h|pp|xx)?|[sS])$`)
+)
+
+// A change is one to a file that the generator looks at.
+type change struct {
+	file disk.ID
+	// sure says that a source has other bytes, or has come or gone. Any other change may well make no difference.
+	sure bool
+}
+
+// concernsGenerator reports whether a file would be there for the generator of a fresh build directory, or else is one
+// that its try has been given.
+func (b *build) concernsGenerator(id disk.ID) bool {
+	return id != b.dir && !b.isNote(id) && !slices.ContainsFunc(b.makersOf(id), func(m *task) bool {
+		return m.creates(id) && (!b.files.Stat(id).Exists() || b.made(m, id))
+	})
+}
+
+// recordGeneratorLooks adds what an attempt saw to a record that has its writes.
+func (b *build) recordGeneratorLooks(r *state.Record, o *local.Observation) {
+	files := b.identify(o)
+	// Git goes by sizes and times to say whether a checkout is dirty.
+	heedsTimes := slices.ContainsFunc(o.Programs, func(name string) bool { return path.Base(name) == "git" })
+	for id, seen := range files {
+		if !b.concernsGenerator(id) || b.isScratch(id) && (!seen.Opened || !seen.First.IsRegular() || seen.Changed) ||
+			seen.Changed && (!seen.First.Exists() || !seen.Consulted) {
+			continue
+		}
+		sights := []disk.Sight{disk.Kind}
+		switch {
+		case !seen.First.Exists():
+			r.Missed, sights = append(r.Missed, id), nil
+		case seen.First.IsDir():
+			if seen.Names != nil && !isShared(b.files.Path(id)) {
+				b.recordNames(r, id, seen.Names)
+			}
+		case seen.Opened || seen.First.IsLink():
+			sights = []disk.Sight{disk.Content, disk.Bytes}
+		case heedsTimes || !compiledFile.MatchString(b.files.Name(id)):
+			sights = append(sights, disk.Examined)
+		}
+		for _, sight := range sights {
+			look := b.lookAt(id, sight)
+			if now := b.files.Stat(id); !now.Exists() || sight != disk.Kind && seen.First.Changed != now.Changed {
+				look.Signature = disk.Unknown
+			}
+			r.Found = append(r.Found, look)
+		}
+	}
+}
+
+// recordNames gives each entry of a directory a look of its own, so that a change can be named.
+func (b *build) recordNames(r *state.Record, dir disk.ID, names []string) {
+	look := state.Look{File: dir, Sight: disk.Listed}
+	if b.isSystemDir(dir) {
+		look.Signature, names = signText(strings.Join(names, "/")), nil
+	}
+	r.Found = append(r.Found, look)
+	for _, name := range names {
+		if id := b.files.Child(dir, name); b.concernsGenerator(id) {
+			r.Found = append(r.Found, b.lookAt(id, disk.Kind))
+		}
+	}
+}
+
+// isSystemDir reports whether the entries of a directory are too many, and too steady, for a look each.
+func (b *build) isSystemDir(dir disk.ID) bool {
+	return !b.inProject(dir) && !b.files.Within(dir, b.checkout) && b.isSurroundings(dir)
+}
+
+// keepGeneratorLooks gives the record of a try that did not end all else that the generator is known to look at.
+func (b *build) keepGeneratorLooks(r, old *state.Record) {
+	var looks []state.Look
+	for _, name := range b.generatorInputs() {
+		b.files.Resolve(b.dir, name, true, func(id disk.ID) {
+			looks = append(looks, state.Look{File: id, Sight: disk.Content})
+		})
+	}
+	if old != nil {
+		looks = append(looks, old.Found...)
+	}
+	known := map[disk.ID]bool{}
+	for _, look := range looks {
+		id := look.File
+		if stat := b.files.Stat(id); look.Sight == disk.Content && !known[id] && stat.Exists() && !stat.IsDir() &&
+			!b.isScratch(id) && b.concernsGenerator(id) {
+			known[id], r.Found = true, append(r.Found, b.lookAt(id, disk.Content))
+		}
+	}
+}
+
+// changesTo returns the looks of the generator's record that no longer hold.
+func (b *build) changesTo(r *state.Record) (changes []change) {
+	add := func(id disk.ID, sure bool) {
+		if b.concernsGenerator(id) && (!b.parents[id] || !b.files.Stat(id).IsDir()) {
+			changes = append(changes, change{id, sure && b.isUsersFile(id)})
+		}
+	}
+	found := make(map[disk.ID]bool, len(r.Found))
+	for _, look := range r.Found {
+		if found[look.File] = true; look.Sight != disk.Listed && look != b.lookAt(look.File, look.Sight) {
+			add(look.File, look.Sight == disk.Content || look.Sight == disk.Kind)
+		}
+	}
+	for _, look := range r.Found {
+		if look.Sight != disk.Listed {
+			continue
+		}
+		names, _ := disk.ReadNames(b.files.Path(look.File)) // its own look tells if it has gone
+		if look.Signature != disk.Absent {
+			if look.Signature != signText(strings.Join(names, "/")) {
+				add(look.File, false)
+			}
+			continue
+		}
+		for _, name := range names {
+			if id := b.files.Child(look.File, name); !found[id] {
+				add(id, true)
+			}
+		}
+	}
+	for _, id := range r.Missed {
+		if b.files.Stat(id).Exists() {
+			add(id, true)
+		}
+	}
+	return changes
+}
+
+func (b *build) isUsersFile(id disk.ID) bool {
+	return !b.isSurroundings(id) && !editorsFile.MatchString(b.files.Name(id))
+}
+
+// changesAfter is changesTo for a run of the generator that nobody saw, of which only the time is known.
+func (b *build) changesAfter(r *state.Record, ran int64) (changes []change) {
+	for _, look := range r.Found {
+		id, stat := look.File, b.files.Stat(look.File)
+		if stat.Changed <= ran || stat.IsDir() && look.Sight != disk.Listed && b.isAround(id) {
+			continue
+		}
+		// Another mode or owner changes neither its time nor its directory's.
+		replaced := stat.Modified > ran || b.files.Stat(b.files.Parent(id)).Modified >= stat.Changed
+		born := look.Sight == disk.Kind && b.graph.Nodes[b.files.Path(id)] == nil && disk.Born(b.files.Path(id)) > ran
+		changes = append(changes, change{id, (look.Sight == disk.Content && replaced || born) && b.isUsersFile(id)})
+	}
+	for _, id := range r.Missed {
+		if dir := b.files.Parent(id); b.files.Stat(dir).Modified > ran && !b.isSurroundings(id) {
+			changes = append(changes, change{file: dir})
+		}
+	}
+	return changes
+}
+
+// isAround reports whether a directory gets new entries that have nothing to do with the sources.
+func (b *build) isAround(dir disk.ID) bool {
+	return b.files.Within(b.dir, dir) || b.files.Within(b.checkout, dir) || b.isSurroundings(dir)
+}
+
+// describeChanges names the files that tell the user most.
+func (b *build) describeChanges(changes []change) string {
+	for _, tellsLess := range []func(change) bool{
+		func(c change) bool { return !c.sure },
+		func(c change) bool { return b.isSurroundings(c.file) },
+		func(c change) bool { return b.files.Stat(c.file).IsDir() },
+	} {
+		if rest := slices.DeleteFunc(slices.Clone(changes), tellsLess); len(rest) > 0 {
+			changes = rest
+		}
+	}
+	var names []string
+	for _, c := range changes {
+		names = append(names, b.files.Path(c.file))
+	}
+	switch names = slices.Compact(slices.Sorted(slices.Values(names))); {
+	case len(names) == 0:
+		return ""
+	case len(names) == 1:
+		return names[0] + " has changed"
+	case len(names) > mostListed:
+		return strings.Join(names[:mostListed], ", ") + " and more have changed"
+	}
+	return strings.Join(names, ", ") + " have changed"
+}

@@ -1,0 +1,45 @@
+package ninja
+
+// This file gives the manifest a form in which two runs of the generator can be compared.
+
+import (
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/quarrylabs/quarry/internal/ninja/disk"
+	"github.com/quarrylabs/quarry/internal/ninja/manifest"
+)
+
+// token matches a word, with the rest of a time of day, or any other character.
+var token = regexp.MustCompile(`(?s)\w+(:\d\d)*|.`)
+
+func signText(text string) disk.Signature { return disk.Signature(xxhash.Sum64String(text)) }
+
+// commandsOf returns all that a manifest says about outputs, in an order of its own. It leaves out what the generator
+// lists for itself, which differs between CMake's first run and its second.
+func commandsOf(graph *manifest.Graph) string {
+	sorted := func(nodes []*manifest.Node) []string { return slices.Sorted(slices.Values(paths(nodes))) }
+	lines := []string{fmt.Sprintln(sorted(graph.Defaults))}
+	for _, e := range graph.Edges {
+		if !e.Generator() && (!e.Phony || len(e.AllInputs()) > 0) {
+			lines = append(lines, fmt.Sprintln(sorted(e.AllOutputs()), sorted(e.AllInputs()), sorted(e.Validations),
+				e.Command(), e.RspfileContent(), e.Depfile()))
+		}
+	}
+	slices.Sort(lines)
+	return strings.Join(lines, "")
+}
+
+// differsByChance reports whether a text differs from a try's only in words that a second try has otherwise again,
+// such as the time. It is then as right as either.
+func differsByChance(text, first, second string) bool {
+	if first == second {
+		return false
+	}
+	have, one, two := token.FindAllString(text, -1), token.FindAllString(first, -1), token.FindAllString(second, -1)
+	return len(have) == len(one) && len(one) == len(two) && differsOnlyWhereTriesDo(have, one, two)
+}

@@ -1,0 +1,423 @@
+package ninja
+
+// The generator is an edge under rules 3 to 7. In doubt it is tried. Other configured files are swapped in, and other
+// commands fail the build.
+//
+// Unlike an edge, it has run unseen, in surroundings that are part of the configuration. So a difference counts only if
+// something has changed that could have caused it. Any other is odd: the file stays, and the manifest is listed.
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/quarrylabs/quarry/internal/ninja/disk"
+	"github.com/quarrylabs/quarry/internal/ninja/manifest"
+	"github.com/quarrylabs/quarry/internal/ninja/state"
+	"github.com/quarrylabs/quarry/internal/step"
+)
+
+// errRegenerate ends a build whose generator --redo must run first.
+var errRegenerate = errors.New("the generator must run")
+
+// runEnders are written as a run of CMake or Meson ends, after the manifest.
+var runEnders = []string{"CMakeFiles/cmake.check_cache", "meson-logs/meson-log.txt"}
+
+// A comparison is that of the generator's try with the user's disk.
+type comparison struct {
+	*build
+	task *task
+	try  *configuration
+	// old is the last record, if it vouches for anything. It is current if the generator has not run since.
+	old     *state.Record
+	current bool
+	changes []change // since the generator ran, or since a current record
+	cause   string   // those, in words
+	ended   int64    // when its last run did
+
+	// These are further tries, which are made once they are wanted. Each is nil if it makes nothing.
+	again, anew, inPlace func() *configuration
+
+	found state.Configured
+	swaps []*state.Write
+	rerun bool // --redo has the generator run
+}
+
+// manifestTask stands for the generator in what the user is told.
+func (b *build) manifestTask() *task {
+	edge := b.graph.Node(b.options.File).Producer
+	return &task{Edge: edge, name: edge.Name()}
+}
+
+// checkGenerator brings state.Generator up to date, or fails the build. If it has tried, files may have new makers.
+func (b *build) checkGenerator(ctx context.Context) (tried bool, err error) {
+	tasks := b.generatorTasks()
+	if len(tasks) == 0 {
+		return false, nil
+	}
+	c := &comparison{build: b, task: b.manifestTask()}
+	stamp := max(b.statOf(b.options.File).Modified, b.statOf(tasks[len(tasks)-1].name).Modified)
+	command := uint64(signText(b.options.File))
+	if old := b.state.Generator; old != nil && old.Command != 0 {
+		c.old, c.current = old, old.Logged == stamp && old.Command == command
+	}
+	if c.current {
+		if c.changes = b.changesTo(c.old); len(c.changes) == 0 && b.generatedFilesHold(c.old) {
+			return false, nil
+		}
+	}
+	b.explain(c.task, "is tried, to learn which files it makes")
+	if c.try, err = b.tryGenerator(ctx, tasks); err != nil {
+		return true, err
+	}
+	r := c.try.record
+	r.Command, r.Logged, r.Committed = command, stamp, time.Now().UnixNano()
+	c.prepare(ctx)
+	if c.compare(); ctx.Err() != nil || len(b.failures) > 0 {
+		return true, ctx.Err() // the old record stays, and holds again if the user takes the change back
+	}
+	if err := c.swapFiles(); err != nil {
+		return true, err
+	}
+	if old := b.state.Generator; old != nil && r.Unverified == "" {
+		old.Wrote = slices.DeleteFunc(old.Wrote, func(w state.Write) bool { return b.isSetting(w.File) })
+		b.addOrphans(old, r)
+	}
+	if b.state.Generator, b.state.Configured, b.state.Changed = r, c.found, true; c.rerun {
+		r.Logged = 0
+		return true, errRegenerate
+	}
+	return true, nil
+}
+
+func (b *build) generatedFilesHold(r *state.Record) bool {
+	for name, possible := range b.state.Configured.Once {
+		if possible && r.Write(b.files.Below(disk.Root, name)) == nil {
+			return false
+		}
+	}
+	return len(b.state.Configured.Stale) == 0 && !slices.ContainsFunc(r.Wrote, func(w state.Write) bool {
+		return b.files.Sign(w.File, disk.Bytes) != w.After && b.isConfigured(w.File) && !b.isAsAnEdgeLeft(w.File)
+	})
+}
+
+// isConfigured reports whether a file that the generator writes must be as it would write it now.
+func (b *build) isConfigured(id disk.ID) bool {
+	for edge := range b.generators {
+		if !edge.Phony && slices.ContainsFunc(append(paths(edge.AllOutputs()), edge.Depfile()), func(name string) bool {
+			return b.locate(name) == id
+		}) {
+			return false
+		}
+	}
+	return !b.isNote(id) &&
+		!slices.ContainsFunc(b.makersOf(id), func(m *task) bool { return m.Edge != nil && m.declares(id) })
+}
+
+func (b *build) isAsAnEdgeLeft(id disk.ID) bool {
+	return slices.ContainsFunc(b.makersOf(id), func(m *task) bool {
+		w := m.record.Write(id)
+		return (m.Edge != nil || m.foreign) && w != nil && w.After == b.files.Sign(id, disk.Bytes)
+	})
+}
+
+// prepare completes the try's record, and finds what has changed since a run that nobody saw.
+func (c *comparison) prepare(ctx context.Context) {
+	r, inPlace := c.try.record, c.try.job
+	inPlace.Hide, inPlace.Files = []string{c.runner.Path(state.Dir)}, nil
+	c.found = state.Configured{
+		Odd: map[string]state.Odd{}, Stale: map[string]state.Stale{}, Once: c.state.Configured.Once,
+	}
+	if c.recordGeneratorLooks(r, c.try.seen); !c.try.isWhole() {
+		r.Wrote, c.found.Unverified = nil, c.try.trouble()
+		c.keepGeneratorLooks(r, c.old)
+	} else if c.try.failed != nil {
+		c.found.Unverified = c.try.failed.trouble()
+		c.recordGeneratorLooks(r, c.try.failed.seen)
+		c.state.Configured.Unverified, c.kept = c.found.Unverified, nil // what it has fetched is now a setting
+	}
+	if c.try.first != nil {
+		c.recordGeneratorLooks(r, c.try.first.seen)
+	}
+	if !c.try.isWhole() || slices.Equal(c.try.job.Hide, inPlace.Hide) && c.try.failed != nil || !c.layout.Separate {
+		r.Unverified = "its files are not known" // so none is taken for a leftover
+	}
+	c.ended = r.Logged
+	for _, name := range append(slices.Clone(runEnders), c.options.File) {
+		c.ended = max(c.ended, c.statOf(name).Modified)
+	}
+	if !c.current && !c.isCopied() {
+		c.changes = c.changesAfter(r, max(r.Logged, c.statOf(c.options.File).Modified))
+	}
+	once := func(try func() (*configuration, error)) func() *configuration {
+		return sync.OnceValue(func() *configuration {
+			if made, _ := try(); made != nil && made.isWhole() { // the caller asks ctx
+				return made
+			}
+			return nil
+		})
+	}
+	c.again = once(func() (*configuration, error) {
+		c.await(func() { time.Sleep(time.Second) }) // many files hold the time in seconds
+		return c.configure(ctx, c.try.job)
+	})
+	c.anew = once(func() (*configuration, error) { return c.configureAnew(ctx, c.try.job) })
+	c.inPlace = once(func() (*configuration, error) { return c.configure(ctx, inPlace) })
+}
+
+// isCopied reports whether the build directory has been copied with its sources, which leaves them in no order.
+func (c *comparison) isCopied() bool {
+	return disk.Born(c.runner.Path(c.options.File)) > c.statOf(c.options.File).Modified
+}
+
+func (c *comparison) compare() {
+	if failed := cmp.Or(c.try.failed, c.try); !failed.isWhole() {
+		unchecked := slices.DeleteFunc(slices.Clone(c.changes), func(change change) bool {
+			name := c.files.Path(change.file)
+			if c.try.isWhole() {
+				return !change.sure || !failed.seenAt(name).Opened || c.try.seenAt(name).Opened
+			}
+			// It worked for the user, so any change since may be why it fails.
+			return !change.sure && (c.current || failed.obstacle != "" || c.isSurroundings(change.file))
+		})
+		if len(unchecked) > 0 {
+			c.refuseManifest(c.describeChanges(unchecked)+", and "+failed.trouble(), failed.run.Output)
+		}
+	}
+	if !c.try.isWhole() || len(c.failures) > 0 {
+		return
+	}
+	c.compareFiles()
+	commands := func(made *configuration) string {
+		graph, err := manifest.Load(c.options.File, func(name string) ([]byte, error) {
+			return os.ReadFile(made.result.Locate(c.pathOf(name)))
+		})
+		if err != nil {
+			return err.Error()
+		}
+		return commandsOf(graph)
+	}
+	name, have, made := c.pathOf(c.options.File), commandsOf(c.graph), commands(c.try)
+	if have != made && c.differsForCause(name, have, signText(made), commands, func() bool { return c.cause != "" }) {
+		c.refuseManifest(c.cause+", and its generator now writes other commands", "")
+	}
+}
+
+// refuseManifest fails the build, unless --redo has yet to run the generator.
+func (c *comparison) refuseManifest(cause, output string) {
+	if c.rerun = c.options.Redo && !c.redone; c.rerun {
+		return
+	}
+	message := fmt.Sprintf("%s is out of date, since %s. With --redo, the generator is run.", c.task.name, cause)
+	if output != "" {
+		message += "\n" + output
+	}
+	c.refuse(c.task, &step.Failure{Name: Stale, Step: c.task.name, Message: message})
+}
+
+// differsForCause reports whether a change is why the try has made another text than the user has.
+func (c *comparison) differsForCause(
+	name, have string, made disk.Signature, read func(*configuration) string, hasCause func() bool,
+) bool {
+	odd, wasOdd := c.state.Configured.Odd[name]
+	switch {
+	case wasOdd && odd.Made == made && c.current:
+	case c.again() != nil && differsByChance(have, read(c.try), read(c.again())):
+		return false
+	case (wasOdd || !c.current) && c.anew() != nil && read(c.anew()) == have:
+		odd = state.Odd{Made: made, Right: true}
+	case wasOdd && odd.Made == made || !hasCause():
+		odd = state.Odd{Made: made}
+	default:
+		return true
+	}
+	c.found.Odd[name] = odd
+	return false
+}
+
+// compareFiles goes over them again if the age of one has shown a change, since others may be made from that one.
+func (c *comparison) compareFiles() {
+	writes := c.try.record.Wrote
+	made, older := slices.Clone(writes), ""
+	c.cause = c.describeChanges(c.changes)
+	for i := range writes {
+		older = cmp.Or(older, c.compareFile(&writes[i]))
+	}
+	if c.cause == "" && older != "" {
+		c.cause = older
+		for i, w := range made {
+			if odd, is := c.found.Odd[c.files.Path(w.File)]; is && !odd.Right {
+				delete(c.found.Odd, c.files.Path(w.File))
+				writes[i] = w
+				c.compareFile(&writes[i])
+			}
+		}
+	}
+}
+
+// compareFile decides what becomes of a file of the try's. It returns the change that has outdated it, or "".
+func (c *comparison) compareFile(w *state.Write) (cause string) {
+	id, staged := w.File, c.try.staged[w.File]
+	name, now, stat := c.files.Path(id), c.files.Sign(id, disk.Bytes), c.files.Stat(id)
+	last, isDir := c.old.Write(id), disk.StatOf(staged).IsDir()
+	read := func(made *configuration) string { return describeFile(made.result.Locate(name)) }
+	switch {
+	case now == w.After || !c.isConfigured(id) || isDir && stat.IsDir():
+		w.After = now
+		return ""
+	case c.isAsAnEdgeLeft(id) && last != nil && last.After == w.After:
+		return ""
+	case !stat.Exists() && c.files.Within(id, c.dir) && (isDir || last != nil):
+		c.swaps = append(c.swaps, w) // nothing is lost, and ninja would run all that needs it
+		return ""
+	case describeFile(name) == read(c.try): // the user's umask, or a mode that comes from a template
+		if c.isScratch(id) && (len(c.changes) > 0 || last != nil && last.After != now) {
+			c.swaps = append(c.swaps, w)
+		} else {
+			w.After = now
+		}
+		return ""
+	}
+	earlier, edit := c.state.Configured.Stale[name], c.isEdit(id)
+	if earlier.Signature == now && earlier.Message != "" {
+		cause, edit = earlier.Cause, earlier.Cause == "" && !c.isAsAnEdgeLeft(id)
+	}
+	var why string
+	if !c.differsForCause(name, describeFile(name), w.After+now, read, func() bool {
+		if cause = cmp.Or(cause, c.cause); cause != "" || edit || c.isCopied() {
+			return cause != "" || edit
+		}
+		// A file that the generator leaves alone is as old as the run that wrote it.
+		cause = c.describeChanges(c.changesAfter(c.try.record, stat.Changed))
+		if last == nil || last.After != now {
+			why = "it may have been edited"
+		}
+		return cause != "" && c.inPlace() != nil && read(c.inPlace()) == describeFile(name)
+	}) {
+		w.After = now
+		return ""
+	}
+	if edit {
+		cause = ""
+	}
+	c.replaceOrRefuse(w, cause, why)
+	return cause
+}
+
+// describeFile returns a file's kind, and its bytes or its target.
+func describeFile(name string) string {
+	switch stat := disk.StatOf(name); {
+	case stat.IsRegular():
+		return "file " + readText(name)
+	case stat.Exists():
+		target, _ := os.Readlink(name) // or it is no link
+		return "other " + target
+	}
+	return ""
+}
+
+// isEdit reports whether neither the generator nor an edge has left a file as it is.
+func (c *comparison) isEdit(id disk.ID) bool {
+	last, stat := c.old.Write(id), c.files.Stat(id)
+	if !stat.Exists() || c.isAsAnEdgeLeft(id) || last != nil && last.After == c.files.Sign(id, disk.Bytes) {
+		return false
+	}
+	return last != nil && (c.current || stat.Changed < c.regenerated) || stat.Modified > c.ended
+}
+
+// replaceOrRefuse takes a file that is outdated for a cause, or else edited. A refusal waits for the edges, since one
+// of them may write the file again, or turn out to have changed it.
+func (c *comparison) replaceOrRefuse(w *state.Write, cause, why string) {
+	id, name := w.File, c.files.Path(w.File)
+	_, wasOdd := c.state.Configured.Odd[name]
+	ours := c.files.Within(id, c.dir) && !c.isTracked(id)
+	switch {
+	case !ours:
+		why = "it is among the sources"
+	case cause == "":
+		why = edited
+	case wasOdd:
+		why = "it has come out otherwise in a try before"
+	case why == "" && !c.isGeneratorInput(id):
+		why = c.harmAfter(id)
+	}
+	switch {
+	case why == "" || c.options.Redo && ours:
+		c.swaps = append(c.swaps, w)
+	case c.options.Redo && !c.redone:
+		if c.rerun = true; c.files.Stat(id).IsRegular() {
+			c.atRisk = append(c.atRisk, id)
+		}
+	default:
+		message := fmt.Sprintf("%s. Quarry cannot replace %s: %s", cause, name, why)
+		if cause == "" {
+			message = name + " is not as its generator left it"
+		}
+		message = fmt.Sprintf("%s is out of date, since %s. With --redo, that file is kept in %s, and made again.",
+			c.task.name, message, c.runner.Path(replacedDir))
+		c.found.Stale[name] = state.Stale{Signature: c.files.Sign(id, disk.Bytes), Cause: cause, Message: message}
+		if wasOdd {
+			c.found.Odd[name] = c.state.Configured.Odd[name]
+		}
+	}
+}
+
+func (c *comparison) isGeneratorInput(id disk.ID) bool {
+	return slices.ContainsFunc(c.generatorInputs(), func(name string) bool { return c.locate(name) == id })
+}
+
+// swapFiles needs no recovery after a kill: the next try finds the new files equal, and the others unedited.
+func (c *comparison) swapFiles() error {
+	if c.rerun && c.old != nil && c.try.record.Unverified == "" { // its globs would find what it no longer makes
+		for _, w := range c.old.Wrote {
+			if id := w.File; c.try.record.Write(id) == nil && c.isScratch(id) && !c.isSetting(id) &&
+				c.isConfigured(id) && c.files.Stat(id).IsRegular() && c.files.Sign(id, disk.Bytes) == w.After {
+				c.swaps = append(c.swaps, &state.Write{File: id})
+			}
+		}
+	}
+	if len(c.swaps) == 0 && (!c.rerun || len(c.atRisk) == 0) {
+		return nil
+	}
+	defer c.files.Rescan()
+	kept, err := c.newKeepingDir(c.task)
+	if err != nil {
+		return err
+	} else if err := c.keepCopies(c.atRisk, kept); err != nil {
+		return err
+	}
+	for _, w := range c.swaps { // each directory before its files
+		name, staged, date := c.files.Path(w.File), c.try.staged[w.File], disk.CoarseNow()
+		if old := disk.StatOf(name); old.Exists() &&
+			(c.isGeneratorInput(w.File) || describeFile(name) == describeFile(staged)) {
+			date = old.Modified // a new time would have the generator run, or edges for a mere mode
+		}
+		if err := c.exchange(w, staged, kept, time.Unix(0, date)); err != nil {
+			return fmt.Errorf("replace %s, a stale file of %s: %w", name, c.task.name, err)
+		}
+	}
+	c.noteOnce("stale files have been replaced, and the old ones are kept in " + c.runner.Path(replacedDir))
+	return nil
+}
+
+// refuseConfigured fails the build for a stale file of the generator's that no edge has mended or accounted for.
+func (b *build) refuseConfigured() (refused bool) {
+	stale := b.state.Configured.Stale
+	for _, name := range slices.Sorted(maps.Keys(stale)) {
+		id, file := b.files.Below(disk.Root, name), stale[name]
+		if b.hasGenerator() && b.files.Sign(id, disk.Bytes) == file.Signature &&
+			(file.Cause != "" || !b.isAsAnEdgeLeft(id)) {
+			t := b.manifestTask()
+			b.options.Failures = 1
+			b.refuse(t, &step.Failure{Name: Stale, Step: t.name, Message: file.Message})
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,28 @@
+package state
+
+import "github.com/quarrylabs/quarry/internal/ninja/disk"
+
+// Configured is what is known of the generator beside its Record. Files go by their absolute paths. The signature of a
+// manifest is that of its commands.
+type Configured struct {
+	// Unverified says why it cannot be tried as in a fresh build directory, or is "".
+	Unverified string
+	// Odd are the files that a try makes otherwise than the user's run did, although nothing has changed since.
+	Odd map[string]Odd
+	// Stale are the files that fail the build, unless an edge writes them again.
+	Stale map[string]Stale
+	// Once says of the files of unknown origin whether the generator may write them in its first run only.
+	Once map[string]bool
+}
+
+// An Odd has what a try made.
+type Odd struct {
+	Made  disk.Signature // for a file, added to that of the user's
+	Right bool           // a first run makes the user's file
+}
+
+// A Stale says what is wrong with a file while it has that signature.
+type Stale struct {
+	Signature      disk.Signature
+	Cause, Message string // the Cause is "" for an edit
+}
