@@ -30,6 +30,7 @@ type ninjaCommand struct {
 	recipe    string
 	together  []string
 	debugging []string
+	killed    string // see watchForKill
 }
 
 func newNinjaCommand() *cobra.Command {
@@ -81,12 +82,17 @@ build fails and names the edge. Ctrl-C cancels the build.`,
 	// Shows which phase is slow. Off, since most builds need no such report. Turn it on when one is slow. Unmeasured;
 	// no journal entry.
 	flags.BoolVar(&n.timings, "timings", false, "say on standard error where the time went")
+	flags.StringVar(&n.killed, killedFlag, "", "")
+	flags.Lookup(killedFlag).Hidden = true
 	addSubmitFlags(command, &n.options.Submit)
 	return command
 }
 
 func (n *ninjaCommand) run(command *cobra.Command, targets []string) error {
 	ctx := command.Context()
+	if n.killed != "" {
+		return withClient(func(farm *client.Client) error { return ninja.EndKilled(ctx, farm, n.options, n.killed) })
+	}
 	if !signal.Ignored(syscall.SIGHUP) { // closing the terminal is an interruption, unless under nohup
 		var stop func()
 		ctx, stop = signal.NotifyContext(ctx, syscall.SIGHUP)
@@ -155,6 +161,9 @@ func (n *ninjaCommand) run(command *cobra.Command, targets []string) error {
 		n.Note(configVariable + " is not set. With no cluster, every edge that is due runs on this machine.")
 		return build(nil)
 	}
+	dismiss := func() {}
+	defer func() { dismiss() }()
+	n.options.Accepted = func(id string) { dismiss = n.watchForKill(id) }
 	return withClient(build) // connecting comes first, so that the handshakes overlap with the loading
 }
 

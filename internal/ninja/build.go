@@ -170,7 +170,7 @@ func (b *build) run(ctx context.Context) error {
 			b.goHere(work, b.forConsole[0])
 			b.forConsole = b.forConsole[1:]
 		default:
-			b.refuseConfigured()
+			b.refuseConfigured(false)
 			b.listUnverified()
 			return b.requireAllDone()
 		}
@@ -338,6 +338,9 @@ func (p *Project) noteOnce(text string) {
 // save leaves the build directory fit for another command.
 func (b *build) save() error {
 	defer b.report.Lap("save")
+	if err := b.undateSwaps(); err != nil {
+		return err
+	}
 	var logsErr error
 	var group sync.WaitGroup
 	group.Go(func() { logsErr = b.logs.Save() })

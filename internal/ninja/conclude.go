@@ -87,6 +87,9 @@ func (b *build) conclude(ctx context.Context, t *task, a *attempt, f verdict.Fac
 		b.fail(t, &step.Failure{Name: step.Nondeterministic, Step: t.name, Message: message}, message)
 		return false, nil
 	}
+	if t.ranHere {
+		a.renamed = b.findRandomNames(t, a, differing)
+	}
 	switch verdict.Of(f) {
 	case verdict.Run:
 		return true, b.swapOutEdits(t)
@@ -146,6 +149,8 @@ func (b *build) adopt(t *task, a *attempt, differing []*state.Write) {
 	r.Wrote = slices.DeleteFunc(r.Wrote, func(w state.Write) bool {
 		return w.Before == disk.Absent && w.After == disk.Absent && !t.declares(w.File)
 	})
+	r.Wrote = append(r.Wrote, a.renamed...)
+	r.SortWrites()
 	for _, id := range t.files() { // a directory that it once made was in sight for the sake of another's file
 		if w := t.record.Write(id); w != nil && t.creates(id) && a.seenAt(b.files.Path(id)).First.IsDir() &&
 			r.Write(id) == nil {

@@ -17,7 +17,7 @@ import (
 	"github.com/quarrylabs/quarry/internal/ninja/verdict"
 )
 
-var gitReference = regexp.MustCompile(`\.git(/worktrees/[^/]+)?/HEAD$|\.git/refs/(heads|tags)/`)
+var gitReference = regexp.MustCompile(`/\.git/((worktrees/[^/]+/)?HEAD$|refs/(heads|tags)/)`)
 
 // A doubt is the gravest reason for which a record does not hold.
 type doubt struct {
@@ -136,7 +136,7 @@ func (b *build) changeOf(t *task, id disk.ID, sight disk.Sight) doubt {
 }
 
 // isSurroundings reports whether a file is the system's, a setting, a cache or part of a repository, and so no source.
-// A repository's HEAD, branches and tags are sources, since versions come from them.
+// The checkout's own HEAD, branches and tags are sources, since versions come from them.
 func (b *build) isSurroundings(id disk.ID) bool {
 	if b.isCache(id) || !b.inProject(id) && !b.files.Within(id, b.checkout) &&
 		b.layout.IsSurroundings(b.files.Path(id)) {
@@ -144,7 +144,9 @@ func (b *build) isSurroundings(id disk.ID) bool {
 	}
 	for file := id; id != disk.Root; id = b.files.Parent(id) {
 		if b.files.Stat(b.files.Child(id, "HEAD")).IsRegular() && b.files.Stat(b.files.Child(id, "objects")).IsDir() {
-			return b.files.Within(id, b.dir) && b.layout.Separate || !gitReference.MatchString(b.files.Path(file))
+			isWorktree := b.files.Stat(b.files.Child(b.checkout, ".git")).IsRegular() // its repository is elsewhere
+			return b.isScratch(id) || !b.files.Within(id, b.checkout) && !isWorktree ||
+				!gitReference.MatchString(b.files.Path(file))
 		}
 	}
 	return false

@@ -203,7 +203,7 @@ func (b *build) log(t *task, before []int64, run local.Run, restat bool) {
 	for _, dep := range run.Deps {
 		entry.Deps = append(entry.Deps, manifest.Canonical(dep))
 	}
-	t.depfile = nil
+	t.depfile, t.undated = nil, time.Time{}
 	var made int64
 	var untouched bool
 	for i, output := range t.AllOutputs() {
@@ -297,12 +297,15 @@ func (b *build) endsInNothing(t *task) bool {
 		!b.isDefault(t)
 }
 
-// isDefault reports whether the default targets need a task.
+// isDefault reports whether the default targets need a task. A manifest that names none has all for its defaults, even
+// "install". Those count only in a build that names none either.
 func (b *build) isDefault(t *task) bool {
+	if len(b.graph.Defaults) == 0 {
+		return len(b.options.Targets) == 0
+	}
 	if b.defaults == nil {
 		b.defaults = map[*manifest.Edge]bool{}
-		targets, _ := b.graph.Targets(nil) // with a cycle, they cannot be built
-		edges, _ := b.graph.Needed(targets)
+		edges, _ := b.graph.Needed(b.graph.Defaults) // with a cycle, they cannot be built
 		for _, edge := range edges {
 			b.defaults[edge] = true
 		}

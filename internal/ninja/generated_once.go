@@ -76,6 +76,15 @@ func (b *build) suspectOnce(id disk.ID) {
 	known.Once[name], b.state.Changed = true, true
 }
 
+// suspectOnceAgain forgets what was found out about an earlier manifest's generator.
+func (b *build) suspectOnceAgain() {
+	earlier := b.state.Configured.Once
+	b.state.Configured.Once = nil
+	for name := range earlier {
+		b.suspectOnce(b.files.Below(disk.Root, name))
+	}
+}
+
 // addWrittenOnce returns c, or an attempt in its place that has also the files of a first run.
 func (b *build) addWrittenOnce(ctx context.Context, c *configuration) (*configuration, error) {
 	for _, name := range b.generatorInputs() {

@@ -71,6 +71,8 @@ func (b *build) checkGenerator(ctx context.Context) (tried bool, err error) {
 		if c.changes = b.changesTo(c.old); len(c.changes) == 0 && b.generatedFilesHold(c.old) {
 			return false, nil
 		}
+	} else {
+		b.suspectOnceAgain()
 	}
 	b.explain(c.task, "is tried, to learn which files it makes")
 	if c.try, err = b.tryGenerator(ctx, tasks); err != nil {
@@ -102,8 +104,12 @@ func (b *build) generatedFilesHold(r *state.Record) bool {
 			return false
 		}
 	}
-	return len(b.state.Configured.Stale) == 0 && !slices.ContainsFunc(r.Wrote, func(w state.Write) bool {
-		return b.files.Sign(w.File, disk.Bytes) != w.After && b.isConfigured(w.File) && !b.isAsAnEdgeLeft(w.File)
+	return !slices.ContainsFunc(r.Wrote, func(w state.Write) bool {
+		now := b.files.Sign(w.File, disk.Bytes)
+		if stale, is := b.state.Configured.Stale[b.files.Path(w.File)]; is { // one among the sources may stay so
+			return stale.Signature != now || b.files.Within(w.File, b.dir) || b.options.Redo
+		}
+		return now != w.After && b.isConfigured(w.File) && !b.isAsAnEdgeLeft(w.File)
 	})
 }
 
@@ -340,6 +346,8 @@ func (c *comparison) replaceOrRefuse(w *state.Write, cause, why string) {
 	switch {
 	case !ours:
 		why = "it is among the sources"
+	case cause != "" && c.isInClone(id) && !c.redone:
+		why, ours = "it is in a clone, whose repository would not know", false
 	case cause == "":
 		why = edited
 	case wasOdd:
@@ -366,6 +374,15 @@ func (c *comparison) replaceOrRefuse(w *state.Write, cause, why string) {
 			c.found.Odd[name] = c.state.Configured.Odd[name]
 		}
 	}
+}
+
+func (c *comparison) isInClone(id disk.ID) bool {
+	for ; id != c.dir; id = c.files.Parent(id) {
+		if c.files.Stat(c.files.Child(id, ".git")).Exists() {
+			return true
+		}
+	}
+	return false
 }
 
 func (c *comparison) isGeneratorInput(id disk.ID) bool {
@@ -406,12 +423,14 @@ func (c *comparison) swapFiles() error {
 	return nil
 }
 
-// refuseConfigured fails the build for a stale file of the generator's that no edge has mended or accounted for.
-func (b *build) refuseConfigured() (refused bool) {
+// refuseConfigured fails the build for a stale file of the generator's that no edge has mended or accounted for. One
+// among the sources may be another build directory's, and counts only if it is used.
+func (b *build) refuseConfigured(beforeAction bool) (refused bool) {
 	stale := b.state.Configured.Stale
 	for _, name := range slices.Sorted(maps.Keys(stale)) {
 		id, file := b.files.Below(disk.Root, name), stale[name]
-		if b.hasGenerator() && b.files.Sign(id, disk.Bytes) == file.Signature &&
+		used := b.files.Within(id, b.dir) || beforeAction && file.Cause != "" || b.isLookedAt(id)
+		if used && b.hasGenerator() && b.files.Sign(id, disk.Bytes) == file.Signature &&
 			(file.Cause != "" || !b.isAsAnEdgeLeft(id)) {
 			t := b.manifestTask()
 			b.options.Failures = 1
@@ -420,4 +439,13 @@ func (b *build) refuseConfigured() (refused bool) {
 		}
 	}
 	return false
+}
+
+func (b *build) isLookedAt(id disk.ID) (looked bool) {
+	for _, t := range b.tasks {
+		if t.record != nil {
+			t.record.Files(func(file *disk.ID) { looked = looked || *file == id })
+		}
+	}
+	return looked
 }

@@ -137,7 +137,7 @@ func (b *build) lineOf(t *task) string {
 // turn.
 func (b *build) runHere(ctx context.Context, t *task, a *attempt) (ended bool, err error) {
 	if t.facts.Action {
-		if b.refuseConfigured() {
+		if b.refuseConfigured(true) {
 			return true, nil
 		} else if err := b.checkAction(ctx, t); err != nil || t.phase == failed {
 			return true, err
@@ -179,7 +179,7 @@ func (b *build) runHere(ctx context.Context, t *task, a *attempt) (ended bool, e
 			return true, err
 		}
 	}
-	t.ranHere, t.forced, t.turn = true, false, max(t.turn, 1)
+	t.ranHere, t.began, t.forced, t.turn = true, run.Began, false, max(t.turn, 1)
 	var r *state.Record
 	if line.Observation != nil {
 		r = b.recordRun(t, line.Observation, run, old)

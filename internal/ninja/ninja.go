@@ -53,6 +53,8 @@ type Options struct {
 	Submit    client.Options
 	// Progress, if set, follows what is on the cluster.
 	Progress func(client.Progress)
+	// Accepted, if set, gets the id of the command as soon as the cluster lists it.
+	Accepted func(id string)
 
 	Stdin          io.Reader // these three are for the console pool
 	Stdout, Stderr io.Writer
@@ -107,14 +109,15 @@ type Project struct {
 	state      *state.State
 	logs       *logs.Logs
 
-	farm        *client.Client
-	builds      builds
-	offline     bool // no cluster is in reach
-	temporaries int
-	regenerated int64  // when this command last began to write the manifest, or 0
-	redone      bool   // --redo has had the generator run
-	keeping     string // the directory for the files that this command has swapped out, once there is one
-	noted       map[string]bool
+	farm          *client.Client
+	builds        builds
+	offline       bool // no cluster is in reach
+	lacksBuilders bool // it is offline, but can still be told how the command ends
+	temporaries   int
+	regenerated   int64  // when this command last began to write the manifest, or 0
+	redone        bool   // --redo has had the generator run
+	keeping       string // the directory for the files that this command has swapped out, once there is one
+	noted         map[string]bool
 }
 
 // LockFile returns the file that a command must hold a lock on while it changes a build directory.

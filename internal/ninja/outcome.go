@@ -78,7 +78,8 @@ func (p *Project) announce(ctx context.Context, outcome *Outcome) error {
 	if outcome == nil {
 		outcome = &Outcome{Failure: &step.Failure{Name: step.Cancelled}}
 	}
-	if outcome.ID = p.builds.first; p.offline || outcome.ID == "" && (!p.options.Describe || outcome.Failure != nil) {
+	outcome.ID = p.builds.first
+	if p.offline && !p.lacksBuilders || outcome.ID == "" && (!p.options.Describe || outcome.Failure != nil) {
 		return nil
 	} else if outcome.ID == "" {
 		return p.unlessUnreachable(p.submitEnd(ctx, outcome))
@@ -93,6 +94,15 @@ func (p *Project) announce(ctx context.Context, outcome *Outcome) error {
 		p.report.Note(fmt.Sprintf("warning: the cluster may go on listing build %s as unfinished: %v", outcome.ID, err))
 	}
 	return nil
+}
+
+// EndKilled tells the cluster that the command with this id has died, which it takes as a cancellation.
+func EndKilled(ctx context.Context, farm *client.Client, options Options, id string) error {
+	ctx, stop := context.WithTimeout(ctx, endPatience)
+	defer stop()
+	_, _ = farm.Cancel(ctx, id) // there may be no round left to cancel
+	p := &Project{options: options, farm: farm}
+	return p.submitEnd(ctx, &Outcome{ID: id, Failure: &step.Failure{Name: step.Cancelled}})
 }
 
 func (p *Project) submitEnd(ctx context.Context, outcome *Outcome) error {

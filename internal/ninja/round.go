@@ -1,7 +1,6 @@
 package ninja
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -76,6 +75,11 @@ func (b *build) runRound(ctx context.Context, r *round) (err error) {
 		return nil
 	} else if err != nil {
 		return err
+	}
+	if r.failure != nil && r.failure.Name == step.NoBuilder {
+		b.noteOnce("no builder can run the steps, so every edge that is due runs on this machine")
+		b.offline, b.lacksBuilders = true, true
+		return nil
 	}
 	var culprit *offer
 	for _, o := range r.offers {
@@ -165,8 +169,10 @@ func (b *build) build(ctx context.Context, r *round, sealed *client.Sealed, opti
 	}
 	b.builds.mu.Lock()
 	options.Labels = append(slices.Clip(options.Labels), wire.PartOf+b.builds.first)
-	if r.id, err = b.farm.Submit(ctx, sealed, options); err == nil {
-		b.builds.first = cmp.Or(b.builds.first, r.id)
+	if r.id, err = b.farm.Submit(ctx, sealed, options); err == nil && b.builds.first == "" {
+		if b.builds.first = r.id; b.options.Accepted != nil {
+			b.options.Accepted(r.id)
+		}
 	}
 	b.builds.mu.Unlock()
 	if unknown, is := errors.AsType[*client.UnknownFateError](err); is && ctx.Err() != nil {

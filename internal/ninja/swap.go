@@ -185,7 +185,28 @@ func (b *build) swap(t *task, a *attempt, differing []*state.Write) error {
 	b.explain(t, "is replaced")
 	b.noteOnce("stale files have been replaced, and the old ones are kept in " + b.runner.Path(replacedDir))
 	b.log(t, before, local.Run{Deps: a.run.Deps}, true)
+	t.undated = b.logs.Started(t.name)
 	return b.logs.Renew(now, t.outputNames()...) // also if only undeclared files are new
+}
+
+// undateSwaps gives ninja's log its own times back, once saved records vouch for the swaps. With the later ones, ninja
+// would overlook a source that gets a time in between.
+func (b *build) undateSwaps() error {
+	var swapped []*task
+	for _, t := range b.tasks {
+		if !t.undated.IsZero() && t.undated.Before(b.logs.Started(t.name)) && !b.ranElsewhere(t) {
+			t.record.Logged, b.state.Changed, swapped = t.undated.UnixNano(), true, append(swapped, t)
+		}
+	}
+	if swapped == nil {
+		return nil
+	} else if err := b.state.Save(); err != nil {
+		return err
+	}
+	for _, t := range swapped {
+		b.logs.Date(t.undated, t.outputNames()...)
+	}
+	return nil
 }
 
 // keepCopies keeps a file outside the build directory under its whole path.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"time"
 
 	"github.com/quarrylabs/quarry/internal/ninja/command"
 	"github.com/quarrylabs/quarry/internal/ninja/disk"
@@ -39,11 +40,13 @@ type task struct {
 	// These are about its present turn.
 	facts   verdict.Facts
 	doubt   doubt
-	spoilt  disk.ID // see isSpoilt
-	ranHere bool    // on the user's disk
+	spoilt  disk.ID   // see isSpoilt
+	ranHere bool      // on the user's disk
+	began   time.Time // that run
 
 	swapped    bool
-	checking   bool // --check compares what it made on the cluster with a try here
+	undated    time.Time // what ninja would log for it, while the log has the time of a swap instead
+	checking   bool      // --check compares what it made on the cluster with a try here
 	unverified string
 
 	plain, plainKnown bool // see command.IsPlain

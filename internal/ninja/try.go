@@ -33,9 +33,12 @@ type attempt struct {
 	// noisy has the files that came out otherwise in a second try, if there was one.
 	noisy       map[disk.ID]bool
 	overwritten bool // see findOverwritten
+	// similar has those of them that differ from the user's only in words which did so too.
+	similar map[disk.ID]bool
 	// alike has the files that differ from the user's only in the times of access that they store.
-	alike map[disk.ID]bool
-	job   view.Job
+	alike   map[disk.ID]bool
+	renamed []state.Write // see findRandomNames
+	job     view.Job
 
 	seen   *local.Observation // nil on the cluster
 	result *view.Result       // nil there too, and if the view stopped it
@@ -58,8 +61,11 @@ func (b *build) try(ctx context.Context, t *task) (*attempt, error) {
 	}
 	var own []string // that it writes over, although no record has them
 	var bytecode []string
+	modes := map[string]uint32{}
 	for wide := t.record != nil && t.record.Wide; ; {
-		a, err := b.tryJob(ctx, t, b.viewJob(t, slices.Concat(b.oldFiles(t, wide), own, bytecode)))
+		job := b.viewJob(t, slices.Concat(b.oldFiles(t, wide), own, bytecode))
+		job.Modes = modes
+		a, err := b.tryJob(ctx, t, job)
 		if err != nil {
 			return nil, err
 		}
@@ -69,7 +75,7 @@ func (b *build) try(ctx context.Context, t *task) (*attempt, error) {
 			own = kept
 		} else if old := b.oldBytecode(a); len(old) > 0 {
 			bytecode = append(bytecode, old...)
-		} else {
+		} else if !b.addFreshModes(t, a, modes) {
 			b.doubtBytecode(a, bytecode)
 			a.record.Wide = wide
 			return a, nil
@@ -88,6 +94,28 @@ func (b *build) keptModes(a *attempt) (names []string) {
 		}
 	}
 	return names
+}
+
+// addFreshModes finds the directories that a script asked about, and that ninja made for outputs under another umask.
+func (b *build) addFreshModes(t *task, a *attempt, modes map[string]uint32) (added bool) {
+	if b.isPlain(t) || b.machine.Objection != nil { // such as a default ACL, which overrides the umask
+		return false
+	}
+	for id, seen := range b.identify(a.seen) {
+		fresh := seen.First.Mode&0o7000 | 0o777&^b.surroundings.umask
+		if !seen.Timed || seen.Changed || !seen.First.IsDir() || seen.First.Mode&0o7777 == fresh ||
+			!b.parents[id] || !b.isScratch(id) || b.mayBeGenerated(id) {
+			continue
+		}
+		name := b.files.Path(id)
+		if modes[name] == 0 && !slices.ContainsFunc(b.tasks, func(m *task) bool {
+			return m.declares(id) || m.record != nil && b.dependsOn(t, m) &&
+				(m.record.Unverified != "" || slices.Contains(m.record.Dirs, name))
+		}) {
+			modes[name], added = fresh, true
+		}
+	}
+	return added
 }
 
 // findOldLink says why the count of a file's links that a command asked for is not a clean build's, or is "".
@@ -168,8 +196,18 @@ func (b *build) tryJob(ctx context.Context, t *task, job view.Job) (*attempt, er
 		a.record = b.newRecord(t, a.seen)
 		b.recordStaged(t, a, began)
 	}
+	for id, seen := range b.identify(a.seen) {
+		if seen.Changed && b.parents[id] {
+			a.record.Dirs = append(a.record.Dirs, b.files.Path(id))
+		} else if job.Modes[b.files.Path(id)] != 0 && seen.First.IsDir() {
+			seen.First.Mode = b.files.Stat(id).Mode // the record is of the disk
+		}
+	}
 	b.recordLooks(t, a.record, a.seen)
 	a.met, a.record.Basis = b.hiddenFrom(t, a, hidden), b.basisOf(t, a)
+	for dir := range job.Modes {
+		a.met.raise(b.usesOld(verdict.Slight, b.files.Below(disk.Root, dir)))
+	}
 	b.addDropped(t, a, hidden)
 	listed := *a.record
 	b.signListings(t, &listed, a.seen)

@@ -10,9 +10,13 @@ import (
 	"time"
 
 	"github.com/quarrylabs/quarry/internal/ninja/disk"
+	"github.com/quarrylabs/quarry/internal/ninja/logs"
 	"github.com/quarrylabs/quarry/internal/ninja/state"
 	"github.com/quarrylabs/quarry/internal/ninja/verdict"
 )
+
+// mostSimilarBytes bounds the files that are compared word by word.
+const mostSimilarBytes = 1 << 20
 
 func (b *build) basisOf(t *task, a *attempt) state.Basis {
 	sign := func(id disk.ID) uint64 {
@@ -50,10 +54,13 @@ func (b *build) doubtOfReuse(ctx context.Context, t *task, a *attempt, differing
 	// Beside a real output, an undeclared file that varies is a log or a nested build's notes.
 	hasOutput := slices.ContainsFunc(t.outputs, func(id disk.ID) bool { return b.files.Stat(id).Size > 0 })
 	varying := slices.DeleteFunc(slices.Clone(differing), func(w *state.Write) bool {
-		return !w.Varies || hasOutput && !t.declares(w.File)
+		return !w.Varies || !t.declares(w.File) && (hasOutput || !b.isScratch(w.File))
 	})
 	if len(varying) == 0 || old.Read == now.Read || old.Read == 0 && (!t.ranHere || t.always) {
 		return doubt{}, nil
+	}
+	if err := b.findNoisy(ctx, t, a, differing); err != nil {
+		return doubt{}, err
 	}
 	job := a.job
 	job.Hide = slices.DeleteFunc(slices.Clone(job.Hide), func(name string) bool {
@@ -65,7 +72,8 @@ func (b *build) doubtOfReuse(ctx context.Context, t *task, a *attempt, differing
 	}
 	defer withOld.close()
 	for _, w := range varying {
-		if seen := withOld.seenAt(b.files.Path(w.File)); !seen.Replaced || seen.Consulted {
+		// One that only compares its old output with the new leaves no trace of it.
+		if seen := withOld.seenAt(b.files.Path(w.File)); (!seen.Replaced || seen.Consulted) && !a.similar[w.File] {
 			return b.usesOld(verdict.Changed, w.File), nil
 		}
 	}
@@ -83,10 +91,14 @@ func (b *build) findNoisy(ctx context.Context, t *task, a *attempt, differing []
 		return err
 	}
 	defer again.close()
-	a.noisy = map[disk.ID]bool{}
+	a.noisy, a.similar = map[disk.ID]bool{}, map[disk.ID]bool{}
 	for _, w := range a.record.Wrote {
 		other := again.record.Write(w.File)
 		a.noisy[w.File] = again.isWhole() && (other == nil || other.After != w.After)
+		if id := w.File; a.noisy[id] && b.files.Stat(id).Size <= mostSimilarBytes {
+			a.similar[id] = differsByChance(
+				describeFile(b.files.Path(id)), describeFile(a.staged[id]), describeFile(again.staged[id]))
+		}
 	}
 	if !slices.ContainsFunc(differing, func(w *state.Write) bool { return !a.noisy[w.File] }) {
 		return nil
@@ -133,4 +145,35 @@ func differsOnlyWhereTriesDo[T comparable](have, first, second []T) bool {
 		}
 	}
 	return true
+}
+
+// findRandomNames takes the attempt of a task that has just run. Where that made a file which the disk lacks, in a
+// directory of the task's own, the run's new files are the task's under other names.
+func (b *build) findRandomNames(t *task, a *attempt, differing []*state.Write) (more []state.Write) {
+	dirs := map[disk.ID]bool{}
+	for _, w := range differing {
+		dir := b.files.Parent(w.File)
+		if made := a.record.Write(dir); !b.files.Stat(w.File).Exists() && b.isScratch(dir) &&
+			(made != nil && made.Before == disk.Absent || t.creates(dir)) {
+			dirs[dir] = true
+		}
+	}
+	var add func(dir disk.ID)
+	add = func(dir disk.ID) {
+		names, _ := disk.ReadNames(b.files.Path(dir)) // a file has none
+		for _, name := range names {
+			id := b.files.Child(dir, name)
+			if a.record.Write(id) == nil && len(b.makersOf(id)) == 0 && b.isProduct(t, id) &&
+				b.files.Stat(id).Changed >= t.began.Add(-logs.ClockTick).UnixNano() {
+				more = append(more, state.Write{File: id, Varies: true, After: b.files.Sign(id, disk.Bytes)})
+				if b.files.Stat(id).IsDir() {
+					add(id)
+				}
+			}
+		}
+	}
+	for dir := range dirs {
+		add(dir)
+	}
+	return more
 }

@@ -177,12 +177,21 @@ func (l *Logs) Forget(outputs ...string) error {
 // Renew moves the outputs' last run forward to the given time. That is on the disk when it returns.
 func (l *Logs) Renew(to time.Time, outputs ...string) error {
 	for _, output := range outputs {
-		if entry := l.commands.entries[output]; entry.hash != 0 {
-			l.commands.set(output, max(entry.mtime, timestamp(to)), entry.hash)
-			l.recorded = append(l.recorded, output)
+		if l.Started(output).Before(to) {
+			l.Date(to, output)
 		}
 	}
 	return l.Checkpoint()
+}
+
+// Date gives the outputs' last run another time.
+func (l *Logs) Date(to time.Time, outputs ...string) {
+	for _, output := range outputs {
+		if entry := l.commands.entries[output]; entry.hash != 0 {
+			l.commands.set(output, timestamp(to), entry.hash)
+			l.recorded = append(l.recorded, output)
+		}
+	}
 }
 
 func (l *Logs) append(name string, data []byte) error {

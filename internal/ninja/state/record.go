@@ -34,6 +34,8 @@ type Record struct {
 	Logged int64
 	// Committed is when the record was made.
 	Committed int64
+	// Dirs are those for outputs that it makes or changes itself, and so may give a mode of its choice.
+	Dirs []string
 	// Basis is what its outputs were last found to come from. It is zero unless that was in a view.
 	Basis Basis
 }

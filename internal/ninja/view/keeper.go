@@ -152,6 +152,9 @@ func furnish(job Job) (err error) {
 	for name, text := range job.Files {
 		err = errors.Join(err, os.WriteFile(name, []byte(text), 0o666))
 	}
+	for dir, mode := range job.Modes {
+		err = errors.Join(err, unix.Chmod(dir, mode))
+	}
 	for _, name := range job.Accessed {
 		const step = 0x05010101 // in seconds: it changes each byte, and no read moves a time that is yet to come
 		var file unix.Stat_t

@@ -51,6 +51,8 @@ type Job struct {
 	// It may change those directories too.
 	Mkdirs []string
 	Files  map[string]string
+	// Modes are those that directories get in the view.
+	Modes map[string]uint32
 	// Accessed are files that get another time of access in the view, if they can.
 	Accessed []string
 }
