@@ -20,18 +20,27 @@ var token = regexp.MustCompile(`(?s)\w+(:\d\d)*|.`)
 func signText(text string) disk.Signature { return disk.Signature(xxhash.Sum64String(text)) }
 
 // commandsOf returns all that a manifest says about outputs, in an order of its own. It leaves out what the generator
-// lists for itself, which differs between CMake's first run and its second.
+// lists for itself, which differs between CMake's first run and its second, and the targets of CPack.
 func commandsOf(graph *manifest.Graph) string {
 	sorted := func(nodes []*manifest.Node) []string { return slices.Sorted(slices.Values(paths(nodes))) }
 	lines := []string{fmt.Sprintln(sorted(graph.Defaults))}
 	for _, e := range graph.Edges {
-		if !e.Generator() && (!e.Phony || len(e.AllInputs()) > 0) {
+		if !e.Generator() && (!e.Phony || len(e.AllInputs()) > 0) && !isCPackTarget(e) {
 			lines = append(lines, fmt.Sprintln(sorted(e.AllOutputs()), sorted(e.AllInputs()), sorted(e.Validations),
 				e.Command(), e.RspfileContent(), e.Depfile()))
 		}
 	}
 	slices.Sort(lines)
 	return strings.Join(lines, "")
+}
+
+// isCPackTarget knows the actions that CMake offers whenever it finds a file of CPack's, even an old one.
+func isCPackTarget(e *manifest.Edge) bool {
+	name := e.Name()
+	if e.Phony && len(e.Inputs) == 1 {
+		name = e.Inputs[0].Path
+	}
+	return strings.HasSuffix(name, "CMakeFiles/package.util") || strings.HasSuffix(name, "CMakeFiles/package_source.util")
 }
 
 // differsByChance reports whether a text differs from a try's only in words that a second try has otherwise again,

@@ -26,6 +26,9 @@ import (
 // errRegenerate ends a build whose generator --redo must run first.
 var errRegenerate = errors.New("the generator must run")
 
+// maxRedone bounds the runs of the generator for --redo. The first may bring old answers to light.
+const maxRedone = 2
+
 // runEnders are written as a run of CMake or Meson ends, after the manifest.
 var runEnders = []string{"CMakeFiles/cmake.check_cache", "meson-logs/meson-log.txt"}
 
@@ -81,8 +84,11 @@ func (b *build) checkGenerator(ctx context.Context) (tried bool, err error) {
 	r := c.try.record
 	r.Command, r.Logged, r.Committed = command, stamp, time.Now().UnixNano()
 	c.prepare(ctx)
-	if c.compare(); ctx.Err() != nil || len(b.failures) > 0 {
-		return true, ctx.Err() // the old record stays, and holds again if the user takes the change back
+	if c.compare(); c.try.isWhole() && len(b.failures) == 0 {
+		err = c.compareProbes()
+	}
+	if err = cmp.Or(ctx.Err(), err); err != nil || len(b.failures) > 0 {
+		return true, err // the old record stays, and holds again if the user takes the change back
 	}
 	if err := c.swapFiles(); err != nil {
 		return true, err
@@ -200,24 +206,26 @@ func (c *comparison) compare() {
 		return
 	}
 	c.compareFiles()
-	commands := func(made *configuration) string {
-		graph, err := manifest.Load(c.options.File, func(name string) ([]byte, error) {
-			return os.ReadFile(made.result.Locate(c.pathOf(name)))
-		})
-		if err != nil {
-			return err.Error()
-		}
-		return commandsOf(graph)
-	}
-	name, have, made := c.pathOf(c.options.File), commandsOf(c.graph), commands(c.try)
-	if have != made && c.differsForCause(name, have, signText(made), commands, func() bool { return c.cause != "" }) {
+	name, have, made := c.pathOf(c.options.File), commandsOf(c.graph), c.commandsMade(c.try)
+	if have != made &&
+		c.differsForCause(name, have, signText(made), c.commandsMade, func() bool { return c.cause != "" }) {
 		c.refuseManifest(c.cause+", and its generator now writes other commands", "")
 	}
 }
 
-// refuseManifest fails the build, unless --redo has yet to run the generator.
+func (c *comparison) commandsMade(made *configuration) string {
+	graph, err := manifest.Load(c.options.File, func(name string) ([]byte, error) {
+		return os.ReadFile(made.result.Locate(c.pathOf(name)))
+	})
+	if err != nil {
+		return err.Error()
+	}
+	return commandsOf(graph)
+}
+
+// refuseManifest fails the build, unless --redo has the generator run.
 func (c *comparison) refuseManifest(cause, output string) {
-	if c.rerun = c.options.Redo && !c.redone; c.rerun {
+	if c.rerun = c.options.Redo && c.redone < maxRedone; c.rerun {
 		return
 	}
 	message := fmt.Sprintf("%s is out of date, since %s. With --redo, the generator is run.", c.task.name, cause)
@@ -252,6 +260,11 @@ func (c *comparison) compareFiles() {
 	writes := c.try.record.Wrote
 	made, older := slices.Clone(writes), ""
 	c.cause = c.describeChanges(c.changes)
+	for _, id := range c.leftovers() {
+		if name := c.files.Path(id); !c.current && c.try.seen.Files[name] != nil {
+			c.cause = cmp.Or(c.cause, name+" is left from an earlier configuration")
+		}
+	}
 	for i := range writes {
 		older = cmp.Or(older, c.compareFile(&writes[i]))
 	}
@@ -346,7 +359,7 @@ func (c *comparison) replaceOrRefuse(w *state.Write, cause, why string) {
 	switch {
 	case !ours:
 		why = "it is among the sources"
-	case cause != "" && c.isInClone(id) && !c.redone:
+	case cause != "" && c.isInClone(id) && c.redone == 0:
 		why, ours = "it is in a clone, whose repository would not know", false
 	case cause == "":
 		why = edited
@@ -358,7 +371,7 @@ func (c *comparison) replaceOrRefuse(w *state.Write, cause, why string) {
 	switch {
 	case why == "" || c.options.Redo && ours:
 		c.swaps = append(c.swaps, w)
-	case c.options.Redo && !c.redone:
+	case c.options.Redo && c.redone == 0:
 		if c.rerun = true; c.files.Stat(id).IsRegular() {
 			c.atRisk = append(c.atRisk, id)
 		}
@@ -389,14 +402,28 @@ func (c *comparison) isGeneratorInput(id disk.ID) bool {
 	return slices.ContainsFunc(c.generatorInputs(), func(name string) bool { return c.locate(name) == id })
 }
 
+// leftovers returns the unedited files in the build directory that the generator or an edge once made, and none does.
+func (c *comparison) leftovers() (files []disk.ID) {
+	if c.try.record.Unverified != "" {
+		return nil
+	}
+	for _, old := range []*state.Record{c.old, c.orphans.record} {
+		for _, w := range cmp.Or(old, new(state.Record)).Wrote {
+			if id := w.File; c.try.record.Write(id) == nil && c.isScratch(id) && !c.isSetting(id) && !c.isNote(id) &&
+				(len(c.makersOf(id)) == 0 || c.isGone(id)) && w.Before == disk.Absent &&
+				c.files.Stat(id).IsRegular() && c.files.Sign(id, disk.Bytes) == w.After {
+				files = append(files, id)
+			}
+		}
+	}
+	return files
+}
+
 // swapFiles needs no recovery after a kill: the next try finds the new files equal, and the others unedited.
 func (c *comparison) swapFiles() error {
-	if c.rerun && c.old != nil && c.try.record.Unverified == "" { // its globs would find what it no longer makes
-		for _, w := range c.old.Wrote {
-			if id := w.File; c.try.record.Write(id) == nil && c.isScratch(id) && !c.isSetting(id) &&
-				c.isConfigured(id) && c.files.Stat(id).IsRegular() && c.files.Sign(id, disk.Bytes) == w.After {
-				c.swaps = append(c.swaps, &state.Write{File: id})
-			}
+	if c.rerun { // it could find them
+		for _, id := range c.leftovers() {
+			c.swaps = append(c.swaps, &state.Write{File: id})
 		}
 	}
 	if len(c.swaps) == 0 && (!c.rerun || len(c.atRisk) == 0) {

@@ -14,6 +14,7 @@
 //     is unverified (unverified.go).
 //  8. Every other file is a source.
 //
+// The generator is an edge too (generated_verdict.go), and an interrupt is ninja's (interrupt.go).
 // Package verdict has these rules as a function. An awkward case must end in rule 6 or 7, and in no new mechanism.
 package ninja
 
@@ -115,7 +116,7 @@ type Project struct {
 	lacksBuilders bool // it is offline, but can still be told how the command ends
 	temporaries   int
 	regenerated   int64  // when this command last began to write the manifest, or 0
-	redone        bool   // --redo has had the generator run
+	redone        int    // how often --redo has had the generator run
 	keeping       string // the directory for the files that this command has swapped out, once there is one
 	noted         map[string]bool
 }
@@ -176,7 +177,7 @@ func (p *Project) buildAll(ctx context.Context) (_ *Outcome, err error) {
 		}
 		var outcome *Outcome
 		if outcome, err = p.buildTargets(ctx); errors.Is(err, errRegenerate) {
-			p.redone = true
+			p.redone++
 		} else if !errors.Is(err, errReload) {
 			return outcome, err
 		} else if err := p.load(); err != nil {

@@ -75,7 +75,11 @@ func (b *build) isEarlyParent(t *task, dir disk.ID) bool {
 }
 
 func (b *build) holdsOnlyOld(t *task, dir disk.ID) bool {
-	if slices.ContainsFunc(t.outputs, func(id disk.ID) bool { return id != dir && b.files.Within(id, dir) }) &&
+	prepared := slices.Clone(t.outputs) // ninja makes their directories for it
+	if t.Edge != nil && t.Depfile() != "" {
+		prepared = append(prepared, b.locate(t.Depfile()))
+	}
+	if slices.ContainsFunc(prepared, func(id disk.ID) bool { return id != dir && b.files.Within(id, dir) }) &&
 		!t.declares(dir) {
 		return false
 	}

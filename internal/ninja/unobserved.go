@@ -65,9 +65,9 @@ func (b *build) recordAfter(t *task, a *attempt, run local.Run, earlier []state.
 	}
 	if a != nil {
 		r.Command, r.Missed = 0, nil
-		r.Found = slices.DeleteFunc(slices.Clone(r.Found), func(look state.Look) bool { // it may have used that again
-			return a.isWhole() || !b.isGone(look.File) || !b.isOld(t, look.File)
-		})
+		if r.Found = b.looksAfterRun(t, r.Found); a.isWhole() {
+			r.Found = nil
+		}
 		for _, w := range a.record.Wrote {
 			if w.Varies = writes[w.File].Varies; isRecent(w.File) {
 				w.After = b.files.Sign(w.File, disk.Bytes)
@@ -83,6 +83,18 @@ func (b *build) recordAfter(t *task, a *attempt, run local.Run, earlier []state.
 	}
 	b.addDeclared(t, r)
 	return r
+}
+
+// looksAfterRun returns the earlier looks that a run which nobody saw may have taken again.
+func (b *build) looksAfterRun(t *task, earlier []state.Look) (looks []state.Look) {
+	for _, look := range earlier {
+		if id := look.File; b.isGone(id) && b.isOld(t, id) {
+			looks = append(looks, look)
+		} else if look.Sight == disk.Bytes && b.isSource(id) && b.files.Stat(id).IsRegular() {
+			looks = append(looks, b.lookAt(id, disk.Bytes))
+		}
+	}
+	return looks
 }
 
 // filesBefore returns the files of the generator and of the edges that t needs, which a command that nobody sees may

@@ -23,6 +23,8 @@ func obstacleIn(access tracer.Access, use tracer.Use, seen *local.Observation) s
 		return obstacleInProgram(access.Path)
 	} else if use == tracer.Network {
 		return "it uses the network"
+	} else if access.Kind == tracer.List && filepath.Clean(access.Path) == "/proc" {
+		return "it looks for other processes"
 	} else if access.Kind != tracer.Look || use == tracer.Examine || use == tracer.Stat {
 		return ""
 	}

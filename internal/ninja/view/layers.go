@@ -75,6 +75,9 @@ func (l *layers) lay(job Job) error {
 	}
 	// The kernel cannot copy another user's directory, which may lie on the way to the user's own.
 	for _, dir := range writable {
+		if slices.ContainsFunc(hidden, func(at string) bool { return step.Within(dir, at) }) {
+			continue
+		}
 		if err := l.copyDir(dir, copies); err != nil {
 			return err
 		}

@@ -57,6 +57,11 @@ func checkOut(t *testing.T, before, p *project, style editStyle) {
 
 func configure(t *testing.T, p *project) {
 	t.Helper()
+	for _, name := range configured {
+		if source, ok := p.files["src/"+name+".in"]; ok {
+			write(t, filepath.Join(p.root, p.build, name), source, inPlace)
+		}
+	}
 	if manifest, ok := p.files["src/manifest.in"]; ok {
 		write(t, filepath.Join(p.root, p.build, "build.ninja"), manifest, inPlace)
 		write(t, filepath.Join(p.root, p.build, "build.ninja.stamp"), file{mode: 0o644}, inPlace)

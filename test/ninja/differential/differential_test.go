@@ -72,16 +72,20 @@ func TestSeeds(t *testing.T) {
 func playSeeds(t *testing.T, seeds ...uint64) {
 	testkit.Need(t, "/usr/bin/ninja", "/usr/bin/g++", "/usr/bin/clang++", "/usr/bin/ld.gold", "/usr/bin/git")
 	cluster := harness.Up(t, "--schedulers", "1", "--caches", "1", "--builders", "2", "--slots", "8")
+	var excused atomic.Int64
 	t.Run("seed", func(t *testing.T) {
 		for _, seed := range seeds {
 			t.Run(fmt.Sprint(seed), func(t *testing.T) {
 				t.Parallel()
 				dir := workDir(t, seed)
-				play(user{t, harness.TempDir(t), cluster.Config()}, plan(seed, dir))
+				if play(user{t, harness.TempDir(t), cluster.Config()}, plan(seed, dir)) {
+					excused.Add(1)
+				}
 				cluster.Workspace(t).Quarry("cat", harness.Digest(ownSecret(seed))).Expect(t, 1)
 			})
 		}
 	})
+	fmt.Printf("In %d of %d seeds, a listed edge excused a difference.\n", excused.Load(), len(seeds))
 	checkSecretStayedHome(t, cluster)
 }
 
@@ -130,7 +134,8 @@ func references(u user, turns []turn) []reference {
 
 func (u turn) precedes(next turn) bool { return next.before == u.project }
 
-func play(u user, turns []turn) {
+// play reports whether an edge that was listed as unverified has excused a difference.
+func play(u user, turns []turn) (excused bool) {
 	t := u.t
 	u.needViews()
 	references := references(u, turns)
@@ -179,13 +184,16 @@ func play(u user, turns []turn) {
 		listed[p.root] = got.report.Unverified
 		if settled[p.root] = want.clean.code == 0; !settled[p.root] {
 			checkFailure(t, p, got, unseen[p.root])
+			excused = excused || got.code == 0
 			continue
 		}
 		if settled[p.root] = checkFiles(t, p, got, want.clean.files, before, unseen[p.root]); settled[p.root] {
 			listed[p.root] = nil
 			checkNothingIsLeftToDo(u, p, got, want.again, p.fixed(fmt.Sprint("who follows turn ", i), 3))
 		}
+		excused = excused || !settled[p.root]
 	}
+	return excused
 }
 
 var removal = regexp.MustCompile(`Remove (/.*?)(?:[,.] | to |\.?$)`)
@@ -296,7 +304,8 @@ func (o outcome) excused(clean tree, unseen map[string]bool) (edges []string) {
 		edge, file, why := match[1], match[2], match[3]
 		explains := unseen[file] && (differs(file) || why == " again") ||
 			(unseen[file] || differs(file)) && why == " as it was before an edge changed it" ||
-			differs(file) && clean[file].content == unstableContent && why == " differs from run to run" ||
+			unseen[file] && differs(file) && clean[file].content == unstableContent &&
+				why == " differs from run to run" ||
 			differs(edge) && unseen[file] && strings.HasPrefix(why, ", which neither")
 		for name := range o.files { // An edge is listed for only one file of a directory, or for that itself.
 			dir := filepath.Dir(name)

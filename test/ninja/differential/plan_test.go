@@ -83,6 +83,9 @@ func plan(seed uint64, dir string) []turn {
 		if u.interrupt.signal == syscall.SIGKILL || kills.IntN(6) == 0 {
 			u.interrupt = interruption{syscall.SIGKILL, 1 + kills.IntN(1+kills.IntN(80))}
 		}
+		if seed >= firstWiderSeed && kills.IntN(5) == 0 {
+			u.interrupt = interruption{oneOf(kills, syscall.SIGINT, syscall.SIGTERM), 1 + kills.IntN(20)}
+		}
 		turns = append(turns, u)
 	}
 	return turns

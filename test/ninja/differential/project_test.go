@@ -76,7 +76,11 @@ func newProject(seed uint64, r revision, root string) *project {
 
 // addManifest has the manifest written from outside, or regenerated as CMake or GN would.
 func (p *project) addManifest() {
-	configure := "rule configure\n  generator = 1\n  command = cat $S/manifest.in >new.ninja && chmod 644 new.ninja && mv new.ninja build.ninja"
+	configure := "rule configure\n  generator = 1\n  command = "
+	if p.seed >= firstWiderSeed && p.fixed("regeneration", 3) > 0 {
+		configure += p.addUnlistedSources()
+	}
+	configure += "cat $S/manifest.in >new.ninja && chmod 644 new.ninja && mv new.ninja build.ninja"
 	switch p.fixed("regeneration", 3) {
 	case 0:
 		p.files[path.Join(p.build, "build.ninja")] = file{text: p.manifest.String(), mode: 0o644}

@@ -67,6 +67,6 @@ func isOfAny(name string, edges []string) bool {
 // isRefusal reports whether a build has failed because it could not bring one of the project's edges up to date.
 func (o outcome) isRefusal(p *project) bool {
 	failure := o.report.Failure
-	return o.code == 1 && failure.Name == "stale" && p.declares(failure.Step) &&
+	return o.code == 1 && failure.Name == "stale" && (p.declares(failure.Step) || failure.Step == "build.ninja") &&
 		strings.Contains(o.output, "quarry: "+failure.Step+" is out of date")
 }
