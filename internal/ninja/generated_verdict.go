@@ -284,6 +284,7 @@ func (c *comparison) compareFiles() {
 func (c *comparison) compareFile(w *state.Write) (cause string) {
 	id, staged := w.File, c.try.staged[w.File]
 	name, now, stat := c.files.Path(id), c.files.Sign(id, disk.Bytes), c.files.Stat(id)
+	earlier, wasStale := c.state.Configured.Stale[name]
 	last, isDir := c.old.Write(id), disk.StatOf(staged).IsDir()
 	read := func(made *configuration) string { return describeFile(made.result.Locate(name)) }
 	switch {
@@ -292,7 +293,7 @@ func (c *comparison) compareFile(w *state.Write) (cause string) {
 		return ""
 	case c.isAsAnEdgeLeft(id) && last != nil && last.After == w.After:
 		return ""
-	case !stat.Exists() && c.files.Within(id, c.dir) && (isDir || last != nil):
+	case !stat.Exists() && c.files.Within(id, c.dir) && (isDir || last != nil && !wasStale):
 		c.swaps = append(c.swaps, w) // nothing is lost, and ninja would run all that needs it
 		return ""
 	case describeFile(name) == read(c.try): // the user's umask, or a mode that comes from a template
@@ -303,8 +304,8 @@ func (c *comparison) compareFile(w *state.Write) (cause string) {
 		}
 		return ""
 	}
-	earlier, edit := c.state.Configured.Stale[name], c.isEdit(id)
-	if earlier.Signature == now && earlier.Message != "" {
+	edit := c.isEdit(id)
+	if wasStale && earlier.Signature == now {
 		cause, edit = earlier.Cause, earlier.Cause == "" && !c.isAsAnEdgeLeft(id)
 	}
 	var why string

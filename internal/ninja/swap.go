@@ -185,7 +185,9 @@ func (b *build) swap(t *task, a *attempt, differing []*state.Write) error {
 	b.explain(t, "is replaced")
 	b.noteOnce("stale files have been replaced, and the old ones are kept in " + b.runner.Path(replacedDir))
 	b.log(t, before, local.Run{Deps: a.run.Deps}, true)
-	t.undated = b.logs.Started(t.name)
+	if slices.ContainsFunc(differing, func(w *state.Write) bool { return t.declares(w.File) }) {
+		t.undated = b.logs.Started(t.name)
+	}
 	return b.logs.Renew(now, t.outputNames()...) // also if only undeclared files are new
 }
 
