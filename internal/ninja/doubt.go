@@ -125,6 +125,11 @@ func (b *build) changeOf(t *task, id disk.ID, sight disk.Sight) doubt {
 		b.isSurroundings(id) {
 		return d
 	}
+	// Its own run may have done that, to files whose names no try could foretell.
+	if (t.always || !t.began.IsZero()) && b.isScratch(id) && b.state.Generator.Write(id) == nil &&
+		!slices.ContainsFunc(b.makersOf(id), func(m *task) bool { return m != t }) {
+		return d
+	}
 	for !b.files.Stat(id).Exists() {
 		id = b.files.Parent(id)
 	}

@@ -254,11 +254,18 @@ func (b *build) recordStaged(t *task, a *attempt, began time.Time) {
 }
 
 // addDropped makes it a difference that an output which is a directory holds an old file that the command has not made.
+// If it writes none of its declared outputs, the directories that it makes stand for them.
 func (b *build) addDropped(t *task, a *attempt, hidden []string) {
+	outputs := t.outputs
+	if !slices.ContainsFunc(outputs, func(id disk.ID) bool { return a.staged[id] != "" }) {
+		outputs = slices.DeleteFunc(t.files(), func(id disk.ID) bool {
+			return !b.isScratch(id) || !b.files.Stat(id).IsDir() || !t.creates(id)
+		})
+	}
 	for _, name := range hidden {
 		id := b.files.Below(disk.Root, name)
 		if _, written := a.staged[id]; a.isWhole() && !written && (t.creates(id) || b.isGone(id)) &&
-			slices.ContainsFunc(t.outputs, func(dir disk.ID) bool { return b.files.Within(id, dir) }) {
+			slices.ContainsFunc(outputs, func(dir disk.ID) bool { return b.files.Within(id, dir) }) {
 			a.staged[id], a.record.Wrote = "", append(a.record.Wrote, state.Write{File: id})
 			a.met.raise(b.usesOld(verdict.Slight, id))
 		}

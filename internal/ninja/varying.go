@@ -72,8 +72,12 @@ func (b *build) doubtOfReuse(ctx context.Context, t *task, a *attempt, differing
 	}
 	defer withOld.close()
 	for _, w := range varying {
-		// One that only compares its old output with the new leaves no trace of it.
-		if seen := withOld.seenAt(b.files.Path(w.File)); (!seen.Replaced || seen.Consulted) && !a.similar[w.File] {
+		seen, stat := withOld.seenAt(b.files.Path(w.File)), b.files.Stat(w.File)
+		uses := !seen.Replaced || seen.Consulted
+		if !seen.Changed && stat.Modified > old.At { // a nested build has made it since, and now has nothing to do
+			uses = seen.Consulted && stat.Links == 1 // Cargo opens a hard link to learn that it is one
+		}
+		if uses && !a.similar[w.File] { // one that only compares the old output with the new leaves no trace of it
 			return b.usesOld(verdict.Changed, w.File), nil
 		}
 	}
