@@ -25,7 +25,7 @@ At first the whole had its newest round's state. That was a wrong answer: `wait`
 Until that part comes, or a round is cancelled, the whole is `accepted`. The leader cannot tell a killed command from one in a long script, so `wait` refuses by name instead of hanging. So does `cancel`, if it finds no round to end.
 The leader's `Watch` answers for the whole unless the caller asks for the part, so the dashboard has the same answer.
 
-**Limits.** A killed command stays `accepted` in the list until its rounds are collected. `builds --state accepted` lists the unfinished rounds, since whoever asks may want to cancel each.
+**Limits.** A command that is [killed with its machine](bugs/ninja-killed-with-its-machine.md) stays `accepted` in the list until its rounds are collected. `builds --state accepted` lists the unfinished rounds, since whoever asks may want to cancel each.
 
 A pin holds one round. On the printed id it succeeded, and the other rounds' outputs and logs went with the retention time. `pin` now refuses such an id, and advises `quarry put`: the files that the user's machine made were never on the cluster anyway.
 

@@ -79,7 +79,7 @@ func (b *build) keptForGenerator() map[disk.ID]bool {
 	if b.kept == nil {
 		b.kept = map[disk.ID]bool{}
 		names := slices.Concat(b.graph.Files, b.glob(settings))
-		if b.state.Configured.Unverified != "" {
+		if b.state.Findings.Unverified != "" {
 			names = append(names, b.glob(fetched)...)
 		}
 		for _, name := range b.generatorInputs() {

@@ -66,7 +66,7 @@ func readText(name string) string {
 
 // suspectOnce has the generator's next try find out whether its first run makes a file of unknown origin.
 func (b *build) suspectOnce(id disk.ID) {
-	known, name := &b.state.Configured, b.files.Path(id)
+	known, name := &b.state.Findings, b.files.Path(id)
 	if _, asked := known.Once[name]; asked || !b.files.Stat(id).IsRegular() || !b.exists(cmakeCache) {
 		return
 	}
@@ -78,8 +78,8 @@ func (b *build) suspectOnce(id disk.ID) {
 
 // suspectOnceAgain forgets what was found out about an earlier manifest's generator.
 func (b *build) suspectOnceAgain() {
-	earlier := b.state.Configured.Once
-	b.state.Configured.Once = nil
+	earlier := b.state.Findings.Once
+	b.state.Findings.Once = nil
 	for name := range earlier {
 		b.suspectOnce(b.files.Below(disk.Root, name))
 	}
@@ -92,7 +92,7 @@ func (b *build) addWrittenOnce(ctx context.Context, c *configuration) (*configur
 			b.suspectOnce(id)
 		}
 	}
-	once := b.state.Configured.Once
+	once := b.state.Findings.Once
 	var sought []string
 	for name, possible := range once {
 		if once[name] = false; possible && c.staged[b.files.Below(disk.Root, name)] == "" {

@@ -47,7 +47,7 @@ type comparison struct {
 	// These are further tries, which are made once they are wanted. Each is nil if it makes nothing.
 	again, anew, inPlace func() *configuration
 
-	found state.Configured
+	found state.Findings
 	swaps []*state.Write
 	rerun bool // --redo has the generator run
 }
@@ -97,7 +97,7 @@ func (b *build) checkGenerator(ctx context.Context) (tried bool, err error) {
 		old.Wrote = slices.DeleteFunc(old.Wrote, func(w state.Write) bool { return b.isSetting(w.File) })
 		b.addOrphans(old, r)
 	}
-	if b.state.Generator, b.state.Configured, b.state.Changed = r, c.found, true; c.rerun {
+	if b.state.Generator, b.state.Findings, b.state.Changed = r, c.found, true; c.rerun {
 		r.Logged = 0
 		return true, errRegenerate
 	}
@@ -105,14 +105,14 @@ func (b *build) checkGenerator(ctx context.Context) (tried bool, err error) {
 }
 
 func (b *build) generatedFilesHold(r *state.Record) bool {
-	for name, possible := range b.state.Configured.Once {
+	for name, possible := range b.state.Findings.Once {
 		if possible && r.Write(b.files.Below(disk.Root, name)) == nil {
 			return false
 		}
 	}
 	return !slices.ContainsFunc(r.Wrote, func(w state.Write) bool {
 		now := b.files.Sign(w.File, disk.Bytes)
-		if stale, is := b.state.Configured.Stale[b.files.Path(w.File)]; is { // one among the sources may stay so
+		if stale, is := b.state.Findings.Stale[b.files.Path(w.File)]; is { // one among the sources may stay so
 			return stale.Signature != now || b.files.Within(w.File, b.dir) || b.options.Redo
 		}
 		return now != w.After && b.isConfigured(w.File) && !b.isAsAnEdgeLeft(w.File)
@@ -143,8 +143,8 @@ func (b *build) isAsAnEdgeLeft(id disk.ID) bool {
 func (c *comparison) prepare(ctx context.Context) {
 	r, inPlace := c.try.record, c.try.job
 	inPlace.Hide, inPlace.Files = []string{c.runner.Path(state.Dir)}, nil
-	c.found = state.Configured{
-		Odd: map[string]state.Odd{}, Stale: map[string]state.Stale{}, Once: c.state.Configured.Once,
+	c.found = state.Findings{
+		Odd: map[string]state.Odd{}, Stale: map[string]state.Stale{}, Once: c.state.Findings.Once,
 	}
 	if c.recordGeneratorLooks(r, c.try.seen); !c.try.isWhole() {
 		r.Wrote, c.found.Unverified = nil, c.try.trouble()
@@ -152,7 +152,7 @@ func (c *comparison) prepare(ctx context.Context) {
 	} else if c.try.failed != nil {
 		c.found.Unverified = c.try.failed.trouble()
 		c.recordGeneratorLooks(r, c.try.failed.seen)
-		c.state.Configured.Unverified, c.kept = c.found.Unverified, nil // what it has fetched is now a setting
+		c.state.Findings.Unverified, c.kept = c.found.Unverified, nil // what it has fetched is now a setting
 	}
 	if c.try.first != nil {
 		c.recordGeneratorLooks(r, c.try.first.seen)
@@ -239,7 +239,7 @@ func (c *comparison) refuseManifest(cause, output string) {
 func (c *comparison) differsForCause(
 	name, have string, made disk.Signature, read func(*configuration) string, hasCause func() bool,
 ) bool {
-	odd, wasOdd := c.state.Configured.Odd[name]
+	odd, wasOdd := c.state.Findings.Odd[name]
 	switch {
 	case wasOdd && odd.Made == made && c.current:
 	case c.again() != nil && differsByChance(have, read(c.try), read(c.again())):
@@ -284,7 +284,7 @@ func (c *comparison) compareFiles() {
 func (c *comparison) compareFile(w *state.Write) (cause string) {
 	id, staged := w.File, c.try.staged[w.File]
 	name, now, stat := c.files.Path(id), c.files.Sign(id, disk.Bytes), c.files.Stat(id)
-	earlier, wasStale := c.state.Configured.Stale[name]
+	earlier, wasStale := c.state.Findings.Stale[name]
 	last, isDir := c.old.Write(id), disk.StatOf(staged).IsDir()
 	read := func(made *configuration) string { return describeFile(made.result.Locate(name)) }
 	switch {
@@ -355,7 +355,7 @@ func (c *comparison) isEdit(id disk.ID) bool {
 // of them may write the file again, or turn out to have changed it.
 func (c *comparison) replaceOrRefuse(w *state.Write, cause, why string) {
 	id, name := w.File, c.files.Path(w.File)
-	_, wasOdd := c.state.Configured.Odd[name]
+	_, wasOdd := c.state.Findings.Odd[name]
 	ours := c.files.Within(id, c.dir) && !c.isTracked(id)
 	switch {
 	case !ours:
@@ -385,7 +385,7 @@ func (c *comparison) replaceOrRefuse(w *state.Write, cause, why string) {
 			c.task.name, message, c.runner.Path(replacedDir))
 		c.found.Stale[name] = state.Stale{Signature: c.files.Sign(id, disk.Bytes), Cause: cause, Message: message}
 		if wasOdd {
-			c.found.Odd[name] = c.state.Configured.Odd[name]
+			c.found.Odd[name] = c.state.Findings.Odd[name]
 		}
 	}
 }
@@ -454,7 +454,7 @@ func (c *comparison) swapFiles() error {
 // refuseConfigured fails the build for a stale file of the generator's that no edge has mended or accounted for. One
 // among the sources may be another build directory's, and counts only if it is used.
 func (b *build) refuseConfigured(beforeAction bool) (refused bool) {
-	stale := b.state.Configured.Stale
+	stale := b.state.Findings.Stale
 	for _, name := range slices.Sorted(maps.Keys(stale)) {
 		id, file := b.files.Below(disk.Root, name), stale[name]
 		used := b.files.Within(id, b.dir) || beforeAction && file.Cause != "" || b.isLookedAt(id)

@@ -85,7 +85,7 @@ func (b *build) unverifiedManifest() []*task {
 	if len(b.generatorTasks()) == 0 {
 		return nil
 	}
-	t, known := b.manifestTask(), b.state.Configured
+	t, known := b.manifestTask(), b.state.Findings
 	t.unverified = known.Unverified
 	for _, name := range slices.Sorted(maps.Keys(known.Odd)) {
 		if !known.Odd[name].Right {

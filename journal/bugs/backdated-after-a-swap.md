@@ -4,6 +4,6 @@
 
 **Cause.** Ninja's log [gets the time of a swap](killed-after-a-swap.md). Ninja itself logs a link with its target's time, which may be far older. A source whose new time lies between the two is then not due.
 
-**Open.** Logging the output's own time once the swap is recorded should mend it.
+**Fix.** Once the state with the swap's record is saved, the log gets the output's own time.
 
 **Test.** `rules/backdated_source_after_a_swap`.

@@ -1,19 +1,15 @@
-# A file that the generator writes only once stayed as it was, unlisted
+# What CMake does only once outlived a change of release
 
-**Now listed as unverified.** zlib's CMake writes the template of `zconf.h` once, and notes that in its cache. Each regeneration copies the old template. After a checkout of newer sources, `quarry ninja` built `libz.so` from the old header, as ninja does, and listed nothing. It was found on the real project.
+**Found** on the real zlib and Expat, and again by an audit and a tester. zlib writes the template of `zconf.h` once, and notes that in its cache. Expat kept an answer for `HAVE_ARC4RANDOM`. After a checkout, both built from old headers with exit 0.
 
-**Cause.** The generator is tried in an emptied build directory, to learn which files are its. That directory kept every input that the generator lists, and those counted as known. The template is one.
+**Cause.** The generator's try kept the cache. To list zlib from its first build, as was done at first, told nothing.
 
-| option | verdict |
-| --- | --- |
-| Try the generator without its cache, and compare bytes. | Loses the user's options, since CMake stores them and its notes in one file. |
-| Keep the inputs, and list those that the try does not write. | CMake does not write a file that is already right, so it takes a second try to tell. |
-| **Keep only the inputs that an edge makes.** | Chosen. It drops an exception, and costs no further try. |
+**Fix.** CMake stores the user's options and its own notes in one file. But a first run with no options shows the defaults, and the options are among the entries that differ. A second first run gets those. What it writes once is given to the usual try, and compared like any file. If it answers a probe otherwise, and so makes other files, the build fails, and `--redo` drops those answers.
 
-A generator that writes such an input each time makes it again, and it is known. Otherwise it is of unknown origin, and rule 7 lists the manifest. If the generator fails without it, as zlib's does, so is every generated file, and their readers are listed too.
+**Cost.** One or two whole configurations in a view: after a regeneration, if the project has probes, and with each try if it has such files.
 
-**Price.** Nothing tells a fresh template from a stale one, so zlib is listed from its first build, and never passes `--strict`. The same holds for a file that a user puts in the build directory for the generator.
+**A wrong guess.** Which files are written once was remembered for good. From zlib 1.3.2 to 1.3.1 and back, that left the old header. It is now asked again for each manifest.
 
-**Not covered.** The cache itself, and sources that the generator reads without listing them: see [unlisted sources](unlisted-generator-sources.md).
+**Not covered.** An option [whose default has changed](unlisted-generator-sources.md).
 
-**Tests.** `cmake/header_guarded_by_a_cached_variable` and `cmake/flags_guarded_by_a_cached_variable`.
+**Tests.** `cmake/header_guarded_by_a_cached_variable`, `cmake/flags_guarded_by_a_cached_variable` and `cmake/probe_of_an_earlier_release`.

@@ -21,5 +21,5 @@ In seed 320151, two scripts write one undeclared file, and the kill came while t
 To count every such script was too wide, as `rules/killed_while_an_edge_adds_to_a_shared_file` showed: one that appends leaves a wrong file, and must still be refused. So before a refusal that script is tried, and counts only if it writes the file afresh.
 
 **Tests.** `rules/killed_between_a_swap_and_its_record`, `rules/killed_after_the_swap_of_a_varying_output` and `rules/killed_after_a_second_writer`. The last two stood for a kill by putting back the old log too. No kill of Quarry leaves that, since the log is written first, so they now keep or add that line.
-A kill of real ninja does, and that is **still open**: `rules/ninja_killed_after_a_second_writer` is the old test, unchanged.
+A kill of real ninja does, and leaves no sign in the log. So a later script that is due, and whose record has that file, is tried in the same way: see `rules/ninja_killed_after_a_second_writer`.
 `TestAKillAtAnyPoint` kills for real, and its script now appends. It also passed once with an object with LTO, which took too long to keep.

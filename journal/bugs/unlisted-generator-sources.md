@@ -1,22 +1,25 @@
-# A source that the generator does not list changed, and nothing was said
+# The generator's files were old, and the build passed
 
-**Now listed as unverified.** CMake's `file(READ VERSION)`, `file(GLOB)` and `if(EXISTS)` do not make their files inputs of the manifest. After a change to one, `quarry ninja` built with the old commands, as ninja does, and passed `--strict`.
+**Found by** two testers of CMake and Meson projects, and an audit.
 
-**Fix.** The generator's try was already observed. Its record now keeps what it looked at in the project. The manifest is unverified once such a file has other bytes, or has come or gone, unless an edge makes it. A source that the generator only asks about may be edited freely.
-
-| option | verdict |
+| how it showed | cause |
 | --- | --- |
-| Run the generator. | Ninja would not, so rule 1 forbids it. |
-| Fail with `stale`. | Many projects take their version from a header, and any edit of that would fail the build. |
-| Try it again, and compare the manifests. | Costs a try for each edit, and misses the other files that it writes. |
-| **List it.** | Chosen. It needs no further try. |
+| A new `VERSION`, file in a glob or commit gave the old program, and a warning. | By design: a refusal for every such change would often be needless. |
+| Above the CMake directory there was no warning. | Those looks were dropped. |
+| A project that could not be configured passed `--strict`. | A try that failed was not listed. |
+| `FetchContent` kept an old archive or patch. | The try kept `_deps`. |
+| An edited `config.h` was built from. | Its signature was stored, and never compared. |
 
-**The gap before the try.** The user's own run of the generator is not observed. A file that the try reads counts as changed if its status changed after the manifest's. One that it only asks about counts if the try's manifest also has other commands, since a new marker looks just like a header that an editor saved. Comparing the manifests' bytes would not do: CMake's first run lists more inputs than its second. It also counts if [another generated file differs](unlisted-marker.md).
+**Fix.** Every look counts, and after a change the generator is tried again. Other files are swapped, and other commands or an edit fail the build. It is tried without `_deps` first, then with it, and then in place; the last two list the manifest. A refusal for a file waits until the edges have run, since one may write it too.
 
-**Price.** A new file in a globbed directory is listed even if the pattern would not match it, unless it is an editor's backup or lock. A project that asks git for its version is rightly listed after each commit, and with `--dirty` it may be after an edit.
+**A difference needs a cause.** The user's run is not observed. It may have had other variables, and CMake's first run often differs from its second, which a try is. To swap then would undo the configuration. So a difference counts only after a look has changed, or is newer than that run. A second try rules out the clock, and a try of a first run rules out that. Any other lists the manifest.
+
+**Cost.** One try after each such change, and one more and a second if anything differs. With `git describe --dirty` that is every edit. The first build waits for the try, which used to run beside it. The state has version 8. Version 7 opens, and its generator is tried again. Release 0.8 starts afresh on version 8, with a warning.
+
+**Real projects.** REAL
 
 ## A cached value has no fix
 
 After `set(V 1 CACHE STRING "")` becomes `set(V 2 CACHE STRING "")`, the cache keeps 1. A user who configures the new sources with `-DV=1` gets the same `CMakeCache.txt`, byte for byte. The first directory is stale and the second is right, so nothing that reads them can tell. To list every cache that differs from the defaults would list every user who gives an option. The cache is therefore the configuration, as the manual says.
 
-**Test.** `cmake/sources_that_the_generator_does_not_list`.
+**Tests.** In `cmake/`: `sources_that_the_generator_does_not_list`, `version_from_above_and_from_git`, `version_in_source`, `generator_that_cannot_be_tried`, `generator_finds_its_old_file`, `fetched_archive_is_patched_anew`, `fetched_from_a_server`, `edited_configured_file` and `first_run_differs_from_the_second`. Also `meson/version_from_a_command` and `TestSeedsWithUnlistedSources`. SEEDS

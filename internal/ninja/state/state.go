@@ -63,8 +63,8 @@ type Kept struct {
 	// Generator has, as its writes, what the generator makes in an emptied build directory. Its Logged is the time of
 	// the manifest. It is nil until that has been tried. Before version 8 it had no Command, and so vouches for nothing.
 	Generator *Record
-	// Configured is what else the generator's last try has shown.
-	Configured Configured
+	// Findings are what else the generator's last try has shown.
+	Findings Findings
 	// Unseen says that a script has run here and left no record, as under ninja. Its undeclared files may remain.
 	Unseen bool
 	// Compacted is how many files there were when those of no record were last dropped.

@@ -77,7 +77,7 @@ func newProject(seed uint64, r revision, root string) *project {
 // addManifest has the manifest written from outside, or regenerated as CMake or GN would.
 func (p *project) addManifest() {
 	configure := "rule configure\n  generator = 1\n  command = "
-	if p.seed >= firstWiderSeed && p.fixed("regeneration", 3) > 0 {
+	if p.seed >= firstWiderSeed && p.fixed("regeneration", 3) > 0 && !strings.HasPrefix(p.root, "/build/") {
 		configure += p.addUnlistedSources()
 	}
 	configure += "cat $S/manifest.in >new.ninja && chmod 644 new.ninja && mv new.ninja build.ninja"

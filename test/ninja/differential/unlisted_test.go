@@ -11,15 +11,15 @@ func TestSeedsWithUnlistedSources(t *testing.T) {
 }
 
 // configured are the files that such a generator copies from sources with ".in" after their names.
-var configured = []string{"configured.h", "word.ninja"}
+var configured = []string{"unlisted.h", "word.ninja"}
 
 // addUnlistedSources returns what the generator's command begins with. One source reaches a header, and one a command.
 func (p *project) addUnlistedSources() (command string) {
-	p.source("configured.h.in", "int configured = "+p.digit("generator's unlisted template")+";\n")
-	p.source("configured.c", "#include \"configured.h\"\n")
-	p.compile("uses-configured.o", "$s/configured.c", p.cc()+" -I.")
+	p.source("unlisted.h.in", "int configured = "+p.digit("generator's unlisted template")+";\n")
+	p.source("unlisted.c", "#include \"unlisted.h\"\n")
+	p.compile("unlisted.o", "$s/unlisted.c", p.cc()+" -I.")
 	if p.fixed("script after the generator's header", 3) == 0 {
-		p.edge("sorted.txt", "configured.h", "sort $in >$out")
+		p.edge("sorted.txt", "unlisted.h", "sort $in >$out")
 	}
 	p.source("word.ninja.in", "word = "+p.digit("generator's unlisted word")+"\n")
 	p.line("include word.ninja")

@@ -2,9 +2,9 @@ package state
 
 import "github.com/quarrylabs/quarry/internal/ninja/disk"
 
-// Configured is what is known of the generator beside its Record. Files go by their absolute paths. The signature of a
+// Findings are what is known of the generator beside its Record. Files go by their absolute paths. The signature of a
 // manifest is that of its commands.
-type Configured struct {
+type Findings struct {
 	// Unverified says why it cannot be tried as in a fresh build directory, or is "".
 	Unverified string
 	// Odd are the files that a try makes otherwise than the user's run did, although nothing has changed since.
