@@ -19,7 +19,7 @@ func (p *project) addUnlistedSources() (command string) {
 	p.source("unlisted.c", "#include \"unlisted.h\"\n")
 	p.compile("unlisted.o", "$s/unlisted.c", p.cc()+" -I.")
 	if p.fixed("script after the generator's header", 3) == 0 {
-		p.edge("sorted.txt", "unlisted.h", "sort $in >$out")
+		p.edge("sorted.txt", "| unlisted.h", "sort unlisted.h >$out")
 	}
 	p.source("word.ninja.in", "word = "+p.digit("generator's unlisted word")+"\n")
 	p.line("include word.ninja")
