@@ -292,9 +292,10 @@ func (b *build) isAction(t *task) bool {
 	return (t.Console() || isCMakeTarget(t.Edge) || t.record != nil && t.record.Keeps) && b.endsInNothing(t)
 }
 
-func (b *build) endsInNothing(t *task) bool {
-	return !slices.ContainsFunc(t.outputNames(), b.exists) && !feedsCommand(t.Edge, map[*manifest.Edge]bool{}) &&
-		!b.isDefault(t)
+func (b *build) endsInNothing(t *task) bool { return b.hasNoResult(t) && !b.isDefault(t) }
+
+func (b *build) hasNoResult(t *task) bool {
+	return !slices.ContainsFunc(t.outputNames(), b.exists) && !feedsCommand(t.Edge, map[*manifest.Edge]bool{})
 }
 
 // isDefault reports whether the default targets need a task. A manifest that names none has all for its defaults, even

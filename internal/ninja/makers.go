@@ -216,6 +216,13 @@ func (p *Project) addOrphans(old, now *state.Record) (added bool) {
 // commit takes a task's new record, once its outputs are on the disk.
 func (b *build) commit(t *task, record *state.Record) {
 	record.SortWrites()
+	if (t.always || record.Command != 0) && b.hasNoResult(t) {
+		for i, w := range record.Wrote { // as after an action, what it leaves among the sources is a source
+			if w.Before == disk.Absent && !b.isScratch(w.File) && !t.declares(w.File) {
+				record.Wrote[i].Before = disk.Unknown
+			}
+		}
+	}
 	old := t.record
 	record.Logged, record.Committed = b.logs.Started(t.name).UnixNano(), time.Now().UnixNano()
 	b.unsaved = b.unsaved || slices.ContainsFunc(record.Wrote, func(w state.Write) bool {
