@@ -16,10 +16,8 @@
 
 **Cost.** One try after each such change, and one more and a second if anything differs. With `git describe --dirty` that is every edit. The first build waits for the try, which used to run beside it. The state has version 8. Version 7 opens, and its generator is tried again. Release 0.8 starts afresh on version 8, with a warning.
 
-**Real projects.** REAL
-
 ## A cached value has no fix
 
 After `set(V 1 CACHE STRING "")` becomes `set(V 2 CACHE STRING "")`, the cache keeps 1. A user who configures the new sources with `-DV=1` gets the same `CMakeCache.txt`, byte for byte. The first directory is stale and the second is right, so nothing that reads them can tell. To list every cache that differs from the defaults would list every user who gives an option. The cache is therefore the configuration, as the manual says.
 
-**Tests.** In `cmake/`: `sources_that_the_generator_does_not_list`, `version_from_above_and_from_git`, `version_in_source`, `generator_that_cannot_be_tried`, `generator_finds_its_old_file`, `fetched_archive_is_patched_anew`, `fetched_from_a_server`, `edited_configured_file` and `first_run_differs_from_the_second`. Also `meson/version_from_a_command` and `TestSeedsWithUnlistedSources`. SEEDS
+**Tests.** In `cmake/`: `sources_that_the_generator_does_not_list`, `version_from_above_and_from_git`, `version_in_source`, `generator_that_cannot_be_tried`, `generator_finds_its_old_file`, `fetched_archive_is_patched_anew`, `fetched_from_a_server`, `edited_configured_file` and `first_run_differs_from_the_second`. Also `meson/version_from_a_command` and `TestSeedsWithUnlistedSources`.

@@ -16,6 +16,22 @@ import (
 // ownSettings matches what the view's namespaces for the network and IPC change in /proc.
 var ownSettings = regexp.MustCompile(`^/proc/(net|sysvipc|sys/(net|fs/mqueue|kernel/(msg|sem|shm)\w*))(/|$)`)
 
+// keepersName matches the files by which a search among all processes asks what the first one is. CMake reads only
+// "stat", to find its own children.
+var keepersName = regexp.MustCompile(`^/proc/1/(status|cmdline|comm|exe)$`)
+
+// A processSearch follows a command's accesses. It is true once that has listed the processes.
+type processSearch bool
+
+func (listed *processSearch) obstacleIn(access tracer.Access) string {
+	if access.Kind == tracer.List && filepath.Clean(access.Path) == "/proc" {
+		*listed = true
+	} else if bool(*listed) && keepersName.MatchString(access.Path) {
+		return "it looks for other processes"
+	}
+	return ""
+}
+
 // obstacleIn says why an access that is about to happen would reach out of the view, or fail only there. A command may
 // carry on after such a failure, so the kernel's refusal alone would let a wrong result pass for a right one.
 func obstacleIn(access tracer.Access, use tracer.Use, seen *local.Observation) string {
@@ -23,8 +39,6 @@ func obstacleIn(access tracer.Access, use tracer.Use, seen *local.Observation) s
 		return obstacleInProgram(access.Path)
 	} else if use == tracer.Network {
 		return "it uses the network"
-	} else if access.Kind == tracer.List && filepath.Clean(access.Path) == "/proc" {
-		return "it looks for other processes"
 	} else if access.Kind != tracer.Look || use == tracer.Examine || use == tracer.Stat {
 		return ""
 	}

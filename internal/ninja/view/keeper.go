@@ -1,6 +1,7 @@
 package view
 
 import (
+	"cmp"
 	"context"
 	"encoding/gob"
 	"errors"
@@ -116,12 +117,13 @@ func keep() (r report, err error) {
 	}
 	seen := &r.Observation
 	var progress pulse
+	var search processSearch
 	seen.Guard = func(access tracer.Access, use tracer.Use) {
 		progress.paths.Store(int64(len(seen.Files)))
 		if access.Kind == tracer.Execute && path.Base(access.Path) == "sleep" {
 			progress.sleeps.Add(1)
 		}
-		if reason := obstacleIn(access, use, seen); reason != "" {
+		if reason := cmp.Or(obstacleIn(access, use, seen), search.obstacleIn(access)); reason != "" {
 			r.Obstacle = reason
 			leave(r)
 		}
