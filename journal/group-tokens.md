@@ -13,4 +13,4 @@ We took the last. What the list would be for, shutting all of them out after a l
 
 A certificate has one generation, and a member of a group has two names that can be revoked. In place of a second number, a name that was ever revoked is closed to groups. Names there are disposable.
 
-The holder of the token can take the name of another builder with the same prefix. So give a group a prefix of its own. Only builders join as a group, since schedulers and cache nodes are members that the cluster counts.
+The holder of the token can take any name in the group, but [not that of a builder outside it](bugs/group-takes-a-name.md). Only builders join as a group, since schedulers and cache nodes are members that the cluster counts.

@@ -86,9 +86,12 @@ A scheduler or cache node must be removed first. A later token for NAME works.`,
 		Example: "  quarry cluster revoke ada",
 		Args:    exactly("NAME"),
 		RunE: c.runWithClient(func(ctx context.Context, farm *client.Client, args []string) error {
-			revoked, err := farm.Revoke(ctx, args[0])
+			revoked, unheardOf, err := farm.Revoke(ctx, args[0])
 			if err != nil {
 				return err
+			}
+			if unheardOf {
+				c.notef("The cluster knows of no user or node %q, so check the spelling. It is revoked anyway.", args[0])
 			}
 			if c.json {
 				c.printJSON(revokedJSON{args[0], revoked.Times(args[0])})

@@ -44,13 +44,14 @@ func Join(ctx context.Context, token *enrol.Token, as cluster.Member) (*enrol.Ad
 }
 
 // Revoke voids every credential and token that has been issued under a name, and returns all revocations.
-func (c *Client) Revoke(ctx context.Context, name string) (revoked trust.Revocations, err error) {
+// It also reports whether the leader had never heard of the name.
+func (c *Client) Revoke(ctx context.Context, name string) (revoked trust.Revocations, unheardOf bool, err error) {
 	err = askCredentials(c.link)(ctx, func(ctx context.Context, leader wire.CredentialsClient) error {
 		list, err := leader.Revoke(ctx, &wire.RevokeRequest{Name: name})
-		revoked = list.GetGenerations()
+		revoked, unheardOf = list.GetGenerations(), list.GetUnheardOf()
 		return err
 	})
-	return revoked, err
+	return revoked, unheardOf, err
 }
 
 // Revocations returns the names that have been revoked, with their generations.

@@ -49,7 +49,7 @@ func (c *Client) dialGateway(ctx context.Context) (*grpc.ClientConn, error) {
 	if err != nil {
 		return nil, err
 	}
-	config := &tls.Config{Certificates: []tls.Certificate{own}, RootCAs: x509.NewCertPool()}
+	config := &tls.Config{Certificates: []tls.Certificate{own}, RootCAs: x509.NewCertPool(), MinVersion: tls.VersionTLS13}
 	config.RootCAs.AppendCertsFromPEM(pass.Authority)
 	return grpc.NewClient("passthrough:///"+pass.Gateways[0],
 		grpc.WithTransportCredentials(credentials.NewTLS(config)),

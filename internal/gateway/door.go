@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"cmp"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
@@ -52,6 +51,7 @@ func (g *gateway) certify(ctx context.Context) error {
 		config := &tls.Config{
 			Certificates: []tls.Certificate{{Certificate: [][]byte{signed.GetCertificate()}, PrivateKey: key}},
 			ClientAuth:   tls.RequireAndVerifyClientCert, ClientCAs: x509.NewCertPool(),
+			MinVersion: tls.VersionTLS13,
 		}
 		config.ClientCAs.AddCert(authority)
 		g.door.config.Store(config)
@@ -86,14 +86,43 @@ func callerOf(ctx context.Context) *x509.Certificate {
 
 // admit holds a call until there is a recent outlook, and says why the caller may not go on.
 func (g *gateway) admit(ctx context.Context) error {
-	now, certificate := time.Now(), callerOf(ctx)
-	outlook, err := g.lookout.since(ctx, now.Add(-wire.OutlookLife))
+	if err := g.checkRevocation(ctx); err != nil {
+		return err
+	}
+	return denied(trust.CheckExpiry(callerOf(ctx), time.Now()))
+}
+
+func (g *gateway) checkRevocation(ctx context.Context) error {
+	outlook, err := g.lookout.since(ctx, time.Now().Add(-wire.OutlookLife))
 	if err != nil {
 		return err
 	}
-	revoked := trust.Revocations(outlook.GetRevocations()).Check(trust.GrantOf(certificate))
-	if err := cmp.Or(revoked, trust.CheckExpiry(certificate, now)); err != nil {
-		return status.Error(codes.PermissionDenied, err.Error())
+	return denied(trust.Revocations(outlook.GetRevocations()).Check(trust.GrantOf(callerOf(ctx))))
+}
+
+func denied(reason error) error {
+	if reason == nil {
+		return nil
 	}
-	return nil
+	return status.Error(codes.PermissionDenied, reason.Error())
+}
+
+// A guardedStream passes no message, in either direction, once its caller has been revoked.
+type guardedStream struct {
+	grpc.ServerStream
+	gateway *gateway
+}
+
+func (s guardedStream) RecvMsg(message any) error {
+	if err := s.ServerStream.RecvMsg(message); err != nil {
+		return err
+	}
+	return s.gateway.checkRevocation(s.Context())
+}
+
+func (s guardedStream) SendMsg(message any) error {
+	if err := s.gateway.checkRevocation(s.Context()); err != nil {
+		return err
+	}
+	return s.ServerStream.SendMsg(message)
 }

@@ -144,7 +144,7 @@ func (g *gateway) stream(srv any, call grpc.ServerStream, _ *grpc.StreamServerIn
 	if err := g.admit(call.Context()); err != nil {
 		return toStatus(err)
 	}
-	return toStatus(handle(srv, call))
+	return toStatus(handle(srv, guardedStream{call, g}))
 }
 
 // toStatus takes what has no code of its own for the cluster's trouble, after which a client tries again.

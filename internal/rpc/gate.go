@@ -47,6 +47,7 @@ type Gate struct {
 	revoked    atomic.Pointer[trust.Revocations]
 	learning   sync.Mutex
 	visitors   sync.Map // the set of *visitor with open connections
+	met        sync.Map // the set of names that Meet was given
 }
 
 func newGate(credential trust.Credential) *Gate {
@@ -96,6 +97,15 @@ func (g *Gate) Learn(news trust.Revocations) {
 		}
 	}
 	g.keeper.Keep(storedRevocations{cluster.Version, g.credential.AuthorityID(), revoked, cluster.ChecksumOf(revoked)})
+}
+
+// Meet notes that a name, or a group's, is in use.
+func (g *Gate) Meet(name string) { g.met.Store(name, nil) }
+
+// HasMet reports whether a name has called this process, or been given to Meet.
+func (g *Gate) HasMet(name string) bool {
+	_, met := g.met.Load(name)
+	return met
 }
 
 // Admit returns an error if a verified certificate is revoked or is proved to have expired by now.
@@ -158,6 +168,7 @@ func (t gatedTransport) ServerHandshake(socket net.Conn) (net.Conn, credentials.
 	certificate := v.State.PeerCertificates[0]
 	v.grant, v.expired = trust.GrantOf(certificate), t.gate.credential.CheckPeerExpiry(certificate, false) != nil
 	t.gate.visitors.Store(v, nil)
+	t.gate.Meet(cmp.Or(string(v.grant.Group), v.grant.Name)) // a group goes through names without end
 	return visitorConn{&patientConn{Conn: countedConn{conn}, socket: under, pingInterval: t.pingInterval}, v}, v, nil
 }
 

@@ -78,6 +78,9 @@ func (g grants) authorize(ctx context.Context, method string) error {
 	if err := visitorOf(ctx).check(ctx); err != nil {
 		return err
 	}
+	if err := visitorOf(ctx).checkRemoved(method); err != nil {
+		return err
+	}
 	method = strings.TrimPrefix(method, "/")
 	roles, ok := g[method]
 	if !ok {
@@ -103,6 +106,9 @@ func (g grants) unary(ctx context.Context, request any, info *grpc.UnaryServerIn
 func (g grants) stream(server any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
 	if err := g.authorize(stream.Context(), info.FullMethod); err != nil {
 		return err
+	}
+	if v := visitorOf(stream.Context()); v.grant.Role.Serves() {
+		stream = memberStream{stream, v, info.FullMethod}
 	}
 	return handler(server, stream)
 }

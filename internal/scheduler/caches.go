@@ -65,10 +65,12 @@ func followersPause(usual, roundTrip, took time.Duration, answered bool) time.Du
 	return usual
 }
 
-func probe(ctx context.Context, connection grpc.ClientConnInterface, request *wire.ProbeRequest) (*wire.ProbeResponse, error) {
+func probe(
+	ctx context.Context, connection grpc.ClientConnInterface, request *wire.ProbeRequest, options ...grpc.CallOption,
+) (*wire.ProbeResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, leader.ProbeTimeout)
 	defer cancel()
-	return wire.NewCacheKeeperClient(connection).Probe(ctx, request)
+	return wire.NewCacheKeeperClient(connection).Probe(ctx, request, options...)
 }
 
 func (s *scheduler) watchCache(ctx context.Context, member cluster.Member) error {

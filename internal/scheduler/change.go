@@ -18,6 +18,8 @@ const (
 	waitingForLedger = "the ledger to record the change"
 	// changeTurn is how long a call waits for the ledger before it says that the witnesses are the cause.
 	changeTurn = 2 * time.Second
+	// startPatience is how long a node that may just have been started has to answer.
+	startPatience = 10 * time.Second
 )
 
 // changes serves the admins' commands that bring nodes in and take them out. It keeps
@@ -131,6 +133,8 @@ func (t *term) changeBuilder(ctx context.Context, request *wire.ChangeRequest) (
 		switch {
 		case action == wire.ChangeRequest_ACTION_UNDRAIN:
 			fleet.Undrain(name)
+		case fleet.Undecided(name) != "" && !request.GetForce():
+			response.WaitingFor = fleet.Undecided(name)
 		case fleet.IsLast(name) && !request.GetForce():
 			return refusef("%s is the last working builder of its platform, whose builds would fail: start another, or use --force", name)
 		case action == wire.ChangeRequest_ACTION_DRAIN:
@@ -147,6 +151,9 @@ func (t *term) changeBuilder(ctx context.Context, request *wire.ChangeRequest) (
 		return response, refusal
 	}
 	seen := t.ledger.State().Builder(name)
+	if response.GetRole() == "" && seen == nil {
+		return t.changeGateway(ctx, request)
+	}
 	recorded := seen != nil && seen.GetDraining() == (action == wire.ChangeRequest_ACTION_DRAIN)
 	if response.GetRole() == "" || action == wire.ChangeRequest_ACTION_REMOVE {
 		recorded = seen == nil
@@ -155,6 +162,20 @@ func (t *term) changeBuilder(ctx context.Context, request *wire.ChangeRequest) (
 		response.WaitingFor = waitingForLedger
 	}
 	return response, nil
+}
+
+// demandUp refuses a change unless a cache node answers, or soon does.
+func (t *term) demandUp(ctx context.Context, name, remedy string) error {
+	const pause = 50 * time.Millisecond
+	for waited := time.Duration(0); t.caches.Report(name).Answer == nil; waited += pause {
+		if waited >= startPatience {
+			return refusef("%s is down: %s", name, remedy)
+		}
+		if err := sleep(ctx, pause); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func refusef(format string, args ...any) error {

@@ -7,6 +7,9 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/grpc"
+	grpccredentials "google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
 
 	"github.com/quarrylabs/quarry/internal/cache/repair"
@@ -57,7 +60,8 @@ func (t *term) addCache(ctx context.Context, members cluster.Members, newcomer c
 		return "", err
 	}
 	defer connection.Close()
-	its, err := probe(ctx, connection, &wire.ProbeRequest{})
+	var answerer peer.Peer
+	its, err := probe(ctx, connection, &wire.ProbeRequest{}, grpc.Peer(&answerer))
 	if err != nil {
 		return fmt.Sprintf("%s to be started at %s (%s)", newcomer.Name, newcomer.Address, status.Convert(err).Message()), nil
 	}
@@ -68,7 +72,13 @@ func (t *term) addCache(ctx context.Context, members cluster.Members, newcomer c
 			}
 		}
 	}
-	_, err = t.ledger.ChangeMembers(ctx, add)
+	shown, _ := answerer.AuthInfo.(grpccredentials.TLSInfo)
+	_, err = t.ledger.ChangeMembers(ctx, func(m *cluster.Members) error {
+		if err := t.revocations().Check(trust.GrantOf(shown.State.PeerCertificates[0])); err != nil {
+			return refusef("%v", err)
+		}
+		return add(m)
+	})
 	return waitingForLedger, err
 }
 
@@ -81,6 +91,9 @@ func (t *term) changeCache(ctx context.Context, members cluster.Members, request
 	case action == wire.ChangeRequest_ACTION_UNDRAIN && state == cluster.Serving, action == wire.ChangeRequest_ACTION_DRAIN && state == cluster.Drained:
 		return "", nil
 	case action == wire.ChangeRequest_ACTION_UNDRAIN:
+		if err := t.demandUp(ctx, name, "start it first"); err != nil {
+			return "", err
+		}
 		edit = func(m *cluster.Members) { m.Find(trust.RoleCache, name).State = cluster.Serving }
 	case state == cluster.Serving:
 		if undecided := t.caches.Undecided(); undecided != "" {

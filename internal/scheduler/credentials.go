@@ -2,6 +2,7 @@ package scheduler
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -99,6 +100,7 @@ func (c credentials) Invite(ctx context.Context, request *wire.InviteRequest) (*
 	if err != nil {
 		return nil, invalid(err)
 	}
+	c.s.gate.Meet(identity.Name)
 	return &wire.Signed{Certificate: certificate, Members: wire.FromMembers(c.s.roster.Members())}, nil
 }
 
@@ -135,7 +137,8 @@ func (c credentials) Join(ctx context.Context, request *wire.JoinRequest) (*wire
 			return invalid(err)
 		}
 		if grant.Group != "" { // Its token is not spent, so machines that come and go leave nothing in the ledger.
-			return nil
+			refusal, err := ask(ctx, t, func() error { return t.checkName(grant) })
+			return cmp.Or(err, refusal)
 		}
 		if err = t.useToken(ctx, token.SerialNumber.Text(16), request.GetKey()); err != nil {
 			return err
@@ -226,14 +229,16 @@ func (c credentials) Revoke(ctx context.Context, request *wire.RevokeRequest) (*
 	case isMember(members, name):
 		return nil, status.Errorf(codes.FailedPrecondition, "%s is a member, which the cluster relies on: remove it first", name)
 	}
+	var known bool
 	err := c.s.lead(ctx, func(ctx context.Context, t *term) error {
 		if err := t.revoke(ctx, name, t.revocations().Next(name, time.Now())); err != nil {
 			return err
 		}
 		t.revocations() // which closes the holder's connections
+		known = t.hasHeardOf(ctx, name)
 		return t.gateways.outwait(ctx)
 	})
-	return &wire.RevocationList{Generations: c.s.revocations()}, err
+	return &wire.RevocationList{Generations: c.s.revocations(), UnheardOf: !known}, err
 }
 
 // WatchRevocations implements wire.CredentialsServer.

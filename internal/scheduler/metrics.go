@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/quarrylabs/quarry/internal/ledger"
+	"github.com/quarrylabs/quarry/internal/membership/cluster"
 	"github.com/quarrylabs/quarry/internal/membership/trust"
 	"github.com/quarrylabs/quarry/internal/monitor"
 	"github.com/quarrylabs/quarry/internal/step"
@@ -147,14 +148,17 @@ func reportNodes(scrape monitor.Scrape, nodes []*wire.NodeStatus) {
 	counts := map[series]int{}
 	for _, node := range nodes {
 		state := "down"
-		if node.GetUp() && node.GetSynced() {
+		switch part := cluster.MemberState(node.GetState()); {
+		case node.GetUp() && node.GetSynced():
 			state = "synced"
-		} else if node.GetUp() {
+		case part == cluster.Drained, part == cluster.NonVoting: // it may be stopped, so it must raise no alert
+			continue
+		case node.GetUp():
 			state = "unsynced"
 		}
 		counts[series{node.GetRole(), state}]++
 	}
-	for _, role := range []trust.Role{trust.RoleScheduler, trust.RoleCache, trust.RoleBuilder} {
+	for _, role := range []trust.Role{trust.RoleScheduler, trust.RoleCache, trust.RoleBuilder, trust.RoleGateway} {
 		for _, state := range []string{"synced", "unsynced", "down"} {
 			scrape.Gauge("quarry_nodes", "The cluster's nodes, as the leader sees them.", float64(counts[series{string(role), state}]),
 				monitor.Label{Name: "kind", Value: string(role)}, monitor.Label{Name: "state", Value: state})

@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/quarrylabs/quarry/internal/dispatcher/fleet"
 	"github.com/quarrylabs/quarry/internal/ledger"
+	"github.com/quarrylabs/quarry/internal/membership/trust"
 	"github.com/quarrylabs/quarry/internal/rpc"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
@@ -36,8 +38,18 @@ func (s *scheduler) Work(stream wire.Dispatch_WorkServer) error {
 		defer hangUp()
 		name, b := rpc.Caller(ctx).Name, &builderStream{outbox: newMailbox[*wire.LeaderMessage](), hangUp: hangUp}
 		var connection fleet.Connection // the loop's own
-		t.post(func() { connection = t.leader.ConnectBuilder(name, b, hello) })
 		defer t.post(func() { t.leader.Dispatcher.Fleet.Disconnect(connection) })
+		grant := trust.GrantOf(rpc.CallerCertificate(ctx))
+		refusal, err := ask(ctx, t, func() (refusal error) {
+			if refusal = t.checkName(grant); refusal == nil {
+				connection = t.leader.ConnectBuilder(name, b, hello)
+				t.leader.Dispatcher.Fleet.NoteAdmission(name, cmp.Or(string(grant.Group), name))
+			}
+			return refusal
+		})
+		if err := cmp.Or(err, refusal); err != nil {
+			return err
+		}
 
 		quiet := time.NewTimer(fleet.QuietAfter)
 		// Neither Recv nor Send heeds ctx, but both end when this call returns.

@@ -30,6 +30,13 @@ func (t *term) setZones(
 	}
 	switch {
 	case changes:
+		if members.Zoned() { // the nodes of one lost zone must not come to count as the loss of several
+			for _, member := range members.HoldingCaches() {
+				if err := t.demandUp(ctx, member.Name, "start it or remove it before you change the zones"); err != nil {
+					return "", err
+				}
+			}
+		}
 		return waitingForLedger, t.editMembers(ctx, func(m *cluster.Members) {
 			for name, zone := range zones {
 				if member := m.Member(name); member != nil {

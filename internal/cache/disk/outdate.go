@@ -2,6 +2,7 @@ package disk
 
 import (
 	"errors"
+	"fmt"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -10,7 +11,7 @@ import (
 )
 
 // OutdateMarks makes the marks in a directory count for nothing, for a cluster that may lack the other disks of which they spoke.
-// It stamps one blob with the next period, which that cluster's calendar then skips to. A full disk keeps its marks.
+// It stamps one blob with the next period, which that cluster's calendar then skips to.
 func OutdateMarks(fs vfs.FS, dir string) error {
 	if !Exists(fs, dir) {
 		return nil
@@ -21,7 +22,7 @@ func OutdateMarks(fs vfs.FS, dir string) error {
 	}
 	data := []byte("quarry restored\n")
 	if err = s.Put([]storage.Blob{{Digest: content.Sum(data), Data: data, Stamp: s.Period() + 1}}, storage.Foreground); errors.Is(err, ErrFull) {
-		err = nil
+		err = fmt.Errorf("%w: make some room, and repeat the restore", err)
 	}
 	return errors.Join(err, s.Close())
 }

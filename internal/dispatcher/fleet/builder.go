@@ -29,8 +29,9 @@ type Builder[B, P any] struct {
 	Saturated time.Duration
 
 	seen        *wire.BuilderSeen // as last proposed
-	expected    bool              // was up under the last leader, and is not back yet
-	departed    bool              // while expected: its connection to this scheduler had closed
+	admittedAs  string
+	expected    bool // was up under the last leader, and is not back yet
+	departed    bool // while expected: its connection to this scheduler had closed
 	connection  Connection
 	heard       time.Duration
 	stallCounts time.Duration // until when its last long silence is a sign of overload
@@ -219,10 +220,11 @@ func (f *Fleet[B, P]) update(b *Builder[B, P], state *wire.BuilderState) {
 // publish proposes what the next leader should know of b, if that has changed.
 func (f *Fleet[B, P]) publish(b *Builder[B, P], up bool) {
 	if b.seen.GetUp() != up || int(b.seen.GetSlots()) != b.Slots || b.seen.GetDraining() != b.draining ||
-		b.WarmthChanged() || b.seen.GetZone() != b.zone || b.seen.GetStraggling() != b.Straggling() {
+		b.WarmthChanged() || b.seen.GetZone() != b.zone || b.seen.GetStraggling() != b.Straggling() ||
+		b.seen.GetAdmittedAs() != b.admittedAs {
 		b.seen = &wire.BuilderSeen{
 			Name: b.Name, Up: up, Slots: int32(b.Slots), Draining: b.draining, Warm: fromLineages(b.Warmth()), Zone: b.zone,
-			Straggling: b.Straggling(),
+			Straggling: b.Straggling(), AdmittedAs: b.admittedAs,
 		}
 		f.employer.Propose(&wire.Fact{Kind: &wire.Fact_BuilderSeen{BuilderSeen: b.seen}})
 	}

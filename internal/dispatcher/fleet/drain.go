@@ -8,6 +8,14 @@ func (f *Fleet[B, P]) IsLast(name string) bool {
 	return b.Pool != nil && b.platform.Slots() == b.Slots
 }
 
+// Undecided says what IsLast has yet to learn of a known builder, or "" if nothing.
+func (f *Fleet[B, P]) Undecided(name string) (waitingFor string) {
+	if b := f.builders[name]; b.expected {
+		return f.unfinished(b)
+	}
+	return ""
+}
+
 // Drain gives a known builder no new work, under later leaders too. It returns what
 // the builder has yet to do, or "" if it can be stopped at the cost of no step.
 func (f *Fleet[B, P]) Drain(name string) (waitingFor string) {

@@ -84,6 +84,7 @@ func New[B, P any](employer Employer[B, P], placer *placement.Placer, images []*
 	for _, seen := range roster {
 		b := f.enlist(seen.GetName())
 		b.Slots, b.draining, b.zone, b.seen = int(seen.GetSlots()), seen.GetDraining(), seen.GetZone(), seen
+		b.admittedAs = seen.GetAdmittedAs()
 		placer.Restore(&b.Builder, toLineages(seen.GetWarm()))
 		if seen.GetStraggling() {
 			b.punctuality = provenSlow

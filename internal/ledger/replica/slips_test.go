@@ -15,6 +15,7 @@ import (
 	"github.com/quarrylabs/quarry/internal/ledger/ledgertest"
 	"github.com/quarrylabs/quarry/internal/ledger/raftlog"
 	"github.com/quarrylabs/quarry/internal/ledger/replica"
+	"github.com/quarrylabs/quarry/internal/testkit"
 )
 
 var slipSeeds = flag.Uint64("slip-seeds", 60, "how many changes of key to try under an operator's slips")
@@ -238,4 +239,13 @@ func TestANewKeyTakesOverAnyListOfMembers(t *testing.T) {
 	g.nodes[0].crashTo(vfs.NewCrashableMem())
 	g.converge()
 	g.change(ledgertest.AddCache(4))
+}
+
+// The operator's machine is rolled back to before the founding, and all nodes start without their volumes.
+func TestAnImageOfAPermitFoundsNoSecondLedger(t *testing.T) {
+	testkit.KnownBug(t, "image-of-a-permit", "a leader was elected without the confirmed entries")
+	g, _, _, _ := trio(t, longLog)
+	g.emptyWitnesses()
+	g.each(func(n *node) { n.restartOn(vfs.NewCrashableMem()) })
+	g.expectNoLeaderFor(200, g.nodes)
 }
