@@ -14,7 +14,7 @@
 
 **A wrong guess.** That equal identities always show one ledger. Two copies may have gone on under different keys, in the same terms, and `TestDiskOfAnotherClusterIsGivenUpOrRefused` showed them mixed. So identities count only among disks in doubt.
 
-**Cost.** A stray directory with builds, or a backup restored beside the ledger, used to be set aside unasked. An operator must now empty it, and four tests of that now do so. The same holds for a scheduler that comes from another key than its peers, and starts after they have a leader.
+**Cost.** A stray directory with builds, or a backup restored beside the ledger, used to be set aside unasked. An operator must now empty it, and three tests of that now do so. The same holds for a scheduler that comes from another key than its peers, and starts after they have a leader.
 `provenance` has a new optional field, which release 0.8 passes over.
 
 **Tests.** `TestNoSlipInAChangeOfKeyLosesAResult` runs 60 seeds, and passed 1,000 with `-slip-seeds`. Also `TestANewKeyNeedsNoOverruleAfterAWrongFileOrBesideAnEmptyDisk` and `TestNoPermitFoundsOverLedgersThatWereSetAsideAndTheyCanBeTakenBack`.

@@ -11,4 +11,4 @@ A scheduler of release 0.8 ignores the name, so the command also checks that eac
 
 **Cost.** One more round of calls. A scheduler that only the command reaches must be stopped first.
 
-**Test.** `TestAnOverruleKeepsTheLedgerThatItNames`.
+**Tests.** `TestAnOverruleKeepsTheLedgerThatItNames` and `TestARefusedOverruleStartsNothingAndAnotherKeepsTheLedger`.

@@ -18,7 +18,7 @@ func TestARevocationEndsAnOpenUpload(t *testing.T) {
 	admin := c.Workspace(t)
 	ada := admin.With(strings.TrimSpace(admin.Quarry("cluster", "add-user", "--dir", c.Dir, "ada").Expect(t, 0).Stdout))
 	s := connect(t, ada, c.Role("gateway")[0])
-	upload, err := s.ByteStreamClient.Write(s.ctx)
+	upload, err := s.Write(s.ctx)
 	harness.Check(t, err)
 	name := fmt.Sprintf("uploads/1/blobs/%x/2", sha256.Sum256([]byte("ab")))
 	harness.Check(t, upload.Send(&bytestream.WriteRequest{ResourceName: name, Data: []byte("a")}))

@@ -34,7 +34,9 @@ func TestARemovedMembersCredentialStopsWorking(t *testing.T) {
 	conn, err := rpc.Dial(credentialIn(t, argv[len(argv)-1]), definitionOf(t, c).Schedulers[0], trust.RoleScheduler)
 	harness.Check(t, err)
 	defer conn.Close()
-	renew := func() codes.Code { return status.Code(callEmpty(t.Context(), conn, wire.Credentials_Renew_FullMethodName)) }
+	renew := func() codes.Code {
+		return status.Code(callEmpty(t.Context(), conn, wire.Credentials_Renew_FullMethodName))
+	}
 	equal(t, "an empty renewal", renew(), codes.InvalidArgument)
 	equal(t, "remove", change(t, admin, "remove", "cache-4"), "removed")
 	equal(t, "a renewal after the removal", renew(), codes.PermissionDenied)

@@ -230,16 +230,15 @@ func TestNoVoterIsRemovedBesideOneThatCanStoreNothing(t *testing.T) {
 }
 
 func TestStrayDiskLeavesNoEntryToWaitFor(t *testing.T) {
-	_, source, _, _ := trio(t, longLog)
+	other := newGroup(t, 3, 1, longLog) // without builds, so that its disk is given up unasked
+	source := other.leaderAmong(other.nodes)
+	other.run(20)
 	g, _, second, _ := trio(t, longLog)
 	second.crashTo(source.image())
 	origin, err := provenance.Open(second.fs, "/ledger", &source.machine)
 	g.must(err)
 	g.must(origin.SetHighWater(provenance.HighWater{Position: raftlog.Position{Term: 1 << 40, Index: 1}})) // of no identity, as an earlier version wrote it
 	second.machine.Authority = "this"
-	second.start()
-	second.crash()
-	g.must(second.fs.RemoveAll("/ledger/store")) // it has builds, so only an operator gives it up; the record stays
 	g.converge()
 }
 
