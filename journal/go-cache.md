@@ -13,9 +13,25 @@ The `go` command can hand its build cache to another program. It compiles on the
 
 Behind a load balancer, each gateway has its own index, and fills as writers come through it.
 
+## What is shared
+
+The protocol gives a key and bytes, and does not say what they are. So the program shares only bytes that it recognises, and whose key covers all their inputs.
+
+| result | what Go's key leaves out | shared |
+| --- | --- | --- |
+| A package that only Go's compiler made | Nothing. It has the hashes of the imported packages, so it follows one with cgo too. | Yes, unless the compiler printed something, which has a key of its own |
+| A package with assembly | Included files in other directories | Only of the standard library, where they belong to Go's version |
+| A package with cgo or SWIG | Headers in other directories, and libraries | No |
+| A test's result | What child processes and `TestMain` read, files outside the module, and the bytes of all other files | No |
+| The module index | The files' bytes | No |
+| Results of `vet`, and generated sources | They cannot be told from those of cgo | No |
+
+The rest goes into Go's own cache. In ours, `go clean -cache` did not reach it, though that is Go's remedy after a change of a C library.
+Keeping it for one command only was rejected: every build would compile `net` again. So was a digest of the C toolchain in the key, which misses the module's own headers.
+
 ## With the real `go`
 
-Go 1.26 tested a package that imports `net/http`, on three busy cores that also held the cluster. One run each.
+These figures are from when test results were shared too. Go 1.26 tested a package that imports `net/http`, on three busy cores that also held the cluster. One run each.
 
 | | seconds |
 | --- | --- |
@@ -32,5 +48,3 @@ A test program that was linked from fetched archives had the same bytes as the w
 
 The local cache checked only a file's size, as Go's own does. That was too little here: after a constant in a writer's copy of one package was overwritten, the writer compiled a second package against it and shared that. A fresh machine then built a wrong program.
 Each local hit is now hashed, and a damaged one is a miss. The test is `TestGoUsesNoDamagedLocalCopy`.
-
-Two gaps are Go's own. A test's result does not depend on files outside its module. And `go clean -testcache` did not void shared results on a machine that had no `GOCACHE` directory yet. `-count=1` avoids both.

@@ -18,7 +18,7 @@ func newGocacheprogCommand() *cobra.Command {
 		Short: "Let the go command share its build cache through the cluster",
 		Long: `Serve the go command as its build cache. The cluster needs a gateway.
 
-Every user reads the shared results. Only the roles ci and admin write them.`,
+Only packages of pure Go are shared. Every user reads them, and only the roles ci and admin write them.`,
 		Example: `  GOCACHEPROG='quarry gocacheprog' go test -trimpath ./...`,
 		Args:    exactly(),
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -32,8 +32,12 @@ Every user reads the shared results. Only the roles ci and admin write them.`,
 				}
 			}
 			err = withClient(func(farm *client.Client) error {
-				dir := filepath.Join(caches, "quarry", "go-1")
-				return gocacheprog.Serve(command.Context(), farm, dir, command.InOrStdin(), command.OutOrStdout(), warn)
+				dirs := gocacheprog.Dirs{Copies: filepath.Join(caches, "quarry", "go-1"), Native: os.Getenv("GOCACHE")}
+				if !filepath.IsAbs(dirs.Native) { // the go command sets it
+					dirs.Native = filepath.Join(caches, "go-build")
+				}
+				in, out := command.InOrStdin(), command.OutOrStdout()
+				return gocacheprog.Serve(command.Context(), farm, dirs, in, out, warn)
 			})
 			if errors.Is(err, gocacheprog.ErrProtocol) {
 				return usageErrorf("%w", err)

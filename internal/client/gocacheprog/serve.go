@@ -1,6 +1,9 @@
-// Package gocacheprog speaks Go's GOCACHEPROG protocol, over a cache on the local disk and the cluster's.
+// Package gocacheprog speaks Go's GOCACHEPROG protocol, over caches on the local disk and the cluster's.
 //
-// The local cache has an action only if this machine ran it. Of others' results it keeps only the bytes, so none is
+// Only a result whose key covers all its inputs is shared. The others stay in Go's own cache, where they last as they
+// would without this program, and "go clean" reaches them.
+//
+// The local caches have an action only if this machine ran it. Of others' results they keep only the bytes, so none is
 // used after its writer is revoked, or shared again under another name. The cluster's trouble costs only hits.
 package gocacheprog
 
@@ -50,30 +53,45 @@ type response struct {
 }
 
 type session struct {
-	local   *cache.Cache
+	local   *cache.Cache // of what may be shared
+	native  *cache.Cache // Go's own
 	shared  *client.GoCache
 	sharing errgroup.Group
 	giveUp  func(error) // ends the context of all calls to the cluster
 }
 
-// Serve answers requests until in ends, and then waits for its uploads. dir must be absolute.
+// Dirs are the absolute paths of the local caches.
+type Dirs struct {
+	Copies string // of what may be shared
+	Native string // GOCACHE
+}
+
+// Serve answers requests until in ends, and then waits for its uploads.
 // It calls warn once, if it goes on without the cluster.
-func Serve(ctx context.Context, farm *client.Client, dir string, in io.Reader, out io.Writer, warn func(error)) error {
-	if err := os.MkdirAll(dir, 0o700); err != nil {
+func Serve(ctx context.Context, farm *client.Client, dirs Dirs, in io.Reader, out io.Writer, warn func(error)) error {
+	local, err := open(dirs.Copies)
+	if err != nil {
 		return err
 	}
-	local, err := cache.Open(dir)
+	native, err := open(dirs.Native)
 	if err != nil {
 		return err
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var once sync.Once
-	s := &session{local: local, shared: farm.GoCache(ctx)}
+	s := &session{local: local, native: native, shared: farm.GoCache(ctx)}
 	s.giveUp = func(err error) { once.Do(func() { warn(err); cancel() }) }
 	s.sharing.SetLimit(parallelShares)
 	err = s.converse(ctx, json.NewDecoder(in), json.NewEncoder(out))
-	return cmp.Or(err, s.sharing.Wait(), local.Trim())
+	return cmp.Or(err, s.sharing.Wait(), local.Trim(), native.Trim())
+}
+
+func open(dir string) (*cache.Cache, error) {
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return nil, err
+	}
+	return cache.Open(dir)
 }
 
 // converse offers no "close", so Go ends the input and waits for the output to end.
@@ -113,20 +131,19 @@ func (s *session) answer(ctx context.Context, r request) (response, error) {
 	}
 	action := cache.ActionID(r.ActionID)
 	if r.Command == "put" {
-		if sum := content.Sum(r.body); !bytes.Equal(sum[:], r.OutputID) {
-			return response{}, errors.New("the OutputID is not the body's SHA-256")
-		} else if _, _, err := s.local.PutNoVerify(action, bytes.NewReader(r.body)); err != nil {
-			return response{}, err
+		return s.put(ctx, action, r)
+	}
+	if result, err := intact(s.local, versioned(action)); err == nil {
+		s.share(ctx, action, result) // a hit too, since the gateway may have forgotten it
+		return result.response(), nil
+	}
+	if result, err := intact(s.native, action); err == nil {
+		if s.shareable(action, result.body) {
+			s.share(ctx, action, result)
 		}
+		return result.response(), nil
 	}
-	path, entry, err := s.intact(action)
-	if err == nil {
-		s.share(ctx, r.ActionID, path, entry) // a hit too, since the gateway may have forgotten it
-		return response{OutputID: entry.OutputID[:], Size: entry.Size, Time: entry.Time, DiskPath: path}, nil
-	} else if r.Command == "put" {
-		return response{}, err
-	}
-	answer, err := s.fetch(ctx, r.ActionID)
+	answer, err := s.fetch(ctx, action)
 	if _, gone := errors.AsType[*content.MissingError](err); err != nil && !gone {
 		s.giveUp(err)
 	}
@@ -134,28 +151,72 @@ func (s *session) answer(ctx context.Context, r request) (response, error) {
 	return answer, nil
 }
 
-// intact returns a local result whose bytes have their hash. Go checks only the size, and what it built from a damaged
-// file would be shared with everyone.
-func (s *session) intact(action cache.ActionID) (path string, _ cache.Entry, _ error) {
-	_, entry, err := s.local.GetBytes(action)
-	if err != nil {
-		return "", entry, err
+func (s *session) put(ctx context.Context, action cache.ActionID, r request) (response, error) {
+	if sum := content.Sum(r.body); !bytes.Equal(sum[:], r.OutputID) {
+		return response{}, errors.New("the OutputID is not the body's SHA-256")
 	}
-	path = s.local.OutputFile(entry.OutputID)
-	_, err = os.Stat(path) // GetBytes takes a missing file for an empty one
-	return path, entry, err
+	place, key, shareable := s.native, action, s.shareable(action, r.body)
+	if shareable {
+		place, key = s.local, versioned(action)
+	}
+	if _, _, err := place.PutNoVerify(key, bytes.NewReader(r.body)); err != nil {
+		return response{}, err
+	}
+	result, err := intact(place, key)
+	if err != nil {
+		return response{}, err
+	} else if shareable {
+		s.share(ctx, action, result)
+	}
+	return result.response(), nil
 }
 
-func (s *session) share(ctx context.Context, action []byte, path string, entry cache.Entry) {
+// shareable also keeps back a package about which the compiler has printed something, as with -gcflags=-m.
+// Go stores that text first, under a key of its own, and a hit without it would be silent.
+func (s *session) shareable(action cache.ActionID, body []byte) bool {
+	if !whollyKeyed(body) {
+		return false
+	}
+	printed, err := s.native.Get(cache.Subkey(action, "stdout"))
+	return err == nil && printed.Size == 0
+}
+
+// versioned returns the key of a result that may be shared. Release 0.8 shared every result, under Go's own key.
+func versioned(action cache.ActionID) cache.ActionID { return cache.Subkey(action, "quarry 2") }
+
+// A stored result is in a local cache.
+type stored struct {
+	cache.Entry
+	path string
+	body []byte
+}
+
+func (s stored) response() response {
+	return response{OutputID: s.OutputID[:], Size: s.Size, Time: s.Time, DiskPath: s.path}
+}
+
+// intact returns a local result whose bytes have their hash. Go checks only the size, and what it built from a damaged
+// file would be shared with everyone.
+func intact(place *cache.Cache, key cache.ActionID) (result stored, err error) {
+	if result.body, result.Entry, err = place.GetBytes(key); err != nil {
+		return result, err
+	}
+	result.path = place.OutputFile(result.OutputID)
+	_, err = os.Stat(result.path) // GetBytes takes a missing file for an empty one
+	return result, err
+}
+
+func (s *session) share(ctx context.Context, action cache.ActionID, result stored) {
 	if !s.shared.MayShare() {
 		return
 	}
+	key, path, made := versioned(action), result.path, result.Time
 	output := &content.Blob{
-		Ref:  content.Ref{Digest: content.Digest(entry.OutputID), Size: entry.Size},
+		Ref:  content.Ref{Digest: content.Digest(result.OutputID), Size: result.Size},
 		Open: func() (io.ReadCloser, error) { return os.Open(path) }, Origin: path,
 	}
 	s.sharing.Go(func() error {
-		if err := s.shared.Share(ctx, action, output, entry.Time); err != nil {
+		if err := s.shared.Share(ctx, key[:], output, made); err != nil {
 			s.giveUp(err)
 		}
 		return nil
@@ -163,23 +224,22 @@ func (s *session) share(ctx context.Context, action []byte, path string, entry c
 }
 
 // fetch returns an empty response for a miss.
-func (s *session) fetch(ctx context.Context, action []byte) (response, error) {
-	result, err := s.shared.Find(ctx, action)
+func (s *session) fetch(ctx context.Context, action cache.ActionID) (response, error) {
+	action = versioned(action)
+	result, err := s.shared.Find(ctx, action[:])
 	if result.GetOutput() == nil {
 		return response{}, err
 	}
 	output := wire.ToRef(result.GetOutput())
 	key := cache.Subkey(cache.ActionID(output.Digest), "fetched")
-	path, _, err := s.intact(key)
-	if err != nil {
+	if _, err := intact(s.local, key); err != nil {
 		var body bytes.Buffer
 		if err := s.shared.Copy(ctx, output, &body); err != nil {
 			return response{}, err
 		} else if err := s.local.PutBytes(key, body.Bytes()); err != nil {
 			return response{}, err
 		}
-		path = s.local.OutputFile(cache.OutputID(output.Digest))
 	}
-	made := time.UnixMicro(result.GetMade())
+	path, made := s.local.OutputFile(cache.OutputID(output.Digest)), time.UnixMicro(result.GetMade())
 	return response{OutputID: output.Digest[:], Size: output.Size, Time: made, DiskPath: path}, nil
 }
