@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"encoding/binary"
+	"slices"
 
 	repb "github.com/bazelbuild/remote-apis/build/bazel/remote/execution/v2"
 	"google.golang.org/grpc"
@@ -68,14 +69,40 @@ func (g *gateway) GetActionResult(
 	if err != nil {
 		return nil, err
 	}
-	result, _, err := g.results.lookUp(ctx, candidates(action, *c.images.Load(), g.lookout.now().roots)...)
+	images := *c.images.Load()
+	found, err := g.results.lookUp(ctx, candidates(action, images, g.lookout.now().roots)...)
 	if err != nil {
 		return nil, err
-	} else if result == nil {
+	} else if found.result == nil {
 		return nil, errMiss
 	}
+	if !isPlain(found.identity, action, images) {
+		if found.result, err = g.serveByAction(ctx, action, found.result); err != nil {
+			return nil, err
+		}
+	}
 	g.hits.Add(1)
-	return result, nil
+	return found.result, nil
+}
+
+// isPlain reports whether an identity shows that its hit can be served without reading the action.
+func isPlain(id identity, action content.Ref, images []*wire.PlatformImage) bool {
+	key := keyOf(action, content.Entry{}, "")
+	return slices.ContainsFunc(images, func(pool *wire.PlatformImage) bool { return identify(key, pool, false) == id })
+}
+
+// serveByAction gives a miss if the action is gone, or cannot be served. The client's Execute then mends or tells that.
+func (g *gateway) serveByAction(
+	ctx context.Context, action content.Ref, result *repb.ActionResult,
+) (*repb.ActionResult, error) {
+	j, err := g.load(ctx, action)
+	if err == nil {
+		err = g.keepDefinition(ctx, j)
+	}
+	if status.Code(err) == codes.FailedPrecondition {
+		return nil, errMiss
+	}
+	return result, err
 }
 
 // UpdateActionResult implements repb.ActionCacheServer.

@@ -8,7 +8,8 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/quarrylabs/quarry/internal/cache"
+	"golang.org/x/sync/semaphore"
+
 	"github.com/quarrylabs/quarry/internal/cache/chunk"
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/memo"
@@ -19,15 +20,17 @@ const (
 	smallBytes  = 64 << 10
 	recentBytes = 64 << 20
 	maxStamps   = 1 << 21
+	maxWhole    = 1 << 18
 	slotBytes   = 128
 )
 
-// blobs is the way to the cache. Whatever a client lacks it can upload or build again, so a blob that only silent
-// nodes may have counts as missing.
+// blobs is the way to the cache. It joins calls, and remembers what is stamped.
 type blobs struct {
-	store   content.Store
+	store   *store
 	lookout *lookout
 	stamped *memo.Table[stamp]
+	whole   *memo.Table[stamp] // the directories that are stamped with all below them
+	walks   *semaphore.Weighted
 	recent  *memo.Table[*arrival]
 
 	writes  *joiner[*content.Blob, struct{}]
@@ -42,9 +45,10 @@ type stamp struct {
 	epoch uint64
 }
 
-func newBlobs(ctx context.Context, store content.Store, lookout *lookout) *blobs {
+func newBlobs(ctx context.Context, store *store, lookout *lookout) *blobs {
 	b := &blobs{
 		store: store, lookout: lookout, stamped: memo.New(maxStamps, func(stamp) int64 { return 1 }),
+		whole: memo.New(maxWhole, func(stamp) int64 { return 1 }), walks: semaphore.NewWeighted(parallelWalks),
 		recent: memo.New(recentBytes, func(a *arrival) int64 { return slotBytes + int64(len(a.data)) }),
 	}
 	b.writes = newJoiner(ctx, func(ctx context.Context, all []*content.Blob) ([]struct{}, error) {
@@ -59,12 +63,12 @@ func newBlobs(ctx context.Context, store content.Store, lookout *lookout) *blobs
 	return b
 }
 
-func presuming(ctx context.Context) context.Context {
-	return content.WithPresumption(ctx, new(content.Presumption))
-}
+func (b *blobs) isStamped(ref content.Ref) bool { return b.isIn(b.stamped, ref) }
 
-func (b *blobs) isStamped(ref content.Ref) bool {
-	known, ok := b.stamped.Get(ref.Digest)
+func (b *blobs) isWhole(ref content.Ref) bool { return b.isIn(b.whole, ref) }
+
+func (b *blobs) isIn(stamps *memo.Table[stamp], ref content.Ref) bool {
+	known, ok := stamps.Get(ref.Digest)
 	return ref == content.Empty || ok && known == stamp{ref.Size, b.lookout.epoch.Load()}
 }
 
@@ -98,14 +102,10 @@ func (b *blobs) missingBy(
 	return missing, err
 }
 
-// A call with this key does not wait to hear of the newest cache nodes before it finds a blob missing.
-// That takes a round of Raft, and being wrong costs only an upload.
-type casualKey struct{}
-
 // retain first asks for the sizes of those blobs that Retain would be slow to find missing. It tries to read each,
 // and has nodes make room for a large one.
 func (b *blobs) retain(ctx context.Context, refs []content.Ref, mayBeNew bool) ([]bool, error) {
-	if ctx = presuming(ctx); mayBeNew {
+	if mayBeNew {
 		ctx = context.WithValue(ctx, casualKey{}, true)
 	}
 	epoch, held := b.lookout.epoch.Load(), make(map[content.Ref]bool, len(refs))
@@ -116,7 +116,7 @@ func (b *blobs) retain(ctx context.Context, refs []content.Ref, mayBeNew bool) (
 			doubted, digests = append(doubted, ref), append(digests, ref.Digest)
 		}
 	}
-	sizes, err := b.store.Sizes(ctx, digests)
+	sizes, err := b.store.sizes(ctx, digests)
 	if err != nil {
 		return nil, err
 	}
@@ -125,7 +125,7 @@ func (b *blobs) retain(ctx context.Context, refs []content.Ref, mayBeNew bool) (
 			delete(held, ref)
 		}
 	}
-	_, missing, err := b.store.Retain(ctx, slices.Collect(maps.Keys(held)))
+	missing, err := b.store.retain(ctx, slices.Collect(maps.Keys(held)))
 	if err != nil {
 		return nil, err
 	}
@@ -151,13 +151,8 @@ func (b *blobs) write(ctx context.Context, all ...*content.Blob) error {
 }
 
 func (b *blobs) upload(ctx context.Context, all ...*content.Blob) error {
-	var bundle content.Bundle
-	bundle.Add(all...)
-	epoch, refs := b.lookout.epoch.Load(), make([]content.Ref, len(all))
-	for i, blob := range all {
-		refs[i] = blob.Ref
-	}
-	if _, err := b.store.Upload(cache.RefusedWhenFull(ctx), &bundle, refs); err != nil {
+	epoch := b.lookout.epoch.Load()
+	if err := b.store.upload(ctx, all); err != nil {
 		return err
 	}
 	for _, blob := range all {
@@ -180,15 +175,25 @@ func (b *blobs) remember(blob *content.Blob) {
 
 // read returns the bytes of each blob, which must not be changed, or nil for one that is missing.
 func (b *blobs) read(ctx context.Context, refs ...content.Ref) ([][]byte, error) {
-	if len(refs) == 1 && b.isStamped(refs[0]) {
-		if known, ok := b.recent.Get(refs[0].Digest); ok {
-			return [][]byte{known.data}, nil
-		}
+	if all := b.recall(refs); all != nil {
+		return all, nil
 	}
 	if slices.ContainsFunc(refs, func(ref content.Ref) bool { return ref.Size > smallBytes }) {
 		return b.fetch(ctx, refs)
 	}
 	return b.reads.do(ctx, refs...)
+}
+
+// recall returns nil unless all of refs have arrived lately.
+func (b *blobs) recall(refs []content.Ref) (all [][]byte) {
+	for _, ref := range refs {
+		known, ok := b.recent.Get(ref.Digest)
+		if !ok || !b.isStamped(ref) {
+			return nil
+		}
+		all = append(all, known.data)
+	}
+	return all
 }
 
 // readOne gives a *content.MissingError for a blob that is missing.
@@ -205,7 +210,7 @@ func (b *blobs) readOne(ctx context.Context, ref content.Ref) ([]byte, error) {
 func (b *blobs) fetch(ctx context.Context, refs []content.Ref) ([][]byte, error) {
 	var mu sync.Mutex
 	fetched := make(map[content.Ref][]byte, len(refs))
-	err := b.store.Fetch(presuming(ctx), refs, func(ref content.Ref, data []byte) error {
+	err := b.store.fetch(ctx, refs, func(ref content.Ref, data []byte) error {
 		mu.Lock()
 		defer mu.Unlock()
 		fetched[ref] = data
@@ -232,7 +237,7 @@ func (b *blobs) copy(ctx context.Context, ref content.Ref, to io.Writer) error {
 		}
 		return err
 	}
-	err := b.store.Copy(presuming(ctx), ref, to)
+	err := b.store.copy(ctx, ref, to)
 	if missing, some := errors.AsType[*content.MissingError](err); some {
 		b.doubt(missing.Refs)
 	}

@@ -17,7 +17,10 @@ import (
 // maxWalkBytes bounds the directories of one tree.
 const maxWalkBytes = 512 << 20
 
-var errBatchTooLarge = invalid("a batch may have %d bytes at most: use ByteStream", maxBatchBytes)
+var (
+	errBatchTooLarge = invalid("a batch may have %d bytes at most: use ByteStream", maxBatchBytes)
+	errTreeTooLarge  = invalid("the directories of the tree take more than %d MiB", maxWalkBytes>>20)
+)
 
 func statusOf(err error) *rpcstatus.Status {
 	if err == nil {
@@ -147,7 +150,7 @@ func (g *gateway) walk(
 	seen, total := map[content.Ref]bool{root: true}, root.Size
 	for next := []content.Ref{root}; len(next) > 0; {
 		if total > maxWalkBytes {
-			return nil, invalid("the directories of the tree take more than %d MiB", maxWalkBytes>>20)
+			return nil, errTreeTooLarge
 		}
 		level := next
 		found, err := g.blobs.read(ctx, level...)

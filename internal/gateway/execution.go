@@ -38,7 +38,12 @@ type execution struct {
 	unrecorded bool // its response is in no entry
 }
 
+// run leaves it to its caller to end ctx.
 func (e *execution) run(ctx context.Context) (response *repb.ExecuteResponse, err error) {
+	go e.keepWhileWanted(ctx, e.job, e.lookout.now())
+	if err := e.keep(ctx, e.job); err != nil {
+		return nil, err
+	}
 	for range maxTries {
 		if response, err = e.try(ctx); !errors.Is(err, errAgain) {
 			break
@@ -67,16 +72,16 @@ func (e *execution) try(ctx context.Context) (*repb.ExecuteResponse, error) {
 	if _, met := e.results.hits.Get(id.ID); !met && !e.known && !e.fresh { // most callers have just had a miss
 		want.UnlessKnown = !j.doNotCache
 	} else if !j.doNotCache {
-		switch result, next, err := e.results.lookUp(ctx, id); {
+		switch found, err := e.results.lookUp(ctx, id); {
 		case err != nil:
 			return nil, err
-		case result == nil:
-			want.Generation = next
+		case found.result == nil:
+			want.Generation = found.next
 		case e.fresh:
 			action.Unrecorded = true
 		default:
 			e.hits.Add(1)
-			return &repb.ExecuteResponse{Result: result, CachedResult: true}, nil
+			return &repb.ExecuteResponse{Result: found.result, CachedResult: true}, nil
 		}
 	}
 	if action.Unrecorded {
@@ -161,24 +166,11 @@ func errorOf(failure *step.Failure) error {
 // listMissing returns the error that names some lost blobs and all that is missing of a tree, or nil if there are none.
 func (g *gateway) listMissing(ctx context.Context, root content.Ref, lost []content.Ref) error {
 	g.blobs.doubt(lost)
-	var files []content.Ref
-	directories, err := g.walk(ctx, root, func(directory *repb.Directory) error {
-		for _, file := range directory.GetFiles() {
-			ref, err := toRef(file.GetDigest())
-			if err != nil {
-				return err
-			}
-			files = append(files, ref)
-		}
-		return nil
-	})
-	if err != nil {
+	missing, err := g.blobs.missingBelow(ctx, root)
+	if err != nil || len(lost)+len(missing) == 0 {
 		return err
 	}
-	if files, err = g.blobs.missing(ctx, files); err != nil || len(lost)+len(directories)+len(files) == 0 {
-		return err
-	}
-	return errMissing(slices.Concat(lost, directories, files))
+	return errMissing(slices.Concat(lost, missing))
 }
 
 func errMissing(refs []content.Ref) error {

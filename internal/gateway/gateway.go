@@ -85,22 +85,22 @@ func Run(ctx context.Context, config *cluster.NodeConfig) error {
 	}
 	defer g.link.Close()
 	refresh := func(ctx context.Context) error {
-		if ctx.Value(casualKey{}) != nil {
+		if isCasual(ctx) {
 			return nil
 		}
 		return g.link.Refresh(ctx, patience)
 	}
-	store, err := cache.Follow(config.Credential, g.link.Roster(), refresh, patience)
+	caches, err := cache.Follow(config.Credential, g.link.Roster(), refresh, patience)
 	if err != nil {
 		return err
 	}
-	defer store.Close()
+	defer caches.Close()
 	if err := g.certify(ctx); err != nil {
 		return err
 	}
 
 	group, ctx := errgroup.WithContext(ctx)
-	g.blobs = newBlobs(ctx, store, g.lookout)
+	g.blobs = newBlobs(ctx, &store{caches, g.stale}, g.lookout)
 	g.results = newResults(ctx, g.blobs, g.findActions)
 	server := g.newServer()
 	watched.Watch(g)
@@ -108,7 +108,7 @@ func Run(ctx context.Context, config *cluster.NodeConfig) error {
 	group.Go(func() error { return g.keepCertified(ctx) })
 	group.Go(func() error { return g.lookout.follow(ctx, g.link, config.Address) })
 	if config.SiteListen != "" {
-		group.Go(func() error { return node.ServeSite(ctx, config, g.link, store) })
+		group.Go(func() error { return node.ServeSite(ctx, config, g.link, caches) })
 	}
 	<-ctx.Done()
 	server.Stop()

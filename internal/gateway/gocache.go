@@ -51,6 +51,9 @@ func (c *goCache) ShareGoResult(ctx context.Context, result *wire.GoResult) (*wi
 	}
 	output, err := toRef(fromRef(wire.ToRef(result.GetOutput())))
 	if err == nil {
+		_, err = c.blobs.missing(ctx, []content.Ref{output}) // the writer has not had its receipts checked
+	}
+	if err == nil {
 		c.results.Replace(content.Sum(result.GetAction().GetId()), goResult{output, result.GetMade(), writer})
 	}
 	return new(wire.GoResultShared), err

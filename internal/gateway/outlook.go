@@ -17,9 +17,10 @@ import (
 // An outlook is immutable.
 type outlook struct {
 	*wire.ClusterOutlook
-	roots    []content.Entry // the pinned directories, sorted by name
-	asked    time.Time       // it was true at some time since
-	outdated chan struct{}   // closed when there is a later one
+	roots      []content.Entry // the pinned directories, sorted by name
+	asked      time.Time       // it was true at some time since
+	outdated   chan struct{}   // closed when there is a later one
+	epochEnded chan struct{}   // closed when a later one has another epoch
 }
 
 // A lookout keeps the latest outlook.
@@ -32,7 +33,7 @@ type lookout struct {
 
 func newLookout() *lookout {
 	l := &lookout{wanted: make(chan struct{}, 1)}
-	l.latest.Store(&outlook{outdated: make(chan struct{})})
+	l.latest.Store(&outlook{outdated: make(chan struct{}), epochEnded: make(chan struct{})})
 	return l
 }
 
@@ -58,7 +59,10 @@ func (l *lookout) since(ctx context.Context, moment time.Time) (*outlook, error)
 }
 
 func (l *lookout) show(next *outlook) {
+	next.outdated, next.epochEnded = make(chan struct{}), l.now().epochEnded
 	if !bytes.Equal(next.GetEpoch(), l.now().GetEpoch()) {
+		defer close(next.epochEnded)
+		next.epochEnded = make(chan struct{})
 		l.epoch.Add(1)
 		defer l.epoch.Add(1) // a call in between may have gone by either outlook
 	}
@@ -84,7 +88,7 @@ func (l *lookout) poll(ctx context.Context, leader wire.ActionsClient, address s
 		if err != nil {
 			return err
 		}
-		l.show(&outlook{told, wire.ToOutputs(told.GetRoots()), asked, make(chan struct{})})
+		l.show(&outlook{ClusterOutlook: told, roots: wire.ToOutputs(told.GetRoots()), asked: asked})
 		select {
 		case <-l.wanted:
 		case <-time.After(wire.OutlookInterval):

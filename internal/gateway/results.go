@@ -41,14 +41,21 @@ func newResults(
 	return &results{blobs, newJoiner(ctx, find), memo.New(hitsBytes, func(h hit) int64 { return weigh(h.result) })}
 }
 
-// lookUp returns the result of one of the identities. Without any, it returns the generation in which to run the last.
-func (r *results) lookUp(ctx context.Context, ids ...identity) (_ *repb.ActionResult, next uint32, err error) {
+// A finding is the result of one of some identities, or else the generation in which to run the last.
+type finding struct {
+	identity
+	result *repb.ActionResult
+	next   uint32
+}
+
+func (r *results) lookUp(ctx context.Context, ids ...identity) (finding, error) {
 	epoch := r.blobs.lookout.epoch.Load()
 	for _, id := range ids {
 		if known, ok := r.hits.Get(id.ID); ok && known.epoch == epoch {
-			return known.result, 0, nil
+			return finding{identity: id, result: known.result}, nil
 		}
 	}
+	var next uint32
 	all, err := r.finds.do(ctx, ids...)
 	for i, found := range all {
 		if next = found.GetNext(); found.GetEntry() == nil {
@@ -59,10 +66,10 @@ func (r *results) lookUp(ctx context.Context, ids ...identity) (_ *repb.ActionRe
 			r.hits.Replace(ids[i].ID, hit{result, epoch})
 		}
 		if !isMissing(err) {
-			return result, next, err
+			return finding{identity: ids[i], result: result}, err
 		}
 	}
-	return nil, next, err
+	return finding{next: next}, err
 }
 
 func isMissing(err error) bool {

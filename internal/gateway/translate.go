@@ -27,6 +27,7 @@ type job struct {
 	command    step.Command
 	inputs     []content.Mount
 	pin        content.Entry // if its image is named by one
+	messages   []content.Ref // its Action and its Command
 	doNotCache bool
 }
 
@@ -63,14 +64,17 @@ func (g *gateway) load(ctx context.Context, ref content.Ref) (*job, error) {
 		return nil, err
 	}
 	j, err := translate(action, command, root, g.lookout.now().roots)
-	if status.Code(err) != codes.FailedPrecondition {
-		return j, err
+	if status.Code(err) == codes.FailedPrecondition { // its image may just have been pinned
+		var latest *outlook
+		if latest, err = g.lookout.since(ctx, time.Now()); err == nil {
+			j, err = translate(action, command, root, latest.roots)
+		}
 	}
-	latest, err := g.lookout.since(ctx, time.Now()) // its image may just have been pinned
 	if err != nil {
 		return nil, err
 	}
-	return translate(action, command, root, latest.roots)
+	j.messages = []content.Ref{ref, commandRef}
+	return j, nil
 }
 
 //nolint:staticcheck // clients of versions 2.0 and 2.1 have only the fields that are now deprecated

@@ -27,6 +27,7 @@ var gatewaysPolicy = rpc.Policy{
 	wire.Scheduler_WatchLeader_FullMethodName: {trust.RoleGateway},
 	wire.Changes_Members_FullMethodName:       {trust.RoleGateway},
 	wire.Credentials_Renew_FullMethodName:     {trust.RoleGateway},
+	wire.Pinning_Vouch_FullMethodName:         {trust.RoleGateway, trust.RoleUser},
 	wire.Relay_ServiceDesc.ServiceName:        {trust.RoleGateway},
 }
 
