@@ -25,16 +25,19 @@ type shelf struct {
 	largest int64
 	write   func(ctx context.Context, want, old copied) error
 
-	mu     sync.Mutex
-	copies []*shelved // least recently used first
-	serial int
-	news   chan struct{}
+	mu      sync.Mutex
+	copies  []*shelved // least recently used first
+	serial  int
+	news    chan struct{}
+	tickets int   // each run takes the next
+	line    []int // the tickets of those that wait for room, in order. No later run passes them
 }
 
 type shelved struct {
 	copied
 	users int
 	ready bool
+	upTo  int // runs with a ticket up to this may join out of turn, since they waited with one whose turn it was
 }
 
 // open returns the directory of a copy of tree. It waits while the budget is in use.
@@ -47,15 +50,20 @@ func (s *shelf) open(ctx context.Context, tree *trees.Tree) (dir string, release
 			room(tree)>>20,
 		)
 	}
+	s.mu.Lock()
+	s.tickets++
+	ticket := s.tickets
+	s.mu.Unlock()
 	for {
 		s.mu.Lock()
-		c, spare, found := s.choose(tree)
+		c, spare, found := s.choose(tree, ticket)
 		if c == nil && s.news == nil {
 			s.news = make(chan struct{})
 		}
 		news := s.news
 		s.mu.Unlock()
 		if c != nil {
+			s.leaveLine(ticket)
 			if !found {
 				err = s.fill(ctx, c, spare)
 			}
@@ -69,23 +77,37 @@ func (s *shelf) open(ctx context.Context, tree *trees.Tree) (dir string, release
 		select {
 		case <-news:
 		case <-ctx.Done():
+			s.leaveLine(ticket)
 			return "", nil, ctx.Err()
 		}
 	}
 }
 
+func (s *shelf) leaveLine(ticket int) {
+	s.settle(func() { s.line = slices.DeleteFunc(s.line, func(other int) bool { return other == ticket }) })
+}
+
+// joinLine needs s.mu.
+func (s *shelf) joinLine(ticket int) {
+	if at, waits := slices.BinarySearch(s.line, ticket); !waits {
+		s.line = slices.Insert(s.line, at, ticket)
+	}
+}
+
 // choose returns the copy of tree, or else one to fill and the idle ones that give way to it, the nearest first.
 // It returns nil if the caller must wait.
-func (s *shelf) choose(tree *trees.Tree) (c *shelved, spare []copied, found bool) {
+func (s *shelf) choose(tree *trees.Tree, ticket int) (c *shelved, spare []copied, found bool) {
 	var nearest *shelved
 	var busy, all int64
-	best := 1
+	best, inTurn := 1, len(s.line) == 0 || ticket <= s.line[0]
 	for _, other := range s.copies {
 		switch all += room(other.tree); {
 		case other.tree.Ref == tree.Ref && !other.ready:
 			return nil, nil, false
-		case other.tree.Ref == tree.Ref:
-			other.users++
+		case other.tree.Ref == tree.Ref && (inTurn || ticket <= other.upTo):
+			if other.users++; inTurn {
+				other.upTo = s.tickets
+			}
 			s.remove(other)
 			s.copies = append(s.copies, other)
 			return other, nil, true
@@ -95,7 +117,8 @@ func (s *shelf) choose(tree *trees.Tree) (c *shelved, spare []copied, found bool
 			nearest, best = other, other.tree.Sketch.Agreement(tree.Sketch)
 		}
 	}
-	if busy > 0 && busy+room(tree) > s.budget {
+	if !inTurn || busy > 0 && busy+room(tree) > s.budget {
+		s.joinLine(ticket)
 		return nil, nil, false
 	}
 	take := func(other *shelved) {
@@ -111,7 +134,7 @@ func (s *shelf) choose(tree *trees.Tree) (c *shelved, spare []copied, found bool
 		}
 	}
 	s.serial++
-	c = &shelved{copied: copied{s.prefix + strconv.Itoa(s.serial), tree}, users: 1}
+	c = &shelved{copied: copied{s.prefix + strconv.Itoa(s.serial), tree}, users: 1, upTo: s.tickets}
 	s.copies = append(s.copies, c)
 	return c, spare, false
 }
