@@ -10,13 +10,12 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/google/renameio/v2"
 	"github.com/spf13/cobra"
+	"golang.org/x/sys/unix"
 
 	"github.com/quarrylabs/quarry/internal/client"
+	"github.com/quarrylabs/quarry/internal/filetree"
 	"github.com/quarrylabs/quarry/internal/ledger/backup"
-	"github.com/quarrylabs/quarry/internal/ledger/disk"
 	"github.com/quarrylabs/quarry/internal/ledger/provenance"
 	"github.com/quarrylabs/quarry/internal/membership/cluster"
 	"github.com/quarrylabs/quarry/internal/membership/restore"
@@ -49,22 +48,17 @@ func writeBackup(ctx context.Context, farm *client.Client, path string) (summary
 	if _, err := os.Lstat(path); err == nil {
 		return summary, usageErrorf("%s already exists, and a backup overwrites nothing", path)
 	}
-	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(filepath.Dir(path)), renameio.WithStaticPermissions(0o600))
-	if err != nil {
+	if err := unix.Access(filepath.Dir(path), unix.W_OK); err != nil {
 		return summary, usageErrorf("cannot write %s: %w", path, err)
 	}
-	defer func() { err = errors.Join(err, file.Cleanup()) }()
-	err = farm.Backup(ctx, func() (io.Writer, error) { return io.NewOffsetWriter(file, 0), file.Truncate(0) })
-	if err != nil {
-		return summary, err
-	}
-	if summary, err = backup.Verify(file); err != nil {
-		return summary, err
-	}
-	if err := file.CloseAtomicallyReplace(); err != nil {
-		return summary, err
-	}
-	return summary, disk.SyncDir(vfs.Default, filepath.Dir(path))
+	err = filetree.CreateFile(path, 0o600, func(file *os.File) error {
+		err := farm.Backup(ctx, func() (io.Writer, error) { return io.NewOffsetWriter(file, 0), file.Truncate(0) })
+		if err == nil {
+			summary, err = backup.Verify(file)
+		}
+		return err
+	})
+	return summary, err
 }
 
 func newRestoreCommand() *cobra.Command {

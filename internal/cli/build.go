@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 
 	"github.com/spf13/cobra"
 
@@ -95,12 +94,10 @@ func (b *buildCommand) run(command *cobra.Command, args []string) error {
 	if err != nil {
 		return err
 	}
-	if sameFile(b.eventsFile, source.File) {
-		return usageErrorf("--events would replace the recipe")
-	}
 	if err := b.begin(); err != nil {
 		return err
 	}
+	defer func() { _ = b.openEvents(ctx) }() // a command that fails early must not leave the last build's events
 	if b.local {
 		// Sealing comes first here, so that a broken recipe starts no cluster.
 		sealed, err := b.seal(ctx, source)
@@ -121,15 +118,12 @@ func (b *buildCommand) run(command *cobra.Command, args []string) error {
 	})
 }
 
-func sameFile(a, b string) bool {
-	first, _ := os.Stat(a)
-	second, _ := os.Stat(b)
-	return os.SameFile(first, second) // false if either is nil
-}
-
 func (b *buildCommand) seal(ctx context.Context, source client.Source) (*client.Sealed, error) {
 	b.draw("hashing sources")
 	sealed, err := client.Seal(ctx, source)
+	if b.disk.Sealed = sealed; err == nil {
+		err = b.openEvents(ctx)
+	}
 	if err != nil {
 		return nil, b.notAccepted(ctx, err)
 	}
@@ -141,7 +135,7 @@ func (b *buildCommand) seal(ctx context.Context, source client.Source) (*client.
 				return nil, usageErrorf("-o cannot write every output: %w", err)
 			}
 		}
-		if err := sealed.CheckSave(b.outputDir); err != nil {
+		if err := b.disk.CheckOutputs(b.outputDir); err != nil {
 			return nil, err
 		}
 	}
@@ -163,7 +157,6 @@ func (b *buildCommand) build(ctx context.Context, farm *client.Client, sealed *c
 		return b.notAccepted(ctx, err)
 	}
 	b.clock.lap("accept")
-	b.sealed = sealed
 	if b.detach {
 		b.noteTimings()
 		if b.erase(); b.json {

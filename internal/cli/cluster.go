@@ -221,7 +221,7 @@ func writeNewConfig[T any](command *cobra.Command, path string, config *T) error
 	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
 		return err
 	}
-	if err := cluster.WriteFile(path, config); err != nil {
+	if err := cluster.CreateFile(path, config); err != nil {
 		return err
 	}
 	_, err := fmt.Fprintln(command.OutOrStdout(), path)

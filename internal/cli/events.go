@@ -1,11 +1,14 @@
 package cli
 
 import (
+	"bufio"
 	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
+	"io"
 	"os"
+	"regexp"
 	"time"
 
 	"github.com/quarrylabs/quarry/internal/client"
@@ -31,6 +34,20 @@ type eventJSON struct {
 	State    string       `json:"state,omitzero"`
 	Failure  *failureJSON `json:"failure,omitzero"`
 }
+
+// isEvents reports whether each line of a text begins as an event does.
+func isEvents(text io.Reader) bool {
+	lines := bufio.NewScanner(text)
+	lines.Buffer(nil, 64<<20)
+	for lines.Scan() {
+		if !eventStart.Match(lines.Bytes()) {
+			return false
+		}
+	}
+	return lines.Err() == nil
+}
+
+var eventStart = regexp.MustCompile(`^\{"event":"(step_started|step_ended|build_ended)","time":"[^"]+","build":"`)
 
 // An eventLog writes the file of --events. Whatever leaders repeat or miss, each step in it starts once
 // and then ends once, and the build's end comes last.

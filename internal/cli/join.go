@@ -183,7 +183,7 @@ func (o *joinOptions) write(holder trust.Identity, admission *enrol.Admission) (
 			}
 			config.Version, config.Members, config.Credential = issued.Version, issued.Members, issued.Credential
 		}
-		return "Set " + configVariable + " to that file.", kept, cluster.WriteFile(o.path, config)
+		return "Set " + configVariable + " to that file.", kept, o.store(config)
 	}
 	config := admission.Node()
 	if o.replace {
@@ -210,7 +210,14 @@ func (o *joinOptions) write(holder trust.Identity, admission *enrol.Admission) (
 		}
 		next += fmt.Sprintf(" Then an admin runs 'quarry cluster add-cache --joined %s'.", arguments)
 	}
-	return next, kept, cluster.WriteFile(o.path, config)
+	return next, kept, o.store(config)
+}
+
+func (o *joinOptions) store(config any) error {
+	if o.replace {
+		return cluster.WriteFile(o.path, config)
+	}
+	return cluster.CreateFile(o.path, config)
 }
 
 // keepAddresses gives the issued members the addresses that they have in the old file, and says which differ.

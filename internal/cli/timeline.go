@@ -3,7 +3,6 @@ package cli
 import (
 	"bytes"
 	"context"
-	"os"
 	"slices"
 
 	"github.com/spf13/cobra"
@@ -60,7 +59,7 @@ ui.perfetto.dev opens.`,
 			}
 			unfinished := build.GetBuild().GetState() == wire.StateAccepted
 			if path != "" {
-				err = writePerfetto(path, build)
+				err = writePerfetto(ctx, path, build)
 			} else if unfinished {
 				err = usageErrorf("build %s has not ended. 'quarry why' says what it waits for, and -o writes its timeline so far", args[0])
 			}
@@ -75,12 +74,13 @@ ui.perfetto.dev opens.`,
 	return command
 }
 
-func writePerfetto(path string, build *wire.BuildTimeline) error {
+func writePerfetto(ctx context.Context, path string, build *wire.BuildTimeline) error {
 	var data bytes.Buffer
 	if err := timeline.WritePerfetto(&data, build); err != nil {
 		return err
 	}
-	return os.WriteFile(path, data.Bytes(), 0o666) //nolint:gosec // the umask decides, as for any output
+	kind := client.FileKind{Flag: "timeline -o", Mode: 0o666, Recognise: timeline.IsPerfetto}
+	return new(client.Disk).WriteFile(ctx, kind, path, data.Bytes())
 }
 
 func (c *console) printCriticalPath(build *wire.BuildTimeline) {

@@ -18,6 +18,9 @@ func newWaitCommand() *cobra.Command {
 			if err := w.begin(); err != nil {
 				return err
 			}
+			if err := w.openEvents(command.Context()); err != nil {
+				return err
+			}
 			ctx, stop := w.untilHangUp(command.Context())
 			defer stop()
 			return withClient(func(farm *client.Client) error {

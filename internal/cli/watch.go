@@ -31,8 +31,8 @@ type watcher struct {
 	console
 	outputDir    string
 	reportsDir   string
-	sealed       *client.Sealed // nil if the sources are not known
-	local        bool           // the cluster stops with the command
+	disk         client.Disk
+	local        bool // the cluster stops with the command
 	timings      bool
 	eventsFile   string
 	events       *eventLog // nil without that
@@ -63,25 +63,19 @@ func (w *watcher) addFlags(command *cobra.Command) {
 // begin starts the clock, and refuses now a flag that would fail after the wait.
 func (w *watcher) begin() error {
 	w.clock = startStopwatch()
-	err := cmp.Or(checkDestination("-o", w.outputDir), checkDestination("--reports", w.reportsDir))
-	if err != nil || w.eventsFile == "" {
-		return err
-	}
-	file, err := openEvents(w.eventsFile)
-	if w.events = (&eventLog{file: file}); err != nil {
-		return usageErrorf("--events: %w", err)
-	}
-	return nil
+	return cmp.Or(checkDestination("-o", w.outputDir), checkDestination("--reports", w.reportsDir))
 }
 
-// openEvents shares the descriptor of a standard stream. Opening /dev/stdout anew would empty the job's log.
-func openEvents(name string) (*os.File, error) {
-	if fd, isStream := map[string]int{"/dev/stdout": syscall.Stdout, "/dev/stderr": syscall.Stderr}[name]; isStream {
-		fd, err := syscall.Dup(fd)
-		syscall.CloseOnExec(fd)
-		return os.NewFile(uintptr(fd), name), err
+// openEvents does nothing after its first call, which for a build comes once the sources are known.
+func (w *watcher) openEvents(ctx context.Context) error {
+	if w.eventsFile == "" || w.events != nil {
+		return nil
 	}
-	return os.OpenFile(name, os.O_WRONLY|os.O_CREATE|os.O_TRUNC|os.O_APPEND, 0o666)
+	file, err := w.disk.OpenLog(ctx, client.FileKind{Flag: "--events", Mode: 0o666, Recognise: isEvents}, w.eventsFile)
+	if w.events = (&eventLog{file: file}); err != nil && !isA[*client.InputError](err) {
+		return usageErrorf("--events: %w", err)
+	}
+	return err
 }
 
 // untilHangUp has the loss of the terminal count as an interrupt, if that would cancel the build.
@@ -181,10 +175,7 @@ func (w *watcher) saveReports(ctx context.Context, farm *client.Client, id strin
 		return nil
 	}
 	w.draw("writing reports")
-	steps, err := farm.Steps(ctx, id)
-	if err == nil {
-		err = farm.SaveReports(ctx, steps, w.reportsDir, w.sealed)
-	}
+	err := farm.SaveReports(ctx, id, w.reportsDir, &w.disk)
 	if w.clock.lap("reports"); err != nil {
 		return fmt.Errorf("writing the reports of build %s to %s failed: %w", id, w.reportsDir, orInterrupted(ctx, err))
 	}
@@ -210,7 +201,7 @@ func (w *watcher) deliver(ctx context.Context, farm *client.Client, id string, r
 	var saveErr error
 	if result.Failure == nil && w.outputDir != "" {
 		w.draw("writing outputs")
-		saveErr = orInterrupted(ctx, farm.Save(ctx, result.Outputs, w.outputDir, w.sealed))
+		saveErr = orInterrupted(ctx, farm.Save(ctx, result.Outputs, w.outputDir, &w.disk))
 		w.clock.lap("download")
 	}
 	reportsErr := errors.Join(w.saveReports(ctx, farm, id), w.events.close())

@@ -1,9 +1,12 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"google.golang.org/grpc"
@@ -53,6 +56,38 @@ func (c *Client) Steps(ctx context.Context, id string) (steps []Step, err error)
 		})
 	})
 	return steps, err
+}
+
+// sealersOf returns those sealers of a finished build that have an entry. Steps leaves them out.
+func (c *Client) sealersOf(ctx context.Context, id string) (sealers []Step, _ error) {
+	for skip := int64(0); ; {
+		page, err := c.Search(ctx, id, step.SealerName(""), skip)
+		if err != nil {
+			return nil, err
+		}
+		for _, line := range page.GetSteps() {
+			if line.GetEntry() == nil {
+				continue
+			}
+			s := Step{Name: string(line.GetName()), ID: wire.ToDigest(line.GetId()), How: line.GetHow()}
+			if s.Entry, err = c.Entry(ctx, s.ID); s.Entry == nil {
+				return nil, cmp.Or(err, fmt.Errorf("the trace lacks the entry %s of build %s", s.ID, id))
+			}
+			sealers = append(sealers, s)
+		}
+		if skip += int64(len(page.GetSteps())); skip >= page.GetTotal() {
+			return sealers, nil
+		}
+	}
+}
+
+// withSealers adds them to a build's steps.
+func (c *Client) withSealers(ctx context.Context, id string, steps []Step) ([]Step, error) {
+	if !slices.ContainsFunc(steps, func(s Step) bool { return s.Entry != nil && s.Entry.Observed != content.Ref{} }) {
+		return steps, nil
+	}
+	sealers, err := c.sealersOf(ctx, id)
+	return slices.Concat(steps, sealers), err
 }
 
 // lostPatience bounds LostBlobs, since a listing is of use while the cache is down.

@@ -3,21 +3,19 @@ package client
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
-	"net/url"
+	"io/fs"
 	"os"
 	"path"
-	"strconv"
-	"strings"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/filetree"
 	"github.com/quarrylabs/quarry/internal/recipe"
-	"github.com/quarrylabs/quarry/internal/step"
+	"github.com/quarrylabs/quarry/internal/wire"
 )
 
 // Reports holds what is in some steps' directories of reports.
@@ -51,43 +49,81 @@ func (c *Client) listReports(ctx context.Context, steps []Step) (Reports, error)
 	})
 }
 
-// SaveReports writes each report to dir/STEP/NAME, and replaces only what Save would. If those of some steps
-// are gone, it still writes the others.
-func (c *Client) SaveReports(ctx context.Context, steps []Step, dir string, sealed *Sealed) error {
+// SaveReports writes each report of a build to dir/STEP/NAME, and removes the earlier ones of its steps.
+// It replaces and removes only what Save would. If some are refused, or gone, it still sees to the others.
+func (c *Client) SaveReports(ctx context.Context, id, dir string, disk *Disk) error {
+	steps, err := c.Steps(ctx, id)
+	if err != nil {
+		return err
+	}
 	reports, listing := c.listReports(ctx, steps)
 	if _, some := errors.AsType[*content.MissingError](listing); listing != nil && !some {
 		return listing
 	}
-	if err := os.MkdirAll(dir, 0o777); err != nil {
+	page, err := c.Builds(ctx, &wire.BuildsRequest{Id: id})
+	if err != nil {
 		return err
 	}
-	dir = realPath(dir)
-	placed := placeReports(steps, reports)
-	if sealed == nil || sealed.mayLieAt(dir, placed) {
-		var err error
-		if placed, err = overEarlierOutputs(ctx, "--reports", placed, dir); err != nil {
-			return err
+	into, unknown := c.reportsDirectoryOf(ctx, page.GetBuilds()[0], steps, realPath(dir), disk.Sealed)
+	own := findOverlap(into.path, namesOf(placeReports(steps, reports, overlap{})), disk.own, nil)
+	placed := placeReports(steps, reports, own)
+	names := namesOf(placed)
+	var refusal error
+	err = filetree.WriteGuarded(ctx, c.store, placed, into.path, func() (moves []filetree.Move, _ error) {
+		earlier, err := into.earlier()
+		if err != nil {
+			return nil, err
 		}
-	}
-	noteChosen(placed, dir)
-	return cmp.Or(writeBelow(ctx, c.store, placed, dir), listing)
+		nodes := map[string]*content.Node{}
+		for i := range placed {
+			nodes[placed[i].Name] = &placed[i].Node
+		}
+		g := disk.guard("--reports", into.path, slices.Concat(earlier, names))
+		earlier = slices.DeleteFunc(earlier, func(name string) bool { return nodes[name] != nil || g.own.touches(name) })
+		for _, name := range slices.Concat(earlier, names) {
+			move, err := g.permit(ctx, name, nodes[name])
+			moves, refusal = append(moves, move...), cmp.Or(refusal, err)
+		}
+		writtenRecord.note(g.notes)
+		reportedRecord.note(into.marks(names))
+		return moves, nil
+	})
+	return cmp.Or(err, refusal, listing, unknown)
 }
 
-// placeReports names each report by its path. A step whose name is no path, or is taken, gets one with a ^ and its id.
-// The steps are sorted by name, so each comes before those that lie below it.
-func placeReports(steps []Step, reports Reports) (placed []content.Entry) {
-	const nameBytes, idDigits = 200, 16
+// reportsDirectoryOf returns one that is of use even with an error, though it may then know too few steps.
+func (c *Client) reportsDirectoryOf(
+	ctx context.Context, build *wire.BuildSummary, steps []Step, dir string, sealed *Sealed,
+) (reportsDirectory, error) {
+	into := reportsDirectory{path: dir, origin: "^" + string(build.GetRequest().GetTarget()), needs: new(needs)}
+	if sealed != nil {
+		into.origin = realPath(sealed.source.File) + into.origin
+	}
+	if _, err := os.Stat(dir); errors.Is(err, fs.ErrNotExist) { // so nothing earlier is there
+		return into, nil
+	}
+	steps, unlisted := c.withSealers(ctx, build.GetId(), steps)
+	found, err := c.needsOf(ctx, build.GetRequest(), steps)
+	into.needs, found.partial = found, found.partial && build.GetState() == wire.StateFailed
+	return into, cmp.Or(unlisted, err)
+}
+
+// placeReports names each report by its path. A step whose name is no path, or is taken by another step or by what the
+// command has written, gets one with a ^ and its id. The steps are sorted by name, so each comes before those below it.
+func placeReports(steps []Step, reports Reports, own overlap) (placed []content.Entry) {
 	isStep, isReport := map[string]bool{".": true}, map[string]bool{}
 	for _, s := range steps {
 		if len(reports[s.Reports]) == 0 {
 			continue
 		}
-		dir, free := s.Name, recipe.CheckPath(s.Name) == nil && !isStep[s.Name]
+		clashes := func(report content.Entry) bool { return own.touches(s.Name + "/" + report.Name) }
+		dir := s.Name
+		free := recipe.CheckPath(dir) == nil && !isStep[dir] && !slices.ContainsFunc(reports[s.Reports], clashes)
 		for above := dir; free && above != "."; above = path.Dir(above) {
 			free = !isReport[above]
 		}
 		if !free {
-			dir = fmt.Sprintf("%s^%.*s", step.Shorten(url.PathEscape(s.Name), nameBytes), idDigits, s.ID.Hex())
+			dir = fmt.Sprintf("%s%.16s", escapedName(s.Name), s.ID.Hex())
 		}
 		isStep[dir] = true
 		for _, report := range reports[s.Reports] {
@@ -96,40 +132,4 @@ func placeReports(steps []Step, reports Reports) (placed []content.Entry) {
 		}
 	}
 	return placed
-}
-
-// mayLieAt is false if no source is at, above or below the first name of any of the paths.
-func (s *Sealed) mayLieAt(dir string, placed []content.Entry) bool {
-	names := make([]string, len(placed))
-	for i := range placed {
-		names[i], _, _ = strings.Cut(placed[i].Name, "/")
-	}
-	inSource, err := checkSave(dir, names, s.paths)
-	return inSource || err != nil
-}
-
-// writeBelow fetches all entries together, and then moves each to the path that is its name.
-func writeBelow(ctx context.Context, store content.Store, placed []content.Entry, dir string) (err error) {
-	root, err := os.OpenRoot(dir)
-	if err != nil {
-		return err
-	}
-	scratch := ".quarry-" + rand.Text()
-	defer func() { err = errors.Join(err, root.RemoveAll(scratch), root.Close()) }()
-	numbered := make([]content.Entry, len(placed))
-	for i := range placed {
-		numbered[i] = content.Entry{Name: strconv.Itoa(i), Node: placed[i].Node}
-	}
-	err = filetree.WriteAll(ctx, store, numbered, dir+"/"+scratch)
-	for i := 0; i < len(placed) && err == nil; i++ {
-		err = cmp.Or(root.MkdirAll(path.Dir(placed[i].Name), 0o777), root.RemoveAll(placed[i].Name))
-	}
-	for i := 0; i < len(placed) && err == nil; i++ {
-		to := placed[i].Name
-		if _, free := root.Lstat(to); free == nil {
-			return fmt.Errorf("the disk of %s takes %q for another report, as when names differ only in case", dir, to)
-		}
-		err = root.Rename(scratch+"/"+numbered[i].Name, to)
-	}
-	return err
 }

@@ -12,87 +12,127 @@ import (
 	"github.com/quarrylabs/quarry/internal/filetree"
 )
 
-// Save writes each output to dir/NAME. sealed is what Seal returned for the build, or nil.
+// A Disk decides what one command may replace of a user's files.
 //
-// It replaces only what is known to be no source of the build, or what an earlier Save wrote there and nobody has
-// changed. Without sealed, anything may be a source.
-func (c *Client) Save(ctx context.Context, outputs []content.Entry, dir string, sealed *Sealed) error {
-	return c.confirmed(ctx, save(ctx, c.store, outputs, dir, sealed))
+// That is only what is known to be no source of the build, or what an earlier command wrote there and nobody has
+// changed. It is never what this command has written.
+type Disk struct {
+	Sealed *Sealed // what Seal returned for the build. Without it, anything may be a source
+
+	own []string // the paths that this command has written
 }
 
-func save(ctx context.Context, store content.Store, outputs []content.Entry, dir string, sealed *Sealed) error {
-	// This is asked last, so that an edit during the download counts.
-	choose := func() ([]content.Entry, error) {
-		dir, doubt := realPath(dir), true
-		if sealed != nil {
-			var err error
-			if doubt, err = checkSave(dir, sealed.Outputs, sealed.paths); err != nil {
-				return nil, err
-			}
-		}
-		chosen := outputs
-		if doubt {
-			var err error
-			if chosen, err = overEarlierOutputs(ctx, "-o", outputs, dir); err != nil {
-				return nil, err
-			}
-		}
-		noteChosen(chosen, dir)
-		return chosen, nil
+func (d *Disk) knowsSources() bool { return d.Sealed != nil && d.Sealed.paths != nil }
+
+// A placeGuard judges the places below one directory.
+type placeGuard struct {
+	flag, dir    string
+	sources, own overlap
+	record       func() (map[string]bool, error)
+	notes        []string // for the record
+}
+
+// guard takes a real path, and the paths below it that will be asked about.
+func (d *Disk) guard(flag, dir string, names []string) *placeGuard {
+	g := &placeGuard{flag: flag, dir: dir, record: sync.OnceValues(writtenRecord.read)}
+	g.own, g.sources = findOverlap(dir, names, d.own, nil), overlap{unknown: true}
+	if d.knowsSources() {
+		g.sources = findOverlap(dir, names, d.Sealed.paths, d.Sealed.directories)
 	}
-	return filetree.WriteChosen(ctx, withPresentFiles(store, outputs, dir), outputs, dir, choose)
+	return g
 }
 
-// noteChosen comes before the writing, so that a kill leaves nothing unnoted. If it fails, a later -o only refuses more.
-func noteChosen(chosen []content.Entry, dir string) {
-	lines := make([]string, len(chosen))
-	for i, output := range chosen {
-		lines[i] = writtenLine(filepath.Join(dir, output.Name), output.Node)
+// check refuses a place whatever it holds.
+func (g *placeGuard) check(name string) error {
+	path := filepath.Join(g.dir, name)
+	for above := filepath.Dir(name); above != "."; above = filepath.Dir(above) {
+		if link := filepath.Join(g.dir, above); isLink(link) {
+			return inputErrorf("%s would replace %s through the link %s; write elsewhere", g.flag, path, link)
+		}
 	}
-	_ = noteWritten(lines)
+	if g.sources.holds[name] {
+		return inputErrorf("%s would replace %s, which is, leads to or holds sources of this build; write elsewhere",
+			g.flag, path)
+	} else if g.own.touches(name) {
+		return inputErrorf("%s would write %s, which clashes with what another flag of this command writes", g.flag, path)
+	}
+	return nil
 }
 
-// overEarlierOutputs returns an error if an output would replace anything else. It leaves out those that are
+// permit returns the move that puts node at a place, or with nil removes what is there. It returns none for what is
 // there already, so that a source which equals its output does not pass for one from then on.
-func overEarlierOutputs(
-	ctx context.Context, flag string, outputs []content.Entry, dir string,
-) (chosen []content.Entry, _ error) {
-	record := sync.OnceValues(readWritten)
-	for _, output := range outputs {
-		path := filepath.Join(dir, output.Name)
-		if _, err := os.Lstat(path); !errors.Is(err, fs.ErrNotExist) {
-			node, err := nodeAt(ctx, path)
-			written, unread := record()
-			switch line := writtenLine(path, node); {
-			case ctx.Err() != nil:
-				return nil, ctx.Err()
-			case err != nil:
-				return nil, inputErrorf("%s cannot tell whether %s is an earlier output: %w", flag, path, err)
-			case written[line]:
-			case line == writtenLine(path, output.Node):
-				continue
-			default:
-				why := "it is not what an earlier " + flag + " of yours left there"
-				if unread != nil {
-					why = "there is no record of earlier outputs (" + unread.Error() + ")"
-				}
-				return nil, inputErrorf("%s would replace %s, which may be or hold sources of this build: %s; "+
-					"remove it, or write the outputs elsewhere", flag, path, why)
-			}
-		}
-		chosen = append(chosen, output)
+func (g *placeGuard) permit(ctx context.Context, name string, node *content.Node) ([]filetree.Move, error) {
+	if err := g.check(name); err != nil {
+		return nil, err
 	}
-	return chosen, nil
+	path, move := filepath.Join(g.dir, name), filetree.Move{Name: name, OverAnything: !g.sources.touches(name)}
+	if _, err := os.Lstat(path); !move.OverAnything && !errors.Is(err, fs.ErrNotExist) {
+		present, err := filetree.NodeAt(ctx, path)
+		written, unread := g.record()
+		switch line := filetree.Fingerprint(path, present); {
+		case ctx.Err() != nil:
+			return nil, ctx.Err()
+		case err != nil:
+			return nil, inputErrorf("%s cannot tell whether %s is an earlier output: %w", g.flag, path, err)
+		case written[line]:
+			move.Over = append(move.Over, present)
+		case node != nil && line == filetree.Fingerprint(path, *node):
+			return nil, nil
+		default:
+			why := "it is not what an earlier " + g.flag + " of yours left there"
+			if unread != nil {
+				why = "there is no record of earlier outputs (" + unread.Error() + ")"
+			}
+			return nil, inputErrorf("%s would replace %s, which may be or hold sources of this build: %s; "+
+				"remove it, or write the outputs elsewhere", g.flag, path, why)
+		}
+	}
+	if node != nil {
+		move = g.bring(move, *node)
+	}
+	return []filetree.Move{move}, nil
 }
 
-// nodeAt hashes all that is at a path, and follows no link.
-func nodeAt(ctx context.Context, path string) (content.Node, error) {
-	if target, err := os.Readlink(path); err == nil {
-		return content.Link(target), nil
+// bring has a move write node.
+func (g *placeGuard) bring(move filetree.Move, node content.Node) filetree.Move {
+	move.Over = append(move.Over, node)
+	g.notes = append(g.notes, filetree.Fingerprint(filepath.Join(g.dir, move.Name), node))
+	return move
+}
+
+// CheckOutputs refuses, before a build, places that Save is sure to. It needs d.Sealed.
+func (d *Disk) CheckOutputs(dir string) error {
+	g := d.guard("-o", realPath(dir), d.Sealed.Outputs)
+	for _, name := range d.Sealed.Outputs {
+		if err := g.check(name); err != nil {
+			return err
+		}
 	}
-	nodes, err := filetree.NewScanner(new(content.Bundle), filetree.Options{}).Resolve(ctx, []string{path})
-	if err != nil {
-		return content.Node{}, err
+	return nil
+}
+
+// Save writes each output to dir/NAME.
+func (c *Client) Save(ctx context.Context, outputs []content.Entry, dir string, disk *Disk) error {
+	// This is asked last, so that an edit during the download counts.
+	guard := func() (moves []filetree.Move, _ error) {
+		g := disk.guard("-o", realPath(dir), namesOf(outputs))
+		for _, output := range outputs {
+			move, err := g.permit(ctx, output.Name, &output.Node)
+			if err != nil {
+				return nil, err
+			}
+			moves, disk.own = append(moves, move...), append(disk.own, filepath.Join(g.dir, output.Name))
+		}
+		writtenRecord.note(g.notes)
+		return moves, nil
 	}
-	return nodes[0], nil
+	return c.confirmed(ctx, filetree.WriteGuarded(ctx, withPresentFiles(c.store, outputs, dir), outputs, dir, guard))
+}
+
+func namesOf(entries []content.Entry) []string {
+	names := make([]string, len(entries))
+	for i := range entries {
+		names[i] = entries[i].Name
+	}
+	return names
 }

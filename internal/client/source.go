@@ -8,6 +8,7 @@ import (
 
 	"github.com/quarrylabs/quarry/internal/client/checkout"
 	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/filetree"
 	"github.com/quarrylabs/quarry/internal/recipe"
 	"github.com/quarrylabs/quarry/internal/recipe/seal"
 )
@@ -57,6 +58,8 @@ type Sealed struct {
 	sealer  *seal.Sealer
 	paths   []string // of the recipe files and the sources; nil after SealFrom
 	reseals int
+
+	directories map[filetree.FileID]bool // of sources
 }
 
 // Seal reads and checks a source. It needs no cluster.
@@ -114,6 +117,7 @@ func (s *Sealed) take(ctx context.Context, snapshot *checkout.Snapshot, err erro
 	}
 	s.recipe, s.Outputs = snapshot.Recipe, snapshot.Outputs
 	s.bundle, s.sealer, s.paths = snapshot.Bundle, snapshot.Sealer, snapshot.Paths
+	s.directories = snapshot.Directories
 	if name := s.source.Output; name != nil {
 		if !slices.Contains(s.Outputs, *name) {
 			return inputErrorf("%s has no output %q%s", s.source.File, *name, recipe.Suggest(*name, s.Outputs))

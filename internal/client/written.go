@@ -7,34 +7,31 @@ package client
 import (
 	"bytes"
 	"errors"
-	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
 
 	"github.com/google/renameio/v2"
-
-	"github.com/quarrylabs/quarry/internal/content"
 )
 
 // writtenBytes holds the lines of 127,000 outputs. A record of twice that is cut back to it.
 const writtenBytes = 4 << 20
 
-func writtenFile() (string, error) {
+// A record is a file of hashes, in the user's cache.
+type record string
+
+const (
+	writtenRecord  record = "written-1"  // the fingerprints of outputs and reports
+	reportedRecord record = "reported-1" // where reports have gone: see reportsDirectory.mark
+)
+
+func (r record) file() (string, error) {
 	cache, err := os.UserCacheDir()
-	return filepath.Join(cache, "quarry", "written-1"), err
+	return filepath.Join(cache, "quarry", string(r)), err
 }
 
-// writtenLine stands for some content at a path that has no link before its last name.
-func writtenLine(path string, node content.Node) string {
-	if node.Kind == content.KindRecipe {
-		node.Kind = content.KindFile
-	}
-	return content.Sum(fmt.Appendf(nil, "%d %t %s %s", node.Kind, node.Executable, node.Digest.Hex(), path)).Hex()[:32]
-}
-
-func readWritten() (map[string]bool, error) {
-	name, err := writtenFile()
+func (r record) read() (map[string]bool, error) {
+	name, err := r.file()
 	if err != nil {
 		return nil, err
 	}
@@ -46,8 +43,11 @@ func readWritten() (map[string]bool, error) {
 	return lines, err
 }
 
-func noteWritten(lines []string) error {
-	name, err := writtenFile()
+// note comes before the writing, so that a kill leaves nothing unnoted. If it fails, later commands replace less.
+func (r record) note(lines []string) { _ = r.add(lines) }
+
+func (r record) add(lines []string) error {
+	name, err := r.file()
 	if err != nil {
 		return err
 	}

@@ -48,6 +48,13 @@ func (s *Scanner) directory(c *pool, at location, then func(content.Node, error)
 
 // begin lists a directory, reads its first members, and leaves the rest to other jobs.
 func (s *Scanner) begin(r *reader, d *scan, fd int) (err error) {
+	var stat unix.Stat_t
+	if err := unix.Fstat(fd, &stat); err != nil {
+		return err
+	}
+	s.mu.Lock()
+	s.ids[FileID{uint64(stat.Dev), stat.Ino}] = true //nolint:unconvert // The device is narrower on macOS.
+	s.mu.Unlock()
 	if d.entries, err = r.list(fd, d.at, &s.options); err != nil {
 		return err
 	}

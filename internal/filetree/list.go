@@ -13,7 +13,7 @@ import (
 func (r *reader) list(fd int, at location, options *Options) ([]content.Entry, error) {
 	r.listed = r.listed[:0]
 	err := eachMember(fd, r.buffer, func(name string, listedAs byte) error {
-		if name == "." || name == ".." || (options.SkipGit && name == ".git") {
+		if name == "." || name == ".." || options.SkipGit && (name == ".git" || isScratchName(name)) {
 			return nil
 		}
 		kind, err := kindOfMember(fd, name, listedAs)

@@ -16,29 +16,31 @@ func checkNoMount(root *os.Root, name string) error { return checkTree(root, nam
 func checkRemovable(root *os.Root, name string) error { return checkTree(root, name, true) }
 
 func checkTree(root *os.Root, name string, modes bool) error {
-	top, err := root.Open(".")
-	if err != nil {
+	parent, err := openParent(root, name, false)
+	if isNoDirectory(err) {
+		return nil
+	} else if err != nil {
 		return err
 	}
-	defer func() { _ = top.Close() }()
-	return checkTreeAt(top, name, modes)
+	defer func() { _ = parent.Close() }()
+	return checkTreeAt(parent, filepath.Base(name), modes)
+}
+
+func isNoDirectory(err error) bool {
+	return errors.Is(err, unix.ENOENT) || errors.Is(err, unix.ENOTDIR) || errors.Is(err, unix.ELOOP)
 }
 
 func checkTreeAt(parent *os.File, name string, modes bool) error {
 	path := filepath.Join(parent.Name(), name)
-	fd, err := uninterrupted(func() (int, error) { return openOnSameMount(int(parent.Fd()), name) })
-	if modes && errors.Is(err, unix.EACCES) {
-		return closedDirectory(path)
-	}
+	dir, err := openMember(parent, name, false)
 	switch {
-	case errors.Is(err, unix.EXDEV):
-		return fmt.Errorf("something is mounted at %s: unmount it first", path)
-	case errors.Is(err, unix.ENOENT), errors.Is(err, unix.ENOTDIR), errors.Is(err, unix.ELOOP), errors.Is(err, unix.EACCES):
+	case modes && errors.Is(err, unix.EACCES):
+		return closedDirectory(path)
+	case isNoDirectory(err), errors.Is(err, unix.EACCES):
 		return nil // no removal can go below it
 	case err != nil:
-		return &os.PathError{Op: "open", Path: path, Err: err}
+		return err
 	}
-	dir := os.NewFile(uintptr(fd), path)
 	defer func() { _ = dir.Close() }()
 	if modes && errors.Is(mayChange(int(parent.Fd()), name), unix.EACCES) {
 		return closedDirectory(path)

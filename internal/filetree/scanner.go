@@ -12,7 +12,8 @@ import (
 
 // Options say how a Scanner reads the disk.
 type Options struct {
-	// SkipGit leaves every entry called .git out of directories, as the client does.
+	// SkipGit leaves every entry called .git out of directories, as the client does. So it does with the
+	// scratch directories of writers, alive or killed.
 	SkipGit bool
 	// Stats, if set, spares the reading of files that have not changed since an earlier scan.
 	Stats *StatCache
@@ -30,11 +31,18 @@ type Scanner struct {
 
 	mu    sync.Mutex
 	scans map[location]*scan
+	ids   map[FileID]bool // of those directories
 }
+
+// A FileID is the same for every name of a file. The zero one is of no file.
+type FileID struct{ Device, Inode uint64 }
+
+// Directories tells which directories have been read whole, by whatever name or mount.
+func (s *Scanner) Directories() map[FileID]bool { return s.ids }
 
 // NewScanner returns a Scanner that adds what it finds to bundle.
 func NewScanner(bundle *content.Bundle, options Options) *Scanner {
-	s := &Scanner{bundle: bundle, options: options, scans: map[location]*scan{}}
+	s := &Scanner{bundle: bundle, options: options, scans: map[location]*scan{}, ids: map[FileID]bool{}}
 	s.files.listed = map[content.Digest]slot{}
 	bundle.Offer(&s.files)
 	return s

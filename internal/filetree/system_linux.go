@@ -123,3 +123,16 @@ func unlinkFiles(top int, at location) job {
 		}
 	}
 }
+
+func renameToFreeAtOnce(from, to spot) error { return renameWith(from, to, unix.RENAME_NOREPLACE) }
+func exchangeAtOnce(a, b spot) error         { return renameWith(a, b, unix.RENAME_EXCHANGE) }
+
+func renameWith(from, to spot, flags uint) error {
+	_, err := uninterrupted(func() (int, error) {
+		return 0, unix.Renameat2(int(from.dir.Fd()), from.name, int(to.dir.Fd()), to.name, flags)
+	})
+	if errors.Is(err, unix.EINVAL) {
+		return errors.ErrUnsupported
+	}
+	return err
+}

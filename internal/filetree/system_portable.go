@@ -70,6 +70,9 @@ func syncFile(fd int) error { return withFile(fd, (*os.File).Sync) }
 
 func removeAll(root *os.Root, name string) error { return root.RemoveAll(name) }
 
+func renameToFreeAtOnce(_, _ spot) error { return errors.ErrUnsupported }
+func exchangeAtOnce(_, _ spot) error     { return errors.ErrUnsupported }
+
 // A StatCache remembers nothing here: only Linux can tell that no process has a file mapped for writing.
 type StatCache struct{}
 

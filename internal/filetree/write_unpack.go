@@ -42,12 +42,29 @@ type listing struct {
 // unpack makes the directories and links, a level at a time, and then fetches each distinct file once.
 func unpack(ctx context.Context, store content.Store, entries []content.Entry, known listings, root *os.Root, sync func(int) error) (err error) {
 	u := unpacker{store: store, root: root, listings: known, files: map[content.Ref][]destination{}, sync: sync}
+	directories := map[string]bool{}
+	for _, entry := range entries { // before any link is made
+		if err := root.MkdirAll(path.Dir(entry.Name), 0o700); err != nil {
+			return err
+		}
+	}
 	for level := []listing{{".", entries}}; len(level) > 0; {
 		if level, err = u.layOut(level); err != nil || ctx.Err() != nil {
 			return cmp.Or(err, ctx.Err())
 		}
+		for _, made := range level {
+			directories[made.path] = true
+		}
 	}
-	return u.writeFiles(ctx)
+	if err := u.writeFiles(ctx); err != nil {
+		return err
+	}
+	var syncs errgroup.Group
+	syncs.SetLimit(unpackWriters)
+	for dir := range directories {
+		syncs.Go(func() error { return syncDirectory(root.Open, dir, sync) })
+	}
+	return syncs.Wait()
 }
 
 // layOut makes a level's links and directories, notes its files for later, and returns the next level.

@@ -23,6 +23,6 @@ The check comes after the download, just before the renames. What already equals
 
 **Cost.** 33 bytes an output, in a file of at most 8 MiB. `wait -o` reads what it replaces. It refuses an earlier output that was moved, or written by another user or an earlier release. The time is not measured.
 
-**What is left.** An edit between the hashing and the rename is lost.
+**What was left.** An edit between the hashing and the rename [was lost](edit-lost-during-output.md).
 
 **Tests.** `TestWaitReplacesNoEditedSourceOfAnotherUsersBuild`, `TestWaitReplacesAnEarlierOutputOnlyIfItIsUnchanged`, `TestASourceThatEqualsItsOutputStaysASource`, `TestBuildReplacesNothingOfTheUsersInsideASourceDirectory`, and the other `TestWaitReplacesNoSource…`.

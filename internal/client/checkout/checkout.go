@@ -18,6 +18,8 @@ type Snapshot struct {
 	Bundle  *content.Bundle
 	Sealer  *seal.Sealer
 	Paths   []string // of the recipe files and the sources; only from Seal
+	// Directories has those among the sources, and all below them; only from Seal.
+	Directories map[filetree.FileID]bool
 
 	stats *filetree.StatCache // may be nil
 }
@@ -49,10 +51,11 @@ func readWith(ctx context.Context, file string, settings ...func(*seal.Sealer)) 
 	if file, err := filepath.Abs(file); err == nil && noCache == nil {
 		options.Stats = filetree.OpenStatCache(filepath.Join(cache, "quarry", "stat"), file)
 	}
-	files := &notingFiles{Files: filetree.NewScanner(bundle, options)}
+	scanner := filetree.NewScanner(bundle, options)
+	files := &notingFiles{Files: scanner}
 	snapshot, err := SealFrom(ctx, files, bundle, file, settings...)
 	if err == nil {
-		snapshot.Paths, snapshot.stats = files.paths, options.Stats
+		snapshot.Paths, snapshot.Directories, snapshot.stats = files.paths, scanner.Directories(), options.Stats
 	}
 	return snapshot, err
 }

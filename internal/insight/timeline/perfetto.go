@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 
 	"github.com/quarrylabs/quarry/internal/wire"
 )
@@ -72,9 +73,20 @@ func WritePerfetto(w io.Writer, build *wire.BuildTimeline) error {
 		}
 		t.addStep(lanes[free], Leg{span, from, Divide(span, from, build.GetNow())}, "step")
 	}
-	return json.NewEncoder(w).Encode(struct {
-		Events []event `json:"traceEvents"`
-	}{t.events})
+	return json.NewEncoder(w).Encode(traceFile{t.events})
+}
+
+type traceFile struct {
+	Events []event `json:"traceEvents"`
+}
+
+// IsPerfetto reports whether a text is one that WritePerfetto could have written.
+func IsPerfetto(text io.Reader) bool {
+	var file traceFile
+	decoder := json.NewDecoder(text)
+	decoder.DisallowUnknownFields()
+	return decoder.Decode(&file) == nil && !decoder.More() && len(file.Events) > 0 &&
+		strings.HasPrefix(file.Events[0].Args.Name, "build ")
 }
 
 // start leaves out what a step did for other builds before this one needed it.

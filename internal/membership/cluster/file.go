@@ -12,6 +12,8 @@ import (
 	"syscall"
 
 	"github.com/google/renameio/v2"
+
+	"github.com/quarrylabs/quarry/internal/filetree"
 )
 
 // Version is the version of the configuration files that this program reads and writes.
@@ -47,6 +49,15 @@ func WriteFile[T any](path string, value T) error {
 		return err
 	}
 	return dir.Sync()
+}
+
+// CreateFile is WriteFile that replaces nothing: if something is there, the error is an fs.ErrExist.
+func CreateFile[T any](path string, value T) error {
+	data, err := json.MarshalIndent(value, "", "  ")
+	if err != nil {
+		return err
+	}
+	return filetree.CreateFile(path, 0o600, filetree.Bytes(append(data, '\n')))
 }
 
 // keepReaders leaves a file that root replaces to the user or group that it was given to.

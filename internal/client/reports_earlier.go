@@ -1,0 +1,93 @@
+package client
+
+// This file finds the reports that earlier commands have left for the steps of a build.
+
+import (
+	"io/fs"
+	"net/url"
+	"os"
+	"path"
+	"regexp"
+
+	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/step"
+)
+
+// A reportsDirectory is where one build's reports go.
+type reportsDirectory struct {
+	path   string // a real one
+	origin string // the recipe file, if that is known, and the output that was asked for
+	needs  *needs
+}
+
+// mark is the line of reportedRecord for a report of this origin, or with a final / for a directory above one.
+func (d reportsDirectory) mark(name string) string {
+	return content.Sum([]byte(d.origin + "\x00" + d.path + "/" + name)).Hex()[:32]
+}
+
+func (d reportsDirectory) marks(reports []string) (lines []string) {
+	marked := map[string]bool{".": true}
+	for _, report := range reports {
+		lines = append(lines, d.mark(report))
+		for above := path.Dir(report); !marked[above]; above = path.Dir(above) {
+			lines, marked[above] = append(lines, d.mark(above+"/")), true
+		}
+	}
+	return lines
+}
+
+// escapedName begins the directory of a step that cannot have its own name for one. idEnding ends it.
+func escapedName(name string) string {
+	const nameBytes = 200
+	return step.Shorten(url.PathEscape(name), nameBytes) + "^"
+}
+
+var idEnding = regexp.MustCompile(`\^[0-9a-f]{16}$`)
+
+// earlier returns what lies in the directory of a needed step, if the step declares a report of that name, or an earlier
+// build of this origin left one there. If some steps are not known, it returns all that those builds left.
+func (d reportsDirectory) earlier() (found []string, _ error) {
+	isStep, isDeclared, leadsToStep := map[string]bool{}, map[string]bool{}, map[string]bool{".": true, "/": true}
+	for s := range d.needs.steps {
+		isStep[s.Name], isStep[escapedName(s.Name)] = true, true
+		if s.Command == "" || !s.Command.HasReports() {
+			continue
+		}
+		command, err := s.Command.Decode()
+		if err != nil {
+			return nil, err
+		}
+		for _, dir := range []string{s.Name, escapedName(s.Name)} {
+			for _, report := range command.Reports {
+				isDeclared[dir+"/"+report.Name] = true
+			}
+			for ; !leadsToStep[dir]; dir = path.Dir(dir) {
+				leadsToStep[dir] = true
+			}
+		}
+	}
+	marked, _ := reportedRecord.read() // without it, only declared reports are found
+	for dirs := []string{"."}; len(dirs) > 0; dirs = dirs[1:] {
+		members, err := os.ReadDir(d.path + "/" + dirs[0])
+		if err != nil {
+			return nil, err
+		}
+		owner := idEnding.ReplaceAllLiteralString(dirs[0], "^")
+		for _, member := range members {
+			name := path.Join(dirs[0], member.Name())
+			// A link to a directory is entered, so that what lies behind it is refused by name.
+			isDir := member.IsDir() || member.Type() == fs.ModeSymlink && isDirectory(d.path+"/"+name)
+			switch {
+			case marked[d.mark(name)] && (isStep[owner] || d.needs.partial) && (!isDir || !leadsToStep[name]):
+				found = append(found, name)
+			case isDir && leadsToStep[idEnding.ReplaceAllLiteralString(name, "^")]:
+				dirs = append(dirs, name)
+			case isDeclared[owner+"/"+member.Name()]:
+				found = append(found, name)
+			case isDir && marked[d.mark(name+"/")]:
+				dirs = append(dirs, name)
+			}
+		}
+	}
+	return found, nil
+}
