@@ -58,6 +58,8 @@ directory. A workspace generator that does this stays a hit after an edit.`,
 		RunE: new(console).run(func(cmd *cobra.Command, arguments []string) error {
 			if len(arguments) == 0 {
 				return usageErrorf("give the arguments for meson")
+			} else if err := offline.WatchLinks(); err != nil {
+				return err
 			} else if err := generator.RunMeson(cmd.Context(), arguments); err != nil {
 				return fmt.Errorf("meson: %w", err)
 			}
@@ -106,6 +108,8 @@ func (c *initCommand) script(targets, options []string) (string, error) {
 			return "", usageErrorf("%s has neither a CMakeLists.txt nor a meson.build", c.dir)
 		}
 		configure, translation = "./quarry meson -- setup build project", translation+" meson-test-prereq"
+	} else { // "quarry meson" does this itself
+		configure = "./quarry " + offline.WatchVerb + "; " + configure
 	}
 	if len(options) > 0 {
 		configure += " " + command.Join(options...)
@@ -144,7 +148,8 @@ func (c *initCommand) recipe(targets, options []string) ([]byte, error) {
 	configure := fields{
 		"inputs": fields{"project": "./", "quarry": recipe.ProgramReference}, "run": []string{"sh", "-ec", script},
 		"recipes": fields{"build": "generated.json"}, "workspace": fields{},
-		"speculate": true, // CMake with GLOB_RECURSE runs after most edits, and writes the same again
+		"speculate":    true,  // CMake with GLOB_RECURSE runs after most edits, and writes the same again
+		"reproducible": false, // both tools leave files with random names, orders and times in them
 	}
 	whole := fields{"steps": fields{"configure": configure}, "outputs": outputs}
 	if c.platform != "" {

@@ -27,6 +27,8 @@ import (
 
 const notUTF8 = "is not UTF-8, as all text in a recipe must be"
 
+const noBytecode = "PYTHONDONTWRITEBYTECODE"
+
 // A Project is a freshly configured build directory, and what to make of it.
 type Project struct {
 	Dir      string // with no link in it
@@ -97,7 +99,7 @@ func Translate(p Project) (x *Translation, err error) {
 }
 
 func (x *Translation) readSurroundings() (err error) {
-	x.env = map[string]string{"PYTHONDONTWRITEBYTECODE": "1"} // edges that share a module would each write its cache
+	x.env = map[string]string{noBytecode: "1"} // edges that share a module would each write its cache
 	for _, variable := range os.Environ() {
 		name, value, _ := strings.Cut(variable, "=")
 		if x.env[name] = value; !utf8.ValidString(variable) {

@@ -12,7 +12,6 @@ import (
 
 	"github.com/quarrylabs/quarry/internal/ninja/manifest"
 	"github.com/quarrylabs/quarry/internal/ninja/offline"
-	"github.com/quarrylabs/quarry/internal/ninja/suite"
 	"github.com/quarrylabs/quarry/internal/ninja/translate"
 	"github.com/quarrylabs/quarry/internal/step"
 )
@@ -43,7 +42,7 @@ func (x *Translation) Write(file string) error {
 	}
 	recipe, err := x.translator.Standalone(translate.Build{
 		Steps: x.steps, Runs: x.runs, Base: base, Offers: x.offers(),
-		Own: x.plan.Own, Env: x.env, Test: x.surroundings(),
+		Own: x.plan.Own, Env: x.testsEnv(), Test: x.surroundings(),
 	})
 	if err != nil {
 		return err
@@ -55,10 +54,10 @@ func (x *Translation) Write(file string) error {
 func (x *Translation) writeParts(file string) (map[string]string, error) {
 	parts := file + partsEnding
 	x.plan.Own, x.plan.System = []string{file, parts}, offline.DescribeSystem()
-	var tests []byte
-	if x.exists(suite.MesonListing) {
-		tests = offline.ListMesonTests(x.Dir)
+	if err := x.plan.CheckLinks(); err != nil {
+		return nil, err
 	}
+	tests := x.describeSuite()
 	program, err := os.Executable()
 	if err == nil {
 		err = offline.Settle()
@@ -69,8 +68,8 @@ func (x *Translation) writeParts(file string) (map[string]string, error) {
 	if err == nil {
 		err = x.plan.Write(parts)
 	}
-	if err == nil && tests != nil {
-		err = os.WriteFile(filepath.Join(parts, offline.MesonTestsFile), tests, 0o666)
+	if err == nil {
+		err = tests.Write(parts)
 	}
 	if err != nil {
 		return nil, err
@@ -86,7 +85,7 @@ func (x *Translation) writeParts(file string) (map[string]string, error) {
 	}
 	base := map[string]string{offline.BuildMount: step.DefaultDir, offline.PartsMount + "/" + offline.ProgramFile: program}
 	for _, name := range []string{
-		offline.PlanFile, offline.TempDir, offline.DatesDir, offline.MesonTestsFile,
+		offline.PlanFile, offline.TempDir, offline.DatesDir, offline.SuiteFile,
 	} {
 		if part := filepath.Join(parts, name); x.exists(part) {
 			base[offline.PartsMount+"/"+name] = part

@@ -40,6 +40,8 @@ func Main() {
 		err = given(args[1], testRun.do)
 	case len(args) == 1 && args[0] == resultVerb:
 		err = makeResult()
+	case len(args) == 1 && args[0] == WatchVerb:
+		err = WatchLinks()
 	case len(args) == 1 && args[0] == checkVerb:
 		_, err = check()
 	case len(args) > 0 && args[0] == removeVerb:
@@ -223,7 +225,8 @@ func (r Run) executeAndNote(command []string) error {
 	if err != nil {
 		return err
 	}
-	if err := plan.Edges[index].Group.around(func() error { return r.execute(command) }); err != nil {
+	execute := func() error { return plan.Edges[index].Group.around(func() error { return r.execute(command) }) }
+	if err := before.strayLinks(past).around(execute); err != nil {
 		return err
 	}
 	if lookAt(temp).Mode() != plan.TempMode {

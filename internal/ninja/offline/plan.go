@@ -45,6 +45,8 @@ type Plan struct {
 	System string
 	// TempMode is that of /tmp itself, as the generator left it.
 	TempMode fs.FileMode
+	// Watched says that the generator is known to have used no link out of the project.
+	Watched bool `json:",omitempty"`
 	// Own are the files of the translation itself, which ninja's edges would not find.
 	Own   []string
 	Edges []Edge // each after its Needs

@@ -4,13 +4,13 @@ package offline
 // follows all edges, lists them. A test reads no plan, so it runs again only if a file that it uses has changed.
 
 import (
-	"encoding/json"
 	"errors"
 	"io/fs"
 	"maps"
 	"net/url"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -20,8 +20,8 @@ import (
 
 // Among the parts:
 const (
-	// MesonTestsFile has the tests that the first generator found.
-	MesonTestsFile = "meson-tests.json"
+	// SuiteFile has the first generator's Suite.
+	SuiteFile = "suite.json"
 	// TestsRecipeFile is the second generator's recipe.
 	TestsRecipeFile = "tests.json"
 
@@ -29,7 +29,7 @@ const (
 	testDir   = "test"       // a test's own
 )
 
-// TestsOutput is the output of that recipe: an empty directory for each test.
+// TestsOutput is the output of that recipe: an empty directory for each test, or a file that says there is none.
 const TestsOutput = "tests"
 
 // A Listing is what the second generator is told.
@@ -42,37 +42,33 @@ type Listing struct {
 func (l Listing) Arguments() []string { return callWith(listVerb, l) }
 
 type testRun struct {
-	Run  Run
-	Test suite.Test
+	Run   Run
+	Test  suite.Test
+	Links strayLinks `json:",omitempty"`
 }
 
-// mesonTests keeps an error for the builds that ask for tests.
-type mesonTests struct {
-	Tests []suite.Test
-	Error string `json:",omitempty"`
+// A Suite is what the first generator knows of the tests.
+type Suite struct {
+	OfMeson        bool         `json:",omitempty"`
+	Tests          []suite.Test `json:",omitempty"` // Meson's
+	Error          string       `json:",omitempty"` // for the builds that ask for tests
+	Configurations []string     `json:",omitempty"` // see suite.OfCMake
 }
 
-// ListMesonTests returns the text of the MesonTestsFile. It must come before Settle.
-func ListMesonTests(dir string) []byte {
-	var listed mesonTests
-	var err error
-	if listed.Tests, err = suite.OfMeson(dir); err != nil {
-		listed.Error = err.Error()
-	}
-	text, _ := json.Marshal(listed) // it has no field that can fail
-	return text
-}
+// Write puts the suite among the parts in a directory.
+func (s Suite) Write(parts string) error { return writeJSON(filepath.Join(parts, SuiteFile), s) }
 
 func findTests() ([]suite.Test, error) {
-	var listed mesonTests
-	switch err := readJSON(filepath.Join(PartsDir, MesonTestsFile), &listed); {
-	case errors.Is(err, fs.ErrNotExist):
-		return suite.OfCMake()
-	case listed.Error != "":
-		return nil, errors.New(listed.Error)
-	default:
-		return listed.Tests, err
+	var known Suite
+	switch err := readJSON(filepath.Join(PartsDir, SuiteFile), &known); {
+	case err != nil:
+		return nil, err
+	case known.Error != "":
+		return nil, errors.New(known.Error)
+	case known.OfMeson:
+		return known.Tests, nil
 	}
+	return suite.OfCMake(known.Configurations)
 }
 
 func (l Listing) write() error {
@@ -83,7 +79,15 @@ func (l Listing) write() error {
 	if _, err := restoreTree(); err != nil {
 		return err
 	}
-	if err := errors.Join(removeOwn(plan.Own, step.DefaultDir), plan.writeMarks()); err != nil {
+	past, err := plan.wholeHistory()
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(removeOwn(plan.Own, step.DefaultDir), past.writeMarks()); err != nil {
+		return err
+	}
+	links, err := plan.linksOfTests(past)
+	if err != nil {
 		return err
 	}
 	tests, err := findTests()
@@ -93,9 +97,18 @@ func (l Listing) write() error {
 	const tree, all = "|built", "|passed"
 	passed := map[string]string{}
 	steps := map[string]any{tree: map[string]any{"inputs": map[string]string{".": "../"}}, all: map[string]any{"inputs": passed}}
+	if len(tests) == 0 {
+		const name, file = "the project has no tests", "NO TESTS"
+		steps[name], passed[file] = map[string]any{
+			"run":     []string{"/bin/sh", "-c", `echo "$0"; echo "$0" >note`, name},
+			"outputs": map[string]string{"out": "note"}, "platform": l.Step["platform"],
+		}, name+"^out"
+	}
 	for _, test := range tests {
+		run := testRun{Run: l.Run, Test: test, Links: links}
+		run.Test.Command, run.Test.Dir = nil, ""
 		name, fields := "test "+strings.NewReplacer("%", "%25", "^", "%5E").Replace(test.Name), maps.Clone(l.Step)
-		fields["layers"], fields["run"] = []string{tree + "^out"}, callWith(testVerb, testRun{l.Run, test})
+		fields["layers"], fields["run"] = []string{tree + "^out"}, callWith(testVerb, run)
 		fields["reports"] = map[string]string{suite.ReportFile: filepath.Join(PartsMount, testDir, suite.ReportFile)}
 		fields["reproducible"] = false // all that it writes is its output, and logs hold the clock
 		steps[name], passed[entryName(test.Name)] = fields, name+"^out/"+filepath.Join(PartsMount, testDir, "passed")
@@ -112,22 +125,27 @@ func entryName(test string) string {
 	return Key(test)
 }
 
-// writeMarks notes what tests must find beyond the bytes of files.
-func (p *Plan) writeMarks() error {
+// wholeHistory returns what an edge would find that followed all others.
+func (p *Plan) wholeHistory() (history, error) {
 	last := Edge{Needs: make([]int, len(p.Edges))}
 	for i := range last.Needs {
 		last.Needs[i] = i
 	}
-	p.Edges = append(p.Edges, last)
-	past, err := p.historyOf(len(last.Needs))
+	longer := *p
+	longer.Edges = append(slices.Clip(p.Edges), last)
+	return longer.historyOf(len(last.Needs))
+}
+
+// writeMarks notes what tests must find beyond the bytes of files.
+func (h history) writeMarks() error {
 	var marks []Change
-	for _, path := range slices.Sorted(maps.Keys(past)) {
-		if c := past[path]; c.isMoreThanBytes() || c.Time != nil && *c.Time != stagedTime ||
+	for _, path := range slices.Sorted(maps.Keys(h)) {
+		if c := h[path]; c.isMoreThanBytes() || c.Time != nil && *c.Time != stagedTime ||
 			c.Mode.IsDir() && c.Mode != fs.ModeDir|0o755 {
 			marks = append(marks, Change{Path: path, Mode: c.Mode, Time: c.Time, Attributes: c.Attributes, Inode: c.Inode})
 		}
 	}
-	return errors.Join(err, writeJSON(filepath.Join(PartsDir, marksFile), marks))
+	return writeJSON(filepath.Join(PartsDir, marksFile), marks)
 }
 
 func (t testRun) do() error {
@@ -143,5 +161,15 @@ func (t testRun) do() error {
 	if err := errors.Join(past.replay(&clock{start: stagedTime}), os.MkdirAll(dir+"/passed", 0o755)); err != nil {
 		return err
 	}
-	return t.Test.Run(dir, t.Run.execute)
+	return t.Links.around(func() error { return t.Test.Run(dir, t.execute) })
+}
+
+var shellVariable = regexp.MustCompile(`^[A-Za-z_]\w*=`)
+
+// execute brings back the variables that the shell which sets the limits may drop for their names.
+func (t testRun) execute(command []string) error {
+	if odd := slices.DeleteFunc(os.Environ(), shellVariable.MatchString); len(odd) > 0 {
+		command = slices.Concat([]string{"env", "--"}, odd, command)
+	}
+	return t.Run.execute(command)
 }

@@ -1,6 +1,7 @@
 package suite
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -9,13 +10,21 @@ import (
 	"os"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 )
 
-var ctestCommand = regexp.MustCompile(`(?m)^CMAKE_CTEST_COMMAND:INTERNAL=(.+)$`)
+var (
+	ctestCommand = regexp.MustCompile(`(?m)^CMAKE_CTEST_COMMAND:INTERNAL=(.+)$`)
+	multiConfig  = regexp.MustCompile(`(?m)^CMAKE_GENERATOR:INTERNAL=Ninja Multi-Config$`)
+)
+
+// maxPattern is short enough for CTest, which compiles a pattern into at most 64 kB, with up to eight bytes for each.
+const maxPattern = 8000
 
 // OfCMake lists the tests of the working directory. That must be built, since a project may ask its programs for them.
-func OfCMake() ([]Test, error) {
+// Only a manifest with several configurations names those that are tested.
+func OfCMake(configurations []string) (tests []Test, _ error) {
 	cache, err := os.ReadFile("CMakeCache.txt")
 	found := ctestCommand.FindSubmatch(cache)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -24,51 +33,108 @@ func OfCMake() ([]Test, error) {
 		return nil, errors.New("neither CMake nor Meson has configured this directory, so it has no tests")
 	}
 	ctest := string(found[1])
-	var listing struct {
-		Tests []struct {
-			Name       string
-			Properties []struct {
-				Name  string
-				Value any
+	if len(configurations) == 0 {
+		if _, err := os.Stat("CTestTestfile.cmake"); err == nil && multiConfig.Match(cache) {
+			return nil, errors.New(`the manifest's target "test" does not say which of its configurations to test`)
+		}
+		return ofCTest(ctest)
+	}
+	for _, configuration := range configurations {
+		own, err := ofCTest(ctest, "-C", configuration)
+		if err != nil {
+			return nil, err
+		}
+		for _, test := range own {
+			if len(configurations) > 1 {
+				test.Name += ":" + configuration
 			}
+			tests = append(tests, test)
 		}
 	}
-	text, err := output(ctest, "--show-only=json-v1")
-	if err == nil {
-		err = errors.Join(json.Unmarshal(text, &listing), os.RemoveAll("Testing/Temporary")) // its logs hold the clock
+	return tests, nil
+}
+
+type ctestListing struct {
+	Kind  string
+	Tests []struct {
+		Name       string
+		Command    []string
+		Properties []struct {
+			Name  string
+			Value any
+		}
 	}
-	if err != nil {
+}
+
+// findListing passes over what the project's hooks and scripts have printed around it.
+func findListing(text []byte) (ctestListing, error) {
+	for at, character := range text {
+		if character != '{' {
+			continue
+		}
+		var listing ctestListing
+		if json.NewDecoder(bytes.NewReader(text[at:])).Decode(&listing) == nil && listing.Kind == "ctestInfo" {
+			return listing, nil
+		}
+	}
+	return ctestListing{}, fmt.Errorf("it printed no list, but %.1000q", text)
+}
+
+func ofCTest(call ...string) ([]Test, error) {
+	var listing ctestListing
+	text, err := output(slices.Concat(call, []string{"--show-only=json-v1"})...)
+	if err == nil {
+		listing, err = findListing(text)
+	}
+	if err = errors.Join(err, os.RemoveAll("Testing/Temporary")); err != nil { // its logs hold the clock
 		return nil, fmt.Errorf("list CTest's tests: %w", err)
 	}
-	needs := map[string][]string{} // of the tests that are enabled
-	for _, test := range listing.Tests {
-		own, disabled := needs[test.Name], false
-		for _, property := range test.Properties {
-			disabled = disabled || property.Name == "DISABLED" && property.Value == true
-			if names, _ := property.Value.([]any); property.Name == "DEPENDS" {
+	enabled, needs := map[string]Test{}, map[string][]string{}
+	for _, listed := range listing.Tests {
+		test, own, disabled := Test{Name: listed.Name, Command: listed.Command}, needs[listed.Name], false
+		for _, property := range listed.Properties {
+			switch property.Name {
+			case "DISABLED":
+				disabled = property.Value == true
+			case "WORKING_DIRECTORY":
+				test.Dir = fmt.Sprint(property.Value)
+			case "DEPENDS":
+				names, _ := property.Value.([]any)
 				for _, name := range names {
 					own = append(own, fmt.Sprint(name))
 				}
 			}
 		}
 		if !disabled {
-			needs[test.Name] = own
+			enabled[test.Name], needs[test.Name] = test, own
 		}
 	}
 	var tests []Test
-	for _, name := range slices.Sorted(maps.Keys(needs)) {
-		tests = append(tests, Test{Name: name, CTest: []string{ctest, "-R", selecting(name, needs)}})
+	for _, name := range slices.Sorted(maps.Keys(enabled)) {
+		test := enabled[name]
+		test.CTest = slices.Concat(call, listing.selecting(name, needs))
+		tests = append(tests, test)
 	}
 	return tests, nil
 }
 
-// selecting returns a pattern for a test and for all that must run before it. CTest adds fixtures itself.
-func selecting(name string, needs map[string][]string) string {
-	chosen := map[string]bool{}
+// selecting returns the arguments for a test and for all that must run before it. CTest adds fixtures itself.
+func (l ctestListing) selecting(name string, needs map[string][]string) []string {
+	chosen, quoted := map[string]bool{}, []string{}
 	for open := []string{name}; len(open) > 0; open = open[1:] {
-		if quoted := regexp.QuoteMeta(open[0]); !chosen[quoted] {
-			chosen[quoted], open = true, append(open, needs[open[0]]...)
+		if next := open[0]; !chosen[next] {
+			chosen[next], quoted, open = true, append(quoted, regexp.QuoteMeta(next)), append(open, needs[next]...)
 		}
 	}
-	return "^(" + strings.Join(slices.Sorted(maps.Keys(chosen)), "|") + ")$"
+	slices.Sort(quoted)
+	if pattern := "^(" + strings.Join(quoted, "|") + ")$"; len(pattern) <= maxPattern {
+		return []string{"-R", pattern}
+	}
+	numbers := []string{"0", "0", "0"} // no range
+	for i, test := range l.Tests {
+		if chosen[test.Name] {
+			numbers = append(numbers, strconv.Itoa(i+1))
+		}
+	}
+	return []string{"-I", strings.Join(numbers, ",")}
 }

@@ -14,21 +14,24 @@ const ReportFile = "junit.xml"
 type Test struct {
 	Name string
 	// CTest is the call of ctest that runs the test, with those that it depends on.
-	CTest []string `json:",omitempty"`
-	// Meson is a project that has only this test.
-	Meson string `json:",omitempty"`
+	CTest []string   `json:",omitempty"`
+	Meson *MesonTest `json:",omitempty"`
+
+	// Command is what the tool runs, in Dir. The step is not told.
+	Command []string `json:",omitempty"`
+	Dir     string   `json:",omitempty"`
 }
 
 // Run runs the test from the build directory. execute runs a command, and dir is new and empty.
 func (t Test) Run(dir string, execute func(command []string) error) error {
-	if t.Meson != "" {
-		return t.runMeson(dir, execute)
+	if t.Meson != nil {
+		return t.Meson.run(dir, execute)
 	}
 	return execute(append(t.CTest, "--output-on-failure", "--no-tests=error", "--output-junit", dir+"/"+ReportFile))
 }
 
-func output(program string, arguments ...string) ([]byte, error) {
-	command := exec.Command(program, arguments...)
+func output(words ...string) ([]byte, error) {
+	command := exec.Command(words[0], words[1:]...)
 	command.Stderr = os.Stderr
 	return command.Output()
 }

@@ -1,0 +1,161 @@
+package offline
+
+// This file fails a step that uses a link out of the project. On the user's disk that may lead to files which no step
+// has, and a glob would pass over them in silence. The kernel moves a link's time of access when it is followed or read.
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/quarrylabs/quarry/internal/step"
+)
+
+// WatchVerb is the argument with which a generator has the program call WatchLinks.
+const WatchVerb = "--watch-links"
+
+// watchedFile has the strayLinks from then until the translation.
+const watchedFile = temp + "/.quarry-links"
+
+// strayLinks are links among the sources that lead out of their project, and to nothing.
+type strayLinks []Path
+
+func isStray(link Path) bool {
+	name := string(link)
+	inTree, isInput := strings.CutPrefix(name, step.DefaultDir+"/")
+	target, err := os.Readlink(name)
+	if err != nil || !isInput {
+		return false
+	} else if !filepath.IsAbs(target) {
+		target = filepath.Join(filepath.Dir(name), target)
+	}
+	project := step.DefaultDir
+	if top, _, isBelow := strings.Cut(inTree, "/"); isBelow {
+		project += "/" + top
+	}
+	return !step.Within(target, project) && syscall.Access(name, syscall.F_OK) != nil
+}
+
+func (s survey) strayLinks(past history) (links strayLinks) {
+	for path, seen := range s {
+		if seen.kind == fs.ModeSymlink && past[path].Path == "" && isAsStaged(seen.info) && isStray(path) {
+			links = append(links, path)
+		}
+	}
+	slices.Sort(links)
+	return links
+}
+
+func (l strayLinks) watch() (err error) {
+	for _, link := range l {
+		err = errors.Join(err, watch(link))
+	}
+	return err
+}
+
+// watch makes a link anew, since the times of an input never move, and tries whether the new one's do.
+func watch(link Path) error {
+	name := string(link)
+	dir := lookAt(filepath.Dir(name))
+	target, err := os.Readlink(name)
+	if err != nil {
+		return err
+	}
+	err = errors.Join(os.Remove(name), os.Symlink(target, name),
+		os.Chtimes(filepath.Dir(name), time.Time{}, dir.ModTime()), setTime(link, stagedTime))
+	if err != nil {
+		return err
+	} else if _, err := os.Readlink(name); err != nil || !wasUsed(link) {
+		return strayError(link)
+	}
+	return setTime(link, stagedTime)
+}
+
+func setTime(path Path, time int64) error {
+	times := []unix.Timespec{unix.NsecToTimespec(time), unix.NsecToTimespec(time)}
+	if err := unix.UtimesNanoAt(unix.AT_FDCWD, string(path), times, unix.AT_SYMLINK_NOFOLLOW); err != nil {
+		return fmt.Errorf("set the time of %s: %w", path, err)
+	}
+	return nil
+}
+
+func wasUsed(link Path) bool {
+	info, _ := peek(link) // it may have been removed
+	return info != nil && info.Sys().(*syscall.Stat_t).Atim.Nano() != stagedTime
+}
+
+// checkUnused follows watch.
+func (l strayLinks) checkUnused() error {
+	for _, link := range l {
+		if wasUsed(link) && isStray(link) {
+			return strayError(link)
+		}
+	}
+	return nil
+}
+
+// around fails if run uses a link. That goes before run's own error, which it may have caused.
+func (l strayLinks) around(run func() error) error {
+	if err := l.watch(); err != nil {
+		return err
+	}
+	err := run()
+	if used := l.checkUnused(); used != nil {
+		return used
+	}
+	return err
+}
+
+func strayError(link Path) error {
+	target, _ := os.Readlink(string(link)) // the link's name says enough
+	return fmt.Errorf("the link %s leads out of the project, to %s, which no step has; "+
+		"add that to the generator's inputs, or remove the link", link, target)
+}
+
+// WatchLinks lets the translation tell whether the commands that come before it use a link out of the project.
+func WatchLinks() error {
+	if !InStep() || lookAt(watchedFile) != nil {
+		return nil
+	}
+	found, err := takeSurvey([]string{step.DefaultDir}, func(Path) bool { return false })
+	if err != nil {
+		return err
+	}
+	links := found.strayLinks(nil)
+	return errors.Join(links.watch(), writeJSON(watchedFile, links))
+}
+
+// CheckLinks ends what WatchLinks has begun, if the generator called that.
+func (p *Plan) CheckLinks() error {
+	var links strayLinks
+	if err := readJSON(watchedFile, &links); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	p.Watched = true
+	return errors.Join(links.checkUnused(), os.Remove(watchedFile))
+}
+
+// linksOfTests returns those that each test must watch. The builder sees this walk, so a new link runs it again.
+func (p *Plan) linksOfTests(past history) (links strayLinks, err error) {
+	err = filepath.WalkDir(step.DefaultDir, func(name string, entry fs.DirEntry, err error) error {
+		if err == nil && entry.Type() == fs.ModeSymlink && past[Path(name)].Path == "" && isStray(Path(name)) {
+			links = append(links, Path(name))
+		}
+		return err
+	})
+	if err == nil && len(links) > 0 && !p.Watched {
+		err = fmt.Errorf(`%w. If no test lies behind it, begin the generator's command with "./quarry %s;", `+
+			"which checks that", strayError(links[0]), WatchVerb)
+	}
+	return links, err
+}
