@@ -61,6 +61,8 @@ type Translation struct {
 	steps []*translate.Step // in the plan's order
 	runs  map[*translate.Step]offline.Run
 	waits map[string]int // see waitFor
+
+	compared []string // the paths that are named by edges which compare times
 }
 
 // Translate changes nothing. Each of its errors is a fault of the project or of the request.
@@ -95,6 +97,7 @@ func Translate(p Project) (x *Translation, err error) {
 		}
 	}
 	x.markPackers()
+	x.markTimed()
 	return x, nil
 }
 
@@ -186,6 +189,9 @@ func (x *Translation) add(u *unit) error {
 		edge.Others = slices.DeleteFunc(slices.Clone(s.AlsoWrites), func(file string) bool {
 			return slices.Contains(s.Discard, file)
 		})
+	}
+	if run.Varies = slices.ContainsFunc(u.edges, x.compilerVaries); !edge.Phony && !edge.Plain {
+		x.readSigns(u, &run)
 	}
 	s.Env, x.runs[s] = x.env, run
 	u.added, u.index = true, x.push(s, edge)

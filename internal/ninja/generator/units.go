@@ -21,6 +21,8 @@ type unit struct {
 	needs    []*unit          // by the manifest
 	waits    []*unit          // see orderCompiles
 
+	comparesTimes bool
+
 	entered, sorted, added bool
 	index                  int // in the plan, once it is added
 }

@@ -63,7 +63,7 @@ func (x *Translation) writeParts(file string) (map[string]string, error) {
 		err = offline.Settle()
 	}
 	if err == nil {
-		err = x.plan.NoteGenerator(parts)
+		err = x.plan.NoteGenerator(parts, x.compared)
 	}
 	if err == nil {
 		err = x.plan.Write(parts)

@@ -44,6 +44,7 @@ type Change struct {
 	Linked bool `json:",omitempty"`
 
 	author string // in a history
+	real   bool   // likewise: its author has kept the Clock
 	plain  bool   // it says nothing of the mode, as for the output of a plain edge
 }
 

@@ -15,6 +15,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/quarrylabs/quarry/internal/ninja/skim"
 	"github.com/quarrylabs/quarry/internal/step"
 )
 
@@ -93,6 +94,12 @@ type Run struct {
 	ComparesTimes bool `json:"-"`
 	// Packs gives the files of earlier edges the same times in each run, so that an archive of them repeats.
 	Packs bool `json:",omitempty"`
+	// KeepsTimes hands on the real times of the edge's files, for a later edge that compares them.
+	KeepsTimes bool `json:",omitempty"`
+	// Varies says that the step is not reproducible.
+	Varies bool `json:"-"`
+	// OldOutputs are the absolute paths of the outputs that are among the sources.
+	OldOutputs []string `json:",omitempty"`
 	// Limits are commands of the shell that set the generator's, and unset the variables that it lacks.
 	Limits []string `json:",omitempty"`
 }
@@ -192,9 +199,6 @@ func (r Run) executeAndNote(command []string) error {
 	for _, name := range fileName.FindAllString(strings.Join(command, " "), -1) {
 		named[name] = true
 	}
-	ofBuild := func(path Path) bool {
-		return past[path].Path != "" || step.Within(string(path), dir) || named[filepath.Base(string(path))]
-	}
 	now := turn{author: r.Name, past: past, clock: past.fixedClock()}
 	times := &now.clock
 	if r.Timeless {
@@ -206,6 +210,14 @@ func (r Run) executeAndNote(command []string) error {
 	}
 	if err := errors.Join(removeOwn(plan.Own, step.DefaultDir), past.replay(times)); err != nil {
 		return err
+	}
+	group := plan.Edges[index].Group
+	aged, err := past.ageProducts(skim.Command(group.text(command), dir, step.DefaultDir), r.OldOutputs)
+	if err != nil {
+		return err
+	}
+	ofBuild := func(path Path) bool {
+		return past[path].Path != "" || aged[path] || step.Within(string(path), dir) || named[filepath.Base(string(path))]
 	}
 	inTemp, err := listTemp(everything)
 	if err != nil {
@@ -225,7 +237,7 @@ func (r Run) executeAndNote(command []string) error {
 	if err != nil {
 		return err
 	}
-	execute := func() error { return plan.Edges[index].Group.around(func() error { return r.execute(command) }) }
+	execute := func() error { return group.around(func() error { return r.execute(command) }) }
 	if err := before.strayLinks(past).around(execute); err != nil {
 		return err
 	}
@@ -253,7 +265,9 @@ func (r Run) executeAndNote(command []string) error {
 	}
 	inTemp = slices.DeleteFunc(inTemp, func(entry string) bool { return !after.touchedSince(before, entry) })
 	noted := notes{Changes: changes}
-	if !r.Timeless && !r.Packs && keepClock(changes, time.Unix(0, now.clock.start), command) {
+	if !r.Timeless && !r.Packs &&
+		(r.KeepsTimes && sharesTicks(changes) || hasNotedTime(changes, time.Unix(0, now.clock.start), command)) {
+		keepClock(changes)
 		noted.Start = now.clock.start
 	}
 	text, _ := json.Marshal(noted) // they have no field that can fail

@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -72,7 +73,8 @@ func Settle() error {
 }
 
 // NoteGenerator adds to the plan, and to the parts in a directory, what sealing will not keep of the generator's work.
-func (p *Plan) NoteGenerator(parts string) error {
+// Edges may ask for the order of the times in the trees that are compared.
+func (p *Plan) NoteGenerator(parts string, compared []string) error {
 	began, err := stepBegan()
 	if err != nil {
 		return err
@@ -98,8 +100,13 @@ func (p *Plan) NoteGenerator(parts string) error {
 	if p.Generator, err = found.since(turn{before: staged, clock: clock{began: began.UnixNano()}}); err != nil {
 		return err
 	}
-	keepClock(p.Generator, began.Add(-time.Second), nil) // an archive has whole seconds
-	if lookAt(caches) != nil {                           // it may be empty, and $TMPDIR
+	asked := slices.DeleteFunc(slices.Clone(p.Generator), func(c Change) bool {
+		return !slices.ContainsFunc(compared, func(tree string) bool { return step.Within(string(c.Path), tree) })
+	})
+	if sharesTicks(asked) || hasNotedTime(p.Generator, began.Add(-time.Second), nil) { // an archive has whole seconds
+		keepClock(p.Generator)
+	}
+	if lookAt(caches) != nil { // it may be empty, and $TMPDIR
 		err = os.MkdirAll(filepath.Join(parts, caches), 0o777)
 	}
 	return errors.Join(err, keepTemp(parts, inTemp), noteTimes(parts, p.Generator))

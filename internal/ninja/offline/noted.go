@@ -23,19 +23,31 @@ import (
 	"github.com/quarrylabs/quarry/internal/step"
 )
 
-// keepClock gives the changes their real times, and returns true, if one of them has noted a time after a moment.
-func keepClock(changes []Change, moment time.Time, command []string) bool {
-	if !slices.ContainsFunc(changes, func(change Change) bool {
+// hasNotedTime reports whether one of the changes has noted a time after a moment.
+func hasNotedTime(changes []Change, moment time.Time, command []string) bool {
+	return slices.ContainsFunc(changes, func(change Change) bool {
 		return !change.Removed && change.Mode.IsRegular() && notesTimes(string(change.Path), moment)
-	}) && !printsTimes(changes, moment, command) {
-		return false
+	}) || printsTimes(changes, moment, command)
+}
+
+// sharesTicks reports whether two of the changed files would get one tick, and so lose their order.
+func sharesTicks(changes []Change) bool {
+	count := 0
+	for _, change := range changes {
+		if !change.Removed && !change.Mode.IsDir() && change.Time == nil && change.Tick == 0 {
+			count++
+		}
 	}
+	return count > 1
+}
+
+// keepClock gives the changes their real times.
+func keepClock(changes []Change) {
 	for i := range changes {
 		if info := lookAt(string(changes[i].Path)); info != nil && changes[i].Time == nil {
 			changes[i].Clock = info.ModTime().UnixNano()
 		}
 	}
-	return true
 }
 
 // notesTimes reports whether a file is a log of ninja's with an entry, or an archive with a member from between

@@ -144,7 +144,7 @@ func (h history) add(noted notes, after int64, author string) int64 {
 		if change.author = author; change.Time == nil && change.Tick == 0 {
 			change.Tick = after
 		}
-		if noted.Start != 0 && change.Clock == 0 {
+		if change.real = change.Clock != 0; noted.Start != 0 && !change.real {
 			change.Clock = noted.Start + change.Tick
 		}
 		if was := h[change.Path]; change.KeepsMode && was.Path != "" && !was.plain && !was.Removed &&

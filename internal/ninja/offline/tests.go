@@ -14,6 +14,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/quarrylabs/quarry/internal/ninja/command"
+	"github.com/quarrylabs/quarry/internal/ninja/skim"
 	"github.com/quarrylabs/quarry/internal/ninja/suite"
 	"github.com/quarrylabs/quarry/internal/step"
 )
@@ -45,6 +47,8 @@ type testRun struct {
 	Run   Run
 	Test  suite.Test
 	Links strayLinks `json:",omitempty"`
+	// Timed gives it the times that an edge would find. It then depends on the plan, and on all built files.
+	Timed bool `json:",omitempty"`
 }
 
 // A Suite is what the first generator knows of the tests.
@@ -106,7 +110,9 @@ func (l Listing) write() error {
 	}
 	for _, test := range tests {
 		run := testRun{Run: l.Run, Test: test, Links: links}
-		run.Test.Command, run.Test.Dir = nil, ""
+		if run.Timed = run.signs().Compares; !run.Timed {
+			run.Test.Command, run.Test.Dir = nil, ""
+		}
 		name, fields := "test "+strings.NewReplacer("%", "%25", "^", "%5E").Replace(test.Name), maps.Clone(l.Step)
 		fields["layers"], fields["run"] = []string{tree + "^out"}, callWith(testVerb, run)
 		fields["reports"] = map[string]string{suite.ReportFile: filepath.Join(PartsMount, testDir, suite.ReportFile)}
@@ -148,17 +154,50 @@ func (h history) writeMarks() error {
 	return writeJSON(filepath.Join(PartsDir, marksFile), marks)
 }
 
-func (t testRun) do() error {
+func (t testRun) signs() *skim.Signs {
+	return skim.Command(command.Join(t.Test.Command...), t.Test.Dir, step.DefaultDir)
+}
+
+func replayMarks() error {
 	var marks []Change
-	_, err := restoreTree()
-	if err = errors.Join(err, readJSON(filepath.Join(PartsDir, marksFile), &marks)); err != nil {
+	if err := readJSON(filepath.Join(PartsDir, marksFile), &marks); err != nil {
 		return err
 	}
-	past, dir := history{}, filepath.Join(PartsDir, testDir)
+	past := history{}
 	for _, mark := range marks {
 		past[mark.Path] = mark
 	}
-	if err := errors.Join(past.replay(&clock{start: stagedTime}), os.MkdirAll(dir+"/passed", 0o755)); err != nil {
+	return past.replay(&clock{start: stagedTime})
+}
+
+func (t testRun) replayAll() error {
+	var plan Plan
+	if err := readJSON(filepath.Join(PartsDir, PlanFile), &plan); err != nil {
+		return err
+	}
+	past, err := plan.wholeHistory()
+	if err != nil {
+		return err
+	}
+	times, err := past.recentClock()
+	if err == nil {
+		err = past.replay(&times)
+	}
+	if err == nil {
+		_, err = past.ageProducts(t.signs(), nil)
+	}
+	return err
+}
+
+func (t testRun) do() error {
+	if _, err := restoreTree(); err != nil {
+		return err
+	}
+	replay, dir := replayMarks, filepath.Join(PartsDir, testDir)
+	if t.Timed {
+		replay = t.replayAll
+	}
+	if err := errors.Join(replay(), os.MkdirAll(dir+"/passed", 0o755)); err != nil {
 		return err
 	}
 	return t.Links.around(func() error { return t.Test.Run(dir, t.execute) })
@@ -167,9 +206,9 @@ func (t testRun) do() error {
 var shellVariable = regexp.MustCompile(`^[A-Za-z_]\w*=`)
 
 // execute brings back the variables that the shell which sets the limits may drop for their names.
-func (t testRun) execute(command []string) error {
+func (t testRun) execute(words []string) error {
 	if odd := slices.DeleteFunc(os.Environ(), shellVariable.MatchString); len(odd) > 0 {
-		command = slices.Concat([]string{"env", "--"}, odd, command)
+		words = slices.Concat([]string{"env", "--"}, odd, words)
 	}
-	return t.Run.execute(command)
+	return t.Run.execute(words)
 }

@@ -17,7 +17,7 @@ type Test struct {
 	CTest []string   `json:",omitempty"`
 	Meson *MesonTest `json:",omitempty"`
 
-	// Command is what the tool runs, in Dir. The step is not told.
+	// Command is what the tool runs, in Dir. Run needs neither.
 	Command []string `json:",omitempty"`
 	Dir     string   `json:",omitempty"`
 }

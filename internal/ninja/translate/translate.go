@@ -71,6 +71,8 @@ type stepJSON struct {
 	Platform  string            `json:"platform,omitempty"`
 	Timeout   string            `json:"timeout,omitempty"`
 	Workspace *workspaceJSON    `json:"workspace,omitempty"`
+
+	Reproducible *bool `json:"reproducible,omitempty"`
 }
 
 type workspaceJSON struct {

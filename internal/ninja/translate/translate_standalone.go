@@ -54,6 +54,9 @@ func (t *Translator) Standalone(b Build) ([]byte, error) {
 		if s.Text != "" {
 			w := r.Steps[s.Name()].Workspace
 			w.Directories, w.Discard, w.Wrapper = s.NewDirectories, s.Discard, wrapperJSON(b.Runs[s].Wrapper())
+			if b.Runs[s].Varies {
+				r.Steps[s.Name()].Reproducible = new(false)
+			}
 			tree.Layers, tree.Inputs[layerPath(s)] = append(tree.Layers, output(s.Name())), output(s.Name())
 		}
 	}
@@ -83,8 +86,9 @@ func (t *Translator) Standalone(b Build) ([]byte, error) {
 func (t *Translator) addTests(r recipeJSON, b Build, layers []string) {
 	lister := &stepJSON{
 		Layers: layers, Env: b.Env, Platform: t.platform, Timeout: stepTimeout,
-		Workspace: &workspaceJSON{Mounts: t.mounts, Dir: t.Workspace.Dir},
-		Recipes:   map[string]string{"recipe": offline.PartsMount + "/" + offline.TestsRecipeFile},
+		Reproducible: new(false), // it runs the project's hooks and programs
+		Workspace:    &workspaceJSON{Mounts: t.mounts, Dir: t.Workspace.Dir},
+		Recipes:      map[string]string{"recipe": offline.PartsMount + "/" + offline.TestsRecipeFile},
 	}
 	lister.Run = offline.Listing{Run: b.Test, Step: map[string]any{
 		"env": b.Env, "platform": cmp.Or(t.platform, step.DefaultPlatform), "timeout": stepTimeout,

@@ -1,0 +1,175 @@
+// Package skim reads a command, and the scripts that it calls, for signs that it goes by the times of files or that
+// it does not repeat. A false sign costs time, or a check. It cannot see into a compiled program.
+package skim
+
+import (
+	"bytes"
+	"io"
+	"os"
+	"path"
+	"regexp"
+	"slices"
+	"strings"
+	"syscall"
+
+	"github.com/quarrylabs/quarry/internal/step"
+)
+
+// Parts of patterns.
+const (
+	word = `[^\s'"=<>|&;(){}\[\],$\\` + "`]+"
+	// start comes before the name of a program, in a shell, in CMake, or in a list of arguments.
+	start = "(?m)(?:^|[;&|({'\"`]|\\s--\\s|" +
+		`\b(?:exec|if|then|else|do|env|nice|time|xargs|COMMAND|(?:timeout|chdir|flock) \S+)\s)[\s'"@]*(?:\w+=\S*\s+)*`
+	anyDir = `(?:[^\s'"]*/)?`
+	// call is the rest of one simple command, up to a space.
+	call = `['"]?[ ,](?:[^;&|\n]*[ '"])?`
+)
+
+var (
+	builds = regexp.MustCompile(start + anyDir +
+		`(?:[gb]?make|ninja|samu|cargo|scons|mvn|ant|b2|\$[{(]?\w*MAKE(?:_PROGRAM)?(?::-\w+)?[})]?)(?:$|[\s'";&|)])|` +
+		`[\s'";]--build(?:-and-test)?[\s'";]|\bbuild_ext\b|\bmeson\W+(?:compile|install)\b`)
+	compares = regexp.MustCompile(`\b(?:cp|mv|zip|unzip|tar)` + call + `(?:-[a-zA-Z]*u[a-zA-Z]*|--update|--freshen)\b|` +
+		`\s-[no]t\s|-[ac]?newer|\brsync\b|\bls` + call + `-[a-zA-Z1]*t|IS_NEWER_THAN|(?i:file\s*\(\s*TIMESTAMP)|` +
+		`\b(?:getmtime|st_mtime)|\.mtime|\bstat` + call + `\S*%\.?\d*[Yy]|\s-M\s*[$"']`)
+	litters = regexp.MustCompile(`\bmk[sd]?temp\b|delete\s*=\s*False`)
+
+	words       = regexp.MustCompile(word)
+	programs    = regexp.MustCompile(start + `(?:\$\w+|\$\{\w+\}|\$\([^)]*\))?"?(` + word + `)`)
+	interpreted = regexp.MustCompile(`(?m)(?:\b(?:(?:ba|da|z)?sh|python[\d.]*|perl|ruby|node|lua|source|include)|` +
+		`\s-P|--unpickle|(?:^|[\s;])\.)[\s'",(]+(?:-\w+[\s'",]+)*(?:\$\w+|\$\{\w+\}|\$\([^)]*\))?"?(` + word + `)`)
+	entered = regexp.MustCompile(`(?:\bcd|\bchdir|\s-C|--directory|\bcwd|WORKING_DIRECTORY)[\s'"=,(]*` +
+		`(?:\$\w+|\$\{\w+\}|\$\([^)]*\))?"?(` + word + `)`)
+	makefileFlag = regexp.MustCompile(`(?m)(?:\s-f\s*|--file=|^-?include\s+)(` + word + `)`)
+	comments     = regexp.MustCompile(`(?m)^\s*#.*$|(?s:""".*?""")`)
+)
+
+const maxScriptBytes, maxScripts, maxDirs = 1 << 20, 64, 32
+
+// Signs are what a command shows.
+type Signs struct {
+	Builds   bool // it starts another build tool, whose records hold the clock
+	Compares bool // it may ask which of two files is newer, as such a tool does
+	Litters  bool // it makes a file with a random name
+
+	root      string
+	texts     []string
+	dirs      []string // in which it may work
+	scripts   []string
+	makefiles []makefile
+}
+
+// Command reads a command that runs in dir. It opens only files below root.
+func Command(text, dir, root string) *Signs {
+	s := &Signs{root: root, texts: []string{text}, dirs: []string{dir}}
+	for i := 0; i < len(s.texts); i++ {
+		text := s.texts[i]
+		s.Builds = s.Builds || builds.MatchString(text)
+		s.Compares = s.Compares || s.Builds || compares.MatchString(text)
+		s.Litters = s.Litters || litters.MatchString(text)
+		for _, dir := range s.found(entered, text) {
+			s.enter(dir)
+		}
+		for _, match := range programs.FindAllStringSubmatch(text, -1) {
+			if name := match[1]; strings.Contains(name, "/") {
+				s.readScripts(slices.DeleteFunc(s.places(name), isNotExecutable))
+			}
+		}
+		s.readScripts(s.found(interpreted, text))
+		if s.Builds {
+			s.readMakefiles(text)
+		}
+	}
+	return s
+}
+
+// These two ask for no size, which a workspace step would then depend on.
+
+func exists(name string) bool          { return syscall.Access(name, syscall.F_OK) == nil }
+func isNotExecutable(name string) bool { return syscall.Access(name, 1) != nil }
+
+// places returns the paths that a word may mean, and that exist. One that looks absolute may follow a variable.
+func (s *Signs) places(name string) (paths []string) {
+	dirs := s.dirs
+	if step.Within(name, s.root) {
+		dirs = []string{"/"}
+	}
+	for _, dir := range dirs {
+		if whole := path.Join(dir, name); step.Within(whole, s.root) && exists(whole) {
+			paths = append(paths, whole)
+		}
+	}
+	return paths
+}
+
+// found returns the places of the words that a pattern captures.
+func (s *Signs) found(pattern *regexp.Regexp, text string) (paths []string) {
+	for _, match := range pattern.FindAllStringSubmatch(text, -1) {
+		paths = append(paths, s.places(match[len(match)-1])...)
+	}
+	return paths
+}
+
+func (s *Signs) enter(dir string) {
+	if len(s.dirs) < maxDirs && !slices.Contains(s.dirs, dir) && exists(dir+"/") {
+		s.dirs = append(s.dirs, dir)
+	}
+}
+
+func (s *Signs) readScripts(files []string) {
+	for _, file := range files {
+		s.read(file)
+	}
+}
+
+// read adds a file's text, and returns that. It returns "" for a file that it has read already, or that is no text.
+func (s *Signs) read(name string) string {
+	if len(s.scripts) >= maxScripts || slices.Contains(s.scripts, name) || exists(name+"/") {
+		return ""
+	}
+	s.scripts = append(s.scripts, name)
+	file, err := os.Open(name)
+	if err != nil { // nor can the command
+		return ""
+	}
+	defer file.Close()
+	data, _ := io.ReadAll(io.LimitReader(file, maxScriptBytes))
+	if strings.HasPrefix(path.Base(name), "meson_exe_") {
+		data = unpickled(data)
+	} else if bytes.IndexByte(data, 0) >= 0 {
+		return ""
+	}
+	text := comments.ReplaceAllString(strings.ReplaceAll(string(data), "\\\n", " "), "")
+	s.texts = append(s.texts, text)
+	s.enter(path.Dir(name))
+	return text
+}
+
+// unpickled returns the short strings of a command that Meson has pickled, with a line for each list.
+func unpickled(data []byte) (text []byte) {
+	const shortString, list = 0x8c, ']'
+	for len(data) > 1 {
+		if end := 2 + int(data[1]); data[0] == shortString && end <= len(data) {
+			text, data = append(append(text, data[2:end]...), ' '), data[end:]
+			continue
+		} else if data[0] == list {
+			text = append(text, '\n')
+		}
+		data = data[1:]
+	}
+	return text
+}
+
+// Named returns the files and directories that the command names, or has make work in. Those that it only enters
+// or runs are left out.
+func (s *Signs) Named() (paths []string) {
+	for _, text := range s.texts {
+		paths = append(paths, s.found(words, entered.ReplaceAllString(text, " "))...)
+	}
+	for _, file := range s.makefiles {
+		paths = append(paths, file.dir)
+	}
+	slices.Sort(paths)
+	return slices.DeleteFunc(slices.Compact(paths), func(name string) bool { return slices.Contains(s.scripts, name) })
+}
