@@ -54,7 +54,7 @@ A generator that lowers the hard limit on processes and then the soft one furthe
 Found later, in the same way. If the generator or an earlier edge had left a file where a plain edge has its depfile or response file, that old file showed again afterwards. Now it calls up the wrapper, which notes the removal.
 And a depfile behind a link was discarded where the link had first led, so it stayed if an edge moved the link. Such an edge is no longer plain. `TestTranslationLeavesNinjasFiles` has these cases.
 
-Still open: if an edge removes the generator's link to a directory, a later edge with an output below that name fails, since its directory is made where the link led.
+[An output below a removed link](translation-link-above-an-output.md) was mended later.
 
 ## Tests
 

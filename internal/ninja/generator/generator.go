@@ -97,7 +97,7 @@ func Translate(p Project) (x *Translation, err error) {
 		}
 	}
 	x.markPackers()
-	x.markTimed()
+	x.markKeepers()
 	return x, nil
 }
 
@@ -223,15 +223,18 @@ func (x *Translation) fill(u *unit, s *translate.Step, run *offline.Run) {
 	if run.Compiles = u.compiles; edge.Deps() == "gcc" {
 		run.Depfile = edge.Depfile()
 	}
-	files, dirs := x.filesOf(edge), map[string]bool{}
-	for _, file := range files {
-		dirs[path.Dir(file)] = true // an earlier edge may have removed it
+	files, dirs, linked := x.filesOf(edge), map[string]bool{}, x.passesLink(run.Depfile) || x.passesLink(s.Rspfile)
+	for i, name := range namesOf(edge) { // an earlier edge may have removed a directory, or a link to it
+		if x.passesLink(name) {
+			dirs[path.Dir(x.absolute(name))], linked = true, true
+		} else {
+			dirs[path.Dir(files[i])] = true
+		}
 	}
 	delete(dirs, x.Dir)
 	s.Directories = slices.Sorted(maps.Keys(dirs))
 	// An output that exists may keep its mode, and a link may lead elsewhere by the edge's turn.
-	if u.job != nil && !u.job.Copies && x.umask == sandbox.Umask && !slices.ContainsFunc(files, x.exists) &&
-		!x.passesLink(run.Depfile) && !x.passesLink(s.Rspfile) {
+	if u.job != nil && !u.job.Copies && x.umask == sandbox.Umask && !slices.ContainsFunc(files, x.exists) && !linked {
 		run.Plain, run.Outputs, run.Limits = true, files, offline.PlainLimits(run.Limits)
 		run.ComparesTimes = slices.ContainsFunc(u.job.Calls, func(call command.Call) bool {
 			return call.Compiler != nil && !call.Compiler.Clang && len(call.Compiler.Sources) > 0 // Clang goes by inodes
@@ -255,20 +258,33 @@ func (x *Translation) fill(u *unit, s *translate.Step, run *offline.Run) {
 	}
 }
 
-func (x *Translation) passesLink(name string) bool {
+// absolute is locate without following any link.
+func (x *Translation) absolute(name string) string {
 	if path.IsAbs(name) {
-		return x.locate(name) != path.Clean(name)
+		return path.Clean(name)
 	}
-	return name != "" && x.locate(name) != path.Join(x.Dir, name)
+	return path.Join(x.Dir, name)
 }
 
-// filesOf returns the absolute paths of an edge's outputs, and of a depfile that stays.
-func (x *Translation) filesOf(edge *manifest.Edge) (files []string) {
+func (x *Translation) passesLink(name string) bool {
+	return name != "" && x.locate(name) != x.absolute(name)
+}
+
+// namesOf returns an edge's outputs, and a depfile that stays.
+func namesOf(edge *manifest.Edge) (names []string) {
 	for _, output := range edge.AllOutputs() {
-		files = append(files, x.locate(output.Path))
+		names = append(names, output.Path)
 	}
 	if depfile := edge.Depfile(); depfile != "" && edge.Deps() == "" {
-		files = append(files, x.locate(depfile))
+		names = append(names, depfile)
+	}
+	return names
+}
+
+// filesOf returns the absolute paths of those.
+func (x *Translation) filesOf(edge *manifest.Edge) (files []string) {
+	for _, name := range namesOf(edge) {
+		files = append(files, x.locate(name))
 	}
 	return files
 }

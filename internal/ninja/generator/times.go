@@ -33,7 +33,7 @@ func (x *Translation) readSigns(u *unit, run *offline.Run) {
 	}
 	signs := skim.Command(strings.Join(commands, "\n"), x.Dir, step.DefaultDir)
 	run.Varies = run.Varies || signs.Builds || signs.Litters
-	if u.comparesTimes = signs.Compares; signs.Compares {
+	if u.comparesTimes, u.usesCaches = signs.Compares, signs.Caches; signs.Compares {
 		x.compared = append(x.compared, signs.Named()...)
 	}
 }
@@ -57,20 +57,29 @@ func (x *Translation) compilerVaries(edge *manifest.Edge) bool {
 		stampingFlag.MatchString(text) && !strings.Contains(text, " -frandom-seed=")) && !x.namesClang(edge)
 }
 
-// markTimed has the edges keep their real times that come before one which compares them.
-func (x *Translation) markTimed() {
-	asks, asked := make([]bool, len(x.steps)), make([]bool, len(x.steps))
-	for _, u := range x.units {
-		asks[u.index] = u.comparesTimes
-	}
-	for i, edge := range slices.Backward(x.plan.Edges) {
-		for _, need := range edge.Needs {
-			asked[need] = asked[need] || asks[i] || asked[i]
-		}
-		if s := x.steps[i]; asked[i] && !edge.Phony && !edge.Plain {
+// markKeepers has edges hand on what does not repeat, if a later edge asks for it.
+func (x *Translation) markKeepers() {
+	timed := x.before(func(u *unit) bool { return u.comparesTimes })
+	cached := x.before(func(u *unit) bool { return u.usesCaches })
+	for i, edge := range x.plan.Edges {
+		if s := x.steps[i]; (timed[i] || cached[i]) && !edge.Phony && !edge.Plain {
 			run := x.runs[s]
-			run.KeepsTimes, run.Varies = true, true
+			run.KeepsTimes, run.KeepsCaches, run.Varies = timed[i], cached[i], true
 			x.runs[s] = run
 		}
 	}
+}
+
+// before marks the edges of the plan that a chosen unit needs, at any remove.
+func (x *Translation) before(isChosen func(*unit) bool) []bool {
+	chosen, needed := make([]bool, len(x.steps)), make([]bool, len(x.steps))
+	for _, u := range x.units {
+		chosen[u.index] = isChosen(u)
+	}
+	for i, edge := range slices.Backward(x.plan.Edges) {
+		for _, need := range edge.Needs {
+			needed[need] = needed[need] || chosen[i] || needed[i]
+		}
+	}
+	return needed
 }

@@ -21,7 +21,7 @@ type unit struct {
 	needs    []*unit          // by the manifest
 	waits    []*unit          // see orderCompiles
 
-	comparesTimes bool
+	comparesTimes, usesCaches bool
 
 	entered, sorted, added bool
 	index                  int // in the plan, once it is added

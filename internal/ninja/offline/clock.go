@@ -33,13 +33,17 @@ type clock struct {
 	start int64 // of tick 0; a whole second
 	last  int64 // the highest tick that files have
 	began int64 // when the command did
+
+	ticks map[int64]int64 // of the real times that files have
 }
 
 // fixedClock has the same times in each run.
 func (h history) fixedClock() clock {
-	c := clock{start: stagedTime, began: time.Now().UnixNano()}
+	c := clock{start: stagedTime, began: time.Now().UnixNano(), ticks: map[int64]int64{}}
 	for _, change := range h {
-		c.last = max(c.last, change.Tick)
+		if c.last = max(c.last, change.Tick); change.Clock != 0 && change.Time == nil {
+			c.ticks[change.Clock] = max(c.ticks[change.Clock], change.Tick)
+		}
 	}
 	return c
 }
@@ -83,7 +87,9 @@ func (c clock) timeOf(change Change) int64 {
 // read gives a change the time of its file: a tick that the command has kept or copied, a date that it has chosen,
 // or neither.
 func (c clock) read(change *Change, modified time.Time) {
-	if since := modified.Sub(time.Unix(0, c.start)); since >= time.Duration(tick) && since <= time.Duration(c.last) {
+	if known := c.ticks[modified.UnixNano()]; known != 0 { // however long ago that was
+		change.Tick, change.Clock = known, modified.UnixNano()
+	} else if since := modified.Sub(time.Unix(0, c.start)); int64(since) >= tick && int64(since) <= c.last {
 		change.Tick = int64(since)
 	} else if !c.hasShown(modified) {
 		change.Time = new(modified.UnixNano())

@@ -96,6 +96,8 @@ type Run struct {
 	Packs bool `json:",omitempty"`
 	// KeepsTimes hands on the real times of the edge's files, for a later edge that compares them.
 	KeepsTimes bool `json:",omitempty"`
+	// KeepsCaches hands on what the edge adds to ~/.cache, for a later edge that names it.
+	KeepsCaches bool `json:",omitempty"`
 	// Varies says that the step is not reproducible.
 	Varies bool `json:"-"`
 	// OldOutputs are the absolute paths of the outputs that are among the sources.
@@ -244,7 +246,8 @@ func (r Run) executeAndNote(command []string) error {
 	if lookAt(temp).Mode() != plan.TempMode {
 		return errors.New("this edge or the generator has changed the mode of /tmp, which no step can hand on")
 	}
-	if inTemp, err = listTemp(func(cache Path) bool { _, given := before[cache]; return given }); err != nil {
+	isKept := func(cache Path) bool { _, given := before[cache]; return given || r.KeepsCaches }
+	if inTemp, err = listTemp(isKept); err != nil {
 		return err
 	}
 	after, err := before.again(append(inTemp, step.DefaultDir))

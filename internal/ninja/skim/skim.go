@@ -1,5 +1,5 @@
-// Package skim reads a command, and the scripts that it calls, for signs that it goes by the times of files or that
-// it does not repeat. A false sign costs time, or a check. It cannot see into a compiled program.
+// Package skim reads a command, and the scripts that it calls, for signs that it needs more than steps hand on as
+// a rule, or that it does not repeat. A false sign costs time, or a check. It cannot see into a compiled program.
 package skim
 
 import (
@@ -32,7 +32,8 @@ var (
 		`[\s'";]--build(?:-and-test)?[\s'";]|\bbuild_ext\b|\bmeson\W+(?:compile|install)\b`)
 	compares = regexp.MustCompile(`\b(?:cp|mv|zip|unzip|tar)` + call + `(?:-[a-zA-Z]*u[a-zA-Z]*|--update|--freshen)\b|` +
 		`\s-[no]t\s|-[ac]?newer|\brsync\b|\bls` + call + `-[a-zA-Z1]*t|IS_NEWER_THAN|(?i:file\s*\(\s*TIMESTAMP)|` +
-		`\b(?:getmtime|st_mtime)|\.mtime|\bstat` + call + `\S*%\.?\d*[Yy]|\s-M\s*[$"']`)
+		`\b(?:getmtime|st_mtime)|\.mtime|\bstat` + call + `\S*%\.?\d*[Yy]|\s-M\s*[$"']|` + "[(`]date" + call + `-r`)
+	caches  = regexp.MustCompile(`(?:~|HOME\W*|/tmp)/\.cache\b|XDG_CACHE_HOME`)
 	litters = regexp.MustCompile(`\bmk[sd]?temp\b|delete\s*=\s*False`)
 
 	words       = regexp.MustCompile(word)
@@ -51,6 +52,7 @@ const maxScriptBytes, maxScripts, maxDirs = 1 << 20, 64, 32
 type Signs struct {
 	Builds   bool // it starts another build tool, whose records hold the clock
 	Compares bool // it may ask which of two files is newer, as such a tool does
+	Caches   bool // it names ~/.cache
 	Litters  bool // it makes a file with a random name
 
 	root      string
@@ -67,6 +69,7 @@ func Command(text, dir, root string) *Signs {
 		text := s.texts[i]
 		s.Builds = s.Builds || builds.MatchString(text)
 		s.Compares = s.Compares || s.Builds || compares.MatchString(text)
+		s.Caches = s.Caches || caches.MatchString(text)
 		s.Litters = s.Litters || litters.MatchString(text)
 		for _, dir := range s.found(entered, text) {
 			s.enter(dir)

@@ -1,0 +1,95 @@
+package e2e_test
+
+import (
+	"testing"
+
+	"github.com/quarrylabs/quarry/internal/testkit"
+	"github.com/quarrylabs/quarry/test/harness"
+)
+
+// --check reruns just the steps whose other bytes would fail a build once their outputs have been collected.
+func TestTranslatedProjectsThatVaryMayRunAgain(t *testing.T) {
+	for name, c := range map[string]suiteCase{
+		"generator":          {cmake: "string(RANDOM word)\nfile(WRITE ${CMAKE_BINARY_DIR}/${word} \"\")"},
+		"precompiled header": {cmake: "target_precompile_headers(app PRIVATE <stdio.h>)"},
+		"coverage":           {options: []string{"-DCMAKE_C_FLAGS=--coverage"}},
+		"scratch file":       {cmake: "add_custom_target(e ALL mktemp)"},
+		"external project": {
+			cmake: "include(ExternalProject)\n" +
+				`ExternalProject_Add(d SOURCE_DIR ${CMAKE_SOURCE_DIR}/d INSTALL_COMMAND "" LOG_BUILD 1)`,
+			files: names{"d/CMakeLists.txt": "cmake_minimum_required(VERSION 3.20)\nproject(d C)\nadd_executable(d ../a.c)"},
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := c.write(t)
+			w.Build("p/build.json")
+			w.Build("p/build.json", "--check")
+		})
+	}
+}
+
+func TestTranslatedEdgesFindWhatEarlierOnesLeft(t *testing.T) {
+	const link = "cd p/build; mkdir x; ln -s x o; cd ../.."
+	const objects = "build a.o: sh\n  c = cc -c ../a.c -o a.o\nbuild b.o: sh\n  c = cc -c ../a.c -o b.o\n"
+	for name, c := range map[string]translated{
+		"no link above an output": {configure: link, edges: chain("rm o") + "build o/f: sh sx\n  c = echo 1 >o/f"},
+		"no link above an object": {
+			configure: link, edges: chain("rm o") + "build o/a.o: sh sx\n  c = cc -c ../a.c -o o/a.o",
+		},
+		"file in the cache": {edges: chain("mkdir -p ~/.cache; echo 1 >~/.cache/n", "cat ~/.cache/n >seen || :")},
+		"archive of two unordered edges": {
+			edges: objects + "build a.a: sh a.o\n  c = ar qcD a.a a.o && ar qcD both.a a.o\n" +
+				"build b.a: sh b.o\n  c = ar qcD b.a b.o && ar qcD both.a b.o\nbuild list: sh a.a b.a\n  c = ar t both.a >list",
+			output: "list", failure: "both change /build/p/build/both.a",
+		},
+	} {
+		c.files = names{"p/a.c": ""}
+		t.Run(name, c.check)
+	}
+}
+
+func TestTranslatedEdgeComparesTimesWithNoSign(t *testing.T) {
+	testkit.KnownBug(t, "translation-unseen-comparisons", "the outputs differ from ninja's")
+	translated{edges: chain(oldThenNew, "cp -$$(echo u) new old")}.check(t)
+}
+
+func TestTranslatedTestReadsAnothersFile(t *testing.T) {
+	testkit.KnownBug(t, "translated-tests-undeclared-order", "exited with 0, not 1")
+	suiteCase{failure: "clean", cmake: `add_test(NAME run COMMAND sh -c "echo ERROR >log")
+		add_test(NAME clean COMMAND sh -c "! grep ERROR log")`}.check(t)
+}
+
+func TestMesonUnderQuarryTellsAPipeFromAFile(t *testing.T) {
+	testkit.KnownBug(t, "meson-takes-a-pipe-for-a-file", "exited with 0, not 1")
+	suiteCase{failure: "does not exist", meson: `pipe = meson.current_source_dir() / 'b.c'
+		run_command('mkfifo', pipe, check: true)
+		files('b.c')
+		run_command('sh', '-c', 'rm ' + pipe, check: true)`}.check(t)
+}
+
+// buildsOnceCollected builds an edge's command, and again after all outputs have been collected.
+func buildsOnceCollected(t *testing.T, command string) {
+	cluster := harness.Up(t, "--schedulers=1", "--caches=1", "--builders=1")
+	w := cluster.Workspace(t)
+	restart := func(retention string) {
+		cluster.Process().Terminate().Expect(t, 0)
+		cluster.Resume(t, "--retention", retention)
+	}
+	translated{edges: chain(command)}.write(t, w)
+	w.Build("build.json^observed")
+	restart("5s")
+	awaitCollection(t, cluster)
+	restart("1h")
+	w.Build("build.json^observed")
+}
+
+func TestTranslatedEdgeWithAScratchFileBuildsOnceCollected(t *testing.T) {
+	t.Parallel()
+	buildsOnceCollected(t, "mktemp >name")
+}
+
+func TestTranslatedEdgeThatVariesBuildsOnceCollected(t *testing.T) {
+	t.Parallel()
+	testkit.KnownBug(t, "translation-edges-that-vary", "failed: nondeterministic")
+	buildsOnceCollected(t, "od -N16 /dev/urandom >random")
+}
