@@ -6,7 +6,7 @@ Open.
 
 **How it shows.** A compiled program, an imported module, `#pragma GCC dependency` or a command that is pieced together asks which of two files is newer.
 Both are sources, or come from one edge. The result differs from ninja's, and is recorded. A time that was noted in a form of its own, and a file in `~/.cache`, are lost in the same way.
-Even with a sign, two sources stay level if neither is known for a product and the command does not spell out their names. For a test, so do two files of one edge.
+Even with a sign, two sources stay level if neither is known for a product and the command does not spell out their names. So do the files that come with a release of Automake's, if the builder lacks the tools that make them. For a test, so do two files of one edge.
 
 **Cause.** [The signs](translation-flattened-times.md) are read from text.
 

@@ -22,11 +22,14 @@ type age int64
 
 const (
 	ofSource age = iota
-	ofProduct
+	ofLeftOver
+	ofTarget
 	ofObject
 	ofArchive
 	ofOutput
 )
+
+func (a age) time() int64 { return stagedTime - int64(a)*60*tick }
 
 var agesByEnding = map[string]age{
 	".o": ofObject, ".lo": ofObject, ".obj": ofObject, ".class": ofObject, ".gch": ofObject,
@@ -50,8 +53,10 @@ func (p *products) ageOf(file string) age {
 		return ofOutput
 	case byEnding != ofSource:
 		return byEnding
-	case p.isLeftOver(file) || p.signs.Makes(file):
-		return ofProduct
+	case p.signs.Makes(file):
+		return ofTarget
+	case p.isLeftOver(file):
+		return ofLeftOver
 	}
 	return ofSource
 }
@@ -100,11 +105,11 @@ func (h history) ageProducts(signs *skim.Signs, outputs []string) (map[Path]bool
 	}
 	p, aged := products{found, signs, outputs, map[string][]string{}}, map[Path]bool{}
 	for _, file := range slices.Sorted(maps.Keys(found)) {
-		if was := h[file]; !found[file].kind.IsRegular() || was.Path != "" && !was.hasSourcesTime() {
+		if !found[file].kind.IsRegular() || !h.hasSourcesTime(file) {
 			continue
 		}
 		if minutes := p.ageOf(string(file)); minutes != ofSource {
-			if aged[file], err = true, setTime(file, stagedTime-int64(minutes)*60*tick); err != nil {
+			if aged[file], err = true, setTime(file, minutes.time()); err != nil {
 				return nil, err
 			}
 		}
@@ -117,9 +122,12 @@ func (h history) ageProducts(signs *skim.Signs, outputs []string) (map[Path]bool
 	return aged, nil
 }
 
-func (c Change) hasSourcesTime() bool { return c.Time != nil && *c.Time == stagedTime }
+func (h history) hasSourcesTime(file Path) bool {
+	was := h[file]
+	return was.Path == "" || was.Time != nil && *was.Time == stagedTime
+}
 
-// checkOrder fails if two different files have one time only since theirs were not handed on.
+// checkOrder fails if the order of two different files was not handed on.
 func (h history) checkOrder(a, b string) error {
 	first, second := lookAt(a), lookAt(b)
 	switch {
@@ -132,17 +140,21 @@ func (h history) checkOrder(a, b string) error {
 			return nil
 		})
 		return cmp.Or(err, tie)
-	case !first.Mode().IsRegular() || !second.Mode().IsRegular() || !first.ModTime().Equal(second.ModTime()) ||
-		haveSameBytes(a, b):
+	case !first.Mode().IsRegular() || !second.Mode().IsRegular():
 		return nil
 	}
-	if was := h[Path(a)]; was.Path == "" || was.hasSourcesTime() {
+	one, other := h[Path(a)], h[Path(b)]
+	areSources := h.hasSourcesTime(Path(a)) && h.hasSourcesTime(Path(b)) &&
+		(first.ModTime().UnixNano() == ofOutput.time()) == (second.ModTime().UnixNano() == ofOutput.time())
+	shareTick := first.ModTime().Equal(second.ModTime()) && one.Time == nil && !one.real && one.author == other.author
+	switch {
+	case !areSources && !shareTick || haveSameBytes(a, b):
+		return nil
+	case areSources:
 		return fmt.Errorf("the command asks whether %s or %s is newer, and sources keep no times; "+
-			"have it compare their bytes, or choose one", a, b)
-	} else if was.Time == nil && !was.real && was.author == h[Path(b)].author {
-		return fmt.Errorf("the command asks whether %s or %s is newer; with those that write them, %s", a, b, RunTogether)
+			"have it compare their bytes, or declare one as its output", a, b)
 	}
-	return nil
+	return fmt.Errorf("the command asks whether %s or %s is newer; with those that write them, %s", a, b, RunTogether)
 }
 
 func haveSameBytes(a, b string) bool {

@@ -3,6 +3,7 @@ package skim
 // This file reads which files a makefile makes.
 
 import (
+	"os/exec"
 	"path"
 	"regexp"
 	"strings"
@@ -20,8 +21,10 @@ var (
 	assignment = regexp.MustCompile(`(?m)^(\w+)\s*[:+?]?=(.*)$`)
 	reference  = regexp.MustCompile(`\$[({]\w+[)}]`)
 	// ruleLine matches only a rule that has a command.
-	ruleLine   = regexp.MustCompile(`(?m)^([^\s:=][^\n:=]*)::?([^\n=;]*)(?:;|\n+\t)`)
-	suffixRule = regexp.MustCompile(`^(\.\w+)(\.\w+)$`)
+	ruleLine = regexp.MustCompile(`(?m)^([^\s:=][^\n:=]*)::?([^\n=;]*)(?:;|\n+\t)`)
+	// maintainersTool matches what a makefile of Automake's expects that its users may lack.
+	maintainersTool = regexp.MustCompile(`(?m)/missing'? (\S+)$`)
+	suffixRule      = regexp.MustCompile(`^(\.\w+)(\.\w+)$`)
 )
 
 func (s *Signs) readMakefiles(text string) {
@@ -37,6 +40,11 @@ func (s *Signs) readMakefiles(text string) {
 }
 
 func rulesOf(text string) []rule {
+	for _, match := range maintainersTool.FindAllStringSubmatch(text, -1) {
+		if _, err := exec.LookPath(match[1]); err != nil { // a release comes with the files that only that could make
+			return nil
+		}
+	}
 	values := map[string]string{}
 	expand := func(text string) string {
 		return reference.ReplaceAllStringFunc(text, func(name string) string { return values[name[2:len(name)-1]] })
