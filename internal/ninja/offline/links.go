@@ -1,7 +1,7 @@
 package offline
 
 // This file fails a step that uses a link out of the project. On the user's disk that may lead to files which no step
-// has, and a glob would pass over them in silence. The kernel moves a link's time of access when it is followed or read.
+// has, and a glob would pass over them in silence. To follow or read a link moves its time of access.
 
 import (
 	"errors"

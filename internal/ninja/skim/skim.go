@@ -32,7 +32,8 @@ var (
 		`[\s'";]--build(?:-and-test)?[\s'";]|\bbuild_ext\b|\bmeson\W+(?:compile|install)\b`)
 	compares = regexp.MustCompile(`\b(?:cp|mv|zip|unzip|tar)` + call + `(?:-[a-zA-Z]*u[a-zA-Z]*|--update|--freshen)\b|` +
 		`\s-[no]t\s|-[ac]?newer|\brsync\b|\bls` + call + `-[a-zA-Z1]*t|IS_NEWER_THAN|(?i:file\s*\(\s*TIMESTAMP)|` +
-		`\b(?:getmtime|st_mtime)|\.mtime|\bstat` + call + `\S*%\.?\d*[Yy]|\s-M\s*[$"']|` + "[(`]date" + call + `-r`)
+		`\b(?:getmtime|st_mtime)|\.mtime|\bstat` + call + `\S*%\.?\d*[Yy]|\s-M\s*[$"']|` +
+		"(?:[$][(]|`)date" + call + `-r`)
 	caches  = regexp.MustCompile(`(?:~|HOME\W*|/tmp)/\.cache\b|XDG_CACHE_HOME`)
 	litters = regexp.MustCompile(`\bmk[sd]?temp\b|delete\s*=\s*False`)
 
@@ -65,8 +66,9 @@ type Signs struct {
 // Command reads a command that runs in dir. It opens only files below root.
 func Command(text, dir, root string) *Signs {
 	s := &Signs{root: root, texts: []string{text}, dirs: []string{dir}}
-	for i := 0; i < len(s.texts); i++ {
-		text := s.texts[i]
+	for done := 0; done < len(s.texts); { // each may add others
+		text := s.texts[done]
+		done++
 		s.Builds = s.Builds || builds.MatchString(text)
 		s.Compares = s.Compares || s.Builds || compares.MatchString(text)
 		s.Caches = s.Caches || caches.MatchString(text)
