@@ -122,9 +122,7 @@ func (b *build) generatedFilesHold(r *state.Record) bool {
 // isConfigured reports whether a file that the generator writes must be as it would write it now.
 func (b *build) isConfigured(id disk.ID) bool {
 	for edge := range b.generators {
-		if !edge.Phony && slices.ContainsFunc(append(paths(edge.AllOutputs()), edge.Depfile()), func(name string) bool {
-			return b.locate(name) == id
-		}) {
+		if !edge.Phony && (b.locate(edge.Name()) == id || b.locate(edge.Depfile()) == id) { // a stamp, or its own inputs
 			return false
 		}
 	}
