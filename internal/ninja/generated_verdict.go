@@ -14,6 +14,7 @@ import (
 	"maps"
 	"os"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -77,7 +78,7 @@ func (b *build) checkGenerator(ctx context.Context) (tried bool, err error) {
 	} else {
 		b.suspectOnceAgain()
 	}
-	b.explain(c.task, "is tried, to learn which files it makes")
+	b.explain(c.task, strings.TrimSuffix("is tried, to learn which files it makes: "+b.describeChanges(c.changes), ": "))
 	if c.try, err = b.tryGenerator(ctx, tasks); err != nil {
 		return true, err
 	}
@@ -283,6 +284,7 @@ func (c *comparison) compareFile(w *state.Write) (cause string) {
 	id, staged := w.File, c.try.staged[w.File]
 	name, now, stat := c.files.Path(id), c.files.Sign(id, disk.Bytes), c.files.Stat(id)
 	earlier, wasStale := c.state.Findings.Stale[name]
+	wasStale = wasStale && earlier.Signature == now
 	last, isDir := c.old.Write(id), disk.StatOf(staged).IsDir()
 	read := func(made *configuration) string { return describeFile(made.result.Locate(name)) }
 	switch {
@@ -303,7 +305,7 @@ func (c *comparison) compareFile(w *state.Write) (cause string) {
 		return ""
 	}
 	edit := c.isEdit(id)
-	if wasStale && earlier.Signature == now {
+	if wasStale {
 		cause, edit = earlier.Cause, earlier.Cause == "" && !c.isAsAnEdgeLeft(id)
 	}
 	var why string
