@@ -35,35 +35,50 @@ type action struct {
 
 // An invocation is one run of a user's tool, and takes its turns as a build does.
 type invocation struct {
+	user     string
 	actions  map[step.ID]*action
 	answered time.Duration // last
 }
 
 type invocations struct {
-	byID  map[string]*invocation
-	bytes int64 // of all their actions
+	byID   map[string]*invocation
+	bytes  int64            // of all their actions
+	byUser map[string]int64 // the same
+}
+
+// admits has a user leave half as much free as they hold, so one who floods is refused while others have room.
+func (all *invocations) admits(user string, room int64) bool {
+	held := all.byUser[user]
+	return held == 0 || all.bytes+held/2 <= room
+}
+
+func (all *invocations) charge(user string, bytes int64) {
+	all.bytes += bytes
+	if all.byUser[user] += bytes; all.byUser[user] == 0 {
+		delete(all.byUser, user)
+	}
 }
 
 // WantAction reports false if there is no room for the action.
 func (l *Leader) WantAction(call *ActionCall) bool {
 	all := &l.invocations
-	if all.bytes > l.config.StepsBytes/2 {
-		return false
-	}
 	id := "invocation " + call.Invocation // no build's id has a space
 	in := all.byID[id]
+	if (in == nil || in.actions[call.Task.ID] == nil) && !all.admits(call.User, l.config.StepsBytes/2) {
+		return false
+	}
 	if in == nil {
 		if all.byID == nil {
-			all.byID = map[string]*invocation{}
+			all.byID, all.byUser = map[string]*invocation{}, map[string]int64{}
 		}
-		in = &invocation{actions: map[step.ID]*action{}}
+		in = &invocation{user: call.User, actions: map[step.ID]*action{}}
 		all.byID[id] = in
 		l.Dispatcher.AddInvocation(id, call.User, call.InvocationName)
 	}
 	if call.action = in.actions[call.Task.ID]; call.action == nil {
 		call.action = &action{bytes: bytesPerCall + 2*int64(len(call.Task.Command))}
 		in.actions[call.Task.ID] = call.action
-		all.bytes += call.action.bytes
+		all.charge(in.user, call.action.bytes)
 		l.Dispatcher.WantAction(id, call.Task, call.Resumed)
 	}
 	call.action.calls = append(call.action.calls, call)
@@ -84,7 +99,7 @@ func (l *Leader) answerActions(in *invocation, answers []*step.Answer) {
 	for _, answer := range answers {
 		a := in.actions[answer.ID]
 		delete(in.actions, answer.ID)
-		l.invocations.bytes -= a.bytes
+		l.invocations.charge(in.user, -a.bytes)
 		for _, call := range a.calls {
 			call.Reply(answer)
 		}
