@@ -68,7 +68,10 @@ func bazelrc(pass *client.GatewayPass, dir string) (string, error) {
 		flag(file.flag, path)
 	}
 	flag("remote_upload_local_results", "false")
-	flag("remote_timeout", "600")
+	// Bazel's timeout is for a whole transfer, however well that moves. Pings find a dead gateway in its place.
+	flag("remote_timeout", "7d")
+	flag("grpc_keepalive_time", "60s")
+	flag("grpc_keepalive_timeout", "540s")
 	flag("jobs", "200")
 	return lines.String(), nil
 }

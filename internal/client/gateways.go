@@ -5,15 +5,21 @@ import (
 	"crypto/x509"
 	"encoding/pem"
 	"errors"
+	"slices"
+	"sync"
 	"time"
 
 	"google.golang.org/grpc"
 
+	"github.com/quarrylabs/quarry/internal/rpc"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
 // gatewayWait gives gateways the time to find a new leader.
 const gatewayWait = 3 * time.Second
+
+// reachLag is longer than a round trip across the world, and is what a gateway out of reach costs.
+const reachLag = 500 * time.Millisecond
 
 // ErrNoGateway reports that the leader hears from none.
 var ErrNoGateway = errors.New("no gateway is up: see 'quarry up --gateways' or 'quarry cluster add-gateway'")
@@ -21,7 +27,7 @@ var ErrNoGateway = errors.New("no gateway is up: see 'quarry up --gateways' or '
 // A GatewayPass is what a tool such as Bazel needs to use the cluster as this user.
 type GatewayPass struct {
 	Authority, Certificate, Key []byte   // PEM text
-	Gateways                    []string // the addresses of those that are up
+	Gateways                    []string // the addresses of those that are up, and in reach
 }
 
 // GatewayPass returns one that expires, and is revoked, with the client's present credential.
@@ -51,6 +57,31 @@ func (c *Client) GatewayPass(ctx context.Context) (*GatewayPass, error) {
 	text := func(kind string, der []byte) []byte { return pem.EncodeToMemory(&pem.Block{Type: kind, Bytes: der}) }
 	return &GatewayPass{
 		Authority: text("CERTIFICATE", signed.GetAuthority()), Certificate: text("CERTIFICATE", signed.GetCertificate()),
-		Key: text("PRIVATE KEY", private), Gateways: signed.GetGateways(),
+		Key: text("PRIVATE KEY", private), Gateways: inReach(ctx, signed.GetGateways()),
 	}, nil
+}
+
+// inReach returns the addresses that take a connection not long after the first does, or all if none takes one.
+func inReach(ctx context.Context, addresses []string) []string {
+	if len(addresses) == 1 {
+		return addresses
+	}
+	ctx, cancel := context.WithTimeout(ctx, AnswerPatience)
+	defer cancel()
+	var dialling sync.WaitGroup
+	reached := make([]string, len(addresses))
+	for i, address := range addresses {
+		dialling.Go(func() {
+			if conn, err := rpc.DialContext(ctx, "tcp", address); err == nil {
+				reached[i] = address
+				_ = conn.Close() // nothing was sent
+				time.AfterFunc(reachLag, cancel)
+			}
+		})
+	}
+	dialling.Wait()
+	if reached = slices.DeleteFunc(reached, func(address string) bool { return address == "" }); len(reached) > 0 {
+		return reached
+	}
+	return addresses
 }
