@@ -9,7 +9,7 @@ Teams on Bazel could not use Quarry. A gateway serves them the Remote Execution 
 | What is an action? | One want, in one unary call to the leader. An invocation is a build to the dispatcher alone. | A build for each: two more facts, and a fact for each hit. |
 | Where is a hit found? | In the gateway's memory. A miss or a first hit asks the leader, in batches. | A copy of the ledger on each gateway. It would be a member, with a disk, a catch-up and a removal. It would save the schedulers 20 to 30 µs for each first hit, and is the next step if that comes to matter. |
 | How long is memory right? | A gateway asks for an *outlook* five times a second, and serves nothing on one that is 800 ms old. `quarantine`, `revoke` and `unpin` wait out those 800 ms, also in the first 800 ms of any term. | Pushing news: a gateway that is cut off would serve a quarantined entry. The price is that hits wait through an election. A quarantine that the leader makes by itself takes up to 800 ms to reach gateways. |
-| What is the identity? | The action's digest, the platform's name and image, and the digest of a pin that it names. | Without the name, a look-up finds an upgraded pool's old entry through another pool that still has the old image. |
+| What is the identity? | The action's digest, the version of its translation, the platform's name and image, and the digest of a pin that it names. | Without the name, a look-up finds an upgraded pool's old entry through another pool that still has the old image. |
 | What does an entry hold? | One directory that lists the outputs. | An output for each path. Bazel's paths would use up the ledger's 65,536 layouts, which recipes need. |
 | Outputs are gone | The last generation that has an entry counts, so the successor is its own record. | A lapse. That needs a build, a fact, and an unreproducible entry, whose conflicts are not listed. |
 | A run with no entry | A nonce in its key, and its result travels as a failure does. | A third kind of report, in every path of the dispatcher. |
@@ -124,4 +124,4 @@ Two guesses were wrong. Bazel's 850 actions a second on 32 cores did not join ca
 
 The leader lists an invocation from its first want until 5 s after its last answer. It hears of no hits and keeps no history, so `logs` and `why` have nothing to tell. After a failover the list is empty for about a second, and ages start again.
 The simulator and `tools/chaos` have no gateway. `test/bazel` has one test of real nodes that are paused, killed and wiped under clients that never retry.
-Links are reported only in `output_symlinks`, which clients of version 2.0 do not read. An operation is `EXECUTING` even while it is queued.
+An operation is `EXECUTING` even while it is queued.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"slices"
+	"strconv"
 
 	repb "github.com/bazelbuild/remote-apis/build/bazel/remote/execution/v2"
 	"google.golang.org/grpc"
@@ -16,17 +17,28 @@ import (
 )
 
 // triedRoots is how many pinned directories a look-up tries as the image. With any other, the hit is Execute's.
+// So is that of a typed action with an image.
 const triedRoots = 16
 
 var errMiss = status.Error(codes.NotFound, "the action has no result")
 
-// keyOf returns an action's step.Action.Key. A pin's name can come to mean another image, so one that the action names
-// is part of the key. So is the nonce of a run that nobody shares.
-func keyOf(action content.Ref, pin content.Entry, nonce string) content.Digest {
-	var scratch [160]byte
-	text := binary.BigEndian.AppendUint64(append(scratch[:0], action.Digest[:]...), uint64(action.Size))
-	text = binary.AppendUvarint(append(text, pin.Digest[:]...), uint64(len(pin.Name)))
-	return content.Sum(append(append(text, pin.Name...), nonce...))
+// translation is the version of the way from an action to a step, and from its entry to a result.
+// Raise it with any change after which an earlier entry would be a wrong hit.
+const translation = "translation 2\n"
+
+// A form is what a key says of an action beyond its digest. A look-up tries each, so that it need not read the action.
+type form struct {
+	pin   content.Entry // that it names as its image, since the name can come to mean another
+	typed bool          // it declares the kinds of its outputs
+}
+
+// keyOf returns an action's step.Action.Key. Only a run that nobody shares has a nonce.
+func keyOf(action content.Ref, f form, nonce string) content.Digest {
+	var scratch [192]byte
+	text := strconv.AppendBool(append(scratch[:0], translation...), f.typed)
+	text = binary.BigEndian.AppendUint64(append(text, action.Digest[:]...), uint64(action.Size))
+	text = binary.AppendUvarint(append(text, f.pin.Digest[:]...), uint64(len(f.pin.Name)))
+	return content.Sum(append(append(text, f.pin.Name...), nonce...))
 }
 
 // An identity is that of an action's first generation, on builders of a behaviour.
@@ -43,7 +55,7 @@ func identify(key content.Digest, pool *wire.PlatformImage, ownRoot bool) identi
 // candidates lists the identities that an action may have, whatever it says of its platform.
 func candidates(action content.Ref, images []*wire.PlatformImage, roots []content.Entry) []identity {
 	roots = roots[:min(len(roots), triedRoots)]
-	ids, key := make([]identity, 0, len(images)*(2+len(roots))), keyOf(action, content.Entry{}, "")
+	ids, key := make([]identity, 0, len(images)*(3+len(roots))), keyOf(action, form{}, "")
 	try := func(key content.Digest, ownRoot bool) {
 		for _, pool := range images {
 			ids = append(ids, identify(key, pool, ownRoot))
@@ -51,8 +63,9 @@ func candidates(action content.Ref, images []*wire.PlatformImage, roots []conten
 	}
 	try(key, false)
 	try(key, true)
+	try(keyOf(action, form{typed: true}, ""), false)
 	for _, pin := range roots {
-		try(keyOf(action, pin, ""), true)
+		try(keyOf(action, form{pin: pin}, ""), true)
 	}
 	return ids
 }
@@ -73,31 +86,35 @@ func (g *gateway) GetActionResult(
 	found, err := g.results.lookUp(ctx, candidates(action, images, g.lookout.now().roots)...)
 	if err != nil {
 		return nil, err
-	} else if found.result == nil {
+	} else if found.product == nil {
 		return nil, errMiss
 	}
+	result := found.result
 	if !isPlain(found.identity, action, images) {
-		if found.result, err = g.serveByAction(ctx, action, found.result); err != nil {
+		if result, err = g.serveByAction(ctx, action, found.product); err != nil {
 			return nil, err
 		}
 	}
 	g.hits.Add(1)
-	return found.result, nil
+	return result, nil
 }
 
 // isPlain reports whether an identity shows that its hit can be served without reading the action.
 func isPlain(id identity, action content.Ref, images []*wire.PlatformImage) bool {
-	key := keyOf(action, content.Entry{}, "")
+	key := keyOf(action, form{}, "")
 	return slices.ContainsFunc(images, func(pool *wire.PlatformImage) bool { return identify(key, pool, false) == id })
 }
 
 // serveByAction gives a miss if the action is gone, or cannot be served. The client's Execute then mends or tells that.
 func (g *gateway) serveByAction(
-	ctx context.Context, action content.Ref, result *repb.ActionResult,
-) (*repb.ActionResult, error) {
+	ctx context.Context, action content.Ref, made *product,
+) (result *repb.ActionResult, _ error) {
 	j, err := g.load(ctx, action)
 	if err == nil {
 		err = g.keepDefinition(ctx, j)
+	}
+	if err == nil {
+		result, err = made.fit(j.kinds)
 	}
 	if status.Code(err) == codes.FailedPrecondition {
 		return nil, errMiss

@@ -24,20 +24,25 @@ import (
 const (
 	pieceBytes     = 256 << 10
 	maxWindowBytes = 128 << 20
+	maxDecoders    = 8
 )
 
-// With these options, which are valid, neither starts a goroutine.
-var (
-	decoders = sync.Pool{New: func() any {
+// With these options, which are valid, an encoder starts no goroutine.
+var encoders = sync.Pool{New: func() any {
+	encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1), zstd.WithEncoderLevel(zstd.SpeedFastest),
+		zstd.WithWindowSize(pieceBytes), zstd.WithZeroFrames(true))
+	return encoder
+}}
+
+// newDecoders returns all that a gateway has. They start no goroutine either.
+func newDecoders() chan *zstd.Decoder {
+	idle := make(chan *zstd.Decoder, maxDecoders)
+	for range maxDecoders {
 		decoder, _ := zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(maxWindowBytes))
-		return decoder
-	}}
-	encoders = sync.Pool{New: func() any {
-		encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1), zstd.WithEncoderLevel(zstd.SpeedFastest),
-			zstd.WithWindowSize(pieceBytes), zstd.WithZeroFrames(true))
-		return encoder
-	}}
-)
+		idle <- decoder
+	}
+	return idle
+}
 
 // A resource is a blob, and how it travels.
 type resource struct {
@@ -136,7 +141,7 @@ func (g *gateway) Write(stream bytestream.ByteStream_WriteServer) error {
 	}
 	kept := spool.New(g.config.Dir, r.Size)
 	defer kept.Close()
-	blob, err := receive(kept, body, r)
+	blob, err := g.receive(stream.Context(), kept, body, r)
 	if err = cmp.Or(body.broken, err); err != nil {
 		return err
 	}
@@ -169,16 +174,14 @@ func (g *gateway) QueryWriteStatus(
 }
 
 // receive unpacks a blob into a spool of its size, and verifies it.
-func receive(kept *spool.Spool, from io.Reader, r resource) (_ *content.Blob, err error) {
+func (g *gateway) receive(
+	ctx context.Context, kept *spool.Spool, from io.Reader, r resource,
+) (_ *content.Blob, err error) {
 	switch r.compressor {
 	case repb.Compressor_IDENTITY:
 		_, err = io.Copy(kept, from)
 	case repb.Compressor_ZSTD:
-		decoder, _ := decoders.Get().(*zstd.Decoder)
-		defer decoders.Put(decoder)
-		if err = decoder.Reset(from); err == nil {
-			_, err = decoder.WriteTo(kept)
-		}
+		err = g.unpack(ctx, kept, from, r.Size)
 	default:
 		return nil, invalid("the compressor is %v, and must be ZSTD", r.compressor)
 	}
@@ -193,6 +196,30 @@ func receive(kept *spool.Spool, from io.Reader, r resource) (_ *content.Blob, er
 			r.Digest.Hex(), r.Size, blob.Digest.Hex(), blob.Size)
 	}
 	return blob, nil
+}
+
+// unpack takes a decoder only once all has arrived, so that no slow client holds one of the few.
+func (g *gateway) unpack(ctx context.Context, to io.Writer, from io.Reader, size int64) error {
+	packed := spool.New(g.config.Dir, 2*size+spool.MemoryBytes)
+	defer packed.Close()
+	if _, err := io.Copy(packed, from); err != nil {
+		return err
+	}
+	reader, err := packed.Blob().Open()
+	if err != nil {
+		return err
+	}
+	defer reader.Close()
+	select {
+	case decoder := <-g.decoders:
+		if err = decoder.Reset(reader); err == nil {
+			_, err = decoder.WriteTo(to)
+		}
+		g.decoders <- decoder
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
 }
 
 // An upload reads the data of a Write's messages.

@@ -71,7 +71,7 @@ func (g *gateway) BatchUpdateBlobs(
 			}
 			kept := spool.New(g.config.Dir, ref.Size)
 			defer kept.Close()
-			blob, err = receive(kept, bytes.NewReader(item.GetData()), resource{ref, item.GetCompressor()})
+			blob, err = g.receive(ctx, kept, bytes.NewReader(item.GetData()), resource{ref, item.GetCompressor()})
 		}
 		if err == nil {
 			sound = append(sound, blob)

@@ -19,7 +19,7 @@ import (
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
-const certifyInterval = time.Hour
+const certifyInterval, signerPatience = 30 * time.Second, 2 * time.Second
 
 // A door lets in those whom the gateways' authority has certified.
 type door struct{ config atomic.Pointer[tls.Config] }
@@ -30,8 +30,18 @@ func (d *door) credentials() credentials.TransportCredentials {
 	})
 }
 
+// offer keeps the certificate in use if that lasts longer, since a signer's clock may be behind.
+func (d *door) offer(config *tls.Config) {
+	used := d.config.Load()
+	if used == nil || config.Certificates[0].Leaf.NotAfter.After(used.Certificates[0].Leaf.NotAfter) {
+		d.config.Store(config)
+	}
+}
+
 // certify gets the certificate that the gateway shows its users. It waits for a leader.
-func (g *gateway) certify(ctx context.Context) error {
+func (g *gateway) certify(ctx context.Context) error { return g.link.Do(ctx, 0, g.certifyAt) }
+
+func (g *gateway) certifyAt(ctx context.Context, signer *grpc.ClientConn) error {
 	key, err := g.config.Credential.GatewayKey()
 	if err != nil {
 		return err
@@ -39,33 +49,30 @@ func (g *gateway) certify(ctx context.Context) error {
 	request := new(wire.CertifyRequest)
 	request.Key, _ = x509.MarshalPKIXPublicKey(key.Public()) // it fails only for other types of key
 	request.Host, _, _ = net.SplitHostPort(g.config.Address) // it has been validated
-	return g.link.Do(ctx, 0, func(ctx context.Context, conn *grpc.ClientConn) error {
-		signed, err := wire.NewActionsClient(conn).Certify(ctx, request)
-		if err != nil {
-			return err
-		}
-		authority, err := x509.ParseCertificate(signed.GetAuthority())
-		if err != nil {
-			return err
-		}
-		config := &tls.Config{
-			Certificates: []tls.Certificate{{Certificate: [][]byte{signed.GetCertificate()}, PrivateKey: key}},
-			ClientAuth:   tls.RequireAndVerifyClientCert, ClientCAs: x509.NewCertPool(),
-			MinVersion: tls.VersionTLS13,
-		}
-		config.ClientCAs.AddCert(authority)
-		g.door.config.Store(config)
-		return nil
-	})
+	signed, err := wire.NewActionsClient(signer).Certify(ctx, request)
+	if err != nil {
+		return err
+	}
+	config, err := g.config.Credential.GatewayTLS(signed.GetAuthority(), signed.GetCertificate())
+	if err == nil {
+		g.door.offer(config)
+	}
+	return err
 }
 
 func (g *gateway) keepCertified(ctx context.Context) error {
-	for pause(ctx, certifyInterval) {
-		if err := g.certify(ctx); err != nil {
+	for {
+		for _, signer := range g.link.Conns() {
+			brief, cancel := context.WithTimeout(ctx, signerPatience)
+			_ = g.certifyAt(brief, signer) // only the leader must answer
+			cancel()
+		}
+		if !pause(ctx, certifyInterval) {
+			return nil
+		} else if err := g.certify(ctx); err != nil {
 			slog.Warn("cannot renew the certificate for users", "error", err)
 		}
 	}
-	return nil
 }
 
 // pause reports false if ctx has ended.
@@ -89,7 +96,7 @@ func (g *gateway) admit(ctx context.Context) error {
 	if err := g.checkRevocation(ctx); err != nil {
 		return err
 	}
-	return denied(trust.CheckExpiry(callerOf(ctx), time.Now()))
+	return denied(g.config.Credential.CheckPeerExpiry(callerOf(ctx), true)) // Bazel cannot tell of its clock
 }
 
 func (g *gateway) checkRevocation(ctx context.Context) error {

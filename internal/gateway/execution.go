@@ -10,6 +10,7 @@ import (
 
 	repb "github.com/bazelbuild/remote-apis/build/bazel/remote/execution/v2"
 	"google.golang.org/genproto/googleapis/rpc/errdetails"
+	rpcstatus "google.golang.org/genproto/googleapis/rpc/status"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -53,59 +54,66 @@ func (e *execution) run(ctx context.Context) (response *repb.ExecuteResponse, er
 }
 
 func (e *execution) try(ctx context.Context) (*repb.ExecuteResponse, error) {
-	j, images := e.job, *e.caller.images.Load()
-	at := slices.IndexFunc(images, func(p *wire.PlatformImage) bool { return p.GetPlatform() == j.command.Platform })
-	if at < 0 {
-		return nil, status.Errorf(codes.FailedPrecondition,
-			"the Pool %.200q is unknown: no builder has had that platform", j.command.Platform)
+	j := e.job
+	pool, err := e.poolOf(ctx, e.caller.invocation, j.command.Platform)
+	if err != nil {
+		return nil, err
 	}
 	want := &wire.ActionWant{
 		User: e.caller.user, Invocation: e.caller.key[:], Name: []byte(e.label()),
-		Image: images[at].GetImage(), Inputs: wire.FromMounts(j.inputs),
+		Image: pool.GetImage(), Inputs: wire.FromMounts(j.inputs),
 		InvocationName: []byte(step.Shorten(cmp.Or(e.caller.told.GetToolInvocationId(), "-"), step.MaxLabelBytes)),
 	}
 	action := j.command.Action
-	action.Key, action.Unrecorded = keyOf(e.action, j.pin, ""), j.doNotCache
+	action.Key, action.Unrecorded = keyOf(e.action, j.form(), ""), j.doNotCache
 	action.Asker = content.Sum([]byte(e.nonce)).Hex()
 	epoch, ownRoot := e.lookout.epoch.Load(), step.OwnImage(j.inputs) != nil
-	id := identify(action.Key, images[at], ownRoot)
+	id := identify(action.Key, pool, ownRoot)
 	if _, met := e.results.hits.Get(id.ID); !met && !e.known && !e.fresh { // most callers have just had a miss
 		want.UnlessKnown = !j.doNotCache
 	} else if !j.doNotCache {
-		switch found, err := e.results.lookUp(ctx, id); {
-		case err != nil:
+		found, err := e.results.lookUp(ctx, id)
+		if err != nil {
 			return nil, err
-		case found.result == nil:
+		} else if found.product == nil {
 			want.Generation = found.next
-		case e.fresh:
+		} else if result, misfit := found.fit(j.kinds); e.fresh || misfit != nil {
 			action.Unrecorded = true
-		default:
+		} else {
 			e.hits.Add(1)
-			return &repb.ExecuteResponse{Result: found.result, CachedResult: true}, nil
+			return &repb.ExecuteResponse{Result: result, CachedResult: true}, nil
 		}
 	}
 	if action.Unrecorded {
-		action.Key = keyOf(e.action, j.pin, e.nonce)
+		action.Key = keyOf(e.action, j.form(), e.nonce)
 	}
 	action.Enclosed = e.blobs.enclose(j.inputs[0].Node.Ref)
 	want.Command = j.command.Append(nil)
 	e.runs.Add(1)
 	var answer *wire.ActionAnswer
-	err := e.link.Do(ctx, 0, func(ctx context.Context, conn *grpc.ClientConn) (err error) {
+	err = e.link.Do(ctx, 0, func(ctx context.Context, conn *grpc.ClientConn) (err error) {
 		want.Resumed, e.resumed = e.resumed, true
 		answer, err = wire.NewActionsClient(conn).RunAction(ctx, want)
 		return err
 	})
-	if e.resumed = false; err != nil {
+	if e.resumed = false; status.Code(err) == codes.ResourceExhausted {
+		return nil, overloaded(status.Convert(err).Message())
+	} else if err != nil {
 		return nil, err
 	} else if answer.GetKnown() {
 		e.known = true
 		return nil, errAgain
 	}
 	e.blobs.takeListing(answer, epoch)
-	response, err := e.conclude(ctx, answer)
-	if err == nil && answer.GetEntry() != nil {
-		e.results.hits.Replace(id.ID, hit{response.GetResult(), epoch})
+	made, ending, err := e.conclude(ctx, answer)
+	if err != nil {
+		return nil, err
+	} else if answer.GetEntry() != nil {
+		e.results.hits.Replace(id.ID, hit{made, epoch})
+	}
+	response := &repb.ExecuteResponse{Status: ending}
+	if made != nil {
+		response.Result, err = made.fit(j.kinds)
 	}
 	return response, err
 }
@@ -119,25 +127,28 @@ func (e *execution) label() string {
 	return step.Shorten(cmp.Or(told, e.action.Digest.Hex()), step.MaxLabelBytes)
 }
 
-func (e *execution) conclude(ctx context.Context, answer *wire.ActionAnswer) (_ *repb.ExecuteResponse, err error) {
-	response, root := new(repb.ExecuteResponse), e.job.inputs[0].Node.Ref
+// conclude returns no product for a failure that has left none.
+func (e *execution) conclude(
+	ctx context.Context, answer *wire.ActionAnswer,
+) (made *product, ending *rpcstatus.Status, err error) {
+	root := e.job.inputs[0].Node.Ref
 	switch failure := wire.ToFailure(answer.GetFailure()); {
 	case answer.GetEntry() != nil:
-		response.Result, err = e.results.ofEntry(ctx, wire.ToEntry(answer.GetEntry()))
+		made, err = e.results.ofEntry(ctx, wire.ToEntry(answer.GetEntry()))
 	case failure != nil:
-		if response.Status = statusOf(errorOf(failure)); failure.Reports.Size > 0 {
-			response.Result, err = e.results.ofFailure(ctx, failure)
+		if ending = statusOf(errorOf(failure)); failure.Reports.Size > 0 {
+			made, err = e.results.ofFailure(ctx, failure)
 		}
 		e.unrecorded = err == nil
 	case len(answer.GetMissing()) > 0:
-		return nil, e.listMissing(ctx, root, wire.ToRefs(answer.GetMissing()))
+		return nil, nil, e.listMissing(ctx, root, wire.ToRefs(answer.GetMissing()))
 	default: // the invocation's image may have no builder left
-		return nil, cmp.Or(e.pin(ctx, e.caller.invocation, e.lookout.now().asked), errAgain)
+		return nil, nil, cmp.Or(e.pin(ctx, e.caller.invocation, e.lookout.now().asked), errAgain)
 	}
 	if isMissing(err) { // an output may be an input that only the builder still had
-		return nil, cmp.Or(e.listMissing(ctx, root, nil), errAgain)
+		return nil, nil, cmp.Or(e.listMissing(ctx, root, nil), errAgain)
 	}
-	return response, err
+	return made, ending, err
 }
 
 // errorOf returns nil for a failure that the exit code tells.

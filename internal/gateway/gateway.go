@@ -13,12 +13,14 @@ package gateway
 import (
 	"context"
 	"errors"
+	"math"
 	"runtime"
 	"sync/atomic"
 	"time"
 
 	repb "github.com/bazelbuild/remote-apis/build/bazel/remote/execution/v2"
 	"github.com/bazelbuild/remote-apis/build/bazel/semver"
+	"github.com/klauspost/compress/zstd"
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/genproto/googleapis/bytestream"
 	"google.golang.org/grpc"
@@ -30,6 +32,7 @@ import (
 	"github.com/quarrylabs/quarry/internal/cache/node"
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/membership/cluster"
+	"github.com/quarrylabs/quarry/internal/membership/trust"
 	"github.com/quarrylabs/quarry/internal/monitor"
 	"github.com/quarrylabs/quarry/internal/rpc/failover"
 	"github.com/quarrylabs/quarry/internal/wire"
@@ -63,6 +66,8 @@ type gateway struct {
 	invocations *invocations
 	operations  *operations
 	door        door
+	decoders    chan *zstd.Decoder // that are idle
+	streams     streams
 	hits, runs  atomic.Int64
 }
 
@@ -79,7 +84,10 @@ func Run(ctx context.Context, config *cluster.NodeConfig) error {
 		return err
 	}
 	defer listener.Close()
-	g := &gateway{config: config, lookout: newLookout(), invocations: newInvocations(), operations: newOperations()}
+	g := &gateway{
+		config: config, lookout: newLookout(), invocations: newInvocations(), operations: newOperations(),
+		decoders: newDecoders(),
+	}
 	if g.link, err = failover.FollowRoster(config.Credential, cluster.OpenRoster(config)); err != nil {
 		return err
 	}
@@ -100,6 +108,12 @@ func Run(ctx context.Context, config *cluster.NodeConfig) error {
 	}
 
 	group, ctx := errgroup.WithContext(ctx)
+	if config.SiteListen != "" {
+		if err := caches.ReadThrough(cluster.SiteCache{Name: config.Name, Address: config.SiteListen}); err != nil {
+			return err
+		}
+		group.Go(func() error { return g.serveSite(ctx, refresh) })
+	}
 	g.blobs = newBlobs(ctx, &store{caches, g.stale}, g.lookout)
 	g.results = newResults(ctx, g.blobs, g.findActions)
 	server := g.newServer()
@@ -107,12 +121,19 @@ func Run(ctx context.Context, config *cluster.NodeConfig) error {
 	group.Go(func() error { return server.Serve(listener) })
 	group.Go(func() error { return g.keepCertified(ctx) })
 	group.Go(func() error { return g.lookout.follow(ctx, g.link, config.Address) })
-	if config.SiteListen != "" {
-		group.Go(func() error { return node.ServeSite(ctx, config, g.link, caches) })
-	}
 	<-ctx.Done()
 	server.Stop()
 	return group.Wait()
+}
+
+// serveSite has its own way to the cache nodes, since the gateway's leads through it.
+func (g *gateway) serveSite(ctx context.Context, refresh func(context.Context) error) error {
+	caches, err := cache.Follow(g.config.Credential, g.link.Roster(), refresh, patience)
+	if err != nil {
+		return err
+	}
+	defer caches.Close()
+	return node.ServeSite(ctx, g.config, g.link, caches)
 }
 
 func (g *gateway) newServer() *grpc.Server {
@@ -144,6 +165,11 @@ func (g *gateway) stream(srv any, call grpc.ServerStream, _ *grpc.StreamServerIn
 	if err := g.admit(call.Context()); err != nil {
 		return toStatus(err)
 	}
+	user := trust.IdentityOf(callerOf(call.Context())).Name
+	if err := g.streams.open(user); err != nil {
+		return err
+	}
+	defer g.streams.close(user)
 	return toStatus(handle(srv, guardedStream{call, g}))
 }
 
@@ -156,7 +182,7 @@ func toStatus(err error) error {
 	if _, missing := errors.AsType[*content.MissingError](err); missing {
 		code = codes.NotFound
 	} else if errors.Is(err, cache.ErrFull) {
-		code = codes.ResourceExhausted
+		return overloaded(err.Error())
 	}
 	return status.Error(code, err.Error())
 }
@@ -169,15 +195,20 @@ func invalid(format string, args ...any) error {
 func (*gateway) GetCapabilities(context.Context, *repb.GetCapabilitiesRequest) (*repb.ServerCapabilities, error) {
 	functions := []repb.DigestFunction_Value{repb.DigestFunction_SHA256}
 	compressors := []repb.Compressor_Value{repb.Compressor_ZSTD}
+	ignored := &repb.PriorityCapabilities{
+		Priorities: []*repb.PriorityCapabilities_PriorityRange{{MinPriority: math.MinInt32, MaxPriority: math.MaxInt32}},
+	}
 	return &repb.ServerCapabilities{
 		CacheCapabilities: &repb.CacheCapabilities{
 			DigestFunctions: functions, SupportedCompressors: compressors, SupportedBatchUpdateCompressors: compressors,
 			ActionCacheUpdateCapabilities: &repb.ActionCacheUpdateCapabilities{},
 			SymlinkAbsolutePathStrategy:   repb.SymlinkAbsolutePathStrategy_ALLOWED,
 			MaxBatchTotalSizeBytes:        maxBatchBytes, MaxCasBlobSizeBytes: content.MaxBlobBytes,
+			CachePriorityCapabilities: ignored,
 		},
 		ExecutionCapabilities: &repb.ExecutionCapabilities{
 			DigestFunction: repb.DigestFunction_SHA256, DigestFunctions: functions, ExecEnabled: true,
+			ExecutionPriorityCapabilities: ignored,
 		},
 		LowApiVersion: &semver.SemVer{Major: 2}, HighApiVersion: &semver.SemVer{Major: 2, Minor: 3},
 	}, nil

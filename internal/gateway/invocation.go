@@ -2,11 +2,14 @@ package gateway
 
 import (
 	"context"
+	"slices"
 	"sync/atomic"
 	"time"
 
 	repb "github.com/bazelbuild/remote-apis/build/bazel/remote/execution/v2"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrylabs/quarry/internal/content"
@@ -19,6 +22,8 @@ const (
 	metadataHeader = "build.bazel.remote.execution.v2.requestmetadata-bin"
 	// imageWait is how long a new invocation waits for builders whose system keeps changing.
 	imageWait = 20 * time.Second
+	// poolWait is how long an action waits to hear of its platform, whose first builder may just have joined.
+	poolWait = 3 * time.Second
 	// invocationLull is the silence after which an invocation takes the present images.
 	invocationLull = 10 * time.Minute
 	maxInvocations = 1 << 17
@@ -70,6 +75,29 @@ func (g *gateway) identify(ctx context.Context) (*caller, error) {
 	}
 	c.called.Store(int64(now))
 	return c, nil
+}
+
+// poolOf returns an invocation's image for a platform. It adds one that is newer than the invocation.
+func (g *gateway) poolOf(ctx context.Context, in *invocation, platform string) (*wire.PlatformImage, error) {
+	named := func(pool *wire.PlatformImage) bool { return pool.GetPlatform() == platform }
+	for began := time.Now(); ; {
+		images := in.images.Load()
+		if at := slices.IndexFunc(*images, named); at >= 0 {
+			return (*images)[at], nil
+		}
+		o, err := g.lookout.since(ctx, time.Now())
+		if err != nil {
+			return nil, err
+		}
+		if at := slices.IndexFunc(o.GetImages(), named); at >= 0 {
+			in.images.CompareAndSwap(images, new(append(slices.Clone(*images), o.GetImages()[at])))
+		} else if o.asked.Sub(began) > poolWait {
+			return nil, status.Errorf(codes.FailedPrecondition,
+				"the Pool %.200q is unknown: no builder has had that platform", platform)
+		} else {
+			pause(ctx, wire.OutlookInterval)
+		}
+	}
 }
 
 // pin gives an invocation the images that new builds have used at some time since a moment.

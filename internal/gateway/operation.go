@@ -11,6 +11,7 @@ import (
 	repb "github.com/bazelbuild/remote-apis/build/bazel/remote/execution/v2"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/anypb"
 
 	"github.com/quarrylabs/quarry/internal/content"
@@ -21,6 +22,8 @@ const (
 	// updateInterval keeps clients and proxies from taking a stream for dead, as some do after a minute.
 	updateInterval = 15 * time.Second
 	endedBytes     = 32 << 20
+	// maxTrailerBytes bounds a call's own status, which is encoded twice within the 8 KiB that clients take.
+	maxTrailerBytes = 1 << 10
 )
 
 // An operation is all in its name, so any gateway can take it up, and under any leader.
@@ -81,7 +84,9 @@ func (g *gateway) operate(stream repb.Execution_ExecuteServer, o operation, resu
 	if e.caller, err = g.identify(ctx); err != nil {
 		return err
 	}
-	if e.job, err = g.load(ctx, o.action); err != nil {
+	if e.job, err = g.load(ctx, o.action); proto.Size(statusOf(err)) > maxTrailerBytes {
+		return o.send(stream, &repb.ExecuteResponse{Status: statusOf(err)})
+	} else if err != nil {
 		return err
 	}
 	if err := o.send(stream, nil); err != nil {

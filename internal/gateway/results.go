@@ -29,8 +29,8 @@ type results struct {
 }
 
 type hit struct {
-	result *repb.ActionResult
-	epoch  uint64
+	*product
+	epoch uint64
 }
 
 func weigh(result *repb.ActionResult) int64 { return 4*slotBytes + int64(proto.Size(result)) }
@@ -44,15 +44,15 @@ func newResults(
 // A finding is the result of one of some identities, or else the generation in which to run the last.
 type finding struct {
 	identity
-	result *repb.ActionResult
-	next   uint32
+	*product
+	next uint32
 }
 
 func (r *results) lookUp(ctx context.Context, ids ...identity) (finding, error) {
 	epoch := r.blobs.lookout.epoch.Load()
 	for _, id := range ids {
 		if known, ok := r.hits.Get(id.ID); ok && known.epoch == epoch {
-			return finding{identity: id, result: known.result}, nil
+			return finding{identity: id, product: known.product}, nil
 		}
 	}
 	var next uint32
@@ -61,12 +61,12 @@ func (r *results) lookUp(ctx context.Context, ids ...identity) (finding, error) 
 		if next = found.GetNext(); found.GetEntry() == nil {
 			continue
 		}
-		result, err := r.ofEntry(ctx, wire.ToEntry(found.GetEntry()))
+		made, err := r.ofEntry(ctx, wire.ToEntry(found.GetEntry()))
 		if err == nil {
-			r.hits.Replace(ids[i].ID, hit{result, epoch})
+			r.hits.Replace(ids[i].ID, hit{made, epoch})
 		}
 		if !isMissing(err) {
-			return finding{identity: ids[i], result: result}, err
+			return finding{identity: ids[i], product: made}, err
 		}
 	}
 	return finding{next: next}, err
@@ -77,27 +77,28 @@ func isMissing(err error) bool {
 	return missing
 }
 
-func (r *results) ofEntry(ctx context.Context, entry *step.Entry) (*repb.ActionResult, error) {
+func (r *results) ofEntry(ctx context.Context, entry *step.Entry) (*product, error) {
 	started := timestamppb.New(entry.Started)
 	return r.assemble(ctx, entry.Outputs, entry.Reports, &repb.ExecutedActionMetadata{
 		Worker: entry.Builder, WorkerStartTimestamp: started, WorkerCompletedTimestamp: timestamppb.New(entry.Recorded),
 	})
 }
 
-func (r *results) ofFailure(ctx context.Context, failure *step.Failure) (*repb.ActionResult, error) {
+func (r *results) ofFailure(ctx context.Context, failure *step.Failure) (*product, error) {
 	return r.assemble(ctx, nil, failure.Reports, &repb.ExecutedActionMetadata{Worker: failure.Builder})
 }
 
 // An assembly is a result, and all the blobs that it needs.
 type assembly struct {
 	*repb.ActionResult
-	blobs *blobs
-	needs []content.Ref
+	blobs  *blobs
+	needs  []content.Ref
+	linked map[string]content.Kind
 }
 
 func (r *results) assemble(
 	ctx context.Context, parts []content.Entry, reports content.Ref, about *repb.ExecutedActionMetadata,
-) (*repb.ActionResult, error) {
+) (*product, error) {
 	a := &assembly{ActionResult: &repb.ActionResult{ExecutionMetadata: about}, blobs: r.blobs}
 	more, err := a.list(ctx, reports)
 	if err != nil {
@@ -125,7 +126,8 @@ func (r *results) assemble(
 	} else if len(missing) > 0 {
 		return nil, &content.MissingError{Refs: missing}
 	}
-	return freeze(a.ActionResult)
+	frozen, err := freeze(a.ActionResult)
+	return &product{frozen, a.linked}, err
 }
 
 // freeze returns a message that is sent as result is, but whose fields cannot be read. It is one piece of memory for
@@ -173,7 +175,7 @@ func (a *assembly) addOutputs(ctx context.Context, ref content.Ref) error {
 			file := &repb.OutputFile{Path: path, Digest: a.need(output.Ref), IsExecutable: output.Executable}
 			a.OutputFiles = append(a.OutputFiles, file)
 		case output.Kind == content.KindLink:
-			a.OutputSymlinks = append(a.OutputSymlinks, &repb.OutputSymlink{Path: path, Target: output.Target})
+			a.addLink(path, output.Target, content.Find(outputs, output.Name+step.TreeSuffix))
 		default:
 			tree := content.Find(outputs, output.Name+step.TreeSuffix)
 			if err := a.addDirectory(ctx, path, output.Ref, tree); err != nil {
@@ -182,6 +184,18 @@ func (a *assembly) addOutputs(ctx context.Context, ref content.Ref) error {
 		}
 	}
 	return err
+}
+
+func (a *assembly) addLink(path, target string, kind *content.Node) {
+	a.OutputSymlinks = append(a.OutputSymlinks, &repb.OutputSymlink{Path: path, Target: target})
+	if kind == nil {
+		return
+	} else if a.linked == nil {
+		a.linked = map[string]content.Kind{}
+	}
+	if a.linked[path] = content.KindFile; kind.Target == step.LinkedDirectory {
+		a.linked[path] = content.KindDirectory
+	}
 }
 
 var errBadTree = errors.New("a builder has stored a directory without a sound Tree")

@@ -26,10 +26,13 @@ const maxCommandBytes = 8 << 20
 type job struct {
 	command    step.Command
 	inputs     []content.Mount
-	pin        content.Entry // if its image is named by one
-	messages   []content.Ref // its Action and its Command
+	pin        content.Entry           // if its image is named by one
+	messages   []content.Ref           // its Action and its Command
+	kinds      map[string]content.Kind // of its outputs, by path, if it declares them
 	doNotCache bool
 }
+
+func (j *job) form() form { return form{pin: j.pin, typed: len(j.kinds) > 0} }
 
 func (g *gateway) readMessage(ctx context.Context, ref content.Ref, message proto.Message) error {
 	kind := message.ProtoReflect().Descriptor().Name()
@@ -79,6 +82,9 @@ func (g *gateway) load(ctx context.Context, ref content.Ref) (*job, error) {
 
 //nolint:staticcheck // clients of versions 2.0 and 2.1 have only the fields that are now deprecated
 func translate(action *repb.Action, command *repb.Command, root content.Ref, pins []content.Entry) (*job, error) {
+	if asked := command.GetOutputNodeProperties(); len(asked) > 0 {
+		return nil, invalid("the output node property %.200q is unknown: outputs have none", asked[0])
+	}
 	paths := slices.Clone(command.GetOutputPaths())
 	if len(paths) == 0 {
 		paths = slices.Concat(command.GetOutputFiles(), command.GetOutputDirectories())
@@ -87,6 +93,19 @@ func translate(action *repb.Action, command *repb.Command, root content.Ref, pin
 		paths[i] = cmp.Or(paths[i], ".")
 	}
 	j := &job{doNotCache: action.GetDoNotCache(), inputs: []content.Mount{{Path: ".", Node: content.Tree(root)}}}
+	if len(command.GetOutputPaths()) == 0 {
+		j.kinds = map[string]content.Kind{}
+		for i, path := range paths {
+			kind := content.KindFile
+			if i >= len(command.GetOutputFiles()) {
+				kind = content.KindDirectory
+			}
+			if cmp.Or(j.kinds[path], kind) != kind {
+				return nil, invalid("the output %.300q is declared as both a file and a directory", path)
+			}
+			j.kinds[path] = kind
+		}
+	}
 	j.command = step.Command{
 		Platform: step.DefaultPlatform, CPUs: step.DefaultCPUs, Run: command.GetArguments(),
 		Timeout: cmp.Or(action.GetTimeout().AsDuration(), step.DefaultTimeout),

@@ -109,20 +109,22 @@ func (a actions) Outlook(ctx context.Context, request *wire.OutlookRequest) (*wi
 	})
 }
 
-// Certify implements wire.ActionsServer.
+// Certify implements wire.ActionsServer. Any scheduler signs for a gateway, so that no one clock decides the date.
 func (a actions) Certify(ctx context.Context, request *wire.CertifyRequest) (*wire.Certified, error) {
-	holder, authority := rpc.CallerCertificate(ctx), a.s.config.Authority
-	if authority == nil {
+	if a.s.config.Authority == nil {
 		return nil, errNoAuthority
 	}
-	signed := new(wire.Certified)
-	return signed, a.s.lead(ctx, func(context.Context, *term) (err error) {
+	authority, certificate, err := a.s.config.Authority.SignForGateways(
+		rpc.CallerCertificate(ctx), request.GetKey(), request.GetHost(), a.s.config.Credential.JoinDates().Issued)
+	if err != nil {
+		return nil, invalid(err)
+	}
+	signed := &wire.Certified{Authority: authority, Certificate: certificate}
+	if rpc.Caller(ctx).Role == trust.RoleGateway {
+		return signed, nil
+	}
+	return signed, a.s.lead(ctx, func(context.Context, *term) error {
 		_, signed.Gateways = a.s.gateways.list()
-		signed.Authority, signed.Certificate, err = authority.SignForGateways(
-			holder, request.GetKey(), request.GetHost())
-		if err != nil {
-			return invalid(err)
-		}
 		return nil
 	})
 }

@@ -29,9 +29,13 @@ const (
 	// ActionOutputs is a directory with a member for each of Action.Paths that was there, named by url.PathEscape.
 	ActionOutputs = "outputs"
 	// TreeSuffix, after the name of a directory in ActionOutputs, names a file with its Tree message.
-	TreeSuffix   = " tree"
-	ActionStdout = "stdout"
-	ActionStderr = "stderr"
+	// After that of a link, it names one to LinkedFile or LinkedDirectory, if the target was one in the sandbox's
+	// working directory. Builders of 0.8 leave that out, and its gateways pass over it.
+	TreeSuffix      = " tree"
+	LinkedFile      = "file"
+	LinkedDirectory = "directory"
+	ActionStdout    = "stdout"
+	ActionStderr    = "stderr"
 	// ActionExit is a link, whose target is the exit code.
 	ActionExit = "exit"
 )

@@ -62,6 +62,12 @@ func (c *collector) collectAction(ctx context.Context, action *step.Action, fail
 			tree := content.BytesBlob(appendTree(nil, fieldRoot, p.tree, map[content.Ref]bool{}))
 			c.result.Bundle.Add(tree)
 			entries = append(entries, content.Entry{Name: name + step.TreeSuffix, Node: content.File(tree.Ref, false)})
+		} else if p.node.Kind == content.KindLink {
+			if kind, err := c.linkedKind(path.Join(action.Dir, output)); err != nil {
+				return err
+			} else if kind != "" {
+				entries = append(entries, content.Entry{Name: name + step.TreeSuffix, Node: content.Link(kind)})
+			}
 		}
 	}
 	all := content.NewDirectory(entries)
@@ -69,6 +75,20 @@ func (c *collector) collectAction(ctx context.Context, action *step.Action, fail
 	c.result.Bundle.Add(all.Blob())
 	c.result.Outputs = []content.Entry{{Name: step.ActionOutputs, Node: all.Node()}}
 	return nil
+}
+
+// linkedKind returns "" for a link that leads to neither a file nor a directory in the working directory.
+func (c *collector) linkedKind(link string) (string, error) {
+	switch target, err := c.resolve(link, true, c.child); {
+	case isUnreachable(err):
+	case err != nil:
+		return "", err
+	case target.node.Kind == content.KindFile:
+		return step.LinkedFile, nil
+	case target.node.Kind == content.KindDirectory:
+		return step.LinkedDirectory, nil
+	}
+	return "", nil
 }
 
 func errUnkept(output string, err error) error {

@@ -25,7 +25,7 @@ const (
 	siteEntryBytes   = 200
 )
 
-var sitePolicy = rpc.Policy{wire.Cache_Read_FullMethodName: {trust.RoleUser, trust.RoleBuilder}}
+var sitePolicy = rpc.Policy{wire.Cache_Read_FullMethodName: {trust.RoleUser, trust.RoleBuilder, trust.RoleGateway}}
 
 // A siteCache keeps packed chunks in memory for readers who are far from the cache nodes, and fetches each once.
 type siteCache struct {

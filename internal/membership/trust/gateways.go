@@ -1,6 +1,7 @@
 package trust
 
 import (
+	"cmp"
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"crypto/hkdf"
@@ -42,10 +43,36 @@ func (c Credential) GatewayKey() (*ecdsa.PrivateKey, error) {
 	return deriveP256(h.own.Load())
 }
 
+// GatewayTLS returns how a gateway meets its users, given what SignForGateways has returned to it. As ServerTLS does,
+// it leaves their dates to CheckPeerExpiry.
+func (c Credential) GatewayTLS(authority, certificate []byte) (*tls.Config, error) {
+	h, badCredential := c.holder()
+	key, badKey := c.GatewayKey()
+	issuer, badAuthority := x509.ParseCertificate(authority)
+	own, badCertificate := x509.ParseCertificate(certificate)
+	if err := cmp.Or(badCredential, badKey, badAuthority, badCertificate); err != nil {
+		return nil, err
+	}
+	chain := &holder{roots: x509.NewCertPool(), founded: issuer.NotBefore}
+	chain.roots.AddCert(issuer)
+	return &tls.Config{
+		Certificates: []tls.Certificate{{Certificate: [][]byte{certificate}, PrivateKey: key, Leaf: own}},
+		ClientAuth:   tls.RequireAnyClientCert, ClientCAs: chain.roots, MinVersion: tls.VersionTLS13,
+		VerifyConnection: func(state tls.ConnectionState) error {
+			leaf := state.PeerCertificates[0]
+			if err := chain.verify(leaf, "", x509.ExtKeyUsageClientAuth); err != nil {
+				return err
+			}
+			h.clock.learn(passedBy(leaf))
+			return nil
+		},
+	}, nil
+}
+
 // SignForGateways returns the gateways' authority, and a certificate that says of a PKIX key what a verified one says
 // of its holder. Both are in DER. A gateway's is good only for serving at host, and any other only for calling.
 func (a *Authority) SignForGateways(
-	holder *x509.Certificate, key []byte, host string,
+	holder *x509.Certificate, key []byte, host string, now time.Time,
 ) (authority, certificate []byte, err error) {
 	parsed, _ := x509.ParsePKIXPublicKey(key)
 	public, ok := parsed.(*ecdsa.PublicKey)
@@ -73,7 +100,7 @@ func (a *Authority) SignForGateways(
 		KeyUsage: x509.KeyUsageDigitalSignature, ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
 	}
 	if IdentityOf(holder).Role == RoleGateway {
-		template.NotBefore, template.NotAfter = issuer.NotBefore, time.Now().Add(GatewayLifetime)
+		template.NotBefore, template.NotAfter = issuer.NotBefore, now.Add(GatewayLifetime)
 		template.ExtKeyUsage = []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth}
 		if ip := net.ParseIP(host); ip != nil {
 			template.IPAddresses = []net.IP{ip}
