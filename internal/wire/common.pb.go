@@ -948,6 +948,7 @@ type Progress struct {
 	Ran           int64                  `protobuf:"varint,2,opt,name=ran,proto3" json:"ran,omitempty"`
 	Cached        int64                  `protobuf:"varint,3,opt,name=cached,proto3" json:"cached,omitempty"`
 	Running       int64                  `protobuf:"varint,4,opt,name=running,proto3" json:"running,omitempty"`
+	Storing       int64                  `protobuf:"varint,200,opt,name=storing,proto3" json:"storing,omitempty"` // they have left their slots, and are not among the running
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1006,6 +1007,13 @@ func (x *Progress) GetCached() int64 {
 func (x *Progress) GetRunning() int64 {
 	if x != nil {
 		return x.Running
+	}
+	return 0
+}
+
+func (x *Progress) GetStoring() int64 {
+	if x != nil {
+		return x.Storing
 	}
 	return 0
 }
@@ -1080,10 +1088,12 @@ type Build struct {
 	// Its steps as they were first listed, if it did not succeed and content was gone by then: a header and a StepsBatch.
 	Listing       *Ref          `protobuf:"bytes,71,opt,name=listing,proto3" json:"listing,omitempty"`
 	Differences   []*Difference `protobuf:"bytes,100,rep,name=differences,proto3" json:"differences,omitempty"`
-	LapsedIndex   uint64        `protobuf:"varint,150,opt,name=lapsed_index,json=lapsedIndex,proto3" json:"lapsed_index,omitempty"` // of its last EntriesLapsed
-	Relapses      uint32        `protobuf:"varint,151,opt,name=relapses,proto3" json:"relapses,omitempty"`                          // how many of those named an entry that was recorded while it waited
-	Pins          uint32        `protobuf:"varint,152,opt,name=pins,proto3" json:"pins,omitempty"`                                  // it is not forgotten while it has any
-	Labels        []string      `protobuf:"bytes,153,rep,name=labels,proto3" json:"labels,omitempty"`                               // KEY=VALUE, sorted
+	LapsedIndex   uint64        `protobuf:"varint,150,opt,name=lapsed_index,json=lapsedIndex,proto3" json:"lapsed_index,omitempty"`   // of its last EntriesLapsed
+	Relapses      uint32        `protobuf:"varint,151,opt,name=relapses,proto3" json:"relapses,omitempty"`                            // how many of those named an entry that was recorded while it waited
+	Pins          uint32        `protobuf:"varint,152,opt,name=pins,proto3" json:"pins,omitempty"`                                    // it is not forgotten while it has any
+	Labels        []string      `protobuf:"bytes,153,rep,name=labels,proto3" json:"labels,omitempty"`                                 // KEY=VALUE, sorted
+	ToldFailures  []*Failure    `protobuf:"bytes,200,rep,name=told_failures,json=toldFailures,proto3" json:"told_failures,omitempty"` // until it ends: see FailuresTold
+	RecipeFile    uint64        `protobuf:"fixed64,201,opt,name=recipe_file,json=recipeFile,proto3" json:"recipe_file,omitempty"`     // as in SubmitRequest
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1244,11 +1254,25 @@ func (x *Build) GetLabels() []string {
 	return nil
 }
 
+func (x *Build) GetToldFailures() []*Failure {
+	if x != nil {
+		return x.ToldFailures
+	}
+	return nil
+}
+
+func (x *Build) GetRecipeFile() uint64 {
+	if x != nil {
+		return x.RecipeFile
+	}
+	return 0
+}
+
 var File_common_proto protoreflect.FileDescriptor
 
 const file_common_proto_rawDesc = "" +
 	"\n" +
-	"\fcommon.proto\x12\tquarry.v1\"1\n" +
+	"\fcommon.proto\x12\tquarry.v1\x1a\vsince.proto\"1\n" +
 	"\x03Ref\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\"\x97\x01\n" +
@@ -1330,15 +1354,16 @@ const file_common_proto_rawDesc = "" +
 	"\bprogress\x18\x03 \x01(\v2\x13.quarry.v1.ProgressR\bprogress\x12(\n" +
 	"\amatches\x18\x04 \x01(\v2\x0e.quarry.v1.RefR\amatches\x129\n" +
 	"\x0elater_failures\x18Z \x03(\v2\x12.quarry.v1.FailureR\rlaterFailures\x120\n" +
-	"\x06images\x18\x05 \x03(\v2\x18.quarry.v1.PlatformImageR\x06images\"j\n" +
+	"\x06images\x18\x05 \x03(\v2\x18.quarry.v1.PlatformImageR\x06images\"\x8b\x01\n" +
 	"\bProgress\x12\x14\n" +
 	"\x05total\x18\x01 \x01(\x03R\x05total\x12\x10\n" +
 	"\x03ran\x18\x02 \x01(\x03R\x03ran\x12\x16\n" +
 	"\x06cached\x18\x03 \x01(\x03R\x06cached\x12\x18\n" +
-	"\arunning\x18\x04 \x01(\x03R\arunningJ\x04\bZ\x10[\"A\n" +
+	"\arunning\x18\x04 \x01(\x03R\arunning\x12\x1f\n" +
+	"\astoring\x18\xc8\x01 \x01(\x03B\x04\x80\xb5\x18\tR\astoringJ\x04\bZ\x10[\"A\n" +
 	"\rPlatformImage\x12\x1a\n" +
 	"\bplatform\x18\x01 \x01(\tR\bplatform\x12\x14\n" +
-	"\x05image\x18\x02 \x01(\fR\x05image\"\x9e\x05\n" +
+	"\x05image\x18\x02 \x01(\fR\x05image\"\xfa\x05\n" +
 	"\x05Build\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x121\n" +
 	"\arequest\x18\x02 \x01(\v2\x17.quarry.v1.BuildRequestR\arequest\x120\n" +
@@ -1357,7 +1382,10 @@ const file_common_proto_rawDesc = "" +
 	"\flapsed_index\x18\x96\x01 \x01(\x04R\vlapsedIndex\x12\x1b\n" +
 	"\brelapses\x18\x97\x01 \x01(\rR\brelapses\x12\x13\n" +
 	"\x04pins\x18\x98\x01 \x01(\rR\x04pins\x12\x17\n" +
-	"\x06labels\x18\x99\x01 \x03(\tR\x06labels*Q\n" +
+	"\x06labels\x18\x99\x01 \x03(\tR\x06labels\x128\n" +
+	"\rtold_failures\x18\xc8\x01 \x03(\v2\x12.quarry.v1.FailureR\ftoldFailures\x12 \n" +
+	"\vrecipe_file\x18\xc9\x01 \x01(\x06R\n" +
+	"recipeFile*Q\n" +
 	"\bPriority\x12\x13\n" +
 	"\x0fPRIORITY_NORMAL\x10\x00\x12\x13\n" +
 	"\x0fPRIORITY_URGENT\x10\x01\x12\x1b\n" +
@@ -1417,11 +1445,12 @@ var file_common_proto_depIdxs = []int32{
 	1,  // 20: quarry.v1.Build.timeline:type_name -> quarry.v1.Ref
 	1,  // 21: quarry.v1.Build.listing:type_name -> quarry.v1.Ref
 	8,  // 22: quarry.v1.Build.differences:type_name -> quarry.v1.Difference
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	4,  // 23: quarry.v1.Build.told_failures:type_name -> quarry.v1.Failure
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_common_proto_init() }
@@ -1429,6 +1458,7 @@ func file_common_proto_init() {
 	if File_common_proto != nil {
 		return
 	}
+	file_since_proto_init()
 	file_common_proto_msgTypes[2].OneofWrappers = []any{}
 	file_common_proto_msgTypes[8].OneofWrappers = []any{}
 	type x struct{}

@@ -51,6 +51,7 @@ type Fact struct {
 	//	*Fact_PinRenewed
 	//	*Fact_PinRemoved
 	//	*Fact_StepStopped
+	//	*Fact_FailuresTold
 	Kind          isFact_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -307,6 +308,15 @@ func (x *Fact) GetStepStopped() *StepStopped {
 	return nil
 }
 
+func (x *Fact) GetFailuresTold() *FailuresTold {
+	if x != nil {
+		if x, ok := x.Kind.(*Fact_FailuresTold); ok {
+			return x.FailuresTold
+		}
+	}
+	return nil
+}
+
 type isFact_Kind interface {
 	isFact_Kind()
 }
@@ -408,6 +418,10 @@ type Fact_StepStopped struct {
 	StepStopped *StepStopped `protobuf:"bytes,140,opt,name=step_stopped,json=stepStopped,proto3,oneof"`
 }
 
+type Fact_FailuresTold struct {
+	FailuresTold *FailuresTold `protobuf:"bytes,200,opt,name=failures_told,json=failuresTold,proto3,oneof"`
+}
+
 func (*Fact_BuildAccepted) isFact_Kind() {}
 
 func (*Fact_BuildFinished) isFact_Kind() {}
@@ -453,6 +467,8 @@ func (*Fact_PinRenewed) isFact_Kind() {}
 func (*Fact_PinRemoved) isFact_Kind() {}
 
 func (*Fact_StepStopped) isFact_Kind() {}
+
+func (*Fact_FailuresTold) isFact_Kind() {}
 
 // A piece of a large encoded Fact, which is applied with its last piece. Other facts may come between the pieces.
 type FactPart struct {
@@ -522,7 +538,8 @@ type BuildAccepted struct {
 	Receipts      []*Receipt             `protobuf:"bytes,3,rep,name=receipts,proto3" json:"receipts,omitempty"`
 	Time          int64                  `protobuf:"varint,4,opt,name=time,proto3" json:"time,omitempty"`
 	Labels        []string               `protobuf:"bytes,150,rep,name=labels,proto3" json:"labels,omitempty"`
-	Images        []*PlatformImage       `protobuf:"bytes,180,rep,name=images,proto3" json:"images,omitempty"` // in place of those that new builds use
+	Images        []*PlatformImage       `protobuf:"bytes,180,rep,name=images,proto3" json:"images,omitempty"`                             // in place of those that new builds use
+	RecipeFile    uint64                 `protobuf:"fixed64,200,opt,name=recipe_file,json=recipeFile,proto3" json:"recipe_file,omitempty"` // as in SubmitRequest
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -599,6 +616,66 @@ func (x *BuildAccepted) GetImages() []*PlatformImage {
 	return nil
 }
 
+func (x *BuildAccepted) GetRecipeFile() uint64 {
+	if x != nil {
+		return x.RecipeFile
+	}
+	return 0
+}
+
+// A client is about to hear that these steps of an unfinished build have failed. So no later leader runs them again.
+type FailuresTold struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Build         string                 `protobuf:"bytes,1,opt,name=build,proto3" json:"build,omitempty"`
+	Failures      []*Failure             `protobuf:"bytes,2,rep,name=failures,proto3" json:"failures,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FailuresTold) Reset() {
+	*x = FailuresTold{}
+	mi := &file_fact_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FailuresTold) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FailuresTold) ProtoMessage() {}
+
+func (x *FailuresTold) ProtoReflect() protoreflect.Message {
+	mi := &file_fact_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FailuresTold.ProtoReflect.Descriptor instead.
+func (*FailuresTold) Descriptor() ([]byte, []int) {
+	return file_fact_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *FailuresTold) GetBuild() string {
+	if x != nil {
+		return x.Build
+	}
+	return ""
+}
+
+func (x *FailuresTold) GetFailures() []*Failure {
+	if x != nil {
+		return x.Failures
+	}
+	return nil
+}
+
 type BuildFinished struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -610,7 +687,7 @@ type BuildFinished struct {
 
 func (x *BuildFinished) Reset() {
 	*x = BuildFinished{}
-	mi := &file_fact_proto_msgTypes[3]
+	mi := &file_fact_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -622,7 +699,7 @@ func (x *BuildFinished) String() string {
 func (*BuildFinished) ProtoMessage() {}
 
 func (x *BuildFinished) ProtoReflect() protoreflect.Message {
-	mi := &file_fact_proto_msgTypes[3]
+	mi := &file_fact_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -635,7 +712,7 @@ func (x *BuildFinished) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuildFinished.ProtoReflect.Descriptor instead.
 func (*BuildFinished) Descriptor() ([]byte, []int) {
-	return file_fact_proto_rawDescGZIP(), []int{3}
+	return file_fact_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *BuildFinished) GetId() string {
@@ -672,7 +749,7 @@ type BuildRestarted struct {
 
 func (x *BuildRestarted) Reset() {
 	*x = BuildRestarted{}
-	mi := &file_fact_proto_msgTypes[4]
+	mi := &file_fact_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -684,7 +761,7 @@ func (x *BuildRestarted) String() string {
 func (*BuildRestarted) ProtoMessage() {}
 
 func (x *BuildRestarted) ProtoReflect() protoreflect.Message {
-	mi := &file_fact_proto_msgTypes[4]
+	mi := &file_fact_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -697,7 +774,7 @@ func (x *BuildRestarted) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuildRestarted.ProtoReflect.Descriptor instead.
 func (*BuildRestarted) Descriptor() ([]byte, []int) {
-	return file_fact_proto_rawDescGZIP(), []int{4}
+	return file_fact_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *BuildRestarted) GetId() string {
@@ -733,7 +810,7 @@ type EntriesLapsed struct {
 
 func (x *EntriesLapsed) Reset() {
 	*x = EntriesLapsed{}
-	mi := &file_fact_proto_msgTypes[5]
+	mi := &file_fact_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -745,7 +822,7 @@ func (x *EntriesLapsed) String() string {
 func (*EntriesLapsed) ProtoMessage() {}
 
 func (x *EntriesLapsed) ProtoReflect() protoreflect.Message {
-	mi := &file_fact_proto_msgTypes[5]
+	mi := &file_fact_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -758,7 +835,7 @@ func (x *EntriesLapsed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntriesLapsed.ProtoReflect.Descriptor instead.
 func (*EntriesLapsed) Descriptor() ([]byte, []int) {
-	return file_fact_proto_rawDescGZIP(), []int{5}
+	return file_fact_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *EntriesLapsed) GetBuild() string {
@@ -786,7 +863,7 @@ type BuildTimed struct {
 
 func (x *BuildTimed) Reset() {
 	*x = BuildTimed{}
-	mi := &file_fact_proto_msgTypes[6]
+	mi := &file_fact_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -798,7 +875,7 @@ func (x *BuildTimed) String() string {
 func (*BuildTimed) ProtoMessage() {}
 
 func (x *BuildTimed) ProtoReflect() protoreflect.Message {
-	mi := &file_fact_proto_msgTypes[6]
+	mi := &file_fact_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -811,7 +888,7 @@ func (x *BuildTimed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuildTimed.ProtoReflect.Descriptor instead.
 func (*BuildTimed) Descriptor() ([]byte, []int) {
-	return file_fact_proto_rawDescGZIP(), []int{6}
+	return file_fact_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *BuildTimed) GetId() string {
@@ -839,7 +916,7 @@ type BuildListed struct {
 
 func (x *BuildListed) Reset() {
 	*x = BuildListed{}
-	mi := &file_fact_proto_msgTypes[7]
+	mi := &file_fact_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -851,7 +928,7 @@ func (x *BuildListed) String() string {
 func (*BuildListed) ProtoMessage() {}
 
 func (x *BuildListed) ProtoReflect() protoreflect.Message {
-	mi := &file_fact_proto_msgTypes[7]
+	mi := &file_fact_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -864,7 +941,7 @@ func (x *BuildListed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuildListed.ProtoReflect.Descriptor instead.
 func (*BuildListed) Descriptor() ([]byte, []int) {
-	return file_fact_proto_rawDescGZIP(), []int{7}
+	return file_fact_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *BuildListed) GetId() string {
@@ -901,7 +978,7 @@ type StepSucceeded struct {
 
 func (x *StepSucceeded) Reset() {
 	*x = StepSucceeded{}
-	mi := &file_fact_proto_msgTypes[8]
+	mi := &file_fact_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -913,7 +990,7 @@ func (x *StepSucceeded) String() string {
 func (*StepSucceeded) ProtoMessage() {}
 
 func (x *StepSucceeded) ProtoReflect() protoreflect.Message {
-	mi := &file_fact_proto_msgTypes[8]
+	mi := &file_fact_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -926,7 +1003,7 @@ func (x *StepSucceeded) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StepSucceeded.ProtoReflect.Descriptor instead.
 func (*StepSucceeded) Descriptor() ([]byte, []int) {
-	return file_fact_proto_rawDescGZIP(), []int{8}
+	return file_fact_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *StepSucceeded) GetEntry() *TraceEntry {
@@ -1003,7 +1080,7 @@ type StepStopped struct {
 
 func (x *StepStopped) Reset() {
 	*x = StepStopped{}
-	mi := &file_fact_proto_msgTypes[9]
+	mi := &file_fact_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1015,7 +1092,7 @@ func (x *StepStopped) String() string {
 func (*StepStopped) ProtoMessage() {}
 
 func (x *StepStopped) ProtoReflect() protoreflect.Message {
-	mi := &file_fact_proto_msgTypes[9]
+	mi := &file_fact_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1028,7 +1105,7 @@ func (x *StepStopped) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StepStopped.ProtoReflect.Descriptor instead.
 func (*StepStopped) Descriptor() ([]byte, []int) {
-	return file_fact_proto_rawDescGZIP(), []int{9}
+	return file_fact_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *StepStopped) GetId() []byte {
@@ -1065,7 +1142,7 @@ type BuilderSeen struct {
 
 func (x *BuilderSeen) Reset() {
 	*x = BuilderSeen{}
-	mi := &file_fact_proto_msgTypes[10]
+	mi := &file_fact_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1077,7 +1154,7 @@ func (x *BuilderSeen) String() string {
 func (*BuilderSeen) ProtoMessage() {}
 
 func (x *BuilderSeen) ProtoReflect() protoreflect.Message {
-	mi := &file_fact_proto_msgTypes[10]
+	mi := &file_fact_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1090,7 +1167,7 @@ func (x *BuilderSeen) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuilderSeen.ProtoReflect.Descriptor instead.
 func (*BuilderSeen) Descriptor() ([]byte, []int) {
-	return file_fact_proto_rawDescGZIP(), []int{10}
+	return file_fact_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *BuilderSeen) GetName() string {
@@ -1160,7 +1237,7 @@ type WarmLineage struct {
 
 func (x *WarmLineage) Reset() {
 	*x = WarmLineage{}
-	mi := &file_fact_proto_msgTypes[11]
+	mi := &file_fact_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1172,7 +1249,7 @@ func (x *WarmLineage) String() string {
 func (*WarmLineage) ProtoMessage() {}
 
 func (x *WarmLineage) ProtoReflect() protoreflect.Message {
-	mi := &file_fact_proto_msgTypes[11]
+	mi := &file_fact_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1185,7 +1262,7 @@ func (x *WarmLineage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WarmLineage.ProtoReflect.Descriptor instead.
 func (*WarmLineage) Descriptor() ([]byte, []int) {
-	return file_fact_proto_rawDescGZIP(), []int{11}
+	return file_fact_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *WarmLineage) GetKey() []byte {
@@ -1208,8 +1285,7 @@ const file_fact_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
 	"fact.proto\x12\tquarry.v1\x1a\fcommon.proto\x1a\x11credentials.proto\x1a\rmembers.proto\x1a\n" +
-	"pins.proto\x1a\x0eremedies.proto\x1a\x0fretention.proto\x1a\vsince.proto\"\xf5\n" +
-	"\n" +
+	"pins.proto\x1a\x0eremedies.proto\x1a\x0fretention.proto\x1a\vsince.proto\"\xbc\v\n" +
 	"\x04Fact\x12\x1a\n" +
 	"\bproposal\x18\x01 \x01(\x04R\bproposal\x12A\n" +
 	"\x0ebuild_accepted\x18\x02 \x01(\v2\x18.quarry.v1.BuildAcceptedH\x00R\rbuildAccepted\x12A\n" +
@@ -1239,19 +1315,25 @@ const file_fact_proto_rawDesc = "" +
 	"pinRenewed\x122\n" +
 	"\vpin_removed\x18\x99\x01 \x01(\v2\x0e.quarry.v1.PinH\x00R\n" +
 	"pinRemoved\x12<\n" +
-	"\fstep_stopped\x18\x8c\x01 \x01(\v2\x16.quarry.v1.StepStoppedH\x00R\vstepStoppedB\x06\n" +
+	"\fstep_stopped\x18\x8c\x01 \x01(\v2\x16.quarry.v1.StepStoppedH\x00R\vstepStopped\x12E\n" +
+	"\rfailures_told\x18\xc8\x01 \x01(\v2\x17.quarry.v1.FailuresToldB\x04\x80\xb5\x18\tH\x00R\ffailuresToldB\x06\n" +
 	"\x04kind\"J\n" +
 	"\bFactPart\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12\x12\n" +
-	"\x04last\x18\x03 \x01(\bR\x04last\"\xe2\x01\n" +
+	"\x04last\x18\x03 \x01(\bR\x04last\"\x8a\x02\n" +
 	"\rBuildAccepted\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x121\n" +
 	"\arequest\x18\x02 \x01(\v2\x17.quarry.v1.BuildRequestR\arequest\x12.\n" +
 	"\breceipts\x18\x03 \x03(\v2\x12.quarry.v1.ReceiptR\breceipts\x12\x12\n" +
 	"\x04time\x18\x04 \x01(\x03R\x04time\x12\x17\n" +
 	"\x06labels\x18\x96\x01 \x03(\tR\x06labels\x121\n" +
-	"\x06images\x18\xb4\x01 \x03(\v2\x18.quarry.v1.PlatformImageR\x06images\"c\n" +
+	"\x06images\x18\xb4\x01 \x03(\v2\x18.quarry.v1.PlatformImageR\x06images\x12&\n" +
+	"\vrecipe_file\x18\xc8\x01 \x01(\x06B\x04\x80\xb5\x18\tR\n" +
+	"recipeFile\"T\n" +
+	"\fFailuresTold\x12\x14\n" +
+	"\x05build\x18\x01 \x01(\tR\x05build\x12.\n" +
+	"\bfailures\x18\x02 \x03(\v2\x12.quarry.v1.FailureR\bfailures\"c\n" +
 	"\rBuildFinished\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12.\n" +
 	"\x06result\x18\x02 \x01(\v2\x16.quarry.v1.BuildResultR\x06result\x12\x12\n" +
@@ -1311,72 +1393,76 @@ func file_fact_proto_rawDescGZIP() []byte {
 	return file_fact_proto_rawDescData
 }
 
-var file_fact_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_fact_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_fact_proto_goTypes = []any{
 	(*Fact)(nil),            // 0: quarry.v1.Fact
 	(*FactPart)(nil),        // 1: quarry.v1.FactPart
 	(*BuildAccepted)(nil),   // 2: quarry.v1.BuildAccepted
-	(*BuildFinished)(nil),   // 3: quarry.v1.BuildFinished
-	(*BuildRestarted)(nil),  // 4: quarry.v1.BuildRestarted
-	(*EntriesLapsed)(nil),   // 5: quarry.v1.EntriesLapsed
-	(*BuildTimed)(nil),      // 6: quarry.v1.BuildTimed
-	(*BuildListed)(nil),     // 7: quarry.v1.BuildListed
-	(*StepSucceeded)(nil),   // 8: quarry.v1.StepSucceeded
-	(*StepStopped)(nil),     // 9: quarry.v1.StepStopped
-	(*BuilderSeen)(nil),     // 10: quarry.v1.BuilderSeen
-	(*WarmLineage)(nil),     // 11: quarry.v1.WarmLineage
-	(*PlatformImage)(nil),   // 12: quarry.v1.PlatformImage
-	(*Receipt)(nil),         // 13: quarry.v1.Receipt
-	(*QuarantineRule)(nil),  // 14: quarry.v1.QuarantineRule
-	(*TimePassed)(nil),      // 15: quarry.v1.TimePassed
-	(*BuildsForgotten)(nil), // 16: quarry.v1.BuildsForgotten
-	(*Revocation)(nil),      // 17: quarry.v1.Revocation
-	(*TokenUsed)(nil),       // 18: quarry.v1.TokenUsed
-	(*MemberList)(nil),      // 19: quarry.v1.MemberList
-	(*Pin)(nil),             // 20: quarry.v1.Pin
-	(*BuildRequest)(nil),    // 21: quarry.v1.BuildRequest
-	(*BuildResult)(nil),     // 22: quarry.v1.BuildResult
-	(*Ref)(nil),             // 23: quarry.v1.Ref
-	(*TraceEntry)(nil),      // 24: quarry.v1.TraceEntry
-	(*Origin)(nil),          // 25: quarry.v1.Origin
+	(*FailuresTold)(nil),    // 3: quarry.v1.FailuresTold
+	(*BuildFinished)(nil),   // 4: quarry.v1.BuildFinished
+	(*BuildRestarted)(nil),  // 5: quarry.v1.BuildRestarted
+	(*EntriesLapsed)(nil),   // 6: quarry.v1.EntriesLapsed
+	(*BuildTimed)(nil),      // 7: quarry.v1.BuildTimed
+	(*BuildListed)(nil),     // 8: quarry.v1.BuildListed
+	(*StepSucceeded)(nil),   // 9: quarry.v1.StepSucceeded
+	(*StepStopped)(nil),     // 10: quarry.v1.StepStopped
+	(*BuilderSeen)(nil),     // 11: quarry.v1.BuilderSeen
+	(*WarmLineage)(nil),     // 12: quarry.v1.WarmLineage
+	(*PlatformImage)(nil),   // 13: quarry.v1.PlatformImage
+	(*Receipt)(nil),         // 14: quarry.v1.Receipt
+	(*QuarantineRule)(nil),  // 15: quarry.v1.QuarantineRule
+	(*TimePassed)(nil),      // 16: quarry.v1.TimePassed
+	(*BuildsForgotten)(nil), // 17: quarry.v1.BuildsForgotten
+	(*Revocation)(nil),      // 18: quarry.v1.Revocation
+	(*TokenUsed)(nil),       // 19: quarry.v1.TokenUsed
+	(*MemberList)(nil),      // 20: quarry.v1.MemberList
+	(*Pin)(nil),             // 21: quarry.v1.Pin
+	(*BuildRequest)(nil),    // 22: quarry.v1.BuildRequest
+	(*Failure)(nil),         // 23: quarry.v1.Failure
+	(*BuildResult)(nil),     // 24: quarry.v1.BuildResult
+	(*Ref)(nil),             // 25: quarry.v1.Ref
+	(*TraceEntry)(nil),      // 26: quarry.v1.TraceEntry
+	(*Origin)(nil),          // 27: quarry.v1.Origin
 }
 var file_fact_proto_depIdxs = []int32{
 	2,  // 0: quarry.v1.Fact.build_accepted:type_name -> quarry.v1.BuildAccepted
-	3,  // 1: quarry.v1.Fact.build_finished:type_name -> quarry.v1.BuildFinished
-	8,  // 2: quarry.v1.Fact.step_succeeded:type_name -> quarry.v1.StepSucceeded
-	12, // 3: quarry.v1.Fact.platform_image:type_name -> quarry.v1.PlatformImage
-	13, // 4: quarry.v1.Fact.cache_started:type_name -> quarry.v1.Receipt
-	10, // 5: quarry.v1.Fact.builder_seen:type_name -> quarry.v1.BuilderSeen
-	14, // 6: quarry.v1.Fact.quarantined:type_name -> quarry.v1.QuarantineRule
-	15, // 7: quarry.v1.Fact.time_passed:type_name -> quarry.v1.TimePassed
-	16, // 8: quarry.v1.Fact.builds_forgotten:type_name -> quarry.v1.BuildsForgotten
-	17, // 9: quarry.v1.Fact.revoked:type_name -> quarry.v1.Revocation
-	18, // 10: quarry.v1.Fact.token_used:type_name -> quarry.v1.TokenUsed
-	6,  // 11: quarry.v1.Fact.build_timed:type_name -> quarry.v1.BuildTimed
-	7,  // 12: quarry.v1.Fact.build_listed:type_name -> quarry.v1.BuildListed
-	19, // 13: quarry.v1.Fact.members_changed:type_name -> quarry.v1.MemberList
+	4,  // 1: quarry.v1.Fact.build_finished:type_name -> quarry.v1.BuildFinished
+	9,  // 2: quarry.v1.Fact.step_succeeded:type_name -> quarry.v1.StepSucceeded
+	13, // 3: quarry.v1.Fact.platform_image:type_name -> quarry.v1.PlatformImage
+	14, // 4: quarry.v1.Fact.cache_started:type_name -> quarry.v1.Receipt
+	11, // 5: quarry.v1.Fact.builder_seen:type_name -> quarry.v1.BuilderSeen
+	15, // 6: quarry.v1.Fact.quarantined:type_name -> quarry.v1.QuarantineRule
+	16, // 7: quarry.v1.Fact.time_passed:type_name -> quarry.v1.TimePassed
+	17, // 8: quarry.v1.Fact.builds_forgotten:type_name -> quarry.v1.BuildsForgotten
+	18, // 9: quarry.v1.Fact.revoked:type_name -> quarry.v1.Revocation
+	19, // 10: quarry.v1.Fact.token_used:type_name -> quarry.v1.TokenUsed
+	7,  // 11: quarry.v1.Fact.build_timed:type_name -> quarry.v1.BuildTimed
+	8,  // 12: quarry.v1.Fact.build_listed:type_name -> quarry.v1.BuildListed
+	20, // 13: quarry.v1.Fact.members_changed:type_name -> quarry.v1.MemberList
 	1,  // 14: quarry.v1.Fact.part:type_name -> quarry.v1.FactPart
-	4,  // 15: quarry.v1.Fact.build_restarted:type_name -> quarry.v1.BuildRestarted
-	5,  // 16: quarry.v1.Fact.entries_lapsed:type_name -> quarry.v1.EntriesLapsed
-	20, // 17: quarry.v1.Fact.pin_added:type_name -> quarry.v1.Pin
-	20, // 18: quarry.v1.Fact.pin_renewed:type_name -> quarry.v1.Pin
-	20, // 19: quarry.v1.Fact.pin_removed:type_name -> quarry.v1.Pin
-	9,  // 20: quarry.v1.Fact.step_stopped:type_name -> quarry.v1.StepStopped
-	21, // 21: quarry.v1.BuildAccepted.request:type_name -> quarry.v1.BuildRequest
-	13, // 22: quarry.v1.BuildAccepted.receipts:type_name -> quarry.v1.Receipt
-	12, // 23: quarry.v1.BuildAccepted.images:type_name -> quarry.v1.PlatformImage
-	22, // 24: quarry.v1.BuildFinished.result:type_name -> quarry.v1.BuildResult
-	23, // 25: quarry.v1.BuildTimed.timeline:type_name -> quarry.v1.Ref
-	23, // 26: quarry.v1.BuildListed.listing:type_name -> quarry.v1.Ref
-	24, // 27: quarry.v1.StepSucceeded.entry:type_name -> quarry.v1.TraceEntry
-	13, // 28: quarry.v1.StepSucceeded.receipts:type_name -> quarry.v1.Receipt
-	25, // 29: quarry.v1.StepSucceeded.origin:type_name -> quarry.v1.Origin
-	11, // 30: quarry.v1.BuilderSeen.warm:type_name -> quarry.v1.WarmLineage
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	5,  // 15: quarry.v1.Fact.build_restarted:type_name -> quarry.v1.BuildRestarted
+	6,  // 16: quarry.v1.Fact.entries_lapsed:type_name -> quarry.v1.EntriesLapsed
+	21, // 17: quarry.v1.Fact.pin_added:type_name -> quarry.v1.Pin
+	21, // 18: quarry.v1.Fact.pin_renewed:type_name -> quarry.v1.Pin
+	21, // 19: quarry.v1.Fact.pin_removed:type_name -> quarry.v1.Pin
+	10, // 20: quarry.v1.Fact.step_stopped:type_name -> quarry.v1.StepStopped
+	3,  // 21: quarry.v1.Fact.failures_told:type_name -> quarry.v1.FailuresTold
+	22, // 22: quarry.v1.BuildAccepted.request:type_name -> quarry.v1.BuildRequest
+	14, // 23: quarry.v1.BuildAccepted.receipts:type_name -> quarry.v1.Receipt
+	13, // 24: quarry.v1.BuildAccepted.images:type_name -> quarry.v1.PlatformImage
+	23, // 25: quarry.v1.FailuresTold.failures:type_name -> quarry.v1.Failure
+	24, // 26: quarry.v1.BuildFinished.result:type_name -> quarry.v1.BuildResult
+	25, // 27: quarry.v1.BuildTimed.timeline:type_name -> quarry.v1.Ref
+	25, // 28: quarry.v1.BuildListed.listing:type_name -> quarry.v1.Ref
+	26, // 29: quarry.v1.StepSucceeded.entry:type_name -> quarry.v1.TraceEntry
+	14, // 30: quarry.v1.StepSucceeded.receipts:type_name -> quarry.v1.Receipt
+	27, // 31: quarry.v1.StepSucceeded.origin:type_name -> quarry.v1.Origin
+	12, // 32: quarry.v1.BuilderSeen.warm:type_name -> quarry.v1.WarmLineage
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_fact_proto_init() }
@@ -1415,6 +1501,7 @@ func file_fact_proto_init() {
 		(*Fact_PinRenewed)(nil),
 		(*Fact_PinRemoved)(nil),
 		(*Fact_StepStopped)(nil),
+		(*Fact_FailuresTold)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1422,7 +1509,7 @@ func file_fact_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fact_proto_rawDesc), len(file_fact_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

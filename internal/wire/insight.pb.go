@@ -1260,8 +1260,10 @@ func (x *CompareRequest) GetAgainst() string {
 type Comparison struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Step          *ResolvedStep          `protobuf:"bytes,1,opt,name=step,proto3" json:"step,omitempty"`
-	Earlier       *ResolvedStep          `protobuf:"bytes,2,opt,name=earlier,proto3" json:"earlier,omitempty"`    // absent if none was found
-	Searched      int32                  `protobuf:"varint,3,opt,name=searched,proto3" json:"searched,omitempty"` // builds
+	Earlier       *ResolvedStep          `protobuf:"bytes,2,opt,name=earlier,proto3" json:"earlier,omitempty"`                         // absent if none was found
+	Searched      int32                  `protobuf:"varint,3,opt,name=searched,proto3" json:"searched,omitempty"`                      // builds
+	OtherFile     bool                   `protobuf:"varint,200,opt,name=other_file,json=otherFile,proto3" json:"other_file,omitempty"` // the earlier build is known to be of another recipe file
+	Ambiguous     bool                   `protobuf:"varint,201,opt,name=ambiguous,proto3" json:"ambiguous,omitempty"`                  // none is given, since several steps of that name fit equally
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1315,6 +1317,20 @@ func (x *Comparison) GetSearched() int32 {
 		return x.Searched
 	}
 	return 0
+}
+
+func (x *Comparison) GetOtherFile() bool {
+	if x != nil {
+		return x.OtherFile
+	}
+	return false
+}
+
+func (x *Comparison) GetAmbiguous() bool {
+	if x != nil {
+		return x.Ambiguous
+	}
+	return false
 }
 
 type LogRequest struct {
@@ -1584,12 +1600,15 @@ const file_insight_proto_rawDesc = "" +
 	"\x05total\x18\x02 \x01(\x03R\x05total\"V\n" +
 	"\x0eCompareRequest\x12*\n" +
 	"\x04step\x18\x01 \x01(\v2\x16.quarry.v1.StepRequestR\x04step\x12\x18\n" +
-	"\aagainst\x18\x02 \x01(\tR\aagainst\"\x88\x01\n" +
+	"\aagainst\x18\x02 \x01(\tR\aagainst\"\xc7\x01\n" +
 	"\n" +
 	"Comparison\x12+\n" +
 	"\x04step\x18\x01 \x01(\v2\x17.quarry.v1.ResolvedStepR\x04step\x121\n" +
 	"\aearlier\x18\x02 \x01(\v2\x17.quarry.v1.ResolvedStepR\aearlier\x12\x1a\n" +
-	"\bsearched\x18\x03 \x01(\x05R\bsearched\"\x82\x01\n" +
+	"\bsearched\x18\x03 \x01(\x05R\bsearched\x12\x1e\n" +
+	"\n" +
+	"other_file\x18\xc8\x01 \x01(\bR\totherFile\x12\x1d\n" +
+	"\tambiguous\x18\xc9\x01 \x01(\bR\tambiguous\"\x82\x01\n" +
 	"\n" +
 	"LogRequest\x12*\n" +
 	"\x04step\x18\x01 \x01(\v2\x16.quarry.v1.StepRequestR\x04step\x12\x16\n" +

@@ -151,8 +151,9 @@ type SubmitRequest struct {
 	Receipts []*Receipt `protobuf:"bytes,3,rep,name=receipts,proto3" json:"receipts,omitempty"`
 	// KEY=VALUE. A repeated key gives the build with the labels that it had.
 	Labels        []string `protobuf:"bytes,150,rep,name=labels,proto3" json:"labels,omitempty"`
-	Returns       bool     `protobuf:"varint,140,opt,name=returns,proto3" json:"returns,omitempty"` // after a refusal, so that its place in line is worth keeping
-	Waits         bool     `protobuf:"varint,160,opt,name=waits,proto3" json:"waits,omitempty"`     // for the result, so that the answer may wait a moment for a build that is all hits
+	RecipeFile    uint64   `protobuf:"fixed64,200,opt,name=recipe_file,json=recipeFile,proto3" json:"recipe_file,omitempty"` // a hash of its absolute path, or 0. It only guides the search for earlier runs
+	Returns       bool     `protobuf:"varint,140,opt,name=returns,proto3" json:"returns,omitempty"`                          // after a refusal, so that its place in line is worth keeping
+	Waits         bool     `protobuf:"varint,160,opt,name=waits,proto3" json:"waits,omitempty"`                              // for the result, so that the answer may wait a moment for a build that is all hits
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -213,6 +214,13 @@ func (x *SubmitRequest) GetLabels() []string {
 		return x.Labels
 	}
 	return nil
+}
+
+func (x *SubmitRequest) GetRecipeFile() uint64 {
+	if x != nil {
+		return x.RecipeFile
+	}
+	return 0
 }
 
 func (x *SubmitRequest) GetReturns() bool {
@@ -768,6 +776,7 @@ type StepLine struct {
 	Entry          *TraceEntry            `protobuf:"bytes,4,opt,name=entry,proto3" json:"entry,omitempty"`
 	Also           [][]byte               `protobuf:"bytes,5,rep,name=also,proto3" json:"also,omitempty"`                                            // the names of other workspace steps that came to this entry
 	Lost           [][]byte               `protobuf:"bytes,6,rep,name=lost,proto3" json:"lost,omitempty"`                                            // the names of the entry's outputs that were not whole, and so are not kept for this build
+	Unproved       bool                   `protobuf:"varint,200,opt,name=unproved,proto3" json:"unproved,omitempty"`                                 // a cache node was silent, so more may be lost
 	MaybeUnreached bool                   `protobuf:"varint,7,opt,name=maybe_unreached,json=maybeUnreached,proto3" json:"maybe_unreached,omitempty"` // a hit that the build needed, and may have ended before it came to
 	LaterLog       *Ref                   `protobuf:"bytes,8,opt,name=later_log,json=laterLog,proto3" json:"later_log,omitempty"`                    // from release 0.8, for when the entry's is gone; later ones put a rerun's log in the entry
 	FailedRuns     uint32                 `protobuf:"varint,9,opt,name=failed_runs,json=failedRuns,proto3" json:"failed_runs,omitempty"`             // before the run that the line tells of: its failure, or else its entry
@@ -846,6 +855,13 @@ func (x *StepLine) GetLost() [][]byte {
 		return x.Lost
 	}
 	return nil
+}
+
+func (x *StepLine) GetUnproved() bool {
+	if x != nil {
+		return x.Unproved
+	}
+	return false
 }
 
 func (x *StepLine) GetMaybeUnreached() bool {
@@ -1313,12 +1329,14 @@ const file_scheduler_proto_rawDesc = "" +
 	"\aleading\x18\x02 \x01(\bR\aleading\x12\x16\n" +
 	"\x06leader\x18\x03 \x01(\tR\x06leader\x12\x18\n" +
 	"\aproblem\x18\x04 \x01(\tR\aproblem\x12/\n" +
-	"\amembers\x18\x1e \x01(\v2\x15.quarry.v1.MemberListR\amembers\"\xcf\x01\n" +
+	"\amembers\x18\x1e \x01(\v2\x15.quarry.v1.MemberListR\amembers\"\xf1\x01\n" +
 	"\rSubmitRequest\x121\n" +
 	"\arequest\x18\x01 \x01(\v2\x17.quarry.v1.BuildRequestR\arequest\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12.\n" +
 	"\breceipts\x18\x03 \x03(\v2\x12.quarry.v1.ReceiptR\breceipts\x12\x17\n" +
-	"\x06labels\x18\x96\x01 \x03(\tR\x06labels\x12\x19\n" +
+	"\x06labels\x18\x96\x01 \x03(\tR\x06labels\x12 \n" +
+	"\vrecipe_file\x18\xc8\x01 \x01(\x06R\n" +
+	"recipeFile\x12\x19\n" +
 	"\areturns\x18\x8c\x01 \x01(\bR\areturns\x12\x15\n" +
 	"\x05waits\x18\xa0\x01 \x01(\bR\x05waits\"\xa1\x01\n" +
 	"\x0eSubmitResponse\x12\x0e\n" +
@@ -1360,14 +1378,15 @@ const file_scheduler_proto_rawDesc = "" +
 	"\x03how\x18\x03 \x01(\tR\x03how\x12\x1a\n" +
 	"\brecorded\x18\x04 \x01(\bR\brecorded\x12\x18\n" +
 	"\afailure\x18\x05 \x01(\rR\afailure\x12\x1c\n" +
-	"\tworkspace\x18\x06 \x01(\fR\tworkspace\"\xb7\x02\n" +
+	"\tworkspace\x18\x06 \x01(\fR\tworkspace\"\xd4\x02\n" +
 	"\bStepLine\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12\x10\n" +
 	"\x03how\x18\x03 \x01(\tR\x03how\x12+\n" +
 	"\x05entry\x18\x04 \x01(\v2\x15.quarry.v1.TraceEntryR\x05entry\x12\x12\n" +
 	"\x04also\x18\x05 \x03(\fR\x04also\x12\x12\n" +
-	"\x04lost\x18\x06 \x03(\fR\x04lost\x12'\n" +
+	"\x04lost\x18\x06 \x03(\fR\x04lost\x12\x1b\n" +
+	"\bunproved\x18\xc8\x01 \x01(\bR\bunproved\x12'\n" +
 	"\x0fmaybe_unreached\x18\a \x01(\bR\x0emaybeUnreached\x12+\n" +
 	"\tlater_log\x18\b \x01(\v2\x0e.quarry.v1.RefR\blaterLog\x12\x1f\n" +
 	"\vfailed_runs\x18\t \x01(\rR\n" +
