@@ -66,9 +66,20 @@ func (c *Client) Quarantines(ctx context.Context) (reports []*wire.QuarantineRep
 // Quarantined returns those of the entries that are in quarantine, and a name for the newest rule, which is "" if there is none.
 // If that is the one given as checked, it looks no further.
 func (c *Client) Quarantined(ctx context.Context, checked string, ids []step.ID) (newest string, held []step.ID, err error) {
+	return c.quarantined(ctx, checked, ids, false)
+}
+
+// Barred is Quarantined for results that are to be used again. It adds those that an earlier release may have made.
+func (c *Client) Barred(ctx context.Context, checked string, ids []step.ID) (newest string, held []step.ID, err error) {
+	return c.quarantined(ctx, checked, ids, true)
+}
+
+func (c *Client) quarantined(
+	ctx context.Context, checked string, ids []step.ID, forReuse bool,
+) (newest string, held []step.ID, err error) {
 	const stepsPerCall = 10_000
 	ask := func(ids []step.ID) (response *wire.QuarantinedResponse, err error) {
-		request := new(wire.QuarantinedRequest)
+		request := &wire.QuarantinedRequest{ForReuse: forReuse}
 		for i := range ids {
 			request.Steps = append(request.Steps, ids[i][:])
 		}

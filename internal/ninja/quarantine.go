@@ -20,7 +20,7 @@ func (p *Project) dropQuarantined(ctx context.Context) error {
 	if len(users) == 0 || p.offline {
 		return nil
 	}
-	newest, held, err := p.farm.Quarantined(ctx, p.state.Quarantine, slices.Collect(maps.Keys(users)))
+	newest, held, err := p.farm.Barred(ctx, p.state.Quarantine, slices.Collect(maps.Keys(users)))
 	if err != nil {
 		return err
 	}

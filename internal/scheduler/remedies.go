@@ -151,7 +151,7 @@ func (s *scheduler) Quarantined(ctx context.Context, request *wire.QuarantinedRe
 		entries, err := t.ledger.State().Lookup(wire.ToDigests(request.GetSteps()))
 		for _, entry := range entries {
 			const unknown = 0 // the behaviour. The caller asks for the step again, and a sound entry is then a hit
-			if quarantine.Bars(entry, unknown) {
+			if quarantine.Holds(entry) || request.GetForReuse() && quarantine.Bars(entry, unknown) {
 				response.Steps = append(response.Steps, entry.ID[:])
 			}
 		}

@@ -23,7 +23,8 @@ const (
 
 type QuarantinedRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Steps         [][]byte               `protobuf:"bytes,1,rep,name=steps,proto3" json:"steps,omitempty"` // as many as a rule may name
+	Steps         [][]byte               `protobuf:"bytes,1,rep,name=steps,proto3" json:"steps,omitempty"`                        // as many as a rule may name
+	ForReuse      bool                   `protobuf:"varint,2,opt,name=for_reuse,json=forReuse,proto3" json:"for_reuse,omitempty"` // so those from before the floor count too
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -63,6 +64,13 @@ func (x *QuarantinedRequest) GetSteps() [][]byte {
 		return x.Steps
 	}
 	return nil
+}
+
+func (x *QuarantinedRequest) GetForReuse() bool {
+	if x != nil {
+		return x.ForReuse
+	}
+	return false
 }
 
 type QuarantinedResponse struct {
@@ -1499,9 +1507,10 @@ var File_insight_proto protoreflect.FileDescriptor
 const file_insight_proto_rawDesc = "" +
 	"\n" +
 	"\rinsight.proto\x12\tquarry.v1\x1a\fcommon.proto\x1a\x0fscheduler.proto\x1a\vusage.proto\x1a\n" +
-	"work.proto\"*\n" +
+	"work.proto\"G\n" +
 	"\x12QuarantinedRequest\x12\x14\n" +
-	"\x05steps\x18\x01 \x03(\fR\x05steps\"C\n" +
+	"\x05steps\x18\x01 \x03(\fR\x05steps\x12\x1b\n" +
+	"\tfor_reuse\x18\x02 \x01(\bR\bforReuse\"C\n" +
 	"\x13QuarantinedResponse\x12\x16\n" +
 	"\x06newest\x18\x01 \x01(\tR\x06newest\x12\x14\n" +
 	"\x05steps\x18\x02 \x03(\fR\x05steps\"\x9e\x01\n" +

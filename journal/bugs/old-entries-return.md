@@ -10,4 +10,6 @@
 
 **Wrong guess.** A floor from a build's acceptance seemed enough. But a build from before the rise can be moved to an old builder after it, so such a build is now evaluated anew.
 
+**What failed.** At first the floor also counted for `attest`, which then refused every earlier build. Only `quarry ninja` now asks for it, and the upgrade's test attests its pins.
+
 **Cost.** One comparison for each hit that is not memoised. A platform that falls back on old builders runs every step again, each time.

@@ -98,6 +98,9 @@ func (f *farm) expectWhole(pins []pinned) {
 			f.t.Errorf("the pin %s is not whole: %+v", pin.name, listed)
 		}
 		for _, protocol := range []int{f.old, f.next} {
+			w := f.client(protocol)
+			w.Shell("openssl genpkey -algorithm EC -pkeyopt ec_paramgen_curve:P-256 -out key.pem")
+			w.Quarry("attest", pin.id, "--key=key.pem").Expect(f.t, 0)
 			if got := f.answers(pin.id, protocol); got != pin.answers {
 				f.t.Errorf("the pin %s gave\n%s\nand now gives\n%s", pin.name, pin.answers, got)
 			}

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quarrylabs/quarry/internal/testkit"
 	"github.com/quarrylabs/quarry/internal/version"
 	"github.com/quarrylabs/quarry/test/harness"
 )
@@ -30,6 +31,7 @@ func TestAClusterIsUpgradedUnderLoad(t *testing.T) {
 }
 
 func upgradeUnderLoad(t *testing.T, r releases) {
+	testkit.Need(t, "openssl")
 	old, next, novel := r.old, r.next, r.next > version.Protocol
 	f := found(t, r, "--schedulers=3", "--caches=3", "--builders=3", "--slots=2", "--gateways=1")
 	schedulers, caches, builders, gateways := f.Role("scheduler"), f.Role("cache"), f.Role("builder"), f.Role("gateway")
