@@ -60,8 +60,18 @@ func TestTranslatedSuitesGiveCTestsVerdict(t *testing.T) {
 			cmake: "add_test(NAME a COMMAND app)\nconfigure_file(hooks CTestCustom.cmake COPYONLY)", tests: "a",
 			files: names{"hooks": "set(CTEST_CUSTOM_PRE_TEST \"echo {} {\")\nset(CTEST_CUSTOM_POST_TEST \"echo }\")\n"},
 		},
+		"hook that cannot run twice": {
+			cmake: "add_test(NAME a COMMAND ls work)\nconfigure_file(hooks CTestCustom.cmake COPYONLY)", tests: "a",
+			files: names{"hooks": `set(CTEST_CUSTOM_PRE_TEST "mkdir work")`},
+		},
+		"script that prints": {
+			cmake: "add_test(NAME a COMMAND app)\nconfigure_file(script CTestCustom.cmake COPYONLY)", tests: "a",
+			files: names{"script": "execute_process(COMMAND echo {} {)"},
+		},
 		"long names of needs": {
 			cmake: `add_test(NAME other COMMAND true)
+				add_test(NAME ignored COMMAND false)
+				file(WRITE ${CMAKE_BINARY_DIR}/CTestCustom.cmake "set(CTEST_CUSTOM_TESTS_IGNORE ignored)")
 				string(REPEAT x 35000 long)
 				add_test(NAME a${long} COMMAND touch a)
 				add_test(NAME b${long} COMMAND touch b)
@@ -72,6 +82,12 @@ func TestTranslatedSuitesGiveCTestsVerdict(t *testing.T) {
 	} {
 		t.Run(name, c.check)
 	}
+}
+
+func TestTranslatedSuitesWithNoTestSaySo(t *testing.T) {
+	result := suiteCase{}.write(t).Quarry("build", "p/build.json^tests")
+	result.Expect(t, 0)
+	contains(t, "the notes", result.Stderr, "the project has no tests")
 }
 
 func TestTranslatedSuitesGiveMesonsVerdict(t *testing.T) {
@@ -104,13 +120,14 @@ func TestTranslationRefusesUsedLinksOutOfTheProject(t *testing.T) {
 	const link, refusal = "ln -s ../cases", "the link /build/project/cases leads out of the project"
 	const glob, loop = "file(GLOB cases cases/*)", `sh -c "ls ../project/cases/ || :"`
 	for name, c := range map[string]suiteCase{
-		"by CMake":   {prepare: link, cmake: glob, failure: refusal},
-		"absolute":   {prepare: "ln -s /home/ada/cases", cmake: glob, failure: refusal},
-		"by Meson":   {prepare: link, meson: "import('fs').is_dir('cases')", failure: refusal},
-		"by an edge": {prepare: link, cmake: "add_custom_target(e ALL " + loop + " VERBATIM)", failure: refusal},
-		"by a test":  {prepare: link, cmake: "add_test(NAME a COMMAND " + loop + ")", failure: refusal},
-		"by nothing": {prepare: link, cmake: "add_test(NAME a COMMAND app)", tests: "a"},
-		"inside":     {prepare: "ln -s absent cases", cmake: glob, tests: "NO TESTS"},
+		"by CMake":     {prepare: link, cmake: glob, failure: refusal},
+		"absolute":     {prepare: "ln -s /home/ada/cases", cmake: glob, failure: refusal},
+		"by Meson":     {prepare: link, meson: "import('fs').is_dir('cases')", failure: refusal},
+		"by an edge":   {prepare: link, cmake: "add_custom_target(e ALL " + loop + " VERBATIM)", failure: refusal},
+		"by a test":    {prepare: link, cmake: "add_test(NAME a COMMAND " + loop + ")", failure: refusal},
+		"by a compile": {prepare: link, cmake: "target_include_directories(app PRIVATE cases)", failure: refusal},
+		"by nothing":   {prepare: link, cmake: "add_test(NAME a COMMAND app)", tests: "a"},
+		"inside":       {prepare: "ln -s absent cases", cmake: glob, tests: "NO TESTS"},
 		"unwatched": {
 			prepare: link + "; sed -i 's,./quarry --watch-links; ,,' build.json", cmake: glob, failure: refusal,
 		},

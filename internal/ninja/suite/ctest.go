@@ -66,7 +66,7 @@ type ctestListing struct {
 	}
 }
 
-// findListing passes over what the project's hooks and scripts have printed around it.
+// findListing passes over what the project's scripts have printed around it.
 func findListing(text []byte) (ctestListing, error) {
 	for at, character := range text {
 		if character != '{' {
@@ -80,9 +80,28 @@ func findListing(text []byte) (ctestListing, error) {
 	return ctestListing{}, fmt.Errorf("it printed no list, but %.1000q", text)
 }
 
+// listWithoutHooks keeps CTest from running those for a mere list, since each test would find what they have done.
+func listWithoutHooks(call []string) ([]byte, error) {
+	const noHooks = "\nunset(CTEST_CUSTOM_PRE_TEST)\nunset(CTEST_CUSTOM_POST_TEST)\n"
+	call = slices.Concat(call, []string{"--show-only=json-v1"})
+	for _, name := range []string{"CTestCustom.cmake", "CTestCustom.ctest"} { // it reads the first that exists
+		own, err := os.ReadFile(name)
+		if errors.Is(err, fs.ErrNotExist) {
+			continue
+		}
+		aside := name + ".quarry"
+		if err := errors.Join(err, os.Rename(name, aside), os.WriteFile(name, append(own, noHooks...), 0o644)); err != nil {
+			return nil, err
+		}
+		text, err := output(call...)
+		return text, errors.Join(err, os.Rename(aside, name))
+	}
+	return output(call...)
+}
+
 func ofCTest(call ...string) ([]Test, error) {
 	var listing ctestListing
-	text, err := output(slices.Concat(call, []string{"--show-only=json-v1"})...)
+	text, err := listWithoutHooks(call)
 	if err == nil {
 		listing, err = findListing(text)
 	}
