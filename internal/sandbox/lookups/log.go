@@ -34,15 +34,22 @@ const (
 type Call struct {
 	Number    uint32
 	Arguments [4]uint32 // their lower halves
-	Path      []byte    // absolute, or nil if it or the working directory could not be read
+	Path      []byte    // absolute, or nil if it or the working directory could not be read as the call found it
 	Relative  bool      // Path begins with the working directory
+}
+
+// A Form says which of a call's arguments point to memory. They count from 1, and 0 is none.
+type Form struct {
+	Path int
+	// Answer is the buffer that the call fills. It has AnswerBytes, or else as many as the argument AnswerSize says.
+	Answer, AnswerSize, AnswerBytes int
 }
 
 // A Log serves the steps of one supervisor, which must be root.
 type Log struct {
 	layout     bpf.Layout
 	supervisor uint32 // its PID namespace
-	paths      map[uint32]int
+	calls      map[uint32]Form
 
 	mutex sync.Mutex
 	tables
@@ -56,10 +63,10 @@ type Log struct {
 	queues   map[uint32]*[]byte // the records that each step has not taken, each after its length
 }
 
-// New takes the calls to log, each with the index of its path among the arguments. It loads nothing yet.
-func New(layout bpf.Layout, supervisor uint32, paths map[uint32]int) *Log {
+// New takes the calls to log, by their numbers. It loads nothing yet.
+func New(layout bpf.Layout, supervisor uint32, calls map[uint32]Form) *Log {
 	_, _ = ebpf.PossibleCPU() // the library remembers that for load, when /sys is out of reach
-	l := &Log{layout: layout, supervisor: supervisor, paths: paths, broken: len(paths) == 0}
+	l := &Log{layout: layout, supervisor: supervisor, calls: calls, broken: len(calls) == 0}
 	l.queues = map[uint32]*[]byte{}
 	l.idle = time.AfterFunc(linger, func() {
 		l.mutex.Lock()
@@ -125,7 +132,7 @@ func (l *Log) load() (err error) {
 		return err
 	}
 	l.reader.SetDeadline(time.Unix(1, 0)) // so that it never waits
-	l.program, err = bpf.Load(assemble(l.layout, l.supervisor, l.tables, l.paths))
+	l.program, err = bpf.Load(assemble(l.layout, l.supervisor, l.tables, l.calls))
 	return err
 }
 

@@ -1,6 +1,7 @@
 package lookups
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 
@@ -31,10 +32,12 @@ type code = asm.Instructions
 type tables struct{ steps, scratch, ring *ebpf.Map }
 
 // assemble returns the program for the tracepoint sys_exit. By then the kernel has read the path, so that is in memory.
+// But the call may have written its answer over it, and then it counts as unreadable.
 // Every call of the machine runs it, so a few plain loads turn away all that are not under this supervisor.
-func assemble(l bpf.Layout, supervisor uint32, t tables, paths map[uint32]int) code {
+func assemble(l bpf.Layout, supervisor uint32, t tables, calls map[uint32]Form) code {
 	// Places on the stack, and registers, beyond those of package bpf.
 	const path, zero, rootMount, rootDentry, mount, levels = -24, -32, -40, -48, -56, -64
+	const answer, answerEnd = -72, -80
 	const record, length, registers, dentry = bpf.Arguments, bpf.Spare, bpf.Spare, bpf.Task
 	keep := func(at int16, from asm.Register) asm.Instruction { return asm.StoreMem(asm.RFP, at, from, asm.DWord) }
 	recall := func(into asm.Register, at int16) asm.Instruction { return asm.LoadMem(into, asm.RFP, at, asm.DWord) }
@@ -57,10 +60,27 @@ func assemble(l bpf.Layout, supervisor uint32, t tables, paths map[uint32]int) c
 		asm.Mov.Reg(bpf.Task, asm.R0), asm.Mov.Reg(asm.R1, asm.R0), asm.FnTaskPtRegs.Call(),
 		asm.Mov.Reg(registers, asm.R0), load(asm.R1, registers, numberRegister),
 	})
-	for _, number := range slices.Sorted(maps.Keys(paths)) {
-		add(code{load(asm.R0, registers, argumentRegisters[paths[number]]), asm.JEq.Imm32(asm.R1, int32(number), "logged")})
+	numbers := slices.Sorted(maps.Keys(calls))
+	for _, number := range numbers {
+		add(code{asm.JEq.Imm32(asm.R1, int32(number), fmt.Sprint("call", number))})
 	}
-	add(code{asm.Ja.Label("end"), keep(path, asm.R0).WithSymbol("logged")}, bpf.LookUp(t.steps), code{
+	add(code{asm.Mov.Imm(asm.R0, 0), asm.Ja.Label("end")})
+	argument := func(into asm.Register, position, otherwise int) asm.Instruction {
+		if position == 0 {
+			return asm.Mov.Imm(into, int32(otherwise))
+		}
+		return load(into, registers, argumentRegisters[position-1])
+	}
+	for _, number := range numbers {
+		form := calls[number]
+		add(code{
+			label(fmt.Sprint("call", number)), argument(asm.R0, form.Path, 0), keep(path, asm.R0),
+			argument(asm.R0, form.Answer, 0), keep(answer, asm.R0),
+			argument(asm.R1, form.AnswerSize, form.AnswerBytes), asm.Mov.Reg32(asm.R1, asm.R1), // it is an int
+			asm.Add.Reg(asm.R0, asm.R1), keep(answerEnd, asm.R0), asm.Ja.Label("logged"),
+		})
+	}
+	add(code{label("logged")}, bpf.LookUp(t.steps), code{
 		asm.Mov.Imm(asm.R0, 0), keep(zero, asm.R0), keep(levels, asm.R0),
 		asm.LoadMapPtr(asm.R1, t.scratch.FD()), asm.Mov.Reg(asm.R2, asm.RFP), asm.Add.Imm(asm.R2, zero),
 		asm.FnMapLookupElem.Call(), asm.JEq.Imm(asm.R0, 0, "lost"), asm.Mov.Reg(record, asm.R0),
@@ -76,7 +96,12 @@ func assemble(l bpf.Layout, supervisor uint32, t tables, paths map[uint32]int) c
 		recall(asm.R3, path),
 		asm.Mov.Reg(asm.R1, record), asm.Add.Imm(asm.R1, textAt), asm.Mov.Imm(asm.R2, unix.PathMax+1),
 		asm.JEq.Imm(asm.R3, 0, "end"), asm.FnProbeReadUserStr.Call(),
-		asm.JSLT.Imm(asm.R0, 0, "unreadable"), asm.JLE.Imm(asm.R0, 1, "end"), asm.JGT.Imm(asm.R0, unix.PathMax, "end"),
+		asm.JSLT.Imm(asm.R0, 0, "unreadable"),
+		// An answer that starts within the path leaves the bytes before it, so what is there now reaches it too.
+		recall(asm.R1, path), recall(asm.R2, answerEnd), asm.JGE.Reg(asm.R1, asm.R2, "intact"),
+		recall(asm.R2, answer), asm.JGE.Reg(asm.R1, asm.R2, "unreadable"),
+		asm.Add.Reg(asm.R1, asm.R0), asm.JGT.Reg(asm.R1, asm.R2, "unreadable"),
+		asm.JLE.Imm(asm.R0, 1, "end").WithSymbol("intact"), asm.JGT.Imm(asm.R0, unix.PathMax, "end"),
 		asm.Mov.Reg(length, asm.R0), asm.Add.Imm(length, textAt),
 		asm.LoadMem(asm.R0, record, textAt, asm.Byte), asm.JEq.Imm(asm.R0, '/', "send"),
 		load(bpf.Task, bpf.Task, l.FS),

@@ -23,13 +23,15 @@ type Log interface {
 	End(madeOne bool) bool
 }
 
-// Logged returns the calls that a Log must tell of, each with the index of the argument that is its path.
-func Logged() map[uint32]int {
-	paths := map[uint32]int{}
+// Logged returns the calls that a Log must tell of.
+func Logged() map[uint32]lookups.Form {
+	forms := map[uint32]lookups.Form{}
 	for _, number := range logged {
-		paths[number] = int(calls[number].path - 1)
+		form := answers[number]
+		form.Path = int(calls[number].path)
+		forms[number] = form
 	}
-	return paths
+	return forms
 }
 
 // changing are the flags of an open that may do more than look.

@@ -1,6 +1,12 @@
 package tracer
 
-import "golang.org/x/sys/unix"
+import (
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/quarrylabs/quarry/internal/sandbox/lookups"
+)
 
 // oldCalls are those that newer architectures do without.
 var oldCalls = map[int]call{
@@ -80,3 +86,9 @@ func restartCall(thread int, held func(*call) bool) {
 
 // logged are the calls that a LogFilter can let by. They are nearly all that a compiler makes.
 var logged = []uint32{unix.SYS_READLINK, unix.SYS_OPENAT, unix.SYS_NEWFSTATAT, unix.SYS_ACCESS}
+
+// answers has each of logged that writes to its caller's memory.
+var answers = map[uint32]lookups.Form{
+	unix.SYS_READLINK:   {Answer: 2, AnswerSize: 3},
+	unix.SYS_NEWFSTATAT: {Answer: 3, AnswerBytes: int(unsafe.Sizeof(unix.Stat_t{}))},
+}

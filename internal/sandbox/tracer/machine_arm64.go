@@ -1,6 +1,10 @@
 package tracer
 
-import "golang.org/x/sys/unix"
+import (
+	"golang.org/x/sys/unix"
+
+	"github.com/quarrylabs/quarry/internal/sandbox/lookups"
+)
 
 const nativeArchitecture, narrowArchitecture = unix.AUDIT_ARCH_AARCH64, 0
 
@@ -26,3 +30,5 @@ type wakeUps struct{}
 func newWakeUps() wakeUps { return wakeUps{} }
 
 func (wakeUps) noteStop(int, unix.WaitStatus) bool { return false }
+
+var answers map[uint32]lookups.Form
