@@ -1,6 +1,7 @@
 package observe
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -55,16 +56,15 @@ type Record struct {
 	LastNames []string // of its Terms: each a mount's name, a slash, and the last name of its path
 }
 
-// Add has r see some clean paths of the input tree as Node at least.
-func (r *Record) Add(paths []string) {
-	for _, path := range paths {
-		at, found := slices.BinarySearchFunc(r.Looks, path, func(l Look, p string) int { return strings.Compare(l.Path, p) })
-		if !found {
-			r.Looks = slices.Insert(r.Looks, at, Look{path, Node})
-		} else if r.Looks[at].Sight.IsGlance() {
-			r.Looks[at].Sight = Node
-		}
+// Add has r see at least what some other looks did.
+func (r *Record) Add(looks []Look) {
+	if len(looks) == 0 {
+		return
 	}
+	rank := func(look Look) int { return slices.Index([]Sight{Whole, Names, Node, Sized, Exists}, look.Sight) }
+	r.Looks = append(r.Looks, looks...)
+	slices.SortFunc(r.Looks, func(a, b Look) int { return cmp.Or(strings.Compare(a.Path, b.Path), rank(a)-rank(b)) })
+	r.Looks = slices.CompactFunc(r.Looks, func(a, b Look) bool { return a.Path == b.Path })
 }
 
 // The format. A number is a minimal uvarint, a text is a number and that many

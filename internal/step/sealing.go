@@ -8,11 +8,16 @@ import "strings"
 // not shown it. See journal/workspace-generators.md.
 const (
 	SealingDir     = "^sealing"
-	SealingChanges = SealingDir + "/changes" // the generator's WorkspaceOutput
-	SealingRemoved = SealingDir + "/removed" // its RemovedOutput, or an empty file
+	SealingChanges = SealingDir + "/" + ChangesName // the generator's WorkspaceOutput
+	SealingRemoved = SealingDir + "/" + RemovedName // its RemovedOutput, or an empty file
+
+	ChangesName, RemovedName = "changes", "removed"
 
 	// RemovedOutput is a file with the path of each input that a workspace generator removed, and a NUL after each.
 	// An entry has it only if there are any.
+	//
+	// If the recipes need a report or a discarded file, which WorkspaceOutput lacks, it is a directory that takes the
+	// place of SealingDir: that file is at RemovedName, and the changes to seal against are at ChangesName.
 	RemovedOutput = "^removed"
 
 	sealerEnding = "^" // no name that people give has it

@@ -215,7 +215,7 @@ func (a *Attempt) collect(
 ) (err error) {
 	source := a.source(inputs)
 	if a.workspace != nil {
-		if a.result, err = outputs.CollectChanges(ctx, source, command.Outputs); err != nil {
+		if a.result, err = outputs.CollectChanges(ctx, source, command); err != nil {
 			return err
 		}
 		return a.observe(ctx, task, command)

@@ -34,17 +34,21 @@ func (a *Attempt) collectReports(
 		a.result = new(outputs.Result)
 	}
 	reports, err := outputs.CollectReports(ctx, a.source(inputs), command.Reports, a.result)
-	if !failed {
-		a.Reports = reports
+	limit, pastLimit := errors.AsType[*step.Failure](err)
+	switch {
+	case err != nil && !pastLimit:
 		return err
-	}
-	if limit, pastLimit := errors.AsType[*step.Failure](err); pastLimit {
+	case failed && pastLimit:
 		reason, _, _ := strings.Cut(failure.Message, "\n") // the rest is the step's last output
-		failure.Message = reason + " (its reports were not kept: " + limit.Message + ")" + failure.Message[len(reason):]
-		return outcome
+		failure.Message = reason + " (" + limit.Message + ")" + failure.Message[len(reason):]
+	case pastLimit:
+		failure, outcome = limit, limit
+	case !failed:
+		a.Reports = reports
+		return nil
 	}
 	failure.Reports = reports
-	return cmp.Or(err, outcome)
+	return outcome
 }
 
 // storeReports makes those of a failed run durable. If it cannot, the run is the cluster's fault, and is made again.

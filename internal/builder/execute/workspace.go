@@ -146,7 +146,7 @@ func (a *Attempt) observe(ctx context.Context, task *step.Task, command *step.Co
 	if err != nil {
 		return err
 	}
-	record.Add(a.result.Changes.Consulted)
+	record.Add(a.result.Consulted)
 	exact, portable := step.Families(task.Command, step.System(task.Image, task.Inputs))
 	record.Heed(w.Workspace, observe.Finding{Holds: portable == content.Digest{}})
 	if record.Removed = a.result.Changes.Removed; !record.HoldsPath && len(w.Mounts) > 0 {

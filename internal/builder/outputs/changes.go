@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"maps"
-	"path"
 	"slices"
 
 	"github.com/quarrylabs/quarry/internal/builder/trees"
@@ -12,67 +11,83 @@ import (
 	"github.com/quarrylabs/quarry/internal/step"
 )
 
-// Changes are how a workspace step left its tree. Laying Tree over the inputs without
-// Removed gives what it left, but for sockets and pipes, which count as absent.
+// Changes are how a workspace step left its tree. Laying Tree over the inputs without Removed gives what it left, but
+// for sockets and pipes, which count as absent, and for omissions.
 type Changes struct {
 	Tree    *trees.Tree // what differs from the inputs, whatever was written
 	Removed []string    // sorted
-	// Consulted are the paths on the way to a generator's recipes. Its result depends on them, even if it never looked.
-	Consulted []string
+	files   []File      // of Tree
 }
 
 // CollectChanges is Collect for a workspace step.
-func CollectChanges(ctx context.Context, source Source, recipes []step.Output) (*Result, error) {
+func CollectChanges(ctx context.Context, source Source, command *step.Command) (*Result, error) {
 	return unlocking(source, func(c *collector) error {
-		var pending batch
-		if err := c.discard(); err != nil {
-			return err
-		}
-		if err := c.gatherWritten(c.root, &pending); err != nil {
-			return err
-		}
-		if err := c.hash(ctx, &pending); err != nil {
-			return err
-		}
-		c.result.Written = nil // of which only the changed ones will be uploaded
-		tree, err := c.changesIn(c.root, source.Inputs.Root)
+		defer c.endTurn()
+		discarded, err := c.locateDiscarded()
 		if err != nil {
 			return err
 		}
-		slices.Sort(c.result.Changes.Removed)
-		c.result.Changes.Tree, c.result.Outputs = tree, []content.Entry{{Name: step.WorkspaceOutput, Node: tree.Node()}}
-		return c.addTexts(recipes)
+		reports, err := c.locateReports(command.Reports)
+		if err != nil {
+			return err
+		}
+		withReports, err := c.changes(ctx, discarded)
+		if err != nil {
+			return err
+		}
+		out, omitted := withReports, slices.Concat(discarded, reports)
+		if len(reports) > 0 {
+			if out, err = c.changes(ctx, omitted); err != nil {
+				return err
+			}
+		}
+		c.result.Outputs = []content.Entry{{Name: step.WorkspaceOutput, Node: out.Tree.Node()}}
+		if len(command.Outputs) > 0 {
+			err = c.provideForSealer(ctx, command.Outputs, out, omitted)
+		}
+		c.result.Changes, c.result.Written = withReports, withReports.files
+		return err
 	})
 }
 
-// discard forgets that the step wrote the files which its workspace says to leave out.
-func (c *collector) discard() error {
-	for i := 0; c.Workspace != nil && i < len(c.Workspace.Discard); i++ {
-		inTree, _ := c.Workspace.InTree(c.Workspace.Discard[i])
-		if p, err := c.resolve(inTree, false, c.child); err != nil && !isUnreachable(err) {
-			return err
-		} else if err == nil && p.node.Kind != content.KindDirectory {
-			delete(p.parent.upper, path.Base(p.path))
-			delete(p.parent.children, path.Base(p.path))
-		}
+// changes compares what the step left with its inputs. No file is hashed twice, however often it is called.
+func (c *collector) changes(ctx context.Context, omitted []omission) (_ Changes, err error) {
+	k := comparison{collector: c, mask: c.maskOf(omitted)}
+	var pending batch
+	if err := k.gatherWritten(c.root, &pending); err != nil {
+		return Changes{}, err
 	}
-	return nil
+	if err := c.hash(ctx, &pending); err != nil {
+		return Changes{}, err
+	}
+	k.found.Tree, err = k.changesIn(c.root, c.Inputs.Root)
+	slices.Sort(k.found.Removed)
+	return k.found, err
+}
+
+type comparison struct {
+	*collector
+	mask  mask
+	found Changes
 }
 
 // gatherWritten adds to b the files below a directory of Upper.
-func (c *collector) gatherWritten(dir *place, b *batch) error {
-	if err := c.list(dir); err != nil {
+func (k *comparison) gatherWritten(dir *place, b *batch) error {
+	if err := k.list(dir); err != nil {
 		return err
 	}
 	for name := range dir.upper {
-		child, err := c.child(dir, name)
+		if k.mask.hides(dir.join(name)) {
+			continue
+		}
+		child, err := k.child(dir, name)
 		switch {
 		case isUnreachable(err): // a deleted input
 			continue
-		case err == nil && child.node.Kind == content.KindFile:
-			b.files = append(b.files, child)
+		case err == nil && child.node.Kind == content.KindFile && !child.hashed:
+			b.files, child.hashed = append(b.files, child), true
 		case err == nil && child.node.Kind == content.KindDirectory:
-			err = c.gatherWritten(child, b)
+			err = k.gatherWritten(child, b)
 		}
 		if err != nil {
 			return err
@@ -82,7 +97,7 @@ func (c *collector) gatherWritten(dir *place, b *batch) error {
 }
 
 // changesIn compares a directory of Upper with the inputs' directory at its path.
-func (c *collector) changesIn(dir *place, before *trees.Tree) (*trees.Tree, error) {
+func (k *comparison) changesIn(dir *place, before *trees.Tree) (*trees.Tree, error) {
 	names := slices.Collect(maps.Keys(dir.upper))
 	if dir.lower != before { // the step replaced the directory, so none of it shows through
 		names = append(names, before.Names()...)
@@ -92,23 +107,25 @@ func (c *collector) changesIn(dir *place, before *trees.Tree) (*trees.Tree, erro
 	for _, name := range slices.Compact(names) {
 		was, subtree, isInput := before.Child(name)
 		switch now := dir.children[name]; {
+		case k.mask.hides(dir.join(name)):
 		case now == nil || now.node.Kind == 0:
 			if isInput {
-				c.result.Changes.Removed = append(c.result.Changes.Removed, dir.join(name))
+				k.found.Removed = append(k.found.Removed, dir.join(name))
 			}
 		case now.node.Kind == content.KindDirectory:
-			changed, err := c.changesIn(now, cmp.Or(subtree, trees.Empty))
+			changed, err := k.changesIn(now, cmp.Or(subtree, trees.Empty))
 			if err != nil {
 				return nil, err
 			}
-			if subtree == nil || len(changed.Entries) > 0 {
+			isForReports := !isInput && k.mask.forReports[now.path]
+			if len(changed.Entries) > 0 || subtree == nil && !isForReports {
 				draft.Add(name, now.node, changed)
 			}
 		case now.node != was:
 			if draft.Add(name, now.node, nil); now.node.Kind == content.KindFile {
-				c.result.Written = append(c.result.Written, c.fileAt(now))
+				k.found.files = append(k.found.files, k.fileAt(now))
 			}
 		}
 	}
-	return c.join(dir, &draft)
+	return k.join(dir, &draft)
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/quarrylabs/quarry/internal/builder/priority"
 	"github.com/quarrylabs/quarry/internal/builder/trees"
 	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/observe"
 	"github.com/quarrylabs/quarry/internal/recipe/seal"
 	"github.com/quarrylabs/quarry/internal/sandbox"
 	"github.com/quarrylabs/quarry/internal/step"
@@ -37,7 +38,10 @@ type Result struct {
 	Outputs []content.Entry
 	Bundle  content.Bundle // all below Outputs that may not be durable yet
 	Written []File         // the bundle's files
-	Changes Changes        // only from CollectChanges
+
+	// Only from CollectChanges.
+	Changes   Changes        // with the reports
+	Consulted []observe.Look // by the builder: the result depends on these too, even if the step never looked
 
 	LargestRecipe RecipeFile         // of those that the step wrote
 	Listing       *content.Directory // only from CollectAction: its one output
@@ -82,7 +86,7 @@ func unlocking(source Source, collect func(*collector) error) (*Result, error) {
 	for unlocked := false; ; unlocked = true {
 		c := &collector{Source: source, view: newView(source.Upper, source.Lower), result: &Result{}}
 		if source.Workspace != nil {
-			c.places = source.Workspace.Places()
+			c.layout = source.Workspace
 		}
 		switch err := collect(c); {
 		case err == nil:
@@ -161,11 +165,16 @@ func (c *collector) inputRecipes() (refs []content.Ref) {
 
 func (c *collector) seal(ctx context.Context, path string) (content.Node, error) {
 	if c.sealer == nil {
-		c.sealer = seal.NewSealer(c, &c.result.Bundle)
-		c.sealer.Memory, c.sealer.Image = c.Sealed, step.OwnImage(c.Inputs.Mounts)
+		c.sealer = c.newSealer(c)
 	}
 	node, _, err := c.sealer.Seal(ctx, path)
 	return node, err
+}
+
+func (c *collector) newSealer(files seal.Files) *seal.Sealer {
+	sealer := seal.NewSealer(files, &c.result.Bundle)
+	sealer.Memory, sealer.Image = c.Sealed, step.OwnImage(c.Inputs.Mounts)
+	return sealer
 }
 
 func asFailure(err error) error {

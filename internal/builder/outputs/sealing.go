@@ -12,14 +12,15 @@ import (
 	"github.com/quarrylabs/quarry/internal/step"
 )
 
-// addTexts gives a workspace generator's result the texts of its recipes, and the list of what it removed.
-func (c *collector) addTexts(recipes []step.Output) error {
-	lookup := func(dir *place, name string) (*place, error) {
-		c.result.Changes.Consulted = append(c.result.Changes.Consulted, dir.join(name))
-		return c.child(dir, name)
-	}
-	for _, recipe := range recipes {
-		p, err := c.resolve(recipe.Path, true, lookup)
+// provideForSealer adds to a workspace generator's outputs the texts of its recipes, and all else that its sealer
+// needs to find their paths as the generator left them.
+func (c *collector) provideForSealer(
+	ctx context.Context, recipes []step.Output, out Changes, omitted []omission,
+) error {
+	way, texts := trail{view: c.view}, make([]*place, len(recipes))
+	var pending batch // those that are discarded
+	for i, recipe := range recipes {
+		p, err := way.follow(recipe.Path)
 		switch {
 		case isUnreachable(err):
 			return errMissingOutput(recipe, err)
@@ -28,22 +29,66 @@ func (c *collector) addTexts(recipes []step.Output) error {
 		case p.node.Kind != content.KindFile:
 			return step.Fail(step.InvalidRecipe, "%s: %v", recipe.Path, errNotFile)
 		}
-		c.result.Outputs = append(c.result.Outputs, content.Entry{Name: recipe.Name, Node: p.node})
+		if err := c.gather(p, &pending); err != nil {
+			return err
+		}
+		way.seeAll(p)
+		texts[i] = p
 	}
-	if removed := c.result.Changes.Removed; len(removed) > 0 && len(recipes) > 0 {
-		list := content.BytesBlob([]byte(strings.Join(removed, "\x00") + "\x00"))
-		c.result.Bundle.Add(list)
-		c.result.Outputs = append(c.result.Outputs,
-			content.Entry{Name: step.RemovedOutput, Node: content.File(list.Ref, false)})
+	if err := c.hash(ctx, &pending); err != nil {
+		return err
 	}
+	for i, recipe := range recipes {
+		c.result.Outputs = append(c.result.Outputs, content.Entry{Name: recipe.Name, Node: texts[i].node})
+	}
+	c.result.Consulted = append(c.result.Consulted, way.looks()...)
+
+	trial, err := c.trySealing(ctx, recipes)
+	if err != nil {
+		return err
+	}
+	needed := out
+	if len(omitted) > 0 {
+		// In a tree where these looks find something else, the recipes may lead to other omissions.
+		c.result.Consulted = append(c.result.Consulted, trial.looks()...)
+		if needed, err = c.changes(ctx, slices.DeleteFunc(omitted, trial.needs)); err != nil {
+			return err
+		}
+	}
+	c.addRemoved(needed, out)
 	slices.SortFunc(c.result.Outputs, func(a, b content.Entry) int { return strings.Compare(a.Name, b.Name) })
 	return nil
 }
 
+// addRemoved adds the step.RemovedOutput, unless out is all that the sealer needs.
+func (c *collector) addRemoved(needed, out Changes) {
+	var text []byte
+	for _, path := range needed.Removed {
+		text = append(append(text, path...), 0)
+	}
+	list := content.BytesBlob(text)
+	node := content.File(list.Ref, false)
+	if needed.Tree.Ref != out.Tree.Ref {
+		both := content.NewDirectory([]content.Entry{
+			{Name: step.ChangesName, Node: needed.Tree.Node()}, {Name: step.RemovedName, Node: node},
+		})
+		c.result.Bundle.Add(both.Blob())
+		node = content.Node{Ref: both.Ref, Kind: content.KindDirectory}
+	} else if len(text) == 0 {
+		return
+	}
+	c.result.Bundle.Add(list)
+	c.result.Outputs = append(c.result.Outputs, content.Entry{Name: step.RemovedOutput, Node: node})
+}
+
 // Seal is Collect for a sealer. It takes the tree that the generator would have left among these inputs.
 func Seal(ctx context.Context, source Source, recipes []step.Output) (*Result, error) {
-	in := source.Inputs
-	changes, list := in.Root.Find(step.SealingChanges), in.Root.Find(step.SealingRemoved)
+	in, dir := source.Inputs, step.SealingDir
+	if in.Root.Find(step.SealingRemoved).Kind == content.KindDirectory {
+		dir = step.SealingRemoved
+	}
+	changes, layer := in.Root.Locate(dir + "/" + step.ChangesName)
+	list := in.Root.Find(dir + "/" + step.RemovedName)
 	if changes.Kind != content.KindDirectory || list.Kind != content.KindFile || list.Size > maxRemovedBytes {
 		return nil, step.Fail(step.InvalidRecipe, "a sealing step lacks the outputs of its generator")
 	}
@@ -55,7 +100,6 @@ func Seal(ctx context.Context, source Source, recipes []step.Output) (*Result, e
 		}
 		removed = append(removed, strings.Split(string(text), "\x00")...)
 	}
-	_, layer := in.Root.Locate(step.SealingChanges)
 	var err error
 	if source.Lower, err = apply(in, in.Root, layer, removed); err != nil {
 		return nil, err

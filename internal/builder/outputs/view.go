@@ -10,7 +10,6 @@ import (
 	"errors"
 	"io/fs"
 	"os"
-	"slices"
 	"strings"
 
 	"github.com/quarrylabs/quarry/internal/builder/blobs"
@@ -19,9 +18,6 @@ import (
 	"github.com/quarrylabs/quarry/internal/sandbox"
 	"github.com/quarrylabs/quarry/internal/step"
 )
-
-// maxLinks is how many links one path may pass through, as in Linux.
-const maxLinks = 40
 
 // An unreachable says why a path names nothing usable. It is the step's doing.
 type unreachable string
@@ -62,13 +58,13 @@ type place struct {
 type view struct {
 	upperDir string // "": nothing is written
 	root     *place
-	places   []step.Place // where the step saw it
+	layout   *step.Workspace // where the step saw it
 	listed   int
 }
 
 func newView(upperDir string, inputs *trees.Tree) *view {
 	root := &place{node: content.Node{Kind: content.KindDirectory}, lower: inputs, written: upperDir != ""}
-	return &view{upperDir: upperDir, root: root, places: new(step.Workspace).Places()}
+	return &view{upperDir: upperDir, root: root, layout: new(step.Workspace)}
 }
 
 func (v *view) onDisk(p *place) string { return v.upperDir + "/" + p.path }
@@ -157,51 +153,6 @@ func (v *view) inspect(p *place, mode fs.FileMode) error {
 
 func errPathTooLong(path string) error {
 	return step.Fail(step.LimitExceeded, "the path %.64q... is longer than %d bytes", path, trees.MaxPathBytes)
-}
-
-// resolve walks a path from the root, and follows links as the step's kernel
-// would, but only within the working directory. lookup is v.child, or wraps it.
-func (v *view) resolve(path string, followLast bool, lookup func(*place, string) (*place, error)) (*place, error) {
-	at, links := v.root, 0
-	for more := true; more; {
-		var name string
-		name, path, more = strings.Cut(path, "/")
-		switch {
-		case at.node.Kind != content.KindDirectory:
-			return nil, errNotDirectory
-		case name == "" || name == ".":
-			continue
-		case name == "..":
-			if at = at.parent; at == nil {
-				return nil, errOutside
-			}
-			continue
-		}
-		next, err := lookup(at, name)
-		if err != nil {
-			return nil, err
-		}
-		if next.node.Kind != content.KindLink || (!more && !followLast) {
-			at = next
-			continue
-		}
-		if links++; links > maxLinks {
-			return nil, errLinkLoop
-		}
-		target := next.node.Target
-		if strings.HasPrefix(target, "/") {
-			i := slices.IndexFunc(v.places, func(p step.Place) bool { return step.Within(target, p.Path) })
-			if i < 0 {
-				return nil, errOutside
-			}
-			at, target = v.root, v.places[i].Name+target[len(v.places[i].Path):]
-		}
-		if more {
-			target += "/" + path
-		}
-		path, more = target, true
-	}
-	return at, nil
 }
 
 // Parents lists the directories that must exist for a step's outputs, without
