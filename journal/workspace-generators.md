@@ -21,7 +21,8 @@ A workspace step's `out` does not show what it removed, and a recipe that names 
 So they are an output, `^removed`, which is compared and rebuilt like any other. An entry has it only if there are any.
 
 The path of a recipe may be an input that the process never opened, or lead through a link. The builder adds each name on that way to the record.
-A text that does not seal keeps its entry: adding the file that it lacked mends the build without a run.
+A text that only lacks a file keeps its entry: adding the file mends the build without a run. [Any other fault fails the generator](bugs/broken-recipe-kept.md).
+If a recipe names a report or a discarded file, `^removed` [carries that too](bugs/sealed-with-old-files.md).
 
 ## Two weaker sights
 

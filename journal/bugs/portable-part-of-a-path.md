@@ -28,11 +28,15 @@ A small project, built by CMake and by Meson in four checkouts of different name
 **What a review found.** These still gave wrong hits, and are now cases of the second test: a last name that begins with an unusual sign, as `Übung` and `@acme` do, or has one early; a file of just that name; the name before a full stop; a parent after `file://`; and a doubled slash.
 The whole last name is now sought beside its plain part. So a program that is named after its checkout is linked again in a checkout of another name, although its command spells that name. A tester of the fix saw 1 step of 6 run again for it, under CMake and Meson alike.
 
-## What no design can close
-
-The manual leaves this to [a recipe's author](../what-authors-vouch-for.md).
+## What is still open
 
 An output can hold what no search finds: a path's checksum or length, a name from its midst, a last name within a word that a source has too, or one whose first sign a tool has escaped.
-A parent of one name is not sought within another path, as in `stage/work/lib`, since `/home` and `/src` are there by chance in many projects. `TestPortableResultDoesNotServeWithWhatItMadeOfItsPath` shows three of those.
+A parent of one name is not sought within another path, as in `stage/work/lib`, since `/home` and `/src` are there by chance in many projects. `TestPortableResultDoesNotServeWithWhatItMadeOfItsPath` shows three of those, and is expected to fail.
 No search can close this, since a program may compute anything from its path. Nor does a second run at another path prove anything of a third: a step may test for any one name.
 Only sharing nothing between paths is sure, and that is what a step without `portable` gets.
+
+| way | outcome |
+| --- | --- |
+| Share no run that asks for its directory. | Built, by having the tracer hold `getcwd`. The marked test passed. But each shell asks as it starts, and so does GCC's `cc1`, even without `-g`. Twelve rightful hits of the tests were lost, and a plain compile's. It is also no proof, since the command and its variables spell the path. |
+| Run each portable step at one fixed path. | Not built. All checkouts would agree, but on the checksum of a path that none of them has. A step must see the paths of its `mounts`, and `quarry ninja` must give what ninja would, so the first run would be wrong too. |
+| Run it again at another path, and share it if both agree. | Not built. It would find checksums and pieces, though no test for one name. Each portable compile would run twice, against the promise that a step runs once. This is the way left to try. |

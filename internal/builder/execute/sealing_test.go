@@ -108,6 +108,9 @@ func TestALinkBetweenMountsLeadsWhereTheStepSawIt(t *testing.T) {
 			t.Errorf("a link to %s was sealed as another file", target)
 		}
 	}
+	if _, got := r.sealedBy(linking("..", "./l/src/v"), tree); got != want {
+		t.Error("a path through a link to the mounts' parent was sealed as another file")
+	}
 	for _, target := range []string{"../next/v", "..", "/w/absent/../src/v"} {
 		_, err := r.try(linking(target, "./l"), r.mounts(tree)...)
 		if failure, failed := errors.AsType[*step.Failure](err); !failed || failure.Name != step.InvalidRecipe {

@@ -235,7 +235,7 @@ func TestPortableResultDoesNotServeWithAPieceOfItsPath(t *testing.T) {
 }
 
 func TestPortableResultDoesNotServeWithWhatItMadeOfItsPath(t *testing.T) {
-	testkit.KnownLimit(t, "portable-part-of-a-path", "a hit is true")
+	testkit.KnownBug(t, "portable-part-of-a-path", "a hit is true")
 	const moved = "/srv/other/q /srv/other/site"
 	judgeRivals(t, map[string]rival{
 		"its checksum":                       {script: `pwd | cksum >out`, to: moved},
