@@ -70,6 +70,8 @@ func TestAWorkspaceGeneratorIsSealedAsAnOrdinaryOneIs(t *testing.T) {
 		"a link that is a report": {script: "ln -sf d/other l", reference: "./l", report: "p/l"},
 		"a removed report":        {script: "rm d/h", reference: "./d", report: "p/d/h"},
 		"a report's parent":       {script: ":", reference: "./logs", report: "p/logs/absent"},
+		"through that parent":     {script: ":", reference: "./logs/../d", report: "p/logs/absent"},
+		"all is a report":         {script: rewrite, reference: "./d/h", report: "."},
 		"the recipe is a report":  {script: ":", reference: "./d/h", report: "p/r.json"},
 		"the recipe is discarded": {script: ":", reference: "./d/h", discard: "/build/p/r.json"},
 	} {
@@ -82,7 +84,7 @@ func TestAWorkspaceGeneratorIsSealedAsAnOrdinaryOneIs(t *testing.T) {
 				t.Error("the sealed recipes differ")
 			}
 			want := files{"p/r.json": `{"outputs": {"o": "` + c.reference + "\"}}\n"}
-			if strings.HasSuffix(c.report+c.discard, "r.json") {
+			if strings.HasSuffix(c.report+c.discard, "r.json") || c.report == "." {
 				want = nil
 			}
 			if out != r.expected(want) {
@@ -163,6 +165,15 @@ func TestReportsChangeNoOutput(t *testing.T) {
 				t.Errorf("the report %s changed the outputs of %q", report, script)
 			}
 		}
+	}
+}
+
+func TestASealerGetsOnlyThePartOfAReportThatItNeeds(t *testing.T) {
+	r := newRig(t, 1<<30)
+	first, _ := r.observed(offering(leaving("echo 1 >log; : >f", "p"), "./f"), files{"p": "/"})
+	second, _ := r.observed(offering(leaving("echo 2 >log; : >f", "p"), "./f"), files{"p": "/"})
+	if !slices.Equal(first.Outputs, second.Outputs) {
+		t.Error("a log that the recipe does not name is compared")
 	}
 }
 

@@ -31,13 +31,13 @@ func CollectChanges(ctx context.Context, source Source, command *step.Command) (
 		if err != nil {
 			return err
 		}
-		withReports, err := c.changes(ctx, discarded)
+		withReports, err := c.changes(ctx, c.maskOf(discarded))
 		if err != nil {
 			return err
 		}
 		out, omitted := withReports, slices.Concat(discarded, reports)
 		if len(reports) > 0 {
-			if out, err = c.changes(ctx, omitted); err != nil {
+			if out, err = c.changes(ctx, c.maskOf(omitted)); err != nil {
 				return err
 			}
 		}
@@ -51,8 +51,8 @@ func CollectChanges(ctx context.Context, source Source, command *step.Command) (
 }
 
 // changes compares what the step left with its inputs. No file is hashed twice, however often it is called.
-func (c *collector) changes(ctx context.Context, omitted []omission) (_ Changes, err error) {
-	k := comparison{collector: c, mask: c.maskOf(omitted)}
+func (c *collector) changes(ctx context.Context, without mask) (_ Changes, err error) {
+	k := comparison{collector: c, mask: without}
 	var pending batch
 	if err := k.gatherWritten(c.root, &pending); err != nil {
 		return Changes{}, err
@@ -117,7 +117,7 @@ func (k *comparison) changesIn(dir *place, before *trees.Tree) (*trees.Tree, err
 			if err != nil {
 				return nil, err
 			}
-			isForReports := !isInput && k.mask.forReports[now.path]
+			isForReports := !isInput && k.mask.hidesIfEmpty(now.path)
 			if len(changed.Entries) > 0 || subtree == nil && !isForReports {
 				draft.Add(name, now.node, changed)
 			}

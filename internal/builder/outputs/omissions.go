@@ -56,13 +56,24 @@ func (c *collector) locateReports(reports []step.Report) (found []omission, _ er
 // A mask is some omissions, ready to be asked about each path.
 type mask struct {
 	hidden     map[string]bool
-	forReports map[string]bool // the parents of reports, but for those that the workspace has in any case
+	forReports map[string]bool        // the parents of reports, but for those that the workspace has in any case
+	spares     func(path string) bool // what must stay all the same
 }
 
-func (m mask) hides(path string) bool { return m.hidden[path] || m.hidden["."] }
+// hides reports whether a path is left out, with all below it.
+func (m mask) hides(name string) bool {
+	at := name
+	for len(m.hidden) > 0 && !m.hidden[at] && at != "." {
+		at = path.Dir(at)
+	}
+	return m.hidden[at] && !m.spares(name)
+}
+
+// hidesIfEmpty takes a directory that the inputs lack.
+func (m mask) hidesIfEmpty(dir string) bool { return m.forReports[dir] && !m.spares(dir) }
 
 func (c *collector) maskOf(omitted []omission) mask {
-	m := mask{map[string]bool{}, map[string]bool{}}
+	m := mask{map[string]bool{}, map[string]bool{}, func(string) bool { return false }}
 	for _, o := range omitted {
 		m.hidden[o.path] = m.hidden[o.path] || !o.cutShort
 		for dir := path.Dir(o.path); o.isReport && dir != "."; dir = path.Dir(dir) {

@@ -51,7 +51,9 @@ func (c *collector) provideForSealer(
 	if len(omitted) > 0 {
 		// In a tree where these looks find something else, the recipes may lead to other omissions.
 		c.result.Consulted = append(c.result.Consulted, trial.looks()...)
-		if needed, err = c.changes(ctx, slices.DeleteFunc(omitted, trial.needs)); err != nil {
+		without := c.maskOf(omitted)
+		without.spares = trial.needs
+		if needed, err = c.changes(ctx, without); err != nil {
 			return err
 		}
 	}

@@ -34,14 +34,13 @@ func (c *collector) trySealing(ctx context.Context, recipes []step.Output) (*tri
 	return t, asFailure(sealer.Verify(ctx, c.Store, c.inputRecipes()...))
 }
 
-// needs reports whether the recipes lead to an omission, through it, or to a directory above it.
-func (t *trial) needs(o omission) bool {
+// needs reports whether the recipes lead to a path, through it, or to a directory above it.
+func (t *trial) needs(at string) bool {
 	for _, sight := range [...]observe.Sight{observe.Exists, observe.Node} {
-		if t.seen[observe.Look{Path: o.path, Sight: sight}] {
+		if t.seen[observe.Look{Path: at, Sight: sight}] {
 			return true
 		}
 	}
-	at := o.path
 	for !t.named[at] && at != "." {
 		at = path.Dir(at)
 	}
