@@ -31,3 +31,12 @@ A run is void once it is a second behind. Eight seconds without a wait make up f
 **What is not counted.** A wait of under 0.1 to 0.3 s for the builder, however many there are, and so a limit as short as that. A busy machine delays any program as much.
 
 **Cost.** While a step runs, the builder and the supervisor each wake ten times a second, with one FUSE request.
+The time that this takes is unmeasured. These runs were on four cores of a loaded machine:
+
+| workload | runs | void | furthest behind |
+| --- | --- | --- | --- |
+| A small Day of 20 builds, at 0.4 a second | 3,983 | 0 | 0 |
+| Thousands of builds that wait for the same steps, while all schedulers restart | 1,361 | 0 | 0.12 s |
+| Builders at niceness 19, on one core with up to 24 busy loops | 2,919 | 0 | 0.28 s |
+
+The last had two runs more than entries, as it had without the tally.
