@@ -49,8 +49,21 @@ func TestASharedStepHasTheMostAttemptsOfItsBuilds(t *testing.T) {
 	f.submit("twice", "u", withAttempts(2))
 	f.send(b, failure(f.take(b)))
 	f.succeed(b)
-	f.wantFailedRuns("once", 1)
+	f.wantFailedRuns("once", 0)
+	f.wantAnswers("once", step.StepFailed)
+	f.wantFailedRuns("twice", 1)
 	f.wantAnswers("twice", "entry")
+}
+
+func TestACancelledBuildsAttemptsServeNoOther(t *testing.T) {
+	f := newFarm(t)
+	b := f.addBuilder("b", 1)
+	f.submit("lenient", "u", withAttempts(10))
+	f.submit("strict", "u", withAttempts(1))
+	f.DropBuild("lenient")
+	f.send(b, failure(f.take(b)))
+	f.wantAnswers("strict", step.StepFailed)
+	f.wantStarted("s")
 }
 
 func TestAttemptsAreCountedThroughAFailover(t *testing.T) {

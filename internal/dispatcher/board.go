@@ -2,7 +2,6 @@ package dispatcher
 
 import (
 	"slices"
-	"time"
 
 	"github.com/quarrylabs/quarry/internal/step"
 	"github.com/quarrylabs/quarry/internal/wire"
@@ -72,7 +71,7 @@ func (bd *board) Want(buildID string, wants []step.Want) {
 		}
 		if t := known[i]; t != nil {
 			if !b.restating || !t.isWantedBy(b) {
-				bd.addWaiter(t, b, want.Remaining)
+				bd.addWaiter(t, b, want)
 			}
 			continue
 		}
@@ -96,11 +95,10 @@ func (bd *board) Want(buildID string, wants []step.Want) {
 		if b.restating && t.isWantedBy(b) {
 			continue
 		}
-		t.retries = max(t.retries, want.Command.Handling().Retries)
 		if t.failure != nil && !b.inherited {
 			t.failed = 0 // those runs were for earlier builds
 		}
-		if t.failure != nil && b.inherited && !t.tentative && t.failed > t.retries {
+		if t.failure != nil && b.inherited && !t.tentative && t.failed > want.Command.Handling().Retries {
 			bd.answer(b, &step.Answer{ID: want.ID, Failure: t.failure})
 			continue
 		}
@@ -136,15 +134,16 @@ func (bd *board) join(t *task, b *build, want step.Want) {
 	}
 	bd.require(t, needOf(want.Command))
 	t.failure = nil
-	bd.addWaiter(t, b, want.Remaining)
+	bd.addWaiter(t, b, want)
 	bd.noteSpec(t, want.Task)
 }
 
-func (bd *board) addWaiter(t *task, b *build, remaining time.Duration) {
+func (bd *board) addWaiter(t *task, b *build, want step.Want) {
+	remaining := want.Remaining
 	if t.remaining = max(t.remaining, remaining); t.state == idle {
 		bd.enqueue(t)
 	}
-	t.waiters = append(t.waiters, waiter{build: b, after: b.chain})
+	t.waiters = append(t.waiters, waiter{build: b, after: b.chain, retries: want.Command.Handling().Retries})
 	b.inLine.waiting += count(t.state.waiting())
 	t.countWaiter(b, 1)
 	b.tasks = append(b.tasks, t)

@@ -283,3 +283,18 @@ func TestABatchStepIsNotLeasedAndStoppedAtOnce(t *testing.T) {
 	f.succeed(b)
 	f.wantCount("its runs", f.answers["wide"][0].Run.Attempts, 1)
 }
+
+func TestAnUrgentBuildMakesRoomForAWideStepThatABatchBuildReserved(t *testing.T) {
+	f := newFarm(t)
+	b := f.addBuilder("b", 8)
+	f.submitAt(wire.Batch, "filler", series("long", 7)...)
+	f.submitAt(wire.Batch, "batch", wide("wide", 4))
+	f.pass(time.Second)
+	f.submitAt(wire.Urgent, "urgent", wide("wide", 4))
+	for range 5 {
+		f.pass(tick)
+		f.commit()
+		f.obey(b)
+	}
+	f.wantCount("wide steps", b.count("wide"), 1)
+}

@@ -76,10 +76,22 @@ func (d *Dispatcher) fail(t *task, b *builder, failure *step.Failure) {
 		if len(t.attempts) == 0 {
 			d.setState(t, idle)
 		}
-	case t.failed <= t.retries:
+	case slices.ContainsFunc(t.waiters, func(w waiter) bool { return !w.build.dropped && t.failed <= w.retries }):
+		d.failExhausted(t, b, failure)
 		d.retryIfIdle(t)
 	default:
 		d.conclude(t, step.Answer{Failure: failure})
+	}
+}
+
+// failExhausted gives a failure to those builds that allow no further attempt, while others do.
+func (bd *board) failExhausted(t *task, b *builder, failure *step.Failure) {
+	failure.Builder = b.Name
+	for _, w := range slices.Clone(t.waiters) {
+		if !w.build.dropped && t.failed > w.retries {
+			bd.withdraw(w.build, func(other *task) bool { return other == t }, failure)
+			w.build.answers[len(w.build.answers)-1].Run = t.run
+		}
 	}
 }
 

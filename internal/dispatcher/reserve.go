@@ -48,7 +48,8 @@ func release(p *pool, b *builder) {
 // honour starts b's reserved step if there is room for it now, there or elsewhere.
 func (as *assigner) honour(p *pool, b *builder) {
 	r := b.Work.reservation
-	if r.task.state != reserved || !b.Size().Holds(r.task.size()) { // a build that joined may have asked for more
+	// Builds that have joined or left may have changed the step's size, or its priority.
+	if r.task.state != reserved || !b.Size().Holds(r.task.size()) || r.task.keenest().priority != r.share.Priority() {
 		as.giveUp(p, b)
 		return
 	}

@@ -51,25 +51,25 @@ type task struct {
 	doublings int          // of that
 	created   time.Duration
 
-	since           time.Duration   // when it was parked, set aside or adopted
-	enqueued        time.Duration   // when it last began to wait for a slot
-	excused         time.Duration   // when it last waited for a builder that was reading its system
-	inputs          *placement.Step // see describe
-	likeKey         likes.Key       // likewise
-	usual           time.Duration   // of the same step in earlier commits, or 0; likewise
-	speculative     bool            // it was started for a guess
-	guesses         []*Guess        // that listen
-	backedUp        bool
-	heldFailure     func()   // takes the failure of one twin, once the other has ended
-	awaited         *builder // for whose slot it was set aside, since that one has its inputs
-	failed, retries int      // runs that have failed by themselves; the most that any build has allowed again
-	losses          int      // attempts that their builder did not see through
-	handBacks       int      // attempts whose builder left in order
-	cohort          *cohort  // of its latest loss, from halveAfterLosses on
-	recalls         int      // attempts that their builder gave back
-	kills           int      // attempts that SIGKILL ended
-	hearsay         int      // those of them of which only the log tells
-	stalls          int      // attempts that waited in vain for the cache
+	since       time.Duration   // when it was parked, set aside or adopted
+	enqueued    time.Duration   // when it last began to wait for a slot
+	excused     time.Duration   // when it last waited for a builder that was reading its system
+	inputs      *placement.Step // see describe
+	likeKey     likes.Key       // likewise
+	usual       time.Duration   // of the same step in earlier commits, or 0; likewise
+	speculative bool            // it was started for a guess
+	guesses     []*Guess        // that listen
+	backedUp    bool
+	heldFailure func()   // takes the failure of one twin, once the other has ended
+	awaited     *builder // for whose slot it was set aside, since that one has its inputs
+	failed      int      // runs that have failed by themselves
+	losses      int      // attempts that their builder did not see through
+	handBacks   int      // attempts whose builder left in order
+	cohort      *cohort  // of its latest loss, from halveAfterLosses on
+	recalls     int      // attempts that their builder gave back
+	kills       int      // attempts that SIGKILL ended
+	hearsay     int      // those of them of which only the log tells
+	stalls      int      // attempts that waited in vain for the cache
 	blame
 	discarded map[*builder]int // runs under which the system changed
 	delays    delays           // since the first of those, while its image stayed or came back
@@ -77,8 +77,9 @@ type task struct {
 }
 
 type waiter struct {
-	build *build
-	after time.Duration // the build's chain when it asked
+	build   *build
+	after   time.Duration // the build's chain when it asked
+	retries int           // that its recipe allows
 }
 
 type build struct {

@@ -35,8 +35,9 @@ type Build struct {
 	gaveUp    gaveUp
 	inherited bool // from an earlier term
 	unheard   bool
-	finishing bool // its result is on the way into the ledger
-	lapsing   bool // an EntriesLapsed is
+	heldBack  time.Duration // in all, for lack of room
+	finishing bool          // its result is on the way into the ledger
+	lapsing   bool          // an EntriesLapsed is
 	recorded  int
 	failures  []*step.Answer // for each new evaluator, or the step would run again
 	watchers  []*watcher
@@ -122,7 +123,7 @@ func (l *Leader) heard(b *Build) {
 // update takes news from the build's evaluator.
 func (l *Leader) update(b *Build, update *shard.Update) {
 	id, status := b.Record.GetId(), update.Status
-	if b.Status = status; status.Rested || status.Stalled || status.Activity == shard.Resting || status.Activity == shard.PausedForCache {
+	if b.Status = status; status.Rested || status.Stalled || b.lacksRoom() || status.Activity == shard.PausedForCache {
 		b.started()
 	}
 	if len(update.Wants) > 0 {
@@ -133,8 +134,7 @@ func (l *Leader) update(b *Build, update *shard.Update) {
 	}
 	l.Dispatcher.Expect(id, update.Upcoming)
 	if status.Rested {
-		l.heard(b)
-		l.Dispatcher.Rested(id)
+		l.rested(b)
 	}
 	switch {
 	case update.GaveUp && !l.acceptGivingUp(b):

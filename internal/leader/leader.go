@@ -136,6 +136,7 @@ func (l *Leader) Tick() {
 	l.now += TickInterval
 	l.Dispatcher.Fleet.SetCacheDown(!l.config.Caches.Writable())
 	l.Dispatcher.Fleet.CacheInDoubt = l.config.Caches.inDoubt()
+	l.stopAwaitingRest()
 	l.Dispatcher.SetUnheard(l.unheard > 0)
 	l.Dispatcher.Tick(TickInterval)
 	l.timekeeper.tick()

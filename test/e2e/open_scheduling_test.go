@@ -1,0 +1,81 @@
+package e2e_test
+
+import (
+	"fmt"
+	"os"
+	"slices"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/quarrylabs/quarry/internal/testkit"
+	"github.com/quarrylabs/quarry/test/harness"
+)
+
+func limitStepMemory(t *testing.T, c *harness.Cluster, w *harness.Workspace, bytes int) {
+	builder := c.Role("builder")[0]
+	builder.Kill(t)
+	c.AwaitDown(t, builder)
+	harness.Check(t, os.Symlink(c.Dir+"/config", w.Path("config")))
+	setField(t, w, "config/"+builder.Name+".json", "step_memory_bytes", bytes)
+	builder.Restart(t)
+	c.AwaitSynced(t)
+}
+
+// holding returns a step that has so much memory while a command runs: dd keeps its buffer while the pipe is full.
+func holding(size, command string) harness.Step {
+	return shell("dd if=/dev/zero count=1 bs="+size+" | (head -c 1 >out; "+command+")", nil)
+}
+
+func TestANeighbourFailsNoStepThatIsBelowItsOwnLimit(t *testing.T) {
+	t.Parallel()
+	testkit.KnownBug(t, "step-memory-bytes", "may hold only 500 MiB together")
+	c := harness.Up(t, small("--slots=2", "--builder-memory=500MiB")...)
+	w, first, second := c.Workspace(t), harness.NewGate(t), harness.NewGate(t)
+	limitStepMemory(t, c, w, 400<<20)
+	build := w.Start("build", w.WriteRecipe("first.json", only(holding("365M", first.Command()))))
+	first.AwaitArrival()
+	w.Detach(w.WriteRecipe("second.json", only(holding("200M", second.Command()))))
+	second.AwaitArrival()
+	harness.Await(t, "one to give way", func() bool { return len(first.Waiting())+len(second.Waiting()) < 2 })
+	harness.Await(t, "the first build's end", func() bool {
+		for _, pid := range append(first.Waiting(), second.Waiting()...) {
+			_ = harness.Release(pid) // it may have ended
+		}
+		return build.Exited()
+	})
+	build.Wait().Expect(t, 0)
+}
+
+func TestAStepDoesNotStartWhereItsDeclaredMemoryIsForbidden(t *testing.T) {
+	t.Parallel()
+	testkit.KnownBug(t, "step-memory-bytes", "64 MiB of memory")
+	c := harness.Up(t, small("--slots=1")...)
+	w := c.Workspace(t)
+	limitStepMemory(t, c, w, 64<<20)
+	hungry := holding("100M", "true")
+	hungry.Memory = "128MiB"
+	w.BuildFails("no_builder", w.WriteRecipe("hungry.json", only(hungry)))
+}
+
+func TestWaitingClientsLeaveTheLeaderADescriptor(t *testing.T) {
+	t.Parallel()
+	testkit.KnownBug(t, "leader-without-descriptors", "exited with 69")
+	c := harness.Up(t, small("--slots=1")...)
+	w, leader := c.Workspace(t), c.Leader(t).PID
+	id := w.Detach(w.WriteRecipe("build.json", only(shell(harness.NewGate(t).Command(), nil))))
+	const limit = 64
+	harness.Check(t, unix.Prlimit(leader, unix.RLIMIT_NOFILE, &unix.Rlimit{Cur: limit, Max: limit}, nil))
+	var waits []*harness.Process
+	for range limit {
+		waits = append(waits, w.Start("wait", id))
+	}
+	harness.Await(t, "the last descriptor to be taken, or a refusal", func() bool {
+		open, err := os.ReadDir(fmt.Sprintf("/proc/%d/fd", leader))
+		return err != nil || len(open) >= limit || slices.ContainsFunc(waits, (*harness.Process).Exited)
+	})
+	for range 3 { // one may be free for a moment
+		w.Quarry("cancel", "unknown").Expect(t, 2)
+	}
+	w.Cancel(id)
+}
