@@ -53,7 +53,7 @@ func TestAStepDoesNotStartWhereItsDeclaredMemoryIsForbidden(t *testing.T) {
 	c := harness.Up(t, small("--slots=1")...)
 	w := c.Workspace(t)
 	limitStepMemory(t, c, w, 64<<20)
-	hungry := holding("100M", "true")
+	hungry := holding("100M", "sleep 600")
 	hungry.Memory = "128MiB"
 	w.BuildFails("no_builder", w.WriteRecipe("hungry.json", only(hungry)))
 }
