@@ -35,9 +35,10 @@ const (
 )
 
 var (
-	errLeaves   = errors.New("it leads out of the image")
-	errTooLong  = errors.New("a name or a link's target is too long or empty")
-	errTooLarge = fmt.Errorf("an image may have %d entries and %d GiB at most", maxEntries, maxBytes>>30)
+	errLeaves      = errors.New("it leads out of the image")
+	errNoDirectory = errors.New("is not a directory")
+	errTooLong     = errors.New("a name or a link's target is too long or empty")
+	errTooLarge    = fmt.Errorf("an image may have %d entries and %d GiB at most", maxEntries, maxBytes>>30)
 )
 
 // A place is one path of the image.
@@ -150,7 +151,11 @@ func (r *root) locate(written string) (dir *place, name string, err error) {
 		return nil, "", errTooLong
 	}
 	name = path.Base(clean)
-	dir, err = r.directory(names[:len(names)-1], strings.HasPrefix(name, whiteoutPrefix) && name != opaqueWhiteout)
+	isWhiteout := strings.HasPrefix(name, whiteoutPrefix)
+	dir, err = r.directory(names[:len(names)-1], isWhiteout && name != opaqueWhiteout)
+	if isWhiteout && errors.Is(err, errNoDirectory) { // so nothing is there to hide
+		return nil, name, nil
+	}
 	return dir, name, err
 }
 
@@ -180,7 +185,7 @@ func (r *root) directory(names []string, onlyLower bool) (*place, error) {
 			}
 			names = slices.Concat(strings.Split(next.node.Target, "/"), names)
 		default:
-			return nil, fmt.Errorf("%q on its way is not a directory", name)
+			return nil, fmt.Errorf("%q on its way %w", name, errNoDirectory)
 		}
 	}
 	return at, nil

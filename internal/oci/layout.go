@@ -17,6 +17,7 @@ import (
 
 	v1 "github.com/google/go-containerregistry/pkg/v1"
 	"github.com/google/go-containerregistry/pkg/v1/layout"
+	"github.com/google/go-containerregistry/pkg/v1/types"
 
 	"github.com/quarrylabs/quarry/internal/content"
 )
@@ -67,12 +68,12 @@ func open(dir layout.Path, tag string) (v1.Image, error) {
 		return nil, fmt.Errorf("it is not the directory of an OCI image layout: %w", err)
 	}
 	// Each index is verified, so none can lead back to itself.
-	for ; ; tag = "" {
+	for top := true; ; top, tag = false, "" {
 		listed, err := index.IndexManifest()
 		if err != nil {
 			return nil, fmt.Errorf("its index: %w", err)
 		}
-		chosen, err := choose(listed.Manifests, tag)
+		chosen, err := choose(listed.Manifests, tag, top)
 		if err != nil {
 			return nil, err
 		}
@@ -88,19 +89,24 @@ func open(dir layout.Path, tag string) (v1.Image, error) {
 	}
 }
 
-// choose goes by the tag, if there is one, and among several by this machine's processor.
-func choose(all []v1.Descriptor, tag string) (v1.Descriptor, error) {
+// choose goes by the tag, if there is one, and among several by this machine's processor. Of several forms of one image
+// it takes the first, as the specification says, but one for any processor of the kind before a variant for some.
+// At the top, they are one image only if they have one tag, or no tag and each a platform.
+func choose(all []v1.Descriptor, tag string, top bool) (v1.Descriptor, error) {
 	fitting := slices.DeleteFunc(slices.Clone(all), func(d v1.Descriptor) bool {
-		return tag != "" && d.Annotations[tagAnnotation] != tag
+		return tag != "" && d.Annotations[tagAnnotation] != tag || !isImage(d)
 	})
 	if len(fitting) > 1 {
 		fitting = slices.DeleteFunc(fitting, func(d v1.Descriptor) bool {
 			return d.Platform != nil && !d.Platform.Satisfies(v1.Platform{OS: "linux", Architecture: runtime.GOARCH})
 		})
 	}
-	fitting = slices.CompactFunc(fitting, func(a, b v1.Descriptor) bool { return a.Digest == b.Digest })
-	if len(fitting) == 1 {
-		return fitting[0], nil
+	isAnother := func(d v1.Descriptor) bool {
+		name := d.Annotations[tagAnnotation]
+		return d.Digest != fitting[0].Digest && (name != fitting[0].Annotations[tagAnnotation] || name == "" && d.Platform == nil)
+	}
+	if len(fitting) > 0 && (!top || !slices.ContainsFunc(fitting, isAnother)) {
+		return slices.MinFunc(fitting, func(a, b v1.Descriptor) int { return strings.Compare(demand(a), demand(b)) }), nil
 	}
 	var tags []string
 	for _, d := range all {
@@ -110,6 +116,22 @@ func choose(all []v1.Descriptor, tag string) (v1.Descriptor, error) {
 	}
 	return v1.Descriptor{}, fmt.Errorf("%d of its images fit, for linux/%s; write oci:DIR:TAG with one of its tags, %q",
 		len(fitting), runtime.GOARCH, tags)
+}
+
+// isImage is false for artifacts, such as signatures, and for the unknown types that a reader must pass over.
+func isImage(d v1.Descriptor) bool {
+	return (d.MediaType.IsIndex() || d.MediaType.IsImage()) &&
+		(d.ArtifactType == "" || types.MediaType(d.ArtifactType).IsConfig())
+}
+
+// demand sorts images by what they need of a processor. One that names none comes last.
+func demand(d v1.Descriptor) string {
+	if d.Platform == nil {
+		return "~"
+	} else if basic := map[string]string{"amd64": "v1", "arm64": "v8"}; d.Platform.Variant == basic[runtime.GOARCH] {
+		return ""
+	}
+	return d.Platform.Variant
 }
 
 var errDamaged = errors.New("its bytes do not match its digest")
