@@ -11,7 +11,7 @@ Whoever received a release could not check what it was built from.
 The statement is SLSA provenance 1. go-securesystemslib makes the envelope. Only ECDSA keys in a file are taken.
 
 - Other tools cannot compute a directory's digest, so each file below an output is a subject too. Sources that are directories have only Quarry's digest.
-- The system images are those of the build's record, so a platform that no step used is listed too. Asking for each step's image would take a call for each.
+- The system images are those of the build's record, so a platform that no step used is listed too. Each step's own image [takes a call](bugs/attest-misnames-the-image.md).
 - A build with a step in quarantine is refused. So is a part of a command that took several builds.
 - A step's builder is that of its entry, even if another has since made the same bytes again.
 
@@ -24,7 +24,7 @@ A second reader tried odd keys, names and outputs, generators, a tree of 2²⁶ 
 - The statement did not say which output was asked for, though SLSA wants every external parameter.
 - A key from `openssl ecparam -genkey`, or with a byte-order mark, was refused.
 
-Bytes of a name that are not UTF-8 become U+FFFD. Sources that the chosen output did not need are listed too.
+A name that is not UTF-8 [is refused](bugs/attest-alters-names.md). Sources that the chosen output did not need are listed too.
 
 | steps, each with an output | wall, three runs on a busy machine | size |
 | --- | --- | --- |

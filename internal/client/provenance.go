@@ -5,6 +5,9 @@ import (
 	"slices"
 	"strings"
 	"time"
+	"unicode/utf8"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/filetree"
@@ -54,6 +57,8 @@ type stepOrigin struct {
 	Name    string `json:"name"`
 	ID      string `json:"id"`
 	Builder string `json:"builder"`
+	Image   string `json:"image,omitempty"` // its own
+	Seals   bool   `json:"seals,omitempty"` // it only sealed what the generator of that name wrote
 }
 
 type resource struct {
@@ -100,81 +105,131 @@ func (c *Client) Provenance(ctx context.Context, id string) (*Statement, error) 
 	if definition.Internal.Steps, err = c.stepOrigins(ctx, id); err != nil {
 		return nil, err
 	}
-	if definition.Sources, err = c.sourcesOf(ctx, sealed.Digest, map[content.Digest]bool{}); err != nil {
+	sources := sourceList{met: map[content.Node]bool{}}
+	if err := sources.add(ctx, c, sealed); err != nil {
+		return nil, c.confirmed(ctx, err)
+	}
+	definition.Sources = append(sources.list, imagesOf(definition.Internal.Steps)...)
+	if s.Subject, err = c.subjectsOf(ctx, id); err != nil {
 		return nil, err
 	}
-	s.Subject, err = c.subjectsOf(ctx, id)
-	return s, err
+	return s, s.checkNames()
+}
+
+// checkNames refuses what JSON would alter.
+func (s *Statement) checkNames() error {
+	d := &s.Predicate.Definition
+	names := append([]string{d.External.User}, d.External.Labels...) // the target is among the subjects
+	for _, r := range slices.Concat(s.Subject, d.Sources, d.Internal.SystemImages) {
+		names = append(names, r.Name)
+	}
+	for _, origin := range d.Internal.Steps {
+		names = append(names, origin.Name)
+	}
+	for _, name := range names {
+		if !utf8.ValidString(name) {
+			return inputErrorf("the name %q is not UTF-8, so no statement can hold it", name)
+		}
+	}
+	return nil
 }
 
 func (c *Client) stepOrigins(ctx context.Context, id string) (origins []stepOrigin, _ error) {
 	steps, err := c.Steps(ctx, id)
+	if err == nil {
+		steps, err = c.withSealers(ctx, id, steps)
+	}
 	if err != nil {
 		return nil, err
 	}
 	var ids []step.ID
 	for _, s := range steps {
 		if s.Entry != nil {
-			ids, origins = append(ids, s.Entry.ID), append(origins, stepOrigin{s.Name, s.ID.String(), s.Entry.Builder})
+			ids, origins = append(ids, s.Entry.ID), append(origins, stepOrigin{
+				Name: step.ShownName(s.Name), ID: s.ID.String(), Builder: s.Entry.Builder, Seals: step.IsSealerName(s.Name),
+			})
 		}
 	}
-	_, held, err := c.Quarantined(ctx, "", ids)
-	if len(held) > 0 {
+	if _, held, err := c.Quarantined(ctx, "", ids); err != nil {
+		return nil, err
+	} else if len(held) > 0 {
 		return nil, inputErrorf("build %s used the step %s, which is in quarantine; build again", id, held[0])
 	}
-	return origins, err
+	const questionsAtOnce = 8
+	questions, ctx := errgroup.WithContext(ctx)
+	questions.SetLimit(questionsAtOnce)
+	for i := range origins {
+		if !origins[i].Seals { // or else it started no process
+			questions.Go(func() error { return c.findImage(ctx, id, &origins[i]) })
+		}
+	}
+	return origins, questions.Wait()
 }
 
-// sourcesOf lists the distinct content that a sealed recipe, and those that it names, refer to.
+// findImage asks how the build resolved a step. A recipe has only a reference, which may select, or name a step.
+func (c *Client) findImage(ctx context.Context, build string, origin *stepOrigin) error {
+	resolved, err := c.Resolve(ctx, build, origin.Name) // which is far quicker than by id, and mostly enough
+	if wire.ToDigest(resolved.GetId()).String() != origin.ID {
+		resolved, err = c.Resolve(ctx, build, origin.ID)
+	}
+	if image := step.OwnImage(wire.ToMounts(resolved.GetInputs())); image != nil {
+		origin.Image = image.Digest.String()
+	}
+	return err
+}
+
+// imagesOf gives each distinct image of the steps the name "/".
+func imagesOf(origins []stepOrigin) (images []resource) {
+	met := map[string]bool{"": true}
+	for _, origin := range origins {
+		if !met[origin.Image] {
+			digest, _ := content.ParseDigest(origin.Image) // findImage has spelled it
+			images, met[origin.Image] = append(images, resourceOf(content.ImagePath, content.KindDirectory, digest)), true
+		}
+	}
+	return images
+}
+
+// A sourceList has the distinct content that sealed recipes refer to, but for what is only taken whole as an image.
 // Each goes by the path of the first input that takes it.
-func (c *Client) sourcesOf(
-	ctx context.Context, sealed content.Digest, met map[content.Digest]bool,
-) (sources []resource, _ error) {
-	root, err := fetchDecoded(ctx, c, sealed, recipe.DecodeRoot)
+type sourceList struct {
+	list []resource
+	met  map[content.Node]bool
+}
+
+func (l *sourceList) add(ctx context.Context, c *Client, sealed content.Ref) error {
+	opened, err := c.openRecipe(ctx, sealed)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	var named []content.Entry
 	note := func(name string, reference *recipe.Reference) {
-		if digest := reference.Content.Digest; reference.Step == "" && !met[digest] {
-			named, met[digest] = append(named, content.Entry{Name: name, Node: reference.Content}), true
+		if node := reference.Content; reference.Step == "" && !l.met[node] {
+			named, l.met[node] = append(named, content.Entry{Name: name, Node: node}), true
 		}
 	}
-	for page, rest := root.First, root.Pages; ; rest = rest[1:] {
+	for _, page := range opened.pages {
 		for _, s := range page.Steps {
 			for _, input := range s.Inputs {
-				note(input.Path, &page.References[input.Reference])
+				if reference := &page.References[input.Reference]; input.Path != content.ImagePath {
+					note(input.Path, reference)
+				} else if len(reference.Selections) > 0 {
+					note("", reference)
+				}
 			}
 		}
-		if len(rest) == 0 {
-			break
-		} else if page, err = fetchDecoded(ctx, c, rest[0].Digest, recipe.DecodePage); err != nil {
-			return nil, err
-		}
 	}
-	for _, output := range root.Outputs {
+	for _, output := range opened.Outputs {
 		note(output.Name, &output.Reference)
 	}
 	for _, source := range named {
-		var below []resource
-		if source.Kind == content.KindRecipe {
-			if below, err = c.sourcesOf(ctx, source.Digest, met); err != nil {
-				return nil, err
+		if l.list = append(l.list, resourceOf(source.Name, source.Kind, source.Digest)); source.Kind == content.KindRecipe {
+			if err := l.add(ctx, c, source.Ref); err != nil {
+				return err
 			}
 		}
-		sources = append(append(sources, resourceOf(source.Name, source.Kind, source.Digest)), below...)
 	}
-	return sources, nil
-}
-
-func fetchDecoded[T any](
-	ctx context.Context, c *Client, digest content.Digest, decode func([]byte) (*T, error),
-) (*T, error) {
-	var data strings.Builder
-	if err := c.Cat(ctx, digest, &data); err != nil {
-		return nil, err
-	}
-	return decode([]byte(data.String()))
+	return nil
 }
 
 // subjectsOf lists the outputs, and each file below them, since other tools can hash only files.
