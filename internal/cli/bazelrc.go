@@ -2,13 +2,16 @@ package cli
 
 import (
 	"cmp"
+	"context"
+	"crypto/x509"
+	"encoding/pem"
 	"fmt"
 	"hash/crc32"
+	"io"
 	"os"
 	"path/filepath"
 	"strings"
 
-	"github.com/google/renameio/v2"
 	"github.com/spf13/cobra"
 
 	"github.com/quarrylabs/quarry/internal/client"
@@ -32,7 +35,7 @@ credential that you have now: then run it again.`,
 				if err != nil {
 					return orInterrupted(command.Context(), err)
 				}
-				lines, err := bazelrc(pass, cmp.Or(dir, os.Getenv(configVariable)+".bazel"))
+				lines, err := bazelrc(command.Context(), pass, dir)
 				if err == nil {
 					_, err = fmt.Fprint(command.OutOrStdout(), lines)
 				}
@@ -44,25 +47,29 @@ credential that you have now: then run it again.`,
 	return command
 }
 
-// bazelrc writes a pass into dir, and returns the lines that use it.
-func bazelrc(pass *client.GatewayPass, dir string) (string, error) {
-	dir, err := filepath.Abs(dir)
+// bazelrc writes a pass into dir, or else the default one, and returns the lines that use it.
+func bazelrc(ctx context.Context, pass *client.GatewayPass, dir string) (string, error) {
+	isOwn := dir == ""
+	dir, err := filepath.Abs(cmp.Or(dir, os.Getenv(configVariable)+".bazel"))
 	if err != nil {
 		return "", err
 	}
 	var lines strings.Builder
 	flag := func(name, value string) { fmt.Fprintf(&lines, "build --%s=%s\n", name, bazelrcQuoting.Replace(value)) }
 	flag("remote_executor", "grpcs://"+pass.Gateways[crc32.ChecksumIEEE(pass.Key)%uint32(len(pass.Gateways))])
+	// The authority is written last, so that it marks only a directory whose three files are all of a pass.
+	hasPass := isGatewayAuthority(filepath.Join(dir, "authority.pem"))
+	kind := client.FileKind{Flag: "bazelrc", Mode: 0o600, Recognise: func(io.Reader) bool { return hasPass || isOwn }}
 	for _, file := range []struct {
 		flag, name string
 		text       []byte
 	}{
-		{"tls_certificate", "authority.pem", pass.Authority},
-		{"tls_client_certificate", "certificate.pem", pass.Certificate},
 		{"tls_client_key", "key.pem", pass.Key},
+		{"tls_client_certificate", "certificate.pem", pass.Certificate},
+		{"tls_certificate", "authority.pem", pass.Authority},
 	} {
 		path := filepath.Join(dir, file.name)
-		if err := cmp.Or(os.MkdirAll(dir, 0o700), renameio.WriteFile(path, file.text, 0o600)); err != nil {
+		if err := cmp.Or(os.MkdirAll(dir, 0o700), new(client.Disk).WriteFile(ctx, kind, path, file.text)); err != nil {
 			return "", usageErrorf("%w: give another --dir", err)
 		}
 		flag(file.flag, path)
@@ -74,6 +81,16 @@ func bazelrc(pass *client.GatewayPass, dir string) (string, error) {
 	flag("grpc_keepalive_timeout", "540s")
 	flag("jobs", "200")
 	return lines.String(), nil
+}
+
+func isGatewayAuthority(path string) bool {
+	text, _ := os.ReadFile(path)
+	block, _ := pem.Decode(text)
+	if block == nil {
+		return false
+	}
+	certificate, err := x509.ParseCertificate(block.Bytes)
+	return err == nil && strings.HasSuffix(certificate.Subject.CommonName, " for gateways")
 }
 
 var bazelrcQuoting = strings.NewReplacer(`\`, `\\`, " ", `\ `, "\t", "\\\t", `"`, `\"`, `'`, `\'`, "#", `\#`)

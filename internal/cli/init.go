@@ -13,6 +13,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/quarrylabs/quarry/internal/filetree"
 	"github.com/quarrylabs/quarry/internal/ninja/command"
 	"github.com/quarrylabs/quarry/internal/ninja/generator"
 	"github.com/quarrylabs/quarry/internal/ninja/offline"
@@ -78,15 +79,11 @@ func (c *initCommand) run(cmd *cobra.Command, targets []string) error {
 		return err
 	}
 	name := filepath.Join(c.dir, "build.json")
-	file, err := os.OpenFile(name, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o666)
+	err = filetree.CreateFile(name, 0o666, filetree.Bytes(text))
 	if errors.Is(err, fs.ErrExist) {
 		return usageErrorf("%s exists already; edit it, or remove it first", name)
 	} else if err != nil {
 		return err
-	}
-	_, err = file.Write(text)
-	if err = errors.Join(err, file.Close()); err != nil {
-		return errors.Join(err, os.Remove(name))
 	}
 	c.notef("Wrote %s. Give it to 'quarry build'.", name)
 	built, _ := fs.Glob(os.DirFS(c.dir), "*/build.ninja") // the pattern is valid

@@ -71,6 +71,17 @@ func TestNoCommandDestroysAFileInAHostilePlace(t *testing.T) {
 	}
 }
 
+// bazelrc cannot be in that table, since it writes files of other names.
+func TestBazelrcReplacesOnlyItsOwnKey(t *testing.T) {
+	_, w := onOwn(t, append(small(), "--gateways=1")...)
+	w.Write("key.pem", "precious")
+	for range 2 {
+		w.Quarry("bazelrc", "--dir=pass").Expect(t, 0)
+		w.Quarry("bazelrc", "--dir=.").Expect(t, 2, "would replace")
+	}
+	equal(t, "the user's key", w.Read("key.pem"), "precious")
+}
+
 func TestNoFlagReplacesWhatAnotherWrites(t *testing.T) {
 	w := onShared(t)
 	s := shell("mkdir out; echo output >out/x; echo report >report; : "+w.Salt, nil)
