@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -27,7 +28,7 @@ func newStepsCommand() *cobra.Command {
 				lost, err := farm.LostBlobs(ctx, steps)
 				if ctx.Err() != nil {
 					return context.Cause(ctx)
-				} else if err != nil {
+				} else if err != nil || slices.ContainsFunc(steps, func(s client.Step) bool { return s.Unproved }) {
 					c.notef("quarry: the cache has not said which logs and outputs it still has, so some that are listed may be gone")
 				}
 				reports := farm.PeekAtReports(ctx, steps)

@@ -23,16 +23,16 @@ type Result struct {
 }
 
 // Progress counts the steps that have a command. Total grows as generators finish.
-type Progress struct{ Total, Ran, Cached, Running int64 }
+type Progress struct{ Total, Ran, Cached, Running, Storing int64 }
 
 // Done counts the steps that have their outputs.
 func (p Progress) Done() int64 { return p.Ran + p.Cached }
 
 // Waiting counts the steps that lack an input or a slot.
-func (p Progress) Waiting() int64 { return max(p.Total-p.Done()-p.Running, 0) }
+func (p Progress) Waiting() int64 { return max(p.Total-p.Done()-p.Running-p.Storing, 0) }
 
 func toProgress(p *wire.Progress) Progress {
-	return Progress{Total: p.GetTotal(), Ran: p.GetRan(), Cached: p.GetCached(), Running: p.GetRunning()}
+	return Progress{p.GetTotal(), p.GetRan(), p.GetCached(), p.GetRunning(), p.GetStoring()}
 }
 
 func toResult(r *wire.BuildResult) *Result {

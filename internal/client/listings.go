@@ -31,6 +31,7 @@ type Step struct {
 
 	// Only a build that did not succeed has these.
 	Lost           []string // the outputs that were no longer whole when it was first listed
+	Unproved       bool     // a cache node was silent, so more may be lost
 	MaybeUnreached bool     // it is a hit that the build may have ended before it came to
 
 	FailedRuns int // before the run that the line tells of: its failure, or else its entry
@@ -48,7 +49,7 @@ func (c *Client) Steps(ctx context.Context, id string) (steps []Step, err error)
 				steps = append(steps, Step{
 					Name: string(line.GetName()), ID: wire.ToDigest(line.GetId()), How: line.GetHow(),
 					Entry: wire.ToEntry(line.GetEntry()), Also: wire.ToNames(line.GetAlso()), LaterLog: wire.ToRef(line.GetLaterLog()),
-					Lost: wire.ToNames(line.GetLost()), MaybeUnreached: line.GetMaybeUnreached(),
+					Lost: wire.ToNames(line.GetLost()), MaybeUnreached: line.GetMaybeUnreached(), Unproved: line.GetUnproved(),
 					FailedRuns: int(line.GetFailedRuns()), Reports: wire.ToRef(line.GetReports()),
 				})
 			}

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"slices"
 	"strings"
@@ -74,6 +75,15 @@ func SealFrom(ctx context.Context, files seal.Files, bundle *content.Bundle, fil
 	sealed := &Sealed{source: Source{File: file}, reseals: maxReseals}
 	snapshot, err := checkout.SealFrom(ctx, files, bundle, file)
 	return sealed, sealed.take(ctx, snapshot, err)
+}
+
+// fileHash tells the builds of one recipe file from others. It is 0 after SealFrom.
+func (s *Sealed) fileHash() uint64 {
+	if s.paths == nil {
+		return 0
+	}
+	sum := content.Sum([]byte(realPath(s.source.File)))
+	return binary.BigEndian.Uint64(sum[:])
 }
 
 // resealAfter seals again if err says that a source changed. Otherwise it returns err.

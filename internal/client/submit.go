@@ -229,6 +229,7 @@ func (s *submission) send(ctx context.Context) (response *wire.SubmitResponse, e
 		Returns:  !s.options.NoRetry,
 		Waits:    s.options.Waits,
 	}
+	request.RecipeFile = s.sealed.fileHash()
 	request.Request.Priority, request.Request.Supersede = s.options.Priority, []byte(s.options.Supersede)
 	if name := s.sealed.source.Output; name != nil {
 		request.Request.Target = append([]byte{}, *name...)

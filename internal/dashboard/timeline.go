@@ -69,10 +69,14 @@ type listingView struct {
 type stepRow struct {
 	Name, Label, ID, Builder string
 	Cells                    []string // nil if the build did not wait for it
+	Namesake                 bool     // another row has its name
 }
 
 func rowOf(span *wire.Span, phases timeline.Phases) stepRow {
-	return stepRow{string(span.GetName()), timeline.Label(span), shortID(span.GetId()), span.GetBuilder(), phases.Cells()}
+	return stepRow{
+		Name: string(span.GetName()), Label: timeline.Label(span), ID: shortID(span.GetId()),
+		Builder: span.GetBuilder(), Cells: phases.Cells(),
+	}
 }
 
 func (d *Dashboard) listing(r *http.Request, _ *health) (listingView, error) {
@@ -127,6 +131,10 @@ func matches(found *wire.SearchResult, build *wire.BuildTimeline) (rows excerpt[
 	for _, span := range build.GetSpans() {
 		spans[timeline.KeyOf(span.GetId())] = span
 	}
+	named := map[string]int{}
+	for _, line := range found.GetSteps() {
+		named[string(line.GetName())]++
+	}
 	for _, line := range found.GetSteps() {
 		row := stepRow{ID: shortID(line.GetId()), Builder: line.GetEntry().GetBuilder()}
 		how := line.GetHow()
@@ -134,7 +142,7 @@ func matches(found *wire.SearchResult, build *wire.BuildTimeline) (rows excerpt[
 			row, how = rowOf(span, phasesOf(span, build)), span.GetState()
 		}
 		// The span may carry the name of another step of the same identity.
-		row.Name = string(line.GetName())
+		row.Name, row.Namesake = string(line.GetName()), named[string(line.GetName())] > 1
 		row.Label = timeline.Label(&wire.Span{Name: line.GetName(), State: how, Coarse: spans[timeline.KeyOf(line.GetId())].GetCoarse()})
 		rows.Rows = append(rows.Rows, row)
 	}

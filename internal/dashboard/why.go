@@ -37,10 +37,28 @@ func loadRerun(ctx context.Context, farm *client.Client, asked stepName) (*rerun
 		return nil, err
 	}
 	shown := first(maxDifferenceRows, rerun.Differences)
+	for i := range shown.Rows {
+		row := &shown.Rows[i]
+		row.Before, row.After = fromDifference(row.Before, row.After)
+	}
 	return &rerunView{
 		Message: "It " + rerun.Message + ".", Earlier: comparison.GetEarlier(),
 		Differences: shown.Rows, More: shown.More > 0 || rerun.More,
 	}, nil
+}
+
+// fromDifference drops most of what two long texts begin with, so that shortening them cannot make them equal.
+func fromDifference(a, b string) (string, string) {
+	const contextBytes = 100
+	common := 0
+	for common < min(len(a), len(b)) && a[common] == b[common] {
+		common++
+	}
+	if max(len(a), len(b)) <= maxNameBytes || common <= contextBytes {
+		return a, b
+	}
+	rest := func(text string) string { return "…" + strings.ToValidUTF8(text[common-contextBytes:], "") }
+	return rest(a), rest(b)
 }
 
 // why holds up the step's page only briefly, since the leader evaluates earlier builds for the answer.

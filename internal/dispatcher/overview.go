@@ -47,8 +47,8 @@ func (in *inspector) longestWait(b *build) time.Duration {
 
 // Queues describes each user's unfinished builds. It leaves the status unset.
 func (in *inspector) Queues() *wire.ClusterSnapshot {
-	users := map[string]*wire.UserQueue{}
-	for _, b := range in.builds {
+	users, storing := map[string]*wire.UserQueue{}, map[*task]bool{}
+	for id, b := range in.builds {
 		queue := users[b.user]
 		if queue == nil {
 			queue = &wire.UserQueue{User: []byte(b.user)}
@@ -56,6 +56,11 @@ func (in *inspector) Queues() *wire.ClusterSnapshot {
 		}
 		queue.Builds++
 		queue.Running += int64(b.running)
+		for t := range in.runningFor(id) {
+			if t.isStoring() {
+				queue.Running, storing[t] = queue.GetRunning()-1, true
+			}
+		}
 		queue.Waiting += int64(b.inLine.waiting)
 		queue.LongestWait = max(queue.GetLongestWait(), in.longestWait(b).Microseconds())
 		for _, share := range b.shares {
@@ -63,11 +68,22 @@ func (in *inspector) Queues() *wire.ClusterSnapshot {
 		}
 	}
 	return &wire.ClusterSnapshot{
-		Running: int64(in.running), Waiting: int64(in.waiting), Platforms: in.platformLoads(),
+		Running: int64(in.running - len(storing)), Waiting: int64(in.waiting), Platforms: in.platformLoads(),
 		Backups: in.totals.backups, Stops: in.totals.stops, Guessed: in.totals.guessed,
 		Invocations: in.invocationLoads(),
 		Queues:      slices.SortedFunc(maps.Values(users), func(a, b *wire.UserQueue) int { return bytes.Compare(a.GetUser(), b.GetUser()) }),
 	}
+}
+
+// isStoring takes a task that is on a builder, and says whether it has left its slots there.
+func (t *task) isStoring() bool { return t.attempts[0].slots == 0 }
+
+// Storing returns how many of the steps that Running counts have left their slots.
+func (in *inspector) Storing(buildID string) (steps int) {
+	for t := range in.runningFor(buildID) {
+		steps += count(t.isStoring())
+	}
+	return steps
 }
 
 // lengthenChains is told how long a task's process ran.

@@ -117,6 +117,6 @@ func compare(entry *step.Entry, rerun *wire.TraceEntry) step.Answer {
 		return step.Answer{Entry: entry}
 	}
 	failure := step.Fail(step.Nondeterministic, "%s", entry.DescribeDifference(outputs))
-	failure.Reports = wire.ToRef(rerun.GetReports())
+	failure.Reports, failure.Log = wire.ToRef(rerun.GetReports()), wire.ToRef(rerun.GetLog())
 	return step.Answer{Failure: failure}
 }

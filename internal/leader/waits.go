@@ -28,7 +28,10 @@ var activities = map[shard.Activity][2]string{
 // Progress returns how far a build has come.
 func (l *Leader) Progress(b *Build) *wire.Progress {
 	progress, running := b.Status.Progress.Wire(), l.Dispatcher.Running(b.Record.GetId())
-	progress.Running = max(min(int64(running), progress.GetTotal()-progress.GetRan()-progress.GetCached()), 0)
+	left := max(progress.GetTotal()-progress.GetRan()-progress.GetCached(), 0)
+	storing := l.Dispatcher.Storing(b.Record.GetId())
+	progress.Running = max(min(int64(running-storing), left), 0)
+	progress.Storing = min(int64(storing), left-progress.GetRunning())
 	return progress
 }
 

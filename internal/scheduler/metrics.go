@@ -126,7 +126,7 @@ func (s *scheduler) Report(ctx context.Context, scrape monitor.Scrape) {
 		builds, longestWait = builds+queue.GetBuilds(), max(longestWait, queue.GetLongestWait())
 	}
 	scrape.Gauge("quarry_builds_unfinished", "Builds that are accepted and have not ended.", float64(builds))
-	scrape.Gauge("quarry_steps_running", "Distinct steps on builders.", float64(snapshot.GetRunning()))
+	scrape.Gauge("quarry_steps_running", "Distinct steps that hold slots.", float64(snapshot.GetRunning()))
 	scrape.Gauge("quarry_queue_age_seconds", "How long the oldest waiting step has waited.", float64(longestWait)/1e6)
 	scrape.Counter("quarry_step_backups_total", "Second runs of overdue steps.", float64(snapshot.GetBackups()))
 	scrape.Counter("quarry_step_stops_total", "Batch steps stopped to make room.", float64(snapshot.GetStops()))

@@ -154,6 +154,7 @@ func (t *term) sumUp(ctx context.Context, parts []*wire.BuildSummary) (*wire.Bui
 		sum.Progress.Ran += part.GetProgress().GetRan()
 		sum.Progress.Cached += part.GetProgress().GetCached()
 		sum.Progress.Running += part.GetProgress().GetRunning()
+		sum.Progress.Storing += part.GetProgress().GetStoring()
 	}
 	if end := endOf(parts); end != nil {
 		sum.State, sum.Finished = end.GetState(), end.GetFinished()

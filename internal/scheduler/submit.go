@@ -87,6 +87,7 @@ func acceptance(caller trust.Identity, request *wire.SubmitRequest) (*wire.Build
 	id := content.Sum(fmt.Appendf(nil, "quarry build 1\n%d:%s%s", len(asked.GetUser()), asked.GetUser(), request.GetKey())).Hex()[:idDigits]
 	return &wire.BuildAccepted{
 		Id: id, Request: asked, Receipts: request.GetReceipts(), Time: time.Now().UnixMicro(), Labels: labels,
+		RecipeFile: request.GetRecipeFile(),
 	}, nil
 }
 

@@ -37,6 +37,9 @@ func rerunReason(comparison *wire.Comparison, differs bool) (reason, message str
 	when := func(microseconds int64) string { return time.UnixMicro(microseconds).Format(time.DateTime) }
 	other := fmt.Sprintf("build %s (%s, %s)", earlier.GetBuild().GetId(), earlier.GetBuild().GetRequest().GetUser(), when(earlier.GetBuild().GetAccepted()))
 	entry := step.GetEntry()
+	if comparison.GetOtherFile() {
+		other += ", which was of another recipe file (no run from this one was found)"
+	}
 	switch {
 	case differs:
 		return "differs", "differs from its run in " + other
@@ -44,6 +47,8 @@ func rerunReason(comparison *wire.Comparison, differs bool) (reason, message str
 		return "cached", fmt.Sprintf("did not run: the trace had its result, from %s at %s", entry.GetBuilder(), when(entry.GetRecorded()))
 	case step.GetBuild().GetRequest().GetCheck() && entry != nil && entry.GetRecorded() <= step.GetBuild().GetAccepted():
 		return "check", "ran again because the build is a --check"
+	case earlier == nil && comparison.GetAmbiguous():
+		return "first", "has no earlier run that is known to be its own: several steps of that name fit equally"
 	case earlier == nil && comparison.GetSearched() == 0:
 		return "first", "has no earlier run: there is no earlier build to compare with"
 	case earlier == nil:
@@ -51,7 +56,8 @@ func rerunReason(comparison *wire.Comparison, differs bool) (reason, message str
 		if comparison.GetSearched() > 1 {
 			builds = fmt.Sprint(comparison.GetSearched(), " recent builds")
 		}
-		return "first", "has no earlier run in the " + builds + " searched; --against names another"
+		return "first", "has no earlier run in the " + builds + " searched; 'quarry why " +
+			step.GetBuild().GetId() + " STEP --against BUILD' takes another"
 	case earlier.GetHow() == query.Failed:
 		return "failed_before", "is the same as in " + other + ", where it failed, and failures are not recorded"
 	case bytes.Equal(earlier.GetId(), step.GetId()):

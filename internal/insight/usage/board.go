@@ -11,8 +11,9 @@ import (
 )
 
 const (
-	// A board holds between boardNames and twice as many, once it is full.
-	boardNames = 100
+	// A board holds between so many names and twice as many, once it is full. One that it drops loses its count.
+	slowestNames, countedNames = 100, 500
+
 	shown      = 10
 	maxCounted = 100_000
 )
@@ -42,7 +43,7 @@ func example(build *wire.Build, span *wire.Span, figure int64) *wire.StepUsage {
 	return &wire.StepUsage{Name: span.GetName(), Figure: figure, Build: build.GetId(), Id: slices.Clone(span.GetId())}
 }
 
-func (b *board) add(row *wire.StepUsage, combine rule) {
+func (b *board) add(row *wire.StepUsage, combine rule, boardNames int) {
 	if b.put(row, combine); len(b.rows) > 2*boardNames {
 		ranked := b.top(len(b.rows))
 		for _, cut := range ranked[boardNames:] {
@@ -81,11 +82,11 @@ type run struct {
 // isNewRun is false if another build waited for the same run.
 func (l *Log) isNewRun(span *wire.Span) bool {
 	key := run{timeline.KeyOf(span.GetId()), span.GetTiming().GetStage(), span.GetTiming().GetRun()}
-	if l.counted[key] {
+	if l.counted[key] || l.countedBefore[key] {
 		return false
 	}
 	if l.counted == nil || len(l.counted) == maxCounted {
-		l.counted = map[run]bool{}
+		l.counted, l.countedBefore = map[run]bool{}, l.counted
 	}
 	l.counted[key] = true
 	return true

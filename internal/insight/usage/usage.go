@@ -28,7 +28,8 @@ const (
 type Log struct {
 	mu      sync.Mutex
 	periods []*period // oldest first
-	counted map[run]bool
+
+	counted, countedBefore map[run]bool
 }
 
 type period struct {
@@ -75,17 +76,36 @@ func (l *Log) Ended(now time.Time, build *wire.Build, spans []*wire.Span) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	p, progress := l.at(now), build.GetResult().GetProgress()
-	p.ran, p.cached = p.ran+progress.GetRan(), p.cached+progress.GetCached()
+	ran := progress.GetRan()
 	for _, span := range spans {
-		if ran := span.GetTiming().GetRun(); ran > p.slowest.floor {
-			p.slowest.add(example(build, span, ran), longest)
+		took := runTime(build, span)
+		if took > p.slowest.floor {
+			p.slowest.add(example(build, span, took), longest, slowestNames)
 		}
-		if span.GetState() == wire.SpanFailed && l.isNewRun(span) {
-			p.failing.add(example(build, span, 1), total)
-		} else if span.GetFlaky() && l.isNewRun(span) {
-			p.flaky.add(example(build, span, 1), total)
+		failed := span.GetState() == wire.SpanFailed && took > 0 // or else it never ran
+		switch {
+		case !failed && span.GetState() != wire.SpanRan:
+		case !l.isNewRun(span):
+			if !failed {
+				ran--
+			}
+		case failed:
+			p.failing.add(example(build, span, 1), total, countedNames)
+		case span.GetFlaky():
+			p.flaky.add(example(build, span, 1), total, countedNames)
 		}
 	}
+	if !build.GetRequest().GetCheck() {
+		p.ran, p.cached = p.ran+max(ran, 0), p.cached+progress.GetCached()
+	}
+}
+
+// runTime goes by the lease where no builder has reported, as for a step that was stopped.
+func runTime(build *wire.Build, span *wire.Span) int64 {
+	if ran := span.GetTiming().GetRun(); ran > 0 || span.GetLeased() == 0 {
+		return ran
+	}
+	return cmp.Or(span.GetEnded(), build.GetFinished()-build.GetAccepted()) - span.GetLeased()
 }
 
 // Since sums up the periods that reach into the last window.
