@@ -225,17 +225,36 @@ func (b *build) keepCopies(files []disk.ID, kept string) error {
 }
 
 // swapOutEdits takes away the edited outputs of a task that --redo is about to run, which could else build on them.
+// It copies the task's other files that may have an edit, since those may be sources too.
 func (b *build) swapOutEdits(t *task) error {
-	edits := slices.DeleteFunc(slices.Clone(t.outputs), func(id disk.ID) bool {
-		return !b.made(t, id) || b.files.Stat(id).IsDir() || b.isUnedited(t, id) || b.isTracked(id)
-	})
-	if len(edits) == 0 {
+	var edits, others []disk.ID
+	for _, id := range t.files() {
+		switch stat := b.files.Stat(id); {
+		case !stat.Exists() || stat.IsDir() || b.isUnedited(t, id):
+		case t.declares(id) && b.made(t, id) && !b.isTracked(id):
+			edits = append(edits, id)
+		case stat.IsRegular():
+			others = append(others, id)
+		}
+	}
+	if len(edits)+len(others) == 0 {
 		return nil
 	}
 	defer b.files.Rescan()
 	kept, err := b.newKeepingDir(t)
 	if err != nil {
 		return err
+	}
+	for _, id := range others {
+		name := b.files.Path(id)
+		copied := kept + "-copies" + name
+		if disk.StatOf(copied).Exists() { // another edge writes it too, and has run since
+			continue
+		}
+		if err := cmp.Or(os.MkdirAll(path.Dir(copied), 0o777), copyFile(name, copied)); err != nil {
+			return fmt.Errorf("keep %s, an edited file of %s: %w", name, t.name, err)
+		}
+		b.report.Note(name + " may have been edited, and is copied to " + copied)
 	}
 	for _, id := range edits {
 		if err := b.exchange(&state.Write{File: id}, "", kept, time.Time{}); err != nil {
