@@ -109,7 +109,7 @@ func (c *Client) Provenance(ctx context.Context, id string) (*Statement, error) 
 	if err := sources.add(ctx, c, sealed); err != nil {
 		return nil, c.confirmed(ctx, err)
 	}
-	definition.Sources = append(sources.list, imagesOf(definition.Internal.Steps)...)
+	definition.Sources = slices.Concat(sources.list, imagesOf(definition.Internal.Steps))
 	if s.Subject, err = c.subjectsOf(ctx, id); err != nil {
 		return nil, err
 	}

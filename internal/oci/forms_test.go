@@ -28,7 +28,9 @@ func TestTheFirstPlainFormOfAnImageIsTaken(t *testing.T) {
 }
 
 func TestAWhiteoutBelowAFileHidesNothing(t *testing.T) {
-	for _, layers := range []string{"f=1 | f/.wh..wh..opq f/ f/x=2", "f=1 | f/.wh.y f/ f/x=2", "f=1 | f/d/.wh.y f/ f/x=2"} {
+	for _, layers := range []string{
+		"f=1 | f/.wh..wh..opq f/ f/x=2", "f=1 | f/.wh.y f/ f/x=2", "f=1 | f/d/.wh.y f/ f/x=2",
+	} {
 		if got := describeLayers(t, layers); got != "f/x=2" {
 			t.Errorf("%s: got %s", layers, got)
 		}

@@ -103,7 +103,8 @@ func choose(all []v1.Descriptor, tag string, top bool) (v1.Descriptor, error) {
 	}
 	isAnother := func(d v1.Descriptor) bool {
 		name := d.Annotations[tagAnnotation]
-		return d.Digest != fitting[0].Digest && (name != fitting[0].Annotations[tagAnnotation] || name == "" && d.Platform == nil)
+		return d.Digest != fitting[0].Digest &&
+			(name != fitting[0].Annotations[tagAnnotation] || name == "" && d.Platform == nil)
 	}
 	if len(fitting) > 0 && (!top || !slices.ContainsFunc(fitting, isAnother)) {
 		return slices.MinFunc(fitting, func(a, b v1.Descriptor) int { return strings.Compare(demand(a), demand(b)) }), nil
