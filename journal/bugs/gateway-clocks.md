@@ -9,7 +9,7 @@
 **Fix.** It judges expiry by the proven clock, as other nodes do. Every scheduler signs for a gateway, never from before its proven time. The gateway asks all of them every 30 s, and keeps the certificate that lasts longest.
 
 **Rejected.** Taking the gateway's word for the date: a thief could then get a certificate that outlasts its revocation by years.
-So a gateway that starts while every scheduler is over a week behind, and none has proof of a later date, serves only once one of them is right.
+So [one case is left](gateway-under-slow-clocks.md).
 
 **Tests.** `TestAGatewayWhoseClockIsBehindLetsInOnlyItsUsers`, `TestAGatewayRefusesAnExpiredPassOnlyOnceItIsSureOfTheDate`, `TestAGatewayKeepsTheCertificateThatLastsLongest` and `TestASchedulerWhoseClockIsBehindDatesAGatewayByWhatIsProven`.
 

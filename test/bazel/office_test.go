@@ -11,6 +11,7 @@ import (
 
 	"github.com/quarrylabs/quarry/internal/membership/cluster"
 	"github.com/quarrylabs/quarry/internal/membership/trust"
+	"github.com/quarrylabs/quarry/internal/testkit"
 	"github.com/quarrylabs/quarry/test/harness"
 	"github.com/quarrylabs/quarry/test/remote"
 )
@@ -57,15 +58,28 @@ func TestAGatewayReadsThroughItsOwnSiteCache(t *testing.T) {
 // An admin whose clock is right has issued the scheduler's credential, which is 8 days ahead of the scheduler's clock.
 func TestASchedulerWhoseClockIsBehindDatesAGatewayByWhatIsProven(t *testing.T) {
 	t.Parallel()
+	checkCertifiedOn(t, trust.DatedAt(time.Now().Add(eightDays)))
+}
+
+func TestAGatewayServesWhileEverySchedulersClockIsBehind(t *testing.T) {
+	t.Parallel()
+	testkit.KnownBug(t, "gateway-under-slow-clocks", "certificate is good: got false")
+	checkCertifiedOn(t, trust.Dates{Issued: time.Now().Add(eightDays), Passed: time.Now()})
+}
+
+const eightDays = 8 * 24 * time.Hour
+
+// checkCertifiedOn gives the only scheduler a credential of those dates, and takes the day of its issue for today.
+func checkCertifiedOn(t *testing.T, dates trust.Dates) {
 	c := up(t, "--builders", "0", "--schedulers", "1", "--caches", "1")
 	files, scheduler, gateway := c.Workspace(t), c.Role("scheduler")[0], c.Role("gateway")[0]
 	files.Dir = c.Dir
 	var founded cluster.Definition
 	harness.Check(t, json.Unmarshal([]byte(files.Read(cluster.AuthorityFile)), &founded))
 	authority := &founded.Authority
-	key, today := trust.NewKey(), time.Now().Add(8*24*time.Hour)
+	key := trust.NewKey()
 	grant := trust.Grant{Identity: trust.Identity{Name: scheduler.Name, Role: trust.RoleScheduler}}
-	certificate, err := authority.Sign(grant, key.Public(), trust.DatedAt(today))
+	certificate, err := authority.Sign(grant, key.Public(), dates)
 	harness.Check(t, err)
 	gateway.Kill(t)
 	restartWith(t, c, scheduler, "credential", key.Credential(authority.Certificate, certificate))
@@ -80,7 +94,7 @@ func TestASchedulerWhoseClockIsBehindDatesAGatewayByWhatIsProven(t *testing.T) {
 	conn, err := dialer.DialContext(t.Context(), "tcp", gateway.Listen[0])
 	harness.Check(t, err)
 	defer conn.Close()
-	equal(t, "the gateway's certificate is good", expires.After(today), true)
+	equal(t, "the gateway's certificate is good", expires.After(dates.Issued), true)
 }
 
 func TestBazelGivesUpOnSilenceAndNotOnALongTransfer(t *testing.T) {
