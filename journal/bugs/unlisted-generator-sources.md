@@ -21,3 +21,7 @@
 After `set(V 1 CACHE STRING "")` becomes `set(V 2 CACHE STRING "")`, the cache keeps 1. A user who configures the new sources with `-DV=1` gets the same `CMakeCache.txt`, byte for byte. The first directory is stale and the second is right, so nothing that reads them can tell. To list every cache that differs from the defaults would list every user who gives an option. The cache is therefore the configuration, as the manual says.
 
 **Tests.** In `cmake/`: `sources_that_the_generator_does_not_list`, `version_from_above_and_from_git`, `version_in_source`, `generator_that_cannot_be_tried`, `generator_finds_its_old_file`, `fetched_archive_is_patched_anew`, `fetched_from_a_server`, `edited_configured_file` and `first_run_differs_from_the_second`. Also `meson/version_from_a_command` and `TestSeedsWithUnlistedSources`.
+
+**Seeds.** The differential tests passed the 120 from 1,000,004 on. In 12 a listed edge excused a difference. A listed manifest excuses none.
+
+**Real projects.** inih, zix, jansson, Expat, Google's benchmark and zlib each went through an edit, a commit, a `chmod` and checkouts of other releases: 54 builds, compared with fresh directories. Four were `stale`. In each a file differed, and `--redo` cured it: benchmark's version from git twice, Expat's probes, and zlib's template after a release that has none. Otherwise only logs, objects with coverage stamps and three files of zlib differed. Those come from `ZLIB_PREFIX`, an option whose default has changed.
