@@ -100,6 +100,9 @@ func (b *builder) work(ctx context.Context, r *runner, j *job, lease *wire.Lease
 		} else if fault.GetCause() == wire.Fault_CAUSE_IMAGE_CHANGED {
 			b.noteImage() // or else the step would come straight back, and use up its new starts
 		}
+		if fault := report.GetFault(); fault != nil && fault.GetCause() != wire.Fault_CAUSE_BUILDER {
+			logDropped(lease, attempt, fault)
+		}
 		whileLeased(func() { b.table.Finish(name, report) })()
 		if err != nil {
 			return // the report says all, and the disk may be needed before a leader answers
@@ -117,6 +120,14 @@ func (b *builder) work(ctx context.Context, r *runner, j *job, lease *wire.Lease
 		ctx = r.ctx
 		pause(ctx, delay)
 		err = attempt.Store(ctx)
+	}
+}
+
+// logDropped tells of a run that was lost for no fault of the builder's.
+func logDropped(lease *wire.Lease, attempt *execute.Attempt, fault *wire.Fault) {
+	if !attempt.Started.IsZero() {
+		slog.Info("dropping a run", "step", string(lease.GetStepName()), "cause", fault.GetCause().String(),
+			"reason", string(fault.GetMessage()))
 	}
 }
 
