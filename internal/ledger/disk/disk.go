@@ -60,6 +60,8 @@ const (
 	oldestVersion = 1
 	liveDir       = "store"
 	damagedDir    = "damaged"
+	// earlierPrefix, with a number, names a database that was set aside before the one in damagedDir.
+	earlierPrefix = damagedDir + "-"
 )
 
 var (
@@ -125,8 +127,11 @@ func (d *Disk) Path(name string) string { return d.fs.PathJoin(d.dir, name) }
 func (d *Disk) Open() error {
 	d.openings.Add(1) // so that no reader of the last database misses both this and its failure
 	d.failure.Store(nil)
-	db, err := d.openPebble()
-	if err != nil {
+	files := &watchedFS{FS: d.fs}
+	db, err := d.openPebble(files)
+	if cause := files.first.Load(); err != nil && cause != nil {
+		return d.Fail(fmt.Errorf("opening %s: %w", d.live, *cause))
+	} else if err != nil {
 		return d.openError(err)
 	}
 	d.mu.Lock()
@@ -155,9 +160,11 @@ func (d *Disk) openError(err error) error {
 // Openings rises with each call of Open. What is read between two equal counts is from one database.
 func (d *Disk) Openings() uint64 { return d.openings.Load() }
 
-func (d *Disk) openPebble() (db *pebble.DB, err error) {
+func (d *Disk) openPebble(files *watchedFS) (db *pebble.DB, err error) {
 	defer recoverInto(&err)
-	return pebble.Open(d.live, d.options())
+	options := d.options()
+	options.FS = files
+	return pebble.Open(d.live, options)
 }
 
 // recoverInto turns Pebble's panics, which is how it reports a failed write, into an error.
@@ -272,14 +279,40 @@ func (d *Disk) HasAside(names []string) bool {
 		_, err := d.fs.Stat(path)
 		return !errors.Is(err, fs.ErrNotExist)
 	}
-	return exists(d.Path(damagedDir)) ||
+	return exists(d.Path(damagedDir)) || exists(d.earlier(1)) ||
 		slices.ContainsFunc(names, func(name string) bool { return exists(d.fs.PathJoin(d.Path(name), liveDir)) })
 }
 
-// SetAside closes the database and moves it out of the way, over the last that was. Open comes next.
+func (d *Disk) earlier(number int) string { return d.Path(fmt.Sprint(earlierPrefix, number)) }
+
+// countEarlier returns how many databases have made way for a later one.
+func (d *Disk) countEarlier() (int, error) {
+	for count := 0; ; count++ {
+		if _, err := d.fs.Stat(d.earlier(count + 1)); errors.Is(err, fs.ErrNotExist) {
+			return count, nil
+		} else if err != nil {
+			return 0, err
+		}
+	}
+}
+
+// DropAllAside deletes every database that was set aside, but for those of KeepAside.
+func (d *Disk) DropAllAside() error {
+	count, err := d.countEarlier()
+	for ; err == nil && count > 0; count-- {
+		err = d.fs.RemoveAll(d.earlier(count))
+	}
+	return errors.Join(err, d.DropAside())
+}
+
+// SetAside closes the database and moves it out of the way. It deletes none. Open comes next.
 func (d *Disk) SetAside() error {
 	_ = d.closePebble() // these files are not used again
-	if err := d.fs.RemoveAll(d.Path(damagedDir)); err != nil {
+	count, err := d.countEarlier()
+	if err == nil {
+		err = d.fs.Rename(d.Path(damagedDir), d.earlier(count+1))
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	if err := d.fs.Rename(d.live, d.Path(damagedDir)); err != nil {

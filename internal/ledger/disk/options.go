@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
 	"syscall"
@@ -19,7 +20,9 @@ func (d *Disk) options() *pebble.Options {
 		EventListener: &pebble.EventListener{
 			DataCorruption: func(info pebble.DataCorruptionInfo) { _ = d.Damaged(info.Details) },
 			BackgroundError: func(err error) {
-				if IsMediaError(err) {
+				if _, writing := errors.AsType[trouble](err); writing && IsMediaError(err) {
+					_ = d.Fail(fmt.Errorf("writing to %s: %w", d.dir, err))
+				} else if IsMediaError(err) {
 					_ = d.Damaged(err)
 				}
 				slog.Warn("the ledger's store will retry", "error", err.Error())

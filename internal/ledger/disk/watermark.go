@@ -81,7 +81,7 @@ func (d *Disk) openWatermark(version uint64) error {
 	}
 	file, err := d.fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
-		return d.openError(err)
+		return err
 	}
 	d.watermark = watermark{file: file, synced: d.batches, sectors: sectors}
 	return nil

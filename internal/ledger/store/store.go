@@ -221,7 +221,13 @@ func Replaceable(failure error) bool {
 }
 
 // SetAside leaves an empty store, which is in doubt. Load comes next.
+// Those that were set aside earlier go only for one that has caught up since: any other may hold less.
 func (s *Store) SetAside(failure error) error {
+	if errors.Is(failure, disk.ErrDamaged) && !s.Doubted() {
+		if err := s.Disk.DropAllAside(); err != nil {
+			return err
+		}
+	}
 	if err := errors.Join(s.Origin.Distrust(provenance.Damaged), s.Disk.SetAside()); err != nil {
 		return err
 	}

@@ -45,7 +45,7 @@ var layouts = map[trust.Role]layout{
 	trust.RoleScheduler: {
 		names: []string{
 			"store", "damaged", "creating", "incoming", "outgoing", "checkpoint-examined", "checkpoint-passed", "ingest-[0-9]*",
-			"LOCK", "provenance", "provenance.new", "blackbox-[0-9]*",
+			"LOCK", "provenance", "provenance.new", "blackbox-[0-9]*", "damaged-[0-9]*",
 		},
 		signs:   [][]string{{"store/marker.format-version.*"}, {"damaged/marker.format-version.*"}, {"LOCK", "provenance"}},
 		lasting: []string{"LOCK"},
