@@ -19,6 +19,7 @@ import (
 	"github.com/quarrylabs/quarry/internal/ledger/provenance"
 	"github.com/quarrylabs/quarry/internal/membership/cluster"
 	"github.com/quarrylabs/quarry/internal/membership/restore"
+	"github.com/quarrylabs/quarry/internal/membership/trust"
 )
 
 func newBackupCommand() *cobra.Command {
@@ -97,6 +98,11 @@ With no CONFIG it only checks the file. 'quarry up --restore FILE' restores into
 				}
 				if err := checkSameUser(path, cmp.Or(data, config.Dir)); err != nil {
 					return err
+				}
+				if data != "" && config.Role == trust.RoleCache && config.Bucket == (cluster.Bucket{}) {
+					if _, err := os.Stat(data); err != nil {
+						return usageErrorf("--data names an old cache node's directory, and an empty node needs no restore: %w", err)
+					}
 				}
 				nodes = append(nodes, restore.Node{
 					Role: config.Role, Dir: cmp.Or(data, config.Dir), Cluster: provenance.ClusterOf(config.Credential), Bucket: config.Bucket != cluster.Bucket{},

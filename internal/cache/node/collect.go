@@ -50,12 +50,12 @@ func (n *node) lacksRoom() bool {
 }
 
 // collect deletes what each new horizon has passed, from a time on.
-func (n *node) collect(ctx context.Context, from time.Time) {
+func (n *node) collect(ctx context.Context, from time.Time, arrived *arrival) {
 	var collected content.Period
 	var again time.Time  // zero unless the same horizon needs another try
 	var rested time.Time // before which surplus copies are no reason for one
 	for sleep(ctx, beat.Until(repair.Interval)) {
-		_, horizon := n.calendar()
+		horizon := n.trustedHorizon(arrived)
 		due := horizon > collected || n.revived.Load() || !again.IsZero() && time.Now().After(again)
 		due = due || n.hasShed.Load() && time.Now().After(rested)
 		if !due || time.Now().Before(from) || !n.mayCollect(horizon) {

@@ -116,6 +116,10 @@ func Serve(ctx context.Context, config *cluster.NodeConfig, fs vfs.FS, listener 
 	if err != nil {
 		return err
 	}
+	arrived, err := readArrival(fs, config.Dir)
+	if err != nil {
+		return err
+	}
 	roster := cluster.OpenRoster(config)
 	link, err := failover.FollowRoster(config.Credential, roster)
 	if err != nil {
@@ -187,7 +191,7 @@ func Serve(ctx context.Context, config *cluster.NodeConfig, fs vfs.FS, listener 
 	if n.store != nil {
 		tasks.Go(func() error { return n.watchIndex(ctx) })
 	}
-	tasks.Go(func() error { n.collect(ctx, owner.HeldUntil); return nil })
+	tasks.Go(func() error { n.collect(ctx, owner.HeldUntil, arrived); return nil })
 	tasks.Go(func() error {
 		<-ctx.Done()
 		server.Stop()

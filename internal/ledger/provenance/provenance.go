@@ -14,6 +14,7 @@ import (
 	"io"
 	"io/fs"
 	"log/slog"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -91,12 +92,11 @@ func Open(files vfs.FS, dir string, machine Machine) (*Record, error) {
 	r := &Record{fs: files, dir: dir, machine: machine, remembered: machine.Recall()}
 	path := files.PathJoin(dir, File)
 	data, err := readFile(files, path)
-	text, _, _ := bytes.Cut(data, []byte{'\n'})
 	switch {
 	case errors.Is(err, fs.ErrNotExist): // the directory is new, or earlier than these records
 	case err != nil && !disk.IsMediaError(err):
 		return nil, err
-	case err != nil, !bytes.Equal(data, withChecksum(text)), json.Unmarshal(text, &r.held) != nil:
+	case err != nil, !r.held.decode(data):
 		r.held = stored{Doubt: Damaged}
 	case r.held.Version < 1 || r.held.Version > formatVersion:
 		return nil, fmt.Errorf("%s has format version %d, and this quarry reads only up to version %d", path, r.held.Version, formatVersion)
@@ -119,6 +119,21 @@ func Open(files vfs.FS, dir string, machine Machine) (*Record, error) {
 		r.held.Permit, r.saved = cluster.NoPermit, false // it was given to another cluster, or to the original of this copy
 	}
 	return r, nil
+}
+
+// Clusters returns those under whose keys a directory was last written, as far as its record can be read.
+func Clusters(files vfs.FS, dir string) []string {
+	data, _ := readFile(files, files.PathJoin(dir, File)) // what is not whole fails the checksum
+	var held stored
+	if !held.decode(data) {
+		return nil
+	}
+	return slices.DeleteFunc([]string{held.Cluster, held.Former}, func(name string) bool { return name == "" })
+}
+
+func (s *stored) decode(data []byte) (intact bool) {
+	text, _, _ := bytes.Cut(data, []byte{'\n'})
+	return bytes.Equal(data, withChecksum(text)) && json.Unmarshal(text, s) == nil
 }
 
 func differ(recorded, found string) bool { return recorded != "" && found != "" && recorded != found }

@@ -11,6 +11,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -103,6 +104,11 @@ func (b *Backup) Into(ctx context.Context, nodes []Node) error {
 				return Refusal{err}
 			}
 		}
+		if node.Role == trust.RoleCache {
+			if err := b.checkContent(node.Dir); err != nil {
+				return Refusal{err}
+			}
+		}
 		if exists, err := disk.Exists(vfs.Default, node.Dir); err != nil {
 			return err
 		} else if exists {
@@ -116,6 +122,9 @@ func (b *Backup) Into(ctx context.Context, nodes []Node) error {
 	}
 	for _, node := range nodes {
 		err := datadir.Claim(node.Dir, node.Role, node.Cluster) // so that what a kill leaves is known to be Quarry's
+		if err == nil && node.Role == trust.RoleCache {
+			err = b.holdContent(node.Dir)
+		}
 		if err == nil {
 			err = setAsideCluster(node.Dir)
 		}
@@ -132,6 +141,40 @@ func (b *Backup) Into(ctx context.Context, nodes []Node) error {
 	return nil
 }
 
+// checkContent returns an error if a cache node's directory is known to have served only other clusters.
+func (b *Backup) checkContent(dir string) error {
+	last := filepath.Join(dir, witness.Dir)
+	if b.Cluster == "" || len(provenance.Clusters(vfs.Default, last)) == 0 {
+		return nil
+	}
+	clusters, err := clustersOf(dir)
+	if err != nil || slices.Contains(clusters, b.Cluster) {
+		return err
+	}
+	return fmt.Errorf("%s is not of the cluster that made %s, so its content would be collected: check both names. "+
+		"If they do belong together, as across a change of key, move %s away and repeat this", dir, b.path, last)
+}
+
+func (b *Backup) holdContent(dir string) error {
+	clusters, err := clustersOf(dir)
+	if err != nil {
+		return err
+	}
+	return cachenode.NoteRestore(vfs.Default, dir, append(clusters, b.Cluster))
+}
+
+// clustersOf returns those that a cache node's directory has served, or was restored from.
+func clustersOf(dir string) ([]string, error) {
+	clusters, err := cachenode.RestoredFrom(vfs.Default, dir)
+	earlier, _ := fs.Glob(os.DirFS(dir), asidePrefix+"*") // it fails only for a bad pattern
+	for _, name := range append(earlier, ".") {
+		clusters = append(clusters, provenance.Clusters(vfs.Default, filepath.Join(dir, name, witness.Dir))...)
+	}
+	return clusters, err
+}
+
+const asidePrefix = "old-cluster-"
+
 // ofCluster are the names in a node's directory that hold for one cluster only. A witness of the
 // old log would vouch for entries that the new one lacks, and the old members and revoked names mean nothing now.
 var ofCluster = []string{witness.Dir, provenance.File, cluster.RosterFile, rpc.RevocationsFile}
@@ -143,7 +186,7 @@ func setAsideCluster(dir string) (err error) {
 			continue
 		}
 		if aside == "" {
-			if aside, err = os.MkdirTemp(dir, "old-cluster-"); err != nil {
+			if aside, err = os.MkdirTemp(dir, asidePrefix); err != nil {
 				return err
 			}
 		}
