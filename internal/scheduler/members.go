@@ -45,6 +45,8 @@ func (t *term) changeScheduler(ctx context.Context, members cluster.Members, req
 	case action == wire.ChangeRequest_ACTION_ADD_SCHEDULER && known != nil &&
 		cmp.Or(request.GetZone(), known.Zone) != known.Zone:
 		return nil, refusef("%s is in the cluster already: 'set-zone' changes its zone", name)
+	case action == wire.ChangeRequest_ACTION_ADD_SCHEDULER && known == nil && t.revocations()[name] > 0:
+		return nil, refusef("the name %s has been revoked: choose another", name)
 	case action == wire.ChangeRequest_ACTION_ADD_SCHEDULER:
 		newcomer := cluster.Member{Name: name, Address: request.GetAddress(), State: state, Zone: request.GetZone()}
 		if err := checkZone(newcomer, members.Schedulers); err != nil && known == nil {
