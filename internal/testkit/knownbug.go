@@ -47,8 +47,7 @@ func KnownBug(t testing.TB, name, symptom string) {
 	t.Skipf("failed as expected: see journal/bugs/%s.md", name)
 }
 
-// KnownLimit is KnownBug for what no design can mend. journal/bugs/NAME.md has the proof, and the manual states the
-// limit where it applies, not among the known issues.
+// KnownLimit is KnownBug for what no design can mend. journal/bugs/NAME.md has the proof. It is a known issue too.
 func KnownLimit(t testing.TB, name, symptom string) {
 	t.Helper()
 	KnownBug(t, name, symptom)

@@ -8,7 +8,7 @@ import (
 )
 
 var (
-	knownBugMark = regexp.MustCompile(`(?m)testkit\.KnownBug\(\w+, "([^"]+)"|^known-bug (\S+)`)
+	knownBugMark = regexp.MustCompile(`(?m)testkit\.Known(?:Bug|Limit)\(\w+, "([^"]+)"|^known-bug (\S+)`)
 	journalLink  = regexp.MustCompile(`\(\.\./journal/bugs/([^)]+)\.md\)`)
 )
 
