@@ -6,6 +6,8 @@
 
 **Cause.** `Invite` dates by the leader's wall clock, and `Join` judges and dates by it.
 
-**Still open.** No fix has been built. The admin's clock could have a say in the date, but a leader that is ahead would then refuse every token. The newcomer's clock cannot count, since a thief would lie, and the proven clock may lag by far more than a token lasts. The fix to try is to date and judge by the middle one of the schedulers' clocks. Revoking the name voids such a token.
+**Fix of the renewal.** It may go back to a date that agrees with the holder's clock and with what the holder has proof of.
 
-**Tests.** `TestATokenFromALeaderThatIsAheadExpiresOnTime` is expected to fail. It shows the first symptom.
+**Still open.** No fix has been built for tokens. The admin's clock could have a say in the date, but a leader that is ahead would then refuse every token. The newcomer's clock cannot count, since a thief would lie, and the proven clock may lag by far more than a token lasts. The fix to try is to date and judge by the middle one of the schedulers' clocks. Revoking the name voids such a token.
+
+**Tests.** `TestATokenFromALeaderThatIsAheadExpiresOnTime` is expected to fail. It shows the first symptom. `TestARenewalGoesBackFromALeadersDateButNotFromAProvenOne` passes.

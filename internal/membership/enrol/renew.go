@@ -20,7 +20,7 @@ import (
 const signerPatience = 2 * time.Second
 
 // Renew returns a successor to a credential, with a new key. Its date rests on the holder's clock and
-// the signer's, so a scheduler asks the others, if there are any. It refuses a date that is older than the last.
+// the signer's, so a scheduler asks the others, if there are any. MayGiveWayTo says which dates it takes.
 //
 // Nodes take a user's date as proof, and the user may be on the signer's machine, with the same wrong clock.
 // So a user asks all schedulers at once, waits for a majority, and shows only the certificate with the earliest date.
@@ -96,7 +96,7 @@ func renewAt(
 	}
 	issued := credential.Validity().Issued
 	successor := key.Credential(credential.Authority, signed.GetCertificate())
-	if successor.Validate() != nil || successor.Validity().Issued.Before(issued) {
+	if successor.Validate() != nil || !credential.MayGiveWayTo(successor, now) {
 		return trust.Credential{}, fmt.Errorf("this machine's clock or %s's is behind %s, when the credential was issued", signer.Name, issued.Format(time.RFC3339))
 	}
 	return successor, nil

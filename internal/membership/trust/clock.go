@@ -60,6 +60,14 @@ func (c Credential) JoinDates() Dates {
 	return Dates{Issued: later(proven, wallClock()), Passed: proven}
 }
 
+// MayGiveWayTo reports whether a holder whose clock says now should take a successor. An earlier date will do only
+// in place of one that a signer's clock put ahead: it must agree with the holder's clock, and with what is proven.
+func (c Credential) MayGiveWayTo(successor Credential, now time.Time) bool {
+	const agreement = 5 * time.Minute
+	issued := successor.Validity().Issued
+	return !issued.Before(c.Validity().Issued) || issued.Sub(now).Abs() < agreement && c.proven().Sub(issued) < agreement
+}
+
 // IsDue reports whether the certificate in use should be renewed. A node need not wait for a clock that is behind.
 func (c Credential) IsDue() bool {
 	due := c.Validity().Due()
