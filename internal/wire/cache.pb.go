@@ -103,6 +103,7 @@ func (x *PulseResponse) GetStalled() int64 {
 
 type LocateRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
+	Claim         string                 `protobuf:"bytes,1,opt,name=claim,proto3" json:"claim,omitempty"` // the caller's own, which it may be about to write
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -135,6 +136,13 @@ func (x *LocateRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use LocateRequest.ProtoReflect.Descriptor instead.
 func (*LocateRequest) Descriptor() ([]byte, []int) {
 	return file_cache_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *LocateRequest) GetClaim() string {
+	if x != nil {
+		return x.Claim
+	}
+	return ""
 }
 
 type LocateResponse struct {
@@ -1192,8 +1200,9 @@ const file_cache_proto_rawDesc = "" +
 	"\vcache.proto\x12\tquarry.v1\"\x0e\n" +
 	"\fPulseRequest\")\n" +
 	"\rPulseResponse\x12\x18\n" +
-	"\astalled\x18\x01 \x01(\x03R\astalled\"\x0f\n" +
-	"\rLocateRequest\"V\n" +
+	"\astalled\x18\x01 \x01(\x03R\astalled\"%\n" +
+	"\rLocateRequest\x12\x14\n" +
+	"\x05claim\x18\x01 \x01(\tR\x05claim\"V\n" +
 	"\x0eLocateResponse\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x16\n" +
 	"\x06anchor\x18\x02 \x01(\tR\x06anchor\x12\x14\n" +
