@@ -21,12 +21,13 @@ type pinJSON struct {
 	Pinned    string `json:"pinned"`
 	Size      int64  `json:"size"`
 	Lost      bool   `json:"lost,omitzero"`
+	Problem   string `json:"problem,omitzero"`
 }
 
 func toPinJSON(pin *wire.Pin) pinJSON {
 	line := pinJSON{
 		Name: string(pin.GetName()), Build: pin.GetBuild(), Owner: pin.GetOwner(), Size: pin.GetSize(), Lost: pin.GetLost(),
-		Pinned: time.UnixMicro(pin.GetTime()).UTC().Format(timeLayout),
+		Pinned: time.UnixMicro(pin.GetTime()).UTC().Format(timeLayout), Problem: pin.GetProblem(),
 	}
 	if line.Build == "" {
 		line.Reference = recipe.FormatStored(pin.Node())
@@ -49,7 +50,11 @@ func (c *console) printPins(pins ...*wire.Pin) {
 			size += ", some lost"
 		}
 		pinned := time.UnixMicro(pin.GetTime()).Format(time.DateTime)
-		c.printRow(line.Name, line.Owner, pinned, size, cmp.Or(line.Build, line.Reference))
+		keeps := cmp.Or(line.Build, line.Reference)
+		if line.Problem != "" {
+			keeps += " (not renewed: " + line.Problem + ")"
+		}
+		c.printRow(line.Name, line.Owner, pinned, size, keeps)
 	}
 }
 

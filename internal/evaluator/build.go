@@ -14,9 +14,9 @@
 // A build wants every step that is no hit, even if hundreds of other builds need it too. That gives
 // it its fair share, and keeps the step going when the others are cancelled.
 //
-// A list of a build's steps is stored only if it depends on content that was gone, when it is first
-// asked for. The one outcome that cannot be derived again is a rerun that differs, which the ledger
-// notes in the build's record.
+// A list of a build's steps is stored when it is pinned. One that depends on content that was gone
+// is stored when it is first asked for. The one outcome that cannot be derived again is a rerun that
+// differs, which the ledger notes in the build's record.
 package evaluator
 
 import (
@@ -48,11 +48,14 @@ type Request struct {
 	AuditShare    float64                   // of its hits, to offer in Result.Audits
 }
 
+// RulesBefore returns the ledger index before which rules of quarantine count for the build.
+func (r *Request) RulesBefore() uint64 { return max(r.AcceptedIndex, r.LapsedIndex+1) }
+
 // Config returns the part of a graph's configuration that the request, the ledger and the settings fix.
 func (r *Request) Config(world Reader) graph.Config {
 	return graph.Config{
 		Recipe: r.Recipe, Target: r.Target, Check: r.Check, KeepGoing: r.KeepGoing, AcceptedIndex: r.AcceptedIndex,
-		Images: r.Images, Quarantine: world.Quarantine(max(r.AcceptedIndex, r.LapsedIndex+1)), Room: world.Room(),
+		Images: r.Images, Quarantine: world.Quarantine(r.RulesBefore()), Room: world.Room(),
 	}
 }
 
@@ -130,8 +133,13 @@ func NewBuild(request Request, memo *Memo, world World) *Build {
 	b.graph = graph.New(config, memo.Graphs)
 	b.loader = load.New(b.graph, &memo.Fetches, world)
 	b.finder = reuse.NewFinder(config.Quarantine, b.loader, memo.Matches, world)
-	b.keeper = retain.NewKeeper(request.Recipe, season, b.graph, b.loader, memo.retained, world)
+	b.keeper = retain.NewKeeper(request.Recipe, season, allSoFar(config), b.graph, b.loader, memo.retained, world)
 	return b
+}
+
+// allSoFar is the sight of a build that has not ended.
+func allSoFar(config graph.Config) step.Sight {
+	return step.Sight{Until: reuse.Present, Quarantine: config.Quarantine}
 }
 
 // Run evaluates the build to its end. An error, such as ctx's, says nothing
@@ -147,10 +155,14 @@ func (b *Build) Run(ctx context.Context) (Result, error) {
 	if !failed && errors.Is(err, content.ErrUnavailable) {
 		failure, failed, result.GaveUp = step.Fail(step.CacheUnavailable, "%v", err), true, true
 	}
+	var unkept []*step.Failure
 	if failed && failure.Name != step.CacheUnavailable {
-		b.keeper.AtFailure(ctx)
-		b.retainListed(ctx, failure)
-		result.Matches, _ = b.storeMatches(ctx) // the failure matters more, and a query can do without
+		if err := b.keepAtFailure(ctx, failure, &result); errors.Is(err, content.ErrUnavailable) {
+			const text = "the outputs, logs and reports of the build's steps could not be kept: %v"
+			unkept, result.GaveUp = append(unkept, step.Fail(step.CacheUnavailable, text, err)), true
+		} else if err != nil {
+			return Result{}, cmp.Or(ctx.Err(), err)
+		}
 	}
 	progress := b.graph.Progress()
 	switch result.Progress = (Progress{Total: progress.Total, Ran: progress.Ran, Cached: progress.Cached}); {
@@ -163,13 +175,25 @@ func (b *Build) Run(ctx context.Context) (Result, error) {
 		if !slices.Contains(failures, failure) {
 			failures = append(failures, failure)
 		}
-		result.Failure, result.LaterFailures = failures[0], failures[1:]
+		result.Failure, result.LaterFailures = failures[0], slices.Concat(failures[1:], unkept)
 	case err != nil:
 		return Result{}, err
 	default:
 		result.Outputs, result.Audits = b.graph.Outputs, b.graph.Resolver.Audits()
 	}
 	return result, nil
+}
+
+// keepAtFailure retains all that a failed build lists.
+func (b *Build) keepAtFailure(ctx context.Context, failure *step.Failure, result *Result) (err error) {
+	if err := b.keeper.AtFailure(ctx); err != nil {
+		return err
+	}
+	if err := b.retainListed(ctx, failure); err != nil {
+		return err
+	}
+	result.Matches, err = b.storeMatches(ctx)
+	return ignoreDeadEnd(err) // a query can do without
 }
 
 func (b *Build) runToEnd(ctx context.Context) error {

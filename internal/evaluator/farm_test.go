@@ -340,12 +340,12 @@ func (b *build) Lookup(ids []step.ID) ([]*step.Entry, error) {
 	return entries, nil
 }
 
-func (b *build) LaterLogs(ids []step.ID) ([]content.Ref, error) {
-	logs := make([]content.Ref, len(ids))
-	for i, id := range ids {
-		logs[i] = b.farm.laterLogs[id]
+func (b *build) StandIns(_ context.Context, entries []*step.Entry, _ step.Sight) ([]step.StandIn, error) {
+	standIns := make([]step.StandIn, len(entries))
+	for i, entry := range entries {
+		standIns[i].Log = b.farm.laterLogs[entry.ID]
 	}
-	return logs, nil
+	return standIns, nil
 }
 
 func (b *build) Records(families []content.Digest, until uint64) ([][]content.Ref, error) {
@@ -403,6 +403,6 @@ func (b *build) Await(_ context.Context, progress evaluator.Progress, _ bool) (e
 	return news, err
 }
 
-func (b *build) LaterReports(ids []step.ID, _ uint64) ([]content.Ref, error) {
-	return make([]content.Ref, len(ids)), nil
+func (b *build) AllRecords(families []content.Digest, until uint64) ([][]content.Ref, error) {
+	return b.Records(families, until)
 }

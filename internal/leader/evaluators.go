@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/quarrylabs/quarry/internal/leader/shard"
+	"github.com/quarrylabs/quarry/internal/ledger/state"
 	"github.com/quarrylabs/quarry/internal/step"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
@@ -50,6 +51,7 @@ type Evaluator struct {
 
 type connection struct {
 	stream    EvaluatorStream
+	ledger    *state.State
 	orders    *shard.Orders // to send at the next Flush
 	greeted   bool
 	resetting bool // it is to start afresh, and hang up
@@ -79,7 +81,7 @@ func (l *Leader) ConnectEvaluator(name string, stream EvaluatorStream) (e *Evalu
 		l.evaluators = append(l.evaluators, e)
 	}
 	l.dismiss(e)
-	e.connection = &connection{stream: stream, builds: map[shard.Handle]*Build{}}
+	e.connection = &connection{stream: stream, ledger: l.config.Ledger, builds: map[shard.Handle]*Build{}}
 	// It says what it holds only once its ledger has caught up, which fetching for those very builds may prevent.
 	for _, handle := range e.lost {
 		if b := l.handles[handle]; b == nil || !l.needsEvaluator(b) {
@@ -273,6 +275,7 @@ func (c *connection) deliver(b *Build, answers []*step.Answer) {
 func (c *connection) flush(accused shard.Mark) {
 	if c != nil && (c.orders != nil || c.accused != accused) {
 		c.accused, c.outbox().Accused = accused, accused
+		c.orders.Applied = c.ledger.Position().Facts
 		c.stream.Send(c.orders)
 		c.orders, c.sent = nil, c.sent+1
 	}

@@ -8,7 +8,6 @@ import (
 
 	"github.com/quarrylabs/quarry/internal/leader/shard"
 	"github.com/quarrylabs/quarry/internal/membership/cluster"
-	"github.com/quarrylabs/quarry/internal/step"
 )
 
 // An accepted build outlives every scheduler, so one that crashes them would do so for ever. Each scheduler tells
@@ -81,7 +80,7 @@ func (l *Leader) hearDeaths(e *Evaluator, deaths [][]shard.Mark) {
 			slog.Error("ending a build under which schedulers keep dying", "build", b.Record.GetId(), "deaths", deaths)
 			delete(builds, mark)
 			b.release()
-			l.fail(b, step.Fail(step.LimitExceeded, "schedulers crashed or ran out of memory %d times while they worked on this build, and no other build explains that", deaths))
+			l.fail(b, shard.Conviction(deaths))
 		}
 	}
 	l.holdSuspects(builds)

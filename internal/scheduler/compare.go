@@ -39,7 +39,7 @@ type searched struct {
 func (s *scheduler) Compare(ctx context.Context, request *wire.CompareRequest) (*wire.Comparison, error) {
 	answer := &wire.Comparison{}
 	return answer, s.lead(ctx, func(ctx context.Context, t *term) error {
-		record, found, err := t.resolve(ctx, request.GetStep(), false)
+		record, found, err := t.resolve(ctx, request.GetStep(), stepSearch{})
 		if err != nil {
 			return err
 		}

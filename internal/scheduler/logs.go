@@ -70,7 +70,7 @@ func (s *scheduler) Log(request *wire.LogRequest, stream wire.Insight_LogServer)
 
 func (r *logReader) advance(ctx context.Context) (done bool, err error) {
 	began := time.Now()
-	record, found, err := r.resolve(ctx, r.request.GetStep(), r.request.GetFollow())
+	record, found, err := r.resolve(ctx, r.request.GetStep(), stepSearch{waits: r.request.GetFollow(), forLog: true})
 	again := time.Now().Add(max(restPerQuery*time.Since(began), logPoll))
 	unfinished := record != nil && record.GetResult() == nil
 	switch {
@@ -211,10 +211,12 @@ func (r *logReader) sendStored(ctx context.Context, record *wire.Build, found *q
 	case found.How == query.Failed && failure.GetLog() == nil:
 		return r.note("no log was stored. The step's failure is " + failure.GetName() + ": " + string(failure.GetMessage()))
 	case found.How == query.Failed:
-		return r.sendRest(ctx, wire.ToRef(failure.GetLog()), nil, "the step's log")
+		return r.sendRest(ctx, wire.ToRef(failure.GetLog()), "", "the step's log")
 	}
-	if sent, err := r.sendLater(ctx, found); sent || err != nil {
+	if log, err := r.logOf(ctx, record, found.Entry); err != nil {
 		return err
+	} else if log != found.Entry.Log {
+		return r.sendStandIn(ctx, found, log)
 	}
 	builder, _, relayed := strings.Cut(r.attempt, " ")
 	if isChecked(record, &found.Line) || found.How == query.Cached && (relayed || r.attempt == firstRun) {
@@ -226,44 +228,63 @@ func (r *logReader) sendStored(ctx context.Context, record *wire.Build, found *q
 			return err
 		}
 	}
-	command, err := found.Command.Decode()
-	if err != nil || found.Entry.Log.Size == 0 {
-		return err
+	if found.Entry.Log.Size == 0 {
+		return nil
 	}
-	return r.sendRest(ctx, found.Entry.Log, command.Workspace, "the log of the step's first run")
+	return r.sendRest(ctx, found.Entry.Log, found.Command, "the log of the step's first run")
 }
 
-// sendLater gives the log of the step's last rerun, if there is one and that of the first run is gone.
-func (r *logReader) sendLater(ctx context.Context, found *query.Resolved) (sent bool, err error) {
-	later, err := r.ledger.State().LaterLogs([]step.ID{found.Entry.ID})
-	if err != nil || later[0].Size == 0 {
-		return false, err
+// logOf returns the entry's log, or a rerun's if that is gone. For a finished build, it is the one that is listed.
+func (t *term) logOf(ctx context.Context, record *wire.Build, entry *step.Entry) (content.Ref, error) {
+	state := t.ledger.State()
+	standIns, err := state.StandIns([]*step.Entry{entry}, query.SightOf(record, state.Quarantine))
+	if err != nil || entry.Log.Size == 0 || standIns[0].Log.Size == 0 {
+		return entry.Log, err
 	}
-	if _, err := r.fetch(ctx, found.Entry.Log); !isMissing(err) {
-		return false, err
-	}
-	command, err := found.Command.Decode()
-	if err != nil {
-		return false, err
-	}
-	if r.attempt == "" { // or else the reader has followed that rerun, and gets the rest
-		if err := r.note("the log of the first run is gone. This is the log of the last rerun"); err != nil {
-			return false, err
+	first, second := entry.Log, standIns[0].Log
+	if record.GetResult() != nil {
+		lines, err := t.stepsOf(ctx, record)
+		if err != nil {
+			return first, err
+		}
+		for line := range lines {
+			if wire.ToDigest(line.GetId()) == entry.ID { // only a listing of release 0.8 leaves a choice
+				first, second = wire.ToRef(line.GetEntry().GetLog()), wire.ToRef(line.GetLaterLog())
+				break
+			}
 		}
 	}
-	return true, r.sendRest(ctx, later[0], command.Workspace, "the log of the step's first run, or of its last rerun")
+	if second.Size > 0 {
+		if _, err = t.fetch(ctx, first); isMissing(err) {
+			return second, nil
+		}
+	}
+	return first, err
 }
 
-// sendRest takes the workspace for which a generalised log is to be spelled, or nil, and what to call the log if it is gone.
-func (r *logReader) sendRest(ctx context.Context, log content.Ref, workspace *step.Workspace, name string) error {
+func (r *logReader) sendStandIn(ctx context.Context, found *query.Resolved, log content.Ref) error {
+	if r.attempt == "" { // or else the reader has followed that rerun, and gets the rest
+		if err := r.note("the log of the first run is gone. This is the log of the last rerun"); err != nil {
+			return err
+		}
+	}
+	return r.sendRest(ctx, log, found.Command, "the log of the step's first run, or of its last rerun")
+}
+
+// sendRest takes the command for which a generalised log is to be spelled, or "", and what to call the log if it is gone.
+func (r *logReader) sendRest(ctx context.Context, log content.Ref, command step.EncodedCommand, name string) error {
 	data, err := r.fetch(ctx, log)
 	if isMissing(err) {
 		return status.Error(codes.FailedPrecondition, "the cache no longer has "+name)
 	} else if err != nil {
 		return err
 	}
-	if workspace != nil {
-		data = []byte(workspace.Spellings().Localise(string(data)))
+	if command != "" && command.HasWorkspace() {
+		decoded, err := command.Decode()
+		if err != nil {
+			return err
+		}
+		data = []byte(decoded.Workspace.Spellings().Localise(string(data)))
 	}
 	data = steplog.Rest(data, r.offset)
 	r.offset = math.MaxInt64

@@ -3,23 +3,20 @@ package scheduler
 import (
 	"context"
 	"errors"
-	"log/slog"
 	"time"
 
-	"golang.org/x/time/rate"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/quarrylabs/quarry/internal/evaluator/query"
 	"github.com/quarrylabs/quarry/internal/ledger/state"
 	"github.com/quarrylabs/quarry/internal/recipe"
 	"github.com/quarrylabs/quarry/internal/rpc"
-	"github.com/quarrylabs/quarry/internal/step"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
 const (
 	maxPinNameBytes = 255
-	renewalPoll     = time.Second
 	// pinTries bounds how often stamping may take longer than the retention time.
 	pinTries = 3
 )
@@ -49,6 +46,9 @@ func (p pinning) AddPin(ctx context.Context, asked *wire.Pin) (added *wire.Pin, 
 		return nil, status.Errorf(codes.InvalidArgument, "a pin's name must have 1 to %d bytes", maxPinNameBytes)
 	} else if stored == (asked.GetBuild() != "") {
 		return nil, status.Error(codes.InvalidArgument, "a pin keeps either a build, or a file or directory")
+	}
+	if err := p.scheduler.checkFits(asked); err != nil {
+		return nil, err
 	}
 	pin := &wire.Pin{Build: asked.GetBuild()}
 	if node := asked.Node(); stored {
@@ -91,18 +91,18 @@ func (t *term) tryPin(ctx context.Context, pin *wire.Pin) error {
 		}
 		if parts, err := t.findParts(ctx, pin.GetBuild()); err != nil {
 			return err
-		} else if len(parts) > 1 {
+		} else if len(parts) > 1 && !t.ledger.State().RecordsPinLists() {
 			return status.Errorf(codes.InvalidArgument, "that 'quarry ninja' took %d rounds, and a pin "+
-				"would keep only one: store its files with 'quarry put', and pin that", len(parts))
+				"keeps only one until every node is upgraded: store its files with 'quarry put', and pin that", len(parts))
 		}
 		pin.BuildIndex = record.GetAcceptedIndex()
 	}
-	pin, err := t.renew(ctx, pin)
-	if failure, unfit := errors.AsType[*step.Failure](err); unfit {
-		return status.Errorf(codes.InvalidArgument, "that cannot be pinned: %s", failure.Message)
+	pin, gone, err := t.renew(ctx, pin)
+	if errors.Is(err, query.ErrNoRoom) {
+		return status.Errorf(codes.InvalidArgument, "that cannot be pinned: %v", err)
 	} else if err != nil {
 		return err
-	} else if pin.GetLost() {
+	} else if gone {
 		return errNotHeld
 	}
 	return t.changePin(ctx, &wire.Fact{Kind: &wire.Fact_PinAdded{PinAdded: pin}})
@@ -110,49 +110,16 @@ func (t *term) tryPin(ctx context.Context, pin *wire.Pin) error {
 
 // pinAgain answers a repeated call by what the cache holds now, and not by the last renewal.
 func (t *term) pinAgain(ctx context.Context, held *wire.Pin) error {
-	lost, err := t.recordRenewal(ctx, held)
-	if err == nil && lost {
+	gone, err := t.recordRenewal(ctx, held)
+	if err == nil && gone {
 		return errNotHeld
 	}
 	return err
 }
 
-func (t *term) recordRenewal(ctx context.Context, held *wire.Pin) (lost bool, err error) {
-	renewed, err := t.renew(ctx, held)
-	if err != nil {
-		return false, err
-	}
-	return renewed.GetLost(), t.changePin(ctx, &wire.Fact{Kind: &wire.Fact_PinRenewed{PinRenewed: renewed}})
-}
-
 func (t *term) changePin(ctx context.Context, fact *wire.Fact) error {
 	_, err := await(ctx, t, func(reply func(state.Verdict)) { t.leader.ChangePin(fact, reply) })
 	return err
-}
-
-// renew takes its turn among the queries, since it may need as much memory.
-func (t *term) renew(ctx context.Context, pin *wire.Pin) (*wire.Pin, error) {
-	if err := t.queries.Acquire(ctx, 1); err != nil {
-		return nil, err
-	}
-	defer t.queries.Release(1)
-	task := t.newTask()
-	task.Store = t.storeForQuestions()
-	return contain(func() (*wire.Pin, error) { return t.shard.Renew(ctx, task, pin) })
-}
-
-// renewPins keeps the pins from holding the horizon back, until the term ends.
-func (t *term) renewPins() {
-	complaints := rate.Sometimes{Interval: time.Minute}
-	for sleep(t.ctx, renewalPoll) == nil {
-		for _, pin := range t.ledger.State().DuePins() {
-			if _, err := t.recordRenewal(t.ctx, pin); err != nil && t.ctx.Err() == nil {
-				complaints.Do(func() {
-					slog.Warn("could not renew a pin; if that lasts, collection stops", "pin", string(pin.GetName()), "error", err)
-				})
-			}
-		}
-	}
 }
 
 // RemovePin implements wire.PinningServer.
@@ -178,7 +145,7 @@ func (p pinning) RemovePin(ctx context.Context, asked *wire.Pin) (pin *wire.Pin,
 func (p pinning) Pins(ctx context.Context, _ *wire.PinsRequest) (*wire.PinList, error) {
 	list := new(wire.PinList)
 	return list, p.scheduler.lead(ctx, func(ctx context.Context, t *term) error {
-		list.Pins = t.ledger.State().Pins()
+		list.Pins = t.checkedPins(ctx)
 		return t.ledger.Confirm(ctx)
 	})
 }

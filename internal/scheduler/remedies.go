@@ -2,6 +2,7 @@ package scheduler
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"math"
@@ -160,7 +161,8 @@ func (s *scheduler) Quarantined(ctx context.Context, request *wire.QuarantinedRe
 	return response, err
 }
 
-// count says how many entries each rule covers. Rules by builder that it has not met share one scan of the trace.
+// count says how many entries each rule covers, with the reruns that may stand in for one.
+// Rules by builder that it has not met share one scan of the trace.
 func (r *remedies) count(ctx context.Context, rules ...*wire.QuarantineRule) ([]*wire.QuarantineReport, error) {
 	r.counting.Lock()
 	defer r.counting.Unlock()
@@ -183,14 +185,16 @@ func (r *remedies) count(ctx context.Context, rules ...*wire.QuarantineRule) ([]
 	if len(tallies) == 0 {
 		return reports, nil
 	}
-	err := r.scheduler.ledger.State().EachEntry(func(entry *step.Entry) error {
+	tallyRun := func(entry *step.Entry) error {
 		for i := range tallies {
 			if tallies[i].Covers(entry) {
 				tallies[i].report.Entries++
 			}
 		}
 		return ctx.Err()
-	})
+	}
+	state := r.scheduler.ledger.State()
+	err := errors.Join(state.EachEntry(tallyRun), state.EachLaterRun(tallyRun))
 	for _, t := range tallies {
 		if err == nil && t.Index != math.MaxUint64 { // which a dry run has
 			r.covered[t.report.GetRule().GetKey()] = t.report.GetEntries()

@@ -17,7 +17,7 @@ import (
 // Resolve implements wire.InsightServer.
 func (s *scheduler) Resolve(ctx context.Context, request *wire.StepRequest) (answer *wire.ResolvedStep, err error) {
 	err = s.lead(ctx, func(ctx context.Context, t *term) error {
-		record, found, err := t.resolve(ctx, request, false)
+		record, found, err := t.resolve(ctx, request, stepSearch{})
 		if found != nil {
 			answer = toResolvedStep(record, found.Resolved)
 			answer.Rerun = found.rerun
@@ -34,14 +34,19 @@ type resolved struct {
 	rerun *wire.Span // likewise
 }
 
+// A stepSearch says what a caller can do without.
+type stepSearch struct {
+	waits  bool // for the step, so an unfinished build is not searched for a similar name
+	forLog bool // so a stored listing will do: see query.Stored
+}
+
 // resolve returns the build even if it has no such step, which is codes.NotFound.
-// A caller that will wait for the step is spared a search of an unfinished build for a similar name.
-func (t *term) resolve(ctx context.Context, request *wire.StepRequest, waits bool) (*wire.Build, *resolved, error) {
+func (t *term) resolve(ctx context.Context, request *wire.StepRequest, s stepSearch) (*wire.Build, *resolved, error) {
 	parts, err := t.findParts(ctx, request.GetBuild())
 	var record *wire.Build
 	var hit *resolved
 	for i, part := range parts {
-		other, found, otherErr := t.resolveIn(ctx, part.GetId(), string(request.GetStep()), waits)
+		other, found, otherErr := t.resolveIn(ctx, part.GetId(), string(request.GetStep()), s)
 		switch {
 		case found == nil && status.Code(otherErr) != codes.NotFound,
 			found != nil && found.How != query.Cached && (hit == nil || found.How == query.Ran):
@@ -53,7 +58,7 @@ func (t *term) resolve(ctx context.Context, request *wire.StepRequest, waits boo
 	return record, hit, err
 }
 
-func (t *term) resolveIn(ctx context.Context, build, asked string, waits bool) (*wire.Build, *resolved, error) {
+func (t *term) resolveIn(ctx context.Context, build, asked string, s stepSearch) (*wire.Build, *resolved, error) {
 	record, active, err := t.find(ctx, build)
 	if err != nil {
 		return nil, nil, err
@@ -68,11 +73,11 @@ func (t *term) resolveIn(ctx context.Context, build, asked string, waits bool) (
 	}
 	var found []*query.Resolved
 	var others []query.Line
-	err = t.query(ctx, record, func(view *query.View) (err error) {
+	find := func(view query.Finder) (err error) {
 		if found, err = view.Find(ctx, asked); err != nil || len(found) > 0 {
 			return err
 		}
-		if waits && record.GetResult() == nil && !strings.HasPrefix(asked, "sha256:") {
+		if s.waits && record.GetResult() == nil && !strings.HasPrefix(asked, "sha256:") {
 			return nil
 		}
 		others, err = view.Steps(ctx)
@@ -81,7 +86,17 @@ func (t *term) resolveIn(ctx context.Context, build, asked string, waits bool) (
 			found = slices.DeleteFunc(found, func(r *query.Resolved) bool { return !hasID(r.Line, asked) })
 		}
 		return err
-	})
+	}
+	var listing *wire.StepsBatch
+	if s.forLog {
+		listing, err = t.storedListing(ctx, record)
+	}
+	if named := listing.GetNamed(); len(named) > 0 {
+		failures := wire.ToFailures(record.GetResult())
+		err = find(query.Stored{Named: named, Failures: failures, Lookup: t.ledger.State().Lookup})
+	} else if err == nil {
+		err = t.query(ctx, record, func(view *query.View) error { return find(view) })
+	}
 	switch {
 	case err != nil:
 		return nil, nil, err

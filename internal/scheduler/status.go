@@ -23,6 +23,7 @@ func (s *scheduler) Status(ctx context.Context, _ *wire.StatusRequest) (*wire.Cl
 	err := s.lead(ctx, func(ctx context.Context, t *term) (err error) {
 		if builders, err = ask(ctx, t, t.leader.Dispatcher.Fleet.Builders); err == nil {
 			cluster.Leader, cluster.Term = s.config.Name, t.number
+			addProblem(cluster, s.config.Name, t.pinsProblem())
 		}
 		return err
 	})
@@ -43,4 +44,13 @@ func (s *scheduler) Status(ctx context.Context, _ *wire.StatusRequest) (*wire.Cl
 	cluster.Nodes = withRefusals(slices.Concat(cluster.Nodes, builders, gateways))
 	s.addVersions(cluster)
 	return cluster, nil
+}
+
+// addProblem gives a scheduler a problem, which may be empty, after any that it has.
+func addProblem(cluster *wire.ClusterStatus, scheduler, problem string) {
+	for _, node := range cluster.GetNodes() {
+		if node.GetName() == scheduler && node.GetRole() == string(trust.RoleScheduler) && problem != "" {
+			node.Problem = strings.TrimPrefix(node.GetProblem()+"; "+problem, "; ")
+		}
+	}
 }

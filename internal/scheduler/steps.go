@@ -13,13 +13,14 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/evaluator/load"
 	"github.com/quarrylabs/quarry/internal/evaluator/query"
-	"github.com/quarrylabs/quarry/internal/step"
+	"github.com/quarrylabs/quarry/internal/evaluator/retain"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
 // A build's steps are always listed alike. Mostly that follows from evaluating it again. A list that depends on
-// what the cache lacked at the time is stored before anyone sees it, and given from then on.
+// what the cache lacked at the time is stored before anyone sees it, and given from then on. So is a pinned one.
 
 // listingHeader begins a stored list. The number is that of its format.
 const listingHeader = "quarry steps 1\n"
@@ -55,39 +56,70 @@ func (s *scheduler) Steps(name *wire.BuildName, stream wire.Scheduler_StepsServe
 }
 
 func (t *term) stepsOf(ctx context.Context, record *wire.Build) (iter.Seq[*wire.StepLine], error) {
-	if record.GetListing() != nil {
-		if stored, err := t.loadListing(ctx, record.GetListing()); !isMissing(err) {
-			return slices.Values(stored), err
-		}
+	if stored, err := t.storedListing(ctx, record); stored != nil || err != nil {
+		return slices.Values(stored.GetSteps()), err
 	}
-	lines, repeatable, err := t.list(ctx, record)
+	var lines []query.Line
+	var named []*wire.NamedStep
+	toStore := false
+	err := t.query(ctx, record, func(view *query.View) (err error) {
+		if lines, err = view.List(ctx); err == nil && !view.Repeatable(lines) && record.GetListing() == nil {
+			toStore = true
+			named, err = view.Named(ctx)
+		}
+		return err
+	})
 	if err != nil {
 		return nil, err
 	}
-	if record.State() == wire.StateFailed {
-		outcomes, err := t.outcomesOf(ctx, record, nil)
-		if err != nil {
-			return nil, err
-		}
-		for i := range lines {
-			outcomes.correct(&lines[i])
-		}
+	if err := t.correct(ctx, record, lines); err != nil || !toStore {
+		return toStepLines(lines), err
 	}
-	ids := make([]step.ID, len(lines))
-	for i := range lines {
-		ids[i] = lines[i].ID
-	}
-	laterLogs, err := t.ledger.State().LaterLogs(ids)
-	if err != nil {
-		return nil, err
-	}
-	if repeatable || record.GetListing() != nil {
-		return toStepLines(lines, laterLogs), nil
-	}
-	if record, err = t.storeListing(ctx, record, slices.Collect(toStepLines(lines, laterLogs))); err != nil {
+	if record, err = t.storeListing(ctx, record, lines, named); err != nil {
 		return nil, err
 	}
 	return t.stepsOf(ctx, record) // another's list may have come first
+}
+
+// correct makes the lines of a finished build say what its own runs came to.
+func (t *term) correct(ctx context.Context, record *wire.Build, lines []query.Line) error {
+	if record.State() != wire.StateFailed {
+		return nil
+	}
+	outcomes, err := t.outcomesOf(ctx, record, nil)
+	for i := 0; err == nil && i < len(lines); i++ {
+		outcomes.correct(&lines[i])
+	}
+	return err
+}
+
+// Fix implements shard.Archive.
+func (t *term) Fix(ctx context.Context, record *wire.Build, view *query.View) ([]content.Node, error) {
+	if record.GetListing() == nil {
+		lines, err := view.List(ctx)
+		if err != nil {
+			return nil, err
+		}
+		named, err := view.Named(ctx)
+		if err != nil {
+			return nil, err
+		}
+		if err := t.correct(ctx, record, lines); err != nil {
+			return nil, err
+		}
+		if record, err = t.storeListing(ctx, record, lines, named); err != nil {
+			return nil, err
+		}
+	}
+	stored, err := t.storedListing(ctx, record) // another's may have come first
+	roots := []content.Node{content.File(wire.ToRef(record.GetListing()), false)}
+	for _, line := range stored.GetSteps() {
+		log, reports := wire.ToRef(line.GetLaterLog()), wire.ToRef(line.GetReports())
+		if roots = append(roots, content.File(log, false), content.Tree(reports)); line.GetEntry() != nil {
+			roots = retain.AppendAll(roots, wire.ToEntry(line.GetEntry()))
+		}
+	}
+	return roots, err
 }
 
 func isMissing(err error) bool {
@@ -95,24 +127,17 @@ func isMissing(err error) bool {
 	return missing
 }
 
-// list evaluates a finished build again: see query.View.Repeatable.
-func (s *scheduler) list(ctx context.Context, record *wire.Build) (lines []query.Line, repeatable bool, err error) {
-	err = s.query(ctx, record, func(view *query.View) (err error) {
-		lines, err = view.List(ctx)
-		repeatable = view.Repeatable(lines)
-		return err
-	})
-	return lines, repeatable, err
-}
-
-func toStepLines(lines []query.Line, laterLogs []content.Ref) iter.Seq[*wire.StepLine] {
+func toStepLines(lines []query.Line) iter.Seq[*wire.StepLine] {
 	return func(yield func(*wire.StepLine) bool) {
-		for i, line := range lines {
+		for _, line := range lines {
+			entry := wire.FromEntry(line.Entry)
+			if entry != nil {
+				entry.Log = wire.FromRef(line.Log)
+			}
 			if !yield(&wire.StepLine{
-				Name: []byte(line.Name), Id: line.ID[:], How: line.How, Entry: wire.FromEntry(line.Entry),
-				Also: wire.FromNames(line.Also), Lost: wire.FromNames(line.Lost), LaterLog: wire.FromRef(laterLogs[i]),
+				Name: []byte(line.Name), Id: line.ID[:], How: line.How, Entry: entry,
+				Also: wire.FromNames(line.Also), Lost: wire.FromNames(line.Lost), Reports: wire.FromRef(line.Reports),
 				MaybeUnreached: line.MaybeUnreached && line.How == query.Cached, FailedRuns: uint32(line.FailedRuns()),
-				Reports: wire.FromRef(line.Reports),
 			}) {
 				return
 			}
@@ -121,8 +146,11 @@ func toStepLines(lines []query.Line, laterLogs []content.Ref) iter.Seq[*wire.Ste
 }
 
 // storeListing returns the build's record, once that has a listing. The blob's stamp keeps it for as long as the build.
-func (t *term) storeListing(ctx context.Context, record *wire.Build, lines []*wire.StepLine) (*wire.Build, error) {
-	data, err := proto.MarshalOptions{}.MarshalAppend([]byte(listingHeader), &wire.StepsBatch{Steps: lines})
+func (t *term) storeListing(
+	ctx context.Context, record *wire.Build, lines []query.Line, named []*wire.NamedStep,
+) (*wire.Build, error) {
+	listing := &wire.StepsBatch{Steps: slices.Collect(toStepLines(lines)), Named: named}
+	data, err := proto.MarshalOptions{}.MarshalAppend([]byte(listingHeader), listing)
 	if err != nil {
 		return nil, err
 	}
@@ -144,16 +172,19 @@ func (t *term) storeListing(ctx context.Context, record *wire.Build, lines []*wi
 	return now, err
 }
 
-func (t *term) loadListing(ctx context.Context, ref *wire.Ref) ([]*wire.StepLine, error) {
-	data, err := t.fetch(ctx, wire.ToRef(ref))
+// storedListing returns nil if the build has none, or the cache has lost it.
+func (t *term) storedListing(ctx context.Context, record *wire.Build) (*wire.StepsBatch, error) {
+	if record.GetListing() == nil {
+		return nil, nil
+	}
+	data, err := t.fetch(ctx, wire.ToRef(record.GetListing()))
 	if err != nil {
-		return nil, err
+		return nil, load.IgnoreMissing(err)
 	}
 	data, known := bytes.CutPrefix(data, []byte(listingHeader))
 	if !known {
 		return nil, errors.New("the build's steps are stored in a format that this quarry does not read")
 	}
-	var listing wire.StepsBatch
-	err = proto.Unmarshal(data, &listing)
-	return listing.GetSteps(), err
+	listing := new(wire.StepsBatch)
+	return listing, proto.Unmarshal(data, listing)
 }

@@ -24,6 +24,7 @@ type term struct {
 	answers   answerRoom
 	applied   broadcast
 	losses    losses
+	stuckPins stuckPins
 	usage     usage.Log
 	events    *mailbox[func()]
 

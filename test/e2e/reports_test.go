@@ -112,7 +112,7 @@ func TestAHitWhoseReportsAreGoneRunsAgainOnce(t *testing.T) {
 	t.Parallel()
 	cluster := harness.Up(t, "--schedulers=1", "--caches=1", "--builders=1")
 	w := cluster.Workspace(t)
-	// The pin keeps the output of "varying" and not its report, so its rerun differs, and must be no conflict.
+	// The pin keeps the output of "varying" and not its report, so it gets a new identity, and no conflict.
 	varying := testStep("date +%s%N >results/junit.xml; date +%s%N. >out")
 	varying.Outputs, varying.Reproducible = names{"out": "out"}, new(false)
 	file := w.WriteRecipe("build.json", suite(steps{
@@ -134,7 +134,9 @@ func TestAHitWhoseReportsAreGoneRunsAgainOnce(t *testing.T) {
 	rerun, hit := run(), run()
 	for _, name := range []string{"steady", "varying"} {
 		first, second, third := before[name], rerun[name], hit[name]
-		if second.ID != first.ID || second.Outputs["out"] != first.Outputs["out"] || second.How == "failed" ||
+		lapsed := name == "varying"
+		if (second.ID != first.ID) != lapsed || (second.Outputs["out"] != first.Outputs["out"]) != lapsed ||
+			third.ID != second.ID || second.How == "failed" ||
 			second.Reports["junit"] == first.Reports["junit"] || third.Reports["junit"] != second.Reports["junit"] ||
 			w.Cat(third.Reports["junit"]) != w.Read("r/"+name+"/junit") {
 			t.Errorf("got %+v, %+v and %+v", first, second, third)

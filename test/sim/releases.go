@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/evaluator/query"
 	"github.com/quarrylabs/quarry/internal/ledger/state"
 	"github.com/quarrylabs/quarry/internal/step"
 	"github.com/quarrylabs/quarry/internal/wire"
@@ -60,14 +61,14 @@ func (k *checker) claimReports(id string, entry *step.Entry) {
 	if reports == (content.Ref{}) {
 		return
 	}
-	later, err := k.ledger.LaterReports([]step.ID{entry.ID}, k.judged.GetFinishedIndex())
+	later, err := k.ledger.StandIns([]*step.Entry{entry}, step.Sight{Until: k.judged.GetFinishedIndex()})
 	k.cluster.must(err)
-	if later[0] != (content.Ref{}) {
+	if later[0].Reports != (content.Ref{}) {
 		// While the collection of its own is under way, the checker cannot tell which the build took.
 		if !slices.ContainsFunc(k.closure(reports), func(ref content.Ref) bool { return k.read(ref) == nil }) {
 			return
 		}
-		reports = later[0]
+		reports = later[0].Reports
 		k.tally[tallyLaterReports]++
 	}
 	k.keep(ruleOutputs, reports)
@@ -79,11 +80,23 @@ func (t *term) goWithCache(body func(*task)) {
 	runtime.store = t.cluster.newStore(schedulerPatience, t.Go(func(*kernel.Task) { body(runtime) }))
 }
 
+// An archive knows no command of several builds, and stores no answers.
+type archive struct{}
+
+func (archive) Parts(_ context.Context, record *wire.Build) ([]*wire.Build, error) {
+	return []*wire.Build{record}, nil
+}
+
+func (archive) Fix(ctx context.Context, _ *wire.Build, view *query.View) ([]content.Node, error) {
+	_, err := view.List(ctx)
+	return nil, err
+}
+
 func (t *term) renewPins() {
 	t.goWithCache(func(runtime *task) {
 		for ; !t.ended; runtime.task.Sleep(time.Second) {
 			for _, pin := range t.replica.State().DuePins() {
-				if renewed, err := t.shard.Renew(context.Background(), runtime, pin); err == nil {
+				if renewed, _, err := t.shard.Renew(context.Background(), runtime, archive{}, pin); err == nil {
 					t.cluster.checker.tally[tallyRenewals]++
 					t.Propose(&wire.Fact{Kind: &wire.Fact_PinRenewed{PinRenewed: renewed}})
 				}
@@ -99,7 +112,7 @@ func (u *users) pin(o *order, while time.Duration) {
 	u.start(func(s *store) {
 		verdict := atLeader(u, s.task, func(t *term, reply func(state.Verdict)) {
 			t.goWithCache(func(runtime *task) {
-				if pin, err := t.shard.Renew(context.Background(), runtime, pin); err != nil || pin.GetLost() {
+				if pin, gone, err := t.shard.Renew(context.Background(), runtime, archive{}, pin); err != nil || gone {
 					reply(state.Unknown)
 				} else {
 					t.post(func() { t.leader.ChangePin(&wire.Fact{Kind: &wire.Fact_PinAdded{PinAdded: pin}}, reply) })

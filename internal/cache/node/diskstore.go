@@ -86,6 +86,7 @@ func (n *node) tendDisk(ctx context.Context) {
 	tasks.Go(func() { n.checkpoint(ctx) })
 	tasks.Go(func() { n.noteUnharmed(ctx) })
 	for sleep(ctx, beat.Until(repair.Interval)) {
+		n.store.TendBallast()
 		n.store.Tend()
 	}
 }

@@ -15,12 +15,13 @@ type Step struct {
 	Name  string
 	ID    step.ID     // of its entry, or the identity that it waits for; zero if its inputs conflict
 	Entry *step.Entry // nil unless it is done
+
+	Command step.EncodedCommand
 }
 
 // A Description is a Step with all that its identity rests on.
 type Description struct {
 	Step
-	Command step.EncodedCommand
 	Image   content.Digest
 	Inputs  []content.Mount
 	Sources []string // for each input, the step with a command that made it, or ""
@@ -73,7 +74,8 @@ func (x Inspector) HasPagesOfDone() bool {
 
 func (x Inspector) stepAt(in *instance, at position) Step {
 	c := in.cellAt(at)
-	s := Step{Name: in.pages[at.page].Name(int(at.index)), ID: x.identity(c)}
+	p := &in.pages[at.page]
+	s := Step{Name: p.Name(int(at.index)), ID: x.identity(c), Command: p.Command(int(at.index))}
 	if result := c.done(); result != nil {
 		s.Entry = &result.Entry
 	}

@@ -1,6 +1,7 @@
 package graph
 
 import (
+	"fmt"
 	"maps"
 
 	"github.com/quarrylabs/quarry/internal/content"
@@ -169,8 +170,17 @@ func (g *ground) directoryRoom() int64 {
 	return min(g.config.Room/parsedPerEncodedByte, MaxContentBytes)
 }
 
+// noRoomText is in the records of builds, from which RoomOf reads it back.
+const noRoomText = "evaluating the build takes more than the %d MiB that the scheduler's memory_bytes allow it"
+
 func (g *ground) noRoom() *step.Failure {
-	return step.Fail(step.LimitExceeded, "evaluating the build takes more than the %d MiB that the scheduler's memory_bytes allow it", g.config.Room>>20)
+	return step.Fail(step.LimitExceeded, noRoomText, g.config.Room>>20)
+}
+
+// RoomOf returns the Config.Room, rounded down, for lack of which a failure came about.
+func RoomOf(failure *step.Failure) (room int64, lacked bool) {
+	_, err := fmt.Sscanf(failure.Message, noRoomText, &room)
+	return room << 20, err == nil && failure.Name == step.LimitExceeded
 }
 
 func tooMuchContent() *step.Failure {

@@ -1,36 +1,29 @@
 package query
 
 import (
-	"cmp"
 	"context"
+	"maps"
 	"slices"
 
 	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/evaluator/retain"
 	"github.com/quarrylabs/quarry/internal/step"
-	"github.com/quarrylabs/quarry/internal/wire"
 )
 
-// Contents returns all that is kept with a finished build. Beside an error, it returns as much as it could find.
-func (v *View) Contents(ctx context.Context, record *wire.Build) ([]content.Node, error) {
-	evaluating := v.CatchUp(ctx)
-	files := []content.Ref{v.ending.Matches, wire.ToRef(record.GetTimeline()), wire.ToRef(record.GetListing())}
-	var reports []content.Ref
-	var ids []step.ID
-	for entry := range v.graph.Recipes.Entries {
-		files, reports, ids = append(files, entry.Log, entry.Observed), append(reports, entry.Reports), append(ids, entry.ID)
+// Contents returns what the steps refer to that the view has come to. It evaluates nothing, and serves after an error.
+func (v *View) Contents(ctx context.Context) ([]content.Node, error) {
+	entries := slices.Collect(v.graph.Recipes.Entries)
+	for _, id := range slices.SortedFunc(maps.Keys(v.rerun), step.ID.Compare) {
+		entries = append(entries, v.rerun[id])
 	}
-	for _, failure := range v.ending.Failures {
-		files, reports = append(files, failure.Log), append(reports, failure.Reports)
+	standIns, err := v.world.StandIns(ctx, entries, v.sight())
+	if err != nil {
+		return nil, err
 	}
-	laterLogs, logsErr := v.world.LaterLogs(ids)
-	laterReports, reportsErr := v.world.LaterReports(ids, v.ending.Index)
-	roots := slices.AppendSeq([]content.Node{{Ref: v.request.Recipe, Kind: content.KindRecipe}}, v.graph.Recipes.Values)
-	for _, ref := range slices.Concat(files, laterLogs) {
-		roots = append(roots, content.File(ref, false))
+	roots := slices.Collect(v.graph.Recipes.Values)
+	for i, entry := range entries {
+		roots = retain.AppendAll(roots, entry)
+		roots = append(roots, content.File(standIns[i].Log, false), content.Tree(standIns[i].Reports))
 	}
-	for _, ref := range slices.Concat(reports, laterReports) {
-		roots = append(roots, content.Tree(ref))
-	}
-	roots = slices.DeleteFunc(roots, func(root content.Node) bool { return root.Size == 0 })
-	return roots, cmp.Or(logsErr, reportsErr, evaluating)
+	return roots, nil
 }

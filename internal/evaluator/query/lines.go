@@ -11,6 +11,7 @@ import (
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/evaluator/graph"
 	"github.com/quarrylabs/quarry/internal/evaluator/load"
+	"github.com/quarrylabs/quarry/internal/evaluator/retain"
 	"github.com/quarrylabs/quarry/internal/step"
 )
 
@@ -30,7 +31,8 @@ type Line struct {
 	Entry   *step.Entry   // nil for a step that has only failed, or is unfinished
 	Failure *step.Failure // if it failed
 	Also    []string      // in List: the names of other workspace steps that came to the same entry, sorted
-	Reports content.Ref   // in List: of its failure, or else of its entry; zero if it declares none
+	Log     content.Ref   // in List: of its entry, or of a rerun if that is gone
+	Reports content.Ref   // in List: of its failure, or else like Log; zero if it declares none
 
 	// The rest is set in List, for a build that did not succeed.
 	Lost           []string // the names of the outputs that are proved not to be whole
@@ -129,7 +131,7 @@ func (v *View) loadAll(ctx context.Context) error {
 	}
 	err := v.loader.Whole(ctx, v.graph.Recipes.Blobs())
 	if failure, failed := errors.AsType[*step.Failure](err); failed {
-		return fmt.Errorf("%w: %s", ErrIncomplete, failure.Message)
+		return v.incomplete(failure)
 	} else if !v.succeeded() && load.IgnoreMissing(err) == nil && v.graph.Inspect().HasPagesOfDone() {
 		return nil
 	}
@@ -159,7 +161,7 @@ func (v *View) List(ctx context.Context) ([]Line, error) {
 	// Recipes are opened in whatever order their generators' results are found.
 	slices.SortFunc(lines, func(a, b Line) int { return cmp.Or(cmp.Compare(a.Name, b.Name), bytes.Compare(a.ID[:], b.ID[:])) })
 	if err == nil {
-		err = v.addReports(ctx, lines)
+		err = v.chooseRuns(ctx, lines)
 	}
 	if err != nil || v.succeeded() {
 		return lines, err
@@ -175,7 +177,8 @@ func (v *View) List(ctx context.Context) ([]Line, error) {
 // Repeatable says whether List, which gave these lines, will give the same for as long as the build is kept.
 // Where content is gone it may not: another build can bring that back, and with it the steps that lie behind.
 func (v *View) Repeatable(lines []Line) bool {
-	return v.missing == nil && !slices.ContainsFunc(lines, func(line Line) bool { return len(line.Lost) > 0 })
+	return v.missing == nil && !v.stoodIn &&
+		!slices.ContainsFunc(lines, func(line Line) bool { return len(line.Lost) > 0 })
 }
 
 // retain keeps what there still is of what the lines name, since a build that was cut short may not have come to all of its hits.
@@ -183,17 +186,26 @@ func (v *View) Repeatable(lines []Line) bool {
 // If a silent node may have what the others lack, it neither waits nor names a loss. The next listing looks again.
 // Only a list that went around missing content waits, since that one is stored whatever is found here.
 func (v *View) retain(ctx context.Context, lines []Line) ([]Line, error) {
+	if v.request.Period == 0 && !v.request.Restored {
+		return lines, nil // nothing has been collected
+	}
 	var presumption content.Presumption
 	if v.missing == nil {
 		ctx = content.WithPresumption(ctx, &presumption)
 	}
 	entries := make([]*step.Entry, len(lines))
-	for i := range lines {
-		entries[i] = lines[i].Entry
+	var reports []retain.Choice
+	for i, line := range lines {
+		if entries[i] = line.Entry; line.Failure == nil && line.Reports.Size > 0 {
+			reports = append(reports, retain.Choice{Own: content.Tree(line.Reports)})
+		}
 	}
-	gone, err := v.memo.RetainEntries(ctx, &v.request, entries, v.loader, v.world)
+	gone, err := v.keeper().Entries(ctx, entries)
+	if err == nil {
+		_, err = v.keeper().Choose(ctx, reports)
+	}
 	if failure, failed := errors.AsType[*step.Failure](err); failed {
-		return nil, fmt.Errorf("%w: %s", ErrIncomplete, failure.Message)
+		return nil, v.incomplete(failure)
 	} else if err != nil {
 		return nil, err
 	} else if presumption.Made.Load() {

@@ -60,9 +60,11 @@ type View struct {
 	failures   map[step.ID]*step.Failure
 	unresolved map[string]*step.Failure // those without an identity, by step
 	rerun      map[step.ID]*step.Entry  // the entries of failed steps
+	unreached  map[step.ID]bool         // the failed steps that it has not come to
 	evaluated  bool
 	onlyHits   bool  // see RequireHits
 	missing    error // what the evaluation had to go around
+	stoodIn    bool  // the last List gave a log or reports of a rerun
 	atLimit    bool  // it came to one, perhaps sooner than the build did
 
 	world  World // of the present question
@@ -74,10 +76,12 @@ func NewView(request evaluator.Request, ending Ending, memo *evaluator.Memo, wor
 	config := request.Config(world)
 	v := &View{request: request, ending: ending, memo: memo, quarantine: config.Quarantine}
 	v.failures, v.rerun = map[step.ID]*step.Failure{}, map[step.ID]*step.Entry{}
-	v.unresolved = map[string]*step.Failure{}
+	v.unresolved, v.unreached = map[string]*step.Failure{}, map[step.ID]bool{}
 	for _, failure := range ending.Failures {
 		if v.failures[failure.ID] = failure; failure.ID == (step.ID{}) {
 			v.unresolved[failure.Step] = failure
+		} else {
+			v.unreached[failure.ID] = true
 		}
 	}
 	config.Policy = policy{v}
@@ -110,6 +114,7 @@ func (v *View) wentOn(id step.ID, entry *step.Entry) bool {
 // CatchUp evaluates the build as far as it has come.
 func (v *View) CatchUp(ctx context.Context) (err error) {
 	finder := reuse.NewFinder(v.quarantine, v.loader, v.memo.Matches, v.world)
+	finder.Thorough = v.ending.Index != SoFar.Index
 	switch {
 	case !v.evaluated:
 		if v.matches, err = finder.LoadMatches(ctx, v.ending.Matches); err != nil {
@@ -129,7 +134,7 @@ func (v *View) CatchUp(ctx context.Context) (err error) {
 	case failed && v.endedWith(failure):
 		return nil
 	case failed:
-		return fmt.Errorf("%w: %s", ErrIncomplete, failure.Message)
+		return v.incomplete(failure)
 	case err != nil:
 		return err
 	}
@@ -138,6 +143,22 @@ func (v *View) CatchUp(ctx context.Context) (err error) {
 
 // ErrIncomplete reports that a build could not be followed as far as it came.
 var ErrIncomplete = errors.New("the build's steps cannot all be worked out again")
+
+// ErrNoRoom is an ErrIncomplete that a scheduler with more memory would not have.
+var ErrNoRoom = fmt.Errorf("%w here", ErrIncomplete)
+
+// incomplete takes what has stopped the view.
+func (v *View) incomplete(failure *step.Failure) error {
+	room, lacked := graph.RoomOf(failure)
+	hadNoMore := slices.ContainsFunc(v.ending.Failures, func(own *step.Failure) bool {
+		had, lacked := graph.RoomOf(own)
+		return lacked && had <= room
+	})
+	if lacked && !hadNoMore && (v.succeeded() || v.isShort() || len(v.unreached) > 0) {
+		return fmt.Errorf("%w: %s", ErrNoRoom, failure.Message)
+	}
+	return fmt.Errorf("%w: %s", ErrIncomplete, failure.Message)
+}
 
 func (v *View) endedWith(failure *step.Failure) bool {
 	return slices.ContainsFunc(v.ending.Failures, func(own *step.Failure) bool { return own.Name == failure.Name && own.Message == failure.Message })
@@ -156,14 +177,14 @@ func (v *View) checkWhole() error {
 	short, failures := v.isShort(), v.graph.Failures()
 	limit := slices.IndexFunc(failures, func(f *step.Failure) bool { return f.Name == step.LimitExceeded && !v.endedWith(f) })
 	switch {
+	case (short || len(v.unreached) > 0) && limit >= 0:
+		return v.incomplete(failures[limit])
 	case short && v.missing != nil:
 		return v.missing
-	case short && limit >= 0:
-		return fmt.Errorf("%w: %s", ErrIncomplete, failures[limit].Message)
 	case !v.succeeded() || v.graph.Outputs != nil:
 		return nil
 	case len(failures) > 0:
-		return fmt.Errorf("%w: %s", ErrIncomplete, failures[0].Message)
+		return v.incomplete(failures[0])
 	}
 	return fmt.Errorf("%w: the trace lacks some of their entries", ErrIncomplete)
 }
@@ -200,7 +221,7 @@ func (v *View) answerAsks(ctx context.Context, finder *reuse.Finder) error {
 		return err
 	}
 	for _, ask := range slices.Concat(g.Asks, searches) {
-		if v.wentOn(ask.ID, ask.Entry) {
+		if delete(v.unreached, ask.ID); v.wentOn(ask.ID, ask.Entry) {
 			g.Resolver.Hit(ask)
 		} else if v.onlyHits {
 			return errMiss

@@ -9,6 +9,7 @@ import (
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/evaluator/graph"
 	"github.com/quarrylabs/quarry/internal/evaluator/load"
+	"github.com/quarrylabs/quarry/internal/recipe"
 )
 
 // A closure is the blobs of some trees, in an order that a simulation can replay.
@@ -17,7 +18,9 @@ type closure struct {
 	kinds    []kindSet // as which each was reached
 	places   map[content.Ref]int32
 	edges    []edge
-	unopened []content.Ref // directories, recipes and pages that the cache has lost
+	missing  map[content.Ref]bool // those that are not to be opened
+	closed   []content.Node       // the trees that have yet to be opened
+	unopened []content.Ref        // directories, recipes and pages that the cache has lost
 }
 
 type edge struct{ parent, child int32 }
@@ -36,6 +39,35 @@ func isTree(kind content.Kind) bool {
 func keyOf(digest content.Digest, kind content.Kind) content.Digest {
 	digest[len(digest)-1] ^= byte(kind)
 	return digest
+}
+
+const noParent = -1
+
+// isBlob is false for a link in a directory, which holds its target.
+func isBlob(node content.Node, parent int32) bool {
+	return node.Kind != 0 && (node.Kind != content.KindLink || parent == noParent)
+}
+
+// reach adds a node, which is below the blob at the place parent.
+func (c *closure) reach(node content.Node, parent int32) {
+	if !isBlob(node, parent) {
+		return
+	}
+	if node.Kind == content.KindLink {
+		node.Kind = content.KindFile // an output's target is a blob too
+	}
+	place, again := c.places[node.Ref]
+	if !again {
+		place = int32(len(c.refs))
+		c.places[node.Ref], c.refs, c.kinds = place, append(c.refs, node.Ref), append(c.kinds, 0)
+	}
+	if parent != noParent {
+		c.edges = append(c.edges, edge{parent, place})
+	}
+	if !c.kinds[place].has(node.Kind) && isTree(node.Kind) && !c.missing[node.Ref] {
+		c.closed = append(c.closed, node)
+	}
+	c.kinds[place] |= 1 << node.Kind
 }
 
 // eachKey visits the key of each blob, as each kind that it was reached as.
@@ -92,39 +124,23 @@ func (k *Keeper) explore(ctx context.Context, roots []content.Node, w walk) (*cl
 	if w.most == 0 {
 		w.most = math.MaxInt
 	}
-	c := &closure{places: make(map[content.Ref]int32, min(len(roots), w.most))}
-	var level []content.Node
+	c := &closure{places: make(map[content.Ref]int32, min(len(roots), w.most)), missing: w.missing}
 	reach := func(node content.Node, parent int32) {
-		if node.Kind == 0 || node.Kind == content.KindLink && parent >= 0 || len(c.refs) > w.most || w.known != nil && w.known(&node) {
-			return
+		if isBlob(node, parent) && len(c.refs) <= w.most && (w.known == nil || !w.known(&node)) {
+			c.reach(node, parent)
 		}
-		if node.Kind == content.KindLink {
-			node.Kind = content.KindFile // an output's target is a blob too
-		}
-		place, again := c.places[node.Ref]
-		if !again {
-			place = int32(len(c.refs))
-			c.places[node.Ref], c.refs, c.kinds = place, append(c.refs, node.Ref), append(c.kinds, 0)
-		}
-		if parent >= 0 {
-			c.edges = append(c.edges, edge{parent, place})
-		}
-		if !c.kinds[place].has(node.Kind) && isTree(node.Kind) && !w.missing[node.Ref] {
-			level = append(level, node)
-		}
-		c.kinds[place] |= 1 << node.Kind
 	}
 	for _, root := range roots {
-		reach(root, -1)
+		reach(root, noParent)
 	}
-	for len(level) > 0 && len(c.refs) <= w.most {
-		count := k.loader.Fitting(level)
-		if count < len(level) {
+	for len(c.closed) > 0 && len(c.refs) <= w.most {
+		count := k.loader.Fitting(c.closed)
+		if count < len(c.closed) {
 			k.loader.ReleaseDirectories()
-			count = max(1, k.loader.Fitting(level))
+			count = max(1, k.loader.Fitting(c.closed))
 		}
-		trees := level[:count]
-		level = level[count:]
+		trees := c.closed[:count]
+		c.closed = c.closed[count:]
 		if err := load.IgnoreMissing(k.loader.Blobs(ctx, trees)); err != nil {
 			return nil, err
 		}
@@ -154,14 +170,7 @@ func (k *Keeper) eachChild(tree content.Node, w walk, visit func(content.Node)) 
 	if page == nil {
 		return false
 	}
-	if root := page.Root; root != nil {
-		for i := range root.Pages {
-			visit(content.Node{Ref: root.Pages[i].Ref, Kind: graph.KindPage})
-		}
-		for i := range root.Outputs {
-			visit(root.Outputs[i].Reference.Content)
-		}
-	}
+	eachChildOfRoot(page.Root, visit)
 	contents := page.Contents()
 	if sibling := (content.Node{Ref: page.Sibling, Kind: graph.KindPage}); sibling.Size > 0 && w.known != nil && w.known(&sibling) {
 		contents = slices.Values(page.Added)
@@ -170,4 +179,17 @@ func (k *Keeper) eachChild(tree content.Node, w walk, visit func(content.Node)) 
 		visit(node)
 	}
 	return true
+}
+
+// eachChildOfRoot visits a recipe's other pages, and the content that its outputs name. root may be nil.
+func eachChildOfRoot(root *recipe.Root, visit func(content.Node)) {
+	if root == nil {
+		return
+	}
+	for i := range root.Pages {
+		visit(content.Node{Ref: root.Pages[i].Ref, Kind: graph.KindPage})
+	}
+	for i := range root.Outputs {
+		visit(root.Outputs[i].Reference.Content)
+	}
 }

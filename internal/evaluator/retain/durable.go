@@ -9,21 +9,7 @@ import (
 
 // Store makes blobs durable for all builds of the epoch.
 func (k *Keeper) Store(ctx context.Context, blobs []*content.Blob) error {
-	var bundle content.Bundle
-	bundle.Add(blobs...)
-	roots := make([]content.Ref, len(blobs))
-	for i, blob := range blobs {
-		roots[i] = blob.Ref
-	}
-	for period := k.memo.latestPeriod(); ; {
-		upload, err := k.world.Upload(ctx, &bundle, roots)
-		if err != nil || k.serve(upload.Receipts, period) {
-			return err
-		}
-		if err := k.world.Sleep(ctx, stalePause); err != nil {
-			return err
-		}
-	}
+	return Stamper{k.world, k.memo.latestPeriod()}.store(ctx, blobs...)
 }
 
 // alwaysVerified is about as many blobs as one question to the cache covers at no

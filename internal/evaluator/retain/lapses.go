@@ -10,7 +10,8 @@ import (
 	"github.com/quarrylabs/quarry/internal/step"
 )
 
-// No rerun brings back an output of an unreproducible step, so its entry lapses, and the step gets another identity.
+// No rerun brings back an output or a report of an unreproducible step.
+// So its entry lapses, and the step gets another identity.
 // That changes what all later builds give. So it takes proof: all nodes outside one failure domain lack the output, and
 // have lost nothing. Those that have restarted cannot be sure of that without the silent ones, so the build waits
 // for these first. After that, a disk with no sign of loss counts as a plain restart, as it does for a scheduler.
@@ -21,7 +22,7 @@ var ErrLapsed = errors.New("the outputs of an unreproducible step are gone")
 // Lapsed returns those entries, sorted.
 func (l *losses) Lapsed() []step.ID { return slices.SortedFunc(maps.Keys(l.lapsing), step.ID.Compare) }
 
-// ProveLapses decides about each entry of an unreproducible step whose outputs have seemed lost.
+// ProveLapses decides about each entry of an unreproducible step whose outputs or reports have seemed lost.
 // It returns nil only if they are all whole, and retained.
 func (k *Keeper) ProveLapses(ctx context.Context) error {
 	var inVain error // how the wait ended
@@ -34,6 +35,7 @@ func (k *Keeper) ProveLapses(ctx context.Context) error {
 			for _, output := range k.lapsing[id].Outputs {
 				roots = append(roots, output.Node)
 			}
+			roots = append(roots, directories(k.lapsing[id].Reports)...)
 		}
 		// The walk presumes, because other builds would wait with it for a directory.
 		var presumption content.Presumption
@@ -42,10 +44,9 @@ func (k *Keeper) ProveLapses(ctx context.Context) error {
 			return err
 		}
 		for id, entry := range k.lapsing {
-			if !k.lacksOutput(entry, gone) {
-				if delete(k.lapsing, id); !k.unreported[id] {
-					k.Restored(id)
-				}
+			if !k.lacksOutput(entry, gone) && !gone[entry.Reports] {
+				delete(k.lapsing, id)
+				k.Restored(id)
 			}
 		}
 		proved := missing

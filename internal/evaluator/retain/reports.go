@@ -3,7 +3,6 @@ package retain
 import (
 	"context"
 	"errors"
-	"math"
 	"slices"
 
 	"github.com/quarrylabs/quarry/internal/content"
@@ -12,6 +11,7 @@ import (
 
 // No step reads a report, so a build retains its reports only as it ends.
 // An entry's reports are its own while those are whole, and after that its last rerun's.
+// An unreproducible entry lapses instead.
 
 // SecureReports retains the reports of all entries that the build has used.
 // If some are gone, the graph starts again in order to rerun their steps, and the error is ErrCollected.
@@ -19,7 +19,10 @@ func (k *Keeper) SecureReports(ctx context.Context) error {
 	unreported, err := k.retainReports(ctx)
 	for _, entry := range unreported {
 		k.prepare()
-		if k.unreported[entry], err = true, k.noteCollected(entry); !errors.Is(err, ErrCollected) {
+		if entry.Unreproducible {
+			k.lapsing[entry.ID] = entry
+		}
+		if k.unreported[entry.ID], err = true, k.noteCollected(entry.ID); !errors.Is(err, ErrCollected) {
 			return err
 		}
 	}
@@ -28,83 +31,112 @@ func (k *Keeper) SecureReports(ctx context.Context) error {
 
 // retainReportsAtFailure also has receipts checked for the reports of failed steps, which no fact carries.
 func (k *Keeper) retainReportsAtFailure(ctx context.Context) error {
-	var reports []content.Ref
-	for _, failure := range k.graph.Failures() {
-		reports = append(reports, failure.Reports)
-	}
-	if _, _, err := k.retainTrees(ctx, directories(reports), nil); err != nil {
+	if _, _, err := k.retainTrees(ctx, k.reportsOfFailures(), nil); err != nil {
 		return err
 	}
 	_, err := k.retainReports(ctx)
 	return err
 }
 
-func (k *Keeper) retainReports(ctx context.Context) (unreported []step.ID, err error) {
+func (k *Keeper) reportsOfFailures() (reports []content.Node) {
+	for _, failure := range k.graph.Failures() {
+		reports = append(reports, directories(failure.Reports)...)
+	}
+	return reports
+}
+
+func (k *Keeper) retainReports(ctx context.Context) (unreported []*step.Entry, err error) {
 	epoch := k.memo.graphs.Epoch()
-	var entries []*step.Entry
-	var key content.Digest
-	known := afterAFew(func(*content.Node) bool {
-		seen, _ := k.memo.verified.Get(key)
-		return seen == epoch && k.isRetained(key)
+	known := afterAFew(func(reports *content.Node) bool {
+		seen, _ := k.memo.verified.Get(keyOf(reports.Digest, reports.Kind))
+		return seen == epoch && k.isKnown(reports)
 	})
-	for _, entry := range k.graph.Reported {
-		if key = reportsKey(entry); !known(new(content.Tree(entry.Reports))) {
-			entries = append(entries, entry)
+	entries := slices.DeleteFunc(slices.Clone(k.graph.Reported), func(entry *step.Entry) bool {
+		return known(new(content.Tree(entry.Reports)))
+	})
+	if len(entries) == 0 {
+		return nil, nil
+	}
+	standIns, err := k.world.StandIns(ctx, entries, k.sight)
+	if err != nil {
+		return nil, err
+	}
+	var unsure []*step.Entry
+	var choices []Choice
+	for i, entry := range entries {
+		// If the stand-in is retained, the build has reports, whatever has become of the entry's own.
+		if other := content.Tree(standIns[i].Reports); other.Size == 0 || !known(&other) {
+			unsure, choices = append(unsure, entry), append(choices, Choice{content.Tree(entry.Reports), other})
 		}
 	}
-	reports, err := k.Reports(ctx, entries)
-	for i := range reports {
-		if key := reportsKey(entries[i]); reports[i] != (content.Ref{}) {
+	chosen, err := k.Choose(ctx, choices)
+	for i, reports := range chosen {
+		if key := keyOf(reports.Digest, content.KindDirectory); reports != (content.Ref{}) {
 			k.memo.verified.Replace(key, epoch)
-			k.memo.retained.Replace(key, k.season.Number)
 		} else {
-			unreported = append(unreported, entries[i].ID)
+			unreported = append(unreported, unsure[i])
 		}
 	}
 	return unreported, err
 }
 
-func reportsKey(entry *step.Entry) content.Digest { return keyOf(entry.ID, content.KindDirectory) }
-
-// Reports retains and returns the reports of each entry, or zero if they are gone. It needs no graph.
-func (k *Keeper) Reports(ctx context.Context, entries []*step.Entry) ([]content.Ref, error) {
-	reports := make([]content.Ref, len(entries))
-	for i, entry := range entries {
-		reports[i] = entry.Reports
+// retainStandInLogs keeps the logs of reruns in place of the entries' own that are gone. Some entries may be nil.
+func (k *Keeper) retainStandInLogs(ctx context.Context, entries []*step.Entry, gone map[content.Ref]bool) error {
+	entries = slices.DeleteFunc(slices.Clone(entries), func(e *step.Entry) bool { return e == nil || !gone[e.Log] })
+	if len(entries) == 0 {
+		return nil
 	}
-	gone, _, err := k.retainWalk(ctx, directories(reports), nil, nil)
+	standIns, err := k.world.StandIns(ctx, entries, k.sight)
 	if err != nil {
-		return nil, err
-	} else if len(gone) == 0 {
-		return reports, nil
+		return err
 	}
-	var places []int
-	var ids []step.ID
-	for i, entry := range entries {
-		if gone[entry.Reports] {
-			places, ids = append(places, i), append(ids, entry.ID)
+	var roots []content.Node
+	for _, standIn := range standIns {
+		if standIn.Log.Size > 0 {
+			roots = append(roots, content.File(standIn.Log, false))
 		}
 	}
-	later, err := k.world.LaterReports(ids, math.MaxUint64)
-	if err == nil {
-		gone, _, err = k.retainWalk(ctx, directories(later), nil, nil)
-	}
-	if err != nil {
-		return nil, err
-	}
-	for i, place := range places {
-		if reports[place] = later[i]; gone[later[i]] {
-			reports[place] = content.Ref{}
-		}
-	}
-	return reports, nil
+	_, _, err = k.retainTrees(ctx, roots, nil)
+	return err
 }
 
-// directories leaves out those that are zero or empty.
-func directories(refs []content.Ref) []content.Node {
-	nodes := make([]content.Node, len(refs))
-	for i, ref := range refs {
-		nodes[i] = content.Tree(ref)
+// A Choice is between an entry's log or reports, and those of its step.StandIn, whose Ref may be zero.
+type Choice struct{ Own, StandIn content.Node }
+
+// Choose retains and returns the first of each that is whole, or zero. It needs no graph.
+func (k *Keeper) Choose(ctx context.Context, choices []Choice) ([]content.Ref, error) {
+	var own, others []content.Node
+	for _, choice := range choices {
+		own = append(own, choice.Own)
 	}
-	return slices.DeleteFunc(nodes, func(node content.Node) bool { return node.Size == 0 })
+	ownGone, _, err := k.retainWalk(ctx, own, nil, nil)
+	if err != nil {
+		return nil, err
+	}
+	for _, choice := range choices {
+		if ownGone[choice.Own.Ref] && choice.StandIn.Size > 0 {
+			others = append(others, choice.StandIn)
+		}
+	}
+	othersGone, _, err := k.retainWalk(ctx, others, nil, nil)
+	if err != nil {
+		return nil, err
+	}
+	chosen := make([]content.Ref, len(choices))
+	for i, choice := range choices {
+		if !ownGone[choice.Own.Ref] {
+			chosen[i] = choice.Own.Ref
+		} else if !othersGone[choice.StandIn.Ref] {
+			chosen[i] = choice.StandIn.Ref
+		}
+	}
+	return chosen, nil
+}
+
+// directories leaves out one that is zero or empty.
+func directories(ref content.Ref) []content.Node {
+	if ref.Size == 0 {
+		return nil
+	}
+	return []content.Node{content.Tree(ref)}
 }

@@ -18,10 +18,8 @@ type World interface {
 	content.Store
 	load.Sleeper
 	Lookup(ids []step.ID) ([]*step.Entry, error)
-	// LaterLogs returns the log of each entry's last rerun, or zero.
-	LaterLogs(ids []step.ID) ([]content.Ref, error)
-	// LaterReports is LaterLogs for reports, as of a ledger index.
-	LaterReports(ids []step.ID, until uint64) ([]content.Ref, error)
+	// StandIns returns what each entry's last rerun in sight has left. It knows all reruns that the build has heard of.
+	StandIns(ctx context.Context, entries []*step.Entry, sight step.Sight) ([]step.StandIn, error)
 	// Current says whether no cache node has restarted since it gave its receipt.
 	Current(receipts []content.Receipt) bool
 	Sleep(ctx context.Context, duration time.Duration) error
@@ -31,8 +29,7 @@ const (
 	// fewHits cost about one round trip, however few.
 	fewHits = 256
 	// A walk of manyBlobs waits for one that is under way, which most likely has the same.
-	manyBlobs  = 4096
-	stalePause = 50 * time.Millisecond
+	manyBlobs = 4096
 )
 
 // ErrCollected says that the graph has started again, to rerun hits whose bytes are gone.
@@ -42,6 +39,7 @@ var ErrCollected = errors.New("the outputs of a hit have been collected")
 type Keeper struct {
 	memo   *Memo
 	season Season
+	sight  step.Sight
 	graph  *graph.Graph
 	loader *load.Loader
 	world  World
@@ -53,8 +51,10 @@ type Keeper struct {
 }
 
 // NewKeeper takes the build's recipe, and a graph that was given the season's number.
-func NewKeeper(recipe content.Ref, season Season, g *graph.Graph, loader *load.Loader, memo *Memo, world World) *Keeper {
-	k := &Keeper{memo: memo, season: season, graph: g, loader: loader, world: world}
+func NewKeeper(
+	recipe content.Ref, season Season, sight step.Sight, g *graph.Graph, loader *load.Loader, memo *Memo, world World,
+) *Keeper {
+	k := &Keeper{memo: memo, season: season, sight: sight, graph: g, loader: loader, world: world}
 	if season.Number > 0 {
 		k.sources = []content.Node{{Ref: recipe, Kind: content.KindRecipe}}
 	}
@@ -114,48 +114,7 @@ func (k *Keeper) Entries(ctx context.Context, entries []*step.Entry) (gone map[c
 	if gone, _, err = k.retainTrees(ctx, roots, nil); err != nil {
 		return nil, err
 	}
-	return gone, k.retainLaterLogs(ctx, entries, gone)
-}
-
-// Trees keeps what is left of them, trusting nothing that is known. It returns the bytes of that, and what is not whole.
-func (k *Keeper) Trees(ctx context.Context, roots []content.Node) (bytes int64, gone map[content.Ref]bool, err error) {
-	reached := map[content.Ref]bool{}
-	gone, missing, err := k.retainWalk(ctx, roots, nil, func(node *content.Node) bool {
-		reached[node.Ref] = true
-		return false
-	})
-	for _, ref := range missing {
-		delete(reached, ref)
-	}
-	for ref := range reached {
-		bytes += ref.Size
-	}
-	return bytes, gone, err
-}
-
-// retainLaterLogs keeps the logs of reruns in place of the entries' own that are gone. Some entries may be nil.
-func (k *Keeper) retainLaterLogs(ctx context.Context, entries []*step.Entry, gone map[content.Ref]bool) error {
-	var ids []step.ID
-	for _, entry := range entries {
-		if entry != nil && gone[entry.Log] {
-			ids = append(ids, entry.ID)
-		}
-	}
-	if len(ids) == 0 {
-		return nil
-	}
-	logs, err := k.world.LaterLogs(ids)
-	if err != nil {
-		return err
-	}
-	var roots []content.Node
-	for _, log := range logs {
-		if log.Size > 0 {
-			roots = append(roots, content.File(log, false))
-		}
-	}
-	_, _, err = k.retainTrees(ctx, roots, nil)
-	return err
+	return gone, k.retainStandInLogs(ctx, entries, gone)
 }
 
 // Hits retains the entries from before the build. missing has just been looked for, which can take seconds while cache nodes are down.
@@ -170,9 +129,22 @@ func (k *Keeper) Hits(ctx context.Context, missing []content.Ref) error {
 func (k *Keeper) All(ctx context.Context) error { return k.restartAtLoss(k.retainAll(ctx)) }
 
 // AtFailure keeps what there is of a failed build, and reruns nothing.
-func (k *Keeper) AtFailure(ctx context.Context) {
-	_ = k.retainAll(k.Context(ctx)) // the failure matters more
-	_ = k.retainReportsAtFailure(k.Context(ctx))
+func (k *Keeper) AtFailure(ctx context.Context) error {
+	ctx = k.Context(ctx)
+	err := k.retainAll(ctx)
+	if err == nil || errors.Is(err, ErrCollected) {
+		err = k.retainReportsAtFailure(ctx)
+	}
+	if _, failed := errors.AsType[*step.Failure](err); !failed {
+		return err
+	}
+	// That walk has the build's limits, and this one has none.
+	roots := slices.Concat(k.sources, k.reportsOfFailures())
+	for entry := range k.graph.Recipes.Entries {
+		roots = AppendAll(roots, entry)
+	}
+	_, err = Stamper{k.world, k.season.period}.Trees(ctx, roots)
+	return err
 }
 
 func (k *Keeper) retainAll(ctx context.Context) error {
@@ -247,7 +219,7 @@ func (k *Keeper) retain(ctx context.Context, results []*graph.Result, sources []
 		for i, result := range results {
 			entries[i] = &result.Entry
 		}
-		err = k.retainLaterLogs(ctx, entries, gone)
+		err = k.retainStandInLogs(ctx, entries, gone)
 	}
 	if err != nil {
 		return err
@@ -267,7 +239,12 @@ func (k *Keeper) retain(ctx context.Context, results []*graph.Result, sources []
 	return err
 }
 
-// appendBlobs appends what an entry refers to.
+// AppendAll appends all that an entry refers to.
+func AppendAll(nodes []content.Node, entry *step.Entry) []content.Node {
+	return append(appendBlobs(nodes, entry, false), directories(entry.Reports)...)
+}
+
+// appendBlobs appends what an entry refers to, but for its reports.
 func appendBlobs(nodes []content.Node, entry *step.Entry, onlyTrees bool) []content.Node {
 	for _, output := range entry.Outputs {
 		if !onlyTrees || isTree(output.Kind) {
@@ -311,8 +288,7 @@ func (k *Keeper) retainWalk(
 	}
 	// A tree that could not be opened may have come back since, but what is below it has not been stamped.
 	missing = slices.Concat(missing, tree.unopened)
-	absent := setOf(missing)
-	unstamped, err := k.stamp(ctx, slices.DeleteFunc(slices.Clone(tree.refs), func(ref content.Ref) bool { return absent[ref] }))
+	unstamped, err := Stamper{k.world, k.season.period}.stamp(ctx, without(tree.refs, missing))
 	if err != nil {
 		return nil, nil, err
 	}
@@ -336,22 +312,4 @@ func setOf(refs []content.Ref) map[content.Ref]bool {
 		set[ref] = true
 	}
 	return set
-}
-
-func (k *Keeper) stamp(ctx context.Context, refs []content.Ref) (missing []content.Ref, err error) {
-	for {
-		receipts, missing, err := k.world.Retain(ctx, refs)
-		if err != nil || k.serve(receipts, k.season.period) {
-			return missing, err
-		}
-		if err := k.world.Sleep(ctx, stalePause); err != nil {
-			return nil, err
-		}
-	}
-}
-
-// serve says whether receipts retain their blobs for a build that was accepted in period. They
-// need not be recent, since that build holds the horizon back: a slow cache must not make it try for ever.
-func (k *Keeper) serve(receipts []content.Receipt, period content.Period) bool {
-	return k.world.Current(receipts) && !slices.ContainsFunc(receipts, func(r content.Receipt) bool { return r.Period < period.Oldest() })
 }

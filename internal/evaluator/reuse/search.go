@@ -25,6 +25,8 @@ type World interface {
 	Lookup(ids []step.ID) ([]*step.Entry, error)
 	// Records returns the recent records of each family, newest first, as they were at a ledger index.
 	Records(families []content.Digest, until uint64) ([][]content.Ref, error)
+	// AllRecords is Records with those that are no longer recent.
+	AllRecords(families []content.Digest, until uint64) ([][]content.Ref, error)
 	// Matches returns the id of the entry that is filed under each step.MatchKey, or zero.
 	Matches(keys []content.Digest) ([]step.ID, error)
 	// Compute runs work when a processor is free.
@@ -48,6 +50,9 @@ func NewMemo(limit int64) *Memo {
 
 // A Finder serves one build.
 type Finder struct {
+	// Thorough has it try every record of a family. A build may have taken any of them, as a last match.
+	Thorough bool
+
 	memo       *Memo
 	quarantine *step.Quarantine
 	loader     *load.Loader
@@ -102,7 +107,11 @@ func (f *Finder) Search(ctx context.Context, asks []*graph.Ask, until uint64) er
 			return err
 		}
 	}
-	err := s.tryIndex(ctx, slices.DeleteFunc(open, (*search).found))
+	open = slices.DeleteFunc(open, (*search).found)
+	err := s.tryIndex(ctx, open, f.world.Records)
+	if err == nil && f.Thorough {
+		err = s.tryIndex(ctx, slices.DeleteFunc(open, (*search).found), f.world.AllRecords)
+	}
 	for i, ask := range asks {
 		ask.Entry = searches[i].entry
 	}
@@ -133,7 +142,9 @@ type candidate struct {
 	record content.Ref
 }
 
-func (s *searcher) tryIndex(ctx context.Context, open []*search) error {
+func (s *searcher) tryIndex(
+	ctx context.Context, open []*search, records func([]content.Digest, uint64) ([][]content.Ref, error),
+) error {
 	var families []content.Digest
 	for _, search := range open {
 		families = append(families, search.Families...)
@@ -141,7 +152,7 @@ func (s *searcher) tryIndex(ctx context.Context, open []*search) error {
 	if len(families) == 0 {
 		return nil
 	}
-	recent, err := s.world.Records(families, s.until)
+	recent, err := records(families, s.until)
 	if err != nil {
 		return err
 	}

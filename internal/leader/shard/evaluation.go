@@ -35,6 +35,8 @@ type Evaluation struct {
 	activity atomic.Uint32
 	// Another evaluation has woken it, for Pause.
 	unpaused atomic.Bool
+	// The ledger had all reruns that it has heard of by this index.
+	rerunsBy atomic.Uint64
 
 	// The Shard's lock guards these.
 	task     Task
@@ -159,6 +161,20 @@ func (s *Shard) StampAhead(ctx context.Context, runtime Runtime, record *wire.Bu
 func (w *world) Current(receipts []content.Receipt) bool { return w.e.shard.current(receipts) }
 
 func (w *world) Lookup(ids []step.ID) ([]*step.Entry, error) { return w.LookupWanted(ids) }
+
+// copyPoll is the time between two looks at a copy of the ledger that lags.
+const copyPoll = 5 * time.Millisecond
+
+func (w *world) StandIns(ctx context.Context, entries []*step.Entry, sight step.Sight) ([]step.StandIn, error) {
+	defer w.e.doing(Evaluating)
+	for w.Position().Facts < w.e.rerunsBy.Load() {
+		w.e.doing(AwaitingLedger) // a stall, so the leader moves the build if this lasts
+		if err := w.Runtime.Sleep(ctx, copyPoll); err != nil {
+			return nil, err
+		}
+	}
+	return w.State.StandIns(entries, sight)
+}
 
 func (w *world) Want(wants []step.Want) {
 	s := w.e.shard

@@ -48,6 +48,8 @@ type Orders struct {
 	Allowance int64
 	// Accused, in all Orders, is the build that has just had its turn in a trial, or 0.
 	Accused Mark
+	// Applied is a ledger index by which all that the Deliveries tell of had been applied. Release 0.8 gives 0.
+	Applied uint64
 	Dropped []Handle
 	// Assigned holds builds to evaluate. One that the Shard has already may have other images now.
 	Assigned   []*wire.Build

@@ -4,6 +4,7 @@
 // Evaluations outlast leaders. On each new stream the Shard says what it holds, and restates the
 // unanswered wants and the result of each build that it may keep. Invariants:
 //   - A build starts only once the copy has its acceptance and lapses. Then lag only turns hits into wants.
+//     It reads what reruns have left only once the copy has those that it waited for.
 //   - It speaks only to a leader of whose term the copy has applied an entry, so all that it has read is in
 //     that leader's log. If the copy is replaced, or lacks what an earlier leader answered, it starts afresh.
 //   - The copy may not know that a cache node has restarted. So each result comes with the receipts that
@@ -245,6 +246,9 @@ func (s *Shard) Receive(from Stream, orders *Orders) {
 	}
 	for _, delivery := range orders.Deliveries {
 		if b := s.builds[delivery.Build]; b != nil {
+			if e := b.evaluation; e != nil && e.reran {
+				e.rerunsBy.Store(orders.Applied)
+			}
 			s.answer(b, delivery.Answers)
 		}
 	}

@@ -13,6 +13,7 @@ import (
 // Wire returns the orders as they are sent. An answer for many builds is sent once.
 func (o *Orders) Wire() *wire.EvaluatorOrders {
 	message := &wire.EvaluatorOrders{Reset_: o.Reset, Verified: o.Verified, Taken: uint64(o.Taken), Allowance: o.Allowance, Accused: o.Accused, Dropped: o.Dropped, Assigned: o.Assigned}
+	message.Applied = o.Applied
 	sent := map[*step.Answer]*wire.SharedAnswer{}
 	for _, delivery := range o.Deliveries {
 		for _, answer := range delivery.Answers {
@@ -32,6 +33,7 @@ func (o *Orders) Wire() *wire.EvaluatorOrders {
 // ToOrders undoes Wire.
 func ToOrders(message *wire.EvaluatorOrders) *Orders {
 	orders := &Orders{Reset: message.GetReset_(), Verified: message.GetVerified(), Taken: int(message.GetTaken()), Allowance: message.GetAllowance(), Accused: message.GetAccused(), Dropped: message.GetDropped(), Assigned: message.GetAssigned()}
+	orders.Applied = message.GetApplied()
 	places := map[Handle]int{}
 	for _, shared := range message.GetAnswers() {
 		answer := &step.Answer{

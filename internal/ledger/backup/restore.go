@@ -38,15 +38,16 @@ func Restore(files vfs.FS, dir string, from io.Reader) error {
 		if err := restored.Load(); err != nil {
 			return err
 		}
-		if err := markUnfinished(d, restored); err != nil {
+		if err := markRestored(d, restored); err != nil {
 			return err
 		}
 		return raftlog.BeginRestored(d, restored.Applied())
 	})
 }
 
-// markUnfinished tells each build that goes on here that its receipts so far were another cluster's.
-func markUnfinished(d *disk.Disk, restored *state.State) error {
+// markRestored tells each build that goes on here that its receipts so far were another cluster's.
+// It makes each pin due, since this cluster's cache may lack what that keeps.
+func markRestored(d *disk.Disk, restored *state.State) error {
 	batch := d.NewBatch()
 	for _, build := range restored.Unfinished() {
 		build = proto.CloneOf(build)
@@ -56,6 +57,15 @@ func markUnfinished(d *disk.Disk, restored *state.State) error {
 			return err
 		}
 		batch.Set(disk.Key(disk.PrefixUnfinished, build.GetId()), value)
+	}
+	for _, pin := range restored.Pins() {
+		pin = proto.CloneOf(pin)
+		pin.Size = nil
+		value, err := proto.Marshal(pin)
+		if err != nil {
+			return err
+		}
+		batch.Set(disk.Key(disk.PrefixPin, string(pin.GetName())), value)
 	}
 	return d.Commit(batch, false)
 }

@@ -22,6 +22,7 @@ import (
 
 // The first byte of each key. They are part of the stored format.
 const (
+	PrefixLaterRun      = 'I' // step id, complement of the ledger index
 	PrefixLaterReports  = 'J' // step id
 	PrefixLapse         = 'K' // index
 	PrefixLaterLog      = 'L' // step id

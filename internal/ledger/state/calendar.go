@@ -65,7 +65,8 @@ func (s *State) Horizon() content.Period {
 }
 
 func (s *State) isForgotten(build *wire.Build) bool {
-	return build.GetResult() != nil && build.GetPins() == 0 && content.Period(build.GetFinishedPeriod()) < s.FirstKept()
+	return build.GetResult() != nil && build.GetPins() == 0 &&
+		content.Period(build.GetFinishedPeriod()) < s.FirstKept() && len(s.pinsOfCommand(build)) == 0
 }
 
 // EachForgotten visits the ids of the forgotten builds whose records are still stored.

@@ -36,9 +36,18 @@ func matchKey(buffer []byte, key *content.Digest) []byte {
 
 // Records returns the recent records of each family, newest first, as they were at a ledger index.
 func (s *State) Records(families []content.Digest, until uint64) ([][]content.Ref, error) {
+	return s.records(families, until, RecentRecords)
+}
+
+// AllRecords is Records with those that are no longer recent.
+func (s *State) AllRecords(families []content.Digest, until uint64) ([][]content.Ref, error) {
+	return s.records(families, until, math.MaxInt)
+}
+
+func (s *State) records(families []content.Digest, until uint64, most int) ([][]content.Ref, error) {
 	records, order := make([][]content.Ref, len(families)), ascending(families)
 	var key []byte
-	return records, s.disk.FindRuns(len(order), 1+len(content.Digest{}), RecentRecords, func(i int) []byte {
+	return records, s.disk.FindRuns(len(order), 1+len(content.Digest{}), most, func(i int) []byte {
 		key = familyKey(key, &families[order[i]], until)
 		return key
 	}, func(i int, value []byte) error {

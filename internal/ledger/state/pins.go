@@ -36,8 +36,59 @@ func (s *State) DuePins() []*wire.Pin {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	return slices.DeleteFunc(sortedValues(s.pins), func(pin *wire.Pin) bool {
-		return s.builds[pin.GetBuild()] != nil || pin.Size != nil && content.Period(pin.GetPeriod())+pinPeriods > s.Period()
+		unlisted := pin.GetBuild() != "" && len(pin.GetLists()) == 0 && s.RecordsPinLists()
+		recent := pin.Size != nil && content.Period(pin.GetPeriod())+pinPeriods > s.Period()
+		return s.builds[pin.GetBuild()] != nil || recent && !unlisted
 	})
+}
+
+// RecordsPinLists reports whether the cluster's protocol has a pin's lists and its command.
+func (s *State) RecordsPinLists() bool { return s.Protocol() >= 9 }
+
+// A command names the builds that are its parts.
+type command struct{ user, first string }
+
+func commandOf(c *wire.PinnedCommand) command { return command{string(c.GetUser()), c.GetFirst()} }
+
+// indexCommands follows each change of the commands that pins keep.
+func (s *State) indexCommands() {
+	commands := map[command][]string{}
+	for name, pin := range s.pins {
+		if pin.GetCommand() != nil {
+			key := commandOf(pin.GetCommand())
+			commands[key] = append(commands[key], name)
+		}
+	}
+	s.commands.Store(&commands)
+}
+
+func (s *State) loadPins() error {
+	defer s.indexCommands()
+	return loadTable(s.disk, disk.PrefixPin, &s.pins)
+}
+
+// pinsOfCommand returns, in no order, the names of the pins that keep a build as a part of their command.
+func (s *State) pinsOfCommand(build *wire.Build) []string {
+	if commands := s.commands.Load(); commands != nil && len(*commands) > 0 {
+		return (*commands)[commandOf(build.Command())]
+	}
+	return nil
+}
+
+// endPart makes the pins of a build's command due, so that they list it.
+func (a *application) endPart(build *wire.Build) {
+	for _, name := range slices.Sorted(slices.Values(a.pinsOfCommand(build))) {
+		pin := proto.CloneOf(a.pins[name])
+		pin.Size = nil
+		a.putPin(pin)
+	}
+}
+
+func (a *application) putPin(pin *wire.Pin) Outcome {
+	if !proto.Equal(a.Pin(pin.GetName()).GetCommand(), pin.GetCommand()) {
+		defer a.indexCommands()
+	}
+	return put(a, disk.PrefixPin, a.pins, string(pin.GetName()), pin)
 }
 
 // Stale reports whether a fact with these receipts would be refused now.
@@ -61,7 +112,7 @@ func (a *application) addPin(pin *wire.Pin) Outcome {
 	pin = proto.CloneOf(pin)
 	pin.Index = a.facts
 	a.countPin(pin, +1)
-	return put(a, disk.PrefixPin, a.pins, string(pin.GetName()), pin)
+	return a.putPin(pin)
 }
 
 // heldAs returns the pin that a fact is about, unless it has been removed.
@@ -76,7 +127,7 @@ func (a *application) renewPin(pin *wire.Pin) Outcome {
 	if held := a.heldAs(pin); held == nil || held.GetPeriod() > pin.GetPeriod() {
 		return Outcome{Verdict: Unknown}
 	}
-	return put(a, disk.PrefixPin, a.pins, string(pin.GetName()), pin)
+	return a.putPin(pin)
 }
 
 func (a *application) removePin(pin *wire.Pin) Outcome {
@@ -84,11 +135,10 @@ func (a *application) removePin(pin *wire.Pin) Outcome {
 		return Outcome{Verdict: Unknown}
 	}
 	a.countPin(pin, -1)
-	a.batch.Delete(disk.Key(disk.PrefixPin, string(pin.GetName())))
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	delete(a.pins, string(pin.GetName()))
-	return Outcome{Verdict: Recorded}
+	if pin.GetCommand() != nil {
+		defer a.indexCommands()
+	}
+	return remove(a, disk.PrefixPin, a.pins, string(pin.GetName()))
 }
 
 func (a *application) countPin(pin *wire.Pin, change int) {

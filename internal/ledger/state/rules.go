@@ -171,6 +171,7 @@ func (a *application) finish(fact *wire.BuildFinished) Outcome {
 		a.dropReruns(build)
 	}
 	a.noteEnd(build)
+	a.endPart(build)
 	a.batch.Delete(disk.Key(disk.PrefixUnfinished, build.GetId()))
 	put(a, disk.PrefixFinished, a.builds, build.GetId(), build)
 	a.finished = append(a.finished, build.GetId())
@@ -194,8 +195,7 @@ func (a *application) succeed(fact *wire.StepSucceeded) Outcome {
 		return Outcome{Verdict: Stale, Entry: entry}
 	case entry != nil:
 		a.noteAgreement(fact.GetOrigin(), result)
-		a.noteLaterLog(entry, result)
-		a.noteLaterReports(entry, result)
+		a.noteLaterRun(entry, result)
 		return Outcome{Verdict: Repeated, Entry: entry}
 	}
 	result.Index = a.facts

@@ -31,7 +31,8 @@ type State struct {
 	position atomic.Pointer[Position]
 	protocol atomic.Uint64
 
-	quarantine atomic.Pointer[step.Quarantine] // the rules, as they are tried
+	quarantine atomic.Pointer[step.Quarantine]      // the rules, as they are tried
+	commands   atomic.Pointer[map[command][]string] // the names of the pins of each
 
 	applied uint64 // the index of the last log entry
 	facts   uint64 // the index of the last fact
@@ -82,7 +83,7 @@ func (s *State) Load() error {
 		loadTable(s.disk, disk.PrefixRevocation, &s.revocations),
 		loadTable(s.disk, disk.PrefixUsedToken, &s.usedTokens),
 		s.loadRules(),
-		loadTable(s.disk, disk.PrefixPin, &s.pins),
+		s.loadPins(),
 		loadTable(s.disk, disk.PrefixImage, &s.images),
 		loadTable(s.disk, disk.PrefixBuilder, &s.builders),
 		loadTable(s.disk, disk.PrefixStops, &s.stops),

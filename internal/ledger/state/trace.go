@@ -91,8 +91,12 @@ func (s *State) readEntries(ids []step.ID, places []int, entries []*step.Entry) 
 
 // EachEntry visits the trace in the order of ids, until visit returns an error.
 func (s *State) EachEntry(visit func(*step.Entry) error) error {
+	return s.eachRun(disk.PrefixTrace, visit)
+}
+
+func (s *State) eachRun(prefix byte, visit func(*step.Entry) error) error {
 	codec := s.codec.Load()
-	return s.disk.ScanPrefix(disk.PrefixTrace, func(key, value []byte) error {
+	return s.disk.ScanPrefix(prefix, func(key, value []byte) error {
 		var id step.ID
 		copy(id[:], key[1:])
 		entry, err := codec.read(id, value)

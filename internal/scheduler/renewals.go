@@ -1,0 +1,162 @@
+package scheduler
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/wire"
+)
+
+const (
+	renewalPoll = time.Second
+	// renewalGrace is how long a pin's renewals may fail before users are told.
+	renewalGrace = 3 * time.Second
+	// firstLookPatience is how long a list of the pins waits for those whose content has not been looked at.
+	firstLookPatience = 10 * time.Second
+)
+
+// Parts implements shard.Archive.
+func (t *term) Parts(ctx context.Context, record *wire.Build) ([]*wire.Build, error) {
+	records := []*wire.Build{record}
+	commands, err := t.partsOf(ctx, record.Summary())
+	if err != nil {
+		return nil, err
+	}
+	own, _ := wholeOf(record.Summary())
+	for _, part := range commands[own] {
+		if other, err := t.ledger.State().Build(part.GetId()); err != nil {
+			return nil, err
+		} else if other != nil && other.GetId() != record.GetId() {
+			records = append(records, other)
+		}
+	}
+	return records, nil
+}
+
+// renew takes its turn among the queries, since it may need as much memory.
+func (t *term) renew(ctx context.Context, pin *wire.Pin) (renewed *wire.Pin, gone bool, err error) {
+	if err := t.queries.Acquire(ctx, 1); err != nil {
+		return nil, false, err
+	}
+	defer t.queries.Release(1)
+	task, store := t.newTask(), t.storeForQuestions()
+	store.trustsRestarts = true
+	task.Store = store
+	renewed, err = contain(func() (renewed *wire.Pin, err error) {
+		renewed, gone, err = t.shard.Renew(ctx, task, t, pin)
+		return renewed, err
+	})
+	return renewed, gone, err
+}
+
+func (t *term) recordRenewal(ctx context.Context, held *wire.Pin) (gone bool, err error) {
+	renewed, gone, err := t.renew(ctx, held)
+	if err != nil {
+		return false, err
+	}
+	return gone, t.changePin(ctx, &wire.Fact{Kind: &wire.Fact_PinRenewed{PinRenewed: renewed}})
+}
+
+// renewPins keeps the pins from holding the horizon back, until the term ends.
+func (t *term) renewPins() {
+	complaints, state := rate.Sometimes{Interval: time.Minute}, t.ledger.State()
+	// A pin stays due while a part of its command runs long. Once in a period will do for that.
+	var period content.Period
+	renewed := map[uint64]bool{}
+	for sleep(t.ctx, renewalPoll) == nil {
+		if now := state.Period(); now != period {
+			period, renewed = now, map[uint64]bool{}
+		}
+		for _, pin := range state.DuePins() {
+			if renewed[pin.GetIndex()] && pin.Size != nil && pin.GetCommand() != nil {
+				continue
+			}
+			began := time.Now()
+			_, err := t.recordRenewal(t.ctx, pin)
+			t.stuckPins.note(pin, began, err)
+			if renewed[pin.GetIndex()] = err == nil; err != nil && t.ctx.Err() == nil {
+				complaints.Do(func() {
+					slog.Warn("could not renew a pin; if that lasts, collection stops", "pin", string(pin.GetName()), "error", err)
+				})
+			}
+		}
+	}
+}
+
+// stuckPins are those whose last renewal failed. It is safe for concurrent use, while one goroutine calls note.
+type stuckPins struct{ byIndex sync.Map }
+
+type stuckPin struct {
+	since  time.Time
+	reason string
+}
+
+func (s *stuckPins) note(pin *wire.Pin, began time.Time, err error) {
+	if err == nil {
+		s.byIndex.Delete(pin.GetIndex())
+		return
+	}
+	if earlier, was := s.byIndex.Load(pin.GetIndex()); was {
+		began = earlier.(stuckPin).since
+	}
+	s.byIndex.Store(pin.GetIndex(), stuckPin{began, strings.ToValidUTF8(err.Error(), "?")})
+}
+
+// problem returns why a pin's renewals keep failing, or "".
+func (s *stuckPins) problem(pin *wire.Pin) string {
+	if stuck, is := s.byIndex.Load(pin.GetIndex()); is && time.Since(stuck.(stuckPin).since) >= renewalGrace {
+		return stuck.(stuckPin).reason
+	}
+	return ""
+}
+
+// checkedPins returns all pins, with their problems. It waits a while for those whose content has not been looked
+// at, as after a restore.
+func (t *term) checkedPins(ctx context.Context) []*wire.Pin {
+	ctx, cancel := context.WithTimeout(ctx, firstLookPatience)
+	defer cancel()
+	state, unseen := t.ledger.State(), map[uint64]bool{}
+	for again := true; again; again = len(unseen) > 0 && sleep(ctx, renewalPoll/10) == nil {
+		clear(unseen)
+		for _, pin := range state.DuePins() {
+			if pin.Size == nil && t.stuckPins.problem(pin) == "" {
+				unseen[pin.GetIndex()] = true
+			}
+		}
+	}
+	pins := state.Pins()
+	for i, pin := range pins {
+		pins[i] = proto.CloneOf(pin)
+		if pins[i].Lists, pins[i].Problem = nil, t.stuckPins.problem(pin); unseen[pin.GetIndex()] && pin.Size == nil {
+			pins[i].Problem = "its content has not been looked at yet"
+		}
+	}
+	return pins
+}
+
+// pinsProblem names the pins whose renewals keep failing, or returns "".
+func (t *term) pinsProblem() string {
+	const shown = 5
+	stuck := slices.DeleteFunc(t.ledger.State().DuePins(), func(p *wire.Pin) bool { return t.stuckPins.problem(p) == "" })
+	if len(stuck) == 0 {
+		return ""
+	}
+	var names []string
+	for _, pin := range stuck[:min(len(stuck), shown)] {
+		names = append(names, fmt.Sprintf("%q", pin.GetName()))
+	}
+	if len(stuck) > shown {
+		names = append(names, fmt.Sprintf("and %d more", len(stuck)-shown))
+	}
+	reason := t.stuckPins.problem(stuck[0])
+	return fmt.Sprintf("cannot renew the pin %s, which holds up collection: %s", strings.Join(names, ", "), reason)
+}
