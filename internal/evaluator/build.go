@@ -46,6 +46,7 @@ type Request struct {
 	Restored      bool                      // it was accepted by another cluster
 	Images        map[string]content.Digest // by platform
 	AuditShare    float64                   // of its hits, to offer in Result.Audits
+	Told          map[step.ID]bool          // steps whose failure a client has heard of
 }
 
 // RulesBefore returns the ledger index before which rules of quarantine count for the build.
@@ -443,6 +444,9 @@ func (b *Build) storeMatches(ctx context.Context) (content.Ref, error) {
 }
 
 func (b *Build) trusts(id step.ID, entry *step.Entry) bool {
+	if b.request.Told[id] && entry.Index > b.request.AcceptedIndex { // another build has had more luck since
+		return false
+	}
 	return !b.mustCheck(id, entry) && !b.keeper.IsLost(entry.ID)
 }
 

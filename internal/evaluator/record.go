@@ -20,6 +20,12 @@ func RequestOf(record *wire.Build) Request {
 	if target := asked.GetTarget(); target != nil {
 		request.Target = new(string(target))
 	}
+	if told := record.GetToldFailures(); len(told) > 0 {
+		request.Told = map[step.ID]bool{}
+		for _, failure := range told {
+			request.Told[wire.ToDigest(failure.GetId())] = true
+		}
+	}
 	for _, image := range record.GetImages() {
 		// An unfinished build takes no result of builders that are too old to join. It waits for the next image.
 		digest := wire.ToDigest(image.GetImage())

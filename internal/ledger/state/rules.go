@@ -91,6 +91,8 @@ func (a *application) apply(fact *wire.Fact) Outcome {
 		return a.accept(kind.BuildAccepted)
 	case *wire.Fact_BuildFinished:
 		return a.finish(kind.BuildFinished)
+	case *wire.Fact_FailuresTold:
+		return a.noteTold(kind.FailuresTold)
 	case *wire.Fact_BuildTimed:
 		return a.time(kind.BuildTimed)
 	case *wire.Fact_BuildListed:
@@ -147,6 +149,7 @@ func (a *application) accept(fact *wire.BuildAccepted) Outcome {
 	a.dropForgottenReruns(fact.GetId())
 	build := &wire.Build{
 		Id: fact.GetId(), Request: fact.GetRequest(), Images: a.imagesFor(fact), Labels: fact.GetLabels(),
+		RecipeFile:    fact.GetRecipeFile(),
 		AcceptedIndex: a.facts, Accepted: fact.GetTime(), AcceptedPeriod: uint32(a.Period()),
 	}
 	put(a, disk.PrefixUnfinished, a.builds, build.GetId(), build)
@@ -166,6 +169,7 @@ func (a *application) finish(fact *wire.BuildFinished) Outcome {
 	if build.Result == nil {
 		build.Result = &wire.BuildResult{}
 	}
+	build.ToldFailures = nil
 	keepImagesOfResult(build)
 	if failForDifferences(build); build.GetResult().GetFailure() == nil {
 		a.dropReruns(build)
