@@ -54,7 +54,9 @@ func (k *Kinds) Pin() {
 		return varying("mkdir -p out/d; cat in in >out/d/f", Inputs{"in": "./" + w.Write(name, name)})
 	}
 	after := func(script string) Step { return varying(script, Inputs{"in": "first^out"}) }
-	write := func(name, script string) string { return w.WriteRecipe(name+".json", chain(first(name), after(script))) }
+	write := func(name, script string) string {
+		return w.WriteRecipe(name+".json", chain(first(name), after(script)))
+	}
 
 	k.Add("rerun", w.Build("rerun.json").ID)
 

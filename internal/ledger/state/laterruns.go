@@ -52,7 +52,7 @@ func (s *State) StandIns(entries []*step.Entry, sight step.Sight) ([]step.StandI
 	var open, without []int
 	for _, place := range ascending(ids) {
 		if !entries[place].Unreproducible {
-			open = append(open, int(place))
+			open = append(open, place)
 		}
 	}
 	standIns, codec := make([]step.StandIn, len(entries)), s.codec.Load()
