@@ -3,7 +3,6 @@ package cli
 import (
 	"bufio"
 	"cmp"
-	"context"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -11,14 +10,9 @@ import (
 	"regexp"
 	"time"
 
-	"github.com/quarrylabs/quarry/internal/client"
-	"github.com/quarrylabs/quarry/internal/insight/timeline"
 	"github.com/quarrylabs/quarry/internal/step"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
-
-// listingPatience bounds how long the last event waits for the list of steps.
-const listingPatience = 10 * time.Second
 
 type eventJSON struct {
 	Event string `json:"event"`
@@ -49,21 +43,21 @@ func isEvents(text io.Reader) bool {
 
 var eventStart = regexp.MustCompile(`^\{"event":"(step_started|step_ended|build_ended)","time":"[^"]+","build":"`)
 
-// An eventLog writes the file of --events. Whatever leaders repeat or miss, each step in it starts once
-// and then ends once, and the build's end comes last.
+// An eventLog writes the file of --events. Whatever leaders repeat or miss, each step in it starts and then ends,
+// and the build's end comes last. A step starts a second time only if it then has another outcome.
 type eventLog struct {
 	file  *os.File
 	err   error // the first
 	build string
 
 	started []*wire.StepEvent
-	ended   map[step.ID]bool // false for a step that has only started
-	ran     int64
+	state   map[step.ID]string // as last written
+	unheard unheardSteps
 }
 
 // follow begins on a build's events.
 func (l *eventLog) follow(build string) {
-	*l = eventLog{file: l.file, err: l.err, build: build, ended: map[step.ID]bool{}}
+	*l = eventLog{file: l.file, err: l.err, build: build, state: map[step.ID]string{}}
 }
 
 func (l *eventLog) write(line eventJSON) {
@@ -80,56 +74,29 @@ func (l *eventLog) note(event *wire.StepEvent) {
 	}
 	id := wire.ToDigest(event.GetId())
 	line := eventJSON{Event: "step_started", Name: string(event.GetName()), ID: id.String(), Builder: event.GetBuilder()}
-	ended, started := l.ended[id]
-	if !started {
-		l.write(line)
-		l.started, l.ended[id] = append(l.started, event), false
-	}
-	if ended || event.GetState() == wire.SpanRunning {
+	was, now := l.state[id], event.GetState()
+	if was == now || was != "" && now == wire.SpanRunning {
 		return
 	}
-	line.Event, line.How, l.ended[id] = "step_ended", event.GetState(), true
+	if l.state[id] = now; was != wire.SpanRunning {
+		l.write(line)
+		l.started = append(l.started, event)
+	}
+	if now == wire.SpanRunning {
+		return
+	}
+	line.Event, line.How = "step_ended", now
 	if failure := wire.ToFailure(event.GetFailure()); failure != nil {
 		failure.Step = line.Name
 		line.Failure = toFailureJSON(failure)
-	} else if line.How == wire.SpanRan {
-		l.ran, l.ended[wire.ToDigest(event.GetEntry())] = l.ran+1, true
+	} else if now == wire.SpanRan && len(event.GetEntry()) > 0 {
+		entry := wire.ToDigest(event.GetEntry())
+		l.state[entry] = cmp.Or(l.state[entry], now)
 	}
 	if event.GetFailedRuns() > 0 {
 		line.Attempts, line.Flaky = event.GetFailedRuns()+1, line.How == wire.SpanRan
 	}
 	l.write(line)
-}
-
-// end first adds what no leader told of, as far as the ledger knows it.
-func (l *eventLog) end(ctx context.Context, farm *client.Client, result *client.Result) {
-	if l.ran < result.Progress.Ran {
-		ctx, cancel := context.WithTimeout(ctx, listingPatience)
-		defer cancel()
-		steps, _ := farm.Steps(ctx, l.build) // the build's end matters more
-		for _, s := range steps {
-			if s.How == wire.SpanRan {
-				l.note(&wire.StepEvent{
-					Name: timeline.NameOf(s.Name), Id: s.ID[:], State: s.How, Builder: s.Entry.Builder,
-					FailedRuns: uint32(s.FailedRuns),
-				})
-			}
-		}
-	}
-	for _, f := range append([]*step.Failure{result.Failure}, result.LaterFailures...) {
-		if f != nil && f.Builder != "" {
-			l.note(&wire.StepEvent{
-				Name: timeline.NameOf(f.Step), Id: f.ID[:], State: wire.SpanFailed, Builder: f.Builder,
-				FailedRuns: uint32(f.FailedRuns), Failure: wire.FromFailure(f),
-			})
-		}
-	}
-	for _, event := range l.started {
-		event.State = wire.SpanStopped
-		l.note(event)
-	}
-	build := toBuildJSON(l.build, result)
-	l.write(eventJSON{Event: "build_ended", State: build.State, Failure: build.Failure})
 }
 
 // close returns the first error in writing. l may be nil.

@@ -88,20 +88,21 @@ func (w *watcher) untilHangUp(ctx context.Context) (context.Context, context.Can
 	return signal.NotifyContext(ctx, syscall.SIGHUP)
 }
 
-func (w *watcher) listener(id string) (listener client.Listener) {
+func (w *watcher) listener(ctx context.Context, farm *client.Client, id string) (listener client.Listener) {
 	if w.terminal != nil {
 		w.draw("waiting")
 		listener.Progress = w.drawProgress
 	}
 	if listener.AllEvents = w.events != nil; listener.AllEvents {
 		w.events.follow(id)
+		listener.Resumed = w.events.resume
 	} else if !w.hearsFailures {
 		return listener
 	}
 	named := map[string]bool{}
 	listener.Event = func(event *wire.StepEvent) {
 		if w.events != nil {
-			w.events.note(event)
+			w.events.hear(ctx, farm, event)
 		}
 		if failure := event.GetFailure(); failure != nil && w.hearsFailures && !named[string(event.GetId())] {
 			named[string(event.GetId())] = true
@@ -125,7 +126,7 @@ func checkDestination(flag, dir string) error {
 
 // await waits for the build. If it must stop early, its error says what became of the build.
 func (w *watcher) await(ctx context.Context, farm *client.Client, id string) (*client.Result, error) {
-	result, err := farm.Follow(ctx, id, w.listener(id))
+	result, err := farm.Follow(ctx, id, w.listener(ctx, farm, id))
 	w.clock.lap("wait")
 	switch code := exitCode(err); {
 	case err == nil:

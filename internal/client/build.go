@@ -64,6 +64,8 @@ type Listener struct {
 	// After a failover, events may be repeated or missing.
 	Event     func(*wire.StepEvent)
 	AllEvents bool
+	// Resumed is called when the watch begins anew, as after a failover.
+	Resumed func()
 	// Part asks for the build's own result, and not that of the command which it is a part of.
 	Part bool
 }
@@ -76,7 +78,12 @@ func (c *Client) Follow(ctx context.Context, id string, listener Listener) (resu
 	progress := listener.Progress
 	request := &wire.WatchRequest{Id: id, Progress: progress != nil, Part: listener.Part}
 	request.Events, request.Failures = listener.AllEvents, listener.Event != nil
+	begun := false
 	err = c.atLeader(ctx, func(ctx context.Context, scheduler wire.SchedulerClient) error {
+		if begun && listener.Resumed != nil {
+			listener.Resumed()
+		}
+		begun = true
 		stream, err := scheduler.Watch(ctx, request)
 		if err != nil {
 			return err

@@ -74,6 +74,10 @@ func (l *Leader) activate(record *wire.Build, inherited bool) *Build {
 			b.failures = append(b.failures, &step.Answer{ID: failure.ID, Failure: failure})
 		}
 	}
+	for _, told := range record.GetToldFailures() {
+		failure := wire.ToFailure(told)
+		b.failures = append(b.failures, &step.Answer{ID: failure.ID, Failure: failure})
+	}
 	l.builds[record.GetId()], l.handles[b.handle()] = b, b
 	if inherited {
 		l.unheard++
@@ -192,7 +196,10 @@ func (b *Build) NameFailures(answers []*step.Answer) (failures []*step.Failure) 
 			continue
 		}
 		failure := *answer.Failure // other builds may share it
-		failure.ID, failure.Step, failure.Chain, failure.Observed = answer.ID, string(names[answer.ID]), nil, nil
+		failure.ID, failure.Chain, failure.Observed = answer.ID, nil, nil
+		if name, seen := names[answer.ID]; seen { // or else it failed under an earlier leader
+			failure.Step = string(name)
+		}
 		failure.Message = step.Shorten(failure.Message, graph.MaxFailureText)
 		if bytes += len(failure.Message); bytes > maxKeptFailureBytes || len(failures)+1 >= graph.MaxFailures {
 			break

@@ -1,11 +1,15 @@
 package scheduler
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
 	"github.com/quarrylabs/quarry/internal/dispatcher"
+	"github.com/quarrylabs/quarry/internal/evaluator/graph"
 	"github.com/quarrylabs/quarry/internal/insight/timeline"
+	"github.com/quarrylabs/quarry/internal/leader"
+	"github.com/quarrylabs/quarry/internal/ledger/state"
 	"github.com/quarrylabs/quarry/internal/step"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
@@ -15,6 +19,7 @@ type eventStream struct {
 	term     *term
 	request  *wire.WatchRequest
 	stream   wire.Scheduler_WatchServer
+	build    *leader.Build
 	follower *timeline.Follower
 }
 
@@ -26,7 +31,7 @@ func (t *term) eventsFor(
 	}
 	record, active, err := t.find(ctx, request.GetId())
 	if active != nil && (request.GetEvents() || record.GetRequest().GetKeepGoing()) {
-		events = &eventStream{t, request, stream, active.Recording.Follow()}
+		events = &eventStream{t, request, stream, active, active.Recording.Follow()}
 	}
 	return events, err
 }
@@ -48,10 +53,53 @@ func (e *eventStream) send(ctx context.Context) (err error) {
 	if !e.request.GetEvents() {
 		events = slices.DeleteFunc(events, func(event *wire.StepEvent) bool { return event.GetFailure() == nil })
 	}
+	if err == nil {
+		err = e.recordFailures(ctx, events)
+	}
 	for batch := range inBatches(slices.Values(events)) {
 		if err == nil && len(batch) > 0 {
 			err = e.stream.Send(&wire.BuildUpdate{Events: batch})
 		}
 	}
 	return err
+}
+
+// maxToldText keeps a fact of a thousand failures within bounds. A step's log has the rest.
+const maxToldText = 64 << 10
+
+// recordFailures makes the failures among some events outlast this leader, unless the build has ended.
+func (e *eventStream) recordFailures(ctx context.Context, events []*wire.StepEvent) error {
+	t, told := e.term, &wire.FailuresTold{Build: e.request.GetId()}
+	fact, names := &wire.Fact{Kind: &wire.Fact_FailuresTold{FailuresTold: told}}, map[step.ID][]byte{}
+	for _, event := range events {
+		if event.GetFailure() != nil && len(names) < graph.MaxFailures {
+			names[wire.ToDigest(event.GetId())] = event.GetName()
+		}
+	}
+	if len(names) == 0 || !wire.Fits(fact, t.ledger.State().Protocol()) {
+		return nil
+	}
+	answers, err := ask(ctx, t, e.build.Failures)
+	if err != nil {
+		return err
+	}
+	for _, answer := range answers {
+		if name, found := names[answer.ID]; found {
+			failure := wire.FromFailure(answer.Failure)
+			failure.Id, failure.Step, failure.Chain = answer.ID[:], name, nil
+			failure.Message = []byte(step.Shorten(answer.Failure.Message, maxToldText))
+			told.Failures = append(told.Failures, failure)
+		}
+	}
+	shown := func() bool {
+		var record *wire.Build
+		record, err = t.ledger.State().Build(told.GetBuild())
+		return !slices.ContainsFunc(told.GetFailures(), func(f *wire.Failure) bool { return !state.HasTold(record, f) })
+	}
+	if !shown() {
+		if err := t.apply(ctx, fact, shown); err != nil {
+			return err
+		}
+	}
+	return cmp.Or(err, t.ledger.Confirm(ctx))
 }
