@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"math"
@@ -9,6 +10,7 @@ import (
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/evaluator/query"
 	"github.com/quarrylabs/quarry/internal/scheduler/catalog"
+	"github.com/quarrylabs/quarry/internal/step"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
@@ -19,15 +21,19 @@ const (
 	searchTime     = 2 * time.Second
 )
 
-// A search keeps the step that is most like its own. Of equals, the first stays.
+// A search keeps the step that is most like its own. Of equals, that of the first build stays.
 type search struct {
 	*term
-	step     *query.Resolved
-	accepted uint64 // the index of its build
-	inputs   map[content.Mount]bool
-	seen     map[searched]bool
-	nearest  *wire.ResolvedStep
-	distance int
+	step      *query.Resolved
+	build     *wire.Build
+	inputs    map[content.Mount]bool
+	namesakes map[step.ID]bool // the build's other steps of that name, whose earlier runs are not this one's
+	seen      map[searched]bool
+
+	nearest     *wire.ResolvedStep // nil if several in one build are the nearest
+	nearestFile uint64
+	distance    int
+	settled     bool // no older build would say more
 }
 
 type searched struct {
@@ -43,21 +49,57 @@ func (s *scheduler) Compare(ctx context.Context, request *wire.CompareRequest) (
 		if err != nil {
 			return err
 		}
-		search := &search{term: t, step: found.Resolved, accepted: record.GetAcceptedIndex(), inputs: map[content.Mount]bool{}, seen: map[searched]bool{}, distance: math.MaxInt}
-		for _, input := range found.Inputs {
-			search.inputs[input] = true
+		search := &search{
+			term: t, step: found.Resolved, build: record, distance: math.MaxInt,
+			inputs: map[content.Mount]bool{}, namesakes: map[step.ID]bool{}, seen: map[searched]bool{},
 		}
-		if request.GetAgainst() != "" {
-			err = search.against(ctx, request.GetAgainst())
-		} else if found.How != query.Cached {
-			everyone := catalog.Filter{Before: record.GetAcceptedIndex()}
-			own := everyone
-			own.User = new(string(record.GetRequest().GetUser()))
-			err = errors.Join(search.among(ctx, own), search.among(ctx, everyone))
-		}
-		answer.Step, answer.Earlier, answer.Searched = toResolvedStep(record, found.Resolved), search.nearest, int32(len(search.seen))
+		err = search.run(ctx, request.GetAgainst())
+		answer.Step, answer.Earlier = toResolvedStep(record, found.Resolved), search.nearest
+		answer.Searched, answer.Ambiguous = int32(len(search.seen)), search.nearest == nil && search.distance < math.MaxInt
+		own, other := record.GetRecipeFile(), search.nearestFile
+		answer.OtherFile = request.GetAgainst() == "" && own != 0 && other != 0 && own != other
 		return err
 	})
+}
+
+// run looks at other recipe files only if the build's own has no earlier run of the step.
+func (s *search) run(ctx context.Context, against string) error {
+	for _, input := range s.step.Inputs {
+		s.inputs[input] = true
+	}
+	err := s.query(ctx, s.build, func(view *query.View) error {
+		found, err := view.Find(ctx, s.step.Name)
+		for _, other := range found {
+			if other.ID != s.step.ID {
+				s.namesakes[other.ID] = true
+			}
+		}
+		return err
+	})
+	switch {
+	case err != nil:
+		return err
+	case against != "":
+		return s.against(ctx, against)
+	case s.step.How == query.Cached:
+		return nil
+	}
+	everyone := catalog.Filter{Before: s.build.GetAcceptedIndex()}
+	own := everyone
+	own.User = new(string(s.build.GetRequest().GetUser()))
+	sameFile := func(other *wire.Build) bool { return other.GetRecipeFile() == s.build.GetRecipeFile() }
+	sameOutput := func(other *wire.Build) bool {
+		return sameFile(other) && bytes.Equal(other.GetRequest().GetTarget(), s.build.GetRequest().GetTarget())
+	}
+	for _, fits := range []func(*wire.Build) bool{sameOutput, sameFile} {
+		if s.build.GetRecipeFile() == 0 {
+			break
+		} else if err := s.among(ctx, own, fits); err != nil || s.settled || s.distance < math.MaxInt {
+			return err
+		}
+	}
+	all := func(*wire.Build) bool { return true }
+	return errors.Join(s.among(ctx, own, all), s.among(ctx, everyone, all))
 }
 
 func (s *search) against(ctx context.Context, build string) error {
@@ -71,12 +113,13 @@ func (s *search) against(ctx context.Context, build string) error {
 	return err
 }
 
-// among stops early at a step with one difference, since no older one would say more.
-func (s *search) among(ctx context.Context, filter catalog.Filter) (err error) {
+func (s *search) among(ctx context.Context, filter catalog.Filter, fits func(*wire.Build) bool) (err error) {
 	limit, skimmed, deadline := len(s.seen)+comparedBuilds, 0, time.Now().Add(searchTime)
 	listErr := s.catalog.Each(filter, func(record *wire.Build) bool {
-		if skimmed++; s.distance <= 1 || len(s.seen) >= limit || skimmed > skimmedBuilds || time.Now().After(deadline) {
+		if skimmed++; s.settled || len(s.seen) >= limit || skimmed > skimmedBuilds || time.Now().After(deadline) {
 			return false
+		} else if !fits(record) {
+			return true
 		}
 		if w, isPart := wholeOf(record.Summary()); isPart && w.first != record.GetId() {
 			limit++ // a command counts once
@@ -98,18 +141,33 @@ func (s *search) try(ctx context.Context, record *wire.Build) error {
 	s.seen[key] = true
 	return s.query(ctx, record, func(view *query.View) error {
 		found, err := view.Find(ctx, s.step.Name)
+		var chosen *query.Resolved
+		whole := record.State() == wire.StateSucceeded
 		for _, other := range found {
 			// A build that waited for this very run has no earlier one to show.
-			sameRun := s.step.How == query.Ran && other.Entry != nil && other.ID == s.step.ID && other.Entry.Index > s.accepted
-			if distance := s.distanceTo(other); other.How != query.Unfinished && !sameRun && distance < s.distance {
-				s.nearest, s.distance = toResolvedStep(record, other), distance
+			sameRun := s.step.How == query.Ran && other.Entry != nil && other.ID == s.step.ID &&
+				other.Entry.Index > s.build.GetAcceptedIndex()
+			switch distance := s.distanceTo(other); {
+			case other.How == query.Unfinished || sameRun:
+				whole = false
+			case s.namesakes[other.ID]:
+			case distance < s.distance:
+				s.nearest, s.nearestFile, s.distance = toResolvedStep(record, other), record.GetRecipeFile(), distance
+				chosen = other
+			case distance == s.distance && chosen != nil && chosen.ID != other.ID:
+				s.nearest = nil
 			}
 		}
+		// Past a build with all the steps of that name, there are only older runs, whose owners cannot be told apart.
+		s.settled = s.distance <= oneInput || whole && len(found) > 0 && len(s.namesakes) > 0
 		return err
 	})
 }
 
-// distanceTo counts the inputs that differ, and the command and the image as one each.
+// The weights of differences. Sources change far more often than commands do, so another command more likely means
+// another step, as in a debug and a release recipe.
+const oneInput, otherCommand = 2, 3
+
 func (s *search) distanceTo(other *query.Resolved) int {
 	common := 0
 	for _, input := range other.Inputs {
@@ -117,12 +175,12 @@ func (s *search) distanceTo(other *query.Resolved) int {
 			common++
 		}
 	}
-	distance := max(len(s.step.Inputs), len(other.Inputs)) - common
+	distance := oneInput * (max(len(s.step.Inputs), len(other.Inputs)) - common)
 	if other.Command != s.step.Command {
-		distance++
+		distance += otherCommand
 	}
 	if other.Image != s.step.Image {
-		distance++
+		distance += oneInput
 	}
 	return distance
 }
