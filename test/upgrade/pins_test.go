@@ -1,0 +1,55 @@
+package upgrade_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/quarrylabs/quarry/test/harness"
+)
+
+func TestPinsOfTheLastReleaseComeThroughWhole(t *testing.T) {
+	t.Parallel()
+	f := found(t, fromLastRelease(t), "--schedulers=3", "--caches=3", "--builders=1", "--slots=4", "--retention=5s")
+	f.launchAll()
+	w := f.client(f.old)
+	roll := func(protocol int, settings map[string]any) {
+		for _, node := range f.Role("scheduler") {
+			f.Configure(t, node, settings)
+			f.move(protocol, node)
+		}
+	}
+	kinds := harness.NewKinds(w)
+	w.OutlastRetention()
+	roll(f.old, map[string]any{"retention": "1h"})
+	kinds.Pin()
+
+	t.Log("new schedulers renew them under the old protocol, and step back")
+	roll(f.next, map[string]any{"retention": "5s"})
+	w.OutlastRetention()
+	kinds.ExpectSame("under new schedulers")
+	roll(f.next, map[string]any{"retention": "1h"})
+	roll(f.old, nil)
+	kinds.ExpectSame("after a step back")
+
+	t.Log("the upgrade ends with too little memory to list the large build")
+	roll(f.next, map[string]any{"memory_bytes": harness.LittleMemory})
+	kinds.Disturb()
+	roll(f.next, map[string]any{"retention": "5s"})
+	f.move(f.next, slices.Concat(f.Role("cache"), f.Role("builder"))...)
+	f.awaitRise()
+	w.Program = f.programs[f.next]
+	harness.Await(t, "the pin to be named", func() bool {
+		status := w.Status()
+		isStuck := func(pin harness.Pin) bool { return pin.Name == "large" && strings.Contains(pin.Problem, "memory") }
+		return strings.Contains(status.Node(status.Leader).Problem, `"large"`) && slices.ContainsFunc(w.Pins(), isStuck)
+	})
+	roll(f.next, map[string]any{"memory_bytes": 8 * harness.LittleMemory})
+	w.OutlastRetention()
+
+	t.Log("with its list, that is enough")
+	roll(f.next, map[string]any{"memory_bytes": harness.LittleMemory})
+	w.OutlastRetention()
+	w.Program = f.programs[f.old]
+	kinds.ExpectSame("after the upgrade")
+}
