@@ -16,7 +16,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/quarrylabs/quarry/internal/client"
-	"github.com/quarrylabs/quarry/internal/ninja/suite"
 	"github.com/quarrylabs/quarry/internal/safe"
 	"github.com/quarrylabs/quarry/internal/step"
 	"github.com/quarrylabs/quarry/internal/wire"
@@ -233,8 +232,8 @@ func (w *watcher) deliver(ctx context.Context, farm *client.Client, id string, r
 	if reportsErr != nil {
 		return reportsErr
 	}
-	if slices.ContainsFunc(result.Outputs, suite.IsEmpty) {
-		w.notef("No test ran: %s.", suite.NoTests)
+	if slices.ContainsFunc(result.Outputs, step.IsEmptySuite) {
+		w.notef("No test ran: %s.", step.NoTests)
 	}
 	if p := result.Progress; !w.json || w.terminal != nil {
 		w.notef("Build %s succeeded after %.2f s: %s, %d ran, %d cached.", id, time.Since(w.clock.start).Seconds(), count(p.Total, "step"), p.Ran, p.Cached)

@@ -102,7 +102,7 @@ func (l Listing) write() error {
 	passed := map[string]string{}
 	steps := map[string]any{tree: map[string]any{"inputs": map[string]string{".": "../"}}, all: map[string]any{"inputs": passed}}
 	if len(tests) == 0 {
-		const name, file = suite.NoTests, suite.NoTestsFile
+		const name, file = step.NoTests, step.NoTestsFile
 		steps[name], passed[file] = map[string]any{
 			"run":     []string{"/bin/sh", "-c", `echo "$0"; echo "$0" >note`, name},
 			"outputs": map[string]string{"out": "note"}, "platform": l.Step["platform"],

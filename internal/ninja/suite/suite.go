@@ -5,24 +5,10 @@ package suite
 import (
 	"os"
 	"os/exec"
-
-	"github.com/quarrylabs/quarry/internal/content"
 )
 
 // ReportFile is the JUnit file that Run leaves in its directory, whether the test passes or fails.
 const ReportFile = "junit.xml"
-
-// The output of a suite with no test has only NoTestsFile, with the line NoTests.
-const (
-	NoTestsFile = "NO TESTS"
-	NoTests     = "the project has no tests"
-)
-
-// IsEmpty reports whether an output is that of a suite with no test.
-func IsEmpty(output content.Entry) bool {
-	note := content.Entry{Name: NoTestsFile, Node: content.File(content.RefOf([]byte(NoTests+"\n")), false)}
-	return output.Digest == content.NewDirectory([]content.Entry{note}).Node().Digest
-}
 
 // A Test is all that its step is told. It has one of CTest and Meson.
 type Test struct {
