@@ -20,4 +20,4 @@ It does not wait 60 s first, as a lapse does, because being wrong costs only a s
 `TestAListingThatNeedsADeadNodeDoesNotWaitItOut` is back, and now demands exit 0 and the same list after the node's return.
 If a disk is lost as well, the command names the dead node after 60 s: `TestAListingBesideADeadNodeAndALostDiskSaysSo`.
 
-**Limit.** Until the node is back, a directory that lacks only something below its top is listed without a warning.
+**What was left.** A directory that lacked only something below its top was [listed without a warning](unproved-listing.md).

@@ -36,6 +36,7 @@ type Line struct {
 
 	// The rest is set in List, for a build that did not succeed.
 	Lost           []string // the names of the outputs that are proved not to be whole
+	Unproved       bool     // a cache node was silent, so more may be lost
 	MaybeUnreached bool     // it has an entry, and the build may have ended before it came to that
 }
 
@@ -209,6 +210,9 @@ func (v *View) retain(ctx context.Context, lines []Line) ([]Line, error) {
 	} else if err != nil {
 		return nil, err
 	} else if presumption.Made.Load() {
+		for i := range lines {
+			lines[i].Unproved = true
+		}
 		return lines, nil
 	}
 	for i, entry := range entries {
