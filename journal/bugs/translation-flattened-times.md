@@ -25,7 +25,7 @@ Likewise, the edges before one that names `~/.cache` hand that on.
 | `make -B`. | The install step of an `ExternalProject` would build all again. |
 
 **Cost.** `--check` passes over those earlier edges, and a later custom edge may wait a few seconds for the clock. The generator runs again after an edit to a script that an edge calls.
-A checked-in target of a makefile is made again, so builders need its tool. Earlier results are no hits, since these steps run the `quarry` program.
+A checked-in target of a makefile is made again, and [must come out the same](translation-replaced-an-edit.md). Earlier results are no hits, since these steps run the `quarry` program.
 
 **Tests.** Those of `translation_ages_test.go`, `TestTranslatedEdgesFindWhatEarlierOnesLeft`, `TestCommandsThatCompareTimes`,
 and `TestCopyOfARealTimeIsNotedAlikeWheneverTheEdgeRuns`: the note of a copied real time used to depend on when the edge ran.

@@ -13,6 +13,6 @@ A generator with neither cannot tell, and its suite is refused if there is such 
 I first only set the link's times. They never moved, since an overlay keeps that property of an input that FUSE serves. The link is now made anew.
 
 **Cost.** One more walk over the inputs in the generator. The tests are listed again after a file is added. A command that only copies such a link is refused too.
-A compile is not watched, so the generator follows the directories that it searches. A `__has_include` that itself spells the link's name still finds nothing.
+A compile is not watched, so the generator follows the directories that it searches. [Two gaps are open](translation-unwatched-links.md).
 
 **Test.** `TestTranslationRefusesUsedLinksOutOfTheProject`.

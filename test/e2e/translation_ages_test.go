@@ -46,7 +46,10 @@ func TestTranslatedEdgesRemakeProductsAmongTheSources(t *testing.T) {
 		},
 		"checked-in target": {
 			files: names{"p/v/Makefile": "T = out\n$(T): in\n\tcp in $@", "p/v/out": "old", "p/run": "cd ../v\nmake\n"},
-			edges: chain("sh ../run" + copied),
+			edges: chain("sh ../run" + copied), failure: "make would replace /build/p/v/out", // it could be an edit
+		},
+		"program": {
+			files: names{"p/v/Makefile": "out: in; cp in $@", "p/v/out": "\x7fELF"}, edges: chain("make -C ../v" + copied),
 		},
 		"declared output": {
 			files: names{"p/v/Makefile": "out: in; cp in $@", "p/v/out": "old"},
@@ -58,6 +61,10 @@ func TestTranslatedEdgesRemakeProductsAmongTheSources(t *testing.T) {
 			w := onShared(t)
 			c.files["p/v/in"], c.output = "new", "build-directory/res"
 			c.write(t, w)
+			if c.failure != "" {
+				contains(t, "failure", w.BuildFails("step_failed", "build.json^observed").Failure.Message, c.failure)
+				w.Shell("rm work/p/v/out")
+			}
 			w.Build("build.json^observed", "-o", "result")
 			equal(t, "the product", w.Shell("cat result/observed"), "new")
 			w.Build("build.json^observed", "--check")

@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/ninja/skim"
 	"github.com/quarrylabs/quarry/internal/step"
 )
@@ -53,12 +54,18 @@ func (p *products) ageOf(file string) age {
 		return ofOutput
 	case byEnding != ofSource:
 		return byEnding
-	case p.signs.Makes(file):
+	case p.canBeMade(file):
 		return ofTarget
 	case p.isLeftOver(file):
 		return ofLeftOver
 	}
 	return ofSource
+}
+
+// canBeMade is false for a file that a release comes with so that its users need no tool for it.
+func (p *products) canBeMade(file string) bool {
+	recipe := p.signs.RecipeOf(file)
+	return recipe != nil && !p.signs.LacksTool(recipe)
 }
 
 // isLeftOver reports whether a path is in a build directory or an output, or is one that git would ignore.
@@ -94,32 +101,47 @@ func (p *products) isIgnored(name string) bool {
 	return false
 }
 
-// ageProducts follows replay, and returns the sources that it has made older. outputs are those that are declared.
-func (h history) ageProducts(signs *skim.Signs, outputs []string) (map[Path]bool, error) {
+// An aging is what ageProducts has done, and what it could not decide.
+type aging struct {
+	aged   map[Path]bool
+	doubts doubts
+	ties   []tie
+}
+
+// ageProducts follows replay. outputs are those that are declared.
+func (h history) ageProducts(signs *skim.Signs, outputs []string) (*aging, error) {
+	a := &aging{aged: map[Path]bool{}, doubts: doubts{map[string][]string{}, map[string]content.Digest{}}}
 	if !signs.Compares && len(outputs) == 0 {
-		return nil, nil
+		return a, nil
 	}
 	found, err := takeSurvey([]string{step.DefaultDir}, func(Path) bool { return false })
 	if err != nil {
 		return nil, err
 	}
-	p, aged := products{found, signs, outputs, map[string][]string{}}, map[Path]bool{}
-	for _, file := range slices.Sorted(maps.Keys(found)) {
+	p, files := products{found, signs, outputs, map[string][]string{}}, slices.Sorted(maps.Keys(found))
+	for _, file := range files {
+		signs.Consider(string(file))
+	}
+	for _, file := range files {
 		if !found[file].kind.IsRegular() || !h.hasSourcesTime(file) {
 			continue
 		}
-		if minutes := p.ageOf(string(file)); minutes != ofSource {
-			if aged[file], err = true, setTime(file, minutes.time()); err != nil {
+		minutes := p.ageOf(string(file))
+		if minutes == ofTarget && p.mayBeHandmade(string(file)) {
+			a.doubts.add(string(file), signs.RecipeOf(string(file)).Sources, h)
+		}
+		if minutes != ofSource {
+			if a.aged[file], err = true, setTime(file, minutes.time()); err != nil {
 				return nil, err
 			}
 		}
 	}
 	for _, pair := range signs.Pairs() {
-		if err := h.checkOrder(pair[0], pair[1]); err != nil {
+		if err := h.checkOrder(pair[0], pair[1], &a.ties); err != nil {
 			return nil, err
 		}
 	}
-	return aged, nil
+	return a, nil
 }
 
 func (h history) hasSourcesTime(file Path) bool {
@@ -127,19 +149,19 @@ func (h history) hasSourcesTime(file Path) bool {
 	return was.Path == "" || was.Time != nil && *was.Time == stagedTime
 }
 
-// checkOrder fails if the order of two different files was not handed on.
-func (h history) checkOrder(a, b string) error {
+// checkOrder fails if the order of two different files was not handed on. Two sources are added to ties instead.
+func (h history) checkOrder(a, b string, ties *[]tie) error {
 	first, second := lookAt(a), lookAt(b)
 	switch {
 	case first == nil || second == nil:
 		return nil
 	case first.IsDir() && second.IsDir():
-		var tie error
+		var lost error
 		err := eachEntry(a, func(below string) error {
-			tie = cmp.Or(tie, h.checkOrder(below, path.Join(b, path.Base(below))))
+			lost = cmp.Or(lost, h.checkOrder(below, path.Join(b, path.Base(below)), ties))
 			return nil
 		})
-		return cmp.Or(err, tie)
+		return cmp.Or(err, lost)
 	case !first.Mode().IsRegular() || !second.Mode().IsRegular():
 		return nil
 	}
@@ -151,8 +173,10 @@ func (h history) checkOrder(a, b string) error {
 	case !areSources && !shareTick || haveSameBytes(a, b):
 		return nil
 	case areSources:
-		return fmt.Errorf("the command asks whether %s or %s is newer, and sources keep no times; "+
-			"have it compare their bytes, or declare one as its output", a, b)
+		if pair := (tie{min(a, b), max(a, b)}); !slices.Contains(*ties, pair) {
+			*ties = append(*ties, pair)
+		}
+		return nil
 	}
 	return fmt.Errorf("the command asks whether %s or %s is newer; with those that write them, %s", a, b, RunTogether)
 }

@@ -1,6 +1,7 @@
 package offline
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -214,12 +215,15 @@ func (r Run) executeAndNote(command []string) error {
 		return err
 	}
 	group := plan.Edges[index].Group
-	aged, err := past.ageProducts(skim.Command(group.text(command), dir, step.DefaultDir), r.OldOutputs)
+	sources, err := past.ageProducts(skim.Command(group.text(command), dir, step.DefaultDir), r.OldOutputs)
 	if err != nil {
 		return err
+	} else if len(sources.ties) > 0 {
+		return sources.ties[0].refusal()
 	}
 	ofBuild := func(path Path) bool {
-		return past[path].Path != "" || aged[path] || step.Within(string(path), dir) || named[filepath.Base(string(path))]
+		return past[path].Path != "" || sources.aged[path] || step.Within(string(path), dir) ||
+			named[filepath.Base(string(path))]
 	}
 	inTemp, err := listTemp(everything)
 	if err != nil {
@@ -241,6 +245,8 @@ func (r Run) executeAndNote(command []string) error {
 	}
 	execute := func() error { return group.around(func() error { return r.execute(command) }) }
 	if err := before.strayLinks(past).around(execute); err != nil {
+		return cmp.Or(sources.doubts.check(), err)
+	} else if err := sources.doubts.check(); err != nil {
 		return err
 	}
 	if lookAt(temp).Mode() != plan.TempMode {

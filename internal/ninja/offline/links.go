@@ -25,6 +25,9 @@ const WatchVerb = "--watch-links"
 // watchedFile has the strayLinks from then until the translation.
 const watchedFile = temp + "/.quarry-links"
 
+// editorsDatabase is a file of the user's own build directory, to which projects keep a link for editors.
+const editorsDatabase = "compile_commands.json"
+
 // strayLinks are links among the sources that lead out of their project, and to nothing.
 type strayLinks []Path
 
@@ -32,7 +35,7 @@ func isStray(link Path) bool {
 	name := string(link)
 	inTree, isInput := strings.CutPrefix(name, step.DefaultDir+"/")
 	target, err := os.Readlink(name)
-	if err != nil || !isInput {
+	if err != nil || !isInput || filepath.Base(target) == editorsDatabase {
 		return false
 	} else if !filepath.IsAbs(target) {
 		target = filepath.Join(filepath.Dir(name), target)

@@ -4,6 +4,7 @@ package offline
 // follows all edges, lists them. A test reads no plan, so it runs again only if a file that it uses has changed.
 
 import (
+	"cmp"
 	"errors"
 	"io/fs"
 	"maps"
@@ -170,37 +171,39 @@ func replayMarks() error {
 	return past.replay(&clock{start: stagedTime})
 }
 
-func (t testRun) replayAll() error {
+func (t testRun) replay() (*aging, error) {
+	if !t.Timed {
+		return &aging{}, replayMarks()
+	}
 	var plan Plan
 	if err := readJSON(filepath.Join(PartsDir, PlanFile), &plan); err != nil {
-		return err
+		return nil, err
 	}
 	past, err := plan.wholeHistory()
 	if err != nil {
-		return err
+		return nil, err
 	}
 	times, err := past.recentClock()
-	if err == nil {
-		err = past.replay(&times)
+	if err != nil {
+		return nil, err
+	} else if err := past.replay(&times); err != nil {
+		return nil, err
 	}
-	if err == nil {
-		_, err = past.ageProducts(t.signs(), nil)
-	}
-	return err
+	return past.ageProducts(t.signs(), nil)
 }
 
 func (t testRun) do() error {
 	if _, err := restoreTree(); err != nil {
 		return err
 	}
-	replay, dir := replayMarks, filepath.Join(PartsDir, testDir)
-	if t.Timed {
-		replay = t.replayAll
-	}
-	if err := errors.Join(replay(), os.MkdirAll(dir+"/passed", 0o755)); err != nil {
+	dir := filepath.Join(PartsDir, testDir)
+	sources, err := t.replay()
+	if err := errors.Join(err, os.MkdirAll(dir+"/passed", 0o755)); err != nil {
 		return err
 	}
-	return t.Links.around(func() error { return t.Test.Run(dir, t.execute) })
+	run := func() error { return t.Test.Run(dir, t.execute) }
+	err = t.Links.around(func() error { return inEveryOrder(sources.ties, run) })
+	return cmp.Or(sources.doubts.check(), err)
 }
 
 var shellVariable = regexp.MustCompile(`^[A-Za-z_]\w*=`)

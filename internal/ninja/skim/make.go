@@ -6,22 +6,40 @@ import (
 	"os/exec"
 	"path"
 	"regexp"
+	"slices"
 	"strings"
+
+	"github.com/quarrylabs/quarry/internal/step"
 )
 
 type makefile struct {
-	dir   string
-	rules []rule
+	dir      string
+	rules    []rule
+	recurses bool
 }
 
-// A rule makes target from source. Both may have a % for a common stem.
-type rule struct{ target, source string }
+// A rule makes target from sources. They may have a % for a common stem.
+type rule struct {
+	target  string
+	sources []string
+	tools   []string // with which its lines begin
+}
 
 var (
+	makefileNames = []string{"GNUmakefile", "makefile", "Makefile"}
+	builtInRules  = []rule{
+		{"%.c", []string{"%.y"}, []string{"$(YACC)"}}, {"%.c", []string{"%.l"}, []string{"$(LEX)"}},
+		{"%", []string{"%.c"}, nil},
+	}
+	builtInTools = map[string]string{"YACC": "yacc", "LEX": "lex"}
+
 	assignment = regexp.MustCompile(`(?m)^(\w+)\s*[:+?]?=(.*)$`)
 	reference  = regexp.MustCompile(`\$[({]\w+[)}]`)
-	// ruleLine matches only a rule that has a command.
-	ruleLine = regexp.MustCompile(`(?m)^([^\s:=][^\n:=]*)::?([^\n=;]*)(?:;|\n+\t)`)
+	// ruleLines matches only a rule that has a command.
+	ruleLines = regexp.MustCompile(`(?m)^([^\s:=][^\n:=]*)::?([^\n=;]*)(?:;|\n+\t)(.*(?:\n+\t.*)*)`)
+	firstWord = regexp.MustCompile(`(?m)^[\s@+]*(\S+)`)
+	toolName  = regexp.MustCompile(`^\w[\w+-]*$`)
+	plainName = regexp.MustCompile(`^[\w./+-]+$`)
 	// maintainersTool matches what a makefile of Automake's expects that its users may lack.
 	maintainersTool = regexp.MustCompile(`(?m)/missing'? (\S+)$`)
 	suffixRule      = regexp.MustCompile(`^(\.\w+)(\.\w+)$`)
@@ -29,61 +47,140 @@ var (
 
 func (s *Signs) readMakefiles(text string) {
 	files := s.found(makefileFlag, text)
-	for _, name := range []string{"GNUmakefile", "makefile", "Makefile"} {
+	for _, name := range makefileNames {
 		files = append(files, s.places(name)...)
 	}
 	for _, file := range files {
 		if text := s.read(file); text != "" {
-			s.makefiles = append(s.makefiles, makefile{path.Dir(file), rulesOf(text)})
+			s.makefiles = append(s.makefiles, makefile{path.Dir(file), rulesOf(text), builds.MatchString(text)})
 		}
 	}
 }
 
-func rulesOf(text string) []rule {
+// Consider adds the rules of a file, if it is a makefile below one that calls make. That may compute where it goes.
+func (s *Signs) Consider(file string) {
+	reaches := func(m makefile) bool { return m.recurses && step.Within(file, m.dir) }
+	if slices.Contains(makefileNames, path.Base(file)) && !slices.Contains(s.scripts, file) &&
+		slices.ContainsFunc(s.makefiles, reaches) {
+		s.makefiles = append(s.makefiles, makefile{dir: path.Dir(file), rules: rulesOf(textOf(file))})
+	}
+}
+
+type variables map[string]string
+
+func variablesOf(text string) variables {
+	values := variables{}
+	for _, match := range assignment.FindAllStringSubmatch(text, -1) {
+		if value := strings.TrimSpace(values[match[1]] + " " + values.expand(match[2])); len(value) < maxScriptBytes {
+			values[match[1]] = value
+		}
+	}
+	for name, tool := range builtInTools {
+		if values[name] == "" {
+			values[name] = tool
+		}
+	}
+	return values
+}
+
+func (v variables) expand(text string) string {
+	return reference.ReplaceAllStringFunc(text, func(name string) string { return v[name[2:len(name)-1]] })
+}
+
+// tools returns the programs that words stand for, as far as a shell would search for them.
+func (v variables) tools(words []string) (tools []string) {
+	for _, word := range words {
+		if tool, _, _ := strings.Cut(v.expand(word), " "); toolName.MatchString(tool) {
+			tools = append(tools, tool)
+		}
+	}
+	return tools
+}
+
+func rulesOf(text string) (rules []rule) {
 	for _, match := range maintainersTool.FindAllStringSubmatch(text, -1) {
 		if _, err := exec.LookPath(match[1]); err != nil { // a release comes with the files that only that could make
 			return nil
 		}
 	}
-	values := map[string]string{}
-	expand := func(text string) string {
-		return reference.ReplaceAllStringFunc(text, func(name string) string { return values[name[2:len(name)-1]] })
-	}
-	for _, match := range assignment.FindAllStringSubmatch(text, -1) {
-		if value := strings.TrimSpace(values[match[1]] + " " + expand(match[2])); len(value) < maxScriptBytes {
-			values[match[1]] = value
-		}
-	}
-	rules := []rule{{"%.c", "%.y"}, {"%.c", "%.l"}, {"%", "%.c"}} // of those that make has built in
-	for _, match := range ruleLine.FindAllStringSubmatch(text, -1) {
-		sources := strings.Fields(expand(match[2]))
-		for _, target := range strings.Fields(expand(match[1])) {
-			if endings := suffixRule.FindStringSubmatch(target); endings != nil {
-				rules = append(rules, rule{"%" + endings[2], "%" + endings[1]})
-			} else if !strings.Contains(target, "%") {
-				rules = append(rules, rule{target: target})
-			} else if len(sources) > 0 {
-				rules = append(rules, rule{target, sources[0]})
+	values := variablesOf(text)
+	for _, match := range ruleLines.FindAllStringSubmatch(text, -1) {
+		timed, _, _ := strings.Cut(values.expand(match[2]), "|")
+		var starts []string
+		for _, line := range firstWord.FindAllStringSubmatch(match[3], -1) {
+			if !strings.Contains(match[3], "||") { // else another tool may stand in
+				starts = append(starts, line[1])
 			}
 		}
+		sources, tools := strings.Fields(timed), values.tools(starts)
+		for _, target := range strings.Fields(values.expand(match[1])) {
+			if endings := suffixRule.FindStringSubmatch(target); endings != nil {
+				rules = append(rules, rule{"%" + endings[2], []string{"%" + endings[1]}, tools})
+			} else if !strings.Contains(target, "%") {
+				rules = slices.Insert(rules, 0, rule{target, sources, tools}) // make prefers it to any pattern
+			} else if len(sources) > 0 {
+				rules = append(rules, rule{target, sources, tools})
+			}
+		}
+	}
+	for _, r := range builtInRules {
+		rules = append(rules, rule{r.target, r.sources, values.tools(r.tools)})
 	}
 	return rules
 }
 
-// Makes reports whether one of the command's makefiles has a rule for the file at an absolute path.
-func (s *Signs) Makes(file string) bool {
-	for _, m := range s.makefiles {
+// A Recipe is how a makefile makes one file.
+type Recipe struct {
+	Sources []string // absolute; only those whose names are clear
+	tools   []string
+}
+
+// RecipeOf returns nil unless one of the command's makefiles has a rule for the file at an absolute path.
+func (s *Signs) RecipeOf(file string) *Recipe {
+	for _, m := range slices.Backward(s.makefiles) {
 		for _, r := range m.rules {
 			before, after, isPattern := strings.Cut(inDir(m.dir, r.target), "%")
 			rest, begins := strings.CutPrefix(file, before)
 			stem, ends := strings.CutSuffix(rest, after)
 			if !isPattern && file == before ||
-				isPattern && begins && ends && exists(inDir(m.dir, strings.Replace(r.source, "%", stem, 1))) {
-				return true
+				isPattern && begins && ends && exists(inDir(m.dir, strings.Replace(r.sources[0], "%", stem, 1))) {
+				return &Recipe{s.sourcesOf(r, m.dir, stem), r.tools}
 			}
 		}
 	}
-	return false
+	return nil
+}
+
+// sourcesOf leaves out an absent file that make may find elsewhere, or that may be the argument of a function.
+func (s *Signs) sourcesOf(r rule, dir, stem string) (files []string) {
+	for _, source := range r.sources {
+		name := strings.Replace(source, "%", stem, 1)
+		if file := inDir(dir, name); exists(file) || plainName.MatchString(name) && s.isTarget(name) {
+			files = append(files, file)
+		}
+	}
+	return files
+}
+
+func (s *Signs) isTarget(name string) bool {
+	return name == "FORCE" || s.mentions("\n"+name+":") || s.mentions(".PHONY: "+name+"\n")
+}
+
+func (s *Signs) mentions(part string) bool {
+	return slices.ContainsFunc(s.texts, func(text string) bool { return strings.Contains(text, part) })
+}
+
+var setsPath = regexp.MustCompile(`\bPATH\s*[:+]?=`)
+
+// LacksTool reports whether a recipe calls a program that this machine does not have.
+func (s *Signs) LacksTool(r *Recipe) bool {
+	isAbsent := func(tool string) bool {
+		if _, known := s.absent[tool]; !known {
+			s.absent[tool] = exec.Command("/bin/sh", "-c", `command -v "$0"`, tool).Run() != nil
+		}
+		return s.absent[tool]
+	}
+	return slices.ContainsFunc(r.tools, isAbsent) && !slices.ContainsFunc(s.texts, setsPath.MatchString)
 }
 
 func inDir(dir, name string) string {

@@ -61,11 +61,12 @@ type Signs struct {
 	dirs      []string // in which it may work
 	scripts   []string
 	makefiles []makefile
+	absent    map[string]bool // by the name of a tool
 }
 
 // Command reads a command that runs in dir. It opens only files below root.
 func Command(text, dir, root string) *Signs {
-	s := &Signs{root: root, texts: []string{text}, dirs: []string{dir}}
+	s := &Signs{root: root, texts: []string{text}, dirs: []string{dir}, absent: map[string]bool{}}
 	for done := 0; done < len(s.texts); { // each may add others
 		text := s.texts[done]
 		done++
@@ -134,6 +135,16 @@ func (s *Signs) read(name string) string {
 		return ""
 	}
 	s.scripts = append(s.scripts, name)
+	text := textOf(name)
+	if text != "" {
+		s.texts = append(s.texts, text)
+		s.enter(path.Dir(name))
+	}
+	return text
+}
+
+// textOf joins continued lines, and drops comments.
+func textOf(name string) string {
 	file, err := os.Open(name)
 	if err != nil { // nor can the command
 		return ""
@@ -145,10 +156,7 @@ func (s *Signs) read(name string) string {
 	} else if bytes.IndexByte(data, 0) >= 0 {
 		return ""
 	}
-	text := comments.ReplaceAllString(strings.ReplaceAll(string(data), "\\\n", " "), "")
-	s.texts = append(s.texts, text)
-	s.enter(path.Dir(name))
-	return text
+	return comments.ReplaceAllString(strings.ReplaceAll(string(data), "\\\n", " "), "")
 }
 
 // unpickled returns the short strings of a command that Meson has pickled, with a line for each list.

@@ -1,0 +1,114 @@
+package e2e_test
+
+import (
+	"maps"
+	"testing"
+
+	"github.com/quarrylabs/quarry/internal/testkit"
+)
+
+// vendored has make work among the sources, where "out" differs from "in", and then takes "out".
+func vendored(t *testing.T, makefile string) translated {
+	testkit.Need(t, "/usr/bin/make")
+	return translated{
+		files: names{"p/v/Makefile": makefile, "p/v/in": "default", "p/v/out": "mine"},
+		edges: chain("make -C ../v && cp ../v/out res"),
+	}
+}
+
+func TestTranslatedMakeReplacesNoFileOnAGuess(t *testing.T) {
+	const copies, refusal = "out: in\n\tcp in $@\n", "make would replace /build/p/v/out with other bytes"
+	for name, c := range map[string]struct {
+		makefile, configure, failure string
+		files                        names
+	}{
+		"edited":             {makefile: copies, failure: refusal},
+		"edited and ignored": {makefile: copies, files: names{"p/.gitignore": "out"}, failure: refusal},
+		"picture":            {makefile: copies, files: names{"p/v/out": "PNG\x00"}, failure: refusal},
+		"after a directory":  {makefile: "out: in | d\n\tcp in $@\nd:\n\tmkdir d\n", failure: refusal},
+		"touched":            {makefile: copies, configure: "touch p/v/out"},
+		"up to date":         {makefile: copies, files: names{"p/v/in": "mine"}},
+		"always made":        {makefile: "out: in always\n\tcp in $@\nalways:\n"},
+		"shipped":            {makefile: "TOOL ?= no-such-tool -x\nout: in\n\t@echo making\n\t$(TOOL) in\n"},
+		"in a computed directory": {
+			makefile: "all:\n\tfor d in s*; do $(MAKE) -C $$d; done\n", failure: "make would replace /build/p/v/sub/out",
+			files: names{"p/v/sub/Makefile": copies, "p/v/sub/in": "new", "p/v/sub/out": "old"},
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			project := vendored(t, c.makefile)
+			project.configure, project.failure = c.configure, c.failure
+			maps.Copy(project.files, c.files)
+			project.check(t)
+		})
+	}
+}
+
+func TestTranslatedTestsPassOnlyInEveryOrderOfTwoSources(t *testing.T) {
+	const refusal = "sources keep no times"
+	for name, c := range map[string]suiteCase{
+		"not asked":   {prepare: "echo 'true || [ x -nt y ]' >check", tests: "a"},
+		"under Meson": {prepare: "echo 'true || [ x -nt y ]' >check", tests: "a", meson: mesonRunsCheck},
+		"newer":       {prepare: "echo '[ x -nt y ]' >check", failure: refusal},
+		"not newer":   {prepare: "echo '! [ x -nt y ]' >check", failure: refusal},
+		"updated":     {prepare: "echo 'cp -u x y' >check", failure: refusal},
+		"touched": {
+			prepare: "echo '[ x -nt y ]' >check; sed -i 's,cmake -G,touch project/x; &,' build.json", tests: "a",
+		},
+	} {
+		c.cmake = "add_test(NAME a COMMAND sh check WORKING_DIRECTORY ${CMAKE_SOURCE_DIR})"
+		c.files = names{"x": "1", "y": "2"}
+		t.Run(name, c.check)
+	}
+}
+
+const (
+	mesonRunsCheck = "test('a', find_program('sh'), args: files('check'))"
+	walksSources   = "file(GLOB_RECURSE all *.c)\nadd_test(NAME a COMMAND app)"
+)
+
+func TestTranslationWalksPastALinkForEditors(t *testing.T) {
+	suiteCase{prepare: "ln -s ../b/compile_commands.json", cmake: walksSources, tests: "a"}.check(t)
+}
+
+func TestTranslationWalksPastAnyLinkOutOfTheProject(t *testing.T) {
+	testkit.KnownBug(t, "translation-needless-refusals", "leads out of the project")
+	suiteCase{prepare: "ln -s ../b/result", cmake: walksSources, tests: "a"}.check(t)
+}
+
+func TestTranslatedEdgeHasAComparisonThatNeverRuns(t *testing.T) {
+	testkit.KnownBug(t, "translation-needless-refusals", "sources keep no times")
+	translated{files: names{"p/x": "1", "p/y": "2"}, edges: chain("true || [ ../x -nt ../y ]")}.check(t)
+}
+
+func TestTranslatedMakeKeepsAnIgnoredEditUnderAComputedRule(t *testing.T) {
+	testkit.KnownBug(t, "translation-guessed-products", "the outputs differ from ninja's")
+	project := vendored(t, "$(strip out): in; cp in $@")
+	project.files["p/.gitignore"] = "out"
+	project.check(t)
+}
+
+func TestTranslatedMakeTakesNoOutdatedFileForAShippedOne(t *testing.T) {
+	testkit.KnownBug(t, "translation-guessed-products", "exited with 0, not 1")
+	w := onShared(t)
+	vendored(t, "out: in; no-such-tool in").write(t, w)
+	w.Shell("touch -d yesterday work/p/v/out")
+	w.Quarry("build", "build.json^quarry").Expect(t, 1)
+}
+
+func TestTranslatedCompileProbesALinkOutOfTheProject(t *testing.T) {
+	testkit.KnownBug(t, "translation-unwatched-links", "exited with 0, not 1")
+	suiteCase{
+		prepare: "mkdir ../sdk; touch ../sdk/a.h; ln -s ../sdk",
+		files:   names{"a.c": "#if __has_include(\"sdk/a.h\")\n#error found\n#endif\nint main() {}\n"},
+	}.write(t).Quarry("build", "p/build.json^build-directory").Expect(t, 1)
+}
+
+func TestEarlierRecipeGlobsBehindALinkOutOfTheProject(t *testing.T) {
+	testkit.KnownBug(t, "translation-unwatched-links", "exited with 0, not 1")
+	suiteCase{
+		prepare: "mkdir ../more; echo '#error found' >../more/b.c; ln -s ../more; " +
+			"sed -i 's,./quarry --watch-links; ,,' build.json",
+		cmake: "file(GLOB more more/*.c)\ntarget_sources(app PRIVATE ${more})",
+	}.write(t).Quarry("build", "p/build.json^build-directory").Expect(t, 1)
+}
