@@ -160,8 +160,9 @@ func (c *Client) List(ctx context.Context, name string, request *wire.ListReques
 	return wire.NewCachePeerClient(n.connection).List(ctx, request)
 }
 
-// Claims returns the name of each node's claim in the bucket, for those that answer. Only a cache node may call it.
-func (c *Client) Claims(ctx context.Context) map[string]string {
+// ExchangeClaims tells all nodes the name of the caller's claim in the bucket, and returns those of the nodes that
+// answer and are sure of their bucket. Only a cache node may call it.
+func (c *Client) ExchangeClaims(ctx context.Context, own string) map[string]string {
 	ctx, cancel := context.WithTimeout(ctx, censusTime)
 	defer cancel()
 	var mu sync.Mutex
@@ -169,7 +170,8 @@ func (c *Client) Claims(ctx context.Context) map[string]string {
 	claims := map[string]string{}
 	for _, n := range c.latest.Load().all.nodes {
 		calls.Go(func() {
-			if response, err := wire.NewCachePeerClient(n.connection).Locate(ctx, &wire.LocateRequest{}); err == nil {
+			response, err := wire.NewCachePeerClient(n.connection).Locate(ctx, &wire.LocateRequest{Claim: own})
+			if err == nil && !IsUnsure(response) {
 				mu.Lock()
 				defer mu.Unlock()
 				claims[n.name] = response.GetClaim()
@@ -178,6 +180,11 @@ func (c *Client) Claims(ctx context.Context) map[string]string {
 	}
 	calls.Wait()
 	return claims
+}
+
+// IsUnsure reports whether a node has yet to learn that its bucket is the cluster's.
+func IsUnsure(place *wire.LocateResponse) bool {
+	return place.GetAnchor() != "" && place.GetClaim() == ""
 }
 
 func (c *Client) named(name string) *node {

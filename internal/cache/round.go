@@ -98,6 +98,7 @@ type round[T any] struct {
 	failures   []error         // each node's latest
 	longest    []time.Duration // that a request to each node has lasted
 	hasty      bool
+	replacing  bool          // the asker can make a blob again
 	unread     bool          // some answer was
 	moving     bool          // a timely request is getting on
 	idle       time.Duration // since the last progress
@@ -116,6 +117,7 @@ func (q question[T]) pursueIn(ctx context.Context, c *Client, v *view) ([]outcom
 		failures: make([]error, len(g.nodes)), longest: make([]time.Duration, len(g.nodes)), retryDelay: minRetryDelay,
 	}
 	r.state.Presumption, r.hasty = content.PresumptionOf(ctx), content.IsInHaste(ctx)
+	r.replacing = r.state.Presumption != nil || content.Replaces(ctx)
 	if zone := c.roster.Zone(); zone != "" {
 		r.state.Prefer(func(node int) bool { return g.listed[node].Zone == zone })
 	}
@@ -129,7 +131,8 @@ func (q question[T]) pursueIn(ctx context.Context, c *Client, v *view) ([]outcom
 		r.state.Slow(suspect)
 	}
 	err := r.run(ctx)
-	if err == nil && r.unread && slices.ContainsFunc(r.outcomes, func(o outcome[T]) bool { return !o.held }) {
+	lacking := func(o outcome[T]) bool { return !o.held }
+	if err == nil && r.unread && r.state.Presumption != nil && slices.ContainsFunc(r.outcomes, lacking) {
 		r.state.Presumption.Note(false)
 		r.state.Presumption.Weak.Store(true)
 	}
@@ -236,7 +239,7 @@ func (r *round[T]) launch(request quorum.Request) {
 			l.err = errZone
 		}
 		// Only an asker who can make the blob again takes that for a no. To others it is as silence.
-		if l.err == nil && l.answer.unread && r.state.Presumption == nil {
+		if l.err == nil && l.answer.unread && !r.replacing {
 			l.err = storage.ErrUnread
 		}
 		f.finish(l.err)

@@ -11,3 +11,14 @@ func AwaitingProof(ctx context.Context) context.Context {
 
 // AwaitsProof reports whether a call is one of those.
 func AwaitsProof(ctx context.Context) bool { return ctx.Value(proofKey{}) != nil }
+
+type replacingKey struct{}
+
+// Replacing returns a context for calls whose asker has a missing blob made or sent again. To them a copy that cannot
+// be read is none, since it may never be readable again. They wait for silent nodes as other calls do.
+func Replacing(ctx context.Context) context.Context {
+	return context.WithValue(ctx, replacingKey{}, true)
+}
+
+// Replaces reports whether a call is one of those.
+func Replaces(ctx context.Context) bool { return ctx.Value(replacingKey{}) != nil }

@@ -35,6 +35,7 @@ type blobs struct {
 
 	writes  *joiner[*content.Blob, struct{}]
 	reads   *joiner[content.Ref, []byte]
+	checks  *joiner[content.Ref, []byte] // reads under content.Replacing
 	offers  *joiner[content.Ref, bool]
 	retains *joiner[content.Ref, bool]
 }
@@ -60,6 +61,7 @@ func newBlobs(ctx context.Context, store *store, lookout *lookout) *blobs {
 		})
 	}
 	b.reads, b.offers, b.retains = newJoiner(ctx, b.fetch), retaining(true), retaining(false)
+	b.checks = newJoiner(content.Replacing(ctx), b.fetch)
 	return b
 }
 
@@ -105,7 +107,7 @@ func (b *blobs) missingBy(
 // retain first asks for the sizes of those blobs that Retain would be slow to find missing. It tries to read each,
 // and has nodes make room for a large one.
 func (b *blobs) retain(ctx context.Context, refs []content.Ref, mayBeNew bool) ([]bool, error) {
-	if mayBeNew {
+	if ctx = content.Replacing(ctx); mayBeNew {
 		ctx = context.WithValue(ctx, casualKey{}, true)
 	}
 	epoch, held := b.lookout.epoch.Load(), make(map[content.Ref]bool, len(refs))
@@ -180,6 +182,9 @@ func (b *blobs) read(ctx context.Context, refs ...content.Ref) ([][]byte, error)
 	}
 	if slices.ContainsFunc(refs, func(ref content.Ref) bool { return ref.Size > smallBytes }) {
 		return b.fetch(ctx, refs)
+	}
+	if content.Replaces(ctx) {
+		return b.checks.do(ctx, refs...)
 	}
 	return b.reads.do(ctx, refs...)
 }

@@ -99,6 +99,7 @@ type assembly struct {
 func (r *results) assemble(
 	ctx context.Context, parts []content.Entry, reports content.Ref, about *repb.ExecutedActionMetadata,
 ) (*product, error) {
+	ctx = content.Replacing(ctx)
 	a := &assembly{ActionResult: &repb.ActionResult{ExecutionMetadata: about}, blobs: r.blobs}
 	more, err := a.list(ctx, reports)
 	if err != nil {

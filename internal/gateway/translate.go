@@ -39,7 +39,7 @@ func (g *gateway) readMessage(ctx context.Context, ref content.Ref, message prot
 	if ref.Size > maxCommandBytes {
 		return invalid("the %s has more than %d MiB", kind, maxCommandBytes>>20)
 	}
-	data, err := g.blobs.readOne(ctx, ref)
+	data, err := g.blobs.readOne(content.Replacing(ctx), ref)
 	if err != nil {
 		return err
 	} else if err := proto.Unmarshal(data, message); err != nil {

@@ -75,11 +75,10 @@ func (s *Store) cover(ctx context.Context, period content.Period) error {
 	return s.writeClaim(ctx, period, false)
 }
 
-// keepClaim moves the claim on with the calendar, and puts it back if it is gone.
-func (s *Store) keepClaim(ctx context.Context) {
-	if s.claim.name == "" {
-		return
-	}
+// KeepClaim moves the claim on with the calendar, and puts it back if it is gone, until ctx ends.
+func (s *Store) KeepClaim(ctx context.Context) { repeat(ctx, checkInterval, s.checkClaim) }
+
+func (s *Store) checkClaim(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, checkPatience)
 	defer cancel()
 	if length, err := s.length(ctx, s.claimsPrefix()+s.claim.name); err == nil {

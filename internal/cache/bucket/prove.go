@@ -30,8 +30,8 @@ var (
 	errUnproven   = errors.New("the bucket has failed its check, and the log of this node says why")
 )
 
-// holdsOwnBlobs reports whether the bucket lists a generation of this cluster.
-func (s *Store) holdsOwnBlobs(ctx context.Context) bool {
+// HoldsOwnBlobs reports whether the bucket lists a generation of this cluster.
+func (s *Store) HoldsOwnBlobs(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, checkPatience)
 	defer cancel()
 	all, _ := s.generations(ctx)

@@ -31,7 +31,7 @@ func (s *Store) noteRenewal(ctx context.Context, r renewal) error {
 	if r.from.cluster != s.cluster {
 		return nil
 	}
-	return s.put(ctx, s.renewalKey(r), nil, content.Empty.Digest)
+	return s.ensure(ctx, s.renewalKey(r))
 }
 
 func (s *Store) renewalsFrom(ctx context.Context, generations []generation) (all []renewal, err error) {

@@ -69,7 +69,7 @@ type Store struct {
 	cluster          string
 	copyBytes        int64              // of one request
 	period           atomic.Uint32      // the latest that it has heard of, as a guess of where blobs are
-	writes           singleflight.Group // of small blobs, by key
+	writes           singleflight.Group // of small objects, by key
 	unhealthy        atomic.Bool
 	unproven         atomic.Bool // it confirms no write until prove has passed
 	// writeFailed makes the next check write too: a bucket past its quota still answers reads.
@@ -93,7 +93,7 @@ func Open(ctx context.Context, settings cluster.Bucket, authority string) (*Stor
 	}
 	if err = s.prove(ctx); err == nil {
 		err = s.checkFormat(ctx, false)
-	} else if errors.Is(err, ErrUnwritable) && s.holdsOwnBlobs(ctx) {
+	} else if errors.Is(err, ErrUnwritable) && s.HoldsOwnBlobs(ctx) {
 		// It may be past its quota, and only a running node collects.
 		slog.Error("the bucket cannot be used, but for reading and collecting", "error", err)
 		s.unproven.Store(true)
@@ -184,7 +184,6 @@ func (s *Store) Run(ctx context.Context) {
 	tasks.Go(func() { repeat(ctx, rulesInterval, s.watchRules) })
 	tasks.Go(func() { repeat(ctx, scrubRest, s.findDeleted) })
 	tasks.Go(func() { repeat(ctx, scrubRest, s.findDamaged) })
-	tasks.Go(func() { repeat(ctx, checkInterval, s.keepClaim) })
 	for checks := time.Tick(checkInterval); ; {
 		select {
 		case <-ctx.Done():

@@ -49,16 +49,26 @@ func (s *Store) writeSmall(ctx context.Context, blob storage.Blob) error {
 	return err
 }
 
-// saveMarks looks before it writes: every node has the same marks, each in an order of its own.
+// ensure writes an empty object, unless it is there. Writes of one key must be few: SeaweedFS has each wait for a
+// lock, which it tries again only after a pause, so that a crowd of them takes minutes.
+func (s *Store) ensure(ctx context.Context, key string) error {
+	_, err, _ := s.writes.Do(key, func() (any, error) {
+		length, err := s.length(ctx, key)
+		if length < 0 && err == nil {
+			err = s.put(ctx, key, nil, content.Empty.Digest)
+		}
+		return nil, err
+	})
+	return err
+}
+
+// saveMarks shares its work with the other nodes: all have the same marks, each in an order of its own.
 func (s *Store) saveMarks(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, checkPatience)
 	defer cancel()
 	trees := s.unsavedMarks()
 	return each(ctx, len(trees), func(ctx context.Context, i int) error {
-		length, err := s.length(ctx, s.markKey(trees[i]))
-		if length < 0 && err == nil {
-			err = s.put(ctx, s.markKey(trees[i]), nil, content.Empty.Digest)
-		}
+		err := s.ensure(ctx, s.markKey(trees[i]))
 		if err == nil {
 			s.sawMark(trees[i])
 		}

@@ -15,6 +15,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/quarrylabs/quarry/internal/cache"
 	"github.com/quarrylabs/quarry/internal/cache/bucket"
 	"github.com/quarrylabs/quarry/internal/cache/disk"
 	"github.com/quarrylabs/quarry/internal/cache/repair"
@@ -58,8 +59,9 @@ func (n *node) tendBucket(ctx context.Context) {
 	case <-n.tenancy.confirmed:
 	case <-ctx.Done():
 	}
+	tasks.Go(func() { n.bucket.KeepClaim(ctx) })
 	for ctx.Err() == nil {
-		n.tenancy.meet(ctx, n.cache.Claims(ctx), n.roster.Members().Retired)
+		n.tenancy.meet(ctx, n.cache.ExchangeClaims(ctx, n.bucket.ClaimName()), n.roster.Members().Retired)
 		sleep(ctx, meetingRest)
 	}
 }
@@ -72,9 +74,12 @@ func (n *node) bucketPath() string {
 }
 
 // Locate implements wire.CachePeerServer.
-func (n *node) Locate(context.Context, *wire.LocateRequest) (*wire.LocateResponse, error) {
+func (n *node) Locate(ctx context.Context, request *wire.LocateRequest) (*wire.LocateResponse, error) {
 	if n.bucket == nil {
 		return &wire.LocateResponse{}, nil
+	}
+	if claim := request.GetClaim(); claim != "" {
+		n.tenancy.hear(map[string]string{rpc.Caller(ctx).Name: claim})
 	}
 	response := &wire.LocateResponse{Bucket: n.bucket.Path(), Anchor: n.bucket.Anchor()}
 	if n.tenancy.isConfirmed() { // until then it relies on nothing
@@ -93,7 +98,7 @@ func (n *node) compareStores(ctx context.Context, config *cluster.NodeConfig) er
 		if err != nil {
 			return err
 		}
-		if agreed || len(peers) == 0 {
+		if agreed || len(peers) == 0 || n.bucket != nil && n.tenancy.veteran && n.bucket.HoldsOwnBlobs(ctx) {
 			if n.bucket != nil {
 				n.tenancy.confirm()
 			}
@@ -106,12 +111,16 @@ func (n *node) compareStores(ctx context.Context, config *cluster.NodeConfig) er
 }
 
 // askForStores reports whether enough peers agree. One will do if it is sure of its bucket, or if this node is new to
-// the cluster. Nodes that have lost their directories together may be wrong alike, so they need the word of all.
+// the cluster or a veteran. Nodes that have lost their directories together may be wrong alike, so they need all.
 func (n *node) askForStores(ctx context.Context, config *cluster.NodeConfig, peers []cluster.Member) (bool, error) {
 	ctx, cancel := context.WithTimeout(ctx, listPatience)
 	defer cancel()
 	var isNew bool
 	n.update(func(state *repair.State) { isNew = state.FirstStart })
+	request := &wire.LocateRequest{}
+	if n.bucket != nil { // so that a claim is known before it is written, and outlives this directory
+		request.Claim, isNew = n.bucket.ClaimName(), isNew || n.tenancy.veteran
+	}
 	var agreed atomic.Bool
 	var alike atomic.Int64
 	questions, ctx := errgroup.WithContext(ctx)
@@ -122,7 +131,7 @@ func (n *node) askForStores(ctx context.Context, config *cluster.NodeConfig, pee
 				return err
 			}
 			defer func() { go connection.Close() }() // gRPC waits seconds to take leave of a paused node
-			theirs, _ := wire.NewCachePeerClient(connection).Locate(ctx, &wire.LocateRequest{}, grpc.WaitForReady(true))
+			theirs, _ := wire.NewCachePeerClient(connection).Locate(ctx, request, grpc.WaitForReady(true))
 			if theirs == nil {
 				return nil
 			}
@@ -136,8 +145,7 @@ func (n *node) askForStores(ctx context.Context, config *cluster.NodeConfig, pee
 				return cluster.BadBucket(fmt.Errorf("all cache nodes need the same, but %s has another of the name %s",
 					peer.Name, n.bucketPath()))
 			}
-			unsure := theirs.GetAnchor() != "" && theirs.GetClaim() == ""
-			if err == nil && (!unsure || isNew || alike.Add(1) == int64(len(peers))) {
+			if err == nil && (!cache.IsUnsure(theirs) || isNew || alike.Add(1) == int64(len(peers))) {
 				agreed.Store(true)
 			}
 			return nil

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"maps"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -34,14 +35,20 @@ type tenancy struct {
 	store     *bucket.Store
 	files     vfs.FS
 	dir       string
-	note      tenancyNote               // for confirm, and after that for meet
+	veteran   bool                      // as the note was at the start
 	confirmed chan struct{}             // closed once the bucket is known to be the cluster's
 	quietFrom atomic.Pointer[time.Time] // see mayCollect
+
+	mu   sync.Mutex
+	note tenancyNote
 }
 
 type tenancyNote struct {
 	Version int    `json:"version"`
 	Anchor  string `json:"anchor"`
+	// Veteran says that the directory has served a bucket whose anchor it does not know: under 0.8, or before this
+	// note was damaged.
+	Veteran bool `json:"veteran,omitzero"`
 	// Disk tells the directory from a copy, to which the claims below are another cluster's.
 	Disk     string            `json:"disk"`
 	Claims   map[string]string `json:"claims"` // the latest of each node
@@ -68,7 +75,8 @@ func openTenancy(
 		return nil, err
 	}
 	if json.Unmarshal(data, &t.note) != nil || t.note.sum() != t.note.Checksum {
-		t.note = tenancyNote{Version: tenancyVersion}
+		_, unowned := files.Stat(files.PathJoin(t.dir, ownerFile))
+		t.note = tenancyNote{Version: tenancyVersion, Veteran: unowned == nil}
 	}
 	if disk := machine.Identify(t.dir); t.note.Claims == nil || t.note.Disk != disk {
 		t.note.Disk, t.note.Claims, t.note.Ended = disk, map[string]string{}, nil
@@ -80,11 +88,10 @@ func openTenancy(
 		return nil, err
 	}
 	store.BeginClaim()
-	t.hear(config.Name, store.ClaimName())
-	if t.note.Anchor != "" {
+	t.hear(map[string]string{config.Name: store.ClaimName()})
+	if t.veteran = t.note.Veteran; t.note.Anchor != "" {
 		close(t.confirmed)
 	}
-	t.save()
 	return t, nil
 }
 
@@ -99,8 +106,11 @@ func (t *tenancy) isConfirmed() bool {
 
 // confirm takes word that the bucket is the cluster's.
 func (t *tenancy) confirm() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
 	if !t.isConfirmed() {
 		t.note.Anchor = t.store.Anchor()
+		t.note.Veteran = t.note.Anchor == ""
 		t.save()
 		close(t.confirmed)
 	}
@@ -108,26 +118,36 @@ func (t *tenancy) confirm() {
 
 // meet takes the claims of the nodes that have just answered, and deletes those that have ended.
 func (t *tenancy) meet(ctx context.Context, claims map[string]string, retired []string) {
-	for node, claim := range claims {
-		t.hear(node, claim)
-	}
 	for _, node := range retired {
-		t.hear(node, "")
+		claims[node] = ""
 	}
-	if len(t.note.Ended) > 0 && t.store.DropClaims(ctx, t.note.Ended) == nil {
-		t.note.Ended = nil
+	if ended := t.hear(claims); len(ended) > 0 && t.store.DropClaims(ctx, ended) == nil {
 		t.quietFrom.Store(new(time.Now().Add(bucket.ClaimPatience)))
+		t.forget(len(ended))
 	}
-	t.save()
-	t.store.SetFellows(slices.AppendSeq(slices.Clone(t.note.Ended), maps.Values(t.note.Claims)))
 	t.quietFrom.CompareAndSwap(nil, new(time.Time))
 }
 
-func (t *tenancy) hear(node, claim string) {
-	if last := t.note.Claims[node]; last != "" && last != claim {
-		t.note.Ended = append(t.note.Ended, last)
+// hear notes the latest claims of some nodes. It returns all that have ended, and are yet to be deleted.
+func (t *tenancy) hear(claims map[string]string) (ended []string) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for node, claim := range claims {
+		if last := t.note.Claims[node]; last != "" && last != claim {
+			t.note.Ended = append(t.note.Ended, last)
+		}
+		t.note.Claims[node] = claim
 	}
-	t.note.Claims[node] = claim
+	t.save()
+	return slices.Clone(t.note.Ended)
+}
+
+// forget takes word that the first few of the ended claims are deleted.
+func (t *tenancy) forget(count int) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.note.Ended = t.note.Ended[count:]
+	t.save()
 }
 
 // mayCollect is false for a while after claims were deleted. An image of a whole disk cannot be told from its
@@ -137,8 +157,9 @@ func (t *tenancy) mayCollect() bool {
 	return from != nil && time.Now().After(*from)
 }
 
-// save writes the note if it has changed. A full disk does not keep the node from serving.
+// save tells the store of the note, and writes it if it has changed. A full disk does not keep the node from serving.
 func (t *tenancy) save() {
+	t.store.SetFellows(slices.AppendSeq(slices.Clone(t.note.Ended), maps.Values(t.note.Claims)))
 	sum := t.note.sum()
 	if sum == t.note.Checksum {
 		return
