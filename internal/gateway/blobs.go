@@ -35,7 +35,6 @@ type blobs struct {
 
 	writes  *joiner[*content.Blob, struct{}]
 	reads   *joiner[content.Ref, []byte]
-	checks  *joiner[content.Ref, []byte] // reads under content.Replacing
 	offers  *joiner[content.Ref, bool]
 	retains *joiner[content.Ref, bool]
 }
@@ -60,8 +59,8 @@ func newBlobs(ctx context.Context, store *store, lookout *lookout) *blobs {
 			return b.retain(ctx, refs, mayBeNew)
 		})
 	}
-	b.reads, b.offers, b.retains = newJoiner(ctx, b.fetch), retaining(true), retaining(false)
-	b.checks = newJoiner(content.Replacing(ctx), b.fetch)
+	b.offers, b.retains = retaining(true), retaining(false)
+	b.reads = newJoiner(content.Replacing(ctx), b.fetch) // or one unreadable blob would hold up all callers
 	return b
 }
 
@@ -183,10 +182,11 @@ func (b *blobs) read(ctx context.Context, refs ...content.Ref) ([][]byte, error)
 	if slices.ContainsFunc(refs, func(ref content.Ref) bool { return ref.Size > smallBytes }) {
 		return b.fetch(ctx, refs)
 	}
-	if content.Replaces(ctx) {
-		return b.checks.do(ctx, refs...)
+	found, err := b.reads.do(ctx, refs...)
+	if !content.Replaces(ctx) && slices.ContainsFunc(found, func(data []byte) bool { return data == nil }) {
+		return b.fetch(ctx, refs) // which tells unreadable from missing
 	}
-	return b.reads.do(ctx, refs...)
+	return found, err
 }
 
 // recall returns nil unless all of refs have arrived lately.

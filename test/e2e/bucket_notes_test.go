@@ -21,7 +21,7 @@ func TestAnUpgradedCacheNodeServesItsBucketBesideDeadPeers(t *testing.T) {
 		node.Kill(t)
 	}
 	notes := w.Shell("find '" + cluster.Dir + "' -name bucket.json -print -delete")
-	equal(t, "notes", len(strings.Fields(notes)), len(caches))
+	equal(t, "notes", strings.Count(notes, "bucket.json"), len(caches))
 	caches[0].Restart(t)
 	w.Quarry("cat", harness.Digest("text")).Expect(t, 0)
 	caches[1].Restart(t)

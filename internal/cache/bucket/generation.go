@@ -52,10 +52,15 @@ func (s *Store) markKey(tree content.Stamp) string {
 	return path.Join(s.folder(s.generationOf(tree.Period)), "marks", tree.Digest.Hex())
 }
 
+// latest returns the generations of this period and the last.
+func (s *Store) latest() []generation {
+	period := content.Period(s.period.Load())
+	return slices.Compact([]generation{s.generationOf(period), s.generationOf(period.Oldest())})
+}
+
 // likely returns where a blob that is in use should be: where it was last seen, or in the last two generations.
 func (s *Store) likely(digest content.Digest) []generation {
-	period := content.Period(s.period.Load())
-	generations := slices.Compact([]generation{s.generationOf(period), s.generationOf(period.Oldest())})
+	generations := s.latest()
 	if seen, ok := s.seen.GetIfPresent(digest); ok {
 		generations = slices.Insert(slices.DeleteFunc(generations, func(g generation) bool { return g == seen.generation }), 0, seen.generation)
 	}

@@ -32,6 +32,7 @@ type memory struct {
 	// suspects failed a read. They count only once they are read back whole, or written again.
 	suspects map[object]bool
 	// vouched has the objects of the latest generations that builds may rely on without asking again. See scrub.go.
+	// One whose loss has been counted is false.
 	vouched map[object]bool
 	// readings has the large objects that are being read back.
 	readings map[readingName]*reading
@@ -67,9 +68,7 @@ func (m *memory) saw(o object, size int64, whole bool) {
 		m.lose(o)
 		return
 	}
-	if whole {
-		remember(&m.vouched, o, true)
-	}
+	remember(&m.vouched, o, true)
 	last, ok := m.seen.GetIfPresent(o.digest)
 	if !ok || last.generation.cluster != o.cluster || last.generation.period < o.period ||
 		last.generation == o.generation && (whole || !last.whole || last.size != size) {

@@ -1,7 +1,7 @@
 package bucket
 
 // A build takes what was stamped in this period or the last for present, until some node's Losses grow. So each node
-// watches the objects that it has vouched for. It may forget them at a restart, which has builds ask again too.
+// watches the objects of those generations that it has told anyone of, or has seen in a listing.
 
 import (
 	"context"
@@ -27,10 +27,11 @@ func (s *Store) watched() map[generation]map[content.Digest]bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	watched := map[generation]map[content.Digest]bool{}
-	for o := range s.vouched {
+	for o, present := range s.vouched {
 		switch {
 		case !s.keeps(o.generation, oldest):
 			delete(s.vouched, o)
+		case !present:
 		case watched[o.generation] == nil:
 			watched[o.generation] = map[content.Digest]bool{o.digest: true}
 		default:
@@ -40,14 +41,31 @@ func (s *Store) watched() map[generation]map[content.Digest]bool {
 	return watched
 }
 
+// adopt watches a listed object, which another node, or this one before a restart, may have vouched for.
+func (s *Store) adopt(o object) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if _, known := s.vouched[o]; !known && len(s.vouched) < maxRemembered/2 {
+		remember(&s.vouched, o, true)
+	}
+}
+
 // findDeleted compares the watched objects with the bucket's listings.
 func (s *Store) findDeleted(ctx context.Context) {
-	listed := 0
-	for g, unlisted := range s.watched() {
+	listed, watched := 0, s.watched()
+	for _, g := range s.latest() {
+		if !s.surveyed && watched[g] == nil {
+			watched[g] = map[content.Digest]bool{}
+		}
+	}
+	s.surveyed = true
+	for g, unlisted := range watched {
 		err := s.eachBlob(ctx, g, func(digest content.Digest) {
 			listed++
 			delete(unlisted, digest)
+			s.adopt(object{g, digest})
 		})
+		s.surveyed = s.surveyed && err == nil
 		if err != nil || len(unlisted) == 0 || s.checkAnchor(ctx) != nil {
 			continue
 		}
@@ -83,7 +101,7 @@ func (s *Store) replace(ctx context.Context, lost ...object) {
 	s.mu.Lock()
 	for i, o := range lost {
 		s.lose(o)
-		delete(s.vouched, o)
+		remember(&s.vouched, o, false)
 		stamps[i] = content.Stamp{Digest: o.digest, Period: o.period}
 	}
 	s.mu.Unlock()

@@ -74,6 +74,7 @@ type Store struct {
 	unproven         atomic.Bool // it confirms no write until prove has passed
 	// writeFailed makes the next check write too: a bucket past its quota still answers reads.
 	writeFailed atomic.Bool
+	surveyed    bool // findDeleted has listed the latest generations
 	anchor      anchor
 	claim       claim
 }
