@@ -59,10 +59,17 @@ func (n *node) tendBucket(ctx context.Context) {
 	case <-n.tenancy.confirmed:
 	case <-ctx.Done():
 	}
-	tasks.Go(func() { n.bucket.KeepClaim(ctx) })
-	for ctx.Err() == nil {
-		n.tenancy.meet(ctx, n.cache.ExchangeClaims(ctx, n.bucket.ClaimName()), n.roster.Members().Retired)
-		sleep(ctx, meetingRest)
+	for known := false; ctx.Err() == nil; sleep(ctx, meetingRest) {
+		claims, members := n.cache.ExchangeClaims(ctx, n.bucket.ClaimName()), n.roster.Members()
+		delete(claims, n.name)
+		// Until a peer knows the new claim, the last one stays. Nobody would own it after the loss of this directory.
+		if !known && (len(claims) > 0 || len(members.Caches) == 1) {
+			known = true
+			tasks.Go(func() { n.bucket.KeepClaim(ctx) })
+		}
+		if known {
+			n.tenancy.meet(ctx, claims, members.Retired)
+		}
 	}
 }
 
