@@ -34,11 +34,12 @@ func whollyKeyed(result []byte) bool {
 			return false
 		}
 	}
-	return len(members) == 2 || isStandard(members[1].data)
+	return len(members) == 2 || isStandard(result)
 }
 
-func isStandard(object []byte) bool {
-	_, header, _ := bytes.Cut(object, []byte(objectMagic))
+// isStandard reports whether a compiled package is of the standard library.
+func isStandard(result []byte) bool {
+	_, header, _ := bytes.Cut(membersOf(result)[1].data, []byte(objectMagic))
 	return len(header) >= flagsOffset+4 && binary.LittleEndian.Uint32(header[flagsOffset:])&flagStandard != 0
 }
 

@@ -1,7 +1,7 @@
 // Package gocacheprog speaks Go's GOCACHEPROG protocol, over caches on the local disk and the cluster's.
 //
-// Only a result whose key covers all its inputs is shared. The others stay in Go's own cache, where they last as they
-// would without this program, and "go clean" reaches them.
+// Only a result whose key covers all its inputs is shared, and only if no source changed meanwhile. The others stay in
+// Go's own cache, where they last as they would without this program, and "go clean" reaches them.
 //
 // The local caches have an action only if this machine ran it. Of others' results they keep only the bytes, so none is
 // used after its writer is revoked, or shared again under another name. The cluster's trouble costs only hits.
@@ -58,6 +58,9 @@ type session struct {
 	shared  *client.GoCache
 	sharing errgroup.Group
 	giveUp  func(error) // ends the context of all calls to the cluster
+
+	mu       sync.Mutex
+	compiled []cache.ActionID // what is shared at the end, if no source has changed
 }
 
 // Dirs are the absolute paths of the local caches.
@@ -83,7 +86,13 @@ func Serve(ctx context.Context, farm *client.Client, dirs Dirs, in io.Reader, ou
 	s := &session{local: local, native: native, shared: farm.GoCache(ctx)}
 	s.giveUp = func(err error) { once.Do(func() { warn(err); cancel() }) }
 	s.sharing.SetLimit(parallelShares)
+	sources := beginWatch()
 	err = s.converse(ctx, json.NewDecoder(in), json.NewEncoder(out))
+	if len(s.compiled) > 0 && sources.check() == nil {
+		for _, action := range s.compiled {
+			s.publish(ctx, action)
+		}
+	}
 	return cmp.Or(err, s.sharing.Wait(), local.Trim(), native.Trim())
 }
 
@@ -138,7 +147,7 @@ func (s *session) answer(ctx context.Context, r request) (response, error) {
 		return result.response(), nil
 	}
 	if result, err := intact(s.native, action); err == nil {
-		if s.shareable(action, result.body) {
+		if s.shareable(action, result.body) && isStandard(result.body) { // of any other, the sources may have changed
 			s.share(ctx, action, result)
 		}
 		return result.response(), nil
@@ -155,20 +164,37 @@ func (s *session) put(ctx context.Context, action cache.ActionID, r request) (re
 	if sum := content.Sum(r.body); !bytes.Equal(sum[:], r.OutputID) {
 		return response{}, errors.New("the OutputID is not the body's SHA-256")
 	}
-	place, key, shareable := s.native, action, s.shareable(action, r.body)
-	if shareable {
-		place, key = s.local, versioned(action)
-	}
-	if _, _, err := place.PutNoVerify(key, bytes.NewReader(r.body)); err != nil {
+	result, err := store(s.native, action, r.body)
+	switch {
+	case err != nil:
 		return response{}, err
-	}
-	result, err := intact(place, key)
-	if err != nil {
-		return response{}, err
-	} else if shareable {
+	case !s.shared.MayShare() || !s.shareable(action, r.body):
+	case isStandard(r.body):
 		s.share(ctx, action, result)
+	default:
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.compiled = append(s.compiled, action)
 	}
 	return result.response(), nil
+}
+
+// publish shares a result in Go's own cache, now and whenever it is a hit. A failure costs only hits.
+func (s *session) publish(ctx context.Context, action cache.ActionID) {
+	result, err := intact(s.native, action)
+	if err == nil {
+		result, err = store(s.local, versioned(action), result.body)
+	}
+	if err == nil {
+		s.share(ctx, action, result)
+	}
+}
+
+func store(place *cache.Cache, key cache.ActionID, body []byte) (stored, error) {
+	if _, _, err := place.PutNoVerify(key, bytes.NewReader(body)); err != nil {
+		return stored{}, err
+	}
+	return intact(place, key)
 }
 
 // shareable also keeps back a package about which the compiler has printed something, as with -gcflags=-m.

@@ -1,0 +1,27 @@
+package gocacheprog
+
+import (
+	"os"
+	"slices"
+	"testing"
+	"testing/fstest"
+)
+
+func TestAllModulesOfAWorkspaceAreWatched(t *testing.T) {
+	dir := t.TempDir()
+	err := os.CopyFS(dir, fstest.MapFS{
+		"go.work":    {Data: []byte("use ./a\nuse ./b\nreplace c => ./c\n")},
+		"a/go.mod":   {Data: []byte("module a\nreplace e => x.test/e v1.0.0\n")},
+		"a/sub/s.go": {},
+		"b/go.mod":   {Data: []byte("module b\nreplace d => ../d\n")},
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Chdir(dir + "/a/sub")
+	t.Setenv("GOWORK", "")
+	want := []string{dir + "/a", dir + "/b", dir + "/c", dir + "/d"}
+	if roots, err := moduleRoots(); err != nil || !slices.Equal(roots, want) {
+		t.Errorf("got %v, %v", roots, err)
+	}
+}
