@@ -12,7 +12,7 @@ That was not enough: on SeaweedFS, with pins and a retention time of 15 s, a *de
 
 **Tests.** `TestARenewalPassesOverARottenCopy`, `TestNothingIsStampedForItsLength`, `TestAWriteReplacesARottenLargeObject`, `TestCollectionGivesUpNoGoodCopyForABadOne` and `TestCollectionSparesACopyWhoseRenewalWasDeleted`.
 
-**Cost.** One reading is a `HEAD`, a `GET` for each 2 MiB, and all of the blob's bytes. Each renewal also adds a `PUT`. These figures are counted from the code, and not measured:
+**Cost.** One reading is a `HEAD`, a `GET` for each 2 MiB, and all of the blob's bytes. Each renewal also adds a `HEAD`, and a `PUT` by up to three nodes. By the code:
 
 | when | readings added |
 | --- | --- |
@@ -23,3 +23,13 @@ That was not enough: on SeaweedFS, with pins and a retention time of 15 s, a *de
 | a collection | one by each node for each blob that lives on, and a listing of the cluster's folders |
 
 **Limit.** Rot after a reading is found [a little later](unwatched-objects.md). A cache node of 0.8 still goes by the length.
+
+## Measured
+
+SeaweedFS counted these while 40 builds made about 390 entries, and stored 14 MB. There were three cache nodes, a retention time of 60 s, and four cores for all. Each row is one run, and a longer run renews more. Reads are `GET` and `HEAD`.
+
+| | seconds | reads | writes and copies | listings | MB read |
+| --- | --- | --- | --- | --- | --- |
+| Release 0.8 | 50 | 20,659 | 3,273 | 9 | 222 |
+| Verifying, with [each caller writing the note](crowd-writes-one-note.md) | 88 | 34,951 | 6,052 | 218 | 239 |
+| Verifying | 22 | 22,982 | 2,941 | 30 | 193 |

@@ -6,7 +6,7 @@
 
 **Cause.** A build trusts a recent stamp until some node counts a loss, and nothing looked at a bucket. A disk's scrub takes days.
 
-**Fix.** A node lists, and reads back, the objects of the last two periods that it has vouched for. It counts a loss, and restores the object from another folder if it can. A disk's large files are compared with its index before the node is synced, and again and again after that.
+**Fix.** A node lists, and reads back, the objects of the last two periods that it has vouched for, or [has seen listed](restart-ends-the-watch.md). It counts a loss, and restores the object from another folder if it can. A disk's large files are compared with its index before the node is synced, and again and again after that.
 
 **Tests.** `TestLostObjectsAreFoundWithoutAReader` and `TestALostFileIsFoundWithoutAReader`.
 

@@ -121,7 +121,7 @@ func (s *Store) stamp(ctx context.Context, o object, by measure, period content.
 	if size, err = s.renew(ctx, o, size, period); size < 0 || err != nil {
 		return -1, err
 	}
-	return size, s.noteRenewal(ctx, renewal{o, period})
+	return size, s.noteRenewal(ctx, renewal{o, period, s.writer})
 }
 
 // renew copies a blob to that period's generation. It returns -1 if the source is bad, or has gone meanwhile.

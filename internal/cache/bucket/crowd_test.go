@@ -2,6 +2,7 @@ package bucket
 
 import (
 	"net/http"
+	"strconv"
 	"strings"
 	"sync"
 	"testing"
@@ -39,8 +40,23 @@ func TestACrowdThatRenewsABlobWritesNoKeyTwice(t *testing.T) {
 		}
 		crowd.Wait()
 	})
-	note := s.renewalKey(renewal{object{s.generationOf(now - 1), ref.Digest}, now})
+	note := s.renewalKey(renewal{object{s.generationOf(now - 1), ref.Digest}, now, s.writer})
 	if writes[s.keyNow(ref)] != 1 || writes[note] != 1 {
 		t.Errorf("the writes are %v", writes)
 	}
+}
+
+func TestANodeWaitsForABucketThatCannotReadYet(t *testing.T) {
+	b, breaks := serve(t), rotTries
+	b.change(func() {
+		b.trouble = func(w http.ResponseWriter, r *http.Request) bool {
+			if r.Header.Get("Range") == "" || breaks == 0 {
+				return false
+			}
+			breaks--
+			w.Header().Set("Content-Length", strconv.Itoa(len(b.objects[strings.TrimPrefix(r.URL.Path, "/bkt/")])-1))
+			return answering("GET", http.StatusPartialContent, "")(w, r)
+		}
+	})
+	check(t, Check(t.Context(), b.settings))
 }

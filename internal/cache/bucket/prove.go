@@ -13,6 +13,7 @@ import (
 
 	"github.com/minio/minio-go/v7"
 
+	"github.com/quarrylabs/quarry/internal/cache/storage"
 	"github.com/quarrylabs/quarry/internal/content"
 )
 
@@ -96,6 +97,9 @@ func (p *probe) read(ctx context.Context) error {
 		return err
 	}
 	part, err := p.get(ctx, p.key, options, int64(len(p.data))-1)
+	for errors.Is(err, storage.ErrUnread) && sleep(ctx, time.Second) { // the bucket may be starting too
+		part, err = p.get(ctx, p.key, options, int64(len(p.data))-1)
+	}
 	if err != nil {
 		return err
 	}

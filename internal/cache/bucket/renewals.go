@@ -1,7 +1,7 @@
 package bucket
 
-// A renewal leaves an empty object "renewed/DIGEST-PERIOD" in its source's generation. Without that, a collector
-// could not tell a blob whose later copy someone has deleted from one that nobody needs.
+// A renewal leaves an empty object "renewed/DIGEST-PERIOD.WRITER" in its source's generation. Without that, a
+// collector could not tell a blob whose later copy someone has deleted from one that nobody needs.
 
 import (
 	"context"
@@ -16,14 +16,15 @@ import (
 )
 
 type renewal struct {
-	from object
-	to   content.Period
+	from   object
+	to     content.Period
+	writer string // so that nodes never wait for each other at one key
 }
 
 func (s *Store) renewalsOf(g generation) string { return path.Join(s.folder(g), "renewed") + "/" }
 
 func (s *Store) renewalKey(r renewal) string {
-	return fmt.Sprintf("%s%s-%d", s.renewalsOf(r.from.generation), r.from.digest.Hex(), r.to)
+	return fmt.Sprintf("%s%s-%d.%s", s.renewalsOf(r.from.generation), r.from.digest.Hex(), r.to, r.writer)
 }
 
 // noteRenewal leaves other clusters' folders alone.
@@ -41,10 +42,11 @@ func (s *Store) renewalsFrom(ctx context.Context, generations []generation) (all
 			return nil, err
 		}
 		for _, key := range keys {
-			digits, number, _ := strings.Cut(path.Base(key), "-")
+			name, writer, _ := strings.Cut(path.Base(key), ".")
+			digits, number, _ := strings.Cut(name, "-")
 			digest, digestErr := content.ParseDigest("sha256:" + digits)
 			if period, err := strconv.ParseUint(number, 10, 32); err == nil && digestErr == nil {
-				all = append(all, renewal{object{g, digest}, content.Period(period)})
+				all = append(all, renewal{object{g, digest}, content.Period(period), writer})
 			}
 		}
 	}

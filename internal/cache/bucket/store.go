@@ -22,6 +22,7 @@ package bucket
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -67,6 +68,7 @@ type Store struct {
 	reading, writing *throttle // a bucket limits each by itself
 	place            cluster.BucketPlace
 	cluster          string
+	writer           string             // tells this store from all others
 	copyBytes        int64              // of one request
 	period           atomic.Uint32      // the latest that it has heard of, as a guess of where blobs are
 	writes           singleflight.Group // of small objects, by key
@@ -115,6 +117,7 @@ func connect(ctx context.Context, settings cluster.Bucket, authority string, via
 	}
 	s := &Store{
 		place: place, copyBytes: maxCopyBytes, reading: newThrottle(), writing: newThrottle(),
+		writer:  rand.Text(),
 		cluster: content.Sum([]byte(strings.TrimSpace(authority))).Hex()[:clusterDigits],
 	}
 	s.seen, s.marks = newRecent[content.Digest, sighting](), newRecent[content.Stamp, bool]()

@@ -49,8 +49,8 @@ func (s *Store) writeSmall(ctx context.Context, blob storage.Blob) error {
 	return err
 }
 
-// ensure writes an empty object, unless it is there. Writes of one key must be few: SeaweedFS has each wait for a
-// lock, which it tries again only after a pause, so that a crowd of them takes minutes.
+// ensure writes an empty object, unless it is there. Writes of one key must be few: SeaweedFS takes them in slow
+// turns, so that a crowd of them outlasts its callers' patience.
 func (s *Store) ensure(ctx context.Context, key string) error {
 	_, err, _ := s.writes.Do(key, func() (any, error) {
 		length, err := s.length(ctx, key)

@@ -4,14 +4,16 @@ import (
 	"path"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/quarrylabs/quarry/internal/cache/bucket"
 	"github.com/quarrylabs/quarry/internal/cache/bucket/buckettest"
 )
 
-func TestAWipedNodeLeavesNoClaimThoughNoPeerCouldAskIt(t *testing.T) {
-	t.Parallel()
+// newClaimants returns two nodes with a bucket, and a way to list its claims.
+func newClaimants(t *testing.T) (*farm, func() []string) {
 	server, f := buckettest.Start(t), newFarm(t, 2)
 	for _, m := range f.nodes {
 		m.stop()
@@ -22,7 +24,27 @@ func TestAWipedNodeLeavesNoClaimThoughNoPeerCouldAskIt(t *testing.T) {
 	}
 	claims := func() []string { return server.Keys("farm/claims/") }
 	eventually(t, "each has a claim", func() bool { return len(claims()) == 2 })
+	return f, claims
+}
 
+func TestANodeThatHasMetNoPeerKeepsItsLastClaim(t *testing.T) {
+	t.Parallel()
+	f, claims := newClaimants(t)
+	known := claims()
+	for _, m := range f.nodes {
+		m.stop()
+	}
+	f.nodes[0].start()
+	f.nodes[0].probe(0)
+	time.Sleep(bucket.ClaimPatience) // in which nothing may happen
+	if now := claims(); !slices.Equal(now, known) {
+		t.Errorf("the claims are %v, and its peer knows %v", now, known)
+	}
+}
+
+func TestAWipedNodeLeavesNoClaimThoughNoPeerCouldAskIt(t *testing.T) {
+	t.Parallel()
+	f, claims := newClaimants(t)
 	known, unheard := claims(), f.nodes[1]
 	unheard.stop()
 	unheard.fs = vfs.NewMem()
