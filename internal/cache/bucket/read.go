@@ -102,9 +102,13 @@ func (s *Store) chunk(ctx context.Context, o object, size, index int64) ([]byte,
 			return data, nil
 		}
 	}
-	// Nothing is deleted: another node may be replacing the object just now, or the reader's size may be wrong.
+	s.noteMismatch(o, size)
+	return nil, nil
+}
+
+// noteMismatch deletes nothing: another node may be replacing the object just now, or the reader's size may be wrong.
+func (s *Store) noteMismatch(o object, size int64) {
 	if s.suspect(o) {
 		slog.Error("an object in the bucket is not the blob that was asked for", "key", s.blobKey(o), "size", size)
 	}
-	return nil, nil
 }

@@ -1,6 +1,11 @@
 package bucket
 
-import "testing"
+import (
+	"bytes"
+	"testing"
+
+	"github.com/quarrylabs/quarry/internal/cache/chunk"
+)
 
 func TestARestartedNodeWatchesWhatWasStoredBefore(t *testing.T) {
 	for name, spoil := range map[string]func(map[string][]byte, string){
@@ -21,5 +26,15 @@ func TestARestartedNodeWatchesWhatWasStoredBefore(t *testing.T) {
 		if spoiled, later := scrub(), scrub(); sound != 0 || spoiled == 0 || later != spoiled {
 			t.Errorf("it counts %d losses before the %s, %d after it, and then %d", sound, name, spoiled, later)
 		}
+	}
+}
+
+func TestAnObjectThatIsCutBetweenChunksIsNoGoodCopy(t *testing.T) {
+	b := serve(t)
+	s := open(t, b.settings)
+	ref, data := b.plant(s, 6*chunk.Bytes, now-1, now)
+	b.change(func() { b.objects[s.keyNow(ref)] = b.objects[s.keyNow(ref)][:5*frameBytes] })
+	if check(t, s.Collect(t.Context(), now)); !keep(t, s, ref, now) || !bytes.Equal(read(t, s, ref), data) {
+		t.Error("the whole copy is gone")
 	}
 }

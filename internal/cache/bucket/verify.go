@@ -2,7 +2,9 @@ package bucket
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
+	"hash"
 
 	"golang.org/x/sync/semaphore"
 
@@ -78,11 +80,12 @@ type reading struct {
 	readingName
 	callers int // under memory's lock
 	turn    *semaphore.Weighted
-	next    int64 // the chunks before this one are good
+	next    int64     // the chunks before this one are good
+	hash    hash.Hash // of those. Their checksums would pass an object that is cut between two chunks
 }
 
 func (m *memory) joinReading(name readingName) (r *reading, leave func()) {
-	r = &reading{readingName: name, turn: semaphore.NewWeighted(1)}
+	r = &reading{readingName: name, turn: semaphore.NewWeighted(1), hash: sha256.New()}
 	if chunk.Count(name.size) <= chunksInTurn { // a wait for the only turn would show no progress
 		return r, func() {}
 	}
@@ -111,9 +114,10 @@ func (s *Store) readOn(ctx context.Context, r *reading) (good, done bool, err er
 	}
 	defer r.turn.Release(1)
 	count := min(chunksInTurn, chunk.Count(r.size)-r.next)
-	err = each(ctx, int(count), func(ctx context.Context, i int) error {
-		data, err := s.chunk(ctx, r.object, r.size, r.next+int64(i))
-		if data == nil && err == nil {
+	chunks := make([][]byte, count)
+	err = each(ctx, len(chunks), func(ctx context.Context, i int) (err error) {
+		chunks[i], err = s.chunk(ctx, r.object, r.size, r.next+int64(i))
+		if chunks[i] == nil && err == nil {
 			return errBadChunk
 		}
 		return err
@@ -123,6 +127,13 @@ func (s *Store) readOn(ctx context.Context, r *reading) (good, done bool, err er
 	} else if err != nil {
 		return false, false, err
 	}
+	for _, data := range chunks {
+		r.hash.Write(data)
+	}
 	r.next += count
-	return true, r.next == chunk.Count(r.size), nil
+	if done = r.next == chunk.Count(r.size); done && content.Digest(r.hash.Sum(nil)) != r.digest {
+		s.noteMismatch(r.object, r.size)
+		return false, false, nil
+	}
+	return true, done, nil
 }

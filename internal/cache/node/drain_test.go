@@ -148,4 +148,8 @@ func TestAnOnlyCopyThatCannotBeReadIsNotCalledMissing(t *testing.T) {
 	if sizes, err := client.Sizes(asBuild, []content.Digest{ref.Digest}); err != nil || sizes[0] != -1 {
 		t.Errorf("a build could not make it again: %v, %v", sizes, err)
 	}
+	asGateway := content.Replacing(t.Context())
+	if sizes, err := client.Sizes(asGateway, []content.Digest{ref.Digest}); err != nil || sizes[0] != -1 {
+		t.Errorf("a caller that presumes nothing could not make it again: %v, %v", sizes, err)
+	}
 }
