@@ -47,7 +47,7 @@ func TestACrowdThatRenewsABlobWritesNoKeyTwice(t *testing.T) {
 }
 
 func TestANodeWaitsForABucketThatCannotReadYet(t *testing.T) {
-	b, breaks := serve(t), rotTries
+	b, breaks := serve(t), 2*rotTries // the throttle repeats each try
 	b.change(func() {
 		b.trouble = func(w http.ResponseWriter, r *http.Request) bool {
 			if r.Header.Get("Range") == "" || breaks == 0 {

@@ -65,7 +65,8 @@ func (w *watch) hasChanged(name string) bool {
 }
 
 func (w *watch) isRecent(at unix.Timespec) bool {
-	return time.Unix(at.Unix()).After(w.since) || at.Nsec == 0 && int64(at.Sec) == w.since.Unix()
+	changed := time.Unix(at.Unix())
+	return changed.After(w.since) || changed.Equal(w.since.Truncate(time.Second))
 }
 
 // isEmbedded reports whether a package above a file has a pattern for it, or for a directory that holds it.
