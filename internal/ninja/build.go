@@ -170,7 +170,7 @@ func (b *build) run(ctx context.Context) error {
 			b.goHere(work, b.forConsole[0])
 			b.forConsole = b.forConsole[1:]
 		default:
-			b.refuseConfigured(false)
+			b.refuseConfigured(nil)
 			b.listUnverified()
 			return b.requireAllDone()
 		}

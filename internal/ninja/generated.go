@@ -131,7 +131,7 @@ func (c *configuration) trouble() string {
 }
 
 // tryGenerator goes without all but the settings. A generator that needs more gets what it has fetched, and then all.
-func (b *build) tryGenerator(ctx context.Context, tasks []*task) (*configuration, error) {
+func (b *build) tryGenerator(ctx context.Context, tasks []*task, env []string) (*configuration, error) {
 	var lines, kept []string
 	for _, t := range tasks {
 		lines = append(lines, "(\n"+t.command()+"\n)")
@@ -145,7 +145,7 @@ func (b *build) tryGenerator(ctx context.Context, tasks []*task) (*configuration
 		emptied = view.AllBut(b.runner.Dir, append(kept, downloads...))
 	}
 	job := b.viewJob(tasks[len(tasks)-1], slices.Concat(emptied, downloads))
-	job.Text = strings.Join(lines, " && ")
+	job.Text, job.Env = strings.Join(lines, " && "), env
 	first, err := b.configure(ctx, job)
 	if err == nil {
 		first, err = b.addWrittenOnce(ctx, first)

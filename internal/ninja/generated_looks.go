@@ -7,6 +7,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/quarrylabs/quarry/internal/ninja/disk"
 	"github.com/quarrylabs/quarry/internal/ninja/local"
@@ -157,13 +158,21 @@ func (b *build) changesAfter(r *state.Record, ran int64) (changes []change) {
 		if stat.Changed <= ran || stat.IsDir() && look.Sight != disk.Listed && b.isAround(id) {
 			continue
 		}
+		if look.Sight == disk.Kind && stat.IsRegular() && b.graph.Nodes[b.files.Path(id)] != nil && !b.isScratch(id) {
+			continue // the manifest names it, so it was there
+		}
 		// Another mode or owner changes neither its time nor its directory's.
 		replaced := stat.Modified > ran || b.files.Stat(b.files.Parent(id)).Modified >= stat.Changed
 		born := look.Sight == disk.Kind && b.graph.Nodes[b.files.Path(id)] == nil && disk.Born(b.files.Path(id)) > ran
 		changes = append(changes, change{id, (look.Sight == disk.Content && replaced || born) && b.isUsersFile(id)})
 	}
+	// Any save may give a directory a new time. That hints at a removal if the project names the file, or names no
+	// variable that would explain a difference as well. CMake itself looks for a cache in every directory above.
+	text := sync.OnceValue(func() string { return b.generatorText(r) })
 	for _, id := range r.Missed {
-		if dir := b.files.Parent(id); b.files.Stat(dir).Modified > ran && !b.isSurroundings(id) {
+		if dir := b.files.Parent(id); b.files.Stat(dir).Modified > ran && !b.isSurroundings(id) &&
+			!isShared(b.files.Path(dir)) && b.files.Name(id) != cmakeCache &&
+			(strings.Contains(text(), b.files.Name(id)) || b.inProject(id) && !strings.Contains(text(), "ENV{")) {
 			changes = append(changes, change{file: dir})
 		}
 	}

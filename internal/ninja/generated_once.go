@@ -13,6 +13,7 @@ import (
 	"strings"
 
 	"github.com/quarrylabs/quarry/internal/ninja/disk"
+	"github.com/quarrylabs/quarry/internal/ninja/state"
 	"github.com/quarrylabs/quarry/internal/ninja/view"
 )
 
@@ -56,6 +57,44 @@ func (b *build) configureAnew(ctx context.Context, job view.Job) (*configuration
 		return nil, err
 	}
 	return plain, nil
+}
+
+// runThatMade returns the attempt whose file belongs in the place of the user's, or nil if that cannot be told. A fresh
+// directory has the file of CMake's first run. But the user may have given an option its default, which the cache does
+// not show. The user's file is then more like the try's, which is a second run.
+func (c *comparison) runThatMade(w *state.Write) *configuration {
+	read := func(made *configuration) string { return describeFile(made.staged[w.File]) }
+	first := c.anew()
+	if first == nil || read(first) == "" || read(first) == read(c.try) ||
+		c.again() != nil && differsByChance(read(first), read(c.try), read(c.again())) {
+		return c.try
+	}
+	have := map[string]bool{}
+	for line := range strings.Lines(describeFile(c.files.Path(w.File))) {
+		have[line] = true
+	}
+	likeness := func(made *configuration) (shared int) {
+		for line := range strings.Lines(read(made)) {
+			if have[line] {
+				shared++
+			}
+		}
+		return shared
+	}
+	switch lead := likeness(first) - likeness(c.try); {
+	case lead > 0:
+		return first
+	case lead < 0:
+		return c.try
+	}
+	return nil
+}
+
+// takeFromFirstRun has the swap of a file bring in what CMake's first run has made.
+func (c *comparison) takeFromFirstRun(w *state.Write) {
+	after := c.anew().record.Write(w.File).After
+	c.found.Odd[c.files.Path(w.File)] = state.Odd{Made: w.After + after, Right: true}
+	w.After, c.try.staged[w.File] = after, c.anew().staged[w.File]
 }
 
 // readText returns "" for a file that is missing.

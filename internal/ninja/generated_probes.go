@@ -14,7 +14,8 @@ import (
 )
 
 // probeEntry matches such an answer, with the line of help that CMake's modules give it.
-var probeEntry = regexp.MustCompile(`(?m)^//(?:Have|Test|CHECK_TYPE_SIZE:) .*\n(?://.*\n)*((\w+):INTERNAL=.*\n)`)
+var probeEntry = regexp.MustCompile(
+	`(?m)^//(?:Have |Test |CHECK_TYPE_SIZE: |Result of (?i:try_compile|try_run)).*\n(?://.*\n)*((\w+):INTERNAL=.*\n)`)
 
 // compareProbes fails the build if a first run gets other answers than the cache has, and so makes other files.
 func (c *comparison) compareProbes() error {
@@ -33,7 +34,7 @@ func (c *comparison) compareProbes() error {
 			old, cache = append(old, entry[2]), strings.Replace(cache, entry[0], "", 1)
 		}
 	}
-	if old == nil || !c.firstRunDiffers() {
+	if old == nil || !c.differsFromTry(c.anew()) {
 		return nil
 	}
 	named := strings.Join(old[:min(len(old), mostListed)], ", ")
@@ -45,9 +46,10 @@ func (c *comparison) compareProbes() error {
 	return os.WriteFile(staged, []byte(cache), 0o666)
 }
 
-func (c *comparison) firstRunDiffers() bool {
+// differsFromTry reports whether another attempt has made other commands or configured files.
+func (c *comparison) differsFromTry(other *configuration) bool {
 	differs := func(read func(*configuration) string) bool {
-		first, later := read(c.anew()), read(c.try)
+		first, later := read(other), read(c.try)
 		return first != later && (c.again() == nil || !differsByChance(first, later, read(c.again())))
 	}
 	return differs(c.commandsMade) || slices.ContainsFunc(c.try.record.Wrote, func(w state.Write) bool {

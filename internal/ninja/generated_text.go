@@ -7,6 +7,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"unicode"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -15,7 +16,10 @@ import (
 )
 
 // token matches a word, with the rest of a time of day, or any other character.
-var token = regexp.MustCompile(`(?s)\w+(:\d\d)*|.`)
+var token = regexp.MustCompile(`(?s)[[:alnum:]]+(:\d\d)*|.`)
+
+// wordPart matches the letters or the number within a token.
+var wordPart = regexp.MustCompile(`[[:alpha:]]+|[\d:]+`)
 
 func signText(text string) disk.Signature { return disk.Signature(xxhash.Sum64String(text)) }
 
@@ -50,5 +54,34 @@ func differsByChance(text, first, second string) bool {
 		return false
 	}
 	have, one, two := token.FindAllString(text, -1), token.FindAllString(first, -1), token.FindAllString(second, -1)
-	return len(have) == len(one) && len(one) == len(two) && differsOnlyWhereTriesDo(have, one, two)
+	if len(have) != len(one) || len(one) != len(two) {
+		return false
+	}
+	for i := range have {
+		if have[i] != one[i] && (one[i] == two[i] || !keepsSteadyParts(have[i], one[i], two[i])) {
+			return false
+		}
+	}
+	return true
+}
+
+// keepsSteadyParts takes a word that differs between two tries. If just one number in it does, as where the time is
+// joined to a commit's id, the rest of it is no matter of chance.
+func keepsSteadyParts(word, first, second string) bool {
+	const longestRandom = 10 // up to here, two random words may well differ in one number only
+	have, one, two := wordPart.FindAllString(word, -1), wordPart.FindAllString(first, -1),
+		wordPart.FindAllString(second, -1)
+	if len(first) <= longestRandom || len(one) != len(two) {
+		return true
+	}
+	varying := 0
+	for i := range one {
+		if one[i] == two[i] {
+			continue
+		}
+		if varying++; varying > 1 || unicode.IsLetter(rune(one[i][0])) || unicode.IsLetter(rune(two[i][0])) {
+			return true
+		}
+	}
+	return len(have) == len(one) && differsOnlyWhereTriesDo(have, one, two)
 }

@@ -13,6 +13,7 @@ import (
 	"fmt"
 	"maps"
 	"os"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -33,20 +34,24 @@ const maxRedone = 2
 // runEnders are written as a run of CMake or Meson ends, after the manifest.
 var runEnders = []string{"CMakeFiles/cmake.check_cache", "meson-logs/meson-log.txt"}
 
+var testRunner = regexp.MustCompile(`\b(ctest|meson test)( |$)`)
+
 // A comparison is that of the generator's try with the user's disk.
 type comparison struct {
 	*build
 	task *task
 	try  *configuration
 	// old is the last record, if it vouches for anything. It is current if the generator has not run since.
-	old     *state.Record
-	current bool
-	changes []change // since the generator ran, or since a current record
-	cause   string   // those, in words
-	ended   int64    // when its last run did
+	old      *state.Record
+	current  bool
+	changes  []change // since the generator ran, or since a current record
+	cause    string   // those, in words
+	asBefore bool     // the tries have the environment of the last record's, as far as it matters
+	ended    int64    // when its last run did
 
 	// These are further tries, which are made once they are wanted. Each is nil if it makes nothing.
 	again, anew, inPlace func() *configuration
+	text                 func() string // the try's generatorText
 
 	found state.Findings
 	swaps []*state.Write
@@ -71,15 +76,16 @@ func (b *build) checkGenerator(ctx context.Context) (tried bool, err error) {
 	if old := b.state.Generator; old != nil && old.Command != 0 {
 		c.old, c.current = old, old.Logged == stamp && old.Command == command
 	}
-	if c.current {
-		if c.changes = b.changesTo(c.old); len(c.changes) == 0 && b.generatedFilesHold(c.old) {
+	if known := b.state.Findings; c.current {
+		if c.changes = b.changesTo(c.old); len(c.changes) == 0 && b.generatedFilesHold(c.old) &&
+			(!known.DoubtsEnvironment() || known.Variables != nil || known.Environment == signEnvironment()) {
 			return false, nil
 		}
 	} else {
 		b.suspectOnceAgain()
 	}
 	b.explain(c.task, strings.TrimSuffix("is tried, to learn which files it makes: "+b.describeChanges(c.changes), ": "))
-	if c.try, err = b.tryGenerator(ctx, tasks); err != nil {
+	if c.try, err = b.tryGenerator(ctx, tasks, c.chooseEnvironment()); err != nil {
 		return true, err
 	}
 	r := c.try.record
@@ -87,6 +93,9 @@ func (b *build) checkGenerator(ctx context.Context) (tried bool, err error) {
 	c.prepare(ctx)
 	if c.compare(); c.try.isWhole() && len(b.failures) == 0 {
 		err = c.compareProbes()
+	}
+	if err == nil && len(b.failures) == 0 {
+		err = c.recordEnvironment(ctx)
 	}
 	if err = cmp.Or(ctx.Err(), err); err != nil || len(b.failures) > 0 {
 		return true, err // the old record stays, and holds again if the user takes the change back
@@ -114,7 +123,7 @@ func (b *build) generatedFilesHold(r *state.Record) bool {
 	return !slices.ContainsFunc(r.Wrote, func(w state.Write) bool {
 		now := b.files.Sign(w.File, disk.Bytes)
 		if stale, is := b.state.Findings.Stale[b.files.Path(w.File)]; is { // one among the sources may stay so
-			return stale.Signature != now || b.files.Within(w.File, b.dir) || b.options.Redo
+			return stale.Signature != now || b.files.Within(w.File, b.dir) && !stale.Fixture || b.options.Redo
 		}
 		return now != w.After && b.isConfigured(w.File) && !b.isAsAnEdgeLeft(w.File)
 	})
@@ -158,6 +167,10 @@ func (c *comparison) prepare(ctx context.Context) {
 	}
 	if !c.try.isWhole() || slices.Equal(c.try.job.Hide, inPlace.Hide) && c.try.failed != nil || !c.layout.Separate {
 		r.Unverified = "its files are not known" // so none is taken for a leftover
+	}
+	c.text = sync.OnceValue(func() string { return c.generatorText(r) })
+	if known := c.state.Findings.Variables; !c.asBefore && c.regenerated != 0 && known != nil {
+		c.asBefore = slices.Equal(known, c.likelyVariables())
 	}
 	c.ended = r.Logged
 	for _, name := range append(slices.Clone(runEnders), c.options.File) {
@@ -208,7 +221,11 @@ func (c *comparison) compare() {
 	name, have, made := c.pathOf(c.options.File), commandsOf(c.graph), c.commandsMade(c.try)
 	if have != made &&
 		c.differsForCause(name, have, signText(made), c.commandsMade, func() bool { return c.cause != "" }) {
-		c.refuseManifest(c.cause+", and its generator now writes other commands", "")
+		var advice string
+		if !c.asBefore && c.regenerated == 0 {
+			advice = "If you configured with variables that this build lacks, set them first."
+		}
+		c.refuseManifest(c.cause+", and its generator now writes other commands", advice)
 	}
 }
 
@@ -293,7 +310,7 @@ func (c *comparison) compareFile(w *state.Write) (cause string) {
 		return ""
 	case c.isAsAnEdgeLeft(id) && last != nil && last.After == w.After:
 		return ""
-	case !stat.Exists() && c.files.Within(id, c.dir) && (isDir || last != nil && !wasStale):
+	case !stat.Exists() && c.files.Within(id, c.dir) && (isDir || last != nil && !wasStale && c.asBefore):
 		c.swaps = append(c.swaps, w) // nothing is lost, and ninja would run all that needs it
 		return ""
 	case describeFile(name) == read(c.try): // the user's umask, or a mode that comes from a template
@@ -366,11 +383,18 @@ func (c *comparison) replaceOrRefuse(w *state.Write, cause, why string) {
 		why = edited
 	case wasOdd:
 		why = "it has come out otherwise in a try before"
+	case why == "" && !c.isReproduced(id) && !c.ignoresVariables():
+		why = otherEnvironment
+	case why == "" && !c.isReproduced(id) && c.runThatMade(w) == nil:
+		why = "CMake's first run makes it otherwise than its second"
 	case why == "" && !c.isGeneratorInput(id):
 		why = c.harmAfter(id)
 	}
 	switch {
 	case why == "" || c.options.Redo && ours:
+		if (wasOdd || !c.isReproduced(id)) && c.runThatMade(w) != c.try {
+			c.takeFromFirstRun(w)
+		}
 		c.swaps = append(c.swaps, w)
 	case c.options.Redo && c.redone == 0:
 		if c.rerun = true; c.files.Stat(id).IsRegular() {
@@ -383,11 +407,21 @@ func (c *comparison) replaceOrRefuse(w *state.Write, cause, why string) {
 		}
 		message = fmt.Sprintf("%s is out of date, since %s. With --redo, that file is kept in %s, and made again.",
 			c.task.name, message, c.runner.Path(replacedDir))
-		c.found.Stale[name] = state.Stale{Signature: c.files.Sign(id, disk.Bytes), Cause: cause, Message: message}
+		c.found.Stale[name] = state.Stale{
+			Signature: c.files.Sign(id, disk.Bytes), Cause: cause, Message: message,
+			Fixture: ours && cause == "" && c.isCopyOfSource(w), Reproduced: c.isReproduced(id),
+		}
 		if wasOdd {
 			c.found.Odd[name] = c.state.Findings.Odd[name]
 		}
 	}
+}
+
+func (c *comparison) isCopyOfSource(w *state.Write) bool {
+	return slices.ContainsFunc(c.try.record.Found, func(look state.Look) bool {
+		return look.Sight == disk.Content && c.files.Name(look.File) == c.files.Name(w.File) &&
+			describeFile(c.files.Path(look.File)) == describeFile(c.try.staged[w.File])
+	})
 }
 
 func (c *comparison) isInClone(id disk.ID) bool {
@@ -452,12 +486,14 @@ func (c *comparison) swapFiles() error {
 }
 
 // refuseConfigured fails the build for a stale file of the generator's that no edge has mended or accounted for. One
-// among the sources may be another build directory's, and counts only if it is used.
-func (b *build) refuseConfigured(beforeAction bool) (refused bool) {
+// among the sources may be another build directory's, and counts only if it is used. So does a fixture, which
+// any action but a run of the tests may use. The action is the one that is about to run, or nil.
+func (b *build) refuseConfigured(action *task) (refused bool) {
 	stale := b.state.Findings.Stale
 	for _, name := range slices.Sorted(maps.Keys(stale)) {
 		id, file := b.files.Below(disk.Root, name), stale[name]
-		used := b.files.Within(id, b.dir) || beforeAction && file.Cause != "" || b.isLookedAt(id)
+		used := b.files.Within(id, b.dir) && !file.Fixture || b.isLookedAt(id) ||
+			action != nil && (file.Cause != "" || file.Fixture && !testRunner.MatchString(action.command()))
 		if used && b.hasGenerator() && b.files.Sign(id, disk.Bytes) == file.Signature &&
 			(file.Cause != "" || !b.isAsAnEdgeLeft(id)) {
 			t := b.manifestTask()

@@ -137,7 +137,7 @@ func (b *build) lineOf(t *task) string {
 // turn.
 func (b *build) runHere(ctx context.Context, t *task, a *attempt) (ended bool, err error) {
 	if t.facts.Action {
-		if b.refuseConfigured(true) {
+		if b.refuseConfigured(t) {
 			return true, nil
 		} else if err := b.checkAction(ctx, t); err != nil || t.phase == failed {
 			return true, err

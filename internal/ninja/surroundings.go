@@ -37,14 +37,20 @@ type surroundings struct {
 	umask        uint32
 }
 
-func (b *build) readSurroundings() surroundings {
-	umask := unix.Umask(0o022)
-	unix.Umask(umask)
+// environment returns the user's variables in order, without the shellVariables.
+func environment() []string {
 	env := slices.DeleteFunc(os.Environ(), func(variable string) bool {
 		name, _, _ := strings.Cut(variable, "=")
 		return slices.Contains(shellVariables, name)
 	})
 	slices.Sort(env)
+	return env
+}
+
+func (b *build) readSurroundings() surroundings {
+	umask := unix.Umask(0o022)
+	unix.Umask(umask)
+	env := environment()
 	var system unix.Utsname
 	_ = unix.Uname(&system) // it fails only for a bad address
 	groups, _ := os.Getgroups()

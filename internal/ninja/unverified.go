@@ -93,6 +93,11 @@ func (b *build) unverifiedManifest() []*task {
 				" when it is tried, although no source is known to have changed")
 		}
 	}
+	for _, name := range slices.Sorted(maps.Keys(known.Stale)) {
+		if known.Stale[name].Fixture && !b.isAsAnEdgeLeft(b.files.Below(disk.Root, name)) {
+			t.unverified = cmp.Or(t.unverified, name+", which no edge reads, is not as its generator left it")
+		}
+	}
 	for _, name := range b.generatorInputs() {
 		if id := b.locate(name); b.isScratch(id) && b.files.Stat(id).Exists() && !b.isKnown(id) {
 			t.unverified = cmp.Or(t.unverified, b.readsUnknown(id))

@@ -13,6 +13,25 @@ type Findings struct {
 	Stale map[string]Stale
 	// Once says of the files of unknown origin whether the generator may write them in its first run only.
 	Once map[string]bool
+	// Environment stands for all the variables with which it was tried.
+	Environment disk.Signature
+	// Variables are those of them that suffice to make the user's files, or nil if such are not known.
+	Variables []string
+}
+
+// DoubtsEnvironment reports whether the user has a file that other variables than the try's may have made.
+func (f Findings) DoubtsEnvironment() bool {
+	for _, odd := range f.Odd {
+		if !odd.Right {
+			return true
+		}
+	}
+	for _, stale := range f.Stale {
+		if stale.Cause != "" {
+			return true
+		}
+	}
+	return false
 }
 
 // An Odd has what a try made.
@@ -25,4 +44,6 @@ type Odd struct {
 type Stale struct {
 	Signature      disk.Signature
 	Cause, Message string // the Cause is "" for an edit
+	Reproduced     bool   // the environment of the try is known to have made it
+	Fixture        bool   // it is an edited copy of a source, such as tests write to
 }
