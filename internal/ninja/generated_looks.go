@@ -155,7 +155,8 @@ func (b *build) isUsersFile(id disk.ID) bool {
 func (b *build) changesAfter(r *state.Record, ran int64) (changes []change) {
 	for _, look := range r.Found {
 		id, stat := look.File, b.files.Stat(look.File)
-		if stat.Changed <= ran || stat.IsDir() && look.Sight != disk.Listed && b.isAround(id) {
+		if stat.Changed <= ran ||
+			stat.IsDir() && look.Sight != disk.Listed && (b.isAround(id) || b.hasOnlyOtherEntries(id, ran)) {
 			continue
 		}
 		if look.Sight == disk.Kind && stat.IsRegular() && b.graph.Nodes[b.files.Path(id)] != nil && !b.isScratch(id) {
@@ -181,7 +182,14 @@ func (b *build) changesAfter(r *state.Record, ran int64) (changes []change) {
 
 // isAround reports whether a directory gets new entries that have nothing to do with the sources.
 func (b *build) isAround(dir disk.ID) bool {
-	return b.files.Within(b.dir, dir) || b.files.Within(b.checkout, dir) || b.isSurroundings(dir)
+	return b.files.Within(b.dir, dir) || b.files.Within(b.checkout, dir) || b.isSurroundings(dir) ||
+		isShared(b.files.Path(dir))
+}
+
+// hasOnlyOtherEntries reports whether a directory is older than a time, and its last change was one of its entries.
+func (b *build) hasOnlyOtherEntries(dir disk.ID, since int64) bool {
+	born, stat := disk.Born(b.files.Path(dir)), b.files.Stat(dir)
+	return born != 0 && born <= since && stat.Changed == stat.Modified
 }
 
 // describeChanges names the files that tell the user most.
