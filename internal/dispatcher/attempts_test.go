@@ -83,3 +83,14 @@ func TestAttemptsAreCountedThroughAFailover(t *testing.T) {
 		f.wantFailedRuns("build", attempts-1)
 	}
 }
+
+func TestALateJoinerIsNotChargedWithEarlierFailures(t *testing.T) {
+	f := newFarm(t)
+	b := f.addBuilder("b", 1)
+	f.submit("early", "u", withAttempts(3))
+	f.send(b, failure(f.take(b)))
+	f.submit("late", "u", withAttempts(2))
+	f.send(b, failure(f.take(b)))
+	f.succeed(b)
+	f.wantAnswers("late", "entry")
+}

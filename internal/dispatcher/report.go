@@ -88,7 +88,7 @@ func (d *Dispatcher) fail(t *task, b *builder, failure *step.Failure) {
 func (bd *board) failExhausted(t *task, b *builder, failure *step.Failure) {
 	failure.Builder = b.Name
 	for _, w := range slices.Clone(t.waiters) {
-		if !w.build.dropped && t.failed > w.retries {
+		if !w.build.dropped && t.failed-w.missed > w.retries {
 			bd.withdraw(w.build, func(other *task) bool { return other == t }, failure)
 			w.build.answers[len(w.build.answers)-1].Run = t.run
 		}

@@ -80,6 +80,7 @@ type waiter struct {
 	build   *build
 	after   time.Duration // the build's chain when it asked
 	retries int           // that its recipe allows
+	missed  int           // failed runs before it came
 }
 
 type build struct {

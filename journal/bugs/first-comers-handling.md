@@ -9,4 +9,6 @@
 **Fix.** Each waiting build has its own attempts, and gets the failure once they are used up, while the step runs again for the others. A reservation is made anew when the step's priority changes.
 `TestACancelledBuildsAttemptsServeNoOther` and `TestAnUrgentBuildMakesRoomForAWideStepThatABatchBuildReserved` show it. `TestASharedStepHasTheMostAttemptsOfItsBuilds` had demanded the pass for the stricter build, and now demands its failure.
 
-**Cost.** Eight bytes for each build that waits for a step.
+**What failed.** At first a build that joined late was charged with the failures before it. A tester of this fix found that: `TestALateJoinerIsNotChargedWithEarlierFailures`. The step still runs no more often than some waiting build allows, so a late build shares the last run's failure.
+
+**Cost.** Sixteen bytes for each build that waits for a step.
