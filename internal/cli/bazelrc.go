@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -54,6 +55,11 @@ func bazelrc(ctx context.Context, pass *client.GatewayPass, dir string) (string,
 	if err != nil {
 		return "", err
 	}
+	lock, err := awaitTurnIn(dir)
+	if err != nil {
+		return "", usageErrorf("%w: give another --dir", err)
+	}
+	defer lock.Close()
 	var lines strings.Builder
 	flag := func(name, value string) { fmt.Fprintf(&lines, "build --%s=%s\n", name, bazelrcQuoting.Replace(value)) }
 	flag("remote_executor", "grpcs://"+pass.Gateways[crc32.ChecksumIEEE(pass.Key)%uint32(len(pass.Gateways))])
@@ -69,7 +75,7 @@ func bazelrc(ctx context.Context, pass *client.GatewayPass, dir string) (string,
 		{"tls_certificate", "authority.pem", pass.Authority},
 	} {
 		path := filepath.Join(dir, file.name)
-		if err := cmp.Or(os.MkdirAll(dir, 0o700), new(client.Disk).WriteFile(ctx, kind, path, file.text)); err != nil {
+		if err := new(client.Disk).WriteFile(ctx, kind, path, file.text); err != nil {
 			return "", usageErrorf("%w: give another --dir", err)
 		}
 		flag(file.flag, path)
@@ -94,3 +100,15 @@ func isGatewayAuthority(path string) bool {
 }
 
 var bazelrcQuoting = strings.NewReplacer(`\`, `\\`, " ", `\ `, "\t", "\\\t", `"`, `\"`, `'`, `\'`, "#", `\#`)
+
+// awaitTurnIn makes a directory, and keeps other commands from writing a pass there until the result is closed.
+func awaitTurnIn(dir string) (io.Closer, error) {
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return nil, err
+	}
+	lock, err := os.Open(dir)
+	if err == nil {
+		_ = syscall.Flock(int(lock.Fd()), syscall.LOCK_EX) // without locks, the later command is refused
+	}
+	return lock, err
+}
