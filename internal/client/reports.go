@@ -98,6 +98,10 @@ func (c *Client) reportsDirectoryOf(
 	into := reportsDirectory{path: dir, origin: "^" + string(build.GetRequest().GetTarget()), needs: new(needs)}
 	if sealed != nil {
 		into.origin = realPath(sealed.source.File) + into.origin
+	} else if file := build.GetRecipeFile(); file != 0 {
+		into.origin = fmt.Sprint(file) + into.origin
+	} else {
+		into.origin = wire.ToRef(build.GetRequest().GetRecipe()).Digest.String() + into.origin
 	}
 	if _, err := os.Stat(dir); errors.Is(err, fs.ErrNotExist) { // so nothing earlier is there
 		return into, nil

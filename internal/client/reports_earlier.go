@@ -16,7 +16,7 @@ import (
 // A reportsDirectory is where one build's reports go.
 type reportsDirectory struct {
 	path   string // a real one
-	origin string // the recipe file, if that is known, and the output that was asked for
+	origin string // the recipe file, or else the recipe, and the output that was asked for
 	needs  *needs
 }
 

@@ -143,9 +143,9 @@ func (bd *board) addWaiter(t *task, b *build, want step.Want) {
 	if t.remaining = max(t.remaining, remaining); t.state == idle {
 		bd.enqueue(t)
 	}
-	t.waiters = append(t.waiters, waiter{
-		build: b, after: b.chain, retries: want.Command.Handling().Retries, missed: t.failed * count(!b.inherited),
-	})
+	joiner := waiter{build: b, after: b.chain, retries: want.Command.Handling().Retries}
+	joiner.missed = t.failed * count(!b.inherited)
+	t.waiters = append(t.waiters, joiner)
 	b.inLine.waiting += count(t.state.waiting())
 	t.countWaiter(b, 1)
 	b.tasks = append(b.tasks, t)

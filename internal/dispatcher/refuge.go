@@ -51,8 +51,8 @@ func (tm *term) refuge(t *task, behaviour int, needs []fleet.Size) *pool {
 func (bd *board) MarkCanary(buildID string) { bd.builds[buildID].canary = true }
 
 // leastBehaviour returns the earliest to which b may move from a pool.
-func (b *build) leastBehaviour(from *pool) int {
-	if b.canary {
+func (tm *term) leastBehaviour(b *build, from *pool) int {
+	if b.canary && !tm.Fleet.IsLeftBehind(from) {
 		return step.BehaviourOf(from.Image)
 	}
 	return 0

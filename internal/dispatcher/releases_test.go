@@ -96,3 +96,18 @@ func TestACanaryRunsOnlyOnBuildersOfTheNewRelease(t *testing.T) {
 		t.Errorf("got %v", answers[0].Failure)
 	}
 }
+
+func TestAnEarlyCanaryUsesTheOldBuildersOfAPlatformThatGetsNoNewOne(t *testing.T) {
+	f, upgraded, want := newFarm(t), step.StampImage(step.ID{1}), wide("s", 1)
+	f.addBuilder("old", 1)
+	f.pass(tick)
+	want.Image = wire.ToDigest(f.Fleet.CanaryImages()[0].GetImage())
+	f.submit("canary", "u", want)
+	f.MarkCanary("canary")
+	other := f.addBuilder("new", 1)
+	other.state.Platform, other.state.Image = "other", upgraded[:]
+	f.pass(10 * time.Second)
+	if len(f.results) != 1 || wire.ToDigest(f.results[0].GetBuildRestarted().GetImage()) != image {
+		t.Fatalf("proposed %v", f.results)
+	}
+}

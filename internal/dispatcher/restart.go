@@ -27,7 +27,7 @@ func (rs *restarter) restartStranded(p *pool) {
 			continue
 		}
 		for _, w := range slices.Clone(t.waiters) {
-			b, behaviour, needs := w.build, w.build.leastBehaviour(p), w.build.needsWith(t)
+			b, behaviour, needs := w.build, rs.leastBehaviour(w.build, p), w.build.needsWith(t)
 			switch to := rs.refuge(t, behaviour, needs); {
 			case b.dropped || b.restarting:
 			case p.Platform.Holding(needs...) == nil:

@@ -36,3 +36,18 @@ func TestAWhiteoutBelowAFileHidesNothing(t *testing.T) {
 		}
 	}
 }
+
+func TestTwoImagesWithOneTagAreRefused(t *testing.T) {
+	for _, platform := range []*v1.Platform{nil, {OS: "linux", Architecture: runtime.GOARCH}} {
+		var both []v1.Descriptor
+		for _, name := range []string{"alpine:latest", "gcc:latest"} {
+			both = append(both, v1.Descriptor{
+				MediaType: "application/vnd.oci.image.manifest.v1+json", Digest: v1.Hash{Hex: name}, Platform: platform,
+				Annotations: map[string]string{tagAnnotation: "latest", "io.containerd.image.name": name},
+			})
+		}
+		if chosen, err := choose(both, "", true); err == nil {
+			t.Errorf("it took %s", chosen.Digest)
+		}
+	}
+}

@@ -89,9 +89,12 @@ func open(dir layout.Path, tag string) (v1.Image, error) {
 	}
 }
 
+// repositoryAnnotation is where Docker and containerd put an image's whole name.
+const repositoryAnnotation = "io.containerd.image.name"
+
 // choose goes by the tag, if there is one, and among several by this machine's processor. Of several forms of one image
 // it takes the first, as the specification says, but one for any processor of the kind before a variant for some.
-// At the top, they are one image only if they have one tag, or no tag and each a platform.
+// At the top, they are one image only if they have one name and tag, and each a platform.
 func choose(all []v1.Descriptor, tag string, top bool) (v1.Descriptor, error) {
 	fitting := slices.DeleteFunc(slices.Clone(all), func(d v1.Descriptor) bool {
 		return tag != "" && d.Annotations[tagAnnotation] != tag || !isImage(d)
@@ -104,7 +107,8 @@ func choose(all []v1.Descriptor, tag string, top bool) (v1.Descriptor, error) {
 	isAnother := func(d v1.Descriptor) bool {
 		name := d.Annotations[tagAnnotation]
 		return d.Digest != fitting[0].Digest &&
-			(name != fitting[0].Annotations[tagAnnotation] || name == "" && d.Platform == nil)
+			(name != fitting[0].Annotations[tagAnnotation] || d.Platform == nil ||
+				d.Annotations[repositoryAnnotation] != fitting[0].Annotations[repositoryAnnotation])
 	}
 	if len(fitting) > 0 && (!top || !slices.ContainsFunc(fitting, isAnother)) {
 		return slices.MinFunc(fitting, func(a, b v1.Descriptor) int { return strings.Compare(demand(a), demand(b)) }), nil

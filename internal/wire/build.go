@@ -38,7 +38,7 @@ func (b *Build) Summary() *BuildSummary {
 	return &BuildSummary{
 		Id: b.GetId(), Request: b.GetRequest(), State: b.State(), Accepted: b.GetAccepted(), Finished: b.GetFinished(),
 		Progress: result.GetProgress(), Failure: failure.GetName(), Labels: b.GetLabels(),
-		FailedStep: []byte(step.Shorten(string(failure.GetStep()), step.MaxLabelBytes)),
+		FailedStep: []byte(step.Shorten(string(failure.GetStep()), step.MaxLabelBytes)), RecipeFile: b.GetRecipeFile(),
 	}
 }
 

@@ -273,8 +273,9 @@ type BuildSummary struct {
 	Failure       string                 `protobuf:"bytes,7,opt,name=failure,proto3" json:"failure,omitempty"` // its name
 	FailedStep    []byte                 `protobuf:"bytes,8,opt,name=failed_step,json=failedStep,proto3" json:"failed_step,omitempty"`
 	Labels        []string               `protobuf:"bytes,150,rep,name=labels,proto3" json:"labels,omitempty"`
-	Parts         []string               `protobuf:"bytes,151,rep,name=parts,proto3" json:"parts,omitempty"`   // the builds that this sums up, oldest first; see PartOf
-	Images        []*PlatformImage       `protobuf:"bytes,152,rep,name=images,proto3" json:"images,omitempty"` // only if it has succeeded, and was asked for by its id
+	Parts         []string               `protobuf:"bytes,151,rep,name=parts,proto3" json:"parts,omitempty"`                               // the builds that this sums up, oldest first; see PartOf
+	Images        []*PlatformImage       `protobuf:"bytes,152,rep,name=images,proto3" json:"images,omitempty"`                             // only if it has succeeded, and was asked for by its id
+	RecipeFile    uint64                 `protobuf:"fixed64,200,opt,name=recipe_file,json=recipeFile,proto3" json:"recipe_file,omitempty"` // as in SubmitRequest
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -384,6 +385,13 @@ func (x *BuildSummary) GetImages() []*PlatformImage {
 		return x.Images
 	}
 	return nil
+}
+
+func (x *BuildSummary) GetRecipeFile() uint64 {
+	if x != nil {
+		return x.RecipeFile
+	}
+	return 0
 }
 
 type WaitsRequest struct {
@@ -919,7 +927,8 @@ func (x *StoredSpans) GetWhole() bool {
 type StepRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Build         string                 `protobuf:"bytes,1,opt,name=build,proto3" json:"build,omitempty"`
-	Step          []byte                 `protobuf:"bytes,2,opt,name=step,proto3" json:"step,omitempty"` // a name, or "sha256:" and the start of an id
+	Step          []byte                 `protobuf:"bytes,2,opt,name=step,proto3" json:"step,omitempty"`                          // a name, or "sha256:" and the start of an id
+	ForImage      bool                   `protobuf:"varint,3,opt,name=for_image,json=forImage,proto3" json:"for_image,omitempty"` // of its inputs, the caller needs only its own image
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -966,6 +975,13 @@ func (x *StepRequest) GetStep() []byte {
 		return x.Step
 	}
 	return nil
+}
+
+func (x *StepRequest) GetForImage() bool {
+	if x != nil {
+		return x.ForImage
+	}
+	return false
 }
 
 type ResolvedStep struct {
@@ -1525,7 +1541,7 @@ const file_insight_proto_rawDesc = "" +
 	"\n" +
 	"BuildsPage\x12/\n" +
 	"\x06builds\x18\x01 \x03(\v2\x17.quarry.v1.BuildSummaryR\x06builds\x12\x12\n" +
-	"\x04next\x18\x02 \x01(\x04R\x04next\"\xee\x02\n" +
+	"\x04next\x18\x02 \x01(\x04R\x04next\"\x90\x03\n" +
 	"\fBuildSummary\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x121\n" +
 	"\arequest\x18\x02 \x01(\v2\x17.quarry.v1.BuildRequestR\arequest\x12\x14\n" +
@@ -1538,7 +1554,9 @@ const file_insight_proto_rawDesc = "" +
 	"failedStep\x12\x17\n" +
 	"\x06labels\x18\x96\x01 \x03(\tR\x06labels\x12\x15\n" +
 	"\x05parts\x18\x97\x01 \x03(\tR\x05parts\x121\n" +
-	"\x06images\x18\x98\x01 \x03(\v2\x18.quarry.v1.PlatformImageR\x06images\"$\n" +
+	"\x06images\x18\x98\x01 \x03(\v2\x18.quarry.v1.PlatformImageR\x06images\x12 \n" +
+	"\vrecipe_file\x18\xc8\x01 \x01(\x06R\n" +
+	"recipeFile\"$\n" +
 	"\fWaitsRequest\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\tR\x05build\"\xe4\x01\n" +
 	"\n" +
@@ -1582,10 +1600,11 @@ const file_insight_proto_rawDesc = "" +
 	"\x05flaky\x18\v \x01(\bR\x05flaky\"J\n" +
 	"\vStoredSpans\x12%\n" +
 	"\x05spans\x18\x01 \x03(\v2\x0f.quarry.v1.SpanR\x05spans\x12\x14\n" +
-	"\x05whole\x18\x02 \x01(\bR\x05whole\"7\n" +
+	"\x05whole\x18\x02 \x01(\bR\x05whole\"T\n" +
 	"\vStepRequest\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\tR\x05build\x12\x12\n" +
-	"\x04step\x18\x02 \x01(\fR\x04step\"\x87\x03\n" +
+	"\x04step\x18\x02 \x01(\fR\x04step\x12\x1b\n" +
+	"\tfor_image\x18\x03 \x01(\bR\bforImage\"\x87\x03\n" +
 	"\fResolvedStep\x12-\n" +
 	"\x05build\x18\x01 \x01(\v2\x17.quarry.v1.BuildSummaryR\x05build\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x0e\n" +

@@ -688,10 +688,11 @@ type NamedStep struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          []byte                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Id            []byte                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
-	How           string                 `protobuf:"bytes,3,opt,name=how,proto3" json:"how,omitempty"`             // as in StepLine, or unfinished
-	Recorded      bool                   `protobuf:"varint,4,opt,name=recorded,proto3" json:"recorded,omitempty"`  // the build has seen the entry of that id
-	Failure       uint32                 `protobuf:"varint,5,opt,name=failure,proto3" json:"failure,omitempty"`    // its place among the build's failures, from 1
-	Workspace     []byte                 `protobuf:"bytes,6,opt,name=workspace,proto3" json:"workspace,omitempty"` // a command with only the mounts and directory of its workspace, if it has one
+	How           string                 `protobuf:"bytes,3,opt,name=how,proto3" json:"how,omitempty"`                                 // as in StepLine, or unfinished
+	Recorded      bool                   `protobuf:"varint,4,opt,name=recorded,proto3" json:"recorded,omitempty"`                      // the build has seen the entry of that id
+	Failure       uint32                 `protobuf:"varint,5,opt,name=failure,proto3" json:"failure,omitempty"`                        // its place among the build's failures, from 1
+	Workspace     []byte                 `protobuf:"bytes,6,opt,name=workspace,proto3" json:"workspace,omitempty"`                     // a command with only the mounts and directory of its workspace, if it has one
+	OwnImage      *Ref                   `protobuf:"bytes,7,opt,name=own_image,json=ownImage,proto3,oneof" json:"own_image,omitempty"` // empty if it has none, and absent if that is not known
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -764,6 +765,13 @@ func (x *NamedStep) GetFailure() uint32 {
 func (x *NamedStep) GetWorkspace() []byte {
 	if x != nil {
 		return x.Workspace
+	}
+	return nil
+}
+
+func (x *NamedStep) GetOwnImage() *Ref {
+	if x != nil {
+		return x.OwnImage
 	}
 	return nil
 }
@@ -1371,14 +1379,17 @@ const file_scheduler_proto_rawDesc = "" +
 	"\n" +
 	"StepsBatch\x12)\n" +
 	"\x05steps\x18\x01 \x03(\v2\x13.quarry.v1.StepLineR\x05steps\x12*\n" +
-	"\x05named\x18\x02 \x03(\v2\x14.quarry.v1.NamedStepR\x05named\"\x95\x01\n" +
+	"\x05named\x18\x02 \x03(\v2\x14.quarry.v1.NamedStepR\x05named\"\xd5\x01\n" +
 	"\tNamedStep\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12\x10\n" +
 	"\x03how\x18\x03 \x01(\tR\x03how\x12\x1a\n" +
 	"\brecorded\x18\x04 \x01(\bR\brecorded\x12\x18\n" +
 	"\afailure\x18\x05 \x01(\rR\afailure\x12\x1c\n" +
-	"\tworkspace\x18\x06 \x01(\fR\tworkspace\"\xd4\x02\n" +
+	"\tworkspace\x18\x06 \x01(\fR\tworkspace\x120\n" +
+	"\town_image\x18\a \x01(\v2\x0e.quarry.v1.RefH\x00R\bownImage\x88\x01\x01B\f\n" +
+	"\n" +
+	"_own_image\"\xd4\x02\n" +
 	"\bStepLine\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12\x10\n" +
@@ -1477,8 +1488,8 @@ var file_scheduler_proto_goTypes = []any{
 	(*BuildResult)(nil),        // 21: quarry.v1.BuildResult
 	(*Progress)(nil),           // 22: quarry.v1.Progress
 	(*Failure)(nil),            // 23: quarry.v1.Failure
-	(*TraceEntry)(nil),         // 24: quarry.v1.TraceEntry
-	(*Ref)(nil),                // 25: quarry.v1.Ref
+	(*Ref)(nil),                // 24: quarry.v1.Ref
+	(*TraceEntry)(nil),         // 25: quarry.v1.TraceEntry
 	(*Conflict)(nil),           // 26: quarry.v1.Conflict
 }
 var file_scheduler_proto_depIdxs = []int32{
@@ -1493,32 +1504,33 @@ var file_scheduler_proto_depIdxs = []int32{
 	21, // 8: quarry.v1.CancelResponse.result:type_name -> quarry.v1.BuildResult
 	11, // 9: quarry.v1.StepsBatch.steps:type_name -> quarry.v1.StepLine
 	10, // 10: quarry.v1.StepsBatch.named:type_name -> quarry.v1.NamedStep
-	24, // 11: quarry.v1.StepLine.entry:type_name -> quarry.v1.TraceEntry
-	25, // 12: quarry.v1.StepLine.later_log:type_name -> quarry.v1.Ref
-	25, // 13: quarry.v1.StepLine.reports:type_name -> quarry.v1.Ref
-	24, // 14: quarry.v1.TraceBatch.entries:type_name -> quarry.v1.TraceEntry
-	17, // 15: quarry.v1.ClusterStatus.nodes:type_name -> quarry.v1.NodeStatus
-	0,  // 16: quarry.v1.Scheduler.WatchLeader:input_type -> quarry.v1.WatchLeaderRequest
-	2,  // 17: quarry.v1.Scheduler.Submit:input_type -> quarry.v1.SubmitRequest
-	5,  // 18: quarry.v1.Scheduler.Watch:input_type -> quarry.v1.WatchRequest
-	4,  // 19: quarry.v1.Scheduler.Cancel:input_type -> quarry.v1.BuildName
-	4,  // 20: quarry.v1.Scheduler.Steps:input_type -> quarry.v1.BuildName
-	12, // 21: quarry.v1.Scheduler.Trace:input_type -> quarry.v1.TraceRequest
-	14, // 22: quarry.v1.Scheduler.Conflicts:input_type -> quarry.v1.ConflictsRequest
-	15, // 23: quarry.v1.Scheduler.Status:input_type -> quarry.v1.StatusRequest
-	1,  // 24: quarry.v1.Scheduler.WatchLeader:output_type -> quarry.v1.Standing
-	3,  // 25: quarry.v1.Scheduler.Submit:output_type -> quarry.v1.SubmitResponse
-	6,  // 26: quarry.v1.Scheduler.Watch:output_type -> quarry.v1.BuildUpdate
-	8,  // 27: quarry.v1.Scheduler.Cancel:output_type -> quarry.v1.CancelResponse
-	9,  // 28: quarry.v1.Scheduler.Steps:output_type -> quarry.v1.StepsBatch
-	13, // 29: quarry.v1.Scheduler.Trace:output_type -> quarry.v1.TraceBatch
-	26, // 30: quarry.v1.Scheduler.Conflicts:output_type -> quarry.v1.Conflict
-	16, // 31: quarry.v1.Scheduler.Status:output_type -> quarry.v1.ClusterStatus
-	24, // [24:32] is the sub-list for method output_type
-	16, // [16:24] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	24, // 11: quarry.v1.NamedStep.own_image:type_name -> quarry.v1.Ref
+	25, // 12: quarry.v1.StepLine.entry:type_name -> quarry.v1.TraceEntry
+	24, // 13: quarry.v1.StepLine.later_log:type_name -> quarry.v1.Ref
+	24, // 14: quarry.v1.StepLine.reports:type_name -> quarry.v1.Ref
+	25, // 15: quarry.v1.TraceBatch.entries:type_name -> quarry.v1.TraceEntry
+	17, // 16: quarry.v1.ClusterStatus.nodes:type_name -> quarry.v1.NodeStatus
+	0,  // 17: quarry.v1.Scheduler.WatchLeader:input_type -> quarry.v1.WatchLeaderRequest
+	2,  // 18: quarry.v1.Scheduler.Submit:input_type -> quarry.v1.SubmitRequest
+	5,  // 19: quarry.v1.Scheduler.Watch:input_type -> quarry.v1.WatchRequest
+	4,  // 20: quarry.v1.Scheduler.Cancel:input_type -> quarry.v1.BuildName
+	4,  // 21: quarry.v1.Scheduler.Steps:input_type -> quarry.v1.BuildName
+	12, // 22: quarry.v1.Scheduler.Trace:input_type -> quarry.v1.TraceRequest
+	14, // 23: quarry.v1.Scheduler.Conflicts:input_type -> quarry.v1.ConflictsRequest
+	15, // 24: quarry.v1.Scheduler.Status:input_type -> quarry.v1.StatusRequest
+	1,  // 25: quarry.v1.Scheduler.WatchLeader:output_type -> quarry.v1.Standing
+	3,  // 26: quarry.v1.Scheduler.Submit:output_type -> quarry.v1.SubmitResponse
+	6,  // 27: quarry.v1.Scheduler.Watch:output_type -> quarry.v1.BuildUpdate
+	8,  // 28: quarry.v1.Scheduler.Cancel:output_type -> quarry.v1.CancelResponse
+	9,  // 29: quarry.v1.Scheduler.Steps:output_type -> quarry.v1.StepsBatch
+	13, // 30: quarry.v1.Scheduler.Trace:output_type -> quarry.v1.TraceBatch
+	26, // 31: quarry.v1.Scheduler.Conflicts:output_type -> quarry.v1.Conflict
+	16, // 32: quarry.v1.Scheduler.Status:output_type -> quarry.v1.ClusterStatus
+	25, // [25:33] is the sub-list for method output_type
+	17, // [17:25] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_scheduler_proto_init() }
@@ -1528,6 +1540,7 @@ func file_scheduler_proto_init() {
 	}
 	file_common_proto_init()
 	file_members_proto_init()
+	file_scheduler_proto_msgTypes[10].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -10,4 +10,6 @@
 
 **What would not do.** Demanding a new builder on every platform: the runbook upgrades one builder, and a trunk may use several platforms.
 
+**What failed.** Such an early canary then waited on every platform, as a tester of this fix found. Once one has a new builder, the others now use their old ones: `TestAnEarlyCanaryUsesTheOldBuildersOfAPlatformThatGetsNoNewOne`.
+
 **Cost.** None measurable.

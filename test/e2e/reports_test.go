@@ -171,3 +171,13 @@ func TestAFailureSaysThatItsReportsWerePastALimit(t *testing.T) {
 	file := w.WriteRecipe("build.json", suite(steps{"huge": testStep(script)}))
 	w.Quarry("build", file).Expect(t, 1, "step_failed", "its reports were not kept", "last")
 }
+
+func TestAWaitRemovesNoReportOfAnotherRecipe(t *testing.T) {
+	w := onShared(t)
+	w.Wait(w.Detach(w.WriteRecipe("a.json", only(testStep("echo kept >results/junit.xml")))), "--reports=r")
+	before := w.Shell("find r -type f")
+	contains(t, "the reports", before, "only")
+	broken := recipe{Steps: steps{"gen": harness.ShellGenerator("false", nil)}, Outputs: names{"out": "gen^out^out"}}
+	w.Quarry("wait", w.Detach(w.WriteRecipe("b.json", broken)), "--reports=r").Expect(t, 1)
+	equal(t, "the reports", w.Shell("find r -type f"), before)
+}

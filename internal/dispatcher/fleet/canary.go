@@ -31,7 +31,6 @@ func (f *Fleet[B, P]) CanaryImages() (images []*wire.PlatformImage) {
 // awaitedImages stand in for those of this release while no platform has one. No builder has them, so a canary moves
 // to the first new builder that comes.
 func (f *Fleet[B, P]) awaitedImages() (images []*wire.PlatformImage) {
-	awaited := step.StampImage(content.Digest{})
 	for _, name := range slices.Sorted(f.Known()) {
 		if step.BehaviourOf(f.platforms[name].proposed) >= step.Behaviour {
 			return nil
@@ -39,4 +38,12 @@ func (f *Fleet[B, P]) awaitedImages() (images []*wire.PlatformImage) {
 		images = append(images, &wire.PlatformImage{Platform: name, Image: awaited[:]})
 	}
 	return images
+}
+
+var awaited = step.StampImage(content.Digest{})
+
+// IsLeftBehind reports whether p's image is awaited, and the first new builders have come to other platforms only.
+func (f *Fleet[B, P]) IsLeftBehind(p *Pool[B, P]) bool {
+	isNew := func(p *Pool[B, P]) bool { return p.Slots > 0 && step.BehaviourOf(p.Image) >= step.Behaviour }
+	return p.Image == awaited && slices.ContainsFunc(f.Staffed, isNew) && !slices.ContainsFunc(p.Platform.Pools, isNew)
 }

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/step"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
@@ -23,6 +24,18 @@ func (v *View) Named(ctx context.Context) (named []*wire.NamedStep, _ error) {
 	}
 	for s := range v.graph.Inspect().Steps {
 		named = append(named, v.name(v.line(s), s.Command))
+	}
+	for _, one := range named {
+		found, err := v.Find(ctx, string(one.GetName()))
+		if err != nil { // the images stay unknown, since the other answers matter more
+			break
+		}
+		if at := slices.IndexFunc(found, func(r *Resolved) bool { return r.ID == wire.ToDigest(one.GetId()) }); at >= 0 {
+			one.OwnImage = new(wire.Ref)
+			if image := step.OwnImage(found[at].Inputs); image != nil {
+				one.OwnImage = wire.FromRef(image.Ref)
+			}
+		}
 	}
 	for _, name := range slices.Sorted(maps.Keys(v.unresolved)) {
 		found, err := v.Find(ctx, name)
@@ -55,8 +68,8 @@ func (v *View) name(line Line, command step.EncodedCommand) *wire.NamedStep {
 	return named
 }
 
-// Stored is a Finder that evaluates nothing. Its steps have no image or inputs, and of their commands
-// only what spelling a log takes.
+// Stored is a Finder that evaluates nothing. Of their inputs, its steps have only their own image, and nil if that is
+// not known. Of their commands they have only what spelling a log takes.
 type Stored struct {
 	Named    []*wire.NamedStep
 	Failures []*step.Failure // the build's
@@ -98,6 +111,11 @@ func (s Stored) resolve(named []*wire.NamedStep) ([]*Resolved, error) {
 			line.Failure = s.Failures[place-1]
 		}
 		found[i] = &Resolved{Line: line, Command: step.EncodedCommand(one.GetWorkspace())}
+		if image := wire.ToRef(one.GetOwnImage()); image != (content.Ref{}) {
+			found[i].Inputs = []content.Mount{{Path: content.ImagePath, Node: content.Tree(image)}}
+		} else if one.OwnImage != nil {
+			found[i].Inputs = []content.Mount{}
+		}
 	}
 	return found, nil
 }

@@ -28,8 +28,8 @@ var bugs = []bug{
 	},
 	{
 		"a dropped waiter (it joined a running step)", "internal/dispatcher/board.go",
-		"t.waiters = append(t.waiters, waiter{build: b, after: b.chain})",
-		"if t.state != running { t.waiters = append(t.waiters, waiter{build: b, after: b.chain}) }",
+		"t.waiters = append(t.waiters, joiner)",
+		"if t.state != running { t.waiters = append(t.waiters, joiner) }",
 		storms,
 	},
 	{
@@ -337,12 +337,12 @@ var bugs = []bug{
 	},
 	{
 		"a farm: an attempt too few", "internal/dispatcher/report.go",
-		"t.failed <= t.retries", "t.failed < t.retries",
+		"t.failed <= w.retries", "t.failed < w.retries",
 		farmStorms,
 	},
 	{
 		"a farm: an attempt too many", "internal/dispatcher/report.go",
-		"t.failed <= t.retries", "t.failed <= t.retries+1",
+		"t.failed <= w.retries", "t.failed <= w.retries+1",
 		farmStorms,
 	},
 	{
@@ -357,7 +357,7 @@ var bugs = []bug{
 	},
 	{
 		"a farm: a build that waits for the last release's builders", "internal/dispatcher/restart.go",
-		"if widest == nil || waited < strandedAfter {", "if true {",
+		"if t.state != parked || rs.now-t.since < strandedAfter ||", "if true ||",
 		upgradeStorms,
 	},
 	{
