@@ -70,7 +70,7 @@ func (c *Client) SaveReports(ctx context.Context, id, dir string, disk *Disk) er
 	names := namesOf(placed)
 	var refusal error
 	err = filetree.WriteGuarded(ctx, c.store, placed, into.path, func() (moves []filetree.Move, _ error) {
-		earlier, err := into.earlier()
+		earlier, err := into.earlier(ctx)
 		if err != nil {
 			return nil, err
 		}
@@ -85,7 +85,7 @@ func (c *Client) SaveReports(ctx context.Context, id, dir string, disk *Disk) er
 			moves, refusal = append(moves, move...), cmp.Or(refusal, err)
 		}
 		writtenRecord.note(g.notes)
-		reportedRecord.note(into.marks(names))
+		reportedRecord.note(into.marks(placed))
 		return moves, nil
 	})
 	return cmp.Or(err, refusal, listing, unknown)

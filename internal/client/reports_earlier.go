@@ -3,6 +3,7 @@ package client
 // This file finds the reports that earlier commands have left for the steps of a build.
 
 import (
+	"context"
 	"io/fs"
 	"net/url"
 	"os"
@@ -10,6 +11,7 @@ import (
 	"regexp"
 
 	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/filetree"
 	"github.com/quarrylabs/quarry/internal/step"
 )
 
@@ -25,11 +27,25 @@ func (d reportsDirectory) mark(name string) string {
 	return content.Sum([]byte(d.origin + "\x00" + d.path + "/" + name)).Hex()[:32]
 }
 
-func (d reportsDirectory) marks(reports []string) (lines []string) {
+// markOfContent is the line for what such a report held.
+func (d reportsDirectory) markOfContent(name string, node content.Node) string {
+	return d.mark(name + "\x00" + node.Digest.Hex())
+}
+
+// isAsLeft reports whether a name still has what a build of this origin wrote there.
+func (d reportsDirectory) isAsLeft(ctx context.Context, marked map[string]bool, name string) bool {
+	if !marked[d.mark(name)] {
+		return false
+	}
+	present, err := filetree.NodeAt(ctx, d.path+"/"+name)
+	return err == nil && marked[d.markOfContent(name, present)]
+}
+
+func (d reportsDirectory) marks(reports []content.Entry) (lines []string) {
 	marked := map[string]bool{".": true}
 	for _, report := range reports {
-		lines = append(lines, d.mark(report))
-		for above := path.Dir(report); !marked[above]; above = path.Dir(above) {
+		lines = append(lines, d.mark(report.Name), d.markOfContent(report.Name, report.Node))
+		for above := path.Dir(report.Name); !marked[above]; above = path.Dir(above) {
 			lines, marked[above] = append(lines, d.mark(above+"/")), true
 		}
 	}
@@ -46,7 +62,7 @@ var idEnding = regexp.MustCompile(`\^[0-9a-f]{16}$`)
 
 // earlier returns what lies in the directory of a needed step, if the step declares a report of that name, or an earlier
 // build of this origin left one there. If some steps are not known, it returns all that those builds left.
-func (d reportsDirectory) earlier() (found []string, _ error) {
+func (d reportsDirectory) earlier(ctx context.Context) (found []string, _ error) {
 	isStep, isDeclared, leadsToStep := map[string]bool{}, map[string]bool{}, map[string]bool{".": true, "/": true}
 	for s := range d.needs.steps {
 		isStep[s.Name], isStep[escapedName(s.Name)] = true, true
@@ -78,11 +94,11 @@ func (d reportsDirectory) earlier() (found []string, _ error) {
 			// A link to a directory is entered, so that what lies behind it is refused by name.
 			isDir := member.IsDir() || member.Type() == fs.ModeSymlink && isDirectory(d.path+"/"+name)
 			switch {
-			case marked[d.mark(name)] && (isStep[owner] || d.needs.partial) && (!isDir || !leadsToStep[name]):
+			case (isStep[owner] || d.needs.partial) && (!isDir || !leadsToStep[name]) && d.isAsLeft(ctx, marked, name):
 				found = append(found, name)
 			case isDir && leadsToStep[idEnding.ReplaceAllLiteralString(name, "^")]:
 				dirs = append(dirs, name)
-			case isDeclared[owner+"/"+member.Name()]:
+			case owner != "." && isDeclared[owner+"/"+member.Name()]: // no step has the top for its own
 				found = append(found, name)
 			case isDir && marked[d.mark(name+"/")]:
 				dirs = append(dirs, name)

@@ -45,8 +45,11 @@ func (d *Disk) OpenLog(ctx context.Context, kind FileKind, path string) (*os.Fil
 	}
 	path = realPath(path)
 	dir, name := filepath.Dir(path), filepath.Base(path)
-	if info, err := os.Lstat(path); err == nil && info.Size() > 0 {
-		if err := d.replaceFile(ctx, kind, dir, name, nil); err != nil {
+	flags := os.O_WRONLY | os.O_CREATE | os.O_APPEND | unix.O_NOFOLLOW
+	if present := new(unix.Stat_t); unix.Lstat(path, present) == nil && present.Size > 0 {
+		if present.Nlink == 1 && kind.isAt(path) { // so it keeps its mode, and may be a mount
+			flags |= os.O_TRUNC
+		} else if err := d.replaceFile(ctx, kind, dir, name, nil); err != nil {
 			return nil, err
 		}
 	}
@@ -55,7 +58,7 @@ func (d *Disk) OpenLog(ctx context.Context, kind FileKind, path string) (*os.Fil
 		return nil, err
 	}
 	d.own = append(d.own, path)
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_APPEND|unix.O_NOFOLLOW, kind.Mode)
+	file, err := os.OpenFile(path, flags, kind.Mode)
 	if err == nil && d.knowsSources() && g.sources.touches(name) {
 		if err := d.Sealed.resealAfter(ctx, d.Sealed.seal(ctx)); err != nil {
 			return nil, errors.Join(err, file.Close())

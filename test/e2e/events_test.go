@@ -108,3 +108,13 @@ func TestEventsOnStandardOutputLeaveTheJobsLog(t *testing.T) {
 		`{ echo before; "$0" build "$1" --events /dev/stdout; } >log`, harness.Program(t), file).Wait().Expect(t, 0)
 	contains(t, "the log", w.Read("log"), "before\n{\"event\"")
 }
+
+func TestAnEarlierFileOfEventsIsEmptiedInPlace(t *testing.T) {
+	w := onShared(t)
+	before := w.Shell("touch events; chmod 600 events; stat -c '%a %i' events")
+	for range 2 {
+		w.Build(w.WriteRecipe("build.json", only(shell("touch out", nil))), "--events=events")
+	}
+	equal(t, "its mode and inode", w.Shell("stat -c '%a %i' events"), before)
+	equal(t, "the events", eventsIn(t, w, "events"), "build_ended succeeded")
+}

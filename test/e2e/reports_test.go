@@ -181,3 +181,19 @@ func TestAWaitRemovesNoReportOfAnotherRecipe(t *testing.T) {
 	w.Quarry("wait", w.Detach(w.WriteRecipe("b.json", broken)), "--reports=r").Expect(t, 1)
 	equal(t, "the reports", w.Shell("find r -type f"), before)
 }
+
+func TestReportsRemoveNothingThatNoCommandWrote(t *testing.T) {
+	w, s := onShared(t), shell("echo >r; echo >out", nil)
+	build := func(report string) {
+		s.Reports = names{report: "r"}
+		w.Build(w.WriteRecipe("build.json", suite(steps{"test": s, ".": s})), "--reports=r")
+	}
+	s.Reports = names{"coverage": "r"}
+	w.Build(w.WriteRecipe("build.json", suite(steps{"test": s})), "--reports=r")
+	w.Shell("rm r/test/coverage")
+	mine := []string{w.Write("r/test/coverage/notes", "mine"), w.Write("r/docs/manual", "mine")}
+	build("docs")
+	for _, file := range mine {
+		equal(t, file, w.Read(file), "mine")
+	}
+}
