@@ -116,14 +116,13 @@ func (p *Project) newBuild() (b *build, err error) {
 	workspace := p.layout.Workspace()
 	workspace.Root = rootPart
 	b.translator = translate.New(workspace, p.options.Platform)
-	if b.targets, err = p.graph.Targets(p.options.Targets); err != nil {
-		return nil, &InputError{err}
-	}
 	return b, nil
 }
 
-func (b *build) planTargets() error {
-	b.findMakers()
+func (b *build) planTargets() (err error) {
+	if b.targets, err = b.graph.Targets(b.options.Targets); err != nil {
+		return &InputError{err}
+	}
 	return b.plan(b.targets)
 }
 

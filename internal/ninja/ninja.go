@@ -204,7 +204,7 @@ func (p *Project) buildTargets(ctx context.Context) (*Outcome, error) {
 		}
 		b.findMakers()
 	}
-	if err := cmp.Or(b.plan(b.targets), p.logs.Save()); err != nil {
+	if err := cmp.Or(b.planTargets(), p.logs.Save()); err != nil {
 		return nil, err
 	}
 	p.report.Lap("plan")

@@ -16,7 +16,9 @@ func (p *Project) DryRun() (int, error) {
 		b, err := p.newBuild()
 		if err != nil {
 			return 0, err
-		} else if err := b.planTargets(); err != nil {
+		}
+		b.findMakers()
+		if err := b.planTargets(); err != nil {
 			return 0, err
 		}
 		for _, t := range b.tasks {
