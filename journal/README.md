@@ -81,6 +81,7 @@ and a decision that a later one has overturned is marked **superseded**.
 | [Upgrades without a stop](upgrades.md) | The ledger holds a cluster protocol, which gates each new fact. |
 | [Years of trace](years-of-trace.md) | Only the filters that fit the cache are used. Bounding the trace is not worth its risk. |
 | [One token for a scaling group](group-tokens.md) | A credential names its group, so the ledger records nothing for a machine. |
+| [A floor under the builders' behaviour](floor-of-behaviour.md) | It is part of the quarantine, and whoever looks an entry up names the behaviour. |
 
 ## The cache
 
@@ -147,6 +148,7 @@ and a decision that a later one has overturned is marked **superseded**.
 | [What a step costs its builder](builder-cost.md) | What each change saved, and what only moved into the step. |
 | [Having the kernel log look-ups](logging-look-ups.md) | BPF logs them. Where the log cannot tell, the step runs again with its calls held. |
 | [What the supervisor costs a step](cost-of-a-cell.md) | Rarer looks, two wake-ups, and mounts and namespaces that stay until a step marks them. |
+| [Runs that Quarry has held up](held-up-runs.md) | Where a step can wait for its builder, who sees it, and when that voids the run |
 
 ## Ninja builds
 

@@ -7,6 +7,7 @@ import (
 
 	"google.golang.org/grpc"
 
+	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
@@ -52,6 +53,12 @@ func (c *Client) Timeline(ctx context.Context, build string) (*wire.BuildTimelin
 // Resolve returns a step, given by its name or the start of its id, as a build resolved it.
 func (c *Client) Resolve(ctx context.Context, build, step string) (*wire.ResolvedStep, error) {
 	return question(ctx, c, wire.InsightClient.Resolve, &wire.StepRequest{Build: build, Step: []byte(step)})
+}
+
+// ResolveImage is Resolve for a caller that knows the step's id too, and needs only its own image.
+func (c *Client) ResolveImage(ctx context.Context, build, step string, id content.Digest) (*wire.ResolvedStep, error) {
+	request := &wire.StepRequest{Build: build, Step: []byte(step), ForImage: true, Id: id[:]}
+	return question(ctx, c, wire.InsightClient.Resolve, request)
 }
 
 // Search returns a page of the steps of a build whose names hold the text, in upper or lower case.

@@ -168,13 +168,10 @@ func (c *Client) stepOrigins(ctx context.Context, id string) (origins []stepOrig
 
 // findImage asks how the build resolved a step. A recipe has only a reference, which may select, or name a step.
 func (c *Client) findImage(ctx context.Context, build string, origin *stepOrigin) error {
-	resolve := func(name string) (*wire.ResolvedStep, error) {
-		request := &wire.StepRequest{Build: build, Step: []byte(name), ForImage: true}
-		return question(ctx, c, wire.InsightClient.Resolve, request)
-	}
-	resolved, err := resolve(origin.Name) // which is far quicker than by id, and mostly enough
+	id, _ := content.ParseDigest(origin.ID)                      // stepOrigins has spelled it
+	resolved, err := c.ResolveImage(ctx, build, origin.Name, id) // which is far quicker than by the id alone
 	if wire.ToDigest(resolved.GetId()).String() != origin.ID {
-		resolved, err = resolve(origin.ID)
+		resolved, err = c.ResolveImage(ctx, build, origin.ID, id)
 	}
 	if image := step.OwnImage(wire.ToMounts(resolved.GetInputs())); image != nil {
 		origin.Image = image.Digest.String()

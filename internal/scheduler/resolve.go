@@ -41,12 +41,14 @@ type resolved struct {
 
 // A stepSearch says what a caller can do without.
 type stepSearch struct {
-	waits  bool // for the step, so an unfinished build is not searched for a similar name
-	forLog bool // so a stored listing will do: see query.Stored
+	id     step.ID // if not zero, of the one that is meant among those of its name
+	waits  bool    // for the step, so an unfinished build is not searched for a similar name
+	forLog bool    // so a stored listing will do: see query.Stored
 }
 
 // resolve returns the build even if it has no such step, which is codes.NotFound.
 func (t *term) resolve(ctx context.Context, request *wire.StepRequest, s stepSearch) (*wire.Build, *resolved, error) {
+	s.id = wire.ToDigest(request.GetId())
 	parts, err := t.findParts(ctx, request.GetBuild())
 	var record *wire.Build
 	var hit *resolved
@@ -113,6 +115,10 @@ func (t *term) resolveIn(ctx context.Context, build, asked string, s stepSearch)
 		return record, nil, status.Errorf(codes.NotFound, "build %s has no step %q with a command and known inputs%s", record.GetId(), asked, recipe.Suggest(asked, names))
 	case len(others) > 0 && len(asked) < len("sha256:")+shortestID:
 		return record, nil, status.Errorf(codes.InvalidArgument, "give at least %d digits of a step's id", shortestID)
+	}
+	isMeant := func(r *query.Resolved) bool { return r.ID == s.id && s.id != step.ID{} }
+	if at := slices.IndexFunc(found, isMeant); at >= 0 {
+		found = found[at : at+1]
 	}
 	for _, r := range found {
 		outcomes.correct(&r.Line)

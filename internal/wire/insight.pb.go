@@ -929,6 +929,7 @@ type StepRequest struct {
 	Build         string                 `protobuf:"bytes,1,opt,name=build,proto3" json:"build,omitempty"`
 	Step          []byte                 `protobuf:"bytes,2,opt,name=step,proto3" json:"step,omitempty"`                          // a name, or "sha256:" and the start of an id
 	ForImage      bool                   `protobuf:"varint,3,opt,name=for_image,json=forImage,proto3" json:"for_image,omitempty"` // of its inputs, the caller needs only its own image
+	Id            []byte                 `protobuf:"bytes,4,opt,name=id,proto3" json:"id,omitempty"`                              // chooses among the steps of that name
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -982,6 +983,13 @@ func (x *StepRequest) GetForImage() bool {
 		return x.ForImage
 	}
 	return false
+}
+
+func (x *StepRequest) GetId() []byte {
+	if x != nil {
+		return x.Id
+	}
+	return nil
 }
 
 type ResolvedStep struct {
@@ -1600,11 +1608,12 @@ const file_insight_proto_rawDesc = "" +
 	"\x05flaky\x18\v \x01(\bR\x05flaky\"J\n" +
 	"\vStoredSpans\x12%\n" +
 	"\x05spans\x18\x01 \x03(\v2\x0f.quarry.v1.SpanR\x05spans\x12\x14\n" +
-	"\x05whole\x18\x02 \x01(\bR\x05whole\"T\n" +
+	"\x05whole\x18\x02 \x01(\bR\x05whole\"d\n" +
 	"\vStepRequest\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\tR\x05build\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\fR\x04step\x12\x1b\n" +
-	"\tfor_image\x18\x03 \x01(\bR\bforImage\"\x87\x03\n" +
+	"\tfor_image\x18\x03 \x01(\bR\bforImage\x12\x0e\n" +
+	"\x02id\x18\x04 \x01(\fR\x02id\"\x87\x03\n" +
 	"\fResolvedStep\x12-\n" +
 	"\x05build\x18\x01 \x01(\v2\x17.quarry.v1.BuildSummaryR\x05build\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x0e\n" +

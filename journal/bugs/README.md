@@ -58,6 +58,20 @@ Those that are still open are the [known issues](../../docs/known-issues.md). De
 | [Open: a signal can make `sysinfo` fail](held-sysinfo.md) | It interrupts the held call. |
 | [Emptying a builder's directory cut a run on disk short](emptied-under-a-run-on-disk.md) | A run on disk has a volume with no name. |
 | [Small gaps of the translation](translation-small-gaps.md) | `#import`, a chosen time of access and high limits are now as under ninja. |
+| [A step's own time limit passed while it waited for Quarry](timed-out-probes.md) | All waits go into one tally, and a second voids the run |
+| [A mapped input kept its old bytes](mapped-inputs.md) | The file server looks at the step as the overlay copies a file |
+| [With large inputs, `rename` and `copy_file_range` gave `EXDEV`](silent-cross-device.md) | A second run with copies. Open if the step keeps silent |
+| [A lock on `/dev/null` reached other steps](locks-on-devices.md) | Nodes for each cell. Open on unguarded builders |
+| [After its disk was full, a builder failed steps at "0 MiB"](shrunken-disk-limit.md) | The default never falls |
+| [An unreadable counter passed for zero](unreadable-counter.md) | An unknown count voids the run |
+| [Directories have another order on disk](order-on-disk.md) | Open |
+| [Without FUSE, one large input kept every other step waiting](starved-at-the-shelf.md) | Runs wait in line |
+| [A workspace generator's recipe was sealed with old files](sealed-with-old-files.md) | Its sealer gets the reports and discarded files that the recipe names. |
+| [A link between mounts was sealed as another file](link-between-mounts.md) | Targets are walked by the paths that the step saw. |
+| [A workspace generator's broken recipe stayed in the trace](broken-recipe-kept.md) | Its own run seals on trial. |
+| [`readlink` into its own buffer gave a stale hit](answer-over-its-path.md) | The log read the path after the answer had replaced it. |
+| [A workspace step's reports changed its output](reports-changed-out.md) | They are left out by their declared paths. |
+| [One report past a limit lost the others](report-past-a-limit.md) | Each is collected by itself. |
 
 ## Bugs in `quarry ninja`
 
@@ -88,16 +102,51 @@ Those that are still open are the [known issues](../../docs/known-issues.md). De
 | [Real ninja after a killed rerun](ninja-after-a-killed-rerun.md) | A second process undoes the rerun. Open: a loss of power. **Superseded** by [ninja's rules](../ninja-rules.md). |
 | [Edges that shared a depfile failed](shared-depfile.md) | They now take turns. |
 | [Small differences from a clean build](ninja-small-differences.md) | Open: a status time, a directory's mode, the name `.quarry`, and four changes that go unheeded. **Superseded** by [ninja's rules](../ninja-rules.md). |
-| [A file that the generator writes only once stays](cached-configuration.md) | It is listed as unverified. |
-| [Old bytecode is used](old-bytecode.md) | It is listed as unverified. |
+| [What CMake does only once outlived a change of release](cached-configuration.md) | Its first run is tried too. |
+| [Old bytecode is used](old-bytecode.md) | A try goes without it. |
 | [A swapped dyndep file makes a script run](swapped-dyndep-file.md) | A swap that could change a dyndep file fails by name. |
 | [After a swap, ninja misses a backdated source](backdated-after-a-swap.md) | The log has the swap's time. |
 | [A kill just after a swap made the next build fail needlessly](killed-after-a-swap.md) | By the old record, the new file looked edited. |
 | [A swapped depfile left its edge due](swapped-depfile.md) | It named a header that was newer than the object. |
 | [What 2,000 more seeds found](two-thousand-seeds.md) | An edited archive was lost, and `cp -n` stayed stale. |
-| [A source that the generator does not list changed, and nothing was said](unlisted-generator-sources.md) | Its try's looks were thrown away. A cached value has no fix. |
+| [The generator's files were old, and the build passed](unlisted-generator-sources.md) | It is tried again after any change. A cached option has no fix. |
 | [A marker that came just after the generator had run was missed](unlisted-marker.md) | The generated files' bytes tell it from an edit. |
 | [A mount below /tmp cost an overlay for each of its entries](crowded-tmp.md) | Most were left by killed builds. |
+| [Ctrl-C skipped a script's cleanup](ninja-interrupt-signal.md) | Commands got SIGTERM, and two seconds. |
+| [Half an output stayed after Ctrl-C](ninja-half-an-output.md) | It is set aside. |
+| [An unfinished regeneration counted as done](ninja-unfinished-regeneration.md) | A file marks it until it ends well. |
+| [A default target passed for an action](ninja-default-target-as-action.md) | Only its first output was looked at. |
+| [A varying output excused any difference](ninja-varying-output-reused.md) | A run that builds on its old output ends no doubt. |
+| [Cargo, Java, zip and chmod gave a needless `stale`](ninja-needless-stale.md) | Random names, a JVM's counters, times of access and modes. |
+| [A directory's old mode reached an archive](ninja-directory-mode.md) | A try gets the fresh mode. |
+| [A lone depfile defeated views](ninja-lone-depfile.md) | Its directory was both hidden and made. |
+| [In a view, a look for a process found none](ninja-look-for-a-process.md) | It is an obstacle. |
+| [With every builder dead, `quarry ninja` failed](ninja-without-builders.md) | `no_builder` counts as no cluster. |
+| [A killed `quarry ninja` stayed `accepted`](ninja-killed-with-its-machine.md) | A shell tells the cluster. Open if the machine goes too. |
+| [A swap undid the variables that the user had configured with](swap-undid-the-configured-environment.md) | Any change was taken for the cause of any difference. |
+| [A swap brought in the header of CMake's second run](swap-took-the-second-run.md) | The first run could only excuse a file. |
+| [An old version passed because it shared a word with the time](version-joined-to-the-time.md) | The whole word was excused. |
+| [A test that wrote to its copied data made the next build stale](test-wrote-to-its-copied-data.md) | Every edited file counted as used. |
+| [A guarded try_compile kept its old answer](old-answer-of-try-compile.md) | Its entry was not known for a probe's. |
+| [A cached option keeps its value when its default changes](option-keeps-its-old-default.md) | Open. The cache does not say who gave a value. |
+| [A probe keeps its answer after the header that it asked about has changed](probe-of-an-updated-header.md) | Open. A try runs no probe. |
+| [CMake keeps what pkg-config said of a library's former release](old-answer-of-pkg-config.md) | Open. Its entries are not known for a probe's. |
+| [An old version passes if it forms one number with the time](version-and-time-in-one-number.md) | Open. Tries do not show which digits are the clock's. |
+| [--redo refused a target that only the new manifest has](redo-refused-a-new-target.md) | Targets were looked up too early. |
+| [A translated Meson test lost what the translation did not know](meson-tests-lost-fields.md) | Meson runs copies of its own records |
+| [CTest's tests were listed or selected wrongly](ctest-listing.md) | no `-C`, hooks that print, and one long pattern |
+| [Tests behind a link out of the project vanished](translation-links-out.md) | a step that uses such a link fails |
+| [A translated command compared times that had been made equal](translation-flattened-times.md) | real times, and older products |
+| [A translated project failed once its outputs were collected](translation-after-retention.md) | steps that vary are unreproducible |
+| [An edge failed after an earlier one had removed a link above its output](translation-link-above-an-output.md) | the directory is made at the edge's turn |
+| [A translated command that compares times with no sign of it](translation-unseen-comparisons.md) | open |
+| [A translated test misses the files of an earlier test](translated-tests-undeclared-order.md) | open |
+| [A translated edge that varies with no sign](translation-edges-that-vary.md) | open |
+| [Under `quarry meson`, a named pipe counts as a file](meson-takes-a-pipe-for-a-file.md) | open |
+| [A translated `make` replaced an edited file, or wanted a maintainer's tool](translation-replaced-an-edit.md) | a target that comes out differently is refused |
+| [A translated `make` can still misjudge a file among the sources](translation-guessed-products.md) | open |
+| [A translation refuses a link or a comparison that does not matter](translation-needless-refusals.md) | open in part |
+| [Two uses of a link out of the project go unseen](translation-unwatched-links.md) | open |
 
 ## Bugs in the ledger and the cache
 
@@ -162,6 +211,71 @@ Those that are still open are the [known issues](../../docs/known-issues.md). De
 | [A flipped bit in a version kept a node from starting](rotten-version.md) | A file with a right checksum of version 1 counts as damaged. |
 | [A lost output that only a hit names](lost-intermediate-output.md) | A line says what is gone, and a small build makes it again. |
 | [Open: a quarantine reaches back over an election](quarantine-reaches-back.md) | The stopwatch does not count time without a leader. |
+| [A pinned build lost some of what it had reported](pins-lose-what-builds-reported.md) | A stored list, in place of an evaluation at each renewal |
+| [A later run changed a finished build's reports and log](later-runs-change-answers.md) | Reruns are recorded whole, and chosen by the build's end and quarantine |
+| [An unreproducible step gave one run's output with another's report](unreproducible-step-mixes-runs.md) | Its entry lapses once a report is gone |
+| [One pin stopped all collection, or could crash each leader](pins-stop-collection.md) | A walk without a build's limits, and room for stamps |
+| [A follower that lagged reran a test until the build failed](lagging-follower-reruns-for-reports.md) | It waits for its copy of the ledger |
+| [A failed build dropped errors of stamping](failed-build-drops-stamping-errors.md) | Another scheduler tries, or the failure is named |
+| [A cancelled build forgot a workspace hit, and all after it](cancelled-build-forgets-a-workspace-hit.md) | A query tries all of a family's records |
+| [A pin keeps a bucket past its quota](pin-keeps-a-bucket-past-its-quota.md) | Open: a stamp there is a copy |
+| [A change of key set every ledger aside](new-key-sets-ledgers-aside.md) | The majority took itself for the stray. |
+| [An overrule dropped the ledger that it named](overrule-drops-the-named-ledger.md) | The request names the log. |
+| [A new key beside an empty disk got no leader](new-key-beside-an-empty-disk.md) | An empty scheduler hears anybody. |
+| [A revoked user's stream went on at a gateway](revoked-stream-at-a-gateway.md) | Every message is checked. |
+| [A gateway accepted TLS 1.2](gateway-tls-1-2.md) | No least version was set. |
+| [A revoked cache node became a member](revoked-cache-node-joins.md) | Only callers were checked. |
+| [A removed member's credential went on working](removed-members-credential.md) | Nodes refuse removed names. |
+| [A group's token took another builder's name](group-takes-a-name.md) | The ledger has each builder's group. |
+| [Unsafe changes were not refused](changes-in-doubt.md) | The leader waits until it can tell. |
+| [A full disk kept its marks through a restore](full-disk-keeps-marks.md) | The error was dropped. |
+| [`remove` called a running gateway absent](gateway-passed-for-absent.md) | It was taken for a builder. |
+| [A drained node raised a critical alert](drained-node-raises-an-alert.md) | It counted as down. |
+| [A used token works again after the ledger is lost](used-token-after-a-lost-ledger.md) | Open: only the ledger records a use. |
+| [An image of an unused permit founds a second ledger](image-of-a-permit.md) | Open: nothing tells it from a first start. |
+| [Failed syncs deleted an intact ledger](failed-syncs-delete-the-ledger.md) | A failed write is no damage |
+| [A restore had pinned content collected](restore-collects-content.md) | The horizon spoke of other disks |
+| [A revoked name was listed as a scheduler](revoked-scheduler-is-listed.md) | It is listed before it shows a certificate |
+| [Tokens go by the leader's clock alone](tokens-by-one-clock.md) | Open |
+| [Nodes accept each other's expired credentials](expired-nodes.md) | Open |
+| [Clients and builders call a revoked node](calls-to-a-revoked-node.md) | Open |
+| [A renewal in a bucket handed rot on](renewal-hands-rot-on.md) | An object counted by its length. |
+| [An outage inside the bucket was taken for a loss](outage-taken-for-loss.md) | Unreadable is now a third answer. |
+| [An empty or wrong bucket passed for the right one](empty-bucket-passes.md) | A node knows its bucket by an anchor. |
+| [A copy of a cluster deleted its original's objects](copies-collect-each-other.md) | Each node claims the periods that it relies on. |
+| [A rule that expires objects went unnoticed](expiry-rule-unnoticed.md) | The rules are read, also later. |
+| [Only a reader found a lost object or file](unwatched-objects.md) | Nodes look in the background. |
+| [A returning cache node was synced without its share](synced-without-its-share.md) | A new list counted as read. |
+| [A site's slow cache was never passed](slow-site-cache.md) | Readers try the cache nodes too. |
+| [Repair took the room of accepted builds](repair-takes-the-kept-room.md) | Third copies stop at the upper mark. |
+| [A cache disk that was rolled back unseen lets an entry lapse for a silence](cache-disk-rolled-back.md) | Open. |
+| [Cache nodes whose bucket was on another server were accepted](bucket-on-another-server.md) | Only names were compared. |
+| [A crowd of writes to one key made a sound bucket fail runs](crowd-writes-one-note.md) | A node writes a renewal's note once. |
+| [A wiped cache node left a claim that nobody owned](claim-of-a-wiped-node.md) | It tells its peers first. |
+| [After an upgrade, a bucket's nodes waited for a dead peer](upgraded-bucket-awaits-the-dead.md) | They counted as wiped. |
+| [A gateway waited for a rotten object, and held up other callers](gateway-waits-for-rot.md) | An unreadable result is a miss. |
+| [Restarted cache nodes watched none of the bucket's objects](restart-ends-the-watch.md) | They list the last two periods. |
+| [Cache nodes refused a bucket that was still starting](bucket-still-starting.md) | The probe's read is repeated. |
+| [Go's cache shared a package that was edited during its build](go-shares-an-edit.md) | Sources are looked at afterwards. Open outside modules. |
+| [A claim stays once all directories that knew it are lost](claims-of-lost-directories.md) | Open. |
+| [An empty bucket passes if no cache node has its note](empty-bucket-beside-empty-nodes.md) | Open. |
+| [An image of a stopped cluster collects its original's objects](image-collects-the-bucket.md) | It cannot be told from a restart. |
+| [An object that was cut between two chunks passed for a good copy](object-cut-between-chunks.md) | Its SHA-256 is checked. |
+| [Go's shared cache gave a clean machine another commit's results](go-cache-weak-keys.md) | Share only what its key covers |
+| [A gateway confirmed what the cache was about to collect](gateway-dropped-receipts.md) | It dropped its receipts |
+| [An action's image and inputs were collected under it](actions-kept-nothing.md) | Stamp them in each epoch |
+| [A hit's files were `NOT_FOUND` while their nodes paused](gateway-presumed-missing.md) | Wait if they may have all copies |
+| [An action's outputs lost their declared kinds](action-output-kinds.md) | Check them at the gateway, and version the key |
+| [Bazel refused to build with any priority](gateway-priorities.md) | No range was offered |
+| [A long list of missing blobs broke the call](gateway-large-status.md) | It travelled in trailers |
+| [The first action after `ready` was refused](action-before-its-pool.md) | Ask the leader anew |
+| [One user's flood of actions had another's refused](flood-of-actions.md) | Count by user |
+| [A wrong clock locked users out of a gateway](gateway-clocks.md) | Go by proven time, and ask every scheduler |
+| [Bazel never finished an upload of over 10 minutes](bazel-slow-upload.md) | Pings in place of a deadline |
+| [An office's gateway took users who could not reach it](gateway-out-of-reach.md) | Choose among those in reach |
+| [Bazel's downloads went past their gateway's own site cache](bazel-past-the-site-cache.md) | The gateway reads through it |
+| [Bazel fails on an action with 30,000 declared outputs](bazel-takes-4-mib.md) | Bazel's own limit, stated in bazel.md |
+| [A gateway has an expired certificate while every scheduler's clock is far behind](gateway-under-slow-clocks.md) | Open |
 
 ## Bugs in scheduling and reports
 
@@ -221,6 +335,32 @@ Those that are still open are the [known issues](../../docs/known-issues.md). De
 | [`steps` can gain lines later](steps-grow-later.md) | A list that depends on missing content is stored when first asked for. |
 | [A page never showed the first error](first-error-never-came.md) | It asks again. |
 | [A failed step lost its log](log-of-a-failure-lost.md) | The builder waits while the upload moves, and briefly on a cut link. |
+| [Old entries came back](old-entries-return.md) | The rise of the protocol lays a floor under the behaviour. |
+| [The protocol rose beside a rebooting builder](rise-beside-a-rebooting-builder.md) | It waits for all that `status` lists. |
+| [New fields reached old nodes](new-fields-reach-old-nodes.md) | A builder passes over handling, and any other unknown field is refused. |
+| [Sealing followed the defaults](sealing-follows-the-defaults.md) | Its list of omitted variables never grows. |
+| [Rules could change without a gate](ungated-rules.md) | A test compares the states of two releases. |
+| [A restart of the only builder failed builds](restart-of-the-only-builder.md) | A builder that finishes its steps is busy. |
+| [A build swung between two images](swinging-between-images.md) | It goes only where all its known needs are met. |
+| [A canary passed on old builders](canary-on-old-builders.md) | It never moves to an earlier behaviour. |
+| [A seed's replay ran nothing](replay-of-no-seeds.md) | Shares of the seeds round up. |
+| [The judge knew one image](judge-knew-one-image.md) | A check's difference may be of an earlier one. |
+| [A test counted background syncs](background-syncs-counted.md) | It leaves out the index's. |
+| [Builds that never rest](builds-that-never-rest.md) | A build that lacks room is awaited for 10 s. |
+| [A shared step kept the first build's handling](first-comers-handling.md) | Attempts and priority come from those that wait now. |
+| [Attempts after a failover](attempts-after-a-failover.md) | Open. |
+| [A larger builder is overlooked](larger-builder-overlooked.md) | Open. |
+| [`step_memory_bytes` fails steps needlessly](step-memory-bytes.md) | Open. |
+| [A leader without descriptors](leader-without-descriptors.md) | Open. |
+| [Tests could skip in CI](silent-skips.md) | One test demands what they need. |
+| [Two runs of bazelrc refused each other](bazelrc-at-once.md) | They take turns. |
+| [`wait` removed other recipes' reports](wait-removes-other-reports.md) | It goes by the record's recipe file. |
+| [Two images with one tag](two-images-with-one-tag.md) | They are refused. |
+| [`attest` evaluates a pinned build](attest-evaluates-a-pinned-build.md) | Images are listed. Open for sealers. |
+| [`--reports` removed a user's directory](reports-remove-a-users-directory.md) | It goes by the content too. |
+| [A file of events was replaced](events-file-replaced.md) | It is emptied in place. |
+| [An upgrade dropped a pinned report](upgrade-drops-a-pinned-report.md) | Earlier builds keep their reruns. |
+| [`attest` was quadratic](attest-was-quadratic.md) | It asks by name and id. |
 
 ## Bugs in commands and tests
 
@@ -326,7 +466,7 @@ Those that are still open are the [known issues](../../docs/known-issues.md). De
 | [Three packages' tests failed on an overloaded machine](tests-at-load-400.md) | One race in a test is mended. The rest is put down to the load. |
 | [A marked script passed on any failure](mark-matched-itself.md) | Its symptom was found in the mark itself. |
 | [A node that the fourth version drained is still waited for](drained-by-the-fourth-version.md) | Open: nothing stored tells its drain from one that never ended. |
-| [A new signing key is refused after a drain](new-key-after-a-drain.md) | Open: the founding would have to reset the list of members. |
+| [A new signing key was refused after a drain](new-key-after-a-drain.md) | `cluster init --members` carries the list over. | (replaces the present row)
 | [A system file is written through a mapping](mapped-system-files.md) | Each read is checked, on builders with FUSE. |
 | [Partly open: times, owners and locks of system files](system-times-and-locks.md) | An owner or an access control list counts where a step can tell it. |
 | [How a builder was started changed results](builders-start.md) | The hard limit on the stack is in the image. Steps get a plain personality and no other groups. |
@@ -358,3 +498,22 @@ Those that are still open are the [known issues](../../docs/known-issues.md). De
 | [A script took an old `ready` for the new one](stale-ready-line.md) | It must remove the old log first. |
 | [Faults found by trying reports, images, pins and events](tests-and-releases.md) | Seven in the product, and what held. |
 | [Faults in speculation, a site's cache and an upgrade](guesses-sites-and-upgrades.md) | A guessed run fails no build and gives up its memory first, `join --replace` keeps `site_cache`, and the runbook upgrades gateways. |
+| [`--reports` deleted files through a link or a mount](reports-delete-sources.md) | One guarded writer. |
+| [`--events` emptied a source](events-empty-a-source.md) | It was opened before sealing. |
+| [`--reports` replaced a part of an output](reports-over-outputs.md) | A command spares what it has written. |
+| [A crashed test kept the earlier run's passing report](stale-reports.md) | Earlier reports are removed. |
+| [A killed `-o` left half an output](killed-output-becomes-a-source.md) | Locked scratch directories, and a sweep. |
+| [`-o` lost a late edit](edit-lost-during-output.md) | Exchange, then hash. |
+| [A loss of power took `-o` back](output-lost-with-power.md) | Directories were not synced. |
+| [`bazelrc --dir` replaced a user's key](bazelrc-replaces-a-key.md) | It had no guard. |
+| [`--redo` overwrote edits of an edge's other files](redo-overwrites-edits.md) | They are copied first. |
+| [A build succeeded while its events had a failure](told-failures-forgotten.md) | A failure is recorded before it is told. |
+| [Events left out steps that ran](events-lose-steps.md) | Reruns were counted as runs. |
+| [A step could end after the one that needed it](events-out-of-order.md) | No leader tells of a step that ends between two. |
+| [`attest` misnamed a step's image](attest-misnames-the-image.md) | It read references, and not resolved steps. |
+| [`attest` omitted the builder that sealed](attest-omits-the-sealer.md) | `steps` leaves out sealers. |
+| [`attest` altered names](attest-alters-names.md) | It refuses. |
+| [`put oci:` refused sound images](oci-sound-images-refused.md) | It was stricter than the specification. |
+| [The dashboard gave false figures](dashboard-false-figures.md) | Each was the nearest at hand. |
+| [`why` compared a step with another of its name](why-blames-another-step.md) | Builds record their recipe file. |
+| [`steps` listed an incomplete directory with no warning](unproved-listing.md) | The leader says when it has presumed. |

@@ -25,18 +25,7 @@ func (v *View) Named(ctx context.Context) (named []*wire.NamedStep, _ error) {
 	for s := range v.graph.Inspect().Steps {
 		named = append(named, v.name(v.line(s), s.Command))
 	}
-	for _, one := range named {
-		found, err := v.Find(ctx, string(one.GetName()))
-		if err != nil { // the images stay unknown, since the other answers matter more
-			break
-		}
-		if at := slices.IndexFunc(found, func(r *Resolved) bool { return r.ID == wire.ToDigest(one.GetId()) }); at >= 0 {
-			one.OwnImage = new(wire.Ref)
-			if image := step.OwnImage(found[at].Inputs); image != nil {
-				one.OwnImage = wire.FromRef(image.Ref)
-			}
-		}
-	}
+	v.noteImages(ctx, named)
 	for _, name := range slices.Sorted(maps.Keys(v.unresolved)) {
 		found, err := v.Find(ctx, name)
 		if failure, failed := errors.AsType[*step.Failure](err); failed {
@@ -51,6 +40,27 @@ func (v *View) Named(ctx context.Context) (named []*wire.NamedStep, _ error) {
 		}
 	}
 	return named, nil
+}
+
+// noteImages leaves them unknown after an error, since the other answers matter more.
+func (v *View) noteImages(ctx context.Context, named []*wire.NamedStep) {
+	images := map[step.ID]*wire.Ref{}
+	for _, one := range named {
+		id := wire.ToDigest(one.GetId())
+		if images[id] == nil {
+			found, err := v.Find(ctx, string(one.GetName()))
+			if err != nil {
+				return
+			}
+			for _, r := range found {
+				images[r.ID] = new(wire.Ref)
+				if image := step.OwnImage(r.Inputs); image != nil {
+					images[r.ID] = wire.FromRef(image.Ref)
+				}
+			}
+		}
+		one.OwnImage = images[id]
+	}
 }
 
 func (v *View) name(line Line, command step.EncodedCommand) *wire.NamedStep {

@@ -2,6 +2,7 @@ package state
 
 import (
 	"encoding/binary"
+	"math"
 
 	"github.com/quarrylabs/quarry/internal/ledger/disk"
 	"github.com/quarrylabs/quarry/internal/step"
@@ -43,15 +44,17 @@ func (a *application) noteLaterRun(entry, rerun *step.Entry) {
 }
 
 // StandIns returns, for each entry, what the last of its reruns in sight has left.
-// An unreproducible entry has none, since another run tells of other outputs.
+// An unreproducible entry has none, since another run tells of other outputs. But 0.8 gave those too, and a
+// finished build from before the first floor keeps what it may have reported.
 func (s *State) StandIns(entries []*step.Entry, sight step.Sight) ([]step.StandIn, error) {
 	ids, until := make([]step.ID, len(entries)), make([]uint64, len(entries))
 	for i, entry := range entries {
 		ids[i], until[i] = entry.ID, sight.Until
 	}
 	var open, without []int
+	earlier := sight.Until != math.MaxUint64 && sight.Quarantine.Floor().Index == 0
 	for _, place := range ascending(ids) {
-		if !entries[place].Unreproducible {
+		if earlier || !entries[place].Unreproducible {
 			open = append(open, place)
 		}
 	}
