@@ -22,6 +22,7 @@ and a decision that a later one has overturned is marked **superseded**.
 | [Stored content and pins](stored-content-and-pins.md) | A pin holds the horizon at its last renewal. |
 | [The gateway](gateway.md) | An action is one want, and hits rest on a short lease from the leader. |
 | [Go's build cache](go-cache.md) | An index in a gateway's memory, which only trusted roles write. |
+| [One guarded way to write a user's files](users-files.md) | Every command's writes pass one guard, and lose no late edit. |
 
 ## Evaluating and dispatching
 
@@ -107,6 +108,7 @@ and a decision that a later one has overturned is marked **superseded**.
 | [The cache's roofline](cache-roofline.md) | What a step and a byte cost. At the capacity, disks fill before processors do. |
 | [A second office](second-office.md) | A gateway keeps content for its site, and stand-ins of writes are called off. |
 | [What reads `TCP_INFO`](reading-tcp-info.md) | Each part, with the fault that needs it. |
+| [What a pin keeps is a stored list](pin-lists.md) | It is made once, and stamped page by page. |
 
 ## Builders and the sandbox
 
