@@ -99,6 +99,10 @@ With no CONFIG it only checks the file. 'quarry up --restore FILE' restores into
 				if err := checkSameUser(path, cmp.Or(data, config.Dir)); err != nil {
 					return err
 				}
+				if config.Role == trust.RoleScheduler && config.Revision > 0 {
+					return usageErrorf("%s has the members of a cluster that has already run, and a restore makes a new cluster: "+
+						"write its files with 'cluster init', with --schedulers and --caches in place of --members", path)
+				}
 				if data != "" && config.Role == trust.RoleCache && config.Bucket == (cluster.Bucket{}) {
 					if _, err := os.Stat(data); err != nil {
 						return usageErrorf("--data names an old cache node's directory, and an empty node needs no restore: %w", err)

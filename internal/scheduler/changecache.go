@@ -125,6 +125,12 @@ func (t *term) changeCache(ctx context.Context, members cluster.Members, request
 		}
 		edit = func(m *cluster.Members) { m.Remove(name) }
 	}
+	leaves := action != wire.ChangeRequest_ACTION_UNDRAIN && members.Find(trust.RoleCache, name).State == cluster.Leaving
+	if leaves && !request.GetForce() {
+		if waitingFor = t.awaitedPin(name, members.Revision); waitingFor != "" {
+			return waitingFor, nil
+		}
+	}
 	_, err = t.ledger.ChangeMembers(ctx, func(m *cluster.Members) error {
 		if m.Revision == members.Revision { // or else the next call decides afresh
 			edit(m)
@@ -188,6 +194,9 @@ func (s *scheduler) cacheStatuses() (nodes []*wire.NodeStatus) {
 		node := &wire.NodeStatus{Name: member.Name, Role: string(trust.RoleCache), Up: answer != nil}
 		// A node speaks of its share under the list that it has. An absent one has none, and is about to get it back.
 		node.Synced = answer.GetSynced() && answer.GetRevision() >= since && !member.Absent
+		if node.GetSynced() && member.State != cluster.Drained && s.awaitsSearch(answer) {
+			node.Synced = false
+		}
 		node.State = wire.DrainState(member.State != cluster.Serving, member.State == cluster.Drained)
 		node.DiskSize, node.DiskAvailable = answer.GetDiskSize(), answer.GetDiskAvailable()
 		node.Bucket = answer.GetBucket()

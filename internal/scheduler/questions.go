@@ -60,6 +60,7 @@ type impatientStore struct {
 	unwritable func() bool
 	// trustsRestarts takes the word of nodes that have restarted unharmed, once the node that they cannot ask is dead.
 	trustsRestarts bool
+	unheard        func(nodes int) // as in content.Presumption
 }
 
 func (s *scheduler) storeForQuestions() impatientStore {
@@ -94,7 +95,7 @@ func (s impatientStore) Retain(ctx context.Context, refs []content.Ref) (receipt
 
 // settle lets a call presume. If it had to, it is repeated for proof, but not for longer than every node lives.
 func (s impatientStore) settle(ctx context.Context, call func(context.Context) error) error {
-	var unproved content.Presumption
+	unproved := content.Presumption{Unheard: s.unheard}
 	presumed := call(content.WithPresumption(ctx, cmp.Or(content.PresumptionOf(ctx), &unproved)))
 	if !unproved.Made.Load() || presumed != nil && !isMissing(presumed) {
 		return presumed

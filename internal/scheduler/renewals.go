@@ -42,13 +42,19 @@ func (t *term) Parts(ctx context.Context, record *wire.Build) ([]*wire.Build, er
 	return records, nil
 }
 
-// renew takes its turn among the queries, since it may need as much memory.
 func (t *term) renew(ctx context.Context, pin *wire.Pin) (renewed *wire.Pin, gone bool, err error) {
+	return t.renewIn(ctx, t.storeForQuestions(), pin)
+}
+
+// renewIn takes its turn among the queries, since it may need as much memory.
+func (t *term) renewIn(
+	ctx context.Context, store impatientStore, pin *wire.Pin,
+) (renewed *wire.Pin, gone bool, err error) {
 	if err := t.queries.Acquire(ctx, 1); err != nil {
 		return nil, false, err
 	}
 	defer t.queries.Release(1)
-	task, store := t.newTask(), t.storeForQuestions()
+	task := t.newTask()
 	store.trustsRestarts = true
 	task.Store = store
 	renewed, err = contain(func() (renewed *wire.Pin, err error) {
@@ -88,6 +94,10 @@ func (t *term) renewPins() {
 					slog.Warn("could not renew a pin; if that lasts, collection stops", "pin", string(pin.GetName()), "error", err)
 				})
 			}
+		}
+		for _, pin := range t.unsoughtPins(t.reach()) {
+			began := time.Now()
+			t.stuckPins.note(pin, began, t.seek(pin))
 		}
 	}
 }

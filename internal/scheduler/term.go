@@ -2,6 +2,7 @@ package scheduler
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"github.com/quarrylabs/quarry/internal/beat"
@@ -25,6 +26,7 @@ type term struct {
 	applied   broadcast
 	losses    losses
 	stuckPins stuckPins
+	sought    sync.Map // by a lost pin's index, the reach of the last search for its content
 	usage     usage.Log
 	events    *mailbox[func()]
 

@@ -330,6 +330,9 @@ func (r *Round) Decided() bool {
 		}
 	}
 	for blob := 0; r.goal == Find && r.Presumption != nil && blob < r.blobs(); blob++ {
+		if r.Presumption.Unheard != nil && !r.Held(blob) {
+			r.Presumption.Unheard(r.silent(blob))
+		}
 		if silent := r.silent(blob); !r.Held(blob) && silent > 0 && !r.proved(blob) {
 			r.Presumption.Note(silent > 1)
 			if replies := r.repliesOf(blob); r.domains(func(n int) bool { return replies[n] < No || replies[n] == Unsure }) > 1 {
