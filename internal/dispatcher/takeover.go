@@ -14,6 +14,7 @@ const orphanWait = 10 * time.Second
 
 // A takeover is a new leader's adoption of the steps that builders were running.
 type takeover struct {
+	unstated  bool    // see SetUnstated
 	unheard   bool    // see SetUnheard
 	abandoned []*task // see keepForUnheard
 }
@@ -77,6 +78,10 @@ func (ls *lessor) adopt(b *builder, lease *wire.Lease) *attempt {
 // SetUnheard says whether some inherited build has yet to state its wants. Until all have, no adopted step is stopped.
 func (ls *lessor) SetUnheard(unheard bool) { ls.takeover.unheard = unheard }
 
+// SetUnstated says whether some inherited build has more wants than it has had room to state. An adopted step that no
+// build has asked for then goes on.
+func (ls *lessor) SetUnstated(unstated bool) { ls.takeover.unstated = unstated }
+
 // Restate lets a build repeat wants from now on, as it does when its evaluator has changed or reconnected.
 func (ls *lessor) Restate(buildID string) { ls.builds[buildID].restating = true }
 
@@ -98,7 +103,9 @@ func (ls *lessor) dropOrphans() {
 			ls.end(t)
 		}
 	}
-	ls.takeover.abandoned = nil
+	if ls.takeover.abandoned = nil; ls.takeover.unstated {
+		return
+	}
 	for ; len(ls.orphans) > 0; ls.orphans = ls.orphans[1:] {
 		if t := ls.orphans[0]; t.spec == nil && t.state != ended {
 			if ls.now-t.since < orphanWait {

@@ -73,3 +73,17 @@ func TestANewLeaderBacksUpAStragglersSteps(t *testing.T) {
 	f.pass(8 * time.Second)
 	f.wantCount("backups", int(f.Queues().GetBackups()), 3)
 }
+
+func TestAnAdoptedStepGoesOnWhileABuildHasNoRoomToAskForIt(t *testing.T) {
+	f := newFarm(t)
+	b := f.addBuilder("b", 1)
+	f.submit("build", "u", wants("s")...)
+	f.elect()
+	f.connect(b)
+	f.SetUnstated(true)
+	f.pass(5 * time.Minute)
+	f.wantCount("stopped steps", len(b.aborted), 0)
+	f.SetUnstated(false)
+	f.pass(time.Second)
+	f.wantCount("stopped steps", len(b.aborted), 1)
+}

@@ -35,6 +35,7 @@ type Build struct {
 	gaveUp    gaveUp
 	inherited bool // from an earlier term
 	unheard   bool
+	unstated  bool          // it counts as heard only because it has long lacked room
 	heldBack  time.Duration // in all, for lack of room
 	finishing bool          // its result is on the way into the ledger
 	lapsing   bool          // an EntriesLapsed is
@@ -121,6 +122,10 @@ func (l *Leader) heard(b *Build) {
 	if b.unheard {
 		b.unheard = false
 		l.unheard--
+	}
+	if b.unstated {
+		b.unstated = false
+		l.unstated--
 	}
 }
 

@@ -89,6 +89,7 @@ type Leader struct {
 	handles   map[shard.Handle]*Build
 	latest    map[group]*Build
 	unheard   int // inherited builds that have not come to rest
+	unstated  int // see Build.unstated
 	recorded  int // wants in the recordings of unfinished builds
 
 	invocations invocations
@@ -138,6 +139,7 @@ func (l *Leader) Tick() {
 	l.Dispatcher.Fleet.CacheInDoubt = l.config.Caches.inDoubt()
 	l.stopAwaitingRest()
 	l.Dispatcher.SetUnheard(l.unheard > 0)
+	l.Dispatcher.SetUnstated(l.unstated > 0)
 	l.Dispatcher.Tick(TickInterval)
 	l.timekeeper.tick()
 	l.checkEvaluators()

@@ -11,7 +11,8 @@ import (
 // Steps of an earlier leader, or of a superseded build, are spared until those who may want them have come to rest.
 // A build whose wants do not all fit gets there only as steps end, which may be those very steps.
 
-// roomPatience is how long such a build is waited for. Stopping a step that it would have wanted costs one run.
+// roomPatience is how long such a build is waited for. After that, only the adopted steps that nobody has asked
+// for are spared.
 const roomPatience = 10 * time.Second
 
 // lacksRoom reports whether b has more to state, and is waiting for memory on its evaluator or here.
@@ -38,6 +39,10 @@ func (l *Leader) stopAwaitingRest() {
 		}
 	}
 	for _, id := range slices.Sorted(maps.Keys(overdue)) {
-		l.rested(overdue[id])
+		b, unheard := overdue[id], overdue[id].unheard
+		if l.rested(b); unheard {
+			b.unstated = true
+			l.unstated++
+		}
 	}
 }

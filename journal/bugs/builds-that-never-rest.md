@@ -10,4 +10,6 @@
 
 **What would not do.** Counting it at once: any large build waits a moment for the leader to take its wants, and a failover would stop its steps.
 
-**Cost.** An adopted step that such a build has yet to ask for is stopped, and runs again.
+**What failed.** At first, adopted steps that such a build had yet to ask for were then stopped. A tester of this fix lost 8 of 16 running steps to an orderly restart. They now go on: `TestAnAdoptedStepGoesOnWhileABuildHasNoRoomToAskForIt`.
+
+**Cost.** An adopted step that nobody asks for keeps its slots until it ends, or all inherited builds have stated their wants.
