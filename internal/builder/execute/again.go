@@ -78,7 +78,7 @@ func (w *way) learn(a *Attempt, err error) bool {
 // with all.
 func (a *Attempt) toRaise(outcome error) *trees.Tree {
 	failure, failed := errors.AsType[*step.Failure](outcome)
-	if outcome != nil && (!failed || failure.Name == step.LimitExceeded) {
+	if outcome != nil && !errors.Is(outcome, errHeldUp) && (!failed || failure.Name == step.LimitExceeded) {
 		return nil
 	} else if (a.executor.config.Guarded || !a.mayHaveLinked()) && !a.stage.MayShowOldBytes() {
 		return nil

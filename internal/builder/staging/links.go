@@ -45,7 +45,7 @@ func covered(upper string, lower *trees.Tree) *trees.Tree {
 		return trees.Empty
 	}
 	written, err := os.ReadDir(upper)
-	if err != nil || sandbox.IsOpaque(upper) {
+	if err != nil || sandbox.IsOpaque(upper) || sandbox.Redirect(upper) != "" {
 		return lower
 	}
 	var draft trees.Draft

@@ -219,7 +219,10 @@ func (st *Stage) Run(box *sandbox.Sandbox, spec sandbox.Spec) (sandbox.Exit, err
 	}
 	if view := st.lowerView(); view != nil && box.TellsOfCopies() {
 		view.WatchCopies(st.Space.Processes())
-		defer func() { st.copies = new(view.Copies()) }()
+		defer func() {
+			st.copies = new(view.Copies())
+			st.Waits.Add(st.copies.Looks.Spans()...)
+		}()
 	}
 	exit, err := box.Run(st.ctx, spec)
 	for _, view := range st.views {

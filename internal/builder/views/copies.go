@@ -8,6 +8,8 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
+
+	"github.com/quarrylabs/quarry/internal/sandbox/waits"
 )
 
 // longestRedirect is the kernel's default bound on the old path of a directory that an overlay moves.
@@ -21,17 +23,19 @@ type Processes interface {
 
 // Copies tells of what a run's overlay has copied up. A step that asks for a file's flags itself adds to that.
 type Copies struct {
-	// InUse are the files that were open or mapped then. Such a mapping goes on showing the old bytes.
+	// InUse are the files that may have been open or mapped then. Such a mapping goes on showing the old bytes.
 	InUse []string
 	// TooDeep says that one was a directory which the overlay cannot move into another.
 	TooDeep bool
+	// Looks are the times at which the run waited for the server to find out what was in use.
+	Looks *waits.Tally
 }
 
 // WatchCopies precedes the run.
 func (v *View) WatchCopies(of Processes) {
 	v.server.mu.Lock()
 	defer v.server.mu.Unlock()
-	v.processes = of
+	v.processes, v.copies.Looks = of, new(waits.Tally)
 }
 
 // Copies follows the run.
@@ -63,12 +67,24 @@ func (s *Server) noteCopy(id uint64, thread uint32) {
 	if at < 0 {
 		return
 	}
-	v, number := watching[at], file.number()
-	inUse := !isDirectory && v.processes.MayUse(func(inode uint64) bool { return inode<<spareBits == number<<spareBits })
+	v := watching[at]
+	inUse := !isDirectory && v.mayUse(file.number())
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if inUse {
 		v.copies.InUse = append(v.copies.InUse, file.path)
 	}
 	v.copies.TooDeep = v.copies.TooDeep || isDirectory
+}
+
+// mayUse looks no more once the looks alone have made the run void. Every file then counts as in use, so the next run
+// has them all from the start, and needs no look.
+func (v *View) mayUse(number uint64) bool {
+	looks, began := v.copies.Looks, waits.Now()
+	if looks.Delay() >= waits.Limit {
+		return true
+	}
+	found := v.processes.MayUse(func(inode uint64) bool { return inode<<spareBits == number<<spareBits })
+	looks.Add(waits.Span{From: began, To: waits.Now()})
+	return found || looks.Delay() >= waits.Limit
 }
