@@ -19,8 +19,16 @@ const (
 // MergeBytesPerEntry estimates a merge's memory. Entries with long names or targets count as several.
 const MergeBytesPerEntry = 400
 
-// ErrMergeTooLarge reports a merge past MaxMergeEntries or MaxMergeDepth.
-var ErrMergeTooLarge = fmt.Errorf("merging the inputs takes more than %d entries or %d levels", MaxMergeEntries, MaxMergeDepth)
+// ErrMergeTooLarge reports a merge with too many entries. A MergeShapeError matches it too.
+var ErrMergeTooLarge = fmt.Errorf("merging the inputs takes more than %d entries", MaxMergeEntries)
+
+// A MergeShapeError reports a merge past MaxMergeDepth or MaxDirectoryBytes, for which more memory is no cure.
+type MergeShapeError string
+
+func (e MergeShapeError) Error() string { return "merging the inputs " + string(e) }
+
+// Is serves errors.Is.
+func (MergeShapeError) Is(target error) bool { return target == ErrMergeTooLarge }
 
 // A ConflictError reports mounts that disagree about one path.
 type ConflictError struct {
@@ -180,7 +188,10 @@ func (m *merger) merge(claims []claim, depth int) (Node, error) {
 		} else {
 			m.pushChildren(&claims[i])
 		}
-		if m.work > m.limit || depth > MaxMergeDepth {
+		if depth > MaxMergeDepth {
+			return Node{}, MergeShapeError(fmt.Sprintf("takes more than %d levels", MaxMergeDepth))
+		}
+		if m.work > m.limit {
 			return Node{}, ErrMergeTooLarge
 		}
 	}
@@ -203,7 +214,7 @@ func (m *merger) makeDirectory(base *Directory, entries []Entry) (Node, error) {
 		ref = RefOf(m.encoded)
 	}
 	if ref.Size > MaxDirectoryBytes {
-		return Node{}, ErrMergeTooLarge
+		return Node{}, MergeShapeError(fmt.Sprintf("makes a listing of more than %d MiB", MaxDirectoryBytes>>20))
 	}
 	if m.madeBytes += ref.Size; m.keeps && base == nil {
 		m.made = append(m.made, &Directory{ref, slices.Clone(entries)})

@@ -22,6 +22,7 @@ type Table[V any] struct {
 	shards   [shardCount]shard[V]
 	heavy    shard[V]
 	hasHeavy atomic.Bool // spares most tables' misses a lock that all would share
+	linked   bool        // see NewLinked
 }
 
 type shard[V any] struct {
@@ -40,6 +41,14 @@ func New[V any](limit int64, weigh func(V) int64) *Table[V] {
 		t.shards[i].limit = limit / shardCount / 2
 	}
 	t.heavy.limit = limit / 2
+	return t
+}
+
+// NewLinked is New for values that point to one another. A light one may keep a heavy one
+// alive, so the light ones begin a generation whenever the heavy ones do.
+func NewLinked[V any](limit int64, weigh func(V) int64) *Table[V] {
+	t := New(limit, weigh)
+	t.linked = true
 	return t
 }
 
@@ -67,7 +76,7 @@ func (t *Table[V]) Add(key content.Digest, value V) V {
 	if present, ok := s.old[key]; ok {
 		value = present
 	}
-	s.store(key, value, weight)
+	t.store(s, key, value, weight)
 	return value
 }
 
@@ -79,7 +88,7 @@ func (t *Table[V]) Replace(key content.Digest, value V) {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.store(key, value, weight)
+	t.store(s, key, value, weight)
 }
 
 func (t *Table[V]) place(key content.Digest, value V) (s *shard[V], weight int64) {
@@ -106,9 +115,20 @@ func (s *shard[V]) forget(key content.Digest) {
 	delete(s.old, key)
 }
 
-func (s *shard[V]) store(key content.Digest, value V, weight int64) {
+// age begins a generation.
+func (s *shard[V]) age() { s.young, s.old, s.weight = map[content.Digest]V{}, s.young, 0 }
+
+// store needs s locked. The heavy shard's lock comes before the others'.
+func (t *Table[V]) store(s *shard[V], key content.Digest, value V, weight int64) {
 	if s.young == nil || s.weight >= s.limit {
-		s.young, s.old, s.weight = map[content.Digest]V{}, s.young, 0
+		if s.age(); t.linked && s == &t.heavy {
+			for i := range t.shards {
+				light := &t.shards[i]
+				light.mu.Lock()
+				light.age()
+				light.mu.Unlock()
+			}
+		}
 	}
 	s.young[key] = value
 	s.weight += weight

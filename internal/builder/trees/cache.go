@@ -30,7 +30,7 @@ type fetch struct {
 
 // NewCache returns an empty Cache.
 func NewCache(store content.Store) *Cache {
-	known := memo.New(mostEntries, func(tree *Tree) int64 { return int64(len(tree.Entries)) + 2 })
+	known := memo.NewLinked(mostEntries, func(tree *Tree) int64 { return int64(len(tree.Entries)) + 2 })
 	return &Cache{store: store, known: known, fetching: map[content.Ref]*fetch{}}
 }
 

@@ -14,9 +14,11 @@ const (
 	maxChain = 32
 	// MaxFailureText bounds a failure's message, and the name of its own step.
 	MaxFailureText = 1 << 20
-	// A build that keeps going ends at so many failures, or once their texts and observations take so much.
+	// A build that keeps going ends at so many failures, or once their texts take so much.
 	MaxFailures     = 1000
 	maxFailureBytes = 16 << 20
+	// maxObservedBytes bounds the observations that its failures carry. Later ones are listed without theirs.
+	maxObservedBytes = 16 << 20
 )
 
 // failures outlast a restart. On other images, only answered does.
@@ -25,7 +27,8 @@ type failures struct {
 	answered map[step.ID]*step.Failure // so that no failed step runs again
 	list     []*step.Failure
 	listed   map[culprit]bool
-	bytes    int // of list
+	bytes    int // of the texts in list
+	observed int // bytes of their observations, also of those that only answered has
 	final    bool
 	// undeferred has the merges that are made only to find their conflicts: see MakeUntaken.
 	undeferred map[culprit]bool
@@ -86,13 +89,21 @@ func (f *failures) listFailure(n *node, blamed culprit, shared *step.Failure) {
 		f.bytes += min(len(n.name), step.MaxLabelBytes)
 	}
 	slices.Reverse(failure.Chain)
-	f.bytes += len(failure.Message) + len(failure.Step) + len(failure.Observed)
+	f.bytes += len(failure.Message) + len(failure.Step)
+	if f.observed += len(failure.Observed); f.observed > maxObservedBytes {
+		failure.Observed = nil
+	}
 	failure.Message, failure.Step = step.Shorten(failure.Message, MaxFailureText), step.Shorten(failure.Step, MaxFailureText)
 	if f.listed == nil {
 		f.listed = map[culprit]bool{}
 	}
 	f.list, f.listed[blamed] = append(f.list, &failure), true
 	f.final = f.config.RunsSteps && (!f.config.KeepGoing || f.isFull())
+	if f.final && f.config.KeepGoing {
+		const format = "\nquarry: the build keeps going no further, at its limit of %d failures or %d MiB of their texts"
+		note := fmt.Sprintf(format, MaxFailures, maxFailureBytes>>20)
+		failure.Message = step.Shorten(failure.Message, MaxFailureText-len(note)) + note
+	}
 }
 
 func (f *failures) isFull() bool { return len(f.list) >= MaxFailures || f.bytes >= maxFailureBytes }

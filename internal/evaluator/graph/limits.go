@@ -55,7 +55,7 @@ const (
 func (g *Graph) Footprint() int64 {
 	own := g.limits.steps*cellBytes + 4*g.Recipes.targets + len(g.Recipes.pending)*nodeBytes +
 		(len(g.limits.generators)+g.Waits.table.Len())*waitBytes + len(g.Resolver.matches.taken)*takenBytes
-	return g.charged + g.working.bytes() + g.Merger.footprint() + int64(g.failures.bytes+own)
+	return g.charged + g.working.bytes() + g.Merger.footprint() + int64(g.failures.bytes+g.failures.observed+own)
 }
 
 // Rest lets go of all that can be fetched again. The graph must not be busy, or have asks.

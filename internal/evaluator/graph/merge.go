@@ -260,12 +260,13 @@ func (mg *merger) acceptMerge(n *node, madeBytes int64, err error) bool {
 		mg.turn.merged += madeBytes
 		return true
 	}
+	_, byShape := errors.AsType[content.MergeShapeError](err)
 	if missing, ok := errors.AsType[*content.MissingError](err); ok {
 		mg.stalls.stallOnDirectories(w, missing.Refs...)
 		if mg.stalls.misses += len(missing.Refs); mg.stalls.misses >= missesPerFetch {
 			mg.turn.merged = mergedBytesPerTurn
 		}
-	} else if errors.Is(err, content.ErrMergeTooLarge) && most < content.MaxMergeEntries {
+	} else if errors.Is(err, content.ErrMergeTooLarge) && !byShape && most < content.MaxMergeEntries {
 		mg.failures.fail(n, mg.noRoom())
 	} else if errors.Is(err, content.ErrMergeTooLarge) {
 		mg.failures.fail(n, step.Fail(step.LimitExceeded, "%v", err))

@@ -50,10 +50,22 @@ func (c *Cache) Ask(ctx context.Context, record *wire.Build, world World, questi
 	}
 	view.graph.Rest()
 	view.world, view.loader, kept = nil, nil, view
-	if bytes := view.graph.Footprint(); bytes > 2*s.bytes {
+	if bytes := view.graph.Footprint() + view.ending.weigh(); bytes > 2*s.bytes {
 		c.views.Replace(key, &slot{view: s.view, bytes: bytes})
 	}
 	return nil
+}
+
+// weigh estimates the memory that the failures hold.
+func (e *Ending) weigh() (bytes int64) {
+	const failureBytes, stringBytes = 400, 16
+	for _, failure := range e.Failures {
+		bytes += int64(failureBytes + len(failure.Message) + len(failure.Step) + len(failure.Observed))
+		for _, name := range failure.Chain {
+			bytes += int64(stringBytes + len(name))
+		}
+	}
+	return bytes
 }
 
 // keyOf changes when the build ends, at a lapse, and with its images. The id alone is used again once a build is forgotten.

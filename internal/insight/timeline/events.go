@@ -2,6 +2,7 @@ package timeline
 
 import (
 	"iter"
+	"sync"
 
 	"github.com/quarrylabs/quarry/internal/step"
 	"github.com/quarrylabs/quarry/internal/wire"
@@ -10,46 +11,76 @@ import (
 // maxEventText bounds a failure's message in an event. The build's result has all of it.
 const maxEventText = 16 << 10
 
-// A Follower turns a Recording into events as it grows. Each look costs only what is new, and what is running.
-type Follower struct {
-	recording      *Recording
+// A feed joins a Recording's answers to its wants, once for all Followers. It is empty until one of them looks.
+type feed struct {
+	mu             sync.Mutex
 	wants, answers int // batches that it has read
 	waiting        map[step.ID]awaited
+	ended          []ended // only appended to
 }
 
 type awaited struct {
-	name    string
-	started bool
+	label *step.Label
+	batch int // a step that is wanted again starts again
 }
 
-// Follow returns a Follower that has read nothing yet.
-func (r *Recording) Follow() *Follower {
-	return &Follower{recording: r, waiting: map[step.ID]awaited{}}
+type ended struct {
+	label  *step.Label
+	answer *step.Answer
 }
 
-// Next returns the steps that have ended since the last call, and then those of running that are new.
-func (f *Follower) Next(running iter.Seq2[step.ID, string]) (events []*wire.StepEvent) {
-	r := f.recording
+// catchUp needs f locked.
+func (f *feed) catchUp(r *Recording) {
 	r.mu.Lock()
 	wants, answers := r.wanted, r.answered
 	r.mu.Unlock()
+	if f.waiting == nil {
+		f.waiting = map[step.ID]awaited{}
+	}
 	for ; f.wants < len(wants); f.wants++ {
-		for _, w := range wants[f.wants].steps {
-			f.waiting[w.ID] = awaited{name: w.Name}
+		for _, label := range wants[f.wants].steps {
+			f.waiting[label.ID] = awaited{label, f.wants}
 		}
 	}
 	for ; f.answers < len(answers); f.answers++ {
 		for _, answer := range answers[f.answers].answers {
 			if s, waits := f.waiting[answer.ID]; waits && isFinal(answer) {
-				events = append(events, eventOf(answer, s.name))
+				f.ended = append(f.ended, ended{s.label, answer})
 				delete(f.waiting, answer.ID)
 			}
 		}
 	}
+}
+
+// A Follower turns a Recording into events as it grows. Each look costs only what is new, and what is running.
+type Follower struct {
+	recording *Recording
+	told      int                 // of the feed's ended steps
+	started   map[step.ID]awaited // those whose start it has told, and not yet their end
+}
+
+// Follow returns a Follower that has read nothing yet.
+func (r *Recording) Follow() *Follower {
+	return &Follower{recording: r, started: map[step.ID]awaited{}}
+}
+
+// Next returns the steps that have ended since the last call, and then those of running that are new.
+func (f *Follower) Next(running iter.Seq2[step.ID, string]) (events []*wire.StepEvent) {
+	shared := &f.recording.feed
+	shared.mu.Lock()
+	defer shared.mu.Unlock()
+	shared.catchUp(f.recording)
+	for ; f.told < len(shared.ended); f.told++ {
+		s := shared.ended[f.told]
+		events = append(events, eventOf(s.answer, s.label.Name))
+		delete(f.started, s.answer.ID)
+	}
 	for id, builder := range running {
-		if s, waits := f.waiting[id]; waits && !s.started {
-			f.waiting[id] = awaited{s.name, true}
-			events = append(events, &wire.StepEvent{Name: NameOf(s.name), Id: id[:], State: wire.SpanRunning, Builder: builder})
+		if s, waits := shared.waiting[id]; waits && f.started[id] != s {
+			f.started[id] = s
+			events = append(events, &wire.StepEvent{
+				Name: NameOf(s.label.Name), Id: id[:], State: wire.SpanRunning, Builder: builder,
+			})
 		}
 	}
 	return events

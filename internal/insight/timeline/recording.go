@@ -22,6 +22,7 @@ import (
 // the work of joining is left to whoever asks. It is safe for concurrent use.
 type Recording struct {
 	accepted time.Time
+	feed     feed
 
 	mu       sync.Mutex
 	wanted   []wanted

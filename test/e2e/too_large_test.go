@@ -1,0 +1,56 @@
+package e2e_test
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/quarrylabs/quarry/internal/testkit"
+	"github.com/quarrylabs/quarry/test/harness"
+)
+
+// pastSmallDisk writes more than a smallDisk holds.
+const pastSmallDisk = "head -c 330M /dev/urandom"
+
+func TestAnInputLargerThanTheBuildersDiskExceedsALimit(t *testing.T) {
+	takeTurn(t)
+	testkit.KnownBug(t, "input-larger-than-builders-disk", "builder_lost")
+	cluster := harness.Up(t, small()...)
+	w := cluster.Workspace(t)
+	moveToSmallDisk(t, cluster, cluster.Role("builder")[0], false)
+	w.Shell(pastSmallDisk + " >large")
+	reader := shell("cksum large >out", inputs{"large": "./large"})
+	w.BuildFails("limit_exceeded", w.WriteRecipe("build.json", only(reader)))
+}
+
+func TestAReportLargerThanTheCacheDoesNotRepeatItsStep(t *testing.T) {
+	takeTurn(t)
+	testkit.KnownBug(t, "report-larger-than-the-cache", "the failed step runs again")
+	cluster := harness.Up(t, small()...)
+	w := cluster.Workspace(t)
+	moveToSmallDisk(t, cluster, cluster.Role("cache")[0], false)
+	cluster.AwaitSynced(t)
+	gate := harness.NewGate(t)
+	test := shell(gate.Then(pastSmallDisk+" >report; exit 1"), nil)
+	test.Reports = names{"report": "report"}
+	id := w.Detach(w.WriteRecipe("build.json", only(test)))
+	gate.Open()
+	gate.AwaitEmpty()
+	waiting := w.Start("wait", id)
+	harness.Await(t, "the build to end", func() bool {
+		if len(gate.Waiting()) > 0 {
+			t.Fatal("the failed step runs again")
+		}
+		return waiting.Exited()
+	})
+	w.WaitFails("step_failed", id)
+}
+
+func TestAWorkspaceGeneratorBearsTheLongestPath(t *testing.T) {
+	takeTurn(t)
+	testkit.KnownBug(t, "workspace-generators-longest-path", "a path of more than 3072 bytes")
+	w := harness.Shared(t).Workspace(t)
+	dir := strings.Repeat(strings.Repeat("d", 203)+"/", 15)
+	w.Write("text", listingRecipe)
+	w.Write("src/a", w.Salt)
+	w.Build(w.WriteRecipe("build.json", observedGenerator("mkdir -p "+dir+"; touch "+dir+"file")))
+}
