@@ -72,6 +72,11 @@ Those that are still open are the [known issues](../../docs/known-issues.md). De
 | [`readlink` into its own buffer gave a stale hit](answer-over-its-path.md) | The log read the path after the answer had replaced it. |
 | [A workspace step's reports changed its output](reports-changed-out.md) | They are left out by their declared paths. |
 | [One report past a limit lost the others](report-past-a-limit.md) | Each is collected by itself. |
+| [Looking for mapped inputs held steps up, uncounted](copy-ups-hold-a-step-up.md) | The looks count as a wait. |
+| [A mapped input stayed old if its directory was then replaced](mapping-behind-a-replaced-directory.md) | A redirected directory covers all. |
+| [Two kinds of wait for a builder go uncounted](waits-that-go-uncounted.md) | Open. |
+| [A run can be void, or repeated, with no fault](sound-runs-are-void.md) | Open. |
+| [A step that reads its limits hides kills from an unguarded builder](reading-limits-hides-kills.md) | Open. |
 
 ## Bugs in `quarry ninja`
 
@@ -361,6 +366,18 @@ Those that are still open are the [known issues](../../docs/known-issues.md). De
 | [A file of events was replaced](events-file-replaced.md) | It is emptied in place. |
 | [An upgrade dropped a pinned report](upgrade-drops-a-pinned-report.md) | Earlier builds keep their reruns. |
 | [`attest` was quadratic](attest-was-quadratic.md) | It asks by name and id. |
+| [A builder kept every version of a large directory](builder-keeps-large-directories.md) | Light and heavy generations turn together. |
+| [The leader kept the failures of builds that were asked about](views-keep-failures.md) | A view is weighed with them. |
+| [Each waiting client cost the leader memory for every waiting step](followers-copy-wants.md) | Followers share one index. |
+| [`--keep-going` ended in silence after about a hundred failed compiles](keep-going-ends-early.md) | Observations no longer count. |
+| [A merge that was too deep blamed `memory_bytes`](deep-merge-blames-memory.md) | It names its own limit. |
+| [A builder keeps every image that it has run in memory](builder-keeps-every-image.md) | Open. |
+| [A scheduler keeps every step's list of outputs](memo-keeps-lists-of-outputs.md) | Open. |
+| [Questions do not count against `memory_bytes`](questions-are-not-counted.md) | Open. |
+| [A build can pass cold, and exceed a limit as a hit](hit-exceeds-a-limit.md) | Open. |
+| [An input that is larger than the builder's disk gives `builder_lost`](input-larger-than-builders-disk.md) | Open. |
+| [A report that is larger than the cache's room repeats its step](report-larger-than-the-cache.md) | Open. |
+| [A workspace generator fails just below the longest path](workspace-generators-longest-path.md) | Open. |
 
 ## Bugs in commands and tests
 
@@ -517,3 +534,5 @@ Those that are still open are the [known issues](../../docs/known-issues.md). De
 | [The dashboard gave false figures](dashboard-false-figures.md) | Each was the nearest at hand. |
 | [`why` compared a step with another of its name](why-blames-another-step.md) | Builds record their recipe file. |
 | [`steps` listed an incomplete directory with no warning](unproved-listing.md) | The leader says when it has presumed. |
+| [Pinned content in a late directory stayed on one disk](late-directory-not-handed-over.md) | lost pins are renewed when a cache node starts |
+| [A restore into files from `init --members` got no leader](restore-with-changed-members.md) | refused by name |

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quarrylabs/quarry/internal/testkit"
 	"github.com/quarrylabs/quarry/test/harness"
 )
 
@@ -64,4 +65,25 @@ func TestARunThatWaitedForAPausedBuilderIsVoidAndNoOther(t *testing.T) {
 			w.Wait(bystander) // a second run would stay at the gate
 		})
 	}
+}
+
+func TestManyShortWaitsForABuilderAddUp(t *testing.T) {
+	needFuse(t)
+	takeTurn(t)
+	testkit.KnownBug(t, "waits-that-go-uncounted", "the probe's time limit was recorded")
+	cluster := harness.Up(t, small()...)
+	w, p, builder := cluster.Workspace(t), newProbe(t), cluster.Role("builder")[0]
+	w.Shell("mkdir p; for i in $(seq 20000); do echo $i >p/$i; done")
+	s := shell(p.script("cat p/* >/dev/null", passOver), inputs{"p": "./p"})
+	id := w.Detach(w.WriteRecipe("build.json", only(s)))
+	p.before.Open()
+	for began := time.Now(); time.Since(began) < 15*time.Second; time.Sleep(time.Millisecond) {
+		builder.Signal(t, syscall.SIGSTOP)
+		time.Sleep(60 * time.Millisecond)
+		builder.Signal(t, syscall.SIGCONT)
+	}
+	if p.answer(t, w, id) != "yes\n" {
+		t.Fatal("the probe's time limit was recorded")
+	}
+	t.Skip("on a busy machine some stops last long enough to count, so a right answer proves nothing")
 }
