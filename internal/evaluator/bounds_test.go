@@ -108,12 +108,15 @@ func TestTheMemoIsWeighedWithItsStepsOutputs(t *testing.T) {
 func TestALargeListingIsWithinTheLimitsAsAHitToo(t *testing.T) {
 	testkit.KnownBug(t, "hit-exceeds-a-limit", "as a hit: limit_exceeded")
 	listing := directoryOf(20_000, "").Local
-	maker := &model.Program{Run: func(content.Digest) map[string]*model.Value {
+	maker := &model.Program{Number: 1000, Run: func(content.Digest) map[string]*model.Value {
 		return map[string]*model.Value{"out": listing}
 	}}
-	f, commit := newFarm(t, 1, maker), seal(map[string]*model.Step{"make": {Program: maker}}, from("make"))
+	f, commit := newFarm(t, 1, maker, hasher), seal(map[string]*model.Step{
+		"make": {Program: maker},
+		"use":  {Program: hasher, Inputs: []model.Input{{Path: "in", Reference: from("make")}}},
+	}, from("use"))
 	f.room = 2 * listing.Size
-	if failure := f.build(commit, inPeriod(1)).Failure; failure != nil {
+	if failure := f.build(commit, inPeriod(0)).Failure; failure != nil {
 		t.Fatalf("cold: %v", failure)
 	}
 	if failure := f.build(commit, inPeriod(4)).Failure; failure != nil {
