@@ -366,6 +366,7 @@ Those that are still open are the [known issues](../../docs/known-issues.md). De
 | [A file of events was replaced](events-file-replaced.md) | It is emptied in place. |
 | [An upgrade dropped a pinned report](upgrade-drops-a-pinned-report.md) | Earlier builds keep their reruns. |
 | [`attest` was quadratic](attest-was-quadratic.md) | It asks by name and id. |
+| [A test of the tracer could hang](early-sigcont-in-a-test.md) | It repeats its signal. |
 | [A builder kept every version of a large directory](builder-keeps-large-directories.md) | Light and heavy generations turn together. |
 | [The leader kept the failures of builds that were asked about](views-keep-failures.md) | A view is weighed with them. |
 | [Each waiting client cost the leader memory for every waiting step](followers-copy-wants.md) | Followers share one index. |

@@ -1,0 +1,11 @@
+# A test of the tracer could hang
+
+**Found by.** A run of CI.
+
+**How it showed.** A traced shell that stops itself stayed stopped, and its parent waited for ever.
+
+**Cause.** The test's. The parent took a stop for the tracer for the shell's own, and sent its one SIGCONT too early. Another, sent by hand, ended the wait.
+
+**Fix.** The parent still waits for the stop, and then repeats the signal until the shell has woken.
+
+**Cost.** None.
