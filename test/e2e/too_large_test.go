@@ -13,11 +13,12 @@ const pastSmallDisk = "head -c 330M /dev/urandom"
 
 func TestAnInputLargerThanTheBuildersDiskExceedsALimit(t *testing.T) {
 	takeTurn(t)
-	testkit.KnownBug(t, "input-larger-than-builders-disk", "builder_lost")
+	testkit.KnownBug(t, "input-larger-than-builders-disk", "not a build that is failed limit_exceeded")
 	cluster := harness.Up(t, small()...)
 	w := cluster.Workspace(t)
-	moveToSmallDisk(t, cluster, cluster.Role("builder")[0], false)
-	w.Shell(pastSmallDisk + " >large")
+	restartUnshared(t, cluster, `mount -t tmpfs -o size=32m small "$0"`, cluster.Role("builder")[0].Dir)
+	cluster.AwaitSynced(t)
+	w.Shell("head -c 40M /dev/urandom >large")
 	reader := shell("cksum large >out", inputs{"large": "./large"})
 	w.BuildFails("limit_exceeded", w.WriteRecipe("build.json", only(reader)))
 }
