@@ -6,9 +6,6 @@ import (
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
-// A release raises the behaviour by one at most, and a builder may be a release behind.
-const oldestBehaviour = step.Behaviour - 1
-
 // RequestOf returns what the ledger's record of a build asks for.
 func RequestOf(record *wire.Build) Request {
 	asked := record.GetRequest()
@@ -29,7 +26,7 @@ func RequestOf(record *wire.Build) Request {
 	for _, image := range record.GetImages() {
 		// An unfinished build takes no result of builders that are too old to join. It waits for the next image.
 		digest := wire.ToDigest(image.GetImage())
-		if record.GetResult() != nil || step.BehaviourOf(digest) >= oldestBehaviour {
+		if record.GetResult() != nil || step.BehaviourOf(digest) >= step.LastBehaviour {
 			request.Images[image.GetPlatform()] = digest
 		}
 	}

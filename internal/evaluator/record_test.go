@@ -17,7 +17,7 @@ func TestOnlyAFinishedBuildKeepsTheImageOfAnotherBehaviour(t *testing.T) {
 		t.Errorf("an unfinished build has %v", images)
 	}
 	last := current
-	last[len(last)-1]--
+	last[len(last)-1] = step.LastBehaviour
 	upgrading := &wire.Build{Images: []*wire.PlatformImage{{Platform: "last", Image: last[:]}}}
 	if images := evaluator.RequestOf(upgrading).Images; images["last"] != last {
 		t.Errorf("a build on builders that are yet to be upgraded has %v", images)

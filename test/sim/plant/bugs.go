@@ -367,7 +367,7 @@ var bugs = []bug{
 	},
 	{
 		"a farm: an evaluator that takes no later behaviour", "internal/evaluator/record.go",
-		">= oldestBehaviour", "== oldestBehaviour",
+		">= step.LastBehaviour", "== step.LastBehaviour",
 		upgradeStorms,
 	},
 }
