@@ -777,6 +777,7 @@ type Fitness struct {
 	Relayed       uint32                 `protobuf:"varint,6,opt,name=relayed,proto3" json:"relayed,omitempty"`                         // the builders that reach the leader through it
 	Delay         int64                  `protobuf:"varint,5,opt,name=delay,proto3" json:"delay,omitempty"`                             // microseconds: a round trip to most voters, plus cache_delay
 	CacheDelay    int64                  `protobuf:"varint,7,opt,name=cache_delay,json=cacheDelay,proto3" json:"cache_delay,omitempty"` // a round trip to two cache nodes
+	Clock         int64                  `protobuf:"varint,8,opt,name=clock,proto3" json:"clock,omitempty"`                             // its time of day, in Unix seconds, or 0 from release 0.8
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -856,6 +857,13 @@ func (x *Fitness) GetDelay() int64 {
 func (x *Fitness) GetCacheDelay() int64 {
 	if x != nil {
 		return x.CacheDelay
+	}
+	return 0
+}
+
+func (x *Fitness) GetClock() int64 {
+	if x != nil {
+		return x.Clock
 	}
 	return 0
 }
@@ -1360,7 +1368,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\x04kind\":\n" +
 	"\x0ePackedMessages\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\rR\x05count\x12\x12\n" +
-	"\x04data\x18\x02 \x01(\fR\x04data\"\xbc\x01\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\"\xd2\x01\n" +
 	"\aFitness\x12\x14\n" +
 	"\x05leads\x18\x01 \x01(\bR\x05leads\x12\x16\n" +
 	"\x06quorum\x18\x02 \x01(\bR\x06quorum\x12\x16\n" +
@@ -1369,7 +1377,8 @@ const file_ledger_proto_rawDesc = "" +
 	"\arelayed\x18\x06 \x01(\rR\arelayed\x12\x14\n" +
 	"\x05delay\x18\x05 \x01(\x03R\x05delay\x12\x1f\n" +
 	"\vcache_delay\x18\a \x01(\x03R\n" +
-	"cacheDelay\"B\n" +
+	"cacheDelay\x12\x14\n" +
+	"\x05clock\x18\b \x01(\x03R\x05clock\"B\n" +
 	"\x0fDeliverResponse\x12/\n" +
 	"\amembers\x18\x1e \x01(\v2\x15.quarry.v1.MemberListR\amembers\"\xe2\x04\n" +
 	"\fPeerStanding\x12 \n" +

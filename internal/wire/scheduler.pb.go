@@ -24,6 +24,7 @@ const (
 type WatchLeaderRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Relayed       bool                   `protobuf:"varint,1,opt,name=relayed,proto3" json:"relayed,omitempty"` // the call comes through another scheduler
+	Callees       []string               `protobuf:"bytes,2,rep,name=callees,proto3" json:"callees,omitempty"`  // nodes that the caller may call, and that are no members
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -65,14 +66,22 @@ func (x *WatchLeaderRequest) GetRelayed() bool {
 	return false
 }
 
+func (x *WatchLeaderRequest) GetCallees() []string {
+	if x != nil {
+		return x.Callees
+	}
+	return nil
+}
+
 // Of two schedulers that claim to lead, believe the higher term.
 type Standing struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
-	Leading       bool                   `protobuf:"varint,2,opt,name=leading,proto3" json:"leading,omitempty"` // if so, the standing is repeated twice a second
-	Leader        string                 `protobuf:"bytes,3,opt,name=leader,proto3" json:"leader,omitempty"`    // whom this scheduler follows, if anyone
-	Problem       string                 `protobuf:"bytes,4,opt,name=problem,proto3" json:"problem,omitempty"`  // why it holds back, if it does
-	Members       *MemberList            `protobuf:"bytes,30,opt,name=members,proto3" json:"members,omitempty"` // if it is newer than the caller's
+	Leading       bool                   `protobuf:"varint,2,opt,name=leading,proto3" json:"leading,omitempty"`                                                                           // if so, the standing is repeated twice a second
+	Leader        string                 `protobuf:"bytes,3,opt,name=leader,proto3" json:"leader,omitempty"`                                                                              // whom this scheduler follows, if anyone
+	Problem       string                 `protobuf:"bytes,4,opt,name=problem,proto3" json:"problem,omitempty"`                                                                            // why it holds back, if it does
+	Revoked       map[string]uint64      `protobuf:"bytes,5,rep,name=revoked,proto3" json:"revoked,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // the generations of the callees that have been revoked
+	Members       *MemberList            `protobuf:"bytes,30,opt,name=members,proto3" json:"members,omitempty"`                                                                           // if it is newer than the caller's
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -133,6 +142,13 @@ func (x *Standing) GetProblem() string {
 		return x.Problem
 	}
 	return ""
+}
+
+func (x *Standing) GetRevoked() map[string]uint64 {
+	if x != nil {
+		return x.Revoked
+	}
+	return nil
 }
 
 func (x *Standing) GetMembers() *MemberList {
@@ -1329,15 +1345,20 @@ var File_scheduler_proto protoreflect.FileDescriptor
 
 const file_scheduler_proto_rawDesc = "" +
 	"\n" +
-	"\x0fscheduler.proto\x12\tquarry.v1\x1a\fcommon.proto\x1a\rmembers.proto\"4\n" +
+	"\x0fscheduler.proto\x12\tquarry.v1\x1a\fcommon.proto\x1a\rmembers.proto\"N\n" +
 	"\x12WatchLeaderRequest\x12\x18\n" +
-	"\arelayed\x18\x01 \x01(\bR\arelayedJ\x04\b\x1e\x10\x1f\"\x9b\x01\n" +
+	"\arelayed\x18\x01 \x01(\bR\arelayed\x12\x18\n" +
+	"\acallees\x18\x02 \x03(\tR\acalleesJ\x04\b\x1e\x10\x1f\"\x93\x02\n" +
 	"\bStanding\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x18\n" +
 	"\aleading\x18\x02 \x01(\bR\aleading\x12\x16\n" +
 	"\x06leader\x18\x03 \x01(\tR\x06leader\x12\x18\n" +
-	"\aproblem\x18\x04 \x01(\tR\aproblem\x12/\n" +
-	"\amembers\x18\x1e \x01(\v2\x15.quarry.v1.MemberListR\amembers\"\xf1\x01\n" +
+	"\aproblem\x18\x04 \x01(\tR\aproblem\x12:\n" +
+	"\arevoked\x18\x05 \x03(\v2 .quarry.v1.Standing.RevokedEntryR\arevoked\x12/\n" +
+	"\amembers\x18\x1e \x01(\v2\x15.quarry.v1.MemberListR\amembers\x1a:\n" +
+	"\fRevokedEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xf1\x01\n" +
 	"\rSubmitRequest\x121\n" +
 	"\arequest\x18\x01 \x01(\v2\x17.quarry.v1.BuildRequestR\arequest\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12.\n" +
@@ -1462,7 +1483,7 @@ func file_scheduler_proto_rawDescGZIP() []byte {
 	return file_scheduler_proto_rawDescData
 }
 
-var file_scheduler_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_scheduler_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_scheduler_proto_goTypes = []any{
 	(*WatchLeaderRequest)(nil), // 0: quarry.v1.WatchLeaderRequest
 	(*Standing)(nil),           // 1: quarry.v1.Standing
@@ -1482,55 +1503,57 @@ var file_scheduler_proto_goTypes = []any{
 	(*StatusRequest)(nil),      // 15: quarry.v1.StatusRequest
 	(*ClusterStatus)(nil),      // 16: quarry.v1.ClusterStatus
 	(*NodeStatus)(nil),         // 17: quarry.v1.NodeStatus
-	(*MemberList)(nil),         // 18: quarry.v1.MemberList
-	(*BuildRequest)(nil),       // 19: quarry.v1.BuildRequest
-	(*Receipt)(nil),            // 20: quarry.v1.Receipt
-	(*BuildResult)(nil),        // 21: quarry.v1.BuildResult
-	(*Progress)(nil),           // 22: quarry.v1.Progress
-	(*Failure)(nil),            // 23: quarry.v1.Failure
-	(*Ref)(nil),                // 24: quarry.v1.Ref
-	(*TraceEntry)(nil),         // 25: quarry.v1.TraceEntry
-	(*Conflict)(nil),           // 26: quarry.v1.Conflict
+	nil,                        // 18: quarry.v1.Standing.RevokedEntry
+	(*MemberList)(nil),         // 19: quarry.v1.MemberList
+	(*BuildRequest)(nil),       // 20: quarry.v1.BuildRequest
+	(*Receipt)(nil),            // 21: quarry.v1.Receipt
+	(*BuildResult)(nil),        // 22: quarry.v1.BuildResult
+	(*Progress)(nil),           // 23: quarry.v1.Progress
+	(*Failure)(nil),            // 24: quarry.v1.Failure
+	(*Ref)(nil),                // 25: quarry.v1.Ref
+	(*TraceEntry)(nil),         // 26: quarry.v1.TraceEntry
+	(*Conflict)(nil),           // 27: quarry.v1.Conflict
 }
 var file_scheduler_proto_depIdxs = []int32{
-	18, // 0: quarry.v1.Standing.members:type_name -> quarry.v1.MemberList
-	19, // 1: quarry.v1.SubmitRequest.request:type_name -> quarry.v1.BuildRequest
-	20, // 2: quarry.v1.SubmitRequest.receipts:type_name -> quarry.v1.Receipt
-	21, // 3: quarry.v1.SubmitResponse.result:type_name -> quarry.v1.BuildResult
-	22, // 4: quarry.v1.BuildUpdate.progress:type_name -> quarry.v1.Progress
-	21, // 5: quarry.v1.BuildUpdate.result:type_name -> quarry.v1.BuildResult
-	7,  // 6: quarry.v1.BuildUpdate.events:type_name -> quarry.v1.StepEvent
-	23, // 7: quarry.v1.StepEvent.failure:type_name -> quarry.v1.Failure
-	21, // 8: quarry.v1.CancelResponse.result:type_name -> quarry.v1.BuildResult
-	11, // 9: quarry.v1.StepsBatch.steps:type_name -> quarry.v1.StepLine
-	10, // 10: quarry.v1.StepsBatch.named:type_name -> quarry.v1.NamedStep
-	24, // 11: quarry.v1.NamedStep.own_image:type_name -> quarry.v1.Ref
-	25, // 12: quarry.v1.StepLine.entry:type_name -> quarry.v1.TraceEntry
-	24, // 13: quarry.v1.StepLine.later_log:type_name -> quarry.v1.Ref
-	24, // 14: quarry.v1.StepLine.reports:type_name -> quarry.v1.Ref
-	25, // 15: quarry.v1.TraceBatch.entries:type_name -> quarry.v1.TraceEntry
-	17, // 16: quarry.v1.ClusterStatus.nodes:type_name -> quarry.v1.NodeStatus
-	0,  // 17: quarry.v1.Scheduler.WatchLeader:input_type -> quarry.v1.WatchLeaderRequest
-	2,  // 18: quarry.v1.Scheduler.Submit:input_type -> quarry.v1.SubmitRequest
-	5,  // 19: quarry.v1.Scheduler.Watch:input_type -> quarry.v1.WatchRequest
-	4,  // 20: quarry.v1.Scheduler.Cancel:input_type -> quarry.v1.BuildName
-	4,  // 21: quarry.v1.Scheduler.Steps:input_type -> quarry.v1.BuildName
-	12, // 22: quarry.v1.Scheduler.Trace:input_type -> quarry.v1.TraceRequest
-	14, // 23: quarry.v1.Scheduler.Conflicts:input_type -> quarry.v1.ConflictsRequest
-	15, // 24: quarry.v1.Scheduler.Status:input_type -> quarry.v1.StatusRequest
-	1,  // 25: quarry.v1.Scheduler.WatchLeader:output_type -> quarry.v1.Standing
-	3,  // 26: quarry.v1.Scheduler.Submit:output_type -> quarry.v1.SubmitResponse
-	6,  // 27: quarry.v1.Scheduler.Watch:output_type -> quarry.v1.BuildUpdate
-	8,  // 28: quarry.v1.Scheduler.Cancel:output_type -> quarry.v1.CancelResponse
-	9,  // 29: quarry.v1.Scheduler.Steps:output_type -> quarry.v1.StepsBatch
-	13, // 30: quarry.v1.Scheduler.Trace:output_type -> quarry.v1.TraceBatch
-	26, // 31: quarry.v1.Scheduler.Conflicts:output_type -> quarry.v1.Conflict
-	16, // 32: quarry.v1.Scheduler.Status:output_type -> quarry.v1.ClusterStatus
-	25, // [25:33] is the sub-list for method output_type
-	17, // [17:25] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	18, // 0: quarry.v1.Standing.revoked:type_name -> quarry.v1.Standing.RevokedEntry
+	19, // 1: quarry.v1.Standing.members:type_name -> quarry.v1.MemberList
+	20, // 2: quarry.v1.SubmitRequest.request:type_name -> quarry.v1.BuildRequest
+	21, // 3: quarry.v1.SubmitRequest.receipts:type_name -> quarry.v1.Receipt
+	22, // 4: quarry.v1.SubmitResponse.result:type_name -> quarry.v1.BuildResult
+	23, // 5: quarry.v1.BuildUpdate.progress:type_name -> quarry.v1.Progress
+	22, // 6: quarry.v1.BuildUpdate.result:type_name -> quarry.v1.BuildResult
+	7,  // 7: quarry.v1.BuildUpdate.events:type_name -> quarry.v1.StepEvent
+	24, // 8: quarry.v1.StepEvent.failure:type_name -> quarry.v1.Failure
+	22, // 9: quarry.v1.CancelResponse.result:type_name -> quarry.v1.BuildResult
+	11, // 10: quarry.v1.StepsBatch.steps:type_name -> quarry.v1.StepLine
+	10, // 11: quarry.v1.StepsBatch.named:type_name -> quarry.v1.NamedStep
+	25, // 12: quarry.v1.NamedStep.own_image:type_name -> quarry.v1.Ref
+	26, // 13: quarry.v1.StepLine.entry:type_name -> quarry.v1.TraceEntry
+	25, // 14: quarry.v1.StepLine.later_log:type_name -> quarry.v1.Ref
+	25, // 15: quarry.v1.StepLine.reports:type_name -> quarry.v1.Ref
+	26, // 16: quarry.v1.TraceBatch.entries:type_name -> quarry.v1.TraceEntry
+	17, // 17: quarry.v1.ClusterStatus.nodes:type_name -> quarry.v1.NodeStatus
+	0,  // 18: quarry.v1.Scheduler.WatchLeader:input_type -> quarry.v1.WatchLeaderRequest
+	2,  // 19: quarry.v1.Scheduler.Submit:input_type -> quarry.v1.SubmitRequest
+	5,  // 20: quarry.v1.Scheduler.Watch:input_type -> quarry.v1.WatchRequest
+	4,  // 21: quarry.v1.Scheduler.Cancel:input_type -> quarry.v1.BuildName
+	4,  // 22: quarry.v1.Scheduler.Steps:input_type -> quarry.v1.BuildName
+	12, // 23: quarry.v1.Scheduler.Trace:input_type -> quarry.v1.TraceRequest
+	14, // 24: quarry.v1.Scheduler.Conflicts:input_type -> quarry.v1.ConflictsRequest
+	15, // 25: quarry.v1.Scheduler.Status:input_type -> quarry.v1.StatusRequest
+	1,  // 26: quarry.v1.Scheduler.WatchLeader:output_type -> quarry.v1.Standing
+	3,  // 27: quarry.v1.Scheduler.Submit:output_type -> quarry.v1.SubmitResponse
+	6,  // 28: quarry.v1.Scheduler.Watch:output_type -> quarry.v1.BuildUpdate
+	8,  // 29: quarry.v1.Scheduler.Cancel:output_type -> quarry.v1.CancelResponse
+	9,  // 30: quarry.v1.Scheduler.Steps:output_type -> quarry.v1.StepsBatch
+	13, // 31: quarry.v1.Scheduler.Trace:output_type -> quarry.v1.TraceBatch
+	27, // 32: quarry.v1.Scheduler.Conflicts:output_type -> quarry.v1.Conflict
+	16, // 33: quarry.v1.Scheduler.Status:output_type -> quarry.v1.ClusterStatus
+	26, // [26:34] is the sub-list for method output_type
+	18, // [18:26] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_scheduler_proto_init() }
@@ -1547,7 +1570,7 @@ func file_scheduler_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_scheduler_proto_rawDesc), len(file_scheduler_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
