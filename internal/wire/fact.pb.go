@@ -623,7 +623,8 @@ func (x *BuildAccepted) GetRecipeFile() uint64 {
 	return 0
 }
 
-// A client is about to hear that these steps of an unfinished build have failed. So no later leader runs them again.
+// These steps of an unfinished build have used up its attempts, or a client is about to hear that they have failed.
+// So no later leader runs them again.
 type FailuresTold struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Build         string                 `protobuf:"bytes,1,opt,name=build,proto3" json:"build,omitempty"`
@@ -1069,11 +1070,14 @@ func (x *StepSucceeded) GetMebibytes() uint32 {
 	return 0
 }
 
-// How often a batch step has been stopped to make room. It comes before the stop.
+// How many of a step's runs have come to nothing. A builder hears of a stop, or is acknowledged a failure, only after
+// this. All counts are 0 once no build waits for the step.
 type StepStopped struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	Times         uint32                 `protobuf:"varint,2,opt,name=times,proto3" json:"times,omitempty"` // 0 once no build waits for the step
+	Times         uint32                 `protobuf:"varint,2,opt,name=times,proto3" json:"times,omitempty"` // that it was stopped to make room
+	FailedRuns    uint32                 `protobuf:"varint,3,opt,name=failed_runs,json=failedRuns,proto3" json:"failed_runs,omitempty"`
+	HandBacks     uint32                 `protobuf:"varint,4,opt,name=hand_backs,json=handBacks,proto3" json:"hand_backs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1122,6 +1126,20 @@ func (x *StepStopped) GetTimes() uint32 {
 	return 0
 }
 
+func (x *StepStopped) GetFailedRuns() uint32 {
+	if x != nil {
+		return x.FailedRuns
+	}
+	return 0
+}
+
+func (x *StepStopped) GetHandBacks() uint32 {
+	if x != nil {
+		return x.HandBacks
+	}
+	return 0
+}
+
 // Tells a new leader which builders may be running steps.
 type BuilderSeen struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1135,7 +1153,10 @@ type BuilderSeen struct {
 	// Its steps take far longer than on the others.
 	Straggling bool `protobuf:"varint,140,opt,name=straggling,proto3" json:"straggling,omitempty"`
 	// The group that its credential names, or else its own name. Empty if that is not known.
-	AdmittedAs    string `protobuf:"bytes,190,opt,name=admitted_as,json=admittedAs,proto3" json:"admitted_as,omitempty"`
+	AdmittedAs string `protobuf:"bytes,190,opt,name=admitted_as,json=admittedAs,proto3" json:"admitted_as,omitempty"`
+	Platform   string `protobuf:"bytes,191,opt,name=platform,proto3" json:"platform,omitempty"`
+	// The most that one step may have there. It is 0 if neither that nor the platform is known.
+	StepMemory    int64 `protobuf:"varint,192,opt,name=step_memory,json=stepMemory,proto3" json:"step_memory,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1224,6 +1245,20 @@ func (x *BuilderSeen) GetAdmittedAs() string {
 		return x.AdmittedAs
 	}
 	return ""
+}
+
+func (x *BuilderSeen) GetPlatform() string {
+	if x != nil {
+		return x.Platform
+	}
+	return ""
+}
+
+func (x *BuilderSeen) GetStepMemory() int64 {
+	if x != nil {
+		return x.StepMemory
+	}
+	return 0
 }
 
 // A step, in any commit, whose large inputs a builder holds.
@@ -1361,10 +1396,14 @@ const file_fact_proto_rawDesc = "" +
 	"\ttentative\x18G \x01(\bR\ttentative\x12\x14\n" +
 	"\x05likes\x18\x05 \x01(\x06R\x05likes\x12\"\n" +
 	"\fmilliseconds\x18\x06 \x01(\rR\fmilliseconds\x12\x1c\n" +
-	"\tmebibytes\x18\a \x01(\rR\tmebibytes\"3\n" +
+	"\tmebibytes\x18\a \x01(\rR\tmebibytes\"\x7f\n" +
 	"\vStepStopped\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x14\n" +
-	"\x05times\x18\x02 \x01(\rR\x05times\"\xf2\x01\n" +
+	"\x05times\x18\x02 \x01(\rR\x05times\x12%\n" +
+	"\vfailed_runs\x18\x03 \x01(\rB\x04\x80\xb5\x18\tR\n" +
+	"failedRuns\x12#\n" +
+	"\n" +
+	"hand_backs\x18\x04 \x01(\rB\x04\x80\xb5\x18\tR\thandBacks\"\xbd\x02\n" +
 	"\vBuilderSeen\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02up\x18\x02 \x01(\bR\x02up\x12\x14\n" +
@@ -1376,7 +1415,10 @@ const file_fact_proto_rawDesc = "" +
 	"straggling\x18\x8c\x01 \x01(\bR\n" +
 	"straggling\x12&\n" +
 	"\vadmitted_as\x18\xbe\x01 \x01(\tB\x04\x80\xb5\x18\tR\n" +
-	"admittedAsJ\x04\b\x04\x10\x05\"7\n" +
+	"admittedAs\x12!\n" +
+	"\bplatform\x18\xbf\x01 \x01(\tB\x04\x80\xb5\x18\tR\bplatform\x12&\n" +
+	"\vstep_memory\x18\xc0\x01 \x01(\x03B\x04\x80\xb5\x18\tR\n" +
+	"stepMemoryJ\x04\b\x04\x10\x05\"7\n" +
 	"\vWarmLineage\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x16\n" +
 	"\x06weight\x18\x02 \x01(\x03R\x06weightB,Z*github.com/quarrylabs/quarry/internal/wireb\x06proto3"

@@ -430,6 +430,7 @@ type ActionAnswer struct {
 	Missing       []*Ref                 `protobuf:"bytes,3,rep,name=missing,proto3" json:"missing,omitempty"`
 	Listing       []byte                 `protobuf:"bytes,4,opt,name=listing,proto3" json:"listing,omitempty"` // with an entry: see step.Run
 	Known         bool                   `protobuf:"varint,5,opt,name=known,proto3" json:"known,omitempty"`    // for unless_known: the trace has an entry, so nothing was wanted
+	Refuge        []byte                 `protobuf:"bytes,6,opt,name=refuge,proto3" json:"refuge,omitempty"`   // alone: the system image of the builders that could run the action
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -497,6 +498,13 @@ func (x *ActionAnswer) GetKnown() bool {
 		return x.Known
 	}
 	return false
+}
+
+func (x *ActionAnswer) GetRefuge() []byte {
+	if x != nil {
+		return x.Refuge
+	}
+	return nil
 }
 
 type CertifyRequest struct {
@@ -655,13 +663,14 @@ const file_gateway_proto_rawDesc = "" +
 	"\aresumed\x18\b \x01(\bR\aresumed\x12'\n" +
 	"\x0finvocation_name\x18\t \x01(\fR\x0einvocationName\x12!\n" +
 	"\funless_known\x18\n" +
-	" \x01(\bR\vunlessKnown\"\xc3\x01\n" +
+	" \x01(\bR\vunlessKnown\"\xdb\x01\n" +
 	"\fActionAnswer\x12+\n" +
 	"\x05entry\x18\x01 \x01(\v2\x15.quarry.v1.TraceEntryR\x05entry\x12,\n" +
 	"\afailure\x18\x02 \x01(\v2\x12.quarry.v1.FailureR\afailure\x12(\n" +
 	"\amissing\x18\x03 \x03(\v2\x0e.quarry.v1.RefR\amissing\x12\x18\n" +
 	"\alisting\x18\x04 \x01(\fR\alisting\x12\x14\n" +
-	"\x05known\x18\x05 \x01(\bR\x05known\"6\n" +
+	"\x05known\x18\x05 \x01(\bR\x05known\x12\x16\n" +
+	"\x06refuge\x18\x06 \x01(\fR\x06refuge\"6\n" +
 	"\x0eCertifyRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x12\n" +
 	"\x04host\x18\x02 \x01(\tR\x04host\"g\n" +

@@ -289,9 +289,10 @@ type BuilderState struct {
 	SlowUploads   bool    `protobuf:"varint,92,opt,name=slow_uploads,json=slowUploads,proto3" json:"slow_uploads,omitempty"` // its outputs take long to leave, and so do its messages
 	Traffic       int64   `protobuf:"varint,93,opt,name=traffic,proto3" json:"traffic,omitempty"`                            // the most bytes a second that it has lately sent and received
 	Zone          string  `protobuf:"bytes,120,opt,name=zone,proto3" json:"zone,omitempty"`
-	Uptime        int64   `protobuf:"varint,140,opt,name=uptime,proto3" json:"uptime,omitempty"` // of its process, in microseconds
-	Memory        int64   `protobuf:"varint,141,opt,name=memory,proto3" json:"memory,omitempty"` // that its steps may use together; 0 for no bound
-	Busy          float32 `protobuf:"fixed32,142,opt,name=busy,proto3" json:"busy,omitempty"`    // the part of its processors' time that any program has lately used
+	Uptime        int64   `protobuf:"varint,140,opt,name=uptime,proto3" json:"uptime,omitempty"`                           // of its process, in microseconds
+	Memory        int64   `protobuf:"varint,141,opt,name=memory,proto3" json:"memory,omitempty"`                           // that its steps may use together; 0 for no bound
+	StepMemory    int64   `protobuf:"varint,143,opt,name=step_memory,json=stepMemory,proto3" json:"step_memory,omitempty"` // that one step may use; 0 for no other bound
+	Busy          float32 `protobuf:"fixed32,142,opt,name=busy,proto3" json:"busy,omitempty"`                              // the part of its processors' time that any program has lately used
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -427,6 +428,13 @@ func (x *BuilderState) GetUptime() int64 {
 func (x *BuilderState) GetMemory() int64 {
 	if x != nil {
 		return x.Memory
+	}
+	return 0
+}
+
+func (x *BuilderState) GetStepMemory() int64 {
+	if x != nil {
+		return x.StepMemory
 	}
 	return 0
 }
@@ -1554,7 +1562,7 @@ const file_work_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x10\n" +
 	"\x03age\x18\x02 \x01(\x03R\x03age\x12\x18\n" +
 	"\amessage\x18\x03 \x01(\fR\amessage\x12\x14\n" +
-	"\x05since\x18\x04 \x01(\x03R\x05since\"\xb2\x03\n" +
+	"\x05since\x18\x04 \x01(\x03R\x05since\"\xd4\x03\n" +
 	"\fBuilderState\x12\x1a\n" +
 	"\bplatform\x18\x01 \x01(\tR\bplatform\x12\x14\n" +
 	"\x05image\x18\x02 \x01(\fR\x05image\x12\x14\n" +
@@ -1575,7 +1583,9 @@ const file_work_proto_rawDesc = "" +
 	"\atraffic\x18] \x01(\x03R\atraffic\x12\x12\n" +
 	"\x04zone\x18x \x01(\tR\x04zone\x12\x17\n" +
 	"\x06uptime\x18\x8c\x01 \x01(\x03R\x06uptime\x12\x17\n" +
-	"\x06memory\x18\x8d\x01 \x01(\x03R\x06memory\x12\x13\n" +
+	"\x06memory\x18\x8d\x01 \x01(\x03R\x06memory\x12 \n" +
+	"\vstep_memory\x18\x8f\x01 \x01(\x03R\n" +
+	"stepMemory\x12\x13\n" +
 	"\x04busy\x18\x8e\x01 \x01(\x02R\x04busy\"\xe5\x03\n" +
 	"\rLeaderMessage\x12(\n" +
 	"\x06leases\x18\x01 \x03(\v2\x10.quarry.v1.LeaseR\x06leases\x12,\n" +

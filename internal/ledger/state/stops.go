@@ -6,13 +6,13 @@ import (
 )
 
 func (a *application) noteStop(stop *wire.StepStopped) Outcome {
-	if stop.GetTimes() == 0 {
+	if stop.GetTimes() == 0 && stop.GetFailedRuns() == 0 && stop.GetHandBacks() == 0 {
 		return remove(a, disk.PrefixStops, a.stops, string(stop.GetId()))
 	}
 	return put(a, disk.PrefixStops, a.stops, string(stop.GetId()), stop)
 }
 
-// Stops returns the steps that have been stopped to make room, and that builds may still wait for.
+// Stops returns the steps that have been stopped, have failed or were handed back, and that builds may still wait for.
 func (s *State) Stops() []*wire.StepStopped {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
