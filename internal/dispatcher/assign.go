@@ -121,7 +121,7 @@ func (as *assigner) lease(t *task, share *share, b *builder, short bool) *wire.L
 	if u.slack > 0 {
 		a.paced = &t.pacemaker(share).pace
 	}
-	if t.attended == 0 && as.stops.times[t.id] >= MaxPreemptions {
+	if t.attended == 0 && as.counts.of[t.id].stops >= MaxPreemptions {
 		a.final = b.Pool
 	}
 	as.move(t, b.Pool)

@@ -60,9 +60,10 @@ type attempt struct {
 	listed     bool // in its pool's batch
 	short      bool // chosen by shortStep
 	widespread bool // a like has been as slow beside it, on another builder
-	proposed   bool // its result is on the way into the ledger
+	proposed   bool // its result or failure is on the way into the ledger
 	stopping   bool // its stop is on the way into the ledger
 	doubted    bool // a failure that it reports may be the farm's
+	repeats    bool // its report may have been counted before it was adopted
 	onSuspect  bool // its builder had faulted before it began
 }
 
@@ -148,7 +149,7 @@ func (ls *lessor) lose(a *attempt, died bool) {
 	}
 	if t := a.detach(); t != nil {
 		if a.builder.Leaving() {
-			ls.handBack(t)
+			ls.handBack(t, a)
 			return
 		}
 		if died || ls.hasArrived(a) {

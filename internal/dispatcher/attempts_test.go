@@ -1,6 +1,7 @@
 package dispatcher_test
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/quarrylabs/quarry/internal/step"
@@ -43,6 +44,23 @@ func TestAStepFailsOnlyAtItsLastAttempt(t *testing.T) {
 }
 
 func TestASharedStepHasTheMostAttemptsOfItsBuilds(t *testing.T) {
+	for _, order := range [][]int{{1, 2, 3}, {3, 2, 1}, {2, 3, 1}} {
+		f := newFarm(t)
+		b := f.addBuilder("b", 1)
+		for _, attempts := range order {
+			f.submit(fmt.Sprint(attempts), "u", withAttempts(attempts))
+		}
+		for len(b.running) > 0 {
+			f.send(b, failure(f.take(b)))
+		}
+		f.wantStarted("s", "s", "s")
+		for _, attempts := range order {
+			f.wantFailedRuns(fmt.Sprint(attempts), attempts-1)
+		}
+	}
+}
+
+func TestNoBuildPassesByAnothersAttempts(t *testing.T) {
 	f := newFarm(t)
 	b := f.addBuilder("b", 1)
 	f.submit("once", "u", withAttempts(1))

@@ -20,7 +20,7 @@ type board struct {
 	toAnswer         []*build
 	orphans          []*task // adopted from an earlier leader, oldest first
 	takeover         takeover
-	stops            stops
+	counts           counts
 }
 
 // AddBuild admits a build's wants. An inherited build was accepted under an
@@ -69,13 +69,16 @@ func (bd *board) Want(buildID string, wants []step.Want) {
 		if len(b.bookings) > 0 {
 			b.cancelBooking(want.Name)
 		}
+		if b.inherited && len(bd.takeover.failures) > 0 && bd.answerLate(b, want) {
+			continue
+		}
 		if t := known[i]; t != nil {
 			if !b.restating || !t.isWantedBy(b) {
 				bd.addWaiter(t, b, want)
 			}
 			continue
 		}
-		key := taskKey{id: want.ID, rerun: want.Rerun, against: want.Against, tentative: want.Tentative}
+		key := keyOf(want)
 		t := bd.tasks.get(key)
 		if t == nil && !want.Rerun {
 			// It may have been recorded since the evaluator looked.
@@ -93,13 +96,6 @@ func (bd *board) Want(buildID string, wants []step.Want) {
 			t = bd.newTask(key)
 		}
 		if b.restating && t.isWantedBy(b) {
-			continue
-		}
-		if t.failure != nil && !b.inherited {
-			t.failed = 0 // those runs were for earlier builds
-		}
-		if t.failure != nil && b.inherited && !t.tentative && t.failed > want.Command.Handling().Retries {
-			bd.answer(b, &step.Answer{ID: want.ID, Failure: t.failure})
 			continue
 		}
 		bd.join(t, b, want)
@@ -131,9 +127,9 @@ func (bd *board) join(t *task, b *build, want step.Want) {
 		t.spec, t.pool = want.Task, bd.Fleet.Pool(platform, want.Image)
 		t.roams = step.OwnImage(want.Inputs) != nil
 		t.pool.Work.tasks++
+		bd.takeover.handOver(t, b.inherited || t.isUnderWay())
 	}
 	bd.require(t, needOf(want.Command))
-	t.failure = nil
 	bd.addWaiter(t, b, want)
 	bd.noteSpec(t, want.Task)
 }
@@ -143,8 +139,10 @@ func (bd *board) addWaiter(t *task, b *build, want step.Want) {
 	if t.remaining = max(t.remaining, remaining); t.state == idle {
 		bd.enqueue(t)
 	}
-	joiner := waiter{build: b, after: b.chain, retries: want.Command.Handling().Retries}
-	joiner.missed = t.failed * count(!b.inherited)
+	joiner := waiter{build: b, after: b.chain, label: want.Label(), attempts: int8(want.Command.Handling().Retries + 1)}
+	if joiner.missed = int8(t.failed); b.inherited {
+		joiner.missed, joiner.attempts = 0, max(joiner.attempts-int8(t.uncounted), 1)
+	}
 	t.waiters = append(t.waiters, joiner)
 	b.inLine.waiting += count(t.state.waiting())
 	t.countWaiter(b, 1)
@@ -289,7 +287,7 @@ func (bd *board) end(t *task) {
 	}
 	if t.spec != nil {
 		t.pool.Work.tasks--
-		bd.forgetStops(t.id)
+		bd.forgetCounts(t.id)
 	}
 	t.spec, t.inputs, t.waiters = nil, nil, nil
 }

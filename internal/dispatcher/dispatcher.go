@@ -14,6 +14,7 @@ import (
 	"cmp"
 	"crypto/hmac"
 	"crypto/sha256"
+	"maps"
 	"time"
 
 	"github.com/quarrylabs/quarry/internal/dispatcher/fleet"
@@ -33,6 +34,8 @@ type Config struct {
 	Roster         []*wire.BuilderSeen
 	Stops          []*wire.StepStopped
 	Likes          *likes.Table // nil if it has seen no run
+	// KeepsFailure reports whether the ledger is to keep, for a build, the failure of a first run or of a rerun.
+	KeepsFailure func(build string, rerun bool) bool
 }
 
 // Effects is what the dispatcher asks of its surroundings.
@@ -71,9 +74,10 @@ type Dispatcher struct {
 func New(config Config) *Dispatcher {
 	config.NoBuilderAfter = cmp.Or(config.NoBuilderAfter, NoBuilderAfter)
 	bd := &board{
-		term: term{config: config}, bySpec: map[*step.Task]*task{}, stops: inheritStops(config.Stops),
+		term: term{config: config}, bySpec: map[*step.Task]*task{}, counts: inheritCounts(config.Stops),
 		tasks: taskTable{others: map[taskKey]*task{}}, builds: map[string]*build{},
 	}
+	bd.takeover.earlier, bd.takeover.failures = maps.Clone(bd.counts.of), map[taskKey]lateFailure{}
 	ls := &lessor{board: bd, signer: hmac.New(sha256.New, config.LeaseKey)}
 	rc := &recorder{board: bd, proposals: map[uint64]*attempt{}}
 	es := &estimator{board: bd, placer: placement.New(), meanRun: time.Second}
@@ -106,6 +110,7 @@ func (d *Dispatcher) Tick(elapsed time.Duration) {
 		wakePaced(p)
 		p.Work.guesses.tick()
 	}
+	d.settleFailures()
 	d.dropOrphans()
 }
 

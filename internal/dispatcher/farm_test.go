@@ -27,6 +27,7 @@ type farm struct {
 	trace    map[step.ID]*step.Entry
 	roster   []*wire.BuilderSeen
 	stops    []*wire.StepStopped
+	told     []string        // the builds for which a failure was recorded
 	sample   []content.Mount // that generators offer
 	follower *likes.Table
 	results  []*wire.Fact // proposed, not yet applied
@@ -63,7 +64,7 @@ func (f *farm) elect() {
 	}
 	f.Dispatcher = dispatcher.New(dispatcher.Config{
 		Term: f.term, LeaseKey: []byte("key"), Hot: func(id step.ID) *step.Entry { return f.trace[id] }, Roster: f.roster,
-		Stops: f.stops, Likes: f.follower,
+		Stops: f.stops, Likes: f.follower, KeepsFailure: func(string, bool) bool { return true },
 	})
 	f.follower = new(likes.Table)
 }
@@ -88,9 +89,12 @@ func (f *farm) carryOut(effects dispatcher.Effects) {
 			f.roster = slices.DeleteFunc(f.roster, func(old *wire.BuilderSeen) bool { return old.GetName() == name })
 		} else if stop := fact.GetStepStopped(); stop != nil {
 			f.stops = slices.DeleteFunc(append(f.stops, stop), func(old *wire.StepStopped) bool {
-				return old.GetTimes() == 0 || old != stop && slices.Equal(old.GetId(), stop.GetId())
+				return old.GetTimes()+old.GetFailedRuns()+old.GetHandBacks() == 0 ||
+					old != stop && slices.Equal(old.GetId(), stop.GetId())
 			})
 			f.StopRecorded(fact)
+		} else if told := fact.GetFailuresTold(); told != nil {
+			f.told = append(f.told, told.GetBuild())
 		} else if image := fact.GetPlatformImage(); image != nil {
 			f.Fleet.ImageRecorded(image)
 		} else {

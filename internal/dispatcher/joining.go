@@ -8,7 +8,7 @@ import (
 
 // Nearly all wants come from builds that inherit a rebuild, and the builds of one scheduler share one step.Task for
 // each step. So a want is first looked up by that pointer, which reads neither the identity nor the command.
-// Invariant: the task that bySpec gives has not ended, and has taken the needs and retries of that very step.Task.
+// Invariant: the task that bySpec gives has not ended, and that very step.Task has passed refusal.
 
 // maxSpecs bounds what a task keeps alive if its builds share nothing, as when each has another name for the step.
 const maxSpecs = 8
@@ -39,8 +39,6 @@ func (bd *board) recognize(wants []step.Want) []*task {
 	for i, t := range known {
 		switch {
 		case t == nil:
-		case t.failure != nil:
-			known[i] = nil
 		case t.pool == checked:
 		case bd.Fleet.Knows(t.pool.Platform.Name):
 			checked = t.pool

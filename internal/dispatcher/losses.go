@@ -58,8 +58,11 @@ func (t *task) keepsOff(b *builder) bool {
 }
 
 // handBack takes a step from a builder that has said that it leaves. That says nothing about the step.
-func (bd *board) handBack(t *task) {
-	if t.handBacks++; t.handBacks < MaxHandBacks || len(t.attempts) > 0 {
+func (bd *board) handBack(t *task, a *attempt) {
+	if t.handBacks += count(!a.repeats); t.handBacks < MaxHandBacks || len(t.attempts) > 0 {
+		bd.takeover.noteHandBack(t, bd.now)
+		bd.noteCounts(t)
+		bd.proposeCounts(t.id)
 		bd.retryIfIdle(t)
 		return
 	}

@@ -60,7 +60,6 @@ func TestAHungryStepWaitsForTheOnlyLargeBuilderOnASlowLink(t *testing.T) {
 }
 
 func TestAFailoverBetweenTwoAttemptsAddsNone(t *testing.T) {
-	testkit.KnownBug(t, "attempts-after-a-failover", "runs a third time")
 	f := newFarm(t)
 	b := f.addBuilder("b", 1)
 	f.submit("build", "u", withAttempts(2))

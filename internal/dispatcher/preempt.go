@@ -65,7 +65,7 @@ func (t *task) passOn(from *build) {
 
 func (pr *preemptor) mayStop(a *attempt) bool {
 	t := a.task
-	return t != nil && a.slots > 0 && t.attended == 0 && pr.stops.times[t.id] < MaxPreemptions
+	return t != nil && a.slots > 0 && t.attended == 0 && pr.counts.of[t.id].stops < MaxPreemptions
 }
 
 func mayPreempt(p *pool) bool {

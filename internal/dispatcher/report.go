@@ -12,11 +12,11 @@ func (d *Dispatcher) report(b *builder, report *wire.Report) {
 	name := toLeaseName(report.GetLease().GetName())
 	a := b.Work.attempts[name]
 	if a == nil {
-		a = d.adopt(b, report.GetLease())
-	}
-	if a == nil {
-		d.acknowledge(b, name, false)
-		return
+		if a = d.adopt(b, report.GetLease()); a == nil {
+			d.acknowledge(b, name, false)
+			return
+		}
+		a.repeats = true
 	}
 	if a.proposed {
 		return
@@ -36,8 +36,6 @@ func (d *Dispatcher) report(b *builder, report *wire.Report) {
 		d.proposeResult(a, result)
 		return
 	}
-	delete(b.Work.attempts, name)
-	d.acknowledge(b, name, false)
 	t := a.detach()
 	switch failure := wire.ToFailure(report.GetFailure()); {
 	case failure == nil:
@@ -48,50 +46,25 @@ func (d *Dispatcher) report(b *builder, report *wire.Report) {
 	case d.giveMore(t, a, report):
 		d.retryIfIdle(t)
 	case b.Leaving() && (a.doubted || report.GetKilled()):
-		d.handBack(t)
+		d.handBack(t, a)
 	case a.doubted:
 		t.losses += count(d.countsAgainst(t, b)) // or a step that stalls each builder would go round for ever
 		d.retryIfIdle(t)
 	case report.GetKilled() && d.survivesKill(t, b, report.GetHearsay()):
 		d.retryIfIdle(t)
 	default:
-		d.fail(t, b, failure)
+		d.fail(t, a, failure)
+	}
+	if !a.proposed {
+		d.dismiss(a)
 	}
 }
 
-// fail takes a failure that is the step's own.
-func (d *Dispatcher) fail(t *task, b *builder, failure *step.Failure) {
-	if t.heldFailure = nil; t.hasTwin() {
-		t.heldFailure = func() {
-			t.endRun(b, nil)
-			d.fail(t, b, failure)
-		}
-		return
-	}
-	failure.FailedRuns = t.failed
-	switch t.failed++; {
-	case t.spec == nil:
-		// Kept for the builds that were waiting under the last leader, until they ask again.
-		failure.ID, failure.Builder, t.failure = t.id, b.Name, failure
-		if len(t.attempts) == 0 {
-			d.setState(t, idle)
-		}
-	case slices.ContainsFunc(t.waiters, func(w waiter) bool { return !w.build.dropped && t.failed <= w.retries }):
-		d.failExhausted(t, b, failure)
-		d.retryIfIdle(t)
-	default:
-		d.conclude(t, step.Answer{Failure: failure})
-	}
-}
-
-// failExhausted gives a failure to those builds that allow no further attempt, while others do.
-func (bd *board) failExhausted(t *task, b *builder, failure *step.Failure) {
-	failure.Builder = b.Name
-	for _, w := range slices.Clone(t.waiters) {
-		if !w.build.dropped && t.failed-w.missed > w.retries {
-			bd.withdraw(w.build, func(other *task) bool { return other == t }, failure)
-			w.build.answers[len(w.build.answers)-1].Run = t.run
-		}
+// dismiss acknowledges an attempt's report, unless its builder has been given up.
+func (tm *term) dismiss(a *attempt) {
+	if a.builder.Work.attempts[a.name] == a {
+		delete(a.builder.Work.attempts, a.name)
+		tm.acknowledge(a.builder, a.name, false)
 	}
 }
 
@@ -122,7 +95,7 @@ func (d *Dispatcher) fault(a *attempt, t *task, fault *wire.Fault) {
 	case cause == wire.Fault_CAUSE_INPUTS_MISSING && len(fault.GetMissing()) > 0:
 		d.conclude(t, step.Answer{Missing: wire.ToRefs(fault.GetMissing())})
 	case b.Leaving():
-		d.handBack(t)
+		d.handBack(t, a)
 	case cause == wire.Fault_CAUSE_IMAGE_CHANGED:
 		if d.now-a.started >= calmRun {
 			t.absolveFiles()

@@ -17,6 +17,33 @@ type takeover struct {
 	unstated  bool    // see SetUnstated
 	unheard   bool    // see SetUnheard
 	abandoned []*task // see keepForUnheard
+
+	// These are for the inherited builds that have yet to ask again.
+	earlier  map[step.ID]tally
+	failures map[taskKey]lateFailure
+	noted    time.Duration // when the latest was added
+}
+
+// handOver gives a task the counts that it had under earlier leaders. If it does not resume their work, since it is
+// for a new build, it starts with none.
+func (to *takeover) handOver(t *task, resumes bool) {
+	if earlier := to.earlier[t.id]; resumes {
+		t.failed, t.handBacks = max(t.failed, earlier.failed), max(t.handBacks, earlier.handBacks)
+	} else {
+		t.failed, t.handBacks, t.uncounted = 0, 0, earlier.failed
+	}
+}
+
+func (to *takeover) noteFailure(t *task, failure *step.Failure, now time.Duration) {
+	runs := t.failed + t.uncounted
+	to.earlier[t.id], to.noted = tally{failed: runs, handBacks: t.handBacks}, now
+	to.failures[t.taskKey] = lateFailure{failure, runs}
+}
+
+func (to *takeover) noteHandBack(t *task, now time.Duration) {
+	if t.spec == nil {
+		to.earlier[t.id], to.noted = tally{failed: t.failed, handBacks: t.handBacks}, now
+	}
 }
 
 // restate takes a builder's word that it is still running a lease.
@@ -60,11 +87,14 @@ func (ls *lessor) adopt(b *builder, lease *wire.Lease) *attempt {
 		}
 		t = ls.newTask(key)
 		t.since, ls.orphans = ls.now, append(ls.orphans, t)
+		ls.takeover.handOver(t, true)
 	}
 	if lostHere && !b.Leaving() {
 		t.losses = max(t.losses-1, 0)
 	}
-	t.failure, t.failed = nil, max(t.failed, a.failedRuns)
+	if more := a.failedRuns - t.failed; more > 0 {
+		t.failed, t.uncounted = a.failedRuns, max(t.uncounted-more, 0)
+	}
 	t.backedUp = t.backedUp || lease.GetBackedUp()
 	a.attach(t)
 	t.beginRun(b)
@@ -114,7 +144,9 @@ func (ls *lessor) dropOrphans() {
 			ls.end(t)
 		}
 	}
-	if ls.now >= orphanWait {
-		ls.forgetUnwantedStops()
+	if ls.now-ls.takeover.noted >= orphanWait {
+		clear(ls.takeover.earlier)
+		clear(ls.takeover.failures)
+		ls.forgetUnwantedCounts()
 	}
 }

@@ -1,6 +1,7 @@
 package dispatcher
 
 import (
+	"slices"
 	"time"
 
 	"github.com/quarrylabs/quarry/internal/dispatcher/fleet"
@@ -17,6 +18,10 @@ type taskKey struct {
 	against   step.ID // see step.Task
 	audit     bool
 	tentative bool
+}
+
+func keyOf(want step.Want) taskKey {
+	return taskKey{id: want.ID, rerun: want.Rerun, against: want.Against, tentative: want.Tentative}
 }
 
 type taskState uint8
@@ -39,7 +44,6 @@ type task struct {
 	waiters   []waiter      // dropped builds stay in the list
 	remaining time.Duration // the longest that a build has given
 	pool      *pool
-	failure   *step.Failure // reported before any build had asked again
 	attempts  []*attempt
 
 	taskKey
@@ -63,6 +67,7 @@ type task struct {
 	heldFailure func()   // takes the failure of one twin, once the other has ended
 	awaited     *builder // for whose slot it was set aside, since that one has its inputs
 	failed      int      // runs that have failed by themselves
+	uncounted   int      // more of those, under earlier leaders, which count only for inherited builds
 	losses      int      // attempts that their builder did not see through
 	handBacks   int      // attempts whose builder left in order
 	cohort      *cohort  // of its latest loss, from halveAfterLosses on
@@ -77,10 +82,18 @@ type task struct {
 }
 
 type waiter struct {
-	build   *build
-	after   time.Duration // the build's chain when it asked
-	retries int           // that its recipe allows
-	missed  int           // failed runs before it came
+	build    *build
+	after    time.Duration // the build's chain when it asked
+	label    *step.Label   // in its recipe
+	attempts int8          // that its recipe allows
+	missed   int8          // failed runs before it came
+}
+
+func (w waiter) retries() int { return int(w.attempts) - 1 }
+
+// isUnderWay reports whether a run of t has yet to be reported.
+func (t *task) isUnderWay() bool {
+	return slices.ContainsFunc(t.attempts, func(a *attempt) bool { return !a.proposed })
 }
 
 type build struct {

@@ -210,7 +210,7 @@ func (in *inspector) whyQueued(t *task, share *share) *wire.Wait {
 	if memory := t.size().Memory; memory > 0 {
 		wait.Message = fmt.Appendf(wait.Message, ". The step needs %s of memory", bytesText(memory))
 	}
-	if in.stops.times[t.id] > 0 {
+	if in.counts.of[t.id].stops > 0 {
 		wait.Message = append(wait.Message, ". The step was stopped to make room for a higher priority"...)
 	}
 	wait.Place = int64(place)

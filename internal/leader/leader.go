@@ -109,11 +109,7 @@ type Leader struct {
 // New takes over from the ledger's state at the start of a term. The loop's first call must be Resume.
 func New(config Config, host Host) *Leader {
 	ledger := config.Ledger
-	return &Leader{
-		Dispatcher: dispatcher.New(dispatcher.Config{
-			Term: config.Term, LeaseKey: config.LeaseKey, Hot: ledger.Hot, Images: ledger.Images(), Roster: ledger.Builders(),
-			NoBuilderAfter: config.NoBuilderAfter, Stops: ledger.Stops(), Likes: config.Likes,
-		}),
+	l := &Leader{
 		registrar:  newRegistrar(host),
 		timekeeper: newTimekeeper(host, ledger, config.Retention),
 		config:     config, host: host, inherited: ledger.Unfinished(), gate: admission.NewGate(config.MaxBuilds),
@@ -121,6 +117,11 @@ func New(config Config, host Host) *Leader {
 		builders: map[fleet.Connection]BuilderStream{}, submissions: map[uint64]*submission{},
 		pinning: map[uint64]func(state.Verdict){},
 	}
+	l.Dispatcher = dispatcher.New(dispatcher.Config{
+		Term: config.Term, LeaseKey: config.LeaseKey, Hot: ledger.Hot, Images: ledger.Images(), Roster: ledger.Builders(),
+		NoBuilderAfter: config.NoBuilderAfter, Stops: ledger.Stops(), Likes: config.Likes, KeepsFailure: l.keepsFailure,
+	})
+	return l
 }
 
 // Resume takes on the builds that earlier leaders left unfinished.

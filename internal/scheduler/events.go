@@ -64,9 +64,6 @@ func (e *eventStream) send(ctx context.Context) (err error) {
 	return err
 }
 
-// maxToldText keeps a fact of a thousand failures within bounds. A step's log has the rest.
-const maxToldText = 64 << 10
-
 // recordFailures makes the failures among some events outlast this leader, unless the build has ended.
 func (e *eventStream) recordFailures(ctx context.Context, events []*wire.StepEvent) error {
 	t, told := e.term, &wire.FailuresTold{Build: e.request.GetId()}
@@ -85,10 +82,7 @@ func (e *eventStream) recordFailures(ctx context.Context, events []*wire.StepEve
 	}
 	for _, answer := range answers {
 		if name, found := names[answer.ID]; found {
-			failure := wire.FromFailure(answer.Failure)
-			failure.Id, failure.Step, failure.Chain = answer.ID[:], name, nil
-			failure.Message = []byte(step.Shorten(answer.Failure.Message, maxToldText))
-			told.Failures = append(told.Failures, failure)
+			told.Failures = append(told.Failures, wire.ToldFailure(answer.ID, string(name), answer.Failure))
 		}
 	}
 	shown := func() bool {

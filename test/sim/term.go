@@ -28,9 +28,10 @@ type term struct {
 	events []func()
 
 	leader   *leader.Leader
-	builds   []*leader.Build // in order, since maps have none
-	ending   map[string]bool // the builds whose end is on its way into the ledger
-	stops    []*wire.Fact    // proposed in this turn
+	builds   []*leader.Build   // in order, since maps have none
+	ending   map[string]bool   // the builds whose end is on its way into the ledger
+	stops    []*wire.Fact      // proposed in this turn
+	stopped  map[string]uint32 // by step, as last proposed
 	streams  []*kernel.End
 	employed map[string]*evaluatorStream // by scheduler
 	drained  map[*builder]bool           // as this leader was last told
@@ -59,7 +60,10 @@ func (s *workStream) HangUp() { s.end.Close() }
 
 func startTerm(l *schedulerLife, number uint64) *term {
 	t := &term{schedulerLife: l, number: number, ending: map[string]bool{}, employed: map[string]*evaluatorStream{}}
-	t.drained = map[*builder]bool{}
+	t.drained, t.stopped = map[*builder]bool{}, map[string]uint32{}
+	for _, counts := range l.replica.State().Stops() {
+		t.stopped[string(counts.GetId())] = counts.GetTimes()
+	}
 	t.leader = leader.New(leader.Config{
 		Name: l.Name, Term: number, Ledger: l.replica.State(), Caches: l.caches,
 		LeaseKey: []byte("key"), Retention: l.cluster.shape.retention, MaxBuilds: l.cluster.shape.maxBuilds, StepsBytes: 1 << 30,
@@ -93,8 +97,11 @@ func (t *term) Propose(facts ...*wire.Fact) {
 	for _, fact := range facts {
 		if end := fact.GetBuildFinished(); end != nil {
 			t.ending[end.GetId()] = true
-		} else if fact.GetStepStopped().GetTimes() > 0 {
-			t.stops = append(t.stops, fact)
+		} else if counts := fact.GetStepStopped(); counts != nil {
+			if counts.GetTimes() > t.stopped[string(counts.GetId())] {
+				t.stops = append(t.stops, fact)
+			}
+			t.stopped[string(counts.GetId())] = counts.GetTimes()
 		}
 	}
 	t.propose(t.number, facts...)

@@ -336,18 +336,18 @@ var bugs = []bug{
 		farmStorms,
 	},
 	{
-		"a farm: an attempt too few", "internal/dispatcher/report.go",
+		"a farm: an attempt too few", "internal/dispatcher/failures.go",
 		"t.failed <= w.retries", "t.failed < w.retries",
 		farmStorms,
 	},
 	{
-		"a farm: an attempt too many", "internal/dispatcher/report.go",
-		"t.failed <= w.retries", "t.failed <= w.retries+1",
+		"a farm: an attempt too many", "internal/dispatcher/task.go",
+		"int(w.attempts) - 1", "int(w.attempts)",
 		farmStorms,
 	},
 	{
 		"a farm: a builder that leaves and counts as dead", "internal/dispatcher/losses.go",
-		"if t.handBacks++;", "if t.losses++;",
+		"if t.handBacks += count(!a.repeats);", "if t.losses++;",
 		spotStorms,
 	},
 	{

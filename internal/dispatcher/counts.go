@@ -1,0 +1,87 @@
+package dispatcher
+
+import (
+	"slices"
+
+	"github.com/quarrylabs/quarry/internal/step"
+	"github.com/quarrylabs/quarry/internal/wire"
+)
+
+// A tally says how many of a step's runs have come to nothing.
+type tally struct{ stops, failed, handBacks int }
+
+// counts are the tallies that the ledger keeps, so that no failover starts one again.
+type counts struct {
+	of         map[step.ID]tally   // as last proposed
+	unrecorded map[uint64]*attempt // that were stopped or have failed, by proposal
+	recorded   []*attempt          // see settleFailures
+	inherited  []step.ID           // until it is known which of them builds still want
+}
+
+func inheritCounts(recorded []*wire.StepStopped) counts {
+	c := counts{of: map[step.ID]tally{}, unrecorded: map[uint64]*attempt{}}
+	for _, row := range recorded {
+		id := wire.ToDigest(row.GetId())
+		c.of[id] = tally{int(row.GetTimes()), int(row.GetFailedRuns()), int(row.GetHandBacks())}
+		c.inherited = append(c.inherited, id)
+	}
+	return c
+}
+
+// noteCounts takes a task's failed runs and hand-backs. proposeCounts must follow.
+func (bd *board) noteCounts(t *task) {
+	bd.counts.of[t.id] = tally{bd.counts.of[t.id].stops, t.failed, t.handBacks}
+	if t.spec == nil {
+		bd.counts.inherited = append(bd.counts.inherited, t.id)
+	}
+}
+
+func (bd *board) proposeCounts(id step.ID) (proposal uint64) {
+	c := bd.counts.of[id]
+	row := &wire.StepStopped{
+		Id: id[:], Times: uint32(c.stops), FailedRuns: uint32(c.failed), HandBacks: uint32(c.handBacks),
+	}
+	bd.propose(&wire.Fact{Proposal: bd.nextSerial(), Kind: &wire.Fact_StepStopped{StepStopped: row}})
+	return bd.serial
+}
+
+// StopRecorded tells of an applied StepStopped fact.
+func (bd *board) StopRecorded(fact *wire.Fact) {
+	a := bd.counts.unrecorded[fact.GetProposal()]
+	delete(bd.counts.unrecorded, fact.GetProposal())
+	switch {
+	case a == nil:
+	case a.stopping:
+		if a.stopping = false; a.builder.Work.attempts[a.name] == a {
+			bd.abort(a)
+		}
+	default:
+		bd.counts.recorded = append(bd.counts.recorded, a)
+		bd.settleFailures()
+	}
+}
+
+func (bd *board) forgetCounts(id step.ID) {
+	if _, kept := bd.counts.of[id]; kept {
+		delete(bd.counts.of, id)
+		bd.proposeCounts(id)
+	}
+}
+
+// forgetUnwantedCounts is for when every inherited build has stated its wants.
+func (bd *board) forgetUnwantedCounts() {
+	if len(bd.counts.inherited) == 0 {
+		return
+	}
+	wanted := map[step.ID]bool{}
+	for key := range bd.tasks.others {
+		wanted[key.id] = true
+	}
+	for _, id := range bd.counts.inherited {
+		wanted[id] = wanted[id] || bd.tasks.get(taskKey{id: id}) != nil
+	}
+	for _, id := range slices.DeleteFunc(bd.counts.inherited, func(id step.ID) bool { return wanted[id] }) {
+		bd.forgetCounts(id)
+	}
+	bd.counts.inherited = nil
+}
