@@ -18,9 +18,9 @@ The first prefix was a zero byte, on the reasoning that a platform's name is nev
 
 The dispatcher counts them, not the builder. A builder could repeat a step without a round trip, but a second attempt should be free to land elsewhere, and must wait its turn like any other.
 
-- A lease says how many runs have failed before it, so a new leader learns the count from the builder. If the leader dies while the step is back in line, the count starts again. That only adds runs.
-- A shared step has the most attempts that any of its builds has allowed. So a build that allows one can pass by another's retry, as it would by a hit a moment later.
-- Two steps of one build that differ only in `attempts` are one want, with the attempts of the one that is met first.
+- The ledger has the count, so [a failover adds no attempts](bugs/attempts-after-a-failover.md).
+- A shared step runs as often as the most lenient of its present builds allows. Each build fails once the step has used up that build's own attempts.
+- Two steps of one build that differ only in `attempts` are one want, with the attempts of the one that is met first. Either outcome is one that the recipe allows: the stricter step fails the build, or is a hit after the other.
 - Every failure that a builder reports is repeated, a timeout too. Faults of the farm have their own count.
 - The entry holds the count, at no cost when it is zero, so a hit still shows that the step is flaky.
 

@@ -89,9 +89,7 @@ func (b *builder) work(ctx context.Context, r *runner, j *job, lease *wire.Lease
 	defer attempt.Release()
 	for delay := time.Duration(0); ; delay = min(delay+stalePause, maxStalePause) {
 		report := reportOf(attempt, err, ctx.Err() != nil)
-		peak, ranOut := attempt.Memory()
-		// A peak is sampled, so one near the operator's bound is taken to have met it.
-		report.PeakMemory, report.OutOfMemory = peak, ranOut && peak < b.stepMemory-b.stepMemory/8
+		report.PeakMemory, report.OutOfMemory = attempt.Memory()
 		if fault := report.GetFault(); fault == nil {
 			r.faults.Store(0)
 		} else if fault.GetCause() == wire.Fault_CAUSE_BUILDER {

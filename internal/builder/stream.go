@@ -144,7 +144,7 @@ func (b *builder) speak(ctx context.Context, stream wire.Dispatch_WorkClient, me
 				message.State.Traffic, message.Padding, padding = slices.Max(traffic.rates[:]), make([]byte, padding), 0
 				message.State.Uptime, message.State.Busy = time.Since(b.born).Microseconds(), processors.busy
 				message.Logs, b.excerpts = b.excerpts, nil
-				message.Rot = b.rotMessage()
+				message.Rot, message.State.StepMemory = b.rotMessage(), b.stepMemory
 			}
 		})
 		if message != nil && wire.SendInPieces(stream, message) != nil {

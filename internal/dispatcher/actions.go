@@ -43,6 +43,15 @@ func (bd *board) WantAction(id string, wanted *step.Task, resumed bool) {
 	bd.Want(id, []step.Want{{Task: wanted}})
 }
 
+// redirect gives an empty answer to an invocation's actions that are parked beside t, and that another pool holds.
+func (bd *board) redirect(b *build, t *task, to *pool) {
+	earlier, from := len(b.answers), t.pool
+	bd.withdraw(b, func(t *task) bool { return t.state == parked && t.pool == from && to.Holds(t.need) }, nil)
+	for _, answer := range b.answers[earlier:] {
+		answer.Refuge = to.Image
+	}
+}
+
 // WithdrawActions gives some of an invocation's wants an empty answer, and stops those that no other needs.
 func (bd *board) WithdrawActions(id string, unwanted map[step.ID]bool) {
 	bd.withdraw(bd.builds[id], func(t *task) bool { return t.state != ended && unwanted[t.id] }, nil)

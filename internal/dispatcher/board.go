@@ -125,21 +125,26 @@ func (bd *board) join(t *task, b *build, want step.Want) {
 	if t.spec == nil {
 		platform, _ := want.Command.Placement()
 		t.spec, t.pool = want.Task, bd.Fleet.Pool(platform, want.Image)
-		t.roams = step.OwnImage(want.Inputs) != nil
+		t.roams, t.need = step.OwnImage(want.Inputs) != nil, needOf(want.Command)
 		t.pool.Work.tasks++
 		bd.takeover.handOver(t, b.inherited || t.isUnderWay())
 	}
-	bd.require(t, needOf(want.Command))
 	bd.addWaiter(t, b, want)
 	bd.noteSpec(t, want.Task)
 }
 
 func (bd *board) addWaiter(t *task, b *build, want step.Want) {
-	remaining := want.Remaining
+	remaining, asked := want.Remaining, want.Command.Handling()
+	if t.needed == 0 {
+		t.least, t.most = asked.Memory, asked.Memory
+	}
+	bd.require(t, min(t.least, asked.Memory), max(t.most, asked.Memory))
 	if t.remaining = max(t.remaining, remaining); t.state == idle {
 		bd.enqueue(t)
 	}
-	joiner := waiter{build: b, after: b.chain, label: want.Label(), attempts: int8(want.Command.Handling().Retries + 1)}
+	joiner := waiter{
+		build: b, after: b.chain, label: want.Label(), memory: asked.Memory, attempts: int8(asked.Retries + 1),
+	}
 	if joiner.missed = int8(t.failed); b.inherited {
 		joiner.missed, joiner.attempts = 0, max(joiner.attempts-int8(t.uncounted), 1)
 	}

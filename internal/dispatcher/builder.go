@@ -129,6 +129,18 @@ func (e employer) Lost(b *builder, died bool) {
 	}
 }
 
+func (e employer) Needs(b *builder, p *pool) bool {
+	alone := func(t *task) bool { return b.Size().Holds(t.need) && !p.Platform.HoldsSoundly(t.need) }
+	for _, a := range b.Work.attempts {
+		if a.task != nil && alone(a.task) {
+			return true
+		}
+	}
+	return slices.ContainsFunc(p.Platform.Pools, func(p *pool) bool {
+		return slices.ContainsFunc(p.Work.parked, func(t *task) bool { return t.state == parked && alone(t) })
+	})
+}
+
 // Starving takes nothing from b, which may start a step before it can say that it has the lease.
 // But a step that fails there may do so for want of a processor.
 func (e employer) Starving(b *builder) {

@@ -65,8 +65,8 @@ func (in *inspector) platformLoads() (listed []*wire.PlatformLoad) {
 		l.waiting.plus(p.Work.demand)
 		l.stranded.plus(p.Work.stranded)
 		for _, b := range p.Members {
-			l.builders.add(1, b.Slots, b.Size().Memory)
-			l.busy.add(1, b.Used, b.Size().Memory-b.Room().Memory)
+			l.builders.add(1, b.Slots, b.Memory())
+			l.busy.add(1, b.Used, b.Memory()-b.Room().Memory)
 		}
 	}
 	for _, name := range slices.Sorted(maps.Keys(loads)) {

@@ -98,3 +98,19 @@ func TestHandBacksAreCountedThroughFailovers(t *testing.T) {
 		t.Errorf("the ledger still has %v", f.stops)
 	}
 }
+
+func TestAFailoverBetweenTwoAttemptsAddsNone(t *testing.T) {
+	f := newFarm(t)
+	b := f.addBuilder("b", 1)
+	f.submit("build", "u", withAttempts(2))
+	b.state.Problem = "busy" // so that the second attempt is in line at the failover
+	f.send(b, failure(f.take(b)))
+	f.commit()
+	f.elect()
+	b.state.Problem = ""
+	f.connect(b)
+	f.submit("build", "u", withAttempts(2))
+	if f.send(b, failure(f.take(b))); len(b.running) > 0 {
+		t.Error("a step with two attempts runs a third time")
+	}
+}

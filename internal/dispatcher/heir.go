@@ -41,4 +41,5 @@ func (bd *board) release(b *build, t *task) {
 	if t.passOn(b); t.needed == 0 && !b.keepForHeir(t) && !bd.keepForUnheard(t) {
 		bd.end(t)
 	}
+	bd.requireAnew(t)
 }

@@ -106,6 +106,8 @@ func (rs *restarter) failParked(p *pool) {
 func (rs *restarter) whyNoBuilder(t *task) *step.Failure {
 	p := t.pool
 	switch name := p.Platform.Name; {
+	case t.hasOutgrown():
+		return t.starvation
 	case p.Platform.Slots() > 0:
 		return step.Fail(step.NoBuilder, "the step %s", t.describeLack())
 	default:

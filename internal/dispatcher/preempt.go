@@ -75,7 +75,8 @@ func mayPreempt(p *pool) bool {
 // victimsOn returns the attempts on b that make room for t, or nil if that cannot be done. Guessed steps go first,
 // and then batch steps with up to surplus slots; of each the youngest.
 func (pr *preemptor) victimsOn(b *builder, t *task, surplus int) (victims []*attempt) {
-	if b.Pool != t.pool || b.Resting() || pr.isShyOf(t, b) || len(t.attempts) > 0 && !t.mayBackUpOn(b) {
+	if b.Pool != t.pool || b.Resting() || !b.Size().Holds(t.size()) || pr.isShyOf(t, b) ||
+		len(t.attempts) > 0 && !t.mayBackUpOn(b) {
 		return nil
 	}
 	room, attempts := b.Room(), attemptsOn(b)

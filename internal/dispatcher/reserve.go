@@ -93,7 +93,7 @@ func (as *assigner) lendKept(p *pool) (passedOver []*share) {
 		}
 		as.describe(t)
 		lender := slices.IndexFunc(p.Work.reserving, func(b *builder) bool {
-			return b.Room().Holds(t.sizeOn(b)) && !b.Resting() && as.mayBorrow(t, s, b) && !as.isShyOf(t, b)
+			return t.fitsIn(b, b.Room()) && !b.Resting() && as.mayBorrow(t, s, b) && !as.isShyOf(t, b)
 		})
 		if lender < 0 {
 			passedOver = append(passedOver, s)

@@ -36,7 +36,7 @@ func (rs *restarter) restartStranded(p *pool) {
 				rs.awaitNewBuilder(b, t)
 			case to == nil:
 			case b.invoked:
-				rs.withdraw(b, func(t *task) bool { return t.state == parked && t.pool == p }, nil)
+				rs.redirect(b, t, to)
 			case b.restarts[p.Platform.Name] == MaxRestarts:
 				rs.withdraw(b, func(t *task) bool { return t.state == parked && t.pool == p }, keepsChanging(p))
 			default:

@@ -10,8 +10,9 @@ import (
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
-// A step takes slots and memory. What its recipe asks for, it needs: without such a builder it fails. What has been learnt
-// is a guess, so it is cut down to the largest builder, and can never leave a step without one.
+// A step takes slots and memory. It needs the least that a waiting build asks for, and more than any builder that it
+// has used up: without such a builder it is parked, and then fails. All else is a guess, so it is cut down to the
+// largest builder, and can never leave a step without one.
 const (
 	// A peak below smallPeak is mostly pages that processes share, and nothing is set aside for it.
 	smallPeak  = 64 << 20
@@ -25,18 +26,51 @@ func needOf(command step.EncodedCommand) fleet.Size {
 	return fleet.Size{Slots: max(cpus, 1), Memory: command.Handling().Memory}
 }
 
-// require takes what one more build asks for. The step gets the most, but needs only the least: one recipe's
+// An appetite is what is known of a step's memory.
+type appetite struct {
+	least, most int64 // that its waiting builds ask for
+	guess       int64 // from its own runs
+	doublings   int   // of that
+	learnt      int64 // a guess from its likes
+	outgrown    int64 // all that some builder had for it, in the run that gave starvation
+	starvation  *step.Failure
+}
+
+// require takes what the waiting builds ask for. The step gets the most, but needs only the least: one recipe's
 // mistake must not fail another's build.
-func (bd *board) require(t *task, need fleet.Size) {
-	if t.guess = max(t.guess, need.Memory); t.need.Slots > 0 && need.Holds(t.need) {
+func (bd *board) require(t *task, least, most int64) {
+	t.least, t.most = least, most
+	if t.starvation != nil {
+		least = max(least, t.outgrown+1)
+	}
+	if least == t.need.Memory {
 		return
 	}
 	t.countDemand(-1)
-	t.need = need
+	t.need.Memory = least
 	if t.countDemand(1); t.state == parked && bd.settle(t) {
 		bd.enqueue(t)
+	} else if t.state == queued && !bd.settle(t) {
+		bd.park(t)
 	}
 }
+
+// requireAnew is for a task that a build has left.
+func (bd *board) requireAnew(t *task) {
+	if t.least == t.most || t.needed == 0 {
+		return
+	}
+	least, most := int64(step.MaxMemory), int64(0)
+	for _, w := range t.waiters {
+		if !w.build.dropped {
+			least, most = min(least, w.memory), max(most, w.memory)
+		}
+	}
+	bd.require(t, least, most)
+}
+
+// hasOutgrown reports whether t's need comes of its runs, and not of a recipe.
+func (t *task) hasOutgrown() bool { return t.starvation != nil && t.outgrown >= t.least }
 
 // guessMemory goes by the step's likes.
 func (es *estimator) guessMemory(t *task) {
@@ -49,7 +83,7 @@ func (es *estimator) guessMemory(t *task) {
 // size returns what is set aside for t.
 func (t *task) size() fleet.Size {
 	size := t.need
-	if guess := max(t.guess, t.learnt); guess > size.Memory {
+	if guess := max(t.most, t.guess, t.learnt); guess > size.Memory {
 		size.Memory = max(size.Memory, min(guess, t.pool.MostMemory(size.Slots)))
 	}
 	return size
@@ -71,7 +105,13 @@ func (t *task) roomOn(b *builder) fleet.Size {
 	return b.Room()
 }
 
-func (t *task) fits(b *builder) bool { return t.roomOn(b).Holds(t.sizeOn(b)) }
+func (t *task) fits(b *builder) bool { return t.fitsIn(b, t.roomOn(b)) }
+
+// fitsIn reports whether t could start in some of b's room, which may be more than b allows one step.
+func (t *task) fitsIn(b *builder, room fleet.Size) bool {
+	size := t.sizeOn(b)
+	return room.Holds(size) && b.Size().Holds(size)
+}
 
 // spareOn returns the slots that t would leave on b, or as many as its memory is worth, if those are fewer.
 func (t *task) spareOn(b *builder) float64 {
@@ -80,7 +120,7 @@ func (t *task) spareOn(b *builder) float64 {
 	if size.Memory == 0 {
 		return float64(left.Slots)
 	}
-	return min(float64(left.Slots), float64(left.Memory)/float64(b.Size().Memory)*float64(b.Slots))
+	return min(float64(left.Slots), float64(left.Memory)/float64(b.Memory())*float64(b.Slots))
 }
 
 // giveMore takes a run that may have lacked memory, and reports whether the next can have more.
@@ -100,7 +140,15 @@ func (es *estimator) giveMore(t *task, a *attempt, report *wire.Report) bool {
 	}
 	es.describe(t)
 	es.likes.Add(t.likeKey, a.builder.Name, 0, peak)
-	return a.memory < max(t.pool.MostMemory(t.need.Slots), a.builder.Size().Memory)
+	if a.memory < a.builder.Size().Memory {
+		return true
+	}
+	if !es.Fleet.MayHold(t.pool.Platform, fleet.Size{Slots: t.need.Slots, Memory: a.memory + 1}) {
+		return false
+	}
+	t.outgrown, t.starvation = max(t.outgrown, a.memory), wire.ToFailure(report.GetFailure())
+	es.require(t, t.least, t.most)
+	return true
 }
 
 // describeLack says why no builder of a platform that has some holds t.
@@ -110,6 +158,10 @@ func (t *task) describeLack() string {
 	if wide == nil {
 		return fmt.Sprintf("needs %d cpus, and the largest builder of platform %q has %d slots",
 			t.need.Slots, platform.Name, platform.Holding(fleet.Size{}).Widest)
+	}
+	if t.hasOutgrown() {
+		return fmt.Sprintf("has run out of %s of memory, and no larger builder of platform %q is working",
+			bytesText(t.outgrown), platform.Name)
 	}
 	return fmt.Sprintf("needs %s of memory, and no builder of platform %q with enough slots has over %s",
 		bytesText(t.need.Memory), platform.Name, bytesText(wide.MostMemory(t.need.Slots)))

@@ -47,13 +47,11 @@ type task struct {
 	attempts  []*attempt
 
 	taskKey
-	spec      *step.Task   // nil until a build wants it
-	specs     []*step.Task // its keys in bySpec
-	need      fleet.Size   // the least that a build's recipe asks for
-	guess     int64        // at its memory, from its builds and its own runs
-	learnt    int64        // the same, from its likes
-	doublings int          // of that
-	created   time.Duration
+	spec  *step.Task   // nil until a build wants it
+	specs []*step.Task // its keys in bySpec
+	need  fleet.Size   // see size.go
+	appetite
+	created time.Duration
 
 	since       time.Duration   // when it was parked, set aside or adopted
 	enqueued    time.Duration   // when it last began to wait for a slot
@@ -85,6 +83,7 @@ type waiter struct {
 	build    *build
 	after    time.Duration // the build's chain when it asked
 	label    *step.Label   // in its recipe
+	memory   int64         // that its recipe asks for
 	attempts int8          // that its recipe allows
 	missed   int8          // failed runs before it came
 }

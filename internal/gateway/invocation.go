@@ -35,6 +35,12 @@ type invocation struct {
 	called atomic.Int64 // last, as a time since invocations.born
 }
 
+// moveTo replaces the invocation's image for one platform.
+func (in *invocation) moveTo(image *wire.PlatformImage) {
+	same := func(other *wire.PlatformImage) bool { return other.GetPlatform() == image.GetPlatform() }
+	in.images.Store(new(append(slices.DeleteFunc(slices.Clone(*in.images.Load()), same), image)))
+}
+
 type invocations struct {
 	table *memo.Table[*invocation]
 	born  time.Time

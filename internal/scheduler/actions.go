@@ -7,6 +7,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/leader"
 	"github.com/quarrylabs/quarry/internal/step"
 	"github.com/quarrylabs/quarry/internal/wire"
@@ -86,6 +87,9 @@ func (a actions) RunAction(ctx context.Context, want *wire.ActionWant) (*wire.Ac
 			return err
 		}
 		response.Entry, response.Failure = wire.FromEntry(answer.Entry), wire.FromFailure(answer.Failure)
+		if answer.Refuge != (content.Digest{}) {
+			response.Refuge = answer.Refuge[:]
+		}
 		if response.Missing = wire.FromRefs(answer.Missing); answer.Run != nil {
 			response.Listing = []byte(answer.Run.Listing)
 		}

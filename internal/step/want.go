@@ -34,8 +34,9 @@ type Answer struct {
 	ID      ID
 	Entry   *Entry // applied by the ledger, never just a builder's word
 	Failure *Failure
-	Missing []content.Ref // inputs that the cache has lost
-	Run     *Run          // nil if this leader knows of no attempt
+	Missing []content.Ref  // inputs that the cache has lost
+	Run     *Run           // nil if this leader knows of no attempt
+	Refuge  content.Digest // in an action's empty answer: the system image of the builders that could run it
 }
 
 // A Run says where and when a step's latest attempt was made. Nothing is decided by its times.

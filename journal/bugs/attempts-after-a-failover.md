@@ -1,9 +1,21 @@
-# A failover between two attempts starts their count again
+# A failover between two attempts started their count again
 
-**Open.** Found by an auditor of the journal.
+Found by an auditor of the journal. Its other forms were found by reading the code for the fix.
 
-**How it shows.** A step with two attempts fails once, and the leader dies while the second is in line. The step can then run three times, and pass at the third. `TestAFailoverBetweenTwoAttemptsAddsNone` shows it.
+**How it showed.** A step with two attempts failed once, and the leader died while the second was in line. The step could then run three times, and pass at the third. Three more ways gave a build runs that it had not allowed:
 
-**Cause.** Only a lease carries the count to the next leader.
+- The leader died between a step's last failure and the end of the build, which is long with `--keep-going --detach`.
+- A shared step failed during the election. Only the first build to ask again got the failure. For the others it ran again.
+- A new build asked for the step before the inherited one did, which set the count to zero.
 
-**To try.** Record the count in the ledger, as that of a batch step's stops is. No fix was tried.
+The count of hand-backs also began again at each failover.
+
+**Cause.** Only a lease carried the count to the next leader, and a failure that nobody had asked for was part of the task, which its first waiter cleared.
+
+**Fix.** The fact `StepStopped` also has the failed runs and hand-backs. Each build whose attempts are used up gets a `FailuresTold`. Until those facts are applied, the builder keeps its report and the step does not run again, so a failure is always in one place that outlasts the leader. A lease's own count makes a repeated report count once. A new leader keeps failures apart from tasks, for each inherited build.
+
+**Tests.** Those in `internal/dispatcher/failures_test.go`.
+
+**Cost.** A fact for each failed run and each hand-back, and one for each build that fails by it. A further attempt waits for one commit, and just after a failover for the inherited builds' wants, up to 10 s. The new fields need protocol 9, so until that has risen a failover can still add attempts. A hand-back that is reported during the election is not counted, since it may have been already.
+
+**Rejected.** Keeping the step's row until all its builds have ended. That cannot tell the builds that waited for the run from those that came to the step later, which must run it again.

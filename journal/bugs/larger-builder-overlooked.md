@@ -1,9 +1,17 @@
-# A hungry step fails while a larger builder is briefly away, or has another image
+# A hungry step failed while a larger builder was briefly away, or had another image
 
-**Open.** Found by a tester of the scheduling core.
+Found by a tester of the scheduling core.
 
-**How it shows.** A step fails with `limit_exceeded` on a small builder while the large one restarts, or has another system image. One that declares its memory fails with `no_builder` while the large one is ejected for a slow link. The tests named `TestAHungryStep…` show each.
+**How it showed.** A step failed with `limit_exceeded` on a small builder while the large one restarted, or had another system image. One that declared its memory failed with `no_builder` while the large one was ejected for a slow link.
 
-**Cause.** `giveMore` and `ejectOutliers` look only at the present members of the step's own pool, and the latter only at their slots.
+**Cause.** `giveMore` and `ejectOutliers` looked only at the present members of the step's own pool, and the latter only at their slots.
 
-**To try.** Raise the step's need above a builder that it has used up, and park it. Compare whole sizes before ejecting. No fix was tried.
+**Fix.** A step that has used up a builder now *needs* more than that one has, if any builder of its platform that the leader still remembers is larger. It is then parked, or moves to another image, as one that declares its memory does. If none comes, it fails as its last run did. The ledger has each builder's platform and memory, for the next leader. An outlier is not ejected while a step fits it and no sound builder.
+
+Bazel's actions could move only to the image that new builds use, so a hungry or wide one came back to the same pool. The leader's answer now names the image.
+
+**Tests.** Those in `internal/dispatcher/hunger_test.go`.
+
+**Cost.** A step that no builder can hold fails up to 60 s later if a larger one left within 15 minutes. It starts its build again if a larger one has another image. While a builder on a bad link is needed, it also gets other steps when the rest are full. Under protocol 8, a new leader takes every absent builder for large enough.
+
+**Rejected.** Sparing every outlier that is larger than the sound builders. Machines of one type differ by a few MiB, so one of them could never be ejected. And excusing the wait for an ejected builder, which may last for ever.

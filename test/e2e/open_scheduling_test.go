@@ -29,7 +29,6 @@ func holding(size, command string) harness.Step {
 
 func TestANeighbourFailsNoStepThatIsBelowItsOwnLimit(t *testing.T) {
 	t.Parallel()
-	testkit.KnownBug(t, "step-memory-bytes", "may hold only 500 MiB together")
 	c := harness.Up(t, small("--slots=2", "--builder-memory=500MiB")...)
 	w, first, second := c.Workspace(t), harness.NewGate(t), harness.NewGate(t)
 	limitStepMemory(t, c, w, 400<<20)
@@ -49,7 +48,6 @@ func TestANeighbourFailsNoStepThatIsBelowItsOwnLimit(t *testing.T) {
 
 func TestAStepDoesNotStartWhereItsDeclaredMemoryIsForbidden(t *testing.T) {
 	t.Parallel()
-	testkit.KnownBug(t, "step-memory-bytes", "64 MiB of memory")
 	c := harness.Up(t, small("--slots=1")...)
 	w := c.Workspace(t)
 	limitStepMemory(t, c, w, 64<<20)

@@ -55,7 +55,7 @@ type Builder[B, P any] struct {
 	room     int // as of its last ranking
 	reserved int // slots
 
-	memory, usedMemory int64
+	memory, stepMemory, usedMemory int64
 }
 
 // Free returns the number of slots that no step holds.
@@ -197,18 +197,20 @@ func (f *Fleet[B, P]) update(b *Builder[B, P], state *wire.BuilderState) {
 	b.Born = f.now - time.Duration(state.GetUptime())*time.Microsecond
 	image, slots := wire.ToDigest(state.GetImage()), max(int(state.GetSlots()), 1)
 	memory := min(cmp.Or(max(state.GetMemory(), 0), step.MaxMemory), step.MaxMemory)
+	size := Size{slots, min(cmp.Or(max(state.GetStepMemory(), 0), memory), memory)}
 	if file := string(state.GetLastChange()); b.platform != nil && (b.image != image || image == (content.Digest{}) && file != b.changedFile) {
 		b.changedFile, b.platform.ChangedFile = file, file
 		b.platform.LastChange = fmt.Sprintf("%.1000s on %s", cmp.Or(file, "a system directory"), b.Name)
 	}
-	if b.platform != nil && b.platform.Name == state.GetPlatform() && b.image == image && b.Size() == (Size{slots, memory}) &&
-		b.problem == state.GetProblem() && b.leaving == state.GetLeaving() && b.zone == state.GetZone() {
+	if b.platform != nil && b.platform.Name == state.GetPlatform() && b.image == image && b.Size() == size &&
+		b.memory == memory && b.problem == state.GetProblem() && b.leaving == state.GetLeaving() &&
+		b.zone == state.GetZone() {
 		return
 	}
 	f.withdraw(b)
 	b.platform, b.image, b.Slots, b.problem = f.platform(state.GetPlatform()), image, slots, state.GetProblem()
 	b.changed, b.leaving, b.zone = f.now, state.GetLeaving(), state.GetZone()
-	b.memory = memory
+	b.memory, b.stepMemory = memory, size.Memory
 	b.platform.builders++
 	if image == (content.Digest{}) {
 		b.platform.unsettled = append(b.platform.unsettled, b)
@@ -219,12 +221,16 @@ func (f *Fleet[B, P]) update(b *Builder[B, P], state *wire.BuilderState) {
 
 // publish proposes what the next leader should know of b, if that has changed.
 func (f *Fleet[B, P]) publish(b *Builder[B, P], up bool) {
+	platform, memory := b.seen.GetPlatform(), b.seen.GetStepMemory()
+	if b.platform != nil {
+		platform, memory = b.platform.Name, b.stepMemory
+	}
 	if b.seen.GetUp() != up || int(b.seen.GetSlots()) != b.Slots || b.seen.GetDraining() != b.draining ||
 		b.WarmthChanged() || b.seen.GetZone() != b.zone || b.seen.GetStraggling() != b.Straggling() ||
-		b.seen.GetAdmittedAs() != b.admittedAs {
+		b.seen.GetAdmittedAs() != b.admittedAs || b.seen.GetPlatform() != platform || b.seen.GetStepMemory() != memory {
 		b.seen = &wire.BuilderSeen{
 			Name: b.Name, Up: up, Slots: int32(b.Slots), Draining: b.draining, Warm: fromLineages(b.Warmth()), Zone: b.zone,
-			Straggling: b.Straggling(), AdmittedAs: b.admittedAs,
+			Straggling: b.Straggling(), AdmittedAs: b.admittedAs, Platform: platform, StepMemory: memory,
 		}
 		f.employer.Propose(&wire.Fact{Kind: &wire.Fact_BuilderSeen{BuilderSeen: b.seen}})
 	}

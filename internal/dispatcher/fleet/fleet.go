@@ -22,6 +22,9 @@ type Employer[B, P any] interface {
 	Starving(b *Builder[B, P])
 	// Recall says that others would serve b's steps better. It repeats at each tick.
 	Recall(b *Builder[B, P])
+	// Needs reports whether a step that b has, or one that lacks a builder, fits b and no sound one of the platform.
+	// p is the pool of b's image.
+	Needs(b *Builder[B, P], p *Pool[B, P]) bool
 	// Inspect comes once a second for each connected builder.
 	Inspect(b *Builder[B, P])
 	// Waited returns the longest wait among the steps that are next for a slot of p.

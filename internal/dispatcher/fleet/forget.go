@@ -10,9 +10,13 @@ import (
 // forgetAfter is how long one leader keeps a builder that is away.
 const forgetAfter = 15 * time.Minute
 
+func (f *Fleet[B, P]) isLongGone(b *Builder[B, P]) bool {
+	return b.connection == 0 && f.now-b.heard >= forgetAfter
+}
+
 // hasDeparted spares a builder that an admin has drained, so that it takes no work if it returns.
 func (f *Fleet[B, P]) hasDeparted(b *Builder[B, P]) bool {
-	return b.connection == 0 && f.now-b.heard >= forgetAfter && !b.seen.GetUp() && !b.draining
+	return f.isLongGone(b) && !b.seen.GetUp() && !b.draining
 }
 
 // forget drops builders, none of which is up, here and from the ledger.

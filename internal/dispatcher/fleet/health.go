@@ -10,12 +10,14 @@ import (
 
 // A builder says when it is slow or cannot reach the cache, but cannot know whether the others fare better.
 // So it only gets work last, unless it is an outlier. Then it is ejected from its pool, and its steps are recalled.
-// But to a builder that is starved, every link seems slow.
+// But to a builder that is starved, every link seems slow. And an outlier stays while some step fits no other.
 const (
 	// outageEcho is how long builders get to notice that the cache is back.
 	outageEcho = 3 * time.Second
 	// slowMemory is how long a builder that was slow still counts as a sign of overload, under which builders are slow by turns.
 	slowMemory = 10 * time.Second
+	// needMemory is how long an outlier stays after a step has needed it, which may have to wait for room there.
+	needMemory = 10 * time.Second
 	// maxRotText bounds what a builder can put in the ledger with a finding of rot.
 	maxRotText = 1024
 	// A builder that faults gets no work for a time that doubles up to longestBackoff.
@@ -32,7 +34,8 @@ type health struct {
 	link        link
 	nextMeasure time.Duration // of another's link, on its account
 	slowCounts  time.Duration // until when
-	rot         string        // the key of the last finding that was proposed
+	neededUntil time.Duration
+	rot         string // the key of the last finding that was proposed
 
 	backoff    time.Duration // 0 unless it has faulted since its last good run
 	resting    bool
@@ -140,20 +143,27 @@ func (f *Fleet[B, P]) ejectOutliers() {
 		impaired, pools[p] = append(impaired, b), h
 	}
 	for _, b := range impaired {
-		h := pools[f.Pool(b.platform.Name, b.image)]
+		p := f.Pool(b.platform.Name, b.image)
+		h := pools[p]
 		// More slow builders than the square root of all are a sign of overload.
 		slow := h.impaired + h.latelySlow
 		slowOutlier := h.sound > 0 && slow*slow <= h.sound+h.impaired && h.widestSound >= b.Slots
 		// Starting again on another image costs more than a slow builder does, and less than one that gets nothing done.
-		outlier := slowOutlier || b.health.cutOff && (h.sound > 0 || b.platform.hasSoundBuilder())
-		if f.setEjected(b, f.now >= f.outageEnds && outlier); b.health.ejected && !b.starved {
+		outlier := slowOutlier || b.health.cutOff && b.platform.HoldsSoundly(Size{})
+		if outlier && f.employer.Needs(b, p) {
+			b.health.neededUntil = f.now + needMemory
+		}
+		if f.setEjected(b, outlier && f.now >= max(f.outageEnds, b.health.neededUntil)); b.health.ejected && !b.starved {
 			f.employer.Recall(b)
 		}
 	}
 }
 
-func (p *Platform[B, P]) hasSoundBuilder() bool {
+// HoldsSoundly reports whether a working builder that is not impaired is large enough for a step.
+func (p *Platform[B, P]) HoldsSoundly(need Size) bool {
 	return slices.ContainsFunc(p.Pools, func(pool *Pool[B, P]) bool {
-		return slices.ContainsFunc(pool.Members, func(b *Builder[B, P]) bool { return !b.Impaired() })
+		return slices.ContainsFunc(pool.Members, func(b *Builder[B, P]) bool {
+			return !b.Impaired() && b.Size().Holds(need)
+		})
 	})
 }

@@ -23,10 +23,13 @@ func (s Size) Plus(other Size) Size { return Size{s.Slots + other.Slots, s.Memor
 // Minus returns what other leaves of s, which may be negative.
 func (s Size) Minus(other Size) Size { return Size{s.Slots - other.Slots, s.Memory - other.Memory} }
 
-// Size returns all that b has for steps.
-func (b *Builder[B, P]) Size() Size { return Size{b.Slots, b.memory} }
+// Size returns the most that one step may have on b.
+func (b *Builder[B, P]) Size() Size { return Size{b.Slots, b.stepMemory} }
 
-// Room returns the part of that which no step holds.
+// Memory returns what b's steps may use together.
+func (b *Builder[B, P]) Memory() int64 { return b.memory }
+
+// Room returns the slots and memory that no step holds.
 func (b *Builder[B, P]) Room() Size { return Size{b.Free(), b.memory - b.usedMemory} }
 
 // Holds reports whether some member is large enough for a step.
@@ -76,6 +79,18 @@ func (p *Platform[B, P]) HoldingFrom(behaviour int, needs []Size) (widest *Pool[
 func (p *Platform[B, P]) Rereading(need Size) bool {
 	return slices.ContainsFunc(p.unsettled, func(b *Builder[B, P]) bool {
 		return b.problem == "" && !b.draining && !b.leaving && b.Size().Holds(need)
+	})
+}
+
+// MayHold reports whether some builder of p may be large enough for a step, even one that takes no work for now, or
+// has lately gone.
+func (f *Fleet[B, P]) MayHold(p *Platform[B, P], need Size) bool {
+	return slices.ContainsFunc(f.roster, func(b *Builder[B, P]) bool {
+		platform, memory := b.seen.GetPlatform(), b.seen.GetStepMemory()
+		if memory == 0 { // it was last seen under protocol 8
+			platform, memory = p.Name, step.MaxMemory
+		}
+		return !f.isLongGone(b) && platform == p.Name && Size{b.Slots, memory}.Holds(need)
 	})
 }
 

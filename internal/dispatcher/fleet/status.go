@@ -9,7 +9,7 @@ import (
 func (f *Fleet[B, P]) Builders() []*wire.NodeStatus {
 	statuses := make([]*wire.NodeStatus, 0, len(f.roster))
 	for _, b := range f.roster {
-		if b.connection == 0 && f.now-b.heard >= forgetAfter {
+		if f.isLongGone(b) {
 			continue
 		}
 		draining := b.draining || b.leaving && b.connection != 0
