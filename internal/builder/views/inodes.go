@@ -30,7 +30,7 @@ type inode struct {
 	wasRead  bool
 
 	// Directories only.
-	tree     *trees.Tree
+	tree     *trees.Tree // nil in a root: see treeOf
 	parent   *inode
 	name     string
 	children map[string]*inode // the directories in it that the kernel knows
@@ -62,7 +62,10 @@ func (s *Server) child(dir *inode, name string, id identity, tree *trees.Tree) *
 	if tree == nil {
 		s.files[id] = in
 	} else {
-		in.node, in.tree, in.parent, in.name, in.children = directoryNode, tree, dir, name, map[string]*inode{}
+		in.node, in.parent, in.name, in.children = directoryNode, dir, name, map[string]*inode{}
+		if !id.isRoot {
+			in.tree = tree
+		}
 		dir.children[name], in.demand = in, dir.demand
 		if dir.id == fuse.FUSE_ROOT_ID && !id.isRoot && tree.Weight > s.mostListedInFull {
 			in.demand = new(demand)
@@ -70,6 +73,8 @@ func (s *Server) child(dir *inode, name string, id identity, tree *trees.Tree) *
 	}
 	return in
 }
+
+func (in *inode) isDirectory() bool { return in.node.Kind == content.KindDirectory }
 
 func (in *inode) below(name string, node content.Node) identity {
 	if in.path != "" {
@@ -107,7 +112,7 @@ func (id identity) mode() uint32 {
 func (in *inode) attributes() fuse.Attr {
 	const blockBytes, sectorBytes = 4096, 512
 	size := uint64(in.node.Size)
-	if in.tree != nil {
+	if in.isDirectory() {
 		size = blockBytes
 	}
 	blocks := (size + blockBytes - 1) / blockBytes * (blockBytes / sectorBytes)
@@ -156,8 +161,12 @@ func (f fileSystem) Lookup(_ <-chan struct{}, header *fuse.InHeader, name string
 		}
 		f.child(dir, name, identity{isRoot: top.isRoot}, top.tree).handOver(out)
 	default:
+		shown := f.treeOf(dir)
+		if shown == nil {
+			return fuse.EIO // which, unlike a miss, no overlay caches
+		}
 		*out = fuse.EntryOut{EntryValid: forever} // a miss
-		if node, tree, found := dir.tree.Child(name); found {
+		if node, tree, found := shown.Child(name); found {
 			f.child(dir, name, dir.below(name, node), tree).handOver(out)
 			if tree == nil && dir.demand != nil {
 				dir.demand.asked++
@@ -174,7 +183,7 @@ func (f fileSystem) Forget(id, lookups uint64) {
 	if in.lookups -= lookups; in.lookups > 0 || id == fuse.FUSE_ROOT_ID {
 		return
 	}
-	if delete(f.inodes, id); in.tree == nil {
+	if delete(f.inodes, id); !in.isDirectory() {
 		delete(f.files, in.identity)
 	} else if in.parent.children[in.name] == in {
 		delete(in.parent.children, in.name)

@@ -24,24 +24,27 @@ func (f fileSystem) ReadDirPlus(_ <-chan struct{}, in *fuse.ReadIn, out *fuse.Di
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	dir := f.inodes[in.NodeId]
-	full := dir.demand.isHigh()
+	shown, full := f.treeOf(dir), dir.demand.isHigh()
+	if shown == nil {
+		return fuse.EIO
+	}
 	// The dots also give an empty directory's listing a page, without which the kernel could not be made to drop it.
 	dots := [...]fuse.DirEntry{
 		{Name: ".", Mode: unix.S_IFDIR, Ino: dir.number()}, {Name: "..", Mode: unix.S_IFDIR, Ino: dir.parent.number()},
 	}
-	for at := in.Offset; at < uint64(len(dots)+len(dir.tree.Entries)); at++ {
+	for at := in.Offset; at < uint64(len(dots)+len(shown.Entries)); at++ {
 		i := int(at) - len(dots)
 		if i < 0 {
 			out.AddDirLookupEntry(dots[at])
 			continue
 		}
-		entry := &dir.tree.Entries[i]
+		entry := &shown.Entries[i]
 		id := dir.below(entry.Name, entry.Node)
 		found := out.AddDirLookupEntry(fuse.DirEntry{Name: entry.Name, Mode: id.mode(), Ino: id.number()})
 		if found == nil {
 			break
 		}
-		if tree := dir.tree.Children[i]; full || tree != nil || f.files[id] != nil {
+		if tree := shown.Children[i]; full || tree != nil || f.files[id] != nil {
 			f.child(dir, entry.Name, id, tree).handOver(found)
 		} else {
 			dir.demand.withheld++

@@ -7,12 +7,10 @@ import (
 	"weak"
 
 	"github.com/quarrylabs/quarry/internal/builder/trees"
-	"github.com/quarrylabs/quarry/internal/testkit"
 )
 
 // Each root is held open, so that the kernel forgets none for lack of memory.
 func TestTreesOfIdleRootsAreLetGo(t *testing.T) {
-	testkit.KnownBug(t, "builder-keeps-every-image", "it keeps the trees of all")
 	const images = 2 * keptTops
 	f := mount(t, nil)
 	var shown []weak.Pointer[trees.Tree]

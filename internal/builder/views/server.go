@@ -47,8 +47,9 @@ type Server struct {
 	files     map[identity]*inode
 	lastID    uint64
 	tops      map[string]*top
-	inputs    []*top  // those of tops that may change, least recently taken first
-	views     []*View // those that are held; replaced and never changed, so that it can be read without the lock
+	inputs    []*top   // those of tops that may change, least recently taken first
+	roots     []string // the names of those that the kernel may know, in the same order
+	views     []*View  // those that are held; replaced and never changed, so that it can be read without the lock
 	fetchings map[*inode]int
 	reads     *reads // those that have begun since the last pulse
 	exposed   sync.Once

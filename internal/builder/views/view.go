@@ -81,18 +81,6 @@ func (s *Server) Inputs(ctx context.Context, tree *trees.Tree) (*View, error) {
 	return v, nil
 }
 
-// Root is like Inputs, for a tree that belongs to the system's user. One name always shows the same tree, so it may
-// stay mounted between runs. Files come from host where it holds them, and host may be nil.
-func (s *Server) Root(ctx context.Context, tree *trees.Tree, host Host) (*View, error) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	name := tree.Digest.Hex()
-	if s.tops[name] == nil {
-		s.tops[name] = &top{name: name, isRoot: true, tree: tree}
-	}
-	return s.newView(ctx, s.tops[name], host), nil
-}
-
 // nearest returns the top that shows tree, or else an idle one that is near it, or else a new one while there is room,
 // or else the longest idle. Small and large views have room apart, or a rebuild would take what a generator needs next.
 func (s *Server) nearest(tree *trees.Tree) *top {
