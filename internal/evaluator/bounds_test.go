@@ -13,7 +13,6 @@ import (
 	"github.com/quarrylabs/quarry/internal/evaluator/graph"
 	"github.com/quarrylabs/quarry/internal/evaluator/query"
 	"github.com/quarrylabs/quarry/internal/step"
-	"github.com/quarrylabs/quarry/internal/testkit"
 	"github.com/quarrylabs/quarry/internal/wire"
 	"github.com/quarrylabs/quarry/test/model"
 )
@@ -81,7 +80,6 @@ func TestADeepMergeNamesItsOwnLimit(t *testing.T) {
 }
 
 func TestTheMemoIsWeighedWithItsStepsOutputs(t *testing.T) {
-	testkit.KnownBug(t, "memo-keeps-lists-of-outputs", "a memo of 8 MiB keeps")
 	const limit, commits = 8 << 20, 80
 	memo, outputs := evaluator.NewMemo(limit), map[string]*model.Value{"out": model.File("")}
 	for i := range 5000 {
@@ -106,7 +104,6 @@ func TestTheMemoIsWeighedWithItsStepsOutputs(t *testing.T) {
 }
 
 func TestALargeListingIsWithinTheLimitsAsAHitToo(t *testing.T) {
-	testkit.KnownBug(t, "hit-exceeds-a-limit", "as a hit: limit_exceeded")
 	listing := directoryOf(20_000, "").Local
 	maker := &model.Program{Number: 1000, Run: func(content.Digest) map[string]*model.Value {
 		return map[string]*model.Value{"out": listing}

@@ -110,7 +110,7 @@ func (c *carrier) forgetPartial() {
 // carry completes a workspace step with the result of its last visit, or returns false.
 func (rs *resolver) carry(n *node, page *Page, inputs []*content.Node, last *lastVisit) bool {
 	r, t := last.resolution, &rs.turn
-	result := cmp.Or(last.carried, r.result.Load())
+	result := cmp.Or(last.carried, rs.memo.resultOf(r))
 	if rs.carrier.outlines == nil || result == nil || result.epoch.Load() < rs.epoch || result.Entry.Unreproducible ||
 		r.image != t.image || !r.workspace.serves(rs.config.Quarantine) || result.isIn(rs.config.Quarantine, r) ||
 		rs.sample.draws(&result.Entry, &rs.config) {
@@ -129,7 +129,7 @@ func (rs *resolver) carry(n *node, page *Page, inputs []*content.Node, last *las
 	if !rs.config.Policy.Accepts(key, &result.Entry) {
 		return false
 	}
-	if !last.had(inputs) {
+	if !last.had(inputs) && result.bulk == 0 {
 		page.noteCarried(n.at.index, r, result, inputs)
 	}
 	rs.needRetained(result)

@@ -102,10 +102,15 @@ const kindDeferred content.Kind = 0x11
 
 func isDeferred(value *content.Node) bool { return value.Kind == kindDeferred }
 
+// isDeferred takes whatever a cell may hold.
+func (r *Result) isDeferred() bool {
+	return r != nil && len(r.Entry.Outputs) == 1 && isDeferred(r.value())
+}
+
 // reopen makes a deferred step's cell untouched, unless a merge may take its value as it is.
 func (mg *merger) reopen(c *cell, forMerge bool) {
-	if len(mg.deferred) > 0 && c.result != nil && isDeferred(&c.result.output[0].Node) && (mg.isEager() || !forMerge) {
-		mg.deferred[c.result.output[0].Size].taken, c.result = true, nil
+	if len(mg.deferred) > 0 && c.result.isDeferred() && (mg.isEager() || !forMerge) {
+		mg.deferred[c.result.value().Size].taken, c.result = true, nil
 	}
 }
 

@@ -45,7 +45,7 @@ const (
 	nodeBytes       = 280 // with its name and edges
 	instanceBytes   = 400
 	pageStateBytes  = 72
-	resolutionBytes = 480
+	resolutionBytes = 448 + slimOutputsBytes
 	waitBytes       = 64
 	mountBytes      = 80
 	takenBytes      = 150
@@ -56,6 +56,15 @@ func (g *Graph) Footprint() int64 {
 	own := g.limits.steps*cellBytes + 4*g.Recipes.targets + len(g.Recipes.pending)*nodeBytes +
 		(len(g.limits.generators)+g.Waits.table.Len())*waitBytes + len(g.Resolver.matches.taken)*takenBytes
 	return g.charged + g.working.bytes() + g.Merger.footprint() + int64(g.failures.bytes+g.failures.observed+own)
+}
+
+// Kept estimates the memory that a graph at rest keeps alive, once nothing else holds what it shares.
+func (g *Graph) Kept() int64 {
+	bytes := g.Footprint() - g.charged + int64(g.Waits.table.Len())*resolutionBytes
+	for _, in := range g.Recipes.opened {
+		bytes += int64(instanceBytes+len(in.pages)*pageStateBytes) + in.first.weigh()
+	}
+	return bytes + g.nodes.resultBytes
 }
 
 // Rest lets go of all that can be fetched again. The graph must not be busy, or have asks.
@@ -131,7 +140,7 @@ func (mg *merger) spendMerge(n *node, made *Merge, mounts []content.Mount) bool 
 	if m.deferrable == nil {
 		m.deferrable, m.unspent = map[content.Digest]bool{}, map[*cell]int64{}
 	}
-	m.deferrable[made.result.output[0].Digest], mg.charged = true, mg.charged+takenBytes
+	m.deferrable[made.result.value().Digest], mg.charged = true, mg.charged+takenBytes
 	if !n.forMerge {
 		return mg.limits.spend(n, made.bytes)
 	}
@@ -151,10 +160,14 @@ func (mg *merger) spendTaken(n *node, c *cell) bool {
 
 // Fetching counts a blob that is about to be fetched and held. It fails the build only for recipes
 // that admit would refuse, and for directories that one merge would be refused for: see Graph.ToFetch.
+// One listing alone always fits, since a hit is stamped by opening all that a run could leave.
 func (s *stalls) Fetching(size int64, isDirectory bool) error {
 	held, room := &s.working.otherBytes, s.config.Room
 	if isDirectory {
 		held, room = &s.working.directoryBytes, s.directoryRoom()
+	}
+	if isDirectory && *held == 0 {
+		room = max(room, content.MaxDirectoryBytes)
 	}
 	switch *held += min(size, MaxContentBytes+1); {
 	case *held > MaxContentBytes:

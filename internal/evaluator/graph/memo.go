@@ -15,6 +15,7 @@ type Memo struct {
 	pages       *memo.Table[*Page]       // a first page under the digest of its recipe
 	siblings    *memo.Table[content.Ref] // the last page offered that began with a step's name, by its hash
 	resolutions *memo.Table[*resolution] // by memoKey
+	bulky       *memo.Table[*Result]     // by identity: see Result.bulk
 	merges      *memo.Table[*Merge]      // by memoKey
 	stored      *memo.Table[*Merge]      // likewise: large ones, without their directories
 	durations   durations
@@ -29,11 +30,12 @@ const bytesPerName = 1 << 10
 func NewMemo(limit int64) *Memo {
 	const slotBytes = 100
 	m := &Memo{
-		directories: memo.New(limit/8, func(d *content.Directory) int64 { return slotBytes + d.Size }),
+		directories: memo.New(limit/8, func(d *content.Directory) int64 { return slotBytes + d.Footprint() }),
 		pages:       memo.New(limit/2, (*Page).weigh),
 		siblings:    memo.New(limit/64, func(content.Ref) int64 { return slotBytes }),
 		resolutions: memo.New(limit/4, func(*resolution) int64 { return slotBytes + resolutionBytes }),
-		merges:      memo.New(limit/8, func(m *Merge) int64 { return 2*resolutionBytes + m.bytes }),
+		bulky:       memo.New(limit/8, func(r *Result) int64 { return slotBytes + resolutionBytes + r.bulk }),
+		merges:      memo.New(limit/8, func(m *Merge) int64 { return slotBytes + resolutionBytes + m.footprint }),
 		stored:      memo.New(limit/32, func(*Merge) int64 { return slotBytes + resolutionBytes }),
 		durations:   make(durations, 1+limit/bytesPerName),
 		consumers:   make(consumers, 1+limit/bytesPerName),

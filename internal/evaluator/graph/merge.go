@@ -17,6 +17,7 @@ type Merge struct {
 	result        *Result              // apart, so that those who hold it hold no directory
 	made          []*content.Directory // nil in what is remembered of a large one once it is stored
 	bytes         int64
+	footprint     int64 // of made
 	storedInEpoch atomic.Uint64
 }
 
@@ -101,7 +102,7 @@ func (mg *merger) resolveMerge(n *node, page *Page, inputs []*content.Node) {
 		}
 		mg.noteTaken(inputs)
 		// A page may keep a merge alive only if that is about the page's own weight.
-		if m.heldBytes() <= pinnedBytesPerInput*int64(len(mg.turn.mounts)) && !slices.ContainsFunc(inputs, isDeferred) {
+		if m.footprint <= pinnedBytesPerInput*int64(len(mg.turn.mounts)) && !slices.ContainsFunc(inputs, isDeferred) {
 			page.noteVisit(n.at.index, &resolution{merge: m}, inputs)
 		}
 	}
@@ -154,7 +155,7 @@ func (mg *merger) merge(n *node, page *Page, inputs []*content.Node) (m *Merge, 
 	}
 	m = &Merge{key: key, result: valueResult(recipe.MergedOutput, tree), made: made}
 	for _, directory := range made {
-		m.bytes += directory.Size
+		m.bytes, m.footprint = m.bytes+directory.Size, m.footprint+directory.Footprint()
 	}
 	if !mg.acceptMerge(n, m.bytes, err) {
 		return nil, false

@@ -76,7 +76,8 @@ type nodes struct {
 	recipes *recipes
 	hints   *hints
 
-	agenda []waiter
+	agenda      []waiter
+	resultBytes int64 // of those that are done
 }
 
 // spareNode returns one that is blank.
@@ -111,6 +112,7 @@ func (ns *nodes) await(c *cell, w waiter) *Result {
 
 func (ns *nodes) complete(n *node, result *Result) {
 	ns.working.used = true
+	ns.resultBytes += resolutionBytes + result.bulk
 	if n.listed || len(n.waiters) > 0 {
 		ns.hints.noteNear(n)
 		ns.agenda = append(ns.agenda, n.waiters...)

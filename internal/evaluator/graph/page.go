@@ -136,9 +136,9 @@ func (p *Page) inherit(sibling *Page) {
 
 // weigh estimates the page's memory once builds have come through it.
 func (p *Page) weigh() int64 {
-	const pageBytes, pointerBytes, selectedBytes, rootEntryBytes = 400, 8, 72, 200
+	const pageBytes, pointerBytes, valueBytes, rootEntryBytes = 400, 8, 96, 200
 	dependencies, uses := p.Dependencies()
-	weight := pageBytes + p.Len()*resolutionBytes + (dependencies+uses)*pointerBytes + len(p.selected)*selectedBytes
+	weight := pageBytes + p.Len()*resolutionBytes + dependencies*valueBytes + uses*pointerBytes
 	if p.Root != nil {
 		weight += (len(p.Root.Outputs) + len(p.Root.Pages)) * rootEntryBytes
 	}
@@ -152,8 +152,8 @@ func (p *Page) prefetch() {
 	for i := range p.visits {
 		sum += int(p.Name(i)[0])
 		if visit := p.visits[i].Load(); visit != nil {
-			if result := visit.resolution.result.Load(); result != nil {
-				sum += len(result.output[0].Name) + len(result.Entry.Outputs) + int(result.Entry.Index&1)
+			if result := visit.resolution.result.Load(); result != nil && len(result.Entry.Outputs) > 0 {
+				sum += len(result.Entry.Outputs[0].Name) + int(result.Entry.Index&1)
 			}
 		}
 	}

@@ -93,7 +93,7 @@ func (k *walker) stepOutput(w waiter, p *pageState, name, output string, selecti
 	if result == nil || !forMerge && len(k.merger.unspent) > 0 && !k.merger.spendTaken(w.node, c) {
 		return nil
 	}
-	switch value := content.Find(result.Entry.Outputs, output); {
+	switch value := result.output(output); {
 	case output == step.RemovedOutput:
 		return cmp.Or(value, emptyFile)
 	case value == nil:

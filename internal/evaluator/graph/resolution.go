@@ -12,7 +12,7 @@ import (
 // A resolution is what a step comes to with certain inputs, whatever its name, page or build.
 // It points into no page. A hit is bound by cache misses, so its first result is in the same allocation.
 type resolution struct {
-	result    atomic.Pointer[Result] // nil until a build has found it
+	result    atomic.Pointer[Result] // see Memo.resultOf
 	image     content.Digest
 	workspace *Workspace // of a workspace step
 	merge     *Merge     // of a step without a command, which has nothing else
@@ -30,33 +30,65 @@ type Result struct {
 	epoch    atomic.Uint64                   // the last in which the trace was seen to have the entry
 	Retained atomic.Uint64                   // the last season in which the entry was
 	cleared  atomic.Pointer[step.Quarantine] // known not to hold the entry
-	output   [1]content.Entry
-	Entry    step.Entry // has only Outputs unless the step has a command
-	Matched  bool       // the entry is that of another identity
+	Entry    step.Entry                      // has only Outputs unless the step has a command
+	Matched  bool                            // the entry is that of another identity
+	bulk     int64                           // the memory of its outputs beyond slimOutputsBytes. With any, no page or resolution holds it
 }
 
+// slimOutputsBytes is the part of resolutionBytes that is for outputs.
+const slimOutputsBytes = 224
+
 func valueResult(name string, value content.Node) *Result {
-	result := &Result{output: [1]content.Entry{{Name: name, Node: value}}}
-	result.Entry.Outputs = result.output[:]
+	return &Result{Entry: step.Entry{Outputs: []content.Entry{{Name: name, Node: value}}}}
+}
+
+// value returns that of a valueResult.
+func (r *Result) value() *content.Node { return &r.Entry.Outputs[0].Node }
+
+// output returns the one of that name, in a form that a page may hold, or nil.
+func (r *Result) output(name string) *content.Node {
+	value := content.Find(r.Entry.Outputs, name)
+	if value != nil && r.bulk > 0 {
+		return new(*value)
+	}
+	return value
+}
+
+// resultOf returns nil unless a build has found r's result, and that is still known.
+func (m *Memo) resultOf(r *resolution) *Result {
+	result := r.result.Load()
+	if result == inBulky {
+		result, _ = m.bulky.Get(r.id)
+	}
 	return result
 }
 
+// inBulky stands in a resolution for a result that only Memo.bulky may hold.
+var inBulky = new(Result)
+
 // settle gives r an entry, which the trace was seen to have in an epoch.
-func (r *resolution) settle(entry *step.Entry, epoch uint64) (result *Result, isNew bool) {
-	if result = r.result.Load(); result != nil && result.is(entry) {
+func (m *Memo) settle(r *resolution, entry *step.Entry, epoch uint64) (result *Result, isNew bool) {
+	if result = m.resultOf(r); result != nil && result.is(entry) {
 		if result.epoch.Load() < epoch {
 			result.epoch.Store(epoch)
 		}
 		return result, false
 	}
-	if result = &r.first; r.firstTaken.Swap(true) {
+	bulk := max(content.Footprint(entry.Outputs)-slimOutputsBytes, 0)
+	if result = &r.first; bulk > 0 || r.firstTaken.Swap(true) {
 		result = new(Result)
 	}
-	if result.Entry, result.Matched = *entry, entry.ID != r.id; len(entry.Outputs) == 1 {
-		result.output[0] = content.Entry{Name: unique.Make(entry.Outputs[0].Name).Value(), Node: entry.Outputs[0].Node}
-		result.Entry.Outputs = result.output[:]
+	result.Entry, result.Matched, result.bulk = *entry, entry.ID != r.id, bulk
+	if result.epoch.Store(epoch); bulk > 0 {
+		m.bulky.Replace(r.id, result)
+		r.result.Store(inBulky)
+		return result, true
 	}
-	result.epoch.Store(epoch)
+	// The pages of other steps point into these, so they share their allocation with nothing.
+	result.Entry.Outputs = slices.Clone(entry.Outputs)
+	for i, output := range entry.Outputs {
+		result.Entry.Outputs[i].Name = unique.Make(output.Name).Value()
+	}
 	r.result.Store(result)
 	return result, true
 }

@@ -83,7 +83,7 @@ func (g *ground) imageFor(command step.EncodedCommand) *content.Digest {
 // recall returns the first generation of r that is not known to be in quarantine, and its result if that is at hand.
 func (rs *resolver) recall(n *node, r *resolution) (*resolution, *Result) {
 	for ; ; r = r.successor() {
-		result := r.result.Load()
+		result := rs.memo.resultOf(r)
 		if result == nil || result.Matched || result.epoch.Load() < rs.epoch {
 			result = rs.refresh(n, r, result)
 		}
@@ -115,8 +115,9 @@ func (rs *resolver) refresh(n *node, r *resolution, last *Result) *Result {
 
 // remember leaves r's entry for the next build to come to r.
 func (rs *resolver) remember(n *node, r *resolution, entry *step.Entry) *Result {
-	result, isNew := r.settle(entry, rs.epoch)
+	result, isNew := rs.memo.settle(r, entry, rs.epoch)
 	if isNew {
+		rs.charged += result.bulk
 		rs.memo.durations.record(n.name, entry)
 		rs.memo.consumers.record(n)
 	}

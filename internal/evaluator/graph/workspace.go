@@ -52,7 +52,7 @@ func (d *identifier) identifyWorkspace(
 	if tree == nil {
 		return nil, nil
 	}
-	w.Tree = tree.result.output[0].Ref
+	w.Tree = tree.result.value().Ref
 	d.charged += resolutionBytes
 	return &resolution{id: step.Identify(command, w.Tree.Digest, system), image: image, workspace: w}, tree
 }

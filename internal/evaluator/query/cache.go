@@ -13,6 +13,7 @@ import (
 // A Cache keeps the views of the builds that were last asked about. It is safe for concurrent use.
 type Cache struct {
 	memo  *evaluator.Memo
+	limit int64
 	views *memo.Table[*slot]
 }
 
@@ -24,12 +25,12 @@ type slot struct {
 
 // NewCache returns a Cache whose views hold about limit bytes at most.
 func NewCache(limit int64, shared *evaluator.Memo) *Cache {
-	return &Cache{memo: shared, views: memo.New(limit, func(s *slot) int64 { return s.bytes })}
+	return &Cache{memo: shared, limit: limit, views: memo.New(limit, func(s *slot) int64 { return s.bytes })}
 }
 
 // Ask lends question the view of a build, as the ledger's record has it.
 func (c *Cache) Ask(ctx context.Context, record *wire.Build, world World, question func(*View) error) error {
-	const slotBytes = 1 << 10
+	const slotBytes = 4 << 10
 	request, ending, key := evaluator.RequestOf(record), EndingOf(record), keyOf(record)
 	fresh := &slot{view: make(chan *View, 1), bytes: slotBytes}
 	fresh.view <- nil
@@ -49,8 +50,12 @@ func (c *Cache) Ask(ctx context.Context, record *wire.Build, world World, questi
 		return err
 	}
 	view.graph.Rest()
+	bytes := slotBytes + view.graph.Kept() + view.ending.weigh() + view.ending.Matches.Size
+	if bytes > c.limit { // the table would keep two of any weight
+		return nil
+	}
 	view.world, view.loader, kept = nil, nil, view
-	if bytes := view.graph.Footprint() + view.ending.weigh(); bytes > 2*s.bytes {
+	if bytes > s.bytes+s.bytes/4 {
 		c.views.Replace(key, &slot{view: s.view, bytes: bytes})
 	}
 	return nil

@@ -37,7 +37,7 @@ type History struct{ runs *memo.Table[[]Run] }
 func NewHistory(limit int64) *History {
 	return &History{memo.New(limit, func(runs []Run) (bytes int64) {
 		for _, run := range runs {
-			bytes += run.Task.Weight()
+			bytes += run.Task.Weight() + content.Footprint(run.Outputs)
 		}
 		return bytes
 	})}
