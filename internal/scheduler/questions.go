@@ -12,7 +12,7 @@ import (
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
-// query lends question the view of a build, as far as that has come. Only a few run at a time, which bounds their memory.
+// query lends question the view of a build, as far as that has come. It may call it again: see Shard.Query.
 func (s *scheduler) query(ctx context.Context, record *wire.Build, question func(*query.View) error) error {
 	if err := s.queries.Acquire(ctx, 1); err != nil {
 		return err

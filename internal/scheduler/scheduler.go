@@ -32,12 +32,8 @@ import (
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
-const (
-	// cachePatience is how long a build waits for a cache that does not answer.
-	cachePatience = 60 * time.Second
-	// maxQueries is how many builds may be evaluated again at once, to answer questions about them.
-	maxQueries = 8
-)
+// cachePatience is how long a build waits for a cache that does not answer.
+const cachePatience = 60 * time.Second
 
 var policy = rpc.Policy{
 	wire.Scheduler_ServiceDesc.ServiceName:    {trust.RoleUser},
@@ -127,7 +123,7 @@ func Run(ctx context.Context, config *cluster.NodeConfig) error {
 		caches:     leader.NewCacheWatch(roster.Members, func() { s.shard.Memo().DoubtCache() }),
 		builders:   builderCalls{open: map[string]calls{}},
 		tallies:    newTallies(),
-		processors: semaphore.NewWeighted(int64(processors)), queries: semaphore.NewWeighted(maxQueries),
+		processors: semaphore.NewWeighted(int64(processors)), queries: semaphore.NewWeighted(shard.MaxQuestions),
 	}
 	s.ledger, err = ledger.Open(ledger.Config{
 		Name: config.Name, Dir: config.Dir, Roster: roster, Credential: config.Credential, Reach: s.reach,

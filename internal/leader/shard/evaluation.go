@@ -9,10 +9,8 @@ import (
 
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/evaluator"
-	"github.com/quarrylabs/quarry/internal/evaluator/query"
 	"github.com/quarrylabs/quarry/internal/ledger/state"
 	"github.com/quarrylabs/quarry/internal/step"
-	"github.com/quarrylabs/quarry/internal/wire"
 )
 
 // A Runtime is all that blocks an evaluation's task.
@@ -144,20 +142,6 @@ type world struct {
 	e *Evaluation
 }
 
-// Query lends question the view of a build. Its memory meanwhile is the caller's to bound.
-func (s *Shard) Query(ctx context.Context, runtime Runtime, record *wire.Build, question func(*query.View) error) error {
-	s.mu.Lock()
-	views := s.views
-	s.mu.Unlock()
-	return views.Ask(ctx, record, &world{runtime, s.config.Ledger, &Evaluation{shard: s}}, question)
-}
-
-// StampAhead retains for the present period what a finished build has used. Its memory is the caller's to bound.
-func (s *Shard) StampAhead(ctx context.Context, runtime Runtime, record *wire.Build) {
-	ledger, request := s.config.Ledger, evaluator.RequestOf(record)
-	s.Memo().StampAhead(ctx, &request, ledger.Period(), &world{runtime, ledger, &Evaluation{shard: s}})
-}
-
 func (w *world) Current(receipts []content.Receipt) bool { return w.e.shard.current(receipts) }
 
 func (w *world) Lookup(ids []step.ID) ([]*step.Entry, error) { return w.LookupWanted(ids) }
@@ -260,7 +244,9 @@ func (w *world) Occupy(_ context.Context, bytes int64) error {
 	e, s := w.e, w.e.shard
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if e.build == nil || e.build.evaluation != e {
+	if e.build == nil {
+		return s.occupyForQuestion(e, bytes)
+	} else if e.build.evaluation != e {
 		return nil
 	}
 	return s.occupy(e, bytes)

@@ -18,14 +18,15 @@ func (s *Shard) isSmall(bytes int64) bool { return bytes <= s.config.BuildsBytes
 var errNoRoom = errors.New("other builds fill the scheduler's memory")
 
 type memory struct {
-	used      int64 // by evaluations
+	used      int64 // by evaluations, those for questions too
 	wants     int64 // by unanswered wants
 	count     int   // of those
 	tasks     map[*step.Task]*heldTask
 	steps     step.Table[*heldStep]
-	serial    uint64   // of the last of those
-	allowance int64    // of the leader's memory, as it last said
-	revived   []*build // they wait for room, in order
+	serial    uint64        // of the last of those
+	allowance int64         // of the leader's memory, as it last said
+	revived   []*build      // they wait for room, in order
+	heavy     []*Evaluation // questions, in order: only the first may hold much
 }
 
 type eviction struct {
@@ -60,6 +61,9 @@ func (s *Shard) occupy(e *Evaluation, bytes int64) error {
 	return nil
 }
 
+// lastHandle comes after that of every build.
+const lastHandle = ^Handle(0)
+
 // makeRoom evicts resting builds. It reports whether there is room then, or no large build before asker is awake.
 func (s *Shard) makeRoom(bytes int64, asker Handle) bool {
 	limit := s.config.BuildsBytes
@@ -93,13 +97,12 @@ func (s *Shard) revive(b *build) {
 
 // startRevived gives builds all that they needed last time, so that they do not evict each other in turn.
 func (s *Shard) startRevived() {
-	const last = ^Handle(0)
 	for m := &s.memory; len(m.revived) > 0; m.revived = m.revived[1:] {
 		b := m.revived[0]
 		if b.dropped {
 			continue
 		}
-		if !s.makeRoom(b.peak, last) {
+		if !s.makeRoom(b.peak, lastHandle) {
 			return
 		}
 		b.revived = false

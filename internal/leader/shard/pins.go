@@ -44,8 +44,17 @@ type renewal struct {
 // something is proved to be, which a pin that is lost need not mean. It is for the leader's Shard.
 func (s *Shard) Renew(
 	ctx context.Context, runtime Runtime, archive Archive, pin *wire.Pin,
+) (renewed *wire.Pin, gone bool, err error) {
+	err = s.inquire(ctx, runtime, func(w *world) (err error) {
+		renewed, gone, err = s.renew(ctx, w, archive, pin)
+		return err
+	})
+	return renewed, gone, err
+}
+
+func (s *Shard) renew(
+	ctx context.Context, w *world, archive Archive, pin *wire.Pin,
 ) (_ *wire.Pin, gone bool, err error) {
-	w := &world{runtime, s.config.Ledger, &Evaluation{shard: s}}
 	r := &renewal{Shard: s, world: w, archive: archive, stamper: retain.Stamper{World: w, Period: w.Period()}}
 	renewed := proto.CloneOf(pin)
 	renewed.Period, renewed.Size, renewed.Lists = uint32(r.stamper.Period), &r.size, nil

@@ -8,12 +8,10 @@ import (
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/evaluator/query"
 	"github.com/quarrylabs/quarry/internal/recipe/seal"
-	"github.com/quarrylabs/quarry/internal/testkit"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
 func TestAQuestionCountsAgainstTheSchedulersMemory(t *testing.T) {
-	testkit.KnownBug(t, "questions-are-not-counted", "counts for no memory")
 	const links = 5000
 	steps := []string{`"0": {"run": ["true"], "outputs": {"out": "out"}}`}
 	for i := range links {
