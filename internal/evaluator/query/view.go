@@ -66,6 +66,7 @@ type View struct {
 	missing    error // what the evaluation had to go around
 	stoodIn    bool  // the last List gave a log or reports of a rerun
 	atLimit    bool  // it came to one, perhaps sooner than the build did
+	needed     int64 // memory, by the last question
 
 	world  World // of the present question
 	loader *load.Loader

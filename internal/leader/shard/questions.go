@@ -87,3 +87,14 @@ func (s *Shard) endQuestion(e *Evaluation) {
 	s.memory.charge(e, 0)
 	s.memory.heavy = slices.DeleteFunc(s.memory.heavy, func(other *Evaluation) bool { return other == e })
 }
+
+// shedView gives builds the memory of a view that is too large for its cache, once they need it.
+func (s *Shard) shedView() {
+	used := s.memory.used
+	for _, e := range s.memory.heavy {
+		used -= e.bytes
+	}
+	if !s.isLight(used) && used+s.views.Oversized() > s.config.BuildsBytes {
+		s.views.DropOversized()
+	}
+}

@@ -184,6 +184,7 @@ func (s *Shard) Tick(deadCaches int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.catchUp()
+	s.shedView()
 	s.load.DeadCaches, s.load.Stalled, s.load.Queued = deadCaches, 0, 0
 	for _, b := range s.sorted() {
 		if b.guess != nil {
