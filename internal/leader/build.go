@@ -40,6 +40,7 @@ type Build struct {
 	finishing bool          // its result is on the way into the ledger
 	lapsing   bool          // an EntriesLapsed is
 	recorded  int
+	observed  int            // bytes, of all its failures
 	failures  []*step.Answer // for each new evaluator, or the step would run again
 	watchers  []*watcher
 	guesses   []guess
@@ -215,15 +216,26 @@ func (b *Build) NameFailures(answers []*step.Answer) (failures []*step.Failure) 
 }
 
 func (b *Build) deliver(answers []*step.Answer, now time.Time) {
-	b.Recording.Answered(answers, now)
-	for _, answer := range answers {
+	for i, answer := range answers {
 		if answer.Failure != nil {
-			b.failures = append(b.failures, answer)
+			answers[i] = b.trim(answer)
+			b.failures = append(b.failures, answers[i])
 		}
 	}
+	b.Recording.Answered(answers, now)
 	if b.evaluator != nil {
 		b.evaluator.deliver(b, answers)
 	}
+}
+
+// trim takes its observations from a failure that the build would list without them.
+func (b *Build) trim(answer *step.Answer) *step.Answer {
+	if b.observed += len(answer.Failure.Observed); b.observed <= graph.MaxObservedBytes {
+		return answer
+	}
+	trimmed, failure := *answer, *answer.Failure // other builds may share them
+	trimmed.Failure, failure.Observed = &failure, nil
+	return &trimmed
 }
 
 // pin sets the image of one of the build's platforms, as the ledger has.

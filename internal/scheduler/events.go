@@ -45,17 +45,24 @@ func (e *eventStream) send(ctx context.Context) (err error) {
 	if t := e.term; e.request.GetEvents() {
 		running, err = ask(ctx, t, func() []dispatcher.Running { return t.leader.Dispatcher.OnBuilders(e.request.GetId()) })
 	}
-	events := e.follower.Next(func(yield func(step.ID, string) bool) {
+	builders := func(yield func(step.ID, string) bool) {
 		for i := 0; i < len(running) && yield(running[i].ID, running[i].Run.Builder); {
 			i++
 		}
-	})
+	}
+	for more := true; more && err == nil; { // a client that comes late must not have all the past in memory at once
+		var events []*wire.StepEvent
+		events, more = e.follower.Next(builders, linesPerBatch)
+		err = e.sendPart(ctx, events)
+	}
+	return err
+}
+
+func (e *eventStream) sendPart(ctx context.Context, events []*wire.StepEvent) error {
 	if !e.request.GetEvents() {
 		events = slices.DeleteFunc(events, func(event *wire.StepEvent) bool { return event.GetFailure() == nil })
 	}
-	if err == nil {
-		err = e.recordFailures(ctx, events)
-	}
+	err := e.recordFailures(ctx, events)
 	for batch := range inBatches(slices.Values(events)) {
 		if err == nil && len(batch) > 0 {
 			err = e.stream.Send(&wire.BuildUpdate{Events: batch})

@@ -17,8 +17,8 @@ const (
 	// A build that keeps going ends at so many failures, or once their texts take so much.
 	MaxFailures     = 1000
 	maxFailureBytes = 16 << 20
-	// maxObservedBytes bounds the observations that its failures carry. Later ones are listed without theirs.
-	maxObservedBytes = 16 << 20
+	// MaxObservedBytes bounds the observations that its failures carry. Later ones are listed without theirs.
+	MaxObservedBytes = 16 << 20
 )
 
 // failures outlast a restart. On other images, only answered does.
@@ -90,7 +90,7 @@ func (f *failures) listFailure(n *node, blamed culprit, shared *step.Failure) {
 	}
 	slices.Reverse(failure.Chain)
 	f.bytes += len(failure.Message) + len(failure.Step)
-	if f.observed += len(failure.Observed); f.observed > maxObservedBytes {
+	if f.observed += len(failure.Observed); f.observed > MaxObservedBytes {
 		failure.Observed = nil
 	}
 	failure.Message, failure.Step = step.Shorten(failure.Message, MaxFailureText), step.Shorten(failure.Step, MaxFailureText)

@@ -15,14 +15,15 @@ const maxEventText = 16 << 10
 type feed struct {
 	mu             sync.Mutex
 	wants, answers int // batches that it has read
-	waiting        map[step.ID]awaited
-	ended          []ended // only appended to
+	waiting        step.Table[waiting]
+	again          map[step.ID]int // how often each has been wanted again, and so starts again
+	ended          []ended         // only appended to
 }
 
-type awaited struct {
-	label *step.Label
-	batch int // a step that is wanted again starts again
-}
+type waiting struct{ label *step.Label }
+
+// Identity implements step.Identified.
+func (w waiting) Identity() *step.ID { return &w.label.ID }
 
 type ended struct {
 	label  *step.Label
@@ -34,19 +35,23 @@ func (f *feed) catchUp(r *Recording) {
 	r.mu.Lock()
 	wants, answers := r.wanted, r.answered
 	r.mu.Unlock()
-	if f.waiting == nil {
-		f.waiting = map[step.ID]awaited{}
+	if f.again == nil {
+		f.again = map[step.ID]int{}
 	}
 	for ; f.wants < len(wants); f.wants++ {
 		for _, label := range wants[f.wants].steps {
-			f.waiting[label.ID] = awaited{label, f.wants}
+			if _, waits := f.waiting.Get(label.ID); waits {
+				f.again[label.ID]++
+			}
+			f.waiting.Put(waiting{label})
 		}
 	}
 	for ; f.answers < len(answers); f.answers++ {
 		for _, answer := range answers[f.answers].answers {
-			if s, waits := f.waiting[answer.ID]; waits && isFinal(answer) {
+			if s, waits := f.waiting.Get(answer.ID); waits && isFinal(answer) {
 				f.ended = append(f.ended, ended{s.label, answer})
-				delete(f.waiting, answer.ID)
+				f.waiting.Take(answer.ID)
+				delete(f.again, answer.ID)
 			}
 		}
 	}
@@ -55,35 +60,39 @@ func (f *feed) catchUp(r *Recording) {
 // A Follower turns a Recording into events as it grows. Each look costs only what is new, and what is running.
 type Follower struct {
 	recording *Recording
-	told      int                 // of the feed's ended steps
-	started   map[step.ID]awaited // those whose start it has told, and not yet their end
+	told      int             // of the feed's ended steps
+	started   map[step.ID]int // those whose start it has told, and not yet their end: 1 more than again had
 }
 
 // Follow returns a Follower that has read nothing yet.
 func (r *Recording) Follow() *Follower {
-	return &Follower{recording: r, started: map[step.ID]awaited{}}
+	return &Follower{recording: r, started: map[step.ID]int{}}
 }
 
 // Next returns the steps that have ended since the last call, and then those of running that are new.
-func (f *Follower) Next(running iter.Seq2[step.ID, string]) (events []*wire.StepEvent) {
+// It returns so many ends at most. If it leaves more for the next call, it tells of no start.
+func (f *Follower) Next(running iter.Seq2[step.ID, string], most int) (events []*wire.StepEvent, more bool) {
 	shared := &f.recording.feed
 	shared.mu.Lock()
 	defer shared.mu.Unlock()
 	shared.catchUp(f.recording)
 	for ; f.told < len(shared.ended); f.told++ {
+		if len(events) == most {
+			return events, true
+		}
 		s := shared.ended[f.told]
 		events = append(events, eventOf(s.answer, s.label.Name))
 		delete(f.started, s.answer.ID)
 	}
 	for id, builder := range running {
-		if s, waits := shared.waiting[id]; waits && f.started[id] != s {
-			f.started[id] = s
+		if s, waits := shared.waiting.Get(id); waits && f.started[id] <= shared.again[id] {
+			f.started[id] = shared.again[id] + 1
 			events = append(events, &wire.StepEvent{
 				Name: NameOf(s.label.Name), Id: id[:], State: wire.SpanRunning, Builder: builder,
 			})
 		}
 	}
-	return events
+	return events, false
 }
 
 func eventOf(a *step.Answer, name string) *wire.StepEvent {

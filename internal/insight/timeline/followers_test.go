@@ -24,7 +24,9 @@ func TestFollowersDoNotEachHoldTheWaitingSteps(t *testing.T) {
 	running := maps.All(map[step.ID]string{wants[7].ID: "builder"})
 	hearsOnce := func(f *timeline.Follower, state string) {
 		t.Helper()
-		events := append(f.Next(running), f.Next(running)...)
+		events, _ := f.Next(running, steps)
+		later, _ := f.Next(running, steps)
+		events = append(events, later...)
 		if len(events) != 1 || events[0].GetState() != state || string(events[0].GetName()) != "7" {
 			t.Fatalf("got %v, want one event of the state %s", events, state)
 		}

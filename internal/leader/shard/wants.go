@@ -13,8 +13,9 @@ import (
 const (
 	// MaxTaskBytes bounds the texts of one step: its name, its command, and its inputs' paths and link targets.
 	MaxTaskBytes = 128 << 20
-	// wantBytes is about what each want takes, besides its page and the task that it may share.
-	wantBytes = 24
+	// wantBytes is about what each want takes, besides its page and the task that it may share. Half is for
+	// its place in the index that the leader keeps while clients follow the build.
+	wantBytes = 48
 	// extrasDivisor gives the part of the builds' memory that one build's hints may take, and also its audits.
 	extrasDivisor = 16
 	// Once wants fill their memory, a build may still have a few, which take the part given by fewWantsDivisor at most.

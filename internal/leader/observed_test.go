@@ -1,0 +1,24 @@
+package leader
+
+import (
+	"testing"
+	"time"
+
+	"github.com/quarrylabs/quarry/internal/insight/timeline"
+	"github.com/quarrylabs/quarry/internal/step"
+)
+
+func TestABuildHoldsFewObservationsOfItsFailures(t *testing.T) {
+	b := &Build{Recording: timeline.NewRecording(time.Time{})}
+	shared := &step.Answer{Failure: &step.Failure{Name: step.StepFailed, Observed: make([]byte, step.MaxObservedBytes)}}
+	for range 1000 {
+		b.deliver([]*step.Answer{shared}, time.Time{})
+	}
+	held := 0
+	for _, answer := range b.Failures() {
+		held += len(answer.Failure.Observed)
+	}
+	if len(b.Failures()) != 1000 || held != 16<<20 || shared.Failure.Observed == nil {
+		t.Errorf("%d failures hold %d MiB", len(b.Failures()), held>>20)
+	}
+}
