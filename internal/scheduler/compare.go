@@ -2,13 +2,19 @@ package scheduler
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"math"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/evaluator/query"
+	"github.com/quarrylabs/quarry/internal/rpc"
 	"github.com/quarrylabs/quarry/internal/scheduler/catalog"
 	"github.com/quarrylabs/quarry/internal/step"
 	"github.com/quarrylabs/quarry/internal/wire"
@@ -58,8 +64,22 @@ func (s *scheduler) Compare(ctx context.Context, request *wire.CompareRequest) (
 		answer.Searched, answer.Ambiguous = int32(len(search.seen)), search.nearest == nil && search.distance < math.MaxInt
 		own, other := record.GetRecipeFile(), search.nearestFile
 		answer.OtherFile = request.GetAgainst() == "" && own != 0 && other != 0 && own != other
-		return err
+		return cmp.Or(err, fitComparison(answer))
 	})
+}
+
+// fitComparison leaves out what the two runs left, which explains nothing and may take 100 MiB each.
+func fitComparison(answer *wire.Comparison) error {
+	for _, entry := range []*wire.TraceEntry{answer.GetStep().GetEntry(), answer.GetEarlier().GetEntry()} {
+		if entry != nil {
+			entry.Outputs = nil
+		}
+	}
+	if proto.Size(answer) > rpc.MaxMessageSize {
+		const format = "the step and its earlier run take more than %d MiB together, which is too much to compare"
+		return status.Errorf(codes.FailedPrecondition, format, rpc.MaxMessageSize>>20)
+	}
+	return nil
 }
 
 // run looks at other recipe files only if the build's own has no earlier run of the step.
