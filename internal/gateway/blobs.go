@@ -19,8 +19,8 @@ const (
 	// smallBytes is the size up to which blobs are joined across calls, and remembered.
 	smallBytes  = 64 << 10
 	recentBytes = 64 << 20
-	maxStamps   = 1 << 21
-	maxWhole    = 1 << 18
+	stampsBytes = 256 << 20
+	wholeBytes  = 32 << 20
 	slotBytes   = 128
 )
 
@@ -45,10 +45,12 @@ type stamp struct {
 	epoch uint64
 }
 
+func (stamp) weigh() int64 { return slotBytes }
+
 func newBlobs(ctx context.Context, store *store, lookout *lookout) *blobs {
 	b := &blobs{
-		store: store, lookout: lookout, stamped: memo.New(maxStamps, func(stamp) int64 { return 1 }),
-		whole: memo.New(maxWhole, func(stamp) int64 { return 1 }), walks: semaphore.NewWeighted(parallelWalks),
+		store: store, lookout: lookout, stamped: memo.New(stampsBytes, stamp.weigh),
+		whole: memo.New(wholeBytes, stamp.weigh), walks: semaphore.NewWeighted(parallelWalks),
 		recent: memo.New(recentBytes, func(a *arrival) int64 { return slotBytes + int64(len(a.data)) }),
 	}
 	b.writes = newJoiner(ctx, func(ctx context.Context, all []*content.Blob) ([]struct{}, error) {

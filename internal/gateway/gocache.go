@@ -12,7 +12,8 @@ import (
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
-const maxGoResults = 1 << 21
+// goResultsBytes is enough for over a million results.
+const goResultsBytes = 512 << 20
 
 // A goCache has what clients say that Go has built. Nothing else reads it. See journal/go-cache.md.
 type goCache struct {
@@ -27,8 +28,10 @@ type goResult struct {
 	writer trust.Grant // it counts until that is revoked
 }
 
+func (r goResult) weigh() int64 { return 3*slotBytes + int64(len(r.writer.Name)) }
+
 func newGoCache(blobs *blobs) *goCache {
-	return &goCache{blobs: blobs, results: memo.New(maxGoResults, func(goResult) int64 { return 1 })}
+	return &goCache{blobs: blobs, results: memo.New(goResultsBytes, goResult.weigh)}
 }
 
 // FindGoResult implements wire.GoCacheServer.

@@ -25,8 +25,8 @@ const (
 	// poolWait is how long an action waits to hear of its platform, whose first builder may just have joined.
 	poolWait = 3 * time.Second
 	// invocationLull is the silence after which an invocation takes the present images.
-	invocationLull = 10 * time.Minute
-	maxInvocations = 1 << 17
+	invocationLull   = 10 * time.Minute
+	invocationsBytes = 64 << 20
 )
 
 // An invocation is one run of a user's tool. Like a build, it keeps the images with which it began.
@@ -41,13 +41,15 @@ func (in *invocation) moveTo(image *wire.PlatformImage) {
 	in.images.Store(new(append(slices.DeleteFunc(slices.Clone(*in.images.Load()), same), image)))
 }
 
+func (in *invocation) weigh() int64 { return 2 * slotBytes * int64(1+len(*in.images.Load())) }
+
 type invocations struct {
 	table *memo.Table[*invocation]
 	born  time.Time
 }
 
 func newInvocations() *invocations {
-	return &invocations{memo.New(maxInvocations, func(*invocation) int64 { return 1 }), time.Now()}
+	return &invocations{memo.New(invocationsBytes, (*invocation).weigh), time.Now()}
 }
 
 // A caller is whom an action is for.
@@ -114,7 +116,7 @@ func (g *gateway) pin(ctx context.Context, in *invocation, moment time.Time) err
 		o, err = g.lookout.since(ctx, o.asked)
 	}
 	if err == nil {
-		in.images.Store(&o.Images)
+		in.images.Store(new(o.GetImages())) // and not the rest of the outlook
 	}
 	return err
 }

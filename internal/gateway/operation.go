@@ -38,7 +38,7 @@ type operations = memo.Table[*repb.ExecuteResponse]
 
 func newOperations() *operations {
 	return memo.New(endedBytes, func(response *repb.ExecuteResponse) int64 {
-		return weigh(response.GetResult()) + int64(len(response.GetStatus().GetMessage()))
+		return weigh(response.GetResult()) + int64(proto.Size(response.GetStatus())+len(response.GetMessage()))
 	})
 }
 

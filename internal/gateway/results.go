@@ -33,12 +33,20 @@ type hit struct {
 	epoch uint64
 }
 
+func (h hit) weigh() int64 {
+	bytes := weigh(h.result)
+	for path := range h.linked {
+		bytes += int64(slotBytes/2 + len(path))
+	}
+	return bytes
+}
+
 func weigh(result *repb.ActionResult) int64 { return 4*slotBytes + int64(proto.Size(result)) }
 
 func newResults(
 	ctx context.Context, blobs *blobs, find func(context.Context, []identity) ([]*wire.FoundAction, error),
 ) *results {
-	return &results{blobs, newJoiner(ctx, find), memo.New(hitsBytes, func(h hit) int64 { return weigh(h.result) })}
+	return &results{blobs, newJoiner(ctx, find), memo.New(hitsBytes, hit.weigh)}
 }
 
 // A finding is the result of one of some identities, or else the generation in which to run the last.

@@ -133,3 +133,22 @@ func (t *Table[V]) store(s *shard[V], key content.Digest, value V, weight int64)
 	s.young[key] = value
 	s.weight += weight
 }
+
+// Weight returns what the values that it keeps weigh together. It looks at each.
+func (t *Table[V]) Weight() (weight int64) {
+	for i := range t.shards {
+		weight += t.shards[i].sum(t.weigh)
+	}
+	return weight + t.heavy.sum(t.weigh)
+}
+
+func (s *shard[V]) sum(weigh func(V) int64) (weight int64) {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	for _, generation := range [...]map[content.Digest]V{s.young, s.old} {
+		for _, value := range generation {
+			weight += weigh(value)
+		}
+	}
+	return weight
+}

@@ -27,8 +27,8 @@ type Directives struct{ once, imports bool }
 
 // NewDirectives returns a memory of them for MayConfuse.
 func NewDirectives() *memo.Table[Directives] {
-	const files = 1 << 16
-	return memo.New(files, func(Directives) int64 { return 1 })
+	const memoryBytes, slotBytes = 4 << 20, 64
+	return memo.New(memoryBytes, func(Directives) int64 { return slotBytes })
 }
 
 // MayConfuse reports whether GCC may have taken one of the inputs that it read for another file.

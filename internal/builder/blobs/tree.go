@@ -16,7 +16,7 @@ import (
 
 func newPlaces() *memo.Table[[]*pack] {
 	const memoryBytes, entryBytes = 32 << 20, 128
-	return memo.New(memoryBytes, func(packs []*pack) int64 { return entryBytes + 8*int64(len(packs)) })
+	return memo.New(memoryBytes, func(packs []*pack) int64 { return entryBytes + 8*int64(cap(packs)) })
 }
 
 // FetchTree is Fetch for all of a tree's files. If it resembles an earlier one, that costs only the difference.

@@ -23,7 +23,7 @@ import (
 type verdicts = memo.Table[observe.Finding]
 
 func newVerdicts() *verdicts {
-	const verdictBytes, hashBytes, memoryBytes = 160, 4, 24 << 20
+	const verdictBytes, hashBytes, memoryBytes = 240, 4, 24 << 20
 	return memo.New(
 		memoryBytes,
 		func(found observe.Finding) int64 { return verdictBytes + hashBytes*int64(len(found.Avoid)) },

@@ -3,6 +3,7 @@ package trees
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 
 	"github.com/quarrylabs/quarry/internal/content"
@@ -10,8 +11,8 @@ import (
 	"github.com/quarrylabs/quarry/internal/step"
 )
 
-// mostEntries bounds a Cache to about 260 MB.
-const mostEntries = 2 << 20
+// memoryBytes bounds a Cache.
+const memoryBytes = 256 << 20
 
 // A Cache is a bounded cache of trees in front of a store. It is safe for concurrent use.
 type Cache struct {
@@ -30,7 +31,10 @@ type fetch struct {
 
 // NewCache returns an empty Cache.
 func NewCache(store content.Store) *Cache {
-	known := memo.NewLinked(mostEntries, func(tree *Tree) int64 { return int64(len(tree.Entries)) + 2 })
+	const ownBytes, childBytes = 200, 8
+	known := memo.NewLinked(memoryBytes, func(tree *Tree) int64 {
+		return ownBytes + tree.Footprint() + childBytes*int64(len(tree.Children))
+	})
 	return &Cache{store: store, known: known, fetching: map[content.Ref]*fetch{}}
 }
 
@@ -64,8 +68,24 @@ func (c *Cache) Load(ctx context.Context, mounts []content.Mount) (*Inputs, erro
 	}
 	inputs := &Inputs{Mounts: mounts, load: l}
 	var err error
-	inputs.Root, inputs.Merged, err = inputs.merge(mounts)
+	if inputs.Root, inputs.Merged, err = inputs.merge(mounts); err == nil && inputs.hasLongPath() {
+		return nil, errTooLarge()
+	}
 	return inputs, err
+}
+
+// hasLongPath reports whether the step would see one of more than MaxPathBytes.
+func (in *Inputs) hasLongPath() bool {
+	for i, child := range in.Root.Children {
+		name := in.Root.Entries[i].Name
+		if child != nil && name != step.SealingDir && len(name)+1+child.longestPath > MaxPathBytes {
+			return true
+		}
+	}
+	return slices.ContainsFunc(in.Mounts, func(mount content.Mount) bool {
+		tree := in.Tree(mount.Node)
+		return mount.Path == content.ImagePath && tree != nil && tree.longestPath > MaxPathBytes
+	})
 }
 
 // Tree returns the tree of a mounted directory, and nil for other nodes.

@@ -11,8 +11,8 @@ import (
 
 func TestSmallParentsDoNotKeepEveryLargeDirectory(t *testing.T) {
 	// The cache goes by digests and counts alone, so all versions can share their entries.
-	const versionsThatFit = 20
-	entries := make([]content.Entry, mostEntries/versionsThatFit)
+	const versionsThatFit, entryBytes = 20, 96
+	entries := make([]content.Entry, memoryBytes/entryBytes/versionsThatFit)
 	cache := NewCache(nil)
 	remember := func(name string, count int, children ...*Tree) *Tree {
 		directory := &content.Directory{Ref: content.RefOf([]byte(name)), Entries: entries[:count]}

@@ -41,7 +41,7 @@ func (l *load) end() {
 
 func (l *load) gather(ctx context.Context, level []content.Ref) error {
 	for depth := 0; len(level) > 0; depth++ {
-		if depth > MaxPathBytes/2 {
+		if depth > maxHeldPathBytes/2 {
 			return errTooLarge()
 		}
 		directories, err := l.fetchLevel(ctx, level)
@@ -158,7 +158,7 @@ func (l *load) tree(ref content.Ref, depth int) (*Tree, error) {
 	if l.loose[ref] == nil {
 		return nil, step.Fail(step.InvalidRecipe, "the input directory %s does not have %d bytes", ref.Digest, ref.Size)
 	}
-	if depth > MaxPathBytes/2 {
+	if depth > maxHeldPathBytes/2 {
 		return nil, errTooLarge()
 	}
 	tree, err := Assemble(l.loose[ref], func(child content.Ref) (*Tree, error) { return l.tree(child, depth+1) })

@@ -24,6 +24,9 @@ const (
 	MaxLinkBytes = 4095
 )
 
+// maxHeldPathBytes leaves room for the directory in which a sealer gets the files of its generator.
+const maxHeldPathBytes = MaxPathBytes + len(step.SealingRemoved+"/"+step.ChangesName+"/")
+
 // A Sketch is a MinHash of a tree's files: two trees agree at each position about
 // as often as a file of either is in both.
 type Sketch [8]uint32
@@ -108,7 +111,7 @@ func Assemble(directory *content.Directory, subtree func(content.Ref) (*Tree, er
 		t.Weight, t.Files, t.Bytes = t.Weight+child.Weight, t.Files+child.Files, t.Bytes+child.Bytes
 		t.include(child.Sketch, len(entry.Name)+1+child.longestPath)
 	}
-	if t.Weight > MaxEntries || t.Bytes > MaxBytes || t.longestPath > MaxPathBytes {
+	if t.Weight > MaxEntries || t.Bytes > MaxBytes || t.longestPath > maxHeldPathBytes {
 		return nil, errTooLarge()
 	}
 	return t, nil

@@ -4,7 +4,10 @@ import (
 	"fmt"
 	"runtime"
 	"testing"
+	"time"
 	"weak"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/quarrylabs/quarry/internal/builder/trees"
 )
@@ -34,4 +37,29 @@ func TestTreesOfIdleRootsAreLetGo(t *testing.T) {
 		}
 	}
 	t.Errorf("it keeps the trees of all %d idle roots", images)
+}
+
+func TestTheKernelForgetsOldRootsAndCanFindThemAgain(t *testing.T) {
+	f := mount(t, nil)
+	use := func(version int) {
+		v, err := f.Root(t.Context(), f.tree(files{"usr/lib/version": fmt.Sprint(version)}), nil)
+		must(t, err)
+		defer v.Release()
+		if got, err := f.look(v, "usr/lib/version"); err != nil || got != describe(f.store, v.tree, "usr/lib/version") {
+			t.Fatalf("root %d has %q: %v", version, got, err)
+		}
+	}
+	for i := range 8 * keptRoots {
+		use(i % (4 * keptRoots))
+	}
+	known := func() int {
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		return len(f.inodes[fuse.FUSE_ROOT_ID].children)
+	}
+	for began := time.Now(); known() > keptRoots+1; time.Sleep(time.Millisecond) {
+		if time.Since(began) > time.Minute {
+			t.Fatalf("the kernel knows %d roots", known())
+		}
+	}
 }

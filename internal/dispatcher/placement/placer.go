@@ -14,6 +14,8 @@ import (
 const (
 	// maxParts is how many files, sets of directories and lineages are remembered.
 	maxParts = 1 << 18
+	// partBytes is about what each takes in the largest farm.
+	partBytes = 512
 	// maxCandidates bounds the builders that are considered for holding single files.
 	maxCandidates = 32
 	// maxLine bounds the steps that wait for one builder or another while slots are free elsewhere.
@@ -42,7 +44,7 @@ type Placer struct {
 
 // New returns a Placer that knows of no builder.
 func New() *Placer {
-	return &Placer{parts: memo.New(maxParts, func(*part) int64 { return 1 }), rate: firstRate}
+	return &Placer{parts: memo.New(maxParts*partBytes, func(*part) int64 { return partBytes }), rate: firstRate}
 }
 
 // Tick lets time pass.

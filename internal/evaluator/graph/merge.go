@@ -21,6 +21,14 @@ type Merge struct {
 	storedInEpoch atomic.Uint64
 }
 
+func newMerge(key content.Digest, tree content.Node, made []*content.Directory) *Merge {
+	m := &Merge{key: key, result: valueResult(recipe.MergedOutput, tree), made: made}
+	for _, directory := range made {
+		m.bytes, m.footprint = m.bytes+directory.Size, m.footprint+directory.Footprint()
+	}
+	return m
+}
+
 // A merger makes trees, within bounds on each turn's time and memory, and has them stored before any step needs them.
 type merger struct {
 	*ground
@@ -153,10 +161,7 @@ func (mg *merger) merge(n *node, page *Page, inputs []*content.Node) (m *Merge, 
 		mg.turnEager(n)
 		return nil, false
 	}
-	m = &Merge{key: key, result: valueResult(recipe.MergedOutput, tree), made: made}
-	for _, directory := range made {
-		m.bytes, m.footprint = m.bytes+directory.Size, m.footprint+directory.Footprint()
-	}
+	m = newMerge(key, tree, made)
 	if !mg.acceptMerge(n, m.bytes, err) {
 		return nil, false
 	}

@@ -41,7 +41,7 @@ type Memo struct {
 
 // NewMemo returns a Memo that holds about limit bytes at most.
 func NewMemo(limit int64) *Memo {
-	const slotBytes = 100
+	const slotBytes = 350
 	return &Memo{
 		lastMatches: memo.New(limit, (*lastMatch).weigh),
 		lists:       memo.New(limit/8, func(m *MatchList) int64 { return slotBytes + int64(len(m.pairs)) }),

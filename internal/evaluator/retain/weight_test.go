@@ -1,0 +1,11 @@
+package retain
+
+import (
+	"testing"
+
+	"github.com/quarrylabs/quarry/internal/memo/memotest"
+)
+
+func TestSeasonsWeighWhatTheyKeep(t *testing.T) {
+	memotest.Check(t, NewMemo(8<<20, nil).retained, 200_000, func(int) uint64 { return 1 })
+}
