@@ -48,7 +48,6 @@ func TestAReportLargerThanTheCacheDoesNotRepeatItsStep(t *testing.T) {
 
 func TestAWorkspaceGeneratorBearsTheLongestPath(t *testing.T) {
 	takeTurn(t)
-	testkit.KnownBug(t, "workspace-generators-longest-path", "a path of more than 3072 bytes")
 	w := harness.Shared(t).Workspace(t)
 	dir := strings.Repeat(strings.Repeat("d", 203)+"/", 15)
 	w.Write("text", listingRecipe)
