@@ -22,6 +22,7 @@ func TestOneOversizedViewServesACrowd(t *testing.T) {
 	f := newFarm(t, 1, hasher)
 	built, cache := f.submit(seal(steps, from("all"))), query.NewCache(limit, f.memo)
 	f.finish()
+	built.yield = func(struct{}) bool { return true }
 	ask := func(id string) (lent *query.View) {
 		record := &wire.Build{
 			Id: id, Request: &wire.BuildRequest{Recipe: wire.FromRef(built.request.Recipe)},
