@@ -39,6 +39,7 @@ type Probe struct {
 	Request *wire.ProbeRequest
 
 	watch  *CacheWatch
+	ledger *state.State
 	leader *Leader
 	node   string
 }
@@ -48,9 +49,12 @@ func (c *CacheWatch) Probe(node string, ledger *state.State, l *Leader) Probe {
 	request := &wire.ProbeRequest{}
 	if l != nil {
 		request.RecordedIncarnation, request.Horizon = l.registrar.Confirmed(node), uint32(l.timekeeper.Horizon())
+		if c.Report(node).Answer.GetAnchor() == "" {
+			request.Anchors = ledger.Anchors()
+		}
 	}
 	request.Revision, request.Period, request.FirstStart = ledger.Members().GetRevision(), uint32(ledger.Period()), ledger.Starts(node) == 1
-	return Probe{request, c, l, node}
+	return Probe{request, c, ledger, l, node}
 }
 
 // Answered takes the node's answer or nil, and returns how long to wait before the next probe.
@@ -71,6 +75,9 @@ func (p Probe) Answered(answer *wire.ProbeResponse, waited time.Duration) time.D
 		return eagerProbeInterval
 	}
 	if answer.GetIncarnation() == p.Request.GetRecordedIncarnation() {
+		if p.ledger.RecordsAnchors() {
+			p.leader.registrar.Moored(p.node, answer.GetAnchor())
+		}
 		return probeInterval
 	}
 	p.leader.registrar.Heard(p.node, answer.GetIncarnation())

@@ -23,6 +23,7 @@ type registrar struct {
 type registration struct {
 	incarnation uint64
 	confirmed   bool
+	anchor      string
 }
 
 func newRegistrar(ledger Ledger) *registrar {
@@ -45,9 +46,25 @@ func (r *registrar) Heard(node string, incarnation uint64) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.nodes[node].incarnation != incarnation {
-		r.nodes[node] = registration{incarnation: incarnation}
-		r.ledger.Propose(&wire.Fact{Kind: &wire.Fact_CacheStarted{CacheStarted: &wire.Receipt{Node: node, Incarnation: incarnation}}})
+		r.register(node, registration{incarnation: incarnation})
 	}
+}
+
+// Moored takes the anchor of a node whose incarnation is confirmed, or "". The ledger keeps it for the day on which
+// all cache nodes have lost their directories.
+func (r *registrar) Moored(node, anchor string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if latest := r.nodes[node]; latest.anchor != anchor {
+		latest.anchor = anchor
+		r.register(node, latest)
+	}
+}
+
+func (r *registrar) register(node string, latest registration) {
+	r.nodes[node] = latest
+	started := &wire.Receipt{Node: node, Incarnation: latest.incarnation, Anchor: latest.anchor}
+	r.ledger.Propose(&wire.Fact{Kind: &wire.Fact_CacheStarted{CacheStarted: started}})
 }
 
 func (r *registrar) applied(started *wire.Receipt) {
@@ -57,7 +74,8 @@ func (r *registrar) applied(started *wire.Receipt) {
 func (r *registrar) confirm(node string, incarnation uint64) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.nodes[node].incarnation == incarnation {
-		r.nodes[node] = registration{incarnation: incarnation, confirmed: true}
+	if latest := r.nodes[node]; latest.incarnation == incarnation {
+		latest.confirmed = true
+		r.nodes[node] = latest
 	}
 }

@@ -213,6 +213,7 @@ type Receipt struct {
 	Incarnation   uint64                 `protobuf:"fixed64,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	Restarts      uint32                 `protobuf:"varint,40,opt,name=restarts,proto3" json:"restarts,omitempty"`   // only in the ledger's row for the node
 	Period        *uint32                `protobuf:"varint,20,opt,name=period,proto3,oneof" json:"period,omitempty"` // absent from a version that has no retention
+	Anchor        string                 `protobuf:"bytes,41,opt,name=anchor,proto3" json:"anchor,omitempty"`        // as in ProbeResponse, and only for a node's start and its row
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -273,6 +274,13 @@ func (x *Receipt) GetPeriod() uint32 {
 		return *x.Period
 	}
 	return 0
+}
+
+func (x *Receipt) GetAnchor() string {
+	if x != nil {
+		return x.Anchor
+	}
+	return ""
 }
 
 type Failure struct {
@@ -1284,12 +1292,13 @@ const file_common_proto_rawDesc = "" +
 	"\n" +
 	"executable\x18\x05 \x01(\bR\n" +
 	"executable\x12\x16\n" +
-	"\x06target\x18\x06 \x01(\fR\x06target\"\x83\x01\n" +
+	"\x06target\x18\x06 \x01(\fR\x06target\"\xa1\x01\n" +
 	"\aReceipt\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x1a\n" +
 	"\brestarts\x18( \x01(\rR\brestarts\x12\x1b\n" +
-	"\x06period\x18\x14 \x01(\rH\x00R\x06period\x88\x01\x01B\t\n" +
+	"\x06period\x18\x14 \x01(\rH\x00R\x06period\x88\x01\x01\x12\x1c\n" +
+	"\x06anchor\x18) \x01(\tB\x04\x80\xb5\x18\tR\x06anchorB\t\n" +
 	"\a_period\"\x95\x02\n" +
 	"\aFailure\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +

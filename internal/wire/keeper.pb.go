@@ -21,6 +21,94 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type PinnedBlobs struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Horizon       uint32                 `protobuf:"varint,1,opt,name=horizon,proto3" json:"horizon,omitempty"` // as it would be without these blobs' pins; the same in each message
+	Digests       []byte                 `protobuf:"bytes,2,opt,name=digests,proto3" json:"digests,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PinnedBlobs) Reset() {
+	*x = PinnedBlobs{}
+	mi := &file_keeper_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PinnedBlobs) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PinnedBlobs) ProtoMessage() {}
+
+func (x *PinnedBlobs) ProtoReflect() protoreflect.Message {
+	mi := &file_keeper_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PinnedBlobs.ProtoReflect.Descriptor instead.
+func (*PinnedBlobs) Descriptor() ([]byte, []int) {
+	return file_keeper_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *PinnedBlobs) GetHorizon() uint32 {
+	if x != nil {
+		return x.Horizon
+	}
+	return 0
+}
+
+func (x *PinnedBlobs) GetDigests() []byte {
+	if x != nil {
+		return x.Digests
+	}
+	return nil
+}
+
+type CollectAroundResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CollectAroundResponse) Reset() {
+	*x = CollectAroundResponse{}
+	mi := &file_keeper_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CollectAroundResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CollectAroundResponse) ProtoMessage() {}
+
+func (x *CollectAroundResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_keeper_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CollectAroundResponse.ProtoReflect.Descriptor instead.
+func (*CollectAroundResponse) Descriptor() ([]byte, []int) {
+	return file_keeper_proto_rawDescGZIP(), []int{1}
+}
+
 type ProbeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The node's incarnation as the ledger has it. A node gives receipts, and
@@ -33,14 +121,18 @@ type ProbeRequest struct {
 	// Of the ledger's list of members. The node needs that list too, or a later one.
 	Revision uint64 `protobuf:"varint,40,opt,name=revision,proto3" json:"revision,omitempty"`
 	// The recorded incarnation is the node's first, so it has had nothing to lose.
-	FirstStart    bool `protobuf:"varint,50,opt,name=first_start,json=firstStart,proto3" json:"first_start,omitempty"`
+	FirstStart bool `protobuf:"varint,50,opt,name=first_start,json=firstStart,proto3" json:"first_start,omitempty"`
+	// The ledger's anchors, of which the cluster's bucket has some. Only with recorded_incarnation.
+	Anchors []string `protobuf:"bytes,51,rep,name=anchors,proto3" json:"anchors,omitempty"`
+	// The highest tally that this scheduler has heard from the node.
+	Tally         uint64 `protobuf:"varint,52,opt,name=tally,proto3" json:"tally,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ProbeRequest) Reset() {
 	*x = ProbeRequest{}
-	mi := &file_keeper_proto_msgTypes[0]
+	mi := &file_keeper_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -52,7 +144,7 @@ func (x *ProbeRequest) String() string {
 func (*ProbeRequest) ProtoMessage() {}
 
 func (x *ProbeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keeper_proto_msgTypes[0]
+	mi := &file_keeper_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -65,7 +157,7 @@ func (x *ProbeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeRequest.ProtoReflect.Descriptor instead.
 func (*ProbeRequest) Descriptor() ([]byte, []int) {
-	return file_keeper_proto_rawDescGZIP(), []int{0}
+	return file_keeper_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ProbeRequest) GetRecordedIncarnation() uint64 {
@@ -103,6 +195,20 @@ func (x *ProbeRequest) GetFirstStart() bool {
 	return false
 }
 
+func (x *ProbeRequest) GetAnchors() []string {
+	if x != nil {
+		return x.Anchors
+	}
+	return nil
+}
+
+func (x *ProbeRequest) GetTally() uint64 {
+	if x != nil {
+		return x.Tally
+	}
+	return 0
+}
+
 type ProbeResponse struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	Incarnation  uint64                 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"` // random, new at each start
@@ -121,6 +227,8 @@ type ProbeResponse struct {
 	DiskAvailable   int64    `protobuf:"varint,81,opt,name=disk_available,json=diskAvailable,proto3" json:"disk_available,omitempty"`
 	Bucket          bool     `protobuf:"varint,82,opt,name=bucket,proto3" json:"bucket,omitempty"`                           // it keeps blobs in a bucket, and not on its disk
 	BucketPath      string   `protobuf:"bytes,83,opt,name=bucket_path,json=bucketPath,proto3" json:"bucket_path,omitempty"`  // as in LocateResponse
+	Anchor          string   `protobuf:"bytes,85,opt,name=anchor,proto3" json:"anchor,omitempty"`                            // the object by which it knows its bucket, once it is sure that this is the cluster's
+	Tally           uint64   `protobuf:"varint,86,opt,name=tally,proto3" json:"tally,omitempty"`                             // a number that its disk keeps, and that grows with its content
 	LacksRoom       bool     `protobuf:"varint,84,opt,name=lacks_room,json=lacksRoom,proto3" json:"lacks_room,omitempty"`    // for something that it should copy, though it may take smaller writes
 	CutOff          bool     `protobuf:"varint,90,opt,name=cut_off,json=cutOff,proto3" json:"cut_off,omitempty"`             // its bucket cannot be used
 	Losses          uint64   `protobuf:"varint,91,opt,name=losses,proto3" json:"losses,omitempty"`                           // grows whenever it finds a blob bad or gone
@@ -132,7 +240,7 @@ type ProbeResponse struct {
 
 func (x *ProbeResponse) Reset() {
 	*x = ProbeResponse{}
-	mi := &file_keeper_proto_msgTypes[1]
+	mi := &file_keeper_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -144,7 +252,7 @@ func (x *ProbeResponse) String() string {
 func (*ProbeResponse) ProtoMessage() {}
 
 func (x *ProbeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keeper_proto_msgTypes[1]
+	mi := &file_keeper_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -157,7 +265,7 @@ func (x *ProbeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeResponse.ProtoReflect.Descriptor instead.
 func (*ProbeResponse) Descriptor() ([]byte, []int) {
-	return file_keeper_proto_rawDescGZIP(), []int{1}
+	return file_keeper_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ProbeResponse) GetIncarnation() uint64 {
@@ -265,6 +373,20 @@ func (x *ProbeResponse) GetBucketPath() string {
 	return ""
 }
 
+func (x *ProbeResponse) GetAnchor() string {
+	if x != nil {
+		return x.Anchor
+	}
+	return ""
+}
+
+func (x *ProbeResponse) GetTally() uint64 {
+	if x != nil {
+		return x.Tally
+	}
+	return 0
+}
+
 func (x *ProbeResponse) GetLacksRoom() bool {
 	if x != nil {
 		return x.LacksRoom
@@ -304,14 +426,20 @@ var File_keeper_proto protoreflect.FileDescriptor
 
 const file_keeper_proto_rawDesc = "" +
 	"\n" +
-	"\fkeeper.proto\x12\tquarry.v1\"\xb0\x01\n" +
+	"\fkeeper.proto\x12\tquarry.v1\"A\n" +
+	"\vPinnedBlobs\x12\x18\n" +
+	"\ahorizon\x18\x01 \x01(\rR\ahorizon\x12\x18\n" +
+	"\adigests\x18\x02 \x01(\fR\adigests\"\x17\n" +
+	"\x15CollectAroundResponse\"\xe0\x01\n" +
 	"\fProbeRequest\x121\n" +
 	"\x14recorded_incarnation\x18\x01 \x01(\x06R\x13recordedIncarnation\x12\x16\n" +
 	"\x06period\x18\x14 \x01(\rR\x06period\x12\x18\n" +
 	"\ahorizon\x18\x15 \x01(\rR\ahorizon\x12\x1a\n" +
 	"\brevision\x18( \x01(\x04R\brevision\x12\x1f\n" +
 	"\vfirst_start\x182 \x01(\bR\n" +
-	"firstStart\"\xdc\x04\n" +
+	"firstStart\x12\x18\n" +
+	"\aanchors\x183 \x03(\tR\aanchors\x12\x14\n" +
+	"\x05tally\x184 \x01(\x04R\x05tally\"\x8a\x05\n" +
 	"\rProbeResponse\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x16\n" +
 	"\x06synced\x18\x02 \x01(\bR\x06synced\x12\x12\n" +
@@ -329,16 +457,19 @@ const file_keeper_proto_rawDesc = "" +
 	"\x0edisk_available\x18Q \x01(\x03R\rdiskAvailable\x12\x16\n" +
 	"\x06bucket\x18R \x01(\bR\x06bucket\x12\x1f\n" +
 	"\vbucket_path\x18S \x01(\tR\n" +
-	"bucketPath\x12\x1d\n" +
+	"bucketPath\x12\x16\n" +
+	"\x06anchor\x18U \x01(\tR\x06anchor\x12\x14\n" +
+	"\x05tally\x18V \x01(\x04R\x05tally\x12\x1d\n" +
 	"\n" +
 	"lacks_room\x18T \x01(\bR\tlacksRoom\x12\x17\n" +
 	"\acut_off\x18Z \x01(\bR\x06cutOff\x12\x16\n" +
 	"\x06losses\x18[ \x01(\x04R\x06losses\x12\x1f\n" +
 	"\vwrites_fail\x18] \x01(\bR\n" +
 	"writesFail\x12\x16\n" +
-	"\x06period\x18\\ \x01(\rR\x06period2I\n" +
+	"\x06period\x18\\ \x01(\rR\x06period2\x96\x01\n" +
 	"\vCacheKeeper\x12:\n" +
-	"\x05Probe\x12\x17.quarry.v1.ProbeRequest\x1a\x18.quarry.v1.ProbeResponseB,Z*github.com/quarrylabs/quarry/internal/wireb\x06proto3"
+	"\x05Probe\x12\x17.quarry.v1.ProbeRequest\x1a\x18.quarry.v1.ProbeResponse\x12K\n" +
+	"\rCollectAround\x12\x16.quarry.v1.PinnedBlobs\x1a .quarry.v1.CollectAroundResponse(\x01B,Z*github.com/quarrylabs/quarry/internal/wireb\x06proto3"
 
 var (
 	file_keeper_proto_rawDescOnce sync.Once
@@ -352,16 +483,20 @@ func file_keeper_proto_rawDescGZIP() []byte {
 	return file_keeper_proto_rawDescData
 }
 
-var file_keeper_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_keeper_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_keeper_proto_goTypes = []any{
-	(*ProbeRequest)(nil),  // 0: quarry.v1.ProbeRequest
-	(*ProbeResponse)(nil), // 1: quarry.v1.ProbeResponse
+	(*PinnedBlobs)(nil),           // 0: quarry.v1.PinnedBlobs
+	(*CollectAroundResponse)(nil), // 1: quarry.v1.CollectAroundResponse
+	(*ProbeRequest)(nil),          // 2: quarry.v1.ProbeRequest
+	(*ProbeResponse)(nil),         // 3: quarry.v1.ProbeResponse
 }
 var file_keeper_proto_depIdxs = []int32{
-	0, // 0: quarry.v1.CacheKeeper.Probe:input_type -> quarry.v1.ProbeRequest
-	1, // 1: quarry.v1.CacheKeeper.Probe:output_type -> quarry.v1.ProbeResponse
-	1, // [1:2] is the sub-list for method output_type
-	0, // [0:1] is the sub-list for method input_type
+	2, // 0: quarry.v1.CacheKeeper.Probe:input_type -> quarry.v1.ProbeRequest
+	0, // 1: quarry.v1.CacheKeeper.CollectAround:input_type -> quarry.v1.PinnedBlobs
+	3, // 2: quarry.v1.CacheKeeper.Probe:output_type -> quarry.v1.ProbeResponse
+	1, // 3: quarry.v1.CacheKeeper.CollectAround:output_type -> quarry.v1.CollectAroundResponse
+	2, // [2:4] is the sub-list for method output_type
+	0, // [0:2] is the sub-list for method input_type
 	0, // [0:0] is the sub-list for extension type_name
 	0, // [0:0] is the sub-list for extension extendee
 	0, // [0:0] is the sub-list for field type_name
@@ -378,7 +513,7 @@ func file_keeper_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keeper_proto_rawDesc), len(file_keeper_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -19,7 +19,8 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	CacheKeeper_Probe_FullMethodName = "/quarry.v1.CacheKeeper/Probe"
+	CacheKeeper_Probe_FullMethodName         = "/quarry.v1.CacheKeeper/Probe"
+	CacheKeeper_CollectAround_FullMethodName = "/quarry.v1.CacheKeeper/CollectAround"
 )
 
 // CacheKeeperClient is the client API for CacheKeeper service.
@@ -29,6 +30,8 @@ const (
 // What schedulers call on cache nodes.
 type CacheKeeperClient interface {
 	Probe(ctx context.Context, in *ProbeRequest, opts ...grpc.CallOption) (*ProbeResponse, error)
+	// Collects a bucket past the pins that cannot be renewed. It begins once the stream has ended well.
+	CollectAround(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[PinnedBlobs, CollectAroundResponse], error)
 }
 
 type cacheKeeperClient struct {
@@ -49,6 +52,19 @@ func (c *cacheKeeperClient) Probe(ctx context.Context, in *ProbeRequest, opts ..
 	return out, nil
 }
 
+func (c *cacheKeeperClient) CollectAround(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[PinnedBlobs, CollectAroundResponse], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &CacheKeeper_ServiceDesc.Streams[0], CacheKeeper_CollectAround_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[PinnedBlobs, CollectAroundResponse]{ClientStream: stream}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type CacheKeeper_CollectAroundClient = grpc.ClientStreamingClient[PinnedBlobs, CollectAroundResponse]
+
 // CacheKeeperServer is the server API for CacheKeeper service.
 // All implementations must embed UnimplementedCacheKeeperServer
 // for forward compatibility.
@@ -56,6 +72,8 @@ func (c *cacheKeeperClient) Probe(ctx context.Context, in *ProbeRequest, opts ..
 // What schedulers call on cache nodes.
 type CacheKeeperServer interface {
 	Probe(context.Context, *ProbeRequest) (*ProbeResponse, error)
+	// Collects a bucket past the pins that cannot be renewed. It begins once the stream has ended well.
+	CollectAround(grpc.ClientStreamingServer[PinnedBlobs, CollectAroundResponse]) error
 	mustEmbedUnimplementedCacheKeeperServer()
 }
 
@@ -68,6 +86,9 @@ type UnimplementedCacheKeeperServer struct{}
 
 func (UnimplementedCacheKeeperServer) Probe(context.Context, *ProbeRequest) (*ProbeResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Probe not implemented")
+}
+func (UnimplementedCacheKeeperServer) CollectAround(grpc.ClientStreamingServer[PinnedBlobs, CollectAroundResponse]) error {
+	return status.Error(codes.Unimplemented, "method CollectAround not implemented")
 }
 func (UnimplementedCacheKeeperServer) mustEmbedUnimplementedCacheKeeperServer() {}
 func (UnimplementedCacheKeeperServer) testEmbeddedByValue()                     {}
@@ -108,6 +129,13 @@ func _CacheKeeper_Probe_Handler(srv interface{}, ctx context.Context, dec func(i
 	return interceptor(ctx, in, info, handler)
 }
 
+func _CacheKeeper_CollectAround_Handler(srv interface{}, stream grpc.ServerStream) error {
+	return srv.(CacheKeeperServer).CollectAround(&grpc.GenericServerStream[PinnedBlobs, CollectAroundResponse]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type CacheKeeper_CollectAroundServer = grpc.ClientStreamingServer[PinnedBlobs, CollectAroundResponse]
+
 // CacheKeeper_ServiceDesc is the grpc.ServiceDesc for CacheKeeper service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -120,6 +148,12 @@ var CacheKeeper_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _CacheKeeper_Probe_Handler,
 		},
 	},
-	Streams:  []grpc.StreamDesc{},
+	Streams: []grpc.StreamDesc{
+		{
+			StreamName:    "CollectAround",
+			Handler:       _CacheKeeper_CollectAround_Handler,
+			ClientStreams: true,
+		},
+	},
 	Metadata: "keeper.proto",
 }

@@ -54,7 +54,6 @@ func awaitBucketCollection(t *testing.T, w *harness.Workspace, server *buckettes
 
 func TestAnEmptyBucketDoesNotPassThoughAllCacheNodesWereWiped(t *testing.T) {
 	takeTurn(t)
-	testkit.KnownBug(t, "empty-bucket-beside-empty-nodes", "the empty bucket took a write")
 	server := buckettest.Start(t)
 	cluster := harness.Up(t, bucketFlags(server, "farm", "--schedulers=3", "--caches=1", "--builders=0")...)
 	w := cluster.Workspace(t)

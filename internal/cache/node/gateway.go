@@ -101,15 +101,12 @@ func (n *node) Locate(ctx context.Context, request *wire.LocateRequest) (*wire.L
 func (n *node) compareStores(ctx context.Context, config *cluster.NodeConfig) error {
 	for {
 		peers := slices.DeleteFunc(slices.Clone(n.roster.Members().Caches), func(peer cluster.Member) bool { return peer.Name == config.Name })
-		agreed, err := n.askForStores(ctx, config, peers)
+		agreed, sure, err := n.askForStores(ctx, config, peers)
 		if err != nil {
 			return err
 		}
 		if agreed || len(peers) == 0 || n.bucket != nil && n.tenancy.veteran && n.bucket.HoldsOwnBlobs(ctx) {
-			if n.bucket != nil {
-				n.tenancy.confirm()
-			}
-			return nil
+			return n.confirmBucket(ctx, sure)
 		}
 		if !sleep(ctx, repair.Interval) {
 			return nil
@@ -117,9 +114,43 @@ func (n *node) compareStores(ctx context.Context, config *cluster.NodeConfig) er
 	}
 }
 
+// confirmBucket follows the peers' consent. If none of them is sure, a node with an empty directory asks the ledger.
+func (n *node) confirmBucket(ctx context.Context, sure bool) error {
+	if n.bucket == nil || n.tenancy.isConfirmed() {
+		return nil
+	}
+	for !sure && !n.tenancy.veteran {
+		err := n.findLedgersAnchor(ctx)
+		if errors.Is(err, bucket.ErrNoAnchor) {
+			return cluster.BadBucket(n.tenancy.wrongBucket())
+		} else if sure = err == nil; !sure && !sleep(ctx, repair.Interval) {
+			return nil
+		}
+	}
+	n.tenancy.confirm()
+	return nil
+}
+
+// findLedgersAnchor returns bucket.ErrNoAnchor if the ledger has anchors, and the bucket none of them.
+func (n *node) findLedgersAnchor(ctx context.Context) (err error) {
+	select {
+	case <-n.recorded:
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	for _, anchor := range n.anchors {
+		if err = n.bucket.FindAnchor(ctx, anchor); !errors.Is(err, bucket.ErrNoAnchor) {
+			break
+		}
+	}
+	return err
+}
+
 // askForStores reports whether enough peers agree. One will do if it is sure of its bucket, or if this node is new to
 // the cluster or a veteran. Nodes that have lost their directories together may be wrong alike, so they need all.
-func (n *node) askForStores(ctx context.Context, config *cluster.NodeConfig, peers []cluster.Member) (bool, error) {
+func (n *node) askForStores(
+	ctx context.Context, config *cluster.NodeConfig, peers []cluster.Member,
+) (enough, sure bool, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, listPatience)
 	defer cancel()
 	var isNew bool
@@ -128,7 +159,7 @@ func (n *node) askForStores(ctx context.Context, config *cluster.NodeConfig, pee
 	if n.bucket != nil { // so that a claim is known before it is written, and outlives this directory
 		request.Claim, isNew = n.bucket.ClaimName(), isNew || n.tenancy.veteran
 	}
-	var agreed atomic.Bool
+	var agreed, vouched atomic.Bool
 	var alike atomic.Int64
 	questions, ctx := errgroup.WithContext(ctx)
 	for _, peer := range peers {
@@ -154,10 +185,11 @@ func (n *node) askForStores(ctx context.Context, config *cluster.NodeConfig, pee
 			}
 			if err == nil && (!cache.IsUnsure(theirs) || isNew || alike.Add(1) == int64(len(peers))) {
 				agreed.Store(true)
+				vouched.CompareAndSwap(false, !cache.IsUnsure(theirs))
 			}
 			return nil
 		})
 	}
 	err := questions.Wait()
-	return agreed.Load(), err
+	return agreed.Load(), vouched.Load(), err
 }

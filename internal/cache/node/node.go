@@ -78,6 +78,7 @@ type node struct {
 	diskUsage     func() (vfs.DiskUsage, error)
 	incarnation   uint64
 	recorded      chan struct{} // closed once the ledger has incarnation
+	anchors       []string      // the ledger's, from then on
 	streams       *streams
 	suggestions   chan []content.Digest // of trees to mark
 
@@ -227,6 +228,7 @@ func (n *node) Probe(_ context.Context, request *wire.ProbeRequest) (*wire.Probe
 		planned := state.Followers != nil && n.revision >= request.GetRevision()
 		if request.GetRecordedIncarnation() == n.incarnation && planned && !state.Recorded {
 			state.Recorded, state.FirstStart = true, request.GetFirstStart()
+			n.anchors = request.GetAnchors()
 			close(n.recorded)
 		}
 		response.Period = uint32(state.Period)
@@ -239,6 +241,9 @@ func (n *node) Probe(_ context.Context, request *wire.ProbeRequest) (*wire.Probe
 	response.NearlyFull, response.DaysLeft = n.nearlyFull(), n.daysLeft.Load()
 	response.WritesFail = n.store != nil && n.store.Failing()
 	response.Synced, response.Intact = n.synced(), n.intact()
+	if n.bucket != nil && n.tenancy.isConfirmed() {
+		response.Anchor = n.bucket.Anchor()
+	}
 	return response, nil
 }
 

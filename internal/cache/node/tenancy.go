@@ -69,8 +69,7 @@ func openTenancy(
 	if err := ledgerdisk.MakeDir(files, t.dir); err != nil {
 		return nil, err
 	}
-	path := files.PathJoin(t.dir, tenancyFile)
-	data, err := readNote(files, path)
+	data, err := readNote(files, files.PathJoin(t.dir, tenancyFile))
 	if err != nil {
 		return nil, err
 	}
@@ -82,8 +81,7 @@ func openTenancy(
 		t.note.Disk, t.note.Claims, t.note.Ended = disk, map[string]string{}, nil
 	}
 	if err := store.Moor(ctx, t.note.Anchor); errors.Is(err, bucket.ErrNoAnchor) {
-		return nil, fmt.Errorf("all cache nodes need the same as before, but %s is another, or has lost its objects: "+
-			"if they are gone for good, stop every cache node, and delete each one's %s", store.Path(), path)
+		return nil, t.wrongBucket()
 	} else if err != nil {
 		return nil, err
 	}
@@ -93,6 +91,12 @@ func openTenancy(
 		close(t.confirmed)
 	}
 	return t, nil
+}
+
+func (t *tenancy) wrongBucket() error {
+	return fmt.Errorf("all cache nodes need the same as before, but %s is another, or has lost its objects: "+
+		"if they are gone for good, stop every cache node, and delete each one's %s",
+		t.store.Path(), t.files.PathJoin(t.dir, tenancyFile))
 }
 
 func (t *tenancy) isConfirmed() bool {

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/quarrylabs/quarry/internal/cache/placement"
@@ -51,8 +52,9 @@ func (a *application) tooFew(list *wire.MemberList, receipts []*wire.Receipt) bo
 }
 
 func (a *application) startCache(started *wire.Receipt) Outcome {
-	row := &wire.Receipt{Node: started.GetNode(), Incarnation: started.GetIncarnation()}
+	row := &wire.Receipt{Node: started.GetNode(), Incarnation: started.GetIncarnation(), Anchor: started.GetAnchor()}
 	if last := a.incarnations[row.GetNode()]; last != nil {
+		row.Anchor = cmp.Or(row.GetAnchor(), last.GetAnchor())
 		if row.Restarts = last.GetRestarts(); last.GetIncarnation() != row.GetIncarnation() {
 			row.Restarts++
 		}
@@ -68,4 +70,19 @@ func (s *State) Starts(cache string) int {
 		return 1 + int(row.GetRestarts())
 	}
 	return 0
+}
+
+// RecordsAnchors reports whether the cluster's protocol has them.
+func (s *State) RecordsAnchors() bool { return s.Protocol() >= 9 }
+
+// Anchors returns the objects by which cache nodes have last known the cluster's bucket.
+func (s *State) Anchors() (anchors []string) {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	for _, row := range sortedValues(s.incarnations) {
+		if row.GetAnchor() != "" {
+			anchors = append(anchors, row.GetAnchor())
+		}
+	}
+	return anchors
 }
