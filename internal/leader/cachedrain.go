@@ -20,15 +20,16 @@ const deadAfter = 3 * time.Second
 // A CacheReport is what probes have shown of a cache node.
 type CacheReport struct {
 	Answer  *wire.ProbeResponse // to the latest; nil if it gave none
+	last    *wire.ProbeResponse // that it has ever given
 	silence time.Duration
 }
 
 // After returns the report after one more probe, given its answer or nil, and the time that it stands for.
 func (r CacheReport) After(answer *wire.ProbeResponse, elapsed time.Duration) CacheReport {
 	if answer != nil {
-		return CacheReport{Answer: answer}
+		return CacheReport{Answer: answer, last: answer}
 	}
-	return CacheReport{silence: r.silence + elapsed}
+	return CacheReport{last: r.last, silence: r.silence + elapsed}
 }
 
 // Dead reports whether the node has not answered for seconds.

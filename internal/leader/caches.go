@@ -46,10 +46,11 @@ type Probe struct {
 
 // Probe returns the next probe of a node. l is nil unless this scheduler leads as the probe begins.
 func (c *CacheWatch) Probe(node string, ledger *state.State, l *Leader) Probe {
-	request := &wire.ProbeRequest{}
+	last := c.Report(node).last
+	request := &wire.ProbeRequest{Tally: last.GetTally(), TalliedBy: last.GetIncarnation()}
 	if l != nil {
 		request.RecordedIncarnation, request.Horizon = l.registrar.Confirmed(node), uint32(l.timekeeper.Horizon())
-		if c.Report(node).Answer.GetAnchor() == "" {
+		if last.GetAnchor() == "" {
 			request.Anchors = ledger.Anchors()
 		}
 	}

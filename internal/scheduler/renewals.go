@@ -46,22 +46,27 @@ func (t *term) renew(ctx context.Context, pin *wire.Pin) (renewed *wire.Pin, gon
 	return t.renewIn(ctx, t.storeForQuestions(), pin)
 }
 
-// renewIn takes its turn among the queries, since it may need as much memory.
 func (t *term) renewIn(
 	ctx context.Context, store impatientStore, pin *wire.Pin,
 ) (renewed *wire.Pin, gone bool, err error) {
+	err = t.forPin(ctx, store, func(task *task) (err error) {
+		renewed, gone, err = t.shard.Renew(ctx, task, t, pin)
+		return err
+	})
+	return renewed, gone, err
+}
+
+// forPin has work take its turn among the queries, since it may need as much memory.
+func (t *term) forPin(ctx context.Context, store impatientStore, work func(*task) error) error {
 	if err := t.queries.Acquire(ctx, 1); err != nil {
-		return nil, false, err
+		return err
 	}
 	defer t.queries.Release(1)
 	task := t.newTask()
 	store.trustsRestarts = true
 	task.Store = store
-	renewed, err = contain(func() (renewed *wire.Pin, err error) {
-		renewed, gone, err = t.shard.Renew(ctx, task, t, pin)
-		return renewed, err
-	})
-	return renewed, gone, err
+	_, err := contain(func() (struct{}, error) { return struct{}{}, work(task) })
+	return err
 }
 
 func (t *term) recordRenewal(ctx context.Context, held *wire.Pin) (gone bool, err error) {

@@ -57,6 +57,7 @@ func startTerm(s *scheduler, number uint64) *term {
 	go t.sampleUsage()
 	go t.deleteForgotten()
 	go t.renewPins()
+	go t.sparePins()
 	go t.finishChanges()
 	go t.employEvaluators()
 	return t

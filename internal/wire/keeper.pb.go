@@ -23,7 +23,7 @@ const (
 
 type PinnedBlobs struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Horizon       uint32                 `protobuf:"varint,1,opt,name=horizon,proto3" json:"horizon,omitempty"` // as it would be without these blobs' pins; the same in each message
+	Horizon       uint32                 `protobuf:"varint,1,opt,name=horizon,proto3" json:"horizon,omitempty"` // as it would be without these blobs' pins; only in the last message
 	Digests       []byte                 `protobuf:"bytes,2,opt,name=digests,proto3" json:"digests,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -124,8 +124,9 @@ type ProbeRequest struct {
 	FirstStart bool `protobuf:"varint,50,opt,name=first_start,json=firstStart,proto3" json:"first_start,omitempty"`
 	// The ledger's anchors, of which the cluster's bucket has some. Only with recorded_incarnation.
 	Anchors []string `protobuf:"bytes,51,rep,name=anchors,proto3" json:"anchors,omitempty"`
-	// The highest tally that this scheduler has heard from the node.
+	// The last tally that this scheduler has heard from the node, and the incarnation that gave it.
 	Tally         uint64 `protobuf:"varint,52,opt,name=tally,proto3" json:"tally,omitempty"`
+	TalliedBy     uint64 `protobuf:"fixed64,53,opt,name=tallied_by,json=talliedBy,proto3" json:"tallied_by,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -209,6 +210,13 @@ func (x *ProbeRequest) GetTally() uint64 {
 	return 0
 }
 
+func (x *ProbeRequest) GetTalliedBy() uint64 {
+	if x != nil {
+		return x.TalliedBy
+	}
+	return 0
+}
+
 type ProbeResponse struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	Incarnation  uint64                 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"` // random, new at each start
@@ -228,7 +236,7 @@ type ProbeResponse struct {
 	Bucket          bool     `protobuf:"varint,82,opt,name=bucket,proto3" json:"bucket,omitempty"`                           // it keeps blobs in a bucket, and not on its disk
 	BucketPath      string   `protobuf:"bytes,83,opt,name=bucket_path,json=bucketPath,proto3" json:"bucket_path,omitempty"`  // as in LocateResponse
 	Anchor          string   `protobuf:"bytes,85,opt,name=anchor,proto3" json:"anchor,omitempty"`                            // the object by which it knows its bucket, once it is sure that this is the cluster's
-	Tally           uint64   `protobuf:"varint,86,opt,name=tally,proto3" json:"tally,omitempty"`                             // a number that its disk keeps, and that grows with its content
+	Tally           uint64   `protobuf:"varint,86,opt,name=tally,proto3" json:"tally,omitempty"`                             // see disk.Store.Tally
 	LacksRoom       bool     `protobuf:"varint,84,opt,name=lacks_room,json=lacksRoom,proto3" json:"lacks_room,omitempty"`    // for something that it should copy, though it may take smaller writes
 	CutOff          bool     `protobuf:"varint,90,opt,name=cut_off,json=cutOff,proto3" json:"cut_off,omitempty"`             // its bucket cannot be used
 	Losses          uint64   `protobuf:"varint,91,opt,name=losses,proto3" json:"losses,omitempty"`                           // grows whenever it finds a blob bad or gone
@@ -430,7 +438,7 @@ const file_keeper_proto_rawDesc = "" +
 	"\vPinnedBlobs\x12\x18\n" +
 	"\ahorizon\x18\x01 \x01(\rR\ahorizon\x12\x18\n" +
 	"\adigests\x18\x02 \x01(\fR\adigests\"\x17\n" +
-	"\x15CollectAroundResponse\"\xe0\x01\n" +
+	"\x15CollectAroundResponse\"\xff\x01\n" +
 	"\fProbeRequest\x121\n" +
 	"\x14recorded_incarnation\x18\x01 \x01(\x06R\x13recordedIncarnation\x12\x16\n" +
 	"\x06period\x18\x14 \x01(\rR\x06period\x12\x18\n" +
@@ -439,7 +447,9 @@ const file_keeper_proto_rawDesc = "" +
 	"\vfirst_start\x182 \x01(\bR\n" +
 	"firstStart\x12\x18\n" +
 	"\aanchors\x183 \x03(\tR\aanchors\x12\x14\n" +
-	"\x05tally\x184 \x01(\x04R\x05tally\"\x8a\x05\n" +
+	"\x05tally\x184 \x01(\x04R\x05tally\x12\x1d\n" +
+	"\n" +
+	"tallied_by\x185 \x01(\x06R\ttalliedBy\"\x8a\x05\n" +
 	"\rProbeResponse\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x16\n" +
 	"\x06synced\x18\x02 \x01(\bR\x06synced\x12\x12\n" +

@@ -14,6 +14,11 @@ import (
 // Collect implements storage.Store. Every gateway may run it, at any time.
 func (s *Store) Collect(ctx context.Context, horizon content.Period) error {
 	s.claim.horizon.Store(uint32(horizon))
+	return s.CollectAround(ctx, horizon, nil)
+}
+
+// CollectAround collects, but leaves a good copy of each pinned blob, however old. It needs no room.
+func (s *Store) CollectAround(ctx context.Context, horizon content.Period, pinned map[content.Digest]bool) error {
 	all, err := s.generations(ctx)
 	if err != nil {
 		return err
@@ -36,6 +41,11 @@ func (s *Store) Collect(ctx context.Context, horizon content.Period) error {
 	spared, err := s.badlyRenewed(ctx, dead, live, renewals, horizon)
 	if err != nil {
 		return err
+	}
+	for digest := range pinned {
+		if _, renewed := spared[digest]; !renewed {
+			spared[digest] = true
+		}
 	}
 	if dead, err = s.unclaimed(ctx, dead); err != nil { // again, since that may have taken long
 		return err

@@ -55,7 +55,17 @@ func (n *node) collect(ctx context.Context, from time.Time, arrived *arrival) {
 	var again time.Time  // zero unless the same horizon needs another try
 	var rested time.Time // before which surplus copies are no reason for one
 	for sleep(ctx, beat.Until(repair.Interval)) {
-		horizon := n.trustedHorizon(arrived)
+		select {
+		case asked := <-n.sparings:
+			if time.Now().Before(from) || !n.mayCollect(asked.horizon) || n.trusted(asked.horizon, arrived) == 0 {
+				asked.done <- errMayNotCollect
+			} else {
+				asked.done <- n.bucket.CollectAround(ctx, asked.horizon, asked.pinned)
+			}
+		default:
+		}
+		_, horizon := n.calendar()
+		horizon = n.trusted(horizon, arrived)
 		due := horizon > collected || n.revived.Load() || !again.IsZero() && time.Now().After(again)
 		due = due || n.hasShed.Load() && time.Now().After(rested)
 		if !due || time.Now().Before(from) || !n.mayCollect(horizon) {

@@ -84,7 +84,7 @@ func (n *node) tendDisk(ctx context.Context) {
 	tasks.Go(func() { n.watchFiles(ctx) })
 	tasks.Go(func() { n.forecastRoom(ctx) })
 	tasks.Go(func() { n.checkpoint(ctx) })
-	tasks.Go(func() { n.noteUnharmed(ctx) })
+	tasks.Go(func() { n.mendHarms(ctx) })
 	for sleep(ctx, beat.Until(repair.Interval)) {
 		n.store.TendBallast()
 		n.store.Tend()

@@ -58,6 +58,7 @@ type node struct {
 	cramped   atomic.Bool               // repair has lacked room since the last collection
 	crampedAt atomic.Pointer[time.Time] // when it last did
 	unnoted   atomic.Bool               // see noteUnharmed
+	probed    atomic.Bool               // see checkTally
 	daysLeft  atomic.Int32              // see forecastRoom
 
 	wire.UnimplementedCacheServer
@@ -70,6 +71,9 @@ type node struct {
 	bucket        *bucket.Store
 	tenancy       *tenancy       // of bucket
 	lister        *repair.Lister // of store
+	firstTally    uint64         // of store, at its opening
+	harms         chan struct{}  // see harm
+	sparings      chan sparing   // for collect
 	cache         *cache.Client  // of all cache nodes, this one too
 	held, relayed *sharedChunks  // from its own disk, and from other nodes
 	name          string
@@ -129,7 +133,7 @@ func Serve(ctx context.Context, config *cluster.NodeConfig, fs vfs.FS, listener 
 	defer link.Close()
 	n := &node{
 		incarnation: max(rand.Uint64(), 1), recorded: make(chan struct{}), streams: newStreams(), roster: roster, name: config.Name,
-		held: newSharedChunks(), relayed: newSharedChunks(),
+		held: newSharedChunks(), relayed: newSharedChunks(), sparings: make(chan sparing),
 		suggestions: make(chan []content.Digest, suggestionBacklog),
 		diskUsage:   func() (vfs.DiskUsage, error) { return fs.GetDiskUsage(config.Dir) },
 	}
@@ -216,6 +220,9 @@ func Serve(ctx context.Context, config *cluster.NodeConfig, fs vfs.FS, listener 
 func (n *node) Probe(_ context.Context, request *wire.ProbeRequest) (*wire.ProbeResponse, error) {
 	response := &wire.ProbeResponse{Incarnation: n.incarnation, Full: n.blobs.Full(), Bucket: n.bucket != nil, CutOff: n.cutOff(), WitnessWaits: n.witnessLacks(), Losses: n.blobs.Losses()}
 	response.Protocol = version.Protocol
+	if n.store != nil {
+		n.checkTally(request)
+	}
 	if n.store != nil && (request.GetHorizon() > 0 || request.GetRecordedIncarnation() != 0) { // a leader's word
 		n.store.Date(content.Period(request.GetPeriod()))
 	}
@@ -241,7 +248,9 @@ func (n *node) Probe(_ context.Context, request *wire.ProbeRequest) (*wire.Probe
 	response.NearlyFull, response.DaysLeft = n.nearlyFull(), n.daysLeft.Load()
 	response.WritesFail = n.store != nil && n.store.Failing()
 	response.Synced, response.Intact = n.synced(), n.intact()
-	if n.bucket != nil && n.tenancy.isConfirmed() {
+	if n.store != nil {
+		response.Tally = n.store.Tally()
+	} else if n.tenancy.isConfirmed() {
 		response.Anchor = n.bucket.Anchor()
 	}
 	return response, nil

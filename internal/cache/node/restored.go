@@ -77,10 +77,10 @@ func (a *arrival) save() error {
 	return ledgerdisk.WriteFile(a.files, a.path, func(string) ([]byte, error) { return json.Marshal(a.note) })
 }
 
-// trustedHorizon returns the horizon by which the node may delete, which is 0 while it waits after an arrival.
-func (n *node) trustedHorizon(a *arrival) content.Period {
+// trusted returns a horizon if the node may delete by it, and 0 while it waits after an arrival.
+func (n *node) trusted(horizon content.Period, a *arrival) content.Period {
 	n.mu.Lock()
-	period, horizon, led := n.state.Period, n.state.Horizon, n.state.Recorded
+	period, led := n.state.Period, n.state.Recorded
 	n.mu.Unlock()
 	if a == nil {
 		return horizon

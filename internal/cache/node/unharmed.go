@@ -11,6 +11,7 @@ import (
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/ledger/provenance"
 	"github.com/quarrylabs/quarry/internal/ledger/witness"
+	"github.com/quarrylabs/quarry/internal/wire"
 )
 
 // This file keeps repair.State.Unharmed, which tells a plain restart from the loss of a disk.
@@ -23,14 +24,43 @@ func (n *node) recall(fs vfs.FS, nodeDir string, machine provenance.Machine) {
 	if err != nil || origin.Doubt() != provenance.None && origin.Doubt() != provenance.Empty {
 		n.state.Unharmed = false
 	}
-	n.unnoted.Store(!n.state.Unharmed)
+	n.firstTally, n.harms = n.store.Tally(), make(chan struct{}, 1)
+	if !n.state.Unharmed {
+		n.harm()
+	}
+}
+
+// checkTally takes a scheduler's memory of an earlier incarnation, which shows a disk that was rolled back.
+func (n *node) checkTally(request *wire.ProbeRequest) {
+	if request.GetTalliedBy() != n.incarnation && request.GetTally() > n.firstTally {
+		n.harm()
+	}
+	n.probed.Store(true)
+}
+
+func (n *node) harm() {
+	n.update(func(state *repair.State) { state.Unharmed = false })
+	n.unnoted.Store(true)
+	select {
+	case n.harms <- struct{}{}:
+	default:
+	}
+}
+
+// mendHarms follows each harm, until ctx ends.
+func (n *node) mendHarms(ctx context.Context) {
+	for {
+		select {
+		case <-n.harms:
+			n.noteUnharmed(ctx)
+		case <-ctx.Done():
+			return
+		}
+	}
 }
 
 // noteUnharmed saves the note once a new or harmed disk is intact. Only then is the node synced, and may it restart.
 func (n *node) noteUnharmed(ctx context.Context) {
-	if !n.unnoted.Load() {
-		return
-	}
 	save := func() {
 		n.remember()
 		_, _ = n.store.Checkpoint() // or else the next one does
@@ -48,7 +78,7 @@ func (n *node) noteUnharmed(ctx context.Context) {
 
 // unharmed reports whether the disk shows no sign of having lost any of these packed digests.
 func (n *node) unharmed(digests []byte) (so bool) {
-	if n.update(func(state *repair.State) { so = state.Unharmed }); so {
+	if n.update(func(state *repair.State) { so = state.Unharmed && n.probed.Load() }); so {
 		for digest := range slices.Chunk(digests, len(content.Digest{})) {
 			so = so && !n.store.MayHaveLost(content.Digest(digest))
 		}

@@ -46,16 +46,43 @@ func (s *Shard) Renew(
 	ctx context.Context, runtime Runtime, archive Archive, pin *wire.Pin,
 ) (renewed *wire.Pin, gone bool, err error) {
 	err = s.inquire(ctx, runtime, func(w *world) (err error) {
-		renewed, gone, err = s.renew(ctx, w, archive, pin)
+		renewed, gone, err = s.newRenewal(w, archive).run(ctx, pin)
 		return err
 	})
 	return renewed, gone, err
 }
 
-func (s *Shard) renew(
-	ctx context.Context, w *world, archive Archive, pin *wire.Pin,
-) (_ *wire.Pin, gone bool, err error) {
-	r := &renewal{Shard: s, world: w, archive: archive, stamper: retain.Stamper{World: w, Period: w.Period()}}
+// Pinned shows visit the blobs that Renew would stamp, some of them more than once. It stamps nothing.
+func (s *Shard) Pinned(
+	ctx context.Context, runtime Runtime, archive Archive, pin *wire.Pin, visit func([]content.Ref) error,
+) error {
+	return s.inquire(ctx, runtime, func(w *world) error {
+		r := s.newRenewal(w, archive)
+		r.stamper.World = rehearsal{w, visit}
+		_, _, err := r.run(ctx, pin)
+		return err
+	})
+}
+
+// A rehearsal is a world in which stamps are only shown to visit, and no list is stored.
+type rehearsal struct {
+	*world
+	visit func([]content.Ref) error
+}
+
+func (r rehearsal) Retain(_ context.Context, refs []content.Ref) ([]content.Receipt, []content.Ref, error) {
+	return nil, nil, r.visit(refs)
+}
+
+func (rehearsal) Upload(context.Context, *content.Bundle, []content.Ref) (*content.Upload, error) {
+	return &content.Upload{}, nil
+}
+
+func (s *Shard) newRenewal(w *world, archive Archive) *renewal {
+	return &renewal{Shard: s, world: w, archive: archive, stamper: retain.Stamper{World: w, Period: w.Period()}}
+}
+
+func (r *renewal) run(ctx context.Context, pin *wire.Pin) (_ *wire.Pin, gone bool, err error) {
 	renewed := proto.CloneOf(pin)
 	renewed.Period, renewed.Size, renewed.Lists = uint32(r.stamper.Period), &r.size, nil
 	if pin.GetBuild() != "" {

@@ -3,6 +3,7 @@ package shard
 import (
 	"context"
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -11,7 +12,6 @@ import (
 	"github.com/quarrylabs/quarry/internal/ledger/state/statetest"
 	"github.com/quarrylabs/quarry/internal/recipe/seal"
 	"github.com/quarrylabs/quarry/internal/step"
-	"github.com/quarrylabs/quarry/internal/testkit"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
@@ -120,8 +120,6 @@ func TestAFailedBuildDropsNoErrorOfStamping(t *testing.T) {
 
 // A stamp in a bucket is a copy, so one that is past its quota takes none.
 func TestAPinStopsNoCollectionInABucketPastItsQuota(t *testing.T) {
-	const symptom = "the pin holds the horizon"
-	testkit.KnownBug(t, "pin-keeps-a-bucket-past-its-quota", symptom)
 	h, runtime := newHost(t), &watchedRuntime{unwritable: true}
 	pin := wire.PinOf(content.File(runtime.Put([]byte("a release")), false))
 	h.apply(&wire.Fact{Kind: &wire.Fact_PinAdded{PinAdded: pin}})
@@ -136,7 +134,16 @@ func TestAPinStopsNoCollectionInABucketPastItsQuota(t *testing.T) {
 			}
 		}
 	}
-	if h.ledger.Horizon() == 0 {
-		t.Error(symptom)
+	horizon, pins := h.ledger.HorizonWithoutPins()
+	if horizon == 0 || len(pins) != 1 {
+		t.Fatalf("collection may go up to %d, around %v", horizon, pins)
+	}
+	var spared []content.Ref
+	err := h.Pinned(t.Context(), runtime, bareArchive{}, pins[0], func(refs []content.Ref) error {
+		spared = append(spared, refs...)
+		return nil
+	})
+	if err != nil || !slices.Equal(spared, []content.Ref{pin.Node().Ref}) {
+		t.Errorf("it spares %v: %v", spared, err)
 	}
 }

@@ -49,6 +49,24 @@ func (s *State) FirstKept() content.Period {
 func (s *State) Horizon() content.Period {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
+	horizon := s.buildsHorizon()
+	for _, pin := range s.pins {
+		horizon = min(horizon, content.Period(pin.GetPeriod()).Oldest())
+	}
+	return horizon
+}
+
+// HorizonWithoutPins returns the earliest stamp that some build or later pin may rely on, and the pins that
+// rely on earlier ones.
+func (s *State) HorizonWithoutPins() (content.Period, []*wire.Pin) {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	horizon := s.buildsHorizon()
+	recent := func(pin *wire.Pin) bool { return content.Period(pin.GetPeriod()).Oldest() >= horizon }
+	return horizon, slices.DeleteFunc(sortedValues(s.pins), recent)
+}
+
+func (s *State) buildsHorizon() content.Period {
 	first := uint32(s.Period())
 	for _, period := range s.Calendar().GetPeriods() {
 		first = min(first, period.GetFirstAccepted())
@@ -57,9 +75,6 @@ func (s *State) Horizon() content.Period {
 		if build.GetResult() == nil {
 			first = min(first, build.GetAcceptedPeriod())
 		}
-	}
-	for _, pin := range s.pins {
-		first = min(first, pin.GetPeriod())
 	}
 	return content.Period(first).Oldest()
 }

@@ -12,7 +12,8 @@ import (
 
 // A pin holds the horizon back, as a build would that was accepted in the pin's period. So nothing pinned is ever
 // collected, whatever a leader fails to do. The leader stamps the content again and moves that period on, well before
-// the horizon comes near. So a pin holds up nothing else, and cache nodes know nothing of pins.
+// the horizon comes near. So a pin holds up nothing else. If a bucket has no room for stamps, the leader has it
+// collected around the pins instead.
 
 // pinPeriods is the age at which a pin is renewed. The horizon trails by seven.
 const pinPeriods = 3
@@ -106,7 +107,8 @@ func (a *application) addPin(pin *wire.Pin) Outcome {
 		return Outcome{Verdict: Differs}
 	case pin.GetBuild() != "" && a.build(pin.GetBuild()).GetAcceptedIndex() != max(pin.GetBuildIndex(), 1):
 		return Outcome{Verdict: Unknown}
-	case content.Period(pin.GetPeriod()).Oldest() < a.Horizon():
+	case content.Period(pin.GetPeriod()).Oldest() < a.Horizon(),
+		content.Period(pin.GetPeriod()).Oldest() < a.buildsHorizon() && a.RecordsPinLists():
 		return Outcome{Verdict: Stale}
 	}
 	pin = proto.CloneOf(pin)
