@@ -48,10 +48,10 @@ func (t *term) seek(pin *wire.Pin) error {
 			passedOver.Store(true)
 		}
 	}
-	renewed, gone, err := t.renewIn(t.ctx, store, pin)
+	renewed, _, err := t.renewIn(t.ctx, store, pin)
 	if err != nil {
 		return err
-	} else if gone && passedOver.Load() {
+	} else if passedOver.Load() {
 		return errPassedOver
 	}
 	if err := t.changePin(t.ctx, &wire.Fact{Kind: &wire.Fact_PinRenewed{PinRenewed: renewed}}); err != nil {
@@ -61,11 +61,12 @@ func (t *term) seek(pin *wire.Pin) error {
 	return nil
 }
 
-// unsoughtPins returns the lost pins whose content has yet to be looked for within a reach.
+// unsoughtPins returns the pins whose missing content has yet to be looked for within a reach.
 func (t *term) unsoughtPins(within reach) []*wire.Pin {
 	return slices.DeleteFunc(t.ledger.State().Pins(), func(pin *wire.Pin) bool {
 		last, sought := t.sought.Load(pin.GetIndex())
-		return !pin.GetLost() || sought && last.(reach).covers(within)
+		lacks := func(list *wire.KeptList) bool { return len(list.GetAbsent()) > 0 }
+		return !pin.GetLost() && !slices.ContainsFunc(pin.GetLists(), lacks) || sought && last.(reach).covers(within)
 	})
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"github.com/quarrylabs/quarry/internal/evaluator/query"
 	"github.com/quarrylabs/quarry/internal/insight/timeline"
+	"github.com/quarrylabs/quarry/internal/step"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
@@ -33,6 +34,21 @@ func (t *term) searchIn(ctx context.Context, id string, request *wire.SearchRequ
 	if err != nil {
 		return err
 	}
+	onPage := func() bool {
+		result.Total++
+		return result.GetTotal() > request.GetSkip() && len(result.GetSteps()) < stepsPerSearch
+	}
+	if sought == step.SealerName("") {
+		stored, err := t.storedListing(ctx, record)
+		for _, line := range stored.GetSealers().GetSteps() {
+			if onPage() {
+				result.Steps = append(result.Steps, line)
+			}
+		}
+		if err != nil || stored.GetSealers() != nil {
+			return err
+		}
+	}
 	outcomes, err := t.outcomesOf(ctx, record, active)
 	if err != nil {
 		return err
@@ -40,18 +56,19 @@ func (t *term) searchIn(ctx context.Context, id string, request *wire.SearchRequ
 	return t.query(ctx, record, func(view *query.View) error {
 		lines, err := view.Steps(ctx)
 		for _, line := range lines {
-			if !strings.Contains(strings.ToLower(line.Name), sought) {
-				continue
-			}
-			if result.Total++; result.GetTotal() > request.GetSkip() && len(result.GetSteps()) < stepsPerSearch {
+			if strings.Contains(strings.ToLower(line.Name), sought) && onPage() {
 				outcomes.correct(&line)
-				found := &wire.StepLine{Name: timeline.NameOf(line.Name), Id: line.ID[:], How: line.How}
-				if line.Entry != nil {
-					found.Entry = &wire.TraceEntry{Builder: line.Entry.Builder}
-				}
-				result.Steps = append(result.Steps, found)
+				result.Steps = append(result.Steps, toFound(line))
 			}
 		}
 		return err
 	})
+}
+
+func toFound(line query.Line) *wire.StepLine {
+	found := &wire.StepLine{Name: timeline.NameOf(line.Name), Id: line.ID[:], How: line.How}
+	if line.Entry != nil {
+		found.Entry = &wire.TraceEntry{Builder: line.Entry.Builder}
+	}
+	return found
 }

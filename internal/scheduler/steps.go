@@ -16,6 +16,7 @@ import (
 	"github.com/quarrylabs/quarry/internal/evaluator/load"
 	"github.com/quarrylabs/quarry/internal/evaluator/query"
 	"github.com/quarrylabs/quarry/internal/evaluator/retain"
+	"github.com/quarrylabs/quarry/internal/step"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
@@ -60,22 +61,20 @@ func (t *term) stepsOf(ctx context.Context, record *wire.Build) (iter.Seq[*wire.
 		return slices.Values(stored.GetSteps()), err
 	}
 	var lines []query.Line
-	var named []*wire.NamedStep
-	toStore := false
+	var toStore *wire.StepsBatch
 	err := t.query(ctx, record, func(view *query.View) (err error) {
 		if lines, err = view.List(ctx); err == nil && !view.Repeatable(lines) && record.GetListing() == nil {
-			toStore = true
-			named, err = view.Named(ctx)
+			toStore, err = beginListing(ctx, view)
 		}
 		return err
 	})
 	if err != nil {
 		return nil, err
 	}
-	if err := t.correct(ctx, record, lines); err != nil || !toStore {
+	if err := t.correct(ctx, record, lines); err != nil || toStore == nil {
 		return toStepLines(lines), err
 	}
-	if record, err = t.storeListing(ctx, record, lines, named); err != nil {
+	if record, err = t.storeListing(ctx, record, lines, toStore); err != nil {
 		return nil, err
 	}
 	return t.stepsOf(ctx, record) // another's list may have come first
@@ -100,14 +99,14 @@ func (t *term) Fix(ctx context.Context, record *wire.Build, view *query.View) ([
 		if err != nil {
 			return nil, err
 		}
-		named, err := view.Named(ctx)
+		listing, err := beginListing(ctx, view)
 		if err != nil {
 			return nil, err
 		}
 		if err := t.correct(ctx, record, lines); err != nil {
 			return nil, err
 		}
-		if record, err = t.storeListing(ctx, record, lines, named); err != nil {
+		if record, err = t.storeListing(ctx, record, lines, listing); err != nil {
 			return nil, err
 		}
 	}
@@ -146,11 +145,27 @@ func toStepLines(lines []query.Line) iter.Seq[*wire.StepLine] {
 	}
 }
 
+// beginListing returns what a stored list has beside its lines, so that attest needs no evaluation.
+func beginListing(ctx context.Context, view *query.View) (*wire.StepsBatch, error) {
+	named, err := view.Named(ctx)
+	if err != nil {
+		return nil, err
+	}
+	all, err := view.Steps(ctx)
+	sealers := new(wire.Sealers)
+	for _, line := range all {
+		if step.IsSealerName(line.Name) {
+			sealers.Steps = append(sealers.Steps, toFound(line))
+		}
+	}
+	return &wire.StepsBatch{Named: named, Sealers: sealers}, err
+}
+
 // storeListing returns the build's record, once that has a listing. The blob's stamp keeps it for as long as the build.
 func (t *term) storeListing(
-	ctx context.Context, record *wire.Build, lines []query.Line, named []*wire.NamedStep,
+	ctx context.Context, record *wire.Build, lines []query.Line, listing *wire.StepsBatch,
 ) (*wire.Build, error) {
-	listing := &wire.StepsBatch{Steps: slices.Collect(toStepLines(lines)), Named: named}
+	listing.Steps = slices.Collect(toStepLines(lines))
 	data, err := proto.MarshalOptions{}.MarshalAppend([]byte(listingHeader), listing)
 	if err != nil {
 		return nil, err

@@ -258,6 +258,7 @@ type KeptList struct {
 	BuildIndex    uint64                 `protobuf:"varint,1,opt,name=build_index,json=buildIndex,proto3" json:"build_index,omitempty"`
 	Blobs         *Ref                   `protobuf:"bytes,2,opt,name=blobs,proto3" json:"blobs,omitempty"`
 	Partial       bool                   `protobuf:"varint,3,opt,name=partial,proto3" json:"partial,omitempty"` // some of the build could not be found when the list was made
+	Absent        []*AbsentTrees         `protobuf:"bytes,4,rep,name=absent,proto3" json:"absent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -313,6 +314,66 @@ func (x *KeptList) GetPartial() bool {
 	return false
 }
 
+func (x *KeptList) GetAbsent() []*AbsentTrees {
+	if x != nil {
+		return x.Absent
+	}
+	return nil
+}
+
+// A list of files, directories or recipes that were not whole when a pin's list was made. They may only have been away.
+type AbsentTrees struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Kind          uint32                 `protobuf:"varint,1,opt,name=kind,proto3" json:"kind,omitempty"`
+	List          *Ref                   `protobuf:"bytes,2,opt,name=list,proto3" json:"list,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AbsentTrees) Reset() {
+	*x = AbsentTrees{}
+	mi := &file_pins_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AbsentTrees) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AbsentTrees) ProtoMessage() {}
+
+func (x *AbsentTrees) ProtoReflect() protoreflect.Message {
+	mi := &file_pins_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AbsentTrees.ProtoReflect.Descriptor instead.
+func (*AbsentTrees) Descriptor() ([]byte, []int) {
+	return file_pins_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *AbsentTrees) GetKind() uint32 {
+	if x != nil {
+		return x.Kind
+	}
+	return 0
+}
+
+func (x *AbsentTrees) GetList() *Ref {
+	if x != nil {
+		return x.List
+	}
+	return nil
+}
+
 type PinnedCommand struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	User          []byte                 `protobuf:"bytes,1,opt,name=user,proto3" json:"user,omitempty"`
@@ -323,7 +384,7 @@ type PinnedCommand struct {
 
 func (x *PinnedCommand) Reset() {
 	*x = PinnedCommand{}
-	mi := &file_pins_proto_msgTypes[4]
+	mi := &file_pins_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -335,7 +396,7 @@ func (x *PinnedCommand) String() string {
 func (*PinnedCommand) ProtoMessage() {}
 
 func (x *PinnedCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_pins_proto_msgTypes[4]
+	mi := &file_pins_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -348,7 +409,7 @@ func (x *PinnedCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinnedCommand.ProtoReflect.Descriptor instead.
 func (*PinnedCommand) Descriptor() ([]byte, []int) {
-	return file_pins_proto_rawDescGZIP(), []int{4}
+	return file_pins_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *PinnedCommand) GetUser() []byte {
@@ -373,7 +434,7 @@ type PinsRequest struct {
 
 func (x *PinsRequest) Reset() {
 	*x = PinsRequest{}
-	mi := &file_pins_proto_msgTypes[5]
+	mi := &file_pins_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -385,7 +446,7 @@ func (x *PinsRequest) String() string {
 func (*PinsRequest) ProtoMessage() {}
 
 func (x *PinsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_pins_proto_msgTypes[5]
+	mi := &file_pins_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -398,7 +459,7 @@ func (x *PinsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinsRequest.ProtoReflect.Descriptor instead.
 func (*PinsRequest) Descriptor() ([]byte, []int) {
-	return file_pins_proto_rawDescGZIP(), []int{5}
+	return file_pins_proto_rawDescGZIP(), []int{6}
 }
 
 type PinList struct {
@@ -410,7 +471,7 @@ type PinList struct {
 
 func (x *PinList) Reset() {
 	*x = PinList{}
-	mi := &file_pins_proto_msgTypes[6]
+	mi := &file_pins_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -422,7 +483,7 @@ func (x *PinList) String() string {
 func (*PinList) ProtoMessage() {}
 
 func (x *PinList) ProtoReflect() protoreflect.Message {
-	mi := &file_pins_proto_msgTypes[6]
+	mi := &file_pins_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -435,7 +496,7 @@ func (x *PinList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinList.ProtoReflect.Descriptor instead.
 func (*PinList) Descriptor() ([]byte, []int) {
-	return file_pins_proto_rawDescGZIP(), []int{6}
+	return file_pins_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *PinList) GetPins() []*Pin {
@@ -471,12 +532,16 @@ const file_pins_proto_rawDesc = "" +
 	"\x05lists\x18\v \x03(\v2\x13.quarry.v1.KeptListB\x04\x80\xb5\x18\tR\x05lists\x128\n" +
 	"\acommand\x18\f \x01(\v2\x18.quarry.v1.PinnedCommandB\x04\x80\xb5\x18\tR\acommand\x12\x1e\n" +
 	"\aproblem\x18\r \x01(\tB\x04\x80\xb5\x18\tR\aproblemB\a\n" +
-	"\x05_size\"k\n" +
+	"\x05_size\"\x9b\x01\n" +
 	"\bKeptList\x12\x1f\n" +
 	"\vbuild_index\x18\x01 \x01(\x04R\n" +
 	"buildIndex\x12$\n" +
 	"\x05blobs\x18\x02 \x01(\v2\x0e.quarry.v1.RefR\x05blobs\x12\x18\n" +
-	"\apartial\x18\x03 \x01(\bR\apartial\"9\n" +
+	"\apartial\x18\x03 \x01(\bR\apartial\x12.\n" +
+	"\x06absent\x18\x04 \x03(\v2\x16.quarry.v1.AbsentTreesR\x06absent\"E\n" +
+	"\vAbsentTrees\x12\x12\n" +
+	"\x04kind\x18\x01 \x01(\rR\x04kind\x12\"\n" +
+	"\x04list\x18\x02 \x01(\v2\x0e.quarry.v1.RefR\x04list\"9\n" +
 	"\rPinnedCommand\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\fR\x04user\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\tR\x05first\"\r\n" +
@@ -501,39 +566,42 @@ func file_pins_proto_rawDescGZIP() []byte {
 	return file_pins_proto_rawDescData
 }
 
-var file_pins_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_pins_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_pins_proto_goTypes = []any{
 	(*VouchRequest)(nil),  // 0: quarry.v1.VouchRequest
 	(*VouchResponse)(nil), // 1: quarry.v1.VouchResponse
 	(*Pin)(nil),           // 2: quarry.v1.Pin
 	(*KeptList)(nil),      // 3: quarry.v1.KeptList
-	(*PinnedCommand)(nil), // 4: quarry.v1.PinnedCommand
-	(*PinsRequest)(nil),   // 5: quarry.v1.PinsRequest
-	(*PinList)(nil),       // 6: quarry.v1.PinList
-	(*Receipt)(nil),       // 7: quarry.v1.Receipt
-	(*NamedNode)(nil),     // 8: quarry.v1.NamedNode
-	(*Ref)(nil),           // 9: quarry.v1.Ref
+	(*AbsentTrees)(nil),   // 4: quarry.v1.AbsentTrees
+	(*PinnedCommand)(nil), // 5: quarry.v1.PinnedCommand
+	(*PinsRequest)(nil),   // 6: quarry.v1.PinsRequest
+	(*PinList)(nil),       // 7: quarry.v1.PinList
+	(*Receipt)(nil),       // 8: quarry.v1.Receipt
+	(*NamedNode)(nil),     // 9: quarry.v1.NamedNode
+	(*Ref)(nil),           // 10: quarry.v1.Ref
 }
 var file_pins_proto_depIdxs = []int32{
-	7,  // 0: quarry.v1.VouchRequest.receipts:type_name -> quarry.v1.Receipt
-	8,  // 1: quarry.v1.Pin.content:type_name -> quarry.v1.NamedNode
+	8,  // 0: quarry.v1.VouchRequest.receipts:type_name -> quarry.v1.Receipt
+	9,  // 1: quarry.v1.Pin.content:type_name -> quarry.v1.NamedNode
 	3,  // 2: quarry.v1.Pin.lists:type_name -> quarry.v1.KeptList
-	4,  // 3: quarry.v1.Pin.command:type_name -> quarry.v1.PinnedCommand
-	9,  // 4: quarry.v1.KeptList.blobs:type_name -> quarry.v1.Ref
-	2,  // 5: quarry.v1.PinList.pins:type_name -> quarry.v1.Pin
-	0,  // 6: quarry.v1.Pinning.Vouch:input_type -> quarry.v1.VouchRequest
-	2,  // 7: quarry.v1.Pinning.AddPin:input_type -> quarry.v1.Pin
-	2,  // 8: quarry.v1.Pinning.RemovePin:input_type -> quarry.v1.Pin
-	5,  // 9: quarry.v1.Pinning.Pins:input_type -> quarry.v1.PinsRequest
-	1,  // 10: quarry.v1.Pinning.Vouch:output_type -> quarry.v1.VouchResponse
-	2,  // 11: quarry.v1.Pinning.AddPin:output_type -> quarry.v1.Pin
-	2,  // 12: quarry.v1.Pinning.RemovePin:output_type -> quarry.v1.Pin
-	6,  // 13: quarry.v1.Pinning.Pins:output_type -> quarry.v1.PinList
-	10, // [10:14] is the sub-list for method output_type
-	6,  // [6:10] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	5,  // 3: quarry.v1.Pin.command:type_name -> quarry.v1.PinnedCommand
+	10, // 4: quarry.v1.KeptList.blobs:type_name -> quarry.v1.Ref
+	4,  // 5: quarry.v1.KeptList.absent:type_name -> quarry.v1.AbsentTrees
+	10, // 6: quarry.v1.AbsentTrees.list:type_name -> quarry.v1.Ref
+	2,  // 7: quarry.v1.PinList.pins:type_name -> quarry.v1.Pin
+	0,  // 8: quarry.v1.Pinning.Vouch:input_type -> quarry.v1.VouchRequest
+	2,  // 9: quarry.v1.Pinning.AddPin:input_type -> quarry.v1.Pin
+	2,  // 10: quarry.v1.Pinning.RemovePin:input_type -> quarry.v1.Pin
+	6,  // 11: quarry.v1.Pinning.Pins:input_type -> quarry.v1.PinsRequest
+	1,  // 12: quarry.v1.Pinning.Vouch:output_type -> quarry.v1.VouchResponse
+	2,  // 13: quarry.v1.Pinning.AddPin:output_type -> quarry.v1.Pin
+	2,  // 14: quarry.v1.Pinning.RemovePin:output_type -> quarry.v1.Pin
+	7,  // 15: quarry.v1.Pinning.Pins:output_type -> quarry.v1.PinList
+	12, // [12:16] is the sub-list for method output_type
+	8,  // [8:12] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_pins_proto_init() }
@@ -550,7 +618,7 @@ func file_pins_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_pins_proto_rawDesc), len(file_pins_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -658,7 +658,8 @@ func (x *CancelResponse) GetResult() *BuildResult {
 type StepsBatch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Steps         []*StepLine            `protobuf:"bytes,1,rep,name=steps,proto3" json:"steps,omitempty"`
-	Named         []*NamedStep           `protobuf:"bytes,2,rep,name=named,proto3" json:"named,omitempty"` // only in a stored listing, and not in those of release 0.8
+	Named         []*NamedStep           `protobuf:"bytes,2,rep,name=named,proto3" json:"named,omitempty"`      // only in a stored listing, and not in those of release 0.8
+	Sealers       *Sealers               `protobuf:"bytes,10,opt,name=sealers,proto3" json:"sealers,omitempty"` // only in a stored list
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -707,6 +708,57 @@ func (x *StepsBatch) GetNamed() []*NamedStep {
 	return nil
 }
 
+func (x *StepsBatch) GetSealers() *Sealers {
+	if x != nil {
+		return x.Sealers
+	}
+	return nil
+}
+
+type Sealers struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Steps         []*StepLine            `protobuf:"bytes,1,rep,name=steps,proto3" json:"steps,omitempty"` // as a search gives them
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Sealers) Reset() {
+	*x = Sealers{}
+	mi := &file_scheduler_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Sealers) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Sealers) ProtoMessage() {}
+
+func (x *Sealers) ProtoReflect() protoreflect.Message {
+	mi := &file_scheduler_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Sealers.ProtoReflect.Descriptor instead.
+func (*Sealers) Descriptor() ([]byte, []int) {
+	return file_scheduler_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Sealers) GetSteps() []*StepLine {
+	if x != nil {
+		return x.Steps
+	}
+	return nil
+}
+
 // A resolved step of a finished build, under one of its names, with all that finding its log takes.
 type NamedStep struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -723,7 +775,7 @@ type NamedStep struct {
 
 func (x *NamedStep) Reset() {
 	*x = NamedStep{}
-	mi := &file_scheduler_proto_msgTypes[10]
+	mi := &file_scheduler_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -735,7 +787,7 @@ func (x *NamedStep) String() string {
 func (*NamedStep) ProtoMessage() {}
 
 func (x *NamedStep) ProtoReflect() protoreflect.Message {
-	mi := &file_scheduler_proto_msgTypes[10]
+	mi := &file_scheduler_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -748,7 +800,7 @@ func (x *NamedStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamedStep.ProtoReflect.Descriptor instead.
 func (*NamedStep) Descriptor() ([]byte, []int) {
-	return file_scheduler_proto_rawDescGZIP(), []int{10}
+	return file_scheduler_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *NamedStep) GetName() []byte {
@@ -819,7 +871,7 @@ type StepLine struct {
 
 func (x *StepLine) Reset() {
 	*x = StepLine{}
-	mi := &file_scheduler_proto_msgTypes[11]
+	mi := &file_scheduler_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -831,7 +883,7 @@ func (x *StepLine) String() string {
 func (*StepLine) ProtoMessage() {}
 
 func (x *StepLine) ProtoReflect() protoreflect.Message {
-	mi := &file_scheduler_proto_msgTypes[11]
+	mi := &file_scheduler_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -844,7 +896,7 @@ func (x *StepLine) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StepLine.ProtoReflect.Descriptor instead.
 func (*StepLine) Descriptor() ([]byte, []int) {
-	return file_scheduler_proto_rawDescGZIP(), []int{11}
+	return file_scheduler_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *StepLine) GetName() []byte {
@@ -933,7 +985,7 @@ type TraceRequest struct {
 
 func (x *TraceRequest) Reset() {
 	*x = TraceRequest{}
-	mi := &file_scheduler_proto_msgTypes[12]
+	mi := &file_scheduler_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -945,7 +997,7 @@ func (x *TraceRequest) String() string {
 func (*TraceRequest) ProtoMessage() {}
 
 func (x *TraceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_scheduler_proto_msgTypes[12]
+	mi := &file_scheduler_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -958,7 +1010,7 @@ func (x *TraceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TraceRequest.ProtoReflect.Descriptor instead.
 func (*TraceRequest) Descriptor() ([]byte, []int) {
-	return file_scheduler_proto_rawDescGZIP(), []int{12}
+	return file_scheduler_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *TraceRequest) GetId() []byte {
@@ -977,7 +1029,7 @@ type TraceBatch struct {
 
 func (x *TraceBatch) Reset() {
 	*x = TraceBatch{}
-	mi := &file_scheduler_proto_msgTypes[13]
+	mi := &file_scheduler_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -989,7 +1041,7 @@ func (x *TraceBatch) String() string {
 func (*TraceBatch) ProtoMessage() {}
 
 func (x *TraceBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_scheduler_proto_msgTypes[13]
+	mi := &file_scheduler_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1002,7 +1054,7 @@ func (x *TraceBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TraceBatch.ProtoReflect.Descriptor instead.
 func (*TraceBatch) Descriptor() ([]byte, []int) {
-	return file_scheduler_proto_rawDescGZIP(), []int{13}
+	return file_scheduler_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *TraceBatch) GetEntries() []*TraceEntry {
@@ -1021,7 +1073,7 @@ type ConflictsRequest struct {
 
 func (x *ConflictsRequest) Reset() {
 	*x = ConflictsRequest{}
-	mi := &file_scheduler_proto_msgTypes[14]
+	mi := &file_scheduler_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1033,7 +1085,7 @@ func (x *ConflictsRequest) String() string {
 func (*ConflictsRequest) ProtoMessage() {}
 
 func (x *ConflictsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_scheduler_proto_msgTypes[14]
+	mi := &file_scheduler_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1046,7 +1098,7 @@ func (x *ConflictsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConflictsRequest.ProtoReflect.Descriptor instead.
 func (*ConflictsRequest) Descriptor() ([]byte, []int) {
-	return file_scheduler_proto_rawDescGZIP(), []int{14}
+	return file_scheduler_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ConflictsRequest) GetBuild() string {
@@ -1064,7 +1116,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_scheduler_proto_msgTypes[15]
+	mi := &file_scheduler_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1076,7 +1128,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_scheduler_proto_msgTypes[15]
+	mi := &file_scheduler_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1089,7 +1141,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_scheduler_proto_rawDescGZIP(), []int{15}
+	return file_scheduler_proto_rawDescGZIP(), []int{16}
 }
 
 type ClusterStatus struct {
@@ -1108,7 +1160,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_scheduler_proto_msgTypes[16]
+	mi := &file_scheduler_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1120,7 +1172,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_scheduler_proto_msgTypes[16]
+	mi := &file_scheduler_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1133,7 +1185,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_scheduler_proto_rawDescGZIP(), []int{16}
+	return file_scheduler_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ClusterStatus) GetLeader() string {
@@ -1209,7 +1261,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_scheduler_proto_msgTypes[17]
+	mi := &file_scheduler_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1221,7 +1273,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_scheduler_proto_msgTypes[17]
+	mi := &file_scheduler_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1234,7 +1286,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_scheduler_proto_rawDescGZIP(), []int{17}
+	return file_scheduler_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *NodeStatus) GetName() string {
@@ -1405,11 +1457,15 @@ const file_scheduler_proto_rawDesc = "" +
 	"\afailure\x18\x06 \x01(\v2\x12.quarry.v1.FailureR\afailure\x12\x14\n" +
 	"\x05entry\x18\a \x01(\fR\x05entry\"@\n" +
 	"\x0eCancelResponse\x12.\n" +
-	"\x06result\x18\x01 \x01(\v2\x16.quarry.v1.BuildResultR\x06result\"c\n" +
+	"\x06result\x18\x01 \x01(\v2\x16.quarry.v1.BuildResultR\x06result\"\x91\x01\n" +
 	"\n" +
 	"StepsBatch\x12)\n" +
 	"\x05steps\x18\x01 \x03(\v2\x13.quarry.v1.StepLineR\x05steps\x12*\n" +
-	"\x05named\x18\x02 \x03(\v2\x14.quarry.v1.NamedStepR\x05named\"\xd5\x01\n" +
+	"\x05named\x18\x02 \x03(\v2\x14.quarry.v1.NamedStepR\x05named\x12,\n" +
+	"\asealers\x18\n" +
+	" \x01(\v2\x12.quarry.v1.SealersR\asealers\"4\n" +
+	"\aSealers\x12)\n" +
+	"\x05steps\x18\x01 \x03(\v2\x13.quarry.v1.StepLineR\x05steps\"\xd5\x01\n" +
 	"\tNamedStep\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12\x10\n" +
@@ -1492,7 +1548,7 @@ func file_scheduler_proto_rawDescGZIP() []byte {
 	return file_scheduler_proto_rawDescData
 }
 
-var file_scheduler_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_scheduler_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_scheduler_proto_goTypes = []any{
 	(*WatchLeaderRequest)(nil), // 0: quarry.v1.WatchLeaderRequest
 	(*Standing)(nil),           // 1: quarry.v1.Standing
@@ -1504,65 +1560,68 @@ var file_scheduler_proto_goTypes = []any{
 	(*StepEvent)(nil),          // 7: quarry.v1.StepEvent
 	(*CancelResponse)(nil),     // 8: quarry.v1.CancelResponse
 	(*StepsBatch)(nil),         // 9: quarry.v1.StepsBatch
-	(*NamedStep)(nil),          // 10: quarry.v1.NamedStep
-	(*StepLine)(nil),           // 11: quarry.v1.StepLine
-	(*TraceRequest)(nil),       // 12: quarry.v1.TraceRequest
-	(*TraceBatch)(nil),         // 13: quarry.v1.TraceBatch
-	(*ConflictsRequest)(nil),   // 14: quarry.v1.ConflictsRequest
-	(*StatusRequest)(nil),      // 15: quarry.v1.StatusRequest
-	(*ClusterStatus)(nil),      // 16: quarry.v1.ClusterStatus
-	(*NodeStatus)(nil),         // 17: quarry.v1.NodeStatus
-	nil,                        // 18: quarry.v1.Standing.RevokedEntry
-	(*MemberList)(nil),         // 19: quarry.v1.MemberList
-	(*BuildRequest)(nil),       // 20: quarry.v1.BuildRequest
-	(*Receipt)(nil),            // 21: quarry.v1.Receipt
-	(*BuildResult)(nil),        // 22: quarry.v1.BuildResult
-	(*Progress)(nil),           // 23: quarry.v1.Progress
-	(*Failure)(nil),            // 24: quarry.v1.Failure
-	(*Ref)(nil),                // 25: quarry.v1.Ref
-	(*TraceEntry)(nil),         // 26: quarry.v1.TraceEntry
-	(*Conflict)(nil),           // 27: quarry.v1.Conflict
+	(*Sealers)(nil),            // 10: quarry.v1.Sealers
+	(*NamedStep)(nil),          // 11: quarry.v1.NamedStep
+	(*StepLine)(nil),           // 12: quarry.v1.StepLine
+	(*TraceRequest)(nil),       // 13: quarry.v1.TraceRequest
+	(*TraceBatch)(nil),         // 14: quarry.v1.TraceBatch
+	(*ConflictsRequest)(nil),   // 15: quarry.v1.ConflictsRequest
+	(*StatusRequest)(nil),      // 16: quarry.v1.StatusRequest
+	(*ClusterStatus)(nil),      // 17: quarry.v1.ClusterStatus
+	(*NodeStatus)(nil),         // 18: quarry.v1.NodeStatus
+	nil,                        // 19: quarry.v1.Standing.RevokedEntry
+	(*MemberList)(nil),         // 20: quarry.v1.MemberList
+	(*BuildRequest)(nil),       // 21: quarry.v1.BuildRequest
+	(*Receipt)(nil),            // 22: quarry.v1.Receipt
+	(*BuildResult)(nil),        // 23: quarry.v1.BuildResult
+	(*Progress)(nil),           // 24: quarry.v1.Progress
+	(*Failure)(nil),            // 25: quarry.v1.Failure
+	(*Ref)(nil),                // 26: quarry.v1.Ref
+	(*TraceEntry)(nil),         // 27: quarry.v1.TraceEntry
+	(*Conflict)(nil),           // 28: quarry.v1.Conflict
 }
 var file_scheduler_proto_depIdxs = []int32{
-	18, // 0: quarry.v1.Standing.revoked:type_name -> quarry.v1.Standing.RevokedEntry
-	19, // 1: quarry.v1.Standing.members:type_name -> quarry.v1.MemberList
-	20, // 2: quarry.v1.SubmitRequest.request:type_name -> quarry.v1.BuildRequest
-	21, // 3: quarry.v1.SubmitRequest.receipts:type_name -> quarry.v1.Receipt
-	22, // 4: quarry.v1.SubmitResponse.result:type_name -> quarry.v1.BuildResult
-	23, // 5: quarry.v1.BuildUpdate.progress:type_name -> quarry.v1.Progress
-	22, // 6: quarry.v1.BuildUpdate.result:type_name -> quarry.v1.BuildResult
+	19, // 0: quarry.v1.Standing.revoked:type_name -> quarry.v1.Standing.RevokedEntry
+	20, // 1: quarry.v1.Standing.members:type_name -> quarry.v1.MemberList
+	21, // 2: quarry.v1.SubmitRequest.request:type_name -> quarry.v1.BuildRequest
+	22, // 3: quarry.v1.SubmitRequest.receipts:type_name -> quarry.v1.Receipt
+	23, // 4: quarry.v1.SubmitResponse.result:type_name -> quarry.v1.BuildResult
+	24, // 5: quarry.v1.BuildUpdate.progress:type_name -> quarry.v1.Progress
+	23, // 6: quarry.v1.BuildUpdate.result:type_name -> quarry.v1.BuildResult
 	7,  // 7: quarry.v1.BuildUpdate.events:type_name -> quarry.v1.StepEvent
-	24, // 8: quarry.v1.StepEvent.failure:type_name -> quarry.v1.Failure
-	22, // 9: quarry.v1.CancelResponse.result:type_name -> quarry.v1.BuildResult
-	11, // 10: quarry.v1.StepsBatch.steps:type_name -> quarry.v1.StepLine
-	10, // 11: quarry.v1.StepsBatch.named:type_name -> quarry.v1.NamedStep
-	25, // 12: quarry.v1.NamedStep.own_image:type_name -> quarry.v1.Ref
-	26, // 13: quarry.v1.StepLine.entry:type_name -> quarry.v1.TraceEntry
-	25, // 14: quarry.v1.StepLine.later_log:type_name -> quarry.v1.Ref
-	25, // 15: quarry.v1.StepLine.reports:type_name -> quarry.v1.Ref
-	26, // 16: quarry.v1.TraceBatch.entries:type_name -> quarry.v1.TraceEntry
-	17, // 17: quarry.v1.ClusterStatus.nodes:type_name -> quarry.v1.NodeStatus
-	0,  // 18: quarry.v1.Scheduler.WatchLeader:input_type -> quarry.v1.WatchLeaderRequest
-	2,  // 19: quarry.v1.Scheduler.Submit:input_type -> quarry.v1.SubmitRequest
-	5,  // 20: quarry.v1.Scheduler.Watch:input_type -> quarry.v1.WatchRequest
-	4,  // 21: quarry.v1.Scheduler.Cancel:input_type -> quarry.v1.BuildName
-	4,  // 22: quarry.v1.Scheduler.Steps:input_type -> quarry.v1.BuildName
-	12, // 23: quarry.v1.Scheduler.Trace:input_type -> quarry.v1.TraceRequest
-	14, // 24: quarry.v1.Scheduler.Conflicts:input_type -> quarry.v1.ConflictsRequest
-	15, // 25: quarry.v1.Scheduler.Status:input_type -> quarry.v1.StatusRequest
-	1,  // 26: quarry.v1.Scheduler.WatchLeader:output_type -> quarry.v1.Standing
-	3,  // 27: quarry.v1.Scheduler.Submit:output_type -> quarry.v1.SubmitResponse
-	6,  // 28: quarry.v1.Scheduler.Watch:output_type -> quarry.v1.BuildUpdate
-	8,  // 29: quarry.v1.Scheduler.Cancel:output_type -> quarry.v1.CancelResponse
-	9,  // 30: quarry.v1.Scheduler.Steps:output_type -> quarry.v1.StepsBatch
-	13, // 31: quarry.v1.Scheduler.Trace:output_type -> quarry.v1.TraceBatch
-	27, // 32: quarry.v1.Scheduler.Conflicts:output_type -> quarry.v1.Conflict
-	16, // 33: quarry.v1.Scheduler.Status:output_type -> quarry.v1.ClusterStatus
-	26, // [26:34] is the sub-list for method output_type
-	18, // [18:26] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	25, // 8: quarry.v1.StepEvent.failure:type_name -> quarry.v1.Failure
+	23, // 9: quarry.v1.CancelResponse.result:type_name -> quarry.v1.BuildResult
+	12, // 10: quarry.v1.StepsBatch.steps:type_name -> quarry.v1.StepLine
+	11, // 11: quarry.v1.StepsBatch.named:type_name -> quarry.v1.NamedStep
+	10, // 12: quarry.v1.StepsBatch.sealers:type_name -> quarry.v1.Sealers
+	12, // 13: quarry.v1.Sealers.steps:type_name -> quarry.v1.StepLine
+	26, // 14: quarry.v1.NamedStep.own_image:type_name -> quarry.v1.Ref
+	27, // 15: quarry.v1.StepLine.entry:type_name -> quarry.v1.TraceEntry
+	26, // 16: quarry.v1.StepLine.later_log:type_name -> quarry.v1.Ref
+	26, // 17: quarry.v1.StepLine.reports:type_name -> quarry.v1.Ref
+	27, // 18: quarry.v1.TraceBatch.entries:type_name -> quarry.v1.TraceEntry
+	18, // 19: quarry.v1.ClusterStatus.nodes:type_name -> quarry.v1.NodeStatus
+	0,  // 20: quarry.v1.Scheduler.WatchLeader:input_type -> quarry.v1.WatchLeaderRequest
+	2,  // 21: quarry.v1.Scheduler.Submit:input_type -> quarry.v1.SubmitRequest
+	5,  // 22: quarry.v1.Scheduler.Watch:input_type -> quarry.v1.WatchRequest
+	4,  // 23: quarry.v1.Scheduler.Cancel:input_type -> quarry.v1.BuildName
+	4,  // 24: quarry.v1.Scheduler.Steps:input_type -> quarry.v1.BuildName
+	13, // 25: quarry.v1.Scheduler.Trace:input_type -> quarry.v1.TraceRequest
+	15, // 26: quarry.v1.Scheduler.Conflicts:input_type -> quarry.v1.ConflictsRequest
+	16, // 27: quarry.v1.Scheduler.Status:input_type -> quarry.v1.StatusRequest
+	1,  // 28: quarry.v1.Scheduler.WatchLeader:output_type -> quarry.v1.Standing
+	3,  // 29: quarry.v1.Scheduler.Submit:output_type -> quarry.v1.SubmitResponse
+	6,  // 30: quarry.v1.Scheduler.Watch:output_type -> quarry.v1.BuildUpdate
+	8,  // 31: quarry.v1.Scheduler.Cancel:output_type -> quarry.v1.CancelResponse
+	9,  // 32: quarry.v1.Scheduler.Steps:output_type -> quarry.v1.StepsBatch
+	14, // 33: quarry.v1.Scheduler.Trace:output_type -> quarry.v1.TraceBatch
+	28, // 34: quarry.v1.Scheduler.Conflicts:output_type -> quarry.v1.Conflict
+	17, // 35: quarry.v1.Scheduler.Status:output_type -> quarry.v1.ClusterStatus
+	28, // [28:36] is the sub-list for method output_type
+	20, // [20:28] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_scheduler_proto_init() }
@@ -1572,14 +1631,14 @@ func file_scheduler_proto_init() {
 	}
 	file_common_proto_init()
 	file_members_proto_init()
-	file_scheduler_proto_msgTypes[10].OneofWrappers = []any{}
+	file_scheduler_proto_msgTypes[11].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_scheduler_proto_rawDesc), len(file_scheduler_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -4,14 +4,18 @@
 
 **Found by.** An audit of the journal, by reading.
 
-**Cause.** The first node passes for [unharmed](lapse-beside-a-restart.md). It is open, and takes two faulty cache nodes at once.
+**Cause.** The first node passes for [unharmed](lapse-beside-a-restart.md). That takes two faulty cache nodes at once.
+
+**Fix, in part.** Each answer to a probe has the node's *tally*: the length of its log at its last checkpoint. Every scheduler tells the next incarnation the last that it heard. A node that started with less is harmed, until it has read all peers' logs.
+
+**Cost.** Three numbers in a probe and its answer. A node says that it is unharmed only once it has been probed.
+
+**Still open.** An image that lacks only what came after the last checkpoint, mostly 4 s, passes. So does any, if all schedulers have restarted meanwhile.
 
 | way | why not |
 | --- | --- |
 | Count only intact nodes | A dead node and a plain restart then fail builds, which is the bug that *unharmed* cured. |
-| Note the node's last incarnation on its disk, and compare that with the ledger's | It misses an image from the same run, as in the test. |
-| Put the log's position in each receipt, and keep each node's latest in the ledger | This would work. It changes receipts, facts and the ledger's state, and has not been built. |
+| Tell the log's present length | Marks lengthen it without a sync, so a plain loss of power would pass for a rollback. |
+| Put a durable position in each receipt, and keep each node's latest in the ledger | This would work. Every result would then write a row for each of its cache nodes. It has not been built. |
 
-None of them was tried in code.
-
-**Test.** `TestADiskThatWasRolledBackUnseenGivesNoGroundForALapse` is expected to fail.
+**Tests.** `TestASchedulersTallyShowsADiskThatWasRolledBack`. `TestADiskThatWasRolledBackUnseenGivesNoGroundForALapse` is expected to fail.

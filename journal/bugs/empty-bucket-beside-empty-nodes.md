@@ -1,16 +1,17 @@
-# An empty bucket passes if no cache node has its note
+# An empty bucket passed if no cache node had its note
 
-**How it shows.** A bucket comes up without its objects, just when all cache nodes have lost their directories, or start for the first time after 0.8. They take it for the cluster's. Every blob is missing, so unreproducible steps run again.
+**How it showed.** A bucket came up without its objects, just when all cache nodes had lost their directories. They took it for the cluster's. Every blob was missing, so unreproducible steps ran again.
 
 **Found by.** The author of [anchors](empty-bucket-passes.md), by reading.
 
-**Cause.** Only cache nodes' directories name an anchor. It is open.
+**Cause.** Only cache nodes' directories named an anchor.
 
-| way | why not |
-| --- | --- |
-| Refuse an empty bucket unless the ledger calls this the node's first start | It would stop a cluster that was restarted before its first write, and an idle one of 0.8 that has collected everything. |
-| Record an anchor in the ledger | This would work. It takes a new fact, and a command that gives a bucket up. |
+**Fix.** From protocol 9 on, the ledger has each node's anchor beside its incarnation. A node with an empty directory, and with no peer that is sure, must find one of those. A bucket is given up as before: a used directory without its note does not ask the ledger.
 
-Neither was tried in code.
+**Rejected.** Refusing an empty bucket after any but a first start. That would stop an idle cluster which has collected everything.
 
-**Test.** `TestAnEmptyBucketDoesNotPassThoughAllCacheNodesWereWiped` is expected to fail.
+**Cost.** One more fact for each start of such a node, and for each new leader. Nodes that were all wiped serve only once there is a leader.
+
+**Limit.** 0.8 left no anchor, so at the first start after it there is nothing to compare.
+
+**Test.** `TestAnEmptyBucketDoesNotPassThoughAllCacheNodesWereWiped`.

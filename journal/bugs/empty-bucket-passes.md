@@ -15,4 +15,6 @@ A node with no note serves only once it has found a peer's anchor. One peer will
 
 **Rejected.** An identity in `format`: 0.8 overwrites that, and nodes that start together would race for it.
 
-**Limit.** If no node has a note, as after the loss of all their directories, [an empty bucket passes](empty-bucket-beside-empty-nodes.md). A peer of 0.8 is compared by name only.
+If no node has a note, [the ledger has the anchors](empty-bucket-beside-empty-nodes.md).
+
+**Limit.** A peer of 0.8 is compared by name only.

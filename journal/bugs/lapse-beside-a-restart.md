@@ -22,7 +22,7 @@ So the cache treated every restart as the possible loss of a disk, and one dead 
 
 The build still waits 60 s for the silent node. If all nodes outside its failure domain are then intact or unharmed, and lack the output, the entry lapses.
 
-**Limit.** A disk that was rolled back unseen passes for unharmed. If the only other copy is silent for 60 s too, the step runs again needlessly, under a new identity. No entry changes, and nothing is deleted.
+**Limit.** A disk that was [rolled back unseen](cache-disk-rolled-back.md) can pass for unharmed. If the only other copy is silent for 60 s too, the step runs again needlessly, under a new identity. No entry changes, and nothing is deleted.
 
 **Tests.** `TestAnEntryLapsesBesideADeadNodeAndPlainRestarts` and `TestNoEntryLapsesBesideADeadNodeAndALostDisk` in the simulator, and `TestAnUnreproducibleStepRunsAgainBesideADeadNodeAndARestartedOne` on real nodes.
 

@@ -25,17 +25,21 @@ func checkEditIsNotShared(t *testing.T, c *harness.Cluster, flags, edit string, 
 		}
 	}
 	build := func(more string) string {
-		script := "cd m && go build -v %s %s -o ../m.a . && grep -ao 'as [a-z]* in' ../m.a | sort -u"
-		return onNewMachine(t, w, harness.Program(t), fmt.Sprintf(script, flags, more))
+		script := `cd m && GOFLAGS="$GOFLAGS %s" go build -v %s -o ../m.a . && grep -ao 'as [a-z]* in' ../m.a | sort -u`
+		// The program does not hear of the -toolexec, so it must notice the edit.
+		w.Write("build", fmt.Sprintf(script, more, flags))
+		return onNewMachine(t, w, "env GOFLAGS= "+harness.Program(t), "sh build")
 	}
 	checkOut()
 	w.Write("tool", fmt.Sprintf("case $2 in -V*) ;; *) (cd '%s' && %s) ;; esac; exec \"$@\"", w.Dir, edit))
-	contains(t, build(`-toolexec "sh '`+w.Path("tool")+`'"`), "as edited in")
+	contains(t, build(`\"-toolexec=sh '`+w.Path("tool")+`'\"`), "as edited in")
 	checkOut()
 	if said := build(""); !strings.Contains(said, "as hashed in") {
 		t.Fatal("another machine got it", said)
 	}
-	equal(t, "a third machine's build", build(""), "as hashed in\n")
+	if flags == "" { // nothing of a build with an overlay is shared
+		equal(t, "a third machine's build", build(""), "as hashed in\n")
+	}
 }
 
 func TestGoSharesNothingThatWasEditedDuringItsBuild(t *testing.T) {
@@ -72,9 +76,35 @@ func TestGoSharesNothingThatWasEditedDuringItsBuild(t *testing.T) {
 
 func TestGoSharesNoEditOutsideItsModules(t *testing.T) {
 	t.Parallel()
-	testkit.KnownBug(t, "go-shares-an-edit", "another machine got it as edited")
 	c := up(t, "--builders", "0", "--schedulers", "1", "--caches", "1")
 	checkEditIsNotShared(t, c, "-overlay ../overlay.json", "sed -i s/hashed/edited/ p.go", map[string]string{
 		"m/m.go": usesP, "m/p/p.go": "", "p.go": constant, "overlay.json": `{"Replace": {"p/p.go": "../p.go"}}`,
 	})
+}
+
+func TestGoSharesNoEditOfAFileThatIsThenDeleted(t *testing.T) {
+	t.Parallel()
+	testkit.KnownBug(t, "go-shares-an-edit", "another machine got it as edited")
+	c := up(t, "--builders", "0", "--schedulers", "1", "--caches", "1")
+	const edit = "if grep -q edited m/p/p.go; then rm m/p/p.go; else sed -i s/hashed/edited/ m/p/p.go; fi"
+	checkEditIsNotShared(t, c, "", edit, map[string]string{"m/m.go": usesP, "m/p/p.go": constant})
+}
+
+func TestGoSharesNothingThatAToolHasRewritten(t *testing.T) {
+	t.Parallel()
+	w := up(t, "--builders", "0", "--schedulers", "1", "--caches", "1").Workspace(t)
+	w.Write("m/go.mod", "module m\n")
+	w.Write("m/m.go", "package m; const V = `as written`")
+	w.Write("other.go", "package m; const V = `as rewritten`")
+	w.Write("tool", `for word; do shift; case $word in */m.go) word=../other.go; esac; set -- "$@" "$word"; done; "$@"`)
+	build := func(command string) string {
+		script := "rm -f m.a; cd m && " + command + " -o ../m.a . && grep -ao 'as r*e*written' ../m.a"
+		return onNewMachine(t, w, harness.Program(t), script)
+	}
+	for _, command := range []string{
+		"go build -toolexec 'sh ../tool'", `GOFLAGS="$GOFLAGS '-toolexec=sh ../tool'" go build`,
+	} {
+		contains(t, build(command+" -a"), "as rewritten")
+		contains(t, build("go build"), "as written")
+	}
 }

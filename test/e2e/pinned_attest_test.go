@@ -13,7 +13,6 @@ import (
 
 func TestAPinnedWorkspaceBuildIsAttestedUnderLessMemory(t *testing.T) {
 	t.Parallel()
-	testkit.KnownBug(t, "attest-evaluates-a-pinned-build", `["attest"`)
 	testkit.Need(t, "openssl")
 	c := harness.Up(t, small()...)
 	w := c.Workspace(t)

@@ -21,6 +21,7 @@ func newClaimants(t *testing.T) (*farm, func() []string) {
 	}
 	for _, m := range f.nodes {
 		m.start()
+		m.record()
 	}
 	claims := func() []string { return server.Keys("farm/claims/") }
 	eventually(t, "each has a claim", func() bool { return len(claims()) == 2 })

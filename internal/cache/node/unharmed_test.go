@@ -62,6 +62,7 @@ func TestASchedulersTallyShowsADiskThatWasRolledBack(t *testing.T) {
 		m.stop()
 		m.fs = disk
 		m.start()
+		m.probe(0)
 		ask(last)
 		answer, err := m.direct.Has(t.Context(), &wire.HasRequest{Digests: other[:]}, grpc.WaitForReady(true))
 		if check(t, err); answer.GetUnharmed() != (disk == crashed) {

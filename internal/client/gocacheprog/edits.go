@@ -4,6 +4,7 @@ package gocacheprog
 // version and the result of another. No result says which files it is from, so this looks at all that a user edits.
 
 import (
+	"cmp"
 	"errors"
 	"go/build"
 	"io/fs"
@@ -21,7 +22,10 @@ import (
 // clockTick is how far the clock that dates files may be behind. Some file systems keep only whole seconds.
 const clockTick = 10 * time.Millisecond
 
-var errEdited = errors.New("a source has changed")
+var (
+	errEdited   = errors.New("a source has changed")
+	errNoModule = errors.New("the sources are in no module, so they may be anywhere")
+)
 
 // A watch looks for changes of sources since a time.
 type watch struct {
@@ -35,9 +39,13 @@ func beginWatch() *watch {
 	return &watch{time.Now(), map[string][]string{}}
 }
 
-// check returns nil if no source has changed in the modules that the working directory builds from.
+// check returns nil if no source has changed in Go's own tree, or the modules that the working directory builds from.
 func (w *watch) check() error {
 	roots, err := moduleRoots()
+	if err != nil || len(roots) == 0 || os.Getenv("GO111MODULE") == "off" {
+		return cmp.Or(err, errNoModule)
+	}
+	roots = append(roots, filepath.Join(os.Getenv("GOROOT"), "src")) // the go command sets it
 	for i := 0; i < len(roots) && err == nil; i++ {
 		// With the slash, it follows a root that is a link.
 		err = filepath.WalkDir(roots[i]+"/", func(name string, entry fs.DirEntry, unreadable error) error {
@@ -45,13 +53,22 @@ func (w *watch) check() error {
 			case unreadable != nil: // to Go too
 			case entry.IsDir() && entry.Name() == ".git":
 				return fs.SkipDir
-			case w.hasChanged(name) && (entry.IsDir() || filepath.Ext(name) == ".go" || w.isEmbedded(roots[i], name)):
+			case w.hasChanged(name) && (isDirectory(name) || filepath.Ext(name) == ".go" || w.isEmbedded(roots[i], name)):
 				return errEdited
+			case entry.Type() == fs.ModeSymlink && isDirectory(name):
+				if target, err := filepath.EvalSymlinks(name); err == nil && !slices.Contains(roots, target) {
+					roots = append(roots, target)
+				}
 			}
 			return nil
 		})
 	}
 	return err
+}
+
+func isDirectory(name string) bool {
+	info, err := os.Stat(name)
+	return err == nil && info.IsDir()
 }
 
 // hasChanged looks at a link and at its target. Of a directory it reports a move, and not a change of its entries.

@@ -60,7 +60,12 @@ type session struct {
 	giveUp  func(error) // ends the context of all calls to the cluster
 
 	mu       sync.Mutex
-	compiled []cache.ActionID // what is shared at the end, if no source has changed
+	compiled []compilation // what is shared at the end, if no source has changed
+}
+
+type compilation struct {
+	action cache.ActionID
+	output cache.OutputID
 }
 
 // Dirs are the absolute paths of the local caches.
@@ -86,11 +91,11 @@ func Serve(ctx context.Context, farm *client.Client, dirs Dirs, in io.Reader, ou
 	s := &session{local: local, native: native, shared: farm.GoCache(ctx)}
 	s.giveUp = func(err error) { once.Do(func() { warn(err); cancel() }) }
 	s.sharing.SetLimit(parallelShares)
-	sources := beginWatch()
+	sources, plain := beginWatch(), isPlainCommand()
 	err = s.converse(ctx, json.NewDecoder(in), json.NewEncoder(out))
-	if len(s.compiled) > 0 && sources.check() == nil {
-		for _, action := range s.compiled {
-			s.publish(ctx, action)
+	if len(s.compiled) > 0 && plain && sources.check() == nil {
+		for _, each := range s.compiled {
+			s.publish(ctx, each)
 		}
 	}
 	return cmp.Or(err, s.sharing.Wait(), local.Trim(), native.Trim())
@@ -147,10 +152,7 @@ func (s *session) answer(ctx context.Context, r request) (response, error) {
 		return result.response(), nil
 	}
 	if result, err := intact(s.native, action); err == nil {
-		if s.shareable(action, result.body) && isStandard(result.body) { // of any other, the sources may have changed
-			s.share(ctx, action, result)
-		}
-		return result.response(), nil
+		return result.response(), nil // not shared, since nothing says how it was made
 	}
 	answer, err := s.fetch(ctx, action)
 	if _, gone := errors.AsType[*content.MissingError](err); err != nil && !gone {
@@ -165,28 +167,25 @@ func (s *session) put(ctx context.Context, action cache.ActionID, r request) (re
 		return response{}, errors.New("the OutputID is not the body's SHA-256")
 	}
 	result, err := store(s.native, action, r.body)
-	switch {
-	case err != nil:
+	if err != nil {
 		return response{}, err
-	case !s.shared.MayShare() || !s.shareable(action, r.body):
-	case isStandard(r.body):
-		s.share(ctx, action, result)
-	default:
+	}
+	if s.shared.MayShare() && s.shareable(action, r.body) {
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		s.compiled = append(s.compiled, action)
+		s.compiled = append(s.compiled, compilation{action, result.OutputID})
 	}
 	return result.response(), nil
 }
 
 // publish shares a result in Go's own cache, now and whenever it is a hit. A failure costs only hits.
-func (s *session) publish(ctx context.Context, action cache.ActionID) {
-	result, err := intact(s.native, action)
-	if err == nil {
-		result, err = store(s.local, versioned(action), result.body)
+func (s *session) publish(ctx context.Context, c compilation) {
+	result, err := intact(s.native, c.action)
+	if err != nil || result.OutputID != c.output { // another command has replaced it
+		return
 	}
-	if err == nil {
-		s.share(ctx, action, result)
+	if result, err = store(s.local, versioned(c.action), result.body); err == nil {
+		s.share(ctx, c.action, result)
 	}
 }
 
@@ -208,7 +207,7 @@ func (s *session) shareable(action cache.ActionID, body []byte) bool {
 }
 
 // versioned returns the key of a result that may be shared. Release 0.8 shared every result, under Go's own key.
-func versioned(action cache.ActionID) cache.ActionID { return cache.Subkey(action, "quarry 2") }
+func versioned(action cache.ActionID) cache.ActionID { return cache.Subkey(action, "quarry 3") }
 
 // A stored result is in a local cache.
 type stored struct {

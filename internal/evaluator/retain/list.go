@@ -86,3 +86,25 @@ func (s Stamper) page(ctx context.Context, page content.Ref) (named, missing []c
 	}
 	return named, missing, err
 }
+
+// ListedTrees retains a stored list of trees of one kind, and what there is of them. Its errors are those of List.
+func (s Stamper) ListedTrees(ctx context.Context, head content.Ref, kind content.Kind) error {
+	pages, _, err := s.page(ctx, head)
+	if err != nil {
+		return err
+	}
+	for _, page := range pages {
+		refs, missing, err := s.page(ctx, page)
+		if err != nil {
+			return err
+		}
+		var roots []content.Node
+		for _, ref := range without(refs, missing) {
+			roots = append(roots, content.Node{Ref: ref, Kind: kind})
+		}
+		if _, err := s.Trees(ctx, roots); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -29,8 +29,9 @@ type Stamper struct {
 
 // Found is what there is of some trees.
 type Found struct {
-	Blobs []content.Ref        // that are retained, each once
-	Gone  map[content.Ref]bool // those that are missing or malformed, with all that they are below
+	Blobs  []content.Ref                  // that are retained, each once
+	Gone   map[content.Ref]bool           // those that are missing or malformed, with all that they are below
+	Absent map[content.Kind][]content.Ref // the roots among those
 }
 
 // Bytes returns the size of the blobs.
@@ -73,7 +74,13 @@ func (s Stamper) Trees(ctx context.Context, roots []content.Node) (*Found, error
 		}
 		missing = append(missing, unstamped...)
 	}
-	return &Found{Blobs: without(c.refs, missing), Gone: c.above(missing)}, nil
+	found := &Found{without(c.refs, missing), c.above(missing), map[content.Kind][]content.Ref{}}
+	for _, root := range roots {
+		if found.Gone[root.Ref] {
+			found.Absent[root.Kind] = append(found.Absent[root.Kind], root.Ref)
+		}
+	}
+	return found, nil
 }
 
 // takeClosed returns as many trees as may be opened at once.

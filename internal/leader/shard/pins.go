@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -19,6 +20,8 @@ import (
 
 // A pin's first renewal after a build's end surveys it: it works out all of the build's blobs, and stores their list.
 // Later ones stamp what that list names. They survey again only if the list is partial, or is itself gone.
+// What the survey missed makes no pin lost. But it may only have been away, as after a restore,
+// so it is kept if it comes.
 
 // An Archive has the answers about finished builds.
 type Archive interface {
@@ -146,6 +149,11 @@ func (r *renewal) build(
 	if list != nil {
 		var err error
 		listedBytes, listedWhole, err = r.stamper.List(ctx, wire.ToRef(list.GetBlobs()))
+		for _, absent := range list.GetAbsent() {
+			if err == nil {
+				err = r.stamper.ListedTrees(ctx, wire.ToRef(absent.GetList()), content.Kind(absent.GetKind()))
+			}
+		}
 		if load.IgnoreMissing(err) != nil {
 			return nil, err
 		} else if err == nil && !list.GetPartial() {
@@ -168,9 +176,21 @@ func (r *renewal) build(
 	if !store || list != nil && (gone || !followed) {
 		return list, nil
 	}
+	list = &wire.KeptList{BuildIndex: record.GetAcceptedIndex(), Partial: gone || !followed}
+	return list, r.store(ctx, found, list)
+}
+
+func (r *renewal) store(ctx context.Context, found *retain.Found, list *wire.KeptList) error {
+	for _, kind := range slices.Sorted(maps.Keys(found.Absent)) {
+		head, err := r.stamper.StoreList(ctx, found.Absent[kind])
+		if err != nil {
+			return err
+		}
+		list.Absent = append(list.Absent, &wire.AbsentTrees{Kind: uint32(kind), List: wire.FromRef(head)})
+	}
 	head, err := r.stamper.StoreList(ctx, found.Blobs)
-	list = &wire.KeptList{BuildIndex: record.GetAcceptedIndex(), Blobs: wire.FromRef(head), Partial: gone || !followed}
-	return list, err
+	list.Blobs = wire.FromRef(head)
+	return err
 }
 
 // survey retains what there is of a finished build. followed is false if no scheduler could find all of it.

@@ -147,3 +147,29 @@ func TestAPinStopsNoCollectionInABucketPastItsQuota(t *testing.T) {
 		t.Errorf("it spares %v: %v", spared, err)
 	}
 }
+
+func TestAPinKeepsWhatWasOnlyAwayAtItsSurvey(t *testing.T) {
+	h, runtime := newHost(t), new(watchedRuntime)
+	h.submit(runtime)
+	report := []byte("a report")
+	entry := content.Entry{Name: "a", Node: content.File(content.RefOf(report), false)}
+	reports := (&content.Directory{Entries: []content.Entry{entry}}).Encode()
+	failure := step.Fail(step.StepFailed, "it failed")
+	failure.Reports = content.RefOf(reports)
+	finished := &wire.BuildFinished{Id: "a", Result: &wire.BuildResult{Failure: wire.FromFailure(failure)}}
+	h.apply(&wire.Fact{Kind: &wire.Fact_BuildFinished{BuildFinished: finished}})
+	h.apply(&wire.Fact{Kind: &wire.Fact_ProtocolRaised{ProtocolRaised: 9}})
+	pin, _, err := h.Renew(t.Context(), runtime, bareArchive{}, &wire.Pin{Build: "a"})
+	if err != nil || pin.GetLost() || len(pin.GetLists()) != 1 {
+		t.Fatalf("got %v and %v", pin, err)
+	}
+	runtime.Put(reports)
+	came, kept := runtime.Put(report), false
+	err = h.Pinned(t.Context(), runtime, bareArchive{}, pin, func(refs []content.Ref) error {
+		kept = kept || slices.Contains(refs, came)
+		return nil
+	})
+	if err != nil || !kept {
+		t.Errorf("it is not kept: %v", err)
+	}
+}
