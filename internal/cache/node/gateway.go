@@ -27,7 +27,8 @@ import (
 
 func openBucket(ctx context.Context, config *cluster.NodeConfig, fs vfs.FS) (*bucket.Store, error) {
 	if disk.Exists(fs, config.Dir) {
-		return nil, fmt.Errorf("%s was made without one, and its blobs cannot move to a bucket: if this node has never been a member, delete that directory", config.Dir)
+		return nil, fmt.Errorf("%s was made without one, and its blobs cannot move to a bucket: "+
+			"if this node has never been a member, give it an empty directory", config.Dir)
 	}
 	return bucket.Open(ctx, config.Bucket, config.Credential.Authority)
 }

@@ -47,6 +47,10 @@ var kept = [][]byte{
 
 var clusterKey = disk.MetaKey("cluster")
 
+// laterKind goes before the key of a kind of row that release 0.8 lacks. Its clients verify a backup that they fetch,
+// and pass any key that begins so. The protocol itself keeps them from restoring it.
+var laterKind = disk.MetaKey("protocol/")
+
 // ErrBad reports a file that is no whole backup, or not one that this version can read.
 var ErrBad = errors.New("not a usable backup")
 
@@ -73,6 +77,9 @@ func Write(to io.Writer, snapshot *disk.Snapshot, cluster string) error {
 		end := slices.Clone(from)
 		end[len(end)-1]++
 		err := snapshot.Scan(from, end, func(key, value []byte) error {
+			if key[0] == disk.PrefixLaterRun {
+				key = slices.Concat(laterKind, key)
+			}
 			_ = field(key)
 			return field(value)
 		})
@@ -111,6 +118,9 @@ func read(from io.Reader, visit func(key, value []byte) error) (Summary, error) 
 		}
 		if key.Len() == 0 {
 			return summary, r.end()
+		}
+		if bytes.HasPrefix(key.Bytes(), laterKind) {
+			key.Next(len(laterKind))
 		}
 		named := bytes.Equal(key.Bytes(), clusterKey)
 		if !named && !slices.ContainsFunc(kept, func(from []byte) bool { return bytes.HasPrefix(key.Bytes(), from) }) {

@@ -104,6 +104,10 @@ func (b *Backup) Into(ctx context.Context, nodes []Node) error {
 				return Refusal{err}
 			}
 		}
+		if node.Role == trust.RoleCache && node.Bucket && cachedisk.Exists(vfs.Default, node.Dir) {
+			return Refusal{fmt.Errorf("%s holds blobs, which cannot move to a bucket: give this node an empty directory, "+
+				"and keep that one until all that is pinned has been fetched from the old cluster", node.Dir)}
+		}
 		if node.Role == trust.RoleCache {
 			if err := b.checkContent(node.Dir); err != nil {
 				return Refusal{err}

@@ -1,0 +1,18 @@
+package upgrade_test
+
+import (
+	"testing"
+
+	"github.com/quarrylabs/quarry/test/harness"
+)
+
+func TestTheLastReleasesClientBacksUpAnUpgradedCluster(t *testing.T) {
+	t.Parallel()
+	old := harness.ProgramAt(t, harness.LastRelease)
+	w := harness.Up(t, "--schedulers=1", "--caches=1", "--builders=1").Workspace(t)
+	file := w.WriteRecipe("build.json", harness.Only(harness.Shell("date +%s%N; touch out", nil)))
+	w.Build(file)
+	w.Build(file, "--check") // which leaves another log
+	w.StartProgram([]string{"QUARRY_CONFIG=" + w.Config}, old, "cluster", "backup", "ledger").Wait().Expect(t, 0)
+	harness.Up(t, "--schedulers=1", "--caches=1", "--builders=0", "--restore", w.Path("ledger"))
+}
