@@ -5,12 +5,27 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/memo"
 	"github.com/quarrylabs/quarry/internal/step"
 )
 
-// hotOutputs bounds one generation of the hot set. An entry with one output takes 256 bytes.
-const hotOutputs = 1 << 19
+// mostHot bounds one generation of the hot set. It counts in hotBytes, which an entry with one output takes.
+const mostHot, hotBytes = 1 << 19, 400
+
+func hotWeight(entry *step.Entry) int {
+	const ownBytes = 272
+	return (ownBytes + int(content.Footprint(entry.Outputs)) + hotBytes - 1) / hotBytes
+}
+
+// LimitHot makes the entries that are kept in memory take so many bytes at most. It comes before Load.
+func (s *State) LimitHot(bytes int64) {
+	capacity := mostHot
+	for capacity > firstSlots && int64(2*capacity*hotBytes) > bytes {
+		capacity /= 2
+	}
+	s.hot = newHotSet(capacity)
+}
 
 // firstSlots spares a small trace a full-sized table, which every garbage collection would scan.
 const firstSlots = 1 << 12
@@ -97,7 +112,7 @@ func (h *hotSet) add(epoch uint64, entries ...*step.Entry) {
 		young := h.current.Load().young
 		if found, slot := young.find(maphash.Bytes(h.seed, entry.ID[:]), &entry.ID); found == nil {
 			young[slot].Store(entry)
-			h.weight += max(1, len(entry.Outputs))
+			h.weight += hotWeight(entry)
 		}
 	}
 }

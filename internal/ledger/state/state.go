@@ -55,7 +55,7 @@ type State struct {
 
 // New returns the state on a disk. Load comes next.
 func New(d *disk.Disk) *State {
-	s := &State{disk: d, hot: newHotSet(hotOutputs)}
+	s := &State{disk: d, hot: newHotSet(mostHot)}
 	s.codec.Store(&codec{disk: d}) // of no opening, so it reads nothing
 	s.calendar.Store(firstCalendar)
 	return s

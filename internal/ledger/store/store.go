@@ -26,7 +26,7 @@ type Config struct {
 	FS         vfs.FS
 	Dir        string
 	Machine    provenance.Machine
-	CacheBytes int64 // for the blocks of the database, if that is above the default
+	CacheBytes int64 // for the blocks of the database, if that is above the default; if set, it bounds the hot trace too
 }
 
 // A Store belongs to one goroutine, though any may read State.
@@ -47,6 +47,9 @@ func Lock(config Config) (*Store, error) {
 	}
 	d.SetCacheBytes(max(config.CacheBytes, disk.DefaultCacheBytes))
 	s := &Store{Config: config, Disk: d, State: state.New(d), Forks: Forks{disk: d}}
+	if config.CacheBytes > 0 {
+		s.State.LimitHot(config.CacheBytes)
+	}
 	s.Forks.List()
 	if s.Origin, err = provenance.Open(config.FS, config.Dir, config.Machine); err != nil {
 		return nil, errors.Join(err, d.Close())
