@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"errors"
+	"iter"
 	"log/slog"
 	"slices"
 	"time"
@@ -40,6 +41,9 @@ func (n *node) followMembers(ctx context.Context, config *cluster.NodeConfig) er
 		if n.store != nil && !plan.Serving {
 			tasks.Go(func() error { return n.vacate(during, config, plan) })
 		}
+		if n.unshared.Load() {
+			tasks.Go(func() error { n.shareArrival(during, plan); return nil })
+		}
 		n.awaitOtherCaches(during, members)
 		end()
 		if err := tasks.Wait(); err != nil {
@@ -74,27 +78,40 @@ func (n *node) vacate(ctx context.Context, config *cluster.NodeConfig, plan repa
 		return err
 	}
 	defer heirs.Close()
-	for position, done := uint64(0), false; ctx.Err() == nil; {
-		listing := n.store.List(position, pageBlobs)
-		repair.AddUnread(n.store, &listing)
-		_, horizon := n.calendar()
-		page := repair.NewPage(listing.Refs, listing.Stamps, listing.Marked, horizon)
-		endangered := page.Refs
-		if len(endangered) > 0 {
-			holders, _ := heirs.Census(ctx, endangered, page.Stamps)
-			endangered = plan.Endangered(endangered, holders)
-		}
-		if len(endangered) == 0 {
-			position = listing.Next
-		}
-		if vacated := position == listing.End && len(endangered) == 0; vacated != done {
-			done = vacated
+	was := false
+	for vacated := range n.followCopies(ctx, heirs, plan) {
+		if vacated != was {
+			was = vacated
 			n.update(func(state *repair.State) { state.Vacated = vacated })
 			slog.Info("draining", "done", vacated)
 		}
-		if done || len(endangered) > 0 {
-			sleep(ctx, repair.Interval)
-		}
 	}
 	return nil
+}
+
+// followCopies says again and again whether a quorum of some nodes has all that this one's log lists.
+func (n *node) followCopies(ctx context.Context, heirs *cache.Client, plan repair.Plan) iter.Seq[bool] {
+	return func(yield func(bool) bool) {
+		for position := uint64(0); ctx.Err() == nil; {
+			listing := n.store.List(position, pageBlobs)
+			repair.AddUnread(n.store, &listing)
+			_, horizon := n.calendar()
+			page := repair.NewPage(listing.Refs, listing.Stamps, listing.Marked, horizon)
+			endangered := page.Refs
+			if len(endangered) > 0 {
+				holders, _ := heirs.Census(ctx, endangered, page.Stamps)
+				endangered = plan.Endangered(endangered, holders)
+			}
+			if len(endangered) == 0 {
+				position = listing.Next
+			}
+			done := position == listing.End && len(endangered) == 0
+			if !yield(done) {
+				return
+			}
+			if done || len(endangered) > 0 {
+				sleep(ctx, repair.Interval)
+			}
+		}
+	}
 }

@@ -59,6 +59,7 @@ type node struct {
 	crampedAt atomic.Pointer[time.Time] // when it last did
 	unnoted   atomic.Bool               // see noteUnharmed
 	probed    atomic.Bool               // see checkTally
+	unshared  atomic.Bool               // see shareArrival
 	daysLeft  atomic.Int32              // see forecastRoom
 
 	wire.UnimplementedCacheServer
@@ -170,6 +171,7 @@ func Serve(ctx context.Context, config *cluster.NodeConfig, fs vfs.FS, listener 
 	defer n.witness.Close()
 	if n.store != nil {
 		n.recall(fs, config.Dir, host)
+		n.unshared.Store(arrived != nil)
 		defer n.remember()
 	}
 	calls, counting := countCalls()
@@ -270,7 +272,9 @@ func (n *node) witnessLacks() bool {
 	return !n.vouches.Load() && slices.Contains(n.roster.Members().Explicit().Witnesses, n.name)
 }
 
-func (n *node) synced() bool { return n.hasAllBlobs() && !n.witnessLacks() && !n.unnoted.Load() }
+func (n *node) synced() bool {
+	return n.hasAllBlobs() && !n.witnessLacks() && !n.unnoted.Load() && !n.unshared.Load()
+}
 
 func (n *node) hasAllBlobs() bool {
 	n.mu.Lock()

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"io/fs"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/quarrylabs/quarry/internal/cache/repair"
 	"github.com/quarrylabs/quarry/internal/content"
 	ledgerdisk "github.com/quarrylabs/quarry/internal/ledger/disk"
 	"github.com/quarrylabs/quarry/internal/membership/cluster"
@@ -94,5 +96,17 @@ func (n *node) trusted(horizon content.Period, a *arrival) content.Period {
 	if a.note.Period == nil || horizon <= *a.note.Period {
 		return 0
 	}
+	n.unshared.Store(false) // all that it has brought has been stamped again, or is of no use
 	return horizon
+}
+
+// shareArrival returns once a restored directory has no blob alone. Its peers cannot tell: they take each blob in a log
+// to have a second copy.
+func (n *node) shareArrival(ctx context.Context, plan repair.Plan) {
+	for shared := range n.followCopies(ctx, n.cache, plan) {
+		if shared || len(plan.Heirs()) == 0 || !n.unshared.Load() {
+			n.unshared.Store(false)
+			return
+		}
+	}
 }
