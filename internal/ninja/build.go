@@ -51,11 +51,12 @@ type build struct {
 	ancestors map[*task][]bool        // by index
 	dyndeps   map[*manifest.Node]disk.Signature
 
-	inputs  map[string]*input
-	logged  []*input               // by their numbers in ninja's log, once they are wanted
-	clock   int                    // counts what has happened, from 1
-	renewed map[*manifest.Node]int // when each output was last made anew
-	readers map[disk.ID][]*task    // for which ninja has each file as an input, once that is wanted
+	inputs         map[string]*input
+	logged         []*input               // by their numbers in ninja's log, once they are wanted
+	clock          int                    // counts what has happened, from 1
+	renewed        map[*manifest.Node]int // when each output was last made anew
+	readers        map[disk.ID][]*task    // for which ninja has each file as an input, once that is wanted
+	configurations []*configuration       // the generator's attempts
 	// atRisk are files that a swap would have overwritten, and that only ninja's log vouches for. That takes an edit
 	// for ninja's work after "ninja -t restat", so they are kept too.
 	atRisk  []disk.ID

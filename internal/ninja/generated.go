@@ -28,7 +28,8 @@ var (
 	fetched = []string{"_deps/*-src", "_deps/*-subbuild"}
 	// notes matches what generators write for themselves and for editors, and the manifests, whose commands count
 	// instead. Meson keeps the packageFiles among them.
-	notes = regexp.MustCompile(`/(CMakeCache\.txt|compile_commands\.json|[^/]*\.ninja|CMakeFiles/[^/]*)$|` +
+	notes = regexp.MustCompile(`/(CMakeCache\.txt|compile_commands\.json|[^/]*\.ninja)$|` +
+		`/CMakeFiles/(cmake\.\w+|CMake\w+\.(log|yaml)|TargetDirectories\.txt|VerifyGlobs\.cmake|[^/]*\.dir)$|` +
 		`/(CMakeFiles/([0-9.]+(-[^/]*)?|CMakeScratch|CMakeTmp)|\.cmake|\.git|_deps/[^/]*-subbuild|` +
 		`meson-(private|info|logs))(/|$)`)
 	packageFiles = regexp.MustCompile(`/meson-private/[^/]*\.(pc|cmake)$`)
@@ -168,15 +169,15 @@ func (b *build) tryGenerator(ctx context.Context, tasks []*task, env []string) (
 	return first, nil
 }
 
-// configure returns an error only if it is interrupted. Its record has only the writes. Its files are swept up at the
-// end of the build.
+// configure returns an error only if it is interrupted. Its record has only the writes. Its files stay until
+// closeConfigurations.
 func (b *build) configure(ctx context.Context, job view.Job) (*configuration, error) {
 	result, obstacle, err := b.enterView(ctx, job, tryPatience)
 	if b.report.Lap("generator"); err != nil {
 		return nil, err
 	}
 	c := &configuration{attempt: attempt{record: new(state.Record), result: result}, job: job}
-	if obstacle != nil {
+	if b.configurations = append(b.configurations, c); obstacle != nil {
 		c.obstacle, c.seen = obstacle.Reason, obstacle.Observation
 		return c, nil
 	}
@@ -197,4 +198,12 @@ func (b *build) configure(ctx context.Context, job view.Job) (*configuration, er
 	}
 	c.record.SortWrites()
 	return c, nil
+}
+
+// closeConfigurations must come before any command runs on the disk, where it could take their files for the build's.
+func (b *build) closeConfigurations() {
+	for _, c := range b.configurations {
+		c.close()
+	}
+	b.configurations = nil
 }

@@ -5,6 +5,8 @@ package ninja
 
 import (
 	"context"
+	"crypto/sha256"
+	"maps"
 	"os"
 	"regexp"
 	"slices"
@@ -20,7 +22,7 @@ var (
 	// toolVariable matches what common tools read unasked.
 	toolVariable = regexp.MustCompile(
 		`^(\w*PATH|HOME|USER|LOGNAME|TZ|LANG|LC_\w+|SOURCE_DATE_EPOCH|CC|CXX|(C|CXX|CPP|LD)FLAGS|PKG_CONFIG\w*)=`)
-	// secretVariable matches what must not be written to the build directory.
+	// secretVariable matches what is not recorded even under seal.
 	secretVariable = regexp.MustCompile(`(?i)^[^=]*(TOKEN|SECRET|PASS|KEY|CRED|AUTH|COOKIE|PRIVATE)|://[^/]*@`)
 	// variableUse matches a name as CMake, a shell or a call like getenv has it.
 	variableUse = regexp.MustCompile(`(?:\$?ENV\{|\$\{?|["'])(\w+)`)
@@ -30,7 +32,11 @@ var (
 		`(?i)ENV\b|exec(ute_process|_program)|include\s*\(\s*"?\w+[\s")]|find_|\bPROGRAM\b|TIMESTAMP`)
 )
 
-func signEnvironment() disk.Signature { return signText(strings.Join(environment(), "\x00")) }
+// signEnvironment takes a hash that cannot be run backwards, since a variable may be a secret.
+func signEnvironment() disk.Signature {
+	sum := sha256.Sum256([]byte(strings.Join(environment(), "\x00")))
+	return signText(string(sum[:]))
+}
 
 // generatorText returns the generator's commands, and the project's files that it has read.
 func (b *build) generatorText(r *state.Record) string {
@@ -49,49 +55,77 @@ func (b *build) generatorText(r *state.Record) string {
 	return strings.Join(texts, "\n")
 }
 
-// withTemporaryDir completes recorded variables. The directory of that time may be gone.
-func withTemporaryDir(variables []string) []string {
-	return append(slices.Clone(variables), "TMPDIR="+os.TempDir())
+func nameOf(variable string) string {
+	name, _, _ := strings.Cut(variable, "=")
+	return name
+}
+
+func isUnset(variable string) bool { return !strings.Contains(variable, "=") }
+
+// environmentWith lays recorded variables over the user's. Others stay, since a changed project may come to read them.
+func environmentWith(recorded []string) []string {
+	names := map[string]bool{}
+	for _, variable := range recorded {
+		names[nameOf(variable)] = true
+	}
+	env := slices.DeleteFunc(environment(), func(variable string) bool {
+		return names[nameOf(variable)] || toolVariable.MatchString(variable) && !secretVariable.MatchString(variable)
+	})
+	env = slices.DeleteFunc(append(env, recorded...), isUnset)
+	slices.Sort(env)
+	return env
 }
 
 // chooseEnvironment returns that of the tries, which is nil for the user's.
 func (c *comparison) chooseEnvironment() []string {
-	known := c.state.Findings
-	if c.asBefore = known.Environment == signEnvironment(); c.asBefore || !c.current || known.Variables == nil {
+	known, recorded := c.state.Findings.Environment, c.state.Findings.Sufficient.Open()
+	if c.asBefore = known == signEnvironment(); c.asBefore || !c.current || recorded == nil {
 		return nil
 	}
 	c.asBefore = true
-	return withTemporaryDir(known.Variables)
+	return environmentWith(recorded)
 }
 
-// likelyVariables returns those of this build that the generator may well need, but for secrets.
-func (c *comparison) likelyVariables() []string {
+// likelyVariables returns those of the try that the generator may well need, set or not, but for plain secrets.
+func (c *comparison) likelyVariables(env []string) (likely []string) {
+	if env == nil {
+		env = environment()
+	}
 	named := map[string]bool{}
 	for _, use := range variableUse.FindAllStringSubmatch(c.text(), -1) {
 		named[use[1]] = true
 	}
-	return slices.DeleteFunc(environment(), func(variable string) bool {
-		name, _, _ := strings.Cut(variable, "=")
-		return name == "TMPDIR" || secretVariable.MatchString(variable) ||
-			!named[name] && !toolVariable.MatchString(variable)
-	})
+	delete(named, "TMPDIR") // the directory of that time may be gone
+	for _, variable := range env {
+		if (named[nameOf(variable)] || toolVariable.MatchString(variable)) && !secretVariable.MatchString(variable) {
+			likely = append(likely, variable)
+		}
+		delete(named, nameOf(variable))
+	}
+	return append(likely, slices.Sorted(maps.Keys(named))...)
 }
 
 // recordEnvironment keeps the likely variables if a try shows that they alone make the user's files.
 func (c *comparison) recordEnvironment(ctx context.Context) error {
-	if known := c.state.Findings; c.current && known.Variables != nil {
-		c.found.Environment, c.found.Variables = known.Environment, known.Variables
+	known, job := c.state.Findings, c.try.job
+	variables := c.likelyVariables(job.Env)
+	if c.current && len(c.swaps) == 0 && slices.Equal(known.Sufficient.Open(), variables) {
+		c.found.Environment, c.found.Sufficient = known.Environment, known.Sufficient
 		return nil
 	}
-	c.found.Environment = signEnvironment()
+	if job.Env == nil || slices.Equal(job.Env, environment()) {
+		c.found.Environment = signEnvironment()
+	}
 	if !c.try.isWhole() || c.rerun || c.found.DoubtsEnvironment() {
+		if c.current {
+			c.found.Sufficient = known.Sufficient
+		}
 		return nil
 	}
-	job, variables := c.try.job, c.likelyVariables()
-	job.Env = withTemporaryDir(variables)
+	job.Env = append(slices.DeleteFunc(slices.Clone(variables), isUnset), "TMPDIR="+os.TempDir())
 	made, err := c.configure(ctx, job)
 	if err == nil && made.isWhole() && !c.differsFromTry(made) {
-		c.found.Variables = variables
+		c.found.Sufficient = state.Seal(variables)
 	}
 	return err
 }

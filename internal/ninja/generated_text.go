@@ -6,7 +6,9 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
+	"time"
 	"unicode"
 
 	"github.com/cespare/xxhash/v2"
@@ -20,6 +22,9 @@ var token = regexp.MustCompile(`(?s)[[:alnum:]]+(:\d\d)*|.`)
 
 // wordPart matches the letters or the number within a token.
 var wordPart = regexp.MustCompile(`[[:alpha:]]+|[\d:]+`)
+
+// beforeTries is so also by the kernel's coarse clock.
+var beforeTries = time.Now().Add(-time.Second)
 
 func signText(text string) disk.Signature { return disk.Signature(xxhash.Sum64String(text)) }
 
@@ -68,6 +73,12 @@ func differsByChance(text, first, second string) bool {
 // keepsSteadyParts takes a word that differs between two tries. If just one number in it does, as where the time is
 // joined to a commit's id, the rest of it is no matter of chance.
 func keepsSteadyParts(word, first, second string) bool {
+	if before, after, found := cutTime(first); found && strings.HasPrefix(second, before) {
+		if _, later, found := cutTime(second); found {
+			return strings.HasPrefix(word, before) &&
+				(after != later || len(word) == len(first) && strings.HasSuffix(word, after))
+		}
+	}
 	const longestRandom = 10 // up to here, two random words may well differ in one number only
 	have, one, two := wordPart.FindAllString(word, -1), wordPart.FindAllString(first, -1),
 		wordPart.FindAllString(second, -1)
@@ -84,4 +95,30 @@ func keepsSteadyParts(word, first, second string) bool {
 		}
 	}
 	return len(have) == len(one) && differsOnlyWhereTriesDo(have, one, two)
+}
+
+// cutTime returns what surrounds a recent time in a word of a try's. Two tries cannot show where a time begins, since
+// most of its digits are the same in both.
+func cutTime(word string) (before, after string, found bool) {
+	const secondsSince1970 = "1136239445"
+	now := time.Now()
+	for _, layout := range []string{
+		"20060102150405", "060102150405", secondsSince1970, "0102150405", "150405", "15:04:05",
+	} {
+		for _, zone := range []*time.Location{time.Local, time.UTC} {
+			format := func(t time.Time) string {
+				if layout == secondsSince1970 {
+					return strconv.FormatInt(t.Unix(), 10)
+				}
+				return t.In(zone).Format(layout)
+			}
+			earliest, latest := format(beforeTries), format(now)
+			for i := range len(word) - len(layout) + 1 {
+				if part := word[i : i+len(layout)]; earliest <= part && part <= latest {
+					return word[:i], word[i+len(layout):], true
+				}
+			}
+		}
+	}
+	return "", "", false
 }

@@ -50,8 +50,8 @@ type comparison struct {
 	ended    int64    // when its last run did
 
 	// These are further tries, which are made once they are wanted. Each is nil if it makes nothing.
-	again, anew, inPlace func() *configuration
-	text                 func() string // the try's generatorText
+	again, anew, inPlace, asRedone func() *configuration
+	text                           func() string // the try's generatorText
 
 	found state.Findings
 	swaps []*state.Write
@@ -78,13 +78,15 @@ func (b *build) checkGenerator(ctx context.Context) (tried bool, err error) {
 	}
 	if known := b.state.Findings; c.current {
 		if c.changes = b.changesTo(c.old); len(c.changes) == 0 && b.generatedFilesHold(c.old) &&
-			(!known.DoubtsEnvironment() || known.Variables != nil || known.Environment == signEnvironment()) {
+			(!known.DoubtsEnvironment() || known.Sufficient.Open() != nil || known.Environment == signEnvironment()) {
 			return false, nil
 		}
 	} else {
 		b.suspectOnceAgain()
 	}
 	b.explain(c.task, strings.TrimSuffix("is tried, to learn which files it makes: "+b.describeChanges(c.changes), ": "))
+	defer b.closeConfigurations()
+	_ = state.MakeKey() // before anything looks at the user's home; without a key no variables are recorded
 	if c.try, err = b.tryGenerator(ctx, tasks, c.chooseEnvironment()); err != nil {
 		return true, err
 	}
@@ -96,6 +98,9 @@ func (b *build) checkGenerator(ctx context.Context) (tried bool, err error) {
 	}
 	if err == nil && len(b.failures) == 0 {
 		err = c.recordEnvironment(ctx)
+	}
+	if c.rerun {
+		c.atRisk = append(c.atRisk, c.filesAtRisk()...)
 	}
 	if err = cmp.Or(ctx.Err(), err); err != nil || len(b.failures) > 0 {
 		return true, err // the old record stays, and holds again if the user takes the change back
@@ -169,8 +174,8 @@ func (c *comparison) prepare(ctx context.Context) {
 		r.Unverified = "its files are not known" // so none is taken for a leftover
 	}
 	c.text = sync.OnceValue(func() string { return c.generatorText(r) })
-	if known := c.state.Findings.Variables; !c.asBefore && c.regenerated != 0 && known != nil {
-		c.asBefore = slices.Equal(known, c.likelyVariables())
+	if known := c.state.Findings.Sufficient.Open(); !c.asBefore && c.regenerated != 0 && known != nil {
+		c.asBefore = slices.Equal(environmentWith(known), environment())
 	}
 	c.ended = r.Logged
 	for _, name := range append(slices.Clone(runEnders), c.options.File) {
@@ -193,6 +198,18 @@ func (c *comparison) prepare(ctx context.Context) {
 	})
 	c.anew = once(func() (*configuration, error) { return c.configureAnew(ctx, c.try.job) })
 	c.inPlace = once(func() (*configuration, error) { return c.configure(ctx, inPlace) })
+	c.asRedone = once(func() (*configuration, error) {
+		job := inPlace
+		job.Env, job.Files = nil, map[string]string{}
+		for _, w := range c.swaps {
+			if name, staged := c.files.Path(w.File), c.try.staged[w.File]; staged == "" {
+				job.Hide = append(job.Hide, name)
+			} else if disk.StatOf(staged).IsRegular() && c.files.Stat(w.File).IsRegular() {
+				job.Files[name] = readText(staged)
+			}
+		}
+		return c.configure(ctx, job)
+	})
 }
 
 // isCopied reports whether the build directory has been copied with its sources, which leaves them in no order.
@@ -218,7 +235,7 @@ func (c *comparison) compare() {
 		return
 	}
 	c.compareFiles()
-	name, have, made := c.pathOf(c.options.File), commandsOf(c.graph), c.commandsMade(c.try)
+	name, have, made := c.pathOf(c.options.File), commandsOf(c.graph)+plansOf(c.pathOf), c.commandsMade(c.try)
 	if have != made &&
 		c.differsForCause(name, have, signText(made), c.commandsMade, func() bool { return c.cause != "" }) {
 		var advice string
@@ -230,13 +247,12 @@ func (c *comparison) compare() {
 }
 
 func (c *comparison) commandsMade(made *configuration) string {
-	graph, err := manifest.Load(c.options.File, func(name string) ([]byte, error) {
-		return os.ReadFile(made.result.Locate(c.pathOf(name)))
-	})
+	locate := func(name string) string { return made.result.Locate(c.pathOf(name)) }
+	graph, err := manifest.Load(c.options.File, func(name string) ([]byte, error) { return os.ReadFile(locate(name)) })
 	if err != nil {
 		return err.Error()
 	}
-	return commandsOf(graph)
+	return commandsOf(graph) + plansOf(locate)
 }
 
 // refuseManifest fails the build, unless --redo has the generator run.
@@ -397,9 +413,7 @@ func (c *comparison) replaceOrRefuse(w *state.Write, cause, why string) {
 		}
 		c.swaps = append(c.swaps, w)
 	case c.options.Redo && c.redone == 0:
-		if c.rerun = true; c.files.Stat(id).IsRegular() {
-			c.atRisk = append(c.atRisk, id)
-		}
+		c.rerun = true
 	default:
 		message := fmt.Sprintf("%s. Quarry cannot replace %s: %s", cause, name, why)
 		if cause == "" {
@@ -481,7 +495,11 @@ func (c *comparison) swapFiles() error {
 			return fmt.Errorf("replace %s, a stale file of %s: %w", name, c.task.name, err)
 		}
 	}
-	c.noteOnce("stale files have been replaced, and the old ones are kept in " + c.runner.Path(replacedDir))
+	if c.rerun {
+		c.noteOnce("the files that the generator may overwrite are kept in " + kept)
+	} else {
+		c.noteOnce("stale files have been replaced, and the old ones are kept in " + c.runner.Path(replacedDir))
+	}
 	return nil
 }
 

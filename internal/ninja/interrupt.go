@@ -66,7 +66,7 @@ func (p *Project) setAside(t *task, names []string) error {
 		if !disk.StatOf(name).Exists() { // it has gone with its directory
 			continue
 		}
-		to := path.Join(kept, strings.TrimPrefix(name, p.runner.Dir+"/"))
+		to := keptName(path.Join(kept, strings.TrimPrefix(name, p.runner.Dir+"/")))
 		failure := cmp.Or(os.MkdirAll(path.Dir(to), 0o777), os.Rename(name, to))
 		if errors.Is(failure, unix.EXDEV) {
 			if failure = move(name, to); failure == nil {
@@ -75,6 +75,8 @@ func (p *Project) setAside(t *task, names []string) error {
 		}
 		if failure != nil {
 			p.report.Note(fmt.Sprintf("warning: %s may be half written, and cannot be moved: %v", name, failure))
+		} else if disk.StatOf(to).IsDir() {
+			renameKept(to)
 		}
 	}
 	p.noteOnce("what interrupted commands had written is kept in " + p.runner.Path(replacedDir))

@@ -167,6 +167,7 @@ func (p *Project) buildAll(ctx context.Context) (_ *Outcome, err error) {
 	if err := cmp.Or(p.refuseFilesAside(), state.IgnoreInGit(p.runner.Dir)); err != nil {
 		return nil, err
 	}
+	p.sweep()
 	defer p.tidyUp()
 	if err := p.unlessUnreachable(p.dropQuarantined(ctx)); err != nil {
 		return nil, err

@@ -57,7 +57,7 @@ func (b *build) readSurroundings() surroundings {
 	boot := disk.Boot()                                   // the machine may have another processor after a start
 	priority, _ := unix.Getpriority(unix.PRIO_PROCESS, 0) // a process may ask for its own
 	here := fmt.Appendf(nil, "%d %d %d %d %d %q %q %d %d %d %v %s", step.Behaviour, lookRules, boot, runtime.NumCPU(),
-		priority, env, b.machine.Env["PWD"], umask, os.Geteuid(), os.Getegid(), groups, system)
+		priority, fmt.Sprint(signEnvironment()), b.machine.Env["PWD"], umask, os.Geteuid(), os.Getegid(), groups, system)
 	for _, resource := range []int{unix.RLIMIT_STACK, unix.RLIMIT_AS, unix.RLIMIT_DATA, unix.RLIMIT_FSIZE,
 		unix.RLIMIT_CPU, unix.RLIMIT_CORE, unix.RLIMIT_NOFILE} {
 		var limit unix.Rlimit

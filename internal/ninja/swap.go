@@ -30,6 +30,9 @@ import (
 // replacedDir holds the files that were swapped out. Nothing removes them.
 const replacedDir = state.Dir + "/replaced"
 
+// keptSuffix ends the name of each, so that a pattern such as "*.h" takes none for a file of the build's.
+const keptSuffix = "~"
+
 const edited = "it has been edited"
 
 var dyndepWord, dyndepEscape = regexp.MustCompile(`(\$.|[^\s:|$])+`), regexp.MustCompile(`\$(.)`)
@@ -215,7 +218,7 @@ func (b *build) undateSwaps() error {
 func (b *build) keepCopies(files []disk.ID, kept string) error {
 	for _, id := range files {
 		name := b.files.Path(id)
-		if to := path.Join(kept, strings.TrimPrefix(name, b.runner.Dir+"/")); !disk.StatOf(to).Exists() {
+		if to := path.Join(kept, strings.TrimPrefix(name, b.runner.Dir+"/")) + keptSuffix; !disk.StatOf(to).Exists() {
 			if err := cmp.Or(os.MkdirAll(path.Dir(to), 0o777), copyFile(name, to)); err != nil {
 				return fmt.Errorf("keep %s: %w", name, err)
 			}
@@ -247,7 +250,7 @@ func (b *build) swapOutEdits(t *task) error {
 	}
 	for _, id := range others {
 		name := b.files.Path(id)
-		copied := kept + "-copies" + name
+		copied := kept + "-copies" + name + keptSuffix
 		if disk.StatOf(copied).Exists() { // another edge writes it too, and has run since
 			continue
 		}
@@ -291,8 +294,8 @@ func (b *build) exchange(w *state.Write, staged, keeping string, now time.Time) 
 	if !made.Exists() && !old.Exists() { // it has gone with its directory
 		return nil
 	}
-	for disk.StatOf(kept).Exists() && (!old.IsDir() || !made.IsDir()) { // two edges write it
-		kept += "~"
+	if kept = keptName(kept); old.IsDir() && !made.IsDir() {
+		defer renameKept(kept)
 	}
 	if err := errors.Join(os.MkdirAll(path.Dir(kept), 0o777), os.MkdirAll(path.Dir(name), 0o777)); err != nil {
 		return err
@@ -318,6 +321,26 @@ func (b *build) exchange(w *state.Write, staged, keeping string, now time.Time) 
 		return err
 	}
 	return unix.Renameat2(unix.AT_FDCWD, kept, unix.AT_FDCWD, name, unix.RENAME_EXCHANGE)
+}
+
+// keptName adds keptSuffix until a name is free, since two edges may write one file.
+func keptName(name string) string {
+	for name += keptSuffix; disk.StatOf(name).Exists(); {
+		name += keptSuffix
+	}
+	return name
+}
+
+// renameKept gives their names to the files of a directory that has been kept whole. A repository stays usable.
+func renameKept(dir string) {
+	names, _ := disk.ReadNames(dir) // no command can list it either
+	for _, name := range names {
+		if at := path.Join(dir, name); !disk.StatOf(at).IsDir() {
+			_ = os.Rename(at, keptName(at)) // it is kept all the same
+		} else if name != ".git" {
+			renameKept(at)
+		}
+	}
 }
 
 // giveTo gives a file of root's to the owner of another, as after "sudo quarry ninja install" in a user's directory.

@@ -41,14 +41,19 @@ func (p *Project) temporaryName() string {
 	return dir + "/" + strconv.Itoa(p.temporaries)
 }
 
-// tidyUp comes last in a build. If root has built in a user's directory, the user must be able to build there again.
-func (p *Project) tidyUp() {
+// sweep removes what this build has staged, or a killed one.
+func (p *Project) sweep() {
 	names, _ := disk.ReadNames(p.runner.Path(stagingDir)) // a build with nothing to do has none
 	for _, pid := range names {
 		if !slices.Contains(slices.Collect(local.Ancestors), pid) { // an edge of that build has started this one
 			_ = view.Sweep(p.runner.Path(stagingDir + "/" + pid)) // it only takes room
 		}
 	}
+}
+
+// tidyUp comes last in a build. If root has built in a user's directory, the user must be able to build there again.
+func (p *Project) tidyUp() {
+	p.sweep()
 	if owner := disk.StatOf(p.runner.Dir); os.Geteuid() == 0 && owner.User != 0 {
 		_ = filepath.WalkDir(p.runner.Path(state.Dir), func(name string, entry fs.DirEntry, err error) error {
 			if err == nil && (entry.IsDir() || path.Base(path.Dir(name)) == state.Dir && disk.StatOf(name).Links == 1) {

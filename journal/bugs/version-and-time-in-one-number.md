@@ -1,9 +1,11 @@
-# An old version passes if it forms one number with the time
+# An old version passed if it formed one number with the time
 
-**Open.** A wrong answer, found while mending [its kin](version-joined-to-the-time.md). The generator writes `${VERSION}${NOW}`, and only the version's last number changes. The file stays old, with exit 0. So it does for any change within such a word of up to ten characters.
+**Found** while mending [its kin](version-joined-to-the-time.md). The generator writes `${VERSION}${NOW}`, and only the version changes. The file stayed old, with exit 0.
 
 **Cause.** Two tries show which number varies, but not how many of its digits are the clock's.
 
-**A way to a fix.** Compare with the text of the last try too, and replace a varying file whenever a source that the generator read has other bytes. That would rebuild more often.
+**Fix.** Quarry knows when the tries ran. It looks for that time in the word, in seconds since 1970 or as a date and time of day, and all around it must be equal. It costs nothing.
 
-**Test.** `cmake/version_and_time_in_one_number`, marked.
+**Rejected.** To replace a varying file after every change of a source would refuse builds whose commands hold the time.
+
+**Tests.** `cmake/version_and_time_in_one_number` and `cmake/version_after_the_time`.

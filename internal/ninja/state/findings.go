@@ -15,7 +15,10 @@ type Findings struct {
 	Once map[string]bool
 	// Environment stands for all the variables with which it was tried.
 	Environment disk.Signature
-	// Variables are those of them that suffice to make the user's files, or nil if such are not known.
+	// Sufficient are those of them that suffice to make the user's files, or nil if such are not known. A bare name
+	// stands for one that was not set.
+	Sufficient Sealed
+	// Variables are the same in clear. Only version 8 has them.
 	Variables []string
 }
 

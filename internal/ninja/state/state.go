@@ -31,7 +31,7 @@ const Dir = ".quarry"
 // Any change to what it holds takes a new header.
 const (
 	file          = Dir + "/state"
-	header        = "quarry ninja state 8\n"
+	header        = "quarry ninja state 9\n"
 	checksumBytes = 8
 )
 
@@ -96,6 +96,9 @@ func Load(dir string) (*State, error) {
 	} else if err != nil {
 		return s, err
 	}
+	if known := &saved.Kept.Findings; known.Variables != nil {
+		known.Sufficient, known.Variables, s.Changed = Seal(known.Variables), nil, true
+	}
 	if s.Kept = saved.Kept; len(saved.Files.Parents) <= 2*s.Compacted {
 		s.Files, _ = saved.Files.Load(nil)
 		return s, nil
@@ -142,7 +145,7 @@ func read(name string, into *stored) error {
 	case "7\n":
 		defer doubtVarying(&into.Kept)
 		fallthrough
-	case "8\n":
+	case "8\n", "9\n":
 		if err := from.Decode(into); err != nil {
 			return err
 		}
