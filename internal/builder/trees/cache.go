@@ -69,7 +69,7 @@ func (c *Cache) Load(ctx context.Context, mounts []content.Mount) (*Inputs, erro
 	inputs := &Inputs{Mounts: mounts, load: l}
 	var err error
 	if inputs.Root, inputs.Merged, err = inputs.merge(mounts); err == nil && inputs.hasLongPath() {
-		return nil, errTooLarge()
+		return nil, errLongPath()
 	}
 	return inputs, err
 }

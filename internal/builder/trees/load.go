@@ -42,7 +42,7 @@ func (l *load) end() {
 func (l *load) gather(ctx context.Context, level []content.Ref) error {
 	for depth := 0; len(level) > 0; depth++ {
 		if depth > maxHeldPathBytes/2 {
-			return errTooLarge()
+			return errLongPath()
 		}
 		directories, err := l.fetchLevel(ctx, level)
 		if err != nil {
@@ -129,8 +129,10 @@ func (l *load) fetch(ctx context.Context, refs []content.Ref, into map[content.R
 		return nil
 	}
 	for _, ref := range refs {
-		if l.bytes += ref.Size; ref.Size < 0 || ref.Size > content.MaxDirectoryBytes || l.bytes > maxLoadBytes {
-			return errTooLarge()
+		if l.bytes += ref.Size; ref.Size < 0 || ref.Size > content.MaxDirectoryBytes {
+			return errPast(content.MaxDirectoryBytes>>20, "MiB in one directory's listing")
+		} else if l.bytes > maxLoadBytes {
+			return errPast(maxLoadBytes>>20, "MiB of directory listings")
 		}
 	}
 	var mu sync.Mutex
@@ -159,7 +161,7 @@ func (l *load) tree(ref content.Ref, depth int) (*Tree, error) {
 		return nil, step.Fail(step.InvalidRecipe, "the input directory %s does not have %d bytes", ref.Digest, ref.Size)
 	}
 	if depth > maxHeldPathBytes/2 {
-		return nil, errTooLarge()
+		return nil, errLongPath()
 	}
 	tree, err := Assemble(l.loose[ref], func(child content.Ref) (*Tree, error) { return l.tree(child, depth+1) })
 	if err == nil {

@@ -15,7 +15,8 @@ func TestOnlyASealersPathsMayBeLonger(t *testing.T) {
 		longest: true, longest + "f": false, changes + longest: true, changes + longest + "f": false,
 	} {
 		mounts := []content.Mount{{Path: path, Node: content.File(content.Empty, false)}}
-		if _, err := NewCache(nil).Load(t.Context(), mounts); (err == nil) != fits {
+		_, err := NewCache(nil).Load(t.Context(), mounts)
+		if (err == nil) != fits || !fits && !strings.HasSuffix(err.Error(), "more than 3072 bytes in one path") {
 			t.Errorf("%.30s, of %d bytes: %v", path, len(path), err)
 		}
 	}

@@ -111,8 +111,13 @@ func Assemble(directory *content.Directory, subtree func(content.Ref) (*Tree, er
 		t.Weight, t.Files, t.Bytes = t.Weight+child.Weight, t.Files+child.Files, t.Bytes+child.Bytes
 		t.include(child.Sketch, len(entry.Name)+1+child.longestPath)
 	}
-	if t.Weight > MaxEntries || t.Bytes > MaxBytes || t.longestPath > maxHeldPathBytes {
-		return nil, errTooLarge()
+	switch {
+	case t.Weight > MaxEntries:
+		return nil, errPast(MaxEntries, "files and directories")
+	case t.Bytes > MaxBytes:
+		return nil, errPast(MaxBytes>>30, "GiB")
+	case t.longestPath > maxHeldPathBytes:
+		return nil, errLongPath()
 	}
 	return t, nil
 }
@@ -139,10 +144,11 @@ func (d *Draft) Tree() (*Tree, error) {
 	return Assemble(content.NewDirectory(d.entries), func(ref content.Ref) (*Tree, error) { return d.subtrees[ref], nil })
 }
 
-func errTooLarge() error {
-	return step.Fail(step.LimitExceeded, "a tree of inputs or outputs has more than %d entries or %d GiB, or a path of more than %d bytes",
-		MaxEntries, MaxBytes>>30, MaxPathBytes)
+func errPast(limit int, unit string) error {
+	return step.Fail(step.LimitExceeded, "a tree of inputs or outputs has more than %d %s", limit, unit)
 }
+
+func errLongPath() error { return errPast(MaxPathBytes, "bytes in one path") }
 
 func (t *Tree) include(sketch Sketch, pathBytes int) {
 	for i := range sketch {
