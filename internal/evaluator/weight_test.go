@@ -79,3 +79,25 @@ func TestPagesKeepNoListsOfOutputsAlive(t *testing.T) {
 	}
 	runtime.KeepAlive(memo)
 }
+
+func TestTheBlobsOfAHitCountWhileTheyAreStamped(t *testing.T) {
+	const directories, files = 20, 2000
+	below := map[string]*model.Value{}
+	for i := range directories {
+		entries := map[string]*model.Value{}
+		for j := range files {
+			entries[fmt.Sprint(j)] = model.File(fmt.Sprint(i, j))
+		}
+		below[fmt.Sprint(i)] = model.Directory(entries)
+	}
+	maker := &model.Program{Number: 1000, Run: func(content.Digest) map[string]*model.Value {
+		return map[string]*model.Value{"out": model.Directory(below)}
+	}}
+	f, commit := newFarm(t, 1, maker), seal(map[string]*model.Step{"make": {Program: maker}}, from("make"))
+	f.room = 1 << 20 // so that it holds few listings at once
+	f.build(commit, inPeriod(0))
+	hit := f.submit(commit, inPeriod(4))
+	if f.finish(); hit.result.Failure != nil || hit.occupied < 100*directories*files {
+		t.Errorf("it was charged %d bytes: %v", hit.occupied, hit.result.Failure)
+	}
+}

@@ -23,6 +23,11 @@ type closure struct {
 	unopened []content.Ref        // directories, recipes and pages that the cache has lost
 }
 
+func (c *closure) footprint() int64 {
+	const blobBytes, edgeBytes = 140, 10
+	return int64(len(c.refs)*blobBytes + len(c.edges)*edgeBytes)
+}
+
 type edge struct{ parent, child int32 }
 
 type kindSet uint32
@@ -133,6 +138,7 @@ func (k *Keeper) explore(ctx context.Context, roots []content.Node, w walk) (*cl
 	for _, root := range roots {
 		reach(root, noParent)
 	}
+	defer func() { k.loader.Other = 0 }() // the last charge stands while the caller uses the closure
 	for len(c.closed) > 0 && len(c.refs) <= w.most {
 		count := k.loader.Fitting(c.closed)
 		if count < len(c.closed) {
@@ -149,6 +155,10 @@ func (k *Keeper) explore(ctx context.Context, roots []content.Node, w walk) (*cl
 			if !k.eachChild(tree, w, func(child content.Node) { reach(child, parent) }) {
 				c.unopened = append(c.unopened, tree.Ref)
 			}
+		}
+		k.loader.Other = c.footprint()
+		if err := k.loader.Occupy(ctx); err != nil {
+			return nil, err
 		}
 	}
 	if len(c.refs) > w.most {
