@@ -159,6 +159,9 @@ func (r *round[T]) run(ctx context.Context) error {
 			return nil
 		}
 		if r.impatient() && !r.moving {
+			if r.full() {
+				return fmt.Errorf("%w: %w: %w", content.ErrUnavailable, ErrFull, r.explain())
+			}
 			return fmt.Errorf("%w: no progress for %v: %w", content.ErrUnavailable, r.client.patience, r.explain())
 		}
 		if r.hasty && r.unheard >= hastyPatience {

@@ -22,7 +22,7 @@ import (
 // errGateways ends a round that wrote to several nodes.
 var errGateways = sourceError{chunk.ErrWriteOnce}
 
-// ErrFull reports that too few nodes have room. Only calls under RefusedWhenFull give it: others wait for room.
+// ErrFull reports that too few nodes have room. Calls wait for room before they give it, but for RefusedWhenFull.
 var ErrFull = errors.New("the cache is full")
 
 type refusalKey struct{}

@@ -4,7 +4,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/quarrylabs/quarry/internal/testkit"
 	"github.com/quarrylabs/quarry/test/harness"
 )
 
@@ -13,7 +12,6 @@ const pastSmallDisk = "head -c 330M /dev/urandom"
 
 func TestAnInputLargerThanTheBuildersDiskExceedsALimit(t *testing.T) {
 	takeTurn(t)
-	testkit.KnownBug(t, "input-larger-than-builders-disk", "not a build that is failed limit_exceeded")
 	cluster := harness.Up(t, small()...)
 	w := cluster.Workspace(t)
 	restartUnshared(t, cluster, `mount -t tmpfs -o size=32m small "$0"`, cluster.Role("builder")[0].Dir)
@@ -25,7 +23,6 @@ func TestAnInputLargerThanTheBuildersDiskExceedsALimit(t *testing.T) {
 
 func TestAReportLargerThanTheCacheDoesNotRepeatItsStep(t *testing.T) {
 	takeTurn(t)
-	testkit.KnownBug(t, "report-larger-than-the-cache", "the failed step runs again")
 	cluster := harness.Up(t, small()...)
 	w := cluster.Workspace(t)
 	moveToSmallDisk(t, cluster, cluster.Role("cache")[0], false)

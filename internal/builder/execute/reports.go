@@ -39,8 +39,7 @@ func (a *Attempt) collectReports(
 	case err != nil && !pastLimit:
 		return err
 	case failed && pastLimit:
-		reason, _, _ := strings.Cut(failure.Message, "\n") // the rest is the step's last output
-		failure.Message = reason + " (" + limit.Message + ")" + failure.Message[len(reason):]
+		remark(failure, limit.Message)
 	case pastLimit:
 		failure, outcome = limit, limit
 	case !failed:
@@ -51,12 +50,25 @@ func (a *Attempt) collectReports(
 	return outcome
 }
 
-// storeReports makes those of a failed run durable. If it cannot, the run is the cluster's fault, and is made again.
+func remark(failure *step.Failure, text string) {
+	reason, _, _ := strings.Cut(failure.Message, "\n") // the rest is the step's last output
+	failure.Message = reason + " (" + text + ")" + failure.Message[len(reason):]
+}
+
+// storeReports makes those of a failed run durable, or drops them if the cache has no room. If it cannot for another
+// reason, the run is the cluster's fault, and is made again.
 func (a *Attempt) storeReports(ctx context.Context, outcome error) error {
 	failure, failed := errors.AsType[*step.Failure](outcome)
 	if !failed || failure.Reports.Size == 0 {
 		return outcome
 	}
-	_, err := a.executor.config.Store.Upload(ctx, &a.result.Bundle, []content.Ref{failure.Reports})
+	err := untilFull(func() error {
+		_, err := a.executor.config.Store.Upload(ctx, &a.result.Bundle, []content.Ref{failure.Reports})
+		return err
+	})
+	if _, full := errors.AsType[*step.Failure](err); full {
+		remark(failure, "its reports were not kept: the cache has no room for them")
+		failure.Reports, err = content.Ref{}, nil
+	}
 	return cmp.Or(err, outcome)
 }

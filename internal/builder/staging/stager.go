@@ -110,6 +110,9 @@ func (s *Stager) Stage(ctx context.Context, r Request) (*Stage, error) {
 }
 
 func (s *Stager) fill(st *Stage, r Request) (err error) {
+	if err := s.checkFit(r); err != nil {
+		return err
+	}
 	if r.Root != nil {
 		serve := func() (*views.View, error) { return s.Views.Root(st.ctx, r.Root, r.Host) }
 		if st.root, err = st.show(r.Root, "", s.roots, serve); err != nil {
