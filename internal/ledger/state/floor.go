@@ -19,9 +19,11 @@ func (a *application) layFloor(behaviour int) {
 }
 
 // renewFloor keeps a platform that falls back on outdated builders from what they recorded when it last did.
+// A restored cluster has no images, so it cannot tell, and renews the floor with its first.
 func (a *application) renewFloor(from, to *wire.PlatformImage) {
 	floor := a.Floor()
-	if !floor.Outdates(wire.ToDigest(from.GetImage())) && floor.Outdates(wire.ToDigest(to.GetImage())) {
+	fallsBack := !floor.Outdates(wire.ToDigest(from.GetImage())) && floor.Outdates(wire.ToDigest(to.GetImage()))
+	if fallsBack || len(a.images) == 0 && floor != (step.Floor{}) {
 		a.layFloor(floor.Behaviour)
 	}
 }

@@ -46,3 +46,16 @@ func TestANewProtocolAndEachFallBackVoidOnlyTheOlderBehavioursEntries(t *testing
 		}
 	})
 }
+
+func TestARestoredClustersFirstImageRenewsTheFloor(t *testing.T) {
+	play(t, []turn{
+		{raised(version.Protocol), Recorded},
+		{ledgertest.Result(1, "x"), Recorded}, // as in a backup, which has no images
+		{imageOf("arm", step.Behaviour), Recorded},
+		{imageOf("linux", step.LastBehaviour), Recorded},
+	}, func(t *testing.T, s *State, outcomes []Outcome) {
+		if !s.Quarantine(math.MaxUint64).Bars(outcomes[1].Entry, step.LastBehaviour) {
+			t.Error("the entry is a hit for the last release's builders")
+		}
+	})
+}
