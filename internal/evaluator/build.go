@@ -36,17 +36,18 @@ import (
 
 // A Request is an accepted build.
 type Request struct {
-	Recipe        content.Ref
-	Target        *string // nil: every output
-	Check         bool
-	KeepGoing     bool                      // with all that does not depend on a failure
-	AcceptedIndex uint64                    // entries after this one were run while the build waited
-	LapsedIndex   uint64                    // of the last lapse that it caused, or 0
-	Period        content.Period            // of its acceptance
-	Restored      bool                      // it was accepted by another cluster
-	Images        map[string]content.Digest // by platform
-	AuditShare    float64                   // of its hits, to offer in Result.Audits
-	Told          map[step.ID]bool          // steps whose failure a client has heard of
+	Recipe         content.Ref
+	Target         *string // nil: every output
+	Check          bool
+	KeepGoing      bool                      // with all that does not depend on a failure
+	AcceptedIndex  uint64                    // entries after this one were run while the build waited
+	LapsedIndex    uint64                    // of the last lapse that it caused, or 0
+	Period         content.Period            // of its acceptance
+	Restored       bool                      // it was accepted by another cluster
+	Images         map[string]content.Digest // by platform
+	AuditShare     float64                   // of its hits, to offer in Result.Audits
+	Told           map[step.ID]bool          // steps whose failure a client has heard of
+	HeedsLapseMark bool                      // see step.LapseMark
 }
 
 // RulesBefore returns the ledger index before which rules of quarantine count for the build.
@@ -121,13 +122,15 @@ type Build struct {
 	finder  *reuse.Finder
 	keeper  *retain.Keeper
 
-	checked  map[step.ID]bool    // identities that have run for a check
-	compared map[step.ID]step.ID // the entries of other identities that reruns are under way for
+	checked  map[step.ID]bool        // identities that have run for a check
+	compared map[step.ID]step.ID     // the entries of other identities that reruns are under way for
+	lapsable map[step.ID]*step.Entry // those that lapse if such a rerun is in vain
 }
 
 // NewBuild returns a Build that has done nothing yet.
 func NewBuild(request Request, memo *Memo, world World) *Build {
 	b := &Build{request: request, memo: memo, world: world, checked: map[step.ID]bool{}, compared: map[step.ID]step.ID{}}
+	b.lapsable = map[step.ID]*step.Entry{}
 	config, season := request.Config(world), memo.seasonOf(&request)
 	config.AuditShare, config.Season, config.Policy, config.RunsSteps = request.AuditShare, season.Number, policy{b}, true
 	config.Outlines = memo.Matches
@@ -336,7 +339,10 @@ func (b *Build) place(ctx context.Context, asks []*graph.Ask) error {
 		}
 		want := b.want(ask)
 		if want.Rerun { // so no other build has its task
-			want.Tentative = !b.mustCheck(ask.ID, ask.Entry) && b.keeper.Presumes()
+			mayLapse := b.request.HeedsLapseMark && b.keeper.IsLost(ask.Entry.ID) && want.Command.MayLapse()
+			if want.Tentative = !b.mustCheck(ask.ID, ask.Entry) && (mayLapse || b.keeper.Presumes()); mayLapse {
+				b.lapsable[want.ID] = ask.Entry
+			}
 		}
 		if wants = append(wants, want); want.Against != (step.ID{}) {
 			b.compared[want.ID] = want.Against
@@ -373,6 +379,7 @@ func (b *Build) await(ctx context.Context, stated bool) error {
 	}
 	var missing []content.Ref
 	var heldUp step.ID
+	var varied []*step.Entry
 	inVain := false // a tentative rerun
 	for _, answer := range news.Answers {
 		if answer, err = b.excuse(ctx, answer); err != nil {
@@ -392,13 +399,21 @@ func (b *Build) await(ctx context.Context, stated bool) error {
 		if len(answer.Missing) > 0 {
 			missing, heldUp = append(missing, answer.Missing...), answer.ID
 		} else if answer.Entry == nil && answer.Failure == nil {
-			inVain = true
+			if entry := b.lapsable[answer.ID]; entry != nil {
+				varied = append(varied, entry)
+			} else {
+				inVain = true
+			}
 			delete(b.compared, answer.ID)
 		}
+		delete(b.lapsable, answer.ID)
 		b.graph.Resolver.Answer(answer)
 	}
 	if b.graph.Ended() {
 		return nil
+	}
+	if len(varied) > 0 {
+		b.keeper.GiveUp(varied)
 	}
 	if inVain {
 		if err := b.keeper.AwaitProof(ctx); err != nil {

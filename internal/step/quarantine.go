@@ -117,7 +117,7 @@ func (q *Quarantine) With(rule Rule) *Quarantine {
 	return later
 }
 
-// WithLapse returns q and a later rule for entries of unreproducible steps, which have lost an output.
+// WithLapse returns q and a later rule for entries that have lost an output for good.
 // q must be the latest of its line.
 func (q *Quarantine) WithLapse(index uint64, entries []ID) *Quarantine {
 	later := &Quarantine{newest: Rule{Index: index}, earlier: q}
@@ -151,10 +151,8 @@ func (q *Quarantine) Holds(entry *Entry) bool {
 	if q == nil || entry == nil {
 		return false
 	}
-	if entry.Unreproducible {
-		if index, lapsed := q.lapses.Load(entry.ID); lapsed && index.(uint64) <= q.newest.Index {
-			return true
-		}
+	if index, lapsed := q.lapses.Load(entry.ID); lapsed && index.(uint64) <= q.newest.Index {
+		return true
 	}
 	for ; q != nil && q.ruled != nil && entry.Index < q.ruled.newest.Index; q = q.ruled.earlier {
 		if q.ruled.newest.Covers(entry) {

@@ -181,3 +181,15 @@ func (c *Command) generalise() {
 		w.Mounts[i].Path = ""
 	}
 }
+
+// LapseMark is the name of a discarded file by which a step says that its entry may lapse, if its outputs are gone and
+// a rerun does not bring them back. Unlike an unreproducible step, it is checked and audited. It is no field, because
+// a client's translation is sealed by builders that may be a release behind.
+const LapseMark = ".quarry-may-lapse"
+
+// MayLapse reports whether e has that mark.
+func (e EncodedCommand) MayLapse() bool {
+	c, err := e.Decode()
+	isMark := func(file string) bool { return path.Base(file) == LapseMark }
+	return err == nil && c.Workspace != nil && slices.ContainsFunc(c.Workspace.Discard, isMark)
+}

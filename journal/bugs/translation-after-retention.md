@@ -1,6 +1,6 @@
 # A translated project failed as `nondeterministic` once its outputs were collected
 
-Fixed for the generator, and for edges that are known to vary. [Others are open](translation-edges-that-vary.md).
+Fixed for the generator, and for edges that are known to vary. [Others have another fix](translation-edges-that-vary.md).
 
 **Found by.** Two testers, with `check_type_size` under `-g`, Qt's AUTOMOC and Meson 1.12, and an audit, with precompiled headers, `ExternalProject` and `mktemp`.
 

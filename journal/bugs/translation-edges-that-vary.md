@@ -1,14 +1,15 @@
-# A translated edge that varies with no sign fails once its outputs are collected
+# A translated edge that varied with no sign failed once its outputs were collected
 
-Open.
+**How it showed.** An edge wrote the date into a file. After the retention time, the build failed as `nondeterministic`, until the step was quarantined.
 
 **Found by.** An audit of the manual's limits.
 
-**How it shows.** An edge writes the date into a file. After the retention time, the build fails as `nondeterministic`, until the step is quarantined.
+**Cause.** A step either was compared by `--check` and had to repeat for ever, or neither. The translation chose the second only for [edges that are known to vary](translation-after-retention.md).
 
-**Cause.** A step either is compared by `--check` and must repeat for ever, or neither. The translation chooses the second only for [edges that are known to vary](translation-after-retention.md).
-Choosing it for all would leave `--check` nothing to find.
+**Fix.** Every translated edge has a mark. When its outputs are gone, its rerun is tentative, so one that differs is no conflict. The entry then lapses, under the same proof as an unreproducible one. `--check` and audits compare as before.
 
-**Left to try.** A third kind of step, which `--check` compares, and whose entry lapses once its outputs are gone. That changes commands and entries, so it needs a new protocol.
+**Rejected.** A field of the recipe: the client's program translates, and a builder of 0.8 may seal. So the mark is a name in `discard`. A lapse without the rerun: every collected compile would cost each scheduler a row for good.
 
-**Test.** `TestTranslatedEdgeThatVariesBuildsOnceCollected`, expected to fail.
+**Cost.** Such an edge runs twice, and its build is evaluated again. Each hit takes one more look-up in a map. It needs protocol 9, under which the ledger lets any entry lapse that an evaluator names.
+
+**Tests.** `TestTranslatedEdgeThatVariesBuildsOnceCollected`. `TestTranslationsRepeat` shows that `--check` still finds one.

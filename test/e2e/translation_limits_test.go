@@ -80,7 +80,8 @@ func buildsOnceCollected(t *testing.T, command string) {
 	restart("5s")
 	awaitCollection(t, cluster)
 	restart("1h")
-	w.Build("build.json^observed")
+	again := w.Build("build.json^observed")
+	equal(t, "the next build's output", w.Build("build.json^observed").Outputs["observed"], again.Outputs["observed"])
 }
 
 func TestTranslatedEdgeWithAScratchFileBuildsOnceCollected(t *testing.T) {
@@ -90,6 +91,5 @@ func TestTranslatedEdgeWithAScratchFileBuildsOnceCollected(t *testing.T) {
 
 func TestTranslatedEdgeThatVariesBuildsOnceCollected(t *testing.T) {
 	t.Parallel()
-	testkit.KnownBug(t, "translation-edges-that-vary", "failed: nondeterministic")
 	buildsOnceCollected(t, "od -N16 /dev/urandom >random")
 }

@@ -22,6 +22,14 @@ var ErrLapsed = errors.New("the outputs of an unreproducible step are gone")
 // Lapsed returns those entries, sorted.
 func (l *losses) Lapsed() []step.ID { return slices.SortedFunc(maps.Keys(l.lapsing), step.ID.Compare) }
 
+// GiveUp treats entries like those of unreproducible steps, since their reruns were in vain. It restarts the graph.
+func (k *Keeper) GiveUp(entries []*step.Entry) {
+	for _, entry := range entries {
+		k.lapsing[entry.ID] = entry
+	}
+	k.graph.Restart()
+}
+
 // ProveLapses decides about each entry of an unreproducible step whose outputs or reports have seemed lost.
 // It returns nil only if they are all whole, and retained.
 func (k *Keeper) ProveLapses(ctx context.Context) error {

@@ -266,6 +266,7 @@ func (s *Shard) isForeign(record *wire.Build) bool {
 func (s *Shard) assign(record *wire.Build) {
 	request := evaluator.RequestOf(record)
 	request.AuditShare, request.Restored = s.config.AuditShare, request.Restored || s.isForeign(record)
+	request.HeedsLapseMark = s.config.Ledger.LapsesAnyEntry()
 	b := s.builds[request.AcceptedIndex]
 	if b != nil && b.request.LapsedIndex != request.LapsedIndex { // the order to drop it was lost with a leader
 		s.drop(b)

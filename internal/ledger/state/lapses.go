@@ -9,7 +9,10 @@ import (
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
-// lapse puts entries in quarantine, and has the build go by that. It touches no entry of a reproducible step.
+// LapsesAnyEntry reports whether the cluster's protocol lets others lapse than those of unreproducible steps.
+func (s *State) LapsesAnyEntry() bool { return s.Protocol() >= 9 }
+
+// lapse puts entries in quarantine, and has the build go by that.
 func (a *application) lapse(fact *wire.EntriesLapsed) Outcome {
 	build := a.build(fact.GetBuild())
 	if build == nil || build.GetResult() != nil {
@@ -19,7 +22,7 @@ func (a *application) lapse(fact *wire.EntriesLapsed) Outcome {
 	for _, id := range fact.GetIds() {
 		entry := a.trace[wire.ToDigest(id)]
 		recent = recent || entry == nil || entry.Index > build.GetAcceptedIndex()
-		if entry != nil && entry.Unreproducible && !quarantine.Holds(entry) {
+		if entry != nil && (entry.Unreproducible || a.LapsesAnyEntry()) && !quarantine.Holds(entry) {
 			rule.Steps = append(rule.Steps, id)
 		}
 	}

@@ -53,7 +53,8 @@ func (t *Translator) Standalone(b Build) ([]byte, error) {
 	for _, s := range b.Steps {
 		if s.Text != "" {
 			w := r.Steps[s.Name()].Workspace
-			w.Directories, w.Discard, w.Wrapper = s.NewDirectories, s.Discard, wrapperJSON(b.Runs[s].Wrapper())
+			w.Directories, w.Wrapper = s.NewDirectories, wrapperJSON(b.Runs[s].Wrapper())
+			w.Discard = append(slices.Clip(s.Discard), step.DefaultDir+"/"+step.LapseMark) // ninja lets any edge vary
 			if b.Runs[s].Varies {
 				r.Steps[s.Name()].Reproducible = new(false)
 			}
