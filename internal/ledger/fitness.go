@@ -85,6 +85,7 @@ func fromFitness(f succession.Fitness) *wire.Fitness {
 	return &wire.Fitness{
 		Leads: f.Leads, Quorum: f.Quorum, Caches: uint32(f.Caches), Builders: uint32(f.Builders),
 		Relayed: uint32(f.Relayed), Delay: f.Delay.Microseconds(), CacheDelay: f.CacheDelay.Microseconds(),
+		Clock: time.Now().Unix(),
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"net"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -110,7 +111,16 @@ func (g *Gate) HasMet(name string) bool {
 
 // Admit returns an error if a verified certificate is revoked or is proved to have expired by now.
 func (g *Gate) Admit(certificate *x509.Certificate) error {
-	return cmp.Or(g.Revocations().Check(trust.GrantOf(certificate)), g.credential.CheckPeerExpiry(certificate, true))
+	return cmp.Or(g.Revocations().Check(trust.GrantOf(certificate)), g.checkExpiry(certificate, true))
+}
+
+// checkExpiry passes over members, since a quorum may need one that was away for any time. Removal shuts one out.
+func (g *Gate) checkExpiry(certificate *x509.Certificate, disputed bool) error {
+	peer, members := trust.IdentityOf(certificate), g.roster.Members()
+	if peer.Role.Serves() && (members.Find(peer.Role, peer.Name) != nil || slices.Contains(members.Retired, peer.Name)) {
+		return nil
+	}
+	return g.credential.CheckPeerExpiry(certificate, disputed)
 }
 
 // A visitor is the far end of one connection.
@@ -138,7 +148,7 @@ func (v *visitor) check(ctx context.Context) error {
 	}
 	var expiry error
 	if v.expired {
-		expiry = v.gate.credential.CheckPeerExpiry(v.State.PeerCertificates[0], strings.Contains(statedAgent(ctx), unexpired))
+		expiry = v.gate.checkExpiry(v.State.PeerCertificates[0], strings.Contains(statedAgent(ctx), unexpired))
 	}
 	if err := cmp.Or(v.gate.Revocations().Check(v.grant), v.checkVersion(), expiry); err != nil {
 		return status.Error(codes.PermissionDenied, noteRefusal(v.grant.Identity, err).Error())
@@ -166,7 +176,7 @@ func (t gatedTransport) ServerHandshake(socket net.Conn) (net.Conn, credentials.
 	v := &visitor{gate: t.gate, socket: socket}
 	v.TLSInfo, _ = info.(credentials.TLSInfo)
 	certificate := v.State.PeerCertificates[0]
-	v.grant, v.expired = trust.GrantOf(certificate), t.gate.credential.CheckPeerExpiry(certificate, false) != nil
+	v.grant, v.expired = trust.GrantOf(certificate), t.gate.checkExpiry(certificate, false) != nil
 	t.gate.visitors.Store(v, nil)
 	t.gate.Meet(cmp.Or(string(v.grant.Group), v.grant.Name)) // a group goes through names without end
 	return visitorConn{&patientConn{Conn: countedConn{conn}, socket: under, pingInterval: t.pingInterval}, v}, v, nil

@@ -92,11 +92,17 @@ func (c credentials) Invite(ctx context.Context, request *wire.InviteRequest) (*
 	case seconds < 1 || seconds > int64(longest/time.Second):
 		return nil, status.Errorf(codes.InvalidArgument, "a token lasts from 1s to %v", longest)
 	}
-	if err := c.s.lead(ctx, func(ctx context.Context, _ *term) error { return c.s.ledger.Leads(ctx) }); err != nil {
+	terms := trust.Terms{Lifetime: time.Duration(request.GetLifetimeS()) * time.Second}
+	err := c.s.lead(ctx, func(ctx context.Context, _ *term) (err error) {
+		terms.Moment, err = c.s.ledger.Moment(ctx)
+		terms.Dates = c.s.dates()
+		return err
+	})
+	if err != nil {
 		return nil, err // a deposed leader may lack a revocation
 	}
 	grant := trust.Grant{Identity: identity, Generation: c.s.revocations()[identity.Name]}
-	certificate, err := c.s.config.Authority.Invite(grant, request.GetKey(), time.Duration(request.GetLifetimeS())*time.Second)
+	certificate, err := c.s.config.Authority.Invite(grant, request.GetKey(), terms)
 	if err != nil {
 		return nil, invalid(err)
 	}
@@ -110,8 +116,8 @@ func (c credentials) Join(ctx context.Context, request *wire.JoinRequest) (*wire
 	if authority == nil {
 		return nil, errNoAuthority
 	}
-	if err := trust.CheckExpiry(token, time.Now()); err != nil { // the gate's clock may lag
-		return nil, status.Error(codes.PermissionDenied, err.Error())
+	if err := c.s.lead(ctx, func(ctx context.Context, t *term) error { return t.checkToken(ctx, token) }); err != nil {
+		return nil, err
 	}
 	grant := trust.GrantOf(token)
 	grant.Role, grant.InvitedAs = grant.InvitedAs, ""
@@ -124,7 +130,7 @@ func (c credentials) Join(ctx context.Context, request *wire.JoinRequest) (*wire
 			return nil, status.Error(codes.PermissionDenied, err.Error())
 		}
 	}
-	certificate, err := authority.Sign(grant, request.GetKey(), c.s.config.Credential.JoinDates())
+	certificate, err := authority.Sign(grant, request.GetKey(), c.s.dates())
 	if err != nil {
 		return nil, invalid(err)
 	}

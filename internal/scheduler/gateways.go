@@ -115,7 +115,7 @@ func (a actions) Certify(ctx context.Context, request *wire.CertifyRequest) (*wi
 		return nil, errNoAuthority
 	}
 	authority, certificate, err := a.s.config.Authority.SignForGateways(
-		rpc.CallerCertificate(ctx), request.GetKey(), request.GetHost(), a.s.config.Credential.JoinDates().Issued)
+		rpc.CallerCertificate(ctx), request.GetKey(), request.GetHost(), a.s.config.Credential.DatesAt(time.Now()).Issued)
 	if err != nil {
 		return nil, invalid(err)
 	}

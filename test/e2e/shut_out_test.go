@@ -11,7 +11,6 @@ import (
 
 	"github.com/quarrylabs/quarry/internal/membership/trust"
 	"github.com/quarrylabs/quarry/internal/rpc"
-	"github.com/quarrylabs/quarry/internal/testkit"
 	"github.com/quarrylabs/quarry/internal/wire"
 	"github.com/quarrylabs/quarry/test/harness"
 )
@@ -112,16 +111,16 @@ func TestTheLastBuilderIsNotDrainedBeforeItMeetsANewLeader(t *testing.T) {
 }
 
 func TestAUsedTokenStaysUsedAfterAllLedgersAreLost(t *testing.T) {
-	testkit.KnownBug(t, "used-token-after-a-lost-ledger", "the token worked twice")
 	c, admin := onOwn(t, small("--builders=0")...)
 	token, w, scheduler := tokenFor(t, admin, "ada", "user"), harness.NewWorkspace(t), c.Role("scheduler")[0]
 	w.Quarry("join", token).Expect(t, 0)
+	reusable := tokenFor(t, admin, "spot-*", "builder")
 	scheduler.Kill(t)
 	scheduler.Wipe(t)
 	scheduler.Restart(t)
 	awaitProblem(t, admin, scheduler, "quarry cluster overrule")
 	admin.Quarry("cluster", "overrule", "--force").Expect(t, 0)
-	if w.Quarry("join", token, "-o", "again.json").Code == 0 {
-		t.Error("the token worked twice")
-	}
+	w.Quarry("join", token, "-o", "again.json").Expect(t, 77, "from before an overrule")
+	w.Quarry("join", reusable).Expect(t, 0)
+	joinAs(t, admin, "bob", "user")
 }

@@ -20,6 +20,8 @@ const (
 	patience = 51 * time.Second
 
 	epochBits = 32 // a term is its epoch, then this many bits
+	// An overrule begins a new era, which is so many epochs. A fence, which gives up nothing, seldom does.
+	epochsPerEra = 16
 )
 
 // A View is what a scheduler knows at one moment.
@@ -248,6 +250,9 @@ func epochAfter(term, random uint64) uint64 {
 	return (term>>epochBits+1)<<epochBits | random>>(64-epochBits+1)
 }
 
+// Era returns the same for two terms of one ledger only if no overrule lies between them.
+func Era(term uint64) uint64 { return term >> epochBits / epochsPerEra }
+
 // ErrOtherLog refuses an overrule that would not keep the log that the operator was told of.
 var ErrOtherLog = errors.New("it would go on with another ledger than the longest that this command reaches: " +
 	"connect the schedulers to each other, or stop those whose ledger is not wanted")
@@ -284,7 +289,8 @@ func (g *Gate) Overrule(v View) error {
 		return err
 	}
 	term, _, _ := v.gather(raftlog.Position{})
-	g.overruled = g.nextEpoch(max(term, g.highWater.Term))
+	lastOfEra := Era(max(term, g.highWater.Term, g.poll.term()))*epochsPerEra + epochsPerEra - 1
+	g.overruled = g.nextEpoch(lastOfEra << epochBits)
 	slog.Warn("an operator has overruled the wait",
 		"longest_log", longest.Index, "witnessed", g.highWater.Index, "silent", g.Silent(v))
 	g.highWater, g.trusting = provenance.HighWater{}, true

@@ -22,6 +22,10 @@ const (
 	renewalGrace = time.Second
 )
 
+func checkPause(credential trust.Credential) time.Duration {
+	return min(credential.Validity().Lifetime()/checksPerLifetime, maxCheckPause)
+}
+
 var errReplaced = errors.New("the file has been given another credential")
 
 // A keeper renews a credential whenever that is due: for new connections, and in its file.
@@ -35,7 +39,7 @@ type keeper struct {
 // run passes the outcome of each attempt to report, and returns between attempts once quit is closed.
 func (k *keeper) run(ctx context.Context, quit <-chan struct{}, report func(error)) {
 	for retryPause := firstRetryPause; ; {
-		pause := min(k.credential.Validity().Lifetime()/checksPerLifetime, maxCheckPause)
+		pause := checkPause(k.credential)
 		if k.credential.IsDue() || k.unsaved != nil {
 			err := k.renew(ctx)
 			if report(err); err == nil {
@@ -81,6 +85,7 @@ func KeepRenewed(ctx context.Context, config *cluster.NodeConfig, path string) e
 		return err
 	}
 	config.Credential = credential
+	keepProof(ctx, credential, config.Dir)
 	stored := credential.Certificate
 	k := &keeper{credential: credential}
 	k.successor = func(ctx context.Context) (trust.Credential, error) {

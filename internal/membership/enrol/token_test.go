@@ -14,7 +14,8 @@ func FuzzParseToken(f *testing.F) {
 		f.Fatal(err)
 	}
 	key, holder := trust.NewKey(), trust.Identity{Name: "arm-1", Role: trust.RoleBuilder}
-	certificate, err := authority.Invite(trust.Grant{Identity: holder}, key.Public(), time.Hour)
+	terms := trust.Terms{Dates: trust.DatedAt(time.Now()), Lifetime: time.Hour}
+	certificate, err := authority.Invite(trust.Grant{Identity: holder}, key.Public(), terms)
 	if err != nil {
 		f.Fatal(err)
 	}

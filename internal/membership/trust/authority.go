@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"strconv"
+	"strings"
 	"time"
 )
 
@@ -121,11 +122,22 @@ func (a *Authority) Sign(grant Grant, key ed25519.PublicKey, dates Dates) ([]byt
 	if err != nil {
 		return nil, err
 	}
-	return sign(issuer, grant, key, dates, lifetime)
+	return sign(issuer, grant, key, Terms{Dates: dates, Lifetime: lifetime})
 }
 
+// Terms are those on which a token is good.
+type Terms struct {
+	Dates
+	Lifetime time.Duration
+	// Moment says when the token was issued, in the ledger's own words.
+	Moment string
+}
+
+// MomentOf returns that of a token's Terms. Those of release 0.8 have none.
+func MomentOf(token *x509.Certificate) string { return strings.Join(token.Subject.StreetAddress, "") }
+
 // Invite returns a certificate that is good only for asking for the credential that grant describes.
-func (a *Authority) Invite(grant Grant, key ed25519.PublicKey, lifetime time.Duration) ([]byte, error) {
+func (a *Authority) Invite(grant Grant, key ed25519.PublicKey, terms Terms) ([]byte, error) {
 	if err := grant.ValidateInvited(); err != nil {
 		return nil, err
 	}
@@ -134,25 +146,31 @@ func (a *Authority) Invite(grant Grant, key ed25519.PublicKey, lifetime time.Dur
 		return nil, err
 	}
 	grant.Role, grant.InvitedAs = RoleInvited, grant.Role
-	return sign(issuer, grant, key, DatedAt(time.Now()), lifetime)
+	return sign(issuer, grant, key, terms)
 }
 
-func sign(issuer tls.Certificate, grant Grant, key ed25519.PublicKey, dates Dates, lifetime time.Duration) ([]byte, error) {
+func sign(issuer tls.Certificate, grant Grant, key ed25519.PublicKey, terms Terms) ([]byte, error) {
 	if len(key) != ed25519.PublicKeySize {
 		return nil, errors.New("the public key is not an Ed25519 key")
 	}
 	template := &x509.Certificate{
 		Subject:     pkix.Name{CommonName: grant.Name, OrganizationalUnit: []string{string(grant.Role)}},
-		NotBefore:   dates.Issued.Add(-backdating),
-		NotAfter:    dates.Issued.Add(lifetime),
+		NotBefore:   terms.Issued.Add(-backdating),
+		NotAfter:    terms.Issued.Add(terms.Lifetime),
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
 	}
 	if grant.Generation > 0 {
 		template.Subject.SerialNumber = strconv.FormatUint(grant.Generation, 10)
 	}
-	if !dates.Passed.Equal(dates.Issued) {
-		template.Subject.Locality = []string{strconv.FormatInt(dates.Passed.Unix(), 10)}
+	if !terms.Passed.Equal(terms.Issued) {
+		template.Subject.Locality = formatTime(terms.Passed)
+	}
+	if !terms.Counted.IsZero() {
+		template.Subject.PostalCode = formatTime(terms.Counted)
+	}
+	if terms.Moment != "" {
+		template.Subject.StreetAddress = []string{terms.Moment}
 	}
 	if grant.InvitedAs != "" {
 		template.Subject.Organization = []string{string(grant.InvitedAs)}

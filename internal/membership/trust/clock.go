@@ -6,11 +6,9 @@ import (
 	"time"
 )
 
-// A provenClock is a time that has passed for certain, whatever any node's wall clock says. It takes
-// the latest such time that a verified certificate states, and runs on from there by the monotonic clock.
-//
-// Only a person's clock ever moves it ahead of that: nodes pass on what is proven, and never their wall
-// clocks. So no node's clock can make a valid credential expire. Lagging only lets an expired one work longer.
+// A provenClock is a time that has passed, whatever any node's wall clock says. It takes the latest such time that
+// a verified certificate states, and runs on from there by the monotonic clock. A process has one for each part of
+// a Proof. Lagging only lets an expired credential work longer.
 type provenClock struct {
 	mu     sync.Mutex
 	passed time.Time
@@ -34,30 +32,61 @@ func (c *provenClock) now() time.Time {
 // wallClock is replaced by tests.
 var wallClock = func() time.Time { return time.Now().Round(0) }
 
+// A Proof is what a process knows of the time without its wall clock.
+type Proof struct {
+	// Passed takes a person's clock for right, and so catches up after a stop.
+	Passed time.Time `json:"passed"`
+	// Counted is the day of the founding, plus the time for which nodes have run since. No wall clock moves it.
+	Counted time.Time `json:"counted"`
+}
+
+// Proof returns what the process knows by now.
+func (c Credential) Proof() Proof {
+	h, err := c.holder()
+	if err != nil {
+		return Proof{}
+	}
+	return Proof{Passed: h.passed.now(), Counted: h.counted.now()}
+}
+
+// Recall takes what an earlier process knew.
+func (c Credential) Recall(proof Proof) {
+	if h, err := c.holder(); err == nil {
+		h.learn(proof)
+	}
+}
+
+func (h *holder) learn(proof Proof) {
+	h.passed.learn(proof.Passed)
+	h.counted.learn(proof.Counted)
+}
+
 // Dates are what a signer says about time.
 type Dates struct {
-	Issued time.Time // when the lifetime starts
-	Passed time.Time // a time that is not ahead of the true one
+	Issued  time.Time // when the lifetime starts
+	Passed  time.Time // as in Proof
+	Counted time.Time // likewise, or zero unless a scheduler signs
 }
 
 // DatedAt returns the dates of a certificate that a person issues, by their own clock.
-func DatedAt(issued time.Time) Dates { return Dates{issued, issued} }
+func DatedAt(issued time.Time) Dates { return Dates{Issued: issued, Passed: issued} }
 
 // RenewalDates returns the dates under which this scheduler renews for a holder whose clock says asked.
 func (c Credential) RenewalDates(holder Role, asked time.Time) Dates {
-	proven, wall := c.proven(), wallClock()
+	proof, wall := c.Proof(), wallClock()
 	if holder.IsNode() {
-		// Both clocks may be wrong. Too late a date locks nobody out, since it proves nothing.
-		return Dates{Issued: later(proven, earlier(asked, wall)), Passed: proven}
+		return c.DatesAt(earlier(asked, wall))
 	}
 	// The middle one, so that neither the user nor the signer alone can date it ahead.
-	return DatedAt(slices.SortedFunc(slices.Values([]time.Time{asked, wall, proven}), time.Time.Compare)[1])
+	middle := slices.SortedFunc(slices.Values([]time.Time{asked, wall, proof.Passed}), time.Time.Compare)[1]
+	return Dates{Issued: middle, Passed: middle, Counted: proof.Counted}
 }
 
-// JoinDates returns the dates of a newcomer's credential, for which this scheduler's is the only clock.
-func (c Credential) JoinDates() Dates {
-	proven := c.proven()
-	return Dates{Issued: later(proven, wallClock()), Passed: proven}
+// DatesAt returns the dates under which this scheduler signs when nodes' clocks say now.
+// Those may be wrong. Too late a date locks nobody out, since it proves nothing.
+func (c Credential) DatesAt(now time.Time) Dates {
+	proof := c.Proof()
+	return Dates{Issued: later(proof.Passed, now), Passed: proof.Passed, Counted: proof.Counted}
 }
 
 // MayGiveWayTo reports whether a holder whose clock says now should take a successor. An earlier date will do only
@@ -74,13 +103,7 @@ func (c Credential) IsDue() bool {
 	return !wallClock().Before(due) || c.Identity().Role.IsNode() && !c.proven().Before(due)
 }
 
-func (c Credential) proven() time.Time {
-	h, err := c.holder()
-	if err != nil {
-		return time.Time{}
-	}
-	return h.clock.now()
-}
+func (c Credential) proven() time.Time { return c.Proof().Passed }
 
 func earlier(a, b time.Time) time.Time {
 	if a.Before(b) {

@@ -102,7 +102,9 @@ func (c Credential) ClientTLS(peer Identity) (*tls.Config, error) {
 		if err := h.verify(leaf, peer.hostName(), x509.ExtKeyUsageServerAuth); err != nil {
 			return err
 		}
-		h.clock.learn(passedBy(leaf))
+		if h.learn(proofIn(leaf)); IdentityOf(h.own.Load().Leaf).Role.IsNode() && peer.Role.Serves() {
+			return nil // a node calls only members, which stay until they are removed
+		}
 		return c.CheckPeerExpiry(leaf, false)
 	}
 	return config, nil
@@ -121,30 +123,30 @@ func (c Credential) ServerTLS() (*tls.Config, error) {
 		leaf := state.PeerCertificates[0]
 		err := h.verify(leaf, "", x509.ExtKeyUsageClientAuth)
 		if err == nil {
-			h.clock.learn(passedBy(leaf))
+			h.learn(proofIn(leaf))
 		}
 		return err
 	}
 	return config, nil
 }
 
-// CheckPeerExpiry is CheckExpiry by the proven clock, or the wall clock if that is earlier. The proven clock
-// lags by up to a third of a lifetime after a start, so that much is added unless the peer's own clock disputes it.
-// Between nodes nothing expires, since a cluster must outlast any clock. Revocation shuts a node out.
+// CheckPeerExpiry returns an error, with the remedy, if a certificate has expired both by the wall clock and by this
+// process's Proof. So no wall clock, and no number of them, shuts out a peer early.
+//
+// A Proof lags by up to a third of a lifetime after a start. A user's own clock makes up for that, unless it disputes
+// the expiry: that of the peer, or of this process if it judges a server.
 func (c Credential) CheckPeerExpiry(certificate *x509.Certificate, disputed bool) error {
 	h, err := c.holder()
 	if err != nil {
 		return err
 	}
-	own := h.own.Load().Leaf
-	if IdentityOf(certificate).Role.IsNode() && IdentityOf(own).Role.IsNode() {
+	own, proof := h.own.Load().Leaf, c.Proof()
+	if !disputed && (IdentityOf(certificate).Role.IsUser() || IdentityOf(own).Role.IsUser()) {
+		proof.Passed = proof.Passed.Add(ValidityOf(own).Lifetime() / 3)
+	} else if !proof.Counted.After(countedEnd(certificate)) {
 		return nil
 	}
-	now := h.clock.now()
-	if !disputed {
-		now = now.Add(ValidityOf(own).Lifetime() / 3)
-	}
-	return CheckExpiry(certificate, earlier(now, wallClock()))
+	return CheckExpiry(certificate, earlier(proof.Passed, wallClock()))
 }
 
 // A holder is a credential in use.
@@ -153,12 +155,14 @@ type holder struct {
 	roots   *x509.CertPool
 	founded time.Time // when the authority's certificate starts
 	own     atomic.Pointer[tls.Certificate]
-	clock   provenClock
+
+	passed, counted provenClock // see Proof
 }
 
 func (h *holder) use(own *tls.Certificate) {
 	h.own.Store(own)
-	h.clock.learn(passedBy(own.Leaf))
+	h.learn(proofIn(own.Leaf))
+	h.counted.learn(h.founded.Add(backdating))
 }
 
 // lastParsed spares a process, which has one credential, from checking it for each of its connections.

@@ -63,7 +63,7 @@ func (c Credential) GatewayTLS(authority, certificate []byte) (*tls.Config, erro
 			if err := chain.verify(leaf, "", x509.ExtKeyUsageClientAuth); err != nil {
 				return err
 			}
-			h.clock.learn(passedBy(leaf))
+			h.learn(proofIn(leaf))
 			return nil
 		},
 	}, nil

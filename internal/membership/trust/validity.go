@@ -1,6 +1,7 @@
 package trust
 
 import (
+	"cmp"
 	"crypto/x509"
 	"fmt"
 	"strconv"
@@ -18,16 +19,36 @@ func ValidityOf(certificate *x509.Certificate) Validity {
 	return Validity{Issued: certificate.NotBefore.Add(backdating), Expires: certificate.NotAfter}
 }
 
-// passedBy returns the time that a certificate proves to have passed. A token proves none.
-func passedBy(certificate *x509.Certificate) time.Time {
+// proofIn returns what a certificate proves. A token proves nothing.
+func proofIn(certificate *x509.Certificate) Proof {
 	if IdentityOf(certificate).Role == RoleInvited {
+		return Proof{}
+	}
+	passed := cmp.Or(parseTime(certificate.Subject.Locality), ValidityOf(certificate).Issued)
+	return Proof{Passed: passed, Counted: countedAtIssue(certificate)}
+}
+
+// countedAtIssue is zero if no scheduler has stated it. Release 0.8 counted nothing, so the count goes on from the
+// time that it gave a node as proven.
+func countedAtIssue(certificate *x509.Certificate) time.Time {
+	return cmp.Or(parseTime(certificate.Subject.PostalCode), parseTime(certificate.Subject.Locality))
+}
+
+// countedEnd returns the counted time by which a certificate's lifetime has passed.
+func countedEnd(certificate *x509.Certificate) time.Time {
+	validity := ValidityOf(certificate)
+	return cmp.Or(countedAtIssue(certificate), validity.Issued).Add(validity.Lifetime())
+}
+
+func formatTime(t time.Time) []string { return []string{strconv.FormatInt(t.Unix(), 10)} }
+
+// parseTime returns zero if a subject lacks the attribute.
+func parseTime(attribute []string) time.Time {
+	if len(attribute) != 1 {
 		return time.Time{}
 	}
-	if stated := certificate.Subject.Locality; len(stated) == 1 {
-		seconds, _ := strconv.ParseInt(stated[0], 10, 64) // 0 proves nothing
-		return time.Unix(seconds, 0)
-	}
-	return ValidityOf(certificate).Issued
+	seconds, _ := strconv.ParseInt(attribute[0], 10, 64) // 0 proves nothing
+	return time.Unix(seconds, 0)
 }
 
 // Lifetime returns the time from issue to expiry.
@@ -41,6 +62,11 @@ func CheckExpiry(certificate *x509.Certificate, now time.Time) error {
 	if !now.After(certificate.NotAfter) {
 		return nil
 	}
+	return Expired(certificate)
+}
+
+// Expired returns the error for a certificate that has expired.
+func Expired(certificate *x509.Certificate) error {
 	grant := GrantOf(certificate)
 	return fmt.Errorf("%s expired at %s: %s", grant.describe(), certificate.NotAfter.Format(time.RFC3339), remedy)
 }
