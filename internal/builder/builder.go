@@ -99,12 +99,13 @@ func Run(stop, notice context.Context, config *cluster.NodeConfig) error {
 	defer cancel()
 	runtime.GOMAXPROCS(max(priority.Processors, minThreads))
 	roster := cluster.OpenRoster(config)
-	link, err := failover.FollowRoster(config.Credential, roster)
+	link, err := failover.FollowRoster(config.Credential, roster, config.SiteCache.Name)
 	if err != nil {
 		return err
 	}
 	defer link.Close()
-	store, err := cache.Follow(config.Credential, roster, func(ctx context.Context) error { return link.Refresh(ctx, 0) }, cachePatience)
+	store, err := cache.Follow(link.Credential(), roster,
+		func(ctx context.Context) error { return link.Refresh(ctx, 0) }, cachePatience)
 	if err != nil {
 		return err
 	}

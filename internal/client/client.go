@@ -75,11 +75,12 @@ func Connect(config *cluster.ClientConfig) (*Client, error) {
 		return nil, err
 	}
 	roster := cluster.NewRoster(config.Members)
-	link, err := failover.FollowRoster(credential, roster)
+	link, err := failover.FollowRoster(credential, roster, config.SiteCache.Name)
 	if err != nil {
 		return nil, err
 	}
-	caches, err := cache.Follow(credential, roster, func(ctx context.Context) error { return refresh(ctx, link) }, Patience)
+	caches, err := cache.Follow(link.Credential(), roster,
+		func(ctx context.Context) error { return refresh(ctx, link) }, Patience)
 	if err == nil {
 		err = caches.ReadThrough(config.SiteCache)
 	}

@@ -98,7 +98,7 @@ func Run(ctx context.Context, config *cluster.NodeConfig) error {
 		}
 		return g.link.Refresh(ctx, patience)
 	}
-	caches, err := cache.Follow(config.Credential, g.link.Roster(), refresh, patience)
+	caches, err := cache.Follow(g.link.Credential(), g.link.Roster(), refresh, patience)
 	if err != nil {
 		return err
 	}
@@ -128,7 +128,7 @@ func Run(ctx context.Context, config *cluster.NodeConfig) error {
 
 // serveSite has its own way to the cache nodes, since the gateway's leads through it.
 func (g *gateway) serveSite(ctx context.Context, refresh func(context.Context) error) error {
-	caches, err := cache.Follow(g.config.Credential, g.link.Roster(), refresh, patience)
+	caches, err := cache.Follow(g.link.Credential(), g.link.Roster(), refresh, patience)
 	if err != nil {
 		return err
 	}

@@ -68,7 +68,7 @@ func dial(credential trust.Credential, peer trust.Identity, open func(context.Co
 		return nil, err
 	}
 	demandVersionCheck(config, peer)
-	return grpc.NewClient("passthrough:///"+peer.Name,
+	return grpc.NewClient("passthrough:///"+peer.Name, append(vetting(credential),
 		grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) {
 			ctx, cancel := context.WithTimeout(ctx, silenceLimit)
 			defer cancel()
@@ -87,7 +87,7 @@ func dial(credential trust.Credential, peer trust.Identity, open func(context.Co
 		grpc.WithStaticStreamWindowSize(streamWindow),
 		grpc.WithStaticConnWindowSize(connectionWindow),
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(MaxMessageSize), grpc.MaxCallSendMsgSize(MaxMessageSize)),
-	)
+	)...)
 }
 
 // refusals are the TLS errors of two parties with different authorities or

@@ -23,7 +23,7 @@ func (s *scheduler) WatchLeader(request *wire.WatchLeaderRequest, stream wire.Sc
 	for revision := uint64(0); ; {
 		t, changed := s.standing()
 		leader, replaced := s.ledger.Leader()
-		standing := &wire.Standing{}
+		standing := &wire.Standing{Revoked: s.gate.Revocations().Of(request.GetCallees())}
 		var repeat <-chan time.Time
 		if t != nil {
 			standing.Term, standing.Leading, repeat = t.number, true, beat.After(standingInterval)

@@ -28,9 +28,9 @@ func TestARevokedNameBecomesNoScheduler(t *testing.T) {
 	adding.Wait().Expect(t, 2, "revoked")
 }
 
-// The caller stands for one whose list of members is out of date.
+// The caller stands for one whose list of members is out of date, and that reaches no scheduler.
 func TestAClientCallsNoRevokedNode(t *testing.T) {
-	testkit.KnownBug(t, "calls-to-a-revoked-node", "the revoked node was called")
+	testkit.KnownLimit(t, "calls-to-a-revoked-node", "the revoked node was called")
 	c := harness.Up(t, small("--builders=0")...)
 	admin, node := c.Workspace(t), cluster.Member{Name: "cache-2", Address: unusedAddress(t)}
 	file := joinAs(t, admin, node.Name, "cache", "--address", node.Address)

@@ -23,6 +23,7 @@ type Credential struct {
 	Key         string `json:"key"`
 
 	renewable *holder // shared by the copies of what Renewable returns
+	vet       *Vet
 }
 
 // Identity returns whom the credential names, or the zero Identity if it is
@@ -172,6 +173,7 @@ func (c Credential) holder() (*holder, error) {
 	if c.renewable != nil {
 		return c.renewable, nil
 	}
+	c.vet = nil
 	if last := lastParsed.Load(); last != nil && last.source == c {
 		return last, nil
 	}

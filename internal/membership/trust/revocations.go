@@ -1,6 +1,7 @@
 package trust
 
 import (
+	"context"
 	"fmt"
 	"maps"
 	"time"
@@ -34,6 +35,17 @@ func (r Revocations) Check(grant Grant) error {
 	return nil
 }
 
+// Of returns the revocations of some names.
+func (r Revocations) Of(names []string) Revocations {
+	some := Revocations{}
+	for _, name := range names {
+		if r[name] > 0 {
+			some[name] = r[name]
+		}
+	}
+	return some
+}
+
 // Merged returns the higher generation of each name, and whether any is higher than in r. It leaves r as it is.
 func (r Revocations) Merged(news Revocations) (merged Revocations, changed bool) {
 	merged = r
@@ -48,4 +60,21 @@ func (r Revocations) Merged(news Revocations) (merged Revocations, changed bool)
 		merged[name] = generation
 	}
 	return merged, changed
+}
+
+// A Vet says why a server, whose certificate is verified, must not be called. It may wait until it knows.
+type Vet func(ctx context.Context, server Grant) error
+
+// Vetting returns a copy of the credential, under which each call is first put to vet.
+func (c Credential) Vetting(vet Vet) Credential {
+	c.vet = &vet
+	return c
+}
+
+// Vet returns what Vetting was given, or nil.
+func (c Credential) Vet() Vet {
+	if c.vet == nil {
+		return nil
+	}
+	return *c.vet
 }

@@ -38,6 +38,9 @@ type Link struct {
 	roster     *cluster.Roster
 	watchers   sync.WaitGroup
 	stop       context.CancelFunc // ends the reviews
+	callees    []string
+	uninformed context.Context // ends with the first word of a scheduler, or the wait for that
+	inform     context.CancelFunc
 
 	mu       sync.Mutex
 	closed   bool
@@ -84,6 +87,8 @@ type view struct {
 	lastErr     error         // the latest failure to reach one
 	problems    []string      // why schedulers hold back, each after its name
 	outdated    chan struct{} // closed when there is a newer view
+
+	revoked trust.Revocations // of the callees
 }
 
 // A reign is an unbroken time in which one scheduler is taken to lead.
@@ -101,9 +106,12 @@ func Follow(credential trust.Credential, schedulers []cluster.Member) (*Link, er
 
 // FollowRoster starts to connect to the roster's schedulers, and returns at once. It passes
 // every list that they tell of to the roster, and then follows that list's schedulers.
-func FollowRoster(credential trust.Credential, roster *cluster.Roster) (*Link, error) {
+// callees names any sites' caches that are called under Credential. Empty names are passed over.
+func FollowRoster(credential trust.Credential, roster *cluster.Roster, callees ...string) (*Link, error) {
 	ctx, stop := context.WithCancel(context.Background())
 	l := &Link{credential: credential, roster: roster, stop: stop, view: view{outdated: make(chan struct{})}}
+	l.callees = slices.DeleteFunc(callees, func(name string) bool { return name == "" })
+	l.uninformed, l.inform = context.WithTimeout(context.Background(), wordPatience)
 	l.watchers.Go(func() { l.keepReviewing(ctx) })
 	l.mu.Lock()
 	err := l.connect()
@@ -202,7 +210,8 @@ func (l *Link) Close() {
 func (l *Link) watch(ctx context.Context, c *contact) {
 	conn := c.conn
 	for ctx.Err() == nil {
-		stream, err := wire.NewSchedulerClient(conn).WatchLeader(ctx, &wire.WatchLeaderRequest{Relayed: c.relay != nil})
+		request := &wire.WatchLeaderRequest{Relayed: c.relay != nil, Callees: l.callees}
+		stream, err := wire.NewSchedulerClient(conn).WatchLeader(ctx, request)
 		for err == nil {
 			var standing *wire.Standing
 			if standing, err = stream.Recv(); err == nil {
@@ -237,6 +246,7 @@ func (l *Link) record(c *contact, news report) {
 	} else {
 		l.view.answered = true
 	}
+	l.noteWord(news)
 	l.view.refusal, l.view.problems = l.refusal(), nil
 	for _, c := range l.contacts {
 		if problem := c.standing.GetProblem(); problem != "" {
