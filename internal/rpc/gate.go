@@ -49,6 +49,7 @@ type Gate struct {
 	learning   sync.Mutex
 	visitors   sync.Map // the set of *visitor with open connections
 	met        sync.Map // the set of names that Meet was given
+	crowd      crowd
 }
 
 func newGate(credential trust.Credential) *Gate {
@@ -132,6 +133,7 @@ type visitor struct {
 	expired bool // when the connection opened, unless it disputes that
 
 	version atomic.Pointer[version.Version] // from its first call
+	stay
 }
 
 func visitorOf(ctx context.Context) (v *visitor) {
@@ -166,6 +168,9 @@ type gatedTransport struct {
 func (t gatedTransport) ServerHandshake(socket net.Conn) (net.Conn, credentials.AuthInfo, error) {
 	LimitUnsent(socket)
 	under := socketOf(socket)
+	if under.isPast(callerEighths) {
+		return nil, nil, t.gate.noRoomFor(trust.Identity{})
+	}
 	_ = socket.SetDeadline(time.Now().Add(2 * silenceOn(under))) // gRPC lifts it after the greeting
 	below := &gatherer{Conn: socket}
 	conn, info, err := t.TransportCredentials.ServerHandshake(below)
@@ -177,7 +182,12 @@ func (t gatedTransport) ServerHandshake(socket net.Conn) (net.Conn, credentials.
 	v.TLSInfo, _ = info.(credentials.TLSInfo)
 	certificate := v.State.PeerCertificates[0]
 	v.grant, v.expired = trust.GrantOf(certificate), t.gate.checkExpiry(certificate, false) != nil
+	if v.grant.Role == trust.RoleBuilder && under.isPast(builderEighths) {
+		return nil, nil, t.gate.noRoomFor(v.grant.Identity)
+	}
+	v.begin()
 	t.gate.visitors.Store(v, nil)
+	t.gate.count(1)
 	t.gate.Meet(cmp.Or(string(v.grant.Group), v.grant.Name)) // a group goes through names without end
 	return visitorConn{&patientConn{Conn: countedConn{conn}, socket: under, pingInterval: t.pingInterval}, v}, v, nil
 }
@@ -188,6 +198,8 @@ type visitorConn struct {
 }
 
 func (c visitorConn) Close() error {
-	c.visitor.gate.visitors.Delete(c.visitor)
+	if _, open := c.visitor.gate.visitors.LoadAndDelete(c.visitor); open {
+		c.visitor.gate.count(-1)
+	}
 	return c.Conn.Close()
 }

@@ -100,6 +100,9 @@ func (g grants) unary(ctx context.Context, request any, info *grpc.UnaryServerIn
 	if err := g.authorize(ctx, info.FullMethod); err != nil {
 		return nil, err
 	}
+	v := visitorOf(ctx)
+	v.busy.Add(1)
+	defer v.busy.Add(-1)
 	return handler(ctx, request)
 }
 
@@ -107,8 +110,9 @@ func (g grants) stream(server any, stream grpc.ServerStream, info *grpc.StreamSe
 	if err := g.authorize(stream.Context(), info.FullMethod); err != nil {
 		return err
 	}
-	if v := visitorOf(stream.Context()); v.grant.Role.Serves() {
+	v := visitorOf(stream.Context())
+	if v.grant.Role.Serves() {
 		stream = memberStream{stream, v, info.FullMethod}
 	}
-	return handler(server, stream)
+	return v.serve(server, stream, info.FullMethod, handler)
 }

@@ -53,6 +53,9 @@ func (s *scheduler) WatchLeader(request *wire.WatchLeaderRequest, stream wire.Sc
 
 // reach tells the ledger how well this scheduler is placed to lead.
 func (s *scheduler) reach() ledger.Reach {
+	if s.gate.Shut() {
+		return ledger.Reach{} // it can serve nobody new, so any other is better placed
+	}
 	return ledger.Reach{Caches: s.cacheRoundTrips(), Builders: s.builders.direct(), Relayed: s.relay.Builders()}
 }
 

@@ -72,7 +72,7 @@ func (l *Link) review() {
 		recovered := d.direct.steady >= steadyReviews || d.direct.answers() && !d.wary
 		if recovered {
 			d.direct.doubted = flapReviews
-		} else if d.answers() || d.relay.names(d.direct) {
+		} else if d.answers() || d.relay.names(d.direct) && !rpc.IsCrowded(d.direct.err) {
 			return false
 		}
 		d.drop()
@@ -91,7 +91,8 @@ func (l *Link) seek(c *contact) {
 	relay := slices.IndexFunc(l.contacts, func(r *contact) bool {
 		return r.names(c) && !slices.ContainsFunc(l.detours, func(d *contact) bool { return d.direct == c && d.relay == r })
 	})
-	if relay < 0 || slices.ContainsFunc(l.ways(), func(way *contact) bool { return way.name == c.name && way.answers() }) {
+	if relay < 0 || rpc.IsCrowded(c.err) ||
+		slices.ContainsFunc(l.ways(), func(way *contact) bool { return way.name == c.name && way.answers() }) {
 		c.sought = 0
 		return
 	}

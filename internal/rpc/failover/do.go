@@ -102,8 +102,10 @@ func (l *Link) awaitReign(ctx context.Context, start time.Time, patience time.Du
 		if view.reign != nil {
 			return view.reign, nil
 		}
-		// A scheduler with no leader repeats its standing, so this loop needs no timer for it.
-		if min(time.Since(start), time.Since(view.vacantSince)) >= quietWait {
+		var quiet <-chan time.Time
+		if left := quietWait - min(time.Since(start), time.Since(view.vacantSince)); left > 0 {
+			quiet = time.After(left)
+		} else {
 			l.tellProblems()
 		}
 		var expired <-chan time.Time
@@ -118,6 +120,7 @@ func (l *Link) awaitReign(ctx context.Context, start time.Time, patience time.Du
 		}
 		select {
 		case <-view.outdated:
+		case <-quiet:
 		case <-expired:
 			if len(view.problems) > 0 {
 				return nil, fmt.Errorf("%w (%s)", ErrNoLeader, strings.Join(view.problems, "; "))

@@ -10,6 +10,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strconv"
 	"strings"
@@ -31,6 +32,9 @@ import (
 
 // rewatchPause is the longest wait before a scheduler that failed is asked again.
 const rewatchPause = 250 * time.Millisecond
+
+// A scheduler that is short of descriptors is left alone for a rest, or up to twice that, which doubles each time.
+const firstRest, longestRest = time.Second, 8 * time.Second
 
 // A Link follows the leader of one cluster. It is safe for concurrent use.
 type Link struct {
@@ -208,7 +212,7 @@ func (l *Link) Close() {
 }
 
 func (l *Link) watch(ctx context.Context, c *contact) {
-	conn := c.conn
+	conn, rest := c.conn, firstRest
 	for ctx.Err() == nil {
 		request := &wire.WatchLeaderRequest{Relayed: c.relay != nil, Callees: l.callees}
 		stream, err := wire.NewSchedulerClient(conn).WatchLeader(ctx, request)
@@ -220,6 +224,12 @@ func (l *Link) watch(ctx context.Context, c *contact) {
 			}
 		}
 		l.record(c, report{err: err})
+		if rpc.IsCrowded(err) { // it closes the connection, which gRPC opens again only for a call
+			pause, cancel := context.WithTimeout(ctx, rest+rand.N(rest))
+			<-pause.Done()
+			cancel()
+			rest = min(2*rest, longestRest)
+		}
 		// In the other states the next call itself waits for the connection.
 		if state := conn.GetState(); state == connectivity.TransientFailure || state == connectivity.Ready {
 			pause, cancel := context.WithTimeout(ctx, rewatchPause)
@@ -251,6 +261,8 @@ func (l *Link) record(c *contact, news report) {
 	for _, c := range l.contacts {
 		if problem := c.standing.GetProblem(); problem != "" {
 			l.view.problems = append(l.view.problems, c.name+": "+problem)
+		} else if rpc.IsCrowded(c.err) {
+			l.view.problems = append(l.view.problems, c.name+": "+status.Convert(c.err).Message())
 		}
 	}
 	l.crown()
