@@ -80,6 +80,8 @@ type builder struct {
 	doubt       *image.Doubt // the latest
 	rots        []rot        // oldest first
 	rotsTold    int          // on the present stream
+
+	leaderIsNarrow atomic.Bool
 }
 
 // Run serves as a builder until stop ends, it is removed, or notice has ended and its steps have too.
@@ -119,7 +121,7 @@ func Run(stop, notice context.Context, config *cluster.NodeConfig) error {
 	}
 	b := newBuilder(config, store, watcher)
 	b.backlog, b.hasBadLink = link.Backlog, store.HasBadLink
-	go resetWhenStuck(ctx, link)
+	go b.watchLink(ctx, link)
 	go func() {
 		b.awaitDismissal(stop.Done(), notice.Done())
 		cancel()

@@ -20,6 +20,8 @@ import (
 
 const (
 	heartbeat = 250 * time.Millisecond
+	// narrowHeartbeat applies while heartbeats fill the leader's link.
+	narrowHeartbeat = 4 * time.Second
 	// maxSilence is three of the leader's heartbeats.
 	maxSilence = 3 * time.Second
 	// maxBacklog is how long the leader's machine may leave a message unacknowledged while its own arrive.
@@ -48,10 +50,18 @@ func stayConnected(ctx context.Context, attend func(context.Context) error) {
 	}
 }
 
-// resetWhenStuck applies maxBacklog until ctx ends.
-func resetWhenStuck(ctx context.Context, link *failover.Link) {
+func (b *builder) silenceToBear() time.Duration {
+	if b.leaderIsNarrow.Load() {
+		return rpc.NarrowSilence
+	}
+	return maxSilence
+}
+
+// watchLink applies maxBacklog, and notes whether the leader's link is narrow, until ctx ends.
+func (b *builder) watchLink(ctx context.Context, link *failover.Link) {
 	for pause(ctx, beat.Until(100*time.Millisecond)) {
 		link.ResetIfStuck(maxBacklog)
+		b.leaderIsNarrow.Store(link.LeaderIsNarrow())
 	}
 }
 
@@ -60,7 +70,7 @@ func resetWhenStuck(ctx context.Context, link *failover.Link) {
 func (b *builder) converse(ctx context.Context, conn *grpc.ClientConn) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	silence := time.AfterFunc(maxSilence, func() { cancel(errSilent) })
+	silence := time.AfterFunc(b.silenceToBear(), func() { cancel(errSilent) })
 	defer silence.Stop()
 	defer b.attending.Store(false)
 
@@ -80,7 +90,7 @@ func (b *builder) converse(ctx context.Context, conn *grpc.ClientConn) error {
 	}
 	for err == nil {
 		message := &wire.LeaderMessage{}
-		if err = wire.ReceivePieces(timedStream{stream, silence}, message, func() {}); err == nil {
+		if err = wire.ReceivePieces(timedStream{stream, silence, b.silenceToBear}, message, func() {}); err == nil {
 			b.attending.Store(true)
 			b.update(func() {
 				b.apply(b.table.Receive(message))
@@ -107,10 +117,11 @@ func (b *builder) converse(ctx context.Context, conn *grpc.ClientConn) error {
 type timedStream struct {
 	wire.Dispatch_WorkClient
 	silence *time.Timer
+	limit   func() time.Duration
 }
 
 func (s timedStream) Recv() (*wire.Piece, error) {
-	s.silence.Reset(maxSilence)
+	s.silence.Reset(s.limit())
 	defer s.silence.Stop()
 	return s.Dispatch_WorkClient.Recv()
 }
@@ -131,16 +142,21 @@ func (m *trafficMeter) sample() {
 // speak batches by itself: news that arrives during one Send goes in the next.
 func (b *builder) speak(ctx context.Context, stream wire.Dispatch_WorkClient, measures <-chan int32) {
 	tick := beat.After(heartbeat)
+	var spoke time.Time
 	var traffic trafficMeter
 	var processors processorMeter
 	traffic.sample()
 	// The first message is padded, or a builder that can send only small ones would keep its steps by calling again and again.
-	for due, padding := true, int32(wire.PacketBytes); ; {
+	padding := int32(wire.PacketBytes)
+	if b.leaderIsNarrow.Load() { // it would take seconds
+		padding = 0
+	}
+	for due := true; ; {
 		var message *wire.BuilderMessage
 		var idle bool
 		b.update(func() { // which signals any news that is left over
 			if idle = b.table.Empty(); due || b.table.HasNews() || len(b.excerpts) > 0 {
-				message = b.table.Next()
+				message, spoke = b.table.Next(), time.Now()
 				message.State.Traffic, message.Padding, padding = slices.Max(traffic.rates[:]), make([]byte, padding), 0
 				message.State.Uptime, message.State.Busy = time.Since(b.born).Microseconds(), processors.busy
 				message.Logs, b.excerpts = b.excerpts, nil
@@ -156,7 +172,7 @@ func (b *builder) speak(ctx context.Context, stream wire.Dispatch_WorkClient, me
 		case padding = <-measures:
 			due = true
 		case <-tick:
-			due, tick = true, beat.After(heartbeat)
+			due, tick = !b.leaderIsNarrow.Load() || time.Since(spoke) >= narrowHeartbeat, beat.After(heartbeat)
 			traffic.sample()
 			if processors.busy = 0; !idle { // a thousand idle builders may share one machine
 				processors.sample()

@@ -18,11 +18,13 @@ type Reach struct {
 	Caches   []time.Duration // the round trip to each cache node that answers
 	Builders int             // those that reach it with no relay
 	Relayed  int             // those that reach the leader through it
+	Paths    []time.Duration // as Caches, for each that is connected
 }
 
 // judgeFitness tells the others how well this node is placed, and has it give way when it should, until ctx ends.
 func (l *Ledger) judgeFitness(ctx context.Context) {
 	var judge succession.Judge
+	var gauge succession.Gauge
 	began := time.Now()
 	for {
 		select {
@@ -30,8 +32,11 @@ func (l *Ledger) judgeFitness(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
-		view := l.view()
-		view.Traffic = succession.Sample{Bytes: rpc.Traffic(), At: time.Since(began)}
+		view := l.view(&gauge, succession.Sample{Bytes: rpc.Traffic(), At: time.Since(began)})
+		if rpc.IsNarrow() {
+			view.Own = view.Own.Narrowed()
+			l.inbox.post(func(r *replica.Replica) { r.Election.ExpectStalls() })
+		}
 		l.transport.Announce(fromFitness(view.Own))
 		if heir, reason := judge.Tick(view); heir != 0 {
 			slog.Warn("this leader gives way to a scheduler that is better placed", "reason", reason, "to", heir)
@@ -46,13 +51,13 @@ func (l *Ledger) judgeFitness(ctx context.Context) {
 	}
 }
 
-func (l *Ledger) view() succession.View {
+func (l *Ledger) view(gauge *succession.Gauge, traffic succession.Sample) succession.View {
 	var reach Reach
 	if l.reach != nil {
 		reach = l.reach()
 	}
-	view := succession.View{Caches: len(l.roster.Members().Caches)}
-	var roundTrips []time.Duration
+	view := succession.View{Caches: len(l.roster.Members().Caches), Traffic: traffic}
+	var roundTrips, toPeers []time.Duration
 	for _, peer := range l.transport.Peers() {
 		if !peer.State.Votes() {
 			continue
@@ -61,8 +66,13 @@ func (l *Ledger) view() succession.View {
 			roundTrips = append(roundTrips, peer.RoundTrip)
 		}
 		if peer.Fitness != nil {
+			toPeers = append(toPeers, peer.RoundTrip)
 			view.Peers = append(view.Peers, succession.Peer{ID: peer.ID, Synced: peer.Synced, Fitness: toFitness(peer.Fitness)})
 		}
+	}
+	if narrow := gauge.Narrow(traffic, reach.Paths, toPeers); narrow != rpc.IsNarrow() {
+		slog.Warn("while this scheduler's link is narrow, it sends fewer heartbeats", "narrow", narrow)
+		rpc.SetNarrow(narrow)
 	}
 	cacheDelay := timeToReach(2, reach.Caches)
 	view.Own = succession.Fitness{

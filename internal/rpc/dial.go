@@ -72,7 +72,11 @@ func dial(credential trust.Credential, peer trust.Identity, open func(context.Co
 		grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) {
 			ctx, cancel := context.WithTimeout(ctx, silenceLimit)
 			defer cancel()
-			return open(ctx)
+			conn, err := open(ctx)
+			if err != nil && IsNarrow() {
+				time.Sleep(narrowRedial)
+			}
+			return conn, err
 		}),
 		grpc.WithTransportCredentials(countedTransport{credentials.NewTLS(config)}),
 		grpc.WithUserAgent(userAgent(credential)),

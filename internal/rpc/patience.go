@@ -27,7 +27,11 @@ func silenceFor(info *tcpInfo) time.Duration {
 }
 
 func silenceAfter(round time.Duration) time.Duration {
-	return min(max(silentRounds*round, silenceLimit), longestSilence).Truncate(time.Second)
+	least := silenceLimit
+	if IsNarrow() {
+		least = NarrowSilence
+	}
+	return min(max(silentRounds*round, least), longestSilence).Truncate(time.Second)
 }
 
 // A patientConn ends when its peer has been silent for too long, by the measure of its own link. gRPC's limits are fixed, and

@@ -27,6 +27,18 @@ func (s *scheduler) cacheRoundTrips() (roundTrips []time.Duration) {
 	return roundTrips
 }
 
+// pathRoundTrips is cacheRoundTrips for each node that is connected, also if its answers come too late.
+func (s *scheduler) pathRoundTrips() (roundTrips []time.Duration) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, path := range s.cachePaths {
+		if roundTrip := path.RoundTrip(); roundTrip > 0 {
+			roundTrips = append(roundTrips, roundTrip)
+		}
+	}
+	return roundTrips
+}
+
 // watchCaches probes each cache node for as long as it is listed, until ctx ends.
 func (s *scheduler) watchCaches(ctx context.Context) error {
 	watchers, ctx := errgroup.WithContext(ctx)
@@ -49,6 +61,7 @@ const (
 	fullLink              = leader.ProbeTimeout / 2
 	emptyLink             = 50 * time.Millisecond
 	probeSpacing          = 8
+	narrowSpacing         = 50
 	longestProbeInterval  = 4 * time.Second
 	recoveryProbeInterval = 20 * time.Millisecond
 )
@@ -65,10 +78,22 @@ func followersPause(usual, roundTrip, took time.Duration, answered bool) time.Du
 	return usual
 }
 
+// narrowPause is followersPause for any scheduler whose link is narrow.
+func narrowPause(usual, roundTrip, took time.Duration, answered bool) time.Duration {
+	if answered && took < emptyLink && roundTrip > fullLink {
+		return recoveryProbeInterval
+	}
+	return min(narrowSpacing*usual, longestProbeInterval)
+}
+
 func probe(
 	ctx context.Context, connection grpc.ClientConnInterface, request *wire.ProbeRequest, options ...grpc.CallOption,
 ) (*wire.ProbeResponse, error) {
-	ctx, cancel := context.WithTimeout(ctx, leader.ProbeTimeout)
+	timeout := leader.ProbeTimeout
+	if rpc.IsNarrow() {
+		timeout = 2 * longestProbeInterval
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	return wire.NewCacheKeeperClient(connection).Probe(ctx, request, options...)
 }
@@ -96,7 +121,9 @@ func (s *scheduler) watchCache(ctx context.Context, member cluster.Member) error
 		}
 		took := time.Since(began)
 		interval := next.Answered(answer, took)
-		if t == nil {
+		if rpc.IsNarrow() {
+			interval = narrowPause(interval, connection.RoundTrip(), took, answer != nil)
+		} else if t == nil {
 			interval = followersPause(interval, connection.RoundTrip(), took, answer != nil)
 		}
 		select {

@@ -101,6 +101,8 @@ func (t *term) employPeer(ctx context.Context, member cluster.Member) {
 	}
 	defer connection.Close()
 	t.employ(ctx, member.Name, func(ctx context.Context, stream *evaluatorStream, index uint64) {
+		ctx, cancel := whileWide(ctx) // its reports would take a quarter of a narrow link
+		defer cancel()
 		call, err := wire.NewEvaluationClient(connection).Evaluate(ctx, grpc.WaitForReady(true))
 		if err != nil || wire.SendInPieces(call, &wire.EvaluatorOrders{Term: t.number, Index: index}) != nil {
 			return

@@ -12,7 +12,8 @@ import (
 )
 
 // standingInterval is how often a leader repeats its standing, so that callers notice a silent cut.
-const standingInterval = 500 * time.Millisecond
+// Each is acknowledged, so behind a narrow link it does that as seldom as any caller bears.
+const standingInterval, narrowStandingInterval = 500 * time.Millisecond, time.Second
 
 // WatchLeader implements wire.SchedulerServer.
 func (s *scheduler) WatchLeader(request *wire.WatchLeaderRequest, stream wire.Scheduler_WatchLeaderServer) error {
@@ -23,15 +24,19 @@ func (s *scheduler) WatchLeader(request *wire.WatchLeaderRequest, stream wire.Sc
 	for revision := uint64(0); ; {
 		t, changed := s.standing()
 		leader, replaced := s.ledger.Leader()
-		standing := &wire.Standing{Revoked: s.gate.Revocations().Of(request.GetCallees())}
+		standing := &wire.Standing{Revoked: s.gate.Revocations().Of(request.GetCallees()), Narrow: rpc.IsNarrow()}
+		interval := standingInterval
+		if standing.GetNarrow() {
+			interval = narrowStandingInterval
+		}
 		var repeat <-chan time.Time
 		if t != nil {
-			standing.Term, standing.Leading, repeat = t.number, true, beat.After(standingInterval)
+			standing.Term, standing.Leading, repeat = t.number, true, beat.After(interval)
 		} else if leader != s.config.Name {
 			standing.Leader = leader
 		}
 		if leader == "" {
-			standing.Problem, repeat = s.ledger.Problem(), beat.After(standingInterval)
+			standing.Problem, repeat = s.ledger.Problem(), beat.After(interval)
 		}
 		members, outdated := s.roster.Current()
 		if members.Revision > revision {
@@ -56,7 +61,9 @@ func (s *scheduler) reach() ledger.Reach {
 	if s.gate.Shut() {
 		return ledger.Reach{} // it can serve nobody new, so any other is better placed
 	}
-	return ledger.Reach{Caches: s.cacheRoundTrips(), Builders: s.builders.direct(), Relayed: s.relay.Builders()}
+	return ledger.Reach{
+		Caches: s.cacheRoundTrips(), Paths: s.pathRoundTrips(), Builders: s.builders.direct(), Relayed: s.relay.Builders(),
+	}
 }
 
 // Every builder keeps a WatchLeader call open at every scheduler. So a follower knows

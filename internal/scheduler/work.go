@@ -51,19 +51,21 @@ func (s *scheduler) Work(stream wire.Dispatch_WorkServer) error {
 			return err
 		}
 
-		quiet := time.NewTimer(fleet.QuietAfter)
+		quiet, heard := time.NewTimer(fleet.QuietAfter), newSignal()
+		underWay := func() {
+			quiet.Reset(fleet.QuietAfter)
+			t.post(func() { t.leader.Dispatcher.Fleet.HearPiece(connection) })
+		}
+		go excuseWhileNarrow(ctx, heard, underWay)
 		// Neither Recv nor Send heeds ctx, but both end when this call returns.
 		go func() {
 			defer hangUp()
-			underWay := func() {
-				quiet.Reset(fleet.QuietAfter)
-				t.post(func() { t.leader.Dispatcher.Fleet.HearPiece(connection) })
-			}
 			for {
 				message := &wire.BuilderMessage{}
-				if wire.ReceivePieces(stream, message, underWay) != nil {
+				if wire.ReceivePieces(stream, message, func() { heard.raise(); underWay() }) != nil {
 					return
 				}
+				heard.raise()
 				quiet.Reset(fleet.QuietAfter)
 				screen(message, s.ledger.State().Protocol())
 				t.post(func() {

@@ -1,6 +1,8 @@
 package e2e_test
 
 import (
+	"fmt"
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -46,4 +48,25 @@ func TestALeaderWithoutADescriptorGivesWay(t *testing.T) {
 		return strings.Contains(w.Shell("cat '"+leader.Log+"'"), "no longer leading")
 	})
 	w.Quarry("cancel", "unknown").Expect(t, 2)
+}
+
+func TestWaitingClientsLeaveTheLeaderADescriptor(t *testing.T) {
+	t.Parallel()
+	c := harness.Up(t, small("--slots=1")...)
+	w, leader := c.Workspace(t), c.Leader(t)
+	id := w.Detach(w.WriteRecipe("build.json", only(shell(harness.NewGate(t).Command(), nil))))
+	const limit = 64
+	limitOpenFiles(t, leader, limit)
+	var waits []*harness.Process
+	for range limit {
+		waits = append(waits, w.Start("wait", id))
+	}
+	harness.Await(t, "the last descriptor to be taken, or a refusal", func() bool {
+		open, err := os.ReadDir(fmt.Sprintf("/proc/%d/fd", leader.PID))
+		return err != nil || len(open) >= limit || slices.ContainsFunc(waits, wasSentAway)
+	})
+	for range 3 { // one may be free for a moment
+		w.Quarry("cancel", "unknown").Expect(t, 2)
+	}
+	w.Cancel(id)
 }

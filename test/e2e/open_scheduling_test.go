@@ -1,12 +1,8 @@
 package e2e_test
 
 import (
-	"fmt"
 	"os"
-	"slices"
 	"testing"
-
-	"golang.org/x/sys/unix"
 
 	"github.com/quarrylabs/quarry/internal/testkit"
 	"github.com/quarrylabs/quarry/test/harness"
@@ -54,26 +50,4 @@ func TestAStepDoesNotStartWhereItsDeclaredMemoryIsForbidden(t *testing.T) {
 	hungry := holding("100M", "sleep 600")
 	hungry.Memory = "128MiB"
 	w.BuildFails("no_builder", w.WriteRecipe("hungry.json", only(hungry)))
-}
-
-func TestWaitingClientsLeaveTheLeaderADescriptor(t *testing.T) {
-	t.Parallel()
-	testkit.KnownBug(t, "leader-without-descriptors", "exited with 69")
-	c := harness.Up(t, small("--slots=1")...)
-	w, leader := c.Workspace(t), c.Leader(t).PID
-	id := w.Detach(w.WriteRecipe("build.json", only(shell(harness.NewGate(t).Command(), nil))))
-	const limit = 64
-	harness.Check(t, unix.Prlimit(leader, unix.RLIMIT_NOFILE, &unix.Rlimit{Cur: limit, Max: limit}, nil))
-	var waits []*harness.Process
-	for range limit {
-		waits = append(waits, w.Start("wait", id))
-	}
-	harness.Await(t, "the last descriptor to be taken, or a refusal", func() bool {
-		open, err := os.ReadDir(fmt.Sprintf("/proc/%d/fd", leader))
-		return err != nil || len(open) >= limit || slices.ContainsFunc(waits, (*harness.Process).Exited)
-	})
-	for range 3 { // one may be free for a moment
-		w.Quarry("cancel", "unknown").Expect(t, 2)
-	}
-	w.Cancel(id)
 }

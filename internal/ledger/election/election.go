@@ -26,6 +26,9 @@ const (
 	// Over a slow link it bears delayFactor times the delay, up to maxSlowTicks.
 	delayFactor       = 4
 	maxSlowTicks tick = 80
+	// Behind a narrow link of its own it bears narrowTicks. A leader then bears narrowFactor times its usual silence.
+	narrowTicks  tick = 160
+	narrowFactor      = 4
 )
 
 // A Timer is one scheduler's. It belongs to one goroutine.
@@ -42,6 +45,7 @@ type Timer struct {
 	pauses   pauses
 	// slowLink is the silence that a slow link may cause, and counts until slowUntil.
 	slowLink, slowUntil tick
+	narrowUntil         tick
 }
 
 // pauses tells a leader that is loaded, and so often late, from one that has stopped.
@@ -69,16 +73,25 @@ func (t *Timer) ExpectDelay(delay time.Duration) {
 	t.slowUntil = t.Group.Now + tick(time.Second/raftnode.TickInterval)
 }
 
+// ExpectStalls says that this node's own link is narrow. It counts for a second.
+func (t *Timer) ExpectStalls() { t.narrowUntil = t.Group.Now + tick(time.Second/raftnode.TickInterval) }
+
 // Tick acts on the time that has passed.
 func (t *Timer) Tick(mayLead bool) {
 	now := t.Group.Now
 	if now > t.slowUntil {
 		t.slowLink = 0
 	}
+	narrow := now < t.narrowUntil
+	if narrow {
+		t.slowLink = narrowTicks
+	}
 	switch leader := t.Node.Leader(); {
 	case leader == t.Group.ID:
 		t.attempts = 0
-		t.Node.Tick()
+		if !narrow || now%narrowFactor == 0 {
+			t.Node.Tick()
+		}
 		t.tickHandOver()
 	case leader != 0:
 		t.attempts = 0

@@ -86,6 +86,7 @@ type Judge struct {
 	better   map[uint64]int  // the ticks for which each peer has been better placed
 	rivals   []Peer          // those that are better placed by their last word
 	offered  int             // the ticks since it first gave way to one of those
+	leading  int             // the ticks for which this scheduler has led
 	leader   uint64          // the last peer that led
 	link     throughput
 	distance distance
@@ -106,7 +107,9 @@ func (j *Judge) Tick(view View) (heir uint64, reason Reason) {
 	j.link.note(view.Traffic, view.Own)
 	j.noteLoad(view)
 	j.noteNews(view.Peers)
-	j.rivals = nil
+	if j.rivals, j.leading = nil, j.leading+1; !view.Own.Leads {
+		j.leading = 0
+	}
 	if stays := !view.Own.Leads || j.load > 0 && j.slow > 0; stays || j.better == nil {
 		j.better, j.offered = map[uint64]int{}, 0
 		if stays {
@@ -141,11 +144,20 @@ func (j *Judge) Tick(view View) (heir uint64, reason Reason) {
 // Resigns reports, after a Tick, whether the leader should step down and leave the others to hold an election.
 // A hand-over needs the very link that is bad, and a majority of the others does not.
 func (j *Judge) Resigns(view View) bool {
-	if j.offered > resignTicks && 2*len(j.rivals) > view.Voters {
+	var electors, rivals int
+	for _, peer := range j.news {
+		if peer.age >= j.leading {
+			continue // it may be the predecessor, whose death gave this one the lead
+		}
+		if electors++; slices.Contains(j.rivals, peer.Peer) {
+			rivals++
+		}
+	}
+	if j.offered > resignTicks && 2*rivals > view.Voters {
 		return true
 	}
 	// Slow followers hold up a hand-over too, so only the cache nodes can show that the fault is the leader's.
-	return j.offered > loneResignTicks && 2*len(j.news) > view.Voters && slices.ContainsFunc(j.rivals, func(rival Peer) bool {
+	return j.offered > loneResignTicks && 2*electors > view.Voters && slices.ContainsFunc(j.rivals, func(rival Peer) bool {
 		return lacksCaches(view.Own, rival.Fitness, view.Caches) || slower(view.Own, rival.Fitness)
 	})
 }

@@ -83,7 +83,11 @@ func (t *Transport) feed(ctx context.Context, l *lane, roundTrip func() time.Dur
 			return
 		}
 		var err error
-		if hold := l.link.hold(time.Now(), roundTrip); hold == 0 || message.GetChunk() != nil {
+		hold := l.link.hold(time.Now(), roundTrip)
+		if l.prompt && rpc.IsNarrow() {
+			hold = longestHold
+		}
+		if hold == 0 || message.GetChunk() != nil {
 			complete(message)
 		} else {
 			if len(message.GetRaft()) < packBytes && (l.prompt || len(l.queue) == 0) {

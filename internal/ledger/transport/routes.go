@@ -30,6 +30,9 @@ type link struct {
 	heard   atomic.Pointer[time.Time] // nil after a disconnection
 	synced  atomic.Bool
 	fitness atomic.Pointer[wire.Fitness]
+
+	calls  atomic.Int32 // that a witness has yet to answer
+	called atomic.Pointer[time.Time]
 }
 
 func (k *link) hear(message *wire.LedgerMessage) {

@@ -30,6 +30,10 @@ const (
 	pulseInterval = 150 * time.Millisecond
 	maxStall      = 3 * time.Second
 	upInterval    = 900 * time.Millisecond
+
+	// Behind a narrow link, a peer is up for narrowUpInterval, and a witness has one call at a time, with a pause.
+	narrowUpInterval   = 5 * time.Second
+	narrowWitnessPause = time.Second
 )
 
 // Config describes a transport.
@@ -100,7 +104,13 @@ func (t *Transport) Attest(witness string, attestation *wire.Attestation) {
 	if k == nil {
 		return
 	}
+	if rpc.IsNarrow() && (k.calls.Load() > 0 || within(&k.called, narrowWitnessPause)) {
+		return
+	}
+	k.called.Store(new(time.Now()))
+	k.calls.Add(1)
 	go func() {
+		defer k.calls.Add(-1)
 		ctx, cancel := context.WithTimeout(context.Background(), witnessTimeout)
 		defer cancel()
 		if reply, err := wire.NewWitnessClient(k.prompt.path).Attest(ctx, attestation); err == nil {
@@ -160,11 +170,14 @@ type Peer struct {
 
 // Peers describes every scheduler, in the order of the members. Of this one it gives only the Member.
 func (t *Transport) Peers() []Peer {
-	routes := t.routes.Load()
+	routes, silence := t.routes.Load(), upInterval
+	if rpc.IsNarrow() {
+		silence = narrowUpInterval
+	}
 	peers := make([]Peer, len(routes.members.Schedulers))
 	for i, member := range routes.members.Schedulers {
 		peers[i].Member = member
-		if k := routes.byID[member.ID]; k != nil && within(&k.heard, upInterval) {
+		if k := routes.byID[member.ID]; k != nil && within(&k.heard, silence) {
 			peers[i] = Peer{Member: member, Up: true, Synced: k.synced.Load(), Stuck: k.stuck(), Fitness: k.fitness.Load(), RoundTrip: k.prompt.path.RoundTrip()}
 		}
 	}

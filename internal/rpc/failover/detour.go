@@ -14,6 +14,8 @@ const (
 	reviewInterval = 100 * time.Millisecond
 	// A leader repeats its standing twice a second, and is out of reach after silentReviews.
 	silentReviews = 12
+	// If its own link is narrow, a detour only adds to that, so it has narrowReviews.
+	narrowReviews = 60
 	// connectReviews is how long a new connection to it has before another way is tried.
 	connectReviews = 4
 	// A detour closes as soon as the direct way answers again. If that last happened
@@ -23,7 +25,9 @@ const (
 )
 
 // answers reports whether the scheduler has lately claimed the lead by this way.
-func (c *contact) answers() bool { return c.standing.GetLeading() && c.silent < silentReviews }
+func (c *contact) answers() bool {
+	return c.standing.GetLeading() && (c.silent < silentReviews || c.standing.GetNarrow() && c.silent < narrowReviews)
+}
 
 // names reports whether a scheduler says that it follows the other.
 func (c *contact) names(other *contact) bool {

@@ -181,11 +181,19 @@ func (l *Link) Backlog() time.Duration {
 	return 0
 }
 
-// ResetIfStuck breaks the direct path to the leader if its Backlog is that long.
+// ResetIfStuck breaks the direct path to the leader if its Backlog is that long, unless the leader's link is narrow.
 func (l *Link) ResetIfStuck(backlog time.Duration) {
-	if reign := l.look().reign; reign != nil && reign.way.path != nil && reign.way.path.Backlog() >= backlog {
+	reign := l.look().reign
+	if reign != nil && reign.way.path != nil && reign.way.path.Backlog() >= backlog && !l.LeaderIsNarrow() {
 		reign.way.path.Reset()
 	}
+}
+
+// LeaderIsNarrow reports whether the leader has said that heartbeats fill its link.
+func (l *Link) LeaderIsNarrow() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.view.reign != nil && l.view.reign.way.standing.GetNarrow()
 }
 
 // Conns returns a connection to each scheduler, by name.
