@@ -28,7 +28,7 @@ func offerPermit(farm *client.Client, config *cluster.ClientConfig, configPath s
 	dir := filepath.Dir(path)
 	offer := farm.Offer(func() error { return cluster.SpendPermit(dir) })
 	switch holds, err := cluster.HoldsPermit(dir, config.Credential.Authority); {
-	case errors.Is(err, cluster.ErrCopiedPermit):
+	case errors.Is(err, cluster.ErrCopiedPermit), errors.Is(err, cluster.ErrOldPermit):
 		offer.Permit = cluster.NoPermit // it is only removed, if there is a ledger
 		if warn(offer.Try(context.Background())); !offer.Ended() {
 			warn(err)

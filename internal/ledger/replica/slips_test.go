@@ -241,9 +241,9 @@ func TestANewKeyTakesOverAnyListOfMembers(t *testing.T) {
 	g.change(ledgertest.AddCache(4))
 }
 
-// The operator's machine is rolled back to before the founding, and all nodes start without their volumes.
+// In the first week, the operator's machine is rolled back to before the founding, and all nodes lose their volumes.
 func TestAnImageOfAPermitFoundsNoSecondLedger(t *testing.T) {
-	testkit.KnownBug(t, "image-of-a-permit", "a leader was elected without the confirmed entries")
+	testkit.KnownLimit(t, "image-of-a-permit", "a leader was elected without the confirmed entries")
 	g, _, _, _ := trio(t, longLog)
 	g.emptyWitnesses()
 	g.each(func(n *node) { n.restartOn(vfs.NewCrashableMem()) })

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"syscall"
+	"time"
 )
 
 // A Permit lets schedulers whose disks are all in doubt elect a leader. An admin's command gives it to them.
@@ -37,6 +38,13 @@ type FoundingPermit struct {
 var ErrCopiedPermit = errors.New("it is a copy, so it founds nothing: if the cluster has never run, use the directory that 'quarry cluster init' wrote, " +
 	"or start all nodes and run 'quarry cluster overrule --force'")
 
+// permitLife bounds what an image of the operator's disk, which no check can tell from the original, can cost.
+const permitLife = 7 * 24 * time.Hour
+
+// ErrOldPermit means that the permit may have come back with an image of a disk.
+var ErrOldPermit = errors.New("it is over a week old, so it founds nothing: if the cluster has never run, " +
+	"start all nodes and run 'quarry cluster overrule --force'")
+
 // Pin writes the permit over its file in place, in a form that no copy can use.
 func (p *FoundingPermit) Pin(path string) error {
 	p.Identity = Identify(path)
@@ -64,6 +72,9 @@ func HoldsPermit(dir, authority string) (bool, error) {
 	}
 	if permit.Identity != "" && permit.Identity != Identify(path) {
 		return false, ErrCopiedPermit
+	}
+	if info, err := os.Stat(path); permit.Identity != "" && err == nil && time.Since(info.ModTime()) > permitLife {
+		return false, ErrOldPermit
 	}
 	return true, nil
 }

@@ -75,7 +75,7 @@ func TestAWrongClockDoesNotDateARenewalWhileNoOtherSchedulerAnswers(t *testing.T
 }
 
 func TestAWrongClockDoesNotDateARenewalAtTheOnlyScheduler(t *testing.T) {
-	testkit.KnownBug(t, "one-machines-clock", "the credential is dated")
+	testkit.KnownLimit(t, "one-machines-clock", "the credential is dated")
 	renewAtTheUsersMachine(t, 1)
 }
 
