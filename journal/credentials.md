@@ -76,7 +76,7 @@ handshakes, which needs no message and no file. A node's certificate states the 
 and a misdated node proves nothing. A node also renews when the proven time says so: one whose clock was behind used to let its certificate expire.
 A refusal is now a proof, so the "unavailable" answer is gone. The caller's word only decides whether the old third of a lifetime is added.
 
-The price: a user and a signer who are both ahead, or an admin's machine that is, put the proven time ahead. Nodes then judge by their wall clocks until that date.
+The price: a user and a signer who are both ahead, or an admin's machine that is, put the proven time ahead. So a refusal now also needs [a counted time](bugs/expired-nodes.md), by which builders and gateways expire too.
 A node that two fast clocks renewed has a long-lived certificate.
 
 The recorded check ran on one machine with `time.Now` patched in the nodes: 5 schedulers, 5 cache nodes, 4 builders, `--lifetime 12m`, 560 s, jumps from 5 days

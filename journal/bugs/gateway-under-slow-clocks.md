@@ -4,8 +4,10 @@
 
 **Found by.** The author of the [fix for one wrong clock](gateway-clocks.md).
 
-**Cause.** A scheduler dates that certificate, which lasts a week since users hear of no revocation. Its proven time falls back at a restart, to the latest date in a credential that it has seen since.
+**Cause.** A scheduler dates that certificate, which lasts a week since users hear of no revocation. Its proven time fell back at each restart, by up to four months, to the latest date in a credential that it had seen since.
 
-**Why it is open.** The only other clock is the gateway's, and a thief of its credential could state any date. Keeping proven time across restarts would narrow it.
+**Fix.** A node now [keeps its proven time](expired-nodes.md) across restarts. It lags only by the time for which the scheduler was stopped since a user last renewed, or by more if its disk was lost too.
 
-**Test.** `TestAGatewayServesWhileEverySchedulersClockIsBehind`, which is marked.
+**What has no fix.** Every scheduler lags by over a week in that way, and its clock does too. It then holds just what it would after a short stop with a right clock. The only other clock is the gateway's, and a thief of its credential could state any date.
+
+**Tests.** `TestANodeKnowsAfterARestartHowLongItRan`. `TestAGatewayServesWhileEverySchedulersClockIsBehind` is marked as a limit.

@@ -13,10 +13,13 @@ If no majority answers, it asks one of them again, and gives 1970 as its own tim
 
 **Rejected.** Refusing to renew without a majority: a user who can reach only one scheduler would expire. Refusing a date that is ahead of the user's clock: that clock is the wrong one.
 
-**What is left.** A user and a majority of the schedulers that are all ahead, which includes a lone scheduler on the user's machine. Nobody can tell that from time having passed.
+**A second fix.** That left a user and a majority of the schedulers that are all ahead, such as a lone scheduler on the user's machine, and `add-user` on a scheduler's machine. Now a caller whose own clock finds its credential valid is refused only once [its lifetime has been counted](expired-nodes.md) too.
+So no wrong clocks lock out anybody else. `TestAClockThatAnAdminAndTheOnlySchedulerShareShutsNobodyOut` shows it. The price is that a caller who lies about the date, or Bazel, gains the time for which all nodes were stopped.
+
+**What has no fix.** That user's own credential is dated ahead, and so lasts longer. Those machines hold the same as after a stop of that length, after which an earlier date would have expired at once.
 
 **Cost.** A signature from each scheduler for a renewal. Without a majority, one more, and up to 1 s at the end of that command, or 3 s if the signer then stalls. The date may lag, so the next renewal comes sooner. Unmeasured.
 
 **Tests.** `TestOneSchedulersClockDoesNotDateAUsersRenewal`, `TestAPausedSchedulerKeepsNoOtherFromBeingAsked` and `TestAWrongClockDoesNotDateARenewalWhileNoOtherSchedulerAnswers`.
 Their signer used to ignore the user's time, which no scheduler does. It now takes the middle of three, with the user's clock as wrong as its own. The last test also demands that the renewal succeeds.
-`TestAWrongClockDoesNotDateARenewalAtTheOnlyScheduler` is marked, for what is left.
+`TestAWrongClockDoesNotDateARenewalAtTheOnlyScheduler` is marked as a limit.

@@ -33,4 +33,4 @@ Every disk, clock and uptime holds the same at 13:01. The step is outside the ra
 **Limit.** Each change of leader loses one message's delay, at most 2 s and usually under a millisecond. Entries from before 5 s of such losses are in doubt, and are treated as after a stop of that length.
 
 **Tests.** `TestTheStopwatchRunsWithoutALeaderUnlessEverySchedulerReboots` in the simulator, `TestAnAdminsRangeGoesByTheStopwatchToo` on real processes, and those of the package.
-`TestARangeSparesAStepFromJustBeforeAllSchedulersReboot` stays marked. It was named for an election, but gives the rule 10 uncounted seconds, which an election no longer does.
+`TestARangeSparesAStepFromJustBeforeAllSchedulersReboot` is marked as a limit. It was named for an election, but gives the rule 10 uncounted seconds, which an election no longer does.

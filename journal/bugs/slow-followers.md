@@ -26,9 +26,9 @@ In one of the two the leader stepped down, and led again after 13 s. So such a l
 **Cost.** A cut of a link that was already slow takes up to 30 s to notice. On a full link a message waits up to 0.3 s, not 0.05 s, and a follower's news of the cache nodes can be 5 s old.
 Each write sets and clears a timer. That is not measured.
 
-## Still open: a leader behind such a link
+## A leader behind such a link
 
-**How it shows.** Both followers receive 32 kbit/s (`tbf`, burst 4k, latency 2 s), a build of two small steps is accepted, and the fast leader is killed. The build had not ended after 120 s in 3 of 4 runs, and later in 2 of 3, all on a busy machine.
+**How it showed.** Both followers receive 32 kbit/s (`tbf`, burst 4k, latency 2 s), a build of two small steps is accepted, and the fast leader is killed. The build had not ended after 120 s in 3 of 4 runs, and later in 2 of 3, all on a busy machine.
 Most terms last 10 to 40 s, with 10 to 18 s between them. In two runs whose links then recovered, all results were there within 5 s.
 With the fast leader left alive, 2 of 3 builds ended within 6 s, one of them after two elections. In the third run the submission got no answer in 40 s.
 
@@ -67,7 +67,26 @@ Without spacing, up to 43 packets in 15 s opened connections between the two sch
 
 [Keeping connections that move](slow-answers.md) does not mend it either: with that fix, 2 of 2 builds had not ended after 120 s.
 
-**Left to try.** All four parts, with limits that follow the round trip. The leader must then tell its own full link from one builder's, whose steps should still move within seconds.
-The builder's reset after 3.5 s of backlog, and the 5 s for a dial, were left alone, and may have to follow too.
+**Fix.** Limits that follow each connection's round trip react late, and relax as soon as they have helped, so the link stayed full. A scheduler now judges its link as a whole. It is *narrow* if the round trip to most cache nodes is above 0.4 s, that to every other scheduler above 0.2 s, and it moves under 32 KiB a second.
+So neither one slow peer nor a link that is full of work counts. It stays narrow for 10 s after the last such sign, and after relapses for up to 40 s. Meanwhile:
 
-**Test.** `TestALeaderBehindAFullLinkKeepsItsPlace` is expected to fail. It delivers all messages to a leader in order, every 12 s. That stall is assumed, not measured. It shows the stepping down, but neither what fills the link nor the `no_builder`.
+- It probes a cache node every 4 s, and waits 8 s for the answer. A witness has one call at a time, and one a second. A dead peer is dialled every 2 s.
+- It gathers its heartbeats for 0.3 s, and evaluates all builds itself, since a follower's reports took about a quarter of the link.
+- It bears 20 s of silence from a majority, a builder or a connection, and 8 s from a leader.
+- Its standing tells builders, which then send a heartbeat every 4 s, leave out the 9,000 bytes that pad a greeting, and bear 20 s too.
+- No leader gives way to it, and it gives way to any scheduler on a sound link.
+
+The logs showed one more cause. A new leader resigned after 3 s, since the last word of its dead predecessor still counted as that of a better rival. The next election took 15 to 40 s. Only peers that it has heard as the leader count now.
+
+| `tbf` at 32 kbit/s, three or four runs at once on three cores | the build ended after |
+| --- | --- |
+| 1 builder, before | 41; 46 s |
+| 1 builder, narrow links | 24 to 37 s, in 8 runs |
+| 4 builders, narrow links | 58; 62; 66 s |
+| 4 builders, and no resignation or padding | 41 to 45 s, in 4 runs |
+
+**Cost.** While a scheduler is narrow, and so for up to 40 s after its link has recovered, a commit takes up to a second longer, its news of cache nodes is 4 s old, and a builder that is cut off keeps its steps for 24 s.
+Builders of 0.8 send as much as ever. Each builder and waiting client still takes 100 to 200 bytes a second, so such a link carries only about a dozen.
+
+**Tests.** `TestALeaderBehindAFullLinkKeepsItsPlace`, whose leader is now told that its link is narrow. `TestOnlyASchedulersOwnLinkThatLittleFillsIsNarrow`, `TestALinkThatFillsAgainStaysNarrowForLonger`, `TestANarrowLeaderGivesWayOnlyToAWideLink`, `TestALeaderDoesNotResignForItsDeadPredecessor` and `TestABuildersSilenceIsExcusedOnlyBehindANarrowLinkAndNotForEver`.
+Only the scenario, which needs real packets, shows that the parts suffice.

@@ -31,6 +31,7 @@ If the stand-ins shared the reader's link, the transfer gets quicker once they a
 
 **Still open.** An answer stays behind a slow proxy that buffers it and loses nothing, even if only the leader is behind it. That looks like a proxy on the client's own link, where a second try would double the bytes.
 
-**What failed.** Keeping rates for 10 s. Stand-ins were then asked so often that `cat` at 2 Mbit/s took up to 33 s, about as long as without calling them off.
+**What failed.** Leaving once whenever the round trip is short, with or without losses. An answer behind such a proxy then took 1.3 s, not 15, but `TestALongAnswerThroughABufferingProxyIsSentOnce` failed.
+Keeping rates for 10 s. Stand-ins were then asked so often that `cat` at 2 Mbit/s took up to 33 s, about as long as without calling them off.
 
 **Tests.** `TestAReadStaysOnlyWithANodeThatIsAboutAsQuickAsItsStandIns` and `TestAnAnswerLeavesOnlyALinkThatADetourMayAvoid`, on made-up readings. Only the runs above show that real losses are noticed. `TestAReadSoonAsksAgainWhetherOtherNodesHaveRecovered` covers old rates. `TestAnAnswerLeavesAProxyThatOnlyTheLeaderIsBehind` is expected to fail.

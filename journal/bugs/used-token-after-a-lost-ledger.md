@@ -1,4 +1,4 @@
-# A used token works again after the ledger is lost
+# A used token worked again after the ledger was lost
 
 **How it showed.** All schedulers lost their disks, and the wait was overruled. A token that had been used, and had yet to expire, gave a second credential.
 
@@ -6,6 +6,12 @@
 
 **Cause.** Only the ledger records a use.
 
-**Open.** No fix was tried. A token could name the ledger's identity and epoch, so that an overrule voids it. Until then, revoke the names of unexpired tokens after an overrule.
+**Fix.** A token names its ledger, and the entry that was last applied. It is void in another ledger, in one that lacks that entry, and after any overrule, which may have kept the entry and lost the use. A group's token is never spent, so it stays good.
 
-**Test.** `TestAUsedTokenStaysUsedAfterAllLedgersAreLost`, which is marked.
+An overrule is told by the term alone: it now goes on to the next multiple of 16 epochs. So it takes no fact, which a crash could come before.
+
+**Rejected.** Voiding tokens at each new epoch. A plain restart of two schedulers of three begins one too.
+
+**Cost.** Unused tokens must be issued again after an overrule, and after one such restart in 16. A token from 0.8 names no ledger, and goes as before until it expires.
+
+**Tests.** `TestAUsedTokenStaysUsedAfterAllLedgersAreLost` and `TestAMomentHasAnAgeUntilAnOverrule`.

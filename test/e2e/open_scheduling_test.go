@@ -4,7 +4,6 @@ import (
 	"os"
 	"testing"
 
-	"github.com/quarrylabs/quarry/internal/testkit"
 	"github.com/quarrylabs/quarry/test/harness"
 )
 
