@@ -28,7 +28,9 @@ const (
 	maxSlowTicks tick = 80
 	// Behind a narrow link of its own it bears narrowTicks. A leader then bears narrowFactor times its usual silence.
 	narrowTicks  tick = 160
-	narrowFactor      = 4
+	narrowFactor tick = 4
+	// A vote may take narrowVoteTicks there, so candidates take turns of that length, or their votes would cross.
+	narrowVoteTicks tick = 60
 )
 
 // A Timer is one scheduler's. It belongs to one goroutine.
@@ -76,20 +78,31 @@ func (t *Timer) ExpectDelay(delay time.Duration) {
 // ExpectStalls says that this node's own link is narrow. It counts for a second.
 func (t *Timer) ExpectStalls() { t.narrowUntil = t.Group.Now + tick(time.Second/raftnode.TickInterval) }
 
+func (t *Timer) narrow() bool { return t.Group.Now < t.narrowUntil }
+
+// turn counts the voters that come before this one, and have been heard behind a narrow link.
+func (t *Timer) turn() (turn tick) {
+	for _, p := range t.Group.Peers {
+		if p.Votes && p.ID < t.Group.ID && !p.Disconnected && t.Group.Now-p.Heard < narrowTicks {
+			turn++
+		}
+	}
+	return turn
+}
+
 // Tick acts on the time that has passed.
 func (t *Timer) Tick(mayLead bool) {
 	now := t.Group.Now
 	if now > t.slowUntil {
 		t.slowLink = 0
 	}
-	narrow := now < t.narrowUntil
-	if narrow {
+	if t.narrow() {
 		t.slowLink = narrowTicks
 	}
 	switch leader := t.Node.Leader(); {
 	case leader == t.Group.ID:
 		t.attempts = 0
-		if !narrow || now%narrowFactor == 0 {
+		if !t.narrow() || now%narrowFactor == 0 {
 			t.Node.Tick()
 		}
 		t.tickHandOver()
@@ -107,6 +120,10 @@ func (t *Timer) Tick(mayLead bool) {
 // LoseLeader frees this node to vote, and sets it to campaign in turn after the lost one.
 func (t *Timer) LoseLeader(lost uint64) {
 	_ = t.Node.ForgetLeader() // as Campaign
+	if t.narrow() {
+		t.Postpone(narrowVoteTicks * t.turn())
+		return
+	}
 	voters := t.Group.Members.Voters()
 	place := func(id uint64) int {
 		return slices.IndexFunc(voters, func(m cluster.Member) bool { return m.ID == id })
@@ -118,6 +135,10 @@ func (t *Timer) LoseLeader(lost uint64) {
 func (t *Timer) AwaitVote() {
 	patience := group.Silence / 2 << min(t.attempts, 4)
 	t.attempts++
+	if t.narrow() {
+		t.Postpone(max(patience, narrowVoteTicks) * (1 + t.turn()))
+		return
+	}
 	t.Postpone(patience + t.jitter(patience))
 }
 
