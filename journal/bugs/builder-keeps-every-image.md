@@ -1,9 +1,12 @@
-# A builder keeps every image that it has run in memory
+# A builder kept every image that it had run in memory
 
-**Open.** Found by a tester of the limits.
+**Found by** a tester of the limits.
 
-**How it shows.** 1.7 GiB after 800 images of 20,000 files. `TestTreesOfIdleRootsAreLetGo` shows it.
+**How it showed.** 1.7 GiB after 800 images of 20,000 files.
 
-**Cause.** The kernel is never told that a root's entry is gone, so its inode keeps the tree.
+**Cause.** The kernel keeps a root's entries for ever, and each directory's inode held its tree.
 
-**To try.** Keep a bounded list of idle roots, and notify the kernel of those that leave it. No fix was tried.
+**Fix.** Those inodes hold no tree, and find it through the run that holds the root. Telling the kernel would not have been enough, since an idle cell keeps its root mounted. It is still told to forget all but 16 idle roots, which frees the inodes.
+`TestTreesOfIdleRootsAreLetGo` and `TestTheKernelForgetsOldRootsAndCanFindThemAgain` show it.
+
+**Cost.** An image that returns after 16 others is looked up anew.

@@ -1,9 +1,12 @@
-# An input that is larger than the builder's disk gives `builder_lost`
+# An input that was larger than the builder's disk gave `builder_lost`
 
-**Open.** Found by a tester of the limits.
+**Found by** a tester of the limits.
 
-**How it shows.** The builder calls itself sick again and again. `TestAnInputLargerThanTheBuildersDiskExceedsALimit` shows it.
+**How it showed.** The builder called itself sick again and again, and other builds waited.
 
-**Cause.** A full disk always counts as the builder's fault.
+**Cause.** A full disk always counted as the builder's fault.
 
-**To try.** Compare the inputs with the disk before fetching. No fix was tried.
+**Fix.** Before it fetches, a builder compares the distinct files of the inputs and the image with its whole disk. The `limit_exceeded` is of the kind that earns another try, so a builder with a larger disk gets the step.
+`TestAnInputLargerThanTheBuildersDiskExceedsALimit` and `TestAnInputLargerThanOneBuildersDiskGoesToAnother` show it.
+
+**Cost.** One `statfs` for a step with over 8 MiB of inputs. Inputs that fit the disk but not its free room are still the builder's fault, since that room may come back.

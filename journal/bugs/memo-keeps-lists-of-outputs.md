@@ -1,9 +1,13 @@
-# A scheduler keeps every step's list of outputs
+# A scheduler kept every step's list of outputs
 
-**Open.** Found by a tester of the limits.
+**Found by** a tester of the limits.
 
-**How it shows.** Steps with thousands of outputs take an idle scheduler to twice its `memory_bytes`. `TestTheMemoIsWeighedWithItsStepsOutputs` shows it.
+**How it showed.** Steps with thousands of outputs took an idle scheduler to twice its `memory_bytes`.
 
-**Cause.** A resolution has a fixed weight.
+**Cause.** Three things of fixed weight kept such a list: its resolution, the page of its step, and the page of any step that took one of the outputs.
 
-**To try.** Charge the outputs when the result is set. No fix was tried.
+**Fix.** A result with more than about two outputs lies only in a table that weighs it, and other pages get copies of its values. Charging the resolution would have left the pages.
+`TestTheMemoIsWeighedWithItsStepsOutputs` and `TestPagesKeepNoListsOfOutputsAlive` show it.
+
+**Cost.** A hit on such a step takes a look-up more. The memo holds about 30% fewer steps, since they had weighed too little.
+On a loaded machine, evaluating one edit took 91 and 100 ms, where it had taken 75 and 82. Builds of hits showed no difference beyond the noise.

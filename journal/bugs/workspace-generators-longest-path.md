@@ -1,9 +1,11 @@
-# A workspace generator fails just below the longest path
+# A workspace generator failed just below the longest path
 
-**Open.** Found by a tester of the limits.
+**Found by** a tester of the limits.
 
-**How it shows.** A path of 3,060 bytes is refused, where a plain generator bears 3,072. `TestAWorkspaceGeneratorBearsTheLongestPath` shows it.
+**How it showed.** A path of 3,060 bytes was refused, where a plain generator bears 3,072.
 
-**Cause.** Probably the prefix under which its sealer gets the files.
+**Cause.** Its sealer gets the files below a directory of its own, whose name counted.
 
-**To try.** Allow for that prefix. No fix was tried.
+**Fix.** Only paths in that directory may be longer, by its name. `TestAWorkspaceGeneratorBearsTheLongestPath` and `TestOnlyASealersPathsMayBeLonger` show it. The message for a tree had listed three limits, and at times not the one that was met. It now names that one.
+
+**Cost.** None.
