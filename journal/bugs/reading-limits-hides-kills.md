@@ -1,9 +1,13 @@
-# A step that reads its limits hides kills from an unguarded builder
+# A step that read its limits hid kills from an unguarded builder
 
-**Open.** Found by a tester of the builders' fixes.
+**Found by.** A tester of the builders' fixes.
 
-**How it shows.** After `ulimit -a`, two kills from outside pass for the step's own, and the short result is recorded. `TestReadingItsLimitsDoesNotMakeAKillTheStepsOwn` shows it.
+**How it showed.** After `ulimit -a`, two kills from outside passed for the step's own, and the short result was recorded.
 
-**Cause.** Any `prlimit64` of the processor's time counts as asking for SIGKILL.
+**Cause.** Any `prlimit64` of the processor's time counted as asking for SIGKILL. The C library reads a limit with that call too.
 
-**To try.** Pass over a call that sets no limit. No fix was tried.
+**Fix.** The [inquest](killed-children.md) counts the call only if it sets a finite limit.
+
+**Test.** `TestReadingItsLimitsDoesNotMakeAKillTheStepsOwn`.
+
+**Cost.** None.

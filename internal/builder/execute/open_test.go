@@ -8,10 +8,9 @@ import (
 
 func TestReadingItsLimitsDoesNotMakeAKillTheStepsOwn(t *testing.T) {
 	needConnector(t)
-	testkit.KnownBug(t, "reading-limits-hides-kills", "without its last line")
 	r := withoutFuse.newRig(t, 1<<30)
 	for range 5 { // a run may be void for another reason
-		if r.killed(t, "ulimit -t >/dev/null; ", 100) == "first\n" {
+		if r.killed(t, "ulimit -t >/dev/null; ulimit -t unlimited; ", 100) == "first\n" {
 			t.Fatal("a result without its last line was taken")
 		}
 	}

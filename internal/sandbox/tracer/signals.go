@@ -35,6 +35,7 @@ type sender struct {
 	values []uint32
 	signal argument // names it
 	event  argument // points to a struct sigevent that names it, or is null
+	limit  argument // points to a new struct rlimit, or is null
 	others Signals
 }
 
@@ -49,8 +50,8 @@ var senders = map[uint32]sender{
 	unix.SYS_PIDFD_SEND_SIGNAL: {signal: 2},
 	unix.SYS_PRCTL:             {only: 1, values: []uint32{unix.PR_SET_PDEATHSIG}, signal: 2},
 	unix.SYS_FCNTL:             {only: 2, values: []uint32{unix.F_SETSIG}, signal: 3},
-	unix.SYS_SETRLIMIT:         {only: 1, values: processorLimits, others: SignalSet(unix.SIGXCPU, unix.SIGKILL)},
-	unix.SYS_PRLIMIT64:         {only: 2, values: processorLimits, others: SignalSet(unix.SIGXCPU, unix.SIGKILL)},
+	unix.SYS_SETRLIMIT:         {only: 1, values: processorLimits, limit: 2},
+	unix.SYS_PRLIMIT64:         {only: 2, values: processorLimits, limit: 3},
 	unix.SYS_SETSID:            {others: SignalSet(unix.SIGHUP, unix.SIGINT, unix.SIGQUIT)}, // for a terminal
 	unix.SYS_TIMER_CREATE:      {event: 2},
 	unix.SYS_MQ_NOTIFY:         {event: 2},
@@ -84,10 +85,23 @@ func (t *trace) noteSender() {
 	if at := t.argument(s.event); at != 0 {
 		sent |= t.readEvent(at)
 	}
+	if at := t.argument(s.limit); at != 0 {
+		sent |= t.readLimit(at)
+	}
 	if sent&SignalSet(unix.SIGSTOP, unix.SIGTSTP, unix.SIGTTIN, unix.SIGTTOU) != 0 {
 		sent |= SignalSet(unix.SIGHUP) // which a stopped group gets when it is orphaned
 	}
 	t.conduct.Sent |= sent
+}
+
+// readLimit returns the signals that a limit on processor time can raise.
+func (t *trace) readLimit(at uint64) Signals {
+	var limit unix.Rlimit
+	t.streak.end() // which may be another thread's
+	if readValue(t, at, &limit) && limit.Cur == unix.RLIM_INFINITY {
+		return 0
+	}
+	return SignalSet(unix.SIGXCPU, unix.SIGKILL)
 }
 
 // readEvent returns the signal of a struct sigevent.
