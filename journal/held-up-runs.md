@@ -8,10 +8,12 @@
 | --- | --- | --- |
 | The cache, for a damaged input or one outside a [habit](habits.md) | the file server | every such wait |
 | The file server, which is paused or starved, or reads a slow disk | the supervisor | the time in which a `statfs` took 25 ms or more, if a thread stayed in one wait for files over two looks, which are 100 ms apart |
+| The same, in many short waits | the supervisor | each round that ends with a waiting thread, if `statfs` was that late twice running, beyond 16 times the supervisor's own wait for a processor |
+| The same, while the builder is throttled by signals | both | each round in which the builder was stopped, if `statfs` took 5 ms and a thread was waiting |
 | The server of its volume, or that one's disk | the supervisor | the same, from 500 ms. The kernel paces a sound writer with pauses of up to 200 ms. |
-| The tracer | the supervisor | its own gaps of 300 ms or more, for a step whose calls can be held |
+| The tracer | the supervisor | its own gaps of 300 ms or more, unless the step's calls show that it asked for nothing then |
 | The file server, while the supervisor cannot look | both | the gaps that both have |
-| Room in its output pipe | the builder | its gaps and slow writes of 300 ms or more, if the pipe is then full |
+| Room in its output pipe | the builder | its gaps and slow writes of 300 ms or more, and each round with a stop, if the pipe is then full |
 
 A run is void once it is a second behind. Eight seconds without a wait make up for one, so that an hour's step outlasts scattered waits. A run that was seen waiting is charged all of the server's silence, since its own limit may end its wait after half a second.
 
@@ -28,7 +30,9 @@ A run is void once it is a second behind. Eight seconds without a wait make up f
 | Drop habits | That would end most waits for the cache, but a new builder would fetch a whole tree for each generator. |
 | A larger pipe | It counts against the user's pipe pages, past which the kernel shrinks the steps' own pipes. |
 
-**What is not counted.** A wait of under 0.1 to 0.3 s for the builder, however many there are, and so a limit as short as that. A busy machine delays any program as much.
+**What is not counted.** Unless the builder is stopped, waits of under 25 ms for a file or 0.3 s for the tracer or the log, however many there are. On a busy machine the first bound rises towards 0.1 s. A disk or a busy machine delays any program as much.
+
+**Waits that are prevented.** [A swarm of busy threads gives way, and common code is fetched whole](bugs/sound-runs-are-void.md).
 
 **Cost.** While a step runs, the builder and the supervisor each wake ten times a second, with one FUSE request.
 The time that this takes is unmeasured. These runs were on four cores of a loaded machine:

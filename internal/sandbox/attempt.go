@@ -59,6 +59,9 @@ func (s *supervisor) attempt(c *cell, r *request, output, volume []int, builder 
 	if filter.log != nil {
 		defer filter.log.Release()
 	}
+	if c.root != r.Root {
+		preload(r.Root)
+	}
 	held := s.watchHoldups(c, r, volume, filter.listens)
 	defer held.end()
 	step, t, err := s.planTurn(c, r, filter)
@@ -93,15 +96,17 @@ func (s *supervisor) attempt(c *cell, r *request, output, volume []int, builder 
 		c.forgetSystem()
 	}
 
-	found, seen := takeCensus(c.pid, !s.Guarded), s.observe(c, r, filter.log)
+	found, seen := takeCensus(c.pid, !s.Guarded), s.observe(c, r, filter.log, held.tracer)
 	var verdict reply
 	var decided bool
+	endRestraint := s.restrainSwarm(c, r)
 	err = c.await(found.endBeforeSweep, seen.trace, func() bool {
 		verdict.Exit, decided = dog.inspect()
 		return !decided
 	})
+	endRestraint()
 	seen.lost(err)
-	waited, unwatched := held.end()
+	waited, exposed := held.end()
 	if found.end(); decided || !c.turn.reaped {
 		c.destroy()
 	}
@@ -121,7 +126,7 @@ func (s *supervisor) attempt(c *cell, r *request, output, volume []int, builder 
 	reusable = err == nil && c.pid > 0 && c.pauses.known && verdict.Exit.Ending == Exited &&
 		c.turn.leftovers == 0 && c.turn.reset
 	verdict = seen.complete(verdict, s.Limits)
-	verdict.Waited, verdict.Unwatched = waited, unwatched
+	verdict.Waited, verdict.Exposed = waited, exposed
 	verdict.Ready = reusable && c.turn.tidy && verdict.Exit.Ending == Exited
 	closeDescriptors(output...) // only now, so that the builder wakes once for their end and the reply
 	return builder.send(verdict) == nil && reusable &&

@@ -11,29 +11,37 @@ import (
 // A backlog reads a step's output. The step has waited if the pipe is full after a time in which nobody read it: a gap
 // in the builder's rounds, or a slow write of the last bytes, which may go to the disk.
 type backlog struct {
-	pipe  *os.File
-	watch *watch
-	waits *waits.Tally
-	last  waits.Span // the latest read, which made room
+	pipe    *os.File
+	waits   *waits.Tally
+	exposed *waits.Tally // takes the times that count if they prove to lie in a gap
+	last    waits.Instant
 }
 
 func (b *backlog) Read(p []byte) (int, error) {
-	began := waits.Now()
+	writing := waits.Span{From: b.last, To: waits.Now()}
+	raw, _ := b.pipe.SyscallConn() // it fails only for nil
+	// An error comes again below.
+	_ = raw.Read(func(uintptr) bool { return hasEvent(b.pipe, unix.POLLIN) })
+	unread := waits.Span{From: b.last, To: waits.Now()}
+	if unread.Length() >= leastWait && b.isFull() {
+		if b.exposed.Add(unread); writing.Length() >= leastGap {
+			b.waits.Add(writing)
+		}
+	}
 	n, err := b.pipe.Read(p)
-	read := waits.Span{From: began, To: waits.Now()}
-	unread := b.watch.gaps(waits.Span{From: b.last.From, To: read.To})
-	if writing := (waits.Span{From: b.last.To, To: began}); b.last.To != 0 && writing.Length() >= leastGap {
-		unread = append(unread, writing)
+	b.last = waits.Now()
+	if reading := (waits.Span{From: unread.To, To: b.last}); n > 0 && reading.Length() >= leastWait {
+		b.exposed.Add(reading) // the pipe may have filled after the look
 	}
-	if len(unread) > 0 && b.mayFill(n, len(p)) {
-		b.waits.Add(unread...)
-	}
-	b.last = read
 	return n, err
 }
 
-// mayFill takes the bytes that a read got, and those that it asked for. A full pipe's pages may be half empty.
-func (b *backlog) mayFill(got, asked int) bool {
-	capacity, _ := unix.FcntlInt(uintptr(descriptorOf(b.pipe)), unix.F_GETPIPE_SZ, 0) // or else any may
-	return got >= min(capacity/2, asked)
+// isFull asks the kernel, since a pipe has room for few transfers, however small. It tells only a writer.
+func (b *backlog) isFull() bool {
+	writer, err := os.OpenFile(pathOf(b.pipe), os.O_WRONLY|unix.O_NONBLOCK, 0)
+	if err != nil {
+		return true
+	}
+	defer release(writer)
+	return !hasEvent(writer, unix.POLLOUT)
 }

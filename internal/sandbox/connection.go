@@ -14,6 +14,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
+
+	"github.com/quarrylabs/quarry/internal/sandbox/waits"
 )
 
 // patience is how long a supervisor may take to start, or to kill a step, before it counts as stuck.
@@ -151,12 +153,12 @@ func (s *Sandbox) dial(volume ...*os.File) (*line, error) {
 func (l *line) alive() bool { return !hasEvent(l.init, unix.POLLIN) }
 
 // call runs a step. The end of ctx kills it.
-func (l *line) call(ctx context.Context, r *request, spec *Spec, watch *watch) (reply, error) {
+func (l *line) call(ctx context.Context, r *request, spec *Spec, exposed *waits.Tally) (reply, error) {
 	l.furnished = l.furnished && r.binds()
 	if r.binds() {
 		r.Upper = l.uppers
 	}
-	pipes := 1
+	began, pipes := waits.Now(), 1
 	if spec.Errors != nil {
 		pipes++
 	}
@@ -185,7 +187,9 @@ func (l *line) call(ctx context.Context, r *request, spec *Spec, watch *watch) (
 			l.stopped.Store(true)
 		}
 	}()
-	from := func(pipe *os.File) io.Reader { return &backlog{pipe: pipe, watch: watch, waits: spec.Waits} }
+	from := func(pipe *os.File) io.Reader {
+		return &backlog{pipe: pipe, waits: spec.Waits, exposed: exposed, last: began}
+	}
 	var errorsCopied errgroup.Group
 	if spec.Errors != nil {
 		errorsCopied.Go(func() error { return l.copyOutput(spec.Errors, from(readEnds[1])) })

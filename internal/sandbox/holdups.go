@@ -1,46 +1,54 @@
 package sandbox
 
 // A FUSE server cannot know whom it has kept waiting: a request bears no time, and the kernel withdraws that of a
-// process which is killed. So the supervisor watches. A run is held up while one of its servers is late, and one of
-// its threads stays in a single wait of the kind that a file causes. See journal/held-up-runs.md.
+// process which is killed. So the supervisor watches. A run is held up while one of its servers is late, and its
+// threads are in waits of the kind that a file causes. See journal/held-up-runs.md.
 
 import (
 	"bytes"
 	"os"
 	"slices"
-	"strconv"
 	"strings"
 	"sync"
 
 	"github.com/quarrylabs/quarry/internal/sandbox/waits"
 )
 
+// busyFactor times the supervisor's own wait for a processor is what a busy machine may add to a server's answer.
+const busyFactor = 16
+
 // holdups follows one run.
 type holdups struct {
-	watch  *watch
-	init   string // its directory in /proc, with a final slash
-	pulses []*pulse
-	volume *pulse // nil, or one of those
-	traced bool
+	init          string // its directory in /proc, with a final slash
+	pulses        []*pulse
+	views, volume *pulse       // each is nil, or one of those
+	tracer        *tracerWaits // nil unless it is traced
 
-	mutex   sync.Mutex
-	ended   bool
-	looked  waits.Instant    // at the last round
-	blocked map[string]int64 // the threads that waited then, and how often each had gone to sleep
-	behind  []*question      // open ones that it was seen to wait behind
-	waited  waits.Tally
+	mutex           sync.Mutex
+	watch           *watch
+	ended           bool
+	looked          waits.Instant    // at the last round
+	blocked         map[string]int64 // the threads that waited then, and how often each had gone to sleep
+	dragged         bool             // some did, and a server was later than a busy machine explains
+	behind          []*question      // open ones that it was seen to wait behind
+	waited, exposed waits.Tally      // see end
 }
 
 // watchHoldups takes over the descriptor of the run's served volume, if it has one.
 func (s *supervisor) watchHoldups(c *cell, r *request, volume []int, traced bool) *holdups {
-	h := &holdups{init: c.procDir, traced: traced}
+	h := &holdups{init: c.procDir, looked: waits.Now()}
+	if traced {
+		h.tracer = s.watchTracer()
+	}
 	if strings.HasPrefix(r.Root, servedDir) || strings.HasPrefix(r.Lower, servedDir) {
-		h.pulses = append(h.pulses, s.views)
+		h.views, h.pulses = s.views, append(h.pulses, s.views)
 	}
 	for _, fd := range volume {
 		h.volume = &pulse{mount: os.NewFile(uintptr(fd), "volume"), late: lateForVolume}
 		h.pulses = append(h.pulses, h.volume)
 	}
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
 	h.watch = s.vigil.join(h.look)
 	return h
 }
@@ -54,14 +62,30 @@ func (h *holdups) look() {
 		defer h.volume.ask()
 	}
 	h.countQuestions()
-	round, before := waits.Span{From: h.looked, To: waits.Now()}, h.blocked
-	h.looked, h.blocked = round.To, nil
-	if !slices.ContainsFunc(h.pulses, (*pulse).isLate) {
+	round := waits.Span{From: h.looked, To: waits.Now()}
+	h.lookAtServers(round)
+	h.looked = round.To
+}
+
+// lookAtServers takes what it finds for a sample of the whole round.
+func (h *holdups) lookAtServers(round waits.Span) {
+	before, dragged := h.blocked, h.dragged
+	h.blocked, h.dragged = nil, false
+	late, slow := slices.ContainsFunc(h.pulses, (*pulse).isLate), h.views != nil && h.views.took() >= leastWait
+	if !late && !slow {
 		return
+	} else if h.blocked = h.blockedThreads(); len(h.blocked) == 0 {
+		return
+	} else if slow {
+		h.exposed.Add(round)
 	}
-	h.blocked = h.blockedThreads()
+	excused := busyFactor * h.watch.vigil.lateness
+	h.dragged = slices.ContainsFunc(h.pulses, func(p *pulse) bool { return p.took() >= p.late+excused })
+	if dragged && h.dragged {
+		h.waited.Add(round)
+	}
 	for thread, sleeps := range h.blocked {
-		if earlier, waited := before[thread]; waited && earlier == sleeps {
+		if earlier, waited := before[thread]; late && waited && earlier == sleeps {
 			h.note(round)
 			return
 		}
@@ -86,21 +110,20 @@ func (h *holdups) countQuestions() {
 	})
 }
 
-// blockedThreads passes over what cannot be read, which has just ended.
+// blockedThreads counts the tracer as one, since it reads the step's files while a call waits for it.
 func (h *holdups) blockedThreads() map[string]int64 {
 	if awaitsExec(h.init) { // no program of the step has begun
 		return nil
 	}
-	blocked, root := map[string]int64{}, h.init+"root"
-	for _, pid := range processesIn(root) {
-		tasks := root + "/proc/" + strconv.Itoa(pid) + "/task/"
-		threads, _ := os.ReadDir(tasks)
-		for _, thread := range threads {
-			dir := tasks + thread.Name() + "/"
-			status, _ := os.ReadFile(dir + "status")
-			if bytes.Contains(status, []byte("\nState:\tD")) && !awaitsExec(dir) {
-				blocked[thread.Name()] = field(status, "voluntary_ctxt_switches")
-			}
+	blocked := map[string]int64{}
+	for t := range threadsIn(h.init + "root") {
+		if t.state == 'D' && !awaitsExec(t.dir) {
+			blocked[t.dir] = t.sleeps
+		}
+	}
+	if h.tracer != nil {
+		if demand := h.tracer.activity.Demand(); demand.Holding {
+			blocked["tracer"] = int64(demand.Calls)
 		}
 	}
 	return blocked
@@ -112,16 +135,19 @@ func awaitsExec(dir string) bool {
 	return bytes.Contains(function, []byte("kernel_clone")) || bytes.Contains(function, []byte("vfork"))
 }
 
-// end returns when the run has waited, and when the supervisor could not look. A traced run may have waited for the
-// supervisor itself then. It returns nothing if it is called again.
-func (h *holdups) end() (waited, unwatched []waits.Span) {
+// end returns when the run has waited, and when it was exposed: it seemed to wait for the builder, or the supervisor
+// could not look. That counts if the builder was stopped or starved then. It returns nothing if it is called again.
+func (h *holdups) end() (waited, exposed []waits.Span) {
 	h.mutex.Lock()
 	ended := h.ended
 	h.ended = true
 	if h.mutex.Unlock(); ended {
 		return nil, nil
 	}
-	unwatched = h.watch.gaps(waits.Span{To: waits.Now()})
+	if h.tracer != nil {
+		h.waited.Add(h.tracer.end()...)
+	}
+	h.exposed.Add(h.watch.gapsSince(0)...)
 	h.watch.leave()
 	for _, q := range h.behind {
 		q.settle()
@@ -130,8 +156,5 @@ func (h *holdups) end() (waited, unwatched []waits.Span) {
 	if h.volume != nil {
 		release(h.volume.mount)
 	}
-	if h.traced {
-		h.waited.Add(unwatched...)
-	}
-	return h.waited.Spans(), unwatched
+	return h.waited.Spans(), h.exposed.Spans()
 }

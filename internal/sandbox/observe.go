@@ -150,10 +150,13 @@ type observation struct {
 	err        error
 }
 
-func (s *supervisor) observe(c *cell, r *request, log *lookups.Log) *observation {
+func (s *supervisor) observe(c *cell, r *request, log *lookups.Log, waits *tracerWaits) *observation {
 	pidfd := c.pidfd
 	end := func() { kill(pidfd) }
 	step := tracer.Step{View: r.view(), MemoryBytes: r.limits(s.Limits).toldMemory(), Quiet: !r.Observed, End: end}
+	if waits != nil {
+		step.Activity = &waits.activity
+	}
 	if log != nil {
 		step.Follow = func() tracer.Log { return log.Follow(c.namespace) }
 	}

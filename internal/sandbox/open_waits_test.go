@@ -9,18 +9,19 @@ import (
 
 	"github.com/quarrylabs/quarry/internal/sandbox/tracer"
 	"github.com/quarrylabs/quarry/internal/sandbox/waits"
-	"github.com/quarrylabs/quarry/internal/testkit"
 )
 
 func TestATracedStepThatAsksForNothingIsNotHeldUp(t *testing.T) {
-	testkit.KnownBug(t, "sound-runs-are-void", "it only slept")
 	f := start(t, Config{})
 	spec := f.shell(awaitNews + "true")
 	spec.Observe, spec.Hindered = new(tracer.Report), true
 	delay := f.delayOf(spec, func(string) {
+		// A call right beside the gap might have been made in it.
+		time.Sleep(waits.Limit)
 		_ = f.supervisor.Signal(unix.SIGSTOP)
 		time.Sleep(2 * waits.Limit)
 		_ = f.supervisor.Signal(unix.SIGCONT)
+		time.Sleep(waits.Limit)
 		signalAll(descendants(f.supervisor.Pid, "perl"), unix.SIGURG)
 	})
 	if delay >= waits.Limit {
@@ -29,7 +30,6 @@ func TestATracedStepThatAsksForNothingIsNotHeldUp(t *testing.T) {
 }
 
 func TestAPipeThatSmallTransfersHaveFilledCountsAsFull(t *testing.T) {
-	testkit.KnownBug(t, "waits-that-go-uncounted", "does not count as full")
 	text, err := os.Open("open_waits_test.go")
 	if err != nil {
 		t.Fatal(err)
@@ -49,7 +49,7 @@ func TestAPipeThatSmallTransfersHaveFilledCountsAsFull(t *testing.T) {
 		}
 		held++
 	}
-	if b := (backlog{pipe: reader}); !b.mayFill(held, 64<<10) {
+	if b := (backlog{pipe: reader}); !b.isFull() {
 		t.Errorf("a pipe that takes no more after %d bytes does not count as full", held)
 	}
 }

@@ -36,7 +36,7 @@ type request struct {
 	Places                      []Place
 	Dir                         string
 	Argv, Env                   []string
-	Nice                        int
+	Nice, Slots                 int
 	Upper                       uint64 // if it binds one: a number that no other of the cell has had
 	SetAside                    int64
 	Expendable                  bool
@@ -72,7 +72,7 @@ type reply struct {
 	Observed  *tracer.Report // if the step was observed, and got so far
 	Namespace uint32         // of the process ids of the new supervisor or cell
 
-	Waited, Unwatched []waits.Span // see holdups.end
+	Waited, Exposed []waits.Span // see holdups.end
 }
 
 // flaw says why no kernel could start the step, or is "".
@@ -98,7 +98,7 @@ func newRequest(spec *Spec) (*request, error) {
 		Lower: spec.Lower.path(), Root: cmp.Or(spec.Root.path(), systemDir),
 		Places: spec.Places, Dir: cmp.Or(spec.Dir, WorkingDirectory), Argv: spec.Argv, Env: spec.Env, Nice: spec.Nice,
 		Observed: spec.Observe != nil, Hindered: spec.Hindered || spec.Console != nil, Console: spec.Console != nil,
-		OnDisk: spec.Space.OnDisk(), HoldsSenders: spec.OwnSignals != nil,
+		OnDisk: spec.Space.OnDisk(), HoldsSenders: spec.OwnSignals != nil, Slots: max(spec.Slots, 1),
 		ObserveRoot: spec.ObserveRoot, Redirects: spec.Redirects, SetAside: spec.SetAside, Expendable: spec.Expendable,
 	}
 	return r, nil

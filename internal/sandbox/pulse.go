@@ -43,7 +43,15 @@ func (p *pulse) ask() {
 }
 
 // isLate reports whether the last question has taken too long.
-func (p *pulse) isLate() bool { return p.last != nil && p.last.span().Length() >= p.late }
+func (p *pulse) isLate() bool { return p.took() >= p.late }
+
+// took returns for how long the last question has been open.
+func (p *pulse) took() time.Duration {
+	if p.last == nil {
+		return 0
+	}
+	return p.last.span().Length()
+}
 
 func (q *question) isAnswered() bool {
 	select {

@@ -68,6 +68,7 @@ type Sandbox struct {
 func Start(config Config) (*Sandbox, error) {
 	s := &Sandbox{ended: make(chan struct{})}
 	s.closed, s.markClosed = context.WithCancel(context.Background())
+	s.vigil.stops = countStops()
 	if err := s.configure(config); err != nil {
 		return nil, err
 	}
@@ -201,11 +202,11 @@ func (s *Sandbox) call(ctx context.Context, r *request, spec Spec) (reply, error
 	}
 	watch := s.vigil.join(nil)
 	defer watch.leave()
-	answer, err := spec.Space.line.call(ctx, r, &spec, watch)
+	var exposed waits.Tally
+	answer, err := spec.Space.line.call(ctx, r, &spec, &exposed)
 	spec.Waits.Add(answer.Waited...)
-	for _, unwatched := range answer.Unwatched { // nobody served the step, and nobody saw whether it waited
-		spec.Waits.Add(watch.gaps(unwatched)...)
-	}
+	exposed.Add(answer.Exposed...)
+	spec.Waits.Add(waits.Common(exposed.Spans(), watch.gapsSince(0))...)
 	return answer, err
 }
 

@@ -142,6 +142,7 @@ type Spec struct {
 	Timeout time.Duration // zero: none
 	Stalled func() bool   // if set, tells whether the machine is holding steps up, which Timeout does not count
 	Nice    int           // added to the builder's own
+	Slots   int           // of the builder; a step with far more busy threads gets a higher Nice
 	Output  io.Writer     // standard output and error, in the order written; nil discards them
 	Errors  io.Writer     // if set, takes standard error in place of Output, and is written to concurrently
 

@@ -50,8 +50,10 @@ type supervisor struct {
 	log        *lookups.Log // nil unless guarded
 	ownPeak    atomic.Int64 // of memory, when it was last read
 	pauses     pauseCounter
-	vigil      vigil
 	views      *pulse
+
+	// These are apart, since one kind of look may be slow.
+	vigil, tracers, swarms vigil
 }
 
 func supervise() error {

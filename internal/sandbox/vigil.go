@@ -2,8 +2,12 @@ package sandbox
 
 import (
 	"maps"
+	"os"
+	"os/signal"
 	"slices"
 	"sync"
+	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/quarrylabs/quarry/internal/sandbox/waits"
@@ -12,13 +16,32 @@ import (
 // leastGap is the time between two rounds that shows that their process was paused or starved.
 const leastGap = 3 * watchInterval
 
+// leastWait is the shortest wait for the builder that is noted. A sound one is far quicker.
+const leastWait = 5 * time.Millisecond
+
+// countStops returns how often this process has been stopped and continued.
+var countStops = sync.OnceValue(func() *atomic.Int64 {
+	count, continued := new(atomic.Int64), make(chan os.Signal, 1)
+	signal.Notify(continued, syscall.SIGCONT)
+	go func() {
+		for range continued {
+			count.Add(1)
+		}
+	}()
+	return count
+})
+
 // A vigil wakes at each round while it has watches, and so knows when its process could not.
 type vigil struct {
-	afterLooks func() // may be nil
+	afterLooks func()        // may be nil
+	stops      *atomic.Int64 // if set, a round with one is a gap, however short
+	// lateness is about the longest that the process has waited for a processor in the last second. It is for looks.
+	lateness time.Duration
 
 	mutex   sync.Mutex
 	watches map[*watch]bool // nil while it sleeps
 	round   waits.Instant   // the latest
+	stopped int64           // stops, at that round
 }
 
 // A watch is one run's part in a vigil.
@@ -35,7 +58,7 @@ func (v *vigil) join(look func()) *watch {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	if v.watches == nil {
-		v.watches, v.round = map[*watch]bool{}, w.began
+		v.watches, v.round, v.stopped = map[*watch]bool{}, w.began, v.stopsSoFar()
 		go v.keep()
 	}
 	v.watches[w] = true
@@ -44,7 +67,9 @@ func (v *vigil) join(look func()) *watch {
 
 func (v *vigil) keep() {
 	for {
-		time.Sleep(untilNextRound())
+		due := time.Now().Add(untilNextRound())
+		time.Sleep(time.Until(due))
+		v.lateness = max(min(time.Since(due), watchInterval), v.lateness-v.lateness/8)
 		watches := v.beginRound()
 		if len(watches) == 0 {
 			return
@@ -63,33 +88,38 @@ func (v *vigil) keep() {
 func (v *vigil) beginRound() []*watch {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	now := waits.Now()
+	now, stops := waits.Now(), v.stopsSoFar()
 	for w := range v.watches {
-		w.past = append(w.past, w.presentGap(now)...)
+		w.past = append(w.past, w.presentGap(now, stops)...)
 	}
-	if v.round = now; len(v.watches) == 0 {
+	if v.round, v.stopped = now, stops; len(v.watches) == 0 {
 		v.watches = nil
 	}
 	return slices.Collect(maps.Keys(v.watches))
 }
 
-func (w *watch) presentGap(now waits.Instant) []waits.Span {
-	if gap := (waits.Span{From: max(w.vigil.round, w.began), To: now}); gap.Length() >= leastGap {
+func (v *vigil) stopsSoFar() int64 {
+	if v.stops == nil {
+		return 0
+	}
+	return v.stops.Load()
+}
+
+func (w *watch) presentGap(now waits.Instant, stops int64) []waits.Span {
+	gap := waits.Span{From: max(w.vigil.round, w.began), To: now}
+	if gap.Length() >= leastGap || stops != w.vigil.stopped {
 		return []waits.Span{gap}
 	}
 	return nil
 }
 
-// gaps returns the parts of a time in which the process missed its rounds.
-func (w *watch) gaps(during waits.Span) (parts []waits.Span) {
+// gapsSince returns the times in which the process missed its rounds.
+func (w *watch) gapsSince(from waits.Instant) []waits.Span {
 	w.vigil.mutex.Lock()
 	defer w.vigil.mutex.Unlock()
-	for _, gap := range slices.Concat(w.past, w.presentGap(waits.Now())) {
-		if part := gap.Within(during); part.Length() > 0 {
-			parts = append(parts, part)
-		}
-	}
-	return parts
+	now := waits.Now()
+	gaps := slices.Concat(w.past, w.presentGap(now, w.vigil.stopsSoFar()))
+	return waits.Common(gaps, []waits.Span{{From: from, To: now}})
 }
 
 func (w *watch) leave() {

@@ -1,10 +1,22 @@
-# A run can be void, or repeated, with no fault
+# Runs were void, or repeated, with no fault
 
-**Open.** Found by a tester of the builders' fixes.
+**Found by.** A tester of the builders' fixes.
 
-**How it shows.** A workspace step with 600 busy processes on four cores starves its supervisor. Each run is void, and the build fails with `builder_lost`, where 0.8 passed. `TestATracedStepThatAsksForNothingIsNotHeldUp` shows the cause.
-A step also runs twice if it waits while its builder is starved, or a second for a busy cache. That is by choice: a right result comes before running once.
+**How it showed.** A workspace step with 600 busy processes on four cores was void in each run, and failed with `builder_lost`, where 0.8 passed. And `sleep 12; echo >out` ran twice on a new builder that was starved.
 
-**Cause.** All of the supervisor's gaps are charged to a traced step, even one with no call held.
+**Causes, and their fixes.**
 
-**To try.** Count a gap only if a call was pending at its end, and give the supervisor a higher priority than steps. No fix was tried.
+| cause | fix |
+| --- | --- |
+| Every gap of the supervisor was charged to a traced step, even one that asked for nothing. | A gap is cleared if no call was made or pending in it, and the number of the next call shows that none was withdrawn (`sandbox/tracerwaits.go`). |
+| The supervisor's own look at 600 processes took so long that it was a gap. | The tracer has rounds of its own, and time in which it took up call after call is left out. |
+| The step starved the tracer, and so truly waited for it. | A step with over eight busy threads for each slot gets a higher niceness, until it weighs as much as four (`sandbox/swarm.go`). |
+| `sleep` truly waited for the builder, for a page of the C library that it first ran as it exited. | A new cell has the kernel fetch the whole of the shell, the loader and the C library (`sandbox/preload.go`). |
+
+**Tests.** `TestATracedStepThatAsksForNothingIsNotHeldUp`, `TestAStepWithASwarmOfBusyProcessesGivesWayToItsBuilder` and `TestAStepThatOnlySleepsEndsWithoutItsBuilder`. `TestAWaitForTheTracerCountsThoughItsProcessIsKilledMeanwhile` guards the other way.
+
+**Cost.** Such a swarm gets less of a machine that other programs want too. A builder reads about 2 MiB more of each root, once.
+
+**What failed.** Counting a gap only if a call is pending at its end misses the probe that is killed while it waits. And the watchdog at first looked for swarms itself. It never got to that, since its look at their memory took as long as they ran.
+
+**What stays, by choice.** A step that does wait a second for a starved builder or a busy cache [runs again](held-up-steps-run-twice.md).

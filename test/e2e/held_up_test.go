@@ -1,11 +1,12 @@
 package e2e_test
 
 import (
+	"context"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
 
-	"github.com/quarrylabs/quarry/internal/testkit"
 	"github.com/quarrylabs/quarry/test/harness"
 )
 
@@ -70,20 +71,30 @@ func TestARunThatWaitedForAPausedBuilderIsVoidAndNoOther(t *testing.T) {
 func TestManyShortWaitsForABuilderAddUp(t *testing.T) {
 	needFuse(t)
 	takeTurn(t)
-	testkit.KnownBug(t, "waits-that-go-uncounted", "the probe's time limit was recorded")
 	cluster := harness.Up(t, small()...)
 	w, p, builder := cluster.Workspace(t), newProbe(t), cluster.Role("builder")[0]
 	w.Shell("mkdir p; for i in $(seq 20000); do echo $i >p/$i; done")
 	s := shell(p.script("cat p/* >/dev/null", passOver), inputs{"p": "./p"})
 	id := w.Detach(w.WriteRecipe("build.json", only(s)))
 	p.before.Open()
-	for began := time.Now(); time.Since(began) < 15*time.Second; time.Sleep(time.Millisecond) {
-		builder.Signal(t, syscall.SIGSTOP)
-		time.Sleep(60 * time.Millisecond)
-		builder.Signal(t, syscall.SIGCONT)
-	}
-	if p.answer(t, w, id) != "yes\n" {
+	throttled, release := context.WithCancel(t.Context())
+	var throttling sync.WaitGroup
+	throttling.Go(func() {
+		for ; throttled.Err() == nil; time.Sleep(time.Millisecond) {
+			_ = syscall.Kill(builder.PID, syscall.SIGSTOP) // or else the step gets no further
+			time.Sleep(60 * time.Millisecond)
+			_ = syscall.Kill(builder.PID, syscall.SIGCONT)
+		}
+	})
+	p.after.AwaitArrival()
+	release()
+	throttling.Wait()
+	p.after.Open()
+	// The next run's answer would prove nothing, since a busy machine alone can use up its limit.
+	waiting := w.Start("wait", id)
+	harness.Await(t, "the next run", func() bool { return len(p.before.Waiting()) > 0 || waiting.Exited() })
+	if waiting.Exited() {
 		t.Fatal("the probe's time limit was recorded")
 	}
-	t.Skip("on a busy machine some stops last long enough to count, so a right answer proves nothing")
+	p.answer(t, w, id)
 }

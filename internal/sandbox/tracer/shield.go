@@ -155,6 +155,7 @@ func (t *trace) serveShield(thread int, seized chan<- struct{}, options int, awa
 		case !status.Stopped():
 			delete(cut, stopped)
 		default:
+			t.activity.takeStop()
 			threaded = threaded || status>>16 == unix.PTRACE_EVENT_CLONE
 			// The kernel may wake one thread for a signal, and let another take it. The first then never stops.
 			alone := !threaded || woken.noteStop(stopped, status)
@@ -164,6 +165,7 @@ func (t *trace) serveShield(thread int, seized chan<- struct{}, options int, awa
 			}
 			// An exec ends its handlers. And its parent could not reap it at once if it died under ptrace, although a pidfd would say so.
 			cut.resume(stopped, status, isWatched, status>>16 == unix.PTRACE_EVENT_EXEC || status>>16 == unix.PTRACE_EVENT_EXIT)
+			t.activity.served()
 		}
 	}
 }

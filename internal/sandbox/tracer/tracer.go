@@ -1,6 +1,7 @@
 package tracer
 
 import (
+	"cmp"
 	"os"
 	"sync"
 	"sync/atomic"
@@ -30,6 +31,8 @@ type Step struct {
 	MemoryBytes int64
 	// Quiet says that its filter holds few calls. The tracer then waits without a thread.
 	Quiet bool
+	// Activity, if set, is kept up to date.
+	Activity *Activity
 	// End kills the step.
 	End func()
 	// Follow must be set under a LogFilter. It begins the step's Log.
@@ -79,6 +82,7 @@ type trace struct {
 	woken      atomic.Bool // see Conduct
 
 	step     Step // zero but for Trace
+	activity *Activity
 	conduct  Conduct
 	refusal  unix.Errno // of the held call, if it must fail
 	answered bool       // the tracer has done the held call's work
@@ -100,7 +104,7 @@ type trace struct {
 // The caller must be allowed to ptrace the step.
 func Trace(listener int, step Step, mustPoll bool) (Report, Conduct, error) {
 	t := newTrace(listener, step.View, -1)
-	t.step = step
+	t.step, t.activity = step, cmp.Or(step.Activity, t.activity)
 	endLog := t.beginLog()
 	_, err := t.serve(mustPoll)
 	endLog()
@@ -136,7 +140,7 @@ func Release(listener int) error {
 func newTrace(listener int, view View, stop int) *trace {
 	return &trace{
 		View: view, listener: listener, stop: stop, streak: streak{moving: map[uint32]bool{}}, drop: make(chan struct{}),
-		recorded: map[Access]bool{}, settled: map[string]bool{}, found: map[string]bool{},
+		recorded: map[Access]bool{}, settled: map[string]bool{}, found: map[string]bool{}, activity: new(Activity),
 	}
 }
 
@@ -154,6 +158,7 @@ func (t *trace) serve(mustPoll bool) (Report, error) {
 	} else {
 		defer unix.Close(listener)
 	}
+	defer t.activity.begin(listener)()
 	// Step and tracer take turns on one processor, which spares waking another. Kernels before 6.6 refuse.
 	_ = unix.IoctlSetInt(listener, unix.SECCOMP_IOCTL_NOTIF_SET_FLAGS, unix.SECCOMP_USER_NOTIF_FD_SYNC_WAKE_UP)
 	for {
@@ -164,13 +169,15 @@ func (t *trace) serve(mustPoll bool) (Report, error) {
 		_, _, errno := unix.Syscall(unix.SYS_IOCTL, uintptr(listener), unix.SECCOMP_IOCTL_NOTIF_RECV, uintptr(unsafe.Pointer(&t.now)))
 		switch {
 		case errno == 0:
+			t.activity.takeCall(t.now.id)
 			t.examining.Lock()
 			t.catchUp()
 			if t.refusal, t.answered = 0, false; !t.examineConduct() {
 				t.examine()
 			}
 			t.examining.Unlock()
-			if err := t.release(); err != nil {
+			err := t.release()
+			if t.activity.served(); err != nil {
 				return Report{}, err
 			}
 		case errno != unix.ENOENT && errno != unix.EINTR: // ENOENT: the caller has given up, or all have ended
@@ -193,10 +200,16 @@ func awaitEvent(listener *os.File) {
 // deserted waits for a call, and reports whether instead the last process has ended.
 func (t *trace) deserted(milliseconds int) bool {
 	fds := []unix.PollFd{{Fd: int32(t.listener), Events: unix.POLLIN}, {Fd: int32(t.stop), Events: unix.POLLIN}}
+	poll(fds, milliseconds)
+	return fds[0].Revents&unix.POLLHUP != 0 || fds[1].Revents != 0
+}
+
+// poll takes a listener first.
+func poll(fds []unix.PollFd, milliseconds int) {
 	for {
 		// POLLERR alone means that a signal met the wait for the listener's lock.
 		if _, err := unix.Poll(fds, milliseconds); err != unix.EINTR && fds[0].Revents != unix.POLLERR {
-			return fds[0].Revents&unix.POLLHUP != 0 || fds[1].Revents != 0
+			return
 		}
 	}
 }

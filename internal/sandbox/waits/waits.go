@@ -39,6 +39,21 @@ func (s Span) Length() time.Duration { return s.To - s.From }
 // Within returns the part of s that lies in other.
 func (s Span) Within(other Span) Span { return Span{max(s.From, other.From), min(s.To, other.To)} }
 
+// Common returns the time that two lists share. The spans of each are in order, and do not overlap.
+func Common(a, b []Span) (common []Span) {
+	for len(a) > 0 && len(b) > 0 {
+		if part := a[0].Within(b[0]); part.Length() > 0 {
+			common = append(common, part)
+		}
+		if a[0].To < b[0].To {
+			a = a[1:]
+		} else {
+			b = b[1:]
+		}
+	}
+	return common
+}
+
 // A Tally holds the waits of one run. It is safe for concurrent use.
 type Tally struct {
 	mutex sync.Mutex
