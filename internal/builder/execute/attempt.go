@@ -298,7 +298,9 @@ func (a *Attempt) prepare(ctx context.Context, task *step.Task, command *step.Co
 	}
 	a.habitual = request.Habit != ""
 	a.root.furnish(&request, a.executor.views != nil)
-	a.stage, err = a.executor.stager.Stage(ctx, request)
+	if a.stage, err = a.executor.stager.Stage(ctx, request); errors.Is(err, staging.ErrSmallDisk) {
+		err = errors.Join(err, ErrHearsay) // so that it counts only once the other builders have tried
+	}
 	return inputs, err
 }
 
@@ -393,8 +395,10 @@ func (a *Attempt) Store(ctx context.Context) (err error) {
 	if a.rerun { // perhaps for bytes that were lost below a tree that the cache takes to be whole
 		upload = a.executor.config.Store.UploadThoroughly
 	}
-	a.Upload, err = upload(ctx, &a.result.Bundle, roots)
-	return err
+	return untilFull(func() error {
+		a.Upload, err = upload(ctx, &a.result.Bundle, roots)
+		return err
+	})
 }
 
 // Memory returns the most that the step was seen to hold, and whether it was ended for that.
