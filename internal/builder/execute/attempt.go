@@ -350,7 +350,7 @@ func (a *Attempt) spec(command *step.Command) sandbox.Spec {
 		Argv:      command.Run,
 		Env:       environment(command.Env),
 		Timeout:   command.Timeout,
-		Slots:     int(command.CPUs),
+		Slots:     command.CPUs,
 		Redirects: a.workspace == nil, // no record would tell of what lay in a renamed directory
 		Stalled:   a.executor.stalled.Load,
 	}
