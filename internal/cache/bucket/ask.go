@@ -25,6 +25,9 @@ func (s *Store) Ask(ctx context.Context, question storage.Question) ([]int64, er
 			return nil, err
 		}
 	}
+	if _, err := s.heedNotes(ctx); err != nil {
+		return nil, err
+	}
 	asked, err := s.sift(ctx, question, sizes)
 	if err != nil {
 		return nil, err

@@ -102,13 +102,14 @@ func (s *Store) chunk(ctx context.Context, o object, size, index int64) ([]byte,
 			return data, nil
 		}
 	}
-	s.noteMismatch(o, size)
+	s.noteMismatch(ctx, o, size)
 	return nil, nil
 }
 
 // noteMismatch deletes nothing: another node may be replacing the object just now, or the reader's size may be wrong.
-func (s *Store) noteMismatch(o object, size int64) {
-	if s.suspect(o) {
+func (s *Store) noteMismatch(ctx context.Context, o object, size int64) {
+	isNew := s.suspect(o)
+	if s.accuse(ctx, o); isNew {
 		slog.Error("an object in the bucket is not the blob that was asked for", "key", s.blobKey(o), "size", size)
 	}
 }

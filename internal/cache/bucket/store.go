@@ -12,6 +12,7 @@
 //     has not been read back (see verify.go).
 //   - No byte is returned unless its checksum matches. A bad object is a missing blob until it is overwritten.
 //     One that the bucket cannot read may be overwritten too, but is not missing.
+//   - An object that one node has found bad counts at none for its length (see suspects.go).
 //   - A reader hears "missing" only from a bucket that has just shown its "format" object, and has
 //     said NoSuchKey in so many words, or left the blob out of a whole listing. An answer that is not S3's is an
 //     error (see transport.go).
@@ -38,6 +39,7 @@ import (
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/s3utils"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
 
 	"github.com/quarrylabs/quarry/internal/cache/storage"
@@ -79,6 +81,7 @@ type Store struct {
 	surveyed    bool // findDeleted has listed the latest generations
 	anchor      anchor
 	claim       claim
+	notes       suspectNotes
 }
 
 var _ storage.Store = (*Store)(nil)
@@ -120,6 +123,7 @@ func connect(ctx context.Context, settings cluster.Bucket, authority string, via
 		writer:  rand.Text(),
 		cluster: content.Sum([]byte(strings.TrimSpace(authority))).Hex()[:clusterDigits],
 	}
+	s.notes.listing = semaphore.NewWeighted(1)
 	s.seen, s.marks = newRecent[content.Digest, sighting](), newRecent[content.Stamp, bool]()
 	if s.keys, err = openKeyring(ctx, settings.CredentialsFile); err != nil {
 		return nil, err
@@ -188,6 +192,7 @@ func (s *Store) Run(ctx context.Context) {
 	tasks.Go(func() { repeat(ctx, rulesInterval, s.watchRules) })
 	tasks.Go(func() { repeat(ctx, scrubRest, s.findDeleted) })
 	tasks.Go(func() { repeat(ctx, scrubRest, s.findDamaged) })
+	tasks.Go(func() { repeat(ctx, scrubRest, s.tendNotes) })
 	for checks := time.Tick(checkInterval); ; {
 		select {
 		case <-ctx.Done():

@@ -56,7 +56,7 @@ func (s *Store) verify(ctx context.Context, o object, by measure) (int64, error)
 			return -1, err
 		}
 	}
-	s.saw(o, size, true)
+	s.sawWhole(ctx, o, size)
 	return size, nil
 }
 
@@ -132,7 +132,7 @@ func (s *Store) readOn(ctx context.Context, r *reading) (good, done bool, err er
 	}
 	r.next += count
 	if done = r.next == chunk.Count(r.size); done && content.Digest(r.hash.Sum(nil)) != r.digest {
-		s.noteMismatch(r.object, r.size)
+		s.noteMismatch(ctx, r.object, r.size)
 		return false, false, nil
 	}
 	return true, done, nil

@@ -44,7 +44,7 @@ func (s *Store) writeSmall(ctx context.Context, blob storage.Blob) error {
 	o := object{s.generationOf(blob.Stamp), blob.Digest}
 	_, err, _ := s.writes.Do(s.blobKey(o), func() (any, error) { return nil, s.put(ctx, s.blobKey(o), blob.Data, blob.Digest) })
 	if err == nil {
-		s.saw(o, int64(len(blob.Data)), true)
+		s.sawWhole(ctx, o, int64(len(blob.Data)))
 	}
 	return err
 }
@@ -104,7 +104,7 @@ func (s *Store) WriteLarge(ctx context.Context, ref content.Ref, stamp content.P
 		u.abort()
 		return err
 	}
-	s.saw(o, ref.Size, true)
+	s.sawWhole(ctx, o, ref.Size)
 	return s.checkAnchor(ctx)
 }
 

@@ -1,0 +1,116 @@
+package bucket
+
+// Most answers go by an object's length, and one node's yes outweighs the others' no. So a node that finds an object
+// bad leaves an empty "suspects/CLUSTER-PERIOD-DIGEST", and every node then reads that object before it counts.
+
+import (
+	"context"
+	"fmt"
+	"path"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/minio/minio-go/v7"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/quarrylabs/quarry/internal/content"
+)
+
+const (
+	suspectsFolder = "suspects"
+	// notesLag is how old the listing of the notes may be, when a node begins to answer a question.
+	notesLag = time.Second
+)
+
+type suspectNotes struct {
+	listing  *semaphore.Weighted // its holder owns the next two
+	listedAt time.Time
+	listed   map[object]bool
+	heeded   sync.Map // the objects whose notes this store has written, or has acted on
+}
+
+func (s *Store) suspectsPrefix() string { return path.Join(s.place.Prefix, suspectsFolder) + "/" }
+
+func (s *Store) suspectKey(o object) string {
+	return fmt.Sprintf("%s%s-%d-%s", s.suspectsPrefix(), o.cluster, o.period, o.digest.Hex())
+}
+
+func parseSuspect(key string) (_ object, ok bool) {
+	cluster, rest, _ := strings.Cut(path.Base(key), "-")
+	number, digits, _ := strings.Cut(rest, "-")
+	period, err := strconv.ParseUint(number, 10, 32)
+	digest, digestErr := content.ParseDigest("sha256:" + digits)
+	return object{generation{cluster, content.Period(period)}, digest}, err == nil && digestErr == nil
+}
+
+// accuse tells all nodes of a suspect. Builds ask again once they all know.
+func (s *Store) accuse(ctx context.Context, o object) {
+	if _, known := s.notes.heeded.LoadOrStore(o, true); !known {
+		_ = s.ensure(ctx, s.suspectKey(o)) // or else tendNotes tries again
+		time.AfterFunc(notesLag, func() { s.losses.Add(1) })
+	}
+}
+
+// heedNotes suspects all that other nodes do. It returns the objects that have a note.
+func (s *Store) heedNotes(ctx context.Context) (map[object]bool, error) {
+	n, asked := &s.notes, time.Now()
+	if err := n.listing.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer n.listing.Release(1)
+	if asked.Sub(n.listedAt) < notesLag {
+		return n.listed, nil
+	}
+	began := time.Now()
+	keys, err := s.list(ctx, s.suspectsPrefix())
+	if err != nil {
+		return nil, err
+	}
+	n.listedAt, n.listed = began, map[object]bool{}
+	for _, key := range keys {
+		if o, ok := parseSuspect(key); ok {
+			n.listed[o] = true
+			if _, known := n.heeded.LoadOrStore(o, true); !known {
+				s.suspect(o)
+			}
+		}
+	}
+	return n.listed, nil
+}
+
+// tendNotes deletes the notes of objects that are good again or gone, and looks again at a suspect that has none.
+func (s *Store) tendNotes(ctx context.Context) {
+	ctx, cancel := whileMoving(ctx)
+	defer cancel()
+	listed, err := s.heedNotes(ctx)
+	if err != nil {
+		return
+	}
+	for key := range s.notes.heeded.Range {
+		if o := key.(object); !s.isSuspect(o) {
+			s.dropNote(ctx, o)
+		} else if !listed[o] {
+			s.notes.heeded.Delete(o)
+			_, _ = s.verify(ctx, o, s.length) // which clears or accuses it
+		}
+	}
+}
+
+// sawWhole takes word that every byte of an object was written or read back.
+func (s *Store) sawWhole(ctx context.Context, o object, size int64) {
+	s.saw(o, size, true)
+	if _, noted := s.notes.heeded.Load(o); noted {
+		s.dropNote(ctx, o)
+	}
+}
+
+// dropNote leaves a failure to tendNotes.
+func (s *Store) dropNote(ctx context.Context, o object) {
+	note := slices.Values([]minio.ObjectInfo{{Key: s.suspectKey(o)}})
+	if s.writing.do(ctx, func() error { return s.remove(ctx, note) }) == nil {
+		s.notes.heeded.Delete(o)
+	}
+}
