@@ -104,7 +104,8 @@ func assessOverrule(reports []client.RejoinReport) (overruleJSON, error) {
 	outcome.Silent, outcome.Kept, outcome.Witnessed = slices.Compact(outcome.Silent), kept.Index, witnessed.Index
 
 	loss := []string{fmt.Sprintf("The longest ledger in reach ends at entry %d, and all after that may be lost: "+
-		"accepted builds would be forgotten, and steps would run again, perhaps with other results.", kept.Index)}
+		"accepted builds would be forgotten, and steps would run again, perhaps with other results. "+
+		"Later pins, quarantines and revocations would have to be repeated.", kept.Index)}
 	if kept.Before(witnessed) {
 		loss = append(loss, fmt.Sprintf("Some loss is certain, since a cache node has witnessed entry %d.", witnessed.Index))
 	}

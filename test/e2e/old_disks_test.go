@@ -80,7 +80,7 @@ func TestClusterThatLostEveryDiskWaitsForAnOperator(t *testing.T) {
 		awaitProblem(t, w, node, "its disk was empty", "quarry cluster overrule")
 	}
 	equal(t, "the leader", w.Status().Leader, "")
-	w.Quarry("cluster", "overrule", "--force").Expect(t, 0, "may be lost")
+	w.Quarry("cluster", "overrule", "--force").Expect(t, 0, "may be lost", "pins, quarantines")
 	c.AwaitSynced(t)
 	w.Quarry("wait", lost.ID).Expect(t, 2)
 	w.Build("build.json")
