@@ -146,7 +146,7 @@ Those that are still open are the [known issues](../../docs/known-issues.md). De
 | [An edge failed after an earlier one had removed a link above its output](translation-link-above-an-output.md) | the directory is made at the edge's turn |
 | [A translated command that compares times with no sign of it](translation-unseen-comparisons.md) | open |
 | [A translated test misses the files of an earlier test](translated-tests-undeclared-order.md) | open |
-| [A translated edge that varies with no sign](translation-edges-that-vary.md) | open |
+| [A translated edge that varied with no sign failed once its outputs were collected](translation-edges-that-vary.md) | Its entry lapses after a rerun in vain. |
 | [Under `quarry meson`, a named pipe counts as a file](meson-takes-a-pipe-for-a-file.md) | open |
 | [A translated `make` replaced an edited file, or wanted a maintainer's tool](translation-replaced-an-edit.md) | a target that comes out differently is refused |
 | [A translated `make` can still misjudge a file among the sources](translation-guessed-products.md) | open |
@@ -223,7 +223,7 @@ Those that are still open are the [known issues](../../docs/known-issues.md). De
 | [A follower that lagged reran a test until the build failed](lagging-follower-reruns-for-reports.md) | It waits for its copy of the ledger |
 | [A failed build dropped errors of stamping](failed-build-drops-stamping-errors.md) | Another scheduler tries, or the failure is named |
 | [A cancelled build forgot a workspace hit, and all after it](cancelled-build-forgets-a-workspace-hit.md) | A query tries all of a family's records |
-| [A pin keeps a bucket past its quota](pin-keeps-a-bucket-past-its-quota.md) | Open: a stamp there is a copy |
+| [A pin kept a bucket past its quota](pin-keeps-a-bucket-past-its-quota.md) | Collection goes around the pins' blobs. |
 | [A change of key set every ledger aside](new-key-sets-ledgers-aside.md) | The majority took itself for the stray. |
 | [An overrule dropped the ledger that it named](overrule-drops-the-named-ledger.md) | The request names the log. |
 | [A new key beside an empty disk got no leader](new-key-beside-an-empty-disk.md) | An empty scheduler hears anybody. |
@@ -253,7 +253,7 @@ Those that are still open are the [known issues](../../docs/known-issues.md). De
 | [A returning cache node was synced without its share](synced-without-its-share.md) | A new list counted as read. |
 | [A site's slow cache was never passed](slow-site-cache.md) | Readers try the cache nodes too. |
 | [Repair took the room of accepted builds](repair-takes-the-kept-room.md) | Third copies stop at the upper mark. |
-| [A cache disk that was rolled back unseen lets an entry lapse for a silence](cache-disk-rolled-back.md) | Open. |
+| [A cache disk that was rolled back unseen lets an entry lapse for a silence](cache-disk-rolled-back.md) | Schedulers remember its tally. Open for its last seconds. |
 | [Cache nodes whose bucket was on another server were accepted](bucket-on-another-server.md) | Only names were compared. |
 | [A crowd of writes to one key made a sound bucket fail runs](crowd-writes-one-note.md) | A node writes a renewal's note once. |
 | [A wiped cache node left a claim that nobody owned](claim-of-a-wiped-node.md) | It tells its peers first. |
@@ -261,9 +261,9 @@ Those that are still open are the [known issues](../../docs/known-issues.md). De
 | [A gateway waited for a rotten object, and held up other callers](gateway-waits-for-rot.md) | An unreadable result is a miss. |
 | [Restarted cache nodes watched none of the bucket's objects](restart-ends-the-watch.md) | They list the last two periods. |
 | [Cache nodes refused a bucket that was still starting](bucket-still-starting.md) | The probe's read is repeated. |
-| [Go's cache shared a package that was edited during its build](go-shares-an-edit.md) | Sources are looked at afterwards. Open outside modules. |
+| [Go's cache shared a package that was edited during its build](go-shares-an-edit.md) | Sources are watched. Open for a file that is then deleted. |
 | [A claim stays once all directories that knew it are lost](claims-of-lost-directories.md) | Open. |
-| [An empty bucket passes if no cache node has its note](empty-bucket-beside-empty-nodes.md) | Open. |
+| [An empty bucket passed if no cache node had its note](empty-bucket-beside-empty-nodes.md) | The ledger keeps the anchors. |
 | [An image of a stopped cluster collects its original's objects](image-collects-the-bucket.md) | It cannot be told from a restart. |
 | [An object that was cut between two chunks passed for a good copy](object-cut-between-chunks.md) | Its SHA-256 is checked. |
 | [Go's shared cache gave a clean machine another commit's results](go-cache-weak-keys.md) | Share only what its key covers |
@@ -281,6 +281,15 @@ Those that are still open are the [known issues](../../docs/known-issues.md). De
 | [Bazel's downloads went past their gateway's own site cache](bazel-past-the-site-cache.md) | The gateway reads through it |
 | [Bazel fails on an action with 30,000 declared outputs](bazel-takes-4-mib.md) | Bazel's own limit, stated in bazel.md |
 | [A gateway has an expired certificate while every scheduler's clock is far behind](gateway-under-slow-clocks.md) | Open |
+| [Go's cache shared what a `-toolexec` had rewritten](go-shares-a-tools-build.md) | Such a command shares nothing. |
+| [A pin's list left out content that was only away](list-made-while-content-is-away.md) | The list names what it missed. |
+| [0.8's client could not back up an upgraded cluster](old-client-cannot-back-up.md) | New rows go under a key that it passes. |
+| [A restore took a disk's content for a node with a bucket](restore-takes-disks-for-a-bucket.md) | It refuses, and the manual says what stays behind. |
+| [A restored directory was `synced` while it had an only copy](restored-directory-synced-too-soon.md) | It waits until its peers have its blobs. |
+| [A restore brought back what 0.8's builders had recorded in a fall back](restore-forgets-a-fall-back.md) | The first image renews the floor. |
+| [Hits reported a rotten object that one cache node had found](one-nodes-finding-of-rot.md) | A note in the bucket tells all nodes. |
+| [A build uploaded its user's credential](build-uploads-its-credential.md) | The upload is refused. |
+| [`overrule` did not say that pins and quarantines may be lost](overrule-names-too-little.md) | It does. |
 
 ## Bugs in scheduling and reports
 
@@ -361,7 +370,7 @@ Those that are still open are the [known issues](../../docs/known-issues.md). De
 | [Two runs of bazelrc refused each other](bazelrc-at-once.md) | They take turns. |
 | [`wait` removed other recipes' reports](wait-removes-other-reports.md) | It goes by the record's recipe file. |
 | [Two images with one tag](two-images-with-one-tag.md) | They are refused. |
-| [`attest` evaluates a pinned build](attest-evaluates-a-pinned-build.md) | Images are listed. Open for sealers. |
+| [`attest` failed for a pinned build that no longer fitted in memory](attest-evaluates-a-pinned-build.md) | The listing has images and sealers. |
 | [`--reports` removed a user's directory](reports-remove-a-users-directory.md) | It goes by the content too. |
 | [A file of events was replaced](events-file-replaced.md) | It is emptied in place. |
 | [An upgrade dropped a pinned report](upgrade-drops-a-pinned-report.md) | Earlier builds keep their reruns. |
@@ -372,13 +381,16 @@ Those that are still open are the [known issues](../../docs/known-issues.md). De
 | [Each waiting client cost the leader memory for every waiting step](followers-copy-wants.md) | Followers share one index. |
 | [`--keep-going` ended in silence after about a hundred failed compiles](keep-going-ends-early.md) | Observations no longer count. |
 | [A merge that was too deep blamed `memory_bytes`](deep-merge-blames-memory.md) | It names its own limit. |
-| [A builder keeps every image that it has run in memory](builder-keeps-every-image.md) | Open. |
-| [A scheduler keeps every step's list of outputs](memo-keeps-lists-of-outputs.md) | Open. |
-| [Questions do not count against `memory_bytes`](questions-are-not-counted.md) | Open. |
-| [A build can pass cold, and exceed a limit as a hit](hit-exceeds-a-limit.md) | Open. |
-| [An input that is larger than the builder's disk gives `builder_lost`](input-larger-than-builders-disk.md) | Open. |
-| [A report that is larger than the cache's room repeats its step](report-larger-than-the-cache.md) | Open. |
-| [A workspace generator fails just below the longest path](workspace-generators-longest-path.md) | Open. |
+| [A builder kept every image that it had run in memory](builder-keeps-every-image.md) | A root's inodes hold no tree. |
+| [A scheduler kept every step's list of outputs](memo-keeps-lists-of-outputs.md) | Long lists lie in a table that weighs them. |
+| [Questions did not count against `memory_bytes`](questions-are-not-counted.md) | Heavy ones take turns. |
+| [A build could pass cold, and exceed a limit as a hit](hit-exceeds-a-limit.md) | One listing always fits. |
+| [An input that was larger than the builder's disk gave `builder_lost`](input-larger-than-builders-disk.md) | Compare before fetching. |
+| [A report that was larger than the cache's room repeated its step](report-larger-than-the-cache.md) | A full cache repeats no step. |
+| [A workspace generator failed just below the longest path](workspace-generators-longest-path.md) | The sealer's directory counted. |
+| [`why` failed for a step with a very long list of outputs](why-on-a-long-list-of-outputs.md) | The answer leaves the outputs out. |
+| [A leader held all observations of failures, and all past events for a late client](leader-holds-observations-and-events.md) | Bounds where they arrive. |
+| [Many caches in memory weighed less than they kept](caches-weighed-too-little.md) | Weights are compared with the heap. |
 
 ## Bugs in commands and tests
 
