@@ -57,14 +57,15 @@ type attempt struct {
 
 	placed     placement.Run
 	vote       fleet.Vote
-	listed     bool // in its pool's batch
-	short      bool // chosen by shortStep
-	widespread bool // a like has been as slow beside it, on another builder
-	proposed   bool // its result or failure is on the way into the ledger
-	stopping   bool // its stop is on the way into the ledger
-	doubted    bool // a failure that it reports may be the farm's
-	repeats    bool // its report may have been counted before it was adopted
-	onSuspect  bool // its builder had faulted before it began
+	elsewhere  float64 // see compareByCommand
+	listed     bool    // in its pool's batch
+	short      bool    // chosen by shortStep
+	widespread bool    // a like has been as slow beside it, on another builder
+	proposed   bool    // its result or failure is on the way into the ledger
+	stopping   bool    // its stop is on the way into the ledger
+	doubted    bool    // a failure that it reports may be the farm's
+	repeats    bool    // its report may have been counted before it was adopted
+	onSuspect  bool    // its builder had faulted before it began
 }
 
 func compareAttempts(a, b *attempt) int {

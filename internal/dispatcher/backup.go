@@ -33,7 +33,7 @@ const (
 	leastExcused, mostExcused = 10 * time.Second, time.Minute
 	// A pool's overrun fades by one part in overrunFading each second.
 	overrunFading = 16
-	// starvedPatience is how long a step that its likes say nothing of stays alone on a starved builder.
+	// starvedPatience is how long a step stays alone on a starved builder, at least. Most stalls pass sooner.
 	starvedPatience = time.Minute
 	// longStep is the time from which a step is worth a builder that has lasted.
 	longStep = time.Minute
@@ -67,8 +67,8 @@ func (es *estimator) judge(a *attempt, took time.Duration, ended bool) {
 	if like.Usual < leastJudged || !overdue && !ended {
 		return
 	}
-	if !a.widespread {
-		es.Fleet.Judge(a.builder, &a.vote, float64(took+jitter)/float64(like.Usual+jitter), ended)
+	if late := lateness(took, like); !a.isCommon(late) {
+		es.Fleet.Judge(a.builder, &a.vote, late, ended)
 	}
 	if overdue {
 		a.builder.Work.overdue = es.now
@@ -139,6 +139,7 @@ func (wd *watchdog) watchRuns(everySecond bool) {
 	}
 	slices.SortFunc(long, compareAttempts)
 	markWidespread(long)
+	wd.compareByCommand(long)
 	for _, a := range long {
 		if a.began > 0 {
 			wd.judge(a, wd.now-a.began, false)
@@ -154,35 +155,18 @@ func (wd *watchdog) watchRuns(everySecond bool) {
 	}
 }
 
-// markWidespread finds the steps that take long on several builders at once, for different commits.
-func markWidespread(long []*attempt) {
-	only := map[likes.Key]*builder{}
-	for _, a := range long {
-		if b, seen := only[a.task.likeKey]; !seen {
-			only[a.task.likeKey] = a.builder
-		} else if b != a.builder {
-			only[a.task.likeKey] = nil
-		}
-	}
-	for _, a := range long {
-		a.widespread = a.widespread || only[a.task.likeKey] == nil
-	}
-}
-
 func (wd *watchdog) isOverdue(a *attempt) bool {
 	b, took := a.builder, wd.now-a.began-a.excuse()
 	like, onlyNamed := wd.likes.Times(a.task.likeKey)
 	switch {
-	case b.IsStarved() && (like.Runs == 0 || onlyNamed || a.widespread || a.task.pool.Overloaded()):
-		return wd.now-a.started > starvedPatience
-	case b.IsStarved(): // it may not have had the time to say that the step began
-		return wd.now-a.started > 2*like.Longest+trivialMargin
+	case b.IsStarved(): // it may not have had the time to say that the step began, or has ended
+		return wd.now-a.started > max(starvedPatience, 2*like.Longest)
 	case a.began == 0 || like.Runs == 0:
 		return false
-	case a.widespread: // a backup would be as slow
+	case a.isCommon(lateness(wd.now-a.began, like)): // a backup would be as slow
 		return false
 	case b.Straggling():
-		return took > 2*like.Usual+lateMargin
+		return !onlyNamed && took > 2*like.Usual+lateMargin
 	case a.task.usual == 0 || b.Work.punctual >= a.started:
 		return false
 	case like.Usual < leastJudged:

@@ -50,6 +50,9 @@ func Of(name, command string) Key {
 	return Key(xxhash.Sum64String(name)<<32 | xxhash.Sum64String(command)>>32)
 }
 
+// Command returns the key that all steps with the same command share.
+func (k Key) Command() Key { return k.all()[sameCommand] }
+
 // all returns the keys of a step's likes, the closest first.
 func (k Key) all() [3]Key {
 	return [3]Key{same: k, sameCommand: k << 32 >> 32, sameName: k >> 32 << 32}
@@ -101,7 +104,7 @@ func (t *Table) Usual(of Key) time.Duration {
 func (t *Table) Peak(of Key) int64 {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return cmp.Or(t.get(of).Peak, t.get(of.all()[sameCommand]).Peak)
+	return cmp.Or(t.get(of).Peak, t.get(of.Command()).Peak)
 }
 
 // Add takes a run. A time of 0 says nothing. A peak of 0 was too small to measure, which is worth knowing.
