@@ -29,8 +29,9 @@ const (
 	enoughRuns                   = 3
 	overdueMargin, trivialMargin = time.Second, 10 * time.Second
 	// Full processors excuse thrice what they have lately cost a run elsewhere, up to mostExcused. They excuse
-	// leastExcused anyway, unless the builder is a straggler among others that are as full.
-	leastExcused, mostExcused = 10 * time.Second, time.Minute
+	// leastExcused anyway. A straggler among others that are as full gets only stallExcused, since one stall can make
+	// a straggler of any builder.
+	stallExcused, leastExcused, mostExcused = 7 * time.Second, 10 * time.Second, time.Minute
 	// A pool's overrun fades by one part in overrunFading each second.
 	overrunFading = 16
 	// starvedPatience is how long a step stays alone on a starved builder, at least. Most stalls pass sooner.
@@ -52,11 +53,11 @@ func (a *attempt) crowded() time.Duration { return a.builder.Saturated - a.satur
 // far harder than others.
 func (a *attempt) excuse() time.Duration {
 	worst := a.task.pool.Work.overruns
-	bound := min(lateFactor*worst[count(worst[0].builder == a.builder)].lost, mostExcused)
-	if !a.builder.Straggling() || !a.task.pool.Overloaded() {
-		bound = max(bound, leastExcused)
+	bound, least := min(lateFactor*worst[count(worst[0].builder == a.builder)].lost, mostExcused), leastExcused
+	if a.builder.Straggling() && a.task.pool.Overloaded() {
+		least = stallExcused
 	}
-	return min(a.crowded(), bound)
+	return min(a.crowded(), max(bound, least))
 }
 
 // judge takes the time that a run has had so far, or in all.

@@ -67,3 +67,13 @@ func TestNoBackupForOutlastingAnotherCommandOfTheSameName(t *testing.T) {
 	f.pass(20 * time.Second)
 	f.wantCount("backups", int(f.Queues().GetBackups()), 3)
 }
+
+func TestNoBackupForOneBuildersStallInAFullPool(t *testing.T) {
+	f := practised(t)
+	f.setBusy(1)
+	f.submit("more", "u", edited("more", series("s", 12))...)
+	f.begin()
+	f.finish(time.Second, f.builders[1:]...)
+	f.pass(8 * time.Second)
+	f.wantCount("backups", int(f.Queues().GetBackups()), 0)
+}
