@@ -1,6 +1,6 @@
 # Stragglers and backups
 
-[Comparing builders](comparing-builders.md) has since replaced the votes and the excuse that are described here.
+[Comparing builders](comparing-builders.md) has since replaced the votes and the excuse that are described here, and [backups now come later](bugs/needless-backups.md).
 
 ## The problem
 
