@@ -8,6 +8,7 @@ package shortage
 import (
 	"cmp"
 	"errors"
+	"io/fs"
 	"math"
 	"os"
 	"sync"
@@ -46,8 +47,9 @@ func openCounters() (refusals, kills counter) {
 
 // A Meter is safe for concurrent use. It is busy only between a Begin and its end.
 type Meter struct {
-	limits processLimits
-	forks  func() int64
+	limits   processLimits
+	forks    func() int64
+	settings fs.FS // the kernel's
 
 	mu              sync.Mutex
 	refusals, kills counter
@@ -59,13 +61,14 @@ type Meter struct {
 // NewMeter returns a Meter of this machine.
 func NewMeter() *Meter {
 	m := &Meter{limits: readProcessLimits(), forks: machineForks, runs: map[*Findings]bool{}}
+	m.settings = os.DirFS("/proc/sys")
 	m.refusals, m.kills = ownCounters()
 	return m
 }
 
 // Findings are what was measured during one run.
 type Findings struct {
-	// Shortage is ErrNoProcesses or ErrNoMemory, if one was seen, or ErrUncounted.
+	// Shortage is one of this package's errors, if one was seen.
 	Shortage error
 	// Burst, unless it is zero, is the fewest forks that could have used up the room for processes unseen: the machine
 	// made that many between two samples.
@@ -142,6 +145,7 @@ func (m *Meter) plan(took time.Duration) {
 // measure takes a sample, with m.mu held, and notes it for every run.
 func (m *Meter) measure() (shortage error) {
 	var now sample
+	shortage = checkStocks(m.settings)
 	if m.last.processes < fewProcesses {
 		now.forks = m.forks()
 	}
