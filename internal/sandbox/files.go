@@ -24,6 +24,16 @@ func IsOpaque(dir string) bool {
 	return err == nil && n == 1 && value[0] == 'y'
 }
 
+// MakeOpaque has directories of a guarded run's Upper replace Lower's. Each path starts with a slash.
+func MakeOpaque(upper string, dirs []string) error {
+	for _, dir := range dirs {
+		if err := unix.Lsetxattr(upper+dir, "trusted.overlay.opaque", []byte("y"), 0); err != nil {
+			return &fs.PathError{Op: "make opaque", Path: dir, Err: err}
+		}
+	}
+	return nil
+}
+
 // IsCopy reports whether an unguarded overlay may have copied a file of Upper from Lower.
 func IsCopy(file string) bool {
 	_, err := unix.Lgetxattr(file, "user.overlay.origin", nil)

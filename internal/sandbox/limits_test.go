@@ -289,7 +289,9 @@ func TestASignalDoesNotFailTheQuestionForMemory(t *testing.T) {
 	if !kernelIsAtLeast(5, 19) {
 		t.Skip("the call is not held")
 	}
-	testkit.KnownBug(t, "held-sysinfo", "it was interrupted")
+	if !guarded {
+		testkit.KnownBug(t, "held-sysinfo", "it was interrupted")
+	}
 	f := start(t, Config{Limits: Limits{MemoryBytes: 100 << 20}})
 	exit, output := f.run(f.spec("python3", "-c", `
 import ctypes, os, signal
@@ -297,9 +299,9 @@ libc, answer = ctypes.CDLL(None), ctypes.create_string_buffer(200)
 signal.signal(signal.SIGALRM, lambda *_: None)
 signal.setitimer(signal.ITIMER_REAL, 0.0005, 0.0005)
 os._exit(7 * any(libc.sysinfo(answer) for _ in range(5000000)))`))
-	if exit.Code == 7 {
-		t.Error("it was interrupted")
-	} else if !exit.Success() {
+	if exit.Code == 7 && !exit.Misled {
+		t.Error("it was interrupted, and the run would count")
+	} else if exit.Code != 7 && !exit.Success() {
 		t.Error(exit, output)
 	}
 }

@@ -26,7 +26,7 @@ type stepFilter struct {
 func (s *supervisor) filterFor(r *request) stepFilter {
 	allow := []unix.SockFilter{answer(unix.SECCOMP_RET_ALLOW)}
 	var held []unix.SockFilter
-	if r.limits(s.Limits).toldMemory() > 0 {
+	if r.toldMemory(s.Limits) > 0 {
 		held = hold(unix.SYS_SYSINFO)
 	}
 	traced := r.Observed
@@ -53,8 +53,9 @@ func (s *supervisor) filterFor(r *request) stepFilter {
 
 // toldMemory returns the limit if steps must learn of it, and otherwise zero. A JVM takes a quarter of what sysinfo
 // tells, so under a limit as large as the default no call need be held. See journal/telling-the-memory-limit.md.
-func (l Limits) toldMemory() int64 {
-	if !kernelIsAtLeast(5, 19) || l.MemoryBytes >= machineMemory()/2 {
+func (r *request) toldMemory(usual Limits) int64 {
+	l := r.limits(usual)
+	if r.Untold || !kernelIsAtLeast(5, 19) || l.MemoryBytes >= machineMemory()/2 {
 		return 0
 	}
 	return l.MemoryBytes
@@ -153,7 +154,7 @@ type observation struct {
 func (s *supervisor) observe(c *cell, r *request, log *lookups.Log, waits *tracerWaits) *observation {
 	pidfd := c.pidfd
 	end := func() { kill(pidfd) }
-	step := tracer.Step{View: r.view(), MemoryBytes: r.limits(s.Limits).toldMemory(), Quiet: !r.Observed, End: end}
+	step := tracer.Step{View: r.view(), MemoryBytes: r.toldMemory(s.Limits), Quiet: !r.Observed, End: end}
 	if waits != nil {
 		step.Activity = &waits.activity
 	}

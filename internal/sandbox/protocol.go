@@ -42,7 +42,7 @@ type request struct {
 	Expendable                  bool
 	Observed, Hindered, Console bool
 	ObserveRoot, Redirects      bool
-	HoldsSenders                bool
+	HoldsSenders, Untold        bool
 	OnDisk                      bool // the Space is a volume, and holds /tmp too
 }
 
@@ -99,6 +99,7 @@ func newRequest(spec *Spec) (*request, error) {
 		Places: spec.Places, Dir: cmp.Or(spec.Dir, WorkingDirectory), Argv: spec.Argv, Env: spec.Env, Nice: spec.Nice,
 		Observed: spec.Observe != nil, Hindered: spec.Hindered || spec.Console != nil, Console: spec.Console != nil,
 		OnDisk: spec.Space.OnDisk(), HoldsSenders: spec.OwnSignals != nil, Slots: max(spec.Slots, 1),
+		Untold:      spec.Untold,
 		ObserveRoot: spec.ObserveRoot, Redirects: spec.Redirects, SetAside: spec.SetAside, Expendable: spec.Expendable,
 	}
 	return r, nil

@@ -130,6 +130,8 @@ type Spec struct {
 	OwnSignals *tracer.Signals
 	// Hindered is for a step that gave ErrHindered.
 	Hindered bool
+	// Untold lets sysinfo tell the machine's memory, whatever the run's limit.
+	Untold bool
 	// SetAside is the memory that was reserved for this run. It is the run's limit if Limits.MemoryBytes is less.
 	SetAside int64
 	// Expendable runs end before any other when Limits.TotalMemoryBytes is passed.
@@ -206,6 +208,8 @@ type Exit struct {
 	Deaths tracer.Signals
 	// Woken says that observing it may have cut one of its transfers short.
 	Woken bool
+	// Misled says that a signal made a held sysinfo fail. Only a guarded step is known to be that.
+	Misled bool
 	// Unheld says that it ran on disk and none of its calls was held, so only its log can tell of ErrUnreservable.
 	Unheld bool
 }

@@ -18,6 +18,7 @@ import (
 // The reasons for which a builder discards a run, and at once starts another.
 var (
 	errOutgrew = errors.New("the step's files outgrew its memory")
+	errMisled  = errors.New("a signal failed its question for the size of memory, which the builder held")
 	// A run that was cut may have looked at less, so the next is unobserved, and its result depends on all inputs.
 	errWoken       = errors.New("observing the step may have cut a transfer short")
 	errTwins       = errors.New("it may have taken two equal files for one, and has a wrapper for that")
@@ -32,17 +33,21 @@ var (
 // all that the void run read, so the next seldom asks the builder for anything.
 const mostHoldUps = 2
 
+// mostMisleadings is how many runs may give errMisled. The next is told the machine's memory, which takes no held call.
+const mostMisleadings = 2
+
 // A way is how a run differs from a step's first. Each field rules out or counts the error that set it, so the runs
 // end.
 type way struct {
 	onDisk, copied, stalled, checked, unobserved, unheld bool
 
-	holdUps    int
-	raised     *trees.Tree       // see toRaise
-	suspects   [][]content.Entry // the outputs of the runs that gave errSuspect
-	ownSignals tracer.Signals    // by the inquest: see suspects.go
-	suspectRan time.Duration     // the last of suspects
-	twins      *tracer.Report    // of the run that gave errTwins
+	holdUps     int
+	misleadings int
+	raised      *trees.Tree       // see toRaise
+	suspects    [][]content.Entry // the outputs of the runs that gave errSuspect
+	ownSignals  tracer.Signals    // by the inquest: see suspects.go
+	suspectRan  time.Duration     // the last of suspects
+	twins       *tracer.Report    // of the run that gave errTwins
 }
 
 // learn takes the outcome of a run, and reports whether another must follow.
@@ -54,6 +59,8 @@ func (w *way) learn(a *Attempt, err error) bool {
 		w.stalled, w.checked = true, !a.habitual // without a habit, only damage makes a read wait
 	case errors.Is(err, errHeldUp) && w.holdUps < mostHoldUps:
 		w.holdUps++
+	case errors.Is(err, errMisled):
+		w.misleadings++
 	case errors.Is(err, errWoken):
 		w.unobserved = true
 	case errors.Is(err, sandbox.ErrHindered):
@@ -94,15 +101,14 @@ func (a *Attempt) toRaise(outcome error) *trees.Tree {
 }
 
 // needsCopies reports whether a run may have met EXDEV only because its inputs are large. A workspace step has an
-// overlay whatever their size. The kernel tells nobody else of most such refusals, so those count only if a failure
+// overlay whatever their size. The kernel tells nobody else of such refusals, so those count only if a failure
 // names them.
 func (a *Attempt) needsCopies(outcome error, output *log) bool {
 	_, failed := errors.AsType[*step.Failure](outcome)
 	if a.workspace != nil || a.stage.Lower == trees.Empty || outcome != nil && !failed {
 		return false
 	}
-	return a.stage.MayRefuseRename() ||
-		failed && (output.mentions("cross-device link") || bytes.Contains(output.Bytes(), []byte("EXDEV")))
+	return failed && (output.mentions("cross-device link") || bytes.Contains(output.Bytes(), []byte("EXDEV")))
 }
 
 // mayHaveLinked is false only by observation, since a link that was removed again leaves no sign.

@@ -291,6 +291,7 @@ func (a *Attempt) prepare(ctx context.Context, task *step.Task, command *step.Co
 	a.root.find(inputs, command)
 	request := staging.Request{
 		Inputs: inputs.Root, Parents: parents, Checked: a.way.checked,
+		Movable: a.executor.config.Guarded && a.workspace == nil,
 		Overlay: a.workspace != nil, Copied: a.way.copied, Raised: a.way.raised, OnDisk: a.way.onDisk,
 	}
 	if !a.way.stalled {
@@ -311,7 +312,7 @@ func (a *Attempt) spawn(ctx context.Context, task *step.Task, command *step.Comm
 	}
 	spec := a.spec(command)
 	spec.Nice, spec.Output, spec.SetAside, spec.Hindered = task.Nice, output, task.SetAside, a.way.unheld
-	spec.Expendable = task.Guessed
+	spec.Expendable, spec.Untold = task.Guessed, a.way.misleadings >= mostMisleadings
 	if a.way.isInquest() {
 		a.way.furnishInquest(&spec)
 	}
@@ -337,6 +338,8 @@ func (a *Attempt) spawn(ctx context.Context, task *step.Task, command *step.Comm
 		return ErrImageChanged
 	case a.exit.Outgrew && !a.way.onDisk:
 		return errOutgrew
+	case a.exit.Misled && !spec.Untold:
+		return errMisled
 	}
 	verdict := judge(a.exit, output, found, e.sandbox.Limits())
 	if e.config.AnyImage {

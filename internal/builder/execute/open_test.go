@@ -1,10 +1,6 @@
 package execute
 
-import (
-	"testing"
-
-	"github.com/quarrylabs/quarry/internal/testkit"
-)
+import "testing"
 
 func TestReadingItsLimitsDoesNotMakeAKillTheStepsOwn(t *testing.T) {
 	needConnector(t)
@@ -17,11 +13,20 @@ func TestReadingItsLimitsDoesNotMakeAKillTheStepsOwn(t *testing.T) {
 }
 
 func TestAWriteBelowADeepInputDirectoryTakesOneRun(t *testing.T) {
-	testkit.KnownBug(t, "silent-cross-device", "it ran more than once")
 	r, runs := guarded.newRig(t, 1<<30), 0
 	r.starting = func() { runs++ }
 	r.output(shell(": >"+deepDirectory+"/new; : >out", "out"), r.mounts(overlaid(thresholdInputs()))...)
 	if runs > 1 {
 		t.Error("it ran more than once")
+	}
+}
+
+func TestADeepInputDirectoryCanBeMovedAfterAWriteAndAfterItsParent(t *testing.T) {
+	r := guarded.newRig(t, 1<<30)
+	below := deepDirectory[len("d"):]
+	command := shell(": >"+deepDirectory+`/new; perl -e 'mkdir "out"; rename "d", "out/e";
+		rename "out/e`+below+`", "out/moved"'`, "out")
+	if r.output(command, r.mounts(overlaid(thresholdInputs()))...) != r.output(command, r.mounts(thresholdInputs())...) {
+		t.Error("large inputs gave another result than small ones")
 	}
 }

@@ -25,9 +25,6 @@ func (st *Stage) MayShowOldBytes() bool {
 	return slices.ContainsFunc(st.copies.InUse, func(path string) bool { return covered.Find(path).Kind != 0 })
 }
 
-// MayRefuseRename reports whether the run may have tried to move a directory that lies too deep for an overlay.
-func (st *Stage) MayRefuseRename() bool { return st.copies != nil && st.copies.TooDeep }
-
 // holdsChangedCopy reports whether an input has been written in place, and is still there under any name.
 func holdsChangedCopy(upper string) (found bool) {
 	_ = filepath.WalkDir(upper, func(path string, entry fs.DirEntry, err error) error {

@@ -61,6 +61,7 @@ type Request struct {
 	Overlay bool        // even small inputs lie below one, so that Upper holds only Parents and what the step writes
 	Copied  bool        // even large inputs lie below none
 	Raised  *trees.Tree // if set, the part of the inputs below an overlay that is copied to Upper too
+	Movable bool        // the overlay can rename directories, and must not refuse one for its depth
 	OnDisk  bool        // Upper is not in memory
 }
 
@@ -119,6 +120,7 @@ func (s *Stager) fill(st *Stage, r Request) (err error) {
 			return err
 		}
 	}
+	var deep []string
 	copies := r.Inputs
 	large := r.Inputs.Weight > mostCopiedEntries || r.Inputs.Bytes > mostCopiedBytes
 	if !s.NoOverlay && !r.Copied && (large || r.Overlay && r.Inputs.Weight > 0) {
@@ -127,6 +129,9 @@ func (s *Stager) fill(st *Stage, r Request) (err error) {
 			return err
 		}
 		st.Lower, copies = r.Inputs, cmp.Or(r.Raised, trees.Empty)
+		if r.Movable {
+			copies, deep = withDeep(r.Inputs, copies, "")
+		}
 	}
 	for i := 0; r.Checked && i < len(st.views); i++ {
 		if err := st.views[i].Check(); err != nil {
@@ -158,7 +163,8 @@ func (s *Stager) fill(st *Stage, r Request) (err error) {
 	if w.uid, w.gid = st.Space.Owner(); st.kept != nil {
 		old = st.attic()
 	}
-	return w.copy(st.ctx, copied{st.Upper, copies}, old, r.Parents)
+	err = w.copy(st.ctx, copied{st.Upper, copies}, old, r.Parents)
+	return cmp.Or(err, sandbox.MakeOpaque(st.Upper, deep))
 }
 
 // show takes a tree from the shelf, if there is one.

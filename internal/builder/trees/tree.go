@@ -56,6 +56,9 @@ type Tree struct {
 // Empty is the tree of the empty directory.
 var Empty, _ = Assemble(content.NewDirectory(nil), nil)
 
+// LongestPath bounds the length of any path in the tree.
+func (t *Tree) LongestPath() int { return t.longestPath }
+
 // Search returns where a name is among the entries, or would be.
 func (t *Tree) Search(name string) (int, bool) {
 	return sort.Find(len(t.Entries), func(i int) int { return strings.Compare(name, t.Entries[i].Name) })

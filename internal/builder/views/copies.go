@@ -12,9 +12,6 @@ import (
 	"github.com/quarrylabs/quarry/internal/sandbox/waits"
 )
 
-// longestRedirect is the kernel's default bound on the old path of a directory that an overlay moves.
-const longestRedirect = 256
-
 // Processes are those of a view's run.
 type Processes interface {
 	Include(thread uint32) bool
@@ -25,8 +22,6 @@ type Processes interface {
 type Copies struct {
 	// InUse are the files that may have been open or mapped then. Such a mapping goes on showing the old bytes.
 	InUse []string
-	// TooDeep says that one was a directory which the overlay cannot move into another.
-	TooDeep bool
 	// Looks are the times at which the run waited for the server to find out what was in use.
 	Looks *waits.Tally
 }
@@ -59,8 +54,7 @@ func (s *Server) noteCopy(id uint64, thread uint32) {
 	file := s.inodes[id].identity
 	watching := slices.DeleteFunc(slices.Clone(s.views), func(v *View) bool { return v.processes == nil })
 	s.mu.Unlock()
-	isDirectory := file.node == directoryNode
-	if file.isRoot || isDirectory && len("/"+file.path) <= longestRedirect {
+	if file.isRoot || file.node == directoryNode {
 		return
 	}
 	at := slices.IndexFunc(watching, func(v *View) bool { return v.processes.Include(thread) })
@@ -68,13 +62,12 @@ func (s *Server) noteCopy(id uint64, thread uint32) {
 		return
 	}
 	v := watching[at]
-	inUse := !isDirectory && v.mayUse(file.number())
+	inUse := v.mayUse(file.number())
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if inUse {
 		v.copies.InUse = append(v.copies.InUse, file.path)
 	}
-	v.copies.TooDeep = v.copies.TooDeep || isDirectory
 }
 
 // mayUse looks no more once the looks alone have made the run void. Every file then counts as in use, so the next run

@@ -1,7 +1,7 @@
 // Package intruders has the kernel note each signal that a step's processes get from outside it, and each debugger
 // that holds one. No step can feel that, and nothing is polled or can be dropped.
 //
-// A step is all the processes of one PID namespace, since it can create no other. Three BPF programs share a table
+// A step is all the processes of one PID namespace, since it can create no other. A few BPF programs share a table
 // of those namespaces, and write into a step's row before its process can act on what happened.
 package intruders
 
@@ -23,12 +23,13 @@ import (
 type Findings struct {
 	Signal syscall.Signal // the last that came from outside, or from the kernel for want of memory
 	Held   bool           // by a debugger from outside
+	Misled bool           // a signal of its own made sysinfo fail, which only a held call can
 }
 
 // A row is a value of the table. Its key is the inode number of the step's namespace.
 type row struct {
-	Friend       uint32 // the namespace of the step's supervisor, which is no intruder
-	Signal, Held uint32
+	Friend               uint32 // the namespace of the step's supervisor, which is no intruder
+	Signal, Held, Misled uint32
 }
 
 // A Counter follows the steps of this process.
@@ -78,5 +79,5 @@ func (c *Counter) Begin(step, supervisor uint32) error {
 func (c *Counter) End(step uint32) (Findings, error) {
 	var r row
 	err := c.table.LookupAndDelete(step, &r)
-	return Findings{Signal: syscall.Signal(r.Signal), Held: r.Held != 0}, err
+	return Findings{Signal: syscall.Signal(r.Signal), Held: r.Held != 0, Misled: r.Misled != 0}, err
 }

@@ -19,6 +19,7 @@ type code = asm.Instructions
 func (l layout) programs(table *ebpf.Map) map[string]code {
 	const taskTraced = 8
 	const signalAt, heldAt = int16(unsafe.Offsetof(row{}.Signal)), int16(unsafe.Offsetof(row{}.Held))
+	const misledAt = int16(unsafe.Offsetof(row{}.Misled))
 	begin := code{asm.Mov.Reg(bpf.Arguments, asm.R1)}
 	end := code{asm.Mov.Imm(asm.R0, 0).WithSymbol("end"), asm.Return()}
 	current := code{asm.FnGetCurrentTask.Call(), asm.Mov.Reg(bpf.Task, asm.R0)}
@@ -27,6 +28,9 @@ func (l layout) programs(table *ebpf.Map) map[string]code {
 		"signal_generate": slices.Concat(begin,
 			code{bpf.Argument(bpf.Task, 2)}, l.FindRow(table), fromAProcess(), current, l.isOutside(),
 			code{bpf.Argument(asm.R0, 0), asm.StoreMem(bpf.Row, signalAt, asm.R0, asm.Word)}, end),
+		// Its arguments are the signal, its siginfo, and its struct sigaction.
+		"signal_deliver": slices.Concat(begin,
+			failsSysinfo(), current, l.FindRow(table), code{asm.StoreImm(bpf.Row, misledAt, 1, asm.Word)}, end),
 		// The kernel kills for memory in the name of whoever asked for some, which may be the step itself.
 		"mark_victim": slices.Concat(begin,
 			current, l.FindRow(table), code{asm.StoreImm(bpf.Row, signalAt, int64(unix.SIGKILL), asm.Word)}, end),
@@ -63,6 +67,20 @@ func fromAProcess() code {
 		asm.JNE.Imm32(bpf.Spare, byTgkill, "end"),
 		asm.Mov.Imm(asm.R0, 0).WithSymbol("sent"),
 	})
+}
+
+// failsSysinfo ends the program unless a signal has interrupted that call, and its handler does not restart it.
+func failsSysinfo() code {
+	const resultAt, numberAt = 80, 120 // in x86-64's struct pt_regs
+	const handlerAt, flagsAt = 0, 8
+	const restartIfAsked, ignore, restart = -512, 1, 0x10000000 // -ERESTARTSYS, SIG_IGN and SA_RESTART
+	return slices.Concat(
+		code{asm.FnGetCurrentTaskBtf.Call(), asm.Mov.Reg(asm.R1, asm.R0), asm.FnTaskPtRegs.Call()},
+		code{asm.LoadMem(asm.R1, asm.R0, numberAt, asm.DWord), asm.JNE.Imm(asm.R1, unix.SYS_SYSINFO, "end")},
+		code{asm.LoadMem(asm.R1, asm.R0, resultAt, asm.DWord), asm.JNE.Imm(asm.R1, restartIfAsked, "end")},
+		code{bpf.Argument(bpf.Spare, 2)},
+		bpf.Read(asm.R0, bpf.Spare, handlerAt, asm.DWord), code{asm.JLE.Imm(asm.R0, ignore, "end")},
+		bpf.Read(asm.R0, bpf.Spare, flagsAt, asm.DWord), code{asm.JSet.Imm(asm.R0, restart, "end")})
 }
 
 // isOutside ends the program if task belongs to the row's step, or to its supervisor.
