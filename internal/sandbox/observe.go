@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"slices"
+	"strings"
 	"sync"
 
 	"golang.org/x/sys/unix"
@@ -155,6 +156,9 @@ func (s *supervisor) observe(c *cell, r *request, log *lookups.Log, waits *trace
 	pidfd := c.pidfd
 	end := func() { kill(pidfd) }
 	step := tracer.Step{View: r.view(), MemoryBytes: r.toldMemory(s.Limits), Quiet: !r.Observed, End: end}
+	if strings.HasPrefix(r.Lower, shelfDir) { // no server hears what the overlay copies up
+		step.InputTime = FixedTime
+	}
 	if waits != nil {
 		step.Activity = &waits.activity
 	}
@@ -209,7 +213,7 @@ func (o *observation) complete(verdict reply, limits Limits) reply {
 	case o.conduct.Unreservable:
 		*exit = limits.PassedDisk()
 	default:
-		exit.Woken = o.conduct.Woken
+		exit.Woken, exit.Rewrote = o.conduct.Woken, o.conduct.Rewrote
 	}
 	return verdict
 }

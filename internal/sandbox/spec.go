@@ -208,6 +208,8 @@ type Exit struct {
 	Deaths tracer.Signals
 	// Woken says that observing it may have cut one of its transfers short.
 	Woken bool
+	// Rewrote says that it was observed to change a file of a Lower on the shelf in place.
+	Rewrote bool
 	// Misled says that a signal made a held sysinfo fail. Only a guarded step is known to be that.
 	Misled bool
 	// Unheld says that it ran on disk and none of its calls was held, so only its log can tell of ErrUnreservable.

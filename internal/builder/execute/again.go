@@ -87,7 +87,7 @@ func (a *Attempt) toRaise(outcome error) *trees.Tree {
 	failure, failed := errors.AsType[*step.Failure](outcome)
 	if outcome != nil && !errors.Is(outcome, errHeldUp) && (!failed || failure.Name == step.LimitExceeded) {
 		return nil
-	} else if (a.executor.config.Guarded || !a.mayHaveLinked()) && !a.stage.MayShowOldBytes() {
+	} else if (a.executor.config.Guarded || !a.mayHaveLinked()) && !a.exit.Rewrote && !a.stage.MayShowOldBytes() {
 		return nil
 	}
 	covered := a.stage.Covered() // linking an input copies it up

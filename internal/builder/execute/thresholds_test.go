@@ -111,3 +111,14 @@ func TestAStepThatChangesAnOpenInputRunsOnce(t *testing.T) {
 		t.Errorf("it ran %d times", runs)
 	}
 }
+
+func TestAWorkspaceStepsMappingFollowsAWriteThatLeavesNoSign(t *testing.T) {
+	testkit.Need(t, "python3")
+	inEachMode(t, func(t *testing.T, m mode) {
+		r := m.newRig(t, 1<<30)
+		for _, hide := range []string{`os.remove("a")`, `os.utime("a", (time, time))`} {
+			program := `time = os.stat("a").st_mtime; m = mapping(open("a")); write("a"); ` + hide + `; assert m() == "new"`
+			r.observed(inWorkspace(python(program)), files{"b/a": "old", "s": "/"})
+		}
+	})
+}

@@ -18,6 +18,8 @@ type Conduct struct {
 	Hindered bool
 	// Woken says that a signal which it ignores may have cut a transfer short, in a way that the tracer cannot mend.
 	Woken bool
+	// Rewrote says that it set about changing an input's bytes or time in place.
+	Rewrote bool
 	// Sent are the signals that its held calls asked for. See HoldSenders.
 	Sent Signals
 }
@@ -52,4 +54,32 @@ func (t *trace) examineConduct() bool {
 		return false
 	}
 	return true
+}
+
+// noteRewrite looks at the file that the held call would change. If that cannot be found, the call changes none.
+func (t *trace) noteRewrite(c *call) {
+	if t.step.InputTime == 0 || t.conduct.Rewrote || t.argument(c.path) == 0 {
+		return
+	}
+	path, ok := t.appendAbsolute(nil, t.descriptor(c.dir), t.readText(t.argument(c.path)))
+	if !ok {
+		return
+	}
+	root, err := unix.Open(t.caller()+"/root", unix.O_PATH|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return
+	}
+	defer unix.Close(root)
+	how := unix.OpenHow{Flags: unix.O_PATH | unix.O_CLOEXEC, Resolve: unix.RESOLVE_IN_ROOT}
+	file, err := unix.Openat2(root, string(path), &how)
+	for err == unix.EAGAIN { // something on the machine was renamed meanwhile
+		file, err = unix.Openat2(root, string(path), &how)
+	}
+	if err != nil {
+		return
+	}
+	defer unix.Close(file)
+	var stat unix.Stat_t
+	t.conduct.Rewrote = unix.Fstat(file, &stat) == nil &&
+		stat.Mode&unix.S_IFMT == unix.S_IFREG && stat.Mtim.Sec == t.step.InputTime
 }

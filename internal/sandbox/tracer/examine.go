@@ -17,6 +17,9 @@ func (t *trace) examine() {
 		return
 	}
 	t.use, t.glance = c.use, c.glance
+	if t.now.number == unix.SYS_TRUNCATE || t.now.number == unix.SYS_UTIMENSAT {
+		t.noteRewrite(c)
+	}
 	flags := t.argument(c.flags)
 	follow := c.follow != (flags&c.flip != 0)
 	switch c.form {
@@ -123,6 +126,7 @@ func (t *trace) open(c *call, flags uint64) {
 		} else if flags&unix.O_ACCMODE == unix.O_RDWR {
 			t.use = Update
 		}
+		t.noteRewrite(c)
 	}
 	if flags&(unix.O_CREAT|unix.O_EXCL|unix.O_PATH) == unix.O_CREAT|unix.O_EXCL {
 		t.look(c, Create, false)

@@ -29,6 +29,8 @@ type Step struct {
 	View
 	// MemoryBytes, if set, is what a held sysinfo tells as the machine's memory.
 	MemoryBytes int64
+	// InputTime, if set, is the time in seconds by which Conduct.Rewrote knows an input.
+	InputTime int64
 	// Quiet says that its filter holds few calls. The tracer then waits without a thread.
 	Quiet bool
 	// Activity, if set, is kept up to date.
