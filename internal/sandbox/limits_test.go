@@ -253,21 +253,22 @@ func TestSharedMemoryCountsOnceAndOnlyWhereItIsUsed(t *testing.T) {
 	}
 }
 
+const mapMemfds = `
+for _ in range(30):
+    fd = memfd(5); libc.mmap(None, 4096, mmap.PROT_READ, mmap.MAP_SHARED, fd, ctypes.c_long(0)); os.close(fd)
+`
+
 func TestAMemfdFileThatIsOnlyMappedCounts(t *testing.T) {
 	testkit.Need(t, "python3")
 	if !guarded {
 		testkit.KnownBug(t, "unmapped-memory", "it kept its memory")
 	}
 	f := start(t, Config{Limits: Limits{MemoryBytes: 100 << 20}})
-	const hold = `
-for _ in range(30):
-    fd = memfd(5); libc.mmap(None, 4096, mmap.PROT_READ, mmap.MAP_SHARED, fd, ctypes.c_long(0)); os.close(fd)
-`
 	stay := "time.sleep(2.5)"
 	if guarded { // until it is seen
 		stay = "time.sleep(60)"
 	}
-	if exit, output := f.run(f.spec("python3", "-c", holdMemory+hold+stay)); exit.Ending != LimitPassed {
+	if exit, output := f.run(f.spec("python3", "-c", holdMemory+mapMemfds+stay)); exit.Ending != LimitPassed {
 		t.Errorf("it kept its memory, and %v\n%s", exit, output)
 	}
 }

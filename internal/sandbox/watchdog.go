@@ -190,6 +190,19 @@ func (w *watchdog) processes() (dirs []string) {
 	return dirs
 }
 
+// isSupervisor reports whether a process runs this very program, as a main process does up to its exec. Until then it
+// has the supervisor's memory, and none of its own.
+func isSupervisor(process string) bool {
+	const own = "/proc/self/exe"
+	name, _ := os.Readlink(process + "/exe")
+	if ownName, _ := os.Readlink(own); name != ownName { // a look at another file might wait for its server
+		return false
+	}
+	file, _ := os.Stat(process + "/exe") // or else it has ended
+	ownFile, _ := os.Stat(own)
+	return os.SameFile(file, ownFile)
+}
+
 // livingThread returns a process's directory or, once its first thread has ended and that shows no memory or files, another thread's.
 func livingThread(dir string) string {
 	if _, err := os.Readlink(dir + "/cwd"); errors.Is(err, fs.ErrNotExist) {
@@ -220,6 +233,9 @@ func (w *watchdog) inspectTasks() Exit {
 		return w.holds(counter(stat, "anon") + counter(stat, "shmem"))
 	}
 	dirs := w.processes()
+	if len(dirs) == 1 && isSupervisor(dirs[0]) {
+		return Exit{}
+	}
 	var threads, private, shared int64
 	for i := 0; i < len(dirs) && len(dirs) <= w.limits.Processes; i++ {
 		status, _ := os.ReadFile(dirs[i] + "/status")

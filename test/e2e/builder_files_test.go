@@ -138,7 +138,10 @@ func TestABuilderThatIsKilledDuringAReadLeavesNothing(t *testing.T) {
 		log, _ := os.ReadFile(builder.Log)
 		return strings.Count(string(log), "waited too long")
 	}
-	for { // the builder ends such a read after a second, which a busy test can miss
+	for misses := 0; ; misses++ { // the builder ends such a read after a second, which a busy test can miss
+		if misses == 5 {
+			t.Fatal("the step was never seen in its read")
+		}
 		gate.AwaitArrival()
 		harmPacks(t, w, builder, rot)
 		cache.Signal(t, syscall.SIGSTOP)
