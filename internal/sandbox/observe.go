@@ -201,7 +201,7 @@ func (o *observation) complete(verdict reply, limits Limits) reply {
 		verdict.Observed = o.report
 	}
 	if o.senders && o.report != nil {
-		verdict.NotOwn = ^(o.conduct.Sent | tracer.Unasked)
+		verdict.NotOwn, verdict.Victims = ^(o.conduct.Sent | tracer.Unasked), o.conduct.Victims
 	}
 	switch exit := &verdict.Exit; {
 	case o.err != nil:

@@ -215,7 +215,11 @@ func (s *Sandbox) count(l *line, call func() (reply, error)) (reply, error) {
 	if s.exits != nil {
 		end := s.exits.Follow(l.initID)
 		r, err := call()
-		if deaths := end(); deaths != 0 && r.Exit.Ending == Exited {
+		deaths, victims := end()
+		if r.NotOwn != 0 && victims > r.Victims {
+			r.NotOwn |= deaths
+		}
+		if deaths != 0 && r.Exit.Ending == Exited {
 			r.Exit.Suspect, r.Exit.Deaths = true, r.Exit.Deaths|deaths
 		}
 		return r, err

@@ -13,7 +13,9 @@ The inquest counts only if it agrees with the first run. Otherwise a third, untr
 At first a held `kill` failed with `EINTR` when an earlier victim's SIGCHLD came, and `kill $all; wait` hung. The tracer now repeats such a call, and an inquest ends after ten times the first run's time and a minute.
 It costs a second run for a step whose child aborts or crashes, as in a death test, and a third after a real kill.
 
-**What is left.** A signal that the victim handles, SIGPIPE, and two equal kills by a signal that the step also sends, or can get unasked, such as SIGSEGV or SIGALRM. `TestAnUnguardedBuilderIsNotMisledByKillsLikeTheStepsOwn` is marked. Without the connector, the builder also misses a child that dies before the supervisor's next look, which comes later on a loaded machine.
+The inquest also counts. A call that names one process can end only that, so more deaths than such calls void the run, as in `TestAnUnguardedBuilderIsNotMisledByKillsLikeTheStepsOwn`. That takes the connector.
+
+**What is left.** A signal that the victim handles, for which `TestAnUnguardedBuilderIsNotMisledByASignalThatIsHandled` is marked, and SIGPIPE. So are two equal kills by a signal that the step can get unasked, such as SIGSEGV, or by one that it sends too, if it signals a group or sends more signals than end a process. Without the connector, the builder also misses a child that dies before the supervisor's next look, which comes later on a loaded machine.
 
 The rest of this report tells how things stood before.
 

@@ -7,7 +7,7 @@
 **Cause.** Such inputs lie below an overlay, which copies a file up before its first change. A mapping stays with the lower file, and so does one that is made later from an older descriptor.
 
 **Fix.** From Linux 5.15 an overlay asks for a file's flags as it copies it, so the file server hears of each copy while the step waits. It then looks for that file among the step's descriptors and mappings. If it is there, the step runs again with the changed inputs in its upper directory from the start.
-A builder without FUSE, or with an older kernel, repeats each run that leaves an input changed in place.
+A builder without FUSE, or with an older kernel, repeats each run that leaves an input changed in place. Without FUSE, the tracer also tells of a workspace step that opens an input to write, so removing it afterwards or putting its time back hides nothing: `TestAWorkspaceStepsMappingFollowsAWriteThatLeavesNoSign`.
 
 **Tests.** `TestLargeInputsGiveTheResultOfSmallOnes` and `TestAWorkspaceStepsMappingFollowsItsWrite`. `TestAWriteToAnInputThatIsNoLongerOpenTakesOneRun` guards the cost.
 
@@ -19,4 +19,4 @@ A builder without FUSE, or with an older kernel, repeats each run that leaves an
 
 A step that changes an input while it has that open runs twice with no fault, since it might map it later. `TestAStepThatChangesAnOpenInputRunsOnce` is marked.
 
-Two ways to an old mapping are left, and neither was seen. A second process may open the file in the instant between the look and the end of the copy. And without FUSE, a workspace step may remove the file after writing it, or put its time back.
+One way to an old mapping is left, and was never seen: a second process may open the file in the instant between the look and the end of the copy. Without FUSE, a step that runs [unobserved](cut-transfers.md) is repeated if it changes or removes any input.

@@ -1,6 +1,10 @@
 # Refusals that leave no trace
 
-**Closed, but for a stated limit.** A step now [writes to memory](../private-files.md), which refuses nothing, so the disk's part applies only to a run that has outgrown that. [A cgroup](../cgroups-for-steps.md) counts refused forks. What no design can close is [left to a recipe's author](../what-authors-vouch-for.md). The rest of this report tells how things stood before.
+**Closed, but for a stated limit.** A step now [writes to memory](../private-files.md), which refuses nothing, so the disk's part applies only to a run that has outgrown that. [A cgroup](../cgroups-for-steps.md) counts refused forks. What no design can close is [left to a recipe's author](../what-authors-vouch-for.md).
+
+The machine's open files and pseudo-terminals are now sampled, at each run's start and end and at least once a second. A run is void if either was nearly used up. `TestAMachineWithoutFilesOrTerminalsSpoilsTheRunsThatOverlapThat` supplies the figures; no real machine was drained. A shorter shortage goes unseen.
+
+The rest of this report tells how things stood before.
 
 **How it showed.** A step passed over a refused `fallocate`, printed nothing of it, and its result was recorded. That call takes its room faster than any watchdog looks, or fails without taking any.
 

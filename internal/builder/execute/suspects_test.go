@@ -50,6 +50,9 @@ func TestAStepsOwnWaysOfKillingAreNoIntrudersOnAnUnguardedBuilder(t *testing.T) 
 		"timeout 0.1 sleep 100",
 		"for i in $(seq 30); do sleep 100 & all=\"$all $!\"; done; kill -9 $all; wait",
 		"sh -c 'ulimit -t 1; while :; do :; done'",
+		"perl -e 'setpgrp; fork or sleep 100 for 1..5; kill 9, 0'",
+		"timeout 0.3 sh -c 'sleep 100 & sleep 100 & sleep 100'",
+		"perl -Mthreads -e 'threads->create(sub { sleep 100 }) for 1..3; kill 9, $$'",
 		"perl -e 'alarm 1; sleep 100'",
 		"python3 -c 'import os; os.abort()'",
 		"python3 -c 'import ctypes; ctypes.string_at(8)'",
@@ -72,8 +75,16 @@ func TestAStepThatTheTracerFailsStillSucceedsAfterItsOwnKill(t *testing.T) {
 
 func TestAnUnguardedBuilderIsNotMisledByKillsLikeTheStepsOwn(t *testing.T) {
 	needConnector(t)
-	testkit.KnownBug(t, "killed-children", "a result without its last line")
 	if withoutFuse.newRig(t, 1<<30).killed(t, "sh -c 'kill -9 $$' || true; ", 2) == "first\n" {
+		t.Error("a result without its last line was taken")
+	}
+}
+
+func TestAnUnguardedBuilderIsNotMisledByASignalThatIsHandled(t *testing.T) {
+	testkit.KnownLimit(t, "killed-children", "a result without its last line")
+	const script = `perl -e '$SIG{TERM} = sub { exit }; print "first\n"; warn "ready\n"; sleep 30; print "last\n"' >out`
+	terminate := func() { _ = syscall.Kill(process("perl"), syscall.SIGTERM) }
+	if withoutFuse.newRig(t, 1<<30).meddled(script, terminate) == "first\n" {
 		t.Error("a result without its last line was taken")
 	}
 }

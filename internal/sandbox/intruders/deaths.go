@@ -50,6 +50,7 @@ type run struct {
 	threads  []int32
 	living   int
 	deaths   tracer.Signals
+	victims  int
 	sweeping bool
 	lossy    bool // the kernel has dropped events meanwhile
 }
@@ -91,8 +92,9 @@ func request(socket int, words ...uint32) error {
 }
 
 // Follow is for a step that an init is about to start. Init must set its own name before it kills what the step leaves
-// behind. Once no process is left, end returns the Suspicious signals of which any other died.
-func (c *Connector) Follow(init int32) (end func() tracer.Signals) {
+// behind. Once no process is left, end returns the Suspicious signals of which any other died, and how many
+// processes died of one that has to be asked for.
+func (c *Connector) Follow(init int32) (end func() (tracer.Signals, int)) {
 	r := &run{init: init, threads: []int32{init}}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -100,10 +102,10 @@ func (c *Connector) Follow(init int32) (end func() tracer.Signals) {
 		c.timer.Reset(drainInterval)
 	}
 	c.runs[r], c.threads[init] = true, r
-	return func() tracer.Signals { return c.end(r) }
+	return func() (tracer.Signals, int) { return c.end(r) }
 }
 
-func (c *Connector) end(r *run) tracer.Signals {
+func (c *Connector) end(r *run) (tracer.Signals, int) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	deadline := time.Now().Add(exitPatience)
@@ -118,7 +120,7 @@ func (c *Connector) end(r *run) tracer.Signals {
 			delete(c.threads, thread)
 		}
 	}
-	return r.deaths
+	return r.deaths, r.victims
 }
 
 func (c *Connector) tick() {
@@ -166,6 +168,9 @@ func (c *Connector) apply(event []byte) {
 			r.living--
 			if status := syscall.WaitStatus(data(2)); !r.sweeping || status.Signal() != unix.SIGKILL {
 				r.deaths |= Suspicious(status)
+				if data(0) == data(1) && Suspicious(status)&^tracer.Unasked != 0 {
+					r.victims++
+				}
 			}
 		}
 	}

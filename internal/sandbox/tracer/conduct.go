@@ -22,6 +22,8 @@ type Conduct struct {
 	Rewrote bool
 	// Sent are the signals that its held calls asked for. See HoldSenders.
 	Sent Signals
+	// Victims is the most processes that those calls can have ended.
+	Victims int
 }
 
 // CanListen reports whether steps can have a listener here. The caller must be under no_new_privs.

@@ -4,6 +4,7 @@ package tracer
 
 import (
 	"maps"
+	"math"
 	"slices"
 
 	"golang.org/x/sys/unix"
@@ -91,7 +92,28 @@ func (t *trace) noteSender() {
 	if sent&SignalSet(unix.SIGSTOP, unix.SIGTSTP, unix.SIGTTIN, unix.SIGTTOU) != 0 {
 		sent |= SignalSet(unix.SIGHUP) // which a stopped group gets when it is orphaned
 	}
-	t.conduct.Sent |= sent
+	if t.conduct.Sent |= sent; sent != 0 {
+		t.conduct.Victims += t.victims(sent)
+	}
+}
+
+// victims returns how many processes the held call can end.
+func (t *trace) victims(sent Signals) int {
+	const many = math.MaxInt32
+	if sent != SignalSet(unix.Signal(int32(t.argument(senders[t.now.number].signal)))) {
+		return many
+	}
+	switch t.now.number {
+	case unix.SYS_KILL, unix.SYS_TKILL, unix.SYS_TGKILL, unix.SYS_RT_SIGQUEUEINFO, unix.SYS_RT_TGSIGQUEUEINFO:
+		if int32(t.argument(1)) > 0 { // or else it names a group
+			return 1
+		}
+	case unix.SYS_PIDFD_SEND_SIGNAL:
+		if uint32(t.argument(4)) == 0 { // likewise
+			return 1
+		}
+	}
+	return many
 }
 
 // readLimit returns the signals that a limit on processor time can raise.
