@@ -57,8 +57,8 @@
 //
 //   - Promise 6. No build fails in an upgrade. Check: With --upgrade-to, nodes and clients of two releases are mixed.
 //     A random recipe may then have one result for each, and the cluster must at last take the new protocol.
-//   - A builder that leaves in order did not die. Check: spot excuses no builder_lost. After 20 notices it excuses
-//     limit_exceeded.
+//   - A builder that leaves in order did not die. Check: spot and chase excuse no builder_lost. They excuse
+//     limit_exceeded after 20 notices that came once the inputs of the step that it names were recorded.
 //   - Only a later build of the same user and group supersedes one. Check: On each cancelled build. Some that are
 //     superseded would never end otherwise.
 //   - What put stored, and what is pinned, is kept. Check: As a build's outputs are. No loss is excused under a pin.

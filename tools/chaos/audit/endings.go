@@ -12,7 +12,7 @@ import (
 )
 
 // ending checks that a build ended, once, in the way that its recipe calls for, and is still known after the faults.
-func (v *Verdict) ending(h *history, b *build) {
+func (v *Verdict) ending(h *history, b *build, clocks Clocks) {
 	v.Builds++
 	remembered := false
 	for _, e := range b.answers {
@@ -57,7 +57,7 @@ func (v *Verdict) ending(h *history, b *build) {
 		}
 	case failure.Name == "step_failed" && b.job.Shape == workload.Coin: // see reports
 		v.Failed++
-	case blamesHandBacks(failure) && h.notices(b.submitted, b.end.End) >= 20,
+	case blamesHandBacks(failure) && h.mostHandBacks(b, clocks) >= record.MostHandBacks,
 		failure.Name == "builder_lost" && h.mostDeaths(b.submitted, b.end.End) >= 5,
 		h.longOutage(shortOf[failure.Name], b.submitted, b.end.End):
 		v.Failed++
@@ -110,20 +110,6 @@ func (h *history) maySupersede(b *build) bool {
 		}
 	}
 	return false
-}
-
-func blamesHandBacks(f record.Failure) bool {
-	return f.Name == "limit_exceeded" && strings.Contains(f.Message, "builders in turn left")
-}
-
-// notices counts how often builders were told to leave during a span. Each time, a step is handed back at most once.
-func (h *history) notices(from, to time.Time) (count int) {
-	for _, e := range h.events {
-		if e.Op == record.OpFault && e.End.After(from) && e.Start.Before(to) {
-			count += strings.Count(strings.Join(e.Args, " "), record.Notice)
-		}
-	}
-	return count
 }
 
 // blamesRightly reports whether the failure of a step's process names the flawed step, and quotes its last output.

@@ -39,7 +39,7 @@ func Judge(events []record.Event, clocks Clocks) *Verdict {
 	v.commands(h)
 	v.keys(h)
 	for _, b := range h.builds {
-		v.ending(h, b)
+		v.ending(h, b, clocks)
 		v.reports(b)
 		if b.result.State == record.Succeeded {
 			v.files(b)

@@ -28,14 +28,22 @@ func (s *strike) giveNotice() error {
 }
 
 // terminate stops nodes in order, and starts them again. A second SIGTERM has a builder hand back its steps.
-func (s *strike) terminate(nodes ...*Node) (err error) {
+func (s *strike) terminate(nodes ...*Node) error {
+	if !slices.ContainsFunc(nodes, func(n *Node) bool { return n.Role == builder }) {
+		return s.stopAndStart(nodes)
+	}
+	notice := record.Event{Op: record.OpFault, Subject: builder, Args: []string{record.Notice}, Start: time.Now()}
+	err := s.stopAndStart(nodes)
+	notice.End = time.Now()
+	s.client.Log.Add(notice)
+	return err
+}
+
+func (s *strike) stopAndStart(nodes []*Node) (err error) {
 	for _, n := range nodes {
 		n.signal(syscall.SIGTERM)
 	}
 	s.hold(50, 2000)
-	if slices.ContainsFunc(nodes, func(n *Node) bool { return n.Role == builder }) {
-		s.note(record.Notice)
-	}
 	for _, n := range nodes {
 		if n.Role == builder {
 			n.signal(syscall.SIGTERM)

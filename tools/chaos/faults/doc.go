@@ -31,6 +31,7 @@
 //   - decay: The same, but it returns with rot in its log.
 //   - crashloop: Kills one builder again and again, while long steps keep the others busy.
 //   - spot: Gives all builders notice six times over, under long steps.
+//   - chase: Gives notice to the builder of one step a few times, and then to that of the next 19 or 20 times.
 //   - starve: Leaves a builder almost no processor time for 30 s, so that its steps get backups.
 //   - upgrade: With --upgrade-to, after two thirds of the run, takes the remaining nodes to the next release in turn.
 //   - crawl: Limits the nodes of a role to between 8 and 40 Mbit/s, until a build with large files and many outputs has ended.

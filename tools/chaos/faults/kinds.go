@@ -47,6 +47,7 @@ var clusterFaults = map[string]func(*strike) error{
 	"amnesia":       func(s *strike) error { return s.amnesia(s.emptyOrOld) },
 	"decay":         func(s *strike) error { return s.amnesia(s.rottenLog) },
 	"spot":          (*strike).spot,
+	"chase":         (*strike).chase,
 	record.Starving: (*strike).straggle,
 	"crashloop":     (*strike).crashLoop,
 }

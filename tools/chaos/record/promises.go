@@ -1,5 +1,8 @@
 package record
 
+// MostHandBacks is how many hand-backs of one step fail it.
+const MostHandBacks = 20
+
 // Promise names what a violation broke.
 type Promise string
 

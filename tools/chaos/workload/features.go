@@ -113,10 +113,14 @@ const TimedMark = "chaos-timed"
 // timed gives all its steps one command, so that they are each other's likes.
 func (j Job) timed() (recipe, table) {
 	r, sources := recipe{Steps: map[string]step{}, Outputs: table{}}, table{"in": j.Name()}
-	for name := range j.timedFiles() {
+	for i := range j.Revision {
+		name := fmt.Sprint(i)
 		s := step{Inputs: table{"in": "./in", "own": "./" + name}, Outputs: table{"out": "out"}}
 		r.Outputs[name], sources[name] = name+"^out", name
 		s.Run = shell(fmt.Sprintf(`exec sh -ec 'sleep %d; cat in >out' %s "$(cat in)" "$(cat own)"`, j.Seconds, TimedMark))
+		if j.InTurn && i > 0 {
+			s.Inputs["before"] = fmt.Sprint(i-1, "^out")
+		}
 		if j.Mebibytes > 0 {
 			s.Memory = fmt.Sprint(j.Mebibytes, "MiB")
 		}

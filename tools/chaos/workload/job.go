@@ -54,6 +54,7 @@ type Job struct {
 	Reference string `json:"reference,omitempty"` // the image of a Rooted job; without one, it is stored first
 	Seconds   int    `json:"seconds,omitempty"`   // that each step of a Timed job takes
 	Mebibytes int    `json:"mebibytes,omitempty"` // and asks for
+	InTurn    bool   `json:"in_turn,omitempty"`   // each of them needs the one before
 
 	User    string `json:"user"`
 	Key     string `json:"key,omitempty"`
