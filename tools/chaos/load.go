@@ -26,12 +26,13 @@ type load struct {
 	programs  []string      // and so they are among these releases
 	seed      uint64
 	clients   int
+	probers   int           // further clients, which only probe
 	pause     time.Duration // the mean rest between one client's scenarios
 	retention time.Duration // 0 if nothing will be collected
 
-	later              func(time.Duration, func() error) // acts at a later time, unless the load has ended
-	run                string
-	scenarios, actions atomic.Int64
+	later                      func(time.Duration, func() error) // acts at a later time, unless the load has ended
+	run                        string
+	scenarios, actions, probes atomic.Int64
 }
 
 // until starts scenarios until stop is closed, and returns when the last has ended.
@@ -67,6 +68,10 @@ func (l *load) until(ctx context.Context, stop <-chan struct{}) error {
 		client.Site, client.Program = l.sites[i%len(l.sites)], l.programs[i%len(l.programs)]
 		repeat(func() time.Duration { return time.Millisecond + time.Duration(2*rng.Float64()*float64(l.pause)) },
 			func() error { return l.scenario(session{ctx: ctx, client: client}, rng) })
+	}
+	for range l.probers {
+		repeat(func() time.Duration { return l.pause },
+			func() error { return l.probe(session{ctx: ctx, client: l.client}) })
 	}
 	rng, r := rand.New(rand.NewPCG(l.seed, 0)), &release{load: l}
 	repeat(func() time.Duration {

@@ -30,6 +30,7 @@ type settings struct {
 	seed     uint64
 	duration time.Duration
 	clients  int
+	probers  int
 	pause    time.Duration
 	clocks   audit.Clocks
 
@@ -121,7 +122,7 @@ func locate(program string) (string, error) {
 func (s settings) newLoad(client record.Client, sites ...record.Site) *load {
 	return &load{
 		client: client, sites: sites, programs: []string{s.program, cmp.Or(s.next, s.program)},
-		seed: s.seed, clients: s.clients, pause: s.pause, retention: s.clocks.Retention,
+		seed: s.seed, clients: s.clients, probers: s.probers, pause: s.pause, retention: s.clocks.Retention,
 	}
 }
 

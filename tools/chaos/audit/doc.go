@@ -59,6 +59,9 @@
 //     A random recipe may then have one result for each, and the cluster must at last take the new protocol.
 //   - A builder that leaves in order did not die. Check: spot and chase excuse no builder_lost. They excuse
 //     limit_exceeded after 20 notices that came once the inputs of the step that it names were recorded.
+//   - A run that Quarry held up is not recorded. Check: With --probers, steps say whether a time limit of their own
+//     passed while they waited for their log, tracer, inputs or disk. Only starve, which slows the steps too,
+//     excuses that.
 //   - Only a later build of the same user and group supersedes one. Check: On each cancelled build. Some that are
 //     superseded would never end otherwise.
 //   - What put stored, and what is pinned, is kept. Check: As a build's outputs are. No loss is excused under a pin.

@@ -10,7 +10,7 @@ import (
 )
 
 // files checks what -o wrote for a successful build against the recipe's meaning, and against what the build reported.
-func (v *Verdict) files(b *build) {
+func (v *Verdict) files(h *history, b *build) {
 	fetched, steps := false, 0
 	for _, e := range b.answers {
 		if e.Exit != 0 || e.Op == record.OpCancel || e.Job != nil && e.Job.Detach {
@@ -24,7 +24,7 @@ func (v *Verdict) files(b *build) {
 		maps.Copy(paths, e.Files)
 		for path := range paths {
 			got := e.Files[path]
-			if got != want[path] {
+			if got != want[path] && !h.mayTimeOut(b) {
 				v.Broke(record.OutputsKept, "build %s: %s wrote %s as %+v; want %+v", b.id, cite(e), path, got, want[path])
 			}
 			if reported := b.result.Outputs[path]; !strings.Contains(path, "/") && !matches(reported, got) {

@@ -42,7 +42,7 @@ func Judge(events []record.Event, clocks Clocks) *Verdict {
 		v.ending(h, b, clocks)
 		v.reports(b)
 		if b.result.State == record.Succeeded {
-			v.files(b)
+			v.files(h, b)
 			v.listings(b)
 			v.inputsFirst(b, h.underWay[b.job.Name()], clocks)
 		}

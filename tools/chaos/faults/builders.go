@@ -130,6 +130,24 @@ const starvingTime = 30 * time.Second
 
 // starve moves builders and their steps to one processor, at the lowest priority, beside programs that spin.
 func (s *strike) starve(victims []*Node) error {
+	s.note(names(victims)...)
+	move := func(processors *unix.CPUSet, niceness int) {
+		for _, n := range victims {
+			moveSession(n.PID, niceness)
+			moveThreads(n.PID, processors, niceness)
+			walk(n.PID, func(_, pid int) { moveThreads(pid, processors, niceness) })
+		}
+	}
+	return s.besideHogs(func(all, one *unix.CPUSet) {
+		move(one, 19)
+		time.Sleep(starvingTime)
+		move(all, 0)
+		move(all, 0) // those that began meanwhile
+	})
+}
+
+// besideHogs acts while programs spin on one of all processors.
+func (s *strike) besideHogs(act func(all, one *unix.CPUSet)) error {
 	var all, one unix.CPUSet
 	if err := unix.SchedGetaffinity(0, &all); err != nil {
 		return err
@@ -140,7 +158,7 @@ func (s *strike) starve(victims []*Node) error {
 		}
 	}
 	hogs := pick(s.rng, []int{8, 24})
-	s.note(append(names(victims), fmt.Sprint("hogs=", hogs))...)
+	s.note(fmt.Sprint("hogs=", hogs))
 	for range hogs {
 		hog := exec.Command("sh", "-c", "while :; do :; done")
 		hog.SysProcAttr = detached(nil)
@@ -152,22 +170,17 @@ func (s *strike) starve(victims []*Node) error {
 			return err
 		}
 	}
-	move := func(processors *unix.CPUSet, niceness int) {
-		for _, n := range victims {
-			// Some kernels share processors among sessions first, and a node that start has run has its own.
-			_ = os.WriteFile(fmt.Sprintf("/proc/%d/autogroup", n.PID), fmt.Append(nil, niceness), 0)
-			each := func(_, pid int) {
-				for _, thread := range threads(pid) { // any may have ended
-					_, _ = unix.SchedSetaffinity(thread, processors), unix.Setpriority(unix.PRIO_PROCESS, thread, niceness)
-				}
-			}
-			each(0, n.PID)
-			walk(n.PID, each)
-		}
-	}
-	move(&one, 19)
-	time.Sleep(starvingTime)
-	move(&all, 0)
-	move(&all, 0) // those that began meanwhile
+	act(&all, &one)
 	return nil
+}
+
+// moveSession is for kernels that share processors among sessions first. A node that start has run has its own.
+func moveSession(pid, niceness int) {
+	_ = os.WriteFile(fmt.Sprintf("/proc/%d/autogroup", pid), fmt.Append(nil, niceness), 0)
+}
+
+func moveThreads(pid int, processors *unix.CPUSet, niceness int) {
+	for _, thread := range threads(pid) { // any may have ended
+		_, _ = unix.SchedSetaffinity(thread, processors), unix.Setpriority(unix.PRIO_PROCESS, thread, niceness)
+	}
 }

@@ -12,6 +12,7 @@
 //   - bridge, partial: Leaves one scheduler that reaches both sides; cuts single hosts from some of the others.
 //   - lossy, slow: Drops 15% of the packets between two sides; limits what some hosts send or receive to between 1 and 20 Mbit/s.
 //   - kill, pause: Kills and restarts a node; stops it for 3 to 9 s.
+//   - stutter: Stops a builder twelve times in a row, each for under a second.
 //   - notice: Sends a builder SIGTERM twice, and starts it again once it has left.
 //   - drain: Drains a builder, which must then start nothing, and puts it back.
 //   - switch: Stops any node with SIGTERM. With --upgrade-to, it starts again with the other release.
@@ -33,6 +34,8 @@
 //   - spot: Gives all builders notice six times over, under long steps.
 //   - chase: Gives notice to the builder of one step a few times, and then to that of the next 19 or 20 times.
 //   - starve: Leaves a builder almost no processor time for 30 s, so that its steps get backups.
+//   - stall, choke, trickle: Pauses all builders; starves one, but not its steps; lets all receive only 3 to 6 Mbit/s.
+//   - freeze: Gives a builder an ext4 disk and little memory for steps, and freezes that disk. It must be asked for.
 //   - upgrade: With --upgrade-to, after two thirds of the run, takes the remaining nodes to the next release in turn.
 //   - crawl: Limits the nodes of a role to between 8 and 40 Mbit/s, until a build with large files and many outputs has ended.
 //   - siege: Cuts off a minority for over a minute, wipes some of it meanwhile, and restarts another cache node.

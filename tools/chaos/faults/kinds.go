@@ -12,10 +12,13 @@ import (
 	"github.com/quarrylabs/quarry/tools/chaos/workload"
 )
 
-// Mounting are the kinds of fault that mount something, a tmpfs.
-var Mounting = []string{"brim", "full"}
+// Mounting are the kinds of fault that mount something.
+var Mounting = []string{"brim", "freeze", "full"}
 
-const rollback = "rollback"
+const (
+	rollback = "rollback"
+	choking  = "choke"
+)
 
 // nodeFaults strike one node, and those that are a loss harm its disk.
 var nodeFaults = map[string]struct {
@@ -25,6 +28,7 @@ var nodeFaults = map[string]struct {
 }{
 	"kill":        {act: func(s *strike) error { return s.restart(func() error { return nil }) }},
 	"pause":       {act: (*strike).pause},
+	"stutter":     {act: (*strike).stutter, only: builder},
 	"notice":      {act: (*strike).giveNotice, only: builder},
 	"drain":       {act: (*strike).drain, only: builder},
 	"switch":      {act: (*strike).switchRelease},
@@ -49,6 +53,9 @@ var clusterFaults = map[string]func(*strike) error{
 	"spot":          (*strike).spot,
 	"chase":         (*strike).chase,
 	record.Starving: (*strike).straggle,
+	"stall":         (*strike).stall,
+	choking:         (*strike).choke,
+	"freeze":        (*strike).freeze,
 	"crashloop":     (*strike).crashLoop,
 }
 

@@ -40,7 +40,7 @@ type Node struct {
 	holdsBack bool // it stays on the old release until the end of an upgrade
 
 	alive, paused, drained atomic.Bool  // as far as the faults go
-	blows                  atomic.Int64 // how often it was killed, or its disk filled
+	blows                  atomic.Int64 // how often it was killed or choked, or its disk filled or frozen
 }
 
 // detached ties a child's life to this process alone. In the session of a shell, a paused node is sent SIGHUP

@@ -20,6 +20,7 @@ const (
 // partitions are fixed sequences that begin with a whole cluster. Most outlast every timeout in the manual.
 var partitions = map[string]func(*strike) error{
 	"siege":      (*strike).siege,
+	"trickle":    (*strike).trickle,
 	"crawl":      (*strike).crawl,
 	"moving":     func(s *strike) error { return s.moving(false) },
 	"moving-old": func(s *strike) error { return s.moving(true) },

@@ -26,7 +26,7 @@ const stormLength = 25 * time.Second
 func Kinds(loopback, zones bool) []string {
 	kinds := slices.Concat(slices.Collect(maps.Keys(nodeFaults)), slices.Collect(maps.Keys(clusterFaults)))
 	if loopback {
-		kinds = without(kinds, record.Starving) // which needs root
+		kinds = without(kinds, record.Starving, choking) // which need root
 	} else {
 		kinds = slices.AppendSeq(slices.AppendSeq(append(kinds, replacement), maps.Keys(linkFaults)), maps.Keys(partitions))
 	}

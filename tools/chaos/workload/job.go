@@ -40,6 +40,7 @@ const (
 	Rooted   Shape = "rooted"   // two steps on an image that put has stored
 	Observed Shape = "observed" // a workspace generator, and a step on a source that it did not read
 	Timed    Shape = "timed"    // Revision steps that take Seconds, and whose processes can be told apart
+	Probing  Shape = "probing"  // one step that passes over its own time limits, and says whether any passed
 )
 
 // Job is one submission. Jobs of one Run and Shape with near Revisions share steps.
@@ -146,6 +147,8 @@ func (j Job) plan() (r recipe, sources table) {
 		r, sources = j.observed()
 	case Timed:
 		r, sources = j.timed()
+	case Probing:
+		r, sources = j.probing()
 	default:
 		r, sources = j.nap()
 	}
@@ -182,6 +185,8 @@ func (j Job) Expected(got map[string]File) (files map[string]File, steps int) {
 		return map[string]File{"out": regular(j.readSource() + j.Name())}, 2
 	case Timed:
 		return j.timedFiles(), j.Revision
+	case Probing:
+		return map[string]File{"out": j.probeAnswers()}, 1
 	case Fan, Long:
 		return map[string]File{"out": regular(strings.Repeat(j.Name(), j.Revision))}, j.Revision + 1
 	case Careless:

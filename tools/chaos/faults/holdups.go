@@ -1,0 +1,99 @@
+package faults
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/quarrylabs/quarry/tools/chaos/workload"
+)
+
+// These faults make steps wait for their builders, and leave the steps' own processes alone.
+
+// stall pauses all builders at once, so that their steps have nowhere else to go.
+func (s *strike) stall() error {
+	builders := s.cluster.withRole(builder)
+	for _, signal := range []syscall.Signal{syscall.SIGSTOP, syscall.SIGCONT} {
+		for _, n := range builders {
+			n.signal(signal)
+		}
+		s.hold(3300, 7000)
+	}
+	return nil
+}
+
+// stutter pauses a builder again and again, each time for less than the second after which a run is void.
+func (s *strike) stutter() error {
+	for range 12 {
+		s.victim.signal(syscall.SIGSTOP)
+		s.hold(500, 950)
+		s.victim.signal(syscall.SIGCONT)
+		s.hold(1, 5)
+	}
+	return nil
+}
+
+// choke starves a builder, but not its steps.
+func (s *strike) choke() error {
+	n := s.nodes(s.rng, builder)[0]
+	s.note(n.Name)
+	n.blows.Add(1)
+	return s.besideHogs(func(all, one *unix.CPUSet) {
+		moveSession(n.PID, 19)
+		moveThreads(n.PID, one, 19)
+		spare := func(_, pid int) { moveThreads(pid, all, 0) }
+		for end := time.Now().Add(starvingTime / 2); time.Now().Before(end); time.Sleep(50 * time.Millisecond) {
+			walk(n.PID, spare) // a new step inherits the builder's lot
+		}
+		moveSession(n.PID, 0)
+		moveThreads(n.PID, all, 0)
+		walk(n.PID, spare)
+	})
+}
+
+// trickle slows what all builders receive, so that a read from the cache takes most of a second.
+func (s *strike) trickle() error {
+	return s.throttled(hostsOf(s.cluster.withRole(builder)...), []int{3, 4, 6}, func() error {
+		s.hold(15_000, 25_000)
+		return nil
+	})
+}
+
+// freeze has a builder's disk take no write for seconds, while steps have their files on it.
+func (s *strike) freeze() error {
+	n := s.nodes(s.rng, builder)[0]
+	s.note(n.Name)
+	image := n.Dir + ".ext4"
+	defer os.Remove(image)
+	startWith := func(stepMemory int) error {
+		return errors.Join(configure(n.Argv[len(n.Argv)-1], map[string]any{"step_memory_bytes": stepMemory}), n.start())
+	}
+	n.kill()
+	if err := errors.Join(tool("mkfs.ext4", "-q", image, "4G"), tool("mount", "-o", "loop", image, n.Dir)); err != nil {
+		return err
+	}
+	err := errors.Join(startWith(workload.SmallStepMemory), s.settle())
+	for round := 0; round < 3 && err == nil; round++ {
+		s.hold(4000, 8000)
+		n.blows.Add(1)
+		if err = tool("fsfreeze", "--freeze", n.Dir); err == nil {
+			s.hold(4000, 9000)
+			err = tool("fsfreeze", "--unfreeze", n.Dir)
+		}
+	}
+	s.hold(4000, 5000) // for the steps to end
+	n.kill()
+	return errors.Join(err, unix.Unmount(n.Dir, unix.MNT_DETACH), startWith(0))
+}
+
+func tool(name string, args ...string) error {
+	if out, err := exec.Command(name, args...).CombinedOutput(); err != nil {
+		return fmt.Errorf("%s %v: %w: %s", name, args, err, out)
+	}
+	return nil
+}
