@@ -30,9 +30,10 @@ type load struct {
 	pause     time.Duration // the mean rest between one client's scenarios
 	retention time.Duration // 0 if nothing will be collected
 
-	later                      func(time.Duration, func() error) // acts at a later time, unless the load has ended
-	run                        string
-	scenarios, actions, probes atomic.Int64
+	later func(time.Duration, func() error) // acts at a later time, unless the load has ended
+	run   string
+
+	scenarios, actions, probes, images atomic.Int64
 }
 
 // until starts scenarios until stop is closed, and returns when the last has ended.
@@ -72,6 +73,10 @@ func (l *load) until(ctx context.Context, stop <-chan struct{}) error {
 	for range l.probers {
 		repeat(func() time.Duration { return l.pause },
 			func() error { return l.probe(session{ctx: ctx, client: l.client}) })
+	}
+	if l.retention > 0 {
+		repeat(func() time.Duration { return l.retention / 4 },
+			func() error { return l.store(session{ctx: ctx, client: l.client}) })
 	}
 	rng, r := rand.New(rand.NewPCG(l.seed, 0)), &release{load: l}
 	repeat(func() time.Duration {

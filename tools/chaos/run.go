@@ -104,7 +104,10 @@ func (s settings) local(ctx context.Context, prove func(*faults.Cluster) proof) 
 		cluster.UpgradeTo(s.next)
 	}
 	s.record = filepath.Join(s.dir, "record.jsonl")
-	return s.recorded(ctx, cluster.Operator, prove(cluster))
+	return s.recorded(ctx, cluster.Operator, func(ctx context.Context, client record.Client) (*audit.Verdict, error) {
+		client.Gateways = cluster.Gateways()
+		return prove(cluster)(ctx, client)
+	})
 }
 
 // locate returns the absolute path of a program, if one is named.

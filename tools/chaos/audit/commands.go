@@ -71,6 +71,8 @@ func (v *Verdict) exitCode(e record.Event) {
 		switch {
 		case e.Job != nil && e.Job.Clash:
 			want, promise = record.ExitUsage, record.Kept
+		case e.Job != nil && e.Job.Lacking:
+			want = record.ExitUsage
 		case answer.State == record.Refused && e.Job != nil && e.Job.NoRetry:
 			want = record.ExitOverloaded
 		case answer.State == record.Failed && detached && e.Exit == 0: // a repeated key, and only acceptance was asked
@@ -94,6 +96,8 @@ func (v *Verdict) exitCode(e record.Event) {
 		promise = record.Pinned
 	case record.OpCat:
 		promise = record.OutputsKept
+	case record.OpRead:
+		promise = record.Gateway
 	case record.OpSteps, record.OpCancel:
 		promise = record.Kept
 	case record.OpTrace:

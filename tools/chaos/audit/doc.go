@@ -71,6 +71,11 @@
 //   - An image counts in an identity, and a workspace generator's recipe is sealed anew. Check: By their outputs.
 //   - A gateway names only bytes that it has, and takes no client's result. Check: Each result is fetched at once. An
 //     action has one, which is a hit after the faults. A failure is never a hit.
+//   - Any gateway finishes another's action. Check: With --gateways 2, half of the clients change over midway.
+//   - What a gateway names or confirms is kept. Check: Results, hits and uploads are read through another at nine
+//     tenths of the retention time, and by cat after the faults.
+//   - Stored content is kept after its last use, and a recipe that names lacking content gets exit 2. Check: With
+//     --retention, only builds, actions or hits keep an image, each at nine tenths of that time after the last.
 //   - Only two stops of a batch step, or one backup of an overdue step, add runs. Each priority gets its turn, and no
 //     builder more than its memory. Check: chaos fleet watches the steps' processes, and the executions in status.
 //

@@ -16,6 +16,7 @@ type history struct {
 	outages     []record.Event
 	mishaps     []record.Event
 	puts        []record.Event // that succeeded
+	calls       []record.Event // at a gateway, that gave or took files
 	pins        []*pin
 	submissions map[submission]span
 
@@ -52,6 +53,9 @@ func replay(events []record.Event) *history {
 		}
 		if e.Op == record.OpPut && e.Exit == 0 {
 			h.puts = append(h.puts, e)
+		}
+		if codes[e.Op] != nil && e.Files != nil {
+			h.calls = append(h.calls, e)
 		}
 		if e.Op == record.OpFault && slices.Contains(e.Args, record.Upgrade) {
 			h.releases, h.upgraded = 2, e.End
@@ -125,12 +129,19 @@ func (b *build) fetched() (files map[string]workload.File) {
 	return files
 }
 
-// promised returns the digests that the builds and puts keep, but for those that have lapsed.
+// promised returns the digests that the builds, puts and calls keep, but for those that have lapsed.
 func (h *history) promised() map[string]bool {
 	all := map[string]bool{}
 	for _, b := range h.builds {
 		if !b.lapsed {
 			maps.Copy(all, b.promised())
+		}
+	}
+	for _, call := range h.calls {
+		if call.Start.After(h.horizon) {
+			for _, file := range call.Files {
+				all[file.Digest] = true
+			}
 		}
 	}
 	for _, put := range h.puts {

@@ -90,12 +90,13 @@ func matches(reported record.Output, got workload.File) bool {
 	}
 }
 
-// digests checks that cat gave the right bytes, and gave them after the faults for every promised digest.
+// digests checks that cat and gateways gave the right bytes, and that every promised digest was fetched after the
+// faults.
 func (v *Verdict) digests(h *history) {
 	unfetched := h.promised()
 	v.Digests = len(unfetched)
 	for _, e := range h.events {
-		if e.Op != record.OpCat || e.Exit != 0 {
+		if e.Exit != 0 || e.Op != record.OpCat && e.Blob == nil {
 			continue
 		}
 		if e.Blob == nil || e.Blob.Digest != e.Subject {

@@ -2,7 +2,6 @@ package audit
 
 import (
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/quarrylabs/quarry/tools/chaos/record"
@@ -43,8 +42,7 @@ func (h *history) pinsOf(target string) []*pin {
 
 // storedBy returns the digests of the directory that a put stored, and of one file in it.
 func storedBy(put record.Event) []string {
-	_, digest, _ := strings.Cut(record.Answer[record.Stored](put).Reference, "sha256:")
-	return []string{"sha256:" + digest, put.Job.Mark().Digest}
+	return put.Job.ImageDigests(record.Answer[record.Stored](put).Reference)
 }
 
 // pins checks that each listing has the pins that were in force, none as lost, and none that was removed.

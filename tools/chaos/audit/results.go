@@ -52,6 +52,7 @@ func (v *Verdict) sameRecipeSameOutputs(h *history, retention time.Duration) {
 // codes are what each call at a gateway may end with. During the faults, so is Unavailable.
 var codes = map[record.Op][]string{
 	record.OpLookUp: {record.OK, "NotFound"}, record.OpExecute: {record.OK}, record.OpForge: {"PermissionDenied"},
+	record.OpResume: {record.OK}, record.OpUpload: {record.OK}, record.OpRead: {record.OK, "NotFound"},
 }
 
 // actions checks that a gateway gives only whole results of builders, one for each action, and caches no failure.
@@ -63,12 +64,12 @@ func (v *Verdict) actions(h *history, retention time.Duration) {
 			continue
 		}
 		v.Actions++
-		switch want := e.Job.ActionFiles(e.Files); {
+		switch {
 		case !slices.Contains(codes[e.Op], answer.Code):
 			v.Broke(record.Gateway, "want one of %v: %s", codes[e.Op], quote(e))
-		case answer.Code != record.OK:
-		case !maps.Equal(e.Files, want):
-			v.Broke(record.Gateway, "%s names %v; want %v", cite(e), e.Files, want)
+		case answer.Code != record.OK, e.Op == record.OpUpload, e.Op == record.OpRead: // see digests and exitCode
+		case !maps.Equal(e.Files, e.Job.ActionFiles(e.Files)):
+			v.Broke(record.Gateway, "%s names %v; want %v", cite(e), e.Files, e.Job.ActionFiles(e.Files))
 		case e.Job.Flaw != "" && (answer.Cached || answer.ExitCode != workload.ActionExit),
 			e.Job.Flaw == "" && answer.ExitCode != 0:
 			v.Broke(record.Gateway, "a wrong exit code, or a cached failure: %s", quote(e))
@@ -92,8 +93,8 @@ func (v *Verdict) actions(h *history, retention time.Duration) {
 // keptActions returns the last success of each action during the faults, if its outputs are still promised.
 func (h *history) keptActions() map[string]record.Event {
 	kept := map[string]record.Event{}
-	for _, e := range h.events {
-		if codes[e.Op] != nil && e.Files != nil && e.Job.Flaw == "" && !e.Final && e.Start.After(h.horizon) {
+	for _, e := range h.calls {
+		if e.Op != record.OpUpload && e.Job.Flaw == "" && !e.Final && e.Start.After(h.horizon) {
 			kept[e.Subject] = e
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/quarrylabs/quarry/tools/chaos/record"
+	"github.com/quarrylabs/quarry/tools/chaos/workload"
 )
 
 // replayWithin is replay without the questions that found a build or content gone when it may have been.
@@ -25,21 +26,37 @@ func replayWithin(events []record.Event, retention time.Duration) *history {
 			pinned[subject] = append(pinned[subject], h.pinsOf(holder)...)
 		}
 	}
+	useImage := func(job workload.Job, at time.Time) {
+		if job.Reference != "" {
+			use(job.Reference, at, job.ImageDigests(job.Reference)...)
+		}
+	}
 	for _, b := range h.builds {
 		use(b.id, b.submitted, slices.Collect(maps.Keys(b.promised()))...)
+		useImage(b.job, b.submitted)
+	}
+	for _, call := range h.calls {
+		for _, file := range call.Files {
+			use(file.Digest, call.Start)
+		}
+		useImage(*call.Job, call.Start)
 	}
 	for _, put := range h.puts {
 		use(record.Answer[record.Stored](put).Reference, put.Start, storedBy(put)...)
 	}
 	last := h.events[len(h.events)-1].End
 	h = replay(slices.DeleteFunc(h.events, func(e record.Event) bool {
-		since, known := used[e.Subject]
+		subject := e.Subject
 		// Beside a silent cache node, cat cannot tell that a blob was collected.
 		gone := e.Exit > 0 && record.Answer[record.Build](e).State != record.Failed &&
-			(e.Exit != record.ExitUnreachable || e.Op == record.OpCat && e.Start.Sub(since) > retention) &&
+			(e.Exit != record.ExitUnreachable || e.Op == record.OpCat && e.Start.Sub(used[subject]) > retention) &&
 			(e.Op != record.OpBuild || e.Exit == record.ExitUsage)
+		if e.Op == record.OpExecute && record.Answer[record.Action](e).Code == "FailedPrecondition" {
+			subject, gone = e.Job.Reference, true
+		}
+		since, known := used[subject]
 		return known && gone && e.End.Sub(since) > retention &&
-			!slices.ContainsFunc(pinned[e.Subject], func(p *pin) bool { return p.covers(e) })
+			!slices.ContainsFunc(pinned[subject], func(p *pin) bool { return p.covers(e) })
 	}))
 	h.gone, h.horizon = len(events)-len(h.events), last.Add(-retention)
 	for _, b := range h.builds {

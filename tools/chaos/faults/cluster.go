@@ -113,6 +113,14 @@ func (c *Cluster) Stop() {
 	_ = c.up.Wait() // its nodes were killed, so its exit code says nothing
 }
 
+// Gateways returns their addresses.
+func (c *Cluster) Gateways() (addresses []string) {
+	for _, n := range c.withRole(gateway) {
+		addresses = append(addresses, n.address())
+	}
+	return addresses
+}
+
 func (c *Cluster) withRole(role string) (nodes []*Node) {
 	for _, n := range c.Nodes {
 		if n.Role == role {

@@ -133,6 +133,7 @@ func (c *Cluster) newNode(role string) (*Node, error) {
 	return &Node{
 		Name: name, Role: role, Dir: dir, Log: filepath.Join(c.dir, "logs", name+".log"),
 		Argv: []string{c.program, "node", "--dir", dir, c.file(name)}, host: host, pidfd: -1,
+		Listen: []string{host.IP + ":" + port},
 	}, err
 }
 
@@ -156,7 +157,7 @@ func (c *Cluster) issued(n *Node) string { return filepath.Join(c.farm(), "confi
 // file is the configuration with which a host runs.
 func (c *Cluster) file(host string) string { return filepath.Join(c.dir, "config", host+".json") }
 
-func (n *Node) address() string { return n.host.IP + ":" + port }
+func (n *Node) address() string { return n.Listen[0] }
 
 func copyFile(from, to string) error {
 	text, err := os.ReadFile(from)

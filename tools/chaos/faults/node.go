@@ -33,6 +33,8 @@ type Node struct {
 	Argv []string `json:"argv"`
 	Log  string   `json:"log"`
 
+	Listen []string `json:"listen"`
+
 	host  *network.Host           // nil on loopback
 	pidfd int                     // signals go through it, so that none can reach a later owner of PID
 	fate  func() *os.ProcessState // how the process ended; nil while it is a child of quarry up

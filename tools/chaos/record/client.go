@@ -36,13 +36,14 @@ type Client struct {
 	Final    bool          // the faults are over
 	Reports  bool          // wait fetches those too
 	Bazelrc  string        // if the cluster has a gateway
+	Gateways []string      // their addresses; calls go to the first
 	Log      *Log
 }
 
 // Submit runs build. It fetches the outputs unless the job detaches, and the sources are gone when it returns.
 func (c Client) Submit(ctx context.Context, job workload.Job) (Event, error) {
 	if job.Shape == workload.Rooted && job.Reference == "" {
-		e, err := c.put(ctx, job)
+		e, err := c.Put(ctx, job)
 		if job.Reference = Answer[Stored](e).Reference; err != nil || e.Exit != 0 {
 			return e, err
 		}
@@ -63,7 +64,8 @@ func (c Client) Submit(ctx context.Context, job workload.Job) (Event, error) {
 	return c.persist(ctx, e, !job.Detach)
 }
 
-func (c Client) put(ctx context.Context, job workload.Job) (Event, error) {
+// Put stores the image of a Rooted job.
+func (c Client) Put(ctx context.Context, job workload.Job) (Event, error) {
 	image, err := os.MkdirTemp("", "chaos-image-")
 	if err != nil {
 		return Event{}, err

@@ -14,7 +14,7 @@ import (
 )
 
 // Version is the format of an Event, and of the workload that it describes.
-const Version = 3
+const Version = 4
 
 // Op says what an event is: a quarry command by its name, or something that the harness did or saw.
 type Op string
@@ -35,8 +35,11 @@ const (
 	OpUnpin     Op = "unpin"
 	OpPins      Op = "pins"
 	OpBazelrc   Op = "bazelrc"
-	OpLookUp    Op = "look-up" // at a gateway, as are the next two
+	OpLookUp    Op = "look-up" // at a gateway, as are the next five
 	OpExecute   Op = "execute"
+	OpResume    Op = "resume" // a client starts an action at one gateway, and waits for it at the next
+	OpUpload    Op = "upload"
+	OpRead      Op = "read"    // of the digest Subject. Like cat, it exits with 1 if that is missing
 	OpForge     Op = "forge"   // a client offers a result of its own
 	OpRun       Op = "run"     // a step's process was seen on the builder Site: Args names its job and the step
 	OpCount     Op = "count"   // the builders started Runs processes on Slots, without a fault
@@ -80,7 +83,7 @@ type Event struct {
 	Stderr  string    `json:"stderr,omitempty"`
 
 	Job   *workload.Job            `json:"job,omitempty"`   // what build submitted
-	Files map[string]workload.File `json:"files,omitempty"` // what -o wrote, by path
+	Files map[string]workload.File `json:"files,omitempty"` // what -o wrote, or a gateway gave or took, by path
 	Blob  *workload.File           `json:"blob,omitempty"`  // what cat printed
 
 	Reports map[string]workload.File `json:"reports,omitempty"` // what --reports wrote, by path

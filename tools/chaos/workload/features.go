@@ -6,6 +6,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"strings"
 	"sync"
 )
 
@@ -35,6 +36,19 @@ const Images = 8
 
 // Mark is the one file in which those images differ.
 func (j Job) Mark() File { return regular(fmt.Sprintln(j.Run, "image", j.Revision%Images)) }
+
+// ImageDigests returns those of the job's image, once that is stored, and of one file in it.
+func (j Job) ImageDigests(reference string) []string {
+	_, digest, _ := strings.Cut(reference, "sha256:")
+	return []string{"sha256:" + digest, j.Mark().Digest}
+}
+
+// OnLackingImage returns a job like j, whose Reference has a digest that nothing has.
+func (j Job) OnLackingImage() Job {
+	kindAndSize, digest, _ := strings.Cut(j.Reference, "sha256:")
+	j.Reference, j.Lacking = kindAndSize+"sha256:"+hash(digest), true
+	return j
+}
 
 var shellFiles = sync.OnceValues(func() ([]string, error) {
 	libraries, err := exec.Command("ldd", "/bin/sh").Output()
@@ -144,7 +158,11 @@ var ActionOutputs = []string{"o1", "o2", "o3", "o4", "o5/tag"}
 const ActionExit = 3
 
 // Action returns the job as a command for a gateway: the random step of a Witness. Its input "name" holds j.Name().
+// That of a Rooted job copies the mark of its image.
 func (j Job) Action() []string {
+	if j.Shape == Rooted {
+		return shell(`read -r mark </mark; echo "saw $mark" >o1; echo "saw $mark"`)
+	}
 	if j.Flaw != "" {
 		return shell(fmt.Sprint(fiveScript, "; exit ", ActionExit), fmt.Sprint(j.bulk()))
 	}
@@ -153,9 +171,15 @@ func (j Job) Action() []string {
 
 // ActionFiles is Expected for an action. What it printed is among them, as "stdout".
 func (j Job) ActionFiles(got map[string]File) map[string]File {
+	if saw := regular("saw " + j.Mark().Text); j.Shape == Rooted {
+		return map[string]File{"o1": saw, "stdout": saw}
+	}
 	all, files := j.witnessFiles(got), map[string]File{"stdout": regular(j.tag(got) + " printed\n")}
 	for _, path := range ActionOutputs {
 		files[path] = all[path]
 	}
 	return files
 }
+
+// Upload returns a blob, small or large, that no action names.
+func (j Job) Upload() string { return repeat(j.Name(), j.bulk()) }

@@ -62,7 +62,8 @@ type Job struct {
 	Detach  bool   `json:"detach,omitempty"`
 	Check   bool   `json:"check,omitempty"` // only for a recipe that has been built
 	NoRetry bool   `json:"no_retry,omitempty"`
-	Clash   bool   `json:"clash,omitempty"` // Key already names a build of another recipe
+	Clash   bool   `json:"clash,omitempty"`   // Key already names a build of another recipe
+	Lacking bool   `json:"lacking,omitempty"` // nobody has stored what Reference names
 
 	Priority string `json:"priority,omitempty"`
 	Group    string `json:"group,omitempty"` // for --supersede
