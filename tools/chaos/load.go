@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/quarrylabs/quarry/tools/chaos/faults"
 	"github.com/quarrylabs/quarry/tools/chaos/record"
 	"github.com/quarrylabs/quarry/tools/chaos/workload"
 )
@@ -26,14 +27,15 @@ type load struct {
 	programs  []string      // and so they are among these releases
 	seed      uint64
 	clients   int
-	probers   int           // further clients, which only probe
-	pause     time.Duration // the mean rest between one client's scenarios
-	retention time.Duration // 0 if nothing will be collected
+	probers   int            // further clients, which only probe
+	pause     time.Duration  // the mean rest between one client's scenarios
+	retention time.Duration  // 0 if nothing will be collected
+	bucket    *faults.Bucket // if there is one to damage
 
 	later func(time.Duration, func() error) // acts at a later time, unless the load has ended
 	run   string
 
-	scenarios, actions, probes, images atomic.Int64
+	scenarios, actions, probes, images, damages atomic.Int64
 }
 
 // until starts scenarios until stop is closed, and returns when the last has ended.
@@ -77,6 +79,10 @@ func (l *load) until(ctx context.Context, stop <-chan struct{}) error {
 	if l.retention > 0 {
 		repeat(func() time.Duration { return l.retention / 4 },
 			func() error { return l.store(session{ctx: ctx, client: l.client}) })
+	}
+	if l.bucket != nil {
+		repeat(func() time.Duration { return l.retention / 10 },
+			func() error { return l.damage(session{ctx: ctx, client: l.client}) })
 	}
 	rng, r := rand.New(rand.NewPCG(l.seed, 0)), &release{load: l}
 	repeat(func() time.Duration {

@@ -152,6 +152,9 @@ func faultFlags(f *pflag.FlagSet, s *settings) {
 	// Has the faults strike a cluster of two releases. Off, since it needs a second program. Turn it on before a
 	// release, with the last one as --quarry. See journal/upgrades.md.
 	f.StringVar(&s.next, "upgrade-to", "", "the path of the `program` of the next release")
+	// Keeps the cache in a bucket, and damages its objects. Off, since it needs that program and --retention. Turn it on
+	// after a change to how objects are read, renewed or collected. See journal/bugs/renewal-hands-rot-on.md.
+	f.StringVar(&s.shape.SeaweedFS, "seaweedfs", "", "the path of SeaweedFS's `program`, weed")
 	f.IntVar(&s.sharedSteps, "shared-steps", 1500, "how many steps several builds share before the faults, each of which must run once")
 	f.DurationVar(&s.shape.Lifetime, "lifetime", 0, "the lifetime of the cluster's credentials")
 }

@@ -82,7 +82,7 @@ func (s settings) local(ctx context.Context, prove func(*faults.Cluster) proof) 
 		return nil, fmt.Errorf("%s is not empty", s.dir)
 	}
 	var err error
-	for _, program := range []*string{&s.program, &s.next} {
+	for _, program := range []*string{&s.program, &s.next, &s.shape.SeaweedFS} {
 		if *program, err = locate(*program); err != nil {
 			return nil, err
 		}
@@ -166,6 +166,9 @@ func (s settings) run(ctx context.Context) (*audit.Verdict, error) {
 	if zones := s.shape.Zones; zones != 0 && (zones < 3 || s.shape.Caches < 2*zones) {
 		return nil, errors.New("to survive the loss of a zone, a cluster needs 3 or more, with 2 caches in each")
 	}
+	if s.shape.SeaweedFS != "" && (s.loopback || s.clocks.Retention == 0) {
+		return nil, errors.New("--seaweedfs needs a private network and a short --retention")
+	}
 	if s.loopback && (s.shape.Lifetime > 0 || s.nonVoters > 0) {
 		return nil, errors.New("a cluster on loopback takes neither --lifetime nor --non-voters")
 	}
@@ -186,7 +189,9 @@ func (s settings) run(ctx context.Context) (*audit.Verdict, error) {
 				})
 			}
 			calm, recovered := make(chan struct{}), false
-			group.Go(func() error { return s.newLoad(client, cluster.Users...).until(running, calm) })
+			l := s.newLoad(client, cluster.Users...)
+			l.bucket = cluster.Bucket
+			group.Go(func() error { return l.until(running, calm) })
 			group.Go(func() (err error) {
 				defer close(calm)
 				recovered, err = schedule.Run(running, s.duration)

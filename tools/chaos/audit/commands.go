@@ -17,6 +17,9 @@ func (v *Verdict) commands(h *history) {
 			continue
 		case record.OpOutage, record.OpRun, record.OpCount, record.OpBazelrc:
 			continue
+		case record.OpDamage:
+			v.Damaged += len(e.Args) / 2
+			continue
 		case record.OpProblem:
 			v.Broke(record.Promise(e.Subject), "at %s: %s", e.End.UTC().Format(time.TimeOnly), e.Stderr)
 			continue
@@ -35,6 +38,8 @@ func (v *Verdict) commands(h *history) {
 		case e.Exit == record.ExitUnreachable:
 			v.Unreachable++
 			v.gaveUp(h, e)
+		case h.foundDamage(e):
+			v.Missed++
 		default:
 			v.exitCode(e)
 		}

@@ -76,6 +76,9 @@
 //     tenths of the retention time, and by cat after the faults.
 //   - Stored content is kept after its last use, and a recipe that names lacking content gets exit 2. Check: With
 //     --retention, only builds, actions or hits keep an image, each at nine tenths of that time after the last.
+//   - A damaged or deleted object of a bucket is made again. Check: With --seaweedfs, all copies of a blob are harmed.
+//     Once cat has missed it, the next build must succeed, and all that it reports must be there.
+//   - A pin needs only one good copy. Check: All but one are harmed, and it is fetched two retention times later.
 //   - Only two stops of a batch step, or one backup of an overdue step, add runs. Each priority gets its turn, and no
 //     builder more than its memory. Check: chaos fleet watches the steps' processes, and the executions in status.
 //

@@ -23,6 +23,7 @@ type Cluster struct {
 	Nodes    []*Node       // the present members, and the builders
 	Operator record.Site   // no fault strikes its links
 	Users    []record.Site // where the load comes from
+	Bucket   *Bucket       // if the cache is in one
 
 	slots int // of all builders
 
@@ -32,9 +33,9 @@ type Cluster struct {
 	next         string // the program of the next release, if there is one
 	network      *network.Network
 	userHosts    []*network.Host
-	removed      []*Node        // former members, which may still run
-	named        map[string]int // how many nodes of each role there have been
-	settings     map[string]any // for each scheduler's file
+	removed      []*Node                   // former members, which may still run
+	named        map[string]int            // how many nodes of each role there have been
+	settings     map[string]map[string]any // for the files of each role
 }
 
 // Up starts a cluster on loopback in dir, with quarry up.
@@ -104,6 +105,9 @@ func (c *Cluster) Stop() {
 	for _, n := range slices.Concat(c.Nodes, c.removed) {
 		n.kill()
 		_ = unix.Close(n.pidfd)
+	}
+	if c.Bucket != nil {
+		c.Bucket.stop()
 	}
 	if c.network != nil {
 		c.network.Close()

@@ -25,6 +25,7 @@ type Shape struct {
 	Zones, Gateways                     int
 	Retention                           time.Duration
 	Lifetime                            time.Duration // of credentials
+	SeaweedFS                           string        // its program, if the cache is in a bucket
 }
 
 // Found starts a cluster in dir, in a private network with a host for each node, the operator and each group of users.
@@ -34,9 +35,12 @@ func Found(program, dir string, shape Shape) (*Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &Cluster{program: program, dir: dir, network: net, slots: shape.Builders * shape.Slots, named: map[string]int{}, settings: map[string]any{}}
+	c := &Cluster{
+		program: program, dir: dir, network: net, slots: shape.Builders * shape.Slots,
+		named: map[string]int{}, settings: map[string]map[string]any{},
+	}
 	if shape.Retention > 0 {
-		c.settings["retention"] = shape.Retention.String()
+		c.settings[scheduler] = map[string]any{"retention": shape.Retention.String()}
 	}
 	if err := c.found(shape); err != nil {
 		c.Stop()
@@ -82,6 +86,13 @@ func (c *Cluster) found(shape Shape) error {
 		if err := configure(c.issued(n), settings); err != nil {
 			return err
 		}
+	}
+	if shape.SeaweedFS != "" {
+		bucket, err := c.startBucket(shape.SeaweedFS)
+		if err != nil {
+			return err
+		}
+		c.settings[cache] = map[string]any{"bucket": bucket}
 	}
 	for range shape.Gateways {
 		n, err := c.newNode(gateway)
@@ -140,8 +151,8 @@ func (c *Cluster) newNode(role string) (*Node, error) {
 // install gives a node a copy of the file that the cluster issued for it, and starts it.
 func (c *Cluster) install(n *Node) error {
 	err := errors.Join(copyFile(c.issued(n), c.file(n.Name)), empty(n.Dir))
-	if err == nil && n.Role == scheduler {
-		err = configure(c.file(n.Name), c.settings)
+	if settings := c.settings[n.Role]; err == nil && settings != nil {
+		err = configure(c.file(n.Name), settings)
 	}
 	if err != nil {
 		return err

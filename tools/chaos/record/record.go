@@ -45,6 +45,7 @@ const (
 	OpCount     Op = "count"   // the builders started Runs processes on Slots, without a fault
 	OpOutage    Op = "outage"  // a stretch of faults beyond the bounds: Subject is the role that was short
 	OpMishap    Op = "mishap"  // the faults may have cost the builder Subject its steps, while the builders in Args were sound
+	OpDamage    Op = "damage"  // copies of the blob Subject were harmed in the bucket: Args has how, and which
 	OpFault     Op = "fault"   // Args names it, and Subject is the role of its victim
 	OpProblem   Op = "problem" // what the faults saw break: Subject is the Promise, and Stderr the evidence
 )
@@ -89,6 +90,7 @@ type Event struct {
 	Reports map[string]workload.File `json:"reports,omitempty"` // what --reports wrote, by path
 	Runs    int                      `json:"runs,omitempty"`
 	Slots   int                      `json:"slots,omitempty"`
+	Spared  bool                     `json:"spared,omitempty"` // a damage left a good copy
 }
 
 // Took is how long the event lasted.

@@ -32,6 +32,7 @@ const (
 	Witness  Shape = "witness"  // random outputs, and a compiler that logs when it started and what it saw
 	Nap      Shape = "nap"      // one step that holds a slot for NapSeconds
 	Bulk     Shape = "bulk"     // one step with an output of up to 3 MB
+	Many     Shape = "many"     // one step whose output is a directory of hundreds of files
 	Fan      Shape = "fan"      // Revision steps that can all start at once, and one that joins their outputs
 	Long     Shape = "long"     // a Fan whose steps each hold a slot for LongSeconds
 	Careless Shape = "careless" // a Fan whose steps write for seconds, and exit with 0 whatever became of the writes
@@ -132,6 +133,8 @@ func (j Job) plan() (r recipe, sources table) {
 		r, sources = j.witness()
 	case Bulk:
 		r, sources = j.bulky()
+	case Many:
+		r, sources = j.many()
 	case Fan:
 		r, sources = j.fan("cat in >out")
 	case Long:
@@ -188,6 +191,8 @@ func (j Job) Expected(got map[string]File) (files map[string]File, steps int) {
 		return j.timedFiles(), j.Revision
 	case Probing:
 		return map[string]File{"out": j.probeAnswers()}, 1
+	case Many:
+		return j.manyFiles(), 1
 	case Fan, Long:
 		return map[string]File{"out": regular(strings.Repeat(j.Name(), j.Revision))}, j.Revision + 1
 	case Careless:

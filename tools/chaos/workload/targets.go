@@ -44,3 +44,23 @@ func (j Job) heavy() (recipe, table) {
 }
 
 func (j Job) heavyOutput() string { return strings.ReplaceAll(j.noise(), "a", "b") }
+
+// manyCount is more blobs than a scheduler asks the cache about at every build.
+const manyCount = 300
+
+func (j Job) many() (recipe, table) {
+	r, sources := j.nap()
+	only := r.Steps["nap"]
+	only.Run = shell(`name=$(cat in); mkdir out; for n in $(seq $1); do echo $name $n >out/$n; done`,
+		fmt.Sprint(manyCount))
+	r.Steps["nap"] = only
+	return r, sources
+}
+
+func (j Job) manyFiles() map[string]File {
+	files := map[string]File{"out": {Kind: KindDirectory}}
+	for n := 1; n <= manyCount; n++ {
+		files[fmt.Sprint("out/", n)] = regular(fmt.Sprintln(j.Name(), n))
+	}
+	return files
+}
