@@ -58,7 +58,7 @@ func (s *strike) choke() error {
 
 // trickle slows what all builders receive, so that a read from the cache takes most of a second.
 func (s *strike) trickle() error {
-	return s.throttled(hostsOf(s.cluster.withRole(builder)...), []int{3, 4, 6}, func() error {
+	return s.throttled(hostsOf(s.cluster.withRole(builder)...), []string{"down"}, []int{3, 4, 6}, func() error {
 		s.hold(15_000, 25_000)
 		return nil
 	})
@@ -79,16 +79,26 @@ func (s *strike) freeze() error {
 	}
 	err := errors.Join(startWith(workload.SmallStepMemory), s.settle())
 	for round := 0; round < 3 && err == nil; round++ {
-		s.hold(4000, 8000)
-		n.blows.Add(1)
-		if err = tool("fsfreeze", "--freeze", n.Dir); err == nil {
-			s.hold(4000, 9000)
-			err = tool("fsfreeze", "--unfreeze", n.Dir)
-		}
+		err = s.freezeUnderProbes(n)
 	}
 	s.hold(4000, 5000) // for the steps to end
 	n.kill()
 	return errors.Join(err, unix.Unmount(n.Dir, unix.MNT_DETACH), startWith(0))
+}
+
+func (s *strike) freezeUnderProbes(n *Node) error {
+	for range s.cluster.withRole(builder) {
+		if err := s.offer(workload.Probing, workload.ProbeDisk); err != nil {
+			return err
+		}
+	}
+	s.hold(1500, 3500)
+	n.blows.Add(1)
+	if err := tool("fsfreeze", "--freeze", n.Dir); err != nil {
+		return err
+	}
+	s.hold(4000, 9000)
+	return tool("fsfreeze", "--unfreeze", n.Dir)
 }
 
 func tool(name string, args ...string) error {

@@ -121,7 +121,7 @@ func (s *strike) slow() error {
 	if leader := s.lastLeader().host; s.rng.IntN(2) == 0 && !slices.Contains(victims, leader) {
 		victims[0] = leader
 	}
-	return s.throttled(victims, []int{1, 4, 20}, func() error {
+	return s.throttled(victims, bothWays, []int{1, 4, 20}, func() error {
 		time.Sleep(time.Until(s.end))
 		return nil
 	})
@@ -134,16 +134,18 @@ func (s *strike) crawl() error {
 	if s.rng.IntN(3) == 0 {
 		victims = victims[:1]
 	}
-	return s.throttled(victims, []int{8, 20, 40}, func() error {
+	return s.throttled(victims, bothWays, []int{8, 20, 40}, func() error {
 		_, err := s.client.Submit(s.ctx, ownJob(workload.Heavy, 0))
 		return err
 	})
 }
 
+var bothWays = []string{"up", "down"}
+
 // throttled acts while each victim sends or receives at one of some rates, in Mbit/s.
-func (s *strike) throttled(victims hosts, rates []int, act func() error) (err error) {
+func (s *strike) throttled(victims hosts, ways []string, rates []int, act func() error) (err error) {
 	for _, h := range victims {
-		way, mbits := pick(s.rng, []string{"up", "down"}), pick(s.rng, rates)
+		way, mbits := pick(s.rng, ways), pick(s.rng, rates)
 		s.note(fmt.Sprintf("%s=%dmbit-%s", h.Name, mbits, way))
 		undo, failed := s.cluster.network.Throttle(h, way == "up", mbits)
 		defer func() { err = errors.Join(err, failed, undo()) }()

@@ -7,10 +7,10 @@ import (
 
 // What the step of a Probing job may have to wait for. Its Revision says which.
 const (
-	probeLog       = iota // room in its output pipe
-	probeWorkspace        // its tracer, and the file server
-	probeHabit            // the cache, for sources that this generator did not read the last time
-	probeDisk             // the builder's disk, if its files have outgrown SmallStepMemory
+	ProbeLog       = iota // room in its output pipe
+	ProbeWorkspace        // its tracer, and the file server
+	ProbeHabit            // the cache, for sources that this generator did not read the last time
+	ProbeDisk             // the builder's disk, if its files have outgrown SmallStepMemory
 	ProbeKinds
 )
 
@@ -42,18 +42,19 @@ func (j Job) probing() (recipe, table) {
 		}
 	}
 	switch j.Revision % ProbeKinds {
-	case probeLog:
+	case ProbeLog:
 		s.Run = shell(probeScript, "", fmt.Sprint("yes | head -c ", probeLogBytes))
-	case probeWorkspace:
+	case ProbeWorkspace:
 		addSources(probes, 1000)
 		s.Run, s.Workspace = shell(probeScript, "", "cksum src/$1 >/dev/null"), &struct{}{}
-	case probeHabit:
+		s.Outputs, r.Outputs["out"] = nil, "probe^out/out"
+	case ProbeHabit:
 		addSources(12, 250_000)
 		sources["unread"], s.Inputs["unread"] = strings.Repeat("\n", 40<<20), "./unread"
 		const generate = `echo '{"steps": {}, "outputs": {"out": "./out"}}' >next.json`
 		s.Run = shell(probeScript, generate, "cksum src/* >/dev/null")
 		s.Outputs, s.Recipes, r.Outputs["out"] = nil, table{"next": "next.json"}, "probe^next^out"
-	case probeDisk:
+	case ProbeDisk:
 		fill := fmt.Sprintf("head -c %d /dev/zero >large; sync large", SmallStepMemory*3/2)
 		s.Run = shell(probeScript, fill, "dd if=name of=saved conv=fsync status=none")
 	}

@@ -81,7 +81,7 @@ func (j Job) tag(got map[string]File) string {
 
 // Printed returns the digest of what a step printed in the attempt that made the files got, or "" for nothing.
 func (j Job) Printed(step string, got map[string]File) string {
-	if j.Shape == Probing && j.Revision%ProbeKinds == probeLog {
+	if j.Shape == Probing && j.Revision%ProbeKinds == ProbeLog {
 		return regular(repeat("y", probes*probeLogBytes)).Digest
 	}
 	if j.Shape != Witness || step != "five" {
