@@ -12,10 +12,14 @@ import (
 )
 
 // damaged are the jobs whose blobs are harmed. They have small and large files, directories and generated recipes.
+// Their number is odd, so that each is pinned every other time.
 var damaged = []workload.Job{
-	{Shape: workload.Bulk}, {Shape: workload.Bulk, Revision: 2}, {Shape: workload.Many},
-	{Shape: workload.Tree}, {Shape: workload.Tree, Revision: 3},
+	{Shape: workload.Bulk}, oneLargeFile, {Shape: workload.Many}, oneLargeFile, {Shape: workload.Tree},
+	{Shape: workload.Tree, Revision: 3}, oneLargeFile,
 }
+
+// oneLargeFile comes most often, since only large objects are renewed by copies inside the bucket.
+var oneLargeFile = workload.Job{Shape: workload.Bulk, Revision: 2}
 
 // damage makes a build that shares no output with another, and harms one of its blobs in the bucket.
 func (l *load) damage(s session) error {

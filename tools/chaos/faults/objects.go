@@ -49,7 +49,8 @@ func (b *Bucket) harm(ctx context.Context, rng *rand.Rand, e record.Event, victi
 	e.Op, e.Start = record.OpDamage, time.Now()
 	for _, o := range victims {
 		var err error
-		how, at := pick(rng, []string{"flip", "truncate", "delete"}), rng.IntN(len(o.data))
+		// A flip comes twice, since only that leaves the length as it was.
+		how, at := pick(rng, []string{"flip", "flip", "truncate", "delete"}), rng.IntN(len(o.data))
 		switch how {
 		case "flip":
 			o.data[at] ^= 1 << rng.IntN(8)
