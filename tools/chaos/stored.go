@@ -44,8 +44,8 @@ func (l *load) useLate(s session, op record.Op, job workload.Job, lastUse time.T
 		var use record.Event
 		if op == record.OpBuild {
 			use = s.send(job)
-		} else {
-			use = s.act(op, job)
+		} else if use = s.act(op, job); op == record.OpLookUp && use.Files == nil {
+			use = s.act(record.OpExecute, job) // which has the hit, if a look-up tries only pinned images
 		}
 		if use.Files != nil {
 			l.useLate(s, op, job, use.Start, usesLeft-1)
