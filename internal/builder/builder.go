@@ -81,7 +81,7 @@ type builder struct {
 	rots        []rot        // oldest first
 	rotsTold    int          // on the present stream
 
-	leaderIsNarrow atomic.Bool
+	link *failover.Link // nil in some tests
 }
 
 // Run serves as a builder until stop ends, it is removed, or notice has ended and its steps have too.
@@ -121,7 +121,8 @@ func Run(stop, notice context.Context, config *cluster.NodeConfig) error {
 	}
 	b := newBuilder(config, store, watcher)
 	b.backlog, b.hasBadLink = link.Backlog, store.HasBadLink
-	go b.watchLink(ctx, link)
+	b.link = link
+	go resetWhenStuck(ctx, link)
 	go func() {
 		b.awaitDismissal(stop.Done(), notice.Done())
 		cancel()

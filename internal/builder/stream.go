@@ -20,8 +20,9 @@ import (
 
 const (
 	heartbeat = 250 * time.Millisecond
-	// narrowHeartbeat applies while heartbeats fill the leader's link.
-	narrowHeartbeat = 4 * time.Second
+	// narrowHeartbeat applies while heartbeats fill the leader's link. News then gathers, so that a short step takes one
+	// message and not four.
+	narrowHeartbeat, narrowGathering = 4 * time.Second, 500 * time.Millisecond
 	// maxSilence is three of the leader's heartbeats.
 	maxSilence = 3 * time.Second
 	// maxBacklog is how long the leader's machine may leave a message unacknowledged while its own arrive.
@@ -50,18 +51,19 @@ func stayConnected(ctx context.Context, attend func(context.Context) error) {
 	}
 }
 
+func (b *builder) leaderIsNarrow() bool { return b.link != nil && b.link.LeaderIsNarrow() }
+
 func (b *builder) silenceToBear() time.Duration {
-	if b.leaderIsNarrow.Load() {
+	if b.leaderIsNarrow() {
 		return rpc.NarrowSilence
 	}
 	return maxSilence
 }
 
-// watchLink applies maxBacklog, and notes whether the leader's link is narrow, until ctx ends.
-func (b *builder) watchLink(ctx context.Context, link *failover.Link) {
+// resetWhenStuck applies maxBacklog until ctx ends.
+func resetWhenStuck(ctx context.Context, link *failover.Link) {
 	for pause(ctx, beat.Until(100*time.Millisecond)) {
 		link.ResetIfStuck(maxBacklog)
-		b.leaderIsNarrow.Store(link.LeaderIsNarrow())
 	}
 }
 
@@ -148,7 +150,7 @@ func (b *builder) speak(ctx context.Context, stream wire.Dispatch_WorkClient, me
 	traffic.sample()
 	// The first message is padded, or a builder that can send only small ones would keep its steps by calling again and again.
 	padding := int32(wire.PacketBytes)
-	if b.leaderIsNarrow.Load() { // it would take seconds
+	if b.leaderIsNarrow() { // it would take seconds
 		padding = 0
 	}
 	for due := true; ; {
@@ -168,11 +170,13 @@ func (b *builder) speak(ctx context.Context, stream wire.Dispatch_WorkClient, me
 		}
 		select {
 		case <-b.news:
-			due = false
+			if due = false; b.leaderIsNarrow() {
+				pause(ctx, narrowGathering)
+			}
 		case padding = <-measures:
 			due = true
 		case <-tick:
-			due, tick = !b.leaderIsNarrow.Load() || time.Since(spoke) >= narrowHeartbeat, beat.After(heartbeat)
+			due, tick = !b.leaderIsNarrow() || time.Since(spoke) >= narrowHeartbeat, beat.After(heartbeat)
 			traffic.sample()
 			if processors.busy = 0; !idle { // a thousand idle builders may share one machine
 				processors.sample()

@@ -8,6 +8,7 @@ import (
 
 	"github.com/quarrylabs/quarry/internal/cache/quorum"
 	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/rpc"
 )
 
 const (
@@ -15,7 +16,9 @@ const (
 	// another owner would take, but never before minHedgeDelay.
 	slowFactor    = 4
 	minHedgeDelay = 30 * time.Millisecond
-	timePerByte   = 10 * time.Nanosecond // 100 MB/s
+	// Behind a narrow link every node is late, and a stand-in would only double the bytes.
+	narrowHedgeDelay = 8 * time.Second
+	timePerByte      = 10 * time.Nanosecond // 100 MB/s
 	// bucketGrace is added for a gateway's write: a stand-in would wait for the same bucket.
 	bucketGrace = time.Second
 
@@ -85,6 +88,9 @@ func (f *flight) overdue(now time.Time, standIns int) bool {
 	excess := wait - time.Duration(f.weight)*timePerByte - f.grace
 	for ; standIns > 0 && excess > minHedgeDelay; standIns-- {
 		excess /= slowFactor
+	}
+	if rpc.IsNarrow() && wait < narrowHedgeDelay {
+		return false
 	}
 	return excess > minHedgeDelay && wait > slowFactor*f.alternative(now) && !f.keepsUp(now)
 }

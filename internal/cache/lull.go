@@ -34,6 +34,9 @@ type pulse struct {
 
 // lull returns how long a call to the node may have got no further. The node's pulse lasts for as long as this is asked.
 func (n *node) lull() time.Duration {
+	if rpc.IsNarrow() { // pulses would take a quarter of the link
+		return n.connection.Silence()
+	}
 	n.keepPulse()
 	return max(n.connection.Silence(), time.Duration(n.pulse.stalled.Load()))
 }

@@ -13,7 +13,8 @@ import (
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
-const progressInterval = 100 * time.Millisecond
+// Each update is acknowledged, so a scheduler whose link is narrow sends fewer.
+const progressInterval, narrowProgressInterval = 100 * time.Millisecond, 2 * time.Second
 
 func errNoBuild(id string) error {
 	return status.Errorf(codes.NotFound, "there is no build %q, or it is past the retention time: 'quarry builds' lists them", id)
@@ -69,7 +70,12 @@ func (s *scheduler) Watch(request *wire.WatchRequest, stream wire.Scheduler_Watc
 		if request.GetProgress() || events != nil {
 			ticks = time.Tick(progressInterval)
 		}
+		var told time.Time
 		result, err := t.watch(ctx, request.GetId(), ticks, func() error {
+			if rpc.IsNarrow() && time.Since(told) < narrowProgressInterval {
+				return nil
+			}
+			told = time.Now()
 			if err := events.send(ctx); err != nil || !request.GetProgress() {
 				return err
 			}

@@ -68,25 +68,22 @@ Without spacing, up to 43 packets in 15 s opened connections between the two sch
 [Keeping connections that move](slow-answers.md) does not mend it either: with that fix, 2 of 2 builds had not ended after 120 s.
 
 **Fix.** Limits that follow each connection's round trip react late, and relax as soon as they have helped, so the link stayed full. A scheduler now judges its link as a whole. It is *narrow* if the round trip to most cache nodes is above 0.4 s, that to every other scheduler above 0.2 s, and it moves under 32 KiB a second.
-So neither one slow peer nor a link that is full of work counts. It stays narrow for 10 s after the last such sign, and after relapses for up to 40 s. Meanwhile:
+So neither one slow peer nor a link that is full of work counts. It stays narrow until packets have queued for under 0.1 s for 10 s, and after relapses for up to 40 s. Meanwhile:
 
-- It probes a cache node every 4 s, and waits 8 s for the answer. A witness has one call at a time, and one a second. A dead peer is dialled every 2 s.
-- It gathers its heartbeats for 0.3 s, and evaluates all builds itself, since a follower's reports took about a quarter of the link.
-- It bears 20 s of silence from a majority, a builder or a connection, and 8 s from a leader.
-- Its standing tells builders, which then send a heartbeat every 4 s, leave out the 9,000 bytes that pad a greeting, and bear 20 s too.
+- It probes a cache node every 4 s, and waits 8 s for the answer. A witness has one call at a time, and one in 2 s. A dead peer is dialled every 2 s. Its reads have no pulse, and no stand-in for 8 s.
+- It gathers its heartbeats for 0.55 s, and evaluates all builds itself, since a follower's reports took about a quarter of the link.
+- It bears 20 s of silence from a majority, a builder or a connection, and 8 s from a leader. Candidates take turns of 3 s, since their votes kept crossing.
+- Its standing tells builders, which then send a heartbeat every 4 s, gather their news for 0.5 s, leave out the 9,000 bytes that pad a greeting, and bear 20 s too. Callers wait 6 s before a detour.
+- It tells of a build's progress every 2 s, and answers `status` after 5 s. One script that asked every second had taken a third of the link, in handshakes.
 - No leader gives way to it, and it gives way to any scheduler on a sound link.
 
 The logs showed one more cause. A new leader resigned after 3 s, since the last word of its dead predecessor still counted as that of a better rival. The next election took 15 to 40 s. Only peers that it has heard as the leader count now.
 
-| `tbf` at 32 kbit/s, three or four runs at once on three cores | the build ended after |
-| --- | --- |
-| 1 builder, before | 41; 46 s |
-| 1 builder, narrow links | 24 to 37 s, in 8 runs |
-| 4 builders, narrow links | 58; 62; 66 s |
-| 4 builders, and no resignation or padding | 41 to 45 s, in 4 runs |
+A first version had only the probes, witnesses, heartbeats and silences. It ended the build of two steps after 24 to 37 s, in 8 runs. But a recorded check, with three builders, two builds of 23 steps and that script, failed in 5 of 5 runs.
+With the rest, those builds ended 36 to 52 s after the leader's death, in 3 runs. About 15 s of that is the backlog from before the link was found narrow. The parts were not measured one by one.
 
-**Cost.** While a scheduler is narrow, and so for up to 40 s after its link has recovered, a commit takes up to a second longer, its news of cache nodes is 4 s old, and a builder that is cut off keeps its steps for 24 s.
-Builders of 0.8 send as much as ever. Each builder and waiting client still takes 100 to 200 bytes a second, so such a link carries only about a dozen.
+**Cost.** While a scheduler is narrow, and so for up to 40 s after its link has recovered, each step takes about a second longer, `status` takes 5 s, its news of cache nodes is 4 s old, and a builder that is cut off keeps its steps for 24 s.
+Builders of 0.8 send as much as ever. Each builder and waiting client still takes 100 to 200 bytes a second, so such a link can carry only about a dozen.
 
-**Tests.** `TestALeaderBehindAFullLinkKeepsItsPlace`, whose leader is now told that its link is narrow. `TestOnlyASchedulersOwnLinkThatLittleFillsIsNarrow`, `TestALinkThatFillsAgainStaysNarrowForLonger`, `TestANarrowLeaderGivesWayOnlyToAWideLink`, `TestALeaderDoesNotResignForItsDeadPredecessor` and `TestABuildersSilenceIsExcusedOnlyBehindANarrowLinkAndNotForEver`.
+**Tests.** `TestALeaderBehindAFullLinkKeepsItsPlace`, whose leader is now told that its link is narrow. `TestOnlyASchedulersOwnLinkThatLittleFillsIsNarrow`, `TestALinkThatFillsAgainStaysNarrowForLonger`, `TestANarrowLeaderGivesWayOnlyToAWideLink`, `TestVotesDoNotKeepCrossingBehindNarrowLinks`, `TestALeaderDoesNotResignForItsDeadPredecessor` and `TestABuildersSilenceIsExcusedOnlyBehindANarrowLinkAndNotForEver`.
 Only the scenario, which needs real packets, shows that the parts suffice.

@@ -1,6 +1,7 @@
 package succession
 
 import (
+	"cmp"
 	"slices"
 	"time"
 )
@@ -14,12 +15,15 @@ const (
 	// long each time that it then fills again within relapseWithin.
 	shortestHold, longestHold = 10 * time.Second, 40 * time.Second
 	relapseWithin             = 20 * time.Second
+	// That while begins only once even the fewer packets queue for under stillQueued.
+	stillQueued = 100 * time.Millisecond
 )
 
 // A Gauge finds out whether heartbeats fill a scheduler's link. Its zero value is ready.
 type Gauge struct {
 	older, newer Sample // a second apart
 	hold, until  time.Duration
+	least        time.Duration // that the round trip to most cache nodes has ever been
 }
 
 // Narrow takes the round trips to the cache nodes that are connected, and to the other schedulers that are heard.
@@ -28,8 +32,14 @@ func (g *Gauge) Narrow(traffic Sample, caches, peers []time.Duration) bool {
 	if now-g.newer.At >= time.Second {
 		g.older, g.newer = g.newer, traffic
 	}
-	quick := slices.DeleteFunc(slices.Clone(caches), func(trip time.Duration) bool { return trip > fullLink })
-	full := 2*len(quick) < len(caches) && (len(peers) == 0 || slices.Min(peers) > fullLink/2)
+	if len(caches) == 0 {
+		return now < g.until
+	}
+	most, limit := slices.Sorted(slices.Values(caches))[(len(caches)-1)/2], fullLink
+	if g.least = min(cmp.Or(g.least, most), most); now < g.until {
+		limit = min(limit, g.least+stillQueued)
+	}
+	full := most > limit && (len(peers) == 0 || slices.Min(peers) > limit/2)
 	if full && float64(traffic.Bytes-g.older.Bytes) < narrowRate*(now-g.older.At).Seconds() {
 		switch {
 		case g.hold == 0 || now >= g.until+relapseWithin:

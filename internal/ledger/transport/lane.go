@@ -85,7 +85,7 @@ func (t *Transport) feed(ctx context.Context, l *lane, roundTrip func() time.Dur
 		var err error
 		hold := l.link.hold(time.Now(), roundTrip)
 		if l.prompt && rpc.IsNarrow() {
-			hold = longestHold
+			hold = narrowHold
 		}
 		if hold == 0 || message.GetChunk() != nil {
 			complete(message)

@@ -31,8 +31,8 @@ type link struct {
 	synced  atomic.Bool
 	fitness atomic.Pointer[wire.Fitness]
 
-	calls  atomic.Int32 // that a witness has yet to answer
-	called atomic.Pointer[time.Time]
+	calls  atomic.Int32              // that a witness has yet to answer
+	called atomic.Pointer[time.Time] // or sent a standing behind a narrow link
 }
 
 func (k *link) hear(message *wire.LedgerMessage) {

@@ -33,7 +33,9 @@ const (
 
 	// Behind a narrow link, a peer is up for narrowUpInterval, and a witness has one call at a time, with a pause.
 	narrowUpInterval   = 5 * time.Second
-	narrowWitnessPause = time.Second
+	narrowWitnessPause = 2 * time.Second
+	// Prompt messages then gather for narrowHold, just under the silence that a peer bears, with about one standing.
+	narrowHold, narrowStandingPause = 550 * time.Millisecond, 450 * time.Millisecond
 )
 
 // Config describes a transport.
@@ -91,7 +93,10 @@ func (t *Transport) Send(to uint64, message *wire.LedgerMessage) {
 	case k == nil:
 	case isBulk(message):
 		k.bulk.send(message)
-	default:
+	case message.GetStanding() == nil || !rpc.IsNarrow():
+		k.prompt.send(message)
+	case !within(&k.called, narrowStandingPause):
+		k.called.Store(new(time.Now()))
 		k.prompt.send(message)
 	}
 }

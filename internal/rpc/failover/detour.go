@@ -105,6 +105,8 @@ func (l *Link) seek(c *contact) {
 	switch {
 	case c.standing.GetLeading():
 		wait = 1 // it has been silent for long enough
+	case l.contacts[relay].standing.GetNarrow():
+		wait = narrowReviews
 	case c.standing != nil:
 		wait = silentReviews // it may still be taking over
 	}
