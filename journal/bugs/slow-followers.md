@@ -67,8 +67,8 @@ Without spacing, up to 43 packets in 15 s opened connections between the two sch
 
 [Keeping connections that move](slow-answers.md) does not mend it either: with that fix, 2 of 2 builds had not ended after 120 s.
 
-**Fix.** Limits that follow each connection's round trip react late, and relax as soon as they have helped, so the link stayed full. A scheduler now judges its link as a whole. It is *narrow* if the round trip to most cache nodes is above 0.4 s, that to every other scheduler above 0.2 s, and it moves under 32 KiB a second.
-So neither one slow peer nor a link that is full of work counts. It stays narrow until packets have queued for under 0.1 s for 10 s, and after relapses for up to 40 s. Meanwhile:
+**Fix.** Limits that follow each connection's round trip react late, and relax as soon as they have helped, so the link stayed full. A scheduler now judges its link as a whole. It is *narrow* if the round trip to most cache nodes is above 0.4 s, and 0.2 s above its least, that to every other scheduler above 0.2 s, and it moves under 32 KiB a second.
+So neither one slow peer, nor a long link, nor a link that is full of work counts. It stays narrow until packets have queued for under 0.1 s for 10 s, and after relapses for up to 40 s. Meanwhile:
 
 - It probes a cache node every 4 s, and waits 8 s for the answer. A witness has one call at a time, and one in 2 s. A dead peer is dialled every 2 s. Its reads have no pulse, and no stand-in for 8 s.
 - It gathers its heartbeats for 0.55 s, and evaluates all builds itself, since a follower's reports took about a quarter of the link.

@@ -17,13 +17,15 @@ const (
 	relapseWithin             = 20 * time.Second
 	// That while begins only once even the fewer packets queue for under stillQueued.
 	stillQueued = 100 * time.Millisecond
+	// A link that is only long is not full. Its least round trip rises by leastDrift a tick, since routes change.
+	leastDrift = 100 * time.Microsecond
 )
 
 // A Gauge finds out whether heartbeats fill a scheduler's link. Its zero value is ready.
 type Gauge struct {
 	older, newer Sample // a second apart
 	hold, until  time.Duration
-	least        time.Duration // that the round trip to most cache nodes has ever been
+	least        time.Duration // that the round trip to most cache nodes has lately been
 }
 
 // Narrow takes the round trips to the cache nodes that are connected, and to the other schedulers that are heard.
@@ -35,11 +37,13 @@ func (g *Gauge) Narrow(traffic Sample, caches, peers []time.Duration) bool {
 	if len(caches) == 0 {
 		return now < g.until
 	}
-	most, limit := slices.Sorted(slices.Values(caches))[(len(caches)-1)/2], fullLink
-	if g.least = min(cmp.Or(g.least, most), most); now < g.until {
-		limit = min(limit, g.least+stillQueued)
+	most := slices.Sorted(slices.Values(caches))[(len(caches)-1)/2]
+	g.least = min(cmp.Or(g.least, most)+leastDrift, most)
+	limit := g.least + stillQueued
+	if now >= g.until {
+		limit = max(limit+stillQueued, fullLink)
 	}
-	full := most > limit && (len(peers) == 0 || slices.Min(peers) > limit/2)
+	full := most > limit && (len(peers) == 0 || slices.Min(peers) > min(limit, fullLink)/2)
 	if full && float64(traffic.Bytes-g.older.Bytes) < narrowRate*(now-g.older.At).Seconds() {
 		switch {
 		case g.hold == 0 || now >= g.until+relapseWithin:

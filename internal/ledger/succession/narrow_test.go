@@ -24,8 +24,21 @@ func TestOnlyASchedulersOwnLinkThatLittleFillsIsNarrow(t *testing.T) {
 		"a link that work fills":   {1 << 20, times{slow, slow, slow}, times{slow}, false},
 		"one of two nodes is slow": {4000, times{slow, quick}, nil, false},
 	} {
-		if got := new(Gauge).Narrow(Sample{Bytes: test.rate, At: time.Second}, test.caches, test.peers); got != test.want {
+		var gauge Gauge
+		gauge.Narrow(Sample{}, times{quick}, nil)
+		if got := gauge.Narrow(Sample{Bytes: test.rate, At: time.Second}, test.caches, test.peers); got != test.want {
 			t.Errorf("%s: narrow is %v", name, got)
+		}
+	}
+}
+
+func TestALinkThatIsOnlyLongIsNotNarrow(t *testing.T) {
+	var distant, rerouted Gauge
+	rerouted.Narrow(Sample{}, times{quick}, nil)
+	for now := TickInterval; now < time.Hour; now += TickInterval {
+		if distant.Narrow(Sample{At: now}, times{slow}, nil) ||
+			rerouted.Narrow(Sample{At: now}, times{slow / 2}, nil) && now > 10*time.Minute {
+			t.Fatalf("it is narrow after %v", now)
 		}
 	}
 }
@@ -33,6 +46,7 @@ func TestOnlyASchedulersOwnLinkThatLittleFillsIsNarrow(t *testing.T) {
 func TestALinkThatFillsAgainStaysNarrowForLonger(t *testing.T) {
 	var gauge Gauge
 	var now time.Duration
+	gauge.Narrow(Sample{}, times{quick}, nil)
 	for _, spell := range []struct{ after, lasts time.Duration }{
 		{time.Second, shortestHold}, {time.Second, 2 * shortestHold}, {time.Second, longestHold},
 		{time.Second, longestHold}, {relapseWithin, shortestHold},
