@@ -1,6 +1,7 @@
 package e2e_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -50,4 +51,35 @@ func TestAWorkspaceGeneratorBearsTheLongestPath(t *testing.T) {
 	w.Write("text", listingRecipe)
 	w.Write("src/a", w.Salt)
 	w.Build(w.WriteRecipe("build.json", observedGenerator("mkdir -p "+dir+"; touch "+dir+"file")))
+}
+
+func TestAnInputLargerThanOneBuildersDiskGoesToAnother(t *testing.T) {
+	cluster, w := onOwn(t, "--schedulers=1", "--caches=1", "--builders=2", "--slots=1")
+	restartUnshared(t, cluster, `mount -t tmpfs -o size=32m small "$0"`, cluster.Role("builder")[0].Dir)
+	roomy := cluster.Role("builder")[1] // which must have the same image
+	roomy.Kill(t)
+	cluster.AwaitDown(t, roomy)
+	w.Shell(fmt.Sprintf(`sed -i '1s/{/{"unguarded": true,/' %q`, cluster.Dir+"/config/"+roomy.Name+".json"))
+	roomy.Argv = append([]string{"unshare", "-Urm"}, roomy.Argv...)
+	roomy.Restart(t)
+	cluster.AwaitSynced(t)
+	w.Shell("head -c 40M /dev/urandom >large")
+	var ids []string
+	for i := range 4 { // more than the other builder has slots for
+		reader := shell(fmt.Sprint("sleep 1; cksum large >out # ", i), inputs{"large": "./large"})
+		ids = append(ids, w.Detach(w.WriteRecipe("build.json", only(reader))))
+	}
+	for _, id := range ids {
+		w.Wait(id)
+	}
+}
+
+func TestAnOutputLargerThanTheCacheDoesNotRepeatItsStep(t *testing.T) {
+	cluster, w := onOwn(t, small()...)
+	moveToSmallDisk(t, cluster, cluster.Role("cache")[0], false)
+	cluster.AwaitSynced(t)
+	w.BuildFails("cache_unavailable", w.WriteRecipe("build.json", only(shell(pastSmallDisk+" >out", nil))))
+	if runs := w.Status().Executions; runs != 1 {
+		t.Errorf("the step ran %d times", runs)
+	}
 }
