@@ -210,10 +210,9 @@ func TestSignalsDoNotInterruptHeldCalls(t *testing.T) {
 	if output != "0 1;0 1;" {
 		t.Errorf("failures and interrupted reads: %s", output)
 	}
-	// A stop for the tracer looks alike, so the first SIGCONT may come too early.
-	spec := f.shell(`sh -c 'kill -STOP $$; echo woke; : >/tmp/woke' &
-		until grep -q '^State:.[tT]' /proc/$!/status; do :; done
-		until [ -e /tmp/woke ]; do kill -CONT $! 2>/dev/null; done; wait; (sleep 1000; :) &`)
+	// With job control, a wait ends at the child's own stop, and at none for the tracer.
+	spec := f.shell(`bash -c 'set -m; sh -c "kill -STOP \$\$; echo woke" &
+		wait $!; test $? = 147 && set +m && kill -CONT $!' 2>/dev/null | cat; (sleep 1000; :) &`)
 	if _, output := f.observe(spec); output != "woke" {
 		t.Errorf("a stopped shell printed %q", output)
 	}

@@ -6,6 +6,6 @@
 
 **Cause.** The test's. The parent took a stop for the tracer for the shell's own, and sent its one SIGCONT too early. Another, sent by hand, ended the wait.
 
-**Fix.** The parent still waits for the stop, and then repeats the signal until the shell has woken.
+**Fix.** The parent learns of the stop from `wait`, and sends one signal. At first it repeated the signal, which would have passed a tracer that swallows one.
 
 **Cost.** None.

@@ -144,6 +144,9 @@ func TestAnOnlyCopyThatCannotBeReadIsNotCalledMissing(t *testing.T) {
 		t.Errorf("it is called missing: %v", err)
 	}
 	check(t, client.ConfirmMissing(t.Context(), []content.Ref{content.RefOf([]byte("never written"))}))
+	if sizes, err := client.Sizes(t.Context(), []content.Digest{ref.Digest}); !errors.Is(err, content.ErrUnavailable) {
+		t.Errorf("a plain reader is told %v, %v", sizes, err)
+	}
 	asBuild := content.WithPresumption(t.Context(), new(content.Presumption))
 	if sizes, err := client.Sizes(asBuild, []content.Digest{ref.Digest}); err != nil || sizes[0] != -1 {
 		t.Errorf("a build could not make it again: %v, %v", sizes, err)
