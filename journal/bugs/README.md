@@ -55,7 +55,7 @@ Those that are still open are the [known issues](../../docs/known-issues.md). De
 | [A failed removal hid a link to an input](failed-removal-hides-a-link.md) | The guess at links from observed calls is gone. |
 | [Another program adds a file under a step](visitors-add-files.md) | A step's files have no path, or the step is refused. |
 | [A quarantine missed what a wrong clock had recorded](quarantine-under-wrong-clocks.md) | Rules go by the ledger's stopwatch, and spare nothing before a break. |
-| [Open: a signal can make `sysinfo` fail](held-sysinfo.md) | It interrupts the held call. |
+| [A held `sysinfo` could be interrupted](held-sysinfo.md) | BPF sees it. Open: unguarded builders |
 | [Emptying a builder's directory cut a run on disk short](emptied-under-a-run-on-disk.md) | A run on disk has a volume with no name. |
 | [Small gaps of the translation](translation-small-gaps.md) | `#import`, a chosen time of access and high limits are now as under ninja. |
 | [A step's own time limit passed while it waited for Quarry](timed-out-probes.md) | All waits go into one tally, and a second voids the run |
@@ -74,9 +74,11 @@ Those that are still open are the [known issues](../../docs/known-issues.md). De
 | [One report past a limit lost the others](report-past-a-limit.md) | Each is collected by itself. |
 | [Looking for mapped inputs held steps up, uncounted](copy-ups-hold-a-step-up.md) | The looks count as a wait. |
 | [A mapped input stayed old if its directory was then replaced](mapping-behind-a-replaced-directory.md) | A redirected directory covers all. |
-| [Two kinds of wait for a builder go uncounted](waits-that-go-uncounted.md) | Open. |
-| [A run can be void, or repeated, with no fault](sound-runs-are-void.md) | Open. |
-| [A step that reads its limits hides kills from an unguarded builder](reading-limits-hides-kills.md) | Open. |
+| [Three kinds of wait for a builder went uncounted](waits-that-go-uncounted.md) | each look is a sample of its round |
+| [Runs were void, or repeated, with no fault](sound-runs-are-void.md) | a gap counts only with a call; swarms give way |
+| [A step that read its limits hid kills from an unguarded builder](reading-limits-hides-kills.md) | only a finite limit counts |
+| [A step that is held up with no fault runs twice](held-up-steps-run-twice.md) | Open: a right result comes first |
+| [A step that was still starting was charged Quarry's own program](starting-step-is-charged-the-program.md) | it shares the supervisor's memory up to its exec |
 
 ## Bugs in `quarry ninja`
 
@@ -166,7 +168,7 @@ Those that are still open are the [known issues](../../docs/known-issues.md). De
 | [Catching up never ended at 10 Mbit/s](slow-checkpoint.md) | Chunks were asked for again faster than they could arrive. |
 | [A leader whose large packets were dropped](large-packets.md) | Heartbeats passed for a working link. |
 | [Six ways to have no leader beside a connected majority](stuck-beside-a-majority.md) | Small faults in rejoining, overruling and removing. |
-| [Partly open: followers behind 32 kbit/s cost the leader](slow-followers.md) | Idle traffic alone filled such a link. Messages now gather, and the limit of silence follows the round trip. |
+| [Schedulers behind 32 kbit/s kept no leader](slow-followers.md) | Idle traffic alone filled such a link. A scheduler now notices, sends less and bears more silence. |
 | [A late cache node had no say in the period](late-nodes-period.md) | A near node that had lost touch outvoted slower sound ones. |
 | [`remove` discarded the only copy](removing-the-only-copy.md) | Newcomers have lost nothing, but may never have had it. |
 | [Builds succeeded with an output that could not be fetched](unreported-losses.md) | Nodes now count their losses for the schedulers. |
@@ -236,14 +238,14 @@ Those that are still open are the [known issues](../../docs/known-issues.md). De
 | [A full disk kept its marks through a restore](full-disk-keeps-marks.md) | The error was dropped. |
 | [`remove` called a running gateway absent](gateway-passed-for-absent.md) | It was taken for a builder. |
 | [A drained node raised a critical alert](drained-node-raises-an-alert.md) | It counted as down. |
-| [A used token works again after the ledger is lost](used-token-after-a-lost-ledger.md) | Open: only the ledger records a use. |
-| [An image of an unused permit founds a second ledger](image-of-a-permit.md) | Open: nothing tells it from a first start. |
+| [A used token worked again after the ledger was lost](used-token-after-a-lost-ledger.md) | An overrule voids tokens. |
+| [An image of an unused permit founds a second ledger](image-of-a-permit.md) | A permit lasts a week. Within that, nothing tells it from a first start. |
 | [Failed syncs deleted an intact ledger](failed-syncs-delete-the-ledger.md) | A failed write is no damage |
 | [A restore had pinned content collected](restore-collects-content.md) | The horizon spoke of other disks |
 | [A revoked name was listed as a scheduler](revoked-scheduler-is-listed.md) | It is listed before it shows a certificate |
-| [Tokens go by the leader's clock alone](tokens-by-one-clock.md) | Open |
-| [Nodes accept each other's expired credentials](expired-nodes.md) | Open |
-| [Clients and builders call a revoked node](calls-to-a-revoked-node.md) | Open |
+| [Tokens went by the leader's clock alone](tokens-by-one-clock.md) | They go by the ledger's stopwatch. |
+| [Nodes accepted each other's expired credentials](expired-nodes.md) | They expire by time that nodes have counted. |
+| [Clients and builders called a revoked node](calls-to-a-revoked-node.md) | They hear a scheduler first, if any answers. |
 | [A renewal in a bucket handed rot on](renewal-hands-rot-on.md) | An object counted by its length. |
 | [An outage inside the bucket was taken for a loss](outage-taken-for-loss.md) | Unreadable is now a third answer. |
 | [An empty or wrong bucket passed for the right one](empty-bucket-passes.md) | A node knows its bucket by an anchor. |
@@ -280,7 +282,7 @@ Those that are still open are the [known issues](../../docs/known-issues.md). De
 | [An office's gateway took users who could not reach it](gateway-out-of-reach.md) | Choose among those in reach |
 | [Bazel's downloads went past their gateway's own site cache](bazel-past-the-site-cache.md) | The gateway reads through it |
 | [Bazel fails on an action with 30,000 declared outputs](bazel-takes-4-mib.md) | Bazel's own limit, stated in bazel.md |
-| [A gateway has an expired certificate while every scheduler's clock is far behind](gateway-under-slow-clocks.md) | Open |
+| [A gateway has an expired certificate while every scheduler's clock is far behind](gateway-under-slow-clocks.md) | Proven time outlasts restarts. After a long stop, nobody knows the date. |
 | [Go's cache shared what a `-toolexec` had rewritten](go-shares-a-tools-build.md) | Such a command shares nothing. |
 | [A pin's list left out content that was only away](list-made-while-content-is-away.md) | The list names what it missed. |
 | [0.8's client could not back up an upgraded cluster](old-client-cannot-back-up.md) | New rows go under a key that it passes. |
@@ -365,7 +367,7 @@ Those that are still open are the [known issues](../../docs/known-issues.md). De
 | [Attempts after a failover](attempts-after-a-failover.md) | Open. |
 | [A larger builder is overlooked](larger-builder-overlooked.md) | Open. |
 | [`step_memory_bytes` fails steps needlessly](step-memory-bytes.md) | Open. |
-| [A leader without descriptors](leader-without-descriptors.md) | Open. |
+| [A leader without descriptors](leader-without-descriptors.md) | Connections that only wait are sent away. |
 | [Tests could skip in CI](silent-skips.md) | One test demands what they need. |
 | [Two runs of bazelrc refused each other](bazelrc-at-once.md) | They take turns. |
 | [`wait` removed other recipes' reports](wait-removes-other-reports.md) | It goes by the record's recipe file. |
@@ -375,7 +377,7 @@ Those that are still open are the [known issues](../../docs/known-issues.md). De
 | [A file of events was replaced](events-file-replaced.md) | It is emptied in place. |
 | [An upgrade dropped a pinned report](upgrade-drops-a-pinned-report.md) | Earlier builds keep their reruns. |
 | [`attest` was quadratic](attest-was-quadratic.md) | It asks by name and id. |
-| [A test of the tracer could hang](early-sigcont-in-a-test.md) | It repeats its signal. |
+| [A test of the tracer could hang](early-sigcont-in-a-test.md) | It waits for the stop itself. |
 | [A builder kept every version of a large directory](builder-keeps-large-directories.md) | Light and heavy generations turn together. |
 | [The leader kept the failures of builds that were asked about](views-keep-failures.md) | A view is weighed with them. |
 | [Each waiting client cost the leader memory for every waiting step](followers-copy-wants.md) | Followers share one index. |
@@ -521,7 +523,7 @@ Those that are still open are the [known issues](../../docs/known-issues.md). De
 | [`builds` listed a build twice](reused-key-listed-twice.md) | A row must match its record's index. |
 | [A clock that was set back had outputs collected](clock-set-back-collected-outputs.md) | Ledger indexes tell which builds are older than the process. |
 | [Two commands dropped settings](dropped-settings.md) | `add-scheduler` copies them, and `join --replace` keeps addresses. |
-| [Partly open: one machine's clock locked users out](one-machines-clock.md) | A user asks all schedulers, and keeps the earlier of two dates. |
+| [One machine's clock locked users out](one-machines-clock.md) | A refusal also needs time that nodes have counted. |
 | [A build waited beside an idle builder](idle-builder-spared.md) | A starved builder is spared only until a step has waited 40 s. |
 | [`steps` came in several orders](steps-order.md) | It sorts by name and id. |
 | [Questions failed at once without a cache](questions-without-a-cache.md) | They ask again for 60 s, and exit with 69. |
