@@ -25,6 +25,7 @@ type assigner struct {
 // assign hands out a pool's free slots.
 func (as *assigner) assign(p *pool) {
 	p.Work.queue.Slots = p.Slots
+	wakeContested(p)
 	for _, b := range slices.Clone(p.Work.reserving) {
 		as.honour(p, b)
 	}
@@ -115,7 +116,7 @@ func (as *assigner) lease(t *task, share *share, b *builder, short bool) *wire.L
 	a := &attempt{
 		name: leaseName{as.config.Term, as.nextSerial()}, key: t.taskKey, families: t.spec.Families,
 		builder: b, started: as.now, onSuspect: b.Suspect(), short: short, failedRuns: t.failed, cohort: t.cohort,
-		saturated: b.Saturated,
+		saturated: b.Saturated, owner: share.Build.build,
 	}
 	u := as.pace.urgencyOf(t, share)
 	if u.slack > 0 {
@@ -146,6 +147,8 @@ func (as *assigner) lease(t *task, share *share, b *builder, short bool) *wire.L
 	if t.rerun {
 		a.origin = a.originNow()
 		lease.Origin = a.origin
+	} else {
+		lease.Origin = &wire.Origin{Build: a.owner.id}
 	}
 	if t.against != (step.ID{}) {
 		lease.Against = t.spec.Against[:]

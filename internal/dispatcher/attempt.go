@@ -36,7 +36,8 @@ type attempt struct {
 	key        taskKey
 	families   []content.Digest // in which its result may be filed
 	failedRuns int              // before it
-	origin     *wire.Origin     // of a rerun, as in its lease
+	origin     *wire.Origin     // of a rerun or an adopted attempt, as in its lease
+	owner      *build           // see owner.go
 	task       *task            // nil once nobody waits for it
 	builder    *builder
 	cohort     *cohort       // of its task, when it began

@@ -120,10 +120,12 @@ func (es *estimator) learnLikes(a *attempt, report *wire.Report, result *wire.St
 	}
 }
 
-// watchRuns looks for late runs once a second, and at each tick while a straggler has any.
+// watchRuns looks for late runs once a second, and at each tick while a straggler has any, or a paced build has had
+// some.
 func (wd *watchdog) watchRuns(everySecond bool) {
 	pressing := func(b *builder) bool { return b.Straggling() && b.Used > 0 }
-	if !everySecond && !slices.ContainsFunc(wd.Fleet.Roster(), pressing) {
+	if !everySecond && !slices.ContainsFunc(wd.Fleet.Roster(), pressing) &&
+		!slices.ContainsFunc(wd.Fleet.Staffed, mispaces) {
 		return
 	}
 	var long []*attempt

@@ -156,6 +156,9 @@ func (bd *board) addWaiter(t *task, b *build, want step.Want) {
 		if t.needed == 1 { // adopted or bequeathed, and so far nobody's
 			a.charge(b.shareIn(t.pool))
 		}
+		if t.needed == 1 || a.owner == nil || b.priority > a.owner.priority {
+			bd.tellOwner(a, b)
+		}
 		bd.tellJoiners(a, a.origin)
 	}
 	switch t.state {
@@ -209,7 +212,7 @@ func (tm *term) countQueued(p *pool, change int) {
 	if p.Work.queued == 0 {
 		p.Work.line = line{since: tm.now}
 	}
-	p.Work.queued += change
+	p.Work.queued, p.Work.grown = p.Work.queued+change, p.Work.grown || change > 0
 }
 
 func count(condition bool) int {

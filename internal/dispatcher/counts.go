@@ -28,9 +28,9 @@ func inheritCounts(recorded []*wire.StepStopped) counts {
 	return c
 }
 
-// noteCounts takes a task's failed runs and hand-backs. proposeCounts must follow.
-func (bd *board) noteCounts(t *task) {
-	bd.counts.of[t.id] = tally{bd.counts.of[t.id].stops, t.failed, t.handBacks}
+// noteCounts takes a task's failed runs and hand-backs, and some more stops. proposeCounts must follow.
+func (bd *board) noteCounts(t *task, stops int) {
+	bd.counts.of[t.id] = tally{bd.counts.of[t.id].stops + stops, t.failed, t.handBacks}
 	if t.spec == nil {
 		bd.counts.inherited = append(bd.counts.inherited, t.id)
 	}

@@ -42,7 +42,7 @@ func (d *Dispatcher) fail(t *task, a *attempt, failure *step.Failure) {
 	}
 	if again || t.spec == nil {
 		a.attach(t)
-		d.noteCounts(t)
+		d.noteCounts(t, 0)
 	} else {
 		d.conclude(t, step.Answer{Failure: failure})
 	}

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/dispatcher"
 	"github.com/quarrylabs/quarry/internal/dispatcher/fleet"
@@ -76,6 +78,13 @@ func (f *farm) carryOut(effects dispatcher.Effects) {
 		b := f.builders[slices.IndexFunc(f.builders, func(b *builder) bool { return b.connection == message.Connection })]
 		for _, lease := range message.Body.GetLeases() {
 			b.running, f.started = append(b.running, lease), append(f.started, string(lease.GetStepName()))
+		}
+		for _, joiners := range message.Body.GetJoiners() {
+			for _, lease := range b.running {
+				if proto.Equal(lease.GetName(), joiners.GetName()) && !lease.GetRerun() {
+					proto.Merge(lease, &wire.Lease{Origin: &wire.Origin{Builds: joiners.GetBuilds()}})
+				}
+			}
 		}
 		b.measure += int(message.Body.GetMeasure())
 		b.recalled = append(b.recalled, message.Body.GetRecalls()...)

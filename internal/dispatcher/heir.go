@@ -41,5 +41,10 @@ func (bd *board) release(b *build, t *task) {
 	if t.passOn(b); t.needed == 0 && !b.keepForHeir(t) && !bd.keepForUnheard(t) {
 		bd.end(t)
 	}
+	for _, a := range t.attempts {
+		if a.owner == b {
+			bd.tellOwner(a, t.keenest())
+		}
+	}
 	bd.requireAnew(t)
 }

@@ -61,7 +61,7 @@ func (t *task) keepsOff(b *builder) bool {
 func (bd *board) handBack(t *task, a *attempt) {
 	if t.handBacks += count(!a.repeats); t.handBacks < MaxHandBacks || len(t.attempts) > 0 {
 		bd.takeover.noteHandBack(t, bd.now)
-		bd.noteCounts(t)
+		bd.noteCounts(t, 0)
 		bd.proposeCounts(t.id)
 		bd.retryIfIdle(t)
 		return

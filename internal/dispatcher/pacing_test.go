@@ -150,7 +150,7 @@ func TestSlackShrinksOnceTheStepsOverrunTheirUsualTimes(t *testing.T) {
 		b.state.Busy = 0.5
 		f.pass(tick)
 		f.submit("edit", "u", edit()...)
-		for range 32 {
+		for range 25 {
 			earlier := len(b.running)
 			f.pass(tick)
 			message := &wire.BuilderMessage{State: b.state}
@@ -166,7 +166,18 @@ func TestSlackShrinksOnceTheStepsOverrunTheirUsualTimes(t *testing.T) {
 		if grown {
 			f.wantStartedBetween(501, 501)
 		} else {
-			f.wantStartedBetween(120, 150)
+			f.wantStartedBetween(90, 120)
 		}
 	}
+}
+
+func TestPacingCostsNoBatchBuildItsTenth(t *testing.T) {
+	f := newFarm(t)
+	b := f.addBuilder("b", 200)
+	f.AddBuild("nightly", "u", wire.Batch, false)
+	f.submit("bystander", "v")
+	f.Want("nightly", series("nightly", 100))
+	f.flush()
+	f.submit("large", "v", series("large", 200)...)
+	f.wantCount("batch steps", b.count("nightly"), 20)
 }

@@ -23,6 +23,7 @@ type poolWork struct {
 	tasks            int // that have not ended
 	queue            queue.Queue[*task, *buildInPool]
 	queued           int
+	grown            bool   // that, since wakeContested last acted
 	demand, stranded demand // of the steps that wait, and of those that are parked
 	line             line
 	haste            haste

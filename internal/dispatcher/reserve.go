@@ -49,7 +49,8 @@ func release(p *pool, b *builder) {
 func (as *assigner) honour(p *pool, b *builder) {
 	r := b.Work.reservation
 	// Builds that have joined or left may have changed the step's size, or its priority.
-	if r.task.state != reserved || !b.Size().Holds(r.task.size()) || r.task.keenest().priority != r.share.Priority() {
+	if r.task.state != reserved || !b.Size().Holds(r.task.size()) || r.share.Build.dropped ||
+		r.task.keenest().priority != r.share.Priority() {
 		as.giveUp(p, b)
 		return
 	}

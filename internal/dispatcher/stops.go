@@ -15,9 +15,7 @@ func (pr *preemptor) stop(a *attempt) {
 		return
 	}
 	if !t.isGuessed() {
-		c := pr.counts.of[t.id]
-		c.stops++
-		pr.counts.of[t.id] = c
+		pr.noteCounts(t, 1)
 		pr.totals.stops++
 		a.stopping, pr.counts.unrecorded[pr.proposeCounts(t.id)] = true, a
 	}

@@ -59,6 +59,7 @@ func (ls *lessor) restate(b *builder, lease *wire.Lease) {
 	if a.task == nil {
 		ls.abort(a) // again, in case the last stream lost the message
 	} else {
+		ls.tellOwner(a, a.task.keenest())
 		ls.tellJoiners(a, lease.GetOrigin())
 	}
 }
@@ -109,7 +110,7 @@ func (ls *lessor) adopt(b *builder, lease *wire.Lease) *attempt {
 func (ls *lessor) SetUnheard(unheard bool) { ls.takeover.unheard = unheard }
 
 // SetUnstated says whether some inherited build has more wants than it has had room to state. An adopted step that no
-// build has asked for then goes on.
+// build has asked for then goes by its owner.
 func (ls *lessor) SetUnstated(unstated bool) { ls.takeover.unstated = unstated }
 
 // Restate lets a build repeat wants from now on, as it does when its evaluator has changed or reconnected.
@@ -134,6 +135,7 @@ func (ls *lessor) dropOrphans() {
 		}
 	}
 	if ls.takeover.abandoned = nil; ls.takeover.unstated {
+		ls.goByOwners()
 		return
 	}
 	for ; len(ls.orphans) > 0; ls.orphans = ls.orphans[1:] {

@@ -3,6 +3,8 @@ package dispatcher_test
 import (
 	"testing"
 	"time"
+
+	"github.com/quarrylabs/quarry/internal/wire"
 )
 
 func TestAdoptedStepsWaitForEveryBuildsSay(t *testing.T) {
@@ -80,6 +82,7 @@ func TestAnAdoptedStepGoesOnWhileABuildHasNoRoomToAskForIt(t *testing.T) {
 	f.submit("build", "u", wants("s")...)
 	f.elect()
 	f.connect(b)
+	f.AddBuild("build", "u", wire.Normal, true)
 	f.SetUnstated(true)
 	f.pass(5 * time.Minute)
 	f.wantCount("stopped steps", len(b.aborted), 0)

@@ -2,6 +2,7 @@ package dispatcher
 
 import (
 	"math/bits"
+	"slices"
 	"time"
 
 	"github.com/quarrylabs/quarry/internal/wire"
@@ -80,7 +81,7 @@ func (pc *pacer) urgencyOf(t *task, s *share) urgency {
 	const fewSlots, nicePerDoubling = 8, 2
 	pc.describe(t)
 	latest, p := min(s.Build.pace.latestStart(t), t.created+mostSlack), s.Build.pool
-	if s.Priority() == wire.Batch {
+	if s.Priority() == wire.Batch && (!isContested(p) || p.Work.queued <= s.Len()) {
 		latest = max(latest, t.created+batchSlack)
 	}
 	// Where slots are scarce, the wait for one uses up the slack.
@@ -107,6 +108,11 @@ func (a *attempt) checkPace(took time.Duration, ended bool) {
 	}
 }
 
+// mispaces reports whether a build is held back though most of its paced runs have overrun.
+func mispaces(p *pool) bool {
+	return slices.ContainsFunc(p.Work.paced, func(s *share) bool { return s.Build.pace.overran > s.Build.pace.kept })
+}
+
 // pacemaker returns the build that first wanted t. All that inherit its rebuild keep its pace, or they would multiply it.
 func (t *task) pacemaker(s *share) *build {
 	if len(t.waiters) > 0 && !t.waiters[0].build.dropped {
@@ -126,6 +132,23 @@ func wakePaced(p *pool) {
 		s.PassOver(false)
 	}
 	p.Work.paced = nil
+}
+
+// isContested reports whether a build that waited could lose its turn, since others would fill the free slots.
+func isContested(p *pool) bool { return p.Work.queued > p.Work.queue.Spare(0) }
+
+// wakeContested is wakePaced for batch builds, if they have lost their slack since the last tick.
+func wakeContested(p *pool) {
+	if !p.Work.grown || !isContested(p) {
+		return
+	}
+	p.Work.grown = false
+	p.Work.paced = slices.DeleteFunc(p.Work.paced, func(s *share) bool {
+		if s.Priority() == wire.Batch {
+			s.PassOver(false)
+		}
+		return s.Priority() == wire.Batch
+	})
 }
 
 // keepPace notes that t starts.

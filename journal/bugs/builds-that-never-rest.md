@@ -12,4 +12,4 @@
 
 **What failed.** At first, adopted steps that such a build had yet to ask for were then stopped. A tester of this fix lost 8 of 16 running steps to an orderly restart. They now go on: `TestAnAdoptedStepGoesOnWhileABuildHasNoRoomToAskForIt`.
 
-**Cost.** An adopted step that nobody asks for keeps its slots until it ends, or all inherited builds have stated their wants.
+**Cost.** An adopted step that nobody has asked for [goes by the build that its lease names](adopted-steps-without-an-owner.md).
