@@ -20,6 +20,7 @@ const (
 
 type builder struct {
 	*node
+	bound
 	life     *builderLife
 	image    content.Digest // from its next start
 	slowness int            // a factor on its steps' times; with 0 they are not timed
@@ -43,7 +44,10 @@ type builderLife struct {
 }
 
 func newBuilder(c *cluster, index int) *builder {
-	b := &builder{image: image}
+	b := &builder{image: image, bound: bound{total: c.shape.memory}}
+	if c.shape.bounds != nil {
+		b.bound = c.shape.bounds[index]
+	}
 	b.node = newNode(c, fmt.Sprint("builder-", index+1), b)
 	b.life = &builderLife{Process: b.Process, link: link{process: b.Process}}
 	return b
@@ -57,7 +61,7 @@ func (b *builder) boot(p *kernel.Process) {
 		Process: p, self: b, cluster: b.cluster, table: leases.NewTable("default", b.cluster.shape.slots, 1),
 		jobs: map[leases.Name]*job{}, blobs: map[content.Ref][]byte{},
 	}
-	l.image, l.table.Memory = b.image, b.cluster.shape.memory
+	l.image, l.table.Memory = b.image, b.total
 	b.life, l.link = l, link{process: p, onChange: l.connect}
 	p.After(p.Within(50*time.Millisecond), func() {
 		l.table.SetImage(l.image[:])
@@ -101,9 +105,15 @@ func (l *builderLife) connect() {
 	l.speak(true)
 }
 
+func (l *builderLife) next() *wire.BuilderMessage {
+	message := l.table.Next()
+	message.State.StepMemory = l.self.step
+	return message
+}
+
 func (l *builderLife) speak(due bool) {
 	for ; l.stream != nil && (due || l.table.HasNews()); due = false {
-		message, deliver := l.table.Next(), l.deliver
+		message, deliver := l.next(), l.deliver
 		l.stream.Send(func() { deliver(message) })
 	}
 }
@@ -121,7 +131,7 @@ func (l *builderLife) receive(message *wire.LeaderMessage) {
 	}
 	l.apply(l.table.Receive(message))
 	if deliver := l.deliver; message.GetMeasure() > 0 && l.stream != nil {
-		answer := l.table.Next()
+		answer := l.next()
 		answer.Padding = make([]byte, message.GetMeasure())
 		l.stream.Send(func() { deliver(answer) })
 	}

@@ -42,6 +42,7 @@ func (k *checker) judge(record *wire.Build) {
 	k.judged = record
 	want := model.Interpret(k.recipes[wire.ToRef(record.GetRequest().GetRecipe())], k.judgedImage())
 	if failure := wire.ToFailure(record.GetResult().GetFailure()); failure != nil {
+		k.noteHollow(record, want)
 		if !k.excuses(record, want, failure) {
 			k.failf(ruleAnswer, "%s failed for no good reason: %v (the interpreter allows %v)", record.GetId(), failure, want.Failures)
 		}
@@ -83,10 +84,11 @@ func (k *checker) excuses(record *wire.Build, want model.Expectation, failure *s
 		return k.cancelled[record.GetId()] || k.successor(record, false) != nil
 	case step.LimitExceeded:
 		handedBack := func(f *leaseFate) bool { return f.announced }
-		return want.Failures[failure.Name] || needed != nil && k.count(failure.ID, handedBack) >= mostHandBacks
+		return want.Failures[failure.Name] ||
+			needed != nil && (k.count(failure.ID, handedBack) >= mostHandBacks || k.usedUpTheLargest(failure.ID))
 	case step.StepFailed:
 		if flaky := k.cluster.workload.flaky; flaky != nil { // then no other program fails
-			return needed != nil && k.count(failure.ID, (*leaseFate).failed) >= flakyAttempts
+			return needed != nil && k.count(failure.ID, (*leaseFate).failed) > flaky.Handling.Retries
 		}
 		return want.Failures[failure.Name] && needed != nil && !k.rollsDice(failure.ID, needed)
 	case step.Nondeterministic:

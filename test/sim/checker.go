@@ -27,6 +27,8 @@ const (
 	ruleKept        rule = "promise 5 (accepted is kept)"
 	ruleOnce        rule = "the count of runs"
 	ruleShares      rule = "the order of priorities and users"
+	ruleNeeded      rule = "the stopping of steps that no build needs"
+	rulePins        rule = "the keeping of pinned builds"
 	ruleRoom        rule = "a builder's slots and memory"
 	ruleAlive       rule = "the invariant (every wait is alive)"
 	ruleAnswer      rule = "the interpreter"
@@ -64,6 +66,8 @@ type checker struct {
 	granted, aborted []*leaseFate             // in this turn of a leader's loop
 	quickest         map[string]time.Duration // of the runs with each command, and with each name
 	quiet            *quietWatch              // nil if faults may strike
+	progress         *progressWatch           // nil but in an overflowStorm
+	stops            map[step.ID]uint32       // the most that a leader has counted
 
 	below    map[content.Ref]func() []content.Ref
 	promised map[content.Ref]rule
@@ -85,7 +89,7 @@ func newChecker(c *cluster) *checker {
 	return &checker{
 		cluster: c, tally: map[string]int{}, trace: map[step.ID]*step.Entry{}, builds: map[string]*wire.Build{},
 		recipes: map[content.Ref]*model.Value{}, cancelled: map[string]bool{},
-		varying: map[step.ID]bool{}, quickest: map[string]time.Duration{},
+		varying: map[step.ID]bool{}, quickest: map[string]time.Duration{}, stops: map[step.ID]uint32{},
 		attempts: map[step.ID][]map[string]*model.Value{}, leases: map[step.ID][]*leaseFate{}, starts: map[step.ID]int{}, idleSince: map[*leader.Build]time.Duration{},
 		below: map[content.Ref]func() []content.Ref{}, promised: map[content.Ref]rule{}, claims: map[string]*claim{}, fastestPace: 1, rerunInVain: map[step.ID]bool{},
 	}
@@ -185,6 +189,9 @@ func (k *checker) applied(term uint64, ledger *state.State, outcomes []state.Out
 		if result := outcome.Fact.GetStepSucceeded(); result != nil {
 			k.cluster.Notef("fact %d: the result of %.4x is %s", outcome.Index, result.GetEntry().GetId(), outcome.Verdict)
 			k.tally["results "+outcome.Verdict.String()]++
+		}
+		if outcome.Fact.GetBuildListed() != nil {
+			continue
 		}
 		if outcome.Fact.GetBuildRestarted() != nil && outcome.Verdict == state.Recorded {
 			k.cluster.Notef("fact %d: %s starts again", outcome.Index, outcome.Build.GetId())

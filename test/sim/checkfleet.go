@@ -58,6 +58,7 @@ func (k *checker) checkStop(fact *wire.Fact, term uint64) {
 		k.failf(ruleAnswer, "%s was stopped %d times", id, stop.GetTimes())
 	}
 	k.tally[tallyPreemptions]++
+	k.stops[id] = max(k.stops[id], stop.GetTimes())
 	runs := slices.DeleteFunc(slices.Clone(k.leases[id]), func(f *leaseFate) bool {
 		return f.report != nil || f.aborted || f.name.Term == term && f.name.Serial > fact.GetProposal()
 	})
@@ -93,6 +94,9 @@ func (k *checker) judgeTurn(t *term, drained map[*builder]bool) {
 	for _, f := range granted {
 		if k.checkRoom(f.stream); drained[f.stream.builder.self] && t.drained[f.stream.builder.self] {
 			k.failf(ruleRoom, "%s is drained, and is given %s", f.stream.builder.Name, f)
+		}
+		if k.progress != nil {
+			k.checkAttempts(f)
 		}
 		for _, first := range k.leases[f.id()] {
 			if first.name.Term == f.name.Term && first.name.Serial < f.name.Serial && first.underWay() &&

@@ -18,13 +18,15 @@ type leaseFate struct {
 	sent   time.Duration
 	report *wire.Report // on any stream
 
-	arrived   bool
-	storing   bool
-	reported  bool // on the same stream
-	answered  bool // that too, and with no fault of the builder's
-	aborted   bool
-	stopping  bool // a stop of its step was proposed, so the leader may have given its slots away
-	announced bool // the leader has heard that its builder leaves
+	arrived      bool
+	storing      bool
+	reported     bool // on the same stream
+	answered     bool // that too, and with no fault of the builder's
+	aborted      bool
+	stopping     bool // a stop of its step was proposed, so the leader may have given its slots away
+	acknowledged bool // its report, on the same stream
+	starved      bool // it took more than its builder allows one step
+	announced    bool // the leader has heard that its builder leaves
 
 	backup, backedUp bool   // it began beside another run; another began beside it
 	protector        string // a build above batch that has waited for it
@@ -65,6 +67,9 @@ func (k *checker) sent(stream *workStream, message *wire.LeaderMessage) (fates [
 	}
 	stream.fates, k.granted = append(stream.fates, fates...), append(k.granted, fates...)
 	for _, fate := range stream.fates {
+		for _, ack := range message.GetAcknowledgements() {
+			fate.acknowledged = fate.acknowledged || leases.NameOf(ack.GetName()) == fate.name
+		}
 		if !fate.aborted && fate.isAmong(message.GetAborts()) {
 			fate.aborted, k.aborted = true, append(k.aborted, fate)
 		}

@@ -40,9 +40,6 @@ func (q *quietWatch) fanOf(f *leaseFate) *fanWatch {
 func (q *quietWatch) judge(t *term, granted, aborted []*leaseFate) {
 	for _, f := range granted {
 		q.judgeRun(f)
-		if w := q.fanOf(f); w.priority == wire.Batch { // its next step may be paced, which a full farm does not show
-			w.paced = t.age
-		}
 	}
 	for _, f := range aborted {
 		q.judgeStop(f)

@@ -20,7 +20,9 @@ type claim struct {
 	began   time.Duration
 	ended   bool
 	endedAt time.Duration
-	pinned  bool // a user was told so, and has not begun to unpin it
+	pinned  bool             // a user was told so, and has not begun to unpin it
+	hollow  bool             // it failed beyond a hit that may have been collected before it began
+	listing *wire.StepsBatch // as a user was told
 }
 
 func (k *checker) collects() bool { return k.cluster.shape.retention > 0 }

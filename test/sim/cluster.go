@@ -22,10 +22,13 @@ const ampleMemo = 32 << 20
 // A shape says how a cluster is made.
 type shape struct {
 	schedulers, caches, builders, slots int
-	logBytes                            uint64 // little makes followers catch up by checkpoint
-	memoBytes                           int64  // 0 makes evaluators forget at once
-	buildsBytes                         int64  // little makes evaluations evict each other; 0 is plenty
-	memory                              int64  // of each builder; 0 is plenty
+	logBytes                            uint64  // little makes followers catch up by checkpoint
+	memoBytes                           int64   // 0 makes evaluators forget at once
+	buildsBytes                         int64   // little makes evaluations evict each other; 0 is plenty
+	memory                              int64   // of each builder; 0 is plenty
+	bounds                              []bound // of each builder, in place of memory
+	stepsBytes                          int64   // the leader's room for wants; 0 is plenty
+	upgrading                           bool    // it has the last release's protocol, until that is raised
 	auditShare                          float64
 	heavy                               bool // builders report that inputs were large, so placement waits for warm ones
 	maxBuilds                           int
@@ -85,7 +88,9 @@ func (c *cluster) found(s shape) {
 	c.users = newUsers(c)
 	c.permit = config.PermitFound
 	c.offerPermit()
-	c.restore()
+	if c.restore(); !s.upgrading {
+		c.raiseProtocol()
+	}
 	if c.founded != nil {
 		c.founded()
 	}

@@ -64,6 +64,8 @@
 //
 // TestStormsOfTestsAndReleases adds reports, unreproducible steps and pins. A pinned build is kept like one that has just
 // ended, no entry may lapse while its outputs are promised, and all of a build's outputs must come from one run.
+// A pinned build's result and steps never change, all that they name is on two disks, and its pin is never lost.
+// Half of the pins stay to the end, by when the content of all other builds must have gone.
 //
 // TestStormsOfChangingCaches replaces three cache nodes during each storm, while users and builders start from any earlier list.
 //
@@ -77,6 +79,10 @@
 //   - TestStormsOfShares and TestStormsOfStops have no faults. After each turn of the leader's loop, each slot must
 //     have gone to the right priority and user, and batch steps must have been stopped just as far as allowed.
 //   - TestStormsOfAFullFarm has backups, drains, memory and attempts. Without faults, each extra run needs a reason.
+//   - TestStormsOfOverflowingBuilds fills the leader's room for wants with endless batch builds, on builders of unlike
+//     memory, through failovers and cancels. After the faults, it goes by the builders' processes: within 30 s, an
+//     ended build has none, and a higher one ends or gets a slot. Only the largest builder's memory may fail a step,
+//     and no failover may add an attempt.
 //   - TestStormsOfSpotBuilders hands steps back over and over. Only the twentieth time may fail a build.
 //   - TestStormsOfAnUpgrade restarts every node, and builders come back with another behaviour or system. No build
 //     may fail for that, and each must have all its steps from the image in its record.

@@ -143,7 +143,7 @@ func spotStorm(c *cluster) {
 
 var errOutOfMemory = errors.New("the step took too much memory")
 
-// mishap returns why a run of one of addSizes' programs fails, or nil.
+// mishap returns why a run of a program that is flaky or takes memory fails, or nil.
 func (j *job) mishap() error {
 	w, used := j.cluster.workload, int64(0)
 	programOf := func(j *job) *model.Program { return w.programs[step.EncodedCommand(j.lease.GetCommand())] }
@@ -156,7 +156,12 @@ func (j *job) mishap() error {
 	case w.flaky != nil && program == w.flaky && j.cluster.Chance(2):
 		return step.Fail(step.StepFailed, "the program failed by chance")
 	case used > builderMemory && program == w.hungry && j.lease.GetMemory() < hungryMemory:
-		return errors.Join(errOutOfMemory, step.Fail(step.LimitExceeded, "%v", errOutOfMemory))
+		return outOfMemory()
+	case j.appetite().memory > j.builder.self.stepMemory():
+		for _, f := range j.cluster.checker.leases[wire.ToDigest(j.lease.GetId())] {
+			f.starved = f.starved || f.lease == j.lease
+		}
+		return outOfMemory()
 	}
 	return nil
 }

@@ -53,3 +53,7 @@ func TestStormInWhichACheckKeepsItsDifferenceOnANewImage(t *testing.T) {
 func TestStormsOfSpeculation(t *testing.T) {
 	mustReach(t, runStorms(t, seedsOver(4), speculationStorm), tallyGuesses)
 }
+
+func TestStormsOfOverflowingBuilds(t *testing.T) {
+	mustReach(t, runStorms(t, seedsOver(4), overflowStorm), tallyOverflows, tallyPreemptions, tallyStarved)
+}

@@ -70,7 +70,9 @@ const longRun = 20 * time.Second
 // runTime begins a step's process, and returns how long that takes.
 func (j *job) runTime() time.Duration {
 	took, slowness := j.cluster.workload.duration(), j.builder.self.slowness
-	if slowness == 0 {
+	if j.appetite().endless {
+		return endlessRun
+	} else if slowness == 0 {
 		return took
 	}
 	j.builder.table.CountExecution(leases.NameOf(j.lease.GetName()))

@@ -1,25 +1,19 @@
 package sim
 
 import (
-	"context"
 	"slices"
-	"time"
 
 	"github.com/quarrylabs/quarry/internal/content"
-	"github.com/quarrylabs/quarry/internal/evaluator/query"
-	"github.com/quarrylabs/quarry/internal/ledger/state"
 	"github.com/quarrylabs/quarry/internal/step"
 	"github.com/quarrylabs/quarry/internal/wire"
 	"github.com/quarrylabs/quarry/test/model"
-	"github.com/quarrylabs/quarry/test/sim/kernel"
 )
 
-// This file has reports, unreproducible steps and pins, and mirrors scheduler/pins.go.
+// This file has reports and unreproducible steps.
 
 const (
 	tallyLapses       = "lapses"
 	tallyLaterReports = "hits with a rerun's reports"
-	tallyRenewals     = "renewals of pins"
 )
 
 // addTests makes most recipes have a step with reports, of which most are unreproducible.
@@ -73,59 +67,4 @@ func (k *checker) claimReports(id string, entry *step.Entry) {
 	}
 	k.keep(ruleOutputs, reports)
 	k.claim(id, reports)
-}
-
-func (t *term) goWithCache(body func(*task)) {
-	runtime := &task{}
-	runtime.store = t.cluster.newStore(schedulerPatience, t.Go(func(*kernel.Task) { body(runtime) }))
-}
-
-// An archive knows no command of several builds, and stores no answers.
-type archive struct{}
-
-func (archive) Parts(_ context.Context, record *wire.Build) ([]*wire.Build, error) {
-	return []*wire.Build{record}, nil
-}
-
-func (archive) Fix(ctx context.Context, _ *wire.Build, view *query.View) ([]content.Node, error) {
-	_, err := view.List(ctx)
-	return nil, err
-}
-
-func (t *term) renewPins() {
-	t.goWithCache(func(runtime *task) {
-		for ; !t.ended; runtime.task.Sleep(time.Second) {
-			for _, pin := range t.replica.State().DuePins() {
-				if renewed, _, err := t.shard.Renew(context.Background(), runtime, archive{}, pin); err == nil {
-					t.cluster.checker.tally[tallyRenewals]++
-					t.Propose(&wire.Fact{Kind: &wire.Fact_PinRenewed{PinRenewed: renewed}})
-				}
-			}
-		}
-	})
-}
-
-// pin tries once to pin a build that has ended, and unpins it after a while.
-func (u *users) pin(o *order, while time.Duration) {
-	k := u.cluster.checker
-	pin := &wire.Pin{Name: []byte(o.id()), Build: o.id(), BuildIndex: k.builds[o.id()].GetAcceptedIndex()}
-	u.start(func(s *store) {
-		verdict := atLeader(u, s.task, func(t *term, reply func(state.Verdict)) {
-			t.goWithCache(func(runtime *task) {
-				if pin, gone, err := t.shard.Renew(context.Background(), runtime, archive{}, pin); err != nil || gone {
-					reply(state.Unknown)
-				} else {
-					t.post(func() { t.leader.ChangePin(&wire.Fact{Kind: &wire.Fact_PinAdded{PinAdded: pin}}, reply) })
-				}
-			})
-		})
-		k.tally["pins "+verdict.String()]++
-		k.claims[o.id()].pinned = verdict == state.Recorded || verdict == state.Repeated
-		s.task.Sleep(while)
-		k.claims[o.id()].pinned = false
-		atLeader(u, s.task, func(t *term, reply func(state.Verdict)) {
-			held := &wire.Pin{Name: pin.GetName(), Index: t.replica.State().Pin(pin.GetName()).GetIndex()}
-			t.leader.ChangePin(&wire.Fact{Kind: &wire.Fact_PinRemoved{PinRemoved: held}}, reply)
-		})
-	})
 }

@@ -9,7 +9,7 @@ import (
 )
 
 func TestStormsOfTestsAndReleases(t *testing.T) {
-	runStorms(t, seedsOver(4), func(c *cluster) {
+	tally := runStorms(t, seedsOver(4), func(c *cluster) {
 		c.workload.addTests()
 		if c.workload.pins = !c.Chance(3); c.workload.pins {
 			longStorm(c)
@@ -17,6 +17,7 @@ func TestStormsOfTestsAndReleases(t *testing.T) {
 			storm(c)
 		}
 	})
+	mustReach(t, tally, tallyAccounts, tallyOutlasted)
 }
 
 // playTests is play with the programs of addTests, on a cluster that collects.

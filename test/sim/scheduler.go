@@ -41,6 +41,7 @@ type schedulerLife struct {
 
 	inbox         []func(*replica.Replica)
 	woken, ticked bool
+	asking        bool // a question has its shard
 }
 
 func newScheduler(c *cluster, member config.Member, file config.Members) *scheduler {

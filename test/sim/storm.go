@@ -55,8 +55,10 @@ func longStorm(c *cluster) {
 	for range 2 + c.Random.IntN(3) {
 		recipes = append(recipes, c.workload.randomRecipe())
 	}
+	var orders []*order
 	for i := range 6 + c.Random.IntN(10) {
 		o := &order{user: "user", key: fmt.Sprint(i), recipe: kernel.Pick(c.Kernel, recipes), check: c.Chance(10)}
+		o.staysPinned, orders = i%2 == 0, append(orders, o)
 		c.Schedule(c.Within(length), func() { c.users.build(o) })
 	}
 	n.planFaults(length, nil)
@@ -64,7 +66,9 @@ func longStorm(c *cluster) {
 	n.over = true
 	n.connectMajority()
 	c.awaitBuilds(2 * time.Minute)
-	c.wait(s.retention)
+	if c.wait(s.retention); c.workload.pins {
+		c.outlastPins(orders)
+	}
 	c.conclude()
 }
 

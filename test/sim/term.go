@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"errors"
 	"maps"
 	"slices"
@@ -66,7 +67,8 @@ func startTerm(l *schedulerLife, number uint64) *term {
 	}
 	t.leader = leader.New(leader.Config{
 		Name: l.Name, Term: number, Ledger: l.replica.State(), Caches: l.caches,
-		LeaseKey: []byte("key"), Retention: l.cluster.shape.retention, MaxBuilds: l.cluster.shape.maxBuilds, StepsBytes: 1 << 30,
+		LeaseKey: []byte("key"), Retention: l.cluster.shape.retention, MaxBuilds: l.cluster.shape.maxBuilds,
+		StepsBytes: cmp.Or(l.cluster.shape.stepsBytes, 1<<30),
 	}, t)
 	t.post(func() {
 		t.leader.Resume()

@@ -31,7 +31,7 @@ func nextImages() []content.Digest {
 // upgradeStorm restarts every node in turn under builds, mostly beside a storm's faults.
 func upgradeStorm(c *cluster) {
 	s := randomShape(c)
-	s.builders++
+	s.builders, s.upgrading = s.builders+1, true
 	c.found(s)
 	c.workload.spread = 100 * time.Millisecond << c.Random.IntN(5)
 	n, length := &nemesis{cluster: c}, 6*time.Second+c.Within(8*time.Second)

@@ -27,12 +27,13 @@ type users struct {
 
 // An order is one run of quarry build.
 type order struct {
-	user, key string
-	recipe    *model.Value
-	check     bool
-	canary    bool
-	priority  wire.Priority
-	group     string
+	user, key   string
+	recipe      *model.Value
+	check       bool
+	canary      bool
+	priority    wire.Priority
+	group       string
+	staysPinned bool // if it is pinned at all
 
 	accepted bool
 	result   *wire.BuildResult

@@ -13,11 +13,12 @@ var fiveOutputs = []string{"a", "b", "c", "d", "e"}
 
 // A workload is the recipes that are built, and the programs that their steps run.
 type workload struct {
-	cluster  *cluster
-	universe *model.Universe
-	project  *model.Project // if not nil, all builds are of it
-	programs map[step.EncodedCommand]*model.Program
-	pins     bool // users pin some builds
+	cluster   *cluster
+	universe  *model.Universe
+	project   *model.Project // if not nil, all builds are of it
+	programs  map[step.EncodedCommand]*model.Program
+	appetites map[*model.Program]appetite
+	pins      bool // users pin some builds
 	// A step runs for shortest, and up to spread more.
 	shortest, spread time.Duration
 
@@ -37,7 +38,7 @@ type workload struct {
 func newWorkload(c *cluster) *workload {
 	w := &workload{
 		cluster: c, universe: model.NewUniverse(c.Random, c.Chance(3)), programs: map[step.EncodedCommand]*model.Program{},
-		spread: 100 * time.Millisecond,
+		spread: 100 * time.Millisecond, appetites: map[*model.Program]appetite{},
 	}
 	steady := func(tree content.Digest) map[string]*model.Value { return five(tree.Hex()) }
 	w.steady, w.poison = w.define(steady), w.define(steady)

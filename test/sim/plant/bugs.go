@@ -16,6 +16,8 @@ const (
 	farmStorms       = "TestStormsOfAFullFarm"
 	spotStorms       = "TestStormsOfSpotBuilders"
 	upgradeStorms    = "TestStormsOfAnUpgrade"
+	overflowStorms   = "TestStormsOfOverflowingBuilds"
+	releaseStorms    = "TestStormsOfTestsAndReleases"
 	movingPartitions = "TestStormsOfMovingPartitions"
 )
 
@@ -349,6 +351,51 @@ var bugs = []bug{
 		"a farm: a builder that leaves and counts as dead", "internal/dispatcher/losses.go",
 		"if t.handBacks += count(!a.repeats);", "if t.losses++;",
 		spotStorms,
+	},
+	{
+		"overflow: a wait for rest without bound", "internal/leader/rest.go",
+		"b.heldBack == roomPatience", "false",
+		overflowStorms,
+	},
+	{
+		"overflow: adopted steps that have no owner", "internal/dispatcher/takeover.go",
+		"ls.goByOwners()", "",
+		overflowStorms,
+	},
+	{
+		"overflow: adopted batch steps that never give way", "internal/dispatcher/owner.go",
+		"a.share == nil &&", "false &&",
+		overflowStorms,
+	},
+	{
+		"overflow: a larger builder that is overlooked while away", "internal/dispatcher/fleet/size.go",
+		"!f.isLongGone(b)", "b.Pool != nil",
+		overflowStorms,
+	},
+	{
+		"overflow: a bound for one step that is ignored", "internal/dispatcher/fleet/builder.go",
+		"state.GetStepMemory()", "0",
+		overflowStorms,
+	},
+	{
+		"overflow: attempts that a failover forgets", "internal/dispatcher/counts.go",
+		"int(row.GetFailedRuns())", "0",
+		overflowStorms,
+	},
+	{
+		"pins: a list that lacks a blob", "internal/leader/shard/pins.go",
+		"StoreList(ctx, found.Blobs)", "StoreList(ctx, found.Blobs[1:])",
+		releaseStorms,
+	},
+	{
+		"pins: a pin that is lost for no reason", "internal/leader/shard/pins.go",
+		"r.gone || !listedWhole", "true",
+		releaseStorms,
+	},
+	{
+		"pins: a pin that stops collection", "test/sim/pins.go",
+		"renewed != nil {", "renewed == pin {",
+		releaseStorms,
 	},
 	{
 		"a farm: too few hand-backs", "internal/dispatcher/losses.go",
