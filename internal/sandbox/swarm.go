@@ -28,10 +28,23 @@ func (s *supervisor) restrainSwarm(c *cell, r *request) (end func()) {
 		if runnable <= max(2*fair, float64(2*runtime.NumCPU())) {
 			return
 		}
-		if busy := min(busyThreads(root), runnable); busy > 2*fair {
+		if busy := min(busyThreads(root), runnable); busy > 2*fair && hasMoreBusyThreads(root, 2*fair) {
 			lower(namespace, niceness()+r.Nice+int(math.Log(busy/fair)/math.Log(weightPerNiceness)))
 		}
 	}).leave
+}
+
+// hasMoreBusyThreads keeps a chance sample from lowering a step whose many threads mostly sleep.
+func hasMoreBusyThreads(root string, than float64) bool {
+	for t := range threadsIn(root) {
+		if t.state == 'R' {
+			than--
+		}
+		if than < 0 {
+			return true
+		}
+	}
+	return false
 }
 
 // busyThreads estimates those of the step with that root.
@@ -57,8 +70,8 @@ func estimateSum[T any](items []T, value func(T) float64) (sum float64) {
 	return sum
 }
 
-// lower goes by process groups, so that it misses no new child and treats the step's threads alike.
-// What fails has just ended.
+// lower goes by process groups, so that it treats the step's threads alike. A child that is just being forked waits for
+// the next round. What fails has just ended.
 func lower(namespace uint32, nice int) {
 	nice = min(nice, mostNiceness)
 	met := map[int]bool{unix.Getpgrp(): true}

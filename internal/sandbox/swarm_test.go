@@ -1,6 +1,8 @@
 package sandbox
 
 import (
+	"fmt"
+	"runtime"
 	"testing"
 	"time"
 )
@@ -10,8 +12,9 @@ func TestAStepWithASwarmOfBusyProcessesGivesWayToItsBuilder(t *testing.T) {
 		t.Skip("nothing can be lower than this process")
 	}
 	f := start(t, Config{})
-	spec := f.shell(`perl -e '$first = getpriority 0, 0; fork or last for 1..24;
-		1 until $first < getpriority 0, 0; 1 while wait > 0'`)
+	size := fmt.Sprint(max(24, 3*runtime.NumCPU()))
+	spec := f.shell(`perl -e '$first = getpriority 0, 0; fork or do { 1 while 1 } for 1..` + size + `;
+		1 until $first < getpriority 0, 0'`)
 	spec.Timeout = time.Minute
 	f.expect(spec, "")
 }

@@ -11,7 +11,7 @@ A builder without FUSE, or with an older kernel, repeats each run that leaves an
 
 **Tests.** `TestLargeInputsGiveTheResultOfSmallOnes` and `TestAWorkspaceStepsMappingFollowsItsWrite`. `TestAWriteToAnInputThatIsNoLongerOpenTakesOneRun` guards the cost.
 
-**Cost.** Each copy reads the descriptors and mappings of the step's processes.
+**Cost.** Each copy reads the descriptors and mappings of the step's processes. Without FUSE, a workspace step now runs twice even if it only opens an input to write.
 
 **What was not chosen.** Repeating every run that changes an input would double most steps of a ninja build in an old directory. Holding `mmap` with seccomp can fail it with `EINTR`.
 
