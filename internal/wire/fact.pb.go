@@ -629,6 +629,7 @@ type FailuresTold struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Build         string                 `protobuf:"bytes,1,opt,name=build,proto3" json:"build,omitempty"`
 	Failures      []*Failure             `protobuf:"bytes,2,rep,name=failures,proto3" json:"failures,omitempty"`
+	MoreBuilds    []string               `protobuf:"bytes,3,rep,name=more_builds,json=moreBuilds,proto3" json:"more_builds,omitempty"` // that have the same failures
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -673,6 +674,13 @@ func (x *FailuresTold) GetBuild() string {
 func (x *FailuresTold) GetFailures() []*Failure {
 	if x != nil {
 		return x.Failures
+	}
+	return nil
+}
+
+func (x *FailuresTold) GetMoreBuilds() []string {
+	if x != nil {
+		return x.MoreBuilds
 	}
 	return nil
 }
@@ -1365,10 +1373,12 @@ const file_fact_proto_rawDesc = "" +
 	"\x06labels\x18\x96\x01 \x03(\tR\x06labels\x121\n" +
 	"\x06images\x18\xb4\x01 \x03(\v2\x18.quarry.v1.PlatformImageR\x06images\x12&\n" +
 	"\vrecipe_file\x18\xc8\x01 \x01(\x06B\x04\x80\xb5\x18\tR\n" +
-	"recipeFile\"T\n" +
+	"recipeFile\"u\n" +
 	"\fFailuresTold\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\tR\x05build\x12.\n" +
-	"\bfailures\x18\x02 \x03(\v2\x12.quarry.v1.FailureR\bfailures\"c\n" +
+	"\bfailures\x18\x02 \x03(\v2\x12.quarry.v1.FailureR\bfailures\x12\x1f\n" +
+	"\vmore_builds\x18\x03 \x03(\tR\n" +
+	"moreBuilds\"c\n" +
 	"\rBuildFinished\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12.\n" +
 	"\x06result\x18\x02 \x01(\v2\x16.quarry.v1.BuildResultR\x06result\x12\x12\n" +

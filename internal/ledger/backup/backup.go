@@ -35,6 +35,7 @@ const (
 
 // kept are the beginnings of the keys that a backup holds.
 var kept = [][]byte{
+	{disk.PrefixTold},
 	{disk.PrefixLaterRun}, {disk.PrefixLaterReports}, {disk.PrefixLapse}, {disk.PrefixLaterLog}, {disk.PrefixPin},
 	{disk.PrefixUnfinished}, {disk.PrefixFinished}, {disk.PrefixConflict},
 	{disk.PrefixBuilderPhrase}, {disk.PrefixLayoutPhrase}, {disk.PrefixFamily}, {disk.PrefixMatch},

@@ -169,7 +169,7 @@ func (a *application) finish(fact *wire.BuildFinished) Outcome {
 	if build.Result == nil {
 		build.Result = &wire.BuildResult{}
 	}
-	build.ToldFailures = nil
+	a.dropTold(build)
 	keepImagesOfResult(build)
 	if failForDifferences(build); build.GetResult().GetFailure() == nil {
 		a.dropReruns(build)

@@ -80,6 +80,7 @@ func (s *State) Load() error {
 		s.loadCalendar(),
 		s.loadParts(),
 		loadTable(s.disk, disk.PrefixUnfinished, &s.builds),
+		s.loadTold(),
 		loadTable(s.disk, disk.PrefixRevocation, &s.revocations),
 		loadTable(s.disk, disk.PrefixUsedToken, &s.usedTokens),
 		s.loadRules(),

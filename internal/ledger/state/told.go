@@ -2,19 +2,23 @@ package state
 
 import (
 	"bytes"
+	"encoding/binary"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/quarrylabs/quarry/internal/ledger/disk"
 	"github.com/quarrylabs/quarry/internal/step"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
+// A build's told failures are part of its record in memory. On disk each has a row, so that one more does not write
+// all the others again.
 const (
 	// maxTold is as many failures as end a build.
 	maxTold = 1000
-	// A record is written again for each fact. So past toldBytes, it takes only the start of each message.
+	// Past toldBytes, a build keeps only the start of each message.
 	toldBytes, shortMessageBytes = 512 << 10, 256
 )
 
@@ -25,22 +29,71 @@ func HasTold(build *wire.Build, failure *wire.Failure) bool {
 		slices.ContainsFunc(told, func(f *wire.Failure) bool { return bytes.Equal(f.GetId(), failure.GetId()) })
 }
 
+func toldKey(build string, place int) []byte {
+	return binary.BigEndian.AppendUint16(disk.Key(disk.PrefixTold, build), uint16(place))
+}
+
 func (a *application) noteTold(fact *wire.FailuresTold) Outcome {
-	build := a.build(fact.GetBuild())
-	if build == nil || build.GetResult() != nil {
-		return Outcome{Verdict: Unknown}
+	verdict := Unknown
+	for _, id := range append([]string{fact.GetBuild()}, fact.GetMoreBuilds()...) {
+		if build := a.build(id); build != nil && build.GetResult() == nil {
+			a.addTold(shallowCopy(build), fact.GetFailures())
+			verdict = Recorded
+		}
 	}
-	build = proto.CloneOf(build)
-	size := proto.Size(build)
-	for _, failure := range fact.GetFailures() {
+	return Outcome{Verdict: verdict}
+}
+
+// shallowCopy returns a record to whose told failures one may append.
+func shallowCopy(build *wire.Build) *wire.Build {
+	copied := new(wire.Build)
+	build.ProtoReflect().Range(func(field protoreflect.FieldDescriptor, value protoreflect.Value) bool {
+		copied.ProtoReflect().Set(field, value)
+		return true
+	})
+	copied.ToldFailures = slices.Clip(build.GetToldFailures())
+	return copied
+}
+
+func (a *application) addTold(build *wire.Build, failures []*wire.Failure) {
+	size, weigh := 0, func(f *wire.Failure) int { return len(f.GetMessage()) + len(f.GetObserved()) }
+	for _, failure := range build.GetToldFailures() {
+		size += weigh(failure)
+	}
+	for _, failure := range failures {
 		if HasTold(build, failure) {
 			continue
 		}
-		if size += proto.Size(failure); size > toldBytes {
+		if size += weigh(failure); size > toldBytes {
 			failure = proto.CloneOf(failure)
 			failure.Message, failure.Observed = []byte(step.Shorten(string(failure.GetMessage()), shortMessageBytes)), nil
 		}
+		row := &wire.FailuresTold{Build: build.GetId(), Failures: []*wire.Failure{failure}}
+		a.write(toldKey(build.GetId(), len(build.GetToldFailures())), row)
 		build.ToldFailures = append(build.ToldFailures, failure)
 	}
-	return put(a, disk.PrefixUnfinished, a.builds, build.GetId(), build)
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.builds[build.GetId()] = build
+}
+
+// loadTold follows the loading of the builds. A record that was written since has its earlier failures itself.
+func (s *State) loadTold() error {
+	return s.disk.ScanPrefix(disk.PrefixTold, func(_, value []byte) error {
+		row, err := decodeRecord[wire.FailuresTold](s.disk, value)
+		for _, failure := range row.GetFailures() {
+			if build := s.builds[row.GetBuild()]; !HasTold(build, failure) {
+				build.ToldFailures = append(build.ToldFailures, failure)
+			}
+		}
+		return err
+	})
+}
+
+// dropTold takes a copy of the record of a build that ends.
+func (a *application) dropTold(build *wire.Build) {
+	for place := range build.GetToldFailures() {
+		a.batch.Delete(toldKey(build.GetId(), place))
+	}
+	build.ToldFailures = nil
 }
