@@ -1,6 +1,7 @@
 package dispatcher
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/quarrylabs/quarry/internal/step"
@@ -18,35 +19,36 @@ type lateFailure struct {
 }
 
 // fail takes a failure that is the step's own. The attempt has left the task.
-func (d *Dispatcher) fail(t *task, a *attempt, failure *step.Failure) {
+func (bd *board) fail(t *task, a *attempt, failure *step.Failure) {
 	if t.heldFailure = nil; t.hasTwin() {
 		t.heldFailure = func() {
 			t.endRun(a.builder, nil)
-			d.fail(t, a, failure)
+			bd.fail(t, a, failure)
 		}
 		return
 	}
 	t.failed = max(t.failed, a.failedRuns+1) // the last leader may have counted it
 	failure.ID, failure.Builder, failure.FailedRuns = t.id, a.builder.Name, t.failed-1
-	if (d.takeover.unheard || a.name.term != d.config.Term) && !t.tentative {
-		d.takeover.noteFailure(t, failure, d.now)
+	if (bd.takeover.unheard || a.name.term != bd.config.Term) && !t.tentative {
+		bd.takeover.noteFailure(t, failure, bd.now)
 	}
 	again := slices.ContainsFunc(t.waiters, func(w waiter) bool { return !w.build.dropped && t.failed <= w.retries() })
-	for _, w := range slices.Clone(t.waiters) {
-		if w.build.dropped || again && t.failed-int(w.missed) <= w.retries() {
-			continue
-		}
-		if d.recordFailure(w.build, t.taskKey, w.label.Name, failure); again {
-			d.failOne(w.build, t, failure)
-		}
-	}
+	spent := slices.DeleteFunc(slices.Clone(t.waiters), func(w waiter) bool {
+		return w.build.dropped || again && t.failed-int(w.missed) <= w.retries()
+	})
+	bd.recordFailure(t.taskKey, failure, spent...)
 	if again || t.spec == nil {
+		for _, w := range spent {
+			bd.failOne(w.build, t, failure)
+		}
 		a.attach(t)
-		d.noteCounts(t, 0)
+		t.outgrown, t.starvation = 0, nil // the next attempt may need less
+		bd.require(t, t.least, t.most)
+		bd.noteCounts(t, 0)
 	} else {
-		d.conclude(t, step.Answer{Failure: failure})
+		bd.conclude(t, step.Answer{Failure: failure})
 	}
-	a.proposed, d.counts.unrecorded[d.proposeCounts(t.id)] = true, a
+	a.proposed, bd.counts.unrecorded[bd.proposeCounts(t.id)] = true, a
 }
 
 // failOne gives a failure to a build that allows no further attempt, while others do.
@@ -58,11 +60,24 @@ func (bd *board) failOne(b *build, t *task, failure *step.Failure) {
 	b.answers[len(b.answers)-1].Run = t.run
 }
 
-// recordFailure has later leaders give a build the same failure, whatever becomes of the step.
-func (bd *board) recordFailure(b *build, key taskKey, name string, failure *step.Failure) {
-	if !key.tentative && bd.config.KeepsFailure(b.id, key.rerun) {
-		told := &wire.FailuresTold{Build: b.id, Failures: []*wire.Failure{wire.ToldFailure(key.id, name, failure)}}
-		bd.propose(&wire.Fact{Kind: &wire.Fact_FailuresTold{FailuresTold: told}})
+// buildsPerFact keeps a failure's fact small enough for no later one to overtake it.
+const buildsPerFact = 1000
+
+// recordFailure has later leaders give some builds the same failure, whatever becomes of the step. Those that have
+// one name for the step share a fact.
+func (bd *board) recordFailure(key taskKey, failure *step.Failure, spent ...waiter) {
+	byName := map[string][]string{}
+	for _, w := range spent {
+		if !key.tentative && bd.config.KeepsFailure(w.build.id, key.rerun) {
+			byName[w.label.Name] = append(byName[w.label.Name], w.build.id)
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(byName)) {
+		failures := []*wire.Failure{wire.ToldFailure(key.id, name, failure)}
+		for builds := range slices.Chunk(byName[name], buildsPerFact) {
+			told := &wire.FailuresTold{Build: builds[0], MoreBuilds: builds[1:], Failures: failures}
+			bd.propose(&wire.Fact{Kind: &wire.Fact_FailuresTold{FailuresTold: told}})
+		}
 	}
 }
 
@@ -77,7 +92,7 @@ func (bd *board) answerLate(b *build, want step.Want) bool {
 		return false
 	}
 	if t == nil || !t.isWantedBy(b) {
-		bd.recordFailure(b, key, want.Name, late.Failure)
+		bd.recordFailure(key, late.Failure, waiter{build: b, label: want.Label()})
 		bd.answer(b, &step.Answer{ID: want.ID, Failure: late.Failure})
 	}
 	return true

@@ -114,3 +114,14 @@ func TestAFailoverBetweenTwoAttemptsAddsNone(t *testing.T) {
 		t.Error("a step with two attempts runs a third time")
 	}
 }
+
+func TestBuildsThatShareAFailureShareItsFact(t *testing.T) {
+	f := newFarm(t)
+	b := f.addBuilder("b", 1)
+	for _, build := range []string{"a", "b", "c"} {
+		f.submit(build, "u", wants("s")...)
+	}
+	if f.send(b, failure(f.take(b))); !slices.Equal(f.told, []string{"abc"}) {
+		t.Errorf("the facts are for %q", f.told)
+	}
+}

@@ -2,6 +2,7 @@ package dispatcher_test
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -29,7 +30,7 @@ type farm struct {
 	trace    map[step.ID]*step.Entry
 	roster   []*wire.BuilderSeen
 	stops    []*wire.StepStopped
-	told     []string        // the builds for which a failure was recorded
+	told     []string        // the builds of each recorded failure
 	sample   []content.Mount // that generators offer
 	follower *likes.Table
 	results  []*wire.Fact // proposed, not yet applied
@@ -103,7 +104,7 @@ func (f *farm) carryOut(effects dispatcher.Effects) {
 			})
 			f.StopRecorded(fact)
 		} else if told := fact.GetFailuresTold(); told != nil {
-			f.told = append(f.told, told.GetBuild())
+			f.told = append(f.told, told.GetBuild()+strings.Join(told.GetMoreBuilds(), ""))
 		} else if image := fact.GetPlatformImage(); image != nil {
 			f.Fleet.ImageRecorded(image)
 		} else {

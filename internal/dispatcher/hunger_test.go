@@ -163,3 +163,18 @@ func TestACancelledBuildsMemoryCountsNoLonger(t *testing.T) {
 		}
 	}
 }
+
+func TestARunThatWaitedInVainForMoreMemoryIsOneAttempt(t *testing.T) {
+	f := newFarm(t)
+	small := f.addWithMemory("small", gib)
+	f.kill(f.addWithMemory("larger", gib+1))
+	f.submit("build", "u", withAttempts(3))
+	f.runOutOfMemory(small)
+	f.pass(dispatcher.NoBuilderAfter + time.Second)
+	report := failure(f.take(small))
+	report.OutOfMemory = true
+	f.send(small, report)
+	f.succeed(small) // with no second wait
+	f.wantFailedRuns("build", 2)
+	f.wantAnswers("build", "entry")
+}

@@ -95,6 +95,8 @@ func (rs *restarter) failParked(p *pool) {
 		case t.state != parked:
 		case rs.now-t.excused <= rs.config.NoBuilderAfter:
 			excused = append(excused, t)
+		case t.hasOutgrown():
+			rs.failStarved(t)
 		default:
 			rs.conclude(t, step.Answer{Failure: rs.whyNoBuilder(t)})
 		}
@@ -107,8 +109,6 @@ func (rs *restarter) failParked(p *pool) {
 func (rs *restarter) whyNoBuilder(t *task) *step.Failure {
 	p := t.pool
 	switch name := p.Platform.Name; {
-	case t.hasOutgrown():
-		return t.starvation
 	case p.Platform.Slots() > 0:
 		return step.Fail(step.NoBuilder, "the step %s", t.describeLack())
 	default:

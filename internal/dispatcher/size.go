@@ -28,12 +28,14 @@ func needOf(command step.EncodedCommand) fleet.Size {
 
 // An appetite is what is known of a step's memory.
 type appetite struct {
-	least, most int64 // that its waiting builds ask for
-	guess       int64 // from its own runs
-	doublings   int   // of that
-	learnt      int64 // a guess from its likes
-	outgrown    int64 // all that some builder had for it, in the run that gave starvation
-	starvation  *step.Failure
+	least, most  int64 // that its waiting builds ask for
+	guess        int64 // from its own runs
+	doublings    int   // of that
+	learnt       int64 // a guess from its likes
+	outgrown     int64 // all that some builder had for it, in the run that gave starvation
+	starvation   *step.Failure
+	starved      *attempt // that run
+	waitedInVain bool     // it has waited in vain for a larger builder
 }
 
 // require takes what the waiting builds ask for. The step gets the most, but needs only the least: one recipe's
@@ -143,12 +145,21 @@ func (es *estimator) giveMore(t *task, a *attempt, report *wire.Report) bool {
 	if a.memory < a.builder.Size().Memory {
 		return true
 	}
-	if !es.Fleet.MayHold(t.pool.Platform, fleet.Size{Slots: t.need.Slots, Memory: a.memory + 1}) {
+	more, platform := fleet.Size{Slots: t.need.Slots, Memory: a.memory + 1}, t.pool.Platform
+	if !es.Fleet.MayHold(platform, more) || t.waitedInVain && platform.Holding(more) == nil {
 		return false
 	}
-	t.outgrown, t.starvation = max(t.outgrown, a.memory), wire.ToFailure(report.GetFailure())
+	t.outgrown, t.starved, t.starvation = max(t.outgrown, a.memory), a, wire.ToFailure(report.GetFailure())
 	es.require(t, t.least, t.most)
 	return true
+}
+
+// failStarved is for a parked step that has outgrown the builders, if no larger one has come. Its last run then counts
+// as one failed attempt.
+func (bd *board) failStarved(t *task) {
+	t.waitedInVain = true
+	bd.setState(t, running)
+	bd.fail(t, t.starved, t.starvation)
 }
 
 // describeLack says why no builder of a platform that has some holds t.

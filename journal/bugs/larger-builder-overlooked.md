@@ -6,11 +6,13 @@ Found by a tester of the scheduling core.
 
 **Cause.** `giveMore` and `ejectOutliers` looked only at the present members of the step's own pool, and the latter only at their slots.
 
-**Fix.** A step that has used up a builder now *needs* more than that one has, if any builder of its platform that the leader still remembers is larger. It is then parked, or moves to another image, as one that declares its memory does. If none comes, it fails as its last run did. The ledger has each builder's platform and memory, for the next leader. An outlier is not ejected while a step fits it and no sound builder.
+**Fix.** A step that has used up a builder now *needs* more than that one has, if any builder of its platform that the leader still remembers is larger. It is then parked, or moves to another image, as one that declares its memory does. If none comes, its last run counts as one failed attempt. The ledger has each builder's platform and memory, for the next leader. An outlier is not ejected while a step fits it and no sound builder.
 
 Bazel's actions could move only to the image that new builds use, so a hungry or wide one came back to the same pool. The leader's answer now names the image.
 
-**Tests.** Those in `internal/dispatcher/hunger_test.go`.
+**Tests.** Those in `internal/dispatcher/hunger_test.go`, and `TestAHungryActionMovesToALargerBuilderOfAnotherImage`.
+
+**What failed.** At first that wait ended the step whatever its `attempts`, as a tester of this fix found.
 
 **Cost.** A step that no builder can hold fails up to 60 s later if a larger one left within 15 minutes. It starts its build again if a larger one has another image. While a builder on a bad link is needed, it also gets other steps when the rest are full. Under protocol 8, a new leader takes every absent builder for large enough.
 
