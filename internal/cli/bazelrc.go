@@ -18,6 +18,8 @@ import (
 	"github.com/quarrylabs/quarry/internal/client"
 )
 
+const bazelDirEnding, bazelKeyFile = ".bazel", "key.pem"
+
 func newBazelrcCommand() *cobra.Command {
 	var dir string
 	command := &cobra.Command{
@@ -51,7 +53,7 @@ credential that you have now: then run it again.`,
 // bazelrc writes a pass into dir, or else the default one, and returns the lines that use it.
 func bazelrc(ctx context.Context, pass *client.GatewayPass, dir string) (string, error) {
 	isOwn := dir == ""
-	dir, err := filepath.Abs(cmp.Or(dir, os.Getenv(configVariable)+".bazel"))
+	dir, err := filepath.Abs(cmp.Or(dir, os.Getenv(configVariable)+bazelDirEnding))
 	if err != nil {
 		return "", err
 	}
@@ -70,7 +72,7 @@ func bazelrc(ctx context.Context, pass *client.GatewayPass, dir string) (string,
 		flag, name string
 		text       []byte
 	}{
-		{"tls_client_key", "key.pem", pass.Key},
+		{"tls_client_key", bazelKeyFile, pass.Key},
 		{"tls_client_certificate", "certificate.pem", pass.Certificate},
 		{"tls_certificate", "authority.pem", pass.Authority},
 	} {

@@ -45,7 +45,7 @@ func withClientAt(configPath string, work func(*client.Client) error) error {
 		return usageErrorf("%s: %w\n%s", configPath, err, configAdvice)
 	}
 	defer farm.Close()
-	farm.Withhold(configPath)
+	farm.Withhold(configPath, configPath+bazelDirEnding+"/"+bazelKeyFile)
 	farm.OnProblem(func(problem string) { _, _ = fmt.Fprintln(os.Stderr, "waiting for a leader.", safe.Text(problem)) })
 	defer offerPermit(farm, config, configPath)()
 	defer keepRenewed(farm, configPath)()

@@ -9,21 +9,23 @@ import (
 
 // Withhold has each upload refused that would include the file of a credential, since every user can read the cache.
 // It must come before the first call.
-func (c *Client) Withhold(path string) { c.store = withholdingStore{c.store, path} }
+func (c *Client) Withhold(paths ...string) { c.store = withholdingStore{c.store, paths} }
 
 type withholdingStore struct {
 	store
-	path string
+	paths []string
 }
 
 func (s withholdingStore) check(bundle *content.Bundle) error {
-	var text []byte
-	if info, err := os.Stat(s.path); err == nil && info.Mode().IsRegular() { // and no pipe
-		text, _ = os.ReadFile(s.path) // anew, since it renews itself
-	}
-	if _, _, has := bundle.Peek(content.Sum(text)); has && len(text) > 0 {
-		return inputErrorf("the files to upload include your credential, %s, and any user could read its key: "+
-			"move it out of them", s.path)
+	for _, path := range s.paths {
+		var text []byte
+		if info, err := os.Stat(path); err == nil && info.Mode().IsRegular() { // and no pipe
+			text, _ = os.ReadFile(path) // anew, since it renews itself
+		}
+		if _, _, has := bundle.Peek(content.Sum(text)); has && len(text) > 0 {
+			return inputErrorf("the files to upload include your credential, %s, and any user could read its key: "+
+				"move it out of them", path)
+		}
 	}
 	return nil
 }

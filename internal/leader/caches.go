@@ -51,7 +51,7 @@ func (c *CacheWatch) Probe(node string, ledger *state.State, l *Leader) Probe {
 	if l != nil {
 		request.RecordedIncarnation, request.Horizon = l.registrar.Confirmed(node), uint32(l.timekeeper.Horizon())
 		if last.GetAnchor() == "" {
-			request.Anchors = ledger.Anchors()
+			request.Anchors, request.Claim = ledger.Anchors(), ledger.Claim(node, l.registrar.era)
 		}
 	}
 	request.Revision, request.Period, request.FirstStart = ledger.Members().GetRevision(), uint32(ledger.Period()), ledger.Starts(node) == 1
@@ -77,7 +77,7 @@ func (p Probe) Answered(answer *wire.ProbeResponse, waited time.Duration) time.D
 	}
 	if answer.GetIncarnation() == p.Request.GetRecordedIncarnation() {
 		if p.ledger.RecordsAnchors() {
-			p.leader.registrar.Moored(p.node, answer.GetAnchor())
+			p.leader.registrar.Moored(p.node, answer.GetAnchor(), answer.GetClaim())
 		}
 		return probeInterval
 	}

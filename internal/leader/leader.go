@@ -110,7 +110,7 @@ type Leader struct {
 func New(config Config, host Host) *Leader {
 	ledger := config.Ledger
 	l := &Leader{
-		registrar:  newRegistrar(host),
+		registrar:  newRegistrar(host, config.Term),
 		timekeeper: newTimekeeper(host, ledger, config.Retention),
 		config:     config, host: host, inherited: ledger.Unfinished(), gate: admission.NewGate(config.MaxBuilds),
 		builds: map[string]*Build{}, handles: map[shard.Handle]*Build{}, latest: map[group]*Build{},

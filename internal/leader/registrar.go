@@ -3,6 +3,7 @@ package leader
 import (
 	"sync"
 
+	"github.com/quarrylabs/quarry/internal/ledger/rejoin"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
@@ -15,19 +16,20 @@ import (
 //     probes that began in this term, one at a time for each node.
 type registrar struct {
 	ledger Ledger
+	era    uint64
 
 	mu    sync.Mutex
 	nodes map[string]registration
 }
 
 type registration struct {
-	incarnation uint64
-	confirmed   bool
-	anchor      string
+	incarnation   uint64
+	confirmed     bool
+	anchor, claim string
 }
 
-func newRegistrar(ledger Ledger) *registrar {
-	return &registrar{ledger: ledger, nodes: map[string]registration{}}
+func newRegistrar(ledger Ledger, term uint64) *registrar {
+	return &registrar{ledger: ledger, era: rejoin.Era(term), nodes: map[string]registration{}}
 }
 
 // Confirmed returns the incarnation that a node may be told is recorded, or 0.
@@ -50,20 +52,23 @@ func (r *registrar) Heard(node string, incarnation uint64) {
 	}
 }
 
-// Moored takes the anchor of a node whose incarnation is confirmed, or "". The ledger keeps it for the day on which
-// all cache nodes have lost their directories.
-func (r *registrar) Moored(node, anchor string) {
+// Moored takes the anchor and claim of a node whose incarnation is confirmed. The ledger keeps them for the day on
+// which all cache nodes have lost their directories.
+func (r *registrar) Moored(node, anchor, claim string) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if latest := r.nodes[node]; latest.anchor != anchor {
-		latest.anchor = anchor
+		latest.anchor, latest.claim = anchor, claim
 		r.register(node, latest)
 	}
 }
 
 func (r *registrar) register(node string, latest registration) {
 	r.nodes[node] = latest
-	started := &wire.Receipt{Node: node, Incarnation: latest.incarnation, Anchor: latest.anchor}
+	started := &wire.Receipt{Node: node, Incarnation: latest.incarnation}
+	if latest.anchor != "" {
+		started.Anchor, started.Claim, started.Era = latest.anchor, latest.claim, r.era
+	}
 	r.ledger.Propose(&wire.Fact{Kind: &wire.Fact_CacheStarted{CacheStarted: started}})
 }
 

@@ -208,12 +208,15 @@ func (x *NamedNode) GetTarget() []byte {
 }
 
 type Receipt struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Node          string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
-	Incarnation   uint64                 `protobuf:"fixed64,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	Restarts      uint32                 `protobuf:"varint,40,opt,name=restarts,proto3" json:"restarts,omitempty"`   // only in the ledger's row for the node
-	Period        *uint32                `protobuf:"varint,20,opt,name=period,proto3,oneof" json:"period,omitempty"` // absent from a version that has no retention
-	Anchor        string                 `protobuf:"bytes,41,opt,name=anchor,proto3" json:"anchor,omitempty"`        // as in ProbeResponse, and only for a node's start and its row
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Node        string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	Incarnation uint64                 `protobuf:"fixed64,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Restarts    uint32                 `protobuf:"varint,40,opt,name=restarts,proto3" json:"restarts,omitempty"`   // only in the ledger's row for the node
+	Period      *uint32                `protobuf:"varint,20,opt,name=period,proto3,oneof" json:"period,omitempty"` // absent from a version that has no retention
+	// As in ProbeResponse, and only for a node's start and its row.
+	Anchor        string `protobuf:"bytes,41,opt,name=anchor,proto3" json:"anchor,omitempty"`
+	Claim         string `protobuf:"bytes,42,opt,name=claim,proto3" json:"claim,omitempty"`
+	Era           uint64 `protobuf:"varint,43,opt,name=era,proto3" json:"era,omitempty"` // of the leader that heard of the claim. A copy of a cluster has a later one
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -281,6 +284,20 @@ func (x *Receipt) GetAnchor() string {
 		return x.Anchor
 	}
 	return ""
+}
+
+func (x *Receipt) GetClaim() string {
+	if x != nil {
+		return x.Claim
+	}
+	return ""
+}
+
+func (x *Receipt) GetEra() uint64 {
+	if x != nil {
+		return x.Era
+	}
+	return 0
 }
 
 type Failure struct {
@@ -1292,13 +1309,15 @@ const file_common_proto_rawDesc = "" +
 	"\n" +
 	"executable\x18\x05 \x01(\bR\n" +
 	"executable\x12\x16\n" +
-	"\x06target\x18\x06 \x01(\fR\x06target\"\xa1\x01\n" +
+	"\x06target\x18\x06 \x01(\fR\x06target\"\xd5\x01\n" +
 	"\aReceipt\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x1a\n" +
 	"\brestarts\x18( \x01(\rR\brestarts\x12\x1b\n" +
 	"\x06period\x18\x14 \x01(\rH\x00R\x06period\x88\x01\x01\x12\x1c\n" +
-	"\x06anchor\x18) \x01(\tB\x04\x80\xb5\x18\tR\x06anchorB\t\n" +
+	"\x06anchor\x18) \x01(\tB\x04\x80\xb5\x18\tR\x06anchor\x12\x1a\n" +
+	"\x05claim\x18* \x01(\tB\x04\x80\xb5\x18\tR\x05claim\x12\x16\n" +
+	"\x03era\x18+ \x01(\x04B\x04\x80\xb5\x18\tR\x03eraB\t\n" +
 	"\a_period\"\x95\x02\n" +
 	"\aFailure\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +

@@ -124,6 +124,8 @@ type ProbeRequest struct {
 	FirstStart bool `protobuf:"varint,50,opt,name=first_start,json=firstStart,proto3" json:"first_start,omitempty"`
 	// The ledger's anchors, of which the cluster's bucket has some. Only with recorded_incarnation.
 	Anchors []string `protobuf:"bytes,51,rep,name=anchors,proto3" json:"anchors,omitempty"`
+	// The node's last claim on the bucket that the ledger has, likewise.
+	Claim string `protobuf:"bytes,54,opt,name=claim,proto3" json:"claim,omitempty"`
 	// The last tally that this scheduler has heard from the node, and the incarnation that gave it.
 	Tally         uint64 `protobuf:"varint,52,opt,name=tally,proto3" json:"tally,omitempty"`
 	TalliedBy     uint64 `protobuf:"fixed64,53,opt,name=tallied_by,json=talliedBy,proto3" json:"tallied_by,omitempty"`
@@ -203,6 +205,13 @@ func (x *ProbeRequest) GetAnchors() []string {
 	return nil
 }
 
+func (x *ProbeRequest) GetClaim() string {
+	if x != nil {
+		return x.Claim
+	}
+	return ""
+}
+
 func (x *ProbeRequest) GetTally() uint64 {
 	if x != nil {
 		return x.Tally
@@ -236,6 +245,7 @@ type ProbeResponse struct {
 	Bucket          bool     `protobuf:"varint,82,opt,name=bucket,proto3" json:"bucket,omitempty"`                           // it keeps blobs in a bucket, and not on its disk
 	BucketPath      string   `protobuf:"bytes,83,opt,name=bucket_path,json=bucketPath,proto3" json:"bucket_path,omitempty"`  // as in LocateResponse
 	Anchor          string   `protobuf:"bytes,85,opt,name=anchor,proto3" json:"anchor,omitempty"`                            // the object by which it knows its bucket, once it is sure that this is the cluster's
+	Claim           string   `protobuf:"bytes,87,opt,name=claim,proto3" json:"claim,omitempty"`                              // this incarnation's, from then on
 	Tally           uint64   `protobuf:"varint,86,opt,name=tally,proto3" json:"tally,omitempty"`                             // see disk.Store.Tally
 	LacksRoom       bool     `protobuf:"varint,84,opt,name=lacks_room,json=lacksRoom,proto3" json:"lacks_room,omitempty"`    // for something that it should copy, though it may take smaller writes
 	CutOff          bool     `protobuf:"varint,90,opt,name=cut_off,json=cutOff,proto3" json:"cut_off,omitempty"`             // its bucket cannot be used
@@ -388,6 +398,13 @@ func (x *ProbeResponse) GetAnchor() string {
 	return ""
 }
 
+func (x *ProbeResponse) GetClaim() string {
+	if x != nil {
+		return x.Claim
+	}
+	return ""
+}
+
 func (x *ProbeResponse) GetTally() uint64 {
 	if x != nil {
 		return x.Tally
@@ -438,7 +455,7 @@ const file_keeper_proto_rawDesc = "" +
 	"\vPinnedBlobs\x12\x18\n" +
 	"\ahorizon\x18\x01 \x01(\rR\ahorizon\x12\x18\n" +
 	"\adigests\x18\x02 \x01(\fR\adigests\"\x17\n" +
-	"\x15CollectAroundResponse\"\xff\x01\n" +
+	"\x15CollectAroundResponse\"\x95\x02\n" +
 	"\fProbeRequest\x121\n" +
 	"\x14recorded_incarnation\x18\x01 \x01(\x06R\x13recordedIncarnation\x12\x16\n" +
 	"\x06period\x18\x14 \x01(\rR\x06period\x12\x18\n" +
@@ -447,9 +464,10 @@ const file_keeper_proto_rawDesc = "" +
 	"\vfirst_start\x182 \x01(\bR\n" +
 	"firstStart\x12\x18\n" +
 	"\aanchors\x183 \x03(\tR\aanchors\x12\x14\n" +
+	"\x05claim\x186 \x01(\tR\x05claim\x12\x14\n" +
 	"\x05tally\x184 \x01(\x04R\x05tally\x12\x1d\n" +
 	"\n" +
-	"tallied_by\x185 \x01(\x06R\ttalliedBy\"\x8a\x05\n" +
+	"tallied_by\x185 \x01(\x06R\ttalliedBy\"\xa0\x05\n" +
 	"\rProbeResponse\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x16\n" +
 	"\x06synced\x18\x02 \x01(\bR\x06synced\x12\x12\n" +
@@ -469,6 +487,7 @@ const file_keeper_proto_rawDesc = "" +
 	"\vbucket_path\x18S \x01(\tR\n" +
 	"bucketPath\x12\x16\n" +
 	"\x06anchor\x18U \x01(\tR\x06anchor\x12\x14\n" +
+	"\x05claim\x18W \x01(\tR\x05claim\x12\x14\n" +
 	"\x05tally\x18V \x01(\x04R\x05tally\x12\x1d\n" +
 	"\n" +
 	"lacks_room\x18T \x01(\bR\tlacksRoom\x12\x17\n" +

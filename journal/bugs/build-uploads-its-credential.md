@@ -6,10 +6,10 @@
 
 **Cause.** Nothing looked.
 
-**Fix.** An upload that has the bytes of the client's own file is refused. The manual puts that file in the home.
+**Fix.** An upload that has the bytes of the client's own file, or of the key that `bazelrc` wrote beside it, is refused. The manual puts that file in the home.
 
 **Rejected.** Leaving the file out, which would change a directory's digest in silence.
 
-**Cost.** One small read for each upload. Older copies of the credential, and the key that `bazelrc` writes beside it, are not known by their bytes.
+**Cost.** One small read for each upload. Other credentials among the sources go unseen.
 
 **Test.** `TestNoCommandUploadsItsOwnCredential`.

@@ -1,11 +1,13 @@
-# A claim stays once all directories that knew it are lost
+# A claim stayed once all directories that knew it were lost
 
-**How it shows.** A lone cache node with a bucket is wiped, or all cache nodes are wiped or moved at once. The folders of that moment are never collected, and the logs name a claim to delete. So too if a node stamps while cut off from all peers since its start, and is then wiped.
+**How it showed.** A lone cache node with a bucket was wiped, or all cache nodes at once. The folders of that moment were never collected, and the logs named a claim to delete.
 
 **Found by.** The author of [claims](copies-collect-each-other.md), by reading.
 
-**Cause.** Only cache nodes' directories say which claims are this cluster's. Any other may be a stopped original's. It is open, and costs only room.
+**Cause.** Only cache nodes' directories said which claims are this cluster's. Any other may be a stopped original's.
 
-**A way.** The ledger could record each claim with its node's incarnation, and forget them in an overrule. That changes facts and the ledger's state, and has not been tried.
+**Fix.** The ledger has each node's claim beside [its anchor](empty-bucket-beside-empty-nodes.md), and tells the next incarnation, which deletes it. A claim from before an overrule is not told, since a copy of a cluster begins with one.
 
-**Test.** `TestNoClaimOutlastsTheLossOfAllCacheDirectories` is expected to fail.
+**Cost.** Two more fields in that fact.
+
+**Tests.** `TestNoClaimOutlastsTheLossOfAllCacheDirectories`. `TestACopyOfAClusterCollectsNothingOfItsOriginals` holds the other side.

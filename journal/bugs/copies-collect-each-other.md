@@ -11,7 +11,7 @@ It notes those in its directory, and deletes one when its node has restarted or 
 
 **Tests.** `TestACopyOfAClusterCollectsNothingOfItsOriginals`.
 
-**Cost.** For each node, a `HEAD` every 2 s, a question to each peer every second, and about two writes a period. A cluster whose cache directories were all moved or lost at once keeps the folders of that moment until the old claims are deleted.
+**Cost.** For each node, a `HEAD` every 2 s, a question to each peer every second, and about two writes a period. A cluster that was moved whole, and overruled, keeps the folders of that moment until the old claims are deleted.
 
 **Rejected.** A lease: a stopped original still needs its objects. Folders of the copy's own: nodes of 0.8 would not collect them, and the nodes would have to agree that they are a copy.
 

@@ -70,7 +70,6 @@ func TestAnEmptyBucketDoesNotPassThoughAllCacheNodesWereWiped(t *testing.T) {
 
 func TestNoClaimOutlastsTheLossOfAllCacheDirectories(t *testing.T) {
 	takeTurn(t)
-	testkit.KnownBug(t, "claims-of-lost-directories", "still keeps its folders")
 	server := buckettest.Start(t)
 	flags := bucketFlags(server, "farm", "--schedulers=3", "--caches=1", "--builders=0", "--retention=5s")
 	cluster := harness.Up(t, flags...)

@@ -16,6 +16,8 @@ func TestNoCommandUploadsItsOwnCredential(t *testing.T) {
 		w.Quarry("put", "project").Expect(t, 2, "your credential")
 	}
 	w.Quarry("cat", harness.Digest(text)).Expect(t, 1)
-	w.Shell("rm project/client.json")
+	w.Shell("cd project; rm client.json; d='" + w.Config + `.bazel'; mkdir "$d"; echo key | tee "$d/key.pem" >key`)
+	w.Quarry("put", "project").Expect(t, 2, "key.pem")
+	w.Shell("rm project/key")
 	w.Build(file)
 }

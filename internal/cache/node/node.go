@@ -224,6 +224,8 @@ func (n *node) Probe(_ context.Context, request *wire.ProbeRequest) (*wire.Probe
 	response.Protocol = version.Protocol
 	if n.store != nil {
 		n.checkTally(request)
+	} else if claim := request.GetClaim(); claim != "" && claim != n.bucket.ClaimName() {
+		n.tenancy.end(claim)
 	}
 	if n.store != nil && (request.GetHorizon() > 0 || request.GetRecordedIncarnation() != 0) { // a leader's word
 		n.store.Date(content.Period(request.GetPeriod()))
@@ -253,7 +255,7 @@ func (n *node) Probe(_ context.Context, request *wire.ProbeRequest) (*wire.Probe
 	if n.store != nil {
 		response.Tally = n.store.Tally()
 	} else if n.tenancy.isConfirmed() {
-		response.Anchor = n.bucket.Anchor()
+		response.Anchor, response.Claim = n.bucket.Anchor(), n.bucket.ClaimName()
 	}
 	return response, nil
 }

@@ -146,6 +146,16 @@ func (t *tenancy) hear(claims map[string]string) (ended []string) {
 	return slices.Clone(t.note.Ended)
 }
 
+// end takes the ledger's word of an earlier claim of this node's, which its directory may not know.
+func (t *tenancy) end(claim string) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if !slices.Contains(t.note.Ended, claim) {
+		t.note.Ended = append(t.note.Ended, claim)
+		t.save()
+	}
+}
+
 // forget takes word that the first few of the ended claims are deleted.
 func (t *tenancy) forget(count int) {
 	t.mu.Lock()

@@ -1,7 +1,6 @@
 package state
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/quarrylabs/quarry/internal/cache/placement"
@@ -52,13 +51,16 @@ func (a *application) tooFew(list *wire.MemberList, receipts []*wire.Receipt) bo
 }
 
 func (a *application) startCache(started *wire.Receipt) Outcome {
-	row := &wire.Receipt{Node: started.GetNode(), Incarnation: started.GetIncarnation(), Anchor: started.GetAnchor()}
+	row, moored := &wire.Receipt{Node: started.GetNode(), Incarnation: started.GetIncarnation()}, started
 	if last := a.incarnations[row.GetNode()]; last != nil {
-		row.Anchor = cmp.Or(row.GetAnchor(), last.GetAnchor())
+		if started.GetAnchor() == "" {
+			moored = last
+		}
 		if row.Restarts = last.GetRestarts(); last.GetIncarnation() != row.GetIncarnation() {
 			row.Restarts++
 		}
 	}
+	row.Anchor, row.Claim, row.Era = moored.GetAnchor(), moored.GetClaim(), moored.GetEra()
 	return put(a, disk.PrefixIncarnation, a.incarnations, row.GetNode(), row)
 }
 
@@ -85,4 +87,15 @@ func (s *State) Anchors() (anchors []string) {
 		}
 	}
 	return anchors
+}
+
+// Claim returns a cache node's last claim on the bucket, or "" if that is from another era, and so perhaps from the
+// cluster of which this is a copy.
+func (s *State) Claim(cache string, era uint64) string {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	if row := s.incarnations[cache]; row.GetEra() == era {
+		return row.GetClaim()
+	}
+	return ""
 }
