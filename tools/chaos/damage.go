@@ -11,6 +11,9 @@ import (
 	"github.com/quarrylabs/quarry/tools/chaos/workload"
 )
 
+// damagers is how many clients harm blobs, so that one slow build does not hold all damage up.
+const damagers = 3
+
 // damaged are the jobs whose blobs are harmed. They have small and large files, directories and generated recipes.
 // Their number is odd, so that each is pinned every other time.
 var damaged = []workload.Job{

@@ -13,6 +13,9 @@
 // With faults of links, give --retention 2m or more. A user who is cut off for longer than the retention time finds builds
 // forgotten and random outputs collected, and the judge would report that.
 //
+// With --seaweedfs, give --retention 1m or more. That server can take seconds to renew a blob, and builds rightly fail
+// if that outlasts their period.
+//
 // Install nothing on the builders during a run. A new system image gives every step a new identity, and the judge would report
 // that one random recipe gave two results.
 //

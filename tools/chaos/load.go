@@ -80,8 +80,8 @@ func (l *load) until(ctx context.Context, stop <-chan struct{}) error {
 		repeat(func() time.Duration { return l.retention / 4 },
 			func() error { return l.store(session{ctx: ctx, client: l.client}) })
 	}
-	if l.bucket != nil {
-		repeat(func() time.Duration { return l.retention / 10 },
+	for i := 0; l.bucket != nil && i < damagers; i++ {
+		repeat(func() time.Duration { return l.retention / 5 },
 			func() error { return l.damage(session{ctx: ctx, client: l.client}) })
 	}
 	rng, r := rand.New(rand.NewPCG(l.seed, 0)), &release{load: l}
