@@ -64,7 +64,7 @@ func Collect(ctx context.Context, client record.Client, parallel int, retention 
 			return err
 		}
 		group, ctx := errgroup.WithContext(ctx)
-		group.SetLimit(parallel)
+		group.SetLimit(max(parallel, 1))
 		h := replayWithin(events, retention)
 		actions := h.keptActions()
 		ask := func(client record.Client, q question) (record.Event, error) {
