@@ -57,6 +57,8 @@ type build struct {
 	renewed        map[*manifest.Node]int // when each output was last made anew
 	readers        map[disk.ID][]*task    // for which ninja has each file as an input, once that is wanted
 	configurations []*configuration       // the generator's attempts
+	// redatesManifest says that swaps do not make the generator due.
+	redatesManifest bool
 	// atRisk are files that a swap would have overwritten, and that only ninja's log vouches for. That takes an edit
 	// for ninja's work after "ninja -t restat", so they are kept too.
 	atRisk  []disk.ID

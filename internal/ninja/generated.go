@@ -30,7 +30,7 @@ var (
 	// instead. Meson keeps the packageFiles among them.
 	notes = regexp.MustCompile(`/(CMakeCache\.txt|compile_commands\.json|[^/]*\.ninja)$|` +
 		`/CMakeFiles/(cmake\.\w+|CMake\w+\.(log|yaml)|TargetDirectories\.txt|VerifyGlobs\.cmake|[^/]*\.dir)$|` +
-		`/(CMakeFiles/([0-9.]+(-[^/]*)?|CMakeScratch|CMakeTmp)|\.cmake|\.git|_deps/[^/]*-subbuild|` +
+		`/(CMakeFiles/([0-9.]+(-[^/]*)?|CMakeScratch|CMakeTmp)|\.cmake/api|_deps/([^/]*-subbuild|.*/\.git)|` +
 		`meson-(private|info|logs))(/|$)`)
 	packageFiles = regexp.MustCompile(`/meson-private/[^/]*\.(pc|cmake)$`)
 )
@@ -71,6 +71,7 @@ func (b *build) glob(patterns []string) (names []string) {
 func (b *build) isNote(id disk.ID) bool {
 	name, within := strings.CutPrefix(b.files.Path(id), b.runner.Dir+"/")
 	return b.isCache(id) || within && notes.MatchString("/"+name) && !packageFiles.MatchString("/"+name) ||
+		b.isScratch(id) && strings.Contains("/"+name+"/", "/.git/") ||
 		slices.ContainsFunc(b.graph.Files, func(file string) bool { return within && b.locate(file) == id })
 }
 
@@ -151,6 +152,9 @@ func (b *build) tryGenerator(ctx context.Context, tasks []*task, env []string) (
 	if err == nil {
 		first, err = b.addWrittenOnce(ctx, first)
 	}
+	if err == nil {
+		first, err = b.withoutAppended(ctx, first)
+	}
 	if err != nil || first.isWhole() {
 		return first, err
 	}
@@ -167,6 +171,38 @@ func (b *build) tryGenerator(ctx context.Context, tasks []*task, env []string) (
 		}
 	}
 	return first, nil
+}
+
+// addsTo reports whether an attempt has built on a file that it found, as by appending.
+func (c *configuration) addsTo(name string) bool {
+	seen := c.seenAt(name)
+	_, given := c.job.Files[name]
+	return !given && seen.First.IsRegular() && seen.First.Size > 0 && seen.Changed && !seen.Replaced && !seen.Removed &&
+		disk.StatOf(c.result.Locate(name)).Size > seen.First.Size
+}
+
+// withoutAppended is for a build among the sources, whose directory cannot be emptied. It returns c, or an attempt
+// without the files that c has added to, if the generator is known to make those from nothing.
+func (b *build) withoutAppended(ctx context.Context, c *configuration) (*configuration, error) {
+	var files []disk.ID
+	job := c.job
+	for id := range c.staged {
+		if name := b.files.Path(id); b.files.Within(id, b.dir) && b.isConfigured(id) && c.addsTo(name) {
+			files, job.Hide = append(files, id), append(slices.Clip(job.Hide), name)
+		}
+	}
+	if files == nil {
+		return c, nil
+	}
+	next, err := b.configure(ctx, job)
+	if err != nil || !next.isWhole() || slices.ContainsFunc(files, func(id disk.ID) bool {
+		_, odd := b.state.Findings.Odd[b.files.Path(id)]
+		return (odd || b.state.Generator.Write(id) == nil) &&
+			describeFile(next.staged[id]) != describeFile(b.files.Path(id))
+	}) {
+		return c, err
+	}
+	return next, nil
 }
 
 // configure returns an error only if it is interrupted. Its record has only the writes. Its files stay until

@@ -47,9 +47,11 @@ func (b *build) generatorText(r *state.Record) string {
 	}
 	for _, look := range r.Found {
 		if id := look.File; look.Sight == disk.Content && !b.isSurroundings(id) &&
-			b.files.Stat(id).IsRegular() && b.files.Stat(id).Size <= largestScript &&
-			!compiledFile.MatchString(b.files.Name(id)) {
-			texts = append(texts, readText(b.files.Path(id)))
+			b.files.Stat(id).IsRegular() && b.files.Stat(id).Size <= largestScript {
+			text := readText(b.files.Path(id))
+			if !compiledFile.MatchString(b.files.Name(id)) || strings.Contains(text, "$ENV{") { // as a template may
+				texts = append(texts, text)
+			}
 		}
 	}
 	return strings.Join(texts, "\n")

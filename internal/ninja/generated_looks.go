@@ -31,7 +31,10 @@ type change struct {
 // concernsGenerator reports whether a file would be there for the generator of a fresh build directory, or else is one
 // that its try has been given.
 func (b *build) concernsGenerator(id disk.ID) bool {
-	return id != b.dir && !b.isNote(id) && !slices.ContainsFunc(b.makersOf(id), func(m *task) bool {
+	if id == b.dir && b.layout.Separate || b.isNote(id) || b.isBookkeeping(id) {
+		return false
+	}
+	return !slices.ContainsFunc(b.makersOf(id), func(m *task) bool {
 		return m.creates(id) && (!b.files.Stat(id).Exists() || b.made(m, id))
 	})
 }
@@ -155,7 +158,7 @@ func (b *build) isUsersFile(id disk.ID) bool {
 func (b *build) changesAfter(r *state.Record, ran int64) (changes []change) {
 	for _, look := range r.Found {
 		id, stat := look.File, b.files.Stat(look.File)
-		if stat.Changed <= ran ||
+		if stat.Changed <= ran || id == b.dir ||
 			stat.IsDir() && look.Sight != disk.Listed && (b.isAround(id) || b.hasOnlyOtherEntries(id, ran)) {
 			continue
 		}

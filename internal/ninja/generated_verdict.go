@@ -77,7 +77,7 @@ func (b *build) checkGenerator(ctx context.Context) (tried bool, err error) {
 		c.old, c.current = old, old.Logged == stamp && old.Command == command
 	}
 	if known := b.state.Findings; c.current {
-		if c.changes = b.changesTo(c.old); len(c.changes) == 0 && b.generatedFilesHold(c.old) &&
+		if c.changes = b.changesTo(c.old); len(c.changes) == 0 && b.generatedFilesHold(c.old) && !b.firstRunIsDue() &&
 			(!known.DoubtsEnvironment() || known.Sufficient.Open() != nil || known.Environment == signEnvironment()) {
 			return false, nil
 		}
@@ -85,6 +85,7 @@ func (b *build) checkGenerator(ctx context.Context) (tried bool, err error) {
 		b.suspectOnceAgain()
 	}
 	b.explain(c.task, strings.TrimSuffix("is tried, to learn which files it makes: "+b.describeChanges(c.changes), ": "))
+	b.redatesManifest = true
 	defer b.closeConfigurations()
 	_ = state.MakeKey() // before anything looks at the user's home; without a key no variables are recorded
 	if c.try, err = b.tryGenerator(ctx, tasks, c.chooseEnvironment()); err != nil {
@@ -93,8 +94,9 @@ func (b *build) checkGenerator(ctx context.Context) (tried bool, err error) {
 	r := c.try.record
 	r.Command, r.Logged, r.Committed = command, stamp, time.Now().UnixNano()
 	c.prepare(ctx)
-	if c.compare(); c.try.isWhole() && len(b.failures) == 0 {
-		err = c.compareProbes()
+	var firstRun *state.FirstRun
+	if c.compare(); len(b.failures) == 0 {
+		firstRun, err = c.compareFirstRun(ctx)
 	}
 	if err == nil && len(b.failures) == 0 {
 		err = c.recordEnvironment(ctx)
@@ -112,6 +114,7 @@ func (b *build) checkGenerator(ctx context.Context) (tried bool, err error) {
 		old.Wrote = slices.DeleteFunc(old.Wrote, func(w state.Write) bool { return b.isSetting(w.File) })
 		b.addOrphans(old, r)
 	}
+	b.state.FirstRun = firstRun
 	if b.state.Generator, b.state.Findings, b.state.Changed = r, c.found, true; c.rerun {
 		r.Logged = 0
 		return true, errRegenerate
@@ -324,6 +327,9 @@ func (c *comparison) compareFile(w *state.Write) (cause string) {
 	case now == w.After || !c.isConfigured(id) || isDir && stat.IsDir():
 		w.After = now
 		return ""
+	case c.try.addsTo(name): // so its file is not a fresh directory's either
+		c.found.Odd[name], w.After = state.Odd{Made: w.After + now}, now
+		return ""
 	case c.isAsAnEdgeLeft(id) && last != nil && last.After == w.After:
 		return ""
 	case !stat.Exists() && c.files.Within(id, c.dir) && (isDir || last != nil && !wasStale && c.asBefore):
@@ -403,7 +409,7 @@ func (c *comparison) replaceOrRefuse(w *state.Write, cause, why string) {
 		why = otherEnvironment
 	case why == "" && !c.isReproduced(id) && c.runThatMade(w) == nil:
 		why = "CMake's first run makes it otherwise than its second"
-	case why == "" && !c.isGeneratorInput(id):
+	case why == "":
 		why = c.harmAfter(id)
 	}
 	switch {
@@ -487,9 +493,8 @@ func (c *comparison) swapFiles() error {
 	}
 	for _, w := range c.swaps { // each directory before its files
 		name, staged, date := c.files.Path(w.File), c.try.staged[w.File], disk.CoarseNow()
-		if old := disk.StatOf(name); old.Exists() &&
-			(c.isGeneratorInput(w.File) || describeFile(name) == describeFile(staged)) {
-			date = old.Modified // a new time would have the generator run, or edges for a mere mode
+		if old := disk.StatOf(name); old.Exists() && describeFile(name) == describeFile(staged) {
+			date = old.Modified // a new time would have edges run for a mere mode
 		}
 		if err := c.exchange(w, staged, kept, time.Unix(0, date)); err != nil {
 			return fmt.Errorf("replace %s, a stale file of %s: %w", name, c.task.name, err)
@@ -497,9 +502,30 @@ func (c *comparison) swapFiles() error {
 	}
 	if c.rerun {
 		c.noteOnce("the files that the generator may overwrite are kept in " + kept)
-	} else {
-		c.noteOnce("stale files have been replaced, and the old ones are kept in " + c.runner.Path(replacedDir))
+		return nil
 	}
+	c.noteOnce("stale files have been replaced, and the old ones are kept in " + c.runner.Path(replacedDir))
+	if slices.ContainsFunc(c.swaps, func(w *state.Write) bool { return c.isGeneratorInput(w.File) }) {
+		return c.redateManifest()
+	}
+	return nil
+}
+
+// redateManifest keeps the generator from becoming due for a file of its own.
+func (c *comparison) redateManifest() error {
+	now := time.Unix(0, disk.CoarseNow())
+	for _, t := range c.generatorTasks() {
+		for _, name := range t.outputNames() {
+			if err := os.Chtimes(c.pathOf(name), time.Time{}, now); err != nil && !errors.Is(err, os.ErrNotExist) {
+				return err
+			}
+		}
+		if err := c.logs.Renew(now, t.outputNames()...); err != nil {
+			return err
+		}
+	}
+	c.files.Rescan()
+	c.try.record.Logged = c.statOf(c.options.File).Modified
 	return nil
 }
 

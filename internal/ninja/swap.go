@@ -100,7 +100,8 @@ func (b *build) harmAfter(id disk.ID) string {
 			} else if met[t] || b.cleared[t] {
 				continue
 			}
-			if met[t] = true; !t.Phony && !b.isHarmless(t) && !b.isDueAnyway(t, due) {
+			spared := t.Phony || b.redatesManifest && b.generators[t.Edge]
+			if met[t] = true; !spared && !b.isHarmless(t) && !b.isDueAnyway(t, due) {
 				return t.name + runs
 			}
 			for _, name := range t.outputNames() {

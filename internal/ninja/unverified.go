@@ -103,6 +103,9 @@ func (b *build) unverifiedManifest() []*task {
 			t.unverified = cmp.Or(t.unverified, b.readsUnknown(id))
 		}
 	}
+	if first := b.state.FirstRun; first != nil {
+		t.unverified = cmp.Or(t.unverified, first.Unverified)
+	}
 	return []*task{t}
 }
 

@@ -50,3 +50,20 @@ type Stale struct {
 	Reproduced     bool   // the environment of the try is known to have made it
 	Fixture        bool   // it is an edited copy of a source, such as tests write to
 }
+
+// A FirstRun is what tries of the generator without its cache have shown. The Record has only looks.
+type FirstRun struct {
+	Record
+	// Entries are those of the cache, by name.
+	Entries map[string]Entry
+	// Variables are the ones that each such try gets.
+	Variables Sealed
+	// Environment stands for the user's variables at the last one.
+	Environment disk.Signature
+}
+
+// An Entry is a value in a generator's cache.
+type Entry struct {
+	Signature disk.Signature
+	Given     bool // a first run did not come to it, so it may be the user's
+}

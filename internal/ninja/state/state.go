@@ -65,6 +65,8 @@ type Kept struct {
 	Generator *Record
 	// Findings are what else the generator's last try has shown.
 	Findings Findings
+	// FirstRun is nil until the generator has been tried.
+	FirstRun *FirstRun
 	// Unseen says that a script has run here and left no record, as under ninja. Its undeclared files may remain.
 	Unseen bool
 	// Compacted is how many files there were when those of no record were last dropped.
@@ -124,6 +126,9 @@ func (s *State) eachFile(visit func(*disk.ID)) {
 	}
 	for _, tool := range s.Tools {
 		tool.Files(visit)
+	}
+	if s.FirstRun != nil {
+		s.FirstRun.Files(visit)
 	}
 	if s.Generator != nil {
 		s.Generator.Files(visit)

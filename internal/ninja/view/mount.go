@@ -3,6 +3,8 @@ package view
 import (
 	"errors"
 	"fmt"
+	"io/fs"
+	"path/filepath"
 	"slices"
 
 	"golang.org/x/sys/unix"
@@ -58,5 +60,10 @@ func overlay(index int, root string) error {
 	defer unix.Close(lower)
 	// Without "volatile", the end of each view would flush the whole of the scratch directory's file system.
 	const format = "lowerdir=/proc/self/fd/%d,upperdir=%s,workdir=%s,userxattr,volatile"
-	return unix.Mount("view", root, "overlay", 0, fmt.Sprintf(format, lower, upperName(index), workName(index)))
+	err = unix.Mount("view", root, "overlay", 0, fmt.Sprintf(format, lower, upperName(index), workName(index)))
+	// The kernel lets nobody read what it makes there, so a command that walks the build directory would fail.
+	_ = filepath.WalkDir(workName(index), func(name string, _ fs.DirEntry, _ error) error {
+		return unix.Chmod(name, 0o700)
+	})
+	return err
 }

@@ -1,0 +1,160 @@
+package ninja
+
+// CMake and Meson keep what their first run has found out beside the user's options, and never ask again: defaults,
+// and the answers of probes and of pkg-config. The generator's try has all that, so a first run is tried as well.
+//
+// It always gets the same variables. So if it once agreed with what is kept, and no longer does, that is old.
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"os"
+	"slices"
+	"strings"
+
+	"github.com/quarrylabs/quarry/internal/ninja/layout"
+	"github.com/quarrylabs/quarry/internal/ninja/state"
+	"github.com/quarrylabs/quarry/internal/ninja/view"
+	"github.com/quarrylabs/quarry/internal/step"
+)
+
+// A firstRun is the comparison of what a generator has kept with what it would find out in one environment.
+type firstRun struct {
+	*comparison
+	env    []string
+	steady bool // the entries that are known come from that environment
+	looks  *state.Record
+
+	file    string // in which the generator keeps it all
+	entries map[string]state.Entry
+	// These name the entries that differ, if that makes other files: for a cause, for none that is known, and options
+	// whose defaults have changed.
+	old, odd, options []string
+	mended            string         // the file without the old entries
+	failed            *configuration // an attempt that shows why there is no such file, or nil
+	obstacle          string
+}
+
+// firstRunIsDue passes over mere sizes and times of sources, which change with every edit if git is asked.
+func (b *build) firstRunIsDue() bool {
+	known := b.state.FirstRun
+	if known == nil {
+		return b.exists(cmakeCache) || b.exists(mesonCache)
+	}
+	return known.Unverified != "" && known.Environment != signEnvironment() ||
+		slices.ContainsFunc(b.changesTo(&known.Record), func(c change) bool {
+			return c.sure || !b.files.Within(c.file, b.checkout) && !layout.IsGits(b.files.Path(c.file))
+		})
+}
+
+// compareFirstRun fails the build if a fresh build directory would find out other things, and so have other files.
+func (c *comparison) compareFirstRun(ctx context.Context) (*state.FirstRun, error) {
+	known := c.state.FirstRun
+	if c.current && !c.firstRunIsDue() {
+		return known, nil
+	}
+	next := &state.FirstRun{Environment: signEnvironment()}
+	if known != nil {
+		next.Variables, next.Entries = known.Variables, known.Entries
+	}
+	if !c.try.isWhole() {
+		next.Found, next.Missed = slices.Clone(c.try.record.Found), slices.Clone(c.try.record.Missed)
+		return next, nil
+	}
+	env, recorded := environment(), next.Variables.Open()
+	if recorded != nil {
+		env = environmentWith(recorded)
+	}
+	run := c.tryFirstRun(ctx, env, recorded != nil)
+	if suspects := run.suspects(); suspects != nil && !slices.Equal(env, environment()) {
+		// The user may have configured anew, or only now have the variables of that time.
+		other := c.tryFirstRun(ctx, environment(), false)
+		if !slices.ContainsFunc(suspects, other.disagrees) {
+			run = other
+		}
+	}
+	next.Record, next.Entries, next.Variables = *run.looks, run.entries, state.Seal(c.likelyVariables(run.env))
+	if run.obstacle != "" {
+		next.Unverified = "its generator's first run cannot be tried: " + run.obstacle
+	} else if run.odd != nil {
+		next.Unverified = fmt.Sprintf("a first run of its generator gets other answers for %s than %s has. "+
+			"Build with the variables that you configured with", listSome(run.odd), run.file)
+	}
+	return next, run.refuseOld()
+}
+
+func listSome(names []string) string { return strings.Join(names[:min(len(names), mostListed)], ", ") }
+
+// tryFirstRun leaves it to its caller to ask ctx.
+func (c *comparison) tryFirstRun(ctx context.Context, env []string, steady bool) *firstRun {
+	r := &firstRun{comparison: c, env: env, steady: steady, looks: new(state.Record), entries: map[string]state.Entry{}}
+	if known := c.state.FirstRun; known != nil {
+		maps.Copy(r.entries, known.Entries)
+	}
+	if c.exists(cmakeCache) {
+		r.askCMake(ctx)
+	} else if c.exists(mesonCache) {
+		r.askMeson(ctx)
+	}
+	return r
+}
+
+// run returns nil if the job cannot be tried.
+func (r *firstRun) run(ctx context.Context, job view.Job) *configuration {
+	job.Env = r.env
+	made, err := r.configure(ctx, job)
+	if err != nil {
+		return nil
+	}
+	if r.recordGeneratorLooks(r.looks, made.seen); made.obstacle != "" {
+		r.obstacle = made.obstacle
+		return nil
+	}
+	return made
+}
+
+func (r *firstRun) suspects() []string { return slices.Concat(r.old, r.odd, r.options) }
+
+func (r *firstRun) disagrees(name string) bool {
+	return r.obstacle != "" || r.failed != nil || r.entries[name].Given || slices.Contains(r.suspects(), name)
+}
+
+// refuseOld has --redo mend the answers. It leaves the options to the user, who may have chosen the old defaults.
+func (r *firstRun) refuseOld() error {
+	var cause string
+	switch {
+	case r.options != nil:
+		cause = fmt.Sprintf("%s has old defaults for %s, and does not say whether you chose them. "+
+			"To take the new ones, run: cmake -U%s %s. To keep one, give cmake -DNAME:STRING=VALUE.",
+			r.file, strings.Join(r.options, ", "), strings.Join(r.options, " -U"), r.runner.Dir)
+	case r.old == nil:
+		return nil
+	case r.failed != nil:
+		cause = fmt.Sprintf("%s has old answers for %s, and its generator fails without them.\n%s",
+			r.file, listSome(r.old), r.failed.run.Output)
+	default:
+		if r.refuseManifest(r.file+" has old answers for "+listSome(r.old), ""); !r.rerun {
+			return nil
+		}
+		id, staged := r.locate(r.file), r.temporaryName()
+		r.try.staged[id], r.swaps = staged, append(r.swaps, &state.Write{File: id})
+		return os.WriteFile(staged, []byte(r.mended), 0o666)
+	}
+	message := r.task.name + " is out of date, since " + cause
+	r.refuse(r.task, &step.Failure{Name: Stale, Step: r.task.name, Message: message})
+	return nil
+}
+
+// differsFromTry reports whether another attempt has made other commands or configured files.
+func (c *comparison) differsFromTry(other *configuration) bool {
+	differs := func(read func(*configuration) string) bool {
+		first, later := read(other), read(c.try)
+		return first != later && (c.again() == nil || !differsByChance(first, later, read(c.again())))
+	}
+	return differs(c.commandsMade) || slices.ContainsFunc(c.try.record.Wrote, func(w state.Write) bool {
+		return c.isConfigured(w.File) && differs(func(made *configuration) string {
+			return describeFile(made.result.Locate(c.files.Path(w.File)))
+		})
+	})
+}

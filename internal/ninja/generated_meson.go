@@ -1,0 +1,94 @@
+package ninja
+
+// Meson notes which options the user gave, so "meson setup --wipe" shows what a fresh build directory would have.
+
+import (
+	"context"
+	"encoding/json"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/quarrylabs/quarry/internal/ninja/manifest"
+	"github.com/quarrylabs/quarry/internal/ninja/state"
+)
+
+const (
+	mesonCache = "meson-private/coredata.dat"
+	// mesonEntry stands for all of that file, in a message too.
+	mesonEntry = "defaults, checks or dependencies"
+)
+
+var (
+	// optionFromVariable matches those that Meson takes from CFLAGS, PKG_CONFIG_PATH and the like, and does not note.
+	optionFromVariable = regexp.MustCompile(`^(build\.)?(\w+_args|pkg_config_path|cmake_prefix_path)$`)
+	compilerVariables  = map[string]string{"c": "CC", "cpp": "CXX", "fortran": "FC", "objc": "OBJC", "objcpp": "OBJCXX"}
+)
+
+func (r *firstRun) askMeson(ctx context.Context) {
+	r.file = r.pathOf(mesonCache)
+	job := r.try.job
+	before, after, found := strings.Cut(job.Text, " --internal regenerate ")
+	if !found {
+		return
+	}
+	job.Text = r.mesonCompilers() + before + " setup --wipe " + r.mesonOptions() + after
+	made := r.run(ctx, job)
+	if made == nil {
+		return
+	}
+	own := state.Entry{Signature: signText(readText(r.pathOf("meson-private/cmd_line.txt")))}
+	switch {
+	case made.isWhole() && !r.differsFromTry(made):
+		r.entries[mesonEntry] = own
+	case r.entries[mesonEntry] == own && r.steady:
+		r.old, r.mended = []string{mesonEntry}, readText(made.result.Locate(r.file))
+	default:
+		r.odd, r.entries[mesonEntry] = []string{mesonEntry}, state.Entry{Given: true}
+	}
+	if !made.isWhole() {
+		r.failed = made
+	}
+}
+
+// mesonOptions returns as arguments what variables may have given the user's first run.
+func (r *firstRun) mesonOptions() (arguments string) {
+	var options []struct {
+		Name, Section string
+		Value         json.RawMessage
+	}
+	r.introspect("buildoptions", &options)
+	for _, option := range options {
+		if option.Section != "user" && optionFromVariable.MatchString(option.Name) && string(option.Value) != "[]" {
+			arguments += manifest.ShellQuote("-D"+option.Name+"="+string(option.Value)) + " "
+		}
+	}
+	return arguments
+}
+
+// mesonCompilers returns lines for the shell that choose those of the user's first run, and add no flags.
+func (r *firstRun) mesonCompilers() string {
+	var targets []struct {
+		Sources []struct {
+			Language string
+			Compiler []string
+		} `json:"target_sources"`
+	}
+	r.introspect("targets", &targets)
+	lines := []string{"unset CFLAGS CXXFLAGS CPPFLAGS LDFLAGS PKG_CONFIG_PATH\n"}
+	for _, target := range targets {
+		for _, sources := range target.Sources {
+			name := compilerVariables[sources.Language]
+			line := "export " + name + "=" + manifest.ShellQuote(strings.Join(sources.Compiler, " ")) + "\n"
+			if name != "" && !slices.Contains(lines, line) {
+				lines = append(lines, line)
+			}
+		}
+	}
+	return strings.Join(lines, "")
+}
+
+func (r *firstRun) introspect(subject string, into any) {
+	// Without it the first run may differ, and the manifest is listed.
+	_ = json.Unmarshal([]byte(readText(r.pathOf("meson-info/intro-"+subject+".json"))), into)
+}
