@@ -534,7 +534,8 @@ func (c *comparison) redateManifest() error {
 // any action but a run of the tests may use. The action is the one that is about to run, or nil.
 func (b *build) refuseConfigured(action *task) (refused bool) {
 	stale := b.state.Findings.Stale
-	for _, name := range slices.Sorted(maps.Keys(stale)) {
+	names := slices.Sorted(maps.Keys(stale))
+	for _, name := range names {
 		id, file := b.files.Below(disk.Root, name), stale[name]
 		used := b.files.Within(id, b.dir) && !file.Fixture || b.isLookedAt(id) ||
 			action != nil && (file.Cause != "" || file.Fixture && !testRunner.MatchString(action.command()))
@@ -542,6 +543,9 @@ func (b *build) refuseConfigured(action *task) (refused bool) {
 			(file.Cause != "" || !b.isAsAnEdgeLeft(id)) {
 			t := b.manifestTask()
 			b.options.Failures = 1
+			if others := slices.DeleteFunc(names, func(other string) bool { return other == name }); len(others) > 0 {
+				file.Message += " The same goes for " + listSome(others) + "."
+			}
 			b.refuse(t, &step.Failure{Name: Stale, Step: t.name, Message: file.Message})
 			return true
 		}

@@ -168,6 +168,7 @@ func (p *Project) buildAll(ctx context.Context) (_ *Outcome, err error) {
 		return nil, err
 	}
 	p.sweep()
+	defer p.sweepAfterAKill()()
 	defer p.tidyUp()
 	if err := p.unlessUnreachable(p.dropQuarantined(ctx)); err != nil {
 		return nil, err

@@ -6,10 +6,12 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"os/exec"
 	"path"
 	"path/filepath"
 	"slices"
 	"strconv"
+	"syscall"
 
 	"github.com/quarrylabs/quarry/internal/ninja/disk"
 	"github.com/quarrylabs/quarry/internal/ninja/local"
@@ -34,8 +36,12 @@ func (p *Project) refuseFilesAside() error {
 	return nil
 }
 
+func (p *Project) ownStaging() string {
+	return path.Join(p.runner.Path(stagingDir), strconv.Itoa(os.Getpid()))
+}
+
 func (p *Project) temporaryName() string {
-	dir := path.Join(p.runner.Path(stagingDir), strconv.Itoa(os.Getpid()))
+	dir := p.ownStaging()
 	_ = os.MkdirAll(dir, 0o777) // its use will fail
 	p.temporaries++
 	return dir + "/" + strconv.Itoa(p.temporaries)
@@ -48,6 +54,23 @@ func (p *Project) sweep() {
 		if !slices.Contains(slices.Collect(local.Ancestors), pid) { // an edge of that build has started this one
 			_ = view.Sweep(p.runner.Path(stagingDir + "/" + pid)) // it only takes room
 		}
+	}
+}
+
+// sweepAfterAKill is for root in a user's directory, where the user could not remove what root has staged.
+func (p *Project) sweepAfterAKill() (stop func()) {
+	if os.Geteuid() != 0 || disk.StatOf(p.runner.Dir).User == 0 {
+		return func() {}
+	}
+	sweeper := exec.Command("/bin/sh", "-c", `read ended || rm -rf "$0" || { sleep 1; rm -rf "$0"; }`, p.ownStaging())
+	sweeper.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
+	pipe, err := sweeper.StdinPipe()
+	if err != nil || sweeper.Start() != nil { // root's next build sweeps
+		return func() {}
+	}
+	return func() {
+		_, _ = fmt.Fprintln(pipe) // it may have been killed
+		_ = sweeper.Wait()
 	}
 }
 

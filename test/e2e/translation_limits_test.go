@@ -60,7 +60,6 @@ func TestTranslatedTestReadsAnothersFile(t *testing.T) {
 }
 
 func TestMesonUnderQuarryTellsAPipeFromAFile(t *testing.T) {
-	testkit.KnownBug(t, "meson-takes-a-pipe-for-a-file", "exited with 0, not 1")
 	suiteCase{failure: "does not exist", meson: `pipe = meson.current_source_dir() / 'b.c'
 		run_command('mkfifo', pipe, check: true)
 		files('b.c')

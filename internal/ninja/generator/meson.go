@@ -1,7 +1,7 @@
 package generator
 
 // Meson calls stat on each source, only to learn that it is a file. A generator that runs it then depends on the size
-// of each, and runs again after most edits. So Python is made to ask that question with access.
+// of each, and runs again after most edits. So Python is made to ask the directory's listing, which has kinds.
 // The builder still sees every call, so a project that does use a size still depends on it.
 
 import (
@@ -23,13 +23,21 @@ def is_source(path):
     path = os.fspath(path) if isinstance(path, os.PathLike) else path
     if not isinstance(path, str) or not os.path.splitext(path)[1] or not os.path.abspath(path).startswith(top):
         return False
+    directory, name = os.path.split(os.path.join(os.getcwd(), path))
     try:
-        os.readlink(path)  # a link may lead to a device
-    except OSError:
-        return os.access(path, os.F_OK) and not os.access(path + '/', os.F_OK)
-    except ValueError:
-        pass
-    return False
+        if directory not in files:
+            with os.scandir(directory) as entries:
+                files[directory] = {entry.name for entry in entries if entry.is_file(follow_symlinks=False)}
+        return name in files[directory]
+    except (OSError, ValueError):
+        return False
+
+def forget(event, _):
+    if event in ('subprocess.Popen', 'os.system', 'os.posix_spawn', 'os.fork', 'os.remove', 'os.rename'):
+        files.clear()
+
+files = {}  # the regular ones, by directory
+sys.addaudithook(forget)
 
 os.path.isfile = lambda path, slowly=os.path.isfile: is_source(path) or slowly(path)
 os.path.isdir = lambda s, slowly=os.path.isdir: not is_source(s) and slowly(s)

@@ -14,7 +14,8 @@ func (r *Runner) Outdated(edge *manifest.Edge, history *logs.Logs) bool {
 	newest, complete := r.Newest(edge, history)
 	return !complete || slices.ContainsFunc(edge.AllOutputs(), func(output *manifest.Node) bool {
 		made, exists := r.modified(output.Path)
-		if started := history.Started(output.Path); (edge.Restat() || edge.Generator()) && started.After(made) {
+		started := history.Started(output.Path)
+		if !started.IsZero() && (edge.Restat() || edge.Generator() || started.Before(made)) {
 			made = started
 		}
 		return !exists || made.Before(newest) || !edge.Generator() && !history.Current(output.Path, edge.Command(), edge.RspfileContent())
