@@ -47,8 +47,8 @@ CMake and Meson each configured and built a small project in an emptied build di
 
 ## What it does not do
 
-- It guards against mistakes. A command that changes a path under its own call can get past the guard, to a FIFO or, on older kernels, a socket.
-- A command that looks for another process, or signals one, finds none, and nothing says so.
+- It guards against mistakes. A command that changes a path under its own call can [get past the guard](bugs/race-past-a-views-guard.md), to a FIFO or, on older kernels, a socket.
+- A search among all processes is an obstacle. A command that asks for one by its number, or signals it, finds none.
 - A hard link to an old file copies it, which gives it another inode. `git clone` of a local path checks that, and fails.
 - A directory with a mount below takes no overlay. Its subdirectories get one each, and its own files stay read-only.
 - It needs user namespaces, and Linux 5.19 with Landlock. It was run on one kernel, with Landlock's version 11, as root and as an ordinary user.

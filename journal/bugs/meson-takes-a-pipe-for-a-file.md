@@ -1,12 +1,11 @@
-# Under `quarry meson`, a named pipe counts as a file
+# Under `quarry meson`, a named pipe counted as a file
 
-Open.
+**Found by** an audit of the journal. A project makes a pipe while it is configured, names it as a source, and removes it. Meson alone refuses that, and the generator passed.
 
-**Found by.** An audit of the journal.
+**Cause.** Meson was made to ask for a file's kind with `access`, so that the generator does not depend on each size. That call cannot tell a pipe.
 
-**How it shows.** A project makes a pipe while it is configured, names it as a source, and removes it. Meson alone refuses that, and the generator passes.
-Inputs hold no pipes, and one that stays fails the translation.
+**Fix.** It asks the directory's listing, which has kinds and no sizes. A listing is kept until Meson starts a program, or removes or moves a file.
 
-**Cause.** Meson is made to ask for a file's kind with `access`, so that the generator does not depend on each size. That call cannot tell a pipe. Call `meson` itself to avoid it.
+**Cost.** The generator now also runs again when a directory with sources gains or loses an entry.
 
-**Test.** `TestMesonUnderQuarryTellsAPipeFromAFile`, expected to fail.
+**Test.** `TestMesonUnderQuarryTellsAPipeFromAFile`.

@@ -1,9 +1,9 @@
-# CMake keeps what pkg-config said of a library's former release
+# Generators kept what pkg-config said of a library's former release
 
-**Open.** A wrong answer, found by a tester of CMake projects. A `.pc` file changes, and the build keeps the old flags, under `--strict` and even after a regeneration. A fresh directory cures it.
+**Found by** testers of CMake and Meson projects. A `.pc` file changes, and the build kept the old flags, under `--strict` and even after a regeneration.
 
-**Cause.** `pkg_check_modules` keeps its answers as internal entries with no line of help, so they are not known for a probe's.
+**Cause.** `pkg_check_modules` keeps its answers as internal entries with no line of help, so they were not known for a probe's. Meson's cache was never compared.
 
-**A way to a fix.** Compare the entries of each prefix that has a `__pkg_config_checked_` entry. That needs care: `PKG_CONFIG_PATH` is often set for the first run only, and a try without it would call right answers old.
+**Fix.** All entries are compared with [a first run's](../ninja-first-run.md). `PKG_CONFIG_PATH` is often set only to configure. A build without it then lists the manifest, and keeps the answers.
 
-**Test.** `cmake/old_answer_of_pkg_config`, marked.
+**Tests.** `cmake/old_answer_of_pkg_config`, `cmake/pkg_config_path_of_the_first_run` and `meson/old_defaults_and_answers`.

@@ -1,9 +1,15 @@
-# A cached option keeps its value when its default changes
+# A cached option kept its value when its default changed
 
-**Open.** A wrong answer, found on the real zlib. `option(FAST "" OFF)` becomes `ON`. A fresh directory has it on, and the build keeps it off, under `--strict`, as ninja does.
+**Found** on the real zlib. `option(FAST "" OFF)` becomes `ON`. A fresh directory has it on, and the build kept it off, under `--strict`, as ninja does.
 
 **Cause.** CMake's cache [does not say](unlisted-generator-sources.md#a-cached-value-has-no-fix) whether the user gave a value.
 
-**A way to a partial fix.** Record the defaults of a first run, and fail when one changes that the cache still has. That would also refuse a user who gave the old default on purpose, and would miss a change from before the first build.
+**Fix.** A [try without options](../ninja-first-run.md) shows which entries are defaults. If one of those changes, and that makes other files, the build fails with `stale`.
 
-**Test.** `cmake/option_gets_another_default`, marked.
+`--redo` does not decide. A user who gave the old default on purpose has the same cache, byte for byte, and would get a program without that choice. The message gives the command for either. The marked test had demanded the new default after `--redo`, and now demands the failure and both remedies.
+
+**Cost.** That user's build is refused once.
+
+**Open.** A default that changes before Quarry's first build passes for a choice. So does one that changes while the recorded variables cannot be read. By the same proof, nothing can tell.
+
+**Tests.** `cmake/option_gets_another_default`, and `cmake/default_changes_before_the_first_build`, marked.

@@ -6,4 +6,6 @@
 
 **Fix.** The generator's tries are removed before any edge runs, and a killed build's files when the next one starts. Each name in `.quarry/replaced` ends with `~`.
 
-**Test.** `cmake/install_by_a_pattern`.
+**Open.** A pattern with an open end, or a command that takes the whole build directory, still gets them, as it gets ninja's logs. Only a place outside that directory would end it, and a swap needs one on the same file system.
+
+**Tests.** `cmake/install_by_a_pattern`, and `cmake/install_by_an_open_pattern`, marked.

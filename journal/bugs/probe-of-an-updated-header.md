@@ -1,9 +1,9 @@
-# A probe keeps its answer after the header that it asked about has changed
+# A probe kept its answer after the header that it asked about had changed
 
-**Open.** A wrong answer, found by a tester of CMake projects. `check_symbol_exists` asks about a vendored header, which is then updated. The build keeps the old answer, under `--strict`. A fresh directory cures it.
+**Found by** testers of CMake and Meson projects. `check_symbol_exists` or `get_define` asks about a vendored header, which is then updated. The build kept the old answer, under `--strict`. So it did after an edit of a `try_run` source, and for a value that the project caches itself.
 
-**Cause.** The generator's try has the cache, and so runs no probe. What probes read is therefore none of its looks.
+**Cause.** The generator's try has the cache, and so runs no probe. What probes read was none of its looks.
 
-**A way to a fix.** Record the looks of a first run too, and compare the answers when one changes. That costs a whole configuration in every first build.
+**Fix.** [A first run](../ninja-first-run.md) is tried too, and has looks of its own. That page has the cost.
 
-**Test.** `cmake/probe_of_an_updated_header`, marked.
+**Tests.** `cmake/probe_of_an_updated_header`, `cmake/old_result_of_a_program` and `meson/old_defaults_and_answers`.

@@ -6,4 +6,6 @@
 
 **Fix.** They are laid over the user's environment, as are the named ones that were not set. After a swap, or when the project names others, they are checked and recorded again. That costs one more try.
 
-**Test.** `cmake/generator_comes_to_read_a_variable`.
+A variable was also missed if only a template such as `v.in.h` named it, since C files were not searched. Now those with `$ENV{` are.
+
+**Tests.** `cmake/generator_comes_to_read_a_variable` and `cmake/variable_in_a_header_template`.
