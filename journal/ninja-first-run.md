@@ -16,4 +16,8 @@ An answer that never agreed is old under CMake if a source or `.pc` file is newe
 
 **Cost.** A whole configuration, observed, in the first build and after each such change.
 
-**Real projects.** zlib, jansson, Google's benchmark, inih, Expat, zix and cJSON each went through an edit, a commit and checkouts of other releases. REAL
+**Real projects.** zlib, jansson, Google's benchmark, inih, Expat, zix and cJSON each went through an edit, a commit and checkouts of other releases. That made 32 builds, each compared with a fresh directory. Five were `stale`, none needlessly: benchmark's version from git twice, Expat's probes twice, and zlib's defaults once. After the remedies, only objects with coverage stamps and programs of probes differed.
+
+zlib also showed that a file which a try is given counted as changed in every build, so the generator was tried each time (`cmake/file_of_the_first_run_settles`).
+
+**Seeds.** Just before this change, the differential test ran about 1,000 of the seeds from 1,001,000 to 1,002,999. Four failed: one for [the generator's entry in the log](bugs/generator-with-an-old-log-entry.md), and two for [a damaged file](bugs/damaged-output-fails-a-command.md). In 1,002,257 the test expects too much: a source's time goes back and forth, and its reference lacks the earlier entry of ninja's log.

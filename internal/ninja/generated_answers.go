@@ -107,7 +107,7 @@ func (r *firstRun) run(ctx context.Context, job view.Job) *configuration {
 	if err != nil {
 		return nil
 	}
-	if r.recordGeneratorLooks(r.looks, made.seen); made.obstacle != "" {
+	if r.recordGeneratorLooks(r.looks, made); made.obstacle != "" {
 		r.obstacle = made.obstacle
 		return nil
 	}

@@ -3,6 +3,7 @@ package ninja
 // This file says what the generator has looked at, whether it lists that or not, and what has changed since.
 
 import (
+	"maps"
 	"path"
 	"regexp"
 	"slices"
@@ -10,7 +11,6 @@ import (
 	"sync"
 
 	"github.com/quarrylabs/quarry/internal/ninja/disk"
-	"github.com/quarrylabs/quarry/internal/ninja/local"
 	"github.com/quarrylabs/quarry/internal/ninja/state"
 )
 
@@ -40,8 +40,12 @@ func (b *build) concernsGenerator(id disk.ID) bool {
 }
 
 // recordGeneratorLooks adds what an attempt saw to a record that has its writes.
-func (b *build) recordGeneratorLooks(r *state.Record, o *local.Observation) {
-	files := b.identify(o)
+func (b *build) recordGeneratorLooks(r *state.Record, made *configuration) {
+	o := made.seen
+	files := maps.Clone(b.identify(o))
+	for name := range made.job.Files { // it has not seen the user's
+		delete(files, b.files.Below(disk.Root, name))
+	}
 	// Git goes by sizes and times to say whether a checkout is dirty.
 	heedsTimes := slices.ContainsFunc(o.Programs, func(name string) bool { return path.Base(name) == "git" })
 	for id, seen := range files {

@@ -162,16 +162,16 @@ func (c *comparison) prepare(ctx context.Context) {
 	c.found = state.Findings{
 		Odd: map[string]state.Odd{}, Stale: map[string]state.Stale{}, Once: c.state.Findings.Once,
 	}
-	if c.recordGeneratorLooks(r, c.try.seen); !c.try.isWhole() {
+	if c.recordGeneratorLooks(r, c.try); !c.try.isWhole() {
 		r.Wrote, c.found.Unverified = nil, c.try.trouble()
 		c.keepGeneratorLooks(r, c.old)
 	} else if c.try.failed != nil {
 		c.found.Unverified = c.try.failed.trouble()
-		c.recordGeneratorLooks(r, c.try.failed.seen)
+		c.recordGeneratorLooks(r, c.try.failed)
 		c.state.Findings.Unverified, c.kept = c.found.Unverified, nil // what it has fetched is now a setting
 	}
 	if c.try.first != nil {
-		c.recordGeneratorLooks(r, c.try.first.seen)
+		c.recordGeneratorLooks(r, c.try.first)
 	}
 	if !c.try.isWhole() || slices.Equal(c.try.job.Hide, inPlace.Hide) && c.try.failed != nil || !c.layout.Separate {
 		r.Unverified = "its files are not known" // so none is taken for a leftover
