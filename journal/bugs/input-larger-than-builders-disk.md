@@ -10,3 +10,5 @@
 `TestAnInputLargerThanTheBuildersDiskExceedsALimit` and `TestAnInputLargerThanOneBuildersDiskGoesToAnother` show it.
 
 **Cost.** One `statfs` for a step with over 8 MiB of inputs. Inputs that fit the disk but not its free room are still the builder's fault, since that room may come back.
+
+**Open.** A tester of the queue found that the fix counts only the builders that work at that moment. While the one with the large disk restarts or is slow, the step fails within a second, where 0.8 built it. No fix for that was tried, and it has no marked test yet.
