@@ -78,7 +78,7 @@ func Write(to io.Writer, snapshot *disk.Snapshot, cluster string) error {
 		end := slices.Clone(from)
 		end[len(end)-1]++
 		err := snapshot.Scan(from, end, func(key, value []byte) error {
-			if key[0] == disk.PrefixLaterRun {
+			if key[0] <= disk.PrefixLaterRun { // new kinds go down the alphabet
 				key = slices.Concat(laterKind, key)
 			}
 			_ = field(key)

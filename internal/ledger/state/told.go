@@ -82,7 +82,7 @@ func (s *State) loadTold() error {
 	return s.disk.ScanPrefix(disk.PrefixTold, func(_, value []byte) error {
 		row, err := decodeRecord[wire.FailuresTold](s.disk, value)
 		for _, failure := range row.GetFailures() {
-			if build := s.builds[row.GetBuild()]; !HasTold(build, failure) {
+			if build := s.builds[row.GetBuild()]; build != nil && !HasTold(build, failure) {
 				build.ToldFailures = append(build.ToldFailures, failure)
 			}
 		}
