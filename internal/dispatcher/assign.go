@@ -37,7 +37,8 @@ func (as *assigner) assign(p *pool) {
 	thorough := p.Work.searched != as.now
 	p.Work.searched = as.now
 	guessed := len(p.Work.guesses.running) > 0
-	for len(p.Free) > 0 || p.Widest == 0 || guessed || mayPreempt(p) && p.Work.queue.WaitsAbove(wire.Batch) {
+	for len(p.Free) > 0 || p.Widest == 0 || guessed || hasIdleResort(p) ||
+		mayPreempt(p) && p.Work.queue.WaitsAbove(wire.Batch) {
 		s, t := p.Work.queue.Next()
 		if t == nil || (behind || !thorough || len(p.Free) == 0) && len(passedOver) >= maxPassedOver {
 			break
@@ -67,6 +68,9 @@ func (as *assigner) assign(p *pool) {
 		wait := false
 		if !t.size().Holds(tooWide) {
 			b, wait = as.place(t, s, u, len(setAside))
+		}
+		if b == nil && !wait {
+			b = t.lastResort()
 		}
 		switch {
 		case wait:

@@ -129,18 +129,6 @@ func (e employer) Lost(b *builder, died bool) {
 	}
 }
 
-func (e employer) Needs(b *builder, p *pool) bool {
-	alone := func(t *task) bool { return b.Size().Holds(t.need) && !p.Platform.HoldsSoundly(t.need) }
-	for _, a := range b.Work.attempts {
-		if a.task != nil && alone(a.task) {
-			return true
-		}
-	}
-	return slices.ContainsFunc(p.Platform.Pools, func(p *pool) bool {
-		return slices.ContainsFunc(p.Work.parked, func(t *task) bool { return t.state == parked && alone(t) })
-	})
-}
-
 // Starving takes nothing from b, which may start a step before it can say that it has the lease.
 // But a step that fails there may do so for want of a processor.
 func (e employer) Starving(b *builder) {
@@ -159,7 +147,7 @@ func (e employer) Recall(b *builder) {
 	for _, a := range attempts {
 		storing := cmp.Or(a.storing, e.now)
 		switch t := a.task; {
-		case t == nil || a.proposed || t.recalls >= maxRecalls:
+		case t == nil || a.proposed || t.recalls >= maxRecalls || b.Pool != nil && t.needsOutlier(b, b.Pool):
 		case uploadsStay && a.storing > 0:
 		case !uploadsStay && b.SlowUploads() && storing-a.started < max(cheapRerun, e.now-storing):
 			slog.Warn("taking a step from a builder whose uploads are slow", "builder", b.Name, "step", t.id)

@@ -178,3 +178,20 @@ func TestARunThatWaitedInVainForMoreMemoryIsOneAttempt(t *testing.T) {
 	f.wantFailedRuns("build", 2)
 	f.wantAnswers("build", "entry")
 }
+
+func TestAnOutlierThatOneStepNeedsGetsNoOthers(t *testing.T) {
+	f := newFarm(t)
+	f.addWithMemory("small", gib)
+	large := f.addWithMemory("large", 8*gib)
+	f.submit("early", "v", series("early", 2)...)
+	large.state.Impairment, large.state.CutOff = "it cannot reach the cache", true
+	f.pass(5 * time.Second)
+	f.submit("many", "v", series("plain", 20)...)
+	f.submit("build", "u", hungry("link", 1, 4*gib)...)
+	f.pass(time.Second)
+	large.recalled = nil
+	f.pass(tick)
+	f.wantCount("steps that need it", large.count("link"), 1)
+	f.wantCount("others", large.count("plain"), 0)
+	f.wantCount("recalls", len(large.recalled), 1)
+}

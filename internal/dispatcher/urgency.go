@@ -172,7 +172,7 @@ const (
 
 // shortStep returns a short step of the build if b's next slot should have one, or else nil.
 func (pc *pacer) shortStep(s *share, u urgency, b *builder) *task {
-	if !u.bulky || b.Pool.Slots < minSlotsForShort || b.Free()+b.Work.short > b.Slots/slotsPerShort {
+	if !u.bulky || b.Resting() || b.Pool.Slots < minSlotsForShort || b.Free()+b.Work.short > b.Slots/slotsPerShort {
 		return nil
 	}
 	var best claim

@@ -68,7 +68,12 @@ func (k *checker) sent(stream *workStream, message *wire.LeaderMessage) (fates [
 	stream.fates, k.granted = append(stream.fates, fates...), append(k.granted, fates...)
 	for _, fate := range stream.fates {
 		for _, ack := range message.GetAcknowledgements() {
-			fate.acknowledged = fate.acknowledged || leases.NameOf(ack.GetName()) == fate.name
+			if leases.NameOf(ack.GetName()) != fate.name {
+				continue
+			}
+			if fate.acknowledged = true; fate.failed() && k.progress != nil {
+				k.progress.afterFailure(stream.builder.self)
+			}
 		}
 		if !fate.aborted && fate.isAmong(message.GetAborts()) {
 			fate.aborted, k.aborted = true, append(k.aborted, fate)

@@ -24,7 +24,8 @@ const (
 // Its builds share no step.
 type progressWatch struct {
 	*checker
-	fans []*fanProgress
+	fans         []*fanProgress
+	afterFailure func(*builder) // is called when a leader acknowledges one
 }
 
 type fanProgress struct {

@@ -57,7 +57,15 @@ func overflowStorm(c *cluster) {
 	c.found(s)
 	c.workload.spread = time.Second
 	n, length := &nemesis{cluster: c}, 10*time.Second+c.Within(20*time.Second)
-	watch := &progressWatch{checker: c.checker}
+	watch := &progressWatch{checker: c.checker, afterFailure: func(b *builder) {
+		if c.Chance(3) {
+			n.later(c.Within(3*time.Millisecond), func() {
+				n.restartSchedulers()
+				b.kill() // whose next lease would carry the count
+				b.start()
+			})
+		}
+	}}
 	c.checker.progress = watch
 	endless := n.planOverflow(length)
 	for range 1 + c.Random.IntN(4) {
@@ -101,7 +109,7 @@ func (n *nemesis) planOverflow(length time.Duration) (endless []*order) {
 	}
 	plan := func(o *order, program *model.Program, width int, at time.Duration) {
 		o.user, o.key = fmt.Sprint("user-", n.Random.IntN(2)), fmt.Sprint(len(n.checker.progress.fans))
-		o.recipe = fan(o.key, program, width, ballast())
+		o.recipe, o.keepGoing = fan(o.key, program, width, ballast()), n.Chance(2)
 		n.checker.progress.expect(o, w.appetites[program])
 		n.Schedule(at, func() { n.users.build(o) })
 		if n.Chance(4) {

@@ -30,6 +30,7 @@ type order struct {
 	user, key   string
 	recipe      *model.Value
 	check       bool
+	keepGoing   bool
 	canary      bool
 	priority    wire.Priority
 	group       string
@@ -44,7 +45,7 @@ func (o *order) id() string { return o.user + "/" + o.key }
 func (o *order) request() *wire.BuildRequest {
 	return &wire.BuildRequest{
 		User: []byte(o.user), Recipe: wire.FromRef(o.recipe.Ref), Check: o.check,
-		Priority: o.priority, Supersede: []byte(o.group), Canary: o.canary,
+		Priority: o.priority, Supersede: []byte(o.group), Canary: o.canary, KeepGoing: o.keepGoing,
 	}
 }
 

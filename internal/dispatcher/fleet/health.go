@@ -30,6 +30,7 @@ type health struct {
 	cutOff      bool
 	slowUploads bool
 	ejected     bool
+	lastResort  bool
 	traffic     int64 // see wire.BuilderState
 	link        link
 	nextMeasure time.Duration // of another's link, on its account
@@ -51,10 +52,14 @@ func (b *Builder[B, P]) SlowUploads() bool { return b.health.slowUploads }
 // Suspect reports whether b has faulted since its last good run.
 func (b *Builder[B, P]) Suspect() bool { return b.health.backoff > 0 }
 
-// Resting reports whether b gets no work for now, after a fault, for want of a processor, or as a straggler.
+// Resting reports whether b gets no work for now, after a fault, for want of a processor, or as an outlier.
 func (b *Builder[B, P]) Resting() bool {
-	return b.health.resting || b.spared || b.punctuality.rests || b.punctuality.limited && b.Used > 0
+	return b.health.resting || b.health.lastResort || b.spared || b.punctuality.rests ||
+		b.punctuality.limited && b.Used > 0
 }
+
+// BacksOff reports whether b rests after a fault.
+func (b *Builder[B, P]) BacksOff() bool { return b.health.resting }
 
 // Blame rests a builder for a fault of its own.
 func (f *Fleet[B, P]) Blame(b *Builder[B, P]) {
@@ -91,6 +96,7 @@ func (f *Fleet[B, P]) hearHealth(b *Builder[B, P], message *wire.BuilderMessage)
 	}
 	if b.health.cutOff, b.health.slowUploads = state.GetCutOff() || doubted, state.GetSlowUploads(); b.health.impairment != impairment {
 		b.health.impairment = impairment
+		f.setLastResort(b, b.health.lastResort && impairment != "")
 		b.rerank()
 		if f.setEjected(b, b.health.ejected && impairment != ""); doubted {
 			f.ejectOutliers() // before it is sent the same step again
@@ -112,6 +118,19 @@ func (f *Fleet[B, P]) setEjected(b *Builder[B, P], ejected bool) {
 		b.health.ejected = ejected
 		f.reconsiderPool(b)
 	}
+}
+
+func (f *Fleet[B, P]) setLastResort(b *Builder[B, P], is bool) {
+	p := b.Pool
+	if p == nil || b.health.lastResort == is {
+		return
+	}
+	p.LastResorts = slices.DeleteFunc(p.LastResorts, func(other *Builder[B, P]) bool { return other == b })
+	if b.health.lastResort = is; is {
+		p.LastResorts = append(p.LastResorts, b)
+		f.employer.Left(b, p)
+	}
+	b.rerank()
 }
 
 // A poolHealth counts the builders of a pool, with those that are ejected.
@@ -150,10 +169,11 @@ func (f *Fleet[B, P]) ejectOutliers() {
 		slowOutlier := h.sound > 0 && slow*slow <= h.sound+h.impaired && h.widestSound >= b.Slots
 		// Starting again on another image costs more than a slow builder does, and less than one that gets nothing done.
 		outlier := slowOutlier || b.health.cutOff && b.platform.HoldsSoundly(Size{})
-		if outlier && f.employer.Needs(b, p) {
+		if outlier = outlier && f.now >= f.outageEnds; outlier && f.employer.Needs(b, p) {
 			b.health.neededUntil = f.now + needMemory
 		}
-		if f.setEjected(b, outlier && f.now >= max(f.outageEnds, b.health.neededUntil)); b.health.ejected && !b.starved {
+		f.setEjected(b, outlier && f.now >= b.health.neededUntil)
+		if f.setLastResort(b, outlier); outlier && !b.starved {
 			f.employer.Recall(b)
 		}
 	}

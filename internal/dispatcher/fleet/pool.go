@@ -20,6 +20,8 @@ type Pool[B, P any] struct {
 	Widest  int // the slots of its largest member
 	// Triable are the stragglers that have had half of their rest.
 	Triable []*Builder[B, P]
+	// LastResorts are the outliers that stay because some step fits no other builder. They rest, but for such steps.
+	LastResorts []*Builder[B, P]
 
 	slowness float64       // see stragglers.go
 	overload time.Duration // for how much longer it counts as Overloaded
@@ -69,6 +71,7 @@ func (f *Fleet[B, P]) leavePool(b *Builder[B, P]) {
 	if p == nil {
 		return
 	}
+	f.setLastResort(b, false)
 	p.Free.Set(b, false)
 	b.Pool, p.Members = nil, slices.DeleteFunc(p.Members, func(other *Builder[B, P]) bool { return other == b })
 	p.Slots -= b.Slots

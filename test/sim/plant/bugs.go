@@ -383,6 +383,11 @@ var bugs = []bug{
 		overflowStorms,
 	},
 	{
+		"overflow: a last failure that a failover forgets", "internal/leader/told.go",
+		"return b != nil &&", "return false &&",
+		overflowStorms,
+	},
+	{
 		"pins: a list that lacks a blob", "internal/leader/shard/pins.go",
 		"StoreList(ctx, found.Blobs)", "StoreList(ctx, found.Blobs[1:])",
 		releaseStorms,
