@@ -16,6 +16,8 @@
 
 It counts `/proc/self/fd`, and only if the limit is within reach. A budget of connections would have to guess what the store needs.
 
+**What failed.** At first nothing ended such a rest. A tester of the fix saw one `build --cancel-on-exit` in eight miss its 10 s for the cancellation. Any new call now ends it: `TestANewCallEndsARestAndALongWaitDoesNot`.
+
 **Rejected.** Ending the wait with exit code 75. For `build` that code says that nothing was recorded, and a user expects `wait` to outlast trouble.
 
 **Cost.** A command that was sent away hears of its build's end up to 16 s late. One of 0.8 comes back within a second, so many of those still make newcomers queue.

@@ -54,6 +54,7 @@ func (l *Link) tellProblems() {
 // One without is a lasting conversation, which always takes the best way.
 func (l *Link) Do(ctx context.Context, patience time.Duration, call func(context.Context, *grpc.ClientConn) error) error {
 	start := time.Now()
+	l.asked.Store(&start)
 	for mayLeave := true; ; {
 		reign, err := l.awaitReign(ctx, start, patience)
 		if err != nil {

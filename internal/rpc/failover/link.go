@@ -36,6 +36,9 @@ const rewatchPause = 250 * time.Millisecond
 // A scheduler that is short of descriptors is left alone for a rest, or up to twice that, which doubles each time.
 const firstRest, longestRest = time.Second, 8 * time.Second
 
+// For its first shortCall, a call cuts any rest short, since it may be a cancellation that has only seconds.
+const shortCall = time.Second
+
 // A Link follows the leader of one cluster. It is safe for concurrent use.
 type Link struct {
 	credential trust.Credential
@@ -43,7 +46,8 @@ type Link struct {
 	watchers   sync.WaitGroup
 	stop       context.CancelFunc // ends the reviews
 	callees    []string
-	uninformed context.Context // ends with the first word of a scheduler, or the wait for that
+	asked      atomic.Pointer[time.Time] // when the last call began
+	uninformed context.Context           // ends with the first word of a scheduler, or the wait for that
 	inform     context.CancelFunc
 
 	mu       sync.Mutex
@@ -233,9 +237,7 @@ func (l *Link) watch(ctx context.Context, c *contact) {
 		}
 		l.record(c, report{err: err})
 		if rpc.IsCrowded(err) { // it closes the connection, which gRPC opens again only for a call
-			pause, cancel := context.WithTimeout(ctx, rest+rand.N(rest))
-			<-pause.Done()
-			cancel()
+			l.stayAway(ctx, rest+rand.N(rest))
 			rest = min(2*rest, longestRest)
 		}
 		// In the other states the next call itself waits for the connection.
@@ -243,6 +245,22 @@ func (l *Link) watch(ctx context.Context, c *contact) {
 			pause, cancel := context.WithTimeout(ctx, rewatchPause)
 			conn.WaitForStateChange(pause, state)
 			cancel()
+		}
+	}
+}
+
+// stayAway returns after a rest, or once there is a call that is too young to be a wait.
+func (l *Link) stayAway(ctx context.Context, rest time.Duration) {
+	ctx, cancel := context.WithTimeout(ctx, rest)
+	defer cancel()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(rewatchPause):
+		}
+		if asked := l.asked.Load(); asked != nil && time.Since(*asked) < shortCall {
+			return
 		}
 	}
 }
