@@ -70,11 +70,17 @@ func (h hearing) best(voters []cluster.Member) *wire.ClusterStatus {
 	return claim
 }
 
+// narrowPause slows a script that asks in a loop, since each command's handshake takes a narrow link a second.
+const narrowPause = 5 * time.Second
+
 // Status returns the leader's view of the cluster or, if that does not come in
 // a moment, another scheduler's. It asks all of them at once.
 func (c *Client) Status(ctx context.Context) (*wire.ClusterStatus, error) {
 	if err := c.link.AwaitAnswer(ctx, AnswerPatience); err != nil {
 		return nil, err
+	}
+	if c.link.AllAreNarrow() {
+		_ = sleep(ctx, narrowPause) // the calls then fail too
 	}
 	asking, cancel := context.WithTimeout(ctx, AnswerPatience)
 	defer cancel()

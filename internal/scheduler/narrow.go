@@ -44,11 +44,3 @@ func whileWide(ctx context.Context) (context.Context, context.CancelFunc) {
 	}()
 	return ctx, cancel
 }
-
-// slowPolling holds up an answer that scripts ask for in a loop. Each command's handshake takes a narrow link a second.
-func slowPolling(ctx context.Context) {
-	const pause = 5 * time.Second
-	if rpc.IsNarrow() {
-		_ = sleep(ctx, pause)
-	}
-}

@@ -74,7 +74,7 @@ So neither one slow peer, nor a long link, nor a link that is full of work count
 - It gathers its heartbeats for 0.55 s, and evaluates all builds itself, since a follower's reports took about a quarter of the link.
 - It bears 20 s of silence from a majority, a builder or a connection, and 8 s from a leader. Candidates take turns of 3 s, since their votes kept crossing.
 - Its standing tells builders, which then send a heartbeat every 4 s, gather their news for 0.5 s, leave out the 9,000 bytes that pad a greeting, and bear 20 s too. Callers wait 6 s before a detour.
-- It tells of a build's progress every 2 s, and answers `status` after 5 s. One script that asked every second had taken a third of the link, in handshakes.
+- It tells of a build's progress every 2 s. If all are narrow, `status` waits 5 s before it asks, since one script that asked every second had taken a third of the link in handshakes. At first the scheduler waited, but a follower's answer could then beat the leader's, and show no leader.
 - No leader gives way to it, and it gives way to any scheduler on a sound link.
 
 The logs showed one more cause. A new leader resigned after 3 s, since the last word of its dead predecessor still counted as that of a better rival. The next election took 15 to 40 s. Only peers that it has heard as the leader count now.

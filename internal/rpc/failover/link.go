@@ -200,6 +200,19 @@ func (l *Link) LeaderIsNarrow() bool {
 	return l.view.reign != nil && l.view.reign.way.standing.GetNarrow()
 }
 
+// AllAreNarrow reports whether some scheduler has said that of its own link, and none the opposite.
+func (l *Link) AllAreNarrow() (all bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, c := range l.contacts {
+		if c.standing != nil && !c.standing.GetNarrow() {
+			return false
+		}
+		all = all || c.standing != nil
+	}
+	return all
+}
+
 // Conns returns a connection to each scheduler, by name.
 func (l *Link) Conns() map[string]*grpc.ClientConn {
 	l.mu.Lock()
