@@ -1069,7 +1069,9 @@ type Report struct {
 	Timing     *Timing `protobuf:"bytes,70,opt,name=timing,proto3" json:"timing,omitempty"` // of a failure
 	PeakMemory int64   `protobuf:"varint,140,opt,name=peak_memory,json=peakMemory,proto3" json:"peak_memory,omitempty"`
 	// The failure came of a lack of memory, which setting more aside may mend.
-	OutOfMemory   bool `protobuf:"varint,141,opt,name=out_of_memory,json=outOfMemory,proto3" json:"out_of_memory,omitempty"`
+	OutOfMemory bool `protobuf:"varint,141,opt,name=out_of_memory,json=outOfMemory,proto3" json:"out_of_memory,omitempty"`
+	// Not 0: the inputs are larger than the builder's whole disk, which has so many bytes.
+	SmallDisk     int64 `protobuf:"varint,142,opt,name=small_disk,json=smallDisk,proto3" json:"small_disk,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1178,6 +1180,13 @@ func (x *Report) GetOutOfMemory() bool {
 		return x.OutOfMemory
 	}
 	return false
+}
+
+func (x *Report) GetSmallDisk() int64 {
+	if x != nil {
+		return x.SmallDisk
+	}
+	return 0
 }
 
 type isReport_Outcome interface {
@@ -1646,7 +1655,7 @@ const file_work_proto_rawDesc = "" +
 	"\tbacked_up\x18\x8d\x01 \x01(\bR\bbackedUp\x12\x17\n" +
 	"\x06memory\x18\x8e\x01 \x01(\x03R\x06memory\x12\x19\n" +
 	"\aguessed\x18\x8f\x01 \x01(\bR\aguessed\x12\x1d\n" +
-	"\tunhurried\x18\xa0\x01 \x01(\bR\tunhurriedJ\x04\b\\\x10]\"\xe9\x02\n" +
+	"\tunhurried\x18\xa0\x01 \x01(\bR\tunhurriedJ\x04\b\\\x10]\"\x89\x03\n" +
 	"\x06Report\x12&\n" +
 	"\x05lease\x18\x01 \x01(\v2\x10.quarry.v1.LeaseR\x05lease\x12.\n" +
 	"\asuccess\x18\x02 \x01(\v2\x12.quarry.v1.SuccessH\x00R\asuccess\x12.\n" +
@@ -1657,7 +1666,9 @@ const file_work_proto_rawDesc = "" +
 	"\x06timing\x18F \x01(\v2\x11.quarry.v1.TimingR\x06timing\x12 \n" +
 	"\vpeak_memory\x18\x8c\x01 \x01(\x03R\n" +
 	"peakMemory\x12#\n" +
-	"\rout_of_memory\x18\x8d\x01 \x01(\bR\voutOfMemoryB\t\n" +
+	"\rout_of_memory\x18\x8d\x01 \x01(\bR\voutOfMemory\x12\x1e\n" +
+	"\n" +
+	"small_disk\x18\x8e\x01 \x01(\x03R\tsmallDiskB\t\n" +
 	"\aoutcome\"\x95\x04\n" +
 	"\aSuccess\x12.\n" +
 	"\aoutputs\x18\x01 \x03(\v2\x14.quarry.v1.NamedNodeR\aoutputs\x12 \n" +
