@@ -20,8 +20,9 @@ const (
 	patience = 51 * time.Second
 
 	epochBits = 32 // a term is its epoch, then this many bits
-	// An overrule begins a new era, which is so many epochs. A fence, which gives up nothing, seldom does.
-	epochsPerEra = 16
+	// An overrule begins a new era, which is so many epochs. A fence, which gives up nothing, takes one or two.
+	// More would soon bring a ledger to the terms of one that was restored.
+	epochsPerEra = 1024
 )
 
 // A View is what a scheduler knows at one moment.

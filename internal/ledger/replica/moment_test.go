@@ -38,3 +38,17 @@ func TestAMomentHasAnAgeUntilAnOverrule(t *testing.T) {
 		t.Errorf("after an overrule: %+v", got)
 	}
 }
+
+func TestManyFencesPassForNoOverrule(t *testing.T) {
+	g, leader, _, third := trio(t, longLog)
+	moment := leader.replica.Moment()
+	third.crash()
+	for restart := range 20 {
+		for _, n := range g.others(third) {
+			n.restartProcess()
+		}
+		if !g.leaderAmong(g.nodes).replica.Since(moment).Whole {
+			t.Fatalf("restart %d passes for an overrule", restart+1)
+		}
+	}
+}
