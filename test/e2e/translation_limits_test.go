@@ -54,7 +54,6 @@ func TestTranslatedEdgeComparesTimesWithNoSign(t *testing.T) {
 }
 
 func TestTranslatedTestReadsAnothersFile(t *testing.T) {
-	testkit.KnownBug(t, "translated-tests-undeclared-order", "exited with 0, not 1")
 	suiteCase{failure: "clean", cmake: `add_test(NAME run COMMAND sh -c "echo ERROR >log")
 		add_test(NAME clean COMMAND sh -c "! grep ERROR log")`}.check(t)
 }

@@ -58,14 +58,18 @@ func isAsStaged(info fs.FileInfo) bool {
 
 func changeTime(info fs.FileInfo) int64 { return info.Sys().(*syscall.Stat_t).Ctim.Nano() }
 
-// awaitTick returns once any change to what was asked about would give it another change time.
-func (s survey) awaitTick() error {
-	var newest int64
+func (s survey) lastChange() (newest int64) {
 	for _, seen := range s {
 		if seen.info != nil {
 			newest = max(newest, changeTime(seen.info))
 		}
 	}
+	return newest
+}
+
+// awaitTick returns once any change to what was asked about would give it another change time.
+func (s survey) awaitTick() error {
+	newest := s.lastChange()
 	if newest%int64(time.Second) == 0 { // the file system keeps whole seconds
 		newest += int64(time.Second)
 	}
@@ -93,6 +97,34 @@ func (s survey) again(roots []string) (survey, error) {
 		}
 		return touched[dir]
 	})
+}
+
+// differences returns the sorted paths that may have changed. A directory counts by its mode, and not by its entries.
+func (s survey) differences(before survey) (paths []Path) {
+	for path := range before {
+		if _, kept := s[path]; !kept {
+			paths = append(paths, path)
+		}
+	}
+	began := before.lastChange()
+	for path, now := range s {
+		was, existed := before[path]
+		differs := !existed || was.kind != now.kind
+		switch {
+		case differs || now.info == nil:
+		case now.kind.IsDir():
+			differs = was.info.Mode() != now.info.Mode()
+		case was.info != nil:
+			differs = changeTime(was.info) != changeTime(now.info)
+		default:
+			differs = changeTime(now.info) > began || !isAsStaged(now.info)
+		}
+		if differs {
+			paths = append(paths, path)
+		}
+	}
+	slices.Sort(paths)
+	return paths
 }
 
 // touchedSince reports whether anything in a tree may have changed, even if it has its old size and time.

@@ -22,12 +22,13 @@ import (
 
 // The first arguments with which steps run the program.
 const (
-	edgeVerb   = "--as-edge"
-	checkVerb  = "--as-check"
-	removeVerb = "--as-removal"
-	resultVerb = "--as-result"
-	listVerb   = "--as-test-listing"
-	testVerb   = "--as-test"
+	edgeVerb    = "--as-edge"
+	checkVerb   = "--as-check"
+	removeVerb  = "--as-removal"
+	resultVerb  = "--as-result"
+	listVerb    = "--as-test-listing"
+	testVerb    = "--as-test"
+	inOrderVerb = "--as-tests-in-order"
 )
 
 // Main does a step's work and exits, if this process is one.
@@ -40,6 +41,8 @@ func Main() {
 		err = given(args[1], Listing.write)
 	case len(args) == 2 && args[0] == testVerb:
 		err = given(args[1], testRun.do)
+	case len(args) == 1 && args[0] == inOrderVerb:
+		err = runInOrder()
 	case len(args) == 1 && args[0] == resultVerb:
 		err = makeResult()
 	case len(args) == 1 && args[0] == WatchVerb:

@@ -30,6 +30,7 @@ const (
 
 	marksFile = "marks.json" // the history of the files that are more than bytes
 	testDir   = "test"       // a test's own
+	passedDir = testDir + "/passed"
 )
 
 // TestsOutput is the output of that recipe: an empty directory for each test, or a file that says there is none.
@@ -109,16 +110,27 @@ func (l Listing) write() error {
 			"outputs": map[string]string{"out": "note"}, "platform": l.Step["platform"],
 		}, name+"^out"
 	}
+	var added []testStep
+	whole := wholeRun{testRun: testRun{Run: l.Run, Test: suite.Whole(tests), Links: links}}
 	for _, test := range tests {
 		run := testRun{Run: l.Run, Test: test, Links: links}
-		if run.Timed = run.signs().Compares; !run.Timed {
+		if run.Timed = signsOf(test).Compares; run.Timed {
+			whole.Timed, whole.TimedTests = true, append(whole.TimedTests, test)
+		} else {
 			run.Test.Command, run.Test.Dir = nil, ""
 		}
 		name, fields := "test "+strings.NewReplacer("%", "%25", "^", "%5E").Replace(test.Name), maps.Clone(l.Step)
 		fields["layers"], fields["run"] = []string{tree + "^out"}, callWith(testVerb, run)
 		fields["reports"] = map[string]string{suite.ReportFile: filepath.Join(PartsMount, testDir, suite.ReportFile)}
 		fields["reproducible"] = false // all that it writes is its output, and logs hold the clock
-		steps[name], passed[entryName(test.Name)] = fields, name+"^out/"+filepath.Join(PartsMount, testDir, "passed")
+		steps[name], passed[entryName(test.Name)] = fields, partOf(name, passedDir)
+		added = append(added, testStep{name, fields})
+	}
+	if len(tests) > 1 {
+		steps[all] = map[string]any{"inputs": passed, "layers": []string{l.addOrder(steps, tree+"^out", added)}}
+		if err := writeJSON(filepath.Join(PartsDir, wholeFile), whole); err != nil {
+			return err
+		}
 	}
 	return writeJSON(filepath.Join(PartsDir, TestsRecipeFile),
 		map[string]any{"steps": steps, "outputs": map[string]string{TestsOutput: all + "^out"}})
@@ -155,25 +167,28 @@ func (h history) writeMarks() error {
 	return writeJSON(filepath.Join(PartsDir, marksFile), marks)
 }
 
-func (t testRun) signs() *skim.Signs {
-	return skim.Command(command.Join(t.Test.Command...), t.Test.Dir, step.DefaultDir)
+func signsOf(test suite.Test) *skim.Signs {
+	return skim.Command(command.Join(test.Command...), test.Dir, step.DefaultDir)
 }
 
-func replayMarks() error {
+func replayMarks() (history, error) {
 	var marks []Change
 	if err := readJSON(filepath.Join(PartsDir, marksFile), &marks); err != nil {
-		return err
+		return nil, err
 	}
 	past := history{}
 	for _, mark := range marks {
 		past[mark.Path] = mark
 	}
-	return past.replay(&clock{start: stagedTime})
+	return past, past.replay(&clock{start: stagedTime})
 }
 
-func (t testRun) replay() (*aging, error) {
-	if !t.Timed {
-		return &aging{}, replayMarks()
+// replay makes the tree what the edges have left, and returns the history that it has used.
+func (t testRun) replay() (history, error) {
+	if _, err := restoreTree(); err != nil {
+		return nil, err
+	} else if !t.Timed {
+		return replayMarks()
 	}
 	var plan Plan
 	if err := readJSON(filepath.Join(PartsDir, PlanFile), &plan); err != nil {
@@ -186,25 +201,29 @@ func (t testRun) replay() (*aging, error) {
 	times, err := past.recentClock()
 	if err != nil {
 		return nil, err
-	} else if err := past.replay(&times); err != nil {
-		return nil, err
 	}
-	return past.ageProducts(t.signs(), nil)
+	return past, past.replay(&times)
 }
 
 func (t testRun) do() error {
-	if _, err := restoreTree(); err != nil {
+	if isAskedAgain() {
+		return admitSharing(t.Test.Name)
+	}
+	past, err := t.replay()
+	if err := errors.Join(err, os.MkdirAll(filepath.Join(PartsDir, passedDir), 0o755)); err != nil {
 		return err
 	}
-	dir := filepath.Join(PartsDir, testDir)
-	sources, err := t.replay()
-	if err := errors.Join(err, os.MkdirAll(dir+"/passed", 0o755)); err != nil {
+	sources, err := past.ageProducts(signsOf(t.Test), nil)
+	if err != nil {
 		return err
 	}
-	run := func() error { return t.Test.Run(dir, t.execute) }
-	err = t.Links.around(func() error { return inEveryOrder(sources.ties, run) })
+	wasPrepared := func(path Path) bool { return past[path].Path != "" || sources.aged[path] }
+	run := func() error { return inEveryOrder(sources.ties, t.runTest) }
+	err = t.Links.around(func() error { return noteTraces(wasPrepared, run) })
 	return cmp.Or(sources.doubts.check(), err)
 }
+
+func (t testRun) runTest() error { return t.Test.Run(filepath.Join(PartsDir, testDir), t.execute) }
 
 var shellVariable = regexp.MustCompile(`^[A-Za-z_]\w*=`)
 

@@ -105,7 +105,7 @@ func ofCTest(call ...string) ([]Test, error) {
 	if err == nil {
 		listing, err = findListing(text)
 	}
-	if err = errors.Join(err, os.RemoveAll("Testing/Temporary")); err != nil { // its logs hold the clock
+	if err = errors.Join(err, os.RemoveAll(LogsDir)); err != nil { // its logs hold the clock
 		return nil, fmt.Errorf("list CTest's tests: %w", err)
 	}
 	enabled, needs := map[string]Test{}, map[string][]string{}
@@ -131,11 +131,14 @@ func ofCTest(call ...string) ([]Test, error) {
 	var tests []Test
 	for _, name := range slices.Sorted(maps.Keys(enabled)) {
 		test := enabled[name]
-		test.CTest = slices.Concat(call, listing.selecting(name, needs))
+		test.CTest = [][]string{slices.Concat(call, listing.selecting(name, needs))}
 		tests = append(tests, test)
 	}
 	return tests, nil
 }
+
+// selectingWords is how many selecting returns.
+const selectingWords = 2
 
 // selecting returns the arguments for a test and for all that must run before it. CTest adds fixtures itself.
 func (l ctestListing) selecting(name string, needs map[string][]string) []string {

@@ -60,6 +60,19 @@ func OfMeson(dir string) (tests []Test, _ error) {
 	return tests, nil
 }
 
+// wholeOfMeson joins the tests' lists.
+func wholeOfMeson(tests []Test) *MesonTest {
+	const start, end = "\x80\x04(", "l." // the opcodes PROTO 4 and MARK; LIST and STOP
+	whole := *tests[0].Meson
+	whole.Record = []byte(start)
+	for _, test := range tests {
+		record := test.Meson.Record
+		whole.Record = append(whole.Record, record[len(start):len(record)-len(end)]...)
+	}
+	whole.Record = append(whole.Record, end...)
+	return &whole
+}
+
 func (t *MesonTest) run(dir string, execute func([]string) error) error {
 	if err := os.WriteFile(dir+"/meson.build", []byte("project('tests')\n"), 0o644); err != nil {
 		return err
@@ -72,7 +85,8 @@ func (t *MesonTest) run(dir string, execute func([]string) error) error {
 	if err := t.writeRecords(build + "/meson-private"); err != nil {
 		return err
 	}
-	err := execute(slices.Concat(t.Program, []string{"test", "-C", build, "--no-rebuild", "--print-errorlogs"}))
+	options := []string{"test", "-C", build, "--no-rebuild", "--print-errorlogs", "--num-processes=1"}
+	err := execute(slices.Concat(t.Program, options))
 	return cmp.Or(err, os.Rename(build+"/meson-logs/testlog.junit.xml", dir+"/"+ReportFile))
 }
 

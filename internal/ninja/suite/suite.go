@@ -5,16 +5,20 @@ package suite
 import (
 	"os"
 	"os/exec"
+	"slices"
 )
 
 // ReportFile is the JUnit file that Run leaves in its directory, whether the test passes or fails.
 const ReportFile = "junit.xml"
 
+// LogsDir is where CTest keeps its logs, in the build directory.
+const LogsDir = "Testing/Temporary"
+
 // A Test is all that its step is told. It has one of CTest and Meson.
 type Test struct {
 	Name string
-	// CTest is the call of ctest that runs the test, with those that it depends on.
-	CTest []string   `json:",omitempty"`
+	// CTest has the call of ctest that runs the test, with those that it depends on. Only Whole gives it several.
+	CTest [][]string `json:",omitempty"`
 	Meson *MesonTest `json:",omitempty"`
 
 	// Command is what the tool runs, in Dir. Run needs neither.
@@ -27,7 +31,26 @@ func (t Test) Run(dir string, execute func(command []string) error) error {
 	if t.Meson != nil {
 		return t.Meson.run(dir, execute)
 	}
-	return execute(append(t.CTest, "--output-on-failure", "--no-tests=error", "--output-junit", dir+"/"+ReportFile))
+	for _, call := range t.CTest {
+		call = append(call, "--output-on-failure", "--no-tests=error", "--output-junit", dir+"/"+ReportFile)
+		if err := execute(call); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Whole returns a test that runs all of a project's, one at a time, in the order of its tool.
+func Whole(tests []Test) (whole Test) {
+	if len(tests) > 0 && tests[0].Meson != nil {
+		return Test{Meson: wholeOfMeson(tests)}
+	}
+	for _, test := range tests { // those of one configuration are in a row
+		call := test.CTest[0]
+		whole.CTest = append(whole.CTest, slices.Concat(call[:len(call)-selectingWords], []string{"-j1"}))
+	}
+	whole.CTest = slices.CompactFunc(whole.CTest, slices.Equal)
+	return whole
 }
 
 func output(words ...string) ([]byte, error) {
