@@ -72,7 +72,6 @@ func TestTranslationWalksPastALinkForEditors(t *testing.T) {
 }
 
 func TestTranslationWalksPastAnyLinkOutOfTheProject(t *testing.T) {
-	testkit.KnownBug(t, "translation-needless-refusals", "leads out of the project")
 	suiteCase{prepare: "ln -s ../b/result", cmake: walksSources, tests: "a"}.check(t)
 }
 
@@ -97,7 +96,6 @@ func TestTranslatedMakeTakesNoOutdatedFileForAShippedOne(t *testing.T) {
 }
 
 func TestTranslatedCompileProbesALinkOutOfTheProject(t *testing.T) {
-	testkit.KnownBug(t, "translation-unwatched-links", "exited with 0, not 1")
 	suiteCase{
 		prepare: "mkdir ../sdk; touch ../sdk/a.h; ln -s ../sdk",
 		files:   names{"a.c": "#if __has_include(\"sdk/a.h\")\n#error found\n#endif\nint main() {}\n"},
@@ -105,7 +103,6 @@ func TestTranslatedCompileProbesALinkOutOfTheProject(t *testing.T) {
 }
 
 func TestEarlierRecipeGlobsBehindALinkOutOfTheProject(t *testing.T) {
-	testkit.KnownBug(t, "translation-unwatched-links", "exited with 0, not 1")
 	suiteCase{
 		prepare: "mkdir ../more; echo '#error found' >../more/b.c; ln -s ../more; " +
 			"sed -i 's,./quarry --watch-links; ,,' build.json",

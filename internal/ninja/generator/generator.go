@@ -62,7 +62,8 @@ type Translation struct {
 	runs  map[*translate.Step]offline.Run
 	waits map[string]int // see waitFor
 
-	compared []string // the paths that are named by edges which compare times
+	compared  []string // the paths that are named by edges which compare times
+	rehearsal string   // see offline.LinkCheck
 }
 
 // Translate changes nothing. Each of its errors is a fault of the project or of the request.

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strings"
 	"unicode/utf8"
@@ -43,7 +42,7 @@ func (x *Translation) Write(file string) error {
 	}
 	recipe, err := x.translator.Standalone(translate.Build{
 		Steps: x.steps, Runs: x.runs, Base: base, Offers: x.offers(),
-		Own: x.plan.Own, Env: x.testsEnv(), Test: x.surroundings(),
+		Own: x.plan.Own, Env: x.testsEnv(), Test: x.surroundings(), Rehearsal: x.rehearsal,
 	})
 	if err != nil {
 		return err
@@ -55,8 +54,8 @@ func (x *Translation) Write(file string) error {
 func (x *Translation) writeParts(file string) (map[string]string, error) {
 	parts := file + partsEnding
 	x.plan.Own, x.plan.System = []string{file, parts}, offline.DescribeSystem()
-	x.followSearchPaths()
-	if err := x.plan.CheckLinks(); err != nil {
+	usedLink, err := x.plan.CheckLinks()
+	if err != nil {
 		return nil, err
 	}
 	tests := x.describeSuite()
@@ -66,6 +65,9 @@ func (x *Translation) writeParts(file string) (map[string]string, error) {
 	}
 	if err == nil {
 		err = x.plan.NoteGenerator(parts, x.compared)
+	}
+	if err == nil {
+		x.rehearsal, err = x.plan.PlanRehearsal(usedLink)
 	}
 	if err == nil {
 		err = x.plan.Write(parts)
@@ -94,24 +96,6 @@ func (x *Translation) writeParts(file string) (map[string]string, error) {
 		}
 	}
 	return base, nil
-}
-
-var searchPath = regexp.MustCompile(`\s['"]?-(?:[IL]|isystem|iquote|idirafter)[ '"]*([^\s'"]+)`)
-
-// followSearchPaths uses the links that compiles and links would, whose own steps watch none. Without the directory
-// behind one, they might take a file of the system's.
-func (x *Translation) followSearchPaths() {
-	followed := map[string]bool{}
-	for _, s := range x.steps {
-		if !x.runs[s].Plain {
-			continue
-		}
-		for _, match := range searchPath.FindAllStringSubmatch(s.Text, -1) {
-			if dir := match[1]; !followed[dir] {
-				followed[dir], _ = true, x.exists(dir)
-			}
-		}
-	}
 }
 
 // offers returns the targets' files, and whatever else in the manifest has the name that one of those gets.

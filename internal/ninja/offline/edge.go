@@ -26,6 +26,7 @@ const (
 	checkVerb   = "--as-check"
 	removeVerb  = "--as-removal"
 	resultVerb  = "--as-result"
+	linksVerb   = "--as-link-check"
 	listVerb    = "--as-test-listing"
 	testVerb    = "--as-test"
 	inOrderVerb = "--as-tests-in-order"
@@ -37,6 +38,8 @@ func Main() {
 	switch args := os.Args[1:]; {
 	case len(args) > 2 && args[0] == edgeVerb:
 		err = given(args[1], func(run Run) error { return run.do(args[2:]) })
+	case len(args) == 2 && args[0] == linksVerb:
+		err = given(args[1], LinkCheck.do)
 	case len(args) == 2 && args[0] == listVerb:
 		err = given(args[1], Listing.write)
 	case len(args) == 2 && args[0] == testVerb:

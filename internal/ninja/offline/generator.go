@@ -119,15 +119,24 @@ func stepBegan() (time.Time, error) {
 	if err := unix.ClockGettime(unix.CLOCK_BOOTTIME, &uptime); err != nil {
 		return time.Time{}, err
 	}
-	for process := "self"; ; {
+	_, fields, err := firstProcess()
+	if err != nil {
+		return time.Time{}, err
+	}
+	started, err := strconv.ParseInt(fields[22-3], 10, 64)
+	return time.Now().Add(time.Duration(started)*(time.Second/ticksPerSecond) - time.Duration(uptime.Nano())), err
+}
+
+// firstProcess returns the name in /proc of this step's, and its fields from the third of proc_pid_stat(5).
+func firstProcess() (process string, fields []string, _ error) {
+	for process = "self"; ; process = fields[4-3] {
 		stat, err := os.ReadFile("/proc/" + process + "/stat")
 		if err != nil {
-			return time.Time{}, err
+			return "", nil, err
 		}
-		fields := strings.Fields(string(stat[bytes.LastIndexByte(stat, ')')+1:])) // from the third of proc_pid_stat(5)
-		if process = fields[4-3]; process == "0" || process == "1" {
-			started, err := strconv.ParseInt(fields[22-3], 10, 64)
-			return time.Now().Add(time.Duration(started)*(time.Second/ticksPerSecond) - time.Duration(uptime.Nano())), err
+		fields = strings.Fields(string(stat[bytes.LastIndexByte(stat, ')')+1:]))
+		if parent := fields[4-3]; parent == "0" || parent == "1" {
+			return process, fields, nil
 		}
 	}
 }

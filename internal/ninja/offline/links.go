@@ -95,14 +95,14 @@ func wasUsed(link Path) bool {
 	return info != nil && info.Sys().(*syscall.Stat_t).Atim.Nano() != stagedTime
 }
 
-// checkUnused follows watch.
-func (l strayLinks) checkUnused() error {
+// used follows watch, and returns "" if none was.
+func (l strayLinks) used() Path {
 	for _, link := range l {
 		if wasUsed(link) && isStray(link) {
-			return strayError(link)
+			return link
 		}
 	}
-	return nil
+	return ""
 }
 
 // around fails if run uses a link. That goes before run's own error, which it may have caused.
@@ -111,8 +111,8 @@ func (l strayLinks) around(run func() error) error {
 		return err
 	}
 	err := run()
-	if used := l.checkUnused(); used != nil {
-		return used
+	if used := l.used(); used != "" {
+		return strayError(used)
 	}
 	return err
 }
@@ -136,26 +136,21 @@ func WatchLinks() error {
 	return errors.Join(links.watch(), writeJSON(watchedFile, links))
 }
 
-// CheckLinks ends what WatchLinks has begun, if the generator called that.
-func (p *Plan) CheckLinks() error {
+// CheckLinks ends what WatchLinks has begun, if the generator called that. It returns a link that was used, or "".
+func (p *Plan) CheckLinks() (Path, error) {
 	var links strayLinks
 	if err := readJSON(watchedFile, &links); errors.Is(err, fs.ErrNotExist) {
-		return nil
+		return "", nil
 	} else if err != nil {
-		return err
+		return "", err
 	}
 	p.Watched = true
-	return errors.Join(links.checkUnused(), os.Remove(watchedFile))
+	return links.used(), os.Remove(watchedFile)
 }
 
-// linksOfTests returns those that each test must watch. The builder sees this walk, so a new link runs it again.
-func (p *Plan) linksOfTests(past history) (links strayLinks, err error) {
-	err = filepath.WalkDir(step.DefaultDir, func(name string, entry fs.DirEntry, err error) error {
-		if err == nil && entry.Type() == fs.ModeSymlink && past[Path(name)].Path == "" && isStray(Path(name)) {
-			links = append(links, Path(name))
-		}
-		return err
-	})
+// linksOfTests returns those that each test must watch.
+func (p *Plan) linksOfTests() (strayLinks, error) {
+	links, err := listedLinks()
 	if err == nil && len(links) > 0 && !p.Watched {
 		err = fmt.Errorf(`%w. If no test lies behind it, begin the generator's command with "./quarry %s;", `+
 			"which checks that", strayError(links[0]), WatchVerb)

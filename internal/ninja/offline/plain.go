@@ -18,7 +18,7 @@ func (r Run) Wrapper() step.Wrapper {
 	} else if !r.Plain {
 		return step.Wrapper{}
 	}
-	paths := []string{PartsDir + "/" + TempDir, PartsDir + "/" + removalsDir}
+	paths := []string{PartsDir + "/" + TempDir, PartsDir + "/" + removalsDir, PartsDir + "/" + linksFile}
 	if r.Compiles {
 		paths = append(paths, PartsDir+"/"+DatesDir)
 	}
@@ -58,7 +58,11 @@ func (r Run) executePlain(command []string) error {
 	}
 	isAbsent := func(path string) bool { return lookAt(path) == nil }
 	existed := slices.DeleteFunc(slices.Concat(r.Outputs, r.Fleeting), isAbsent)
-	err := r.execute(command)
+	links, err := listedLinks()
+	if err != nil {
+		return err
+	}
+	err = links.around(func() error { return r.execute(command) })
 	for _, path := range existed {
 		// The builder has yet to discard the depfile. Ninja leaves an empty one.
 		if left := lookAt(path); err == nil && (left == nil || left.Size() > 0 && slices.Contains(r.Fleeting, path)) {

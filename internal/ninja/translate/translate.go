@@ -17,6 +17,7 @@ import (
 // The names of steps that are no edge's begin with a bar, which ends a path in a manifest.
 const (
 	baseStep     = "|base"
+	linksStep    = "|links"
 	resultsStep  = "|results"
 	treeStep     = "|tree"
 	testsStep    = "|tests"

@@ -26,7 +26,9 @@ type Build struct {
 	Base   map[string]string // the local path of each part
 	Offers []Offer
 	Own    []string // see offline.Plan
-	// What each test gets:
+	// Rehearsal is the script of the offline.LinkCheck.
+	Rehearsal string
+	// What that and each test get:
 	Env  map[string]string
 	Test offline.Run
 }
@@ -46,6 +48,7 @@ func OutputName(path string) string { return strings.NewReplacer("/", "-", "^", 
 // the build directory, all as they are once every step has run. The workspace must have offline's mounts.
 func (t *Translator) Standalone(b Build) ([]byte, error) {
 	r := t.translate(b.Steps, b.Base, func(s *Step) []string { return b.Runs[s].Arguments(t.arguments(s)) })
+	t.addLinkCheck(r, b)
 	tree := &stepJSON{
 		Inputs: map[string]string{}, Run: offline.ResultArguments(),
 		Outputs: map[string]string{offline.BuildMount: offline.BuildMount}, Platform: t.platform, Timeout: stepTimeout,
@@ -81,6 +84,16 @@ func (t *Translator) Standalone(b Build) ([]byte, error) {
 		}
 	}
 	return json.Marshal(r)
+}
+
+// addLinkCheck puts the list of links out of the project into the base.
+func (t *Translator) addLinkCheck(r recipeJSON, b Build) {
+	r.Steps[linksStep] = &stepJSON{
+		Inputs: b.Base, Run: offline.LinkCheck{Configure: b.Rehearsal, Run: b.Test}.Arguments(),
+		Env: b.Env, Platform: t.platform, Timeout: stepTimeout, Reproducible: new(b.Rehearsal == ""),
+		Workspace: &workspaceJSON{Mounts: t.mounts, Dir: step.DefaultDir},
+	}
+	r.Steps[baseStep].Layers = []string{output(linksStep) + "/" + offline.PartsMount + "/" + offline.LinksLayer}
 }
 
 // addTests adds the generator that lists the tests of the tree that some layers make.
