@@ -91,3 +91,8 @@ func TestTranslatedEdgeThatVariesBuildsOnceCollected(t *testing.T) {
 	t.Parallel()
 	buildsOnceCollected(t, "od -N16 /dev/urandom >random")
 }
+
+func TestTranslatedProjectKnowsItsDistribution(t *testing.T) {
+	testkit.Need(t, "/etc/debian_version")
+	suiteCase{cmake: "include(GNUInstallDirs)\nadd_test(${CMAKE_INSTALL_LIBDIR} true)", tests: "lib"}.check(t)
+}

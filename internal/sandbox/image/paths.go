@@ -13,6 +13,7 @@ var systemPatterns = []string{
 	"/usr", "/bin", "/sbin", "/lib", "/lib32", "/lib64", "/libx32",
 	"/etc/alternatives", "/etc/ld.so.cache", "/etc/ld.so.conf", "/etc/ld.so.conf.d", "/etc/ld-musl-*.path",
 	"/etc/os-release", "/etc/java", "/etc/java-*",
+	"/etc/debian_version", "/etc/alpine-release", "/etc/arch-release", // by these, CMake and Meson choose lib or lib64
 }
 
 // machinesOwn are the names in /etc that describe one machine, and stay out although the system links to them.
