@@ -76,15 +76,45 @@ func TestTranslationWalksPastAnyLinkOutOfTheProject(t *testing.T) {
 }
 
 func TestTranslatedEdgeHasAComparisonThatNeverRuns(t *testing.T) {
-	testkit.KnownBug(t, "translation-needless-refusals", "sources keep no times")
 	translated{files: names{"p/x": "1", "p/y": "2"}, edges: chain("true || [ ../x -nt ../y ]")}.check(t)
 }
 
 func TestTranslatedMakeKeepsAnIgnoredEditUnderAComputedRule(t *testing.T) {
-	testkit.KnownBug(t, "translation-guessed-products", "the outputs differ from ninja's")
 	project := vendored(t, "$(strip out): in; cp in $@")
-	project.files["p/.gitignore"] = "out"
-	project.check(t)
+	project.files["p/.gitignore"], project.failure = "out", "make would replace /build/p/v/out with other bytes"
+	t.Run("refused", project.check)
+	project.configure, project.failure = "touch p/v/out", ""
+	t.Run("touched", project.check)
+}
+
+func TestTranslatedMakeRenewsIgnoredFilesThatAreNoEdits(t *testing.T) {
+	for name, makefile := range map[string]string{
+		"log":             "new: in\n\tcp in new; echo $(MAKEFILE_LIST) >out\n",
+		"same bytes":      "$(strip out): in; printf mine >$@",
+		"always made":     "$(strip out): in always; cp in $@\nalways:",
+		"after a new one": "$(strip out): new; cp in $@\nnew:; touch new",
+	} {
+		t.Run(name, func(t *testing.T) {
+			project := vendored(t, makefile)
+			project.files["p/.gitignore"] = "out"
+			project.check(t)
+		})
+	}
+}
+
+func TestTranslatedEdgesSucceedOnlyIfEveryOrderOfTwoSourcesAgrees(t *testing.T) {
+	const refusal, never = "sources keep no times", "true || [ ../x -nt ../y ]; "
+	for name, c := range map[string]translated{
+		"not idempotent": {edges: chain(never+"mkdir d && echo 1 >>d/f", "stat -c %Y ../x ../y >times")},
+		"other bytes":    {edges: chain("[ ../x -nt ../y ]; echo $$? >f"), failure: refusal},
+		"other mode":     {edges: chain("touch f; [ ../x -nt ../y ] || chmod 600 f"), failure: refusal},
+		"only one way":   {edges: chain("[ ../x -nt ../y ] || touch f"), failure: refusal},
+		"the other way":  {edges: chain("[ ../y -nt ../x ] || touch f"), failure: refusal},
+		"earlier file":   {edges: chain("echo 1 >f", never+"echo 2 >>f"), failure: refusal},
+	} {
+		c.files = names{"p/x": "1", "p/y": "2"}
+		t.Run(name, c.check)
+	}
 }
 
 func TestTranslatedMakeTakesNoOutdatedFileForAShippedOne(t *testing.T) {

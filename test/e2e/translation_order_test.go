@@ -53,12 +53,14 @@ func TestTranslatedSuitePassesIfItDoesInOrder(t *testing.T) {
 }
 
 func TestTranslatedTestsThatShareNothingRunOnce(t *testing.T) {
-	c := shellTests("cat ../project/data >one", "touch two", "touch scratch; rm scratch", "touch scratch; rm scratch")
+	const scratch = "touch scratch; rm scratch"
+	c := shellTests("cat ../project/data >one", "touch two", scratch, scratch)
 	c.files = names{"data": "1"}
 	w := c.write(t)
+	w.Shell("sed -i 's/NAME t0/NAME t0-" + w.Salt + "/' p/CMakeLists.txt") // no other project's test is like it
 	w.Build("p/build.json^tests")
 	w.Write("p/data", w.Salt)
 	edited := w.Build("p/build.json^tests", "--reports", "reports")
-	equal(t, "steps after an edit", ranOf(w, edited, ""), "test t0")
-	equal(t, "reports", w.Shell("cd reports; echo *"), "test t0 test t1 test t2 test t3\n")
+	equal(t, "steps after an edit", ranOf(w, edited, ""), "test t0-"+w.Salt)
+	equal(t, "reports", w.Shell("find reports -type f | wc -l"), "4\n")
 }

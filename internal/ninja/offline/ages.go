@@ -70,10 +70,17 @@ func (p *products) canBeMade(file string) bool {
 
 // isLeftOver reports whether a path is in a build directory or an output, or is one that git would ignore.
 func (p *products) isLeftOver(name string) bool {
+	return isAtOrBelow(name, p.isBuilt) || isAtOrBelow(name, p.isIgnored)
+}
+
+func (p *products) isBuilt(name string) bool {
+	has := func(entry string) bool { _, found := p.found[Path(name+"/"+entry)]; return found }
+	return slices.ContainsFunc(buildMarks, has) && !has("CMakeLists.txt") || slices.Contains(p.outputs, name)
+}
+
+func isAtOrBelow(name string, matches func(string) bool) bool {
 	for ; name != step.DefaultDir; name = path.Dir(name) {
-		has := func(entry string) bool { _, found := p.found[Path(name+"/"+entry)]; return found }
-		if slices.ContainsFunc(buildMarks, has) && !has("CMakeLists.txt") || slices.Contains(p.outputs, name) ||
-			p.isIgnored(name) {
+		if matches(name) {
 			return true
 		}
 	}
@@ -110,7 +117,8 @@ type aging struct {
 
 // ageProducts follows replay. outputs are those that are declared.
 func (h history) ageProducts(signs *skim.Signs, outputs []string) (*aging, error) {
-	a := &aging{aged: map[Path]bool{}, doubts: doubts{map[string][]string{}, map[string]content.Digest{}}}
+	a := &aging{aged: map[Path]bool{}}
+	a.doubts = doubts{map[string][]string{}, map[string]content.Digest{}, map[string]bool{}}
 	if !signs.Compares && len(outputs) == 0 {
 		return a, nil
 	}
@@ -122,6 +130,7 @@ func (h history) ageProducts(signs *skim.Signs, outputs []string) (*aging, error
 	for _, file := range files {
 		signs.Consider(string(file))
 	}
+	canListen := signs.Builds && !signs.Mentions(makefilesVariable) // a makefile's own value would be exported
 	for _, file := range files {
 		if !found[file].kind.IsRegular() || !h.hasSourcesTime(file) {
 			continue
@@ -129,6 +138,11 @@ func (h history) ageProducts(signs *skim.Signs, outputs []string) (*aging, error
 		minutes := p.ageOf(string(file))
 		if minutes == ofTarget && p.mayBeHandmade(string(file)) {
 			a.doubts.add(string(file), signs.RecipeOf(string(file)).Sources, h)
+		} else if name := string(file); minutes != ofSource && canListen && !isAtOrBelow(name, p.isBuilt) {
+			a.doubts.remember(name) // make may name it as a prerequisite, too
+			if minutes == ofLeftOver && p.mayBeHandmade(name) {
+				a.doubts.ignored[name] = true
+			}
 		}
 		if minutes != ofSource {
 			if a.aged[file], err = true, setTime(file, minutes.time()); err != nil {

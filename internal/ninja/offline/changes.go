@@ -83,6 +83,18 @@ func (s survey) awaitTick() error {
 	return nil
 }
 
+// writable has the trees that a command may change.
+var writable = []string{step.DefaultDir, temp}
+
+// surveyBefore takes those before a command. wasPrepared tells the files that this step has changed already.
+func surveyBefore(wasPrepared func(Path) bool) (survey, error) {
+	s, err := takeSurvey(writable, func(path Path) bool { return wasPrepared(path) || step.Within(string(path), temp) })
+	if err != nil {
+		return nil, err
+	}
+	return s, s.awaitTick()
+}
+
 // again takes the survey after a command. It asks about all that was asked about before, and all that may have changed.
 func (s survey) again(roots []string) (survey, error) {
 	touched := map[Path]bool{}

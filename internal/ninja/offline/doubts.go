@@ -5,7 +5,6 @@ package offline
 import (
 	"bytes"
 	"debug/elf"
-	"errors"
 	"fmt"
 	"os"
 	"path"
@@ -20,6 +19,7 @@ import (
 type doubts struct {
 	sources map[string][]string // by target
 	digests map[string]content.Digest
+	ignored map[string]bool // by git, and with no rule in sight: see listen
 }
 
 // mayBeHandmade reports whether a target could be the user's own work. Compilers' files are not.
@@ -40,14 +40,22 @@ func (d doubts) add(target string, sources []string, past history) {
 	}
 	d.sources[target] = sources
 	for _, file := range append([]string{target}, sources...) {
-		if _, known := d.digests[file]; !known {
-			text, _ := os.ReadFile(file) // a directory has none
-			d.digests[file] = content.Sum(text)
-		}
+		d.remember(file)
+	}
+}
+
+func (d doubts) remember(file string) {
+	if _, known := d.digests[file]; !known {
+		text, _ := os.ReadFile(file) // a directory has none
+		d.digests[file] = content.Sum(text)
 	}
 }
 
 func (d doubts) hasChanged(file string) bool {
+	if _, known := d.digests[file]; !known { // only make has named it
+		info, err := os.Stat(file)
+		return err != nil || info.ModTime().UnixNano() > stagedTime
+	}
 	text, err := os.ReadFile(file)
 	return err == nil && content.Sum(text) != d.digests[file]
 }
@@ -66,56 +74,4 @@ func (d doubts) check() error {
 	return fmt.Errorf("make would replace %s with other bytes if that is outdated, and sources keep no times; "+
 		"to keep such a file, touch it first in the generator's command; "+
 		"to have it made, remove it or declare it as the edge's output", strings.Join(replaced, ", "))
-}
-
-// A tie is two different sources of which a command may ask which is newer.
-type tie [2]string
-
-func (t tie) refusal() error {
-	return fmt.Errorf("the command asks whether %s or %s is newer, and sources keep no times; "+
-		"have it compare their bytes, or touch the newer one first in the generator's command", t[0], t[1])
-}
-
-// maxTies bounds the runs of a test, which double with each tie.
-const maxTies = 3
-
-// inEveryOrder runs a test once for each way to break the ties. If all pass, its verdict does not hang on them.
-func inEveryOrder(ties []tie, test func() error) error {
-	if len(ties) == 0 {
-		return test()
-	} else if len(ties) > maxTies {
-		return ties[0].refusal()
-	}
-	for order := range 1 << len(ties) {
-		times := breakTies(ties, order)
-		for file, time := range times {
-			if err := setTime(Path(file), time); err != nil {
-				return err
-			}
-		}
-		if err := test(); err != nil {
-			return fmt.Errorf("the test has failed (%s), perhaps since %w", err.Error(), ties[0].refusal())
-		}
-		for file, time := range times {
-			if now := lookAt(file); now == nil || now.ModTime().UnixNano() != time {
-				return errors.Join(fmt.Errorf("the test changes %s", file), ties[0].refusal())
-			}
-		}
-	}
-	return nil
-}
-
-// breakTies returns times for the files. Each bit of order says which file of a tie is the older.
-func breakTies(ties []tie, order int) map[string]int64 {
-	times := map[string]int64{}
-	for _, t := range ties {
-		times[t[0]], times[t[1]] = stagedTime, stagedTime
-	}
-	for range ties { // they may form a chain
-		for i, t := range ties {
-			older := order >> i & 1
-			times[t[older]] = min(times[t[older]], times[t[1-older]]-tick)
-		}
-	}
-	return times
 }

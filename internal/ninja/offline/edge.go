@@ -224,8 +224,6 @@ func (r Run) executeAndNote(command []string) error {
 	sources, err := past.ageProducts(skim.Command(group.text(command), dir, step.DefaultDir), r.OldOutputs)
 	if err != nil {
 		return err
-	} else if len(sources.ties) > 0 {
-		return sources.ties[0].refusal()
 	}
 	ofBuild := func(path Path) bool {
 		return past[path].Path != "" || sources.aged[path] || step.Within(string(path), dir) ||
@@ -249,7 +247,10 @@ func (r Run) executeAndNote(command []string) error {
 	if err != nil {
 		return err
 	}
-	execute := func() error { return group.around(func() error { return r.execute(command) }) }
+	once := func() error { return group.around(func() error { return r.execute(command) }) }
+	execute := func() error {
+		return sources.doubts.listen(func() error { return alikeInEveryOrder(sources.ties, ofBuild, once) })
+	}
 	if err := before.strayLinks(past).around(execute); err != nil {
 		return cmp.Or(sources.doubts.check(), err)
 	} else if err := sources.doubts.check(); err != nil {

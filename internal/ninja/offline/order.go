@@ -84,19 +84,16 @@ func admitSharing(test string) error {
 	return errors.Join(err, writePart(passedDir, test, []byte(test)))
 }
 
-// noteTraces runs a test. wasPrepared tells the files that this step has changed already.
+// noteTraces runs a test.
 func noteTraces(wasPrepared func(Path) bool, test func() error) error {
-	roots := []string{step.DefaultDir, temp}
-	before, err := takeSurvey(roots, func(path Path) bool { return wasPrepared(path) || step.Within(string(path), temp) })
+	before, err := surveyBefore(wasPrepared)
 	if err != nil {
-		return err
-	} else if err := before.awaitTick(); err != nil {
 		return err
 	} else if err := test(); err != nil {
 		return err
 	}
-	changed := []Path{temp + "/unknown"}               // every test looks at all that it is given in /tmp
-	if after, err := before.again(roots); err == nil { // a test may leave a directory that cannot be listed
+	changed := []Path{temp + "/unknown"}                  // every test looks at all that it is given in /tmp
+	if after, err := before.again(writable); err == nil { // a test may leave a directory that cannot be listed
 		logs, _ := filepath.Abs(suite.LogsDir) // without a working directory there are none
 		changed = slices.DeleteFunc(after.differences(before), func(path Path) bool {
 			return step.Within(string(path), logs) || string(path) == filepath.Dir(logs) || isBytecode(string(path))

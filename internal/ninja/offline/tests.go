@@ -218,7 +218,9 @@ func (t testRun) do() error {
 		return err
 	}
 	wasPrepared := func(path Path) bool { return past[path].Path != "" || sources.aged[path] }
-	run := func() error { return inEveryOrder(sources.ties, t.runTest) }
+	run := func() error {
+		return sources.doubts.listen(func() error { return inEveryOrder(sources.ties, t.runTest) })
+	}
 	err = t.Links.around(func() error { return noteTraces(wasPrepared, run) })
 	return cmp.Or(sources.doubts.check(), err)
 }

@@ -163,10 +163,11 @@ func (s *Signs) sourcesOf(r rule, dir, stem string) (files []string) {
 }
 
 func (s *Signs) isTarget(name string) bool {
-	return name == "FORCE" || s.mentions("\n"+name+":") || s.mentions(".PHONY: "+name+"\n")
+	return name == "FORCE" || s.Mentions("\n"+name+":") || s.Mentions(".PHONY: "+name+"\n")
 }
 
-func (s *Signs) mentions(part string) bool {
+// Mentions reports whether the command, or a file that it runs, has a text.
+func (s *Signs) Mentions(part string) bool {
 	return slices.ContainsFunc(s.texts, func(text string) bool { return strings.Contains(text, part) })
 }
 
