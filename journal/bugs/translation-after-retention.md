@@ -7,9 +7,10 @@ Fixed for the generator, and for edges that are known to vary. [Others have anot
 **Cause.** These steps claimed to repeat. For the generator, a list named the files to remove, and no list can do: Qt's order varies in `build.ninja` itself.
 
 **Fix.** `quarry init` writes `"reproducible": false`. An older recipe needs that line in its step `configure`.
-The translation gives it to the step that lists the tests, to nested builds, to commands with `mktemp`, and to GCC's precompiled headers, `-flto` and coverage.
+The translation gives it to the step that lists the tests, to nested builds, and to GCC's precompiled headers, `-flto` and coverage.
 A compile behind them is still a hit if the files that it reads are the same. The list stays, for older recipes.
 
 **Cost.** `--check` and audits pass over those steps.
 
-**Tests.** `TestTranslatedProjectsThatVaryMayRunAgain` and `TestTranslatedEdgeWithAScratchFileBuildsOnceCollected`. One row of `TestTranslationsRepeat` demanded that a forgotten `mktemp` fail `--check`. It now leaves a random name by other means.
+**Tests.** `TestTranslatedProjectsThatVaryMayRunAgain` and `TestTranslatedEdgeWithAScratchFileBuildsOnceCollected`.
+Commands with `mktemp` were at first unreproducible too, which hid them from `--check`. They need not be, since [any edge may vary](translation-edges-that-vary.md), and `TestTranslationsRepeat` again demands that `--check` find a forgotten scratch file.

@@ -7,13 +7,13 @@ import (
 	"github.com/quarrylabs/quarry/test/harness"
 )
 
-// --check reruns just the steps whose other bytes would fail a build once their outputs have been collected.
+// --check passes over the steps that vary through no fault of the project.
 func TestTranslatedProjectsThatVaryMayRunAgain(t *testing.T) {
 	for name, c := range map[string]suiteCase{
 		"generator":          {cmake: "string(RANDOM word)\nfile(WRITE ${CMAKE_BINARY_DIR}/${word} \"\")"},
 		"precompiled header": {cmake: "target_precompile_headers(app PRIVATE <stdio.h>)"},
 		"coverage":           {options: []string{"-DCMAKE_C_FLAGS=--coverage"}},
-		"scratch file":       {cmake: "add_custom_target(e ALL mktemp)"},
+		"scratch file":       {cmake: "add_custom_target(e ALL mktemp | xargs rm)"},
 		"external project": {
 			cmake: "include(ExternalProject)\n" +
 				`ExternalProject_Add(d SOURCE_DIR ${CMAKE_SOURCE_DIR}/d INSTALL_COMMAND "" LOG_BUILD 1)`,

@@ -535,7 +535,7 @@ func TestTranslationsRepeat(t *testing.T) {
 	}
 	t.Run("scratch file elsewhere", func(t *testing.T) {
 		w := onShared(t)
-		translated{edges: chain("touch /tmp/$$(date +%N)")}.write(t, w)
+		translated{edges: chain("mktemp >/dev/null")}.write(t, w)
 		w.Build("build.json^quarry")
 		equal(t, "step", w.BuildFails("nondeterministic", "build.json^quarry", "--check").Failure.Step, "sx")
 	})

@@ -32,7 +32,7 @@ func (x *Translation) readSigns(u *unit, run *offline.Run) {
 		}
 	}
 	signs := skim.Command(strings.Join(commands, "\n"), x.Dir, step.DefaultDir)
-	run.Varies = run.Varies || signs.Builds || signs.Litters
+	run.Varies = run.Varies || signs.Builds
 	if u.comparesTimes, u.usesCaches = signs.Compares, signs.Caches; signs.Compares {
 		x.compared = append(x.compared, signs.Named()...)
 	}

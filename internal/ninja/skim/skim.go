@@ -34,8 +34,7 @@ var (
 		`\s-[no]t\s|-[ac]?newer|\brsync\b|\bls` + call + `-[a-zA-Z1]*t|IS_NEWER_THAN|(?i:file\s*\(\s*TIMESTAMP)|` +
 		`\b(?:getmtime|st_mtime)|\.mtime|\bstat` + call + `\S*%\.?\d*[Yy]|\s-M\s*[$"']|` +
 		"(?:[$][(]|`)date" + call + `-r`)
-	caches  = regexp.MustCompile(`(?:~|HOME\W*|/tmp)/\.cache\b|XDG_CACHE_HOME`)
-	litters = regexp.MustCompile(`\bmk[sd]?temp\b|delete\s*=\s*False`)
+	caches = regexp.MustCompile(`(?:~|HOME\W*|/tmp)/\.cache\b|XDG_CACHE_HOME`)
 
 	words       = regexp.MustCompile(word)
 	programs    = regexp.MustCompile(start + `(?:\$\w+|\$\{\w+\}|\$\([^)]*\))?"?(` + word + `)`)
@@ -54,7 +53,6 @@ type Signs struct {
 	Builds   bool // it starts another build tool, whose records hold the clock
 	Compares bool // it may ask which of two files is newer, as such a tool does
 	Caches   bool // it names ~/.cache
-	Litters  bool // it makes a file with a random name
 
 	root      string
 	texts     []string
@@ -73,7 +71,6 @@ func Command(text, dir, root string) *Signs {
 		s.Builds = s.Builds || builds.MatchString(text)
 		s.Compares = s.Compares || s.Builds || compares.MatchString(text)
 		s.Caches = s.Caches || caches.MatchString(text)
-		s.Litters = s.Litters || litters.MatchString(text)
 		for _, dir := range s.found(entered, text) {
 			s.enter(dir)
 		}
