@@ -71,11 +71,11 @@ func TestTranslationRunsOnlyWhatAnEditReaches(t *testing.T) {
 	}.write(t, w)
 	w.Build("build.json^observed")
 	for _, turn := range [][2]string{
-		{"echo new >p/README; rm p/old", ""},
+		{"echo new >p/README; rm p/old", "|links"},
 		{"echo 'int longer;' >>p/a.c", "a.o, |offer list"},
 		{"echo '/* a comment */' >>p/in.h", "a.o, made.h, |check, |offer list"},
 		{"rm ../quarry; (cat '" + harness.Program(t) + "'; echo) >../quarry; chmod +x ../quarry",
-			"list, made.h, observed, |check, |offer list"},
+			"list, made.h, observed, |check, |links, |offer list"},
 	} {
 		w.Shell("cd work; " + turn[0])
 		equal(t, "steps after "+turn[0], ranOf(w, w.Build("build.json^observed"), ""), turn[1])
