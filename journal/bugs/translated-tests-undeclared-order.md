@@ -1,14 +1,26 @@
 # A translated test misses the files of an earlier test that it does not declare
 
-Open.
+Fixed where the suite passed. Open where a test fails alone, and passes in order.
 
 **Found by.** A tester of real projects.
 
-**How it shows.** One test writes a log, and the next demands that it has no error, with no `DEPENDS`. Alone it finds no log, and passes. Plain `ctest` fails.
+**How it showed.** One test writes a log, and the next demands that it has no error, with no `DEPENDS`. Alone it found no log, and passed. Plain `ctest` fails.
 
-**Cause.** Each test runs alone. Its verdict is that of `ctest -R`, and one of those that `ctest -j` or `--schedule-random` can give.
+**Cause.** Each test ran alone, and nothing asked whether that mattered.
 
-**Left to try.** Running the whole suite once more in order is right, and gives up all that steps gain.
-Each test could instead be asked for again over the files of all earlier ones, which is a hit unless it looked at one. Layers would have to carry the tests' removals, and fixtures must not run over their own files.
+**Fix.** Each test leaves a tree with a link at every path that it has made, changed or removed. Its step is asked for again over the trees of all other tests.
+A link differs from a file, a directory and nothing in every kind of look, so that is a hit only if the test has looked at none of those paths. If all are hits, each test does in any order what it did alone.
+Otherwise the project's own tool runs the whole suite in one step, one test at a time. CTest's logs and `__pycache__` do not count.
 
-**Test.** `TestTranslatedTestReadsAnothersFile`, expected to fail.
+| other way | why not |
+| --- | --- |
+| Always run the whole suite too. | Every edit would run every test. |
+| Refuse tests that share a path. | Fixtures, coverage counters and a common scratch file are ordinary. |
+| Run a test again over the real files of earlier ones. | A fixture would run over its own files, and the steps would form one chain. |
+
+**Cost.** Each test lists the tree twice. A suite that shares a path, as through a fixture or a file left in `/tmp`, runs once more after any edit that reaches a test. That run has no report.
+A test that has stopped sharing may still count as one that does, until the others leave different paths. Earlier results are no hits, since tests run the `quarry` program.
+
+**Open.** A test that needs an undeclared earlier one fails, as under `ctest -R`. To forgive it, each failing test would have to wait for all tests before it, and a flaky one would get a second try. Declare `DEPENDS`.
+
+**Tests.** `TestTranslatedTestReadsAnothersFile`, and those of `translation_order_test.go`. `TestTranslatedTestNeedsTheFileOfOneThatItDoesNotDeclare` is expected to fail.

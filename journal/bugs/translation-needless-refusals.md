@@ -1,6 +1,6 @@
 # A translation refuses a link or a comparison that does not matter
 
-Fixed for `compile_commands.json` and for tests. Open for other links and for edges. 0.8 built all of these.
+Fixed, but for a generator or an edge that cannot run twice. 0.8 built all of these.
 
 **Found by.** A tester of real projects.
 
@@ -8,11 +8,16 @@ Fixed for `compile_commands.json` and for tests. Open for other links and for ed
 
 **Cause.** CMake's walk asks whether each link is a directory, which [counts as a use](translation-links-out.md). Comparisons are [read from text](translation-flattened-times.md).
 
-**Fix.** A link to a `compile_commands.json` is not watched: it leads to one file, of the user's own build. A test runs in each order of the two sources, and passes if every run does.
+**Fix for links.** One to a `compile_commands.json` is not watched. For any other, a time of access cannot tell the walk from a question whose answer matters.
+So the step `|links` configures again, with each `GLOB_RECURSE` rewritten to find an empty file in the link's place, unless it would follow links. The build fails only if that run still uses the link. Its files are dropped.
 
-**Cost.** Such a test runs up to eight times in one step, and a later run finds the files of earlier ones. A command that reads that link finds nothing, as in 0.8.
+**Fix for comparisons.** The command runs in each order of the two sources. A test must pass each time. An edge must leave the same new files each time, and they are removed between its runs.
 
-**Why the rest is open.** A link's time of access cannot tell that walk from `fs.is_dir`, whose answer matters. An edge cannot run twice, since its files are its result.
+**Cost.** Such a project configures twice. Such a command runs up to eight times in one step, and a later run of a test finds the files of earlier ones. A command that reads a link to `compile_commands.json` finds nothing, as in 0.8.
 
-**Tests.** `TestTranslationWalksPastALinkForEditors` and `TestTranslatedTestsPassOnlyInEveryOrderOfTwoSources`.
-`TestTranslationWalksPastAnyLinkOutOfTheProject` and `TestTranslatedEdgeHasAComparisonThatNeverRuns` are expected to fail.
+**Why the rest is open.** A step cannot get back an input that it has changed. So an edge that changes or removes a file cannot run twice, nor can a generator that renames a source, or whose command does not begin with CMake.
+And two runs of an edge that varies prove nothing.
+
+**Tests.** `TestTranslationWalksPastAnyLinkOutOfTheProject`, `TestTranslationTellsAWalkPastALinkFromItsUse`, `TestTranslatedEdgeHasAComparisonThatNeverRuns`,
+`TestTranslatedEdgesSucceedOnlyIfEveryOrderOfTwoSourcesAgrees` and `TestTranslatedTestsPassOnlyInEveryOrderOfTwoSources`.
+`TestOwnGeneratorWalksPastALinkOutOfTheProject` and `TestTranslatedEdgeThatCannotRunTwiceHasAComparisonThatNeverRuns` are expected to fail.

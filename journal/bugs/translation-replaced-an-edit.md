@@ -1,6 +1,6 @@
 # A translated `make` replaced an edited file, or wanted a maintainer's tool
 
-Fixed. [Two guesses remain](translation-guessed-products.md).
+Fixed. [Two guesses remained](translation-guessed-products.md).
 
 **Found by.** A tester of real projects, who tried [the fix for flattened times](translation-flattened-times.md).
 

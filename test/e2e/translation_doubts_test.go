@@ -79,6 +79,18 @@ func TestTranslatedEdgeHasAComparisonThatNeverRuns(t *testing.T) {
 	translated{files: names{"p/x": "1", "p/y": "2"}, edges: chain("true || [ ../x -nt ../y ]")}.check(t)
 }
 
+func TestTranslatedEdgeThatCannotRunTwiceHasAComparisonThatNeverRuns(t *testing.T) {
+	testkit.KnownBug(t, "translation-needless-refusals", "so it cannot run twice")
+	translated{
+		files: names{"p/x": "1", "p/y": "2"}, edges: chain("echo 1 >f", "true || [ ../x -nt ../y ]; echo 2 >>f"),
+	}.check(t)
+}
+
+func TestOwnGeneratorWalksPastALinkOutOfTheProject(t *testing.T) {
+	testkit.KnownBug(t, "translation-needless-refusals", "leads out of the project")
+	suiteCase{prepare: "ln -s ../b/result; sed -i 's,cmake -G,:; &,' build.json", cmake: walksSources, tests: "a"}.check(t)
+}
+
 func TestTranslatedMakeKeepsAnIgnoredEditUnderAComputedRule(t *testing.T) {
 	project := vendored(t, "$(strip out): in; cp in $@")
 	project.files["p/.gitignore"], project.failure = "out", "make would replace /build/p/v/out with other bytes"
@@ -110,7 +122,7 @@ func TestTranslatedEdgesSucceedOnlyIfEveryOrderOfTwoSourcesAgrees(t *testing.T) 
 		"other mode":     {edges: chain("touch f; [ ../x -nt ../y ] || chmod 600 f"), failure: refusal},
 		"only one way":   {edges: chain("[ ../x -nt ../y ] || touch f"), failure: refusal},
 		"the other way":  {edges: chain("[ ../y -nt ../x ] || touch f"), failure: refusal},
-		"earlier file":   {edges: chain("echo 1 >f", never+"echo 2 >>f"), failure: refusal},
+		"earlier file":   {edges: chain("echo 1 >f", "[ ../x -nt ../y ] || echo 2 >>f"), failure: refusal},
 	} {
 		c.files = names{"p/x": "1", "p/y": "2"}
 		t.Run(name, c.check)

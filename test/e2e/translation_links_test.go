@@ -12,7 +12,11 @@ func TestTranslationTellsAWalkPastALinkFromItsUse(t *testing.T) {
 				"# file(GLOB_RECURSE\nadd_executable(b ${all})\nadd_test(NAME a COMMAND b)",
 			files: names{"sub/b.c": ""}, tests: "a",
 		},
-		"earlier recipe":    {prepare: unwatched, cmake: walks, tests: "a"},
+		"earlier recipe": {prepare: unwatched, cmake: walks, tests: "a"},
+		"header among the sources": {
+			cmake: walks + "configure_file(a.c ${CMAKE_SOURCE_DIR}/config.h COPYONLY)", tests: "a",
+		},
+		"unknown generator": {prepare: unwatched + "; sed -i 's,cmake -G,:; &,' build.json", failure: "--watch-links"},
 		"start of the walk": {cmake: "file(GLOB_RECURSE all sdk/*.c)", failure: refusal},
 		"on its way":        {cmake: "file(GLOB_RECURSE all */*.c)", failure: refusal},
 		"followed":          {cmake: "file(GLOB_RECURSE all FOLLOW_SYMLINKS *.c)", failure: refusal},

@@ -3,6 +3,8 @@ package e2e_test
 import (
 	"fmt"
 	"testing"
+
+	"github.com/quarrylabs/quarry/internal/testkit"
 )
 
 // shellTests returns a suite of the tests t0, t1 and so on.
@@ -63,4 +65,11 @@ func TestTranslatedTestsThatShareNothingRunOnce(t *testing.T) {
 	edited := w.Build("p/build.json^tests", "--reports", "reports")
 	equal(t, "steps after an edit", ranOf(w, edited, ""), "test t0-"+w.Salt)
 	equal(t, "reports", w.Shell("find reports -type f | wc -l"), "4\n")
+}
+
+func TestTranslatedTestNeedsTheFileOfOneThatItDoesNotDeclare(t *testing.T) {
+	testkit.KnownBug(t, "translated-tests-undeclared-order", "t1 (Failed)")
+	c := shellTests("touch log", "cat log")
+	c.tests = "t0 t1"
+	c.check(t)
 }

@@ -63,7 +63,7 @@ type Translation struct {
 	waits map[string]int // see waitFor
 
 	compared  []string // the paths that are named by edges which compare times
-	rehearsal string   // see offline.LinkCheck
+	rehearsal offline.Rehearsal
 }
 
 // Translate changes nothing. Each of its errors is a fault of the project or of the request.

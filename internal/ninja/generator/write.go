@@ -67,7 +67,7 @@ func (x *Translation) writeParts(file string) (map[string]string, error) {
 		err = x.plan.NoteGenerator(parts, x.compared)
 	}
 	if err == nil {
-		x.rehearsal, err = x.plan.PlanRehearsal(usedLink)
+		x.rehearsal, err = x.plan.PlanRehearsal(usedLink, x.Dir)
 	}
 	if err == nil {
 		err = x.plan.Write(parts)

@@ -147,13 +147,3 @@ func (p *Plan) CheckLinks() (Path, error) {
 	p.Watched = true
 	return links.used(), os.Remove(watchedFile)
 }
-
-// linksOfTests returns those that each test must watch.
-func (p *Plan) linksOfTests() (strayLinks, error) {
-	links, err := listedLinks()
-	if err == nil && len(links) > 0 && !p.Watched {
-		err = fmt.Errorf(`%w. If no test lies behind it, begin the generator's command with "./quarry %s;", `+
-			"which checks that", strayError(links[0]), WatchVerb)
-	}
-	return links, err
-}

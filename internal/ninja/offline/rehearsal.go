@@ -29,47 +29,44 @@ const (
 	walkFile  = "walk.cmake"
 )
 
-// The recipe that "quarry init" writes for CMake, with or without the WatchVerb:
-var initsCommand = regexp.MustCompile("^sh\x00-ec\x00" + `(?:\./quarry ` + WatchVerb + `; )?` +
-	`(cmake -G Ninja -S project -B build(?: .*)?); \./quarry ninja -C build `)
-
-const initsBuildDir = step.DefaultDir + "/build"
+// callsCMake matches the command of a generator that begins with CMake, as those of "quarry init" do.
+var callsCMake = regexp.MustCompile("^sh\x00-e?c\x00" + `(?:\./quarry ` + WatchVerb + `; )?` +
+	`(cmake .*?)(?:; | && |\n)\./quarry ninja `)
 
 // A LinkCheck is what that step is told.
 type LinkCheck struct {
-	// Configure is the script to rehearse, if any.
-	Configure string `json:",omitempty"`
-	Run       Run
+	Rehearsal
+	Run Run
+}
+
+// A Rehearsal says how to configure once more. It is zero if there is no need, or no way.
+type Rehearsal struct {
+	Script   string `json:",omitempty"`
+	BuildDir string `json:",omitempty"`
 }
 
 // Arguments returns its command.
 func (c LinkCheck) Arguments() []string { return callWith(linksVerb, c) }
 
-// PlanRehearsal follows NoteGenerator, and returns a LinkCheck's Configure. used is what CheckLinks has found.
-func (p *Plan) PlanRehearsal(used Path) (string, error) {
+// PlanRehearsal takes the link that CheckLinks has returned.
+func (p *Plan) PlanRehearsal(used Path, buildDir string) (Rehearsal, error) {
 	if p.Watched && used == "" {
-		return "", nil
+		return Rehearsal{}, nil
 	}
 	process, _, err := firstProcess()
 	if err != nil {
-		return "", err
+		return Rehearsal{}, err
 	}
 	arguments, err := os.ReadFile("/proc/" + process + "/cmdline")
 	if err != nil {
-		return "", err
+		return Rehearsal{}, err
 	}
-	var script string
-	if match := initsCommand.FindSubmatch(arguments); match != nil {
-		script = string(match[1])
+	if match := callsCMake.FindSubmatch(arguments); match != nil && lookAt(buildDir+"/CMakeLists.txt") == nil {
+		return Rehearsal{string(match[1]), buildDir}, nil
+	} else if used != "" {
+		return Rehearsal{}, strayError(used)
 	}
-	// What the first run has left among the sources might lead the second past a link.
-	isFaithful := script != "" && !slices.ContainsFunc(p.Generator, func(c Change) bool {
-		return !c.Mode.IsDir() && step.Within(string(c.Path), step.DefaultDir) && !step.Within(string(c.Path), initsBuildDir)
-	})
-	if p.Watched = isFaithful; !isFaithful && used != "" {
-		return "", strayError(used)
-	}
-	return script, nil
+	return Rehearsal{}, nil
 }
 
 func (c LinkCheck) do() error {
@@ -97,18 +94,40 @@ func (c LinkCheck) do() error {
 	links = slices.DeleteFunc(links, func(link Path) bool {
 		return slices.ContainsFunc(plan.Generator, func(c Change) bool { return c.Path == link })
 	})
-	if len(links) == 0 {
+	switch {
+	case len(links) == 0:
 		return nil
-	} else if c.Configure != "" {
-		err = errors.Join(spareFromWalks(links, scripts), removeOwn(append(plan.Own, initsBuildDir), step.DefaultDir))
-		err = cmp.Or(err, links.around(func() error { return c.rehearse(links[0]) }))
+	case c.Script != "":
+		if err = spareFromWalks(links, scripts); err == nil {
+			err = links.around(func() error { return c.rehearse(&plan, links[0]) })
+		}
+	case !plan.Watched:
+		err = fmt.Errorf(`%w. If the generator does not use it, begin that one's command with "./quarry %s;", `+
+			"which checks that", strayError(links[0]), WatchVerb)
 	}
 	return errors.Join(err, writeJSON(filepath.Join(layer, linksFile), links))
 }
 
-func (c LinkCheck) rehearse(link Path) error {
-	if err := c.Run.execute([]string{"sh", "-ec", c.Configure}); err != nil {
-		return fmt.Errorf("%w. CMake ran again to tell whether it uses that link, and failed (%s)",
+// rehearse first removes what the generator has written, which might lead a second run past a link.
+func (c LinkCheck) rehearse(plan *Plan, link Path) error {
+	var amongSources []string
+	for _, change := range plan.Generator {
+		if name := string(change.Path); !change.Mode.IsDir() && step.Within(name, step.DefaultDir) &&
+			!step.Within(name, c.BuildDir) {
+			amongSources = append(amongSources, name)
+		}
+	}
+	if err := removeOwn(slices.Concat(plan.Own, amongSources, []string{c.BuildDir}), step.DefaultDir); err != nil {
+		return err
+	}
+	err := c.Run.execute([]string{"sh", "-ec", c.Script})
+	for _, name := range amongSources {
+		if lookAt(name) == nil { // it was an input, or came from one that is gone
+			err = cmp.Or(err, fmt.Errorf("it did not write %s again", name))
+		}
+	}
+	if err != nil {
+		return fmt.Errorf("%w. A second run of CMake could not tell whether it uses that link (%s)",
 			strayError(link), err.Error())
 	}
 	return nil

@@ -92,7 +92,7 @@ func (l Listing) write() error {
 	if err := errors.Join(removeOwn(plan.Own, step.DefaultDir), past.writeMarks()); err != nil {
 		return err
 	}
-	links, err := plan.linksOfTests()
+	links, err := listedLinks()
 	if err != nil {
 		return err
 	}

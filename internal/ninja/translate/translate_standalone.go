@@ -26,8 +26,8 @@ type Build struct {
 	Base   map[string]string // the local path of each part
 	Offers []Offer
 	Own    []string // see offline.Plan
-	// Rehearsal is the script of the offline.LinkCheck.
-	Rehearsal string
+
+	Rehearsal offline.Rehearsal
 	// What that and each test get:
 	Env  map[string]string
 	Test offline.Run
@@ -89,8 +89,8 @@ func (t *Translator) Standalone(b Build) ([]byte, error) {
 // addLinkCheck puts the list of links out of the project into the base.
 func (t *Translator) addLinkCheck(r recipeJSON, b Build) {
 	r.Steps[linksStep] = &stepJSON{
-		Inputs: b.Base, Run: offline.LinkCheck{Configure: b.Rehearsal, Run: b.Test}.Arguments(),
-		Env: b.Env, Platform: t.platform, Timeout: stepTimeout, Reproducible: new(b.Rehearsal == ""),
+		Inputs: b.Base, Run: offline.LinkCheck{Rehearsal: b.Rehearsal, Run: b.Test}.Arguments(),
+		Env: b.Env, Platform: t.platform, Timeout: stepTimeout, Reproducible: new(b.Rehearsal.Script == ""),
 		Workspace: &workspaceJSON{Mounts: t.mounts, Dir: step.DefaultDir},
 	}
 	r.Steps[baseStep].Layers = []string{output(linksStep) + "/" + offline.PartsMount + "/" + offline.LinksLayer}

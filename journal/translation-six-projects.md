@@ -1,0 +1,1 @@
+# Six real projects, translated
