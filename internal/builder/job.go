@@ -9,6 +9,7 @@ import (
 
 	"github.com/quarrylabs/quarry/internal/builder/execute"
 	"github.com/quarrylabs/quarry/internal/builder/leases"
+	"github.com/quarrylabs/quarry/internal/builder/staging"
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/insight/steplog"
 	"github.com/quarrylabs/quarry/internal/stack"
@@ -148,9 +149,10 @@ func reportOf(attempt *execute.Attempt, err error, interrupted bool) *wire.Repor
 		return leases.Fault(wire.Fault_CAUSE_ABORTED, "")
 	}
 	if failure, ok := errors.AsType[*step.Failure](err); ok {
+		disk, _ := errors.AsType[staging.SmallDiskError](err)
 		return &wire.Report{
 			Outcome: &wire.Report_Failure{Failure: wire.FromFailure(failure)}, Timing: timing,
-			Killed: errors.Is(err, execute.ErrKilled), Hearsay: errors.Is(err, execute.ErrHearsay),
+			Killed: errors.Is(err, execute.ErrKilled), Hearsay: errors.Is(err, execute.ErrHearsay), SmallDisk: disk.Bytes,
 		}
 	}
 	report := leases.Fault(wire.Fault_CAUSE_BUILDER, err.Error())

@@ -82,7 +82,8 @@ func (as *assigner) assign(p *pool) {
 			if tooWide.Holds(t.size()) {
 				tooWide = t.size()
 			}
-			if t.size().Memory > 0 && len(p.Free) > 0 && len(setAside) < maxPassedOver { // smaller ones may follow
+			if max(t.size().Memory, t.need.Disk) > 0 && len(p.Free) > 0 && len(setAside) < maxPassedOver {
+				// Smaller ones may follow.
 				setAside = append(setAside, s.TakeFront())
 				continue
 			}

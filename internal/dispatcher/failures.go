@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/quarrylabs/quarry/internal/dispatcher/fleet"
 	"github.com/quarrylabs/quarry/internal/step"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
@@ -42,7 +43,7 @@ func (bd *board) fail(t *task, a *attempt, failure *step.Failure) {
 			bd.failOne(w.build, t, failure)
 		}
 		a.attach(t)
-		t.outgrown, t.starvation = 0, nil // the next attempt may need less
+		t.proven = fleet.Size{} // the next attempt may need less
 		bd.require(t, t.least, t.most)
 		bd.noteCounts(t, 0)
 	} else {

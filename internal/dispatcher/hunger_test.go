@@ -195,3 +195,29 @@ func TestAnOutlierThatOneStepNeedsGetsNoOthers(t *testing.T) {
 	f.wantCount("others", large.count("plain"), 0)
 	f.wantCount("recalls", len(large.recalled), 1)
 }
+
+func TestLargeInputsWaitForABuilderWhoseDiskMayHoldThem(t *testing.T) {
+	refuse := func(f *farm, b *builder) {
+		for len(b.running) > 0 {
+			report := failure(f.take(b))
+			report.Killed, report.Hearsay, report.SmallDisk = true, true, gib
+			f.send(b, report)
+		}
+	}
+	for want, atOther := range map[step.FailureName]func(*farm, *builder){
+		"entry": (*farm).succeed, step.StepFailed: refuse,
+	} {
+		f := newFarm(t)
+		small, other := f.addBuilder("small", 2), f.addBuilder("other", 1)
+		f.kill(other)
+		f.submit("build", "u", wants("s")...)
+		refuse(f, small)
+		f.pass(dispatcher.NoBuilderAfter / 2)
+		f.wantUnfailed("build")
+		other.state.Impairment = "its link to the cache is slow"
+		f.connect(other)
+		f.pass(time.Second)
+		atOther(f, other)
+		f.wantAnswers("build", want)
+	}
+}

@@ -43,14 +43,14 @@ func (d *Dispatcher) report(b *builder, report *wire.Report) {
 	case t == nil:
 	case report.GetLease().GetGuessed(): // see speculator
 		d.retryIfIdle(t)
-	case d.giveMore(t, a, report):
+	case d.seekDisk(t, a, report), d.giveMore(t, a, report):
 		d.retryIfIdle(t)
 	case b.Leaving() && (a.doubted || report.GetKilled()):
 		d.handBack(t, a)
 	case a.doubted:
 		t.losses += count(d.countsAgainst(t, b)) // or a step that stalls each builder would go round for ever
 		d.retryIfIdle(t)
-	case report.GetKilled() && d.survivesKill(t, b, report.GetHearsay()):
+	case report.GetKilled() && report.GetSmallDisk() == 0 && d.survivesKill(t, b, report.GetHearsay()):
 		d.retryIfIdle(t)
 	default:
 		d.fail(t, a, failure)

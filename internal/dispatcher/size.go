@@ -2,6 +2,7 @@ package dispatcher
 
 import (
 	"fmt"
+	"math"
 
 	"github.com/dustin/go-humanize"
 
@@ -28,11 +29,11 @@ func needOf(command step.EncodedCommand) fleet.Size {
 
 // An appetite is what is known of a step's memory.
 type appetite struct {
-	least, most  int64 // that its waiting builds ask for
-	guess        int64 // from its own runs
-	doublings    int   // of that
-	learnt       int64 // a guess from its likes
-	outgrown     int64 // all that some builder had for it, in the run that gave starvation
+	least, most  int64      // that its waiting builds ask for
+	guess        int64      // from its own runs
+	doublings    int        // of that
+	learnt       int64      // a guess from its likes
+	proven       fleet.Size // a little more memory or disk than some builder had, in the run that gave starvation
 	starvation   *step.Failure
 	starved      *attempt // that run
 	waitedInVain bool     // it has waited in vain for a larger builder
@@ -42,14 +43,12 @@ type appetite struct {
 // mistake must not fail another's build.
 func (bd *board) require(t *task, least, most int64) {
 	t.least, t.most = least, most
-	if t.starvation != nil {
-		least = max(least, t.outgrown+1)
-	}
-	if least == t.need.Memory {
+	need := fleet.Size{Slots: t.need.Slots, Memory: max(least, t.proven.Memory), Disk: t.proven.Disk}
+	if need == t.need {
 		return
 	}
 	t.countDemand(-1)
-	t.need.Memory = least
+	t.need = need
 	if t.countDemand(1); t.state == parked && bd.settle(t) {
 		bd.enqueue(t)
 	} else if t.state == queued && !bd.settle(t) {
@@ -72,7 +71,7 @@ func (bd *board) requireAnew(t *task) {
 }
 
 // hasOutgrown reports whether t's need comes of its runs, and not of a recipe.
-func (t *task) hasOutgrown() bool { return t.starvation != nil && t.outgrown >= t.least }
+func (t *task) hasOutgrown() bool { return t.proven.Memory > t.least || t.proven.Disk > 0 }
 
 // guessMemory goes by the step's likes.
 func (es *estimator) guessMemory(t *task) {
@@ -145,12 +144,28 @@ func (es *estimator) giveMore(t *task, a *attempt, report *wire.Report) bool {
 	if a.memory < a.builder.Size().Memory {
 		return true
 	}
-	more, platform := fleet.Size{Slots: t.need.Slots, Memory: a.memory + 1}, t.pool.Platform
-	if !es.Fleet.MayHold(platform, more) || t.waitedInVain && platform.Holding(more) == nil {
+	return es.outgrow(t, a, report, fleet.Size{Memory: a.memory + 1})
+}
+
+// seekDisk takes a failure, and reports whether a builder with a larger disk may not have it.
+func (bd *board) seekDisk(t *task, a *attempt, report *wire.Report) bool {
+	disk := min(report.GetSmallDisk(), math.MaxInt64-1)
+	if disk <= 0 {
 		return false
 	}
-	t.outgrown, t.starved, t.starvation = max(t.outgrown, a.memory), a, wire.ToFailure(report.GetFailure())
-	es.require(t, t.least, t.most)
+	bd.Fleet.NoteSmallDisk(a.builder, disk)
+	return t.spec == nil || bd.outgrow(t, a, report, fleet.Size{Disk: disk + 1})
+}
+
+// outgrow raises t's need, unless it reports that no builder could meet that.
+func (bd *board) outgrow(t *task, a *attempt, report *wire.Report, least fleet.Size) bool {
+	more := fleet.Size{Memory: max(least.Memory, t.proven.Memory), Disk: max(least.Disk, t.proven.Disk)}
+	need := fleet.Size{Slots: t.need.Slots, Memory: max(t.least, more.Memory), Disk: more.Disk}
+	if platform := t.pool.Platform; !bd.Fleet.MayHold(platform, need) || t.waitedInVain && platform.Holding(need) == nil {
+		return false
+	}
+	t.proven, t.starved, t.starvation = more, a, wire.ToFailure(report.GetFailure())
+	bd.require(t, t.least, t.most)
 	return true
 }
 
@@ -171,8 +186,8 @@ func (t *task) describeLack() string {
 			t.need.Slots, platform.Name, platform.Holding(fleet.Size{}).Widest)
 	}
 	if t.hasOutgrown() {
-		return fmt.Sprintf("has run out of %s of memory, and no larger builder of platform %q is working",
-			bytesText(t.outgrown), platform.Name)
+		return fmt.Sprintf("has outgrown a builder's memory or disk, and no larger one of platform %q is working",
+			platform.Name)
 	}
 	return fmt.Sprintf("needs %s of memory, and no builder of platform %q with enough slots has over %s",
 		bytesText(t.need.Memory), platform.Name, bytesText(wide.MostMemory(t.need.Slots)))

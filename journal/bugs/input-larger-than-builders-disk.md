@@ -11,4 +11,4 @@
 
 **Cost.** One `statfs` for a step with over 8 MiB of inputs. Inputs that fit the disk but not its free room are still the builder's fault, since that room may come back.
 
-**Open.** A tester of the queue found that the fix counts only the builders that work at that moment. While the one with the large disk restarts or is slow, the step fails within a second, where 0.8 built it. No fix for that was tried, and it has no marked test yet.
+**What failed.** At first only the builders that worked at that moment counted. A tester of the queue saw the step fail within a second while the large one restarted. The refusal now has the disk's size, and the step needs a larger one, [as with memory](larger-builder-overlooked.md): `TestLargeInputsWaitForABuilderWhoseDiskMayHoldThem`. A disk counts as ample until it has refused, so such a step waits 60 s if any builder left within 15 minutes.

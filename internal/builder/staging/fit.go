@@ -11,6 +11,12 @@ import (
 // ErrSmallDisk comes with a failure that a builder with a larger disk would not have.
 var ErrSmallDisk = errors.New("the builder's disk is too small")
 
+// A SmallDiskError is an ErrSmallDisk that has the disk's size.
+type SmallDiskError struct{ Bytes int64 }
+
+func (SmallDiskError) Error() string { return ErrSmallDisk.Error() }
+func (SmallDiskError) Unwrap() error { return ErrSmallDisk }
+
 // checkFit refuses files that even an empty disk could not hold. Fetching them would push out all others, and make the
 // builder sick.
 func (s *Stager) checkFit(r Request) error {
@@ -32,7 +38,7 @@ func (s *Stager) checkFit(r Request) error {
 		return nil
 	}
 	const format = "the step's inputs and image take %d MiB, and its builder's whole disk has %d MiB"
-	return errors.Join(step.Fail(step.LimitExceeded, format, bytes>>20, disk>>20), ErrSmallDisk)
+	return errors.Join(step.Fail(step.LimitExceeded, format, bytes>>20, disk>>20), SmallDiskError{disk})
 }
 
 func distinctBytes(tree *trees.Tree, seen map[content.Node]bool) (bytes int64) {

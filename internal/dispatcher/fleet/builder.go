@@ -56,6 +56,7 @@ type Builder[B, P any] struct {
 	reserved int // slots
 
 	memory, stepMemory, usedMemory int64
+	smallDisk                      int64
 }
 
 // Free returns the number of slots that no step holds.
@@ -119,6 +120,7 @@ func (f *Fleet[B, P]) Connect(name string, connection Connection) *Builder[B, P]
 	b := f.enlist(name)
 	f.hangUp(b)
 	b.connection, b.heard, f.connections[connection] = connection, f.now, b
+	b.smallDisk = 0
 	b.probed = f.now // a starved builder may need several streams to come back
 	f.arrived(b)
 	return b
@@ -197,7 +199,7 @@ func (f *Fleet[B, P]) update(b *Builder[B, P], state *wire.BuilderState) {
 	b.Born = f.now - time.Duration(state.GetUptime())*time.Microsecond
 	image, slots := wire.ToDigest(state.GetImage()), max(int(state.GetSlots()), 1)
 	memory := min(cmp.Or(max(state.GetMemory(), 0), step.MaxMemory), step.MaxMemory)
-	size := Size{slots, min(cmp.Or(max(state.GetStepMemory(), 0), memory), memory)}
+	size := Size{slots, min(cmp.Or(max(state.GetStepMemory(), 0), memory), memory), b.disk()}
 	if file := string(state.GetLastChange()); b.platform != nil && (b.image != image || image == (content.Digest{}) && file != b.changedFile) {
 		b.changedFile, b.platform.ChangedFile = file, file
 		b.platform.LastChange = fmt.Sprintf("%.1000s on %s", cmp.Or(file, "a system directory"), b.Name)

@@ -1,6 +1,8 @@
 package fleet
 
 import (
+	"cmp"
+	"math"
 	"slices"
 
 	"github.com/quarrylabs/quarry/internal/step"
@@ -10,27 +12,42 @@ import (
 type Size struct {
 	Slots  int
 	Memory int64
+	Disk   int64 // the whole of it, which steps do not use up
 }
 
 // Holds reports whether s has room for other. What takes no memory needs none to be left.
 func (s Size) Holds(other Size) bool {
-	return s.Slots >= other.Slots && (other.Memory == 0 || s.Memory >= other.Memory)
+	return s.Slots >= other.Slots && s.Disk >= other.Disk && (other.Memory == 0 || s.Memory >= other.Memory)
 }
 
 // Plus returns both together.
-func (s Size) Plus(other Size) Size { return Size{s.Slots + other.Slots, s.Memory + other.Memory} }
+func (s Size) Plus(other Size) Size {
+	return Size{s.Slots + other.Slots, s.Memory + other.Memory, s.Disk}
+}
 
 // Minus returns what other leaves of s, which may be negative.
-func (s Size) Minus(other Size) Size { return Size{s.Slots - other.Slots, s.Memory - other.Memory} }
+func (s Size) Minus(other Size) Size {
+	return Size{s.Slots - other.Slots, s.Memory - other.Memory, s.Disk}
+}
 
 // Size returns the most that one step may have on b.
-func (b *Builder[B, P]) Size() Size { return Size{b.Slots, b.stepMemory} }
+func (b *Builder[B, P]) Size() Size { return Size{b.Slots, b.stepMemory, b.disk()} }
+
+// disk is taken to be ample, until a step has found it too small.
+func (b *Builder[B, P]) disk() int64 { return cmp.Or(b.smallDisk, math.MaxInt64) }
+
+// NoteSmallDisk takes the size of b's disk. It counts until b connects anew.
+func (f *Fleet[B, P]) NoteSmallDisk(b *Builder[B, P], bytes int64) {
+	f.leavePool(b)
+	b.smallDisk = bytes
+	f.reconsiderPool(b)
+}
 
 // Memory returns what b's steps may use together.
 func (b *Builder[B, P]) Memory() int64 { return b.memory }
 
 // Room returns the slots and memory that no step holds.
-func (b *Builder[B, P]) Room() Size { return Size{b.Free(), b.memory - b.usedMemory} }
+func (b *Builder[B, P]) Room() Size { return Size{b.Free(), b.memory - b.usedMemory, b.disk()} }
 
 // Holds reports whether some member is large enough for a step.
 func (p *Pool[B, P]) Holds(need Size) bool {
@@ -90,7 +107,7 @@ func (f *Fleet[B, P]) MayHold(p *Platform[B, P], need Size) bool {
 		if memory == 0 { // it was last seen under protocol 8
 			platform, memory = p.Name, step.MaxMemory
 		}
-		return !f.isLongGone(b) && platform == p.Name && Size{b.Slots, memory}.Holds(need)
+		return !f.isLongGone(b) && platform == p.Name && Size{b.Slots, memory, b.disk()}.Holds(need)
 	})
 }
 

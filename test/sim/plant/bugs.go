@@ -329,7 +329,7 @@ var bugs = []bug{
 	},
 	{
 		"a farm: a step that gets no more memory", "internal/dispatcher/report.go",
-		"case d.giveMore(t, a, report):", "case false:",
+		"d.giveMore(t, a, report):", "false:",
 		farmStorms,
 	},
 	{
