@@ -77,8 +77,10 @@ func (l *Leader) activate(record *wire.Build, inherited bool) *Build {
 		}
 	}
 	for _, told := range record.GetToldFailures() {
-		failure := wire.ToFailure(told)
-		b.failures = append(b.failures, &step.Answer{ID: failure.ID, Failure: failure})
+		if l.told[told] == nil {
+			l.told[told] = &step.Answer{ID: wire.ToDigest(told.GetId()), Failure: wire.ToFailure(told)}
+		}
+		b.failures = append(b.failures, l.told[told])
 	}
 	l.builds[record.GetId()], l.handles[b.handle()] = b, b
 	if inherited {

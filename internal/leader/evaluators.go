@@ -259,7 +259,9 @@ func (c *connection) outbox() *shard.Orders {
 	return c.orders
 }
 
-func (c *connection) assign(b *Build) { c.outbox().Assigned = append(c.outbox().Assigned, b.Record) }
+func (c *connection) assign(b *Build) {
+	c.outbox().Assigned = append(c.outbox().Assigned, state.WithToldIDs(b.Record))
+}
 
 func (c *connection) drop(b *Build) {
 	orders := c.outbox()

@@ -18,6 +18,7 @@ import (
 	"github.com/quarrylabs/quarry/internal/leader/admission"
 	"github.com/quarrylabs/quarry/internal/leader/shard"
 	"github.com/quarrylabs/quarry/internal/ledger/state"
+	"github.com/quarrylabs/quarry/internal/step"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
@@ -85,6 +86,7 @@ type Leader struct {
 	serial     uint64        // numbers proposals and streams
 
 	inherited []*wire.Build
+	told      map[*wire.Failure]*step.Answer // during Resume, so that builds share them
 	builds    map[string]*Build
 	handles   map[shard.Handle]*Build
 	latest    map[group]*Build
@@ -126,10 +128,11 @@ func New(config Config, host Host) *Leader {
 
 // Resume takes on the builds that earlier leaders left unfinished.
 func (l *Leader) Resume() {
+	l.told = map[*wire.Failure]*step.Answer{}
 	for _, record := range l.inherited {
 		l.unassigned = append(l.unassigned, l.activate(record, true))
 	}
-	l.inherited = nil
+	l.inherited, l.told = nil, nil
 	l.heedFloor()
 }
 

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
+	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/ledger/disk"
 	"github.com/quarrylabs/quarry/internal/step"
 	"github.com/quarrylabs/quarry/internal/wire"
@@ -18,8 +19,8 @@ import (
 const (
 	// maxTold is as many failures as end a build.
 	maxTold = 1000
-	// Past toldBytes, a build keeps only the start of each message.
-	toldBytes, shortMessageBytes = 512 << 10, 256
+	// So do messages of toldBytes. Past that, with what the steps observed, it keeps only the start of each.
+	toldBytes, shortMessageBytes = 16 << 20, 256
 )
 
 // HasTold reports whether a FailuresTold with that failure would add nothing to a build's record.
@@ -28,6 +29,8 @@ func HasTold(build *wire.Build, failure *wire.Failure) bool {
 	return build == nil || build.GetResult() != nil || len(told) >= maxTold ||
 		slices.ContainsFunc(told, func(f *wire.Failure) bool { return bytes.Equal(f.GetId(), failure.GetId()) })
 }
+
+const placeBytes = 2
 
 func toldKey(build string, place int) []byte {
 	return binary.BigEndian.AppendUint16(disk.Key(disk.PrefixTold, build), uint16(place))
@@ -68,8 +71,7 @@ func (a *application) addTold(build *wire.Build, failures []*wire.Failure) {
 			failure = proto.CloneOf(failure)
 			failure.Message, failure.Observed = []byte(step.Shorten(string(failure.GetMessage()), shortMessageBytes)), nil
 		}
-		row := &wire.FailuresTold{Build: build.GetId(), Failures: []*wire.Failure{failure}}
-		a.write(toldKey(build.GetId(), len(build.GetToldFailures())), row)
+		a.write(toldKey(build.GetId(), len(build.GetToldFailures())), failure)
 		build.ToldFailures = append(build.ToldFailures, failure)
 	}
 	a.mu.Lock()
@@ -77,17 +79,32 @@ func (a *application) addTold(build *wire.Build, failures []*wire.Failure) {
 	a.builds[build.GetId()] = build
 }
 
-// loadTold follows the loading of the builds. A record that was written since has its earlier failures itself.
+// loadTold follows the loading of the builds. Those that had one failure share it again.
 func (s *State) loadTold() error {
-	return s.disk.ScanPrefix(disk.PrefixTold, func(_, value []byte) error {
-		row, err := decodeRecord[wire.FailuresTold](s.disk, value)
-		for _, failure := range row.GetFailures() {
-			if build := s.builds[row.GetBuild()]; build != nil && !HasTold(build, failure) {
-				build.ToldFailures = append(build.ToldFailures, failure)
-			}
+	shared := map[content.Digest]*wire.Failure{}
+	return s.disk.ScanPrefix(disk.PrefixTold, func(key, value []byte) (err error) {
+		sum := content.Sum(value)
+		if shared[sum] == nil {
+			shared[sum], err = decodeRecord[wire.Failure](s.disk, value)
+		}
+		if build := s.builds[string(key[1:len(key)-placeBytes])]; err == nil && !HasTold(build, shared[sum]) {
+			build.ToldFailures = append(build.ToldFailures, shared[sum])
 		}
 		return err
 	})
+}
+
+// WithToldIDs returns a record that has only the identities of its told failures.
+func WithToldIDs(build *wire.Build) *wire.Build {
+	if len(build.GetToldFailures()) == 0 {
+		return build
+	}
+	brief := shallowCopy(build)
+	brief.ToldFailures = nil
+	for _, failure := range build.GetToldFailures() {
+		brief.ToldFailures = append(brief.ToldFailures, &wire.Failure{Id: failure.GetId()})
+	}
+	return brief
 }
 
 // dropTold takes a copy of the record of a build that ends.

@@ -35,6 +35,10 @@ func TestToldFailuresRewriteNoRecordAndLastUntilTheirBuildEnds(t *testing.T) {
 			t.Errorf("after a restart, %s has %d failures, or differs", build.GetId(), told)
 		}
 	}
+	a, b := s.Unfinished()[0].GetToldFailures()[299], s.Unfinished()[1].GetToldFailures()[299]
+	if len(a.GetMessage()) != 8<<10 || a != b {
+		t.Errorf("the last message has %d bytes, or each build has its own copy", len(a.GetMessage()))
+	}
 	apply(t, s, finished("a", "cancelled"), finished("b", "cancelled"))
 	must(t, s.disk.ScanPrefix(disk.PrefixTold, func(key, _ []byte) error { return fmt.Errorf("%q is left", key) }))
 }
