@@ -20,4 +20,4 @@ An answer that never agreed is old under CMake if a source or `.pc` file is newe
 
 zlib also showed that a file which a try is given counted as changed in every build, so the generator was tried each time (`cmake/file_of_the_first_run_settles`).
 
-**Seeds.** Just before this change, the differential test ran about 1,000 of the seeds from 1,001,000 to 1,002,999. Four failed: one for [the generator's entry in the log](bugs/generator-with-an-old-log-entry.md), and two for [a damaged file](bugs/damaged-output-fails-a-command.md). In 1,002,257 the test expects too much: a source's time goes back and forth, and its reference lacks the earlier entry of ninja's log.
+**Seeds.** Just before this change, the differential test ran about 1,000 of the seeds from 1,001,000 to 1,002,999. Four failed: one for [the generator's entry in the log](bugs/generator-with-an-old-log-entry.md), and two for [a damaged file](bugs/damaged-output-fails-a-command.md). In 1,002,257 the test expected too much: a source's time went back and forth, and its reference lacked the earlier entry of ninja's log. It now spares that one link.

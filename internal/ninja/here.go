@@ -158,6 +158,7 @@ func (b *build) runHere(ctx context.Context, t *task, a *attempt) (ended bool, e
 		earlier = b.filesBefore(t)
 	}
 	old := slices.DeleteFunc(t.files(), func(id disk.ID) bool { return !b.made(t, id) })
+	edits := slices.DeleteFunc(slices.Clone(t.outputs), func(id disk.ID) bool { return !b.isEditedOutput(t, id) })
 	// After a kill, ninja must find this edge due, and none of those that it has waited for.
 	if err := cmp.Or(b.logs.Checkpoint(), b.logs.Forget(t.outputNames()...)); err != nil {
 		return true, err
@@ -203,8 +204,7 @@ func (b *build) runHere(ctx context.Context, t *task, a *attempt) (ended bool, e
 	if err := cmp.Or(b.logs.Checkpoint(), b.interrupt.Err(), ctx.Err()); err != nil {
 		return true, err
 	} else if run.Err != nil {
-		b.failHere(t, run)
-		return true, nil
+		return true, b.failHere(ctx, t, run, edits)
 	}
 	if a == nil {
 		b.learnFrom(t)
@@ -218,15 +218,51 @@ func (b *build) runHere(ctx context.Context, t *task, a *attempt) (ended bool, e
 	return false, nil
 }
 
-// failHere fails a task, unless it is plain and may have run too early.
-func (b *build) failHere(t *task, run local.Run) {
+// failHere fails a task, unless it is plain and may have run too early. It takes the outputs that had been edited.
+func (b *build) failHere(ctx context.Context, t *task, run local.Run, edits []disk.ID) error {
 	if t.facts.Plain && t.commits < maxCommits && !t.Console() &&
 		(b.awaitMakers(t, t.record) || b.missedWhatIsThere(t) || b.awaitSuspects(t, run.Output)) {
 		t.forced = true
 		b.release(t)
-		return
+		return nil
 	}
-	b.fail(t, failureHere(t.Edge, run.Output, run.Err), run.Output)
+	cause := failureHere(t.Edge, run.Output, run.Err)
+	culprits, err := b.findCulprits(ctx, t, edits)
+	if culprits != nil {
+		cause.Name, cause.Message = Stale, fmt.Sprintf("%s is out of date, since it fails on a file that a clean "+
+			"build would not have there. Remove %s, and build again.", t.name, strings.Join(culprits, " and "))
+		defer b.report.Note(cause.Message)
+	}
+	b.fail(t, cause, run.Output)
+	return err
+}
+
+// findCulprits returns a failed task's edited outputs and the files of unknown origin that it has read, if it succeeds
+// without those.
+func (b *build) findCulprits(ctx context.Context, t *task, suspects []disk.ID) (names []string, _ error) {
+	for _, look := range t.record.Found {
+		if id := look.File; b.isScratch(id) && !t.declares(id) && !b.isKnown(id) &&
+			!slices.ContainsFunc(b.makersOf(id), func(m *task) bool { return m.Edge != nil }) {
+			suspects = append(suspects, id)
+		}
+	}
+	for _, id := range slices.Compact(slices.Sorted(slices.Values(suspects))) {
+		if b.files.Stat(id).IsRegular() {
+			names = append(names, b.files.Path(id))
+		}
+	}
+	if names == nil || t.Console() || t.facts.Action {
+		return nil, nil
+	}
+	result, _, err := b.enterView(ctx, b.viewJob(t, names), tryPatience)
+	if result == nil {
+		return nil, err
+	}
+	defer result.Close()
+	if result.Err != nil {
+		return nil, err
+	}
+	return names, err
 }
 
 func (b *build) missedWhatIsThere(t *task) bool {

@@ -1,7 +1,9 @@
-# A command fails on a built file that the user has damaged
+# A command failed on a damaged built file, and nothing named the file
 
-**Open.** Found by the differential test's seeds 1,002,634 and 1,001,081. `ar` on the user's machine fails on its overwritten archive, or a compile on the overwritten header of a removed edge. Ninja would too, and a fresh directory builds. The failure names the edge, but not as `stale`, and `--redo` does not help. Removing the file does.
+**Found by** the differential test's seeds 1,002,634 and 1,001,081. `ar` on the user's machine failed on its overwritten archive, and a compile on the overwritten header of a removed edge. Ninja would too, but a fresh directory builds. `--redo` did not help.
 
-**Cause.** A command that fails on the disk is not tried without its old files. No fix was tried.
+**Cause.** A command that failed on the disk was not tried without such files.
 
-**Test.** `rules/command_fails_on_a_damaged_output`, marked.
+**Fix.** It is, if it has edited outputs or has read files of unknown origin. If that succeeds, the build fails with `stale`, and says what to remove. That costs one try, after such a failure only.
+
+**Test.** `rules/command_fails_on_a_damaged_output`.

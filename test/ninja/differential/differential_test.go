@@ -164,7 +164,7 @@ func play(u user, turns []turn) (excused bool) {
 			got := u.ninja(p)
 			noteUnseen(before, got.files)
 			if settled[p.root] {
-				checkNinjasWork(t, turn.before, got, want.incremental)
+				checkNinjasWork(t, turn.before, got, want.incremental, hadLaterAsset(turns[:i], p))
 			}
 			settled[p.root] = false
 			continue
@@ -252,10 +252,20 @@ func inflict(t *testing.T, turn turn, clean tree) {
 	}
 }
 
-func checkNinjasWork(t *testing.T, before *project, got, want outcome) {
+// hadLaterAsset reports whether a checkout's asset has had its present time before, or a later one.
+func hadLaterAsset(earlier []turn, p *project) bool {
+	return slices.ContainsFunc(earlier, func(u turn) bool {
+		return u.project.root == p.root && !u.project.files["src/asset"].time.Before(p.files["src/asset"].time)
+	})
+}
+
+func checkNinjasWork(t *testing.T, before *project, got, want outcome, assetIsOld bool) {
 	t.Helper()
 	// An edge that comes back may find its output still fresh, which the reference has never built.
-	spared := func(edge string) bool { return !before.declares(edge) && !slices.Contains(got.edges(), edge) }
+	// So may a link whose target's time comes back, since only ninja's log dates it.
+	spared := func(edge string) bool {
+		return (!before.declares(edge) || edge == "asset.link" && assetIsOld) && !slices.Contains(got.edges(), edge)
+	}
 	if edges := slices.DeleteFunc(want.edges(), spared); got.code != want.code || !slices.Equal(got.edges(), edges) {
 		t.Fatalf("after Quarry, ninja ran %q and exited with %d, but after itself %q and %d\n%s", got.edges(), got.code, edges, want.code, got.output)
 	}
