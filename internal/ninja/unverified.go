@@ -33,8 +33,8 @@ func (b *build) checkAction(ctx context.Context, t *task) error {
 	if b.state.Unseen && b.layout.Separate {
 		t.unverified = "it may use what scripts left undeclared in the build directory when ninja ran them"
 	}
-	if len(gone) == 0 {
-		return nil
+	if err := b.checkShipped(ctx, t); len(gone) == 0 || err != nil || t.phase == failed {
+		return err
 	}
 	result, obstacle, err := b.enterView(ctx, b.viewJob(t, nil), actionPatience)
 	var seen *local.Observation

@@ -1,9 +1,9 @@
-# `install` ships a copy whose source went before the first build
+# `install` shipped a copy whose source went before the first build
 
-**Open.** A wrong answer, found by a tester of CMake projects. CMake copies a directory, a file in it is removed, and then Quarry builds for the first time. `install` ships the old copy, under `--strict`, as ninja does.
+**Found by** a tester of CMake projects. CMake copies a directory, a file in it is removed, and then Quarry builds for the first time. `install` shipped the old copy, under `--strict`.
 
-**Cause.** No record has the file, and an action is checked only for files that a record has.
+**Cause.** No record has the file, and an action was checked only for files that a record has.
 
-**A way to a fix.** Walk the build directory before an action, and try the action if a file there is of unknown origin. Probes and tests leave many such files, and a long action would then be listed each time. That was not tried.
+**Fix.** If the generator's directories hold a file of unknown origin that is older than the manifest, an action that installs or packs is tried first. If it reads that file it is listed, by rule 7: the user may have put it there. That costs up to five seconds, in such a directory only.
 
-**Test.** `cmake/install_meets_a_copy_from_before_the_first_build`, marked.
+**Test.** `cmake/install_meets_a_copy_from_before_the_first_build`.

@@ -6,6 +6,8 @@
 
 **Fix.** The generator's tries are removed before any edge runs, and a killed build's files when the next one starts. Each name in `.quarry/replaced` ends with `~`.
 
-**Open.** A pattern with an open end, or a command that takes the whole build directory, still gets them, as it gets ninja's logs. Only a place outside that directory would end it, and a swap needs one on the same file system.
+For a pattern with an open end, `install` and CPack are first tried in a view, once any file is kept. They fail with `stale` if they read one. That costs up to five seconds.
 
-**Tests.** `cmake/install_by_a_pattern`, and `cmake/install_by_an_open_pattern`, marked.
+**Open.** A project's own action is not tried, nor one that takes longer. To try all would delay every `run` or `flash` target. An action that takes everything also gets Quarry's records, as it gets ninja's logs.
+
+**Tests.** `cmake/install_by_a_pattern`, `cmake/install_by_an_open_pattern`, and `cmake/own_action_takes_a_kept_file`, marked.
