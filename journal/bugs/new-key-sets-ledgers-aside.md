@@ -18,3 +18,6 @@
 `provenance` has a new optional field, which release 0.8 passes over.
 
 **Tests.** `TestNoSlipInAChangeOfKeyLosesAResult` runs 60 seeds, and passed 1,000 with `-slip-seeds`. Also `TestANewKeyNeedsNoOverruleAfterAWrongFileOrBesideAnEmptyDisk` and `TestNoPermitFoundsOverLedgersThatWereSetAsideAndTheyCanBeTakenBack`.
+
+`TestNoSlipInAChangeOfKeyLosesABuildOrAPin` adds builds and pins, one or five schedulers, changed members, damaged stores and overrules that come too soon. It passes with `-slip-seeds 1000`.
+If any ledger may be given up, 5 of its first 210 seeds fail. It always spares one disk that has all that was confirmed.
