@@ -177,6 +177,7 @@ and a decision that a later one has overturned is marked **superseded**.
 | [One command for the recipe, and a step for each test](translated-tests.md) | `quarry init`, and the project's own tool for each test. |
 | [A one-line edit through a generator](edit-loop.md) | Most stages now cost what changed. |
 | [What a translated edge costs](cost-of-an-edge.md) | A compile starts with no script. The builder calls a wrapper at need. |
+| [Checking what a generator has cached](ninja-first-run.md) | Its answers are compared with a first run's. |
 
 ## Looking into builds
 
@@ -211,3 +212,4 @@ and a decision that a later one has overturned is marked **superseded**.
 | [The baseline](baseline.md) | The figures of the first whole version, before any tuning. |
 | [On 400 and 1,000 machines](scale.md) | The second version's aims for added wait, 1 s and 2 s, were met on 400 builders and missed on 1,000. Today's are stricter. |
 | [Beside Bazel with Buildbarn, and ninja](peers.md) | Quarry was 3.3 times as fast as Bazel on a cold build. Local ninja won on a chain of steps. |
+| [Making the simulator's rules strict again](stricter-simulation.md) | What the stricter rules found. |

@@ -135,10 +135,10 @@ Those that are still open are the [known issues](../../docs/known-issues.md). De
 | [An old version passed because it shared a word with the time](version-joined-to-the-time.md) | The whole word was excused. |
 | [A test that wrote to its copied data made the next build stale](test-wrote-to-its-copied-data.md) | Every edited file counted as used. |
 | [A guarded try_compile kept its old answer](old-answer-of-try-compile.md) | Its entry was not known for a probe's. |
-| [A cached option keeps its value when its default changes](option-keeps-its-old-default.md) | Open. The cache does not say who gave a value. |
-| [A probe keeps its answer after the header that it asked about has changed](probe-of-an-updated-header.md) | Open. A try runs no probe. |
-| [CMake keeps what pkg-config said of a library's former release](old-answer-of-pkg-config.md) | Open. Its entries are not known for a probe's. |
-| [An old version passes if it forms one number with the time](version-and-time-in-one-number.md) | Open. Tries do not show which digits are the clock's. |
+| [A cached option kept its value when its default changed](option-keeps-its-old-default.md) | defaults are recorded; open before the first build |
+| [A probe kept its answer after its header had changed](probe-of-an-updated-header.md) | a first run is tried |
+| [Generators kept what pkg-config said](old-answer-of-pkg-config.md) | a first run is tried |
+| [An old version formed one number with the time](version-and-time-in-one-number.md) | the time is cut out |
 | [--redo refused a target that only the new manifest has](redo-refused-a-new-target.md) | Targets were looked up too early. |
 | [A translated Meson test lost what the translation did not know](meson-tests-lost-fields.md) | Meson runs copies of its own records |
 | [CTest's tests were listed or selected wrongly](ctest-listing.md) | no `-C`, hooks that print, and one long pattern |
@@ -149,11 +149,24 @@ Those that are still open are the [known issues](../../docs/known-issues.md). De
 | [A translated command that compares times with no sign of it](translation-unseen-comparisons.md) | open |
 | [A translated test misses the files of an earlier test](translated-tests-undeclared-order.md) | open |
 | [A translated edge that varied with no sign failed once its outputs were collected](translation-edges-that-vary.md) | Its entry lapses after a rerun in vain. |
-| [Under `quarry meson`, a named pipe counts as a file](meson-takes-a-pipe-for-a-file.md) | open |
+| [Under `quarry meson`, a named pipe counted as a file](meson-takes-a-pipe-for-a-file.md) | the listing is asked |
 | [A translated `make` replaced an edited file, or wanted a maintainer's tool](translation-replaced-an-edit.md) | a target that comes out differently is refused |
 | [A translated `make` can still misjudge a file among the sources](translation-guessed-products.md) | open |
 | [A translation refuses a link or a comparison that does not matter](translation-needless-refusals.md) | open in part |
 | [Two uses of a link out of the project go unseen](translation-unwatched-links.md) | open |
+| [A generator under `--redo` overwrote an edit](redo-overwrites-an-edit.md) | copies are kept first |
+| [`.quarry/state` held secrets in clear](secrets-in-the-ninja-state.md) | variables are sealed |
+| [A swap dropped a variable that was set all along](swap-drops-a-variable.md) | recorded ones are laid over the user's |
+| [Files that matter were taken for the generator's notes](generators-notes-that-matter.md) | they are compared |
+| [`install` and globs picked up the files in `.quarry`](patterns-match-quarrys-files.md) | swept and renamed; partly open |
+| [A build among the sources missed changes](generator-among-the-sources.md) | exceptions meant for a separate directory |
+| [A swapped input of the generator kept its old time](swapped-input-keeps-its-time.md) | the manifest is dated too |
+| [An edge failed on a view's directories](closed-directories-of-a-view.md) | mode 000 |
+| [Quarry skipped a generator that ninja would run](generator-with-an-old-log-entry.md) | the log's time counts |
+| [A killed build of root's left files behind](root-killed-in-a-users-directory.md) | a shell sweeps |
+| [A command can race past a view's guard](race-past-a-views-guard.md) | open |
+| [A command fails on a damaged built file](damaged-output-fails-a-command.md) | it is tried without the file |
+| [`install` ships a copy whose source went before the first build](install-ships-an-unknown-copy.md) | it is tried, and listed |
 
 ## Bugs in the ledger and the cache
 
@@ -264,7 +277,7 @@ Those that are still open are the [known issues](../../docs/known-issues.md). De
 | [Restarted cache nodes watched none of the bucket's objects](restart-ends-the-watch.md) | They list the last two periods. |
 | [Cache nodes refused a bucket that was still starting](bucket-still-starting.md) | The probe's read is repeated. |
 | [Go's cache shared a package that was edited during its build](go-shares-an-edit.md) | Sources are watched. Open for a file that is then deleted. |
-| [A claim stays once all directories that knew it are lost](claims-of-lost-directories.md) | Open. |
+| [A claim stayed once all directories that knew it were lost](claims-of-lost-directories.md) | The ledger has each node's last claim. |
 | [An empty bucket passed if no cache node had its note](empty-bucket-beside-empty-nodes.md) | The ledger keeps the anchors. |
 | [An image of a stopped cluster collects its original's objects](image-collects-the-bucket.md) | It cannot be told from a restart. |
 | [An object that was cut between two chunks passed for a good copy](object-cut-between-chunks.md) | Its SHA-256 is checked. |
@@ -364,9 +377,9 @@ Those that are still open are the [known issues](../../docs/known-issues.md). De
 | [A test counted background syncs](background-syncs-counted.md) | It leaves out the index's. |
 | [Builds that never rest](builds-that-never-rest.md) | A build that lacks room is awaited for 10 s. |
 | [A shared step kept the first build's handling](first-comers-handling.md) | Attempts and priority come from those that wait now. |
-| [Attempts after a failover](attempts-after-a-failover.md) | Open. |
-| [A larger builder is overlooked](larger-builder-overlooked.md) | Open. |
-| [`step_memory_bytes` fails steps needlessly](step-memory-bytes.md) | Open. |
+| [A failover between two attempts started their count again](attempts-after-a-failover.md) | The ledger has the count, and each build's failure. |
+| [A hungry step failed while a larger builder was briefly away, or had another image](larger-builder-overlooked.md) | It now needs more than the builder that it used up. |
+| [`step_memory_bytes` failed steps that were within it, or that another builder could run](step-memory-bytes.md) | The leader did not know that bound. |
 | [A leader without descriptors](leader-without-descriptors.md) | Connections that only wait are sent away. |
 | [Tests could skip in CI](silent-skips.md) | One test demands what they need. |
 | [Two runs of bazelrc refused each other](bazelrc-at-once.md) | They take turns. |
@@ -393,6 +406,9 @@ Those that are still open are the [known issues](../../docs/known-issues.md). De
 | [`why` failed for a step with a very long list of outputs](why-on-a-long-list-of-outputs.md) | The answer leaves the outputs out. |
 | [A leader held all observations of failures, and all past events for a late client](leader-holds-observations-and-events.md) | Bounds where they arrive. |
 | [Many caches in memory weighed less than they kept](caches-weighed-too-little.md) | Weights are compared with the heap. |
+| [Steps got backups though no builder was at fault](needless-backups.md) | A few votes, or one stall, made a straggler. |
+| [Beside a very large build, a failover left steps that nothing could stop](adopted-steps-without-an-owner.md) | A lease now names a build. |
+| [Pacing cost a batch build its turn, and its tenth](pacing-cost-a-turn.md) | No slack while slots are contested. |
 
 ## Bugs in commands and tests
 
