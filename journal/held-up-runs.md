@@ -44,3 +44,5 @@ The time that this takes is unmeasured. These runs were on four cores of a loade
 | Builders at niceness 19, on one core with up to 24 busy loops | 2,919 | 0 | 0.28 s |
 
 The last had two runs more than entries, as it had without the tally.
+
+With short waits counted too, another small Day of 20 builds had no void run. Starved builders [had some](bugs/held-up-steps-run-twice.md).

@@ -7,6 +7,6 @@
 **Why it has no fix.** Take two steps that make the same calls, of which one reads the clock around a read, and writes "no" if that took a second. Reading the clock takes no system call, so the builder cannot tell them apart. It must repeat both, or [record the "no"](timed-out-probes.md) for ever. A right result comes first.
 The waits could go only with copying each step's whole system and inputs beforehand, and with observing no step.
 
-**How often.** Builders were put at niceness 19 on one core beside 8 or 24 busy loops, for 30 s at a time. Of 2,774 steps, 3 were held up. When each step that sleeps also read a system file under a limit of 5 s, 23 of 2,145 were, and no result was wrong.
+**How often.** Builders were put at niceness 19 on one core beside 8 or 24 busy loops, for 30 s at a time. Of 2,774 steps, 3 were held up. When each step that sleeps also read a system file under a limit of 5 s, 2,145 steps took 27 more runs, each after a hold-up, and no result was wrong.
 
 **Test.** `TestAStepThatOnlyWaitsForABusyBuilderRunsOnce` is marked.

@@ -15,3 +15,5 @@
 ## Still open
 
 An unguarded builder shares them as before. A user namespace can make no device node, and the kernel opens none on a file system that was mounted in one, so an overlay over `/dev` is no way either. `TestAnUnguardedStepsLockOnADeviceIsItsOwn` is marked.
+
+**An attempt.** The supervisor held each `flock`, and granted those on devices itself. The marked test passed. But seccomp cannot tell a device's descriptor from a file's, so locks on a step's own files were held too, and under a timer of 1 ms, 399 of 50,000 failed. That harms far commoner work, and was dropped.

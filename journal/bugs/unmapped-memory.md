@@ -23,3 +23,5 @@ Mapped shared memory may be the same pages as those files, so only the larger of
 
 No result is wrong for this, but such a step can crowd its neighbours. The kernel opens the file behind a mapping, in `/proc/PID/map_files`, only for a holder of `CAP_CHECKPOINT_RESTORE` on the machine, and a mapping's length says nothing of the file's use.
 A cgroup for each step would count all of it, but a builder may have none to give. That was not built.
+
+**An attempt.** `memfd_create` was refused, so that programs would use `/dev/shm`, which is counted. A step still kept 150 MiB under a limit of 100, in anonymous shared mappings that it had dropped with `MADV_DONTNEED`. So that would refuse ordinary work and close nothing.
