@@ -104,7 +104,7 @@ func (s *supervisor) attempt(c *cell, r *request, output, volume []int, builder 
 		verdict.Exit, decided = dog.inspect()
 		return !decided
 	})
-	endRestraint()
+	starved := endRestraint()
 	seen.lost(err)
 	waited, exposed := held.end()
 	if found.end(); decided || !c.turn.reaped {
@@ -126,7 +126,7 @@ func (s *supervisor) attempt(c *cell, r *request, output, volume []int, builder 
 	reusable = err == nil && c.pid > 0 && c.pauses.known && verdict.Exit.Ending == Exited &&
 		c.turn.leftovers == 0 && c.turn.reset
 	verdict = seen.complete(verdict, s.Limits)
-	verdict.Waited, verdict.Exposed = waited, exposed
+	verdict.Waited, verdict.Exposed = slices.Concat(waited, starved), exposed
 	verdict.Ready = reusable && c.turn.tidy && verdict.Exit.Ending == Exited
 	closeDescriptors(output...) // only now, so that the builder wakes once for their end and the reply
 	return builder.send(verdict) == nil && reusable &&

@@ -39,7 +39,7 @@ type request struct {
 	Nice, Slots                 int
 	Upper                       uint64 // if it binds one: a number that no other of the cell has had
 	SetAside                    int64
-	Expendable                  bool
+	Expendable, WasHeldUp       bool
 	Observed, Hindered, Console bool
 	ObserveRoot, Redirects      bool
 	HoldsSenders, Untold        bool
@@ -100,7 +100,7 @@ func newRequest(spec *Spec) (*request, error) {
 		Places: spec.Places, Dir: cmp.Or(spec.Dir, WorkingDirectory), Argv: spec.Argv, Env: spec.Env, Nice: spec.Nice,
 		Observed: spec.Observe != nil, Hindered: spec.Hindered || spec.Console != nil, Console: spec.Console != nil,
 		OnDisk: spec.Space.OnDisk(), HoldsSenders: spec.OwnSignals != nil, Slots: max(spec.Slots, 1),
-		Untold:      spec.Untold,
+		Untold: spec.Untold, WasHeldUp: spec.WasHeldUp,
 		ObserveRoot: spec.ObserveRoot, Redirects: spec.Redirects, SetAside: spec.SetAside, Expendable: spec.Expendable,
 	}
 	return r, nil

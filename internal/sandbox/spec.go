@@ -130,6 +130,8 @@ type Spec struct {
 	OwnSignals *tracer.Signals
 	// Hindered is for a step that gave ErrHindered.
 	Hindered bool
+	// WasHeldUp says that an earlier run of the step was void for its Waits.
+	WasHeldUp bool
 	// Untold lets sysinfo tell the machine's memory, whatever the run's limit.
 	Untold bool
 	// SetAside is the memory that was reserved for this run. It is the run's limit if Limits.MemoryBytes is less.

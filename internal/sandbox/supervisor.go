@@ -44,6 +44,7 @@ func Main() {
 type supervisor struct {
 	settings
 	canListen  bool
+	canRaise   bool // a step's priority
 	crowd      crowd
 	machine    machineUse
 	processors processors
@@ -120,7 +121,7 @@ func (s *supervisor) isolate() (files []int, err error) {
 	if err := restrictSystemCalls(); err != nil {
 		return nil, err
 	}
-	s.canListen = tracer.CanListen()
+	s.canListen, s.canRaise = tracer.CanListen(), s.Guarded && holdsCapability(unix.CAP_SYS_NICE)
 	return files, nil
 }
 

@@ -10,6 +10,8 @@ import (
 	"runtime"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/quarrylabs/quarry/internal/sandbox/waits"
 )
 
 const (
@@ -20,18 +22,60 @@ const (
 	mostNiceness      = 19
 )
 
-// restrainSwarm watches a step until end is called. It shares no goroutine with other looks, which a swarm makes slow.
-func (s *supervisor) restrainSwarm(c *cell, r *request) (end func()) {
-	root, namespace, fair := c.proc("root"), c.namespace, float64(threadsPerSlot*r.Slots)
-	return s.swarms.join(func() {
-		runnable := float64(s.machine.sample().runnable)
-		if runnable <= max(2*fair, float64(2*runtime.NumCPU())) {
-			return
+// A restraint keeps one step's niceness in line with its busy threads.
+type restraint struct {
+	machine     *machineUse
+	root        string
+	namespace   uint32
+	nice, slots int // as it was given them
+
+	levels, earlier int // how far it was lowered at the last round, and at the one before
+	looked          waits.Instant
+	starved         waits.Tally
+}
+
+// restrainSwarm watches a step until end is called, which returns when the restraint held it up.
+//
+// A step that stayed low after its swarm would starve beside its neighbours. So a supervisor that cannot raise it again
+// lowers only a run that follows a hold-up, and counts any such starving as another.
+func (s *supervisor) restrainSwarm(c *cell, r *request) (end func() []waits.Span) {
+	if !s.canRaise && !r.WasHeldUp {
+		return func() []waits.Span { return nil }
+	}
+	step := &restraint{
+		machine: &s.machine, root: c.proc("root"), namespace: c.namespace,
+		nice: min(niceness()+r.Nice, mostNiceness), slots: r.Slots,
+	}
+	watch := s.swarms.join(func() { step.look(s.canRaise) })
+	return func() []waits.Span {
+		watch.leave()
+		return step.starved.Spans()
+	}
+}
+
+func (r *restraint) look(canRaise bool) {
+	round := waits.Span{From: r.looked, To: waits.Now()}
+	runnable, processors := float64(r.machine.sample().runnable), float64(runtime.NumCPU())
+	fair, levels, busy := float64(threadsPerSlot*r.slots), 0, 0.0
+	crowded := runnable > 2*max(fair, processors)
+	if crowded || r.levels > 0 {
+		busy = min(busyThreads(r.root), runnable)
+	}
+	if crowded && busy > 2*fair && hasMoreBusyThreads(r.root, 2*fair) {
+		levels = min(int(math.Log(busy/fair)/math.Log(weightPerNiceness)), mostNiceness-r.nice)
+	}
+	if !canRaise {
+		levels = max(levels, r.levels)
+		weight := busy / math.Pow(weightPerNiceness, float64(levels))
+		const looker = 1
+		if runnable-looker > processors && 2*weight < min(busy, float64(r.slots)) {
+			r.starved.Add(round)
 		}
-		if busy := min(busyThreads(root), runnable); busy > 2*fair && hasMoreBusyThreads(root, 2*fair) {
-			lower(namespace, niceness()+r.Nice+int(math.Log(busy/fair)/math.Log(weightPerNiceness)))
-		}
-	}).leave
+	}
+	if max(levels, r.levels, r.earlier) > 0 { // each round can miss a child that is just being forked
+		renice(r.namespace, r.nice+levels)
+	}
+	r.levels, r.earlier, r.looked = levels, r.levels, round.To
 }
 
 // hasMoreBusyThreads keeps a chance sample from lowering a step whose many threads mostly sleep.
@@ -70,19 +114,17 @@ func estimateSum[T any](items []T, value func(T) float64) (sum float64) {
 	return sum
 }
 
-// lower goes by process groups, so that it treats the step's threads alike. A child that is just being forked waits for
-// the next round. What fails has just ended.
-func lower(namespace uint32, nice int) {
-	nice = min(nice, mostNiceness)
+// renice goes by process groups, so that it treats the step's threads alike. What fails has just ended, or has lowered
+// itself further.
+func renice(namespace uint32, nice int) {
 	met := map[int]bool{unix.Getpgrp(): true}
 	for _, pid := range processesIn("") {
 		group, err := unix.Getpgid(pid)
 		if err != nil || met[group] {
 			continue
 		}
-		met[group] = true
-		priority, err := unix.Getpriority(unix.PRIO_PGRP, group)
-		if err == nil && 20-priority < nice && namespaceOf(pid, "pid") == namespace {
+		found := namespaceOf(pid, "pid")
+		if met[group] = found != 0; found == namespace {
 			_ = unix.Setpriority(unix.PRIO_PGRP, group, nice)
 		}
 	}

@@ -19,4 +19,7 @@
 
 **What failed.** Counting a gap only if a call is pending at its end misses the probe that is killed while it waits. And the watchdog at first looked for swarms itself. It never got to that, since its look at their memory took as long as they ran.
 
+At first a swarm stayed low for good. A tester of the fix ran `make -j` and then one check under `timeout`, which starved beside a neighbour, and that result was recorded. The niceness now follows the busy threads both ways: `TestAStepHasItsPriorityAgainAfterItsSwarm`.
+Only root can raise a process. So an unguarded builder lowers only a run that follows a hold-up, and counts it as held up again while it is left with under half of its due. There, such a step takes two runs, and can still fail with `builder_lost` if it goes on for long after its swarm on a busy machine.
+
 **What stays, by choice.** A step that does wait a second for a starved builder or a busy cache [runs again](held-up-steps-run-twice.md).

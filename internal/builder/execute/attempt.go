@@ -313,6 +313,7 @@ func (a *Attempt) spawn(ctx context.Context, task *step.Task, command *step.Comm
 	spec := a.spec(command)
 	spec.Nice, spec.Output, spec.SetAside, spec.Hindered = task.Nice, output, task.SetAside, a.way.unheld
 	spec.Expendable, spec.Untold = task.Guessed, a.way.misleadings >= mostMisleadings
+	spec.WasHeldUp = a.way.holdUps > 0
 	if a.way.isInquest() {
 		a.way.furnishInquest(&spec)
 	}
