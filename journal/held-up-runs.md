@@ -32,7 +32,7 @@ A run is void once it is a second behind. Eight seconds without a wait make up f
 
 **What is not counted.** Unless the builder is stopped, waits of under 25 ms for a file or 0.3 s for the tracer or the log, however many there are. On a busy machine the first bound rises towards 0.1 s. A disk or a busy machine delays any program as much.
 
-**Waits that are prevented.** [A swarm of busy threads gives way, and common code is fetched whole](bugs/sound-runs-are-void.md).
+**Waits that are prevented.** [Common code is fetched whole](bugs/sound-runs-are-void.md).
 
 **Cost.** While a step runs, the builder and the supervisor each wake ten times a second, with one FUSE request.
 The time that this takes is unmeasured. These runs were on four cores of a loaded machine:

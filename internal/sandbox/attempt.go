@@ -99,12 +99,10 @@ func (s *supervisor) attempt(c *cell, r *request, output, volume []int, builder 
 	found, seen := takeCensus(c.pid, !s.Guarded), s.observe(c, r, filter.log, held.tracer)
 	var verdict reply
 	var decided bool
-	endRestraint := s.restrainSwarm(c, r)
 	err = c.await(found.endBeforeSweep, seen.trace, func() bool {
 		verdict.Exit, decided = dog.inspect()
 		return !decided
 	})
-	starved := endRestraint()
 	seen.lost(err)
 	waited, exposed := held.end()
 	if found.end(); decided || !c.turn.reaped {
@@ -126,7 +124,7 @@ func (s *supervisor) attempt(c *cell, r *request, output, volume []int, builder 
 	reusable = err == nil && c.pid > 0 && c.pauses.known && verdict.Exit.Ending == Exited &&
 		c.turn.leftovers == 0 && c.turn.reset
 	verdict = seen.complete(verdict, s.Limits)
-	verdict.Waited, verdict.Exposed = slices.Concat(waited, starved), exposed
+	verdict.Waited, verdict.Exposed = waited, exposed
 	verdict.Ready = reusable && c.turn.tidy && verdict.Exit.Ending == Exited
 	closeDescriptors(output...) // only now, so that the builder wakes once for their end and the reply
 	return builder.send(verdict) == nil && reusable &&

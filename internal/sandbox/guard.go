@@ -61,19 +61,15 @@ func lackedPrivilege() string {
 	} else if namespaceOf("self", "user") != firstUserNamespace {
 		return "to be root on the machine, not only in a user namespace as in a rootless container"
 	}
+	var held [2]unix.CapUserData
+	_ = unix.Capget(&unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3}, &held[0]) // or else it holds none
 	var missing []string
 	for _, c := range neededCapabilities {
-		if !holdsCapability(c.bit) {
+		if held[0].Effective&(1<<c.bit) == 0 {
 			missing = append(missing, "CAP_"+c.name)
 		}
 	}
 	return strings.Join(missing, ", ")
-}
-
-func holdsCapability(bit int) bool {
-	var held [2]unix.CapUserData
-	_ = unix.Capget(&unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3}, &held[0]) // or else it holds none
-	return held[0].Effective&(1<<bit) != 0
 }
 
 // namespaceOf returns the inode number of one of a process's namespaces, or zero.

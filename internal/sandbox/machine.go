@@ -1,6 +1,7 @@
 package sandbox
 
 import (
+	"bytes"
 	"fmt"
 	"os"
 	"sync"
@@ -10,10 +11,7 @@ import (
 )
 
 // A usage is what a step or the whole machine has in use.
-type usage struct {
-	memory, threads int64
-	runnable        int64 // of those threads; known only of the machine
-}
+type usage struct{ memory, threads int64 }
 
 // machineUse is sampled once for all steps, and usually spares a look at each.
 type machineUse struct {
@@ -40,8 +38,8 @@ func (m *machineUse) sample() usage {
 
 // parseUsage takes two files of /proc. What they do not show is zero.
 func parseUsage(meminfo, loadavg []byte) (u usage) {
-	var average float64
-	_, _ = fmt.Sscanf(string(loadavg), "%f %f %f %d/%d", &average, &average, &average, &u.runnable, &u.threads)
+	_, rest, _ := bytes.Cut(loadavg, []byte("/"))
+	_, _ = fmt.Sscan(string(rest), &u.threads)
 	if anonymous := field(meminfo, "AnonPages"); anonymous > 0 {
 		u.memory = (anonymous + field(meminfo, "Shmem") + field(meminfo, "SwapTotal") - field(meminfo, "SwapFree")) << 10
 	}

@@ -36,10 +36,10 @@ type request struct {
 	Places                      []Place
 	Dir                         string
 	Argv, Env                   []string
-	Nice, Slots                 int
+	Nice                        int
 	Upper                       uint64 // if it binds one: a number that no other of the cell has had
 	SetAside                    int64
-	Expendable, WasHeldUp       bool
+	Expendable                  bool
 	Observed, Hindered, Console bool
 	ObserveRoot, Redirects      bool
 	HoldsSenders, Untold        bool
@@ -99,8 +99,7 @@ func newRequest(spec *Spec) (*request, error) {
 		Lower: spec.Lower.path(), Root: cmp.Or(spec.Root.path(), systemDir),
 		Places: spec.Places, Dir: cmp.Or(spec.Dir, WorkingDirectory), Argv: spec.Argv, Env: spec.Env, Nice: spec.Nice,
 		Observed: spec.Observe != nil, Hindered: spec.Hindered || spec.Console != nil, Console: spec.Console != nil,
-		OnDisk: spec.Space.OnDisk(), HoldsSenders: spec.OwnSignals != nil, Slots: max(spec.Slots, 1),
-		Untold: spec.Untold, WasHeldUp: spec.WasHeldUp,
+		OnDisk: spec.Space.OnDisk(), HoldsSenders: spec.OwnSignals != nil, Untold: spec.Untold,
 		ObserveRoot: spec.ObserveRoot, Redirects: spec.Redirects, SetAside: spec.SetAside, Expendable: spec.Expendable,
 	}
 	return r, nil

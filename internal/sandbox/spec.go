@@ -130,8 +130,6 @@ type Spec struct {
 	OwnSignals *tracer.Signals
 	// Hindered is for a step that gave ErrHindered.
 	Hindered bool
-	// WasHeldUp says that an earlier run of the step was void for its Waits.
-	WasHeldUp bool
 	// Untold lets sysinfo tell the machine's memory, whatever the run's limit.
 	Untold bool
 	// SetAside is the memory that was reserved for this run. It is the run's limit if Limits.MemoryBytes is less.
@@ -146,7 +144,6 @@ type Spec struct {
 	Timeout time.Duration // zero: none
 	Stalled func() bool   // if set, tells whether the machine is holding steps up, which Timeout does not count
 	Nice    int           // added to the builder's own
-	Slots   int           // of the builder; a step with far more busy threads gets a higher Nice
 	Output  io.Writer     // standard output and error, in the order written; nil discards them
 	Errors  io.Writer     // if set, takes standard error in place of Output, and is written to concurrently
 

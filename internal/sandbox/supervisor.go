@@ -44,7 +44,6 @@ func Main() {
 type supervisor struct {
 	settings
 	canListen  bool
-	canRaise   bool // a step's priority
 	crowd      crowd
 	machine    machineUse
 	processors processors
@@ -54,7 +53,7 @@ type supervisor struct {
 	views      *pulse
 
 	// These are apart, since one kind of look may be slow.
-	vigil, tracers, swarms vigil
+	vigil, tracers vigil
 }
 
 func supervise() error {
@@ -121,7 +120,7 @@ func (s *supervisor) isolate() (files []int, err error) {
 	if err := restrictSystemCalls(); err != nil {
 		return nil, err
 	}
-	s.canListen, s.canRaise = tracer.CanListen(), s.Guarded && holdsCapability(unix.CAP_SYS_NICE)
+	s.canListen = tracer.CanListen()
 	return files, nil
 }
 

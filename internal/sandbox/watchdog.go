@@ -113,7 +113,7 @@ func (w *watchdog) inTmp() (bytes int64) {
 // when that could take it halfway to a limit, and now and then, since others may have shrunk.
 func (w *watchdog) inspect() (Exit, bool) {
 	now, limits := w.machine.sample(), w.limits
-	w.least = usage{memory: min(w.least.memory, now.memory), threads: min(w.least.threads, now.threads)}
+	w.least = usage{min(w.least.memory, now.memory), min(w.least.threads, now.threads)}
 	var exit Exit
 	files := w.files + now.memory - w.least.memory
 	if w.counts.isDue(w.onDisk || now.memory == 0 || 2*files >= min(limits.MemoryBytes, limits.DiskBytes), countRest) {

@@ -10,16 +10,15 @@
 | --- | --- |
 | Every gap of the supervisor was charged to a traced step, even one that asked for nothing. | A gap is cleared if no call was made or pending in it, and the number of the next call shows that none was withdrawn (`sandbox/tracerwaits.go`). |
 | The supervisor's own look at 600 processes took so long that it was a gap. | The tracer has rounds of its own, and time in which it took up call after call is left out. |
-| The step starved the tracer, and so truly waited for it. | A step with over eight busy threads for each slot gets a higher niceness, until it weighs as much as four (`sandbox/swarm.go`). |
 | `sleep` truly waited for the builder, for a page of the C library that it first ran as it exited. | A new cell has the kernel fetch the whole of the shell, the loader and the C library (`sandbox/preload.go`). |
 
-**Tests.** `TestATracedStepThatAsksForNothingIsNotHeldUp`, `TestAStepWithASwarmOfBusyProcessesGivesWayToItsBuilder` and `TestAStepThatOnlySleepsEndsWithoutItsBuilder`. `TestAWaitForTheTracerCountsThoughItsProcessIsKilledMeanwhile` guards the other way.
+**Tests.** `TestATracedStepThatAsksForNothingIsNotHeldUp` and `TestAStepThatOnlySleepsEndsWithoutItsBuilder`. `TestAWaitForTheTracerCountsThoughItsProcessIsKilledMeanwhile` guards the other way.
 
-**Cost.** Such a swarm gets less of a machine that other programs want too. A builder reads about 2 MiB more of each root, once.
+**Cost.** A builder reads about 2 MiB more of each root, once.
 
-**What failed.** Counting a gap only if a call is pending at its end misses the probe that is killed while it waits. And the watchdog at first looked for swarms itself. It never got to that, since its look at their memory took as long as they ran.
+**What failed.** Counting a gap only if a call is pending at its end misses the probe that is killed while it waits.
 
-At first a swarm stayed low for good. A tester of the fix ran `make -j` and then one check under `timeout`, which starved beside a neighbour, and that result was recorded. The niceness now follows the busy threads both ways: `TestAStepHasItsPriorityAgainAfterItsSwarm`.
-Only root can raise a process. So an unguarded builder lowers only a run that follows a hold-up, and counts it as held up again while it is left with under half of its due. There, such a step takes two runs, and can still fail with `builder_lost` if it goes on for long after its swarm on a busy machine.
+For a while the supervisor also raised the niceness of a step with many busy threads. A tester of the fix ran `make -j` and then one check under `timeout`, which starved beside a neighbour, and that result was recorded. Only root could undo the niceness, so it was taken out: `TestAStepHasItsPriorityAgainAfterItsSwarm`.
+It was not needed either. With the first two fixes, steps with 600 to 2,000 busy processes ran once in each of 17 tries.
 
 **What stays, by choice.** A step that does wait a second for a starved builder or a busy cache [runs again](held-up-steps-run-twice.md).

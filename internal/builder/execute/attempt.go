@@ -313,7 +313,6 @@ func (a *Attempt) spawn(ctx context.Context, task *step.Task, command *step.Comm
 	spec := a.spec(command)
 	spec.Nice, spec.Output, spec.SetAside, spec.Hindered = task.Nice, output, task.SetAside, a.way.unheld
 	spec.Expendable, spec.Untold = task.Guessed, a.way.misleadings >= mostMisleadings
-	spec.WasHeldUp = a.way.holdUps > 0
 	if a.way.isInquest() {
 		a.way.furnishInquest(&spec)
 	}
@@ -354,7 +353,6 @@ func (a *Attempt) spec(command *step.Command) sandbox.Spec {
 		Argv:      command.Run,
 		Env:       environment(command.Env),
 		Timeout:   command.Timeout,
-		Slots:     command.CPUs,
 		Redirects: a.workspace == nil, // no record would tell of what lay in a renamed directory
 		Stalled:   a.executor.stalled.Load,
 	}

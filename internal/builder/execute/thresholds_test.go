@@ -116,8 +116,13 @@ func TestAWorkspaceStepsMappingFollowsAWriteThatLeavesNoSign(t *testing.T) {
 	testkit.Need(t, "python3")
 	inEachMode(t, func(t *testing.T, m mode) {
 		r := m.newRig(t, 1<<30)
-		for _, hide := range []string{`os.remove("a")`, `os.utime("a", (time, time))`} {
-			program := `time = os.stat("a").st_mtime; m = mapping(open("a")); write("a"); ` + hide + `; assert m() == "new"`
+		for _, change := range []string{
+			`write("a"); os.remove("a")`,
+			`write("a"); os.utime("a", (time, time))`,
+			`os.write(libc.creat(b"a", 0o644), b"new"); os.remove("a")`,
+			`os.write(os.open("/dev/fd/%d" % os.open("a", 0), 1), b"new"); os.remove("a")`,
+		} {
+			program := `time = os.stat("a").st_mtime; m = mapping(open("a")); ` + change + `; assert m() == "new"`
 			r.observed(inWorkspace(python(program)), files{"b/a": "old", "s": "/"})
 		}
 	})

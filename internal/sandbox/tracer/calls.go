@@ -29,9 +29,16 @@ type call struct {
 	pass argument
 	// moves says that it changes the working directory.
 	moves bool
+	// rewrites says that it changes a file's bytes or times in place.
+	rewrites bool
 	// use is Write if it changes a file's bytes, mode, times, owner or extended attributes.
 	use    Use
 	glance Glance
+}
+
+func (c call) rewriting() call {
+	c.rewrites = true
+	return c
 }
 
 // A form is a way to read a call.
@@ -90,7 +97,7 @@ var calls = withOldCalls([newestCall + 1]call{
 	unix.SYS_FCHDIR: {form: plain, kind: Look, moves: true},
 
 	unix.SYS_STATFS:       following,
-	unix.SYS_TRUNCATE:     altering,
+	unix.SYS_TRUNCATE:     altering.rewriting(),
 	unix.SYS_GETXATTR:     following,
 	unix.SYS_SETXATTR:     altering,
 	unix.SYS_LISTXATTR:    following,
@@ -111,7 +118,7 @@ var calls = withOldCalls([newestCall + 1]call{
 	unix.SYS_FACCESSAT2:    flaggedAt(4).only(AtKind),
 	unix.SYS_FCHMODAT2:     flaggedAt(4).with(Write),
 	unix.SYS_FCHOWNAT:      flaggedAt(5).with(Write),
-	unix.SYS_UTIMENSAT:     flaggedAt(4).with(Write).only(AtKind),
+	unix.SYS_UTIMENSAT:     flaggedAt(4).with(Write).only(AtKind).rewriting(),
 	unix.SYS_GETXATTRAT:    flaggedAt(3),
 	unix.SYS_SETXATTRAT:    flaggedAt(3).with(Write),
 	unix.SYS_LISTXATTRAT:   flaggedAt(3),

@@ -63,7 +63,7 @@ func (t *trace) noteRewrite(c *call) {
 	if t.step.InputTime == 0 || t.conduct.Rewrote || t.argument(c.path) == 0 {
 		return
 	}
-	path, ok := t.appendAbsolute(nil, t.descriptor(c.dir), t.readText(t.argument(c.path)))
+	target, ok := t.locate(c.dir, c.path, true)
 	if !ok {
 		return
 	}
@@ -73,15 +73,17 @@ func (t *trace) noteRewrite(c *call) {
 	}
 	defer unix.Close(root)
 	how := unix.OpenHow{Flags: unix.O_PATH | unix.O_CLOEXEC, Resolve: unix.RESOLVE_IN_ROOT}
-	file, err := unix.Openat2(root, string(path), &how)
+	file, err := unix.Openat2(root, target.Path, &how)
 	for err == unix.EAGAIN { // something on the machine was renamed meanwhile
-		file, err = unix.Openat2(root, string(path), &how)
+		file, err = unix.Openat2(root, target.Path, &how)
 	}
 	if err != nil {
 		return
 	}
 	defer unix.Close(file)
 	var stat unix.Stat_t
-	t.conduct.Rewrote = unix.Fstat(file, &stat) == nil &&
+	var system unix.Statfs_t
+	t.conduct.Rewrote = unix.Fstat(file, &stat) == nil && unix.Fstatfs(file, &system) == nil &&
+		system.Type == unix.OVERLAYFS_SUPER_MAGIC &&
 		stat.Mode&unix.S_IFMT == unix.S_IFREG && stat.Mtim.Sec == t.step.InputTime
 }

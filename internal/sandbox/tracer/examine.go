@@ -17,7 +17,7 @@ func (t *trace) examine() {
 		return
 	}
 	t.use, t.glance = c.use, c.glance
-	if t.now.number == unix.SYS_TRUNCATE || t.now.number == unix.SYS_UTIMENSAT {
+	if c.rewrites {
 		t.noteRewrite(c)
 	}
 	flags := t.argument(c.flags)

@@ -11,14 +11,14 @@ import (
 // oldCalls are those that newer architectures do without.
 var oldCalls = map[int]call{
 	unix.SYS_OPEN:      {form: opening, path: 1, flags: 2},
-	unix.SYS_CREAT:     altering.with(Overwrite),
+	unix.SYS_CREAT:     altering.with(Overwrite).rewriting(),
 	unix.SYS_STAT:      following.with(Stat).only(AtStatus),
 	unix.SYS_ACCESS:    following.only(AtKind),
 	unix.SYS_CHMOD:     altering,
 	unix.SYS_CHOWN:     altering,
-	unix.SYS_UTIME:     altering,
-	unix.SYS_UTIMES:    altering,
-	unix.SYS_FUTIMESAT: alteringAt,
+	unix.SYS_UTIME:     altering.rewriting(),
+	unix.SYS_UTIMES:    altering.rewriting(),
+	unix.SYS_FUTIMESAT: alteringAt.rewriting(),
 	unix.SYS_LSTAT:     notFollowing.with(Stat).only(AtStatus),
 	unix.SYS_LCHOWN:    notFollowing.with(Write),
 	unix.SYS_READLINK:  {form: plain, kind: Look, path: 1, glance: AtKind},
