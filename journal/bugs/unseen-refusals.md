@@ -2,7 +2,9 @@
 
 **Closed, but for a stated limit.** A step now [writes to memory](../private-files.md), which refuses nothing, so the disk's part applies only to a run that has outgrown that. [A cgroup](../cgroups-for-steps.md) counts refused forks. What no design can close is [left to a recipe's author](../what-authors-vouch-for.md).
 
-The machine's open files and pseudo-terminals are now sampled, at each run's start and end and at least once a second. A run is void if either was nearly used up. `TestAMachineWithoutFilesOrTerminalsSpoilsTheRunsThatOverlapThat` supplies the figures; no real machine was drained. A shorter shortage goes unseen.
+The machine's open files are now sampled, at each run's start and end and at least once a second. A run is void if they were nearly used up. `TestAMachineWithoutFilesSpoilsRunsButOneWithoutTerminalsDoesNot` supplies the figures; no real machine was drained. A shorter shortage goes unseen.
+
+The same was tried for pseudo-terminals, and undone. A tester of the fix showed that one step which leaks them then fails every other build, though nearly no step needs one. Nothing tells which step was refused one.
 
 The rest of this report tells how things stood before.
 

@@ -75,7 +75,7 @@ func TestAStepThatTheTracerFailsStillSucceedsAfterItsOwnKill(t *testing.T) {
 
 func TestAnUnguardedBuilderIsNotMisledByKillsLikeTheStepsOwn(t *testing.T) {
 	needConnector(t)
-	if withoutFuse.newRig(t, 1<<30).killed(t, "sh -c 'kill -9 $$' || true; ", 2) == "first\n" {
+	if withoutFuse.newRig(t, 1<<30).killed(t, "timeout 600 true; sh -c 'kill -9 $$' || true; ", 2) == "first\n" {
 		t.Error("a result without its last line was taken")
 	}
 }

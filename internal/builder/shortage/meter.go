@@ -145,7 +145,7 @@ func (m *Meter) plan(took time.Duration) {
 // measure takes a sample, with m.mu held, and notes it for every run.
 func (m *Meter) measure() (shortage error) {
 	var now sample
-	shortage = checkStocks(m.settings)
+	shortage = checkFiles(m.settings)
 	if m.last.processes < fewProcesses {
 		now.forks = m.forks()
 	}

@@ -6,7 +6,7 @@ import (
 	"testing/fstest"
 )
 
-func TestAMachineWithoutFilesOrTerminalsSpoilsTheRunsThatOverlapThat(t *testing.T) {
+func TestAMachineWithoutFilesSpoilsRunsButOneWithoutTerminalsDoesNot(t *testing.T) {
 	settings := func(files, terminals string) fstest.MapFS {
 		return fstest.MapFS{
 			"fs/file-nr": {Data: []byte(files + "\t0\t100000\n")}, "kernel/pty/nr": {Data: []byte(terminals + "\n")},
@@ -14,7 +14,7 @@ func TestAMachineWithoutFilesOrTerminalsSpoilsTheRunsThatOverlapThat(t *testing.
 		}
 	}
 	for want, meanwhile := range map[error]fstest.MapFS{
-		nil: settings("90000", "2000"), ErrNoFiles: settings("99990", "0"), ErrNoTerminals: settings("10", "3070"),
+		nil: settings("90000", "3070"), ErrNoFiles: settings("99990", "0"),
 	} {
 		m := NewMeter()
 		end := m.Begin()

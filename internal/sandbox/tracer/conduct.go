@@ -22,7 +22,7 @@ type Conduct struct {
 	Rewrote bool
 	// Sent are the signals that its held calls asked for. See HoldSenders.
 	Sent Signals
-	// Victims is the most processes that those calls can have ended.
+	// Victims is the most processes that those calls can have ended, but by an Unasked signal.
 	Victims int
 }
 

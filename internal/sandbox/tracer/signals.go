@@ -92,7 +92,7 @@ func (t *trace) noteSender() {
 	if sent&SignalSet(unix.SIGSTOP, unix.SIGTSTP, unix.SIGTTIN, unix.SIGTTOU) != 0 {
 		sent |= SignalSet(unix.SIGHUP) // which a stopped group gets when it is orphaned
 	}
-	if t.conduct.Sent |= sent; sent != 0 {
+	if t.conduct.Sent |= sent; sent&^Unasked != 0 {
 		t.conduct.Victims += t.victims(sent)
 	}
 }
