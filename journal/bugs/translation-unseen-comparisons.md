@@ -10,8 +10,13 @@ Even with a sign, two sources stay level if neither is known for a product and t
 
 **Cause.** [The signs](translation-flattened-times.md) are read from text.
 
-**What was tried.** Those signs. `stat` gives a time together with the kind and size, so refusing each edge that calls it on two level files would refuse nearly all.
+**For sources, no fix is possible.** Two trees that differ only in times are one input, so no result is right for both. `stat` gives a time together with the kind and size, so refusing each edge that calls it on two level files would refuse nearly all.
 
-**Left to try.** Run each custom edge under two opposite orders, and fail if its files differ. That needs a third run to tell an edge that merely varies, and times on sources that cost no copy.
+**For built files, two attempts have failed.**
+
+| attempt | the test below | what broke |
+| --- | --- | --- |
+| Each edge that writes two files hands on their real times. | ninja's result | Such edges no longer repeat: four cases of `TestTranslationsRepeat` failed. To call them unreproducible would leave `--check` almost no custom edge. |
+| Each custom edge runs in both orders of two level files, and must leave the same. | a named failure | With only one pair for each edge, it refused the cases "hard links" and "removals" of `TestTranslationLeavesNinjasFiles`, since an edge that changes a file cannot run twice. So it would any that varies. |
 
 **Test.** `TestTranslatedEdgeComparesTimesWithNoSign`, expected to fail. `--together` avoids it for built files.
