@@ -11,6 +11,7 @@ Fixed where the suite passed. Open where a test fails alone, and passes in order
 **Fix.** Each test leaves a tree with a link at every path that it has made, changed or removed. Its step is asked for again over the trees of all other tests.
 A link differs from a file, a directory and nothing in every kind of look, so that is a hit only if the test has looked at none of those paths. If all are hits, each test does in any order what it did alone.
 Otherwise the project's own tool runs the whole suite in one step, one test at a time. CTest's logs and `__pycache__` do not count.
+My first version missed files that a cleanup fixture or a hook removes within the same step. A suite with either now always runs in order too.
 
 | other way | why not |
 | --- | --- |

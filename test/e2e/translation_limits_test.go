@@ -93,6 +93,9 @@ func TestTranslatedEdgeThatVariesBuildsOnceCollected(t *testing.T) {
 }
 
 func TestTranslatedProjectKnowsItsDistribution(t *testing.T) {
-	testkit.Need(t, "/etc/debian_version")
-	suiteCase{cmake: "include(GNUInstallDirs)\nadd_test(${CMAKE_INSTALL_LIBDIR} true)", tests: "lib"}.check(t)
+	w := suiteCase{cmake: "include(GNUInstallDirs)"}.write(t)
+	w.Build("p/build.json^build-directory", "-o", "result")
+	const libraries = "grep ^CMAKE_INSTALL_LIBDIR: CMakeCache.txt"
+	equal(t, "the directory for libraries", w.Shell("cd result/build-directory && "+libraries),
+		w.Shell("/usr/bin/cmake -G Ninja -S p -B real >log && cd real && "+libraries))
 }

@@ -28,6 +28,11 @@ func TestTranslatedSuiteFailsIfItDoesInOrder(t *testing.T) {
 		"home":           shellTests("touch ~/.rc", "! test -e ~/.rc"),
 		"closed folder":  shellTests("mkdir -m 0 closed", "! test -e closed"),
 		"shared fixture": withFixture(shellTests("echo 1 >db", "echo 2 >db", "grep 1 db")),
+		"cleanup": {cmake: shellTests("touch log", "! test -e log", "rm -f log").cmake +
+			"set_tests_properties(t0 PROPERTIES FIXTURES_REQUIRED f)\n" +
+			"set_tests_properties(t2 PROPERTIES FIXTURES_CLEANUP f)"},
+		"hook that tidies": {cmake: shellTests("touch log", "! test -e log").cmake +
+			`file(WRITE ${CMAKE_BINARY_DIR}/CTestCustom.cmake [[set(CTEST_CUSTOM_POST_TEST "rm -f log")]])`},
 		"under Meson": {meson: `sh = find_program('sh')
 			test('z', sh, args: ['-c', 'touch log'], is_parallel: false)
 			test('a', sh, args: ['-c', '! test -e log'])`},

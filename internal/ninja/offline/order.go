@@ -152,7 +152,7 @@ func runInOrder() error {
 	if err := readJSON(filepath.Join(PartsDir, wholeFile), &whole); err != nil {
 		return err
 	} else if err := whole.do(); err != nil {
-		return fmt.Errorf("each test passes alone, but not all in order (%s); %q may use what another leaves",
+		return fmt.Errorf("each test passes alone, but not all in order (%s); %q may share a file with another",
 			err.Error(), slices.Min(sharers))
 	}
 	return nil

@@ -16,6 +16,7 @@ import (
 
 var (
 	ctestCommand = regexp.MustCompile(`(?m)^CMAKE_CTEST_COMMAND:INTERNAL=(.+)$`)
+	lastHook     = regexp.MustCompile(`POST_TEST|(?i:include)\s*\(`)
 	multiConfig  = regexp.MustCompile(`(?m)^CMAKE_GENERATOR:INTERNAL=Ninja Multi-Config$`)
 )
 
@@ -80,11 +81,22 @@ func findListing(text []byte) (ctestListing, error) {
 	return ctestListing{}, fmt.Errorf("it printed no list, but %.1000q", text)
 }
 
+// CTest reads the first of these that exists.
+var hookFiles = []string{"CTestCustom.cmake", "CTestCustom.ctest"}
+
+// hasLastHook reports whether CTest may run a command after the tests.
+func hasLastHook() bool {
+	return slices.ContainsFunc(hookFiles, func(name string) bool {
+		text, _ := os.ReadFile(name) // listWithoutHooks has reported any error
+		return lastHook.Match(text)
+	})
+}
+
 // listWithoutHooks keeps CTest from running those for a mere list, since each test would find what they have done.
 func listWithoutHooks(call []string) ([]byte, error) {
 	const noHooks = "\nunset(CTEST_CUSTOM_PRE_TEST)\nunset(CTEST_CUSTOM_POST_TEST)\n"
 	call = slices.Concat(call, []string{"--show-only=json-v1"})
-	for _, name := range []string{"CTestCustom.cmake", "CTestCustom.ctest"} { // it reads the first that exists
+	for _, name := range hookFiles {
 		own, err := os.ReadFile(name)
 		if errors.Is(err, fs.ErrNotExist) {
 			continue
@@ -109,12 +121,15 @@ func ofCTest(call ...string) ([]Test, error) {
 		return nil, fmt.Errorf("list CTest's tests: %w", err)
 	}
 	enabled, needs := map[string]Test{}, map[string][]string{}
+	hasHook := hasLastHook()
 	for _, listed := range listing.Tests {
-		test, own, disabled := Test{Name: listed.Name, Command: listed.Command}, needs[listed.Name], false
+		test, own, disabled := Test{Name: listed.Name, Command: listed.Command, Tidies: hasHook}, needs[listed.Name], false
 		for _, property := range listed.Properties {
 			switch property.Name {
 			case "DISABLED":
 				disabled = property.Value == true
+			case "FIXTURES_CLEANUP":
+				test.Tidies = true
 			case "WORKING_DIRECTORY":
 				test.Dir = fmt.Sprint(property.Value)
 			case "DEPENDS":

@@ -20,6 +20,8 @@ type Test struct {
 	// CTest has the call of ctest that runs the test, with those that it depends on. Only Whole gives it several.
 	CTest [][]string `json:",omitempty"`
 	Meson *MesonTest `json:",omitempty"`
+	// Tidies says that it, or a hook after it, may remove files that other tests would find in a run of all.
+	Tidies bool `json:"-"`
 
 	// Command is what the tool runs, in Dir. Run needs neither.
 	Command []string `json:",omitempty"`
