@@ -69,7 +69,7 @@ func (bd *board) Want(buildID string, wants []step.Want) {
 		if len(b.bookings) > 0 {
 			b.cancelBooking(want.Name)
 		}
-		if b.inherited && len(bd.takeover.failures) > 0 && bd.answerLate(b, want) {
+		if len(bd.takeover.failures) > 0 && bd.resumes(b) && bd.answerLate(b, want) {
 			continue
 		}
 		if t := known[i]; t != nil {
@@ -83,6 +83,9 @@ func (bd *board) Want(buildID string, wants []step.Want) {
 		if t == nil && !want.Rerun {
 			// It may have been recorded since the evaluator looked.
 			if entry := bd.config.Hot(want.ID); entry != nil {
+				if bd.resumes(b) { // it may have waited for what follows
+					b.resumesUntil = 0
+				}
 				bd.answer(b, &step.Answer{ID: want.ID, Entry: entry})
 				continue
 			}
@@ -127,7 +130,7 @@ func (bd *board) join(t *task, b *build, want step.Want) {
 		t.spec, t.pool = want.Task, bd.Fleet.Pool(platform, want.Image)
 		t.roams, t.need = step.OwnImage(want.Inputs) != nil, needOf(want.Command)
 		t.pool.Work.tasks++
-		bd.takeover.handOver(t, b.inherited || t.isUnderWay())
+		bd.takeover.handOver(t, bd.resumes(b) || t.isUnderWay())
 	}
 	bd.addWaiter(t, b, want)
 	bd.noteSpec(t, want.Task)
@@ -145,7 +148,7 @@ func (bd *board) addWaiter(t *task, b *build, want step.Want) {
 	joiner := waiter{
 		build: b, after: b.chain, label: want.Label(), memory: asked.Memory, attempts: int8(asked.Retries + 1),
 	}
-	if joiner.missed = int8(t.failed); b.inherited {
+	if joiner.missed = int8(t.failed); bd.resumes(b) {
 		joiner.missed, joiner.attempts = 0, max(joiner.attempts-int8(t.uncounted), 1)
 	}
 	t.waiters = append(t.waiters, joiner)

@@ -3,6 +3,7 @@ package dispatcher_test
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/quarrylabs/quarry/internal/dispatcher"
 	"github.com/quarrylabs/quarry/internal/step"
@@ -124,4 +125,21 @@ func TestBuildsThatShareAFailureShareItsFact(t *testing.T) {
 	if f.send(b, failure(f.take(b))); !slices.Equal(f.told, []string{"abc"}) {
 		t.Errorf("the facts are for %q", f.told)
 	}
+}
+
+func TestAnInheritedBuildGetsNoFailureThatItDidNotWaitFor(t *testing.T) {
+	f := newFarm(t)
+	b := f.addBuilder("b", 1)
+	f.submit("waited", "u", wants("s")...)
+	f.elect()
+	f.connect(b, failure(f.take(b)))
+	f.submit("waited", "u", wants("s")...)
+	f.submit("comes later", "u")
+	f.Stated("comes later")
+	f.pass(2 * time.Second)
+	f.Want("comes later", wants("s"))
+	f.flush()
+	f.wantAnswers("waited", step.StepFailed)
+	f.wantAnswers("comes later")
+	f.succeed(b)
 }

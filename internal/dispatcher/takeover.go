@@ -113,6 +113,21 @@ func (ls *lessor) SetUnheard(unheard bool) { ls.takeover.unheard = unheard }
 // build has asked for then goes by its owner.
 func (ls *lessor) SetUnstated(unstated bool) { ls.takeover.unstated = unstated }
 
+// statingLag lets an evaluator whose copy of the trace lags hear of a hit, and ask for what follows it.
+const statingLag = time.Second
+
+// Stated says that a build's evaluator has asked for all that it waits for.
+func (bd *board) Stated(buildID string) {
+	if b := bd.builds[buildID]; b != nil && b.resumesUntil == 0 {
+		b.resumesUntil = bd.now + statingLag
+	}
+}
+
+// resumes reports whether b may have waited under an earlier leader for a step that it asks for now.
+func (bd *board) resumes(b *build) bool {
+	return b.inherited && (b.resumesUntil == 0 || bd.now < b.resumesUntil)
+}
+
 // Restate lets a build repeat wants from now on, as it does when its evaluator has changed or reconnected.
 func (ls *lessor) Restate(buildID string) { ls.builds[buildID].restating = true }
 

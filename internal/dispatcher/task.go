@@ -102,9 +102,10 @@ type build struct {
 	heir             *build  // see Bequeath
 	legacy           []*task // bequeathed to it
 	rested           bool
-	inherited        bool // accepted under an earlier leader
-	invoked          bool // see AddInvocation
-	canary           bool // see MarkCanary
+	inherited        bool          // accepted under an earlier leader
+	resumesUntil     time.Duration // see resumes
+	invoked          bool          // see AddInvocation
+	canary           bool          // see MarkCanary
 	dropped          bool
 	restating        bool           // see Restate
 	restarting       bool           // a BuildRestarted is on its way into the ledger

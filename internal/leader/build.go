@@ -147,6 +147,7 @@ func (l *Leader) update(b *Build, update *shard.Update) {
 	l.Dispatcher.Expect(id, update.Upcoming)
 	if status.Rested {
 		l.rested(b)
+		l.Dispatcher.Stated(id)
 	}
 	switch {
 	case update.GaveUp && !l.acceptGivingUp(b):

@@ -18,6 +18,6 @@ The count of hand-backs also began again at each failover.
 
 **Cost.** A fact for each failed run and each hand-back, and one for the builds that fail by it, each of which gets a row. A further attempt waits for one commit, and just after a failover for the inherited builds' wants, up to 10 s. The new fields need protocol 9, so until that has risen a failover can still add attempts. A hand-back that is reported during the election is not counted, since it may have been already.
 
-**What failed.** At first each build had a fact of its own, which wrote its whole record again. A tester of this fix stalled the ledger for over a minute, with 900 failures in 20 builds: 13.7 GiB of writes. `TestToldFailuresRewriteNoRecordAndLastUntilTheirBuildEnds` and `TestBuildsThatShareAFailureShareItsFact` show both halves. The same tester found messages cut to their start after a failover, once a build had 512 KiB of them. It now keeps the 16 MiB that would end it, and builds share them in memory.
+**What failed.** At first each build had a fact of its own, which wrote its whole record again. A tester of this fix stalled the ledger for over a minute, with 900 failures in 20 builds: 13.7 GiB of writes. `TestToldFailuresRewriteNoRecordAndLastUntilTheirBuildEnds` and `TestBuildsThatShareAFailureShareItsFact` show both halves. The same tester found messages cut to their start after a failover, once a build had 512 KiB of them. It now keeps the 16 MiB that would end it, and builds share them in memory. And a kept failure also reached inherited builds that came to the step only later. It now counts for a build until 1 s after that has stated its wants.
 
 **Rejected.** Keeping the step's row until all its builds have ended. That cannot tell the builds that waited for the run from those that came to the step later, which must run it again.
