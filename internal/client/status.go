@@ -18,7 +18,8 @@ const (
 	// leaderGrace is how long Status waits for the leader's word once it has another's.
 	leaderGrace = 400 * time.Millisecond
 	// detourGrace is how much longer it waits if the others follow a leader that it has not heard.
-	detourGrace = time.Second
+	// While they go on doing so its link may be narrow, and it has longestDetour.
+	detourGrace, longestDetour = time.Second, 8 * time.Second
 )
 
 type statusAnswer struct {
@@ -128,8 +129,13 @@ func (c *Client) Status(ctx context.Context) (*wire.ClusterStatus, error) {
 
 // statusByDetour returns the leader's view, by whatever way the link finds, or nil.
 func (c *Client) statusByDetour(ctx context.Context) (status *wire.ClusterStatus) {
-	ctx, cancel := context.WithTimeout(ctx, detourGrace)
+	ctx, cancel := context.WithTimeout(ctx, longestDetour)
 	defer cancel()
+	go func() {
+		defer cancel()
+		for sleep(ctx, detourGrace) == nil && c.link.Named() {
+		}
+	}()
 	_ = c.atLeader(ctx, func(ctx context.Context, scheduler wire.SchedulerClient) (err error) { // a follower's view will do otherwise
 		status, err = scheduler.Status(ctx, &wire.StatusRequest{})
 		return err

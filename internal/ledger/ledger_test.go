@@ -55,6 +55,7 @@ type group struct {
 	cluster    *rpctest.Cluster
 	schedulers []*scheduler
 	witnesses  []*grpc.Server
+	queued     atomic.Int64 // what each scheduler is told that its link adds to a round trip
 }
 
 func startGroup(t testing.TB, size int) *group {
@@ -90,6 +91,9 @@ func (g *group) start(i int) {
 	s := &scheduler{
 		config: ledger.Config{Name: node.Name, Dir: node.Dir, Roster: cluster.NewRoster(node.Members), Credential: node.Credential},
 		moved:  make(chan struct{}, 1),
+	}
+	s.config.Reach = func() ledger.Reach {
+		return ledger.Reach{Paths: []time.Duration{time.Millisecond + time.Duration(g.queued.Load())}}
 	}
 	var err error
 	if s.Ledger, err = ledger.Open(s.config, s); err != nil {

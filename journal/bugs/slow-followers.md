@@ -74,7 +74,7 @@ So neither one slow peer, nor a long link, nor a link that is full of work count
 - It gathers its heartbeats for 0.55 s, and evaluates all builds itself, since a follower's reports took about a quarter of the link.
 - It bears 20 s of silence from a majority, a builder or a connection, and 8 s from a leader. Candidates take turns of 3 s, since their votes kept crossing.
 - Its standing tells builders, which then send a heartbeat every 4 s, gather their news for 0.5 s, leave out the 9,000 bytes that pad a greeting, and bear 20 s too. Callers wait 6 s before a detour.
-- It tells of a build's progress every 2 s. If all are narrow, `status` waits 5 s before it asks, since one script that asked every second had taken a third of the link in handshakes. At first the scheduler waited, but a follower's answer could then beat the leader's, and show no leader.
+- It tells of a build's progress every 2 s. If all are narrow, `status` waits 5 s before it asks, since one script that asked every second had taken a third of the link in handshakes. At first the scheduler waited, but a follower's answer could then beat the leader's, and show no leader. It also waits up to 8 s, not 1 s, for a leader that others still follow: `TestStatusWaitsForASlowLeaderThatOthersStillFollow`.
 - No leader gives way to it, and it gives way to any scheduler on a sound link.
 
 The logs showed one more cause. A new leader resigned after 3 s, since the last word of its dead predecessor still counted as that of a better rival. The next election took 15 to 40 s. Only peers that it has heard as the leader count now.
@@ -85,5 +85,5 @@ With the rest, those builds ended 36 to 52 s after the leader's death, in 3 runs
 **Cost.** While a scheduler is narrow, and so for up to 40 s after its link has recovered, each step takes about a second longer, `status` takes 5 s, its news of cache nodes is 4 s old, and a builder that is cut off keeps its steps for 24 s.
 Builders of 0.8 send as much as ever. Each builder and waiting client still takes 100 to 200 bytes a second, so such a link can carry only about a dozen.
 
-**Tests.** `TestALeaderBehindAFullLinkKeepsItsPlace`, whose leader is now told that its link is narrow. `TestOnlyASchedulersOwnLinkThatLittleFillsIsNarrow`, `TestALinkThatFillsAgainStaysNarrowForLonger`, `TestANarrowLeaderGivesWayOnlyToAWideLink`, `TestVotesDoNotKeepCrossingBehindNarrowLinks`, `TestALeaderDoesNotResignForItsDeadPredecessor` and `TestABuildersSilenceIsExcusedOnlyBehindANarrowLinkAndNotForEver`.
+**Tests.** `TestALeaderBehindAFullLinkKeepsItsPlace`, whose leader is now told that its link is narrow. In `TestALeaderThatMeasuresAFullLinkOutlastsAStall`, one finds that out from its round trips. `TestOnlyASchedulersOwnLinkThatLittleFillsIsNarrow`, `TestALinkThatFillsAgainStaysNarrowForLonger`, `TestANarrowLeaderGivesWayOnlyToAWideLink`, `TestVotesDoNotKeepCrossingBehindNarrowLinks`, `TestALeaderDoesNotResignForItsDeadPredecessor` and `TestABuildersSilenceIsExcusedOnlyBehindANarrowLinkAndNotForEver`.
 Only the scenario, which needs real packets, shows that the parts suffice.

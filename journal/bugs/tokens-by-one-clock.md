@@ -18,4 +18,4 @@ Of two, the later dates and the earlier judges, so neither refuses a token alone
 **Cost.** A token is about 90 characters longer, and a join takes one more round among the schedulers.
 
 **Tests.** `TestAFreshTokenGoesByItsDateOnlyIfTheStopwatchStoodStill`, `TestAMomentHasAnAgeUntilAnOverrule` and `TestARenewalGoesBackFromALeadersDateButNotFromAProvenOne`.
-`TestATokenFromALeaderThatIsAheadExpiresOnTime` used to read the certificate's date, which no fix could change. It now asks the leader's judgement of the same token.
+`TestATokenFromALeaderThatIsAheadExpiresOnTime` used to read the certificate's date, which no fix could change. It now asks the leader's judgement of the same token, and `TestTheLeaderTimesATokenWhateverItsDate` has a real leader measure its age.
