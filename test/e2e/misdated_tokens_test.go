@@ -33,5 +33,5 @@ func TestTheLeaderTimesATokenWhateverItsDate(t *testing.T) {
 	}
 	harness.Await(t, "a second to pass", func() bool { return time.Since(issued) > time.Second })
 	contains(t, "the refusal", fmt.Sprint(join(month, time.Second)), "expired")
-	harness.Check(t, join(-month, time.Hour))
+	harness.Check(t, join(-24*time.Hour, time.Hour)) // to this leader it looks as if its own clock had jumped
 }
