@@ -16,20 +16,21 @@ A dash says that a check lacks the promise. The end-to-end tests have each of th
 | 6, no stop | `run --upgrade-to`, with two real programs | `AnUpgrade`, without unknown fields |
 | Each priority's tenth, two stops, the user with the fewest | `fleet`, coarsely, and not users | `Shares` and `Stops`, at each slot |
 | One backup, of an overdue step only | `fleet`; `run` draws them, and judges results | every storm; `AFullFarm` draws them |
-| Leaving in order is no death; 20 hand-backs | `spot`, but not the number | `SpotBuilders` |
+| Leaving in order is no death; 20 hand-backs | `spot`; `chase`, for each step | `SpotBuilders` |
 | A drained builder starts nothing | `drain` | every storm |
 | Declared memory; more after a shortage | `fleet`; – | `AFullFarm` |
 | Superseding | `run` | `AFleet` |
 | `attempts` | `run` | `AFullFarm` |
 | `reports` | `run`, also of failures | `TestsAndReleases`, of successes |
 | `reproducible: false`, pins | `run --retention` | `TestsAndReleases`, without pinned content |
-| `put` | `run` | – |
+| `put` | `run`; with `--retention`, also after its last use | – |
 | `image` | `run` | `AnUpgrade` |
 | Workspace generators | `run` | `WorkspaceSteps`, `AnUpgrade` |
 | `speculate` fails no build | `run` | `Speculation` |
-| Gateways | `run` | –, since they have goroutines |
+| Gateways | `run`; with `--gateways 2`, a change of gateway | –, since they have goroutines |
 | Refusals under overload | `overload` | only `max_builds` |
-| Spoiled runs are not recorded; slow transfers end | `brim`; `crawl` | – |
+| Spoiled runs are not recorded; slow transfers end | `brim`; `crawl`; `run --probers` | – |
+| A bucket's damaged objects are made again; a pin needs one good copy | `run --seaweedfs`, whose rules have so far fired only on spoiled records | – |
 | A filling cache refuses early; hits are not refused | – | – |
 | `--events`, `quarry ninja`, `-o` beside sources, credentials, the sandbox, limits, restores, builds that crash schedulers | – | – |
 
