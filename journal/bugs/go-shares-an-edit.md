@@ -6,10 +6,10 @@
 
 **Cause.** Go hashes a package's files, and its compiler reads them again. So the key is of one version, and the result of the other. Go's own cache has that flaw too, but keeps it to one machine.
 
-**Fix.** New results go into Go's own cache. When the command ends, they are shared only if no source has changed since it began: in the main module, its workspace, their local replacements, what they link to, and Go's own tree. A source is a Go file, an embedded file, or a directory that was moved.
+**Fix.** New results go into Go's own cache. When the command ends, they are shared only if no source has changed since it began: in the main module, its workspace, their local replacements, what they link to, and Go's own tree. A source is a Go file, an embedded file, or a link or directory on the way to one. A tester of this fix found that links above the module had been left out.
 A command whose sources may lie elsewhere shares nothing: one with `-overlay` or `-modfile`, or outside any module. Nor is anything shared that Go's own cache already had.
 
-**Tests.** `TestGoSharesNothingThatWasEditedDuringItsBuild`, `TestGoSharesNoEditOutsideItsModules` and `TestAllModulesOfAWorkspaceAreWatched`.
+**Tests.** `TestGoSharesNothingThatWasEditedDuringItsBuild`, `TestGoSharesNoEditOutsideItsModules`, `TestASwitchedLinkToTheCheckoutIsAnEdit` and `TestAllModulesOfAWorkspaceAreWatched`.
 
 **Cost.** 10 ms at the start. A writer that has compiled walks those trees once, uploads at the end, and keeps each result twice. What a killed command compiled is not shared, nor is that of one which writes Go files into the module.
 

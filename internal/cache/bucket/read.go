@@ -90,7 +90,11 @@ func (s *Store) chunk(ctx context.Context, o object, size, index int64) ([]byte,
 		s.saw(o, -1, false)
 		return nil, nil
 	case errors.Is(err, storage.ErrUnread):
-		if s.suspect(o) {
+		isNew := s.suspect(o)
+		if s.DamagedCount() <= maxUnreadNotes {
+			s.accuse(ctx, o)
+		}
+		if isNew {
 			slog.Error("the bucket has an object, and cannot read it: if that lasts, delete it", "key", s.blobKey(o))
 		}
 		return nil, err

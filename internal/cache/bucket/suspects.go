@@ -23,6 +23,8 @@ const (
 	suspectsFolder = "suspects"
 	// notesLag is how old the listing of the notes may be, when a node begins to answer a question.
 	notesLag = time.Second
+	// maxUnreadNotes keeps an outage, in which no object can be read, from lengthening that listing.
+	maxUnreadNotes = pageKeys / 2
 )
 
 type suspectNotes struct {
@@ -49,6 +51,8 @@ func parseSuspect(key string) (_ object, ok bool) {
 // accuse tells all nodes of a suspect. Builds ask again once they all know.
 func (s *Store) accuse(ctx context.Context, o object) {
 	if _, known := s.notes.heeded.LoadOrStore(o, true); !known {
+		ctx, cancel := context.WithTimeout(ctx, checkInterval)
+		defer cancel()
 		_ = s.ensure(ctx, s.suspectKey(o)) // or else tendNotes tries again
 		time.AfterFunc(notesLag, func() { s.losses.Add(1) })
 	}

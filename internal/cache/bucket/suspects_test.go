@@ -1,6 +1,7 @@
 package bucket
 
 import (
+	"net/http"
 	"strings"
 	"testing"
 
@@ -30,5 +31,24 @@ func TestOneNodesFindingOfRotCountsAtAll(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+func TestOneNodesFindingOfAnUnreadableObjectCountsAtAll(t *testing.T) {
+	b := serve(t)
+	finder := open(t, b.settings)
+	ref, data := randomBlob(100)
+	check(t, write(t, finder, ref, data))
+	b.change(func() {
+		b.trouble = func(w http.ResponseWriter, r *http.Request) bool {
+			if r.Method != http.MethodGet || r.URL.Path != "/bkt/"+finder.keyNow(ref) {
+				return false
+			}
+			w.Header().Set("Content-Length", "100")
+			return answering("GET", 200, "")(w, r)
+		}
+	})
+	if keep(t, open(t, b.settings), ref, now) || holds(t, open(t, b.settings), ref, storage.Question{}) {
+		t.Error("it counts")
 	}
 }

@@ -17,6 +17,8 @@ import (
 
 	"golang.org/x/mod/modfile"
 	"golang.org/x/sys/unix"
+
+	"github.com/quarrylabs/quarry/internal/filetree"
 )
 
 // clockTick is how far the clock that dates files may be behind. Some file systems keep only whole seconds.
@@ -31,12 +33,15 @@ var (
 type watch struct {
 	since  time.Time
 	embeds map[string][]string // the patterns of each directory
+	roots  []string            // at the beginning, since a link on the way to them may be switched
 }
 
 // beginWatch returns once each later change will be seen.
 func beginWatch() *watch {
 	defer time.Sleep(clockTick)
-	return &watch{time.Now(), map[string][]string{}}
+	w := &watch{since: time.Now(), embeds: map[string][]string{}}
+	w.roots, _ = moduleRoots() // or else Go fails too
+	return w
 }
 
 // check returns nil if no source has changed in Go's own tree, or the modules that the working directory builds from.
@@ -46,7 +51,11 @@ func (w *watch) check() error {
 		return cmp.Or(err, errNoModule)
 	}
 	roots = append(roots, filepath.Join(os.Getenv("GOROOT"), "src")) // the go command sets it
+	roots = slices.Compact(slices.Sorted(slices.Values(append(roots, w.roots...))))
 	for i := 0; i < len(roots) && err == nil; i++ {
+		if w.isRedirected(roots[i]) {
+			return errEdited
+		}
 		// With the slash, it follows a root that is a link.
 		err = filepath.WalkDir(roots[i]+"/", func(name string, entry fs.DirEntry, unreadable error) error {
 			switch {
@@ -55,7 +64,10 @@ func (w *watch) check() error {
 				return fs.SkipDir
 			case w.hasChanged(name) && (isDirectory(name) || filepath.Ext(name) == ".go" || w.isEmbedded(roots[i], name)):
 				return errEdited
-			case entry.Type() == fs.ModeSymlink && isDirectory(name):
+			case entry.Type() != fs.ModeSymlink:
+			case w.isRedirected(name) && (isDirectory(name) || filepath.Ext(name) == ".go"):
+				return errEdited
+			case isDirectory(name):
 				if target, err := filepath.EvalSymlinks(name); err == nil && !slices.Contains(roots, target) {
 					roots = append(roots, target)
 				}
@@ -64,6 +76,16 @@ func (w *watch) check() error {
 		})
 	}
 	return err
+}
+
+// isRedirected reports whether a link or a directory on the way to name is new there.
+func (w *watch) isRedirected(name string) bool {
+	for place := range filetree.Way(name) {
+		if w.hasChanged(place) {
+			return true
+		}
+	}
+	return false
 }
 
 func isDirectory(name string) bool {

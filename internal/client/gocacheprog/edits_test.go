@@ -1,6 +1,7 @@
 package gocacheprog
 
 import (
+	"errors"
 	"os"
 	"slices"
 	"testing"
@@ -23,5 +24,23 @@ func TestAllModulesOfAWorkspaceAreWatched(t *testing.T) {
 	want := []string{dir + "/a", dir + "/b", dir + "/c", dir + "/d"}
 	if roots, err := moduleRoots(); err != nil || !slices.Equal(roots, want) {
 		t.Errorf("got %v, %v", roots, err)
+	}
+}
+
+func TestASwitchedLinkToTheCheckoutIsAnEdit(t *testing.T) {
+	dir, module := t.TempDir(), &fstest.MapFile{Data: []byte("module m\n")}
+	err := os.CopyFS(dir, fstest.MapFS{"a/m/go.mod": module, "b/m/go.mod": module})
+	if err := errors.Join(err, os.Symlink("a", dir+"/current")); err != nil {
+		t.Fatal(err)
+	}
+	t.Chdir(dir + "/current/m")
+	t.Setenv("GOWORK", "off")
+	t.Setenv("GOROOT", dir+"/a")
+	w := beginWatch()
+	if err := errors.Join(w.check(), os.Remove(dir+"/current"), os.Symlink("b", dir+"/current")); err != nil {
+		t.Fatal(err)
+	}
+	if err := w.check(); !errors.Is(err, errEdited) {
+		t.Errorf("got %v", err)
 	}
 }

@@ -60,7 +60,7 @@ func (s *Shard) Pinned(
 	ctx context.Context, runtime Runtime, archive Archive, pin *wire.Pin, visit func([]content.Ref) error,
 ) error {
 	return s.inquire(ctx, runtime, func(w *world) error {
-		r := s.newRenewal(w, archive)
+		r := s.newRenewal(w, unwrittenArchive{archive})
 		r.stamper.World = rehearsal{w, visit}
 		_, _, err := r.run(ctx, pin)
 		return err
@@ -79,6 +79,16 @@ func (r rehearsal) Retain(_ context.Context, refs []content.Ref) ([]content.Rece
 
 func (rehearsal) Upload(context.Context, *content.Bundle, []content.Ref) (*content.Upload, error) {
 	return &content.Upload{}, nil
+}
+
+// An unwrittenArchive stores no answers. All that they would name is among the view's contents.
+type unwrittenArchive struct{ Archive }
+
+func (a unwrittenArchive) Fix(ctx context.Context, record *wire.Build, view *query.View) ([]content.Node, error) {
+	if record.GetListing() == nil {
+		return nil, nil
+	}
+	return a.Archive.Fix(ctx, record, view)
 }
 
 func (s *Shard) newRenewal(w *world, archive Archive) *renewal {

@@ -173,3 +173,25 @@ func TestAPinKeepsWhatWasOnlyAwayAtItsSurvey(t *testing.T) {
 		t.Errorf("it is not kept: %v", err)
 	}
 }
+
+// A fullArchive can store no answers.
+type fullArchive struct{ bareArchive }
+
+func (fullArchive) Fix(context.Context, *wire.Build, *query.View) ([]content.Node, error) {
+	return nil, content.ErrUnavailable
+}
+
+func TestThePinOfAnUnlistedBuildIsNamedWithoutRoom(t *testing.T) {
+	h, runtime := newHost(t), new(watchedRuntime)
+	recipe, named := wire.ToRef(h.submit(runtime).GetRequest().GetRecipe()), false
+	result := &wire.BuildResult{Failure: wire.FromFailure(step.Fail(step.Cancelled, "by its user"))}
+	h.apply(&wire.Fact{Kind: &wire.Fact_BuildFinished{BuildFinished: &wire.BuildFinished{Id: "a", Result: result}}})
+	runtime.unwritable = true
+	err := h.Pinned(t.Context(), runtime, fullArchive{}, &wire.Pin{Build: "a"}, func(refs []content.Ref) error {
+		named = named || slices.Contains(refs, recipe)
+		return nil
+	})
+	if err != nil || !named {
+		t.Errorf("its recipe is not named: %v", err)
+	}
+}
