@@ -7,6 +7,7 @@ import (
 
 	"github.com/quarrylabs/quarry/internal/ledger"
 	"github.com/quarrylabs/quarry/internal/membership/trust"
+	"github.com/quarrylabs/quarry/internal/testkit"
 )
 
 const month = 30 * 24 * time.Hour
@@ -42,5 +43,13 @@ func TestAFreshTokenGoesByItsDateOnlyIfTheStopwatchStoodStill(t *testing.T) {
 		if err := judgeToken(anHoursToken(t, 0), age, time.Now().Add(month)); (err == nil) != exact {
 			t.Errorf("at %+v: %v", age, err)
 		}
+	}
+}
+
+func TestAFreshTokenOutlastsARebootUnderAWrongClock(t *testing.T) {
+	testkit.KnownLimit(t, "tokens-by-one-clock", "it is refused")
+	age := ledger.Age{Whole: true, AtLeast: time.Minute}
+	if err := judgeToken(anHoursToken(t, 0), age, time.Now().Add(month)); err != nil {
+		t.Error("it is refused:", err)
 	}
 }

@@ -75,7 +75,7 @@ Those that are still open are the [known issues](../../docs/known-issues.md). De
 | [Looking for mapped inputs held steps up, uncounted](copy-ups-hold-a-step-up.md) | The looks count as a wait. |
 | [A mapped input stayed old if its directory was then replaced](mapping-behind-a-replaced-directory.md) | A redirected directory covers all. |
 | [Three kinds of wait for a builder went uncounted](waits-that-go-uncounted.md) | each look is a sample of its round |
-| [Runs were void, or repeated, with no fault](sound-runs-are-void.md) | a gap counts only with a call; swarms give way |
+| [Runs were void, or repeated, with no fault](sound-runs-are-void.md) | a gap counts only with a call |
 | [A step that read its limits hid kills from an unguarded builder](reading-limits-hides-kills.md) | only a finite limit counts |
 | [A step that is held up with no fault runs twice](held-up-steps-run-twice.md) | Open: a right result comes first |
 | [A step that was still starting was charged Quarry's own program](starting-step-is-charged-the-program.md) | it shares the supervisor's memory up to its exec |
@@ -147,13 +147,13 @@ Those that are still open are the [known issues](../../docs/known-issues.md). De
 | [A translated project failed once its outputs were collected](translation-after-retention.md) | steps that vary are unreproducible |
 | [An edge failed after an earlier one had removed a link above its output](translation-link-above-an-output.md) | the directory is made at the edge's turn |
 | [A translated command that compares times with no sign of it](translation-unseen-comparisons.md) | open |
-| [A translated test misses the files of an earlier test](translated-tests-undeclared-order.md) | open |
+| [A translated test misses the files of an earlier test](translated-tests-undeclared-order.md) | A suite whose tests share a path runs in order too. Open for a test that fails alone. |
 | [A translated edge that varied with no sign failed once its outputs were collected](translation-edges-that-vary.md) | Its entry lapses after a rerun in vain. |
 | [Under `quarry meson`, a named pipe counted as a file](meson-takes-a-pipe-for-a-file.md) | the listing is asked |
 | [A translated `make` replaced an edited file, or wanted a maintainer's tool](translation-replaced-an-edit.md) | a target that comes out differently is refused |
-| [A translated `make` can still misjudge a file among the sources](translation-guessed-products.md) | open |
-| [A translation refuses a link or a comparison that does not matter](translation-needless-refusals.md) | open in part |
-| [Two uses of a link out of the project go unseen](translation-unwatched-links.md) | open |
+| [A translated `make` misjudged a file among the sources](translation-guessed-products.md) | Make says which rules it follows. Open for an absent tool. |
+| [A translation refuses a link or a comparison that does not matter](translation-needless-refusals.md) | A second run tells. Open where there can be none. |
+| [Two uses of a link out of the project went unseen](translation-unwatched-links.md) | One step lists such links, and rehearses CMake. |
 | [A generator under `--redo` overwrote an edit](redo-overwrites-an-edit.md) | copies are kept first |
 | [`.quarry/state` held secrets in clear](secrets-in-the-ninja-state.md) | variables are sealed |
 | [A swap dropped a variable that was set all along](swap-drops-a-variable.md) | recorded ones are laid over the user's |
@@ -167,6 +167,7 @@ Those that are still open are the [known issues](../../docs/known-issues.md). De
 | [A command can race past a view's guard](race-past-a-views-guard.md) | open |
 | [A command fails on a damaged built file](damaged-output-fails-a-command.md) | it is tried without the file |
 | [`install` ships a copy whose source went before the first build](install-ships-an-unknown-copy.md) | it is tried, and listed |
+| [CMake and Meson took Debian for another system](steps-lacked-their-distribution.md) | Steps lacked `/etc/debian_version`. |
 
 ## Bugs in the ledger and the cache
 

@@ -19,3 +19,5 @@ Of two, the later dates and the earlier judges, so neither refuses a token alone
 
 **Tests.** `TestAFreshTokenGoesByItsDateOnlyIfTheStopwatchStoodStill`, `TestAMomentHasAnAgeUntilAnOverrule` and `TestARenewalGoesBackFromALeadersDateButNotFromAProvenOne`.
 `TestATokenFromALeaderThatIsAheadExpiresOnTime` used to read the certificate's date, which no fix could change. It now asks the leader's judgement of the same token, and `TestTheLeaderTimesATokenWhateverItsDate` has a real leader measure its age.
+
+Nothing tells a wrong clock after such a reboot from a long stop, so `TestAFreshTokenOutlastsARebootUnderAWrongClock` is marked as a limit.
