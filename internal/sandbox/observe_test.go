@@ -212,8 +212,8 @@ func TestSignalsDoNotInterruptHeldCalls(t *testing.T) {
 	}
 	// With job control, a wait ends at the child's own stop, and at none for the tracer.
 	spec := f.shell(`bash -c 'set -m; sh -c "kill -STOP \$\$; echo woke" &
-		wait $!; test $? = 147 && set +m && kill -CONT $!' 2>/dev/null | cat; (sleep 1000; :) &`)
-	if _, output := f.observe(spec); output != "woke" {
+		wait $!; test $? = 147 && printf stopped, && set +m && kill -CONT $!' 2>/dev/null | cat; (sleep 1000; :) &`)
+	if _, output := f.observe(spec); output != "stopped,woke" {
 		t.Errorf("a stopped shell printed %q", output)
 	}
 }
