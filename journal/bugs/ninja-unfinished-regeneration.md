@@ -7,3 +7,5 @@
 **Fix.** `.quarry/regenerating` names the edge until it has ended well. For ninja's sake, after an interrupt or a failure the new manifest gets a time before any input's, and the log forgets it. Removing it, as ninja does, would leave a directory that cannot regenerate. That is done only if it has lost that edge.
 
 **Test.** `rules/regeneration_that_does_not_end_well`.
+
+**A likely relative.** A tester once saw `meson configure` have no effect after such an interrupt. That did not repeat, in 0.8 or since, with Ctrl-C before or after Meson has written the manifest.
