@@ -8,11 +8,13 @@
 | Compare each build with a fresh directory's | The variables and options of the user's first run are unknown, so a difference proves nothing. |
 | **Try a first run, always with the same variables, and note where it agrees** | Chosen. An entry that agreed once and no longer does is old, whatever made it. |
 
-CMake runs once without options, for the defaults, and once without answers. Meson notes the user's options, so it runs `setup --wipe`, with the compilers and flags that it has. These runs are repeated after a regeneration, and when a file that they read changes.
+Under CMake, runs without options show which the user gave: those that come out otherwise, round by round. The first run gets only those. If a round cannot be tried, as for a download that the user turned off, all switches count as given. Meson notes the user's options, so it runs `setup --wipe`, with the compilers that it has, and if need be the flags. These runs are repeated after a regeneration, and when a file that they read changes.
 
 An old entry fails the build only if the generator makes other files without it. `--redo` puts in the new answers. To drop the old ones would not do: `check_type_size` and `pkg_check_modules` ask again only if another entry is missing, and the build may lack the first run's variables.
 
-An answer that never agreed is old under CMake if a source or `.pc` file is newer than the first run. Otherwise it lists the manifest.
+An answer that never agreed is old under CMake if a header or `.pc` file that only a first run reads is newer than the user's. Otherwise it lists the manifest.
+
+**What failed.** At first the defaults came from a run with no options, and the answers from one with all. A tester showed that neither is a first run: nested options went unchecked, and flags that a project sets after its probes changed their answers, which `--redo` then put in. Any edit since the first run also counted as a cause, even for an answer that a variable or the user had given. `cmake/defaults_behind_a_choice`, `cmake/answers_that_are_not_old` and `meson/old_default_flags` show these.
 
 **Cost.** A whole configuration, observed, in the first build and after each such change.
 

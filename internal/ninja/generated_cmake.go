@@ -3,7 +3,6 @@ package ninja
 // This file finds the old entries of CMake's cache.
 
 import (
-	"cmp"
 	"context"
 	"maps"
 	"regexp"
@@ -21,6 +20,8 @@ var (
 	cacheEntry = regexp.MustCompile(`(?m)^((?://.*\n)*)(("[^"\n]*"|[^#/\n:][^\n:]*):\w+=.*\n)`)
 	// probeHelp matches what CMake's modules say of a probe's answer.
 	probeHelp = regexp.MustCompile(`^//(Have |Test |CHECK_TYPE_SIZE: |Result of (?i:try_compile|try_run))`)
+	// settingEntry matches CMake's own options, such as flags, to which a project or a toolchain may give defaults.
+	settingEntry = regexp.MustCompile(`^CMAKE_\w+:(BOOL|STRING|PATH)=`)
 	// propertyEntry matches what CMake notes about other entries, and about projects.
 	propertyEntry = regexp.MustCompile(`^[^=]*(-(ADVANCED|STRINGS|MODIFIED)"?:INTERNAL|:STATIC)=`)
 )
@@ -59,9 +60,10 @@ func readCache(name string) cache {
 		}
 	}
 	for name, e := range entries {
+		isTool := toolEntry.MatchString(e.line) && !defaultEntry.MatchString(e.line) &&
+			(!settingEntry.MatchString(e.line) || strings.Contains(name, "_COMPILER"))
 		switch {
-		case toolEntry.MatchString(e.line) && !defaultEntry.MatchString(e.line) || propertyEntry.MatchString(e.line) ||
-			strings.HasPrefix(e.help, commandLineHelp):
+		case isTool || propertyEntry.MatchString(e.line) || strings.HasPrefix(e.help, commandLineHelp):
 			e.kind = fixedEntry
 		case optionEntry.MatchString(e.line):
 			e.kind = optionalEntry
@@ -98,76 +100,118 @@ func isOrphan(name string, entries cache, keep func(string, entry) bool) bool {
 	return exists && e.kind != fixedEntry && !keep(owner, e)
 }
 
-// askCMake learns the defaults from a run without options, and the answers from one without answers.
+// ask returns the cache of a run that begins with some of the user's entries, or nil if that cannot be tried.
+func (r *firstRun) ask(ctx context.Context, have cache, keep func(string, entry) bool) (cache, *configuration) {
+	r.obstacle = ""
+	made := r.run(ctx, r.jobWith(have, keep))
+	if made == nil {
+		return nil, nil
+	}
+	return readCache(made.result.Locate(r.file)), made
+}
+
+func chosen(e entry) state.Entry { return state.Entry{Signature: signText(e.line), Given: true} }
+
+func (r *firstRun) isChosen(name string, e entry) bool { return r.entries[name] == chosen(e) }
+
+// findChoices decides which of the options that are new to Quarry the user gave: those that come out otherwise
+// without. Each may lead the project to further options.
+func (r *firstRun) findChoices(ctx context.Context, have cache) {
+	open := maps.Clone(have)
+	maps.DeleteFunc(open, func(name string, e entry) bool {
+		return e.kind != optionalEntry ||
+			r.entries[name].Signature == signText(e.line) && (r.steady || r.isChosen(name, e))
+	})
+	choose := func(is func(string, entry) bool) (found bool) {
+		for name, e := range open {
+			if is(name, e) {
+				r.entries[name], found = chosen(e), true
+				delete(open, name)
+			}
+		}
+		return found
+	}
+	for len(open) > 0 && ctx.Err() == nil {
+		defaults, made := r.ask(ctx, have, func(name string, e entry) bool {
+			return e.kind == probeAnswer || e.kind == packageAnswer || strings.HasPrefix(name, "__pkg_config_") ||
+				e.kind == optionalEntry && r.isChosen(name, e)
+		})
+		differs := func(name string, e entry) bool { return defaults[name].line != "" && defaults[name].line != e.line }
+		switch {
+		case choose(differs):
+		case made != nil && made.isWhole():
+			return
+		case choose(func(name string, e entry) bool { // a switch may spare it a download
+			return defaults[name].kind == noEntry && strings.Contains(e.line, ":BOOL=")
+		}):
+		default:
+			choose(func(name string, _ entry) bool { return defaults[name].kind == noEntry })
+			return
+		}
+	}
+}
+
+// askCMake compares the cache with that of a run which has only the user's choices.
 func (r *firstRun) askCMake(ctx context.Context) {
 	r.file = r.pathOf(cmakeCache)
 	have := readCache(r.file)
-	ask := func(keep func(string, entry) bool) (cache, *configuration) {
-		made := r.run(ctx, r.jobWith(have, keep))
-		if made == nil {
-			return nil, nil
-		}
-		return readCache(made.result.Locate(r.file)), made
-	}
-	defaults, plain := ask(func(_ string, e entry) bool { return e.kind == probeAnswer })
-	answers, probed := ask(func(_ string, e entry) bool { return e.kind == optionalEntry })
-	if plain == nil || probed == nil {
+	r.findChoices(ctx, have)
+	fresh, made := r.ask(ctx, have, func(name string, e entry) bool {
+		return e.kind != internalEntry && r.isChosen(name, e)
+	})
+	if made == nil {
 		return
 	}
-	changes := r.changesAfter(r.looks, disk.Born(r.runner.Path("CMakeFiles")))
+	// Any edit of what every run reads would be a weak reason to call an answer old.
+	changes := slices.DeleteFunc(r.changesAfter(r.looks, disk.Born(r.runner.Path("CMakeFiles"))), func(c change) bool {
+		return r.try.seenAt(r.files.Path(c.file)).First.Exists() || !made.seenAt(r.files.Path(c.file)).Opened
+	})
 	for _, name := range slices.Sorted(maps.Keys(have)) {
-		fresh, made := answers[name], probed
-		if have[name].kind == optionalEntry {
-			fresh, made = defaults[name], plain
-		}
 		// A run that fails may not have come to an entry.
-		if have[name].kind != fixedEntry && (made.isWhole() || fresh.kind != noEntry) {
-			r.judgeEntry(name, have[name], fresh, changes)
+		if have[name].kind != fixedEntry && (made.isWhole() || fresh[name].kind != noEntry) {
+			r.judgeEntry(name, have[name], fresh[name], changes)
 		}
 	}
-	if r.old != nil || r.odd != nil {
-		// A project may ask only while an option has no value, or keep one of the user's among its own entries.
-		others, made := ask(func(name string, e entry) bool {
-			return (e.kind == optionalEntry || e.kind == internalEntry) && r.entries[name].Given ||
-				slices.Contains(r.options, name)
-		})
-		agrees := func(name string) bool { return others[name].line == have[name].line }
-		r.old, r.odd = slices.DeleteFunc(r.old, agrees), slices.DeleteFunc(r.odd, agrees)
-		if !probed.isWhole() && (made == nil || !made.isWhole()) {
-			r.failed = probed
+	if r.suspects() != nil { // a project may keep an option of the user's among its own entries
+		others, again := r.ask(ctx, have, r.isChosen)
+		for _, names := range []*[]string{&r.old, &r.odd, &r.options} {
+			*names = slices.DeleteFunc(*names, func(name string) bool { return others[name].line == have[name].line })
 		}
-		for name, e := range others {
-			answers[name] = cmp.Or(answers[name], e)
+		if !made.isWhole() && (again == nil || !again.isWhole()) {
+			r.failed = made
 		}
 	}
-	r.options, _ = r.ifTheyMatter(ctx, r.options, have, defaults)
-	r.odd, _ = r.ifTheyMatter(ctx, r.odd, have, answers)
-	r.old, r.mended = r.ifTheyMatter(ctx, r.old, have, answers)
+	r.options, _ = r.ifTheyMatter(ctx, r.options, have, fresh)
+	r.odd, _ = r.ifTheyMatter(ctx, r.odd, have, fresh)
+	r.old, r.mended = r.ifTheyMatter(ctx, r.old, have, fresh)
 }
 
 // judgeEntry takes the changes since CMake's first run, which are all that tells of an answer that was never compared.
 func (r *firstRun) judgeEntry(name string, have, fresh entry, changes []change) {
-	known, own := r.entries[name], state.Entry{Signature: signText(have.line)}
-	given := state.Entry{Signature: own.Signature, Given: true}
+	known, wasKnown := r.entries[name]
+	own, given := state.Entry{Signature: signText(have.line)}, chosen(have)
 	isAnswer := have.kind == probeAnswer || have.kind == packageAnswer
 	if isAnswer {
-		given.Signature = signText(have.line + fresh.line)
+		given.Signature = signText(have.line + "\x00" + fresh.line)
 	}
+	agreed := wasKnown && !known.Given && r.steady
 	isCause := func(c change) bool {
 		return have.kind == probeAnswer && c.sure || strings.HasSuffix(r.files.Name(c.file), ".pc")
 	}
 	switch {
-	case known == given:
+	case known == given || known == chosen(have):
 	case have.line == fresh.line:
 		r.entries[name] = own
-	case known == own && r.steady && have.kind == optionalEntry:
+	case agreed && known == own && have.kind == optionalEntry:
 		r.options = append(r.options, name)
-	case known == own && r.steady || isAnswer && slices.ContainsFunc(changes, isCause):
+	case agreed && known.Signature == signText(fresh.line) && have.kind != packageAnswer: // only the user's has changed
+		r.entries[name] = chosen(have)
+	case agreed && have.kind != optionalEntry || isAnswer && slices.ContainsFunc(changes, isCause):
 		r.entries[name], r.old = own, append(r.old, name)
 	default:
 		r.entries[name] = given
 	}
-	if isAnswer && r.entries[name].Given {
+	if isAnswer && r.entries[name] == given {
 		r.odd = append(r.odd, name)
 	}
 }

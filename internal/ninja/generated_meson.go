@@ -5,6 +5,7 @@ package ninja
 import (
 	"context"
 	"encoding/json"
+	"fmt"
 	"regexp"
 	"slices"
 	"strings"
@@ -32,23 +33,28 @@ func (r *firstRun) askMeson(ctx context.Context) {
 	if !found {
 		return
 	}
-	job.Text = r.mesonCompilers() + before + " setup --wipe " + r.mesonOptions() + after
-	made := r.run(ctx, job)
-	if made == nil {
-		return
+	// What variables may have given would override the project's defaults, so it comes second.
+	for i, line := range []string{
+		before + " setup --wipe " + after,
+		"unset CFLAGS CXXFLAGS CPPFLAGS LDFLAGS PKG_CONFIG_PATH\n" + before + " setup --wipe " + r.mesonOptions() + after,
+	} {
+		own := state.Entry{Signature: signText(fmt.Sprint(i, readText(r.pathOf("meson-private/cmd_line.txt"))))}
+		job.Text, r.obstacle, r.failed = r.mesonCompilers()+line, "", nil
+		made := r.run(ctx, job)
+		if made == nil {
+			continue
+		} else if !made.isWhole() {
+			r.failed = made
+		} else if !r.differsFromTry(made) {
+			r.entries[mesonEntry] = own
+			return
+		}
+		if r.entries[mesonEntry] == own && r.steady {
+			r.old, r.mended = []string{mesonEntry}, readText(made.result.Locate(r.file))
+			return
+		}
 	}
-	own := state.Entry{Signature: signText(readText(r.pathOf("meson-private/cmd_line.txt")))}
-	switch {
-	case made.isWhole() && !r.differsFromTry(made):
-		r.entries[mesonEntry] = own
-	case r.entries[mesonEntry] == own && r.steady:
-		r.old, r.mended = []string{mesonEntry}, readText(made.result.Locate(r.file))
-	default:
-		r.odd, r.entries[mesonEntry] = []string{mesonEntry}, state.Entry{Given: true}
-	}
-	if !made.isWhole() {
-		r.failed = made
-	}
+	r.odd, r.entries[mesonEntry] = []string{mesonEntry}, state.Entry{Given: true}
 }
 
 // mesonOptions returns as arguments what variables may have given the user's first run.
@@ -66,7 +72,7 @@ func (r *firstRun) mesonOptions() (arguments string) {
 	return arguments
 }
 
-// mesonCompilers returns lines for the shell that choose those of the user's first run, and add no flags.
+// mesonCompilers returns lines for the shell that choose those of the user's first run.
 func (r *firstRun) mesonCompilers() string {
 	var targets []struct {
 		Sources []struct {
@@ -75,7 +81,7 @@ func (r *firstRun) mesonCompilers() string {
 		} `json:"target_sources"`
 	}
 	r.introspect("targets", &targets)
-	lines := []string{"unset CFLAGS CXXFLAGS CPPFLAGS LDFLAGS PKG_CONFIG_PATH\n"}
+	var lines []string
 	for _, target := range targets {
 		for _, sources := range target.Sources {
 			name := compilerVariables[sources.Language]
