@@ -13,6 +13,7 @@ func TestTranslatedProjectsThatVaryMayRunAgain(t *testing.T) {
 		"generator":          {cmake: "string(RANDOM word)\nfile(WRITE ${CMAKE_BINARY_DIR}/${word} \"\")"},
 		"precompiled header": {cmake: "target_precompile_headers(app PRIVATE <stdio.h>)"},
 		"coverage":           {options: []string{"-DCMAKE_C_FLAGS=--coverage"}},
+		"coverage, one dash": {options: []string{"-DCMAKE_C_FLAGS=-coverage"}},
 		"scratch file":       {cmake: "add_custom_target(e ALL mktemp | xargs rm)"},
 		"external project": {
 			cmake: "include(ExternalProject)\n" +

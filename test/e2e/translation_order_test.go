@@ -64,7 +64,7 @@ func TestTranslatedTestsThatShareNothingRunOnce(t *testing.T) {
 	c := shellTests("cat ../project/data >one", "touch two", scratch, scratch)
 	c.files = names{"data": "1"}
 	w := c.write(t)
-	w.Shell("sed -i 's/NAME t0/NAME t0-" + w.Salt + "/' p/CMakeLists.txt") // no other project's test is like it
+	w.Shell("sed -i 's/NAME t./&-" + w.Salt + "/' p/CMakeLists.txt") // else other projects crowd out their observations
 	w.Build("p/build.json^tests")
 	w.Write("p/data", w.Salt)
 	edited := w.Build("p/build.json^tests", "--reports", "reports")

@@ -46,7 +46,7 @@ func (x *Translation) isSource(file string) bool {
 	return err == nil && info.ModTime().Unix() == blobs.FixedTime
 }
 
-var stampingFlag = regexp.MustCompile(`\s(-flto|--coverage|-ftest-coverage|-fprofile-(arcs|generate))\b`)
+var stampingFlag = regexp.MustCompile(`\s(-flto|--?coverage|-ftest-coverage|-fprofile-(arcs|generate))\b`)
 
 // compilerVaries reports whether GCC writes other bytes in each run of an edge. It dumps its memory into a precompiled
 // header, and puts a random number into an object for the linker's optimizer or for coverage.
