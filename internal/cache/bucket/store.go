@@ -200,7 +200,9 @@ func (s *Store) Run(ctx context.Context) {
 		case <-checks:
 			err := s.checkFormat(ctx, s.writeFailed.Swap(false))
 			if err == nil && s.unproven.Load() {
-				err = s.prove(ctx)
+				if err = s.prove(ctx); err == nil {
+					err = s.moorLate(ctx)
+				}
 				s.unproven.Store(err != nil)
 			}
 			if err == nil {

@@ -61,6 +61,7 @@ func (n *node) tendBucket(ctx context.Context) {
 	case <-ctx.Done():
 	}
 	for known := false; ctx.Err() == nil; sleep(ctx, meetingRest) {
+		n.tenancy.confirm() // again, since its anchor may have come late
 		claims, members := n.cache.ExchangeClaims(ctx, n.bucket.ClaimName()), n.roster.Members()
 		delete(claims, n.name)
 		// Until a peer knows the new claim, the last one stays. Nobody would own it after the loss of this directory.

@@ -112,10 +112,9 @@ func (t *tenancy) isConfirmed() bool {
 func (t *tenancy) confirm() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if !t.isConfirmed() {
-		t.note.Anchor = t.store.Anchor()
-		t.note.Veteran = t.note.Anchor == ""
-		t.save()
+	t.note.Anchor = t.store.Anchor()
+	t.note.Veteran = t.note.Anchor == ""
+	if t.save(); !t.isConfirmed() {
 		close(t.confirmed)
 	}
 }
