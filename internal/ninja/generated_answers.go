@@ -64,7 +64,8 @@ func (c *comparison) compareFirstRun(ctx context.Context) (*state.FirstRun, erro
 	}
 	env, recorded := environment(), next.Variables.Open()
 	if recorded != nil {
-		env = environmentWith(recorded)
+		env = append(slices.DeleteFunc(env, isRecordable), recorded...)
+		slices.Sort(env)
 	}
 	run := c.tryFirstRun(ctx, env, recorded != nil)
 	if suspects := run.suspects(); suspects != nil && !slices.Equal(env, environment()) {
@@ -74,7 +75,8 @@ func (c *comparison) compareFirstRun(ctx context.Context) (*state.FirstRun, erro
 			run = other
 		}
 	}
-	next.Record, next.Entries, next.Variables = *run.looks, run.entries, state.Seal(c.likelyVariables(run.env))
+	recorded = slices.DeleteFunc(slices.Clone(run.env), func(variable string) bool { return !isRecordable(variable) })
+	next.Record, next.Entries, next.Variables = *run.looks, run.entries, state.Seal(recorded)
 	if run.obstacle != "" {
 		next.Unverified = "its generator's first run cannot be tried: " + run.obstacle
 	} else if run.odd != nil {
@@ -82,6 +84,11 @@ func (c *comparison) compareFirstRun(ctx context.Context) (*state.FirstRun, erro
 			"Build with the variables that you configured with", listSome(run.odd), run.file)
 	}
 	return next, run.refuseOld()
+}
+
+// isRecordable is true of nearly all variables, since the generator's modules may read any.
+func isRecordable(variable string) bool {
+	return nameOf(variable) != "TMPDIR" && !secretVariable.MatchString(variable)
 }
 
 func listSome(names []string) string { return strings.Join(names[:min(len(names), mostListed)], ", ") }

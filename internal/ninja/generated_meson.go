@@ -23,7 +23,9 @@ const (
 var (
 	// optionFromVariable matches those that Meson takes from CFLAGS, PKG_CONFIG_PATH and the like, and does not note.
 	optionFromVariable = regexp.MustCompile(`^(build\.)?(\w+_args|pkg_config_path|cmake_prefix_path)$`)
-	compilerVariables  = map[string]string{"c": "CC", "cpp": "CXX", "fortran": "FC", "objc": "OBJC", "objcpp": "OBJCXX"}
+	// launcherPath matches what Meson reports by its path, and knows for a launcher only by its name.
+	launcherPath      = regexp.MustCompile(`^\S*/(s?ccache )`)
+	compilerVariables = map[string]string{"c": "CC", "cpp": "CXX", "fortran": "FC", "objc": "OBJC", "objcpp": "OBJCXX"}
 )
 
 func (r *firstRun) askMeson(ctx context.Context) {
@@ -36,10 +38,11 @@ func (r *firstRun) askMeson(ctx context.Context) {
 	// What variables may have given would override the project's defaults, so it comes second.
 	for i, line := range []string{
 		before + " setup --wipe " + after,
-		"unset CFLAGS CXXFLAGS CPPFLAGS LDFLAGS PKG_CONFIG_PATH\n" + before + " setup --wipe " + r.mesonOptions() + after,
+		"unset CFLAGS CXXFLAGS CPPFLAGS LDFLAGS PKG_CONFIG_PATH\n" + r.mesonCompilers() +
+			before + " setup --wipe " + r.mesonOptions() + after,
 	} {
 		own := state.Entry{Signature: signText(fmt.Sprint(i, readText(r.pathOf("meson-private/cmd_line.txt"))))}
-		job.Text, r.obstacle, r.failed = r.mesonCompilers()+line, "", nil
+		job.Text, r.obstacle, r.failed = line, "", nil
 		made := r.run(ctx, job)
 		if made == nil {
 			continue
@@ -85,7 +88,8 @@ func (r *firstRun) mesonCompilers() string {
 	for _, target := range targets {
 		for _, sources := range target.Sources {
 			name := compilerVariables[sources.Language]
-			line := "export " + name + "=" + manifest.ShellQuote(strings.Join(sources.Compiler, " ")) + "\n"
+			compiler := launcherPath.ReplaceAllString(strings.Join(sources.Compiler, " "), "$1")
+			line := "export " + name + "=" + manifest.ShellQuote(compiler) + "\n"
 			if name != "" && !slices.Contains(lines, line) {
 				lines = append(lines, line)
 			}
