@@ -2,7 +2,7 @@
 
 **Found by.** An audit of the promises, which had come to call such a wait a fault.
 
-**How it shows.** A step waits a second for a busy cache or a starved builder, and runs again. Without faults, a step that succeeds should run once. The same can happen to a workspace step with thousands of busy processes.
+**How it shows.** A step waits a second for a busy cache or a starved builder, and runs again. Without faults, a step that succeeds should run once.
 
 **Why it has no fix.** Take two steps that make the same calls, of which one reads the clock around a read, and writes "no" if that took a second. Reading the clock takes no system call, so the builder cannot tell them apart. It must repeat both, or [record the "no"](timed-out-probes.md) for ever. A right result comes first.
 The waits could go only with copying each step's whole system and inputs beforehand, and with observing no step.

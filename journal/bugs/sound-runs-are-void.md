@@ -1,5 +1,7 @@
 # Runs were void, or repeated, with no fault
 
+**Partly open.**
+
 **Found by.** A tester of the builders' fixes.
 
 **How it showed.** A workspace step with 600 busy processes on four cores was void in each run, and failed with `builder_lost`, where 0.8 passed. And `sleep 12; echo >out` ran twice on a new builder that was starved.
@@ -19,6 +21,17 @@
 **What failed.** Counting a gap only if a call is pending at its end misses the probe that is killed while it waits.
 
 For a while the supervisor also raised the niceness of a step with many busy threads. A tester of the fix ran `make -j` and then one check under `timeout`, which starved beside a neighbour, and that result was recorded. Only root could undo the niceness, so it was taken out: `TestAStepHasItsPriorityAgainAfterItsSwarm`.
-It was not needed either. With the first two fixes, steps with 600 to 2,000 busy processes ran once in each of 17 tries.
+With the first two fixes alone, steps with 600 to 2,000 busy processes that make few calls ran once in each of 17 tries.
 
 **What stays, by choice.** A step that does wait a second for a starved builder or a busy cache [runs again](held-up-steps-run-twice.md).
+
+## Still open
+
+A workspace step can still starve its tracer or its builder, and then truly wait for it. On three cores that took 500 busy threads that kept making calls, 2,000 that made none, or 100 busy sessions, since the kernel may share processors among sessions first. Every run is then void, and the build fails with `builder_lost`, where 0.8 passed. `TestAStepThatStarvesItsOwnTracerIsNotHeldUp` is marked.
+
+| way | outcome |
+| --- | --- |
+| Lower the step | Built and taken out, as above. Those steps failed with it too. |
+| Raise a guarded supervisor to niceness -20 | Built and dropped. Each run of those steps was still held up for 2 s or more. |
+| Excuse the waits of a step that keeps the processors busy itself | Not built. It would also excuse a real fault at that time, and a wrong result is worse than a failure. |
+| A cgroup with a `cpu.weight` for each step | Not built, and left to try. It would serve only builders with `owns_cgroup`. |

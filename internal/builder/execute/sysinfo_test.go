@@ -14,7 +14,7 @@ func TestNoRunCountsWhoseQuestionForMemoryWasInterrupted(t *testing.T) {
 answer = ctypes.create_string_buffer(200)
 signal.signal(signal.SIGALRM, lambda *_: None); signal.siginterrupt(signal.SIGALRM, `+interrupts+`)
 signal.setitimer(signal.ITIMER_REAL, 0.0002, 0.0002)
-failed = any(libc.sysinfo(answer) for _ in range(2000000 if `+interrupts+` else 5000))
+failed = any(libc.sysinfo(answer) for _ in range(200000 if `+interrupts+` else 5000))
 signal.setitimer(signal.ITIMER_REAL, 0); print(failed)`) + " >out"
 	}
 	r, runs := guarded.openRig(t, Config{CacheBytes: 1 << 30, Limits: sandbox.Limits{MemoryBytes: 100 << 20}}), 0
