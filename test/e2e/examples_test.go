@@ -21,7 +21,7 @@ func TestCMakeAsAGenerator(t *testing.T) {
 	w.Build("build.json", "--check")
 	equal(t, "steps after a comment", rebuild("echo '/* a comment */' >>project/sieve.c"), "CMakeFiles/sieve.dir/sieve.c.o")
 	equal(t, "steps after an edit", rebuild("sed -i s/100/104/g project/main.c"), "CMakeFiles/primes.dir/main.c.o, primes, |offer primes")
-	equal(t, "steps after a new file", rebuild("touch project/notes"), "")
+	equal(t, "steps after a new file", rebuild("touch project/notes"), "|links")
 	equal(t, "output", w.Shell("result/primes"), "The 104th prime is 569.\n")
 }
 
