@@ -56,6 +56,8 @@ type comparison struct {
 	found state.Findings
 	swaps []*state.Write
 	rerun bool // --redo has the generator run
+	// endangered are the files that this run may overwrite.
+	endangered []disk.ID
 }
 
 // manifestTask stands for the generator in what the user is told.
@@ -102,7 +104,7 @@ func (b *build) checkGenerator(ctx context.Context) (tried bool, err error) {
 		err = c.recordEnvironment(ctx)
 	}
 	if c.rerun {
-		c.atRisk = append(c.atRisk, c.filesAtRisk()...)
+		c.endangered = c.filesAtRisk()
 	}
 	if err = cmp.Or(ctx.Err(), err); err != nil || len(b.failures) > 0 {
 		return true, err // the old record stays, and holds again if the user takes the change back
@@ -481,14 +483,14 @@ func (c *comparison) swapFiles() error {
 			c.swaps = append(c.swaps, &state.Write{File: id})
 		}
 	}
-	if len(c.swaps) == 0 && (!c.rerun || len(c.atRisk) == 0) {
+	if len(c.swaps) == 0 && len(c.endangered) == 0 {
 		return nil
 	}
 	defer c.files.Rescan()
 	kept, err := c.newKeepingDir(c.task)
 	if err != nil {
 		return err
-	} else if err := c.keepCopies(c.atRisk, kept); err != nil {
+	} else if err := cmp.Or(c.keepCopies(c.atRisk, kept), c.takePrecautions(kept)); err != nil {
 		return err
 	}
 	for _, w := range c.swaps { // each directory before its files

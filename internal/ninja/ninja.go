@@ -115,9 +115,10 @@ type Project struct {
 	offline       bool // no cluster is in reach
 	lacksBuilders bool // it is offline, but can still be told how the command ends
 	temporaries   int
-	regenerated   int64  // when this command last began to write the manifest, or 0
-	redone        int    // how often --redo has had the generator run
-	keeping       string // the directory for the files that this command has swapped out, once there is one
+	regenerated   int64                 // when this command last began to write the manifest, or 0
+	redone        int                   // how often --redo has had the generator run
+	keeping       string                // the directory for the files that this command has swapped out, once there is one
+	precautions   map[string]precaution // by the file's name
 	noted         map[string]bool
 }
 
@@ -177,6 +178,7 @@ func (p *Project) buildAll(ctx context.Context) (_ *Outcome, err error) {
 		if outcome, err := p.regenerate(ctx, errors.Is(err, errRegenerate)); outcome != nil || err != nil {
 			return outcome, err
 		}
+		p.dropNeedlessCopies()
 		var outcome *Outcome
 		if outcome, err = p.buildTargets(ctx); errors.Is(err, errRegenerate) {
 			p.redone++

@@ -219,13 +219,17 @@ func (b *build) undateSwaps() error {
 func (b *build) keepCopies(files []disk.ID, kept string) error {
 	for _, id := range files {
 		name := b.files.Path(id)
-		if to := path.Join(kept, strings.TrimPrefix(name, b.runner.Dir+"/")) + keptSuffix; !disk.StatOf(to).Exists() {
+		if to := b.copyOf(id, kept); !disk.StatOf(to).Exists() {
 			if err := cmp.Or(os.MkdirAll(path.Dir(to), 0o777), copyFile(name, to)); err != nil {
 				return fmt.Errorf("keep %s: %w", name, err)
 			}
 		}
 	}
 	return nil
+}
+
+func (b *build) copyOf(id disk.ID, kept string) string {
+	return path.Join(kept, strings.TrimPrefix(b.files.Path(id), b.runner.Dir+"/")) + keptSuffix
 }
 
 // swapOutEdits takes away the edited outputs of a task that --redo is about to run, which could else build on them.
