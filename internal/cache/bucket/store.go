@@ -39,7 +39,6 @@ import (
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/s3utils"
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
 
 	"github.com/quarrylabs/quarry/internal/cache/storage"
@@ -123,7 +122,6 @@ func connect(ctx context.Context, settings cluster.Bucket, authority string, via
 		writer:  rand.Text(),
 		cluster: content.Sum([]byte(strings.TrimSpace(authority))).Hex()[:clusterDigits],
 	}
-	s.notes.listing = semaphore.NewWeighted(1)
 	s.seen, s.marks = newRecent[content.Digest, sighting](), newRecent[content.Stamp, bool]()
 	if s.keys, err = openKeyring(ctx, settings.CredentialsFile); err != nil {
 		return nil, err
@@ -131,7 +129,8 @@ func connect(ctx context.Context, settings cluster.Bucket, authority string, via
 	// At Amazon, the library chooses the host by the region.
 	named := s3utils.GetRegionFromURL(url.URL{Host: place.Host})
 	s.s3, err = minio.NewCore(place.Host, &minio.Options{
-		Creds: s.keys.signing, Secure: place.Secure, Transport: strictTransport{watchedTransport{via}},
+		Creds: s.keys.signing, Secure: place.Secure,
+		Transport:  strictTransport{watchedTransport{impatientTransport{via, checkPatience}}},
 		Region:     cmp.Or(settings.Region, named, os.Getenv("AWS_REGION"), defaultRegion),
 		MaxRetries: 1, // the throttle repeats requests
 	})

@@ -11,10 +11,11 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/minio/minio-go/v7"
-	"golang.org/x/sync/semaphore"
+	"golang.org/x/sync/singleflight"
 
 	"github.com/quarrylabs/quarry/internal/content"
 )
@@ -28,10 +29,14 @@ const (
 )
 
 type suspectNotes struct {
-	listing  *semaphore.Weighted // its holder owns the next two
-	listedAt time.Time
-	listed   map[object]bool
+	listings singleflight.Group // one for each notesLag, so that one which stalls holds up no later caller
+	latest   atomic.Pointer[notesListing]
 	heeded   sync.Map // the objects whose notes this store has written, or has acted on
+}
+
+type notesListing struct {
+	began time.Time
+	noted map[object]bool
 }
 
 func (s *Store) suspectsPrefix() string { return path.Join(s.place.Prefix, suspectsFolder) + "/" }
@@ -60,29 +65,36 @@ func (s *Store) accuse(ctx context.Context, o object) {
 
 // heedNotes suspects all that other nodes do. It returns the objects that have a note.
 func (s *Store) heedNotes(ctx context.Context) (map[object]bool, error) {
-	n, asked := &s.notes, time.Now()
-	if err := n.listing.Acquire(ctx, 1); err != nil {
-		return nil, err
+	if latest := s.notes.latest.Load(); latest != nil && time.Since(latest.began) < notesLag {
+		return latest.noted, nil
 	}
-	defer n.listing.Release(1)
-	if asked.Sub(n.listedAt) < notesLag {
-		return n.listed, nil
+	list := func() (any, error) { return s.listNotes(context.WithoutCancel(ctx)) }
+	select {
+	case result := <-s.notes.listings.DoChan(time.Now().Truncate(notesLag).String(), list):
+		return result.Val.(map[object]bool), result.Err
+	case <-ctx.Done():
+		return nil, ctx.Err()
 	}
-	began := time.Now()
+}
+
+func (s *Store) listNotes(ctx context.Context) (map[object]bool, error) {
+	ctx, cancel := context.WithTimeout(ctx, provePatience)
+	defer cancel()
+	listing := &notesListing{time.Now(), map[object]bool{}}
 	keys, err := s.list(ctx, s.suspectsPrefix())
 	if err != nil {
 		return nil, err
 	}
-	n.listedAt, n.listed = began, map[object]bool{}
 	for _, key := range keys {
 		if o, ok := parseSuspect(key); ok {
-			n.listed[o] = true
-			if _, known := n.heeded.LoadOrStore(o, true); !known {
+			listing.noted[o] = true
+			if _, known := s.notes.heeded.LoadOrStore(o, true); !known {
 				s.suspect(o)
 			}
 		}
 	}
-	return n.listed, nil
+	s.notes.latest.Store(listing)
+	return listing.noted, nil
 }
 
 // tendNotes deletes the notes of objects that are good again or gone, and looks again at a suspect that has none.
