@@ -55,6 +55,12 @@ func signalAll(pids []int, signal unix.Signal) {
 	}
 }
 
+// stopSupervisor returns once all of its threads have stopped.
+func (f fixture) stopSupervisor() {
+	_ = f.supervisor.Signal(unix.SIGSTOP)
+	_ = unix.Waitid(unix.P_PID, f.supervisor.Pid, nil, unix.WSTOPPED, nil)
+}
+
 const awaitNews = `perl -e '$SIG{URG} = sub { $go = 1 }; warn "ready\n"; sleep 1 until $go'; `
 
 func TestAWaitForAVolumeIsToldOf(t *testing.T) {
@@ -81,7 +87,7 @@ func TestAWaitForTheTracerIsToldOf(t *testing.T) {
 	spec := f.shell(awaitNews + "mkdir held")
 	spec.Observe, spec.Hindered = new(tracer.Report), true
 	delay := f.delayOf(spec, func(string) {
-		_ = f.supervisor.Signal(unix.SIGSTOP)
+		f.stopSupervisor()
 		signalAll(descendants(f.supervisor.Pid, "perl"), unix.SIGURG)
 		time.Sleep(2 * waits.Limit)
 		_ = f.supervisor.Signal(unix.SIGCONT)

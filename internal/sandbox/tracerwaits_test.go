@@ -24,8 +24,7 @@ os.wait(); await_news(b"killed\n"); os.mkdir("later")`)
 	spec.Observe, spec.Hindered = new(tracer.Report), true
 	delay := f.delayOf(spec, func(text string) {
 		if text == "ready\n" {
-			_ = f.supervisor.Signal(unix.SIGSTOP)
-			_ = unix.Waitid(unix.P_PID, f.supervisor.Pid, nil, unix.WSTOPPED, nil)
+			f.stopSupervisor()
 		} else {
 			_ = f.supervisor.Signal(unix.SIGCONT)
 			time.Sleep(waits.Limit) // for the look that ends its gap

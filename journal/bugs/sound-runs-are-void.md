@@ -23,6 +23,8 @@
 For a while the supervisor also raised the niceness of a step with many busy threads. A tester of the fix ran `make -j` and then one check under `timeout`, which starved beside a neighbour, and that result was recorded. Only root could undo the niceness, so it was taken out: `TestAStepHasItsPriorityAgainAfterItsSwarm`.
 With the first two fixes alone, steps with 600 to 2,000 busy processes that make few calls ran once in each of 17 tries.
 
+A shield at first took a stop from the kernel before it noted that, so a look in between cleared a real wait. `TestAWaitForTheTracerIsToldOf` failed once under load, either for that or because it did not wait for its own SIGSTOP to take effect. Both are mended: beside 24 busy loops it failed 34 of 288 times before, and never after.
+
 **What stays, by choice.** A step that does wait a second for a starved builder or a busy cache [runs again](held-up-steps-run-twice.md).
 
 ## Still open

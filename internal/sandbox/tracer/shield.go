@@ -141,10 +141,16 @@ func (t *trace) serveShield(thread int, seized chan<- struct{}, options int, awa
 	}
 	close(seized)
 	cut, woken := transfers{}, newWakeUps()
-	for {
-		// These options match all that this thread traces, and no child of the caller that ends with SIGCHLD.
+	// These options match all that this thread traces, and no child of the caller that ends with SIGCHLD.
+	options |= unix.WCLONE | unix.WNOTHREAD
+	defer t.activity.served()
+	for ; ; t.activity.served() {
+		// The Activity must show a stop before the kernel ceases to. An error comes again below.
+		for unix.Waitid(unix.P_ALL, 0, nil, unix.WEXITED|unix.WNOWAIT|options, nil) == unix.EINTR {
+		}
+		t.activity.takeStop()
 		var status unix.WaitStatus
-		stopped, err := unix.Wait4(-1, &status, unix.WCLONE|unix.WNOTHREAD|options, nil)
+		stopped, err := unix.Wait4(-1, &status, options, nil)
 		switch {
 		case err == unix.EINTR:
 		case err != nil:
@@ -155,7 +161,6 @@ func (t *trace) serveShield(thread int, seized chan<- struct{}, options int, awa
 		case !status.Stopped():
 			delete(cut, stopped)
 		default:
-			t.activity.takeStop()
 			threaded = threaded || status>>16 == unix.PTRACE_EVENT_CLONE
 			// The kernel may wake one thread for a signal, and let another take it. The first then never stops.
 			alone := !threaded || woken.noteStop(stopped, status)
@@ -165,7 +170,6 @@ func (t *trace) serveShield(thread int, seized chan<- struct{}, options int, awa
 			}
 			// An exec ends its handlers. And its parent could not reap it at once if it died under ptrace, although a pidfd would say so.
 			cut.resume(stopped, status, isWatched, status>>16 == unix.PTRACE_EVENT_EXEC || status>>16 == unix.PTRACE_EVENT_EXIT)
-			t.activity.served()
 		}
 	}
 }
