@@ -75,7 +75,7 @@ Those that are still open are the [known issues](../../docs/known-issues.md). De
 | [Looking for mapped inputs held steps up, uncounted](copy-ups-hold-a-step-up.md) | The looks count as a wait. |
 | [A mapped input stayed old if its directory was then replaced](mapping-behind-a-replaced-directory.md) | A redirected directory covers all. |
 | [Three kinds of wait for a builder went uncounted](waits-that-go-uncounted.md) | each look is a sample of its round |
-| [Runs were void, or repeated, with no fault](sound-runs-are-void.md) | a gap counts only with a call |
+| [Runs were void, or repeated, with no fault](sound-runs-are-void.md) | a gap counts only with a call. Open: a step that starves its tracer |
 | [A step that read its limits hid kills from an unguarded builder](reading-limits-hides-kills.md) | only a finite limit counts |
 | [A step that is held up with no fault runs twice](held-up-steps-run-twice.md) | Open: a right result comes first |
 | [A step that was still starting was charged Quarry's own program](starting-step-is-charged-the-program.md) | it shares the supervisor's memory up to its exec |
@@ -167,6 +167,7 @@ Those that are still open are the [known issues](../../docs/known-issues.md). De
 | [A command can race past a view's guard](race-past-a-views-guard.md) | open |
 | [A command fails on a damaged built file](damaged-output-fails-a-command.md) | it is tried without the file |
 | [`install` ships a copy whose source went before the first build](install-ships-an-unknown-copy.md) | it is tried, and listed |
+| [A generator that clones a local path cannot be tried](clone-of-a-local-path.md) | open |
 | [CMake and Meson took Debian for another system](steps-lacked-their-distribution.md) | Steps lacked `/etc/debian_version`. |
 
 ## Bugs in the ledger and the cache
@@ -306,6 +307,8 @@ Those that are still open are the [known issues](../../docs/known-issues.md). De
 | [Hits reported a rotten object that one cache node had found](one-nodes-finding-of-rot.md) | A note in the bucket tells all nodes. |
 | [A build uploaded its user's credential](build-uploads-its-credential.md) | The upload is refused. |
 | [`overrule` did not say that pins and quarantines may be lost](overrule-names-too-little.md) | It does. |
+| [A cache node that began past its bucket's quota never got an anchor](no-anchor-past-the-quota.md) | It shares one, or makes it late. |
+| [One stalled answer of a bucket failed a build](stalled-reads-of-a-bucket.md) | A silent read is made again after 10 s. |
 
 ## Bugs in scheduling and reports
 
