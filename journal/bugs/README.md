@@ -571,3 +571,7 @@ Those that are still open are the [known issues](../../docs/known-issues.md). De
 | [`steps` listed an incomplete directory with no warning](unproved-listing.md) | The leader says when it has presumed. |
 | [Pinned content in a late directory stayed on one disk](late-directory-not-handed-over.md) | lost pins are renewed when a cache node starts |
 | [A restore into files from `init --members` got no leader](restore-with-changed-members.md) | refused by name |
+| [A failed build's pin is `lost` though nothing on its list is gone](pin-lost-with-nothing-gone.md) | Open. The recipe was only in memory. |
+| [Each difference of a check writes its build's failures again](differences-rewrite-failures.md) | Open. The record is written whole. |
+| [A shared step runs again if its owner ends during a failover](owner-ends-in-a-failover.md) | Open. A lease names one build. |
+| [A gateway's users can take all its descriptors](gateway-without-descriptors.md) | Open. Its port for Bazel has no reserve. |
