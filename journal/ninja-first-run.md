@@ -16,7 +16,7 @@ An answer that never agreed is old under CMake if a header or `.pc` file that on
 
 **What failed.** At first the defaults came from a run with no options, and the answers from one with all. A tester showed that neither is a first run: nested options went unchecked, and flags that a project sets after its probes changed their answers, which `--redo` then put in. Any edit since the first run also counted as a cause, even for an answer that a variable or the user had given. `cmake/defaults_behind_a_choice`, `cmake/answers_that_are_not_old` and `meson/old_default_flags` show these.
 
-The first run also got only the variables that the project names, and the rest from the present shell. But CMake's modules read `VIRTUAL_ENV` and `ZLIB_ROOT`. It now gets all, under seal (`cmake/variable_that_only_cmake_reads`).
+The first run also got only the variables that the project names, and the rest from the present shell. But CMake's modules read `VIRTUAL_ENV` and `ZLIB_ROOT`. It now gets all, under seal (`cmake/variable_that_only_cmake_reads`). Other slips let `--redo` drop a search path that had made no difference yet, or undo a new configuration (`meson/search_path_comes_to_matter`, `cmake/configured_afresh`).
 
 **Cost.** A whole configuration, observed, in the first build and after each such change.
 

@@ -48,6 +48,18 @@ type entry struct {
 	help, line string
 }
 
+// mayComeFrom reports whether an entry's value holds another's, as a directory below a prefix does.
+func (e entry) mayComeFrom(others cache) bool {
+	_, value, _ := strings.Cut(strings.TrimSpace(e.line), "=")
+	for _, other := range others {
+		_, part, _ := strings.Cut(strings.TrimSpace(other.line), "=")
+		if part != "" && part != value && strings.Contains(value, part) {
+			return true
+		}
+	}
+	return false
+}
+
 type cache map[string]entry
 
 func readCache(name string) cache {
@@ -137,8 +149,10 @@ func (r *firstRun) findChoices(ctx context.Context, have cache) {
 				e.kind == optionalEntry && r.isChosen(name, e)
 		})
 		differs := func(name string, e entry) bool { return defaults[name].line != "" && defaults[name].line != e.line }
+		differing := maps.Clone(open)
+		maps.DeleteFunc(differing, func(name string, e entry) bool { return !differs(name, e) })
 		switch {
-		case choose(differs):
+		case choose(func(name string, e entry) bool { return differs(name, e) && !e.mayComeFrom(differing) }):
 		case made != nil && made.isWhole():
 			return
 		case choose(func(name string, e entry) bool { // a switch may spare it a download
@@ -206,7 +220,7 @@ func (r *firstRun) judgeEntry(name string, have, fresh entry, changes []change) 
 		r.options = append(r.options, name)
 	case agreed && known.Signature == signText(fresh.line) && have.kind != packageAnswer: // only the user's has changed
 		r.entries[name] = chosen(have)
-	case agreed && have.kind != optionalEntry || isAnswer && slices.ContainsFunc(changes, isCause):
+	case agreed && (known == own || have.kind == internalEntry) || isAnswer && slices.ContainsFunc(changes, isCause):
 		r.entries[name], r.old = own, append(r.old, name)
 	default:
 		r.entries[name] = given

@@ -39,16 +39,17 @@ func (r *firstRun) askMeson(ctx context.Context) {
 	for i, line := range []string{
 		before + " setup --wipe " + after,
 		"unset CFLAGS CXXFLAGS CPPFLAGS LDFLAGS PKG_CONFIG_PATH\n" + r.mesonCompilers() +
-			before + " setup --wipe " + r.mesonOptions() + after,
+			before + " setup --wipe " + mesonOptions(r.pathOf) + after,
 	} {
 		own := state.Entry{Signature: signText(fmt.Sprint(i, readText(r.pathOf("meson-private/cmd_line.txt"))))}
 		job.Text, r.obstacle, r.failed = line, "", nil
 		made := r.run(ctx, job)
+		locate := func(name string) string { return made.result.Locate(r.pathOf(name)) }
 		if made == nil {
 			continue
 		} else if !made.isWhole() {
 			r.failed = made
-		} else if !r.differsFromTry(made) {
+		} else if !r.differsFromTry(made) && (i > 0 || mesonOptions(locate) == mesonOptions(r.pathOf)) {
 			r.entries[mesonEntry] = own
 			return
 		}
@@ -61,12 +62,12 @@ func (r *firstRun) askMeson(ctx context.Context) {
 }
 
 // mesonOptions returns as arguments what variables may have given the user's first run.
-func (r *firstRun) mesonOptions() (arguments string) {
+func mesonOptions(locate func(string) string) (arguments string) {
 	var options []struct {
 		Name, Section string
 		Value         json.RawMessage
 	}
-	r.introspect("buildoptions", &options)
+	introspect(locate, "buildoptions", &options)
 	for _, option := range options {
 		if option.Section != "user" && optionFromVariable.MatchString(option.Name) && string(option.Value) != "[]" {
 			arguments += manifest.ShellQuote("-D"+option.Name+"="+string(option.Value)) + " "
@@ -83,7 +84,7 @@ func (r *firstRun) mesonCompilers() string {
 			Compiler []string
 		} `json:"target_sources"`
 	}
-	r.introspect("targets", &targets)
+	introspect(r.pathOf, "targets", &targets)
 	var lines []string
 	for _, target := range targets {
 		for _, sources := range target.Sources {
@@ -98,7 +99,7 @@ func (r *firstRun) mesonCompilers() string {
 	return strings.Join(lines, "")
 }
 
-func (r *firstRun) introspect(subject string, into any) {
+func introspect(locate func(string) string, subject string, into any) {
 	// Without it the first run may differ, and the manifest is listed.
-	_ = json.Unmarshal([]byte(readText(r.pathOf("meson-info/intro-"+subject+".json"))), into)
+	_ = json.Unmarshal([]byte(readText(locate("meson-info/intro-"+subject+".json"))), into)
 }

@@ -10,6 +10,6 @@
 
 **Cost.** That user's build is refused once.
 
-**Open.** A default that changes before Quarry's first build passes for a choice. So does one that changes while the recorded variables cannot be read. By the same proof, nothing can tell. Switches also go unchecked in a project that cannot be tried without them.
+**Open.** A default that changes before Quarry's first build passes for a choice. So does one that changes while the recorded variables cannot be read. By the same proof, nothing can tell. A switch also passes for a choice if its default followed another's from the start, or if the project cannot be tried without it.
 
 **Tests.** `cmake/option_gets_another_default`, and `cmake/default_changes_before_the_first_build`, marked.

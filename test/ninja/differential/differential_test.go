@@ -164,7 +164,7 @@ func play(u user, turns []turn) (excused bool) {
 			got := u.ninja(p)
 			noteUnseen(before, got.files)
 			if settled[p.root] {
-				checkNinjasWork(t, turn.before, got, want.incremental, hadLaterAsset(turns[:i], p))
+				checkNinjasWork(t, turn.before, got, want.incremental, assetsTimeCameBack(turns[:i], turn))
 			}
 			settled[p.root] = false
 			continue
@@ -252,10 +252,11 @@ func inflict(t *testing.T, turn turn, clean tree) {
 	}
 }
 
-// hadLaterAsset reports whether a checkout's asset has had its present time before, or a later one.
-func hadLaterAsset(earlier []turn, p *project) bool {
-	return slices.ContainsFunc(earlier, func(u turn) bool {
-		return u.project.root == p.root && !u.project.files["src/asset"].time.Before(p.files["src/asset"].time)
+// assetsTimeCameBack reports whether a turn gives its asset a later time, which an earlier turn had reached already.
+func assetsTimeCameBack(earlier []turn, now turn) bool {
+	date := now.project.files["src/asset"].time
+	return now.before.files["src/asset"].time.Before(date) && slices.ContainsFunc(earlier, func(u turn) bool {
+		return u.project.root == now.project.root && !u.project.files["src/asset"].time.Before(date)
 	})
 }
 
