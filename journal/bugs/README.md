@@ -309,6 +309,7 @@ Those that are still open are the [known issues](../../docs/known-issues.md). De
 | [`overrule` did not say that pins and quarantines may be lost](overrule-names-too-little.md) | It does. |
 | [A cache node that began past its bucket's quota never got an anchor](no-anchor-past-the-quota.md) | It shares one, or makes it late. |
 | [One stalled answer of a bucket failed a build](stalled-reads-of-a-bucket.md) | A silent read is made again after 10 s. |
+| [A test of narrow links failed once under load](repair-counted-as-a-repeated-read.md) | Its count can no longer include repair. The cause is inferred. |
 
 ## Bugs in scheduling and reports
 

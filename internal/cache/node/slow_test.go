@@ -119,6 +119,11 @@ func TestAReadIsNotRepeatedAtNodesThatAreNoQuicker(t *testing.T) {
 	for _, m := range f.nodes {
 		m.awaitHolds(tr.refs...)
 	}
+	for _, m := range f.nodes { // a repair that has lost its race with the upload may still be reading
+		m.stop()
+		m.start()
+		m.awaitSynced()
+	}
 	var sent int64
 	for _, m := range f.nodes {
 		m.slow.Store(true)
