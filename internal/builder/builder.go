@@ -67,7 +67,8 @@ type builder struct {
 	noting        sync.Mutex // held from reading the system until the table has its image
 	savingRots    sync.Mutex
 	tasks         sync.WaitGroup
-	attending     atomic.Bool // a leader has spoken on the present stream
+	heldUp        atomic.Int64 // the runs that were void for that
+	attending     atomic.Bool  // a leader has spoken on the present stream
 
 	mu          sync.Mutex
 	table       *leases.Table

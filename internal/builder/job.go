@@ -82,6 +82,7 @@ func (b *builder) work(ctx context.Context, r *runner, j *job, lease *wire.Lease
 			j.started = time.Now()
 			b.table.CountExecution(name)
 		}),
+		HeldUp: func() { b.heldUp.Add(1) },
 		Storing: whileLeased(func() {
 			b.monitor.StepEnded()
 			b.table.Vacate(name)
@@ -94,7 +95,8 @@ func (b *builder) work(ctx context.Context, r *runner, j *job, lease *wire.Lease
 		if fault := report.GetFault(); fault == nil {
 			r.faults.Store(0)
 		} else if fault.GetCause() == wire.Fault_CAUSE_BUILDER {
-			slog.Warn("handing back a step", "step", string(lease.GetStepName()), "error", err)
+			slog.Warn("handing back a step", "step", string(lease.GetStepName()), "error", err,
+				"id", wire.ToDigest(lease.GetId()))
 			r.suspect(err)
 		} else if fault.GetCause() == wire.Fault_CAUSE_IMAGE_CHANGED {
 			b.noteImage() // or else the step would come straight back, and use up its new starts

@@ -35,4 +35,6 @@ func (b *builder) Report(_ context.Context, scrape monitor.Scrape) {
 	state := b.state()
 	scrape.Gauge("quarry_builder_slots", "Steps of one CPU that the builder runs at once.", float64(state.GetSlots()))
 	scrape.Counter("quarry_builder_executions_total", "Step processes that it has started.", float64(state.GetExecutions()))
+	scrape.Counter("quarry_builder_held_up_runs_total", "Those that were void, since they waited for Quarry.",
+		float64(b.heldUp.Load()))
 }

@@ -64,6 +64,7 @@ func (s *supervisor) attempt(c *cell, r *request, output, volume []int, builder 
 	}
 	held := s.watchHoldups(c, r, volume, filter.listens)
 	defer held.end()
+	r.Apart = r.Apart || s.swarms.isRecent()
 	step, t, err := s.planTurn(c, r, filter)
 	defer step.pins.Unpin()
 	defer func() {
@@ -99,12 +100,19 @@ func (s *supervisor) attempt(c *cell, r *request, output, volume []int, builder 
 	found, seen := takeCensus(c.pid, !s.Guarded), s.observe(c, r, filter.log, held.tracer)
 	var verdict reply
 	var decided bool
+	mustEnd := s.swarms.watch(c, r.Apart, held.watch)
 	err = c.await(found.endBeforeSweep, seen.trace, func() bool {
-		verdict.Exit, decided = dog.inspect()
+		if decided = mustEnd(); decided {
+			verdict.Exit = Exit{Ending: Signalled, Signal: unix.SIGKILL, Swarmed: true}
+		} else {
+			verdict.Exit, decided = dog.inspect()
+		}
 		return !decided
 	})
-	seen.lost(err)
-	waited, exposed := held.end()
+	if seen.lost(err); decided {
+		kill(c.pidfd) // since what follows may wait for the builder
+	}
+	waited := held.end()
 	if found.end(); decided || !c.turn.reaped {
 		c.destroy()
 	}
@@ -124,7 +132,7 @@ func (s *supervisor) attempt(c *cell, r *request, output, volume []int, builder 
 	reusable = err == nil && c.pid > 0 && c.pauses.known && verdict.Exit.Ending == Exited &&
 		c.turn.leftovers == 0 && c.turn.reset
 	verdict = seen.complete(verdict, s.Limits)
-	verdict.Waited, verdict.Exposed = waited, exposed
+	verdict.Waits = waited
 	verdict.Ready = reusable && c.turn.tidy && verdict.Exit.Ending == Exited
 	closeDescriptors(output...) // only now, so that the builder wakes once for their end and the reply
 	return builder.send(verdict) == nil && reusable &&

@@ -25,7 +25,7 @@ func (b *backlog) Read(p []byte) (int, error) {
 	unread := waits.Span{From: b.last, To: waits.Now()}
 	if unread.Length() >= leastWait && b.isFull() {
 		if b.exposed.Add(unread); writing.Length() >= leastGap {
-			b.waits.Add(writing)
+			b.waits.AddFor(waits.Log, writing)
 		}
 	}
 	n, err := b.pipe.Read(p)

@@ -135,20 +135,31 @@ func awaitsExec(dir string) bool {
 	return bytes.Contains(function, []byte("kernel_clone")) || bytes.Contains(function, []byte("vfork"))
 }
 
-// end returns when the run has waited, and when it was exposed: it seemed to wait for the builder, or the supervisor
-// could not look. That counts if the builder was stopped or starved then. It returns nothing if it is called again.
-func (h *holdups) end() (waited, exposed []waits.Span) {
+// runWaits says when a run has waited, and for whom.
+type runWaits struct {
+	Servers, Tracer []waits.Span
+	// Exposed is when it seemed to wait for the builder, or the supervisor could not look. That counts if the builder
+	// was stopped or starved then.
+	Exposed []waits.Span
+}
+
+// end returns nothing if it is called again.
+func (h *holdups) end() (found runWaits) {
 	h.mutex.Lock()
 	ended := h.ended
 	h.ended = true
 	if h.mutex.Unlock(); ended {
-		return nil, nil
+		return found
 	}
 	if h.tracer != nil {
-		h.waited.Add(h.tracer.end()...)
+		found.Tracer = h.tracer.end()
 	}
-	h.exposed.Add(h.watch.gapsSince(0)...)
-	h.watch.leave()
+	blind := h.watch.gapsSince(0)
+	if h.watch.leave(); h.volume != nil {
+		h.exposed.Add(blind...)
+	} else if h.views != nil && len(blind) > 0 {
+		h.exposed.Add(h.views.outsideLulls(blind)...)
+	}
 	for _, q := range h.behind {
 		q.settle()
 	}
@@ -156,5 +167,6 @@ func (h *holdups) end() (waited, exposed []waits.Span) {
 	if h.volume != nil {
 		release(h.volume.mount)
 	}
-	return h.waited.Spans(), h.exposed.Spans()
+	found.Servers, found.Exposed = h.waited.Spans(), h.exposed.Spans()
+	return found
 }

@@ -20,7 +20,6 @@ import (
 
 	"github.com/quarrylabs/quarry/internal/sandbox/bpf"
 	"github.com/quarrylabs/quarry/internal/sandbox/tracer"
-	"github.com/quarrylabs/quarry/internal/sandbox/waits"
 )
 
 // settings are a Config with its defaults filled in, and Dir without links.
@@ -42,7 +41,7 @@ type request struct {
 	Expendable                  bool
 	Observed, Hindered, Console bool
 	ObserveRoot, Redirects      bool
-	HoldsSenders, Untold        bool
+	HoldsSenders, Untold, Apart bool
 	OnDisk                      bool // the Space is a volume, and holds /tmp too
 }
 
@@ -72,8 +71,7 @@ type reply struct {
 	Fault     *fault
 	Observed  *tracer.Report // if the step was observed, and got so far
 	Namespace uint32         // of the process ids of the new supervisor or cell
-
-	Waited, Exposed []waits.Span // see holdups.end
+	Waits     runWaits
 }
 
 // flaw says why no kernel could start the step, or is "".
@@ -99,7 +97,7 @@ func newRequest(spec *Spec) (*request, error) {
 		Lower: spec.Lower.path(), Root: cmp.Or(spec.Root.path(), systemDir),
 		Places: spec.Places, Dir: cmp.Or(spec.Dir, WorkingDirectory), Argv: spec.Argv, Env: spec.Env, Nice: spec.Nice,
 		Observed: spec.Observe != nil, Hindered: spec.Hindered || spec.Console != nil, Console: spec.Console != nil,
-		OnDisk: spec.Space.OnDisk(), HoldsSenders: spec.OwnSignals != nil, Untold: spec.Untold,
+		OnDisk: spec.Space.OnDisk(), HoldsSenders: spec.OwnSignals != nil, Untold: spec.Untold, Apart: spec.Apart,
 		ObserveRoot: spec.ObserveRoot, Redirects: spec.Redirects, SetAside: spec.SetAside, Expendable: spec.Expendable,
 	}
 	return r, nil

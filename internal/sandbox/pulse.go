@@ -2,6 +2,7 @@ package sandbox
 
 import (
 	"os"
+	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -14,11 +15,18 @@ import (
 const lateForViews, lateForVolume = 25 * time.Millisecond, 500 * time.Millisecond
 
 // A pulse tells whether a FUSE server keeps up, by asking for statfs. The kernel never caches that, and both servers
-// answer it only after the reads and writes that they have begun. Only a vigil's rounds use it.
+// answer it only after the reads and writes that they have begun. But for outsideLulls, only a vigil's rounds use it.
 type pulse struct {
 	mount *os.File
 	late  time.Duration
 	last  *question // nil at first
+
+	// The kernel numbers requests, also those that it withdraws. So while it numbers questions in a row, nobody else
+	// asks for anything. That is a lull. Only the server of the views tells the numbers.
+	taking   sync.Mutex
+	number   uint64       // of the last question, or zero
+	lull     waits.Span   // the latest
+	longOnes []waits.Span // before that, and long enough to hold a gap
 }
 
 type question struct {
@@ -34,12 +42,39 @@ func (p *pulse) ask() {
 	q := &question{asked: waits.Now(), done: make(chan struct{})}
 	p.last = q
 	go func() {
-		raw, _ := p.mount.SyscallConn() // it fails only for nil
-		// A server that has ended holds nobody up, and voids its runs by itself.
-		_ = raw.Control(func(fd uintptr) { _ = unix.Fstatfs(int(fd), new(unix.Statfs_t)) })
+		p.take()
 		q.answered = waits.Now()
 		close(q.done)
 	}()
+}
+
+// take returns once the server has answered.
+func (p *pulse) take() {
+	const numberStep, mostLulls = 2, 1 << 12 // the first is the kernel's FUSE_REQ_ID_STEP
+	p.taking.Lock()
+	defer p.taking.Unlock()
+	var answer unix.Statfs_t
+	asked := waits.Now()
+	raw, _ := p.mount.SyscallConn() // it fails only for nil
+	// A server that has ended holds nobody up, and voids its runs by itself.
+	_ = raw.Control(func(fd uintptr) { _ = unix.Fstatfs(int(fd), &answer) })
+	inARow := p.number != 0 && answer.Files == p.number+numberStep
+	if p.number = answer.Files; inARow {
+		p.lull.To = asked
+		return
+	}
+	if p.lull.Length() >= leastGap {
+		p.longOnes = append(p.longOnes[max(len(p.longOnes)-mostLulls, 0):], p.lull)
+	}
+	p.lull = waits.Span{From: waits.Now()}
+}
+
+// outsideLulls returns the parts of some past spans in which anybody may have waited for the server.
+func (p *pulse) outsideLulls(spans []waits.Span) []waits.Span {
+	p.take()
+	p.taking.Lock()
+	defer p.taking.Unlock()
+	return waits.Without(waits.Without(spans, p.longOnes...), p.lull)
 }
 
 // isLate reports whether the last question has taken too long.

@@ -204,9 +204,10 @@ func (s *Sandbox) call(ctx context.Context, r *request, spec Spec) (reply, error
 	defer watch.leave()
 	var exposed waits.Tally
 	answer, err := spec.Space.line.call(ctx, r, &spec, &exposed)
-	spec.Waits.Add(answer.Waited...)
-	exposed.Add(answer.Exposed...)
-	spec.Waits.Add(waits.Common(exposed.Spans(), watch.gapsSince(0))...)
+	spec.Waits.AddFor(waits.Tracer, answer.Waits.Tracer...)
+	spec.Waits.AddFor(waits.Files, answer.Waits.Servers...)
+	exposed.Add(answer.Waits.Exposed...)
+	spec.Waits.AddFor(waits.Builder, waits.Common(exposed.Spans(), watch.gapsSince(0))...)
 	return answer, err
 }
 

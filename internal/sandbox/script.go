@@ -149,6 +149,9 @@ func (s *supervisor) planTurn(c *cell, r *request, filter stepFilter) (p *plan, 
 	if len(r.Places) > 0 {
 		err = p.buildScene(r, s.Guarded)
 	}
+	if r.Apart {
+		p.spareProcessor(c.pid)
+	}
 	p.planMain(r, filter, s.Guarded)
 	return p, t, err
 }

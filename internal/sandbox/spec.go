@@ -138,6 +138,9 @@ type Spec struct {
 	Expendable bool
 	// Waits, if set, is given the times at which the step waited for Quarry, however it ended.
 	Waits *waits.Tally
+	// Apart keeps the step off one of the builder's processors, unless that is the only one. So no number of busy
+	// threads or sessions lets it starve those who serve it.
+	Apart bool
 
 	Argv    []string
 	Env     []string      // NAME=value: the whole environment
@@ -194,6 +197,8 @@ type Exit struct {
 	Outgrew bool
 	// Starved, if set, says why the counters of its cgroup void the run, which is then Signalled.
 	Starved string
+	// Swarmed says that it was ended since its busy threads starved the supervisor. The next run is kept apart.
+	Swarmed bool
 	// Forks is how many processes and threads it started. The count begins again near 300 when the process ids are used up.
 	Forks int64
 	// Intruder is a signal that one of its processes got from outside the step, or zero.

@@ -51,6 +51,7 @@ type supervisor struct {
 	ownPeak    atomic.Int64 // of memory, when it was last read
 	pauses     pauseCounter
 	views      *pulse
+	swarms     swarms
 
 	// These are apart, since one kind of look may be slow.
 	vigil, tracers vigil

@@ -2,16 +2,14 @@ package sandbox
 
 import (
 	"fmt"
-	"os"
 	"runtime"
-	"strconv"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/quarrylabs/quarry/internal/sandbox/tracer"
 	"github.com/quarrylabs/quarry/internal/sandbox/waits"
-	"github.com/quarrylabs/quarry/internal/testkit"
 )
 
 // A step that was lowered for its busy children would starve beside its neighbours.
@@ -21,43 +19,33 @@ func TestAStepHasItsPriorityAgainAfterItsSwarm(t *testing.T) {
 		sleep 1; kill PIPE, @all; 1 while wait > 0; print getpriority(0, 0) - $first`, 9+2*runtime.NumCPU())), "0")
 }
 
-// confine moves a process's threads to the first of this one's processors, and gives them a niceness.
-func confine(pid, nice int) {
-	var all, one unix.CPUSet
-	_ = unix.SchedGetaffinity(0, &all)
-	for cpu := 0; one.Count() == 0; cpu++ {
-		if all.IsSet(cpu) {
-			one.Set(cpu)
-		}
+// A stop stands for thousands of busy threads, which would starve other tests too.
+func TestAStepThatStarvesItsOwnTracerIsEndedAndTheNextKeptApart(t *testing.T) {
+	all := runtime.NumCPU()
+	if all < 2 {
+		t.Skip("no processor can be spared")
 	}
-	threads, _ := os.ReadDir(fmt.Sprint("/proc/", pid, "/task"))
-	for _, thread := range threads {
-		id, _ := strconv.Atoi(thread.Name())
-		_, _ = unix.SchedSetaffinity(id, &one), unix.Setpriority(unix.PRIO_PROCESS, id, nice)
-	}
-}
-
-// With the supervisor at niceness 19, a few busy processes stand for thousands.
-func TestAStepThatStarvesItsOwnTracerIsNotHeldUp(t *testing.T) {
-	onlyIf(t, false)
-	if niceness() > 0 {
-		t.Skip("the supervisor cannot be put so far below its step")
-	}
-	testkit.KnownBug(t, "sound-runs-are-void", "it counts as held up")
-	for range 5 { // the tracer may happen to get its turn
-		f := start(t, Config{})
-		spec := f.spec("perl", "-e", `$SIG{URG} = sub { $go = 1 }; warn "ready\n"; sleep 1 until $go;
-			exec "perl", "-e", '$end = time + 5; fork or do { 1 while time < $end; exit } for 1..24;
-				mkdir "held" while time < $end; 1 while wait > 0'`)
+	f := start(t, Config{})
+	starve := func(busy int, then string) Exit {
+		spec := f.spec("perl", "-e", fmt.Sprintf(`$SIG{URG} = sub { $go = 1 }; fork or do { 1 while 1 } for 1..%d;
+			warn "ready\n"; sleep 1 until $go; %s`, busy, then))
 		spec.Observe, spec.Hindered = new(tracer.Report), true
-		delay := f.delayOf(spec, func(string) {
-			step := descendants(f.supervisor.Pid, "perl")
-			confine(f.supervisor.Pid, 19)
-			confine(step[0], 0)
-			signalAll(step, unix.SIGURG)
+		spec.Output = cue(func(string) {
+			f.stopSupervisor()
+			time.Sleep(waits.Limit + leastGap)
+			_ = f.supervisor.Signal(unix.SIGCONT)
+			signalAll(descendants(f.supervisor.Pid, "perl"), unix.SIGURG)
 		})
-		if delay >= waits.Limit {
-			t.Fatalf("it counts as held up for %v", delay)
-		}
+		exit, err := f.Run(t.Context(), spec)
+		must(t, err)
+		return exit
 	}
+	if exit := starve(1, "sleep 1"); exit.Swarmed {
+		t.Error("one busy process counts as a swarm")
+	}
+	f.expect(f.spec("nproc"), fmt.Sprint(all))
+	if exit := starve(swarmThreads*all+1, "sleep 30"); !exit.Swarmed {
+		t.Error("the swarm", exit)
+	}
+	f.expect(f.spec("nproc"), fmt.Sprint(all-1))
 }

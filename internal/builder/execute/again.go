@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -12,12 +13,14 @@ import (
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/sandbox"
 	"github.com/quarrylabs/quarry/internal/sandbox/tracer"
+	"github.com/quarrylabs/quarry/internal/sandbox/waits"
 	"github.com/quarrylabs/quarry/internal/step"
 )
 
 // The reasons for which a builder discards a run, and at once starts another.
 var (
 	errOutgrew = errors.New("the step's files outgrew its memory")
+	errSwarmed = fmt.Errorf("%w, starved beside the step's busy threads", errHeldUp)
 	errMisled  = errors.New("a signal failed its question for the size of memory, which the builder held")
 	// A run that was cut may have looked at less, so the next is unobserved, and its result depends on all inputs.
 	errWoken       = errors.New("observing the step may have cut a transfer short")
@@ -29,8 +32,9 @@ var (
 	errSuspect = errors.New("a process of the step was killed or stopped, perhaps from outside")
 )
 
-// mostHoldUps is how often a step runs again after errHeldUp, before another builder should try. The kernel has kept
-// all that the void run read, so the next seldom asks the builder for anything.
+// mostHoldUps is how often a step runs again after errHeldUp, before another builder should try. The next run seldom
+// asks for anything: the kernel has kept all that the void one read, and after a wait for the tracer it is unobserved.
+// The last is also kept apart from its builder.
 const mostHoldUps = 2
 
 // mostMisleadings is how many runs may give errMisled. The next is told the machine's memory, which takes no held call.
@@ -39,7 +43,7 @@ const mostMisleadings = 2
 // A way is how a run differs from a step's first. Each field rules out or counts the error that set it, so the runs
 // end.
 type way struct {
-	onDisk, copied, stalled, checked, unobserved, unheld bool
+	onDisk, copied, stalled, checked, unobserved, unheld, apart bool
 
 	holdUps     int
 	misleadings int
@@ -57,8 +61,12 @@ func (w *way) learn(a *Attempt, err error) bool {
 		w.onDisk = true
 	case errors.Is(err, views.ErrStalled) && !w.checked:
 		w.stalled, w.checked = true, !a.habitual // without a habit, only damage makes a read wait
+	case errors.Is(err, errSwarmed):
+		w.apart = true
 	case errors.Is(err, errHeldUp) && w.holdUps < mostHoldUps:
 		w.holdUps++
+		w.apart = w.apart || w.holdUps == mostHoldUps
+		w.unobserved = w.unobserved || a.workspace != nil && a.stage.Waits.Has(waits.Tracer)
 	case errors.Is(err, errMisled):
 		w.misleadings++
 	case errors.Is(err, errWoken):

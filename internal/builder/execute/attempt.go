@@ -15,6 +15,7 @@ import (
 	"github.com/quarrylabs/quarry/internal/builder/priority"
 	"github.com/quarrylabs/quarry/internal/builder/staging"
 	"github.com/quarrylabs/quarry/internal/builder/trees"
+	"github.com/quarrylabs/quarry/internal/builder/views"
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/insight/steplog"
 	"github.com/quarrylabs/quarry/internal/recipe"
@@ -63,6 +64,8 @@ type Hooks struct {
 	Printed *steplog.Buffer // takes what the step prints
 	// Starting is called just before its process starts, which it does not if the context has ended by then.
 	Starting func()
+	// HeldUp is called after each run that is void since it waited for Quarry.
+	HeldUp func()
 	// Storing is called when only the upload is left.
 	Storing func()
 }
@@ -90,10 +93,13 @@ func (e *Executor) runFrom(ctx context.Context, task *step.Task, hooks Hooks, ne
 	for ; ; hooks.Printed.Reset() {
 		a := &Attempt{executor: e, hooks: hooks, lapStart: time.Now(), rerun: task.Rerun, way: next}
 		err := a.run(ctx, task, &log{Buffer: hooks.Printed})
+		if errors.Is(err, errHeldUp) || errors.Is(err, views.ErrStalled) {
+			call(hooks.HeldUp)
+		}
 		if !next.learn(a, err) {
 			return a, err
 		}
-		slog.Info("running a step again", "step", task.Name, "reason", err)
+		slog.Info("running a step again", "step", task.Name, "reason", err, "id", task.ID)
 		a.Release()
 	}
 }
@@ -313,6 +319,7 @@ func (a *Attempt) spawn(ctx context.Context, task *step.Task, command *step.Comm
 	spec := a.spec(command)
 	spec.Nice, spec.Output, spec.SetAside, spec.Hindered = task.Nice, output, task.SetAside, a.way.unheld
 	spec.Expendable, spec.Untold = task.Guessed, a.way.misleadings >= mostMisleadings
+	spec.Apart = a.way.apart
 	if a.way.isInquest() {
 		a.way.furnishInquest(&spec)
 	}
@@ -336,6 +343,8 @@ func (a *Attempt) spawn(ctx context.Context, task *step.Task, command *step.Comm
 	// A served system cannot change under a step. But a failure should not end a build that the change may mend.
 	case a.root.system != nil && !a.exit.Success() && !a.root.system.Unchanged():
 		return ErrImageChanged
+	case a.exit.Swarmed:
+		return errSwarmed
 	case a.exit.Outgrew && !a.way.onDisk:
 		return errOutgrew
 	case a.exit.Misled && !spec.Untold:
@@ -361,7 +370,7 @@ func (a *Attempt) spec(command *step.Command) sandbox.Spec {
 		a.workspace.wrap(&spec, a.way.twins != nil)
 	}
 	if a.way.unobserved {
-		spec.Observe, a.workspace.report = nil, tracer.Report{Unsure: errWoken.Error()}
+		spec.Observe, a.workspace.report = nil, tracer.Report{Unsure: "observing had disturbed an earlier run"}
 	}
 	return spec
 }

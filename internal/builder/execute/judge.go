@@ -30,8 +30,7 @@ var errHeldUp = errors.New("the builder held the step up")
 func unlessHeldUp(verdict error, waited *waits.Tally) error {
 	_, failed := errors.AsType[*step.Failure](verdict)
 	if delay := waited.Delay(); delay >= waits.Limit && (verdict == nil || failed) {
-		return fmt.Errorf("%w for %v, by a pause, a slow disk or a lack of processor time",
-			errHeldUp, delay.Round(time.Millisecond))
+		return fmt.Errorf("%w for %v: it waited %s", errHeldUp, delay.Round(time.Millisecond), waited.Causes())
 	}
 	return verdict
 }

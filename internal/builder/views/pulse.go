@@ -31,7 +31,7 @@ func (r *reads) end() {
 }
 
 // StatFs of a view comes from an overlay that is being mounted, and so before any step. That of the mount's root is the
-// supervisor's pulse, which must be as late as the reads before it.
+// supervisor's pulse, which must be as late as the reads before it. Once those are over, it is told its own number.
 func (f fileSystem) StatFs(_ <-chan struct{}, in *fuse.InHeader, out *fuse.StatfsOut) fuse.Status {
 	f.exposed.Do(func() {
 		if err := waits.Expose(int(f.device.Fd()), in); err != nil {
@@ -39,15 +39,15 @@ func (f fileSystem) StatFs(_ <-chan struct{}, in *fuse.InHeader, out *fuse.Statf
 			_ = f.device.Close() // so no run counts
 		}
 	})
-	if in.NodeId == fuse.FUSE_ROOT_ID {
-		f.awaitReads()
-	}
 	*out = fuse.StatfsOut{Bsize: 4096, Frsize: 4096, NameLen: trees.MaxNameBytes}
+	if in.NodeId == fuse.FUSE_ROOT_ID && f.awaitReads() {
+		out.Files = in.Unique
+	}
 	return fuse.OK
 }
 
 // awaitReads gives up in time, since the supervisor cannot die meanwhile. The next pulse then waits for the same reads.
-func (s *Server) awaitReads() {
+func (s *Server) awaitReads() (over bool) {
 	s.mu.Lock()
 	earlier, later := s.reads, newReads().begin()
 	s.reads = later
@@ -56,10 +56,12 @@ func (s *Server) awaitReads() {
 	select {
 	case <-earlier.done:
 		later.end()
+		return true
 	case <-time.After(waits.Limit):
 		go func() {
 			<-earlier.done
 			later.end()
 		}()
+		return false
 	}
 }

@@ -6,6 +6,7 @@
 package waits
 
 import (
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -54,10 +55,23 @@ func Common(a, b []Span) (common []Span) {
 	return common
 }
 
+// Without returns the time of spans that none of others has. The spans of each are as for Common, or empty.
+func Without(spans []Span, others ...Span) []Span {
+	var between []Span
+	var from Instant
+	for _, other := range others {
+		if other.Length() > 0 {
+			between, from = append(between, Span{from, other.From}), other.To
+		}
+	}
+	return Common(spans, append(between, Span{from, math.MaxInt64}))
+}
+
 // A Tally holds the waits of one run. It is safe for concurrent use.
 type Tally struct {
 	mutex sync.Mutex
 	spans []Span // in order, and apart
+	sums  [len(causeNames)]time.Duration
 }
 
 // Add takes waits in any order. Time that two of them share counts once.

@@ -1,0 +1,112 @@
+package execute
+
+import (
+	"fmt"
+	"runtime"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/quarrylabs/quarry/internal/insight/steplog"
+	"github.com/quarrylabs/quarry/internal/sandbox/waits"
+)
+
+func TestTheLastRunAfterHoldUpsLeavesItsBuilderAProcessor(t *testing.T) {
+	runs, held := 0, 0
+	holdUp := func() {
+		if held < min(runs, mostHoldUps) {
+			held++
+			time.Sleep(3 * waits.Limit)
+		}
+	}
+	hooks := Hooks{Starting: func() { runs++ }, Printed: &steplog.Buffer{Echo: onPrint(holdUp)}}
+	voids := 0
+	hooks.HeldUp = func() { voids++ }
+	r := newRig(t, 1<<30)
+	attempt, err := r.tryWith(hooks, shell(`perl -e 'syswrite STDOUT, "x" x 1e6'; nproc >out`, "out"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	got, want := string(r.bytes(attempt.Outputs[0].Ref)), fmt.Sprintln(max(runtime.NumCPU()-1, 1))
+	if got != want || voids != mostHoldUps {
+		t.Errorf("after %d void runs it had %q processors, want %q", voids, got, want)
+	}
+}
+
+func TestARunThatWaitedForTheTracerIsFollowedByOneWithout(t *testing.T) {
+	runs := 0
+	meddle := func() {
+		step := process("perl")
+		if runs > 1 {
+			_ = syscall.Kill(step, syscall.SIGWINCH)
+			return
+		}
+		whileSupervisorStops(t, step, func() {
+			_ = syscall.Kill(step, syscall.SIGURG)
+			time.Sleep(2 * waits.Limit)
+		})
+	}
+	r := newRig(t, 1<<30)
+	hooks := Hooks{Starting: func() { runs++ }, Printed: &steplog.Buffer{Echo: onPrint(meddle)}}
+	attempt, err := r.tryWith(hooks, inWorkspace(`exec perl -e '$SIG{URG} = sub { $go = 1 }; $SIG{WINCH} = sub { exit };
+		warn "ready\n"; sleep 1 until $go; mkdir "held"; exit 1'`), r.mounts(files{"b": "/", "s": "/"})...)
+	if err != nil {
+		t.Fatal(err)
+	} else if attempt.workspace.report.Unsure == "" {
+		t.Error("the next run was observed")
+	}
+}
+
+// A builder takes each round in which it is continued for one that it has missed.
+func TestAGapOfBuilderAndSupervisorCountsOnlyIfAFileWasAskedFor(t *testing.T) {
+	r := unguarded.newRig(t, 1<<30)
+	isHeldUp := func(meanwhile syscall.Signal) (held bool) {
+		var first sync.Once
+		meddle := func() {
+			step := process("perl")
+			first.Do(func() {
+				time.Sleep(waits.Limit)
+				whileSupervisorStops(t, step, func() {
+					_ = syscall.Kill(step, meanwhile)
+					for began := time.Now(); time.Since(began) < 2*waits.Limit; time.Sleep(10 * time.Millisecond) {
+						_ = syscall.Kill(syscall.Getpid(), syscall.SIGCONT)
+					}
+				})
+				time.Sleep(waits.Limit)
+			})
+			_ = syscall.Kill(step, syscall.SIGWINCH)
+		}
+		hooks := Hooks{HeldUp: func() { held = true }, Printed: &steplog.Buffer{Echo: onPrint(meddle)}}
+		_, _ = r.tryWith(hooks, shell(`exec perl -e '$SIG{URG} = sub { -e "/usr/new" }; $SIG{WINCH} = sub { exit 1 };
+			warn "ready\n"; sleep 1 while 1'`, "out"))
+		return held
+	}
+	held := isHeldUp(0)
+	if held && isHeldUp(0) { // on a loaded machine, the first run's own start may fall into the gap
+		t.Error("a run that asked for nothing was void")
+	}
+	if !isHeldUp(syscall.SIGURG) {
+		t.Error("a run that asked for a file stood")
+	}
+}
+
+// whileSupervisorStops takes a step's main process.
+func whileSupervisorStops(t *testing.T, step int, do func()) {
+	supervisor := parentOf(parentOf(step))
+	if supervisor <= 1 {
+		t.Error("the step has no supervisor")
+		return
+	}
+	_ = syscall.Kill(supervisor, syscall.SIGSTOP)
+	_ = unix.Waitid(unix.P_PID, supervisor, nil, unix.WSTOPPED, nil)
+	do()
+	_ = syscall.Kill(supervisor, syscall.SIGCONT)
+}
+
+func parentOf(pid int) (parent int) {
+	_, _ = fmt.Sscan(statusOf(pid, "PPid"), &parent)
+	return parent
+}
