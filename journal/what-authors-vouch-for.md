@@ -21,6 +21,6 @@ The two also bound a file's size, links and attributes differently.
 - BPF at the end of every system call could see them. It puts every call of the machine on the kernel's slow path, and a test that uses up its descriptors on purpose would never have a run that counts. That was not built.
 - `EINTR` from a step's own signal is part of ordinary running, and so is an I/O error that it provokes. A real one reaches only a step that has outgrown its memory, since the others write to no disk.
 
-**A `portable` step's path.** Whether an output depends on the path is a property of the program: a checksum of the path looks like any other bytes. A second run elsewhere can show that it does, but never that it does not. See [the report](bugs/portable-part-of-a-path.md).
+**A `portable` step's path.** Whether an output depends on the path is a property of the program: a checksum of the path looks like any other bytes. The builder's second run elsewhere shows that, but never that the program would not single out a third path. See [the report](bugs/portable-part-of-a-path.md).
 
 **Translated ninja builds** have [their own proof](translation-without-guesses.md#what-cannot-be-told).

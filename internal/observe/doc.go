@@ -20,6 +20,8 @@
 //   - It looked into a mount that its command does not name, or beside a mount at a path that nothing names, as a
 //     search upwards does.
 //   - A mount lies in /usr, where tools search unasked.
+//   - Its command is not understood, and it or a text file in a mount asks for the working directory, or a second run
+//     at other paths differed. The builder judges that.
 //
 // Nor is it shared if, in the step that would take it:
 //   - A mount covers a path that the run looked at. Without a root, that is all of /usr.

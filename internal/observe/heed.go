@@ -19,11 +19,7 @@ func (r *Record) Heed(w *step.Workspace, found Finding) {
 // HeedTexts is Heed for a run's command, in which only the mounts' own paths move, and for the findings in all of its files.
 func (r *Record) HeedTexts(command *step.Command, findings []Finding) {
 	w := command.Workspace
-	texts, spellings := slices.Clone(command.Run), w.Spellings()
-	for _, variable := range command.Env {
-		texts = append(texts, variable.Value)
-	}
-	text := strings.Join(texts, "\n")
+	text, spellings := textOf(command), w.Spellings()
 	if slices.ContainsFunc(spellings.Relative(), func(way string) bool { return strings.Contains(text, way) }) {
 		r.Layout = layoutOf(w)
 	}
@@ -43,6 +39,14 @@ func (r *Record) HeedTexts(command *step.Command, findings []Finding) {
 	all.Avoid = newOutline(all.Avoid)
 	all.Holds = all.Holds || command.PinsMounts() || r.entersUntold(w, text) || r.straysUntold(w, all.Avoid, unseen(made.beside, seen.beside))
 	r.Heed(w, all)
+}
+
+func textOf(command *step.Command) string {
+	texts := slices.Clone(command.Run)
+	for _, variable := range command.Env {
+		texts = append(texts, variable.Value)
+	}
+	return strings.Join(texts, "\n")
 }
 
 // entersUntold reports whether the run looked into a mount that its command does not lead to. It has then pieced the path together.

@@ -6,8 +6,8 @@ package observe
 // input tree allow. The kernel's way is among them, so a Record may hold too much, and never
 // too little. Where that is not certain, the Record is of the whole tree.
 //
-// HoldsPath and Terms are evidence, not proof. A portable step vouches for the rest: that it does not measure a mount's
-// path or piece it together, and examines the parents of a mount only on its way there.
+// HoldsPath and Terms are evidence, not proof. A portable step vouches for the rest: that it singles out no path
+// where it has not run, and examines the parents of a mount only on its way there.
 
 import (
 	"maps"

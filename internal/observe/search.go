@@ -36,6 +36,7 @@ type Finding struct {
 	Avoid Outline // the absolute paths that it names
 	// Made is what an output has of a mount's path, and Seen what any other text has.
 	Made, Seen Pieces
+	Asking     Asking // only of a Source that is text
 }
 
 // A Search is an io.Writer that reads one text.
@@ -50,6 +51,7 @@ type Search struct {
 	binary    bool
 	inert     bool // it is an output, an object or an archive, none of which tells the step what to do
 	holds     bool
+	asking    Asking
 	avoid     []uint32
 	pieces    Pieces
 }
@@ -126,7 +128,7 @@ func (s *Search) In(text string) Finding {
 	if s.role == Output {
 		return Finding{Made: s.pieces}
 	}
-	return Finding{Avoid: newOutline(s.avoid), Seen: s.pieces}
+	return Finding{Avoid: newOutline(s.avoid), Seen: s.pieces, Asking: s.asking}
 }
 
 func (s *Search) read(text []byte) {
@@ -140,6 +142,9 @@ func (s *Search) read(text []byte) {
 	s.holds = s.holds || s.role == Output && slices.ContainsFunc(s.parents, func(parent []byte) bool {
 		return (!s.binary || len(parent) >= minBinaryPath) && namesWhole(text, parent)
 	})
+	if s.role == Source && !s.binary {
+		s.asking = max(s.asking, askingOf(text))
+	}
 	s.readNeighbours(text)
 	s.readNames(text)
 	for end := 0; !s.inert && !s.holds; {

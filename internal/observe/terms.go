@@ -40,6 +40,11 @@ func (r *Record) Terms() Terms {
 // Fits reports whether w meets the Terms. A Record counts for w only if it does.
 func (r *Record) Fits(w *step.Workspace) bool { return r.Terms().Fits(w) }
 
+// KeepsLastName reports whether the Terms ask that a mount's path ends as it does.
+func (r *Record) KeepsLastName(mount step.Place) bool {
+	return slices.Contains(r.LastNames, placeName(mount))
+}
+
 // Fits reports whether w meets the terms.
 func (t Terms) Fits(w *step.Workspace) bool {
 	if t.Layout != "" && t.Layout != layoutOf(w) {

@@ -32,9 +32,8 @@ type Workspace struct {
 	Mounts []Place // sorted by name; none lies in another
 	Dir    string  // the working directory: absolute, clean, and in one of Places
 	// Portable lets checkouts at other paths share a run: in a second checkout of GLib, 146 of 1,431 edges ran. It is
-	// off unless a recipe asks, since a path that was hashed or compressed cannot be seen, and would give a wrong hit.
-	// Turn it on for commands known to do neither. See journal/bugs/portable-results.md, and journal/ninja-projects.md for
-	// the figure.
+	// off unless a recipe asks, since most other commands than compiles then run twice, and a test for one path cannot
+	// be seen. See journal/bugs/portable-part-of-a-path.md, and journal/ninja-projects.md for the figure.
 	Portable bool // the result may serve at other mount paths, unless it is seen to hold them
 	// Root, if set, names the top-level directory of the input tree that appears at /, in place of the system image.
 	Root string

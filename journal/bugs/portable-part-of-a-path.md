@@ -28,15 +28,27 @@ A small project, built by CMake and by Meson in four checkouts of different name
 **What a review found.** These still gave wrong hits, and are now cases of the second test: a last name that begins with an unusual sign, as `Übung` and `@acme` do, or has one early; a file of just that name; the name before a full stop; a parent after `file://`; and a doubled slash.
 The whole last name is now sought beside its plain part. So a program that is named after its checkout is linked again in a checkout of another name, although its command spells that name. A tester of the fix saw 1 step of 6 run again for it, under CMake and Meson alike.
 
-## What is still open
+## What no search finds
 
-An output can hold what no search finds: a path's checksum or length, a name from its midst, a last name within a word that a source has too, or one whose first sign a tool has escaped.
-A parent of one name is not sought within another path, as in `stage/work/lib`, since `/home` and `/src` are there by chance in many projects. `TestPortableResultDoesNotServeWithWhatItMadeOfItsPath` shows three of those, and is expected to fail.
-No search can close this, since a program may compute anything from its path. Nor does a second run at another path prove anything of a third: a step may test for any one name.
-Only sharing nothing between paths is sure, and that is what a step without `portable` gets.
+An audit showed that an output can still hold a path's checksum or length, or a name from its midst.
+
+**Fix.** A command is *understood* if the rules of `quarry ninja` know all that it does with a path. The client says so by a variable, and the builder applies the same rules to a plain compile, link or copy with its own system's tools. For any other command:
+
+- The result keeps to its path if the command, or a text file that it read in a mount, has a word that asks for the directory (`observe/asking.go`).
+- Otherwise it runs again at paths of another depth, whose names all differ in length, first and last byte. The result is shared only if the outputs, the removals and the looks agree (`execute/elsewhere.go`). That run stores nothing, and its failure fails nothing.
+
+**Tests.** `TestPortableResultDoesNotServeWithWhatItMadeOfItsPath`, `TestPortableResultIsComparedWithARunElsewhere` and `TestPortableScriptThatAsksWhereItIsServesNoOtherPath` fail without it. `TestOnlyAPortableCommandThatIsNotUnderstoodRunsElsewhere` guards the cost.
+A case of `TestWorkspaceHoldsItsPath` showed with `pwd` that a path in the log ties no result. It now prints a path with `echo`.
+
+**Cost.** A portable step that is not understood runs twice, unless a search has tied it to its path. So do some edges of a 0.8 client, which sets no variable. A source that only happens to say `cwd` loses such a step its hits at other paths.
 
 | way | outcome |
 | --- | --- |
-| Share no run that asks for its directory. | Built, by having the tracer hold `getcwd`. The marked test passed. But each shell asks as it starts, and so does GCC's `cc1`, even without `-g`. Twelve rightful hits of the tests were lost, and a plain compile's. It is also no proof, since the command and its variables spell the path. |
-| Run each portable step at one fixed path. | Not built. All checkouts would agree, but on the checksum of a path that none of them has. A step must see the paths of its `mounts`, and `quarry ninja` must give what ninja would, so the first run would be wrong too. |
-| Run it again at another path, and share it if both agree. | Not built. It would find checksums and pieces, though no test for one name. Each portable compile would run twice, against the promise that a step runs once. This is the way left to try. |
+| Share no run that calls `getcwd`. | Built. But each shell asks as it starts, and so does GCC's `cc1`. Twelve rightful hits of the tests were lost, and a plain compile's. |
+| Run each portable step at one fixed path. | Not built. A step must see the paths of its `mounts`, so the first run would be wrong too. |
+| Make the run elsewhere first. | Not built. Steps that hold their path would run twice as well. |
+
+## What no design can mend
+
+A program may test its path for any one name, with no such word in any text. Take two programs that act alike wherever Quarry has run them, one of which has that test. Nothing tells them apart but a run at the very path that would take the hit.
+So only sharing nothing is sure, and that is what a step without `portable` gets. `TestPortableResultDoesNotServeAPathThatItWouldHaveSingledOut` is marked.

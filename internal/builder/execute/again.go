@@ -45,6 +45,8 @@ const mostMisleadings = 2
 type way struct {
 	onDisk, copied, stalled, checked, unobserved, unheld, apart bool
 
+	elsewhere bool // it is only compared: see elsewhere.go
+
 	holdUps     int
 	misleadings int
 	raised      *trees.Tree       // see toRaise

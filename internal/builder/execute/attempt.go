@@ -168,7 +168,7 @@ func (a *Attempt) run(ctx context.Context, task *step.Task, output *log) error {
 	} else if err != nil {
 		a.attachLog(ctx, err, output)
 		return a.storeReports(ctx, err)
-	} else if err := a.clear(); err != nil {
+	} else if err := a.clear(); err != nil || a.way.elsewhere {
 		return err
 	}
 	if a.addLog(output); isGenerator(command) {
@@ -296,7 +296,7 @@ func (a *Attempt) prepare(ctx context.Context, task *step.Task, command *step.Co
 	}
 	a.root.find(inputs, command)
 	request := staging.Request{
-		Inputs: inputs.Root, Parents: parents, Checked: a.way.checked,
+		Inputs: inputs.Root, Parents: parents, Checked: a.way.checked, Held: a.way.elsewhere,
 		Movable: a.executor.config.Guarded && a.workspace == nil,
 		Overlay: a.workspace != nil, Copied: a.way.copied, Raised: a.way.raised, OnDisk: a.way.onDisk,
 	}

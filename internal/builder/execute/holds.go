@@ -39,8 +39,11 @@ type pathSearch struct {
 	holds    bool // so nothing more need be read
 }
 
-// searchTexts has the record of a portable run heed its command, its outputs, its inputs and the system's files.
-func (a *Attempt) searchTexts(ctx context.Context, command *step.Command, record *observe.Record) error {
+// searchTexts has the record of a portable run heed its command, its outputs, its inputs and the system's files,
+// and then a run elsewhere.
+func (a *Attempt) searchTexts(
+	ctx context.Context, task *step.Task, command *step.Command, record *observe.Record,
+) error {
 	w := a.workspace
 	s := &pathSearch{
 		Attempt: a,
@@ -78,7 +81,12 @@ func (a *Attempt) searchTexts(ctx context.Context, command *step.Command, record
 			return err
 		}
 	}
-	record.HeedTexts(command, s.findings)
+	if record.HeedTexts(command, s.findings); record.HoldsPath || a.isUnderstood(command) {
+		return ctx.Err()
+	}
+	if record.HeedAsking(command, s.findings); !record.HoldsPath {
+		record.Heed(w.Workspace, observe.Finding{Holds: !a.repeatsElsewhere(ctx, task, command, record)})
+	}
 	return ctx.Err()
 }
 

@@ -149,8 +149,8 @@ func (a *Attempt) observe(ctx context.Context, task *step.Task, command *step.Co
 	record.Add(a.result.Consulted)
 	exact, portable := step.Families(task.Command, step.System(task.Image, task.Inputs))
 	record.Heed(w.Workspace, observe.Finding{Holds: portable == content.Digest{}})
-	if record.Removed = a.result.Changes.Removed; !record.HoldsPath && len(w.Mounts) > 0 {
-		if err := a.searchTexts(ctx, command, record); err != nil {
+	if record.Removed = a.result.Changes.Removed; !record.HoldsPath && len(w.Mounts) > 0 && !a.way.elsewhere {
+		if err := a.searchTexts(ctx, task, command, record); err != nil {
 			return err
 		}
 	}

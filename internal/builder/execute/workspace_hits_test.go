@@ -9,7 +9,6 @@ import (
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/observe"
 	"github.com/quarrylabs/quarry/internal/step"
-	"github.com/quarrylabs/quarry/internal/testkit"
 )
 
 // A rival is a second step, which may take the result of a first.
@@ -235,7 +234,6 @@ func TestPortableResultDoesNotServeWithAPieceOfItsPath(t *testing.T) {
 }
 
 func TestPortableResultDoesNotServeWithWhatItMadeOfItsPath(t *testing.T) {
-	testkit.KnownBug(t, "portable-part-of-a-path", "a hit is true")
 	const moved = "/srv/other/q /srv/other/site"
 	judgeRivals(t, map[string]rival{
 		"its checksum":                       {script: `pwd | cksum >out`, to: moved},

@@ -75,7 +75,7 @@ func TestWorkspaceHoldsItsPath(t *testing.T) {
 	r := newRig(t, 1<<30)
 	tree := files{"s/a.c": "a", "s/list": "/home/ada/code/a.c", "s/unread": "/home/ada/code", "b": "/"}
 	for script, want := range map[string]bool{
-		"cp /home/ada/code/a.c .; cat ../code/a.c; pwd": false,
+		"cp /home/ada/code/a.c .; cat ../code/a.c; echo /home/ada/code": false,
 		"pwd >o":                               true,
 		"echo ../code >o":                      true,
 		"(head -c 65530 /dev/zero; pwd) >o":    true,

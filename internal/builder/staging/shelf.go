@@ -83,6 +83,18 @@ func (s *shelf) open(ctx context.Context, tree *trees.Tree) (dir string, release
 	}
 }
 
+// find returns the directory of a tree that the caller has open.
+func (s *shelf) find(tree *trees.Tree) (dir string, err error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, c := range s.copies {
+		if c.tree.Ref == tree.Ref && c.users > 0 {
+			return c.dir, nil
+		}
+	}
+	return "", os.ErrNotExist
+}
+
 func (s *shelf) leaveLine(ticket int) {
 	s.settle(func() { s.line = slices.DeleteFunc(s.line, func(other int) bool { return other == ticket }) })
 }

@@ -54,6 +54,7 @@ type Request struct {
 	Parents []string    // directories to make, each after its own parent
 	Habit   views.Habit // of steps like this, if it is known
 	Checked bool        // damaged files are found before the run, and not by its reads
+	Held    bool        // the caller has another Stage of the same trees, and so must not wait for room
 
 	Root *trees.Tree // nil, which needs a builder without FUSE, is the machine's own system
 	Host views.Host  // has those of Root's files that the cache does not
@@ -90,6 +91,7 @@ type Stage struct {
 	Waits waits.Tally // all of the run's, once it has ended
 
 	lower, root sandbox.Dir
+	held        bool        // see Request
 	kept        *trees.Tree // if set, the inputs, whose copies go to the attic afterwards
 	views       []*views.View
 	copies      *views.Copies // after the run, if its overlay told of them
@@ -101,7 +103,7 @@ type Stage struct {
 // Stage prepares a run. A *content.MissingError, here or from Run, names missing files.
 // ctx must last until the step has ended.
 func (s *Stager) Stage(ctx context.Context, r Request) (*Stage, error) {
-	st := &Stage{Lower: trees.Empty}
+	st := &Stage{Lower: trees.Empty, held: r.Held}
 	st.ctx, st.abort = context.WithCancelCause(ctx)
 	if err := s.fill(st, r); err != nil {
 		st.Release()
@@ -171,7 +173,10 @@ func (s *Stager) fill(st *Stage, r Request) (err error) {
 func (st *Stage) show(
 	tree *trees.Tree, habit views.Habit, from *shelf, serve func() (*views.View, error),
 ) (sandbox.Dir, error) {
-	if from != nil {
+	if from != nil && st.held {
+		dir, err := from.find(tree)
+		return sandbox.Dir{Shelf: true, Name: path.Base(dir)}, err
+	} else if from != nil {
 		dir, release, err := from.open(st.ctx, tree)
 		if err == nil {
 			st.releases = append(st.releases, release)

@@ -5,6 +5,7 @@ package translate
 
 import (
 	"encoding/json"
+	"maps"
 	"strings"
 
 	"github.com/quarrylabs/quarry/internal/content"
@@ -53,6 +54,15 @@ func (s *Step) Name() string {
 		return edgePrefix + strings.NewReplacer("%", "%25", "^", "%5E").Replace(s.Output)
 	}
 	return s.Output
+}
+
+func (s *Step) environment() map[string]string {
+	if !s.Portability.Possible {
+		return s.Env
+	}
+	env := map[string]string{step.JudgedVariable: "1"}
+	maps.Copy(env, s.Env)
+	return env
 }
 
 type recipeJSON struct {
@@ -134,7 +144,8 @@ func (t *Translator) translate(steps []*Step, base map[string]string, command fu
 	for i, s := range steps {
 		if before := r.layering.before(i); s.Text != "" {
 			r.Steps[s.Name()] = &stepJSON{
-				Layers: append([]string{output(baseStep)}, before...), Run: commands[i], Env: s.Env, Platform: t.platform, Timeout: stepTimeout,
+				Layers: append([]string{output(baseStep)}, before...), Run: commands[i], Env: s.environment(),
+				Platform: t.platform, Timeout: stepTimeout,
 				Workspace: &workspaceJSON{
 					Mounts: t.mounts, Dir: t.Workspace.Dir, Portable: s.Portability.Possible, Root: t.Workspace.Root,
 				},
