@@ -5,14 +5,9 @@ The manual has [one list](../docs/sandbox.md#what-you-vouch-for) of what a recip
 A builder can keep a result right in three ways: make a thing the same everywhere, put it into the identity, or void a run that it touched.
 
 **The clock, chance and the machine.** Threads race, and `rdtsc`, `rdrand` and `cpuid` are no system calls. To make them the same takes one processor and a trap for each, and so the speed of every step. In the identity they would leave no hits. Nearly every step reads them and ignores what it read, so nothing can be voided either.
-Inode numbers, and the order and size of a directory, follow from the order of a step's own racing calls. On disk they follow from the disk too.
+Inode numbers, and the order and size of a directory, follow from the order of a step's own racing calls.
 
-**A file system's limits.** A step has a tmpfs, or [ext4](volumes.md) once its files outgrow its memory. `touch -d 2500-01-01 f` keeps that time in the first. In the second it gives 2446, since an inode has 34 bits for the seconds, and the call succeeds all the same.
-The two also bound a file's size, links and attributes differently.
-
-- It cannot be made the same. A tmpfs has no option for these, and seccomp cannot read a time, which is passed by a pointer. Our own FUSE file system could copy tmpfs's range, but is 3.4 times slower than ext4 for the largest steps, and has a bound on sizes too.
-- It cannot be in the identity, which is known before the run. Which file system a step gets follows from the peak of its own racing processes.
-- No run can be voided for it. The kernel cuts the time silently and counts nothing, and the file may be gone by the end.
+**A file system's type, blocks and holes.** A step has a tmpfs, an overlay, or [a volume](volumes.md) once its files outgrow its memory. Which it gets follows from the peak of its own racing processes, so no identity can hold it. The kernel names the type itself, and a tmpfs's holes go by the size of the pages that are free.
 
 **A call that fails.** The same step, given the same error, may handle it rightly or write a short output. From outside both exit with 0. So only voiding every run with such an error would do, and that needs the error.
 

@@ -169,7 +169,7 @@ func (l *line) call(ctx context.Context, r *request, spec *Spec, exposed *waits.
 	if l.called, l.ready = err == nil, false; err == nil && spec.Console != nil { // the pipes then stay empty
 		err = l.send(r, descriptorOf(spec.Console), descriptorOf(spec.Console))
 	} else if err == nil && r.OnDisk {
-		err = l.send(r, writeEnds[0], writeEnds[pipes-1], descriptorOf(spec.Space.volume.Served()))
+		err = l.send(r, writeEnds[0], writeEnds[pipes-1], descriptorOf(spec.Space.volume.Mount))
 	} else if err == nil {
 		err = l.send(r, writeEnds[0], writeEnds[pipes-1])
 	}

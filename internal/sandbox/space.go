@@ -30,7 +30,7 @@ type Space struct {
 func (s *Sandbox) CanOverlay() bool { return !s.diskOnly || s.fuse != nil }
 
 // NewSpace returns an empty Space. One on disk is for a step that Outgrew its memory, and holds its /tmp too.
-// That one takes /dev/fuse, and may give volume.ErrUnsupported.
+// That one takes /dev/fuse.
 func (s *Sandbox) NewSpace(onDisk bool) (*Space, error) {
 	if onDisk || s.diskOnly {
 		return s.newVolume()
@@ -91,7 +91,7 @@ func (s *Sandbox) newVolume() (*Space, error) {
 func (s *Space) furnish() (*Space, error) {
 	err := errors.Join(s.mkdir(upperName, 0o755), os.Mkdir(s.dir+workName, 0o700))
 	if s.OnDisk() {
-		err = errors.Join(err, s.mkdir(tmpName, os.ModeSticky|0o777))
+		err = errors.Join(err, os.Mkdir(s.dir+tmpName, 0), os.Chmod(s.dir+tmpName, os.ModeSticky|0o777))
 	}
 	if err != nil {
 		s.line.furnished = false

@@ -8,6 +8,8 @@ import (
 	"strings"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/quarrylabs/quarry/internal/sandbox/volume"
 )
 
 // Traits describes all that makes steps see, or be judged by, other things here than on another builder.
@@ -38,7 +40,7 @@ func probeOrder(dir string) (string, error) {
 	var listings []string
 	errs := []error{os.Mkdir(dir, 0o700)}
 	then := func(changes ...error) {
-		names, err := listing(dir)
+		names, err := volume.Listing(dir)
 		listings, errs = append(listings, strings.Join(names, "")), append(append(errs, changes...), err)
 	}
 	create := func(name string) error { return os.WriteFile(dir+name, nil, 0o600) }
@@ -49,14 +51,4 @@ func probeOrder(dir string) (string, error) {
 	then(unix.Renameat2(unix.AT_FDCWD, dir+"/e", unix.AT_FDCWD, dir+"/g", unix.RENAME_EXCHANGE))
 	then(os.Link(dir+"/a", dir+"/h"))
 	return strings.Join(listings, " "), errors.Join(errs...)
-}
-
-// listing returns a directory's names in the file system's order.
-func listing(dir string) ([]string, error) {
-	opened, err := os.Open(dir)
-	if err != nil {
-		return nil, err
-	}
-	defer release(opened)
-	return opened.Readdirnames(0)
 }

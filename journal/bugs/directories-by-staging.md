@@ -1,6 +1,6 @@
 # Directories looked different for one identity
 
-**Closed** by [files in memory](../running-steps.md), whose order is part of the image. `TestDirectoriesLookAlikeOnEveryFileSystem` shows it. Only a step that has its files on disk still sees the disk's directories. The rest of this report tells how things stood before.
+**Closed** by [files in memory](../running-steps.md), whose order is part of the image. `TestDirectoriesLookAlikeOnEveryFileSystem` shows it. A step on disk [sees the same](order-on-disk.md). The rest of this report tells how things stood before.
 
 **How it showed.** [The inputs choose](builders-past.md) between copies and an overlay, but there were two exceptions. A builder whose disk was mounted `noatime` gave every step an overlay. And a step ran again under one if a copy had changed while another program listed its directory.
 Under an overlay a directory has one link and another size, and renaming one of the inputs' fails with `EXDEV`. So a `du` could change a result, or fail a sound step.

@@ -1,13 +1,29 @@
-# Open: directories have another order on disk
+# Directories had another order on disk
 
-**How it shows.** A step that runs `find` lists its own files in one order in memory, and in another once they have outgrown that. Both runs have one identity, so the builder's limit decides which is recorded.
+**How it showed.** A step that ran `find` listed its own files in one order in memory, and in another once they had outgrown that. Both runs have one identity, so the builder's limit decided which was recorded.
 
 **Found by.** An audit of the journal.
 
-**Cause.** A tmpfs lists by the time of creation, and ext4 by a hash.
+**Cause.** A tmpfs lists by the time of creation. A guarded builder's volume was ext4, which lists by a hash, and an unguarded one's had the oldest first.
 
-**Why it has no fix.** Without its index, ext4 lists the oldest first, reuses the gaps of removed names, and searches a large directory from its start. No file system of the kernel's on a disk has tmpfs's order. Putting the place in the identity would need it to be known before the run. So an author [vouches](../what-authors-vouch-for.md) that no output depends on the order, as on any two machines.
+**Fix.** Every [volume](../volumes.md) is now Quarry's own file system. It learns the order from a tmpfs as it starts, since the rules for that and for renaming differ between kernels (`volume/order.go`).
+Comparing the two showed more, which is mended too: the size of a directory, times after 2446, the owner of `/tmp`, and on unguarded builders access control lists, `O_TMPFILE` and `SEEK_HOLE`.
 
-**An attempt.** Volumes were made without `dir_index`. After `touch a b c d; rm b; touch e`, memory listed `e d c a` and the disk `a e c d`. Creating 20,000 files in one directory took 16 s there, against 0.2 s in memory, on a loaded machine.
+No builder needs loop devices or `mkfs.ext4` any more. Without those, a guarded one had refused large inputs below [a deep directory](silent-cross-device.md), since it copies them to disk.
 
-**Test.** `TestDirectoriesHaveOneOrderInMemoryAndOnDisk` is marked.
+**Tests.** `TestDirectoriesHaveOneOrderInMemoryAndOnDisk` and `TestAStepSeesOnDiskWhatItSeesInMemory` fail without the fix. `TestAVolumeListsAsATmpfsDoes` draws changes at random. All ran only under Linux 7.3.
+
+**Cost.** A guarded step on disk is slower. These are single runs on three cores of a loaded machine.
+
+| step | ext4 | now | without the kernel's write cache |
+| --- | --- | --- | --- |
+| 1 GiB in writes of 1 MiB | 0.4 s | 2.0 s | 2.1 s |
+| 1 GiB from `head`, and read again | 2.0 s | 3.7 s | 29 s |
+| 200,000 writes of 100 bytes | 0.6 s | 0.6 s | 37 s |
+| `/usr/include` copied twice and removed | 4.2 s | 25 s | 20 s |
+
+The server keeps names in its memory, which no step's limit counts.
+
+**What failed.** Ext4 without `dir_index` lists the oldest first and reuses gaps. Creating 20,000 files in one directory took 16 s there.
+
+**What is left.** The file system's type, a sparse file's count of blocks and the edges of its holes still differ. Those edges also vary from run to run in memory, with the size of the pages that the kernel has free.

@@ -96,7 +96,6 @@ func TestASilentCopyOfARangeWorksWithLargeInputs(t *testing.T) {
 }
 
 func TestDirectoriesHaveOneOrderInMemoryAndOnDisk(t *testing.T) {
-	testkit.KnownBug(t, "order-on-disk", "in another order")
 	r := guarded.newRig(t, 1<<30)
 	command := shell("mkdir d; (cd d; touch $(seq 20)); find d >out", "out")
 	inMemory := r.text(command)

@@ -20,7 +20,6 @@ import (
 	"github.com/quarrylabs/quarry/internal/builder/views"
 	"github.com/quarrylabs/quarry/internal/memo"
 	"github.com/quarrylabs/quarry/internal/sandbox"
-	"github.com/quarrylabs/quarry/internal/sandbox/volume"
 	"github.com/quarrylabs/quarry/internal/sandbox/waits"
 	"github.com/quarrylabs/quarry/internal/step"
 )
@@ -153,7 +152,7 @@ func (s *Stager) fill(st *Stage, r Request) (err error) {
 		st.Space, err = s.Sandbox.NewSpaceBy(likeness(copies))
 		st.kept = copies
 	}
-	if errors.Is(err, volume.ErrUnsupported) || errors.Is(err, errNoFuse) {
+	if errors.Is(err, errNoFuse) {
 		return step.Fail(step.LimitExceeded,
 			"the step's files passed its limit of %d MiB of memory, and its builder cannot keep them on disk: %v",
 			s.Sandbox.Limits().MemoryBytes>>20, err)

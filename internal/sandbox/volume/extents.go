@@ -61,8 +61,11 @@ func (f *files) punch(n *node, from, to uint64) {
 			f.discard(start, extentBytes)
 			f.spare = append(f.spare, start)
 			delete(n.extents, extent)
-		} else if high = min(high, n.Size); low < high {
-			f.transfer(n, make([]byte, high-low), low, true)
+		} else if end := min(high, n.Size); low < end {
+			f.transfer(n, make([]byte, end-low), low, true)
+			if low, high = (low+blockBytes-1)/blockBytes*blockBytes, high/blockBytes*blockBytes; low < high {
+				f.discard(start+low%extentBytes, high-low)
+			}
 		}
 	}
 }
@@ -84,6 +87,7 @@ func (f *files) recount(n *node) {
 }
 
 func (f *files) Read(_ cancel, in *fuse.ReadIn, data []byte) (fuse.ReadResult, fuse.Status) {
+	defer f.lock().Unlock()
 	n := f.nodes[in.NodeId]
 	data = data[:min(uint64(in.Size), n.Size-min(in.Offset, n.Size))]
 	f.transfer(n, data, in.Offset, false)
@@ -91,15 +95,22 @@ func (f *files) Read(_ cancel, in *fuse.ReadIn, data []byte) (fuse.ReadResult, f
 }
 
 func (f *files) Write(_ cancel, in *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
+	defer f.lock().Unlock()
 	n := f.nodes[in.NodeId]
 	f.transfer(n, data, in.Offset, true)
 	n.Size = max(n.Size, in.Offset+uint64(len(data)))
-	n.modified()
+	if in.WriteFlags&fuse.WRITE_CACHE == 0 { // or else the kernel has kept the time
+		n.modified()
+	}
+	if in.WriteFlags&fuse.WRITE_KILL_SUIDGID != 0 {
+		n.dropPrivileges()
+	}
 	f.recount(n)
 	return uint32(len(data)), fuse.OK
 }
 
 func (f *files) Fallocate(_ cancel, in *fuse.FallocateIn) fuse.Status {
+	defer f.lock().Unlock()
 	n, end := f.nodes[in.NodeId], in.Offset+in.Length
 	defer f.recount(n)
 	if mode := in.Mode &^ unix.FALLOC_FL_KEEP_SIZE; mode == unix.FALLOC_FL_PUNCH_HOLE {
@@ -116,4 +127,47 @@ func (f *files) Fallocate(_ cancel, in *fuse.FallocateIn) fuse.Status {
 		f.resize(n, end)
 	}
 	return fuse.OK
+}
+
+// Lseek finds data or a hole, once the kernel has written out what it holds of the file.
+func (f *files) Lseek(_ cancel, in *fuse.LseekIn, out *fuse.LseekOut) fuse.Status {
+	if status := f.server.InodeNotify(in.NodeId, 0, 0); !status.Ok() {
+		endOn(unix.Errno(status))
+	}
+	wantsData := in.Whence == unix.SEEK_DATA
+	found, size := f.seek(in.NodeId, in.Offset, wantsData)
+	if out.Offset = found; in.Offset >= size || wantsData && found == size {
+		return fuse.Status(unix.ENXIO)
+	}
+	return fuse.OK
+}
+
+// seek returns the file's size if it finds nothing.
+func (f *files) seek(id, at uint64, wantsData bool) (found, size uint64) {
+	defer f.lock().Unlock()
+	n := f.nodes[id]
+	for gaps := 0; at < n.Size; {
+		start, placed := n.extents[at/extentBytes]
+		switch isData := placed && *f.sumAt(start + at%extentBytes/blockBytes*blockBytes) != 0; {
+		case isData == wantsData:
+			return at, n.Size
+		case placed:
+			at += blockBytes - at%blockBytes
+		case gaps < len(n.extents):
+			at, gaps = at+extentBytes-at%extentBytes, gaps+1
+		default: // a hole may be far longer than all of the data
+			at = n.nextExtent(at)
+		}
+	}
+	return n.Size, n.Size
+}
+
+func (n *node) nextExtent(after uint64) uint64 {
+	next := n.Size
+	for extent := range n.extents {
+		if extent*extentBytes > after {
+			next = min(next, extent*extentBytes)
+		}
+	}
+	return next
 }

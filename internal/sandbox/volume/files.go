@@ -1,14 +1,14 @@
 package volume
 
-// A whole file system, for a user who can have no loop device. Names and attributes are in memory, and bytes in blocks.
+// A whole file system, which acts as a tmpfs does. Names and attributes are in memory, and bytes in blocks.
 // The kernel checks permissions, kinds and whether names exist, and keeps locks, pipes and sockets.
 // What is left out gets ENOSYS, after which it does without.
 
 import (
 	"maps"
 	"slices"
-	"sort"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -16,6 +16,9 @@ import (
 )
 
 const forever = 1 << 32 // seconds
+
+// entryBytes is what a name adds to its directory's size.
+const entryBytes = 20
 
 type cancel = <-chan struct{}
 
@@ -41,6 +44,10 @@ type link struct {
 type files struct {
 	fuse.RawFileSystem
 	*blocks
+	server *fuse.Server
+	order  order
+
+	mutex  sync.Mutex
 	nodes  map[uint64]*node
 	serial uint64
 	end    uint64   // of the extents that were ever used
@@ -48,19 +55,40 @@ type files struct {
 	taken  uint64   // bytes, by all files
 }
 
-func newFiles(b *blocks) *files {
-	f := &files{RawFileSystem: fuse.NewDefaultRawFileSystem(), blocks: b, nodes: map[uint64]*node{}}
-	root := f.newNode(unix.S_IFDIR | 0o700)
+func newFiles(b *blocks, o order) *files {
+	f := &files{RawFileSystem: fuse.NewDefaultRawFileSystem(), blocks: b, order: o, nodes: map[uint64]*node{}}
+	root := f.newNode(unix.S_IFDIR|0o700, fuse.Owner{})
 	root.Nlink, root.parent = 1, root.Ino
 	return f
 }
 
-func (f *files) newNode(mode uint32) *node {
+func (f *files) Init(server *fuse.Server) { f.server = server }
+
+func (f *files) lock() *sync.Mutex {
+	f.mutex.Lock()
+	return &f.mutex
+}
+
+func (f *files) newNode(mode uint32, owner fuse.Owner) *node {
 	f.serial++
-	n, now := &node{Attr: fuse.Attr{Ino: f.serial, Mode: mode, Blksize: extentBytes}}, time.Now()
+	n, now := &node{Attr: fuse.Attr{Ino: f.serial, Mode: mode, Owner: owner, Blksize: extentBytes}}, time.Now()
 	n.SetTimes(&now, &now, &now)
 	if f.nodes[n.Ino] = n; n.IsDir() {
-		n.children, n.Size = map[string]*link{}, blockBytes
+		n.children = map[string]*link{}
+	}
+	return n
+}
+
+// create gives the new node no name if that is empty.
+func (f *files) create(in *fuse.InHeader, name string, mode, umask uint32) *node {
+	dir, n := f.nodes[in.NodeId], f.newNode(mode, in.Owner)
+	if n.inherit(dir, umask); dir.Mode&unix.S_ISGID != 0 {
+		if n.Gid = dir.Gid; n.IsDir() {
+			n.Mode |= unix.S_ISGID
+		}
+	}
+	if name != "" {
+		f.attach(dir, name, n, false)
 	}
 	return n
 }
@@ -68,10 +96,16 @@ func (f *files) newNode(mode uint32) *node {
 func (n *node) changed()  { n.SetTimes(nil, nil, new(time.Now())) }
 func (n *node) modified() { now := time.Now(); n.SetTimes(nil, &now, &now) }
 
+func (n *node) dropPrivileges() {
+	if n.Mode &^= unix.S_ISUID; n.Mode&unix.S_IXGRP != 0 {
+		n.Mode &^= unix.S_ISGID
+	}
+}
+
 func (n *node) attr() fuse.Attr {
 	attr := n.Attr
 	if n.IsDir() && n.Nlink > 0 {
-		attr.Nlink = 2 + n.subdirs
+		attr.Nlink, attr.Size = 2+n.subdirs, entryBytes*uint64(2+len(n.children))
 	}
 	return attr
 }
@@ -82,37 +116,49 @@ func (n *node) handOver(out *fuse.EntryOut) fuse.Status {
 	return fuse.OK
 }
 
-func (f *files) attach(dir *node, name string, n *node) *node {
-	f.serial++
-	l := &link{name, f.serial, n}
-	dir.children[name], dir.listing, n.parent = l, append(dir.listing, l), dir.Ino
+// attach replaces what has that name. The name is then the directory's newest, unless it stays where it was.
+func (f *files) attach(dir *node, name string, n *node, stays bool) *node {
+	if l := dir.children[name]; l != nil && stays {
+		dir.lose(l.node)
+		l.node = n
+	} else {
+		dir.detach(name)
+		f.serial++
+		l = &link{name, f.serial, n}
+		dir.children[name], dir.listing = l, append(dir.listing, l)
+	}
 	if n.Nlink++; n.IsDir() {
 		dir.subdirs++
+		n.parent = dir.Ino
 	}
 	n.changed()
 	dir.modified()
 	return n
 }
 
-// detach returns nil if the name is free.
-func (dir *node) detach(name string) (n *node) {
+// detach does nothing if the name is free.
+func (dir *node) detach(name string) {
 	l := dir.children[name]
 	if l == nil {
-		return nil
+		return
 	}
-	n, l.node = l.node, nil
+	dir.lose(l.node)
+	l.node = nil
 	if delete(dir.children, name); len(dir.listing) > 2*len(dir.children) {
 		dir.listing = slices.DeleteFunc(dir.listing, func(l *link) bool { return l.node == nil })
 	}
+}
+
+func (dir *node) lose(n *node) {
 	if n.Nlink--; n.IsDir() {
 		dir.subdirs--
 	}
 	n.changed()
 	dir.modified()
-	return n
 }
 
 func (f *files) Lookup(_ cancel, in *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
+	defer f.lock().Unlock()
 	if len(name) > unix.NAME_MAX {
 		return fuse.Status(unix.ENAMETOOLONG)
 	} else if l := f.nodes[in.NodeId].children[name]; l != nil {
@@ -122,6 +168,7 @@ func (f *files) Lookup(_ cancel, in *fuse.InHeader, name string, out *fuse.Entry
 }
 
 func (f *files) Forget(id, lookups uint64) {
+	defer f.lock().Unlock()
 	n := f.nodes[id]
 	if n.lookups -= lookups; n.lookups == 0 && n.Nlink == 0 {
 		f.resize(n, 0)
@@ -130,14 +177,26 @@ func (f *files) Forget(id, lookups uint64) {
 }
 
 func (f *files) GetAttr(_ cancel, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
+	defer f.lock().Unlock()
 	*out = fuse.AttrOut{AttrValid: forever, Attr: f.nodes[in.NodeId].attr()}
 	return fuse.OK
 }
 
 func (f *files) SetAttr(_ cancel, in *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {
+	defer f.lock().Unlock()
 	n := f.nodes[in.NodeId]
 	if mode, ok := in.GetMode(); ok {
-		n.Mode = n.Mode&unix.S_IFMT | mode
+		n.setMode(n.Mode&unix.S_IFMT | mode)
+	}
+	// Before a write through an overlay, the kernel asks for that by a request that sets nothing.
+	if in.Valid&fuse.FATTR_KILL_SUIDGID != 0 || in.Valid&^(fuse.FATTR_CTIME|fuse.FATTR_FH) == 0 && !n.IsDir() {
+		n.dropPrivileges()
+	}
+	if uid, ok := in.GetUID(); ok {
+		n.Uid = uid
+	}
+	if gid, ok := in.GetGID(); ok {
+		n.Gid = gid
 	}
 	if size, ok := in.GetSize(); ok {
 		f.resize(n, size)
@@ -154,29 +213,39 @@ func (f *files) SetAttr(_ cancel, in *fuse.SetAttrIn, out *fuse.AttrOut) fuse.St
 }
 
 func (f *files) Mknod(_ cancel, in *fuse.MknodIn, name string, out *fuse.EntryOut) fuse.Status {
-	return f.attach(f.nodes[in.NodeId], name, f.newNode(in.Mode)).handOver(out)
+	defer f.lock().Unlock()
+	return f.create(&in.InHeader, name, in.Mode, in.Umask).handOver(out)
+}
+
+func (f *files) Tmpfile(_ cancel, in *fuse.CreateIn, out *fuse.CreateOut) fuse.Status {
+	defer f.lock().Unlock()
+	return f.create(&in.InHeader, "", in.Mode, in.Umask).handOver(&out.EntryOut)
 }
 
 func (f *files) Mkdir(_ cancel, in *fuse.MkdirIn, name string, out *fuse.EntryOut) fuse.Status {
-	dir := f.nodes[in.NodeId]
-	return f.attach(dir, name, f.newNode(unix.S_IFDIR|in.Mode|dir.Mode&unix.S_ISGID)).handOver(out)
+	defer f.lock().Unlock()
+	return f.create(&in.InHeader, name, unix.S_IFDIR|in.Mode, in.Umask).handOver(out)
 }
 
 func (f *files) Symlink(_ cancel, in *fuse.InHeader, target, name string, out *fuse.EntryOut) fuse.Status {
-	n := f.newNode(unix.S_IFLNK | 0o777)
+	defer f.lock().Unlock()
+	n := f.newNode(unix.S_IFLNK|0o777, in.Owner)
 	n.target, n.Size = target, uint64(len(target))
-	return f.attach(f.nodes[in.NodeId], name, n).handOver(out)
+	return f.attach(f.nodes[in.NodeId], name, n, false).handOver(out)
 }
 
 func (f *files) Readlink(_ cancel, in *fuse.InHeader) ([]byte, fuse.Status) {
+	defer f.lock().Unlock()
 	return []byte(f.nodes[in.NodeId].target), fuse.OK
 }
 
 func (f *files) Link(_ cancel, in *fuse.LinkIn, name string, out *fuse.EntryOut) fuse.Status {
-	return f.attach(f.nodes[in.NodeId], name, f.nodes[in.Oldnodeid]).handOver(out)
+	defer f.lock().Unlock()
+	return f.attach(f.nodes[in.NodeId], name, f.nodes[in.Oldnodeid], false).handOver(out)
 }
 
 func (f *files) Unlink(_ cancel, in *fuse.InHeader, name string) fuse.Status {
+	defer f.lock().Unlock()
 	dir := f.nodes[in.NodeId]
 	if l := dir.children[name]; l != nil && len(l.node.children) > 0 {
 		return fuse.Status(unix.ENOTEMPTY)
@@ -189,40 +258,6 @@ func (f *files) Rmdir(_ cancel, in *fuse.InHeader, name string) fuse.Status {
 	return f.Unlink(nil, in, name)
 }
 
-func (f *files) Rename(_ cancel, in *fuse.RenameIn, oldName, newName string) fuse.Status {
-	from, to := f.nodes[in.NodeId], f.nodes[in.Newdir]
-	var left *node // at the old name
-	if in.Flags&unix.RENAME_EXCHANGE != 0 {
-		left = to.detach(newName)
-	} else if status := f.Unlink(nil, &fuse.InHeader{NodeId: in.Newdir}, newName); !status.Ok() {
-		return status
-	} else if in.Flags&unix.RENAME_WHITEOUT != 0 {
-		left = f.newNode(unix.S_IFCHR)
-	}
-	if f.attach(to, newName, from.detach(oldName)); left != nil {
-		f.attach(from, oldName, left)
-	}
-	return fuse.OK
-}
-
-func (*files) OpenDir(cancel, *fuse.OpenIn, *fuse.OpenOut) fuse.Status { return fuse.OK }
-
-// ReadDir goes by serials, which start after the dots', so a removal meanwhile hides no other name.
-func (f *files) ReadDir(_ cancel, in *fuse.ReadIn, out *fuse.DirEntryList) fuse.Status {
-	dir := f.nodes[in.NodeId]
-	for at := in.Offset; at < 2; at++ {
-		ino := [...]uint64{dir.Ino, dir.parent}[at]
-		out.AddDirEntry(fuse.DirEntry{Name: ".."[:at+1], Mode: unix.S_IFDIR, Ino: ino, Off: at + 1})
-	}
-	first := sort.Search(len(dir.listing), func(i int) bool { return dir.listing[i].serial > in.Offset })
-	for _, l := range dir.listing[first:] {
-		if n := l.node; n != nil && !out.AddDirEntry(fuse.DirEntry{Name: l.name, Mode: n.Mode, Ino: n.Ino, Off: l.serial}) {
-			break
-		}
-	}
-	return fuse.OK
-}
-
 func sized(value, into []byte) (uint32, fuse.Status) {
 	if copy(into, value) < len(value) {
 		return uint32(len(value)), fuse.ERANGE
@@ -231,6 +266,7 @@ func sized(value, into []byte) (uint32, fuse.Status) {
 }
 
 func (f *files) GetXAttr(_ cancel, in *fuse.InHeader, name string, into []byte) (uint32, fuse.Status) {
+	defer f.lock().Unlock()
 	if value, found := f.nodes[in.NodeId].attributes[name]; found {
 		return sized(value, into)
 	}
@@ -238,30 +274,41 @@ func (f *files) GetXAttr(_ cancel, in *fuse.InHeader, name string, into []byte) 
 }
 
 func (f *files) ListXAttr(_ cancel, in *fuse.InHeader, into []byte) (uint32, fuse.Status) {
+	defer f.lock().Unlock()
 	names := slices.Sorted(maps.Keys(f.nodes[in.NodeId].attributes))
 	return sized([]byte(strings.Join(append(names, ""), "\x00")), into)
 }
 
 func (f *files) SetXAttr(_ cancel, in *fuse.SetXAttrIn, name string, value []byte) fuse.Status {
+	defer f.lock().Unlock()
 	n := f.nodes[in.NodeId]
 	switch _, found := n.attributes[name]; {
-	case !strings.HasPrefix(name, "user."):
+	case name == accessACL:
+		n.setAccess(value)
+	case name != defaultACL && !strings.HasPrefix(name, "user.") && !strings.HasPrefix(name, "trusted."):
 		return fuse.ENOTSUP
 	case found && in.Flags&unix.XATTR_CREATE != 0:
 		return fuse.Status(unix.EEXIST)
 	case !found && in.Flags&unix.XATTR_REPLACE != 0:
 		return fuse.ENODATA
-	case n.attributes == nil:
-		n.attributes = map[string][]byte{}
+	default:
+		n.setAttribute(name, value)
 	}
-	n.attributes[name] = slices.Clone(value)
 	n.changed()
 	return fuse.OK
 }
 
+func (n *node) setAttribute(name string, value []byte) {
+	if n.attributes == nil {
+		n.attributes = map[string][]byte{}
+	}
+	n.attributes[name] = slices.Clone(value)
+}
+
 func (f *files) RemoveXAttr(_ cancel, in *fuse.InHeader, name string) fuse.Status {
+	defer f.lock().Unlock()
 	n := f.nodes[in.NodeId]
-	if _, found := n.attributes[name]; !found {
+	if _, found := n.attributes[name]; !found && name != accessACL && name != defaultACL {
 		return fuse.ENODATA
 	}
 	delete(n.attributes, name)
@@ -270,6 +317,7 @@ func (f *files) RemoveXAttr(_ cancel, in *fuse.InHeader, name string) fuse.Statu
 }
 
 func (f *files) StatFs(_ cancel, _ *fuse.InHeader, out *fuse.StatfsOut) fuse.Status {
+	defer f.lock().Unlock()
 	status := f.describe(out)
 	out.Bfree -= min(f.taken/blockBytes, out.Bfree)
 	out.Bavail, out.Files, out.Ffree = out.Bfree, out.Blocks+uint64(len(f.nodes)), out.Blocks

@@ -14,7 +14,6 @@ import (
 
 const (
 	serverName          = "quarry-volume"
-	asDevice, asFiles   = "device", "files"
 	socketFD, backingFD = 3, 4
 )
 
@@ -27,19 +26,20 @@ func Main() {
 	info, err := b.backing.Stat()
 	endOn(err)
 	b.size = uint64(info.Size())
-	// In a user namespace, allow_other would shut out the builder and its steps, which have this user.
-	system, options := fuse.RawFileSystem(newFiles(b)), "rootmode=40000,default_permissions"
-	if os.Args[1] == asDevice {
-		system, options = device{fuse.NewDefaultRawFileSystem(), b}, "rootmode=100000,allow_other"
-	}
+	order, err := learnOrder()
+	endOn(err)
+	system, options := newFiles(b, order), os.Args[1]
 	connection, err := unix.Open("/dev/fuse", unix.O_RDWR, 0)
 	endOn(os.NewSyscallError("open /dev/fuse", err))
 	mount, err := Mount("fuse", fmt.Sprint(options, ",user_id=0,group_id=0,fd=", connection))
 	endOn(err)
 	server, err := fuse.NewServer(exposed{system, connection}, fmt.Sprint("/dev/fd/", connection), &fuse.MountOptions{
-		MaxWrite: 1 << 20, SingleThreaded: true, DisableSplice: true, DisableReadDirPlus: true,
+		MaxWrite: 1 << 20, DisableSplice: true, DisableReadDirPlus: true,
 		ExplicitDataCacheControl: true, DisabledCapabilities: fuse.CAP_PASSTHROUGH | fuse.CAP_ATOMIC_O_TRUNC,
-		Logger: log.New(io.Discard, "", 0), PanicHandler: func(cause any) fuse.Status { panic(cause) },
+		EnableAcl: true,
+		// Without either of the last two, each small write would wait for the server.
+		ExtraCapabilities: fuse.CAP_DONT_MASK | fuse.CAP_WRITEBACK_CACHE | fuse.CAP_HANDLE_KILLPRIV_V2,
+		Logger:            log.New(io.Discard, "", 0), PanicHandler: func(cause any) fuse.Status { panic(cause) },
 	})
 	endOn(err)
 	endOn(unix.Sendmsg(socketFD, []byte{0}, unix.UnixRights(int(mount.Fd())), nil, 0))

@@ -1,12 +1,12 @@
 // Package volume makes file systems on a disk that is not trusted, and that other programs can reach.
-// Their bytes are in a file with no name, behind a FUSE server (blocks.go). For root that serves a loop device with ext4
-// (device.go), and for any other user a slower file system of its own (files.go).
+// Their bytes are in a file with no name, behind a FUSE server (blocks.go). That is a file system
+// of its own (files.go), since none of the kernel's on a disk looks to a step as a tmpfs does.
 //
 // Invariant: each block that the kernel reads is the one that it wrote, and each write is kept, or else the server has
 // ended before answering. So while Err is nil, nothing has happened to the files but through the mount.
 //
-// The server is a process of its own, since one that waits in the kernel for itself cannot be killed. Each layer lasts
-// just as long as the one above holds it, so all go with the last descriptor of the mount.
+// The server is a process of its own, since one that waits in the kernel for itself cannot be killed. It goes with
+// the last descriptor of the mount.
 package volume
 
 import (
@@ -21,30 +21,20 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// ErrUnsupported reports a machine that lacks a part of a Volume.
-var ErrUnsupported = errors.New("it takes loop devices, ext4 and mkfs.ext4")
-
 // A Volume is an empty file system at first. It takes room on the disk only for what is written to it.
 type Volume struct {
-	// Mount is detached.
+	// Mount is detached. Its statfs waits behind the server's reads and writes.
 	Mount *os.File
 
-	served *os.File // the FUSE mount
 	ended  chan struct{}
 	reason error // read only after ended
 }
 
 // New makes a Volume of that size on the disk of dir.
-func New(dir string, size int64, asRoot bool) (_ *Volume, err error) {
+func New(dir string, size int64, asRoot bool) (*Volume, error) {
 	v := &Volume{ended: make(chan struct{})}
 	if err := v.serve(dir, size, asRoot); err != nil {
 		return nil, err
-	}
-	if v.Mount = v.served; asRoot {
-		if v.Mount, err = mountExt4(v.served); err != nil {
-			defer v.Close()
-			return nil, errors.Join(v.Err(), err)
-		}
 	}
 	return v, nil
 }
@@ -64,12 +54,15 @@ func (v *Volume) serve(dir string, size int64, asRoot bool) error {
 	}
 	defer func() { _ = unix.Close(pair[0]) }()
 	said, theirs, attributes := new(bytes.Buffer), os.NewFile(uintptr(pair[1]), "socket"), new(syscall.SysProcAttr)
+	const options = "rootmode=40000,default_permissions"
 	server := &exec.Cmd{
-		Path: "/proc/self/exe", Args: []string{serverName, asDevice}, ExtraFiles: []*os.File{theirs, backing},
-		Env: []string{"GOMAXPROCS=2", "GORACE=atexit_sleep_ms=0"}, Stderr: said, SysProcAttr: attributes,
+		Path: "/proc/self/exe", Args: []string{serverName, options + ",allow_other"},
+		ExtraFiles: []*os.File{theirs, backing},
+		Env:        []string{"GOMAXPROCS=2", "GORACE=atexit_sleep_ms=0"}, Stderr: said, SysProcAttr: attributes,
 	}
 	if attributes.Setpgid = true; !asRoot {
-		server.Args[1], attributes.Cloneflags = asFiles, unix.CLONE_NEWUSER|unix.CLONE_NEWNS
+		// In a user namespace, allow_other would shut out the builder and its steps, which have this user.
+		server.Args[1], attributes.Cloneflags = options, unix.CLONE_NEWUSER|unix.CLONE_NEWNS
 		attributes.UidMappings = []syscall.SysProcIDMap{{HostID: os.Geteuid(), Size: 1}}
 		attributes.GidMappings = []syscall.SysProcIDMap{{HostID: os.Getegid(), Size: 1}}
 	}
@@ -84,7 +77,7 @@ func (v *Volume) serve(dir string, size int64, asRoot bool) error {
 	_, length, _, _, _ := unix.Recvmsg(pair[0], make([]byte, 1), rights, unix.MSG_CMSG_CLOEXEC)
 	if messages, _ := unix.ParseSocketControlMessage(rights[:length]); len(messages) == 1 {
 		if fds, _ := unix.ParseUnixRights(&messages[0]); len(fds) == 1 {
-			v.served = os.NewFile(uintptr(fds[0]), "a volume")
+			v.Mount = os.NewFile(uintptr(fds[0]), "a volume")
 			return nil
 		}
 	}
@@ -122,15 +115,12 @@ func Mount(kind, options string) (*os.File, error) {
 
 func pathOf(file *os.File) string { return fmt.Sprint("/proc/self/fd/", file.Fd()) }
 
-// Served returns the FUSE mount, whose statfs waits behind the server's reads and writes.
-func (v *Volume) Served() *os.File { return v.served }
-
 // Done is closed when the server has ended. Err has the last word.
 func (v *Volume) Done() <-chan struct{} { return v.ended }
 
 // Err fails if a read or a write may have failed by now. All that came of the files is then void.
 func (v *Volume) Err() error {
-	err := unix.Fstatfs(int(v.served.Fd()), new(unix.Statfs_t)) // which only a living server answers
+	err := unix.Fstatfs(int(v.Mount.Fd()), new(unix.Statfs_t)) // which only a living server answers
 	if errors.Is(err, unix.ENOTCONN) || errors.Is(err, unix.ECONNABORTED) {
 		<-v.ended
 		err = v.reason
@@ -142,4 +132,4 @@ func (v *Volume) Err() error {
 }
 
 // Close lets the server end with the mount. Err may not follow it.
-func (v *Volume) Close() { _, _ = v.Mount.Close(), v.served.Close() }
+func (v *Volume) Close() { _ = v.Mount.Close() }

@@ -33,9 +33,9 @@ func open(t *testing.T) (v *Volume, backing string) {
 	disk, err := Mount("tmpfs", "size=64m")
 	if err == nil {
 		t.Cleanup(func() { must(t, disk.Close()) })
-		v, err = New(pathOf(disk), 1<<40, strings.HasSuffix(t.Name(), asDevice))
+		v, err = New(pathOf(disk), 1<<40, strings.HasSuffix(t.Name(), forRoot))
 	}
-	if errors.Is(err, os.ErrPermission) || errors.Is(err, os.ErrNotExist) || errors.Is(err, ErrUnsupported) {
+	if errors.Is(err, os.ErrPermission) || errors.Is(err, os.ErrNotExist) {
 		t.Skip(err)
 	}
 	must(t, err)
@@ -118,9 +118,11 @@ func TestAWriteThatTheDiskRefusesEndsTheVolume(t *testing.T) {
 	})
 }
 
+const forRoot, forUsers = "root", "user"
+
 func ofEachKind(t *testing.T, test func(*testing.T)) {
-	t.Run(asDevice, test)
-	t.Run(asFiles, test)
+	t.Run(forRoot, test)
+	t.Run(forUsers, test)
 }
 
 func TestAVolumeBehavesAsTheMachinesOwnDiskDoes(t *testing.T) {

@@ -1,0 +1,46 @@
+package execute
+
+import (
+	"testing"
+
+	"github.com/quarrylabs/quarry/internal/testkit"
+)
+
+func TestAStepSeesOnDiskWhatItSeesInMemory(t *testing.T) {
+	testkit.Need(t, "python3", "setfacl")
+	const list = "; find . -printf '%p %y %m %n %U:%G\n'"
+	for _, m := range []mode{guarded, unguarded} {
+		t.Run(string(m), func(t *testing.T) {
+			r := m.newRig(t, 1<<30)
+			for name, script := range map[string]string{
+				"the order":  "touch e f g h; rm f b; touch i; mv e j; mv h g; ln g k; echo >>c; mv shallow s" + list,
+				"in /tmp":    "cd /tmp; mkdir -p d/e; touch $(seq 500); rm 1?; stat -c %s . d" + list,
+				"times":      "touch -d 2500-01-01 f; touch -d 1960-01-01 g; stat -c %y f g",
+				"a set time": "exec 3>f; echo x >&3; touch -d @5 f; exec 3>&-; sync f; cp -p f g; stat -c %Y f g",
+				"special":    "mkfifo p; mkdir -m 2755 s; mkdir s/t; touch x; chmod 6755 x; echo >>x" + list,
+				"an ACL":     "touch f; setfacl -m u:1000:rwx f; getfacl f; chmod 640 f; getfacl f; setfacl -b f" + list,
+				"a default":  "mkdir e; setfacl -dm u:1000:rwx,o::rwx e; mkdir e/f; touch e/g; getfacl -R e" + list,
+				"no name":    python(`f = os.open(".", os.O_TMPFILE | 2); os.write(f, b"x"); print(os.pread(f, 9, 0))`),
+				"a hole":     python(dirtyHole),
+			} {
+				for _, inputs := range []files{thresholdInputs(), overlaid(thresholdInputs())} {
+					r.onDisk = false
+					want := r.text(printing("("+script+"); "), r.mounts(inputs)...)
+					r.onDisk = true
+					if attempt, err := r.try(printing("("+script+"); "), r.mounts(inputs)...); err != nil {
+						t.Errorf("%s: %v", name, err)
+					} else if got := string(r.bytes(attempt.Outputs[0].Ref)); got != want {
+						for got != "" && want != "" && got[0] == want[0] {
+							got, want = got[1:], want[1:]
+						}
+						t.Errorf("%s: from their first difference, got %.80q, want %.80q", name, got, want)
+					}
+				}
+			}
+		})
+	}
+}
+
+// dirtyHole asks for the data of a file whose only bytes are still in a mapping.
+const dirtyHole = `f = os.open("f", os.O_CREAT | 2); os.truncate(f, 1 << 23); m = mmap.mmap(f, 0); m[70000] = 1
+print(os.lseek(f, 0, os.SEEK_DATA) <= 70000 < os.lseek(f, 70000, os.SEEK_HOLE) < 1 << 23, m[70000])`
