@@ -38,7 +38,6 @@ An audit showed that an output can still hold a path's checksum or length, or a 
 - Otherwise it runs again at paths of another depth, whose names all differ in length, first and last byte. The result is shared only if the outputs, the removals and the looks agree (`execute/elsewhere.go`). That run stores nothing, and its failure fails nothing.
 
 **Tests.** `TestPortableResultDoesNotServeWithWhatItMadeOfItsPath`, `TestPortableResultIsComparedWithARunElsewhere` and `TestPortableScriptThatAsksWhereItIsServesNoOtherPath` fail without it. `TestOnlyAPortableCommandThatIsNotUnderstoodRunsElsewhere` guards the cost.
-A case of `TestWorkspaceHoldsItsPath` showed with `pwd` that a path in the log ties no result. It now prints a path with `echo`.
 
 **Cost.** A portable step that is not understood runs twice, unless a search has tied it to its path. So do some edges of a 0.8 client, which sets no variable. A source that only happens to say `cwd` loses such a step its hits at other paths.
 

@@ -16,7 +16,8 @@ import (
 )
 
 func inWorkspace(script string) step.Command {
-	return step.Command{Run: []string{"sh", "-ec", script}, Workspace: &step.Workspace{
+	judged := []step.Variable{{Name: step.JudgedVariable, Value: "1"}} // as the steps of quarry ninja are
+	return step.Command{Run: []string{"sh", "-ec", script}, Env: judged, Workspace: &step.Workspace{
 		Mounts: []step.Place{
 			{Name: "b", Path: "/home/ada/out"},
 			{Name: "s", Path: "/home/ada/code"},
@@ -75,7 +76,7 @@ func TestWorkspaceHoldsItsPath(t *testing.T) {
 	r := newRig(t, 1<<30)
 	tree := files{"s/a.c": "a", "s/list": "/home/ada/code/a.c", "s/unread": "/home/ada/code", "b": "/"}
 	for script, want := range map[string]bool{
-		"cp /home/ada/code/a.c .; cat ../code/a.c; echo /home/ada/code": false,
+		"cp /home/ada/code/a.c .; cat ../code/a.c; pwd": false,
 		"pwd >o":                               true,
 		"echo ../code >o":                      true,
 		"(head -c 65530 /dev/zero; pwd) >o":    true,

@@ -234,7 +234,7 @@ func (st *Stage) Run(box *sandbox.Sandbox, spec sandbox.Spec) (sandbox.Exit, err
 		view.WatchCopies(st.Space.Processes())
 		defer func() {
 			st.copies = new(view.Copies())
-			st.Waits.Add(st.copies.Looks.Spans()...)
+			st.Waits.AddFor(waits.Files, st.copies.Looks.Spans()...)
 		}()
 	}
 	exit, err := box.Run(st.ctx, spec)
@@ -242,7 +242,7 @@ func (st *Stage) Run(box *sandbox.Sandbox, spec sandbox.Spec) (sandbox.Exit, err
 		if view.Settle() != nil {
 			return sandbox.Exit{}, cmp.Or(context.Cause(st.ctx), view.Err())
 		}
-		st.Waits.Add(view.Waits()...)
+		st.Waits.AddFor(waits.Cache, view.Waits()...)
 	}
 	return exit, err
 }
