@@ -127,11 +127,13 @@ func (s *supervisor) attempt(c *cell, r *request, output, volume []int, builder 
 			exit.Intruder = unix.SIGSTOP // whoever paused the builder's processes took the step's along
 		}
 		exit.Paused = paused() || found.debugged
-		exit.Suspect, exit.Deaths = found.stopped || found.deaths != 0, found.deaths
+		exit.Suspect, exit.Deaths = found.stopped || c.turn.stopped && !s.Guarded || found.deaths != 0, found.deaths
+		verdict.Toll = found.toll
 	}
 	reusable = err == nil && c.pid > 0 && c.pauses.known && verdict.Exit.Ending == Exited &&
 		c.turn.leftovers == 0 && c.turn.reset
 	verdict = seen.complete(verdict, s.Limits)
+	verdict.Exit.Misled = filter.witnessed && !decided && held.tracer.activity.Demand().Withdrawn > 0
 	verdict.Waits = waited
 	verdict.Ready = reusable && c.turn.tidy && verdict.Exit.Ending == Exited
 	closeDescriptors(output...) // only now, so that the builder wakes once for their end and the reply
@@ -153,7 +155,7 @@ func (s *supervisor) beyondOwn(peak int64) int64 {
 
 // failure returns the error of the call at which p's script stopped, if any.
 func (p *process) failure() error {
-	if p.errno == 0 || p.made == len(p.script) {
+	if p == nil || p.errno == 0 || p.made == len(p.script) {
 		return nil
 	}
 	return fmt.Errorf("%s: %w", p.script[p.made].purpose, p.errno)
@@ -171,7 +173,7 @@ func (c *cell) outcome(r *request, dog *watchdog) reply {
 	if t.main.refused() {
 		return reply{Exit: Exit{Ending: NotStarted, Reason: t.main.failure().Error()}}
 	}
-	if err := cmp.Or(c.failure(), t.main.failure()); err != nil {
+	if err := cmp.Or(c.failure(), t.witness.failure(), t.main.failure()); err != nil {
 		return reply{Fault: newFault(err, true)}
 	}
 	switch errno := t.main.errno; {

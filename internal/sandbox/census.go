@@ -42,6 +42,7 @@ type census struct {
 	held   []int       // at the last look, by a tracer with no id
 
 	deaths   tracer.Signals
+	toll     tracer.Toll // of those that were reaped
 	stopped  bool
 	debugged bool // one was stopped by a tracer from outside the sandbox, at two looks in a row
 }
@@ -130,7 +131,9 @@ func (c *census) look() {
 	statuses := map[int][]byte{}
 	for _, inner := range processesIn(init + "/root" + stepRoot) {
 		pid, _, errno := unix.Syscall(unix.SYS_IOCTL, uintptr(namespace), unix.NS_GET_TGID_FROM_PIDNS, uintptr(inner)) // from Linux 6.11
-		if errno != 0 {
+		if errno != 0 {                                                                                                // the step's own /proc names no shield, and so cannot tell of a debugger
+			status, _ := os.ReadFile(init + "/root/proc/" + strconv.Itoa(inner) + "/status")
+			c.stopped = c.stopped || isStopped(status)
 			continue
 		}
 		c.follow(int(pid))
@@ -139,12 +142,14 @@ func (c *census) look() {
 	c.noteStops(statuses)
 }
 
+func isStopped(status []byte) bool { return bytes.Contains(status, []byte("\nState:\tT")) }
+
 // noteStops takes each process's status at one look.
 func (c *census) noteStops(statuses map[int][]byte) {
 	heldBefore := c.held
 	c.held = nil
 	for inner, status := range statuses {
-		c.stopped = c.stopped || bytes.Contains(status, []byte("\nState:\tT"))
+		c.stopped = c.stopped || isStopped(status)
 		// A tracer from outside the supervisor's namespace has no id here. For an instant, nor has one that is letting go.
 		if bytes.Contains(status, []byte("\nState:\tt")) && field(status, "TracerPid") == 0 {
 			c.debugged, c.held = c.debugged || slices.Contains(heldBefore, inner), append(c.held, inner)
@@ -180,7 +185,9 @@ func (c *census) noteDeaths() {
 		if unix.IoctlPidfdInfo(pidfd, &info) != nil || info.Mask&unix.PIDFD_INFO_EXIT == 0 {
 			continue
 		}
-		c.deaths |= intruders.Suspicious(syscall.WaitStatus(info.Exit_code))
+		death := intruders.Suspicious(syscall.WaitStatus(info.Exit_code))
+		c.deaths |= death
+		c.toll.Add(death, 1)
 		c.forget(pid)
 	}
 }

@@ -6,6 +6,7 @@ package sandbox
 
 import (
 	"bytes"
+	"fmt"
 	"os"
 	"slices"
 	"strings"
@@ -112,8 +113,8 @@ func (h *holdups) countQuestions() {
 
 // blockedThreads counts the tracer as one, since it reads the step's files while a call waits for it.
 func (h *holdups) blockedThreads() map[string]int64 {
-	if awaitsExec(h.init) { // no program of the step has begun
-		return nil
+	if awaitsExec(h.init) || awaitsExec(fmt.Sprint(h.init, "root/proc/1/task/", witnessID, "/")) {
+		return nil // no program of the step has begun
 	}
 	blocked := map[string]int64{}
 	for t := range threadsIn(h.init + "root") {

@@ -34,6 +34,9 @@ const keptFD = 16
 // sweepMark is what init writes before it kills what a step has left behind. It then waits for a byte.
 const sweepMark = 1
 
+// childSignal is SIGCHLD in a mask.
+const childSignal = 1 << (unix.SIGCHLD - 1)
+
 // A systemCall is one line of a script.
 type systemCall struct {
 	purpose   string // for the message, if it fails
@@ -43,7 +46,7 @@ type systemCall struct {
 	ownFault  bool          // if it fails for a path's sake, the step asked for what cannot be
 }
 
-// A process is an init, or the step's main process up to its exec.
+// A process is an init, its witness, or the step's main process up to its exec.
 type process struct {
 	script []systemCall  // made first, in order, up to the first failure
 	made   int           // how many of them succeeded
@@ -62,6 +65,10 @@ type process struct {
 	tmp     tmpMount
 	turn    turn
 
+	// For a witness:
+	serves *turn
+	id     int32 // which the kernel clears when it ends
+
 	pidfd int32
 	stack [4096]byte // the linker holds a chain of nosplit functions to less than 1 KiB
 }
@@ -70,6 +77,7 @@ type process struct {
 type turn struct {
 	before, after []systemCall // init makes them around the step
 	main          *process
+	witness       *process // or nil
 
 	// The outcome, written by init.
 	made              int           // of before
@@ -77,6 +85,7 @@ type turn struct {
 	reaped            bool          // status is main's, and no other process is left
 	reset             bool          // the cell can serve again
 	tidy              bool          // nothing is left to undo
+	stopped           bool          // one of init's children has been, such as main
 	status            syscall.WaitStatus
 	leftovers         int      // processes that outlived main
 	blocks            int64    // written by all processes
@@ -99,7 +108,7 @@ type tmpMount struct {
 
 // cloneArgs is the kernel's struct clone_args, in its third version.
 type cloneArgs struct {
-	flags, pidfd, _, _, exitSignal, stack, stackSize, _, _, _, cgroup uint64
+	flags, pidfd, clearID, _, exitSignal, stack, stackSize, _, ids, idCount, cgroup uint64
 }
 
 // clone starts a process that calls run(p). It returns its id, or a negated errno.
@@ -114,7 +123,7 @@ func clone(args *cloneArgs, p *process, run func(*process)) int
 func runInit(p *process) {
 	ready := p.followScript()
 	for set := ready && succeeds(p.setting); ready; {
-		ready = p.awaitCue() && p.turn.prepare() && p.turn.run() && p.finishTurn(set)
+		ready = p.awaitCue() && p.turn.prepare() && p.turn.take() && p.finishTurn(set)
 	}
 	_, _, _ = syscall.RawSyscall6(unix.SYS_EXIT_GROUP, 0, 0, 0, 0, 0, 0)
 }
@@ -168,6 +177,29 @@ func (t *turn) prepare() bool {
 	return t.errno == 0
 }
 
+//go:nosplit
+//go:norace
+func (t *turn) take() bool {
+	if t.witness != nil {
+		return t.runBefore(t.witness)
+	}
+	return t.run()
+}
+
+// heardOfStop takes init's SIGCHLD, which is blocked. Unlike wait4, that tells of a stop after its process has ended.
+//
+//go:nosplit
+//go:norace
+func heardOfStop() bool {
+	const stopped, continued = 5, 6 // CLD_STOPPED and CLD_CONTINUED
+	var news unix.Siginfo
+	var atOnce unix.Timespec
+	wanted := uint64(childSignal)
+	_, _, _ = syscall.RawSyscall6(unix.SYS_RT_SIGTIMEDWAIT,
+		uintptr(unsafe.Pointer(&wanted)), uintptr(unsafe.Pointer(&news)), uintptr(unsafe.Pointer(&atOnce)), 8, 0, 0)
+	return news.Code == stopped || news.Code == continued
+}
+
 // run runs the step to its end, and kills what it leaves behind.
 //
 //go:nosplit
@@ -184,6 +216,7 @@ func (t *turn) run() bool {
 		var usage unix.Rusage
 		pid, _, errno := syscall.RawSyscall6(unix.SYS_WAIT4, everyone, uintptr(unsafe.Pointer(&status)), options, uintptr(unsafe.Pointer(&usage)), 0, 0)
 		t.blocks, t.largest = t.blocks+usage.Oublock, max(t.largest, usage.Maxrss)
+		t.stopped = heardOfStop() || t.stopped
 		switch {
 		case errno == unix.ECHILD:
 			return true

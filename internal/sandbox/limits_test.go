@@ -290,9 +290,6 @@ func TestASignalDoesNotFailTheQuestionForMemory(t *testing.T) {
 	if !kernelIsAtLeast(5, 19) {
 		t.Skip("the call is not held")
 	}
-	if !guarded {
-		testkit.KnownBug(t, "held-sysinfo", "it was interrupted")
-	}
 	f := start(t, Config{Limits: Limits{MemoryBytes: 100 << 20}})
 	exit, output := f.run(f.spec("python3", "-c", `
 import ctypes, os, signal

@@ -18,9 +18,10 @@ import (
 
 // A stepFilter is the seccomp program of one step.
 type stepFilter struct {
-	program []unix.SockFilter
-	listens bool
-	log     *lookups.Log // if set, it tells of the calls that the program lets by, and must be released
+	program   []unix.SockFilter
+	listens   bool
+	witnessed bool         // see witness.go. Guarded, the kernel tells of a call that fails. Traced, a shield repeats it
+	log       *lookups.Log // if set, it tells of the calls that the program lets by, and must be released
 }
 
 // filterFor holds as few calls of an ordinary step as it can, since a signal makes a held call fail with EINTR.
@@ -43,13 +44,13 @@ func (s *supervisor) filterFor(r *request) stepFilter {
 	}
 	switch {
 	case r.Observed && !r.Hindered && s.log != nil && s.log.Acquire():
-		return stepFilter{slices.Concat(held, tracer.LogFilter()), true, s.log}
+		return stepFilter{program: slices.Concat(held, tracer.LogFilter()), listens: true, log: s.log}
 	case traced:
-		return stepFilter{slices.Concat(held, tracer.Filter()), true, nil}
+		return stepFilter{program: slices.Concat(held, tracer.Filter()), listens: true}
 	case held == nil || r.Hindered || !s.canListen:
 		return stepFilter{}
 	}
-	return stepFilter{slices.Concat(held, holdListeners, allow), true, nil}
+	return stepFilter{program: slices.Concat(held, holdListeners, allow), listens: true, witnessed: !s.Guarded}
 }
 
 // toldMemory returns the limit if steps must learn of it, and otherwise zero. A JVM takes a quarter of what sysinfo
@@ -62,31 +63,29 @@ func (r *request) toldMemory(usual Limits) int64 {
 	return l.MemoryBytes
 }
 
-func (p *plan) installFilter(filter []unix.SockFilter, flags uintptr) {
-	p.add(newCall("install a seccomp filter", unix.SYS_SECCOMP, unix.SECCOMP_SET_MODE_FILTER, flags|unix.SECCOMP_FILTER_FLAG_SPEC_ALLOW,
-		pin(p, &unix.SockFprog{Len: uint16(len(filter)), Filter: &filter[0]})))
+func (p *plan) installFilter(filter []unix.SockFilter, flags uintptr) systemCall {
+	return newCall("install a seccomp filter", unix.SYS_SECCOMP, unix.SECCOMP_SET_MODE_FILTER,
+		flags|unix.SECCOMP_FILTER_FLAG_SPEC_ALLOW, pin(p, &unix.SockFprog{Len: uint16(len(filter)), Filter: &filter[0]}))
 }
 
-// submitToTracer plans that, for a process that holds only the socket and its output.
-func (p *plan) submitToTracer(filter stepFilter) {
-	if !filter.listens {
-		if filter.program != nil {
-			p.installFilter(filter.program, 0)
-		}
-		return
+// submitToTracer plans that, for a process that holds init's socket, and whose next descriptor is listener.
+func (p *plan) submitToTracer(filter stepFilter, listener int) []systemCall {
+	if filter.program == nil {
+		return nil
+	} else if !filter.listens {
+		return []systemCall{p.installFilter(filter.program, 0)}
 	}
-	const listener = spareFD
 	flags := uintptr(unix.SECCOMP_FILTER_FLAG_NEW_LISTENER)
 	if kernelIsAtLeast(5, 19) {
 		flags |= unix.SECCOMP_FILTER_FLAG_WAIT_KILLABLE_RECV
 	}
-	rights := unix.UnixRights(listener)
-	message := &unix.Msghdr{Iov: &unix.Iovec{Base: new(byte), Len: 1}, Iovlen: 1, Control: &rights[0], Controllen: uint64(len(rights))}
-	p.installFilter(filter.program, flags)
-	p.add(
+	rights, mark := unix.UnixRights(listener), &unix.Iovec{Base: new(byte), Len: 1}
+	message := &unix.Msghdr{Iov: mark, Iovlen: 1, Control: &rights[0], Controllen: uint64(len(rights))}
+	return []systemCall{
+		p.installFilter(filter.program, flags),
 		newCall("hand over the listener", unix.SYS_SENDMSG, socketFD, pin(p, message), tracer.Pass<<32|unix.MSG_NOSIGNAL),
-		newCall("close the listener", unix.SYS_CLOSE, listener),
-	)
+		newCall("close the listener", unix.SYS_CLOSE, uintptr(listener)),
+	}
 }
 
 // view describes the root that a step gets.

@@ -67,7 +67,8 @@ type reply struct {
 	Ready     bool           // the cell is as new
 	Hindered  bool           // see ErrHindered
 	NotOwn    tracer.Signals // those that the step is known not to have caused
-	Victims   int            // if that is not empty, the most processes that its calls can have ended
+	Toll      tracer.Toll    // by the census
+	Victims   tracer.Toll    // if that is not empty, the most processes that its calls can have ended
 	Fault     *fault
 	Observed  *tracer.Report // if the step was observed, and got so far
 	Namespace uint32         // of the process ids of the new supervisor or cell

@@ -213,19 +213,8 @@ func (s *Sandbox) call(ctx context.Context, r *request, spec Spec) (reply, error
 
 // count adds to a call's reply what the kernel has counted meanwhile.
 func (s *Sandbox) count(l *line, call func() (reply, error)) (reply, error) {
-	if s.exits != nil {
-		end := s.exits.Follow(l.initID)
-		r, err := call()
-		deaths, victims := end()
-		if r.NotOwn != 0 && victims > r.Victims {
-			r.NotOwn |= deaths
-		}
-		if deaths != 0 && r.Exit.Ending == Exited {
-			r.Exit.Suspect, r.Exit.Deaths = true, r.Exit.Deaths|deaths
-		}
-		return r, err
-	} else if s.counter == nil {
-		return call()
+	if s.counter == nil {
+		return s.countUnguarded(l, call)
 	}
 	if err := s.counter.Begin(l.number, s.namespace); err != nil {
 		return reply{}, err
@@ -236,6 +225,24 @@ func (s *Sandbox) count(l *line, call func() (reply, error)) (reply, error) {
 		exit.Intruder, exit.Paused, exit.Misled = found.Signal, exit.Paused || found.Held, found.Misled
 	}
 	return r, errors.Join(err, countErr)
+}
+
+// countUnguarded takes a signal for another's if it ended more processes than the step's calls can have.
+func (s *Sandbox) countUnguarded(l *line, call func() (reply, error)) (reply, error) {
+	end := func() (none intruders.Events) { return none }
+	if s.exits != nil {
+		end = s.exits.Follow(l.initID, int32(s.supervisor.Pid))
+	}
+	r, err := call()
+	heard := end()
+	if r.NotOwn != 0 {
+		r.NotOwn |= r.Toll.Beyond(r.Victims) | heard.Toll.Beyond(r.Victims)
+	}
+	if exit := &r.Exit; exit.Ending == Exited {
+		exit.Deaths, exit.Paused = exit.Deaths|heard.Deaths, exit.Paused || heard.Debugged
+		exit.Suspect = exit.Suspect || exit.Deaths != 0
+	}
+	return r, err
 }
 
 // explain returns the error for a call that failed.

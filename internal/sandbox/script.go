@@ -28,6 +28,7 @@ func planInit(limits Limits, socket, files int) *plan {
 		newCall("mount the cell's tmpfs", unix.SYS_MOVE_MOUNT,
 			uintptr(files), p.text(""), 0, p.text(spaceDir), unix.MOVE_MOUNT_F_EMPTY_PATH),
 		newCall("keep the supervisor's socket", unix.SYS_DUP3, uintptr(socket), socketFD), closeOthers,
+		newCall("keep news of children", unix.SYS_RT_SIGPROCMASK, unix.SIG_BLOCK, pin(p, new(uint64(childSignal))), 0, 8),
 		// As from setarch, which changes what uname says.
 		newCall("drop the builder's personality", unix.SYS_PERSONALITY, 0),
 		p.mount("proc", "/proc", unix.MS_NOEXEC, "hidepid=ptraceable"),
@@ -152,6 +153,9 @@ func (s *supervisor) planTurn(c *cell, r *request, filter stepFilter) (p *plan, 
 	if r.Apart {
 		p.spareProcessor(c.pid)
 	}
+	if filter.witnessed {
+		t.witness, filter = p.planWitness(c, filter), stepFilter{}
+	}
 	p.planMain(r, filter, s.Guarded)
 	return p, t, err
 }
@@ -170,7 +174,7 @@ func (p *plan) planMain(r *request, filter stepFilter, guarded bool) {
 	header := &unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3}
 	// This comes before a path of the step's choice, which might lead through init's /proc/1/root.
 	p.add(newCall("drop capabilities", unix.SYS_CAPSET, pin(p, header), pin(p, new([2]unix.CapUserData))))
-	p.submitToTracer(filter)
+	p.add(p.submitToTracer(filter, spareFD)...)
 	enter := newCall("enter "+strconv.Quote(r.Dir), unix.SYS_CHDIR, p.text(r.Dir))
 	enter.ownFault = r.Dir != WorkingDirectory || len(r.Places) > 0
 	p.add(enter, newCall("close the supervisor's socket", unix.SYS_CLOSE, socketFD))
@@ -220,17 +224,23 @@ func searchPath(program string, env []string) []string {
 }
 
 func newPlan(flags uint64) *plan {
+	p := new(plan)
+	p.process = p.newProcess(flags)
+	return p
+}
+
+func (p *plan) newProcess(flags uint64) *process {
 	const callerFrame = 64 // room above the first frame for its argument
-	p := &plan{process: new(process)}
-	stack := (pin(p, &p.stack) + 15) &^ 15
-	p.clone = cloneArgs{
+	made := new(process)
+	stack := (pin(p, &made.stack) + 15) &^ 15
+	made.clone = cloneArgs{
 		flags:      unix.CLONE_VM | flags,
-		pidfd:      uint64(pin(p, &p.pidfd)),
+		pidfd:      uint64(pin(p, &made.pidfd)),
 		exitSignal: uint64(unix.SIGCHLD),
 		stack:      uint64(stack),
-		stackSize:  uint64(len(p.stack) - callerFrame),
+		stackSize:  uint64(len(made.stack) - callerFrame),
 	}
-	return p
+	return made
 }
 
 func newCall(purpose string, number uintptr, arguments ...uintptr) systemCall {

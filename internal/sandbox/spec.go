@@ -214,7 +214,7 @@ type Exit struct {
 	Woken bool
 	// Rewrote says that it was observed to change a file of a Lower on the shelf in place.
 	Rewrote bool
-	// Misled says that a signal made a held sysinfo fail. Only a guarded step is known to be that.
+	// Misled says that a signal made a held sysinfo fail. Unguarded, the call may have been repeated instead.
 	Misled bool
 	// Unheld says that it ran on disk and none of its calls was held, so only its log can tell of ErrUnreservable.
 	Unheld bool

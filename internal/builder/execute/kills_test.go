@@ -145,8 +145,11 @@ func statusOf(pid int, name string) (word string) {
 
 // paused stops and continues a step and so many of its ancestors, which are init and the supervisor, while the step
 // waits in a write. It returns how much that wrote.
-func (r *rig) paused(t *testing.T, ancestors int) string {
-	const script = `exec perl -e 'pipe R, W; $SIG{URG} = sub { $go = 1 };
+func (r *rig) paused(t *testing.T, ancestors int) string { return r.pausedAfter(t, "exec", ancestors) }
+
+// pausedAfter takes the word with which the shell starts the writer.
+func (r *rig) pausedAfter(t *testing.T, word string, ancestors int) string {
+	script := word + ` perl -e 'pipe R, W; $SIG{URG} = sub { $go = 1 };
 		if (!fork) { $0 = "reader"; close W; sysread R, $all, 1; warn "ready\n"; sleep 1 until $go; local $/; $all = <R>; exit }
 		print syswrite W, "x" x 1000000' >out`
 	await := func(pid int, state string) {
@@ -193,11 +196,22 @@ func TestAPauseSpoilsTheRun(t *testing.T) {
 func TestABriefPauseOfOneProcessSpoilsTheRun(t *testing.T) {
 	inEachMode(t, func(t *testing.T, m mode) {
 		r := m.newRig(t, 1<<30)
+		for range 50 { // an unguarded builder may happen to look during one of them
+			if got := r.paused(t, 0); got != "" && got != "1000000" {
+				t.Fatal("a short write was taken")
+			}
+		}
+	})
+}
+
+func TestABriefPauseOfAChildSpoilsTheRun(t *testing.T) {
+	inEachMode(t, func(t *testing.T, m mode) {
+		r := m.newRig(t, 1<<30)
 		if m != guarded {
 			testkit.KnownBug(t, "paused-steps", "a short write was taken")
 		}
-		for range 50 { // an unguarded builder may happen to look during one of them
-			if got := r.paused(t, 0); got != "" && got != "1000000" {
+		for range 50 { // as above
+			if got := r.pausedAfter(t, "timeout 600", 0); got != "" && got != "1000000" {
 				t.Fatal("a short write was taken")
 			}
 		}

@@ -19,7 +19,11 @@ import (
 )
 
 // Suspicious returns the signal of which a process died, if any. It leaves out SIGPIPE, which every pipeline may raise.
+// It returns tracer.Handled for the codes with which a JVM, or a shell's trap, ends after SIGINT or SIGTERM.
 func Suspicious(status syscall.WaitStatus) tracer.Signals {
+	if handled := syscall.Signal(status.ExitStatus() - 128); handled == unix.SIGINT || handled == unix.SIGTERM {
+		return tracer.Handled
+	}
 	return tracer.SignalSet(status.Signal()) &^ tracer.SignalSet(unix.SIGPIPE)
 }
 
@@ -30,8 +34,8 @@ const (
 	exitPatience = 5 * time.Second
 )
 
-// The kernel's PROC_EVENT_FORK, PROC_EVENT_COMM and PROC_EVENT_EXIT, and CN_IDX_PROC, which is also CN_VAL_PROC.
-const forkEvent, nameEvent, exitEvent, processEvents = 1, 0x200, 0x80000000, 1
+// The kernel's PROC_EVENT_FORK, _PTRACE, _COMM and _EXIT, and CN_IDX_PROC, which is also CN_VAL_PROC.
+const forkEvent, traceEvent, nameEvent, exitEvent, processEvents = 1, 0x100, 0x200, 0x80000000, 1
 
 const messageHeader = unix.SizeofNlMsghdr + 20 // and a struct cn_msg
 
@@ -45,14 +49,20 @@ type Connector struct {
 	timer   *time.Timer
 }
 
+// Events are what a Connector has heard of one run.
+type Events struct {
+	Deaths   tracer.Signals // the Suspicious ones
+	Toll     tracer.Toll
+	Debugged bool // by a tracer from outside
+}
+
 type run struct {
-	init     int32
-	threads  []int32
-	living   int
-	deaths   tracer.Signals
-	victims  int
-	sweeping bool
-	lossy    bool // the kernel has dropped events meanwhile
+	Events
+	init, supervisor int32
+	threads          []int32
+	living           int
+	sweeping         bool
+	lossy            bool // the kernel has dropped events meanwhile
 }
 
 // Connect returns this process's Connector. It needs the machine's first namespaces. Before Linux 6.6, and on some
@@ -74,7 +84,7 @@ var Connect = sync.OnceValues(func() (*Connector, error) {
 	const listen = 1
 	// Before Linux 6.6 the kernel ignores the second request, and so tells of more.
 	err = errors.Join(unix.Bind(fd, &unix.SockaddrNetlink{Family: unix.AF_NETLINK, Groups: processEvents}),
-		request(fd, listen), request(fd, listen, forkEvent|nameEvent|exitEvent))
+		request(fd, listen), request(fd, listen, forkEvent|traceEvent|nameEvent|exitEvent))
 	if err != nil {
 		_ = unix.Close(fd)
 		return nil, os.NewSyscallError("listen to the proc connector", err)
@@ -92,20 +102,19 @@ func request(socket int, words ...uint32) error {
 }
 
 // Follow is for a step that an init is about to start. Init must set its own name before it kills what the step leaves
-// behind. Once no process is left, end returns the Suspicious signals of which any other died, and how many
-// processes died of one that has to be asked for.
-func (c *Connector) Follow(init int32) (end func() (tracer.Signals, int)) {
-	r := &run{init: init, threads: []int32{init}}
+// behind. Those deaths are left out. Call end once no process is left.
+func (c *Connector) Follow(init, supervisor int32) (end func() Events) {
+	r := &run{init: init, supervisor: supervisor, threads: []int32{init}}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.drain(); len(c.runs) == 0 {
 		c.timer.Reset(drainInterval)
 	}
 	c.runs[r], c.threads[init] = true, r
-	return func() (tracer.Signals, int) { return c.end(r) }
+	return func() Events { return c.end(r) }
 }
 
-func (c *Connector) end(r *run) (tracer.Signals, int) {
+func (c *Connector) end(r *run) Events {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	deadline := time.Now().Add(exitPatience)
@@ -120,7 +129,7 @@ func (c *Connector) end(r *run) (tracer.Signals, int) {
 			delete(c.threads, thread)
 		}
 	}
-	return r.deaths, r.victims
+	return r.Events
 }
 
 func (c *Connector) tick() {
@@ -154,22 +163,26 @@ func (c *Connector) apply(event []byte) {
 	switch binary.NativeEndian.Uint32(event) {
 	case forkEvent: // it names the new thread's parent, which belongs to the same step as its maker
 		child := data(2)
-		if r := c.threads[data(0)]; r != nil {
+		if r := c.threads[data(1)]; r != nil {
 			c.threads[child], r.threads, r.living = r, append(r.threads, child), r.living+1
 		} else {
 			delete(c.threads, child)
 		}
+	case traceEvent: // it names no tracer when one lets go
+		if r, by := c.threads[data(1)], data(3); r != nil && by != 0 && by != r.supervisor && c.threads[by] != r {
+			r.Debugged = r.Debugged || !r.lossy // or else its fork may be unheard of
+		}
 	case nameEvent:
-		if r := c.threads[data(0)]; r != nil && r.init == data(0) {
+		if r := c.threads[data(1)]; r != nil && r.init == data(1) {
 			r.sweeping = true
 		}
 	case exitEvent: // by the id of its process, since an exec can change a thread's
 		if r := c.threads[data(1)]; r != nil && r.init != data(1) {
 			r.living--
 			if status := syscall.WaitStatus(data(2)); !r.sweeping || status.Signal() != unix.SIGKILL {
-				r.deaths |= Suspicious(status)
-				if data(0) == data(1) && Suspicious(status)&^tracer.Unasked != 0 {
-					r.victims++
+				r.Deaths |= Suspicious(status)
+				if data(0) == data(1) {
+					r.Toll.Add(Suspicious(status), 1)
 				}
 			}
 		}

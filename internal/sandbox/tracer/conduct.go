@@ -22,8 +22,8 @@ type Conduct struct {
 	Rewrote bool
 	// Sent are the signals that its held calls asked for. See HoldSenders.
 	Sent Signals
-	// Victims is the most processes that those calls can have ended, but by an Unasked signal.
-	Victims int
+	// Victims is the most processes that those calls can have ended.
+	Victims Toll
 }
 
 // CanListen reports whether steps can have a listener here. The caller must be under no_new_privs.

@@ -74,7 +74,7 @@ func restartCall(thread int, held func(*call) bool) {
 	case !known || number > newestCall:
 		return
 	case errno == restartIfAsked && held(&calls[number]) && calls[number].uninterruptible(),
-		errno == restartIfAsked && isBriefSender(number, uint32(registers.Rsi)):
+		errno == restartIfAsked && (number == unix.SYS_SYSINFO || isBriefSender(number, uint32(registers.Rsi))):
 		registers.Rax = 1<<64 - restartAlways
 	case errno == int64(unix.EINTR) && number != unix.SYS_CLOSE:
 		registers.Rax = 1<<64 - restartIfUnhandled

@@ -26,9 +26,35 @@ func SignalSet(signals ...unix.Signal) (set Signals) {
 	return set
 }
 
+// Handled stands for an end through a signal's handler. No process dies of this signal.
+var Handled = SignalSet(unix.SIGCHLD)
+
 // Unasked are the signals that a step can bring on itself with no call of senders: by a fault, a timer or a limit.
 var Unasked = SignalSet(unix.SIGSEGV, unix.SIGBUS, unix.SIGFPE, unix.SIGILL, unix.SIGTRAP, unix.SIGSYS,
-	unix.SIGALRM, unix.SIGVTALRM, unix.SIGPROF, unix.SIGXFSZ, unix.SIGIO)
+	unix.SIGALRM, unix.SIGVTALRM, unix.SIGPROF, unix.SIGXFSZ, unix.SIGIO) | Handled
+
+// A Toll counts processes by the signal that ends them, which is not Unasked.
+type Toll map[Signals]int
+
+// Add counts so many for each of some signals.
+func (t *Toll) Add(signals Signals, processes int) {
+	for rest := signals &^ Unasked; rest != 0; rest &= rest - 1 {
+		if *t == nil {
+			*t = Toll{}
+		}
+		(*t)[rest&-rest] += processes // the lowest
+	}
+}
+
+// Beyond returns the signals for which t counts more than most does.
+func (t Toll) Beyond(most Toll) (signals Signals) {
+	for signal, processes := range t {
+		if processes > most[signal] {
+			signals |= signal
+		}
+	}
+	return signals
+}
 
 // A sender is a call that sends a signal, or has the kernel send one later.
 type sender struct {
@@ -39,6 +65,9 @@ type sender struct {
 	limit  argument // points to a new struct rlimit, or is null
 	others Signals
 }
+
+// terminalSignals can come from a terminal, once it has been unlocked.
+var terminalSignals = SignalSet(unix.SIGHUP, unix.SIGINT, unix.SIGQUIT)
 
 var processorLimits = []uint32{unix.RLIMIT_CPU, unix.RLIMIT_RTTIME}
 
@@ -53,7 +82,7 @@ var senders = map[uint32]sender{
 	unix.SYS_FCNTL:             {only: 2, values: []uint32{unix.F_SETSIG}, signal: 3},
 	unix.SYS_SETRLIMIT:         {only: 1, values: processorLimits, limit: 2},
 	unix.SYS_PRLIMIT64:         {only: 2, values: processorLimits, limit: 3},
-	unix.SYS_SETSID:            {others: SignalSet(unix.SIGHUP, unix.SIGINT, unix.SIGQUIT)}, // for a terminal
+	unix.SYS_IOCTL:             {only: 2, values: []uint32{unix.TIOCSPTLCK}, others: terminalSignals},
 	unix.SYS_TIMER_CREATE:      {event: 2},
 	unix.SYS_MQ_NOTIFY:         {event: 2},
 	unix.SYS_PTRACE:            {others: AnySignal},
@@ -76,8 +105,8 @@ func HoldSenders() (program []unix.SockFilter) {
 
 // isBriefSender reports whether a call is one of senders, and so cannot be interrupted unless it is held.
 func isBriefSender(number, secondArgument uint32) bool {
-	_, sends := senders[number]
-	return sends && (number != unix.SYS_FCNTL || secondArgument == unix.F_SETSIG)
+	s, sends := senders[number]
+	return sends && (s.only != 2 || slices.Contains(s.values, secondArgument))
 }
 
 func (t *trace) noteSender() {
@@ -92,9 +121,8 @@ func (t *trace) noteSender() {
 	if sent&SignalSet(unix.SIGSTOP, unix.SIGTSTP, unix.SIGTTIN, unix.SIGTTOU) != 0 {
 		sent |= SignalSet(unix.SIGHUP) // which a stopped group gets when it is orphaned
 	}
-	if t.conduct.Sent |= sent; sent&^Unasked != 0 {
-		t.conduct.Victims += t.victims(sent)
-	}
+	t.conduct.Sent |= sent
+	t.conduct.Victims.Add(sent, t.victims(sent))
 }
 
 // victims returns how many processes the held call can end.
