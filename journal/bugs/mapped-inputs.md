@@ -15,8 +15,13 @@ A builder without FUSE, or with an older kernel, repeats each run that leaves an
 
 **What was not chosen.** Repeating every run that changes an input would double most steps of a ninja build in an old directory. Holding `mmap` with seccomp can fail it with `EINTR`.
 
+## An input that is only open
+
+It might be mapped later, so its change cost a second run too. A guarded builder now [has the kernel note](silent-cross-device.md#a-step-that-keeps-silent) each file that a step maps, by the low 12 bits of its inode number. The run stands if no input that was in use at its copy is among those. If the kernel may have missed a call, every file counts as mapped.
+`TestAStepThatChangesAnOpenInputRunsOnce` and `TestAWorkspaceStepThatChangesAnOpenInputRunsOnce` fail without that.
+
 ## Still open
 
-A step that changes an input while it has that open runs twice with no fault, since it might map it later. `TestAStepThatChangesAnOpenInputRunsOnce` is marked.
+An unguarded builder cannot see a mapping that has come and gone, so there such a step runs twice. `TestAnUnguardedStepThatChangesAnOpenInputRunsOnce` is marked.
 
 One way to an old mapping is left, and was never seen: a second process may open the file in the instant between the look and the end of the copy. Without FUSE, a step that runs [unobserved](cut-transfers.md) is repeated if it changes or removes any input.

@@ -14,12 +14,23 @@
 
 **What failed.** At first a step ran again whenever its overlay copied up a deep directory. Any write below one does that, as a tester of the fix found: `TestAWriteBelowADeepInputDirectoryTakesOneRun`.
 
+## A step that keeps silent
+
+One that passed over the error still gave another result with large inputs: for `copy_file_range`, and for `getxattr`, which gives `ENOTSUP` in place of `ENODATA`.
+
+**Fix.** On a guarded builder, a BPF program sees each such refusal as the call returns (`sandbox/seams`), and the step runs again on copies. It counts `EXDEV` only between two files that the step sees in one file system, since small inputs meet the others too.
+`cat`, `cp` and most languages' libraries meet the refusal on every file, and then copy by other means. So a refusal is taken back if the process reads that descriptor before it closes it.
+
+**Tests.** `TestASilentCopyOfARangeWorksWithLargeInputs` and `TestWhatAnOverlayRefusesInSilenceWorksWithLargeInputs` fail without it. `TestARefusalThatChangesNothingCostsNoRun` guards the cost.
+
+**Cost.** While a guarded step runs under an overlay, and for 3 s more, each system call of the machine runs the program. That is unmeasured; [a like one](../logging-look-ups.md) takes about 50 ns a call.
+
+**What failed.** The supervisor held each `copy_file_range` under an overlay, and made the copy itself. Under a timer of 1 ms, 365 of 50,000 calls then failed, against none with small inputs. And a copy ignored the step's `ulimit -f`.
+
 ## Still open
 
-A step that passes over the error in silence can still give another result with large inputs: for `copy_file_range`, for `getxattr`, which gives `ENOTSUP` in place of `ENODATA`, and on an unguarded builder for `rename`. A workspace step gets those errors whatever the size. `TestASilentCopyOfARangeWorksWithLargeInputs` is marked.
+The size of the inputs is part of a step's identity, so each run of one step meets the same refusal. A workspace step meets it whatever the size.
 
-The kernel refuses these before it asks the server. BPF could see the refusal, but `cat`, `cp` and Go's library meet it on every file and then copy by other means. Nearly every large step would then run twice, on a full copy.
-
-**An attempt.** The supervisor held each `copy_file_range` under an overlay, and made the copy itself with the step's descriptors. The marked test passed, but large steps then differed in new ways, also for files of their own. Under a timer of 1 ms, 365 of 50,000 calls failed, against none with small inputs. And a copy ignored the step's `ulimit -f`. That was dropped.
-
-The size of the inputs is part of a step's identity, so each run of one step meets the same refusal.
+- An unguarded builder has no BPF, and can hear of a call only by holding it, which failed as above. There `rename` is refused too. `TestAnUnguardedBuilderHearsOfASilentRefusal` is marked.
+- A step may copy by other means, and write down that it had to. Its calls are those of `cp`, so only running nearly every large step twice would catch it. `TestAStepCannotTellHowItHadToCopyALargeInput` is marked.
+- A kernel that preempts BPF programs can skip one for a call, and does not say whose. None was at hand to try.

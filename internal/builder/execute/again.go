@@ -111,14 +111,14 @@ func (a *Attempt) toRaise(outcome error) *trees.Tree {
 }
 
 // needsCopies reports whether a run may have met EXDEV only because its inputs are large. A workspace step has an
-// overlay whatever their size. The kernel tells nobody else of such refusals, so those count only if a failure
-// names them.
+// overlay whatever their size. An unguarded builder learns of such refusals only if a failure names them.
 func (a *Attempt) needsCopies(outcome error, output *log) bool {
 	_, failed := errors.AsType[*step.Failure](outcome)
 	if a.workspace != nil || a.stage.Lower == trees.Empty || outcome != nil && !failed {
 		return false
 	}
-	return failed && (output.mentions("cross-device link") || bytes.Contains(output.Bytes(), []byte("EXDEV")))
+	return a.stage.Refused() ||
+		failed && (output.mentions("cross-device link") || bytes.Contains(output.Bytes(), []byte("EXDEV")))
 }
 
 // mayHaveLinked is false only by observation, since a link that was removed again leaves no sign.

@@ -89,7 +89,6 @@ func TestASilentRenameOfADeepDirectoryWorksWithLargeInputs(t *testing.T) {
 
 func TestASilentCopyOfARangeWorksWithLargeInputs(t *testing.T) {
 	testkit.Need(t, "python3")
-	testkit.KnownBug(t, "silent-cross-device", `got "refused`)
 	if small, large := guarded.newRig(t, 1<<30).passedOver(`os.copy_file_range(os.open("a", 0), 1, 3)`); small != large {
 		t.Errorf("got %q, want %q", large, small)
 	}
@@ -105,7 +104,6 @@ func TestDirectoriesHaveOneOrderInMemoryAndOnDisk(t *testing.T) {
 }
 
 func TestAStepThatChangesAnOpenInputRunsOnce(t *testing.T) {
-	testkit.KnownBug(t, "mapped-inputs", "it ran 2 times")
 	if runs := guarded.newRig(t, 1<<30).runsOf("exec 3<a; echo >>a", false); runs != 1 {
 		t.Errorf("it ran %d times", runs)
 	}

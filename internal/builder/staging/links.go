@@ -1,14 +1,33 @@
 package staging
 
 import (
+	"cmp"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
 
 	"github.com/quarrylabs/quarry/internal/builder/trees"
+	"github.com/quarrylabs/quarry/internal/builder/views"
 	"github.com/quarrylabs/quarry/internal/sandbox"
+	"github.com/quarrylabs/quarry/internal/sandbox/waits"
 )
+
+func (st *Stage) runWatched(box *sandbox.Sandbox, spec sandbox.Spec) (sandbox.Exit, error) {
+	if st.Lower == trees.Empty {
+		return box.Run(st.ctx, spec)
+	}
+	end, err := st.Space.FollowSeams()
+	if err != nil {
+		return sandbox.Exit{}, err
+	}
+	exit, runErr := box.Run(st.ctx, spec)
+	st.seams, err = end()
+	return exit, cmp.Or(runErr, err)
+}
+
+// Refused reports whether the run is known to have gone without something that copies of its inputs would have allowed.
+func (st *Stage) Refused() bool { return st.seams != nil && st.seams.Refused() }
 
 // Covered returns the inputs that a run under an overlay has changed, removed or linked, with the directories above
 // them.
@@ -21,8 +40,11 @@ func (st *Stage) MayShowOldBytes() bool {
 	} else if len(st.copies.InUse) == 0 {
 		return false
 	}
-	covered := st.Covered()
-	return slices.ContainsFunc(st.copies.InUse, func(path string) bool { return covered.Find(path).Kind != 0 })
+	// A run that the looks held up must not meet them again.
+	covered, anyCounts := st.Covered(), st.seams == nil || st.copies.Looks.Delay() >= waits.Limit
+	return slices.ContainsFunc(st.copies.InUse, func(file views.Copy) bool {
+		return covered.Find(file.Path).Kind != 0 && (anyCounts || st.seams.MayHaveMapped(file.Inode))
+	})
 }
 
 // holdsChangedCopy reports whether an input has been written in place, and is still there under any name.

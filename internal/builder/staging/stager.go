@@ -20,6 +20,7 @@ import (
 	"github.com/quarrylabs/quarry/internal/builder/views"
 	"github.com/quarrylabs/quarry/internal/memo"
 	"github.com/quarrylabs/quarry/internal/sandbox"
+	"github.com/quarrylabs/quarry/internal/sandbox/seams"
 	"github.com/quarrylabs/quarry/internal/sandbox/waits"
 	"github.com/quarrylabs/quarry/internal/step"
 )
@@ -93,7 +94,8 @@ type Stage struct {
 	held        bool        // see Request
 	kept        *trees.Tree // if set, the inputs, whose copies go to the attic afterwards
 	views       []*views.View
-	copies      *views.Copies // after the run, if its overlay told of them
+	copies      *views.Copies   // after the run, if its overlay told of them
+	seams       *seams.Findings // after a guarded run under an overlay
 	releases    []func()
 	abort       context.CancelCauseFunc
 	ctx         context.Context
@@ -237,7 +239,7 @@ func (st *Stage) Run(box *sandbox.Sandbox, spec sandbox.Spec) (sandbox.Exit, err
 			st.Waits.AddFor(waits.Files, st.copies.Looks.Spans()...)
 		}()
 	}
-	exit, err := box.Run(st.ctx, spec)
+	exit, err := st.runWatched(box, spec)
 	for _, view := range st.views {
 		if view.Settle() != nil {
 			return sandbox.Exit{}, cmp.Or(context.Cause(st.ctx), view.Err())

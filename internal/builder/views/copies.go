@@ -21,9 +21,15 @@ type Processes interface {
 // Copies tells of what a run's overlay has copied up. A step that asks for a file's flags itself adds to that.
 type Copies struct {
 	// InUse are the files that may have been open or mapped then. Such a mapping goes on showing the old bytes.
-	InUse []string
+	InUse []Copy
 	// Looks are the times at which the run waited for the server to find out what was in use.
 	Looks *waits.Tally
+}
+
+// A Copy is of one input.
+type Copy struct {
+	Path  string
+	Inode uint64
 }
 
 // WatchCopies precedes the run.
@@ -66,7 +72,7 @@ func (s *Server) noteCopy(id uint64, thread uint32) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if inUse {
-		v.copies.InUse = append(v.copies.InUse, file.path)
+		v.copies.InUse = append(v.copies.InUse, Copy{file.path, file.number()})
 	}
 }
 

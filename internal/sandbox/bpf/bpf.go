@@ -22,6 +22,9 @@ type Layout struct {
 
 	// These lead from a task's working directory up to its root.
 	FS, Root, Pwd, PathMount, PathDentry, Above, Name, Hashed, VFSMount, MountRoot, MountParent, MountPoint int32
+
+	// These lead to task->files->fdt->fd[n]->f_inode, and from that to its file system and its number.
+	Files, FileTable, Descriptors, FileInode, Superblock, InodeNumber int32
 }
 
 // ReadLayout asks the running kernel.
@@ -57,6 +60,9 @@ func ReadLayout() (Layout, error) {
 		Name: at("dentry", "d_name") + at("qstr", "name"), Hashed: at("dentry", "d_hash") + at("hlist_bl_node", "pprev"),
 		VFSMount: at("mount", "mnt"), MountRoot: at("vfsmount", "mnt_root"),
 		MountParent: at("mount", "mnt_parent"), MountPoint: at("mount", "mnt_mountpoint"),
+
+		Files: at("task_struct", "files"), FileTable: at("files_struct", "fdt"), Descriptors: at("fdtable", "fd"),
+		FileInode: at("file", "f_inode"), Superblock: at("inode", "i_sb"), InodeNumber: at("inode", "i_ino"),
 	}
 	l.Namespace, l.NumberBytes = member("upid", "ns")
 	return l, err

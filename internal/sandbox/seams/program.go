@@ -1,0 +1,140 @@
+package seams
+
+import (
+	"encoding/binary"
+	"slices"
+	"unsafe"
+
+	"github.com/cilium/ebpf"
+	"github.com/cilium/ebpf/asm"
+	"golang.org/x/sys/unix"
+
+	"github.com/quarrylabs/quarry/internal/sandbox/bpf"
+)
+
+// The key of a refusal is three words: its run's serial, its process, and the descriptor of its source.
+type tables struct{ rows, refusals *ebpf.Map }
+
+type code = asm.Instructions
+
+// The offsets in x86-64's struct pt_regs, which is part of its ABI.
+const number, result, first, second, third, fourth, fifth = 120, 80, 112, 104, 96, 56, 72
+
+// Places on the stack, and a register, beyond those of package bpf.
+const refusal, kept, registers = -32, -40, bpf.Spare
+
+const (
+	serialAt  = int16(unsafe.Offsetof(row{}.Serial))
+	unmadeAt  = int32(unsafe.Offsetof(row{}.Unmade))
+	refusedAt = int16(unsafe.Offsetof(row{}.Refused))
+	unsureAt  = int16(unsafe.Offsetof(row{}.Unsure))
+	mappedAt  = int16(unsafe.Offsetof(row{}.Mapped))
+)
+
+// parts says where the program goes on for each call.
+var parts = []struct {
+	call int32
+	part string
+}{
+	{unix.SYS_READ, "reads"}, {unix.SYS_PREAD64, "reads"}, {unix.SYS_READV, "reads"}, {unix.SYS_SPLICE, "reads"},
+	{unix.SYS_SENDFILE, "sends"}, {unix.SYS_CLOSE, "closes"}, {unix.SYS_MMAP, "maps"},
+	{unix.SYS_COPY_FILE_RANGE, "copies"},
+	{unix.SYS_GETXATTR, "asks"}, {unix.SYS_LGETXATTR, "asks"}, {unix.SYS_FGETXATTR, "asks"},
+}
+
+func label(name string) asm.Instruction { return asm.Mov.Imm(asm.R0, 0).WithSymbol(name) }
+
+func load(into, from asm.Register, offset int32) asm.Instruction {
+	return asm.LoadMem(into, from, int16(offset), asm.DWord)
+}
+
+// assemble returns the program for the tracepoint sys_exit.
+func assemble(l bpf.Layout, t tables) code {
+	c := slices.Concat(code{
+		asm.FnGetCurrentTaskBtf.Call(), asm.Mov.Reg(bpf.Task, asm.R0),
+		load(asm.R1, bpf.Task, l.Namespaces), load(asm.R1, asm.R1, l.ForChildren),
+		load(asm.R2, asm.R1, l.Outer), asm.JEq.Imm(asm.R2, 0, "end"),
+		asm.LoadMem(asm.R1, asm.R1, int16(l.Inode), asm.Word), asm.StoreMem(asm.RFP, bpf.Key, asm.R1, asm.Word),
+	}, bpf.LookUp(t.rows), code{
+		asm.Mov.Reg(asm.R1, bpf.Task), asm.FnTaskPtRegs.Call(), asm.Mov.Reg(registers, asm.R0),
+		load(asm.R1, registers, number), load(asm.R2, registers, result),
+	})
+	for _, p := range parts {
+		c = append(c, asm.JEq.Imm32(asm.R1, p.call, p.part))
+	}
+	end := code{asm.Ja.Label("end")}
+	return slices.Concat(c, end, copies(l, t), end, goesOn(t), end, maps(l), end, asks(),
+		code{label("refused"), asm.StoreImm(bpf.Row, refusedAt, 1, asm.Word), label("end"), asm.Return()})
+}
+
+// copies notes an EXDEV between two files that the step sees in one file system.
+func copies(l bpf.Layout, t tables) code {
+	system := bpf.Read(asm.R0, asm.R0, l.Superblock, asm.DWord)
+	return slices.Concat(code{label("copies"), asm.JNE.Imm(asm.R2, -int32(unix.EXDEV), "end")},
+		inodeOf(l, first), system, code{asm.StoreMem(asm.RFP, kept, asm.R0, asm.DWord)},
+		inodeOf(l, third), system, code{load(asm.R1, asm.RFP, kept), asm.JNE.Reg(asm.R0, asm.R1, "end")},
+		keyOf(t, first), code{
+			asm.Mov.Reg(asm.R3, asm.R2), asm.Mov.Imm(asm.R4, unix.BPF_NOEXIST), asm.FnMapUpdateElem.Call(),
+			asm.JEq.Imm32(asm.R0, -int32(unix.EEXIST), "end"), asm.JNE.Imm32(asm.R0, 0, "refused"),
+		}, addUnmade(1))
+}
+
+// goesOn takes a refusal back if the process reads that descriptor instead, as cp and most libraries do.
+// It can no longer once it has closed it.
+func goesOn(t tables) code {
+	forget := func(part string, argument int32) code {
+		return slices.Concat(code{
+			label(part), asm.LoadMem(asm.R0, bpf.Row, int16(unmadeAt), asm.Word), asm.JEq.Imm(asm.R0, 0, "end"),
+		}, keyOf(t, argument), code{asm.FnMapDeleteElem.Call()})
+	}
+	return slices.Concat(
+		forget("closes", first), code{asm.Ja.Label("end")},
+		forget("sends", second), code{asm.Ja.Label("made")},
+		forget("reads", first), code{asm.JNE.Imm32(asm.R0, 0, "end").WithSymbol("made")}, addUnmade(-1))
+}
+
+// maps notes the file of a mapping.
+func maps(l bpf.Layout) code {
+	return slices.Concat(
+		code{label("maps"), load(asm.R0, registers, fourth), asm.JSet.Imm(asm.R0, unix.MAP_ANONYMOUS, "end")},
+		inodeOf(l, fifth), code{asm.JEq.Imm(asm.R0, 0, "unsure")},
+		bpf.Read(asm.R0, asm.R0, l.InodeNumber, asm.DWord), code{
+			asm.And.Imm(asm.R0, mappedSlots-1), asm.Add.Reg(bpf.Row, asm.R0),
+			asm.StoreImm(bpf.Row, mappedAt, 1, asm.Byte), asm.Ja.Label("end"),
+			label("unsure"), asm.StoreImm(bpf.Row, unsureAt, 1, asm.Word),
+		})
+}
+
+// asks ends the program unless a file was said to support no attributes of users.
+func asks() code {
+	return code{
+		label("asks"), asm.JNE.Imm(asm.R2, -int32(unix.ENOTSUP), "end"),
+		asm.Mov.Reg(asm.R1, asm.RFP), asm.Add.Imm(asm.R1, kept), asm.Mov.Imm(asm.R2, 4),
+		load(asm.R3, registers, second), asm.FnProbeReadUser.Call(), asm.LoadMem(asm.R0, asm.RFP, kept, asm.Word),
+		asm.JNE.Imm32(asm.R0, int32(binary.NativeEndian.Uint32([]byte("user"))), "end"),
+	}
+}
+
+// inodeOf leaves in R0 the inode of the descriptor in an argument, or zero if that is closed.
+func inodeOf(l bpf.Layout, argument int32) code {
+	follow := func(offset int32) code { return bpf.Read(asm.R0, asm.R0, offset, asm.DWord) }
+	return slices.Concat(bpf.Read(asm.R0, bpf.Task, l.Files, asm.DWord), follow(l.FileTable), follow(l.Descriptors),
+		code{
+			asm.LoadMem(asm.R1, registers, int16(argument), asm.Word), asm.Mul.Imm(asm.R1, 8),
+			asm.Add.Reg(asm.R0, asm.R1),
+		}, follow(0), follow(l.FileInode))
+}
+
+// keyOf readies the first two arguments of a call on the table of refusals.
+func keyOf(t tables, argument int32) code {
+	return code{
+		asm.FnGetCurrentPidTgid.Call(), asm.RSh.Imm(asm.R0, 32), asm.StoreMem(asm.RFP, refusal+4, asm.R0, asm.Word),
+		asm.LoadMem(asm.R0, bpf.Row, serialAt, asm.Word), asm.StoreMem(asm.RFP, refusal, asm.R0, asm.Word),
+		load(asm.R0, registers, argument), asm.StoreMem(asm.RFP, refusal+8, asm.R0, asm.Word),
+		asm.LoadMapPtr(asm.R1, t.refusals.FD()), asm.Mov.Reg(asm.R2, asm.RFP), asm.Add.Imm(asm.R2, refusal),
+	}
+}
+
+func addUnmade(change int32) code {
+	return code{asm.Add.Imm(bpf.Row, unmadeAt), asm.Mov.Imm(asm.R0, change), asm.StoreXAdd(bpf.Row, asm.R0, asm.Word)}
+}
