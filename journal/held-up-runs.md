@@ -12,12 +12,12 @@
 | The same, while the builder is throttled by signals | both | each round in which the builder was stopped, if `statfs` took 5 ms and a thread was waiting |
 | The server of its volume, or that one's disk | the supervisor | the same, from 500 ms. The kernel paces a sound writer with pauses of up to 200 ms. |
 | The tracer | the supervisor | its own gaps of 300 ms or more, unless the step's calls show that it asked for nothing then |
-| The file server, while the supervisor cannot look | both | the gaps that both have |
+| The file server, while the supervisor cannot look | both | the gaps that both have, unless the numbers of the kernel's requests show that no step asked for a file then |
 | Room in its output pipe | the builder | its gaps and slow writes of 300 ms or more, and each round with a stop, if the pipe is then full |
 
 A run is void once it is a second behind. Eight seconds without a wait make up for one, so that an hour's step outlasts scattered waits. A run that was seen waiting is charged all of the server's silence, since its own limit may end its wait after half a second.
 
-**The next run.** After waits for the cache it has all of its files first, and after damage it also checks them first. Otherwise the void run goes on to its end, so the kernel has all that it read, and the next needs no server. After three such runs the step is handed back as the builder's fault.
+**The next run.** After waits for the cache it has all of its files first, and after damage it also checks them first. Otherwise the void run goes on to its end, so the kernel has all that it read, and the next needs no server. After a wait for the tracer it is not observed, and the third, or one after [a swarm](bugs/sound-runs-are-void.md), leaves the builder a processor. After three such runs the step is handed back as the builder's fault.
 
 **What was not chosen.**
 

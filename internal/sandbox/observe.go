@@ -201,6 +201,7 @@ func (o *observation) complete(verdict reply, limits Limits) reply {
 	}
 	if o.senders && o.report != nil {
 		verdict.NotOwn, verdict.Victims = ^(o.conduct.Sent | tracer.Unasked), o.conduct.Victims
+		verdict.Exit.NoTerminal = !o.conduct.Terminal && o.report.Unsure == ""
 	}
 	switch exit := &verdict.Exit; {
 	case o.err != nil:

@@ -210,6 +210,8 @@ type Exit struct {
 	Suspect bool
 	// Deaths are the signals that made it so.
 	Deaths tracer.Signals
+	// NoTerminal says that it is known to have looked for none. That takes Spec.OwnSignals.
+	NoTerminal bool
 	// Woken says that observing it may have cut one of its transfers short.
 	Woken bool
 	// Rewrote says that it was observed to change a file of a Lower on the shelf in place.

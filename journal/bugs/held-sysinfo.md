@@ -1,7 +1,5 @@
 # A held `sysinfo` could be interrupted
 
-**Closed** on guarded builders, and open on unguarded ones.
-
 **How it showed.** Under a `step_memory_bytes` below half of the machine's memory, a signal whose handler does not restart calls made `sysinfo` fail with `EINTR`. The C library then reports a wrong size of memory.
 
 **Found by.** Measuring [the way in which steps are told their limit](../telling-the-memory-limit.md): 20 of 20,000 calls under a timer of 1 ms.
@@ -10,10 +8,10 @@
 
 **Fix.** A BPF program at the tracepoint `signal_deliver` notes just that case, and the step runs again. After two such runs the call is not held, and tells the machine's memory.
 
-**Tests.** `TestNoRunCountsWhoseQuestionForMemoryWasInterrupted`, and `TestASignalDoesNotFailTheQuestionForMemory`, which is marked for unguarded builders.
+An unguarded builder has no BPF. But the kernel numbers a filter's calls, so an interrupted one leaves a gap. A thread of the cell's init installs the filter, and makes a held call before the step and one after it (`sandbox/witness.go`). In an observed step, the shield repeats the call instead. As for all held calls there, that leaves out the handlers of requests to end, such as SIGTERM.
 
-**Cost.** Up to two more runs of such a step. Each signal on the machine runs a few more instructions.
+**Tests.** `TestNoRunCountsWhoseQuestionForMemoryWasInterrupted`, `TestASignalDoesNotFailTheQuestionForMemory`, `TestAFailedQuestionForMemoryIsToldOfThoughItIsTheLast` and `TestASignalDoesNotFailAnObservedStepsQuestionForMemory`.
 
-## Why it stays open unguarded
+**Cost.** Up to two more runs of such a step. Guarded, each signal on the machine runs a few more instructions. Unguarded, each step under a low limit takes a thread and two held calls, and a call that the kernel repeated counts as failed. Sixteen steps with Go, GCC and SQLite ran once each.
 
-Seccomp can change an answer in two ways. A listener's wait can be interrupted, and a tracer [gave wrong results](traced-steps.md). An interrupted call leaves a gap in the numbers of the notifications, but only a later call shows that, and most programs ask once.
+**Wrong guess.** That the gap was of no use, since only a later call shows it, and most programs ask once. The later call need not be the step's.

@@ -9,4 +9,8 @@ The waits could go only with copying each step's whole system and inputs beforeh
 
 **How often.** Builders were put at niceness 19 on one core beside 8 or 24 busy loops, for 30 s at a time. Of 2,774 steps, 3 were held up. When each step that sleeps also read a system file under a limit of 5 s, 2,145 steps took 27 more runs, each after a hold-up, and no result was wrong.
 
+The recorded check's starved builders took 7 runs too many for 4,583 entries. Their logs had 7 void runs, each of which had been seen to wait 1.0 to 5.2 s for a file. So none was needless.
+
+**Which runs.** `quarry_builder_held_up_runs_total` counts them. The log has each with its step's identity, and how long it waited for what.
+
 **Test.** `TestAStepThatOnlyWaitsForABusyBuilderRunsOnce` is marked.

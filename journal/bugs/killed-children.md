@@ -13,9 +13,12 @@ The inquest counts only if it agrees with the first run. Otherwise a third, untr
 At first a held `kill` failed with `EINTR` when an earlier victim's SIGCHLD came, and `kill $all; wait` hung. The tracer now repeats such a call, and an inquest ends after ten times the first run's time and a minute.
 It costs a second run for a step whose child aborts or crashes, as in a death test, and a third after a real kill.
 
-The inquest also counts. A call that names one process can end only that, so more deaths than such calls void the run, as in `TestAnUnguardedBuilderIsNotMisledByKillsLikeTheStepsOwn`. That takes the connector.
+The inquest also counts. A call that names one process can end only that, so more deaths than such calls void the run, as in `TestAnUnguardedBuilderIsNotMisledByKillsLikeTheStepsOwn`.
+At first all signals shared one count, so the SIGURGs with which Go preempts its threads excused any number of kills. And `setsid` excused every SIGHUP, SIGINT and SIGQUIT, since a terminal might follow. A tester of that fix suspected both. Each signal now has its own count, by the connector and by pidfds, and only unlocking a terminal excuses those three: `TestSignalsOfAnotherKindHideNoKillFromAnUnguardedBuilder` and `TestASessionWithoutATerminalHidesNoKillFromAnUnguardedBuilder`.
 
-**What is left.** A signal that the victim handles, for which `TestAnUnguardedBuilderIsNotMisledByASignalThatIsHandled` is marked, and SIGPIPE. So are two equal kills by a signal that the step can get unasked, such as SIGSEGV, or by one that it sends too, if it signals a group or sends more signals than end a process. Without the connector, the builder also misses a child that dies before the supervisor's next look, which comes later on a loaded machine.
+A JVM, Node or a shell's trap may handle SIGINT or SIGTERM, and then exit with 130 or 143. Those codes now make a success suspect too, which costs such a step a second run: `TestAnUnguardedBuilderSuspectsAChildThatEndsAsAJVMDoes`.
+
+**What is left.** A signal that the victim handles with any other code, for which `TestAnUnguardedBuilderIsNotMisledByASignalThatIsHandled` is marked, and SIGPIPE. So are two equal kills by a signal that the step can get unasked, such as SIGSEGV, or by one that it sends too, if it signals a group or sends more signals than end a process. Without the connector, the builder also misses a child that dies before the supervisor's next look, which comes later on a loaded machine.
 
 The rest of this report tells how things stood before.
 

@@ -1,7 +1,5 @@
 # Runs were void, or repeated, with no fault
 
-**Partly open.**
-
 **Found by.** A tester of the builders' fixes.
 
 **How it showed.** A workspace step with 600 busy processes on four cores was void in each run, and failed with `builder_lost`, where 0.8 passed. And `sleep 12; echo >out` ran twice on a new builder that was starved.
@@ -27,13 +25,30 @@ A shield at first took a stop from the kernel before it noted that, so a look in
 
 **What stays, by choice.** A step that does wait a second for a starved builder or a busy cache [runs again](held-up-steps-run-twice.md).
 
-## Still open
+## A step that starves its builder
 
-A workspace step can still starve its tracer or its builder, and then truly wait for it. On three cores that took 500 busy threads that kept making calls, 2,000 that made none, or 100 busy sessions, since the kernel may share processors among sessions first. Every run is then void, and the build fails with `builder_lost`, where 0.8 passed. `TestAStepThatStarvesItsOwnTracerIsNotHeldUp` is marked.
+With those fixes a step could still starve its tracer or its builder, and then truly wait for it. On three cores that took 500 busy threads that kept making calls, 2,000 that made none, or 100 busy sessions, since the kernel may share processors among sessions first. Every run was void, and the build failed with `builder_lost`.
 
-| way | outcome |
+**Fix.** The run stays void, and the next does not meet the same wait.
+
+- Once the supervisor has missed a second of its rounds, it ends each step with over two busy threads for each processor. That step runs again on all processors but the first (`sandbox/apart.go`). Neither threads nor sessions get past that, and it takes no privilege.
+- So do all steps that start within a minute of such a swarm. Otherwise the first run of each swarm would void the second of the others.
+- The third run after any hold-ups is kept apart too.
+- A run that waited for the tracer is followed by one that is not observed, and so depends on all its inputs.
+- A gap that builder and supervisor share had counted for every step. It is now cleared if the numbers of the kernel's requests show that nobody asked for a file then (`sandbox/pulse.go`).
+
+On three cores, a step with 3,000 threads, or with 300 sessions, now takes two runs. Eight such steps and eight small ones took 20 runs, guarded or not.
+
+**Tests.** `TestAStepThatStarvesItsOwnTracerIsEndedAndTheNextKeptApart`, `TestTheLastRunAfterHoldUpsLeavesItsBuilderAProcessor`, `TestARunThatWaitedForTheTracerIsFollowedByOneWithout` and `TestAGapOfBuilderAndSupervisorCountsOnlyIfAFileWasAskedFor`.
+The first replaces one which demanded that such a run is not held up at all. It is, so that test asked for a wrong result.
+
+**Cost.** A part of a run, and one processor while swarms last. A step finds that from its start, as on a smaller builder.
+
+| another way | outcome |
 | --- | --- |
 | Lower the step | Built and taken out, as above. Those steps failed with it too. |
 | Raise a guarded supervisor to niceness -20 | Built and dropped. Each run of those steps was still held up for 2 s or more. |
+| Only leave the tracer out of the second run | Built first. That run was void too, since the builder was starved as well. |
+| Take the processor from a step that is running | Not built. It would save the second run, but `nproc` would change under the step, and a wait that has begun would still void it. |
 | Excuse the waits of a step that keeps the processors busy itself | Not built. It would also excuse a real fault at that time, and a wrong result is worse than a failure. |
-| A cgroup with a `cpu.weight` for each step | Not built, and left to try. It would serve only builders with `owns_cgroup`. |
+| A cgroup with a `cpu.weight` for each step | Not built. It would serve only builders with `owns_cgroup`. |

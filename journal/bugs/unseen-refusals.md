@@ -4,7 +4,11 @@
 
 The machine's open files are now sampled, at each run's start and end and at least once a second. A run is void if they were nearly used up. `TestAMachineWithoutFilesSpoilsRunsButOneWithoutTerminalsDoesNot` supplies the figures; no real machine was drained. A shorter shortage goes unseen.
 
-The same was tried for pseudo-terminals, and undone. A tester of the fix showed that one step which leaks them then fails every other build, though nearly no step needs one. Nothing tells which step was refused one.
+The same was tried for pseudo-terminals, and undone. A tester of the fix showed that one step which leaks them then fails every other build, though nearly no step needs one.
+
+They are now sampled again, but a shortage only makes a success suspect. The [inquest](killed-children.md) then tells whether the step looks for a terminal at all. If it does, no run counts while the shortage lasts, and the build fails with `builder_lost`, naming `kernel.pty.max`. Other steps take two or three runs in that time. `TestAShortageOfTerminalsSpoilsOnlyTheRunsThatAskForOne` supplies the figures.
+
+What stays open is a shortage of either that begins and ends between two samples, and a limit on open files that somebody lowers under a running step. A step's own limit is part of its identity.
 
 The rest of this report tells how things stood before.
 

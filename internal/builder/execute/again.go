@@ -52,6 +52,7 @@ type way struct {
 	raised      *trees.Tree       // see toRaise
 	suspects    [][]content.Entry // the outputs of the runs that gave errSuspect
 	ownSignals  tracer.Signals    // by the inquest: see suspects.go
+	noTerminal  bool              // by the inquest
 	suspectRan  time.Duration     // the last of suspects
 	twins       *tracer.Report    // of the run that gave errTwins
 }
@@ -83,6 +84,7 @@ func (w *way) learn(a *Attempt, err error) bool {
 		w.raised = a.way.raised
 	case errors.Is(err, errSuspect):
 		w.suspects, w.ownSignals, w.suspectRan = a.way.suspects, a.way.ownSignals, a.Timing.Run
+		w.noTerminal = a.exit.NoTerminal
 	default:
 		return false
 	}

@@ -53,6 +53,7 @@ type Attempt struct {
 	habitual  bool // it began with only a part of its inputs at hand
 	exit      sandbox.Exit
 
+	fewTerminals    bool   // were left on the machine
 	resumeCollector func() // may be nil
 }
 
@@ -332,6 +333,7 @@ func (a *Attempt) spawn(ctx context.Context, task *step.Task, command *step.Comm
 	endMeasuring := e.meter.Begin()
 	a.exit, err = a.stage.Run(e.sandbox, spec)
 	found := endMeasuring()
+	a.fewTerminals = found.FewTerminals
 	a.exit.Woken = a.exit.Woken && spec.Observe != nil // an inquest counts only if it agrees with an untraced run
 	e.running.Add(-1)
 	if err == nil && e.views == nil {

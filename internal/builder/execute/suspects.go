@@ -3,12 +3,14 @@ package execute
 // An unguarded builder sees that a process was killed or stopped, but not by whom. So it repeats such a success under
 // the tracer, which tells which signals the step can cause itself. That second run is the inquest. A step can notice
 // the tracer, so the inquest counts only if it agrees with the first run. See journal/bugs/killed-children.md.
+// Any builder does the same after a shortage of terminals, to learn whether the step asks for one.
 
 import (
 	"errors"
 	"slices"
 	"time"
 
+	"github.com/quarrylabs/quarry/internal/builder/shortage"
 	"github.com/quarrylabs/quarry/internal/sandbox"
 	"github.com/quarrylabs/quarry/internal/sandbox/tracer"
 	"github.com/quarrylabs/quarry/internal/step"
@@ -29,8 +31,10 @@ func (a *Attempt) clear() error {
 	earlier, foreign := len(w.suspects), a.exit.Deaths&^w.ownSignals != 0
 	agrees := earlier > 0 && slices.Equal(w.suspects[earlier-1], a.result.Outputs)
 	switch {
-	case earlier == 0 && !a.exit.Suspect:
+	case earlier == 0 && !a.exit.Suspect && !a.fewTerminals:
 		return nil
+	case earlier > 0 && a.fewTerminals && !a.exit.NoTerminal && !w.noTerminal:
+		return shortage.ErrNoTerminals
 	case earlier == 1 && foreign, earlier == 2 && foreign && !agrees:
 		return errIntruder
 	case earlier == 2, agrees:

@@ -59,9 +59,12 @@ type Meter struct {
 }
 
 // NewMeter returns a Meter of this machine.
-func NewMeter() *Meter {
+func NewMeter() *Meter { return NewMeterBy(os.DirFS("/proc/sys")) }
+
+// NewMeterBy is NewMeter with the kernel's settings from elsewhere.
+func NewMeterBy(settings fs.FS) *Meter {
 	m := &Meter{limits: readProcessLimits(), forks: machineForks, runs: map[*Findings]bool{}}
-	m.settings = os.DirFS("/proc/sys")
+	m.settings = settings
 	m.refusals, m.kills = ownCounters()
 	return m
 }
@@ -73,11 +76,14 @@ type Findings struct {
 	// Burst, unless it is zero, is the fewest forks that could have used up the room for processes unseen: the machine
 	// made that many between two samples.
 	Burst int64
+	// FewTerminals says that one may have been refused. Few steps ask for any, so that is no Shortage.
+	FewTerminals bool
 }
 
 type sample struct {
-	processes int64 // the room beyond the reserve
-	forks     int64 // the machine's so far, or zero if there was too much room to count them
+	processes    int64 // the room beyond the reserve
+	fewTerminals bool
+	forks        int64 // the machine's so far, or zero if there was too much room to count them
 }
 
 // Begin follows a run until end is called.
@@ -86,6 +92,7 @@ func (m *Meter) Begin() (end func() Findings) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	found.Shortage = m.measure()
+	found.FewTerminals = m.last.fewTerminals
 	m.runs[found] = true
 	m.plan(0)
 	return func() Findings {
@@ -144,7 +151,7 @@ func (m *Meter) plan(took time.Duration) {
 
 // measure takes a sample, with m.mu held, and notes it for every run.
 func (m *Meter) measure() (shortage error) {
-	var now sample
+	now := sample{fewTerminals: fewTerminals(m.settings)}
 	shortage = checkFiles(m.settings)
 	if m.last.processes < fewProcesses {
 		now.forks = m.forks()
@@ -154,10 +161,11 @@ func (m *Meter) measure() (shortage error) {
 	}
 	burst := max(m.last.processes, 1)
 	hasBurst := m.last.forks > 0 && now.forks-m.last.forks >= burst
-	if m.last = now; shortage == nil && !hasBurst {
+	if m.last = now; shortage == nil && !hasBurst && !now.fewTerminals {
 		return nil
 	}
 	for found := range m.runs {
+		found.FewTerminals = found.FewTerminals || now.fewTerminals
 		if found.Shortage = cmp.Or(found.Shortage, shortage); hasBurst {
 			found.Burst = min(cmp.Or(found.Burst, burst), burst)
 		}

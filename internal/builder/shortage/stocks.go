@@ -9,6 +9,21 @@ import (
 // ErrNoFiles reports that the machine refused to open a file, or nearly.
 var ErrNoFiles = errors.New("the builder's machine ran out of open files: see fs.file-max")
 
+// ErrNoTerminals reports a run that looked for a pseudo-terminal, and had Findings.FewTerminals.
+var ErrNoTerminals = errors.New("the builder's machine ran out of terminals: see kernel.pty.max")
+
+// fewTerminals takes /proc/sys. All steps share what the kernel does not reserve for the machine's own users.
+func fewTerminals(settings fs.FS) bool {
+	var taken, most, reserved int64
+	for name, value := range map[string]*int64{"nr": &taken, "max": &most, "reserve": &reserved} {
+		text, _ := fs.ReadFile(settings, "kernel/pty/"+name)
+		if _, err := fmt.Sscan(string(text), value); err != nil {
+			return false
+		}
+	}
+	return taken >= usable(most-reserved)
+}
+
 // checkFiles looks at the machine's open files, whose refusals the kernel does not count.
 // It takes /proc/sys. A bound that cannot be read there is none.
 func checkFiles(settings fs.FS) error {

@@ -20,6 +20,8 @@ type Conduct struct {
 	Woken bool
 	// Rewrote says that it set about changing an input's bytes or time in place.
 	Rewrote bool
+	// Terminal says that it may have looked for a new pseudo-terminal.
+	Terminal bool
 	// Sent are the signals that its held calls asked for. See HoldSenders.
 	Sent Signals
 	// Victims is the most processes that those calls can have ended.

@@ -76,6 +76,7 @@ func (t *trace) walk(rest string, follow bool) ending {
 				end.where, end.path = beyond, next
 				return end
 			}
+			t.conduct.Terminal = t.conduct.Terminal || next == "/dev/pts/ptmx"
 			if next == SharedMemory {
 				t.record(Access{Kind: Look, Path: next})
 			}
