@@ -154,7 +154,7 @@ type observation struct {
 func (s *supervisor) observe(c *cell, r *request, log *lookups.Log, waits *tracerWaits) *observation {
 	pidfd := c.pidfd
 	end := func() { kill(pidfd) }
-	step := tracer.Step{View: r.view(), MemoryBytes: r.toldMemory(s.Limits), Quiet: !r.Observed, End: end}
+	step := tracer.Step{View: r.view(), MemoryBytes: r.toldMemory(s.Limits), Quiet: !r.Observed, Apart: r.Apart, End: end}
 	if strings.HasPrefix(r.Lower, shelfDir) { // no server hears what the overlay copies up
 		step.InputTime = FixedTime
 	}

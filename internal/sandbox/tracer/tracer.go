@@ -33,6 +33,8 @@ type Step struct {
 	InputTime int64
 	// Quiet says that its filter holds few calls. The tracer then waits without a thread.
 	Quiet bool
+	// Apart says that the tracer has a processor which the step lacks, and must not be drawn to the step's.
+	Apart bool
 	// Activity, if set, is kept up to date.
 	Activity *Activity
 	// End kills the step.
@@ -161,8 +163,10 @@ func (t *trace) serve(mustPoll bool) (Report, error) {
 		defer unix.Close(listener)
 	}
 	defer t.activity.begin(listener)()
-	// Step and tracer take turns on one processor, which spares waking another. Kernels before 6.6 refuse.
-	_ = unix.IoctlSetInt(listener, unix.SECCOMP_IOCTL_NOTIF_SET_FLAGS, unix.SECCOMP_USER_NOTIF_FD_SYNC_WAKE_UP)
+	if !t.step.Apart {
+		// Step and tracer take turns on one processor, which spares waking another. Kernels before 6.6 refuse.
+		_ = unix.IoctlSetInt(listener, unix.SECCOMP_IOCTL_NOTIF_SET_FLAGS, unix.SECCOMP_USER_NOTIF_FD_SYNC_WAKE_UP)
+	}
 	for {
 		if await() {
 			return t.report, nil
