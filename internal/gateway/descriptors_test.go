@@ -14,7 +14,6 @@ import (
 	"google.golang.org/grpc/credentials"
 
 	"github.com/quarrylabs/quarry/internal/membership/trust"
-	"github.com/quarrylabs/quarry/internal/testkit"
 )
 
 // leaveDescriptors limits the process to 256 open files, of which only the last are free, until the test ends.
@@ -38,7 +37,6 @@ func leaveDescriptors(t *testing.T, free int) {
 }
 
 func TestIdleUsersLeaveAGatewayADescriptor(t *testing.T) {
-	testkit.KnownBug(t, "gateway-without-descriptors", "the gateway can open no file")
 	o, g := office{t, must(trust.NewAuthority())}, &gateway{lookout: newLookout()}
 	o.certify(g, time.Now())
 	g.lookout.show(&outlook{asked: time.Now().Add(time.Hour)})

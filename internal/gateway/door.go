@@ -16,6 +16,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/quarrylabs/quarry/internal/membership/trust"
+	"github.com/quarrylabs/quarry/internal/rpc"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
@@ -25,9 +26,21 @@ const certifyInterval, signerPatience = 30 * time.Second, 2 * time.Second
 type door struct{ config atomic.Pointer[tls.Config] }
 
 func (d *door) credentials() credentials.TransportCredentials {
-	return credentials.NewTLS(&tls.Config{
+	return sparingTransport{credentials.NewTLS(&tls.Config{
 		GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) { return d.config.Load(), nil },
-	})
+	})}
+}
+
+// A sparingTransport leaves the gateway descriptors for its own connections.
+type sparingTransport struct {
+	credentials.TransportCredentials
+}
+
+func (t sparingTransport) ServerHandshake(socket net.Conn) (net.Conn, credentials.AuthInfo, error) {
+	if err := rpc.CheckRoom("this gateway", socket); err != nil {
+		return nil, nil, err
+	}
+	return t.TransportCredentials.ServerHandshake(socket)
 }
 
 // offer keeps the certificate in use if that lasts longer, since a signer's clock may be behind.

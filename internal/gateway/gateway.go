@@ -114,8 +114,7 @@ func Run(ctx context.Context, config *cluster.NodeConfig) error {
 		}
 		group.Go(func() error { return g.serveSite(ctx, refresh) })
 	}
-	g.blobs = newBlobs(ctx, &store{caches, g.stale}, g.lookout)
-	g.results = newResults(ctx, g.blobs, g.findActions)
+	g.remember(ctx, &store{caches, g.stale})
 	server := g.newServer()
 	watched.Watch(g)
 	group.Go(func() error { return server.Serve(listener) })
@@ -124,6 +123,18 @@ func Run(ctx context.Context, config *cluster.NodeConfig) error {
 	<-ctx.Done()
 	server.Stop()
 	return group.Wait()
+}
+
+// remember sets up the gateway's memory of blobs and results, which is emptied at the end of each epoch.
+func (g *gateway) remember(ctx context.Context, store *store) {
+	g.blobs = newBlobs(ctx, store, g.lookout)
+	g.results = newResults(ctx, g.blobs, g.findActions)
+	g.lookout.forget = func() {
+		g.blobs.stamped.Clear()
+		g.blobs.whole.Clear()
+		g.blobs.recent.Clear()
+		g.results.hits.Clear()
+	}
 }
 
 // serveSite has its own way to the cache nodes, since the gateway's leads through it.

@@ -28,11 +28,12 @@ type lookout struct {
 	latest atomic.Pointer[outlook]
 	wanted chan struct{}
 	// epoch rises before an outlook with another epoch is shown, and when this gateway sees a loss for itself.
-	epoch atomic.Uint64
+	epoch  atomic.Uint64
+	forget func() // is called when the cluster's epoch has ended
 }
 
 func newLookout() *lookout {
-	l := &lookout{wanted: make(chan struct{}, 1)}
+	l := &lookout{wanted: make(chan struct{}, 1), forget: func() {}}
 	l.latest.Store(&outlook{outdated: make(chan struct{}), epochEnded: make(chan struct{})})
 	return l
 }
@@ -64,6 +65,7 @@ func (l *lookout) show(next *outlook) {
 		defer close(next.epochEnded)
 		next.epochEnded = make(chan struct{})
 		l.epoch.Add(1)
+		l.forget()
 		defer l.epoch.Add(1) // a call in between may have gone by either outlook
 	}
 	close(l.latest.Swap(next).outdated)

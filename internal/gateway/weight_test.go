@@ -51,3 +51,20 @@ func TestOperationsAndInvocationsWeighWhatTheyKeep(t *testing.T) {
 		return in
 	})
 }
+
+func TestAGatewayKeepsNothingOfAnEndedEpoch(t *testing.T) {
+	g, key := &gateway{lookout: newLookout()}, content.Sum(nil)
+	g.remember(t.Context(), nil)
+	weightIn := func(epoch string) int64 {
+		g.lookout.show(&outlook{ClusterOutlook: &wire.ClusterOutlook{Epoch: []byte(epoch)}})
+		return g.blobs.stamped.Weight() + g.blobs.whole.Weight() + g.blobs.recent.Weight() + g.results.hits.Weight()
+	}
+	weightIn("first")
+	g.blobs.stamped.Add(key, stamp{})
+	g.blobs.whole.Add(key, stamp{})
+	g.blobs.recent.Add(key, new(arrival))
+	g.results.hits.Add(key, hit{product: new(product)})
+	if during, after := weightIn("first"), weightIn("second"); during == 0 || after != 0 {
+		t.Errorf("it keeps %d bytes during the epoch, and %d after it", during, after)
+	}
+}

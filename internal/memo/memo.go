@@ -91,6 +91,14 @@ func (t *Table[V]) Replace(key content.Digest, value V) {
 	t.store(s, key, value, weight)
 }
 
+// Clear forgets all values.
+func (t *Table[V]) Clear() {
+	for i := range t.shards {
+		t.shards[i].clear()
+	}
+	t.heavy.clear()
+}
+
 func (t *Table[V]) place(key content.Digest, value V) (s *shard[V], weight int64) {
 	if s, weight = &t.shards[key[0]%shardCount], t.weigh(value); weight > s.limit {
 		s = &t.heavy
@@ -113,6 +121,12 @@ func (s *shard[V]) forget(key content.Digest) {
 	defer s.mu.Unlock()
 	delete(s.young, key)
 	delete(s.old, key)
+}
+
+func (s *shard[V]) clear() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.young, s.old, s.weight = nil, nil, 0
 }
 
 // age begins a generation.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"net"
 	"os"
 	"slices"
 	"sync"
@@ -71,9 +72,17 @@ func openFiles() int {
 	return len(entries)
 }
 
-func (g *Gate) noRoomFor(peer trust.Identity) error {
+// CheckRoom refuses a connection that a node has just accepted, if that took a descriptor which it keeps for itself.
+func CheckRoom(node string, accepted net.Conn) error {
+	if socketOf(accepted).isPast(callerEighths) {
+		return noRoom(node, trust.Identity{})
+	}
+	return nil
+}
+
+func noRoom(node string, peer trust.Identity) error {
 	return noteRefusal(peer, fmt.Errorf("%s has no room for more connections: raise its limit of %d open files",
-		g.self.Name, eighths(8)))
+		node, eighths(8)))
 }
 
 // A crowd counts a gate's connections, which are swept for as long as there are any.
@@ -134,7 +143,7 @@ func (g *Gate) sendAway(most int) int {
 	slices.SortFunc(idle, func(a, b *visitor) int { return b.arrived.Compare(a.arrived) })
 	idle = idle[:min(most, len(idle))]
 	for _, v := range idle {
-		_ = g.noRoomFor(trust.Identity{}) // for the log
+		_ = noRoom(g.self.Name, trust.Identity{}) // for the log
 		v.dismiss()
 		time.AfterFunc(sweepInterval/2, func() { _ = v.socket.Close() }) // once it has been told why
 	}

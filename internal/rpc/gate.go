@@ -168,8 +168,8 @@ type gatedTransport struct {
 func (t gatedTransport) ServerHandshake(socket net.Conn) (net.Conn, credentials.AuthInfo, error) {
 	LimitUnsent(socket)
 	under := socketOf(socket)
-	if under.isPast(callerEighths) {
-		return nil, nil, t.gate.noRoomFor(trust.Identity{})
+	if err := CheckRoom(t.gate.self.Name, socket); err != nil {
+		return nil, nil, err
 	}
 	_ = socket.SetDeadline(time.Now().Add(2 * silenceOn(under))) // gRPC lifts it after the greeting
 	below := &gatherer{Conn: socket}
@@ -183,7 +183,7 @@ func (t gatedTransport) ServerHandshake(socket net.Conn) (net.Conn, credentials.
 	certificate := v.State.PeerCertificates[0]
 	v.grant, v.expired = trust.GrantOf(certificate), t.gate.checkExpiry(certificate, false) != nil
 	if v.grant.Role == trust.RoleBuilder && under.isPast(builderEighths) {
-		return nil, nil, t.gate.noRoomFor(v.grant.Identity)
+		return nil, nil, noRoom(t.gate.self.Name, v.grant.Identity)
 	}
 	v.begin()
 	t.gate.visitors.Store(v, nil)

@@ -1,11 +1,13 @@
-# A gateway's users can take all its descriptors
+# A gateway's users could take all its descriptors
 
-Open. Found by reading the fix for [the same bug in schedulers](leader-without-descriptors.md).
+**How it showed.** Under a low limit on open files, idle connections to the port for Bazel left the gateway unable to open a file or a connection of its own.
 
-**How it shows.** Under a low limit on open files, idle connections to the port for Bazel leave the gateway unable to open a file or a connection of its own. The shipped units set a high limit.
+**Found by.** Reading the fix for [the same bug in schedulers](leader-without-descriptors.md).
 
-**Cause.** The reserve is kept by `rpc.Gate`. That port has its own server and TLS, and accepts connections without a bound.
+**Cause.** The reserve was kept by `rpc.Gate`, and that port has its own server.
 
-**No fix has been tried.** Its handshake could refuse a socket in the last eighth of the limit, as a gate's does.
+**Fix.** Both handshakes call `rpc.CheckRoom`, which refuses a socket in the last eighth of the limit, and logs what to raise.
 
-**Test.** `TestIdleUsersLeaveAGatewayADescriptor` is expected to fail. It passes with eight more descriptors than users.
+**Cost.** One system call for each connection.
+
+**Test.** `TestIdleUsersLeaveAGatewayADescriptor`.
