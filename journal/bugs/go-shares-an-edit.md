@@ -2,16 +2,19 @@
 
 **How it showed.** A writer saved a file while `go build` ran. Other machines then built the earlier version, and got a program of the later one. `go clean -cache` did not help.
 
-**Found by.** A tester of the store.
+**Found by.** A tester of the store. Testers of the fix found links above the module, and a workspace's `vendor`.
 
 **Cause.** Go hashes a package's files, and its compiler reads them again. So the key is of one version, and the result of the other. Go's own cache has that flaw too, but keeps it to one machine.
 
-**Fix.** New results go into Go's own cache. When the command ends, they are shared only if no source has changed since it began: in the main module, its workspace, their local replacements, what they link to, and Go's own tree. A source is a Go file, an embedded file, or a link or directory on the way to one. A tester of this fix found that links above the module had been left out.
-A command whose sources may lie elsewhere shares nothing: one with `-overlay` or `-modfile`, or outside any module. Nor is anything shared that Go's own cache already had.
+**Fix.** New results go into Go's own cache. When the command ends, they are shared only if no source has changed since it began. A source is a Go file, an embedded file, or a link or directory on the way to one.
+The first fix looked where users edit, and kept missing places. It now looks at all that Go takes packages from: its own tree, the main module, the workspace, local replacements, `vendor`, and the modules in its cache that have a sum. One that the command has itself downloaded must have that sum.
 
-**Tests.** `TestGoSharesNothingThatWasEditedDuringItsBuild`, `TestGoSharesNoEditOutsideItsModules`, `TestASwitchedLinkToTheCheckoutIsAnEdit` and `TestAllModulesOfAWorkspaceAreWatched`.
+A deleted file shows only in its directory's time, which `go build -o` changes too. So there are two looks. The first comes with the first compiled package, when Go has chosen its files and linked nothing new, and no directory may have changed by then. At the second, no name may have gone.
 
-**Cost.** 10 ms at the start. A writer that has compiled walks those trees once, uploads at the end, and keeps each result twice. What a killed command compiled is not shared, nor is that of one which writes Go files into the module.
+A command whose sources may lie elsewhere shares nothing: one with `-overlay` or `-modfile`, one that names a file or a version, or one outside any module. Nor does one on a file server, whose clock may be behind. Nor is anything shared that Go's own cache already had.
 
-**Still open.** Neither the protocol nor an archive says which bytes were compiled. So an edit goes unseen in a file that is deleted before the end, in the read-only module cache, in a file outside the module that the command names, and on a file server whose clock is behind.
-A change of a directory's entries cannot count, since `go build -o` makes one: the case "a new program is no edit" holds that. `TestGoSharesNoEditOfAFileThatIsThenDeleted` is expected to fail.
+**Rejected.** Reading a package's files from its archive: `-trimpath` hides their places. inotify: it has limits that a monorepo passes, and macOS lacks it.
+
+**Cost.** 10 ms at the start. A writer that has compiled walks those trees twice, uploads at the end, and keeps each result twice. What a killed command compiled is not shared, nor is that of one which writes Go files into the module, or deletes any file there.
+
+**Tests.** `TestGoSharesNothingThatWasEditedDuringItsBuild`, `TestGoSharesNoEditOutsideItsModules`, `TestGoSharesNoEditOfAFileThatIsThenDeleted`, `TestEveryPlaceThatGoBuildsFromIsWatched`, `TestNamedFilesAndVersionsAreStray`, `TestASwitchedLinkToTheCheckoutIsAnEdit` and `TestAllModulesOfAWorkspaceAreWatched`. No test has a file server.

@@ -5,7 +5,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/quarrylabs/quarry/internal/testkit"
 	"github.com/quarrylabs/quarry/test/harness"
 )
 
@@ -84,7 +83,6 @@ func TestGoSharesNoEditOutsideItsModules(t *testing.T) {
 
 func TestGoSharesNoEditOfAFileThatIsThenDeleted(t *testing.T) {
 	t.Parallel()
-	testkit.KnownBug(t, "go-shares-an-edit", "another machine got it as edited")
 	c := up(t, "--builders", "0", "--schedulers", "1", "--caches", "1")
 	const edit = "if grep -q edited m/p/p.go; then rm m/p/p.go; else sed -i s/hashed/edited/ m/p/p.go; fi"
 	checkEditIsNotShared(t, c, "", edit, map[string]string{"m/m.go": usesP, "m/p/p.go": constant})

@@ -8,14 +8,18 @@ import (
 // unkeyedFlag matches Go's flags by which a compiler gets other bytes than the key stands for, or than a watch sees.
 var unkeyedFlag = regexp.MustCompile(`(^|[\x00\s'"])--?(toolexec|overlay|modfile)[=\x00]`)
 
-// isPlainCommand reports whether the go command is known to have none of those. It looks at every ancestor, since a
+// strayArgument matches a go command that names a file, or a module's version. Those may lie outside all that is watched.
+var strayArgument = regexp.MustCompile(`(^|[/\x00])go\x00(?s:.*)(\.go(\x00|$)|@)`)
+
+// isPlainCommand reports whether the go command is known to have none of those.
+// It looks at every ancestor, since a
 // script may stand between. Go puts the GOFLAGS of its own file into the environment.
 func isPlainCommand() bool {
 	for pid := os.Getppid(); pid > 0; {
 		arguments, parent, err := describeProcess(pid)
 		if err != nil && pid != os.Getppid() { // another user's, and so above the go command
 			break
-		} else if err != nil || unkeyedFlag.Match(arguments) {
+		} else if err != nil || unkeyedFlag.Match(arguments) || strayArgument.Match(arguments) {
 			return false
 		}
 		pid = parent

@@ -1,7 +1,11 @@
 package gocacheprog
 
 // Go hashes a package's files, and its compiler then reads them again. After an edit in between, the key is of one
-// version and the result of another. No result says which files it is from, so this looks at all that a user edits.
+// version and the result of another. No result says which files it is from, so this looks at all that Go may read.
+//
+// A deleted file shows only in its directory's time, which a linked program changes too. So there are two looks. The
+// first comes when Go has chosen its files, and before it links anything new: no directory may have changed by then.
+// By the last, no name that the first saw may be gone.
 
 import (
 	"cmp"
@@ -13,9 +17,9 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
-	"golang.org/x/mod/modfile"
 	"golang.org/x/sys/unix"
 
 	"github.com/quarrylabs/quarry/internal/filetree"
@@ -27,6 +31,7 @@ const clockTick = 10 * time.Millisecond
 var (
 	errEdited   = errors.New("a source has changed")
 	errNoModule = errors.New("the sources are in no module, so they may be anywhere")
+	errRemote   = errors.New("the sources are on a file server, which has its own clock")
 )
 
 // A watch looks for changes of sources since a time.
@@ -34,6 +39,10 @@ type watch struct {
 	since  time.Time
 	embeds map[string][]string // the patterns of each directory
 	roots  []string            // at the beginning, since a link on the way to them may be switched
+
+	first sync.Once
+	early error    // what the first look found
+	names []string // that it saw
 }
 
 // beginWatch returns once each later change will be seen.
@@ -41,27 +50,71 @@ func beginWatch() *watch {
 	defer time.Sleep(clockTick)
 	w := &watch{since: time.Now(), embeds: map[string][]string{}}
 	w.roots, _ = moduleRoots() // or else Go fails too
+	_, cached := otherRoots(w.roots)
+	for _, d := range cached {
+		w.roots = append(w.roots, d.dir)
+	}
 	return w
 }
 
-// check returns nil if no source has changed in Go's own tree, or the modules that the working directory builds from.
+// noteCompiled takes the first look, unless that has been taken.
+func (w *watch) noteCompiled() {
+	w.first.Do(func() {
+		if w.names, w.early = w.look(); w.early == nil && slices.ContainsFunc(w.names, w.hasOtherEntries) {
+			w.early = errEdited
+		}
+	})
+}
+
+func (w *watch) hasOtherEntries(name string) bool {
+	var info unix.Stat_t
+	return unix.Lstat(name, &info) == nil && info.Mode&unix.S_IFMT == unix.S_IFDIR && w.isRecent(info.Ctim)
+}
+
+// check takes the last look, and returns nil if no source has changed.
 func (w *watch) check() error {
+	if w.noteCompiled(); w.early != nil {
+		return w.early
+	}
+	_, err := w.look()
+	if err == nil && slices.ContainsFunc(w.names, isGone) {
+		return errEdited
+	}
+	return err
+}
+
+func isGone(name string) bool {
+	_, err := os.Lstat(name)
+	return err != nil
+}
+
+// look returns the names of all that the working directory may build from, unless it finds a source that has changed.
+func (w *watch) look() (names []string, _ error) {
 	roots, err := moduleRoots()
 	if err != nil || len(roots) == 0 || os.Getenv("GO111MODULE") == "off" {
-		return cmp.Or(err, errNoModule)
+		return nil, cmp.Or(err, errNoModule)
 	}
-	roots = append(roots, filepath.Join(os.Getenv("GOROOT"), "src")) // the go command sets it
-	roots = slices.Compact(slices.Sorted(slices.Values(append(roots, w.roots...))))
+	others, cached := otherRoots(roots)
+	for _, d := range cached { // the times of one that this command has unpacked say nothing
+		if !slices.Contains(w.roots, d.dir) && !d.hasItsSum() {
+			return nil, errEdited
+		}
+	}
+	roots = slices.Compact(slices.Sorted(slices.Values(slices.Concat(roots, others, w.roots))))
 	for i := 0; i < len(roots) && err == nil; i++ {
 		if w.isRedirected(roots[i]) {
-			return errEdited
+			return nil, errEdited
+		} else if isRemote(roots[i]) {
+			return nil, errRemote
 		}
 		// With the slash, it follows a root that is a link.
 		err = filepath.WalkDir(roots[i]+"/", func(name string, entry fs.DirEntry, unreadable error) error {
-			switch {
-			case unreadable != nil: // to Go too
-			case entry.IsDir() && entry.Name() == ".git":
+			if unreadable != nil { // to Go too
+				return nil
+			} else if entry.IsDir() && entry.Name() == ".git" {
 				return fs.SkipDir
+			}
+			switch names = append(names, name); {
 			case w.hasChanged(name) && (isDirectory(name) || filepath.Ext(name) == ".go" || w.isEmbedded(roots[i], name)):
 				return errEdited
 			case entry.Type() != fs.ModeSymlink:
@@ -75,7 +128,7 @@ func (w *watch) check() error {
 			return nil
 		})
 	}
-	return err
+	return names, err
 }
 
 // isRedirected reports whether a link or a directory on the way to name is new there.
@@ -132,80 +185,4 @@ func (w *watch) patternsOf(dir string) []string {
 		w.embeds[dir] = slices.Concat(p.EmbedPatterns, p.TestEmbedPatterns, p.XTestEmbedPatterns)
 	}
 	return w.embeds[dir]
-}
-
-// moduleRoots returns the directories of the main module, of those in its workspace, and of their replacements.
-func moduleRoots() (roots []string, err error) {
-	here, err := os.Getwd()
-	if err != nil {
-		return nil, err
-	}
-	var replacements []string
-	noteReplacements := func(file string, all []*modfile.Replace) {
-		for _, r := range all {
-			if r.New.Version == "" {
-				replacements = append(replacements, beside(file, r.New.Path))
-			}
-		}
-	}
-	if file := findAbove(here, "go.mod"); file != "" {
-		roots = append(roots, filepath.Dir(file))
-	}
-	if file := workspaceFile(here); file != "" {
-		work, err := parse(file, modfile.ParseWork)
-		if err != nil {
-			return nil, err
-		}
-		for _, use := range work.Use {
-			roots = append(roots, beside(file, use.Path))
-		}
-		noteReplacements(file, work.Replace)
-	}
-	for _, root := range roots {
-		file := filepath.Join(root, "go.mod")
-		module, err := parse(file, modfile.Parse)
-		if err != nil {
-			return nil, err
-		}
-		noteReplacements(file, module.Replace)
-	}
-	return slices.Compact(slices.Sorted(slices.Values(append(roots, replacements...)))), nil
-}
-
-func workspaceFile(here string) string {
-	switch named := os.Getenv("GOWORK"); named {
-	case "off":
-		return ""
-	case "", "auto":
-		return findAbove(here, "go.work")
-	default:
-		return named
-	}
-}
-
-func parse[T any](file string, parser func(string, []byte, modfile.VersionFixer) (*T, error)) (*T, error) {
-	text, err := os.ReadFile(file)
-	if err != nil {
-		return nil, err
-	}
-	return parser(file, text, nil)
-}
-
-// findAbove returns the nearest file of a name, or "".
-func findAbove(dir, name string) string {
-	for ; ; dir = filepath.Dir(dir) {
-		if _, err := os.Stat(filepath.Join(dir, name)); err == nil {
-			return filepath.Join(dir, name)
-		} else if dir == filepath.Dir(dir) {
-			return ""
-		}
-	}
-}
-
-// beside resolves a path that a file has.
-func beside(file, name string) string {
-	if filepath.IsAbs(name) {
-		return filepath.Clean(name)
-	}
-	return filepath.Join(filepath.Dir(file), name)
 }

@@ -56,6 +56,7 @@ type session struct {
 	local   *cache.Cache // of what may be shared
 	native  *cache.Cache // Go's own
 	shared  *client.GoCache
+	sources *watch
 	sharing errgroup.Group
 	giveUp  func(error) // ends the context of all calls to the cluster
 
@@ -88,12 +89,12 @@ func Serve(ctx context.Context, farm *client.Client, dirs Dirs, in io.Reader, ou
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var once sync.Once
-	s := &session{local: local, native: native, shared: farm.GoCache(ctx)}
+	s := &session{local: local, native: native, shared: farm.GoCache(ctx), sources: beginWatch()}
 	s.giveUp = func(err error) { once.Do(func() { warn(err); cancel() }) }
 	s.sharing.SetLimit(parallelShares)
-	sources, plain := beginWatch(), isPlainCommand()
+	plain := isPlainCommand()
 	err = s.converse(ctx, json.NewDecoder(in), json.NewEncoder(out))
-	if len(s.compiled) > 0 && plain && sources.check() == nil {
+	if len(s.compiled) > 0 && plain && s.sources.check() == nil {
 		for _, each := range s.compiled {
 			s.publish(ctx, each)
 		}
@@ -171,6 +172,7 @@ func (s *session) put(ctx context.Context, action cache.ActionID, r request) (re
 		return response{}, err
 	}
 	if s.shared.MayShare() && s.shareable(action, r.body) {
+		s.sources.noteCompiled()
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		s.compiled = append(s.compiled, compilation{action, result.OutputID})
@@ -207,7 +209,7 @@ func (s *session) shareable(action cache.ActionID, body []byte) bool {
 }
 
 // versioned returns the key of a result that may be shared. Release 0.8 shared every result, under Go's own key.
-func versioned(action cache.ActionID) cache.ActionID { return cache.Subkey(action, "quarry 3") }
+func versioned(action cache.ActionID) cache.ActionID { return cache.Subkey(action, "quarry 4") }
 
 // A stored result is in a local cache.
 type stored struct {
