@@ -2,7 +2,7 @@
 
 **The protocol.** Only the storm of upgrades raised it. So the others ran the rules for a cluster in the midst of an upgrade, and never stored a pin's list or a build's failures. Every other cluster now raises it when it is founded, as a real one does. So a seed gives another run than before.
 
-**Pins.** The simulator took any pin whose outputs were there, even one that was `lost`. It now lists a build's steps before and while it is pinned, and demands one answer, two copies of all that it names, and no loss. Half of the pins stay while all else is collected. One excuse remains, and ends once a whole pin is recorded: a failed build may have passed a hit whose recipe was collected before it began.
+**Pins.** The simulator took any pin whose outputs were there, even one that was `lost`. It now lists a build's steps before and while it is pinned, and demands one answer, two copies of all that it names, and no loss. Half of the pins stay while all else is collected.
 
 **Shares.** A batch build did not count as waiting in a tick in which it got a lease. That excuse is gone, and had hidden [a bug](bugs/pacing-cost-a-turn.md).
 

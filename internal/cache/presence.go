@@ -90,7 +90,10 @@ func askInBatches(ctx context.Context, c *Client, q question[int64], how scrutin
 				digests = append(digests, batches[index][blob].Digest[:]...)
 			}
 			response, err := f.node.Has(ctx, &wire.HasRequest{Digests: digests, Receipt: q.receipts != nil, Marked: how.marked, Verify: how.verify, Uploading: how.uploading})
-			a := answer[int64]{values: response.GetSizes(), incarnation: response.GetIncarnation(), period: content.Period(response.GetPeriod())}
+			a := answer[int64]{
+				values: response.GetSizes(), incarnation: response.GetIncarnation(),
+				period: content.Period(response.GetPeriod()), tally: response.GetTally(),
+			}
 			a.zone, a.replies = response.GetZone(), make([]quorum.Reply, len(a.values))
 			a.unread = q.goal == quorum.Find && how.unread == nil && slices.Contains(a.values, chunk.Unread)
 			for i, size := range a.values {

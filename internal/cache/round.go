@@ -64,6 +64,7 @@ type answer[T any] struct {
 	values      []T
 	incarnation uint64
 	period      content.Period
+	tally       uint64
 	zone        string
 	unread      bool // some no is for a blob that the node has, but cannot read for now
 }
@@ -278,7 +279,9 @@ func (r *round[T]) land(l landing[T]) error {
 		}
 	}
 	if relied && r.receipts != nil {
-		r.receipts.add(content.Receipt{Node: f.node.name, Incarnation: l.answer.incarnation, Period: l.answer.period})
+		r.receipts.add(content.Receipt{
+			Node: f.node.name, Incarnation: l.answer.incarnation, Period: l.answer.period, Tally: l.answer.tally,
+		})
 	}
 	return nil
 }

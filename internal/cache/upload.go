@@ -235,9 +235,13 @@ type receipts struct {
 func (r *receipts) add(receipt content.Receipt) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if !slices.Contains(r.all, receipt) {
-		r.all = append(r.all, receipt)
+	for i, held := range r.all {
+		if held.Node == receipt.Node && held.Incarnation == receipt.Incarnation {
+			r.all[i].Period, r.all[i].Tally = min(held.Period, receipt.Period), max(held.Tally, receipt.Tally)
+			return
+		}
 	}
+	r.all = append(r.all, receipt)
 }
 
 // list returns one receipt a node, and whether no node has restarted between two.

@@ -113,7 +113,7 @@ func written(f *flight, response *wire.WriteResponse, err error) (answer[struct{
 		err = errGateways
 	}
 	return answer[struct{}]{
-		replies:     slices.Repeat([]quorum.Reply{quorum.Yes}, len(f.Blobs)),
+		replies: slices.Repeat([]quorum.Reply{quorum.Yes}, len(f.Blobs)), tally: response.GetTally(),
 		incarnation: response.GetIncarnation(), period: content.Period(response.GetPeriod()), zone: response.GetZone(),
 	}, err
 }

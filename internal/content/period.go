@@ -50,11 +50,17 @@ func (s StampSet) Of(refs []Ref) []Stamp {
 	return stamps
 }
 
-// MergeReceipts returns each node's earliest receipt, and whether no node gave them in two incarnations.
+// MergeReceipts returns each node's earliest receipt, with its highest tally,
+// and whether no node gave them in two incarnations.
 func MergeReceipts(all []Receipt) (merged []Receipt, consistent bool) {
 	merged = slices.SortedFunc(slices.Values(all), func(a, b Receipt) int {
 		return cmp.Or(cmp.Compare(a.Node, b.Node), cmp.Compare(a.Incarnation, b.Incarnation), cmp.Compare(a.Period, b.Period))
 	})
+	for i := len(merged) - 1; i > 0; i-- {
+		if earlier := &merged[i-1]; earlier.Node == merged[i].Node {
+			earlier.Tally = max(earlier.Tally, merged[i].Tally)
+		}
+	}
 	merged = slices.CompactFunc(merged, func(a, b Receipt) bool { return a.Node == b.Node && a.Incarnation == b.Incarnation })
 	lives := len(merged)
 	merged = slices.CompactFunc(merged, func(a, b Receipt) bool { return a.Node == b.Node })

@@ -50,6 +50,7 @@ type Receipt struct {
 	Node        string
 	Incarnation uint64
 	Period      Period
+	Tally       uint64 // how much the node had written by then
 }
 
 // ErrUnavailable reports that too few cache nodes could be used for too long.

@@ -121,6 +121,7 @@ type Build struct {
 	loader  *load.Loader
 	finder  *reuse.Finder
 	keeper  *retain.Keeper
+	images  map[string]content.Digest // the latest that it has heard of
 
 	checked  map[step.ID]bool        // identities that have run for a check
 	compared map[step.ID]step.ID     // the entries of other identities that reruns are under way for
@@ -130,7 +131,7 @@ type Build struct {
 // NewBuild returns a Build that has done nothing yet.
 func NewBuild(request Request, memo *Memo, world World) *Build {
 	b := &Build{request: request, memo: memo, world: world, checked: map[step.ID]bool{}, compared: map[step.ID]step.ID{}}
-	b.lapsable = map[step.ID]*step.Entry{}
+	b.lapsable, b.images = map[step.ID]*step.Entry{}, request.Images
 	config, season := request.Config(world), memo.seasonOf(&request)
 	config.AuditShare, config.Season, config.Policy, config.RunsSteps = request.AuditShare, season.Number, policy{b}, true
 	config.Outlines = memo.Matches
@@ -150,6 +151,28 @@ func allSoFar(config graph.Config) step.Sight {
 // about the build: another Build may still finish it.
 func (b *Build) Run(ctx context.Context) (Result, error) {
 	defer b.graph.Close()
+	for {
+		result, err := b.conclude(ctx)
+		if result.Failure == nil || isDeadEnd(result.Failure) || slices.ContainsFunc(result.LaterFailures, isDeadEnd) ||
+			!b.keeper.PassedLostTree() {
+			return result, err
+		}
+		// Only this scheduler's memory has led the build here, so no query could follow it.
+		b.reconsider()
+	}
+}
+
+// reconsider starts again on the latest images. A failure counts only if the build comes to it again.
+func (b *Build) reconsider() {
+	b.request.Images = b.images
+	b.graph.SetImages(b.images)
+}
+
+func isDeadEnd(failure *step.Failure) bool {
+	return failure.Name == step.LimitExceeded || failure.Name == step.CacheUnavailable
+}
+
+func (b *Build) conclude(ctx context.Context) (Result, error) {
 	err := b.runToEnd(ctx)
 	result := Result{Images: b.request.Images}
 	if err == nil {
@@ -377,6 +400,9 @@ func (b *Build) await(ctx context.Context, stated bool) error {
 	if err != nil {
 		return err
 	}
+	if news.Images != nil {
+		b.images = news.Images
+	}
 	var missing []content.Ref
 	var heldUp step.ID
 	var varied []*step.Entry
@@ -426,8 +452,7 @@ func (b *Build) await(ctx context.Context, stated bool) error {
 		}
 	}
 	if news.Images != nil {
-		b.request.Images = news.Images
-		b.graph.SetImages(news.Images)
+		b.reconsider()
 	}
 	return nil
 }

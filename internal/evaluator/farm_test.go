@@ -286,6 +286,7 @@ func (b *build) pause() error {
 	return nil
 }
 
+func (*build) Silence() time.Duration                         { return 0 }
 func (*build) Current([]content.Receipt) bool                 { return true }
 func (b *build) Sleep(context.Context, time.Duration) error   { return b.pause() }
 func (b *build) Compute(_ context.Context, work func()) error { work(); return b.pause() }

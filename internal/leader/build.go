@@ -174,9 +174,9 @@ func (l *Leader) update(b *Build, update *shard.Update) {
 // finish proposes a build's result. The first to be applied wins.
 func (l *Leader) finish(b *Build, result *wire.BuildResult) {
 	b.finishing = true
-	l.host.Propose(&wire.Fact{Kind: &wire.Fact_BuildFinished{BuildFinished: &wire.BuildFinished{
-		Id: b.Record.GetId(), Time: l.host.Now().UnixMicro(), Result: result,
-	}}})
+	finished := &wire.BuildFinished{Id: b.Record.GetId(), Time: l.host.Now().UnixMicro(), Result: result}
+	stamped := wire.FromReceipts(l.stamped)
+	l.host.Propose(&wire.Fact{Stamped: stamped, Kind: &wire.Fact_BuildFinished{BuildFinished: finished}})
 }
 
 func (l *Leader) fail(b *Build, failure *step.Failure) {

@@ -47,9 +47,10 @@ type Probe struct {
 // Probe returns the next probe of a node. l is nil unless this scheduler leads as the probe begins.
 func (c *CacheWatch) Probe(node string, ledger *state.State, l *Leader) Probe {
 	last := c.Report(node).last
-	request := &wire.ProbeRequest{Tally: last.GetTally(), TalliedBy: last.GetIncarnation()}
+	request := new(wire.ProbeRequest)
 	if l != nil {
 		request.RecordedIncarnation, request.Horizon = l.registrar.Confirmed(node), uint32(l.timekeeper.Horizon())
+		request.Tally = ledger.Tally(node)
 		if last.GetAnchor() == "" {
 			request.Anchors, request.Claim = ledger.Anchors(), ledger.Claim(node, l.registrar.era)
 		}
@@ -153,4 +154,14 @@ func (c *CacheWatch) inDoubt() bool {
 // Full reports whether too few nodes have room for a new build.
 func (c *CacheWatch) Full() bool {
 	return !c.enough(func(answer *wire.ProbeResponse) bool { return !answer.GetFull() && !answer.GetNearlyFull() })
+}
+
+// Silence returns how long all members that do not answer have not done so, or 0 if all answer.
+func (c *CacheWatch) Silence() (shortest time.Duration) {
+	for _, member := range c.members().Caches {
+		if silence := c.Report(member.Name).silence; silence > 0 && (shortest == 0 || silence < shortest) {
+			shortest = silence
+		}
+	}
+	return shortest
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/leader/shard"
 	"github.com/quarrylabs/quarry/internal/ledger/state"
 	"github.com/quarrylabs/quarry/internal/step"
@@ -147,6 +148,7 @@ func (l *Leader) Report(e *Evaluator, stream EvaluatorStream, report *shard.Repo
 	if len(report.Receipts) > 0 {
 		e.checked = report.Serial
 	}
+	l.stamped, _ = content.MergeReceipts(append(l.stamped, report.Stamped...))
 	if e.load, e.heard = report.Load, l.now; !e.greeted {
 		e.greeted, e.caughtUp = true, l.now
 		l.hearDeaths(e, report.Deaths)

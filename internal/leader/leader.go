@@ -12,6 +12,7 @@ package leader
 import (
 	"time"
 
+	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/dispatcher"
 	"github.com/quarrylabs/quarry/internal/dispatcher/fleet"
 	"github.com/quarrylabs/quarry/internal/dispatcher/likes"
@@ -99,6 +100,7 @@ type Leader struct {
 	evaluators []*Evaluator // in order, since maps have none
 	unassigned []*Build
 	trial      trial
+	stamped    []content.Receipt // see shard.Report
 	builders   map[fleet.Connection]BuilderStream
 
 	gate        *admission.Gate

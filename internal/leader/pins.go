@@ -9,7 +9,7 @@ import (
 func (l *Leader) ChangePin(fact *wire.Fact, reply func(state.Verdict)) {
 	l.serial++
 	l.pinning[l.serial] = reply
-	l.host.Propose(&wire.Fact{Proposal: l.serial, Kind: fact.GetKind()})
+	l.host.Propose(&wire.Fact{Proposal: l.serial, Stamped: fact.GetStamped(), Kind: fact.GetKind()})
 }
 
 func (l *Leader) pinChanged(outcome state.Outcome) {

@@ -118,6 +118,7 @@ func (t *term) pinAgain(ctx context.Context, held *wire.Pin) error {
 }
 
 func (t *term) changePin(ctx context.Context, fact *wire.Fact) error {
+	fact.Stamped = wire.FromReceipts(t.shard.Stamped())
 	_, err := await(ctx, t, func(reply func(state.Verdict)) { t.leader.ChangePin(fact, reply) })
 	return err
 }

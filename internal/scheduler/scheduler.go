@@ -138,7 +138,7 @@ func Run(ctx context.Context, config *cluster.NodeConfig) error {
 	s.shard = shard.New(shard.Config{
 		Ledger: s.ledger.State(), Processors: processors, MemoBytes: heap / memoDivisor,
 		BuildsBytes: heap / buildsDivisor, MaxBuildBytes: heap / buildsDivisor, AuditShare: config.AuditShare,
-		Deaths: s.box.Deaths(), AtWork: s.box.Note, MayHaveBucket: s.mayHaveBucket,
+		Deaths: s.box.Deaths(), AtWork: s.box.Note, MayHaveBucket: s.mayHaveBucket, Silence: s.caches.Silence,
 	}, shardHost{ctx, s})
 	s.revocations()
 	s.ledger.Register(server)

@@ -134,7 +134,7 @@ func screen(message *wire.BuilderMessage, protocol int) {
 	for _, report := range message.GetReports() {
 		if proto.Size(report) > wire.MaxResultBytes {
 			report.Outcome = &wire.Report_Failure{Failure: wire.FromFailure(wire.ResultTooLarge())}
-		} else if !wire.Fits(report.GetSuccess(), protocol) { // its entry would lack that for ever
+		} else if !entryFits(report.GetSuccess(), protocol) { // its entry would lack that for ever
 			report.Outcome = &wire.Report_Fault{Fault: &wire.Fault{Message: fmt.Appendf(nil,
 				"its result has something that the cluster's protocol, %d, lacks: upgrade every node first", protocol)}}
 		}
@@ -146,4 +146,13 @@ func dateRot(rot *wire.Rot, now time.Time) {
 	if rot != nil {
 		rot.Age = max(rot.GetAge(), now.UnixMicro()-rot.GetSince())
 	}
+}
+
+// entryFits passes over the receipts, which are no part of an entry.
+func entryFits(success *wire.Success, protocol int) bool {
+	if receipts := success.GetReceipts(); receipts != nil {
+		success.Receipts = nil
+		defer func() { success.Receipts = receipts }()
+	}
+	return wire.Fits(success, protocol)
 }

@@ -307,6 +307,7 @@ type HasResponse struct {
 	Unharmed      bool                   `protobuf:"varint,4,opt,name=unharmed,proto3" json:"unharmed,omitempty"`        // if not: it was before it restarted, and its disk shows no sign of having lost these blobs since
 	Period        uint32                 `protobuf:"varint,20,opt,name=period,proto3" json:"period,omitempty"`           // only with `receipt`: the blobs that are here have been stamped with it
 	Zone          string                 `protobuf:"bytes,120,opt,name=zone,proto3" json:"zone,omitempty"`               // only with `receipt`: as in WriteResponse
+	Tally         uint64                 `protobuf:"varint,121,opt,name=tally,proto3" json:"tally,omitempty"`            // likewise
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -381,6 +382,13 @@ func (x *HasResponse) GetZone() string {
 		return x.Zone
 	}
 	return ""
+}
+
+func (x *HasResponse) GetTally() uint64 {
+	if x != nil {
+		return x.Tally
+	}
+	return 0
 }
 
 type ReadRequest struct {
@@ -725,6 +733,7 @@ type WriteResponse struct {
 	Period      uint32                 `protobuf:"varint,20,opt,name=period,proto3" json:"period,omitempty"` // with which the blobs have been stamped
 	// The zone for which the copies count, by the list that the node had once they were stored. Empty if that is not zoned.
 	Zone          string `protobuf:"bytes,120,opt,name=zone,proto3" json:"zone,omitempty"`
+	Tally         uint64 `protobuf:"varint,121,opt,name=tally,proto3" json:"tally,omitempty"` // once they were stored: see disk.Store.Tally
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -778,6 +787,13 @@ func (x *WriteResponse) GetZone() string {
 		return x.Zone
 	}
 	return ""
+}
+
+func (x *WriteResponse) GetTally() uint64 {
+	if x != nil {
+		return x.Tally
+	}
+	return 0
 }
 
 type SuggestRequest struct {
@@ -1217,14 +1233,15 @@ const file_cache_proto_rawDesc = "" +
 	"\x06stamps\x18\x14 \x03(\rR\x06stamps\x12$\n" +
 	"\vowned_under\x18\x15 \x01(\x04H\x00R\n" +
 	"ownedUnder\x88\x01\x01B\x0e\n" +
-	"\f_owned_under\"\xa5\x01\n" +
+	"\f_owned_under\"\xbb\x01\n" +
 	"\vHasResponse\x12\x14\n" +
 	"\x05sizes\x18\x01 \x03(\x12R\x05sizes\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x16\n" +
 	"\x06intact\x18\x03 \x01(\bR\x06intact\x12\x1a\n" +
 	"\bunharmed\x18\x04 \x01(\bR\bunharmed\x12\x16\n" +
 	"\x06period\x18\x14 \x01(\rR\x06period\x12\x12\n" +
-	"\x04zone\x18x \x01(\tR\x04zone\"\xa2\x01\n" +
+	"\x04zone\x18x \x01(\tR\x04zone\x12\x14\n" +
+	"\x05tally\x18y \x01(\x04R\x05tally\"\xa2\x01\n" +
 	"\vReadRequest\x12\x18\n" +
 	"\adigests\x18\x01 \x01(\fR\adigests\x12\x14\n" +
 	"\x05sizes\x18\x02 \x03(\x03R\x05sizes\x12\x14\n" +
@@ -1252,11 +1269,12 @@ const file_cache_proto_rawDesc = "" +
 	"\x06packed\x18\x06 \x01(\bR\x06packed\x12\x12\n" +
 	"\x04once\x18Z \x01(\bR\x04once\x12\x12\n" +
 	"\x04bulk\x18\x04 \x01(\bR\x04bulk\x12\x1c\n" +
-	"\trefusable\x18\x05 \x01(\bR\trefusable\"]\n" +
+	"\trefusable\x18\x05 \x01(\bR\trefusable\"s\n" +
 	"\rWriteResponse\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x16\n" +
 	"\x06period\x18\x14 \x01(\rR\x06period\x12\x12\n" +
-	"\x04zone\x18x \x01(\tR\x04zone\"0\n" +
+	"\x04zone\x18x \x01(\tR\x04zone\x12\x14\n" +
+	"\x05tally\x18y \x01(\x04R\x05tally\"0\n" +
 	"\x0eSuggestRequest\x12\x18\n" +
 	"\adigests\x18\x01 \x01(\fR\adigestsJ\x04\b\x14\x10\x15\"\x11\n" +
 	"\x0fSuggestResponse\"?\n" +

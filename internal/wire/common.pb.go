@@ -216,7 +216,8 @@ type Receipt struct {
 	// As in ProbeResponse, and only for a node's start and its row.
 	Anchor        string `protobuf:"bytes,41,opt,name=anchor,proto3" json:"anchor,omitempty"`
 	Claim         string `protobuf:"bytes,42,opt,name=claim,proto3" json:"claim,omitempty"`
-	Era           uint64 `protobuf:"varint,43,opt,name=era,proto3" json:"era,omitempty"` // of the leader that heard of the claim. A copy of a cluster has a later one
+	Era           uint64 `protobuf:"varint,43,opt,name=era,proto3" json:"era,omitempty"`     // of the leader that heard of the claim. A copy of a cluster has a later one
+	Tally         uint64 `protobuf:"varint,44,opt,name=tally,proto3" json:"tally,omitempty"` // see disk.Store.Tally. The row has the highest that the ledger has relied on
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -296,6 +297,13 @@ func (x *Receipt) GetClaim() string {
 func (x *Receipt) GetEra() uint64 {
 	if x != nil {
 		return x.Era
+	}
+	return 0
+}
+
+func (x *Receipt) GetTally() uint64 {
+	if x != nil {
+		return x.Tally
 	}
 	return 0
 }
@@ -1309,7 +1317,7 @@ const file_common_proto_rawDesc = "" +
 	"\n" +
 	"executable\x18\x05 \x01(\bR\n" +
 	"executable\x12\x16\n" +
-	"\x06target\x18\x06 \x01(\fR\x06target\"\xd5\x01\n" +
+	"\x06target\x18\x06 \x01(\fR\x06target\"\xf1\x01\n" +
 	"\aReceipt\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x1a\n" +
@@ -1317,7 +1325,8 @@ const file_common_proto_rawDesc = "" +
 	"\x06period\x18\x14 \x01(\rH\x00R\x06period\x88\x01\x01\x12\x1c\n" +
 	"\x06anchor\x18) \x01(\tB\x04\x80\xb5\x18\tR\x06anchor\x12\x1a\n" +
 	"\x05claim\x18* \x01(\tB\x04\x80\xb5\x18\tR\x05claim\x12\x16\n" +
-	"\x03era\x18+ \x01(\x04B\x04\x80\xb5\x18\tR\x03eraB\t\n" +
+	"\x03era\x18+ \x01(\x04B\x04\x80\xb5\x18\tR\x03era\x12\x1a\n" +
+	"\x05tally\x18, \x01(\x04B\x04\x80\xb5\x18\tR\x05tallyB\t\n" +
 	"\a_period\"\x95\x02\n" +
 	"\aFailure\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +

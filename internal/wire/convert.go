@@ -106,7 +106,16 @@ func ToMounts(mounts []*NamedNode) []content.Mount {
 // FromReceipts converts receipts.
 func FromReceipts(receipts []content.Receipt) []*Receipt {
 	return convertAll(receipts, func(r content.Receipt) *Receipt {
-		return &Receipt{Node: r.Node, Incarnation: r.Incarnation, Period: new(uint32(r.Period))}
+		return &Receipt{Node: r.Node, Incarnation: r.Incarnation, Period: new(uint32(r.Period)), Tally: r.Tally}
+	})
+}
+
+// ToReceipts converts receipts.
+func ToReceipts(receipts []*Receipt) []content.Receipt {
+	return convertAll(receipts, func(r *Receipt) content.Receipt {
+		return content.Receipt{
+			Node: r.GetNode(), Incarnation: r.GetIncarnation(), Period: content.Period(r.GetPeriod()), Tally: r.GetTally(),
+		}
 	})
 }
 

@@ -243,6 +243,7 @@ type EvaluatorReport struct {
 	Tasks         []*Task             `protobuf:"bytes,6,rep,name=tasks,proto3" json:"tasks,omitempty"`
 	Updates       []*EvaluationUpdate `protobuf:"bytes,7,rep,name=updates,proto3" json:"updates,omitempty"`
 	Deaths        []*Death            `protobuf:"bytes,8,rep,name=deaths,proto3" json:"deaths,omitempty"`
+	Stamped       []*Receipt          `protobuf:"bytes,9,rep,name=stamped,proto3" json:"stamped,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -329,6 +330,13 @@ func (x *EvaluatorReport) GetUpdates() []*EvaluationUpdate {
 func (x *EvaluatorReport) GetDeaths() []*Death {
 	if x != nil {
 		return x.Deaths
+	}
+	return nil
+}
+
+func (x *EvaluatorReport) GetStamped() []*Receipt {
+	if x != nil {
+		return x.Stamped
 	}
 	return nil
 }
@@ -871,7 +879,7 @@ const file_evaluation_proto_rawDesc = "" +
 	"\ventry_index\x18\x04 \x01(\x04R\n" +
 	"entryIndex\x12,\n" +
 	"\afailure\x18\x05 \x01(\v2\x12.quarry.v1.FailureR\afailure\x12(\n" +
-	"\amissing\x18\x06 \x03(\v2\x0e.quarry.v1.RefR\amissing\"\xc5\x02\n" +
+	"\amissing\x18\x06 \x03(\v2\x0e.quarry.v1.RefR\amissing\"\xf3\x02\n" +
 	"\x0fEvaluatorReport\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x18\n" +
 	"\aholding\x18\x02 \x03(\x04R\aholding\x12,\n" +
@@ -880,7 +888,8 @@ const file_evaluation_proto_rawDesc = "" +
 	"\breleased\x18\x05 \x03(\x04R\breleased\x12%\n" +
 	"\x05tasks\x18\x06 \x03(\v2\x0f.quarry.v1.TaskR\x05tasks\x125\n" +
 	"\aupdates\x18\a \x03(\v2\x1b.quarry.v1.EvaluationUpdateR\aupdates\x12(\n" +
-	"\x06deaths\x18\b \x03(\v2\x10.quarry.v1.DeathR\x06deaths\"\x1d\n" +
+	"\x06deaths\x18\b \x03(\v2\x10.quarry.v1.DeathR\x06deaths\x12,\n" +
+	"\astamped\x18\t \x03(\v2\x12.quarry.v1.ReceiptR\astamped\"\x1d\n" +
 	"\x05Death\x12\x14\n" +
 	"\x05marks\x18\x01 \x03(\x06R\x05marks\"\xe0\x01\n" +
 	"\rEvaluatorLoad\x12\x18\n" +
@@ -980,20 +989,21 @@ var file_evaluation_proto_depIdxs = []int32{
 	5,  // 7: quarry.v1.EvaluatorReport.tasks:type_name -> quarry.v1.Task
 	6,  // 8: quarry.v1.EvaluatorReport.updates:type_name -> quarry.v1.EvaluationUpdate
 	3,  // 9: quarry.v1.EvaluatorReport.deaths:type_name -> quarry.v1.Death
-	14, // 10: quarry.v1.Task.inputs:type_name -> quarry.v1.NamedNode
-	7,  // 11: quarry.v1.EvaluationUpdate.status:type_name -> quarry.v1.EvaluationStatus
-	15, // 12: quarry.v1.EvaluationUpdate.result:type_name -> quarry.v1.BuildResult
-	8,  // 13: quarry.v1.EvaluationUpdate.audits:type_name -> quarry.v1.OfferedAudit
-	5,  // 14: quarry.v1.EvaluationUpdate.upcoming:type_name -> quarry.v1.Task
-	16, // 15: quarry.v1.EvaluationStatus.progress:type_name -> quarry.v1.Progress
-	5,  // 16: quarry.v1.OfferedAudit.task:type_name -> quarry.v1.Task
-	17, // 17: quarry.v1.Evaluation.Evaluate:input_type -> quarry.v1.Piece
-	17, // 18: quarry.v1.Evaluation.Evaluate:output_type -> quarry.v1.Piece
-	18, // [18:19] is the sub-list for method output_type
-	17, // [17:18] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	13, // 10: quarry.v1.EvaluatorReport.stamped:type_name -> quarry.v1.Receipt
+	14, // 11: quarry.v1.Task.inputs:type_name -> quarry.v1.NamedNode
+	7,  // 12: quarry.v1.EvaluationUpdate.status:type_name -> quarry.v1.EvaluationStatus
+	15, // 13: quarry.v1.EvaluationUpdate.result:type_name -> quarry.v1.BuildResult
+	8,  // 14: quarry.v1.EvaluationUpdate.audits:type_name -> quarry.v1.OfferedAudit
+	5,  // 15: quarry.v1.EvaluationUpdate.upcoming:type_name -> quarry.v1.Task
+	16, // 16: quarry.v1.EvaluationStatus.progress:type_name -> quarry.v1.Progress
+	5,  // 17: quarry.v1.OfferedAudit.task:type_name -> quarry.v1.Task
+	17, // 18: quarry.v1.Evaluation.Evaluate:input_type -> quarry.v1.Piece
+	17, // 19: quarry.v1.Evaluation.Evaluate:output_type -> quarry.v1.Piece
+	19, // [19:20] is the sub-list for method output_type
+	18, // [18:19] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_evaluation_proto_init() }

@@ -26,6 +26,8 @@ type Fact struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Chosen by the proposer, to recognise the outcome.
 	Proposal uint64 `protobuf:"varint,1,opt,name=proposal,proto3" json:"proposal,omitempty"`
+	// With the end of a build, or a pin: the latest receipt of each cache node that has stamped blobs for it.
+	Stamped []*Receipt `protobuf:"bytes,201,rep,name=stamped,proto3" json:"stamped,omitempty"`
 	// Types that are valid to be assigned to Kind:
 	//
 	//	*Fact_BuildAccepted
@@ -92,6 +94,13 @@ func (x *Fact) GetProposal() uint64 {
 		return x.Proposal
 	}
 	return 0
+}
+
+func (x *Fact) GetStamped() []*Receipt {
+	if x != nil {
+		return x.Stamped
+	}
+	return nil
 }
 
 func (x *Fact) GetKind() isFact_Kind {
@@ -1328,9 +1337,10 @@ const file_fact_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
 	"fact.proto\x12\tquarry.v1\x1a\fcommon.proto\x1a\x11credentials.proto\x1a\rmembers.proto\x1a\n" +
-	"pins.proto\x1a\x0eremedies.proto\x1a\x0fretention.proto\x1a\vsince.proto\"\xbc\v\n" +
+	"pins.proto\x1a\x0eremedies.proto\x1a\x0fretention.proto\x1a\vsince.proto\"\xf1\v\n" +
 	"\x04Fact\x12\x1a\n" +
-	"\bproposal\x18\x01 \x01(\x04R\bproposal\x12A\n" +
+	"\bproposal\x18\x01 \x01(\x04R\bproposal\x123\n" +
+	"\astamped\x18\xc9\x01 \x03(\v2\x12.quarry.v1.ReceiptB\x04\x80\xb5\x18\tR\astamped\x12A\n" +
 	"\x0ebuild_accepted\x18\x02 \x01(\v2\x18.quarry.v1.BuildAcceptedH\x00R\rbuildAccepted\x12A\n" +
 	"\x0ebuild_finished\x18\x03 \x01(\v2\x18.quarry.v1.BuildFinishedH\x00R\rbuildFinished\x12A\n" +
 	"\x0estep_succeeded\x18\x04 \x01(\v2\x18.quarry.v1.StepSucceededH\x00R\rstepSucceeded\x12A\n" +
@@ -1460,8 +1470,8 @@ var file_fact_proto_goTypes = []any{
 	(*StepStopped)(nil),     // 10: quarry.v1.StepStopped
 	(*BuilderSeen)(nil),     // 11: quarry.v1.BuilderSeen
 	(*WarmLineage)(nil),     // 12: quarry.v1.WarmLineage
-	(*PlatformImage)(nil),   // 13: quarry.v1.PlatformImage
-	(*Receipt)(nil),         // 14: quarry.v1.Receipt
+	(*Receipt)(nil),         // 13: quarry.v1.Receipt
+	(*PlatformImage)(nil),   // 14: quarry.v1.PlatformImage
 	(*QuarantineRule)(nil),  // 15: quarry.v1.QuarantineRule
 	(*TimePassed)(nil),      // 16: quarry.v1.TimePassed
 	(*BuildsForgotten)(nil), // 17: quarry.v1.BuildsForgotten
@@ -1477,44 +1487,45 @@ var file_fact_proto_goTypes = []any{
 	(*Origin)(nil),          // 27: quarry.v1.Origin
 }
 var file_fact_proto_depIdxs = []int32{
-	2,  // 0: quarry.v1.Fact.build_accepted:type_name -> quarry.v1.BuildAccepted
-	4,  // 1: quarry.v1.Fact.build_finished:type_name -> quarry.v1.BuildFinished
-	9,  // 2: quarry.v1.Fact.step_succeeded:type_name -> quarry.v1.StepSucceeded
-	13, // 3: quarry.v1.Fact.platform_image:type_name -> quarry.v1.PlatformImage
-	14, // 4: quarry.v1.Fact.cache_started:type_name -> quarry.v1.Receipt
-	11, // 5: quarry.v1.Fact.builder_seen:type_name -> quarry.v1.BuilderSeen
-	15, // 6: quarry.v1.Fact.quarantined:type_name -> quarry.v1.QuarantineRule
-	16, // 7: quarry.v1.Fact.time_passed:type_name -> quarry.v1.TimePassed
-	17, // 8: quarry.v1.Fact.builds_forgotten:type_name -> quarry.v1.BuildsForgotten
-	18, // 9: quarry.v1.Fact.revoked:type_name -> quarry.v1.Revocation
-	19, // 10: quarry.v1.Fact.token_used:type_name -> quarry.v1.TokenUsed
-	7,  // 11: quarry.v1.Fact.build_timed:type_name -> quarry.v1.BuildTimed
-	8,  // 12: quarry.v1.Fact.build_listed:type_name -> quarry.v1.BuildListed
-	20, // 13: quarry.v1.Fact.members_changed:type_name -> quarry.v1.MemberList
-	1,  // 14: quarry.v1.Fact.part:type_name -> quarry.v1.FactPart
-	5,  // 15: quarry.v1.Fact.build_restarted:type_name -> quarry.v1.BuildRestarted
-	6,  // 16: quarry.v1.Fact.entries_lapsed:type_name -> quarry.v1.EntriesLapsed
-	21, // 17: quarry.v1.Fact.pin_added:type_name -> quarry.v1.Pin
-	21, // 18: quarry.v1.Fact.pin_renewed:type_name -> quarry.v1.Pin
-	21, // 19: quarry.v1.Fact.pin_removed:type_name -> quarry.v1.Pin
-	10, // 20: quarry.v1.Fact.step_stopped:type_name -> quarry.v1.StepStopped
-	3,  // 21: quarry.v1.Fact.failures_told:type_name -> quarry.v1.FailuresTold
-	22, // 22: quarry.v1.BuildAccepted.request:type_name -> quarry.v1.BuildRequest
-	14, // 23: quarry.v1.BuildAccepted.receipts:type_name -> quarry.v1.Receipt
-	13, // 24: quarry.v1.BuildAccepted.images:type_name -> quarry.v1.PlatformImage
-	23, // 25: quarry.v1.FailuresTold.failures:type_name -> quarry.v1.Failure
-	24, // 26: quarry.v1.BuildFinished.result:type_name -> quarry.v1.BuildResult
-	25, // 27: quarry.v1.BuildTimed.timeline:type_name -> quarry.v1.Ref
-	25, // 28: quarry.v1.BuildListed.listing:type_name -> quarry.v1.Ref
-	26, // 29: quarry.v1.StepSucceeded.entry:type_name -> quarry.v1.TraceEntry
-	14, // 30: quarry.v1.StepSucceeded.receipts:type_name -> quarry.v1.Receipt
-	27, // 31: quarry.v1.StepSucceeded.origin:type_name -> quarry.v1.Origin
-	12, // 32: quarry.v1.BuilderSeen.warm:type_name -> quarry.v1.WarmLineage
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	13, // 0: quarry.v1.Fact.stamped:type_name -> quarry.v1.Receipt
+	2,  // 1: quarry.v1.Fact.build_accepted:type_name -> quarry.v1.BuildAccepted
+	4,  // 2: quarry.v1.Fact.build_finished:type_name -> quarry.v1.BuildFinished
+	9,  // 3: quarry.v1.Fact.step_succeeded:type_name -> quarry.v1.StepSucceeded
+	14, // 4: quarry.v1.Fact.platform_image:type_name -> quarry.v1.PlatformImage
+	13, // 5: quarry.v1.Fact.cache_started:type_name -> quarry.v1.Receipt
+	11, // 6: quarry.v1.Fact.builder_seen:type_name -> quarry.v1.BuilderSeen
+	15, // 7: quarry.v1.Fact.quarantined:type_name -> quarry.v1.QuarantineRule
+	16, // 8: quarry.v1.Fact.time_passed:type_name -> quarry.v1.TimePassed
+	17, // 9: quarry.v1.Fact.builds_forgotten:type_name -> quarry.v1.BuildsForgotten
+	18, // 10: quarry.v1.Fact.revoked:type_name -> quarry.v1.Revocation
+	19, // 11: quarry.v1.Fact.token_used:type_name -> quarry.v1.TokenUsed
+	7,  // 12: quarry.v1.Fact.build_timed:type_name -> quarry.v1.BuildTimed
+	8,  // 13: quarry.v1.Fact.build_listed:type_name -> quarry.v1.BuildListed
+	20, // 14: quarry.v1.Fact.members_changed:type_name -> quarry.v1.MemberList
+	1,  // 15: quarry.v1.Fact.part:type_name -> quarry.v1.FactPart
+	5,  // 16: quarry.v1.Fact.build_restarted:type_name -> quarry.v1.BuildRestarted
+	6,  // 17: quarry.v1.Fact.entries_lapsed:type_name -> quarry.v1.EntriesLapsed
+	21, // 18: quarry.v1.Fact.pin_added:type_name -> quarry.v1.Pin
+	21, // 19: quarry.v1.Fact.pin_renewed:type_name -> quarry.v1.Pin
+	21, // 20: quarry.v1.Fact.pin_removed:type_name -> quarry.v1.Pin
+	10, // 21: quarry.v1.Fact.step_stopped:type_name -> quarry.v1.StepStopped
+	3,  // 22: quarry.v1.Fact.failures_told:type_name -> quarry.v1.FailuresTold
+	22, // 23: quarry.v1.BuildAccepted.request:type_name -> quarry.v1.BuildRequest
+	13, // 24: quarry.v1.BuildAccepted.receipts:type_name -> quarry.v1.Receipt
+	14, // 25: quarry.v1.BuildAccepted.images:type_name -> quarry.v1.PlatformImage
+	23, // 26: quarry.v1.FailuresTold.failures:type_name -> quarry.v1.Failure
+	24, // 27: quarry.v1.BuildFinished.result:type_name -> quarry.v1.BuildResult
+	25, // 28: quarry.v1.BuildTimed.timeline:type_name -> quarry.v1.Ref
+	25, // 29: quarry.v1.BuildListed.listing:type_name -> quarry.v1.Ref
+	26, // 30: quarry.v1.StepSucceeded.entry:type_name -> quarry.v1.TraceEntry
+	13, // 31: quarry.v1.StepSucceeded.receipts:type_name -> quarry.v1.Receipt
+	27, // 32: quarry.v1.StepSucceeded.origin:type_name -> quarry.v1.Origin
+	12, // 33: quarry.v1.BuilderSeen.warm:type_name -> quarry.v1.WarmLineage
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_fact_proto_init() }

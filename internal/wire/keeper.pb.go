@@ -126,9 +126,8 @@ type ProbeRequest struct {
 	Anchors []string `protobuf:"bytes,51,rep,name=anchors,proto3" json:"anchors,omitempty"`
 	// The node's last claim on the bucket that the ledger has, likewise.
 	Claim string `protobuf:"bytes,54,opt,name=claim,proto3" json:"claim,omitempty"`
-	// The last tally that this scheduler has heard from the node, and the incarnation that gave it.
-	Tally         uint64 `protobuf:"varint,52,opt,name=tally,proto3" json:"tally,omitempty"`
-	TalliedBy     uint64 `protobuf:"fixed64,53,opt,name=tallied_by,json=talliedBy,proto3" json:"tallied_by,omitempty"`
+	// The node's highest tally that the ledger has relied on.
+	Tally         uint64 `protobuf:"varint,55,opt,name=tally,proto3" json:"tally,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -219,13 +218,6 @@ func (x *ProbeRequest) GetTally() uint64 {
 	return 0
 }
 
-func (x *ProbeRequest) GetTalliedBy() uint64 {
-	if x != nil {
-		return x.TalliedBy
-	}
-	return 0
-}
-
 type ProbeResponse struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	Incarnation  uint64                 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"` // random, new at each start
@@ -246,7 +238,6 @@ type ProbeResponse struct {
 	BucketPath      string   `protobuf:"bytes,83,opt,name=bucket_path,json=bucketPath,proto3" json:"bucket_path,omitempty"`  // as in LocateResponse
 	Anchor          string   `protobuf:"bytes,85,opt,name=anchor,proto3" json:"anchor,omitempty"`                            // the object by which it knows its bucket, once it is sure that this is the cluster's
 	Claim           string   `protobuf:"bytes,87,opt,name=claim,proto3" json:"claim,omitempty"`                              // this incarnation's, from then on
-	Tally           uint64   `protobuf:"varint,86,opt,name=tally,proto3" json:"tally,omitempty"`                             // see disk.Store.Tally
 	LacksRoom       bool     `protobuf:"varint,84,opt,name=lacks_room,json=lacksRoom,proto3" json:"lacks_room,omitempty"`    // for something that it should copy, though it may take smaller writes
 	CutOff          bool     `protobuf:"varint,90,opt,name=cut_off,json=cutOff,proto3" json:"cut_off,omitempty"`             // its bucket cannot be used
 	Losses          uint64   `protobuf:"varint,91,opt,name=losses,proto3" json:"losses,omitempty"`                           // grows whenever it finds a blob bad or gone
@@ -405,13 +396,6 @@ func (x *ProbeResponse) GetClaim() string {
 	return ""
 }
 
-func (x *ProbeResponse) GetTally() uint64 {
-	if x != nil {
-		return x.Tally
-	}
-	return 0
-}
-
 func (x *ProbeResponse) GetLacksRoom() bool {
 	if x != nil {
 		return x.LacksRoom
@@ -455,7 +439,7 @@ const file_keeper_proto_rawDesc = "" +
 	"\vPinnedBlobs\x12\x18\n" +
 	"\ahorizon\x18\x01 \x01(\rR\ahorizon\x12\x18\n" +
 	"\adigests\x18\x02 \x01(\fR\adigests\"\x17\n" +
-	"\x15CollectAroundResponse\"\x95\x02\n" +
+	"\x15CollectAroundResponse\"\xf6\x01\n" +
 	"\fProbeRequest\x121\n" +
 	"\x14recorded_incarnation\x18\x01 \x01(\x06R\x13recordedIncarnation\x12\x16\n" +
 	"\x06period\x18\x14 \x01(\rR\x06period\x12\x18\n" +
@@ -465,9 +449,7 @@ const file_keeper_proto_rawDesc = "" +
 	"firstStart\x12\x18\n" +
 	"\aanchors\x183 \x03(\tR\aanchors\x12\x14\n" +
 	"\x05claim\x186 \x01(\tR\x05claim\x12\x14\n" +
-	"\x05tally\x184 \x01(\x04R\x05tally\x12\x1d\n" +
-	"\n" +
-	"tallied_by\x185 \x01(\x06R\ttalliedBy\"\xa0\x05\n" +
+	"\x05tally\x187 \x01(\x04R\x05tally\"\x8a\x05\n" +
 	"\rProbeResponse\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x16\n" +
 	"\x06synced\x18\x02 \x01(\bR\x06synced\x12\x12\n" +
@@ -487,8 +469,7 @@ const file_keeper_proto_rawDesc = "" +
 	"\vbucket_path\x18S \x01(\tR\n" +
 	"bucketPath\x12\x16\n" +
 	"\x06anchor\x18U \x01(\tR\x06anchor\x12\x14\n" +
-	"\x05claim\x18W \x01(\tR\x05claim\x12\x14\n" +
-	"\x05tally\x18V \x01(\x04R\x05tally\x12\x1d\n" +
+	"\x05claim\x18W \x01(\tR\x05claim\x12\x1d\n" +
 	"\n" +
 	"lacks_room\x18T \x01(\bR\tlacksRoom\x12\x17\n" +
 	"\acut_off\x18Z \x01(\bR\x06cutOff\x12\x16\n" +

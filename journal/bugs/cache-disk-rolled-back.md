@@ -1,21 +1,20 @@
-# A cache disk that was rolled back unseen lets an entry lapse for a silence
+# A cache disk that was rolled back unseen let an entry lapse for a silence
 
-**How it shows.** An unreproducible output is on two nodes. One's disk is put back to an earlier image with no sign, and the other is silent for 60 s. The step runs again under a new identity, though the silent node has its output.
+**How it showed.** An unreproducible output was on two nodes. One's disk was put back to an earlier image with no sign, and the other was silent for 60 s. The step ran again under a new identity, though the silent node had its output.
 
 **Found by.** An audit of the journal, by reading.
 
-**Cause.** The first node passes for [unharmed](lapse-beside-a-restart.md). That takes two faulty cache nodes at once.
+**Cause.** The first node passed for [unharmed](lapse-beside-a-restart.md). That takes two faulty cache nodes at once.
 
-**Fix, in part.** Each answer to a probe has the node's *tally*: the length of its log at its last checkpoint. Every scheduler tells the next incarnation the last that it heard. A node that started with less is harmed, until it has read all peers' logs.
+**Fix.** Each receipt has the node's *tally*: its last pack's number and synced length. The ledger keeps each node's highest. It takes them from results, and for stamps from the end of a build and from pins.
+The probe that tells a node that its new incarnation is recorded has that tally. By then no earlier receipt can count, and no new one has been given. A node that started with less is harmed, until it has read all peers' logs. It then numbers its packs past the tally, so its next restart is a plain one.
 
-**Cost.** Three numbers in a probe and its answer. A node says that it is unharmed only once it has been probed.
-
-**Still open.** An image that lacks only what came after the last checkpoint, mostly 4 s, passes. So does any, if all schedulers have restarted meanwhile.
-
-| way | why not |
+| what failed | why |
 | --- | --- |
 | Count only intact nodes | A dead node and a plain restart then fail builds, which is the bug that *unharmed* cured. |
+| Have schedulers remember the log's length at its last checkpoint | This was the first fix. It missed the last 4 s, and a restart of all schedulers. |
 | Tell the log's present length | Marks lengthen it without a sync, so a plain loss of power would pass for a rollback. |
-| Put a durable position in each receipt, and keep each node's latest in the ledger | This would work. Every result would then write a row for each of its cache nodes. It has not been built. |
 
-**Tests.** `TestASchedulersTallyShowsADiskThatWasRolledBack`. `TestADiskThatWasRolledBackUnseenGivesNoGroundForALapse` is expected to fail.
+**Cost.** A number in each receipt, in protocol 9. A result, a finished build and a pin write a small row for each cache node that has written since the last. Builders of 0.8 pass no tally on.
+
+**Tests.** `TestNoEntryLapsesBesideASilentNodeAndADiskThatWasRolledBack` on real nodes, which lapses without the fix. `TestASchedulersTallyShowsADiskThatWasRolledBack` and `TestADiskThatWasRolledBackUnseenGivesNoGroundForALapse`.

@@ -18,11 +18,10 @@ So the cache treated every restart as the possible loss of a disk, and one dead 
 
 - The note is missing: the disk is empty, or a pack is gone, cut short, unreadable, or rotten in a part that was synced.
 - The directory is a copy, or the node's witness has seen that it is an old one.
+- The disk is [behind its receipts](cache-disk-rolled-back.md).
 - The very blob that is asked for is known to be damaged. Other damage does not count, since a loss of power can tear a record, and that cannot be written off beside a dead peer.
 
-The build still waits 60 s for the silent node. If all nodes outside its failure domain are then intact or unharmed, and lack the output, the entry lapses.
-
-**Limit.** A disk that was [rolled back unseen](cache-disk-rolled-back.md) can pass for unharmed. If the only other copy is silent for 60 s too, the step runs again needlessly, under a new identity. No entry changes, and nothing is deleted.
+The build still waits until the node has been silent for 60 s. If all nodes outside its failure domain are then intact or unharmed, and lack the output, the entry lapses.
 
 **Tests.** `TestAnEntryLapsesBesideADeadNodeAndPlainRestarts` and `TestNoEntryLapsesBesideADeadNodeAndALostDisk` in the simulator, and `TestAnUnreproducibleStepRunsAgainBesideADeadNodeAndARestartedOne` on real nodes.
 

@@ -1,11 +1,15 @@
-# A failed build's pin is `lost` though nothing on its list is gone
+# A failed build's pin was `lost` though nothing on its list was gone
 
-Open. Found by the simulator, whose [rules for pins](../stricter-simulation.md) excuse it.
+**How it showed.** A build passed a generator's hit whose recipe had been collected, and then failed. Its pin said `lost` from the start, and left out the outputs of that recipe's steps.
 
-**How it shows.** A build passes a generator's hit whose recipe was collected before it began, and then fails. Its pin says `lost` from the start. The pin also leaves out the outputs of that recipe's steps, even those that the cache still has.
+**Found by.** The simulator, whose rules for pins then excused it.
 
-**Cause.** The scheduler still had the recipe in memory, so the build went on to its steps. A build that fails reruns nothing, so the recipe's bytes did not come back. A survey without that memory finds fewer steps than the build counted. Its list is partial, and that makes a pin `lost`.
+**Cause.** The scheduler still had the recipe in memory, so the build went on to its steps. Hits are retained only before a build waits or ends, and one that had failed reran nothing. A survey without that memory found fewer steps than the build had counted. A remembered directory did the same.
 
-**No fix has been tried.** Dropping the word would hide that the pin keeps less than the build used. The build could store the recipe again, or not pass one that is gone.
+**Fix.** A failed build that finds such a recipe or directory gone starts again, without that hit. It then does what a scheduler without the memory would have done. If its failure lies elsewhere, it meets that again at once, and reruns nothing.
 
-**Test.** `TestARecipeThatWasCollectedBeforeAFailedBuildMakesNoPinLost` is expected to fail. It passes if the recipe stays, or if the scheduler that remembers it makes the survey.
+**Rejected.** Storing the tree again from memory: a page may remember only what was selected from a directory, and not its bytes.
+
+**Cost.** A build whose failure lies behind a collected tree reruns that tree's step first.
+
+**Tests.** `TestARecipeThatWasCollectedBeforeAFailedBuildMakesNoPinLost`. The simulator's excuse is gone.

@@ -19,6 +19,8 @@ type Expectation struct {
 	Steps map[step.ID]*Value
 	// Workspaces holds the output of each workspace step, by name.
 	Workspaces map[string]content.Node
+	// Merges holds the output of each step without a command.
+	Merges []*Value
 }
 
 type place struct {
@@ -134,6 +136,7 @@ func (in *interpreter) step(sealed *Value, name string) map[string]*Value {
 		}
 	}
 	if s.Program == nil {
+		in.Merges = append(in.Merges, tree)
 		return map[string]*Value{"out": tree}
 	}
 	var outputs map[string]*Value

@@ -42,7 +42,6 @@ func (k *checker) judge(record *wire.Build) {
 	k.judged = record
 	want := model.Interpret(k.recipes[wire.ToRef(record.GetRequest().GetRecipe())], k.judgedImage())
 	if failure := wire.ToFailure(record.GetResult().GetFailure()); failure != nil {
-		k.noteHollow(record, want)
 		if !k.excuses(record, want, failure) {
 			k.failf(ruleAnswer, "%s failed for no good reason: %v (the interpreter allows %v)", record.GetId(), failure, want.Failures)
 		}

@@ -19,18 +19,9 @@ const (
 	tallyOutlasted = "collections beside a pin"
 )
 
-// noteHollow takes a failed build, which need not have made its hits' bytes again.
-func (k *checker) noteHollow(record *wire.Build, want model.Expectation) {
-	for id := range want.Steps {
-		if entry := k.trace[id]; k.collects() && entry != nil && k.mayHaveExpired(record, entry) {
-			k.claims[record.GetId()].hollow = true
-		}
-	}
-}
-
-// owesAnswers reports whether a build is pinned, or else within its retention time and not hollow.
+// owesAnswers reports whether a build is pinned, or else within its retention time.
 func (k *checker) owesAnswers(id string) bool {
-	return k.claims[id].pinned || !k.lapsed(id) && !k.claims[id].hollow
+	return k.claims[id].pinned || !k.lapsed(id)
 }
 
 // checkRenewal demands that nothing is lost of such a build.
@@ -98,6 +89,10 @@ func (c *cluster) outlastPins(orders []*order) {
 				c.must(err)
 				roots = append(roots, entry.Reports, later[0].Reports)
 			}
+		}
+		sealed := k.recipes[wire.ToRef(record.GetRequest().GetRecipe())]
+		for _, merge := range model.Interpret(sealed, image).Merges { // these are outputs of its steps, but have no line
+			roots = append(roots, merge.Ref)
 		}
 		for _, root := range roots {
 			for _, ref := range k.closure(root) {

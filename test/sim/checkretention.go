@@ -21,7 +21,6 @@ type claim struct {
 	ended   bool
 	endedAt time.Duration
 	pinned  bool             // a user was told so, and has not begun to unpin it
-	hollow  bool             // it failed beyond a hit that may have been collected before it began
 	listing *wire.StepsBatch // as a user was told
 }
 

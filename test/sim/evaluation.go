@@ -30,7 +30,7 @@ func (l *schedulerLife) startShard() {
 	l.caches = leader.NewCacheWatch(func() config.Members { return l.members }, func() { l.shard.Memo().DoubtCache() })
 	l.shard = shard.New(shard.Config{
 		Ledger: l.replica.State(), Processors: 1, MemoBytes: shape.memoBytes, BuildsBytes: cmp.Or(shape.buildsBytes, 1<<30), MaxBuildBytes: 1 << 30,
-		AuditShare: shape.auditShare,
+		AuditShare: shape.auditShare, Silence: l.caches.Silence,
 	}, shardHost{l})
 	l.Every(shard.TickInterval, func() bool {
 		l.shardTicks++

@@ -107,3 +107,19 @@ func TestAPinKeepsItsBuildAndNoOther(t *testing.T) {
 		c.expect(c.order(dice, false), step.Nondeterministic)
 	})
 }
+
+func TestNoBuildWaitsAgainForANodeThatIsLongDead(t *testing.T) {
+	playTests(t, func(c *cluster) {
+		recipe := c.workload.around(c.workload.stamping, source)
+		c.expect(c.order(recipe, false), succeeded)
+		c.awaitEmptyCaches()
+		c.caches[0].kill()
+		c.caches[1].kill()
+		c.caches[1].start()
+		c.wait(2 * schedulerPatience)
+		o := c.order(recipe, false)
+		c.wait(schedulerPatience / 2)
+		c.demand(c.checker.tally[tallyLapses] == 1, "the build still waits")
+		c.expect(o, succeeded)
+	})
+}

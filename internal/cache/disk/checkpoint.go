@@ -62,7 +62,6 @@ type saver struct {
 	sync.Mutex
 	last []byte // the checkpoint that is on the disk, if that is known
 	note atomic.Pointer[[]byte]
-	end  atomic.Uint64
 }
 
 func (s *Store) indexDir() string       { return s.fs.PathJoin(s.dir, "index") }
@@ -79,10 +78,6 @@ func (s *Store) Note() []byte {
 	}
 	return nil
 }
-
-// Tally returns the log's length at the last checkpoint. A start that finds a note never finds a lower tally,
-// unless the disk was rolled back.
-func (s *Store) Tally() uint64 { return s.saver.end.Load() }
 
 // Checkpoint saves the index, if it has changed, and lets go of its older entries' memory. It returns the size of
 // what it must write each time. A failure costs only that memory, and time at the next start.
@@ -113,7 +108,6 @@ func (s *Store) Checkpoint() (size int, err error) {
 		return 0, err
 	}
 	s.saver.last = data
-	s.saver.end.Store(c.End)
 	s.mu.Lock()
 	s.eclipse.settle(c.First)
 	s.mu.Unlock()

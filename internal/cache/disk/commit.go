@@ -28,6 +28,8 @@ type committer struct {
 	gathering *group
 	waiting   atomic.Int64 // bytes, in a group or on their way to one
 	syncs     atomic.Int64
+	tally     atomic.Uint64
+	opening   uint64 // the highest tally that the disk can have given before this start
 
 	turn       chan struct{} // its holder owns the fields below
 	pack       *packWriter   // nil until needed

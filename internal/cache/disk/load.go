@@ -86,6 +86,7 @@ func (s *Store) load() error {
 	}
 	s.sweepIndex()
 	s.replay(ids)
+	s.commits.findTally()
 	_, _ = s.Checkpoint() // so that the next start knows this epoch
 	return nil
 }

@@ -96,6 +96,7 @@ func (s *Store) syncPack(p *packWriter) error {
 		return err
 	}
 	p.synced, p.info.Synced = p.written, p.written
+	s.commits.tally.Store(tallyOf(p.id.number, p.synced))
 	return s.noteWrite(nil)
 }
 

@@ -135,7 +135,6 @@ func (s *Store) warm() error {
 // adopt takes over the rest of a checkpoint that restore has passed.
 func (s *Store) adopt(c *checkpoint, ids []packID) {
 	s.pastEpochs, s.unsureBefore, s.commits.lastNumber = c.epochs, c.UnsureBefore, c.LastPack
-	s.saver.end.Store(c.End)
 	s.Remember(c.note)
 	for _, saved := range c.packs {
 		id := packID{saved.Number, saved.Salt}

@@ -58,7 +58,8 @@ type node struct {
 	cramped   atomic.Bool               // repair has lacked room since the last collection
 	crampedAt atomic.Pointer[time.Time] // when it last did
 	unnoted   atomic.Bool               // see noteUnharmed
-	probed    atomic.Bool               // see checkTally
+	tallied   atomic.Bool               // see checkTally
+	lacked    atomic.Uint64             // the tally that the disk started behind
 	unshared  atomic.Bool               // see shareArrival
 	daysLeft  atomic.Int32              // see forecastRoom
 
@@ -72,7 +73,6 @@ type node struct {
 	bucket        *bucket.Store
 	tenancy       *tenancy       // of bucket
 	lister        *repair.Lister // of store
-	firstTally    uint64         // of store, at its opening
 	harms         chan struct{}  // see harm
 	sparings      chan sparing   // for collect
 	cache         *cache.Client  // of all cache nodes, this one too
@@ -252,9 +252,7 @@ func (n *node) Probe(_ context.Context, request *wire.ProbeRequest) (*wire.Probe
 	response.NearlyFull, response.DaysLeft = n.nearlyFull(), n.daysLeft.Load()
 	response.WritesFail = n.store != nil && n.store.Failing()
 	response.Synced, response.Intact = n.synced(), n.intact()
-	if n.store != nil {
-		response.Tally = n.store.Tally()
-	} else if n.tenancy.isConfirmed() {
+	if n.bucket != nil && n.tenancy.isConfirmed() {
 		response.Anchor, response.Claim = n.bucket.Anchor(), n.bucket.ClaimName()
 	}
 	return response, nil

@@ -64,7 +64,7 @@ func (n *node) listAndPlan() (revision uint64, plan repair.Plan) {
 
 func (n *node) receipt(period content.Period) *wire.WriteResponse {
 	_, zone := n.standing()
-	return &wire.WriteResponse{Incarnation: n.incarnation, Period: uint32(period), Zone: zone}
+	return &wire.WriteResponse{Incarnation: n.incarnation, Period: uint32(period), Zone: zone, Tally: n.tally()}
 }
 
 // Has implements wire.CacheServer.
@@ -110,6 +110,7 @@ func (n *node) Has(ctx context.Context, request *wire.HasRequest) (*wire.HasResp
 	response.Unharmed = !wasIntact && n.unharmed(request.GetDigests())
 	if response.Sizes, response.Intact = sizes, wasIntact && n.intact(); request.GetReceipt() {
 		_, response.Zone = n.standing()
+		response.Tally = n.tally()
 	}
 	return response, nil
 }

@@ -24,18 +24,31 @@ func (n *node) recall(fs vfs.FS, nodeDir string, machine provenance.Machine) {
 	if err != nil || origin.Doubt() != provenance.None && origin.Doubt() != provenance.Empty {
 		n.state.Unharmed = false
 	}
-	n.firstTally, n.harms = n.store.Tally(), make(chan struct{}, 1)
+	n.harms = make(chan struct{}, 1)
 	if !n.state.Unharmed {
 		n.harm()
 	}
 }
 
-// checkTally takes a scheduler's memory of an earlier incarnation, which shows a disk that was rolled back.
+// checkTally finds out whether the disk was rolled back. Once the ledger has this incarnation, it takes no receipt of an
+// earlier one. And until the node has heard of that, it gives none. So that probe has all of the past, and no more.
 func (n *node) checkTally(request *wire.ProbeRequest) {
-	if request.GetTalliedBy() != n.incarnation && request.GetTally() > n.firstTally {
+	if request.GetRecordedIncarnation() != n.incarnation || n.tallied.Load() {
+		return
+	}
+	if n.store.StartedBehind(request.GetTally()) {
+		n.lacked.Store(request.GetTally())
 		n.harm()
 	}
-	n.probed.Store(true)
+	n.tallied.Store(true)
+}
+
+// tally is 0 for a bucket.
+func (n *node) tally() uint64 {
+	if n.store == nil {
+		return 0
+	}
+	return n.store.Tally()
 }
 
 func (n *node) harm() {
@@ -71,6 +84,9 @@ func (n *node) noteUnharmed(ctx context.Context) {
 			return
 		}
 	}
+	if lacked := n.lacked.Load(); lacked > 0 {
+		n.store.Overtake(lacked)
+	}
 	n.update(func(state *repair.State) { state.Unharmed = true })
 	save()
 	n.unnoted.Store(false)
@@ -78,7 +94,7 @@ func (n *node) noteUnharmed(ctx context.Context) {
 
 // unharmed reports whether the disk shows no sign of having lost any of these packed digests.
 func (n *node) unharmed(digests []byte) (so bool) {
-	if n.update(func(state *repair.State) { so = state.Unharmed && n.probed.Load() }); so {
+	if n.update(func(state *repair.State) { so = state.Unharmed && n.tallied.Load() }); so {
 		for digest := range slices.Chunk(digests, len(content.Digest{})) {
 			so = so && !n.store.MayHaveLost(content.Digest(digest))
 		}

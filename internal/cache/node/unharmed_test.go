@@ -2,7 +2,6 @@ package node_test
 
 import (
 	"testing"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/grpc"
@@ -20,7 +19,7 @@ func TestBesideADeadPeerANodeTellsARestartFromALoss(t *testing.T) {
 	f.nodes[2].stop()
 	expect := func(after string, digest content.Digest, unharmed bool) {
 		t.Helper()
-		m.probe(0)
+		m.record()
 		response, err := m.direct.Has(t.Context(), &wire.HasRequest{Digests: digest[:], Verify: true})
 		if check(t, err); response.GetIntact() || response.GetUnharmed() != unharmed {
 			t.Errorf("after %s, it says %v", after, response)
@@ -44,29 +43,41 @@ func TestASchedulersTallyShowsADiskThatWasRolledBack(t *testing.T) {
 	f, other := newFarm(t, 3), content.Sum([]byte("other"))
 	m := f.nodes[0]
 	f.nodes[1].stop()
-	ask := func(last *wire.ProbeResponse) *wire.ProbeResponse {
-		request := &wire.ProbeRequest{Tally: last.GetTally(), TalliedBy: last.GetIncarnation()}
-		answer, err := m.keeper.Probe(t.Context(), request, grpc.WaitForReady(true))
+	write := func(seed int) uint64 {
+		data := noise(seed, 100)
+		digest := content.Sum(data)
+		receipt, err := m.direct.Write(t.Context(), &wire.WriteRequest{Digests: digest[:], Blobs: [][]byte{data}})
 		check(t, err)
-		return answer
+		return receipt.GetTally()
 	}
-	image, first := m.fs.(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{}), ask(nil)
-	_, err := m.put(noise(1, 100))
-	check(t, err)
-	last := first
-	for ; last.GetTally() == first.GetTally(); time.Sleep(100 * time.Millisecond) {
-		last = ask(last)
-	}
-	crashed := m.fs.(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{})
-	for _, disk := range []*vfs.MemFS{crashed, image} {
+	crash := func() *vfs.MemFS { return m.fs.(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{}) }
+	write(1)
+	image := crash()
+	tally := write(2)
+	expect := func(after string, disk *vfs.MemFS, unharmed bool) {
+		t.Helper()
 		m.stop()
 		m.fs = disk
 		m.start()
-		m.probe(0)
-		ask(last)
+		m.recordAfter(tally)
 		answer, err := m.direct.Has(t.Context(), &wire.HasRequest{Digests: other[:]}, grpc.WaitForReady(true))
-		if check(t, err); answer.GetUnharmed() != (disk == crashed) {
-			t.Errorf("it says %v, and was rolled back: %v", answer, disk == image)
+		if check(t, err); answer.GetUnharmed() != unharmed {
+			t.Errorf("after %s, it says %v", after, answer)
 		}
 	}
+	expect("a loss of power", crash(), true)
+	expect("a rollback", image, false)
+	expect("that and a restart", crash(), false)
+	f.nodes[1].start()
+	f.nodes[1].record()
+	m.awaitSynced()
+	f.nodes[1].stop()
+	expect("catching up, and a restart", crash(), true)
+}
+
+// recordAfter tells the node that its incarnation is recorded, by a ledger that has relied on that tally.
+func (m *machine) recordAfter(tally uint64) {
+	request := &wire.ProbeRequest{RecordedIncarnation: m.probe(0).GetIncarnation(), Tally: tally}
+	_, err := m.keeper.Probe(m.t.Context(), request)
+	check(m.t, err)
 }

@@ -11,7 +11,6 @@ import (
 
 	"github.com/quarrylabs/quarry/internal/cache/repair"
 	"github.com/quarrylabs/quarry/internal/content"
-	"github.com/quarrylabs/quarry/internal/testkit"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
@@ -77,21 +76,21 @@ func TestAPacksOnlyStampMayHaveBeenOfThePresentPeriod(t *testing.T) {
 
 func TestADiskThatWasRolledBackUnseenGivesNoGroundForALapse(t *testing.T) {
 	t.Parallel()
-	testkit.KnownBug(t, "cache-disk-rolled-back", "an entry would lapse for a silence")
 	f, data := newFarm(t, 3), noise(1, 100)
 	rolledBack, silent, third := f.nodes[0], f.nodes[1], f.nodes[2]
 	third.stop()
 	image := rolledBack.fs.(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{})
+	digest, tallies := content.Sum(data), map[*machine]uint64{}
 	for _, m := range []*machine{rolledBack, silent} {
-		_, err := m.put(data)
+		receipt, err := m.direct.Write(t.Context(), &wire.WriteRequest{Digests: digest[:], Blobs: [][]byte{data}})
 		check(t, err)
+		tallies[m] = receipt.GetTally()
 		m.stop()
 	}
 	rolledBack.fs = image
 	for _, m := range []*machine{rolledBack, third} {
 		m.start()
-		digest := content.Sum(data)
-		m.probe(0)
+		m.recordAfter(tallies[m])
 		answer, err := m.direct.Has(t.Context(), &wire.HasRequest{Digests: digest[:]})
 		if check(t, err); answer.GetSizes()[0] >= 0 || !answer.GetUnharmed() {
 			return

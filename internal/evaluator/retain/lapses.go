@@ -5,6 +5,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/step"
@@ -47,6 +48,7 @@ func (k *Keeper) ProveLapses(ctx context.Context) error {
 		}
 		// The walk presumes, because other builds would wait with it for a directory.
 		var presumption content.Presumption
+		silence := k.world.Silence()
 		gone, missing, err := k.retainWalk(content.WithPresumption(ctx, &presumption), roots, nil, nil)
 		if err != nil {
 			return err
@@ -58,9 +60,16 @@ func (k *Keeper) ProveLapses(ctx context.Context) error {
 			}
 		}
 		proved := missing
-		if inVain != nil && presumption.Weak.Load() {
+		switch weak := presumption.Weak.Load(); {
+		case inVain != nil && weak:
 			return inVain
-		} else if inVain == nil && presumption.Made.Load() {
+		case inVain != nil || !presumption.Made.Load() || !weak && min(silence, k.world.Silence()) >= longSilence:
+		case !weak && looks == 0:
+			if err := k.outwait(ctx); err != nil {
+				return err
+			}
+			continue
+		default:
 			if proved, err = k.provenAbsent(content.AwaitingProof(ctx), missing); errors.Is(err, content.ErrUnavailable) {
 				inVain = err
 				continue
@@ -70,6 +79,21 @@ func (k *Keeper) ProveLapses(ctx context.Context) error {
 		}
 		if len(k.lapsing) > 0 && len(proved) == len(missing) {
 			return ErrLapsed
+		}
+	}
+	return nil
+}
+
+// longSilence is how long a silent node is waited for, by all builds together.
+const longSilence = time.Minute
+
+// outwait returns once no node is silent that has not long been so. It takes longSilence at most.
+func (k *Keeper) outwait(ctx context.Context) error {
+	for range longSilence / time.Second {
+		if silence := k.world.Silence(); silence == 0 || silence >= longSilence {
+			break
+		} else if err := k.world.Sleep(ctx, time.Second); err != nil {
+			return err
 		}
 	}
 	return nil

@@ -107,7 +107,18 @@ func (k *Keeper) provenAbsent(ctx context.Context, refs []content.Ref) ([]conten
 // IsLost says whether an entry's step must be rerun for its outputs.
 func (l *losses) IsLost(entry step.ID) bool { return len(l.lost) > 0 && l.lost[entry] }
 
-// Restored notes that it has been.
+// PassedLostTree says whether the graph has taken an entry with a directory or a recipe that is lost,
+// and that a rerun may yet bring back.
+func (k *Keeper) PassedLostTree() bool {
+	for entry := range k.graph.Recipes.Entries {
+		if k.IsLost(entry.ID) && hasTree(entry) && k.recoveries[entry.ID] <= maxRecoveries {
+			return true
+		}
+	}
+	return false
+}
+
+// Restored notes that an entry's step has been rerun.
 func (l *losses) Restored(entry step.ID) {
 	delete(l.lost, entry)
 	delete(l.unreported, entry)

@@ -22,6 +22,8 @@ type World interface {
 	StandIns(ctx context.Context, entries []*step.Entry, sight step.Sight) ([]step.StandIn, error)
 	// Current says whether no cache node has restarted since it gave its receipt.
 	Current(receipts []content.Receipt) bool
+	// Silence returns how long all silent cache nodes have been so, or 0 if there is none.
+	Silence() time.Duration
 	Sleep(ctx context.Context, duration time.Duration) error
 }
 
@@ -172,8 +174,7 @@ func (k *Keeper) collect() {
 		entry := &result.Entry
 		switch fresh := k.isFresh(result); {
 		case result.Retained.Load() >= k.season.Number:
-		case fresh && !slices.ContainsFunc(entry.Outputs, func(output content.Entry) bool { return isTree(output.Kind) }),
-			entry.Observed != content.Ref{} && k.isRetained(entry.ID):
+		case fresh && !hasTree(entry), entry.Observed != content.Ref{} && k.isRetained(entry.ID):
 			k.noteRetained(result)
 		case fresh && entry.Index > k.season.accepted:
 			k.recorded = append(k.recorded, result)
@@ -182,6 +183,10 @@ func (k *Keeper) collect() {
 		}
 	}
 	k.graph.Retain = nil
+}
+
+func hasTree(entry *step.Entry) bool {
+	return slices.ContainsFunc(entry.Outputs, func(output content.Entry) bool { return isTree(output.Kind) })
 }
 
 func (k *Keeper) isFresh(result *graph.Result) bool {

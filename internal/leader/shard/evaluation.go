@@ -144,6 +144,13 @@ type world struct {
 
 func (w *world) Current(receipts []content.Receipt) bool { return w.e.shard.current(receipts) }
 
+func (w *world) Silence() time.Duration {
+	if silence := w.e.shard.config.Silence; silence != nil {
+		return silence()
+	}
+	return 0
+}
+
 func (w *world) Lookup(ids []step.ID) ([]*step.Entry, error) { return w.LookupWanted(ids) }
 
 // copyPoll is the time between two looks at a copy of the ledger that lags.

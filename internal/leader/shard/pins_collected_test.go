@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"testing"
@@ -9,7 +10,6 @@ import (
 	"github.com/quarrylabs/quarry/internal/evaluator"
 	"github.com/quarrylabs/quarry/internal/recipe/seal"
 	"github.com/quarrylabs/quarry/internal/step"
-	"github.com/quarrylabs/quarry/internal/testkit"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
@@ -26,7 +26,7 @@ func (h *host) storeRecipe(runtime *watchedRuntime, text string) content.Node {
 }
 
 // evaluateNew accepts a build, and evaluates it until it ends or waits.
-func (h *host) evaluateNew(runtime *watchedRuntime, id string, recipe content.Node) evaluator.Result {
+func (h *host) evaluateNew(runtime Runtime, id string, recipe content.Node) evaluator.Result {
 	accepted := &wire.BuildAccepted{Id: id, Request: &wire.BuildRequest{Recipe: wire.FromRef(recipe.Ref)}}
 	record := h.apply(&wire.Fact{Kind: &wire.Fact_BuildAccepted{BuildAccepted: accepted}})
 	h.Receive(h.stream, &Orders{Assigned: []*wire.Build{record}})
@@ -49,16 +49,37 @@ func (h *host) recordWanted(out content.Node) {
 	}
 }
 
+// A rerunningRuntime answers each want with its entry, once it has called rerun.
+type rerunningRuntime struct {
+	*watchedRuntime
+	host  *host
+	rerun func()
+}
+
+func (r *rerunningRuntime) Wait(context.Context) error {
+	h, err := r.host, errRests
+	for report := h.Next(h.stream); report != nil; report = h.Next(h.stream) {
+		for _, update := range report.Updates {
+			for _, want := range update.Wants {
+				r.rerun()
+				answers := []*step.Answer{{ID: want.ID, Entry: h.ledger.Hot(want.ID)}}
+				h.Receive(h.stream, &Orders{Deliveries: []Delivery{{Build: update.Build, Answers: answers}}})
+				err = nil
+			}
+		}
+	}
+	return err
+}
+
 func TestARecipeThatWasCollectedBeforeAFailedBuildMakesNoPinLost(t *testing.T) {
-	testkit.KnownBug(t, "pin-lost-with-nothing-gone", "the pin is lost, though nothing on its list is gone")
 	h, runtime, image := newHost(t), new(watchedRuntime), step.StampImage(content.Digest{})
 	h.apply(&wire.Fact{Kind: &wire.Fact_ProtocolRaised{ProtocolRaised: 9}})
 	platform := &wire.PlatformImage{Platform: step.DefaultPlatform, Image: image[:]}
 	h.apply(&wire.Fact{Kind: &wire.Fact_PlatformImage{PlatformImage: platform}})
 	root := h.storeRecipe(runtime, `{"steps": {"g": {"run": ["generate"], "recipes": {"out": "out"}}},
 		"outputs": {"out": "g^out^out/absent"}}`)
-	generated := h.storeRecipe(runtime, `{"steps": {"s": {"run": ["make"], "outputs": {"out": "out"}}},
-		"outputs": {"out": "s^out"}}`)
+	const text = `{"steps": {"s": {"run": ["make"], "outputs": {"out": "out"}}}, "outputs": {"out": "s^out"}}`
+	generated := h.storeRecipe(runtime, text)
 	h.evaluateNew(runtime, "runs the generator", root)
 	h.recordWanted(generated)
 	h.evaluateNew(runtime, "runs the generated step", root)
@@ -67,7 +88,7 @@ func TestARecipeThatWasCollectedBeforeAFailedBuildMakesNoPinLost(t *testing.T) {
 
 	h.apply(&wire.Fact{Kind: &wire.Fact_TimePassed{TimePassed: &wire.TimePassed{Age: 20, Period: 20}}})
 	runtime.Delete(generated.Digest) // the scheduler still has it in memory
-	result := h.evaluateNew(runtime, "a", root)
+	result := h.evaluateNew(&rerunningRuntime{runtime, h, func() { h.storeRecipe(runtime, text) }}, "a", root)
 	if result.Failure == nil || result.Failure.Name != step.NoSuchPath {
 		t.Fatalf("the build gave %+v", result)
 	}

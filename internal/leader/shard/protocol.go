@@ -70,6 +70,8 @@ type Report struct {
 	Load    Load
 	// Receipts are all that evaluations have relied on since the last that were verified. They come with every result.
 	Receipts []content.Receipt
+	// Stamped has the highest tally that they have ever relied on, of each cache node. It comes with them.
+	Stamped []content.Receipt
 	// Released has the tasks that all builds stopped wanting at some time since the last Report. Only an Encoder needs it.
 	Released []*step.Task
 	Updates  []Update

@@ -99,6 +99,7 @@ func (s *Shard) Next(to Stream) *Report {
 		s.serve(&c.backlog, report, room+WantsPerReport/4)
 	}
 	if c.due || slices.ContainsFunc(report.Updates, func(u Update) bool { return u.Result != nil }) {
+		report.Stamped = s.stamped
 		report.Receipts = slices.SortedFunc(maps.Keys(s.relied), func(a, b content.Receipt) int {
 			return cmp.Or(cmp.Compare(a.Node, b.Node), cmp.Compare(a.Incarnation, b.Incarnation))
 		})

@@ -43,6 +43,8 @@ type Config struct {
 	AtWork func(Mark) // may be nil
 	// MayHaveBucket says whether the cache may be one. It may be nil.
 	MayHaveBucket func() bool
+	// Silence is retain.World's. It may be nil.
+	Silence func() time.Duration
 }
 
 // A Host runs evaluations. None of its methods, nor those of a Task or a Stream, may block or call the Shard.
@@ -90,8 +92,9 @@ type Shard struct {
 
 	serial uint64 // of the last Report
 	// relied has the first Report that follows the last use of each receipt.
-	relied map[content.Receipt]uint64
-	told   *step.Entry // the latest that a leader has answered with
+	relied  map[content.Receipt]uint64
+	stamped []content.Receipt // see Report. It is replaced, and never changed
+	told    *step.Entry       // the latest that a leader has answered with
 }
 
 // New returns a Shard that has no build.
@@ -299,7 +302,15 @@ func (s *Shard) current(receipts []content.Receipt) bool {
 	for _, receipt := range receipts {
 		s.relied[content.Receipt{Node: receipt.Node, Incarnation: receipt.Incarnation}] = s.serial + 1
 	}
+	s.stamped, _ = content.MergeReceipts(slices.Concat(s.stamped, receipts))
 	return true
+}
+
+// Stamped returns what a Report would have.
+func (s *Shard) Stamped() []content.Receipt {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.stamped
 }
 
 // Current reports whether no cache node has restarted since it gave its receipt, as far as a ledger knows.

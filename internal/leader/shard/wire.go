@@ -4,7 +4,6 @@ import (
 	"errors"
 	"time"
 
-	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/evaluator"
 	"github.com/quarrylabs/quarry/internal/step"
 	"github.com/quarrylabs/quarry/internal/wire"
@@ -64,6 +63,7 @@ func (e *Encoder) Encode(report *Report) *wire.EvaluatorReport {
 	load := report.Load
 	message := &wire.EvaluatorReport{
 		Serial: report.Serial, Holding: report.Holding, Receipts: wire.FromReceipts(report.Receipts),
+		Stamped: wire.FromReceipts(report.Stamped),
 		Load: &wire.EvaluatorLoad{
 			Applied: load.Applied, Orders: load.Orders, Processors: int32(load.Processors), Busy: int32(load.Busy), Stalled: int32(load.Stalled),
 			Queued: int32(load.Queued), Memory: load.Memory, DeadCaches: int32(load.DeadCaches),
@@ -119,9 +119,7 @@ func (d *Decoder) Decode(message *wire.EvaluatorReport) (*Report, error) {
 		Applied: load.GetApplied(), Orders: load.GetOrders(), Processors: int(load.GetProcessors()), Busy: int(load.GetBusy()), Stalled: int(load.GetStalled()),
 		Queued: int(load.GetQueued()), Memory: load.GetMemory(), DeadCaches: int(load.GetDeadCaches()),
 	}}
-	for _, receipt := range message.GetReceipts() {
-		report.Receipts = append(report.Receipts, content.Receipt{Node: receipt.GetNode(), Incarnation: receipt.GetIncarnation()})
-	}
+	report.Receipts, report.Stamped = wire.ToReceipts(message.GetReceipts()), wire.ToReceipts(message.GetStamped())
 	for _, death := range message.GetDeaths() {
 		report.Deaths = append(report.Deaths, death.GetMarks())
 	}

@@ -3,6 +3,8 @@ package state
 import (
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/quarrylabs/quarry/internal/cache/placement"
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/ledger/disk"
@@ -56,12 +58,31 @@ func (a *application) startCache(started *wire.Receipt) Outcome {
 		if started.GetAnchor() == "" {
 			moored = last
 		}
+		row.Tally = last.GetTally()
 		if row.Restarts = last.GetRestarts(); last.GetIncarnation() != row.GetIncarnation() {
 			row.Restarts++
 		}
 	}
 	row.Anchor, row.Claim, row.Era = moored.GetAnchor(), moored.GetClaim(), moored.GetEra()
 	return put(a, disk.PrefixIncarnation, a.incarnations, row.GetNode(), row)
+}
+
+// noteTallies keeps the highest of each cache node. A leader of release 0.8 passes them on without keeping them.
+func (a *application) noteTallies(receipts []*wire.Receipt) {
+	for _, receipt := range receipts {
+		if row := a.incarnations[receipt.GetNode()]; row != nil && row.GetTally() < receipt.GetTally() && a.Protocol() >= 9 {
+			row = proto.CloneOf(row)
+			row.Tally = receipt.GetTally()
+			put(a, disk.PrefixIncarnation, a.incarnations, row.GetNode(), row)
+		}
+	}
+}
+
+// Tally returns how much a cache node must have on its disk, if it has lost nothing that the ledger relies on.
+func (s *State) Tally(cache string) uint64 {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.incarnations[cache].GetTally()
 }
 
 // Starts returns how many incarnations of a cache node were recorded.

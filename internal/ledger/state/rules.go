@@ -48,6 +48,8 @@ func (s *State) applyAll(index uint64, facts []*wire.Fact, fit bool) ([]Outcome,
 	for i, fact := range facts {
 		s.facts++
 		outcomes[i] = a.apply(fact)
+		a.noteTallies(fact.GetStamped())
+		a.noteTallies(fact.GetStepSucceeded().GetReceipts())
 		outcomes[i].Fact, outcomes[i].Index = fact, s.facts
 	}
 	if a.err != nil {
