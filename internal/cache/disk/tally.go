@@ -7,7 +7,7 @@ func tallyOf(pack, synced uint32) uint64 { return uint64(pack)<<32 | uint64(sync
 // Tally returns how far the packs are durable. That is past every blob and stamp that the store has confirmed.
 func (s *Store) Tally() uint64 { return s.commits.tally.Load() }
 
-// StartedBehind reports whether the disk lacked a tally that it gave before this start. It was then lost or rolled back.
+// StartedBehind reports whether the disk lacked a tally that it gave before this start. It was lost or rolled back.
 func (s *Store) StartedBehind(tally uint64) bool { return s.commits.opening < tally }
 
 // Overtake makes later tallies higher than one that the disk started behind. That holds from the next checkpoint on.

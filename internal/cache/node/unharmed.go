@@ -30,8 +30,8 @@ func (n *node) recall(fs vfs.FS, nodeDir string, machine provenance.Machine) {
 	}
 }
 
-// checkTally finds out whether the disk was rolled back. Once the ledger has this incarnation, it takes no receipt of an
-// earlier one. And until the node has heard of that, it gives none. So that probe has all of the past, and no more.
+// checkTally finds out whether the disk was rolled back. Once the ledger has this incarnation, it takes no receipt of
+// an earlier one. And until the node has heard of that, it gives none. So that probe has all of the past, and no more.
 func (n *node) checkTally(request *wire.ProbeRequest) {
 	if request.GetRecordedIncarnation() != n.incarnation || n.tallied.Load() {
 		return

@@ -8,7 +8,7 @@ import (
 // unkeyedFlag matches Go's flags by which a compiler gets other bytes than the key stands for, or than a watch sees.
 var unkeyedFlag = regexp.MustCompile(`(^|[\x00\s'"])--?(toolexec|overlay|modfile)[=\x00]`)
 
-// strayArgument matches a go command that names a file, or a module's version. Those may lie outside all that is watched.
+// strayArgument matches a go command that names a file, or a module's version. Those may lie anywhere.
 var strayArgument = regexp.MustCompile(`(^|[/\x00])go\x00(?s:.*)(\.go(\x00|$)|@)`)
 
 // isPlainCommand reports whether the go command is known to have none of those.
