@@ -39,13 +39,14 @@ func (p *plan) overlay(path string, flags uintptr, guarded bool, options string)
 
 // mountRoot plans all of a cell's stepRoot but /build and /tmp.
 // An overlay has inodes of its own, so a lock on one of its files binds no other cell.
-func (p *plan) mountRoot(root string, guarded bool) []systemCall {
-	first := p.bind(systemDir, stepRoot)
-	if root != systemDir {
-		first = p.overlay(stepRoot, unix.MS_RDONLY, guarded, "lowerdir="+pointsDir+":"+overlayEscaper.Replace(root))
+func (p *plan) mountRoot(root string, live []liveMount, guarded bool) []systemCall {
+	layers := "lowerdir=" + pointsDir + ":" + overlayEscaper.Replace(root)
+	first := []systemCall{p.overlay(stepRoot, unix.MS_RDONLY, guarded, layers)}
+	if root == systemDir {
+		first = append(first, p.mountLive(live, guarded)...)
 	}
 	devpts, readOnly := p.text("devpts"), uintptr(unix.MS_RDONLY|unix.MS_NOEXEC)
-	return slices.Concat([]systemCall{first}, p.mountDevices(guarded), []systemCall{
+	return slices.Concat(first, p.mountDevices(guarded), []systemCall{
 		newCall("mount /dev/pts", unix.SYS_MOUNT,
 			devpts, p.text(stepRoot+"/dev/pts"), devpts, readOnly|unix.MS_NOSUID, p.text("ptmxmode=666,mode=620")),
 		// Read-only, because an unguarded root builder's steps own the kernel's settings.

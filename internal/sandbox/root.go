@@ -1,6 +1,7 @@
 package sandbox
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -23,6 +24,8 @@ const (
 	shelfDir   = "/shelf"   // see Sandbox.Shelf
 	systemDir  = "/system"  // Config.System, as a root
 	pointsDir  = "/points"  // the top layer of every other root
+	emptyDir   = "/empty"   // the bottom layer of each overlay in systemDir
+	closedDir  = "/closed"  // see cover
 	cgroupsDir = "/cgroups" // the builder's cgroup, if it is delegated
 	usersPath  = "/users"   // see prepareUsers
 )
@@ -52,15 +55,17 @@ var fixedLinks = map[string]string{
 
 // A graft is one path of the host, on its way into the new root.
 type graft struct {
-	path string // in the new root
-	link string // its target, if it is a link
-	tree int    // otherwise a detached copy of its mounts
-	dir  bool
+	path   string // in the new root
+	link   string // its target, if it is a link
+	tree   int    // otherwise a detached copy of its mounts
+	dir    bool
+	copied fs.FileMode // if set, the mode of a file that is copied, so that the root's overlay has it
 }
 
 // enterRoot builds the supervisor's root, and lets go of the host's.
 // It returns the shelf, and the FUSE connection if there is one.
-func enterRoot(config settings) ([]int, error) {
+func (s *supervisor) enterRoot() ([]int, error) {
+	config := s.settings
 	if err := unix.Mount("", "/", "", unix.MS_REC|unix.MS_PRIVATE, ""); err != nil {
 		return nil, fmt.Errorf("make mounts private: %w", err)
 	}
@@ -90,8 +95,18 @@ func enterRoot(config settings) ([]int, error) {
 			return nil, fmt.Errorf("mount %s: %w", g.path, err)
 		}
 	}
+	if len(files) == 1 {
+		if s.live, err = planLive(root, config.System); err != nil {
+			return nil, fmt.Errorf("read the mounts: %w", err)
+		}
+	}
+	if err := fixTimes(root); err != nil {
+		return nil, fmt.Errorf("set the times of the root: %w", err)
+	}
 	for _, path := range config.Covered {
-		if err := cover(root, root+systemDir+path); err != nil && !errors.Is(err, fs.ErrNotExist) { // then it has changed
+		if err := cover(root, root+systemDir+path); err == nil {
+			s.live = append(s.live, liveMount{path, false})
+		} else if !errors.Is(err, fs.ErrNotExist) { // then it has changed
 			return nil, fmt.Errorf("cover %s: %w", path, err)
 		}
 	}
@@ -102,9 +117,9 @@ func enterRoot(config settings) ([]int, error) {
 func cover(root, path string) error {
 	info, err := os.Lstat(path)
 	if err != nil || info.Mode()&fs.ModeSymlink != 0 {
-		return err
+		return cmp.Or(err, fs.ErrNotExist)
 	} else if info.IsDir() {
-		return unix.Mount("cover", path, "tmpfs", unix.MS_RDONLY|unix.MS_NOSUID|unix.MS_NODEV, "mode=0")
+		return unix.Mount(root+closedDir, path, "", unix.MS_BIND, "")
 	}
 	return unix.Mount(root+usersPath, path, "", unix.MS_BIND, "") // pivot makes its file system read-only
 }
@@ -169,6 +184,9 @@ func cutGrafts(config settings) (grafts []graft, err error) {
 func cutSystem(grafts []graft, system []string) ([]graft, error) {
 	for _, path := range system {
 		g, err := cut(path, systemDir+path, unix.MOUNT_ATTR_RDONLY|unix.MOUNT_ATTR_NOSUID|unix.MOUNT_ATTR_NODEV)
+		if info, statErr := os.Lstat(path); statErr == nil && info.Mode().IsRegular() {
+			g.copied = info.Mode().Perm()
+		}
 		if err == nil {
 			grafts = append(grafts, g)
 		} else if !errors.Is(err, fs.ErrNotExist) {
@@ -206,6 +224,10 @@ func (g graft) attach(root string) error {
 		return err
 	case g.link != "":
 		return os.Symlink(g.link, path)
+	case g.copied != 0:
+		defer closeDescriptors(g.tree)
+		data, err := os.ReadFile(fmt.Sprint("/proc/self/fd/", g.tree))
+		return cmp.Or(err, os.WriteFile(path, data, g.copied))
 	case g.dir:
 		err = os.MkdirAll(path, 0o755)
 	default:
@@ -220,9 +242,9 @@ func (g graft) attach(root string) error {
 
 // furnish makes the parts of the root that are the same on every machine.
 func furnish(root string) error {
-	errs := []error{os.WriteFile(root+usersPath, nil, 0)}
+	errs := []error{os.WriteFile(root+usersPath, nil, 0), os.Mkdir(root+closedDir, 0)}
 	dirs := []string{"/proc", "/dev/pts", stepRoot, sceneRoot, spaceDir, servedDir, shelfDir, systemDir + "/etc"}
-	dirs = append(dirs, queuesDir)
+	dirs = append(dirs, queuesDir, emptyDir)
 	for _, point := range mountPoints {
 		dirs = append(dirs, pointsDir+point, systemDir+point)
 	}

@@ -122,7 +122,7 @@ func (s *supervisor) planTurn(c *cell, r *request, filter stepFilter) (p *plan, 
 		if c.root != "" {
 			t.before = append(t.before, p.unmount(stepRoot))
 		}
-		t.before = slices.Concat(t.before, p.mountRoot(r.Root, s.Guarded), c.tmp.mount)
+		t.before = slices.Concat(t.before, p.mountRoot(r.Root, s.live, s.Guarded), c.tmp.mount)
 	} else if c.bound != 0 && c.bound != r.Upper {
 		t.before = append(t.before, p.unmount(stepRoot+WorkingDirectory))
 	}

@@ -43,6 +43,7 @@ func Main() {
 // A supervisor is PID 1 of a namespace that holds every step, so none outlives it.
 type supervisor struct {
 	settings
+	live       []liveMount // in order. There are none with FUSE
 	canListen  bool
 	crowd      crowd
 	machine    machineUse
@@ -100,7 +101,7 @@ func (s *supervisor) isolate() (files []int, err error) {
 	if s.Guarded {
 		s.log = lookups.New(s.Kernel, namespaceOf("self", "pid"), tracer.Logged())
 	}
-	if files, err = enterRoot(s.settings); err != nil {
+	if files, err = s.enterRoot(); err != nil {
 		return nil, err
 	}
 	served, err := os.OpenFile(servedDir, unix.O_PATH, 0)

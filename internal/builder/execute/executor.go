@@ -64,8 +64,9 @@ type Executor struct {
 	directives *memo.Table[observe.Directives]
 	trees      *trees.Cache
 	blobs      *blobs.Cache
-	views      *views.Server // nil without FUSE
-	bound      *image.System // without FUSE, the one that the sandbox shows
+	views      *views.Server  // nil without FUSE
+	bound      *image.System  // without FUSE, the one that the sandbox shows
+	appearance content.Digest // of bound
 	stager     *staging.Stager
 	sandbox    *sandbox.Sandbox
 	turns      *priority.Queue
@@ -125,6 +126,7 @@ func (e *Executor) startSandbox() (err error) {
 		e.views, err = views.Serve(device, e.blobs, views.Owner(steps), views.Owner(root))
 	} else if e.bound = system; system != nil {
 		system.ShowLive()
+		e.appearance = system.Appearance()
 	}
 	return err
 }
@@ -143,6 +145,9 @@ func (e *Executor) Shows(system *image.System) bool { return e.views != nil || s
 
 // Image returns the image of the steps that run here on a system with that digest.
 func (e *Executor) Image(system content.Digest) content.Digest {
+	if e.bound != nil {
+		system = content.Sum(append(system[:], e.appearance[:]...))
+	}
 	return step.StampLimits(step.StampImage(system), e.sandbox.Traits())
 }
 

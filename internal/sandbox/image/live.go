@@ -49,6 +49,9 @@ var crowded atomic.Bool
 type liveness struct {
 	shown atomic.Bool
 
+	appeared   sync.Once
+	appearance content.Digest
+
 	mutex    sync.Mutex
 	compared time.Time // when the last look that found all times the same began
 	claim    *os.File  // see claimWatches. It goes with the System
