@@ -2,8 +2,22 @@
 
 **Closed** by [importing the system as a tree](../system-tree.md), on builders with FUSE. Its times and owners are fixed, and steps that run together see it through separate overlays, which have separate locks.
 
-**Open without FUSE**, where no ordinary user can stand between a step and the machine's files: see the attempts below. There, [rot can reach an unobserved step too](../system-tree.md#without-devfuse), until the hourly reading puts its result into quarantine.
-`TestSystemFilesHaveFixedTimes` and `TestRotInLiveFilesVoidsARunThatWasNotObserved` are marked.
+## Without FUSE
+
+There no ordinary user can stand between a step and the machine's files.
+
+- **Times and modes** are part of such a builder's image, with link counts, whether a file is the step's own, and the names of hidden files (`image/appearance.go`). What the sandbox adds has the fixed time. `TestTimesAndModesThatStepsSeeArePartOfTheImage` and `TestWhatTheSandboxAddsToTheSystemHasFixedTimes` fail without that.
+- **Locks** stay in a cell, which has the system's directories behind overlays of its own, and its single files as copies (`sandbox/live.go`). `TestALockOnASystemFileReachesNoStep` fails without that. An overlay's old view does no harm any more, since a change of the system now ends all cells. A directory with a mount below it is taken apart.
+
+**Cost.** Such builders share results, and a build, only if they are clones. Each start takes one more look at all files, and each cell a dozen more mounts.
+
+**Still open.**
+
+- Steps see the machine's own times, and those of the last access and change of status are in no image, since no two containers agree in them. `TestSystemFilesHaveFixedTimes` is marked.
+- The kernel allows no overlay over a directory with a mount below it, nor over two other overlays. Files that lie directly in one still share their locks.
+- [Rot can reach an unobserved step](../system-tree.md#without-devfuse), until the hourly reading puts its result into quarantine. `TestRotInLiveFilesVoidsARunThatWasNotObserved` is marked.
+
+## Before
 
 The rest of this report tells how things stood before.
 

@@ -1,8 +1,11 @@
 package execute
 
 import (
+	"os"
+	"strings"
 	"testing"
 
+	"github.com/quarrylabs/quarry/internal/sandbox"
 	"github.com/quarrylabs/quarry/internal/testkit"
 )
 
@@ -44,3 +47,17 @@ func TestAStepSeesOnDiskWhatItSeesInMemory(t *testing.T) {
 // dirtyHole asks for the data of a file whose only bytes are still in a mapping.
 const dirtyHole = `f = os.open("f", os.O_CREAT | 2); os.truncate(f, 1 << 23); m = mmap.mmap(f, 0); m[70000] = 1
 print(os.lseek(f, 0, os.SEEK_DATA) <= 70000 < os.lseek(f, 70000, os.SEEK_HOLE) < 1 << 23, m[70000])`
+
+func TestDeepInputsThatAreTooLargeForMemoryNeedNoTools(t *testing.T) {
+	r := guarded.openRig(t, Config{CacheBytes: 1 << 30, Limits: sandbox.Limits{MemoryBytes: 64 << 20}})
+	tools := t.TempDir()
+	if err := os.Symlink("/bin/false", tools+"/mkfs.ext4"); err != nil {
+		t.Fatal(err)
+	}
+	t.Setenv("PATH", tools)
+	inputs := r.mounts(files{deepDirectory + "/f": strings.Repeat("x", 20e6), "shallow/g": ""})
+	command := shell("mv "+deepDirectory+" moved; mv shallow other; wc -c <moved/f >out; ls other >>out", "out")
+	if got := r.text(command, inputs...); got != "20000000\ng\n" {
+		t.Errorf("got %q", got)
+	}
+}

@@ -77,6 +77,9 @@ func (e *Executor) withFixedFiles(system *trees.Tree) (*trees.Tree, error) {
 // ImageParts describes what makes the builder's image, so that two builders' logs show where they differ.
 func (e *Executor) ImageParts(system *image.System) string {
 	parts := strings.Split(strings.TrimSpace(e.sandbox.Traits()), "\n")
+	if e.bound != nil {
+		parts = append(parts, fmt.Sprintf("times and modes %.3x", e.appearance[:]))
+	}
 	for i, top := range system.Tree.Entries {
 		parts = append(parts, fmt.Sprintf("/%s %.3x", top.Name, top.Digest[:]))
 		if dir := system.Tree.Children[i]; dir != nil && (top.Name == "usr" || top.Name == "etc") {
