@@ -59,7 +59,7 @@ func planOverlays(root, dir string, table []*procfs.MountInfo) (live []liveMount
 
 // canOverlay is false for some file systems, such as one that is two overlays deep already.
 func canOverlay(root, dir string) bool {
-	options := "userxattr,lowerdir=" + overlayEscaper.Replace(dir) + ":" + overlayEscaper.Replace(root+emptyDir)
+	options := "userxattr,lowerdir=" + overlayEscaper.Replace(root+emptyDir) + ":" + overlayEscaper.Replace(dir)
 	return unix.Mount("overlay", root+stepRoot, "overlay", unix.MS_RDONLY, options) == nil &&
 		unix.Unmount(root+stepRoot, unix.MNT_DETACH) == nil
 }
@@ -67,7 +67,8 @@ func canOverlay(root, dir string) bool {
 func (p *plan) mountLive(live []liveMount, guarded bool) (calls []systemCall) {
 	for _, m := range live {
 		if m.overlaid {
-			layers := "lowerdir=" + overlayEscaper.Replace(systemDir+m.path) + ":" + emptyDir
+			// It takes two layers. In any but the last, a directory that cannot be read could not be covered.
+			layers := "lowerdir=" + emptyDir + ":" + overlayEscaper.Replace(systemDir+m.path)
 			calls = append(calls, p.overlay(stepRoot+m.path, unix.MS_RDONLY, guarded, layers))
 		} else {
 			calls = append(calls, p.bind(systemDir+m.path, stepRoot+m.path))
@@ -89,5 +90,5 @@ func fixTimes(root string) error {
 		return err
 	}
 	return errors.Join(filepath.WalkDir(root+systemDir, fix), filepath.WalkDir(root+usersPath, fix),
-		filepath.WalkDir(root+closedDir, fix))
+		filepath.WalkDir(root+closedDir, fix), filepath.WalkDir(root+emptyDir, fix))
 }

@@ -24,7 +24,7 @@ const (
 	shelfDir   = "/shelf"   // see Sandbox.Shelf
 	systemDir  = "/system"  // Config.System, as a root
 	pointsDir  = "/points"  // the top layer of every other root
-	emptyDir   = "/empty"   // the bottom layer of each overlay in systemDir
+	emptyDir   = "/empty"   // the top layer of each overlay in systemDir
 	closedDir  = "/closed"  // see cover
 	cgroupsDir = "/cgroups" // the builder's cgroup, if it is delegated
 	usersPath  = "/users"   // see prepareUsers
