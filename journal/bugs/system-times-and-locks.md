@@ -17,6 +17,8 @@ There no ordinary user can stand between a step and the machine's files.
 - The kernel allows no overlay over a directory with a mount below it, nor over two other overlays. Files that lie directly in one still share their locks.
 - [Rot can reach an unobserved step](../system-tree.md#without-devfuse), until the hourly reading puts its result into quarantine. `TestRotInLiveFilesVoidsARunThatWasNotObserved` is marked.
 
+**An attempt at rot.** If fanotify told which files a cell's overlay opens, the builder could read just those after each run. From Linux 6.16 a user namespace may watch its own file systems. But under 7.3 a mark on such an overlay, or on its mount, gave `ENODEV`, and with an upper layer `EOPNOTSUPP`.
+
 ## Before
 
 The rest of this report tells how things stood before.
