@@ -78,6 +78,7 @@ type build struct {
 	ready, forCluster, forHere, forConsole []*task
 	going, goingHere, waves                int
 	pools                                  map[string]int
+	goingByKind                            map[bool]int     // here, by whether they are actions
 	depfiles                               map[disk.ID]bool // of the edges that run here; those that share one take turns
 	passAgain                              bool
 	unsaved                                bool      // only the state can tell whose a new file is
@@ -106,7 +107,8 @@ func (p *Project) newBuild() (b *build, err error) {
 		inputs: map[string]*input{}, clock: 1, renewed: map[*manifest.Node]int{}, cleared: map[*task]bool{},
 		makers: map[disk.ID][]*task{}, parents: map[disk.ID]bool{}, written: map[disk.ID]bool{},
 		tidied: map[disk.ID][]disk.ID{}, pools: map[string]int{}, depfiles: map[disk.ID]bool{},
-		cluster: newCluster(), cancel: func() {}, stopRounds: func() {}, unverified: map[string]string{},
+		goingByKind: map[bool]int{},
+		cluster:     newCluster(), cancel: func() {}, stopRounds: func() {}, unverified: map[string]string{},
 	}
 	b.dir, b.checkout = b.files.Below(disk.Root, p.runner.Dir), b.files.Below(disk.Root, p.layout.Checkout)
 	for _, mount := range p.layout.Mounts {

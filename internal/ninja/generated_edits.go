@@ -1,6 +1,7 @@
 package ninja
 
-// Ninja would not run the generator where --redo does. So whatever that run may overwrite is copied first.
+// Ninja would not run the generator where --redo does. So that run is watched, and each file is copied before it
+// changes, wherever it is.
 
 import (
 	"cmp"
@@ -10,75 +11,102 @@ import (
 	"slices"
 	"strings"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/quarrylabs/quarry/internal/ninja/disk"
+	"github.com/quarrylabs/quarry/internal/ninja/local"
+	"github.com/quarrylabs/quarry/internal/sandbox/tracer"
+	"github.com/quarrylabs/quarry/internal/step"
 )
 
-// filesAtRisk returns those that may have an edit which a run of the generator would undo.
-func (c *comparison) filesAtRisk() []disk.ID {
-	var files []disk.ID
-	for id, staged := range c.try.staged {
-		if c.files.Stat(id).IsRegular() && c.isConfigured(id) && describeFile(staged) != describeFile(c.files.Path(id)) {
-			files = append(files, id)
-		}
-	}
-	if made := c.asRedone(); made != nil {
-		return append(files, c.filesBelow(slices.Concat(made.result.Written, made.result.Removed), func(id disk.ID) bool {
-			name := c.files.Path(id)
-			return describeFile(made.result.Locate(name)) != describeFile(name)
-		})...)
-	}
-	// Nobody knows what it writes, but any edit is later than its first run.
-	firstRun := cmp.Or(disk.Born(c.pathOf("CMakeFiles")), disk.Born(c.pathOf("meson-private")), disk.Born(c.runner.Dir))
-	return append(files, c.filesBelow(append([]string{c.layout.Checkout}, c.layout.Mounts...), func(id disk.ID) bool {
-		return c.files.Stat(id).Changed >= firstRun && !c.isAsAnEdgeLeft(id)
-	})...)
+// A watch is that over one run of the generator. Once it has an error or an obstacle, all calls of that run fail.
+type watch struct {
+	local.Observation
+	err      error  // why a file could not be copied
+	obstacle string // why the generator must run unwatched
 }
 
-// filesBelow returns the regular files in some trees that match, and that may hold the user's work.
-func (b *build) filesBelow(tops []string, matches func(disk.ID) bool) (files []disk.ID) {
-	for _, top := range tops {
+func (p *Project) newWatch() *watch {
+	w := &watch{Observation: local.Observation{Required: true}}
+	w.Changing = func(name string) {
+		if w.err == nil && disk.StatOf(name).IsRegular() && p.mayHoldAnEdit(name) {
+			w.err = p.takePrecaution(name)
+		}
+	}
+	w.Refusal = func(access tracer.Access) unix.Errno {
+		if access.Kind == tracer.Execute && local.GainsRights(access.Path) {
+			w.obstacle = "it runs " + access.Path + ", which gains rights"
+		}
+		if w.err != nil || w.obstacle != "" {
+			return unix.EPERM
+		}
+		return 0
+	}
+	return w
+}
+
+// mayHoldAnEdit is false of what the generator and the build tools keep for themselves in the build directory.
+func (p *Project) mayHoldAnEdit(name string) bool {
+	inside, within := strings.CutPrefix(name, p.runner.Dir+"/")
+	return !within || strings.Contains(name, "/.git/") || !notes.MatchString("/"+inside) &&
+		!slices.ContainsFunc(strings.Split(inside, "/"), func(part string) bool { return slices.Contains(bookkeeping, part) })
+}
+
+// takePrecaution copies a file that the generator may change. If it does not, the copy goes again.
+func (p *Project) takePrecaution(name string) error {
+	if p.keeping.copies[name].original == disk.StatOf(name) {
+		return nil
+	}
+	_, err := p.keepCopy(name)
+	if err == nil {
+		p.precautions = append(p.precautions, name)
+		p.noteOnce("the files that the generator overwrites are kept in " + p.runner.Path(replacedDir))
+	}
+	return err
+}
+
+// hindrance says why the generator could not run under the watch, or is "".
+func (w *watch) hindrance() string {
+	if w.Unsure == local.Unobservable {
+		return w.Unsure
+	}
+	return w.obstacle
+}
+
+// leaveToUser makes a generator that cannot be watched due for ninja, and fails the build.
+func (p *Project) leaveToUser(why string) (*Outcome, error) {
+	edges, _ := p.manifestEdges() // a cycle has been reported
+	edge := edges[len(edges)-1]
+	err := cmp.Or(p.leaveDue(edge, []string{p.pathOf(edge.Name())}, false), os.RemoveAll(p.runner.Path(unfinishedFile)))
+	message := edge.Name() + " is out of date, and now due. Quarry cannot keep all that its generator overwrites, " +
+		"since " + why + ". Save your edits of the files that it writes, and build again."
+	p.report.Note(message)
+	return &Outcome{Failure: &step.Failure{Name: Stale, Step: edge.Name(), Message: message}, Position: edge.Position}, err
+}
+
+// filesAtRisk is for a generator that cannot be tried. It may have a server write for it, as Docker's does, which no
+// watch sees. Any edit of the checkout is later than its first run.
+func (c *comparison) filesAtRisk() (files []disk.ID) {
+	if c.try.isWhole() && c.try.failed == nil {
+		return nil
+	}
+	firstRun := cmp.Or(disk.Born(c.pathOf("CMakeFiles")), disk.Born(c.pathOf("meson-private")), disk.Born(c.runner.Dir))
+	for _, top := range append([]string{c.layout.Checkout}, c.layout.Mounts...) {
 		_ = filepath.WalkDir(top, func(name string, entry fs.DirEntry, err error) error { // which returns no error
 			if err != nil {
 				return nil
 			}
-			switch id := b.files.Below(disk.Root, filepath.Clean(name)); {
-			case entry.IsDir() && (name == b.layout.Checkout+"/.git/objects" || b.isBookkeeping(id) || b.isOtherBuildDir(id)):
+			switch id := c.files.Below(disk.Root, filepath.Clean(name)); {
+			case entry.IsDir() && (name == c.layout.Checkout+"/.git/objects" || c.isBookkeeping(id) || c.isOtherBuildDir(id)):
 				return fs.SkipDir
-			case entry.Type().IsRegular() && !b.isBookkeeping(id) &&
-				(b.isConfigured(id) || strings.Contains(name, "/.git/")) && matches(id):
+			case entry.Type().IsRegular() && !c.isBookkeeping(id) && c.files.Stat(id).Changed >= firstRun &&
+				(c.isConfigured(id) || strings.Contains(name, "/.git/")) && !c.isAsAnEdgeLeft(id):
 				files = append(files, id)
 			}
 			return nil
 		})
 	}
 	return files
-}
-
-// dropNeedlessCopies follows the generator's run, and removes the copies of the files that it has spared.
-func (p *Project) dropNeedlessCopies() {
-	for name, copied := range p.precautions {
-		if disk.StatOf(name) == copied.original {
-			_ = os.Remove(copied.at) // it only takes room
-		}
-	}
-	p.precautions = nil
-}
-
-// A precaution is the copy of a file that the generator may overwrite.
-type precaution struct {
-	at       string
-	original disk.Stat
-}
-
-// takePrecautions copies the files that are at risk.
-func (c *comparison) takePrecautions(kept string) error {
-	c.precautions = map[string]precaution{}
-	for _, id := range c.endangered {
-		if name, at := c.files.Path(id), c.copyOf(id, kept); !disk.StatOf(at).Exists() {
-			c.precautions[name] = precaution{at, disk.StatOf(name)}
-		}
-	}
-	return c.keepCopies(c.endangered, kept)
 }
 
 func (b *build) isOtherBuildDir(dir disk.ID) bool {

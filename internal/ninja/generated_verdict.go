@@ -50,8 +50,8 @@ type comparison struct {
 	ended    int64    // when its last run did
 
 	// These are further tries, which are made once they are wanted. Each is nil if it makes nothing.
-	again, anew, inPlace, asRedone func() *configuration
-	text                           func() string // the try's generatorText
+	again, anew, inPlace func() *configuration
+	text                 func() string // the try's generatorText
 
 	found state.Findings
 	swaps []*state.Write
@@ -203,18 +203,6 @@ func (c *comparison) prepare(ctx context.Context) {
 	})
 	c.anew = once(func() (*configuration, error) { return c.configureAnew(ctx, c.try.job) })
 	c.inPlace = once(func() (*configuration, error) { return c.configure(ctx, inPlace) })
-	c.asRedone = once(func() (*configuration, error) {
-		job := inPlace
-		job.Env, job.Files = nil, map[string]string{}
-		for _, w := range c.swaps {
-			if name, staged := c.files.Path(w.File), c.try.staged[w.File]; staged == "" {
-				job.Hide = append(job.Hide, name)
-			} else if disk.StatOf(staged).IsRegular() && c.files.Stat(w.File).IsRegular() {
-				job.Files[name] = readText(staged)
-			}
-		}
-		return c.configure(ctx, job)
-	})
 }
 
 // isCopied reports whether the build directory has been copied with its sources, which leaves them in no order.
@@ -487,23 +475,25 @@ func (c *comparison) swapFiles() error {
 		return nil
 	}
 	defer c.files.Rescan()
-	kept, err := c.newKeepingDir(c.task)
-	if err != nil {
+	if err := c.keepCopies(c.atRisk); err != nil {
 		return err
-	} else if err := cmp.Or(c.keepCopies(c.atRisk, kept), c.takePrecautions(kept)); err != nil {
-		return err
+	}
+	for _, id := range c.endangered {
+		if err := c.takePrecaution(c.files.Path(id)); err != nil {
+			return err
+		}
 	}
 	for _, w := range c.swaps { // each directory before its files
 		name, staged, date := c.files.Path(w.File), c.try.staged[w.File], disk.CoarseNow()
 		if old := disk.StatOf(name); old.Exists() && describeFile(name) == describeFile(staged) {
 			date = old.Modified // a new time would have edges run for a mere mode
 		}
-		if err := c.exchange(w, staged, kept, time.Unix(0, date)); err != nil {
+		if err := c.exchange(w, staged, time.Unix(0, date)); err != nil {
 			return fmt.Errorf("replace %s, a stale file of %s: %w", name, c.task.name, err)
 		}
 	}
 	if c.rerun {
-		c.noteOnce("the files that the generator may overwrite are kept in " + kept)
+		c.noteOnce("the files that the generator overwrites are kept in " + c.runner.Path(replacedDir))
 		return nil
 	}
 	c.noteOnce("stale files have been replaced, and the old ones are kept in " + c.runner.Path(replacedDir))

@@ -30,7 +30,7 @@ func (b *build) startHere(ctx context.Context) {
 			b.releaseFollowers(t)
 			b.release(t)
 		case b.goingHere >= b.options.Jobs || depth > 0 && b.pools[t.Pool] >= depth ||
-			t.Depfile() != "" && b.depfiles[b.locate(t.Depfile())]:
+			t.Depfile() != "" && b.depfiles[b.locate(t.Depfile())] || b.wouldMeetViews(t):
 			return false
 		default:
 			b.goHere(ctx, t)
@@ -41,6 +41,8 @@ func (b *build) startHere(ctx context.Context) {
 
 func (b *build) goHere(ctx context.Context, t *task) {
 	b.goingHere++
+	isAction := t.facts.Action
+	b.goingByKind[isAction]++
 	b.pools[t.Pool]++
 	depfile := b.locate(t.Depfile())
 	b.depfiles[depfile] = true
@@ -50,6 +52,7 @@ func (b *build) goHere(ctx context.Context, t *task) {
 			b.pools[t.Pool]--
 			delete(b.depfiles, depfile)
 			b.goingHere--
+			b.goingByKind[isAction]--
 		}()
 		if b.stopped() {
 			return nil
@@ -170,9 +173,7 @@ func (b *build) runHere(ctx context.Context, t *task, a *attempt) (ended bool, e
 	b.files.Rescan()
 	if interrupt := b.interrupt.Err(); interrupt != nil || run.Interrupted() {
 		run.Err = cmp.Or(interrupt, run.Err)
-		if err := b.setAside(t, writtenSince(stats)); err != nil {
-			return true, err
-		}
+		b.setAside(writtenSince(stats))
 	}
 	if t.Console() { // it may have run ninja
 		b.logged = nil

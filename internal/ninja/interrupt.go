@@ -3,16 +3,10 @@ package ninja
 // This file keeps what a command has half done from being used, by Quarry or by ninja.
 
 import (
-	"cmp"
-	"errors"
 	"fmt"
 	"os"
-	"path"
 	"slices"
-	"strings"
 	"time"
-
-	"golang.org/x/sys/unix"
 
 	"github.com/quarrylabs/quarry/internal/ninja/disk"
 	"github.com/quarrylabs/quarry/internal/ninja/manifest"
@@ -53,34 +47,20 @@ func writtenSince(before map[string]disk.Stat) (names []string) {
 }
 
 // setAside moves the files of an interrupted command to replacedDir. Ninja would remove them.
-func (p *Project) setAside(t *task, names []string) error {
+func (p *Project) setAside(names []string) {
 	if len(names) == 0 {
-		return nil
+		return
 	}
 	defer p.state.Files.Rescan()
-	kept, err := p.newKeepingDir(t)
-	if err != nil {
-		return err
-	}
 	for _, name := range names {
 		if !disk.StatOf(name).Exists() { // it has gone with its directory
 			continue
 		}
-		to := keptName(path.Join(kept, strings.TrimPrefix(name, p.runner.Dir+"/")))
-		failure := cmp.Or(os.MkdirAll(path.Dir(to), 0o777), os.Rename(name, to))
-		if errors.Is(failure, unix.EXDEV) {
-			if failure = move(name, to); failure == nil {
-				failure = os.Remove(name)
-			}
-		}
-		if failure != nil {
-			p.report.Note(fmt.Sprintf("warning: %s may be half written, and cannot be moved: %v", name, failure))
-		} else if disk.StatOf(to).IsDir() {
-			renameKept(to)
+		if err := p.keepMoved(name, name); err != nil {
+			p.report.Note(fmt.Sprintf("warning: %s may be half written, and cannot be moved: %v", name, err))
 		}
 	}
 	p.noteOnce("what interrupted commands had written is kept in " + p.runner.Path(replacedDir))
-	return nil
 }
 
 // unfinishedGenerator returns the name of the edge that began to write the manifest and did not end well, or "".
@@ -106,7 +86,8 @@ func (p *Project) leaveDue(edge *manifest.Edge, written []string, interrupted bo
 			}
 		}
 	}
-	if err := cmp.Or(p.setAside(new(task), halves), p.reopenLogs()); err != nil || len(written) == 0 {
+	p.setAside(halves)
+	if err := p.reopenLogs(); err != nil || len(written) == 0 {
 		return err
 	}
 	return p.logs.Forget(paths(edge.AllOutputs())...)

@@ -117,11 +117,11 @@ func (p *Project) regenerate(ctx context.Context, force bool) (*Outcome, error) 
 		}
 		before, began, ran := p.manifestStats(), disk.CoarseNow(), false
 		for _, edge := range edges {
-			if !p.runner.Outdated(edge, p.logs) && (!force || !p.generators[edge]) &&
-				edge.Name() != p.unfinishedGenerator() {
+			due := p.runner.Outdated(edge, p.logs)
+			if !due && (!force || !p.generators[edge]) && edge.Name() != p.unfinishedGenerator() {
 				continue
 			}
-			if outcome, err := p.runGenerator(ctx, edge); outcome != nil || err != nil {
+			if outcome, err := p.runGenerator(ctx, edge, force || !due); outcome != nil || err != nil {
 				return outcome, err
 			}
 			ran = true
@@ -145,7 +145,8 @@ func (p *Project) manifestStats() (stats []disk.Stat) {
 	return stats
 }
 
-func (p *Project) runGenerator(ctx context.Context, edge *manifest.Edge) (*Outcome, error) {
+// runGenerator watches a run that is early, which is one that ninja would not make.
+func (p *Project) runGenerator(ctx context.Context, edge *manifest.Edge, early bool) (*Outcome, error) {
 	started, _ := p.runner.Newest(edge, p.logs)
 	p.report.Edge(Event{Edge: edge, Total: 1, Ran: true})
 	// An edge that runs before the unfinished one, as CMake's check of its globs does, must leave that one's mark.
@@ -157,8 +158,16 @@ func (p *Project) runGenerator(ctx context.Context, edge *manifest.Edge) (*Outco
 		}
 	}
 	before := p.outputStats(edge)
-	run := p.runner.RunEdge(ctx, edge, local.Command{Text: edge.Command()})
+	line, w := local.Command{Text: edge.Command()}, p.newWatch()
+	if early {
+		line.Observation = &w.Observation
+	}
+	run := p.runner.RunEdge(ctx, edge, line)
+	run.Err = cmp.Or(w.err, run.Err)
 	p.state.Files.Rescan()
+	if why := w.hindrance(); why != "" && ctx.Err() == nil {
+		return p.leaveToUser(why)
+	}
 	if interrupt := ctx.Err(); interrupt != nil || run.Err != nil {
 		err := cmp.Or(p.leaveDue(edge, writtenSince(before), interrupt != nil || run.Interrupted()), interrupt)
 		if err != nil {

@@ -30,6 +30,7 @@ import (
 
 	"github.com/quarrylabs/quarry/internal/client"
 	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/ninja/disk"
 	"github.com/quarrylabs/quarry/internal/ninja/layout"
 	"github.com/quarrylabs/quarry/internal/ninja/local"
 	"github.com/quarrylabs/quarry/internal/ninja/logs"
@@ -114,11 +115,12 @@ type Project struct {
 	builds        builds
 	offline       bool // no cluster is in reach
 	lacksBuilders bool // it is offline, but can still be told how the command ends
+	views         viewDir
 	temporaries   int
-	regenerated   int64                 // when this command last began to write the manifest, or 0
-	redone        int                   // how often --redo has had the generator run
-	keeping       string                // the directory for the files that this command has swapped out, once there is one
-	precautions   map[string]precaution // by the file's name
+	regenerated   int64 // when this command last began to write the manifest, or 0
+	redone        int   // how often --redo has had the generator run
+	keeping       keeping
+	precautions   []string // the files that have been copied in case the generator overwrites them
 	noted         map[string]bool
 }
 
@@ -142,7 +144,7 @@ func Open(options Options, report Reporter) (*Project, error) {
 		return nil, &InputError{err}
 	}
 	p := &Project{options: options, report: report, runner: &local.Runner{Dir: dir, Stdin: options.Stdin, Stdout: options.Stdout, Stderr: options.Stderr}}
-	p.noted = map[string]bool{}
+	p.noted, p.keeping.copies = map[string]bool{}, map[string]keptCopy{}
 	return p, p.load()
 }
 
@@ -169,8 +171,12 @@ func (p *Project) buildAll(ctx context.Context) (_ *Outcome, err error) {
 		return nil, err
 	}
 	p.sweep()
-	defer p.sweepAfterAKill()()
+	if os.Geteuid() == 0 && disk.StatOf(p.runner.Dir).User != 0 { // that user could not remove what root has staged
+		defer sweepAfterAKill(p.ownStaging())()
+	}
+	defer p.closeViewDir()
 	defer p.tidyUp()
+	p.renumberOldKept()
 	if err := p.unlessUnreachable(p.dropQuarantined(ctx)); err != nil {
 		return nil, err
 	}
@@ -178,7 +184,8 @@ func (p *Project) buildAll(ctx context.Context) (_ *Outcome, err error) {
 		if outcome, err := p.regenerate(ctx, errors.Is(err, errRegenerate)); outcome != nil || err != nil {
 			return outcome, err
 		}
-		p.dropNeedlessCopies()
+		p.dropCopies(p.precautions)
+		p.precautions = nil
 		var outcome *Outcome
 		if outcome, err = p.buildTargets(ctx); errors.Is(err, errRegenerate) {
 			p.redone++

@@ -125,12 +125,8 @@ func (b *build) keepEdits(t *task, files []disk.ID, spared []string) error {
 	if edits == nil {
 		return nil
 	}
-	kept, err := b.newKeepingDir(t)
-	if err != nil {
-		return err
-	}
 	b.noteOnce("outputs that may have been edited are kept in " + b.runner.Path(replacedDir))
-	return b.keepCopies(edits, kept)
+	return b.keepCopies(edits)
 }
 
 // put makes a file appear whole.

@@ -15,20 +15,17 @@ import (
 	"github.com/quarrylabs/quarry/internal/ninja/disk"
 	"github.com/quarrylabs/quarry/internal/ninja/local"
 	"github.com/quarrylabs/quarry/internal/ninja/state"
-	"github.com/quarrylabs/quarry/internal/ninja/verdict"
-	"github.com/quarrylabs/quarry/internal/step"
 )
 
 var shipper = regexp.MustCompile(`\b(cmake_install\.cmake|cpack|meson install)( |$)`)
 
-// checkShipped fails such an action if it would take a file that was swapped out. It is unverified if it takes one
-// that an unseen run of the generator may have left.
+// checkShipped lists such an action if it takes a file that an unseen run of the generator may have left.
 func (b *build) checkShipped(ctx context.Context, t *task) error {
 	if !shipper.MatchString(t.command()) {
 		return nil
 	}
 	unknown := b.leftByGenerator()
-	if unknown == nil && !b.exists(replacedDir) {
+	if unknown == nil {
 		return nil
 	}
 	job := b.viewJob(t, nil)
@@ -47,9 +44,6 @@ func (b *build) checkShipped(ctx context.Context, t *task) error {
 	for _, name := range slices.Sorted(maps.Keys(files)) {
 		switch id := b.files.Below(disk.Root, name); {
 		case !files[name].Opened || !files[name].First.IsRegular() || files[name].Changed:
-		case step.Within(name, b.runner.Path(replacedDir)):
-			b.failStale(t, b.usesOld(verdict.Leftover, id), "It has not been run", "")
-			return nil
 		case slices.Contains(unknown, id):
 			t.unverified = cmp.Or(t.unverified, b.readsUnknown(id))
 		}

@@ -14,8 +14,6 @@ import (
 	"path"
 	"regexp"
 	"slices"
-	"strconv"
-	"strings"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -26,12 +24,6 @@ import (
 	"github.com/quarrylabs/quarry/internal/ninja/manifest"
 	"github.com/quarrylabs/quarry/internal/ninja/state"
 )
-
-// replacedDir holds the files that were swapped out. Nothing removes them.
-const replacedDir = state.Dir + "/replaced"
-
-// keptSuffix ends the name of each, so that a pattern such as "*.h" takes none for a file of the build's.
-const keptSuffix = "~"
 
 const edited = "it has been edited"
 
@@ -161,11 +153,7 @@ func (b *build) isHarmless(t *task) bool {
 func (b *build) swap(t *task, a *attempt, differing []*state.Write) error {
 	before := b.outputTimes(t)
 	defer b.files.Rescan()
-	kept, err := b.newKeepingDir(t)
-	if err != nil {
-		return err
-	}
-	if err := b.keepCopies(b.atRisk, kept); err != nil {
+	if err := b.keepCopies(b.atRisk); err != nil {
 		return err
 	}
 	b.atRisk = nil
@@ -176,7 +164,7 @@ func (b *build) swap(t *task, a *attempt, differing []*state.Write) error {
 	var outdated []disk.ID
 	for _, w := range differing { // each directory before its files
 		outdated = append(outdated, b.outdatedBy(t, a, w.File)...)
-		if err := b.exchange(w, a.staged[w.File], kept, now); err != nil {
+		if err := b.exchange(w, a.staged[w.File], now); err != nil {
 			return fmt.Errorf("replace %s, a stale file of %s: %w", b.files.Path(w.File), t.name, err)
 		}
 	}
@@ -215,23 +203,6 @@ func (b *build) undateSwaps() error {
 	return nil
 }
 
-// keepCopies keeps a file outside the build directory under its whole path.
-func (b *build) keepCopies(files []disk.ID, kept string) error {
-	for _, id := range files {
-		name := b.files.Path(id)
-		if to := b.copyOf(id, kept); !disk.StatOf(to).Exists() {
-			if err := cmp.Or(os.MkdirAll(path.Dir(to), 0o777), copyFile(name, to)); err != nil {
-				return fmt.Errorf("keep %s: %w", name, err)
-			}
-		}
-	}
-	return nil
-}
-
-func (b *build) copyOf(id disk.ID, kept string) string {
-	return path.Join(kept, strings.TrimPrefix(b.files.Path(id), b.runner.Dir+"/")) + keptSuffix
-}
-
 // swapOutEdits takes away the edited outputs of a task that --redo is about to run, which could else build on them.
 // It copies the task's other files that may have an edit, since those may be sources too.
 func (b *build) swapOutEdits(t *task) error {
@@ -249,67 +220,39 @@ func (b *build) swapOutEdits(t *task) error {
 		return nil
 	}
 	defer b.files.Rescan()
-	kept, err := b.newKeepingDir(t)
-	if err != nil {
-		return err
-	}
 	for _, id := range others {
 		name := b.files.Path(id)
-		copied := kept + "-copies" + name + keptSuffix
-		if disk.StatOf(copied).Exists() { // another edge writes it too, and has run since
-			continue
+		copied, err := b.keepCopy(name)
+		if err != nil {
+			return err
 		}
-		if err := cmp.Or(os.MkdirAll(path.Dir(copied), 0o777), copyFile(name, copied)); err != nil {
-			return fmt.Errorf("keep %s, an edited file of %s: %w", name, t.name, err)
-		}
-		b.report.Note(name + " may have been edited, and is copied to " + copied)
+		b.noteOnce(name + " may have been edited, and is copied to " + copied)
 	}
 	for _, id := range edits {
-		if err := b.exchange(&state.Write{File: id}, "", kept, time.Time{}); err != nil {
-			return fmt.Errorf("keep %s, an edited file of %s: %w", b.files.Path(id), t.name, err)
+		name := b.files.Path(id)
+		if err := b.keepMoved(name, name); err != nil {
+			return fmt.Errorf("keep %s, an edited file of %s: %w", name, t.name, err)
 		}
-		b.report.Note(b.files.Path(id) + " had been edited, and is kept in " + kept)
+		b.report.Note(name + " had been edited, and is kept in " + b.keeping.dir)
 	}
 	return nil
 }
 
-// newKeepingDir returns the directory for this command's old files. A task that has used that gets another.
-func (p *Project) newKeepingDir(t *task) (string, error) {
-	if p.keeping == "" || t.swapped {
-		if err := os.MkdirAll(p.runner.Path(replacedDir), 0o777); err != nil {
-			return "", err
-		}
-		for n := 1; ; n++ {
-			p.keeping = p.runner.Path(replacedDir) + "/" + time.Now().Format("2006-01-02T15.04.05-") + strconv.Itoa(n)
-			if err := os.Mkdir(p.keeping, 0o777); err == nil {
-				break
-			} else if !errors.Is(err, os.ErrExist) {
-				return "", err
-			}
-		}
-	}
-	t.swapped = true
-	return p.keeping, nil
-}
-
 // exchange moves the new file to where the old one is to be kept, and then has the two trade places in one call.
-func (b *build) exchange(w *state.Write, staged, keeping string, now time.Time) error {
+func (b *build) exchange(w *state.Write, staged string, now time.Time) error {
 	name := b.files.Path(w.File)
-	kept, old, made := keeping+name[len(b.runner.Dir):], disk.StatOf(name), disk.StatOf(staged)
+	old, made := disk.StatOf(name), disk.StatOf(staged)
 	if !made.Exists() && !old.Exists() { // it has gone with its directory
 		return nil
 	}
-	if kept = keptName(kept); old.IsDir() && !made.IsDir() {
-		defer renameKept(kept)
-	}
-	if err := errors.Join(os.MkdirAll(path.Dir(kept), 0o777), os.MkdirAll(path.Dir(name), 0o777)); err != nil {
+	if err := os.MkdirAll(path.Dir(name), 0o777); err != nil {
 		return err
 	}
 	switch {
 	case made.IsDir() && old.IsDir():
 		return unix.Chmod(name, made.Mode&0o7777)
 	case !made.Exists():
-		return unix.Renameat2(unix.AT_FDCWD, name, unix.AT_FDCWD, kept, unix.RENAME_NOREPLACE)
+		return b.keepMoved(name, name)
 	case made.IsDir(): // its files follow
 		staged = b.temporaryName()
 		if err := errors.Join(os.Mkdir(staged, 0o700), unix.Chmod(staged, made.Mode&0o7777)); err != nil {
@@ -322,30 +265,16 @@ func (b *build) exchange(w *state.Write, staged, keeping string, now time.Time) 
 	}
 	if giveTo(cmp.Or(old, b.files.Stat(b.dir)), staged); !old.Exists() {
 		return unix.Renameat2(unix.AT_FDCWD, staged, unix.AT_FDCWD, name, unix.RENAME_NOREPLACE)
-	} else if err := unix.Renameat2(unix.AT_FDCWD, staged, unix.AT_FDCWD, kept, unix.RENAME_NOREPLACE); err != nil {
+	}
+	kept, err := b.placeToKeep(name, name)
+	if err == nil {
+		err = unix.Renameat2(unix.AT_FDCWD, staged, unix.AT_FDCWD, kept, unix.RENAME_NOREPLACE)
+	}
+	if err != nil {
 		return err
 	}
+	defer b.disguise(kept, name)
 	return unix.Renameat2(unix.AT_FDCWD, kept, unix.AT_FDCWD, name, unix.RENAME_EXCHANGE)
-}
-
-// keptName adds keptSuffix until a name is free, since two edges may write one file.
-func keptName(name string) string {
-	for name += keptSuffix; disk.StatOf(name).Exists(); {
-		name += keptSuffix
-	}
-	return name
-}
-
-// renameKept gives their names to the files of a directory that has been kept whole. A repository stays usable.
-func renameKept(dir string) {
-	names, _ := disk.ReadNames(dir) // no command can list it either
-	for _, name := range names {
-		if at := path.Join(dir, name); !disk.StatOf(at).IsDir() {
-			_ = os.Rename(at, keptName(at)) // it is kept all the same
-		} else if name != ".git" {
-			renameKept(at)
-		}
-	}
 }
 
 // giveTo gives a file of root's to the owner of another, as after "sudo quarry ninja install" in a user's directory.
@@ -367,19 +296,19 @@ func move(from, to string) error {
 	if target, err := os.Readlink(from); err == nil {
 		return errors.Join(os.Symlink(target, via), os.Rename(via, to))
 	}
-	if err := copyFile(from, via); err != nil {
+	if err := copyFile(from, via, disk.StatOf(from).Mode); err != nil {
 		return errors.Join(err, os.Remove(via))
 	}
 	return os.Rename(via, to)
 }
 
-func copyFile(from, to string) error {
+func copyFile(from, to string, mode uint32) error {
 	source, err := disk.Open(from)
 	if err != nil {
 		return err
 	}
 	defer source.Close()
-	copied, err := os.OpenFile(to, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, os.FileMode(disk.StatOf(from).Mode).Perm())
+	copied, err := os.OpenFile(to, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, os.FileMode(mode).Perm())
 	if err != nil {
 		return err
 	}

@@ -44,7 +44,6 @@ type task struct {
 	ranHere bool      // on the user's disk
 	began   time.Time // that run
 
-	swapped    bool
 	undated    time.Time // what ninja would log for it, while the log has the time of a swap instead
 	checking   bool      // --check compares what it made on the cluster with a try here
 	unverified string

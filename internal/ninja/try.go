@@ -147,7 +147,7 @@ func (b *build) sawOld(t *task, o *local.Observation) bool {
 
 func (b *build) viewJob(edge *task, hidden []string) view.Job {
 	job := view.Job{
-		Dir: b.runner.Dir, Text: b.lineOf(edge), Scratch: b.temporaryName(), Hide: hidden,
+		Dir: b.runner.Dir, Text: b.lineOf(edge), Scratch: b.newScratch(), Hide: hidden,
 		Writable: append([]string{b.layout.Checkout}, b.layout.Mounts...), Files: map[string]string{},
 	}
 	for _, name := range append(edge.outputNames(), edge.Depfile(), edge.Rspfile()) {

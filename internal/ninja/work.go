@@ -52,20 +52,19 @@ func (p *Project) sweep() {
 	names, _ := disk.ReadNames(p.runner.Path(stagingDir)) // a build with nothing to do has none
 	for _, pid := range names {
 		if !slices.Contains(slices.Collect(local.Ancestors), pid) { // an edge of that build has started this one
-			_ = view.Sweep(p.runner.Path(stagingDir + "/" + pid)) // it only takes room
+			for _, dir := range append(p.viewDirsOf(pid), p.runner.Path(stagingDir+"/"+pid)) {
+				_ = view.Sweep(dir) // it only takes room
+			}
 		}
 	}
 }
 
-// sweepAfterAKill is for root in a user's directory, where the user could not remove what root has staged.
-func (p *Project) sweepAfterAKill() (stop func()) {
-	if os.Geteuid() != 0 || disk.StatOf(p.runner.Dir).User == 0 {
-		return func() {}
-	}
-	sweeper := exec.Command("/bin/sh", "-c", `read ended || rm -rf "$0" || { sleep 1; rm -rf "$0"; }`, p.ownStaging())
+// sweepAfterAKill starts a shell that removes a directory if this process dies before it calls stop.
+func sweepAfterAKill(dir string) (stop func()) {
+	sweeper := exec.Command("/bin/sh", "-c", `read ended || rm -rf "$0" || { sleep 1; rm -rf "$0"; }`, dir)
 	sweeper.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
 	pipe, err := sweeper.StdinPipe()
-	if err != nil || sweeper.Start() != nil { // root's next build sweeps
+	if err != nil || sweeper.Start() != nil { // the next build sweeps
 		return func() {}
 	}
 	return func() {

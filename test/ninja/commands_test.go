@@ -41,6 +41,7 @@ var commands = map[string]func(*testscript.TestScript, bool, []string){
 	"refuses":    command((*session).refuses),
 	"unverified": command((*session).unverified),
 	"replaced":   command((*session).replaced),
+	"kept":       command((*session).findKept),
 	"at-gate":    command((*session).atGate),
 	"tool":       command((*session).tool),
 	"serve":      command((*session).serve),

@@ -122,3 +122,21 @@ func (c *checkout) kept() map[string]bool {
 	}
 	return kept
 }
+
+// "kept FILE" sets $KEPT to the last file that Quarry has kept in "build" from that path of the checkout.
+func (s *session) findKept(args []string) {
+	lists, err := filepath.Glob(filepath.Join(s.root, "build/.quarry/replaced/*/origins"))
+	s.ts.Check(err)
+	var found string
+	for _, list := range lists {
+		for line := range strings.Lines(s.ts.ReadFile(list)) {
+			if fields := strings.SplitN(line, " ", 3); fields[2] == filepath.Join(s.root, args[0])+"\n" {
+				found = filepath.Join(filepath.Dir(list), fields[0])
+			}
+		}
+	}
+	if found == "" {
+		s.ts.Fatalf("%s has not been kept", args[0])
+	}
+	s.ts.Setenv("KEPT", found)
+}

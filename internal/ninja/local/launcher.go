@@ -247,9 +247,11 @@ func (o *Observation) watch(socket int) (stop func() error, _ error) {
 	}
 	watched := make(chan error)
 	go func() {
-		unsure, err := tracer.Watch(listener, event, func(access tracer.Access, use tracer.Use) bool {
-			o.see(access, use)
-			return true
+		unsure, err := tracer.Watch(listener, event, func(access tracer.Access, use tracer.Use) unix.Errno {
+			if o.see(access, use); o.Refusal == nil {
+				return 0
+			}
+			return o.Refusal(access)
 		})
 		if o.doubt(unsure); err != nil {
 			o.abort()

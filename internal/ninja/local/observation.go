@@ -8,6 +8,8 @@ import (
 	"path/filepath"
 	"strings"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/quarrylabs/quarry/internal/ninja/disk"
 	"github.com/quarrylabs/quarry/internal/sandbox/tracer"
 	"github.com/quarrylabs/quarry/internal/step"
@@ -17,6 +19,10 @@ import (
 type Observation struct {
 	// Guard, if set, is called before each access is noted.
 	Guard func(tracer.Access, tracer.Use)
+	// Changing, if set, is called before the command first changes what is at a path.
+	Changing func(at string)
+	// Refusal, if set, is called last, and may have the access fail.
+	Refusal func(tracer.Access) unix.Errno
 
 	// Required keeps the command from starting where it cannot be observed. Unsure is then Unobservable.
 	Required bool
@@ -68,7 +74,7 @@ func (o *Observation) see(access tracer.Access, use tracer.Use) {
 		seen.Replaced = seen.Replaced || use == tracer.Overwrite
 		seen.Consulted = seen.Consulted || (use == tracer.Read || use == tracer.Update) && !seen.Replaced
 		if seen.Opened = seen.Opened || use == tracer.Read; use == tracer.Write || use == tracer.Overwrite || use == tracer.Update {
-			seen.Changed = true
+			o.change(at, seen)
 		} else if use == tracer.Connect && seen.First.Exists() && !seen.Changed {
 			o.doubt("it talks to " + at)
 		}
@@ -81,7 +87,8 @@ func (o *Observation) see(access tracer.Access, use tracer.Use) {
 	case tracer.Create, tracer.Symlink:
 		seen.Changed = seen.Changed || !disk.StatOf(at).Exists()
 	case tracer.Remove:
-		seen.Replaced, seen.Changed, seen.Removed = true, true, true
+		o.change(at, seen)
+		seen.Replaced, seen.Removed = true, true
 	case tracer.HardLink:
 		seen.Opened = true
 		if to, other := o.walk(access.Other, false); other != nil {
@@ -92,6 +99,24 @@ func (o *Observation) see(access tracer.Access, use tracer.Use) {
 			o.move(at, to)
 		}
 	}
+}
+
+func (o *Observation) change(at string, seen *Seen) {
+	if !seen.Changed && o.Changing != nil {
+		o.Changing(at)
+	}
+	seen.Changed = true
+}
+
+// GainsRights reports whether a program would get more than the user has, which it does not while it is observed.
+func GainsRights(program string) bool {
+	var file unix.Stat_t
+	if os.Geteuid() == 0 || unix.Access(program, unix.X_OK) != nil || unix.Stat(program, &file) != nil ||
+		file.Mode&unix.S_IFMT != unix.S_IFREG {
+		return false
+	}
+	_, err := unix.Getxattr(program, "security.capability", nil)
+	return file.Mode&(unix.S_ISUID|unix.S_ISGID) != 0 || err == nil
 }
 
 // walk notes each part of an absolute path, and returns where it ends. That is nil if it leads nowhere, or to what is no file.
@@ -176,7 +201,8 @@ func (o *Observation) move(from, to string) {
 		for _, at := range []string{below, to + below[len(from):]} {
 			seen := o.meet(at)
 			seen.Consulted, seen.Replaced = seen.Consulted || at == below && !seen.Replaced, true
-			seen.Changed, seen.Removed = true, true
+			o.change(at, seen)
+			seen.Removed = true
 		}
 		return nil
 	})

@@ -1,7 +1,6 @@
 package view
 
 import (
-	"os"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -73,8 +72,7 @@ func obstacleInProgram(program string) string {
 	if unix.Access(program, unix.X_OK) != nil || unix.Stat(program, &file) != nil || file.Mode&unix.S_IFREG == 0 {
 		return ""
 	}
-	_, err := unix.Getxattr(program, "security.capability", nil)
-	if os.Geteuid() != 0 && (file.Mode&(unix.S_ISUID|unix.S_ISGID) != 0 || err == nil) {
+	if local.GainsRights(program) {
 		return "it runs " + program + ", which gains rights"
 	}
 	if unix.Access(program, unix.R_OK) != nil { // the tracer could not read its memory

@@ -95,10 +95,9 @@ type trace struct {
 	late      bool // the call being examined is one of its, and long over
 	examining sync.Mutex
 
-	watcher func(Access, Use) bool // nil but for Watch
-	barred  bool                   // by the watcher
-	use     Use                    // of the held call
-	stop    int                    // a descriptor, or -1
+	watcher func(Access, Use) unix.Errno // nil but for Watch
+	use     Use                          // of the held call
+	stop    int                          // a descriptor, or -1
 }
 
 // Trace serves the listener of a Filter until no process is under it, and closes it.
@@ -121,8 +120,8 @@ func Trace(listener int, step Step, mustPoll bool) (Report, Conduct, error) {
 // watcher of each access before that happens, and returns once the descriptor stop can be read.
 // What it reports is why it may have missed something, or "". Talking to another machine counts as that,
 // and so does what Conduct calls Woken.
-// Once watcher returns false, that call and every later one fails.
-func Watch(listener, stop int, watcher func(Access, Use) bool) (unsure string, _ error) {
+// If watcher returns an error, the call fails with that.
+func Watch(listener, stop int, watcher func(Access, Use) unix.Errno) (unsure string, _ error) {
 	view := View{System: NewSystem(-1), Bare: true, Own: []string{SharedMemory}, Handlers: hasHandlers()}
 	t := newTrace(listener, view, stop)
 	t.watcher = watcher
@@ -223,9 +222,7 @@ func poll(fds []unix.PollFd, milliseconds int) {
 // release lets the held call go on.
 func (t *trace) release() error {
 	answer := response{id: t.now.id, flags: unix.SECCOMP_USER_NOTIF_FLAG_CONTINUE}
-	if t.barred {
-		answer = response{id: t.now.id, errno: -int32(unix.EPERM)}
-	} else if t.refusal != 0 || t.answered {
+	if t.refusal != 0 || t.answered {
 		answer = response{id: t.now.id, errno: -int32(t.refusal)}
 	}
 	for {
@@ -258,7 +255,7 @@ func (t *trace) stillHeld() bool {
 
 func (t *trace) record(access Access) {
 	if t.watcher != nil {
-		t.barred = t.barred || !t.watcher(access, t.use)
+		t.refusal = cmp.Or(t.refusal, t.watcher(access, t.use))
 	} else if !t.recorded[access] {
 		t.recorded[access] = true
 		t.add(access)

@@ -200,12 +200,8 @@ func (w *worker) compare(got, want map[string]string, succeeded bool) {
 			// A build that stops early may not have packed a file.
 			kept := got[name] + got[strings.TrimSuffix(name, ".packed")]
 			// Ninja's log dates a command's end only roughly. An edit made just then may be replaced, and no other.
-			if inside, is := strings.CutPrefix(name, w.p.build+"/"); is && w.p.build != "src" && w.afterNinja {
-				for other, text := range got {
-					if replaced, _ := filepath.Match(w.p.build+"/"+keptDir+"/*/"+inside, other); replaced {
-						kept += text
-					}
-				}
+			if strings.HasPrefix(name, w.p.build+"/") && w.p.build != "src" && w.afterNinja {
+				kept += keptFrom(got, w.path(name))
 			}
 			if !strings.Contains(kept, line) {
 				w.t.Errorf("%s has lost %q, which ninja keeps", name, line)
@@ -215,4 +211,19 @@ func (w *worker) compare(got, want map[string]string, succeeded bool) {
 	if w.t.Failed() {
 		w.t.FailNow()
 	}
+}
+
+// keptFrom returns the texts of those files that Quarry has kept from a path.
+func keptFrom(files map[string]string, origin string) (texts string) {
+	for name, list := range files {
+		if !strings.Contains(name, keptDir) || filepath.Base(name) != "origins" {
+			continue
+		}
+		for line := range strings.Lines(list) {
+			if fields := strings.SplitN(line, " ", 3); fields[2] == origin+"\n" {
+				texts += files[filepath.Join(filepath.Dir(name), fields[0])]
+			}
+		}
+	}
+	return texts
 }
