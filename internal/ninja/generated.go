@@ -155,8 +155,12 @@ func (b *build) tryGenerator(ctx context.Context, tasks []*task, env []string) (
 	if err == nil {
 		first, err = b.withoutAppended(ctx, first)
 	}
-	if err != nil || first.isWhole() {
-		return first, err
+	if err != nil {
+		return nil, err
+	} else if i := slices.IndexFunc(downloads, first.doesWithout); i >= 0 {
+		first.obstacle, first.staged = "it does not fetch "+downloads[i]+" again", nil
+	} else if first.isWhole() {
+		return first, nil
 	}
 	for _, hidden := range [][]string{emptied, inPlace} {
 		if slices.Equal(hidden, job.Hide) {
@@ -171,6 +175,13 @@ func (b *build) tryGenerator(ctx context.Context, tasks []*task, env []string) (
 		}
 	}
 	return first, nil
+}
+
+// doesWithout reports whether an attempt has ended well although it found no sources where it had fetched them, as
+// with FETCHCONTENT_FULLY_DISCONNECTED.
+func (c *configuration) doesWithout(download string) bool {
+	return c.isWhole() && strings.HasSuffix(download, "-src") && c.seen.Files[download] != nil &&
+		!c.seenAt(download).Changed && c.result.Locate(download) == ""
 }
 
 // addsTo reports whether an attempt has built on a file that it found, as by appending.

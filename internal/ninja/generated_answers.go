@@ -7,6 +7,7 @@ package ninja
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"os"
@@ -34,6 +35,12 @@ type firstRun struct {
 	mended            string         // the file without the old entries
 	failed            *configuration // an attempt that shows why there is no such file, or nil
 	obstacle          string
+
+	// These are CMake's.
+	wasDefault map[string]bool   // options that earlier sources gave their values
+	undecided  []string          // options of which nothing tells that
+	platform   map[string]string // the new texts of its files about the compilers and the system, if those are old
+	otherTools bool              // the cache names those of another compiler
 }
 
 // firstRunIsDue passes over mere sizes and times of sources, which change with every edit if git is asked.
@@ -82,6 +89,8 @@ func (c *comparison) compareFirstRun(ctx context.Context) (*state.FirstRun, erro
 	} else if run.odd != nil {
 		next.Unverified = fmt.Sprintf("a first run of its generator gets other answers for %s than %s has. "+
 			"Build with the variables that you configured with", listSome(run.odd), run.file)
+	} else if len(run.undecided) > 0 {
+		next.Unverified = run.adviseOn("may have", run.undecided)
 	}
 	return next, run.refuseOld()
 }
@@ -96,6 +105,7 @@ func listSome(names []string) string { return strings.Join(names[:min(len(names)
 // tryFirstRun leaves it to its caller to ask ctx.
 func (c *comparison) tryFirstRun(ctx context.Context, env []string, steady bool) *firstRun {
 	r := &firstRun{comparison: c, env: env, steady: steady, looks: new(state.Record), entries: map[string]state.Entry{}}
+	r.wasDefault = map[string]bool{}
 	if known := c.state.FirstRun; known != nil {
 		maps.Copy(r.entries, known.Entries)
 	}
@@ -109,7 +119,6 @@ func (c *comparison) tryFirstRun(ctx context.Context, env []string, steady bool)
 
 // run returns nil if the job cannot be tried.
 func (r *firstRun) run(ctx context.Context, job view.Job) *configuration {
-	job.Env = r.env
 	made, err := r.configure(ctx, job)
 	if err != nil {
 		return nil
@@ -127,14 +136,21 @@ func (r *firstRun) disagrees(name string) bool {
 	return r.obstacle != "" || r.failed != nil || r.entries[name].Given || slices.Contains(r.suspects(), name)
 }
 
-// refuseOld has --redo mend the answers. It leaves the options to the user, who may have chosen the old defaults.
+func (r *firstRun) adviseOn(has string, options []string) string {
+	return fmt.Sprintf("%s %s old defaults for %s, and does not say whether you chose them. "+
+		"To take the new ones, run: cmake -U%s %s. To keep one, give cmake -DNAME:STRING=VALUE.",
+		r.file, has, strings.Join(options, ", "), strings.Join(options, " -U"), r.runner.Dir)
+}
+
+// refuseOld has --redo mend the answers. It leaves options and tools to the user, who may have chosen the old ones.
 func (r *firstRun) refuseOld() error {
 	var cause string
 	switch {
+	case r.otherTools:
+		cause = r.file + " has the tools of another compiler than a fresh build directory would use. " +
+			"Configure again with cmake --fresh, and your options."
 	case r.options != nil:
-		cause = fmt.Sprintf("%s has old defaults for %s, and does not say whether you chose them. "+
-			"To take the new ones, run: cmake -U%s %s. To keep one, give cmake -DNAME:STRING=VALUE.",
-			r.file, strings.Join(r.options, ", "), strings.Join(r.options, " -U"), r.runner.Dir)
+		cause = r.adviseOn("has", r.options)
 	case r.old == nil:
 		return nil
 	case r.failed != nil:
@@ -144,13 +160,23 @@ func (r *firstRun) refuseOld() error {
 		if r.refuseManifest(r.file+" has old answers for "+listSome(r.old), ""); !r.rerun {
 			return nil
 		}
-		id, staged := r.locate(r.file), r.temporaryName()
-		r.try.staged[id], r.swaps = staged, append(r.swaps, &state.Write{File: id})
-		return os.WriteFile(staged, []byte(r.mended), 0o666)
+		return r.stageAnswers()
 	}
 	message := r.task.name + " is out of date, since " + cause
 	r.refuse(r.task, &step.Failure{Name: Stale, Step: r.task.name, Message: message})
 	return nil
+}
+
+func (r *firstRun) stageAnswers() (err error) {
+	files := map[string]string{r.file: r.mended}
+	maps.Copy(files, r.platform)
+	for name, text := range files {
+		if id, staged := r.locate(name), r.temporaryName(); text != "" {
+			r.try.staged[id], r.swaps = staged, append(r.swaps, &state.Write{File: id})
+			err = errors.Join(err, os.WriteFile(staged, []byte(text), 0o666))
+		}
+	}
+	return err
 }
 
 // differsFromTry reports whether another attempt has made other commands or configured files.
@@ -159,8 +185,12 @@ func (c *comparison) differsFromTry(other *configuration) bool {
 		first, later := read(other), read(c.try)
 		return first != later && (c.again() == nil || !differsByChance(first, later, read(c.again())))
 	}
-	return differs(c.commandsMade) || slices.ContainsFunc(c.try.record.Wrote, func(w state.Write) bool {
-		return c.isConfigured(w.File) && differs(func(made *configuration) string {
+	writes := slices.Concat(c.try.record.Wrote, other.record.Wrote)
+	return differs(c.commandsMade) || slices.ContainsFunc(writes, func(w state.Write) bool {
+		// Probes leave their programs and sources, which a later run does not write again.
+		isProbes := c.try.record.Write(w.File) == nil &&
+			(c.files.Stat(w.File).Exists() || strings.Contains(c.files.Path(w.File), "/CMakeFiles/"))
+		return c.isConfigured(w.File) && !isProbes && differs(func(made *configuration) string {
 			return describeFile(made.result.Locate(c.files.Path(w.File)))
 		})
 	})

@@ -48,12 +48,15 @@ type entry struct {
 	help, line string
 }
 
+func (e entry) value() string {
+	_, value, _ := strings.Cut(strings.TrimSpace(e.line), "=")
+	return value
+}
+
 // mayComeFrom reports whether an entry's value holds another's, as a directory below a prefix does.
 func (e entry) mayComeFrom(others cache) bool {
-	_, value, _ := strings.Cut(strings.TrimSpace(e.line), "=")
 	for _, other := range others {
-		_, part, _ := strings.Cut(strings.TrimSpace(other.line), "=")
-		if part != "" && part != value && strings.Contains(value, part) {
+		if value, part := e.value(), other.value(); part != "" && part != value && strings.Contains(value, part) {
 			return true
 		}
 	}
@@ -100,7 +103,7 @@ func (r *firstRun) jobWith(entries cache, keep func(name string, e entry) bool) 
 		}
 	}
 	job := r.try.job
-	job.Files = maps.Clone(job.Files)
+	job.Files, job.Env = maps.Clone(job.Files), r.env
 	job.Files[r.file] = text.String()
 	return job
 }
@@ -122,54 +125,22 @@ func (r *firstRun) ask(ctx context.Context, have cache, keep func(string, entry)
 	return readCache(made.result.Locate(r.file)), made
 }
 
-func chosen(e entry) state.Entry { return state.Entry{Signature: signText(e.line), Given: true} }
-
-func (r *firstRun) isChosen(name string, e entry) bool { return r.entries[name] == chosen(e) }
-
-// findChoices decides which of the options that are new to Quarry the user gave: those that come out otherwise
-// without. Each may lead the project to further options.
-func (r *firstRun) findChoices(ctx context.Context, have cache) {
-	open := maps.Clone(have)
-	maps.DeleteFunc(open, func(name string, e entry) bool {
-		return e.kind != optionalEntry ||
-			r.entries[name].Signature == signText(e.line) && (r.steady || r.isChosen(name, e))
-	})
-	choose := func(is func(string, entry) bool) (found bool) {
-		for name, e := range open {
-			if is(name, e) {
-				r.entries[name], found = chosen(e), true
-				delete(open, name)
-			}
-		}
-		return found
-	}
-	for len(open) > 0 && ctx.Err() == nil {
-		defaults, made := r.ask(ctx, have, func(name string, e entry) bool {
-			return e.kind == probeAnswer || e.kind == packageAnswer || strings.HasPrefix(name, "__pkg_config_") ||
-				e.kind == optionalEntry && r.isChosen(name, e)
-		})
-		differs := func(name string, e entry) bool { return defaults[name].line != "" && defaults[name].line != e.line }
-		differing := maps.Clone(open)
-		maps.DeleteFunc(differing, func(name string, e entry) bool { return !differs(name, e) })
-		switch {
-		case choose(func(name string, e entry) bool { return differs(name, e) && !e.mayComeFrom(differing) }):
-		case made != nil && made.isWhole():
-			return
-		case choose(func(name string, e entry) bool { // a switch may spare it a download
-			return defaults[name].kind == noEntry && strings.Contains(e.line, ":BOOL=")
-		}):
-		default:
-			choose(func(name string, _ entry) bool { return defaults[name].kind == noEntry })
-			return
-		}
-	}
-}
-
 // askCMake compares the cache with that of a run which has only the user's choices.
 func (r *firstRun) askCMake(ctx context.Context) {
 	r.file = r.pathOf(cmakeCache)
 	have := readCache(r.file)
+	r.forgetEarlierChoices()
 	r.findChoices(ctx, have)
+	r.askEntries(ctx, have)
+	if r.obstacle == "" {
+		r.askPlatform(ctx, have)
+	}
+	for _, name := range r.undecided {
+		r.entries[name] = undecided(have[name])
+	}
+}
+
+func (r *firstRun) askEntries(ctx context.Context, have cache) {
 	fresh, made := r.ask(ctx, have, func(name string, e entry) bool {
 		return e.kind != internalEntry && r.isChosen(name, e)
 	})
@@ -208,7 +179,7 @@ func (r *firstRun) judgeEntry(name string, have, fresh entry, changes []change) 
 	if isAnswer {
 		given.Signature = signText(have.line + "\x00" + fresh.line)
 	}
-	agreed := wasKnown && !known.Given && r.steady
+	agreed := wasKnown && !known.Given && r.steady || r.wasDefault[name]
 	isCause := func(c change) bool {
 		return have.kind == probeAnswer && c.sure || strings.HasSuffix(r.files.Name(c.file), ".pc")
 	}
@@ -240,6 +211,7 @@ func (r *firstRun) ifTheyMatter(ctx context.Context, names []string, have, fresh
 		mended[name] = fresh[name]
 	}
 	job := r.jobWith(mended, func(_ string, e entry) bool { return e.kind != noEntry && e.kind != fixedEntry })
+	job.Env = r.try.job.Env
 	if made, err := r.configure(ctx, job); err != nil || made.isWhole() && !r.differsFromTry(made) {
 		return nil, ""
 	}

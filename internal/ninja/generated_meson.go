@@ -31,6 +31,7 @@ var (
 func (r *firstRun) askMeson(ctx context.Context) {
 	r.file = r.pathOf(mesonCache)
 	job := r.try.job
+	job.Env = r.env
 	before, after, found := strings.Cut(job.Text, " --internal regenerate ")
 	if !found {
 		return

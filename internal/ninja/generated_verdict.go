@@ -359,9 +359,14 @@ func (c *comparison) compareFile(w *state.Write) (cause string) {
 	return cause
 }
 
+// listFiles matches CMake's own inputs in its settings for Qt. As in the manifest, its first run lists more of them.
+var listFiles = regexp.MustCompile(`"CMAKE_LIST_FILES"\s*:\s*\[[^\]]*\]`)
+
 // describeFile returns a file's kind, and its bytes or its target.
 func describeFile(name string) string {
 	switch stat := disk.StatOf(name); {
+	case stat.IsRegular() && strings.HasSuffix(name, "/AutogenInfo.json"):
+		return "file " + listFiles.ReplaceAllString(readText(name), "")
 	case stat.IsRegular():
 		return "file " + readText(name)
 	case stat.Exists():
@@ -448,14 +453,19 @@ func (c *comparison) isGeneratorInput(id disk.ID) bool {
 }
 
 // leftovers returns the unedited files in the build directory that the generator or an edge once made, and none does.
+// What it has fetched stays, since its stamps would keep it from fetching that again.
 func (c *comparison) leftovers() (files []disk.ID) {
 	if c.try.record.Unverified != "" {
 		return nil
 	}
+	downloads := c.glob(fetched)
+	isFetched := func(id disk.ID) bool {
+		return slices.ContainsFunc(downloads, func(dir string) bool { return step.Within(c.files.Path(id), dir) })
+	}
 	for _, old := range []*state.Record{c.old, c.orphans.record} {
 		for _, w := range cmp.Or(old, new(state.Record)).Wrote {
 			if id := w.File; c.try.record.Write(id) == nil && c.isScratch(id) && !c.isSetting(id) && !c.isNote(id) &&
-				(len(c.makersOf(id)) == 0 || c.isGone(id)) && w.Before == disk.Absent &&
+				(len(c.makersOf(id)) == 0 || c.isGone(id)) && w.Before == disk.Absent && !isFetched(id) &&
 				c.files.Stat(id).IsRegular() && c.files.Sign(id, disk.Bytes) == w.After {
 				files = append(files, id)
 			}
