@@ -11,11 +11,11 @@ import (
 )
 
 // confine closes to the calling thread, and all that it starts, the ways out that mounts and namespaces leave.
-func confine(writable []string) error {
+func confine(readable, writable []string) error {
 	if err := unix.Prctl(unix.PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0); err != nil {
 		return os.NewSyscallError("set no_new_privs", err)
 	}
-	return errors.Join(restrictFiles(writable), restrictCalls(), dropCapabilities())
+	return errors.Join(restrictFiles(readable, writable), restrictCalls(), dropCapabilities())
 }
 
 // dropCapabilities leaves root its rights over files and over its own processes, and others none.
@@ -31,16 +31,17 @@ func dropCapabilities() error {
 	return os.NewSyscallError("drop capabilities", unix.Capset(&header, &sets[0]))
 }
 
-// restrictFiles has Landlock refuse what a read-only mount allows: writing to a FIFO, and connecting to a socket.
-func restrictFiles(writable []string) error {
+// restrictFiles has Landlock refuse what a read-only mount allows: opening a FIFO, and connecting to a socket.
+func restrictFiles(readable, writable []string) error {
 	// Version 1 forbids every move between directories. Before version 9, only the tracer stops a connection.
 	const withMoves, withSockets = 2, 9
 	version, _, errno := unix.Syscall(unix.SYS_LANDLOCK_CREATE_RULESET, 0, 0, unix.LANDLOCK_CREATE_RULESET_VERSION)
 	if errno != 0 || version < withMoves {
 		return errors.New("it takes Linux 5.19 with Landlock turned on")
 	}
+	const read, write = unix.LANDLOCK_ACCESS_FS_READ_FILE, unix.LANDLOCK_ACCESS_FS_WRITE_FILE
 	var rules unix.LandlockRulesetAttr
-	rules.Handled_access_fs = unix.LANDLOCK_ACCESS_FS_WRITE_FILE | unix.LANDLOCK_ACCESS_FS_REFER
+	rules.Handled_access_fs = read | write | unix.LANDLOCK_ACCESS_FS_REFER
 	if version >= withSockets {
 		rules.Handled_access_fs |= unix.LANDLOCK_ACCESS_FS_RESOLVE_UNIX
 	}
@@ -50,14 +51,12 @@ func restrictFiles(writable []string) error {
 		return os.NewSyscallError("make Landlock's rules", errno)
 	}
 	defer unix.Close(int(set))
-	for _, dir := range writable {
-		if err := allow(set, dir, rules.Handled_access_fs); err != nil && !errors.Is(err, unix.ENOENT) {
-			return err
-		}
-	}
-	for _, device := range devices {
-		if err := allow(set, device, unix.LANDLOCK_ACCESS_FS_WRITE_FILE); err != nil && !errors.Is(err, unix.ENOENT) {
-			return err
+	allowed := map[uint64][]string{read: readable, read | write: devices, rules.Handled_access_fs: writable}
+	for rights, places := range allowed {
+		for _, at := range places {
+			if err := allow(set, at, rights); err != nil && !errors.Is(err, unix.ENOENT) {
+				return err
+			}
 		}
 	}
 	if _, _, errno := unix.Syscall(unix.SYS_LANDLOCK_RESTRICT_SELF, set, 0, 0); errno != 0 {

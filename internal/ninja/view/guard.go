@@ -80,3 +80,20 @@ func obstacleInProgram(program string) string {
 	}
 	return ""
 }
+
+// gitObject matches a file below the objects of a repository, and in that their directory.
+var gitObject = regexp.MustCompile(`^(.*/objects)/([0-9a-f]{2}|pack|info(/commit-graphs)?)/[^/]+$`)
+
+// refusalOf has "git clone" copy the objects of a local repository, as it does from another disk. A hard link gives an
+// old file another inode in an overlay, which git takes for an attack.
+func refusalOf(access tracer.Access) unix.Errno {
+	if access.Kind != tracer.HardLink {
+		return 0
+	}
+	from, to := gitObject.FindStringSubmatch(filepath.Clean(access.Path)),
+		gitObject.FindStringSubmatch(filepath.Clean(access.Other))
+	if from != nil && to != nil && from[1] != to[1] && unix.Access(from[1]+"/../HEAD", unix.F_OK) == nil {
+		return unix.EXDEV
+	}
+	return 0
+}

@@ -35,7 +35,7 @@ type report struct {
 	Obstacle, Failure, Output string
 	Observation               local.Observation
 	EmptyDirs                 []string // those that it listed, since gob does not tell an empty list from none
-	Uncovered                 []string // the roots on which the kernel would lay no overlay
+	Uncovered                 []string // the trees on which the kernel would lay no overlay
 }
 
 // Main must come first in a program that tries commands, with local.Main. It returns unless this process is a keeper.
@@ -106,10 +106,16 @@ func keep() (r report, err error) {
 	if r.Uncovered, err = mount(o.Layers); err != nil {
 		return r, err
 	}
-	covered := slices.DeleteFunc(o.Layers.Roots, func(root string) bool { return slices.Contains(r.Uncovered, root) })
+	isUncovered := func(tree string) bool { return slices.Contains(r.Uncovered, tree) }
+	readable := slices.DeleteFunc(slices.Concat(o.Layers.Roots, o.Layers.Shown, kernelTrees, []string{"/proc/self/exe"}),
+		func(tree string) bool { return isUncovered(tree) && !needsNoOverlay(tree) })
+	// The command must not reach this process's memory through the thread that shares its limits.
+	if err := unix.Prctl(unix.PR_SET_DUMPABLE, 0, 0, 0, 0); err != nil {
+		return r, os.NewSyscallError("become undumpable", err)
+	}
 	// The limits are this thread's alone. The command descends from it, and the tracer has other threads.
 	runtime.LockOSThread()
-	if err := confine(covered); err != nil {
+	if err := confine(readable, slices.DeleteFunc(o.Layers.Roots, isUncovered)); err != nil {
 		return r, err
 	}
 	if err := furnish(o.Job); err != nil {
@@ -128,6 +134,7 @@ func keep() (r report, err error) {
 			leave(r)
 		}
 	}
+	seen.Refusal = refusalOf
 	var waited atomic.Bool
 	go func() {
 		progress.awaitStandstill(o.Patience)

@@ -27,6 +27,10 @@ type layers struct {
 	Roots []string // what they cover; none is within another
 	// Needed are the roots without whose overlays there is no view.
 	Needed []string
+	// Shown are the other trees that the command may read.
+	Shown []string
+
+	mounts []*procfs.MountInfo
 }
 
 func upperName(root int) string { return "upper" + strconv.Itoa(root) }
@@ -67,6 +71,7 @@ func (l *layers) lay(job Job) error {
 	for _, dir := range outermost(wanted) {
 		l.Roots = append(l.Roots, coverable(dir, mounts)...)
 	}
+	l.show(mounts)
 	copies := map[string]disk.Stat{}
 	for i, root := range l.Roots {
 		if err := errors.Join(os.Mkdir(path.Join(l.Dir, workName(i)), 0o700), l.copyDir(root, copies)); err != nil {

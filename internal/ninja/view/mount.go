@@ -13,14 +13,25 @@ import (
 // devices are those that change nothing. In a session with no terminal, /dev/tty leads nowhere.
 var devices = []string{"/dev/null", "/dev/zero", "/dev/full", "/dev/random", "/dev/urandom", "/dev/tty"}
 
+// emptyLayer is there because an overlay with no upper layer needs two lower ones.
+const emptyLayer = "empty"
+
 // mount turns the keeper's mounts into the view. Its working directory must be that of the layers.
-// It returns the roots that stay read-only, since their file systems take no overlay.
+// It returns the trees whose file systems take no overlay.
 func mount(l layers) (uncovered []string, _ error) {
 	if err := unix.Mount("", "/", "", unix.MS_REC|unix.MS_PRIVATE, ""); err != nil {
 		return nil, fmt.Errorf("make mounts private: %w", err)
 	}
 	if err := unix.Mount("proc", "/proc", "proc", unix.MS_NOSUID|unix.MS_NODEV|unix.MS_NOEXEC, ""); err != nil {
 		return nil, fmt.Errorf("mount /proc: %w", err)
+	}
+	if err := unix.Mkdir(emptyLayer, 0o700); err != nil {
+		return nil, fmt.Errorf("make an empty layer: %w", err)
+	}
+	for _, tree := range l.Shown {
+		if mountOverlay(tree, ":"+emptyLayer) != nil {
+			uncovered = append(uncovered, tree)
+		}
 	}
 	reopened := map[string]uint64{} // mounts, and what is lifted from them
 	for i, root := range l.Roots {
@@ -52,15 +63,18 @@ func mount(l layers) (uncovered []string, _ error) {
 	return uncovered, unix.Chdir("/")
 }
 
-func overlay(index int, root string) error {
-	lower, err := unix.Open(root, unix.O_PATH|unix.O_DIRECTORY|unix.O_CLOEXEC, 0) // its name might need escapes
+func mountOverlay(tree, otherLayers string) error {
+	lower, err := unix.Open(tree, unix.O_PATH|unix.O_DIRECTORY|unix.O_CLOEXEC, 0) // its name might need escapes
 	if err != nil {
 		return err
 	}
 	defer unix.Close(lower)
+	return unix.Mount("view", tree, "overlay", 0, fmt.Sprintf("userxattr,lowerdir=/proc/self/fd/%d%s", lower, otherLayers))
+}
+
+func overlay(index int, root string) error {
 	// Without "volatile", the end of each view would flush the whole of the scratch directory's file system.
-	const format = "lowerdir=/proc/self/fd/%d,upperdir=%s,workdir=%s,userxattr,volatile"
-	err = unix.Mount("view", root, "overlay", 0, fmt.Sprintf(format, lower, upperName(index), workName(index)))
+	err := mountOverlay(root, fmt.Sprintf(",upperdir=%s,workdir=%s,volatile", upperName(index), workName(index)))
 	// The kernel lets nobody read what it makes there, so a command that walks the build directory would fail.
 	_ = filepath.WalkDir(workName(index), func(name string, _ fs.DirEntry, _ error) error {
 		return unix.Chmod(name, 0o700)

@@ -26,7 +26,6 @@ int main(void) {
 func TestAFIFOIsOutOfReachOfAPathThatChanges(t *testing.T) {
 	testkit.Need(t, "cc")
 	p := newProject(t, "cc -x c -o racer - <<'END'\n"+racer+"\nEND").withOutside()
-	testkit.KnownBug(t, "race-past-a-views-guard", "has read the FIFO")
 	p.shell(`mkfifo "$OUTSIDE/fifo"; ln -s "$OUTSIDE/fifo" b`)
 	fifo, err := unix.Open(p.outside+"/fifo", unix.O_RDWR|unix.O_NONBLOCK|unix.O_CLOEXEC, 0)
 	must(t, err)

@@ -85,16 +85,23 @@ func (r *Result) fill(ctx context.Context, job Job) error {
 	if err != nil {
 		return err
 	}
+	if r.layers.learn(&report.Observation) {
+		return errLearnt
+	}
 	if r.Output, r.Observation = report.Output, &report.Observation; report.Failure != "" {
 		r.Err = errors.New(report.Failure)
 	}
 	for _, dir := range report.EmptyDirs {
 		r.Observation.Files[dir].Names = []string{}
 	}
+	unreadable := slices.DeleteFunc(slices.Clone(report.Uncovered), needsNoOverlay)
 	for _, at := range slices.Sorted(maps.Keys(r.Observation.Files)) {
 		seen := r.Observation.Files[at]
 		if report.Obstacle == "" && seen.Changed && r.layers.refuses(at, report.Uncovered) {
 			report.Obstacle = "it writes " + at + ", which a view cannot let it"
+		}
+		if report.Obstacle == "" && seen.Opened && seen.First.IsRegular() && withinAny(at, unreadable) {
+			report.Obstacle = "it reads " + at + ", whose file system takes no overlay"
 		}
 		if outside := disk.StatOf(at); isSame(seen.First, outside) {
 			seen.First = outside

@@ -5,7 +5,6 @@
 // which builds write, and observes the command from inside. When it ends, so does all that the command started.
 //
 // Nothing is imitated. A command that needs what a view lacks has met an Obstacle, and its files are not given back.
-// A view guards against mistakes, not against a command that sets out to leave it.
 //
 // # What a command can notice
 //
@@ -72,6 +71,18 @@ func noView(cause any) *Obstacle {
 
 // Try runs a job. Its error is an *Obstacle, or that of ctx. The caller must Close the Result.
 func Try(ctx context.Context, job Job) (*Result, error) {
+	const mostViews = 50
+	for range mostViews {
+		if result, err := tryOnce(ctx, job); !errors.Is(err, errLearnt) {
+			return result, err
+		}
+	}
+	return nil, &Obstacle{"it reads ever more parts of this machine", new(local.Observation)}
+}
+
+var errLearnt = errors.New("the view lacked a tree")
+
+func tryOnce(ctx context.Context, job Job) (*Result, error) {
 	if job.Env == nil {
 		job.Env = os.Environ()
 	}
@@ -87,7 +98,7 @@ func Try(ctx context.Context, job Job) (*Result, error) {
 		_ = result.Close() // Sweep tries again
 		if _, blocked := errors.AsType[*Obstacle](err); ctx.Err() != nil {
 			return nil, ctx.Err()
-		} else if !blocked {
+		} else if !blocked && !errors.Is(err, errLearnt) {
 			return nil, noView(err)
 		}
 		return nil, err
