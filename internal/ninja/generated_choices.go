@@ -64,9 +64,6 @@ func (r *firstRun) findChoices(ctx context.Context, have cache) {
 		last, wasKnown := known[name]
 		return !r.isChosen(name, have[name]) || wasKnown && last != undecided(have[name])
 	}))
-	if r.state.FirstRun != nil && len(r.state.FirstRun.Entries) > 0 { // any other option has come since that build
-		r.undecided = slices.DeleteFunc(r.undecided, func(name string) bool { return known[name] != undecided(have[name]) })
-	}
 }
 
 // guessChoices chooses round by round, since each option may lead the project to further ones. It also chooses those

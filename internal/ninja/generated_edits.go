@@ -7,6 +7,7 @@ import (
 	"cmp"
 	"io/fs"
 	"os"
+	"path"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -28,8 +29,12 @@ type watch struct {
 
 func (p *Project) newWatch() *watch {
 	w := &watch{Observation: local.Observation{Required: true}}
+	var ended int64
+	for _, name := range runEnders {
+		ended = max(ended, disk.StatOf(p.runner.Path(name)).Modified)
+	}
 	w.Changing = func(name string) {
-		if w.err == nil && disk.StatOf(name).IsRegular() && p.mayHoldAnEdit(name) {
+		if w.err == nil && disk.StatOf(name).IsRegular() && p.mayHoldAnEdit(name, ended) {
 			w.err = p.takePrecaution(name)
 		}
 	}
@@ -45,11 +50,17 @@ func (p *Project) newWatch() *watch {
 	return w
 }
 
-// mayHoldAnEdit is false of what the generator and the build tools keep for themselves in the build directory.
-func (p *Project) mayHoldAnEdit(name string) bool {
+// mayHoldAnEdit is false of what the build tools keep for themselves, and of the notes from a run that ended then.
+func (p *Project) mayHoldAnEdit(name string, ended int64) bool {
 	inside, within := strings.CutPrefix(name, p.runner.Dir+"/")
-	return !within || strings.Contains(name, "/.git/") || !notes.MatchString("/"+inside) &&
-		!slices.ContainsFunc(strings.Split(inside, "/"), func(part string) bool { return slices.Contains(bookkeeping, part) })
+	switch {
+	case !within || strings.Contains(name, "/.git/") || path.Ext(name) == ".ninja":
+		return true
+	case notes.MatchString("/" + inside):
+		return disk.StatOf(name).Modified > ended
+	}
+	isBookkeeping := func(part string) bool { return slices.Contains(bookkeeping, part) }
+	return !slices.ContainsFunc(strings.Split(inside, "/"), isBookkeeping)
 }
 
 // takePrecaution copies a file that the generator may change. If it does not, the copy goes again.

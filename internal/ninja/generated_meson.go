@@ -52,14 +52,37 @@ func (r *firstRun) askMeson(ctx context.Context) {
 			r.failed = made
 		} else if !r.differsFromTry(made) && (i > 0 || mesonOptions(locate) == mesonOptions(r.pathOf)) {
 			r.entries[mesonEntry] = own
+			for _, name := range mesonDependencies(r.pathOf) {
+				r.entries[name] = own
+			}
 			return
 		}
-		if r.entries[mesonEntry] == own && r.steady {
+		if r.entries[mesonEntry] == own && r.steady && !r.userFoundMore(made, locate) {
 			r.old, r.mended = []string{mesonEntry}, readText(made.result.Locate(r.file))
 			return
 		}
 	}
 	r.odd, r.entries[mesonEntry] = []string{mesonEntry}, state.Entry{Given: true}
+}
+
+// userFoundMore reports whether the difference from a first run may come from "meson setup --reconfigure" with other
+// variables: nothing that a first run reads has changed, or the user has a dependency that none has ever found.
+func (r *firstRun) userFoundMore(made *configuration, locate func(string) string) bool {
+	found := mesonDependencies(locate)
+	return len(r.changesTo(&r.state.FirstRun.Record)) == 0 ||
+		made.isWhole() && !r.current && slices.ContainsFunc(mesonDependencies(r.pathOf), func(name string) bool {
+			_, agreed := r.entries[name]
+			return !agreed && !slices.Contains(found, name)
+		})
+}
+
+func mesonDependencies(locate func(string) string) (names []string) {
+	var dependencies []struct{ Name string }
+	introspect(locate, "dependencies", &dependencies)
+	for _, dependency := range dependencies {
+		names = append(names, "dependency "+dependency.Name)
+	}
+	return names
 }
 
 // mesonOptions returns as arguments what variables may have given the user's first run.

@@ -113,6 +113,8 @@ type reference struct {
 	again outcome
 	// incremental is ninja's build of the turn's edits, after a clean build of what came before.
 	incremental outcome
+	// skipsLink says that the asset's time has come back, and that ninja would skip its link had it built every turn.
+	skipsLink bool
 }
 
 // references builds at the checkouts' own paths, so it goes before the turns themselves.
@@ -129,8 +131,22 @@ func references(u user, turns []turn) []reference {
 			checkOut(u.t, turn.project, turns[next].project, turns[next].style)
 			references[next].incremental = u.ninja(turns[next].project)
 		}
+		if turn.byNinja && turn.before != nil && assetsTimeCameBack(turns[:i], turn) {
+			references[i].skipsLink = !slices.Contains(linkByNinjaAlone(u, turns[:i+1]).edges(), "asset.link")
+		}
 	}
 	return references
+}
+
+// linkByNinjaAlone has ninja build the asset's link in each turn of the last one's checkout.
+func linkByNinjaAlone(u user, turns []turn) (last outcome) {
+	for _, turn := range turns {
+		if turn.project.root == turns[len(turns)-1].project.root {
+			checkOut(u.t, turn.before, turn.project, turn.style)
+			last = u.run(turn.project, interruption{}, "ninja", "asset.link")
+		}
+	}
+	return last
 }
 
 func (u turn) precedes(next turn) bool { return next.before == u.project }
@@ -164,7 +180,7 @@ func play(u user, turns []turn) (excused bool) {
 			got := u.ninja(p)
 			noteUnseen(before, got.files)
 			if settled[p.root] {
-				checkNinjasWork(t, turn.before, got, want.incremental, assetsTimeCameBack(turns[:i], turn))
+				checkNinjasWork(t, turn.before, got, want.incremental, want.skipsLink)
 			}
 			settled[p.root] = false
 			continue
@@ -260,12 +276,12 @@ func assetsTimeCameBack(earlier []turn, now turn) bool {
 	})
 }
 
-func checkNinjasWork(t *testing.T, before *project, got, want outcome, assetIsOld bool) {
+func checkNinjasWork(t *testing.T, before *project, got, want outcome, skipsLink bool) {
 	t.Helper()
 	// An edge that comes back may find its output still fresh, which the reference has never built.
 	// So may a link whose target's time comes back, since only ninja's log dates it.
 	spared := func(edge string) bool {
-		return (!before.declares(edge) || edge == "asset.link" && assetIsOld) && !slices.Contains(got.edges(), edge)
+		return (!before.declares(edge) || edge == "asset.link" && skipsLink) && !slices.Contains(got.edges(), edge)
 	}
 	if edges := slices.DeleteFunc(want.edges(), spared); got.code != want.code || !slices.Equal(got.edges(), edges) {
 		t.Fatalf("after Quarry, ninja ran %q and exited with %d, but after itself %q and %d\n%s", got.edges(), got.code, edges, want.code, got.output)
