@@ -128,7 +128,7 @@ func (n *ninjaCommand) run(command *cobra.Command, targets []string) error {
 	if n.dryRun || n.recipe != "" {
 		return orInterrupted(ctx, n.runOffline())
 	}
-	if !isLockedByCaller(lockFile) {
+	if n.options.Nested = isLockedByCaller(lockFile); !n.options.Nested {
 		lock, err := awaitLock(ctx, lockFile, func() { n.notef("Waiting for another 'quarry ninja' in %s to finish.", n.options.Dir) })
 		if err != nil {
 			return err

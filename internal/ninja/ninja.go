@@ -52,6 +52,7 @@ type Options struct {
 	Strict    bool   // fail for an edge that is unverified
 	Redo      bool   // run the edges that are stale
 	Describe  bool   // give the Outcome its Outputs, and an ID even if no step was needed
+	Nested    bool   // an edge of another command in this directory has started this one
 	Submit    client.Options
 	// Progress, if set, follows what is on the cluster.
 	Progress func(client.Progress)
@@ -180,6 +181,7 @@ func (p *Project) buildAll(ctx context.Context) (_ *Outcome, err error) {
 	if err := p.unlessUnreachable(p.dropQuarantined(ctx)); err != nil {
 		return nil, err
 	}
+	p.tellEarlierEnds(ctx)
 	for range MaxRegenerations {
 		if outcome, err := p.regenerate(ctx, errors.Is(err, errRegenerate)); outcome != nil || err != nil {
 			return outcome, err

@@ -78,7 +78,9 @@ func (p *Project) announce(ctx context.Context, outcome *Outcome) error {
 	if outcome == nil {
 		outcome = &Outcome{Failure: &step.Failure{Name: step.Cancelled}}
 	}
-	outcome.ID = p.builds.first
+	if outcome.ID = p.builds.first; outcome.ID != "" {
+		p.noteEnd(outcome.ID, outcome.Failure)
+	}
 	if p.offline && !p.lacksBuilders || outcome.ID == "" && (!p.options.Describe || outcome.Failure != nil) {
 		return nil
 	} else if outcome.ID == "" {
@@ -92,6 +94,8 @@ func (p *Project) announce(ctx context.Context, outcome *Outcome) error {
 	defer stop()
 	if err := p.submitEnd(ctx, outcome); err != nil {
 		p.report.Note(fmt.Sprintf("warning: the cluster may go on listing build %s as unfinished: %v", outcome.ID, err))
+	} else {
+		p.forgetEnd(outcome.ID)
 	}
 	return nil
 }

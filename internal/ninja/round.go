@@ -170,6 +170,7 @@ func (b *build) build(ctx context.Context, r *round, sealed *client.Sealed, opti
 	b.builds.mu.Lock()
 	options.Labels = append(slices.Clip(options.Labels), wire.PartOf+b.builds.first)
 	if r.id, err = b.farm.Submit(ctx, sealed, options); err == nil && b.builds.first == "" {
+		b.noteEnd(r.id, &step.Failure{Name: step.Cancelled})
 		if b.builds.first = r.id; b.options.Accepted != nil {
 			b.options.Accepted(r.id)
 		}

@@ -78,7 +78,9 @@ func (p *Project) tidyUp() {
 	p.sweep()
 	if owner := disk.StatOf(p.runner.Dir); os.Geteuid() == 0 && owner.User != 0 {
 		_ = filepath.WalkDir(p.runner.Path(state.Dir), func(name string, entry fs.DirEntry, err error) error {
-			if err == nil && (entry.IsDir() || path.Base(path.Dir(name)) == state.Dir && disk.StatOf(name).Links == 1) {
+			isOwn := path.Base(path.Dir(name)) == state.Dir || path.Base(name) == originsFile ||
+				path.Dir(name) == p.runner.Path(untoldDir)
+			if err == nil && (entry.IsDir() || isOwn && disk.StatOf(name).Links == 1) {
 				giveTo(owner, name)
 			}
 			return nil

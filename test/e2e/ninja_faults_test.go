@@ -50,9 +50,26 @@ func TestAKilledNinjaCommandEndsAsABuild(t *testing.T) {
 }
 
 func TestANinjaCommandThatIsKilledWithItsMachineEndsAsABuild(t *testing.T) {
-	testkit.KnownBug(t, "ninja-killed-with-its-machine", "is still accepted")
+	testkit.KnownLimit(t, "ninja-killed-with-its-machine", "is still accepted")
 	_, w := onOwnForAMinute(t, small()...)
 	command, listed := startNinjaUpToItsLastEdge(t, w)
+	killWithItsMachine(t, command)
+	if time.Sleep(documentedWait); listed().State == "accepted" {
+		t.Fatal("after a minute the build is still accepted")
+	}
+}
+
+func TestTheNextNinjaCommandEndsOneThatWasKilledWithItsMachine(t *testing.T) {
+	t.Parallel()
+	w := harness.Up(t, small()...).Workspace(t)
+	command, listed := startNinjaUpToItsLastEdge(t, w)
+	id := listed().ID
+	killWithItsMachine(t, command)
+	w.Quarry("ninja", "late").Expect(t, 0)
+	w.WaitFails("cancelled", id)
+}
+
+func killWithItsMachine(t *testing.T, command *harness.Process) {
 	processes, err := procfs.AllProcs()
 	harness.Check(t, err)
 	for _, process := range processes {
@@ -61,7 +78,4 @@ func TestANinjaCommandThatIsKilledWithItsMachineEndsAsABuild(t *testing.T) {
 		}
 	}
 	command.Signal(syscall.SIGKILL)
-	if time.Sleep(documentedWait); listed().State == "accepted" {
-		t.Fatal("after a minute the build is still accepted")
-	}
 }
