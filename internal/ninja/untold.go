@@ -6,10 +6,8 @@ package ninja
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"os"
-
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 
 	"github.com/quarrylabs/quarry/internal/client"
 	"github.com/quarrylabs/quarry/internal/ninja/disk"
@@ -53,14 +51,21 @@ func (p *Project) tellEarlierEnds(ctx context.Context) {
 	for _, id := range ids {
 		var end untoldEnd
 		if json.Unmarshal([]byte(readText(dir+"/"+id)), &end) == nil && end.Born == disk.Born(dir) {
-			_, err := p.farm.Follow(ctx, id, client.Listener{})
-			if status.Code(err) == codes.FailedPrecondition { // it has no end
-				earlier := &Project{farm: p.farm, options: Options{Submit: client.Options{User: end.User}}}
-				_ = earlier.submitEnd(ctx, &Outcome{ID: id, Failure: end.Failure}) // it may be another user's
-			}
+			p.tellEarlierEnd(ctx, id, end)
 		}
 		if ctx.Err() == nil {
 			p.forgetEnd(id)
 		}
+	}
+}
+
+func (p *Project) tellEarlierEnd(ctx context.Context, id string, end untoldEnd) {
+	// The cluster refuses to follow a command with no end, and to cancel one that is unknown or another user's.
+	_, err := p.farm.Follow(ctx, id, client.Listener{})
+	if _, refused := errors.AsType[*client.InputError](err); !refused {
+		return
+	} else if _, err := p.farm.Cancel(ctx, id); err == nil {
+		earlier := &Project{farm: p.farm, options: Options{Submit: client.Options{User: end.User}}}
+		_ = earlier.submitEnd(ctx, &Outcome{ID: id, Failure: end.Failure}) // this build does not need it
 	}
 }

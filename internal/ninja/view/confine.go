@@ -10,12 +10,15 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// newestLandlock is the last version whose rights a view uses. Tests lower it.
+var newestLandlock uintptr = 9
+
 // confine closes to the calling thread, and all that it starts, the ways out that mounts and namespaces leave.
-func confine(readable, writable []string) error {
+func confine(readable, writable []string, landlock uintptr) error {
 	if err := unix.Prctl(unix.PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0); err != nil {
 		return os.NewSyscallError("set no_new_privs", err)
 	}
-	return errors.Join(restrictFiles(readable, writable), restrictCalls(), dropCapabilities())
+	return errors.Join(restrictFiles(readable, writable, landlock), restrictCalls(), dropCapabilities())
 }
 
 // dropCapabilities leaves root its rights over files and over its own processes, and others none.
@@ -32,7 +35,7 @@ func dropCapabilities() error {
 }
 
 // restrictFiles has Landlock refuse what a read-only mount allows: opening a FIFO, and connecting to a socket.
-func restrictFiles(readable, writable []string) error {
+func restrictFiles(readable, writable []string, newest uintptr) error {
 	// Version 1 forbids every move between directories. Before version 9, only the tracer stops a connection.
 	const withMoves, withSockets = 2, 9
 	version, _, errno := unix.Syscall(unix.SYS_LANDLOCK_CREATE_RULESET, 0, 0, unix.LANDLOCK_CREATE_RULESET_VERSION)
@@ -42,7 +45,7 @@ func restrictFiles(readable, writable []string) error {
 	const read, write = unix.LANDLOCK_ACCESS_FS_READ_FILE, unix.LANDLOCK_ACCESS_FS_WRITE_FILE
 	var rules unix.LandlockRulesetAttr
 	rules.Handled_access_fs = read | write | unix.LANDLOCK_ACCESS_FS_REFER
-	if version >= withSockets {
+	if min(version, newest) >= withSockets {
 		rules.Handled_access_fs |= unix.LANDLOCK_ACCESS_FS_RESOLVE_UNIX
 	}
 	size := unsafe.Sizeof(rules)

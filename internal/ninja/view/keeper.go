@@ -28,6 +28,7 @@ type order struct {
 	Job      Job
 	Layers   layers
 	Patience time.Duration
+	Landlock uintptr
 }
 
 // A report is a keeper's output.
@@ -115,7 +116,7 @@ func keep() (r report, err error) {
 	}
 	// The limits are this thread's alone. The command descends from it, and the tracer has other threads.
 	runtime.LockOSThread()
-	if err := confine(readable, slices.DeleteFunc(o.Layers.Roots, isUncovered)); err != nil {
+	if err := confine(readable, slices.DeleteFunc(o.Layers.Roots, isUncovered), o.Landlock); err != nil {
 		return r, err
 	}
 	if err := furnish(o.Job); err != nil {

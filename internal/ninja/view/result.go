@@ -81,7 +81,7 @@ func (r *Result) fill(ctx context.Context, job Job) error {
 	if err := r.layers.lay(job); err != nil {
 		return err
 	}
-	report, err := runKeeper(ctx, order{job, r.layers, patience})
+	report, err := runKeeper(ctx, order{job, r.layers, patience, newestLandlock})
 	if err != nil {
 		return err
 	}
