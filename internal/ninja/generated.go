@@ -30,6 +30,7 @@ var (
 	// instead. Meson keeps the packageFiles among them.
 	notes = regexp.MustCompile(`/(CMakeCache\.txt|compile_commands\.json|[^/]*\.ninja)$|` +
 		`/CMakeFiles/(cmake\.\w+|CMake\w+\.(log|yaml)|TargetDirectories\.txt|VerifyGlobs\.cmake|[^/]*\.dir)$|` +
+		`/CMakeFiles/(FortranCInterface|_CMakeLTOTest-\w+|Check(TypeSize|C|CXX|Fortran|CUDA|HIP)|Find(MPI|OpenMP))/|` +
 		`/(CMakeFiles/([0-9.]+(-[^/]*)?|CMakeScratch|CMakeTmp)|\.cmake/api|_deps/([^/]*-subbuild|.*/\.git)|` +
 		`meson-(private|info|logs))(/|$)`)
 	packageFiles = regexp.MustCompile(`/meson-private/[^/]*\.(pc|cmake)$`)
