@@ -102,7 +102,7 @@ func (s *supervisor) attempt(c *cell, r *request, output, volume []int, builder 
 	var decided bool
 	mustEnd := s.swarms.watch(c, r.Apart, held.watch)
 	err = c.await(found.endBeforeSweep, seen.trace, func() bool {
-		if decided = mustEnd(); decided {
+		if decided = !r.Unrecorded && mustEnd(); decided {
 			verdict.Exit = Exit{Ending: Signalled, Signal: unix.SIGKILL, Swarmed: true}
 		} else {
 			verdict.Exit, decided = dog.inspect()

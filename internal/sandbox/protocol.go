@@ -38,7 +38,7 @@ type request struct {
 	Nice                        int
 	Upper                       uint64 // if it binds one: a number that no other of the cell has had
 	SetAside                    int64
-	Expendable                  bool
+	Expendable, Unrecorded      bool
 	Observed, Hindered, Console bool
 	ObserveRoot, Redirects      bool
 	HoldsSenders, Untold, Apart bool
@@ -100,6 +100,7 @@ func newRequest(spec *Spec) (*request, error) {
 		Observed: spec.Observe != nil, Hindered: spec.Hindered || spec.Console != nil, Console: spec.Console != nil,
 		OnDisk: spec.Space.OnDisk(), HoldsSenders: spec.OwnSignals != nil, Untold: spec.Untold, Apart: spec.Apart,
 		ObserveRoot: spec.ObserveRoot, Redirects: spec.Redirects, SetAside: spec.SetAside, Expendable: spec.Expendable,
+		Unrecorded: spec.Unrecorded,
 	}
 	return r, nil
 }

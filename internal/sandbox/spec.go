@@ -141,6 +141,8 @@ type Spec struct {
 	// Apart keeps the step off one of the builder's processors, unless that is the only one. So no number of busy
 	// threads or sessions lets it starve those who serve it.
 	Apart bool
+	// Unrecorded runs may be held up, and so are never ended as a swarm.
+	Unrecorded bool
 
 	Argv    []string
 	Env     []string      // NAME=value: the whole environment

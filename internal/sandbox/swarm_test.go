@@ -26,10 +26,10 @@ func TestAStepThatStarvesItsOwnTracerIsEndedAndTheNextKeptApart(t *testing.T) {
 		t.Skip("no processor can be spared")
 	}
 	f := start(t, Config{})
-	starve := func(busy int, then string) Exit {
+	starve := func(busy int, then string, unrecorded bool) Exit {
 		spec := f.spec("perl", "-e", fmt.Sprintf(`$SIG{URG} = sub { $go = 1 }; fork or do { 1 while 1 } for 1..%d;
 			warn "ready\n"; sleep 1 until $go; %s`, busy, then))
-		spec.Observe, spec.Hindered = new(tracer.Report), true
+		spec.Observe, spec.Hindered, spec.Unrecorded = new(tracer.Report), true, unrecorded
 		spec.Output = cue(func(string) {
 			f.stopSupervisor()
 			time.Sleep(waits.Limit + leastGap)
@@ -40,11 +40,14 @@ func TestAStepThatStarvesItsOwnTracerIsEndedAndTheNextKeptApart(t *testing.T) {
 		must(t, err)
 		return exit
 	}
-	if exit := starve(1, "sleep 1"); exit.Swarmed {
+	if exit := starve(1, "sleep 1", false); exit.Swarmed {
 		t.Error("one busy process counts as a swarm")
 	}
+	if exit := starve(swarmThreads*all+1, "sleep 1", true); exit.Swarmed {
+		t.Error("a replay was ended")
+	}
 	f.expect(f.spec("nproc"), fmt.Sprint(all))
-	if exit := starve(swarmThreads*all+1, "sleep 30"); !exit.Swarmed {
+	if exit := starve(swarmThreads*all+1, "sleep 30", false); !exit.Swarmed {
 		t.Error("the swarm", exit)
 	}
 	f.expect(f.spec("nproc"), fmt.Sprint(all-1))

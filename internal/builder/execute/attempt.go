@@ -361,11 +361,12 @@ func (a *Attempt) spawn(ctx context.Context, task *step.Task, command *step.Comm
 
 func (a *Attempt) spec(command *step.Command) sandbox.Spec {
 	spec := sandbox.Spec{
-		Argv:      command.Run,
-		Env:       environment(command.Env),
-		Timeout:   command.Timeout,
-		Redirects: a.workspace == nil, // no record would tell of what lay in a renamed directory
-		Stalled:   a.executor.stalled.Load,
+		Argv:       command.Run,
+		Env:        environment(command.Env),
+		Timeout:    command.Timeout,
+		Redirects:  a.workspace == nil, // no record would tell of what lay in a renamed directory
+		Stalled:    a.executor.stalled.Load,
+		Unrecorded: a.executor.config.AnyImage,
 	}
 	if a.workspace != nil {
 		a.workspace.furnish(&spec)
