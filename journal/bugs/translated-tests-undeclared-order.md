@@ -20,8 +20,7 @@ My first version missed files that a cleanup fixture or a hook removes within th
 | Run a test again over the real files of earlier ones. | A fixture would run over its own files, and the steps would form one chain. |
 
 **Cost.** Each test lists the tree twice. A suite that shares a path, as through a fixture or a file left in `/tmp`, runs once more after any edit that reaches a test. That run has no report.
-On a busy cluster, the second ask now and then misses for a test that shares nothing, so the suite runs in order needlessly. I did not find why. My guess at other projects' tests of the same name was wrong.
-Such a test, or one that has stopped sharing, may count as one that shares until the others leave different paths. Earlier results are no hits, since tests run the `quarry` program.
+A test that has stopped sharing may count as one that shares until the others leave different paths. Earlier results are no hits, since tests run the `quarry` program.
 
 **Open.** A test that needs an undeclared earlier one fails, as under `ctest -R`. To forgive it, each failing test would have to wait for all tests before it, and a flaky one would get a second try. Declare `DEPENDS`.
 

@@ -59,13 +59,12 @@ func TestTranslatedSuitePassesIfItDoesInOrder(t *testing.T) {
 	}
 }
 
-// These leave no traces. Beside traces, a hit is only likely: a miss costs a run, and breaks no promise.
 func TestTranslatedTestsThatShareNothingRunOnce(t *testing.T) {
 	const scratch = "touch scratch; rm scratch"
-	c := shellTests("cat ../project/data", "mkdir __pycache__", scratch, scratch)
+	c := shellTests("cat ../project/data >one", "touch two", scratch, scratch)
 	c.files = names{"data": "1"}
 	w := c.write(t)
-	w.Shell("sed -i 's/NAME t./&-" + w.Salt + "/' p/CMakeLists.txt") // no other project's tests are like them
+	w.Shell("sed -i 's/NAME t0/NAME t0-" + w.Salt + "/' p/CMakeLists.txt") // no other project's test is like it
 	w.Build("p/build.json^tests")
 	w.Write("p/data", w.Salt)
 	edited := w.Build("p/build.json^tests", "--reports", "reports")

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/evaluator"
 	"github.com/quarrylabs/quarry/internal/step"
 )
@@ -151,6 +152,9 @@ func (s *Shard) answer(b *build, answers []*step.Answer) {
 		}
 		if wanted && e != nil && w.by == b.evaluations {
 			e.news.Answers = append(e.news.Answers, answer)
+			if entry := answer.Entry; entry != nil && entry.Observed != (content.Ref{}) && entry.Unreproducible {
+				e.observedBy.Store(max(e.observedBy.Load(), entry.Index))
+			}
 		}
 		if answer.Failure != nil {
 			b.failed[answer.ID], anyFailed = answer, true

@@ -35,6 +35,8 @@ type Evaluation struct {
 	unpaused atomic.Bool
 	// The ledger had all reruns that it has heard of by this index.
 	rerunsBy atomic.Uint64
+	// Likewise for the entries of unreproducible workspace steps. To miss one of those can change a result.
+	observedBy atomic.Uint64
 
 	// The Shard's lock guards these.
 	task     Task
@@ -156,13 +158,21 @@ func (w *world) Lookup(ids []step.ID) ([]*step.Entry, error) { return w.LookupWa
 // copyPoll is the time between two looks at a copy of the ledger that lags.
 const copyPoll = 5 * time.Millisecond
 
-func (w *world) StandIns(ctx context.Context, entries []*step.Entry, sight step.Sight) ([]step.StandIn, error) {
+// awaitCopy returns once the ledger's copy has the fact with an index.
+func (w *world) awaitCopy(ctx context.Context, index *atomic.Uint64) error {
 	defer w.e.doing(Evaluating)
-	for w.Position().Facts < w.e.rerunsBy.Load() {
+	for w.Position().Facts < index.Load() {
 		w.e.doing(AwaitingLedger) // a stall, so the leader moves the build if this lasts
 		if err := w.Runtime.Sleep(ctx, copyPoll); err != nil {
-			return nil, err
+			return err
 		}
+	}
+	return nil
+}
+
+func (w *world) StandIns(ctx context.Context, entries []*step.Entry, sight step.Sight) ([]step.StandIn, error) {
+	if err := w.awaitCopy(ctx, &w.e.rerunsBy); err != nil {
+		return nil, err
 	}
 	return w.State.StandIns(entries, sight)
 }
@@ -236,7 +246,7 @@ func (w *world) Await(ctx context.Context, progress evaluator.Progress, stated b
 	}
 	for {
 		if news, ok := w.e.shard.takeNews(w.e, progress, stated); ok {
-			return news, nil
+			return news, w.awaitCopy(ctx, &w.e.observedBy) // a step that follows may be a hit by one of those entries
 		}
 		if err := w.Wait(ctx); err != nil {
 			return evaluator.News{}, err
