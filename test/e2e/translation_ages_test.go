@@ -19,7 +19,6 @@ func TestTranslatedEdgesFindTheOrderOfEarlierFiles(t *testing.T) {
 		},
 		"in a built script": {
 			files: names{"p/pick": update}, edges: chain(oldThenNew, "cp ../pick .", "sh pick"),
-			failure: "whether /build/p/build/new or /build/p/build/old is newer",
 		},
 		"of two sources": {
 			files: names{"p/build/old": "old", "p/build/new": "new"}, edges: chain(update), failure: "sources keep no times",

@@ -3,7 +3,6 @@ package e2e_test
 import (
 	"testing"
 
-	"github.com/quarrylabs/quarry/internal/testkit"
 	"github.com/quarrylabs/quarry/test/harness"
 )
 
@@ -50,7 +49,6 @@ func TestTranslatedEdgesFindWhatEarlierOnesLeft(t *testing.T) {
 }
 
 func TestTranslatedEdgeComparesTimesWithNoSign(t *testing.T) {
-	testkit.KnownBug(t, "translation-unseen-comparisons", "the outputs differ from ninja's")
 	translated{edges: chain(oldThenNew, "cp -$$(echo u) new old")}.check(t)
 }
 

@@ -99,6 +99,7 @@ func Translate(p Project) (x *Translation, err error) {
 	}
 	x.markPackers()
 	x.markKeepers()
+	x.markEncores()
 	return x, nil
 }
 
@@ -193,6 +194,8 @@ func (x *Translation) add(u *unit) error {
 	}
 	if run.Varies = slices.ContainsFunc(u.edges, x.compilerVaries); !edge.Phony && !edge.Plain {
 		x.readSigns(u, &run)
+	} else if edge.Plain {
+		u.usesCaches = searchesCaches(s.Text)
 	}
 	s.Env, x.runs[s] = x.env, run
 	u.added, u.index = true, x.push(s, edge)

@@ -38,6 +38,16 @@ func (x *Translation) readSigns(u *unit, run *offline.Run) {
 	}
 }
 
+// searchesCaches reports whether a plain command may read in ~/.cache.
+func searchesCaches(command string) bool {
+	for _, name := range []string{"CPATH", "C_INCLUDE_PATH", "CPLUS_INCLUDE_PATH", "LIBRARY_PATH"} {
+		if strings.Contains(os.Getenv(name), offline.CachesDir) {
+			return true
+		}
+	}
+	return strings.Contains(command, offline.CachesDir)
+}
+
 func (x *Translation) isSource(file string) bool {
 	if !x.exists(file) {
 		return false
@@ -82,4 +92,28 @@ func (x *Translation) before(isChosen func(*unit) bool) []bool {
 		}
 	}
 	return needed
+}
+
+// markEncores follows markKeepers. Any command that is not understood may compare times, or look in ~/.cache.
+func (x *Translation) markEncores() {
+	mayAsk := func(u *unit) bool {
+		if x.plan.Edges[u.index].Phony || u.job != nil {
+			return false
+		}
+		_, harmless := onlyPacks(x.steps[u.index].Text)
+		return !harmless
+	}
+	asked := x.before(mayAsk)
+	for _, u := range x.units {
+		s := x.steps[u.index]
+		run := x.runs[s]
+		if s.Text == "" || run.Plain || run.Timeless {
+			continue
+		}
+		if asked[u.index] && !u.compiles && (u.job == nil || u.job.Copies) {
+			run.Lends, run.HasEncore = run.Varies, !run.Varies
+		}
+		run.AwaitsEncores = asked[u.index] || mayAsk(u)
+		x.runs[s] = run
+	}
 }

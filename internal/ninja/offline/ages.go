@@ -182,7 +182,7 @@ func (h history) checkOrder(a, b string, ties *[]tie) error {
 	one, other := h[Path(a)], h[Path(b)]
 	areSources := h.hasSourcesTime(Path(a)) && h.hasSourcesTime(Path(b)) &&
 		(first.ModTime().UnixNano() == ofOutput.time()) == (second.ModTime().UnixNano() == ofOutput.time())
-	shareTick := first.ModTime().Equal(second.ModTime()) && one.Time == nil && !one.real && one.author == other.author
+	shareTick := first.ModTime().Equal(second.ModTime()) && one.Time == nil && !one.ordered && one.author == other.author
 	switch {
 	case !areSources && !shareTick || haveSameBytes(a, b):
 		return nil

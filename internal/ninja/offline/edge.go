@@ -105,6 +105,11 @@ type Run struct {
 	KeepsTimes bool `json:",omitempty"`
 	// KeepsCaches hands on what the edge adds to ~/.cache, for a later edge that names it.
 	KeepsCaches bool `json:",omitempty"`
+	// Lends says that this step hands on what does not repeat, and Encore that it does nothing else: see encore.go.
+	Lends  bool `json:",omitempty"`
+	Encore bool `json:",omitempty"`
+	// HasEncore says that the edge has such a second step, and AwaitsEncores that it needs those of its ancestors.
+	HasEncore, AwaitsEncores bool `json:"-"`
 	// Varies says that the step is not reproducible.
 	Varies bool `json:"-"`
 	// OldOutputs are the absolute paths of the outputs that are among the sources.
@@ -145,6 +150,10 @@ func restoreTree() (gone []string, err error) {
 func (r Run) do(command []string) error {
 	if r.Plain {
 		command = command[len(r.limiter()):]
+	} else if r.Encore {
+		if first, err := beginEncore(); err != nil || !first.needEncore() {
+			return err
+		}
 	}
 	gone, err := restoreTree()
 	if err == nil && os.Getenv(step.TwinsVariable) != "" {
@@ -217,11 +226,13 @@ func (r Run) executeAndNote(command []string) error {
 			return err
 		}
 	}
-	if err := errors.Join(removeOwn(plan.Own, step.DefaultDir), past.replay(times)); err != nil {
+	borrowed, err := plan.borrow(index)
+	if err := errors.Join(err, removeOwn(plan.Own, step.DefaultDir), past.replay(times)); err != nil {
 		return err
 	}
 	group := plan.Edges[index].Group
-	sources, err := past.ageProducts(skim.Command(group.text(command), dir, step.DefaultDir), r.OldOutputs)
+	signs := skim.Command(group.text(command), dir, step.DefaultDir)
+	sources, err := past.ageProducts(signs, r.OldOutputs)
 	if err != nil {
 		return err
 	}
@@ -229,7 +240,7 @@ func (r Run) executeAndNote(command []string) error {
 		return past[path].Path != "" || sources.aged[path] || step.Within(string(path), dir) ||
 			named[filepath.Base(string(path))]
 	}
-	inTemp, err := listTemp(everything)
+	inTemp, err := listTemp(func(cache Path) bool { return !borrowed.entries[cache] })
 	if err != nil {
 		return err
 	}
@@ -251,7 +262,7 @@ func (r Run) executeAndNote(command []string) error {
 	execute := func() error {
 		return sources.doubts.listen(func() error { return alikeInEveryOrder(sources.ties, ofBuild, once) })
 	}
-	if err := before.strayLinks(past).around(execute); err != nil {
+	if err := before.strayLinks(past).around(func() error { return borrowed.around(execute) }); err != nil {
 		return cmp.Or(sources.doubts.check(), err)
 	} else if err := sources.doubts.check(); err != nil {
 		return err
@@ -286,7 +297,17 @@ func (r Run) executeAndNote(command []string) error {
 		keepClock(changes)
 		noted.Start = now.clock.start
 	}
+	lent := borrowed.lend(isKept, now.clock)
+	if lent.Named = signs.Caches; len(lent.Changes) > 0 {
+		noted.Outcome = outcomeKey(changes)
+	}
+	if r.Lends {
+		err = r.writeEncore(noted, lent)
+	}
+	if noted.Start != 0 || slices.ContainsFunc(changes, func(c Change) bool { return c.Tick != 0 }) {
+		err = errors.Join(err, plan.passOnOffsets(index))
+	}
 	text, _ := json.Marshal(noted) // they have no field that can fail
-	return errors.Join(keepTemp(PartsDir, inTemp), noteTimes(PartsDir, changes),
+	return errors.Join(err, keepTemp(PartsDir, inTemp), noteTimes(PartsDir, changes),
 		writePart(notesDir, r.Name, text))
 }

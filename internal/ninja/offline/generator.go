@@ -106,8 +106,8 @@ func (p *Plan) NoteGenerator(parts string, compared []string) error {
 	if sharesTicks(asked) || hasNotedTime(p.Generator, began.Add(-time.Second), nil) { // an archive has whole seconds
 		keepClock(p.Generator)
 	}
-	if lookAt(caches) != nil { // it may be empty, and $TMPDIR
-		err = os.MkdirAll(filepath.Join(parts, caches), 0o777)
+	if lookAt(CachesDir) != nil { // it may be empty, and $TMPDIR
+		err = os.MkdirAll(filepath.Join(parts, CachesDir), 0o777)
 	}
 	return errors.Join(err, keepTemp(parts, inTemp), noteTimes(parts, p.Generator))
 }

@@ -80,6 +80,10 @@ type notes struct {
 	Changes []Change
 	// Start is that of its clock, if it has written times down. The files that it found must then keep theirs.
 	Start int64 `json:",omitempty"`
+	// Outcome is its outcomeKey, if it has left something in ~/.cache that only its encore can hand on.
+	Outcome string `json:",omitempty"`
+
+	encore encoreNotes
 }
 
 // historyOf gathers the changes of the generator and of an edge's ancestors.
@@ -89,6 +93,8 @@ func (p *Plan) historyOf(edge int) (history, error) {
 		if needed {
 			var err error
 			if noted[i], err = p.notesOf(i, PartsDir); err != nil {
+				return nil, err
+			} else if noted[i].encore, err = p.encoreOf(i); err != nil {
 				return nil, err
 			}
 		}
@@ -100,7 +106,7 @@ func (p *Plan) historyOf(edge int) (history, error) {
 		first = earlier(first, noted[i].Start)
 	}
 	h, rivals, clocks := history{}, newWriters(p), make([]int64, edge)
-	start := h.add(notes{p.Generator, first}, 0, "")
+	start := h.add(notes{Changes: p.Generator, Start: first}, 0, "")
 	for i, needed := range ancestors {
 		if !needed {
 			continue
@@ -135,16 +141,19 @@ func (p *Plan) notesOf(edge int, parts string) (noted notes, err error) {
 	return noted, nil
 }
 
-// add returns the tick that it has given to changes, which come after another.
+// add returns the last whole tick that it has given to changes, which come after another.
 func (h history) add(noted notes, after int64, author string) int64 {
-	if len(noted.Changes) > 0 {
+	changes := slices.Concat(noted.Changes, noted.encore.Loan.Changes)
+	if len(changes) > 0 {
 		after += tick
 	}
-	for _, change := range noted.Changes {
+	last := after
+	for _, change := range changes {
+		offset, isOrdered := noted.encore.Offsets[Key(string(change.Path))]
 		if change.author = author; change.Time == nil && change.Tick == 0 {
-			change.Tick = after
+			change.Tick, last = after+offset, max(last, after+offset/tick*tick)
 		}
-		if change.real = change.Clock != 0; noted.Start != 0 && !change.real {
+		if change.ordered = isOrdered || change.Clock != 0; noted.Start != 0 && change.Clock == 0 {
 			change.Clock = noted.Start + change.Tick
 		}
 		if was := h[change.Path]; change.KeepsMode && was.Path != "" && !was.plain && !was.Removed &&
@@ -153,7 +162,7 @@ func (h history) add(noted notes, after int64, author string) int64 {
 		}
 		h[change.Path] = change
 	}
-	return after
+	return last
 }
 
 // dateParent gives a directory the time of a file that a plain edge has made in it.

@@ -1,6 +1,7 @@
 package offline
 
-// This file hands on /tmp, which is also a step's home. All of it goes on, but for what a cache gains.
+// This file hands on /tmp, which is also a step's home. All of it goes on, but for what a cache gains:
+// see loans.go.
 
 import (
 	"errors"
@@ -13,10 +14,10 @@ import (
 	"github.com/quarrylabs/quarry/internal/step"
 )
 
-const (
-	temp   = "/tmp"
-	caches = temp + "/.cache"
-)
+const temp = "/tmp"
+
+// CachesDir is ~/.cache in a step.
+const CachesDir = temp + "/.cache"
 
 // isLock reports whether a file is empty and in /tmp. Any number of edges may make one.
 func isLock(path Path, info fs.FileInfo) bool {
@@ -26,9 +27,9 @@ func isLock(path Path, info fs.FileInfo) bool {
 // listTemp returns the entries of /tmp, with those of its caches that are wanted in place of that directory.
 // What ccache keeps never changes a result, and never repeats.
 func listTemp(wantsCache func(Path) bool) (paths []string, err error) {
-	for _, dir := range []string{temp, caches} {
+	for _, dir := range []string{temp, CachesDir} {
 		err = errors.Join(err, eachEntry(dir, func(path string) error {
-			if !slices.Contains([]string{caches, caches + "/ccache", temp + "/.ccache"}, path) &&
+			if !slices.Contains([]string{CachesDir, CachesDir + "/ccache", temp + "/.ccache"}, path) &&
 				(dir == temp || wantsCache(Path(path))) {
 				paths = append(paths, path)
 			}
@@ -41,16 +42,19 @@ func listTemp(wantsCache func(Path) bool) (paths []string, err error) {
 // keepTemp copies entries of /tmp among the parts, in place of their older copies.
 func keepTemp(parts string, entries []string) error {
 	for _, from := range entries {
-		to := filepath.Join(parts, from) // in TempDir
-		if err := errors.Join(os.RemoveAll(to), os.MkdirAll(filepath.Dir(to), 0o777)); err != nil {
-			return err
-		}
-		only := onlyEntry{os.DirFS(filepath.Dir(from)).(linkFS), filepath.Base(from)}
-		if err := os.CopyFS(filepath.Dir(to), only); err != nil {
+		if err := copyEntry(from, filepath.Join(parts, from)); err != nil { // into TempDir
 			return fmt.Errorf("hand on %q: %w", from, err)
 		}
 	}
 	return nil
+}
+
+// copyEntry takes two paths with the same last name, and replaces the second.
+func copyEntry(from, to string) error {
+	if err := errors.Join(os.RemoveAll(to), os.MkdirAll(filepath.Dir(to), 0o777)); err != nil {
+		return err
+	}
+	return os.CopyFS(filepath.Dir(to), onlyEntry{os.DirFS(filepath.Dir(from)).(linkFS), filepath.Base(from)})
 }
 
 type linkFS interface {

@@ -4,6 +4,7 @@ package offline
 // holds whatever their times are on the user's disk.
 
 import (
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -120,25 +121,29 @@ func outcomeOf(run func() error, wasPrepared func(Path) bool) (outcome, error) {
 	for _, path := range after.differences(before) {
 		if _, existed := before[path]; existed {
 			return nil, fmt.Errorf("it changes %s, so it cannot run twice", path)
-		} else if made[path], err = describe(path, after[path].info, during); err != nil {
-			return nil, err
 		}
+		made[path] = describe(path, after[path].info, during)
 	}
 	return made, nil
 }
 
-func describe(path Path, info fs.FileInfo, during clock) (string, error) {
+func describe(path Path, info fs.FileInfo, during clock) string {
 	text := fmt.Sprintln(info.Mode(), hasOtherNames(info))
 	if !during.hasShown(info.ModTime()) {
 		text += info.ModTime().String()
 	}
-	switch {
-	case info.Mode().IsRegular():
-		data, err := os.ReadFile(string(path))
-		return text + content.Sum(data).Hex(), err
-	case info.Mode().Type() == fs.ModeSymlink:
-		target, err := os.Readlink(string(path))
-		return text + target, err
+	return text + contentOf(path)
+}
+
+// contentOf returns a file's digest or a link's target. A file that cannot be read is like no other.
+func contentOf(path Path) string {
+	if info := lookAt(string(path)); info == nil || !info.Mode().IsRegular() {
+		target, _ := os.Readlink(string(path)) // other kinds have none
+		return target
 	}
-	return text, nil
+	data, err := os.ReadFile(string(path))
+	if err != nil {
+		return rand.Text()
+	}
+	return content.Sum(data).Hex()
 }

@@ -26,6 +26,7 @@ const (
 	offerPrefix  = "|offer "
 	layersPrefix = "|layers "
 	edgePrefix   = "|edge "
+	encorePrefix = "|encore "
 	clashPrefix  = "|clash "
 )
 
@@ -63,6 +64,13 @@ func (s *Step) environment() map[string]string {
 	env := map[string]string{step.JudgedVariable: "1"}
 	maps.Copy(env, s.Env)
 	return env
+}
+
+func (s *Step) layer() string {
+	if s.Text == "" {
+		return ""
+	}
+	return output(s.Name())
 }
 
 type recipeJSON struct {
@@ -140,7 +148,7 @@ func (t *Translator) translate(steps []*Step, base map[string]string, command fu
 	r := recipeJSON{Steps: map[string]*stepJSON{baseStep: {Inputs: base}}, Outputs: map[string]string{}}
 	commands := make([][]string, len(steps))
 	parallel.For(len(steps), func(i int) { commands[i] = command(steps[i]) })
-	r.layering = newLayering(steps, r.Steps)
+	r.layering = newLayering(steps, r.Steps, (*Step).layer)
 	for i, s := range steps {
 		if before := r.layering.before(i); s.Text != "" {
 			r.Steps[s.Name()] = &stepJSON{

@@ -17,6 +17,7 @@ const maxInlineLayers = 3
 // A layering lays the outputs of a step's ancestors over each other, each once, and after all that it needs.
 type layering struct {
 	steps  []*Step
+	layer  func(*Step) string // "" if it has none
 	index  map[*Step]int
 	views  []*view          // of each step so far
 	shared map[string]*view // by needs
@@ -30,8 +31,11 @@ type view struct {
 	layers    []string
 }
 
-func newLayering(steps []*Step, recipe map[string]*stepJSON) *layering {
-	l := &layering{steps: steps, index: make(map[*Step]int, len(steps)), shared: map[string]*view{"[]": {}}, recipe: recipe}
+func newLayering(steps []*Step, recipe map[string]*stepJSON, layer func(*Step) string) *layering {
+	l := &layering{
+		steps: steps, layer: layer, index: make(map[*Step]int, len(steps)), shared: map[string]*view{"[]": {}},
+		recipe: recipe,
+	}
 	for i, s := range steps {
 		l.index[s] = i
 	}
@@ -70,8 +74,9 @@ func (l *layering) newView(needs []int) *view {
 	}
 	slices.Sort(added)
 	for _, i := range added {
-		if v.count++; l.steps[i].Text != "" {
-			v.layers = append(v.layers, output(l.steps[i].Name()))
+		v.count++
+		if layer := l.layer(l.steps[i]); layer != "" {
+			v.layers = append(v.layers, layer)
 		}
 	}
 	v.layers = l.stack(v.layers)

@@ -66,6 +66,7 @@ func (t *Translator) Standalone(b Build) ([]byte, error) {
 	}
 	tree.Layers = append([]string{output(baseStep)}, r.layering.stack(tree.Layers)...)
 	r.Steps[treeStep] = tree
+	t.addEncores(r, b)
 	offers := t.newOffering(b, r.layering)
 	t.addTests(r, b, append(slices.Clip(tree.Layers), output(checkStep))) // which is empty
 	byName := map[string][]Offer{BuildOutput: {{Name: "the build directory", Path: t.Workspace.Dir}}}
@@ -84,6 +85,35 @@ func (t *Translator) Standalone(b Build) ([]byte, error) {
 		}
 	}
 	return json.Marshal(r)
+}
+
+// addEncores gives edges their second steps, and lays what those hand on under the edges that wait for it.
+func (t *Translator) addEncores(r recipeJSON, b Build) {
+	if !slices.ContainsFunc(b.Steps, func(s *Step) bool { return b.Runs[s].HasEncore }) {
+		return
+	}
+	const parts = "/" + offline.PartsMount + "/"
+	encores := newLayering(b.Steps, r.Steps, func(s *Step) string {
+		if !b.Runs[s].HasEncore {
+			return ""
+		}
+		return output(encorePrefix+s.Name()) + parts + offline.EncoreLayer
+	})
+	for i, s := range b.Steps {
+		before, run, first := encores.before(i), b.Runs[s], r.Steps[s.Name()]
+		if run.AwaitsEncores {
+			first.Layers = slices.Concat(first.Layers, before)
+		}
+		if run.HasEncore {
+			run.Lends, run.Encore = true, true
+			second := *first
+			second.Run, second.Reproducible = run.Arguments(t.arguments(s)), new(false)
+			second.Inputs = map[string]string{
+				offline.PartsMount + "/" + offline.FirstNotesFile: s.layer() + parts + offline.NotesFile(run.Name),
+			}
+			r.Steps[encorePrefix+s.Name()] = &second
+		}
+	}
 }
 
 // addLinkCheck puts the list of links out of the project into the base.

@@ -1,0 +1,171 @@
+package offline
+
+// This file lends an edge what earlier ones have added to ~/.cache. That seldom repeats, so it comes from their
+// encores, and never enters the borrower's own layer.
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+)
+
+// A loan is what one edge has done to the entries of ~/.cache that its layer leaves out.
+type loan struct {
+	Changes []Change `json:",omitempty"`
+	// Unsure says that the files may not go with the edge's outputs, since its two runs differed.
+	Unsure bool `json:",omitempty"`
+	// Named says that the command names ~/.cache, so these are the project's files, and no tool's own.
+	Named bool `json:",omitempty"`
+}
+
+// isDisposable reports whether an entry of ~/.cache is known to change no result. Go's has no tag that says so.
+func isDisposable(entry Path) bool {
+	return entry == CachesDir+"/go-build" || lookAt(string(entry)+"/CACHEDIR.TAG") != nil
+}
+
+// entryOf returns the entry of ~/.cache that has a path.
+func entryOf(path Path) Path {
+	name, _, _ := strings.Cut(strings.TrimPrefix(string(path), CachesDir+"/"), "/")
+	return Path(CachesDir + "/" + name)
+}
+
+// A borrowing is the loans of an edge's ancestors, in place.
+type borrowing struct {
+	entries map[Path]bool  // that only they have
+	traps   map[Path]error // links in the place of entries that are in doubt
+	before  survey
+}
+
+// borrow comes before replay, which gives the files their modes and times.
+func (p *Plan) borrow(edge int) (*borrowing, error) {
+	b := &borrowing{entries: map[Path]bool{}, traps: map[Path]error{}}
+	lenders, named := map[Path]int{}, map[Path]bool{}
+	err := p.eachEncore(edge, func(i int, noted encoreNotes) error {
+		if len(noted.Loan.Changes) == 0 {
+			return nil
+		}
+		name, ancestors := p.Edges[i].Name, p.ancestors(i)
+		for _, change := range noted.Loan.Changes {
+			entry, copied := entryOf(change.Path), filepath.Join(PartsDir, encoresDir, Key(name), string(change.Path))
+			b.entries[entry] = b.entries[entry] || lookAt(string(entry)) == nil
+			named[entry] = named[entry] || noted.Loan.Named
+			switch other, wasLent := lenders[change.Path]; {
+			case b.traps[entry] != nil:
+			case noted.Loan.Unsure:
+				b.traps[entry] = fmt.Errorf("the command uses %s, which %s writes, and that edge does not repeat; %s",
+					entry, name, RunTogether)
+			case wasLent && !ancestors[other] && !change.isInPlace():
+				b.traps[entry] = fmt.Errorf("the command uses %s, where %s and %s both change %s in no order; %s",
+					entry, p.Edges[other].Name, name, change.Path, RunTogether)
+			default:
+				lenders[change.Path] = i
+				if err := change.carry(copied, string(change.Path)); err != nil {
+					return err
+				}
+			}
+		}
+		return nil
+	})
+	for entry, doubt := range b.traps {
+		if !named[entry] { // a tool does without
+			delete(b.traps, entry)
+		}
+		if b.entries[entry] {
+			err = errors.Join(err, os.RemoveAll(string(entry)))
+		}
+		if named[entry] && setTrap(entry) != nil {
+			return nil, doubt
+		}
+	}
+	return b, err
+}
+
+func setTrap(entry Path) error {
+	return errors.Join(os.MkdirAll(CachesDir, 0o777), os.Symlink("/in doubt", string(entry)), watch(entry))
+}
+
+// isInPlace reports whether a change is sure to leave its path as it is. Equal bytes may have been added twice.
+func (c Change) isInPlace() bool {
+	now := lookAt(string(c.Path))
+	if now == nil || c.Removed {
+		return now == nil && c.Removed
+	}
+	return now.Mode().Type() == c.Mode.Type() && (now.IsDir() || isLock(c.Path, now) && !c.Written)
+}
+
+// carry makes a path as the change has left another.
+func (c Change) carry(from, to string) error {
+	if now := lookAt(to); now != nil && now.IsDir() && c.Mode.IsDir() {
+		return nil
+	} else if now != nil {
+		if err := os.RemoveAll(to); err != nil {
+			return err
+		}
+	}
+	if c.Removed {
+		return nil
+	} else if c.Mode.IsDir() {
+		return os.MkdirAll(to, 0o777)
+	}
+	return copyEntry(from, to)
+}
+
+func (l loan) copyTo(dir string) (err error) {
+	for _, change := range l.Changes {
+		err = errors.Join(err, change.carry(string(change.Path), filepath.Join(dir, string(change.Path))))
+	}
+	return err
+}
+
+// around fails if run uses an entry that is in doubt. That goes before run's own error, which it may have caused.
+func (b *borrowing) around(run func() error) (err error) {
+	if b.before, err = takeSurvey(cacheEntries(func(entry Path) bool { return b.entries[entry] }), everything); err != nil {
+		return err
+	} else if err := b.before.awaitTick(); err != nil {
+		return err
+	}
+	err = run()
+	for _, entry := range slices.Sorted(maps.Keys(b.traps)) {
+		if wasUsed(entry) {
+			return b.traps[entry]
+		}
+	}
+	return err
+}
+
+func cacheEntries(wanted func(Path) bool) []string {
+	entries, _ := listTemp(wanted) // the edge's own survey reports any error
+	return slices.DeleteFunc(entries, func(entry string) bool { return filepath.Dir(entry) != CachesDir })
+}
+
+// lend follows around.
+func (b *borrowing) lend(isKept func(Path) bool, times clock) (l loan) {
+	after := survey{}
+	for _, entry := range cacheEntries(func(entry Path) bool { return !isKept(entry) && !isDisposable(entry) }) {
+		l.Unsure = after.add(Path(entry), everything) != nil || l.Unsure
+	}
+	for _, path := range after.differences(b.before) {
+		if now, exists := after[path]; !exists {
+			l.Changes = append(l.Changes, Change{Path: path, Removed: true})
+		} else if now.kind&^(fs.ModeDir|fs.ModeSymlink) == 0 {
+			change := Change{Path: path, Mode: now.info.Mode(), Written: !isLock(path, now.info)}
+			times.read(&change, now.info.ModTime())
+			l.Changes = append(l.Changes, change)
+		}
+	}
+	return l
+}
+
+// outcomeKey stands for the names and bytes of what a run has changed.
+func outcomeKey(changes []Change) string {
+	var text []byte
+	for _, change := range changes {
+		text = fmt.Appendln(text, change.Path, contentOf(change.Path))
+	}
+	return Key(string(text))
+}
