@@ -4,12 +4,14 @@ package cli
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"regexp"
 
 	"github.com/spf13/cobra"
 
@@ -36,7 +38,8 @@ func newInitCommand() *cobra.Command {
 Its outputs are "tests" and each TARGET, which is a file's path in the build
 directory, or CMake's name for a program or library. With no TARGET, that whole
 directory is the output "build-directory".
-Each OPTION goes to cmake, or to 'meson setup'.`,
+Each OPTION goes to cmake, or to 'meson setup'. Those find DIR at /build/project,
+so its path is replaced with that. They find no other file of this machine.`,
 		Example: `  quarry init app -- -DCMAKE_BUILD_TYPE=Release
   quarry build build.json^app -o ../out
   quarry build build.json^tests --keep-going --reports ../reports`,
@@ -59,7 +62,7 @@ directory. A workspace generator that does this stays a hit after an edit.`,
 		RunE: new(console).run(func(cmd *cobra.Command, arguments []string) error {
 			if len(arguments) == 0 {
 				return usageErrorf("give the arguments for meson")
-			} else if err := offline.WatchLinks(); err != nil {
+			} else if err := offline.Watch(); err != nil {
 				return err
 			} else if err := generator.RunMeson(cmd.Context(), arguments); err != nil {
 				return fmt.Errorf("meson: %w", err)
@@ -122,8 +125,27 @@ func (c *initCommand) script(targets, options []string) (string, error) {
 	return configure + "; " + translation, nil
 }
 
+// movedOptions spells the paths in the project as its steps find them.
+func movedOptions(options []string, dir, resolved string) (moved []string) {
+	either := regexp.QuoteMeta(dir) + "|" + regexp.QuoteMeta(resolved)
+	inProject := regexp.MustCompile(`((?:^|[=\s'"\[])(?:-\w+)?)(?:` + either + `)($|[/\s'"\]])`)
+	for _, option := range options {
+		moved = append(moved, listItem.ReplaceAllStringFunc(option, func(item string) string {
+			return inProject.ReplaceAllString(item, "${1}"+offline.ProjectDir+"${2}")
+		}))
+	}
+	return moved
+}
+
+var listItem = regexp.MustCompile(`[^;:,]+`)
+
 func (c *initCommand) recipe(targets, options []string) ([]byte, error) {
-	script, err := c.script(targets, options)
+	dir, err := filepath.Abs(c.dir)
+	if err != nil {
+		return nil, err
+	}
+	resolved, _ := filepath.EvalSymlinks(dir) // script reports a directory that is not there
+	script, err := c.script(targets, movedOptions(options, dir, cmp.Or(resolved, dir)))
 	if err != nil {
 		return nil, err
 	}
@@ -151,6 +173,9 @@ func (c *initCommand) recipe(targets, options []string) ([]byte, error) {
 	whole := fields{"steps": fields{"configure": configure}, "outputs": outputs}
 	if c.platform != "" {
 		configure["platform"] = c.platform
+	}
+	if marks := offline.UpToDate(resolved); marks != "" {
+		configure["env"] = fields{offline.UpToDateVariable: marks}
 	}
 	if c.image != "" {
 		whole["image"] = c.image

@@ -1,7 +1,5 @@
 # A translated `make` misjudged a file among the sources
 
-Fixed for an edit under a computed rule. Open, with no fix possible, for an outdated file whose tool is absent.
-
 **Found by.** A reading of [the fix for edited targets](translation-replaced-an-edit.md).
 
 ## An edit under a computed rule
@@ -20,9 +18,15 @@ Both now demand the refusal, and then their file once the user has said which it
 
 ## An outdated file whose tool is absent
 
-**How it shows.** A generated file is outdated, no `.gitignore` names it, and the builder lacks its tool. It is used, as in 0.8, where ninja on the user's disk would fail.
+**How it showed.** A grammar was edited, and the builder lacked the tool that makes its parser. The old parser was used, as in 0.8.
 
-**Why no fix is possible.** Take a release that comes with its parser, and `touch` the grammar. Ninja builds the first tree and fails on the second. Content keeps no times, so both are one input, and must have one result.
-Only the absent tool could tell whether the bytes agree. Failing both was tried, and [refused ordinary releases](translation-replaced-an-edit.md). The result is that of ninja in the generator's step.
+**Cause.** That is the same input as a release that comes with its parser, and failing both had [refused ordinary releases](translation-replaced-an-edit.md).
 
-**Test.** `TestTranslatedMakeTakesNoOutdatedFileForAShippedOne`, expected to fail. To avoid it, remove the outdated file.
+**Fix.** They are made different inputs. `quarry init` sees the times, and puts a mark of each up-to-date target's sources into the generator's variables. A target whose tool is absent is kept only while its mark holds.
+Otherwise make tries its rule, and the failure gives the new mark.
+
+**Cost.** A recipe that was written by hand, or by an earlier `quarry init`, fails for such a release until it has the mark. So does any after the sources have changed.
+A mark covers only the sources that the makefile's text names. Automake's own rules are [still passed over](translation-unseen-comparisons.md).
+
+**Tests.** `TestTranslatedMakeTakesNoOutdatedFileForAShippedOne` and `TestInitNotesAShippedFileUntilItsSourceChanges`.
+The case "shipped" of `TestTranslatedMakeReplacesNoFileOnAGuess` had demanded the opposite of the first for the same input. It now demands the refusal, and the second demands the build.

@@ -11,7 +11,7 @@ Fixed. [Two guesses remained](translation-guessed-products.md).
 Makefiles in directories that a loop names were not read.
 
 **Fix.** The target is still made again, and the step fails by name if it comes out with other bytes while its prerequisites have not changed.
-Programs, objects, depfiles, declared outputs and ignored binary files are exempt. A target whose rule calls an absent tool is kept. All makefiles below one that calls `make` are read.
+Programs, objects, depfiles, declared outputs and ignored binary files are exempt. A target whose rule calls an absent tool is kept [if it is known to be up to date](translation-guessed-products.md). All makefiles below one that calls `make` are read.
 
 A `.gitignore` does not settle it, since many projects ignore the very `config.h` that users edit.
 

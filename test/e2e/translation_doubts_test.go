@@ -2,6 +2,7 @@ package e2e_test
 
 import (
 	"maps"
+	"strings"
 	"testing"
 
 	"github.com/quarrylabs/quarry/internal/testkit"
@@ -29,7 +30,7 @@ func TestTranslatedMakeReplacesNoFileOnAGuess(t *testing.T) {
 		"touched":            {makefile: copies, configure: "touch p/v/out"},
 		"up to date":         {makefile: copies, files: names{"p/v/in": "mine"}},
 		"always made":        {makefile: "out: in always\n\tcp in $@\nalways:\n"},
-		"shipped":            {makefile: "TOOL ?= no-such-tool -x\nout: in\n\t@echo making\n\t$(TOOL) in\n"},
+		"shipped":            {makefile: needsAnAbsentTool, failure: lacksTheTool}, // it could be outdated
 		"in a computed directory": {
 			makefile: "all:\n\tfor d in s*; do $(MAKE) -C $$d; done\n", failure: "make would replace /build/p/v/sub/out",
 			files: names{"p/v/sub/Makefile": copies, "p/v/sub/in": "new", "p/v/sub/out": "old"},
@@ -129,12 +130,47 @@ func TestTranslatedEdgesSucceedOnlyIfEveryOrderOfTwoSourcesAgrees(t *testing.T) 
 	}
 }
 
+const (
+	needsAnAbsentTool = "TOOL ?= no-such-tool -x\nout: in\n\t@echo making\n\t$(TOOL) in\n"
+	lacksTheTool      = "The builder lacks the tool that makes"
+)
+
 func TestTranslatedMakeTakesNoOutdatedFileForAShippedOne(t *testing.T) {
-	testkit.KnownBug(t, "translation-guessed-products", "exited with 0, not 1")
 	w := onShared(t)
 	vendored(t, "out: in; no-such-tool in").write(t, w)
 	w.Shell("touch -d yesterday work/p/v/out")
-	w.Quarry("build", "build.json^quarry").Expect(t, 1)
+	contains(t, "failure", w.BuildFails("step_failed", "build.json^quarry").Failure.Message, lacksTheTool)
+}
+
+func TestInitNotesAShippedFileUntilItsSourceChanges(t *testing.T) {
+	const call = " make -C ${CMAKE_SOURCE_DIR}/v"
+	for name, cmake := range map[string]string{
+		"edge":      "add_custom_target(v ALL" + call + ")",
+		"generator": "execute_process(COMMAND" + call + " COMMAND_ERROR_IS_FATAL ANY)",
+	} {
+		t.Run(name, func(t *testing.T) {
+			testkit.Need(t, "/usr/bin/make")
+			w := suiteCase{cmake: cmake, files: names{"v/Makefile": needsAnAbsentTool, "v/in": "1", "v/out": "2"}}.write(t)
+			initAfter := func(command string) {
+				w.Shell("cd p; rm build.json; " + command)
+				w.Quarry("init", "-C", "p").Expect(t, 0)
+			}
+			refusal := func() string {
+				message := w.BuildFails("step_failed", "p/build.json").Failure.Message
+				contains(t, "failure", message, lacksTheTool)
+				return message
+			}
+			initAfter("touch -d yesterday v/out")
+			refusal()
+			initAfter("touch v/out")
+			w.Build("p/build.json")
+			w.Write("p/v/in", "edited")
+			_, advice, _ := strings.Cut(refusal(), `add "`)
+			mark, _, _ := strings.Cut(advice, `"`)
+			w.Shell(`sed -i 's/UP_TO_DATE": "/&` + mark + ` /' p/build.json`)
+			w.Build("p/build.json")
+		})
+	}
 }
 
 func TestTranslatedCompileProbesALinkOutOfTheProject(t *testing.T) {

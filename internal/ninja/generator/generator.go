@@ -62,8 +62,9 @@ type Translation struct {
 	runs  map[*translate.Step]offline.Run
 	waits map[string]int // see waitFor
 
-	compared  []string // the paths that are named by edges which compare times
-	rehearsal offline.Rehearsal
+	compared   []string // the paths that are named by edges which compare times
+	callsMeson bool     // some edge needs its private records
+	rehearsal  offline.Rehearsal
 }
 
 // Translate changes nothing. Each of its errors is a fault of the project or of the request.

@@ -3,17 +3,20 @@ package generator
 // This file finds what only the generator can know of the project's tests.
 
 import (
+	"fmt"
 	"maps"
 	"os"
+	"os/exec"
 	"regexp"
 	"slices"
+	"strings"
 
 	"github.com/quarrylabs/quarry/internal/ninja/manifest"
 	"github.com/quarrylabs/quarry/internal/ninja/offline"
 	"github.com/quarrylabs/quarry/internal/ninja/suite"
 )
 
-var testedConfiguration = regexp.MustCompile(`ctest"? (?:.* )?-C (\S+)$`)
+var callsCTest = regexp.MustCompile(`/ctest\d*"? (.*)$`)
 
 // describeSuite must come before offline.Settle.
 func (x *Translation) describeSuite() (found offline.Suite) {
@@ -26,12 +29,18 @@ func (x *Translation) describeSuite() (found offline.Suite) {
 		for _, node := range manifest.Files([]*manifest.Node{target}) {
 			if node.Producer == nil {
 				continue
-			} else if match := testedConfiguration.FindStringSubmatch(x.command(node.Producer)); match != nil {
-				found.Configurations = append(found.Configurations, match[1])
+			} else if match := callsCTest.FindStringSubmatch(x.command(node.Producer)); match != nil {
+				split := exec.Command("/bin/sh", "-c", `printf '%s\0' ctest `+match[1])
+				split.Dir = x.Dir
+				words, err := split.Output()
+				if err != nil {
+					found.Error = fmt.Sprintf("cannot read CTest's arguments %s: %v", match[1], err)
+				}
+				found.Calls = append(found.Calls, strings.Split(strings.TrimSuffix(string(words), "\x00"), "\x00")[1:])
 			}
 		}
-		slices.Sort(found.Configurations)
-		found.Configurations = slices.Compact(found.Configurations)
+		slices.SortFunc(found.Calls, slices.Compare)
+		found.Calls = slices.CompactFunc(found.Calls, slices.Equal)
 	}
 	return found
 }

@@ -32,7 +32,7 @@ func (x *Translation) readSigns(u *unit, run *offline.Run) {
 		}
 	}
 	signs := skim.Command(strings.Join(commands, "\n"), x.Dir, step.DefaultDir)
-	run.Varies = run.Varies || signs.Builds
+	run.Varies, x.callsMeson = run.Varies || signs.Builds, x.callsMeson || signs.CallsMeson
 	if u.comparesTimes, u.usesCaches = signs.Compares, signs.Caches; signs.Compares {
 		x.compared = append(x.compared, signs.Named()...)
 	}

@@ -61,7 +61,7 @@ func (x *Translation) writeParts(file string) (map[string]string, error) {
 	tests := x.describeSuite()
 	program, err := os.Executable()
 	if err == nil {
-		err = offline.Settle()
+		err = offline.Settle(x.callsMeson || tests.CallsMeson())
 	}
 	if err == nil {
 		err = x.plan.NoteGenerator(parts, x.compared)
@@ -136,9 +136,18 @@ func (x *Translation) aliases(offers []translate.Offer) (aliases []translate.Off
 		}
 		if files := manifest.Files([]*manifest.Node{target}); len(files) == 1 && byName[files[0].Path].Maker != nil {
 			alias := byName[files[0].Path]
-			alias.Name = target.Path
+			alias.Name, alias.Path = target.Path, x.locate(x.versioned(files[0]).Path)
 			aliases = append(aliases, alias)
 		}
 	}
 	return aliases
+}
+
+// versioned returns the file to which one of CMake's commands links a node, or else the node.
+// For a target with a VERSION, that link alone would be of no use.
+func (x *Translation) versioned(node *manifest.Node) *manifest.Node {
+	if edge := node.Producer; len(edge.Inputs) == 1 && strings.Contains(x.command(edge), " -E cmake_symlink_") {
+		return edge.Inputs[0]
+	}
+	return node
 }

@@ -11,9 +11,8 @@ import (
 	"os"
 	"path"
 	"slices"
-	"strings"
+	"syscall"
 
-	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/ninja/skim"
 	"github.com/quarrylabs/quarry/internal/step"
 )
@@ -27,6 +26,7 @@ const (
 	ofTarget
 	ofObject
 	ofArchive
+	ofLibrary
 	ofOutput
 )
 
@@ -34,7 +34,7 @@ func (a age) time() int64 { return stagedTime - int64(a)*60*tick }
 
 var agesByEnding = map[string]age{
 	".o": ofObject, ".lo": ofObject, ".obj": ofObject, ".class": ofObject, ".gch": ofObject,
-	".a": ofArchive, ".la": ofArchive, ".so": ofArchive, ".jar": ofArchive,
+	".a": ofArchive, ".la": ofArchive, ".so": ofLibrary, ".jar": ofArchive,
 }
 
 // buildMarks are the files that tools put at the top of a build directory.
@@ -45,7 +45,11 @@ type products struct {
 	found   survey
 	signs   *skim.Signs
 	outputs []string
-	ignores map[string][]string // the lines of .gitignore, by directory
+	// isDeaf says that the command runs in another process, so nothing can listen to its make.
+	isDeaf bool
+
+	ignores ignores
+	built   map[string]bool // by directory
 }
 
 func (p *products) ageOf(file string) age {
@@ -62,20 +66,28 @@ func (p *products) ageOf(file string) age {
 	return ofSource
 }
 
-// canBeMade is false for a file that a release comes with so that its users need no tool for it.
 func (p *products) canBeMade(file string) bool {
 	recipe := p.signs.RecipeOf(file)
-	return recipe != nil && !p.signs.LacksTool(recipe)
+	return recipe != nil && (!p.signs.LacksTool(recipe) || !isUpToDate(file, recipe))
 }
 
 // isLeftOver reports whether a path is in a build directory or an output, or is one that git would ignore.
 func (p *products) isLeftOver(name string) bool {
-	return isAtOrBelow(name, p.isBuilt) || isAtOrBelow(name, p.isIgnored)
+	return isAtOrBelow(name, p.isBuilt) ||
+		isAtOrBelow(name, func(name string) bool { return p.ignores.name(name, p.found[Path(name)].kind.IsDir()) })
 }
 
+// isBuilt does not go by the survey, since the result depends on what it finds.
 func (p *products) isBuilt(name string) bool {
-	has := func(entry string) bool { _, found := p.found[Path(name+"/"+entry)]; return found }
-	return slices.ContainsFunc(buildMarks, has) && !has("CMakeLists.txt") || slices.Contains(p.outputs, name)
+	if _, known := p.built[name]; !known && p.found[Path(name)].kind.IsDir() {
+		p.built[name] = isBuildDir(name, func(file string) bool { return syscall.Access(file, syscall.F_OK) == nil })
+	}
+	return p.built[name] || slices.Contains(p.outputs, name)
+}
+
+func isBuildDir(dir string, exists func(string) bool) bool {
+	has := func(entry string) bool { return exists(dir + "/" + entry) }
+	return slices.ContainsFunc(buildMarks, has) && !has("CMakeLists.txt")
 }
 
 func isAtOrBelow(name string, matches func(string) bool) bool {
@@ -87,75 +99,121 @@ func isAtOrBelow(name string, matches func(string) bool) bool {
 	return false
 }
 
-// isIgnored knows "**" only at the start of a pattern.
-func (p *products) isIgnored(name string) bool {
-	for dir := path.Dir(name); dir != "/"; dir = path.Dir(dir) {
-		if _, found := p.found[Path(dir+"/.gitignore")]; found && p.ignores[dir] == nil {
-			text, _ := os.ReadFile(dir + "/.gitignore") // git too passes over one that it cannot read
-			p.ignores[dir] = strings.Split(string(text), "\n")
-		}
-		for _, line := range slices.Backward(p.ignores[dir]) {
-			pattern, keeps := strings.CutPrefix(strings.TrimRight(line, "/ \r"), "!")
-			pattern, subject := strings.TrimPrefix(pattern, "**/"), path.Base(name)
-			if strings.Contains(pattern, "/") {
-				pattern, subject = strings.TrimPrefix(pattern, "/"), name[len(dir)+1:]
-			}
-			if matches, _ := path.Match(pattern, subject); matches {
-				return !keeps
-			}
-		}
-	}
-	return false
-}
-
 // An aging is what ageProducts has done, and what it could not decide.
 type aging struct {
-	aged   map[Path]bool
+	times  map[Path]int64
 	doubts doubts
 	ties   []tie
 }
 
+func (a *aging) has(path Path) bool { return a.times[path] != 0 }
+
 // ageProducts follows replay. outputs are those that are declared.
 func (h history) ageProducts(signs *skim.Signs, outputs []string) (*aging, error) {
-	a := &aging{aged: map[Path]bool{}}
-	a.doubts = doubts{map[string][]string{}, map[string]content.Digest{}, map[string]bool{}}
-	if !signs.Compares && len(outputs) == 0 {
-		return a, nil
+	const always = "CMAKE_INSTALL_ALWAYS" // or else CMake installs no file over another that has the same time
+	if signs.Installs && os.Getenv(always) == "" {
+		if err := os.Setenv(always, "1"); err != nil {
+			return nil, err
+		}
+	}
+	if !signs.Compares && !signs.Copies && len(outputs) == 0 {
+		return &aging{}, nil
 	}
 	found, err := takeSurvey([]string{step.DefaultDir}, func(Path) bool { return false })
 	if err != nil {
 		return nil, err
 	}
-	p, files := products{found, signs, outputs, map[string][]string{}}, slices.Sorted(maps.Keys(found))
-	for _, file := range files {
-		signs.Consider(string(file))
+	a, err := (&products{found: found, signs: signs, outputs: outputs}).age(h)
+	for _, pair := range signs.Pairs() {
+		if err == nil {
+			err = h.checkOrder(pair[0], pair[1], &a.ties)
+		}
 	}
-	canListen := signs.Builds && !signs.Mentions(makefilesVariable) // a makefile's own value would be exported
-	for _, file := range files {
-		if !found[file].kind.IsRegular() || !h.hasSourcesTime(file) {
+	return a, err
+}
+
+func (p *products) age(past history) (_ *aging, err error) {
+	a := &aging{times: map[Path]int64{}, doubts: newDoubts()}
+	if p.ignores, p.built = (ignores{}), map[string]bool{}; p.signs.Compares || len(p.outputs) > 0 {
+		p.choose(past, a)
+		p.followRules(a.times)
+	}
+	if p.signs.Copies {
+		p.spread(past, a.times)
+	}
+	for file, time := range a.times {
+		err = cmp.Or(err, setTime(file, time))
+	}
+	return a, err
+}
+
+// choose finds the products, and those of them that may be edits.
+func (p *products) choose(past history, a *aging) {
+	paths := slices.Sorted(maps.Keys(p.found))
+	for _, dir := range paths {
+		if p.found[dir].kind.IsDir() {
+			p.signs.Consider(string(dir))
+		}
+	}
+	canListen := p.signs.Builds && !p.signs.Mentions(makefilesVariable) // a makefile's own value would be exported
+	inTarget := map[string]*skim.Recipe{}                               // for directories that are targets, or in one
+	for _, file := range paths {
+		name, kind := string(file), p.found[file].kind
+		if !past.hasSourcesTime(file) || !kind.IsRegular() && !kind.IsDir() {
 			continue
 		}
-		minutes := p.ageOf(string(file))
-		if minutes == ofTarget && p.mayBeHandmade(string(file)) {
-			a.doubts.add(string(file), signs.RecipeOf(string(file)).Sources, h)
-		} else if name := string(file); minutes != ofSource && canListen && !isAtOrBelow(name, p.isBuilt) {
-			a.doubts.remember(name) // make may name it as a prerequisite, too
-			if minutes == ofLeftOver && p.mayBeHandmade(name) {
-				a.doubts.ignored[name] = true
+		recipe, minutes := inTarget[path.Dir(name)], ofSource
+		if kind.IsRegular() {
+			minutes = p.ageOf(name)
+		} else if p.canBeMade(name) && len(p.signs.RecipeOf(name).Sources) > 0 {
+			minutes = ofTarget
+		}
+		if minutes == ofTarget {
+			if recipe = p.signs.RecipeOf(name); p.signs.LacksTool(recipe) {
+				a.doubts.unmakable[name] = markOf(name, recipe)
 			}
+		}
+		switch {
+		case kind.IsDir():
+			inTarget[name] = recipe
+		case (minutes == ofTarget || minutes == ofSource) && recipe != nil && p.mayBeHandmade(name):
+			a.doubts.add(name, recipe.Sources, past)
+		case minutes == ofSource || !canListen && !p.isDeaf || isAtOrBelow(name, p.isBuilt):
+		case minutes != ofLeftOver || !p.mayBeHandmade(name):
+			a.doubts.remember(name) // make may name it as a prerequisite
+		case p.isDeaf: // an edit would be lost unseen
+			continue
+		default:
+			a.doubts.remember(name)
+			a.doubts.ignored[name] = true
 		}
 		if minutes != ofSource {
-			if a.aged[file], err = true, setTime(file, minutes.time()); err != nil {
-				return nil, err
+			a.times[file] = minutes.time()
+		}
+	}
+}
+
+// followRules makes each product older than those that it is made from, which may be prebuilt and so stay old.
+func (p *products) followRules(times map[Path]int64) {
+	visited := map[Path]bool{}
+	var visit func(Path)
+	visit = func(file Path) {
+		if visited[file] {
+			return
+		}
+		visited[file] = true
+		if recipe := p.signs.RecipeOf(string(file)); recipe != nil {
+			for _, source := range recipe.Sources {
+				if times[Path(source)] != 0 {
+					visit(Path(source))
+					times[file] = min(times[file], times[Path(source)]-tick)
+				}
 			}
 		}
 	}
-	for _, pair := range signs.Pairs() {
-		if err := h.checkOrder(pair[0], pair[1], &a.ties); err != nil {
-			return nil, err
-		}
+	for _, file := range slices.Sorted(maps.Keys(times)) {
+		visit(file)
 	}
-	return a, nil
 }
 
 func (h history) hasSourcesTime(file Path) bool {

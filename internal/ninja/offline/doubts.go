@@ -4,8 +4,10 @@ package offline
 
 import (
 	"bytes"
+	"cmp"
 	"debug/elf"
 	"fmt"
+	"maps"
 	"os"
 	"path"
 	"slices"
@@ -17,9 +19,15 @@ import (
 // doubts are about the files among the sources that make is led to write again. On the user's disk, such a target may
 // be outdated, or else edited by hand and newer. That matters only if it comes out differently.
 type doubts struct {
-	sources map[string][]string // by target
-	digests map[string]content.Digest
-	ignored map[string]bool // by git, and with no rule in sight: see listen
+	Sources map[string][]string // by target
+	Digests map[string]content.Digest
+
+	ignored   map[string]bool   // by git, and with no rule in sight: see listen
+	unmakable map[string]string // the mark of each target whose tool is absent: see shipped.go
+}
+
+func newDoubts() doubts {
+	return doubts{map[string][]string{}, map[string]content.Digest{}, map[string]bool{}, map[string]string{}}
 }
 
 // mayBeHandmade reports whether a target could be the user's own work. Compilers' files are not.
@@ -38,32 +46,49 @@ func (d doubts) add(target string, sources []string, past history) {
 	if slices.ContainsFunc(sources, isNew) {
 		return
 	}
-	d.sources[target] = sources
+	d.Sources[target] = sources
 	for _, file := range append([]string{target}, sources...) {
 		d.remember(file)
 	}
 }
 
 func (d doubts) remember(file string) {
-	if _, known := d.digests[file]; !known {
+	if _, known := d.Digests[file]; !known {
 		text, _ := os.ReadFile(file) // a directory has none
-		d.digests[file] = content.Sum(text)
+		d.Digests[file] = content.Sum(text)
 	}
 }
 
 func (d doubts) hasChanged(file string) bool {
-	if _, known := d.digests[file]; !known { // only make has named it
+	if _, known := d.Digests[file]; !known { // only make has named it
 		info, err := os.Stat(file)
 		return err != nil || info.ModTime().UnixNano() > stagedTime
 	}
 	text, err := os.ReadFile(file)
-	return err == nil && content.Sum(text) != d.digests[file]
+	return err == nil && content.Sum(text) != d.Digests[file]
 }
 
-// check follows the command.
+// judge follows the command, and takes its error.
+func (d doubts) judge(failure error) error {
+	if failure = cmp.Or(d.check(), failure); failure == nil || len(d.unmakable) == 0 {
+		return failure
+	}
+	return fmt.Errorf("the command has failed (%s). %s", failure.Error(), d.advice())
+}
+
+func (d doubts) advice() string {
+	if len(d.unmakable) == 0 {
+		return ""
+	}
+	return fmt.Sprintf("The builder lacks the tool that makes %s, and sources keep no times; "+
+		`if that is up to date, add %q to the generator's variable %s, as "quarry init" does`,
+		strings.Join(slices.Sorted(maps.Keys(d.unmakable)), ", "),
+		strings.Join(slices.Sorted(maps.Values(d.unmakable)), " "), UpToDateVariable)
+}
+
 func (d doubts) check() error {
 	var replaced []string
-	for target, sources := range d.sources {
+	for target, sources := range d.Sources {
 		if d.hasChanged(target) && !slices.ContainsFunc(sources, d.hasChanged) {
 			replaced = append(replaced, target)
 		}

@@ -1,7 +1,6 @@
 package offline
 
 import (
-	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -43,13 +42,13 @@ func Main() {
 	case len(args) == 2 && args[0] == listVerb:
 		err = given(args[1], Listing.write)
 	case len(args) == 2 && args[0] == testVerb:
-		err = given(args[1], testRun.do)
+		err = runListed(args[1])
 	case len(args) == 1 && args[0] == inOrderVerb:
 		err = runInOrder()
 	case len(args) == 1 && args[0] == resultVerb:
 		err = makeResult()
 	case len(args) == 1 && args[0] == WatchVerb:
-		err = WatchLinks()
+		err = Watch()
 	case len(args) == 1 && args[0] == checkVerb:
 		_, err = check()
 	case len(args) > 0 && args[0] == removeVerb:
@@ -237,7 +236,7 @@ func (r Run) executeAndNote(command []string) error {
 		return err
 	}
 	ofBuild := func(path Path) bool {
-		return past[path].Path != "" || sources.aged[path] || step.Within(string(path), dir) ||
+		return past[path].Path != "" || sources.has(path) || step.Within(string(path), dir) ||
 			named[filepath.Base(string(path))]
 	}
 	inTemp, err := listTemp(func(cache Path) bool { return !borrowed.entries[cache] })
@@ -262,9 +261,10 @@ func (r Run) executeAndNote(command []string) error {
 	execute := func() error {
 		return sources.doubts.listen(func() error { return alikeInEveryOrder(sources.ties, ofBuild, once) })
 	}
-	if err := before.strayLinks(past).around(func() error { return borrowed.around(execute) }); err != nil {
-		return cmp.Or(sources.doubts.check(), err)
-	} else if err := sources.doubts.check(); err != nil {
+	err = before.strayLinks(past).around(func() error { return borrowed.around(execute) })
+	if err := sources.doubts.judge(err); err != nil {
+		return err
+	} else if err := sources.levelCopies(); err != nil {
 		return err
 	}
 	if lookAt(temp).Mode() != plan.TempMode {

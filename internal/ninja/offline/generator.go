@@ -49,8 +49,9 @@ var unrepeatable = regexp.MustCompile(`/(` +
 	`meson-private/((build|install|meson_test_setup|meson_benchmark_setup)\.dat(\.prev)?|__CMake_compiler_info__|cmake_[^/]+/)` +
 	`)/?$`)
 
-// Settle makes what the generator has written the same in each run. It leaves the generator's inputs alone.
-func Settle() error {
+// Settle makes what the generator has written the same in each run. It leaves the generator's inputs alone,
+// and Meson's private records if they are needed.
+func Settle(callsMeson bool) error {
 	found, err := takeSurvey([]string{step.DefaultDir}, everything)
 	if err != nil {
 		return err
@@ -58,6 +59,8 @@ func Settle() error {
 	for path, seen := range found {
 		switch name := string(path); {
 		case seen.kind&fs.ModeSymlink != 0 || seen.info.ModTime().Unix() == blobs.FixedTime: // a link or an input
+		case callsMeson && (strings.Contains(name, "/meson-private/") || strings.Contains(name, "/meson-info/")) &&
+			!pickledCommand.MatchString(name):
 		case strings.HasSuffix(name, "/meson-private/coredata.dat"): // the manifest depends on it, and may be translated again
 			err = errors.Join(os.Truncate(name, 0), os.Chtimes(name, time.Time{}, seen.info.ModTime()))
 		case unrepeatable.MatchString(name) || seen.kind.IsDir() && unrepeatable.MatchString(name+"/"):

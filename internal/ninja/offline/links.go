@@ -19,16 +19,14 @@ import (
 	"github.com/quarrylabs/quarry/internal/step"
 )
 
-// WatchVerb is the argument with which a generator has the program call WatchLinks.
-const WatchVerb = "--watch-links"
-
-// watchedFile has the strayLinks from then until the translation.
-const watchedFile = temp + "/.quarry-links"
-
 // editorsDatabase is a file of the user's own build directory, to which projects keep a link for editors.
 const editorsDatabase = "compile_commands.json"
 
-// strayLinks are links among the sources that lead out of their project, and to nothing.
+// ProjectDir is where the generator of "quarry init" has the sources.
+const ProjectDir = step.DefaultDir + "/project"
+
+// strayLinks are links among the sources that lead out of their project: to nothing, or to a directory of the step's
+// that has nothing to do with the user's.
 type strayLinks []Path
 
 func isStray(link Path) bool {
@@ -37,14 +35,18 @@ func isStray(link Path) bool {
 	target, err := os.Readlink(name)
 	if err != nil || !isInput || filepath.Base(target) == editorsDatabase {
 		return false
-	} else if !filepath.IsAbs(target) {
+	}
+	isRelative := !filepath.IsAbs(target)
+	if isRelative {
 		target = filepath.Join(filepath.Dir(name), target)
 	}
 	project := step.DefaultDir
 	if top, _, isBelow := strings.Cut(inTree, "/"); isBelow {
 		project += "/" + top
 	}
-	return !step.Within(target, project) && syscall.Access(name, syscall.F_OK) != nil
+	isStepsOwn := isRelative && (!step.Within(target, step.DefaultDir) ||
+		project == ProjectDir && target == step.DefaultDir)
+	return !step.Within(target, project) && (isStepsOwn || syscall.Access(name, syscall.F_OK) != nil)
 }
 
 func (s survey) strayLinks(past history) (links strayLinks) {
@@ -121,29 +123,4 @@ func strayError(link Path) error {
 	target, _ := os.Readlink(string(link)) // the link's name says enough
 	return fmt.Errorf("the link %s leads out of the project, to %s, which no step has; "+
 		"add that to the generator's inputs, or remove the link", link, target)
-}
-
-// WatchLinks lets the translation tell whether the commands that come before it use a link out of the project.
-func WatchLinks() error {
-	if !InStep() || lookAt(watchedFile) != nil {
-		return nil
-	}
-	found, err := takeSurvey([]string{step.DefaultDir}, func(Path) bool { return false })
-	if err != nil {
-		return err
-	}
-	links := found.strayLinks(nil)
-	return errors.Join(links.watch(), writeJSON(watchedFile, links))
-}
-
-// CheckLinks ends what WatchLinks has begun, if the generator called that. It returns a link that was used, or "".
-func (p *Plan) CheckLinks() (Path, error) {
-	var links strayLinks
-	if err := readJSON(watchedFile, &links); errors.Is(err, fs.ErrNotExist) {
-		return "", nil
-	} else if err != nil {
-		return "", err
-	}
-	p.Watched = true
-	return links.used(), os.Remove(watchedFile)
 }

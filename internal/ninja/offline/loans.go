@@ -112,7 +112,17 @@ func (c Change) carry(from, to string) error {
 	} else if c.Mode.IsDir() {
 		return os.MkdirAll(to, 0o777)
 	}
-	return copyEntry(from, to)
+	if err := os.MkdirAll(filepath.Dir(to), 0o777); err != nil {
+		return err
+	} else if !c.Mode.IsRegular() {
+		return os.Symlink(contentOf(Path(from)), to)
+	}
+	file, err := os.Open(from)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	return create(to, 0o644, file)
 }
 
 func (l loan) copyTo(dir string) (err error) {

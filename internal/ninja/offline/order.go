@@ -13,6 +13,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/quarrylabs/quarry/internal/ninja/suite"
 	"github.com/quarrylabs/quarry/internal/step"
@@ -55,7 +56,7 @@ func (l Listing) addOrder(steps map[string]any, built string, tests []testStep) 
 	last := maps.Clone(l.Step)
 	last["layers"], last["inputs"] = []string{built}, map[string]any{PartsMount + "/" + sharersDir: answers}
 	last["run"], last["reproducible"] = []string{PartsDir + "/" + ProgramFile, inOrderVerb}, false
-	steps[inOrderStep] = last
+	last["reports"], steps[inOrderStep] = tests[0].fields["reports"], last
 	return partOf(inOrderStep, passedDir)
 }
 
@@ -94,17 +95,18 @@ func noteTraces(wasPrepared func(Path) bool, test func() error) error {
 	}
 	changed := []Path{temp + "/unknown"}                  // every test looks at all that it is given in /tmp
 	if after, err := before.again(writable); err == nil { // a test may leave a directory that cannot be listed
-		logs, _ := filepath.Abs(suite.LogsDir) // without a working directory there are none
+		dir, _ := os.Getwd() // without one there are no logs
 		changed = slices.DeleteFunc(after.differences(before), func(path Path) bool {
-			return step.Within(string(path), logs) || string(path) == filepath.Dir(logs) || isBytecode(string(path))
+			return suite.IsLog(strings.TrimPrefix(string(path), dir+"/")) || isBytecode(string(path))
 		})
 	}
 	return writeTraces(changed)
 }
 
+const bytecodeDir = "__pycache__"
+
 func isBytecode(path string) bool {
-	const dir = "__pycache__"
-	return filepath.Base(path) == dir || filepath.Base(filepath.Dir(path)) == dir
+	return filepath.Base(path) == bytecodeDir || filepath.Base(filepath.Dir(path)) == bytecodeDir
 }
 
 // writeTraces takes sorted paths.

@@ -45,7 +45,7 @@ type Plan struct {
 	System string
 	// TempMode is that of /tmp itself, as the generator left it.
 	TempMode fs.FileMode
-	// Watched says that the generator has called WatchLinks.
+	// Watched says that the generator has called Watch.
 	Watched bool `json:",omitempty"`
 	// Own are the files of the translation itself, which ninja's edges would not find.
 	Own   []string

@@ -34,7 +34,7 @@ func (d doubts) listen(run func() error) error {
 	rules, err := os.ReadFile(remadeFile)
 	for rule := range strings.Lines(string(rules)) {
 		if files := strings.Fields(rule); len(files) > 1 && d.ignored[files[0]] {
-			d.sources[files[0]] = files[1:]
+			d.Sources[files[0]] = files[1:]
 		}
 	}
 	return errors.Join(failure, err, os.Remove(listenerFile), os.Remove(remadeFile))

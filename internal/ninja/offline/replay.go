@@ -189,11 +189,15 @@ func rewrite(name string, mode fs.FileMode) error {
 	if err := os.Remove(name); err != nil {
 		return err
 	}
+	return create(name, mode, old)
+}
+
+func create(name string, mode fs.FileMode, data io.Reader) error {
 	file, err := os.Create(name)
 	if err != nil {
 		return err
 	}
-	_, err = io.Copy(file, old)
+	_, err = io.Copy(file, data)
 	return errors.Join(err, file.Chmod(mode), file.Close())
 }
 

@@ -4,7 +4,7 @@ package offline
 // follows all edges, lists them. A test reads no plan, so it runs again only if a file that it uses has changed.
 
 import (
-	"cmp"
+	"encoding/json"
 	"errors"
 	"io/fs"
 	"maps"
@@ -29,6 +29,7 @@ const (
 	TestsRecipeFile = "tests.json"
 
 	marksFile = "marks.json" // the history of the files that are more than bytes
+	runsDir   = "runs"       // each testRun under its Key, since one may be too long for an argument
 	testDir   = "test"       // a test's own
 	passedDir = testDir + "/passed"
 )
@@ -55,10 +56,15 @@ type testRun struct {
 
 // A Suite is what the first generator knows of the tests.
 type Suite struct {
-	OfMeson        bool         `json:",omitempty"`
-	Tests          []suite.Test `json:",omitempty"` // Meson's
-	Error          string       `json:",omitempty"` // for the builds that ask for tests
-	Configurations []string     `json:",omitempty"` // see suite.OfCMake
+	OfMeson bool         `json:",omitempty"`
+	Tests   []suite.Test `json:",omitempty"` // Meson's
+	Error   string       `json:",omitempty"` // for the builds that ask for tests
+	Calls   [][]string   `json:",omitempty"` // see suite.OfCMake
+}
+
+// CallsMeson reports whether a test needs Meson's private records.
+func (s Suite) CallsMeson() bool {
+	return slices.ContainsFunc(s.Tests, func(test suite.Test) bool { return signsOf(test).CallsMeson })
 }
 
 // Write puts the suite among the parts in a directory.
@@ -74,7 +80,7 @@ func findTests() ([]suite.Test, error) {
 	case known.OfMeson:
 		return known.Tests, nil
 	}
-	return suite.OfCMake(known.Configurations)
+	return suite.OfCMake(known.Calls)
 }
 
 func (l Listing) write() error {
@@ -96,8 +102,8 @@ func (l Listing) write() error {
 	if err != nil {
 		return err
 	}
-	tests, err := findTests()
-	if err != nil {
+	var tests []suite.Test
+	if err := links.around(func() (err error) { tests, err = findTests(); return err }); err != nil {
 		return err
 	}
 	const tree, all = "|built", "|passed"
@@ -125,7 +131,12 @@ func (l Listing) write() error {
 			run.Test.Command, run.Test.Dir = nil, ""
 		}
 		name, fields := "test "+strings.NewReplacer("%", "%25", "^", "%5E").Replace(test.Name), maps.Clone(l.Step)
-		fields["layers"], fields["run"] = []string{tree + "^out"}, callWith(testVerb, run)
+		text, _ := json.Marshal(run) // it has no field that can fail
+		if err := writePart(runsDir, string(text), text); err != nil {
+			return err
+		}
+		fields["layers"] = []string{tree + "^out"}
+		fields["run"] = []string{PartsDir + "/" + ProgramFile, testVerb, Key(string(text))}
 		fields["reports"] = map[string]string{suite.ReportFile: filepath.Join(PartsMount, testDir, suite.ReportFile)}
 		fields["reproducible"] = false // all that it writes is its output, and logs hold the clock
 		steps[name], passed[entryName(test.Name)] = fields, partOf(name, passedDir)
@@ -164,7 +175,12 @@ func (p *Plan) wholeHistory() (history, error) {
 func (h history) writeMarks() error {
 	var marks []Change
 	for _, path := range slices.Sorted(maps.Keys(h)) {
-		if c := h[path]; c.isMoreThanBytes() || c.Time != nil && *c.Time != stagedTime ||
+		c := h[path]
+		if bytecode := h[Path(filepath.Dir(string(path))+"/"+bytecodeDir)]; bytecode.Path != "" && c.Time == nil &&
+			filepath.Ext(string(path)) == ".py" { // that may be of a source which this file has replaced
+			c.Time = new(stagedTime + tick)
+		}
+		if c.isMoreThanBytes() || c.Time != nil && *c.Time != stagedTime ||
 			c.Mode.IsDir() && c.Mode != fs.ModeDir|0o755 {
 			marks = append(marks, Change{Path: path, Mode: c.Mode, Time: c.Time, Attributes: c.Attributes, Inode: c.Inode})
 		}
@@ -207,7 +223,18 @@ func (t testRun) replay() (history, error) {
 	if err != nil {
 		return nil, err
 	}
-	return past, past.replay(&times)
+	if err := past.replay(&times); err != nil {
+		return nil, err
+	}
+	return past, past.writeLog()
+}
+
+func runListed(key string) error {
+	var run testRun
+	if err := readJSON(filepath.Join(PartsDir, runsDir, key), &run); err != nil {
+		return err
+	}
+	return run.do()
 }
 
 func (t testRun) do() error {
@@ -222,12 +249,12 @@ func (t testRun) do() error {
 	if err != nil {
 		return err
 	}
-	wasPrepared := func(path Path) bool { return past[path].Path != "" || sources.aged[path] }
+	wasPrepared := func(path Path) bool { return past[path].Path != "" || sources.has(path) }
 	run := func() error {
 		return sources.doubts.listen(func() error { return inEveryOrder(sources.ties, t.runTest) })
 	}
 	err = t.Links.around(func() error { return noteTraces(wasPrepared, run) })
-	return cmp.Or(sources.doubts.check(), err)
+	return sources.doubts.judge(err)
 }
 
 func (t testRun) runTest() error { return t.Test.Run(filepath.Join(PartsDir, testDir), t.execute) }

@@ -5,6 +5,7 @@ package skim
 import (
 	"os/exec"
 	"path"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
@@ -57,13 +58,42 @@ func (s *Signs) readMakefiles(text string) {
 	}
 }
 
-// Consider adds the rules of a file, if it is a makefile below one that calls make. That may compute where it goes.
-func (s *Signs) Consider(file string) {
-	reaches := func(m makefile) bool { return m.recurses && step.Within(file, m.dir) }
-	if slices.Contains(makefileNames, path.Base(file)) && !slices.Contains(s.scripts, file) &&
-		slices.ContainsFunc(s.makefiles, reaches) {
-		s.makefiles = append(s.makefiles, makefile{dir: path.Dir(file), rules: rulesOf(textOf(file))})
+// Consider adds the rules of a directory's makefiles, if it is below one that calls make, perhaps in a loop.
+func (s *Signs) Consider(dir string) {
+	if !slices.ContainsFunc(s.makefiles, func(m makefile) bool { return m.recurses && step.Within(dir, m.dir) }) {
+		return
 	}
+	for _, name := range makefileNames {
+		if file := dir + "/" + name; !slices.Contains(s.scripts, file) && exists(file) {
+			s.makefiles = append(s.makefiles, makefile{dir: dir, rules: rulesOf(textOf(file))})
+		}
+	}
+}
+
+// MakesIn reports whether a file lies beside or below one of the command's makefiles.
+func (s *Signs) MakesIn(file string) bool {
+	return slices.ContainsFunc(s.makefiles, func(m makefile) bool { return step.Within(file, m.dir) })
+}
+
+// Generated returns, if a file is a makefile or the template of one, those of its targets that exist and need a tool.
+func Generated(file string) map[string]*Recipe {
+	dir, targets := path.Dir(file), map[string]*Recipe{}
+	if !slices.Contains(makefileNames, strings.TrimSuffix(path.Base(file), ".in")) && path.Ext(file) != ".mk" {
+		return nil
+	}
+	s := &Signs{makefiles: []makefile{{dir: dir, rules: rulesOf(textOf(file))}}}
+	for _, r := range s.makefiles[0].rules {
+		if len(r.tools) == 0 {
+			continue
+		}
+		found, _ := filepath.Glob(inDir(dir, strings.Replace(r.target, "%", "*", 1))) // a bad pattern names nothing
+		for _, target := range found {
+			if recipe := s.RecipeOf(target); recipe != nil && len(recipe.tools) > 0 {
+				targets[target] = recipe
+			}
+		}
+	}
+	return targets
 }
 
 type variables map[string]string
@@ -157,6 +187,9 @@ func (s *Signs) sourcesOf(r rule, dir, stem string) (files []string) {
 		name := strings.Replace(source, "%", stem, 1)
 		if file := inDir(dir, name); exists(file) || plainName.MatchString(name) && s.isTarget(name) {
 			files = append(files, file)
+		} else if strings.Contains(name, "*") { // perhaps the last argument of $(wildcard)
+			found, _ := filepath.Glob(strings.TrimSuffix(file, ")")) // a bad pattern names nothing
+			files = append(files, found...)
 		}
 	}
 	return files

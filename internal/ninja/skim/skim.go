@@ -19,17 +19,23 @@ import (
 const (
 	word = `[^\s'"=<>|&;(){}\[\],$\\` + "`]+"
 	// start comes before the name of a program, in a shell, in CMake, or in a list of arguments.
-	start = "(?m)(?:^|[;&|({'\"`]|\\s--\\s|" +
-		`\b(?:exec|if|then|else|do|env|nice|time|xargs|COMMAND|(?:timeout|chdir|flock) \S+)\s)[\s'"@]*(?:\w+=\S*\s+)*`
-	anyDir = `(?:[^\s'"]*/)?`
+	start = "(?m)(?:^|[;&|({'\"`]|\\s--\\s|\\)\\s|" +
+		`\b(?:exec|if|then|else|do|COMMAND)\s|` + launcher + `)[\s'"@]*(?:` + setting + `\s+)*`
+	launcher = `\b(?:env|(?:io)?nice|time|xargs|nohup|stdbuf|taskset|emmake|(?:timeout|chdir|flock) \S+)\s+` +
+		`(?:(?:-\S+|\d\S*|[A-Z_]+|` + setting + `)\s+)*`
+	setting = `(?:\w+=(?:"[^"\n]*"|'[^'\n]*'|\\.|\S)*|"\w+=[^"\n]*"|'\w+=[^'\n]*')`
+	anyDir  = `(?:[^\s'"]*/)?`
 	// call is the rest of one simple command, up to a space.
 	call = `['"]?[ ,](?:[^;&|\n]*[ '"])?`
 )
 
 var (
 	builds = regexp.MustCompile(start + anyDir +
-		`(?:[gb]?make|ninja|samu|cargo|scons|mvn|ant|b2|\$[{(]?\w*MAKE(?:_PROGRAM)?(?::-\w+)?[})]?)(?:$|[\s'";&|)])|` +
-		`[\s'";]--build(?:-and-test)?[\s'";]|\bbuild_ext\b|\bmeson\W+(?:compile|install)\b`)
+		`(?:[gb]?make|ninja|samu|cargo|scons|mvn|ant|b2|\$[{(]?\w*MAKE(?:_PROGRAM)?(?::-\w+)?[})]?)(?:$|[\s'";&|),])|` +
+		`[\s'";]--build(?:-and-test)?[\s'";]|\bbuild_ext\b|\bmeson\W+(?:compile|install)\b|` +
+		`\sg?make\s+(?:-[Cfj]|--directory)|/bin/g?make(?:$|[\s'"])`)
+	installs = regexp.MustCompile(`--install\b|\bcmake_install\.cmake`)
+	meson    = regexp.MustCompile(`(?i:\bmeson)\W+(?:compile|install|test|configure|introspect|devenv|dist)\b`)
 	compares = regexp.MustCompile(`\b(?:cp|mv|zip|unzip|tar)` + call + `(?:-[a-zA-Z]*u[a-zA-Z]*|--update|--freshen)\b|` +
 		`\s-[no]t\s|-[ac]?newer|\brsync\b|\bls` + call + `-[a-zA-Z1]*t|IS_NEWER_THAN|(?i:file\s*\(\s*TIMESTAMP)|` +
 		`\b(?:getmtime|st_mtime)|\.mtime|\bstat` + call + `\S*%\.?\d*[Yy]|\s-M\s*[$"']|` +
@@ -50,11 +56,15 @@ const maxScriptBytes, maxScripts, maxDirs = 1 << 20, 64, 32
 
 // Signs are what a command shows.
 type Signs struct {
-	Builds   bool // it starts another build tool, whose records hold the clock
-	Compares bool // it may ask which of two files is newer, as such a tool does
-	Caches   bool // it names ~/.cache
+	Builds     bool // it starts another build tool, whose records hold the clock
+	Compares   bool // it may ask which of two files is newer, as such a tool does
+	Caches     bool // it names ~/.cache
+	Copies     bool // it may skip a copy whose destination has the source's time
+	Installs   bool // it may run CMake's installer, which does that too
+	CallsMeson bool // in a way that needs Meson's private records
 
 	root      string
+	copied    []string // the last names of what it copies; "" may be any
 	texts     []string
 	dirs      []string // in which it may work
 	scripts   []string
@@ -65,12 +75,19 @@ type Signs struct {
 // Command reads a command that runs in dir. It opens only files below root.
 func Command(text, dir, root string) *Signs {
 	s := &Signs{root: root, texts: []string{text}, dirs: []string{dir}, absent: map[string]bool{}}
+	return s.readAll()
+}
+
+func (s *Signs) readAll() *Signs {
 	for done := 0; done < len(s.texts); { // each may add others
 		text := s.texts[done]
 		done++
 		s.Builds = s.Builds || builds.MatchString(text)
 		s.Compares = s.Compares || s.Builds || compares.MatchString(text)
 		s.Caches = s.Caches || caches.MatchString(text)
+		s.readCopies(text)
+		s.Installs = s.Installs || installs.MatchString(text) || s.Builds && strings.Contains(text, "install")
+		s.CallsMeson = s.CallsMeson || meson.MatchString(text)
 		for _, dir := range s.found(entered, text) {
 			s.enter(dir)
 		}

@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"maps"
 	"os"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strconv"
@@ -24,8 +25,8 @@ var (
 const maxPattern = 8000
 
 // OfCMake lists the tests of the working directory. That must be built, since a project may ask its programs for them.
-// Only a manifest with several configurations names those that are tested.
-func OfCMake(configurations []string) (tests []Test, _ error) {
+// calls has the arguments of each call of ctest that the manifest's target "test" makes.
+func OfCMake(calls [][]string) (tests []Test, _ error) {
 	cache, err := os.ReadFile("CMakeCache.txt")
 	found := ctestCommand.FindSubmatch(cache)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -34,20 +35,20 @@ func OfCMake(configurations []string) (tests []Test, _ error) {
 		return nil, errors.New("neither CMake nor Meson has configured this directory, so it has no tests")
 	}
 	ctest := string(found[1])
-	if len(configurations) == 0 {
+	if len(calls) == 0 {
 		if _, err := os.Stat("CTestTestfile.cmake"); err == nil && multiConfig.Match(cache) {
 			return nil, errors.New(`the manifest's target "test" does not say which of its configurations to test`)
 		}
-		return ofCTest(ctest)
+		return ofCTest([]string{ctest})
 	}
-	for _, configuration := range configurations {
-		own, err := ofCTest(ctest, "-C", configuration)
+	for _, arguments := range calls {
+		own, err := ofCTest(append([]string{ctest}, arguments...))
 		if err != nil {
 			return nil, err
 		}
 		for _, test := range own {
-			if len(configurations) > 1 {
-				test.Name += ":" + configuration
+			if len(calls) > 1 {
+				test.Name += ":" + arguments[len(arguments)-1] // its configuration
 			}
 			tests = append(tests, test)
 		}
@@ -111,14 +112,59 @@ func listWithoutHooks(call []string) ([]byte, error) {
 	return output(call...)
 }
 
-func ofCTest(call ...string) ([]Test, error) {
-	var listing ctestListing
+const logsDir = "Testing/Temporary"
+
+var logName = regexp.MustCompile(`^Testing(/Temporary(/(LastTest\w*(-\d+)?\.log|CTest\w+\.txt)(\.tmp\w*)?)?)?$`)
+
+// IsLog reports whether a path from the build directory is one of CTest's logs, or a directory that it makes for them.
+// Projects keep files of their own there too.
+func IsLog(path string) bool { return logName.MatchString(path) }
+
+// list leaves no log, since that holds the clock.
+func list(call []string) (listing ctestListing, _ error) {
 	text, err := listWithoutHooks(call)
 	if err == nil {
 		listing, err = findListing(text)
 	}
-	if err = errors.Join(err, os.RemoveAll(LogsDir)); err != nil { // its logs hold the clock
-		return nil, fmt.Errorf("list CTest's tests: %w", err)
+	files, _ := filepath.Glob(logsDir + "/*") // the pattern is valid
+	for _, file := range files {
+		if IsLog(file) {
+			err = errors.Join(err, os.Remove(file))
+		}
+	}
+	if err != nil {
+		return listing, fmt.Errorf("list CTest's tests: %w", err)
+	}
+	return listing, nil
+}
+
+// selectors are the options that choose tests, each with the number of its values.
+var selectors = map[string]int{
+	"-R": 1, "--tests-regex": 1, "-E": 1, "--exclude-regex": 1, "-L": 1, "--label-regex": 1,
+	"-LE": 1, "--label-exclude": 1, "-I": 1, "--tests-information": 1, "--tests-from-file": 1,
+	"--exclude-from-file": 1, "-U": 0, "--union": 0, "--rerun-failed": 0,
+}
+
+func withoutSelectors(call []string) (rest []string) {
+	for i := 0; i < len(call); i++ {
+		if values, selects := selectors[call[i]]; selects {
+			i += values
+		} else {
+			rest = append(rest, call[i])
+		}
+	}
+	return rest
+}
+
+func ofCTest(whole []string) ([]Test, error) {
+	call := withoutSelectors(whole)
+	listing, err := list(whole)
+	all := listing
+	if err == nil && len(call) < len(whole) {
+		all, err = list(call)
+	}
+	if err != nil {
+		return nil, err
 	}
 	enabled, needs := map[string]Test{}, map[string][]string{}
 	hasHook := hasLastHook()
@@ -139,27 +185,25 @@ func ofCTest(call ...string) ([]Test, error) {
 				}
 			}
 		}
-		if !disabled {
-			enabled[test.Name], needs[test.Name] = test, own
+		if needs[test.Name] = own; !disabled {
+			enabled[test.Name] = test
 		}
 	}
 	var tests []Test
 	for _, name := range slices.Sorted(maps.Keys(enabled)) {
 		test := enabled[name]
-		test.CTest = [][]string{slices.Concat(call, listing.selecting(name, needs))}
+		test.CTest, test.whole = [][]string{slices.Concat(call, all.selecting(name, needs))}, whole
 		tests = append(tests, test)
 	}
 	return tests, nil
 }
 
-// selectingWords is how many selecting returns.
-const selectingWords = 2
-
 // selecting returns the arguments for a test and for all that must run before it. CTest adds fixtures itself.
 func (l ctestListing) selecting(name string, needs map[string][]string) []string {
 	chosen, quoted := map[string]bool{}, []string{}
+	isListed := func(name string) bool { _, listed := needs[name]; return listed }
 	for open := []string{name}; len(open) > 0; open = open[1:] {
-		if next := open[0]; !chosen[next] {
+		if next := open[0]; !chosen[next] && isListed(next) {
 			chosen[next], quoted, open = true, append(quoted, regexp.QuoteMeta(next)), append(open, needs[next]...)
 		}
 	}

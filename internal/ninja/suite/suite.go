@@ -11,9 +11,6 @@ import (
 // ReportFile is the JUnit file that Run leaves in its directory, whether the test passes or fails.
 const ReportFile = "junit.xml"
 
-// LogsDir is where CTest keeps its logs, in the build directory.
-const LogsDir = "Testing/Temporary"
-
 // A Test is all that its step is told. It has one of CTest and Meson.
 type Test struct {
 	Name string
@@ -22,6 +19,8 @@ type Test struct {
 	Meson *MesonTest `json:",omitempty"`
 	// Tidies says that it, or a hook after it, may remove files that other tests would find in a run of all.
 	Tidies bool `json:"-"`
+
+	whole []string // the call of ctest for all tests of its configuration
 
 	// Command is what the tool runs, in Dir. Run needs neither.
 	Command []string `json:",omitempty"`
@@ -48,8 +47,7 @@ func Whole(tests []Test) (whole Test) {
 		return Test{Meson: wholeOfMeson(tests)}
 	}
 	for _, test := range tests { // those of one configuration are in a row
-		call := test.CTest[0]
-		whole.CTest = append(whole.CTest, slices.Concat(call[:len(call)-selectingWords], []string{"-j1"}))
+		whole.CTest = append(whole.CTest, slices.Concat(test.whole, []string{"-j1"}))
 	}
 	whole.CTest = slices.CompactFunc(whole.CTest, slices.Equal)
 	return whole

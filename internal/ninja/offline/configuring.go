@@ -1,0 +1,112 @@
+package offline
+
+// This file prepares the sources for CMake or Meson as for an edge, and looks afterwards at what they did.
+
+import (
+	"bytes"
+	"encoding/gob"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"maps"
+	"os"
+	"slices"
+
+	"github.com/quarrylabs/quarry/internal/ninja/skim"
+	"github.com/quarrylabs/quarry/internal/sandbox/tracer"
+	"github.com/quarrylabs/quarry/internal/step"
+)
+
+// WatchVerb is the argument with which a generator has the program call Watch.
+const WatchVerb = "--watch-links"
+
+// watchedFile has the watching from then until the translation.
+const watchedFile = temp + "/.quarry-links"
+
+type watching struct {
+	Links  strayLinks
+	Times  []int64 // that sources were given
+	Doubts doubts
+}
+
+// Watch comes before the commands that configure.
+func Watch() error {
+	if !InStep() || lookAt(watchedFile) != nil {
+		return nil
+	}
+	found, err := takeSurvey([]string{step.DefaultDir}, func(Path) bool { return false })
+	if err != nil {
+		return err
+	}
+	w := watching{Links: found.strayLinks(nil)}
+	if signs := skim.Configuring(found.scripts(), step.DefaultDir); signs.Compares || signs.Copies {
+		if found, err = takeSurvey([]string{step.DefaultDir}, everything); err != nil {
+			return err
+		}
+		past := history{}
+		for path, seen := range found {
+			if seen.info.ModTime().UnixNano() != stagedTime {
+				past[path] = Change{Path: path}
+			}
+		}
+		sources, err := (&products{found: found, signs: signs, isDeaf: true}).age(past)
+		if err != nil {
+			return err
+		}
+		if advice := sources.doubts.advice(); advice != "" { // the tool may fail before the translation can say it
+			fmt.Fprintln(os.Stderr, "quarry:", advice)
+		}
+		w.Times, w.Doubts = slices.Compact(slices.Sorted(maps.Values(sources.times))), sources.doubts
+	}
+	file, err := os.Create(watchedFile)
+	if err != nil {
+		return err
+	}
+	return errors.Join(w.Links.watch(), gob.NewEncoder(file).Encode(w), file.Close())
+}
+
+// scripts reads them unseen. The builder sees the tool read those that matter.
+func (s survey) scripts() map[string]string {
+	texts := map[string]string{}
+	for path, seen := range s {
+		name := string(path)
+		if !seen.kind.IsRegular() || !skim.Configures(name) || isAtOrBelow(name, s.isUsersBuild(nil)) {
+			continue
+		}
+		if file, err := tracer.OpenUnseen(name, os.O_RDONLY); err == nil { // or else the tool cannot read it either
+			text, _ := io.ReadAll(file)
+			texts[name], _ = string(text), file.Close()
+		}
+	}
+	return texts
+}
+
+func readWatching() (w watching, _ error) {
+	data, err := os.ReadFile(watchedFile)
+	if err == nil {
+		err = gob.NewDecoder(bytes.NewReader(data)).Decode(&w)
+	}
+	return w, err
+}
+
+// LevelSources gives the sources their one time again, if the generator has called Watch.
+func LevelSources() error {
+	w, err := readWatching()
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return errors.Join(err, w.Doubts.check(), level(w.Times, func(Path) bool { return false }))
+}
+
+// CheckLinks ends what Watch has begun, if the generator called that. It returns a link that was used, or "".
+func (p *Plan) CheckLinks() (Path, error) {
+	w, err := readWatching()
+	if errors.Is(err, fs.ErrNotExist) {
+		return "", nil
+	} else if err != nil {
+		return "", err
+	}
+	p.Watched = true
+	return w.Links.used(), os.Remove(watchedFile)
+}

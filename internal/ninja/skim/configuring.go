@@ -1,0 +1,40 @@
+package skim
+
+// This file reads the scripts of CMake and Meson for what they do while they configure.
+
+import (
+	"maps"
+	"path"
+	"regexp"
+	"slices"
+	"strings"
+)
+
+var runsCommand = regexp.MustCompile(`(?i:execute_process|run_command)\s*\((?:[^()]|\([^()]*\))*\)`)
+
+// Configures reports whether a file is such a script.
+func Configures(file string) bool {
+	return slices.Contains([]string{"CMakeLists.txt", "meson.build"}, path.Base(file)) || path.Ext(file) == ".cmake"
+}
+
+// Configuring takes the texts of the scripts by their paths. Of the signs, it gives only Copies, and those of the
+// commands that start make. CMake's own nested builds work in directories that it has just made.
+func Configuring(scripts map[string]string, root string) *Signs {
+	s := &Signs{root: root, absent: map[string]bool{}}
+	for _, name := range slices.Sorted(maps.Keys(scripts)) {
+		text := comments.ReplaceAllString(scripts[name], "")
+		s.readCopies(text)
+		for _, call := range runsCommand.FindAllString(text, -1) {
+			if builds.MatchString(call) && !strings.Contains(call, "--build") {
+				s.texts = append(s.texts, call)
+				for dir := path.Dir(name); dir != path.Dir(root); dir = path.Dir(dir) { // a variable may stand for any
+					s.enter(dir)
+				}
+				for _, named := range s.found(words, call) { // Meson joins paths with an operator
+					s.enter(named)
+				}
+			}
+		}
+	}
+	return s.readAll()
+}

@@ -1,0 +1,123 @@
+package e2e_test
+
+import (
+	"maps"
+	"testing"
+
+	"github.com/quarrylabs/quarry/internal/testkit"
+)
+
+// findsNew is a test that demands a text in the build directory's file "res".
+const findsNew = "\nadd_test(NAME a COMMAND grep -r new res)"
+
+func TestTranslatedCopiesLayOneSourceOverAnother(t *testing.T) {
+	const copies = "file(COPY ${CMAKE_CURRENT_LIST_DIR}/old/ DESTINATION res)\n" +
+		"file(COPY ${CMAKE_CURRENT_LIST_DIR}/new/ DESTINATION res)\n"
+	const isLevel = "\nadd_custom_target(level ALL sh ../project/level)\nadd_dependencies(level e)"
+	for name, cmake := range map[string]string{
+		"in the generator": copies + "add_custom_target(e)" + isLevel,
+		"in an edge":       "add_custom_target(e ALL ${CMAKE_COMMAND} -P ${CMAKE_SOURCE_DIR}/script)" + isLevel,
+		"by a variable":    "foreach(d old new)\nfile(COPY ${d}/ DESTINATION res)\nendforeach()",
+		"installed": "install(DIRECTORY old/ new/ DESTINATION .)\n" +
+			"add_custom_target(e ALL ${CMAKE_COMMAND} --install . --prefix res)",
+	} {
+		files := names{
+			"old/f": "old", "new/f": "new", "script": copies,
+			"level": `test $(find res/f ../project/*/f -printf '%T@\n' | uniq | wc -l) = 1`,
+		}
+		t.Run(name, suiteCase{cmake: cmake + findsNew, files: files, tests: "a"}.check)
+	}
+}
+
+func TestTranslatedGeneratorThatCopiesOutlastsAnEdit(t *testing.T) {
+	w := suiteCase{cmake: "file(COPY d DESTINATION .)", files: names{"d/f": "", "x/g": "1", "y/g": "2"}}.write(t)
+	w.Build("p/build.json")
+	w.Write("p/x/g", "edited")
+	equal(t, "generators after an edit", ranOf(w, w.Build("p/build.json"), "conf"), "")
+}
+
+func TestMakeThatRunsWhileConfiguringRemakesProducts(t *testing.T) {
+	const cmake = "execute_process(COMMAND make WORKING_DIRECTORY ${CMAKE_SOURCE_DIR}/v)\n" +
+		"add_test(NAME a COMMAND grep new ${CMAKE_SOURCE_DIR}/v/out.o)"
+	for name, c := range map[string]suiteCase{
+		"CMake": {cmake: cmake, tests: "a"},
+		"Meson": {tests: "a", meson: "run_command('make', '-C', meson.current_source_dir() / 'v', check: true)\n" +
+			"test('a', find_program('grep'), args: ['new', files('v/out.o')])"},
+		"edit": {
+			cmake: cmake, files: names{"v/Makefile": "out: in; cp in $@", "v/out": "mine"}, failure: "make would replace",
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			testkit.Need(t, "/usr/bin/make")
+			files := names{"v/Makefile": "out.o: in; cp in $@", "v/in": "new", "v/out.o": "old"}
+			maps.Copy(files, c.files)
+			c.files = files
+			c.check(t)
+		})
+	}
+}
+
+func TestTranslatedMakeRemakesMoreKindsOfProduct(t *testing.T) {
+	const computed = "$(strip d/out): in; cp in $@"
+	for name, files := range map[string]names{
+		"stars in the middle": {"v/Makefile": computed, ".gitignore": "v/**/d/out"},
+		"below any directory": {"v/Makefile": computed, ".gitignore": "**/d/*"},
+		"list of exceptions":  {"v/Makefile": computed, ".gitignore": "*\n!*/\n!in"},
+		"directory":           {"v/Makefile": "d: in; cp in d/out"},
+		"from a prebuilt one": {"v/Makefile": "d/out: sdk.a; cp sdk.a $@", "v/sdk.a": "new"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			testkit.Need(t, "/usr/bin/make")
+			maps.Copy(files, names{"v/in": "new", "v/d/out": "\x7fELF"})
+			suiteCase{cmake: remakes + findsNew, files: files, tests: "a"}.check(t)
+		})
+	}
+}
+
+const remakes = "add_custom_target(e ALL make -C ../project/v COMMAND cp ../project/v/d/out res)"
+
+func TestTranslatedMakeRunsAgainAfterANewGitignore(t *testing.T) {
+	testkit.Need(t, "/usr/bin/make")
+	w := suiteCase{
+		cmake: remakes + findsNew,
+		files: names{"v/Makefile": "$(strip d/out): in; cp in $@", "v/in": "new", "v/d/out": "\x7fELF"},
+	}.write(t)
+	w.Build("p/build.json^build-directory")
+	w.Write("p/.gitignore", "out")
+	w.Build("p/build.json^tests")
+}
+
+func TestTranslationWatchesMoreLinksOutOfTheProject(t *testing.T) {
+	for name, c := range map[string]suiteCase{
+		"to the parent":                 {prepare: "ln -s .. top", cmake: "file(GLOB cases top/cases/*)"},
+		"to a name that the system has": {prepare: "ln -s ../../etc", cmake: "file(GLOB cases etc/*)"},
+		"while tests are listed": {
+			prepare: "ln -s ../cases", files: names{"find": "file(GLOB cases /build/project/cases/*)"},
+			cmake: "set_property(DIRECTORY PROPERTY TEST_INCLUDE_FILES ${CMAKE_SOURCE_DIR}/find)",
+		},
+	} {
+		c.failure = "leads out of the project"
+		t.Run(name, c.check)
+	}
+}
+
+func TestInitMovesPathsInTheProject(t *testing.T) {
+	w := suiteCase{
+		cmake: "find_file(found own.h REQUIRED)\nfind_file(other other.h REQUIRED)", prepare: "rm build.json",
+		files: names{"site/own.h": "", "other.h": ""},
+	}.write(t)
+	w.Quarry("init", "-C", "p", "--", "-DCMAKE_PREFIX_PATH="+w.Path("p")+";"+w.Path("p/site"),
+		"-DBESIDE="+w.Path("p2")).Expect(t, 0)
+	contains(t, "the recipe", w.Shell("cat p/build.json"), w.Path("p2"))
+	w.Build("p/build.json")
+}
+
+func TestInitOffersTheFileOfATargetWithAVersion(t *testing.T) {
+	w := suiteCase{
+		cmake:   "add_library(l SHARED a.c)\nset_target_properties(l PROPERTIES VERSION 1.2 SOVERSION 1)",
+		prepare: "rm build.json",
+	}.write(t)
+	w.Quarry("init", "-C", "p", "l", "libl.so").Expect(t, 0)
+	outputs := w.Build("p/build.json").Outputs
+	equal(t, "kinds", outputs["l"].Kind+" "+outputs["libl.so"].Kind, "file link")
+}
