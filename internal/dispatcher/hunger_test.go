@@ -221,3 +221,39 @@ func TestLargeInputsWaitForABuilderWhoseDiskMayHoldThem(t *testing.T) {
 		f.wantAnswers("build", want)
 	}
 }
+
+func TestAGuessOfMemoryIsCutDownToABuilderWithEnoughDisk(t *testing.T) {
+	f := newFarm(t)
+	smallDisk := f.addWithMemory("small disk", 8*gib)
+	f.kill(f.addWithMemory("large disk", gib))
+	f.submit("build", "u", wants("s")...)
+	crowded := failure(f.take(smallDisk))
+	crowded.OutOfMemory, crowded.PeakMemory = true, gib*3/4
+	f.send(smallDisk, crowded)
+	f.pass(time.Second)
+	refusal := failure(f.take(smallDisk))
+	refusal.Killed, refusal.Hearsay, refusal.SmallDisk = true, true, gib
+	f.send(smallDisk, refusal)
+	largeDisk := f.addWithMemory("large disk", gib)
+	f.pass(time.Second)
+	f.succeed(largeDisk)
+	f.wantAnswers("build", "entry")
+}
+
+func TestAStepThatFitsOnlyAFaultyBuilderEnds(t *testing.T) {
+	f := newFarm(t)
+	wide := f.addBuilder("wide", 4)
+	f.addBuilder("narrow", 2)
+	want := wants("s")[0]
+	command, _ := want.Command.Decode()
+	command.CPUs = 4
+	want.Command = command.Encode()
+	f.submit("build", "u", want)
+	for range 600 {
+		for len(wide.running) > 0 {
+			f.send(wide, fault(f.take(wide), wire.Fault_CAUSE_BUILDER))
+		}
+		f.pass(time.Second)
+	}
+	f.wantAnswers("build", step.BuilderLost)
+}

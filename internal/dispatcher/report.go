@@ -109,8 +109,9 @@ func (d *Dispatcher) fault(a *attempt, t *task, fault *wire.Fault) {
 		if stalled {
 			spoiled, name = &t.stalls, step.CacheUnavailable
 		}
-		// A builder that was known to be sick says nothing about the step, unless there are no others.
-		*spoiled += count(d.countsAgainst(t, b) && (!a.onSuspect || !slices.ContainsFunc(t.pool.Members, func(b *builder) bool { return !b.Suspect() })))
+		// A builder that was known to be sick says nothing about the step, unless no other could run it.
+		mayDoBetter := func(other *builder) bool { return !other.Suspect() && other.Size().Holds(t.size()) }
+		*spoiled += count(d.countsAgainst(t, b) && (!a.onSuspect || !slices.ContainsFunc(t.pool.Members, mayDoBetter)))
 		if *spoiled >= MaxLosses {
 			d.conclude(t, step.Answer{Failure: step.Fail(name, "%d builders in turn could not see this step through; the last said: %s", MaxLosses, fault.GetMessage())})
 		} else {

@@ -85,7 +85,7 @@ func (es *estimator) guessMemory(t *task) {
 func (t *task) size() fleet.Size {
 	size := t.need
 	if guess := max(t.most, t.guess, t.learnt); guess > size.Memory {
-		size.Memory = max(size.Memory, min(guess, t.pool.MostMemory(size.Slots)))
+		size.Memory = max(size.Memory, min(guess, t.pool.MostMemory(t.need)))
 	}
 	return size
 }
@@ -190,7 +190,7 @@ func (t *task) describeLack() string {
 			platform.Name)
 	}
 	return fmt.Sprintf("needs %s of memory, and no builder of platform %q with enough slots has over %s",
-		bytesText(t.need.Memory), platform.Name, bytesText(wide.MostMemory(t.need.Slots)))
+		bytesText(t.need.Memory), platform.Name, bytesText(wide.MostMemory(fleet.Size{Slots: t.need.Slots})))
 }
 
 func bytesText(bytes int64) string { return humanize.IBytes(uint64(max(bytes, 0))) }

@@ -59,10 +59,10 @@ func (p *Pool[B, P]) HoldsEach(needs []Size) bool {
 	return !slices.ContainsFunc(needs, func(need Size) bool { return !p.Holds(need) })
 }
 
-// MostMemory returns that of the largest member with so many slots, or 0.
-func (p *Pool[B, P]) MostMemory(slots int) (most int64) {
+// MostMemory returns that of the largest member that holds a step, or 0.
+func (p *Pool[B, P]) MostMemory(need Size) (most int64) {
 	for _, s := range p.largest {
-		if s.Slots >= slots {
+		if s.Holds(need) {
 			most = max(most, s.Memory)
 		}
 	}
