@@ -261,8 +261,13 @@ func (c *connection) outbox() *shard.Orders {
 	return c.orders
 }
 
+// assign names the steps that have failed, since the evaluator may come to them before it reads their failures.
 func (c *connection) assign(b *Build) {
-	c.outbox().Assigned = append(c.outbox().Assigned, state.WithToldIDs(b.Record))
+	var told []*wire.Failure
+	for _, answer := range b.failures {
+		told = append(told, &wire.Failure{Id: answer.ID[:]})
+	}
+	c.outbox().Assigned = append(c.outbox().Assigned, state.WithTold(b.Record, told))
 }
 
 func (c *connection) drop(b *Build) {

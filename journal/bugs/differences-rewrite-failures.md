@@ -1,11 +1,13 @@
-# Each difference of a check writes its build's failures again
+# Each difference wrote a build's failures again
 
-Open. Found by reading the code.
+**How it showed.** Each difference that a `--check` found wrote up to 16 MiB to the ledger.
 
-**How it shows.** A build with `--check` and `--keep-going` has told of 200 failures, of 8 KiB each. One difference then writes 1.6 MB to the ledger's disk. A build may have 16 MiB of messages and 1,000 differences, and other facts wait while each is applied. No answer is wrong.
+**Found by.** Reading the change that gave told failures rows of their own.
 
-**Cause.** Told failures have rows of their own, but in memory they are part of the build's record. `noteDifference` copies and writes that whole. So do the other rules that change an unfinished build, for images, lapses and pins.
+**Cause.** They stayed part of the record in memory, and every other change of the record stored all of it.
 
-**No fix has been tried.** One function could write an unfinished build's record, without the failures, which `loadTold` adds anyway.
+**Fix.** One function stores an unfinished build, and leaves them out.
 
-**Test.** `TestADifferenceWritesNoToldFailureAgain` is expected to fail. It passes without the failures.
+**Cost.** None.
+
+**Test.** `TestADifferenceWritesNoToldFailureAgain`.

@@ -50,7 +50,7 @@ func Restore(files vfs.FS, dir string, from io.Reader) error {
 func markRestored(d *disk.Disk, restored *state.State) error {
 	batch := d.NewBatch()
 	for _, build := range restored.Unfinished() {
-		build = proto.CloneOf(build)
+		build = state.WithTold(build, nil) // those have their own rows
 		build.Restored = true
 		value, err := proto.Marshal(build)
 		if err != nil {

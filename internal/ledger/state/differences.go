@@ -7,7 +7,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrylabs/quarry/internal/content"
-	"github.com/quarrylabs/quarry/internal/ledger/disk"
 	"github.com/quarrylabs/quarry/internal/step"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
@@ -42,7 +41,7 @@ func (a *application) noteDifference(origin *wire.Origin, conflict []byte, messa
 		}
 		build = proto.CloneOf(build)
 		build.Differences = append(build.Differences, difference)
-		put(a, disk.PrefixUnfinished, a.builds, id, build)
+		a.putUnfinished(build)
 	}
 }
 

@@ -36,7 +36,7 @@ func (a *application) setImage(image *wire.PlatformImage) Outcome {
 		}
 		build = proto.CloneOf(build)
 		build.Images = slices.Insert(build.Images, place, image)
-		put(a, disk.PrefixUnfinished, a.builds, build.GetId(), build)
+		a.putUnfinished(build)
 		outcome.Pinned = append(outcome.Pinned, build.GetId())
 	}
 	return outcome
@@ -54,7 +54,7 @@ func (a *application) restart(fact *wire.BuildRestarted) Outcome {
 	}
 	build = proto.CloneOf(build)
 	build.Images[place] = image
-	outcome := put(a, disk.PrefixUnfinished, a.builds, build.GetId(), build)
+	outcome := a.putUnfinished(build)
 	outcome.Build, outcome.Image = build, image
 	return outcome
 }

@@ -34,6 +34,6 @@ func (a *application) lapse(fact *wire.EntriesLapsed) Outcome {
 	if build.LapsedIndex = a.facts; recent {
 		build.Relapses++
 	}
-	put(a, disk.PrefixUnfinished, a.builds, build.GetId(), build)
+	a.putUnfinished(build)
 	return Outcome{Verdict: Recorded, Build: build}
 }

@@ -149,7 +149,7 @@ func (a *application) countPin(pin *wire.Pin, change int) {
 		return
 	}
 	if build.Pins = uint32(int(build.GetPins()) + change); build.GetResult() == nil {
-		put(a, disk.PrefixUnfinished, a.builds, build.GetId(), build)
+		a.putUnfinished(build)
 		return
 	}
 	put(a, disk.PrefixFinished, a.builds, build.GetId(), build)

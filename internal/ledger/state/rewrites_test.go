@@ -8,12 +8,10 @@ import (
 
 	"github.com/quarrylabs/quarry/internal/ledger/disk"
 	"github.com/quarrylabs/quarry/internal/ledger/ledgertest"
-	"github.com/quarrylabs/quarry/internal/testkit"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
 func TestADifferenceWritesNoToldFailureAgain(t *testing.T) {
-	testkit.KnownBug(t, "differences-rewrite-failures", "a difference wrote a record of")
 	s, check := open(t, vfs.NewMem(), "ledger"), accepted("a", "u")
 	check.GetBuildAccepted().Request.Check, check.GetBuildAccepted().Request.KeepGoing = true, true
 	const messageBytes = 8 << 10

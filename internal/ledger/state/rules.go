@@ -154,7 +154,7 @@ func (a *application) accept(fact *wire.BuildAccepted) Outcome {
 		RecipeFile:    fact.GetRecipeFile(),
 		AcceptedIndex: a.facts, Accepted: fact.GetTime(), AcceptedPeriod: uint32(a.Period()),
 	}
-	put(a, disk.PrefixUnfinished, a.builds, build.GetId(), build)
+	a.putUnfinished(build)
 	return Outcome{Verdict: Recorded, Build: build}
 }
 

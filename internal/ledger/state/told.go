@@ -94,17 +94,23 @@ func (s *State) loadTold() error {
 	})
 }
 
-// WithToldIDs returns a record that has only the identities of its told failures.
-func WithToldIDs(build *wire.Build) *wire.Build {
-	if len(build.GetToldFailures()) == 0 {
-		return build
+// WithTold returns a record with other told failures. It shares all else.
+func WithTold(build *wire.Build, failures []*wire.Failure) *wire.Build {
+	other := shallowCopy(build)
+	other.ToldFailures = failures
+	return other
+}
+
+// putUnfinished stores a build's record, but for its told failures.
+func (a *application) putUnfinished(build *wire.Build) Outcome {
+	if proto.Equal(a.builds[build.GetId()], build) {
+		return Outcome{Verdict: Repeated}
 	}
-	brief := shallowCopy(build)
-	brief.ToldFailures = nil
-	for _, failure := range build.GetToldFailures() {
-		brief.ToldFailures = append(brief.ToldFailures, &wire.Failure{Id: failure.GetId()})
-	}
-	return brief
+	a.write(disk.Key(disk.PrefixUnfinished, build.GetId()), WithTold(build, nil))
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.builds[build.GetId()] = build
+	return Outcome{Verdict: Recorded}
 }
 
 // dropTold takes a copy of the record of a build that ends.
