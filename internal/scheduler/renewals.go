@@ -2,6 +2,7 @@ package scheduler
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -13,6 +14,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/membership/cluster"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
@@ -77,6 +79,20 @@ func (t *term) recordRenewal(ctx context.Context, held *wire.Pin) (gone bool, er
 	return gone, t.changePin(ctx, &wire.Fact{Kind: &wire.Fact_PinRenewed{PinRenewed: renewed}})
 }
 
+// recordStamps renews a pin whose list or answers could not be stored. Or else it would stop the very collection that
+// makes room for them.
+func (t *term) recordStamps(held *wire.Pin) error {
+	var renewed *wire.Pin
+	err := t.forPin(t.ctx, t.storeForQuestions(), func(task *task) (err error) {
+		renewed, err = t.shard.RenewInPlace(t.ctx, task, t, held)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return t.changePin(t.ctx, &wire.Fact{Kind: &wire.Fact_PinRenewed{PinRenewed: renewed}})
+}
+
 // renewPins keeps the pins from holding the horizon back, until the term ends.
 func (t *term) renewPins() {
 	complaints, state := rate.Sometimes{Interval: time.Minute}, t.ledger.State()
@@ -94,6 +110,9 @@ func (t *term) renewPins() {
 			began := time.Now()
 			_, err := t.recordRenewal(t.ctx, pin)
 			t.stuckPins.note(pin, began, err)
+			if err != nil && content.Period(pin.GetPeriod()) < state.Period() && t.someCacheIsFull() {
+				err = errors.Join(err, t.recordStamps(pin))
+			}
 			if renewed[pin.GetIndex()] = err == nil; err != nil && t.ctx.Err() == nil {
 				complaints.Do(func() {
 					slog.Warn("could not renew a pin; if that lasts, collection stops", "pin", string(pin.GetName()), "error", err)
@@ -105,6 +124,12 @@ func (t *term) renewPins() {
 			t.stuckPins.note(pin, began, t.seek(pin))
 		}
 	}
+}
+
+func (t *term) someCacheIsFull() bool {
+	return slices.ContainsFunc(t.roster.Members().ServingCaches(), func(member cluster.Member) bool {
+		return t.caches.Report(member.Name).Answer.GetFull()
+	})
 }
 
 // stuckPins are those whose last renewal failed. It is safe for concurrent use, while one goroutine calls note.

@@ -185,3 +185,25 @@ func TestACancelledBuildListsAWorkspaceHitOfAnOldBranch(t *testing.T) {
 	lines := linesByName(w, id)
 	equal(t, "the steps", lines["only"].How+" "+lines["link"].How, "cached ran")
 }
+
+func TestAPinWithoutAListKeepsNoFullDiskFull(t *testing.T) {
+	c, w := onOwn(t, small()...)
+	disk, gate := moveToSmallDisk(t, c, c.Role("cache")[0], false), harness.NewGate(t)
+	c.AwaitSynced(t)
+	whole := only(shell("date +%s%N >out", nil))
+	whole.Steps["test"], whole.Outputs["out"] = shell(gate.Then("touch out"), inputs{"in": "only^out"}), "test^out"
+	id := w.Detach(w.WriteRecipe("build.json", whole))
+	gate.AwaitArrival()
+	w.Quarry("pin", "release", id).Expect(t, 0)
+	w.Shell("head -c 60000000 /dev/urandom >large")
+	unpinned := harness.Decode[struct{ Digest string }](t, w.JSON(0, "put", "large")).Digest
+	scheduler := c.Role("scheduler")[0]
+	scheduler.Kill(t)
+	c.Configure(t, scheduler, map[string]any{"retention": "5s"})
+	scheduler.Restart(t)
+	c.AwaitSynced(t)
+	disk.fill(w)
+	w.Cancel(id)
+	harness.Await(t, "unpinned content to go", func() bool { return w.Quarry("cat", unpinned).Code == 1 })
+	w.Quarry("cat", linesByName(w, id)["only"].Outputs["out"].Digest).Expect(t, 0)
+}

@@ -37,6 +37,7 @@ type renewal struct {
 	world   *world
 	archive Archive
 	stamper retain.Stamper
+	cramped bool // it stores no list
 
 	size    int64
 	partial bool // some build could not be followed to its end
@@ -53,6 +54,19 @@ func (s *Shard) Renew(
 		return err
 	})
 	return renewed, gone, err
+}
+
+// RenewInPlace is Renew for a cache that has room only for stamps. A pin that lacks a list gets none.
+func (s *Shard) RenewInPlace(
+	ctx context.Context, runtime Runtime, archive Archive, pin *wire.Pin,
+) (renewed *wire.Pin, err error) {
+	err = s.inquire(ctx, runtime, func(w *world) (err error) {
+		r := s.newRenewal(w, unwrittenArchive{archive})
+		r.cramped = true
+		renewed, _, err = r.run(ctx, pin)
+		return err
+	})
+	return renewed, err
 }
 
 // Pinned shows visit the blobs that Renew would stamp, some of them more than once. It stamps nothing.
@@ -136,10 +150,10 @@ func (r *renewal) builds(ctx context.Context, held, renewed *wire.Pin) error {
 			}
 			continue
 		}
-		list, err := r.build(ctx, record, held.ListOf(record), listing)
+		list, err := r.build(ctx, record, held.ListOf(record), listing && !r.cramped)
 		if err != nil {
 			return err
-		} else if listing {
+		} else if listing && list != nil {
 			renewed.Lists = append(renewed.Lists, list)
 		}
 	}
