@@ -112,6 +112,9 @@ Keep D/authority.json and the schedulers' files secret: they can issue any crede
 				return err
 			}
 			permit, path := definition.FoundingPermit(), filepath.Join(*dir, cluster.PermitFile)
+			if listed != "" {
+				permit.Kind = cluster.PermitRekey
+			}
 			if err := writeNewConfig(command, path, permit); err != nil {
 				return err
 			}

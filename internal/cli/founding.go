@@ -27,14 +27,14 @@ func offerPermit(farm *client.Client, config *cluster.ClientConfig, configPath s
 	}
 	dir := filepath.Dir(path)
 	offer := farm.Offer(func() error { return cluster.SpendPermit(dir) })
-	switch holds, err := cluster.HoldsPermit(dir, config.Credential.Authority); {
+	switch offer.Permit, err = cluster.HeldPermit(dir, config.Credential.Authority); {
 	case errors.Is(err, cluster.ErrCopiedPermit), errors.Is(err, cluster.ErrOldPermit):
-		offer.Permit = cluster.NoPermit // it is only removed, if there is a ledger
+		// It is only removed, if there is a ledger.
 		if warn(offer.Try(context.Background())); !offer.Ended() {
 			warn(err)
 		}
 		return func() {}
-	case !holds:
+	case offer.Permit == cluster.NoPermit:
 		warn(err)
 		return func() {}
 	}

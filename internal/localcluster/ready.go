@@ -116,7 +116,8 @@ func (c *Cluster) offerPermits(ctx context.Context, link *failover.Link, onBucke
 }
 
 func (c *Cluster) holdsPermit() (bool, error) {
-	return cluster.HoldsPermit(string(c.layout), c.client.Credential.Authority)
+	permit, err := cluster.HeldPermit(string(c.layout), c.client.Credential.Authority)
+	return permit != cluster.NoPermit, err
 }
 
 func (c *Cluster) spendPermit() error {

@@ -65,6 +65,10 @@ func (t *term) addCache(ctx context.Context, members cluster.Members, newcomer c
 	if err != nil {
 		return fmt.Sprintf("%s to be started at %s (%s)", newcomer.Name, newcomer.Address, status.Convert(err).Message()), nil
 	}
+	identity := trust.Identity{Role: trust.RoleCache, Name: newcomer.Name}
+	if err := rpc.CheckMember(identity, int(its.GetProtocol()), t.ledger.State().Protocol()); err != nil {
+		return "", refusef("%s", status.Convert(err).Message())
+	}
 	for _, member := range members.Caches {
 		if theirs := t.caches.Report(member.Name).Answer; theirs != nil {
 			if err := cluster.CheckSameBucket(member.Name, theirs.GetBucketPath(), newcomer.Name, its.GetBucketPath()); err != nil {

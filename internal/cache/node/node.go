@@ -126,6 +126,9 @@ func Serve(ctx context.Context, config *cluster.NodeConfig, fs vfs.FS, listener 
 	if err != nil {
 		return err
 	}
+	if owner.takenFrom != "" {
+		arrived = arrived.again(fs, config.Dir, owner.takenFrom)
+	}
 	roster := cluster.OpenRoster(config)
 	link, err := failover.FollowRoster(config.Credential, roster)
 	if err != nil {

@@ -39,7 +39,8 @@ type owner struct {
 	HeldUntil time.Time        `json:"held_until,omitzero"`
 	Checksum  cluster.Checksum `json:"checksum,omitzero"`
 
-	saved bool
+	saved     bool
+	takenFrom string // the cluster that had the directory until this start, if that is another
 }
 
 // claimDirectory returns the directory's owner from now on, or an error if the node must not touch it.
@@ -66,10 +67,11 @@ func claimDirectory(files vfs.FS, config *cluster.NodeConfig, machine provenance
 		}
 	case last.Cluster == next.Cluster:
 		next.Former, next.HeldUntil = last.Former, last.HeldUntil
-	case last.Former != next.Cluster && !slices.Equal(last.Addresses, next.Addresses) &&
-		!slices.Equal(heardAddresses(config.Dir), next.Addresses):
+	case last.Former != next.Cluster && !mayBeNewKey(config, last.Addresses):
 		return nil, fmt.Errorf("%s belongs to another cluster, at %v: give this node its own directory, or bring that content along with 'quarry cluster restore'",
 			config.Dir, last.Addresses)
+	default:
+		next.takenFrom = last.Cluster
 	}
 	next.Checksum = cluster.ChecksumOf(next)
 	next.saved = next.Checksum == last.Checksum
@@ -84,11 +86,21 @@ func addressesOf(members cluster.Members) (addresses []string) {
 	return addresses
 }
 
-// heardAddresses returns those of the last list that the node heard of, which its file may have lacked.
-func heardAddresses(nodeDir string) []string {
+// mayBeNewKey reports whether a file fits the cluster that had its directory. It must have the addresses of the last
+// file, or of the last list that the node heard of. If it would go on by that list, their names must agree too.
+func mayBeNewKey(config *cluster.NodeConfig, lastAddresses []string) bool {
 	roster := cluster.NewRoster(cluster.Members{})
-	roster.Recall(nodeDir)
-	return addressesOf(roster.Members())
+	roster.Recall(config.Dir)
+	heard, addresses, names := roster.Members(), addressesOf(config.Members), map[string]string{}
+	for _, member := range slices.Concat(heard.Schedulers, heard.Caches) {
+		names[member.Address] = member.Name
+	}
+	for _, member := range slices.Concat(config.Schedulers, config.Caches) {
+		if name, known := names[member.Address]; known && name != member.Name && heard.Revision > config.Revision {
+			return false
+		}
+	}
+	return slices.Equal(lastAddresses, addresses) || slices.Equal(addressesOf(heard), addresses)
 }
 
 // CheckHoldsBlobs returns an error if a directory has served a bucket, and so would pass for an empty cache without it.

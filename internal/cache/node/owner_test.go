@@ -1,6 +1,9 @@
 package node
 
 import (
+	"encoding/json"
+	"errors"
+	"os"
 	"strings"
 	"testing"
 	"time"
@@ -91,5 +94,27 @@ func TestANodeTakesOnlyADirectoryOfItsOwnCluster(t *testing.T) {
 				t.Errorf("back with its first cluster: %+v, %v", o, err)
 			}
 		})
+	}
+}
+
+func TestANewKeyHasTheNamesThatTheNodeHasHeardOf(t *testing.T) {
+	list := func(revision uint64, name string) cluster.Members {
+		return cluster.Members{
+			Revision: revision, Schedulers: []cluster.Member{{Name: "scheduler-1", Address: "here:2"}},
+			Caches: []cluster.Member{{Name: name, Address: "here:1"}},
+		}
+	}
+	config := &cluster.NodeConfig{Dir: t.TempDir()}
+	heard, err := json.Marshal(struct {
+		Version int `json:"version"`
+		cluster.Members
+	}{cluster.Version, list(3, "cache-2")})
+	if err := errors.Join(err, os.WriteFile(config.Dir+"/"+cluster.RosterFile, heard, 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	for name, fits := range map[string]bool{"cache-1": false, "cache-2": true} {
+		if config.Members = list(0, name); mayBeNewKey(config, addressesOf(config.Members)) != fits {
+			t.Errorf("a file with %s is misjudged", name)
+		}
 	}
 }

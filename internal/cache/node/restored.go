@@ -73,6 +73,17 @@ func readArrival(files vfs.FS, nodeDir string) (*arrival, error) {
 	return a, nil
 }
 
+// again returns the arrival of a directory that has come under another key. That may be a restore whose operator has
+// left this directory out, and no node can tell. a may be nil.
+func (a *arrival) again(files vfs.FS, nodeDir, from string) *arrival {
+	next := &arrival{files, files.PathJoin(nodeDir, arrivalFile), arrivalNote{Clusters: []string{from}}}
+	if a != nil {
+		next.note.Clusters = append(next.note.Clusters, a.note.Clusters...)
+	}
+	_ = next.save() // or else trusted does
+	return next
+}
+
 func (a *arrival) save() error {
 	a.note.Version = arrivalVersion
 	a.note.Checksum = a.note.sum()

@@ -22,11 +22,11 @@ func (g *Gate) Founds(permit cluster.Permit, d Disk) bool {
 		return d.Applied.Term != d.Last.Term
 	case permit == cluster.PermitMove:
 		return true
-	case permit != cluster.PermitFound:
+	case !permit.TakesOver():
 		return false
 	case d.Doubt == provenance.Foreign: // a new key takes over any list of members
 		return true
-	case g.revision > 0:
+	case g.revision > 0, permit == cluster.PermitRekey:
 		return false
 	case d.Doubt == provenance.Empty:
 		return d.Applied.Index == 0 && g.highWater.Index == 0

@@ -41,7 +41,7 @@ func (j *joining) covers(permit cluster.Permit) bool {
 	d := rejoin.Disk{Doubt: j.store.Origin.Doubt(), Last: j.store.Log.Last(), Applied: j.store.Applied()}
 	foreign := func(p *group.Peer) bool { return p.Standing.GetForeign() }
 	switch blank := d.Doubt == provenance.Empty && d.Applied.Index == 0; {
-	case permit != cluster.PermitFound:
+	case !permit.TakesOver():
 	case blank && slices.ContainsFunc(j.group.Peers, foreign):
 		return true // it goes along with a change of key, for which most disks must have the ledger
 	case blank && j.store.HasSetAside(), j.store.Origin.Forgot():

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"io/fs"
@@ -18,9 +19,14 @@ const (
 	NoPermit Permit = ""
 	// PermitFound is for a new cluster, whose disks are empty, restored, or another cluster's.
 	PermitFound Permit = "found"
+	// PermitRekey is for a cluster's new key. It takes over a ledger, and never begins an empty one.
+	PermitRekey Permit = "rekey"
 	// PermitMove is for disks that were all copied together.
 	PermitMove Permit = "move"
 )
+
+// TakesOver reports whether the permit lets a ledger of another key go on.
+func (p Permit) TakesOver() bool { return p == PermitFound || p == PermitRekey }
 
 // PermitFile is in a cluster's directory until the cluster is founded. No node has a copy, so it can be used only once.
 const PermitFile = "permit.json"
@@ -32,6 +38,8 @@ type FoundingPermit struct {
 	Authority string `json:"authority"`
 	// Identity is of the file itself, if no copy of it may found the cluster.
 	Identity string `json:"identity,omitempty"`
+	// Kind is PermitFound if it is absent.
+	Kind Permit `json:"kind,omitempty"`
 }
 
 // ErrCopiedPermit means that the original may have been spent.
@@ -60,23 +68,23 @@ func (d *Definition) FoundingPermit() *FoundingPermit {
 	return &FoundingPermit{Version: Version, Authority: d.Authority.Certificate}
 }
 
-// HoldsPermit reports whether a directory has the permit to found the cluster of an authority.
-func HoldsPermit(dir, authority string) (bool, error) {
+// HeldPermit returns the permit that a directory has for the cluster of an authority.
+func HeldPermit(dir, authority string) (Permit, error) {
 	path := filepath.Join(dir, PermitFile)
 	permit, err := ReadFile[FoundingPermit](path)
 	if errors.Is(err, fs.ErrNotExist) {
-		return false, nil
+		return NoPermit, nil
 	}
 	if err != nil || permit.Authority != authority {
-		return false, err
+		return NoPermit, err
 	}
 	if permit.Identity != "" && permit.Identity != Identify(path) {
-		return false, ErrCopiedPermit
+		return NoPermit, ErrCopiedPermit
 	}
 	if info, err := os.Stat(path); permit.Identity != "" && err == nil && time.Since(info.ModTime()) > permitLife {
-		return false, ErrOldPermit
+		return NoPermit, ErrOldPermit
 	}
-	return true, nil
+	return cmp.Or(permit.Kind, PermitFound), nil
 }
 
 // SpendPermit removes a directory's permit for good. It succeeds for one caller, and gives any other fs.ErrNotExist.

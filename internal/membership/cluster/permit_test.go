@@ -14,7 +14,7 @@ func TestAPermitIsSpentUnderAllItsNames(t *testing.T) {
 		t.Fatal(err)
 	}
 	for _, dir := range []string{original, linked} {
-		if holds, err := HoldsPermit(dir, "ours"); holds || err != nil {
+		if holds, err := HeldPermit(dir, "ours"); holds != NoPermit || err != nil {
 			t.Errorf("%s holds a permit: %v, %v", dir, holds, err)
 		}
 	}

@@ -1,0 +1,13 @@
+# A new key founded an empty ledger on empty directories
+
+**How it showed.** During a change of key, the schedulers were started without their old `--dir`. If the members had never changed, an empty ledger was founded with no alarm, and pinned content went a retention time later.
+
+**Found by.** A tester of the operator's tools.
+
+**Cause.** `cluster init --members` wrote the permit of a new cluster. Only a list's revision told the two apart, and that can be 0 in both.
+
+**Fix.** That permit has a kind of its own, which never lets empty disks begin.
+
+**Cost.** None. A new key that is made without `--members`, as 0.8's manual said, is a new cluster to every node. Its cache nodes [hold collection back](directory-misses-a-restore.md) for a retention time.
+
+**Test.** `TestANewKeyFoundsNoEmptyLedger`.
