@@ -6,7 +6,13 @@
 - A cut that made the step hang until its `timeout`.
 - Java, which was exempt by a signal that it handles, although its native code need not expect short transfers. A Java program that starts children now often runs twice, and depends on all its inputs.
 
-Two cases of `TestAStepThatObservingMayHaveCutShortRunsAgainUnobserved`, and `TestAStepThatHangsOnACutTransferRunsAgainUnobserved`, fail without these. The rest of this report tells how things stood before.
+Two cases of `TestAStepThatObservingMayHaveCutShortRunsAgainUnobserved`, and `TestAStepThatHangsOnACutTransferRunsAgainUnobserved`, fail without these.
+
+**A guarded builder repeats only a run in which a call did end early.** A BPF program sees each call return, and whether its thread is flagged for a signal (`sandbox/seams/cuts.go`). No other thread can clear that flag, so this covers a signal that another took. A flagged call counts unless it failed, gave zero, was a whole read or write, or is of a kind that has no parts. So does any `EINTR`.
+The flag's bit differs between kernels, so a run must also show one interrupted call that has it, or else the tracer's doubt stands.
+Of 20 builds of 13 small crates with `cargo build -j8` on three cores, 9 ran twice before, and none after. `TestAGuardedStepWhoseCallsNoSignalCutRunsOnce` fails without this, and `TestAGuardedStepWhoseCallWasCutStillRunsAgain` guards the result. The older test's counts of runs are now taken on an unguarded builder, where nothing has changed.
+
+The rest of this report tells how things stood before.
 
 **How it showed.** In a workspace step, `python3 -u` with a handler for SIGALRM printed 65,537 of a million bytes into a pipe, and exited with 0. One of its children had ended meanwhile. Outside a step it prints them all.
 

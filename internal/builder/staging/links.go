@@ -22,7 +22,9 @@ func (st *Stage) runWatched(box *sandbox.Sandbox, spec sandbox.Spec) (sandbox.Ex
 		return sandbox.Exit{}, err
 	}
 	exit, runErr := box.Run(st.ctx, spec)
-	st.seams, err = end()
+	if st.seams, err = end(); st.seams != nil {
+		exit.Woken = exit.Woken && st.seams.MayHaveBeenCut()
+	}
 	return exit, cmp.Or(runErr, err)
 }
 

@@ -25,6 +25,8 @@ type Layout struct {
 
 	// These lead to task->files->fdt->fd[n]->f_inode, and from that to its file system and its number.
 	Files, FileTable, Descriptors, FileInode, Superblock, InodeNumber int32
+
+	ThreadFlags int32 // task->thread_info.flags
 }
 
 // ReadLayout asks the running kernel.
@@ -63,6 +65,8 @@ func ReadLayout() (Layout, error) {
 
 		Files: at("task_struct", "files"), FileTable: at("files_struct", "fdt"), Descriptors: at("fdtable", "fd"),
 		FileInode: at("file", "f_inode"), Superblock: at("inode", "i_sb"), InodeNumber: at("inode", "i_ino"),
+
+		ThreadFlags: at("task_struct", "thread_info") + at("thread_info", "flags"),
 	}
 	l.Namespace, l.NumberBytes = member("upid", "ns")
 	return l, err

@@ -1,6 +1,6 @@
-// Package seams has the kernel note the calls at which an overlay may act unlike a plain directory of copies.
-// A BPF program sees each as it returns, which no step can feel.
-// See journal/bugs/silent-cross-device.md and journal/bugs/mapped-inputs.md.
+// Package seams has the kernel note the calls at which an overlay may act unlike a plain directory of copies, or which
+// observing may have cut short. A BPF program sees each as it returns, which no step can feel.
+// See silent-cross-device.md, mapped-inputs.md and cut-transfers.md in journal/bugs.
 package seams
 
 import (
@@ -27,7 +27,9 @@ type row struct {
 	Serial  uint32             // tells its refusals from those of earlier runs
 	Unmade  uint32             // how many copies were refused, and not made by other means
 	Refused uint32             // anything else was
-	Unsure  uint32             // Mapped may lack a file
+	Unsure  uint32             // a call may have gone unseen
+	Cut     uint32             // a signal may have ended one early
+	Flagged uint32             // see pendingFlags
 	Mapped  [mappedSlots]uint8 // by the low bits of inode numbers
 }
 
@@ -40,6 +42,11 @@ func (f *Findings) Refused() bool { return f.row.Unmade != 0 || f.row.Refused !=
 // MayHaveMapped is false only if the step called mmap for no file with that inode number.
 func (f *Findings) MayHaveMapped(inode uint64) bool {
 	return f.row.Unsure != 0 || f.row.Mapped[inode%mappedSlots] != 0
+}
+
+// MayHaveBeenCut is false only if no signal ended a call of the step's early.
+func (f *Findings) MayHaveBeenCut() bool {
+	return f.row.Unsure != 0 || f.row.Cut != 0 || f.row.Flagged == 0
 }
 
 // A watcher follows the steps of this process.
