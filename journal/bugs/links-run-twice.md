@@ -11,6 +11,8 @@
 **The attempt.** A run was let stand if it succeeded and left each linked input unchanged. `TestALinkToAnInputSharesItsLocks` and `TestAnInputAndItsPassingLinkAreOneFileInAWorkspace` then got wrong results.
 Those steps write to neither name: they lock the names or compare their inode numbers, as `tar` does too. That leaves no mark on the files, and the tracer does not report `flock` or `fstat` of an open file. So the second run stays.
 
+**A second attempt** asked Linux 7.3, in a user namespace, for an overlay that keeps a copy's origin. It dropped `index=on` for want of file handles, and refused `metacopy=on` beside `userxattr`.
+
 **What was spared.** `cp -l` asks that symbolic links be followed, so an observed step that used it on its own file ran again if it had changed any input.
 That now takes a source with the last name of a symbolic link among the inputs, or of something that the step linked or moved. The case "cp -l of its own" of `TestAnInputAndItsLinkAreOneFile` fails without this, and `TestASymbolicLinkHidesNoLink` guards it.
 
