@@ -20,10 +20,11 @@ No builder needs loop devices or `mkfs.ext4` any more. Without those, a guarded 
 | 1 GiB in writes of 1 MiB | 0.4 s | 2.0 s | 2.1 s |
 | 1 GiB from `head`, and read again | 2.0 s | 3.7 s | 29 s |
 | 200,000 writes of 100 bytes | 0.6 s | 0.6 s | 37 s |
-| `/usr/include` copied twice and removed | 4.2 s | 25 s | 20 s |
+| `/usr/include` copied twice and removed | 4.2 s | 47 s | 20 s |
 
 The server keeps names in its memory, which no step's limit counts.
 
 **What failed.** Ext4 without `dir_index` lists the oldest first and reuses gaps. Creating 20,000 files in one directory took 16 s there.
+With the write cache, the kernel stamps writes and the server new files, so a later file could be 4 ms older, as a tester of builders found too. And a file that was still open had no blocks. `TestALaterFileIsNeverOlder` and `TestAFileHasBlocksBeforeItIsClosed` show those. Mending the second took the last row from 25 s to 47.
 
 **What is left.** The file system's type, a sparse file's count of blocks and the edges of its holes still differ. Those edges also vary from run to run in memory, with the size of the pages that the kernel has free.

@@ -53,7 +53,8 @@ func TestAStepThatObservingMayHaveCutShortRunsAgainUnobserved(t *testing.T) {
 		t.Error("a short transfer was taken")
 	}
 	run(r, handler+cutReceipt+"\nassert os.path.getsize('out') == 2") // nor does one fail the step
-	r = unguarded.newRig(t, 1<<30)                                    // where the tracer alone decides, since the kernel tells of no cut
+
+	r = unguarded.newRig(t, 1<<30) // where the tracer alone decides, since the kernel tells of no cut
 	for _, c := range []struct {
 		program string
 		runs    int

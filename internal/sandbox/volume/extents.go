@@ -129,11 +129,16 @@ func (f *files) Fallocate(_ cancel, in *fuse.FallocateIn) fuse.Status {
 	return fuse.OK
 }
 
-// Lseek finds data or a hole, once the kernel has written out what it holds of the file.
-func (f *files) Lseek(_ cancel, in *fuse.LseekIn, out *fuse.LseekOut) fuse.Status {
-	if status := f.server.InodeNotify(in.NodeId, 0, 0); !status.Ok() {
+// flush has the kernel write out what it holds of a file. The caller must not hold the lock.
+func (f *files) flush(id uint64) {
+	if status := f.server.InodeNotify(id, 0, 0); !status.Ok() && status != fuse.ENOENT {
 		endOn(unix.Errno(status))
 	}
+}
+
+// Lseek finds data or a hole.
+func (f *files) Lseek(_ cancel, in *fuse.LseekIn, out *fuse.LseekOut) fuse.Status {
+	f.flush(in.NodeId)
 	wantsData := in.Whence == unix.SEEK_DATA
 	found, size := f.seek(in.NodeId, in.Offset, wantsData)
 	if out.Offset = found; in.Offset >= size || wantsData && found == size {

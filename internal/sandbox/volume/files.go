@@ -9,7 +9,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -71,8 +70,8 @@ func (f *files) lock() *sync.Mutex {
 
 func (f *files) newNode(mode uint32, owner fuse.Owner) *node {
 	f.serial++
-	n, now := &node{Attr: fuse.Attr{Ino: f.serial, Mode: mode, Owner: owner, Blksize: extentBytes}}, time.Now()
-	n.SetTimes(&now, &now, &now)
+	n, born := &node{Attr: fuse.Attr{Ino: f.serial, Mode: mode, Owner: owner, Blksize: extentBytes}}, now()
+	n.SetTimes(born, born, born)
 	if f.nodes[n.Ino] = n; n.IsDir() {
 		n.children = map[string]*link{}
 	}
@@ -93,8 +92,8 @@ func (f *files) create(in *fuse.InHeader, name string, mode, umask uint32) *node
 	return n
 }
 
-func (n *node) changed()  { n.SetTimes(nil, nil, new(time.Now())) }
-func (n *node) modified() { now := time.Now(); n.SetTimes(nil, &now, &now) }
+func (n *node) changed()  { n.SetTimes(nil, nil, now()) }
+func (n *node) modified() { at := now(); n.SetTimes(nil, at, at) }
 
 func (n *node) dropPrivileges() {
 	if n.Mode &^= unix.S_ISUID; n.Mode&unix.S_IXGRP != 0 {
@@ -110,9 +109,18 @@ func (n *node) attr() fuse.Attr {
 	return attr
 }
 
+// validity is how long the kernel may keep attr. It counts no blocks for the writes that it still holds, and tar takes
+// a file with none for one of zeros.
+func (n *node) validity() uint64 {
+	if n.IsRegular() && n.Blocks == 0 {
+		return 0
+	}
+	return forever
+}
+
 func (n *node) handOver(out *fuse.EntryOut) fuse.Status {
 	n.lookups++
-	*out = fuse.EntryOut{NodeId: n.Ino, EntryValid: forever, AttrValid: forever, Attr: n.attr()}
+	*out = fuse.EntryOut{NodeId: n.Ino, EntryValid: forever, AttrValid: n.validity(), Attr: n.attr()}
 	return fuse.OK
 }
 
@@ -177,8 +185,15 @@ func (f *files) Forget(id, lookups uint64) {
 }
 
 func (f *files) GetAttr(_ cancel, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
-	defer f.lock().Unlock()
-	*out = fuse.AttrOut{AttrValid: forever, Attr: f.nodes[in.NodeId].attr()}
+	read := func() {
+		defer f.lock().Unlock()
+		n := f.nodes[in.NodeId]
+		*out = fuse.AttrOut{AttrValid: n.validity(), Attr: n.attr()}
+	}
+	if read(); out.AttrValid == 0 {
+		f.flush(in.NodeId)
+		read()
+	}
 	return fuse.OK
 }
 
@@ -201,14 +216,18 @@ func (f *files) SetAttr(_ cancel, in *fuse.SetAttrIn, out *fuse.AttrOut) fuse.St
 	if size, ok := in.GetSize(); ok {
 		f.resize(n, size)
 	}
-	if at, ok := in.GetATime(); ok {
+	if in.Valid&fuse.FATTR_ATIME_NOW != 0 {
+		n.SetTimes(now(), nil, nil)
+	} else if at, ok := in.GetATime(); ok {
 		n.SetTimes(&at, nil, nil)
 	}
-	if at, ok := in.GetMTime(); ok {
+	if in.Valid&fuse.FATTR_MTIME_NOW != 0 {
+		n.SetTimes(nil, now(), nil)
+	} else if at, ok := in.GetMTime(); ok {
 		n.SetTimes(nil, &at, nil)
 	}
 	n.changed()
-	*out = fuse.AttrOut{AttrValid: forever, Attr: n.attr()}
+	*out = fuse.AttrOut{AttrValid: n.validity(), Attr: n.attr()}
 	return fuse.OK
 }
 
