@@ -24,6 +24,7 @@ const (
 type OutlookRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Address       string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"` // at which users reach the caller; empty until it serves
+	Lists         []byte                 `protobuf:"bytes,2,opt,name=lists,proto3" json:"lists,omitempty"`     // of the caller's last outlook
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -65,6 +66,13 @@ func (x *OutlookRequest) GetAddress() string {
 	return ""
 }
 
+func (x *OutlookRequest) GetLists() []byte {
+	if x != nil {
+		return x.Lists
+	}
+	return nil
+}
+
 type ClusterOutlook struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Changes whenever an entry may have gone into quarantine, or a blob may be gone or need a new stamp.
@@ -74,6 +82,9 @@ type ClusterOutlook struct {
 	Roots         []*NamedNode      `protobuf:"bytes,4,rep,name=roots,proto3" json:"roots,omitempty"`      // the pinned directories, by the name of the pin
 	Revocations   map[string]uint64 `protobuf:"bytes,5,rep,name=revocations,proto3" json:"revocations,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	Term          uint64            `protobuf:"varint,6,opt,name=term,proto3" json:"term,omitempty"`
+	Lists         []byte            `protobuf:"bytes,7,opt,name=lists,proto3" json:"lists,omitempty"`       // stands for all of the roots and the revocations
+	Amends        bool              `protobuf:"varint,8,opt,name=amends,proto3" json:"amends,omitempty"`    // those two have only what differs from the request's lists
+	Unpinned      [][]byte          `protobuf:"bytes,9,rep,name=unpinned,proto3" json:"unpinned,omitempty"` // with amends, the names of the roots that have gone
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -148,6 +159,27 @@ func (x *ClusterOutlook) GetTerm() uint64 {
 		return x.Term
 	}
 	return 0
+}
+
+func (x *ClusterOutlook) GetLists() []byte {
+	if x != nil {
+		return x.Lists
+	}
+	return nil
+}
+
+func (x *ClusterOutlook) GetAmends() bool {
+	if x != nil {
+		return x.Amends
+	}
+	return false
+}
+
+func (x *ClusterOutlook) GetUnpinned() [][]byte {
+	if x != nil {
+		return x.Unpinned
+	}
+	return nil
 }
 
 type FindActionsRequest struct {
@@ -511,6 +543,7 @@ type CertifyRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`   // PKIX
 	Host          string                 `protobuf:"bytes,2,opt,name=host,proto3" json:"host,omitempty"` // only from a gateway: the one that users connect to
+	Site          string                 `protobuf:"bytes,3,opt,name=site,proto3" json:"site,omitempty"` // the name of the gateway that has the caller's site cache
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -559,11 +592,19 @@ func (x *CertifyRequest) GetHost() string {
 	return ""
 }
 
+func (x *CertifyRequest) GetSite() string {
+	if x != nil {
+		return x.Site
+	}
+	return ""
+}
+
 type Certified struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Authority     []byte                 `protobuf:"bytes,1,opt,name=authority,proto3" json:"authority,omitempty"`
 	Certificate   []byte                 `protobuf:"bytes,2,opt,name=certificate,proto3" json:"certificate,omitempty"`
-	Gateways      []string               `protobuf:"bytes,3,rep,name=gateways,proto3" json:"gateways,omitempty"` // the addresses of those that are up, sorted
+	Gateways      []string               `protobuf:"bytes,3,rep,name=gateways,proto3" json:"gateways,omitempty"`                          // the addresses of those that are up, sorted
+	SiteGateway   string                 `protobuf:"bytes,4,opt,name=site_gateway,json=siteGateway,proto3" json:"site_gateway,omitempty"` // the address of the request's site, if it is known
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -619,20 +660,31 @@ func (x *Certified) GetGateways() []string {
 	return nil
 }
 
+func (x *Certified) GetSiteGateway() string {
+	if x != nil {
+		return x.SiteGateway
+	}
+	return ""
+}
+
 var File_gateway_proto protoreflect.FileDescriptor
 
 const file_gateway_proto_rawDesc = "" +
 	"\n" +
-	"\rgateway.proto\x12\tquarry.v1\x1a\fcommon.proto\"*\n" +
+	"\rgateway.proto\x12\tquarry.v1\x1a\fcommon.proto\"@\n" +
 	"\x0eOutlookRequest\x12\x18\n" +
-	"\aaddress\x18\x01 \x01(\tR\aaddress\"\xc0\x02\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x14\n" +
+	"\x05lists\x18\x02 \x01(\fR\x05lists\"\x8a\x03\n" +
 	"\x0eClusterOutlook\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\fR\x05epoch\x120\n" +
 	"\x06images\x18\x02 \x03(\v2\x18.quarry.v1.PlatformImageR\x06images\x12\x18\n" +
 	"\asettled\x18\x03 \x01(\bR\asettled\x12*\n" +
 	"\x05roots\x18\x04 \x03(\v2\x14.quarry.v1.NamedNodeR\x05roots\x12L\n" +
 	"\vrevocations\x18\x05 \x03(\v2*.quarry.v1.ClusterOutlook.RevocationsEntryR\vrevocations\x12\x12\n" +
-	"\x04term\x18\x06 \x01(\x04R\x04term\x1a>\n" +
+	"\x04term\x18\x06 \x01(\x04R\x04term\x12\x14\n" +
+	"\x05lists\x18\a \x01(\fR\x05lists\x12\x16\n" +
+	"\x06amends\x18\b \x01(\bR\x06amends\x12\x1a\n" +
+	"\bunpinned\x18\t \x03(\fR\bunpinned\x1a>\n" +
 	"\x10RevocationsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"Z\n" +
@@ -670,14 +722,16 @@ const file_gateway_proto_rawDesc = "" +
 	"\amissing\x18\x03 \x03(\v2\x0e.quarry.v1.RefR\amissing\x12\x18\n" +
 	"\alisting\x18\x04 \x01(\fR\alisting\x12\x14\n" +
 	"\x05known\x18\x05 \x01(\bR\x05known\x12\x16\n" +
-	"\x06refuge\x18\x06 \x01(\fR\x06refuge\"6\n" +
+	"\x06refuge\x18\x06 \x01(\fR\x06refuge\"J\n" +
 	"\x0eCertifyRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x12\n" +
-	"\x04host\x18\x02 \x01(\tR\x04host\"g\n" +
+	"\x04host\x18\x02 \x01(\tR\x04host\x12\x12\n" +
+	"\x04site\x18\x03 \x01(\tR\x04site\"\x8a\x01\n" +
 	"\tCertified\x12\x1c\n" +
 	"\tauthority\x18\x01 \x01(\fR\tauthority\x12 \n" +
 	"\vcertificate\x18\x02 \x01(\fR\vcertificate\x12\x1a\n" +
-	"\bgateways\x18\x03 \x03(\tR\bgateways2\x8a\x02\n" +
+	"\bgateways\x18\x03 \x03(\tR\bgateways\x12!\n" +
+	"\fsite_gateway\x18\x04 \x01(\tR\vsiteGateway2\x8a\x02\n" +
 	"\aActions\x12?\n" +
 	"\aOutlook\x12\x19.quarry.v1.OutlookRequest\x1a\x19.quarry.v1.ClusterOutlook\x12E\n" +
 	"\vFindActions\x12\x1d.quarry.v1.FindActionsRequest\x1a\x17.quarry.v1.FoundActions\x12;\n" +
