@@ -154,7 +154,7 @@ func (s *Store) spill(end uint64) error {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	cold := min(max(0, len(s.recent)-s.hotEntries), int(s.saved-s.base))
+	cold := min(max(0, len(s.recent)-s.hotEntries, int(s.first)-int(s.base)), int(s.saved-s.base))
 	s.recent, s.base = s.recent[cold:], s.base+uint64(cold)
 	return nil
 }
