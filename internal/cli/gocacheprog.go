@@ -31,14 +31,19 @@ Only packages of pure Go are shared. Every user reads them, and only the roles c
 					command.PrintErrln("quarry: Go goes on without the shared cache:", safe.Text(err.Error()))
 				}
 			}
-			err = withClient(func(farm *client.Client) error {
-				dirs := gocacheprog.Dirs{Copies: filepath.Join(caches, "quarry", "go-1"), Native: os.Getenv("GOCACHE")}
-				if !filepath.IsAbs(dirs.Native) { // the go command sets it
-					dirs.Native = filepath.Join(caches, "go-build")
-				}
-				in, out := command.InOrStdin(), command.OutOrStdout()
-				return gocacheprog.Serve(command.Context(), farm, dirs, in, out, warn)
-			})
+			dirs := gocacheprog.Dirs{Copies: filepath.Join(caches, "quarry", "go-1"), Native: os.Getenv("GOCACHE")}
+			if !filepath.IsAbs(dirs.Native) { // the go command sets it
+				dirs.Native = filepath.Join(caches, "go-build")
+			}
+			served := false
+			serve := func(farm *client.Client) error {
+				served = true
+				return gocacheprog.Serve(command.Context(), farm, dirs, command.InOrStdin(), command.OutOrStdout(), warn)
+			}
+			if err = withClient(serve); !served {
+				warn(err)
+				err = serve(nil)
+			}
 			if errors.Is(err, gocacheprog.ErrProtocol) {
 				return usageErrorf("%w", err)
 			}

@@ -53,9 +53,10 @@ type response struct {
 }
 
 type session struct {
-	local   *cache.Cache // of what may be shared
-	native  *cache.Cache // Go's own
-	shared  *client.GoCache
+	local   *cache.Cache    // of what may be shared
+	native  *cache.Cache    // Go's own
+	shared  *client.GoCache // nil without a cluster
+	tools   toolchain
 	sources *watch
 	sharing errgroup.Group
 	giveUp  func(error) // ends the context of all calls to the cluster
@@ -76,7 +77,7 @@ type Dirs struct {
 }
 
 // Serve answers requests until in ends, and then waits for its uploads.
-// It calls warn once, if it goes on without the cluster.
+// It calls warn once, if it goes on without the cluster. With a nil farm it has only the local caches.
 func Serve(ctx context.Context, farm *client.Client, dirs Dirs, in io.Reader, out io.Writer, warn func(error)) error {
 	local, err := open(dirs.Copies)
 	if err != nil {
@@ -89,12 +90,17 @@ func Serve(ctx context.Context, farm *client.Client, dirs Dirs, in io.Reader, ou
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var once sync.Once
-	s := &session{local: local, native: native, shared: farm.GoCache(ctx), sources: beginWatch()}
+	s := &session{local: local, native: native, sources: beginWatch()}
 	s.giveUp = func(err error) { once.Do(func() { warn(err); cancel() }) }
+	if s.tools, err = readToolchain(); err != nil {
+		s.giveUp(err)
+	} else if farm != nil {
+		s.shared = farm.GoCache(ctx)
+	}
 	s.sharing.SetLimit(parallelShares)
 	plain := isPlainCommand()
 	err = s.converse(ctx, json.NewDecoder(in), json.NewEncoder(out))
-	if len(s.compiled) > 0 && plain && s.sources.check() == nil {
+	if len(s.compiled) > 0 && plain && s.sources.check() == nil && s.tools.isInstalled() {
 		for _, each := range s.compiled {
 			s.publish(ctx, each)
 		}
@@ -148,7 +154,7 @@ func (s *session) answer(ctx context.Context, r request) (response, error) {
 	if r.Command == "put" {
 		return s.put(ctx, action, r)
 	}
-	if result, err := intact(s.local, versioned(action)); err == nil {
+	if result, err := intact(s.local, s.tools.key(action)); err == nil {
 		s.share(ctx, action, result) // a hit too, since the gateway may have forgotten it
 		return result.response(), nil
 	}
@@ -171,7 +177,7 @@ func (s *session) put(ctx context.Context, action cache.ActionID, r request) (re
 	if err != nil {
 		return response{}, err
 	}
-	if s.shared.MayShare() && s.shareable(action, r.body) {
+	if s.mayShare() && s.shareable(action, r.body) {
 		s.sources.noteCompiled()
 		s.mu.Lock()
 		defer s.mu.Unlock()
@@ -186,7 +192,7 @@ func (s *session) publish(ctx context.Context, c compilation) {
 	if err != nil || result.OutputID != c.output { // another command has replaced it
 		return
 	}
-	if result, err = store(s.local, versioned(c.action), result.body); err == nil {
+	if result, err = store(s.local, s.tools.key(c.action), result.body); err == nil {
 		s.share(ctx, c.action, result)
 	}
 }
@@ -208,8 +214,7 @@ func (s *session) shareable(action cache.ActionID, body []byte) bool {
 	return err == nil && printed.Size == 0
 }
 
-// versioned returns the key of a result that may be shared. Release 0.8 shared every result, under Go's own key.
-func versioned(action cache.ActionID) cache.ActionID { return cache.Subkey(action, "quarry 4") }
+func (s *session) mayShare() bool { return s.shared != nil && s.shared.MayShare() }
 
 // A stored result is in a local cache.
 type stored struct {
@@ -234,10 +239,10 @@ func intact(place *cache.Cache, key cache.ActionID) (result stored, err error) {
 }
 
 func (s *session) share(ctx context.Context, action cache.ActionID, result stored) {
-	if !s.shared.MayShare() {
+	if !s.mayShare() {
 		return
 	}
-	key, path, made := versioned(action), result.path, result.Time
+	key, path, made := s.tools.key(action), result.path, result.Time
 	output := &content.Blob{
 		Ref:  content.Ref{Digest: content.Digest(result.OutputID), Size: result.Size},
 		Open: func() (io.ReadCloser, error) { return os.Open(path) }, Origin: path,
@@ -252,7 +257,10 @@ func (s *session) share(ctx context.Context, action cache.ActionID, result store
 
 // fetch returns an empty response for a miss.
 func (s *session) fetch(ctx context.Context, action cache.ActionID) (response, error) {
-	action = versioned(action)
+	if s.shared == nil {
+		return response{}, nil
+	}
+	action = s.tools.key(action)
 	result, err := s.shared.Find(ctx, action[:])
 	if result.GetOutput() == nil {
 		return response{}, err

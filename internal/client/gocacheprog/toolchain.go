@@ -1,0 +1,50 @@
+package gocacheprog
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/rogpeppe/go-internal/cache"
+)
+
+// A toolchain is the digest of the programs that make a shared result. Go's keys have only a release's version, which
+// a patched build of it has too.
+type toolchain [sha256.Size]byte
+
+// readToolchain goes by the variables that the go command sets.
+func readToolchain() (toolchain, error) {
+	tool := func(name string) string { return filepath.Join(os.Getenv("GOTOOLDIR"), name) }
+	command, all := filepath.Join(os.Getenv("GOROOT"), "bin", "go"), sha256.New()
+	for _, path := range []string{tool("compile"), tool("asm"), tool("cover"), tool("preprofile"), command} {
+		size, err := copyFile(all, path)
+		if err != nil && (path == tool("compile") || !errors.Is(err, fs.ErrNotExist)) {
+			return toolchain{}, fmt.Errorf("cannot tell which compiler this is: %w", err)
+		}
+		_, _ = fmt.Fprintf(all, "%20d", size) // a hash takes all
+	}
+	return toolchain(all.Sum(nil)), nil
+}
+
+func copyFile(to io.Writer, path string) (int64, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return 0, err
+	}
+	defer file.Close()
+	return io.Copy(to, file)
+}
+
+func (t toolchain) isInstalled() bool {
+	now, err := readToolchain()
+	return err == nil && now == t
+}
+
+// key returns that of a result that may be shared. Release 0.8 shared every result, under Go's own key.
+func (t toolchain) key(action cache.ActionID) cache.ActionID {
+	return cache.Subkey(action, fmt.Sprintf("quarry 5 %x", t))
+}
