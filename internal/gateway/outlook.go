@@ -4,6 +4,9 @@ import (
 	"bytes"
 	"context"
 	"log/slog"
+	"maps"
+	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -21,6 +24,32 @@ type outlook struct {
 	asked      time.Time       // it was true at some time since
 	outdated   chan struct{}   // closed when there is a later one
 	epochEnded chan struct{}   // closed when a later one has another epoch
+}
+
+// next returns the outlook of a leader who was told of o's lists.
+func (o *outlook) next(told *wire.ClusterOutlook, asked time.Time) *outlook {
+	roots := wire.ToOutputs(told.GetRoots())
+	if told.GetAmends() {
+		revoked := map[string]uint64{}
+		maps.Copy(revoked, o.GetRevocations())
+		maps.Copy(revoked, told.GetRevocations())
+		roots, told.Revocations = amended(o.roots, roots, told.GetUnpinned()), revoked
+	}
+	return &outlook{ClusterOutlook: told, roots: roots, asked: asked}
+}
+
+// amended takes lists that are sorted by name, and changes none.
+func amended(roots, changed []content.Entry, unpinned [][]byte) []content.Entry {
+	if len(changed) == 0 && len(unpinned) == 0 {
+		return roots
+	}
+	roots = slices.DeleteFunc(slices.Clone(roots), func(root content.Entry) bool {
+		_, gone := slices.BinarySearchFunc(unpinned, []byte(root.Name), bytes.Compare)
+		return gone || content.Find(changed, root.Name) != nil
+	})
+	roots = append(roots, changed...)
+	slices.SortFunc(roots, func(a, b content.Entry) int { return strings.Compare(a.Name, b.Name) })
+	return roots
 }
 
 // A lookout keeps the latest outlook.
@@ -85,12 +114,12 @@ func (l *lookout) follow(ctx context.Context, link *failover.Link, address strin
 
 func (l *lookout) poll(ctx context.Context, leader wire.ActionsClient, address string) error {
 	for {
-		asked := time.Now()
-		told, err := leader.Outlook(ctx, &wire.OutlookRequest{Address: address})
+		asked, last := time.Now(), l.now()
+		told, err := leader.Outlook(ctx, &wire.OutlookRequest{Address: address, Lists: last.GetLists()})
 		if err != nil {
 			return err
 		}
-		l.show(&outlook{ClusterOutlook: told, roots: wire.ToOutputs(told.GetRoots()), asked: asked})
+		l.show(last.next(told, asked))
 		select {
 		case <-l.wanted:
 		case <-time.After(wire.OutlookInterval):

@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -42,6 +43,7 @@ type gateways struct {
 type gatewayCall struct {
 	address string
 	at      time.Time
+	lists   *toldLists
 }
 
 func (g *gateways) promise() {
@@ -56,7 +58,17 @@ func (g *gateways) hear(name, address string) {
 	if g.calls == nil {
 		g.calls = map[string]gatewayCall{}
 	}
-	g.calls[name] = gatewayCall{address, time.Now()}
+	g.calls[name] = gatewayCall{address, time.Now(), cmp.Or(g.calls[name].lists, new(toldLists))}
+}
+
+func (g *gateways) last(name string) gatewayCall {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.calls[name]
+}
+
+func (g *gateways) listsOf(name string) *toldLists {
+	return cmp.Or(g.last(name).lists, new(toldLists))
 }
 
 // outwait returns once no gateway goes by an outlook from before the call.
@@ -94,7 +106,7 @@ func (a actions) Outlook(ctx context.Context, request *wire.OutlookRequest) (*wi
 		}
 		outlook.Settled, err = ask(ctx, t, t.leader.Dispatcher.Fleet.ImagesSettled)
 		state := t.ledger.State()
-		outlook.Term, outlook.Images, outlook.Revocations = t.number, state.Images(), t.revocations()
+		outlook.Term, outlook.Images = t.number, state.Images()
 		// The floor is read after the images, since a fall to an outdated one renews it.
 		outlook.Epoch = fmt.Append(nil, t.number, len(state.Rules()), state.Floor().Index, state.Period(),
 			t.shard.Memo().Graphs.Epoch())
@@ -104,7 +116,7 @@ func (a actions) Outlook(ctx context.Context, request *wire.OutlookRequest) (*wi
 				roots = append(roots, content.Entry{Name: string(pin.GetName()), Node: node})
 			}
 		}
-		outlook.Roots = wire.FromOutputs(roots)
+		t.gateways.listsOf(rpc.Caller(ctx).Name).tell(outlook, request.GetLists(), roots, t.revocations())
 		return err
 	})
 }
@@ -125,6 +137,7 @@ func (a actions) Certify(ctx context.Context, request *wire.CertifyRequest) (*wi
 	}
 	return signed, a.s.lead(ctx, func(context.Context, *term) error {
 		_, signed.Gateways = a.s.gateways.list()
+		signed.SiteGateway = a.s.gateways.last(request.GetSite()).address
 		return nil
 	})
 }
