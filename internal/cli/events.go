@@ -3,6 +3,7 @@ package cli
 import (
 	"bufio"
 	"cmp"
+	"context"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -10,6 +11,7 @@ import (
 	"regexp"
 	"time"
 
+	"github.com/quarrylabs/quarry/internal/client"
 	"github.com/quarrylabs/quarry/internal/step"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
@@ -47,7 +49,8 @@ var eventStart = regexp.MustCompile(`^\{"event":"(step_started|step_ended|build_
 // and the build's end comes last. A step starts a second time only if it then has another outcome.
 type eventLog struct {
 	file  *os.File
-	err   error // the first
+	bound func(write func() error) error // for a file whose reader may stall
+	err   error                          // the first
 	build string
 
 	started []*wire.StepEvent
@@ -57,13 +60,23 @@ type eventLog struct {
 
 // follow begins on a build's events.
 func (l *eventLog) follow(build string) {
-	*l = eventLog{file: l.file, err: l.err, build: build, state: map[step.ID]string{}}
+	*l = eventLog{file: l.file, bound: l.bound, err: l.err, build: build, state: map[step.ID]string{}}
+}
+
+// heed keeps a reader that stalls from holding up the command after ctx has ended.
+func (l *eventLog) heed(ctx context.Context) {
+	if info, err := l.file.Stat(); err == nil && !info.Mode().IsRegular() {
+		grace := new(client.Grace)
+		l.bound = func(write func() error) error { return grace.Do(ctx, write) }
+	}
 }
 
 func (l *eventLog) write(line eventJSON) {
 	line.Time, line.Build = time.Now().UTC().Format(timeLayout), l.build
 	encoder := json.NewEncoder(l.file)
-	if encoder.SetEscapeHTML(false); l.err == nil {
+	if encoder.SetEscapeHTML(false); l.err == nil && l.bound != nil {
+		l.err = l.bound(func() error { return encoder.Encode(line) })
+	} else if l.err == nil {
 		l.err = encoder.Encode(line)
 	}
 }

@@ -74,7 +74,7 @@ func (w *watcher) openEvents(ctx context.Context) error {
 	}
 	file, err := w.disk.OpenLog(ctx, client.FileKind{Flag: "--events", Mode: 0o666, Recognise: isEvents}, w.eventsFile)
 	if w.events = (&eventLog{file: file}); err != nil && !isA[*client.InputError](err) {
-		return usageErrorf("--events: %w", err)
+		return orInterrupted(ctx, usageErrorf("--events: %w", err))
 	}
 	return err
 }
@@ -94,6 +94,7 @@ func (w *watcher) listener(ctx context.Context, farm *client.Client, id string) 
 	}
 	if listener.AllEvents = w.events != nil; listener.AllEvents {
 		w.events.follow(id)
+		w.events.heed(ctx)
 		listener.Resumed = w.events.resume
 	} else if !w.hearsFailures {
 		return listener

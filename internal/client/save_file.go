@@ -26,21 +26,24 @@ type FileKind struct {
 
 // WriteFile puts data at path, or where a link there leads. A stream, a pipe or a device is only written to.
 func (d *Disk) WriteFile(ctx context.Context, kind FileKind, path string, data []byte) error {
-	stream, err := openStream(path)
+	stream, err := openStream(ctx, path)
 	if errors.Is(err, errNoStream) {
 		path = realPath(path)
 		return d.replaceFile(ctx, kind, filepath.Dir(path), filepath.Base(path), data)
 	} else if err != nil {
 		return err
 	}
-	_, err = stream.Write(data)
+	err = new(Grace).Do(ctx, func() error {
+		_, err := stream.Write(data)
+		return err
+	})
 	return errors.Join(err, stream.Close())
 }
 
 // OpenLog is WriteFile for a file that begins empty, and grows. If that lies in a directory of sources,
 // they are sealed again, so that the build does not depend on an earlier log.
 func (d *Disk) OpenLog(ctx context.Context, kind FileKind, path string) (*os.File, error) {
-	if stream, err := openStream(path); !errors.Is(err, errNoStream) {
+	if stream, err := openStream(ctx, path); !errors.Is(err, errNoStream) {
 		return stream, err
 	}
 	path = realPath(path)
@@ -104,7 +107,7 @@ func (k FileKind) isAt(path string) bool {
 var errNoStream = errors.New("it is a plain file, or absent")
 
 // openStream shares a descriptor that the path names, since one opened anew would have an offset of its own.
-func openStream(path string) (*os.File, error) {
+func openStream(ctx context.Context, path string) (*os.File, error) {
 	for place := range filetree.Way(absolute(path)) {
 		for _, dir := range []string{"/dev/fd/", "/proc/" + filepath.Base(realPath("/proc/self")) + "/fd/"} {
 			if fd, err := strconv.ParseUint(strings.TrimPrefix(place, dir), 10, 31); err == nil && !isDirectory(place) {
@@ -116,7 +119,14 @@ func openStream(path string) (*os.File, error) {
 	if info, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) || err == nil && info.Mode().IsRegular() {
 		return nil, errNoStream
 	}
-	return os.OpenFile(path, os.O_WRONLY|os.O_APPEND, 0)
+	var stream *os.File
+	if err := new(Grace).Do(ctx, func() (err error) { // a pipe opens only once it has a reader
+		stream, err = os.OpenFile(path, os.O_WRONLY|os.O_APPEND, 0)
+		return err
+	}); err != nil {
+		return nil, err
+	}
+	return stream, nil
 }
 
 func isDirectory(path string) bool {
