@@ -2,11 +2,11 @@ package cache
 
 import (
 	"context"
-	"errors"
 	"log/slog"
 	"sync/atomic"
 	"time"
 
+	"github.com/quarrylabs/quarry/internal/cache/chunk"
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/membership/cluster"
 	"github.com/quarrylabs/quarry/internal/membership/trust"
@@ -17,14 +17,13 @@ import (
 // siteRest is how long a site's cache is passed over after it has failed.
 const siteRest = time.Minute
 
-// sitePatience is how long a read waits for a site's cache before it tries the cache nodes too.
-const sitePatience = time.Second
-
 // A site is a cache near the reader. It has no say in anything: its bytes are verified as any others,
 // and whatever it does not give is asked of the cache nodes.
 type site struct {
 	node
 	failed atomic.Pointer[time.Time]
+	own    bool // it is in the reader's process, so it has the same way to the cache nodes
+	race   siteRace
 }
 
 // ReadThrough has reads try a site's cache first, if one is named. Call it before any read.
@@ -39,6 +38,7 @@ func (c *Client) ReadThrough(named cluster.SiteCache) error {
 	}
 	context.AfterFunc(c.alive, func() { _ = connection.Close() })
 	c.site = &site{node: node{CacheClient: wire.NewCacheClient(connection), name: named.Name, connection: connection}}
+	c.site.own = c.credential.Identity() == trust.Identity{Name: named.Name, Role: trust.RoleGateway}
 	return nil
 }
 
@@ -66,31 +66,21 @@ func (s *site) fail(err error) {
 	}
 }
 
-// readFromSite returns the site's answer, or else that of the cache nodes if they passed it. They are tried now and
-// then, for as long as the site has had by then. If they are no quicker, they may only be sharing its narrow link.
+// readFromSite returns the site's answer, or else that of the cache nodes if they passed it.
 func (c *Client) readFromSite(
 	ctx context.Context, refs []content.Ref, index int64, how manner,
 ) (outcomes []outcome[[]byte], passed bool) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	began, answered := time.Now(), make(chan []outcome[[]byte], 1)
-	go func() {
-		answered <- c.site.chunks(ctx, refs, index, how)
-		cancel()
-	}()
-	for wait := sitePatience; ; wait = time.Since(began) / 2 {
-		select {
-		case outcomes := <-answered:
-			return outcomes, false
-		case <-time.After(wait):
-		}
-		trial, end := context.WithTimeout(ctx, time.Since(began))
-		outcomes, err := c.readFromNodes(trial, refs, index, how)
-		if end(); err == nil {
-			c.site.fail(errors.New("the cache nodes answer sooner"))
-			return outcomes, true
-		}
+	if c.site.own {
+		return c.site.chunks(ctx, refs, index, how), false
 	}
+	read := siteRead{
+		fromSite:  func(ctx context.Context) []outcome[[]byte] { return c.site.chunks(ctx, refs, index, how) },
+		fromNodes: func(ctx context.Context) ([]outcome[[]byte], error) { return c.readFromNodes(ctx, refs, index, how) },
+	}
+	for _, ref := range refs {
+		read.bytes += int64(chunk.Length(ref.Size, index))
+	}
+	return c.site.race.run(ctx, read)
 }
 
 // readChunks reads the same chunk of each blob. Small blobs are verified here.
