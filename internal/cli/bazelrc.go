@@ -10,6 +10,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 
@@ -64,7 +65,7 @@ func bazelrc(ctx context.Context, pass *client.GatewayPass, dir string) (string,
 	defer lock.Close()
 	var lines strings.Builder
 	flag := func(name, value string) { fmt.Fprintf(&lines, "build --%s=%s\n", name, bazelrcQuoting.Replace(value)) }
-	flag("remote_executor", "grpcs://"+pass.Gateways[crc32.ChecksumIEEE(pass.Key)%uint32(len(pass.Gateways))])
+	flag("remote_executor", "grpcs://"+chooseGateway(pass))
 	// The authority is written last, so that it marks only a directory whose three files are all of a pass.
 	hasPass := isGatewayAuthority(filepath.Join(dir, "authority.pem"))
 	kind := client.FileKind{Flag: "bazelrc", Mode: 0o600, Recognise: func(io.Reader) bool { return hasPass || isOwn }}
@@ -89,6 +90,14 @@ func bazelrc(ctx context.Context, pass *client.GatewayPass, dir string) (string,
 	flag("grpc_keepalive_timeout", "540s")
 	flag("jobs", "200")
 	return lines.String(), nil
+}
+
+// chooseGateway spreads over the gateways those users whose office has none.
+func chooseGateway(pass *client.GatewayPass) string {
+	if slices.Contains(pass.Gateways, pass.Site) {
+		return pass.Site
+	}
+	return pass.Gateways[crc32.ChecksumIEEE(pass.Key)%uint32(len(pass.Gateways))]
 }
 
 func isGatewayAuthority(path string) bool {

@@ -62,6 +62,7 @@ type Client struct {
 	credential trust.Credential
 	link       *failover.Link
 	store      store
+	site       string // the name of the gateway with its site cache
 	suggesting sync.WaitGroup
 	accepted   atomic.Pointer[wire.SubmitResponse] // the last, which may have its build's result
 	hasty      bool                                // see ReportCacheAtOnce
@@ -88,7 +89,7 @@ func Connect(config *cluster.ClientConfig) (*Client, error) {
 		link.Close()
 		return nil, err
 	}
-	return &Client{credential: credential, link: link, store: caches}, nil
+	return &Client{credential: credential, link: link, store: caches, site: config.SiteCache.Name}, nil
 }
 
 // OnProblem has tell called with each reason that a scheduler gives for there being no leader, once that has lasted.

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"crypto/ecdsa"
 	"crypto/x509"
 	"encoding/pem"
 	"errors"
@@ -28,6 +29,7 @@ var ErrNoGateway = errors.New("no gateway is up: see 'quarry up --gateways' or '
 type GatewayPass struct {
 	Authority, Certificate, Key []byte   // PEM text
 	Gateways                    []string // the addresses of those that are up, and in reach
+	Site                        string   // the address of the one that has the user's site cache, if any
 }
 
 // GatewayPass returns one that expires, and is revoked, with the client's present credential.
@@ -36,13 +38,11 @@ func (c *Client) GatewayPass(ctx context.Context) (*GatewayPass, error) {
 	if err != nil {
 		return nil, err
 	}
-	// These fail only for other types of key.
-	public, _ := x509.MarshalPKIXPublicKey(key.Public())
-	private, _ := x509.MarshalPKCS8PrivateKey(key)
+	public, _ := x509.MarshalPKIXPublicKey(key.Public()) // it fails only for other types of key
 	var signed *wire.Certified
 	certify := func(ctx context.Context, conn *grpc.ClientConn) (err error) {
 		for began := time.Now(); err == nil; err = sleep(ctx, wire.OutlookInterval) {
-			signed, err = unary(ctx, wire.NewActionsClient(conn).Certify, &wire.CertifyRequest{Key: public})
+			signed, err = unary(ctx, wire.NewActionsClient(conn).Certify, &wire.CertifyRequest{Key: public, Site: c.site})
 			if err != nil || len(signed.GetGateways()) > 0 || time.Since(began) > gatewayWait {
 				break
 			}
@@ -54,11 +54,20 @@ func (c *Client) GatewayPass(ctx context.Context) (*GatewayPass, error) {
 	} else if len(signed.GetGateways()) == 0 {
 		return nil, ErrNoGateway
 	}
-	text := func(kind string, der []byte) []byte { return pem.EncodeToMemory(&pem.Block{Type: kind, Bytes: der}) }
 	return &GatewayPass{
-		Authority: text("CERTIFICATE", signed.GetAuthority()), Certificate: text("CERTIFICATE", signed.GetCertificate()),
-		Key: text("PRIVATE KEY", private), Gateways: inReach(ctx, signed.GetGateways()),
+		Authority:   pemText("CERTIFICATE", signed.GetAuthority()),
+		Certificate: pemText("CERTIFICATE", signed.GetCertificate()),
+		Key:         privateKeyText(key), Gateways: inReach(ctx, signed.GetGateways()), Site: signed.GetSiteGateway(),
 	}, nil
+}
+
+func pemText(kind string, der []byte) []byte {
+	return pem.EncodeToMemory(&pem.Block{Type: kind, Bytes: der})
+}
+
+func privateKeyText(key *ecdsa.PrivateKey) []byte {
+	der, _ := x509.MarshalPKCS8PrivateKey(key) // it fails only for other types of key
+	return pemText("PRIVATE KEY", der)
 }
 
 // inReach returns the addresses that take a connection not long after the first does, or all if none takes one.

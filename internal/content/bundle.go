@@ -28,6 +28,7 @@ type Bundle struct {
 	mu       sync.Mutex
 	blobs    map[Digest]*Blob
 	catalogs []Catalog
+	screen   func(io.ReadCloser) io.ReadCloser
 }
 
 // Add puts blobs in the bundle. Of two with the same bytes, one with Below
@@ -78,7 +79,25 @@ func (b *Bundle) Get(digest Digest) *Blob {
 	for i := 0; blob == nil && i < len(b.catalogs); i++ {
 		blob = b.catalogs[i].Blob(digest)
 	}
-	return blob
+	if blob == nil || b.screen == nil {
+		return blob
+	}
+	screened, open, screen := *blob, blob.Open, b.screen
+	screened.Open = func() (io.ReadCloser, error) {
+		reader, err := open()
+		if err != nil {
+			return nil, err
+		}
+		return screen(reader), nil
+	}
+	return &screened
+}
+
+// Screen has the blobs of Get read through a reader that may refuse them. It replaces an earlier screen.
+func (b *Bundle) Screen(screen func(io.ReadCloser) io.ReadCloser) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.screen = screen
 }
 
 // Peek describes the blob that Get would return, and allocates nothing. A tree is a blob with Below.
