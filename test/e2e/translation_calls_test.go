@@ -10,6 +10,8 @@ func TestTranslatedSuiteHasTheArgumentsOfNinjaTest(t *testing.T) {
 	for arguments, c := range map[string]suiteCase{
 		"-C Release -V":         {cmake: "add_test(NAME b COMMAND false CONFIGURATIONS Release)", failure: "b (Failed)"},
 		"--repeat until-fail:2": {cmake: "add_test(NAME b COMMAND mkdir once)", failure: "b (Failed)"},
+		"-Q":                    {tests: "a"},
+		"-T Test":               {tests: "a"},
 		"-E b":                  {cmake: labelled, tests: "a"},
 		"-R a":                  {cmake: labelled, tests: "a"},
 		"-L quick -j 4":         {cmake: labelled, tests: "a"},

@@ -81,15 +81,29 @@ func TestTranslatedEdgeHasAComparisonThatNeverRuns(t *testing.T) {
 }
 
 func TestTranslatedEdgeThatCannotRunTwiceHasAComparisonThatNeverRuns(t *testing.T) {
-	testkit.KnownBug(t, "translation-needless-refusals", "so it cannot run twice")
 	translated{
 		files: names{"p/x": "1", "p/y": "2"}, edges: chain("echo 1 >f", "true || [ ../x -nt ../y ]; echo 2 >>f"),
 	}.check(t)
 }
 
+func TestTranslatedEdgeThatVariesHasAComparisonThatNeverRuns(t *testing.T) {
+	testkit.KnownBug(t, "translation-needless-refusals", "it leaves other files in another run")
+	w := onShared(t)
+	translated{
+		files: names{"p/x": "1", "p/y": "2"}, edges: chain("true || [ ../x -nt ../y ]; od -N16 /dev/urandom >f"),
+	}.write(t, w)
+	w.Build("build.json^quarry")
+}
+
 func TestOwnGeneratorWalksPastALinkOutOfTheProject(t *testing.T) {
-	testkit.KnownBug(t, "translation-needless-refusals", "leads out of the project")
 	suiteCase{prepare: "ln -s ../b/result; sed -i 's,cmake -G,:; &,' build.json", cmake: walksSources, tests: "a"}.check(t)
+}
+
+func TestGeneratorThatEditsASourceWalksPastALinkOutOfTheProject(t *testing.T) {
+	testkit.KnownBug(t, "translation-needless-refusals", "leads out of the project")
+	suiteCase{
+		prepare: "ln -s ../b/result; sed -i 's,cmake -G,echo >>project/a.c; &,' build.json", cmake: walksSources, tests: "a",
+	}.check(t)
 }
 
 func TestTranslatedMakeKeepsAnIgnoredEditUnderAComputedRule(t *testing.T) {
@@ -118,12 +132,14 @@ func TestTranslatedMakeRenewsIgnoredFilesThatAreNoEdits(t *testing.T) {
 func TestTranslatedEdgesSucceedOnlyIfEveryOrderOfTwoSourcesAgrees(t *testing.T) {
 	const refusal, never = "sources keep no times", "true || [ ../x -nt ../y ]; "
 	for name, c := range map[string]translated{
-		"not idempotent": {edges: chain(never+"mkdir d && echo 1 >>d/f", "stat -c %Y ../x ../y >times")},
-		"other bytes":    {edges: chain("[ ../x -nt ../y ]; echo $$? >f"), failure: refusal},
-		"other mode":     {edges: chain("touch f; [ ../x -nt ../y ] || chmod 600 f"), failure: refusal},
-		"only one way":   {edges: chain("[ ../x -nt ../y ] || touch f"), failure: refusal},
-		"the other way":  {edges: chain("[ ../y -nt ../x ] || touch f"), failure: refusal},
-		"earlier file":   {edges: chain("echo 1 >f", "[ ../x -nt ../y ] || echo 2 >>f"), failure: refusal},
+		"not idempotent":  {edges: chain(never+"mkdir d && echo 1 >>d/f", "stat -c %Y ../x ../y >times")},
+		"removal":         {edges: chain("touch f; chmod 600 f", never+"stat -c %a f >mode && rm f")},
+		"removal one way": {edges: chain("touch f", "[ ../x -nt ../y ] || rm f"), failure: refusal},
+		"other bytes":     {edges: chain("[ ../x -nt ../y ]; echo $$? >f"), failure: refusal},
+		"other mode":      {edges: chain("touch f; [ ../x -nt ../y ] || chmod 600 f"), failure: refusal},
+		"only one way":    {edges: chain("[ ../x -nt ../y ] || touch f"), failure: refusal},
+		"the other way":   {edges: chain("[ ../y -nt ../x ] || touch f"), failure: refusal},
+		"earlier file":    {edges: chain("echo 1 >f", "[ ../x -nt ../y ] || echo 2 >>f"), failure: refusal},
 	} {
 		c.files = names{"p/x": "1", "p/y": "2"}
 		t.Run(name, c.check)

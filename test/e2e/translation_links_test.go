@@ -29,6 +29,10 @@ func TestTranslationTellsAWalkPastALinkFromItsUse(t *testing.T) {
 			cmake:   walks + `execute_process(COMMAND sh -c "test -e project/list || ls project/sdk/ >project/list")`,
 			failure: refusal,
 		},
+		"after an edit by the generator": {
+			prepare: "; sed -i 's,cmake -G,echo >>project/on; &,' build.json", files: names{"on": "set(on 1)"},
+			cmake: "include(on)\nif(on)\nfile(GLOB all sdk/*)\nendif()", failure: refusal,
+		},
 		"probe of a compile": {
 			files: names{"a.c": "#if __has_include(\"sdk/a.h\")\n#endif\nint main() {}\n"}, failure: refusal,
 		},

@@ -36,6 +36,14 @@ func TestTranslatedGeneratorThatCopiesOutlastsAnEdit(t *testing.T) {
 	equal(t, "generators after an edit", ranOf(w, w.Build("p/build.json"), "conf"), "")
 }
 
+func TestTranslatedCopyLeavesTheTimesOfAReleaseThatMakeBuilds(t *testing.T) {
+	testkit.Need(t, "/usr/bin/make")
+	translated{edges: chain("make"), files: names{
+		"p/build/Makefile": "$(strip ../v/configure): ../v/a.m4; false\nupload:; rsync a b",
+		"p/v/Makefile.in":  "", "p/v/configure": "", "p/v/a.m4": "", "p/a.m4": "",
+	}}.check(t)
+}
+
 func TestMakeThatRunsWhileConfiguringRemakesProducts(t *testing.T) {
 	const cmake = "execute_process(COMMAND make WORKING_DIRECTORY ${CMAKE_SOURCE_DIR}/v)\n" +
 		"add_test(NAME a COMMAND grep new ${CMAKE_SOURCE_DIR}/v/out.o)"

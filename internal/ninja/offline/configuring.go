@@ -7,14 +7,12 @@ import (
 	"encoding/gob"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"maps"
 	"os"
 	"slices"
 
 	"github.com/quarrylabs/quarry/internal/ninja/skim"
-	"github.com/quarrylabs/quarry/internal/sandbox/tracer"
 	"github.com/quarrylabs/quarry/internal/step"
 )
 
@@ -74,10 +72,8 @@ func (s survey) scripts() map[string]string {
 		if !seen.kind.IsRegular() || !skim.Configures(name) || isAtOrBelow(name, s.isUsersBuild(nil)) {
 			continue
 		}
-		if file, err := tracer.OpenUnseen(name, os.O_RDONLY); err == nil { // or else the tool cannot read it either
-			text, _ := io.ReadAll(file)
-			texts[name], _ = string(text), file.Close()
-		}
+		text, _ := readUnseen(path) // what cannot be read here, the tool cannot read either
+		texts[name] = string(text)
 	}
 	return texts
 }

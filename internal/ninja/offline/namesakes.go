@@ -19,7 +19,7 @@ func (p *products) spread(past history, times map[Path]int64) {
 	for _, file := range slices.Sorted(maps.Keys(p.found)) {
 		if name := string(file); p.found[file].kind.IsRegular() && past.hasSourcesTime(file) && times[file] == 0 &&
 			(mayBeAny || p.signs.MayCopy(name) || past[file].Path != "") &&
-			!p.signs.MakesIn(name) && !isAtOrBelow(name, p.found.isUsersBuild(past)) {
+			!p.isMakes(name) && !isAtOrBelow(name, p.found.isUsersBuild(past)) {
 			byName[filepath.Base(name)] = append(byName[filepath.Base(name)], file)
 		}
 	}
@@ -28,6 +28,12 @@ func (p *products) spread(past history, times map[Path]int64) {
 			times[files[i]] = stagedTime + int64(i+1)*2*tick
 		}
 	}
+}
+
+// isMakes also counts a makefile that has yet to be written, or is written elsewhere.
+func (p *products) isMakes(file string) bool {
+	hasTemplate := func(dir string) bool { _, found := p.found[Path(dir+"/Makefile.in")]; return found }
+	return p.signs.Builds && (p.signs.MakesIn(file) || isAtOrBelow(file, hasTemplate))
 }
 
 // isUsersBuild tells a build directory that came with the sources. The builder does not see it look.

@@ -29,9 +29,10 @@ const (
 	walkFile  = "walk.cmake"
 )
 
-// callsCMake matches the command of a generator that begins with CMake, as those of "quarry init" do.
+// callsCMake matches the command of a generator that calls CMake, as those of "quarry init" do. It captures what comes
+// before that call, and then the rest.
 var callsCMake = regexp.MustCompile("^sh\x00-e?c\x00" + `(?:\./quarry ` + WatchVerb + `; )?` +
-	`(cmake .*?)(?:; | && |\n)\./quarry ninja `)
+	`((?s:.*?)(?:; | && |\n))??(cmake .*?)(?:; | && |\n)\./quarry ninja `)
 
 // A LinkCheck is what that step is told.
 type LinkCheck struct {
@@ -43,6 +44,8 @@ type LinkCheck struct {
 type Rehearsal struct {
 	Script   string `json:",omitempty"`
 	BuildDir string `json:",omitempty"`
+	// Prepares says that other commands come before CMake. It must then find their files as it did at first.
+	Prepares bool `json:",omitempty"`
 }
 
 // Arguments returns its command.
@@ -61,8 +64,9 @@ func (p *Plan) PlanRehearsal(used Path, buildDir string) (Rehearsal, error) {
 	if err != nil {
 		return Rehearsal{}, err
 	}
-	if match := callsCMake.FindSubmatch(arguments); match != nil && lookAt(buildDir+"/CMakeLists.txt") == nil {
-		return Rehearsal{string(match[1]), buildDir}, nil
+	if match := callsCMake.FindSubmatch(arguments); match != nil && (p.Watched || len(match[1]) == 0) &&
+		lookAt(buildDir+"/CMakeLists.txt") == nil {
+		return Rehearsal{string(match[1]) + string(match[2]), buildDir, len(match[1]) > 0}, nil
 	} else if used != "" {
 		return Rehearsal{}, strayError(used)
 	}
@@ -111,18 +115,21 @@ func (c LinkCheck) do() error {
 // rehearse first removes what the generator has written, which might lead a second run past a link.
 func (c LinkCheck) rehearse(plan *Plan, link Path) error {
 	var amongSources []string
+	contents := map[string]string{}
 	for _, change := range plan.Generator {
 		if name := string(change.Path); !change.Mode.IsDir() && step.Within(name, step.DefaultDir) &&
 			!step.Within(name, c.BuildDir) {
-			amongSources = append(amongSources, name)
+			amongSources, contents[name] = append(amongSources, name), contentOf(change.Path)
 		}
 	}
 	if err := removeOwn(slices.Concat(plan.Own, amongSources, []string{c.BuildDir}), step.DefaultDir); err != nil {
 		return err
 	}
-	err := c.Run.execute([]string{"sh", "-ec", c.Script})
+	err := os.WriteFile(watchedFile, nil, 0o644) // so that a call of Watch in the script does nothing
+	err = cmp.Or(err, c.Run.execute([]string{"sh", "-ec", c.Script}))
 	for _, name := range amongSources {
-		if lookAt(name) == nil { // it was an input, or came from one that is gone
+		// It was an input, or came from one that is gone.
+		if lookAt(name) == nil || c.Prepares && contentOf(Path(name)) != contents[name] {
 			err = cmp.Or(err, fmt.Errorf("it did not write %s again", name))
 		}
 	}

@@ -5,6 +5,7 @@ package offline
 
 import (
 	"errors"
+	"io"
 	"io/fs"
 
 	"golang.org/x/sys/unix"
@@ -60,4 +61,13 @@ func peek(path Path) (fs.FileInfo, error) {
 	}
 	info, err := file.Stat()
 	return info, errors.Join(err, file.Close())
+}
+
+func readUnseen(path Path) ([]byte, error) {
+	file, err := tracer.OpenUnseen(string(path), unix.O_RDONLY)
+	if err != nil {
+		return nil, err
+	}
+	data, err := io.ReadAll(file)
+	return data, errors.Join(err, file.Close())
 }

@@ -10,6 +10,7 @@ import (
 	"io/fs"
 	"maps"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/quarrylabs/quarry/internal/content"
@@ -67,8 +68,8 @@ func breakTies(ties []tie, order int) map[string]int64 {
 	return times
 }
 
-// alikeInEveryOrder is inEveryOrder for an edge, whose files are its result. Each run must leave the same ones, and
-// only new ones, which are removed before the next.
+// alikeInEveryOrder is inEveryOrder for an edge, whose files are its result. Each run must leave the same ones,
+// and is undone before the next.
 func alikeInEveryOrder(ties []tie, wasPrepared func(Path) bool, run func() error) error {
 	if len(ties) == 0 {
 		return run()
@@ -80,12 +81,14 @@ func alikeInEveryOrder(ties []tie, wasPrepared func(Path) bool, run func() error
 		}
 	}
 	wanted := func(path Path) bool { return wasPrepared(path) || times[path] != 0 }
+	start, err := saveFiles(wanted)
+	if err != nil {
+		return err
+	}
 	var last outcome
-	err := inEveryOrder(ties, func() error {
-		for path := range last {
-			if err := os.RemoveAll(string(path)); err != nil {
-				return err
-			}
+	err = inEveryOrder(ties, func() error {
+		if err := start.restore(slices.Sorted(maps.Keys(last))); err != nil {
+			return err
 		}
 		now, err := outcomeOf(run, wanted)
 		if err == nil && last != nil && !maps.Equal(now, last) {
@@ -102,7 +105,7 @@ func alikeInEveryOrder(ties []tie, wasPrepared func(Path) bool, run func() error
 	return err
 }
 
-// An outcome describes each path that a run has made.
+// An outcome describes each path that a run has changed.
 type outcome map[Path]string
 
 func outcomeOf(run func() error, wasPrepared func(Path) bool) (outcome, error) {
@@ -119,15 +122,15 @@ func outcomeOf(run func() error, wasPrepared func(Path) bool) (outcome, error) {
 	}
 	made := outcome{}
 	for _, path := range after.differences(before) {
-		if _, existed := before[path]; existed {
-			return nil, fmt.Errorf("it changes %s, so it cannot run twice", path)
-		}
 		made[path] = describe(path, after[path].info, during)
 	}
 	return made, nil
 }
 
 func describe(path Path, info fs.FileInfo, during clock) string {
+	if info == nil {
+		return "removed"
+	}
 	text := fmt.Sprintln(info.Mode(), hasOtherNames(info))
 	if !during.hasShown(info.ModTime()) {
 		text += info.ModTime().String()

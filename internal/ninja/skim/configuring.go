@@ -25,7 +25,7 @@ func Configuring(scripts map[string]string, root string) *Signs {
 		text := comments.ReplaceAllString(scripts[name], "")
 		s.readCopies(text)
 		for _, call := range runsCommand.FindAllString(text, -1) {
-			if builds.MatchString(call) && !strings.Contains(call, "--build") {
+			if builds.MatchString(call) && !strings.Contains(call, "--build") && !strings.Contains(call, "--version") {
 				s.texts = append(s.texts, call)
 				for dir := path.Dir(name); dir != path.Dir(root); dir = path.Dir(dir) { // a variable may stand for any
 					s.enter(dir)
