@@ -6,7 +6,7 @@
 
 **Cause.** CMake skips a file whose destination has the source's time, and all sources have one time.
 
-**Fix.** For a generator, edge or test whose scripts have `file(COPY)` or `rsync`, the sources of one name that it may copy get different times. Their copies are made level again afterwards. A command that installs has `CMAKE_INSTALL_ALWAYS=1`.
+**Fix.** For a generator, edge or test whose scripts have `file(COPY)` or `rsync`, the sources of one name that it may copy get different times, unless make may work on them. Their copies are made level again afterwards. A command that installs has `CMAKE_INSTALL_ALWAYS=1`.
 
 **Cost.** Such a step depends on those sources, which are all that share a name if a variable says what is copied. Installed files have the clock's time. A copy in a script that the build itself unpacks has [no sign](translation-unseen-comparisons.md).
 

@@ -1,6 +1,6 @@
 # A translated test misses the files of an earlier test that it does not declare
 
-Fixed where the suite passed. Open where a test fails alone, and passes in order.
+Fixed where the suite passed. Open where a test fails alone for want of a file that it does not name.
 
 **Found by.** A tester of real projects.
 
@@ -19,9 +19,12 @@ My first version missed files that a cleanup fixture or a hook removes within th
 | Refuse tests that share a path. | Fixtures, coverage counters and a common scratch file are ordinary. |
 | Run a test again over the real files of earlier ones. | A fixture would run over its own files, and the steps would form one chain. |
 
-**Cost.** Each test lists the tree twice. A suite that shares a path, as through a fixture or a file left in `/tmp`, runs once more after any edit that reaches a test. That run has no report.
+**Cost.** Each test lists the tree twice. A suite that shares a path, as through a fixture or a file left in `/tmp`, runs once more after any edit that reaches a test.
 A test that has stopped sharing may count as one that shares until the others leave different paths. Earlier results are no hits, since tests run the `quarry` program.
 
-**Open.** A test that needs an undeclared earlier one fails, as under `ctest -R`. To forgive it, each failing test would have to wait for all tests before it, and a flaky one would get a second try. Declare `DEPENDS`.
+**Fix for a test that fails alone.** If its command and its output name an absent file, and up to 16 earlier tests name that too, it runs again after those. The suite then runs in order, so a flaky test gains nothing by that second try.
+It costs such a failure those runs, and each other failure a listing.
 
-**Tests.** `TestTranslatedTestReadsAnothersFile`, and those of `translation_order_test.go`. `TestTranslatedTestNeedsTheFileOfOneThatItDoesNotDeclare` is expected to fail.
+**Open.** A test that needs a file which no command names still fails, as under `ctest -R`. To forgive it, every failure would have to wait for all tests before it, one at a time. Declare `DEPENDS`.
+
+**Tests.** `TestTranslatedTestReadsAnothersFile`, and those of `translation_order_test.go`. `TestTranslatedTestNeedsAFileThatItDoesNotName` is expected to fail.

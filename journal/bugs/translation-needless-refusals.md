@@ -11,13 +11,14 @@ Fixed, but for a generator or an edge that cannot run twice. 0.8 built all of th
 **Fix for links.** One to a `compile_commands.json` is not watched. For any other, a time of access cannot tell the walk from a question whose answer matters.
 So the step `|links` configures again, with each `GLOB_RECURSE` rewritten to find an empty file in the link's place, unless it would follow links. The build fails only if that run still uses the link. Its files are dropped.
 
-**Fix for comparisons.** The command runs in each order of the two sources. A test must pass each time. An edge must leave the same new files each time, and they are removed between its runs.
+**Fix for comparisons.** The command runs in each order of the two sources. A test must pass each time. An edge must leave the same files each time. Between its runs, new ones are removed, and changed ones are put back from a copy in memory: up to 256 MiB of built files, and of the sources that it names.
 
 **Cost.** Such a project configures twice. Such a command runs up to eight times in one step, and a later run of a test finds the files of earlier ones. A command that reads a link to `compile_commands.json` finds nothing, as in 0.8.
 
-**Why the rest is open.** A step cannot get back an input that it has changed. So an edge that changes or removes a file cannot run twice, nor can a generator that renames a source, or whose command does not begin with CMake.
+**Why the rest is open.** A step cannot get back an input that it has changed. So an edge that changes another file or removes a directory cannot run twice, nor can a generator that edits or renames a source, or whose command does not itself call CMake.
 And two runs of an edge that varies prove nothing.
 
 **Tests.** `TestTranslationWalksPastAnyLinkOutOfTheProject`, `TestTranslationTellsAWalkPastALinkFromItsUse`, `TestTranslatedEdgeHasAComparisonThatNeverRuns`,
 `TestTranslatedEdgesSucceedOnlyIfEveryOrderOfTwoSourcesAgrees` and `TestTranslatedTestsPassOnlyInEveryOrderOfTwoSources`.
-`TestOwnGeneratorWalksPastALinkOutOfTheProject` and `TestTranslatedEdgeThatCannotRunTwiceHasAComparisonThatNeverRuns` are expected to fail.
+Also `TestOwnGeneratorWalksPastALinkOutOfTheProject` and `TestTranslatedEdgeThatCannotRunTwiceHasAComparisonThatNeverRuns`.
+`TestGeneratorThatEditsASourceWalksPastALinkOutOfTheProject` and `TestTranslatedEdgeThatVariesHasAComparisonThatNeverRuns` are expected to fail.

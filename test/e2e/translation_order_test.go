@@ -73,8 +73,34 @@ func TestTranslatedTestsThatShareNothingRunOnce(t *testing.T) {
 }
 
 func TestTranslatedTestNeedsTheFileOfOneThatItDoesNotDeclare(t *testing.T) {
-	testkit.KnownBug(t, "translated-tests-undeclared-order", "t1 (Failed)")
 	c := shellTests("touch log", "cat log")
+	c.tests = "t0 t1"
+	c.check(t)
+}
+
+func TestTranslatedTestsFollowThoseWhoseFilesTheyMiss(t *testing.T) {
+	const inOrder = "but not all in order"
+	for name, c := range map[string]struct {
+		suiteCase
+		failure string
+	}{
+		"chain":        {suiteCase: shellTests("touch a.txt", "cp a.txt b.txt", "cat b.txt")},
+		"later writer": {shellTests("cat log", "touch log", ":"), "t0 (Failed)"},
+		"spoilt":       {shellTests("touch log", "rm -f l*g", "cat log"), inOrder},
+		"second try":   {shellTests(": log", "test -e tried || ! { touch tried; echo log; }", ":"), inOrder},
+		"under Meson": {suiteCase: suiteCase{meson: `sh = find_program('sh')
+			test('t2', sh, args: ['-c', 'touch log'], is_parallel: false)
+			test('t1', sh, args: ['-c', 'cat log'])
+			test('t0', app)`}},
+	} {
+		c.tests, c.suiteCase.failure = "t0 t1 t2", c.failure
+		t.Run(name, c.check)
+	}
+}
+
+func TestTranslatedTestNeedsAFileThatItDoesNotName(t *testing.T) {
+	testkit.KnownBug(t, "translated-tests-undeclared-order", "t1 (Failed)")
+	c := shellTests("touch log", "cat l*g")
 	c.tests = "t0 t1"
 	c.check(t)
 }

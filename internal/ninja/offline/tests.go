@@ -6,6 +6,7 @@ package offline
 import (
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io/fs"
 	"maps"
 	"net/url"
@@ -251,13 +252,37 @@ func (t testRun) do() error {
 	}
 	wasPrepared := func(path Path) bool { return past[path].Path != "" || sources.has(path) }
 	run := func() error {
-		return sources.doubts.listen(func() error { return inEveryOrder(sources.ties, t.runTest) })
+		return sources.doubts.listen(func() error { return inEveryOrder(sources.ties, t.runOrFollow) })
 	}
 	err = t.Links.around(func() error { return noteTraces(wasPrepared, run) })
 	return sources.doubts.judge(err)
 }
 
 func (t testRun) runTest() error { return t.Test.Run(filepath.Join(PartsDir, testDir), t.execute) }
+
+// runOrFollow gives a test that has missed a file one more run, after the earlier tests that may make it.
+// That proves nothing, so it leaves a trace for which the whole suite runs in order.
+func (t testRun) runOrFollow() error {
+	failure := t.runTest()
+	if failure == nil {
+		return nil
+	}
+	report, _ := os.ReadFile(filepath.Join(PartsDir, testDir, suite.ReportFile)) // without either, the failure stands
+	tests, _ := findTests()
+	earlier := suite.Forerunners(tests, t.Test.Name, string(report))
+	if len(earlier) == 0 {
+		return failure
+	}
+	fmt.Printf("quarry: %s may need the files of earlier tests, so it runs again after those\n", t.Test.Name)
+	for _, test := range earlier {
+		dir, err := os.MkdirTemp(temp, "quarry-") // which is that trace
+		if err != nil {
+			return errors.Join(failure, err)
+		}
+		_ = test.Run(dir, t.execute) // its own step judges it
+	}
+	return t.runTest()
+}
 
 var shellVariable = regexp.MustCompile(`^[A-Za-z_]\w*=`)
 

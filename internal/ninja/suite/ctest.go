@@ -168,7 +168,7 @@ func ofCTest(whole []string) ([]Test, error) {
 	}
 	enabled, needs := map[string]Test{}, map[string][]string{}
 	hasHook := hasLastHook()
-	for _, listed := range listing.Tests {
+	for place, listed := range listing.Tests {
 		test, own, disabled := Test{Name: listed.Name, Command: listed.Command, Tidies: hasHook}, needs[listed.Name], false
 		for _, property := range listed.Properties {
 			switch property.Name {
@@ -185,7 +185,7 @@ func ofCTest(whole []string) ([]Test, error) {
 				}
 			}
 		}
-		if needs[test.Name] = own; !disabled {
+		if test.place, needs[test.Name] = place, own; !disabled {
 			enabled[test.Name] = test
 		}
 	}

@@ -20,6 +20,7 @@ type Test struct {
 	// Tidies says that it, or a hook after it, may remove files that other tests would find in a run of all.
 	Tidies bool `json:"-"`
 
+	place int      // in CTest's order
 	whole []string // the call of ctest for all tests of its configuration
 
 	// Command is what the tool runs, in Dir. Run needs neither.
