@@ -7,7 +7,7 @@
 **Cause.** A tmpfs lists by the time of creation. A guarded builder's volume was ext4, which lists by a hash, and an unguarded one's had the oldest first.
 
 **Fix.** Every [volume](../volumes.md) is now Quarry's own file system. It learns the order from a tmpfs as it starts, since the rules for that and for renaming differ between kernels (`volume/order.go`).
-Comparing the two showed more, which is mended too: the size of a directory, times after 2446, the owner of `/tmp`, and on unguarded builders access control lists, `O_TMPFILE` and `SEEK_HOLE`.
+Comparing the two showed more, which is mended too: the size of a directory, the block size by which programs buffer their output (a tester's find), times after 2446, the owner of `/tmp`, and on unguarded builders access control lists, `O_TMPFILE` and `SEEK_HOLE`.
 
 No builder needs loop devices or `mkfs.ext4` any more. Without those, a guarded one had refused large inputs below [a deep directory](silent-cross-device.md), since it copies them to disk.
 

@@ -37,6 +37,8 @@ An audit showed that an output can still hold a path's checksum or length, or a 
 - The result keeps to its path if the command, or a text file that it read in a mount, has a word that asks for the directory (`observe/asking.go`).
 - Otherwise it runs again at paths of another depth, whose names all differ in length, first and last byte. The result is shared only if the outputs, the removals and the looks agree (`execute/elsewhere.go`). That run stores nothing, and its failure fails nothing.
 
+A tester of builders found that those paths could have the same whole length, or sort as the first did. They now never do: `TestMountsElsewhereHaveOtherLengthsAndTheOtherOrder`. A log and reports are not compared, since a hit gives those of the run that made its entry.
+
 **Tests.** `TestPortableResultDoesNotServeWithWhatItMadeOfItsPath`, `TestPortableResultIsComparedWithARunElsewhere` and `TestPortableScriptThatAsksWhereItIsServesNoOtherPath` fail without it. `TestOnlyAPortableCommandThatIsNotUnderstoodRunsElsewhere` guards the cost.
 
 **Cost.** A portable step that is not understood runs twice, unless a search has tied it to its path. So do some edges of a 0.8 client, which sets no variable. A source that only happens to say `cwd` loses such a step its hits at other paths.

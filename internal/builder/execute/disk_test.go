@@ -20,6 +20,7 @@ func TestAStepSeesOnDiskWhatItSeesInMemory(t *testing.T) {
 				"in /tmp":    "cd /tmp; mkdir -p d/e; touch $(seq 500); rm 1?; stat -c %s . d" + list,
 				"times":      "touch -d 2500-01-01 f; touch -d 1960-01-01 g; stat -c %y f g",
 				"a set time": "exec 3>f; echo x >&3; touch -d @5 f; exec 3>&-; sync f; cp -p f g; stat -c %Y f g",
+				"buffers":    "echo >f; mkdir e; stat -c %o f e",
 				"special":    "mkfifo p; mkdir -m 2755 s; mkdir s/t; touch x; chmod 6755 x; echo >>x" + list,
 				"an ACL":     "touch f; setfacl -m u:1000:rwx f; getfacl f; chmod 640 f; getfacl f; setfacl -b f" + list,
 				"a default":  "mkdir e; setfacl -dm u:1000:rwx,o::rwx e; mkdir e/f; touch e/g; getfacl -R e" + list,

@@ -70,7 +70,7 @@ func (f *files) lock() *sync.Mutex {
 
 func (f *files) newNode(mode uint32, owner fuse.Owner) *node {
 	f.serial++
-	n, born := &node{Attr: fuse.Attr{Ino: f.serial, Mode: mode, Owner: owner, Blksize: extentBytes}}, now()
+	n, born := &node{Attr: fuse.Attr{Ino: f.serial, Mode: mode, Owner: owner, Blksize: blockBytes}}, now()
 	n.SetTimes(born, born, born)
 	if f.nodes[n.Ino] = n; n.IsDir() {
 		n.children = map[string]*link{}
