@@ -17,9 +17,9 @@ Those that are still open are the [known issues](../../docs/known-issues.md). De
 | [A child killed from outside](killed-children.md) | Guarded builders count every signal. For unguarded ones the rest has no fix. |
 | [A step's own signals were taken for intruders](lost-forks.md) | After lost events, an unknown sender only makes a run suspect. **Superseded** by [running steps](../running-steps.md). |
 | [Traced steps gave wrong results](traced-steps.md) | Ordinary steps do not run under `ptrace`. |
-| [A pause cut a write short](paused-steps.md) | Guarded builders count every signal. For unguarded ones the rest has no fix. |
+| [A pause cut a write short](paused-steps.md) | Guarded builders count every signal. Open: an unguarded step's children |
 | [An ignored signal cut a write short](cut-transfers.md) | The tracer has the thread finish its call. Or else the step runs again unobserved. Open: local edges. |
-| [Refusals without a trace](unseen-refusals.md) | The rest has no fix, and authors vouch for it. |
+| [Refusals without a trace](unseen-refusals.md) | Samples, and an inquest for terminals. Open: brief shortages |
 | [A disk turned read-only under a step](read-only-disk.md) | A run counts only if the disk takes a change afterwards. |
 | [Rot in files that are not inputs](unverified-files.md) | Each read is checked, and a step writes to memory. |
 | [Directories by way of staging](directories-by-staging.md) | A step's directories lie in a tmpfs or a view. |
@@ -55,16 +55,16 @@ Those that are still open are the [known issues](../../docs/known-issues.md). De
 | [A failed removal hid a link to an input](failed-removal-hides-a-link.md) | The guess at links from observed calls is gone. |
 | [Another program adds a file under a step](visitors-add-files.md) | A step's files have no path, or the step is refused. |
 | [A quarantine missed what a wrong clock had recorded](quarantine-under-wrong-clocks.md) | Rules go by the ledger's stopwatch, and spare nothing before a break. |
-| [A held `sysinfo` could be interrupted](held-sysinfo.md) | BPF sees it. Open: unguarded builders |
+| [A held `sysinfo` could be interrupted](held-sysinfo.md) | BPF sees it, or a gap in the calls' numbers |
 | [Emptying a builder's directory cut a run on disk short](emptied-under-a-run-on-disk.md) | A run on disk has a volume with no name. |
 | [Small gaps of the translation](translation-small-gaps.md) | `#import`, a chosen time of access and high limits are now as under ninja. |
 | [A step's own time limit passed while it waited for Quarry](timed-out-probes.md) | All waits go into one tally, and a second voids the run |
 | [A mapped input kept its old bytes](mapped-inputs.md) | The file server looks at the step as the overlay copies a file |
-| [With large inputs, `rename` and `copy_file_range` gave `EXDEV`](silent-cross-device.md) | A second run with copies. Open if the step keeps silent |
+| [With large inputs, `rename` and `copy_file_range` gave `EXDEV`](silent-cross-device.md) | BPF sees the refusal, and a second run has copies. Open if unguarded |
 | [A lock on `/dev/null` reached other steps](locks-on-devices.md) | Nodes for each cell. Open on unguarded builders |
 | [After its disk was full, a builder failed steps at "0 MiB"](shrunken-disk-limit.md) | The default never falls |
 | [An unreadable counter passed for zero](unreadable-counter.md) | An unknown count voids the run |
-| [Directories have another order on disk](order-on-disk.md) | Open |
+| [Directories had another order on disk](order-on-disk.md) | A volume acts as a tmpfs does |
 | [Without FUSE, one large input kept every other step waiting](starved-at-the-shelf.md) | Runs wait in line |
 | [A workspace generator's recipe was sealed with old files](sealed-with-old-files.md) | Its sealer gets the reports and discarded files that the recipe names. |
 | [A link between mounts was sealed as another file](link-between-mounts.md) | Targets are walked by the paths that the step saw. |
@@ -75,7 +75,7 @@ Those that are still open are the [known issues](../../docs/known-issues.md). De
 | [Looking for mapped inputs held steps up, uncounted](copy-ups-hold-a-step-up.md) | The looks count as a wait. |
 | [A mapped input stayed old if its directory was then replaced](mapping-behind-a-replaced-directory.md) | A redirected directory covers all. |
 | [Three kinds of wait for a builder went uncounted](waits-that-go-uncounted.md) | each look is a sample of its round |
-| [Runs were void, or repeated, with no fault](sound-runs-are-void.md) | a gap counts only with a call. Open: a step that starves its tracer |
+| [Runs were void, or repeated, with no fault](sound-runs-are-void.md) | A gap counts only with a call, and a swarm leaves its builder a processor |
 | [A step that read its limits hid kills from an unguarded builder](reading-limits-hides-kills.md) | only a finite limit counts |
 | [A step that is held up with no fault runs twice](held-up-steps-run-twice.md) | Open: a right result comes first |
 | [A step that was still starting was charged Quarry's own program](starting-step-is-charged-the-program.md) | it shares the supervisor's memory up to its exec |
@@ -129,13 +129,13 @@ Those that are still open are the [known issues](../../docs/known-issues.md). De
 | [A lone depfile defeated views](ninja-lone-depfile.md) | Its directory was both hidden and made. |
 | [In a view, a look for a process found none](ninja-look-for-a-process.md) | It is an obstacle. |
 | [With every builder dead, `quarry ninja` failed](ninja-without-builders.md) | `no_builder` counts as no cluster. |
-| [A killed `quarry ninja` stayed `accepted`](ninja-killed-with-its-machine.md) | A shell tells the cluster. Open if the machine goes too. |
+| [A killed `quarry ninja` stayed `accepted`](ninja-killed-with-its-machine.md) | A shell tells the cluster, or the next build there. |
 | [A swap undid the variables that the user had configured with](swap-undid-the-configured-environment.md) | Any change was taken for the cause of any difference. |
 | [A swap brought in the header of CMake's second run](swap-took-the-second-run.md) | The first run could only excuse a file. |
 | [An old version passed because it shared a word with the time](version-joined-to-the-time.md) | The whole word was excused. |
 | [A test that wrote to its copied data made the next build stale](test-wrote-to-its-copied-data.md) | Every edited file counted as used. |
 | [A guarded try_compile kept its old answer](old-answer-of-try-compile.md) | Its entry was not known for a probe's. |
-| [A cached option kept its value when its default changed](option-keeps-its-old-default.md) | defaults are recorded; open before the first build |
+| [A cached option kept its value when its default changed](option-keeps-its-old-default.md) | defaults are recorded, and git's are tried; open if never committed |
 | [A probe kept its answer after its header had changed](probe-of-an-updated-header.md) | a first run is tried |
 | [Generators kept what pkg-config said](old-answer-of-pkg-config.md) | a first run is tried |
 | [An old version formed one number with the time](version-and-time-in-one-number.md) | the time is cut out |
@@ -154,21 +154,28 @@ Those that are still open are the [known issues](../../docs/known-issues.md). De
 | [A translated `make` misjudged a file among the sources](translation-guessed-products.md) | Make says which rules it follows. Open for an absent tool. |
 | [A translation refuses a link or a comparison that does not matter](translation-needless-refusals.md) | A second run tells. Open where there can be none. |
 | [Two uses of a link out of the project went unseen](translation-unwatched-links.md) | One step lists such links, and rehearses CMake. |
-| [A generator under `--redo` overwrote an edit](redo-overwrites-an-edit.md) | copies are kept first |
+| [A generator under `--redo` overwrote an edit](redo-overwrites-an-edit.md) | it is watched, and each file is copied first |
 | [`.quarry/state` held secrets in clear](secrets-in-the-ninja-state.md) | variables are sealed |
 | [A swap dropped a variable that was set all along](swap-drops-a-variable.md) | recorded ones are laid over the user's |
 | [Files that matter were taken for the generator's notes](generators-notes-that-matter.md) | they are compared |
-| [`install` and globs picked up the files in `.quarry`](patterns-match-quarrys-files.md) | swept and renamed; partly open |
+| [`install` and globs picked up the files in `.quarry`](patterns-match-quarrys-files.md) | numbers for names; views outside the project |
 | [A build among the sources missed changes](generator-among-the-sources.md) | exceptions meant for a separate directory |
 | [A swapped input of the generator kept its old time](swapped-input-keeps-its-time.md) | the manifest is dated too |
 | [An edge failed on a view's directories](closed-directories-of-a-view.md) | mode 000 |
 | [Quarry skipped a generator that ninja would run](generator-with-an-old-log-entry.md) | the log's time counts |
 | [A killed build of root's left files behind](root-killed-in-a-users-directory.md) | a shell sweeps |
-| [A command can race past a view's guard](race-past-a-views-guard.md) | open |
+| [A command could race past a view's guard](race-past-a-views-guard.md) | it reads only in overlays; open for sockets on older kernels |
 | [A command fails on a damaged built file](damaged-output-fails-a-command.md) | it is tried without the file |
 | [`install` ships a copy whose source went before the first build](install-ships-an-unknown-copy.md) | it is tried, and listed |
-| [A generator that clones a local path cannot be tried](clone-of-a-local-path.md) | open |
+| [A generator that cloned a local path could not be tried](clone-of-a-local-path.md) | git is made to copy |
 | [CMake and Meson took Debian for another system](steps-lacked-their-distribution.md) | Steps lacked `/etc/debian_version`. |
+| [A translated suite ran once more in order, though its tests shared nothing](suite-ran-in-order-needlessly.md) | a scheduler's copy of the ledger lagged |
+| [A translated project skipped the second of two copies to one place](translated-overlay.md) | sources of one name get different times |
+| [A translated `make` kept more kinds of old product](translated-make-missed-products.md) | generators, directories and git's patterns count |
+| [A translated suite dropped `CMAKE_CTEST_ARGUMENTS`](translated-ctest-arguments.md) | all arguments of the target are used |
+| [A translated test did not find what it would under its tool](translated-tests-surroundings.md) | tests get logs, records and their own files |
+| [Two more ways to use a link out of the project went unseen](translation-links-to-parents.md) | such links, and the listing, are watched |
+| [`quarry init` kept a path of the checkout, and offered a dangling link](init-paths-and-libraries.md) | paths are moved; the file is offered |
 
 ## Bugs in the ledger and the cache
 
@@ -270,7 +277,7 @@ Those that are still open are the [known issues](../../docs/known-issues.md). De
 | [A returning cache node was synced without its share](synced-without-its-share.md) | A new list counted as read. |
 | [A site's slow cache was never passed](slow-site-cache.md) | Readers try the cache nodes too. |
 | [Repair took the room of accepted builds](repair-takes-the-kept-room.md) | Third copies stop at the upper mark. |
-| [A cache disk that was rolled back unseen lets an entry lapse for a silence](cache-disk-rolled-back.md) | Schedulers remember its tally. Open for its last seconds. |
+| [A cache disk that was rolled back unseen let an entry lapse for a silence](cache-disk-rolled-back.md) | Receipts say how far the disk had come, and the ledger keeps that |
 | [Cache nodes whose bucket was on another server were accepted](bucket-on-another-server.md) | Only names were compared. |
 | [A crowd of writes to one key made a sound bucket fail runs](crowd-writes-one-note.md) | A node writes a renewal's note once. |
 | [A wiped cache node left a claim that nobody owned](claim-of-a-wiped-node.md) | It tells its peers first. |
@@ -278,7 +285,7 @@ Those that are still open are the [known issues](../../docs/known-issues.md). De
 | [A gateway waited for a rotten object, and held up other callers](gateway-waits-for-rot.md) | An unreadable result is a miss. |
 | [Restarted cache nodes watched none of the bucket's objects](restart-ends-the-watch.md) | They list the last two periods. |
 | [Cache nodes refused a bucket that was still starting](bucket-still-starting.md) | The probe's read is repeated. |
-| [Go's cache shared a package that was edited during its build](go-shares-an-edit.md) | Sources are watched. Open for a file that is then deleted. |
+| [Go's cache shared a package that was edited during its build](go-shares-an-edit.md) | Results are shared at the end, and only if no source has changed or gone |
 | [A claim stayed once all directories that knew it were lost](claims-of-lost-directories.md) | The ledger has each node's last claim. |
 | [An empty bucket passed if no cache node had its note](empty-bucket-beside-empty-nodes.md) | The ledger keeps the anchors. |
 | [An image of a stopped cluster collects its original's objects](image-collects-the-bucket.md) | It cannot be told from a restart. |
@@ -310,6 +317,17 @@ Those that are still open are the [known issues](../../docs/known-issues.md). De
 | [A cache node that began past its bucket's quota never got an anchor](no-anchor-past-the-quota.md) | It shares one, or makes it late. |
 | [One stalled answer of a bucket failed a build](stalled-reads-of-a-bucket.md) | A silent read is made again after 10 s. |
 | [A test of narrow links failed once under load](repair-counted-as-a-repeated-read.md) | Its count can no longer include repair. The cause is inferred. |
+| [Each lapse waited a new minute for a node that was long dead](lapse-waits-again.md) | The wait counts from the node's last answer |
+| [A gateway kept what it could no longer use](gateway-keeps-ended-epochs.md) | Its tables are emptied when their epoch ends |
+| [A new key founded an empty ledger on empty directories](new-key-founds-an-empty-ledger.md) | `--members` writes a permit that only takes over |
+| [A cache directory that missed `cluster restore` passed for one with a new key](directory-misses-a-restore.md) | Any change of key is an arrival, and names must agree |
+| [`add-cache` listed a node that the cluster would refuse](old-cache-node-is-added.md) | It checks the protocol first |
+| [A follower's restart turned a failed build into a success](failure-outlived-by-its-evaluator.md) | Each new evaluator is told of all failures that the leader holds |
+| [A step with large inputs waited for ever beside idle builders](guess-fits-no-builder.md) | Its guess of memory is cut down to a builder that holds it |
+| [A step that fitted only a faulty builder was tried for ever](only-a-faulty-builder-fits.md) | Only builders that could run it excuse a fault |
+| [A pin without a list kept full disks full](unlisted-pin-on-full-disks.md) | It is renewed by stamps alone until there is room |
+| [A cache node kept the entries of collected blobs in memory](cache-keeps-collected-entries.md) | A checkpoint lets them go |
+| [One restart of a majority in about 500 voids unused tokens](restarts-void-tokens.md) | Open. An overrule is told by the term alone |
 
 ## Bugs in scheduling and reports
 
@@ -521,7 +539,7 @@ Those that are still open are the [known issues](../../docs/known-issues.md). De
 | [A node that the fourth version drained is still waited for](drained-by-the-fourth-version.md) | Open: nothing stored tells its drain from one that never ended. |
 | [A new signing key was refused after a drain](new-key-after-a-drain.md) | `cluster init --members` carries the list over. | (replaces the present row)
 | [A system file is written through a mapping](mapped-system-files.md) | Each read is checked, on builders with FUSE. |
-| [Partly open: times, owners and locks of system files](system-times-and-locks.md) | An owner or an access control list counts where a step can tell it. |
+| [Partly open: times, owners and locks of system files](system-times-and-locks.md) | Without FUSE, times are in the image, and each cell has its own overlays |
 | [How a builder was started changed results](builders-start.md) | The hard limit on the stack is in the image. Steps get a plain personality and no other groups. |
 | [An unobserved run was a wrong hit, and Rust ran twice](borrowed-looks.md) | It depends on all inputs, and most ends of children are no risk. |
 | [A cut transfer failed a sound step](cut-fails-a-step.md) | A failure too runs again unobserved. |
@@ -532,7 +550,7 @@ Those that are still open are the [known issues](../../docs/known-issues.md). De
 | [A long answer on a slow link was given up, or begun again](slow-answers.md) | The kernel's count of bytes shows that it moves, and stand-ins that are no quicker are called off. |
 | [Partly open: a transfer stayed on a slow way](slow-way-kept.md) | Stand-ins that are somewhat quicker stay, and an answer leaves a link that drops packets. |
 | [A distant leader did not give way after a failover](distant-leader-stays.md) | Distance passed for a link that is full of work. |
-| [A portable result held a part of its path](portable-part-of-a-path.md) | It has no fix, and authors vouch for it. |
+| [A portable result held a part of its path](portable-part-of-a-path.md) | A second run at another path. A test for one name has no fix |
 | [Partly open: memory that no process maps escaped the limit](unmapped-memory.md) | Open memfd files and System V segments count. |
 | [`wait -o` deleted sources](wait-replaces-sources.md) | Where a source may lie, only an unchanged earlier output is replaced. |
 | [Cancelling erased a build's failures](cancel-forgot-failures.md) | The leader adds those that it knows. |
@@ -572,7 +590,14 @@ Those that are still open are the [known issues](../../docs/known-issues.md). De
 | [`steps` listed an incomplete directory with no warning](unproved-listing.md) | The leader says when it has presumed. |
 | [Pinned content in a late directory stayed on one disk](late-directory-not-handed-over.md) | lost pins are renewed when a cache node starts |
 | [A restore into files from `init --members` got no leader](restore-with-changed-members.md) | refused by name |
-| [A failed build's pin is `lost` though nothing on its list is gone](pin-lost-with-nothing-gone.md) | Open. The recipe was only in memory. |
-| [Each difference of a check writes its build's failures again](differences-rewrite-failures.md) | Open. The record is written whole. |
+| [A failed build's pin was `lost` though nothing on its list was gone](pin-lost-with-nothing-gone.md) | The build had passed a collected recipe from memory. It now starts again |
+| [Each difference wrote a build's failures again](differences-rewrite-failures.md) | A record is stored without its told failures |
 | [A shared step runs again if its owner ends during a failover](owner-ends-in-a-failover.md) | Open. A lease names one build. |
-| [A gateway's users can take all its descriptors](gateway-without-descriptors.md) | Open. Its port for Bazel has no reserve. |
+| [A gateway's users could take all its descriptors](gateway-without-descriptors.md) | Its handshake keeps the last eighth, as a gate does |
+| [Go's cache mixed two compilers of one version](go-mixes-two-compilers.md) | the key has the toolchain's digest |
+| [Go failed without a credential](go-fails-without-a-credential.md) | it serves the local caches |
+| [A build uploaded a copy of its user's key](build-uploads-a-copy-of-the-key.md) | what is sent is searched for the key |
+| [Pins filled an office's link](pins-fill-an-offices-link.md) | an outlook has only what changed |
+| [A stalled reader of events defeated `--cancel-on-exit`](stalled-events-reader.md) | writes ignored the interrupt |
+| [A slow link turned the site's cache off](slow-link-turns-the-site-cache-off.md) | one of many races won by chance |
+| [`bazelrc` passed over an office's gateway](bazelrc-passes-over-the-offices-gateway.md) | it goes by `site_cache` |
