@@ -28,3 +28,5 @@ The server keeps names in its memory, which no step's limit counts.
 With the write cache, the kernel stamps writes and the server new files, so a later file could be 4 ms older, as a tester of builders found too. And a file that was still open had no blocks. `TestALaterFileIsNeverOlder` and `TestAFileHasBlocksBeforeItIsClosed` show those. Mending the second took the last row from 25 s to 47.
 
 **What is left.** The file system's type, a sparse file's count of blocks and the edges of its holes still differ. Those edges also vary from run to run in memory, with the size of the pages that the kernel has free.
+
+A tester of builders also saw that `truncate` by name, to the size that a file has, moves its time only in memory. With the write cache the kernel keeps that time itself, and takes none from the server. Without that cache small writes were 60 times slower, so it stays. `TestTruncatingToTheSameSizeMovesTheTimeOnDiskToo` is marked.

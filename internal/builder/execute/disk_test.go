@@ -62,3 +62,13 @@ func TestDeepInputsThatAreTooLargeForMemoryNeedNoTools(t *testing.T) {
 		t.Errorf("got %q", got)
 	}
 }
+
+func TestTruncatingToTheSameSizeMovesTheTimeOnDiskToo(t *testing.T) {
+	testkit.KnownBug(t, "order-on-disk", "on disk the time was kept")
+	r := guarded.newRig(t, 1<<30)
+	command := shell(`echo >f; touch -d @5 f; perl -e 'truncate "f", 1; print +(stat "f")[9] == 5' >out`, "out")
+	inMemory := r.text(command)
+	if r.useDisk(); r.text(command) != inMemory {
+		t.Error("on disk the time was kept")
+	}
+}

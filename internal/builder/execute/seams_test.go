@@ -15,6 +15,12 @@ func TestWhatAnOverlayRefusesInSilenceWorksWithLargeInputs(t *testing.T) {
  f = os.open("a", 0)
  try: os.copy_file_range(f, 1, 3)
  finally: os.close(f); os.read(os.open("b", 0), 1)`,
+		"the removal of one": `libc.removexattr(b"a", b"user.x"); libc.printf(b"%m"); libc.fflush(None)`,
+		"a removed input":    `f = os.open("a", 0); os.remove("a"); os.open("/proc/self/fd/%d" % f, 1)`,
+		"a read that makes no copy": `
+ f, g = os.open("a", 0), os.open("z", os.O_CREAT | 1)
+ try: os.copy_file_range(f, g, 3)
+ finally: os.pread(f, 3, 0)`,
 		"a read by another process": `
  try: os.copy_file_range(os.open("a", 0), 1, 3)
  finally: subprocess.run(["cp", "a", "z"])`,
@@ -35,6 +41,7 @@ except OSError: ` + then)
 	}
 	for _, script := range []string{
 		"cp a b; cat a other >c; cp -a d e; install a f; ls -l a",
+		refused("a", "b", "os.pread(f, 1, 1)"), // as for an empty file
 		refused("a", "b", "os.sendfile(g, f, 0, 1)"),
 		refused("a", "/tmp/b", "pass"), // as with small inputs
 		refused("/etc/passwd", "b", "pass"),

@@ -12,8 +12,11 @@ import (
 	"github.com/quarrylabs/quarry/internal/sandbox/bpf"
 )
 
-// The key of a refusal is three words: its run's serial, its process, and the descriptor of its source.
+// The key of a refusal is three words: its run's serial, its process, and the descriptor of its source. Its value is
+// that of its target. Once the source is read, the key has the target's instead, with the bit awaitsWrite.
 type tables struct{ rows, refusals *ebpf.Map }
+
+const awaitsWrite = 1 << 30
 
 type code = asm.Instructions
 
@@ -36,9 +39,12 @@ var parts = []struct {
 	call int32
 	part string
 }{
-	{unix.SYS_READ, "reads"}, {unix.SYS_PREAD64, "reads"}, {unix.SYS_READV, "reads"}, {unix.SYS_SPLICE, "reads"},
+	{unix.SYS_READ, "reads"}, {unix.SYS_PREAD64, "reads"}, {unix.SYS_READV, "reads"},
+	{unix.SYS_WRITE, "writes"}, {unix.SYS_PWRITE64, "writes"}, {unix.SYS_WRITEV, "writes"},
+	{unix.SYS_FTRUNCATE, "writes"}, {unix.SYS_SPLICE, "splices"},
 	{unix.SYS_SENDFILE, "sends"}, {unix.SYS_CLOSE, "closes"}, {unix.SYS_MMAP, "maps"},
-	{unix.SYS_COPY_FILE_RANGE, "copies"},
+	{unix.SYS_COPY_FILE_RANGE, "copies"}, {unix.SYS_OPENAT, "opens"},
+	{unix.SYS_REMOVEXATTR, "asks"}, {unix.SYS_LREMOVEXATTR, "asks"}, {unix.SYS_FREMOVEXATTR, "asks"},
 	{unix.SYS_GETXATTR, "asks"}, {unix.SYS_LGETXATTR, "asks"}, {unix.SYS_FGETXATTR, "asks"},
 }
 
@@ -64,7 +70,7 @@ func assemble(l bpf.Layout, t tables) code {
 		c = append(c, asm.JEq.Imm32(asm.R1, p.call, p.part))
 	}
 	end := code{asm.Ja.Label("end")}
-	return slices.Concat(c, end, copies(l, t), end, goesOn(t), end, maps(l), end, asks(),
+	return slices.Concat(c, end, copies(l, t), end, goesOn(t), end, maps(l), end, opens(), asks(),
 		code{label("refused"), asm.StoreImm(bpf.Row, refusedAt, 1, asm.Word), label("end"), asm.Return()})
 }
 
@@ -74,24 +80,40 @@ func copies(l bpf.Layout, t tables) code {
 	return slices.Concat(code{label("copies"), asm.JNE.Imm(asm.R2, -int32(unix.EXDEV), "end")},
 		inodeOf(l, first), system, code{asm.StoreMem(asm.RFP, kept, asm.R0, asm.DWord)},
 		inodeOf(l, third), system, code{load(asm.R1, asm.RFP, kept), asm.JNE.Reg(asm.R0, asm.R1, "end")},
-		keyOf(t, first), code{
-			asm.Mov.Reg(asm.R3, asm.R2), asm.Mov.Imm(asm.R4, unix.BPF_NOEXIST), asm.FnMapUpdateElem.Call(),
-			asm.JEq.Imm32(asm.R0, -int32(unix.EEXIST), "end"), asm.JNE.Imm32(asm.R0, 0, "refused"),
-		}, addUnmade(1))
+		code{load(asm.R0, registers, third), asm.StoreMem(asm.RFP, kept, asm.R0, asm.Word)},
+		keyOf(t, load(asm.R0, registers, first)), insert("end"), addUnmade(1))
 }
 
-// goesOn takes a refusal back if the process reads that descriptor instead, as cp and most libraries do.
-// It can no longer once it has closed it.
+// goesOn takes a refusal back if the process reads the source and writes the target instead, as cp and most libraries
+// do, or finds nothing to read. It can no longer once it has closed either.
 func goesOn(t tables) code {
-	forget := func(part string, argument int32) code {
-		return slices.Concat(code{
-			label(part), asm.LoadMem(asm.R0, bpf.Row, int16(unmadeAt), asm.Word), asm.JEq.Imm(asm.R0, 0, "end"),
-		}, keyOf(t, argument), code{asm.FnMapDeleteElem.Call()})
+	begin := func(part string) code {
+		return code{label(part), asm.LoadMem(asm.R0, bpf.Row, int16(unmadeAt), asm.Word), asm.JEq.Imm(asm.R0, 0, "end")}
 	}
+	source := keyOf(t, load(asm.R0, registers, first))
+	target := keyOf(t, load(asm.R0, registers, first), asm.Or.Imm(asm.R0, awaitsWrite))
+	remove := code{asm.FnMapDeleteElem.Call()}
+	removed := code{asm.FnMapDeleteElem.Call(), asm.JNE.Imm32(asm.R0, 0, "end")}
+	made, end := code{asm.Ja.Label("made")}, code{asm.Ja.Label("end")}
 	return slices.Concat(
-		forget("closes", first), code{asm.Ja.Label("end")},
-		forget("sends", second), code{asm.Ja.Label("made")},
-		forget("reads", first), code{asm.JNE.Imm32(asm.R0, 0, "end").WithSymbol("made")}, addUnmade(-1))
+		begin("closes"), source, remove, target, remove, end,
+		begin("sends"), keyOf(t, load(asm.R0, registers, second)), removed, made,
+		begin("splices"), source, removed, made,
+		begin("writes"), target, removed, made,
+		begin("reads"), source, code{
+			asm.FnMapLookupElem.Call(), asm.JEq.Imm(asm.R0, 0, "end"),
+			asm.LoadMem(asm.R0, asm.R0, 0, asm.Word), asm.StoreMem(asm.RFP, kept, asm.R0, asm.Word),
+		}, source, removed, code{load(asm.R0, registers, result), asm.JSLE.Imm(asm.R0, 0, "made")},
+		keyOf(t, asm.LoadMem(asm.R0, asm.RFP, kept, asm.Word), asm.Or.Imm(asm.R0, awaitsWrite)), insert("made"), end,
+		code{label("made")}, addUnmade(-1))
+}
+
+// opens notes an EEXIST that was not asked for, which is how an overlay refuses to copy up an input that was removed.
+func opens() code {
+	return code{
+		label("opens"), asm.JNE.Imm(asm.R2, -int32(unix.EEXIST), "end"),
+		load(asm.R0, registers, third), asm.JSet.Imm(asm.R0, unix.O_EXCL, "end"), asm.Ja.Label("refused"),
+	}
 }
 
 // maps notes the file of a mapping.
@@ -127,12 +149,22 @@ func inodeOf(l bpf.Layout, argument int32) code {
 }
 
 // keyOf readies the first two arguments of a call on the table of refusals.
-func keyOf(t tables, argument int32) code {
-	return code{
+// It takes code that leaves a descriptor in R0.
+func keyOf(t tables, descriptor ...asm.Instruction) code {
+	return slices.Concat(descriptor, code{
+		asm.StoreMem(asm.RFP, refusal+8, asm.R0, asm.Word),
 		asm.FnGetCurrentPidTgid.Call(), asm.RSh.Imm(asm.R0, 32), asm.StoreMem(asm.RFP, refusal+4, asm.R0, asm.Word),
 		asm.LoadMem(asm.R0, bpf.Row, serialAt, asm.Word), asm.StoreMem(asm.RFP, refusal, asm.R0, asm.Word),
-		load(asm.R0, registers, argument), asm.StoreMem(asm.RFP, refusal+8, asm.R0, asm.Word),
 		asm.LoadMapPtr(asm.R1, t.refusals.FD()), asm.Mov.Reg(asm.R2, asm.RFP), asm.Add.Imm(asm.R2, refusal),
+	})
+}
+
+// insert follows keyOf, and takes its value from kept.
+func insert(ifPresent string) code {
+	return code{
+		asm.Mov.Reg(asm.R3, asm.RFP), asm.Add.Imm(asm.R3, kept), asm.Mov.Imm(asm.R4, unix.BPF_NOEXIST),
+		asm.FnMapUpdateElem.Call(),
+		asm.JEq.Imm32(asm.R0, -int32(unix.EEXIST), ifPresent), asm.JNE.Imm32(asm.R0, 0, "refused"),
 	}
 }
 
