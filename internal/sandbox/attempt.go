@@ -133,7 +133,7 @@ func (s *supervisor) attempt(c *cell, r *request, output, volume []int, builder 
 	reusable = err == nil && c.pid > 0 && c.pauses.known && verdict.Exit.Ending == Exited &&
 		c.turn.leftovers == 0 && c.turn.reset
 	verdict = seen.complete(verdict, s.Limits)
-	verdict.Exit.Misled = filter.witnessed && !decided && held.tracer.activity.Demand().Withdrawn > 0
+	verdict.Exit.Misled = filter.witnessed && held.tracer.activity.Demand().Withdrawn > 0
 	verdict.Waits = waited
 	verdict.Ready = reusable && c.turn.tidy && verdict.Exit.Ending == Exited
 	closeDescriptors(output...) // only now, so that the builder wakes once for their end and the reply

@@ -222,8 +222,9 @@ func (s *Sandbox) count(l *line, call func() (reply, error)) (reply, error) {
 	r, err := call()
 	found, countErr := s.counter.End(l.number)
 	if exit := &r.Exit; exit.Ending == Exited || exit.Ending == Signalled {
-		exit.Intruder, exit.Paused, exit.Misled = found.Signal, exit.Paused || found.Held, found.Misled
+		exit.Intruder, exit.Paused = found.Signal, exit.Paused || found.Held
 	}
+	r.Exit.Misled = found.Misled // which may be why it passed its limit
 	return r, errors.Join(err, countErr)
 }
 

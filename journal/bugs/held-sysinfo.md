@@ -12,6 +12,10 @@ An unguarded builder has no BPF. But the kernel numbers a filter's calls, so an 
 
 **Tests.** `TestNoRunCountsWhoseQuestionForMemoryWasInterrupted`, `TestASignalDoesNotFailTheQuestionForMemory`, `TestAFailedQuestionForMemoryIsToldOfThoughItIsTheLast` and `TestASignalDoesNotFailAnObservedStepsQuestionForMemory`.
 
-**Cost.** Up to two more runs of such a step. Guarded, each signal on the machine runs a few more instructions. Unguarded, each step under a low limit takes a thread and two held calls, and a call that the kernel repeated counts as failed. Sixteen steps with Go, GCC and SQLite ran once each.
+**Cost.** Up to five more runs of such a step. Guarded, each signal on the machine runs a few more instructions. Unguarded, each step under a low limit takes a thread and two held calls. Sixteen steps with Go, GCC and SQLite ran once each.
+
+**A bug of that fix.** A tester found that a gap also comes of a call that the kernel repeats, or whose process the step kills. Such a step was soon told the machine's memory, and its JVM failed with `limit_exceeded`. So a gap now only makes a success suspect, and it stands if the [inquest](killed-children.md) agrees. And a step that passes a limit which it was not told runs once more, told and under the tracer: `TestAStepWhoseQuestionsForMemoryMeetSignalsStillLearnsItsLimit`.
+
+**Still open.** Nothing tells an unguarded builder a repeated call from a failed one, so such a step runs twice. `TestAnUnguardedStepWhoseQuestionsForMemoryAreRepeatedRunsOnce` is marked.
 
 **Wrong guess.** That the gap was of no use, since only a later call shows it, and most programs ask once. The later call need not be the step's.

@@ -21,6 +21,7 @@ import (
 var (
 	errOutgrew = errors.New("the step's files outgrew its memory")
 	errSwarmed = fmt.Errorf("%w, starved beside the step's busy threads", errHeldUp)
+	errUntold  = errors.New("it passed a limit of memory that it had not been told")
 	errMisled  = errors.New("a signal failed its question for the size of memory, which the builder held")
 	// A run that was cut may have looked at less, so the next is unobserved, and its result depends on all inputs.
 	errWoken       = errors.New("observing the step may have cut a transfer short")
@@ -38,12 +39,13 @@ var (
 const mostHoldUps = 2
 
 // mostMisleadings is how many runs may give errMisled. The next is told the machine's memory, which takes no held call.
+// If that gives errUntold, the last is told its limit under the tracer, whose shields repeat the call.
 const mostMisleadings = 2
 
 // A way is how a run differs from a step's first. Each field rules out or counts the error that set it, so the runs
 // end.
 type way struct {
-	onDisk, copied, stalled, checked, unobserved, unheld, apart bool
+	onDisk, copied, stalled, checked, unobserved, unheld, apart, shielded bool
 
 	elsewhere bool // it is only compared: see elsewhere.go
 
@@ -70,9 +72,11 @@ func (w *way) learn(a *Attempt, err error) bool {
 		w.holdUps++
 		w.apart = w.apart || w.holdUps == mostHoldUps
 		w.unobserved = w.unobserved || a.workspace != nil && a.stage.Waits.Has(waits.Tracer)
-	case errors.Is(err, errMisled):
+	case errors.Is(err, errMisled) && !w.shielded:
 		w.misleadings++
-	case errors.Is(err, errWoken):
+	case errors.Is(err, errUntold):
+		w.shielded = true
+	case errors.Is(err, errWoken) && !w.shielded:
 		w.unobserved = true
 	case errors.Is(err, sandbox.ErrHindered):
 		w.unheld = true

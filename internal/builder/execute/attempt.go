@@ -319,10 +319,12 @@ func (a *Attempt) spawn(ctx context.Context, task *step.Task, command *step.Comm
 	}
 	spec := a.spec(command)
 	spec.Nice, spec.Output, spec.SetAside, spec.Hindered = task.Nice, output, task.SetAside, a.way.unheld
-	spec.Expendable, spec.Untold = task.Guessed, a.way.misleadings >= mostMisleadings
+	spec.Expendable, spec.Untold = task.Guessed, a.way.misleadings >= mostMisleadings && !a.way.shielded
 	spec.Apart = a.way.apart
 	if a.way.isInquest() {
 		a.way.furnishInquest(&spec)
+	} else if a.way.shielded {
+		spec.OwnSignals = new(tracer.Signals) // only for the tracer that this takes
 	}
 	if a.action != nil {
 		a.action.furnish(&spec)
@@ -334,7 +336,9 @@ func (a *Attempt) spawn(ctx context.Context, task *step.Task, command *step.Comm
 	a.exit, err = a.stage.Run(e.sandbox, spec)
 	found := endMeasuring()
 	a.fewTerminals = found.FewTerminals
-	a.exit.Woken = a.exit.Woken && spec.Observe != nil // an inquest counts only if it agrees with an untraced run
+	// An inquest counts only if it agrees with an untraced run.
+	a.exit.Woken = a.exit.Woken && (spec.Observe != nil || a.way.shielded)
+	a.exit.Misled = a.exit.Misled && !spec.Untold
 	e.running.Add(-1)
 	if err == nil && e.views == nil {
 		err = a.root.confirm(spec.Observe)
@@ -349,8 +353,10 @@ func (a *Attempt) spawn(ctx context.Context, task *step.Task, command *step.Comm
 		return errSwarmed
 	case a.exit.Outgrew && !a.way.onDisk:
 		return errOutgrew
-	case a.exit.Misled && !spec.Untold:
+	case a.exit.Misled && (e.config.Guarded || !a.exit.Success()): // or else it is only suspect
 		return errMisled
+	case a.exit.OutOfMemory && spec.Untold:
+		return errUntold
 	}
 	verdict := judge(a.exit, output, found, e.sandbox.Limits())
 	if e.config.AnyImage {

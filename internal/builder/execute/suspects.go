@@ -3,6 +3,7 @@ package execute
 // An unguarded builder sees that a process was killed or stopped, but not by whom. So it repeats such a success under
 // the tracer, which tells which signals the step can cause itself. That second run is the inquest. A step can notice
 // the tracer, so the inquest counts only if it agrees with the first run. See journal/bugs/killed-children.md.
+// So too after a held sysinfo that may have failed, which the tracer would have repeated.
 // Any builder does the same after a shortage of terminals, to learn whether the step asks for one.
 
 import (
@@ -31,12 +32,14 @@ func (a *Attempt) clear() error {
 	earlier, foreign := len(w.suspects), a.exit.Deaths&^w.ownSignals != 0
 	agrees := earlier > 0 && slices.Equal(w.suspects[earlier-1], a.result.Outputs)
 	switch {
-	case earlier == 0 && !a.exit.Suspect && !a.fewTerminals:
+	case earlier == 0 && !a.exit.Suspect && !a.exit.Misled && !a.fewTerminals:
 		return nil
 	case earlier > 0 && a.fewTerminals && !a.exit.NoTerminal && !w.noTerminal:
 		return shortage.ErrNoTerminals
 	case earlier == 1 && foreign, earlier == 2 && foreign && !agrees:
 		return errIntruder
+	case earlier == 2 && a.exit.Misled && !agrees:
+		return errMisled
 	case earlier == 2, agrees:
 		return nil
 	}
