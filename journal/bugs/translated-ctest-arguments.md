@@ -11,3 +11,5 @@
 **Cost.** With such a choice, they are listed twice.
 
 **Tests.** `TestTranslatedSuiteHasTheArgumentsOfNinjaTest`.
+
+**What went wrong.** At first a shell split the arguments, and so ran the later commands of a project's own target `test`. A second tester found that. `TestTranslatedSuiteOfTheProjectsOwnTarget` shows it. Arguments that need a shell now fail the suite by name.

@@ -11,3 +11,6 @@
 **Cost.** While configuring, an ignored text under a computed rule is not made again, since nothing can [listen to make](translation-guessed-products.md) there. A generator that begins with plain `cmake`, as 0.8 wrote it, gets none of this.
 
 **Tests.** `TestMakeThatRunsWhileConfiguringRemakesProducts`, `TestTranslatedMakeRemakesMoreKindsOfProduct`, `TestTranslatedMakeRunsAgainAfterANewGitignore` and `TestCommandsThatCompareTimes`.
+
+**What went wrong.** A second tester found that an aged target kept its time in a copy, where make replaced the user's edit unseen. Copies are now checked too, so that is refused by name, as in the original. 0.8 kept that file, edited or outdated.
+And a target that CMake itself wrote was blamed on a make that never ran. It now counts only if its makefile was read.

@@ -11,3 +11,5 @@
 **Cost.** Such a step depends on those sources, which are all that share a name if a variable says what is copied. Installed files have the clock's time. A copy in a script that the build itself unpacks has [no sign](translation-unseen-comparisons.md).
 
 **Tests.** `TestTranslatedCopiesLayOneSourceOverAnother`. `TestTranslatedGeneratorThatCopiesOutlastsAnEdit` guards the cost.
+
+**What went wrong.** A second tester found that these times reached `make` in a copy of a directory, and `IS_NEWER_THAN`. Files below any makefile but the project's top one, and those that such a script names, now stay level, so an overlay among them is still skipped.

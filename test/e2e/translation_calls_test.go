@@ -10,6 +10,7 @@ func TestTranslatedSuiteHasTheArgumentsOfNinjaTest(t *testing.T) {
 	for arguments, c := range map[string]suiteCase{
 		"-C Release -V":         {cmake: "add_test(NAME b COMMAND false CONFIGURATIONS Release)", failure: "b (Failed)"},
 		"--repeat until-fail:2": {cmake: "add_test(NAME b COMMAND mkdir once)", failure: "b (Failed)"},
+		"--no-tests=error -L x": {failure: "finds no tests"},
 		"-Q":                    {tests: "a"},
 		"-T Test":               {tests: "a"},
 		"-E b":                  {cmake: labelled, tests: "a"},
@@ -19,6 +20,17 @@ func TestTranslatedSuiteHasTheArgumentsOfNinjaTest(t *testing.T) {
 		c.cmake = "set(CMAKE_CTEST_ARGUMENTS " + arguments + ")\nadd_test(NAME a COMMAND app)\n" + c.cmake
 		t.Run(arguments, c.check)
 	}
+}
+
+func TestTranslatedSuiteOfTheProjectsOwnTarget(t *testing.T) {
+	w := suiteCase{
+		cmake:   "add_subdirectory(t)\nadd_custom_target(test ctest -V COMMAND touch passed WORKING_DIRECTORY t)",
+		files:   names{"t/CMakeLists.txt": "enable_testing()\nadd_test(NAME b COMMAND false)"},
+		prepare: "sed -i /enable_testing/d CMakeLists.txt",
+	}.write(t)
+	w.Build("p/build.json^build-directory", "-o", "result")
+	w.Shell("! test -e result/build-directory/t/passed")
+	contains(t, "failure", w.BuildFails("step_failed", "p/build.json^tests").Failure.Message, "b (Failed)")
 }
 
 func TestTranslatedTestsUseTheDirectoryOfCTestsLogs(t *testing.T) {
@@ -35,6 +47,10 @@ func TestTranslatedTestsFindWhatTheirToolsWould(t *testing.T) {
 		"ninja's log": {cmake: `add_custom_command(OUTPUT stamp COMMAND mkdir once COMMAND touch stamp)
 			add_custom_target(e ALL DEPENDS stamp)
 			add_test(NAME a COMMAND ${CMAKE_COMMAND} --build . --target e)`},
+		"no entry for an edge that never ran": {cmake: `add_custom_command(TARGET app POST_BUILD COMMAND touch stamp)
+			add_custom_command(OUTPUT stamp COMMAND touch late stamp)
+			add_custom_target(e DEPENDS stamp)
+			add_test(NAME a COMMAND sh -c "ninja e && ls late")`},
 		"Meson's records": {meson: `executable('late', 'a.c', build_by_default: false)
 			test('a', find_program('meson'), args: ['compile', '-C', meson.project_build_root(), 'late'], timeout: 0)`},
 		"long arguments": {

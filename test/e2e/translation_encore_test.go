@@ -83,3 +83,8 @@ func TestTranslatedEdgeComparesTheGeneratorsFilesWithNoSign(t *testing.T) {
 	testkit.KnownBug(t, "translation-unseen-comparisons", "the outputs differ from ninja's")
 	translated{configure: "(cd p/build; " + oldThenNew + ")", edges: chain(unseenUpdate + "new old")}.check(t)
 }
+
+func TestTranslatedEncoreBuildsOnceCollected(t *testing.T) {
+	t.Parallel()
+	buildsOnceCollected(t, oldThenNew, unseenUpdate+"new old; grep new old")
+}

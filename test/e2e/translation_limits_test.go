@@ -64,15 +64,15 @@ func TestMesonUnderQuarryTellsAPipeFromAFile(t *testing.T) {
 		run_command('sh', '-c', 'rm ' + pipe, check: true)`}.check(t)
 }
 
-// buildsOnceCollected builds an edge's command, and again after all outputs have been collected.
-func buildsOnceCollected(t *testing.T, command string) {
+// buildsOnceCollected builds a chain of edges, and again after all outputs have been collected.
+func buildsOnceCollected(t *testing.T, commands ...string) {
 	cluster := harness.Up(t, "--schedulers=1", "--caches=1", "--builders=1")
 	w := cluster.Workspace(t)
 	restart := func(retention string) {
 		cluster.Process().Terminate().Expect(t, 0)
 		cluster.Resume(t, "--retention", retention)
 	}
-	translated{edges: chain(command)}.write(t, w)
+	translated{edges: chain(commands...)}.write(t, w)
 	w.Build("build.json^observed")
 	restart("5s")
 	awaitCollection(t, cluster)

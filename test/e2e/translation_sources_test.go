@@ -2,6 +2,7 @@ package e2e_test
 
 import (
 	"maps"
+	"strings"
 	"testing"
 
 	"github.com/quarrylabs/quarry/internal/testkit"
@@ -15,14 +16,16 @@ func TestTranslatedCopiesLayOneSourceOverAnother(t *testing.T) {
 		"file(COPY ${CMAKE_CURRENT_LIST_DIR}/new/ DESTINATION res)\n"
 	const isLevel = "\nadd_custom_target(level ALL sh ../project/level)\nadd_dependencies(level e)"
 	for name, cmake := range map[string]string{
-		"in the generator": copies + "add_custom_target(e)" + isLevel,
-		"in an edge":       "add_custom_target(e ALL ${CMAKE_COMMAND} -P ${CMAKE_SOURCE_DIR}/script)" + isLevel,
-		"by a variable":    "foreach(d old new)\nfile(COPY ${d}/ DESTINATION res)\nendforeach()",
+		"in the generator":  copies + "add_custom_target(e)" + isLevel,
+		"in an edge":        "add_custom_target(e ALL ${CMAKE_COMMAND} -P ${CMAKE_SOURCE_DIR}/script)" + isLevel,
+		"by a variable":     "foreach(d old new)\nfile(COPY ${d}/ DESTINATION res)\nendforeach()",
+		"renamed":           "file(COPY old/ DESTINATION res)\nfile(INSTALL other DESTINATION res RENAME f)",
+		"beside a makefile": copies + "execute_process(COMMAND ninja -h)",
 		"installed": "install(DIRECTORY old/ new/ DESTINATION .)\n" +
 			"add_custom_target(e ALL ${CMAKE_COMMAND} --install . --prefix res)",
 	} {
 		files := names{
-			"old/f": "old", "new/f": "new", "script": copies,
+			"old/f": "old", "new/f": "new", "script": copies, "other": "new", "Makefile": "",
 			"level": `test $(find res/f ../project/*/f -printf '%T@\n' | uniq | wc -l) = 1`,
 		}
 		t.Run(name, suiteCase{cmake: cmake + findsNew, files: files, tests: "a"}.check)
@@ -44,6 +47,51 @@ func TestTranslatedCopyLeavesTheTimesOfAReleaseThatMakeBuilds(t *testing.T) {
 	}}.check(t)
 }
 
+func TestTranslatedCopyLeavesTheTimesThatOthersCompare(t *testing.T) {
+	for name, cmake := range map[string]string{
+		"make in the copy": "file(COPY ${v}/ DESTINATION w)\n" +
+			"execute_process(COMMAND make -C ${CMAKE_BINARY_DIR}/w COMMAND_ERROR_IS_FATAL ANY)",
+		"CMake": "file(COPY ${v}/ DESTINATION w)\n" +
+			"if(NOT ${v}/out IS_NEWER_THAN ${v}/in)\nmessage(FATAL_ERROR)\nendif()",
+	} {
+		t.Run(name, func(t *testing.T) {
+			testkit.Need(t, "/usr/bin/make")
+			suiteCase{
+				cmake: "set(v ${CMAKE_SOURCE_DIR}/v)\n" + cmake, tests: "NO TESTS",
+				files: names{"v/Makefile": "out: in; false", "v/in": "", "v/out": "", "other/in": ""},
+			}.check(t)
+		})
+	}
+}
+
+func TestTranslatedTestLaysASourceOverTheGeneratorsCopy(t *testing.T) {
+	suiteCase{
+		cmake: "file(COPY old/ DESTINATION res)\nadd_test(NAME a COMMAND cmake -P ../project/script)", tests: "a",
+		files: names{"old/f": "bad(", "new/f": "", "script": "file(COPY ../project/new/ DESTINATION res)\ninclude(res/f)"},
+	}.check(t)
+}
+
+func TestInitNotesAShippedFileUnderOtherMakefiles(t *testing.T) {
+	const rule = "out: in\n\t$(TOOL) in\n"
+	for name, files := range map[string]names{
+		"another name":  {"v/Makefile.unix": needsAnAbsentTool},
+		"included tool": {"v/Makefile.unix": "include tools\n" + rule, "v/tools": "TOOL = no-such-tool"},
+		"included rule": {"v/Makefile.unix": "include mk/rules", "v/mk/rules": needsAnAbsentTool},
+	} {
+		t.Run(name, func(t *testing.T) {
+			testkit.Need(t, "/usr/bin/make")
+			w := suiteCase{
+				cmake: "add_custom_target(v ALL make -C ../project/v -f Makefile.unix)", files: files,
+				prepare: "rm build.json; touch v/in v/out",
+			}.write(t)
+			w.Quarry("init", "-C", "p").Expect(t, 0)
+			w.Build("p/build.json")
+			w.Write("p/v/in", "edited")
+			contains(t, "failure", w.BuildFails("step_failed", "p/build.json").Failure.Message, lacksTheTool)
+		})
+	}
+}
+
 func TestMakeThatRunsWhileConfiguringRemakesProducts(t *testing.T) {
 	const cmake = "execute_process(COMMAND make WORKING_DIRECTORY ${CMAKE_SOURCE_DIR}/v)\n" +
 		"add_test(NAME a COMMAND grep new ${CMAKE_SOURCE_DIR}/v/out.o)"
@@ -51,6 +99,16 @@ func TestMakeThatRunsWhileConfiguringRemakesProducts(t *testing.T) {
 		"CMake": {cmake: cmake, tests: "a"},
 		"Meson": {tests: "a", meson: "run_command('make', '-C', meson.current_source_dir() / 'v', check: true)\n" +
 			"test('a', find_program('grep'), args: ['new', files('v/out.o')])"},
+		"variable": {cmake: "set(MAKE_EXE make)\n" + strings.Replace(cmake, " make", " ${MAKE_EXE}", 1), tests: "a"},
+		"script":   {cmake: strings.Replace(cmake, " make", " sh run", 1), files: names{"v/run": "make"}, tests: "a"},
+		"edit in a copy": {
+			cmake: "file(COPY v DESTINATION .)\nexecute_process(COMMAND make -C ${CMAKE_BINARY_DIR}/v)",
+			files: names{"v/Makefile": "out: in; cp in $@", "v/out": "mine"}, failure: "make would replace",
+		},
+		"make that never runs": {
+			cmake: "configure_file(v/in ${CMAKE_SOURCE_DIR}/v/out)", tests: "NO TESTS",
+			files: names{"v/Makefile": "out: in; cp in $@", "v/out": "old", "v/unused.cmake": cmake},
+		},
 		"edit": {
 			cmake: cmake, files: names{"v/Makefile": "out: in; cp in $@", "v/out": "mine"}, failure: "make would replace",
 		},

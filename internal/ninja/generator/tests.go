@@ -3,20 +3,49 @@ package generator
 // This file finds what only the generator can know of the project's tests.
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"os"
-	"os/exec"
+	"path"
 	"regexp"
 	"slices"
 	"strings"
+
+	"github.com/kballard/go-shellquote"
 
 	"github.com/quarrylabs/quarry/internal/ninja/manifest"
 	"github.com/quarrylabs/quarry/internal/ninja/offline"
 	"github.com/quarrylabs/quarry/internal/ninja/suite"
 )
 
-var callsCTest = regexp.MustCompile(`/ctest\d*"? (.*)$`)
+// endsCall matches a word of the shell's that is no argument.
+var endsCall = regexp.MustCompile(`^([&|;]+$|\d?[<>])`)
+
+// ctestCalls returns the arguments of each call of ctest in a command, as from the build directory.
+func (x *Translation) ctestCalls(command string) (calls [][]string, _ error) {
+	words, err := shellquote.Split(command)
+	for dir := x.Dir; len(words) > 0; {
+		end := slices.IndexFunc(append(words, ";"), endsCall.MatchString)
+		call := words[:end]
+		if words = words[min(end+1, len(words)):]; len(call) == 2 && call[0] == "cd" {
+			dir = call[1]
+		} else if len(call) > 0 && strings.TrimRight(path.Base(call[0]), "0123456789") == "ctest" {
+			arguments := slices.Clone(call[1:])
+			if at := slices.Index(arguments, "--test-dir") + 1; at == 0 && dir != x.Dir {
+				arguments = append([]string{"--test-dir", dir}, arguments...)
+			} else if at > 0 && at < len(arguments) && !path.IsAbs(arguments[at]) {
+				arguments[at] = path.Join(dir, arguments[at])
+			}
+			if calls = append(calls, arguments); slices.ContainsFunc(arguments, expands.MatchString) {
+				err = errors.New("only a shell could expand them")
+			}
+		}
+	}
+	return calls, err
+}
+
+var expands = regexp.MustCompile("`|[$][\\w({]")
 
 // describeSuite must come before offline.Settle.
 func (x *Translation) describeSuite() (found offline.Suite) {
@@ -29,14 +58,10 @@ func (x *Translation) describeSuite() (found offline.Suite) {
 		for _, node := range manifest.Files([]*manifest.Node{target}) {
 			if node.Producer == nil {
 				continue
-			} else if match := callsCTest.FindStringSubmatch(x.command(node.Producer)); match != nil {
-				split := exec.Command("/bin/sh", "-c", `printf '%s\0' ctest `+match[1])
-				split.Dir = x.Dir
-				words, err := split.Output()
-				if err != nil {
-					found.Error = fmt.Sprintf("cannot read CTest's arguments %s: %v", match[1], err)
-				}
-				found.Calls = append(found.Calls, strings.Split(strings.TrimSuffix(string(words), "\x00"), "\x00")[1:])
+			}
+			calls, err := x.ctestCalls(x.command(node.Producer))
+			if found.Calls = append(found.Calls, calls...); err != nil {
+				found.Error = fmt.Sprintf("cannot read CTest's arguments in %q: %v", x.command(node.Producer), err)
 			}
 		}
 		slices.SortFunc(found.Calls, slices.Compare)

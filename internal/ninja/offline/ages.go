@@ -42,9 +42,10 @@ var buildMarks = []string{"CACHEDIR.TAG", ".ninja_log", "CMakeCache.txt"}
 
 // products tells the sources that a build has made.
 type products struct {
-	found   survey
-	signs   *skim.Signs
-	outputs []string
+	found    survey
+	signs    *skim.Signs
+	outputs  []string
+	buildDir string // "" in the generator
 	// isDeaf says that the command runs in another process, so nothing can listen to its make.
 	isDeaf bool
 
@@ -123,7 +124,11 @@ func (h history) ageProducts(signs *skim.Signs, outputs []string) (*aging, error
 	if err != nil {
 		return nil, err
 	}
-	a, err := (&products{found: found, signs: signs, outputs: outputs}).age(h)
+	dir, err := syscall.Getwd()
+	if err != nil {
+		return nil, err
+	}
+	a, err := (&products{found: found, signs: signs, outputs: outputs, buildDir: dir}).age(h)
 	for _, pair := range signs.Pairs() {
 		if err == nil {
 			err = h.checkOrder(pair[0], pair[1], &a.ties)

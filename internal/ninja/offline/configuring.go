@@ -10,7 +10,9 @@ import (
 	"io/fs"
 	"maps"
 	"os"
+	"path/filepath"
 	"slices"
+	"time"
 
 	"github.com/quarrylabs/quarry/internal/ninja/skim"
 	"github.com/quarrylabs/quarry/internal/step"
@@ -26,6 +28,8 @@ type watching struct {
 	Links  strayLinks
 	Times  []int64 // that sources were given
 	Doubts doubts
+	// Makefiles has the targets in doubt of each that is watched. To read it moves its time of access.
+	Makefiles map[Path][]string
 }
 
 // Watch comes before the commands that configure.
@@ -56,12 +60,40 @@ func Watch() error {
 			fmt.Fprintln(os.Stderr, "quarry:", advice)
 		}
 		w.Times, w.Doubts = slices.Compact(slices.Sorted(maps.Values(sources.times))), sources.doubts
+		if err := w.watchMakefiles(signs, past); err != nil {
+			return err
+		}
 	}
 	file, err := os.Create(watchedFile)
 	if err != nil {
 		return err
 	}
 	return errors.Join(w.Links.watch(), gob.NewEncoder(file).Encode(w), file.Close())
+}
+
+// watchMakefiles leaves out those whose times would not tell.
+func (w *watching) watchMakefiles(signs *skim.Signs, past history) (err error) {
+	w.Makefiles = map[Path][]string{}
+	for target := range w.Doubts.Sources {
+		if recipe := signs.RecipeOf(target); recipe != nil && past.hasSourcesTime(Path(recipe.Makefile)) {
+			w.Makefiles[Path(recipe.Makefile)] = append(w.Makefiles[Path(recipe.Makefile)], target)
+		}
+	}
+	maps.DeleteFunc(w.Makefiles, func(file Path, _ []string) bool {
+		name, dir := string(file), lookAt(filepath.Dir(string(file)))
+		info := lookAt(name)
+		if info == nil || !info.Mode().IsRegular() {
+			return true
+		}
+		// It is made anew, since the times of an input never move.
+		err = errors.Join(err, rewrite(name, info.Mode()), os.Chtimes(filepath.Dir(name), time.Time{}, dir.ModTime()))
+		reset := func() { err = errors.Join(err, os.Chtimes(name, time.Unix(0, stagedTime), info.ModTime())) }
+		reset()
+		defer reset()
+		_, unread := os.ReadFile(name)
+		return unread != nil || !wasUsed(file)
+	})
+	return err
 }
 
 // scripts reads them unseen. The builder sees the tool read those that matter.
@@ -91,6 +123,11 @@ func LevelSources() error {
 	w, err := readWatching()
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
+	}
+	for file, targets := range w.Makefiles {
+		if lookAt(string(file)) != nil && !wasUsed(file) { // so the tool itself has written them, if anything has
+			maps.DeleteFunc(w.Doubts.Sources, func(target string, _ []string) bool { return slices.Contains(targets, target) })
+		}
 	}
 	return errors.Join(err, w.Doubts.check(), level(w.Times, func(Path) bool { return false }))
 }

@@ -10,6 +10,7 @@ import (
 	"maps"
 	"os"
 	"path"
+	"path/filepath"
 	"slices"
 	"strings"
 
@@ -42,8 +43,8 @@ func (p *products) mayBeHandmade(file string) bool {
 
 // add passes over a target that make would write whatever the sources' times.
 func (d doubts) add(target string, sources []string, past history) {
-	isNew := func(file string) bool { return lookAt(file) == nil || !past.hasSourcesTime(Path(file)) }
-	if slices.ContainsFunc(sources, isNew) {
+	isBuilt := func(file string) bool { return lookAt(file) == nil || !past.hasSourcesTime(Path(file)) }
+	if slices.ContainsFunc(sources, isBuilt) {
 		return
 	}
 	d.Sources[target] = sources
@@ -86,12 +87,45 @@ func (d doubts) advice() string {
 		strings.Join(slices.Sorted(maps.Values(d.unmakable)), " "), UpToDateVariable)
 }
 
+// replacedInCopies returns the targets that have other bytes in a new copy of their directory, beside the same sources.
+func (d doubts) replacedInCopies(found survey) (replaced []string) {
+	byName := map[string][]string{}
+	for target, sources := range d.Sources {
+		if len(sources) > 0 {
+			byName[path.Base(target)] = append(byName[path.Base(target)], target)
+		}
+	}
+	for file := range found {
+		for _, target := range byName[path.Base(string(file))] {
+			isNoCopy := func(source string) bool {
+				relative, _ := filepath.Rel(path.Dir(target), source) // both are absolute
+				copied := path.Join(path.Dir(string(file)), relative)
+				return isNew(Path(copied)) || !haveSameBytes(copied, source)
+			}
+			if isNew(file) && !slices.ContainsFunc(d.Sources[target], isNoCopy) && !haveSameBytes(string(file), target) {
+				replaced = append(replaced, target)
+			}
+		}
+	}
+	return replaced
+}
+
+// isNew reports whether a file is absent, or later than the sources.
+func isNew(file Path) bool {
+	info, err := peek(file)
+	return err != nil || info.ModTime().UnixNano() > stagedTime
+}
+
 func (d doubts) check() error {
 	var replaced []string
 	for target, sources := range d.Sources {
 		if d.hasChanged(target) && !slices.ContainsFunc(sources, d.hasChanged) {
 			replaced = append(replaced, target)
 		}
+	}
+	if len(d.Sources) > 0 && len(replaced) == 0 {
+		found, _ := takeSurvey(writable, func(Path) bool { return false }) // an edge's own survey reports any error
+		replaced = d.replacedInCopies(found)
 	}
 	if slices.Sort(replaced); len(replaced) == 0 {
 		return nil

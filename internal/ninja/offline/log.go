@@ -11,7 +11,7 @@ import (
 
 // writeLog tells a ninja that a test starts which edges have run, since some cannot run twice.
 // No step keeps the headers of a compile, so ninja still repeats that.
-func (h history) writeLog() error {
+func (h history) writeLog(plan *Plan) error {
 	graph, err := manifest.Load("build.ninja", os.ReadFile)
 	if err != nil {
 		return err
@@ -20,11 +20,17 @@ func (h history) writeLog() error {
 	if err != nil {
 		return err
 	}
+	planned := map[string]Edge{}
+	for _, edge := range plan.Edges {
+		planned[edge.Name] = edge
+	}
 	for _, edge := range graph.Edges {
-		run, hasRun := logs.Run{Started: time.Now()}, false
+		run := logs.Run{Started: time.Now()}
+		_, hasRun := planned[edge.Name()]
 		for _, output := range edge.AllOutputs() {
 			file, _ := filepath.Abs(output.Path) // the manifest was found in the working directory
-			run.Outputs, hasRun = append(run.Outputs, logs.Output{Path: output.Path}), hasRun || h[Path(file)].author != ""
+			run.Outputs = append(run.Outputs, logs.Output{Path: output.Path})
+			hasRun = hasRun || planned[h[Path(file)].author].Group != nil // the plan names only its last edge
 		}
 		if hasRun && !edge.Phony {
 			run.Command, run.RspfileContent = edge.Command(), edge.RspfileContent()

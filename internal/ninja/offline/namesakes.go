@@ -8,32 +8,45 @@ import (
 	"maps"
 	"path/filepath"
 	"slices"
+
+	"github.com/quarrylabs/quarry/internal/ninja/skim"
+	"github.com/quarrylabs/quarry/internal/step"
 )
 
 // spread leaves out what make may work on, since that would go by these times too.
 func (p *products) spread(past history, times map[Path]int64) {
-	byName, mayBeAny := map[string][]Path{}, false
+	byName, mayBeAny := map[string]int{}, false
 	for path, seen := range p.found { // a link may lead anywhere
 		mayBeAny = mayBeAny || seen.kind == fs.ModeSymlink && p.signs.MayCopy(string(path))
 	}
+	var files []Path
 	for _, file := range slices.Sorted(maps.Keys(p.found)) {
-		if name := string(file); p.found[file].kind.IsRegular() && past.hasSourcesTime(file) && times[file] == 0 &&
-			(mayBeAny || p.signs.MayCopy(name) || past[file].Path != "") &&
-			!p.isMakes(name) && !isAtOrBelow(name, p.found.isUsersBuild(past)) {
-			byName[filepath.Base(name)] = append(byName[filepath.Base(name)], file)
+		name := string(file)
+		if !p.found[file].kind.IsRegular() || !past.hasSourcesTime(file) || times[file] != 0 {
+			continue
+		}
+		isCopy := past[file].Path != "" || p.buildDir != "" && step.Within(name, p.buildDir)
+		if (isCopy || (mayBeAny || p.signs.MayCopy(name)) && !isAtOrBelow(name, p.found.isUsersBuild(past))) &&
+			!p.isMakes(name) && !p.signs.MayAskAbout(name) {
+			files = append(files, file)
+			byName[filepath.Base(name)]++
 		}
 	}
-	for _, files := range byName {
-		for i := 0; len(files) > 1 && i < len(files); i++ {
-			times[files[i]] = stagedTime + int64(i+1)*2*tick
+	for i, file := range files {
+		if byName[filepath.Base(string(file))] > 1 || p.signs.Renames(string(file)) {
+			times[file] = stagedTime + int64(i+1)*2*tick
 		}
 	}
 }
 
-// isMakes also counts a makefile that has yet to be written, or is written elsewhere.
+// isMakes reports whether make may work on a file, or on a copy of its directory.
+// A makefile at the top of the project does not count, since as a rule it only calls CMake.
 func (p *products) isMakes(file string) bool {
-	hasTemplate := func(dir string) bool { _, found := p.found[Path(dir+"/Makefile.in")]; return found }
-	return p.signs.Builds && (p.signs.MakesIn(file) || isAtOrBelow(file, hasTemplate))
+	return p.signs.Builds && isAtOrBelow(filepath.Dir(file), func(dir string) bool {
+		has := func(name string) bool { _, found := p.found[Path(dir+"/"+name)]; return found }
+		return filepath.Dir(dir) != step.DefaultDir && (p.signs.MakesIn(dir) || has("Makefile.in") ||
+			slices.ContainsFunc(skim.MakefileNames, has))
+	})
 }
 
 // isUsersBuild tells a build directory that came with the sources. The builder does not see it look.

@@ -40,7 +40,7 @@ func UpToDate(project string) string {
 		} else if !entry.Type().IsRegular() {
 			return nil
 		}
-		for target, recipe := range skim.Generated(name) {
+		for target, recipe := range skim.Generated(name, project) {
 			if agesByEnding[filepath.Ext(target)] == ofSource && isNewest(target, recipe.Sources) {
 				marks = append(marks, markOf(target, recipe))
 			}

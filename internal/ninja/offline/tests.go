@@ -16,7 +16,8 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/quarrylabs/quarry/internal/ninja/command"
+	"github.com/kballard/go-shellquote"
+
 	"github.com/quarrylabs/quarry/internal/ninja/skim"
 	"github.com/quarrylabs/quarry/internal/ninja/suite"
 	"github.com/quarrylabs/quarry/internal/step"
@@ -126,8 +127,12 @@ func (l Listing) write() error {
 			}
 		}
 		run := testRun{Run: l.Run, Test: test, Links: links}
-		if run.Timed = signsOf(test).Compares; run.Timed {
-			whole.Timed, whole.TimedTests = true, append(whole.TimedTests, test)
+		signs := signsOf(test)
+		if run.Timed = signs.Compares; run.Timed {
+			whole.Timed = true
+		}
+		if signs.Compares || signs.Copies || signs.Installs {
+			whole.TimedTests = append(whole.TimedTests, test)
 		} else {
 			run.Test.Command, run.Test.Dir = nil, ""
 		}
@@ -190,7 +195,7 @@ func (h history) writeMarks() error {
 }
 
 func signsOf(test suite.Test) *skim.Signs {
-	return skim.Command(command.Join(test.Command...), test.Dir, step.DefaultDir)
+	return skim.Command(shellquote.Join(test.Command...), test.Dir, step.DefaultDir)
 }
 
 func replayMarks() (history, error) {
@@ -227,7 +232,7 @@ func (t testRun) replay() (history, error) {
 	if err := past.replay(&times); err != nil {
 		return nil, err
 	}
-	return past, past.writeLog()
+	return past, past.writeLog(&plan)
 }
 
 func runListed(key string) error {

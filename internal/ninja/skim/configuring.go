@@ -12,6 +12,9 @@ import (
 
 var runsCommand = regexp.MustCompile(`(?i:execute_process|run_command)\s*\((?:[^()]|\([^()]*\))*\)`)
 
+// mesonsMake matches the start of a call with a variable for make.
+var mesonsMake = regexp.MustCompile(`^run_command\(\s*(\w+_)?g?make(_\w+)?`)
+
 // Configures reports whether a file is such a script.
 func Configures(file string) bool {
 	return slices.Contains([]string{"CMakeLists.txt", "meson.build"}, path.Base(file)) || path.Ext(file) == ".cmake"
@@ -25,14 +28,16 @@ func Configuring(scripts map[string]string, root string) *Signs {
 		text := comments.ReplaceAllString(scripts[name], "")
 		s.readCopies(text)
 		for _, call := range runsCommand.FindAllString(text, -1) {
-			if builds.MatchString(call) && !strings.Contains(call, "--build") && !strings.Contains(call, "--version") {
-				s.texts = append(s.texts, call)
-				for dir := path.Dir(name); dir != path.Dir(root); dir = path.Dir(dir) { // a variable may stand for any
-					s.enter(dir)
-				}
-				for _, named := range s.found(words, call) { // Meson joins paths with an operator
-					s.enter(named)
-				}
+			own := &Signs{root: root, texts: []string{mesonsMake.ReplaceAllString(call, "(make")}}
+			for dir := path.Dir(name); dir != path.Dir(root); dir = path.Dir(dir) { // a variable may stand for any
+				own.enter(dir)
+			}
+			if strings.Contains(call, "--build") || strings.Contains(call, "--version") || !own.readAll().Builds {
+				continue
+			}
+			s.texts = append(s.texts, own.texts[0])
+			for _, dir := range slices.Concat(own.dirs, own.found(words, call)) { // Meson joins paths with an operator
+				s.enter(dir)
 			}
 		}
 	}

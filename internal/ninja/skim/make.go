@@ -14,9 +14,9 @@ import (
 )
 
 type makefile struct {
-	dir      string
-	rules    []rule
-	recurses bool
+	file, dir string
+	rules     []rule
+	recurses  bool
 }
 
 // A rule makes target from sources. They may have a % for a common stem.
@@ -26,9 +26,14 @@ type rule struct {
 	tools   []string // with which its lines begin
 }
 
+// MakefileNames are those that make looks for.
+var MakefileNames = []string{"GNUmakefile", "makefile", "Makefile"}
+
 var (
-	makefileNames = []string{"GNUmakefile", "makefile", "Makefile"}
-	builtInRules  = []rule{
+	anyMakefile = regexp.MustCompile(`(?i)^(gnu)?makefile|\.(mk|make?)$`)
+	inclusion   = regexp.MustCompile(`(?m)^[-s]?include[ \t].*$`)
+
+	builtInRules = []rule{
 		{"%.c", []string{"%.y"}, []string{"$(YACC)"}}, {"%.c", []string{"%.l"}, []string{"$(LEX)"}},
 		{"%", []string{"%.c"}, nil},
 	}
@@ -48,14 +53,31 @@ var (
 
 func (s *Signs) readMakefiles(text string) {
 	files := s.found(makefileFlag, text)
-	for _, name := range makefileNames {
+	for _, name := range MakefileNames {
 		files = append(files, s.places(name)...)
 	}
 	for _, file := range files {
-		if text := s.read(file); text != "" {
-			s.makefiles = append(s.makefiles, makefile{path.Dir(file), rulesOf(text), builds.MatchString(text)})
+		if text := s.read(file); text != "" && !slices.Contains(s.included, file) {
+			s.addMakefile(file, text)
 		}
 	}
+}
+
+// addMakefile puts the files that a text includes in their places.
+func (s *Signs) addMakefile(name, text string) {
+	dir := path.Dir(name)
+	const maxDepth = 3
+	for range maxDepth {
+		text = inclusion.ReplaceAllStringFunc(text, func(line string) (whole string) {
+			for _, name := range strings.Fields(line)[1:] {
+				if file := inDir(dir, name); plainName.MatchString(name) && step.Within(file, s.root) && exists(file) {
+					s.included, whole = append(s.included, file), whole+textOf(file)+"\n"
+				}
+			}
+			return whole
+		})
+	}
+	s.makefiles = append(s.makefiles, makefile{name, dir, rulesOf(text), builds.MatchString(text)})
 }
 
 // Consider adds the rules of a directory's makefiles, if it is below one that calls make, perhaps in a loop.
@@ -63,25 +85,26 @@ func (s *Signs) Consider(dir string) {
 	if !slices.ContainsFunc(s.makefiles, func(m makefile) bool { return m.recurses && step.Within(dir, m.dir) }) {
 		return
 	}
-	for _, name := range makefileNames {
+	for _, name := range MakefileNames {
 		if file := dir + "/" + name; !slices.Contains(s.scripts, file) && exists(file) {
-			s.makefiles = append(s.makefiles, makefile{dir: dir, rules: rulesOf(textOf(file))})
+			s.addMakefile(file, textOf(file))
 		}
 	}
 }
 
-// MakesIn reports whether a file lies beside or below one of the command's makefiles.
-func (s *Signs) MakesIn(file string) bool {
-	return slices.ContainsFunc(s.makefiles, func(m makefile) bool { return step.Within(file, m.dir) })
+// MakesIn reports whether a directory has one of the command's makefiles.
+func (s *Signs) MakesIn(dir string) bool {
+	return slices.ContainsFunc(s.makefiles, func(m makefile) bool { return m.dir == dir })
 }
 
 // Generated returns, if a file is a makefile or the template of one, those of its targets that exist and need a tool.
-func Generated(file string) map[string]*Recipe {
+func Generated(file, root string) map[string]*Recipe {
 	dir, targets := path.Dir(file), map[string]*Recipe{}
-	if !slices.Contains(makefileNames, strings.TrimSuffix(path.Base(file), ".in")) && path.Ext(file) != ".mk" {
+	if !anyMakefile.MatchString(path.Base(file)) {
 		return nil
 	}
-	s := &Signs{makefiles: []makefile{{dir: dir, rules: rulesOf(textOf(file))}}}
+	s := &Signs{root: root}
+	s.addMakefile(file, textOf(file))
 	for _, r := range s.makefiles[0].rules {
 		if len(r.tools) == 0 {
 			continue
@@ -161,8 +184,9 @@ func rulesOf(text string) (rules []rule) {
 
 // A Recipe is how a makefile makes one file.
 type Recipe struct {
-	Sources []string // absolute; only those whose names are clear
-	tools   []string
+	Makefile string
+	Sources  []string // absolute; only those whose names are clear
+	tools    []string
 }
 
 // RecipeOf returns nil unless one of the command's makefiles has a rule for the file at an absolute path.
@@ -174,7 +198,7 @@ func (s *Signs) RecipeOf(file string) *Recipe {
 			stem, ends := strings.CutSuffix(rest, after)
 			if !isPattern && file == before ||
 				isPattern && begins && ends && exists(inDir(m.dir, strings.Replace(r.sources[0], "%", stem, 1))) {
-				return &Recipe{s.sourcesOf(r, m.dir, stem), r.tools}
+				return &Recipe{m.file, s.sourcesOf(r, m.dir, stem), r.tools}
 			}
 		}
 	}

@@ -23,15 +23,16 @@ const (
 		`\b(?:exec|if|then|else|do|COMMAND)\s|` + launcher + `)[\s'"@]*(?:` + setting + `\s+)*`
 	launcher = `\b(?:env|(?:io)?nice|time|xargs|nohup|stdbuf|taskset|emmake|(?:timeout|chdir|flock) \S+)\s+` +
 		`(?:(?:-\S+|\d\S*|[A-Z_]+|` + setting + `)\s+)*`
-	setting = `(?:\w+=(?:"[^"\n]*"|'[^'\n]*'|\\.|\S)*|"\w+=[^"\n]*"|'\w+=[^'\n]*')`
-	anyDir  = `(?:[^\s'"]*/)?`
+	setting      = `(?:\w+=(?:"[^"\n]*"|'[^'\n]*'|\\.|\S)*|"\w+=[^"\n]*"|'\w+=[^'\n]*')`
+	anyDir       = `(?:[^\s'"]*/)?`
+	makeVariable = `(?:\w*MAKE(?:_PROGRAM)?|(?i:(?:\w*_|g|gnu)?make(?:_(?:exe\w*|command|cmd|bin|path|prog\w*))?))`
 	// call is the rest of one simple command, up to a space.
 	call = `['"]?[ ,](?:[^;&|\n]*[ '"])?`
 )
 
 var (
 	builds = regexp.MustCompile(start + anyDir +
-		`(?:[gb]?make|ninja|samu|cargo|scons|mvn|ant|b2|\$[{(]?\w*MAKE(?:_PROGRAM)?(?::-\w+)?[})]?)(?:$|[\s'";&|),])|` +
+		`(?:[gb]?make|ninja|samu|cargo|scons|mvn|ant|b2|\$[{(]?` + makeVariable + `(?::-\w+)?[})]?)(?:$|[\s'";&|),])|` +
 		`[\s'";]--build(?:-and-test)?[\s'";]|\bbuild_ext\b|\bmeson\W+(?:compile|install)\b|` +
 		`\sg?make\s+(?:-[Cfj]|--directory)|/bin/g?make(?:$|[\s'"])`)
 	installs = regexp.MustCompile(`--install\b|\bcmake_install\.cmake`)
@@ -65,6 +66,9 @@ type Signs struct {
 
 	root      string
 	copied    []string // the last names of what it copies; "" may be any
+	renamed   []string
+	asking    string   // see MayAskAbout
+	included  []string // by makefiles
 	texts     []string
 	dirs      []string // in which it may work
 	scripts   []string

@@ -41,14 +41,18 @@ func OfCMake(calls [][]string) (tests []Test, _ error) {
 		}
 		return ofCTest([]string{ctest})
 	}
-	for _, arguments := range calls {
+	for i, arguments := range calls {
+		label := strconv.Itoa(i + 1)
+		if at := len(arguments) - 2; at >= 0 && arguments[at] == "-C" && multiConfig.Match(cache) {
+			label = arguments[at+1]
+		}
 		own, err := ofCTest(append([]string{ctest}, arguments...))
 		if err != nil {
 			return nil, err
 		}
 		for _, test := range own {
 			if len(calls) > 1 {
-				test.Name += ":" + arguments[len(arguments)-1] // its configuration
+				test.Name += ":" + label
 			}
 			tests = append(tests, test)
 		}
@@ -165,6 +169,8 @@ func ofCTest(whole []string) ([]Test, error) {
 	}
 	if err != nil {
 		return nil, err
+	} else if len(listing.Tests) == 0 && slices.Contains(whole, "--no-tests=error") {
+		return nil, fmt.Errorf("%q finds no tests", strings.Join(whole, " "))
 	}
 	enabled, needs := map[string]Test{}, map[string][]string{}
 	hasHook := hasLastHook()
