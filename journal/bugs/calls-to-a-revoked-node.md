@@ -8,8 +8,8 @@
 
 **Fix.** A client, builder or gateway makes no call to a cache before a scheduler's first word. That has the list, and any revocation of the caller's site. From then on each call is checked, on open connections too, and a node that was removed or revoked counts as down.
 
-**What has no fix.** A process that hears no scheduler within 2 s of its start goes by its file, until it hears one. It sees the same whether the schedulers are down and the node is sound, or the node is revoked and the schedulers are out of reach. In the first case its reads must work.
+**A wrong proof.** The first fix went by the file if no scheduler had spoken within 2 s, and called that unavoidable, since reads had to work without schedulers. A second reader found no promise that says so.
 
-**Cost.** A command's first call to the cache waits for about one round trip to the nearest scheduler, or for 2 s if all are silent.
+**Cost.** A command's first call to the cache waits for about one round trip to the nearest scheduler. While every scheduler is down, `cat` exits with 69, where it used to work. One scheduler is enough, with or without a leader.
 
-**Tests.** `TestAnOutdatedFileLeadsToNoNodeThatWasShutOut`. `TestAClientCallsNoRevokedNode` has a caller that asks no scheduler, and is marked as a limit.
+**Tests.** `TestAnOutdatedFileLeadsToNoNodeThatWasShutOut` and `TestAClientCallsNoRevokedNode`. The second used to dial by itself, below any fix, and now runs a command.

@@ -8,6 +8,6 @@
 
 **Fix.** A node now [keeps its proven time](expired-nodes.md) across restarts. It lags only by the time for which the scheduler was stopped since a user last renewed, or by more if its disk was lost too.
 
-**What has no fix.** Every scheduler lags by over a week in that way, and its clock does too. It then holds just what it would after a short stop with a right clock. The only other clock is the gateway's, and a thief of its credential could state any date.
+**Still open.** Every scheduler lags by over a week in that way, and its clock does too. It then holds just what it would after a short stop with a right clock. The gateway's clock cannot count, since a thief of its credential could state any date. A second reader points out that the witnesses' clocks could, unless they lag too. That has not been tried.
 
 **Tests.** `TestANodeKnowsAfterARestartHowLongItRan`. `TestAGatewayServesWhileEverySchedulersClockIsBehind` is marked as a limit.

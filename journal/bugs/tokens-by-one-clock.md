@@ -11,7 +11,7 @@
 The stopwatch stands still while every scheduler's machine is off. A token from before such a break must also be within its date. Tokens and newcomers are dated, and those dates judged, by the middle one of the schedulers' clocks.
 Of two, the later dates and the earlier judges, so neither refuses a token alone. A renewal may go back to a date that agrees with the holder's clock and with what the holder has proof of.
 
-**Rejected.** A say for the admin's clock: a leader that is ahead would refuse every token. The newcomer's clock: a thief would lie. The middle clock alone: it does nothing for one scheduler, or for two.
+**Rejected.** A say for the admin's clock: a leader that is ahead would refuse every token. The newcomer's clock: a thief would lie. Voiding every token at a break: no scaling group would come back after a loss of power. The middle clock alone: it does nothing for one scheduler, or for two.
 
 **Limit.** After a break, only clocks can tell how long it was. If the only scheduler's is then wrong, an earlier token is refused, or outlasts its time by the length of the break. A new one is right. Tokens from 0.8 have only their date.
 

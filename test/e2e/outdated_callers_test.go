@@ -53,15 +53,12 @@ func TestAnOutdatedFileLeadsToNoNodeThatWasShutOut(t *testing.T) {
 	atNode := countCalls(t, node.Argv[len(node.Argv)-1], node.Listen[0])
 
 	ada := admin.With(user)
-	for prompt := 0; prompt < 5; {
-		before, began := atNode.Load()+atSite.Load(), time.Now()
+	for range 5 {
+		before := atNode.Load() + atSite.Load()
 		ada.Shell("mkdir -p files && for i in $(seq 20); do head -c 99 /dev/urandom >files/$i; done")
 		ada.Quarry("put", "files").Expect(t, 0)
 		ada.Quarry("cat", "sha256:"+strings.Fields(ada.Shell("sha256sum files/1"))[0]).Expect(t, 0)
-		if time.Since(began) >= 2*time.Second { // a command may have done without the scheduler's word
-			continue
-		}
-		if prompt++; atNode.Load()+atSite.Load() > before {
+		if atNode.Load()+atSite.Load() > before {
 			t.Fatalf("the removed node had %d calls, and the revoked site %d", atNode.Load(), atSite.Load())
 		}
 	}

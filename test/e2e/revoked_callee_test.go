@@ -4,14 +4,6 @@ import (
 	"strings"
 	"testing"
 
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
-
-	"github.com/quarrylabs/quarry/internal/membership/cluster"
-	"github.com/quarrylabs/quarry/internal/membership/trust"
-	"github.com/quarrylabs/quarry/internal/rpc"
-	"github.com/quarrylabs/quarry/internal/testkit"
-	"github.com/quarrylabs/quarry/internal/wire"
 	"github.com/quarrylabs/quarry/test/harness"
 )
 
@@ -28,22 +20,15 @@ func TestARevokedNameBecomesNoScheduler(t *testing.T) {
 	adding.Wait().Expect(t, 2, "revoked")
 }
 
-// The caller stands for one whose list of members is out of date, and that reaches no scheduler.
+// The caller's list of members is out of date, and it reaches no scheduler.
 func TestAClientCallsNoRevokedNode(t *testing.T) {
-	testkit.KnownLimit(t, "calls-to-a-revoked-node", "the revoked node was called")
-	c := harness.Up(t, small("--builders=0")...)
-	admin, node := c.Workspace(t), cluster.Member{Name: "cache-2", Address: unusedAddress(t)}
-	file := joinAs(t, admin, node.Name, "cache", "--address", node.Address)
+	c, admin := onOwn(t, "--schedulers=1", "--caches=4", "--builders=0")
+	ada, node := admin.With(joinAs(t, admin, "ada", "user")), c.Role("cache")[3]
+	equal(t, "remove", change(t, admin, "remove", node.Name), "removed")
 	admin.Quarry("cluster", "revoke", node.Name).Expect(t, 0)
-	admin.Start("node", file)
-	conn, err := rpc.Dial(credentialIn(t, c.Config()), node, trust.RoleCache)
-	harness.Check(t, err)
-	defer conn.Close()
-	harness.Await(t, "an answer or a refusal", func() bool {
-		err = callEmpty(t.Context(), conn, wire.Cache_Has_FullMethodName)
-		return status.Code(err) != codes.Unavailable || strings.Contains(err.Error(), "revoked")
-	})
-	if err == nil {
-		t.Error("the revoked node was called")
-	}
+	calls := countCalls(t, node.Argv[len(node.Argv)-1], node.Listen[0])
+	c.Role("scheduler")[0].Kill(t)
+	ada.Shell("mkdir files && for i in $(seq 20); do head -c 99 /dev/urandom >files/$i; done")
+	ada.Quarry("put", "files").Expect(t, 69)
+	equal(t, "calls to the revoked node", calls.Load(), 0)
 }

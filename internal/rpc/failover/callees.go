@@ -4,16 +4,12 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/quarrylabs/quarry/internal/membership/trust"
 )
 
-// wordPatience is how long a process that starts waits for a scheduler's word, before it goes by its file.
-const wordPatience = 2 * time.Second
-
 // Credential returns the link's own, for calls to cache nodes and to a site's cache.
-// Under it, none is called that the schedulers have removed or revoked.
+// Under it, none is called that the schedulers have removed or revoked, and so none before one has spoken.
 func (l *Link) Credential() trust.Credential { return l.credential.Vetting(l.vet) }
 
 func (l *Link) vet(ctx context.Context, server trust.Grant) error {
@@ -28,10 +24,10 @@ func (l *Link) vet(ctx context.Context, server trust.Grant) error {
 	return l.look().revoked.Check(server)
 }
 
-// noteWord follows each report. There is no word to wait for once every scheduler has failed.
+// noteWord follows each report.
 func (l *Link) noteWord(news report) {
 	l.view.revoked, _ = l.view.revoked.Merged(news.standing.GetRevoked())
-	if news.err == nil || !slices.ContainsFunc(l.contacts, func(c *contact) bool { return c.err == nil }) {
+	if news.err == nil {
 		l.inform()
 	}
 }

@@ -119,7 +119,7 @@ func FollowRoster(credential trust.Credential, roster *cluster.Roster, callees .
 	ctx, stop := context.WithCancel(context.Background())
 	l := &Link{credential: credential, roster: roster, stop: stop, view: view{outdated: make(chan struct{})}}
 	l.callees = slices.DeleteFunc(callees, func(name string) bool { return name == "" })
-	l.uninformed, l.inform = context.WithTimeout(context.Background(), wordPatience)
+	l.uninformed, l.inform = context.WithCancel(context.Background())
 	l.watchers.Go(func() { l.keepReviewing(ctx) })
 	l.mu.Lock()
 	err := l.connect()
