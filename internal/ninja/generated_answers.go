@@ -11,9 +11,11 @@ import (
 	"fmt"
 	"maps"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 
+	"github.com/quarrylabs/quarry/internal/ninja/disk"
 	"github.com/quarrylabs/quarry/internal/ninja/layout"
 	"github.com/quarrylabs/quarry/internal/ninja/state"
 	"github.com/quarrylabs/quarry/internal/ninja/view"
@@ -35,11 +37,13 @@ type firstRun struct {
 	mended            string         // the file without the old entries
 	failed            *configuration // an attempt that shows why there is no such file, or nil
 	obstacle          string
+	moved             string // a variable of env that leads to a directory which has gone, and that the user has changed
 
 	// These are CMake's.
 	wasDefault map[string]bool   // options that earlier sources gave their values
 	undecided  []string          // options of which nothing tells that
 	platform   map[string]string // the new texts of its files about the compilers and the system, if those are old
+	spoilt     []string          // files that its first run makes otherwise
 	otherTools bool              // the cache names those of another compiler
 }
 
@@ -92,7 +96,30 @@ func (c *comparison) compareFirstRun(ctx context.Context) (*state.FirstRun, erro
 	} else if len(run.undecided) > 0 {
 		next.Unverified = run.adviseOn("may have", run.undecided)
 	}
+	if known != nil && run.suspects() != nil {
+		run.moved = c.findMoved(run.env, &known.Record)
+	}
 	return next, run.refuseOld()
+}
+
+// findMoved returns the name of a variable that the user has pointed away from a directory which a record has found,
+// and which is gone. Neither its old value nor its new one can then be taken for the configuration.
+func (b *build) findMoved(env []string, r *state.Record) string {
+	for _, variable := range env {
+		name, value, _ := strings.Cut(variable, "=")
+		now := filepath.SplitList(os.Getenv(name))
+		for _, dir := range filepath.SplitList(value) {
+			if !filepath.IsAbs(dir) || len(now) == 0 || slices.Contains(now, dir) || disk.StatOf(dir).Exists() {
+				continue
+			}
+			if slices.ContainsFunc(r.Found, func(look state.Look) bool {
+				return strings.HasPrefix(b.files.Path(look.File), filepath.Clean(dir)+"/")
+			}) {
+				return name
+			}
+		}
+	}
+	return ""
 }
 
 // isRecordable is true of nearly all variables, since the generator's modules may read any.
@@ -146,6 +173,15 @@ func (r *firstRun) adviseOn(has string, options []string) string {
 func (r *firstRun) refuseOld() error {
 	var cause string
 	switch {
+	case r.moved != "":
+		cause = r.file + " has answers from a directory in your earlier " + r.moved + ", which is gone. " +
+			"Configure again with cmake --fresh and your options, or with meson setup --wipe."
+	case r.spoilt != nil:
+		cause = "a regeneration has left another " + listSome(r.spoilt) + " than CMake's first run makes"
+		if r.mended != "" {
+			return r.refuseOrMend(cause, "To keep an option that you gave its default, give cmake -DNAME:STRING=VALUE.")
+		}
+		cause += ". Configure again with cmake --fresh, and your options."
 	case r.otherTools:
 		cause = r.file + " has the tools of another compiler than a fresh build directory would use. " +
 			"Configure again with cmake --fresh, and your options."
@@ -157,17 +193,17 @@ func (r *firstRun) refuseOld() error {
 		cause = fmt.Sprintf("%s has old answers for %s, and its generator fails without them.\n%s",
 			r.file, listSome(r.old), r.failed.run.Output)
 	default:
-		if r.refuseManifest(r.file+" has old answers for "+listSome(r.old), ""); !r.rerun {
-			return nil
-		}
-		return r.stageAnswers()
+		return r.refuseOrMend(r.file+" has old answers for "+listSome(r.old), "")
 	}
 	message := r.task.name + " is out of date, since " + cause
 	r.refuse(r.task, &step.Failure{Name: Stale, Step: r.task.name, Message: message})
 	return nil
 }
 
-func (r *firstRun) stageAnswers() (err error) {
+func (r *firstRun) refuseOrMend(cause, advice string) (err error) {
+	if r.refuseManifest(cause, advice); !r.rerun {
+		return nil
+	}
 	files := map[string]string{r.file: r.mended}
 	maps.Copy(files, r.platform)
 	for name, text := range files {
@@ -179,18 +215,19 @@ func (r *firstRun) stageAnswers() (err error) {
 	return err
 }
 
+func (c *comparison) differsIn(other *configuration, read func(*configuration) string) bool {
+	first, later := read(other), read(c.try)
+	return first != later && (c.again() == nil || !differsByChance(first, later, read(c.again())))
+}
+
 // differsFromTry reports whether another attempt has made other commands or configured files.
 func (c *comparison) differsFromTry(other *configuration) bool {
-	differs := func(read func(*configuration) string) bool {
-		first, later := read(other), read(c.try)
-		return first != later && (c.again() == nil || !differsByChance(first, later, read(c.again())))
-	}
 	writes := slices.Concat(c.try.record.Wrote, other.record.Wrote)
-	return differs(c.commandsMade) || slices.ContainsFunc(writes, func(w state.Write) bool {
+	return c.differsIn(other, c.commandsMade) || slices.ContainsFunc(writes, func(w state.Write) bool {
 		// Probes leave their programs and sources, which a later run does not write again.
 		isProbes := c.try.record.Write(w.File) == nil &&
 			(c.files.Stat(w.File).Exists() || strings.Contains(c.files.Path(w.File), "/CMakeFiles/"))
-		return c.isConfigured(w.File) && !isProbes && differs(func(made *configuration) string {
+		return c.isConfigured(w.File) && !isProbes && c.differsIn(other, func(made *configuration) string {
 			return describeFile(made.result.Locate(c.files.Path(w.File)))
 		})
 	})

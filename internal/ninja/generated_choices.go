@@ -4,6 +4,7 @@ package ninja
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"regexp"
 	"slices"
@@ -202,6 +203,30 @@ func (r *firstRun) findOldDefaults(ctx context.Context, have cache, names []stri
 	for _, name := range names {
 		if defaults[name].line == have[name].line {
 			r.entries[name], r.wasDefault[name] = state.Entry{Signature: signText(have[name].line)}, true
+		}
+	}
+}
+
+// askInitialFlags is for flags that CMake has joined from a variable such as CFLAGS and a toolchain's own. They pass
+// for a choice, but their second part is a default.
+func (r *firstRun) askInitialFlags(ctx context.Context, have cache) {
+	names := slices.DeleteFunc(slices.Sorted(maps.Keys(have)), func(name string) bool {
+		return !r.isChosen(name, have[name]) || !strings.Contains(name, "_FLAGS") ||
+			!strings.Contains(r.text(), name[strings.Index(name, "_FLAGS"):]+"_INIT")
+	})
+	if len(names) == 0 {
+		return
+	}
+	defaults, _ := r.ask(ctx, have, r.answersAndChoices(names...))
+	for _, name := range names {
+		key := fmt.Sprint(":part of ", signText(have[name].line))
+		part := state.Entry{Signature: signText(defaults[name].line), Given: true}
+		switch known, wasKnown := r.entries[key]; {
+		case defaults[name].kind == noEntry:
+		case wasKnown && known != part && defaults[name].line != have[name].line:
+			r.options = append(r.options, name)
+		case defaults[name].value() != "" && strings.HasSuffix(have[name].value(), defaults[name].value()):
+			r.entries[key] = part
 		}
 	}
 }

@@ -133,7 +133,11 @@ func (r *firstRun) askCMake(ctx context.Context) {
 	r.findChoices(ctx, have)
 	r.askEntries(ctx, have)
 	if r.obstacle == "" {
+		r.askInitialFlags(ctx, have)
 		r.askPlatform(ctx, have)
+	}
+	if r.suspects() == nil {
+		r.askSecondRun(ctx, have)
 	}
 	for _, name := range r.undecided {
 		r.entries[name] = undecided(have[name])

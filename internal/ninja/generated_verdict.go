@@ -392,6 +392,8 @@ func (c *comparison) replaceOrRefuse(w *state.Write, cause, why string) {
 	_, wasOdd := c.state.Findings.Odd[name]
 	ours := c.files.Within(id, c.dir) && !c.isTracked(id)
 	switch {
+	case !ours && c.redone > 0: // the generator has spared it, for a stamp that a fresh build directory lacks
+		why, ours = "it is among the sources", true
 	case !ours:
 		why = "it is among the sources"
 	case cause != "" && c.isInClone(id) && c.redone == 0:
