@@ -8,7 +8,7 @@
 | Compare each build with a fresh directory's | The variables and options of the user's first run are unknown, so a difference proves nothing. |
 | **Try a first run, always with the same variables, and note where it agrees** | Chosen. An entry that agreed once and no longer does is old, whatever made it. |
 
-Under CMake, runs without options show which the user gave: those that come out otherwise, round by round. The first run gets only those. If a round cannot be tried, as for a download that the user turned off, all switches count as given. Meson notes the user's options, so it runs `setup --wipe`, with the compilers that it has, and if need be the flags. These runs are repeated after a regeneration, and when a file that they read changes.
+Under CMake, runs without options show which the user gave: those that come out otherwise, round by round. The first run gets only those. If a round cannot be tried, as for a download that the user turned off, the switches are bisected for those that it needs. Meson notes the user's options, so it runs `setup --wipe`, with the compilers that it has, and if need be the flags. These runs are repeated after a regeneration, and when a file that they read changes.
 
 An old entry fails the build only if the generator makes other files without it. `--redo` puts in the new answers. To drop the old ones would not do: `check_type_size` and `pkg_check_modules` ask again only if another entry is missing, and the build may lack the first run's variables.
 
@@ -24,4 +24,4 @@ The first run also got only the variables that the project names, and the rest f
 
 zlib also showed that a file which a try is given counted as changed in every build, so the generator was tried each time (`cmake/file_of_the_first_run_settles`).
 
-**Seeds.** Just before this change, the differential test ran about 1,000 of the seeds from 1,001,000 to 1,002,999. Four failed: one for [the generator's entry in the log](bugs/generator-with-an-old-log-entry.md), and two for [a damaged file](bugs/damaged-output-fails-a-command.md). In 1,002,257 the test expected too much: a source's time went back and forth, and its reference lacked the earlier entry of ninja's log. It now spares that one link.
+**Seeds.** Just before this change, the differential test ran about 1,000 of the seeds from 1,001,000 to 1,002,999. Four failed: one for [the generator's entry in the log](bugs/generator-with-an-old-log-entry.md), and two for [a damaged file](bugs/damaged-output-fails-a-command.md). In 1,002,257 the test expected too much: a source's time went back and forth, and its reference lacked the earlier entry of ninja's log. It now spares that one link, and only if ninja skips it too when it builds every turn alone.

@@ -12,8 +12,8 @@ Three open bugs lost an edit that way, and one flashed a board twice. An undo ca
 | files | read-only mounts; no capability to change them | a changed path that no overlay covers |
 | devices, terminals | `nodev` on all but six; a session with no terminal | the guard |
 | writing to a FIFO | Landlock | the guard |
-| reading a FIFO, which takes its bytes | the guard alone | the guard |
-| a socket with a path | the guard; from its version 9, Landlock too | the guard |
+| reading a FIFO, which takes its bytes | Landlock, which lets it read only in overlays | the guard |
+| a socket with a path | overlays, and elsewhere the guard; from its version 9, Landlock too | the guard |
 | the network, abstract sockets | a network namespace | the tracer |
 | signals, shared memory | namespaces for processes and IPC | nothing |
 | descriptors that the user's shell left open | closed | nothing |
@@ -27,9 +27,9 @@ The third column matters as much as the second. `curl ... || echo default` succe
 
 | question | options | why |
 | --- | --- | --- |
-| What to cover | An overlay on every directory of `/`; or on the few in which builds write | The few. Each overlay costs a mount, and look-ups in it start cold. A write elsewhere is an obstacle. |
+| What to cover | An overlay on every directory of `/`; or on the few in which builds write | The few, and read-only ones on the trees that commands turn out to read. Each overlay costs a mount, and look-ups in it start cold. A write elsewhere is an obstacle. |
 | Hiding a file | Remove it through the overlay; or put a whiteout in the upper layer first | Whiteouts. One hides a whole tree, so emptying a build directory costs its top level, and not its files. |
-| The upper layer | tmpfs; or a directory beside the outputs | The directory. A result is swapped in by a rename, and takes no memory. tmpfs has the overlay's attributes only from Linux 6.6. The price: no view in a build directory that is itself on an overlay or NFS. |
+| The upper layer | tmpfs; or a directory on the outputs' file system | The directory. A result is swapped in by a rename, and takes no memory. tmpfs has the overlay's attributes only from Linux 6.6. The price: no view in a build directory that is itself on an overlay or NFS. |
 | Refusing sockets | seccomp on `socket` or `connect`; or the guard | The guard. A seccomp error comes before the tracer's notification, so the refusal would go unseen. And glibc tries `nscd`'s socket in every `getpwuid`. |
 | Starting the command | A launcher of its own, in the keeper's process; or the existing one | The existing one, at the cost of a second start of the program. A tracer that is also the shell's parent would have `wait` take the stops that its shields need. |
 | Ending a command that waits | A deadline; a share of the processor; or counting runnable threads | Counting. A working command on a loaded machine gets little processor time, but stays runnable. So does a shell that polls, which hung a test, so repeated runs of `sleep` count as waiting too. |
@@ -47,9 +47,9 @@ CMake and Meson each configured and built a small project in an emptied build di
 
 ## What it does not do
 
-- It guards against mistakes. A command that changes a path under its own call can [get past the guard](bugs/race-past-a-views-guard.md), to a FIFO or, on older kernels, a socket.
+- Before Landlock's version 9, a command that changes a path under its own call can [get past the guard](bugs/race-past-a-views-guard.md), to a socket.
 - A search among all processes is an obstacle. A command that asks for one by its number, or signals it, finds none.
-- A hard link to an old file copies it, which gives it another inode. `git clone` of a local path checks that, and fails.
+- A hard link to an old file copies it, which gives it another inode. `git clone` of a local path checks that, so it is [made to copy](bugs/clone-of-a-local-path.md).
 - A directory with a mount below takes no overlay. Its subdirectories get one each, and its own files stay read-only.
 - It needs user namespaces, and Linux 5.19 with Landlock. It was run on one kernel, with Landlock's version 11, as root and as an ordinary user.
 

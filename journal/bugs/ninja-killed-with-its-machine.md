@@ -4,6 +4,8 @@
 
 **Fix.** With its first round it starts a shell in a session of its own, which waits on a pipe. If that closes unannounced, the shell has the build end as `cancelled`. That costs one process.
 
-**Open.** If the machine or the container goes too, nobody tells. A lease on clients would end the build, and was not built. The leader cannot tell that machine from one that is cut off or asleep, whose command goes on and succeeds. So a lease would call some successful builds `cancelled`, or else have to fail them.
+If the machine or the container goes too, or the cluster is out of reach, the end stays in `.quarry/untold`. The next command in that directory holds its lock, and tells it.
 
-**Tests.** `TestAKilledNinjaCommandEndsAsABuild`, and `TestANinjaCommandThatIsKilledWithItsMachineEndsAsABuild`, which is expected to fail.
+**Limit.** If none comes, the build stays `accepted` until it is collected. The leader sees the same silence from a dead machine as from one that is cut off or asleep, whose command goes on and succeeds. So any lease would call some successful builds `cancelled`, or else have to fail them.
+
+**Tests.** `TestAKilledNinjaCommandEndsAsABuild`, `TestTheNextNinjaCommandEndsOneThatWasKilledWithItsMachine`, and `TestANinjaCommandThatIsKilledWithItsMachineEndsAsABuild`, which is expected to fail.

@@ -1,9 +1,18 @@
-# A command can race past a view's guard
+# A command could race past a view's guard
 
-**Open.** Found by an audit. A command that changes a path during its own call reads a FIFO outside the view's overlays, and so takes its bytes. Before Landlock's version 9 it can reach a socket too. The command is the user's own, and gains no right that it lacks under ninja.
+**Found by** an audit. A command that changed a path during its own call read a FIFO outside the view's overlays, and so took its bytes. The command is the user's own, and gains no right that it lacks under ninja.
 
 **Cause.** The guard looks at the path, and then the kernel does. Landlock has one right for reading files and FIFOs, and no mount option shuts out FIFOs.
 
-**A way to a fix.** The tracer could open each file itself, check what it got, and hand the command that descriptor. That was not tried.
+**Fix.** In an overlay a FIFO is the view's own, and a socket leads nowhere. So `/usr`, `/etc` and the like get read-only overlays, and Landlock lets a command read only in overlays. One that has met a file elsewhere is tried again with that tree too. The keeper is also no longer dumpable.
 
-**Test.** `TestAFIFOIsOutOfReachOfAPathThatChanges`, expected to fail.
+| other way | why not |
+| --- | --- |
+| Cover every mount at once | A dead NFS server would hang every view. |
+| The tracer opens each file, and hands it over | It would have to imitate credentials, `/proc/self` and opens that block. |
+
+**Cost.** A few more mounts for each view, cold look-ups in them, and one more try for each further tree that a build reads. An edge that reads from a file system which takes no overlay is listed, unless that is FAT.
+
+**Open.** Before Landlock's version 9, such a command can still reach a socket in a tree that has no overlay. The kernel then has no rule for sockets by path, and to refuse all would list every command that has a socket of its own. A root that holds only the overlays would close it. That has not been built.
+
+**Tests.** `TestAFIFOIsOutOfReachOfAPathThatChanges`, and `TestASocketIsOutOfReachOfAPathThatChangesOnAnOlderKernel`, which is expected to fail.

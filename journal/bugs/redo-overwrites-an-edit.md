@@ -4,12 +4,12 @@
 
 **Cause.** Only files that the try in an emptied directory had shown to be stale were copied. That missed what the generator writes or removes only in a used directory, and all files of one that cannot be tried.
 
-**Fix.** Before such a run, it is tried as it will run: in place, with the user's variables. Every file that either try changes is copied to `.quarry/replaced`. If it cannot be tried, so is every file of the checkout that has changed since its first run. Copies of files that the run spares are removed again.
+**Fix.** That run is observed. The tracer holds each call that would change a file until the file has been copied to `.quarry/replaced`. If the copy fails, so does the run. Copies of files that end as they began are removed again. A run that repeats an unfinished one is watched too.
 
-**What failed.** A tester showed that the first fix left out git's hooks, a fetched clone's stash, files outside the checkout, and an edit from before the last run.
+Where the kernel refuses to observe, or the generator runs a program such as `sudo`, `--redo` only makes it due for ninja, and fails with `stale`. A generator that cannot be tried may have a server write for it, which no tracer sees. So the checkout's recent files are copied beforehand.
 
-**Open.** What a generator that cannot be tried writes outside the checkout and the build directory cannot be known beforehand.
+**What failed.** Two fixes predicted the writes, by a try in place or a walk of the checkout. Testers showed what each left out: git's hooks, a fetched clone's stash, all that a generator with a download writes outside the checkout, and an edited `build.ninja`.
 
-**Cost.** One more try under `--redo`, or a walk of the checkout and copies of the recent edits.
+**Cost.** That run is slower and has no io_uring. Each keeps a copy of the manifest. Without observation, `--redo` takes a second build.
 
-**Tests.** `cmake/redo_keeps_what_the_generator_overwrites` and `cmake/redo_of_a_generator_that_cannot_be_tried`. `cmake/redo_of_such_a_generator_writes_outside` is marked.
+**Tests.** In `cmake/`: `redo_keeps_what_the_generator_overwrites`, `redo_of_a_generator_that_cannot_be_tried`, `redo_of_such_a_generator_writes_outside`, `redo_goes_on_after_a_failure` and `redo_that_cannot_be_watched`.

@@ -1,0 +1,13 @@
+# A regeneration's files passed for a fresh directory's
+
+**Found by** a tester of `quarry ninja`. A project uses an option before it declares it. After a comment was added, `--strict` passed with another program than a fresh directory's.
+
+**Cause.** Of a first run, only the cache was compared. The files were compared with a second run's.
+
+**Fix.** Quarry notes the files that the user has had as only a first run makes them. If one then becomes the second run's, the build fails with `stale`. `--redo` runs CMake with only the choices, the tools and the probes' answers in its cache.
+
+A directory that was regenerated before Quarry saw it has the same files as that of a user who gave the option its default, and passes. See [the proof](unlisted-generator-sources.md#a-cached-value-has-no-fix).
+
+**Cost.** Such a project needs `--redo` after each regeneration.
+
+**Test.** `cmake/regeneration_is_a_second_run`.
