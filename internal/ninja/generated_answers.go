@@ -44,6 +44,7 @@ type firstRun struct {
 	undecided  []string          // options of which nothing tells that
 	platform   map[string]string // the new texts of its files about the compilers and the system, if those are old
 	spoilt     []string          // files that its first run makes otherwise
+	usedEarly  string            // an option that is the cause of that, or ""
 	otherTools bool              // the cache names those of another compiler
 }
 
@@ -178,10 +179,12 @@ func (r *firstRun) refuseOld() error {
 			"Configure again with cmake --fresh and your options, or with meson setup --wipe."
 	case r.spoilt != nil:
 		cause = "a regeneration has left another " + listSome(r.spoilt) + " than CMake's first run makes"
-		if r.mended != "" {
-			return r.refuseOrMend(cause, "To keep an option that you gave its default, give cmake -DNAME:STRING=VALUE.")
+		if name := r.usedEarly; name != "" {
+			cause += fmt.Sprintf(", which lacks %s at first. Unless you gave that option, run: cmake -U%[1]s %s. "+
+				"To keep it, give cmake -D%[1]s:STRING=VALUE.", name, r.runner.Dir)
+		} else {
+			cause += ". Configure again with cmake --fresh, and your options."
 		}
-		cause += ". Configure again with cmake --fresh, and your options."
 	case r.otherTools:
 		cause = r.file + " has the tools of another compiler than a fresh build directory would use. " +
 			"Configure again with cmake --fresh, and your options."
@@ -193,15 +196,15 @@ func (r *firstRun) refuseOld() error {
 		cause = fmt.Sprintf("%s has old answers for %s, and its generator fails without them.\n%s",
 			r.file, listSome(r.old), r.failed.run.Output)
 	default:
-		return r.refuseOrMend(r.file+" has old answers for "+listSome(r.old), "")
+		return r.refuseOrMend(r.file + " has old answers for " + listSome(r.old))
 	}
 	message := r.task.name + " is out of date, since " + cause
 	r.refuse(r.task, &step.Failure{Name: Stale, Step: r.task.name, Message: message})
 	return nil
 }
 
-func (r *firstRun) refuseOrMend(cause, advice string) (err error) {
-	if r.refuseManifest(cause, advice); !r.rerun {
+func (r *firstRun) refuseOrMend(cause string) (err error) {
+	if r.refuseManifest(cause, ""); !r.rerun {
 		return nil
 	}
 	files := map[string]string{r.file: r.mended}

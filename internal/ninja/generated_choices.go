@@ -3,9 +3,11 @@ package ninja
 // CMake's cache does not say which options the user gave. This file finds that out, for those that are new to Quarry.
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
+	"math"
 	"regexp"
 	"slices"
 	"strings"
@@ -27,11 +29,24 @@ func undecided(e entry) state.Entry {
 
 func (r *firstRun) isChosen(name string, e entry) bool { return r.entries[name] == chosen(e) }
 
-// forgetEarlierChoices follows "cmake --fresh".
-func (r *firstRun) forgetEarlierChoices() {
-	born := state.Entry{Signature: disk.Signature(disk.Born(r.platformDir()))}
+// firstConfigured returns when CMake last began with no cache, or 0. It then makes its directory for the compiler anew.
+func (r *firstRun) firstConfigured() (born int64) {
+	for _, dir := range r.glob([]string{"CMakeFiles/[0-9]*"}) {
+		born = min(cmp.Or(born, math.MaxInt64), disk.Born(dir))
+	}
+	return born
+}
+
+// forgetEarlierChoices follows "cmake --fresh", which leaves no old default either.
+func (r *firstRun) forgetEarlierChoices(have cache) {
+	born := state.Entry{Signature: disk.Signature(r.firstConfigured())}
 	if last, known := r.entries[birthEntry]; known && last != born {
-		maps.DeleteFunc(r.entries, func(_ string, e state.Entry) bool { return e.Given })
+		// Its files are also new if the directory has been restored, but they then have their old times.
+		system := r.platformDir() + "/CMakeSystem.cmake"
+		fresh := disk.Born(system) <= disk.StatOf(system).Modified
+		maps.DeleteFunc(r.entries, func(name string, e state.Entry) bool {
+			return fresh && (e.Given || have[name].kind == optionalEntry)
+		})
 	}
 	r.entries[birthEntry] = born
 }
@@ -154,7 +169,7 @@ func (r *firstRun) doubtChoices(ctx context.Context, have cache, names []string)
 		}
 		return lines
 	}
-	firstRun := disk.Born(r.pathOf("CMakeFiles"))
+	firstRun := r.firstConfigured()
 	earlier := []map[string]string{{}} // the first has the oldest text of every file, and each other a later one
 	var untold []string
 	for _, c := range r.changesAfter(r.try.record, firstRun) {

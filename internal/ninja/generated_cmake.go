@@ -129,7 +129,7 @@ func (r *firstRun) ask(ctx context.Context, have cache, keep func(string, entry)
 func (r *firstRun) askCMake(ctx context.Context) {
 	r.file = r.pathOf(cmakeCache)
 	have := readCache(r.file)
-	r.forgetEarlierChoices()
+	r.forgetEarlierChoices(have)
 	r.findChoices(ctx, have)
 	r.askEntries(ctx, have)
 	if r.obstacle == "" {

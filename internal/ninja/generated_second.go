@@ -15,7 +15,7 @@ import (
 // firstRunsFile comes before the path of a file that the user has had as only a first run makes it.
 const firstRunsFile = ":first "
 
-// askSecondRun finds such files that a regeneration has spoilt, and the cache with which CMake would make them again.
+// askSecondRun finds such files that a regeneration has spoilt, and an option that is to blame.
 func (r *firstRun) askSecondRun(ctx context.Context, have cache) {
 	for name, odd := range r.found.Odd {
 		if odd.Right {
@@ -42,9 +42,29 @@ func (r *firstRun) askSecondRun(ctx context.Context, have cache) {
 	if readers == nil {
 		return
 	}
-	job := r.jobWith(have, r.answersAndChoices())
-	if made := r.run(ctx, job); made != nil && made.isWhole() &&
-		!slices.ContainsFunc(readers, func(read func(*configuration) string) bool { return !r.differsIn(made, read) }) {
-		r.mended = job.Files[r.file]
+	candidates := slices.DeleteFunc(slices.Sorted(maps.Keys(have)), func(name string) bool {
+		return have[name].kind != optionalEntry || r.isChosen(name, have[name])
+	})
+	r.usedEarly = bisect(candidates, func(names []string) bool {
+		job := r.jobWith(have, func(name string, e entry) bool {
+			return e.kind != fixedEntry && !slices.Contains(names, name)
+		})
+		made, err := r.configure(ctx, job)
+		return err == nil && made.isWhole() && r.differsIn(made, readers[0])
+	})
+}
+
+// bisect returns a name that alone has an effect, or "".
+func bisect(names []string, hasEffect func([]string) bool) string {
+	switch half := len(names) / 2; {
+	case len(names) == 0 || !hasEffect(names):
+		return ""
+	case half == 0:
+		return names[0]
+	default:
+		if name := bisect(names[:half], hasEffect); name != "" {
+			return name
+		}
+		return bisect(names[half:], hasEffect)
 	}
 }

@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/quarrylabs/quarry/internal/ninja/disk"
+	"github.com/quarrylabs/quarry/internal/ninja/layout"
 	"github.com/quarrylabs/quarry/internal/ninja/state"
 )
 
@@ -161,7 +162,8 @@ func (p *Project) dropCopies(names []string) {
 	k := &p.keeping
 	for _, name := range names {
 		copied, exists := k.copies[name]
-		if now := disk.StatOf(name); exists && (now == copied.original || describeFile(name) == describeFile(copied.at)) {
+		if exists && (disk.StatOf(name) == copied.original ||
+			!layout.IsGits(name) && describeFile(name) == describeFile(copied.at)) { // a repository is kept whole
 			_ = os.Remove(copied.at) // it only takes room
 			delete(k.copies, name)
 		}

@@ -14,13 +14,13 @@ Testers then showed defaults that passed for choices:
 | --- | --- |
 | One that follows the user's option, such as a switch or what `find_library` finds | Each choice is left out in turn. One that comes out the same is none. |
 | All switches of a project that cannot be tried without one of them | They are bisected. |
-| A choice from before `cmake --fresh` | Choices are forgotten when CMake makes its directory for the compiler anew. |
+| A choice from before `cmake --fresh` | Options are forgotten when CMake makes its directory for the compiler anew. |
 | A toolchain's flags, joined to `CFLAGS` | That part is remembered. |
 | One whose new value only adds a file | The files of both runs are compared. |
 | One that changed before Quarry saw it | The generator is tried on the sources of the commits in git's log of `HEAD`. If one gives that value, the build fails. Without such a log, the manifest is listed. |
 
-**Cost.** A user who chose an old default is refused once. A new choice can take one more run of CMake. Outside git, a user who gives an option and edits its file before the next build is listed, until the option is given with a type.
+**Cost.** A user who chose an old default, or the value that followed from another option, is refused once. A new choice can take one more run of CMake. Outside git, a user who gives an option and edits its file before the next build is listed, until the option is given with a type.
 
-**Open.** A default that was never committed, and is taken back before Quarry sees it, passes for a choice. A user who gave that value and saved the file has the same cache, sources and repository. To refuse both would refuse nearly every directory with an option that Quarry takes over.
+**Open.** A default that was never committed, and changes before Quarry sees it, passes for a choice. A user who gave that value and saved the file has the same cache, sources and repository. To refuse both would refuse nearly every directory with an option that Quarry takes over.
 
 **Tests.** In `cmake/`: `option_gets_another_default`, `defaults_that_follow_a_choice`, `choice_ends_with_a_fresh_configuration`, `toolchains_flags_behind_the_users`, `default_changes_in_git_before_the_first_build` and `default_changes_before_the_first_build`. `default_that_was_never_committed` is marked.

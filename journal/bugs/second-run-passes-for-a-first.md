@@ -4,10 +4,12 @@
 
 **Cause.** Of a first run, only the cache was compared. The files were compared with a second run's.
 
-**Fix.** Quarry notes the files that the user has had as only a first run makes them. If one then becomes the second run's, the build fails with `stale`. `--redo` runs CMake with only the choices, the tools and the probes' answers in its cache.
+**Fix.** Quarry notes the files that the user has had as only a first run makes them. If one then becomes the second run's, the build fails with `stale`. The message names the option, which a bisection finds, and the commands to drop or keep it.
+
+**What failed.** At first `--redo` dropped it. A tester showed that this undid `cmake -DBUILD_TESTING=ON`, which leaves the same cache.
 
 A directory that was regenerated before Quarry saw it has the same files as that of a user who gave the option its default, and passes. See [the proof](unlisted-generator-sources.md#a-cached-value-has-no-fix).
 
-**Cost.** Such a project needs `--redo` after each regeneration.
+**Cost.** Such a project needs `cmake -U` after each regeneration. A user who gives that option its default is refused once.
 
 **Test.** `cmake/regeneration_is_a_second_run`.

@@ -9,7 +9,7 @@ import (
 )
 
 // Versions returns the texts that a file has had in the commits that were checked out since a time, oldest first.
-// They are complete if git's log of HEAD goes back that far, and has the file.
+// They are complete if git's log of HEAD goes back that far.
 func Versions(name string, since time.Time) (texts []string, complete bool) {
 	dir := path.Dir(name)
 	moves, _ := git(dir, "", "log", "--walk-reflogs", "-z", "--no-show-signature", "--date=unix", "--format=%gd %H")
@@ -34,5 +34,5 @@ func Versions(name string, since time.Time) (texts []string, complete bool) {
 			read[blob], texts, complete = true, append(texts, strings.Join(text, "")), complete && err == nil
 		}
 	}
-	return texts, complete && texts != nil
+	return texts, complete
 }
