@@ -226,8 +226,8 @@ func (r *firstRun) findOldDefaults(ctx context.Context, have cache, names []stri
 // for a choice, but their second part is a default.
 func (r *firstRun) askInitialFlags(ctx context.Context, have cache) {
 	names := slices.DeleteFunc(slices.Sorted(maps.Keys(have)), func(name string) bool {
-		return !r.isChosen(name, have[name]) || !strings.Contains(name, "_FLAGS") ||
-			!strings.Contains(r.text(), name[strings.Index(name, "_FLAGS"):]+"_INIT")
+		_, kind, isFlags := strings.Cut(name, "_FLAGS")
+		return !isFlags || !r.isChosen(name, have[name]) || !strings.Contains(r.text(), "_FLAGS"+kind+"_INIT")
 	})
 	if len(names) == 0 {
 		return

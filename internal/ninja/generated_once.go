@@ -42,6 +42,9 @@ func (b *build) configureAnew(ctx context.Context, job view.Job) (*configuration
 				job.Files[name] += line
 			}
 		}
+		if strings.Contains(cache, "\nCMAKE_TOOLCHAIN_FILE:") { // a true first run reads that twice
+			return b.configure(ctx, b.withoutPlatform(job))
+		}
 		return b.configure(ctx, job)
 	}
 	plain, err := with(func(string) bool { return false })

@@ -6,6 +6,7 @@ package ninja
 import (
 	"context"
 	"maps"
+	"os"
 	"path"
 	"regexp"
 	"slices"
@@ -38,26 +39,28 @@ func (c *comparison) platformDir() string {
 	return ""
 }
 
-// jobWithoutPlatform returns a run that finds all that out again, for the compilers that the user has chosen.
-func (r *firstRun) jobWithoutPlatform(have cache) view.Job {
-	have = maps.Clone(have)
-	var compilers []string
+// withoutPlatform has a job with a cache of its own find all that out again, for the user's compilers.
+func (b *build) withoutPlatform(job view.Job) view.Job {
+	file := b.pathOf(cmakeCache)
+	have := readCache(file)
+	if job.Files = maps.Clone(job.Files); job.Env == nil {
+		job.Env = os.Environ()
+	}
+	job.Env = append(slices.Clip(job.Env), "TMPDIR="+view.TemporaryDir())
+	job.Hide = slices.Concat(job.Hide, b.glob([]string{"CMakeFiles/[0-9]*"}))
 	for language, variable := range compilerVariablesOfCMake {
 		// It would drop the arguments of one such as "ccache gcc", unless they come from the variable again.
 		if name := "CMAKE_" + language + "_COMPILER"; have[name+"_ARG1"].value() != "" {
-			compilers = append(compilers, variable+"="+have[name].value()+" "+strings.TrimSpace(have[name+"_ARG1"].value()))
-			delete(have, name)
-			delete(have, name+"-ADVANCED")
+			job.Env = append(job.Env, variable+"="+have[name].value()+" "+strings.TrimSpace(have[name+"_ARG1"].value()))
+			job.Files[file] = regexp.MustCompile(`(?m)^`+name+`(-ADVANCED)?:.*\n`).ReplaceAllString(job.Files[file], "")
 		}
 	}
-	job := r.jobWith(have, r.answersAndChoices())
-	job.Hide, job.Env = append(slices.Clip(job.Hide), r.platformDir()), slices.Concat(job.Env, compilers)
 	return job
 }
 
 // comparePlatform returns the files that a first run makes otherwise, if the generator then makes other files too.
 func (r *firstRun) comparePlatform(ctx context.Context, have cache) (made *configuration, files map[string]string) {
-	if made = r.run(ctx, r.jobWithoutPlatform(have)); made == nil {
+	if made = r.run(ctx, r.withoutPlatform(r.jobWith(have, r.answersAndChoices()))); made == nil {
 		return nil, nil
 	}
 	files = map[string]string{}

@@ -35,6 +35,7 @@ func (r *firstRun) askSecondRun(ctx context.Context, have cache) {
 		if name == r.pathOf(r.build.options.File) {
 			read = r.commandsMade
 		}
+		read = withoutRepeats(read)
 		if r.anew() != nil && r.differsIn(r.anew(), read) {
 			r.spoilt, readers = append(r.spoilt, name), append(readers, read)
 		}
@@ -52,6 +53,24 @@ func (r *firstRun) askSecondRun(ctx context.Context, have cache) {
 		made, err := r.configure(ctx, job)
 		return err == nil && made.isWhole() && r.differsIn(made, readers[0])
 	})
+}
+
+// withoutRepeats drops the flags that a line has had already, as those of a toolchain file that is read twice.
+func withoutRepeats(read func(*configuration) string) func(*configuration) string {
+	return func(made *configuration) string {
+		var text strings.Builder
+		for line := range strings.Lines(read(made)) {
+			seen := map[string]bool{}
+			for word := range strings.FieldsSeq(line) {
+				if !seen[word] || word[0] != '-' {
+					text.WriteString(word + " ")
+				}
+				seen[word] = true
+			}
+			text.WriteString("\n")
+		}
+		return text.String()
+	}
 }
 
 // bisect returns a name that alone has an effect, or "".

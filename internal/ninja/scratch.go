@@ -1,7 +1,8 @@
 package ninja
 
 // A view keeps what its command writes under the files' own names, while other commands run on the disk. So that no
-// pattern of theirs finds those, they lie outside the project if the build directory's file system reaches there.
+// pattern of theirs finds those, they lie in the user's home if the build directory's file system reaches there.
+// In a temporary directory, a cleaner could remove one in the middle of a try.
 
 import (
 	"crypto/rand"
@@ -27,14 +28,13 @@ type viewDir struct {
 	stopSweeper func()
 }
 
-// viewPlaces returns the directories that may hold a viewDir.
-func viewPlaces() (places []string) {
-	for _, place := range []string{os.TempDir(), "/var/tmp", path.Join(os.Getenv("HOME"), state.Dir)} {
-		if place, err := filepath.EvalSymlinks(place); err == nil && path.IsAbs(place) {
-			places = append(places, place)
-		}
+// viewPlace returns the directory that may hold a viewDir, or "" if the user has no home of their own.
+func viewPlace() string {
+	home, err := filepath.EvalSymlinks(os.Getenv("HOME"))
+	if err != nil || !path.IsAbs(home) || int(disk.StatOf(home).User) != os.Geteuid() {
+		return ""
 	}
-	return places
+	return path.Join(home, state.Dir)
 }
 
 func (p *Project) viewPrefix(pid string) string {
@@ -43,13 +43,11 @@ func (p *Project) viewPrefix(pid string) string {
 
 // viewDirsOf returns those that a process has made outside this build directory.
 func (p *Project) viewDirsOf(pid string) (dirs []string) {
-	for _, place := range viewPlaces() {
-		names, _ := disk.ReadNames(place) // the sweeper needs no list
-		for _, name := range names {
-			dir := path.Join(place, name)
-			if strings.HasPrefix(name, p.viewPrefix(pid)) && int(disk.StatOf(dir).User) == os.Geteuid() {
-				dirs = append(dirs, dir)
-			}
+	place := viewPlace()
+	names, _ := disk.ReadNames(place) // there need be none
+	for _, name := range names {
+		if strings.HasPrefix(name, p.viewPrefix(pid)) {
+			dirs = append(dirs, path.Join(place, name))
 		}
 	}
 	return dirs
@@ -69,12 +67,12 @@ func (p *Project) openViewDir() {
 	_ = os.Mkdir(dir, 0o700) // its use will fail
 	p.views = viewDir{path: dir, inside: true}
 	project := append([]string{p.runner.Dir, p.layout.Checkout}, p.layout.Mounts...)
-	for _, place := range viewPlaces() {
+	place := viewPlace()
+	if place != "" && !slices.ContainsFunc(project, func(top string) bool { return step.Within(place, top) }) {
+		_ = os.Mkdir(place, 0o700) // as a rule it is there
 		outside := path.Join(place, p.viewPrefix(strconv.Itoa(os.Getpid()))+rand.Text())
-		if !slices.ContainsFunc(project, func(top string) bool { return step.Within(place, top) }) &&
-			unix.Renameat2(unix.AT_FDCWD, dir, unix.AT_FDCWD, outside, unix.RENAME_NOREPLACE) == nil {
+		if unix.Renameat2(unix.AT_FDCWD, dir, unix.AT_FDCWD, outside, unix.RENAME_NOREPLACE) == nil {
 			p.views = viewDir{path: outside}
-			break
 		}
 	}
 	p.views.stopSweeper = sweepAfterAKill(p.views.path)

@@ -6,9 +6,9 @@
 
 **Fix.** A kept file has a number for a name and no executable bit. A link becomes a plain file, and a tree is taken apart. A list has the paths and modes. What earlier releases have kept is renumbered by the next build.
 
-Views lie outside the project, where a rename from the build directory reaches. A shell removes them if the build is killed. With no such place they stay inside, and no action runs beside another edge.
+Views lie in `~/.quarry`, if a rename from the build directory reaches there. A shell removes them if the build is killed. Otherwise they stay inside, and no action runs beside another edge.
 
-**What failed.** A `~` after each name, with a try of `install`: `*.h*` matched it, and a project's own actions were not tried.
+**What failed.** A `~` after each name, with a try of `install`: `*.h*` matched it, and a project's own actions were not tried. And views in `/tmp`: a tester's cleaner removed a file in the middle of a try, whose spoilt output was swapped in.
 
 | other way | why not |
 | --- | --- |

@@ -117,6 +117,17 @@ func withRealParents(at string) string {
 
 var temporaryDirs = []string{"/tmp", "/var/tmp", "/dev/shm"}
 
+// TemporaryDir returns one in which a command can make files: the user's, unless that has a mount below.
+func TemporaryDir() string {
+	mounts, _ := procfs.GetMounts() // without them there is no view
+	for _, dir := range append([]string{os.TempDir()}, temporaryDirs...) {
+		if !hasMountBelow(path.Clean(dir), mounts) && unix.Access(dir, unix.W_OK) == nil {
+			return dir
+		}
+	}
+	return os.TempDir()
+}
+
 func writableDirs(job Job) (dirs []string) {
 	named := slices.Concat([]string{job.Dir}, temporaryDirs, job.Writable)
 	for _, dir := range job.Mkdirs {
