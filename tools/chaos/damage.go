@@ -48,7 +48,7 @@ func (l *load) damage(s session) error {
 	}
 	victim := slices.Sorted(maps.Keys(digests))[rng.IntN(len(digests))]
 	if n%2 == 0 {
-		return l.thinUnderPin(s, rng, job.Run, id, victim)
+		return l.thinUnderPin(s, rng, int(n/2), job.Run, id, victim)
 	}
 	wait := []time.Duration{0, l.retention / 7, l.retention / 2}[rng.IntN(3)]
 	l.later(wait, func() error { return l.destroyAndRebuild(s, rng, job, victim) })
@@ -72,16 +72,20 @@ func (l *load) destroyAndRebuild(s session, rng *rand.Rand, job workload.Job, di
 	return s.err
 }
 
-// thinUnderPin pins a build, and leaves one good copy of a blob once that has several. Nobody then reads the blob
+// thinUnderPin pins a build, and leaves one good copy of a blob once there is a newer one. Nobody then reads the blob
 // until that copy's period is due to be collected.
-func (l *load) thinUnderPin(s session, rng *rand.Rand, name, id, digest string) error {
+func (l *load) thinUnderPin(s session, rng *rand.Rand, turn int, name, id, digest string) error {
 	if e, err := s.client.Pin(s.ctx, name, id); err != nil || e.Exit != 0 {
 		return err
 	}
-	l.later(l.retention/2+time.Duration(rng.Int64N(int64(l.retention))), func() error {
-		damage, err := l.bucket.Thin(s.ctx, rng, digest, time.Now().Add(-l.retention*3/4))
+	var thin func() error
+	thin = func() error {
+		damage, err := l.bucket.Thin(s.ctx, rng, digest, time.Now().Add(-l.retention*3/4), turn)
 		if err != nil {
 			return err
+		} else if damage.Args == nil {
+			l.later(l.retention/7, thin)
+			return nil
 		}
 		s.client.Log.Add(damage)
 		l.later(2*l.retention, func() error {
@@ -91,6 +95,7 @@ func (l *load) thinUnderPin(s session, rng *rand.Rand, name, id, digest string) 
 			return s.err
 		})
 		return nil
-	})
+	}
+	l.later(l.retention/2+time.Duration(rng.Int64N(int64(l.retention))), thin)
 	return s.err
 }
