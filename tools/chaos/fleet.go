@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	cryptorand "crypto/rand"
+	"errors"
 	"math/rand/v2"
 	"time"
 
@@ -14,8 +15,8 @@ import (
 	"github.com/quarrylabs/quarry/tools/chaos/workload"
 )
 
-// fleet brings about no fault, and records each process of each step. So every extra run needs a reason.
-func (s settings) fleet(ctx context.Context) (*audit.Verdict, error) {
+// watched records each process of each step of a play, whose faults cost no run. So every extra run needs a reason.
+func (s settings) watched(ctx context.Context, play func(*farm)) (*audit.Verdict, error) {
 	s.loopback = true
 	return s.local(ctx, func(cluster *faults.Cluster) proof {
 		return func(ctx context.Context, client record.Client) (*audit.Verdict, error) {
@@ -26,14 +27,7 @@ func (s settings) fleet(ctx context.Context) (*audit.Verdict, error) {
 				return nil, err
 			}
 			f := &farm{session{ctx: ctx, client: client}, cluster, s.shape.Builders * s.shape.Slots}
-			f.count(f.stops)
-			f.count(f.shares)
-			f.count(f.memory)
-			rng := rand.New(rand.NewPCG(s.seed, 0))
-			for i := range s.starvings {
-				f.count(func() { f.starve(rng, i%3 == 2) })
-			}
-			if f.err != nil {
+			if play(f); f.err != nil {
 				return nil, f.err
 			}
 			return s.check(ctx, client)
@@ -41,10 +35,24 @@ func (s settings) fleet(ctx context.Context) (*audit.Verdict, error) {
 	})
 }
 
+func (s settings) fleet(f *farm) {
+	f.count(f.stops)
+	f.count(f.shares)
+	f.count(f.memory)
+	rng := rand.New(rand.NewPCG(s.seed, 0))
+	for i := range s.starvings {
+		f.count(func() { f.starve(rng, record.Starving, i%3 == 2, timed) })
+	}
+}
+
 type farm struct {
 	session
 	cluster *faults.Cluster
 	slots   int
+}
+
+func (f *farm) schedule() faults.Schedule {
+	return faults.Schedule{Cluster: f.cluster, Client: f.client}
 }
 
 // count records the runs of an episode: those that were seen, and how many the builders tell of.
@@ -55,7 +63,11 @@ func (f *farm) count(episode func()) {
 	e.Runs = f.executions() - before
 	stop()
 	e.End = time.Now()
-	f.client.Log.Add(e)
+	voids, err := f.cluster.VoidRuns(e.Start)
+	for _, event := range append(voids, e) {
+		f.client.Log.Add(event)
+	}
+	f.err = errors.Join(f.err, err)
 }
 
 func timed(priority string, steps, seconds int) workload.Job {
@@ -94,14 +106,14 @@ func (f *farm) memory() {
 }
 
 // starve keeps up to half of the slots busy, while one builder or all get almost no processor time.
-func (f *farm) starve(rng *rand.Rand, all bool) {
+func (f *farm) starve(rng *rand.Rand, kind string, all bool, newJob func(string, int, int) workload.Job) {
 	var users errgroup.Group
 	starving, over := context.WithCancel(f.ctx)
 	for range 2 {
 		s := f.session
 		users.Go(func() error {
 			for s.err == nil && starving.Err() == nil {
-				s.await(s.submit(timed("normal", max(f.slots/4, 1), 2)))
+				s.await(s.submit(newJob("normal", max(f.slots/4, 1), 2)))
 			}
 			return s.err
 		})
@@ -109,7 +121,7 @@ func (f *farm) starve(rng *rand.Rand, all bool) {
 	users.Go(func() error {
 		defer over()
 		time.Sleep(3 * time.Second) // for the leader to learn what such a step takes
-		return faults.Schedule{Cluster: f.cluster, Client: f.client}.Starve(f.ctx, rng, all)
+		return f.schedule().Starve(f.ctx, rng, kind, all)
 	})
 	f.err = users.Wait()
 }

@@ -67,10 +67,17 @@ func execute(ctx context.Context, args []string) (verdict *audit.Verdict, err er
 		func(s settings) (*audit.Verdict, error) { return s.run(ctx) },
 		clientFlags, loadFlags, clusterFlags(3, 4), faultFlags, retentionFlag(0), gatewayFlag(1))
 	add("fleet", "Start a cluster, and account for every run under priorities, memory and starved builders",
-		func(s settings) (*audit.Verdict, error) { return s.fleet(ctx) },
-		clientFlags, clusterFlags(3, 4), func(f *pflag.FlagSet, s *settings) {
-			f.Uint64Var(&s.seed, "seed", 1, "for the choice of builders")
-			f.IntVar(&s.starvings, "starve", 6, "how often to starve builders, for 30 s; any needs root")
+		func(s settings) (*audit.Verdict, error) { return s.watched(ctx, s.fleet) },
+		clientFlags, clusterFlags(3, 4), starvingFlags)
+	add("starved", "Start a cluster, starve all builders, and allow only the reruns of runs that were held up",
+		func(s settings) (*audit.Verdict, error) { return s.watched(ctx, s.starved) },
+		clientFlags, clusterFlags(3, 8), starvingFlags)
+	add("crowd", "Start a cluster, restart its schedulers under many builds of the same steps, and allow no rerun",
+		func(s settings) (*audit.Verdict, error) { return s.watched(ctx, s.crowd) },
+		clientFlags, clusterFlags(3, 8), func(f *pflag.FlagSet, s *settings) {
+			f.Uint64Var(&s.seed, "seed", 1, "for the order of restarts")
+			f.IntVar(&s.crowding, "builds", 2000, "how many builds, at most")
+			f.DurationVar(&s.duration, "duration", 2*time.Minute, "how long the steps take")
 		})
 	add("soak", "Start a cluster with a short retention, print each node's disk and memory under steady load, and check",
 		func(s settings) (*audit.Verdict, error) { return s.soak(ctx) },
@@ -94,6 +101,11 @@ func clientFlags(f *pflag.FlagSet, s *settings) {
 	f.StringVar(&s.program, "quarry", "quarry", "the quarry program")
 	f.IntVar(&s.clients, "clients", 8, "commands at once")
 	f.DurationVar(&s.patience, "patience", 3*time.Minute, "after which a command has hung, or a node has not recovered")
+}
+
+func starvingFlags(f *pflag.FlagSet, s *settings) {
+	f.Uint64Var(&s.seed, "seed", 1, "for the choice of builders, and how hard they starve")
+	f.IntVar(&s.starvings, "starve", 6, "how often to starve builders, for up to 30 s; any needs root")
 }
 
 func recordFlags(f *pflag.FlagSet, s *settings) {

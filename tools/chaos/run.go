@@ -35,7 +35,7 @@ type settings struct {
 	clocks   audit.Clocks
 
 	shape                         faults.Shape
-	starvings                     int
+	starvings, crowding           int
 	nonVoters, sharedSteps        int
 	loopback                      bool
 	faults                        []string

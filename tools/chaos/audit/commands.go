@@ -15,7 +15,7 @@ func (v *Verdict) commands(h *history) {
 		case record.OpFault:
 			v.Faults++
 			continue
-		case record.OpOutage, record.OpRun, record.OpCount, record.OpBazelrc:
+		case record.OpOutage, record.OpRun, record.OpVoid, record.OpCount, record.OpBazelrc:
 			continue
 		case record.OpDamage:
 			v.Damaged += len(e.Args) / 2

@@ -15,13 +15,14 @@ const (
 	inLineWithin = 3 * time.Second
 )
 
-// An episode is a time without faults, in which only Timed jobs ran, and their processes were watched.
+// An episode is a time in which no fault could cost a run, only Timed jobs ran, and their processes were watched.
 type episode struct {
 	record.Event
 	builds   map[string]*build // by their jobs' names
 	runs     []record.Event
 	steps    map[[2]string][]record.Event // the runs of each, in order
 	starving []record.Event
+	voids    []record.Event
 }
 
 func (h *history) episode(count record.Event) *episode {
@@ -35,7 +36,10 @@ func (h *history) episode(count record.Event) *episode {
 	for _, e := range h.events {
 		if e.Op == record.OpRun && p.builds[e.Args[0]] != nil {
 			p.runs = append(p.runs, e)
-		} else if e.Op == record.OpFault && within(e.Start) && e.Args[0] == record.Starving {
+		} else if e.Op == record.OpVoid && within(e.Start) {
+			p.voids = append(p.voids, e)
+		} else if e.Op == record.OpFault && within(e.Start) &&
+			(e.Args[0] == record.Starving || e.Args[0] == record.Choking) {
 			p.starving = append(p.starving, e)
 		}
 	}
@@ -61,28 +65,29 @@ func (v *Verdict) episodes(h *history) {
 	}
 }
 
-// extraRuns checks that a step runs once, but for two stops of a batch step and one backup of an overdue one.
-// The builders' count also covers runs that were too short to be seen.
+// extraRuns checks that a step runs once, but for its runs that were held up, two stops of a batch step and one backup
+// of an overdue one. The builders' count also covers runs that were too short to be seen.
 func (v *Verdict) extraRuns(p *episode) {
-	least, spare := 0, 0
+	least, void, spare := 0, 0, 0
 	for _, b := range p.builds {
 		least += b.job.Revision
 	}
 	for name, runs := range p.steps {
-		extra := 0
+		extra, held := 0, p.heldUp(p.builds[name[0]], name[1])
+		void += held
 		if p.job(runs[0]).Priority == "batch" {
 			extra, v.Stops = mostStops, v.Stops+len(runs)-1
 		} else if p.mayHaveBackup(runs) {
 			extra, v.Backups = 1, v.Backups+1
 		}
-		if spare += extra; len(runs) > 1+extra {
+		if spare += extra; len(runs) > 1+held+extra {
 			v.Broke(record.RunsOnce, "%v ran %d times, first as %s and last as %s",
 				name, len(runs), cite(runs[0]), cite(runs[len(runs)-1]))
 		}
 	}
-	if p.Runs < least || p.Runs > least+spare {
-		v.Broke(record.RunsOnce, "%s: %d steps had %d runs, and only %d more have a reason",
-			cite(p.Event), least, p.Runs, spare)
+	if v.HeldUp += void; p.Runs < least+void || p.Runs > least+void+spare {
+		v.Broke(record.RunsOnce, "%s: %d steps had %d runs, of which %d were held up, and only %d more have a reason",
+			cite(p.Event), least, p.Runs, void, spare)
 	}
 	if 2*len(p.steps) < least {
 		v.Broke(record.RunsOnce, "%d of %d steps were seen, so the record proves nothing", len(p.steps), least)

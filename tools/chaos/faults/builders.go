@@ -113,8 +113,8 @@ func (s *strike) straggle() error {
 	return errors.Join(err, starving.Wait())
 }
 
-// Starve is one such fault by itself, of one builder or of all. It needs root.
-func (s Schedule) Starve(ctx context.Context, rng *rand.Rand, all bool) error {
+// Starve is one fault of the kind record.Starving or record.Choking, of one builder or of all. It needs root.
+func (s Schedule) Starve(ctx context.Context, rng *rand.Rand, kind string, all bool) error {
 	b := newBounds(ctx, s.Cluster, s.Client)
 	victims, role := b.nodes(rng, builder), "all"
 	if !all {
@@ -123,7 +123,12 @@ func (s Schedule) Starve(ctx context.Context, rng *rand.Rand, all bool) error {
 	if err := b.settle(); err != nil {
 		return err
 	}
-	return b.strike(rng).record(record.Starving, role, func(s *strike) error { return s.starve(victims) })
+	return b.strike(rng).record(kind, role, func(s *strike) error {
+		if kind == record.Choking {
+			return s.chokeAll(victims)
+		}
+		return s.starve(victims)
+	})
 }
 
 const starvingTime = 30 * time.Second

@@ -39,20 +39,31 @@ func (s *strike) stutter() error {
 }
 
 // choke starves a builder, but not its steps.
-func (s *strike) choke() error {
-	n := s.nodes(s.rng, builder)[0]
-	s.note(n.Name)
-	n.blows.Add(1)
+func (s *strike) choke() error { return s.chokeAll(s.nodes(s.rng, builder)[:1]) }
+
+func (s *strike) chokeAll(victims []*Node) error {
+	s.note(names(victims)...)
+	for _, n := range victims {
+		n.blows.Add(1)
+	}
 	return s.besideHogs(func(all, one *unix.CPUSet) {
-		moveSession(n.PID, 19)
-		moveThreads(n.PID, one, 19)
-		spare := func(_, pid int) { moveThreads(pid, all, 0) }
-		for end := time.Now().Add(starvingTime / 2); time.Now().Before(end); time.Sleep(50 * time.Millisecond) {
-			walk(n.PID, spare) // a new step inherits the builder's lot
+		move := func(processors *unix.CPUSet, niceness int) {
+			for _, n := range victims {
+				moveSession(n.PID, niceness)
+				moveThreads(n.PID, processors, niceness)
+			}
 		}
-		moveSession(n.PID, 0)
-		moveThreads(n.PID, all, 0)
-		walk(n.PID, spare)
+		spareSteps := func() {
+			for _, n := range victims {
+				walk(n.PID, func(_, pid int) { moveThreads(pid, all, 0) })
+			}
+		}
+		move(one, 19)
+		for end := time.Now().Add(starvingTime / 2); time.Now().Before(end); time.Sleep(50 * time.Millisecond) {
+			spareSteps() // a new step inherits the builder's lot
+		}
+		move(all, 0)
+		spareSteps()
 	})
 }
 

@@ -42,6 +42,7 @@ const (
 	OpRead      Op = "read"    // of the digest Subject. Like cat, it exits with 1 if that is missing
 	OpForge     Op = "forge"   // a client offers a result of its own
 	OpRun       Op = "run"     // a step's process was seen on the builder Site: Args names its job and the step
+	OpVoid      Op = "void"    // the builder Site said that it held up a run of the step Subject
 	OpCount     Op = "count"   // the builders started Runs processes on Slots, without a fault
 	OpOutage    Op = "outage"  // a stretch of faults beyond the bounds: Subject is the role that was short
 	OpMishap    Op = "mishap"  // the faults may have cost the builder Subject its steps, while the builders in Args were sound
@@ -54,6 +55,7 @@ const (
 const (
 	Notice   = "sigterm" // once for all builders that were told to leave together
 	Starving = "starve"  // then come the builders
+	Choking  = "choke"   // the same, but their steps were spared
 	Upgrade  = "upgrade" // the last nodes went on to the next release
 )
 

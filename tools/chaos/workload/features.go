@@ -124,14 +124,24 @@ const BuilderMebibytes = 1024
 // TimedMark is the name of a Timed step's shell. Its arguments are the job's name and the step's.
 const TimedMark = "chaos-timed"
 
+// limitedScript reads a system file that the kernel seldom has, which may fail. It only minds if that takes long.
+const limitedScript = `for n in $(seq %d); do
+	sleep 1
+	timeout 3 head -c1 "$(shuf -en1 /usr/bin/* /usr/sbin/*)" >/dev/null 2>&1 || [ $? != 124 ] || echo late >>out
+done`
+
 // timed gives all its steps one command, so that they are each other's likes.
 func (j Job) timed() (recipe, table) {
 	r, sources := recipe{Steps: map[string]step{}, Outputs: table{}}, table{"in": j.Name()}
+	work := fmt.Sprint("sleep ", j.Seconds)
+	if j.Limited {
+		work = fmt.Sprintf(limitedScript, j.Seconds)
+	}
 	for i := range j.Revision {
 		name := fmt.Sprint(i)
 		s := step{Inputs: table{"in": "./in", "own": "./" + name}, Outputs: table{"out": "out"}}
 		r.Outputs[name], sources[name] = name+"^out", name
-		s.Run = shell(fmt.Sprintf(`exec sh -ec 'sleep %d; cat in >out' %s "$(cat in)" "$(cat own)"`, j.Seconds, TimedMark))
+		s.Run = shell(fmt.Sprintf(`exec sh -ec '%s; cat in >>out' %s "$(cat in)" "$(cat own)"`, work, TimedMark))
 		if j.InTurn && i > 0 {
 			s.Inputs["before"] = fmt.Sprint(i-1, "^out")
 		}
