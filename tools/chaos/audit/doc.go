@@ -78,9 +78,12 @@
 //     --retention, only builds, actions or hits keep an image, each at nine tenths of that time after the last.
 //   - A damaged or deleted object of a bucket is made again. Check: With --seaweedfs, all copies of a blob are harmed.
 //     Once cat has missed it, the next build must succeed, and all that it reports must be there.
-//   - A pin needs only one good copy. Check: All but one are harmed, and it is fetched two retention times later.
+//   - A pin needs only one good copy. Check: All but one are harmed, the newest among them, and the blob is fetched two
+//     retention times later.
 //   - Only two stops of a batch step, or one backup of an overdue step, add runs. Each priority gets its turn, and no
 //     builder more than its memory. Check: chaos fleet watches the steps' processes, and the executions in status.
+//   - So does a run that was held up. Check: Its builder must have been starved, and must name the step in its log.
+//     chaos starved allows no other rerun, and chaos crowd, which restarts all schedulers, none at all.
 //
 // This check leaves these to the end-to-end tests and the simulator: exact shares,
 // that unneeded steps are stopped, the limits, credentials, the sandbox, how long a fault delays a build, restores, and what
