@@ -16,6 +16,7 @@ A dash says that a check lacks the promise. The end-to-end tests have each of th
 | 6, no stop | `run --upgrade-to`, with two real programs | `AnUpgrade`, without unknown fields |
 | Each priority's tenth, two stops, the user with the fewest | `fleet`, coarsely, and not users | `Shares` and `Stops`, at each slot |
 | One backup, of an overdue step only | `fleet`; `run` draws them, and judges results | every storm; `AFullFarm` draws them |
+| Only a hold-up adds a run, on starved builders or through restarts of all schedulers | `starved`, `crowd` | – |
 | Leaving in order is no death; 20 hand-backs | `spot`; `chase`, for each step | `SpotBuilders` |
 | A drained builder starts nothing | `drain` | every storm |
 | Declared memory; more after a shortage | `fleet`; – | `AFullFarm` |
@@ -30,7 +31,7 @@ A dash says that a check lacks the promise. The end-to-end tests have each of th
 | Gateways | `run`; with `--gateways 2`, a change of gateway | –, since they have goroutines |
 | Refusals under overload | `overload` | only `max_builds` |
 | Spoiled runs are not recorded; slow transfers end | `brim`; `crawl`; `run --probers` | – |
-| A bucket's damaged objects are made again; a pin needs one good copy | `run --seaweedfs`, whose rules have so far fired only on spoiled records | – |
+| A bucket's damaged objects are made again; a pin needs one good copy | `run --seaweedfs` | – |
 | A filling cache refuses early; hits are not refused | – | – |
 | `--events`, `quarry ninja`, `-o` beside sources, credentials, the sandbox, limits, restores, builds that crash schedulers | – | – |
 
@@ -47,6 +48,10 @@ A dash says that a check lacks the promise. The end-to-end tests have each of th
 So a second run must be on another builder, and begin after twice the step's time. Beside starving, the first must be on the one starved builder, and there may be none while all starve.
 In one run the judge found 2 backups, and the leader had logged 2.
 
+**Runs that were held up.** Starved builders [cannot run each step once](bugs/held-up-steps-run-twice.md), and only a builder knows that a step waited. So its log excuses one run of the step that it names, if that builder was starved during the build.
+The count in `status` must match, so a void run that was not repeated shows too. The rule cannot tell that a builder voids more than it must.
+In one run of `starved`, 96 steps had 48 such runs, and no wrong result. In one of `crowd`, 756 builds shared 24 steps, which ran once each.
+
 **An upgrade in the simulator.** One program has one set of messages, so gates stay with the real programs. But two pools, canaries, steps back and builds that start again need no second program, and the simulator tries thousands of orders of those.
 
 **Each new storm must reach what it is for.** Its test fails if the count of backups, stops or restarts is zero.
@@ -56,6 +61,9 @@ In one run the judge found 2 backups, and the leader had logged 2.
 Seventeen new planted bugs are each caught, within 26 seeds. The recorded check's new rules have hand-written records, with a forgery for each clause.
 It also failed real programs with a third stop, no tenth, no memory set aside, hand-backs that count as deaths, a drain that is ignored, and a protocol that never rises.
 Of the 51 older planted bugs, one was no longer caught in 2,500 runs: believing any majority of the witnesses. A scenario now catches it, in which most schedulers lack their disks.
+
+The rule for pins in a bucket first missed [0.8's loss](bugs/renewal-hands-rot-on.md), which takes a flipped bit in the newest copy of a large blob. The check could spare just that copy, or harm none. It now waits for a newer copy than the one that it spares.
+In five minutes on SeaweedFS, 0.8 then could not give 5 of 17 such blobs. Three runs of 0.9 lost none, but harmed only about six each, so give it ten minutes or more.
 
 ## What new seeds found
 
