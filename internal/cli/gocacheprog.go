@@ -27,7 +27,9 @@ Only packages of pure Go are shared. Every user reads them, and only the roles c
 				return usageErrorf("%w", err)
 			}
 			warn := func(err error) {
-				if command.Context().Err() == nil {
+				if errors.Is(err, gocacheprog.ErrKeptBack) {
+					command.PrintErrln("quarry:", safe.Text(err.Error()))
+				} else if command.Context().Err() == nil {
 					command.PrintErrln("quarry: Go goes on without the shared cache:", safe.Text(err.Error()))
 				}
 			}

@@ -9,7 +9,7 @@ import (
 var unkeyedFlag = regexp.MustCompile(`(^|[\x00\s'"])--?(toolexec|overlay|modfile)[=\x00]`)
 
 // strayArgument matches a go command that names a file, or a module's version. Those may lie anywhere.
-var strayArgument = regexp.MustCompile(`(^|[/\x00])go\x00(?s:.*)(\.go(\x00|$)|@)`)
+var strayArgument = regexp.MustCompile(`(^|[/\x00])go\x00(?s:.*)(\.go|\x00[\w-]+\.[\w./-]+@[\w.+-]+)(\x00|$)`)
 
 // isPlainCommand reports whether the go command is known to have none of those.
 // It looks at every ancestor, since a

@@ -10,6 +10,7 @@ package gocacheprog
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"go/build"
 	"io/fs"
 	"os"
@@ -41,13 +42,14 @@ type watch struct {
 	roots  []string            // at the beginning, since a link on the way to them may be switched
 
 	first sync.Once
-	early error    // what the first look found
-	names []string // that it saw
+	early error                  // what the first look found
+	seen  map[string]fs.FileInfo // by it; nil for what is no directory
 }
 
 // beginWatch returns once each later change will be seen.
 func beginWatch() *watch {
 	defer time.Sleep(clockTick)
+	_ = os.MkdirAll(os.Getenv("GOMODCACHE"), 0o777) // or else Go's first download changes the directory above
 	w := &watch{since: time.Now(), embeds: map[string][]string{}}
 	w.roots, _ = moduleRoots() // or else Go fails too
 	_, cached := otherRoots(w.roots)
@@ -60,15 +62,18 @@ func beginWatch() *watch {
 // noteCompiled takes the first look, unless that has been taken.
 func (w *watch) noteCompiled() {
 	w.first.Do(func() {
-		if w.names, w.early = w.look(); w.early == nil && slices.ContainsFunc(w.names, w.hasOtherEntries) {
-			w.early = errEdited
+		names, err := w.look()
+		w.seen, w.early = map[string]fs.FileInfo{}, err
+		for _, name := range names {
+			var info unix.Stat_t
+			if w.seen[name] = nil; unix.Lstat(name, &info) != nil || info.Mode&unix.S_IFMT != unix.S_IFDIR {
+				continue
+			}
+			if w.seen[name], _ = os.Lstat(name); unix.Lstat(name, &info) != nil || w.isRecent(info.Ctim) {
+				w.early = fmt.Errorf("%w, or may have, with the entries of %s", errEdited, name)
+			}
 		}
 	})
-}
-
-func (w *watch) hasOtherEntries(name string) bool {
-	var info unix.Stat_t
-	return unix.Lstat(name, &info) == nil && info.Mode&unix.S_IFMT == unix.S_IFDIR && w.isRecent(info.Ctim)
 }
 
 // check takes the last look, and returns nil if no source has changed.
@@ -76,11 +81,15 @@ func (w *watch) check() error {
 	if w.noteCompiled(); w.early != nil {
 		return w.early
 	}
-	_, err := w.look()
-	if err == nil && slices.ContainsFunc(w.names, isGone) {
-		return errEdited
+	if _, err := w.look(); err != nil {
+		return err
 	}
-	return err
+	for name, directory := range w.seen {
+		if now, err := os.Lstat(name); err != nil || directory != nil && !os.SameFile(directory, now) {
+			return fmt.Errorf("%w, or may have, since %s has gone", errEdited, name)
+		}
+	}
+	return nil
 }
 
 func isGone(name string) bool {
@@ -95,6 +104,7 @@ func (w *watch) look() (names []string, _ error) {
 		return nil, cmp.Or(err, errNoModule)
 	}
 	others, cached := otherRoots(roots)
+	scratch := scratchDirs()
 	for _, d := range cached { // the times of one that this command has unpacked say nothing
 		if !slices.Contains(w.roots, d.dir) && !d.hasItsSum() {
 			return nil, errEdited
@@ -111,7 +121,7 @@ func (w *watch) look() (names []string, _ error) {
 		err = filepath.WalkDir(roots[i]+"/", func(name string, entry fs.DirEntry, unreadable error) error {
 			if unreadable != nil { // to Go too
 				return nil
-			} else if entry.IsDir() && entry.Name() == ".git" {
+			} else if entry.IsDir() && (entry.Name() == ".git" || slices.Contains(scratch, name)) {
 				return fs.SkipDir
 			}
 			switch names = append(names, name); {

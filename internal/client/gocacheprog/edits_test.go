@@ -63,6 +63,8 @@ func TestEveryPlaceThatGoBuildsFromIsWatched(t *testing.T) {
 		want        error
 	}{
 		"a new program":           {":", "mkdir m/bin && touch m/m m/bin/m", nil},
+		"Go's own files":          {"touch m/.cache/new", "rm m/.cache/old", nil},
+		"a swapped package":       {":", "mv m/p was && mv other m/p && touch m/p/stamp", errEdited},
 		"a download":              {unpack, ":", nil},
 		"an edit of that":         {unpack, "echo >cache/x.test/new@v1.0.0/n.go", errEdited},
 		"an edit in the cache":    {"echo >cache/x.test/!old@v1.0.0/o.go", ":", errEdited},
@@ -75,12 +77,13 @@ func TestEveryPlaceThatGoBuildsFromIsWatched(t *testing.T) {
 			dir := t.TempDir()
 			err := os.CopyFS(dir, fstest.MapFS{
 				"go.work": {Data: []byte("use ./m\n")}, "vendor/v/v.go": {}, "cache/x.test/!old@v1.0.0/o.go": {},
-				"m/go.mod": {Data: []byte("module m\n")}, "m/p/p.go": {},
+				"m/go.mod": {Data: []byte("module m\n")}, "m/p/p.go": {}, "other/p.go": {}, "m/.cache/old": {},
 				"m/go.sum": {Data: []byte("x.test/Old v1.0.0 h1:=\nx.test/new v1.0.0 " + sum + "\n")},
 			})
 			t.Chdir(dir)
 			t.Setenv("GOWORK", "")
 			t.Setenv("GOROOT", dir+"/go")
+			t.Setenv("GOCACHE", dir+"/m/.cache")
 			t.Setenv("GOMODCACHE", dir+"/cache")
 			w := beginWatch()
 			err = errors.Join(err, exec.Command("sh", "-c", each.early).Run())
@@ -98,6 +101,7 @@ func TestEveryPlaceThatGoBuildsFromIsWatched(t *testing.T) {
 func TestNamedFilesAndVersionsAreStray(t *testing.T) {
 	for command, stray := range map[string]bool{
 		"go build ./...": false, "vim main.go": false, "/usr/bin/go run ../x.go a": true, "go install x.test/x@latest": true,
+		"go build -ldflags -X main.by=ci@runner -o /job@2/m": false,
 	} {
 		if strayArgument.MatchString(strings.ReplaceAll(command, " ", "\x00")) != stray {
 			t.Errorf("%q is misjudged", command)

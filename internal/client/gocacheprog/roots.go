@@ -25,6 +25,19 @@ func otherRoots(modules []string) (roots []string, cached []download) {
 	return roots, cached
 }
 
+// scratchDirs returns where Go and this program write as they work. A job may have put those inside its checkout.
+func scratchDirs() (dirs []string) {
+	caches, _ := os.UserCacheDir() // there may be none
+	dirs = []string{caches, os.TempDir(), os.Getenv("GOCACHE"), os.Getenv("GOMODCACHE"), os.Getenv("GOTMPDIR")}
+	for _, path := range filepath.SplitList(os.Getenv("GOPATH")) {
+		dirs = append(dirs, filepath.Join(path, "pkg"))
+	}
+	for i, dir := range dirs {
+		dirs[i] = filepath.Clean(dir)
+	}
+	return dirs
+}
+
 // A download is a module in Go's cache.
 type download struct{ dir, name, sum string }
 

@@ -33,6 +33,9 @@ const parallelShares = 64
 // ErrProtocol reports input that is not from the go command.
 var ErrProtocol = errors.New("the input is not a request of GOCACHEPROG")
 
+// ErrKeptBack is a warning that comes when Go has ended.
+var ErrKeptBack = errors.New("what Go has compiled is not shared")
+
 type request struct {
 	ID                 int64
 	Command            string
@@ -77,7 +80,8 @@ type Dirs struct {
 }
 
 // Serve answers requests until in ends, and then waits for its uploads.
-// It calls warn once, if it goes on without the cluster. With a nil farm it has only the local caches.
+// It calls warn once, if it goes on without the cluster or keeps results back.
+// With a nil farm it has only the local caches.
 func Serve(ctx context.Context, farm *client.Client, dirs Dirs, in io.Reader, out io.Writer, warn func(error)) error {
 	local, err := open(dirs.Copies)
 	if err != nil {
@@ -100,7 +104,11 @@ func Serve(ctx context.Context, farm *client.Client, dirs Dirs, in io.Reader, ou
 	s.sharing.SetLimit(parallelShares)
 	plain := isPlainCommand()
 	err = s.converse(ctx, json.NewDecoder(in), json.NewEncoder(out))
-	if len(s.compiled) > 0 && plain && s.sources.check() == nil && s.tools.isInstalled() {
+	if len(s.compiled) > 0 && plain && s.tools.isInstalled() {
+		if doubt := s.sources.check(); doubt != nil {
+			s.compiled = nil
+			defer s.giveUp(fmt.Errorf("%w: %w", ErrKeptBack, doubt))
+		}
 		for _, each := range s.compiled {
 			s.publish(ctx, each)
 		}
