@@ -63,7 +63,7 @@ It also failed real programs with a third stop, no tenth, no memory set aside, h
 Of the 51 older planted bugs, one was no longer caught in 2,500 runs: believing any majority of the witnesses. A scenario now catches it, in which most schedulers lack their disks.
 
 The rule for pins in a bucket first missed [0.8's loss](bugs/renewal-hands-rot-on.md), which takes a flipped bit in the newest copy of a large blob. The check could spare just that copy, or harm none. It now waits for a newer copy than the one that it spares.
-In five minutes on SeaweedFS, 0.8 then could not give 5 of 17 such blobs. Three runs of 0.9 lost none, but harmed only about six each, so give it ten minutes or more.
+In five minutes on SeaweedFS, 0.8 then could not give 5 of 17 such blobs. Three runs of 0.9 lost none, but harmed only 14 in all, and only one in that way. Its pins seldom had two young copies there, so give it ten minutes or more.
 
 ## What new seeds found
 
