@@ -40,6 +40,8 @@ type watch struct {
 	since  time.Time
 	embeds map[string][]string // the patterns of each directory
 	roots  []string            // at the beginning, since a link on the way to them may be switched
+	// layered has the directories on the way to them, on an overlay. There, a first write below one looks like its move.
+	layered map[string]fs.FileInfo
 
 	first sync.Once
 	early error                  // what the first look found
@@ -50,11 +52,21 @@ type watch struct {
 func beginWatch() *watch {
 	defer time.Sleep(clockTick)
 	_ = os.MkdirAll(os.Getenv("GOMODCACHE"), 0o777) // or else Go's first download changes the directory above
-	w := &watch{since: time.Now(), embeds: map[string][]string{}}
+	w := &watch{since: time.Now(), embeds: map[string][]string{}, layered: map[string]fs.FileInfo{}}
 	w.roots, _ = moduleRoots() // or else Go fails too
-	_, cached := otherRoots(w.roots)
+	others, cached := otherRoots(w.roots)
 	for _, d := range cached {
 		w.roots = append(w.roots, d.dir)
+	}
+	for _, root := range slices.Concat(others, w.roots) {
+		if !isOverlay(root) {
+			continue
+		}
+		for place := range filetree.Way(root) {
+			if info, err := os.Lstat(place); err == nil && info.IsDir() {
+				w.layered[place] = info
+			}
+		}
 	}
 	return w
 }
@@ -144,11 +156,16 @@ func (w *watch) look() (names []string, _ error) {
 // isRedirected reports whether a link or a directory on the way to name is new there.
 func (w *watch) isRedirected(name string) bool {
 	for place := range filetree.Way(name) {
-		if w.hasChanged(place) {
+		if w.hasChanged(place) && !w.isCopiedUp(place) {
 			return true
 		}
 	}
 	return false
+}
+
+func (w *watch) isCopiedUp(place string) bool {
+	now, err := os.Lstat(place)
+	return err == nil && os.SameFile(w.layered[place], now)
 }
 
 func isDirectory(name string) bool {

@@ -7,3 +7,5 @@ func isRemote(dir string) bool {
 	var system unix.Statfs_t
 	return unix.Statfs(dir, &system) == nil && system.Flags&unix.MNT_LOCAL == 0
 }
+
+func isOverlay(string) bool { return false }

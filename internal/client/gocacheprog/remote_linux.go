@@ -16,3 +16,8 @@ func isRemote(dir string) bool {
 	var system unix.Statfs_t
 	return unix.Statfs(dir, &system) == nil && slices.Contains(remoteSystems, uint32(system.Type))
 }
+
+func isOverlay(dir string) bool {
+	var system unix.Statfs_t
+	return unix.Statfs(dir, &system) == nil && system.Type == unix.OVERLAYFS_SUPER_MAGIC
+}
