@@ -34,7 +34,8 @@ func (p *Project) newWatch() *watch {
 		ended = max(ended, disk.StatOf(p.runner.Path(name)).Modified)
 	}
 	w.Changing = func(name string) {
-		if w.err == nil && disk.StatOf(name).IsRegular() && p.mayHoldAnEdit(name, ended) {
+		stat := disk.StatOf(name)
+		if w.err == nil && (stat.IsRegular() || stat.IsLink()) && p.mayHoldAnEdit(name, ended) {
 			w.err = p.takePrecaution(name)
 		}
 	}

@@ -22,6 +22,7 @@ const platformEntry = "the compiler or the system"
 
 var (
 	platformVariable = regexp.MustCompile(`(?i)set\s*\(\s*CMAKE_(\w+_COMPILER(_TARGET)?|SYSTEM_\w+|SYSROOT)\s`)
+	argumentsLine    = regexp.MustCompile(`_COMPILER_ARG1 "(.+)"\)`)
 	compilerLine     = regexp.MustCompile(`^set\(CMAKE_\w+_COMPILER .*`)
 )
 
@@ -49,13 +50,29 @@ func (b *build) withoutPlatform(job view.Job) view.Job {
 	job.Env = append(slices.Clip(job.Env), "TMPDIR="+view.TemporaryDir())
 	job.Hide = slices.Concat(job.Hide, b.glob([]string{"CMakeFiles/[0-9]*"}))
 	for language, variable := range compilerVariablesOfCMake {
-		// It would drop the arguments of one such as "ccache gcc", unless they come from the variable again.
-		if name := "CMAKE_" + language + "_COMPILER"; have[name+"_ARG1"].value() != "" {
-			job.Env = append(job.Env, variable+"="+have[name].value()+" "+strings.TrimSpace(have[name+"_ARG1"].value()))
-			job.Files[file] = regexp.MustCompile(`(?m)^`+name+`(-ADVANCED)?:.*\n`).ReplaceAllString(job.Files[file], "")
+		// It would drop the arguments of one such as "ccache gcc", unless they come again as they did at first.
+		name := "CMAKE_" + language + "_COMPILER"
+		line := regexp.MustCompile(`(?m)^` + name + `(-ADVANCED)?:.*\n`)
+		if arguments := strings.TrimSpace(have[name+"_ARG1"].value()); arguments != "" {
+			job.Env = append(job.Env, variable+"="+have[name].value()+" "+arguments)
+			job.Files[file] = line.ReplaceAllString(job.Files[file], "")
+		} else if listed := b.listedArguments(language); listed != nil && !strings.Contains(have[name].value(), ";") &&
+			have[name].kind != noEntry {
+			job.Files[file] = line.ReplaceAllString(job.Files[file], "") +
+				name + ":STRING=" + have[name].value() + ";" + strings.Join(listed, ";") + "\n"
 		}
 	}
 	return job
+}
+
+// listedArguments returns those of a compiler that was given as a list, which the cache does not keep.
+func (b *build) listedArguments(language string) []string {
+	for _, name := range b.glob([]string{"CMakeFiles/[0-9]*/CMake" + language + "Compiler.cmake"}) {
+		if match := argumentsLine.FindStringSubmatch(readText(name)); match != nil {
+			return strings.Fields(match[1])
+		}
+	}
+	return nil
 }
 
 // comparePlatform returns the files that a first run makes otherwise, if the generator then makes other files too.

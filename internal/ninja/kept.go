@@ -41,6 +41,13 @@ type keptCopy struct {
 	original disk.Stat
 }
 
+func (c keptCopy) equals(name string) bool {
+	if target, err := os.Readlink(name); c.original.IsLink() {
+		return err == nil && target == readText(c.at)
+	}
+	return describeFile(name) == describeFile(c.at)
+}
+
 // placeToKeep lists a file that is at a path, and returns where it belongs.
 func (p *Project) placeToKeep(at, origin string) (string, error) {
 	k := &p.keeping
@@ -73,14 +80,16 @@ func (p *Project) placeToKeep(at, origin string) (string, error) {
 	return place, errors.Join(err, list.Close())
 }
 
-// keepCopy copies a regular file, unless it has done so since the file last changed, and says where to.
+// keepCopy copies a file or a link, unless it has done so since the file last changed, and says where to.
 func (p *Project) keepCopy(name string) (string, error) {
 	stat := disk.StatOf(name)
 	if last := p.keeping.copies[name]; last.original == stat {
 		return last.at, nil
 	}
 	at, err := p.placeToKeep(name, name)
-	if err == nil {
+	if target, notLink := os.Readlink(name); err == nil && notLink == nil {
+		err = os.WriteFile(at, []byte(target), 0o666)
+	} else if err == nil {
 		err = copyFile(name, at, stat.Mode&0o666)
 	}
 	if err != nil {
@@ -163,7 +172,7 @@ func (p *Project) dropCopies(names []string) {
 	for _, name := range names {
 		copied, exists := k.copies[name]
 		if exists && (disk.StatOf(name) == copied.original ||
-			!layout.IsGits(name) && describeFile(name) == describeFile(copied.at)) { // a repository is kept whole
+			!layout.IsGits(name) && copied.equals(name)) { // a repository is kept whole
 			_ = os.Remove(copied.at) // it only takes room
 			delete(k.copies, name)
 		}

@@ -8,7 +8,7 @@
 
 Where the kernel refuses to observe, or the generator runs a program such as `sudo`, `--redo` only makes it due for ninja, and fails with `stale`. A generator that cannot be tried may have a server write for it, which no tracer sees. So the checkout's recent files are copied beforehand.
 
-**What failed.** Two fixes predicted the writes, by a try in place or a walk of the checkout. Testers showed what each left out: git's hooks, a fetched clone's stash, all that a generator with a download writes outside the checkout, and an edited `build.ninja`.
+**What failed.** Two fixes predicted the writes, by a try in place or a walk of the checkout. Testers showed what each left out: git's hooks, a fetched clone's stash, all that a generator with a download writes outside the checkout, and an edited `build.ninja`. The watch at first passed over symbolic links.
 
 **Cost.** That run is slower and has no io_uring. Each keeps a copy of the manifest. Without observation, `--redo` takes a second build.
 
