@@ -1,5 +1,7 @@
 # A translated project skipped the second of two copies to one place
 
+Fixed, but for files that make may work on.
+
 **Found by.** A tester of `quarry init`.
 
 **How it showed.** `file(COPY)` or `install` laid a board's files over the defaults. The defaults stayed.
@@ -13,3 +15,4 @@
 **Tests.** `TestTranslatedCopiesLayOneSourceOverAnother`. `TestTranslatedGeneratorThatCopiesOutlastsAnEdit` guards the cost.
 
 **What went wrong.** A second tester found that these times reached `make` in a copy of a directory, and `IS_NEWER_THAN`. Files below any makefile but the project's top one, and those that such a script names, now stay level, so an overlay among them is still skipped.
+`TestTranslatedCopiesBelowAMakefileLayOneSourceOverAnother` is expected to fail.

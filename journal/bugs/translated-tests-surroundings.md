@@ -1,5 +1,7 @@
 # A translated test did not find what it would under its tool
 
+Fixed, but for edges behind a compile.
+
 **Found by.** A tester of `quarry init`.
 
 **How it showed.** A test that had to fail did so for another reason: `cmake --build` applied a patch twice, or `meson compile` lacked its records. Python ran the generator's bytecode of a replaced module. A project's files in `Testing/Temporary` were deleted, or shared unseen. A test with 95 kB of arguments could not start. `DEPENDS` ended at a disabled test. A failure in order left no report.
@@ -11,3 +13,6 @@
 **Cost.** A generator that keeps Meson's records does not repeat. A test's ninja still repeats compiles, and the edges behind them, since no step keeps their headers.
 
 **Tests.** Those of `translation_calls_test.go`.
+`TestTranslatedTestsNinjaSparesAnEdgeBehindACompile` is expected to fail. To log compiles without their headers would hide a test's own edit of one.
+
+**What went wrong.** A second tester found that the log also listed an edge that had never run, if another had written its output. And a test's arguments were quoted so that `cmake -P` showed no signs.

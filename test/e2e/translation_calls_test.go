@@ -3,6 +3,8 @@ package e2e_test
 import (
 	"strings"
 	"testing"
+
+	"github.com/quarrylabs/quarry/internal/testkit"
 )
 
 func TestTranslatedSuiteHasTheArgumentsOfNinjaTest(t *testing.T) {
@@ -74,4 +76,11 @@ func TestTranslatedTestDependsOnAnotherThroughADisabledOne(t *testing.T) {
 	c.cmake += "set_tests_properties(t1 PROPERTIES DISABLED ON DEPENDS t0)\nset_tests_properties(t2 PROPERTIES DEPENDS t1)"
 	c.tests = "t0 t2"
 	c.check(t)
+}
+
+func TestTranslatedTestsNinjaSparesAnEdgeBehindACompile(t *testing.T) {
+	testkit.KnownBug(t, "translated-tests-surroundings", "File exists")
+	suiteCase{tests: "a", cmake: `add_custom_command(OUTPUT stamp COMMAND mkdir once COMMAND touch stamp DEPENDS app)
+		add_custom_target(e ALL DEPENDS stamp)
+		add_test(NAME a COMMAND ${CMAKE_COMMAND} --build . --target e)`}.check(t)
 }

@@ -187,3 +187,11 @@ func TestInitOffersTheFileOfATargetWithAVersion(t *testing.T) {
 	outputs := w.Build("p/build.json").Outputs
 	equal(t, "kinds", outputs["l"].Kind+" "+outputs["libl.so"].Kind, "file link")
 }
+
+func TestTranslatedCopiesBelowAMakefileLayOneSourceOverAnother(t *testing.T) {
+	testkit.KnownBug(t, "translated-overlay", "a (Failed)")
+	suiteCase{
+		cmake: "file(COPY v/old/ v/new/ DESTINATION res)\nexecute_process(COMMAND ninja -h)" + findsNew,
+		files: names{"v/old/f": "old", "v/new/f": "new", "v/Makefile": ""}, tests: "a",
+	}.check(t)
+}
