@@ -32,7 +32,8 @@ type holdups struct {
 	blocked         map[string]int64 // the threads that waited then, and how often each had gone to sleep
 	dragged         bool             // some did, and a server was later than a busy machine explains
 	behind          []*question      // open ones that it was seen to wait behind
-	waited, exposed waits.Tally      // see end
+	slumber         slumber
+	waited, exposed waits.Tally // see end
 }
 
 // watchHoldups takes over the descriptor of the run's served volume, if it has one.
@@ -65,6 +66,9 @@ func (h *holdups) look() {
 	h.countQuestions()
 	round := waits.Span{From: h.looked, To: waits.Now()}
 	h.lookAtServers(round)
+	if round.Length() >= leastGap/2 || slices.ContainsFunc(h.pulses, (*pulse).isLate) { // gaps may follow
+		h.slumber.look(h.init + "root")
+	}
 	h.looked = round.To
 }
 
@@ -155,7 +159,7 @@ func (h *holdups) end() (found runWaits) {
 	if h.tracer != nil {
 		found.Tracer = h.tracer.end()
 	}
-	blind := h.watch.gapsSince(0)
+	blind := waits.Without(h.watch.gapsSince(0), h.slumber.times.Spans()...)
 	if h.watch.leave(); h.volume != nil {
 		h.exposed.Add(blind...)
 	} else if h.views != nil && len(blind) > 0 {

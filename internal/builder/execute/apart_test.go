@@ -2,6 +2,7 @@ package execute
 
 import (
 	"fmt"
+	"os/exec"
 	"runtime"
 	"sync"
 	"syscall"
@@ -60,7 +61,6 @@ func TestARunThatWaitedForTheTracerIsFollowedByOneWithout(t *testing.T) {
 	}
 }
 
-// A builder takes each round in which it is continued for one that it has missed.
 func TestAGapOfBuilderAndSupervisorCountsOnlyIfAFileWasAskedFor(t *testing.T) {
 	r := unguarded.newRig(t, 1<<30)
 	isHeldUp := func(meanwhile syscall.Signal) (held bool) {
@@ -71,9 +71,7 @@ func TestAGapOfBuilderAndSupervisorCountsOnlyIfAFileWasAskedFor(t *testing.T) {
 				time.Sleep(waits.Limit)
 				whileSupervisorStops(t, step, func() {
 					_ = syscall.Kill(step, meanwhile)
-					for began := time.Now(); time.Since(began) < 2*waits.Limit; time.Sleep(10 * time.Millisecond) {
-						_ = syscall.Kill(syscall.Getpid(), syscall.SIGCONT)
-					}
+					missRounds()
 				})
 				time.Sleep(waits.Limit)
 			})
@@ -90,6 +88,42 @@ func TestAGapOfBuilderAndSupervisorCountsOnlyIfAFileWasAskedFor(t *testing.T) {
 	}
 	if !isHeldUp(syscall.SIGURG) {
 		t.Error("a run that asked for a file stood")
+	}
+}
+
+func TestAStepThatSleepsThroughAGapIsNotHeldUpThoughAnotherAsksForAFile(t *testing.T) {
+	r, held := unguarded.newRig(t, 1<<30), false
+	var first sync.Once
+	meddle := func() {
+		step := process("perl")
+		first.Do(func() {
+			for range 2 { // as on a loaded machine
+				whileSupervisorStops(t, step, func() { time.Sleep(waits.Limit / 5) })
+				time.Sleep(waits.Limit)
+			}
+			whileSupervisorStops(t, step, func() {
+				_ = exec.Command("test", "-e", fmt.Sprint("/proc/", step, "/root/usr/new", step)).Run()
+				missRounds()
+			})
+			time.Sleep(waits.Limit)
+		})
+		_ = syscall.Kill(step, syscall.SIGWINCH)
+	}
+	hooks := Hooks{HeldUp: func() { held = true }, Printed: &steplog.Buffer{Echo: onPrint(meddle)}}
+	for range 3 { // a loaded machine may truly hold up its start
+		first, held = sync.Once{}, false
+		_, _ = r.tryWith(hooks, shell(`exec perl -e '$SIG{WINCH} = sub { exit 1 }; warn "ready\n"; sleep 20; exit 1'`, "out"))
+		if !held {
+			return
+		}
+	}
+	t.Error("a run that only slept was void")
+}
+
+// missRounds relies on a builder's taking each round in which it is continued for one that it has missed.
+func missRounds() {
+	for began := time.Now(); time.Since(began) < 2*waits.Limit; time.Sleep(10 * time.Millisecond) {
+		_ = syscall.Kill(syscall.Getpid(), syscall.SIGCONT)
 	}
 }
 
