@@ -34,7 +34,7 @@ credential that you have now: then run it again.`,
   bazel --bazelrc=user.bazelrc test //...`,
 		Args: exactly(),
 		RunE: func(command *cobra.Command, _ []string) error {
-			return withClient(func(farm *client.Client) error {
+			return withClient(notesOf(command), func(farm *client.Client) error {
 				pass, err := farm.GatewayPass(command.Context())
 				if err != nil {
 					return orInterrupted(command.Context(), err)

@@ -77,8 +77,8 @@ func addSubmitFlags(command *cobra.Command, options *client.Options) {
 }
 
 func (b *buildCommand) run(command *cobra.Command, args []string) error {
-	ctx, stop := b.untilHangUp(command.Context())
-	defer stop()
+	ctx := command.Context()
+	b.heedLosses(ctx)
 	b.hearsFailures = b.options.KeepGoing
 	switch badLabel := wire.CheckLabels(b.options.Labels); {
 	case badLabel != nil:
@@ -109,7 +109,7 @@ func (b *buildCommand) run(command *cobra.Command, args []string) error {
 			return b.build(ctx, farm, sealed)
 		})
 	}
-	return withClient(func(farm *client.Client) error {
+	return withClient(b.stderr, func(farm *client.Client) error {
 		sealed, err := b.seal(ctx, source)
 		if err != nil {
 			return err

@@ -17,8 +17,9 @@ large blob needs room in TMPDIR. It never builds.`,
 		Example: `  quarry cat "$(quarry build build.json --json | jq -r .outputs.app.digest)" > app`,
 		Args:    digestInto(&digest, "DIGEST"),
 		RunE: func(command *cobra.Command, _ []string) error {
-			return withClient(func(farm *client.Client) error {
-				return orInterrupted(command.Context(), farm.Cat(command.Context(), digest, command.OutOrStdout()))
+			return withClient(notesOf(command), func(farm *client.Client) error {
+				ctx := command.Context()
+				return orInterrupted(ctx, farm.Cat(ctx, digest, newOutlet(ctx, command.OutOrStdout())))
 			})
 		},
 	}

@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"fmt"
+	"io"
 	"os"
 
 	"github.com/spf13/cobra"
@@ -18,24 +19,24 @@ const configAdvice = "Set " + configVariable + ` to a cluster's client.json. 'qu
 and writes D/client.json, and 'quarry build --local FILE' needs no cluster.`
 
 // withClient runs work against the cluster that the environment names.
-func withClient(work func(*client.Client) error) error {
+func withClient(stderr io.Writer, work func(*client.Client) error) error {
 	path := os.Getenv(configVariable)
 	if path == "" {
 		return usageErrorf("%s is not set.\n%s", configVariable, configAdvice)
 	}
-	return withClientAt(path, work)
+	return withClientAt(stderr, path, work)
 }
 
 // runWithClient makes work the RunE of a command that asks the cluster one thing.
 func (c *console) runWithClient(work func(context.Context, *client.Client, []string) error) func(*cobra.Command, []string) error {
 	return c.run(func(command *cobra.Command, args []string) error {
-		return withClient(func(farm *client.Client) error {
+		return withClient(c.stderr, func(farm *client.Client) error {
 			return orInterrupted(command.Context(), work(command.Context(), farm, args))
 		})
 	})
 }
 
-func withClientAt(configPath string, work func(*client.Client) error) error {
+func withClientAt(stderr io.Writer, configPath string, work func(*client.Client) error) error {
 	config, err := cluster.LoadClientConfig(configPath)
 	if err != nil {
 		return usageErrorf("%w\n%s", err, configAdvice)
@@ -46,8 +47,8 @@ func withClientAt(configPath string, work func(*client.Client) error) error {
 	}
 	defer farm.Close()
 	farm.Withhold(configPath, configPath+bazelDirEnding+"/"+bazelKeyFile)
-	farm.OnProblem(func(problem string) { _, _ = fmt.Fprintln(os.Stderr, "waiting for a leader.", safe.Text(problem)) })
-	defer offerPermit(farm, config, configPath)()
-	defer keepRenewed(farm, configPath)()
+	farm.OnProblem(func(problem string) { _, _ = fmt.Fprintln(stderr, "waiting for a leader.", safe.Text(problem)) })
+	defer offerPermit(stderr, farm, config, configPath)()
+	defer keepRenewed(stderr, farm, configPath)()
 	return work(farm)
 }

@@ -40,9 +40,11 @@ func (c *console) addFlag(command *cobra.Command) {
 func (c *console) run(work func(*cobra.Command, []string) error) func(*cobra.Command, []string) error {
 	return func(command *cobra.Command, args []string) error {
 		heap.PostponeCollection()
-		c.out, c.stderr = bufio.NewWriterSize(command.OutOrStdout(), 64<<10), command.ErrOrStderr()
+		c.out = bufio.NewWriterSize(newOutlet(command.Context(), command.OutOrStdout()), 64<<10)
+		c.stderr = notesOf(command)
 		c.table = tabwriter.NewWriter(c.out, 0, 0, 2, ' ', 0)
-		if file, ok := c.stderr.(*os.File); ok && term.IsTerminal(int(file.Fd())) && os.Getenv("TERM") != "dumb" {
+		file, ok := command.ErrOrStderr().(*os.File)
+		if ok && term.IsTerminal(int(file.Fd())) && os.Getenv("TERM") != "dumb" {
 			c.terminal = file
 		}
 		err := work(command, args)
@@ -52,6 +54,11 @@ func (c *console) run(work func(*cobra.Command, []string) error) func(*cobra.Com
 		}
 		return err
 	}
+}
+
+// notesOf returns a command's standard error.
+func notesOf(command *cobra.Command) io.Writer {
+	return newOutlet(command.Context(), command.ErrOrStderr())
 }
 
 // flush writes the results so far. It returns the first error in writing any.
@@ -103,7 +110,7 @@ func (c *console) draw(line string) {
 	if width, _, err := term.GetSize(int(c.terminal.Fd())); err == nil && width > 0 {
 		line = line[:min(len(line), width-1)]
 	}
-	_, _ = io.WriteString(c.terminal, "\r"+line+"\x1b[K")
+	_, _ = io.WriteString(c.stderr, "\r"+line+"\x1b[K")
 	c.drawn = true
 }
 

@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"fmt"
+	"io"
 	"maps"
 	"os"
 	"path/filepath"
@@ -177,7 +178,7 @@ Every command does this by itself once a third of the credential's life has pass
 
 // keepRenewed renews a credential beside a command's own work. The command calls finish when that is done.
 // A failure is no error of the command's, and is mentioned only in the last third of the life of the file's credential.
-func keepRenewed(farm *client.Client, path string) (finish func()) {
+func keepRenewed(stderr io.Writer, farm *client.Client, path string) (finish func()) {
 	stop := farm.KeepRenewed(path)
 	return func() {
 		err := stop()
@@ -189,7 +190,7 @@ func keepRenewed(farm *client.Client, path string) (finish func()) {
 			return
 		}
 		if validity := config.Credential.Validity(); time.Now().Before(validity.Expires) && time.Until(validity.Expires) < validity.Lifetime()/3 {
-			_, _ = fmt.Fprintln(os.Stderr, safe.Text(fmt.Sprintf("quarry: your credential expires at %s, and was not renewed: %v", validity.Expires.Format(time.RFC3339), err)))
+			_, _ = fmt.Fprintln(stderr, safe.Text(fmt.Sprintf("quarry: your credential expires at %s, and was not renewed: %v", validity.Expires.Format(time.RFC3339), err)))
 		}
 	}
 }

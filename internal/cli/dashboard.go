@@ -29,7 +29,9 @@ machine's loopback, can read every build and log. The dashboard changes nothing.
 			if !dashboard.IsLoopback(listen) {
 				return usageErrorf("--listen: %q is not a loopback address such as 127.0.0.1:7480; reach it from elsewhere through ssh -L", listen)
 			}
-			return withClient(func(farm *client.Client) error { return c.serveDashboard(command.Context(), farm, listen) })
+			return withClient(c.stderr, func(farm *client.Client) error {
+				return c.serveDashboard(command.Context(), farm, listen)
+			})
 		}),
 	}
 	c.addFlag(command)

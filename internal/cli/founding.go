@@ -4,7 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
+	"io"
 	"path/filepath"
 	"sync"
 
@@ -15,10 +15,10 @@ import (
 )
 
 // offerPermit founds the cluster if its permit lies beside an admin's file: now, or at any time until stop has returned.
-func offerPermit(farm *client.Client, config *cluster.ClientConfig, configPath string) (stop func()) {
+func offerPermit(stderr io.Writer, farm *client.Client, config *cluster.ClientConfig, configPath string) (stop func()) {
 	warn := func(err error) {
 		if err != nil {
-			_, _ = fmt.Fprintln(os.Stderr, "quarry: the permit to found the cluster:", safe.Text(err.Error()))
+			_, _ = fmt.Fprintln(stderr, "quarry: the permit to found the cluster:", safe.Text(err.Error()))
 		}
 	}
 	path, err := filepath.EvalSymlinks(configPath)

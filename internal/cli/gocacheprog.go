@@ -42,7 +42,7 @@ Only packages of pure Go are shared. Every user reads them, and only the roles c
 				served = true
 				return gocacheprog.Serve(command.Context(), farm, dirs, command.InOrStdin(), command.OutOrStdout(), warn)
 			}
-			if err = withClient(serve); !served {
+			if err = withClient(notesOf(command), serve); !served {
 				warn(err)
 				err = serve(nil)
 			}

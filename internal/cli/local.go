@@ -24,7 +24,7 @@ func withLocalCluster(ctx context.Context, console *console, work func(*client.C
 	}
 	dir := filepath.Join(cacheDir, "quarry", "local")
 	if isLockedByCaller(dir + ".lock") { // its turn would never come
-		return withClientAt(filepath.Join(dir, cluster.ClientFile), work)
+		return withClientAt(console.stderr, filepath.Join(dir, cluster.ClientFile), work)
 	}
 	lock, err := awaitLock(ctx, dir+".lock", func() { console.notef("Waiting for another command with --local to finish.") })
 	if err != nil {
@@ -43,7 +43,7 @@ func withLocalCluster(ctx context.Context, console *console, work func(*client.C
 		return fmt.Errorf("start a local cluster in %s: %w", dir, orInterrupted(ctx, err))
 	}
 	defer farm.Stop()
-	return withClientAt(farm.ClientConfig(), func(own *client.Client) error {
+	return withClientAt(console.stderr, farm.ClientConfig(), func(own *client.Client) error {
 		if err := cancelAbandoned(ctx, own); err != nil {
 			return fmt.Errorf("cancel the builds of earlier commands with --local: %w", orInterrupted(ctx, err))
 		}

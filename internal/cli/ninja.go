@@ -8,10 +8,8 @@ import (
 	"fmt"
 	"math"
 	"os"
-	"os/signal"
 	"runtime"
 	"strings"
-	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -91,13 +89,11 @@ build fails and names the edge. Ctrl-C cancels the build.`,
 func (n *ninjaCommand) run(command *cobra.Command, targets []string) error {
 	ctx := command.Context()
 	if n.killed != "" {
-		return withClient(func(farm *client.Client) error { return ninja.EndKilled(ctx, farm, n.options, n.killed) })
+		return withClient(n.stderr, func(farm *client.Client) error {
+			return ninja.EndKilled(ctx, farm, n.options, n.killed)
+		})
 	}
-	if !signal.Ignored(syscall.SIGHUP) { // closing the terminal is an interruption, unless under nohup
-		var stop func()
-		ctx, stop = signal.NotifyContext(ctx, syscall.SIGHUP)
-		defer stop()
-	}
+	heedHangUp(ctx)
 	switch badLabel := wire.CheckLabels(append([]string{wire.PartOf}, n.options.Submit.Labels...)); {
 	case n.json && (n.dryRun || n.recipe != "" || command.Flags().Changed("tool") || command.Flags().Changed("version")):
 		return usageErrorf("--json prints a build, so it cannot go with -n, -t, --version or --recipe")
@@ -164,7 +160,7 @@ func (n *ninjaCommand) run(command *cobra.Command, targets []string) error {
 	dismiss := func() {}
 	defer func() { dismiss() }()
 	n.options.Accepted = func(id string) { dismiss = n.watchForKill(id) }
-	return withClient(build) // connecting comes first, so that the handshakes overlap with the loading
+	return withClient(n.stderr, build) // connecting comes first, so that the handshakes overlap with the loading
 }
 
 func (n *ninjaCommand) runOffline() error {

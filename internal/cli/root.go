@@ -81,6 +81,8 @@ func Main() int {
 }
 
 func run(ctx context.Context, args []string, stdout, stderr io.Writer) int {
+	ctx, stop := interruptible(ctx)
+	defer stop()
 	root := newRootCommand()
 	root.SetArgs(args)
 	root.SetOut(stdout)
@@ -94,7 +96,7 @@ func run(ctx context.Context, args []string, stdout, stderr io.Writer) int {
 	if !started {
 		err = usageErrorf("%w\nSee '%s --help'.", err, command.CommandPath())
 	}
-	return report(stderr, err)
+	return report(newOutlet(ctx, stderr), err)
 }
 
 // noteStart tells cobra's own errors, which are all about usage, from a command's.

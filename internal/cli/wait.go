@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"errors"
+
 	"github.com/spf13/cobra"
 
 	"github.com/quarrylabs/quarry/internal/client"
@@ -18,12 +20,14 @@ func newWaitCommand() *cobra.Command {
 			if err := w.begin(); err != nil {
 				return err
 			}
-			if err := w.openEvents(command.Context()); err != nil {
+			ctx := command.Context()
+			w.heedLosses(ctx)
+			if err := w.openEvents(ctx); w.cancelOnExit && errors.Is(err, errInterrupted) {
+				w.events = nil // no reader came, and the build is yet to be cancelled
+			} else if err != nil {
 				return err
 			}
-			ctx, stop := w.untilHangUp(command.Context())
-			defer stop()
-			return withClient(func(farm *client.Client) error {
+			return withClient(w.stderr, func(farm *client.Client) error {
 				result, err := w.await(ctx, farm, args[0])
 				if err != nil {
 					return err

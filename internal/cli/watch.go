@@ -7,10 +7,8 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
-	"os/signal"
 	"slices"
 	"strings"
-	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -79,12 +77,12 @@ func (w *watcher) openEvents(ctx context.Context) error {
 	return err
 }
 
-// untilHangUp has the loss of the terminal count as an interrupt, if that would cancel the build.
-func (w *watcher) untilHangUp(ctx context.Context) (context.Context, context.CancelFunc) {
-	if !w.cancelOnExit || signal.Ignored(syscall.SIGHUP) {
-		return context.WithCancel(ctx)
+// heedLosses has the loss of the terminal, or of a reader, count as an interrupt, if that would cancel the build.
+func (w *watcher) heedLosses(ctx context.Context) {
+	if w.cancelOnExit {
+		heedHangUp(ctx)
+		outliveReaders()
 	}
-	return signal.NotifyContext(ctx, syscall.SIGHUP)
 }
 
 func (w *watcher) listener(ctx context.Context, farm *client.Client, id string) (listener client.Listener) {
