@@ -181,6 +181,9 @@ func (o *joinOptions) write(holder trust.Identity, admission *enrol.Admission) (
 			if config.Credential.Authority == issued.Credential.Authority {
 				kept = o.keepAddresses(holder, config.Members, issued.Members)
 			}
+			if err := enrol.RememberKeys(o.path, config.Credential); err != nil {
+				return "", "", err
+			}
 			config.Version, config.Members, config.Credential = issued.Version, issued.Members, issued.Credential
 		}
 		return "Set " + configVariable + " to that file.", kept, o.store(config)

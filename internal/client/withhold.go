@@ -9,16 +9,18 @@ import (
 	"slices"
 
 	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/membership/enrol"
 	"github.com/quarrylabs/quarry/internal/membership/trust"
 )
 
 // keyLine finds the first line of a private key, in PEM or in JSON. That line is in no other key.
 var keyLine = regexp.MustCompile(`BEGIN PRIVATE KEY-----(?:\s|\\[rn])+([A-Za-z0-9+/]{64})`)
 
-const keyLineBytes = 64
+const keyLineBytes = trust.KeyLineBytes
 
 // Withhold has each upload refused that would send one of the user's keys, since every user can read the cache. Those
-// are the credential's, the one for gateways, and any in the files at paths. It must come before the first call.
+// are the credential's, the one for gateways, and any that the files at paths have or have had.
+// It must come before the first call.
 func (c *Client) Withhold(paths ...string) { c.store = withholdingStore{c.store, c.credential, paths} }
 
 type withholdingStore struct {
@@ -44,12 +46,13 @@ func (s withholdingStore) guard(bundle *content.Bundle) error {
 		}
 		secrets = append(secrets, text...)
 	}
-	var keys [][]byte
+	var keys []trust.KeyMark
 	for _, found := range keyLine.FindAllSubmatch(secrets, -1) {
-		keys = append(keys, found[1])
+		keys = append(keys, trust.MarkOf(found[1]))
 	}
-	slices.SortFunc(keys, bytes.Compare)
-	keys = slices.CompactFunc(keys, bytes.Equal)
+	for _, path := range s.paths { // after the files, so that a renewal in between hides nothing
+		keys = append(keys, enrol.EarlierKeys(path)...)
+	}
 	bundle.Screen(func(blob io.ReadCloser) io.ReadCloser { return &keySearch{ReadCloser: blob, keys: keys} })
 	return nil
 }
@@ -60,20 +63,33 @@ var errHasKey = inputErrorf("it has a key of your credential, which any user cou
 // A keySearch is a reader that fails before it has given the whole of a key.
 type keySearch struct {
 	io.ReadCloser
-	keys [][]byte
+	keys []trust.KeyMark
 	tail []byte // of what it has given
 }
 
 func (s *keySearch) Read(buffer []byte) (int, error) {
 	n, err := s.ReadCloser.Read(buffer)
 	seam := slices.Concat(s.tail, buffer[:min(n, keyLineBytes)])
-	for _, key := range s.keys {
-		if bytes.Contains(seam, key) || bytes.Contains(buffer[:n], key) {
-			return 0, errHasKey
-		}
+	if s.finds(seam) || s.finds(buffer[:n]) {
+		return 0, errHasKey
 	}
 	s.tail = tailOf(append(s.tail, tailOf(buffer[:n])...))
 	return n, err
+}
+
+func (s *keySearch) finds(text []byte) bool {
+	for _, start := range trust.KeyLineStarts {
+		for rest := text; ; rest = rest[1:] {
+			at := bytes.Index(rest, start)
+			if at < 0 || len(rest)-at < keyLineBytes {
+				break
+			}
+			if rest = rest[at:]; slices.Contains(s.keys, trust.MarkOf(rest[:keyLineBytes])) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 func tailOf(text []byte) []byte { return text[max(0, len(text)-keyLineBytes):] }

@@ -151,7 +151,8 @@ func StoreClient(path string, credential trust.Credential) error {
 		if !sameHolder(config.Credential, credential) {
 			return errReplaced
 		}
+		outgoing := config.Credential
 		config.Credential = credential
-		return nil
+		return RememberKeys(path, outgoing)
 	})
 }
