@@ -6,8 +6,8 @@
 
 **Cause.** `cluster init --members` wrote the permit of a new cluster. Only a list's revision told the two apart, and that can be 0 in both.
 
-**Fix.** That permit has a kind of its own, which never lets empty disks begin.
+**Fix.** That permit has a kind of its own, which is taken only if most disks hold a ledger. Its first form took no restored one, which a tester of the fix found.
 
 **Cost.** None. A new key that is made without `--members`, as 0.8's manual said, is a new cluster to every node. Its cache nodes [hold collection back](directory-misses-a-restore.md) for a retention time.
 
-**Test.** `TestANewKeyFoundsNoEmptyLedger`.
+**Tests.** `TestANewKeyFoundsNoEmptyLedger` and `TestANewKeyTakesOverARestoredLedger`.

@@ -90,3 +90,16 @@ func TestAnOldDirectoryThatMissedARestoreKeepsPinnedContent(t *testing.T) {
 	outlast(admin, "second")
 	admin.Quarry("cat", pinned.Digest).Expect(t, 0)
 }
+
+func TestANewKeyTakesOverARestoredLedger(t *testing.T) {
+	takeTurn(t)
+	p := newPair(t)
+	p.init("old", p.addresses...)
+	admin := p.start("old", "ledger", "cache")
+	admin.Quarry("pin", "tool", put(t, admin, p.Write("file", "text"))).Expect(t, 0)
+	admin.Quarry("cluster", "backup", "backup").Expect(t, 0)
+	p.stop()
+	p.init("new", "--members=old/client.json")
+	p.Quarry("cluster", "restore", "backup", "new/config/scheduler-1.json", "--data", "restored").Expect(t, 0)
+	equal(t, "the pins", len(p.start("new", "restored", "cache").Pins()), 1)
+}

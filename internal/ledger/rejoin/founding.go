@@ -26,7 +26,7 @@ func (g *Gate) Founds(permit cluster.Permit, d Disk) bool {
 		return false
 	case d.Doubt == provenance.Foreign: // a new key takes over any list of members
 		return true
-	case g.revision > 0, permit == cluster.PermitRekey:
+	case g.revision > 0:
 		return false
 	case d.Doubt == provenance.Empty:
 		return d.Applied.Index == 0 && g.highWater.Index == 0
@@ -44,7 +44,8 @@ func (g *Gate) ReadyToFound(permit cluster.Permit, v View) bool {
 	case permit == cluster.PermitMove:
 		return v.most(v.Last.Index > 0, func(p Peer) bool { return p.last().Index > 0 })
 	}
-	return v.Last.Unwritten() && !slices.ContainsFunc(v.Peers, written) || v.most(!v.Last.Unwritten(), written)
+	blank := v.Last.Unwritten() && !slices.ContainsFunc(v.Peers, written)
+	return blank && permit != cluster.PermitRekey || v.most(!v.Last.Unwritten(), written)
 }
 
 // firstTerm returns the term in which a new ledger begins, from which it has its identity.
