@@ -20,7 +20,7 @@ The first run also got only the variables that the project names, and the rest f
 
 **Cost.** A whole configuration, observed, in the first build and after each such change.
 
-**Real projects.** zlib, jansson, Google's benchmark, inih, Expat, zix and cJSON each went through an edit, a commit and checkouts of other releases. That made 32 builds, each compared with a fresh directory. Five were `stale`, none needlessly: benchmark's version from git twice, Expat's probes twice, and zlib's defaults once. After the remedies, only objects with coverage stamps and programs of probes differed.
+**Real projects.** zlib, jansson, Google's benchmark, inih, Expat, zix and cJSON each went through an edit, a commit and checkouts of other releases. That made 34 builds, each compared with a fresh directory. None was listed. Three were `stale`, and in each ninja would have left other files: benchmark's version from git twice, and zlib's defaults once. After the remedies, only files with coverage stamps, the files of probes and regenerated manifests differed. The check also passes under Meson 1.12 with ccache.
 
 zlib also showed that a file which a try is given counted as changed in every build, so the generator was tried each time (`cmake/file_of_the_first_run_settles`).
 
