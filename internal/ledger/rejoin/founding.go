@@ -38,14 +38,16 @@ func (g *Gate) Founds(permit cluster.Permit, d Disk) bool {
 // If the disks were moved, or any brings a ledger along, most must hold it, or else its end may be on none of them.
 func (g *Gate) ReadyToFound(permit cluster.Permit, v View) bool {
 	written := func(p Peer) bool { return !p.last().Unwritten() }
+	mostHoldOne := v.most(v.Last.Index > 0, func(p Peer) bool { return p.last().Index > 0 })
 	switch {
 	case !v.allAnswered() || !g.poll.allDoubted() || g.Outdated():
 		return false
 	case permit == cluster.PermitMove:
-		return v.most(v.Last.Index > 0, func(p Peer) bool { return p.last().Index > 0 })
+		return mostHoldOne
+	case permit == cluster.PermitRekey && !mostHoldOne:
+		return false
 	}
-	blank := v.Last.Unwritten() && !slices.ContainsFunc(v.Peers, written)
-	return blank && permit != cluster.PermitRekey || v.most(!v.Last.Unwritten(), written)
+	return v.Last.Unwritten() && !slices.ContainsFunc(v.Peers, written) || v.most(!v.Last.Unwritten(), written)
 }
 
 // firstTerm returns the term in which a new ledger begins, from which it has its identity.
