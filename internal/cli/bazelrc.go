@@ -35,7 +35,7 @@ credential that you have now: then run it again.`,
 		Args: exactly(),
 		RunE: func(command *cobra.Command, _ []string) error {
 			return withClient(notesOf(command), func(farm *client.Client) error {
-				pass, err := farm.GatewayPass(command.Context())
+				pass, err := farm.SiteGatewayPass(command.Context())
 				if err != nil {
 					return orInterrupted(command.Context(), err)
 				}

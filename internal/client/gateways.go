@@ -34,6 +34,15 @@ type GatewayPass struct {
 
 // GatewayPass returns one that expires, and is revoked, with the client's present credential.
 func (c *Client) GatewayPass(ctx context.Context) (*GatewayPass, error) {
+	return c.gatewayPass(ctx, false)
+}
+
+// SiteGatewayPass is GatewayPass that also waits for the gateway of the user's site, for a choice that will last.
+func (c *Client) SiteGatewayPass(ctx context.Context) (*GatewayPass, error) {
+	return c.gatewayPass(ctx, c.site != "")
+}
+
+func (c *Client) gatewayPass(ctx context.Context, wantsSite bool) (*GatewayPass, error) {
 	key, err := c.credential.GatewayKey()
 	if err != nil {
 		return nil, err
@@ -41,12 +50,9 @@ func (c *Client) GatewayPass(ctx context.Context) (*GatewayPass, error) {
 	public, _ := x509.MarshalPKIXPublicKey(key.Public()) // it fails only for other types of key
 	var signed *wire.Certified
 	certify := func(ctx context.Context, conn *grpc.ClientConn) (err error) {
-		for began := time.Now(); err == nil; err = sleep(ctx, wire.OutlookInterval) {
-			signed, err = unary(ctx, wire.NewActionsClient(conn).Certify, &wire.CertifyRequest{Key: public, Site: c.site})
-			if err != nil || len(signed.GetGateways()) > 0 || time.Since(began) > gatewayWait {
-				break
-			}
-		}
+		signed, err = awaitGateways(ctx, wantsSite, func() (*wire.Certified, error) {
+			return unary(ctx, wire.NewActionsClient(conn).Certify, &wire.CertifyRequest{Key: public, Site: c.site})
+		})
 		return err
 	}
 	if err := c.unlessSilent(ctx, func(ctx context.Context) error { return c.do(ctx, certify) }); err != nil {
@@ -59,6 +65,23 @@ func (c *Client) GatewayPass(ctx context.Context) (*GatewayPass, error) {
 		Certificate: pemText("CERTIFICATE", signed.GetCertificate()),
 		Key:         privateKeyText(key), Gateways: inReach(ctx, signed.GetGateways()), Site: signed.GetSiteGateway(),
 	}, nil
+}
+
+// awaitGateways asks until the leader has heard from the gateways that are wanted, or gatewayWait is over.
+func awaitGateways(ctx context.Context, wantsSite bool, ask func() (*wire.Certified, error)) (*wire.Certified, error) {
+	for began := time.Now(); ; {
+		signed, err := ask()
+		heard := len(signed.GetGateways()) > 0
+		if wantsSite {
+			heard = slices.Contains(signed.GetGateways(), signed.GetSiteGateway())
+		}
+		if err != nil || heard || time.Since(began) > gatewayWait {
+			return signed, err
+		}
+		if err := sleep(ctx, wire.OutlookInterval); err != nil {
+			return nil, err
+		}
+	}
 }
 
 func pemText(kind string, der []byte) []byte {

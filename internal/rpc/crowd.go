@@ -80,6 +80,9 @@ func CheckRoom(node string, accepted net.Conn) error {
 	return nil
 }
 
+// HasRoom reports whether CheckRoom would pass a connection now.
+func HasRoom() bool { return openFiles() < eighths(callerEighths) }
+
 func noRoom(node string, peer trust.Identity) error {
 	return noteRefusal(peer, fmt.Errorf("%s has no room for more connections: raise its limit of %d open files",
 		node, eighths(8)))
