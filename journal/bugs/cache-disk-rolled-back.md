@@ -15,6 +15,8 @@ The probe that tells a node that its new incarnation is recorded has that tally.
 | Have schedulers remember the log's length at its last checkpoint | This was the first fix. It missed the last 4 s, and a restart of all schedulers. |
 | Tell the log's present length | Marks lengthen it without a sync, so a plain loss of power would pass for a rollback. |
 
-**Cost.** A number in each receipt, in protocol 9. A result, a finished build and a pin write a small row for each cache node that has written since the last. Builders of 0.8 pass no tally on.
+**Cost.** A number in each receipt, in protocol 9. A result, a finished build and a pin write a small row for each cache node that has written since the last.
+
+**Limit.** Builders of 0.8 pass no tally on, as a tester of the fix showed. Their entries are void once the cluster has protocol 9. `TestAResultOfTheLastReleasesBuilderLeavesATally` is marked as a limit.
 
 **Tests.** `TestNoEntryLapsesBesideASilentNodeAndADiskThatWasRolledBack` on real nodes, which lapses without the fix. `TestASchedulersTallyShowsADiskThatWasRolledBack` and `TestADiskThatWasRolledBackUnseenGivesNoGroundForALapse`.
