@@ -169,6 +169,12 @@ Those that are still open are the [known issues](../../docs/known-issues.md). De
 | [`install` ships a copy whose source went before the first build](install-ships-an-unknown-copy.md) | it is tried, and listed |
 | [A generator that cloned a local path could not be tried](clone-of-a-local-path.md) | git is made to copy |
 | [CMake and Meson took Debian for another system](steps-lacked-their-distribution.md) | Steps lacked `/etc/debian_version`. |
+| [CMake's findings about the compiler were never checked](old-compiler-of-cmake.md) | a try goes without them |
+| [`--redo` took away sources that CMake would not fetch again](redo-empties-fetched-sources.md) | they passed for leftovers |
+| [CMake's notes for Qt and its probes failed builds](cmakes-own-files-compared.md) | they were compared |
+| [`--redo` dropped a dependency that other variables had found](redo-drops-a-dependency.md) | listed, or refused by name |
+| [A regeneration's files passed for a fresh directory's](second-run-passes-for-a-first.md) | only a first run's cache was compared |
+| [`--redo` never mended a fetched file among the sources](redo-spares-a-fetched-source.md) | it is swapped after the run |
 | [A translated suite ran once more in order, though its tests shared nothing](suite-ran-in-order-needlessly.md) | a scheduler's copy of the ledger lagged |
 | [A translated project skipped the second of two copies to one place](translated-overlay.md) | sources of one name get different times |
 | [A translated `make` kept more kinds of old product](translated-make-missed-products.md) | generators, directories and git's patterns count |
@@ -267,7 +273,7 @@ Those that are still open are the [known issues](../../docs/known-issues.md). De
 | [A revoked name was listed as a scheduler](revoked-scheduler-is-listed.md) | It is listed before it shows a certificate |
 | [Tokens went by the leader's clock alone](tokens-by-one-clock.md) | They go by the ledger's stopwatch. |
 | [Nodes accepted each other's expired credentials](expired-nodes.md) | They expire by time that nodes have counted. |
-| [Clients and builders called a revoked node](calls-to-a-revoked-node.md) | They hear a scheduler first, if any answers. |
+| [Clients and builders called a revoked node](calls-to-a-revoked-node.md) | No cache is called before a scheduler has spoken |
 | [A renewal in a bucket handed rot on](renewal-hands-rot-on.md) | An object counted by its length. |
 | [An outage inside the bucket was taken for a loss](outage-taken-for-loss.md) | Unreadable is now a third answer. |
 | [An empty or wrong bucket passed for the right one](empty-bucket-passes.md) | A node knows its bucket by an anchor. |
@@ -328,6 +334,8 @@ Those that are still open are the [known issues](../../docs/known-issues.md). De
 | [A pin without a list kept full disks full](unlisted-pin-on-full-disks.md) | It is renewed by stamps alone until there is room |
 | [A cache node kept the entries of collected blobs in memory](cache-keeps-collected-entries.md) | A checkpoint lets them go |
 | [One restart of a majority in about 500 voids unused tokens](restarts-void-tokens.md) | Open. An overrule is told by the term alone |
+| [`go test -coverprofile` shares nothing](go-keeps-back-after-a-new-file.md) | Open. A new file cannot be told from a deleted source |
+| [A large pin's own copies keep a bucket past its quota](pins-copies-fill-a-bucket.md) | Open. Each renewal is a copy |
 
 ## Bugs in scheduling and reports
 

@@ -11,7 +11,7 @@ func TestARenewedBlobTakesItsRoomOnce(t *testing.T) {
 	testkit.KnownBug(t, "pins-copies-fill-a-bucket", "copies")
 	b := serve(t)
 	s, copies := open(t, b.settings), 0
-	ref, data := b.plant(s, 100, now-3)
+	ref, data := b.plant(s, 100, now-3, now-4) // the last is rotten, and is collected
 	if !keep(t, s, ref, now) || s.Collect(t.Context(), now-3) != nil {
 		t.Fatal("it was not renewed, or nothing was collected")
 	}
