@@ -216,5 +216,5 @@ and a decision that a later one has overturned is marked **superseded**.
 | [On 400 and 1,000 machines](scale.md) | The second version's aims for added wait, 1 s and 2 s, were met on 400 builders and missed on 1,000. Today's are stricter. |
 | [Beside Bazel with Buildbarn, and ninja](peers.md) | Quarry was 3.3 times as fast as Bazel on a cold build. Local ninja won on a chain of steps. |
 | [Making the simulator's rules strict again](stricter-simulation.md) | What the stricter rules found. |
-| [An hour's soak](soak.md) | All nodes levelled off but the gateway, whose bounded table was still filling. |
+| [An hour's soak](soak.md) | Every node levels off. |
 | [What the fixes since 0.8 cost](cost-of-the-fixes.md) | On the small Day, no wait that shows, and a little more of the builders' processors. |

@@ -602,6 +602,10 @@ Those that are still open are the [known issues](../../docs/known-issues.md). De
 | [Each difference wrote a build's failures again](differences-rewrite-failures.md) | A record is stored without its told failures |
 | [A shared step runs again if its owner ends during a failover](owner-ends-in-a-failover.md) | Open. A lease names one build. |
 | [A gateway's users could take all its descriptors](gateway-without-descriptors.md) | Its handshake keeps the last eighth, as a gate does |
+| [A stalled reader of a job's log defeated `--cancel-on-exit`](stalled-log-reader.md) | only the events' writes were bounded |
+| [After a renewal, a build uploaded keys that still worked](build-uploads-an-earlier-key.md) | keep hashes of earlier keys |
+| [A gateway that refused every new user said that it was ready](full-gateway-is-ready.md) | readiness ignored descriptors |
+| [In a failover, `bazelrc` passed over the office's gateway](bazelrc-in-a-failover.md) | it took the first that the leader heard |
 | [Go's cache mixed two compilers of one version](go-mixes-two-compilers.md) | the key has the toolchain's digest |
 | [Go failed without a credential](go-fails-without-a-credential.md) | it serves the local caches |
 | [A build uploaded a copy of its user's key](build-uploads-a-copy-of-the-key.md) | what is sent is searched for the key |
