@@ -1,6 +1,6 @@
 # What the fixes cost on the small Day
 
-The fixes between `da274770` (before) and `7118342b` (after) add no wait that three runs of each can show. Builders probably use 0.7 to 1 ms more CPU a step, and the peak scheduler memory is 16 MiB higher.
+Between `da274770` (before) and `96c191e2` (after), the builders' median CPU rose by 2.4 ms a step (21%), and the peak scheduler memory by 19 MiB. The median p99 of added wait rose by 54 ms, which three runs of each cannot tell from the host's noise. No run of a step was void.
 
 ## The method
 
@@ -10,34 +10,47 @@ The commits ran alternately, without a warm-up, on a virtual machine of 32 cores
 CGO_ENABLED=0 go build -o quarry ./cmd/quarry
 CGO_ENABLED=0 go build -o load ./tools/load
 CGO_ENABLED=0 go build -o faketool ./tools/faketool
-./load small-day --seed 5 --quarry $PWD/quarry --tool $PWD/faketool
+./load small-day --seed 5 --quarry $PWD/quarry --tool $PWD/faketool --keep
 ```
+
+`--keep` leaves the nodes' logs. Void runs are the lines in them with `running a step again`, `handing back a step` or `dropping a run`, those of the base build included.
 
 ## Every run
 
 Added wait is that of the 115 builds, out of 120, with at most 1,000 new steps. The columns from clients to "steps and all else" are CPU in ms a step. Host wait is how long the machine's processors waited for the host's, summed over the whole command.
 
-| run | commit | added p50, s | added p99, s | executions / distinct steps | clients | builders | caches | schedulers | steps and all else | peak scheduler memory, MiB | host wait, s |
-| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
-| 1 | before | 0.291 | 0.393 | 21,259 / 21,259 | 1.37 | 13.85 | 8.11 | 5.44 | 8.40 | 265 | 23 |
-| 2 | after | 0.326 | 0.608 | 21,259 / 21,259 | 1.39 | 13.84 | 6.56 | 5.38 | 6.46 | 284 | 268 |
-| 3 | before | 0.255 | 0.444 | 21,259 / 21,259 | 1.29 | 12.40 | 6.40 | 5.36 | 6.59 | 272 | 88 |
-| 4 | after | 0.246 | 0.325 | 21,259 / 21,259 | 1.27 | 13.12 | 6.46 | 5.44 | 6.29 | 281 | 24 |
-| 5 | before | 0.240 | 0.356 | 21,259 / 21,259 | 1.22 | 11.94 | 6.23 | 5.25 | 6.10 | 264 | 11 |
-| 6 | after | 0.253 | 0.347 | 21,259 / 21,259 | 1.26 | 12.99 | 6.41 | 5.48 | 6.42 | 278 | 18 |
-| median | before | 0.255 | 0.393 | | 1.29 | 12.40 | 6.40 | 5.36 | 6.59 | 265 | 23 |
-| median | after | 0.253 | 0.347 | | 1.27 | 13.12 | 6.46 | 5.44 | 6.42 | 281 | 24 |
+| run | commit | added p50, s | added p99, s | executions / distinct steps | void runs | clients | builders | caches | schedulers | steps and all else | peak scheduler memory, MiB | host wait, s |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | before | 0.255 | 0.355 | 21,259 / 21,259 | 0 | 1.29 | 12.71 | 7.41 | 5.01 | 8.38 | 273 | 8 |
+| 2 | after | 0.248 | 0.375 | 21,259 / 21,259 | 0 | 1.28 | 13.95 | 6.31 | 5.39 | 6.66 | 285 | 47 |
+| 3 | before | 0.224 | 0.321 | 21,259 / 21,259 | 0 | 1.16 | 11.54 | 5.92 | 5.15 | 6.14 | 263 | 22 |
+| 4 | after | 0.227 | 0.337 | 21,259 / 21,259 | 0 | 1.23 | 13.32 | 5.96 | 5.13 | 6.38 | 285 | 12 |
+| 5 | before | 0.224 | 0.317 | 21,259 / 21,259 | 0 | 1.18 | 11.54 | 5.96 | 5.01 | 5.87 | 266 | 8 |
+| 6 | after | 0.256 | 0.396 | 21,259 / 21,259 | 0 | 1.30 | 14.27 | 6.45 | 5.47 | 7.16 | 313 | 41 |
+| median | before | 0.224 | 0.321 | | 0 | 1.18 | 11.54 | 5.96 | 5.01 | 6.14 | 266 | 8 |
+| median | after | 0.248 | 0.375 | | 0 | 1.28 | 13.95 | 6.31 | 5.39 | 6.66 | 285 | 41 |
 
 ## What they show
 
 - No build was wrong, failed or unfinished, and executions equal distinct steps in every run.
-- The median p99 is lower after the fixes, but the ranges overlap, so this counts as no gain.
-- The builders' median CPU is 6% higher. That is inside the earlier commit's range, but only because of run 1. The last two pairs differ by 6% and 9%, and their cold base builds by 9% and 15% (17.47 to 19.06 and 16.74 to 19.24 ms a step). No profile was taken.
-- The peak scheduler memory is 6% higher, and the ranges do not overlap.
-- The other roles' medians differ by less than 2%.
+- The builders' median CPU is 21% higher, and the ranges do not overlap. Run 4, which had little host wait, is 15% above runs 3 and 5. The cold base build cost them 19.04 to 20.18 ms a step, against 17.72 and 17.37 in those two runs. No profile was taken.
+- The peak scheduler memory is 7% higher, and the ranges do not overlap.
+- The median p50 is 24 ms higher, and the median p99 54 ms (17%). The ranges overlap, but the p99 is higher in each pair, by 20, 16 and 79 ms, so a small cost is possible.
+- The other roles' medians are 6 to 8% higher, and their ranges overlap.
 
-## Two odd runs
+## Odd runs
 
-Run 1 was the first on a fresh machine. It took 208 s against 186 to 189 s for the others, and its base build cost the builders 39 ms a step against 17 to 19.
+Run 1 was the first on a fresh machine. It took 260 s against 240 to 245 s for the others, and its base build cost the builders 36 ms a step against 17 to 20.
 
-Run 2 has the worst p99 and by far the most host wait. The host is the likely cause, but the wait was not recorded over time, so that is unproven.
+Runs 2 and 6, both after the fixes, have the worst p99 and the most host wait. So the medians may overstate the cost, but the wait was not recorded over time, and that is unproven.
+
+## Part of the way
+
+The same comparison was made at `7118342b`, which has only the earlier fixes, on another machine of that kind. Void runs were not counted. These are its medians:
+
+| commit | added p50, s | added p99, s | builders, ms a step | peak scheduler memory, MiB | host wait, s |
+| --- | --- | --- | --- | --- | --- |
+| `da274770` | 0.255 | 0.393 | 12.40 | 265 | 23 |
+| `7118342b` | 0.253 | 0.347 | 13.12 | 281 | 24 |
+
+The builders then used 0.7 to 1 ms more a step, so the later fixes have probably added to that. The median p99 of `da274770` itself differs by 72 ms between the two measurements.
