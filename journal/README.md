@@ -217,4 +217,4 @@ and a decision that a later one has overturned is marked **superseded**.
 | [Beside Bazel with Buildbarn, and ninja](peers.md) | Quarry was 3.3 times as fast as Bazel on a cold build. Local ninja won on a chain of steps. |
 | [Making the simulator's rules strict again](stricter-simulation.md) | What the stricter rules found. |
 | [An hour's soak](soak.md) | Every node levels off. |
-| [What the fixes since 0.8 cost](cost-of-the-fixes.md) | On the small Day, no wait that shows, and a little more of the builders' processors. |
+| [What the fixes since 0.8 cost](cost-of-the-fixes.md) | On the small Day, a fifth more of the builders' CPU, perhaps a little more wait, and no void runs. |
