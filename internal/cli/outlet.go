@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"os/signal"
@@ -17,14 +18,16 @@ type interruptKey struct{}
 
 // interruptible returns the context of a whole command, which interrupt ends.
 func interruptible(ctx context.Context) (context.Context, context.CancelFunc) {
-	ctx, cancel := context.WithCancel(ctx)
-	return context.WithValue(ctx, interruptKey{}, cancel), cancel
+	ctx, cancel := context.WithCancelCause(ctx)
+	return context.WithValue(ctx, interruptKey{}, cancel), func() { cancel(nil) }
 }
 
 // interrupt does to a command what SIGINT would.
-func interrupt(ctx context.Context) {
-	if cancel, ok := ctx.Value(interruptKey{}).(context.CancelFunc); ok {
-		cancel()
+func interrupt(ctx context.Context) { interruptFor(ctx, nil) }
+
+func interruptFor(ctx context.Context, cause error) {
+	if cancel, ok := ctx.Value(interruptKey{}).(context.CancelCauseFunc); ok {
+		cancel(cause)
 	}
 }
 
@@ -37,8 +40,8 @@ func heedHangUp(ctx context.Context) {
 	signal.Notify(hangUps, syscall.SIGHUP)
 	go func() {
 		select {
-		case <-hangUps:
-			interrupt(ctx)
+		case <-hangUps: // ninja's commands get the signal that the cause begins with
+			interruptFor(ctx, fmt.Errorf("%v: %w", syscall.SIGHUP, context.Canceled))
 		case <-ctx.Done():
 		}
 	}()

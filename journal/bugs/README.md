@@ -336,6 +336,8 @@ Those that are still open are the [known issues](../../docs/known-issues.md). De
 | [One restart of a majority in about 500 voids unused tokens](restarts-void-tokens.md) | Open. An overrule is told by the term alone |
 | [`go test -coverprofile` shares nothing](go-keeps-back-after-a-new-file.md) | Open. A new file cannot be told from a deleted source |
 | [A large pin's own copies keep a bucket past its quota](pins-copies-fill-a-bucket.md) | Open. Each renewal is a copy |
+| [A cache node overwrote an operator's file named `ballast`](ballast-replaces-a-file.md) | Its own is `.quarry-ballast` |
+| [ninja's commands got SIGTERM after a hang-up](hang-up-passed-on-as-term.md) | The interrupt keeps its cause |
 
 ## Bugs in scheduling and reports
 

@@ -12,7 +12,7 @@ import (
 // but another program may take it. So a file holds that room, and is deleted once the disk has no other.
 
 const (
-	ballastName  = "ballast"
+	ballastName  = ".quarry-ballast"
 	leastBallast = 1 << 20
 	// ballastStamps is how often each blob may be stamped before the horizon passes what is stored now.
 	ballastStamps = 3
