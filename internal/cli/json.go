@@ -54,6 +54,8 @@ type stepJSON struct {
 	Reports     outputsJSON `json:"reports,omitzero"`
 	ReportsLost bool        `json:"reports_lost,omitzero"`
 
+	ReportsUnavailable bool `json:"reports_unavailable,omitzero"`
+
 	LostOutputs    outputsJSON `json:"lost_outputs,omitempty"`
 	MaybeUnreached bool        `json:"maybe_unreached,omitzero"`
 }

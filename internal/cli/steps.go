@@ -26,14 +26,21 @@ func newStepsCommand() *cobra.Command {
 			}
 			if c.json {
 				lost, err := farm.LostBlobs(ctx, steps)
+				reports, unread := farm.PeekAtReports(ctx, steps)
 				if ctx.Err() != nil {
 					return context.Cause(ctx)
 				} else if err != nil || slices.ContainsFunc(steps, func(s client.Step) bool { return s.Unproved }) {
 					c.notef("quarry: the cache has not said which logs and outputs it still has, so some that are listed may be gone")
 				}
-				reports := farm.PeekAtReports(ctx, steps)
+				if unread != nil {
+					c.notef("quarry: the cache has not given all reports in time: ask again for those that are unavailable")
+				}
 				for _, s := range steps {
-					c.printJSON(toStepJSON(s, lost, reports))
+					line := toStepJSON(s, lost, reports)
+					if unread != nil {
+						line.ReportsLost, line.ReportsUnavailable = false, line.ReportsLost
+					}
+					c.printJSON(line)
 				}
 				return nil
 			}

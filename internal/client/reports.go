@@ -22,11 +22,15 @@ import (
 type Reports map[content.Ref][]content.Entry
 
 // PeekAtReports is for a listing, and so does not wait long for the cache. It leaves out those that it cannot get.
-func (c *Client) PeekAtReports(ctx context.Context, steps []Step) Reports {
+// Without an error, those are proved gone.
+func (c *Client) PeekAtReports(ctx context.Context, steps []Step) (Reports, error) {
 	ctx, cancel := context.WithTimeout(ctx, lostPatience+time.Duration(len(steps))*time.Millisecond)
 	defer cancel()
-	reports, _ := c.listReports(ctx, steps)
-	return reports
+	reports, err := c.listReports(ctx, steps)
+	if _, gone := errors.AsType[*content.MissingError](err); gone {
+		err = nil
+	}
+	return reports, err
 }
 
 func (c *Client) listReports(ctx context.Context, steps []Step) (Reports, error) {

@@ -14,7 +14,7 @@ const buildsPerPage = 1000
 // Builds implements wire.InsightServer.
 func (s *scheduler) Builds(ctx context.Context, request *wire.BuildsRequest) (*wire.BuildsPage, error) {
 	page := &wire.BuildsPage{}
-	return page, s.lead(ctx, func(ctx context.Context, t *term) (err error) {
+	return page, s.answer(ctx, func(ctx context.Context, t *term) (err error) {
 		if request.GetId() != "" {
 			summary, _, err := t.findWhole(ctx, request.GetId())
 			if page.Builds = []*wire.BuildSummary{summary}; err != nil || summary.GetState() != wire.StateSucceeded {

@@ -50,7 +50,7 @@ type searched struct {
 // Compare implements wire.InsightServer.
 func (s *scheduler) Compare(ctx context.Context, request *wire.CompareRequest) (*wire.Comparison, error) {
 	answer := &wire.Comparison{}
-	return answer, s.lead(ctx, func(ctx context.Context, t *term) error {
+	return answer, s.answer(ctx, func(ctx context.Context, t *term) error {
 		record, found, err := t.resolve(ctx, request.GetStep(), stepSearch{})
 		if err != nil {
 			return err

@@ -58,7 +58,7 @@ type logReader struct {
 
 // Log implements wire.InsightServer.
 func (s *scheduler) Log(request *wire.LogRequest, stream wire.Insight_LogServer) error {
-	return s.lead(stream.Context(), func(ctx context.Context, t *term) error {
+	return s.answer(stream.Context(), func(ctx context.Context, t *term) error {
 		r := &logReader{term: t, request: request, stream: stream, attempt: request.GetAttempt(), offset: request.GetOffset()}
 		for {
 			if done, err := r.advance(ctx); done || err != nil {

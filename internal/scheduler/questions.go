@@ -12,6 +12,16 @@ import (
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
+// answer is lead for a question about builds. A leader that is cut off may have a successor, under whom they went on.
+func (s *scheduler) answer(ctx context.Context, question func(context.Context, *term) error) error {
+	return s.lead(ctx, func(ctx context.Context, t *term) error {
+		if err := t.ledger.Leads(ctx); err != nil {
+			return err
+		}
+		return question(ctx, t)
+	})
+}
+
 // query lends question the view of a build, as far as that has come. It may call it again: see Shard.Query.
 func (s *scheduler) query(ctx context.Context, record *wire.Build, question func(*query.View) error) error {
 	if err := s.queries.Acquire(ctx, 1); err != nil {

@@ -16,7 +16,7 @@ import (
 
 // Resolve implements wire.InsightServer.
 func (s *scheduler) Resolve(ctx context.Context, request *wire.StepRequest) (answer *wire.ResolvedStep, err error) {
-	err = s.lead(ctx, func(ctx context.Context, t *term) error {
+	err = s.answer(ctx, func(ctx context.Context, t *term) error {
 		record, found, err := t.resolve(ctx, request, stepSearch{})
 		if err != nil && request.GetForImage() { // as for a pinned build that no longer fits in memory
 			if listed, stored, _ := t.resolve(ctx, request, stepSearch{forLog: true}); stored != nil && stored.Inputs != nil {

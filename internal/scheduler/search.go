@@ -16,7 +16,7 @@ const stepsPerSearch = 100
 // Search implements wire.InsightServer.
 func (s *scheduler) Search(ctx context.Context, request *wire.SearchRequest) (*wire.SearchResult, error) {
 	result := &wire.SearchResult{}
-	return result, s.lead(ctx, func(ctx context.Context, t *term) error {
+	return result, s.answer(ctx, func(ctx context.Context, t *term) error {
 		parts, err := t.findParts(ctx, request.GetBuild())
 		for i := len(parts) - 1; i >= 0 && err == nil; i-- {
 			err = t.searchIn(ctx, parts[i].GetId(), request, result)

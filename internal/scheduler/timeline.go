@@ -84,7 +84,7 @@ func (t *term) storeTimings(ctx context.Context, record *wire.Build, ended *ende
 // Timeline implements wire.InsightServer.
 func (s *scheduler) Timeline(call context.Context, request *wire.TimelineRequest) (*wire.BuildTimeline, error) {
 	var answer *wire.BuildTimeline
-	err := s.lead(call, func(ctx context.Context, t *term) error {
+	err := s.answer(call, func(ctx context.Context, t *term) error {
 		sum, parts, err := t.findWhole(ctx, request.GetBuild())
 		if err != nil {
 			return err

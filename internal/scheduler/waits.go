@@ -12,7 +12,7 @@ const failuresShown = 20
 
 // Waits implements wire.InsightServer.
 func (s *scheduler) Waits(ctx context.Context, request *wire.WaitsRequest) (answer *wire.BuildWaits, err error) {
-	err = s.lead(ctx, func(ctx context.Context, t *term) error {
+	err = s.answer(ctx, func(ctx context.Context, t *term) error {
 		sum, parts, err := t.findWhole(ctx, request.GetBuild())
 		if err != nil {
 			return err

@@ -56,9 +56,10 @@ func (t *term) watch(ctx context.Context, id string, ticks <-chan time.Time, tic
 func (s *scheduler) Watch(request *wire.WatchRequest, stream wire.Scheduler_WatchServer) error {
 	return s.lead(stream.Context(), func(ctx context.Context, t *term) error {
 		if !request.GetPart() {
-			if result, err := t.resultOfWhole(ctx, request.GetId()); err != nil {
-				return err
-			} else if result != nil {
+			if result, err := t.resultOfWhole(ctx, request.GetId()); err != nil || result != nil {
+				if err := cmp.Or(t.ledger.Confirm(ctx), err); err != nil {
+					return err
+				}
 				return stream.Send(&wire.BuildUpdate{Progress: result.GetProgress(), Result: result})
 			}
 		}

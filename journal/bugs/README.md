@@ -442,6 +442,8 @@ Those that are still open are the [known issues](../../docs/known-issues.md). De
 | [Steps got backups though no builder was at fault](needless-backups.md) | A few votes, or one stall, made a straggler. |
 | [Beside a very large build, a failover left steps that nothing could stop](adopted-steps-without-an-owner.md) | A lease now names a build. |
 | [Pacing cost a batch build its turn, and its tenth](pacing-cost-a-turn.md) | No slack while slots are contested. |
+| [A deposed leader denied a step that `steps` had listed](answers-of-a-deposed-leader.md) | insight asked no majority |
+| [`steps` called reports lost when the cache was only silent](silent-reports-called-lost.md) | an error was dropped |
 
 ## Bugs in commands and tests
 

@@ -3,6 +3,7 @@ package e2e_test
 import (
 	"fmt"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/quarrylabs/quarry/test/harness"
@@ -196,4 +197,23 @@ func TestReportsRemoveNothingThatNoCommandWrote(t *testing.T) {
 	for _, file := range mine {
 		equal(t, file, w.Read(file), "mine")
 	}
+}
+
+func TestReportsOnSilentCacheNodesAreNotCalledLost(t *testing.T) {
+	t.Parallel()
+	c := harness.Up(t, "--builders=1", "--schedulers=3")
+	w := c.Workspace(t)
+	id := w.Build(w.WriteRecipe("build.json", suite(steps{"test": testStep("echo passed > more")}))).ID
+	w.Steps(id) // the leader now knows the recipe
+	for _, node := range c.Role("cache") {
+		node.Signal(t, syscall.SIGSTOP)
+	}
+	silent := w.JSON(0, "steps", id).Stdout
+	for _, node := range c.Role("cache") {
+		node.Signal(t, syscall.SIGCONT)
+	}
+	if strings.Contains(silent, "reports_lost") || !strings.Contains(silent, `"reports_unavailable":true`) {
+		t.Errorf("while the cache was silent: %s", silent)
+	}
+	harness.Await(t, "the reports to be listed again", func() bool { return len(w.Steps(id)[0].Reports) == 1 })
 }
