@@ -74,10 +74,13 @@ func (t *term) stepsOf(ctx context.Context, record *wire.Build) (iter.Seq[*wire.
 	if err := t.correct(ctx, record, lines); err != nil || toStore == nil {
 		return toStepLines(lines), err
 	}
-	if record, err = t.storeListing(ctx, record, lines, toStore); err != nil {
+	listed, err := t.storeListing(ctx, record, lines, toStore)
+	if errors.Is(err, errNoStamps) && record.State() == wire.StateSucceeded {
+		return toStepLines(lines), nil // it has kept all of that, and nothing comes back into a cache that takes no writes
+	} else if err != nil {
 		return nil, err
 	}
-	return t.stepsOf(ctx, record) // another's list may have come first
+	return t.stepsOf(ctx, listed) // another's list may have come first
 }
 
 // correct makes the lines of a finished build say what its own runs came to.

@@ -338,6 +338,7 @@ Those that are still open are the [known issues](../../docs/known-issues.md). De
 | [A large pin's own copies keep a bucket past its quota](pins-copies-fill-a-bucket.md) | Open. Each renewal is a copy |
 | [A cache node overwrote an operator's file named `ballast`](ballast-replaces-a-file.md) | Its own is `.quarry-ballast` |
 | [ninja's commands got SIGTERM after a hang-up](hang-up-passed-on-as-term.md) | The interrupt keeps its cause |
+| [A pinned directory that the bucket cannot read stops collection](unreadable-pin-stops-collection.md) | open |
 
 ## Bugs in scheduling and reports
 
@@ -444,6 +445,7 @@ Those that are still open are the [known issues](../../docs/known-issues.md). De
 | [Pacing cost a batch build its turn, and its tenth](pacing-cost-a-turn.md) | No slack while slots are contested. |
 | [A deposed leader denied a step that `steps` had listed](answers-of-a-deposed-leader.md) | insight asked no majority |
 | [`steps` called reports lost when the cache was only silent](silent-reports-called-lost.md) | an error was dropped |
+| [A successful build could not be listed while the cache was full](queries-need-room.md) | its list had to be stored first |
 
 ## Bugs in commands and tests
 
