@@ -33,7 +33,7 @@ func (s *Sandbox) CanOverlay() bool { return !s.diskOnly || s.fuse != nil }
 // That one takes /dev/fuse.
 func (s *Sandbox) NewSpace(onDisk bool) (*Space, error) {
 	if onDisk || s.diskOnly {
-		return s.newVolume()
+		return s.newVolume(false)
 	}
 	return s.inMemory(false, nil)
 }
@@ -41,10 +41,13 @@ func (s *Sandbox) NewSpace(onDisk bool) (*Space, error) {
 // NewPlainSpace is NewSpace for a run with no Lower, which can be in memory on any kernel.
 func (s *Sandbox) NewPlainSpace(onDisk bool) (*Space, error) {
 	if onDisk {
-		return s.newVolume()
+		return s.newVolume(false)
 	}
 	return s.NewSpaceBy(nil)
 }
+
+// NewUncachedSpace returns one on disk, for a step whose last gave volume.ErrCached.
+func (s *Sandbox) NewUncachedSpace() (*Space, error) { return s.newVolume(true) }
 
 // NewSpaceBy is NewPlainSpace in memory, in the idle cell whose Attic has the label that ranks highest.
 func (s *Sandbox) NewSpaceBy(rank func(label any) int) (*Space, error) { return s.inMemory(true, rank) }
@@ -70,9 +73,12 @@ func (s *Sandbox) inMemory(plain bool, rank func(label any) int) (*Space, error)
 }
 
 // newVolume has so much room that a step is ended for its limit before a write or an inode is refused.
-func (s *Sandbox) newVolume() (*Space, error) {
+func (s *Sandbox) newVolume(uncached bool) (*Space, error) {
 	const spare, largest = 64 << 30, 15 << 40
-	v, err := volume.New(s.config.Dir, min(4*min(s.config.Limits.DiskBytes, largest)+spare, largest), s.config.Guarded)
+	v, err := volume.New(s.config.Dir, volume.Options{
+		Bytes:  min(4*min(s.config.Limits.DiskBytes, largest)+spare, largest),
+		AsRoot: s.config.Guarded, Uncached: uncached,
+	})
 	if err != nil {
 		return nil, err
 	}

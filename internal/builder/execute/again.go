@@ -13,6 +13,7 @@ import (
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/sandbox"
 	"github.com/quarrylabs/quarry/internal/sandbox/tracer"
+	"github.com/quarrylabs/quarry/internal/sandbox/volume"
 	"github.com/quarrylabs/quarry/internal/sandbox/waits"
 	"github.com/quarrylabs/quarry/internal/step"
 )
@@ -45,7 +46,7 @@ const mostMisleadings = 2
 // A way is how a run differs from a step's first. Each field rules out or counts the error that set it, so the runs
 // end.
 type way struct {
-	onDisk, copied, stalled, checked, unobserved, unheld, apart, shielded bool
+	onDisk, uncached, copied, stalled, checked, unobserved, unheld, apart, shielded bool
 
 	elsewhere bool // it is only compared: see elsewhere.go
 
@@ -64,6 +65,8 @@ func (w *way) learn(a *Attempt, err error) bool {
 	switch {
 	case errors.Is(err, errOutgrew):
 		w.onDisk = true
+	case errors.Is(err, volume.ErrCached):
+		w.uncached = true
 	case errors.Is(err, views.ErrStalled) && !w.checked:
 		w.stalled, w.checked = true, !a.habitual // without a habit, only damage makes a read wait
 	case errors.Is(err, errSwarmed):

@@ -298,7 +298,7 @@ func (a *Attempt) prepare(ctx context.Context, task *step.Task, command *step.Co
 	a.root.find(inputs, command)
 	request := staging.Request{
 		Inputs: inputs.Root, Parents: parents, Checked: a.way.checked, Held: a.way.elsewhere,
-		Movable: a.executor.config.Guarded && a.workspace == nil,
+		Movable: a.executor.config.Guarded && a.workspace == nil, Uncached: a.way.uncached,
 		Overlay: a.workspace != nil, Copied: a.way.copied, Raised: a.way.raised, OnDisk: a.way.onDisk,
 	}
 	if !a.way.stalled {

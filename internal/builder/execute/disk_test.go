@@ -63,12 +63,38 @@ func TestDeepInputsThatAreTooLargeForMemoryNeedNoTools(t *testing.T) {
 	}
 }
 
+// truncations prints whether each kind moves the time of each kind of file.
+const truncations = `for text, size in (b"", 0), (b"", 5), (b"x", 1), (b"x", 1 << 20), (b"x" * 8192, 8192):
+ for cut in (lambda: os.truncate("f", size), lambda: os.truncate(f, size), lambda: os.truncate("f", size + 1),
+   lambda: open("f", "w").close()):
+  f = os.open("f", os.O_CREAT | 2); os.write(f, text); os.truncate(f, size); os.utime(f, (5, 5))
+  cut(); print(os.stat(f).st_mtime == 5, os.stat(f).st_size); os.remove("f")
+os.truncate("a", 3); print(os.stat("a").st_mtime == os.stat("b").st_mtime)`
+
 func TestTruncatingToTheSameSizeMovesTheTimeOnDiskToo(t *testing.T) {
-	testkit.KnownBug(t, "order-on-disk", "on disk the time was kept")
+	testkit.Need(t, "python3")
+	for _, m := range []mode{guarded, unguarded} {
+		t.Run(string(m), func(t *testing.T) {
+			r, command := m.newRig(t, 1<<30), shell(python(truncations)+" >out", "out")
+			for _, inputs := range []files{thresholdInputs(), overlaid(thresholdInputs())} {
+				r.onDisk = false
+				want := r.text(command, r.mounts(inputs)...)
+				r.onDisk = true
+				if got := r.text(command, r.mounts(inputs)...); got != want {
+					t.Errorf("got %q, want %q", got, want)
+				}
+			}
+		})
+	}
+}
+
+func TestOrdinaryTruncationsOnDiskTakeOneRun(t *testing.T) {
 	r := guarded.newRig(t, 1<<30)
-	command := shell(`echo >f; touch -d @5 f; perl -e 'truncate "f", 1; print +(stat "f")[9] == 5' >out`, "out")
-	inMemory := r.text(command)
-	if r.useDisk(); r.text(command) != inMemory {
-		t.Error("on disk the time was kept")
+	r.useDisk()
+	const script = `echo >>a; : >e; : >e; echo >f; truncate -s1 f; perl -e 'truncate "f", 2; truncate "e", 0'`
+	for _, observed := range []bool{false, true} {
+		if runs := r.runsOf(script, observed); runs != 1 {
+			t.Errorf("observed %v: it ran %d times", observed, runs)
+		}
 	}
 }

@@ -59,11 +59,12 @@ type Request struct {
 	Root *trees.Tree // nil, which needs a builder without FUSE, is the machine's own system
 	Host views.Host  // has those of Root's files that the cache does not
 
-	Overlay bool        // even small inputs lie below one, so that Upper holds only Parents and what the step writes
-	Copied  bool        // even large inputs lie below none
-	Raised  *trees.Tree // if set, the part of the inputs below an overlay that is copied to Upper too
-	Movable bool        // the overlay can rename directories, and must not refuse one for its depth
-	OnDisk  bool        // Upper is not in memory
+	Overlay  bool        // even small inputs lie below one, so that Upper holds only Parents and what the step writes
+	Copied   bool        // even large inputs lie below none
+	Raised   *trees.Tree // if set, the part of the inputs below an overlay that is copied to Upper too
+	Movable  bool        // the overlay can rename directories, and must not refuse one for its depth
+	OnDisk   bool        // Upper is not in memory
+	Uncached bool        // nor are its writes
 }
 
 // New returns a Stager.
@@ -144,6 +145,8 @@ func (s *Stager) fill(st *Stage, r Request) (err error) {
 	switch {
 	case s.Views == nil && (r.OnDisk || room(copies) > s.Sandbox.Limits().MemoryBytes):
 		err = errNoFuse
+	case r.Uncached:
+		st.Space, err = s.Sandbox.NewUncachedSpace()
 	case r.OnDisk || s.Views != nil && large && room(copies) > s.mostInMemory():
 		st.Space, err = s.Sandbox.NewSpace(true)
 	case st.lower != sandbox.Dir{}:

@@ -43,8 +43,9 @@ type link struct {
 type files struct {
 	fuse.RawFileSystem
 	*blocks
-	server *fuse.Server
-	order  order
+	server   *fuse.Server
+	order    order
+	uncached bool
 
 	mutex  sync.Mutex
 	nodes  map[uint64]*node
@@ -213,8 +214,8 @@ func (f *files) SetAttr(_ cancel, in *fuse.SetAttrIn, out *fuse.AttrOut) fuse.St
 	if gid, ok := in.GetGID(); ok {
 		n.Gid = gid
 	}
-	if size, ok := in.GetSize(); ok {
-		f.resize(n, size)
+	if in.Valid&fuse.FATTR_SIZE != 0 {
+		f.truncate(n, in)
 	}
 	if in.Valid&fuse.FATTR_ATIME_NOW != 0 {
 		n.SetTimes(now(), nil, nil)

@@ -19,7 +19,7 @@ const (
 
 // Main serves a Volume and exits, if this process was started for that. Otherwise it returns.
 func Main() {
-	if len(os.Args) != 2 || os.Args[0] != serverName {
+	if len(os.Args) != 3 || os.Args[0] != serverName {
 		return
 	}
 	b := &blocks{backing: os.NewFile(backingFD, "a volume"), sums: map[uint64]*[blocksInPage]uint32{}}
@@ -29,17 +29,20 @@ func Main() {
 	order, err := learnOrder()
 	endOn(err)
 	system, options := newFiles(b, order), os.Args[1]
+	// Without either of the last two, each small write would wait for the server.
+	wanted := uint64(fuse.CAP_DONT_MASK | fuse.CAP_WRITEBACK_CACHE | fuse.CAP_HANDLE_KILLPRIV_V2)
+	if system.uncached = os.Args[2] == "true"; system.uncached {
+		wanted = wanted&^fuse.CAP_WRITEBACK_CACHE | fuse.CAP_ATOMIC_O_TRUNC
+	}
 	connection, err := unix.Open("/dev/fuse", unix.O_RDWR, 0)
 	endOn(os.NewSyscallError("open /dev/fuse", err))
 	mount, err := Mount("fuse", fmt.Sprint(options, ",user_id=0,group_id=0,fd=", connection))
 	endOn(err)
 	server, err := fuse.NewServer(exposed{system, connection}, fmt.Sprint("/dev/fd/", connection), &fuse.MountOptions{
 		MaxWrite: 1 << 20, DisableSplice: true, DisableReadDirPlus: true,
-		ExplicitDataCacheControl: true, DisabledCapabilities: fuse.CAP_PASSTHROUGH | fuse.CAP_ATOMIC_O_TRUNC,
-		EnableAcl: true,
-		// Without either of the last two, each small write would wait for the server.
-		ExtraCapabilities: fuse.CAP_DONT_MASK | fuse.CAP_WRITEBACK_CACHE | fuse.CAP_HANDLE_KILLPRIV_V2,
-		Logger:            log.New(io.Discard, "", 0), PanicHandler: func(cause any) fuse.Status { panic(cause) },
+		ExplicitDataCacheControl: true, DisabledCapabilities: fuse.CAP_PASSTHROUGH | fuse.CAP_ATOMIC_O_TRUNC&^wanted,
+		EnableAcl: true, ExtraCapabilities: wanted,
+		Logger: log.New(io.Discard, "", 0), PanicHandler: func(cause any) fuse.Status { panic(cause) },
 	})
 	endOn(err)
 	endOn(unix.Sendmsg(socketFD, []byte{0}, unix.UnixRights(int(mount.Fd())), nil, 0))

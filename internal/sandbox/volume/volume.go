@@ -15,6 +15,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"strconv"
 	"strings"
 	"syscall"
 
@@ -30,22 +31,29 @@ type Volume struct {
 	reason error // read only after ended
 }
 
-// New makes a Volume of that size on the disk of dir.
-func New(dir string, size int64, asRoot bool) (*Volume, error) {
+// Options describe a Volume.
+type Options struct {
+	Bytes    int64
+	AsRoot   bool
+	Uncached bool // each write waits for the server, which is slow. See ErrCached
+}
+
+// New makes a Volume on the disk of dir.
+func New(dir string, o Options) (*Volume, error) {
 	v := &Volume{ended: make(chan struct{})}
-	if err := v.serve(dir, size, asRoot); err != nil {
+	if err := v.serve(dir, o); err != nil {
 		return nil, err
 	}
 	return v, nil
 }
 
-func (v *Volume) serve(dir string, size int64, asRoot bool) error {
+func (v *Volume) serve(dir string, o Options) error {
 	backing, err := os.CreateTemp(dir, "volume") // not every file system has O_TMPFILE
 	if err != nil {
 		return err
 	}
 	defer backing.Close()
-	if err := errors.Join(os.Remove(backing.Name()), backing.Truncate(size/blockBytes*blockBytes)); err != nil {
+	if err := errors.Join(os.Remove(backing.Name()), backing.Truncate(o.Bytes/blockBytes*blockBytes)); err != nil {
 		return err
 	}
 	pair, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
@@ -56,11 +64,11 @@ func (v *Volume) serve(dir string, size int64, asRoot bool) error {
 	said, theirs, attributes := new(bytes.Buffer), os.NewFile(uintptr(pair[1]), "socket"), new(syscall.SysProcAttr)
 	const options = "rootmode=40000,default_permissions"
 	server := &exec.Cmd{
-		Path: "/proc/self/exe", Args: []string{serverName, options + ",allow_other"},
+		Path: "/proc/self/exe", Args: []string{serverName, options + ",allow_other", strconv.FormatBool(o.Uncached)},
 		ExtraFiles: []*os.File{theirs, backing},
 		Env:        []string{"GOMAXPROCS=2", "GORACE=atexit_sleep_ms=0"}, Stderr: said, SysProcAttr: attributes,
 	}
-	if attributes.Setpgid = true; !asRoot {
+	if attributes.Setpgid = true; !o.AsRoot {
 		// In a user namespace, allow_other would shut out the builder and its steps, which have this user.
 		server.Args[1], attributes.Cloneflags = options, unix.CLONE_NEWUSER|unix.CLONE_NEWNS
 		attributes.UidMappings = []syscall.SysProcIDMap{{HostID: os.Geteuid(), Size: 1}}
@@ -71,6 +79,9 @@ func (v *Volume) serve(dir string, size int64, asRoot bool) error {
 	}
 	go func() {
 		v.reason = errors.Join(server.Wait(), errors.New(strings.TrimSpace(said.String())))
+		if server.ProcessState.ExitCode() == cachedCode {
+			v.reason = ErrCached
+		}
 		close(v.ended)
 	}()
 	rights := make([]byte, unix.CmsgSpace(4))

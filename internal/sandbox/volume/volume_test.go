@@ -33,7 +33,9 @@ func open(t *testing.T) (v *Volume, backing string) {
 	disk, err := Mount("tmpfs", "size=64m")
 	if err == nil {
 		t.Cleanup(func() { must(t, disk.Close()) })
-		v, err = New(pathOf(disk), 1<<40, strings.HasSuffix(t.Name(), forRoot))
+		v, err = New(pathOf(disk), Options{
+			Bytes: 1 << 40, AsRoot: strings.HasSuffix(t.Name(), forRoot), Uncached: strings.Contains(t.Name(), uncached),
+		})
 	}
 	if errors.Is(err, os.ErrPermission) || errors.Is(err, os.ErrNotExist) {
 		t.Skip(err)
@@ -118,11 +120,13 @@ func TestAWriteThatTheDiskRefusesEndsTheVolume(t *testing.T) {
 	})
 }
 
-const forRoot, forUsers = "root", "user"
+const forRoot, forUsers, uncached = "root", "user", "uncached-"
 
 func ofEachKind(t *testing.T, test func(*testing.T)) {
 	t.Run(forRoot, test)
 	t.Run(forUsers, test)
+	t.Run(uncached+forRoot, test)
+	t.Run(uncached+forUsers, test)
 }
 
 func TestAVolumeBehavesAsTheMachinesOwnDiskDoes(t *testing.T) {
