@@ -24,6 +24,9 @@ var fixedLimits = []struct {
 // MostFiles is the highest limit on open files that a step gets: systemd's default.
 const MostFiles = 512 << 10
 
+// UsualFiles returns the soft limit on open files with which each step starts.
+func (s *Sandbox) UsualFiles() uint64 { return min(MostFiles, s.files.Max) - 1 }
+
 func fixLimits(guarded bool) error {
 	if guarded { // all steps share one user, and nothing counts the forks that this limit refuses it
 		var limit unix.Rlimit

@@ -27,6 +27,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/quarrylabs/quarry/internal/sandbox/intruders"
 	"github.com/quarrylabs/quarry/internal/sandbox/tracer"
 	"github.com/quarrylabs/quarry/internal/sandbox/waits"
@@ -47,6 +49,7 @@ var (
 type Sandbox struct {
 	config   settings
 	traits   string
+	files    unix.Rlimit          // on open ones, as the supervisor inherited it
 	diskOnly bool                 // no Space can be in memory
 	counter  *intruders.Counter   // nil unless guarded
 	exits    *intruders.Connector // nil if guarded, or if the kernel refuses
@@ -97,6 +100,9 @@ func (s *Sandbox) configure(config Config) (err error) {
 	}
 	if err := errors.Join(CheckHidden(config.Dir, config.System), checkOvercommit()); err != nil {
 		return err
+	}
+	if err := unix.Getrlimit(unix.RLIMIT_NOFILE, &s.files); err != nil {
+		return os.NewSyscallError("getrlimit", err)
 	}
 	if config.Limits, err = config.Limits.withDefaults(config.Dir); err != nil {
 		return err

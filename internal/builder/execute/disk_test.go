@@ -26,6 +26,7 @@ func TestAStepSeesOnDiskWhatItSeesInMemory(t *testing.T) {
 				"a default":  "mkdir e; setfacl -dm u:1000:rwx,o::rwx e; mkdir e/f; touch e/g; getfacl -R e" + list,
 				"no name":    python(`f = os.open(".", os.O_TMPFILE | 2); os.write(f, b"x"); print(os.pread(f, 9, 0))`),
 				"a hole":     python(dirtyHole),
+				"attributes": python(oddAttributes),
 			} {
 				for _, inputs := range []files{thresholdInputs(), overlaid(thresholdInputs())} {
 					r.onDisk = false
@@ -44,6 +45,9 @@ func TestAStepSeesOnDiskWhatItSeesInMemory(t *testing.T) {
 		})
 	}
 }
+
+const oddAttributes = `for name in b"system.nfs4_acl", b"other.x", b"user", b"security.x":
+ for call in libc.getxattr, libc.removexattr: call(b".", name, 0, 0); libc.dprintf(1, b"%m, ")`
 
 // dirtyHole asks for the data of a file whose only bytes are still in a mapping.
 const dirtyHole = `f = os.open("f", os.O_CREAT | 2); os.truncate(f, 1 << 23); m = mmap.mmap(f, 0); m[70000] = 1

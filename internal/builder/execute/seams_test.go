@@ -15,8 +15,11 @@ func TestWhatAnOverlayRefusesInSilenceWorksWithLargeInputs(t *testing.T) {
  f = os.open("a", 0)
  try: os.copy_file_range(f, 1, 3)
  finally: os.close(f); os.read(os.open("b", 0), 1)`,
-		"the removal of one": `libc.removexattr(b"a", b"user.x"); libc.printf(b"%m"); libc.fflush(None)`,
-		"a removed input":    `f = os.open("a", 0); os.remove("a"); os.open("/proc/self/fd/%d" % f, 1)`,
+		"the removal of one":    `libc.removexattr(b"a", b"user.x"); libc.printf(b"%m"); libc.fflush(None)`,
+		"a label":               `libc.lgetxattr(b"a", b"security.selinux", 0, 0); libc.printf(b"%m"); libc.fflush(None)`,
+		"capabilities":          `libc.getxattr(b"a", b"security.capability", 0, 0); libc.printf(b"%m"); libc.fflush(None)`,
+		"the removal of an ACL": `os.removexattr("a", "system.posix_acl_access")`,
+		"a removed input":       `f = os.open("a", 0); os.remove("a"); os.open("/proc/self/fd/%d" % f, 1)`,
 		"a read that makes no copy": `
  f, g = os.open("a", 0), os.open("z", os.O_CREAT | 1)
  try: os.copy_file_range(f, g, 3)
@@ -41,6 +44,7 @@ except OSError: ` + then)
 	}
 	for _, script := range []string{
 		"cp a b; cat a other >c; cp -a d e; install a f; ls -l a",
+		"ls -lZ . a; cp -p a b; sed -i s/1/2/ a; tar --xattrs --acls -cf t other; mv other /tmp",
 		refused("a", "b", "os.pread(f, 1, 1)"), // as for an empty file
 		refused("a", "b", "os.sendfile(g, f, 0, 1)"),
 		refused("a", "/tmp/b", "pass"), // as with small inputs

@@ -1,12 +1,14 @@
 package execute
 
 import (
+	"errors"
 	"fmt"
 	"syscall"
 	"testing"
 
 	"golang.org/x/sys/unix"
 
+	"github.com/quarrylabs/quarry/internal/builder/shortage"
 	"github.com/quarrylabs/quarry/internal/testkit"
 )
 
@@ -27,15 +29,64 @@ func TestASilentlyRefusedReservationSpoilsTheRun(t *testing.T) {
 }
 
 func TestARefusedDescriptorSpoilsTheRun(t *testing.T) {
-	testkit.KnownLimit(t, "unseen-refusals", "a result that a limit on open files decided")
-	const script = `perl -e '$SIG{URG} = sub { $go = 1 }; warn "ready\n"; sleep 1 until $go; print 0 + grep { open $f[$_], "/dev/null" } 1..100' >out`
-	got := newRig(t, 1<<30).meddled(script, func() {
-		pid := process("perl")
-		_ = unix.Prlimit(pid, unix.RLIMIT_NOFILE, &unix.Rlimit{Cur: 32, Max: 32}, nil) // as if it had the builder's
-		_ = syscall.Kill(pid, syscall.SIGURG)
-	})
-	if got != "" && got != "100" {
-		t.Error("a result that a limit on open files decided was taken")
+	const script = `perl -e '$SIG{URG} = sub { $go = 1 }; warn "ready\n"; sleep 1 until $go;
+		print 0 + grep { open $f[$_], "/dev/null" } 1..100' >out`
+	for _, m := range []mode{guarded, unguarded} {
+		t.Run(string(m), func(t *testing.T) {
+			if m == unguarded {
+				testkit.KnownLimit(t, "unseen-refusals", "a result that a limit on open files decided")
+			}
+			got := m.newRig(t, 1<<30).meddled(script, func() {
+				pid := process("perl")
+				_ = unix.Prlimit(pid, unix.RLIMIT_NOFILE, &unix.Rlimit{Cur: 32, Max: 32}, nil)
+				_ = syscall.Kill(pid, syscall.SIGURG)
+			})
+			if got != "" && got != "100" {
+				t.Error("a result that a limit on open files decided was taken")
+			}
+		})
+	}
+}
+
+// A filter of the step's own gives each error, since a real shortage would reach all of the machine.
+func TestTheBriefestShortageSpoilsAGuardedRun(t *testing.T) {
+	r := guarded.newRig(t, 1<<30)
+	for _, c := range []struct {
+		call  int
+		errno syscall.Errno
+		want  error
+	}{
+		{unix.SYS_OPENAT, unix.ENFILE, shortage.ErrNoFiles},
+		{unix.SYS_PIPE2, unix.ENFILE, shortage.ErrNoFiles},
+		{unix.SYS_OPENAT, unix.ENOSPC, shortage.ErrNoTerminals},
+		{unix.SYS_WRITE, unix.ENOSPC, nil},  // as to /dev/full
+		{unix.SYS_OPENAT, unix.EMFILE, nil}, // as at the usual limit
+	} {
+		script := fmt.Sprintf(`perl -e '$filter = pack "(SCCL)*", %d,0,0,0, %d,0,1,%[3]d, %[4]d,0,0,%d, %[4]d,0,0,%[6]d;
+			syscall(%d, %d, 0, $program = pack "S x6 P", 4, $filter) and die; syscall(%[3]d)' >out`,
+			unix.BPF_LD|unix.BPF_ABS, unix.BPF_JMP|unix.BPF_JEQ, c.call, unix.BPF_RET,
+			unix.SECCOMP_RET_ERRNO|int(c.errno), unix.SECCOMP_RET_ALLOW, unix.SYS_SECCOMP, unix.SECCOMP_SET_MODE_FILTER)
+		if _, err := r.try(shell(script, "out")); !errors.Is(err, c.want) {
+			t.Errorf("%v from call %d: got %v, want %v", c.errno, c.call, err, c.want)
+		}
+	}
+}
+
+func TestAStepMayMeetALimitOnOpenFilesThatItChose(t *testing.T) {
+	testkit.Need(t, "prlimit")
+	r := newRig(t, 1<<30)
+	const count = `perl -e 'print 0 + grep { open $f[$_], "/dev/null" } 1..100' >out`
+	call := func(words string) string {
+		return `perl -e '$l = pack "QQ", 32, 32; syscall ` + words + `; exec @ARGV' `
+	}
+	for _, choice := range []string{
+		"ulimit -n 32; ", "ulimit -Sn 32; ", "prlimit --pid $$ --nofile=32; ",
+		call(fmt.Sprintf("%d, %d, $l", unix.SYS_SETRLIMIT, unix.RLIMIT_NOFILE)),
+		call(fmt.Sprintf("%d, 0, %d, $l, $l", unix.SYS_PRLIMIT64, unix.RLIMIT_NOFILE)),
+	} {
+		if got := r.text(shell(choice+count, "out")); got != "29" {
+			t.Errorf("%s: got %q", choice, got)
+		}
 	}
 }
 

@@ -88,3 +88,29 @@ func TestAStepThatHangsOnACutTransferRunsAgainUnobserved(t *testing.T) {
 	command.Timeout = 10 * time.Second
 	newRig(t, 1<<30).observed(command, files{"s/program": program, "b": "/"})
 }
+
+// cutWait has one child end while it is in epoll_wait, which Python would repeat, and another then end the wait.
+const cutWait = `
+parent, (near, far), poll = os.getpid(), os.pipe(), select.epoll()
+poll.register(near)
+def until(pid, state):
+    while open(f"/proc/{pid}/stat").read().split(") ")[1][0] != state: pass
+wait, event = ctypes.CDLL(None).epoll_wait, ctypes.create_string_buffer(16)
+first = os.fork()
+if not first:
+    while not os.path.getsize("out"): pass
+    until(parent, "S"); os._exit(0)
+if not os.fork():
+    until(first, "Z"); until(parent, "S"); os.write(far, b"x"); os._exit(0)
+os.write(1, b"events: ")
+os.write(1, b"%d" % wait(poll.fileno(), event, 1, -1))`
+
+func TestAGuardedStepsWaitForEventsIsNotCutShortByObserving(t *testing.T) {
+	testkit.Need(t, "python3")
+	const program = "import ctypes, os, select, signal\nsignal.signal(signal.SIGALRM, print)" + cutWait
+	r := guarded.newRig(t, 1<<30)
+	attempt, _ := r.observed(inWorkspace("python3 - <../code/program >out"), files{"s/program": program, "b": "/"})
+	if attempt.Outputs[0].Node != r.expected(files{"b/out": "events: 1"}) {
+		t.Error("a wait that was interrupted was taken")
+	}
+}

@@ -9,7 +9,10 @@ import (
 // ErrNoFiles reports that the machine refused to open a file, or nearly.
 var ErrNoFiles = errors.New("the builder's machine ran out of open files: see fs.file-max")
 
-// ErrNoTerminals reports a run that looked for a pseudo-terminal, and had Findings.FewTerminals.
+// ErrLimitChanged reports a run that was refused a descriptor by a limit that somebody else had set.
+var ErrLimitChanged = errors.New("the step's limit on open files was changed from outside")
+
+// ErrNoTerminals reports a run that was refused a pseudo-terminal, or looked for one and had Findings.FewTerminals.
 var ErrNoTerminals = errors.New("the builder's machine ran out of terminals: see kernel.pty.max")
 
 // fewTerminals takes /proc/sys. All steps share what the kernel does not reserve for the machine's own users.

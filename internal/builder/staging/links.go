@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"github.com/quarrylabs/quarry/internal/builder/shortage"
 	"github.com/quarrylabs/quarry/internal/builder/trees"
 	"github.com/quarrylabs/quarry/internal/builder/views"
 	"github.com/quarrylabs/quarry/internal/sandbox"
@@ -14,16 +15,21 @@ import (
 )
 
 func (st *Stage) runWatched(box *sandbox.Sandbox, spec sandbox.Spec) (sandbox.Exit, error) {
-	if st.Lower == trees.Empty {
-		return box.Run(st.ctx, spec)
-	}
 	end, err := st.Space.FollowSeams()
 	if err != nil {
 		return sandbox.Exit{}, err
 	}
 	exit, runErr := box.Run(st.ctx, spec)
-	if st.seams, err = end(); st.seams != nil {
-		exit.Woken = exit.Woken && st.seams.MayHaveBeenCut()
+	if st.seams, err = end(); st.seams == nil {
+		return exit, cmp.Or(runErr, err)
+	}
+	switch exit.Woken = exit.Woken && st.seams.MayHaveBeenCut(); {
+	case st.seams.LackedFiles():
+		err = shortage.ErrNoFiles
+	case st.seams.LackedTerminals():
+		err = shortage.ErrNoTerminals
+	case st.seams.MetForeignLimit(box.UsualFiles()):
+		err = shortage.ErrLimitChanged
 	}
 	return exit, cmp.Or(runErr, err)
 }

@@ -27,6 +27,8 @@ type Layout struct {
 	Files, FileTable, Descriptors, FileInode, Superblock, InodeNumber int32
 
 	ThreadFlags int32 // task->thread_info.flags
+
+	Group, Limits int32 // task->signal->rlim
 }
 
 // ReadLayout asks the running kernel.
@@ -67,6 +69,8 @@ func ReadLayout() (Layout, error) {
 		FileInode: at("file", "f_inode"), Superblock: at("inode", "i_sb"), InodeNumber: at("inode", "i_ino"),
 
 		ThreadFlags: at("task_struct", "thread_info") + at("thread_info", "flags"),
+
+		Group: at("task_struct", "signal"), Limits: at("signal_struct", "rlim"),
 	}
 	l.Namespace, l.NumberBytes = member("upid", "ns")
 	return l, err

@@ -44,7 +44,9 @@ var parts = []struct {
 	{unix.SYS_FTRUNCATE, "writes"}, {unix.SYS_SPLICE, "splices"},
 	{unix.SYS_SENDFILE, "sends"}, {unix.SYS_CLOSE, "closes"}, {unix.SYS_MMAP, "maps"},
 	{unix.SYS_COPY_FILE_RANGE, "copies"}, {unix.SYS_OPENAT, "opens"},
-	{unix.SYS_REMOVEXATTR, "asks"}, {unix.SYS_LREMOVEXATTR, "asks"}, {unix.SYS_FREMOVEXATTR, "asks"},
+	{sysOpen, "opens otherwise"}, {unix.SYS_OPENAT2, "opens otherwise"},
+	{unix.SYS_SETRLIMIT, "limits itself"}, {unix.SYS_PRLIMIT64, "limits any"},
+	{unix.SYS_REMOVEXATTR, "removes"}, {unix.SYS_LREMOVEXATTR, "removes"}, {unix.SYS_FREMOVEXATTR, "removes"},
 	{unix.SYS_GETXATTR, "asks"}, {unix.SYS_LGETXATTR, "asks"}, {unix.SYS_FGETXATTR, "asks"},
 }
 
@@ -65,12 +67,13 @@ func assemble(l bpf.Layout, t tables) code {
 		asm.Mov.Reg(asm.R1, bpf.Task), asm.FnTaskPtRegs.Call(), asm.Mov.Reg(registers, asm.R0),
 	}, cuts(l), code{
 		load(asm.R1, registers, number), load(asm.R2, registers, result),
-	})
+	}, lacks(l))
 	for _, p := range parts {
 		c = append(c, asm.JEq.Imm32(asm.R1, p.call, p.part))
 	}
 	end := code{asm.Ja.Label("end")}
-	return slices.Concat(c, end, copies(l, t), end, goesOn(t), end, maps(l), end, opens(), asks(),
+	return slices.Concat(c, end, copies(l, t), end, goesOn(t), end, maps(l), end,
+		limits(l), end, opens(), end, removes(), end, asks(),
 		code{label("refused"), asm.StoreImm(bpf.Row, refusedAt, 1, asm.Word), label("end"), asm.Return()})
 }
 
@@ -109,10 +112,13 @@ func goesOn(t tables) code {
 }
 
 // opens notes an EEXIST that was not asked for, which is how an overlay refuses to copy up an input that was removed.
+// No file system of a step's is ever full, so ENOSPC is for want of terminals.
 func opens() code {
 	return code{
-		label("opens"), asm.JNE.Imm(asm.R2, -int32(unix.EEXIST), "end"),
+		label("opens"), asm.JNE.Imm(asm.R2, -int32(unix.EEXIST), "opens otherwise"),
 		load(asm.R0, registers, third), asm.JSet.Imm(asm.R0, unix.O_EXCL, "end"), asm.Ja.Label("refused"),
+		label("opens otherwise"), asm.JNE.Imm(asm.R2, -int32(unix.ENOSPC), "end"),
+		asm.StoreImm(bpf.Row, noTerminalsAt, 1, asm.Byte),
 	}
 }
 
@@ -128,13 +134,33 @@ func maps(l bpf.Layout) code {
 		})
 }
 
-// asks ends the program unless a file was said to support no attributes of users.
+// removes notes the ENODATA with which only an overlay answers the removal of an access control list.
+func removes() code {
+	return slices.Concat(
+		code{label("removes"), asm.JNE.Imm(asm.R2, -int32(unix.ENODATA), "asks"), load(asm.R3, registers, second)},
+		readWord(), code{asm.JEq.Imm32(asm.R0, word("system."), "refused")})
+}
+
+// asks ends the program unless a file was said to support no attributes of a kind that a copy has.
+// It passes over ls, which asks for the label of each file that it lists at length, and prints the same either way.
 func asks() code {
+	return slices.Concat(
+		code{label("asks"), asm.JNE.Imm(asm.R2, -int32(unix.ENOTSUP), "end"), load(asm.R3, registers, second)},
+		readWord(),
+		code{asm.JEq.Imm32(asm.R0, word("user."), "refused"), asm.JNE.Imm32(asm.R0, word("security."), "end")},
+		fillWord(asm.FnGetCurrentComm), code{asm.JEq.Imm32(asm.R0, word("ls\x00\x00"), "end")})
+}
+
+// word returns the first four bytes of a text.
+func word(text string) int32 { return int32(binary.NativeEndian.Uint32([]byte(text))) }
+
+// readWord leaves in R0 four bytes of the step's memory, from the address in R3.
+func readWord() code { return fillWord(asm.FnProbeReadUser) }
+
+func fillWord(by asm.BuiltinFunc) code {
 	return code{
-		label("asks"), asm.JNE.Imm(asm.R2, -int32(unix.ENOTSUP), "end"),
 		asm.Mov.Reg(asm.R1, asm.RFP), asm.Add.Imm(asm.R1, kept), asm.Mov.Imm(asm.R2, 4),
-		load(asm.R3, registers, second), asm.FnProbeReadUser.Call(), asm.LoadMem(asm.R0, asm.RFP, kept, asm.Word),
-		asm.JNE.Imm32(asm.R0, int32(binary.NativeEndian.Uint32([]byte("user"))), "end"),
+		by.Call(), asm.LoadMem(asm.R0, asm.RFP, kept, asm.Word),
 	}
 }
 

@@ -1,6 +1,6 @@
-// Package seams has the kernel note the calls at which an overlay may act unlike a plain directory of copies, or which
-// observing may have cut short. A BPF program sees each as it returns, which no step can feel.
-// See silent-cross-device.md, mapped-inputs.md and cut-transfers.md in journal/bugs.
+// Package seams has the kernel note the calls at which an overlay may act unlike a plain directory of copies, which
+// observing may have cut short, or which the machine refused. A BPF program sees each as it returns, which no step can
+// feel. See silent-cross-device.md, mapped-inputs.md, cut-transfers.md and unseen-refusals.md in journal/bugs.
 package seams
 
 import (
@@ -31,6 +31,8 @@ type row struct {
 	Cut     uint32             // a signal may have ended one early
 	Flagged uint32             // see pendingFlags
 	Mapped  [mappedSlots]uint8 // by the low bits of inode numbers
+
+	Shortages shortages
 }
 
 // Findings are those of one run.

@@ -290,7 +290,16 @@ func (f *files) GetXAttr(_ cancel, in *fuse.InHeader, name string, into []byte) 
 	if value, found := f.nodes[in.NodeId].attributes[name]; found {
 		return sized(value, into)
 	}
-	return 0, fuse.ENODATA
+	return 0, absence(name)
+}
+
+// absence is the error for an attribute that a file lacks. It tells whether any can have it.
+func absence(name string) fuse.Status {
+	kind, _, found := strings.Cut(name, ".")
+	if name == accessACL || name == defaultACL || found && (kind == "user" || kind == "trusted" || kind == "security") {
+		return fuse.ENODATA
+	}
+	return fuse.ENOTSUP
 }
 
 func (f *files) ListXAttr(_ cancel, in *fuse.InHeader, into []byte) (uint32, fuse.Status) {
@@ -305,7 +314,7 @@ func (f *files) SetXAttr(_ cancel, in *fuse.SetXAttrIn, name string, value []byt
 	switch _, found := n.attributes[name]; {
 	case name == accessACL:
 		n.setAccess(value)
-	case name != defaultACL && !strings.HasPrefix(name, "user.") && !strings.HasPrefix(name, "trusted."):
+	case absence(name) == fuse.ENOTSUP:
 		return fuse.ENOTSUP
 	case found && in.Flags&unix.XATTR_CREATE != 0:
 		return fuse.Status(unix.EEXIST)
@@ -329,7 +338,7 @@ func (f *files) RemoveXAttr(_ cancel, in *fuse.InHeader, name string) fuse.Statu
 	defer f.lock().Unlock()
 	n := f.nodes[in.NodeId]
 	if _, found := n.attributes[name]; !found && name != accessACL && name != defaultACL {
-		return fuse.ENODATA
+		return absence(name)
 	}
 	delete(n.attributes, name)
 	n.changed()
