@@ -33,7 +33,7 @@ func (s *Sandbox) CanOverlay() bool { return !s.diskOnly || s.fuse != nil }
 // That one takes /dev/fuse.
 func (s *Sandbox) NewSpace(onDisk bool) (*Space, error) {
 	if onDisk || s.diskOnly {
-		return s.newVolume(false)
+		return s.NewDiskSpace(volume.Options{Overlaid: true})
 	}
 	return s.inMemory(false, nil)
 }
@@ -41,13 +41,10 @@ func (s *Sandbox) NewSpace(onDisk bool) (*Space, error) {
 // NewPlainSpace is NewSpace for a run with no Lower, which can be in memory on any kernel.
 func (s *Sandbox) NewPlainSpace(onDisk bool) (*Space, error) {
 	if onDisk {
-		return s.newVolume(false)
+		return s.NewDiskSpace(volume.Options{})
 	}
 	return s.NewSpaceBy(nil)
 }
-
-// NewUncachedSpace returns one on disk, for a step whose last gave volume.ErrCached.
-func (s *Sandbox) NewUncachedSpace() (*Space, error) { return s.newVolume(true) }
 
 // NewSpaceBy is NewPlainSpace in memory, in the idle cell whose Attic has the label that ranks highest.
 func (s *Sandbox) NewSpaceBy(rank func(label any) int) (*Space, error) { return s.inMemory(true, rank) }
@@ -72,13 +69,12 @@ func (s *Sandbox) inMemory(plain bool, rank func(label any) int) (*Space, error)
 	return space.furnish()
 }
 
-// newVolume has so much room that a step is ended for its limit before a write or an inode is refused.
-func (s *Sandbox) newVolume(uncached bool) (*Space, error) {
+// NewDiskSpace returns a Space on disk, and fills in the size and the owner itself.
+// It has so much room that a step is ended for its limit before a write or an inode is refused.
+func (s *Sandbox) NewDiskSpace(o volume.Options) (*Space, error) {
 	const spare, largest = 64 << 30, 15 << 40
-	v, err := volume.New(s.config.Dir, volume.Options{
-		Bytes:  min(4*min(s.config.Limits.DiskBytes, largest)+spare, largest),
-		AsRoot: s.config.Guarded, Uncached: uncached,
-	})
+	o.Bytes, o.AsRoot = min(4*min(s.config.Limits.DiskBytes, largest)+spare, largest), s.config.Guarded
+	v, err := volume.New(s.config.Dir, o)
 	if err != nil {
 		return nil, err
 	}

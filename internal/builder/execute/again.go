@@ -67,6 +67,8 @@ func (w *way) learn(a *Attempt, err error) bool {
 		w.onDisk = true
 	case errors.Is(err, volume.ErrCached):
 		w.uncached = true
+	case errors.Is(err, volume.ErrOverlaid): // among copies it can rename a directory, of which no record would tell
+		w.copied, w.raised, w.unobserved = true, nil, a.workspace != nil
 	case errors.Is(err, views.ErrStalled) && !w.checked:
 		w.stalled, w.checked = true, !a.habitual // without a habit, only damage makes a read wait
 	case errors.Is(err, errSwarmed):

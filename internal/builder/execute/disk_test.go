@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/sandbox"
 	"github.com/quarrylabs/quarry/internal/testkit"
 )
@@ -73,7 +74,9 @@ const truncations = `for text, size in (b"", 0), (b"", 5), (b"x", 1), (b"x", 1 <
    lambda: open("f", "w").close()):
   f = os.open("f", os.O_CREAT | 2); os.write(f, text); os.truncate(f, size); os.utime(f, (5, 5))
   cut(); print(os.stat(f).st_mtime == 5, os.stat(f).st_size); os.remove("f")
-os.truncate("a", 3); print(os.stat("a").st_mtime == os.stat("b").st_mtime)`
+os.truncate("a", 3); print(os.stat("a").st_mtime == os.stat("b").st_mtime)
+f = os.open("f", os.O_CREAT | 2); os.write(f, b"x"); os.utime(f, (5, 5))
+m = mmap.mmap(f, 0); m[0] = 1; m.close(); print(os.stat(f).st_mtime == 5)`
 
 func TestTruncatingToTheSameSizeMovesTheTimeOnDiskToo(t *testing.T) {
 	testkit.Need(t, "python3")
@@ -92,13 +95,39 @@ func TestTruncatingToTheSameSizeMovesTheTimeOnDiskToo(t *testing.T) {
 	}
 }
 
-func TestOrdinaryTruncationsOnDiskTakeOneRun(t *testing.T) {
+func TestOrdinaryTruncationsAndLinksOnDiskTakeOneRun(t *testing.T) {
 	r := guarded.newRig(t, 1<<30)
 	r.useDisk()
-	const script = `echo >>a; : >e; : >e; echo >f; truncate -s1 f; perl -e 'truncate "f", 2; truncate "e", 0'`
+	const script = `echo >>a; : >e; : >e; echo >f; truncate -s1 f; perl -e 'truncate "f", 2; truncate "e", 0'
+		ln f g; rm f; cat g; rm a other; : >a; : >other`
 	for _, observed := range []bool{false, true} {
 		if runs := r.runsOf(script, observed); runs != 1 {
 			t.Errorf("observed %v: it ran %d times", observed, runs)
 		}
+	}
+}
+
+func TestAFileOnDiskOutlivesItsFirstName(t *testing.T) {
+	for _, m := range []mode{guarded, unguarded} {
+		t.Run(string(m), func(t *testing.T) {
+			r := m.newRig(t, 1<<30)
+			for _, script := range []string{
+				"echo 1 >f; ln f g; cat g; rm f",
+				"echo 1 >f; ln f g; cat g; mv c f",
+				"mkdir e; echo 1 >e/f; ln e/f g; cat g; rm -r e",
+				"ln a g; cat g; rm a",
+			} {
+				script += "; cat g >out || true"
+				run := func(onDisk bool) (string, content.Node) {
+					r.onDisk = onDisk
+					attempt, _ := r.observed(inWorkspace(script), files{"b/a": "old", "b/c": "", "b/x": "", "s": "/"})
+					return r.text(shell(script, "out"), r.mounts(overlaid(thresholdInputs()))...), attempt.Outputs[0].Node
+				}
+				want, wantChanges := run(false)
+				if got, changes := run(true); got != want || changes != wantChanges {
+					t.Errorf("%s: got %q and %v, want %q and %v", script, got, changes, want, wantChanges)
+				}
+			}
+		})
 	}
 }

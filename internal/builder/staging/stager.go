@@ -21,6 +21,7 @@ import (
 	"github.com/quarrylabs/quarry/internal/memo"
 	"github.com/quarrylabs/quarry/internal/sandbox"
 	"github.com/quarrylabs/quarry/internal/sandbox/seams"
+	"github.com/quarrylabs/quarry/internal/sandbox/volume"
 	"github.com/quarrylabs/quarry/internal/sandbox/waits"
 	"github.com/quarrylabs/quarry/internal/step"
 )
@@ -145,10 +146,8 @@ func (s *Stager) fill(st *Stage, r Request) (err error) {
 	switch {
 	case s.Views == nil && (r.OnDisk || room(copies) > s.Sandbox.Limits().MemoryBytes):
 		err = errNoFuse
-	case r.Uncached:
-		st.Space, err = s.Sandbox.NewUncachedSpace()
-	case r.OnDisk || s.Views != nil && large && room(copies) > s.mostInMemory():
-		st.Space, err = s.Sandbox.NewSpace(true)
+	case r.OnDisk || r.Uncached || s.Views != nil && large && room(copies) > s.mostInMemory():
+		st.Space, err = s.Sandbox.NewDiskSpace(volume.Options{Uncached: r.Uncached, Overlaid: st.Lower != trees.Empty})
 	case st.lower != sandbox.Dir{}:
 		st.Space, err = s.Sandbox.NewSpace(false)
 	case large || room(copies) < leastKeptBytes:

@@ -99,7 +99,7 @@ func (f *files) Write(_ cancel, in *fuse.WriteIn, data []byte) (uint32, fuse.Sta
 	n := f.nodes[in.NodeId]
 	f.transfer(n, data, in.Offset, true)
 	n.Size = max(n.Size, in.Offset+uint64(len(data)))
-	if in.WriteFlags&fuse.WRITE_CACHE == 0 { // or else the kernel has kept the time
+	if in.WriteFlags&fuse.WRITE_CACHE == 0 || f.Uncached { // or else the kernel has kept the time
 		n.modified()
 	}
 	if in.WriteFlags&fuse.WRITE_KILL_SUIDGID != 0 {
@@ -126,6 +126,7 @@ func (f *files) Fallocate(_ cancel, in *fuse.FallocateIn) fuse.Status {
 	if in.Mode == 0 && end > n.Size {
 		f.resize(n, end)
 	}
+	n.modified()
 	return fuse.OK
 }
 

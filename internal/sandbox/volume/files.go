@@ -28,7 +28,8 @@ type node struct {
 	attributes map[string][]byte
 	extents    map[uint64]uint64 // the offsets in blocks of a file's extents
 	children   map[string]*link
-	listing    []*link // by serial, with some that have been removed
+	listing    []*link          // by serial, with some that have been removed
+	ghosts     map[string]*node // removed names of files that had others
 	parent     uint64
 	subdirs    uint32
 }
@@ -43,9 +44,9 @@ type link struct {
 type files struct {
 	fuse.RawFileSystem
 	*blocks
-	server   *fuse.Server
-	order    order
-	uncached bool
+	Options
+	server *fuse.Server
+	order  order
 
 	mutex  sync.Mutex
 	nodes  map[uint64]*node
@@ -168,7 +169,7 @@ func (dir *node) lose(n *node) {
 
 func (f *files) Lookup(_ cancel, in *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
 	defer f.lock().Unlock()
-	if len(name) > unix.NAME_MAX {
+	if f.refuseGhost(f.nodes[in.NodeId], name); len(name) > unix.NAME_MAX {
 		return fuse.Status(unix.ENAMETOOLONG)
 	} else if l := f.nodes[in.NodeId].children[name]; l != nil {
 		return l.node.handOver(out)
@@ -269,6 +270,8 @@ func (f *files) Unlink(_ cancel, in *fuse.InHeader, name string) fuse.Status {
 	dir := f.nodes[in.NodeId]
 	if l := dir.children[name]; l != nil && len(l.node.children) > 0 {
 		return fuse.Status(unix.ENOTEMPTY)
+	} else if l != nil {
+		defer dir.haunt(name, l.node)
 	}
 	dir.detach(name)
 	return fuse.OK

@@ -75,6 +75,8 @@ func (f *files) Rename(_ cancel, in *fuse.RenameIn, oldName, newName string) fus
 		return fuse.OK
 	case target != nil && len(target.node.children) > 0:
 		return fuse.Status(unix.ENOTEMPTY)
+	case target != nil:
+		defer to.haunt(newName, target.node)
 	}
 	from.detach(oldName)
 	if f.attach(to, newName, moved, f.order.replacedStays); in.Flags&unix.RENAME_WHITEOUT != 0 {

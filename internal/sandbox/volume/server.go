@@ -1,6 +1,7 @@
 package volume
 
 import (
+	"encoding/json"
 	"fmt"
 	"io"
 	"log"
@@ -19,7 +20,7 @@ const (
 
 // Main serves a Volume and exits, if this process was started for that. Otherwise it returns.
 func Main() {
-	if len(os.Args) != 3 || os.Args[0] != serverName {
+	if len(os.Args) != 2 || os.Args[0] != serverName {
 		return
 	}
 	b := &blocks{backing: os.NewFile(backingFD, "a volume"), sums: map[uint64]*[blocksInPage]uint32{}}
@@ -28,10 +29,13 @@ func Main() {
 	b.size = uint64(info.Size())
 	order, err := learnOrder()
 	endOn(err)
-	system, options := newFiles(b, order), os.Args[1]
+	system, options := newFiles(b, order), "rootmode=40000,default_permissions"
+	if endOn(json.Unmarshal([]byte(os.Args[1]), &system.Options)); system.AsRoot {
+		options += ",allow_other" // in a user namespace it would shut out the builder and its steps
+	}
 	// Without either of the last two, each small write would wait for the server.
 	wanted := uint64(fuse.CAP_DONT_MASK | fuse.CAP_WRITEBACK_CACHE | fuse.CAP_HANDLE_KILLPRIV_V2)
-	if system.uncached = os.Args[2] == "true"; system.uncached {
+	if system.Uncached {
 		wanted = wanted&^fuse.CAP_WRITEBACK_CACHE | fuse.CAP_ATOMIC_O_TRUNC
 	}
 	connection, err := unix.Open("/dev/fuse", unix.O_RDWR, 0)

@@ -5,7 +5,6 @@ package volume
 
 import (
 	"errors"
-	"os"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -14,13 +13,10 @@ import (
 // ErrCached ends a Volume that has met a call which only an Uncached one answers as a tmpfs does.
 var ErrCached = errors.New("a file was truncated to its own size, whose time the write cache would not move")
 
-// cachedCode is the server's exit code for that.
-const cachedCode = 3
-
 func (f *files) truncate(n *node, in *fuse.SetAttrIn) {
 	idle := in.Size == n.Size && in.Valid&(fuse.FATTR_MTIME|fuse.FATTR_FH) == 0
-	if idle && !f.uncached && n.Size > 0 && !n.isBeingCopiedUp(in.Caller) {
-		os.Exit(cachedCode)
+	if idle && !f.Uncached && n.Size > 0 && !n.isBeingCopiedUp(in.Caller) {
+		endOn(ErrCached)
 	} else if !idle || len(n.extents) > 0 {
 		f.resize(n, in.Size)
 	}
@@ -34,7 +30,7 @@ func (n *node) isBeingCopiedUp(by fuse.Caller) bool {
 // Open serves only O_TRUNC, which without the write cache would come in the guise of a truncation by name.
 func (f *files) Open(_ cancel, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
 	const killPrivileges = 1 // FUSE_OPEN_KILL_SUIDGID, in the field that the library calls Mode
-	if !f.uncached {
+	if !f.Uncached {
 		return fuse.ENOSYS
 	}
 	defer f.lock().Unlock()

@@ -11,11 +11,11 @@ package volume
 
 import (
 	"bytes"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
 	"os/exec"
-	"strconv"
 	"strings"
 	"syscall"
 
@@ -36,6 +36,7 @@ type Options struct {
 	Bytes    int64
 	AsRoot   bool
 	Uncached bool // each write waits for the server, which is slow. See ErrCached
+	Overlaid bool // it holds the upper layer of an overlay. See ErrOverlaid
 }
 
 // New makes a Volume on the disk of dir.
@@ -62,15 +63,14 @@ func (v *Volume) serve(dir string, o Options) error {
 	}
 	defer func() { _ = unix.Close(pair[0]) }()
 	said, theirs, attributes := new(bytes.Buffer), os.NewFile(uintptr(pair[1]), "socket"), new(syscall.SysProcAttr)
-	const options = "rootmode=40000,default_permissions"
+	options, _ := json.Marshal(o) // it has only numbers and flags
 	server := &exec.Cmd{
-		Path: "/proc/self/exe", Args: []string{serverName, options + ",allow_other", strconv.FormatBool(o.Uncached)},
+		Path: "/proc/self/exe", Args: []string{serverName, string(options)},
 		ExtraFiles: []*os.File{theirs, backing},
 		Env:        []string{"GOMAXPROCS=2", "GORACE=atexit_sleep_ms=0"}, Stderr: said, SysProcAttr: attributes,
 	}
 	if attributes.Setpgid = true; !o.AsRoot {
-		// In a user namespace, allow_other would shut out the builder and its steps, which have this user.
-		server.Args[1], attributes.Cloneflags = options, unix.CLONE_NEWUSER|unix.CLONE_NEWNS
+		attributes.Cloneflags = unix.CLONE_NEWUSER | unix.CLONE_NEWNS
 		attributes.UidMappings = []syscall.SysProcIDMap{{HostID: os.Geteuid(), Size: 1}}
 		attributes.GidMappings = []syscall.SysProcIDMap{{HostID: os.Getegid(), Size: 1}}
 	}
@@ -79,8 +79,10 @@ func (v *Volume) serve(dir string, o Options) error {
 	}
 	go func() {
 		v.reason = errors.Join(server.Wait(), errors.New(strings.TrimSpace(said.String())))
-		if server.ProcessState.ExitCode() == cachedCode {
-			v.reason = ErrCached
+		for _, known := range []error{ErrCached, ErrOverlaid} {
+			if strings.HasPrefix(said.String(), known.Error()) {
+				v.reason = known
+			}
 		}
 		close(v.ended)
 	}()
