@@ -124,6 +124,7 @@ func Run(stop, notice context.Context, config *cluster.NodeConfig) error {
 	b.backlog, b.hasBadLink = link.Backlog, store.HasBadLink
 	b.link = link
 	go resetWhenStuck(ctx, link)
+	go b.stopStepsWhileRefused(ctx)
 	go func() {
 		b.awaitDismissal(stop.Done(), notice.Done())
 		cancel()

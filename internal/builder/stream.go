@@ -67,6 +67,19 @@ func resetWhenStuck(ctx context.Context, link *failover.Link) {
 	}
 }
 
+// stopStepsWhileRefused acts for the leader, which cannot tell a builder that it has shut out that its leases are over.
+func (b *builder) stopStepsWhileRefused(ctx context.Context) {
+	for pause(ctx, beat.Until(time.Second)) {
+		if errors.Is(b.link.AwaitAnswer(ctx, 0), failover.ErrRefused) {
+			b.update(func() {
+				for name := range b.jobs {
+					b.apply(b.table.HandBack(name))
+				}
+			})
+		}
+	}
+}
+
 // converse holds one stream. It delivers nothing once it has returned, so the
 // table never hears from two streams at once.
 func (b *builder) converse(ctx context.Context, conn *grpc.ClientConn) error {

@@ -23,30 +23,76 @@ func alone(t *testing.T) (*harness.Node, *harness.Workspace) {
 // finish lets every run of a build through the gate, and returns the build.
 func finish(t *testing.T, w *harness.Workspace, gate *harness.Gate, id string) harness.Build {
 	t.Helper()
+	return harness.Decode[harness.Build](t, letThrough(t, w, gate, id).Expect(t, 0))
+}
+
+// letThrough is finish for a build that may fail.
+func letThrough(t *testing.T, w *harness.Workspace, gate *harness.Gate, id string) harness.Result {
+	t.Helper()
 	client := w.Start("wait", "--json", id)
 	harness.Await(t, "the build to end", func() bool {
-		for _, pid := range gate.Waiting() {
-			_ = harness.Release(pid) // it may have gone with its builder's sandbox
-		}
+		gate.ReleaseAll()
 		return client.Exited()
 	})
-	return harness.Decode[harness.Build](t, client.Wait().Expect(t, 0))
+	return client.Wait()
+}
+
+// outlastsAStall demands the success of a step that is held up for longer than its timeout. stall returns its build,
+// and for how long it was. A busy machine can use the timeout up outside the stall, which proves nothing either way, so
+// then the timeout is doubled.
+func outlastsAStall(
+	t *testing.T, w *harness.Workspace, stall func(*harness.Gate, time.Duration) (string, time.Duration),
+) {
+	t.Helper()
+	for timeout := 8 * time.Second; timeout < harness.Patience; timeout *= 2 {
+		gate, began := harness.NewGate(t), time.Now()
+		id, stalled := stall(gate, timeout)
+		result := letThrough(t, w, gate, id)
+		if time.Since(began)-stalled < timeout || !strings.Contains(result.Stdout, `"timeout"`) {
+			result.Expect(t, 0)
+			return
+		}
+	}
+	t.Fatal("the step ran past every timeout")
+}
+
+// arrives is false if the build has ended before any run was seen at the gate.
+func arrives(t *testing.T, w *harness.Workspace, gate *harness.Gate, id string) bool {
+	client := w.Start("wait", id)
+	harness.Await(t, "the step to reach its gate", func() bool { return len(gate.Waiting()) > 0 || client.Exited() })
+	return !client.Exited()
+}
+
+// stopWhilePassing keeps a node stopped for a time, and lets the step through meanwhile.
+func stopWhilePassing(t *testing.T, node *harness.Node, gate *harness.Gate, length time.Duration) time.Duration {
+	node.Signal(t, syscall.SIGSTOP)
+	defer node.Signal(t, syscall.SIGCONT)
+	gate.ReleaseAll()
+	time.Sleep(length)
+	return length
 }
 
 func TestAPausedBuildersTimeIsNotTheSteps(t *testing.T) {
 	builder, w := alone(t)
+	outlastsAStall(t, w, func(gate *harness.Gate, timeout time.Duration) (string, time.Duration) {
+		// The step cannot end while nobody reads its output, which is more than any pipe holds.
+		talker := shell(gate.Then("head -c 2000000 /dev/zero; touch out"), nil)
+		talker.Timeout = timeout.String()
+		id := w.Detach(w.WriteRecipe("build.json", only(talker)))
+		if !arrives(t, w, gate, id) {
+			return id, 0
+		}
+		return id, stopWhilePassing(t, builder, gate, timeout)
+	})
+}
+
+func TestARevokedBuildersStepIsStopped(t *testing.T) {
+	builder, w := alone(t)
 	gate := harness.NewGate(t)
-	const timeout = 8 * time.Second
-	// The step cannot end while nobody reads its output.
-	talker := shell(gate.Then("head -c 50000000 /dev/zero; touch out"), nil)
-	talker.Timeout = timeout.String()
-	id := w.Detach(w.WriteRecipe("build.json", only(talker)))
+	w.Detach(w.WriteRecipe("build.json", only(shell(gate.Then("touch out"), nil))))
 	gate.AwaitArrival()
-	builder.Signal(t, syscall.SIGSTOP)
-	gate.Open()
-	time.Sleep(timeout)
-	builder.Signal(t, syscall.SIGCONT)
-	finish(t, w, gate, id)
+	w.Quarry("cluster", "revoke", builder.Name).Expect(t, 0)
+	gate.AwaitEmpty()
 }
 
 func TestAKilledSupervisorIsNotTheStepsFault(t *testing.T) {

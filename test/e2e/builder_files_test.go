@@ -77,37 +77,38 @@ func TestRotBetweenStepsGivesNoWrongAnswerAndSpoilsNoOther(t *testing.T) {
 	equal(t, "an earlier step", history(w, w.Build(earlier).ID), "only:cached")
 }
 
-// cutOffAtTheGate starts a step that passes over a failed read, and lets it read when neither disk nor cache has the
-// file.
-func cutOffAtTheGate(
-	t *testing.T, gate *harness.Gate, timeout time.Duration,
-) (*harness.Node, *harness.Workspace, string) {
-	needFuse(t)
-	cluster, w := onOwn(t, small()...)
-	cache := cluster.Role("cache")[0]
+// readerAtTheGate returns the build of a step that passes over a failed read.
+func readerAtTheGate(w *harness.Workspace, gate *harness.Gate, timeout time.Duration) string {
 	w.Write("bulk", bulk)
 	s := shell(gate.Then("cat bulk >out || true"), inputs{"bulk": "./bulk"})
 	s.Timeout = timeout.String()
-	id := w.Detach(w.WriteRecipe("build.json", only(s)))
-	gate.AwaitArrival()
-	harmPacks(t, w, cluster.Role("builder")[0], rot)
-	cache.Signal(t, syscall.SIGSTOP)
-	gate.Open()
-	t.Cleanup(func() { cache.Signal(t, syscall.SIGCONT) })
-	return cache, w, id
+	return w.Detach(w.WriteRecipe("build.json", only(s)))
 }
 
 func TestAStalledCachesTimeIsNotTheSteps(t *testing.T) {
-	const timeout = 12 * time.Second
-	gate := harness.NewGate(t)
-	cache, w, id := cutOffAtTheGate(t, gate, timeout)
-	time.Sleep(timeout + time.Second)
-	cache.Signal(t, syscall.SIGCONT)
-	equal(t, "digest", finish(t, w, gate, id).Outputs["out"].Digest, harness.Digest(bulk))
+	needFuse(t)
+	cluster, w := onOwn(t, small()...)
+	var id string
+	outlastsAStall(t, w, func(gate *harness.Gate, timeout time.Duration) (string, time.Duration) {
+		if id = readerAtTheGate(w, gate, timeout); !arrives(t, w, gate, id) {
+			return id, 0
+		}
+		harmPacks(t, w, cluster.Role("builder")[0], rot)
+		return id, stopWhilePassing(t, cluster.Role("cache")[0], gate, timeout+time.Second)
+	})
+	equal(t, "digest", w.Wait(id).Outputs["out"].Digest, harness.Digest(bulk))
 }
 
 func TestAReadThatFailsVoidsTheRun(t *testing.T) {
-	_, w, id := cutOffAtTheGate(t, harness.NewGate(t), time.Hour)
+	needFuse(t)
+	cluster, w := onOwn(t, small()...)
+	cache, gate := cluster.Role("cache")[0], harness.NewGate(t)
+	id := readerAtTheGate(w, gate, time.Hour)
+	gate.AwaitArrival()
+	harmPacks(t, w, cluster.Role("builder")[0], rot)
+	cache.Signal(t, syscall.SIGSTOP)
+	defer cache.Signal(t, syscall.SIGCONT)
+	gate.Open()
 	w.WaitFails("cache_unavailable", id)
 	equal(t, "the trace", w.JSON(0, "trace", "--all").Stdout, "")
 }

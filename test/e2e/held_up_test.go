@@ -2,6 +2,8 @@ package e2e_test
 
 import (
 	"context"
+	"os"
+	"strings"
 	"sync"
 	"syscall"
 	"testing"
@@ -16,16 +18,18 @@ type probe struct{ before, after *harness.Gate }
 func newProbe(t *testing.T) probe { return probe{harness.NewGate(t), harness.NewGate(t)} }
 
 // script uses every program once beforehand, so that only the command can wait for the builder.
+// The runs that answer lets through have a limit that no busy machine uses up.
 func (p probe) script(command, ending string) string {
 	return "timeout 600 head -c1 /dev/zero | cat >/dev/null; : >out; " +
-		p.before.Then("answer=yes; timeout 5 "+command+" || answer=no; "+p.after.Then(ending))
+		"limit=5; " + p.before.Choice() + " || limit=600; " +
+		"answer=yes; timeout $limit " + command + " || answer=no; " + p.after.Then(ending)
 }
 
 // whilePaused lets the step try its command while a process is stopped.
 func (p probe) whilePaused(t *testing.T, pid int) {
 	harness.Check(t, syscall.Kill(pid, syscall.SIGSTOP))
 	defer func() { harness.Check(t, syscall.Kill(pid, syscall.SIGCONT)) }()
-	p.before.Open()
+	p.before.ReleaseAll()
 	began := time.Now() // its shell too may need a page that the kernel lacks, and then gets no further
 	harness.Await(t, "the probe", func() bool { return len(p.after.Waiting()) > 0 || time.Since(began) > 10*time.Second })
 }
@@ -34,9 +38,10 @@ func (p probe) whilePaused(t *testing.T, pid int) {
 func (p probe) answer(t *testing.T, w *harness.Workspace, id string) string {
 	waiting := w.Start("wait", id)
 	harness.Await(t, "the build to end", func() bool {
-		for _, pid := range append(p.before.Waiting(), p.after.Waiting()...) {
-			_ = harness.Release(pid) // it may have gone
+		for _, pid := range p.before.Waiting() {
+			_ = harness.ReleaseOtherwise(pid) // it may have gone
 		}
+		p.after.ReleaseAll()
 		return waiting.Exited()
 	})
 	return w.Cat(w.Wait(id).Outputs["out"])
@@ -54,18 +59,43 @@ func TestARunThatWaitedForAPausedBuilderIsVoidAndNoOther(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			cluster, w := onOwn(t, small("--slots=2")...)
 			w.Write("bulk", bulk)
-			p, idle := newProbe(t), harness.NewGate(t)
-			bystander := w.Detach(w.WriteRecipe("idle.json", only(shell(idle.Then(": >out"), nil))))
+			builder, p, idle := cluster.Role("builder")[0], newProbe(t), harness.NewGate(t)
 			s := shell(p.script(c.command, c.ending), inputs{"bulk": "./bulk"})
 			id := w.Detach(w.WriteRecipe("build.json", only(s)))
-			idle.AwaitArrival()
-			p.before.AwaitArrival()
-			p.whilePaused(t, cluster.Role("builder")[0].PID)
+			p.before.AwaitSleep()
+			began := time.Now()
+			bystander := w.Detach(w.WriteRecipe("idle.json", only(shell(idle.Then(": >out"), nil))))
+			idle.AwaitSleep()
+			unpaused := time.Since(began)
+			p.whilePaused(t, builder.PID)
+			began = time.Now()
+			finish(t, w, idle, bystander)
+			// A busy machine can starve the builder while the bystander starts or ends. Its sleep must never count.
+			unpaused += time.Since(began)
+			if held := heldUpFor(t, builder, w.Steps(bystander)[0].ID); held > unpaused {
+				t.Errorf("a step that slept through the pause was void for a wait of %v", held)
+			}
 			equal(t, "the answer", p.answer(t, w, id), "yes\n")
-			idle.Open()
-			w.Wait(bystander) // a second run would stay at the gate
 		})
 	}
+}
+
+// heldUpFor adds up the waits for which a step was run again. It allows no other reason.
+func heldUpFor(t *testing.T, builder *harness.Node, stepID string) (sum time.Duration) {
+	log, err := os.ReadFile(builder.Log)
+	harness.Check(t, err)
+	for line := range strings.Lines(string(log)) {
+		if strings.Contains(line, stepID) {
+			_, rest, _ := strings.Cut(line, "held the step up for ")
+			length, _, _ := strings.Cut(rest, ":")
+			wait, err := time.ParseDuration(length)
+			if err != nil {
+				t.Fatal(line)
+			}
+			sum += wait
+		}
+	}
+	return sum
 }
 
 func TestManyShortWaitsForABuilderAddUp(t *testing.T) {

@@ -1,8 +1,11 @@
 package harness
 
 import (
+	"bytes"
 	"fmt"
 	"math/rand/v2"
+	"os"
+	"slices"
 	"strconv"
 	"syscall"
 	"testing"
@@ -24,9 +27,14 @@ func NewGate(t testing.TB) *Gate {
 }
 
 // Command returns the shell command that waits at the gate. It always succeeds.
-func (g *Gate) Command() string {
+func (g *Gate) Command() string { return g.endingWith("true") }
+
+// Choice is Command, but fails after ReleaseOtherwise.
+func (g *Gate) Choice() string { return g.endingWith("test $? != 143") }
+
+func (g *Gate) endingWith(command string) string {
 	return `( (trap "exit 137" URG; trap "exit 143" WINCH; setpriv --pdeathsig PIPE sleep ` + g.duration +
-		` & wait) || true) 2>/dev/null`
+		` & wait) || ` + command + `) 2>/dev/null`
 }
 
 // Then returns a script that waits at the gate and then runs the rest.
@@ -43,6 +51,17 @@ func (g *Gate) AwaitArrival() int {
 	return pids[0]
 }
 
+// AwaitSleep is AwaitArrival that also waits until the process is loaded, and so needs no more of its builder.
+func (g *Gate) AwaitSleep() {
+	g.t.Helper()
+	Await(g.t, "a step to sleep at its gate", func() bool {
+		return slices.ContainsFunc(g.Waiting(), func(pid int) bool {
+			function, _ := os.ReadFile(fmt.Sprintf("/proc/%d/wchan", pid)) // it may have gone
+			return bytes.Contains(function, []byte("nanosleep"))
+		})
+	})
+}
+
 // AwaitEmpty returns once no step is at the gate.
 func (g *Gate) AwaitEmpty() {
 	g.t.Helper()
@@ -55,6 +74,13 @@ func (g *Gate) Open() {
 	pid := g.AwaitArrival()
 	Check(g.t, Release(pid))
 	AwaitDeath(g.t, pid)
+}
+
+// ReleaseAll lets through whoever is at the gate now.
+func (g *Gate) ReleaseAll() {
+	for _, pid := range g.Waiting() {
+		_ = Release(pid) // it may have gone
+	}
 }
 
 // Release ends the wait of a process at a gate, with the status 137.
