@@ -13,7 +13,7 @@ Inode numbers, and the order and size of a directory, follow from the order of a
 
 - The kernel has no counter or tracepoint for a refused descriptor or terminal. The machine's stock of both is shared, so no identity can hold it. One low limit for all steps [made a right step wrong](bugs/unseen-refusals.md).
 - Seccomp sees a call only before it is made, and tracing each return [gave wrong results](bugs/traced-steps.md).
-- BPF at the end of every system call could see them. It puts every call of the machine on the kernel's slow path, and a test that uses up its descriptors on purpose would never have a run that counts. That was not built.
+- BPF at the end of every system call sees them, and a guarded builder [voids those runs](bugs/unseen-refusals.md). It takes root.
 - `EINTR` from a step's own signal is part of ordinary running, and so is an I/O error that it provokes. A real one reaches only a step that has outgrown its memory, since the others write to no disk.
 
 **A `portable` step's path.** Whether an output depends on the path is a property of the program: a checksum of the path looks like any other bytes. The builder's second run elsewhere shows that, but never that the program would not single out a third path. See [the report](bugs/portable-part-of-a-path.md).

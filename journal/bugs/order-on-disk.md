@@ -29,4 +29,9 @@ With the write cache, the kernel stamps writes and the server new files, so a la
 
 **What is left.** The file system's type, a sparse file's count of blocks and the edges of its holes still differ. Those edges also vary from run to run in memory, with the size of the pages that the kernel has free.
 
-A tester of builders also saw that `truncate` by name, to the size that a file has, moves its time only in memory. With the write cache the kernel keeps that time itself, and takes none from the server. Without that cache small writes were 60 times slower, so it stays. `TestTruncatingToTheSameSizeMovesTheTimeOnDiskToo` is marked.
+A volume also has no times of birth and no flags for `chattr`, and no read moves a time of access. It lists extended attributes by name. A write through a mapping always moves the file's time, which a tmpfs omits if the page was read first.
+
+## The time after `truncate`
+
+A tester of builders saw that `truncate` by name, to the size that a file has, moved its time only in memory. With the write cache the kernel keeps that time itself, and takes none from the server.
+The server now ends at such a call, and the step runs again on a volume without that cache (`volume/truncate.go`), at the cost of the table's last column. `TestTruncatingToTheSameSizeMovesTheTimeOnDiskToo` fails without that.

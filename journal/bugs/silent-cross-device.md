@@ -20,10 +20,11 @@ One that passed over the error still gave another result with large inputs: for 
 
 **Fix.** On a guarded builder, a BPF program sees each such refusal as the call returns (`sandbox/seams`), and the step runs again on copies. It counts `EXDEV` only between two files that the step sees in one file system, since small inputs meet the others too.
 `cat`, `cp` and most languages' libraries meet the refusal on every file, and then copy by other means. So a refusal is taken back if the process reads the source and writes the target before it closes them. At first any read was enough, as a tester of builders found. The same tester found two more refusals, which now count: of `removexattr`, and of writing to a removed input through `/proc/self/fd`.
+So do `ENOTSUP` for an attribute in `security.`, and `ENODATA` for the removal of an access control list. Only `ls` is passed over, which asks for the label of each file and prints the same either way. Under Linux 7.3 no other kind of attribute differed.
 
 **Tests.** `TestASilentCopyOfARangeWorksWithLargeInputs` and `TestWhatAnOverlayRefusesInSilenceWorksWithLargeInputs` fail without it. `TestARefusalThatChangesNothingCostsNoRun` guards the cost.
 
-**Cost.** While a guarded step runs under an overlay, and for 3 s more, each system call of the machine runs the program. That is unmeasured; [a like one](../logging-look-ups.md) takes about 50 ns a call.
+**Cost.** While a guarded step runs, and for 3 s more, each system call of the machine runs the program. That is unmeasured; [a like one](../logging-look-ups.md) takes about 50 ns a call.
 
 **What failed.** The supervisor held each `copy_file_range` under an overlay, and made the copy itself. Under a timer of 1 ms, 365 of 50,000 calls then failed, against none with small inputs. And a copy ignored the step's `ulimit -f`.
 
@@ -33,5 +34,4 @@ The size of the inputs is part of a step's identity, so each run of one step mee
 
 - An unguarded builder has no BPF, and can hear of a call only by holding it, which failed as above. There `rename` is refused too. `TestAnUnguardedBuilderHearsOfASilentRefusal` is marked.
 - A step may copy by other means, and write down that it had to. Its calls are those of `cp`, so only running nearly every large step twice would catch it. `TestAStepCannotTellHowItHadToCopyALargeInput` is marked.
-- An attribute outside `user.` gives `ENOTSUP` with no second run, since each `ls -l` asks for one.
 - A kernel that preempts BPF programs can skip one for a call, and does not say whose. None was at hand to try.

@@ -8,7 +8,13 @@ The same was tried for pseudo-terminals, and undone. A tester of the fix showed 
 
 They are now sampled again, but a shortage only makes a success suspect. The [inquest](killed-children.md) then tells whether the step looks for a terminal at all. If it does, no run counts while the shortage lasts, and the build fails with `builder_lost`, naming `kernel.pty.max`. Other steps take two or three runs in that time. `TestAShortageOfTerminalsSpoilsOnlyTheRunsThatAskForOne` supplies the figures.
 
-What stays open is a shortage of either that begins and ends between two samples, and a limit on open files that somebody lowers under a running step. A step's own limit is part of its identity.
+**A guarded builder now sees each refusal.** The BPF program at the end of each system call follows all its runs (`sandbox/seams/shortages.go`). A run is void after `ENFILE`, after `ENOSPC` from an `open`, which only a terminal gives, and after `EMFILE` under a limit that the step neither began with nor set.
+So a test may still use up its descriptors on purpose. Limits are compared modulo 1,021.
+`TestARefusedDescriptorSpoilsTheRun` and `TestTheBriefestShortageSpoilsAGuardedRun` fail without that. The second has a seccomp filter give the errors; no real machine was drained.
+Each call of the machine now runs that program while any guarded step does. A trivial step took 1.88 ms in place of 1.75, in single runs on three cores.
+
+An unguarded builder has no BPF, and still misses a shortage between two samples, and a limit that somebody lowers under a running step. The first test is marked for it.
+On any builder, the user's stock of inotify instances and watches is shared, and a step that uses it up alone looks like one whose neighbour did. And a kernel that preempts BPF programs can skip one for a call.
 
 The rest of this report tells how things stood before.
 
