@@ -108,9 +108,12 @@ os.write(1, b"%d" % wait(poll.fileno(), event, 1, -1))`
 func TestAGuardedStepsWaitForEventsIsNotCutShortByObserving(t *testing.T) {
 	testkit.Need(t, "python3")
 	const program = "import ctypes, os, select, signal\nsignal.signal(signal.SIGALRM, print)" + cutWait
-	r := guarded.newRig(t, 1<<30)
+	r, runs := guarded.newRig(t, 1<<30), 0
+	r.starting = func() { runs++ }
 	attempt, _ := r.observed(inWorkspace("python3 - <../code/program >out"), files{"s/program": program, "b": "/"})
 	if attempt.Outputs[0].Node != r.expected(files{"b/out": "events: 1"}) {
 		t.Error("a wait that was interrupted was taken")
+	} else if runs < 2 { // the tracer repeats the call, but its time limit then starts afresh
+		t.Error("the run whose wait was repeated was taken")
 	}
 }

@@ -1,8 +1,10 @@
 package volume
 
 import (
+	"errors"
 	"fmt"
 	"os"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -43,6 +45,17 @@ func TestAFileHasBlocksBeforeItIsClosed(t *testing.T) {
 				t.Error("it has none")
 			}
 			must(t, file.Truncate(0))
+		}
+	})
+}
+
+func TestTruncatingByNameToTheSameSizeEndsOnlyACachedVolume(t *testing.T) {
+	ofEachKind(t, func(t *testing.T) {
+		v, _ := open(t)
+		must(t, writeOut(v, []byte("text")))
+		failed := os.Truncate(pathOf(v.Mount)+"/file", 4) != nil
+		if cached := !strings.Contains(t.Name(), uncached); failed != cached || errors.Is(v.Err(), ErrCached) != cached {
+			t.Errorf("it failed: %v, and the volume has %v", failed, v.Err())
 		}
 	})
 }

@@ -151,6 +151,9 @@ func TestAVolumeBehavesAsTheMachinesOwnDiskDoes(t *testing.T) {
 						}
 						return err
 					case 3:
+						if info, err := os.Stat(dir + one); err == nil && info.Size() == at && at > 0 {
+							_ = os.Truncate(dir+one, at+1) // or else the next gives ErrCached. It fails as this does
+						}
 						return os.Truncate(dir+one, at)
 					case 4:
 						return os.Mkdir(dir+one, 0o755)
