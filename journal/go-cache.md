@@ -20,7 +20,7 @@ The protocol gives a key and bytes, and does not say what they are. So the progr
 | result | what Go's key leaves out | shared |
 | --- | --- | --- |
 | A package that only Go's compiler made | [What a `-toolexec` does](bugs/go-shares-a-tools-build.md). It has the hashes of the imported packages, so it follows one with cgo too. | Yes, unless the compiler printed something, which has a key of its own, or [a source changed meanwhile](bugs/go-shares-an-edit.md) |
-| A package with assembly | Included files in other directories | Only of the standard library, where they belong to Go's version |
+| A package with assembly | Included files in other directories | Only of the standard library, where they are [in the toolchain's digest](bugs/go-mixes-assembly-headers.md) |
 | A package with cgo or SWIG | Headers in other directories, and libraries | No |
 | A test's result | What child processes and `TestMain` read, files outside the module, and the bytes of all other files | No |
 | The module index | The files' bytes | No |

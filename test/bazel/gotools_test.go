@@ -33,3 +33,28 @@ func TestGoGoesOnWithoutACredential(t *testing.T) {
 		}
 	}
 }
+
+func TestGoSharesNothingBetweenTwoSetsOfAssemblyHeaders(t *testing.T) {
+	t.Parallel()
+	c := up(t, "--builders", "0", "--schedulers", "1", "--caches", "1")
+	for header, included := range map[string]string{
+		"pkg/include/word.h": "word.h", "src/runtime/cgo/word.h": "../runtime/cgo/word.h",
+		"src/runtime/word.h": "../runtime/word.h",
+	} {
+		w := c.Workspace(t)
+		w.Write("m/go.mod", "module m\n")
+		w.Write("other/src/word/word.go", "package word")
+		w.Write("other/src/word/word.s", "#include \""+included+"\"\nDATA ·w(SB)/8, $WORD\nGLOBL ·w(SB), 8, $8\n")
+		run := func(script string) string { return onNewMachine(t, w, harness.Program(t), script) }
+		equal(t, "making another Go", run(`set -e; real=$(go env GOROOT); mkdir other/bin other/pkg
+			cp $real/bin/go other/bin; cp $real/VERSION other; ln -s $real/pkg/tool other/pkg`), "")
+		build := func(word string) string {
+			w.Write("other/"+header, "#define WORD \""+word+"\"\n")
+			return run("export GOROOT=$PWD/other; cd m; rm -f ../w.a; $GOROOT/bin/go build -v -o ../w.a word 2>&1; " +
+				"grep -ao 'word no[12]' ../w.a")
+		}
+		equal(t, "the first build with "+header, build("word no1"), "word\nword no1\n")
+		equal(t, "another with the same "+header, build("word no1"), "word no1\n")
+		equal(t, "one with another "+header, build("word no2"), "word\nword no2\n")
+	}
+}

@@ -137,10 +137,10 @@ func (w *watch) look() (names []string, _ error) {
 				return fs.SkipDir
 			}
 			switch names = append(names, name); {
-			case w.hasChanged(name) && (isDirectory(name) || filepath.Ext(name) == ".go" || w.isEmbedded(roots[i], name)):
+			case w.hasChanged(name) && (isDirectory(name) || isCode(name) || w.isEmbedded(roots[i], name)):
 				return errEdited
 			case entry.Type() != fs.ModeSymlink:
-			case w.isRedirected(name) && (isDirectory(name) || filepath.Ext(name) == ".go"):
+			case w.isRedirected(name) && (isDirectory(name) || isCode(name)):
 				return errEdited
 			case isDirectory(name):
 				if target, err := filepath.EvalSymlinks(name); err == nil && !slices.Contains(roots, target) {
@@ -166,6 +166,10 @@ func (w *watch) isRedirected(name string) bool {
 func (w *watch) isCopiedUp(place string) bool {
 	now, err := os.Lstat(place)
 	return err == nil && os.SameFile(w.layered[place], now)
+}
+
+func isCode(name string) bool {
+	return slices.Contains([]string{".go", ".s", ".h"}, filepath.Ext(name))
 }
 
 func isDirectory(name string) bool {

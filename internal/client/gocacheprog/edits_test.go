@@ -69,6 +69,8 @@ func TestEveryPlaceThatGoBuildsFromIsWatched(t *testing.T) {
 		"an edit of that":         {unpack, "echo >cache/x.test/new@v1.0.0/n.go", errEdited},
 		"an edit in the cache":    {"echo >cache/x.test/!old@v1.0.0/o.go", ":", errEdited},
 		"the workspace's vendor":  {"echo >vendor/v/v.go", ":", errEdited},
+		"Go's own assembly":       {"echo >go/src/s/s.s", ":", errEdited},
+		"a header of that":        {"echo >go/pkg/include/h.h", ":", errEdited},
 		"a source that goes":      {":", "rm m/p/p.go && touch m/p/program", errEdited},
 		"a package that goes":     {":", "rm -r m/p", errEdited},
 		"one that comes and goes": {"touch m/p/q.go && rm m/p/q.go", ":", errEdited},
@@ -78,6 +80,7 @@ func TestEveryPlaceThatGoBuildsFromIsWatched(t *testing.T) {
 			err := os.CopyFS(dir, fstest.MapFS{
 				"go.work": {Data: []byte("use ./m\n")}, "vendor/v/v.go": {}, "cache/x.test/!old@v1.0.0/o.go": {},
 				"m/go.mod": {Data: []byte("module m\n")}, "m/p/p.go": {}, "other/p.go": {}, "m/.cache/old": {},
+				"go/src/s/s.s": {}, "go/pkg/include/h.h": {},
 				"m/go.sum": {Data: []byte("x.test/Old v1.0.0 h1:=\nx.test/new v1.0.0 " + sum + "\n")},
 			})
 			t.Chdir(dir)

@@ -14,8 +14,9 @@ import (
 // otherRoots returns all other places from which Go takes packages for those modules: its own tree, the workspace's
 // vendor directory, and the modules in its cache that have a sum.
 func otherRoots(modules []string) (roots []string, cached []download) {
-	roots = []string{filepath.Join(os.Getenv("GOROOT"), "src")} // the go command sets its variables
-	here, _ := os.Getwd()                                       // moduleRoots has had it
+	own := os.Getenv("GOROOT") // the go command sets its variables
+	roots = []string{filepath.Join(own, "src"), filepath.Join(own, "pkg", "include")}
+	here, _ := os.Getwd() // moduleRoots has had it
 	if work := workspaceFile(here); work != "" {
 		roots, cached = append(roots, beside(work, "vendor")), downloads(work+".sum")
 	}

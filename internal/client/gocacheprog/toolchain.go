@@ -12,22 +12,34 @@ import (
 	"github.com/rogpeppe/go-internal/cache"
 )
 
-// A toolchain is the digest of the programs that make a shared result. Go's keys have only a release's version, which
-// a patched build of it has too.
+// A toolchain is the digest of the programs that make a shared result, and of the headers that the standard library's
+// assembly takes from other directories. Go's keys have only a release's version, which a patched build of it has too.
 type toolchain [sha256.Size]byte
 
 // readToolchain goes by the variables that the go command sets.
 func readToolchain() (toolchain, error) {
 	tool := func(name string) string { return filepath.Join(os.Getenv("GOTOOLDIR"), name) }
 	command, all := filepath.Join(os.Getenv("GOROOT"), "bin", "go"), sha256.New()
-	for _, path := range []string{tool("compile"), tool("asm"), tool("cover"), tool("preprofile"), command} {
+	paths := []string{tool("compile"), tool("asm"), tool("cover"), tool("preprofile"), command}
+	for _, path := range append(paths, assemblyHeaders()...) {
 		size, err := copyFile(all, path)
 		if err != nil && (path == tool("compile") || !errors.Is(err, fs.ErrNotExist)) {
 			return toolchain{}, fmt.Errorf("cannot tell which compiler this is: %w", err)
 		}
-		_, _ = fmt.Fprintf(all, "%20d", size) // a hash takes all
+		_, _ = fmt.Fprintf(all, "%255s%20d", filepath.Base(path), size) // a hash takes all
 	}
 	return toolchain(all.Sum(nil)), nil
+}
+
+func assemblyHeaders() (paths []string) {
+	root := os.Getenv("GOROOT")
+	for _, pattern := range []string{"pkg/include/*.h", "src/runtime/*.h", "src/runtime/cgo/*.h"} {
+		names, _ := fs.Glob(os.DirFS(root), pattern) // which is well formed
+		for _, name := range names {
+			paths = append(paths, filepath.Join(root, name))
+		}
+	}
+	return paths
 }
 
 func copyFile(to io.Writer, path string) (int64, error) {
