@@ -106,3 +106,14 @@ func TestGoSharesNothingThatAToolHasRewritten(t *testing.T) {
 		contains(t, build("go build"), "as written")
 	}
 }
+
+func TestGoSharesWhatItCompiledBesideANewCoverageProfile(t *testing.T) {
+	t.Parallel()
+	w := up(t, "--builders", "0", "--schedulers", "1", "--caches", "1").Workspace(t)
+	w.Write("m/go.mod", "module x.test/m\ngo 1.24\n")
+	w.Write("m/m.go", usesP)
+	w.Write("m/p/p.go", "package p; import `math/bits`; const V = bits.UintSize") // Go starts its cache to load that
+	const test = "cd m; rm -f coverage.out; go test -vet=off -coverprofile=coverage.out . >/dev/null"
+	equal(t, "the warnings", onNewMachine(t, w, harness.Program(t), test), "")
+	equal(t, "compiled elsewhere", onNewMachine(t, w, harness.Program(t), "cd m; go build -v ./p"), "")
+}

@@ -4,8 +4,8 @@ package gocacheprog
 // version and the result of another. No result says which files it is from, so this looks at all that Go may read.
 //
 // A deleted file shows only in its directory's time, which a linked program changes too. So there are two looks. The
-// first comes when Go has chosen its files, and before it links anything new: no directory may have changed by then.
-// By the last, no name that the first saw may be gone.
+// first comes when Go has chosen its files, and before it links anything new: no directory may have changed between
+// the first compiler's start and then. By the last, no name that the first saw may be gone.
 
 import (
 	"cmp"
@@ -42,10 +42,12 @@ type watch struct {
 	roots  []string            // at the beginning, since a link on the way to them may be switched
 	// layered has the directories on the way to them, on an overlay. There, a first write below one looks like its move.
 	layered map[string]fs.FileInfo
+	tops    map[string]fs.FileInfo // the modules' directories at the beginning
 
-	first sync.Once
-	early error                  // what the first look found
-	seen  map[string]fs.FileInfo // by it; nil for what is no directory
+	first   sync.Once
+	early   error                    // what the first look found
+	seen    map[string]fs.FileInfo   // by it; nil for what is no directory
+	entered map[string]unix.Timespec // the directories that had kept their places by then, but not their entries
 }
 
 // beginWatch returns once each later change will be seen.
@@ -54,6 +56,10 @@ func beginWatch() *watch {
 	_ = os.MkdirAll(os.Getenv("GOMODCACHE"), 0o777) // or else Go's first download changes the directory above
 	w := &watch{since: time.Now(), embeds: map[string][]string{}, layered: map[string]fs.FileInfo{}}
 	w.roots, _ = moduleRoots() // or else Go fails too
+	w.tops = map[string]fs.FileInfo{}
+	for _, root := range w.roots {
+		w.tops[root], _ = os.Stat(root)
+	}
 	others, cached := otherRoots(w.roots)
 	for _, d := range cached {
 		w.roots = append(w.roots, d.dir)
@@ -75,23 +81,51 @@ func beginWatch() *watch {
 func (w *watch) noteCompiled() {
 	w.first.Do(func() {
 		names, err := w.look()
-		w.seen, w.early = map[string]fs.FileInfo{}, err
+		w.seen, w.entered, w.early = map[string]fs.FileInfo{}, map[string]unix.Timespec{}, err
 		for _, name := range names {
 			var info unix.Stat_t
 			if w.seen[name] = nil; unix.Lstat(name, &info) != nil || info.Mode&unix.S_IFMT != unix.S_IFDIR {
 				continue
 			}
-			if w.seen[name], _ = os.Lstat(name); unix.Lstat(name, &info) != nil || w.isRecent(info.Ctim) {
-				w.early = fmt.Errorf("%w, or may have, with the entries of %s", errEdited, name)
+			switch w.seen[name], _ = os.Lstat(name); {
+			case unix.Lstat(name, &info) != nil, isSince(w.since, info.Ctim) && !w.hasStayed(name):
+				w.early = errEntries(name)
+			case isSince(w.since, info.Ctim):
+				w.entered[name] = info.Ctim
 			}
 		}
 	})
 }
 
-// check takes the last look, and returns nil if no source has changed.
-func (w *watch) check() error {
+// settledTime returns the time, once a change that the working directory has just had would count as earlier.
+func settledTime() time.Time {
+	if info, err := os.Stat("."); err == nil && time.Since(info.ModTime()).Abs() <= clockTick {
+		time.Sleep(clockTick)
+	}
+	return time.Now()
+}
+
+func errEntries(dir string) error {
+	return fmt.Errorf("%w, or may have, with the entries of %s", errEdited, dir)
+}
+
+// hasStayed reports whether a directory that the first look has seen is known to have been there from the beginning.
+func (w *watch) hasStayed(dir string) bool {
+	var above unix.Stat_t
+	return os.SameFile(w.tops[filepath.Clean(dir)], w.seen[dir]) ||
+		unix.Stat(dir+"/..", &above) == nil && !isSince(w.since, above.Ctim)
+}
+
+// check takes the last look, and returns nil if no source has changed. No compiler had started before a time, so none
+// has read a file that was gone by then. Go makes the file of -coverprofile earlier.
+func (w *watch) check(compiling time.Time) error {
 	if w.noteCompiled(); w.early != nil {
 		return w.early
+	}
+	for dir, changed := range w.entered {
+		if isSince(compiling.Add(-clockTick), changed) {
+			return errEntries(dir)
+		}
 	}
 	if _, err := w.look(); err != nil {
 		return err
@@ -182,14 +216,14 @@ func (w *watch) hasChanged(name string) bool {
 	return slices.ContainsFunc([]func(string, *unix.Stat_t) error{unix.Lstat, unix.Stat},
 		func(stat func(string, *unix.Stat_t) error) bool {
 			var info unix.Stat_t
-			return stat(name, &info) == nil && w.isRecent(info.Ctim) &&
+			return stat(name, &info) == nil && isSince(w.since, info.Ctim) &&
 				(info.Mode&unix.S_IFMT != unix.S_IFDIR || info.Ctim != info.Mtim)
 		})
 }
 
-func (w *watch) isRecent(at unix.Timespec) bool {
+func isSince(since time.Time, at unix.Timespec) bool {
 	changed := time.Unix(at.Unix())
-	return changed.After(w.since) || changed.Equal(w.since.Truncate(time.Second))
+	return changed.After(since) || changed.Equal(since.Truncate(time.Second))
 }
 
 // isEmbedded reports whether a package above a file has a pattern for it, or for a directory that holds it.

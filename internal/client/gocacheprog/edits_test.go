@@ -42,10 +42,10 @@ func TestASwitchedLinkToTheCheckoutIsAnEdit(t *testing.T) {
 	t.Setenv("GOWORK", "off")
 	t.Setenv("GOROOT", dir+"/a")
 	w := beginWatch()
-	if err := errors.Join(w.check(), os.Remove(dir+"/current"), os.Symlink("b", dir+"/current")); err != nil {
+	if err := errors.Join(w.check(w.since), os.Remove(dir+"/current"), os.Symlink("b", dir+"/current")); err != nil {
 		t.Fatal(err)
 	}
-	if err := w.check(); !errors.Is(err, errEdited) {
+	if err := w.check(w.since); !errors.Is(err, errEdited) {
 		t.Errorf("got %v", err)
 	}
 }
@@ -94,7 +94,7 @@ func TestEveryPlaceThatGoBuildsFromIsWatched(t *testing.T) {
 			if err := errors.Join(err, exec.Command("sh", "-c", each.late).Run()); err != nil {
 				t.Fatal(err)
 			}
-			if err := w.check(); !errors.Is(err, each.want) {
+			if err := w.check(w.since); !errors.Is(err, each.want) {
 				t.Errorf("got %v", err)
 			}
 		})

@@ -21,7 +21,7 @@ func TestAFirstWriteBesideAModuleOnAnOverlayIsNoEdit(t *testing.T) {
 		return
 	}
 	w := beginWatch()
-	if err := errors.Join(os.WriteFile("../bin/m", nil, 0o644), w.check()); err != nil {
+	if err := errors.Join(os.WriteFile("../bin/m", nil, 0o644), w.check(w.since)); err != nil {
 		t.Error(err)
 	}
 }

@@ -16,6 +16,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"sync"
 	"time"
 
@@ -66,11 +67,13 @@ type session struct {
 
 	mu       sync.Mutex
 	compiled []compilation // what is shared at the end, if no source has changed
+	asked    sync.Map      // when Go first asked for each action, which is before it starts a compiler for that
 }
 
 type compilation struct {
 	action cache.ActionID
 	output cache.OutputID
+	asked  time.Time // zero if Go did not ask, as with -a
 }
 
 // Dirs are the absolute paths of the local caches.
@@ -105,7 +108,8 @@ func Serve(ctx context.Context, farm *client.Client, dirs Dirs, in io.Reader, ou
 	plain := isPlainCommand()
 	err = s.converse(ctx, json.NewDecoder(in), json.NewEncoder(out))
 	if len(s.compiled) > 0 && plain && s.tools.isInstalled() {
-		if doubt := s.sources.check(); doubt != nil {
+		first := slices.MinFunc(s.compiled, func(a, b compilation) int { return a.asked.Compare(b.asked) })
+		if doubt := s.sources.check(first.asked); doubt != nil {
 			s.compiled = nil
 			defer s.giveUp(fmt.Errorf("%w: %w", ErrKeptBack, doubt))
 		}
@@ -162,6 +166,7 @@ func (s *session) answer(ctx context.Context, r request) (response, error) {
 	if r.Command == "put" {
 		return s.put(ctx, action, r)
 	}
+	s.asked.LoadOrStore(action, settledTime())
 	if result, err := intact(s.local, s.tools.key(action)); err == nil {
 		s.share(ctx, action, result) // a hit too, since the gateway may have forgotten it
 		return result.response(), nil
@@ -187,9 +192,10 @@ func (s *session) put(ctx context.Context, action cache.ActionID, r request) (re
 	}
 	if s.mayShare() && s.shareable(action, r.body) {
 		s.sources.noteCompiled()
+		asked, _ := s.asked.LoadOrStore(action, time.Time{})
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		s.compiled = append(s.compiled, compilation{action, result.OutputID})
+		s.compiled = append(s.compiled, compilation{action, result.OutputID, asked.(time.Time)})
 	}
 	return result.response(), nil
 }
