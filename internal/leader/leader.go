@@ -108,6 +108,7 @@ type Leader struct {
 	unsettled   []*submission                  // they wait for the builders' images
 	submissions map[uint64]*submission         // by proposal
 	pinning     map[uint64]func(state.Verdict) // likewise
+	tallying    map[uint64]func()              // likewise
 }
 
 // New takes over from the ledger's state at the start of a term. The loop's first call must be Resume.
@@ -119,7 +120,7 @@ func New(config Config, host Host) *Leader {
 		config:     config, host: host, inherited: ledger.Unfinished(), gate: admission.NewGate(config.MaxBuilds),
 		builds: map[string]*Build{}, handles: map[shard.Handle]*Build{}, latest: map[group]*Build{},
 		builders: map[fleet.Connection]BuilderStream{}, submissions: map[uint64]*submission{},
-		pinning: map[uint64]func(state.Verdict){},
+		pinning: map[uint64]func(state.Verdict){}, tallying: map[uint64]func(){},
 	}
 	l.Dispatcher = dispatcher.New(dispatcher.Config{
 		Term: config.Term, LeaseKey: config.LeaseKey, Hot: ledger.Hot, Images: ledger.Images(), Roster: ledger.Builders(),
@@ -232,6 +233,8 @@ func (l *Leader) Applied(outcomes []state.Outcome) {
 			}
 		case *wire.Fact_PinAdded, *wire.Fact_PinRenewed, *wire.Fact_PinRemoved:
 			l.pinChanged(outcome)
+		case nil:
+			l.tallied(outcome.Fact)
 		case *wire.Fact_TimePassed:
 			l.timekeeper.applied(outcome.Horizon)
 			l.Dispatcher.ExpireAudits(l.config.Ledger.Period())

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/evaluator/query"
 	"github.com/quarrylabs/quarry/internal/ledger/state"
 	"github.com/quarrylabs/quarry/internal/recipe"
@@ -34,9 +35,23 @@ type pinning struct {
 func (p pinning) Vouch(ctx context.Context, request *wire.VouchRequest) (*wire.VouchResponse, error) {
 	response := new(wire.VouchResponse)
 	return response, p.scheduler.lead(ctx, func(ctx context.Context, t *term) error {
-		response.Stale = t.ledger.State().Stale(request.GetReceipts())
+		receipts := request.GetReceipts()
+		if response.Stale = t.ledger.State().Stale(receipts); !response.Stale {
+			if err := t.recordTallies(ctx, receipts); err != nil {
+				return err
+			}
+			response.Stale = t.ledger.State().Stale(receipts) // a node that has started since may not hear of them
+		}
 		return t.ledger.Confirm(ctx)
 	})
+}
+
+func (t *term) recordTallies(ctx context.Context, receipts []*wire.Receipt) error {
+	merged, _ := content.MergeReceipts(wire.ToReceipts(receipts)) // so that a caller cannot make the fact large
+	_, err := await(ctx, t, func(reply func(bool)) {
+		t.leader.RecordTallies(wire.FromReceipts(merged), func() { reply(true) })
+	})
+	return err
 }
 
 // AddPin implements wire.PinningServer.
