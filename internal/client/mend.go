@@ -7,13 +7,10 @@ import (
 	"github.com/quarrylabs/quarry/internal/content"
 )
 
-// maxLookedFor bounds the blobs of a submission that are looked for one by one, since each costs a bucket a request.
-// See journal/bugs/marks-over-lost-sources.md.
-const maxLookedFor = 2000
-
 // mendSources uploads what the cache has lost below the marks that an upload has trusted.
+// Each blob costs a bucket a request: see journal/bugs/marks-over-lost-sources.md.
 func (c *Client) mendSources(ctx context.Context, sealed *Sealed, upload *content.Upload) error {
-	digests := sealed.blobs(maxLookedFor)
+	digests := sealed.blobs()
 	if len(digests) <= upload.Sent {
 		return nil
 	}
@@ -25,8 +22,8 @@ func (c *Client) mendSources(ctx context.Context, sealed *Sealed, upload *conten
 	return err
 }
 
-// blobs returns the recipe and all that it uploads, or nothing if those are more than limit.
-func (s *Sealed) blobs(limit int) []content.Digest {
+// blobs returns the recipe and all that it uploads.
+func (s *Sealed) blobs() []content.Digest {
 	digests, seen := []content.Digest{s.recipe.Digest}, map[content.Digest]bool{}
 	for i := 0; i < len(digests); i++ {
 		if _, isTree, _ := s.bundle.Peek(digests[i]); !isTree {
@@ -35,9 +32,6 @@ func (s *Sealed) blobs(limit int) []content.Digest {
 		for _, ref := range s.bundle.Get(digests[i]).Below() {
 			if _, _, own := s.bundle.Peek(ref.Digest); own && !seen[ref.Digest] {
 				digests, seen[ref.Digest] = append(digests, ref.Digest), true
-			}
-			if len(digests) > limit {
-				return nil
 			}
 		}
 	}

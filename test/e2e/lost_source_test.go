@@ -9,7 +9,6 @@ import (
 	"testing"
 
 	"github.com/quarrylabs/quarry/internal/cache/bucket/buckettest"
-	"github.com/quarrylabs/quarry/internal/testkit"
 	"github.com/quarrylabs/quarry/test/harness"
 )
 
@@ -53,7 +52,6 @@ func TestTheFirstDetachedBuildMendsALostSource(t *testing.T) {
 
 func TestTheFirstDetachedBuildOfManyFilesMendsALostSource(t *testing.T) {
 	t.Parallel()
-	testkit.KnownBug(t, "marks-over-lost-sources", "cache_unavailable")
 	w, project := withLostSources(t, 2100)
 	w.Quarry("wait", w.Detach(project(1)), "--json").Expect(t, 0)
 }
@@ -66,8 +64,9 @@ func TestTheFirstBuildWithAKeyMendsALostSource(t *testing.T) {
 
 func TestADetachedBuildMendsASourceThatAnotherFailedFor(t *testing.T) {
 	t.Parallel()
-	w, project := withLostSources(t, 2100)              // too many to be looked for
-	w.Quarry("wait", w.Detach(project(1))).Expect(t, 1) // it finds the loss
+	w, project := withLostSources(t, 2100)
+	w.Program = harness.ProgramAt(t, harness.LastRelease) // which does not look for so many
+	w.Quarry("wait", w.Detach(project(1))).Expect(t, 1)   // it finds the loss
 	w.Wait(w.Detach(project(2)))
 }
 
