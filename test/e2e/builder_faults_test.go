@@ -75,8 +75,8 @@ func stopWhilePassing(t *testing.T, node *harness.Node, gate *harness.Gate, leng
 func TestAPausedBuildersTimeIsNotTheSteps(t *testing.T) {
 	builder, w := alone(t)
 	outlastsAStall(t, w, func(gate *harness.Gate, timeout time.Duration) (string, time.Duration) {
-		// The step cannot end while nobody reads its output, which is more than any pipe holds.
-		talker := shell(gate.Then("head -c 2000000 /dev/zero; touch out"), nil)
+		// The step cannot end while nobody reads its output.
+		talker := shell(gate.Then("head -c 50000000 /dev/zero; touch out"), nil)
 		talker.Timeout = timeout.String()
 		id := w.Detach(w.WriteRecipe("build.json", only(talker)))
 		if !arrives(t, w, gate, id) {
