@@ -23,7 +23,9 @@ Only packages of pure Go are shared. Every user reads them, and only the roles c
 		Args:    exactly(),
 		RunE: func(command *cobra.Command, _ []string) error {
 			caches, err := os.UserCacheDir()
-			if err != nil {
+			if native := os.Getenv("GOCACHE"); err != nil && filepath.IsAbs(native) { // a service may have no home
+				caches = native
+			} else if err != nil {
 				return usageErrorf("%w", err)
 			}
 			warn := func(err error) {

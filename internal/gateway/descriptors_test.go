@@ -67,16 +67,3 @@ func TestIdleUsersLeaveAGatewayADescriptor(t *testing.T) {
 		t.Errorf("beside %d idle users, the gateway can open no file: %v", served, err)
 	}
 }
-
-func TestAGatewayWithNoRoomIsNotReady(t *testing.T) {
-	g := &gateway{lookout: newLookout()}
-	g.lookout.show(&outlook{asked: time.Now().Add(time.Hour)})
-	t.Run("full", func(t *testing.T) {
-		if leaveDescriptors(t, 16); g.Unready() == "" {
-			t.Error("it is ready, and would refuse each new user")
-		}
-	})
-	if reason := g.Unready(); reason != "" {
-		t.Errorf("with room again: %s", reason)
-	}
-}

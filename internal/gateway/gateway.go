@@ -34,7 +34,6 @@ import (
 	"github.com/quarrylabs/quarry/internal/membership/cluster"
 	"github.com/quarrylabs/quarry/internal/membership/trust"
 	"github.com/quarrylabs/quarry/internal/monitor"
-	"github.com/quarrylabs/quarry/internal/rpc"
 	"github.com/quarrylabs/quarry/internal/rpc/failover"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
@@ -230,9 +229,6 @@ func (*gateway) GetCapabilities(context.Context, *repb.GetCapabilitiesRequest) (
 func (g *gateway) Unready() string {
 	if time.Since(g.lookout.now().asked) > wire.OutlookLife {
 		return "no leader answers"
-	}
-	if !rpc.HasRoom() {
-		return "it has no room for more connections: raise its limit on open files"
 	}
 	return ""
 }

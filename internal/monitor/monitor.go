@@ -18,6 +18,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/quarrylabs/quarry/internal/membership/cluster"
+	"github.com/quarrylabs/quarry/internal/rpc"
 )
 
 const (
@@ -88,6 +89,9 @@ func (m *Monitor) routes() http.Handler {
 }
 
 func (m *Monitor) unready() string {
+	if !rpc.HasRoom() {
+		return "it has no room for more connections: raise its limit on open files"
+	}
 	if subject := m.subject.Load(); subject != nil {
 		return (*subject).Unready()
 	}

@@ -619,3 +619,6 @@ Those that are still open are the [known issues](../../docs/known-issues.md). De
 | [A stalled reader of events defeated `--cancel-on-exit`](stalled-events-reader.md) | writes ignored the interrupt |
 | [A slow link turned the site's cache off](slow-link-turns-the-site-cache-off.md) | one of many races won by chance |
 | [`bazelrc` passed over an office's gateway](bazelrc-passes-over-the-offices-gateway.md) | it goes by `site_cache` |
+| [A build can upload a key that the client does not recognise](keys-that-go-unseen.md) | open |
+| [Go failed under `gocacheprog` without `HOME`](go-without-a-home.md) | it needed the user's cache directory |
+| [Schedulers and cache nodes were ready while they refused every connection](ready-without-descriptors.md) | only the gateway had the check |

@@ -58,3 +58,12 @@ func TestGoSharesNothingBetweenTwoSetsOfAssemblyHeaders(t *testing.T) {
 		equal(t, "one with another "+header, build("word no2"), "word\nword no2\n")
 	}
 }
+
+func TestGoNeedsNoHomeBesideItsOwnCache(t *testing.T) {
+	t.Parallel()
+	w := harness.NewWorkspace(t)
+	w.Write("m/go.mod", "module m\n")
+	w.Write("m/m.go", "package m")
+	w.Shell(`env -u HOME -u XDG_CACHE_HOME -u QUARRY_CONFIG GOPATH="$PWD/path" GOCACHE="$PWD/cache" ` +
+		`GOCACHEPROG='` + harness.Program(t) + ` gocacheprog' go build -C m .`)
+}

@@ -3,6 +3,7 @@ package bazel
 import (
 	"testing"
 
+	"github.com/quarrylabs/quarry/internal/testkit"
 	"github.com/quarrylabs/quarry/test/harness"
 )
 
@@ -18,4 +19,12 @@ func TestNoFileWithTheUsersKeyIsUploaded(t *testing.T) {
 		w.Quarry("cat", harness.Digest(w.Read(name))).Expect(t, 1)
 	}
 	w.Quarry("put", "certs/certificate.pem").Expect(t, 0)
+}
+
+func TestNoKeyIsUploadedThatIsCompressed(t *testing.T) {
+	testkit.KnownBug(t, "keys-that-go-unseen", "exited with 0")
+	t.Parallel()
+	w := up(t, "--builders", "0", "--schedulers", "1", "--caches", "1").Workspace(t)
+	w.Shell("gzip <'" + w.Config + "' >backup.gz")
+	w.Quarry("put", "backup.gz").Expect(t, 2, "your credential")
 }
