@@ -79,6 +79,8 @@ Those that are still open are the [known issues](../../docs/known-issues.md). De
 | [A step that read its limits hid kills from an unguarded builder](reading-limits-hides-kills.md) | only a finite limit counts |
 | [A step that is held up with no fault runs twice](held-up-steps-run-twice.md) | Open: a right result comes first |
 | [A step that was still starting was charged Quarry's own program](starting-step-is-charged-the-program.md) | it shares the supervisor's memory up to its exec |
+| [Go's cache mixed two sets of assembly headers](go-mixes-assembly-headers.md) | the toolchain's digest had only programs |
+| [On disk, a hard link gave `ESTALE` once its first name was gone](stale-links-on-disk.md) | an overlay holds a file by its first name |
 
 ## Bugs in `quarry ninja`
 
@@ -339,6 +341,7 @@ Those that are still open are the [known issues](../../docs/known-issues.md). De
 | [A cache node overwrote an operator's file named `ballast`](ballast-replaces-a-file.md) | Its own is `.quarry-ballast` |
 | [ninja's commands got SIGTERM after a hang-up](hang-up-passed-on-as-term.md) | The interrupt keeps its cause |
 | [A pinned directory that the bucket cannot read stops collection](unreadable-pin-stops-collection.md) | open |
+| [An upload was called missing beside a silent node and a rolled-back disk](uploads-leave-no-tally.md) | its receipts were not recorded |
 
 ## Bugs in scheduling and reports
 
@@ -446,6 +449,7 @@ Those that are still open are the [known issues](../../docs/known-issues.md). De
 | [A deposed leader denied a step that `steps` had listed](answers-of-a-deposed-leader.md) | insight asked no majority |
 | [`steps` called reports lost when the cache was only silent](silent-reports-called-lost.md) | an error was dropped |
 | [A successful build could not be listed while the cache was full](queries-need-room.md) | its list had to be stored first |
+| [A revoked builder's step went on](revoked-builders-step.md) | only the leader ended a lease |
 
 ## Bugs in commands and tests
 
@@ -622,3 +626,4 @@ Those that are still open are the [known issues](../../docs/known-issues.md). De
 | [A build can upload a key that the client does not recognise](keys-that-go-unseen.md) | open |
 | [Go failed under `gocacheprog` without `HOME`](go-without-a-home.md) | it needed the user's cache directory |
 | [Schedulers and cache nodes were ready while they refused every connection](ready-without-descriptors.md) | only the gateway had the check |
+| [Three tests of stalls failed on a busy machine](tests-of-stalls-under-load.md) | the tests were wrong |
