@@ -184,6 +184,7 @@ Those that are still open are the [known issues](../../docs/known-issues.md). De
 | [A translated test did not find what it would under its tool](translated-tests-surroundings.md) | tests get logs, records and their own files |
 | [Two more ways to use a link out of the project went unseen](translation-links-to-parents.md) | such links, and the listing, are watched |
 | [`quarry init` kept a path of the checkout, and offered a dangling link](init-paths-and-libraries.md) | paths are moved; the file is offered |
+| [`quarry ninja` keeps old settings of CMake and Meson](generators-keep-old-settings.md) | open |
 
 ## Bugs in the ledger and the cache
 

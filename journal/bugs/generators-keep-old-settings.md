@@ -1,0 +1,16 @@
+# `quarry ninja` keeps old settings of CMake and Meson
+
+Open. Found by a tester of `quarry ninja`. Release 0.8 does the same.
+
+**How it shows.** It exits with 0 and other files than a fresh directory's, mostly also under `--strict`:
+
+- An edit uses an option above its declaration.
+- A build type or flag that another branch forced stays, and so do cached compilers, toolchain files and answers of `find_path`.
+- Meson keeps a native file's old arguments, or an old default after `meson configure`.
+- In a linked worktree, `git describe` keeps the old version.
+
+**Cause.** The generator's cache holds both the user's choices and the project's own values, and the check takes some of the latter for choices.
+
+**Fix.** None has landed.
+
+**Test.** `TestAnOptionThatAnEditUsesAboveItsDeclarationIsUnsetThere` shows the first case, and is expected to fail.
