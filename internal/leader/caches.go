@@ -77,9 +77,7 @@ func (p Probe) Answered(answer *wire.ProbeResponse, waited time.Duration) time.D
 		return eagerProbeInterval
 	}
 	if answer.GetIncarnation() == p.Request.GetRecordedIncarnation() {
-		if p.ledger.RecordsAnchors() {
-			p.leader.registrar.Moored(p.node, answer.GetAnchor(), answer.GetClaim())
-		}
+		p.leader.registrar.Moored(p.node, answer.GetAnchor(), answer.GetClaim())
 		return probeInterval
 	}
 	p.leader.registrar.Heard(p.node, answer.GetIncarnation())

@@ -104,12 +104,6 @@ func (t *term) tryPin(ctx context.Context, pin *wire.Pin) error {
 		if err != nil {
 			return err
 		}
-		if parts, err := t.findParts(ctx, pin.GetBuild()); err != nil {
-			return err
-		} else if len(parts) > 1 && !t.ledger.State().RecordsPinLists() {
-			return status.Errorf(codes.InvalidArgument, "that 'quarry ninja' took %d rounds, and a pin "+
-				"keeps only one until every node is upgraded: store its files with 'quarry put', and pin that", len(parts))
-		}
 		pin.BuildIndex = record.GetAcceptedIndex()
 	}
 	pin, gone, err := t.renew(ctx, pin)

@@ -17,6 +17,6 @@ The probe that tells a node that its new incarnation is recorded has that tally.
 
 **Cost.** A number in each receipt, in protocol 9. A result, a finished build and a pin write a small row for each cache node that has written since the last.
 
-**Limit.** Builders of 0.8 pass no tally on, as a tester of the fix showed. Their entries are void once the cluster has protocol 9. `TestAResultOfTheLastReleasesBuilderLeavesATally` is marked as a limit.
+**Limit.** Builders of 0.8 pass no tally on, as a tester of the fix showed. Their entries are void once the cluster has protocol 9. That limit ended with protocol 10, whose schedulers admit no builder of 0.8, and its marked test went with it.
 
 **Tests.** `TestNoEntryLapsesBesideASilentNodeAndADiskThatWasRolledBack` on real nodes, which lapses without the fix. `TestASchedulersTallyShowsADiskThatWasRolledBack` and `TestADiskThatWasRolledBackUnseenGivesNoGroundForALapse`.

@@ -114,20 +114,20 @@ func TestEveryOfferedVersionOfTheAPIIsFollowed(t *testing.T) {
 	})
 }
 
-func TestAGatewayWorksAmongTheLastReleasesNodesAndServesNoneOfItsResults(t *testing.T) {
+func TestAGatewayWorksAmongTheLastReleasesNodes(t *testing.T) {
 	t.Parallel()
 	c := harness.UpWith(t, harness.ProgramAt(t, harness.LastRelease), harness.TempDir(t),
 		"--schedulers", "1", "--caches", "1", "--builders", "1", "--gateways", "1")
 	s, gateway := open(t, c), c.Role("gateway")[0]
-	action := s.typed("mkdir f")
-	s.run(action)
+	action := s.typed("date +%N >f; mkdir d")
+	before := s.run(action).GetResult().GetOutputFiles()[0].GetDigest().GetHash()
 	gateway.Kill(t)
 	c.AwaitDown(t, gateway)
 	gateway.Argv[0] = harness.Program(t)
 	gateway.Restart(t)
 	c.AwaitSynced(t)
 	s = open(t, c)
-	equal(t, "the old result", s.lookUp(action), nil)
+	equal(t, "the old result", s.lookUp(action).GetOutputFiles()[0].GetDigest().GetHash(), before)
 	checkTypedLinks(t, c, s)
 	checkWrongKinds(t, s, "mkdir f", "touch d")
 }

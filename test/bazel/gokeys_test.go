@@ -83,10 +83,12 @@ func TestGosCompilerIsHeardOnEveryMachine(t *testing.T) {
 	}
 }
 
-func TestWhatTheLastReleaseSharedForGoIsNoHit(t *testing.T) {
+// Release 0.8 shared every result. The cluster is of 0.9, which serves both clients.
+func TestWhatReleaseEightSharedForGoIsNoHit(t *testing.T) {
 	t.Parallel()
-	old, ours := harness.ProgramAt(t, harness.LastRelease), harness.Program(t)
-	w := up(t, "--builders", "0", "--schedulers", "1", "--caches", "1").Workspace(t)
+	old, ours := harness.ProgramAt(t, "da274770"), harness.Program(t)
+	w := harness.UpWith(t, harness.ProgramAt(t, "6021fa1d"), harness.TempDir(t),
+		"--builders", "0", "--schedulers", "1", "--caches", "1", "--gateways", "1").Workspace(t)
 	w.Write("go.mod", "module m\n")
 	w.Write("m.go", "package m")
 	for _, program := range []string{old, ours} {

@@ -25,6 +25,14 @@ func overSources(w *harness.Workspace, files int) func(number int) string {
 // withLostSources is overSources on a bucket that has lost two of the files since their directory was marked.
 func withLostSources(t *testing.T, files int) (*harness.Workspace, func(number int) string) {
 	t.Helper()
+	return losingSources(t, files, func(*harness.Workspace, func(int) string) {})
+}
+
+// losingSources calls justBefore when the files are about to go, and the only builder is down.
+func losingSources(
+	t *testing.T, files int, justBefore func(*harness.Workspace, func(number int) string),
+) (*harness.Workspace, func(number int) string) {
+	t.Helper()
 	server := buckettest.Start(t)
 	farm := harness.Up(t, bucketFlags(server, "farm", small()...)...)
 	w := farm.Workspace(t)
@@ -34,11 +42,12 @@ func withLostSources(t *testing.T, files int) (*harness.Workspace, func(number i
 		w.Build(project(0))
 		return slices.ContainsFunc(server.Keys("farm/"), func(key string) bool { return strings.HasSuffix(key, "/marks/"+directory) })
 	})
+	builder := farm.Role("builder")[0]
+	builder.Kill(t)
+	justBefore(w, project)
 	for _, text := range []string{"source 7\n", "source 8\n"} {
 		server.Delete(objectsOf(server, harness.Digest(text))[0])
 	}
-	builder := farm.Role("builder")[0]
-	builder.Kill(t)
 	builder.Wipe(t)
 	builder.Restart(t)
 	return w, project
@@ -64,9 +73,11 @@ func TestTheFirstBuildWithAKeyMendsALostSource(t *testing.T) {
 
 func TestADetachedBuildMendsASourceThatAnotherFailedFor(t *testing.T) {
 	t.Parallel()
-	w, project := withLostSources(t, 2100)
-	w.Program = harness.ProgramAt(t, harness.LastRelease) // which does not look for so many
-	w.Quarry("wait", w.Detach(project(1))).Expect(t, 1)   // it finds the loss
+	var accepted string
+	w, project := losingSources(t, 2100, func(w *harness.Workspace, project func(int) string) {
+		accepted = w.Detach(project(1))
+	})
+	w.Quarry("wait", accepted).Expect(t, 1) // it finds the loss
 	w.Wait(w.Detach(project(2)))
 }
 

@@ -93,29 +93,6 @@ func TestNinjaExplainsMissesAndAdvisesAMapOnce(t *testing.T) {
 	contains(t, "another checkout with the map", build(checkOut(true)), "a.o is cached")
 }
 
-// That is so only while a node of release 0.8 keeps the cluster at its protocol, which lets a pin keep just one build.
-func TestPinRefusesANinjaCommandOfSeveralRounds(t *testing.T) {
-	t.Parallel()
-	c := harness.UpWith(t, harness.ProgramAt(t, harness.LastRelease), harness.TempDir(t)+"/farm", small()...)
-	for _, role := range []string{"scheduler", "builder"} {
-		node := c.Role(role)[0]
-		node.Kill(t)
-		node.Argv[0] = harness.Program(t)
-		node.Restart(t)
-	}
-	c.AwaitSynced(t)
-	w := c.Workspace(t)
-	w.Write("build.ninja", aroundAScript)
-	pin := func(target string) harness.Result {
-		w.Write("in", target)
-		var build harness.Build
-		harness.Check(t, json.Unmarshal([]byte(w.Quarry("ninja", "--json", target).Expect(t, 0).Stdout), &build))
-		return w.Quarry("pin", target, build.ID)
-	}
-	pin("early").Expect(t, 0)
-	pin("late").Expect(t, 2, "quarry put")
-}
-
 func TestCancelEndsANinjaCommandWhoseNewestRoundHasEnded(t *testing.T) {
 	t.Parallel()
 	w := harness.Up(t, "--schedulers", "1", "--caches", "1", "--builders", "1", "--slots", "2").Workspace(t)

@@ -10,8 +10,8 @@ import (
 	"github.com/quarrylabs/quarry/internal/testkit"
 )
 
-// LastRelease is the commit of 0.8.
-const LastRelease = "da274770"
+// LastRelease is the commit of 0.9.
+const LastRelease = "6021fa1d"
 
 var programsAt sync.Map // from a commit to the function that builds it once
 

@@ -67,10 +67,13 @@ func (a *application) startCache(started *wire.Receipt) Outcome {
 	return put(a, disk.PrefixIncarnation, a.incarnations, row.GetNode(), row)
 }
 
-// noteTallies keeps the highest of each cache node. A leader of release 0.8 passes them on without keeping them.
+// noteTallies keeps the highest of each cache node.
 func (a *application) noteTallies(receipts []*wire.Receipt) {
+	if !a.hasRulesOf(9) {
+		return
+	}
 	for _, receipt := range receipts {
-		if row := a.incarnations[receipt.GetNode()]; row != nil && row.GetTally() < receipt.GetTally() && a.Protocol() >= 9 {
+		if row := a.incarnations[receipt.GetNode()]; row != nil && row.GetTally() < receipt.GetTally() {
 			row = proto.CloneOf(row)
 			row.Tally = receipt.GetTally()
 			put(a, disk.PrefixIncarnation, a.incarnations, row.GetNode(), row)
@@ -94,9 +97,6 @@ func (s *State) Starts(cache string) int {
 	}
 	return 0
 }
-
-// RecordsAnchors reports whether the cluster's protocol has them.
-func (s *State) RecordsAnchors() bool { return s.Protocol() >= 9 }
 
 // Anchors returns the objects by which cache nodes have last known the cluster's bucket.
 func (s *State) Anchors() (anchors []string) {

@@ -10,7 +10,7 @@ import (
 )
 
 // LapsesAnyEntry reports whether the cluster's protocol lets others lapse than those of unreproducible steps.
-func (s *State) LapsesAnyEntry() bool { return s.Protocol() >= 9 }
+func (s *State) LapsesAnyEntry() bool { return s.hasRulesOf(9) }
 
 // lapse puts entries in quarantine, and has the build go by that.
 func (a *application) lapse(fact *wire.EntriesLapsed) Outcome {

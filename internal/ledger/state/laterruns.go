@@ -28,7 +28,7 @@ func laterLogKey(id step.ID) []byte { return append([]byte{disk.PrefixLaterLog},
 func (a *application) noteLaterRun(entry, rerun *step.Entry) {
 	otherLog := entry.Log.Size > 0 && rerun.Log.Size > 0 && rerun.Log != entry.Log
 	otherReports := rerun.Reports != entry.Reports
-	if a.RecordedProtocol() < wholeRunsSince {
+	if !a.hasRulesOf(wholeRunsSince) {
 		if otherLog {
 			a.write(laterLogKey(entry.ID), wire.FromRef(rerun.Log))
 		}

@@ -44,7 +44,7 @@ func (s *State) DuePins() []*wire.Pin {
 }
 
 // RecordsPinLists reports whether the cluster's protocol has a pin's lists and its command.
-func (s *State) RecordsPinLists() bool { return s.Protocol() >= 9 }
+func (s *State) RecordsPinLists() bool { return s.hasRulesOf(9) }
 
 // A command names the builds that are its parts.
 type command struct{ user, first string }

@@ -21,6 +21,10 @@ func (s *State) Protocol() int { return max(s.RecordedProtocol(), version.Oldest
 // RecordedProtocol returns the last that a leader recorded, or 0.
 func (s *State) RecordedProtocol() int { return int(s.protocol.Load()) }
 
+// hasRulesOf reports whether the rules that came with a protocol apply to the next fact. It goes by the log alone, and
+// never by this program's release, so that every release comes to the same state from a log of any age.
+func (s *State) hasRulesOf(protocol int) bool { return s.RecordedProtocol() >= protocol }
+
 func (s *State) loadProtocol() error {
 	var protocol uint64
 	if err := s.disk.GetNumbers(protocolKey, &protocol); err != nil {

@@ -6,7 +6,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/quarrylabs/quarry/internal/ledger/ledgertest"
-	"github.com/quarrylabs/quarry/internal/testkit"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
@@ -26,12 +25,5 @@ func tallyAfter(t *testing.T, ofResult, ofStamp uint64) uint64 {
 func TestTheLedgerKeepsACacheNodesHighestTally(t *testing.T) {
 	if byResult, byStamp := tallyAfter(t, 7, 5), tallyAfter(t, 5, 7); byResult != 7 || byStamp != 7 {
 		t.Errorf("it keeps %d and %d", byResult, byStamp)
-	}
-}
-
-func TestAResultOfTheLastReleasesBuilderLeavesATally(t *testing.T) {
-	testkit.KnownLimit(t, "cache-disk-rolled-back", "a rollback would go unseen")
-	if tallyAfter(t, 0, 0) == 0 {
-		t.Error("a rollback would go unseen")
 	}
 }
