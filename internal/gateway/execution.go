@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	repb "github.com/bazelbuild/remote-apis/build/bazel/remote/execution/v2"
 	"google.golang.org/genproto/googleapis/rpc/errdetails"
@@ -34,6 +35,7 @@ type execution struct {
 	operation
 	caller     *caller
 	job        *job
+	asked      time.Time
 	resumed    bool // some leader may have had its want
 	known      bool // the trace has an entry for its action
 	unrecorded bool // its response is in no entry
@@ -41,6 +43,7 @@ type execution struct {
 
 // run leaves it to its caller to end ctx.
 func (e *execution) run(ctx context.Context) (response *repb.ExecuteResponse, err error) {
+	e.asked = time.Now()
 	go e.keepWhileWanted(ctx, e.job, e.lookout.now())
 	if err := e.keep(ctx, e.job); err != nil {
 		return nil, err
@@ -132,12 +135,15 @@ func (e *execution) conclude(
 	ctx context.Context, answer *wire.ActionAnswer,
 ) (made *product, ending *rpcstatus.Status, err error) {
 	root := e.job.inputs[0].Node.Ref
-	switch failure := wire.ToFailure(answer.GetFailure()); {
-	case answer.GetEntry() != nil:
-		made, err = e.results.ofEntry(ctx, wire.ToEntry(answer.GetEntry()))
+	times := timesOfRun(e.asked, time.Now(), answer.GetTiming())
+	switch entry, failure := wire.ToEntry(answer.GetEntry()), wire.ToFailure(answer.GetFailure()); {
+	case entry != nil && answer.GetTiming().GetRun() == 0: // another leader has seen the run
+		made, err = e.results.ofEntry(ctx, entry)
+	case entry != nil:
+		made, err = e.results.assemble(ctx, entry.Outputs, entry.Reports, times.on(entry.Builder))
 	case failure != nil:
 		if ending = statusOf(errorOf(failure)); failure.Reports.Size > 0 {
-			made, err = e.results.ofFailure(ctx, failure)
+			made, err = e.results.assemble(ctx, nil, failure.Reports, times.on(failure.Builder))
 		}
 		e.unrecorded = err == nil
 	case len(answer.GetMissing()) > 0:

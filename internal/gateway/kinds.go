@@ -40,6 +40,7 @@ func (p *product) fit(declared map[string]content.Kind) (*repb.ActionResult, err
 	for _, directory := range result.GetOutputDirectories() {
 		check(directory.GetPath(), content.KindDirectory)
 	}
+	result.OutputFileSymlinks, result.OutputDirectorySymlinks = nil, nil // the declared kind decides, also for a dangling link
 	for _, link := range result.GetOutputSymlinks() {
 		if check(link.GetPath(), p.linked[link.GetPath()]); declared[link.GetPath()] == content.KindFile {
 			result.OutputFileSymlinks = append(result.OutputFileSymlinks, link)

@@ -10,7 +10,6 @@ import (
 	repb "github.com/bazelbuild/remote-apis/build/bazel/remote/execution/v2"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
-	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/memo"
@@ -86,14 +85,7 @@ func isMissing(err error) bool {
 }
 
 func (r *results) ofEntry(ctx context.Context, entry *step.Entry) (*product, error) {
-	started := timestamppb.New(entry.Started)
-	return r.assemble(ctx, entry.Outputs, entry.Reports, &repb.ExecutedActionMetadata{
-		Worker: entry.Builder, WorkerStartTimestamp: started, WorkerCompletedTimestamp: timestamppb.New(entry.Recorded),
-	})
-}
-
-func (r *results) ofFailure(ctx context.Context, failure *step.Failure) (*product, error) {
-	return r.assemble(ctx, nil, failure.Reports, &repb.ExecutedActionMetadata{Worker: failure.Builder})
+	return r.assemble(ctx, entry.Outputs, entry.Reports, timesOfEntry(entry).on(entry.Builder))
 }
 
 // An assembly is a result, and all the blobs that it needs.
@@ -195,16 +187,23 @@ func (a *assembly) addOutputs(ctx context.Context, ref content.Ref) error {
 	return err
 }
 
+// addLink lists a link for every version of the API, since reclient asks as 2.1 does, and reads as 2.0 does.
+// That version knows only links to files and to directories, so a link that leads to neither counts as one to a file.
+//
+//nolint:staticcheck // the fields of 2.0 are deprecated
 func (a *assembly) addLink(path, target string, kind *content.Node) {
-	a.OutputSymlinks = append(a.OutputSymlinks, &repb.OutputSymlink{Path: path, Target: target})
-	if kind == nil {
+	link := &repb.OutputSymlink{Path: path, Target: target}
+	a.OutputSymlinks = append(a.OutputSymlinks, link)
+	linked, typed := content.KindFile, &a.OutputFileSymlinks
+	if kind != nil && kind.Target == step.LinkedDirectory {
+		linked, typed = content.KindDirectory, &a.OutputDirectorySymlinks
+	}
+	if *typed = append(*typed, link); kind == nil {
 		return
 	} else if a.linked == nil {
 		a.linked = map[string]content.Kind{}
 	}
-	if a.linked[path] = content.KindFile; kind.Target == step.LinkedDirectory {
-		a.linked[path] = content.KindDirectory
-	}
+	a.linked[path] = linked
 }
 
 var errBadTree = errors.New("a builder has stored a directory without a sound Tree")

@@ -91,7 +91,7 @@ func (a actions) RunAction(ctx context.Context, want *wire.ActionWant) (*wire.Ac
 			response.Refuge = answer.Refuge[:]
 		}
 		if response.Missing = wire.FromRefs(answer.Missing); answer.Run != nil {
-			response.Listing = []byte(answer.Run.Listing)
+			response.Listing, response.Timing = []byte(answer.Run.Listing), wire.TimingOf(answer.Run)
 		}
 		return nil
 	})

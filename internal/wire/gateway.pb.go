@@ -463,6 +463,7 @@ type ActionAnswer struct {
 	Listing       []byte                 `protobuf:"bytes,4,opt,name=listing,proto3" json:"listing,omitempty"` // with an entry: see step.Run
 	Known         bool                   `protobuf:"varint,5,opt,name=known,proto3" json:"known,omitempty"`    // for unless_known: the trace has an entry, so nothing was wanted
 	Refuge        []byte                 `protobuf:"bytes,6,opt,name=refuge,proto3" json:"refuge,omitempty"`   // alone: the system image of the builders that could run the action
+	Timing        *Timing                `protobuf:"bytes,7,opt,name=timing,proto3" json:"timing,omitempty"`   // of the run that gave the entry or the failure, if this leader has heard of it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -535,6 +536,13 @@ func (x *ActionAnswer) GetKnown() bool {
 func (x *ActionAnswer) GetRefuge() []byte {
 	if x != nil {
 		return x.Refuge
+	}
+	return nil
+}
+
+func (x *ActionAnswer) GetTiming() *Timing {
+	if x != nil {
+		return x.Timing
 	}
 	return nil
 }
@@ -671,7 +679,8 @@ var File_gateway_proto protoreflect.FileDescriptor
 
 const file_gateway_proto_rawDesc = "" +
 	"\n" +
-	"\rgateway.proto\x12\tquarry.v1\x1a\fcommon.proto\"@\n" +
+	"\rgateway.proto\x12\tquarry.v1\x1a\fcommon.proto\x1a\n" +
+	"work.proto\"@\n" +
 	"\x0eOutlookRequest\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x14\n" +
 	"\x05lists\x18\x02 \x01(\fR\x05lists\"\x8a\x03\n" +
@@ -715,14 +724,15 @@ const file_gateway_proto_rawDesc = "" +
 	"\aresumed\x18\b \x01(\bR\aresumed\x12'\n" +
 	"\x0finvocation_name\x18\t \x01(\fR\x0einvocationName\x12!\n" +
 	"\funless_known\x18\n" +
-	" \x01(\bR\vunlessKnown\"\xdb\x01\n" +
+	" \x01(\bR\vunlessKnown\"\x86\x02\n" +
 	"\fActionAnswer\x12+\n" +
 	"\x05entry\x18\x01 \x01(\v2\x15.quarry.v1.TraceEntryR\x05entry\x12,\n" +
 	"\afailure\x18\x02 \x01(\v2\x12.quarry.v1.FailureR\afailure\x12(\n" +
 	"\amissing\x18\x03 \x03(\v2\x0e.quarry.v1.RefR\amissing\x12\x18\n" +
 	"\alisting\x18\x04 \x01(\fR\alisting\x12\x14\n" +
 	"\x05known\x18\x05 \x01(\bR\x05known\x12\x16\n" +
-	"\x06refuge\x18\x06 \x01(\fR\x06refuge\"J\n" +
+	"\x06refuge\x18\x06 \x01(\fR\x06refuge\x12)\n" +
+	"\x06timing\x18\a \x01(\v2\x11.quarry.v1.TimingR\x06timing\"J\n" +
 	"\x0eCertifyRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x12\n" +
 	"\x04host\x18\x02 \x01(\tR\x04host\x12\x12\n" +
@@ -767,6 +777,7 @@ var file_gateway_proto_goTypes = []any{
 	(*TraceEntry)(nil),         // 12: quarry.v1.TraceEntry
 	(*Failure)(nil),            // 13: quarry.v1.Failure
 	(*Ref)(nil),                // 14: quarry.v1.Ref
+	(*Timing)(nil),             // 15: quarry.v1.Timing
 }
 var file_gateway_proto_depIdxs = []int32{
 	10, // 0: quarry.v1.ClusterOutlook.images:type_name -> quarry.v1.PlatformImage
@@ -778,19 +789,20 @@ var file_gateway_proto_depIdxs = []int32{
 	12, // 6: quarry.v1.ActionAnswer.entry:type_name -> quarry.v1.TraceEntry
 	13, // 7: quarry.v1.ActionAnswer.failure:type_name -> quarry.v1.Failure
 	14, // 8: quarry.v1.ActionAnswer.missing:type_name -> quarry.v1.Ref
-	0,  // 9: quarry.v1.Actions.Outlook:input_type -> quarry.v1.OutlookRequest
-	2,  // 10: quarry.v1.Actions.FindActions:input_type -> quarry.v1.FindActionsRequest
-	5,  // 11: quarry.v1.Actions.RunAction:input_type -> quarry.v1.ActionWant
-	7,  // 12: quarry.v1.Actions.Certify:input_type -> quarry.v1.CertifyRequest
-	1,  // 13: quarry.v1.Actions.Outlook:output_type -> quarry.v1.ClusterOutlook
-	3,  // 14: quarry.v1.Actions.FindActions:output_type -> quarry.v1.FoundActions
-	6,  // 15: quarry.v1.Actions.RunAction:output_type -> quarry.v1.ActionAnswer
-	8,  // 16: quarry.v1.Actions.Certify:output_type -> quarry.v1.Certified
-	13, // [13:17] is the sub-list for method output_type
-	9,  // [9:13] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	15, // 9: quarry.v1.ActionAnswer.timing:type_name -> quarry.v1.Timing
+	0,  // 10: quarry.v1.Actions.Outlook:input_type -> quarry.v1.OutlookRequest
+	2,  // 11: quarry.v1.Actions.FindActions:input_type -> quarry.v1.FindActionsRequest
+	5,  // 12: quarry.v1.Actions.RunAction:input_type -> quarry.v1.ActionWant
+	7,  // 13: quarry.v1.Actions.Certify:input_type -> quarry.v1.CertifyRequest
+	1,  // 14: quarry.v1.Actions.Outlook:output_type -> quarry.v1.ClusterOutlook
+	3,  // 15: quarry.v1.Actions.FindActions:output_type -> quarry.v1.FoundActions
+	6,  // 16: quarry.v1.Actions.RunAction:output_type -> quarry.v1.ActionAnswer
+	8,  // 17: quarry.v1.Actions.Certify:output_type -> quarry.v1.Certified
+	14, // [14:18] is the sub-list for method output_type
+	10, // [10:14] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_gateway_proto_init() }
@@ -799,6 +811,7 @@ func file_gateway_proto_init() {
 		return
 	}
 	file_common_proto_init()
+	file_work_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

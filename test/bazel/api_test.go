@@ -3,8 +3,10 @@ package bazel
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	repb "github.com/bazelbuild/remote-apis/build/bazel/remote/execution/v2"
 	"google.golang.org/genproto/googleapis/rpc/errdetails"
@@ -39,6 +41,42 @@ func checkTypedLinks(t *testing.T, _ *harness.Cluster, s *session) {
 	}
 }
 
+// reclient sends output_paths, but takes links only from the fields of version 2.0.
+//
+//nolint:staticcheck // as above
+func checkUntypedLinks(t *testing.T, _ *harness.Cluster, s *session) {
+	command := script("touch x; mkdir y; ln -s x f; ln -s y d; ln -s nowhere n", "d", "f", "n")
+	action := s.action(command, new(repb.Action))
+	paths := func(links []*repb.OutputSymlink) (all string) {
+		for _, link := range links {
+			all += link.GetPath() + ">" + link.GetTarget() + " "
+		}
+		return all
+	}
+	for _, result := range []*repb.ActionResult{s.run(action).GetResult(), s.lookUp(action)} {
+		equal(t, "links", paths(result.GetOutputSymlinks()), "d>y f>x n>nowhere ")
+		equal(t, "links to files", paths(result.GetOutputFileSymlinks()), "f>x n>nowhere ")
+		equal(t, "links to directories", paths(result.GetOutputDirectorySymlinks()), "d>y ")
+	}
+}
+
+func checkTimes(t *testing.T, _ *harness.Cluster, s *session) {
+	for _, text := range []string{"sleep 1", "sleep 1; false"} {
+		before := time.Now()
+		about := s.run(s.action(script(text), new(repb.Action))).GetResult().GetExecutionMetadata()
+		borders := []time.Time{
+			before, about.GetQueuedTimestamp().AsTime(), about.GetWorkerStartTimestamp().AsTime(),
+			about.GetInputFetchStartTimestamp().AsTime(), about.GetInputFetchCompletedTimestamp().AsTime(),
+			about.GetExecutionStartTimestamp().AsTime(), about.GetExecutionCompletedTimestamp().AsTime(),
+			about.GetOutputUploadStartTimestamp().AsTime(), about.GetOutputUploadCompletedTimestamp().AsTime(),
+			about.GetWorkerCompletedTimestamp().AsTime(), time.Now(),
+		}
+		if !slices.IsSortedFunc(borders, time.Time.Compare) || borders[6].Sub(borders[5]) < time.Second {
+			t.Errorf("%q began at %v, and its times are %v", text, before, about)
+		}
+	}
+}
+
 func checkWrongKinds(t *testing.T, s *session, texts ...string) {
 	for _, text := range texts {
 		action := s.typed(text)
@@ -53,7 +91,9 @@ func checkWrongKinds(t *testing.T, s *session, texts ...string) {
 func TestEveryOfferedVersionOfTheAPIIsFollowed(t *testing.T) {
 	t.Parallel()
 	each(t, up(t), map[string]func(*testing.T, *harness.Cluster, *session){
-		"links": checkTypedLinks,
+		"links":                     checkTypedLinks,
+		"links of no declared kind": checkUntypedLinks,
+		"times":                     checkTimes,
 		"wrong kinds": func(t *testing.T, _ *harness.Cluster, s *session) {
 			checkWrongKinds(t, s, "mkdir f", "touch d", "mkdir x; ln -s x f", "touch x; ln -s x y; ln -s /build/y d")
 			equal(t, "a failure's exit code", s.run(s.typed("mkdir f; exit 3")).GetResult().GetExitCode(), 3)
