@@ -614,6 +614,7 @@ type EvaluationUpdate struct {
 	Upcoming      []*Task         `protobuf:"bytes,8,rep,name=upcoming,proto3" json:"upcoming,omitempty"` // with only a name, a command, an image and some inputs
 	GaveUp        bool            `protobuf:"varint,9,opt,name=gave_up,json=gaveUp,proto3" json:"gave_up,omitempty"`
 	Lapsed        [][]byte        `protobuf:"bytes,150,rep,name=lapsed,proto3" json:"lapsed,omitempty"`
+	AbsentAt      uint64          `protobuf:"varint,10,opt,name=absent_at,json=absentAt,proto3" json:"absent_at,omitempty"` // a ledger index at which the trace had no entry for any of the wants; release 0.9 gives 0
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -716,6 +717,13 @@ func (x *EvaluationUpdate) GetLapsed() [][]byte {
 		return x.Lapsed
 	}
 	return nil
+}
+
+func (x *EvaluationUpdate) GetAbsentAt() uint64 {
+	if x != nil {
+		return x.AbsentAt
+	}
+	return 0
 }
 
 type EvaluationStatus struct {
@@ -917,7 +925,7 @@ const file_evaluation_proto_rawDesc = "" +
 	"\aagainst\x18\b \x01(\fR\aagainst\x12\x1a\n" +
 	"\bfamilies\x18\t \x03(\fR\bfamilies\x12\x1c\n" +
 	"\ttentative\x18\n" +
-	" \x01(\bR\ttentative\"\xe7\x02\n" +
+	" \x01(\bR\ttentative\"\x84\x03\n" +
 	"\x10EvaluationUpdate\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\x04R\x05build\x123\n" +
 	"\x06status\x18\x02 \x01(\v2\x1b.quarry.v1.EvaluationStatusR\x06status\x12\x14\n" +
@@ -928,7 +936,9 @@ const file_evaluation_proto_rawDesc = "" +
 	"\x05error\x18\a \x01(\fR\x05error\x12+\n" +
 	"\bupcoming\x18\b \x03(\v2\x0f.quarry.v1.TaskR\bupcoming\x12\x17\n" +
 	"\agave_up\x18\t \x01(\bR\x06gaveUp\x12\x17\n" +
-	"\x06lapsed\x18\x96\x01 \x03(\fR\x06lapsed\"\xc9\x01\n" +
+	"\x06lapsed\x18\x96\x01 \x03(\fR\x06lapsed\x12\x1b\n" +
+	"\tabsent_at\x18\n" +
+	" \x01(\x04R\babsentAt\"\xc9\x01\n" +
 	"\x10EvaluationStatus\x12/\n" +
 	"\bprogress\x18\x01 \x01(\v2\x13.quarry.v1.ProgressR\bprogress\x12\x16\n" +
 	"\x06wanted\x18\x02 \x01(\x03R\x06wanted\x12\x1a\n" +

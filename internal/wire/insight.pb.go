@@ -757,8 +757,9 @@ type Span struct {
 	Timing   *Timing                `protobuf:"bytes,8,opt,name=timing,proto3" json:"timing,omitempty"`  // by the builder's clock; absent unless it reported
 	Attempts int32                  `protobuf:"varint,9,opt,name=attempts,proto3" json:"attempts,omitempty"`
 	// The leader's timings were lost, so wanted and leased are its entry's start, and ended is its recording.
-	Coarse        bool `protobuf:"varint,10,opt,name=coarse,proto3" json:"coarse,omitempty"`
-	Flaky         bool `protobuf:"varint,11,opt,name=flaky,proto3" json:"flaky,omitempty"` // it passed only at a later attempt
+	Coarse        bool  `protobuf:"varint,10,opt,name=coarse,proto3" json:"coarse,omitempty"`
+	Flaky         bool  `protobuf:"varint,11,opt,name=flaky,proto3" json:"flaky,omitempty"`     // it passed only at a later attempt
+	Earlier       int64 `protobuf:"varint,12,opt,name=earlier,proto3" json:"earlier,omitempty"` // how long its attempts before the last were on builders
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -868,6 +869,13 @@ func (x *Span) GetFlaky() bool {
 		return x.Flaky
 	}
 	return false
+}
+
+func (x *Span) GetEarlier() int64 {
+	if x != nil {
+		return x.Earlier
+	}
+	return 0
 }
 
 // The blob that Build.timeline names, after a header that gives the version.
@@ -1592,7 +1600,7 @@ const file_insight_proto_rawDesc = "" +
 	"\x05spans\x18\x02 \x03(\v2\x0f.quarry.v1.SpanR\x05spans\x12#\n" +
 	"\rcritical_path\x18\x03 \x03(\x05R\fcriticalPath\x12\x10\n" +
 	"\x03now\x18\x04 \x01(\x03R\x03now\x12\x16\n" +
-	"\x06stored\x18\x05 \x01(\bR\x06stored\"\x95\x02\n" +
+	"\x06stored\x18\x05 \x01(\bR\x06stored\"\xaf\x02\n" +
 	"\x04Span\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12\x14\n" +
@@ -1605,7 +1613,8 @@ const file_insight_proto_rawDesc = "" +
 	"\battempts\x18\t \x01(\x05R\battempts\x12\x16\n" +
 	"\x06coarse\x18\n" +
 	" \x01(\bR\x06coarse\x12\x14\n" +
-	"\x05flaky\x18\v \x01(\bR\x05flaky\"J\n" +
+	"\x05flaky\x18\v \x01(\bR\x05flaky\x12\x18\n" +
+	"\aearlier\x18\f \x01(\x03R\aearlier\"J\n" +
 	"\vStoredSpans\x12%\n" +
 	"\x05spans\x18\x01 \x03(\v2\x0f.quarry.v1.SpanR\x05spans\x12\x14\n" +
 	"\x05whole\x18\x02 \x01(\bR\x05whole\"d\n" +
