@@ -4,10 +4,12 @@ package ninja
 //
 // Invariant: a command on the user's disk runs as under ninja. It finds the files as they are, is stopped only by
 // the user's signal, and is observed only if it is plain. Any other gets its record from a try just before.
+// Only --redo has more commands observed: see redo.go.
 
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -108,7 +110,7 @@ func (b *build) takeTurn(ctx context.Context, t *task) (err error) {
 		if a != nil && !f.Due && !f.Action {
 			if redo, err := b.conclude(ctx, t, a, f); !redo || err != nil {
 				return err
-			} else if t.forced, f.Due = true, true; t.Console() {
+			} else if t.forced, f.Due, b.beyondNinja = true, true, true; t.Console() {
 				b.release(t)
 				return nil
 			}
@@ -152,12 +154,17 @@ func (b *build) runHere(ctx context.Context, t *task, a *attempt) (ended bool, e
 	if b.explain(t, "runs on this machine, since "+cmp.Or(t.here, "it is due")); t.Console() {
 		b.show(t, ranHere, Event{})
 	}
-	line := local.Command{Text: b.lineOf(t)}
+	line, w, endWatch := local.Command{Text: b.lineOf(t)}, new(watch), func() {}
+	if b.beyondNinja && !t.facts.Action {
+		w, endWatch = b.watchEdge(t)
+		line.Observation = &w.Observation
+	}
+	var seen *local.Observation // if the run itself gives the record
 	if t.facts.Plain && !t.facts.Action {
-		line.Observation = new(local.Observation)
+		seen, line.Observation = &w.Observation, &w.Observation
 	}
 	var earlier []state.Look
-	if line.Observation == nil && (t.facts.Action || a != nil && (!a.isWhole() || a.obstacle != "")) {
+	if seen == nil && (t.facts.Action || a != nil && (!a.isWhole() || a.obstacle != "")) {
 		earlier = b.filesBefore(t)
 	}
 	old := slices.DeleteFunc(t.files(), func(id disk.ID) bool { return !b.made(t, id) })
@@ -171,6 +178,10 @@ func (b *build) runHere(ctx context.Context, t *task, a *attempt) (ended bool, e
 	b.await(func() { run = b.runner.RunEdge(b.interrupt, t.Edge, line) })
 	b.report.Lap("here")
 	b.files.Rescan()
+	endWatch()
+	if run.Err = cmp.Or(w.err, run.Err); w.Required && w.hindrance() != "" {
+		run.Err = errors.New(w.hindrance()) // the command may have passed over the calls that were refused
+	}
 	if interrupt := b.interrupt.Err(); interrupt != nil || run.Interrupted() {
 		run.Err = cmp.Or(interrupt, run.Err)
 		b.setAside(writtenSince(stats))
@@ -183,13 +194,13 @@ func (b *build) runHere(ctx context.Context, t *task, a *attempt) (ended bool, e
 	}
 	t.ranHere, t.began, t.forced, t.turn = true, run.Began, false, max(t.turn, 1)
 	var r *state.Record
-	if line.Observation != nil {
-		r = b.recordRun(t, line.Observation, run, old)
+	if seen != nil {
+		r = b.recordRun(t, seen, run, old)
 	} else {
 		r = b.recordAfter(t, a, run, earlier)
 	}
 	if b.endsInNothing(t) && (run.Err == nil || t.facts.Action) {
-		r, line.Observation = b.recordAction(t, r), nil
+		r, seen = b.recordAction(t, r), nil
 	}
 	switch {
 	case run.Err != nil:
@@ -199,11 +210,14 @@ func (b *build) runHere(ctx context.Context, t *task, a *attempt) (ended bool, e
 	default:
 		b.log(t, before, run, t.Restat())
 	}
-	if b.commit(t, r); line.Observation != nil {
-		b.signListings(t, r, line.Observation)
+	if b.commit(t, r); seen != nil {
+		b.signListings(t, r, seen)
 	}
 	if err := cmp.Or(b.logs.Checkpoint(), b.interrupt.Err(), ctx.Err()); err != nil {
 		return true, err
+	} else if w.Required && w.hindrance() != "" {
+		b.refuseUnwatched(t, w.hindrance())
+		return true, nil
 	} else if run.Err != nil {
 		return true, b.failHere(ctx, t, run, edits)
 	}

@@ -160,7 +160,7 @@ func (p *Project) runGenerator(ctx context.Context, edge *manifest.Edge, early b
 	before := p.outputStats(edge)
 	line, w := local.Command{Text: edge.Command()}, p.newWatch()
 	if early {
-		line.Observation = &w.Observation
+		line.Observation, p.beyondNinja = &w.Observation, true
 	}
 	run := p.runner.RunEdge(ctx, edge, line)
 	run.Err = cmp.Or(w.err, run.Err)

@@ -116,6 +116,7 @@ type Project struct {
 	builds        builds
 	offline       bool // no cluster is in reach
 	lacksBuilders bool // it is offline, but can still be told how the command ends
+	beyondNinja   bool // --redo has run a command that ninja would not
 	views         viewDir
 	temporaries   int
 	regenerated   int64 // when this command last began to write the manifest, or 0
