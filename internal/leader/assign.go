@@ -161,6 +161,10 @@ func (l *Leader) shed(own *Evaluator) {
 func (l *Leader) assign(b *Build, e *Evaluator) {
 	if b.assigned {
 		l.Dispatcher.Restate(b.Record.GetId())
+		l.counts.RepeatedEvaluations++
+	}
+	if l.counts.Evaluations++; e.own {
+		l.counts.OwnEvaluations++
 	}
 	l.allow(e)
 	b.evaluator, b.assigned, b.starting, e.builds[b.handle()] = e, true, true, b

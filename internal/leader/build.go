@@ -138,6 +138,8 @@ func (l *Leader) update(b *Build, update *shard.Update) {
 	if b.Status = status; status.Rested || status.Stalled || b.lacksRoom() || status.Activity == shard.PausedForCache {
 		b.started()
 	}
+	l.counts.Wants += len(update.Wants)
+	l.counts.Hints += len(update.Upcoming)
 	if len(update.Wants) > 0 {
 		b.recorded, l.recorded = b.recorded+len(update.Wants), l.recorded+len(update.Wants)
 		b.Recording.Wanted(update.Wants, l.host.Now(), l.recorded > manyRecorded)

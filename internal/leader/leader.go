@@ -85,6 +85,7 @@ type Leader struct {
 	host       Host
 	now        time.Duration // since the term began, in ticks
 	serial     uint64        // numbers proposals and streams
+	counts     Counts
 
 	inherited []*wire.Build
 	told      map[*wire.Failure]*step.Answer // during Resume, so that builds share them
@@ -172,10 +173,12 @@ func (l *Leader) Flush() {
 		}
 		l.host.Propose(effects.Facts...)
 	}
+	l.counts.Leases += len(effects.Leased)
 	for _, run := range effects.Leased {
 		run.Leased = now
 	}
 	for _, message := range effects.Messages {
+		l.counts.Prefetches += len(message.Body.GetPrefetches())
 		l.builders[message.Connection].Send(message.Body)
 	}
 	for _, connection := range effects.HangUp {
@@ -183,6 +186,7 @@ func (l *Leader) Flush() {
 		delete(l.builders, connection)
 	}
 	for _, delivery := range effects.Deliveries {
+		l.counts.Answers += len(delivery.Answers)
 		if b := l.builds[delivery.Build]; b != nil {
 			b.deliver(delivery.Answers, now)
 		} else {

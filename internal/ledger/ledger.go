@@ -34,6 +34,7 @@ import (
 	"github.com/quarrylabs/quarry/internal/ledger/transport"
 	"github.com/quarrylabs/quarry/internal/membership/cluster"
 	"github.com/quarrylabs/quarry/internal/membership/trust"
+	"github.com/quarrylabs/quarry/internal/monitor"
 	"github.com/quarrylabs/quarry/internal/rpc"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
@@ -171,6 +172,7 @@ func (l *Ledger) Run(ctx context.Context) error {
 func (l *Ledger) loop(ctx context.Context) error {
 	// Late ticks are dropped, so a node that was starved or paused does not blame its leader for the silence.
 	first := beat.Until(replica.TickInterval)
+	timer, woke := monitor.NewLoop("ledger"), time.Now()
 	for tick, due := time.After(first), time.Now().Add(first); ; {
 		began := time.Now()
 		if err := l.replica.Flush(); err != nil {
@@ -180,11 +182,12 @@ func (l *Ledger) loop(ctx context.Context) error {
 		l.noteLeader()
 		l.awaited = slices.DeleteFunc(l.awaited, func(ended func() bool) bool { return ended() })
 		l.meter.Note(l.replica.Lead.Flow(), began, time.Now())
+		timer.Worked(woke)
 		select {
 		case <-ctx.Done():
 			return nil
 		case <-tick:
-			tick = beat.After(replica.TickInterval)
+			woke, tick = time.Now(), beat.After(replica.TickInterval)
 			l.transport.Ticked()
 			l.inbox.deliver(l.replica)
 			if lag := time.Since(due); lag >= replica.TickInterval { // some were dropped
@@ -196,6 +199,7 @@ func (l *Ledger) loop(ctx context.Context) error {
 			l.problems.Store(new(l.replica.Problems()))
 			l.forks.Store(int64(l.replica.Forks()))
 		case <-l.inbox.wake:
+			woke = time.Now()
 			l.inbox.deliver(l.replica)
 		}
 	}

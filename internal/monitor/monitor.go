@@ -60,6 +60,7 @@ func Start(config *cluster.NodeConfig) (*Monitor, error) {
 		return nil, fmt.Errorf("%w: %w", ErrAddress, err)
 	}
 	m.registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), reporter(m.report))
+	m.registry.MustRegister(loopsBusy)
 	slog.Info("serving metrics", "url", "http://"+listener.Addr().String()+"/metrics")
 	go func() { _ = m.server.Serve(listener) }() // It ends with Close.
 	return m, nil

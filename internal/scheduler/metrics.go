@@ -6,6 +6,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/quarrylabs/quarry/internal/leader"
 	"github.com/quarrylabs/quarry/internal/ledger"
 	"github.com/quarrylabs/quarry/internal/membership/cluster"
 	"github.com/quarrylabs/quarry/internal/membership/trust"
@@ -22,6 +23,10 @@ type tallies struct {
 	addedWait                  *prometheus.HistogramVec
 	builds                     *prometheus.CounterVec
 	refusals, steps, conflicts prometheus.Counter
+
+	wants, hints, answers, leases, prefetches        prometheus.Counter
+	evaluations, ownEvaluations, repeatedEvaluations prometheus.Counter
+	fromBuilders, toBuilders                         prometheus.Counter
 }
 
 func newTallies() *tallies {
@@ -40,6 +45,19 @@ func newTallies() *tallies {
 		refusals:  counter("quarry_refusals_total", "Submissions refused for overload."),
 		steps:     counter("quarry_steps_recorded_total", "New trace entries."),
 		conflicts: counter("quarry_conflicts_total", "Results rejected because they differed from the trace."),
+
+		wants:      counter("quarry_wants_total", "Steps that builds asked to have run, once for each build."),
+		hints:      counter("quarry_hints_total", "Steps that builds said they would soon ask for."),
+		answers:    counter("quarry_answers_total", "Results of steps, given to the builds that asked for them."),
+		leases:     counter("quarry_leases_total", "Runs of steps that were given to builders."),
+		prefetches: counter("quarry_prefetches_total", "Orders to builders to fetch inputs ahead of a step."),
+
+		evaluations:         counter("quarry_evaluations_total", "Builds given to a scheduler to evaluate."),
+		ownEvaluations:      counter("quarry_evaluations_own_total", "Evaluations that the leader took on itself."),
+		repeatedEvaluations: counter("quarry_evaluations_repeated_total", "Builds given to a scheduler once more."),
+
+		fromBuilders: counter("quarry_builder_messages_received_total", "Messages from builders."),
+		toBuilders:   counter("quarry_builder_messages_sent_total", "Messages to builders."),
 	}
 	// A rate misses the first event of a series that did not start at 0.
 	t.addedWait.WithLabelValues("small")
@@ -51,7 +69,21 @@ func newTallies() *tallies {
 }
 
 func (t *tallies) collectors() []prometheus.Collector {
-	return []prometheus.Collector{t.addedWait, t.builds, t.refusals, t.steps, t.conflicts}
+	return []prometheus.Collector{
+		t.addedWait, t.builds, t.refusals, t.steps, t.conflicts, t.wants, t.hints, t.answers, t.leases, t.prefetches,
+		t.evaluations, t.ownEvaluations, t.repeatedEvaluations, t.fromBuilders, t.toBuilders,
+	}
+}
+
+func (t *tallies) worked(counts leader.Counts) {
+	t.wants.Add(float64(counts.Wants))
+	t.hints.Add(float64(counts.Hints))
+	t.answers.Add(float64(counts.Answers))
+	t.leases.Add(float64(counts.Leases))
+	t.prefetches.Add(float64(counts.Prefetches))
+	t.evaluations.Add(float64(counts.Evaluations))
+	t.ownEvaluations.Add(float64(counts.OwnEvaluations))
+	t.repeatedEvaluations.Add(float64(counts.RepeatedEvaluations))
 }
 
 func (t *tallies) applied(outcomes []ledger.Outcome) {

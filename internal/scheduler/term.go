@@ -144,6 +144,7 @@ func (t *term) watchLoad() {
 const longestTurn = 10 * time.Millisecond
 
 func (t *term) loop() {
+	timer := monitor.NewLoop("leader")
 	for tick := beat.After(leader.TickInterval); ; {
 		ticked := false
 		select {
@@ -153,7 +154,8 @@ func (t *term) loop() {
 		case <-tick:
 			ticked, tick = true, beat.After(leader.TickInterval)
 		}
-		flushed := time.Now()
+		woke := time.Now()
+		flushed := woke
 		for _, event := range t.events.take() {
 			if time.Since(flushed) > longestTurn {
 				t.leader.Flush()
@@ -165,5 +167,7 @@ func (t *term) loop() {
 			t.leader.Tick()
 		}
 		t.leader.Flush()
+		t.tallies.worked(t.leader.TakeCounts())
+		timer.Worked(woke)
 	}
 }

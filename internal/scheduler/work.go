@@ -65,6 +65,7 @@ func (s *scheduler) Work(stream wire.Dispatch_WorkServer) error {
 				if wire.ReceivePieces(stream, message, func() { heard.raise(); underWay() }) != nil {
 					return
 				}
+				s.tallies.fromBuilders.Inc()
 				heard.raise()
 				quiet.Reset(fleet.QuietAfter)
 				screen(message, s.ledger.State().Protocol())
@@ -76,7 +77,10 @@ func (s *scheduler) Work(stream wire.Dispatch_WorkServer) error {
 		}()
 		go func() {
 			defer hangUp()
-			b.carry(ctx, isLargeFarm, func(message *wire.LeaderMessage) error { return wire.SendInPieces(stream, message) })
+			b.carry(ctx, isLargeFarm, func(message *wire.LeaderMessage) error {
+				s.tallies.toBuilders.Inc()
+				return wire.SendInPieces(stream, message)
+			})
 		}()
 		// A relay's machine answers for the builder's, but closes the connection if that leaves packets unacknowledged for 5 s.
 		var relayed bool // as of the last probe, since the builder's other calls end with this one

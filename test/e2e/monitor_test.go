@@ -107,6 +107,17 @@ func TestMetricsAndHealthFollowTheCluster(t *testing.T) {
 	awaitAnswer(t, leader, "/metrics", http.StatusOK, "quarry_conflicts_total 1\n", "quarry_steps_recorded_total 2\n", "quarry_queue_age_seconds 0\n",
 		`quarry_builds_total{result="failed"} 1`, `quarry_build_added_wait_seconds_count{size="small"} 2`, `quarry_nodes{kind="cache",state="down"} 1`)
 	awaitAnswer(t, builder, "/metrics", http.StatusOK, "quarry_builder_executions_total 3\n")
+	awaitAnswer(t, leader, "/metrics", http.StatusOK,
+		"quarry_wants_total 3\n", "quarry_leases_total 3\n", "quarry_answers_total 3\n",
+		"quarry_evaluations_total 3\n", "quarry_evaluations_own_total 3\n", "quarry_evaluations_repeated_total 0\n")
+	_, metrics := get("http://" + leader.Monitor + "/metrics")
+	for _, series := range []string{
+		`quarry_loop_busy_seconds_total{loop="leader"}`, `quarry_loop_busy_seconds_total{loop="ledger"}`,
+		"quarry_builder_messages_received_total", "quarry_builder_messages_sent_total",
+	} {
+		positive := regexp.MustCompile(`(?m)^` + regexp.QuoteMeta(series) + ` [0.]*[1-9]`)
+		equal(t, series+" is above 0", positive.MatchString(metrics), true)
+	}
 
 	leader.Kill(t)
 	cache.Restart(t)
