@@ -16,6 +16,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/quarrylabs/quarry/internal/filetree"
+	"github.com/quarrylabs/quarry/internal/git"
 	"github.com/quarrylabs/quarry/internal/ninja/command"
 	"github.com/quarrylabs/quarry/internal/ninja/generator"
 	"github.com/quarrylabs/quarry/internal/ninja/offline"
@@ -91,7 +92,11 @@ func (c *initCommand) run(cmd *cobra.Command, targets []string) error {
 	c.notef("Wrote %s. Give it to 'quarry build'.", name)
 	built, _ := fs.Glob(os.DirFS(c.dir), "*/build.ninja") // the pattern is valid
 	for _, manifest := range built {
-		c.notef("Each build uploads the whole project, so move the build directory %s out of it.", filepath.Dir(manifest))
+		name, _ := filepath.Abs(filepath.Join(c.dir, manifest)) // without its path, the note is given
+		name, _ = filepath.EvalSymlinks(name)
+		if standings, _ := new(git.Checkouts).Standings(cmd.Context(), []string{name}); standings[name] != git.Ignored {
+			c.notef("Each build uploads the whole project, so move the build directory %s out of it, or have git ignore it.", filepath.Dir(manifest))
+		}
 	}
 	return nil
 }

@@ -21,6 +21,7 @@ func newPutCommand() *cobra.Command {
 		Short: "Store a file, a directory or an image, and print a reference for recipes",
 		Long: `Store a file or a directory, and print a reference that recipes can use in place of a local path.
 
+In a git checkout, a directory leaves out what git ignores and does not track. An ignored PATH is taken whole.
 With oci:DIR or oci:DIR:TAG, it stores the root of an image from an OCI image layout.
 The content is kept for the retention time after this, or after the last build that names it. See also 'quarry pin'.`,
 		Example: `  quarry put /opt/toolchain
@@ -31,13 +32,16 @@ The content is kept for the retention time after this, or after the last build t
 				return usageErrorf("PATH is empty")
 			}
 			c.draw("storing")
-			node, err := farm.Put(ctx, args[0])
+			node, leftOut, err := farm.Put(ctx, args[0])
 			if c.erase(); err != nil {
 				return orInterrupted(ctx, err)
 			} else if c.json {
 				c.printJSON(putJSON{recipe.FormatStored(node), node.Digest.String()})
 			} else {
 				c.printRow(recipe.FormatStored(node))
+			}
+			if len(leftOut) > 0 {
+				c.notef("%s", describeLeftOut(leftOut, ""))
 			}
 			return nil
 		}),

@@ -220,6 +220,10 @@ func (w *watcher) deliver(ctx context.Context, farm *client.Client, id string, r
 		for _, later := range result.LaterFailures {
 			text += "\n\n" + describeFailure(id, later)
 		}
+		if leftOut := w.disk.Sealed.LeftOut(); len(leftOut) > 0 && mayLackASource(result) {
+			text += "\n\n" + describeLeftOut(leftOut, text) +
+				"\nIf a step needs one, track it with 'git add -f', or name it in the recipe as an input of its own."
+		}
 		if reportsErr != nil { // the exit code stays that of the build
 			text += "\n\n" + reportsErr.Error()
 		}

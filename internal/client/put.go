@@ -16,23 +16,25 @@ import (
 )
 
 // Put stores a file, a directory, or for oci:DIR[:TAG] the root of an image, for the retention time.
-func (c *Client) Put(ctx context.Context, path string) (node content.Node, err error) {
+// It also returns the paths that it has left out because git ignores them.
+func (c *Client) Put(ctx context.Context, path string) (node content.Node, leftOut []string, err error) {
 	bundle := new(content.Bundle)
 	if image, isImage := strings.CutPrefix(path, "oci:"); isImage {
 		spool, err := unnamedFile()
 		if err != nil {
-			return node, fmt.Errorf("an image is unpacked in TMPDIR: %w", err)
+			return node, leftOut, fmt.Errorf("an image is unpacked in TMPDIR: %w", err)
 		}
 		defer func() { _ = spool.Close() }()
 		if node, err = oci.Read(ctx, image, spool, bundle); err != nil {
-			return node, cmp.Or(ctx.Err(), inputErrorf("%s: %w", path, err))
+			return node, leftOut, cmp.Or(ctx.Err(), inputErrorf("%s: %w", path, err))
 		}
 	} else {
-		nodes, err := filetree.NewScanner(bundle, filetree.Options{SkipGit: true}).Resolve(ctx, []string{absolute(path)})
+		scanner := filetree.NewScanner(bundle, filetree.Options{HeedGit: true})
+		nodes, err := scanner.Resolve(ctx, []string{absolute(path)})
 		if err != nil {
-			return node, cmp.Or(ctx.Err(), inputErrorf("%s: %w", path, err))
+			return node, leftOut, cmp.Or(ctx.Err(), inputErrorf("%s: %w", path, err))
 		}
-		node = nodes[0]
+		node, leftOut = nodes[0], scanner.LeftOut()
 	}
 	err = c.unlessSilent(ctx, func(ctx context.Context) error {
 		return c.uploadVouched(cache.RefusedWhenFull(ctx), bundle, node.Ref)
@@ -42,7 +44,7 @@ func (c *Client) Put(ctx context.Context, path string) (node content.Node, err e
 	} else if isChanged(err) {
 		err = &InputError{err}
 	}
-	return node, err
+	return node, leftOut, err
 }
 
 // uploadVouched trusts no mark, since putting content again is how a user restores it.

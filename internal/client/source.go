@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"path/filepath"
 	"slices"
 	"strings"
 
@@ -61,6 +62,7 @@ type Sealed struct {
 	reseals int
 
 	directories map[filetree.FileID]bool // of sources
+	leftOut     []string                 // see filetree.Scanner.LeftOut
 }
 
 // Seal reads and checks a source. It needs no cluster.
@@ -75,6 +77,19 @@ func SealFrom(ctx context.Context, files seal.Files, bundle *content.Bundle, fil
 	sealed := &Sealed{source: Source{File: file}, reseals: maxReseals}
 	snapshot, err := checkout.SealFrom(ctx, files, bundle, file)
 	return sealed, sealed.take(ctx, snapshot, err)
+}
+
+// LeftOut returns the absolute paths that git ignores in the source directories, and that no recipe names itself.
+// A directory's path ends with a slash.
+func (s *Sealed) LeftOut() []string {
+	if s == nil || len(s.leftOut) == 0 {
+		return nil
+	}
+	named := map[string]bool{}
+	for _, path := range s.paths {
+		named[filepath.Clean(path)] = true
+	}
+	return slices.DeleteFunc(slices.Clone(s.leftOut), func(path string) bool { return named[filepath.Clean(path)] })
 }
 
 // fileHash tells the builds of one recipe file from others. It is 0 after SealFrom.
@@ -127,7 +142,7 @@ func (s *Sealed) take(ctx context.Context, snapshot *checkout.Snapshot, err erro
 	}
 	s.recipe, s.Outputs = snapshot.Recipe, snapshot.Outputs
 	s.bundle, s.sealer, s.paths = snapshot.Bundle, snapshot.Sealer, snapshot.Paths
-	s.directories = snapshot.Directories
+	s.directories, s.leftOut = snapshot.Directories, snapshot.LeftOut
 	if name := s.source.Output; name != nil {
 		if !slices.Contains(s.Outputs, *name) {
 			return inputErrorf("%s has no output %q%s", s.source.File, *name, recipe.Suggest(*name, s.Outputs))

@@ -6,6 +6,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/git"
 )
 
 // filesPerJob is small enough to spread one large directory over all readers.
@@ -14,9 +15,11 @@ const filesPerJob = 64
 // A scan is the hashing of one directory. Whichever job ends last completes it,
 // so depth costs no descriptors and no goroutines.
 type scan struct {
-	at      location
-	entries []content.Entry
-	parts   join
+	scanKey
+	checkout   *git.Checkout // the innermost around it, or nil
+	hasLeftOut bool          // a member that git ignores
+	entries    []content.Entry
+	parts      join
 
 	// Under the Scanner's mutex.
 	done    bool
@@ -25,13 +28,21 @@ type scan struct {
 	waiters []func(content.Node, error)
 }
 
+// A scanKey has the manner too, since a directory that is taken whole may hold a checkout that is also named.
+type scanKey struct {
+	at       location
+	heedsGit bool
+}
+
+func (k scanKey) child(name string) scanKey { return scanKey{k.at.child(name), k.heedsGit} }
+
 // directory scans a directory, unless that has begun, and gives the outcome to then.
-func (s *Scanner) directory(c *pool, at location, then func(content.Node, error)) {
+func (s *Scanner) directory(c *pool, key scanKey, checkout *git.Checkout, then func(content.Node, error)) {
 	s.mu.Lock()
-	d, begun := s.scans[at]
+	d, begun := s.scans[key]
 	if !begun {
-		d = &scan{at: at}
-		s.scans[at] = d
+		d = &scan{scanKey: key, checkout: checkout}
+		s.scans[key] = d
 	}
 	done := d.done
 	if !done {
@@ -42,12 +53,14 @@ func (s *Scanner) directory(c *pool, at location, then func(content.Node, error)
 		then(d.node, d.err)
 	} else if !begun {
 		d.parts = join{left: 1, then: func(err error) { s.complete(d, err) }}
-		c.add(func(r *reader) { d.parts.report(0, r.inDirectory(at, func(fd int) error { return s.begin(r, d, fd) })) })
+		c.add(func(r *reader) {
+			d.parts.report(0, r.inDirectory(d.at, func(fd int) error { return s.begin(r, d, fd) }))
+		})
 	}
 }
 
-// begin lists a directory, reads its first members, and leaves the rest to other jobs.
-func (s *Scanner) begin(r *reader, d *scan, fd int) (err error) {
+// begin lists a directory.
+func (s *Scanner) begin(r *reader, d *scan, fd int) error {
 	var stat unix.Stat_t
 	if err := unix.Fstat(fd, &stat); err != nil {
 		return err
@@ -55,14 +68,23 @@ func (s *Scanner) begin(r *reader, d *scan, fd int) (err error) {
 	s.mu.Lock()
 	s.ids[FileID{uint64(stat.Dev), stat.Ino}] = true //nolint:unconvert // The device is narrower on macOS.
 	s.mu.Unlock()
-	if d.entries, err = r.list(fd, d.at, &s.options); err != nil {
+	members, hasGit, err := r.list(fd, d.at, s.options.HeedGit)
+	if err != nil || s.putAside(r.pool, d, members, hasGit) {
+		return err
+	}
+	return s.read(r, d, fd, members)
+}
+
+// read reads the first members of a directory, and leaves the rest to other jobs.
+func (s *Scanner) read(r *reader, d *scan, fd int, members []member) (err error) {
+	if d.entries, err = sortedEntries(d.at, members); err != nil {
 		return err
 	}
 	for i := range d.entries {
 		if entry := &d.entries[i]; entry.Kind == content.KindDirectory {
 			d.parts.expect(1)
 			// Readers of the other members look at this one's kind meanwhile.
-			s.directory(r.pool, d.at.child(entry.Name), func(node content.Node, err error) {
+			s.directory(r.pool, d.child(entry.Name), d.checkout, func(node content.Node, err error) {
 				entry.Ref = node.Ref
 				d.parts.report(i, err)
 			})
@@ -95,6 +117,9 @@ func (s *Scanner) complete(d *scan, err error) {
 }
 
 func (s *Scanner) encode(d *scan) (content.Node, error) {
+	if d.checkout != nil {
+		s.dropEmptied(d)
+	}
 	directory := content.NewDirectory(d.entries)
 	if directory.Size > content.MaxDirectoryBytes {
 		return content.Node{}, fmt.Errorf("%w: a directory may hold about a million entries", ErrTooLarge)

@@ -1,6 +1,7 @@
 package filetree
 
 import (
+	"errors"
 	"slices"
 	"strings"
 
@@ -9,40 +10,40 @@ import (
 	"github.com/quarrylabs/quarry/internal/content"
 )
 
-// list returns the names and kinds of an open directory's members.
-func (r *reader) list(fd int, at location, options *Options) ([]content.Entry, error) {
+// list returns an open directory's members, which last until the next call, and whether it has left out a .git.
+func (r *reader) list(fd int, at location, skipGit bool) (_ []member, hasGit bool, _ error) {
 	r.listed = r.listed[:0]
 	err := eachMember(fd, r.buffer, func(name string, listedAs byte) error {
-		if name == "." || name == ".." || options.SkipGit && (name == ".git" || isScratchName(name)) {
+		if name == "." || name == ".." || skipGit && (name == ".git" || isScratchName(name)) {
+			hasGit = hasGit || name == ".git"
 			return nil
 		}
 		kind, err := kindOfMember(fd, name, listedAs)
-		if err != nil {
+		if err != nil && !errors.Is(err, errSpecial) {
 			return explain(at.child(name), err)
 		}
 		r.listed = append(r.listed, member{name, kind})
 		return nil
 	})
-	if err != nil {
-		return nil, err
-	}
-	return sortedEntries(r.listed), nil
+	return r.listed, hasGit, err
 }
 
 type member struct {
 	name string
-	kind content.Kind
+	kind content.Kind // 0 for a socket, a named pipe or a device, which is an error unless git ignores it
 }
 
 // sortedEntries gives the order in which a checkout is written as a rule, so the
 // kernel finds neighbours side by side in memory and on disk.
-func sortedEntries(members []member) []content.Entry {
+func sortedEntries(parent location, members []member) ([]content.Entry, error) {
 	slices.SortFunc(members, func(a, b member) int { return strings.Compare(a.name, b.name) })
 	entries := make([]content.Entry, len(members))
 	for i, m := range members {
-		entries[i].Name, entries[i].Kind = m.name, m.kind
+		if entries[i].Name, entries[i].Kind = m.name, m.kind; m.kind == 0 {
+			return nil, explain(parent.child(m.name), errSpecial)
+		}
 	}
-	return entries
+	return entries, nil
 }
 
 func kindOfMember(directory int, name string, listedAs byte) (content.Kind, error) {

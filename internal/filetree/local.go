@@ -92,7 +92,13 @@ func (s *Scanner) Resolve(ctx context.Context, paths []string) (_ []content.Node
 		jobs = append(jobs, func(r *reader) { res.parts.report(res.batch(r, first)) })
 	}
 	res.parts = join{left: len(jobs), then: func(first error) { err = first }}
-	runJobs(ctx, s.options.Stats, jobs)
+	for len(jobs) > 0 {
+		runJobs(ctx, s.options.Stats, jobs)
+		var unanswered error
+		if jobs, unanswered = s.askGit(ctx); unanswered != nil {
+			return nil, fmt.Errorf("nothing is uploaded, since what git ignores must be left out: %w", unanswered)
+		}
+	}
 	if fault, ok := errors.AsType[*seal.PathError](err); ok && isAbsent(fault.Err) {
 		fault.Err = suggest(paths[fault.Index], fault.Err)
 	}
@@ -154,7 +160,7 @@ func (res *resolution) beginDirectory(c *pool, i int) error {
 		return err
 	}
 	res.parts.expect(1)
-	res.directory(c, location{name}, func(node content.Node, err error) {
+	res.named(c, location{name}, func(node content.Node, err error) {
 		res.nodes[i] = node
 		res.parts.report(i, blame(i, err))
 	})

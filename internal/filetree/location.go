@@ -7,6 +7,7 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"strings"
 
 	"golang.org/x/sys/unix"
 
@@ -19,7 +20,9 @@ const readFlags = unix.O_RDONLY | unix.O_CLOEXEC | unix.O_NONBLOCK | unix.O_NOCT
 // A location is a path on disk.
 type location struct{ path string }
 
-func (l location) child(name string) location { return location{l.path + "/" + name} }
+func (l location) child(name string) location {
+	return location{strings.TrimSuffix(l.path, "/") + "/" + name}
+}
 
 func (l location) open(flags int) (int, error) { return openAt(unix.AT_FDCWD, l.path, flags) }
 

@@ -8,13 +8,14 @@ import (
 	"sync"
 
 	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/git"
 )
 
 // Options say how a Scanner reads the disk.
 type Options struct {
-	// SkipGit leaves every entry called .git out of directories, as the client does. So it does with the
-	// scratch directories of writers, alive or killed.
-	SkipGit bool
+	// HeedGit leaves out of directories what git ignores and does not track, and every entry called .git, as the
+	// client does. So it does with the scratch directories of writers, alive or killed.
+	HeedGit bool
 	// Stats, if set, spares the reading of files that have not changed since an earlier scan.
 	Stats *StatCache
 }
@@ -23,15 +24,21 @@ type Options struct {
 // and takes one call at a time. It reads each directory once and remembers
 // the outcome, errors too, so it serves one submission.
 //
-// A file that changes or vanishes while it is read is a *content.ChangedError.
+// A file that changes or vanishes while it is read is a *content.ChangedError. After an error that wraps a
+// *git.UnreadableError, or the end of a context, the Scanner is of no more use.
 type Scanner struct {
 	bundle  *content.Bundle
 	options Options
 	files   catalog
 
-	mu    sync.Mutex
-	scans map[location]*scan
-	ids   map[FileID]bool // of those directories
+	// Only while no reader is at work.
+	checkouts git.Checkouts
+	leftOut   []string
+
+	mu        sync.Mutex
+	scans     map[scanKey]*scan
+	ids       map[FileID]bool // of those directories
+	questions questions
 }
 
 // A FileID is the same for every name of a file. The zero one is of no file.
@@ -42,7 +49,7 @@ func (s *Scanner) Directories() map[FileID]bool { return s.ids }
 
 // NewScanner returns a Scanner that adds what it finds to bundle.
 func NewScanner(bundle *content.Bundle, options Options) *Scanner {
-	s := &Scanner{bundle: bundle, options: options, scans: map[location]*scan{}, ids: map[FileID]bool{}}
+	s := &Scanner{bundle: bundle, options: options, scans: map[scanKey]*scan{}, ids: map[FileID]bool{}}
 	s.files.listed = map[content.Digest]slot{}
 	bundle.Offer(&s.files)
 	return s

@@ -95,7 +95,7 @@ func TestScanKeepsContent(t *testing.T) {
 	}
 
 	delete(files, "d/.git/HEAD")
-	nodes, err := filetree.NewScanner(bundle, filetree.Options{SkipGit: true}).Resolve(t.Context(), []string{root})
+	nodes, err := filetree.NewScanner(bundle, filetree.Options{HeedGit: true}).Resolve(t.Context(), []string{root})
 	if err != nil || nodes[0] != treeOf(t, files) {
 		t.Errorf("without .git: got %v, %v", nodes, err)
 	}

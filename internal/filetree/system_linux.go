@@ -113,12 +113,12 @@ func unlinkFiles(top int, at location) job {
 			return
 		}
 		defer closeRead(fd)
-		entries, _ := r.list(fd, at, &Options{})
-		for _, entry := range entries {
-			if entry.Kind == content.KindDirectory {
-				r.pool.add(unlinkFiles(top, at.child(entry.Name)))
+		members, _, _ := r.list(fd, at, false)
+		for _, m := range members {
+			if m.kind == content.KindDirectory {
+				r.pool.add(unlinkFiles(top, at.child(m.name)))
 			} else {
-				_ = unix.Unlinkat(fd, entry.Name, 0)
+				_ = unix.Unlinkat(fd, m.name, 0)
 			}
 		}
 	}

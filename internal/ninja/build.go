@@ -10,9 +10,9 @@ import (
 	"sync"
 	"time"
 
+	"github.com/quarrylabs/quarry/internal/git"
 	"github.com/quarrylabs/quarry/internal/ninja/command"
 	"github.com/quarrylabs/quarry/internal/ninja/disk"
-	"github.com/quarrylabs/quarry/internal/ninja/layout"
 	"github.com/quarrylabs/quarry/internal/ninja/manifest"
 	"github.com/quarrylabs/quarry/internal/ninja/state"
 	"github.com/quarrylabs/quarry/internal/ninja/translate"
@@ -73,7 +73,7 @@ type build struct {
 	parents   map[disk.ID]bool      // the directories that ninja makes for outputs
 	written   map[disk.ID]bool      // the directories in which some edge has a file
 	tidied    map[disk.ID][]disk.ID // by directory, the files that edges have removed
-	index     layout.Index
+	index     git.Checkouts
 
 	ready, forCluster, forHere, forConsole []*task
 	going, goingHere, waves                int

@@ -7,14 +7,15 @@ import (
 	"context"
 	"io/fs"
 	"maps"
+	"os"
 	"path/filepath"
 	"regexp"
 	"slices"
 	"sync"
 
+	"github.com/quarrylabs/quarry/internal/git"
 	"github.com/quarrylabs/quarry/internal/ninja/command"
 	"github.com/quarrylabs/quarry/internal/ninja/disk"
-	"github.com/quarrylabs/quarry/internal/ninja/layout"
 	"github.com/quarrylabs/quarry/internal/ninja/local"
 	"github.com/quarrylabs/quarry/internal/ninja/parallel"
 	"github.com/quarrylabs/quarry/internal/ninja/predict"
@@ -141,11 +142,11 @@ func (b *build) public(looks []state.Look) []state.Look {
 			projects = append(projects, b.files.Path(look.File))
 		}
 	}
-	standings, _ := layout.Standings(projects) // where git cannot tell, all count as ignored
+	standings, _ := gitStandings(projects) // where git cannot tell, all count as ignored
 	return slices.DeleteFunc(slices.Clone(looks), func(look state.Look) bool {
 		name := b.files.Path(look.File)
 		if b.inProject(look.File) {
-			return standings[name] != layout.Shared
+			return standings[name] != git.Shared
 		}
 		const readableByAll = 0o004
 		for id := look.File; id != disk.Root; id = b.files.Parent(id) {
@@ -226,15 +227,20 @@ func (b *build) guess(offers []*offer, followed map[string]bool) []predict.Guess
 	return found
 }
 
+// gitStandings asks git anew each time, since edges may have changed its answers.
+func gitStandings(paths []string) (map[string]git.Standing, error) {
+	return new(git.Checkouts).Standings(context.Background(), paths)
+}
+
 // guessWithin returns a declared input and all that lies in it. To name a directory is not to name what git ignores there, or what its links lead to.
 func guessWithin(input string) []predict.Guess {
 	found := []predict.Guess{{Path: input, Odds: predict.Sure}}
 	top, err := filepath.EvalSymlinks(input)
-	if err != nil {
+	if info, _ := os.Stat(top); err != nil || info == nil || !info.IsDir() {
 		return found
 	}
 	var names []string
-	_ = filepath.WalkDir(top+"/.", func(path string, entry fs.DirEntry, err error) error {
+	_ = filepath.WalkDir(top, func(path string, entry fs.DirEntry, err error) error {
 		switch {
 		case err != nil: // a step that needs what cannot be read runs here
 		case entry.Name() == ".git" && entry.IsDir():
@@ -246,9 +252,10 @@ func guessWithin(input string) []predict.Guess {
 		}
 		return nil
 	})
-	standings, _ := layout.Standings(names) // where git cannot tell, all count as ignored
+	standings, _ := gitStandings(names) // where git cannot tell, all count as ignored
+	whole, _ := new(git.Checkouts).IgnoredDirectories(context.Background(), []string{top})
 	for _, name := range names {
-		if standings[name] != layout.Ignored || standings[top+"/."] == layout.Ignored {
+		if standings[name] != git.Ignored || whole[top] {
 			found = append(found, predict.Guess{Path: name, Odds: predict.Sure})
 		}
 	}
@@ -274,13 +281,13 @@ func (b *build) addGuessed(base *snapshot.Snapshot, guessed []predict.Guess, too
 			}
 		})
 	}
-	var standings map[string]layout.Standing
+	var standings map[string]git.Standing
 	var err error
-	if b.await(func() { standings, err = layout.Standings(sources) }); err != nil {
+	if b.await(func() { standings, err = gitStandings(sources) }); err != nil {
 		b.noteOnce("warning: " + err.Error() + "; files there are sent only once a compile has looked for them, which is slow")
 	}
 	for id, guess := range withheld {
-		if standing := standings[b.files.Path(id)]; standing == layout.Shared && b.inProject(id) || standing != layout.Ignored && guess.Odds == predict.Sure {
+		if standing := standings[b.files.Path(id)]; standing == git.Shared && b.inProject(id) || standing != git.Ignored && guess.Odds == predict.Sure {
 			base.Add(id)
 		}
 	}
@@ -355,9 +362,9 @@ func (b *build) learnMissed(base *snapshot.Snapshot, missed []disk.ID) {
 			doubtful = append(doubtful, b.files.Path(id))
 		}
 	}
-	standings, _ := layout.Standings(doubtful) // where git cannot tell, all count as ignored
+	standings, _ := gitStandings(doubtful) // where git cannot tell, all count as ignored
 	for _, id := range missed {
-		if standings[b.files.Path(id)] != layout.Ignored && (len(missed) == 1 || !b.withheld[id] || b.files.Stat(id).IsDir()) {
+		if standings[b.files.Path(id)] != git.Ignored && (len(missed) == 1 || !b.withheld[id] || b.files.Stat(id).IsDir()) {
 			b.learn(id, disk.Bytes)
 		}
 	}

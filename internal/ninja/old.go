@@ -3,6 +3,7 @@ package ninja
 // This file says which files an edge would not find in a clean build. They stay on the disk: only a try goes without.
 
 import (
+	"context"
 	"maps"
 	"os"
 	"slices"
@@ -131,7 +132,7 @@ func (b *build) ranElsewhere(t *task) bool {
 // isTracked counts only the repositories that hold the build directory, or lie outside it. Any other is an edge's
 // clone. If git cannot tell, all files among the sources are tracked.
 func (b *build) isTracked(id disk.ID) bool {
-	top, err := b.index.Tracker(b.files.Path(id))
+	top, err := b.index.Tracker(context.Background(), b.files.Path(id))
 	if err != nil && !b.isScratch(id) {
 		b.noteOnce("warning: " + err.Error() + "; every file there counts as tracked")
 		return true

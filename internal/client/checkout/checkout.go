@@ -20,6 +20,8 @@ type Snapshot struct {
 	Paths   []string // of the recipe files and the sources; only from Seal
 	// Directories has those among the sources, and all below them; only from Seal.
 	Directories map[filetree.FileID]bool
+	// LeftOut has the paths that git ignores in those directories; only from Seal.
+	LeftOut []string
 
 	stats *filetree.StatCache // may be nil
 }
@@ -46,7 +48,7 @@ func SealAsEarlier(ctx context.Context, file string) (*Snapshot, error) {
 func read(ctx context.Context, file string) (*Snapshot, error) { return readWith(ctx, file) }
 
 func readWith(ctx context.Context, file string, settings ...func(*seal.Sealer)) (*Snapshot, error) {
-	bundle, options := new(content.Bundle), filetree.Options{SkipGit: true}
+	bundle, options := new(content.Bundle), filetree.Options{HeedGit: true}
 	cache, noCache := os.UserCacheDir()
 	if file, err := filepath.Abs(file); err == nil && noCache == nil {
 		options.Stats = filetree.OpenStatCache(filepath.Join(cache, "quarry", "stat"), file)
@@ -56,6 +58,7 @@ func readWith(ctx context.Context, file string, settings ...func(*seal.Sealer)) 
 	snapshot, err := SealFrom(ctx, files, bundle, file, settings...)
 	if err == nil {
 		snapshot.Paths, snapshot.Directories, snapshot.stats = files.paths, scanner.Directories(), options.Stats
+		snapshot.LeftOut = scanner.LeftOut()
 	}
 	return snapshot, err
 }

@@ -2,15 +2,12 @@ package layout
 
 import (
 	"errors"
-	"maps"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"reflect"
 	"testing"
 
 	"github.com/quarrylabs/quarry/internal/ninja/manifest"
-	"github.com/quarrylabs/quarry/internal/testkit"
 )
 
 // tree returns a directory, with no link in its path, that holds the files.
@@ -62,14 +59,16 @@ func TestTheProjectsDirectories(t *testing.T) {
 	}
 }
 
-func TestStandings(t *testing.T) {
-	testkit.Need(t, "git")
-	top := tree(t, map[string]string{"good/.gitignore": "*.env\n", "broken/.git": "not a repository\n"})
-	if err := exec.CommandContext(t.Context(), "git", "init", "--quiet", top+"/good").Run(); err != nil {
+func TestTheHomeDirectoryIsNoProject(t *testing.T) {
+	top := tree(t, map[string]string{"app/main.c": "", "app/build/build.ninja": "", "sdk/start.c": ""})
+	t.Setenv("HOME", top)
+	graph, err := manifest.Load("build.ninja", func(string) ([]byte, error) {
+		return []byte("rule run\n  command = true\nbuild a: run ../../sdk/start.c ../main.c\n"), nil
+	})
+	if err != nil {
 		t.Fatal(err)
 	}
-	got, err := Standings([]string{top + "/good/a.h", top + "/good/a.env", top + "/broken/a.h", top + "/a.env"})
-	if want := (map[string]Standing{top + "/good/a.h": Shared, top + "/good/a.env": Ignored, top + "/broken/a.h": Ignored}); err == nil || !maps.Equal(got, want) {
-		t.Errorf("got %v, %v; want %v and an error", got, err, want)
+	if got := New(top+"/app/build", graph); got.Source != top+"/app" || !got.Separate {
+		t.Errorf("got %+v", got)
 	}
 }

@@ -1,0 +1,138 @@
+package filetree
+
+// This file leaves out what git ignores and does not track.
+//
+// Invariant: a member of a checkout's directory is read only if the index has it, or git was asked about it after it
+// was listed. So an ignored file that appears during a scan is left out too.
+//
+// Readers start no process, since each has its own table of descriptors, and a copy of a pipe would never be closed.
+// They put their questions aside. Once they have nothing else to do, git answers all of those at once.
+
+import (
+	"context"
+	"slices"
+
+	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/git"
+)
+
+// questions are those that the readers have put aside.
+type questions struct {
+	named  []namedDirectory
+	listed []listedDirectory
+}
+
+// A namedDirectory is one that the caller has named. It is taken whole if git ignores it.
+type namedDirectory struct {
+	at   location
+	then func(content.Node, error)
+}
+
+// A listedDirectory has members that git may ignore.
+type listedDirectory struct {
+	scan    *scan
+	members []member
+}
+
+// LeftOut returns the absolute paths that git ignores in the directories that were read, sorted. It has nothing of
+// what lies below those. A directory's path ends with a slash.
+func (s *Scanner) LeftOut() []string { return slices.Sorted(slices.Values(s.leftOut)) }
+
+// named scans a directory that the caller has named.
+func (s *Scanner) named(c *pool, at location, then func(content.Node, error)) {
+	if !s.options.HeedGit {
+		s.directory(c, scanKey{at: at}, nil, then)
+		return
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.questions.named = append(s.questions.named, namedDirectory{at, then})
+}
+
+// putAside reports whether git must be asked about the members of a directory. The tracked directories among them are
+// scanned meanwhile.
+func (s *Scanner) putAside(c *pool, d *scan, members []member, hasGit bool) bool {
+	if !d.heedsGit {
+		return false
+	}
+	if isNewCheckout := hasGit && (d.checkout == nil || d.checkout.Top != d.at.path); !isNewCheckout {
+		if d.checkout == nil {
+			return false
+		}
+		listing := d.checkout.Below(d.at.path)
+		if !slices.ContainsFunc(members, func(m member) bool { return !listing.Tracks(m.name) }) {
+			return false
+		}
+		for _, m := range members {
+			if m.kind == content.KindDirectory && listing.Tracks(m.name) {
+				s.directory(c, d.child(m.name), d.checkout, func(content.Node, error) {})
+			}
+		}
+	}
+	d.parts.expect(1)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.questions.listed = append(s.questions.listed, listedDirectory{d, slices.Clone(members)})
+	return true
+}
+
+// askGit returns the jobs that go on with its answers. No reader may be at work.
+func (s *Scanner) askGit(ctx context.Context) (jobs []job, _ error) {
+	asked := s.questions
+	s.questions = questions{}
+	var dirs, paths []string
+	for _, named := range asked.named {
+		dirs = append(dirs, named.at.path)
+	}
+	whole, err := s.checkouts.IgnoredDirectories(ctx, dirs)
+	if err != nil {
+		return nil, err
+	}
+	for _, named := range asked.named {
+		key, checkout := scanKey{named.at, !whole[named.at.path]}, s.checkouts.Around(named.at.path)
+		jobs = append(jobs, func(r *reader) { s.directory(r.pool, key, checkout, named.then) })
+	}
+	for _, listed := range asked.listed {
+		for _, m := range listed.members {
+			paths = append(paths, listed.scan.at.child(m.name).path)
+		}
+	}
+	standings, err := s.checkouts.Standings(ctx, paths)
+	if err != nil {
+		return nil, err
+	}
+	for _, listed := range asked.listed {
+		d, kept := listed.scan, s.sift(listed, standings)
+		d.hasLeftOut, d.checkout = len(kept) < len(listed.members), s.checkouts.Around(d.at.path)
+		jobs = append(jobs, func(r *reader) {
+			d.parts.report(0, r.inDirectory(d.at, func(fd int) error { return s.read(r, d, fd, kept) }))
+		})
+	}
+	return jobs, nil
+}
+
+func (s *Scanner) sift(listed listedDirectory, standings map[string]git.Standing) (kept []member) {
+	for _, m := range listed.members {
+		switch name := listed.scan.at.child(m.name).path; {
+		case standings[name] != git.Ignored:
+			kept = append(kept, m)
+		case m.kind == content.KindDirectory:
+			s.leftOut = append(s.leftOut, name+"/")
+		default:
+			s.leftOut = append(s.leftOut, name)
+		}
+	}
+	return kept
+}
+
+// dropEmptied leaves out the directories that hold only what git ignores. Git lists them as ignored, and another
+// clone lacks them.
+func (s *Scanner) dropEmptied(d *scan) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	d.entries = slices.DeleteFunc(d.entries, func(entry content.Entry) bool {
+		isEmptied := entry.Kind == content.KindDirectory && entry.Ref == content.Empty && s.scans[d.child(entry.Name)].hasLeftOut
+		d.hasLeftOut = d.hasLeftOut || isEmptied
+		return isEmptied
+	})
+}

@@ -1,0 +1,153 @@
+package git
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path"
+	"slices"
+	"strings"
+)
+
+// IsPrivate reports whether a path is a .git, or lies in one. Git neither tracks nor ignores what is there.
+func IsPrivate(name string) bool { return strings.Contains(name+"/", "/.git/") }
+
+// A Checkout is a work tree of git's: a clone, a submodule or a linked worktree.
+type Checkout struct {
+	Top string
+
+	index   []string // the tracked paths below Top, sorted
+	indexed bool     // index has been read, or err says why not
+	err     error
+}
+
+// Checkouts finds the checkouts around paths, and remembers them and what they track. The zero value is ready for
+// use, by one goroutine at a time.
+type Checkouts struct {
+	around map[string]*Checkout // by directory
+}
+
+// Around returns the innermost checkout that holds a directory or has it as its top, or nil.
+func (all *Checkouts) Around(dir string) *Checkout {
+	c, known := all.around[dir]
+	if known || IsPrivate(dir) {
+		return c
+	}
+	if found, err := hasRepository(dir); err != nil {
+		c = &Checkout{Top: dir, indexed: true, err: &UnreadableError{dir, err}}
+	} else if found {
+		c = &Checkout{Top: dir}
+	} else if parent := path.Dir(dir); parent != dir {
+		c = all.Around(parent)
+	}
+	if all.around == nil {
+		all.around = map[string]*Checkout{}
+	}
+	all.around[dir] = c
+	return c
+}
+
+// hasRepository tells a .git that is no repository from one that is damaged, which git itself takes for the same.
+func hasRepository(dir string) (bool, error) {
+	repository := path.Join(dir, ".git")
+	info, err := os.Stat(repository)
+	if errors.Is(err, fs.ErrPermission) {
+		return false, err
+	} else if err != nil {
+		return false, nil
+	}
+	if info.Mode().IsRegular() {
+		text, err := os.ReadFile(repository)
+		target, isPointer := strings.CutPrefix(strings.TrimRight(string(text), "\r\n"), "gitdir: ")
+		if err != nil || !isPointer {
+			return false, err
+		}
+		if repository = target; !path.IsAbs(target) {
+			repository = dir + "/" + target
+		}
+		// A submodule that was copied out of its project leads nowhere too, and is no checkout.
+		if path.Base(path.Dir(target)) == "worktrees" {
+			if _, err := os.Stat(repository); err != nil {
+				return false, fmt.Errorf("it is a linked worktree, and its repository is out of reach: %w", err)
+			}
+			return true, nil
+		}
+	}
+	parts := 0
+	for _, name := range []string{"HEAD", "objects", "refs", "index"} {
+		if _, err := os.Lstat(repository + "/" + name); err == nil {
+			parts++
+		} else if errors.Is(err, fs.ErrPermission) {
+			return false, err
+		}
+	}
+	return parts >= 3, nil // a new repository has no index, and a damaged one may lack another part
+}
+
+// ReadIndex asks git what the checkout tracks, unless that is known.
+func (c *Checkout) ReadIndex(ctx context.Context) error {
+	if !c.indexed {
+		listing, err := c.run(ctx, "", "ls-files", "-z")
+		c.index, c.indexed, c.err = records(listing), true, err
+	}
+	return c.err
+}
+
+// relative takes a path below the top.
+func (c *Checkout) relative(name string) string {
+	return strings.TrimPrefix(name[len(c.Top):], "/")
+}
+
+// Tracks reports whether git tracks a path, or a file below it. It follows ReadIndex, and is then safe for concurrent use.
+func (c *Checkout) Tracks(name string) bool {
+	return name == c.Top || c.Below(path.Dir(name)).Tracks(path.Base(name))
+}
+
+// A Listing is the part of an index that lies below one directory.
+type Listing struct {
+	paths  []string
+	prefix int // the length of the directory's path in each
+}
+
+// Below follows ReadIndex, and is then safe for concurrent use.
+func (c *Checkout) Below(dir string) Listing {
+	if dir == c.Top {
+		return Listing{paths: c.index}
+	}
+	dir = c.relative(dir)
+	first, _ := slices.BinarySearch(c.index, dir+"/")
+	end, _ := slices.BinarySearch(c.index, dir+"0") // the byte after the slash
+	return Listing{c.index[first:end], len(dir) + 1}
+}
+
+// Tracks reports whether git tracks a member of the directory, or a file below that.
+func (l Listing) Tracks(name string) bool {
+	compare := func(path, name string) int { return strings.Compare(path[l.prefix:], name) }
+	if _, found := slices.BinarySearchFunc(l.paths, name, compare); found {
+		return true
+	}
+	next, _ := slices.BinarySearchFunc(l.paths, name+"/", compare)
+	return next < len(l.paths) && strings.HasPrefix(l.paths[next][l.prefix:], name+"/")
+}
+
+// Tracker returns the top of the outermost checkout that tracks a file, or "". That may be a submodule, a clone inside
+// another, or the user's home. With an error, a checkout that may track it could not be read.
+func (all *Checkouts) Tracker(ctx context.Context, name string) (top string, err error) {
+	for dir := name; dir != "/"; {
+		c := all.Around(path.Dir(dir))
+		if c == nil {
+			break
+		} else if unread := c.ReadIndex(ctx); unread != nil {
+			err = unread
+		} else if _, found := slices.BinarySearch(c.index, c.relative(name)); found {
+			top = c.Top
+		}
+		dir = c.Top
+	}
+	if top != "" {
+		return top, nil
+	}
+	return "", err
+}
