@@ -497,6 +497,7 @@ type Task struct {
 	Against       []byte                 `protobuf:"bytes,8,opt,name=against,proto3" json:"against,omitempty"`
 	Families      [][]byte               `protobuf:"bytes,9,rep,name=families,proto3" json:"families,omitempty"`
 	Tentative     bool                   `protobuf:"varint,10,opt,name=tentative,proto3" json:"tentative,omitempty"`
+	Route         []byte                 `protobuf:"bytes,11,opt,name=route,proto3" json:"route,omitempty"` // to its recipe: see step.Task
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -601,6 +602,13 @@ func (x *Task) GetTentative() bool {
 	return false
 }
 
+func (x *Task) GetRoute() []byte {
+	if x != nil {
+		return x.Route
+	}
+	return nil
+}
+
 type EvaluationUpdate struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Build  uint64                 `protobuf:"varint,1,opt,name=build,proto3" json:"build,omitempty"`
@@ -615,6 +623,7 @@ type EvaluationUpdate struct {
 	GaveUp        bool            `protobuf:"varint,9,opt,name=gave_up,json=gaveUp,proto3" json:"gave_up,omitempty"`
 	Lapsed        [][]byte        `protobuf:"bytes,150,rep,name=lapsed,proto3" json:"lapsed,omitempty"`
 	AbsentAt      uint64          `protobuf:"varint,10,opt,name=absent_at,json=absentAt,proto3" json:"absent_at,omitempty"` // a ledger index at which the trace had no entry for any of the wants; release 0.9 gives 0
+	Moves         []*RecordMove   `protobuf:"bytes,11,rep,name=moves,proto3" json:"moves,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -724,6 +733,13 @@ func (x *EvaluationUpdate) GetAbsentAt() uint64 {
 		return x.AbsentAt
 	}
 	return 0
+}
+
+func (x *EvaluationUpdate) GetMoves() []*RecordMove {
+	if x != nil {
+		return x.Moves
+	}
+	return nil
 }
 
 type EvaluationStatus struct {
@@ -866,7 +882,8 @@ var File_evaluation_proto protoreflect.FileDescriptor
 
 const file_evaluation_proto_rawDesc = "" +
 	"\n" +
-	"\x10evaluation.proto\x12\tquarry.v1\x1a\fcommon.proto\x1a\fpieces.proto\"\xd0\x02\n" +
+	"\x10evaluation.proto\x12\tquarry.v1\x1a\fcommon.proto\x1a\n" +
+	"fact.proto\x1a\fpieces.proto\"\xd0\x02\n" +
 	"\x0fEvaluatorOrders\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x14\n" +
@@ -911,7 +928,7 @@ const file_evaluation_proto_rawDesc = "" +
 	"\vdead_caches\x18\x06 \x01(\x05R\n" +
 	"deadCaches\x12\x16\n" +
 	"\x06queued\x18\a \x01(\x05R\x06queued\x12\x16\n" +
-	"\x06orders\x18\b \x01(\x04R\x06orders\"\x92\x02\n" +
+	"\x06orders\x18\b \x01(\x04R\x06orders\"\xa8\x02\n" +
 	"\x04Task\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x18\n" +
@@ -925,7 +942,8 @@ const file_evaluation_proto_rawDesc = "" +
 	"\aagainst\x18\b \x01(\fR\aagainst\x12\x1a\n" +
 	"\bfamilies\x18\t \x03(\fR\bfamilies\x12\x1c\n" +
 	"\ttentative\x18\n" +
-	" \x01(\bR\ttentative\"\x84\x03\n" +
+	" \x01(\bR\ttentative\x12\x14\n" +
+	"\x05route\x18\v \x01(\fR\x05route\"\xb1\x03\n" +
 	"\x10EvaluationUpdate\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\x04R\x05build\x123\n" +
 	"\x06status\x18\x02 \x01(\v2\x1b.quarry.v1.EvaluationStatusR\x06status\x12\x14\n" +
@@ -938,7 +956,8 @@ const file_evaluation_proto_rawDesc = "" +
 	"\agave_up\x18\t \x01(\bR\x06gaveUp\x12\x17\n" +
 	"\x06lapsed\x18\x96\x01 \x03(\fR\x06lapsed\x12\x1b\n" +
 	"\tabsent_at\x18\n" +
-	" \x01(\x04R\babsentAt\"\xc9\x01\n" +
+	" \x01(\x04R\babsentAt\x12+\n" +
+	"\x05moves\x18\v \x03(\v2\x15.quarry.v1.RecordMoveR\x05moves\"\xc9\x01\n" +
 	"\x10EvaluationStatus\x12/\n" +
 	"\bprogress\x18\x01 \x01(\v2\x13.quarry.v1.ProgressR\bprogress\x12\x16\n" +
 	"\x06wanted\x18\x02 \x01(\x03R\x06wanted\x12\x1a\n" +
@@ -985,8 +1004,9 @@ var file_evaluation_proto_goTypes = []any{
 	(*Receipt)(nil),          // 13: quarry.v1.Receipt
 	(*NamedNode)(nil),        // 14: quarry.v1.NamedNode
 	(*BuildResult)(nil),      // 15: quarry.v1.BuildResult
-	(*Progress)(nil),         // 16: quarry.v1.Progress
-	(*Piece)(nil),            // 17: quarry.v1.Piece
+	(*RecordMove)(nil),       // 16: quarry.v1.RecordMove
+	(*Progress)(nil),         // 17: quarry.v1.Progress
+	(*Piece)(nil),            // 18: quarry.v1.Piece
 }
 var file_evaluation_proto_depIdxs = []int32{
 	9,  // 0: quarry.v1.EvaluatorOrders.assigned:type_name -> quarry.v1.Build
@@ -1005,15 +1025,16 @@ var file_evaluation_proto_depIdxs = []int32{
 	15, // 13: quarry.v1.EvaluationUpdate.result:type_name -> quarry.v1.BuildResult
 	8,  // 14: quarry.v1.EvaluationUpdate.audits:type_name -> quarry.v1.OfferedAudit
 	5,  // 15: quarry.v1.EvaluationUpdate.upcoming:type_name -> quarry.v1.Task
-	16, // 16: quarry.v1.EvaluationStatus.progress:type_name -> quarry.v1.Progress
-	5,  // 17: quarry.v1.OfferedAudit.task:type_name -> quarry.v1.Task
-	17, // 18: quarry.v1.Evaluation.Evaluate:input_type -> quarry.v1.Piece
-	17, // 19: quarry.v1.Evaluation.Evaluate:output_type -> quarry.v1.Piece
-	19, // [19:20] is the sub-list for method output_type
-	18, // [18:19] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	16, // 16: quarry.v1.EvaluationUpdate.moves:type_name -> quarry.v1.RecordMove
+	17, // 17: quarry.v1.EvaluationStatus.progress:type_name -> quarry.v1.Progress
+	5,  // 18: quarry.v1.OfferedAudit.task:type_name -> quarry.v1.Task
+	18, // 19: quarry.v1.Evaluation.Evaluate:input_type -> quarry.v1.Piece
+	18, // 20: quarry.v1.Evaluation.Evaluate:output_type -> quarry.v1.Piece
+	20, // [20:21] is the sub-list for method output_type
+	19, // [19:20] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_evaluation_proto_init() }
@@ -1022,6 +1043,7 @@ func file_evaluation_proto_init() {
 		return
 	}
 	file_common_proto_init()
+	file_fact_proto_init()
 	file_pieces_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

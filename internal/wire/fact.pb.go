@@ -54,6 +54,7 @@ type Fact struct {
 	//	*Fact_PinRemoved
 	//	*Fact_StepStopped
 	//	*Fact_FailuresTold
+	//	*Fact_RecordsMoved
 	Kind          isFact_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -326,6 +327,15 @@ func (x *Fact) GetFailuresTold() *FailuresTold {
 	return nil
 }
 
+func (x *Fact) GetRecordsMoved() *RecordsMoved {
+	if x != nil {
+		if x, ok := x.Kind.(*Fact_RecordsMoved); ok {
+			return x.RecordsMoved
+		}
+	}
+	return nil
+}
+
 type isFact_Kind interface {
 	isFact_Kind()
 }
@@ -431,6 +441,10 @@ type Fact_FailuresTold struct {
 	FailuresTold *FailuresTold `protobuf:"bytes,200,opt,name=failures_told,json=failuresTold,proto3,oneof"`
 }
 
+type Fact_RecordsMoved struct {
+	RecordsMoved *RecordsMoved `protobuf:"bytes,210,opt,name=records_moved,json=recordsMoved,proto3,oneof"`
+}
+
 func (*Fact_BuildAccepted) isFact_Kind() {}
 
 func (*Fact_BuildFinished) isFact_Kind() {}
@@ -478,6 +492,8 @@ func (*Fact_PinRemoved) isFact_Kind() {}
 func (*Fact_StepStopped) isFact_Kind() {}
 
 func (*Fact_FailuresTold) isFact_Kind() {}
+
+func (*Fact_RecordsMoved) isFact_Kind() {}
 
 // A piece of a large encoded Fact, which is applied with its last piece. Other facts may come between the pieces.
 type FactPart struct {
@@ -1331,13 +1347,143 @@ func (x *WarmLineage) GetWeight() int64 {
 	return 0
 }
 
+// Moves records of observations into groups: see package evaluator/reuse.
+type RecordsMoved struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Moves         []*RecordMove          `protobuf:"bytes,1,rep,name=moves,proto3" json:"moves,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecordsMoved) Reset() {
+	*x = RecordsMoved{}
+	mi := &file_fact_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecordsMoved) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecordsMoved) ProtoMessage() {}
+
+func (x *RecordsMoved) ProtoReflect() protoreflect.Message {
+	mi := &file_fact_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecordsMoved.ProtoReflect.Descriptor instead.
+func (*RecordsMoved) Descriptor() ([]byte, []int) {
+	return file_fact_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *RecordsMoved) GetMoves() []*RecordMove {
+	if x != nil {
+		return x.Moves
+	}
+	return nil
+}
+
+type RecordMove struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Family []byte                 `protobuf:"bytes,1,opt,name=family,proto3" json:"family,omitempty"`
+	Index  uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"` // of the entry that came with the record
+	Record *Ref                   `protobuf:"bytes,3,opt,name=record,proto3" json:"record,omitempty"`
+	Group  []byte                 `protobuf:"bytes,4,opt,name=group,proto3" json:"group,omitempty"`
+	// Only if the group is reached by a new probe: the list that the probe divides, and its looks as an encoded record.
+	Divided       []byte `protobuf:"bytes,5,opt,name=divided,proto3" json:"divided,omitempty"`
+	Probe         []byte `protobuf:"bytes,6,opt,name=probe,proto3" json:"probe,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecordMove) Reset() {
+	*x = RecordMove{}
+	mi := &file_fact_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecordMove) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecordMove) ProtoMessage() {}
+
+func (x *RecordMove) ProtoReflect() protoreflect.Message {
+	mi := &file_fact_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecordMove.ProtoReflect.Descriptor instead.
+func (*RecordMove) Descriptor() ([]byte, []int) {
+	return file_fact_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *RecordMove) GetFamily() []byte {
+	if x != nil {
+		return x.Family
+	}
+	return nil
+}
+
+func (x *RecordMove) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *RecordMove) GetRecord() *Ref {
+	if x != nil {
+		return x.Record
+	}
+	return nil
+}
+
+func (x *RecordMove) GetGroup() []byte {
+	if x != nil {
+		return x.Group
+	}
+	return nil
+}
+
+func (x *RecordMove) GetDivided() []byte {
+	if x != nil {
+		return x.Divided
+	}
+	return nil
+}
+
+func (x *RecordMove) GetProbe() []byte {
+	if x != nil {
+		return x.Probe
+	}
+	return nil
+}
+
 var File_fact_proto protoreflect.FileDescriptor
 
 const file_fact_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
 	"fact.proto\x12\tquarry.v1\x1a\fcommon.proto\x1a\x11credentials.proto\x1a\rmembers.proto\x1a\n" +
-	"pins.proto\x1a\x0eremedies.proto\x1a\x0fretention.proto\x1a\vsince.proto\"\xf1\v\n" +
+	"pins.proto\x1a\x0eremedies.proto\x1a\x0fretention.proto\x1a\vsince.proto\"\xb8\f\n" +
 	"\x04Fact\x12\x1a\n" +
 	"\bproposal\x18\x01 \x01(\x04R\bproposal\x123\n" +
 	"\astamped\x18\xc9\x01 \x03(\v2\x12.quarry.v1.ReceiptB\x04\x80\xb5\x18\tR\astamped\x12A\n" +
@@ -1369,7 +1515,9 @@ const file_fact_proto_rawDesc = "" +
 	"\vpin_removed\x18\x99\x01 \x01(\v2\x0e.quarry.v1.PinH\x00R\n" +
 	"pinRemoved\x12<\n" +
 	"\fstep_stopped\x18\x8c\x01 \x01(\v2\x16.quarry.v1.StepStoppedH\x00R\vstepStopped\x12E\n" +
-	"\rfailures_told\x18\xc8\x01 \x01(\v2\x17.quarry.v1.FailuresToldB\x04\x80\xb5\x18\tH\x00R\ffailuresToldB\x06\n" +
+	"\rfailures_told\x18\xc8\x01 \x01(\v2\x17.quarry.v1.FailuresToldB\x04\x80\xb5\x18\tH\x00R\ffailuresTold\x12E\n" +
+	"\rrecords_moved\x18\xd2\x01 \x01(\v2\x17.quarry.v1.RecordsMovedB\x04\x80\xb5\x18\n" +
+	"H\x00R\frecordsMovedB\x06\n" +
 	"\x04kind\"J\n" +
 	"\bFactPart\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x12\n" +
@@ -1441,7 +1589,17 @@ const file_fact_proto_rawDesc = "" +
 	"stepMemoryJ\x04\b\x04\x10\x05\"7\n" +
 	"\vWarmLineage\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x16\n" +
-	"\x06weight\x18\x02 \x01(\x03R\x06weightB,Z*github.com/quarrylabs/quarry/internal/wireb\x06proto3"
+	"\x06weight\x18\x02 \x01(\x03R\x06weight\";\n" +
+	"\fRecordsMoved\x12+\n" +
+	"\x05moves\x18\x01 \x03(\v2\x15.quarry.v1.RecordMoveR\x05moves\"\xa8\x01\n" +
+	"\n" +
+	"RecordMove\x12\x16\n" +
+	"\x06family\x18\x01 \x01(\fR\x06family\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\x12&\n" +
+	"\x06record\x18\x03 \x01(\v2\x0e.quarry.v1.RefR\x06record\x12\x14\n" +
+	"\x05group\x18\x04 \x01(\fR\x05group\x12\x18\n" +
+	"\adivided\x18\x05 \x01(\fR\adivided\x12\x14\n" +
+	"\x05probe\x18\x06 \x01(\fR\x05probeB,Z*github.com/quarrylabs/quarry/internal/wireb\x06proto3"
 
 var (
 	file_fact_proto_rawDescOnce sync.Once
@@ -1455,7 +1613,7 @@ func file_fact_proto_rawDescGZIP() []byte {
 	return file_fact_proto_rawDescData
 }
 
-var file_fact_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_fact_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_fact_proto_goTypes = []any{
 	(*Fact)(nil),            // 0: quarry.v1.Fact
 	(*FactPart)(nil),        // 1: quarry.v1.FactPart
@@ -1470,62 +1628,67 @@ var file_fact_proto_goTypes = []any{
 	(*StepStopped)(nil),     // 10: quarry.v1.StepStopped
 	(*BuilderSeen)(nil),     // 11: quarry.v1.BuilderSeen
 	(*WarmLineage)(nil),     // 12: quarry.v1.WarmLineage
-	(*Receipt)(nil),         // 13: quarry.v1.Receipt
-	(*PlatformImage)(nil),   // 14: quarry.v1.PlatformImage
-	(*QuarantineRule)(nil),  // 15: quarry.v1.QuarantineRule
-	(*TimePassed)(nil),      // 16: quarry.v1.TimePassed
-	(*BuildsForgotten)(nil), // 17: quarry.v1.BuildsForgotten
-	(*Revocation)(nil),      // 18: quarry.v1.Revocation
-	(*TokenUsed)(nil),       // 19: quarry.v1.TokenUsed
-	(*MemberList)(nil),      // 20: quarry.v1.MemberList
-	(*Pin)(nil),             // 21: quarry.v1.Pin
-	(*BuildRequest)(nil),    // 22: quarry.v1.BuildRequest
-	(*Failure)(nil),         // 23: quarry.v1.Failure
-	(*BuildResult)(nil),     // 24: quarry.v1.BuildResult
-	(*Ref)(nil),             // 25: quarry.v1.Ref
-	(*TraceEntry)(nil),      // 26: quarry.v1.TraceEntry
-	(*Origin)(nil),          // 27: quarry.v1.Origin
+	(*RecordsMoved)(nil),    // 13: quarry.v1.RecordsMoved
+	(*RecordMove)(nil),      // 14: quarry.v1.RecordMove
+	(*Receipt)(nil),         // 15: quarry.v1.Receipt
+	(*PlatformImage)(nil),   // 16: quarry.v1.PlatformImage
+	(*QuarantineRule)(nil),  // 17: quarry.v1.QuarantineRule
+	(*TimePassed)(nil),      // 18: quarry.v1.TimePassed
+	(*BuildsForgotten)(nil), // 19: quarry.v1.BuildsForgotten
+	(*Revocation)(nil),      // 20: quarry.v1.Revocation
+	(*TokenUsed)(nil),       // 21: quarry.v1.TokenUsed
+	(*MemberList)(nil),      // 22: quarry.v1.MemberList
+	(*Pin)(nil),             // 23: quarry.v1.Pin
+	(*BuildRequest)(nil),    // 24: quarry.v1.BuildRequest
+	(*Failure)(nil),         // 25: quarry.v1.Failure
+	(*BuildResult)(nil),     // 26: quarry.v1.BuildResult
+	(*Ref)(nil),             // 27: quarry.v1.Ref
+	(*TraceEntry)(nil),      // 28: quarry.v1.TraceEntry
+	(*Origin)(nil),          // 29: quarry.v1.Origin
 }
 var file_fact_proto_depIdxs = []int32{
-	13, // 0: quarry.v1.Fact.stamped:type_name -> quarry.v1.Receipt
+	15, // 0: quarry.v1.Fact.stamped:type_name -> quarry.v1.Receipt
 	2,  // 1: quarry.v1.Fact.build_accepted:type_name -> quarry.v1.BuildAccepted
 	4,  // 2: quarry.v1.Fact.build_finished:type_name -> quarry.v1.BuildFinished
 	9,  // 3: quarry.v1.Fact.step_succeeded:type_name -> quarry.v1.StepSucceeded
-	14, // 4: quarry.v1.Fact.platform_image:type_name -> quarry.v1.PlatformImage
-	13, // 5: quarry.v1.Fact.cache_started:type_name -> quarry.v1.Receipt
+	16, // 4: quarry.v1.Fact.platform_image:type_name -> quarry.v1.PlatformImage
+	15, // 5: quarry.v1.Fact.cache_started:type_name -> quarry.v1.Receipt
 	11, // 6: quarry.v1.Fact.builder_seen:type_name -> quarry.v1.BuilderSeen
-	15, // 7: quarry.v1.Fact.quarantined:type_name -> quarry.v1.QuarantineRule
-	16, // 8: quarry.v1.Fact.time_passed:type_name -> quarry.v1.TimePassed
-	17, // 9: quarry.v1.Fact.builds_forgotten:type_name -> quarry.v1.BuildsForgotten
-	18, // 10: quarry.v1.Fact.revoked:type_name -> quarry.v1.Revocation
-	19, // 11: quarry.v1.Fact.token_used:type_name -> quarry.v1.TokenUsed
+	17, // 7: quarry.v1.Fact.quarantined:type_name -> quarry.v1.QuarantineRule
+	18, // 8: quarry.v1.Fact.time_passed:type_name -> quarry.v1.TimePassed
+	19, // 9: quarry.v1.Fact.builds_forgotten:type_name -> quarry.v1.BuildsForgotten
+	20, // 10: quarry.v1.Fact.revoked:type_name -> quarry.v1.Revocation
+	21, // 11: quarry.v1.Fact.token_used:type_name -> quarry.v1.TokenUsed
 	7,  // 12: quarry.v1.Fact.build_timed:type_name -> quarry.v1.BuildTimed
 	8,  // 13: quarry.v1.Fact.build_listed:type_name -> quarry.v1.BuildListed
-	20, // 14: quarry.v1.Fact.members_changed:type_name -> quarry.v1.MemberList
+	22, // 14: quarry.v1.Fact.members_changed:type_name -> quarry.v1.MemberList
 	1,  // 15: quarry.v1.Fact.part:type_name -> quarry.v1.FactPart
 	5,  // 16: quarry.v1.Fact.build_restarted:type_name -> quarry.v1.BuildRestarted
 	6,  // 17: quarry.v1.Fact.entries_lapsed:type_name -> quarry.v1.EntriesLapsed
-	21, // 18: quarry.v1.Fact.pin_added:type_name -> quarry.v1.Pin
-	21, // 19: quarry.v1.Fact.pin_renewed:type_name -> quarry.v1.Pin
-	21, // 20: quarry.v1.Fact.pin_removed:type_name -> quarry.v1.Pin
+	23, // 18: quarry.v1.Fact.pin_added:type_name -> quarry.v1.Pin
+	23, // 19: quarry.v1.Fact.pin_renewed:type_name -> quarry.v1.Pin
+	23, // 20: quarry.v1.Fact.pin_removed:type_name -> quarry.v1.Pin
 	10, // 21: quarry.v1.Fact.step_stopped:type_name -> quarry.v1.StepStopped
 	3,  // 22: quarry.v1.Fact.failures_told:type_name -> quarry.v1.FailuresTold
-	22, // 23: quarry.v1.BuildAccepted.request:type_name -> quarry.v1.BuildRequest
-	13, // 24: quarry.v1.BuildAccepted.receipts:type_name -> quarry.v1.Receipt
-	14, // 25: quarry.v1.BuildAccepted.images:type_name -> quarry.v1.PlatformImage
-	23, // 26: quarry.v1.FailuresTold.failures:type_name -> quarry.v1.Failure
-	24, // 27: quarry.v1.BuildFinished.result:type_name -> quarry.v1.BuildResult
-	25, // 28: quarry.v1.BuildTimed.timeline:type_name -> quarry.v1.Ref
-	25, // 29: quarry.v1.BuildListed.listing:type_name -> quarry.v1.Ref
-	26, // 30: quarry.v1.StepSucceeded.entry:type_name -> quarry.v1.TraceEntry
-	13, // 31: quarry.v1.StepSucceeded.receipts:type_name -> quarry.v1.Receipt
-	27, // 32: quarry.v1.StepSucceeded.origin:type_name -> quarry.v1.Origin
-	12, // 33: quarry.v1.BuilderSeen.warm:type_name -> quarry.v1.WarmLineage
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	13, // 23: quarry.v1.Fact.records_moved:type_name -> quarry.v1.RecordsMoved
+	24, // 24: quarry.v1.BuildAccepted.request:type_name -> quarry.v1.BuildRequest
+	15, // 25: quarry.v1.BuildAccepted.receipts:type_name -> quarry.v1.Receipt
+	16, // 26: quarry.v1.BuildAccepted.images:type_name -> quarry.v1.PlatformImage
+	25, // 27: quarry.v1.FailuresTold.failures:type_name -> quarry.v1.Failure
+	26, // 28: quarry.v1.BuildFinished.result:type_name -> quarry.v1.BuildResult
+	27, // 29: quarry.v1.BuildTimed.timeline:type_name -> quarry.v1.Ref
+	27, // 30: quarry.v1.BuildListed.listing:type_name -> quarry.v1.Ref
+	28, // 31: quarry.v1.StepSucceeded.entry:type_name -> quarry.v1.TraceEntry
+	15, // 32: quarry.v1.StepSucceeded.receipts:type_name -> quarry.v1.Receipt
+	29, // 33: quarry.v1.StepSucceeded.origin:type_name -> quarry.v1.Origin
+	12, // 34: quarry.v1.BuilderSeen.warm:type_name -> quarry.v1.WarmLineage
+	14, // 35: quarry.v1.RecordsMoved.moves:type_name -> quarry.v1.RecordMove
+	27, // 36: quarry.v1.RecordMove.record:type_name -> quarry.v1.Ref
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_fact_proto_init() }
@@ -1565,6 +1728,7 @@ func file_fact_proto_init() {
 		(*Fact_PinRemoved)(nil),
 		(*Fact_StepStopped)(nil),
 		(*Fact_FailuresTold)(nil),
+		(*Fact_RecordsMoved)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1572,7 +1736,7 @@ func file_fact_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fact_proto_rawDesc), len(file_fact_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

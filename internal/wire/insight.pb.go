@@ -757,9 +757,10 @@ type Span struct {
 	Timing   *Timing                `protobuf:"bytes,8,opt,name=timing,proto3" json:"timing,omitempty"`  // by the builder's clock; absent unless it reported
 	Attempts int32                  `protobuf:"varint,9,opt,name=attempts,proto3" json:"attempts,omitempty"`
 	// The leader's timings were lost, so wanted and leased are its entry's start, and ended is its recording.
-	Coarse        bool  `protobuf:"varint,10,opt,name=coarse,proto3" json:"coarse,omitempty"`
-	Flaky         bool  `protobuf:"varint,11,opt,name=flaky,proto3" json:"flaky,omitempty"`     // it passed only at a later attempt
-	Earlier       int64 `protobuf:"varint,12,opt,name=earlier,proto3" json:"earlier,omitempty"` // how long its attempts before the last were on builders
+	Coarse        bool   `protobuf:"varint,10,opt,name=coarse,proto3" json:"coarse,omitempty"`
+	Flaky         bool   `protobuf:"varint,11,opt,name=flaky,proto3" json:"flaky,omitempty"`     // it passed only at a later attempt
+	Earlier       int64  `protobuf:"varint,12,opt,name=earlier,proto3" json:"earlier,omitempty"` // how long its attempts before the last were on builders
+	Route         []byte `protobuf:"bytes,13,opt,name=route,proto3" json:"route,omitempty"`      // to its recipe: see step.Task
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -876,6 +877,13 @@ func (x *Span) GetEarlier() int64 {
 		return x.Earlier
 	}
 	return 0
+}
+
+func (x *Span) GetRoute() []byte {
+	if x != nil {
+		return x.Route
+	}
+	return nil
 }
 
 // The blob that Build.timeline names, after a header that gives the version.
@@ -1013,8 +1021,9 @@ type ResolvedStep struct {
 	Entry   *TraceEntry            `protobuf:"bytes,9,opt,name=entry,proto3" json:"entry,omitempty"`
 	Failure *Failure               `protobuf:"bytes,10,opt,name=failure,proto3" json:"failure,omitempty"`
 	// Of a check: the entry is an earlier run's. rerun is this build's own, if the leader knows of one.
-	Checked       bool  `protobuf:"varint,11,opt,name=checked,proto3" json:"checked,omitempty"`
-	Rerun         *Span `protobuf:"bytes,12,opt,name=rerun,proto3" json:"rerun,omitempty"`
+	Checked       bool   `protobuf:"varint,11,opt,name=checked,proto3" json:"checked,omitempty"`
+	Rerun         *Span  `protobuf:"bytes,12,opt,name=rerun,proto3" json:"rerun,omitempty"`
+	Route         []byte `protobuf:"bytes,13,opt,name=route,proto3" json:"route,omitempty"` // to its recipe: see step.Task
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1129,6 +1138,13 @@ func (x *ResolvedStep) GetChecked() bool {
 func (x *ResolvedStep) GetRerun() *Span {
 	if x != nil {
 		return x.Rerun
+	}
+	return nil
+}
+
+func (x *ResolvedStep) GetRoute() []byte {
+	if x != nil {
+		return x.Route
 	}
 	return nil
 }
@@ -1300,10 +1316,11 @@ func (x *CompareRequest) GetAgainst() string {
 type Comparison struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Step          *ResolvedStep          `protobuf:"bytes,1,opt,name=step,proto3" json:"step,omitempty"`
-	Earlier       *ResolvedStep          `protobuf:"bytes,2,opt,name=earlier,proto3" json:"earlier,omitempty"`                         // absent if none was found
-	Searched      int32                  `protobuf:"varint,3,opt,name=searched,proto3" json:"searched,omitempty"`                      // builds
-	OtherFile     bool                   `protobuf:"varint,200,opt,name=other_file,json=otherFile,proto3" json:"other_file,omitempty"` // the earlier build is known to be of another recipe file
-	Ambiguous     bool                   `protobuf:"varint,201,opt,name=ambiguous,proto3" json:"ambiguous,omitempty"`                  // none is given, since several steps of that name fit equally
+	Earlier       *ResolvedStep          `protobuf:"bytes,2,opt,name=earlier,proto3" json:"earlier,omitempty"`                            // absent if none was found
+	Searched      int32                  `protobuf:"varint,3,opt,name=searched,proto3" json:"searched,omitempty"`                         // builds
+	OtherFile     bool                   `protobuf:"varint,200,opt,name=other_file,json=otherFile,proto3" json:"other_file,omitempty"`    // the earlier build is known to be of another recipe file
+	Ambiguous     bool                   `protobuf:"varint,201,opt,name=ambiguous,proto3" json:"ambiguous,omitempty"`                     // none is given, since several steps of that name fit equally
+	OtherRoute    bool                   `protobuf:"varint,202,opt,name=other_route,json=otherRoute,proto3" json:"other_route,omitempty"` // the earlier build came to its step by another route
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1369,6 +1386,13 @@ func (x *Comparison) GetOtherFile() bool {
 func (x *Comparison) GetAmbiguous() bool {
 	if x != nil {
 		return x.Ambiguous
+	}
+	return false
+}
+
+func (x *Comparison) GetOtherRoute() bool {
+	if x != nil {
+		return x.OtherRoute
 	}
 	return false
 }
@@ -1600,7 +1624,7 @@ const file_insight_proto_rawDesc = "" +
 	"\x05spans\x18\x02 \x03(\v2\x0f.quarry.v1.SpanR\x05spans\x12#\n" +
 	"\rcritical_path\x18\x03 \x03(\x05R\fcriticalPath\x12\x10\n" +
 	"\x03now\x18\x04 \x01(\x03R\x03now\x12\x16\n" +
-	"\x06stored\x18\x05 \x01(\bR\x06stored\"\xaf\x02\n" +
+	"\x06stored\x18\x05 \x01(\bR\x06stored\"\xc5\x02\n" +
 	"\x04Span\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12\x14\n" +
@@ -1614,7 +1638,8 @@ const file_insight_proto_rawDesc = "" +
 	"\x06coarse\x18\n" +
 	" \x01(\bR\x06coarse\x12\x14\n" +
 	"\x05flaky\x18\v \x01(\bR\x05flaky\x12\x18\n" +
-	"\aearlier\x18\f \x01(\x03R\aearlier\"J\n" +
+	"\aearlier\x18\f \x01(\x03R\aearlier\x12\x14\n" +
+	"\x05route\x18\r \x01(\fR\x05route\"J\n" +
 	"\vStoredSpans\x12%\n" +
 	"\x05spans\x18\x01 \x03(\v2\x0f.quarry.v1.SpanR\x05spans\x12\x14\n" +
 	"\x05whole\x18\x02 \x01(\bR\x05whole\"d\n" +
@@ -1622,7 +1647,7 @@ const file_insight_proto_rawDesc = "" +
 	"\x05build\x18\x01 \x01(\tR\x05build\x12\x12\n" +
 	"\x04step\x18\x02 \x01(\fR\x04step\x12\x1b\n" +
 	"\tfor_image\x18\x03 \x01(\bR\bforImage\x12\x0e\n" +
-	"\x02id\x18\x04 \x01(\fR\x02id\"\x87\x03\n" +
+	"\x02id\x18\x04 \x01(\fR\x02id\"\x9d\x03\n" +
 	"\fResolvedStep\x12-\n" +
 	"\x05build\x18\x01 \x01(\v2\x17.quarry.v1.BuildSummaryR\x05build\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x0e\n" +
@@ -1636,7 +1661,8 @@ const file_insight_proto_rawDesc = "" +
 	"\afailure\x18\n" +
 	" \x01(\v2\x12.quarry.v1.FailureR\afailure\x12\x18\n" +
 	"\achecked\x18\v \x01(\bR\achecked\x12%\n" +
-	"\x05rerun\x18\f \x01(\v2\x0f.quarry.v1.SpanR\x05rerun\"M\n" +
+	"\x05rerun\x18\f \x01(\v2\x0f.quarry.v1.SpanR\x05rerun\x12\x14\n" +
+	"\x05route\x18\r \x01(\fR\x05route\"M\n" +
 	"\rSearchRequest\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\tR\x05build\x12\x12\n" +
 	"\x04text\x18\x02 \x01(\fR\x04text\x12\x12\n" +
@@ -1646,7 +1672,7 @@ const file_insight_proto_rawDesc = "" +
 	"\x05total\x18\x02 \x01(\x03R\x05total\"V\n" +
 	"\x0eCompareRequest\x12*\n" +
 	"\x04step\x18\x01 \x01(\v2\x16.quarry.v1.StepRequestR\x04step\x12\x18\n" +
-	"\aagainst\x18\x02 \x01(\tR\aagainst\"\xc7\x01\n" +
+	"\aagainst\x18\x02 \x01(\tR\aagainst\"\xe9\x01\n" +
 	"\n" +
 	"Comparison\x12+\n" +
 	"\x04step\x18\x01 \x01(\v2\x17.quarry.v1.ResolvedStepR\x04step\x121\n" +
@@ -1654,7 +1680,9 @@ const file_insight_proto_rawDesc = "" +
 	"\bsearched\x18\x03 \x01(\x05R\bsearched\x12\x1e\n" +
 	"\n" +
 	"other_file\x18\xc8\x01 \x01(\bR\totherFile\x12\x1d\n" +
-	"\tambiguous\x18\xc9\x01 \x01(\bR\tambiguous\"\x82\x01\n" +
+	"\tambiguous\x18\xc9\x01 \x01(\bR\tambiguous\x12 \n" +
+	"\vother_route\x18\xca\x01 \x01(\bR\n" +
+	"otherRoute\"\x82\x01\n" +
 	"\n" +
 	"LogRequest\x12*\n" +
 	"\x04step\x18\x01 \x01(\v2\x16.quarry.v1.StepRequestR\x04step\x12\x16\n" +

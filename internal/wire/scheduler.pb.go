@@ -769,6 +769,7 @@ type NamedStep struct {
 	Failure       uint32                 `protobuf:"varint,5,opt,name=failure,proto3" json:"failure,omitempty"`                        // its place among the build's failures, from 1
 	Workspace     []byte                 `protobuf:"bytes,6,opt,name=workspace,proto3" json:"workspace,omitempty"`                     // a command with only the mounts and directory of its workspace, if it has one
 	OwnImage      *Ref                   `protobuf:"bytes,7,opt,name=own_image,json=ownImage,proto3,oneof" json:"own_image,omitempty"` // empty if it has none, and absent if that is not known
+	Route         []byte                 `protobuf:"bytes,8,opt,name=route,proto3" json:"route,omitempty"`                             // to its recipe: see step.Task
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -852,6 +853,13 @@ func (x *NamedStep) GetOwnImage() *Ref {
 	return nil
 }
 
+func (x *NamedStep) GetRoute() []byte {
+	if x != nil {
+		return x.Route
+	}
+	return nil
+}
+
 type StepLine struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Name           []byte                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -865,6 +873,7 @@ type StepLine struct {
 	LaterLog       *Ref                   `protobuf:"bytes,8,opt,name=later_log,json=laterLog,proto3" json:"later_log,omitempty"`                    // from release 0.8, for when the entry's is gone; later ones put a rerun's log in the entry
 	FailedRuns     uint32                 `protobuf:"varint,9,opt,name=failed_runs,json=failedRuns,proto3" json:"failed_runs,omitempty"`             // before the run that the line tells of: its failure, or else its entry
 	Reports        *Ref                   `protobuf:"bytes,150,opt,name=reports,proto3" json:"reports,omitempty"`                                    // of its failure, or else its entry's, or if those are gone the last rerun's
+	Route          []byte                 `protobuf:"bytes,10,opt,name=route,proto3" json:"route,omitempty"`                                         // to its recipe: see step.Task
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -972,6 +981,13 @@ func (x *StepLine) GetFailedRuns() uint32 {
 func (x *StepLine) GetReports() *Ref {
 	if x != nil {
 		return x.Reports
+	}
+	return nil
+}
+
+func (x *StepLine) GetRoute() []byte {
+	if x != nil {
+		return x.Route
 	}
 	return nil
 }
@@ -1465,7 +1481,7 @@ const file_scheduler_proto_rawDesc = "" +
 	"\asealers\x18\n" +
 	" \x01(\v2\x12.quarry.v1.SealersR\asealers\"4\n" +
 	"\aSealers\x12)\n" +
-	"\x05steps\x18\x01 \x03(\v2\x13.quarry.v1.StepLineR\x05steps\"\xd5\x01\n" +
+	"\x05steps\x18\x01 \x03(\v2\x13.quarry.v1.StepLineR\x05steps\"\xeb\x01\n" +
 	"\tNamedStep\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12\x10\n" +
@@ -1473,9 +1489,10 @@ const file_scheduler_proto_rawDesc = "" +
 	"\brecorded\x18\x04 \x01(\bR\brecorded\x12\x18\n" +
 	"\afailure\x18\x05 \x01(\rR\afailure\x12\x1c\n" +
 	"\tworkspace\x18\x06 \x01(\fR\tworkspace\x120\n" +
-	"\town_image\x18\a \x01(\v2\x0e.quarry.v1.RefH\x00R\bownImage\x88\x01\x01B\f\n" +
+	"\town_image\x18\a \x01(\v2\x0e.quarry.v1.RefH\x00R\bownImage\x88\x01\x01\x12\x14\n" +
+	"\x05route\x18\b \x01(\fR\x05routeB\f\n" +
 	"\n" +
-	"_own_image\"\xd4\x02\n" +
+	"_own_image\"\xea\x02\n" +
 	"\bStepLine\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12\x10\n" +
@@ -1488,7 +1505,9 @@ const file_scheduler_proto_rawDesc = "" +
 	"\tlater_log\x18\b \x01(\v2\x0e.quarry.v1.RefR\blaterLog\x12\x1f\n" +
 	"\vfailed_runs\x18\t \x01(\rR\n" +
 	"failedRuns\x12)\n" +
-	"\areports\x18\x96\x01 \x01(\v2\x0e.quarry.v1.RefR\areports\"\x1e\n" +
+	"\areports\x18\x96\x01 \x01(\v2\x0e.quarry.v1.RefR\areports\x12\x14\n" +
+	"\x05route\x18\n" +
+	" \x01(\fR\x05route\"\x1e\n" +
 	"\fTraceRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\"=\n" +
 	"\n" +

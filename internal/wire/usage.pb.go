@@ -302,6 +302,7 @@ type StepUsage struct {
 	Figure        int64                  `protobuf:"varint,2,opt,name=figure,proto3" json:"figure,omitempty"` // the longest run, or how often one failed, or passed only at a later attempt
 	Build         string                 `protobuf:"bytes,3,opt,name=build,proto3" json:"build,omitempty"`    // an example: the longest, or the latest
 	Id            []byte                 `protobuf:"bytes,4,opt,name=id,proto3" json:"id,omitempty"`
+	Route         []byte                 `protobuf:"bytes,5,opt,name=route,proto3" json:"route,omitempty"` // to its recipe: see step.Task
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -364,6 +365,13 @@ func (x *StepUsage) GetId() []byte {
 	return nil
 }
 
+func (x *StepUsage) GetRoute() []byte {
+	if x != nil {
+		return x.Route
+	}
+	return nil
+}
+
 var File_usage_proto protoreflect.FileDescriptor
 
 const file_usage_proto_rawDesc = "" +
@@ -389,12 +397,13 @@ const file_usage_proto_rawDesc = "" +
 	"\awaiting\x18\x04 \x01(\x01R\awaiting\"<\n" +
 	"\tUserUsage\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\fR\x04user\x12\x1b\n" +
-	"\tslot_time\x18\x02 \x01(\x03R\bslotTime\"]\n" +
+	"\tslot_time\x18\x02 \x01(\x03R\bslotTime\"s\n" +
 	"\tStepUsage\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x16\n" +
 	"\x06figure\x18\x02 \x01(\x03R\x06figure\x12\x14\n" +
 	"\x05build\x18\x03 \x01(\tR\x05build\x12\x0e\n" +
-	"\x02id\x18\x04 \x01(\fR\x02idB,Z*github.com/quarrylabs/quarry/internal/wireb\x06proto3"
+	"\x02id\x18\x04 \x01(\fR\x02id\x12\x14\n" +
+	"\x05route\x18\x05 \x01(\fR\x05routeB,Z*github.com/quarrylabs/quarry/internal/wireb\x06proto3"
 
 var (
 	file_usage_proto_rawDescOnce sync.Once
