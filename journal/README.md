@@ -176,6 +176,7 @@ and a decision that a later one has overturned is marked **superseded**.
 | [How the tests judge a build](ninja-oracles.md) | Real runs must be ninja's, outputs those of a fresh directory, and no byte lost. |
 | [A generator that is a hit after an edit](workspace-generators.md) | Sealing is a second step, so CMake is a hit after an edit. |
 | [One command for the recipe, and a step for each test](translated-tests.md) | `quarry init`, and the project's own tool for each test. |
+| [What a translated suite runs](translated-suites.md) | The project's own target runs whole, a test's ninja knows the headers, no test is a failure, and `-march=native` is refused. |
 | [A one-line edit through a generator](edit-loop.md) | Most stages now cost what changed. |
 | [What a translated edge costs](cost-of-an-edge.md) | A compile starts with no script. The builder calls a wrapper at need. |
 | [Checking what a generator has cached](ninja-first-run.md) | Its answers are compared with a first run's. |

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
-	"slices"
 	"strings"
 	"time"
 
@@ -234,9 +233,6 @@ func (w *watcher) deliver(ctx context.Context, farm *client.Client, id string, r
 	}
 	if reportsErr != nil {
 		return reportsErr
-	}
-	if slices.ContainsFunc(result.Outputs, step.IsEmptySuite) {
-		w.notef("No test ran: %s.", step.NoTests)
 	}
 	if p := result.Progress; !w.json || w.terminal != nil {
 		w.notef("Build %s succeeded after %.2f s: %s, %d ran, %d cached.", id, time.Since(w.clock.start).Seconds(), count(p.Total, "step"), p.Ran, p.Cached)

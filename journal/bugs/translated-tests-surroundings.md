@@ -1,6 +1,6 @@
 # A translated test did not find what it would under its tool
 
-Fixed, but for edges behind a compile.
+Fixed.
 
 **Found by.** A tester of `quarry init`.
 
@@ -10,9 +10,9 @@ Fixed, but for edges behind a compile.
 
 **Fix.** A test that compares times gets a log of the edges that have run. Meson's records stay if a test or an edge calls it. A module beside new bytecode gets a later time. Only the logs themselves are left out. A test is described in a file. The run in order has a report.
 
-**Cost.** A generator that keeps Meson's records does not repeat. A test's ninja still repeats compiles, and the edges behind them, since no step keeps their headers.
+**Cost.** A generator that keeps Meson's records does not repeat.
 
 **Tests.** Those of `translation_calls_test.go`.
-`TestTranslatedTestsNinjaSparesAnEdgeBehindACompile` is expected to fail. To log compiles without their headers would hide a test's own edit of one.
+At first a test's ninja still repeated compiles, and the edges behind them: see [what a translated suite runs](../translated-suites.md).
 
 **What went wrong.** A second tester found that the log also listed an edge that had never run, if another had written its output. And a test's arguments were quoted so that `cmake -P` showed no signs.

@@ -3,8 +3,6 @@ package e2e_test
 import (
 	"strings"
 	"testing"
-
-	"github.com/quarrylabs/quarry/internal/testkit"
 )
 
 func TestTranslatedSuiteHasTheArgumentsOfNinjaTest(t *testing.T) {
@@ -24,11 +22,33 @@ func TestTranslatedSuiteHasTheArgumentsOfNinjaTest(t *testing.T) {
 	}
 }
 
+// withoutCTest frees the name "test" for a target of the project's.
+const withoutCTest = "sed -i /enable_testing/d CMakeLists.txt"
+
+func TestTranslatedSuiteRunsAllOfTheProjectsOwnTarget(t *testing.T) {
+	const unit = "add_subdirectory(t)\n"
+	for name, c := range map[string]suiteCase{
+		"fails after CTest": {
+			cmake: unit + "add_custom_target(test ctest --test-dir t COMMAND ls absent)", failure: "absent",
+		},
+		"passes":      {cmake: unit + "add_custom_target(test ctest --test-dir t COMMAND app)", tests: "a b ninja%20test"},
+		"has no call": {cmake: "add_custom_target(test app 3)", failure: "ninja: build stopped"},
+		"needs another target": {
+			cmake: "add_custom_target(check ls absent)\nadd_custom_target(test DEPENDS check)", failure: "absent",
+		},
+		"needs a shell": {cmake: unit + "add_custom_target(test ctest --test-dir `echo t`)", tests: "ninja%20test"},
+	} {
+		c.prepare = withoutCTest
+		c.files = names{"t/CMakeLists.txt": "enable_testing()\nadd_test(NAME a COMMAND app)\nadd_test(NAME b COMMAND app)"}
+		t.Run(name, c.check)
+	}
+}
+
 func TestTranslatedSuiteOfTheProjectsOwnTarget(t *testing.T) {
 	w := suiteCase{
 		cmake:   "add_subdirectory(t)\nadd_custom_target(test ctest -V COMMAND touch passed WORKING_DIRECTORY t)",
 		files:   names{"t/CMakeLists.txt": "enable_testing()\nadd_test(NAME b COMMAND false)"},
-		prepare: "sed -i /enable_testing/d CMakeLists.txt",
+		prepare: withoutCTest,
 	}.write(t)
 	w.Build("p/build.json^build-directory", "-o", "result")
 	w.Shell("! test -e result/build-directory/t/passed")
@@ -79,8 +99,42 @@ func TestTranslatedTestDependsOnAnotherThroughADisabledOne(t *testing.T) {
 }
 
 func TestTranslatedTestsNinjaSparesAnEdgeBehindACompile(t *testing.T) {
-	testkit.KnownBug(t, "translated-tests-surroundings", "File exists")
-	suiteCase{tests: "a", cmake: `add_custom_command(OUTPUT stamp COMMAND mkdir once COMMAND touch stamp DEPENDS app)
+	const behind = `add_custom_command(OUTPUT stamp COMMAND mkdir once COMMAND touch stamp DEPENDS app)
 		add_custom_target(e ALL DEPENDS stamp)
-		add_test(NAME a COMMAND ${CMAKE_COMMAND} --build . --target e)`}.check(t)
+		add_test(NAME a COMMAND ${CMAKE_COMMAND} --build . --target e)
+		`
+	const header = "target_compile_options(app PRIVATE -include ${CMAKE_SOURCE_DIR}/h.h)\n"
+	const edits = `add_test(NAME a COMMAND sh -c "echo '#error edited' >../project/h.h; ninja app")`
+	const wrapped = "set_target_properties(app PROPERTIES C_COMPILER_LAUNCHER env)\n"
+	for name, c := range map[string]suiteCase{
+		"plain":            {cmake: behind, tests: "a"},
+		"behind a wrapper": {cmake: behind + wrapped, tests: "a"},
+		"must fail":        {cmake: behind + "set_tests_properties(a PROPERTIES WILL_FAIL ON)", failure: "a (Failed)"},
+		"a script with a depfile": {tests: "a", cmake: `
+			add_custom_command(OUTPUT s COMMAND mkdir once COMMAND touch s COMMAND echo s: ../project/a.c >s.d DEPFILE s.d)
+			add_custom_target(e ALL DEPENDS s)
+			add_test(NAME a COMMAND ninja e)`},
+		"but not after its own edit of a header": {cmake: header + edits, failure: "#error edited"},
+		"nor behind a wrapper":                   {cmake: header + wrapped + edits, failure: "#error edited"},
+	} {
+		c.files = names{"h.h": ""}
+		t.Run(name, c.check)
+	}
+}
+
+func TestTranslatedTestsFindWhatEdgesLeftInTheCache(t *testing.T) {
+	const unseen, named = "d=~/.$(echo cache)/own; ", "d=~/.cache/own; "
+	const write = "mkdir -p $d; echo exit 7 >>$d/n; chmod 755 $d/n"
+	const edge, rival = "add_custom_target(e ALL sh ../project/edge)\n", "add_custom_target(f ALL sh ../project/edge 2)\n"
+	for name, c := range map[string]suiteCase{
+		"passes":                 {cmake: edge, files: names{"edge": unseen + write, "test": "$d/n; test $? = 7"}, tests: "a b"},
+		"fails":                  {cmake: edge, files: names{"edge": unseen + write, "test": "! ls $d/n"}, failure: "a (Failed)"},
+		"of a nested build":      {cmake: edge, files: names{"edge": "ninja --version; " + unseen + write, "test": "ls $d/n"}, tests: "a b"},
+		"in doubt":               {cmake: edge + rival, files: names{"edge": named + write, "test": "! ls $d/n"}, failure: "in no order"},
+		"in doubt, and not used": {cmake: edge + rival, files: names{"edge": named + write, "test": ":"}, tests: "a b"},
+	} {
+		c.cmake += "add_test(NAME a COMMAND sh ../project/test)\nadd_test(NAME b COMMAND app)"
+		c.files["test"] = unseen + c.files["test"]
+		t.Run(name, c.check)
+	}
 }

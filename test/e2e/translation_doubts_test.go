@@ -179,12 +179,12 @@ func TestInitNotesAShippedFileUntilItsSourceChanges(t *testing.T) {
 			initAfter("touch -d yesterday v/out")
 			refusal()
 			initAfter("touch v/out")
-			w.Build("p/build.json")
+			w.Build("p/build.json^build-directory")
 			w.Write("p/v/in", "edited")
 			_, advice, _ := strings.Cut(refusal(), `add "`)
 			mark, _, _ := strings.Cut(advice, `"`)
 			w.Shell(`sed -i 's/UP_TO_DATE": "/&` + mark + ` /' p/build.json`)
-			w.Build("p/build.json")
+			w.Build("p/build.json^build-directory")
 		})
 	}
 }

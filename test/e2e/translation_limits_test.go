@@ -21,6 +21,7 @@ func TestTranslatedProjectsThatVaryMayRunAgain(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
+			c.cmake += "\nadd_test(NAME a COMMAND app)"
 			w := c.write(t)
 			w.Build("p/build.json")
 			w.Build("p/build.json", "--check")

@@ -45,7 +45,7 @@ func TestTranslationTellsAWalkPastALinkFromItsUse(t *testing.T) {
 // The generator stays a hit, so it cannot be the one to find the link.
 func TestTranslatedCompileProbesALinkThatIsNew(t *testing.T) {
 	w := suiteCase{files: names{"a.c": "#if __has_include(\"sdk/a.h\")\n#endif\nint main() {}\n"}}.write(t)
-	w.Build("p/build.json")
+	w.Build("p/build.json^build-directory")
 	w.Shell("ln -s ../sdk p/sdk")
 	contains(t, "failure", w.BuildFails("step_failed", "p/build.json").Failure.Message, "leads out of the project")
 }

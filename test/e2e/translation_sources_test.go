@@ -34,9 +34,9 @@ func TestTranslatedCopiesLayOneSourceOverAnother(t *testing.T) {
 
 func TestTranslatedGeneratorThatCopiesOutlastsAnEdit(t *testing.T) {
 	w := suiteCase{cmake: "file(COPY d DESTINATION .)", files: names{"d/f": "", "x/g": "1", "y/g": "2"}}.write(t)
-	w.Build("p/build.json")
+	w.Build("p/build.json^build-directory")
 	w.Write("p/x/g", "edited")
-	equal(t, "generators after an edit", ranOf(w, w.Build("p/build.json"), "conf"), "")
+	equal(t, "generators after an edit", ranOf(w, w.Build("p/build.json^build-directory"), "conf"), "")
 }
 
 func TestTranslatedCopyLeavesTheTimesOfAReleaseThatMakeBuilds(t *testing.T) {
@@ -57,7 +57,7 @@ func TestTranslatedCopyLeavesTheTimesThatOthersCompare(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			testkit.Need(t, "/usr/bin/make")
 			suiteCase{
-				cmake: "set(v ${CMAKE_SOURCE_DIR}/v)\n" + cmake, tests: "NO TESTS",
+				cmake: "set(v ${CMAKE_SOURCE_DIR}/v)\n" + cmake, failure: noTests,
 				files: names{"v/Makefile": "out: in; false", "v/in": "", "v/out": "", "other/in": ""},
 			}.check(t)
 		})
@@ -85,7 +85,7 @@ func TestInitNotesAShippedFileUnderOtherMakefiles(t *testing.T) {
 				prepare: "rm build.json; touch v/in v/out",
 			}.write(t)
 			w.Quarry("init", "-C", "p").Expect(t, 0)
-			w.Build("p/build.json")
+			w.Build("p/build.json^build-directory")
 			w.Write("p/v/in", "edited")
 			contains(t, "failure", w.BuildFails("step_failed", "p/build.json").Failure.Message, lacksTheTool)
 		})
@@ -106,7 +106,7 @@ func TestMakeThatRunsWhileConfiguringRemakesProducts(t *testing.T) {
 			files: names{"v/Makefile": "out: in; cp in $@", "v/out": "mine"}, failure: "make would replace",
 		},
 		"make that never runs": {
-			cmake: "configure_file(v/in ${CMAKE_SOURCE_DIR}/v/out)", tests: "NO TESTS",
+			cmake: "configure_file(v/in ${CMAKE_SOURCE_DIR}/v/out)", failure: noTests,
 			files: names{"v/Makefile": "out: in; cp in $@", "v/out": "old", "v/unused.cmake": cmake},
 		},
 		"edit": {
@@ -175,12 +175,12 @@ func TestInitMovesPathsInTheProject(t *testing.T) {
 	w.Quarry("init", "-C", "p", "--", "-DCMAKE_PREFIX_PATH="+w.Path("p")+";"+w.Path("p/site"),
 		"-DBESIDE="+w.Path("p2")).Expect(t, 0)
 	contains(t, "the recipe", w.Shell("cat p/build.json"), w.Path("p2"))
-	w.Build("p/build.json")
+	w.Build("p/build.json^build-directory")
 }
 
 func TestInitOffersTheFileOfATargetWithAVersion(t *testing.T) {
 	w := suiteCase{
-		cmake:   "add_library(l SHARED a.c)\nset_target_properties(l PROPERTIES VERSION 1.2 SOVERSION 1)",
+		cmake:   "add_library(l SHARED a.c)\nset_target_properties(l PROPERTIES VERSION 1.2 SOVERSION 1)\nadd_test(NAME a COMMAND app)",
 		prepare: "rm build.json",
 	}.write(t)
 	w.Quarry("init", "-C", "p", "l", "libl.so").Expect(t, 0)

@@ -17,6 +17,9 @@ type suiteCase struct {
 	tests, failure string
 }
 
+// noTests is the failure of a suite whose project has been built, and has no test.
+const noTests = "the project has no tests"
+
 func (c suiteCase) write(t *testing.T) *harness.Workspace {
 	testkit.Need(t, "/usr/bin/cc", "/usr/bin/ninja", "/usr/bin/cmake", "/usr/bin/meson")
 	w := onShared(t)
@@ -55,7 +58,7 @@ func TestTranslatedSuitesGiveCTestsVerdict(t *testing.T) {
 		"another default": {
 			options: append(multi, "-DCMAKE_DEFAULT_BUILD_TYPE=Release"), cmake: byConfiguration, tests: "release",
 		},
-		"no test": {tests: "NO TESTS"},
+		"no test": {failure: noTests},
 		"hooks that print": {
 			cmake: "add_test(NAME a COMMAND app)\nconfigure_file(hooks CTestCustom.cmake COPYONLY)", tests: "a",
 			files: names{"hooks": "set(CTEST_CUSTOM_PRE_TEST \"echo {} {\")\nset(CTEST_CUSTOM_POST_TEST \"echo }\")\n"},
@@ -84,10 +87,19 @@ func TestTranslatedSuitesGiveCTestsVerdict(t *testing.T) {
 	}
 }
 
-func TestTranslatedSuitesWithNoTestSaySo(t *testing.T) {
-	result := suiteCase{}.write(t).Quarry("build", "p/build.json^tests")
-	result.Expect(t, 0)
-	contains(t, "the notes", result.Stderr, "the project has no tests")
+func TestATranslatedSuiteWithNoTestFails(t *testing.T) {
+	for name, c := range map[string]suiteCase{
+		"CMake":             {},
+		"Meson":             {meson: "message('none')"},
+		"all are disabled":  {cmake: "add_test(NAME a COMMAND app)\nset_tests_properties(a PROPERTIES DISABLED ON)"},
+		"a program is test": {cmake: "add_executable(test a.c)", prepare: withoutCTest},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := c.write(t)
+			w.Build("p/build.json^build-directory")
+			contains(t, "failure", w.BuildFails("step_failed", "p/build.json^tests").Failure.Message, noTests)
+		})
+	}
 }
 
 func TestTranslatedSuitesGiveMesonsVerdict(t *testing.T) {
@@ -127,7 +139,7 @@ func TestTranslationRefusesUsedLinksOutOfTheProject(t *testing.T) {
 		"by a test":    {prepare: link, cmake: "add_test(NAME a COMMAND " + loop + ")", failure: refusal},
 		"by a compile": {prepare: link, cmake: "target_include_directories(app PRIVATE cases)", failure: refusal},
 		"by nothing":   {prepare: link, cmake: "add_test(NAME a COMMAND app)", tests: "a"},
-		"inside":       {prepare: "ln -s absent cases", cmake: glob, tests: "NO TESTS"},
+		"inside":       {prepare: "ln -s absent cases", cmake: glob, failure: noTests},
 		"unwatched": {
 			prepare: link + "; sed -i 's,./quarry --watch-links; ,,' build.json", cmake: glob, failure: refusal,
 		},

@@ -304,6 +304,9 @@ func (x *Translation) check(edge *manifest.Edge, together bool) error {
 	} else if !x.hasWork(edge) {
 		return nil
 	}
+	if err := x.checkProcessor(edge); err != nil {
+		return err
+	}
 	text, files := x.command(edge), x.filesOf(edge)
 	for _, file := range files {
 		if !step.Within(file, step.DefaultDir) {

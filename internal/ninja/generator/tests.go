@@ -59,8 +59,12 @@ func (x *Translation) describeSuite() (found offline.Suite) {
 			if node.Producer == nil {
 				continue
 			}
-			calls, err := x.ctestCalls(x.command(node.Producer))
-			if found.Calls = append(found.Calls, calls...); err != nil {
+			// The output of CMake's own call of CTest is test.util. A program that is named "test" has another rule.
+			isOwn := node.Producer.Rule == "CUSTOM_COMMAND" && path.Base(node.Path) != "test.util"
+			found.HasOwnTarget = found.HasOwnTarget || isOwn
+			if calls, err := x.ctestCalls(x.command(node.Producer)); err == nil {
+				found.Calls = append(found.Calls, calls...)
+			} else if !isOwn {
 				found.Error = fmt.Sprintf("cannot read CTest's arguments in %q: %v", x.command(node.Producer), err)
 			}
 		}

@@ -110,8 +110,9 @@ func (x *Translation) markEncores() {
 		if s.Text == "" || run.Plain || run.Timeless {
 			continue
 		}
-		if asked[u.index] && !u.compiles && (u.job == nil || u.job.Copies) {
+		if !u.compiles && (u.job == nil || u.job.Copies && asked[u.index]) {
 			run.Lends, run.HasEncore = run.Varies, !run.Varies
+			run.OnlyForTests = run.HasEncore && !asked[u.index]
 		}
 		run.AwaitsEncores = asked[u.index] || mayAsk(u)
 		x.runs[s] = run

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -29,6 +28,7 @@ const (
 	listVerb    = "--as-test-listing"
 	testVerb    = "--as-test"
 	inOrderVerb = "--as-tests-in-order"
+	headersVerb = "--as-header-listing"
 )
 
 // Main does a step's work and exits, if this process is one.
@@ -43,6 +43,8 @@ func Main() {
 		err = given(args[1], Listing.write)
 	case len(args) == 2 && args[0] == testVerb:
 		err = runListed(args[1])
+	case len(args) == 2 && args[0] == headersVerb:
+		err = listHeaders(args[1])
 	case len(args) == 1 && args[0] == inOrderVerb:
 		err = runInOrder()
 	case len(args) == 1 && args[0] == resultVerb:
@@ -107,6 +109,8 @@ type Run struct {
 	// Lends says that this step hands on what does not repeat, and Encore that it does nothing else: see encore.go.
 	Lends  bool `json:",omitempty"`
 	Encore bool `json:",omitempty"`
+	// OnlyForTests says that no edge waits for the encore. Tests get what it lends of ~/.cache, and need no order.
+	OnlyForTests bool `json:",omitempty"`
 	// HasEncore says that the edge has such a second step, and AwaitsEncores that it needs those of its ancestors.
 	HasEncore, AwaitsEncores bool `json:"-"`
 	// Varies says that the step is not reproducible.
@@ -150,7 +154,7 @@ func (r Run) do(command []string) error {
 	if r.Plain {
 		command = command[len(r.limiter()):]
 	} else if r.Encore {
-		if first, err := beginEncore(); err != nil || !first.needEncore() {
+		if first, err := beginEncore(); err != nil || !first.needEncore() || r.OnlyForTests && first.Outcome == "" {
 			return err
 		}
 	}
@@ -185,9 +189,7 @@ func (r Run) execute(command []string) error {
 	own := syscall.Umask(r.Umask)
 	err := process.Run()
 	if syscall.Umask(own); err == nil && r.Depfile != "" && !r.Plain {
-		if err = os.Remove(r.Depfile); errors.Is(err, fs.ErrNotExist) {
-			return nil
-		}
+		return takeDepfile(r.Name, r.Depfile)
 	}
 	return err
 }

@@ -24,9 +24,8 @@ import (
 
 // InStep reports whether this process is part of a step that may be a generator.
 func InStep() bool {
-	host, _ := os.Hostname() // without either it is no step
-	users, _ := os.ReadFile("/etc/passwd")
-	return host == sandbox.Hostname && os.Getuid() == sandbox.UserID && bytes.Contains(users, []byte("\nbuild:")) && lookAt(step.DefaultDir) != nil
+	host, _ := os.Hostname() // without one it is no step
+	return host == sandbox.Hostname && os.Getuid() == sandbox.UserID && lookAt(step.DefaultDir) != nil
 }
 
 // DescribeSystem returns a digest of the system's release and of the names and sizes of its programs. A step is

@@ -1,9 +1,10 @@
 package offline
 
-// This file lends an edge what earlier ones have added to ~/.cache. That seldom repeats, so it comes from their
+// This file lends an edge or a test what earlier edges have added to ~/.cache. That seldom repeats, so it comes from their
 // encores, and never enters the borrower's own layer.
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -12,6 +13,8 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+
+	"github.com/quarrylabs/quarry/internal/step"
 )
 
 // A loan is what one edge has done to the entries of ~/.cache that its layer leaves out.
@@ -36,14 +39,17 @@ func entryOf(path Path) Path {
 
 // A borrowing is the loans of an edge's ancestors, in place.
 type borrowing struct {
-	entries map[Path]bool  // that only they have
-	traps   map[Path]error // links in the place of entries that are in doubt
+	entries map[Path]bool // those that they touch; true if only they have it
+	traps   traps
 	before  survey
 }
 
+// traps are links in the place of the entries that are in doubt, each with the reason.
+type traps map[string]string
+
 // borrow comes before replay, which gives the files their modes and times.
 func (p *Plan) borrow(edge int) (*borrowing, error) {
-	b := &borrowing{entries: map[Path]bool{}, traps: map[Path]error{}}
+	b := &borrowing{entries: map[Path]bool{}, traps: traps{}}
 	lenders, named := map[Path]int{}, map[Path]bool{}
 	err := p.eachEncore(edge, func(i int, noted encoreNotes) error {
 		if len(noted.Loan.Changes) == 0 {
@@ -55,12 +61,12 @@ func (p *Plan) borrow(edge int) (*borrowing, error) {
 			b.entries[entry] = b.entries[entry] || lookAt(string(entry)) == nil
 			named[entry] = named[entry] || noted.Loan.Named
 			switch other, wasLent := lenders[change.Path]; {
-			case b.traps[entry] != nil:
+			case b.traps[string(entry)] != "":
 			case noted.Loan.Unsure:
-				b.traps[entry] = fmt.Errorf("the command uses %s, which %s writes, and that edge does not repeat; %s",
+				b.traps[string(entry)] = fmt.Sprintf("the command uses %s, which %s writes, and that edge does not repeat; %s",
 					entry, name, RunTogether)
 			case wasLent && !ancestors[other] && !change.isInPlace():
-				b.traps[entry] = fmt.Errorf("the command uses %s, where %s and %s both change %s in no order; %s",
+				b.traps[string(entry)] = fmt.Sprintf("the command uses %s, where %s and %s both change %s in no order; %s",
 					entry, p.Edges[other].Name, name, change.Path, RunTogether)
 			default:
 				lenders[change.Path] = i
@@ -71,22 +77,56 @@ func (p *Plan) borrow(edge int) (*borrowing, error) {
 		}
 		return nil
 	})
-	for entry, doubt := range b.traps {
-		if !named[entry] { // a tool does without
+	for entry := range b.traps {
+		if !named[Path(entry)] { // a tool does without
 			delete(b.traps, entry)
 		}
-		if b.entries[entry] {
-			err = errors.Join(err, os.RemoveAll(string(entry)))
-		}
-		if named[entry] && setTrap(entry) != nil {
-			return nil, doubt
+		if b.entries[Path(entry)] {
+			err = errors.Join(err, os.RemoveAll(entry))
 		}
 	}
-	return b, err
+	return b, cmp.Or(b.traps.set(), err)
 }
 
-func setTrap(entry Path) error {
-	return errors.Join(os.MkdirAll(CachesDir, 0o777), os.Symlink("/in doubt", string(entry)), watch(entry))
+// borrowForTests puts the loans of all edges among the parts, from which each test's /tmp is filled.
+func (p *Plan) borrowForTests(past history) (traps, error) {
+	b, err := p.withLast().borrow(len(p.Edges))
+	if err != nil {
+		return nil, err
+	}
+	lent := history{}
+	for path, change := range past {
+		if step.Within(string(path), CachesDir) {
+			lent[path] = change
+		}
+	}
+	if err := lent.replay(nil); err != nil { // for the modes
+		return nil, err
+	}
+	return b.traps, keepTemp(PartsDir, cacheEntries(func(entry Path) bool {
+		_, isLent := b.entries[entry]
+		return isLent && b.traps[string(entry)] == ""
+	}))
+}
+
+func (t traps) set() error {
+	for _, entry := range slices.Sorted(maps.Keys(t)) {
+		if errors.Join(os.MkdirAll(CachesDir, 0o777), os.Symlink("/in doubt", entry), watch(Path(entry))) != nil {
+			return errors.New(t[entry])
+		}
+	}
+	return nil
+}
+
+// around fails if run uses an entry that is in doubt. That goes before run's own error, which it may have caused.
+func (t traps) around(run func() error) error {
+	err := run()
+	for _, entry := range slices.Sorted(maps.Keys(t)) {
+		if wasUsed(Path(entry)) {
+			return errors.New(t[entry])
+		}
+	}
+	return err
 }
 
 // isInPlace reports whether a change is sure to leave its path as it is. Equal bytes may have been added twice.
@@ -132,20 +172,14 @@ func (l loan) copyTo(dir string) (err error) {
 	return err
 }
 
-// around fails if run uses an entry that is in doubt. That goes before run's own error, which it may have caused.
+// around runs an edge that may lend in its turn.
 func (b *borrowing) around(run func() error) (err error) {
 	if b.before, err = takeSurvey(cacheEntries(func(entry Path) bool { return b.entries[entry] }), everything); err != nil {
 		return err
 	} else if err := b.before.awaitTick(); err != nil {
 		return err
 	}
-	err = run()
-	for _, entry := range slices.Sorted(maps.Keys(b.traps)) {
-		if wasUsed(entry) {
-			return b.traps[entry]
-		}
-	}
-	return err
+	return b.traps.around(run)
 }
 
 func cacheEntries(wanted func(Path) bool) []string {

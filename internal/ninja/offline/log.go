@@ -10,7 +10,6 @@ import (
 )
 
 // writeLog tells a ninja that a test starts which edges have run, since some cannot run twice.
-// No step keeps the headers of a compile, so ninja still repeats that.
 func (h history) writeLog(plan *Plan) error {
 	graph, err := manifest.Load("build.ninja", os.ReadFile)
 	if err != nil {
@@ -29,15 +28,22 @@ func (h history) writeLog(plan *Plan) error {
 		_, hasRun := planned[edge.Name()]
 		for _, output := range edge.AllOutputs() {
 			file, _ := filepath.Abs(output.Path) // the manifest was found in the working directory
-			run.Outputs = append(run.Outputs, logs.Output{Path: output.Path})
+			logged := logs.Output{Path: output.Path}
+			if info, err := os.Stat(output.Path); err == nil {
+				logged.Modified = info.ModTime()
+			}
+			run.Outputs = append(run.Outputs, logged)
 			hasRun = hasRun || planned[h[Path(file)].author].Group != nil // the plan names only its last edge
 		}
 		if hasRun && !edge.Phony {
 			run.Command, run.RspfileContent = edge.Command(), edge.RspfileContent()
+			run.Deps, run.HasDeps = headersOf(edge.Name())
 			log.Record(run)
 		}
 	}
-	file, _ := filepath.Abs(filepath.Join(graph.BuildDir(), logs.CommandsFile))
-	h[Path(file)] = Change{Path: Path(file)} // it is no trace of the test's
+	for _, name := range []string{logs.CommandsFile, logs.DepsFile} {
+		file, _ := filepath.Abs(filepath.Join(graph.BuildDir(), name))
+		h[Path(file)] = Change{Path: Path(file)} // it is no trace of the test's
+	}
 	return log.Save()
 }

@@ -36,7 +36,7 @@ const (
 	passedDir = testDir + "/passed"
 )
 
-// TestsOutput is the output of that recipe: an empty directory for each test, or a file that says there is none.
+// TestsOutput is the output of that recipe: an empty directory for each test.
 const TestsOutput = "tests"
 
 // A Listing is what the second generator is told.
@@ -52,6 +52,7 @@ type testRun struct {
 	Run   Run
 	Test  suite.Test
 	Links strayLinks `json:",omitempty"`
+	Traps traps      `json:",omitempty"`
 	// Timed gives it the times that an edge would find. It then depends on the plan, and on all built files.
 	Timed bool `json:",omitempty"`
 }
@@ -62,6 +63,8 @@ type Suite struct {
 	Tests   []suite.Test `json:",omitempty"` // Meson's
 	Error   string       `json:",omitempty"` // for the builds that ask for tests
 	Calls   [][]string   `json:",omitempty"` // see suite.OfCMake
+	// HasOwnTarget says that the project defines the target "test" itself, so that it may do more than call CTest.
+	HasOwnTarget bool `json:",omitempty"`
 }
 
 // CallsMeson reports whether a test needs Meson's private records.
@@ -81,9 +84,17 @@ func findTests() ([]suite.Test, error) {
 		return nil, errors.New(known.Error)
 	case known.OfMeson:
 		return known.Tests, nil
+	case !known.HasOwnTarget:
+		return suite.OfCMake(known.Calls)
+	case len(known.Calls) == 0:
+		return []suite.Test{suite.OwnTarget()}, nil
 	}
-	return suite.OfCMake(known.Calls)
+	tests, err := suite.OfCMake(known.Calls)
+	return append(tests, suite.OwnTarget()), err
 }
+
+var errNoTests = errors.New("the project has no tests. Turn them on with the project's options, " +
+	"or select another output, or remove this one from the recipe")
 
 func (l Listing) write() error {
 	var plan Plan
@@ -104,52 +115,56 @@ func (l Listing) write() error {
 	if err != nil {
 		return err
 	}
-	var tests []suite.Test
-	if err := links.around(func() (err error) { tests, err = findTests(); return err }); err != nil {
+	borrowed, err := plan.borrowForTests(past)
+	if err != nil {
 		return err
 	}
+	var tests []suite.Test
+	list := func() (err error) { tests, err = findTests(); return err }
+	if err := links.around(func() error { return borrowed.around(list) }); err != nil {
+		return err
+	} else if len(tests) == 0 {
+		return errNoTests
+	}
 	const tree, all = "|built", "|passed"
-	passed := map[string]string{}
+	passed, built := map[string]string{}, tree+"^out"
 	steps := map[string]any{tree: map[string]any{"inputs": map[string]string{".": "../"}}, all: map[string]any{"inputs": passed}}
-	if len(tests) == 0 {
-		const name, file = step.NoTests, step.NoTestsFile
-		steps[name], passed[file] = map[string]any{
-			"run":     []string{"/bin/sh", "-c", `echo "$0"; echo "$0" >note`, name},
-			"outputs": map[string]string{"out": "note"}, "platform": l.Step["platform"],
-		}, name+"^out"
+	if slices.ContainsFunc(tests, func(test suite.Test) bool { return signsOf(test).Builds }) {
+		if built, err = l.addHeaders(steps, built, &plan); err != nil {
+			return err
+		}
 	}
 	var added []testStep
-	whole := wholeRun{testRun: testRun{Run: l.Run, Test: suite.Whole(tests), Links: links}}
+	whole := wholeRun{testRun: testRun{Run: l.Run, Test: suite.Whole(tests), Links: links, Traps: borrowed}}
 	for _, test := range tests {
 		if test.Tidies { // so the traces would not tell
 			if err := writePart(sharersDir, test.Name, []byte(test.Name)); err != nil {
 				return err
 			}
 		}
-		run := testRun{Run: l.Run, Test: test, Links: links}
+		run := testRun{Run: l.Run, Test: test, Links: links, Traps: borrowed}
 		signs := signsOf(test)
-		if run.Timed = signs.Compares; run.Timed {
-			whole.Timed = true
-		}
-		if signs.Compares || signs.Copies || signs.Installs {
-			whole.TimedTests = append(whole.TimedTests, test)
-		} else {
+		if run.Timed = signs.Compares; !signs.Compares && !signs.Copies && !signs.Installs {
 			run.Test.Command, run.Test.Dir = nil, ""
+		} else if !test.IsOwnTarget {
+			whole.Timed, whole.TimedTests = whole.Timed || run.Timed, append(whole.TimedTests, test)
 		}
-		name, fields := "test "+strings.NewReplacer("%", "%25", "^", "%5E").Replace(test.Name), maps.Clone(l.Step)
+		name, fields := "test "+stepNames.Replace(test.Name), maps.Clone(l.Step)
 		text, _ := json.Marshal(run) // it has no field that can fail
 		if err := writePart(runsDir, string(text), text); err != nil {
 			return err
 		}
-		fields["layers"] = []string{tree + "^out"}
+		fields["layers"] = []string{built}
 		fields["run"] = []string{PartsDir + "/" + ProgramFile, testVerb, Key(string(text))}
 		fields["reports"] = map[string]string{suite.ReportFile: filepath.Join(PartsMount, testDir, suite.ReportFile)}
 		fields["reproducible"] = false // all that it writes is its output, and logs hold the clock
 		steps[name], passed[entryName(test.Name)] = fields, partOf(name, passedDir)
-		added = append(added, testStep{name, fields})
+		if !test.IsOwnTarget { // that is a run of all in order
+			added = append(added, testStep{name, fields})
+		}
 	}
-	if len(tests) > 1 {
-		steps[all] = map[string]any{"inputs": passed, "layers": []string{l.addOrder(steps, tree+"^out", added)}}
+	if len(added) > 1 {
+		steps[all] = map[string]any{"inputs": passed, "layers": []string{l.addOrder(steps, built, added)}}
 		if err := writeJSON(filepath.Join(PartsDir, wholeFile), whole); err != nil {
 			return err
 		}
@@ -157,6 +172,9 @@ func (l Listing) write() error {
 	return writeJSON(filepath.Join(PartsDir, TestsRecipeFile),
 		map[string]any{"steps": steps, "outputs": map[string]string{TestsOutput: all + "^out"}})
 }
+
+// stepNames makes a text fit for the name of a step.
+var stepNames = strings.NewReplacer("%", "%25", "^", "%5E")
 
 // entryName returns a file name that stands for a test.
 func entryName(test string) string {
@@ -166,16 +184,19 @@ func entryName(test string) string {
 	return Key(test)
 }
 
-// wholeHistory returns what an edge would find that followed all others.
-func (p *Plan) wholeHistory() (history, error) {
+// withLast returns the plan with one more edge, which follows all others.
+func (p *Plan) withLast() *Plan {
 	last := Edge{Needs: make([]int, len(p.Edges))}
 	for i := range last.Needs {
 		last.Needs[i] = i
 	}
 	longer := *p
 	longer.Edges = append(slices.Clip(p.Edges), last)
-	return longer.historyOf(len(last.Needs))
+	return &longer
 }
+
+// wholeHistory returns what that edge would find.
+func (p *Plan) wholeHistory() (history, error) { return p.withLast().historyOf(len(p.Edges)) }
 
 // writeMarks notes what tests must find beyond the bytes of files.
 func (h history) writeMarks() error {
@@ -213,6 +234,8 @@ func replayMarks() (history, error) {
 // replay makes the tree what the edges have left, and returns the history that it has used.
 func (t testRun) replay() (history, error) {
 	if _, err := restoreTree(); err != nil {
+		return nil, err
+	} else if err := t.Traps.set(); err != nil {
 		return nil, err
 	} else if !t.Timed {
 		return replayMarks()
@@ -263,14 +286,16 @@ func (t testRun) do() error {
 	return sources.doubts.judge(err)
 }
 
-func (t testRun) runTest() error { return t.Test.Run(filepath.Join(PartsDir, testDir), t.execute) }
+func (t testRun) runTest() error {
+	return t.Traps.around(func() error { return t.Test.Run(filepath.Join(PartsDir, testDir), t.execute) })
+}
 
 // runOrFollow gives a test that has missed a file one more run, after the earlier tests that may make it.
 // That proves nothing, so it leaves a trace for which the whole suite runs in order.
 func (t testRun) runOrFollow() error {
 	failure := t.runTest()
-	if failure == nil {
-		return nil
+	if failure == nil || t.Test.IsOwnTarget {
+		return failure
 	}
 	report, _ := os.ReadFile(filepath.Join(PartsDir, testDir, suite.ReportFile)) // without either, the failure stands
 	tests, _ := findTests()

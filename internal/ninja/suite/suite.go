@@ -11,19 +11,21 @@ import (
 // ReportFile is the JUnit file that Run leaves in its directory, whether the test passes or fails.
 const ReportFile = "junit.xml"
 
-// A Test is all that its step is told. It has one of CTest and Meson.
+// A Test is all that its step is told. It has one of CTest, Meson and IsOwnTarget.
 type Test struct {
 	Name string
 	// CTest has the call of ctest that runs the test, with those that it depends on. Only Whole gives it several.
 	CTest [][]string `json:",omitempty"`
 	Meson *MesonTest `json:",omitempty"`
+	// IsOwnTarget says that it is the target "test" of a project which defines that itself.
+	IsOwnTarget bool `json:",omitempty"`
 	// Tidies says that it, or a hook after it, may remove files that other tests would find in a run of all.
 	Tidies bool `json:"-"`
 
 	place int      // in CTest's order
 	whole []string // the call of ctest for all tests of its configuration
 
-	// Command is what the tool runs, in Dir. Run needs neither.
+	// Command is what the tool runs, in Dir. Run needs neither, unless it IsOwnTarget.
 	Command []string `json:",omitempty"`
 	Dir     string   `json:",omitempty"`
 }
@@ -32,6 +34,8 @@ type Test struct {
 func (t Test) Run(dir string, execute func(command []string) error) error {
 	if t.Meson != nil {
 		return t.Meson.run(dir, execute)
+	} else if t.IsOwnTarget {
+		return t.runOwnTarget(dir, execute)
 	}
 	for _, call := range t.CTest {
 		call = append(call, "--output-on-failure", "--no-tests=error", "--output-junit", dir+"/"+ReportFile)
@@ -48,7 +52,9 @@ func Whole(tests []Test) (whole Test) {
 		return Test{Meson: wholeOfMeson(tests)}
 	}
 	for _, test := range tests { // those of one configuration are in a row
-		whole.CTest = append(whole.CTest, slices.Concat(test.whole, []string{"-j1"}))
+		if !test.IsOwnTarget {
+			whole.CTest = append(whole.CTest, slices.Concat(test.whole, []string{"-j1"}))
+		}
 	}
 	whole.CTest = slices.CompactFunc(whole.CTest, slices.Equal)
 	return whole

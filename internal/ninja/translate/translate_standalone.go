@@ -66,9 +66,9 @@ func (t *Translator) Standalone(b Build) ([]byte, error) {
 	}
 	tree.Layers = append([]string{output(baseStep)}, r.layering.stack(tree.Layers)...)
 	r.Steps[treeStep] = tree
-	t.addEncores(r, b)
+	encores := t.addEncores(r, b)
 	offers := t.newOffering(b, r.layering)
-	t.addTests(r, b, append(slices.Clip(tree.Layers), output(checkStep))) // which is empty
+	t.addTests(r, b, slices.Concat(tree.Layers, encores, []string{output(checkStep)})) // the last is empty
 	byName := map[string][]Offer{BuildOutput: {{Name: "the build directory", Path: t.Workspace.Dir}}}
 	for _, offer := range b.Offers {
 		if name := OutputName(offer.Name); recipe.CheckOutputName(name) == nil {
@@ -88,9 +88,10 @@ func (t *Translator) Standalone(b Build) ([]byte, error) {
 }
 
 // addEncores gives edges their second steps, and lays what those hand on under the edges that wait for it.
-func (t *Translator) addEncores(r recipeJSON, b Build) {
+// It returns the layers of all, for the tests.
+func (t *Translator) addEncores(r recipeJSON, b Build) (all []string) {
 	if !slices.ContainsFunc(b.Steps, func(s *Step) bool { return b.Runs[s].HasEncore }) {
-		return
+		return nil
 	}
 	const parts = "/" + offline.PartsMount + "/"
 	encores := newLayering(b.Steps, r.Steps, func(s *Step) string {
@@ -111,9 +112,10 @@ func (t *Translator) addEncores(r recipeJSON, b Build) {
 			second.Inputs = map[string]string{
 				offline.PartsMount + "/" + offline.FirstNotesFile: s.layer() + parts + offline.NotesFile(run.Name),
 			}
-			r.Steps[encorePrefix+s.Name()] = &second
+			r.Steps[encorePrefix+s.Name()], all = &second, append(all, encores.layer(s))
 		}
 	}
+	return encores.stack(all)
 }
 
 // addLinkCheck puts the list of links out of the project into the base.
