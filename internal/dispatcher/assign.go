@@ -136,7 +136,7 @@ func (as *assigner) lease(t *task, share *share, b *builder, short bool) *wire.L
 	a.charge(share)
 	a.memory = t.size().Memory
 	a.occupy(t.sizeOn(b).Slots)
-	as.effects.Leased = append(as.effects.Leased, t.beginRun(b))
+	as.effects.Leased = append(as.effects.Leased, t.beginRun(b, as.now))
 	as.setState(t, running)
 	a.placed, t.awaited = as.placer.Start(as.describe(t), &b.Builder), nil
 	as.keepWarm(t)

@@ -402,3 +402,23 @@ func TestABuildsFirstStepAvoidsABuilderThatHasShownNothing(t *testing.T) {
 	f.submit("next", "u", edited("next", series("s", 1))...)
 	f.wantCount("steps on it", len(last.running), 0)
 }
+
+func TestAStepTakesNoUsualTimeFromANamesakeInAnotherRecipe(t *testing.T) {
+	f := newFarm(t)
+	b := f.addBuilder("b", 1)
+	for commit, c := range []struct {
+		route string
+		known bool
+	}{{"a", false}, {"b", false}, {"a", true}} {
+		want := wide("test", 1)
+		want.ID, want.Route = step.ID{byte(commit + 1)}, c.route
+		f.submit(fmt.Sprint(commit), "u", want)
+		report := success(f.take(b), "x")
+		if known := report.GetLease().GetUsual() > 0; known != c.known {
+			t.Errorf("in commit %d, %s's test has a usual time: %v", commit, c.route, known)
+		}
+		report.GetSuccess().Timing = &wire.Timing{Run: time.Minute.Microseconds()}
+		f.send(b, report)
+		f.commit()
+	}
+}

@@ -1,6 +1,7 @@
 package dispatcher
 
 import (
+	"math"
 	"slices"
 
 	"github.com/quarrylabs/quarry/internal/step"
@@ -65,9 +66,10 @@ func (bd *board) Want(buildID string, wants []step.Want) {
 		return
 	}
 	known := bd.recognize(wants)
+	settled := bd.lookAgain(wants, known)
 	for i, want := range wants {
 		if len(b.bookings) > 0 {
-			b.cancelBooking(want.Name)
+			b.cancelBooking(step.FullName(want.Route, want.Name))
 		}
 		if len(bd.takeover.failures) > 0 && bd.resumes(b) && bd.answerLate(b, want) {
 			continue
@@ -78,18 +80,15 @@ func (bd *board) Want(buildID string, wants []step.Want) {
 			}
 			continue
 		}
+		if answer := settled[i]; answer != nil {
+			if bd.resumes(b) { // it may have waited for what follows
+				b.resumesUntil = 0
+			}
+			bd.answer(b, answer)
+			continue
+		}
 		key := keyOf(want)
 		t := bd.tasks.get(key)
-		if t == nil && !want.Rerun {
-			// It may have been recorded since the evaluator looked.
-			if entry := bd.config.Hot(want.ID); entry != nil {
-				if bd.resumes(b) { // it may have waited for what follows
-					b.resumesUntil = 0
-				}
-				bd.answer(b, &step.Answer{ID: want.ID, Entry: entry})
-				continue
-			}
-		}
 		if failure := bd.refusal(b, want); failure != nil {
 			failure.ID = want.ID
 			bd.answer(b, &step.Answer{ID: want.ID, Failure: failure})
@@ -107,6 +106,32 @@ func (bd *board) Want(buildID string, wants []step.Want) {
 		s.Add(append([]claim(nil), s.Build.claims...))
 		s.Build.claims = s.Build.claims[:0]
 	}
+}
+
+// lookAgain returns, by their places, answers for the wants whose steps have been recorded since the evaluator looked.
+// If the trace cannot be read, those that would become tasks get an empty answer, after which they are wanted again.
+func (bd *board) lookAgain(wants []step.Want, known []*task) map[int]*step.Answer {
+	var places []int
+	var ids []step.ID
+	absentAt := uint64(math.MaxUint64)
+	for i, want := range wants {
+		if known[i] == nil && !want.Rerun && bd.tasks.get(keyOf(want)) == nil {
+			places, ids, absentAt = append(places, i), append(ids, want.ID), min(absentAt, want.AbsentAt)
+		}
+	}
+	if len(ids) == 0 {
+		return nil
+	}
+	answers := map[int]*step.Answer{}
+	entries, err := bd.config.Recorded(ids, absentAt)
+	for i, place := range places {
+		if err != nil {
+			answers[place] = &step.Answer{ID: ids[i]}
+		} else if entries[i] != nil {
+			answers[place] = &step.Answer{ID: ids[i], Entry: entries[i]}
+		}
+	}
+	return answers
 }
 
 // refusal returns a failure that is b's alone, whoever else wants the same step.
@@ -192,6 +217,7 @@ func (t *task) countWaiter(b *build, change int) {
 // setState keeps the counts that depend on a task's state.
 func (bd *board) setState(t *task, state taskState) {
 	bd.countWaiting(t, state)
+	t.clockRun(bd.now)
 	if t.state == queued && t.isLastTry() && !slices.Contains(t.pool.Work.lastTries, t) {
 		t.pool.Work.lastTries = append(t.pool.Work.lastTries, t)
 	}

@@ -6,6 +6,7 @@
 //   - A task that some build waits for is queued, or parked until a builder can
 //     run it, or has an attempt that is not aborted.
 //   - A success is passed on only after the ledger has applied it.
+//   - A step becomes a task only if the trace has no entry for it, or a rerun is asked for.
 //   - Leases only save work. Any number of attempts at one step is safe.
 //   - Queues are indexes: a claim on a task that is no longer queued is skipped.
 package dispatcher
@@ -27,13 +28,15 @@ import (
 // Config is what a new leader knows.
 type Config struct {
 	Term           uint64
-	LeaseKey       []byte                    // shared by the schedulers
-	Hot            func(step.ID) *step.Entry // knows at least the recently applied entries
+	LeaseKey       []byte // shared by the schedulers
 	Images         []*wire.PlatformImage
 	NoBuilderAfter time.Duration // 0 for the default
 	Roster         []*wire.BuilderSeen
 	Stops          []*wire.StepStopped
 	Likes          *likes.Table // nil if it has seen no run
+	// Recorded returns the entry of each step, or nil where the trace has none. None of them had one at the ledger
+	// index absentAt, which may be 0. The more recent that is, the less likely it is to read a disk.
+	Recorded func(ids []step.ID, absentAt uint64) ([]*step.Entry, error)
 	// KeepsFailure reports whether the ledger is to keep, for a build, the failure of a first run or of a rerun.
 	KeepsFailure func(build string, rerun bool) bool
 }

@@ -23,19 +23,20 @@ var image = content.Sum([]byte("image"))
 // A farm plays the builders, the ledger and the evaluators around one dispatcher.
 type farm struct {
 	*dispatcher.Dispatcher
-	t        testing.TB
-	term     uint64
-	builders []*builder
-	streams  fleet.Connection
-	trace    map[step.ID]*step.Entry
-	roster   []*wire.BuilderSeen
-	stops    []*wire.StepStopped
-	told     []string        // the builds of each recorded failure
-	sample   []content.Mount // that generators offer
-	follower *likes.Table
-	results  []*wire.Fact // proposed, not yet applied
-	answers  map[string][]*step.Answer
-	started  []string // step names, in the order of their leases
+	t          testing.TB
+	term       uint64
+	builders   []*builder
+	streams    fleet.Connection
+	trace      map[step.ID]*step.Entry
+	unreadable error // of the trace
+	roster     []*wire.BuilderSeen
+	stops      []*wire.StepStopped
+	told       []string        // the builds of each recorded failure
+	sample     []content.Mount // that generators offer
+	follower   *likes.Table
+	results    []*wire.Fact // proposed, not yet applied
+	answers    map[string][]*step.Answer
+	started    []string // step names, in the order of their leases
 }
 
 type builder struct {
@@ -66,10 +67,21 @@ func (f *farm) elect() {
 		b.connection = 0
 	}
 	f.Dispatcher = dispatcher.New(dispatcher.Config{
-		Term: f.term, LeaseKey: []byte("key"), Hot: func(id step.ID) *step.Entry { return f.trace[id] }, Roster: f.roster,
+		Term: f.term, LeaseKey: []byte("key"), Recorded: f.recorded, Roster: f.roster,
 		Stops: f.stops, Likes: f.follower, KeepsFailure: func(string, bool) bool { return true },
 	})
 	f.follower = new(likes.Table)
+}
+
+func (f *farm) recorded(ids []step.ID, absentAt uint64) (entries []*step.Entry, err error) {
+	for _, id := range ids {
+		entry := f.trace[id]
+		if entry != nil && absentAt > entry.Index {
+			f.t.Errorf("the entry at index %d is said to have been absent at %d", entry.Index, absentAt)
+		}
+		entries = append(entries, entry)
+	}
+	return entries, f.unreadable
 }
 
 func (f *farm) flush() { f.carryOut(f.Flush()) }

@@ -74,17 +74,17 @@ func (g *Guess) Want(wants []step.Want) {
 	}
 }
 
-// listen reports whether the step has a task or an entry already.
+// listen reports whether the step has a task already, or may have an entry.
 func (g *Guess) listen(want step.Want) bool {
 	if t := g.speculator.tasks.get(taskKey{id: want.ID}); t != nil {
 		t.guesses, g.tasks = append(t.guesses, g), append(g.tasks, t)
 		return true
 	}
-	entry := g.speculator.config.Hot(want.ID)
-	if entry != nil {
-		g.answer(&step.Answer{ID: want.ID, Entry: entry})
+	entries, err := g.speculator.config.Recorded([]step.ID{want.ID}, want.AbsentAt)
+	if err == nil && entries[0] != nil {
+		g.answer(&step.Answer{ID: want.ID, Entry: entries[0]})
 	}
-	return entry != nil
+	return err != nil || entries[0] != nil
 }
 
 func (g *Guess) answer(answer *step.Answer) {

@@ -64,7 +64,7 @@ func (in *inspector) Queues() *wire.ClusterSnapshot {
 		queue.Waiting += int64(b.inLine.waiting)
 		queue.LongestWait = max(queue.GetLongestWait(), in.longestWait(b).Microseconds())
 		for _, share := range b.shares {
-			queue.Slots += int64(share.Held())
+			queue.Slots += int64(share.Busy())
 		}
 	}
 	return &wire.ClusterSnapshot{

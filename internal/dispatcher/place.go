@@ -26,8 +26,9 @@ type estimator struct {
 
 func (es *estimator) describe(t *task) *placement.Step {
 	if t.inputs == nil {
-		t.inputs = es.placer.Describe(t.spec.Name, string(t.spec.Command), t.spec.Inputs)
-		t.likeKey = likes.Of(t.spec.Name, string(t.spec.Command))
+		name := step.FullName(t.spec.Route, t.spec.Name)
+		t.inputs = es.placer.Describe(name, string(t.spec.Command), t.spec.Inputs)
+		t.likeKey = likes.Of(name, string(t.spec.Command))
 		t.usual = es.likes.Usual(t.likeKey)
 		es.guessMemory(t)
 	}
@@ -117,7 +118,8 @@ func (es *estimator) Expect(buildID string, upcoming []step.Upcoming) {
 		}
 		options := es.options(&task{pool: p, need: needOf(hint.Command)})
 		options.Another = &p.Members[es.nextSerial()*stride%uint64(len(p.Members))].Builder // a booking leaves the emptiest as it is
-		b.bookings[hint.Name] = es.placer.Anticipate(es.placer.Describe(hint.Name, string(hint.Command), hint.Inputs), b.bookings[hint.Name], options)
+		name := step.FullName(hint.Route, hint.Name)
+		b.bookings[name] = es.placer.Anticipate(es.placer.Describe(name, string(hint.Command), hint.Inputs), b.bookings[name], options)
 	}
 }
 

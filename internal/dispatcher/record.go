@@ -27,7 +27,7 @@ func (rc *recorder) resultOf(a *attempt, success *wire.Success) *wire.StepSuccee
 		Reports: success.GetReports(), Unreproducible: success.GetUnreproducible(),
 	}
 	result := &wire.StepSucceeded{Entry: entry, Receipts: success.GetReceipts(), Tentative: a.key.tentative}
-	if a.key.rerun || rc.config.Hot(id) != nil {
+	if a.key.rerun || a.task == nil && rc.mayBeRecorded(id) { // a first run's task ends when its step is recorded
 		result.Origin = a.originNow()
 		result.Origin.Started = success.GetStarted()
 	}

@@ -115,7 +115,7 @@ func (as *assigner) mayBorrow(t *task, s *share, b *builder) bool {
 	switch {
 	case s.Priority() > keeper.Priority &&
 		(waited < lendUpwardsFor || b.Pool.Work.queue.Surplus(keeper.Priority) >= r.size.Slots):
-	case s.Priority() == keeper.Priority && s.User().Held() < keeper.Held()-keeper.Kept():
+	case s.Priority() == keeper.Priority && s.User().Held() < keeper.Busy():
 	default:
 		like, _ := as.likes.Times(t.likeKey)
 		return waited >= max(idleFor, like.Longest) && as.isBlocked(b)

@@ -83,7 +83,7 @@ func (ls *lessor) adopt(b *builder, lease *wire.Lease) *attempt {
 
 	t := ls.tasks.get(key)
 	if t == nil {
-		if lostHere || key.audit || (!key.rerun && ls.config.Hot(key.id) != nil) {
+		if lostHere || key.audit || (!key.rerun && ls.mayBeRecorded(key.id)) {
 			return a
 		}
 		t = ls.newTask(key)
@@ -98,7 +98,7 @@ func (ls *lessor) adopt(b *builder, lease *wire.Lease) *attempt {
 	}
 	t.backedUp = t.backedUp || lease.GetBackedUp()
 	a.attach(t)
-	t.beginRun(b)
+	t.beginRun(b, ls.now)
 	ls.setState(t, running)
 	if keenest := t.keenest(); keenest != nil {
 		a.charge(keenest.shareIn(t.pool))

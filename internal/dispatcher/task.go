@@ -77,6 +77,8 @@ type task struct {
 	discarded map[*builder]int // runs under which the system changed
 	delays    delays           // since the first of those, while its image stayed or came back
 	run       *step.Run        // of its latest attempt
+	tried     time.Duration    // for which it had been on builders, when it was last clocked
+	clocked   time.Duration
 }
 
 type waiter struct {
@@ -123,7 +125,7 @@ type build struct {
 	inLine           inLine
 	chain            time.Duration // see Chain
 	pace             pace
-	bookings         map[string]*placement.Booking // by step name
+	bookings         map[string]*placement.Booking // by the step's full name
 	answers          []*step.Answer
 	timing           *wire.Timing // of the steps that were run at its turn
 }

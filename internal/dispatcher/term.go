@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/quarrylabs/quarry/internal/dispatcher/fleet"
+	"github.com/quarrylabs/quarry/internal/step"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
@@ -24,3 +25,9 @@ func (tm *term) nextSerial() uint64 {
 }
 
 func (tm *term) propose(fact *wire.Fact) { tm.effects.Facts = append(tm.effects.Facts, fact) }
+
+// mayBeRecorded is false if the trace is known to have no entry for a step.
+func (tm *term) mayBeRecorded(id step.ID) bool {
+	entries, err := tm.config.Recorded([]step.ID{id}, 0)
+	return err != nil || entries[0] != nil
+}

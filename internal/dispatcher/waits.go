@@ -54,9 +54,18 @@ func (b *build) refreshParked() {
 	}
 }
 
+// clockRun comes before each change of t's state.
+func (t *task) clockRun(now time.Duration) {
+	if t.state == running {
+		t.tried += now - t.clocked
+	}
+	t.clocked = now
+}
+
 // beginRun notes that t has a new attempt.
-func (t *task) beginRun(b *builder) *step.Run {
-	run := &step.Run{Builder: b.Name, Attempts: 1}
+func (t *task) beginRun(b *builder, now time.Duration) *step.Run {
+	t.clockRun(now)
+	run := &step.Run{Builder: b.Name, Attempts: 1, Earlier: t.tried}
 	if t.run != nil {
 		run.Attempts += t.run.Attempts
 	}
@@ -243,18 +252,18 @@ func occupancy(p *pool) string {
 	const named, nameBytes = 3, 100
 	var holders []*userInPool
 	for user := range p.Work.queue.Users() {
-		if user.Held() > 0 {
+		if user.Busy() > 0 {
 			holders = append(holders, user)
 		}
 	}
 	slices.SortFunc(holders, func(a, b *userInPool) int {
-		return cmp.Or(cmp.Compare(b.Held(), a.Held()), cmp.Compare(a.Name, b.Name))
+		return cmp.Or(cmp.Compare(b.Busy(), a.Busy()), cmp.Compare(a.Name, b.Name))
 	})
 	var held int
 	var shares []string
 	for i, user := range holders {
-		if held += user.Held(); i < named {
-			shares = append(shares, fmt.Sprintf("%.*s holds %d%s", nameBytes, user.Name, user.Held(), at(user.Priority)))
+		if held += user.Busy(); i < named {
+			shares = append(shares, fmt.Sprintf("%.*s holds %d%s", nameBytes, user.Name, user.Busy(), at(user.Priority)))
 		}
 	}
 	if others := len(holders) - named; others > 0 {
@@ -265,6 +274,11 @@ func occupancy(p *pool) string {
 		busy = fmt.Sprintf("%d of %d slots are busy, and no other can take this step yet", held, p.Slots)
 	} else if p.Slots == 1 {
 		busy = "the only slot is busy"
+	}
+	if kept := len(p.Work.reserving); kept == 1 {
+		busy += "; one builder is kept for a wide step"
+	} else if kept > 1 {
+		busy += fmt.Sprintf("; %d builders are kept for wide steps", kept)
 	}
 	if slices.ContainsFunc(p.Work.lastTries, func(t *task) bool { return t.state == running }) {
 		shares = append(shares, "counting whole builders for steps on their last try")

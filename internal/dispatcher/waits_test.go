@@ -2,6 +2,7 @@ package dispatcher_test
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -49,5 +50,40 @@ func TestStepThatStartsAgainIsOnOneBuilder(t *testing.T) {
 	f.pass(10 * time.Second)
 	if running := f.OnBuilders("build"); len(running) != 1 || running[0].Run.Builder != "second" || running[0].Run.Attempts != 2 {
 		t.Fatalf("running: %+v", running)
+	}
+}
+
+func TestSlotsThatAreKeptForAWideStepAreNotSaidToBeHeld(t *testing.T) {
+	f := newFarm(t)
+	f.addBuilder("b", 8)
+	f.submit("narrow", "hank", series("narrow", 7)...)
+	f.submit("wide", "fay", wide("wide", 4))
+	f.submit("late", "hank", wants("late")...)
+	f.wantObstacles("wide", wire.WaitWideStep+" wide b")
+	const want = "7 of 8 slots are busy, and no other can take this step yet; one builder is kept for a wide step; hank holds 7."
+	if got := string(f.Obstacles("late")[0].GetMessage()); !strings.HasPrefix(got, want) {
+		t.Errorf("it says %q, want %q", got, want)
+	}
+	for _, queue := range f.Queues().GetQueues() {
+		f.wantCount(string(queue.GetUser())+"'s slots", int(queue.GetSlots()), map[string]int{"hank": 7}[string(queue.GetUser())])
+	}
+}
+
+func TestARunSaysHowLongEarlierAttemptsWereOnBuilders(t *testing.T) {
+	f := newFarm(t)
+	first := f.addBuilder("first", 1)
+	f.submit("build", "u", wants("s")...)
+	f.pass(3 * time.Second)
+	f.send(first, fault(f.take(first), wire.Fault_CAUSE_ABORTED))
+	f.pass(2 * time.Second)
+	f.submit("other", "v", wants("other")...)
+	f.send(first, fault(f.take(first), wire.Fault_CAUSE_ABORTED))
+	f.pass(10 * time.Second) // in line
+	f.succeed(first)
+	f.pass(7 * time.Second)
+	f.succeed(first)
+	f.wantStarted("s", "s", "other", "s")
+	if run := f.answers["build"][0].Run; run.Earlier != 5*time.Second {
+		t.Errorf("its earlier attempts took %v, want 5s", run.Earlier)
 	}
 }

@@ -99,6 +99,8 @@ type Reader interface {
 type World interface {
 	Reader
 	retain.World
+	// Facts returns a ledger index. Any later Lookup knows all that was recorded by then.
+	Facts() uint64
 	// Want passes wants to the dispatcher, which answers each once.
 	Want(wants []step.Want)
 	// Expect passes hints to the dispatcher, which may ignore them.
@@ -122,6 +124,8 @@ type Build struct {
 	finder  *reuse.Finder
 	keeper  *retain.Keeper
 	images  map[string]content.Digest // the latest that it has heard of
+
+	lookedUpAt uint64 // a ledger index from before the trace was asked about the graph's asks and searches
 
 	checked  map[step.ID]bool        // identities that have run for a check
 	compared map[step.ID]step.ID     // the entries of other identities that reruns are under way for
@@ -312,6 +316,7 @@ func (b *Build) meetNeeds(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	b.lookedUpAt = b.world.Facts()
 	if err := g.Resolver.LookUp(b.world.Lookup); err != nil {
 		return err
 	}
@@ -361,7 +366,7 @@ func (b *Build) place(ctx context.Context, asks []*graph.Ask) error {
 			continue
 		}
 		want := b.want(ask)
-		if want.Rerun { // so no other build has its task
+		if want.AbsentAt = b.lookedUpAt; want.Rerun { // so no other build has its task
 			mayLapse := b.request.HeedsLapseMark && b.keeper.IsLost(ask.Entry.ID) && want.Command.MayLapse()
 			if want.Tentative = !b.mustCheck(ask.ID, ask.Entry) && (mayLapse || b.keeper.Presumes()); mayLapse {
 				b.lapsable[want.ID] = ask.Entry

@@ -407,3 +407,5 @@ func (b *build) Await(_ context.Context, progress evaluator.Progress, _ bool) (e
 func (b *build) AllRecords(families []content.Digest, until uint64) ([][]content.Ref, error) {
 	return b.Records(families, until)
 }
+
+func (*build) Facts() uint64 { return 0 }

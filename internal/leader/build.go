@@ -163,7 +163,7 @@ func (l *Leader) update(b *Build, update *shard.Update) {
 		l.finish(b, update.Result)
 		l.Dispatcher.Audit(update.Audits, l.config.Ledger.Period()+auditPeriods)
 	case update.Error != "" && b.evaluator.own:
-		l.fail(b, step.Fail(step.CacheUnavailable, "the scheduler could not evaluate the build: %s", update.Error))
+		l.fail(b, step.Fail(step.InternalError, "the scheduler %s could not evaluate the build: %s", b.evaluator.name, update.Error))
 	case update.Error != "": // perhaps of that scheduler's disk
 		b.release()
 		b.homeOnly = true

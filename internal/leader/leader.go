@@ -124,7 +124,7 @@ func New(config Config, host Host) *Leader {
 		pinning: map[uint64]func(state.Verdict){}, tallying: map[uint64]func(){},
 	}
 	l.Dispatcher = dispatcher.New(dispatcher.Config{
-		Term: config.Term, LeaseKey: config.LeaseKey, Hot: ledger.Hot, Images: ledger.Images(), Roster: ledger.Builders(),
+		Term: config.Term, LeaseKey: config.LeaseKey, Recorded: ledger.LookupSince, Images: ledger.Images(), Roster: ledger.Builders(),
 		NoBuilderAfter: config.NoBuilderAfter, Stops: ledger.Stops(), Likes: config.Likes, KeepsFailure: l.keepsFailure,
 	})
 	return l

@@ -75,11 +75,9 @@ func (a actions) RunAction(ctx context.Context, want *wire.ActionWant) (*wire.Ac
 	}
 	response := new(wire.ActionAnswer)
 	return response, a.s.lead(ctx, func(ctx context.Context, t *term) error {
-		if call.Resumed || want.GetUnlessKnown() { // the dispatcher knows only the entries that are in memory
-			entries, err := t.ledger.State().Lookup([]step.ID{task.ID})
-			if response.Known = err == nil && want.GetUnlessKnown() && entries[0] != nil; err != nil || response.GetKnown() {
-				return err
-			}
+		entries, err := t.ledger.State().LookupWanted([]step.ID{task.ID}) // which also spares the loop a read of the disk
+		if response.Known = err == nil && want.GetUnlessKnown() && entries[0] != nil; err != nil || response.GetKnown() {
+			return err
 		}
 		answer, err := t.runAction(ctx, call)
 		if err != nil || mayBeReplay(answer, action) ||

@@ -46,7 +46,7 @@ func contain[T any](evaluate func() (T, error)) (result T, err error) {
 	defer func() {
 		if cause := recover(); cause != nil {
 			slog.Error("the evaluator panicked", "cause", cause, "stack", string(debug.Stack()))
-			err = fmt.Errorf("internal error: %v", cause)
+			err = fmt.Errorf("the evaluator panicked: %v", cause)
 		}
 	}()
 	return evaluate()

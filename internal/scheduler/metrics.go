@@ -114,7 +114,7 @@ func (t *tallies) ended(result *wire.BuildResult, addedWait time.Duration) {
 // classify tells the failures that an operator must look into from those that a user must.
 func classify(name step.FailureName) string {
 	switch name {
-	case step.BuilderLost, step.CacheUnavailable, step.NoBuilder:
+	case step.BuilderLost, step.CacheUnavailable, step.NoBuilder, step.InternalError:
 		return "farm_failed"
 	case step.Cancelled:
 		return "cancelled"

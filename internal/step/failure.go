@@ -28,6 +28,7 @@ const (
 	CacheUnavailable FailureName = "cache_unavailable"
 	Nondeterministic FailureName = "nondeterministic"
 	Cancelled        FailureName = "cancelled"
+	InternalError    FailureName = "internal_error"
 )
 
 // MaxObservedBytes bounds Failure.Observed.

@@ -25,6 +25,7 @@ func Identify(command EncodedCommand, tree, image content.Digest) ID {
 type Task struct {
 	ID      ID
 	Name    string // in the first build that wanted it; for people only
+	Route   string // to its recipe, in that build: see FullName
 	Command EncodedCommand
 	Image   content.Digest
 	Inputs  []content.Mount // before merging, so that the merged directories need not be stored
@@ -54,16 +55,25 @@ type Task struct {
 	label atomic.Pointer[Label]
 }
 
+// FullName is what a step is known by from one commit to the next. Its name alone would not do, since every recipe
+// may have a step "test". The route says how a build comes to the step's recipe, and is empty for the build's own.
+func FullName(route, name string) string {
+	if route == "" {
+		return name
+	}
+	return route + "^" + name
+}
+
 // A Label is the little of a task that is worth keeping once it has run.
 type Label struct {
-	ID   ID
-	Name string
+	ID          ID
+	Name, Route string
 }
 
 // Label returns the same to all builds that share the task.
 func (t *Task) Label() *Label {
 	if t.label.Load() == nil {
-		t.label.Store(&Label{t.ID, t.Name})
+		t.label.Store(&Label{t.ID, t.Name, t.Route})
 	}
 	return t.label.Load()
 }

@@ -11,15 +11,18 @@ type Want struct {
 	*Task
 	// Remaining estimates the longest path from the task's start to the build's end.
 	Remaining time.Duration
+	// AbsentAt is a ledger index at which the trace had no entry for the task, or 0 if none is known.
+	// A want may be on its way for any time, so the dispatcher looks again for what was recorded since.
+	AbsentAt uint64
 }
 
 // An Upcoming step is not resolved yet, but waits only for steps that are wanted, and its known inputs
 // are heavy. It is a hint, by which a builder can fetch those early. No Want need follow it.
 type Upcoming struct {
-	Name    string
-	Command EncodedCommand
-	Image   content.Digest
-	Inputs  []content.Mount // those that are known so far
+	Name, Route string
+	Command     EncodedCommand
+	Image       content.Digest
+	Inputs      []content.Mount // those that are known so far
 }
 
 // An Audit is a rerun that no build waits for.
@@ -45,6 +48,7 @@ type Run struct {
 	Leased                  time.Time // zero if an earlier leader did that
 	Stage, Run, Seal, Store time.Duration
 	Attempts                int
+	Earlier                 time.Duration // for which the attempts before it were on builders
 	// Listing, if not empty, is the directory of an action's outputs. The attempt has stored it and all that it names.
 	Listing string
 }

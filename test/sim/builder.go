@@ -86,7 +86,7 @@ func (l *builderLife) connect() {
 	}
 	t := l.link.term
 	near, far := kernel.Connect(l.Process, t.Process)
-	leaders := &workStream{end: far, builder: l}
+	leaders := &workStream{term: t, end: far, builder: l}
 	l.stream, l.heard = near, l.Now()
 	l.deliver = func(message *wire.BuilderMessage) {
 		if t.receive(leaders, message); message.GetState().GetLeaving() {

@@ -82,6 +82,15 @@ func (k *checker) sent(stream *workStream, message *wire.LeaderMessage) (fates [
 	return fates
 }
 
+// checkUnrecorded takes a leader's new leases. Only a rerun may be for a step that it could know to have an entry.
+func (k *checker) checkUnrecorded(t *term, fates []*leaseFate) {
+	for _, fate := range fates {
+		if entry := k.trace[fate.id()]; entry != nil && t.number == k.term && entry.Index <= t.actedOn && !fate.lease.GetRerun() {
+			k.failf(ruleOnce, "%s runs, though it has had an entry since index %d", fate, entry.Index)
+		}
+	}
+}
+
 // heard takes a builder's message, as the leader gets it.
 func (k *checker) heard(stream *workStream, message *wire.BuilderMessage) {
 	for _, fate := range stream.fates {

@@ -41,6 +41,7 @@ type shape struct {
 type cluster struct {
 	*kernel.Kernel
 	shape          shape
+	hotBytes       int64            // for the entries in each scheduler's memory; 0 is plenty
 	lists          []config.Members // all that have been in force
 	permit         config.Permit    // the operator's
 	spareCaches    int              // nodes that run from the start, and are not listed
@@ -57,7 +58,7 @@ type cluster struct {
 
 // simulate runs a script against a cluster that is yet to be founded, and returns the first violation.
 func simulate(seed uint64, transcript io.Writer, script func(*cluster)) (err error) {
-	c := &cluster{Kernel: kernel.New(seed)}
+	c := &cluster{Kernel: kernel.New(seed), hotBytes: [...]int64{0, 1, 4 << 10}[seed%3]}
 	c.Transcript, c.checker, c.workload = transcript, newChecker(c), newWorkload(c)
 	defer c.Close()
 	defer func() {

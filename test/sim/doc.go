@@ -36,6 +36,8 @@
 //     new leader.
 //   - A build that can only wait has a step on a builder or in line for one, or orders on their way to its evaluator.
 //     Check: After each turn of the leader's loop.
+//   - A step that has an entry runs only as a rerun. In two runs of three, schedulers keep only a few entries in memory.
+//     Check: At each lease.
 //   - Outputs equal those of the naive interpreter. A failure is one that it allows, or that the run's faults account for. Check:
 //     When the build ends.
 //

@@ -61,7 +61,7 @@ func (s *scheduler) boot(p *kernel.Process) {
 	var err error
 	l.replica, err = replica.Open(replica.Config{
 		Name: s.Name, Members: s.file, Seed: c.Random.Uint64(), LogBytes: c.shape.logBytes,
-		Store: ledgerstore.Config{FS: s.fs, Dir: "/ledger", Machine: s.machine}, Clock: s.machine,
+		Store: ledgerstore.Config{FS: s.fs, Dir: "/ledger", Machine: s.machine, CacheBytes: c.hotBytes}, Clock: s.machine,
 	}, ledgerEnvironment{l})
 	c.must(err)
 	s.life, p.OnExit = l, l.exit
@@ -179,7 +179,12 @@ func (e ledgerEnvironment) Applied(outcomes []state.Outcome) {
 	e.After(0, func() { e.shard.Applied() })
 	if t := e.term; t != nil && e.Alive() {
 		e.cluster.checker.applied(t.number, e.replica.State(), outcomes)
-		t.post(func() { t.leader.Applied(outcomes) })
+		t.post(func() {
+			t.leader.Applied(outcomes)
+			for _, outcome := range outcomes {
+				t.heardOf = outcome.Index
+			}
+		})
 	}
 }
 

@@ -23,10 +23,11 @@ const announceInterval = 400 * time.Millisecond
 // A term is one spell of leadership.
 type term struct {
 	*schedulerLife
-	number uint64
-	ended  bool
-	age    time.Duration // in ticks, so without pauses
-	events []func()
+	heardOf, actedOn uint64 // the last fact that the leader has heard of, and that by its last turn
+	number           uint64
+	ended            bool
+	age              time.Duration // in ticks, so without pauses
+	events           []func()
 
 	leader   *leader.Leader
 	builds   []*leader.Build   // in order, since maps have none
@@ -40,6 +41,7 @@ type term struct {
 
 // A workStream is the leader's end of a builder's stream.
 type workStream struct {
+	term       *term
 	end        *kernel.End
 	builder    *builderLife
 	connection fleet.Connection
@@ -49,6 +51,7 @@ type workStream struct {
 
 func (s *workStream) Send(message *wire.LeaderMessage) {
 	fates := s.builder.cluster.checker.sent(s, message)
+	s.builder.cluster.checker.checkUnrecorded(s.term, fates)
 	s.end.Send(func() {
 		for _, fate := range fates {
 			fate.arrived = true
@@ -61,6 +64,7 @@ func (s *workStream) HangUp() { s.end.Close() }
 
 func startTerm(l *schedulerLife, number uint64) *term {
 	t := &term{schedulerLife: l, number: number, ending: map[string]bool{}, employed: map[string]*evaluatorStream{}}
+	t.heardOf, t.actedOn = l.replica.State().Position().Facts, l.replica.State().Position().Facts
 	t.drained, t.stopped = map[*builder]bool{}, map[string]uint32{}
 	for _, counts := range l.replica.State().Stops() {
 		t.stopped[string(counts.GetId())] = counts.GetTimes()
@@ -188,6 +192,7 @@ func (t *term) turn() {
 		event()
 	}
 	t.leader.Flush()
+	t.actedOn = t.heardOf
 	t.cluster.checker.judgeTurn(t, drained)
 	t.cluster.checker.waitsAreAlive(t)
 }

@@ -34,7 +34,7 @@ function abridge(name, steps, length) {
   return `${start > 0 ? '…' : ''}${name.slice(start, start + length)}…`;
 }
 
-// A Chart takes steps whose six edges bound their phases: queue, stage, run, store and record.
+// A Chart takes steps whose seven edges bound their phases: queue, retry, stage, run, store and record.
 export class Chart {
   #canvas;
   #steps = [];
@@ -138,17 +138,17 @@ export class Chart {
     this.#lines.forEach((step, line) => {
       const y = axisHeight + line * row;
       const edges = step.edges.map(x);
-      ['queued', 'staging', ['running', 'critical', 'failed'][notability(step)], 'storing', 'recording'].forEach((phase, i) => {
+      ['queued', 'retrying', 'staging', ['running', 'critical', 'failed'][notability(step)], 'storing', 'recording'].forEach((phase, i) => {
         ink(phase);
-        pen.fillRect(edges[i], y, Math.max(edges[i + 1] - edges[i], i === 2 && step.builder ? 1 : 0), row - gap);
+        pen.fillRect(edges[i], y, Math.max(edges[i + 1] - edges[i], i === 3 && step.builder ? 1 : 0), row - gap);
       });
       if (row < minLabelHeight) return;
       const label = (step.lost ? '~ ' : '') + abridge(step.name, this.#lines, Math.min(Math.floor(width / 12), maxLabelLength));
       const room = pen.measureText(label).width + 12;
-      const after = edges[5] + room < width;
+      const after = edges[6] + room < width;
       const before = edges[1] > room;
       ink(after || before ? 'text' : 'card');
-      pen.fillText(label, after ? edges[5] + 6 : before ? edges[1] - room + 6 : Math.max(edges[2], 0) + 6, y + (row - gap) / 2 + 1);
+      pen.fillText(label, after ? edges[6] + 6 : before ? edges[1] - room + 6 : Math.max(edges[3], 0) + 6, y + (row - gap) / 2 + 1);
     });
 
     if (this.#drag) {

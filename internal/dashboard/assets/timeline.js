@@ -9,7 +9,7 @@ const shortestRest = 1000;
 const stepsPerMillisecondOfRest = 8;
 // A search evaluates the build, so it waits for a pause in typing.
 const typingPause = 250;
-const phaseNames = ['queue', 'stage', 'run', 'store', 'record'];
+const phaseNames = ['queue', 'retry', 'stage', 'run', 'store', 'record'];
 
 const element = id => document.getElementById(id);
 const build = element('timeline').dataset.build;

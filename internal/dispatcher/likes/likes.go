@@ -1,7 +1,7 @@
 // Package likes remembers what runs have taken, in time and memory, to tell what a step like them will.
 //
-// A step's likes are the runs with its name and command, which is the same step in other commits. Without any,
-// they are those with its command, and then those with its name. All of it is a guess.
+// A step's likes are the runs with its step.FullName and command, which is the same step in other commits. Without any,
+// they are those with its command, and then those with its full name. All of it is a guess.
 // Followers learn it from the ledger's facts, so it outlasts a leader.
 package likes
 

@@ -26,6 +26,7 @@ type Queue[S Step, B any] struct {
 // the one that holds the fewest, then to the one served longest ago, and then to the one that came first.
 type tally struct {
 	held   int
+	kept   int // of those
 	served uint64
 	opened uint64
 	rank   int
@@ -34,8 +35,11 @@ type tally struct {
 // Rank implements Ranked.
 func (t *tally) Rank() *int { return &t.rank }
 
-// Held returns the number of slots.
+// Held returns the number of slots that count for fair shares. Some may only be kept for a step that waits.
 func (t *tally) Held() int { return t.held }
+
+// Busy returns how many of those have a step on them.
+func (t *tally) Busy() int { return t.held - t.kept }
 
 func (t *tally) precedes(other *tally) bool {
 	if t.held != other.held {
@@ -54,15 +58,11 @@ type User[S Step, B any] struct {
 	Priority wire.Priority
 	class    *class[S, B]
 	builds   int
-	kept     int
 	waiting  Ranking[*Share[S, B]]
 }
 
 // Before implements Ranked.
 func (u *User[S, B]) Before(other *User[S, B]) bool { return u.precedes(&other.tally) }
-
-// Kept returns how many of the slots that the user holds are only kept for it.
-func (u *User[S, B]) Kept() int { return u.kept }
 
 // Open returns a share for one more build of a user.
 func (q *Queue[S, B]) Open(user string, priority wire.Priority, build B) *Share[S, B] {

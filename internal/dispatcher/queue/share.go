@@ -156,6 +156,7 @@ func (s *Share[S, B]) Hold(slots int) {
 
 // Keep is Hold for slots that no step runs on yet.
 func (s *Share[S, B]) Keep(slots int) {
+	s.kept += slots
 	s.user.kept += slots
 	s.Hold(slots)
 }

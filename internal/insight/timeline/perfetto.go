@@ -113,7 +113,7 @@ func (t *tracer) addStep(l *lane, leg Leg, category string) {
 	}
 	add(string(leg.GetName()), category, leg.Phases.Total(), arguments{
 		ID: wire.ToDigest(leg.GetId()).String(), State: leg.GetState(), Builder: leg.GetBuilder(),
-		Queued: max(leg.GetLeased()-leg.GetWanted(), 0), Attempts: leg.GetAttempts(), Coarse: leg.GetCoarse(),
+		Queued: max(leg.GetLeased()-leg.GetEarlier()-leg.GetWanted(), 0), Attempts: leg.GetAttempts(), Coarse: leg.GetCoarse(),
 	})
 	for phase, duration := range leg.Phases {
 		add(Phase(phase).String(), "phase", duration, arguments{})

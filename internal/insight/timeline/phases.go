@@ -8,7 +8,8 @@ type Phase int
 // The phases, in the order in which they come.
 const (
 	Evaluate Phase = iota // from the end of the step before until the build asked for this one
-	Queue                 // until its last attempt was given to a builder
+	Queue                 // all its waits for a builder
+	Retry                 // its attempts before the last
 	Stage
 	Run
 	Store  // hashing its outputs, and making them durable
@@ -17,7 +18,7 @@ const (
 )
 
 func (p Phase) String() string {
-	return [...]string{"evaluate", "queue", "stage", "run", "store", "record"}[p]
+	return [...]string{"evaluate", "queue", "retry", "stage", "run", "store", "record"}[p]
 }
 
 // Phases holds microseconds for each Phase.
@@ -38,7 +39,7 @@ func Divide(span *wire.Span, from, now int64) (phases Phases) {
 	if end == 0 {
 		end = now
 	}
-	ends := Phases{Evaluate: span.GetWanted(), Queue: span.GetLeased(), Stage: span.GetLeased(), Run: end, Store: end, Record: end}
+	ends := Phases{Evaluate: span.GetWanted(), Queue: span.GetLeased() - span.GetEarlier(), Retry: span.GetLeased(), Stage: span.GetLeased(), Run: end, Store: end, Record: end}
 	if timing := span.GetTiming(); span.GetLeased() == 0 {
 		ends[Queue] = end
 	} else if timing != nil {

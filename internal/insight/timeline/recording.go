@@ -145,7 +145,7 @@ func (r *Recording) spans(running map[step.ID]*step.Run, kept map[Key]bool) (spa
 func isFinal(answer *step.Answer) bool { return answer.Entry != nil || answer.Failure != nil }
 
 func (r *Recording) place(span *wire.Span, run *step.Run) {
-	span.Builder, span.Attempts = run.Builder, int32(run.Attempts)
+	span.Builder, span.Attempts, span.Earlier = run.Builder, int32(run.Attempts), run.Earlier.Microseconds()
 	if span.Leased, span.Coarse = span.GetWanted(), run.Leased.IsZero(); !span.GetCoarse() {
 		span.Leased = r.Offset(run.Leased)
 	}

@@ -2,6 +2,7 @@ package timeline
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/quarrylabs/quarry/internal/wire"
@@ -30,7 +31,12 @@ func Label(span *wire.Span) string {
 }
 
 // Headings names the columns of Cells.
-func Headings() []string { return []string{"EVALUATE", "QUEUE", "STAGE", "RUN", "STORE", "RECORD"} }
+func Headings() (headings []string) {
+	for phase := range phaseCount {
+		headings = append(headings, strings.ToUpper(phase.String()))
+	}
+	return headings
+}
 
 // Cells writes each phase's duration.
 func (p *Phases) Cells() (cells []string) {

@@ -18,11 +18,13 @@ func TestDivide(t *testing.T) {
 		span *wire.Span
 		want Phases
 	}{
-		"plain":                   {&wire.Span{Wanted: 10, Leased: 30, Ended: 100, Timing: timing}, Phases{10, 20, 5, 50, 7, 8}},
-		"begun for another build": {&wire.Span{Wanted: 10, Leased: -20, Ended: 50, Timing: timing}, Phases{10, 0, 0, 25, 7, 8}},
-		"a fast builder's clock":  {&wire.Span{Wanted: 10, Leased: 30, Ended: 60, Timing: timing}, Phases{10, 20, 5, 25, 0, 0}},
-		"running":                 {&wire.Span{Wanted: 10, Leased: 30}, Phases{10, 20, 0, 170, 0, 0}},
-		"queued":                  {&wire.Span{Wanted: 10}, Phases{10, 190, 0, 0, 0, 0}},
+		"plain":                          {&wire.Span{Wanted: 10, Leased: 30, Ended: 100, Timing: timing}, Phases{10, 20, 0, 5, 50, 7, 8}},
+		"tried before":                   {&wire.Span{Wanted: 10, Leased: 30, Earlier: 17, Ended: 100, Timing: timing}, Phases{10, 3, 17, 5, 50, 7, 8}},
+		"tried before for another build": {&wire.Span{Wanted: 10, Leased: 30, Earlier: 99, Ended: 100, Timing: timing}, Phases{10, 0, 20, 5, 50, 7, 8}},
+		"begun for another build":        {&wire.Span{Wanted: 10, Leased: -20, Ended: 50, Timing: timing}, Phases{10, 0, 0, 0, 25, 7, 8}},
+		"a fast builder's clock":         {&wire.Span{Wanted: 10, Leased: 30, Ended: 60, Timing: timing}, Phases{10, 20, 0, 5, 25, 0, 0}},
+		"running":                        {&wire.Span{Wanted: 10, Leased: 30}, Phases{10, 20, 0, 0, 170, 0, 0}},
+		"queued":                         {&wire.Span{Wanted: 10}, Phases{10, 190, 0, 0, 0, 0, 0}},
 	} {
 		if got := Divide(c.span, 0, 200); got != c.want {
 			t.Errorf("%s: got %v, want %v", name, got, c.want)

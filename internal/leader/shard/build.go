@@ -128,7 +128,7 @@ func (s *Shard) want(e *Evaluation, wants []step.Want) {
 			e.news.Answers = append(e.news.Answers, &step.Answer{ID: w.ID, Failure: failure})
 		} else {
 			b.wants.put(want{held, float32(w.Remaining), b.evaluations})
-			b.unsent = append(b.unsent, unsentWant{held, w.Remaining})
+			b.unsent = append(b.unsent, unsentWant{held, w.Remaining, w.AbsentAt})
 		}
 	}
 	s.noteChanged(b)
@@ -175,7 +175,7 @@ func (s *Shard) restate(b *build) {
 	b.outbox = outbox{session: s.session, account: &account{session: s.session}}
 	b.unsent = make([]unsentWant, 0, b.wants.count)
 	for w := range b.wants.all() {
-		b.unsent = append(b.unsent, unsentWant{w.held, time.Duration(w.remaining)})
+		b.unsent = append(b.unsent, unsentWant{held: w.held, remaining: time.Duration(w.remaining)})
 	}
 	slices.SortFunc(b.unsent, func(a, b unsentWant) int {
 		if a.remaining != b.remaining {

@@ -155,6 +155,8 @@ func (w *world) Silence() time.Duration {
 
 func (w *world) Lookup(ids []step.ID) ([]*step.Entry, error) { return w.LookupWanted(ids) }
 
+func (w *world) Facts() uint64 { return w.Position().Facts }
+
 // copyPoll is the time between two looks at a copy of the ledger that lags.
 const copyPoll = 5 * time.Millisecond
 

@@ -44,6 +44,7 @@ func (h *heldStep) number() uint64 {
 type unsentWant struct {
 	held      *heldTask
 	remaining time.Duration
+	absentAt  uint64
 }
 
 type heldTask struct {
@@ -157,7 +158,7 @@ func (s *Shard) takeWants(b *build) (wants []step.Want, bytes int64) {
 			if b.blocked = !s.affords(b, price); b.blocked || bytes > wantsPerTurn*bytesPerWant {
 				break
 			}
-			wants, bytes = append(wants, step.Want{Task: held.task, Remaining: w.remaining}), bytes+price
+			wants, bytes = append(wants, step.Want{Task: held.task, Remaining: w.remaining, AbsentAt: w.absentAt}), bytes+price
 			if price > 0 {
 				held.payer = b.account
 				b.account.add(price)

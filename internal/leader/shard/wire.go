@@ -85,7 +85,10 @@ func (e *Encoder) Encode(report *Report) *wire.EvaluatorReport {
 		encoded := &wire.EvaluationUpdate{Build: update.Build, Status: update.Status.wire(), Result: update.Result, GaveUp: update.GaveUp, Error: []byte(update.Error)}
 		encoded.Lapsed = wire.FromDigests(update.Lapsed)
 		encoded.Wants, encoded.Remaining = make([]uint64, 0, len(update.Wants)), make([]int64, 0, len(update.Wants))
-		for _, want := range update.Wants {
+		for i, want := range update.Wants {
+			if i == 0 || want.AbsentAt < encoded.GetAbsentAt() {
+				encoded.AbsentAt = want.AbsentAt
+			}
 			number, sent := e.numbers[want.Task]
 			if !sent {
 				number, e.numbers[want.Task], message.Tasks = e.sent, e.sent, append(message.Tasks, fromTask(want.Task))
@@ -142,7 +145,8 @@ func (d *Decoder) Decode(message *wire.EvaluatorReport) (*Report, error) {
 			if task == nil || i >= len(encoded.GetRemaining()) {
 				return nil, errBadWant
 			}
-			update.Wants = append(update.Wants, step.Want{Task: task, Remaining: time.Duration(encoded.GetRemaining()[i]) * time.Microsecond})
+			remaining := time.Duration(encoded.GetRemaining()[i]) * time.Microsecond
+			update.Wants = append(update.Wants, step.Want{Task: task, Remaining: remaining, AbsentAt: encoded.GetAbsentAt()})
 		}
 		for _, audit := range encoded.GetAudits() {
 			update.Audits = append(update.Audits, step.Audit{Task: toTask(audit.GetTask()), Builder: audit.GetBuilder()})

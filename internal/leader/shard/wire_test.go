@@ -24,3 +24,19 @@ func TestStreamKeepsEachWantsOwnInputs(t *testing.T) {
 		}
 	}
 }
+
+func TestStreamKeepsTheEarliestIndexAtWhichAWantWasAbsent(t *testing.T) {
+	var wants []step.Want
+	for _, index := range []uint64{7, 5, 9} {
+		wants = append(wants, step.Want{Task: &step.Task{ID: step.ID{byte(index)}}, AbsentAt: index})
+	}
+	report, err := new(Decoder).Decode(new(Encoder).Encode(&Report{Updates: []Update{{Wants: wants}}}))
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, want := range report.Updates[0].Wants {
+		if want.AbsentAt != 5 {
+			t.Errorf("a want arrived as absent at %d, want 5", want.AbsentAt)
+		}
+	}
+}

@@ -161,7 +161,7 @@ func TestEntriesAreNotReadWithAnotherStoresPhrases(t *testing.T) {
 		must(t, s.disk.Examine("/copy", func(*disk.Disk) error { return nil }))
 		must(t, s.disk.Replace())
 		must(t, s.disk.Open())
-		s.hot.clear()
+		s.hot.clear(s.facts)
 		if _, err := s.Lookup([]step.ID{ledgertest.Step(1)}); !errors.Is(err, disk.ErrClosed) {
 			t.Errorf("a look-up between Open and Load gave %v", err)
 		}

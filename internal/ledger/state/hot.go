@@ -2,6 +2,7 @@ package state
 
 import (
 	"hash/maphash"
+	"math"
 	"sync"
 	"sync/atomic"
 
@@ -21,7 +22,7 @@ func hotWeight(entry *step.Entry) int {
 // LimitHot makes the entries that are kept in memory take so many bytes at most. It comes before Load.
 func (s *State) LimitHot(bytes int64) {
 	capacity := mostHot
-	for capacity > firstSlots && int64(2*capacity*hotBytes) > bytes {
+	for capacity > 1 && int64(2*capacity*hotBytes) > bytes {
 		capacity /= 2
 	}
 	s.hot = newHotSet(capacity)
@@ -42,6 +43,8 @@ type hotSet struct {
 
 	mu     sync.Mutex
 	weight int // of the young generation
+	// The highest ledger index of the entries in each generation.
+	newestYoung, newestOld uint64
 }
 
 // maxAbsent bounds the ids that are remembered to have had no entry.
@@ -49,12 +52,14 @@ const maxAbsent = 1 << 18
 
 type generations struct {
 	young, old hotTable
+	// completeAfter is a ledger index. Every entry that was recorded after it is in young or old.
+	completeAfter uint64
 	// absent has ids that the disk lacked while these were current. While they still are, an entry recorded since is in young.
 	absent *memo.Table[struct{}]
 }
 
-func newGenerations(young, old hotTable) *generations {
-	return &generations{young, old, memo.New(maxAbsent, func(struct{}) int64 { return 1 })}
+func newGenerations(young, old hotTable, completeAfter uint64) *generations {
+	return &generations{young, old, completeAfter, memo.New(maxAbsent, func(struct{}) int64 { return 1 })}
 }
 
 type hotTable []atomic.Pointer[step.Entry]
@@ -62,15 +67,16 @@ type hotTable []atomic.Pointer[step.Entry]
 // newHotSet takes a power of two.
 func newHotSet(capacity int) *hotSet {
 	h := &hotSet{capacity: capacity, seed: maphash.MakeSeed()}
-	h.clear()
+	h.clear(math.MaxUint64)
 	return h
 }
 
-func (h *hotSet) clear() {
+// clear takes an index after which the disk has no entry.
+func (h *hotSet) clear(completeAfter uint64) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	h.weight = 0
-	h.current.Store(newGenerations(make(hotTable, min(firstSlots, 2*h.capacity)), make(hotTable, 1)))
+	h.weight, h.newestYoung, h.newestOld = 0, 0, 0
+	h.current.Store(newGenerations(make(hotTable, min(firstSlots, 2*h.capacity)), make(hotTable, 1), completeAfter))
 	h.epoch.Add(1)
 }
 
@@ -103,16 +109,16 @@ func (h *hotSet) add(epoch uint64, entries ...*step.Entry) {
 		return
 	}
 	for _, entry := range entries {
-		if h.weight >= h.capacity {
-			h.weight = 0
-			h.current.Store(newGenerations(make(hotTable, 2*h.capacity), h.current.Load().young))
-		} else if tables := h.current.Load(); 2*h.weight >= len(tables.young) {
-			h.current.Store(newGenerations(h.enlarge(tables.young), tables.old))
+		if tables := h.current.Load(); h.weight >= h.capacity {
+			h.current.Store(newGenerations(make(hotTable, 2*h.capacity), tables.young, max(tables.completeAfter, h.newestOld)))
+			h.weight, h.newestYoung, h.newestOld = 0, 0, h.newestYoung
+		} else if 2*h.weight >= len(tables.young) {
+			h.current.Store(newGenerations(h.enlarge(tables.young), tables.old, tables.completeAfter))
 		}
 		young := h.current.Load().young
 		if found, slot := young.find(maphash.Bytes(h.seed, entry.ID[:]), &entry.ID); found == nil {
 			young[slot].Store(entry)
-			h.weight += hotWeight(entry)
+			h.weight, h.newestYoung = h.weight+hotWeight(entry), max(h.newestYoung, entry.Index)
 		}
 	}
 }

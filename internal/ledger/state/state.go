@@ -7,6 +7,7 @@ import (
 	"cmp"
 	"errors"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -66,7 +67,7 @@ func (s *State) Load() error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.position.Store(&Position{Loads: s.Position().Loads + 1})
-	s.hot.clear()
+	s.hot.clear(math.MaxUint64)
 	if err := s.loadProtocol(); err != nil {
 		return err // before a later format is taken for damage
 	}
@@ -75,8 +76,11 @@ func (s *State) Load() error {
 		return err
 	}
 	s.codec.Store(codec)
+	if err := s.disk.GetNumbers(appliedKey, &s.applied, &s.facts); err != nil {
+		return err
+	}
+	s.hot.clear(s.facts)
 	return errors.Join(
-		s.disk.GetNumbers(appliedKey, &s.applied, &s.facts),
 		s.loadCalendar(),
 		s.loadParts(),
 		loadTable(s.disk, disk.PrefixUnfinished, &s.builds),

@@ -27,10 +27,17 @@ func (s *State) Lookup(ids []step.ID) ([]*step.Entry, error) {
 }
 
 // LookupWanted is Lookup for steps that many builds ask about until they have run. It remembers absences.
-func (s *State) LookupWanted(ids []step.ID) ([]*step.Entry, error) {
+func (s *State) LookupWanted(ids []step.ID) ([]*step.Entry, error) { return s.LookupSince(ids, 0) }
+
+// LookupSince is LookupWanted for steps that had no entry at a ledger index. It reads the disk only if
+// some entry that was recorded since then has left the memory.
+func (s *State) LookupSince(ids []step.ID, absentAt uint64) ([]*step.Entry, error) {
 	tables := s.hot.current.Load()
 	var read []int
 	entries, err := s.lookup(ids, func(i int) bool {
+		if s.hot.current.Load().completeAfter < absentAt { // read after the miss, since a turnover may have caused that
+			return true
+		}
 		if _, absent := tables.absent.Get(ids[i]); absent && s.hot.current.Load() == tables {
 			return true
 		}

@@ -97,6 +97,28 @@ func TestHotSetKeepsEntriesAsItGrows(t *testing.T) {
 	}
 }
 
+func TestLookupSinceFindsWhatWasRecordedSinceHoweverColdItGrows(t *testing.T) {
+	s := open(t, vfs.NewMem(), "ledger")
+	s.hot = newHotSet(4)
+	must(t, s.Load())
+	random := rand.New(rand.NewPCG(1, 2))
+	for count := 1; count <= 500; count++ {
+		if apply(t, s, ledgertest.Result(count, "x")); count%100 == 0 {
+			must(t, s.Load())
+		}
+		number := max(count-random.IntN(12), 1) // which is also its index
+		entries, err := s.LookupSince([]step.ID{ledgertest.Step(number)}, uint64(number-1))
+		if must(t, err); entries[0] == nil {
+			t.Fatalf("of %d entries, number %d is said to be absent", count, number)
+		}
+	}
+	apply(t, s, ledgertest.Result(501, "x"))
+	s.disk = nil // memory must be enough
+	if entries, err := s.LookupSince([]step.ID{ledgertest.Step(0)}, 501); err != nil || entries[0] != nil {
+		t.Errorf("a step that was absent just now has %v, %v", entries[0], err)
+	}
+}
+
 func TestRememberedAbsenceEndsWithAnEntryHoweverColdItGrows(t *testing.T) {
 	s := open(t, vfs.NewMem(), "ledger")
 	s.hot = newHotSet(4)
@@ -137,7 +159,7 @@ func BenchmarkTrace(b *testing.B) {
 		b.Run(name+"40000", func(b *testing.B) {
 			for b.Loop() {
 				b.StopTimer()
-				s.hot.clear()
+				s.hot.clear(s.facts)
 				for i := range ids {
 					ids[i] = ledgertest.Step(first + rand.IntN(*traceSize))
 				}
