@@ -97,6 +97,7 @@ type Ledger struct {
 	suspect   chan struct{}
 
 	leading  atomic.Uint64
+	identity atomic.Uint64
 	leader   atomic.Pointer[knownLeader]
 	synced   atomic.Bool
 	problems atomic.Pointer[map[string]string] // by scheduler
@@ -111,6 +112,7 @@ type environment struct {
 }
 
 func (e environment) Lead(term uint64) {
+	e.ledger.identity.Store(uint64(e.ledger.replica.Moment().Ledger))
 	e.ledger.leading.Store(term)
 	e.Observer.Lead(term)
 }
@@ -305,6 +307,10 @@ type knownLeader struct {
 
 // Problem is that of this scheduler's PeerStatus.
 func (l *Ledger) Problem() string { return (*l.problems.Load())[l.name] }
+
+// Identity tells this ledger from any other that the cluster has had. It is known once this scheduler has led,
+// and is 0 for a ledger from before there were identities.
+func (l *Ledger) Identity() uint64 { return l.identity.Load() }
 
 // Leader returns the name of the scheduler that this one follows or is, or "", and a channel that closes when that changes.
 func (l *Ledger) Leader() (name string, replaced <-chan struct{}) {

@@ -115,6 +115,9 @@ func (s *scheduler) watchCache(ctx context.Context, member cluster.Member) error
 			leading = t.leader
 		}
 		next, began := s.caches.Probe(member.Name, s.ledger.State(), leading), time.Now()
+		if t != nil {
+			next.Request.Ledger = s.ledger.Identity()
+		}
 		answer, _ := probe(ctx, connection, next.Request) // nil if it fails
 		if answer != nil && rpc.CheckMember(node, int(answer.GetProtocol()), s.ledger.State().Protocol()) != nil {
 			answer = nil // so its start is never recorded, and its receipts do not count

@@ -208,6 +208,9 @@ func (s *scheduler) cacheStatuses() (nodes []*wire.NodeStatus) {
 			node.Synced, node.Problem = false, `its "bucket" is not that of `+other+", and all cache nodes need the same"
 		} else if answer == nil && member.Absent && member.State == cluster.Serving {
 			node.Problem = "other nodes take over its share; start it, or remove it"
+		} else if answer.GetOtherLedger() {
+			node.Problem = "it holds the content of an earlier ledger, and deletes nothing: start the schedulers on " +
+				"that ledger's disks, or if those are gone for good, start this node on an empty directory"
 		} else if answer.GetFull() {
 			node.Problem = "its disk is full"
 		} else if answer.GetWritesFail() {

@@ -57,7 +57,8 @@ func (n *node) collect(ctx context.Context, from time.Time, arrived *arrival) {
 	for sleep(ctx, beat.Until(repair.Interval)) {
 		select {
 		case asked := <-n.sparings:
-			if time.Now().Before(from) || !n.mayCollect(asked.horizon) || n.trusted(asked.horizon, arrived) == 0 {
+			if time.Now().Before(from) || !n.mayCollect(asked.horizon) || n.trusted(asked.horizon, arrived) == 0 ||
+				n.ledgers.servesStranger() {
 				asked.done <- errMayNotCollect
 			} else {
 				asked.done <- n.bucket.CollectAround(ctx, asked.horizon, asked.pinned)

@@ -73,10 +73,11 @@ type node struct {
 	bucket        *bucket.Store
 	tenancy       *tenancy       // of bucket
 	lister        *repair.Lister // of store
-	harms         chan struct{}  // see harm
-	sparings      chan sparing   // for collect
-	cache         *cache.Client  // of all cache nodes, this one too
-	held, relayed *sharedChunks  // from its own disk, and from other nodes
+	ledgers       *ledgers
+	harms         chan struct{} // see harm
+	sparings      chan sparing  // for collect
+	cache         *cache.Client // of all cache nodes, this one too
+	held, relayed *sharedChunks // from its own disk, and from other nodes
 	name          string
 	witness       *witness.Server
 	vouches       atomic.Bool // the witness has said so, and need not be asked again while it syncs
@@ -167,6 +168,9 @@ func Serve(ctx context.Context, config *cluster.NodeConfig, fs vfs.FS, listener 
 		n.blobs, upkeep, n.state.Period = &diskStore{n.store}, n.tendDisk, n.store.Period()
 	}
 	owner.save(fs, config.Dir)
+	if n.ledgers, err = openLedgers(fs, config.Dir, owner.Cluster); err != nil {
+		return err
+	}
 	n.witness, err = witness.Open(fs, fs.PathJoin(config.Dir, witness.Dir), host, n.incarnation)
 	if err != nil {
 		return err
@@ -225,6 +229,11 @@ func Serve(ctx context.Context, config *cluster.NodeConfig, fs vfs.FS, listener 
 func (n *node) Probe(_ context.Context, request *wire.ProbeRequest) (*wire.ProbeResponse, error) {
 	response := &wire.ProbeResponse{Incarnation: n.incarnation, Full: n.blobs.Full(), Bucket: n.bucket != nil, CutOff: n.cutOff(), WitnessWaits: n.witnessLacks(), Losses: n.blobs.Losses()}
 	response.Protocol = version.Protocol
+	horizon := content.Period(request.GetHorizon())
+	if ledger := request.GetLedger(); ledger != 0 && !n.ledgers.admits(ledger) {
+		horizon = 0
+	}
+	response.OtherLedger = n.ledgers.servesStranger()
 	if n.store != nil {
 		n.checkTally(request)
 	} else if claim := request.GetClaim(); claim != "" && claim != n.bucket.ClaimName() {
@@ -234,7 +243,7 @@ func (n *node) Probe(_ context.Context, request *wire.ProbeRequest) (*wire.Probe
 		n.store.Date(content.Period(request.GetPeriod()))
 	}
 	n.update(func(state *repair.State) {
-		state.Hear(content.Period(request.GetPeriod()), content.Period(request.GetHorizon()))
+		state.Hear(content.Period(request.GetPeriod()), horizon)
 		if n.bucket != nil {
 			n.bucket.Hear(state.Period)
 		}

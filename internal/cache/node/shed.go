@@ -16,7 +16,7 @@ func (r *repairer) shed(ctx context.Context) {
 	for position, rest := uint64(0), shedRest; sleep(ctx, rest); {
 		may := false
 		r.update(func(state *repair.State) { may = state.MayShed() })
-		if rest = shedRest; !may {
+		if rest = shedRest; !may || r.ledgers.servesStranger() {
 			continue
 		}
 		revision, _ := r.standing()
