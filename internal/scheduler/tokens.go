@@ -16,6 +16,9 @@ import (
 var errOverruledToken = errors.New("this token is from before an overrule, which may have lost the record of its use: " +
 	"an admin can issue a new one with 'quarry cluster token'")
 
+var errUntimedToken = errors.New("this token is from before every scheduler's machine was off, " +
+	"so nothing tells its age: an admin can issue a new one with 'quarry cluster token'")
+
 // dates returns those of a token, or of a newcomer's credential.
 func (s *scheduler) dates() trust.Dates {
 	_, now := s.ledger.TimeOfDay()
@@ -37,12 +40,15 @@ func (t *term) checkToken(ctx context.Context, token *x509.Certificate) (err err
 	return nil
 }
 
-// judgeToken goes by the ledger's stopwatch. The time of day counts only if that has stood still since the issue.
+// judgeToken goes by the ledger's stopwatch. If that has stood still since the issue, only clocks could tell for how
+// long, and they may be wrong. A token is then void, unless a scaling group needs it to come back: that goes by its date.
 func judgeToken(token *x509.Certificate, age ledger.Age, now time.Time) error {
 	grant := trust.GrantOf(token)
 	switch reusable := (trust.Identity{Name: grant.Name, Role: grant.InvitedAs}).AsGroup() != ""; {
 	case !age.Whole && !reusable:
 		return errOverruledToken
+	case !age.Exact && !reusable:
+		return errUntimedToken
 	case age.AtLeast > trust.ValidityOf(token).Lifetime():
 		return trust.Expired(token)
 	case age.Exact && age.AtLeast+time.Second < trust.ValidityOf(token).Lifetime(): // its date is rounded down

@@ -2,6 +2,7 @@ package scheduler
 
 import (
 	"crypto/x509"
+	"errors"
 	"testing"
 	"time"
 
@@ -12,13 +13,18 @@ import (
 
 const month = 30 * 24 * time.Hour
 
+var (
+	anAdmin = trust.Identity{Name: "ada", Role: trust.RoleAdmin}
+	aGroup  = trust.Identity{Name: "spot-*", Role: trust.RoleBuilder}
+)
+
 // anHoursToken returns one from a leader whose clock is off by so much.
-func anHoursToken(t *testing.T, offset time.Duration) *x509.Certificate {
+func anHoursToken(t *testing.T, holder trust.Identity, offset time.Duration) *x509.Certificate {
 	authority, err := trust.NewAuthority()
 	if err != nil {
 		t.Fatal(err)
 	}
-	grant := trust.Grant{Identity: trust.Identity{Name: "ada", Role: trust.RoleAdmin}}
+	grant := trust.Grant{Identity: holder}
 	terms := trust.Terms{Dates: trust.DatedAt(time.Now().Add(offset)), Lifetime: time.Hour}
 	der, _ := authority.Invite(grant, trust.NewKey().Public(), terms) // or else it does not parse
 	token, err := x509.ParseCertificate(der)
@@ -31,8 +37,10 @@ func anHoursToken(t *testing.T, offset time.Duration) *x509.Certificate {
 func TestATokenFromALeaderThatIsAheadExpiresOnTime(t *testing.T) {
 	for _, exact := range []bool{false, true} {
 		age := ledger.Age{Whole: true, AtLeast: time.Hour + time.Second, Exact: exact}
-		if judgeToken(anHoursToken(t, month), age, time.Now().Add(age.AtLeast)) == nil {
-			t.Error("the token outlives its lifetime")
+		for _, holder := range []trust.Identity{anAdmin, aGroup} {
+			if judgeToken(anHoursToken(t, holder, month), age, time.Now().Add(age.AtLeast)) == nil {
+				t.Errorf("the token of %s outlives its lifetime", holder.Name)
+			}
 		}
 	}
 }
@@ -40,16 +48,31 @@ func TestATokenFromALeaderThatIsAheadExpiresOnTime(t *testing.T) {
 func TestAFreshTokenGoesByItsDateOnlyIfTheStopwatchStoodStill(t *testing.T) {
 	for _, exact := range []bool{false, true} {
 		age := ledger.Age{Whole: true, AtLeast: time.Minute, Exact: exact}
-		if err := judgeToken(anHoursToken(t, 0), age, time.Now().Add(month)); (err == nil) != exact {
-			t.Errorf("at %+v: %v", age, err)
+		for _, holder := range []trust.Identity{anAdmin, aGroup} {
+			if err := judgeToken(anHoursToken(t, holder, 0), age, time.Now().Add(month)); (err == nil) != exact {
+				t.Errorf("for %s at %+v: %v", holder.Name, age, err)
+			}
 		}
 	}
 }
 
-func TestAFreshTokenOutlastsARebootUnderAWrongClock(t *testing.T) {
-	testkit.KnownLimit(t, "tokens-by-one-clock", "it is refused")
-	age := ledger.Age{Whole: true, AtLeast: time.Minute}
-	if err := judgeToken(anHoursToken(t, 0), age, time.Now().Add(month)); err != nil {
-		t.Error("it is refused:", err)
+// afterAMonthOff is what a leader knows a minute after the issue, if its clock has stood still while it was off.
+var afterAMonthOff = ledger.Age{Whole: true, AtLeast: time.Minute}
+
+func TestOnlyAGroupsTokenOutlastsAStopOfAllSchedulersMachines(t *testing.T) {
+	now := time.Now().Add(time.Minute)
+	if err := judgeToken(anHoursToken(t, anAdmin, 0), afterAMonthOff, now); !errors.Is(err, errUntimedToken) {
+		t.Error("an admin's token:", err)
+	}
+	if err := judgeToken(anHoursToken(t, aGroup, 0), afterAMonthOff, now); err != nil {
+		t.Error("a group cannot come back after a loss of power:", err)
+	}
+}
+
+// The leader knows the same here as after the short stop above.
+func TestAGroupsTokenExpiresDuringAStopThatTheClocksMiss(t *testing.T) {
+	testkit.KnownLimit(t, "tokens-by-one-clock", "it outlasts its time")
+	if judgeToken(anHoursToken(t, aGroup, 0), afterAMonthOff, time.Now().Add(time.Minute)) == nil {
+		t.Error("it outlasts its time")
 	}
 }

@@ -27,11 +27,7 @@ func (t *term) raiseProtocol() {
 			t.Propose(&wire.Fact{Kind: &wire.Fact_ProtocolRaised{ProtocolRaised: uint32(protocol)}})
 		}
 	}
-	if t.ledger.State().RecordedProtocol() == 0 && noneOlder(t.gate.Versions()) {
-		raise(version.Protocol) // a new cluster has nothing to go back to
-	} else {
-		raise(version.Oldest)
-	}
+	raise(t.settledProtocol())
 	lastSeen := map[trust.Identity]version.Version{}
 	for looks := 0; t.ledger.State().Protocol() < version.Protocol && sleep(t.ctx, time.Second) == nil; {
 		connected := t.gate.Versions()
@@ -46,6 +42,14 @@ func (t *term) raiseProtocol() {
 			raise(version.Protocol)
 		}
 	}
+}
+
+// settledProtocol returns the cluster's protocol, or for an empty ledger the one that its first leader will record.
+func (s *scheduler) settledProtocol() int {
+	if s.ledger.State().RecordedProtocol() == 0 && noneOlder(s.gate.Versions()) {
+		return version.Protocol // a new cluster has nothing to go back to
+	}
+	return s.ledger.State().Protocol()
 }
 
 // awaitedNodes are all that status lists: the members, and the builders and gateways that have not long been away.
@@ -95,7 +99,7 @@ func (s *scheduler) checkFits(message proto.Message) error {
 
 func (s *scheduler) addVersions(cluster *wire.ClusterStatus) {
 	versions := s.gate.Versions()
-	cluster.Protocol = int32(s.ledger.State().Protocol())
+	cluster.Protocol = int32(s.settledProtocol())
 	for _, node := range cluster.GetNodes() {
 		if theirs, known := versions[trust.Identity{Name: node.GetName(), Role: trust.Role(node.GetRole())}]; known {
 			node.Version, node.Protocol = theirs.Program, int32(theirs.Protocol)

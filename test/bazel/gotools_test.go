@@ -1,6 +1,8 @@
 package bazel
 
 import (
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/quarrylabs/quarry/test/harness"
@@ -15,11 +17,24 @@ func TestGoSharesNothingBetweenTwoCompilersOfOneVersion(t *testing.T) {
 	equal(t, "making another Go", run(`set -e; real=$(go env GOROOT) tools=$(go env GOTOOLDIR)
 		own=other/pkg/tool/${tools##*/}; mkdir -p other/bin other/src $own
 		cp $real/bin/go other/bin; cp $real/VERSION other; ln -s $tools/* $own; rm $own/compile
-		printf '#!/bin/sh\nexec %s -B "$@"\n' $tools/compile >$own/compile; chmod +x $own/compile`), "")
+		cp $tools/compile $own; echo patched >>$own/compile`), "")
 	const other = "export GOROOT=$PWD/other; cd m; $GOROOT/bin/go build -v ."
 	equal(t, "compiled by the other", run(other), "m\n")
 	equal(t, "compiled by the other again", run(other), "")
 	equal(t, "compiled by the usual one", run("cd m; go build -v ."), "m\n")
+
+	for _, wrap := range []string{
+		`printf '#!/bin/sh\nexec %s "$@"\n' $tools/compile >$own; chmod +x $own`,
+		`echo "package main; import (\"os\"; \"syscall\"); func main() { syscall.Exec(\"$tools/compile\", os.Args, os.Environ()) }" >w.go
+		GOCACHEPROG= GOCACHE=$PWD/cache go build -o $own w.go`,
+	} {
+		const prepare = `set -e; tools=$(go env GOTOOLDIR); own=other/pkg/tool/${tools##*/}/compile; rm $own; `
+		equal(t, "wrapping the compiler", run(prepare+wrap), "")
+		for range 2 {
+			equal(t, "compiled behind a wrapper", slices.Contains(strings.Split(run(other), "\n"), "m"), true)
+		}
+		contains(t, run(other), `is not Go's own "compile"`)
+	}
 }
 
 func TestGoGoesOnWithoutACredential(t *testing.T) {

@@ -31,6 +31,9 @@ func TestClusterIsFoundedOnlyOnce(t *testing.T) {
 		harness.Await(t, "the scheduler to answer", func() bool { return caller.Quarry("status").Code == 0 })
 		awaitProblem(t, caller, &harness.Node{Name: "scheduler-1"}, "its disk was empty", "if the cluster is new")
 		equal(t, "the leader", caller.Status().Leader, "")
+		if said := caller.Quarry("status").Stdout; strings.Contains(said, "upgrade") {
+			t.Errorf("with empty disks, status says %q", said)
+		}
 	}
 	w.Write("file", w.Salt)
 	file := w.WriteRecipe("build.json", recipe{Outputs: names{"out": "./file"}})

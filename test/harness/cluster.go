@@ -161,7 +161,12 @@ func (c *Cluster) BuilderOf(t testing.TB, pid int) *Node {
 // AwaitSynced returns once there is a leader, and every node is up and synced.
 func (c *Cluster) AwaitSynced(t testing.TB) {
 	t.Helper()
-	w := c.Workspace(t)
+	c.AwaitSyncedFor(t, c.Workspace(t))
+}
+
+// AwaitSyncedFor is AwaitSynced with a given client, such as one of another release.
+func (c *Cluster) AwaitSyncedFor(t testing.TB, w *Workspace) {
+	t.Helper()
 	Await(t, "every node to be up and synced", func() bool {
 		result := w.Quarry("status", "--json")
 		if result.Code == 69 { // no scheduler has finished starting

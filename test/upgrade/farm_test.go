@@ -106,7 +106,7 @@ func (f *farm) launchAll() {
 	for _, node := range f.Nodes {
 		f.launch(node, f.old)
 	}
-	f.AwaitSynced(f.t)
+	f.AwaitSyncedFor(f.t, f.admin)
 }
 
 func (f *farm) awaitRise() {

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/quarrylabs/quarry/internal/version"
 	"github.com/quarrylabs/quarry/test/harness"
 )
 
@@ -32,13 +33,51 @@ func TestPinsOfTheLastReleaseComeThroughWhole(t *testing.T) {
 	roll(f.old, nil)
 	kinds.ExpectSame("after a step back")
 
-	t.Log("the upgrade ends with too little memory to list the large build")
+	t.Log("the upgrade ends with too little memory to list the large build again")
 	roll(f.next, map[string]any{"memory_bytes": harness.LittleMemory})
 	kinds.Disturb()
 	roll(f.next, map[string]any{"retention": "5s"})
 	f.move(f.next, slices.Concat(f.Role("cache"), f.Role("builder"))...)
 	f.awaitRise()
-	w.Program = f.programs[f.next]
+	w.OutlastRetention()
+	kinds.ExpectSame("after the upgrade")
+}
+
+// Release 0.8 stored no list of what a pin keeps. Its cluster is stopped, and skips 0.9.
+func TestPinsOfReleaseEightGetTheirLists(t *testing.T) {
+	t.Parallel()
+	const eighth = 8
+	programs := map[int]string{eighth: harness.ProgramAt(t, "da274770"), version.Protocol: harness.Program(t)}
+	f := found(t, releases{eighth, version.Protocol, programs},
+		"--schedulers=3", "--caches=3", "--builders=1", "--slots=4", "--retention=5s")
+	f.launchAll()
+	w := f.client(f.old)
+	roll := func(protocol int, settings map[string]any) {
+		for _, node := range f.Role("scheduler") {
+			f.Configure(t, node, settings)
+			f.move(protocol, node)
+		}
+	}
+	kinds := harness.NewKinds(w)
+	w.OutlastRetention()
+	roll(f.old, map[string]any{"retention": "1h"})
+	kinds.Pin()
+
+	t.Log("this release starts with too little memory to list the large build")
+	for _, node := range f.Nodes {
+		node.Kill(t)
+	}
+	for _, node := range f.Nodes {
+		if node.Role == "scheduler" {
+			f.Configure(t, node, map[string]any{"memory_bytes": harness.LittleMemory})
+		}
+		f.launch(node, f.next)
+	}
+	w.Program, f.admin = f.programs[f.next], f.client(f.next)
+	f.AwaitSynced(t)
+	f.awaitRise()
+	kinds.Disturb()
+	roll(f.next, map[string]any{"retention": "5s"})
 	harness.Await(t, "the pin to be named", func() bool {
 		status := w.Status()
 		isStuck := func(pin harness.Pin) bool { return pin.Name == "large" && strings.Contains(pin.Problem, "memory") }
@@ -50,6 +89,5 @@ func TestPinsOfTheLastReleaseComeThroughWhole(t *testing.T) {
 	t.Log("with its list, that is enough")
 	roll(f.next, map[string]any{"memory_bytes": harness.LittleMemory})
 	w.OutlastRetention()
-	w.Program = f.programs[f.old]
 	kinds.ExpectSame("after the upgrade")
 }

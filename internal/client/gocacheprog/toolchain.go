@@ -2,6 +2,7 @@ package gocacheprog
 
 import (
 	"crypto/sha256"
+	"debug/buildinfo"
 	"errors"
 	"fmt"
 	"io"
@@ -21,14 +22,26 @@ func readToolchain() (toolchain, error) {
 	tool := func(name string) string { return filepath.Join(os.Getenv("GOTOOLDIR"), name) }
 	command, all := filepath.Join(os.Getenv("GOROOT"), "bin", "go"), sha256.New()
 	paths := []string{tool("compile"), tool("asm"), tool("cover"), tool("preprofile"), command}
-	for _, path := range append(paths, assemblyHeaders()...) {
+	for i, path := range append(paths, assemblyHeaders()...) {
 		size, err := copyFile(all, path)
+		if err == nil && i < len(paths) {
+			err = checkIsGosOwn(path)
+		}
 		if err != nil && (path == tool("compile") || !errors.Is(err, fs.ErrNotExist)) {
 			return toolchain{}, fmt.Errorf("cannot tell which compiler this is: %w", err)
 		}
 		_, _ = fmt.Fprintf(all, "%255s%20d", filepath.Base(path), size) // a hash takes all
 	}
 	return toolchain(all.Sum(nil)), nil
+}
+
+// checkIsGosOwn refuses a wrapper, whose bytes say nothing of the program behind it.
+func checkIsGosOwn(path string) error {
+	name := filepath.Base(path)
+	if info, err := buildinfo.ReadFile(path); err != nil || info.Path != "cmd/"+name {
+		return fmt.Errorf("%s is not Go's own %q, and may start any other program", path, name)
+	}
+	return nil
 }
 
 func assemblyHeaders() (paths []string) {
