@@ -32,6 +32,7 @@ import (
 	"github.com/quarrylabs/quarry/internal/evaluator/reuse"
 	"github.com/quarrylabs/quarry/internal/recipe"
 	"github.com/quarrylabs/quarry/internal/step"
+	"github.com/quarrylabs/quarry/internal/wire"
 )
 
 // A Request is an accepted build.
@@ -105,6 +106,8 @@ type World interface {
 	Want(wants []step.Want)
 	// Expect passes hints to the dispatcher, which may ignore them.
 	Expect(upcoming []step.Upcoming)
+	// Move passes moves to the ledger. They may be lost.
+	Move(moves []*wire.RecordMove)
 	// Full says whether the build must hear of some of its wants before it goes on, since memory has no room for more.
 	Full() bool
 	// Await shows the build's progress, and waits for news. stated is false if it only waits because the World is Full.
@@ -247,6 +250,9 @@ func (b *Build) turn(ctx context.Context) (done bool, err error) {
 	g := b.graph
 	if err := b.evaluate(ctx); err != nil {
 		return false, err
+	}
+	if moves := b.finder.Sort(ctx); len(moves) > 0 {
+		b.world.Move(moves)
 	}
 	if g.Outputs == nil && (g.Ended() || !g.Waits.AwaitsAnswer()) {
 		if g.MakeUntaken() {

@@ -41,11 +41,13 @@ type farm struct {
 	broken       map[step.ID]bool
 	builds       []*build
 
-	records map[content.Digest][]*step.Entry // by family: those that brought a new record
-	matches map[content.Digest]step.ID
-	filed   []content.Digest // the key of each run
-	lookups int
-	asked   int // families
+	records    map[content.Digest][]*step.Entry // by family: those that brought a new record
+	probes     map[content.Digest][][]byte
+	losesMoves bool
+	matches    map[content.Digest]step.ID
+	filed      []content.Digest // the key of each run
+	lookups    int
+	asked      int // families
 
 	room           int64 // 0: that of a scheduler with the default settings
 	retained       []content.Ref
@@ -239,9 +241,7 @@ func (f *farm) execute(want step.Want) *step.Answer {
 }
 
 func (f *farm) file(entry *step.Entry, seen model.Observation) {
-	if !slices.Contains(f.recent(seen.Family, f.index), entry.Observed) {
-		f.records[seen.Family] = append(f.records[seen.Family], entry)
-	}
+	f.addRecord(seen.Family, entry)
 	key := step.MatchKey(seen.Family, entry.Observed.Digest, seen.Fingerprint)
 	for f.quarantine.Holds(f.trace[f.matches[key]]) {
 		key = step.Successor(key)
@@ -249,9 +249,15 @@ func (f *farm) file(entry *step.Entry, seen model.Observation) {
 	f.filed, f.matches[key] = append(f.filed, key), cmp.Or(f.matches[key], entry.ID)
 }
 
-func (f *farm) recent(family content.Digest, until uint64) (records []content.Ref) {
+func (f *farm) addRecord(list content.Digest, entry *step.Entry) {
+	if !slices.Contains(f.listed(list, f.index), entry.Observed) {
+		f.records[list] = append(f.records[list], entry)
+	}
+}
+
+func (f *farm) listed(family content.Digest, until uint64) (records []content.Ref) {
 	for _, entry := range slices.Backward(f.records[family]) {
-		if entry.Index <= until && len(records) < 32 {
+		if entry.Index <= until {
 			records = append(records, entry.Observed)
 		}
 	}
@@ -353,7 +359,7 @@ func (b *build) Records(families []content.Digest, until uint64) ([][]content.Re
 	b.farm.asked += len(families)
 	records := make([][]content.Ref, len(families))
 	for i, family := range families {
-		records[i] = b.farm.recent(family, until)
+		records[i] = b.farm.listed(family, until)
 	}
 	return records, nil
 }
@@ -404,8 +410,29 @@ func (b *build) Await(_ context.Context, progress evaluator.Progress, _ bool) (e
 	return news, err
 }
 
-func (b *build) AllRecords(families []content.Digest, until uint64) ([][]content.Ref, error) {
-	return b.Records(families, until)
+func (b *build) Probes(lists []content.Digest) (probes [][][]byte, _ error) {
+	for _, list := range lists {
+		probes = append(probes, b.farm.probes[list])
+	}
+	return probes, nil
+}
+
+func (b *build) Move(moves []*wire.RecordMove) {
+	f := b.farm
+	if f.losesMoves {
+		return
+	}
+	for _, move := range moves {
+		family, group, divided := wire.ToDigest(move.GetFamily()), wire.ToDigest(move.GetGroup()), wire.ToDigest(move.GetDivided())
+		f.records[family] = slices.DeleteFunc(f.records[family], func(entry *step.Entry) bool { return entry.Index == move.GetIndex() })
+		f.addRecord(group, &step.Entry{Index: move.GetIndex(), Observed: wire.ToRef(move.GetRecord())})
+		if f.probes == nil {
+			f.probes = map[content.Digest][][]byte{}
+		}
+		if move.GetProbe() != nil {
+			f.probes[divided] = append(f.probes[divided], move.GetProbe())
+		}
+	}
 }
 
 func (*build) Facts() uint64 { return 0 }

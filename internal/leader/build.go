@@ -147,6 +147,9 @@ func (l *Leader) update(b *Build, update *shard.Update) {
 		b.dismissHitWatchers()
 	}
 	l.Dispatcher.Expect(id, update.Upcoming)
+	if len(update.Moves) > 0 && l.config.Ledger.MovesRecords() {
+		l.host.Propose(&wire.Fact{Kind: &wire.Fact_RecordsMoved{RecordsMoved: &wire.RecordsMoved{Moves: update.Moves}}})
+	}
 	if status.Rested {
 		l.rested(b)
 		l.Dispatcher.Stated(id)

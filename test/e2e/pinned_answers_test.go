@@ -171,7 +171,7 @@ func TestACancelledBuildListsAWorkspaceHitOfAnOldBranch(t *testing.T) {
 		const script = "rm -rf src; mkdir src; cd src; echo h%d >includes; echo header >h%[1]d; date +%%s%%N >README"
 		w.Shell(fmt.Sprintf(script, branch))
 	}
-	for turn := range 35 { // the first branch twice, and then more than the index tries
+	for turn := range 35 { // the first branch twice, and then more than fit in one list of the index
 		checkOut(max(turn-1, 0))
 		w.Build(file)
 	}

@@ -115,7 +115,6 @@ func (v *View) wentOn(id step.ID, entry *step.Entry) bool {
 // CatchUp evaluates the build as far as it has come.
 func (v *View) CatchUp(ctx context.Context) (err error) {
 	finder := reuse.NewFinder(v.quarantine, v.loader, v.memo.Matches, v.world)
-	finder.Thorough = v.ending.Index != SoFar.Index
 	switch {
 	case !v.evaluated:
 		if v.matches, err = finder.LoadMatches(ctx, v.ending.Matches); err != nil {

@@ -115,9 +115,19 @@ func (s *searcher) tryLastMatches(ctx context.Context, open []*search) error {
 // runsPerLesson is how many runs are worth a round trip.
 const runsPerLesson = 32
 
-// NoteRun keeps, for Learn, the entry that a run of a workspace step has made.
+// NoteRun keeps, for Learn and Sort, the entry that a run of a workspace step has made.
 func (f *Finder) NoteRun(workspace *graph.Workspace, entry *step.Entry) {
-	f.unlearnt = append(f.unlearnt, candidate{search: &search{Workspace: workspace, entry: entry}, record: entry.Observed})
+	run := candidate{search: &search{Workspace: workspace, entry: entry}, record: entry.Observed}
+	f.unlearnt = append(f.unlearnt, run)
+	f.unsorted.note(run)
+}
+
+// familyOf returns the family in which a run of the step is filed.
+func (s *search) familyOf(record *loadedRecord) content.Digest {
+	if record.HoldsPath {
+		return s.Families[0]
+	}
+	return s.Families[len(s.Families)-1]
 }
 
 // Learn makes last matches of the build's runs, for when it has nothing else to do. Without
@@ -137,9 +147,7 @@ func (f *Finder) Learn(ctx context.Context) {
 	_ = f.withRecords(ctx, runs, func(_ context.Context, runs []candidate, records map[content.Ref]*loadedRecord) error {
 		for _, c := range runs {
 			if record := records[c.record]; record != nil {
-				if c.family = c.Families[len(c.Families)-1]; record.HoldsPath {
-					c.family = c.Families[0]
-				}
+				c.family = c.familyOf(record)
 				f.memo.setLastMatch(c, record)
 			}
 		}

@@ -23,10 +23,10 @@ type World interface {
 	load.World
 	// Lookup returns the trace's entries, or nil.
 	Lookup(ids []step.ID) ([]*step.Entry, error)
-	// Records returns the recent records of each family, newest first, as they were at a ledger index.
+	// Records returns the records that are listed in each family or group, newest first, up to a ledger index.
 	Records(families []content.Digest, until uint64) ([][]content.Ref, error)
-	// AllRecords is Records with those that are no longer recent.
-	AllRecords(families []content.Digest, until uint64) ([][]content.Ref, error)
+	// Probes returns the probes that divide each family or group, as encoded records.
+	Probes(lists []content.Digest) ([][][]byte, error)
 	// Matches returns the id of the entry that is filed under each step.MatchKey, or zero.
 	Matches(keys []content.Digest) ([]step.ID, error)
 	// Compute runs work when a processor is free.
@@ -50,14 +50,12 @@ func NewMemo(limit int64) *Memo {
 
 // A Finder serves one build.
 type Finder struct {
-	// Thorough has it try every record of a family. A build may have taken any of them, as a last match.
-	Thorough bool
-
 	memo       *Memo
 	quarantine *step.Quarantine
 	loader     *load.Loader
 	world      World
 	unlearnt   []candidate
+	unsorted   unsorted
 }
 
 // NewFinder takes the rules that the build goes by.
@@ -71,6 +69,7 @@ type search struct {
 	command   step.EncodedCommand
 	behaviour int
 	entry     *step.Entry // once found
+	crowded   bool        // one of its families has a full list
 }
 
 func (s *search) found() bool { return s.entry != nil }
@@ -85,9 +84,9 @@ type searcher struct {
 }
 
 // Search takes asks that have been looked up. For each without an entry, it tries the last match of each of its families,
-// their newest records, and the other recent ones. As of an index in the past, the result depends on the ledger alone.
+// their newest records, and then all others that may hold. As of an index in the past, the result depends on the ledger alone.
 func (f *Finder) Search(ctx context.Context, asks []*graph.Ask, until uint64) error {
-	s := &searcher{Finder: f, until: until, made: map[content.Digest]*content.Directory{}, asked: map[content.Ref]bool{}}
+	s := f.newSearcher(until)
 	searches, open := make([]search, len(asks)), make([]*search, 0, len(asks))
 	for i, ask := range asks {
 		searches[i] = search{Workspace: ask.Workspace(), command: ask.Command(), behaviour: ask.Behaviour()}
@@ -107,15 +106,17 @@ func (f *Finder) Search(ctx context.Context, asks []*graph.Ask, until uint64) er
 			return err
 		}
 	}
-	open = slices.DeleteFunc(open, (*search).found)
-	err := s.tryIndex(ctx, open, f.world.Records)
-	if err == nil && f.Thorough {
-		err = s.tryIndex(ctx, slices.DeleteFunc(open, (*search).found), f.world.AllRecords)
-	}
+	err := s.tryIndex(ctx, slices.DeleteFunc(open, (*search).found))
 	for i, ask := range asks {
-		ask.Entry = searches[i].entry
+		if ask.Entry = searches[i].entry; ask.Entry == nil && searches[i].crowded {
+			f.unsorted.expect(ask)
+		}
 	}
 	return err
+}
+
+func (f *Finder) newSearcher(until uint64) *searcher {
+	return &searcher{Finder: f, until: until, made: map[content.Digest]*content.Directory{}, asked: map[content.Ref]bool{}}
 }
 
 func (s *searcher) entries(ids []step.ID) ([]*step.Entry, error) {
@@ -142,35 +143,41 @@ type candidate struct {
 	record content.Ref
 }
 
-func (s *searcher) tryIndex(
-	ctx context.Context, open []*search, records func([]content.Digest, uint64) ([][]content.Ref, error),
-) error {
-	var families []content.Digest
-	for _, search := range open {
-		families = append(families, search.Families...)
-	}
-	if len(families) == 0 {
-		return nil
-	}
-	recent, err := records(families, s.until)
-	if err != nil {
-		return err
-	}
-	var newest, older []candidate
+// tryIndex tries the records in the steps' families, and in every group that their trees lead to.
+func (s *searcher) tryIndex(ctx context.Context, open []*search) error {
+	var level []branch
 	for _, search := range open {
 		for _, family := range search.Families {
-			for age, record := range recent[0] {
-				if age == 0 {
-					newest = append(newest, candidate{search, family, record})
-				} else {
-					older = append(older, candidate{search, family, record})
-				}
-			}
-			recent = recent[1:]
+			level = append(level, branch{search, family, family})
 		}
 	}
-	if err := s.withRecords(ctx, newest, s.try); err != nil {
-		return err
+	var older []candidate
+	for len(level) > 0 {
+		lists, err := s.world.Records(listsOf(level), s.until)
+		if err != nil {
+			return err
+		}
+		var newest []candidate
+		var full []branch
+		for i, b := range level {
+			for age, record := range lists[i] {
+				if age == 0 {
+					newest = append(newest, candidate{b.search, b.family, record})
+				} else {
+					older = append(older, candidate{b.search, b.family, record})
+				}
+			}
+			// A list may have been filled with later entries before an earlier one was moved past it.
+			if len(lists[i]) >= fullList || s.until != Present {
+				b.crowded, full = len(lists[i]) >= fullList || b.crowded, append(full, b)
+			}
+		}
+		if err := s.withRecords(ctx, newest, s.try); err != nil {
+			return err
+		}
+		if level, err = s.groupsBelow(ctx, slices.DeleteFunc(full, branch.found)); err != nil {
+			return err
+		}
 	}
 	return s.withRecords(ctx, slices.DeleteFunc(older, candidate.found), s.try)
 }

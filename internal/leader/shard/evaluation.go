@@ -7,10 +7,13 @@ import (
 	"sync/atomic"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/evaluator"
 	"github.com/quarrylabs/quarry/internal/ledger/state"
 	"github.com/quarrylabs/quarry/internal/step"
+	"github.com/quarrylabs/quarry/internal/wire"
 )
 
 // A Runtime is all that blocks an evaluation's task.
@@ -203,6 +206,23 @@ func (w *world) Expect(upcoming []step.Upcoming) {
 		for _, hint := range upcoming {
 			if b.hintsBytes += (&step.Task{Name: hint.Name, Command: hint.Command, Inputs: hint.Inputs}).Weight(); b.hintsBytes <= s.config.BuildsBytes/extrasDivisor {
 				b.upcoming = append(b.upcoming, hint)
+			}
+		}
+		s.noteChanged(b)
+	}
+}
+
+// maxMovesBytes bounds the moves in one Update, and so in one fact.
+const maxMovesBytes = 4 << 20
+
+func (w *world) Move(moves []*wire.RecordMove) {
+	s, b := w.e.shard, w.e.build
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if b.evaluation == w.e && b.session == s.session {
+		for _, move := range moves {
+			if bytes := b.movesBytes + proto.Size(move); bytes <= maxMovesBytes {
+				b.moves, b.movesBytes = append(b.moves, move), bytes
 			}
 		}
 		s.noteChanged(b)

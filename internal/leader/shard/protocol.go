@@ -94,7 +94,8 @@ type Update struct {
 	Build    Handle
 	Status   Status
 	Wants    []step.Want
-	Upcoming []step.Upcoming // never restated
+	Upcoming []step.Upcoming    // never restated
+	Moves    []*wire.RecordMove // likewise
 	Result   *wire.BuildResult
 	GaveUp   bool      // see evaluator.Result
 	Lapsed   []step.ID // likewise; then there is no Result

@@ -7,6 +7,7 @@ import (
 
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/step"
+	"github.com/quarrylabs/quarry/internal/wire"
 )
 
 // A Report is small, so that it holds up the leader's loop for a few milliseconds at most.
@@ -36,14 +37,16 @@ type session struct {
 
 // An outbox is what one session has yet to hear of a build.
 type outbox struct {
-	session  *session // on which the build was assigned
-	account  *account
-	queued   bool
-	blocked  bool // its next want waits for room on the leader
-	unsent   []unsentWant
-	upcoming []step.Upcoming
-	reported Status
-	ended    bool
+	session    *session // on which the build was assigned
+	account    *account
+	queued     bool
+	blocked    bool // its next want waits for room on the leader
+	unsent     []unsentWant
+	upcoming   []step.Upcoming
+	moves      []*wire.RecordMove
+	movesBytes int
+	reported   Status
+	ended      bool
 }
 
 // Connect takes a stream from the leader of a term, whose ledger has reached index. It replaces any
@@ -136,6 +139,7 @@ func (s *Shard) nextUpdate(b *build) (update Update, bytes int64) {
 	}
 	update.Wants, bytes = s.takeWants(b)
 	update.Upcoming, b.upcoming, b.reported = b.upcoming, nil, b.status()
+	update.Moves, bytes, b.moves, b.movesBytes = b.moves, bytes+int64(b.movesBytes), nil, 0
 	update.Build, update.Status = b.handle, b.reported
 	return update, bytes
 }

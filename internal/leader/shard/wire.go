@@ -83,7 +83,7 @@ func (e *Encoder) Encode(report *Report) *wire.EvaluatorReport {
 	}
 	for _, update := range report.Updates {
 		encoded := &wire.EvaluationUpdate{Build: update.Build, Status: update.Status.wire(), Result: update.Result, GaveUp: update.GaveUp, Error: []byte(update.Error)}
-		encoded.Lapsed = wire.FromDigests(update.Lapsed)
+		encoded.Lapsed, encoded.Moves = wire.FromDigests(update.Lapsed), update.Moves
 		encoded.Wants, encoded.Remaining = make([]uint64, 0, len(update.Wants)), make([]int64, 0, len(update.Wants))
 		for i, want := range update.Wants {
 			if i == 0 || want.AbsentAt < encoded.GetAbsentAt() {
@@ -100,7 +100,7 @@ func (e *Encoder) Encode(report *Report) *wire.EvaluatorReport {
 			encoded.Audits = append(encoded.Audits, &wire.OfferedAudit{Task: fromTask(audit.Task), Builder: audit.Builder})
 		}
 		for _, next := range update.Upcoming {
-			encoded.Upcoming = append(encoded.Upcoming, fromTask(&step.Task{Name: next.Name, Command: next.Command, Image: next.Image, Inputs: next.Inputs}))
+			encoded.Upcoming = append(encoded.Upcoming, fromTask(&step.Task{Name: next.Name, Route: next.Route, Command: next.Command, Image: next.Image, Inputs: next.Inputs}))
 		}
 		message.Updates = append(message.Updates, encoded)
 	}
@@ -138,7 +138,7 @@ func (d *Decoder) Decode(message *wire.EvaluatorReport) (*Report, error) {
 	}
 	for _, encoded := range message.GetUpdates() {
 		update := Update{Build: encoded.GetBuild(), Status: toStatus(encoded.GetStatus()), Result: encoded.GetResult(), GaveUp: encoded.GetGaveUp(), Error: string(encoded.GetError())}
-		update.Lapsed = wire.ToDigests(encoded.GetLapsed())
+		update.Lapsed, update.Moves = wire.ToDigests(encoded.GetLapsed()), encoded.GetMoves()
 		update.Wants = make([]step.Want, 0, len(encoded.GetWants()))
 		for i, number := range encoded.GetWants() {
 			task := d.tasks[number]
@@ -153,7 +153,7 @@ func (d *Decoder) Decode(message *wire.EvaluatorReport) (*Report, error) {
 		}
 		for _, next := range encoded.GetUpcoming() {
 			task := toTask(next)
-			update.Upcoming = append(update.Upcoming, step.Upcoming{Name: task.Name, Command: task.Command, Image: task.Image, Inputs: task.Inputs})
+			update.Upcoming = append(update.Upcoming, step.Upcoming{Name: task.Name, Route: task.Route, Command: task.Command, Image: task.Image, Inputs: task.Inputs})
 		}
 		report.Updates = append(report.Updates, update)
 	}
@@ -164,6 +164,7 @@ func fromTask(task *step.Task) *wire.Task {
 	encoded := &wire.Task{
 		Id: task.ID[:], Name: []byte(task.Name), Command: []byte(task.Command), Image: task.Image[:], Inputs: wire.FromMounts(task.Inputs),
 		Generation: task.Generation, Rerun: task.Rerun, Tentative: task.Tentative, Families: wire.FromDigests(task.Families),
+		Route: []byte(task.Route),
 	}
 	if task.Against != (step.ID{}) {
 		encoded.Against = task.Against[:]
@@ -175,7 +176,7 @@ func toTask(task *wire.Task) *step.Task {
 	return &step.Task{
 		ID: wire.ToDigest(task.GetId()), Name: string(task.GetName()), Command: step.EncodedCommand(task.GetCommand()), Image: wire.ToDigest(task.GetImage()),
 		Inputs: wire.ToMounts(task.GetInputs()), Generation: task.GetGeneration(), Rerun: task.GetRerun(), Tentative: task.GetTentative(),
-		Against: wire.ToDigest(task.GetAgainst()), Families: wire.ToDigests(task.GetFamilies()),
+		Against: wire.ToDigest(task.GetAgainst()), Families: wire.ToDigests(task.GetFamilies()), Route: string(task.GetRoute()),
 	}
 }
 

@@ -37,7 +37,7 @@ const (
 	PrefixConflict      = 'c' // step id, hash of the rejected outputs
 	PrefixBuilderPhrase = 'd' // number
 	PrefixLayoutPhrase  = 'e' // number
-	PrefixFamily        = 'f' // family, complement of the ledger index
+	PrefixFamily        = 'f' // family or group, complement of the ledger index; also probes: see package state
 	PrefixMatch         = 'g' // hash of a family, a record and a fingerprint
 	PrefixImage         = 'i' // platform
 	PrefixLog           = 'l' // index

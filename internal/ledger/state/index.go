@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"math"
@@ -9,19 +10,23 @@ import (
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/ledger/disk"
 	"github.com/quarrylabs/quarry/internal/step"
+	"github.com/quarrylabs/quarry/internal/wire"
 )
 
-// The index leads from a workspace step to entries that other trees made. Like the trace, it only grows,
-// and its rows are written with the entry that they come of:
+// The index leads from a workspace step to entries that other trees made. It has three kinds of row:
 //
-//	family, ^ledger index -> a record of observations, unless that is among the family's recent ones
-//	step.MatchKey         -> the id of the first entry with that family, record and fingerprint
+//	family or group, ^ledger index           -> a record of observations
+//	hash of a family or group, its own hash  -> a probe that divides that list into groups
+//	step.MatchKey                            -> the id of the first entry with that family, record and fingerprint
 //
-// So a record that has dropped out of the recent ones comes back when a run makes it again.
+// A new entry's record is added to its family's list. An evaluator may then have it moved to a group, so that no list
+// grows long: see package evaluator/reuse. Apart from such moves, the index only grows.
 // While a key's entry is in quarantine, or may lapse, the next goes under the key's step.Successor.
 
-// RecentRecords is how many of a family's records are tried.
-const RecentRecords = 32
+// recentRecords is how many of a list's newest records keep an equal one from being added. Every replica must agree on it.
+const recentRecords = 32
+
+const probesDomain = "quarry probes 1\n"
 
 var errBadIndexRow = errors.New("a row of the index of observations does not decode")
 
@@ -34,20 +39,36 @@ func matchKey(buffer []byte, key *content.Digest) []byte {
 	return append(append(buffer[:0], disk.PrefixMatch), key[:]...)
 }
 
-// Records returns the recent records of each family, newest first, as they were at a ledger index.
+// probesOf returns what stands in place of a family in the keys of a list's probes.
+func probesOf(list content.Digest) content.Digest {
+	return content.Sum(append([]byte(probesDomain), list[:]...))
+}
+
+// MovesRecords reports whether every scheduler knows the fact RecordsMoved.
+func (s *State) MovesRecords() bool { return s.hasRulesOf(10) }
+
+// Probes returns the probes that divide each family or group, as encoded records.
+func (s *State) Probes(lists []content.Digest) ([][][]byte, error) {
+	names := make([]content.Digest, len(lists))
+	for i, list := range lists {
+		names[i] = probesOf(list)
+	}
+	probes, order := make([][][]byte, len(lists)), ascending(names)
+	var key []byte
+	return probes, s.disk.FindRuns(len(order), 1+len(content.Digest{}), math.MaxInt, func(i int) []byte {
+		key = append(append(key[:0], disk.PrefixFamily), names[order[i]][:]...)
+		return key
+	}, func(i int, value []byte) error {
+		probes[order[i]] = append(probes[order[i]], slices.Clone(value))
+		return nil
+	})
+}
+
+// Records returns the records that are listed in each family or group, newest first, up to a ledger index.
 func (s *State) Records(families []content.Digest, until uint64) ([][]content.Ref, error) {
-	return s.records(families, until, RecentRecords)
-}
-
-// AllRecords is Records with those that are no longer recent.
-func (s *State) AllRecords(families []content.Digest, until uint64) ([][]content.Ref, error) {
-	return s.records(families, until, math.MaxInt)
-}
-
-func (s *State) records(families []content.Digest, until uint64, most int) ([][]content.Ref, error) {
 	records, order := make([][]content.Ref, len(families)), ascending(families)
 	var key []byte
-	return records, s.disk.FindRuns(len(order), 1+len(content.Digest{}), most, func(i int) []byte {
+	return records, s.disk.FindRuns(len(order), 1+len(content.Digest{}), math.MaxInt, func(i int) []byte {
 		key = familyKey(key, &families[order[i]], until)
 		return key
 	}, func(i int, value []byte) error {
@@ -85,25 +106,62 @@ func ascending(digests []content.Digest) []int {
 	return order
 }
 
+// An indexRow is a record in a list, with the ledger index of the entry that it came with.
+type indexRow struct {
+	index  uint64
+	record content.Ref
+}
+
+// rowsOf returns a list's rows, newest first, as the facts so far have left them.
+func (a *application) rowsOf(list content.Digest) []indexRow {
+	rows, known := a.lists[list]
+	if known {
+		return rows
+	}
+	a.check(a.disk.Scan(familyKey(nil, &list, math.MaxUint64), append(familyKey(nil, &list, 0), 0), func(key, value []byte) error {
+		r := reader{data: value}
+		if rows = append(rows, indexRow{^binary.BigEndian.Uint64(key[1+len(list):]), r.ref()}); !r.finished() {
+			return a.disk.Damaged(errBadIndexRow)
+		}
+		return nil
+	}))
+	a.lists[list] = rows
+	return rows
+}
+
+func (a *application) addRow(list content.Digest, row indexRow) {
+	rows := a.rowsOf(list)
+	at, taken := slices.BinarySearchFunc(rows, row, func(a, b indexRow) int { return cmp.Compare(b.index, a.index) })
+	if !taken && !slices.ContainsFunc(rows[:min(len(rows), recentRecords)], func(r indexRow) bool { return r.record == row.record }) {
+		a.batch.Set(familyKey(nil, &list, row.index), appendRef(nil, row.record))
+		a.lists[list] = slices.Insert(rows, at, row)
+	}
+}
+
+// moveRecords may take a move twice. It also takes one whose entry added no row to its family, since an equal row
+// that was there may move to another group.
+func (a *application) moveRecords(fact *wire.RecordsMoved) Outcome {
+	for _, move := range fact.GetMoves() {
+		family, row := wire.ToDigest(move.GetFamily()), indexRow{move.GetIndex(), wire.ToRef(move.GetRecord())}
+		if at := slices.Index(a.rowsOf(family), row); at >= 0 {
+			a.batch.Delete(familyKey(nil, &family, row.index))
+			a.lists[family] = slices.Delete(a.lists[family], at, at+1)
+		}
+		a.addRow(wire.ToDigest(move.GetGroup()), row)
+		if probe := move.GetProbe(); len(probe) > 0 {
+			list, name := probesOf(wire.ToDigest(move.GetDivided())), content.Sum(probe)
+			a.batch.Set(slices.Concat([]byte{disk.PrefixFamily}, list[:], name[:]), probe)
+		}
+	}
+	return Outcome{Verdict: Recorded}
+}
+
 // file adds a new entry of a workspace step to the index.
 func (a *application) file(entry *step.Entry, family, fingerprint content.Digest) {
 	if family == (content.Digest{}) || entry.Observed == (content.Ref{}) {
 		return
 	}
-	if a.recent == nil {
-		a.recent, a.matched = map[content.Digest][]content.Ref{}, map[content.Digest]*step.Entry{}
-	}
-	recent, known := a.recent[family]
-	if !known {
-		stored, err := a.Records([]content.Digest{family}, math.MaxUint64)
-		a.check(err)
-		recent = stored[0]
-	}
-	if !slices.Contains(recent, entry.Observed) {
-		a.batch.Set(familyKey(nil, &family, entry.Index), appendRef(nil, entry.Observed))
-		recent = slices.Insert(recent[:min(len(recent), RecentRecords-1)], 0, entry.Observed)
-	}
-	a.recent[family] = recent
+	a.addRow(family, indexRow{entry.Index, entry.Observed})
 
 	key := step.MatchKey(family, entry.Observed.Digest, fingerprint)
 	first := a.filedUnder(key)

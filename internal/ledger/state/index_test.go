@@ -72,11 +72,40 @@ func TestRecordComesBackAmongThousands(t *testing.T) {
 		turns = append(turns, turn{observed(i, "x", i%records), Recorded})
 	}
 	want := []int{0}
-	for len(want) < RecentRecords {
+	for len(want) <= records {
 		want = append(want, records-len(want))
 	}
 	play(t, turns, func(t *testing.T, s *State, outcomes []Outcome) {
 		wantRecords(t, s, math.MaxUint64, want...)
 		wantMatch(t, s, 0, outcomes[0].Entry.ID)
+	})
+}
+
+func TestRecordsMoveToGroupsAlikeInAnyBatches(t *testing.T) {
+	group := content.Sum([]byte("group"))
+	move := func(index uint64, record int, probe string) *wire.Fact {
+		one := &wire.RecordMove{Family: family[:], Index: index, Record: wire.FromRef(recordRef(record)), Group: group[:], Divided: family[:], Probe: []byte(probe)}
+		return &wire.Fact{Kind: &wire.Fact_RecordsMoved{RecordsMoved: &wire.RecordsMoved{Moves: []*wire.RecordMove{one}}}}
+	}
+	play(t, []turn{
+		{observed(1, "x", 1), Recorded},
+		{observed(2, "x", 2), Recorded},
+		{observed(3, "x", 3), Recorded},
+		{move(3, 3, "probe"), Recorded},
+		{move(2, 2, ""), Recorded},
+		{move(3, 3, "probe"), Recorded},
+		{observed(4, "x", 2), Recorded}, // which the family no longer lists
+	}, func(t *testing.T, s *State, outcomes []Outcome) {
+		wantRecords(t, s, math.MaxUint64, 2, 1)
+		wantRecords(t, s, 6, 1)
+		wantMatch(t, s, 3, outcomes[2].Entry.ID)
+		records, err := s.Records([]content.Digest{group}, math.MaxUint64)
+		if must(t, err); !slices.Equal(records[0], []content.Ref{recordRef(3), recordRef(2)}) {
+			t.Errorf("the group has %v", records[0])
+		}
+		probes, err := s.Probes([]content.Digest{group, family})
+		if must(t, err); fmt.Sprintf("%s", probes) != "[[] [probe]]" {
+			t.Errorf("the probes are %s", probes)
+		}
 	})
 }

@@ -18,9 +18,9 @@ type application struct {
 	batch      disk.Batch
 	trace      map[step.ID]*step.Entry // for every step that the facts name
 	recorded   []*step.Entry
-	conflicts  map[string]bool                  // by key
-	recent     map[content.Digest][]content.Ref // the records of each family that the facts name
-	matched    map[content.Digest]*step.Entry   // what they have filed, by key
+	conflicts  map[string]bool                // by key
+	lists      map[content.Digest][]indexRow  // of each family and group that the facts name
+	matched    map[content.Digest]*step.Entry // what they have filed, by key
 	finished   []string
 	key, value []byte
 	err        error // the first
@@ -44,6 +44,7 @@ func (s *State) applyAll(index uint64, facts []*wire.Fact, fit bool) ([]Outcome,
 		return nil, err
 	}
 	a := application{State: s, batch: batch, trace: trace, conflicts: map[string]bool{}}
+	a.lists, a.matched = map[content.Digest][]indexRow{}, map[content.Digest]*step.Entry{}
 	outcomes := make([]Outcome, len(facts))
 	for i, fact := range facts {
 		s.facts++
@@ -101,6 +102,8 @@ func (a *application) apply(fact *wire.Fact) Outcome {
 		return a.list(kind.BuildListed)
 	case *wire.Fact_StepSucceeded:
 		return a.succeed(kind.StepSucceeded)
+	case *wire.Fact_RecordsMoved:
+		return a.moveRecords(kind.RecordsMoved)
 	case *wire.Fact_Quarantined:
 		return a.addRule(kind.Quarantined)
 	case *wire.Fact_EntriesLapsed:
