@@ -43,4 +43,5 @@ issues:
   max-same-issues: 0
 
 run:
+  go: "1.26" # the language, which is older than the toolchain
   allow-parallel-runners: true

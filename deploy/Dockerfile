@@ -2,7 +2,7 @@
 # Steps see a builder's /usr, so for builders set BASE to an image with your compilers.
 ARG BASE=debian:stable-slim
 
-FROM golang:1.26 AS build
+FROM golang:1.27 AS build
 WORKDIR /src
 COPY . .
 RUN CGO_ENABLED=0 go build -trimpath -o /quarry ./cmd/quarry

@@ -629,3 +629,5 @@ Those that are still open are the [known issues](../../docs/known-issues.md). De
 | [Go failed under `gocacheprog` without `HOME`](go-without-a-home.md) | it needed the user's cache directory |
 | [Schedulers and cache nodes were ready while they refused every connection](ready-without-descriptors.md) | only the gateway had the check |
 | [Three tests of stalls failed on a busy machine](tests-of-stalls-under-load.md) | the tests were wrong |
+| [A hit reports an object that has rotted in the bucket](rot-in-a-bucket.md) | no fix is possible |
+| [Nodes and clients of the last release keep its bugs](last-releases-bugs.md) | no fix is possible |

@@ -2,6 +2,7 @@
 package release_test
 
 import (
+	"debug/buildinfo"
 	"debug/elf"
 	"fmt"
 	"os/exec"
@@ -43,6 +44,9 @@ func TestArchiveIsReproducibleAndRunsABuild(t *testing.T) {
 	if slices.ContainsFunc(program.Progs, func(p *elf.Prog) bool { return p.Type == elf.PT_INTERP }) {
 		t.Error("the program is not static")
 	}
+	info, err := buildinfo.ReadFile(w.Path("prefix/bin/quarry"))
+	harness.Check(t, err)
+	w.Shell(fmt.Sprintf("grep -x 'toolchain %s' '%s'", info.GoVersion, harness.SourcePath(t, "go.mod")))
 	if says := w.Shell("prefix/bin/quarry --version"); !strings.Contains(says, version.Release) || !strings.Contains(says, "(protocol ") {
 		t.Errorf("--version says %q", says)
 	}

@@ -2,13 +2,16 @@
 # Usage: tools/release/build.sh DIR
 #
 # Writes DIR/quarry-VERSION-linux-ARCH.tar.gz and its .sha256, and prints the archive's path. The archive is
-# laid out like /usr/local. Its bytes depend only on the commit, GOARCH, and the versions of Go, GNU tar and gzip.
+# laid out like /usr/local. Its bytes depend only on the commit, GOARCH, and the versions of GNU tar and gzip.
 set -eu
 [ $# = 1 ] || { echo "usage: $0 DIR" >&2; exit 2; }
 mkdir -p "$1"
 out=$(cd "$1" && pwd)
 cd "$(dirname "$0")/../.."
 export LC_ALL=C CGO_ENABLED=0 GOOS=linux GOFLAGS=-trimpath GOWORK=off GOAMD64=v1 GOARM64=v8.0
+# An installed Go may be set to pass over the toolchain of go.mod, which has the security fixes.
+GOTOOLCHAIN=$(sed -n 's/^toolchain //p' go.mod)
+export GOTOOLCHAIN
 
 stage=$(mktemp -d)
 trap 'rm -rf "$stage"' EXIT

@@ -1,0 +1,20 @@
+package upgrade_test
+
+import (
+	"testing"
+
+	"github.com/quarrylabs/quarry/internal/testkit"
+	"github.com/quarrylabs/quarry/test/harness"
+)
+
+func TestAnUpgradedClusterMendsTheBugsOfTheLastReleasesClient(t *testing.T) {
+	testkit.KnownLimit(t, "last-releases-bugs", "the ignored file was uploaded")
+	t.Parallel()
+	w := harness.Up(t, "--schedulers=1", "--caches=1", "--builders=0").Workspace(t)
+	testkit.GitScriptIn(t, w.Path("."), "git init -q src; echo .env >src/.gitignore; echo secret >src/.env")
+	w.Program = harness.ProgramAt(t, harness.LastRelease)
+	w.Quarry("put", "src").Expect(t, 0)
+	if w.Quarry("cat", harness.Digest("secret\n")).Code == 0 {
+		t.Error("the ignored file was uploaded")
+	}
+}
