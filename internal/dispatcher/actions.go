@@ -53,6 +53,10 @@ func (bd *board) redirect(b *build, t *task, to *pool) {
 }
 
 // WithdrawActions gives some of an invocation's wants an empty answer, and stops those that no other needs.
-func (bd *board) WithdrawActions(id string, unwanted map[step.ID]bool) {
+func (bd *board) WithdrawActions(id string, actions []step.ID) {
+	unwanted := map[step.ID]bool{}
+	for _, action := range actions {
+		unwanted[action] = true
+	}
 	bd.withdraw(bd.builds[id], func(t *task) bool { return t.state != ended && unwanted[t.id] }, nil)
 }

@@ -119,7 +119,7 @@ func (as *assigner) serve(t *task, s *share, u urgency, b *builder) {
 
 func (as *assigner) lease(t *task, share *share, b *builder, short bool) *wire.Lease {
 	a := &attempt{
-		name: leaseName{as.config.Term, as.nextSerial()}, key: t.taskKey, families: t.spec.Families,
+		name: leaseName{as.config.Epoch.Term, as.nextSerial()}, key: t.taskKey, families: t.spec.Families,
 		builder: b, started: as.now, onSuspect: b.Suspect(), short: short, failedRuns: t.failed, cohort: t.cohort,
 		saturated: b.Saturated, owner: share.Build.build,
 	}

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/quarrylabs/quarry/internal/cell/message"
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/dispatcher/fleet"
 	"github.com/quarrylabs/quarry/internal/dispatcher/placement"
@@ -29,6 +30,11 @@ type leaseName struct{ term, serial uint64 }
 func toLeaseName(name *wire.LeaseName) leaseName { return leaseName{name.GetTerm(), name.GetSerial()} }
 
 func (n leaseName) wire() *wire.LeaseName { return &wire.LeaseName{Term: n.term, Serial: n.serial} }
+
+// gave reports whether a lease is of this epoch.
+func (tm *term) gave(name leaseName) bool {
+	return message.EpochOf(name.term, name.serial) == tm.config.Epoch
+}
 
 // An attempt lasts from a lease to the acknowledgement of its report.
 type attempt struct {
@@ -139,7 +145,7 @@ func (tm *term) abort(a *attempt) {
 
 // hasArrived reports whether the builder has said that it has the lease.
 func (tm *term) hasArrived(a *attempt) bool {
-	return a.name.term != tm.config.Term || a.name.serial <= a.builder.Work.received
+	return !tm.gave(a.name) || a.name.serial <= a.builder.Work.received
 }
 
 // lose gives up on an attempt. A builder that has died may have had no time to say that the lease arrived.

@@ -3,6 +3,7 @@ package dispatcher
 import (
 	"time"
 
+	"github.com/quarrylabs/quarry/internal/cell/message"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
@@ -42,33 +43,23 @@ func timeFor(p *pool, slots int, now time.Duration) time.Duration {
 	return min(now-p.Work.line.since, rateSeconds*time.Second) * time.Duration(slots) / time.Duration(ended)
 }
 
-// A Backlog describes the steps that wait for slots. Its estimates are 0 while next to no step ends.
-type Backlog struct {
-	Steps   int           // in all pools
-	Turn    time.Duration // until a newcomer gets a slot, in the largest pool
-	PerTurn time.Duration // for each user that it waits for
-
-	// Of the pool in which a user has most builds waiting:
-	Builds   int           // of that user, with steps in line
-	Standing time.Duration // since the line was last empty
-	Drain    time.Duration // how long all of it will take
-}
-
-// Backlog returns the pressure that a build of a user adds to. Those of lower priorities are not in its way.
-func (in *inspector) Backlog(user string, priority wire.Priority) Backlog {
-	backlog := Backlog{Steps: in.waiting}
-	var largest *pool
+// Lines describes the steps that wait for slots.
+func (in *inspector) Lines() message.Queues {
+	queues := message.Queues{Steps: in.waiting}
 	for _, p := range in.Fleet.Staffed {
-		if largest == nil || p.Slots > largest.Slots {
-			largest = p
+		line := message.Line{Slots: p.Slots}
+		if p.Work.queued > 0 {
+			line.Standing = in.now - p.Work.line.since
+			line.Drain, line.PerTurn = timeFor(p, p.Work.queued, in.now), timeFor(p, 1, in.now)
+			for priority := wire.Batch; priority <= wire.Urgent; priority++ {
+				line.Turns[priority-wire.Batch] = timeFor(p, p.Work.queue.Unserved(priority), in.now)
+			}
+			for user := range p.Work.queue.Waiting() {
+				waiting := message.Waiting{User: user.Name, Priority: user.Priority, Builds: user.BuildsWaiting()}
+				line.Waiting = append(line.Waiting, waiting)
+			}
 		}
-		if builds := p.Work.queue.BuildsWaiting(user, priority); p.Work.queued > 0 && builds > backlog.Builds {
-			backlog.Builds, backlog.Standing, backlog.Drain = builds, in.now-p.Work.line.since, timeFor(p, p.Work.queued, in.now)
-		}
+		queues.Lines = append(queues.Lines, line)
 	}
-	if largest != nil && largest.Work.queued > 0 {
-		backlog.Turn = timeFor(largest, largest.Work.queue.Unserved(priority), in.now)
-		backlog.PerTurn = timeFor(largest, 1, in.now)
-	}
-	return backlog
+	return queues
 }

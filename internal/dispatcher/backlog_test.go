@@ -16,14 +16,14 @@ func TestBacklogGoesByTheStepsThatEnd(t *testing.T) {
 		f.submit(name, name, wants(name)...)
 	}
 	f.pass(time.Minute)
-	if backlog := f.Backlog("1", wire.Normal); backlog.Steps != 99 || backlog.Turn != 0 || backlog.Drain != 0 {
+	if backlog := f.Lines().Backlog("1", wire.Normal); backlog.Steps != 99 || backlog.Turn != 0 || backlog.Drain != 0 {
 		t.Fatalf("while no step ends: %+v", backlog)
 	}
 	for range 19 {
 		f.pass(time.Second)
 		f.succeed(b)
 	}
-	if turn := f.Backlog("newcomer", wire.Normal).Turn; turn != 80*time.Second {
+	if turn := f.Lines().Backlog("newcomer", wire.Normal).Turn; turn != 80*time.Second {
 		t.Fatalf("behind 80 users, at a step a second: %v", turn)
 	}
 }

@@ -73,8 +73,8 @@ func (d *Dispatcher) receive(connection fleet.Connection, message *wire.BuilderM
 	if b == nil {
 		return
 	}
-	if name := message.GetReceived(); name.GetTerm() == d.config.Term {
-		b.Work.received = name.GetSerial()
+	if name := toLeaseName(message.GetReceived()); d.gave(name) {
+		b.Work.received = name.serial
 	}
 	for _, lease := range repeated {
 		if a := b.Work.attempts[toLeaseName(lease.GetName())]; a != nil {

@@ -1,6 +1,8 @@
 // Package dispatcher runs each wanted step once for all builds. It lives for one
-// term of one leader, and has no I/O, clock or goroutine: events go in through
+// epoch of one cell, and has no I/O, clock or goroutine: events go in through
 // its methods, and Flush gives what should be done about them.
+//
+// A new leader begins a new epoch, so "an earlier leader" in this package also stands for any earlier epoch.
 //
 // Invariants:
 //   - A task that some build waits for is queued, or parked until a builder can
@@ -18,6 +20,7 @@ import (
 	"maps"
 	"time"
 
+	"github.com/quarrylabs/quarry/internal/cell/message"
 	"github.com/quarrylabs/quarry/internal/dispatcher/fleet"
 	"github.com/quarrylabs/quarry/internal/dispatcher/likes"
 	"github.com/quarrylabs/quarry/internal/dispatcher/placement"
@@ -25,9 +28,9 @@ import (
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
-// Config is what a new leader knows.
+// Config is what a new epoch knows.
 type Config struct {
-	Term           uint64
+	Epoch          message.Epoch
 	LeaseKey       []byte // shared by the schedulers
 	Images         []*wire.PlatformImage
 	NoBuilderAfter time.Duration // 0 for the default
@@ -45,15 +48,9 @@ type Config struct {
 type Effects struct {
 	Messages   []fleet.Message
 	Facts      []*wire.Fact // to propose, in order
-	Deliveries []Delivery
+	Deliveries []message.Delivery
 	HangUp     []fleet.Connection
 	Leased     []*step.Run // to stamp with the time
-}
-
-// A Delivery goes to a build's evaluator.
-type Delivery struct {
-	Build   string
-	Answers []*step.Answer // shared between builds
 }
 
 // A Dispatcher is not safe for concurrent use. It hands each event to its parts, each of
@@ -73,11 +70,12 @@ type Dispatcher struct {
 	*speculator
 }
 
-// New returns the dispatcher of a term that has just begun.
+// New returns the dispatcher of an epoch that has just begun.
 func New(config Config) *Dispatcher {
 	config.NoBuilderAfter = cmp.Or(config.NoBuilderAfter, NoBuilderAfter)
 	bd := &board{
-		term: term{config: config}, bySpec: map[*step.Task]*task{}, counts: inheritCounts(config.Stops),
+		term:   term{config: config, serial: config.Epoch.FirstSerial()},
+		bySpec: map[*step.Task]*task{}, counts: inheritCounts(config.Stops),
 		tasks: taskTable{others: map[taskKey]*task{}}, builds: map[string]*build{},
 	}
 	bd.takeover.earlier, bd.takeover.failures = maps.Clone(bd.counts.of), map[taskKey]lateFailure{}
@@ -132,7 +130,7 @@ func (d *Dispatcher) Flush() Effects {
 	d.effects.Messages, d.effects.HangUp = d.Fleet.Flush()
 	for _, b := range d.toAnswer {
 		if !b.dropped {
-			d.effects.Deliveries = append(d.effects.Deliveries, Delivery{b.id, b.answers})
+			d.effects.Deliveries = append(d.effects.Deliveries, message.Delivery{Build: b.id, Answers: b.answers})
 		}
 		b.answers = nil
 	}

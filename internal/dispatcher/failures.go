@@ -30,7 +30,7 @@ func (bd *board) fail(t *task, a *attempt, failure *step.Failure) {
 	}
 	t.failed = max(t.failed, a.failedRuns+1) // the last leader may have counted it
 	failure.ID, failure.Builder, failure.FailedRuns = t.id, a.builder.Name, t.failed-1
-	if (bd.takeover.unheard || a.name.term != bd.config.Term) && !t.tentative {
+	if (bd.takeover.unheard || !bd.gave(a.name)) && !t.tentative {
 		bd.takeover.noteFailure(t, failure, bd.now)
 	}
 	again := slices.ContainsFunc(t.waiters, func(w waiter) bool { return !w.build.dropped && t.failed <= w.retries() })
@@ -87,7 +87,7 @@ func (bd *board) answerLate(b *build, want step.Want) bool {
 	key := keyOf(want)
 	late, t := bd.takeover.failures[key], bd.tasks.get(key)
 	isTwin := func(a *attempt) bool {
-		return !a.proposed && a.failedRuns == late.FailedRuns && a.name.term != bd.config.Term
+		return !a.proposed && a.failedRuns == late.FailedRuns && !bd.gave(a.name)
 	}
 	if late.runs <= want.Command.Handling().Retries || t != nil && slices.ContainsFunc(t.attempts, isTwin) {
 		return false

@@ -42,7 +42,6 @@ func BenchmarkAtThePeak(b *testing.B) {
 	})
 	b.Run("build", func(b *testing.B) {
 		for b.Loop() {
-			f.Backlog("u", wire.Normal)
 			f.AddBuild("small", "u", wire.Normal, false)
 			f.Want("small", wants("edit"))
 			message := f.Flush().Messages[0]
@@ -66,6 +65,7 @@ func BenchmarkAtThePeak(b *testing.B) {
 				}
 				began := time.Now()
 				f.Tick(tick)
+				f.Lines()
 				ticks += time.Since(began)
 			}
 		}

@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/quarrylabs/quarry/internal/cell/message"
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/dispatcher"
 	"github.com/quarrylabs/quarry/internal/dispatcher/fleet"
@@ -67,7 +68,7 @@ func (f *farm) elect() {
 		b.connection = 0
 	}
 	f.Dispatcher = dispatcher.New(dispatcher.Config{
-		Term: f.term, LeaseKey: []byte("key"), Recorded: f.recorded, Roster: f.roster,
+		Epoch: message.Epoch{Term: f.term}, LeaseKey: []byte("key"), Recorded: f.recorded, Roster: f.roster,
 		Stops: f.stops, Likes: f.follower, KeepsFailure: func(string, bool) bool { return true },
 	})
 	f.follower = new(likes.Table)

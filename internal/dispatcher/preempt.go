@@ -85,7 +85,7 @@ func (pr *preemptor) victimsOn(b *builder, t *task, surplus int) (victims []*att
 	})
 	for _, a := range slices.Backward(attempts) {
 		// A build that has yet to state its wants may need an adopted step.
-		unclaimed, guessed := pr.takeover.unheard && a.name.term != pr.config.Term, a.task.isGuessed()
+		unclaimed, guessed := pr.takeover.unheard && !pr.gave(a.name), a.task.isGuessed()
 		if !pr.mayStop(a) || !guessed && (!a.listed || unclaimed || a.slots > surplus) {
 			continue
 		}

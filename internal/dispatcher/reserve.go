@@ -128,7 +128,7 @@ func (as *assigner) mayBorrow(t *task, s *share, b *builder) bool {
 func (tm *term) isBlocked(b *builder) bool {
 	r, room := &b.Work.reservation, b.Size()
 	for _, a := range b.Work.attempts {
-		if a.name.term != tm.config.Term || a.name.serial <= r.serial {
+		if !tm.gave(a.name) || a.name.serial <= r.serial {
 			room = room.Minus(a.size())
 		}
 	}

@@ -78,7 +78,7 @@ func (ls *lessor) adopt(b *builder, lease *wire.Lease) *attempt {
 	a.memory = min(max(lease.GetMemory(), 0), step.MaxMemory)
 	b.Work.attempts[a.name] = a
 	// A builder that was given up was paused or cut off, which may be why its step fails.
-	lostHere := a.name.term == ls.config.Term
+	lostHere := ls.gave(a.name)
 	a.doubted = lostHere || !b.Awaited
 
 	t := ls.tasks.get(key)
@@ -133,7 +133,7 @@ func (ls *lessor) Restate(buildID string) { ls.builds[buildID].restating = true 
 
 // keepForUnheard spares an adopted step that has lost its last waiter, if another may yet come.
 func (bd *board) keepForUnheard(t *task) bool {
-	if !bd.takeover.unheard || !slices.ContainsFunc(t.attempts, func(a *attempt) bool { return a.name.term != bd.config.Term }) {
+	if !bd.takeover.unheard || !slices.ContainsFunc(t.attempts, func(a *attempt) bool { return !bd.gave(a.name) }) {
 		return false
 	}
 	bd.takeover.abandoned = append(bd.takeover.abandoned, t)

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/quarrylabs/quarry/internal/cell/message"
 	"github.com/quarrylabs/quarry/internal/step"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
@@ -82,19 +83,10 @@ func (t *task) endRun(b *builder, timing *wire.Timing) {
 	t.run = &run
 }
 
-// A Running step is on a builder.
-type Running struct {
-	ID      step.ID
-	Name    string // in the first build that wanted it
-	Run     step.Run
-	Storing bool
-	Overdue string // the builder of its first run, while that has a backup
-}
-
 // OnBuilders returns the running steps that a build waits for, oldest first.
-func (in *inspector) OnBuilders(buildID string) (steps []Running) {
+func (in *inspector) OnBuilders(buildID string) (steps []message.Running) {
 	for t := range in.runningFor(buildID) {
-		steps = append(steps, Running{ID: t.id, Name: t.spec.Name, Run: *t.run, Storing: t.attempts[0].slots == 0})
+		steps = append(steps, message.Running{ID: t.id, Name: t.spec.Name, Run: *t.run, Storing: t.attempts[0].slots == 0})
 		if t.backedUp && len(t.attempts) > 1 {
 			steps[len(steps)-1].Overdue = t.attempts[0].builder.Name
 		}
@@ -288,6 +280,3 @@ func occupancy(p *pool) string {
 	}
 	return busy + "; " + strings.Join(shares, ", ")
 }
-
-// Inherited says whether an earlier leader accepted the build.
-func (in *inspector) Inherited(buildID string) bool { return in.builds[buildID].inherited }

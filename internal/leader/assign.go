@@ -160,7 +160,7 @@ func (l *Leader) shed(own *Evaluator) {
 
 func (l *Leader) assign(b *Build, e *Evaluator) {
 	if b.assigned {
-		l.Dispatcher.Restate(b.Record.GetId())
+		b.Restate()
 		l.counts.RepeatedEvaluations++
 	}
 	if l.counts.Evaluations++; e.own {
@@ -170,8 +170,8 @@ func (l *Leader) assign(b *Build, e *Evaluator) {
 	b.evaluator, b.assigned, b.starting, e.builds[b.handle()] = e, true, true, b
 	b.Status = shard.Status{Progress: b.Status.Progress}
 	e.starting++
-	if e.assign(b); len(b.failures) > 0 {
-		e.deliver(b, slices.Clone(b.failures))
+	if e.assign(b); len(b.Failures()) > 0 {
+		e.deliver(b, slices.Clone(b.Failures()))
 	}
 }
 

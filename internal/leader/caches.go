@@ -137,8 +137,8 @@ func (c *CacheWatch) isFailing() bool {
 	return c.domains(func(answer *wire.ProbeResponse) bool { return !answer.GetIntact() }) > 1 || !c.Writable()
 }
 
-// inDoubt reports whether several nodes are dead, and the others can prove no blob missing.
-func (c *CacheWatch) inDoubt() bool {
+// InDoubt reports whether several nodes are dead, and the others can prove no blob missing.
+func (c *CacheWatch) InDoubt() bool {
 	if c.Dead() < 2 {
 		return false
 	}

@@ -2,8 +2,6 @@ package leader
 
 // Counts are amounts of the work that fills a leader's loop.
 type Counts struct {
-	Wants, Hints, Answers int // a step counts once for each build
-	Leases, Prefetches    int
 	// Evaluations are those that it ordered. Own ones went to its own scheduler,
 	// and Repeated ones were of a build that it had assigned before.
 	Evaluations, OwnEvaluations, RepeatedEvaluations int

@@ -166,8 +166,9 @@ func (l *Leader) Report(e *Evaluator, stream EvaluatorStream, report *shard.Repo
 		e.taken += len(report.Updates[i].Wants)
 	}
 	if e.taken >= shard.WantsPerReport {
-		e.outbox().Taken += e.taken
+		c, taken := e.connection, e.taken
 		e.taken = 0
+		l.Owner.WhenTaken(func() { c.outbox().Taken += taken })
 	}
 }
 
@@ -235,7 +236,7 @@ func (l *Leader) checkEvaluators() {
 func (e *Evaluator) patience() time.Duration {
 	wants := 0
 	for _, b := range e.builds {
-		wants += b.recorded
+		wants += b.Wants()
 	}
 	return maxTrouble<<e.relapses + (time.Duration(wants) * troublePerWant).Truncate(TickInterval)
 }
@@ -264,7 +265,7 @@ func (c *connection) outbox() *shard.Orders {
 // assign names the steps that have failed, since the evaluator may come to them before it reads their failures.
 func (c *connection) assign(b *Build) {
 	var told []*wire.Failure
-	for _, answer := range b.failures {
+	for _, answer := range b.Failures() {
 		told = append(told, &wire.Failure{Id: answer.ID[:]})
 	}
 	c.outbox().Assigned = append(c.outbox().Assigned, state.WithTold(b.Record, told))

@@ -10,9 +10,8 @@ import (
 // A build goes by the step.Floor from before its acceptance, or its last lapse. One that has an outdated image, and is
 // older than the floor, is therefore given a lapse of no entry.
 
-// heedFloor applies the ledger's floor to the fleet, and to every unfinished build.
+// heedFloor applies the ledger's floor to every unfinished build.
 func (l *Leader) heedFloor() {
-	l.Dispatcher.Fleet.SetFloor(l.config.Ledger.Floor())
 	for _, id := range slices.Sorted(maps.Keys(l.builds)) {
 		for _, image := range l.builds[id].Record.GetImages() {
 			l.liftToFloor(l.builds[id], image)

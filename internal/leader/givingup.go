@@ -24,7 +24,7 @@ type gaveUp struct {
 // scheduler if there is one, unless the leader sees for itself that the cache is at fault. A scheduler without a vote
 // is no part of a majority, so its tries count only from the second, when no other was left to try.
 func (l *Leader) acceptGivingUp(b *Build) bool {
-	if b.inherited && l.now < youngTerm {
+	if b.Inherited && l.now < youngTerm {
 		return false
 	}
 	if own := l.evaluator(l.config.Name); l.config.Caches.isFailing() && own != nil && own.serves() && !l.isBlind(own) {

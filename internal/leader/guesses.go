@@ -3,15 +3,15 @@ package leader
 import (
 	"slices"
 
-	"github.com/quarrylabs/quarry/internal/dispatcher"
 	"github.com/quarrylabs/quarry/internal/leader/shard"
+	"github.com/quarrylabs/quarry/internal/owner"
 	"github.com/quarrylabs/quarry/internal/step"
 )
 
 // A guess is a shard's at what one of a build's generators will write. It lasts while that shard has the build.
 type guess struct {
 	handle shard.Handle
-	*dispatcher.Guess
+	*owner.Guess
 }
 
 // updateGuess takes an update that is for no build of the evaluator's.
@@ -24,7 +24,7 @@ func (l *Leader) updateGuess(e *Evaluator, update *shard.Update) {
 	at := slices.IndexFunc(b.guesses, func(g guess) bool { return g.handle == update.Build })
 	if at < 0 {
 		c, handle := e.connection, update.Build
-		g := l.Dispatcher.NewGuess(b.User(), func(answers []*step.Answer) {
+		g := l.Owner.NewGuess(b.User(), func(answers []*step.Answer) {
 			c.outbox().Deliveries = append(c.outbox().Deliveries, shard.Delivery{Build: handle, Answers: answers})
 		})
 		at, b.guesses = len(b.guesses), append(b.guesses, guess{handle, g})

@@ -7,19 +7,22 @@ import (
 	"testing"
 	"time"
 
+	"github.com/quarrylabs/quarry/internal/cell"
+	"github.com/quarrylabs/quarry/internal/cell/message"
 	"github.com/quarrylabs/quarry/internal/leader"
 	"github.com/quarrylabs/quarry/internal/leader/admission"
 	"github.com/quarrylabs/quarry/internal/leader/shard"
 	"github.com/quarrylabs/quarry/internal/ledger/state"
 	"github.com/quarrylabs/quarry/internal/ledger/state/statetest"
 	"github.com/quarrylabs/quarry/internal/membership/cluster"
+	"github.com/quarrylabs/quarry/internal/owner"
 	"github.com/quarrylabs/quarry/internal/step"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
 const processors = 8
 
-// A term hosts a Leader. Its ledger commits at once, and its barriers pass when the test says so.
+// A term hosts a Leader and its cell. Its ledger commits at once, and its barriers pass when the test says so.
 type term struct {
 	*leader.Leader
 	t        *testing.T
@@ -31,6 +34,8 @@ type term struct {
 	members  cluster.Members
 	caches   *leader.CacheWatch
 	elapsed  time.Duration
+	cell     *cell.Cell
+	inFlight []func() // messages between the cell and the leader
 }
 
 func newTerm(t *testing.T, ledger *state.State) *term {
@@ -41,6 +46,7 @@ func newTerm(t *testing.T, ledger *state.State) *term {
 		Caches: h.caches,
 	}, h)
 	h.Resume()
+	h.Appoint(h.startCell)
 	return h
 }
 
@@ -63,12 +69,54 @@ func (h *term) pass(assurance leader.Assurance) {
 	}
 }
 
+type stream[M any] struct {
+	term    *term
+	deliver func(M)
+}
+
+func (s *stream[M]) Send(message M) {
+	s.term.inFlight = append(s.term.inFlight, func() { s.deliver(message) })
+}
+
+func (h *term) startCell(appointment leader.Appointment) (leader.CellStream, owner.Stream) {
+	epoch := appointment.Epoch
+	config := cell.Config{Epoch: epoch, Ledger: h.ledger, Caches: h.caches, Now: h.Now}
+	c := cell.New(config, &stream[*message.Report]{h, func(report *message.Report) {
+		h.Record(epoch, report.Facts)
+		h.HearCell(epoch, report)
+	}})
+	requests := &stream[*message.Requests]{term: h}
+	answers := &stream[*message.Answers]{h, func(answers *message.Answers) { h.Owner.Hear(requests, answers) }}
+	requests.deliver = c.ConnectOwner(answers).Hear
+	h.cell = c
+	return &stream[*message.Orders]{h, c.HearLeader}, requests
+}
+
+// settle goes on until no message and no fact is on its way.
 func (h *term) settle() {
-	for h.Flush(); len(h.proposed) > 0; h.Flush() {
-		facts := h.proposed
-		h.proposed = nil
-		h.Applied(statetest.Apply(h.t, h.ledger, 1, facts...))
+	for more := true; more; {
+		h.Flush()
+		more = h.cell.Flush() || len(h.inFlight)+len(h.proposed) > 0
+		messages := h.inFlight
+		h.inFlight = nil
+		for _, deliver := range messages {
+			deliver()
+		}
+		if facts := h.proposed; len(facts) > 0 {
+			h.proposed = nil
+			outcomes := statetest.Apply(h.t, h.ledger, 1, facts...)
+			h.cell.Applied(outcomes)
+			h.Applied(outcomes)
+		}
 	}
+}
+
+func (h *term) connectBuilder(name string, builder cell.BuilderStream, hello *wire.BuilderMessage) cell.Connection {
+	connection, err := h.cell.ConnectBuilder(name, "", builder, hello)
+	if err != nil {
+		h.t.Fatal(err)
+	}
+	return connection
 }
 
 // wait lets time pass, in which every peer reports at each tick.
@@ -79,6 +127,7 @@ func (h *term) wait(duration time.Duration) {
 		}
 		h.elapsed += leader.TickInterval
 		h.Tick()
+		h.cell.Tick()
 		h.settle()
 	}
 }

@@ -34,7 +34,7 @@ func TestAWantThatWasHeldBackIsAnsweredWithAnEntryThatHasLeftTheMemory(t *testin
 		}
 		own.tell(b, shard.Update{Wants: []step.Want{want}})
 		if got := own.orders[len(own.orders)-1].Deliveries; len(got) != 1 || got[0].Answers[0].Entry == nil {
-			t.Errorf("the recorded step got %+v, and %d steps wait", got, h.Dispatcher.Queues().GetWaiting())
+			t.Errorf("the recorded step got %+v", got)
 		}
 	}
 }

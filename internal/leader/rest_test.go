@@ -43,7 +43,7 @@ func TestASuccessorThatLacksRoomDoesNotKeepASupersededStepRunning(t *testing.T) 
 	h, builder, image := newTerm(t, statetest.New(t)), new(abortCounter), step.StampImage(content.Digest{})
 	own := h.connect("own")
 	alive := &wire.BuilderMessage{State: &wire.BuilderState{Platform: step.DefaultPlatform, Image: image[:], Slots: 1}}
-	connection := h.ConnectBuilder("b", builder, alive)
+	connection := h.connectBuilder("b", builder, alive)
 	submit := func(id string, update shard.Update) {
 		accepted := acceptance(id)
 		accepted.Request.Supersede = []byte("group")
@@ -59,7 +59,7 @@ func TestASuccessorThatLacksRoomDoesNotKeepASupersededStepRunning(t *testing.T) 
 		if second == 5 && builder.aborts > 0 {
 			t.Fatal("the successor had no time to want the step")
 		}
-		h.Dispatcher.Receive(connection, alive)
+		h.cell.HearBuilder(connection, alive)
 		h.wait(time.Second)
 	}
 	if builder.aborts == 0 {

@@ -38,7 +38,7 @@ func (l *Leader) admitSettled() {
 	if len(l.unsettled) == 0 {
 		return
 	}
-	settled := l.Dispatcher.Fleet.ImagesSettled()
+	settled := l.ImagesSettled()
 	for ; len(l.unsettled) > 0 && (settled || l.now-l.unsettled[0].arrived >= imageWait); l.unsettled = l.unsettled[1:] {
 		l.admit(l.unsettled[0])
 	}
@@ -51,7 +51,7 @@ func (l *Leader) admit(s *submission) {
 		return
 	}
 	if s.accepted.GetRequest().GetCanary() {
-		s.accepted.Images = l.Dispatcher.Fleet.CanaryImages()
+		s.accepted.Images = l.cell.summary.CanaryImages
 	}
 	if !known {
 		applicant := admission.Applicant{

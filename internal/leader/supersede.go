@@ -18,7 +18,6 @@ func (l *Leader) supersede(b *Build) {
 		earlier, later = later, earlier
 	}
 	if l.latest[b.group()] = later; earlier != nil {
-		l.Dispatcher.Bequeath(earlier.Record.GetId(), later.Record.GetId())
 		l.fail(earlier, step.Fail(step.Cancelled, "superseded by build %s", later.Record.GetId()))
 	}
 }

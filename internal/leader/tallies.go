@@ -14,14 +14,19 @@ func (l *Leader) RecordTallies(receipts []*wire.Receipt, done func()) {
 		done()
 		return
 	}
+	l.await(fact, done)
+}
+
+// await proposes a fact that has no kind, and calls done once it is applied, and so all that was proposed before it.
+func (l *Leader) await(fact *wire.Fact, done func()) {
 	l.serial++
-	fact.Proposal, l.tallying[l.serial] = l.serial, done
+	fact.Proposal, l.awaiting[l.serial] = l.serial, done
 	l.host.Propose(fact)
 }
 
-func (l *Leader) tallied(fact *wire.Fact) {
-	if done := l.tallying[fact.GetProposal()]; done != nil {
-		delete(l.tallying, fact.GetProposal())
+func (l *Leader) passed(fact *wire.Fact) {
+	if done := l.awaiting[fact.GetProposal()]; done != nil {
+		delete(l.awaiting, fact.GetProposal())
 		done()
 	}
 }

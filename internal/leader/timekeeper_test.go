@@ -37,7 +37,7 @@ func TestRotGoesByTheStopwatchThroughAChangeOfLeader(t *testing.T) {
 	h.elapsed = elapsed
 	h.wait(30 * time.Second)
 	rot := &wire.Rot{Key: "k", Age: (2 * time.Minute).Microseconds()}
-	h.ConnectBuilder("b", deafBuilder{}, &wire.BuilderMessage{State: &wire.BuilderState{Slots: 1}, Rot: rot})
+	h.connectBuilder("b", deafBuilder{}, &wire.BuilderMessage{State: &wire.BuilderState{Slots: 1}, Rot: rot})
 	h.settle()
 
 	entries, err := h.ledger.Lookup([]step.ID{ledgertest.Step(0), ledgertest.Step(1)})

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/quarrylabs/quarry/internal/dispatcher"
+	"github.com/quarrylabs/quarry/internal/cell/message"
 	"github.com/quarrylabs/quarry/internal/leader/shard"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
@@ -25,22 +25,24 @@ var activities = map[shard.Activity][2]string{
 	shard.PausedForCache:    {wire.WaitCache, "a cache node has restarted or lost content, and %s pauses before it tries again"},
 }
 
-// Progress returns how far a build has come.
-func (l *Leader) Progress(b *Build) *wire.Progress {
-	progress, running := b.Status.Progress.Wire(), l.Dispatcher.Running(b.Record.GetId())
+// Progress returns how far a build has come, given the cells' Counts.
+func (b *Build) Progress(counts message.BuildReply) *wire.Progress {
+	progress := b.Status.Progress.Wire()
 	left := max(progress.GetTotal()-progress.GetRan()-progress.GetCached(), 0)
-	storing := l.Dispatcher.Storing(b.Record.GetId())
-	progress.Running = max(min(int64(running-storing), left), 0)
-	progress.Storing = min(int64(storing), left-progress.GetRunning())
+	progress.Running = max(min(int64(counts.Running-counts.Storing), left), 0)
+	progress.Storing = min(int64(counts.Storing), left-progress.GetRunning())
 	return progress
 }
 
-// Waits says what a build waits for.
-func (l *Leader) Waits(b *Build) *wire.BuildWaits {
-	id := b.Record.GetId()
-	running := l.Dispatcher.OnBuilders(id)
+// Waits replies with what a build waits for.
+func (l *Leader) Waits(b *Build, reply func(*wire.BuildWaits)) {
+	b.Ask(message.Obstacles, func(inCells message.BuildReply) { reply(l.waits(b, inCells)) })
+}
+
+func (l *Leader) waits(b *Build, inCells message.BuildReply) *wire.BuildWaits {
+	running := inCells.Steps
 	answer := &wire.BuildWaits{Build: b.Record.Summary(), OnBuilders: int64(len(running)), InLine: int64(max(b.Status.Progress.Wanted-len(running), 0))}
-	answer.Build.Progress = l.Progress(b)
+	answer.Build.Progress = b.Progress(inCells)
 	if !l.config.Caches.Writable() {
 		answer.Waits = append(answer.Waits, &wire.Wait{Reason: wire.WaitCache, Message: []byte("too few cache nodes take writes; 'quarry status' shows which")})
 	}
@@ -49,7 +51,7 @@ func (l *Leader) Waits(b *Build) *wire.BuildWaits {
 	} else if b.Status.Activity != shard.Resting || b.evaluator == nil {
 		answer.Waits = append(answer.Waits, b.wait(b.Status.Activity))
 	}
-	answer.Waits = append(answer.Waits, l.Dispatcher.Obstacles(id)...)
+	answer.Waits = append(answer.Waits, inCells.Obstacles...)
 	for _, step := range running[:min(len(running), runningShown)] {
 		answer.Waits = append(answer.Waits, stepWait(step, l.host.Now()))
 	}
@@ -67,7 +69,7 @@ func (b *Build) wait(activity shard.Activity) *wire.Wait {
 	return &wire.Wait{Reason: text[0], Message: fmt.Appendf(nil, text[1], b.evaluator.name)}
 }
 
-func stepWait(step dispatcher.Running, now time.Time) *wire.Wait {
+func stepWait(step message.Running, now time.Time) *wire.Wait {
 	message := "staging or running on " + step.Run.Builder
 	if step.Storing {
 		message = "storing its outputs from " + step.Run.Builder

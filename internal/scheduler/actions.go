@@ -8,7 +8,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/quarrylabs/quarry/internal/content"
-	"github.com/quarrylabs/quarry/internal/leader"
+	"github.com/quarrylabs/quarry/internal/owner"
 	"github.com/quarrylabs/quarry/internal/step"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
@@ -69,7 +69,7 @@ func (a actions) RunAction(ctx context.Context, want *wire.ActionWant) (*wire.Ac
 		return nil, status.Error(codes.InvalidArgument, "the command is not an action's")
 	}
 	task.ID = task.ActionID(action.Key) // so not even a gateway can make the entry of a recipe's step
-	call := &leader.ActionCall{
+	call := &owner.ActionCall{
 		User: want.GetUser(), Invocation: wire.ToDigest(want.GetInvocation()).Hex(),
 		Task: task, Resumed: want.GetResumed(), InvocationName: string(want.GetInvocationName()),
 	}
@@ -102,14 +102,14 @@ func mayBeReplay(answer *step.Answer, action *step.Action) bool {
 	return failure != nil && failure.Builder != "" && adopted && failure.Step != action.Asker
 }
 
-func (t *term) runAction(ctx context.Context, call *leader.ActionCall) (*step.Answer, error) {
+func (t *term) runAction(ctx context.Context, call *owner.ActionCall) (*step.Answer, error) {
 	answer, err := await(ctx, t, func(reply func(*step.Answer)) {
-		if call.Reply = reply; !t.leader.WantAction(call) {
+		if call.Reply = reply; !t.leader.Owner.WantAction(call) {
 			reply(nil)
 		}
 	})
 	if err != nil {
-		t.post(func() { t.leader.LeaveAction(call) })
+		t.post(func() { t.leader.Owner.LeaveAction(call) })
 	} else if answer == nil {
 		err = status.Error(codes.ResourceExhausted, "too many actions are waiting: try again later, or lower --jobs")
 	}

@@ -69,19 +69,18 @@ func (t *term) selectBuilds(ctx context.Context, request *wire.BuildsRequest) (b
 }
 
 // addProgress gives unfinished builds their present progress.
-func (t *term) addProgress(ctx context.Context, builds ...*wire.BuildSummary) error {
+func (t *term) addProgress(ctx context.Context, builds ...*wire.BuildSummary) (err error) {
 	unfinished := slices.DeleteFunc(slices.Clone(builds), func(b *wire.BuildSummary) bool { return !isUnfinished(b) })
-	if len(unfinished) == 0 {
-		return nil
+	replies := make([]chan *wire.Progress, len(unfinished))
+	for i, build := range unfinished {
+		id, reply := build.GetId(), make(chan *wire.Progress, 1)
+		t.post(func() { t.progress(id, func(progress *wire.Progress) { reply <- progress }) })
+		replies[i] = reply
 	}
-	progress, err := ask(ctx, t, func() (progress []*wire.Progress) {
-		for _, build := range unfinished {
-			progress = append(progress, t.progress(build.GetId()))
+	for i, build := range unfinished {
+		if build.Progress, err = receive(ctx, replies[i]); err != nil {
+			return err
 		}
-		return progress
-	})
-	for i := range progress {
-		unfinished[i].Progress = progress[i]
 	}
-	return err
+	return nil
 }

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/quarrylabs/quarry/internal/cell/message"
 	"github.com/quarrylabs/quarry/internal/ledger"
 	"github.com/quarrylabs/quarry/internal/membership/cluster"
 	"github.com/quarrylabs/quarry/internal/membership/trust"
@@ -123,32 +124,20 @@ func (t *term) change(ctx context.Context, request *wire.ChangeRequest) (*wire.C
 
 func (t *term) changeBuilder(ctx context.Context, request *wire.ChangeRequest) (*wire.ChangeResponse, error) {
 	name, action := request.GetName(), request.GetAction()
-	response := &wire.ChangeResponse{}
-	refusal, err := ask(ctx, t, func() error {
-		fleet := t.leader.Dispatcher.Fleet
-		if fleet.Named(name) == nil {
-			return nil
-		}
-		response.Role = string(trust.RoleBuilder)
-		switch {
-		case action == wire.ChangeRequest_ACTION_UNDRAIN:
-			fleet.Undrain(name)
-		case fleet.Undecided(name) != "" && !request.GetForce():
-			response.WaitingFor = fleet.Undecided(name)
-		case fleet.IsLast(name) && !request.GetForce():
-			return refusef("%s is the last working builder of its platform, whose builds would fail: start another, or use --force", name)
-		case action == wire.ChangeRequest_ACTION_DRAIN:
-			response.WaitingFor = fleet.Drain(name)
-		default:
-			response.WaitingFor = fleet.Remove(name)
-		}
-		return nil
-	})
+	reply, err := t.askFarm(ctx, message.FarmQuestion{Topic: message.Change, Change: request})
 	if err != nil {
 		return nil, err
 	}
-	if refusal != nil || response.GetWaitingFor() != "" {
-		return response, refusal
+	response := &wire.ChangeResponse{WaitingFor: reply.Change.WaitingFor}
+	if reply.Change.Known {
+		response.Role = string(trust.RoleBuilder)
+	}
+	if reply.Change.Last {
+		return response, refusef(
+			"%s is the last working builder of its platform, whose builds would fail: start another, or use --force", name)
+	}
+	if response.GetWaitingFor() != "" {
+		return response, nil
 	}
 	seen := t.ledger.State().Builder(name)
 	if response.GetRole() == "" && seen == nil {

@@ -2,7 +2,6 @@ package scheduler
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -143,8 +142,7 @@ func (c credentials) Join(ctx context.Context, request *wire.JoinRequest) (*wire
 			return invalid(err)
 		}
 		if grant.Group != "" { // Its token is not spent, so machines that come and go leave nothing in the ledger.
-			refusal, err := ask(ctx, t, func() error { return t.checkName(grant) })
-			return cmp.Or(err, refusal)
+			return t.checkName(ctx, grant)
 		}
 		if err = t.useToken(ctx, token.SerialNumber.Text(16), request.GetKey()); err != nil {
 			return err

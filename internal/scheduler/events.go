@@ -5,7 +5,7 @@ import (
 	"context"
 	"slices"
 
-	"github.com/quarrylabs/quarry/internal/dispatcher"
+	"github.com/quarrylabs/quarry/internal/cell/message"
 	"github.com/quarrylabs/quarry/internal/evaluator/graph"
 	"github.com/quarrylabs/quarry/internal/insight/timeline"
 	"github.com/quarrylabs/quarry/internal/leader"
@@ -41,10 +41,11 @@ func (e *eventStream) send(ctx context.Context) (err error) {
 	if e == nil {
 		return nil
 	}
-	var running []dispatcher.Running
-	if t := e.term; e.request.GetEvents() {
-		running, err = ask(ctx, t, func() []dispatcher.Running { return t.leader.Dispatcher.OnBuilders(e.request.GetId()) })
+	var inCells message.BuildReply
+	if e.request.GetEvents() {
+		inCells, err = e.term.askAbout(ctx, message.BuildQuestion{Build: e.request.GetId(), Topic: message.Steps})
 	}
+	running := inCells.Steps
 	builders := func(yield func(step.ID, string) bool) {
 		for i := 0; i < len(running) && yield(running[i].ID, running[i].Run.Builder); {
 			i++

@@ -104,7 +104,7 @@ func (a actions) Outlook(ctx context.Context, request *wire.OutlookRequest) (*wi
 		if err := t.ledger.Leads(ctx); err != nil {
 			return err
 		}
-		outlook.Settled, err = ask(ctx, t, t.leader.Dispatcher.Fleet.ImagesSettled)
+		outlook.Settled, err = ask(ctx, t, t.leader.ImagesSettled)
 		state := t.ledger.State()
 		outlook.Term, outlook.Images = t.number, state.Images()
 		// The floor is read after the images, since a fall to an outdated one renews it.

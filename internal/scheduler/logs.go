@@ -5,13 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"math/rand/v2"
 	"strings"
 	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/quarrylabs/quarry/internal/cell/message"
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/evaluator/query"
 	"github.com/quarrylabs/quarry/internal/insight/steplog"
@@ -23,27 +23,9 @@ const (
 	logPoll = 100 * time.Millisecond
 	// After a shorter excerpt a follower pauses, so that a step that prints a steady trickle costs little.
 	caughtUpBytes = 64 << 10
-	// excerptWait is how long a builder has to answer before it is asked again.
-	excerptWait = 2 * time.Second
 	// A reader whose step is not running rests this many times as long as evaluating its build took.
 	restPerQuery = 10
 )
-
-// A logQuestion waits for a builder's answer.
-type logQuestion struct {
-	builder string
-	answer  chan *wire.LogExcerpt // has room for it
-}
-
-// hearLogs is for the loop.
-func (t *term) hearLogs(builder string, excerpts []*wire.LogExcerpt) {
-	for _, excerpt := range excerpts {
-		if question := t.logQuestions[excerpt.GetQuestion()]; question.builder == builder {
-			delete(t.logQuestions, excerpt.GetQuestion())
-			question.answer <- excerpt
-		}
-	}
-}
 
 // A logReader pulls a running step's output from its builder, so a builder sends nothing
 // unasked and no more than the reader takes. Once the step has ended it goes on in the stored log.
@@ -148,24 +130,18 @@ func (r *logReader) beginFirstRun(builder string) error {
 
 // relay sends what a running step has printed so far, or as much as is kept of any log.
 func (r *logReader) relay(ctx context.Context, build string, id step.ID) (running bool, err error) {
-	type place struct {
-		builder string
-		lease   *wire.LeaseName
-	}
 	for sent := 0; sent < steplog.MaxBytes; {
-		at, err := ask(ctx, r.term, func() (at place) {
-			at.builder, at.lease = r.leader.Dispatcher.Locate(build, id)
-			return at
-		})
-		if at.lease == nil {
+		at, err := r.askAbout(ctx, message.BuildQuestion{Build: build, Topic: message.Location, Step: id})
+		if at.Lease == nil {
 			return false, err
 		}
-		if err := r.begin(fmt.Sprintf("%s %d.%d", at.builder, at.lease.GetTerm(), at.lease.GetSerial()), at.builder); err != nil {
+		attempt := fmt.Sprintf("%s %d.%d", at.Builder, at.Lease.GetTerm(), at.Lease.GetSerial())
+		if err := r.begin(attempt, at.Builder); err != nil {
 			return true, err
 		}
-		excerpt := r.askBuilder(ctx, at.builder, at.lease)
+		excerpt := r.askBuilder(ctx, at.Builder, at.Lease)
 		if excerpt == nil {
-			return true, r.note(at.builder + " does not answer")
+			return true, r.note(at.Builder + " does not answer")
 		}
 		if !strings.HasPrefix(r.noted, startedAgain) {
 			if err := r.note(""); err != nil {
@@ -190,17 +166,9 @@ func (r *logReader) relay(ctx context.Context, build string, id step.ID) (runnin
 
 // askBuilder returns nil if no answer comes in time.
 func (r *logReader) askBuilder(ctx context.Context, builder string, lease *wire.LeaseName) *wire.LogExcerpt {
-	asked := &wire.LogExcerpt{Question: rand.Uint64(), Lease: lease, Offset: r.offset}
-	question := logQuestion{builder, make(chan *wire.LogExcerpt, 1)}
-	r.post(func() {
-		r.logQuestions[asked.GetQuestion()] = question
-		r.leader.Dispatcher.AskForLog(builder, asked)
-	})
-	defer r.post(func() { delete(r.logQuestions, asked.GetQuestion()) })
-	ctx, cancel := context.WithTimeout(ctx, excerptWait)
-	defer cancel()
-	excerpt, _ := receive(ctx, question.answer) // the caller's next wait meets the end of its own context
-	return excerpt
+	question := message.BuildQuestion{Topic: message.Excerpt, Builder: builder, Lease: lease, Offset: r.offset}
+	reply, _ := r.askAbout(ctx, question) // the caller's next wait meets the end of its own context
+	return reply.Excerpt
 }
 
 func (r *logReader) sendStored(ctx context.Context, record *wire.Build, found *query.Resolved) error {

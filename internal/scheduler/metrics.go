@@ -6,6 +6,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/quarrylabs/quarry/internal/cell"
+	"github.com/quarrylabs/quarry/internal/cell/message"
 	"github.com/quarrylabs/quarry/internal/leader"
 	"github.com/quarrylabs/quarry/internal/ledger"
 	"github.com/quarrylabs/quarry/internal/membership/cluster"
@@ -75,12 +77,15 @@ func (t *tallies) collectors() []prometheus.Collector {
 	}
 }
 
-func (t *tallies) worked(counts leader.Counts) {
+func (t *tallies) cellWorked(counts cell.Counts) {
 	t.wants.Add(float64(counts.Wants))
 	t.hints.Add(float64(counts.Hints))
 	t.answers.Add(float64(counts.Answers))
 	t.leases.Add(float64(counts.Leases))
 	t.prefetches.Add(float64(counts.Prefetches))
+}
+
+func (t *tallies) worked(counts leader.Counts) {
 	t.evaluations.Add(float64(counts.Evaluations))
 	t.ownEvaluations.Add(float64(counts.OwnEvaluations))
 	t.repeatedEvaluations.Add(float64(counts.RepeatedEvaluations))
@@ -98,12 +103,18 @@ func (t *tallies) applied(outcomes []ledger.Outcome) {
 	}
 }
 
-func (t *tallies) ended(result *wire.BuildResult, addedWait time.Duration) {
+func (t *tallies) ended(result *wire.BuildResult) {
 	if failure := result.GetFailure(); failure != nil {
 		t.builds.WithLabelValues(classify(step.FailureName(failure.GetName()))).Inc()
 		return
 	}
 	t.builds.WithLabelValues("succeeded").Inc()
+}
+
+func (t *tallies) waited(result *wire.BuildResult, addedWait time.Duration) {
+	if result.GetFailure() != nil {
+		return
+	}
 	size := "small"
 	if result.GetProgress().GetRan() > smallBuildSteps {
 		size = "large"
@@ -136,7 +147,7 @@ func (s *scheduler) Unready() string {
 	if t, _ := s.standing(); t != nil {
 		ctx, cancel := context.WithTimeout(t.ctx, loopPatience)
 		defer cancel()
-		if _, err := ask(ctx, t, func() bool { return true }); err != nil && t.ctx.Err() == nil {
+		if _, err := t.askAbout(ctx, message.BuildQuestion{Topic: message.Nothing}); err != nil && t.ctx.Err() == nil {
 			return "it leads, and its loop does not answer"
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/quarrylabs/quarry/internal/cell/message"
 	"github.com/quarrylabs/quarry/internal/membership/trust"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
@@ -16,12 +17,17 @@ import (
 // userSearchPatience bounds the search of past builds for a user's name.
 const userSearchPatience = time.Second
 
-// checkName refuses a group's grant if a builder outside the group has its name. It belongs to the loop.
-func (t *term) checkName(grant trust.Grant) error {
-	holder := t.leader.Dispatcher.Fleet.AdmittedAs(grant.Name)
-	if grant.Group == "" || holder == "" || holder == string(grant.Group) {
-		return nil
+// checkName refuses a group's grant if a builder outside the group has its name.
+func (t *term) checkName(ctx context.Context, grant trust.Grant) error {
+	question := message.FarmQuestion{Topic: message.Name, Builder: grant.Name, Group: string(grant.Group)}
+	reply, err := t.askFarm(ctx, question)
+	if reply.NameTaken {
+		return errNameTaken(grant)
 	}
+	return err
+}
+
+func errNameTaken(grant trust.Grant) error {
 	return status.Errorf(codes.PermissionDenied,
 		"%s is a builder outside the group %q: join under another name, or have that builder removed",
 		grant.Name, grant.Group)

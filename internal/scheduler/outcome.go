@@ -3,7 +3,7 @@ package scheduler
 import (
 	"context"
 
-	"github.com/quarrylabs/quarry/internal/dispatcher"
+	"github.com/quarrylabs/quarry/internal/cell/message"
 	"github.com/quarrylabs/quarry/internal/evaluator/query"
 	"github.com/quarrylabs/quarry/internal/insight/timeline"
 	"github.com/quarrylabs/quarry/internal/leader"
@@ -29,13 +29,16 @@ func (t *term) outcomesOf(ctx context.Context, record *wire.Build, active *leade
 	if active != nil {
 		type seen struct {
 			failures []*step.Answer
-			running  []dispatcher.Running
+			running  []message.Running
 		}
-		now, err := ask(ctx, t, func() (now seen) {
-			if now.failures = active.Failures(); check {
-				now.running = t.leader.Dispatcher.OnBuilders(record.GetId())
+		now, err := await(ctx, t, func(reply func(seen)) {
+			if !check {
+				reply(seen{failures: active.Failures()})
+				return
 			}
-			return now
+			active.Ask(message.Steps, func(inCells message.BuildReply) {
+				reply(seen{active.Failures(), inCells.Steps})
+			})
 		})
 		if err != nil {
 			return nil, err

@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/quarrylabs/quarry/internal/cell/message"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
@@ -29,6 +30,12 @@ func (s *scheduler) Snapshot(ctx context.Context, _ *wire.SnapshotRequest) (snap
 	return snapshot, err
 }
 
+// queues returns a snapshot without its status.
+func (t *term) queues(ctx context.Context) (*wire.ClusterSnapshot, error) {
+	reply, err := t.askFarm(ctx, message.FarmQuestion{Topic: message.Snapshot})
+	return reply.Snapshot, err
+}
+
 func (t *term) snapshot(ctx context.Context) (*wire.ClusterSnapshot, error) {
 	cache := t.snapshots
 	if err := cache.turn.Acquire(ctx, 1); err != nil {
@@ -38,7 +45,7 @@ func (t *term) snapshot(ctx context.Context) (*wire.ClusterSnapshot, error) {
 	if time.Since(cache.taken) < snapshotLife {
 		return cache.latest, nil
 	}
-	snapshot, err := ask(ctx, t, t.leader.Dispatcher.Queues)
+	snapshot, err := t.queues(ctx)
 	if err != nil {
 		return nil, err
 	}

@@ -1,5 +1,5 @@
-// Package scheduler is the scheduler node. It gives package leader, and this node's
-// shard of the evaluation, their goroutines, clock and network, and joins them to the ledger.
+// Package scheduler is the scheduler node. It gives the leader, its cell, and this node's
+// shard of the evaluation their goroutines, clock and network, and joins them to the ledger.
 package scheduler
 
 import (
@@ -187,6 +187,7 @@ func (s *scheduler) Follow() { s.setTerm(nil) }
 func (s *scheduler) Applied(outcomes []ledger.Outcome) {
 	s.applied.raise()
 	if t, _ := s.standing(); t != nil {
+		t.cell.post(func() { t.cell.Applied(outcomes) })
 		t.post(func() { t.leader.Applied(outcomes) })
 		t.applied.raise()
 		s.tallies.applied(outcomes)

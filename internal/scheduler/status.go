@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/quarrylabs/quarry/internal/cell/message"
 	"github.com/quarrylabs/quarry/internal/membership/trust"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
@@ -21,7 +22,7 @@ func (s *scheduler) Status(ctx context.Context, _ *wire.StatusRequest) (*wire.Cl
 
 	var builders []*wire.NodeStatus
 	err := s.lead(ctx, func(ctx context.Context, t *term) (err error) {
-		if builders, err = ask(ctx, t, t.leader.Dispatcher.Fleet.Builders); err == nil {
+		if builders, err = t.builderStatuses(ctx); err == nil {
 			cluster.Leader, cluster.Term = s.config.Name, t.number
 			addProblem(cluster, s.config.Name, t.pinsProblem())
 		}
@@ -44,6 +45,11 @@ func (s *scheduler) Status(ctx context.Context, _ *wire.StatusRequest) (*wire.Cl
 	cluster.Nodes = withRefusals(slices.Concat(cluster.Nodes, builders, gateways))
 	s.addVersions(cluster)
 	return cluster, nil
+}
+
+func (t *term) builderStatuses(ctx context.Context) ([]*wire.NodeStatus, error) {
+	reply, err := t.askFarm(ctx, message.FarmQuestion{Topic: message.Builders})
+	return reply.Builders, err
 }
 
 // addProblem gives a scheduler a problem, which may be empty, after any that it has.

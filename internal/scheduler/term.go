@@ -5,10 +5,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/quarrylabs/quarry/internal/beat"
 	"github.com/quarrylabs/quarry/internal/insight/usage"
 	"github.com/quarrylabs/quarry/internal/leader"
-	"github.com/quarrylabs/quarry/internal/monitor"
 	"github.com/quarrylabs/quarry/internal/scheduler/catalog"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
@@ -28,32 +26,29 @@ type term struct {
 	stuckPins stuckPins
 	sought    sync.Map // by a lost pin's index, the reach of the last search for its content
 	usage     usage.Log
+	cell      *cellHost
 	events    *mailbox[func()]
 
-	leader       *leader.Leader
-	unstored     map[uint64]*endedRecording // by the index of the build's acceptance
-	logQuestions map[uint64]logQuestion
+	leader   *leader.Leader
+	unstored map[uint64]*leader.Build // whose timings are on their way into the cache, by their acceptance's index
 }
 
 func startTerm(s *scheduler, number uint64) *term {
 	t := &term{
 		scheduler: s, number: number, catalog: catalog.New(s.ledger.State()), snapshots: newSnapshotCache(), events: newMailbox[func()](),
-		unstored: map[uint64]*endedRecording{}, logQuestions: map[uint64]logQuestion{}, answers: newAnswerRoom(s.heap),
+		unstored: map[uint64]*leader.Build{}, answers: newAnswerRoom(s.heap),
 	}
 	t.ctx, t.end = context.WithCancel(context.Background())
-	retention, _ := s.config.Retention.Duration()           // it has been validated
-	noBuilderAfter, _ := s.config.NoBuilderAfter.Duration() // it has been validated
+	retention, _ := s.config.Retention.Duration() // it has been validated
 	t.leader = leader.New(leader.Config{
 		Name: s.config.Name, Term: number, Ledger: s.ledger.State(), Caches: s.caches,
-		LeaseKey: s.config.LeaseKey, Retention: retention, MaxBuilds: s.config.MaxBuilds, StepsBytes: s.heap / buildsDivisor,
-		AtWork: s.box.Note, NoBuilderAfter: noBuilderAfter, Likes: &s.likes,
+		Retention: retention, MaxBuilds: s.config.MaxBuilds, StepsBytes: s.heap / buildsDivisor,
+		AtWork: s.box.Note,
 	}, t)
-	t.leader.Dispatcher.Fleet.Calling = s.builders.calling
-	t.leader.Dispatcher.Fleet.Departed(s.builders.departed())
 	t.post(t.leader.Resume)
-	go t.loop()
+	t.leader.Appoint(t.startCell)
+	go runLoop(t.ctx, "leader", t.events, t.leader.Tick, t.flush)
 	go t.raiseProtocol()
-	go t.watchLoad()
 	go t.sampleUsage()
 	go t.deleteForgotten()
 	go t.renewPins()
@@ -102,72 +97,7 @@ func (t *term) Confirm(assurance leader.Assurance, done func()) {
 
 func (t *term) post(event func()) { t.events.put(event) }
 
-// ask runs a question on the loop, and waits for its answer.
-func ask[T any](ctx context.Context, t *term, question func() T) (T, error) {
-	return await(ctx, t, func(reply func(T)) { reply(question()) })
-}
-
-// await makes a request on the loop, and waits for its one reply.
-func await[T any](ctx context.Context, t *term, request func(reply func(T))) (T, error) {
-	answer := make(chan T, 1)
-	t.post(func() { request(func(value T) { answer <- value }) })
-	return receive(ctx, answer)
-}
-
-func receive[T any](ctx context.Context, from <-chan T) (value T, err error) {
-	select {
-	case value = <-from:
-	case <-ctx.Done():
-		err = ctx.Err()
-	}
-	return value, err
-}
-
-func sleep(ctx context.Context, duration time.Duration) error {
-	_, err := receive(ctx, time.After(duration))
-	return err
-}
-
-// starvingLoad is in runnable threads for each processor. It is more than the slots of a builder on the same machine can make.
-const starvingLoad = 12
-
-func (t *term) watchLoad() {
-	for sleep(t.ctx, time.Second) == nil {
-		if monitor.RunQueue() > starvingLoad {
-			t.post(t.leader.Dispatcher.Fleet.Starved)
-		}
-	}
-}
-
-// longestTurn bounds how long a batch of events keeps its effects back. Or else the loop, the ledger and the
-// builders would take turns at the whole farm's results. See journal/gathering-facts.md.
-const longestTurn = 10 * time.Millisecond
-
-func (t *term) loop() {
-	timer := monitor.NewLoop("leader")
-	for tick := beat.After(leader.TickInterval); ; {
-		ticked := false
-		select {
-		case <-t.ctx.Done():
-			return
-		case <-t.events.ready:
-		case <-tick:
-			ticked, tick = true, beat.After(leader.TickInterval)
-		}
-		woke := time.Now()
-		flushed := woke
-		for _, event := range t.events.take() {
-			if time.Since(flushed) > longestTurn {
-				t.leader.Flush()
-				flushed = time.Now()
-			}
-			event()
-		}
-		if ticked {
-			t.leader.Tick()
-		}
-		t.leader.Flush()
-		t.tallies.worked(t.leader.TakeCounts())
-		timer.Worked(woke)
-	}
+func (t *term) flush() {
+	t.leader.Flush()
+	t.tallies.worked(t.leader.TakeCounts())
 }

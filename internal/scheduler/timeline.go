@@ -7,9 +7,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/quarrylabs/quarry/internal/dispatcher"
+	"github.com/quarrylabs/quarry/internal/cell/message"
 	"github.com/quarrylabs/quarry/internal/evaluator/query"
 	"github.com/quarrylabs/quarry/internal/insight/timeline"
+	"github.com/quarrylabs/quarry/internal/leader"
 	"github.com/quarrylabs/quarry/internal/step"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
@@ -23,18 +24,13 @@ const (
 	windingUp = time.Second
 )
 
-// An endedRecording is on its way into the cache.
-type endedRecording struct {
-	*timeline.Recording
-	running []dispatcher.Running // at the end
-	partial bool                 // an earlier leader saw its start
+// timingsOf takes a build that has ended, and the cell's account of it.
+func timingsOf(ended *leader.Build, account message.BuildReply) *wire.StoredSpans {
+	spans := ended.Recording.ToStore(runsOf(account.Steps))
+	return &wire.StoredSpans{Spans: spans, Whole: !ended.Inherited && !ended.Recording.Thin()}
 }
 
-func (e *endedRecording) timings() *wire.StoredSpans {
-	return &wire.StoredSpans{Spans: e.ToStore(runsOf(e.running)), Whole: !e.partial && !e.Thin()}
-}
-
-func runsOf(running []dispatcher.Running) map[step.ID]*step.Run {
+func runsOf(running []message.Running) map[step.ID]*step.Run {
 	runs := make(map[step.ID]*step.Run, len(running))
 	for i := range running {
 		runs[running[i].ID] = &running[i].Run
@@ -43,9 +39,9 @@ func runsOf(running []dispatcher.Running) map[step.ID]*step.Run {
 }
 
 // keepTimings is for the loop, at a build's end.
-func (t *term) keepTimings(record *wire.Build, recording *timeline.Recording) {
+func (t *term) keepTimings(ended *leader.Build) {
+	record := ended.Record
 	id := record.GetId()
-	ended := &endedRecording{recording, t.leader.Dispatcher.OnBuilders(id), t.leader.Dispatcher.Inherited(id)}
 	t.unstored[record.GetAcceptedIndex()] = ended
 	time.AfterFunc(timingsDelay, func() {
 		defer t.post(func() { delete(t.unstored, record.GetAcceptedIndex()) })
@@ -57,12 +53,16 @@ func (t *term) keepTimings(record *wire.Build, recording *timeline.Recording) {
 	})
 }
 
-func (t *term) storeTimings(ctx context.Context, record *wire.Build, ended *endedRecording) error {
+func (t *term) storeTimings(ctx context.Context, record *wire.Build, ended *leader.Build) error {
 	id := record.GetId()
+	account, err := await(ctx, t, ended.Account)
+	if err != nil {
+		return err
+	}
 	if err := t.processors.Acquire(ctx, 1); err != nil {
 		return err
 	}
-	timings := ended.timings()
+	timings := timingsOf(ended, account)
 	t.usage.Ended(time.Now(), record, timings.GetSpans())
 	data, err := timeline.Encode(timings)
 	// An empty list is worth storing only if steps ran meanwhile: it shows that the build did not wait for them.
@@ -116,16 +116,17 @@ func (t *term) fillTimeline(ctx context.Context, id string, answer *wire.BuildTi
 		return t.finishedTimeline(ctx, record, answer)
 	}
 	var progress *wire.Progress
-	var inherited bool
-	running, err := ask(ctx, t, func() []dispatcher.Running {
-		progress, inherited = t.leader.Progress(active), t.leader.Dispatcher.Inherited(record.GetId())
-		return t.leader.Dispatcher.OnBuilders(record.GetId())
+	running, err := await(ctx, t, func(reply func([]message.Running)) {
+		active.Ask(message.Steps, func(inCells message.BuildReply) {
+			progress = active.Progress(inCells)
+			reply(inCells.Steps)
+		})
 	})
 	if err != nil {
 		return err
 	}
 	answer.Build.Progress, answer.Spans = progress, active.Recording.Spans(runsOf(running))
-	if answer.Now = active.Recording.Offset(time.Now()); !inherited {
+	if answer.Now = active.Recording.Offset(time.Now()); !active.Inherited {
 		return nil
 	}
 	return t.query(ctx, record, func(view *query.View) error { // for the steps that ended under an earlier leader
@@ -156,9 +157,10 @@ func (t *term) finishedTimeline(ctx context.Context, record *wire.Build, answer 
 
 // recordedSpans returns none if they were lost.
 func (t *term) recordedSpans(ctx context.Context, record *wire.Build) (*wire.StoredSpans, error) {
-	ended, err := ask(ctx, t, func() *endedRecording { return t.unstored[record.GetAcceptedIndex()] })
+	ended, err := ask(ctx, t, func() *leader.Build { return t.unstored[record.GetAcceptedIndex()] })
 	if ended != nil {
-		return ended.timings(), nil
+		account, err := await(ctx, t, ended.Account)
+		return timingsOf(ended, account), err
 	} else if err != nil {
 		return nil, err
 	}

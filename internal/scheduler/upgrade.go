@@ -63,7 +63,7 @@ func (t *term) awaitedNodes() (nodes []trust.Identity, err error) {
 		}
 	}
 	gateways, _ := t.gateways.list()
-	builders, err := ask(t.ctx, t, t.leader.Dispatcher.Fleet.Builders)
+	builders, err := t.builderStatuses(t.ctx)
 	for role, listed := range map[trust.Role][]*wire.NodeStatus{trust.RoleGateway: gateways, trust.RoleBuilder: builders} {
 		for _, node := range listed {
 			nodes = append(nodes, trust.Identity{Name: node.GetName(), Role: role})

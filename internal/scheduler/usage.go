@@ -13,7 +13,7 @@ func (t *term) sampleUsage() {
 		if _, err := receive(t.ctx, ticks); err != nil {
 			return
 		}
-		if snapshot, err := ask(t.ctx, t, t.leader.Dispatcher.Queues); err == nil {
+		if snapshot, err := t.queues(t.ctx); err == nil {
 			t.usage.Sample(time.Now(), snapshot)
 		}
 	}

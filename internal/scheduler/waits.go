@@ -20,9 +20,11 @@ func (s *scheduler) Waits(ctx context.Context, request *wire.WaitsRequest) (answ
 		record, active, err := t.find(ctx, parts[max(slices.IndexFunc(parts, isUnfinished), 0)].GetId())
 		var failed []*step.Answer
 		if answer = (&wire.BuildWaits{Build: record.Summary()}); active != nil {
-			answer, err = ask(ctx, t, func() *wire.BuildWaits {
-				failed = active.Failures()
-				return t.leader.Waits(active)
+			answer, err = await(ctx, t, func(reply func(*wire.BuildWaits)) {
+				t.leader.Waits(active, func(waits *wire.BuildWaits) {
+					failed = active.Failures()
+					reply(waits)
+				})
 			})
 		}
 		if err == nil && len(failed) > 0 && record.GetRequest().GetKeepGoing() {

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/quarrylabs/quarry/internal/cell/message"
 	"github.com/quarrylabs/quarry/internal/leader"
 	"github.com/quarrylabs/quarry/internal/rpc"
 	"github.com/quarrylabs/quarry/internal/wire"
@@ -80,7 +81,7 @@ func (s *scheduler) Watch(request *wire.WatchRequest, stream wire.Scheduler_Watc
 			if err := events.send(ctx); err != nil || !request.GetProgress() {
 				return err
 			}
-			progress, err := ask(ctx, t, func() *wire.Progress { return t.progress(request.GetId()) })
+			progress, err := await(ctx, t, func(reply func(*wire.Progress)) { t.progress(request.GetId(), reply) })
 			if progress == nil {
 				return err
 			}
@@ -96,12 +97,14 @@ func (s *scheduler) Watch(request *wire.WatchRequest, stream wire.Scheduler_Watc
 	})
 }
 
-// progress is for the loop. It returns nil unless the build is unfinished.
-func (t *term) progress(id string) *wire.Progress {
-	if b := t.leader.Active(id); b != nil {
-		return t.leader.Progress(b)
+// progress is for the loop. It replies with nil unless the build is unfinished.
+func (t *term) progress(id string, reply func(*wire.Progress)) {
+	b := t.leader.Active(id)
+	if b == nil {
+		reply(nil)
+		return
 	}
-	return nil
+	b.Ask(message.Counts, func(counts message.BuildReply) { reply(b.Progress(counts)) })
 }
 
 // Cancel implements wire.SchedulerServer.

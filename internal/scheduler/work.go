@@ -1,7 +1,6 @@
 package scheduler
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -11,6 +10,7 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/quarrylabs/quarry/internal/cell"
 	"github.com/quarrylabs/quarry/internal/dispatcher/fleet"
 	"github.com/quarrylabs/quarry/internal/ledger"
 	"github.com/quarrylabs/quarry/internal/membership/trust"
@@ -37,24 +37,25 @@ func (s *scheduler) Work(stream wire.Dispatch_WorkServer) error {
 		ctx, hangUp := context.WithCancel(ctx)
 		defer hangUp()
 		name, b := rpc.Caller(ctx).Name, &builderStream{outbox: newMailbox[*wire.LeaderMessage](), hangUp: hangUp}
-		var connection fleet.Connection // the loop's own
-		defer t.post(func() { t.leader.Dispatcher.Fleet.Disconnect(connection) })
+		c := t.cell
+		var connection cell.Connection // the loop's own
+		defer c.post(func() { c.Links.Disconnect(connection) })
 		grant := trust.GrantOf(rpc.CallerCertificate(ctx))
-		refusal, err := ask(ctx, t, func() (refusal error) {
-			if refusal = t.checkName(grant); refusal == nil {
-				connection = t.leader.ConnectBuilder(name, b, hello)
-				t.leader.Dispatcher.Fleet.NoteAdmission(name, cmp.Or(string(grant.Group), name))
-			}
-			return refusal
+		refusal, err := ask(ctx, c, func() (err error) {
+			connection, err = c.ConnectBuilder(name, string(grant.Group), b, hello)
+			return err
 		})
-		if err := cmp.Or(err, refusal); err != nil {
+		if refusal != nil {
+			return errNameTaken(grant)
+		}
+		if err != nil {
 			return err
 		}
 
 		quiet, heard := time.NewTimer(fleet.QuietAfter), newSignal()
 		underWay := func() {
 			quiet.Reset(fleet.QuietAfter)
-			t.post(func() { t.leader.Dispatcher.Fleet.HearPiece(connection) })
+			c.post(func() { c.Links.HearPiece(connection) })
 		}
 		go excuseWhileNarrow(ctx, heard, underWay)
 		// Neither Recv nor Send heeds ctx, but both end when this call returns.
@@ -69,10 +70,7 @@ func (s *scheduler) Work(stream wire.Dispatch_WorkServer) error {
 				heard.raise()
 				quiet.Reset(fleet.QuietAfter)
 				screen(message, s.ledger.State().Protocol())
-				t.post(func() {
-					t.leader.Dispatcher.Receive(connection, message)
-					t.hearLogs(name, message.GetLogs())
-				})
+				c.post(func() { c.HearBuilder(connection, message) })
 			}
 		}()
 		go func() {
@@ -86,13 +84,13 @@ func (s *scheduler) Work(stream wire.Dispatch_WorkServer) error {
 		var relayed bool // as of the last probe, since the builder's other calls end with this one
 		b.probeWhileQuiet(ctx, quiet, func(acknowledged bool) {
 			if relayed = s.builders.usesRelay(name); relayed && acknowledged && s.missesAVoter() {
-				t.post(func() { t.leader.Dispatcher.Fleet.RelayIsSilent(connection) })
+				c.post(func() { c.Links.RelayIsSilent(connection) })
 			} else {
-				t.post(func() { t.leader.Dispatcher.Fleet.Probed(connection, acknowledged) })
+				c.post(func() { c.Links.Probed(connection, acknowledged) })
 			}
 		})
 		if rpc.IsClosed(ctx) {
-			t.post(func() { t.leader.Dispatcher.Fleet.Severed(connection, relayed) })
+			c.post(func() { c.Links.Severed(connection, relayed) })
 		}
 		return status.Error(codes.Unavailable, "the leader gave up on this stream")
 	})

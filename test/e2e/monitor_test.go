@@ -112,6 +112,7 @@ func TestMetricsAndHealthFollowTheCluster(t *testing.T) {
 		"quarry_evaluations_total 3\n", "quarry_evaluations_own_total 3\n", "quarry_evaluations_repeated_total 0\n")
 	_, metrics := get("http://" + leader.Monitor + "/metrics")
 	for _, series := range []string{
+		`quarry_loop_busy_seconds_total{loop="cell-1"}`,
 		`quarry_loop_busy_seconds_total{loop="leader"}`, `quarry_loop_busy_seconds_total{loop="ledger"}`,
 		"quarry_builder_messages_received_total", "quarry_builder_messages_sent_total",
 	} {

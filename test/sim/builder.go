@@ -31,7 +31,7 @@ type builderLife struct {
 	*kernel.Process
 	self    *builder
 	cluster *cluster
-	link    link
+	cell    *cellLife // of the latest epoch that it has heard of
 	image   content.Digest
 	table   *leases.Table
 	jobs    map[leases.Name]*job
@@ -49,7 +49,7 @@ func newBuilder(c *cluster, index int) *builder {
 		b.bound = c.shape.bounds[index]
 	}
 	b.node = newNode(c, fmt.Sprint("builder-", index+1), b)
-	b.life = &builderLife{Process: b.Process, link: link{process: b.Process}}
+	b.life = &builderLife{Process: b.Process}
 	return b
 }
 
@@ -62,7 +62,7 @@ func (b *builder) boot(p *kernel.Process) {
 		jobs: map[leases.Name]*job{}, blobs: map[content.Ref][]byte{},
 	}
 	l.image, l.table.Memory = b.image, b.total
-	b.life, l.link = l, link{process: p, onChange: l.connect}
+	b.life = l
 	p.After(p.Within(50*time.Millisecond), func() {
 		l.table.SetImage(l.image[:])
 		l.speak(false)
@@ -79,18 +79,25 @@ func (b *builder) boot(p *kernel.Process) {
 	})
 }
 
-// connect opens a stream to the leader, in place of any other.
+func (l *builderLife) hearOf(c *cellLife) {
+	if l.cell == nil || c.Epoch.Compare(l.cell.Epoch) > 0 {
+		l.cell = c
+		l.connect()
+	}
+}
+
+// connect opens a stream to the cell, in place of any other.
 func (l *builderLife) connect() {
 	if l.stream != nil {
 		l.stream.Close()
 	}
-	t := l.link.term
-	near, far := kernel.Connect(l.Process, t.Process)
-	leaders := &workStream{term: t, end: far, builder: l}
+	c := l.cell
+	near, far := kernel.Connect(l.Process, c.Process)
+	cells := &workStream{cell: c, end: far, builder: l}
 	l.stream, l.heard = near, l.Now()
 	l.deliver = func(message *wire.BuilderMessage) {
-		if t.receive(leaders, message); message.GetState().GetLeaving() {
-			t.post(func() { l.cluster.checker.announced(leaders) })
+		if c.receive(cells, message); message.GetState().GetLeaving() {
+			c.post(func() { l.cluster.checker.announced(cells) })
 		}
 	}
 	near.OnClose = func() {

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/quarrylabs/quarry/internal/cell/message"
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/leader/shard"
 	"github.com/quarrylabs/quarry/internal/step"
@@ -115,16 +116,22 @@ func (k *checker) excuses(record *wire.Build, want model.Expectation, failure *s
 const deafLimit = 3 * time.Second
 
 // waitsAreAlive demands, after each turn of a leader's loop, that a build which rests has something on a builder,
-// in line or parked, unless its evaluator has yet to report on an order that names it.
+// in line or parked, unless its evaluator has yet to report on an order that names it, or such a message is on its way
+// to or from the cell.
 func (k *checker) waitsAreAlive(t *term) {
+	c := t.cell()
+	if c == nil {
+		return
+	}
 	for _, b := range t.builds {
 		id := b.Record.GetId()
-		k.noteProtected(t, b.Record)
-		waits := t.leader.Dispatcher.Obstacles(id)
+		inCell := c.inspect(id, message.Obstacles)
+		waits := inCell.Obstacles
 		if len(waits) > 0 && waits[0].GetReason() == wire.WaitWarmBuilder {
 			k.tally["turns with a wait for a warm builder"]++
 		}
-		idle := b.Evaluator() != "" && !t.ending[id] && b.Status.Activity == shard.Resting && t.leader.Dispatcher.Running(id) == 0 && len(waits) == 0
+		idle := b.Evaluator() != "" && !t.ending[id] && b.Status.Activity == shard.Resting &&
+			inCell.Running == 0 && len(waits) == 0 && !c.hasInTransit(id)
 		since, known := k.idleSince[b]
 		switch stream := t.employed[b.Evaluator()]; {
 		case !idle:

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/quarrylabs/quarry/internal/builder/leases"
+	"github.com/quarrylabs/quarry/internal/cell/message"
 	"github.com/quarrylabs/quarry/internal/step"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
@@ -36,12 +37,12 @@ func (k *checker) successor(record *wire.Build, ended bool) *wire.Build {
 }
 
 // noteProtected notes the leases that a build above batch waits for.
-func (k *checker) noteProtected(t *term, record *wire.Build) {
+func (k *checker) noteProtected(c *cellLife, record *wire.Build) {
 	if record.GetRequest().GetPriority() == wire.Batch {
 		return
 	}
-	for _, running := range t.leader.Dispatcher.OnBuilders(record.GetId()) {
-		_, name := t.leader.Dispatcher.Locate(record.GetId(), running.ID)
+	for _, running := range c.inspect(record.GetId(), message.Steps).Steps {
+		name := c.cell.Inspect(message.BuildQuestion{Build: record.GetId(), Topic: message.Location, Step: running.ID}).Lease
 		for _, fate := range k.leases[running.ID] {
 			if fate.name == leases.NameOf(name) {
 				fate.protector = record.GetId()
@@ -50,8 +51,8 @@ func (k *checker) noteProtected(t *term, record *wire.Build) {
 	}
 }
 
-// checkStop takes a stop that the leader of a term has proposed, perhaps in the very turn of the lease.
-func (k *checker) checkStop(fact *wire.Fact, term uint64) {
+// checkStop takes a stop that a cell has reported, perhaps in the very turn of the lease.
+func (k *checker) checkStop(fact *wire.Fact, epoch message.Epoch) {
 	stop := fact.GetStepStopped()
 	id := wire.ToDigest(stop.GetId())
 	if stop.GetTimes() > mostStops {
@@ -60,12 +61,12 @@ func (k *checker) checkStop(fact *wire.Fact, term uint64) {
 	k.tally[tallyPreemptions]++
 	k.stops[id] = max(k.stops[id], stop.GetTimes())
 	runs := slices.DeleteFunc(slices.Clone(k.leases[id]), func(f *leaseFate) bool {
-		return f.report != nil || f.aborted || f.name.Term == term && f.name.Serial > fact.GetProposal()
+		return f.report != nil || f.aborted || f.epoch() == epoch && f.name.Serial > fact.GetProposal()
 	})
 	for _, f := range runs {
 		f.stopping = true
 	}
-	if len(runs) != 1 || runs[0].name.Term != term { // the abort will say which it was
+	if len(runs) != 1 || runs[0].epoch() != epoch { // the abort will say which it was
 		return
 	}
 	last := runs[0]
@@ -82,31 +83,34 @@ func (k *checker) announced(stream *workStream) {
 	}
 }
 
-// judgeTurn takes all that a leader has sent in one turn of its loop, since a stop and a lease may go on two streams.
+// judgeTurn takes all that a cell has sent in one turn of its loop, since a stop and a lease may go on two streams.
 // drained is as it was before that turn.
-func (k *checker) judgeTurn(t *term, drained map[*builder]bool) {
-	for _, fact := range t.stops {
-		k.checkStop(fact, t.number)
+func (k *checker) judgeTurn(c *cellLife, drained map[*builder]bool) {
+	for _, fact := range c.stops {
+		k.checkStop(fact, c.Epoch)
 	}
-	t.stops = nil
+	c.stops = nil
 	granted, aborted := k.granted, k.aborted
 	k.granted, k.aborted = nil, nil
 	for _, f := range granted {
-		if k.checkRoom(f.stream); drained[f.stream.builder.self] && t.drained[f.stream.builder.self] {
+		if k.checkRoom(f.stream); drained[f.stream.builder.self] && c.drained[f.stream.builder.self] {
 			k.failf(ruleRoom, "%s is drained, and is given %s", f.stream.builder.Name, f)
 		}
 		if k.progress != nil {
 			k.checkAttempts(f)
 		}
 		for _, first := range k.leases[f.id()] {
-			if first.name.Term == f.name.Term && first.name.Serial < f.name.Serial && first.underWay() &&
+			if first.epoch() == f.epoch() && first.name.Serial < f.name.Serial && first.underWay() &&
 				!first.lease.GetRerun() && !f.lease.GetRerun() {
 				k.checkBackup(first, f)
 			}
 		}
 	}
 	if k.quiet != nil {
-		k.quiet.judge(t, granted, aborted)
+		k.quiet.judge(c, granted, aborted)
+	}
+	for _, b := range c.by.builds {
+		k.noteProtected(c, b.Record)
 	}
 }
 

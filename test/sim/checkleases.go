@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/quarrylabs/quarry/internal/builder/leases"
+	"github.com/quarrylabs/quarry/internal/cell/message"
 	"github.com/quarrylabs/quarry/internal/step"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
@@ -32,8 +33,9 @@ type leaseFate struct {
 	protector        string // a build above batch that has waited for it
 }
 
-func (f *leaseFate) String() string { return string(f.lease.GetStepName()) }
-func (f *leaseFate) id() step.ID    { return wire.ToDigest(f.lease.GetId()) }
+func (f *leaseFate) String() string       { return string(f.lease.GetStepName()) }
+func (f *leaseFate) id() step.ID          { return wire.ToDigest(f.lease.GetId()) }
+func (f *leaseFate) epoch() message.Epoch { return message.EpochOf(f.name.Term, f.name.Serial) }
 func (f *leaseFate) underWay() bool {
 	return !f.reported && !f.aborted && !f.stopping && !f.stream.end.Closed()
 }
@@ -82,10 +84,11 @@ func (k *checker) sent(stream *workStream, message *wire.LeaderMessage) (fates [
 	return fates
 }
 
-// checkUnrecorded takes a leader's new leases. Only a rerun may be for a step that it could know to have an entry.
-func (k *checker) checkUnrecorded(t *term, fates []*leaseFate) {
+// checkUnrecorded takes a cell's new leases. Only a rerun may be for a step that it could know to have an entry.
+func (k *checker) checkUnrecorded(c *cellLife, fates []*leaseFate) {
 	for _, fate := range fates {
-		if entry := k.trace[fate.id()]; entry != nil && t.number == k.term && entry.Index <= t.actedOn && !fate.lease.GetRerun() {
+		entry := k.trace[fate.id()]
+		if entry != nil && c.Epoch.Term == k.term && entry.Index <= c.actedOn && !fate.lease.GetRerun() {
 			k.failf(ruleOnce, "%s runs, though it has had an entry since index %d", fate, entry.Index)
 		}
 	}

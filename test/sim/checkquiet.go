@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/quarrylabs/quarry/internal/cell/message"
 	"github.com/quarrylabs/quarry/internal/step"
 	"github.com/quarrylabs/quarry/internal/wire"
 	"github.com/quarrylabs/quarry/test/model"
@@ -30,14 +31,14 @@ const inLineWithin = 300 * time.Millisecond
 
 func (q *quietWatch) expect(o *order) {
 	steps := slices.Collect(maps.Keys(model.Interpret(o.recipe, image).Steps))
-	q.fans = append(q.fans, &fanWatch{order: o, steps: steps})
+	q.fans = append(q.fans, &fanWatch{order: o, steps: steps, began: q.cluster.Now()})
 }
 
 func (q *quietWatch) fanOf(f *leaseFate) *fanWatch {
 	return q.fans[slices.IndexFunc(q.fans, func(w *fanWatch) bool { return slices.Contains(w.steps, f.id()) })]
 }
 
-func (q *quietWatch) judge(t *term, granted, aborted []*leaseFate) {
+func (q *quietWatch) judge(life *cellLife, granted, aborted []*leaseFate) {
 	for _, f := range granted {
 		q.judgeRun(f)
 	}
@@ -45,7 +46,7 @@ func (q *quietWatch) judge(t *term, granted, aborted []*leaseFate) {
 		q.judgeStop(f)
 	}
 	if q.shares {
-		q.judgeShares(t, granted, aborted)
+		q.judgeShares(life, granted, aborted)
 	}
 }
 
@@ -88,7 +89,7 @@ type party struct {
 	user     string
 }
 
-// A census says who holds the slots after a turn of the leader's loop, and who surely waits for one.
+// A census says who holds the slots after a turn of the cell's loop, and who surely waits for one.
 type census struct {
 	held      map[wire.Priority]int
 	heldBy    map[party]int
@@ -96,7 +97,7 @@ type census struct {
 	waiting   []party
 }
 
-func (q *quietWatch) takeCensus(t *term) census {
+func (q *quietWatch) takeCensus(life *cellLife) census {
 	c := census{held: map[wire.Priority]int{}, heldBy: map[party]int{}}
 	for _, w := range q.fans {
 		if q.builds[w.id()] == nil {
@@ -114,18 +115,18 @@ func (q *quietWatch) takeCensus(t *term) census {
 			inLine = inLine || q.count(id, func(f *leaseFate) bool { return !f.aborted || f.succeeded() }) == 0
 		}
 		paced := func(wait *wire.Wait) bool { return wait.GetReason() == wire.WaitPaced }
-		if slices.ContainsFunc(t.leader.Dispatcher.Obstacles(w.id()), paced) {
-			w.paced = t.age
+		if slices.ContainsFunc(life.inspect(w.id(), message.Obstacles).Obstacles, paced) {
+			w.paced = life.age
 		}
-		if inLine && q.cluster.Now()-w.began > inLineWithin && w.paced < t.age {
+		if inLine && q.cluster.Now()-w.began > inLineWithin && w.paced < life.age {
 			c.waiting = append(c.waiting, owner)
 		}
 	}
 	return c
 }
 
-func (q *quietWatch) judgeShares(t *term, granted, aborted []*leaseFate) {
-	c, slots := q.takeCensus(t), q.cluster.shape.builders*q.cluster.shape.slots
+func (q *quietWatch) judgeShares(life *cellLife, granted, aborted []*leaseFate) {
+	c, slots := q.takeCensus(life), q.cluster.shape.builders*q.cluster.shape.slots
 	tenth, batch := max(slots/10, 1), c.held[wire.Batch]
 	if len(aborted) > 0 && q.count(aborted[0].id(), (*leaseFate).succeeded) == 0 && batch < tenth {
 		q.failf(ruleShares, "%s is stopped, which leaves batch steps %d of %d slots", aborted[0], batch, slots)

@@ -41,11 +41,12 @@ type shape struct {
 type cluster struct {
 	*kernel.Kernel
 	shape          shape
-	hotBytes       int64            // for the entries in each scheduler's memory; 0 is plenty
-	lists          []config.Members // all that have been in force
-	permit         config.Permit    // the operator's
-	spareCaches    int              // nodes that run from the start, and are not listed
-	founded        func()           // if not nil, called once the cluster is ready
+	hotBytes       int64             // for the entries in each scheduler's memory; 0 is plenty
+	cellHost       func() *scheduler // for the next epoch; nil for the leader, as in production
+	lists          []config.Members  // all that have been in force
+	permit         config.Permit     // the operator's
+	spareCaches    int               // nodes that run from the start, and are not listed
+	founded        func()            // if not nil, called once the cluster is ready
 	schedulers     []*scheduler
 	everyScheduler []*scheduler // removed ones too
 	caches         []*cacheNode
@@ -148,6 +149,14 @@ func (c *cluster) leader() *scheduler {
 		if t := s.life.term; s.up() && t != nil && t.number == c.checker.term {
 			return s
 		}
+	}
+	return nil
+}
+
+// cell returns that of the latest term's leader, if it is running.
+func (c *cluster) cell() *cellLife {
+	if leader := c.leader(); leader != nil {
+		return leader.life.term.cell()
 	}
 	return nil
 }

@@ -24,7 +24,7 @@ var faults = []fault{
 	(*nemesis).kill, (*nemesis).powerLoss, (*nemesis).powerLossMidway, (*nemesis).blackout, (*nemesis).pause,
 	(*nemesis).badDisk, (*nemesis).loseSchedulerDisk, (*nemesis).loseCacheDisk, (*nemesis).rot, (*nemesis).forgetfulMajority,
 	(*nemesis).isolate, (*nemesis).partition, (*nemesis).unruly, (*nemesis).jumpClock, (*nemesis).outdateReceipts,
-	(*nemesis).silenceHolder, (*nemesis).drainBuilder,
+	(*nemesis).silenceHolder, (*nemesis).drainBuilder, (*nemesis).killCell,
 }
 
 // later is Schedule for what must not happen once the faults have ended.
@@ -50,6 +50,13 @@ func (n *nemesis) kill() {
 	victim := n.victim()
 	victim.kill()
 	n.soon(victim.start)
+}
+
+// killCell ends the cell's epoch, and nothing else.
+func (n *nemesis) killCell() {
+	if c := n.cell(); c != nil {
+		c.After(0, c.end)
+	}
 }
 
 func (n *nemesis) cutPower(victim *node) {

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/quarrylabs/quarry/internal/content"
@@ -32,7 +33,8 @@ type schedulerLife struct {
 	cluster *cluster
 	replica *replica.Replica
 	shard   *shard.Shard
-	term    *term // nil unless it leads
+	term    *term       // nil unless it leads
+	cells   []*cellLife // that it hosts; an old epoch may not have ended yet
 	members config.Members
 	caches  *leader.CacheWatch
 	probers []*kernel.Task
@@ -177,6 +179,14 @@ func (e ledgerEnvironment) Follow() {
 
 func (e ledgerEnvironment) Applied(outcomes []state.Outcome) {
 	e.After(0, func() { e.shard.Applied() })
+	for _, c := range slices.Clone(e.cells) {
+		if c.followLedger(); c.cell != nil {
+			c.post(func() {
+				c.cell.Applied(outcomes)
+				c.heardOf = max(c.heardOf, outcomes[len(outcomes)-1].Index)
+			})
+		}
+	}
 	if t := e.term; t != nil && e.Alive() {
 		e.cluster.checker.applied(t.number, e.replica.State(), outcomes)
 		t.post(func() {

@@ -9,21 +9,31 @@ import (
 	"github.com/quarrylabs/quarry/test/model"
 )
 
-// failOverAtEachPoint cuts the leader's power, for good, at points from the end of prepare to the end of what it returns.
+// failOverAtEachPoint strikes at points from the end of prepare to the end of what it returns. It cuts the leader's
+// power for good, or ends only the epoch of its cell.
 func failOverAtEachPoint(t *testing.T, stride int, prepare func(*cluster) (finish func())) {
 	t.Helper()
 	t.Parallel()
-	atEachPoint(t, usual, stride, func(c *cluster, messages int) (blown bool) {
-		c.workload.spread = 20 * time.Millisecond
-		finish := prepare(c)
-		leader := c.leader()
-		leader.Fuse(messages, func() {
-			blown = true
-			leader.losePower()
+	for name, leaderLives := range map[string]bool{"of the leader": false, "of the cell alone": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			atEachPoint(t, usual, stride, func(c *cluster, messages int) (blown bool) {
+				c.workload.spread = 20 * time.Millisecond
+				finish := prepare(c)
+				leader, term, cell := c.leader(), c.checker.term, c.cell()
+				leader.Fuse(messages, func() {
+					if blown = true; leaderLives {
+						cell.end()
+					} else {
+						leader.losePower()
+					}
+				})
+				finish()
+				c.demand(!leaderLives || c.checker.term == term, "the cell's death cost the leader its term")
+				return blown
+			})
 		})
-		finish()
-		return blown
-	})
+	}
 }
 
 func TestFailoverWhileDependentsThreeDeepResolve(t *testing.T) {
@@ -58,7 +68,10 @@ func TestFailoverDuringACheck(t *testing.T) {
 
 func TestFailoverDuringAFailure(t *testing.T) {
 	failOverAtEachPoint(t, 2, func(c *cluster) func() {
-		return func() { c.expect(c.order(c.workload.around(c.workload.failing, source), false), step.StepFailed) }
+		return func() {
+			c.expect(c.order(c.workload.around(c.workload.failing, source), false), step.StepFailed)
+			c.expectNoStepRanTwice()
+		}
 	})
 }
 

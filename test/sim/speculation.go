@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/quarrylabs/quarry/internal/cell/message"
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/step"
 	"github.com/quarrylabs/quarry/test/model"
@@ -39,7 +40,12 @@ func speculationStorm(c *cluster) {
 	c.wait(length)
 	n.over = true
 	if leader := c.leader(); leader != nil {
-		c.checker.tally[tallyGuesses] += int(leader.life.term.leader.Dispatcher.Queues().GetGuessed())
+		t := leader.life.term
+		t.post(func() {
+			t.leader.AskCell(message.FarmQuestion{Topic: message.Snapshot}, func(reply message.FarmReply) {
+				c.checker.tally[tallyGuesses] += int(reply.Snapshot.GetGuessed())
+			})
+		})
 	}
 	n.connectMajority()
 	c.awaitBuilds(2 * time.Minute)

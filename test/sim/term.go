@@ -3,11 +3,9 @@ package sim
 import (
 	"cmp"
 	"errors"
-	"maps"
 	"slices"
 	"time"
 
-	"github.com/quarrylabs/quarry/internal/dispatcher/fleet"
 	"github.com/quarrylabs/quarry/internal/leader"
 	"github.com/quarrylabs/quarry/internal/ledger/commit"
 	"github.com/quarrylabs/quarry/internal/ledger/replica"
@@ -17,65 +15,38 @@ import (
 
 // This file hosts the production Leader, with a simulated loop and streams.
 
-// announceInterval stands in for the streams on which builders and users watch for the leader.
+// announceInterval stands in for the streams on which users watch for the leader, and builders for their cell.
 const announceInterval = 400 * time.Millisecond
 
 // A term is one spell of leadership.
 type term struct {
 	*schedulerLife
-	heardOf, actedOn uint64 // the last fact that the leader has heard of, and that by its last turn
-	number           uint64
-	ended            bool
-	age              time.Duration // in ticks, so without pauses
-	events           []func()
+	heardOf uint64 // the last fact that the leader has heard of
+	number  uint64
+	ended   bool
+	age     time.Duration // in ticks, so without pauses
+	events  []func()
 
-	leader   *leader.Leader
-	builds   []*leader.Build   // in order, since maps have none
-	ending   map[string]bool   // the builds whose end is on its way into the ledger
-	stops    []*wire.Fact      // proposed in this turn
-	stopped  map[string]uint32 // by step, as last proposed
-	streams  []*kernel.End
-	employed map[string]*evaluatorStream // by scheduler
-	drained  map[*builder]bool           // as this leader was last told
+	leader      *leader.Leader
+	builds      []*leader.Build // in order, since maps have none
+	ending      map[string]bool // the builds whose end is on its way into the ledger
+	streams     []*kernel.End
+	employed    map[string]*evaluatorStream // by scheduler
+	changing    map[*builder]bool           // an admin waits for an answer about it
+	appointment *appointment                // nil between epochs
 }
-
-// A workStream is the leader's end of a builder's stream.
-type workStream struct {
-	term       *term
-	end        *kernel.End
-	builder    *builderLife
-	connection fleet.Connection
-	greeted    bool
-	fates      []*leaseFate // of the leases that went on it
-}
-
-func (s *workStream) Send(message *wire.LeaderMessage) {
-	fates := s.builder.cluster.checker.sent(s, message)
-	s.builder.cluster.checker.checkUnrecorded(s.term, fates)
-	s.end.Send(func() {
-		for _, fate := range fates {
-			fate.arrived = true
-		}
-		s.builder.receive(message)
-	})
-}
-
-func (s *workStream) HangUp() { s.end.Close() }
 
 func startTerm(l *schedulerLife, number uint64) *term {
 	t := &term{schedulerLife: l, number: number, ending: map[string]bool{}, employed: map[string]*evaluatorStream{}}
-	t.heardOf, t.actedOn = l.replica.State().Position().Facts, l.replica.State().Position().Facts
-	t.drained, t.stopped = map[*builder]bool{}, map[string]uint32{}
-	for _, counts := range l.replica.State().Stops() {
-		t.stopped[string(counts.GetId())] = counts.GetTimes()
-	}
+	t.heardOf, t.changing = l.replica.State().Position().Facts, map[*builder]bool{}
 	t.leader = leader.New(leader.Config{
 		Name: l.Name, Term: number, Ledger: l.replica.State(), Caches: l.caches,
-		LeaseKey: []byte("key"), Retention: l.cluster.shape.retention, MaxBuilds: l.cluster.shape.maxBuilds,
+		Retention: l.cluster.shape.retention, MaxBuilds: l.cluster.shape.maxBuilds,
 		StepsBytes: cmp.Or(l.cluster.shape.stepsBytes, 1<<30),
 	}, t)
 	t.post(func() {
 		t.leader.Resume()
+		t.leader.Appoint(t.startCell)
 		t.employEvaluators()
 		t.announce()
 	})
@@ -103,11 +74,6 @@ func (t *term) Propose(facts ...*wire.Fact) {
 	for _, fact := range facts {
 		if end := fact.GetBuildFinished(); end != nil {
 			t.ending[end.GetId()] = true
-		} else if counts := fact.GetStepStopped(); counts != nil {
-			if counts.GetTimes() > t.stopped[string(counts.GetId())] {
-				t.stops = append(t.stops, fact)
-			}
-			t.stopped[string(counts.GetId())] = counts.GetTimes()
 		}
 	}
 	t.propose(t.number, facts...)
@@ -138,29 +104,9 @@ func (t *term) Confirm(assurance leader.Assurance, done func()) {
 	})
 }
 
-// drainBuilders repeats what admins have asked for, as their commands do.
-func (t *term) drainBuilders() {
-	builders := t.leader.Dispatcher.Fleet
-	for _, b := range t.cluster.builders {
-		if delete(t.drained, b); b.draining && builders.Named(b.Name) != nil {
-			t.drained[b] = true
-		}
-		switch {
-		case builders.Named(b.Name) == nil:
-		case b.draining && builders.Drain(b.Name) == "":
-			t.cluster.checker.tally[tallyDrained]++
-		case !b.draining && t.replica.State().Builder(b.Name).GetDraining():
-			builders.Undrain(b.Name)
-		}
-	}
-}
-
 func (t *term) announce() bool {
 	if t.ended {
 		return false
-	}
-	for _, b := range t.cluster.builders {
-		t.tell(&b.life.link)
 	}
 	t.tell(&t.cluster.users.link)
 	return true
@@ -187,32 +133,14 @@ func (t *term) turn() {
 	if t.events = nil; t.ended {
 		return
 	}
-	drained := maps.Clone(t.drained)
 	for _, event := range events {
 		event()
 	}
 	t.leader.Flush()
-	t.actedOn = t.heardOf
-	t.cluster.checker.judgeTurn(t, drained)
-	t.cluster.checker.waitsAreAlive(t)
-}
-
-// receive takes a builder's message.
-func (t *term) receive(stream *workStream, message *wire.BuilderMessage) {
-	switch {
-	case t.ended:
-		stream.HangUp()
-	case stream.greeted:
-		t.cluster.checker.heard(stream, message)
-		t.post(func() { t.leader.Dispatcher.Receive(stream.connection, message) })
-	default:
-		stream.greeted = true
-		stream.end.OnClose = func() { t.post(func() { t.leader.Dispatcher.Fleet.Disconnect(stream.connection) }) }
-		t.post(func() {
-			t.streams = append(t.streams, stream.end)
-			stream.connection = t.leader.ConnectBuilder(stream.builder.Name, stream, message)
-		})
+	if a := t.appointment; a != nil {
+		a.toOwner = stillInTransit(a.toOwner, t.heardOf)
 	}
+	t.cluster.checker.waitsAreAlive(t)
 }
 
 // A link is a process's idea of who leads. It mirrors package leader.

@@ -68,9 +68,10 @@ type Fleet[B, P any] struct {
 	starvedUntil time.Duration
 	outageEnds   time.Duration // until when builders may still feel the last outage of the cache
 
-	toWrite    []*Builder[B, P]
-	toHangUp   []Connection
-	imageStale []*Platform[B, P]
+	toWrite        []*Builder[B, P]
+	toHangUp       []Connection
+	imageStale     []*Platform[B, P]
+	imagesRevision uint64
 }
 
 // New returns the fleet of a term that has just begun, from what the ledger holds.

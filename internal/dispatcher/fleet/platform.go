@@ -59,7 +59,7 @@ func (p *Platform[B, P]) Slots() (total int) {
 }
 
 func (f *Fleet[B, P]) reconsiderImage(p *Platform[B, P]) {
-	if !slices.Contains(f.imageStale, p) {
+	if f.imagesRevision++; !slices.Contains(f.imageStale, p) {
 		f.imageStale = append(f.imageStale, p)
 	}
 }
@@ -78,6 +78,7 @@ func (f *Fleet[B, P]) PublishImages() {
 		}
 		if best.Image != p.proposed {
 			p.proposed = best.Image
+			f.imagesRevision++
 			f.employer.Propose(&wire.Fact{Kind: &wire.Fact_PlatformImage{PlatformImage: &wire.PlatformImage{Platform: p.Name, Image: best.Image[:]}}})
 		}
 	}
@@ -102,7 +103,11 @@ func (f *Fleet[B, P]) SetFloor(floor step.Floor) {
 // ImageRecorded tells of an applied PlatformImage fact.
 func (f *Fleet[B, P]) ImageRecorded(image *wire.PlatformImage) {
 	f.platform(image.GetPlatform()).Image = wire.ToDigest(image.GetImage())
+	f.imagesRevision++
 }
+
+// ImagesRevision changes whenever ImagesSettled or CanaryImages may have, unless that was by the passing of time.
+func (f *Fleet[B, P]) ImagesRevision() uint64 { return f.imagesRevision }
 
 // settleWithin is how long a builder that is reading its system may hold up new builds.
 const settleWithin = 20 * time.Second

@@ -126,12 +126,18 @@ func (q *Queue[S, B]) Unserved(priority wire.Priority) (users int) {
 	return users
 }
 
-// BuildsWaiting returns how many of a user's builds have steps in line, at a priority or above.
-func (q *Queue[S, B]) BuildsWaiting(user string, priority wire.Priority) (builds int) {
-	for _, c := range q.from(priority) {
-		if u := c.users[user]; u != nil {
-			builds += len(u.waiting)
+// Waiting returns the users that have steps in line, once for each of their priorities.
+func (q *Queue[S, B]) Waiting() iter.Seq[*User[S, B]] {
+	return func(yield func(*User[S, B]) bool) {
+		for i := range q.classes {
+			for _, u := range q.classes[i].waiting {
+				if !yield(u) {
+					return
+				}
+			}
 		}
 	}
-	return builds
 }
+
+// BuildsWaiting returns how many of the user's builds have steps in line.
+func (u *User[S, B]) BuildsWaiting() int { return len(u.waiting) }

@@ -128,7 +128,8 @@ var bugs = []bug{
 	},
 	{
 		"a want that is not restated", "internal/leader/shard/build.go",
-		"b.unsent = append(b.unsent, unsentWant{w.held, time.Duration(w.remaining)})", "_ = time.Duration(w.remaining)",
+		"b.unsent = append(b.unsent, unsentWant{held: w.held, remaining: time.Duration(w.remaining)})",
+		"_ = time.Duration(w.remaining)",
 		storms,
 	},
 	{
@@ -353,7 +354,7 @@ var bugs = []bug{
 		spotStorms,
 	},
 	{
-		"overflow: a wait for rest without bound", "internal/leader/rest.go",
+		"overflow: a wait for rest without bound", "internal/owner/rest.go",
 		"b.heldBack == roomPatience", "false",
 		overflowStorms,
 	},
@@ -383,7 +384,7 @@ var bugs = []bug{
 		overflowStorms,
 	},
 	{
-		"overflow: a last failure that a failover forgets", "internal/leader/told.go",
+		"overflow: a last failure that a failover forgets", "internal/cell/builds.go",
 		"return b != nil &&", "return false &&",
 		overflowStorms,
 	},

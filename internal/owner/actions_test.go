@@ -1,4 +1,4 @@
-package leader_test
+package owner_test
 
 import (
 	"fmt"
@@ -6,17 +6,16 @@ import (
 	"testing"
 
 	"github.com/quarrylabs/quarry/internal/content"
-	"github.com/quarrylabs/quarry/internal/leader"
-	"github.com/quarrylabs/quarry/internal/ledger/state/statetest"
+	"github.com/quarrylabs/quarry/internal/owner"
 	"github.com/quarrylabs/quarry/internal/step"
 )
 
 func TestAFloodOfActionsLeavesRoomForOtherUsers(t *testing.T) {
-	h := newTerm(t, statetest.New(t))
+	o := owner.New(owner.Config{ActionsBytes: 512 << 20})
 	command := (&step.Command{Platform: "default", CPUs: 1, Run: []string{strings.Repeat("x", 1<<20)}}).Encode()
 	want := func(user string, number int) bool {
 		task := &step.Task{ID: content.Sum(fmt.Append(nil, user, number)), Command: command}
-		return h.WantAction(&leader.ActionCall{User: user, Invocation: user, Task: task, Reply: func(*step.Answer) {}})
+		return o.WantAction(&owner.ActionCall{User: user, Invocation: user, Task: task, Reply: func(*step.Answer) {}})
 	}
 	for taken := 0; want("flooder", taken); taken++ {
 		if taken > 256 {

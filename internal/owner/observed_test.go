@@ -1,4 +1,4 @@
-package leader
+package owner
 
 import (
 	"testing"
@@ -9,10 +9,10 @@ import (
 )
 
 func TestABuildHoldsFewObservationsOfItsFailures(t *testing.T) {
-	b := &Build{Recording: timeline.NewRecording(time.Time{})}
+	b := &Build{Recording: timeline.NewRecording(time.Time{}), deliver: func([]*step.Answer) {}}
 	shared := &step.Answer{Failure: &step.Failure{Name: step.StepFailed, Observed: make([]byte, step.MaxObservedBytes)}}
 	for range 1000 {
-		b.deliver([]*step.Answer{shared}, time.Time{})
+		b.answer([]*step.Answer{shared}, time.Time{})
 	}
 	held := 0
 	for _, answer := range b.Failures() {

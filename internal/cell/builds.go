@@ -1,0 +1,154 @@
+package cell
+
+import (
+	"maps"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/quarrylabs/quarry/internal/cell/message"
+	"github.com/quarrylabs/quarry/internal/step"
+	"github.com/quarrylabs/quarry/internal/wire"
+)
+
+// This file follows the builds of the ledger, from their acceptance to their end.
+
+// accountsLast is how long, at least, the account of an ended build waits for its owner's question.
+const accountsLast = 10 * time.Second
+
+// A build is an unfinished build of the ledger, or an invocation.
+type build struct {
+	id     string
+	record *wire.Build // nil for an invocation
+	// Any number of owners may speak for it, since the last may not yet know that it has moved. All get its answers.
+	owners []*Owner
+	wanted bool // some step, in this epoch
+	// failed has the failures that it was given, in any epoch. If one is lost on the way, the step must not run again.
+	failed   map[step.ID]*step.Answer
+	observed message.Observations
+	// An inherited build is unheard until it comes to rest. If it was only held back, it is then unstated until it has.
+	unheard, unstated bool
+}
+
+// A group is the builds of one user that supersede each other.
+type group struct{ user, name string }
+
+func groupOf(record *wire.Build) group {
+	return group{string(record.GetRequest().GetUser()), string(record.GetRequest().GetSupersede())}
+}
+
+type builds struct {
+	byID              map[string]*build
+	latest            map[group]*build
+	unheard, unstated int
+	accounts          map[string]account
+}
+
+type account struct {
+	message.BuildReply
+	ended time.Duration
+}
+
+func newBuilds() builds {
+	return builds{byID: map[string]*build{}, latest: map[group]*build{}, accounts: map[string]account{}}
+}
+
+// inherit takes on the builds that were accepted before the epoch, the oldest first.
+func (c *Cell) inherit(records []*wire.Build) {
+	told := message.ToldFailures{}
+	for _, record := range records {
+		b := c.admit(record, true)
+		b.unheard = true
+		c.builds.unheard++
+		for _, answer := range told.Of(record) {
+			b.noteFailure(answer)
+		}
+	}
+	c.dispatcher.SetUnheard(c.builds.unheard > 0)
+}
+
+func (c *Cell) admit(record *wire.Build, inherited bool) *build {
+	id, request := record.GetId(), record.GetRequest()
+	if b := c.builds.byID[id]; b != nil { // it was applied while the epoch began
+		return b
+	}
+	b := &build{id: id, record: record}
+	c.builds.byID[id] = b
+	c.dispatcher.AddBuild(id, string(request.GetUser()), request.GetPriority(), inherited)
+	if request.GetCanary() {
+		c.dispatcher.MarkCanary(id)
+	}
+	if g := groupOf(record); g.name != "" {
+		if earlier := c.builds.latest[g]; earlier != nil { // the leader will end it
+			c.dispatcher.Bequeath(earlier.id, id)
+		}
+		c.builds.latest[g] = b
+	}
+	return b
+}
+
+func (c *Cell) retire(id string) {
+	b := c.builds.byID[id]
+	if b == nil { // it ended while the epoch began
+		return
+	}
+	c.builds.accounts[id] = account{ended: c.now, BuildReply: message.BuildReply{
+		Steps: c.dispatcher.OnBuilders(id), Timing: proto.CloneOf(c.dispatcher.Timing(id)), Chain: c.dispatcher.Chain(id),
+	}}
+	if g := groupOf(b.record); c.builds.latest[g] == b {
+		delete(c.builds.latest, g)
+	}
+	c.drop(b)
+}
+
+func (c *Cell) drop(b *build) {
+	c.builds.heard(b)
+	delete(c.builds.byID, b.id)
+	c.dispatcher.DropBuild(b.id)
+}
+
+func (c *Cell) expireAccounts() {
+	if c.now%accountsLast == 0 {
+		maps.DeleteFunc(c.builds.accounts, func(_ string, a account) bool { return c.now-a.ended >= accountsLast })
+	}
+}
+
+func (all *builds) heard(b *build) {
+	if b.unheard {
+		b.unheard = false
+		all.unheard--
+	}
+	if b.unstated {
+		b.unstated = false
+		all.unstated--
+	}
+}
+
+func (c *Cell) rest(b *build, rest message.Rest) {
+	if rest == message.Working {
+		return
+	}
+	awaited := b.unheard || b.unstated
+	c.builds.heard(b)
+	c.dispatcher.Rested(b.id)
+	if rest == message.Rested {
+		c.dispatcher.Stated(b.id)
+	} else if awaited {
+		b.unstated = true
+		c.builds.unstated++
+	}
+}
+
+func (b *build) noteFailure(answer *step.Answer) {
+	if b.failed == nil {
+		b.failed = map[step.ID]*step.Answer{}
+	}
+	b.failed[answer.ID] = b.observed.Trim(answer)
+}
+
+// keepsFailure is dispatcher.Config.KeepsFailure. The failure of a rerun for lost bytes is excused if they come back.
+func (c *Cell) keepsFailure(id string, rerun bool) bool {
+	b, fact := c.builds.byID[id], &wire.Fact{Kind: &wire.Fact_FailuresTold{FailuresTold: &wire.FailuresTold{}}}
+	return b != nil && b.record != nil && (!rerun || b.record.GetRequest().GetCheck()) &&
+		wire.Fits(fact, c.config.Ledger.Protocol())
+}

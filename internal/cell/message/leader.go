@@ -1,0 +1,67 @@
+package message
+
+import (
+	"github.com/quarrylabs/quarry/internal/wire"
+)
+
+// Orders go from the leader to a cell.
+type Orders struct {
+	Seen
+	Questions []Numbered[FarmQuestion]
+}
+
+// A Report goes from a cell to the leader. Its parts take effect in the order of the fields.
+type Report struct {
+	// Facts are to be proposed, in order. The leader adds their times. The cell hears of each from the ledger.
+	Facts []*wire.Fact
+	// Summary, unless it is nil, replaces the last. The first Report has one.
+	Summary *Summary
+	Replies []Numbered[FarmReply]
+}
+
+// A Summary is what the leader needs of a cell in order to admit builds, which therefore never waits for a cell.
+// One comes at each tick, and whenever its word on images may have changed.
+type Summary struct {
+	Queues
+	// ImagesSettled is false while a build that was accepted now would be tied to an image that is about to go.
+	ImagesSettled bool
+	// CanaryImages are those for a build that is to try a new release.
+	CanaryImages []*wire.PlatformImage
+}
+
+// A FarmQuestion asks a cell about its builders or its queues.
+type FarmQuestion struct {
+	Topic          FarmTopic
+	Change         *wire.ChangeRequest // for Change
+	Builder, Group string              // for Name
+}
+
+// A FarmTopic says which fields of a FarmReply are asked for.
+type FarmTopic uint8
+
+const (
+	// Builders asks for Builders.
+	Builders FarmTopic = iota
+	// Snapshot asks for Snapshot.
+	Snapshot
+	// Change has the cell make the next move in draining, undraining or removing a builder, and asks for Change.
+	Change
+	// Name asks for NameTaken.
+	Name
+)
+
+// A FarmReply answers a FarmQuestion.
+type FarmReply struct {
+	Builders []*wire.NodeStatus    // that have not long been away
+	Snapshot *wire.ClusterSnapshot // without its status
+	Change   BuilderChange
+	// NameTaken says that a member of the group may not have that name, since a builder outside the group has it.
+	NameTaken bool
+}
+
+// A BuilderChange says how far a change of a builder has come.
+type BuilderChange struct {
+	Known      bool   // the cell has a builder of that name
+	Last       bool   // it is the last working one of its platform, so nothing was done
+	WaitingFor string // or "" if the cell has done its part
+}

@@ -1,0 +1,63 @@
+package message
+
+import (
+	"time"
+
+	"github.com/quarrylabs/quarry/internal/wire"
+)
+
+// Queues describes the steps that wait for slots. Its estimates are 0 while next to no step ends.
+type Queues struct {
+	Steps int    // in all pools, and without any
+	Lines []Line // one for each pool that has had a builder
+}
+
+// A Line is the steps that wait for one pool. If there are none, only Slots is set.
+type Line struct {
+	Slots    int
+	Standing time.Duration // since it was last empty
+	Drain    time.Duration // how long all of it will take
+	PerTurn  time.Duration // until the next slot comes free
+	// Turns says how long a newcomer of each priority, from batch up, would wait for a slot.
+	Turns   [wire.Urgent - wire.Batch + 1]time.Duration
+	Waiting []Waiting // in no order
+}
+
+// Waiting counts the builds of one user and priority that have steps in line.
+type Waiting struct {
+	User     string
+	Priority wire.Priority
+	Builds   int
+}
+
+// A Backlog is the pressure that one more build would add to.
+type Backlog struct {
+	Steps   int           // in all pools
+	Turn    time.Duration // until a newcomer gets a slot, in the largest pool
+	PerTurn time.Duration // for each user that it waits for
+
+	// Of the pool in which a user has most builds waiting:
+	Builds   int           // of that user, with steps in line
+	Standing time.Duration // since the line was last empty
+	Drain    time.Duration // how long all of it will take
+}
+
+// Backlog returns that for a build of a user. Builds of lower priorities are not in its way.
+func (q Queues) Backlog(user string, priority wire.Priority) Backlog {
+	backlog, mostSlots := Backlog{Steps: q.Steps}, -1
+	for _, line := range q.Lines {
+		if line.Slots > mostSlots {
+			mostSlots, backlog.Turn, backlog.PerTurn = line.Slots, line.Turns[priority-wire.Batch], line.PerTurn
+		}
+		builds := 0
+		for _, waiting := range line.Waiting {
+			if waiting.User == user && waiting.Priority >= priority {
+				builds += waiting.Builds
+			}
+		}
+		if builds > backlog.Builds {
+			backlog.Builds, backlog.Standing, backlog.Drain = builds, line.Standing, line.Drain
+		}
+	}
+	return backlog
+}

@@ -1,0 +1,204 @@
+package cell
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/quarrylabs/quarry/internal/cell/message"
+	"github.com/quarrylabs/quarry/internal/dispatcher"
+	"github.com/quarrylabs/quarry/internal/step"
+)
+
+// This file takes the owners' wants, and gives them their answers.
+
+// wantsPerTurn is how many of one owner's wants end a turn, so that a storm of them cannot hold up builders' messages.
+const wantsPerTurn = 2048
+
+// An OwnerStream is the cell's end of its stream to an owner. Send must not block.
+type OwnerStream interface {
+	Send(answers *message.Answers)
+}
+
+// An Owner is one such stream, and what lasts only as long.
+type Owner struct {
+	stream    OwnerStream
+	inbox     message.Inbox[*message.Requests]
+	answers   *message.Answers // to send at the next Flush
+	questions []message.Numbered[message.BuildQuestion]
+	guesses   map[uint64]*dispatcher.Guess
+}
+
+// ConnectOwner takes an owner's new stream.
+func (c *Cell) ConnectOwner(stream OwnerStream) *Owner {
+	o := &Owner{stream: stream, guesses: map[uint64]*dispatcher.Guess{}}
+	c.owners = append(c.owners, o)
+	return o
+}
+
+// Hear takes the stream's next message. Flush deals with it.
+func (o *Owner) Hear(requests *message.Requests) { o.inbox.Put(requests) }
+
+// DisconnectOwner says that a stream has ended. Its guesses and invocations end too. Its builds keep their wants, since
+// they will have another owner.
+func (c *Cell) DisconnectOwner(o *Owner) {
+	c.owners = slices.DeleteFunc(c.owners, func(other *Owner) bool { return other == o })
+	for _, number := range slices.Sorted(maps.Keys(o.guesses)) {
+		o.endGuess(number)
+	}
+	for _, id := range slices.Sorted(maps.Keys(c.builds.byID)) {
+		c.leave(c.builds.byID[id], o)
+	}
+}
+
+func (o *Owner) outbox() *message.Answers {
+	if o.answers == nil {
+		o.answers = &message.Answers{}
+	}
+	return o.answers
+}
+
+// takeRequests reports whether it has left any that are ready.
+func (c *Cell) takeRequests(o *Owner) (more bool) {
+	for before := c.counts.Wants; o.inbox.Ready(c.applied) && c.counts.Wants-before < wantsPerTurn; {
+		requests := o.inbox.Take()
+		for i := range requests.Builds {
+			c.updateBuild(o, &requests.Builds[i])
+		}
+		for i := range requests.Invocations {
+			c.updateInvocation(o, &requests.Invocations[i])
+		}
+		for i := range requests.Guesses {
+			c.updateGuess(o, &requests.Guesses[i])
+		}
+		for _, audits := range requests.Audits {
+			c.dispatcher.Audit(audits.Offered, audits.Expires)
+		}
+		for _, question := range requests.Questions {
+			c.takeQuestion(o, question)
+		}
+	}
+	return o.inbox.Ready(c.applied)
+}
+
+// join has an owner get a build's answers. It may repeat the wants that an earlier one has stated.
+func (c *Cell) join(b *build, o *Owner, restating bool) {
+	if !slices.Contains(b.owners, o) {
+		b.owners, restating = append(b.owners, o), true
+	}
+	if restating && b.wanted {
+		c.dispatcher.Restate(b.id)
+	}
+}
+
+func (c *Cell) leave(b *build, o *Owner) {
+	b.owners = slices.DeleteFunc(b.owners, func(other *Owner) bool { return other == o })
+	if b.record == nil && len(b.owners) == 0 {
+		c.drop(b)
+	}
+}
+
+func (c *Cell) updateBuild(o *Owner, update *message.BuildUpdate) {
+	b := c.builds.byID[update.Build]
+	if b == nil { // it has ended
+		return
+	}
+	c.join(b, o, update.Restating)
+	c.counts.Wants += len(update.Wants)
+	c.counts.Hints += len(update.Upcoming)
+	if wants := o.repeatFailures(b, update.Wants); len(wants) > 0 {
+		b.wanted = true
+		c.dispatcher.Want(b.id, wants)
+	}
+	if len(update.Upcoming) > 0 {
+		c.dispatcher.Expect(b.id, update.Upcoming)
+	}
+	c.rest(b, update.Rest)
+}
+
+// repeatFailures answers the wants whose steps have failed for the build already, and returns the others.
+func (o *Owner) repeatFailures(b *build, wants []step.Want) (others []step.Want) {
+	if len(b.failed) == 0 {
+		return wants
+	}
+	var answers []*step.Answer
+	for _, want := range wants {
+		if answer := b.failed[want.ID]; answer != nil {
+			answers = append(answers, answer)
+		} else {
+			others = append(others, want)
+		}
+	}
+	if answers != nil {
+		o.outbox().Deliveries = append(o.outbox().Deliveries, message.Delivery{Build: b.id, Answers: answers})
+	}
+	return others
+}
+
+func (c *Cell) updateInvocation(o *Owner, update *message.InvocationUpdate) {
+	b := c.builds.byID[update.ID]
+	if b == nil {
+		b = &build{id: update.ID}
+		c.builds.byID[b.id] = b
+		c.dispatcher.AddInvocation(b.id, update.User, update.Name)
+	}
+	if c.join(b, o, false); update.Want != nil {
+		b.wanted = true
+		c.counts.Wants++
+		c.dispatcher.WantAction(b.id, update.Want, update.Resumed)
+	}
+	if len(update.Withdrawn) > 0 {
+		c.dispatcher.WithdrawActions(b.id, update.Withdrawn)
+	}
+	if update.Ended {
+		c.leave(b, o)
+	}
+}
+
+func (c *Cell) updateGuess(o *Owner, update *message.GuessUpdate) {
+	number := update.Guess
+	if update.Ended {
+		o.endGuess(number)
+		return
+	}
+	if o.guesses[number] == nil {
+		o.guesses[number] = c.dispatcher.NewGuess(update.User, func(answers []*step.Answer) {
+			o.outbox().Guessed = append(o.outbox().Guessed, message.GuessDelivery{Guess: number, Answers: answers})
+		})
+	}
+	o.guesses[number].Want(update.Wants)
+}
+
+func (o *Owner) endGuess(number uint64) {
+	if g := o.guesses[number]; g != nil {
+		g.End()
+		delete(o.guesses, number)
+	}
+}
+
+func (c *Cell) deliver(delivery message.Delivery) {
+	b := c.builds.byID[delivery.Build]
+	c.counts.Answers += len(delivery.Answers)
+	for _, answer := range delivery.Answers {
+		if answer.Failure != nil && b.record != nil { // an invocation may try an action again
+			b.noteFailure(answer)
+		}
+	}
+	for i, o := range b.owners {
+		if i > 0 {
+			delivery.Answers = slices.Clone(delivery.Answers)
+		}
+		o.outbox().Deliveries = append(o.outbox().Deliveries, delivery)
+	}
+}
+
+// answer comes after the dispatcher's Flush, so that the replies agree with the deliveries that they go with.
+func (c *Cell) answer(o *Owner) {
+	for _, question := range o.questions {
+		o.reply(question.Serial, c.Inspect(question.Body))
+	}
+	if o.questions = nil; o.answers != nil {
+		o.answers.Applied = c.applied
+		o.stream.Send(o.answers)
+		o.answers = nil
+	}
+}

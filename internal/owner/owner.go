@@ -1,0 +1,180 @@
+// Package owner stands between builds and the cells that run their steps. It sends each want to the cell of its
+// command, and brings the answers back. It keeps what clients ask about meanwhile: each build's timings and failures.
+// It does the same for the actions of tools such as Bazel, and for guesses.
+//
+// It knows cells only by the messages of package message, and has no I/O, clock or goroutine. For now there is one
+// Owner, for all builds, and it shares the leader's loop.
+package owner
+
+import (
+	"time"
+
+	"github.com/quarrylabs/quarry/internal/cell/message"
+	"github.com/quarrylabs/quarry/internal/cell/route"
+	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/step"
+)
+
+// TickInterval is the time that one Tick stands for.
+const TickInterval = 100 * time.Millisecond
+
+// Config describes an Owner's means.
+type Config struct {
+	Routes       route.Table
+	Applied      uint64 // the index of the last fact before it began
+	ActionsBytes int64  // the memory for actions that wait
+	Now          func() time.Time
+}
+
+// A Stream is the owner's end of its stream to a cell. Send must not block.
+type Stream interface {
+	Send(requests *message.Requests)
+}
+
+// An Owner belongs to one loop, which calls Flush after each batch of other calls.
+type Owner struct {
+	config  Config
+	now     time.Duration // since it began, in ticks
+	applied uint64        // the index of the last fact that its loop has acted on
+	cells   []cell
+
+	builds      map[string]*Build
+	recorded    int // wants in the recordings of unfinished builds
+	guesses     guesses
+	invocations invocations
+}
+
+// A cell is the owner's side of one.
+type cell struct {
+	stream    Stream // nil between streams
+	inbox     message.Inbox[*message.Answers]
+	requests  *message.Requests // to send at the next Flush
+	questions message.Questions[message.BuildQuestion, message.BuildReply]
+}
+
+// New returns an Owner that has no build, and no stream.
+func New(config Config) *Owner {
+	return &Owner{
+		config: config, applied: config.Applied, cells: make([]cell, config.Routes.Cells()), builds: map[string]*Build{},
+		guesses: guesses{byNumber: map[uint64]*Guess{}}, invocations: newInvocations(),
+	}
+}
+
+// Connect takes a new stream to a cell, in place of any other. The cell may be in another epoch, and know no want.
+// The Owner states its actions and its questions again. The caller must have every build state its wants again.
+func (o *Owner) Connect(number int, stream Stream) {
+	o.Disconnect(number)
+	c := &o.cells[number]
+	c.stream = stream
+	c.questions.Repeat()
+	o.restateActions(number)
+	for _, b := range o.builds {
+		b.heldBack = 0
+	}
+}
+
+// Disconnect says that the stream to a cell has ended. Until there is another, questions wait, and all else is dropped.
+func (o *Owner) Disconnect(number int) {
+	c := &o.cells[number]
+	c.stream, c.inbox, c.requests = nil, message.Inbox[*message.Answers]{}, nil
+}
+
+// Hear takes the next message of a stream. It passes over one that has been replaced.
+func (o *Owner) Hear(from Stream, answers *message.Answers) {
+	for i := range o.cells {
+		if c := &o.cells[i]; c.stream == from {
+			c.inbox.Put(answers)
+			o.takeAnswers(c)
+		}
+	}
+}
+
+// Applied says that the loop has acted on all facts up to an index.
+func (o *Owner) Applied(index uint64) {
+	o.applied = index
+	for i := range o.cells {
+		o.takeAnswers(&o.cells[i])
+	}
+}
+
+func (o *Owner) takeAnswers(c *cell) {
+	for c.inbox.Ready(o.applied) {
+		answers, now := c.inbox.Take(), o.config.Now()
+		for _, delivery := range answers.Deliveries {
+			if b := o.builds[delivery.Build]; b != nil {
+				b.answer(delivery.Answers, now)
+			} else if in := o.invocations.byID[delivery.Build]; in != nil {
+				o.answerActions(in, delivery.Answers)
+			}
+		}
+		for _, delivery := range answers.Guessed {
+			if g := o.guesses.byNumber[delivery.Guess]; g != nil {
+				g.deliver(delivery.Answers)
+			}
+		}
+		c.questions.Hear(answers.Replies)
+	}
+}
+
+// Tick lets time pass.
+func (o *Owner) Tick() {
+	if o.now += TickInterval; o.now%time.Second == 0 {
+		o.stopAwaitingRest()
+		o.sweepActions()
+	}
+}
+
+// Flush sends each cell its news.
+func (o *Owner) Flush() {
+	for i := range o.cells {
+		c := &o.cells[i]
+		if questions := c.questions.Unsent(); questions != nil {
+			c.outbox().Questions = questions
+		}
+		if c.requests != nil && c.stream != nil {
+			c.requests.Applied = o.applied
+			c.stream.Send(c.requests)
+		}
+		c.requests = nil
+	}
+}
+
+func (c *cell) outbox() *message.Requests {
+	if c.requests == nil {
+		c.requests = &message.Requests{}
+	}
+	return c.requests
+}
+
+// Ask puts a question to every cell, and replies with what they say together.
+func (o *Owner) Ask(question message.BuildQuestion, reply func(message.BuildReply)) {
+	var sum message.BuildReply
+	left := len(o.cells)
+	for i := range o.cells {
+		o.cells[i].questions.Ask(question, func(part message.BuildReply) {
+			if sum.Add(part); left == 1 {
+				reply(sum)
+			}
+			left--
+		})
+	}
+}
+
+// WhenTaken calls done once the cells have dealt with all that the Owner has had for them so far.
+func (o *Owner) WhenTaken(done func()) {
+	o.Ask(message.BuildQuestion{Topic: message.Nothing}, func(message.BuildReply) { done() })
+}
+
+// Audit offers reruns for spare slots, until a period begins.
+func (o *Owner) Audit(offered []step.Audit, expires content.Period) {
+	parts := route.Split(o.config.Routes, offered, func(a step.Audit) step.EncodedCommand { return a.Command })
+	for number, part := range parts {
+		if c := &o.cells[number]; len(part) > 0 {
+			c.outbox().Audits = append(c.outbox().Audits, message.Audits{Offered: part, Expires: expires})
+		}
+	}
+}
+
+func (o *Owner) splitWants(wants []step.Want) [][]step.Want {
+	return route.Split(o.config.Routes, wants, func(w step.Want) step.EncodedCommand { return w.Command })
+}

@@ -1,0 +1,185 @@
+package sim
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/quarrylabs/quarry/internal/cell"
+	"github.com/quarrylabs/quarry/internal/cell/message"
+	"github.com/quarrylabs/quarry/internal/wire"
+	"github.com/quarrylabs/quarry/test/sim/kernel"
+)
+
+// This file hosts the production Cell on a scheduler, with a simulated loop, and serves the builders' streams.
+
+const tallyEpochs = "epochs of a cell after a term's first"
+
+// A cellLife is one epoch of the cell.
+type cellLife struct {
+	*schedulerLife
+	*appointment
+	cell   *cell.Cell // nil until the scheduler's copy of the ledger has caught up
+	owner  *cell.Owner
+	loads  uint64 // of that copy, when the cell began
+	ended  bool
+	age    time.Duration // in ticks, so without pauses
+	events []func()
+
+	heardOf, actedOn uint64            // the last fact that the cell has heard of, and that by its last turn
+	stops            []*wire.Fact      // reported in this turn
+	stopped          map[string]uint32 // by step, as last reported
+	streams          []*kernel.End
+}
+
+// host takes a leader's order to start a cell.
+func (l *schedulerLife) host(a *appointment) {
+	c := a.life
+	l.cells = append(l.cells, c)
+	c.followLedger()
+	l.Every(cell.TickInterval, func() bool {
+		if c.followLedger(); c.cell != nil {
+			c.age += cell.TickInterval
+			c.post(c.cell.Tick)
+		}
+		return !c.ended
+	})
+}
+
+// followLedger begins the epoch once the copy is far enough. It ends it when the copy is replaced, or has a later term.
+func (c *cellLife) followLedger() {
+	switch position := c.replica.State().Position(); {
+	case c.ended:
+	case position.Term > c.Epoch.Term || c.cell != nil && position.Loads != c.loads:
+		c.end()
+	case c.cell == nil && position.Term == c.Epoch.Term && position.Facts >= c.Index:
+		c.loads, c.heardOf, c.actedOn = position.Loads, position.Facts, position.Facts
+		c.begin()
+	}
+}
+
+func (c *cellLife) begin() {
+	c.Notef("%s hosts the cell in epoch %v", c.Name, c.Epoch)
+	if c.Epoch.Number > 0 {
+		c.cluster.checker.tally[tallyEpochs]++
+	}
+	c.stopped = map[string]uint32{}
+	for _, counts := range c.replica.State().Stops() {
+		c.stopped[string(counts.GetId())] = counts.GetTimes()
+	}
+	c.cell = cell.New(cell.Config{
+		Epoch: c.Epoch, Ledger: c.replica.State(), Caches: c.caches, LeaseKey: []byte("key"), Now: c.Wall,
+	}, reportStream{c})
+	c.owner = c.cell.ConnectOwner(answerStream{c})
+	c.post(func() { c.announce() })
+	c.After(0, c.turn) // for what has come meanwhile
+	c.Every(announceInterval, c.announce)
+}
+
+// end is the death of the cell alone.
+func (c *cellLife) end() {
+	if c.ended {
+		return
+	}
+	c.Notef("epoch %v ends", c.Epoch)
+	c.ended, c.cells = true, slices.DeleteFunc(c.cells, func(other *cellLife) bool { return other == c })
+	for _, stream := range c.streams {
+		stream.Close()
+	}
+}
+
+func (c *cellLife) announce() bool {
+	if c.ended {
+		return false
+	}
+	for _, b := range c.cluster.builders {
+		l := b.life
+		c.Send(l.Process, func() { l.hearOf(c) })
+	}
+	return true
+}
+
+// post hands an event to the cell's loop.
+func (c *cellLife) post(event func()) {
+	if c.events = append(c.events, event); len(c.events) == 1 {
+		c.After(c.Within(time.Millisecond), c.turn)
+	}
+}
+
+func (c *cellLife) turn() {
+	if c.ended || c.cell == nil || len(c.events) == 0 {
+		return
+	}
+	events := c.events
+	c.events = nil
+	drained := maps.Clone(c.drained)
+	for _, event := range events {
+		event()
+	}
+	if c.cell.Flush() {
+		c.post(func() {})
+	} else {
+		c.toCell = stillInTransit(c.toCell, c.heardOf)
+	}
+	c.actedOn = c.heardOf
+	c.cluster.checker.judgeTurn(c, drained)
+}
+
+// noteStops takes the facts of a Report, as they leave.
+func (c *cellLife) noteStops(facts []*wire.Fact) {
+	for _, fact := range facts {
+		if counts := fact.GetStepStopped(); counts != nil {
+			if counts.GetTimes() > c.stopped[string(counts.GetId())] {
+				c.stops = append(c.stops, fact)
+			}
+			c.stopped[string(counts.GetId())] = counts.GetTimes()
+		}
+	}
+}
+
+// inspect is for the checker, which needs no message.
+func (c *cellLife) inspect(build string, topic message.BuildTopic) message.BuildReply {
+	return c.cell.Inspect(message.BuildQuestion{Build: build, Topic: topic})
+}
+
+// A workStream is the cell's end of a builder's stream.
+type workStream struct {
+	cell       *cellLife
+	end        *kernel.End
+	builder    *builderLife
+	connection cell.Connection
+	greeted    bool
+	fates      []*leaseFate // of the leases that went on it
+}
+
+func (s *workStream) Send(message *wire.LeaderMessage) {
+	fates := s.builder.cluster.checker.sent(s, message)
+	s.builder.cluster.checker.checkUnrecorded(s.cell, fates)
+	s.end.Send(func() {
+		for _, fate := range fates {
+			fate.arrived = true
+		}
+		s.builder.receive(message)
+	})
+}
+
+func (s *workStream) HangUp() { s.end.Close() }
+
+// receive takes a builder's message.
+func (c *cellLife) receive(stream *workStream, message *wire.BuilderMessage) {
+	switch {
+	case c.ended:
+		stream.HangUp()
+	case stream.greeted:
+		c.cluster.checker.heard(stream, message)
+		c.post(func() { c.cell.HearBuilder(stream.connection, message) })
+	default:
+		stream.greeted, c.streams = true, append(c.streams, stream.end)
+		stream.end.OnClose = func() { c.post(func() { c.cell.Links.Disconnect(stream.connection) }) }
+		c.post(func() {
+			var err error
+			stream.connection, err = c.cell.ConnectBuilder(stream.builder.Name, "", stream, message)
+			c.cluster.must(err)
+		})
+	}
+}
