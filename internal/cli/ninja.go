@@ -16,6 +16,7 @@ import (
 
 	"github.com/quarrylabs/quarry/internal/client"
 	"github.com/quarrylabs/quarry/internal/ninja"
+	"github.com/quarrylabs/quarry/internal/ninja/offline"
 	"github.com/quarrylabs/quarry/internal/safe"
 	"github.com/quarrylabs/quarry/internal/step"
 	"github.com/quarrylabs/quarry/internal/wire"
@@ -164,6 +165,11 @@ func (n *ninjaCommand) run(command *cobra.Command, targets []string) error {
 }
 
 func (n *ninjaCommand) runOffline() error {
+	if n.recipe != "" && offline.InStep() { // it may write the manifest again
+		if err := offline.TryConfiguring(); err != nil {
+			return err
+		}
+	}
 	project, err := ninja.Open(n.options, n)
 	switch {
 	case err != nil:

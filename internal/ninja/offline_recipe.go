@@ -18,9 +18,7 @@ func (p *Project) WriteRecipe(file string, together []string) error {
 	if !offline.InStep() {
 		return &InputError{errors.New("--recipe works only in a generator step, whose inputs are all that a build can find")}
 	}
-	if err := offline.LevelSources(); err != nil {
-		return err
-	} else if err := p.checkManifest(); err != nil {
+	if err := p.checkManifest(); err != nil {
 		return err
 	}
 	translation, err := generator.Translate(generator.Project{

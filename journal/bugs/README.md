@@ -149,7 +149,7 @@ Those that are still open are the [known issues](../../docs/known-issues.md). De
 | [A translated command compared times that had been made equal](translation-flattened-times.md) | real times, and older products |
 | [A translated project failed once its outputs were collected](translation-after-retention.md) | steps that vary are unreproducible |
 | [An edge failed after an earlier one had removed a link above its output](translation-link-above-an-output.md) | the directory is made at the edge's turn |
-| [A translated command that compares times with no sign of it](translation-unseen-comparisons.md) | open |
+| [A translated command that compares times with no sign of it](translation-unseen-comparisons.md) | Commands run under two orders. Open for three narrow cases. |
 | [A translated test misses the files of an earlier test](translated-tests-undeclared-order.md) | A suite whose tests share a path runs in order too. Open for a test that fails alone. |
 | [A translated edge that varied with no sign failed once its outputs were collected](translation-edges-that-vary.md) | Its entry lapses after a rerun in vain. |
 | [Under `quarry meson`, a named pipe counted as a file](meson-takes-a-pipe-for-a-file.md) | the listing is asked |
@@ -179,7 +179,7 @@ Those that are still open are the [known issues](../../docs/known-issues.md). De
 | [A regeneration's files passed for a fresh directory's](second-run-passes-for-a-first.md) | only a first run's cache was compared |
 | [`--redo` never mended a fetched file among the sources](redo-spares-a-fetched-source.md) | it is swapped after the run |
 | [A translated suite ran once more in order, though its tests shared nothing](suite-ran-in-order-needlessly.md) | a scheduler's copy of the ledger lagged |
-| [A translated project skipped the second of two copies to one place](translated-overlay.md) | sources of one name get different times |
+| [A translated project skipped the second of two copies to one place](translated-overlay.md) | the command runs under two orders of its sources |
 | [A translated `make` kept more kinds of old product](translated-make-missed-products.md) | generators, directories and git's patterns count |
 | [A translated suite dropped `CMAKE_CTEST_ARGUMENTS`](translated-ctest-arguments.md) | all arguments of the target are used |
 | [A translated test did not find what it would under its tool](translated-tests-surroundings.md) | tests get logs, records and their own files |

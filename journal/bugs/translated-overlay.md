@@ -1,6 +1,6 @@
 # A translated project skipped the second of two copies to one place
 
-Fixed, but for files that make may work on.
+Fixed. The fix below has given way to [two orders of the sources](../translation-two-orders.md), which also hold below a makefile.
 
 **Found by.** A tester of `quarry init`.
 
@@ -15,4 +15,4 @@ Fixed, but for files that make may work on.
 **Tests.** `TestTranslatedCopiesLayOneSourceOverAnother`. `TestTranslatedGeneratorThatCopiesOutlastsAnEdit` guards the cost.
 
 **What went wrong.** A second tester found that these times reached `make` in a copy of a directory, and `IS_NEWER_THAN`. Files below any makefile but the project's top one, and those that such a script names, now stay level, so an overlay among them is still skipped.
-`TestTranslatedCopiesBelowAMakefileLayOneSourceOverAnother` is expected to fail.
+`TestTranslatedCopiesBelowAMakefileLayOneSourceOverAnother` showed that, and passes now.

@@ -1,5 +1,7 @@
 # A translated command compared times that had been made equal
 
+**Superseded** by [two orders of the sources](../translation-two-orders.md).
+
 Fixed for commands that show a sign of it. [The others are open](translation-unseen-comparisons.md).
 
 **Found by.** A tester of daily work, and an audit of the manual's limits.

@@ -1,5 +1,7 @@
 # A translated `make` misjudged a file among the sources
 
+**Superseded** by [two orders of the sources](../translation-two-orders.md).
+
 **Found by.** A reading of [the fix for edited targets](translation-replaced-an-edit.md).
 
 ## An edit under a computed rule

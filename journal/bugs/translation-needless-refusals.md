@@ -1,6 +1,6 @@
 # A translation refuses a link or a comparison that does not matter
 
-Fixed, but for a generator or an edge that cannot run twice. 0.8 built all of these.
+Fixed, but for a generator that cannot run twice. Comparisons are now [tested under two orders](../translation-two-orders.md), which ended the limits on edges that are told below. 0.8 built all of these.
 
 **Found by.** A tester of real projects.
 
@@ -21,4 +21,4 @@ And two runs of an edge that varies prove nothing.
 **Tests.** `TestTranslationWalksPastAnyLinkOutOfTheProject`, `TestTranslationTellsAWalkPastALinkFromItsUse`, `TestTranslatedEdgeHasAComparisonThatNeverRuns`,
 `TestTranslatedEdgesSucceedOnlyIfEveryOrderOfTwoSourcesAgrees` and `TestTranslatedTestsPassOnlyInEveryOrderOfTwoSources`.
 Also `TestOwnGeneratorWalksPastALinkOutOfTheProject` and `TestTranslatedEdgeThatCannotRunTwiceHasAComparisonThatNeverRuns`.
-`TestGeneratorThatEditsASourceWalksPastALinkOutOfTheProject` and `TestTranslatedEdgeThatVariesHasAComparisonThatNeverRuns` are expected to fail.
+`TestGeneratorThatEditsASourceWalksPastALinkOutOfTheProject` is expected to fail.

@@ -1,5 +1,7 @@
 # A translated `make` replaced an edited file, or wanted a maintainer's tool
 
+**Superseded** by [two orders of the sources](../translation-two-orders.md).
+
 Fixed. [Two guesses remained](translation-guessed-products.md).
 
 **Found by.** A tester of real projects, who tried [the fix for flattened times](translation-flattened-times.md).

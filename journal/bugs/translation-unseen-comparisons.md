@@ -1,6 +1,6 @@
 # A translated command that compares times with no sign of it finds them equal
 
-Fixed for the files of an edge, and for `~/.cache`. Open for sources, for the generator's files, and in tests.
+Fixed for the files of an edge, for `~/.cache`, and by [two orders of the sources](../translation-two-orders.md) for sources, the generator's files and tests. Open in a few narrow cases.
 
 **Found by.** An audit of the manual's limits.
 
@@ -16,11 +16,13 @@ A compile that names `/tmp/.cache` gets it too.
 
 | files | why |
 | --- | --- |
-| Two sources, unless one is known for a product or the command spells out their names. Also those of a release of Automake's, if the builder lacks its tools. | No fix is possible. Two trees that differ only in times are one input. `stat` gives a time together with the kind and size, so refusing its callers would refuse nearly all. |
-| Two of the generator's. | It is the user's own step, so the translation cannot run it again, and to hand on its real times fails `--check`. |
-| Two of one compile or link. Any two in a compile, or in a test with no sign. Two of one edge in any test. | To set a file's time copies it and makes the step depend on it, so every edit would run every test. |
+| Two sources that a command opens, and then asks about by their descriptors. | The C library does that for each file that it opens, and the tracer does not see the call. To count every opened file would run nearly each script three times. |
+| Two sources that a script compares while the project is configured. | Every configuration asks for the status of many sources, and it is on the critical path. So only `make`, `rsync` and a skipped copy start a trial. |
+| Two sources whose order shows only in a file that varies by chance, holds a time or is a log. | No number of runs can tell what made such a file differ. |
+| Two of one compile or link. Any two in a compile. | To set a file's time copies it, and compiles are most of a build. |
 | A time that was noted in a form of its own. | See [the clock's times](../translation-clock-times.md). |
 | An entry of `~/.cache` that no command names, if its writer varies or has a rival, or a test reads it. | It cannot be told from a tool's own cache. |
 
 **Tests.** `TestTranslatedEdgeComparesTimesWithNoSign`, `TestTranslatedProgramsFindTheOrderOfAnEdgesFiles` and `TestTranslatedEdgesFindTheCacheWithNoSign`.
-`TestTranslatedEdgeComparesTheGeneratorsFilesWithNoSign` is expected to fail.
+Also `TestTranslatedEdgeComparesTheGeneratorsFilesWithNoSign` and those of `translation_trial_test.go`.
+`TestTranslatedProgramComparesSourcesThatItHasOpened` is expected to fail.

@@ -41,11 +41,11 @@ func TestTranslatedEdgesRemakeProductsAmongTheSources(t *testing.T) {
 		},
 		"ignored file": {
 			files: names{"p/v/Makefile": "$(strip out): in; cp in $@", "p/v/out": "old", "p/.gitignore": "/v/*\n!in\n"},
-			edges: chain("make -C ../v" + copied), failure: "make would replace /build/p/v/out", // it could be an edit
+			edges: chain("make -C ../v" + copied), failure: "the command would replace /build/p/v/out", // it could be an edit
 		},
 		"checked-in target": {
 			files: names{"p/v/Makefile": "T = out\n$(T): in\n\tcp in $@", "p/v/out": "old", "p/run": "cd ../v\nmake\n"},
-			edges: chain("sh ../run" + copied), failure: "make would replace /build/p/v/out", // it could be an edit
+			edges: chain("sh ../run" + copied), failure: "the command would replace /build/p/v/out", // it could be an edit
 		},
 		"program": {
 			files: names{"p/v/Makefile": "out: in; cp in $@", "p/v/out": "\x7fELF"}, edges: chain("make -C ../v" + copied),

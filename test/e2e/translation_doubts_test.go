@@ -18,7 +18,7 @@ func vendored(t *testing.T, makefile string) translated {
 }
 
 func TestTranslatedMakeReplacesNoFileOnAGuess(t *testing.T) {
-	const copies, refusal = "out: in\n\tcp in $@\n", "make would replace /build/p/v/out with other bytes"
+	const copies, refusal = "out: in\n\tcp in $@\n", "the command would replace /build/p/v/out with other bytes"
 	for name, c := range map[string]struct {
 		makefile, configure, failure string
 		files                        names
@@ -30,9 +30,9 @@ func TestTranslatedMakeReplacesNoFileOnAGuess(t *testing.T) {
 		"touched":            {makefile: copies, configure: "touch p/v/out"},
 		"up to date":         {makefile: copies, files: names{"p/v/in": "mine"}},
 		"always made":        {makefile: "out: in always\n\tcp in $@\nalways:\n"},
-		"shipped":            {makefile: needsAnAbsentTool, failure: lacksTheTool}, // it could be outdated
+		"shipped":            {makefile: needsAnAbsentTool, failure: offersAMark}, // it could be outdated
 		"in a computed directory": {
-			makefile: "all:\n\tfor d in s*; do $(MAKE) -C $$d; done\n", failure: "make would replace /build/p/v/sub/out",
+			makefile: "all:\n\tfor d in s*; do $(MAKE) -C $$d; done\n", failure: "the command would replace /build/p/v/sub/out",
 			files: names{"p/v/sub/Makefile": copies, "p/v/sub/in": "new", "p/v/sub/out": "old"},
 		},
 	} {
@@ -87,7 +87,6 @@ func TestTranslatedEdgeThatCannotRunTwiceHasAComparisonThatNeverRuns(t *testing.
 }
 
 func TestTranslatedEdgeThatVariesHasAComparisonThatNeverRuns(t *testing.T) {
-	testkit.KnownBug(t, "translation-needless-refusals", "it leaves other files in another run")
 	w := onShared(t)
 	translated{
 		files: names{"p/x": "1", "p/y": "2"}, edges: chain("true || [ ../x -nt ../y ]; od -N16 /dev/urandom >f"),
@@ -108,7 +107,7 @@ func TestGeneratorThatEditsASourceWalksPastALinkOutOfTheProject(t *testing.T) {
 
 func TestTranslatedMakeKeepsAnIgnoredEditUnderAComputedRule(t *testing.T) {
 	project := vendored(t, "$(strip out): in; cp in $@")
-	project.files["p/.gitignore"], project.failure = "out", "make would replace /build/p/v/out with other bytes"
+	project.files["p/.gitignore"], project.failure = "out", "the command would replace /build/p/v/out with other bytes"
 	t.Run("refused", project.check)
 	project.configure, project.failure = "touch p/v/out", ""
 	t.Run("touched", project.check)
@@ -148,14 +147,14 @@ func TestTranslatedEdgesSucceedOnlyIfEveryOrderOfTwoSourcesAgrees(t *testing.T) 
 
 const (
 	needsAnAbsentTool = "TOOL ?= no-such-tool -x\nout: in\n\t@echo making\n\t$(TOOL) in\n"
-	lacksTheTool      = "The builder lacks the tool that makes"
+	offersAMark       = "to the generator's variable QUARRY_UP_TO_DATE"
 )
 
 func TestTranslatedMakeTakesNoOutdatedFileForAShippedOne(t *testing.T) {
 	w := onShared(t)
 	vendored(t, "out: in; no-such-tool in").write(t, w)
 	w.Shell("touch -d yesterday work/p/v/out")
-	contains(t, "failure", w.BuildFails("step_failed", "build.json^quarry").Failure.Message, lacksTheTool)
+	contains(t, "failure", w.BuildFails("step_failed", "build.json^quarry").Failure.Message, offersAMark)
 }
 
 func TestInitNotesAShippedFileUntilItsSourceChanges(t *testing.T) {
@@ -173,7 +172,7 @@ func TestInitNotesAShippedFileUntilItsSourceChanges(t *testing.T) {
 			}
 			refusal := func() string {
 				message := w.BuildFails("step_failed", "p/build.json").Failure.Message
-				contains(t, "failure", message, lacksTheTool)
+				contains(t, "failure", message, offersAMark)
 				return message
 			}
 			initAfter("touch -d yesterday v/out")

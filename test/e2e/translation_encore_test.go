@@ -2,8 +2,6 @@ package e2e_test
 
 import (
 	"testing"
-
-	"github.com/quarrylabs/quarry/internal/testkit"
 )
 
 // unseenUpdate is "cp -u", with no sign of that.
@@ -80,7 +78,6 @@ func TestTranslatedEdgesFindTheCacheWithNoSign(t *testing.T) {
 }
 
 func TestTranslatedEdgeComparesTheGeneratorsFilesWithNoSign(t *testing.T) {
-	testkit.KnownBug(t, "translation-unseen-comparisons", "the outputs differ from ninja's")
 	translated{configure: "(cd p/build; " + oldThenNew + ")", edges: chain(unseenUpdate + "new old")}.check(t)
 }
 

@@ -26,7 +26,7 @@ func TestTranslatedCopiesLayOneSourceOverAnother(t *testing.T) {
 	} {
 		files := names{
 			"old/f": "old", "new/f": "new", "script": copies, "other": "new", "Makefile": "",
-			"level": `test $(find res/f ../project/*/f -printf '%T@\n' | uniq | wc -l) = 1`,
+			"level": `test $(stat -c %Y res/f) = 946684800`,
 		}
 		t.Run(name, suiteCase{cmake: cmake + findsNew, files: files, tests: "a"}.check)
 	}
@@ -39,12 +39,15 @@ func TestTranslatedGeneratorThatCopiesOutlastsAnEdit(t *testing.T) {
 	equal(t, "generators after an edit", ranOf(w, w.Build("p/build.json^build-directory"), "conf"), "")
 }
 
-func TestTranslatedCopyLeavesTheTimesOfAReleaseThatMakeBuilds(t *testing.T) {
+func TestTranslatedMakeTakesNoComputedTargetForUpToDate(t *testing.T) {
 	testkit.Need(t, "/usr/bin/make")
-	translated{edges: chain("make"), files: names{
+	project := translated{edges: chain("make"), failure: "sources keep no times", files: names{
 		"p/build/Makefile": "$(strip ../v/configure): ../v/a.m4; false\nupload:; rsync a b",
 		"p/v/Makefile.in":  "", "p/v/configure": "", "p/v/a.m4": "", "p/a.m4": "",
-	}}.check(t)
+	}}
+	t.Run("refused", project.check)
+	project.configure, project.failure = "touch p/v/configure", ""
+	t.Run("touched", project.check)
 }
 
 func TestTranslatedCopyLeavesTheTimesThatOthersCompare(t *testing.T) {
@@ -56,10 +59,12 @@ func TestTranslatedCopyLeavesTheTimesThatOthersCompare(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			testkit.Need(t, "/usr/bin/make")
-			suiteCase{
-				cmake: "set(v ${CMAKE_SOURCE_DIR}/v)\n" + cmake, failure: noTests,
+			w := suiteCase{
+				cmake: "set(v ${CMAKE_SOURCE_DIR}/v)\n" + cmake, prepare: "rm build.json; touch v/out",
 				files: names{"v/Makefile": "out: in; false", "v/in": "", "v/out": "", "other/in": ""},
-			}.check(t)
+			}.write(t)
+			w.Quarry("init", "-C", "p").Expect(t, 0)
+			w.Build("p/build.json^build-directory")
 		})
 	}
 }
@@ -87,7 +92,7 @@ func TestInitNotesAShippedFileUnderOtherMakefiles(t *testing.T) {
 			w.Quarry("init", "-C", "p").Expect(t, 0)
 			w.Build("p/build.json^build-directory")
 			w.Write("p/v/in", "edited")
-			contains(t, "failure", w.BuildFails("step_failed", "p/build.json").Failure.Message, lacksTheTool)
+			contains(t, "failure", w.BuildFails("step_failed", "p/build.json").Failure.Message, offersAMark)
 		})
 	}
 }
@@ -103,21 +108,21 @@ func TestMakeThatRunsWhileConfiguringRemakesProducts(t *testing.T) {
 		"script":   {cmake: strings.Replace(cmake, " make", " sh run", 1), files: names{"v/run": "make"}, tests: "a"},
 		"edit in a copy": {
 			cmake: "file(COPY v DESTINATION .)\nexecute_process(COMMAND make -C ${CMAKE_BINARY_DIR}/v)",
-			files: names{"v/Makefile": "out: in; cp in $@", "v/out": "mine"}, failure: "make would replace",
+			files: names{"v/Makefile": "out: in; cp in $@", "v/out": "mine"}, failure: "the command would replace",
 		},
 		"make that never runs": {
 			cmake: "configure_file(v/in ${CMAKE_SOURCE_DIR}/v/out)", failure: noTests,
 			files: names{"v/Makefile": "out: in; cp in $@", "v/out": "old", "v/unused.cmake": cmake},
 		},
 		"edit": {
-			cmake: cmake, files: names{"v/Makefile": "out: in; cp in $@", "v/out": "mine"}, failure: "make would replace",
+			cmake: cmake, files: names{"v/Makefile": "out: in; cp in $@", "v/out": "mine"}, failure: "the command would replace",
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			testkit.Need(t, "/usr/bin/make")
 			files := names{"v/Makefile": "out.o: in; cp in $@", "v/in": "new", "v/out.o": "old"}
 			maps.Copy(files, c.files)
-			c.files = files
+			c.files, c.prepare = files, "echo >>v/in" // so that nothing is up to date, as it may have been for "quarry init"
 			c.check(t)
 		})
 	}
@@ -126,32 +131,19 @@ func TestMakeThatRunsWhileConfiguringRemakesProducts(t *testing.T) {
 func TestTranslatedMakeRemakesMoreKindsOfProduct(t *testing.T) {
 	const computed = "$(strip d/out): in; cp in $@"
 	for name, files := range map[string]names{
-		"stars in the middle": {"v/Makefile": computed, ".gitignore": "v/**/d/out"},
-		"below any directory": {"v/Makefile": computed, ".gitignore": "**/d/*"},
-		"list of exceptions":  {"v/Makefile": computed, ".gitignore": "*\n!*/\n!in"},
-		"directory":           {"v/Makefile": "d: in; cp in d/out"},
-		"from a prebuilt one": {"v/Makefile": "d/out: sdk.a; cp sdk.a $@", "v/sdk.a": "new"},
+		"program under a computed rule": {"v/Makefile": computed},
+		"directory":                     {"v/Makefile": "d: in; cp in d/out"},
+		"from a prebuilt one":           {"v/Makefile": "d/out: sdk.a; cp sdk.a $@", "v/sdk.a": "new"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			testkit.Need(t, "/usr/bin/make")
 			maps.Copy(files, names{"v/in": "new", "v/d/out": "\x7fELF"})
-			suiteCase{cmake: remakes + findsNew, files: files, tests: "a"}.check(t)
+			suiteCase{cmake: remakes + findsNew, files: files, prepare: "echo >>v/d/out", tests: "a"}.check(t)
 		})
 	}
 }
 
 const remakes = "add_custom_target(e ALL make -C ../project/v COMMAND cp ../project/v/d/out res)"
-
-func TestTranslatedMakeRunsAgainAfterANewGitignore(t *testing.T) {
-	testkit.Need(t, "/usr/bin/make")
-	w := suiteCase{
-		cmake: remakes + findsNew,
-		files: names{"v/Makefile": "$(strip d/out): in; cp in $@", "v/in": "new", "v/d/out": "\x7fELF"},
-	}.write(t)
-	w.Build("p/build.json^build-directory")
-	w.Write("p/.gitignore", "out")
-	w.Build("p/build.json^tests")
-}
 
 func TestTranslationWatchesMoreLinksOutOfTheProject(t *testing.T) {
 	for name, c := range map[string]suiteCase{
@@ -189,7 +181,6 @@ func TestInitOffersTheFileOfATargetWithAVersion(t *testing.T) {
 }
 
 func TestTranslatedCopiesBelowAMakefileLayOneSourceOverAnother(t *testing.T) {
-	testkit.KnownBug(t, "translated-overlay", "a (Failed)")
 	suiteCase{
 		cmake: "file(COPY v/old/ v/new/ DESTINATION res)\nexecute_process(COMMAND ninja -h)" + findsNew,
 		files: names{"v/old/f": "old", "v/new/f": "new", "v/Makefile": ""}, tests: "a",

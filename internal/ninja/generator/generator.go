@@ -62,8 +62,7 @@ type Translation struct {
 	runs  map[*translate.Step]offline.Run
 	waits map[string]int // see waitFor
 
-	compared   []string // the paths that are named by edges which compare times
-	callsMeson bool     // some edge needs its private records
+	callsMeson bool // some edge needs its private records
 	rehearsal  offline.Rehearsal
 }
 
@@ -195,6 +194,8 @@ func (x *Translation) add(u *unit) error {
 	}
 	if run.Varies = slices.ContainsFunc(u.edges, x.compilerVaries); !edge.Phony && !edge.Plain {
 		x.readSigns(u, &run)
+		_, harmless := onlyPacks(s.Text)
+		run.Understood = u.job != nil || harmless || run.Timeless
 	} else if edge.Plain {
 		u.usesCaches = searchesCaches(s.Text)
 	}

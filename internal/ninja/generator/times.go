@@ -1,7 +1,6 @@
 package generator
 
-// This file finds the edges that cannot repeat. Among them are those before an edge that compares times: they hand on
-// the real times of their files, since the order of those is what that edge asks for.
+// This file finds the edges that cannot repeat, and those that must hand on what does not repeat.
 
 import (
 	"os"
@@ -33,9 +32,7 @@ func (x *Translation) readSigns(u *unit, run *offline.Run) {
 	}
 	signs := skim.Command(strings.Join(commands, "\n"), x.Dir, step.DefaultDir)
 	run.Varies, x.callsMeson = run.Varies || signs.Builds, x.callsMeson || signs.CallsMeson
-	if u.comparesTimes, u.usesCaches = signs.Compares, signs.Caches; signs.Compares {
-		x.compared = append(x.compared, signs.Named()...)
-	}
+	u.builds, u.usesCaches, run.NamesCaches = signs.Builds, signs.Caches, signs.Caches
 }
 
 // searchesCaches reports whether a plain command may read in ~/.cache.
@@ -67,14 +64,15 @@ func (x *Translation) compilerVaries(edge *manifest.Edge) bool {
 		stampingFlag.MatchString(text) && !strings.Contains(text, " -frandom-seed=")) && !x.namesClang(edge)
 }
 
-// markKeepers has edges hand on what does not repeat, if a later edge asks for it.
+// markKeepers has edges hand on what they add to ~/.cache, if a later edge names that. Those that prepare a nested
+// build are as free to vary as it is.
 func (x *Translation) markKeepers() {
-	timed := x.before(func(u *unit) bool { return u.comparesTimes })
+	nested := x.before(func(u *unit) bool { return u.builds })
 	cached := x.before(func(u *unit) bool { return u.usesCaches })
 	for i, edge := range x.plan.Edges {
-		if s := x.steps[i]; (timed[i] || cached[i]) && !edge.Phony && !edge.Plain {
+		if s := x.steps[i]; (nested[i] || cached[i]) && !edge.Phony && !edge.Plain {
 			run := x.runs[s]
-			run.KeepsTimes, run.KeepsCaches, run.Varies = timed[i], cached[i], true
+			run.KeepsCaches, run.Varies = cached[i], true
 			x.runs[s] = run
 		}
 	}

@@ -21,7 +21,7 @@ type unit struct {
 	needs    []*unit          // by the manifest
 	waits    []*unit          // see orderCompiles
 
-	comparesTimes, usesCaches bool
+	builds, usesCaches bool // see skim.Signs
 
 	entered, sorted, added bool
 	index                  int // in the plan, once it is added

@@ -42,7 +42,7 @@ func (x *Translation) Write(file string) error {
 	}
 	recipe, err := x.translator.Standalone(translate.Build{
 		Steps: x.steps, Runs: x.runs, Base: base, Offers: x.offers(),
-		Own: x.plan.Own, Env: x.testsEnv(), Test: x.surroundings(), Rehearsal: x.rehearsal,
+		Own: x.plan.Own, Parts: file + partsEnding, Env: x.testsEnv(), Test: x.surroundings(), Rehearsal: x.rehearsal,
 	})
 	if err != nil {
 		return err
@@ -64,7 +64,7 @@ func (x *Translation) writeParts(file string) (map[string]string, error) {
 		err = offline.Settle(x.callsMeson || tests.CallsMeson())
 	}
 	if err == nil {
-		err = x.plan.NoteGenerator(parts, x.compared)
+		err = x.plan.NoteGenerator(parts)
 	}
 	if err == nil {
 		x.rehearsal, err = x.plan.PlanRehearsal(usedLink, x.Dir)
@@ -89,7 +89,7 @@ func (x *Translation) writeParts(file string) (map[string]string, error) {
 	}
 	base := map[string]string{offline.BuildMount: step.DefaultDir, offline.PartsMount + "/" + offline.ProgramFile: program}
 	for _, name := range []string{
-		offline.PlanFile, offline.TempDir, offline.DatesDir, offline.SuiteFile,
+		offline.PlanFile, offline.TempDir, offline.DatesDir, offline.SuiteFile, offline.RanksFile,
 	} {
 		if part := filepath.Join(parts, name); x.exists(part) {
 			base[offline.PartsMount+"/"+name] = part

@@ -43,9 +43,8 @@ type Change struct {
 	// Linked says that the file is as it was found, but for its other names.
 	Linked bool `json:",omitempty"`
 
-	author  string // in a history
-	ordered bool   // likewise: its place among its author's files is known
-	plain   bool   // it says nothing of the mode, as for the output of a plain edge
+	author string // in a history
+	plain  bool   // it says nothing of the mode, as for the output of a plain edge
 }
 
 // isAsStaged reports whether a step would find a file, a link or a directory just so.

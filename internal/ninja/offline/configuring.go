@@ -1,6 +1,6 @@
 package offline
 
-// This file prepares the sources for CMake or Meson as for an edge, and looks afterwards at what they did.
+// This file looks at what CMake or Meson did while it configured.
 
 import (
 	"bytes"
@@ -11,25 +11,26 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
-	"time"
+	"syscall"
 
 	"github.com/quarrylabs/quarry/internal/ninja/skim"
-	"github.com/quarrylabs/quarry/internal/step"
 )
 
 // WatchVerb is the argument with which a generator has the program call Watch.
 const WatchVerb = "--watch-links"
 
-// watchedFile has the watching from then until the translation.
-const watchedFile = temp + "/.quarry-links"
+const (
+	// watchedFile has the watching from then until the translation.
+	watchedFile = temp + "/.quarry-links"
+	// savedOriginals has the sources of a generator's trial. It is among the caches, which a trial leaves alone.
+	savedOriginals = CachesDir + "/.quarry-originals"
+)
 
 type watching struct {
-	Links  strayLinks
-	Times  []int64 // that sources were given
-	Doubts doubts
-	// Makefiles has the targets in doubt of each that is watched. To read it moves its time of access.
-	Makefiles map[Path][]string
+	Links strayLinks
+	Paths []Path // all that there were
 }
 
 // Watch comes before the commands that configure.
@@ -37,77 +38,17 @@ func Watch() error {
 	if !InStep() || lookAt(watchedFile) != nil {
 		return nil
 	}
-	found, err := takeSurvey([]string{step.DefaultDir}, func(Path) bool { return false })
-	if err != nil {
-		return err
-	}
-	w := watching{Links: found.strayLinks(nil)}
-	if signs := skim.Configuring(found.scripts(), step.DefaultDir); signs.Compares || signs.Copies {
-		if found, err = takeSurvey([]string{step.DefaultDir}, everything); err != nil {
-			return err
-		}
-		past := history{}
-		for path, seen := range found {
-			if seen.info.ModTime().UnixNano() != stagedTime {
-				past[path] = Change{Path: path}
-			}
-		}
-		sources, err := (&products{found: found, signs: signs, isDeaf: true}).age(past)
-		if err != nil {
-			return err
-		}
-		if advice := sources.doubts.advice(); advice != "" { // the tool may fail before the translation can say it
-			fmt.Fprintln(os.Stderr, "quarry:", advice)
-		}
-		w.Times, w.Doubts = slices.Compact(slices.Sorted(maps.Values(sources.times))), sources.doubts
-		if err := w.watchMakefiles(signs, past); err != nil {
-			return err
-		}
-	}
 	file, err := os.Create(watchedFile)
 	if err != nil {
 		return err
 	}
+	defer file.Close()
+	found, err := takeSurvey(writable, func(Path) bool { return false })
+	if err != nil {
+		return err
+	}
+	w := watching{found.strayLinks(nil), slices.Collect(maps.Keys(found))}
 	return errors.Join(w.Links.watch(), gob.NewEncoder(file).Encode(w), file.Close())
-}
-
-// watchMakefiles leaves out those whose times would not tell.
-func (w *watching) watchMakefiles(signs *skim.Signs, past history) (err error) {
-	w.Makefiles = map[Path][]string{}
-	for target := range w.Doubts.Sources {
-		if recipe := signs.RecipeOf(target); recipe != nil && past.hasSourcesTime(Path(recipe.Makefile)) {
-			w.Makefiles[Path(recipe.Makefile)] = append(w.Makefiles[Path(recipe.Makefile)], target)
-		}
-	}
-	maps.DeleteFunc(w.Makefiles, func(file Path, _ []string) bool {
-		name, dir := string(file), lookAt(filepath.Dir(string(file)))
-		info := lookAt(name)
-		if info == nil || !info.Mode().IsRegular() {
-			return true
-		}
-		// It is made anew, since the times of an input never move.
-		err = errors.Join(err, rewrite(name, info.Mode()), os.Chtimes(filepath.Dir(name), time.Time{}, dir.ModTime()))
-		reset := func() { err = errors.Join(err, os.Chtimes(name, time.Unix(0, stagedTime), info.ModTime())) }
-		reset()
-		defer reset()
-		_, unread := os.ReadFile(name)
-		return unread != nil || !wasUsed(file)
-	})
-	return err
-}
-
-// scripts reads them unseen. The builder sees the tool read those that matter.
-func (s survey) scripts() map[string]string {
-	texts := map[string]string{}
-	for path, seen := range s {
-		name := string(path)
-		if !seen.kind.IsRegular() || !skim.Configures(name) || isAtOrBelow(name, s.isUsersBuild(nil)) {
-			continue
-		}
-		text, _ := readUnseen(path) // what cannot be read here, the tool cannot read either
-		texts[name] = string(text)
-	}
-	return texts
 }
 
 func readWatching() (w watching, _ error) {
@@ -118,18 +59,111 @@ func readWatching() (w watching, _ error) {
 	return w, err
 }
 
-// LevelSources gives the sources their one time again, if the generator has called Watch.
-func LevelSources() error {
+// configures captures the part of a generator's script from the call of Watch to that of the translation.
+var configures = regexp.MustCompile("sh\x00-[a-z]*c\x00(?s:.*?)" +
+	`(\S*quarry (?:` + WatchVerb + `|meson )(?s:.*?))\s*(?:;|&&|\n)\s*\S*quarry ninja `)
+
+// TryConfiguring comes before the translation. If the commands since Watch may have gone by the sources' times, it puts
+// them on trial. Every configuration asks for the status of many sources, so that alone is not reason enough.
+func TryConfiguring() error {
 	w, err := readWatching()
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
+	} else if err != nil {
+		return err
 	}
-	for file, targets := range w.Makefiles {
-		if lookAt(string(file)) != nil && !wasUsed(file) { // so the tool itself has written them, if anything has
-			maps.DeleteFunc(w.Doubts.Sources, func(target string, _ []string) bool { return slices.Contains(targets, target) })
+	now, err := takeSurvey(writable, everything)
+	if err != nil {
+		return err
+	}
+	t := &trial{originals: savedOriginals, start: survey{}}
+	for _, path := range w.Paths {
+		if seen, isKept := now[path]; isKept {
+			t.start[path] = seen
 		}
 	}
-	return errors.Join(err, w.Doubts.check(), level(w.Times, func(Path) bool { return false }))
+	if t.looks.update(); !t.mayHaveCompared() || !t.mayHaveMade() && !t.mayHaveSkippedCopy(now) {
+		return nil
+	}
+	arguments, err := firstArguments()
+	if err != nil {
+		return err
+	}
+	script := configures.FindSubmatch(arguments)
+	if script == nil {
+		return fmt.Errorf("the generator may go by the times of sources, so Quarry must configure again; "+
+			`give it the command "sh -ec './quarry %s; COMMANDS; ./quarry ninja ...'"`, WatchVerb)
+	}
+	return t.configureAgain(string(script[1]))
+}
+
+// mayHaveMade reports whether a program has run whose work is to compare times.
+func (t *trial) mayHaveMade() bool {
+	if t.looks.unknown {
+		return slices.ContainsFunc(t.sources(), func(path Path) bool { return skim.IsMakefile(string(path)) })
+	}
+	return slices.ContainsFunc([]string{"make", "gmake", "bmake", "rsync"}, func(name string) bool {
+		return t.looks.programs[name]
+	})
+}
+
+// mayHaveSkippedCopy is for CMake's file(COPY), which leaves a destination alone that has the time of its source. It
+// has then asked for the status of that source, and not read it. So does a recursive glob, but that lists its directory.
+func (t *trial) mayHaveSkippedCopy(now survey) bool {
+	copies := map[string][]Path{} // by last name
+	for path, seen := range now {
+		if _, existed := t.start[path]; !existed && seen.kind.IsRegular() && seen.info.ModTime().UnixNano() == stagedTime {
+			copies[filepath.Base(string(path))] = append(copies[filepath.Base(string(path))], path)
+		}
+	}
+	return len(copies) > 0 && slices.ContainsFunc(t.sources(), func(path Path) bool {
+		dir, name := filepath.Split(string(path))
+		return t.start[path].kind.IsRegular() && !t.looks.opened[path] &&
+			(copies[name] != nil || !t.looks.listed[Path(filepath.Clean(dir))])
+	})
+}
+
+// configureAgain ends with level sources, and level copies of them.
+func (t *trial) configureAgain(script string) error {
+	hadCaches, umask := lookAt(CachesDir) != nil, syscall.Umask(0)
+	syscall.Umask(umask)
+	t.attempt = func(a attempt) (survey, error) {
+		for path := range a.times {
+			if saved := moved(string(path), t.originals); lookAt(saved) == nil && hasStagedTime(path) {
+				if err := restore(saved, string(path)); err != nil {
+					return nil, err
+				}
+			}
+		}
+		if err := a.begin(); err != nil {
+			return nil, err
+		}
+		before, err := surveyBefore(everything)
+		if err != nil {
+			return nil, err
+		}
+		return before, Run{Umask: umask, output: a.output}.execute([]string{"sh", "-ec", script})
+	}
+	if _, err := t.follow(&run{attempt: firstAttempt(), before: t.start}); err != nil {
+		return err
+	} else if err := os.RemoveAll(t.originals); err != nil {
+		return err
+	} else if !hadCaches {
+		_ = os.Remove(CachesDir) // it stays if the commands have put something there
+	}
+	given := t.last.givenTimes()
+	found, err := takeSurvey(writable, everything)
+	for path, seen := range found {
+		if modified := seen.info.ModTime().UnixNano(); modified != stagedTime && given[modified] {
+			err = errors.Join(err, setTime(path, stagedTime))
+		}
+	}
+	return err
+}
+
+func hasStagedTime(path Path) bool {
+	info, err := peek(path)
+	return err == nil && info.ModTime().UnixNano() == stagedTime
 }
 
 // CheckLinks ends what Watch has begun, if the generator called that. It returns a link that was used, or "".

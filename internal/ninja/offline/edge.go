@@ -1,6 +1,7 @@
 package offline
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -8,13 +9,9 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"regexp"
-	"slices"
 	"strings"
 	"syscall"
-	"time"
 
-	"github.com/quarrylabs/quarry/internal/ninja/skim"
 	"github.com/quarrylabs/quarry/internal/step"
 )
 
@@ -102,8 +99,10 @@ type Run struct {
 	ComparesTimes bool `json:"-"`
 	// Packs gives the files of earlier edges the same times in each run, so that an archive of them repeats.
 	Packs bool `json:",omitempty"`
-	// KeepsTimes hands on the real times of the edge's files, for a later edge that compares them.
-	KeepsTimes bool `json:",omitempty"`
+	// Understood says that the command is known to compare no times, so it needs no trial.
+	Understood bool `json:",omitempty"`
+	// NamesCaches says that the command names ~/.cache.
+	NamesCaches bool `json:",omitempty"`
 	// KeepsCaches hands on what the edge adds to ~/.cache, for a later edge that names it.
 	KeepsCaches bool `json:",omitempty"`
 	// Lends says that this step hands on what does not repeat, and Encore that it does nothing else: see encore.go.
@@ -119,6 +118,8 @@ type Run struct {
 	OldOutputs []string `json:",omitempty"`
 	// Limits are commands of the shell that set the generator's, and unset the variables that it lacks.
 	Limits []string `json:",omitempty"`
+
+	output io.Writer // of the command, if not the step's own
 }
 
 // Arguments returns what runs a command as the edge.
@@ -154,9 +155,11 @@ func (r Run) do(command []string) error {
 	if r.Plain {
 		command = command[len(r.limiter()):]
 	} else if r.Encore {
-		if first, err := beginEncore(); err != nil || !first.needEncore() || r.OnlyForTests && first.Outcome == "" {
+		first, err := beginEncore()
+		if err != nil || !first.needEncore() || r.OnlyForTests && first.Outcome == "" {
 			return err
 		}
+		r.Understood = !first.NeedsOrder
 	}
 	gone, err := restoreTree()
 	if err == nil && os.Getenv(step.TwinsVariable) != "" {
@@ -184,7 +187,7 @@ func (r Run) do(command []string) error {
 func (r Run) execute(command []string) error {
 	command = append(r.limiter(), command...)
 	process := exec.Command(command[0], command[1:]...)
-	piped := struct{ io.Writer }{os.Stdout} // so that, like ninja, it waits for all processes that could still print
+	piped := struct{ io.Writer }{cmp.Or[io.Writer](r.output, os.Stdout)} // so that, like ninja, it waits for all processes that could still print
 	process.Stdout, process.Stderr = piped, piped
 	own := syscall.Umask(r.Umask)
 	err := process.Run()
@@ -192,124 +195,4 @@ func (r Run) execute(command []string) error {
 		return takeDepfile(r.Name, r.Depfile)
 	}
 	return err
-}
-
-var fileName = regexp.MustCompile(`[^\s/'"=<>|&;()]+`)
-
-func (r Run) executeAndNote(command []string) error {
-	var plan Plan
-	if err := readJSON(filepath.Join(PartsDir, PlanFile), &plan); err != nil {
-		return err
-	}
-	dir, err := syscall.Getwd()
-	if err != nil {
-		return err
-	}
-	index := slices.IndexFunc(plan.Edges, func(e Edge) bool { return e.Name == r.Name })
-	past, err := plan.historyOf(index)
-	if err == nil {
-		err = past.checkHoles()
-	}
-	if err != nil {
-		return err
-	}
-	// Of the sources, those that the command names are asked about first.
-	named := map[string]bool{}
-	for _, name := range fileName.FindAllString(strings.Join(command, " "), -1) {
-		named[name] = true
-	}
-	now := turn{author: r.Name, past: past, clock: past.fixedClock()}
-	times := &now.clock
-	if r.Timeless {
-		times = nil
-	} else if !r.Packs {
-		if now.clock, err = past.recentClock(); err != nil {
-			return err
-		}
-	}
-	borrowed, err := plan.borrow(index)
-	if err := errors.Join(err, removeOwn(plan.Own, step.DefaultDir), past.replay(times)); err != nil {
-		return err
-	}
-	group := plan.Edges[index].Group
-	signs := skim.Command(group.text(command), dir, step.DefaultDir)
-	sources, err := past.ageProducts(signs, r.OldOutputs)
-	if err != nil {
-		return err
-	}
-	ofBuild := func(path Path) bool {
-		return past[path].Path != "" || sources.has(path) || step.Within(string(path), dir) ||
-			named[filepath.Base(string(path))]
-	}
-	inTemp, err := listTemp(func(cache Path) bool { return !borrowed.entries[cache] })
-	if err != nil {
-		return err
-	}
-	// Else the first file written here would change every directory above.
-	if err := os.Chmod(dir, lookAt(dir).Mode()); err != nil {
-		return err
-	}
-	before, err := takeSurvey(append(inTemp, step.DefaultDir), ofBuild)
-	if err == nil {
-		err = past.undoListing(before)
-	}
-	if err == nil {
-		err = before.awaitTick()
-	}
-	if err != nil {
-		return err
-	}
-	once := func() error { return group.around(func() error { return r.execute(command) }) }
-	execute := func() error {
-		return sources.doubts.listen(func() error { return alikeInEveryOrder(sources.ties, ofBuild, once) })
-	}
-	err = before.strayLinks(past).around(func() error { return borrowed.around(execute) })
-	if err := sources.doubts.judge(err); err != nil {
-		return err
-	} else if err := sources.levelCopies(); err != nil {
-		return err
-	}
-	if lookAt(temp).Mode() != plan.TempMode {
-		return errors.New("this edge or the generator has changed the mode of /tmp, which no step can hand on")
-	}
-	isKept := func(cache Path) bool { _, given := before[cache]; return given || r.KeepsCaches }
-	if inTemp, err = listTemp(isKept); err != nil {
-		return err
-	}
-	after, err := before.again(append(inTemp, step.DefaultDir))
-	if err != nil {
-		return err
-	}
-	now.before = before
-	changes, err := after.since(now)
-	if err != nil {
-		return err
-	}
-	for _, change := range changes {
-		if change.Removed {
-			if err := writePart(removalsDir, string(change.Path), []byte(change.Path)); err != nil {
-				return err
-			}
-		}
-	}
-	inTemp = slices.DeleteFunc(inTemp, func(entry string) bool { return !after.touchedSince(before, entry) })
-	noted := notes{Changes: changes}
-	if !r.Timeless && !r.Packs &&
-		(r.KeepsTimes && sharesTicks(changes) || hasNotedTime(changes, time.Unix(0, now.clock.start), command)) {
-		keepClock(changes)
-		noted.Start = now.clock.start
-	}
-	lent := borrowed.lend(isKept, now.clock)
-	if lent.Named = signs.Caches; len(lent.Changes) > 0 {
-		noted.Outcome = outcomeKey(changes)
-	}
-	if r.Lends {
-		err = r.writeEncore(noted, lent)
-	}
-	if noted.Start != 0 || slices.ContainsFunc(changes, func(c Change) bool { return c.Tick != 0 }) {
-		err = errors.Join(err, plan.passOnOffsets(index))
-	}
-	text, _ := json.Marshal(noted) // they have no field that can fail
-	return errors.Join(err, keepTemp(PartsDir, inTemp), noteTimes(PartsDir, changes),
-		writePart(notesDir, r.Name, text))
 }

@@ -10,7 +10,6 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
-	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -75,8 +74,7 @@ func Settle(callsMeson bool) error {
 }
 
 // NoteGenerator adds to the plan, and to the parts in a directory, what sealing will not keep of the generator's work.
-// Edges may ask for the order of the times in the trees that are compared.
-func (p *Plan) NoteGenerator(parts string, compared []string) error {
+func (p *Plan) NoteGenerator(parts string) error {
 	began, err := stepBegan()
 	if err != nil {
 		return err
@@ -102,16 +100,13 @@ func (p *Plan) NoteGenerator(parts string, compared []string) error {
 	if p.Generator, err = found.since(turn{before: staged, clock: clock{began: began.UnixNano()}}); err != nil {
 		return err
 	}
-	asked := slices.DeleteFunc(slices.Clone(p.Generator), func(c Change) bool {
-		return !slices.ContainsFunc(compared, func(tree string) bool { return step.Within(string(c.Path), tree) })
-	})
-	if sharesTicks(asked) || hasNotedTime(p.Generator, began.Add(-time.Second), nil) { // an archive has whole seconds
+	if hasNotedTime(p.Generator, began.Add(-time.Second), nil) { // an archive has whole seconds
 		keepClock(p.Generator)
 	}
 	if lookAt(CachesDir) != nil { // it may be empty, and $TMPDIR
 		err = os.MkdirAll(filepath.Join(parts, CachesDir), 0o777)
 	}
-	return errors.Join(err, keepTemp(parts, inTemp), noteTimes(parts, p.Generator))
+	return errors.Join(err, keepTemp(parts, inTemp), noteTimes(parts, p.Generator), writeRanks(parts, p.Generator))
 }
 
 // stepBegan returns when the first process of this step started.
@@ -141,6 +136,15 @@ func firstProcess() (process string, fields []string, _ error) {
 			return process, fields, nil
 		}
 	}
+}
+
+// firstArguments returns those of that process, each with a zero at its end.
+func firstArguments() ([]byte, error) {
+	process, _, err := firstProcess()
+	if err != nil {
+		return nil, err
+	}
+	return os.ReadFile("/proc/" + process + "/cmdline")
 }
 
 // Write puts the plan among the parts in a directory.

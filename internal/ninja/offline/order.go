@@ -24,7 +24,7 @@ const (
 	tracesDir  = testDir + "/traces" // in the shape of a layer
 	tracedDir  = "traced"            // has an entry for each test whose traces are among the layers
 	sharersDir = "sharers"           // has one for each test that may have looked at another's
-	wholeFile  = "whole.json"        // the wholeRun
+	wholeFile  = "whole.json"        // the testRun of the suite as one test
 )
 
 // inOrderStep is the name of that last step.
@@ -85,14 +85,8 @@ func admitSharing(test string) error {
 	return errors.Join(err, writePart(passedDir, test, []byte(test)))
 }
 
-// noteTraces runs a test.
-func noteTraces(wasPrepared func(Path) bool, test func() error) error {
-	before, err := surveyBefore(wasPrepared)
-	if err != nil {
-		return err
-	} else if err := test(); err != nil {
-		return err
-	}
+// noteTraces follows a test.
+func noteTraces(before survey) error {
 	changed := []Path{temp + "/unknown"}                  // every test looks at all that it is given in /tmp
 	if after, err := before.again(writable); err == nil { // a test may leave a directory that cannot be listed
 		dir, _ := os.Getwd() // without one there are no logs
@@ -134,12 +128,6 @@ func writeTraces(changed []Path) error {
 	return writePart(filepath.Join(tracesDir, PartsMount, tracedDir), fmt.Sprint(changed), nil)
 }
 
-// A wholeRun is the suite as one test.
-type wholeRun struct {
-	testRun
-	TimedTests []suite.Test `json:",omitempty"`
-}
-
 func runInOrder() error {
 	var sharers []string
 	err := eachEntry(filepath.Join(PartsDir, sharersDir), func(file string) error {
@@ -150,26 +138,12 @@ func runInOrder() error {
 	if err = errors.Join(err, os.MkdirAll(filepath.Join(PartsDir, passedDir), 0o755)); err != nil || len(sharers) == 0 {
 		return err
 	}
-	var whole wholeRun
+	var whole testRun
 	if err := readJSON(filepath.Join(PartsDir, wholeFile), &whole); err != nil {
 		return err
-	} else if err := whole.do(); err != nil {
+	} else if _, err := whole.try(testRun.runTest); err != nil {
 		return fmt.Errorf("each test passes alone, but not all in order (%s); %q may share a file with another",
 			err.Error(), slices.Min(sharers))
 	}
 	return nil
-}
-
-// do breaks no ties, since each test has passed in every order of those.
-func (w wholeRun) do() error {
-	past, err := w.replay()
-	if err != nil {
-		return err
-	}
-	for _, test := range w.TimedTests {
-		if _, err := past.ageProducts(signsOf(test), nil); err != nil {
-			return err
-		}
-	}
-	return w.Links.around(w.runTest)
 }

@@ -40,6 +40,7 @@ func (r Run) retime() error {
 	if err != nil {
 		return err
 	}
+	dependOnRanks()
 	times, dated := past.fixedClock(), history{}
 	for path, change := range past {
 		if !change.plain && !change.Removed {

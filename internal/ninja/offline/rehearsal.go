@@ -56,11 +56,7 @@ func (p *Plan) PlanRehearsal(used Path, buildDir string) (Rehearsal, error) {
 	if p.Watched && used == "" {
 		return Rehearsal{}, nil
 	}
-	process, _, err := firstProcess()
-	if err != nil {
-		return Rehearsal{}, err
-	}
-	arguments, err := os.ReadFile("/proc/" + process + "/cmdline")
+	arguments, err := firstArguments()
 	if err != nil {
 		return Rehearsal{}, err
 	}

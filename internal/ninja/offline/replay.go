@@ -82,6 +82,8 @@ type notes struct {
 	Start int64 `json:",omitempty"`
 	// Outcome is its outcomeKey, if it has left something in ~/.cache that only its encore can hand on.
 	Outcome string `json:",omitempty"`
+	// NeedsOrder says that it would leave other files with level sources, so its encore must go through a trial too.
+	NeedsOrder bool `json:",omitempty"`
 
 	encore encoreNotes
 }
@@ -105,8 +107,12 @@ func (p *Plan) historyOf(edge int) (history, error) {
 		}
 		first = earlier(first, noted[i].Start)
 	}
+	ranks, err := peekAtRanks()
+	if err != nil {
+		return nil, err
+	}
 	h, rivals, clocks := history{}, newWriters(p), make([]int64, edge)
-	start := h.add(notes{Changes: p.Generator, Start: first}, 0, "")
+	start := h.add(notes{Changes: p.Generator, Start: first, encore: encoreNotes{Offsets: ranks}}, 0, "")
 	for i, needed := range ancestors {
 		if !needed {
 			continue
@@ -149,11 +155,11 @@ func (h history) add(noted notes, after int64, author string) int64 {
 	}
 	last := after
 	for _, change := range changes {
-		offset, isOrdered := noted.encore.Offsets[Key(string(change.Path))]
+		offset := noted.encore.Offsets[Key(string(change.Path))]
 		if change.author = author; change.Time == nil && change.Tick == 0 {
 			change.Tick, last = after+offset, max(last, after+offset/tick*tick)
 		}
-		if change.ordered = isOrdered || change.Clock != 0; noted.Start != 0 && change.Clock == 0 {
+		if noted.Start != 0 && change.Clock == 0 {
 			change.Clock = noted.Start + change.Tick
 		}
 		if was := h[change.Path]; change.KeepsMode && was.Path != "" && !was.plain && !was.Removed &&

@@ -128,26 +128,24 @@ func (l Listing) write() error {
 	}
 	const tree, all = "|built", "|passed"
 	passed, built := map[string]string{}, tree+"^out"
-	steps := map[string]any{tree: map[string]any{"inputs": map[string]string{".": "../"}}, all: map[string]any{"inputs": passed}}
+	twice := map[string]string{".": "../", PartsMount + "/" + OriginalsDir: "../" + BuildMount}
+	steps := map[string]any{tree: map[string]any{"inputs": twice}, all: map[string]any{"inputs": passed}}
 	if slices.ContainsFunc(tests, func(test suite.Test) bool { return signsOf(test).Builds }) {
 		if built, err = l.addHeaders(steps, built, &plan); err != nil {
 			return err
 		}
 	}
 	var added []testStep
-	whole := wholeRun{testRun: testRun{Run: l.Run, Test: suite.Whole(tests), Links: links, Traps: borrowed}}
+	whole := testRun{Run: l.Run, Test: suite.Whole(tests), Links: links, Traps: borrowed}
 	for _, test := range tests {
 		if test.Tidies { // so the traces would not tell
 			if err := writePart(sharersDir, test.Name, []byte(test.Name)); err != nil {
 				return err
 			}
 		}
-		run := testRun{Run: l.Run, Test: test, Links: links, Traps: borrowed}
-		signs := signsOf(test)
-		if run.Timed = signs.Compares; !signs.Compares && !signs.Copies && !signs.Installs {
-			run.Test.Command, run.Test.Dir = nil, ""
-		} else if !test.IsOwnTarget {
-			whole.Timed, whole.TimedTests = whole.Timed || run.Timed, append(whole.TimedTests, test)
+		run := testRun{Run: l.Run, Test: test, Links: links, Traps: borrowed, Timed: signsOf(test).Compares}
+		if !test.IsOwnTarget {
+			run.Test.Command, run.Test.Dir, whole.Timed = nil, "", whole.Timed || run.Timed
 		}
 		name, fields := "test "+stepNames.Replace(test.Name), maps.Clone(l.Step)
 		text, _ := json.Marshal(run) // it has no field that can fail
@@ -240,22 +238,37 @@ func (t testRun) replay() (history, error) {
 	} else if !t.Timed {
 		return replayMarks()
 	}
-	var plan Plan
-	if err := readJSON(filepath.Join(PartsDir, PlanFile), &plan); err != nil {
-		return nil, err
-	}
-	past, err := plan.wholeHistory()
+	plan, past, times, err := readTimes()
 	if err != nil {
 		return nil, err
-	}
-	times, err := past.recentClock()
-	if err != nil {
+	} else if err := past.replay(&times); err != nil {
 		return nil, err
 	}
-	if err := past.replay(&times); err != nil {
-		return nil, err
+	return past, past.writeLog(plan)
+}
+
+// readTimes returns what gives built files the times that an edge would find.
+func readTimes() (plan *Plan, past history, times clock, err error) {
+	if err = readJSON(filepath.Join(PartsDir, PlanFile), &plan); err != nil {
+		return nil, nil, times, err
+	} else if past, err = plan.wholeHistory(); err != nil {
+		return nil, nil, times, err
 	}
-	return past, past.writeLog(&plan)
+	dependOnRanks()
+	times, err = past.recentClock()
+	return plan, past, times, err
+}
+
+// dateBuilt gives their times to the built files whose status a test has asked for, and returns those.
+func dateBuilt(l looks) (history, error) {
+	_, past, times, err := readTimes()
+	dated := history{}
+	for path, change := range past {
+		if time := times.timeOf(change); l.statted[path] && !change.Removed && change.Mode.IsRegular() && time != stagedTime {
+			dated.date(path, time)
+		}
+	}
+	return dated, errors.Join(err, dated.replay(&times))
 }
 
 func runListed(key string) error {
@@ -270,20 +283,46 @@ func (t testRun) do() error {
 	if isAskedAgain() {
 		return admitSharing(t.Test.Name)
 	}
-	past, err := t.replay()
-	if err := errors.Join(err, os.MkdirAll(filepath.Join(PartsDir, passedDir), 0o755)); err != nil {
+	if err := os.MkdirAll(filepath.Join(PartsDir, passedDir), 0o755); err != nil {
 		return err
 	}
-	sources, err := past.ageProducts(signsOf(t.Test), nil)
+	before, err := t.try(testRun.runOrFollow)
 	if err != nil {
 		return err
 	}
-	wasPrepared := func(path Path) bool { return past[path].Path != "" || sources.has(path) }
-	run := func() error {
-		return sources.doubts.listen(func() error { return inEveryOrder(sources.ties, t.runOrFollow) })
+	return noteTraces(before)
+}
+
+// try puts a way to run the test on trial, and returns the survey before its last attempt.
+func (t testRun) try(run func(testRun) error) (before survey, _ error) {
+	trial := &trial{originals: stagedOriginals, isTest: true}
+	trial.attempt = func(a attempt) (survey, error) {
+		if err := a.emptyTemp(); err != nil {
+			return nil, err
+		}
+		past, err := t.replay()
+		var dated history
+		if err = errors.Join(err, a.begin()); err == nil && !t.Timed && !a.isLevel {
+			dated, err = dateBuilt(trial.looks)
+		}
+		if err == nil {
+			before, err = surveyBefore(func(path Path) bool {
+				return past[path].Path != "" || dated[path].Path != "" || a.hasChanged(path)
+			})
+		}
+		if err != nil {
+			return nil, err
+		}
+		t.Run.output = a.output
+		return before, t.Links.around(func() error { return run(t) })
 	}
-	err = t.Links.around(func() error { return noteTraces(wasPrepared, run) })
-	return sources.doubts.judge(err)
+	if dir, err := os.Getwd(); err != nil {
+		return nil, err
+	} else if !t.Timed {
+		trial.buildDir = dir
+	}
+	_, err := trial.do()
+	return before, err
 }
 
 func (t testRun) runTest() error {

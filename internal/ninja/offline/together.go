@@ -4,7 +4,6 @@ import (
 	"errors"
 	"os"
 	"strconv"
-	"strings"
 )
 
 // RunTogether ends each message about what steps cannot hand on.
@@ -24,14 +23,6 @@ type Group struct {
 
 // ScriptFile returns the path of one of a Group's scripts.
 func ScriptFile(index int) string { return GroupDir + "/" + strconv.Itoa(index) }
-
-// text returns all that an edge runs. A nil group has only the edge's own command.
-func (g *Group) text(command []string) string {
-	if g != nil {
-		command = g.Scripts
-	}
-	return strings.Join(command, "\n")
-}
 
 // around calls run while the group's files are in place. A nil group has none.
 func (g *Group) around(run func() error) error {

@@ -1,9 +1,8 @@
 package skim
 
-// This file reads which files a makefile makes.
+// This file reads which files a makefile makes, as far as its text spells that out.
 
 import (
-	"os/exec"
 	"path"
 	"path/filepath"
 	"regexp"
@@ -13,124 +12,94 @@ import (
 	"github.com/quarrylabs/quarry/internal/step"
 )
 
-type makefile struct {
-	file, dir string
-	rules     []rule
-	recurses  bool
-}
-
 // A rule makes target from sources. They may have a % for a common stem.
 type rule struct {
 	target  string
 	sources []string
-	tools   []string // with which its lines begin
 }
 
-// MakefileNames are those that make looks for.
-var MakefileNames = []string{"GNUmakefile", "makefile", "Makefile"}
-
 var (
-	anyMakefile = regexp.MustCompile(`(?i)^(gnu)?makefile|\.(mk|make?)$`)
-	inclusion   = regexp.MustCompile(`(?m)^[-s]?include[ \t].*$`)
-
-	builtInRules = []rule{
-		{"%.c", []string{"%.y"}, []string{"$(YACC)"}}, {"%.c", []string{"%.l"}, []string{"$(LEX)"}},
-		{"%", []string{"%.c"}, nil},
-	}
-	builtInTools = map[string]string{"YACC": "yacc", "LEX": "lex"}
+	anyMakefile  = regexp.MustCompile(`(?i)^(gnu)?makefile|\.(mk|make?)$`)
+	inclusion    = regexp.MustCompile(`(?m)^[-s]?include[ \t].*$`)
+	builtInRules = []rule{{"%.c", []string{"%.y"}}, {"%.c", []string{"%.l"}}}
 
 	assignment = regexp.MustCompile(`(?m)^(\w+)\s*[:+?]?=(.*)$`)
 	reference  = regexp.MustCompile(`\$[({]\w+[)}]`)
-	// ruleLines matches only a rule that has a command.
-	ruleLines = regexp.MustCompile(`(?m)^([^\s:=][^\n:=]*)::?([^\n=;]*)(?:;|\n+\t)(.*(?:\n+\t.*)*)`)
-	firstWord = regexp.MustCompile(`(?m)^[\s@+]*(\S+)`)
-	toolName  = regexp.MustCompile(`^\w[\w+-]*$`)
-	plainName = regexp.MustCompile(`^[\w./+-]+$`)
-	// maintainersTool matches what a makefile of Automake's expects that its users may lack.
-	maintainersTool = regexp.MustCompile(`(?m)/missing'? (\S+)$`)
-	suffixRule      = regexp.MustCompile(`^(\.\w+)(\.\w+)$`)
+	// ruleLine matches only a rule that has a command.
+	ruleLine   = regexp.MustCompile(`(?m)^([^\s:=][^\n:=]*)::?([^\n=;]*)(?:;|\n+\t)`)
+	suffixRule = regexp.MustCompile(`^(\.\w+)(\.\w+)$`)
 )
 
-func (s *Signs) readMakefiles(text string) {
-	files := s.found(makefileFlag, text)
-	for _, name := range MakefileNames {
-		files = append(files, s.places(name)...)
-	}
-	for _, file := range files {
-		if text := s.read(file); text != "" && !slices.Contains(s.included, file) {
-			s.addMakefile(file, text)
-		}
-	}
-}
+// IsMakefile reports whether a file has the name of a makefile, or of the template of one.
+func IsMakefile(file string) bool { return anyMakefile.MatchString(path.Base(file)) }
 
-// addMakefile puts the files that a text includes in their places.
-func (s *Signs) addMakefile(name, text string) {
-	dir := path.Dir(name)
-	const maxDepth = 3
-	for range maxDepth {
-		text = inclusion.ReplaceAllStringFunc(text, func(line string) (whole string) {
-			for _, name := range strings.Fields(line)[1:] {
-				if file := inDir(dir, name); plainName.MatchString(name) && step.Within(file, s.root) && exists(file) {
-					s.included, whole = append(s.included, file), whole+textOf(file)+"\n"
-				}
-			}
-			return whole
-		})
-	}
-	s.makefiles = append(s.makefiles, makefile{name, dir, rulesOf(text), builds.MatchString(text)})
-}
-
-// Consider adds the rules of a directory's makefiles, if it is below one that calls make, perhaps in a loop.
-func (s *Signs) Consider(dir string) {
-	if !slices.ContainsFunc(s.makefiles, func(m makefile) bool { return m.recurses && step.Within(dir, m.dir) }) {
-		return
-	}
-	for _, name := range MakefileNames {
-		if file := dir + "/" + name; !slices.Contains(s.scripts, file) && exists(file) {
-			s.addMakefile(file, textOf(file))
-		}
-	}
-}
-
-// MakesIn reports whether a directory has one of the command's makefiles.
-func (s *Signs) MakesIn(dir string) bool {
-	return slices.ContainsFunc(s.makefiles, func(m makefile) bool { return m.dir == dir })
-}
-
-// Generated returns, if a file is a makefile or the template of one, those of its targets that exist and need a tool.
-func Generated(file, root string) map[string]*Recipe {
-	dir, targets := path.Dir(file), map[string]*Recipe{}
-	if !anyMakefile.MatchString(path.Base(file)) {
+// Generated returns the sources of each target of a makefile, where both exist. All paths are absolute.
+// It opens only files below root.
+func Generated(file, root string) map[string][]string {
+	if !IsMakefile(file) {
 		return nil
 	}
-	s := &Signs{root: root}
-	s.addMakefile(file, textOf(file))
-	for _, r := range s.makefiles[0].rules {
-		if len(r.tools) == 0 {
-			continue
-		}
+	dir, targets := path.Dir(file), map[string][]string{}
+	for _, r := range rulesOf(withInclusions(file, root)) {
+		before, after, isPattern := strings.Cut(inDir(dir, r.target), "%")
 		found, _ := filepath.Glob(inDir(dir, strings.Replace(r.target, "%", "*", 1))) // a bad pattern names nothing
 		for _, target := range found {
-			if recipe := s.RecipeOf(target); recipe != nil && len(recipe.tools) > 0 {
-				targets[target] = recipe
+			stem := strings.TrimSuffix(strings.TrimPrefix(target, before), after)
+			if _, known := targets[target]; !known &&
+				(!isPattern || exists(inDir(dir, strings.Replace(r.sources[0], "%", stem, 1)))) {
+				targets[target] = r.sourcesOf(dir, stem)
 			}
 		}
 	}
 	return targets
 }
 
-type variables map[string]string
-
-func variablesOf(text string) variables {
-	values := variables{}
-	for _, match := range assignment.FindAllStringSubmatch(text, -1) {
-		if value := strings.TrimSpace(values[match[1]] + " " + values.expand(match[2])); len(value) < maxScriptBytes {
-			values[match[1]] = value
+// sourcesOf leaves out an absent file, which make may find elsewhere, or which may be the argument of a function.
+func (r rule) sourcesOf(dir, stem string) (files []string) {
+	for _, source := range r.sources {
+		if file := inDir(dir, strings.Replace(source, "%", stem, 1)); exists(file) {
+			files = append(files, file)
+		} else if strings.Contains(source, "*") { // perhaps the last argument of $(wildcard)
+			found, _ := filepath.Glob(strings.TrimSuffix(file, ")")) // a bad pattern names nothing
+			files = append(files, found...)
 		}
 	}
-	for name, tool := range builtInTools {
-		if values[name] == "" {
-			values[name] = tool
+	return files
+}
+
+// withInclusions returns a makefile's text, with the files that it includes in their places.
+func withInclusions(file, root string) string {
+	const maxDepth = 3
+	text := textOf(file)
+	for range maxDepth {
+		text = inclusion.ReplaceAllStringFunc(text, func(line string) (whole string) {
+			for _, name := range strings.Fields(line)[1:] {
+				if included := inDir(path.Dir(file), name); step.Within(included, root) {
+					whole += textOf(included) + "\n"
+				}
+			}
+			return whole
+		})
+	}
+	return text
+}
+
+type variables map[string]string
+
+// variablesOf gives a template of Autoconf's the directories of a build among the sources.
+func variablesOf(text string) variables {
+	values := variables{}
+	if strings.Contains(text, "@srcdir@") {
+		values["srcdir"], values["top_srcdir"] = ".", "."
+		if _, rest, found := strings.Cut(text, "\nsubdir = "); found && !strings.HasPrefix(rest, ".\n") {
+			subdir, _, _ := strings.Cut(rest, "\n")
+			values["top_srcdir"] = ".." + strings.Repeat("/..", strings.Count(subdir, "/"))
+		}
+	}
+	for _, match := range assignment.FindAllStringSubmatch(text, -1) {
+		value := strings.TrimSpace(values[match[1]] + " " + values.expand(match[2]))
+		if !strings.HasSuffix(match[2], "srcdir@") && len(value) < maxScriptBytes {
+			values[match[1]] = value
 		}
 	}
 	return values
@@ -140,105 +109,23 @@ func (v variables) expand(text string) string {
 	return reference.ReplaceAllStringFunc(text, func(name string) string { return v[name[2:len(name)-1]] })
 }
 
-// tools returns the programs that words stand for, as far as a shell would search for them.
-func (v variables) tools(words []string) (tools []string) {
-	for _, word := range words {
-		if tool, _, _ := strings.Cut(v.expand(word), " "); toolName.MatchString(tool) {
-			tools = append(tools, tool)
-		}
-	}
-	return tools
-}
-
+// rulesOf returns those first that make prefers.
 func rulesOf(text string) (rules []rule) {
-	for _, match := range maintainersTool.FindAllStringSubmatch(text, -1) {
-		if _, err := exec.LookPath(match[1]); err != nil { // a release comes with the files that only that could make
-			return nil
-		}
-	}
 	values := variablesOf(text)
-	for _, match := range ruleLines.FindAllStringSubmatch(text, -1) {
+	for _, match := range ruleLine.FindAllStringSubmatch(text, -1) {
 		timed, _, _ := strings.Cut(values.expand(match[2]), "|")
-		var starts []string
-		for _, line := range firstWord.FindAllStringSubmatch(match[3], -1) {
-			if !strings.Contains(match[3], "||") { // else another tool may stand in
-				starts = append(starts, line[1])
-			}
-		}
-		sources, tools := strings.Fields(timed), values.tools(starts)
+		sources := strings.Fields(timed)
 		for _, target := range strings.Fields(values.expand(match[1])) {
 			if endings := suffixRule.FindStringSubmatch(target); endings != nil {
-				rules = append(rules, rule{"%" + endings[2], []string{"%" + endings[1]}, tools})
+				rules = append(rules, rule{"%" + endings[2], []string{"%" + endings[1]}})
 			} else if !strings.Contains(target, "%") {
-				rules = slices.Insert(rules, 0, rule{target, sources, tools}) // make prefers it to any pattern
+				rules = slices.Insert(rules, 0, rule{target, sources})
 			} else if len(sources) > 0 {
-				rules = append(rules, rule{target, sources, tools})
+				rules = append(rules, rule{target, sources})
 			}
 		}
 	}
-	for _, r := range builtInRules {
-		rules = append(rules, rule{r.target, r.sources, values.tools(r.tools)})
-	}
-	return rules
-}
-
-// A Recipe is how a makefile makes one file.
-type Recipe struct {
-	Makefile string
-	Sources  []string // absolute; only those whose names are clear
-	tools    []string
-}
-
-// RecipeOf returns nil unless one of the command's makefiles has a rule for the file at an absolute path.
-func (s *Signs) RecipeOf(file string) *Recipe {
-	for _, m := range slices.Backward(s.makefiles) {
-		for _, r := range m.rules {
-			before, after, isPattern := strings.Cut(inDir(m.dir, r.target), "%")
-			rest, begins := strings.CutPrefix(file, before)
-			stem, ends := strings.CutSuffix(rest, after)
-			if !isPattern && file == before ||
-				isPattern && begins && ends && exists(inDir(m.dir, strings.Replace(r.sources[0], "%", stem, 1))) {
-				return &Recipe{m.file, s.sourcesOf(r, m.dir, stem), r.tools}
-			}
-		}
-	}
-	return nil
-}
-
-// sourcesOf leaves out an absent file that make may find elsewhere, or that may be the argument of a function.
-func (s *Signs) sourcesOf(r rule, dir, stem string) (files []string) {
-	for _, source := range r.sources {
-		name := strings.Replace(source, "%", stem, 1)
-		if file := inDir(dir, name); exists(file) || plainName.MatchString(name) && s.isTarget(name) {
-			files = append(files, file)
-		} else if strings.Contains(name, "*") { // perhaps the last argument of $(wildcard)
-			found, _ := filepath.Glob(strings.TrimSuffix(file, ")")) // a bad pattern names nothing
-			files = append(files, found...)
-		}
-	}
-	return files
-}
-
-func (s *Signs) isTarget(name string) bool {
-	return name == "FORCE" || s.Mentions("\n"+name+":") || s.Mentions(".PHONY: "+name+"\n")
-}
-
-// Mentions reports whether the command, or a file that it runs, has a text.
-func (s *Signs) Mentions(part string) bool {
-	return slices.ContainsFunc(s.texts, func(text string) bool { return strings.Contains(text, part) })
-}
-
-var setsPath = regexp.MustCompile(`\bPATH\s*[:+]?=`)
-
-// LacksTool reports whether a recipe calls a program that this machine does not have.
-func (s *Signs) LacksTool(r *Recipe) bool {
-	isAbsent := func(tool string) bool {
-		if _, known := s.absent[tool]; !known {
-			s.absent[tool] = exec.Command("/bin/sh", "-c", `command -v "$0"`, tool).Run() != nil
-		}
-		return s.absent[tool]
-	}
-	return slices.ContainsFunc(r.tools, isAbsent) && !slices.ContainsFunc(s.texts, setsPath.MatchString)
+	return append(rules, builtInRules...)
 }
 
 func inDir(dir, name string) string {

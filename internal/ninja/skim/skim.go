@@ -1,9 +1,12 @@
 // Package skim reads a command, and the scripts that it calls, for signs that it needs more than steps hand on as
 // a rule, or that it does not repeat. A false sign costs time, or a check. It cannot see into a compiled program.
+// It also reads which files a makefile makes.
 package skim
 
 import (
+	"bufio"
 	"bytes"
+	"debug/elf"
 	"io"
 	"os"
 	"path"
@@ -35,15 +38,13 @@ var (
 		`(?:[gb]?make|ninja|samu|cargo|scons|mvn|ant|b2|\$[{(]?` + makeVariable + `(?::-\w+)?[})]?)(?:$|[\s'";&|),])|` +
 		`[\s'";]--build(?:-and-test)?[\s'";]|\bbuild_ext\b|\bmeson\W+(?:compile|install)\b|` +
 		`\sg?make\s+(?:-[Cfj]|--directory)|/bin/g?make(?:$|[\s'"])`)
-	installs = regexp.MustCompile(`--install\b|\bcmake_install\.cmake`)
 	meson    = regexp.MustCompile(`(?i:\bmeson)\W+(?:compile|install|test|configure|introspect|devenv|dist)\b`)
 	compares = regexp.MustCompile(`\b(?:cp|mv|zip|unzip|tar)` + call + `(?:-[a-zA-Z]*u[a-zA-Z]*|--update|--freshen)\b|` +
-		`\s-[no]t\s|-[ac]?newer|\brsync\b|\bls` + call + `-[a-zA-Z1]*t|IS_NEWER_THAN|(?i:file\s*\(\s*TIMESTAMP)|` +
-		`\b(?:getmtime|st_mtime)|\.mtime|\bstat` + call + `\S*%\.?\d*[Yy]|\s-M\s*[$"']|` +
+		`\s-[no]t\s|-[ac]?newer|\brsync\b|\bls` + call + `-[a-zA-Z1]*t|IS_NEWER_THAN|(?i:file\s*\(\s*(?:TIMESTAMP|COPY|INSTALL)\s)|` +
+		`--install\b|\bcmake_install\.cmake|\b(?:getmtime|st_mtime)|\.mtime|\bstat` + call + `\S*%\.?\d*[Yy]|\s-M\s*[$"']|` +
 		"(?:[$][(]|`)date" + call + `-r`)
 	caches = regexp.MustCompile(`(?:~|HOME\W*|/tmp)/\.cache\b|XDG_CACHE_HOME`)
 
-	words       = regexp.MustCompile(word)
 	programs    = regexp.MustCompile(start + `(?:\$\w+|\$\{\w+\}|\$\([^)]*\))?"?(` + word + `)`)
 	interpreted = regexp.MustCompile(`(?m)(?:\b(?:(?:ba|da|z)?sh|python[\d.]*|perl|ruby|node|lua|source|include)|` +
 		`\s-P|--unpickle|(?:^|[\s;])\.)[\s'",(]+(?:-\w+[\s'",]+)*(?:\$\w+|\$\{\w+\}|\$\([^)]*\))?"?(` + word + `)`)
@@ -60,37 +61,23 @@ type Signs struct {
 	Builds     bool // it starts another build tool, whose records hold the clock
 	Compares   bool // it may ask which of two files is newer, as such a tool does
 	Caches     bool // it names ~/.cache
-	Copies     bool // it may skip a copy whose destination has the source's time
-	Installs   bool // it may run CMake's installer, which does that too
 	CallsMeson bool // in a way that needs Meson's private records
 
-	root      string
-	copied    []string // the last names of what it copies; "" may be any
-	renamed   []string
-	asking    string   // see MayAskAbout
-	included  []string // by makefiles
-	texts     []string
-	dirs      []string // in which it may work
-	scripts   []string
-	makefiles []makefile
-	absent    map[string]bool // by the name of a tool
+	root    string
+	texts   []string
+	dirs    []string // in which it may work
+	scripts []string
 }
 
 // Command reads a command that runs in dir. It opens only files below root.
 func Command(text, dir, root string) *Signs {
-	s := &Signs{root: root, texts: []string{text}, dirs: []string{dir}, absent: map[string]bool{}}
-	return s.readAll()
-}
-
-func (s *Signs) readAll() *Signs {
+	s := &Signs{root: root, texts: []string{text}, dirs: []string{dir}}
 	for done := 0; done < len(s.texts); { // each may add others
 		text := s.texts[done]
 		done++
 		s.Builds = s.Builds || builds.MatchString(text)
 		s.Compares = s.Compares || s.Builds || compares.MatchString(text)
 		s.Caches = s.Caches || caches.MatchString(text)
-		s.readCopies(text)
-		s.Installs = s.Installs || installs.MatchString(text) || s.Builds && strings.Contains(text, "install")
 		s.CallsMeson = s.CallsMeson || meson.MatchString(text)
 		for _, dir := range s.found(entered, text) {
 			s.enter(dir)
@@ -102,7 +89,7 @@ func (s *Signs) readAll() *Signs {
 		}
 		s.readScripts(s.found(interpreted, text))
 		if s.Builds {
-			s.readMakefiles(text)
+			s.readScripts(slices.Concat(s.found(makefileFlag, text), s.places("Makefile")))
 		}
 	}
 	return s
@@ -136,29 +123,28 @@ func (s *Signs) found(pattern *regexp.Regexp, text string) (paths []string) {
 }
 
 func (s *Signs) enter(dir string) {
-	if len(s.dirs) < maxDirs && !slices.Contains(s.dirs, dir) && exists(dir+"/") {
+	if !slices.Contains(s.dirs, dir) && exists(dir+"/") && s.hasRoom(len(s.dirs), maxDirs) {
 		s.dirs = append(s.dirs, dir)
 	}
 }
 
-func (s *Signs) readScripts(files []string) {
-	for _, file := range files {
-		s.read(file)
-	}
+// hasRoom takes what is left unread for a comparison.
+func (s *Signs) hasRoom(count, limit int) bool {
+	s.Compares = s.Compares || count >= limit
+	return count < limit
 }
 
-// read adds a file's text, and returns that. It returns "" for a file that it has read already, or that is no text.
-func (s *Signs) read(name string) string {
-	if len(s.scripts) >= maxScripts || slices.Contains(s.scripts, name) || exists(name+"/") {
-		return ""
+func (s *Signs) readScripts(files []string) {
+	for _, name := range files {
+		if slices.Contains(s.scripts, name) || exists(name+"/") || !s.hasRoom(len(s.scripts), maxScripts) {
+			continue
+		}
+		s.scripts = append(s.scripts, name)
+		if text := textOf(name); text != "" && s.hasRoom(len(text), maxScriptBytes) {
+			s.texts = append(s.texts, text)
+			s.enter(path.Dir(name))
+		}
 	}
-	s.scripts = append(s.scripts, name)
-	text := textOf(name)
-	if text != "" {
-		s.texts = append(s.texts, text)
-		s.enter(path.Dir(name))
-	}
-	return text
 }
 
 // textOf joins continued lines, and drops comments.
@@ -168,7 +154,11 @@ func textOf(name string) string {
 		return ""
 	}
 	defer file.Close()
-	data, _ := io.ReadAll(io.LimitReader(file, maxScriptBytes))
+	reader := bufio.NewReader(file)
+	if start, _ := reader.Peek(len(elf.ELFMAG)); string(start) == elf.ELFMAG { // a short file has less
+		return ""
+	}
+	data, _ := io.ReadAll(reader) // it then has what the command would get
 	if strings.HasPrefix(path.Base(name), "meson_exe_") {
 		data = unpickled(data)
 	} else if bytes.IndexByte(data, 0) >= 0 {
@@ -190,17 +180,4 @@ func unpickled(data []byte) (text []byte) {
 		data = data[1:]
 	}
 	return text
-}
-
-// Named returns the files and directories that the command names, or has make work in. Those that it only enters
-// or runs are left out.
-func (s *Signs) Named() (paths []string) {
-	for _, text := range s.texts {
-		paths = append(paths, s.found(words, entered.ReplaceAllString(text, " "))...)
-	}
-	for _, file := range s.makefiles {
-		paths = append(paths, file.dir)
-	}
-	slices.Sort(paths)
-	return slices.DeleteFunc(slices.Compact(paths), func(name string) bool { return slices.Contains(s.scripts, name) })
 }

@@ -18,6 +18,8 @@ import (
 // The names of steps that are no edge's begin with a bar, which ends a path in a manifest.
 const (
 	baseStep     = "|base"
+	givenStep    = "|given"
+	coverStep    = "|cover"
 	linksStep    = "|links"
 	resultsStep  = "|results"
 	treeStep     = "|tree"

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/json"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -26,6 +27,7 @@ type Build struct {
 	Base   map[string]string // the local path of each part
 	Offers []Offer
 	Own    []string // see offline.Plan
+	Parts  string   // the one of those that is a directory
 
 	Rehearsal offline.Rehearsal
 	// What that and each test get:
@@ -49,6 +51,7 @@ func OutputName(path string) string { return strings.NewReplacer("/", "-", "^", 
 func (t *Translator) Standalone(b Build) ([]byte, error) {
 	r := t.translate(b.Steps, b.Base, func(s *Step) []string { return b.Runs[s].Arguments(t.arguments(s)) })
 	t.addLinkCheck(r, b)
+	t.coverRanks(r, b)
 	tree := &stepJSON{
 		Inputs: map[string]string{}, Run: offline.ResultArguments(),
 		Outputs: map[string]string{offline.BuildMount: offline.BuildMount}, Platform: t.platform, Timeout: stepTimeout,
@@ -66,6 +69,7 @@ func (t *Translator) Standalone(b Build) ([]byte, error) {
 	}
 	tree.Layers = append([]string{output(baseStep)}, r.layering.stack(tree.Layers)...)
 	r.Steps[treeStep] = tree
+	addOriginals(r, b)
 	encores := t.addEncores(r, b)
 	offers := t.newOffering(b, r.layering)
 	t.addTests(r, b, slices.Concat(tree.Layers, encores, []string{output(checkStep)})) // the last is empty
@@ -85,6 +89,20 @@ func (t *Translator) Standalone(b Build) ([]byte, error) {
 		}
 	}
 	return json.Marshal(r)
+}
+
+// addOriginals gives each edge that may have to run again its tree a second time.
+func addOriginals(r recipeJSON, b Build) {
+	for _, s := range b.Steps {
+		if run := b.Runs[s]; s.Text != "" && !run.Plain && !run.Understood {
+			edge := r.Steps[s.Name()]
+			name := layersPrefix + offline.Key(strings.Join(edge.Layers, "\x00"))
+			r.Steps[name] = &stepJSON{Layers: edge.Layers}
+			edge.Inputs = map[string]string{
+				offline.PartsMount + "/" + offline.OriginalsDir: output(name) + "/" + offline.BuildMount,
+			}
+		}
+	}
 }
 
 // addEncores gives edges their second steps, and lays what those hand on under the edges that wait for it.
@@ -112,6 +130,7 @@ func (t *Translator) addEncores(r recipeJSON, b Build) (all []string) {
 			second.Inputs = map[string]string{
 				offline.PartsMount + "/" + offline.FirstNotesFile: s.layer() + parts + offline.NotesFile(run.Name),
 			}
+			maps.Copy(second.Inputs, first.Inputs)
 			r.Steps[encorePrefix+s.Name()], all = &second, append(all, encores.layer(s))
 		}
 	}
@@ -126,6 +145,19 @@ func (t *Translator) addLinkCheck(r recipeJSON, b Build) {
 		Workspace: &workspaceJSON{Mounts: t.mounts, Dir: step.DefaultDir},
 	}
 	r.Steps[baseStep].Layers = []string{output(linksStep) + "/" + offline.PartsMount + "/" + offline.LinksLayer}
+}
+
+// coverRanks lays the plan over the ranks where the generator wrote those. Each edge removes that file, and would
+// otherwise depend on its bytes.
+func (t *Translator) coverRanks(r recipeJSON, b Build) {
+	const parts = offline.PartsMount + "/"
+	if b.Base[parts+offline.RanksFile] == "" {
+		return
+	}
+	inTree, _ := t.Workspace.InTree(b.Parts + "/" + offline.RanksFile)
+	r.Steps[givenStep] = r.Steps[baseStep]
+	r.Steps[coverStep] = &stepJSON{Inputs: map[string]string{inTree: b.Base[parts+offline.PlanFile]}}
+	r.Steps[baseStep] = &stepJSON{Layers: []string{output(givenStep), output(coverStep)}}
 }
 
 // addTests adds the generator that lists the tests of the tree that some layers make.

@@ -53,6 +53,8 @@ func (t *trace) examineConduct() bool {
 		t.tellMemory()
 	case t.now.number == unix.SYS_SECCOMP:
 		t.hinder()
+	case t.isRecall():
+		t.tellAccesses()
 	default:
 		t.noteSender()
 		return false

@@ -1,0 +1,65 @@
+package offline
+
+// This file asks the builder what a command has looked at.
+
+import (
+	"errors"
+	"io/fs"
+	"path/filepath"
+	"syscall"
+
+	"github.com/quarrylabs/quarry/internal/sandbox/tracer"
+)
+
+// looks are what this step has done so far. Their paths pass through no link.
+type looks struct {
+	// unknown says that the builder cannot tell, so the step may have looked at anything.
+	unknown bool
+
+	statted, opened, listed map[Path]bool
+	programs                map[string]bool // by their last names
+
+	count int // of the accesses that are in the maps
+}
+
+// update must follow each run at once, while the links that the command has made are still there.
+func (l *looks) update() {
+	if l.statted == nil {
+		l.statted, l.opened, l.listed, l.programs = map[Path]bool{}, map[Path]bool{}, map[Path]bool{}, map[string]bool{}
+	}
+	accesses, known := tracer.Recall()
+	if l.unknown = l.unknown || !known; l.unknown {
+		return
+	}
+	for _, access := range accesses[l.count:] {
+		switch {
+		case access.Kind == tracer.Execute:
+			l.programs[filepath.Base(access.Path)] = true
+		case access.Kind == tracer.List:
+			l.listed[resolve(access)] = true
+		case access.Kind == tracer.Look && access.Glance == tracer.AtStatus:
+			l.statted[resolve(access)] = true
+		case access.Kind == tracer.Look && access.Glance == tracer.NoGlance:
+			l.opened[resolve(access)] = true
+		}
+	}
+	l.count = len(accesses)
+}
+
+// maySeeTime reports whether the step may have learnt the time of a path.
+func (l *looks) maySeeTime(path Path) bool { return l.unknown || l.statted[path] }
+
+// resolve follows only links that the command has followed, so the step comes to depend on nothing new.
+func resolve(access tracer.Access) Path {
+	info, err := peek(Path(access.Path))
+	if errors.Is(err, syscall.ELOOP) || err == nil && access.Follow && info.Mode().Type() == fs.ModeSymlink {
+		dir, name := access.Path, ""
+		if !access.Follow {
+			dir, name = filepath.Split(access.Path)
+		}
+		if found, err := filepath.EvalSymlinks(dir); err == nil {
+			return Path(filepath.Join(found, name))
+		}
+	}
+	return Path(filepath.Clean(access.Path))
+}

@@ -1,0 +1,181 @@
+package e2e_test
+
+import (
+	"fmt"
+	"maps"
+	"strings"
+	"testing"
+
+	"github.com/quarrylabs/quarry/internal/testkit"
+	"github.com/quarrylabs/quarry/test/harness"
+)
+
+// later is a program that fails unless its first file is a second newer than its other.
+const later = `#include <sys/stat.h>
+	int main(int c, char **v) { struct stat a, b; stat(v[1], &a); stat(v[2], &b); return a.st_mtime <= b.st_mtime; }`
+
+func TestTranslatedProgramsThatCompareSourcesFailByName(t *testing.T) {
+	const refusal = "leaves at /build/p/build/f depends on which of its sources is newer"
+	for name, c := range map[string]translated{
+		"compiled":       {edges: chain("cc ../a.c -o later", "./later ../x ../y; echo $$? >f"), failure: refusal},
+		"through a link": {edges: chain("cc ../a.c -o later", "ln -s .. l; ./later l/x l/y; echo $$? >f"), failure: refusal},
+		"by a list":      {edges: chain("ls -t ../x ../y ../a.c >f"), failure: refusal},
+		"beside chance":  {edges: chain("mktemp; date +%N >now; ls -t ../x ../y >f"), failure: refusal},
+		"as a copy":      {edges: chain("cp -p ../x f", unseenUpdate+"../y f"), failure: "would replace /build/p/build/f"},
+		"in tmp":         {edges: chain("ls -t ../x ../y >/tmp/f"), failure: "leaves at /tmp/f"},
+		"touched":        {edges: chain("ls -t ../x ../y >f"), configure: "touch p/y"},
+	} {
+		c.files = names{"p/a.c": later, "p/x": "1", "p/y": "2"}
+		t.Run(name, c.check)
+	}
+}
+
+func TestTranslatedProgramComparesSourcesThatItHasOpened(t *testing.T) {
+	testkit.KnownLimit(t, "translation-unseen-comparisons", "exited with 0, not 1")
+	translated{
+		files: names{"p/x": "1", "p/y": "2"}, failure: "sources keep no times",
+		edges: chain("test $$(stat -c %Y - <../x) -gt $$(stat -c %Y - <../y); echo $$? >f"),
+	}.check(t)
+}
+
+// Each edge asks for the status of two sources, and so runs three times or more.
+func TestTranslatedEdgesLeaveNoTraceOfEarlierRuns(t *testing.T) {
+	const asks = "test -e ../x -a -e ../y; "
+	const seen = "(ls .. ../d . /tmp; stat -c %a%h a b; cat ../x ../d/* a b /tmp/n) >seen 2>&1 || :"
+	for name, edges := range map[string]string{
+		"edited source":     chain(asks+"echo 1 >>../d/f; sed -i s/1/11/ ../x", seen),
+		"removed sources":   chain(asks+"rm ../x; mv ../d/f .; rmdir ../d; touch ../d", seen),
+		"new directories":   chain(asks+"mkdir n n/m && touch n/m/f && chmod 555 n/m", "ls -R n >seen; chmod 755 n/m"),
+		"linked files":      chain("echo 1 >a; ln a b; chmod 600 a", asks+"echo 2 >>b", seen),
+		"file in tmp":       chain("echo 1 >/tmp/n", asks+"echo 2 >>/tmp/n; mkdir /tmp/once", seen),
+		"closed directory":  chain("mkdir d; chmod 555 d", asks+"test ! -w d && chmod 755 d && mkdir d/once"),
+		"archive":           chain("(cd ..; tar cf - x y d/f) | cat >a.tar; gzip -c ../x >x.gz"),
+		"copy with a time":  chain("cp -p ../x ../y .; :|:", "stat -c %Y x >time"),
+		"link to a source":  chain(asks+"ln ../x a; echo 2 >>a", seen),
+		"order of its own":  chain(asks+oldThenNew, unseenUpdate+"new old"),
+		"file that is gone": chain("rm ../d/f", asks+"test ! -e ../d/f && echo 1 >../d/f", seen),
+	} {
+		t.Run(name, translated{files: names{"p/x": "1", "p/y": "2", "p/d/f": "3"}, edges: edges}.checkAndRepeat)
+	}
+}
+
+// Each command fails if it finds a source with another time than a step's.
+func TestTranslatedCommandsThatAskForNoTwoSourcesRunOnLevelOnes(t *testing.T) {
+	testkit.Need(t, "/usr/bin/python3")
+	const module = "import os\nassert os.stat(__file__).st_mtime == 946684800\n"
+	translated{
+		files: names{"p/x": "1", "p/y": "2", "p/a.py": module + "import b", "p/b.py": module},
+		env:   names{"PYTHONDONTWRITEBYTECODE": "1"},
+		edges: chain("cat ../y >a; test $$(stat -c %Y ../x) = 946684800", "python3 ../a.py"),
+	}.check(t)
+}
+
+func TestTranslatedEdgesFindTheOrderOfTheGeneratorsFiles(t *testing.T) {
+	const apart = "(cd p/build; echo old >z; sleep 1.1; echo new >a)"
+	long := names{"p/pick": "cat >/dev/null <<END\n" + strings.Repeat("12345\n", 200_000) + "END\ncp -p z res; cp -u a res"}
+	for name, c := range map[string]translated{
+		"by whole seconds": {configure: apart, files: names{"p/a.c": later}, edges: chain("cc ../a.c -o later", "./later a z")},
+		"in a long script": {configure: apart, files: long, edges: chain("sh ../pick")},
+		"of a copy":        {configure: apart, edges: chain("cp -p z res", unseenUpdate+"a res")},
+		"of the tool's own": {
+			configure: "(cd p/build; touch a; sleep .1; touch CMakeCache.txt; sleep .1; touch b)",
+			edges:     chain("ls -t a b CMakeCache.txt >list"),
+		},
+	} {
+		t.Run(name, c.check)
+	}
+}
+
+func TestOnlyEdgesThatLookAtTheGeneratorsFilesDependOnTheirOrder(t *testing.T) {
+	w := onShared(t)
+	translated{
+		configure: "(cd p/build; for f in $(cat ../order); do echo $f >$f; sleep .1; done)", files: names{"p/order": "a b"},
+		edges: "build edge-one: sh\n  c = cat a >edge-one\nbuild edge-both: sh\n  c = ls -t a b >edge-both",
+	}.write(t, w)
+	w.Build("build.json^observed")
+	w.Write("work/p/order", "b a")
+	build := w.Build("build.json^observed", "-o", "result")
+	equal(t, "order", w.Shell("cat result/observed/edge-both"), "a\nb\n")
+	equal(t, "edges that ran", ranOf(w, build, "edge-"), "both")
+}
+
+func TestTranslatedTestsFindTheTimesOfBuiltFilesWithNoSign(t *testing.T) {
+	const project = `add_executable(later later.c)
+		add_custom_command(OUTPUT z COMMAND touch z)
+		add_custom_command(OUTPUT a COMMAND touch a DEPENDS z)
+		add_custom_target(e ALL DEPENDS a)
+		add_test(NAME t COMMAND later `
+	const mustFail = "\nset_tests_properties(t PROPERTIES WILL_FAIL ON)"
+	for name, c := range map[string]suiteCase{
+		"of two edges":     {cmake: project + "a z)", tests: "t"},
+		"beside a source":  {cmake: project + "a ../project/a.c)", tests: "t"},
+		"to no false pass": {cmake: project + "a z)" + mustFail, failure: "t (Failed)"},
+		"of two sources":   {cmake: project + "../project/a.c ../project/later.c)" + mustFail, failure: "keep no times"},
+	} {
+		c.files = names{"later.c": later}
+		t.Run(name, c.check)
+	}
+}
+
+// release writes a project that builds a release of an Autotools package, and runs "quarry init" after a command.
+func release(t *testing.T, before string) *harness.Workspace {
+	testkit.Need(t, "/usr/bin/make", "/usr/bin/autoreconf", "/usr/bin/automake")
+	w := suiteCase{
+		cmake: "include(ExternalProject)\nExternalProject_Add(v SOURCE_DIR ${CMAKE_SOURCE_DIR}/v BINARY_DIR v " +
+			`CONFIGURE_COMMAND <SOURCE_DIR>/configure INSTALL_COMMAND "" LOG_BUILD 1)`,
+		files: names{
+			"v/configure.ac": "AC_INIT([word], [1])\nAM_INIT_AUTOMAKE([foreign no-dependencies])\nAC_SUBST([WORD], [old])\n" +
+				"AC_CONFIG_HEADERS([config.h])\nAC_CONFIG_FILES([Makefile lib/Makefile])\nAC_OUTPUT\n",
+			"v/Makefile.am": "SUBDIRS = lib\n", "v/lib/Makefile.am": "all-local:\n\techo @WORD@ old >word\n",
+		},
+		prepare: "rm build.json; " + reconfigure + before,
+	}.write(t)
+	w.Quarry("init", "-C", "p").Expect(t, 0)
+	return w
+}
+
+const reconfigure = "autoreconf -fi v 2>&1; rm -r v/autom4te.cache; "
+
+func TestTranslatedAutotoolsRelease(t *testing.T) {
+	const otherVersion = `sed -i "s/^am__api_version=.*/am__api_version=0.1/; s/by GNU Autoconf /&0./" v/configure`
+	for name, c := range map[string]struct{ before, after, word, failure string }{
+		"unedited":               {word: "old old"},
+		"of other tools":         {before: otherVersion, word: "old old"},
+		"patched by hand":        {before: "sed -i s/^WORD=old/WORD=mine/ v/configure", word: "mine old"},
+		"configure.ac, remade":   {after: "sed -i s/old/new/ v/configure.ac; " + reconfigure, word: "new old"},
+		"configure.ac":           {after: "sed -i s/old/new/ v/configure.ac", failure: "/v/configure"},
+		"Makefile.am":            {after: "sed -i s/old/new/ v/lib/Makefile.am", failure: "/v/lib/Makefile.in"},
+		"of other tools, edited": {before: otherVersion, after: "echo >>v/lib/Makefile.am", failure: offersAMark},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := release(t, c.before)
+			if w.Shell("cd p; " + c.after); c.failure != "" {
+				contains(t, "failure", w.BuildFails("step_failed", "p/build.json^build-directory").Failure.Message, c.failure)
+				return
+			}
+			w.Build("p/build.json^build-directory", "-o", "result")
+			equal(t, "word", w.Shell("cat result/build-directory/v/lib/word"), c.word+"\n")
+		})
+	}
+}
+
+func TestAMarkHoldsOnlyForTheBytesOfItsTarget(t *testing.T) {
+	testkit.Need(t, "/usr/bin/make")
+	w := suiteCase{
+		cmake: "add_custom_target(v ALL make -C ../project/v)", prepare: "rm build.json; touch v/out",
+		files: names{"v/Makefile": "out: in; cp in $@", "v/in": "1", "v/out": "mine"},
+	}.write(t)
+	w.Quarry("init", "-C", "p").Expect(t, 0)
+	w.Build("p/build.json^build-directory")
+	w.Write("p/v/out", "made of an edit that was taken back")
+	contains(t, "failure", w.BuildFails("step_failed", "p/build.json^build-directory").Failure.Message, "would replace")
+}
+
+func TestAMarkOfTheLastReleaseKeepsATargetWhoseToolIsAbsent(t *testing.T) {
+	marks := names{"QUARRY_UP_TO_DATE": "df25c77b612e"} // what its "quarry init" wrote for these files
+	for tool, failure := range map[string]string{"no-such-tool": "", "cp": "would replace"} {
+		project := vendored(t, fmt.Sprintf("out: in\n\t%s in out\n", tool))
+		project.env, project.failure = maps.Clone(marks), failure
+		t.Run(tool, project.check)
+	}
+}
