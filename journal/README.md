@@ -181,6 +181,7 @@ and a decision that a later one has overturned is marked **superseded**.
 | [A one-line edit through a generator](edit-loop.md) | Most stages now cost what changed. |
 | [What a translated edge costs](cost-of-an-edge.md) | A compile starts with no script. The builder calls a wrapper at need. |
 | [Checking what a generator has cached](ninja-first-run.md) | Its answers are compared with a first run's. |
+| [Replaying the user's options](ninja-replay.md) | A setting is the user's only if nothing else can have caused it. It **supersedes** the entry above. |
 | [Six real projects, translated](translation-six-projects.md) | Their tests, verdicts and files beside the real tools'. |
 | [What the user of a translation vouches for](translation-what-users-vouch-for.md) | Why each line has to stay. |
 | [Commands are tested under two orders of their sources](translation-two-orders.md) | It replaces reading scripts for comparisons. Where two orders were not enough, and what the runs cost. |

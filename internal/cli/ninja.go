@@ -72,6 +72,10 @@ build fails and names the edge. Ctrl-C cancels the build.`,
 	// Ends a failure of the name "stale". Off, since it runs commands that ninja would skip, and those may overwrite
 	// edits. Turn it on when a build advises it. See journal/ninja-rules.md.
 	flags.BoolVar(&n.options.Redo, "redo", false, "run the edges that are stale, although ninja would not")
+	// Ends a failure for settings that may be old. Off, since it would also keep another branch's. Turn it on when a
+	// build advises it, and the settings are yours. See journal/ninja-replay.md.
+	flags.BoolVar(&n.options.KeepSettings, "keep-settings", false,
+		"take the settings that CMake or Meson has now for your own choices")
 	flags.StringVar(&n.recipe, "recipe", "", "in a generator step, write the translation to `FILE` instead of building")
 	flags.StringArrayVar(&n.together, "together", nil,
 		"with --recipe, run in one step the edges that these comma-separated `PATTERNS` name")

@@ -20,6 +20,7 @@ import (
 
 	"github.com/spf13/pflag"
 
+	"github.com/quarrylabs/quarry/internal/ninja"
 	"github.com/quarrylabs/quarry/internal/ninja/local"
 	"github.com/quarrylabs/quarry/internal/ninja/manifest"
 	"github.com/quarrylabs/quarry/internal/safe"
@@ -51,6 +52,11 @@ func leaveToNinja(args []string, stdout, stderr io.Writer) (code int, handled bo
 		return 0, false
 	}
 	var err error
+	if tool := value("tool"); tool == "restat" || tool == "compdb" { // with which CMake and Meson end a configuration
+		if err := ninja.NoteConfiguration(value("directory")); err != nil {
+			_, _ = fmt.Fprintln(stderr, "quarry: warning: the options have not been recorded:", safe.Text(err.Error()))
+		}
+	}
 	switch real, tool := findRealNinja(), value("tool"); {
 	case real != "":
 		err = syscall.Exec(real, append([]string{"ninja"}, slices.DeleteFunc(args, func(arg string) bool { return arg == "--local" })...), os.Environ())

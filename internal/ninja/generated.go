@@ -10,13 +10,18 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync"
+	"time"
 
 	"github.com/quarrylabs/quarry/internal/ninja/disk"
 	"github.com/quarrylabs/quarry/internal/ninja/layout"
 	"github.com/quarrylabs/quarry/internal/ninja/local"
+	"github.com/quarrylabs/quarry/internal/ninja/manifest"
 	"github.com/quarrylabs/quarry/internal/ninja/state"
 	"github.com/quarrylabs/quarry/internal/ninja/view"
 )
+
+const cmakeCache = "CMakeCache.txt"
 
 var (
 	// settings match what CMake, Meson and GN need of a build directory to configure it again.
@@ -121,8 +126,16 @@ type configuration struct {
 	job view.Job
 	// failed is the attempt in an emptier directory in whose place it stands, or nil.
 	failed *configuration
-	// first is the attempt that has made the files which the generator writes only once, or nil.
-	first *configuration
+	// again repeats it once that is wanted, a second later. It returns nil if that makes nothing.
+	again func() *configuration
+}
+
+// locate returns where to find what it has left at a path, or "".
+func (c *configuration) locate(name string) string {
+	if c.result == nil {
+		return ""
+	}
+	return c.result.Locate(name)
 }
 
 // trouble says why it made nothing.
@@ -133,49 +146,59 @@ func (c *configuration) trouble() string {
 	return "its generator fails when it is tried"
 }
 
-// tryGenerator goes without all but the settings. A generator that needs more gets what it has fetched, and then all.
-func (b *build) tryGenerator(ctx context.Context, tasks []*task, env []string) (*configuration, error) {
-	var lines, kept []string
-	for _, t := range tasks {
+// regeneration returns the generator's commands.
+func (b *build) regeneration() string {
+	var lines []string
+	for _, t := range b.generatorTasks() {
 		lines = append(lines, "(\n"+t.command()+"\n)")
 	}
+	return strings.Join(lines, " && ")
+}
+
+// tryRegeneration goes without all but the settings. If the generator needs more, it gets its downloads, then all.
+func (b *build) tryRegeneration(ctx context.Context, env []string) *configuration {
 	inPlace := []string{b.runner.Path(state.Dir)}
-	emptied, downloads := inPlace, b.glob(fetched)
+	emptied, kept := inPlace, b.glob(fetched)
 	if b.layout.Separate {
 		for id := range b.keptForGenerator() {
 			kept = append(kept, b.files.Path(id))
 		}
-		emptied = view.AllBut(b.runner.Dir, append(kept, downloads...))
+		emptied = view.AllBut(b.runner.Dir, kept)
 	}
-	job := b.viewJob(tasks[len(tasks)-1], slices.Concat(emptied, downloads))
-	job.Text, job.Env = strings.Join(lines, " && "), env
-	first, err := b.configure(ctx, job)
-	if err == nil {
-		first, err = b.addWrittenOnce(ctx, first)
+	return b.tryGenerator(ctx, b.regeneration(), env, emptied, inPlace)
+}
+
+// tryFirstRun goes without the settings too, and gets what the generator has fetched only if it needs that.
+func (c *comparison) tryFirstRun(ctx context.Context, command string, env []string) *configuration {
+	emptied := view.AllBut(c.runner.Dir, c.glob(slices.Concat(fetched, c.generator.Needs)))
+	if !c.layout.Separate {
+		emptied = c.glob([]string{state.Dir, cmakeCache, "CMakeFiles"})
 	}
-	if err == nil {
-		first, err = b.withoutAppended(ctx, first)
+	if dir := view.TemporaryDir(); dir != os.TempDir() { // compilers need one
+		command = "export TMPDIR=" + manifest.ShellQuote(dir) + "\n" + command
 	}
-	if err != nil {
-		return nil, err
-	} else if i := slices.IndexFunc(downloads, first.doesWithout); i >= 0 {
+	return c.tryGenerator(ctx, command, env, emptied)
+}
+
+// tryGenerator first hides what has been fetched too. It then shows ever more, until an attempt is whole.
+func (b *build) tryGenerator(ctx context.Context, command string, env []string, hidden ...[]string) *configuration {
+	tasks, downloads := b.generatorTasks(), b.glob(fetched)
+	job := b.viewJob(tasks[len(tasks)-1], slices.Concat(hidden[0], downloads))
+	job.Text, job.Env = command, env
+	first := b.withoutAppended(ctx, b.configure(ctx, job))
+	if i := slices.IndexFunc(downloads, first.doesWithout); i >= 0 {
 		first.obstacle, first.staged = "it does not fetch "+downloads[i]+" again", nil
-	} else if first.isWhole() {
-		return first, nil
 	}
-	for _, hidden := range [][]string{emptied, inPlace} {
-		if slices.Equal(hidden, job.Hide) {
-			continue
-		}
-		job.Hide = hidden
-		next, err := b.configure(ctx, job)
-		if err != nil {
-			return nil, err
-		} else if next.failed = first; next.isWhole() {
-			return next, nil
+	for _, fewer := range hidden {
+		if !first.isWhole() && !slices.Equal(fewer, job.Hide) {
+			job.Hide = fewer
+			if next := b.configure(ctx, job); next.isWhole() {
+				next.failed = first
+				return next
+			}
 		}
 	}
-	return first, nil
+	return first
 }
 
 // doesWithout reports whether an attempt has ended well although it found no sources where it had fetched them, as
@@ -195,7 +218,7 @@ func (c *configuration) addsTo(name string) bool {
 
 // withoutAppended is for a build among the sources, whose directory cannot be emptied. It returns c, or an attempt
 // without the files that c has added to, if the generator is known to make those from nothing.
-func (b *build) withoutAppended(ctx context.Context, c *configuration) (*configuration, error) {
+func (b *build) withoutAppended(ctx context.Context, c *configuration) *configuration {
 	var files []disk.ID
 	job := c.job
 	for id := range c.staged {
@@ -204,30 +227,35 @@ func (b *build) withoutAppended(ctx context.Context, c *configuration) (*configu
 		}
 	}
 	if files == nil {
-		return c, nil
+		return c
 	}
-	next, err := b.configure(ctx, job)
-	if err != nil || !next.isWhole() || slices.ContainsFunc(files, func(id disk.ID) bool {
+	next := b.configure(ctx, job)
+	if !next.isWhole() || slices.ContainsFunc(files, func(id disk.ID) bool {
 		_, odd := b.state.Findings.Odd[b.files.Path(id)]
 		return (odd || b.state.Generator.Write(id) == nil) &&
 			describeFile(next.staged[id]) != describeFile(b.files.Path(id))
 	}) {
-		return c, err
+		return c
 	}
-	return next, nil
+	return next
 }
 
-// configure returns an error only if it is interrupted. Its record has only the writes. Its files stay until
+// configure leaves it to its caller to ask ctx. Its record has only the writes. Its files stay until
 // closeConfigurations.
-func (b *build) configure(ctx context.Context, job view.Job) (*configuration, error) {
-	result, obstacle, err := b.enterView(ctx, job, tryPatience)
-	if b.report.Lap("generator"); err != nil {
-		return nil, err
-	}
+func (b *build) configure(ctx context.Context, job view.Job) *configuration {
+	result, obstacle, _ := b.enterView(ctx, job, tryPatience)
+	b.report.Lap("generator")
 	c := &configuration{attempt: attempt{record: new(state.Record), result: result}, job: job}
+	c.again = sync.OnceValue(func() *configuration {
+		b.await(func() { time.Sleep(time.Second) }) // many files hold the time in seconds
+		if again := b.configure(ctx, job); again.isWhole() {
+			return again
+		}
+		return nil
+	})
 	if b.configurations = append(b.configurations, c); obstacle != nil {
 		c.obstacle, c.seen = obstacle.Reason, obstacle.Observation
-		return c, nil
+		return c
 	}
 	c.seen, c.run = result.Observation, local.Run{Err: result.Err, Output: result.Output}
 	c.staged = map[disk.ID]string{}
@@ -245,7 +273,7 @@ func (b *build) configure(ctx context.Context, job view.Job) (*configuration, er
 		c.record.Wrote = append(c.record.Wrote, w)
 	}
 	c.record.SortWrites()
-	return c, nil
+	return c
 }
 
 // closeConfigurations must come before any command runs on the disk, where it could take their files for the build's.

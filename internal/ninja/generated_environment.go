@@ -6,26 +6,22 @@ package ninja
 import (
 	"context"
 	"crypto/sha256"
-	"maps"
 	"os"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
 
 	"github.com/quarrylabs/quarry/internal/ninja/disk"
+	"github.com/quarrylabs/quarry/internal/ninja/replay"
 	"github.com/quarrylabs/quarry/internal/ninja/state"
 )
 
 const otherEnvironment = "it may have been configured with other variables, which you would have to set first"
 
 var (
-	// toolVariable matches what common tools read unasked.
-	toolVariable = regexp.MustCompile(
-		`^(\w*PATH|HOME|USER|LOGNAME|TZ|LANG|LC_\w+|SOURCE_DATE_EPOCH|CC|CXX|(C|CXX|CPP|LD)FLAGS|PKG_CONFIG\w*)=`)
 	// secretVariable matches what is not recorded even under seal.
 	secretVariable = regexp.MustCompile(`(?i)^[^=]*(TOKEN|SECRET|PASS|KEY|CRED|AUTH|COOKIE|PRIVATE)|://[^/]*@`)
-	// variableUse matches a name as CMake, a shell or a call like getenv has it.
-	variableUse = regexp.MustCompile(`(?:\$?ENV\{|\$\{?|["'])(\w+)`)
 	// askingCommand matches the ways in which a CMake project may learn of variables: by name, through a program or a
 	// module, in a search, or with the time.
 	askingCommand = regexp.MustCompile(
@@ -62,74 +58,95 @@ func nameOf(variable string) string {
 	return name
 }
 
-func isUnset(variable string) bool { return !strings.Contains(variable, "=") }
+// recordable returns nearly all variables, since the generator's modules may read any. The directory for temporary
+// files may be gone by the next build.
+func recordable(env []string) []string {
+	return slices.Sorted(slices.Values(slices.DeleteFunc(slices.Clone(env), func(variable string) bool {
+		return !strings.Contains(variable, "=") || nameOf(variable) == "TMPDIR" ||
+			slices.Contains(shellVariables, nameOf(variable)) || secretVariable.MatchString(variable)
+	})))
+}
 
-// environmentWith lays recorded variables over the user's. Others stay, since a changed project may come to read them.
+// environmentWith completes recorded variables with those of the user's that are never recorded.
 func environmentWith(recorded []string) []string {
-	names := map[string]bool{}
-	for _, variable := range recorded {
-		names[nameOf(variable)] = true
-	}
-	env := slices.DeleteFunc(environment(), func(variable string) bool {
-		return names[nameOf(variable)] || toolVariable.MatchString(variable) && !secretVariable.MatchString(variable)
-	})
-	env = slices.DeleteFunc(append(env, recorded...), isUnset)
-	slices.Sort(env)
-	return env
+	env := slices.DeleteFunc(environment(), func(variable string) bool { return len(recordable([]string{variable})) > 0 })
+	return slices.Sorted(slices.Values(append(env, recordable(recorded)...)))
 }
 
-// chooseEnvironment returns that of the tries, which is nil for the user's.
-func (c *comparison) chooseEnvironment() []string {
-	known, recorded := c.state.Findings.Environment, c.state.Findings.Sufficient.Open()
-	if c.asBefore = known == signEnvironment(); c.asBefore || !c.current || recorded == nil {
-		return nil
-	}
-	c.asBefore = true
-	return environmentWith(recorded)
+// NoteConfiguration records the command of the generator that has started this process for a build directory, if any.
+func NoteConfiguration(dir string) error { return replay.Witness(dir, recordable) }
+
+// isKnownEnvironment reports whether variables have made the user's files at the last check.
+func (c *comparison) isKnownEnvironment(env []string) bool {
+	known := c.state.Findings
+	recorded := known.Sufficient.Open()
+	return known.Environment == signEnvironment() && slices.Equal(env, environment()) ||
+		recorded != nil && slices.Equal(env, environmentWith(recorded))
 }
 
-// likelyVariables returns those of the try that the generator may well need, set or not, but for plain secrets.
-func (c *comparison) likelyVariables(env []string) (likely []string) {
-	if env == nil {
-		env = environment()
-	}
-	named := map[string]bool{}
-	for _, use := range variableUse.FindAllStringSubmatch(c.text(), -1) {
-		named[use[1]] = true
-	}
-	delete(named, "TMPDIR") // the directory of that time may be gone
-	for _, variable := range env {
-		if (named[nameOf(variable)] || toolVariable.MatchString(variable)) && !secretVariable.MatchString(variable) {
-			likely = append(likely, variable)
+// environments returns those with which the generator may have run, the likeliest first.
+func (c *comparison) environments() (all [][]string) {
+	add := func(env []string) {
+		if !slices.ContainsFunc(all, func(other []string) bool { return slices.Equal(env, other) }) {
+			all = append(all, env)
 		}
-		delete(named, nameOf(variable))
 	}
-	return append(likely, slices.Sorted(maps.Keys(named))...)
+	if recorded := c.state.Findings.Sufficient.Open(); recorded != nil && (c.current || c.generator != nil) {
+		if add(environmentWith(recorded)); c.current && c.known.Failed == 0 {
+			return all
+		}
+	}
+	for _, seen := range c.known.Variables {
+		if variables := seen.Open(); variables != nil {
+			add(environmentWith(variables))
+		}
+	}
+	add(environment())
+	return all
 }
 
-// recordEnvironment keeps the likely variables if a try shows that they alone make the user's files.
-func (c *comparison) recordEnvironment(ctx context.Context) error {
+// findMoved returns the name of a variable that the user has pointed away from a directory which the generator has
+// used, and which is gone. Neither its old value nor its new one can then be taken for the configuration.
+func (c *comparison) findMoved(env []string) string {
+	for _, variable := range env {
+		name, value, _ := strings.Cut(variable, "=")
+		now := filepath.SplitList(os.Getenv(name))
+		for _, dir := range filepath.SplitList(value) {
+			if c.old != nil && filepath.IsAbs(dir) && len(now) > 0 && !slices.Contains(now, dir) && !disk.StatOf(dir).Exists() &&
+				slices.ContainsFunc(c.old.Found, func(look state.Look) bool {
+					return strings.HasPrefix(c.files.Path(look.File), filepath.Clean(dir)+"/")
+				}) {
+				return name
+			}
+		}
+	}
+	return ""
+}
+
+// recordEnvironment keeps the variables of the try, if they make the user's files also without any secret.
+func (c *comparison) recordEnvironment(ctx context.Context) {
 	known, job := c.state.Findings, c.try.job
-	variables := c.likelyVariables(job.Env)
+	variables := recordable(job.Env)
 	if c.current && len(c.swaps) == 0 && slices.Equal(known.Sufficient.Open(), variables) {
 		c.found.Environment, c.found.Sufficient = known.Environment, known.Sufficient
-		return nil
+		return
 	}
-	if job.Env == nil || slices.Equal(job.Env, environment()) {
+	if slices.Equal(job.Env, environment()) {
 		c.found.Environment = signEnvironment()
 	}
 	if !c.try.isWhole() || c.rerun || c.found.DoubtsEnvironment() {
-		if c.current {
+		if c.current || c.rerun {
 			c.found.Sufficient = known.Sufficient
 		}
-		return nil
+		return
 	}
-	job.Env = append(slices.DeleteFunc(slices.Clone(variables), isUnset), "TMPDIR="+os.TempDir())
-	made, err := c.configure(ctx, job)
-	if err == nil && made.isWhole() && !c.differsFromTry(made) {
-		c.found.Sufficient = state.Seal(variables)
+	if slices.ContainsFunc(job.Env, secretVariable.MatchString) {
+		job.Env = slices.DeleteFunc(slices.Clone(job.Env), secretVariable.MatchString)
+		if made := c.configure(ctx, job); !made.isWhole() || !c.makeTheSame(c.try, made) {
+			return
+		}
 	}
-	return err
+	c.found.Sufficient = state.Seal(variables)
 }
 
 // ignoresVariables reports whether the generator is CMake, on a project that has no way to ask for one.
@@ -143,6 +160,8 @@ func (c *comparison) isReproduced(id disk.ID) bool {
 	switch stale := c.state.Findings.Stale[c.files.Path(id)]; {
 	case stale.Reproduced && stale.Signature == now:
 		return c.asBefore
+	case slices.Contains(c.explained, c.files.Path(id)):
+		return true
 	case c.regenerated != 0 && (now == disk.Absent || c.files.Stat(id).Changed >= c.regenerated):
 		return true
 	case last == nil:

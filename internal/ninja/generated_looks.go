@@ -3,14 +3,18 @@ package ninja
 // This file says what the generator has looked at, whether it lists that or not, and what has changed since.
 
 import (
+	"cmp"
 	"maps"
+	"os"
 	"path"
 	"regexp"
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/quarrylabs/quarry/internal/ninja/disk"
+	"github.com/quarrylabs/quarry/internal/ninja/layout"
 	"github.com/quarrylabs/quarry/internal/ninja/state"
 )
 
@@ -19,6 +23,10 @@ var (
 	editorsFile = regexp.MustCompile(`~$|^\..*\.sw[a-p]$|^#.*#$|^\.#`)
 	// compiledFile matches what a generator asks about to learn that it is there.
 	compiledFile = regexp.MustCompile(`\.([ch](c|h|pp|xx)?|[sS])$`)
+	// asksForStatus matches the ways in which a Meson project may learn the size or the time of a file.
+	asksForStatus = regexp.MustCompile(`\.size\s*\(|run_command|_script|command\s*:`)
+	// askedUnbidden matches what CMake and git look for in every project.
+	askedUnbidden = regexp.MustCompile(`/(CMakeCache\.txt|PreLoad\.cmake|Platform|\.git(/.*|[a-z]+))$`)
 )
 
 // A change is one to a file that the generator looks at.
@@ -46,8 +54,15 @@ func (b *build) recordGeneratorLooks(r *state.Record, made *configuration) {
 	for name := range made.job.Files { // it has not seen the user's
 		delete(files, b.files.Below(disk.Root, name))
 	}
-	// Git goes by sizes and times to say whether a checkout is dirty.
-	heedsTimes := slices.ContainsFunc(o.Programs, func(name string) bool { return path.Base(name) == "git" })
+	// Meson asks for the status of every source, only to learn that it is there.
+	isMesonsOwn := sync.OnceValue(func() bool {
+		for name := range o.Files {
+			if path.Base(name) == "meson.build" && asksForStatus.MatchString(readText(name)) {
+				return false
+			}
+		}
+		return o.Files[b.pathOf("meson-private")] != nil
+	})
 	for id, seen := range files {
 		if !b.concernsGenerator(id) || b.isScratch(id) && (!seen.Opened || !seen.First.IsRegular() || seen.Changed) ||
 			seen.Changed && (!seen.First.Exists() || !seen.Consulted) {
@@ -63,7 +78,7 @@ func (b *build) recordGeneratorLooks(r *state.Record, made *configuration) {
 			}
 		case seen.Opened || seen.First.IsLink():
 			sights = []disk.Sight{disk.Content, disk.Bytes}
-		case heedsTimes || !compiledFile.MatchString(b.files.Name(id)):
+		case !compiledFile.MatchString(b.files.Name(id)) || seen.Timed && !isMesonsOwn():
 			sights = append(sights, disk.Examined)
 		}
 		for _, sight := range sights {
@@ -185,6 +200,83 @@ func (b *build) changesAfter(r *state.Record, ran int64) (changes []change) {
 		}
 	}
 	return changes
+}
+
+// changesSinceCheck returns what may have given the generator other settings than a replay gets, since the last check
+// or its first run. It goes by times of status change, since the generator may have run on files that are gone again.
+func (c *comparison) changesSinceCheck(made *configuration) []change {
+	looks, since := new(state.Record), c.known.Checked
+	if c.recordGeneratorLooks(looks, made); since == 0 && c.generator.RanOnce(c.runner.Dir) {
+		since = c.ended
+	} else if since == 0 {
+		since = c.generator.FirstRunEnded(c.runner.Dir)
+	}
+	own := map[disk.ID]bool{}
+	for id := range made.staged {
+		own[id], own[c.files.Parent(id)] = true, true
+	}
+	return slices.DeleteFunc(c.touchedSince(looks, since), func(touched change) bool {
+		return own[touched.file] && c.files.Stat(touched.file).Changed <= c.ended
+	})
+}
+
+// touchedSince returns the files that a record has read or found and that may have been others at some moment since a
+// time. A missing file's directory stands for it. Git's own housekeeping does not count.
+func (c *comparison) touchedSince(r *state.Record, since int64) (changes []change) {
+	for _, look := range r.Found {
+		id, stat := look.File, c.files.Stat(look.File)
+		if stat.Changed <= since {
+			continue
+		}
+		var counts bool
+		switch isGits := layout.IsGits(c.files.Path(id)); {
+		case look.Sight == disk.Content:
+			counts = !isGits || c.files.Name(id) != "index"
+		case isGits || c.isOutside(id):
+		case look.Sight == disk.Listed:
+			counts = !c.isChangedByABuild(id)
+		case look.Sight == disk.Kind && c.graph.Nodes[c.files.Path(id)] == nil: // what the manifest names was there
+			counts = cmp.Or(disk.Born(c.files.Path(id)), stat.Changed) > since ||
+				stat.IsDir() && !c.isAround(id) && stat.Changed != stat.Modified // it may have been moved here
+		}
+		if counts {
+			changes = append(changes, change{id, c.isUsersFile(id)})
+		}
+	}
+	dirs := map[disk.ID]bool{}
+	for _, id := range r.Missed {
+		// Meson records the user's options itself, and takes no compiler or flag from a file that may be missing.
+		if dir := c.files.Parent(id); c.files.Stat(dir).Modified > since && !c.generator.Opaque && !dirs[dir] &&
+			!askedUnbidden.MatchString(c.files.Path(id)) && !c.isOutside(dir) {
+			if dirs[dir] = true; !c.isChangedByABuild(dir) {
+				changes = append(changes, change{file: dir})
+			}
+		}
+	}
+	return changes
+}
+
+// isOutside reports whether a directory is one whose entries come and go for other reasons than the project.
+func (b *build) isOutside(dir disk.ID) bool {
+	name := b.files.Path(dir)
+	return b.isScratch(dir) || isShared(name) || !b.inProject(dir) && !b.files.Within(dir, b.checkout) &&
+		(name == os.Getenv("HOME") || b.files.Within(b.checkout, dir) || b.files.Within(b.dir, dir))
+}
+
+// isChangedByABuild reports whether the last change of a directory was a new output, or a new build directory.
+func (b *build) isChangedByABuild(dir disk.ID) bool {
+	const tick = int64(10 * time.Millisecond)     // of the clock that stamps files
+	names, _ := disk.ReadNames(b.files.Path(dir)) // then it has gone
+	return slices.ContainsFunc(names, func(name string) bool {
+		id := b.files.Child(dir, name)
+		holds := func(name string) bool { return b.files.Stat(b.files.Child(id, name)).Exists() }
+		came := b.files.Stat(id).Changed
+		if b.files.Stat(id).IsDir() {
+			came = disk.Born(b.files.Path(id))
+		}
+		return came+tick >= b.files.Stat(dir).Modified &&
+			(b.isBookkeeping(id) || b.isNote(id) || len(b.makersOf(id)) > 0 || holds(cmakeCache) || holds("meson-private"))
+	})
 }
 
 // isAround reports whether a directory gets new entries that have nothing to do with the sources.

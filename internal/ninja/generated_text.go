@@ -1,9 +1,10 @@
 package ninja
 
-// This file gives the manifest a form in which two runs of the generator can be compared.
+// This file compares the files of two runs of the generator, and gives the manifest a form in which that can be done.
 
 import (
 	"fmt"
+	"os"
 	"regexp"
 	"slices"
 	"strconv"
@@ -28,19 +29,112 @@ var beforeTries = time.Now().Add(-time.Second)
 
 func signText(text string) disk.Signature { return disk.Signature(xxhash.Sum64String(text)) }
 
-// commandsOf returns all that a manifest says about outputs, in an order of its own. It leaves out what the generator
-// lists for itself, which differs between CMake's first run and its second, and the targets of CPack.
-func commandsOf(graph *manifest.Graph) string {
-	sorted := func(nodes []*manifest.Node) []string { return slices.Sorted(slices.Values(paths(nodes))) }
-	lines := []string{fmt.Sprintln(sorted(graph.Defaults))}
-	for _, e := range graph.Edges {
-		if !e.Generator() && (!e.Phony || len(e.AllInputs()) > 0) && !isCPackTarget(e) {
-			lines = append(lines, fmt.Sprintln(sorted(e.AllOutputs()), sorted(e.AllInputs()), sorted(e.Validations),
-				e.Command(), e.RspfileContent(), e.Depfile()))
+// readText returns "" for a file that is missing.
+func readText(name string) string {
+	text, _ := os.ReadFile(name)
+	return string(text)
+}
+
+func listSome(names []string) string { return strings.Join(names[:min(len(names), mostListed)], ", ") }
+
+// filesOf returns the manifest, and the other files of an attempt that count.
+func (c *comparison) filesOf(made *configuration) []string {
+	names := []string{c.pathOf(c.options.File)}
+	for _, w := range made.record.Wrote {
+		if name := c.files.Path(w.File); c.isConfigured(w.File) && !c.isAsAnEdgeLeft(w.File) && !made.addsTo(name) {
+			names = append(names, name)
 		}
+	}
+	return names
+}
+
+// textOf returns what an attempt has left at a path, or with nil what the user has. Of a manifest, that is its
+// commands.
+func (c *comparison) textOf(made *configuration, name string) string {
+	switch isManifest := name == c.pathOf(c.options.File); {
+	case made == nil && isManifest:
+		return commandsOf(c.graph) + plansOf(c.pathOf)
+	case made == nil:
+		return describeFile(name)
+	case !isManifest:
+		return describeFile(made.locate(name))
+	}
+	graph, err := c.graphOf(made)
+	if err != nil {
+		return err.Error()
+	}
+	return commandsOf(graph) + plansOf(func(name string) string { return made.locate(c.pathOf(name)) })
+}
+
+func (c *comparison) graphOf(made *configuration) (*manifest.Graph, error) {
+	return manifest.Load(c.options.File, func(name string) ([]byte, error) {
+		return os.ReadFile(made.locate(c.pathOf(name)))
+	})
+}
+
+// differing returns those of some files that another attempt, or with nil the user, has otherwise, and not by chance.
+func (c *comparison) differing(made, other *configuration, names []string) (differing []string) {
+	for _, name := range names {
+		if text := c.textOf(other, name); text != c.textOf(made, name) && !c.isChance(made, name, text, false) {
+			differing = append(differing, name)
+		}
+	}
+	return differing
+}
+
+// makeTheSame reports whether two attempts differ only by chance.
+func (c *comparison) makeTheSame(one, other *configuration) bool {
+	return c.differing(other, one, c.differing(one, other, slices.Concat(c.filesOf(one), c.filesOf(other)))) == nil
+}
+
+// isChance reports whether an attempt differs from a text only as it does from its own repetition. After a change, only
+// the time of day is excused, since a random word may hide what has changed.
+func (c *comparison) isChance(made *configuration, name, text string, changed bool) bool {
+	if made.again() == nil {
+		return false
+	}
+	first, second := c.textOf(made, name), c.textOf(made.again(), name)
+	switch {
+	case first == second:
+		return false
+	case text == "" && second == "": // its name is random
+		return true
+	case strings.Contains(first, "\x00"): // it has no words, as the program of a probe
+		return !changed && text != ""
+	case !differsByChance(text, first, second):
+		return false
+	}
+	have := token.FindAllString(text, -1)
+	for i, word := range token.FindAllString(first, -1) {
+		if changed && word != have[i] {
+			if _, _, isTime := cutTime(word); !isTime {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// commandsOf returns all that a manifest says about outputs, in an order of its own.
+func commandsOf(graph *manifest.Graph) string {
+	lines := []string{fmt.Sprintln(sortedPaths(graph.Defaults))}
+	for _, e := range graph.Edges {
+		lines = append(lines, describeEdge(e))
 	}
 	slices.Sort(lines)
 	return strings.Join(lines, "")
+}
+
+func sortedPaths(nodes []*manifest.Node) []string { return slices.Sorted(slices.Values(paths(nodes))) }
+
+// describeEdge returns "" for what the generator lists for itself, which differs between CMake's first run and its
+// second, and for the targets of CPack.
+func describeEdge(e *manifest.Edge) string {
+	if e.Generator() || e.Phony && len(e.AllInputs()) == 0 || isCPackTarget(e) {
+		return ""
+	}
+	return fmt.Sprintln(sortedPaths(e.AllOutputs()), sortedPaths(e.AllInputs()), sortedPaths(e.Validations),
+		e.Command(), e.RspfileContent(), e.Depfile())
 }
 
 // isCPackTarget knows the actions that CMake offers whenever it finds a file of CPack's, even an old one.

@@ -13,6 +13,7 @@ import (
 	"fmt"
 	"maps"
 	"os"
+	"path"
 	"regexp"
 	"slices"
 	"strings"
@@ -21,6 +22,7 @@ import (
 
 	"github.com/quarrylabs/quarry/internal/ninja/disk"
 	"github.com/quarrylabs/quarry/internal/ninja/manifest"
+	"github.com/quarrylabs/quarry/internal/ninja/replay"
 	"github.com/quarrylabs/quarry/internal/ninja/state"
 	"github.com/quarrylabs/quarry/internal/step"
 )
@@ -28,7 +30,7 @@ import (
 // errRegenerate ends a build whose generator --redo must run first.
 var errRegenerate = errors.New("the generator must run")
 
-// maxRedone bounds the runs of the generator for --redo. The first may bring old answers to light.
+// maxRedone bounds the runs of the generator for --redo. The first may leave files that the second must not find.
 const maxRedone = 2
 
 // runEnders are written as a run of CMake or Meson ends, after the manifest.
@@ -49,13 +51,25 @@ type comparison struct {
 	asBefore bool     // the tries have the environment of the last record's, as far as it matters
 	ended    int64    // when its last run did
 
-	// These are further tries, which are made once they are wanted. Each is nil if it makes nothing.
-	again, anew, inPlace func() *configuration
-	text                 func() string // the try's generatorText
+	began int64 // when this comparison did
+
+	generator *replay.Generator // nil unless it is CMake or Meson
+	known     *replay.Record
+	othersRan bool // somebody else has run it, or changed its settings, since the last check
+	settling  *settling
+	// affected are the files that a regeneration makes otherwise than the replay. Of those, it makes the explained ones
+	// as the user has them. When they are swapped, so are the settings, for those of mended.
+	affected, explained []string
+	mended              *configuration
+
+	inPlace func() *configuration // a regeneration that finds all files, made once it is wanted
+	text    func() string         // the try's generatorText
 
 	found state.Findings
 	swaps []*state.Write
 	rerun bool // --redo has the generator run
+	// swapsManifest says that the try's takes the place of the user's.
+	swapsManifest bool
 	// endangered are the files that this run may overwrite.
 	endangered []disk.ID
 }
@@ -72,41 +86,43 @@ func (b *build) checkGenerator(ctx context.Context) (tried bool, err error) {
 	if len(tasks) == 0 {
 		return false, nil
 	}
-	c := &comparison{build: b, task: b.manifestTask()}
+	c := b.newComparison(tasks[len(tasks)-1])
 	stamp := max(b.statOf(b.options.File).Modified, b.statOf(tasks[len(tasks)-1].name).Modified)
 	command := uint64(signText(b.options.File))
 	if old := b.state.Generator; old != nil && old.Command != 0 {
-		c.old, c.current = old, old.Logged == stamp && old.Command == command
+		c.old, c.current = old, old.Logged == stamp && old.Command == command && !c.othersRan
 	}
-	if known := b.state.Findings; c.current {
-		if c.changes = b.changesTo(c.old); len(c.changes) == 0 && b.generatedFilesHold(c.old) && !b.firstRunIsDue() &&
-			(!known.DoubtsEnvironment() || known.Sufficient.Open() != nil || known.Environment == signEnvironment()) {
-			return false, nil
+	if c.current {
+		if c.changes = b.changesTo(c.old); len(c.changes) == 0 && c.stillHolds() {
+			return false, c.noteCheck()
 		}
-	} else {
-		b.suspectOnceAgain()
 	}
 	b.explain(c.task, strings.TrimSuffix("is tried, to learn which files it makes: "+b.describeChanges(c.changes), ": "))
 	b.redatesManifest = true
 	defer b.closeConfigurations()
 	_ = state.MakeKey() // before anything looks at the user's home; without a key no variables are recorded
-	if c.try, err = b.tryGenerator(ctx, tasks, c.chooseEnvironment()); err != nil {
+	for _, name := range append(slices.Clone(runEnders), c.options.File) {
+		c.ended = max(c.ended, stamp, c.statOf(name).Modified)
+	}
+	if c.generator != nil {
+		err = c.tryReplays(ctx)
+	} else {
+		env := c.environments()[0]
+		c.try, c.asBefore = c.tryRegeneration(ctx, env), c.isKnownEnvironment(env)
+	}
+	if err = cmp.Or(ctx.Err(), err); err != nil || len(b.failures) > 0 {
 		return true, err
 	}
 	r := c.try.record
 	r.Command, r.Logged, r.Committed = command, stamp, time.Now().UnixNano()
 	c.prepare(ctx)
-	var firstRun *state.FirstRun
 	if c.compare(); len(b.failures) == 0 {
-		firstRun, err = c.compareFirstRun(ctx)
-	}
-	if err == nil && len(b.failures) == 0 {
-		err = c.recordEnvironment(ctx)
+		c.recordEnvironment(ctx)
 	}
 	if c.rerun {
 		c.endangered = c.filesAtRisk()
 	}
-	if err = cmp.Or(ctx.Err(), err); err != nil || len(b.failures) > 0 {
+	if err = ctx.Err(); err != nil || len(b.failures) > 0 {
 		return true, err // the old record stays, and holds again if the user takes the change back
 	}
 	if err := c.swapFiles(); err != nil {
@@ -116,20 +132,55 @@ func (b *build) checkGenerator(ctx context.Context) (tried bool, err error) {
 		old.Wrote = slices.DeleteFunc(old.Wrote, func(w state.Write) bool { return b.isSetting(w.File) })
 		b.addOrphans(old, r)
 	}
-	b.state.FirstRun = firstRun
-	if b.state.Generator, b.state.Findings, b.state.Changed = r, c.found, true; c.rerun {
+	if b.state.Generator, b.state.Findings, b.state.FirstRun, b.state.Changed = r, c.found, nil, true; c.rerun {
 		r.Logged = 0
 		return true, errRegenerate
+	} else if c.swapsManifest {
+		return true, errReload
 	}
 	return true, nil
 }
 
-func (b *build) generatedFilesHold(r *state.Record) bool {
-	for name, possible := range b.state.Findings.Once {
-		if possible && r.Write(b.files.Below(disk.Root, name)) == nil {
-			return false
-		}
+// newComparison takes the last of the generator's edges.
+func (b *build) newComparison(last *task) *comparison {
+	c := &comparison{build: b, task: b.manifestTask(), began: disk.CoarseNow(), known: new(replay.Record)}
+	c.found = state.Findings{Odd: map[string]state.Odd{}, Stale: map[string]state.Stale{}}
+	if c.generator = replay.Find(b.runner.Dir, last.command()); c.generator == nil {
+		return c
 	}
+	var err error
+	if c.known, err = c.generator.Load(b.runner.Dir); err != nil {
+		b.noteOnce(fmt.Sprintf("warning: %v; going on without it", err))
+	}
+	c.othersRan = c.known.Stamp != b.stampAtStart || b.state.FirstRun != nil
+	if known := &b.state.Findings; b.state.FirstRun != nil { // release 0.9 compared with other runs
+		if known.Odd = nil; known.Sufficient != nil {
+			known.Sufficient = b.state.FirstRun.Variables
+		}
+	} else if c.known.Checked == 0 {
+		known.Odd, known.Sufficient, known.Environment = nil, nil, disk.Absent
+	}
+	return c
+}
+
+// stillHolds reports whether the last check does, given that the generator would see nothing else.
+func (c *comparison) stillHolds() bool {
+	known, present := c.state.Findings, signEnvironment()
+	return c.generatedFilesHold(c.old) && !c.options.KeepSettings && !c.known.Refused &&
+		(c.known.Failed == 0 || c.known.Failed == present) &&
+		(!known.DoubtsEnvironment() || known.Sufficient.Open() != nil || known.Environment == present)
+}
+
+// noteCheck records that no change so far has reached the settings, so that none is in the way of a new option.
+func (c *comparison) noteCheck() error {
+	if c.generator == nil || c.touchedSince(c.old, c.known.Checked) == nil {
+		return nil
+	}
+	c.known.Checked = c.began
+	return c.known.Save(c.runner.Dir)
+}
+
+func (b *build) generatedFilesHold(r *state.Record) bool {
 	return !slices.ContainsFunc(r.Wrote, func(w state.Write) bool {
 		now := b.files.Sign(w.File, disk.Bytes)
 		if stale, is := b.state.Findings.Stale[b.files.Path(w.File)]; is { // one among the sources may stay so
@@ -160,10 +211,7 @@ func (b *build) isAsAnEdgeLeft(id disk.ID) bool {
 // prepare completes the try's record, and finds what has changed since a run that nobody saw.
 func (c *comparison) prepare(ctx context.Context) {
 	r, inPlace := c.try.record, c.try.job
-	inPlace.Hide, inPlace.Files = []string{c.runner.Path(state.Dir)}, nil
-	c.found = state.Findings{
-		Odd: map[string]state.Odd{}, Stale: map[string]state.Stale{}, Once: c.state.Findings.Once,
-	}
+	inPlace.Text, inPlace.Hide, inPlace.Files = c.regeneration(), []string{c.runner.Path(state.Dir)}, nil
 	if c.recordGeneratorLooks(r, c.try); !c.try.isWhole() {
 		r.Wrote, c.found.Unverified = nil, c.try.trouble()
 		c.keepGeneratorLooks(r, c.old)
@@ -172,37 +220,17 @@ func (c *comparison) prepare(ctx context.Context) {
 		c.recordGeneratorLooks(r, c.try.failed)
 		c.state.Findings.Unverified, c.kept = c.found.Unverified, nil // what it has fetched is now a setting
 	}
-	if c.try.first != nil {
-		c.recordGeneratorLooks(r, c.try.first)
+	if s := c.settling; s != nil && s.made != c.try && s.made.isWhole() {
+		c.recordGeneratorLooks(r, s.made)
 	}
 	if !c.try.isWhole() || slices.Equal(c.try.job.Hide, inPlace.Hide) && c.try.failed != nil || !c.layout.Separate {
 		r.Unverified = "its files are not known" // so none is taken for a leftover
 	}
 	c.text = sync.OnceValue(func() string { return c.generatorText(r) })
-	if known := c.state.Findings.Sufficient.Open(); !c.asBefore && c.regenerated != 0 && known != nil {
-		c.asBefore = slices.Equal(environmentWith(known), environment())
-	}
-	c.ended = r.Logged
-	for _, name := range append(slices.Clone(runEnders), c.options.File) {
-		c.ended = max(c.ended, c.statOf(name).Modified)
-	}
 	if !c.current && !c.isCopied() {
 		c.changes = c.changesAfter(r, max(r.Logged, c.statOf(c.options.File).Modified))
 	}
-	once := func(try func() (*configuration, error)) func() *configuration {
-		return sync.OnceValue(func() *configuration {
-			if made, _ := try(); made != nil && made.isWhole() { // the caller asks ctx
-				return made
-			}
-			return nil
-		})
-	}
-	c.again = once(func() (*configuration, error) {
-		c.await(func() { time.Sleep(time.Second) }) // many files hold the time in seconds
-		return c.configure(ctx, c.try.job)
-	})
-	c.anew = once(func() (*configuration, error) { return c.configureAnew(ctx, c.try.job) })
-	c.inPlace = once(func() (*configuration, error) { return c.configure(ctx, inPlace) })
+	c.inPlace = sync.OnceValue(func() *configuration { return c.configure(ctx, inPlace) })
 }
 
 // isCopied reports whether the build directory has been copied with its sources, which leaves them in no order.
@@ -228,9 +256,12 @@ func (c *comparison) compare() {
 		return
 	}
 	c.compareFiles()
-	name, have, made := c.pathOf(c.options.File), commandsOf(c.graph)+plansOf(c.pathOf), c.commandsMade(c.try)
-	if have != made &&
-		c.differsForCause(name, have, signText(made), c.commandsMade, func() bool { return c.cause != "" }) {
+	name := c.pathOf(c.options.File)
+	if have, made := c.textOf(nil, name), c.textOf(c.try, name); have == made ||
+		!c.differsForCause(name, signText(made), func() bool { return c.cause != "" }) {
+		return
+	}
+	if c.swapsManifest = slices.Contains(c.explained, name) && (c.options.Redo || c.makesNoMoreDue()); !c.swapsManifest {
 		var advice string
 		if !c.asBefore && c.regenerated == 0 {
 			advice = "If you configured with variables that this build lacks, set them first."
@@ -239,13 +270,19 @@ func (c *comparison) compare() {
 	}
 }
 
-func (c *comparison) commandsMade(made *configuration) string {
-	locate := func(name string) string { return made.result.Locate(c.pathOf(name)) }
-	graph, err := manifest.Load(c.options.File, func(name string) ([]byte, error) { return os.ReadFile(locate(name)) })
-	if err != nil {
-		return err.Error()
-	}
-	return commandsOf(graph) + plansOf(locate)
+// makesNoMoreDue reports whether the try's manifest differs from the user's only in edges that ninja would run anyway.
+func (c *comparison) makesNoMoreDue() bool {
+	graph, err := c.graphOf(c.try)
+	return err == nil && !slices.ContainsFunc(graph.Edges, func(made *manifest.Edge) bool {
+		node := c.graph.Nodes[made.Name()]
+		if made.Phony || describeEdge(made) == "" {
+			return false
+		} else if node == nil || node.Producer == nil {
+			return true
+		}
+		return describeEdge(node.Producer) != describeEdge(made) && (!c.runner.Outdated(node.Producer, c.logs) ||
+			!slices.Equal(sortedPaths(node.Producer.AllOutputs()), sortedPaths(made.AllOutputs())))
+	})
 }
 
 // refuseManifest fails the build, unless --redo has the generator run.
@@ -261,16 +298,14 @@ func (c *comparison) refuseManifest(cause, output string) {
 }
 
 // differsForCause reports whether a change is why the try has made another text than the user has.
-func (c *comparison) differsForCause(
-	name, have string, made disk.Signature, read func(*configuration) string, hasCause func() bool,
-) bool {
+func (c *comparison) differsForCause(name string, made disk.Signature, hasCause func() bool) bool {
 	odd, wasOdd := c.state.Findings.Odd[name]
 	switch {
+	case slices.Contains(c.explained, name):
+		return true
 	case wasOdd && odd.Made == made && c.current:
-	case c.again() != nil && differsByChance(have, read(c.try), read(c.again())):
+	case c.isChance(c.try, name, c.textOf(nil, name), len(c.changes) > 0):
 		return false
-	case (wasOdd || !c.current) && c.anew() != nil && read(c.anew()) == have:
-		odd = state.Odd{Made: made, Right: true}
 	case wasOdd && odd.Made == made || !hasCause():
 		odd = state.Odd{Made: made}
 	default:
@@ -284,7 +319,7 @@ func (c *comparison) differsForCause(
 func (c *comparison) compareFiles() {
 	writes := c.try.record.Wrote
 	made, older := slices.Clone(writes), ""
-	c.cause = c.describeChanges(c.changes)
+	c.cause = cmp.Or(c.cause, c.describeChanges(c.changes))
 	for _, id := range c.leftovers() {
 		if name := c.files.Path(id); !c.current && c.try.seen.Files[name] != nil {
 			c.cause = cmp.Or(c.cause, name+" is left from an earlier configuration")
@@ -296,7 +331,7 @@ func (c *comparison) compareFiles() {
 	if c.cause == "" && older != "" {
 		c.cause = older
 		for i, w := range made {
-			if odd, is := c.found.Odd[c.files.Path(w.File)]; is && !odd.Right {
+			if _, isOdd := c.found.Odd[c.files.Path(w.File)]; isOdd {
 				delete(c.found.Odd, c.files.Path(w.File))
 				writes[i] = w
 				c.compareFile(&writes[i])
@@ -312,7 +347,6 @@ func (c *comparison) compareFile(w *state.Write) (cause string) {
 	earlier, wasStale := c.state.Findings.Stale[name]
 	wasStale = wasStale && earlier.Signature == now
 	last, isDir := c.old.Write(id), disk.StatOf(staged).IsDir()
-	read := func(made *configuration) string { return describeFile(made.result.Locate(name)) }
 	switch {
 	case now == w.After || !c.isConfigured(id) || isDir && stat.IsDir():
 		w.After = now
@@ -325,7 +359,7 @@ func (c *comparison) compareFile(w *state.Write) (cause string) {
 	case !stat.Exists() && c.files.Within(id, c.dir) && (isDir || last != nil && !wasStale && c.asBefore):
 		c.swaps = append(c.swaps, w) // nothing is lost, and ninja would run all that needs it
 		return ""
-	case describeFile(name) == read(c.try): // the user's umask, or a mode that comes from a template
+	case describeFile(name) == c.textOf(c.try, name): // the user's umask, or a mode that comes from a template
 		if c.isScratch(id) && (len(c.changes) > 0 || last != nil && last.After != now) {
 			c.swaps = append(c.swaps, w)
 		} else {
@@ -334,11 +368,14 @@ func (c *comparison) compareFile(w *state.Write) (cause string) {
 		return ""
 	}
 	edit := c.isEdit(id)
+	if slices.Contains(c.explained, name) {
+		cause = c.cause
+	}
 	if wasStale {
 		cause, edit = earlier.Cause, earlier.Cause == "" && !c.isAsAnEdgeLeft(id)
 	}
 	var why string
-	if !c.differsForCause(name, describeFile(name), w.After+now, read, func() bool {
+	if !c.differsForCause(name, w.After+now, func() bool {
 		if cause = cmp.Or(cause, c.cause); cause != "" || edit || c.isCopied() {
 			return cause != "" || edit
 		}
@@ -347,7 +384,7 @@ func (c *comparison) compareFile(w *state.Write) (cause string) {
 		if last == nil || last.After != now {
 			why = "it may have been edited"
 		}
-		return cause != "" && c.inPlace() != nil && read(c.inPlace()) == describeFile(name)
+		return cause != "" && c.inPlace().isWhole() && c.textOf(c.inPlace(), name) == describeFile(name)
 	}) {
 		w.After = now
 		return ""
@@ -402,18 +439,13 @@ func (c *comparison) replaceOrRefuse(w *state.Write, cause, why string) {
 		why = edited
 	case wasOdd:
 		why = "it has come out otherwise in a try before"
-	case why == "" && !c.isReproduced(id) && !c.ignoresVariables():
+	case why == "" && !c.isReproduced(id) && (!c.ignoresVariables() || slices.Contains(c.affected, name)):
 		why = otherEnvironment
-	case why == "" && !c.isReproduced(id) && c.runThatMade(w) == nil:
-		why = "CMake's first run makes it otherwise than its second"
 	case why == "":
 		why = c.harmAfter(id)
 	}
 	switch {
 	case why == "" || c.options.Redo && ours:
-		if (wasOdd || !c.isReproduced(id)) && c.runThatMade(w) != c.try {
-			c.takeFromFirstRun(w)
-		}
 		c.swaps = append(c.swaps, w)
 	case c.options.Redo && c.redone == 0:
 		c.rerun = true
@@ -483,6 +515,10 @@ func (c *comparison) swapFiles() error {
 			c.swaps = append(c.swaps, &state.Write{File: id})
 		}
 	}
+	mends := !c.rerun && len(c.explained) > 0 && (c.swapsManifest || len(c.swaps) > 0)
+	if mends {
+		c.addSettingsToSwaps()
+	}
 	if len(c.swaps) == 0 && len(c.endangered) == 0 {
 		return nil
 	}
@@ -509,10 +545,35 @@ func (c *comparison) swapFiles() error {
 		return nil
 	}
 	c.noteOnce("stale files have been replaced, and the old ones are kept in " + c.runner.Path(replacedDir))
-	if slices.ContainsFunc(c.swaps, func(w *state.Write) bool { return c.isGeneratorInput(w.File) }) {
+	if mends {
+		return cmp.Or(c.redateManifest(), c.settling.save(c.generator.Read(c.pathOf)))
+	} else if slices.ContainsFunc(c.swaps, func(w *state.Write) bool { return c.isGeneratorInput(w.File) }) {
 		return c.redateManifest()
 	}
 	return nil
+}
+
+// addSettingsToSwaps keeps the next regeneration from bringing back what old answers have made. Manifests come last.
+func (c *comparison) addSettingsToSwaps() {
+	add := func(made *configuration, is func(string) bool) {
+		for _, name := range made.result.Written {
+			inside, within := strings.CutPrefix(name, c.runner.Dir+"/")
+			if within && is(inside) && describeFile(name) != describeFile(made.locate(name)) {
+				id := c.files.Below(disk.Root, name)
+				c.try.staged[id], c.swaps = made.locate(name), append(c.swaps, &state.Write{File: id})
+			}
+		}
+	}
+	add(c.mended, func(name string) bool {
+		return slices.ContainsFunc(c.generator.Files, func(pattern string) bool {
+			matches, _ := path.Match(pattern, name) // the patterns are sound
+			return matches
+		})
+	})
+	add(c.mended, func(name string) bool {
+		return c.swapsManifest &&
+			(name == "compile_commands.json" || path.Ext(name) == ".ninja" && strings.Count(name, "/") < 2)
+	})
 }
 
 // redateManifest keeps the generator from becoming due for a file of its own.

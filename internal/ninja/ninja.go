@@ -35,6 +35,7 @@ import (
 	"github.com/quarrylabs/quarry/internal/ninja/local"
 	"github.com/quarrylabs/quarry/internal/ninja/logs"
 	"github.com/quarrylabs/quarry/internal/ninja/manifest"
+	"github.com/quarrylabs/quarry/internal/ninja/replay"
 	"github.com/quarrylabs/quarry/internal/ninja/state"
 	"github.com/quarrylabs/quarry/internal/ninja/view"
 	"github.com/quarrylabs/quarry/internal/rpc/failover"
@@ -51,9 +52,11 @@ type Options struct {
 	Explain   bool   // say why each edge that runs on this machine does
 	Strict    bool   // fail for an edge that is unverified
 	Redo      bool   // run the edges that are stale
-	Describe  bool   // give the Outcome its Outputs, and an ID even if no step was needed
-	Nested    bool   // an edge of another command in this directory has started this one
-	Submit    client.Options
+	// KeepSettings takes the settings that the generator has for the user's choices.
+	KeepSettings bool
+	Describe     bool // give the Outcome its Outputs, and an ID even if no step was needed
+	Nested       bool // an edge of another command in this directory has started this one
+	Submit       client.Options
 	// Progress, if set, follows what is on the cluster.
 	Progress func(client.Progress)
 	// Accepted, if set, gets the id of the command as soon as the cluster lists it.
@@ -119,8 +122,9 @@ type Project struct {
 	beyondNinja   bool // --redo has run a command that ninja would not
 	views         viewDir
 	temporaries   int
-	regenerated   int64 // when this command last began to write the manifest, or 0
-	redone        int   // how often --redo has had the generator run
+	regenerated   int64  // when this command last began to write the manifest, or 0
+	stampAtStart  uint64 // of the generator's settings, before this command ran it
+	redone        int    // how often --redo has had the generator run
 	keeping       keeping
 	precautions   []string // the files that have been copied in case the generator overwrites them
 	noted         map[string]bool
@@ -147,6 +151,7 @@ func Open(options Options, report Reporter) (*Project, error) {
 	}
 	p := &Project{options: options, report: report, runner: &local.Runner{Dir: dir, Stdin: options.Stdin, Stdout: options.Stdout, Stderr: options.Stderr}}
 	p.noted, p.keeping.copies = map[string]bool{}, map[string]keptCopy{}
+	p.stampAtStart = replay.Stamp(dir)
 	return p, p.load()
 }
 

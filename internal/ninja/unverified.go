@@ -62,7 +62,6 @@ func (b *build) listUnverified() {
 				t.unverified = "it cannot be checked: " + t.unverified
 			} else if id := b.findUnknown(t); id != disk.Root {
 				t.unverified = b.readsUnknown(id)
-				b.suspectOnce(id)
 			}
 		}
 		if t.unverified != "" {
@@ -88,10 +87,8 @@ func (b *build) unverifiedManifest() []*task {
 	t, known := b.manifestTask(), b.state.Findings
 	t.unverified = known.Unverified
 	for _, name := range slices.Sorted(maps.Keys(known.Odd)) {
-		if !known.Odd[name].Right {
-			t.unverified = cmp.Or(t.unverified, "its generator makes another "+name+
-				" when it is tried, although no source is known to have changed")
-		}
+		t.unverified = cmp.Or(t.unverified, "its generator makes another "+name+
+			" when it is tried, although no source is known to have changed")
 	}
 	for _, name := range slices.Sorted(maps.Keys(known.Stale)) {
 		if known.Stale[name].Fixture && !b.isAsAnEdgeLeft(b.files.Below(disk.Root, name)) {
@@ -102,9 +99,6 @@ func (b *build) unverifiedManifest() []*task {
 		if id := b.locate(name); b.isScratch(id) && b.files.Stat(id).Exists() && !b.isKnown(id) {
 			t.unverified = cmp.Or(t.unverified, b.readsUnknown(id))
 		}
-	}
-	if first := b.state.FirstRun; first != nil {
-		t.unverified = cmp.Or(t.unverified, first.Unverified)
 	}
 	return []*task{t}
 }

@@ -138,7 +138,7 @@ Those that are still open are the [known issues](../../docs/known-issues.md). De
 | [An old version passed because it shared a word with the time](version-joined-to-the-time.md) | The whole word was excused. |
 | [A test that wrote to its copied data made the next build stale](test-wrote-to-its-copied-data.md) | Every edited file counted as used. |
 | [A guarded try_compile kept its old answer](old-answer-of-try-compile.md) | Its entry was not known for a probe's. |
-| [A cached option kept its value when its default changed](option-keeps-its-old-default.md) | defaults are recorded, and git's are tried; open if never committed |
+| [A cached option kept its value when its default changed](option-keeps-its-old-default.md) | a replay with the recorded options |
 | [A probe kept its answer after its header had changed](probe-of-an-updated-header.md) | a first run is tried |
 | [Generators kept what pkg-config said](old-answer-of-pkg-config.md) | a first run is tried |
 | [An old version formed one number with the time](version-and-time-in-one-number.md) | the time is cut out |
@@ -185,7 +185,7 @@ Those that are still open are the [known issues](../../docs/known-issues.md). De
 | [A translated test did not find what it would under its tool](translated-tests-surroundings.md) | tests get logs, records and their own files |
 | [Two more ways to use a link out of the project went unseen](translation-links-to-parents.md) | such links, and the listing, are watched |
 | [`quarry init` kept a path of the checkout, and offered a dangling link](init-paths-and-libraries.md) | paths are moved; the file is offered |
-| [`quarry ninja` keeps old settings of CMake and Meson](generators-keep-old-settings.md) | open |
+| [`quarry ninja` keeps old settings of CMake and Meson](generators-keep-old-settings.md) | a replay with the recorded options |
 
 ## Bugs in the ledger and the cache
 

@@ -1,6 +1,6 @@
 # `quarry ninja` keeps old settings of CMake and Meson
 
-Open. Found by a tester of `quarry ninja`. Release 0.8 does the same.
+Found by a tester of `quarry ninja`. Release 0.8 does the same.
 
 **How it shows.** It exits with 0 and other files than a fresh directory's, mostly also under `--strict`:
 
@@ -11,6 +11,6 @@ Open. Found by a tester of `quarry ninja`. Release 0.8 does the same.
 
 **Cause.** The generator's cache holds both the user's choices and the project's own values, and the check takes some of the latter for choices.
 
-**Fix.** None has landed.
+**Fix.** [A replay with the recorded options](../ninja-replay.md). The linked worktree had another cause: git could not write its index in the try.
 
-**Test.** `TestAnOptionThatAnEditUsesAboveItsDeclarationIsUnsetThere` shows the first case, and is expected to fail.
+**Test.** `TestAnOptionThatAnEditUsesAboveItsDeclarationIsUnsetThere` shows the first case. That page names the tests of the others.

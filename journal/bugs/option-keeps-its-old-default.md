@@ -21,6 +21,6 @@ Testers then showed defaults that passed for choices:
 
 **Cost.** A user who chose an old default, or the value that followed from another option, is refused once. A new choice can take one more run of CMake. Outside git, a user who gives an option and edits its file before the next build is listed, until the option is given with a type.
 
-**Open.** A default that was never committed, and changes before Quarry sees it, passes for a choice. A user who gave that value and saved the file has the same cache, sources and repository. To refuse both would refuse nearly every directory with an option that Quarry takes over.
+**Since then.** A default that was never committed still passed for a choice. [The replay](../ninja-replay.md) has replaced the table above: such a directory is now refused once.
 
-**Tests.** In `cmake/`: `option_gets_another_default`, `defaults_that_follow_a_choice`, `choice_ends_with_a_fresh_configuration`, `toolchains_flags_behind_the_users`, `default_changes_in_git_before_the_first_build` and `default_changes_before_the_first_build`. `default_that_was_never_committed` is marked.
+**Tests.** In `cmake/`: `option_gets_another_default`, `defaults_that_follow_a_choice`, `choice_ends_with_a_fresh_configuration`, `toolchains_flags_behind_the_users`, `default_changes_in_git_before_the_first_build` and `default_changes_before_the_first_build`. `default_that_was_never_committed` has the last case.

@@ -121,6 +121,9 @@ func (c *checkout) buildClean(args []string) cleanBuild {
 		_, err := os.Lstat(c.path(path))
 		return err != nil
 	})
+	root, err := os.Stat(c.root) // A new time would tell Quarry that a source may have been removed.
+	c.ts.Check(err)
+	defer func() { c.ts.Check(os.Chtimes(c.root, root.ModTime(), root.ModTime())) }()
 	for i, path := range c.made {
 		c.ts.Check(os.Rename(c.path(path), aside(i)))
 	}

@@ -11,12 +11,9 @@ type Findings struct {
 	Odd map[string]Odd
 	// Stale are the files that fail the build, unless an edge writes them again.
 	Stale map[string]Stale
-	// Once says of the files of unknown origin whether the generator may write them in its first run only.
-	Once map[string]bool
 	// Environment stands for all the variables with which it was tried.
 	Environment disk.Signature
-	// Sufficient are those of them that suffice to make the user's files, or nil if such are not known. A bare name
-	// stands for one that was not set.
+	// Sufficient are those of them that suffice to make the user's files, or nil if such are not known.
 	Sufficient Sealed
 	// Variables are the same in clear. Only version 8 has them.
 	Variables []string
@@ -24,23 +21,17 @@ type Findings struct {
 
 // DoubtsEnvironment reports whether the user has a file that other variables than the try's may have made.
 func (f Findings) DoubtsEnvironment() bool {
-	for _, odd := range f.Odd {
-		if !odd.Right {
-			return true
-		}
-	}
 	for _, stale := range f.Stale {
 		if stale.Cause != "" {
 			return true
 		}
 	}
-	return false
+	return len(f.Odd) > 0
 }
 
 // An Odd has what a try made.
 type Odd struct {
-	Made  disk.Signature // for a file, added to that of the user's
-	Right bool           // a first run makes the user's file
+	Made disk.Signature // for a file, added to that of the user's
 }
 
 // A Stale says what is wrong with a file while it has that signature.
@@ -51,19 +42,7 @@ type Stale struct {
 	Fixture        bool   // it is an edited copy of a source, such as tests write to
 }
 
-// A FirstRun is what tries of the generator without its cache have shown. The Record has only looks.
+// A FirstRun is what is still of use from the checks of release 0.9, which guessed the user's options.
 type FirstRun struct {
-	Record
-	// Entries are those of the cache, by name.
-	Entries map[string]Entry
-	// Variables are the ones that each such try gets.
-	Variables Sealed
-	// Environment stands for the user's variables at the last one.
-	Environment disk.Signature
-}
-
-// An Entry is a value in a generator's cache.
-type Entry struct {
-	Signature disk.Signature
-	Given     bool // a first run did not come to it, so it may be the user's
+	Variables Sealed // with which it tried the generator's first run
 }

@@ -65,7 +65,7 @@ type Kept struct {
 	Generator *Record
 	// Findings are what else the generator's last try has shown.
 	Findings Findings
-	// FirstRun is nil until the generator has been tried.
+	// FirstRun is nil unless release 0.9 was the last to try the generator.
 	FirstRun *FirstRun
 	// Unseen says that a script has run here and left no record, as under ninja. Its undeclared files may remain.
 	Unseen bool
@@ -126,9 +126,6 @@ func (s *State) eachFile(visit func(*disk.ID)) {
 	}
 	for _, tool := range s.Tools {
 		tool.Files(visit)
-	}
-	if s.FirstRun != nil {
-		s.FirstRun.Files(visit)
 	}
 	if s.Generator != nil {
 		s.Generator.Files(visit)
