@@ -6,10 +6,9 @@ import (
 
 	"github.com/quarrylabs/quarry/internal/cell/message"
 	"github.com/quarrylabs/quarry/internal/dispatcher"
-	"github.com/quarrylabs/quarry/internal/step"
 )
 
-// This file takes the owners' wants, and gives them their answers.
+// This file holds the owners' streams.
 
 // wantsPerTurn is how many of one owner's wants end a turn, so that a storm of them cannot hold up builders' messages.
 const wantsPerTurn = 2048
@@ -94,100 +93,6 @@ func (c *Cell) leave(b *build, o *Owner) {
 	b.owners = slices.DeleteFunc(b.owners, func(other *Owner) bool { return other == o })
 	if b.record == nil && len(b.owners) == 0 {
 		c.drop(b)
-	}
-}
-
-func (c *Cell) updateBuild(o *Owner, update *message.BuildUpdate) {
-	b := c.builds.byID[update.Build]
-	if b == nil { // it has ended
-		return
-	}
-	c.join(b, o, update.Restating)
-	c.counts.Wants += len(update.Wants)
-	c.counts.Hints += len(update.Upcoming)
-	if wants := o.repeatFailures(b, update.Wants); len(wants) > 0 {
-		b.wanted = true
-		c.dispatcher.Want(b.id, wants)
-	}
-	if len(update.Upcoming) > 0 {
-		c.dispatcher.Expect(b.id, update.Upcoming)
-	}
-	c.rest(b, update.Rest)
-}
-
-// repeatFailures answers the wants whose steps have failed for the build already, and returns the others.
-func (o *Owner) repeatFailures(b *build, wants []step.Want) (others []step.Want) {
-	if len(b.failed) == 0 {
-		return wants
-	}
-	var answers []*step.Answer
-	for _, want := range wants {
-		if answer := b.failed[want.ID]; answer != nil {
-			answers = append(answers, answer)
-		} else {
-			others = append(others, want)
-		}
-	}
-	if answers != nil {
-		o.outbox().Deliveries = append(o.outbox().Deliveries, message.Delivery{Build: b.id, Answers: answers})
-	}
-	return others
-}
-
-func (c *Cell) updateInvocation(o *Owner, update *message.InvocationUpdate) {
-	b := c.builds.byID[update.ID]
-	if b == nil {
-		b = &build{id: update.ID}
-		c.builds.byID[b.id] = b
-		c.dispatcher.AddInvocation(b.id, update.User, update.Name)
-	}
-	if c.join(b, o, false); update.Want != nil {
-		b.wanted = true
-		c.counts.Wants++
-		c.dispatcher.WantAction(b.id, update.Want, update.Resumed)
-	}
-	if len(update.Withdrawn) > 0 {
-		c.dispatcher.WithdrawActions(b.id, update.Withdrawn)
-	}
-	if update.Ended {
-		c.leave(b, o)
-	}
-}
-
-func (c *Cell) updateGuess(o *Owner, update *message.GuessUpdate) {
-	number := update.Guess
-	if update.Ended {
-		o.endGuess(number)
-		return
-	}
-	if o.guesses[number] == nil {
-		o.guesses[number] = c.dispatcher.NewGuess(update.User, func(answers []*step.Answer) {
-			o.outbox().Guessed = append(o.outbox().Guessed, message.GuessDelivery{Guess: number, Answers: answers})
-		})
-	}
-	o.guesses[number].Want(update.Wants)
-}
-
-func (o *Owner) endGuess(number uint64) {
-	if g := o.guesses[number]; g != nil {
-		g.End()
-		delete(o.guesses, number)
-	}
-}
-
-func (c *Cell) deliver(delivery message.Delivery) {
-	b := c.builds.byID[delivery.Build]
-	c.counts.Answers += len(delivery.Answers)
-	for _, answer := range delivery.Answers {
-		if answer.Failure != nil && b.record != nil { // an invocation may try an action again
-			b.noteFailure(answer)
-		}
-	}
-	for i, o := range b.owners {
-		if i > 0 {
-			delivery.Answers = slices.Clone(delivery.Answers)
-		}
-		o.outbox().Deliveries = append(o.outbox().Deliveries, delivery)
 	}
 }
 

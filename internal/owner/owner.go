@@ -174,7 +174,3 @@ func (o *Owner) Audit(offered []step.Audit, expires content.Period) {
 		}
 	}
 }
-
-func (o *Owner) splitWants(wants []step.Want) [][]step.Want {
-	return route.Split(o.config.Routes, wants, func(w step.Want) step.EncodedCommand { return w.Command })
-}

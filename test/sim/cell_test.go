@@ -55,6 +55,21 @@ func TestEachPartDiesAloneAndNoStepStartsAgain(t *testing.T) {
 	}
 }
 
+// An adopted step that no build asks for is stopped after 10 s, but only once all builds have been heard.
+func TestStepsOutlastAnEpochWhileTheirBuildsAreSilent(t *testing.T) {
+	t.Parallel()
+	play(t, 1, roomy, func(c *cluster) {
+		orders := c.inFlight(2, 30*time.Second)
+		leader := c.leader()
+		c.demand(c.evaluatedBy(leader) == len(orders), "the leader does not evaluate the builds")
+		leader.life.term.deaf = true
+		c.cell().end()
+		c.wait(20 * time.Second)
+		leader.life.term.deaf = false
+		c.expectAll(orders)
+	})
+}
+
 // The old epoch keeps its builders, and hears of their results, while the new one waits in vain for them.
 func TestTwoEpochsRunAtOnce(t *testing.T) {
 	t.Parallel()

@@ -1,10 +1,10 @@
 // Package sim runs a whole cluster on a simulated network, disk and clock, strikes
 // it with faults, and checks the promises all the while. One seed replays a run.
 //
-// These are the production code: all that a leader decides, each scheduler's shard of the evaluation, the
-// evaluator, the dispatcher, the ledger (Raft, Pebble, rules and witnesses), the cache's disk, placement,
-// quorums and repair, and the builder's lease table. What joins the last three to goroutines, gRPC and
-// the sandbox is mirrored here, and each such file names what it mirrors.
+// These are the production code: all that a leader decides, the owner of builds, each scheduler's shard of the
+// evaluation, the evaluator, the cell and its dispatcher, the ledger (Raft, Pebble, rules and witnesses), the
+// cache's disk, placement, quorums and repair, and the builder's lease table. What joins the last three to goroutines,
+// gRPC and the sandbox is mirrored here, and each such file names what it mirrors.
 //
 // A step's process is a function of its input tree, from test/model. Admission, credentials, the sandbox, staging, sealing, large
 // blobs, gateways and damage to a scheduler's tables are absent.
@@ -16,6 +16,7 @@
 // key. Some have a step that fails, gives five random outputs, or kills its builder.
 //
 //   - processes: Killed, paused, or without power: one or all, also between two messages of one event.
+//   - the cell: Killed alone, while the leader lives. Its epoch also ends when a stream to it breaks.
 //   - disks: Slow, full, empty or old. A loss of power drops unsynced writes. A cache node's packs are also flipped or cut short.
 //   - silent holders: New blobs reach only two cache nodes. One then loses its disk, and the other is paused or cut off.
 //   - network: Partitions, also one-way. Messages are lost, repeated and delayed. Streams keep their order, but break.
@@ -34,8 +35,8 @@
 //   - Promise 4. Every build ends. Check: After the faults.
 //   - Promise 5. What a user was told is in every later leader's ledger, and the sources are on two disks. Check: At each answer and each
 //     new leader.
-//   - A build that can only wait has a step on a builder or in line for one, or orders on their way to its evaluator.
-//     Check: After each turn of the leader's loop.
+//   - A build that can only wait has a step on a builder or in line for one, or messages on their way to its cell
+//     or its evaluator. Check: After each turn of the leader's loop.
 //   - A step that has an entry runs only as a rerun. In two runs of three, schedulers keep only a few entries in memory.
 //     Check: At each lease.
 //   - Outputs equal those of the naive interpreter. A failure is one that it allows, or that the run's faults account for. Check:
@@ -44,10 +45,17 @@
 // Once bytes are lost beyond the bounds, copies are no longer counted, and the other rules still hold. Once a scheduler has had
 // its disk rolled back unseen, a new leader may lack facts that no user was told of.
 //
-// The scenarios use the same checker. They lose a builder at each message of storing five outputs, and the leader at points
-// throughout a three-deep resolution, a --check, a failure and a cancellation. Others reconnect 1,000 builders at once, let a
+// The scenarios use the same checker. They lose a builder at each message of storing five outputs, and the leader or
+// the cell at points throughout a three-deep resolution, a --check, a failure and a cancellation.
+// Others reconnect 1,000 builders at once, let a
 // receipt outlive its disk, have the ledger forget that a wiped node has started, write past three silent nodes, and lose bytes
 // that must be rebuilt.
+//
+// # The cell
+//
+// The cell has a loop of its own. Its streams to the leader and to the owner each have their own delays, even on one
+// machine. In TestStormsOfARoamingCell each epoch begins on any scheduler, whose copy of the ledger may lag. Scenarios
+// kill the leader's, the cell's or an evaluator's scheduler alone, and leave an old epoch with all the builders.
 //
 // # Moving partitions
 //
@@ -78,7 +86,7 @@
 // In every run, a builder gets no more than its slots and memory. A step gets one backup at most, elsewhere, and
 // only after twice the time of the quickest of its likes.
 //
-//   - TestStormsOfShares and TestStormsOfStops have no faults. After each turn of the leader's loop, each slot must
+//   - TestStormsOfShares and TestStormsOfStops have no faults. After each turn of the cell's loop, each slot must
 //     have gone to the right priority and user, and batch steps must have been stopped just as far as allowed.
 //   - TestStormsOfAFullFarm has backups, drains, memory and attempts. Without faults, each extra run needs a reason.
 //   - TestStormsOfOverflowingBuilds fills the leader's room for wants with endless batch builds, on builders of unlike

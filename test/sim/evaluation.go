@@ -109,7 +109,8 @@ type shardStream struct {
 // employEvaluators opens a stream to each listed scheduler that has none.
 func (t *term) employEvaluators() {
 	for _, peer := range t.cluster.schedulers {
-		if t.employed[peer.Name] == nil && peer.up() && t.members.Find(trust.RoleScheduler, peer.Name) != nil {
+		if t.employed[peer.Name] == nil && peer.up() && !t.deaf &&
+			t.members.Find(trust.RoleScheduler, peer.Name) != nil {
 			t.employ(peer)
 		}
 	}

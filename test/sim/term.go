@@ -23,6 +23,7 @@ type term struct {
 	*schedulerLife
 	heardOf uint64 // the last fact that the leader has heard of
 	number  uint64
+	deaf    bool // it opens no stream to an evaluator
 	ended   bool
 	age     time.Duration // in ticks, so without pauses
 	events  []func()

@@ -1,11 +1,8 @@
 package message
 
 import (
-	"time"
-
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/step"
-	"github.com/quarrylabs/quarry/internal/wire"
 )
 
 // Requests go from an owner to a cell. Their parts take effect in the order of the fields.
@@ -86,77 +83,4 @@ type Delivery struct {
 type GuessDelivery struct {
 	Guess   uint64
 	Answers []*step.Answer
-}
-
-// A BuildQuestion asks a cell about its part of a build.
-type BuildQuestion struct {
-	Build string
-	Topic BuildTopic
-	Step  step.ID // for Location
-
-	// For Excerpt:
-	Builder string
-	Lease   *wire.LeaseName
-	Offset  int64
-}
-
-// A BuildTopic says which fields of a BuildReply are asked for.
-type BuildTopic uint8
-
-const (
-	// Nothing is answered, like any topic, once the cell has dealt with all that came before it.
-	Nothing BuildTopic = iota
-	// Counts asks for Running and Storing.
-	Counts
-	// Steps asks for those and Steps.
-	Steps
-	// Obstacles asks for those and Obstacles.
-	Obstacles
-	// Account asks, once, for the Steps, Timing and Chain with which a build has just ended.
-	Account
-	// Location asks for the Builder and Lease of a step that is running.
-	Location
-	// Excerpt has the cell ask a builder what a step has printed. Without an answer in time, the reply is empty.
-	Excerpt
-)
-
-// A BuildReply answers a BuildQuestion. That of a cell which knows nothing of the build is empty.
-type BuildReply struct {
-	Running   int       // steps on builders
-	Storing   int       // those of them that have left their slots
-	Steps     []Running // those steps; each cell's oldest first
-	Obstacles []*wire.Wait
-
-	Timing *wire.Timing  // where builders spent their time on the steps that ran at its turn
-	Chain  time.Duration // the longest sum of run times over steps of which each was wanted after the last had ended
-
-	Builder string
-	Lease   *wire.LeaseName
-	Excerpt *wire.LogExcerpt
-}
-
-// Add takes in another cell's reply to the same question. A chain that crosses cells counts only in part.
-func (r *BuildReply) Add(other BuildReply) {
-	r.Running, r.Storing = r.Running+other.Running, r.Storing+other.Storing
-	r.Steps, r.Obstacles = append(r.Steps, other.Steps...), append(r.Obstacles, other.Obstacles...)
-	if r.Chain = max(r.Chain, other.Chain); r.Timing == nil {
-		r.Timing = other.Timing
-	} else if other.Timing != nil {
-		r.Timing.Add(other.Timing)
-	}
-	if other.Lease != nil {
-		r.Builder, r.Lease = other.Builder, other.Lease
-	}
-	if other.Excerpt != nil {
-		r.Excerpt = other.Excerpt
-	}
-}
-
-// A Running step is on a builder.
-type Running struct {
-	ID      step.ID
-	Name    string // in the first build that wanted it
-	Run     step.Run
-	Storing bool
-	Overdue string // the builder of its first run, while that has a backup
 }

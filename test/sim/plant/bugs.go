@@ -18,6 +18,7 @@ const (
 	upgradeStorms    = "TestStormsOfAnUpgrade"
 	overflowStorms   = "TestStormsOfOverflowingBuilds"
 	releaseStorms    = "TestStormsOfTestsAndReleases"
+	roamingCells     = "TestStormsOfARoamingCell"
 	movingPartitions = "TestStormsOfMovingPartitions"
 )
 
@@ -422,5 +423,25 @@ var bugs = []bug{
 		"a farm: an evaluator that takes no later behaviour", "internal/evaluator/record.go",
 		">= step.LastBehaviour", "== step.LastBehaviour",
 		upgradeStorms,
+	},
+	{
+		"cells: wants that a new epoch never hears of", "internal/leader/cell.go",
+		"l.dismiss(e)", "_ = e",
+		roamingCells,
+	},
+	{
+		"cells: a message that overtakes the ledger", "internal/cell/message/inbox.go",
+		" && in.held[0].applied() <= applied", "",
+		roamingCells,
+	},
+	{
+		"cells: two epochs that give the same names to leases", "internal/cell/message/epoch.go",
+		"return e.Number << serialBits", "return 0",
+		roamingCells,
+	},
+	{
+		"cells: a new epoch that stops steps before builds have stated their wants", "internal/cell/cell.go",
+		"c.builds.unheard > 0", "false",
+		"TestStepsOutlastAnEpochWhileTheirBuildsAreSilent",
 	},
 }
