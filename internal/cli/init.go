@@ -17,6 +17,7 @@ import (
 
 	"github.com/quarrylabs/quarry/internal/filetree"
 	"github.com/quarrylabs/quarry/internal/git"
+	"github.com/quarrylabs/quarry/internal/git/answers"
 	"github.com/quarrylabs/quarry/internal/ninja/command"
 	"github.com/quarrylabs/quarry/internal/ninja/generator"
 	"github.com/quarrylabs/quarry/internal/ninja/offline"
@@ -27,12 +28,13 @@ import (
 type initCommand struct {
 	console
 	dir, image, platform string
+	noGit                bool
 }
 
 func newInitCommand() *cobra.Command {
 	var c initCommand
 	cmd := &cobra.Command{
-		Use:   "init [-C DIR] [TARGET...] [-- OPTION...]",
+		Use:   "init [-C DIR] [--no-git] [TARGET...] [-- OPTION...]",
 		Short: "Write the recipe for a CMake or Meson project",
 		Long: `Write DIR/build.json, which configures, builds and tests the project in DIR on the cluster.
 
@@ -40,7 +42,10 @@ Its outputs are "tests" and each TARGET, which is a file's path in the build
 directory, or CMake's name for a program or library. With no TARGET, that whole
 directory is the output "build-directory".
 Each OPTION goes to cmake, or to 'meson setup'. Those find DIR at /build/project,
-so its path is replaced with that. They find no other file of this machine.`,
+so its path is replaced with that. They find no other file of this machine.
+In a git checkout, the project gets git's answers at each build: its commit, its
+description, and whether it is dirty. For that, the newest commits are uploaded,
+without their files, and every user of the cluster can read them.`,
 		Example: `  quarry init app -- -DCMAKE_BUILD_TYPE=Release
   quarry build build.json^app -o ../out
   quarry build build.json^tests --keep-going --reports ../reports`,
@@ -50,6 +55,9 @@ so its path is replaced with that. They find no other file of this machine.`,
 	flags.StringVarP(&c.dir, "directory", "C", ".", "the project is in `DIR`")
 	flags.StringVar(&c.image, "image", "", "pin the tools to the directory at `REFERENCE`, such as 'quarry put' prints")
 	flags.StringVar(&c.platform, "platform", "", "run steps on the builders of the platform `NAME`")
+	// Uploads no commit, and refuses no question. Off, since many projects then choose another build type or version
+	// without a word. Turn it on for a project that asks git what steps cannot get. See journal/git-answers.md.
+	flags.BoolVar(&c.noGit, "no-git", false, "build as from an archive of the sources, which has no .git")
 	return cmd
 }
 
@@ -169,8 +177,12 @@ func (c *initCommand) recipe(targets, options []string) ([]byte, error) {
 			outputs[translate.AllTests] = offers + translate.AllTests
 		}
 	}
+	run, fromGit := []string{"sh", "-ec", script}, recipe.NoGitReference
+	if !c.noGit {
+		run, fromGit = append([]string{"./quarry", answers.WrapVerb}, run...), recipe.GitReference+"./"
+	}
 	configure := fields{
-		"inputs": fields{"project": "./", "quarry": recipe.ProgramReference}, "run": []string{"sh", "-ec", script},
+		"inputs": fields{".": fromGit, answers.Project: "./", "quarry": recipe.ProgramReference}, "run": run,
 		"recipes": fields{"build": "generated.json"}, "workspace": fields{},
 		"speculate":    true,  // CMake with GLOB_RECURSE runs after most edits, and writes the same again
 		"reproducible": false, // both tools leave files with random names, orders and times in them

@@ -38,6 +38,9 @@ type listedDirectory struct {
 // what lies below those. A directory's path ends with a slash.
 func (s *Scanner) LeftOut() []string { return slices.Sorted(slices.Values(s.leftOut)) }
 
+// Checkouts returns those that the scans have met. Use them only between calls.
+func (s *Scanner) Checkouts() *git.Checkouts { return &s.checkouts }
+
 // named scans a directory that the caller has named.
 func (s *Scanner) named(c *pool, at location, then func(content.Node, error)) {
 	if !s.options.HeedGit {

@@ -40,7 +40,8 @@ var foreignVariables = []string{
 //
 // Git finds the repository itself, because with --git-dir it would obey the settings of one that another user owns.
 func (c *Checkout) run(ctx context.Context, input string, arguments ...string) (string, error) {
-	command := exec.CommandContext(ctx, "git", append([]string{"--work-tree=.", "-c", "core.fsmonitor="}, arguments...)...)
+	own := []string{"--work-tree=.", "--no-optional-locks", "-c", "core.fsmonitor="}
+	command := exec.CommandContext(ctx, "git", append(own, arguments...)...)
 	var output, messages bytes.Buffer
 	command.Dir, command.Stdin, command.Stdout, command.Stderr = c.Top, strings.NewReader(input), &output, &messages
 	command.Env = append(slices.DeleteFunc(command.Environ(), func(variable string) bool {

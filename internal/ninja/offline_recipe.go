@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/quarrylabs/quarry/internal/git/standin"
 	"github.com/quarrylabs/quarry/internal/ninja/generator"
 	"github.com/quarrylabs/quarry/internal/ninja/local"
 	"github.com/quarrylabs/quarry/internal/ninja/manifest"
@@ -17,6 +18,8 @@ import (
 func (p *Project) WriteRecipe(file string, together []string) error {
 	if !offline.InStep() {
 		return &InputError{errors.New("--recipe works only in a generator step, whose inputs are all that a build can find")}
+	} else if err := standin.CheckWrapped(); err != nil {
+		return &InputError{err}
 	}
 	if err := p.checkManifest(); err != nil {
 		return err

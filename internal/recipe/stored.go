@@ -11,6 +11,12 @@ import (
 // ProgramReference stands for the program that seals a submitted recipe, so that a generator can run it.
 const ProgramReference = "quarry:program"
 
+// GitReference comes before a local directory, and stands for git's answers about it. See package git/answers.
+const GitReference = "quarry:git:"
+
+// NoGitReference stands for an empty directory. With it, a recipe says that its project is to find no .git.
+const NoGitReference = "quarry:no-git"
+
 const executableKind = "executable"
 
 // FormatStored returns the reference to a file or directory that the cluster holds: KIND:SIZE:DIGEST.

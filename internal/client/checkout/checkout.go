@@ -44,7 +44,7 @@ func SealAsEarlier(ctx context.Context, file string) (*Snapshot, error) {
 	return readWith(ctx, file, func(s *seal.Sealer) { s.Omitted = seal.OmittedEarlier })
 }
 
-// read writes nothing.
+// read writes nothing, but for a note of what git took long to find.
 func read(ctx context.Context, file string) (*Snapshot, error) { return readWith(ctx, file) }
 
 func readWith(ctx context.Context, file string, settings ...func(*seal.Sealer)) (*Snapshot, error) {
@@ -55,7 +55,8 @@ func readWith(ctx context.Context, file string, settings ...func(*seal.Sealer)) 
 	}
 	scanner := filetree.NewScanner(bundle, options)
 	files := &notingFiles{Files: scanner}
-	snapshot, err := SealFrom(ctx, files, bundle, file, settings...)
+	answering := &answeringFiles{Files: files, scanner: scanner, bundle: bundle}
+	snapshot, err := SealFrom(ctx, answering, bundle, file, settings...)
 	if err == nil {
 		snapshot.Paths, snapshot.Directories, snapshot.stats = files.paths, scanner.Directories(), options.Stats
 		snapshot.LeftOut = scanner.LeftOut()

@@ -3,7 +3,7 @@ package checkout
 // Go initializes this package before the program's large libraries, since it imports none of them. So `quarry build
 // FILE` hashes its sources while those start and the client connects. See journal/one-edit.md.
 //
-// Invariant: what is begun here only reads, and serves at most the first call of Seal, for the very same file.
+// Invariant: what is begun here changes no source, and serves at most the first call of Seal, for the very same file.
 // A wrong guess at the arguments costs only time.
 
 import (

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"unicode/utf8"
 
+	"github.com/quarrylabs/quarry/internal/git/standin"
 	"github.com/quarrylabs/quarry/internal/ninja/manifest"
 	"github.com/quarrylabs/quarry/internal/ninja/offline"
 	"github.com/quarrylabs/quarry/internal/ninja/translate"
@@ -43,6 +44,7 @@ func (x *Translation) Write(file string) error {
 	recipe, err := x.translator.Standalone(translate.Build{
 		Steps: x.steps, Runs: x.runs, Base: base, Offers: x.offers(),
 		Own: x.plan.Own, Parts: file + partsEnding, Env: x.testsEnv(), Test: x.surroundings(), Rehearsal: x.rehearsal,
+		Answers: standin.Paths(),
 	})
 	if err != nil {
 		return err

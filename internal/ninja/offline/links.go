@@ -16,6 +16,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/quarrylabs/quarry/internal/git/answers"
+	"github.com/quarrylabs/quarry/internal/recipe"
 	"github.com/quarrylabs/quarry/internal/step"
 )
 
@@ -33,7 +35,7 @@ func isStray(link Path) bool {
 	name := string(link)
 	inTree, isInput := strings.CutPrefix(name, step.DefaultDir+"/")
 	target, err := os.Readlink(name)
-	if err != nil || !isInput || filepath.Base(target) == editorsDatabase {
+	if err != nil || !isInput || filepath.Base(target) == editorsDatabase || filepath.Dir(target) == answers.TrapDir {
 		return false
 	}
 	isRelative := !filepath.IsAbs(target)
@@ -119,8 +121,17 @@ func (l strayLinks) around(run func() error) error {
 	return err
 }
 
+var errUnaskedGit = fmt.Errorf(`the project looks for .git, and this recipe from an earlier "quarry init" `+
+	"gives it none, so it might build something else than in your checkout. In the recipe's generator, change the line\n"+
+	`  "project": "./",`+"\nto\n"+`  "project": "./", ".": "%s./",`+"\n"+`and begin its "run" with "./quarry", %q.`+"\n"+
+	`To build as from an archive, only add ".": %q to that line. Or remove the recipe, and run "quarry init" again`,
+	recipe.GitReference, answers.WrapVerb, recipe.NoGitReference)
+
 func strayError(link Path) error {
 	target, _ := os.Readlink(string(link)) // the link's name says enough
+	if target == answers.Unasked {
+		return errUnaskedGit
+	}
 	return fmt.Errorf("the link %s leads out of the project, to %s, which no step has; "+
 		"add that to the generator's inputs, or remove the link", link, target)
 }

@@ -17,6 +17,7 @@ import (
 	"regexp"
 	"slices"
 
+	"github.com/quarrylabs/quarry/internal/git/answers"
 	"github.com/quarrylabs/quarry/internal/step"
 )
 
@@ -31,7 +32,8 @@ const (
 
 // callsCMake matches the command of a generator that calls CMake, as those of "quarry init" do. It captures what comes
 // before that call, and then the rest.
-var callsCMake = regexp.MustCompile("^sh\x00-e?c\x00" + `(?:\./quarry ` + WatchVerb + `; )?` +
+var callsCMake = regexp.MustCompile("^(?:\\./quarry\x00" + answers.WrapVerb + "\x00)?sh\x00-e?c\x00" +
+	`(?:\./quarry ` + WatchVerb + `; )?` +
 	`((?s:.*?)(?:; | && |\n))??(cmake .*?)(?:; | && |\n)\./quarry ninja `)
 
 // A LinkCheck is what that step is told.
@@ -76,6 +78,8 @@ func (c LinkCheck) do() error {
 	err := filepath.WalkDir(step.DefaultDir, func(name string, entry fs.DirEntry, err error) error {
 		switch {
 		case err != nil:
+		case entry.IsDir() && entry.Name() == ".git": // or a new branch would run it again too
+			return fs.SkipDir
 		case entry.Type() == fs.ModeSymlink && isStray(Path(name)):
 			links = append(links, Path(name))
 		case entry.Type().IsRegular() && (entry.Name() == "CMakeLists.txt" || filepath.Ext(name) == ".cmake"):

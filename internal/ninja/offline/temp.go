@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 
+	"github.com/quarrylabs/quarry/internal/git/answers"
 	"github.com/quarrylabs/quarry/internal/step"
 )
 
@@ -29,7 +30,7 @@ func isLock(path Path, info fs.FileInfo) bool {
 func listTemp(wantsCache func(Path) bool) (paths []string, err error) {
 	for _, dir := range []string{temp, CachesDir} {
 		err = errors.Join(err, eachEntry(dir, func(path string) error {
-			if !slices.Contains([]string{CachesDir, CachesDir + "/ccache", temp + "/.ccache"}, path) &&
+			if !slices.Contains([]string{CachesDir, CachesDir + "/ccache", temp + "/.ccache", answers.TrapDir}, path) &&
 				(dir == temp || wantsCache(Path(path))) {
 				paths = append(paths, path)
 			}

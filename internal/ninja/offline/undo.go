@@ -17,6 +17,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/quarrylabs/quarry/internal/git/answers"
 	"github.com/quarrylabs/quarry/internal/step"
 )
 
@@ -163,6 +164,9 @@ func (a attempt) emptyTemp() error {
 		return nil
 	}
 	return eachEntry(temp, func(entry string) error {
+		if entry == answers.TrapDir { // the generator's, which has any refusal so far
+			return nil
+		}
 		_ = filepath.WalkDir(entry, func(name string, found fs.DirEntry, _ error) error { // removing reports any error
 			if found != nil && found.IsDir() {
 				_ = os.Chmod(name, 0o700)

@@ -28,6 +28,8 @@ type Build struct {
 	Offers []Offer
 	Own    []string // see offline.Plan
 	Parts  string   // the one of those that is a directory
+	// Answers are the paths of git's answers in the generator's working directory.
+	Answers []string
 
 	Rehearsal offline.Rehearsal
 	// What that and each test get:
@@ -73,6 +75,7 @@ func (t *Translator) Standalone(b Build) ([]byte, error) {
 	encores := t.addEncores(r, b)
 	offers := t.newOffering(b, r.layering)
 	t.addTests(r, b, slices.Concat(tree.Layers, encores, []string{output(checkStep)})) // the last is empty
+	hideAnswers(r, b, tree)
 	byName := map[string][]Offer{BuildOutput: {{Name: "the build directory", Path: t.Workspace.Dir}}}
 	for _, offer := range b.Offers {
 		if name := OutputName(offer.Name); recipe.CheckOutputName(name) == nil {

@@ -15,6 +15,7 @@ import (
 // A path is either the one given to Seal, or the directory of a name from Locate,
 // a slash, and what the recipe says. It may hold "..", which is left for Files to
 // resolve because it may come after a link. Links are followed, the last one too.
+// For a Sealer that TakesStored, a path of Resolve may have recipe.GitReference before it.
 //
 // A path that names nothing usable is reported as a *PathError. Any other error
 // is not the recipe's fault, and Seal returns it as it is.

@@ -22,7 +22,7 @@ func (s *Sealer) resolveLocals(ctx context.Context, d *draft) error {
 		section := &d.sections[i]
 		for _, reference := range section.recallLocals(listings) {
 			r := &section.references[reference]
-			if r.isStored() && (r.start != recipe.ProgramReference || !s.TakesStored) {
+			if r.isStored() && (!r.isClients() || !s.TakesStored) {
 				if err := s.resolveStored(d, section, reference); err != nil {
 					return err
 				}

@@ -173,7 +173,10 @@ func (p *parser) parseUse(name, what string) use {
 		if reference.offset, reference.hash = text.at-p.origin, hashOf(reference.start); reference.isLocal() {
 			reference.path = p.texts.join(p.directory, strings.TrimPrefix(reference.start, "./"))
 		}
-		if text.text == recipe.ProgramReference {
+		if asksGit(text.text) {
+			dir := strings.TrimPrefix(reference.start, recipe.GitReference)
+			reference.path = recipe.GitReference + p.texts.join(p.directory, strings.TrimPrefix(dir, "./"))
+		} else if text.text == recipe.ProgramReference {
 			reference.path, err = ownProgram()
 			p.check("reference", text, err)
 		}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"strings"
 
+	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/recipe"
 )
 
@@ -16,8 +17,10 @@ func parseReference(text string) (r draftReference, err error) {
 	var rest string
 	if recipe.IsLocal(text) {
 		r.start, rest = cutPath(text)
-	} else if text == recipe.ProgramReference {
+	} else if text == recipe.ProgramReference || asksGit(text) {
 		r.start = text
+	} else if text == recipe.NoGitReference {
+		r.start = recipe.FormatStored(content.Node{Ref: content.Empty, Kind: content.KindDirectory})
 	} else if stored, path, ok := cutStored(text); ok {
 		r.start, rest = stored, path
 	} else {
@@ -40,6 +43,12 @@ func parseReference(text string) (r draftReference, err error) {
 		r.selections = append(r.selections, selection)
 	}
 	return r, err
+}
+
+// asksGit reports whether a reference is to git's answers about a local directory. With a ^, it names a step.
+func asksGit(text string) bool {
+	dir, found := strings.CutPrefix(text, recipe.GitReference)
+	return found && recipe.IsLocal(dir) && !strings.Contains(dir, "^")
 }
 
 // cutOutput splits off the ^NAME with which text begins.

@@ -31,6 +31,11 @@ func cutStored(text string) (stored, path string, ok bool) {
 // isStored tells stored content, and the program, from the other references that count as local.
 func (r *draftReference) isStored() bool { return r.isLocal() && !recipe.IsLocal(r.start) }
 
+// isClients reports whether r is to what only a client's Files have: its program, or git's answers.
+func (r *draftReference) isClients() bool {
+	return r.start == recipe.ProgramReference || strings.HasPrefix(r.start, recipe.GitReference)
+}
+
 func (s *Sealer) resolveStored(d *draft, section *placedSection, reference int32) error {
 	r := &section.references[reference]
 	at := section.origin + r.offset

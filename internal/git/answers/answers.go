@@ -1,0 +1,98 @@
+// Package answers lays out what the steps of a project get in place of its .git.
+//
+// The client asks git (package git), and stores each answer in a file of its own. In a step, a stand-in for the
+// program git reads them (package standin). So a workspace step depends only on the answers that it has asked for.
+//
+// Invariant: the names of these files are the same at every commit, and so are the sizes of those inside the project.
+// A step that walks the project, or the whole tree, therefore does not run again for a new commit.
+package answers
+
+// Paths in the generator's working directory.
+const (
+	// Project has the sources.
+	Project = "project"
+	// Root has a directory of answers for each checkout.
+	Root = "git"
+	// StandIn is the program git of the steps. It is there only if the project has a checkout.
+	StandIn = Root + "/bin/git"
+)
+
+// The first arguments with which steps run the program quarry.
+const (
+	// WrapVerb runs a generator's command with the stand-in on its PATH.
+	WrapVerb = "--with-git"
+	// StandInVerb answers as git would.
+	StandInVerb = "--as-git"
+)
+
+// Marker is a file in each .git that a step finds. It holds the name of that checkout's directory in Root.
+const Marker = "quarry"
+
+// Withheld are the files of a .git that every checkout has, and whose content no step gets. Each is a link to the
+// file of its last name in TrapDir. A step may depend on one, and fails if it reads one.
+var Withheld = []string{"config", "index", "logs/HEAD", "packed-refs"}
+
+// TrapDir exists only while a command of the project runs.
+const TrapDir = "/tmp/.quarry-git"
+
+// Unasked is the target of a link named .git, which stands in a checkout whose recipe has not asked for answers.
+const Unasked = "/.quarry-no-git"
+
+// A File holds one answer. It has no line end of its own, and is empty for "none" or "no".
+type File string
+
+// Yes is the content of a File that is true.
+const Yes = "yes"
+
+// The files of one checkout.
+const (
+	Prefix      File = "prefix"       // the project's path in the checkout, with a slash at its end
+	Commit      File = "commit"       // of HEAD
+	Branch      File = "branch"       // as refs/heads/main
+	Abbrev      File = "abbrev"       // how many digits git gives of Commit
+	LeastAbbrev File = "least-abbrev" // how many it needs to be unique
+
+	Commits File = "commits" // the newest of HEAD's history, as git cat-file --batch prints them
+	IsCut   File = "is-cut"  // whether the history has more commits than those
+	Shallow File = "shallow" // git's file of that name
+	// Replacements has a line for each of the Commits that git replace has replaced: its name, and its replacement's.
+	Replacements File = "replacements"
+
+	Tags       File = "tags"         // those that lead to one of the Commits, as in git's packed-refs
+	TagObjects File = "tag-objects"  // of those, like Commits
+	HasAllTags File = "has-all-tags" // whether the checkout has no other tag
+
+	// These three have what git would find by a walk through a history that IsCut.
+	Count             File = "count"
+	Description       File = "description"         // from git describe --long
+	DescriptionByTags File = "description-by-tags" // with --tags as well
+
+	Status          File = "status"           // from git status --porcelain
+	ShortStatus     File = "short-status"     // from git status --short at the top, which says more of a submodule
+	IsDirty         File = "is-dirty"         // as git describe --dirty means it
+	SubmodulesDirty File = "submodules-dirty" // whether Status names a submodule
+	Submodules      File = "submodules"       // from git submodule status --recursive, or Unknown
+	Tracked         File = "tracked"          // from git ls-files -z, in the project
+)
+
+// Unknown stands for an answer that git did not give.
+const Unknown = "?"
+
+// A Diff is one of git's comparisons.
+type Diff string
+
+// The comparisons.
+const (
+	Unstaged  Diff = "unstaged"   // of the files with the index
+	Staged    Diff = "staged"     // of the index with HEAD
+	SinceHead Diff = "since-head" // of the files with HEAD
+)
+
+// Differs says whether the comparison finds anything.
+func (d Diff) Differs() File { return File(d + "-differs") }
+
+// Names has what git diff --name-status prints.
+func (d Diff) Names() File { return File(d + "-names") }
+
+// Summary has what git diff --shortstat prints.
+func (d Diff) Summary() File { return File(d + "-summary") }

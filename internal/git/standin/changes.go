@@ -1,0 +1,251 @@
+package standin
+
+// This file answers questions about the checkout's files: which have changed, and which are tracked.
+
+import (
+	"cmp"
+	"errors"
+	"path"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/quarrylabs/quarry/internal/git/answers"
+	"github.com/quarrylabs/quarry/internal/step"
+)
+
+var (
+	errContent  = errors.New("they get only the names of the changed files, and this checkout is dirty")
+	errNoChange = errors.New("they cannot change the checkout")
+)
+
+// inCheckout returns the path of the command's directory from the checkout's top, or ".".
+func (q *question) inCheckout() string {
+	return path.Join(q.get(answers.Prefix), "."+strings.TrimPrefix(q.dir, q.home))
+}
+
+// narrow keeps the lines that are about some paths, or all lines if there are no paths. nameIn gives a line's path.
+func (q *question) narrow(text string, paths []string, nameIn func(line string) string) (kept []string, _ error) {
+	if text == "" {
+		return nil, nil
+	} else if len(paths) == 0 {
+		return strings.Split(text, "\n"), nil
+	}
+	for line := range strings.SplitSeq(text, "\n") {
+		name, isAsked := strings.TrimSuffix(nameIn(line), "/"), false
+		for _, asked := range paths {
+			if inHome, isAbsolute := strings.CutPrefix(asked+"/", q.home+"/"); isAbsolute {
+				asked = path.Join(q.get(answers.Prefix), "./"+inHome)
+			} else if !path.IsAbs(asked) && !strings.HasPrefix(asked, ":") {
+				asked = path.Join(q.inCheckout(), asked)
+			}
+			if asked == "." {
+				isAsked = true
+				break
+			}
+			// Git would match a pattern, unquote a name, split a renaming, or look into an untracked directory.
+			if strings.ContainsAny(asked, `*?[\:`) || path.IsAbs(asked) || strings.ContainsAny(name, "\"\t>") ||
+				strings.HasPrefix(asked, name+"/") {
+				return nil, errors.New("they cannot tell whether " + name + " is among those paths")
+			}
+			isAsked = isAsked || step.Within(name, asked)
+		}
+		if isAsked {
+			kept = append(kept, line)
+		}
+	}
+	return kept, nil
+}
+
+// checkSubmodules refuses an option that would change the answer.
+func (q *question) checkSubmodules(a arguments) error {
+	if a.has("--ignore-submodules") && q.is(answers.SubmodulesDirty) {
+		return unknownOption("--ignore-submodules while a submodule has changed")
+	}
+	return nil
+}
+
+func (q *question) status() (Reply, error) {
+	a, err := q.arguments("--porcelain -s --short -uno -uall -unormal -u --untracked-files -z --ignore-submodules " +
+		"--no-branch")
+	if err = cmp.Or(err, q.checkSubmodules(a)); err != nil {
+		return Reply{}, err
+	} else if !a.has("--porcelain", "-s", "--short", "-z") {
+		return Reply{}, errors.New("they get only its short form, which --porcelain prints")
+	}
+	untracked := a.last("--untracked-files")
+	hides, opens := a.has("-uno") || untracked == "no", a.has("-u", "-uall", "--untracked-files") && untracked != "normal"
+	file := answers.ShortStatus
+	if a.has("--porcelain", "-z") {
+		file = answers.Status
+	}
+	lines := strings.Split(q.get(file), "\n")
+	lines = slices.DeleteFunc(lines, func(line string) bool { return hides && strings.HasPrefix(line, "??") })
+	nameIn := func(line string) string { return line[len("XY "):] }
+	if lines, err = q.narrow(strings.Join(lines, "\n"), append(a.operands, a.paths...), nameIn); err != nil {
+		return Reply{}, err
+	}
+	here := q.inCheckout()
+	isRelative := file == answers.ShortStatus && here != "."
+	for i, line := range lines {
+		isPlain, isDirectory := !strings.ContainsAny(line, `">`), strings.HasSuffix(strings.TrimSuffix(line, `"`), "/")
+		if strings.HasSuffix(a.last("--porcelain"), "2") || opens && isDirectory || !isPlain && (isRelative || a.has("-z")) {
+			return Reply{}, errors.New("they do not get the changed files in that form")
+		} else if isRelative {
+			name, _ := filepath.Rel(here, line[3:]) // both start at the top
+			if lines[i] = line[:3] + name; isDirectory {
+				lines[i] += "/"
+			}
+		}
+	}
+	reply, err := printed(lines...)
+	if a.has("-z") {
+		reply.Output = strings.ReplaceAll(reply.Output, "\n", "\x00")
+	}
+	return reply, err
+}
+
+// diff also answers diff-index and diff-files, as they would after a refresh of the index.
+func (q *question) diff() (Reply, error) {
+	if slices.Contains(q.words, "--no-index") {
+		return q.aboutOwnFiles()
+	}
+	a, err := q.arguments("--quiet --exit-code --cached --staged --name-only --name-status --shortstat --stat " +
+		"--numstat --raw -p --patch -s --no-patch -q --no-ext-diff --no-color --ignore-submodules")
+	if err = cmp.Or(err, q.checkSubmodules(a)); err != nil {
+		return Reply{}, err
+	}
+	which, paths, err := q.comparison(a)
+	if err != nil {
+		return Reply{}, err
+	} else if which == answers.SinceHead && q.get(answers.Commit) == "" {
+		return fatal("bad revision 'HEAD'")
+	}
+	differs, isQuiet := q.is(which.Differs()), a.has("--quiet", "-s", "--no-patch")
+	if q.command == "diff-index" && which == answers.SinceHead && !differs && q.is(answers.IsDirty) {
+		if differs = true; !isQuiet || len(paths) > 0 {
+			return Reply{}, errors.New("a staged change has been put back, and they do not get its name")
+		}
+	}
+	var lines []string
+	if differs && (len(paths) > 0 || !isQuiet) { // otherwise the step would depend on which files have changed
+		lines, err = q.narrow(q.get(which.Names()), paths, func(line string) string {
+			return line[strings.IndexByte(line, '\t')+1:]
+		})
+		differs = len(lines) > 0
+	}
+	switch {
+	case err != nil:
+		return Reply{}, err
+	case !differs || isQuiet:
+		lines = nil
+	case a.has("--stat", "--numstat", "--raw", "-p", "--patch"):
+		return Reply{}, errContent
+	case q.command != "diff" && strings.Count(strings.Join(lines, ""), "\t") > len(lines):
+		return Reply{}, errors.New("they do not get renamed files in that form")
+	case a.has("--name-only"):
+		for i, line := range lines {
+			lines[i] = line[strings.LastIndexByte(line, '\t')+1:]
+		}
+	case a.has("--shortstat") && len(paths) == 0:
+		lines = []string{q.get(which.Summary())}
+	case !a.has("--name-status"):
+		return Reply{}, errContent
+	}
+	reply, err := printed(lines...)
+	if differs && a.has("--quiet", "--exit-code") {
+		reply.Code = 1
+	}
+	return reply, err
+}
+
+// comparison returns what a diff compares, and for which paths.
+func (q *question) comparison(a arguments) (which answers.Diff, paths []string, _ error) {
+	which, paths = answers.Unstaged, a.operands
+	if len(paths) > 0 && q.command != "diff-files" && (paths[0] == "HEAD" || paths[0] == "@") {
+		which, paths = answers.SinceHead, paths[1:]
+	}
+	for _, name := range paths {
+		if resolve(q.dir, name) == "" || len(a.paths) > 0 { // then git takes it for a revision
+			return "", nil, errors.New("they can compare the files only with the index and with HEAD")
+		}
+	}
+	if a.has("--cached", "--staged") {
+		which = answers.Staged
+	}
+	return which, slices.Concat(paths, a.paths), nil
+}
+
+func (q *question) updateIndex() (Reply, error) {
+	a, err := q.arguments("-q --refresh --really-refresh --ignore-submodules --unmerged")
+	if err != nil || len(a.operands)+len(a.paths) > 0 {
+		return Reply{}, cmp.Or(err, errNoChange)
+	} else if len(a.options) == 0 || a.options[0].name == "-q" || !q.is(answers.Unstaged.Differs()) {
+		// A later -q comes too late.
+		return Reply{}, nil
+	}
+	var reply Reply
+	// One that is at its commit needs no update, whatever its files hold.
+	submodules := strings.Split(q.get(answers.Submodules), "\n")
+	for line := range strings.SplitSeq(q.get(answers.Unstaged.Names()), "\n") {
+		name := line[strings.LastIndexByte(line, '\t')+1:]
+		isCurrent := func(line string) bool { return strings.HasPrefix(line, " ") && submoduleIn(line) == name }
+		if !slices.ContainsFunc(submodules, isCurrent) {
+			reply.Output += name + ": needs update\n"
+		}
+	}
+	if reply.Output != "" && !a.has("-q") {
+		reply.Code = 1
+	}
+	return reply, nil
+}
+
+// fromTop matches a path that git reads from the top of the checkout.
+var fromTop = regexp.MustCompile(`^:([!^]?/|\([^)]*top)`)
+
+func (q *question) lsFiles() (Reply, error) {
+	a, err := q.arguments("-z -c --cached --error-unmatch -m --modified -d --deleted -o --others --exclude-standard")
+	asksOthers, asksChanged := a.has("-o", "--others"), a.has("-m", "--modified", "-d", "--deleted")
+	switch {
+	case err != nil:
+		return Reply{}, err
+	case asksOthers && (!a.has("--exclude-standard") || strings.Contains("\n"+q.get(answers.Status), "\n??")):
+		return Reply{}, errors.New("they get untracked files only as git status --porcelain prints them")
+	case asksChanged && q.is(answers.Unstaged.Differs()):
+		return Reply{}, errors.New("they get changed files only as git status --porcelain and git diff --name-only " +
+			"print them")
+	case (asksOthers || asksChanged) && !a.has("-c", "--cached"):
+		return Reply{}, nil
+	case !q.hasTop() && slices.ContainsFunc(q.words, fromTop.MatchString):
+		return Reply{}, errors.New("they get only the project's files")
+	}
+	return q.in(0, func(r *repository) (Reply, error) { return r.listTracked(a) })
+}
+
+// listTracked has the system's git match the paths, in an index of the names alone.
+func (r *repository) listTracked(a arguments) (Reply, error) {
+	var entries strings.Builder
+	const sha1Digits = 40
+	object := strings.Repeat("1", max(len(r.get(answers.Commit)), sha1Digits))
+	for name := range strings.SplitSeq(r.get(answers.Tracked), "\x00") {
+		if name != "" {
+			entries.WriteString("100644 " + object + "\t" + name + "\x00")
+		}
+	}
+	r.workTree, r.input = r.home, strings.NewReader(entries.String())
+	if reply, err := trust(r.run("update-index", "-z", "--index-info")); err != nil {
+		return reply, err
+	}
+	words := []string{"ls-files"}
+	for _, option := range []string{"-z", "--error-unmatch"} {
+		if a.has(option) {
+			words = append(words, option)
+		}
+	}
+	reply, err := r.run(slices.Concat(words, []string{"--"}, a.operands, a.paths)...)
+	if reply.Code == 1 { // a path is not tracked
+		return reply, err
+	}
+	return trust(reply, err)
+}

@@ -1,0 +1,124 @@
+package standin
+
+// This file fails a command that has asked what no answer covers. Scripts pass over git's failures as a rule, so
+// the stand-in's exit code would not do.
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"os/exec"
+	"path"
+	"strings"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/quarrylabs/quarry/internal/git/answers"
+	"github.com/quarrylabs/quarry/internal/step"
+)
+
+const (
+	standIn     = step.DefaultDir + "/" + answers.StandIn
+	refusedFile = answers.TrapDir + "/refused"
+	remedy      = "Give the project an option that spares it the question, " +
+		"or build it without a .git: see 'quarry init --no-git'."
+)
+
+// unread is the time of each trap. It is older than any file of a step, so that no edge is out of date for one.
+var unread = time.Unix(1, 0)
+
+func exists(name string) bool { return unix.Access(name, unix.F_OK) == nil }
+
+// Wrap runs a generator's command, with the stand-in first on its PATH if the project has a checkout.
+func Wrap(command []string) error {
+	if exists(standIn) {
+		if err := os.Setenv("PATH", path.Dir(standIn)+":"+os.Getenv("PATH")); err != nil {
+			return err
+		}
+	}
+	process := exec.Command(command[0], command[1:]...)
+	process.Stdin, process.Stdout, process.Stderr = os.Stdin, os.Stdout, os.Stderr
+	return Guard(process.Run)
+}
+
+// CheckWrapped returns an error if a generator has git's answers, and Wrap has not started it.
+func CheckWrapped() error {
+	if exists(standIn) && !exists(answers.TrapDir) {
+		return fmt.Errorf(`the generator has a .git, so its "run" must begin with "./quarry", %q`, answers.WrapVerb)
+	}
+	return nil
+}
+
+// Paths returns those in a generator's working directory whose content changes with each commit.
+func Paths() []string {
+	if !exists(standIn) {
+		return nil
+	}
+	return []string{answers.Root, ".git", answers.Project + "/.git"}
+}
+
+// Guard fails if the stand-in refuses a question during run, or if run reads a withheld file of a .git. That goes
+// before run's own error, which it may have caused.
+func Guard(run func() error) error {
+	if !exists(standIn) || exists(answers.TrapDir) { // then an outer call judges
+		return run()
+	} else if err := setTraps(); err != nil {
+		return err
+	}
+	err := run()
+	if refusal := refusal(); refusal != nil {
+		err = refusal
+	}
+	return errors.Join(err, os.RemoveAll(answers.TrapDir))
+}
+
+func trapOf(name string) string { return answers.TrapDir + "/" + path.Base(name) }
+
+// setTraps makes files whose times of access tell whether they were read.
+func setTraps() error {
+	if err := os.Mkdir(answers.TrapDir, 0o755); err != nil {
+		return err
+	}
+	for _, name := range answers.Withheld {
+		trap := trapOf(name)
+		err := errors.Join(os.WriteFile(trap, []byte("# withheld\n"), 0o644), os.Chtimes(trap, unread, unread))
+		if _, unreadable := os.ReadFile(trap); err != nil || unreadable != nil || !wasRead(trap) {
+			return errors.Join(errors.New("this builder cannot tell whether a step reads .git/"+name), err, unreadable)
+		} else if err := os.Chtimes(trap, unread, unread); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func wasRead(trap string) bool {
+	var stat unix.Stat_t
+	return unix.Stat(trap, &stat) == nil && stat.Atim.Sec != unread.Unix()
+}
+
+func refusal() error {
+	if text, err := os.ReadFile(refusedFile); err == nil {
+		return errors.New(strings.TrimSpace(string(text)) + "\n" + remedy)
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	for _, name := range answers.Withheld {
+		if wasRead(trapOf(name)) {
+			return fmt.Errorf("a command has read .git/%s, which no step gets. A library for git does that, and so does "+
+				"a git that is not the first on PATH, such as /usr/bin/git.\n%s", name, remedy)
+		}
+	}
+	return nil
+}
+
+// refuse leaves the reason for Guard.
+func refuse(reason string) error {
+	file, err := os.OpenFile(refusedFile, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
+	if err != nil {
+		return err
+	}
+	_, err = file.WriteString(reason + "\n")
+	return errors.Join(err, file.Close())
+}

@@ -1,0 +1,169 @@
+package e2e_test
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/quarrylabs/quarry/internal/testkit"
+	"github.com/quarrylabs/quarry/test/harness"
+)
+
+// A gitProject is a CMake project in the directory p, which is a checkout once the test has run "git init" there.
+type gitProject struct {
+	*harness.Workspace
+	t *testing.T
+}
+
+func newGitProject(t *testing.T, lines string) gitProject {
+	testkit.Need(t, "/usr/bin/git", "/usr/bin/ninja", "/usr/bin/cmake")
+	p := gitProject{onShared(t), t}
+	p.Write("p/CMakeLists.txt", "cmake_minimum_required(VERSION 3.20)\nproject(p NONE) # "+p.Salt+"\n"+lines+"\n")
+	return p
+}
+
+func (p gitProject) git(script string) string {
+	p.t.Helper()
+	return testkit.GitScriptIn(p.t, p.Path("p"), script)
+}
+
+func (p gitProject) initAndCommit(options ...string) {
+	p.t.Helper()
+	p.Quarry(append([]string{"init", "-C", "p"}, options...)...).Expect(p.t, 0)
+	p.git("git init -q; git add .; git commit -qm first")
+}
+
+// build returns the names of the steps that ran.
+func (p gitProject) build(dir string) string {
+	p.t.Helper()
+	return ranOf(p.Workspace, p.Build(dir+"/build.json^build-directory", "-o", "out"), "")
+}
+
+func (p gitProject) made(name string) string {
+	return strings.TrimSpace(p.Read("out/build-directory/" + name))
+}
+
+const asksInAnEdge = `add_custom_target(described ALL git describe --always --dirty > described)
+	add_custom_target(unasking ALL cmake -E touch unasking)
+`
+
+func TestGeneratorsAndEdgesGetGitsAnswers(t *testing.T) {
+	p := newGitProject(t, asksInAnEdge+`if(IS_DIRECTORY ${CMAKE_SOURCE_DIR}/.git)
+		find_package(Git REQUIRED)
+		execute_process(COMMAND ${GIT_EXECUTABLE} rev-parse HEAD
+			WORKING_DIRECTORY ${CMAKE_SOURCE_DIR} OUTPUT_FILE ${CMAKE_BINARY_DIR}/commit)
+		set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS .git/index .git/logs/HEAD)
+	endif()
+	add_custom_target(head ALL sh -c "cat $0/$(cut -c 6- $0/HEAD) >head" ${CMAKE_SOURCE_DIR}/.git
+		DEPENDS .git/index VERBATIM)`)
+	p.Write("p/notes", "one")
+	p.initAndCommit()
+	for _, change := range []string{":", "git tag -am release v1", "echo two >notes", "git commit -qam second",
+		"git checkout -qb old v1"} {
+		p.git(change)
+		p.build("p")
+		equal(t, "the generator's commit after "+change, p.made("commit"), p.git("git rev-parse HEAD"))
+		equal(t, "the commit in .git", p.made("head"), p.git("git rev-parse HEAD"))
+		equal(t, "the edge's description", p.made("described"), p.git("git describe --always --dirty"))
+	}
+	p.git("git clone -q . ../clone")
+	equal(t, "steps for a second clone", p.build("clone"), "")
+	p.git("echo three >notes")
+	p.build("p")
+	p.git("echo four >notes")
+	equal(t, "steps for an edit to a dirty checkout", p.build("p"), "|tree")
+}
+
+func TestOnlyWhatAsksGitRunsForANewCommit(t *testing.T) {
+	p := newGitProject(t, asksInAnEdge+`file(GLOB_RECURSE sources *.c)
+		if(EXISTS ${CMAKE_SOURCE_DIR}/.git)
+		endif()`)
+	p.initAndCommit()
+	p.build("p")
+	p.git("git commit -qm second --allow-empty")
+	equal(t, "steps", p.build("p"), "CMakeFiles/described, |tree")
+}
+
+func TestAProjectThatNeverAsksGitDoesNotRunForANewCommit(t *testing.T) {
+	p := newGitProject(t, `add_custom_target(unasking ALL cmake -E touch unasking)`)
+	p.initAndCommit()
+	p.build("p")
+	p.git("git checkout -qb topic; git commit -qm second --allow-empty; git tag v1")
+	equal(t, "steps", p.build("p"), "")
+}
+
+func TestAQuestionWithNoAnswerFailsTheBuild(t *testing.T) {
+	const inSource = " WORKING_DIRECTORY ${CMAKE_SOURCE_DIR}"
+	for name, c := range map[string]struct{ lines, output, says string }{
+		"remote, by the generator": {`execute_process(COMMAND git remote -v ERROR_QUIET` + inSource + `)`,
+			"build-directory", "'git remote -v' from .git"},
+		"which stops the generator": {
+			`execute_process(COMMAND git config a.b ERROR_QUIET COMMAND_ERROR_IS_FATAL ANY` + inSource + `)`,
+			"build-directory", "'git config a.b' from .git",
+		},
+		"settings, read": {`file(READ .git/config settings)`, "build-directory", ".git/config"},
+		"history, by an edge": {
+			`add_custom_target(a ALL sh -c "git log -- CMakeLists.txt 2>/dev/null || true"` + inSource + ` VERBATIM)`,
+			"build-directory", "from .git",
+		},
+		"another git, by an edge": {`add_custom_target(a ALL sh -c "/usr/bin/git describe || true"` + inSource +
+			` VERBATIM)`, "build-directory", ".git/config"},
+		"branches, by a test": {"enable_testing()\n" + `add_test(NAME a COMMAND sh -c "git branch; true"` + inSource +
+			`)`, "tests", "'git branch' from .git"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			p := newGitProject(t, c.lines)
+			p.initAndCommit()
+			contains(t, "the failure", p.BuildFails("step_failed", "p/build.json^"+c.output).Failure.Message, c.says)
+		})
+	}
+}
+
+const notesGit = `set(found archive)
+	if(EXISTS ${CMAKE_SOURCE_DIR}/.git)
+		set(found checkout)
+	endif()
+	file(WRITE ${CMAKE_BINARY_DIR}/found ${found})`
+
+func TestWithoutGitAProjectIsAnArchive(t *testing.T) {
+	p := newGitProject(t, notesGit)
+	p.Quarry("init", "-C", "p").Expect(t, 0)
+	p.build("p")
+	equal(t, "outside a checkout", p.made("found"), "archive")
+	p.git("git init -q")
+	p.build("p")
+	equal(t, "in a checkout", p.made("found"), "checkout")
+	p.git("rm build.json")
+	p.initAndCommit("--no-git")
+	p.build("p")
+	equal(t, "with --no-git", p.made("found"), "archive")
+}
+
+// earlierInit is a recipe of "quarry init" from release 0.9.
+const earlierInit = `{"outputs": {"build-directory": "configure^build^build-directory"}, "steps": {"configure": {
+		"inputs": {"project": "./", "quarry": "quarry:program"},
+		"recipes": {"build": "generated.json"}, "reproducible": false, "workspace": {},
+		"run": ["sh", "-ec", "./quarry --watch-links; cmake -G Ninja -S project -B build; ` +
+	`./quarry ninja -C build --recipe generated.json all"]}}}`
+
+func TestARecipeOfAnEarlierInitFailsIfItLooksForGit(t *testing.T) {
+	p := newGitProject(t, notesGit)
+	p.Write("p/build.json", earlierInit)
+	p.build("p") // outside a checkout, it is right that there is no .git
+	p.git("git init -q")
+	const line = `"project": "./", ".": "quarry:git:./",`
+	contains(t, "the failure", p.BuildFails("step_failed", "p/build.json").Failure.Message, line)
+	half := strings.Replace(earlierInit, `"project": "./",`, line, 1)
+	p.Write("p/build.json", half)
+	contains(t, "the failure", p.BuildFails("step_failed", "p/build.json").Failure.Message, "--with-git")
+	p.Write("p/build.json", strings.Replace(half, `["sh"`, `["./quarry", "--with-git", "sh"`, 1))
+	p.build("p")
+	equal(t, "after the change", p.made("found"), "checkout")
+}
+
+func TestARecipeOfAnEarlierInitWorksIfItNeverLooksForGit(t *testing.T) {
+	p := newGitProject(t, `file(GLOB_RECURSE sources *.c)
+		add_custom_target(unasking ALL cmake -E touch unasking)`)
+	p.Write("p/build.json", earlierInit)
+	p.git("git init -q")
+	p.build("p")
+}
