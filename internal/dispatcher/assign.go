@@ -117,9 +117,20 @@ func (as *assigner) serve(t *task, s *share, u urgency, b *builder) {
 	}
 }
 
+// lease returns nil for the task of a loan, whose lease is its home cell's to write.
 func (as *assigner) lease(t *task, share *share, b *builder, short bool) *wire.Lease {
+	if as.move(t, b.Pool); t.lent {
+		as.grant(t, share, b)
+		return nil
+	}
+	return as.leaseAs(as.nextLeaseName(), t, share, b, t.sizeOn(b), short)
+}
+
+func (as *assigner) leaseAs(
+	name leaseName, t *task, share *share, b *builder, size fleet.Size, short bool,
+) *wire.Lease {
 	a := &attempt{
-		name: leaseName{as.config.Epoch.Term, as.nextSerial()}, key: t.taskKey, families: t.spec.Families,
+		name: name, key: t.taskKey, families: t.spec.Families,
 		builder: b, started: as.now, onSuspect: b.Suspect(), short: short, failedRuns: t.failed, cohort: t.cohort,
 		saturated: b.Saturated, owner: share.Build.build,
 	}
@@ -130,16 +141,17 @@ func (as *assigner) lease(t *task, share *share, b *builder, short bool) *wire.L
 	if t.attended == 0 && as.counts.of[t.id].stops >= MaxPreemptions {
 		a.final = b.Pool
 	}
-	as.move(t, b.Pool)
 	b.Work.attempts[a.name], b.LastLeased = a, a.name.serial
 	a.attach(t)
 	a.charge(share)
-	a.memory = t.size().Memory
-	a.occupy(t.sizeOn(b).Slots)
+	a.memory = size.Memory
+	a.occupy(size.Slots)
 	as.effects.Leased = append(as.effects.Leased, t.beginRun(b, as.now))
 	as.setState(t, running)
-	a.placed, t.awaited = as.placer.Start(as.describe(t), &b.Builder), nil
-	as.keepWarm(t)
+	if t.awaited = nil; !b.Work.guest {
+		a.placed = as.placer.Start(as.describe(t), &b.Builder)
+		as.keepWarm(t)
+	}
 	lease := &wire.Lease{
 		Name: a.name.wire(), Id: t.spec.ID[:], Token: as.leases.token(b.Name, a.key, a.families), Slots: int32(a.slots), Rerun: t.rerun, Nice: u.nice,
 		StepName: []byte(t.spec.Name), Command: []byte(t.spec.Command),

@@ -2,6 +2,8 @@ package dispatcher
 
 import (
 	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
 	"hash"
 	"slices"
 	"time"
@@ -30,6 +32,10 @@ type leaseName struct{ term, serial uint64 }
 func toLeaseName(name *wire.LeaseName) leaseName { return leaseName{name.GetTerm(), name.GetSerial()} }
 
 func (n leaseName) wire() *wire.LeaseName { return &wire.LeaseName{Term: n.term, Serial: n.serial} }
+
+func (n leaseName) compare(other leaseName) int {
+	return cmp.Or(cmp.Compare(n.term, other.term), cmp.Compare(n.serial, other.serial))
+}
 
 // gave reports whether a lease is of this epoch.
 func (tm *term) gave(name leaseName) bool {
@@ -75,9 +81,7 @@ type attempt struct {
 	onSuspect  bool    // its builder had faulted before it began
 }
 
-func compareAttempts(a, b *attempt) int {
-	return cmp.Or(cmp.Compare(a.name.term, b.name.term), cmp.Compare(a.name.serial, b.name.serial))
-}
+func compareAttempts(a, b *attempt) int { return a.name.compare(b.name) }
 
 func (a *attempt) attach(t *task) { a.task, t.attempts = t, append(t.attempts, a) }
 
@@ -122,7 +126,7 @@ type lessor struct {
 	signer hash.Hash
 }
 
-// token covers all that says where in the ledger a result may go.
+// token covers all that says where in the ledger a result may go. The number of any cell but the first follows it.
 func (ls *lessor) token(builder string, key taskKey, families []content.Digest) []byte {
 	id := key.id
 	if len(families) > 0 || key.against != (step.ID{}) {
@@ -130,7 +134,19 @@ func (ls *lessor) token(builder string, key taskKey, families []content.Digest) 
 	}
 	ls.signer.Reset()
 	ls.signer.Write(append(id[:], builder...))
-	return ls.signer.Sum(nil)
+	if ls.config.Cell == 0 {
+		return ls.signer.Sum(nil)
+	}
+	cell := binary.AppendUvarint(nil, uint64(ls.config.Cell))
+	ls.signer.Write(append([]byte{0}, cell...)) // no builder's name has that byte
+	return append(ls.signer.Sum(nil), cell...)
+}
+
+// homeOf returns the cell that a lease's token names. It checks nothing.
+func homeOf(lease *wire.Lease) int {
+	token := lease.GetToken()
+	cell, _ := binary.Uvarint(token[min(sha256.Size, len(token)):])
+	return int(cell)
 }
 
 // abort stops an attempt. It keeps its slots until the builder reports.

@@ -74,7 +74,7 @@ func (es *estimator) judge(a *attempt, took time.Duration, ended bool) {
 	if overdue {
 		a.builder.Work.overdue = es.now
 		a.builder.Work.overrun = max(a.builder.Work.overrun, min(took-like.Usual, a.crowded()))
-	} else if took < 2*like.Usual {
+	} else if took < 2*like.Usual && !a.builder.Work.guest {
 		a.noteOnTime()
 	}
 }

@@ -13,15 +13,16 @@ import (
 type board struct {
 	term
 
-	tasks            taskTable
-	bySpec           map[*step.Task]*task // see joining.go
-	waiting, running int                  // of the tasks
-	builds           map[string]*build
-	attended         int // those of them that are above batch
-	toAnswer         []*build
-	orphans          []*task // adopted from an earlier leader, oldest first
-	takeover         takeover
-	counts           counts
+	tasks               taskTable
+	bySpec              map[*step.Task]*task // see joining.go
+	waiting, running    int                  // of the tasks
+	builds              map[string]*build
+	attended            int // those of them that are above batch
+	toAnswer            []*build
+	orphans             []*task // adopted from an earlier leader, oldest first
+	toBorrow, toDecline []*task // that are parked: its own, and those of loans
+	takeover            takeover
+	counts              counts
 }
 
 // AddBuild admits a build's wants. An inherited build was accepted under an
@@ -102,6 +103,11 @@ func (bd *board) Want(buildID string, wants []step.Want) {
 		}
 		bd.join(t, b, want)
 	}
+	b.stakeClaims()
+}
+
+// stakeClaims puts in line the steps that b has just come to wait for.
+func (b *build) stakeClaims() {
 	for _, s := range b.shares {
 		s.Add(append([]claim(nil), s.Build.claims...))
 		s.Build.claims = s.Build.claims[:0]
@@ -216,6 +222,10 @@ func (t *task) countWaiter(b *build, change int) {
 
 // setState keeps the counts that depend on a task's state.
 func (bd *board) setState(t *task, state taskState) {
+	if t.borrowing != nil && state != parked {
+		t.withdrawRequest()
+		t.borrowing = nil
+	}
 	bd.countWaiting(t, state)
 	t.clockRun(bd.now)
 	if t.state == queued && t.isLastTry() && !slices.Contains(t.pool.Work.lastTries, t) {
@@ -323,8 +333,9 @@ func (bd *board) end(t *task) {
 		bd.abort(a)
 	}
 	if t.spec != nil {
-		t.pool.Work.tasks--
-		bd.forgetCounts(t.id)
+		if t.pool.Work.tasks--; !t.lent {
+			bd.forgetCounts(t.id)
+		}
 	}
 	t.spec, t.inputs, t.waiters = nil, nil, nil
 }

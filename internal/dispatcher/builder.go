@@ -24,11 +24,14 @@ type builderWork struct {
 	attempts    map[leaseName]*attempt
 	short       int // of the steps that use its slots, those that shortStep chose
 	reservation reservation
-	fallen      *cohort       // the latest
-	punctual    time.Duration // when the latest of its runs that ended on time was leased
-	overdue     time.Duration // when one was last seen to have taken over twice its usual time
-	overrun     time.Duration // see that type
-	received    uint64        // the serial of the latest lease of this term that it has
+	fallen      *cohort             // the latest
+	punctual    time.Duration       // when the latest of its runs that ended on time was leased
+	overdue     time.Duration       // when one was last seen to have taken over twice its usual time
+	overrun     time.Duration       // see that type
+	received    uint64              // the serial of the latest lease of this epoch that it has
+	guest       bool                // it stands for another cell's builder
+	loans       map[leaseName]*loan // for which it keeps room
+	state       *wire.BuilderState  // its latest, if there are other cells
 }
 
 func attemptsOn(b *builder) []*attempt {
@@ -45,6 +48,23 @@ func (d *Dispatcher) Connect(name string, connection fleet.Connection, hello *wi
 	if !hello.GetReconnected() {
 		b.Work.punctual = 0
 	}
+	own := d.passOn(b, hello, true)
+	restated := restatedIn(own)
+	for _, a := range attemptsOn(b) {
+		if !restated[a.name] {
+			d.lose(a, !hello.GetReconnected())
+		}
+	}
+	for _, lease := range own.GetRunning() {
+		d.restate(b, lease)
+	}
+	d.Fleet.Hear(connection, hello)
+	d.noteReceived(b, hello)
+	d.takeNews(b, own, nil)
+	d.Fleet.Conclude(b, hello)
+}
+
+func restatedIn(hello *wire.BuilderMessage) map[leaseName]bool {
 	restated := map[leaseName]bool{}
 	for _, lease := range hello.GetRunning() {
 		restated[toLeaseName(lease.GetName())] = true
@@ -52,30 +72,29 @@ func (d *Dispatcher) Connect(name string, connection fleet.Connection, hello *wi
 	for _, report := range hello.GetReports() {
 		restated[toLeaseName(report.GetLease().GetName())] = true
 	}
-	for _, a := range attemptsOn(b) {
-		if !restated[a.name] {
-			d.lose(a, !hello.GetReconnected())
-		}
-	}
-	for _, lease := range hello.GetRunning() {
-		d.restate(b, lease)
-	}
-	d.receive(connection, hello, nil)
+	return restated
 }
 
 // Receive takes a later message.
 func (d *Dispatcher) Receive(connection fleet.Connection, message *wire.BuilderMessage) {
-	d.receive(connection, message, message.GetRunning())
+	if b := d.Fleet.Hear(connection, message); b != nil {
+		d.noteReceived(b, message)
+		own := d.passOn(b, message, false)
+		d.takeNews(b, own, own.GetRunning())
+		d.Fleet.Conclude(b, message)
+	}
 }
 
-func (d *Dispatcher) receive(connection fleet.Connection, message *wire.BuilderMessage, repeated []*wire.Lease) {
-	b := d.Fleet.Hear(connection, message)
-	if b == nil {
-		return
-	}
-	if name := toLeaseName(message.GetReceived()); d.gave(name) {
+func (tm *term) noteReceived(b *builder, message *wire.BuilderMessage) {
+	if name := toLeaseName(message.GetReceived()); tm.gave(name) {
 		b.Work.received = name.serial
+	} else if l := b.Work.loans[name]; l != nil {
+		b.Work.received = max(b.Work.received, l.serial)
 	}
+}
+
+// takeNews takes what a message says of this cell's leases.
+func (d *Dispatcher) takeNews(b *builder, message *wire.BuilderMessage, repeated []*wire.Lease) {
 	for _, lease := range repeated {
 		if a := b.Work.attempts[toLeaseName(lease.GetName())]; a != nil {
 			a.repeated, a.began = d.now, 0
@@ -95,14 +114,13 @@ func (d *Dispatcher) receive(connection fleet.Connection, message *wire.BuilderM
 	for _, report := range message.GetReports() {
 		d.report(b, report)
 	}
-	d.Fleet.Conclude(b, message)
 }
 
 // An employer is the dispatcher as its fleet.Employer.
 type employer struct{ *Dispatcher }
 
 func (e employer) Propose(fact *wire.Fact) { e.propose(fact) }
-func (e employer) Leases(b *builder) int   { return len(b.Work.attempts) }
+func (e employer) Leases(b *builder) int   { return len(b.Work.attempts) + len(b.Work.loans) }
 func (e employer) Inspect(b *builder)      { e.dropStuck(b) }
 func (e employer) Widened(p *pool)         { e.unpark(p); e.welcomeRoamers(p) }
 
@@ -127,6 +145,7 @@ func (e employer) Lost(b *builder, died bool) {
 	for _, a := range attemptsOn(b) {
 		e.lose(a, died)
 	}
+	e.loseLoans(b, died)
 }
 
 // Starving takes nothing from b, which may start a step before it can say that it has the lease.

@@ -31,6 +31,7 @@ import (
 // Config is what a new epoch knows.
 type Config struct {
 	Epoch          message.Epoch
+	Cell, Cells    int    // its own number, from 0, and how many there are. Both may be 0 for the only one
 	LeaseKey       []byte // shared by the schedulers
 	Images         []*wire.PlatformImage
 	NoBuilderAfter time.Duration // 0 for the default
@@ -49,6 +50,7 @@ type Effects struct {
 	Messages   []fleet.Message
 	Facts      []*wire.Fact // to propose, in order
 	Deliveries []message.Delivery
+	Loans      []PeerMessage
 	HangUp     []fleet.Connection
 	Leased     []*step.Run // to stamp with the time
 }
@@ -74,7 +76,7 @@ type Dispatcher struct {
 func New(config Config) *Dispatcher {
 	config.NoBuilderAfter = cmp.Or(config.NoBuilderAfter, NoBuilderAfter)
 	bd := &board{
-		term:   term{config: config, serial: config.Epoch.FirstSerial()},
+		term:   term{config: config, serial: config.Epoch.FirstSerial(), peers: newPeers(config)},
 		bySpec: map[*step.Task]*task{}, counts: inheritCounts(config.Stops),
 		tasks: taskTable{others: map[taskKey]*task{}}, builds: map[string]*build{},
 	}
@@ -100,7 +102,10 @@ func (d *Dispatcher) Tick(elapsed time.Duration) {
 	d.placer.Tick(elapsed)
 	d.commits.tick(d.now)
 	d.Fleet.Tick(elapsed)
-	d.watchRuns(d.now/time.Second != (d.now-elapsed)/time.Second)
+	everySecond := d.now/time.Second != (d.now-elapsed)/time.Second
+	d.watchRuns(everySecond)
+	d.declineParked()
+	d.tickBorrowing(everySecond)
 	for _, p := range d.Fleet.Pools {
 		d.restartStranded(p)
 		d.awaitRereading(p, elapsed)
@@ -118,7 +123,7 @@ func (d *Dispatcher) Tick(elapsed time.Duration) {
 // Flush hands out free slots, and returns all effects since the last call.
 func (d *Dispatcher) Flush() Effects {
 	d.Fleet.PublishImages()
-	if d.Fleet.Expected() == 0 {
+	if d.Fleet.Expected() == 0 && !d.awaitsGreetings() {
 		for _, p := range d.Fleet.Staffed {
 			d.assign(p)
 			d.yieldAudits(p)
@@ -127,6 +132,7 @@ func (d *Dispatcher) Flush() Effects {
 	}
 	d.sendPrefetches()
 	d.deliverGuessed()
+	d.flushPeers()
 	d.effects.Messages, d.effects.HangUp = d.Fleet.Flush()
 	for _, b := range d.toAnswer {
 		if !b.dropped {

@@ -165,15 +165,19 @@ func (es *estimator) learn(a *attempt, report *wire.Report, result *wire.StepSuc
 		a.task.lengthenChains(time.Duration(timing.GetRun()) * time.Microsecond)
 	}
 	if a.share != nil {
-		a.share.Build.lastBuilder = a.builder
 		a.share.Build.timing.Add(timing)
 	}
 	es.learnLikes(a, report, result)
-	es.learnPlacement(a, success)
+	if !a.builder.Work.guest {
+		es.learnPlacement(a, success)
+	}
 }
 
 // learnPlacement keeps what a run says about where later steps should go.
 func (es *estimator) learnPlacement(a *attempt, success *wire.Success) {
+	if a.share != nil {
+		a.share.Build.lastBuilder = a.builder
+	}
 	t := a.task
 	// A workspace step's tree is large, but all steps of its build share most of it, whatever their names.
 	if t == nil || t.spec == nil || len(a.families) > 0 {

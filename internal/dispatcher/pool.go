@@ -81,6 +81,9 @@ func (bd *board) park(t *task) {
 	bd.setState(t, parked)
 	t.since = bd.now
 	t.pool.Work.parked = append(t.pool.Work.parked, t)
+	if bd.beginBorrowing(t); t.lent {
+		bd.toDecline = append(bd.toDecline, t)
+	}
 	for _, w := range t.waiters {
 		w.build.noteParked(t)
 	}

@@ -80,14 +80,20 @@ func (tm *term) acknowledge(b *builder, name leaseName, stale bool) {
 	outbox.Acknowledgements = append(outbox.Acknowledgements, &wire.Acknowledgement{Name: name.wire(), Stale: stale})
 }
 
+// blameFor rests a builder if a fault is its own. One with a sound link has waited for a silent cache node, as any
+// other would.
+func (tm *term) blameFor(b *builder, fault *wire.Fault) {
+	stalled := fault.GetCause() == wire.Fault_CAUSE_CACHE_UNAVAILABLE
+	if fault.GetCause() == wire.Fault_CAUSE_BUILDER || stalled && !tm.Fleet.CacheDown() && b.Impaired() {
+		tm.Fleet.Blame(b)
+	}
+}
+
 // fault deals with an attempt that the farm spoiled. t is nil if nobody waits for it.
 func (d *Dispatcher) fault(a *attempt, t *task, fault *wire.Fault) {
 	b, cause := a.builder, fault.GetCause()
 	stalled := cause == wire.Fault_CAUSE_CACHE_UNAVAILABLE
-	// A builder with a sound link has waited for a silent cache node, as any other would.
-	if cause == wire.Fault_CAUSE_BUILDER || stalled && !d.Fleet.CacheDown() && b.Impaired() {
-		d.Fleet.Blame(b)
-	}
+	d.blameFor(b, fault)
 	switch {
 	case t == nil || t.hasTwin():
 	case stalled && d.Fleet.CacheDown():

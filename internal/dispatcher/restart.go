@@ -23,7 +23,7 @@ func (rs *restarter) restartStranded(p *pool) {
 		return
 	}
 	for _, t := range p.Work.parked {
-		if t.state != parked || rs.now-t.since < strandedAfter || p.Platform.Holding(t.need) == nil {
+		if t.state != parked || rs.now-t.since < strandedAfter || t.mayBorrow() || p.Platform.Holding(t.need) == nil {
 			continue
 		}
 		for _, w := range slices.Clone(t.waiters) {

@@ -153,7 +153,9 @@ func (bd *board) seekDisk(t *task, a *attempt, report *wire.Report) bool {
 	if disk <= 0 {
 		return false
 	}
-	bd.Fleet.NoteSmallDisk(a.builder, disk)
+	if !a.builder.Work.guest {
+		bd.Fleet.NoteSmallDisk(a.builder, disk)
+	}
 	return t.spec == nil || bd.outgrow(t, a, report, fleet.Size{Disk: disk + 1})
 }
 

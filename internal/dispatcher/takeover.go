@@ -67,7 +67,10 @@ func (ls *lessor) restate(b *builder, lease *wire.Lease) {
 // adopt returns an attempt for a lease that this dispatcher does not know, or
 // nil if no leader gave it to that builder.
 func (ls *lessor) adopt(b *builder, lease *wire.Lease) *attempt {
-	key := taskKey{wire.ToDigest(lease.GetId()), lease.GetRerun(), wire.ToDigest(lease.GetAgainst()), lease.GetAudit(), lease.GetTentative()}
+	key := taskKey{
+		id: wire.ToDigest(lease.GetId()), rerun: lease.GetRerun(), against: wire.ToDigest(lease.GetAgainst()),
+		audit: lease.GetAudit(), tentative: lease.GetTentative(),
+	}
 	families := wire.ToDigests(lease.GetFamilies())
 	if !hmac.Equal(lease.GetToken(), ls.token(b.Name, key, families)) {
 		return nil

@@ -18,6 +18,7 @@ type taskKey struct {
 	against   step.ID // see step.Task
 	audit     bool
 	tentative bool
+	lent      bool // it stands in line for a loan to another cell
 }
 
 func keyOf(want step.Want) taskKey {
@@ -62,17 +63,19 @@ type task struct {
 	speculative bool            // it was started for a guess
 	guesses     []*Guess        // that listen
 	backedUp    bool
-	heldFailure func()   // takes the failure of one twin, once the other has ended
-	awaited     *builder // for whose slot it was set aside, since that one has its inputs
-	failed      int      // runs that have failed by themselves
-	uncounted   int      // more of those, under earlier leaders, which count only for inherited builds
-	losses      int      // attempts that their builder did not see through
-	handBacks   int      // attempts whose builder left in order
-	cohort      *cohort  // of its latest loss, from halveAfterLosses on
-	recalls     int      // attempts that their builder gave back
-	kills       int      // attempts that SIGKILL ended
-	hearsay     int      // those of them of which only the log tells
-	stalls      int      // attempts that waited in vain for the cache
+	borrowing   *borrowing // while it is parked, and there are other cells
+	loan        *loan      // if it is lent
+	heldFailure func()     // takes the failure of one twin, once the other has ended
+	awaited     *builder   // for whose slot it was set aside, since that one has its inputs
+	failed      int        // runs that have failed by themselves
+	uncounted   int        // more of those, under earlier leaders, which count only for inherited builds
+	losses      int        // attempts that their builder did not see through
+	handBacks   int        // attempts whose builder left in order
+	cohort      *cohort    // of its latest loss, from halveAfterLosses on
+	recalls     int        // attempts that their builder gave back
+	kills       int        // attempts that SIGKILL ended
+	hearsay     int        // those of them of which only the log tells
+	stalls      int        // attempts that waited in vain for the cache
 	blame
 	discarded map[*builder]int // runs under which the system changed
 	delays    delays           // since the first of those, while its image stayed or came back

@@ -13,6 +13,7 @@ type term struct {
 	Fleet *fleet.Fleet[builderWork, poolWork]
 
 	config  Config
+	peers   []*peer
 	now     time.Duration // since the term began
 	serial  uint64        // numbers leases, proposals and turns
 	effects Effects
@@ -23,6 +24,8 @@ func (tm *term) nextSerial() uint64 {
 	tm.serial++
 	return tm.serial
 }
+
+func (tm *term) nextLeaseName() leaseName { return leaseName{tm.config.Epoch.Term, tm.nextSerial()} }
 
 func (tm *term) propose(fact *wire.Fact) { tm.effects.Facts = append(tm.effects.Facts, fact) }
 

@@ -34,7 +34,9 @@ func TestMessagesArePlainData(t *testing.T) {
 		default:
 		}
 	}
-	for _, each := range []any{message.Requests{}, message.Answers{}, message.Orders{}, message.Report{}} {
+	for _, each := range []any{
+		message.Requests{}, message.Answers{}, message.Orders{}, message.Report{}, message.Loans{},
+	} {
 		check(reflect.TypeOf(each).Name(), reflect.TypeOf(each))
 	}
 }

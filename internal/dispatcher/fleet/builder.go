@@ -165,6 +165,9 @@ func (f *Fleet[B, P]) Disconnect(connection Connection) {
 	}
 }
 
+// HangUp ends b's stream, if it has one. Its steps wait for it to connect again.
+func (f *Fleet[B, P]) HangUp(b *Builder[B, P]) { f.Disconnect(b.connection) }
+
 func (f *Fleet[B, P]) hangUp(b *Builder[B, P]) {
 	if b.connection != 0 {
 		f.toHangUp = append(f.toHangUp, b.connection)
@@ -189,6 +192,13 @@ func (f *Fleet[B, P]) withdraw(b *Builder[B, P]) {
 	b.platform = nil
 }
 
+// sizeIn returns the most that one step may have on b, and the memory for all of them, by what b says.
+func (b *Builder[B, P]) sizeIn(state *wire.BuilderState) (size Size, memory int64) {
+	memory = min(cmp.Or(max(state.GetMemory(), 0), step.MaxMemory), step.MaxMemory)
+	stepMemory := min(cmp.Or(max(state.GetStepMemory(), 0), memory), memory)
+	return Size{max(int(state.GetSlots()), 1), stepMemory, b.disk()}, memory
+}
+
 func (f *Fleet[B, P]) update(b *Builder[B, P], state *wire.BuilderState) {
 	if state.GetExecutions() < b.executions {
 		b.Cool() // it has restarted
@@ -197,9 +207,8 @@ func (f *Fleet[B, P]) update(b *Builder[B, P], state *wire.BuilderState) {
 	b.executions, b.Cores = state.GetExecutions(), max(int(state.GetCores()), 1)
 	b.Busy = float64(state.GetBusy())
 	b.Born = f.now - time.Duration(state.GetUptime())*time.Microsecond
-	image, slots := wire.ToDigest(state.GetImage()), max(int(state.GetSlots()), 1)
-	memory := min(cmp.Or(max(state.GetMemory(), 0), step.MaxMemory), step.MaxMemory)
-	size := Size{slots, min(cmp.Or(max(state.GetStepMemory(), 0), memory), memory), b.disk()}
+	image := wire.ToDigest(state.GetImage())
+	size, memory := b.sizeIn(state)
 	if file := string(state.GetLastChange()); b.platform != nil && (b.image != image || image == (content.Digest{}) && file != b.changedFile) {
 		b.changedFile, b.platform.ChangedFile = file, file
 		b.platform.LastChange = fmt.Sprintf("%.1000s on %s", cmp.Or(file, "a system directory"), b.Name)
@@ -210,7 +219,7 @@ func (f *Fleet[B, P]) update(b *Builder[B, P], state *wire.BuilderState) {
 		return
 	}
 	f.withdraw(b)
-	b.platform, b.image, b.Slots, b.problem = f.platform(state.GetPlatform()), image, slots, state.GetProblem()
+	b.platform, b.image, b.Slots, b.problem = f.platform(state.GetPlatform()), image, size.Slots, state.GetProblem()
 	b.changed, b.leaving, b.zone = f.now, state.GetLeaving(), state.GetZone()
 	b.memory, b.stepMemory = memory, size.Memory
 	b.platform.builders++
