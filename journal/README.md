@@ -170,6 +170,7 @@ and a decision that a later one has overturned is marked **superseded**.
 | [Translating without guesses](translation-without-guesses.md) | Ticks from the latest known date, all of `/tmp`, and `--together`, in place of six guesses. |
 | [Translated edges find the clock's times](translation-clock-times.md) | Fixed ticks were wrong unseen, so the times of the entry above are undone. Nine more silent differences are closed. |
 | [Eight rules for the user's disk](ninja-rules.md) | A pure verdict replaces the undo, the warden and the guesses at owners. It **supersedes** the local half of the entries above. |
+| [Fewer edges that are not tried](ninja-fewer-exemptions.md) | Console edges, linked worktrees and build directories on an overlay get tries, and status times and names in `/tmp` count. |
 | [`--redo` watches what it runs](ninja-redo-keeps-files.md) | A try cannot tell all that a run will write, so each file is copied just before it changes. |
 | [One id for one `quarry ninja`](ninja-one-id.md) | A label ties its rounds, and the leader joins them in its answers. |
 | [Small builds of `quarry ninja`, and its size](ninja-quick-builds.md) | Twice ninja's time with nothing to do, at 8,000 edges. The aims for an edit and for size are missed. |

@@ -48,7 +48,7 @@ Wrong guess: that a file which was only asked about should count. CMake asks abo
 - **An edge that changes another's file** is not tried on its own earlier change, since nobody has the file as it was. The old code kept originals for that. It is now unverified.
 - **Undeclared files among the sources** are hidden from their own edge's try. If only they differ, it is unverified and no failure, since a fresh build directory would find them too.
 - **Actions** are not compared with anything. But `install` would ship a dropped plug-in. So while a removed edge's file exists, an action is tried for five seconds, and is refused if it reads one. Once ninja has run scripts in a directory, nobody knows their undeclared files, and actions there are unverified.
-- **The console pool** is never tried. Its command may be waiting for the user.
+- **The console pool** was at first never tried, since its command may be waiting for the user. It [now is](ninja-fewer-exemptions.md).
 - **A compile on this machine** depends on the variables that a step gets, and on the processor. With the whole environment, each new terminal swapped every object that has a random seed, and kept the old ones.
 - **Waiting for an edge whose file a try missed** hung two scripts that wait for each other. A try that was stopped now orders nothing.
 

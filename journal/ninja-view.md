@@ -29,7 +29,7 @@ The third column matters as much as the second. `curl ... || echo default` succe
 | --- | --- | --- |
 | What to cover | An overlay on every directory of `/`; or on the few in which builds write | The few, and read-only ones on the trees that commands turn out to read. Each overlay costs a mount, and look-ups in it start cold. A write elsewhere is an obstacle. |
 | Hiding a file | Remove it through the overlay; or put a whiteout in the upper layer first | Whiteouts. One hides a whole tree, so emptying a build directory costs its top level, and not its files. |
-| The upper layer | tmpfs; or a directory on the outputs' file system | The directory. A result is swapped in by a rename, and takes no memory. tmpfs has the overlay's attributes only from Linux 6.6. The price: no view in a build directory that is itself on an overlay or NFS. |
+| The upper layer | tmpfs; or a directory on the outputs' file system | The directory. A result is swapped in by a rename, and takes no memory. tmpfs has the overlay's attributes only from Linux 6.6. A build directory on an overlay or NFS at first had no view, and [now gets tmpfs](ninja-fewer-exemptions.md). |
 | Refusing sockets | seccomp on `socket` or `connect`; or the guard | The guard. A seccomp error comes before the tracer's notification, so the refusal would go unseen. And glibc tries `nscd`'s socket in every `getpwuid`. |
 | Starting the command | A launcher of its own, in the keeper's process; or the existing one | The existing one, at the cost of a second start of the program. A tracer that is also the shell's parent would have `wait` take the stops that its shields need. |
 | Ending a command that waits | A deadline; a share of the processor; or counting runnable threads | Counting. A working command on a loaded machine gets little processor time, but stays runnable. So does a shell that polls, which hung a test, so repeated runs of `sleep` count as waiting too. |
@@ -47,7 +47,7 @@ CMake and Meson each configured and built a small project in an emptied build di
 
 ## What it does not do
 
-- Before Landlock's version 9, a command that changes a path under its own call can [get past the guard](bugs/race-past-a-views-guard.md), to a socket.
+- Before Landlock's version 9, a command [cannot use a socket of its own](bugs/race-past-a-views-guard.md).
 - A search among all processes is an obstacle. A command that asks for one by its number, or signals it, finds none.
 - A hard link to an old file copies it, which gives it another inode. `git clone` of a local path checks that, so it is [made to copy](bugs/clone-of-a-local-path.md).
 - A directory with a mount below takes no overlay. Its subdirectories get one each, and its own files stay read-only.

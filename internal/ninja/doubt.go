@@ -144,7 +144,7 @@ func (b *build) changeOf(t *task, id disk.ID, sight disk.Sight) doubt {
 // The checkout's own HEAD, branches and tags are sources, since versions come from them.
 func (b *build) isSurroundings(id disk.ID) bool {
 	if b.isCache(id) || !b.inProject(id) && !b.files.Within(id, b.checkout) &&
-		b.layout.IsSurroundings(b.files.Path(id)) {
+		(b.layout.IsSurroundings(b.files.Path(id)) || isShared(b.files.Path(id))) {
 		return true
 	}
 	for file := id; id != disk.Root; id = b.files.Parent(id) {

@@ -121,6 +121,7 @@ type Project struct {
 	lacksBuilders bool // it is offline, but can still be told how the command ends
 	beyondNinja   bool // --redo has run a command that ninja would not
 	views         viewDir
+	exchanges     *bool // see canExchange
 	temporaries   int
 	regenerated   int64  // when this command last began to write the manifest, or 0
 	stampAtStart  uint64 // of the generator's settings, before this command ran it

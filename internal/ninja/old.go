@@ -189,12 +189,22 @@ func (b *build) isScratch(id disk.ID) bool { return b.layout.Separate && b.files
 
 // isCache reports whether a file is one that tools keep for themselves. No edge makes it an output by writing it.
 func (b *build) isCache(id disk.ID) bool {
-	if !b.inProject(id) && isShared(b.files.Path(b.files.Parent(id))) {
-		return true
-	}
+	return !b.inProject(id) && isShared(b.files.Path(b.files.Parent(id))) || b.isToolsOwn(id) ||
+		b.isBelow(id, func(dir disk.ID) bool { return b.files.Name(dir) == ".cache" && !b.inProject(dir) })
+}
+
+// isToolsOwn reports whether a file is in a directory whose entries are known to change no result.
+func (b *build) isToolsOwn(id disk.ID) bool {
+	return b.isBelow(id, func(dir disk.ID) bool {
+		name := b.files.Name(dir)
+		return slices.Contains(cacheNames, name) || strings.HasPrefix(name, javaCounters) && !b.inProject(dir)
+	})
+}
+
+// isBelow asks about a file and its parents, but for those that hold the build directory or the checkout.
+func (b *build) isBelow(id disk.ID, is func(disk.ID) bool) bool {
 	for ; !b.files.Within(b.dir, id) && !b.files.Within(b.checkout, id); id = b.files.Parent(id) {
-		if name := b.files.Name(id); slices.Contains(cacheNames, name) ||
-			(name == ".cache" || strings.HasPrefix(name, javaCounters)) && !b.inProject(id) {
+		if is(id) {
 			return true
 		}
 	}

@@ -114,12 +114,12 @@ func (b *build) recordLook(t *task, r *state.Record, id disk.ID, seen *local.See
 	}
 }
 
-// signListings must follow the commit, since a task's own files are no part of a listing. Nor are those in /tmp.
+// signListings must follow the commit, since a task's own files are no part of a listing.
 func (b *build) signListings(t *task, r *state.Record, o *local.Observation) {
 	for path, seen := range o.Files {
 		id := b.files.Below(disk.Root, path)
 		// What was in a directory that it removed makes no difference.
-		if seen.Names != nil && (b.inProject(id) || !isShared(path) && !seen.Changed) && !b.isCache(id) &&
+		if seen.Names != nil && (b.inProject(id) || !seen.Changed) && !b.isToolsOwn(id) &&
 			b.files.Stat(id).IsDir() && (!seen.Removed || !seen.First.IsDir()) {
 			signature := b.signNames(t, id, seen.Names)
 			r.Found = append(r.Found, state.Look{File: id, Sight: disk.Listed, Signature: signature})

@@ -28,7 +28,7 @@ var shellVariables = []string{"_", "OLDPWD", "PWD", "SHLVL"}
 const sharingRules = 1
 
 // lookRules rises when records of this machine's edges come to hold more, so that each runs again.
-const lookRules = 2
+const lookRules = 3
 
 // surroundings are hashes of what a command depends on beside files.
 type surroundings struct {

@@ -41,6 +41,10 @@ func (b *build) hindrance(t *task, a *attempt, differing []*state.Write) string 
 			why = edited
 		case w.Before != disk.Absent && b.isSource(id):
 			why = "it is a source"
+		case t.Console():
+			why = "its edge is in the console pool, and may do otherwise at a terminal"
+		case !b.canExchange():
+			why = "its file system cannot exchange two files"
 		case b.options.Redo && t.ranHere:
 		default:
 			// Its directory gets a new time too.
@@ -54,6 +58,16 @@ func (b *build) hindrance(t *task, a *attempt, differing []*state.Write) string 
 		}
 	}
 	return ""
+}
+
+// canExchange reports whether the build directory's file system has the call that a swap needs. NFS does not.
+func (p *Project) canExchange() bool {
+	if p.exchanges == nil {
+		one, other := p.temporaryName(), p.temporaryName()
+		p.exchanges = new(os.WriteFile(one, nil, 0o600) != nil || os.WriteFile(other, nil, 0o600) != nil || // a swap will say why
+			unix.Renameat2(unix.AT_FDCWD, one, unix.AT_FDCWD, other, unix.RENAME_EXCHANGE) == nil)
+	}
+	return *p.exchanges
 }
 
 // outdatedBy returns the outputs that must get a later time if a file is swapped, since that is a depfile which names

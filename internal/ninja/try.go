@@ -55,16 +55,12 @@ func (a *attempt) isWhole() bool { return a != nil && a.staged != nil && a.run.E
 
 // try returns an error only if it is interrupted.
 func (b *build) try(ctx context.Context, t *task) (*attempt, error) {
-	if t.Console() {
-		seen := new(local.Observation)
-		return &attempt{record: b.newRecord(t, seen), seen: seen, obstacle: "it is in the console pool"}, nil
-	}
 	var own []string // that it writes over, although no record has them
 	var bytecode []string
 	modes := map[string]uint32{}
 	for wide := t.record != nil && t.record.Wide; ; {
 		job := b.viewJob(t, slices.Concat(b.oldFiles(t, wide), own, bytecode))
-		job.Modes = modes
+		job.Modes, job.Console = modes, t.Console()
 		a, err := b.tryJob(ctx, t, job)
 		if err != nil {
 			return nil, err
@@ -148,7 +144,7 @@ func (b *build) sawOld(t *task, o *local.Observation) bool {
 func (b *build) viewJob(edge *task, hidden []string) view.Job {
 	job := view.Job{
 		Dir: b.runner.Dir, Text: b.lineOf(edge), Scratch: b.newScratch(), Hide: hidden,
-		Writable: append([]string{b.layout.Checkout}, b.layout.Mounts...), Files: map[string]string{},
+		Writable: slices.Concat([]string{b.layout.Checkout}, b.layout.Mounts, b.layout.Repositories), Files: map[string]string{},
 	}
 	for _, name := range append(edge.outputNames(), edge.Depfile(), edge.Rspfile()) {
 		if name != "" {

@@ -167,7 +167,8 @@ Those that are still open are the [known issues](../../docs/known-issues.md). De
 | [An edge failed on a view's directories](closed-directories-of-a-view.md) | mode 000 |
 | [Quarry skipped a generator that ninja would run](generator-with-an-old-log-entry.md) | the log's time counts |
 | [A killed build of root's left files behind](root-killed-in-a-users-directory.md) | a shell sweeps |
-| [A command could race past a view's guard](race-past-a-views-guard.md) | it reads only in overlays; open for sockets on older kernels |
+| [A command could race past a view's guard](race-past-a-views-guard.md) | it reads only in overlays, and on older kernels no connection reaches the kernel |
+| [An edge that cannot be tried can miss an edit](edges-that-cannot-be-tried.md) | open; no design can mend it |
 | [A command fails on a damaged built file](damaged-output-fails-a-command.md) | it is tried without the file |
 | [`install` ships a copy whose source went before the first build](install-ships-an-unknown-copy.md) | it is tried, and listed |
 | [A generator that cloned a local path could not be tried](clone-of-a-local-path.md) | git is made to copy |

@@ -7,7 +7,6 @@ Found by a tester of `quarry ninja`. Release 0.8 does the same.
 - An edit uses an option above its declaration.
 - A build type or flag that another branch forced stays, and so do cached compilers, toolchain files and answers of `find_path`.
 - Meson keeps a native file's old arguments, or an old default after `meson configure`.
-- In a linked worktree, `git describe` keeps the old version.
 
 **Cause.** The generator's cache holds both the user's choices and the project's own values, and the check takes some of the latter for choices.
 

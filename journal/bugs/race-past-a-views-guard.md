@@ -13,6 +13,8 @@
 
 **Cost.** A few more mounts for each view, cold look-ups in them, and one more try for each further tree that a build reads. An edge that reads from a file system which takes no overlay is listed, unless that is FAT.
 
-**Open.** Before Landlock's version 9, such a command can still reach a socket in a tree that has no overlay. The kernel then has no rule for sockets by path, and to refuse all would list every command that has a socket of its own. A root that holds only the overlays would close it. That has not been built.
+**Sockets.** Before Landlock's version 9, such a command could still reach a socket in a tree that has no overlay. To take every path that the guard reads for an obstacle is not enough: the command can also change the address's family, or the pointer to it, so that the guard sees no path. It would also list every program that looks up a user, since glibc then tries `nscd`'s socket.
 
-**Tests.** `TestAFIFOIsOutOfReachOfAPathThatChanges`, and `TestASocketIsOutOfReachOfAPathThatChangesOnAnOlderKernel`, which is expected to fail.
+So on those kernels the guard goes by registers, which cannot change. No `connect` reaches the kernel. The guard answers one to an absent path itself, and any other is an obstacle. So is the making of a local socket for datagrams, the only kind that can send to a path without connecting. The price is that a command which talks to a socket of its own is listed there. A root that holds only the overlays would spare it, but the keeper could then no longer see which further trees a command needs.
+
+**Tests.** `TestAFIFOIsOutOfReachOfAPathThatChanges` and `TestASocketIsOutOfReachOfAPathThatChangesOnAnOlderKernel`.

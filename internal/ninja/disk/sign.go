@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
+	"iter"
 	"os"
 	"runtime"
 	"slices"
@@ -24,9 +25,9 @@ type Sight uint32
 // The sights.
 const (
 	Bytes     Sight = iota
-	Dated           // the bytes, and the time of the last change to them, or to a directory's names
+	Dated           // the bytes, and the time of the last change to them, or both times of a directory
 	Opened          // the bytes, and all that Examined has
-	Examined        // the owner, a file's or a link's time, and a file's size, inode, count of links and attributes
+	Examined        // the owner, a file's or a link's times, and a file's size, inode, count of links and attributes
 	Listed          // a directory's names, of which the caller makes the Signature
 	Glanced         // as Bytes, of a generated file that was only asked about
 	Owned           // only the owner, the extended attributes and a device's number
@@ -80,6 +81,9 @@ func (t *Table) sign(id ID, f *found, sight Sight) Signature {
 	}
 	if sight == Dated || sight > Dated && (f.stat.IsRegular() || f.stat.IsLink()) {
 		add(f.stat.Modified)
+	}
+	if sight == Dated && f.stat.IsDir() || sight > Dated && (f.stat.IsRegular() || f.stat.IsLink()) {
+		add(f.stat.Changed)
 	}
 	if sight > Dated {
 		add(int64(f.stat.User), int64(f.stat.Group))
@@ -144,17 +148,27 @@ func attributeNames(path string) []string {
 	return strings.Split(string(names[:max(size, 0)]), "\x00")
 }
 
+// Attributes yields the name and the value of each extended attribute of a file. A value lasts until the next.
+func Attributes(path string) iter.Seq2[string, []byte] {
+	return func(yield func(string, []byte) bool) {
+		var value []byte
+		for _, name := range attributeNames(path) {
+			if value == nil {
+				value = make([]byte, mostAttributeBytes)
+			}
+			if size, _ := unix.Lgetxattr(path, name, value); name != "" && !yield(name, value[:max(size, 0)]) {
+				return
+			}
+		}
+	}
+}
+
 func hashAttributes(path string) int64 {
-	names := attributeNames(path)
-	if names == nil {
-		return 0
+	var text []byte
+	for name, value := range Attributes(path) {
+		text = append(append(append(text, name...), 0), value...)
 	}
-	value, hash := make([]byte, mostAttributeBytes), xxhash.New()
-	for _, name := range names {
-		size, _ := unix.Lgetxattr(path, name, value)
-		_, _ = hash.WriteString(name + "\x00" + string(value[:max(size, 0)])) // it never fails
-	}
-	return int64(hash.Sum64())
+	return int64(xxhash.Sum64(text))
 }
 
 // Node returns what is at id as content. A directory has only its Kind, and what cannot be content has none.

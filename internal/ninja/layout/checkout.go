@@ -1,8 +1,10 @@
 package layout
 
 import (
+	"cmp"
 	"os"
 	"path"
+	"path/filepath"
 	"slices"
 	"strings"
 
@@ -26,6 +28,27 @@ func (l *Layout) findCheckout() {
 			l.Checkout = dir
 		}
 	}
+}
+
+func (l *Layout) findRepositories() {
+	for dir := l.Source; step.Within(dir, l.Checkout) && dir != "/"; dir = path.Dir(dir) {
+		if own := pointee(dir, ".git", "gitdir: "); own != "" {
+			l.Repositories = append(l.Repositories, cmp.Or(pointee(own, "commondir", ""), own), own)
+		}
+	}
+}
+
+// pointee returns the directory that one of git's files names after a prefix, or "" if there is no such file.
+func pointee(dir, file, prefix string) string {
+	text, _ := os.ReadFile(dir + "/" + file) // as a rule it is a directory, or absent
+	target, points := strings.CutPrefix(strings.TrimRight(string(text), "\r\n"), prefix)
+	if !points || target == "" {
+		return ""
+	} else if !path.IsAbs(target) {
+		target = dir + "/" + target
+	}
+	target, _ = filepath.EvalSymlinks(target) // "" if it has gone
+	return target
 }
 
 // IsSurroundings reports whether an absolute path beyond the checkout is the system's, or a setting of the user's.

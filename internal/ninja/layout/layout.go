@@ -24,6 +24,8 @@ type Layout struct {
 	Separate bool
 	// Checkout is the outermost repository around Source, short of the user's home, or else Source.
 	Checkout string
+	// Repositories are git's directories for the sources, where those lie elsewhere, as for a linked worktree.
+	Repositories []string
 
 	home string // or ""
 }
@@ -41,6 +43,7 @@ func New(build string, graph *manifest.Graph) *Layout {
 		l.surround(graph)
 	}
 	l.findCheckout()
+	l.findRepositories()
 	switch {
 	case recipe.CheckMountPath(l.Source) != nil || step.Within(l.Source, build):
 		l.Mounts = []string{build}

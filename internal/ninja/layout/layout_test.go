@@ -39,12 +39,12 @@ func TestTheProjectsDirectories(t *testing.T) {
 		name, inputs string
 		want         Layout
 	}{
-		{"CMake's, through a link", "", Layout{top + "/cmake", src, []string{src, top + "/cmake"}, true, "", ""}},
-		{"Meson's, inside", "", Layout{src + "/meson", src, []string{src}, true, "", ""}},
-		{"beside the sources", "../lib/b.c", Layout{src + "/out", src, []string{src}, true, "", ""}},
-		{"with a source of its own", "../a.c own.c", Layout{src + "/out", src, []string{src}, false, "", ""}},
-		{"among the sources", "a.c", Layout{src, src, []string{src}, false, "", ""}},
-		{"with an input of the system's", "a.c /etc/passwd", Layout{src, src, []string{src}, false, "", ""}},
+		{"CMake's, through a link", "", Layout{top + "/cmake", src, []string{src, top + "/cmake"}, true, "", nil, ""}},
+		{"Meson's, inside", "", Layout{src + "/meson", src, []string{src}, true, "", nil, ""}},
+		{"beside the sources", "../lib/b.c", Layout{src + "/out", src, []string{src}, true, "", nil, ""}},
+		{"with a source of its own", "../a.c own.c", Layout{src + "/out", src, []string{src}, false, "", nil, ""}},
+		{"among the sources", "a.c", Layout{src, src, []string{src}, false, "", nil, ""}},
+		{"with an input of the system's", "a.c /etc/passwd", Layout{src, src, []string{src}, false, "", nil, ""}},
 	} {
 		graph, err := manifest.Load("build.ninja", func(string) ([]byte, error) {
 			return []byte("rule run\n  command = true\nbuild a: run " + c.inputs + "\n"), nil

@@ -215,7 +215,7 @@ func runObserved(process *exec.Cmd, o *Observation, started, drain func()) error
 		return errors.Join(err, process.Cancel())
 	}
 	drain()
-	ending, _, err := receive(socket)
+	ending, _, err := Receive(socket)
 	if err := errors.Join(err, stop()); err != nil {
 		return err
 	}
@@ -236,7 +236,7 @@ func runObserved(process *exec.Cmd, o *Observation, started, drain func()) error
 
 // watch serves the listener that comes over socket, until stop is called.
 func (o *Observation) watch(socket int) (stop func() error, _ error) {
-	_, listener, err := receive(socket)
+	_, listener, err := Receive(socket)
 	if listener < 0 {
 		o.doubt(Unobservable)
 		return func() error { return nil }, err
@@ -264,8 +264,8 @@ func (o *Observation) watch(socket int) (stop func() error, _ error) {
 	}, nil
 }
 
-// receive returns a message, which is empty at the end, and the descriptor that came with it or -1.
-func receive(socket int) (message []byte, fd int, _ error) {
+// Receive returns a message, which is empty at the end, and the descriptor that came with it or -1.
+func Receive(socket int) (message []byte, fd int, _ error) {
 	message, control := make([]byte, 8), make([]byte, unix.CmsgSpace(4))
 	for {
 		n, controlBytes, _, _, err := unix.Recvmsg(socket, message, control, unix.MSG_CMSG_CLOEXEC)

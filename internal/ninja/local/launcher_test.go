@@ -33,7 +33,7 @@ func TestALauncherEndsIfItsClientDiesBeforeTheShellHasStarted(t *testing.T) {
 	if err := errors.Join(launcher.Start(), theirs.Close()); err != nil {
 		t.Fatal(err)
 	}
-	_, listener, err := receive(pair[0])
+	_, listener, err := Receive(pair[0])
 	if listener >= 0 {
 		for err = unix.EINTR; errors.Is(err, unix.EINTR); {
 			_, err = unix.Poll([]unix.PollFd{{Fd: int32(listener), Events: unix.POLLIN}}, -1)

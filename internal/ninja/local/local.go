@@ -38,6 +38,7 @@ type Command struct {
 	Text    string
 	Env     []string // nil for the user's
 	Console bool
+	Input   io.Reader // outside the console pool; nil for none
 	// Observation, if set, is filled in with what the command looks at.
 	Observation *Observation
 }
@@ -109,6 +110,7 @@ func (r *Runner) Run(ctx context.Context, command Command) Run {
 			return Run{Err: err}
 		}
 		defer reader.Close()
+		process.Stdin = command.Input
 		process.Stdout, process.Stderr, process.SysProcAttr = writer, writer, &syscall.SysProcAttr{Setpgid: true}
 		process.Cancel = func() error {
 			go func() {

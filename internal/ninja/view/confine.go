@@ -34,18 +34,27 @@ func dropCapabilities() error {
 	return os.NewSyscallError("drop capabilities", unix.Capset(&header, &sets[0]))
 }
 
-// restrictFiles has Landlock refuse what a read-only mount allows: opening a FIFO, and connecting to a socket.
-func restrictFiles(readable, writable []string, newest uintptr) error {
-	// Version 1 forbids every move between directories. Before version 9, only the tracer stops a connection.
-	const withMoves, withSockets = 2, 9
+// The versions of Landlock that a view tells apart. The first forbids every move between directories.
+const landlockWithMoves, landlockWithSockets = 2, 9
+
+// landlockVersion returns the kernel's, or newest if that is lower. It is 0 without Landlock.
+func landlockVersion(newest uintptr) uintptr {
 	version, _, errno := unix.Syscall(unix.SYS_LANDLOCK_CREATE_RULESET, 0, 0, unix.LANDLOCK_CREATE_RULESET_VERSION)
-	if errno != 0 || version < withMoves {
+	if errno != 0 {
+		return 0
+	}
+	return min(version, newest)
+}
+
+// restrictFiles has Landlock refuse what a read-only mount allows: opening a FIFO, and connecting to a socket.
+func restrictFiles(readable, writable []string, version uintptr) error {
+	if version < landlockWithMoves {
 		return errors.New("it takes Linux 5.19 with Landlock turned on")
 	}
 	const read, write = unix.LANDLOCK_ACCESS_FS_READ_FILE, unix.LANDLOCK_ACCESS_FS_WRITE_FILE
 	var rules unix.LandlockRulesetAttr
 	rules.Handled_access_fs = read | write | unix.LANDLOCK_ACCESS_FS_REFER
-	if min(version, newest) >= withSockets {
+	if version >= landlockWithSockets {
 		rules.Handled_access_fs |= unix.LANDLOCK_ACCESS_FS_RESOLVE_UNIX
 	}
 	size := unsafe.Sizeof(rules)

@@ -1,6 +1,7 @@
 package view
 
 import (
+	"errors"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -38,7 +39,7 @@ func obstacleIn(access tracer.Access, use tracer.Use, seen *local.Observation) s
 		return obstacleInProgram(access.Path)
 	} else if use == tracer.Network {
 		return "it uses the network"
-	} else if access.Kind != tracer.Look || use == tracer.Examine || use == tracer.Stat {
+	} else if access.Kind != tracer.Look || use == tracer.Examine || use == tracer.Stat || use == tracer.AnySocket {
 		return ""
 	}
 	if use != tracer.Read && (step.Within(access.Path, "/proc/sys") || step.Within(access.Path, "/sys")) {
@@ -65,6 +66,24 @@ func obstacleIn(access tracer.Access, use tracer.Use, seen *local.Observation) s
 		return ""
 	}
 	return "it uses the " + kind + " " + at
+}
+
+// A socketGuard takes the place of Landlock's rule for sockets, on a kernel that lacks it. The command could change an
+// address once the guard has read it. So no call that could lead to a socket by its path reaches the kernel.
+type socketGuard struct {
+	absent unix.Errno // the answer to the present access
+}
+
+func (g *socketGuard) obstacleIn(access tracer.Access, use tracer.Use) string {
+	const why = ", which needs Landlock's version 9 in a view"
+	if g.absent = 0; use == tracer.AnySocket {
+		return "it uses a local socket" + why
+	} else if use != tracer.Connect || access.Kind != tracer.Look {
+		return ""
+	} else if errors.As(unix.Stat(access.Path, new(unix.Stat_t)), &g.absent) { // glibc asks for nscd's in each getpwuid
+		return ""
+	}
+	return "it uses the socket " + access.Path + why
 }
 
 func obstacleInProgram(program string) string {

@@ -93,12 +93,17 @@ func identities(table string, own int) (ranges []syscall.SysProcIDMap, _ error) 
 }
 
 func keep() (r report, err error) {
+	if os.Getpid() != 1 {
+		return r, errors.New("the keeper is not in namespaces of its own")
+	}
+	if slices.Contains(os.Args, inMemoryFlag) {
+		if err := moveToMemory(); err != nil {
+			return r, err
+		}
+	}
 	var o order
 	if err := gob.NewDecoder(os.Stdin).Decode(&o); err != nil {
 		return r, err
-	}
-	if os.Getpid() != 1 {
-		return r, errors.New("the keeper is not in namespaces of its own")
 	}
 	// A descriptor that the user's shell left open would lead out of the view.
 	if err := unix.CloseRange(3, ^uint(0)>>32, unix.CLOSE_RANGE_CLOEXEC); err != nil {
@@ -122,20 +127,34 @@ func keep() (r report, err error) {
 	if err := furnish(o.Job); err != nil {
 		return report{Obstacle: "its files cannot be made in a view: " + err.Error()}, nil
 	}
+	var typed *input
+	if o.Job.Console {
+		if typed, err = newInput(); err != nil {
+			return r, err
+		}
+		go func() {
+			typed.awaitRead()
+			_ = unix.Kill(-1, unix.SIGKILL) // it may be waiting for more
+		}()
+	}
 	seen := &r.Observation
 	var progress pulse
 	var search processSearch
+	var sockets socketGuard
 	seen.Guard = func(access tracer.Access, use tracer.Use) {
 		progress.paths.Store(int64(len(seen.Files)))
 		if access.Kind == tracer.Execute && path.Base(access.Path) == "sleep" {
 			progress.sleeps.Add(1)
 		}
-		if reason := cmp.Or(obstacleIn(access, use, seen), search.obstacleIn(access)); reason != "" {
-			r.Obstacle = reason
+		r.Obstacle = cmp.Or(typed.obstacle(), obstacleIn(access, use, seen), search.obstacleIn(access))
+		if o.Landlock < landlockWithSockets {
+			r.Obstacle = cmp.Or(r.Obstacle, sockets.obstacleIn(access, use))
+		}
+		if r.Obstacle != "" {
 			leave(r)
 		}
 	}
-	seen.Refusal = refusalOf
+	seen.Refusal = func(access tracer.Access) unix.Errno { return cmp.Or(sockets.absent, refusalOf(access)) }
 	var waited atomic.Bool
 	go func() {
 		progress.awaitStandstill(o.Patience)
@@ -145,11 +164,14 @@ func keep() (r report, err error) {
 	seen.Required = true
 	runner := local.Runner{Dir: o.Job.Dir}
 	command := local.Command{Text: o.Job.Text, Env: append([]string{}, o.Job.Env...), Observation: seen}
+	if typed != nil {
+		command.Input = typed.reader
+	}
 	run := runner.Run(context.Background(), command)
 	if r.Obstacle, r.Output = seen.Unsure, run.Output; run.Err != nil {
 		r.Failure = run.Err.Error()
 	}
-	if waited.Load() && r.Obstacle == "" {
+	if r.Obstacle = cmp.Or(typed.obstacle(), r.Obstacle); waited.Load() && r.Obstacle == "" {
 		r.Obstacle = "it waits for something outside its view"
 	}
 	return r, nil

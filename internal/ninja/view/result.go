@@ -27,19 +27,24 @@ type Result struct {
 	// Removed are the files and trees that it could see and that are gone. Both are sorted.
 	Written, Removed []string
 
+	dir    string // in the job's Scratch
 	layers layers
+	memory *os.File // if the layers are there, and not in dir
 }
 
 // Close removes all that the command wrote, but for what has been moved away.
-func (r *Result) Close() error { return sandbox.RemoveAll(r.layers.Dir) }
+func (r *Result) Close() error {
+	_ = r.memory.Close() // as a rule there is none
+	return sandbox.RemoveAll(r.dir)
+}
 
 // Locate returns where to find what the command left at a path, or "" if it left nothing. That is the path itself if
 // it was not touched, and otherwise in the job's Scratch. There, only a directory among Written has all its entries.
 func (r *Result) Locate(at string) string {
 	at = path.Clean(at)
-	if upper, decided := r.layers.decides(at); decided {
-		return upper
-	} else if !disk.StatOf(at).Exists() {
+	if upper, decided := r.layers.decides(at); decided && upper != "" {
+		return r.onDisk(upper)
+	} else if decided || !disk.StatOf(at).Exists() {
 		return ""
 	}
 	return at
@@ -78,10 +83,7 @@ func isOpaque(dir string) bool {
 }
 
 func (r *Result) fill(ctx context.Context, job Job) error {
-	if err := r.layers.lay(job); err != nil {
-		return err
-	}
-	report, err := runKeeper(ctx, order{job, r.layers, patience, newestLandlock})
+	report, err := r.runKeeper(ctx, job)
 	if err != nil {
 		return err
 	}
@@ -152,6 +154,11 @@ func (l *layers) refuses(at string, uncovered []string) bool {
 func (r *Result) collect() error {
 	for _, root := range r.layers.Roots {
 		top := r.layers.upper(root)
+		if r.memory != nil {
+			if err := r.copyToDisk(top); err != nil {
+				return &Obstacle{"its files cannot be copied out of its view: " + err.Error(), r.Observation}
+			}
+		}
 		if err := filepath.WalkDir(top, func(upper string, entry fs.DirEntry, err error) error {
 			at := root + upper[len(top):]
 			if err != nil {

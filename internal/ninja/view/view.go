@@ -28,6 +28,8 @@ import (
 	"strings"
 	"sync"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/quarrylabs/quarry/internal/ninja/disk"
 	"github.com/quarrylabs/quarry/internal/ninja/local"
 	"github.com/quarrylabs/quarry/internal/sandbox"
@@ -39,6 +41,8 @@ type Job struct {
 	Dir  string // the working directory
 	Text string
 	Env  []string // nil for the user's
+	// Console says that it would get the user's input. To read any is then an Obstacle.
+	Console bool
 
 	// Scratch is a directory for what the command writes. It is made if it is missing, and the command cannot see it.
 	Scratch string
@@ -93,7 +97,7 @@ func tryOnce(ctx context.Context, job Job) (*Result, error) {
 	if err != nil {
 		return nil, noView(err)
 	}
-	result := &Result{layers: layers{Dir: dir}}
+	result := &Result{dir: dir, layers: layers{Dir: dir}}
 	if err := result.fill(ctx, job); err != nil {
 		_ = result.Close() // Sweep tries again
 		if _, blocked := errors.AsType[*Obstacle](err); ctx.Err() != nil {
@@ -145,28 +149,49 @@ func AllBut(dir string, keep []string) (hide []string) {
 var starting sync.Mutex
 
 // runKeeper returns once the keeper, and with it every process of the view, has ended.
-func runKeeper(ctx context.Context, o order) (report, error) {
-	var in, out, complaint bytes.Buffer
-	if err := gob.NewEncoder(&in).Encode(o); err != nil {
-		return report{}, err
+func (r *Result) runKeeper(ctx context.Context, job Job) (told report, err error) {
+	pair, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return told, os.NewSyscallError("socketpair", err)
 	}
+	ours, theirs := os.NewFile(uintptr(pair[0]), "keeper"), os.NewFile(uintptr(pair[1]), "client")
+	defer ours.Close()
+	defer theirs.Close()
+	var out, complaint bytes.Buffer
 	keeper := exec.CommandContext(ctx, "/proc/self/exe")
-	keeper.Args, keeper.Dir, keeper.Env = []string{keeperName}, o.Layers.Dir, []string{}
-	keeper.Stdin, keeper.Stdout, keeper.Stderr = &in, &out, &complaint
-	var err error
+	keeper.Args, keeper.Dir, keeper.Env = []string{keeperName}, r.dir, []string{}
+	keeper.Stdin, keeper.Stdout, keeper.Stderr = theirs, &out, &complaint
+	inMemory := !takesLayers(r.dir)
+	if inMemory {
+		keeper.Args = append(keeper.Args, inMemoryFlag)
+	}
 	if keeper.SysProcAttr, err = namespaces(); err != nil {
-		return report{}, err
+		return told, err
 	}
 	runtime.LockOSThread() // the keeper dies with the thread that started it
 	defer runtime.UnlockOSThread()
 	starting.Lock()
 	err = keeper.Start()
 	if starting.Unlock(); err != nil {
-		return report{}, fmt.Errorf("make a user namespace: %w", errors.Unwrap(err))
-	} else if err := keeper.Wait(); err != nil {
-		return report{}, fmt.Errorf("%s", strings.TrimSpace(complaint.String()+" "+err.Error()))
+		return told, fmt.Errorf("make a user namespace: %w", errors.Unwrap(err))
 	}
-	var r report
-	err = gob.NewDecoder(&out).Decode(&r)
-	return r, err
+	_ = theirs.Close()
+	if !inMemory || r.receiveMemory(ours) {
+		err = r.sendOrder(ours, job)
+	}
+	_ = unix.Shutdown(pair[0], unix.SHUT_WR) // which ends a keeper that has no order
+	if failed := keeper.Wait(); failed != nil {
+		return told, fmt.Errorf("%s", strings.TrimSpace(complaint.String()+" "+failed.Error()))
+	} else if err != nil {
+		return told, err
+	}
+	err = gob.NewDecoder(&out).Decode(&told)
+	return told, err
+}
+
+func (r *Result) sendOrder(keeper *os.File, job Job) error {
+	if err := r.layers.lay(job); err != nil {
+		return err
+	}
+	return gob.NewEncoder(keeper).Encode(order{job, r.layers, patience, landlockVersion(newestLandlock)})
 }

@@ -377,6 +377,21 @@ func TestWaitingIsAnObstacleAndWorkingIsNot(t *testing.T) {
 	}
 }
 
+func TestToReadTheUsersInputIsAnObstacle(t *testing.T) {
+	p := newProject(t, "")
+	for text, want := range map[string]string{
+		"echo asks nothing":                   "<nil>",
+		"read answer; echo $answer":           "it reads from the console",
+		"cat /dev/stdin":                      "it reads from the console",
+		"until read a && test $a; do :; done": "it reads from the console",
+	} {
+		job := p.job(text)
+		job.Console = true
+		_, err := p.attempt(job)
+		p.equal(text, err, want)
+	}
+}
+
 // Such a handler puts a process under ptrace, where the end of its child interrupts it.
 func TestACallThatObservingMayHaveCutShortIsAnObstacle(t *testing.T) {
 	testkit.Need(t, "python3")

@@ -16,7 +16,7 @@ func (t *trace) examine() {
 	if t.follow(c); t.report.Unsure != "" && t.watcher == nil && c.form != handling {
 		return
 	}
-	t.use, t.glance = c.use, c.glance
+	t.use, t.glance, t.told = c.use, c.glance, false
 	if c.rewrites {
 		t.noteRewrite(c)
 	}
@@ -56,6 +56,9 @@ func (t *trace) examine() {
 		t.examineDebugger()
 	case obscure:
 		t.doubt(fmt.Sprintf("it made system call %d", t.now.number))
+	}
+	if t.watcher != nil {
+		t.tellOfSockets(c)
 	}
 }
 

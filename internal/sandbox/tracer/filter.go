@@ -31,7 +31,7 @@ func WatchFilter() []unix.SockFilter {
 	}
 	foreign = append(foreign, allow)
 	return slices.Concat([]unix.SockFilter{load(architecture), {Code: equal, K: nativeArchitecture, Jt: uint8(len(foreign))}},
-		foreign, nativeFilter(hold, verdict))
+		foreign, nativeFilter(hold, watchVerdict))
 }
 
 func nativeFilter(unknown unix.SockFilter, verdict func(number uint32) []unix.SockFilter) []unix.SockFilter {

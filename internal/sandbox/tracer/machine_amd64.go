@@ -50,7 +50,8 @@ var narrowCalls = map[uint32]uint32{
 	437: unix.SYS_OPENAT2, 439: unix.SYS_FACCESSAT2, 452: unix.SYS_FCHMODAT2,
 	95: unix.SYS_FCHOWN, 207: unix.SYS_FCHOWN, 226: unix.SYS_SETXATTR, 227: unix.SYS_LSETXATTR, 228: unix.SYS_FSETXATTR,
 	235: unix.SYS_REMOVEXATTR, 236: unix.SYS_LREMOVEXATTR, 237: unix.SYS_FREMOVEXATTR,
-	21: unknownCall, 61: unknownCall, 102: unknownCall, 217: unknownCall, 342: unknownCall, 359: unknownCall, 425: unknownCall,
+	21: unknownCall, 61: unknownCall, 102: unknownCall, 217: unknownCall, 342: unknownCall, 359: unknownCall, 360: unknownCall,
+	425: unknownCall,
 }
 
 // canMend says that a tracer can undo what a signal does to a call. Nothing is put under ptrace without that.

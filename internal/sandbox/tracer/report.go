@@ -48,4 +48,6 @@ const (
 	Overwrite // a Write that keeps none of its bytes
 	Update    // a Write that may read them too
 	Network   // names an address that is no path. Only Watch tells of it, as a Look at /
+	// AnySocket may let it reach a socket by a path that Watch has not named. Only Watch tells of it, as a Look at /
+	AnySocket
 )

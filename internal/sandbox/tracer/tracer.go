@@ -96,6 +96,7 @@ type trace struct {
 	examining sync.Mutex
 
 	watcher func(Access, Use) unix.Errno // nil but for Watch
+	told    bool                         // the watcher has been told of the held call
 	use     Use                          // of the held call
 	stop    int                          // a descriptor, or -1
 }
@@ -255,7 +256,7 @@ func (t *trace) stillHeld() bool {
 
 func (t *trace) record(access Access) {
 	if t.watcher != nil {
-		t.refusal = cmp.Or(t.refusal, t.watcher(access, t.use))
+		t.refusal, t.told = cmp.Or(t.refusal, t.watcher(access, t.use)), true
 	} else if !t.recorded[access] {
 		t.recorded[access] = true
 		t.add(access)
