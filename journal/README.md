@@ -160,7 +160,9 @@ and a decision that a later one has overturned is marked **superseded**.
 | [Inputs that a manifest does not list](ninja-inputs.md) | Both asking the compiler and observing the step were built. Asking gave wrong answers, so observing stays. |
 | [Observing what a step looks up](observing.md) | Seccomp user notification, which needs no privilege and sees failed look-ups. |
 | [From accesses to a record](observations.md) | Each path is walked through every link that the step may have made, so their order does not matter. |
-| [Reuse by observation](reuse-by-observation.md) | A run is an ordinary trace entry, and an index points to it. A command's newest 32 records are tried. |
+| [Reuse by observation](reuse-by-observation.md) | A run is an ordinary trace entry, and an index points to it. |
+| [Many records of one command](groups-of-records.md) | No record is dropped. A full list is divided into groups by looks that its records share, so a miss among 600 records reads about 20 to 50. |
+| [Knowing a step by its route](routes.md) | A recipe is known by the outputs, inputs and generators that lead to it. |
 | [Driving a ninja build](ninja.md) | Only commands that are wholly understood leave the user's machine, with their toolchain. Every edge has a record of what it looked at. |
 | [Reading ninja's files](ninja-parser.md) | Our own parser, compared with four versions of ninja on 10,000 random manifests. |
 | [Testing against a clean build](testing-ninja.md) | Every file is compared with that of a clean ninja build at the same path. |

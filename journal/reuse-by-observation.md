@@ -13,7 +13,7 @@ giving the same lines.
   entry exists, so conflicts, `trace` and lost bytes work as before.
 - **A family's records are a log, of which the newest 32 count.** The design had each distinct record filed once. A record that 32 others
   had pushed out would then never be tried again, although each later edit would run the step and make that very record. So a record is
-  filed again if it is not among the newest 32.
+  filed again if it is not among the newest 32. **Superseded** by [groups of records](groups-of-records.md).
 - **A rerun is reported under the matched entry's id.** The ledger needed no new rule: it compares, flags and keeps the first. The
   lease's token covers that id and the step's families, so a new leader that adopts the lease trusts neither to the builder.
 - **Two builds that race each keep their own entry**, and the first is filed. Flagging the second as a conflict, or handing its build the

@@ -40,6 +40,7 @@ type outputJSON struct {
 
 type stepJSON struct {
 	Name     string      `json:"name"`
+	Route    string      `json:"route,omitzero"`
 	ID       string      `json:"id"`
 	How      string      `json:"how"`
 	Outputs  outputsJSON `json:"outputs"`
@@ -135,7 +136,7 @@ func toOutputsJSON(outputs []content.Entry) outputsJSON {
 const timeLayout = "2006-01-02T15:04:05.000000Z07:00"
 
 func toStepJSON(s client.Step, lost map[content.Digest]bool, reports client.Reports) stepJSON {
-	line := stepJSON{Name: s.Name, ID: s.ID.String(), How: s.How, Outputs: outputsJSON{}, MaybeUnreached: s.MaybeUnreached}
+	line := stepJSON{Name: s.Name, Route: s.Route, ID: s.ID.String(), How: s.How, Outputs: outputsJSON{}, MaybeUnreached: s.MaybeUnreached}
 	if s.FailedRuns > 0 {
 		line.Attempts, line.Flaky = s.FailedRuns+1, s.Flaky()
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/quarrylabs/quarry/internal/client"
+	"github.com/quarrylabs/quarry/internal/step"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
@@ -44,6 +45,10 @@ func newStepsCommand() *cobra.Command {
 				}
 				return nil
 			}
+			var names step.Namesakes
+			for _, s := range steps {
+				names.Add(s.Route, s.Name)
+			}
 			c.printRow("HOW", "TOOK", "BUILDER", "ID", "STEP")
 			for _, s := range steps {
 				took, builder := "-", "-"
@@ -56,7 +61,7 @@ func newStepsCommand() *cobra.Command {
 				if s.Flaky() {
 					s.How += ", flaky"
 				}
-				c.printRow(s.How, took, builder, s.ID.String(), s.Name)
+				c.printRow(s.How, took, builder, s.ID.String(), names.Shown(s.Route, s.Name))
 			}
 			return nil
 		}),
@@ -89,8 +94,9 @@ func stepsOfAllParts(ctx context.Context, farm *client.Client, id string) (steps
 			return nil, err
 		}
 		for _, s := range more {
-			if at, met := places[s.Name]; !met {
-				places[s.Name], steps = len(steps), append(steps, s)
+			name := step.FullName(s.Route, s.Name)
+			if at, met := places[name]; !met {
+				places[name], steps = len(steps), append(steps, s)
 			} else if s.ID != steps[at].ID || steps[at].Entry == nil {
 				steps[at] = s
 			}

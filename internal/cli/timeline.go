@@ -22,6 +22,7 @@ type timelineJSON struct {
 
 type legJSON struct {
 	Name    string     `json:"name"`
+	Route   string     `json:"route,omitzero"`
 	ID      string     `json:"id"`
 	State   string     `json:"state"`
 	Builder string     `json:"builder,omitzero"`
@@ -90,7 +91,7 @@ func (c *console) printCriticalPath(build *wire.BuildTimeline) {
 		answer := timelineJSON{toSummaryJSON(build.GetBuild()), seconds(build.GetNow()), coarse, toPhasesJSON(total), []legJSON{}}
 		for _, leg := range legs {
 			answer.CriticalPath = append(answer.CriticalPath, legJSON{
-				string(leg.GetName()), wire.ToDigest(leg.GetId()).String(), leg.GetState(), leg.GetBuilder(), toPhasesJSON(leg.Phases),
+				string(leg.GetName()), string(leg.GetRoute()), wire.ToDigest(leg.GetId()).String(), leg.GetState(), leg.GetBuilder(), toPhasesJSON(leg.Phases),
 			})
 		}
 		c.printJSON(answer)
@@ -101,9 +102,10 @@ func (c *console) printCriticalPath(build *wire.BuildTimeline) {
 	if coarse {
 		c.printLine("%s", timeline.LostWarning)
 	}
+	names := timeline.NamesOf(build)
 	c.printRow(append(timeline.Headings(), "BUILDER", "STEP")...)
 	for _, leg := range legs {
-		c.printRow(append(leg.Phases.Cells(), leg.GetBuilder(), timeline.Label(leg.Span))...)
+		c.printRow(append(leg.Phases.Cells(), leg.GetBuilder(), names.Label(leg.Span))...)
 	}
 	c.printRow(append(total.Cells(), "", "(in all)")...)
 }

@@ -14,6 +14,7 @@ const differencesShown = 40
 
 type rerunJSON struct {
 	Name         string           `json:"name"`
+	Route        string           `json:"route,omitzero"`
 	ID           string           `json:"id"`
 	How          string           `json:"how"`
 	Reason       string           `json:"reason"`
@@ -48,7 +49,7 @@ func (c *console) explainRerun(ctx context.Context, farm *client.Client, build, 
 		return err
 	}
 	answer := rerunJSON{
-		Name: string(step.GetName()), ID: wire.ToDigest(step.GetId()).String(), How: step.GetHow(),
+		Name: string(step.GetName()), Route: string(step.GetRoute()), ID: wire.ToDigest(step.GetId()).String(), How: step.GetHow(),
 		Reason: rerun.Reason, Message: rerun.Message, Differences: []differenceJSON{}, More: rerun.More,
 	}
 	if earlier != nil {

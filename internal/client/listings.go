@@ -21,6 +21,7 @@ import (
 // A Step is a distinct resolved step that a finished build needed.
 type Step struct {
 	Name  string
+	Route string // to its recipe: see step.FullName
 	ID    step.ID
 	How   string      // ran, cached or failed
 	Entry *step.Entry // nil if the trace has none
@@ -47,7 +48,7 @@ func (c *Client) Steps(ctx context.Context, id string) (steps []Step, err error)
 		return drain(ctx, scheduler.Steps, &wire.BuildName{Id: id}, func(batch *wire.StepsBatch) error {
 			for _, line := range batch.GetSteps() {
 				steps = append(steps, Step{
-					Name: string(line.GetName()), ID: wire.ToDigest(line.GetId()), How: line.GetHow(),
+					Name: string(line.GetName()), Route: string(line.GetRoute()), ID: wire.ToDigest(line.GetId()), How: line.GetHow(),
 					Entry: wire.ToEntry(line.GetEntry()), Also: wire.ToNames(line.GetAlso()), LaterLog: wire.ToRef(line.GetLaterLog()),
 					Lost: wire.ToNames(line.GetLost()), MaybeUnreached: line.GetMaybeUnreached(), Unproved: line.GetUnproved(),
 					FailedRuns: int(line.GetFailedRuns()), Reports: wire.ToRef(line.GetReports()),

@@ -53,7 +53,7 @@ func (d *Dashboard) nameOf(found *wire.ResolvedStep, stage stepStage, given stri
 	if given != "" && given != string(found.GetName()) {
 		stage.step = given
 		if named, err := d.ask.step(stage); err == nil && bytes.Equal(named.GetId(), found.GetId()) {
-			return string(named.GetName())
+			return given
 		}
 	}
 	return string(found.GetName())

@@ -46,9 +46,10 @@ func (d *Dashboard) loadTimeline(r *http.Request) (buildStage, *wire.BuildTimeli
 func (d *Dashboard) timeline(r *http.Request, _ *health) (timelineJSON, error) {
 	stage, build, err := d.loadTimeline(r)
 	view := timelineJSON{Ended: stage.ended, Now: build.GetNow(), Spans: make([]spanJSON, len(build.GetSpans())), Path: build.GetCriticalPath()}
+	names := timeline.NamesOf(build)
 	for i, s := range build.GetSpans() {
 		phases := phasesOf(s, build)
-		view.Spans[i] = spanJSON{name(string(s.GetName())), shortID(s.GetId()), s.GetState(), name(s.GetBuilder()), s.GetCoarse(), s.GetWanted(), phases[timeline.Queue:]}
+		view.Spans[i] = spanJSON{name(names.Of(s)), shortID(s.GetId()), s.GetState(), name(s.GetBuilder()), s.GetCoarse(), s.GetWanted(), phases[timeline.Queue:]}
 	}
 	return view, err
 }
@@ -72,9 +73,9 @@ type stepRow struct {
 	Namesake                 bool     // another row has its name
 }
 
-func rowOf(span *wire.Span, phases timeline.Phases) stepRow {
+func rowOf(names *timeline.Names, span *wire.Span, phases timeline.Phases) stepRow {
 	return stepRow{
-		Name: string(span.GetName()), Label: timeline.Label(span), ID: shortID(span.GetId()),
+		Name: string(span.GetName()), Label: names.Label(span), ID: shortID(span.GetId()),
 		Builder: span.GetBuilder(), Cells: phases.Cells(),
 	}
 }
@@ -104,8 +105,9 @@ func (d *Dashboard) listing(r *http.Request, _ *health) (listingView, error) {
 		if view.Title, view.Total = "Critical path", total.Cells(); len(legs) > maxPathRows {
 			view.Title, legs = "The end of the critical path", legs[len(legs)-maxPathRows:]
 		}
+		names := timeline.NamesOf(build)
 		for _, leg := range legs {
-			view.Rows = append(view.Rows, rowOf(leg.Span, leg.Phases))
+			view.Rows = append(view.Rows, rowOf(names, leg.Span, leg.Phases))
 		}
 	case len(onBuilder) > 0:
 		view.Title, view.excerpt = "Longest steps", longest(onBuilder, build)
@@ -118,9 +120,9 @@ func longest(spans []*wire.Span, build *wire.BuildTimeline) (rows excerpt[stepRo
 		return cmp.Or(span.GetEnded(), build.GetNow()) - max(span.GetLeased(), span.GetWanted())
 	}
 	slices.SortStableFunc(spans, func(a, b *wire.Span) int { return cmp.Compare(busy(b), busy(a)) })
-	shown := first(maxLongestRows, spans)
+	shown, names := first(maxLongestRows, spans), timeline.NamesOf(build)
 	for _, span := range shown.Rows {
-		rows.Rows = append(rows.Rows, rowOf(span, phasesOf(span, build)))
+		rows.Rows = append(rows.Rows, rowOf(names, span, phasesOf(span, build)))
 	}
 	rows.More = shown.More
 	return rows
@@ -131,19 +133,20 @@ func matches(found *wire.SearchResult, build *wire.BuildTimeline) (rows excerpt[
 	for _, span := range build.GetSpans() {
 		spans[timeline.KeyOf(span.GetId())] = span
 	}
-	named := map[string]int{}
+	named, names := map[string]int{}, new(timeline.Names)
 	for _, line := range found.GetSteps() {
 		named[string(line.GetName())]++
+		names.Add(string(line.GetRoute()), string(line.GetName()))
 	}
 	for _, line := range found.GetSteps() {
 		row := stepRow{ID: shortID(line.GetId()), Builder: line.GetEntry().GetBuilder()}
 		how := line.GetHow()
 		if span := spans[timeline.KeyOf(line.GetId())]; span != nil {
-			row, how = rowOf(span, phasesOf(span, build)), span.GetState()
+			row, how = rowOf(names, span, phasesOf(span, build)), span.GetState()
 		}
 		// The span may carry the name of another step of the same identity.
 		row.Name, row.Namesake = string(line.GetName()), named[string(line.GetName())] > 1
-		row.Label = timeline.Label(&wire.Span{Name: line.GetName(), State: how, Coarse: spans[timeline.KeyOf(line.GetId())].GetCoarse()})
+		row.Label = names.Label(&wire.Span{Name: line.GetName(), Route: line.GetRoute(), State: how, Coarse: spans[timeline.KeyOf(line.GetId())].GetCoarse()})
 		rows.Rows = append(rows.Rows, row)
 	}
 	rows.More = found.GetTotal() - int64(len(rows.Rows))

@@ -49,6 +49,7 @@ type Request struct {
 	AuditShare     float64                   // of its hits, to offer in Result.Audits
 	Told           map[step.ID]bool          // steps whose failure a client has heard of
 	HeedsLapseMark bool                      // see step.LapseMark
+	OutputRoutes   map[string]string         // of a guess: see graph.Config
 }
 
 // RulesBefore returns the ledger index before which rules of quarantine count for the build.
@@ -58,7 +59,7 @@ func (r *Request) RulesBefore() uint64 { return max(r.AcceptedIndex, r.LapsedInd
 func (r *Request) Config(world Reader) graph.Config {
 	return graph.Config{
 		Recipe: r.Recipe, Target: r.Target, Check: r.Check, KeepGoing: r.KeepGoing, AcceptedIndex: r.AcceptedIndex,
-		Images: r.Images, Quarantine: world.Quarantine(r.RulesBefore()), Room: world.Room(),
+		Images: r.Images, Quarantine: world.Quarantine(r.RulesBefore()), Room: world.Room(), OutputRoutes: r.OutputRoutes,
 	}
 }
 

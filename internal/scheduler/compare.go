@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"math"
+	"slices"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -34,6 +35,8 @@ type search struct {
 	build     *wire.Build
 	inputs    map[content.Mount]bool
 	namesakes map[step.ID]bool // the build's other steps of that name, whose earlier runs are not this one's
+	crowded   bool             // one of those has its route too
+	others    map[string]bool  // the routes to the build's other recipes
 	seen      map[searched]bool
 
 	nearest     *wire.ResolvedStep // nil if several in one build are the nearest
@@ -57,11 +60,12 @@ func (s *scheduler) Compare(ctx context.Context, request *wire.CompareRequest) (
 		}
 		search := &search{
 			term: t, step: found.Resolved, build: record, distance: math.MaxInt,
-			inputs: map[content.Mount]bool{}, namesakes: map[step.ID]bool{}, seen: map[searched]bool{},
+			inputs: map[content.Mount]bool{}, namesakes: map[step.ID]bool{}, others: map[string]bool{}, seen: map[searched]bool{},
 		}
 		err = search.run(ctx, request.GetAgainst())
 		answer.Step, answer.Earlier = toResolvedStep(record, found.Resolved), search.nearest
 		answer.Searched, answer.Ambiguous = int32(len(search.seen)), search.nearest == nil && search.distance < math.MaxInt
+		answer.OtherRoute = search.nearest != nil && search.distance >= otherRoute
 		own, other := record.GetRecipeFile(), search.nearestFile
 		answer.OtherFile = request.GetAgainst() == "" && own != 0 && other != 0 && own != other
 		return cmp.Or(err, fitComparison(answer))
@@ -91,7 +95,12 @@ func (s *search) run(ctx context.Context, against string) error {
 		found, err := view.Find(ctx, s.step.Name)
 		for _, other := range found {
 			if other.ID != s.step.ID {
-				s.namesakes[other.ID] = true
+				s.namesakes[other.ID], s.crowded = true, s.crowded || s.sharesRoute(other)
+			}
+		}
+		for _, routes := range view.Routes() {
+			for _, route := range routes {
+				s.others[route] = !slices.Contains(s.step.Routes, route)
 			}
 		}
 		return err
@@ -114,7 +123,7 @@ func (s *search) run(ctx context.Context, against string) error {
 	for _, fits := range []func(*wire.Build) bool{sameOutput, sameFile} {
 		if s.build.GetRecipeFile() == 0 {
 			break
-		} else if err := s.among(ctx, own, fits); err != nil || s.settled || s.distance < math.MaxInt {
+		} else if err := s.among(ctx, own, fits); err != nil || s.settled || s.distance < otherRoute {
 			return err
 		}
 	}
@@ -170,7 +179,7 @@ func (s *search) try(ctx context.Context, record *wire.Build) error {
 			switch distance := s.distanceTo(other); {
 			case other.How == query.Unfinished || sameRun:
 				whole = false
-			case s.namesakes[other.ID]:
+			case s.isAnother(record, other):
 			case distance < s.distance:
 				s.nearest, s.nearestFile, s.distance = toResolvedStep(record, other), record.GetRecipeFile(), distance
 				chosen = other
@@ -178,11 +187,29 @@ func (s *search) try(ctx context.Context, record *wire.Build) error {
 				s.nearest = nil
 			}
 		}
-		// Past a build with all the steps of that name, there are only older runs, whose owners cannot be told apart.
-		s.settled = s.distance <= oneInput || whole && len(found) > 0 && len(s.namesakes) > 0
+		// Past a build with all the steps of that full name, there are only older runs, whose owners cannot be told apart.
+		s.settled = s.distance <= oneInput || whole && s.crowded && slices.ContainsFunc(found, s.sharesRoute)
 		return err
 	})
 }
+
+func (s *search) sharesRoute(other *query.Resolved) bool {
+	return slices.ContainsFunc(other.Routes, func(route string) bool { return slices.Contains(s.step.Routes, route) })
+}
+
+// isAnother reports whether a step of the same name, in an earlier build, is known not to be this one.
+func (s *search) isAnother(record *wire.Build, other *query.Resolved) bool {
+	if s.sharesRoute(other) {
+		return s.crowded && s.namesakes[other.ID]
+	}
+	sameFile := s.build.GetRecipeFile() != 0 && s.build.GetRecipeFile() == record.GetRecipeFile()
+	return s.namesakes[other.ID] || slices.ContainsFunc(other.Routes, func(route string) bool {
+		return s.others[route] && (sameFile || route != "") // in another file, the empty route may well lead to this recipe
+	})
+}
+
+// otherRoute is more than all other differences together.
+const otherRoute = 1 << 30
 
 // The weights of differences. Sources change far more often than commands do, so another command more likely means
 // another step, as in a debug and a release recipe.
@@ -196,6 +223,9 @@ func (s *search) distanceTo(other *query.Resolved) int {
 		}
 	}
 	distance := oneInput * (max(len(s.step.Inputs), len(other.Inputs)) - common)
+	if !s.sharesRoute(other) {
+		distance += otherRoute
+	}
 	if other.Command != s.step.Command {
 		distance += otherCommand
 	}

@@ -2,6 +2,7 @@ package scheduler
 
 import (
 	"context"
+	"slices"
 
 	"github.com/quarrylabs/quarry/internal/cell/message"
 	"github.com/quarrylabs/quarry/internal/evaluator/query"
@@ -18,12 +19,12 @@ type outcomes struct {
 	failures map[step.ID]*step.Failure
 	reruns   map[timeline.Key]*wire.Span
 	// A rerun against another identity's entry has an id that no line has, until it has agreed.
-	unsettled map[string]*wire.Span
+	unsettled map[string][]*wire.Span // by name
 }
 
 // outcomesOf takes a nil active for a build that has ended.
 func (t *term) outcomesOf(ctx context.Context, record *wire.Build, active *leader.Build) (*outcomes, error) {
-	o := &outcomes{record: record, failures: map[step.ID]*step.Failure{}, reruns: map[timeline.Key]*wire.Span{}, unsettled: map[string]*wire.Span{}}
+	o := &outcomes{record: record, failures: map[step.ID]*step.Failure{}, reruns: map[timeline.Key]*wire.Span{}, unsettled: map[string][]*wire.Span{}}
 	check := record.GetRequest().GetCheck()
 	var spans, agreed []*wire.Span
 	if active != nil {
@@ -61,14 +62,15 @@ func (t *term) outcomesOf(ctx context.Context, record *wire.Build, active *leade
 	}
 	for _, span := range spans {
 		if o.reruns[timeline.KeyOf(span.GetId())] = span; span.GetState() != wire.SpanRan {
-			o.unsettled[string(span.GetName())] = span
+			o.unsettled[string(span.GetName())] = append(o.unsettled[string(span.GetName())], span)
 		}
 	}
 	for _, span := range agreed { // the timings have only the last leader's
 		if key := timeline.KeyOf(span.GetId()); o.reruns[key].GetState() != wire.SpanRan {
 			o.reruns[key] = span
 		}
-		delete(o.unsettled, string(timeline.NameOf(string(span.GetName()))))
+		name := string(timeline.NameOf(string(span.GetName())))
+		o.unsettled[name] = slices.DeleteFunc(o.unsettled[name], func(other *wire.Span) bool { return other.GetState() != wire.SpanFailed })
 	}
 	return o, nil
 }
@@ -84,10 +86,18 @@ func (o *outcomes) rerun(line *query.Line) *wire.Span {
 	if line.Entry == nil {
 		return nil
 	}
-	if span := o.unsettled[string(timeline.NameOf(line.Name))]; span != nil && line.Entry.Observed.Size > 0 {
-		return span
+	for _, span := range slices.Backward(o.unsettled[string(timeline.NameOf(line.Name))]) {
+		if line.Entry.Observed.Size > 0 && o.isOf(span, line) {
+			return span
+		}
 	}
 	return o.reruns[timeline.KeyOf(line.ID[:])]
+}
+
+// isOf takes a span with the line's name. Release 0.9 gave spans no routes, so an empty one fits all unless the line's own run is known.
+func (o *outcomes) isOf(span *wire.Span, line *query.Line) bool {
+	route := string(span.GetRoute())
+	return slices.Contains(line.Routes, route) || route == "" && o.reruns[timeline.KeyOf(line.ID[:])] == nil
 }
 
 // runID returns the identity by which the build waits for the line's step.

@@ -81,7 +81,7 @@ func (t *term) resolveIn(ctx context.Context, build, asked string, s stepSearch)
 	var found []*query.Resolved
 	var others []query.Line
 	find := func(view query.Finder) (err error) {
-		if found, err = view.Find(ctx, asked); err != nil || len(found) > 0 {
+		if found, err = query.FindByFullName(ctx, view, asked); err != nil || len(found) > 0 {
 			return err
 		}
 		if s.waits && record.GetResult() == nil && !strings.HasPrefix(asked, "sha256:") {
@@ -139,12 +139,13 @@ func startsID(text string, id step.ID) bool {
 
 // choose takes, of the steps of one name, the one that a person is likely to mean.
 func choose(found []*query.Resolved) (*query.Resolved, error) {
-	var ids []string
+	var ids, choices []string
 	for _, how := range []string{query.Failed, query.Unfinished, query.Ran, query.Cached} {
 		var chosen *query.Resolved
 		for _, r := range found {
 			if r.How == how && !slices.Contains(ids, r.ID.String()) {
 				chosen, ids = r, append(ids, r.ID.String())
+				choices = append(choices, r.ID.String()+"  "+step.FullName(r.Route(), r.Name))
 			}
 		}
 		if len(ids) == 1 {
@@ -152,13 +153,13 @@ func choose(found []*query.Resolved) (*query.Resolved, error) {
 		}
 	}
 	const shown = 10
-	return nil, status.Errorf(codes.InvalidArgument, "%d steps of the build are called %q; give an id instead:\n%s",
-		len(ids), found[0].Name, strings.Join(ids[:min(len(ids), shown)], "\n"))
+	return nil, status.Errorf(codes.InvalidArgument, "%d steps of the build are called %q; give an id or a full name instead:\n%s",
+		len(ids), found[0].Name, strings.Join(choices[:min(len(ids), shown)], "\n"))
 }
 
 func toResolvedStep(record *wire.Build, r *query.Resolved) *wire.ResolvedStep {
 	return &wire.ResolvedStep{
-		Build: record.Summary(), Name: []byte(r.Name), Id: r.ID[:], How: r.How, Command: []byte(r.Command), Image: r.Image[:],
+		Build: record.Summary(), Name: []byte(r.Name), Route: []byte(r.Route()), Id: r.ID[:], How: r.How, Command: []byte(r.Command), Image: r.Image[:],
 		Inputs: wire.FromMounts(r.Inputs), Sources: wire.FromNames(r.Sources), Entry: wire.FromEntry(r.Entry),
 		Failure: wire.FromFailure(r.Failure), Checked: isChecked(record, &r.Line),
 	}

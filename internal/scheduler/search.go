@@ -66,7 +66,7 @@ func (t *term) searchIn(ctx context.Context, id string, request *wire.SearchRequ
 }
 
 func toFound(line query.Line) *wire.StepLine {
-	found := &wire.StepLine{Name: timeline.NameOf(line.Name), Id: line.ID[:], How: line.How}
+	found := &wire.StepLine{Name: timeline.NameOf(line.Name), Route: []byte(line.Route()), Id: line.ID[:], How: line.How}
 	if line.Entry != nil {
 		found.Entry = &wire.TraceEntry{Builder: line.Entry.Builder}
 	}

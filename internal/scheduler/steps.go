@@ -137,7 +137,7 @@ func toStepLines(lines []query.Line) iter.Seq[*wire.StepLine] {
 				entry.Log = wire.FromRef(line.Log)
 			}
 			if !yield(&wire.StepLine{
-				Name: []byte(line.Name), Id: line.ID[:], How: line.How, Entry: entry,
+				Name: []byte(line.Name), Route: []byte(line.Route()), Id: line.ID[:], How: line.How, Entry: entry,
 				Also: wire.FromNames(line.Also), Lost: wire.FromNames(line.Lost), Reports: wire.FromRef(line.Reports),
 				MaybeUnreached: line.MaybeUnreached && line.How == query.Cached, FailedRuns: uint32(line.FailedRuns()),
 				Unproved: line.Unproved,

@@ -188,14 +188,18 @@ func complete(timings *wire.StoredSpans, lines []query.Line, clock *timeline.Rec
 		key := timeline.KeyOf(line.ID[:])
 		switch span := byKey[key]; {
 		case span != nil && span.Name == nil:
-			span.Name, span.Id = timeline.NameOf(line.Name), slices.Clone(line.ID[:])
+			span.Name, span.Route, span.Id = timeline.NameOf(line.Name), []byte(line.Route()), slices.Clone(line.ID[:])
 		case span != nil, timings.GetWhole():
 		case line.Entry != nil && line.Entry.Index > record.GetAcceptedIndex():
 			byKey[key] = clock.FromEntry(line.Name, line.Entry)
+			byKey[key].Route = []byte(line.Route())
 			spans = append(spans, byKey[key])
 		case line.How == query.Failed:
 			end := clock.Offset(time.UnixMicro(record.GetFinished()))
-			byKey[key] = &wire.Span{Name: timeline.NameOf(line.Name), Id: slices.Clone(line.ID[:]), State: wire.SpanFailed, Wanted: end, Ended: end, Coarse: true}
+			byKey[key] = &wire.Span{
+				Name: timeline.NameOf(line.Name), Route: []byte(line.Route()), Id: slices.Clone(line.ID[:]),
+				State: wire.SpanFailed, Wanted: end, Ended: end, Coarse: true,
+			}
 			spans = append(spans, byKey[key])
 		}
 	}

@@ -64,6 +64,31 @@ func FullName(route, name string) string {
 	return route + "^" + name
 }
 
+// Namesakes knows which names occur with several routes in a list of steps.
+type Namesakes struct {
+	routes map[string]string
+	shared map[string]bool
+}
+
+// Add takes a step of the list.
+func (n *Namesakes) Add(route, name string) {
+	if n.routes == nil {
+		n.routes, n.shared = map[string]string{}, map[string]bool{}
+	}
+	if other, some := n.routes[name]; some && other != route {
+		n.shared[name] = true
+	}
+	n.routes[name] = route
+}
+
+// Shown returns a step's name, or its full name if another of the list has that name too.
+func (n *Namesakes) Shown(route, name string) string {
+	if n.shared[name] {
+		return FullName(route, name)
+	}
+	return name
+}
+
 // A Label is the little of a task that is worth keeping once it has run.
 type Label struct {
 	ID          ID

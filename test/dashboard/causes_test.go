@@ -54,5 +54,20 @@ func TestWhyComparesAStepWithItsOwnEarlierRun(t *testing.T) {
 	why(w.Build(file).ID, harness.Digest("b")[:15])
 	w.Write("a/main.c", "both")
 	w.Write("c/main.c", "at once")
+	both := w.Build(file).ID
+	for _, name := range []string{"a", "c"} {
+		b.open(root + "builds/" + both + "/step?step=" + name + "%5Eonly")
+		b.await("#why", harness.Digest(name)[:15])
+	}
+
+	// These two have one route, and steps of one name.
+	layered := harness.Step{Layers: []string{"./a/layer.json^out", "./c/layer.json^out"}}
+	for _, name := range []string{"a", "c"} {
+		w.WriteRecipe(name+"/layer.json", harness.Only(harness.Shell("mkdir out; touch out/$(cat c)", harness.Inputs{"c": "./main.c"})))
+	}
+	file = w.WriteRecipe("layered.json", harness.Recipe{Steps: harness.Steps{"all": layered}, Outputs: harness.Names{"out": "all^out"}})
+	w.Build(file)
+	w.Write("a/main.c", "again")
+	w.Write("c/main.c", "together")
 	why(w.Build(file).ID, "fit equally")
 }

@@ -6,8 +6,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
-
 	"github.com/quarrylabs/quarry/internal/recipe"
 )
 
@@ -29,13 +27,13 @@ const (
 // consumers holds, for the name of each step, that of the last to need it. Names are known only by their places in the table.
 type consumers []atomic.Uint32
 
-func (c consumers) place(name string) uint32 {
-	return uint32(xxhash.Sum64String(name) % uint64(len(c)))
+func (c consumers) place(in *instance, name string) uint32 {
+	return uint32(in.hashOf(name) % uint64(len(c)))
 }
 
 func (c consumers) record(n *node) {
 	if n.parent.isStep() {
-		c[c.place(n.name)].Store(1 + c.place(n.parent.name))
+		c[c.place(n.in, n.name)].Store(1 + c.place(n.in, n.parent.name))
 	}
 }
 
@@ -58,14 +56,14 @@ func (r *recipes) findLeads(in *instance) {
 	}
 	names, spreads := changedSteps(pages)
 	if spreads {
-		names = append(names, r.memo.durations.longest(pages)...)
+		names = append(names, r.memo.durations.longest(in, pages)...)
 	}
 	c, t := r.memo.consumers, &r.turn
 	if t.leads == nil {
 		t.leads = map[lead]bool{}
 	}
 	for _, name := range names {
-		for next, depth := 1+c.place(name), 0; next > 0 && depth < maxLeadDepth && !t.leads[lead{in, next - 1}]; depth++ {
+		for next, depth := 1+c.place(in, name), 0; next > 0 && depth < maxLeadDepth && !t.leads[lead{in, next - 1}]; depth++ {
 			t.leads[lead{in, next - 1}], next = true, c[next-1].Load()
 		}
 	}
@@ -95,7 +93,7 @@ func changedSteps(pages []*Page) (names []string, spreads bool) {
 }
 
 // longest returns the steps that took longest last time.
-func (d durations) longest(pages []*Page) (names []string) {
+func (d durations) longest(in *instance, pages []*Page) (names []string) {
 	type timed struct {
 		name string
 		took time.Duration
@@ -110,7 +108,7 @@ func (d durations) longest(pages []*Page) (names []string) {
 	}
 	for _, p := range pages {
 		for i := range p.Len() {
-			if took := d.last(p.Name(i)); took > least {
+			if took := d.last(in, p.Name(i)); took > least {
 				steps = append(steps, timed{p.Name(i), took})
 			}
 		}
@@ -126,7 +124,7 @@ func (d durations) longest(pages []*Page) (names []string) {
 }
 
 func (k *walker) isLead(in *instance, name string) bool {
-	return len(k.turn.leads) > 0 && k.turn.leads[lead{in, k.memo.consumers.place(name)}]
+	return len(k.turn.leads) > 0 && k.turn.leads[lead{in, k.memo.consumers.place(in, name)}]
 }
 
 // lookAhead begins the most urgent of a step's dependencies, and says whether the others should wait.

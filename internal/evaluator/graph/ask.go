@@ -18,6 +18,7 @@ type Ask struct {
 
 	node       *node         // nil if it was given up at once
 	remaining  time.Duration // in that case
+	route      string
 	page       *Page
 	index      int
 	inputs     []*content.Node
@@ -125,7 +126,7 @@ func (ws *waits) Want(ask *Ask) step.Want {
 	return want
 }
 
-// sharedTask gives all builds that wait for the same first run, under the same name, one Task.
+// sharedTask gives all builds that wait for the same first run, under the same full name, one Task.
 func (a *Ask) sharedTask() *step.Task {
 	if a.Entry != nil {
 		return a.task()
@@ -134,7 +135,7 @@ func (a *Ask) sharedTask() *step.Task {
 	if shared.Load() == nil {
 		shared.CompareAndSwap(nil, a.task())
 	}
-	if task := shared.Load(); task != nil && task.Name == a.page.Name(a.index) {
+	if task := shared.Load(); task != nil && task.Name == a.page.Name(a.index) && task.Route == a.route {
 		return task
 	}
 	return a.task()
@@ -142,7 +143,7 @@ func (a *Ask) sharedTask() *step.Task {
 
 func (a *Ask) task() *step.Task {
 	r := a.resolution
-	task := &step.Task{ID: r.id, Generation: r.generation, Image: r.image, Rerun: a.Entry != nil}
+	task := &step.Task{ID: r.id, Route: a.route, Generation: r.generation, Image: r.image, Rerun: a.Entry != nil}
 	var few [8]content.Mount
 	task.Name, task.Command, task.Inputs = detach(a.page.Name(a.index), a.Command(), a.page.AppendMounts(few[:0], a.index, a.inputs))
 	if r.workspace != nil {

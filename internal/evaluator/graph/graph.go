@@ -34,6 +34,8 @@ type Config struct {
 	Outlines Outlines
 	// WasCarried, if set, tells a query whether its build did that for the step of a key.
 	WasCarried func(key step.ID) bool
+	// OutputRoutes, if set, gives the route to the recipe that each output opens, since Recipe only stands in for another.
+	OutputRoutes map[string]string
 	// RunsSteps is false for a query, which goes on beside a failure.
 	RunsSteps bool
 }

@@ -79,7 +79,7 @@ type identification struct {
 // identify returns nil if n is put off or the build has failed.
 func (d *identifier) identify(n *node, page *Page, inputs []*content.Node) *resolution {
 	index, light := int(n.at.index), d.identifyWork(n, page) < heavyWork
-	if n.large || light && d.memo.durations.last(n.name) == 0 {
+	if n.large || light && d.memo.durations.last(n.in, n.name) == 0 {
 		job := identification{node: n, page: page, inputs: inputs, image: d.turn.image}
 		job.run(d.mount(page, index, inputs), d.merger.mergeLimit(), d.working)
 		if job.isNew {

@@ -12,9 +12,10 @@ import (
 
 // A Step has a command, and inputs that are all known.
 type Step struct {
-	Name  string
-	ID    step.ID     // of its entry, or the identity that it waits for; zero if its inputs conflict
-	Entry *step.Entry // nil unless it is done
+	Name   string
+	Routes []string    // to its recipe: see Inspector.Routes
+	ID     step.ID     // of its entry, or the identity that it waits for; zero if its inputs conflict
+	Entry  *step.Entry // nil unless it is done
 
 	Command step.EncodedCommand
 }
@@ -76,6 +77,7 @@ func (x Inspector) stepAt(in *instance, at position) Step {
 	c := in.cellAt(at)
 	p := &in.pages[at.page]
 	s := Step{Name: p.Name(int(at.index)), ID: x.identity(c), Command: p.Command(int(at.index))}
+	s.Routes = x.Routes()[in.blob.Digest]
 	if result := c.done(); result != nil {
 		s.Entry = &result.Entry
 	}

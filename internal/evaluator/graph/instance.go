@@ -21,6 +21,7 @@ type recipes struct {
 	mostPending int
 	held        []*pageState
 	targets     int // in all pageStates
+	routeFinder routeFinder
 }
 
 // An instance is a recipe as opened by one build.
@@ -33,6 +34,8 @@ type instance struct {
 	last           position // of the step that was last searched for
 	depth          int      // by the first route to it
 	leadsTo        []*instance
+	route          string // see route.go
+	routeHash      uint64
 	requested      []recipe.Reference // only in that of the build's own node, which has nothing else
 }
 
@@ -73,9 +76,9 @@ func (in *instance) findOutput(name string) (index int, found bool) {
 
 // open returns the build's one instance of a recipe that another leads to.
 // If it returns nil, w is stalled or the build has failed.
-func (r *recipes) open(w waiter, value content.Node, from *instance) *instance {
+func (r *recipes) open(w waiter, value content.Node, by hop) *instance {
 	if in := r.instances[value.Digest]; in != nil {
-		r.limits.noteRoute(from, in)
+		r.noteHop(by, in)
 		return in
 	}
 	first := r.working.Page(value)
@@ -84,23 +87,24 @@ func (r *recipes) open(w waiter, value content.Node, from *instance) *instance {
 		return nil
 	}
 	root := first.Root
-	if !r.limits.admit(w.node, value.Ref, root, from.depth, len(r.opened)) {
+	if !r.limits.admit(w.node, value.Ref, root, by.from.depth, len(r.opened)) {
 		return nil
 	}
 	in := &instance{
-		blob: value, root: root, first: first, depth: from.depth + 1,
+		blob: value, root: root, first: first, depth: by.from.depth + 1,
 		steps: make([]cell, root.Steps), outputs: make([]cell, len(root.Outputs)), pages: make([]pageState, 1+len(root.Pages)),
 	}
 	for i, start := 1, first.Len(); i < len(in.pages); i++ {
 		in.pages[i].start = int32(start)
 		start += root.Pages[i-1].Steps
 	}
+	r.name(in, by)
 	if r.charged += int64(instanceBytes + len(in.pages)*pageStateBytes); !first.charged.Swap(true) {
 		r.charged += first.weigh()
 		r.findLeads(in)
 	}
 	r.instances[value.Digest], r.opened = in, append(r.opened, in)
-	r.limits.noteRoute(from, in)
+	r.noteHop(by, in)
 	return in
 }
 

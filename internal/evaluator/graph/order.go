@@ -15,20 +15,22 @@ import (
 // assumedDuration stands for a step whose name is new.
 const assumedDuration = time.Second
 
-// durations holds how long the last step of each name took. A name outlasts the edits that change a step's identity
+// durations holds how long the last step of each full name took. A name outlasts the edits that change a step's identity
 // and its page. Of names that share a place the slower keeps it: to start a short step early costs little.
 // A place has the milliseconds, and below them a few more bits of the name's hash.
 type durations []atomic.Uint32
 
 const tagBits = 8
 
-func (d durations) of(name string) (place *atomic.Uint32, tag uint8) {
-	hash := xxhash.Sum64String(name)
+// hashOf stands for the step.FullName of one of the recipe's steps.
+func (in *instance) hashOf(name string) uint64 { return in.routeHash ^ xxhash.Sum64String(name) }
+
+func (d durations) of(hash uint64) (place *atomic.Uint32, tag uint8) {
 	return &d[hash>>tagBits%uint64(len(d))], uint8(hash)
 }
 
-func (d durations) record(name string, entry *step.Entry) {
-	place, tag := d.of(name)
+func (d durations) record(n *node, entry *step.Entry) {
+	place, tag := d.of(n.in.hashOf(n.name))
 	took := uint32(min(max(entry.Recorded.Sub(entry.Started).Milliseconds(), 1), math.MaxUint32>>tagBits))
 	if last := place.Load(); uint8(last) == tag || took > last>>tagBits {
 		place.Store(took<<tagBits | uint32(tag))
@@ -36,8 +38,8 @@ func (d durations) record(name string, entry *step.Entry) {
 }
 
 // last returns 0 for a name that is new.
-func (d durations) last(name string) time.Duration {
-	place, _ := d.of(name)
+func (d durations) last(in *instance, name string) time.Duration {
+	place, _ := d.of(in.hashOf(name))
 	return time.Duration(place.Load()>>tagBits) * time.Millisecond
 }
 
@@ -69,7 +71,7 @@ func (ns *nodes) pathToEnd(n *node) time.Duration {
 	}
 	for _, n := range slices.Backward(path) {
 		if n.kind == commandNode {
-			remaining += cmp.Or(ns.memo.durations.last(n.name), assumedDuration)
+			remaining += cmp.Or(ns.memo.durations.last(n.in, n.name), assumedDuration)
 		}
 		if n.generator {
 			remaining += ns.generatedPath(n)

@@ -24,6 +24,7 @@ type Page struct {
 	positions    []atomic.Uint64                // by dependency: where the step that it names was
 	selected     []atomic.Pointer[content.Node] // by dependency: what it selected; nil if none selects
 	inherited    []bool                         // by step: its sibling has the same; nil without a sibling
+	referrers    atomic.Pointer[[]string]       // by dependency: see referrer
 	ref          content.Ref
 	opensSeveral bool        // generators
 	offered      atomic.Bool // to later pages, as their sibling

@@ -59,7 +59,8 @@ func (k *walker) walk(w waiter, reference *recipe.Reference, p *pageState) *cont
 		if selection := &reference.Selections[i]; len(selection.Path) > 0 {
 			value = k.selectPath(w, value, selection.Path)
 		} else {
-			value, in = k.selectOutput(w, value, selection.Output, in, opensRecipe(reference.Selections[i+1:]))
+			by := k.recipes.hopOf(w, p, reference, i, in)
+			value, in = k.selectOutput(w, value, selection.Output, by, opensRecipe(reference.Selections[i+1:]))
 		}
 	}
 	return value
@@ -138,15 +139,15 @@ func (k *walker) newStep(parent *node, at position, selections []recipe.Selectio
 	return n
 }
 
-// selectOutput takes the recipe through which w has come, and also returns the one that it opens.
+// selectOutput takes the hop by which w comes to a recipe, and also returns that.
 // generator says that w will open the output in turn.
 func (k *walker) selectOutput(
-	w waiter, from *content.Node, name string, through *instance, generator bool,
+	w waiter, from *content.Node, name string, by hop, generator bool,
 ) (*content.Node, *instance) {
 	if from.Kind != content.KindRecipe {
 		return k.failures.failReference(w, step.NotARecipe, "^%s is applied to a %s, not a recipe", name, from.Kind), nil
 	}
-	in := k.recipes.open(w, *from, through)
+	in := k.recipes.open(w, *from, by)
 	if in == nil {
 		return nil, nil
 	}

@@ -52,7 +52,7 @@ func (rs *resolver) resolveAs(n *node, page *Page, visit *lastVisit, tree *Merge
 	switch {
 	case result != nil && rs.config.Policy.Accepts(r.id, &result.Entry):
 		if rs.sample.draws(&result.Entry, &rs.config) {
-			rs.audit(&Ask{ID: r.id, Entry: &result.Entry, page: page, index: index, inputs: visit.inputs, resolution: r})
+			rs.audit(&Ask{ID: r.id, Entry: &result.Entry, route: n.in.route, page: page, index: index, inputs: visit.inputs, resolution: r})
 		}
 		rs.completeCommand(n, r, result)
 	case rs.failures.answered[r.id] != nil:
@@ -118,7 +118,7 @@ func (rs *resolver) remember(n *node, r *resolution, entry *step.Entry) *Result 
 	result, isNew := rs.memo.settle(r, entry, rs.epoch)
 	if isNew {
 		rs.charged += result.bulk
-		rs.memo.durations.record(n.name, entry)
+		rs.memo.durations.record(n, entry)
 		rs.memo.consumers.record(n)
 	}
 	return result

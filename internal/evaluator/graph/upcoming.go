@@ -156,7 +156,7 @@ func (h *hints) examine(n *node) (upcoming step.Upcoming, worth bool) {
 	h.steps, n.hint.weight = h.steps+1, weight
 	command := n.in.pages[n.at.page].Command(int(n.at.index))
 	upcoming.Name, upcoming.Command, upcoming.Inputs = detach(n.name, command, known)
-	upcoming.Image = *h.imageFor(command)
+	upcoming.Route, upcoming.Image = n.in.route, *h.imageFor(command)
 	return upcoming, true
 }
 

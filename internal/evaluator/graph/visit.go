@@ -146,7 +146,7 @@ func (k *walker) unpause() {
 
 func (k *walker) visitBuild(n *node) {
 	root := content.Node{Ref: k.config.Recipe, Kind: content.KindRecipe}
-	in := k.recipes.open(waiter{node: n, reference: wholeNode}, root, n.in)
+	in := k.recipes.open(waiter{node: n, reference: wholeNode}, root, hop{from: n.in})
 	if in == nil {
 		return
 	}

@@ -41,7 +41,7 @@ func (ws *waits) awaitIdentity(n *node, r *resolution, ask *Ask) {
 	n.twin, n.awaited, ws.working.used = ws.twins(w), r, true
 	ws.turn.budget -= WorkPerTurn / asksPerBatch
 	if w.node, w.cell = n, nil; !asked {
-		if ask.ID, ask.node, ask.resolution = r.id, n, r; r.workspace != nil {
+		if ask.ID, ask.node, ask.resolution, ask.route = r.id, n, r, n.in.route; r.workspace != nil {
 			ws.Searches = append(ws.Searches, ask)
 		} else {
 			ws.Asks = append(ws.Asks, ask)
@@ -49,7 +49,7 @@ func (ws *waits) awaitIdentity(n *node, r *resolution, ask *Ask) {
 	}
 	// A step that another build wants most likely has no entry, so it need not keep its node even until that is known.
 	task := r.task.Load()
-	if task != nil && !asked && n.isBrief() && ws.runsSteps() && task.Name == n.name {
+	if task != nil && !asked && n.isBrief() && ws.runsSteps() && task.Name == n.name && task.Route == n.in.route {
 		ask.node, ask.remaining = nil, ws.nodes.pathToEnd(n)
 		ws.table.Put(wait{r, task, n.parent, n.cell})
 		ws.nodes.retire(n, cellWanted)

@@ -26,7 +26,8 @@ const (
 // A Line is one step of a build. Its names keep their page of the recipe alive.
 type Line struct {
 	Name    string
-	ID      step.ID // of its entry, if it has one
+	Routes  []string // to its recipe, the best first: see step.FullName
+	ID      step.ID  // of its entry, if it has one
 	How     string
 	Entry   *step.Entry   // nil for a step that has only failed, or is unfinished
 	Failure *step.Failure // if it failed
@@ -38,6 +39,14 @@ type Line struct {
 	Lost           []string // the names of the outputs that are proved not to be whole
 	Unproved       bool     // a cache node was silent, so more may be lost
 	MaybeUnreached bool     // it has an entry, and the build may have ended before it came to that
+}
+
+// Route returns the best route to the step's recipe.
+func (l *Line) Route() string {
+	if len(l.Routes) == 0 {
+		return ""
+	}
+	return l.Routes[0]
 }
 
 // FailedRuns returns how many runs had failed before the one that the line tells of.
@@ -60,7 +69,7 @@ type Resolved struct {
 }
 
 func (v *View) line(s graph.Step) Line {
-	line := Line{Name: s.Name, ID: s.ID, How: Unfinished, Entry: s.Entry}
+	line := Line{Name: s.Name, Routes: s.Routes, ID: s.ID, How: Unfinished, Entry: s.Entry}
 	switch {
 	case s.Entry != nil && (s.Entry.Index > v.request.AcceptedIndex ||
 		v.request.Check && v.succeeded() && !s.Entry.Unreproducible):
@@ -115,6 +124,9 @@ func (v *View) Steps(ctx context.Context) ([]Line, error) {
 	}
 	return lines, nil
 }
+
+// Routes returns those of each recipe that the build has opened, or that an output of one refers to. It follows Find or Steps.
+func (v *View) Routes() map[content.Digest][]string { return v.graph.Inspect().Routes() }
 
 // PathTo returns the chain of steps that held up the step last: see graph.Graph.PathTo.
 func (v *View) PathTo(ctx context.Context, last step.ID, ended map[step.ID]int64) ([]step.ID, error) {
@@ -225,16 +237,15 @@ func (v *View) retain(ctx context.Context, lines []Line) ([]Line, error) {
 	return lines, nil
 }
 
-// join adds another step with the same ID. One that failed names the line.
+// join adds another step with the same ID. One that failed names the line, and otherwise the first by name.
 func (l *Line) join(other Line) {
-	if other.How == Failed {
+	first := cmp.Or(cmp.Compare(other.Name, l.Name), cmp.Compare(other.Route(), l.Route())) < 0
+	if other.How == Failed && l.How != Failed || first && (other.How == Failed) == (l.How == Failed) {
 		other.Also = l.Also
 		*l, other = other, *l
 	}
 	if l.Entry != nil && l.Entry.Observed != (content.Ref{}) {
 		l.Also = append(l.Also, other.Name)
-	} else if l.How != Failed {
-		l.Name = min(l.Name, other.Name)
 	}
 }
 
@@ -243,8 +254,5 @@ func (l *Line) sortNames() {
 		return
 	}
 	names := slices.Compact(slices.Sorted(slices.Values(append(l.Also, l.Name))))
-	if l.How != Failed {
-		l.Name = names[0]
-	}
 	l.Also = slices.DeleteFunc(names, func(name string) bool { return name == l.Name })
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/step"
@@ -15,6 +16,16 @@ import (
 type Finder interface {
 	Find(ctx context.Context, name string) ([]*Resolved, error)
 	Steps(ctx context.Context) ([]Line, error)
+}
+
+// FindByFullName is Find for a name that may have a route before it.
+func FindByFullName(ctx context.Context, finder Finder, asked string) ([]*Resolved, error) {
+	caret := strings.LastIndexByte(step.ShownName(asked), '^')
+	found, err := finder.Find(ctx, asked[caret+1:])
+	if caret >= 0 {
+		found = slices.DeleteFunc(found, func(r *Resolved) bool { return !slices.Contains(r.Routes, asked[:caret]) })
+	}
+	return found, err
 }
 
 // Named returns what a Stored needs in order to take the view's place.
@@ -65,7 +76,7 @@ func (v *View) noteImages(ctx context.Context, named []*wire.NamedStep) {
 
 func (v *View) name(line Line, command step.EncodedCommand) *wire.NamedStep {
 	named := &wire.NamedStep{
-		Name: []byte(line.Name), Id: line.ID[:], How: line.How, Recorded: line.Entry != nil,
+		Name: []byte(line.Name), Route: []byte(line.Route()), Id: line.ID[:], How: line.How, Recorded: line.Entry != nil,
 		Failure: uint32(slices.Index(v.ending.Failures, line.Failure) + 1),
 	}
 	if line.Entry == nil || line.Entry.Log.Size == 0 || !command.HasWorkspace() {
@@ -113,7 +124,7 @@ func (s Stored) resolve(named []*wire.NamedStep) ([]*Resolved, error) {
 	}
 	found := make([]*Resolved, len(named))
 	for i, one := range named {
-		line := Line{Name: string(one.GetName()), ID: ids[i], How: one.GetHow()}
+		line := Line{Name: string(one.GetName()), Routes: []string{string(one.GetRoute())}, ID: ids[i], How: one.GetHow()}
 		if one.GetRecorded() {
 			line.Entry = entries[i]
 		}

@@ -44,10 +44,10 @@ func NewHistory(limit int64) *History {
 }
 
 func keyOf(generator *step.Task) content.Digest {
-	return content.Sum([]byte(generator.Name + "^" + string(generator.Command)))
+	return content.Sum([]byte(step.FullName(generator.Route, generator.Name) + "^" + string(generator.Command)))
 }
 
-// Before returns the runs with a generator's name and command, the latest first.
+// Before returns the runs with a generator's full name and command, the latest first.
 func (h *History) Before(generator *step.Task) []Run {
 	runs, _ := h.runs.Get(keyOf(generator))
 	return runs
@@ -66,6 +66,17 @@ type Occasion struct {
 	Generator *step.Task
 	Asked     []recipe.Reference // what the build takes of its outputs
 	Earlier   []Run
+}
+
+func outputName(asked int) string { return fmt.Sprintf("%08d", asked) }
+
+// Routes returns, for each output of a guess, the route to the recipe that it stands for.
+func (o *Occasion) Routes() map[string]string {
+	routes := map[string]string{}
+	for i, asked := range o.Asked {
+		routes[outputName(i)] = step.FullName(step.FullName(o.Generator.Route, o.Generator.Name), asked.Output)
+	}
+	return routes
 }
 
 // ErrNoGuess says that no earlier run was near enough, or wrote what is asked for.
@@ -100,7 +111,7 @@ func Guess(ctx context.Context, o *Occasion, shared *evaluator.Memo, world evalu
 		default:
 			continue
 		}
-		root.Outputs = append(root.Outputs, recipe.Output{Name: fmt.Sprintf("%08d", i), Reference: reference})
+		root.Outputs = append(root.Outputs, recipe.Output{Name: outputName(i), Reference: reference})
 	}
 	if len(root.Outputs) == 0 {
 		return content.Ref{}, ErrNoGuess

@@ -40,6 +40,9 @@ func rerunReason(comparison *wire.Comparison, differs bool) (reason, message str
 	if comparison.GetOtherFile() {
 		other += ", which was of another recipe file (no run from this one was found)"
 	}
+	if comparison.GetOtherRoute() {
+		other += ", which came to its recipe by another route (so it may be another step of that name)"
+	}
 	switch {
 	case differs:
 		return "differs", "differs from its run in " + other

@@ -35,6 +35,7 @@ type arguments struct {
 }
 
 type tracer struct {
+	names  *Names
 	events []event
 	ids    int // processes and threads share one range of numbers, as on Linux
 }
@@ -48,7 +49,7 @@ type lane struct {
 // WritePerfetto writes a build as a JSON trace, with a track for its critical path,
 // and for each builder as many as it had steps at once.
 func WritePerfetto(w io.Writer, build *wire.BuildTimeline) error {
-	var t tracer
+	t := tracer{names: NamesOf(build)}
 	path := t.newLane(t.newProcess("build "+build.GetBuild().GetId()), "critical path")
 	legs, _ := CriticalPath(build)
 	for _, leg := range legs {
@@ -111,7 +112,7 @@ func (t *tracer) addStep(l *lane, leg Leg, category string) {
 			t.events = append(t.events, event{name, "X", category, l.process, l.thread, at, duration, args})
 		}
 	}
-	add(string(leg.GetName()), category, leg.Phases.Total(), arguments{
+	add(t.names.Of(leg.Span), category, leg.Phases.Total(), arguments{
 		ID: wire.ToDigest(leg.GetId()).String(), State: leg.GetState(), Builder: leg.GetBuilder(),
 		Queued: max(leg.GetLeased()-leg.GetEarlier()-leg.GetWanted(), 0), Attempts: leg.GetAttempts(), Coarse: leg.GetCoarse(),
 	})

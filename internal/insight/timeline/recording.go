@@ -123,7 +123,7 @@ func (r *Recording) spans(running map[step.ID]*step.Run, kept map[Key]bool) (spa
 	for _, batch := range wants {
 		for _, w := range batch.steps {
 			if (kept == nil || kept[Key(w.ID[:])]) && byID[w.ID] == nil {
-				span := &wire.Span{Name: NameOf(w.Name), Id: w.ID[:], State: wire.SpanQueued, Wanted: batch.at}
+				span := &wire.Span{Name: NameOf(w.Name), Route: []byte(w.Route), Id: w.ID[:], State: wire.SpanQueued, Wanted: batch.at}
 				if run := running[w.ID]; run != nil {
 					span.State = wire.SpanRunning
 					r.place(span, run)
@@ -199,7 +199,7 @@ func KeyOf(id []byte) (key Key) {
 func Encode(timings *wire.StoredSpans) ([]byte, error) {
 	for _, span := range timings.GetSpans() {
 		if span.GetState() == wire.SpanRan {
-			span.Name, span.Id = nil, span.GetId()[:min(len(span.GetId()), len(Key{}))]
+			span.Name, span.Route, span.Id = nil, nil, span.GetId()[:min(len(span.GetId()), len(Key{}))]
 		}
 	}
 	return proto.MarshalOptions{}.MarshalAppend([]byte(header), timings)

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/quarrylabs/quarry/internal/step"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
@@ -18,9 +19,26 @@ func Lost(build *wire.BuildTimeline) bool {
 	return slices.ContainsFunc(build.GetSpans(), (*wire.Span).GetCoarse)
 }
 
-// Label is a step's name, marked if its timings were lost or it did not succeed.
-func Label(span *wire.Span) string {
-	label := string(span.GetName())
+// Names tells the steps of a timeline apart.
+type Names struct{ step.Namesakes }
+
+// NamesOf returns those of a build.
+func NamesOf(build *wire.BuildTimeline) *Names {
+	names := new(Names)
+	for _, span := range build.GetSpans() {
+		names.Add(string(span.GetRoute()), string(span.GetName()))
+	}
+	return names
+}
+
+// Of returns a step's name, with its route if it has a namesake.
+func (n *Names) Of(span *wire.Span) string {
+	return n.Shown(string(span.GetRoute()), string(span.GetName()))
+}
+
+// Label is Of, marked if the step's timings were lost or it did not succeed.
+func (n *Names) Label(span *wire.Span) string {
+	label := n.Of(span)
 	if span.GetCoarse() {
 		label = "~ " + label
 	}

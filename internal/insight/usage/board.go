@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/quarrylabs/quarry/internal/insight/timeline"
+	"github.com/quarrylabs/quarry/internal/step"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
@@ -18,10 +19,14 @@ const (
 	maxCounted = 100_000
 )
 
-// A board keeps the names of steps with the highest figures. Its rows are never changed.
+// A board keeps the full names of steps with the highest figures. Its rows are never changed.
 type board struct {
 	rows  map[string]*wire.StepUsage
 	floor int64 // the lowest figure that outlasted the last cut
+}
+
+func fullName(row *wire.StepUsage) string {
+	return step.FullName(string(row.GetRoute()), string(row.GetName()))
 }
 
 // A rule makes one row of two for the same name, of which the first may be nil.
@@ -36,18 +41,18 @@ func longest(earlier, later *wire.StepUsage) *wire.StepUsage {
 
 func total(earlier, later *wire.StepUsage) *wire.StepUsage {
 	figure := earlier.GetFigure() + later.GetFigure()
-	return &wire.StepUsage{Name: later.GetName(), Figure: figure, Build: later.GetBuild(), Id: later.GetId()}
+	return &wire.StepUsage{Name: later.GetName(), Route: later.GetRoute(), Figure: figure, Build: later.GetBuild(), Id: later.GetId()}
 }
 
 func example(build *wire.Build, span *wire.Span, figure int64) *wire.StepUsage {
-	return &wire.StepUsage{Name: span.GetName(), Figure: figure, Build: build.GetId(), Id: slices.Clone(span.GetId())}
+	return &wire.StepUsage{Name: span.GetName(), Route: span.GetRoute(), Figure: figure, Build: build.GetId(), Id: slices.Clone(span.GetId())}
 }
 
 func (b *board) add(row *wire.StepUsage, combine rule, boardNames int) {
 	if b.put(row, combine); len(b.rows) > 2*boardNames {
 		ranked := b.top(len(b.rows))
 		for _, cut := range ranked[boardNames:] {
-			delete(b.rows, string(cut.GetName()))
+			delete(b.rows, fullName(cut))
 		}
 		b.floor = ranked[boardNames-1].GetFigure()
 	}
@@ -57,7 +62,7 @@ func (b *board) put(row *wire.StepUsage, combine rule) {
 	if b.rows == nil {
 		b.rows = map[string]*wire.StepUsage{}
 	}
-	b.rows[string(row.GetName())] = combine(b.rows[string(row.GetName())], row)
+	b.rows[fullName(row)] = combine(b.rows[fullName(row)], row)
 }
 
 func (b *board) merge(later *board, combine rule) {
@@ -68,7 +73,7 @@ func (b *board) merge(later *board, combine rule) {
 
 func (b *board) top(count int) []*wire.StepUsage {
 	ranked := slices.SortedFunc(maps.Values(b.rows), func(a, b *wire.StepUsage) int {
-		return cmp.Or(cmp.Compare(b.GetFigure(), a.GetFigure()), bytes.Compare(a.GetName(), b.GetName()))
+		return cmp.Or(cmp.Compare(b.GetFigure(), a.GetFigure()), bytes.Compare(a.GetName(), b.GetName()), bytes.Compare(a.GetRoute(), b.GetRoute()))
 	})
 	return ranked[:min(len(ranked), count)]
 }

@@ -59,3 +59,19 @@ func TestTheWorstStepsOutlastACrowdAndASharedRunCountsOnce(t *testing.T) {
 		t.Errorf("the most failing is %v", row)
 	}
 }
+
+func TestNamesakesInOtherRecipesAreCountedApart(t *testing.T) {
+	var log Log
+	var spans []*wire.Span
+	for i, route := range []string{"a", "b", "a"} {
+		spans = append(spans, &wire.Span{Name: []byte("test"), Route: []byte(route), State: wire.SpanFailed, Timing: &wire.Timing{Run: int64(i + 1)}})
+	}
+	log.Ended(time.Now(), &wire.Build{}, spans)
+	got := ""
+	for _, row := range log.Since(time.Now(), time.Hour).GetFailing() {
+		got += fmt.Sprintf("%s %d, ", fullName(row), row.GetFigure())
+	}
+	if got != "a^test 2, b^test 1, " {
+		t.Errorf("the failures are %s", got)
+	}
+}

@@ -41,7 +41,7 @@ func (e *Evaluation) evaluate(ctx context.Context, w *world) (result evaluator.R
 		build.Speculate = e.speculate
 		return build.Run(ctx)
 	}
-	request.Target, request.KeepGoing, request.AuditShare = nil, true, 0
+	request.Target, request.KeepGoing, request.AuditShare, request.OutputRoutes = nil, true, 0, g.Routes()
 	if request.Recipe, err = speculate.Guess(ctx, &g.Occasion, e.memo, w); err != nil {
 		return result, err
 	}
