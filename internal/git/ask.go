@@ -86,6 +86,12 @@ func (q *inquiry) fail(err error) {
 	}
 }
 
+func (q *inquiry) failure() error {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return q.err
+}
+
 // git returns what a command prints, without the end of its last line.
 func (q *inquiry) git(input string, arguments ...string) string {
 	output, err := q.checkout.run(q.ctx, input, arguments...)

@@ -3,17 +3,13 @@ package git
 // This file asks for the commits and the tags that the steps of a project get.
 
 import (
-	"crypto/sha256"
-	"encoding/json"
 	"errors"
-	"fmt"
 	"io/fs"
 	"os"
 	"path"
 	"slices"
 	"strconv"
 	"strings"
-	"sync"
 
 	"github.com/quarrylabs/quarry/internal/git/answers"
 )
@@ -34,14 +30,13 @@ func (q *inquiry) askHistory(cache string) {
 	q.setIf(answers.IsCut, isCut)
 	q.set(answers.Shallow, shallow)
 	allTags := q.git("", "show-ref", "--tags", "--dereference")
-	q.askTags(allTags, commits)
-	var walked walk
+	tags := parseTags(allTags)
+	q.askTags(tags, commits)
+	outline := ""
 	if isCut {
-		walked = q.recallWalk(cache, q.commit+allTags+shallow+replaced, allTags != "")
+		outline = q.recallOutline(cache, tags, q.commit+allTags+shallow+replaced)
 	}
-	q.set(answers.Count, walked.Count)
-	q.set(answers.Description, walked.Description)
-	q.set(answers.DescriptionByTags, walked.DescriptionByTags)
+	q.set(answers.Outline, outline)
 }
 
 // askCommits takes a line for each replaced object: its name, and its replacement's.
@@ -75,10 +70,11 @@ func (q *inquiry) readShallow() string {
 	return strings.TrimSpace(string(text))
 }
 
-// askTags takes what git show-ref prints: a line for each tag, and for an annotated one another with what it leads to.
-func (q *inquiry) askTags(listing string, commits []string) {
-	type tag struct{ name, object, target string }
-	var tags []tag
+// A tag's object is its target, unless it is annotated.
+type tag struct{ name, object, target string }
+
+// parseTags takes what git show-ref prints: a line for each tag, and for an annotated one another with its target.
+func parseTags(listing string) (tags []tag) {
 	for line := range strings.Lines(listing) {
 		object, name, _ := strings.Cut(strings.TrimSpace(line), " ")
 		if strings.HasSuffix(name, "^{}") {
@@ -87,6 +83,10 @@ func (q *inquiry) askTags(listing string, commits []string) {
 			tags = append(tags, tag{name, object, object})
 		}
 	}
+	return tags
+}
+
+func (q *inquiry) askTags(tags []tag, commits []string) {
 	isGiven := map[string]bool{}
 	for _, commit := range commits {
 		isGiven[commit] = true
@@ -103,45 +103,4 @@ func (q *inquiry) askTags(listing string, commits []string) {
 	q.set(answers.Tags, strings.Join(lines, "\n"))
 	q.set(answers.TagObjects, q.objects(annotated))
 	q.setIf(answers.HasAllTags, hasAll)
-}
-
-// A walk is what git finds by going through a whole history, which takes seconds for a million commits.
-type walk struct {
-	Key                                   string
-	Count, Description, DescriptionByTags string
-}
-
-// recallWalk keeps each checkout's last one in a directory. facts are all that it depends on.
-func (q *inquiry) recallWalk(cache, facts string, hasTags bool) (w walk) {
-	key := fmt.Sprintf("%x", sha256.Sum256([]byte(facts)))
-	file := fmt.Sprintf("%s/%x", cache, sha256.Sum256([]byte(q.checkout.Top)))
-	if cache != "" {
-		if text, err := os.ReadFile(file); err == nil && json.Unmarshal(text, &w) == nil && w.Key == key {
-			return w
-		}
-	}
-	w = walk{Key: key}
-	var all sync.WaitGroup
-	all.Go(func() { w.Count = q.git("", "rev-list", "--count", q.commit, "--") })
-	if hasTags {
-		all.Go(func() { w.Description = q.describe() })
-		all.Go(func() { w.DescriptionByTags = q.describe("--tags") })
-	}
-	all.Wait()
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	if text, err := json.Marshal(w); cache != "" && q.err == nil && err == nil && os.MkdirAll(cache, 0o700) == nil {
-		_ = os.WriteFile(file, text, 0o600) // a file that is missing or torn only costs another walk
-	}
-	return w
-}
-
-// describe returns "" if no tag describes the commit.
-func (q *inquiry) describe(options ...string) string {
-	all := "--abbrev=" + strconv.Itoa(len(q.commit))
-	text := q.git("", append(append([]string{"describe", "--long", "--always", all}, options...), q.commit)...)
-	if text == q.commit {
-		return ""
-	}
-	return text
 }

@@ -62,10 +62,10 @@ const (
 	TagObjects File = "tag-objects"  // of those, like Commits
 	HasAllTags File = "has-all-tags" // whether the checkout has no other tag
 
-	// These three have what git would find by a walk through a history that IsCut.
-	Count             File = "count"
-	Description       File = "description"         // from git describe --long
-	DescriptionByTags File = "description-by-tags" // with --tags as well
+	// Outline is the shape of a history that IsCut, which is all that git needs to describe and count. It has a line
+	// for each commit, parents first: its time, and for each parent how many lines before it that is. Each tag on a
+	// commit follows it as "tag NAME", with the time after that if it is annotated.
+	Outline File = "outline"
 
 	Status          File = "status"           // from git status --porcelain
 	ShortStatus     File = "short-status"     // from git status --short at the top, which says more of a submodule

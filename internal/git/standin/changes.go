@@ -163,7 +163,7 @@ func (q *question) diff() (Reply, error) {
 // comparison returns what a diff compares, and for which paths.
 func (q *question) comparison(a arguments) (which answers.Diff, paths []string, _ error) {
 	which, paths = answers.Unstaged, a.operands
-	if len(paths) > 0 && q.command != "diff-files" && (paths[0] == "HEAD" || paths[0] == "@") {
+	if len(paths) > 0 && q.command != "diff-files" && q.isHead(paths[0]) {
 		which, paths = answers.SinceHead, paths[1:]
 	}
 	for _, name := range paths {

@@ -35,14 +35,37 @@ func partsFor(revisions []string) (parts, error) {
 	return has, nil
 }
 
-// uniqueWords lengthens an abbreviation as git would, which knows the checkout's other objects.
+// isHead reports whether a revision is a plain name for the commit that is checked out.
+func (q *question) isHead(revision string) bool {
+	revision = strings.TrimSuffix(strings.TrimSuffix(revision, "^{commit}"), "^0")
+	if revision == "HEAD" || revision == "@" {
+		return true
+	} else if revision != "" && strings.HasPrefix(q.get(answers.Commit), revision) && len(revision) >= q.digits("1") {
+		return true
+	}
+	branch := q.get(answers.Branch)
+	return revision != "" && (revision == branch || "refs/heads/"+revision == branch)
+}
+
+// digits returns how many git would print of HEAD for the value of --abbrev. It knows the checkout's other objects.
+func (q *question) digits(value string) int {
+	digits, _ := strconv.Atoi(value) // git refuses what is no number
+	if value == "" {
+		digits, _ = strconv.Atoi(q.get(answers.Abbrev)) // 0 before the first commit
+	} else if digits > 0 {
+		least, _ := strconv.Atoi(q.get(answers.LeastAbbrev))
+		digits = max(digits, least)
+	}
+	return digits
+}
+
+// uniqueWords lengthens each abbreviation as git would.
 func (q *question) uniqueWords(words []string) []string {
 	words = slices.Clone(words)
 	for i, word := range words {
 		name, value, _ := strings.Cut(word, "=")
-		if digits, _ := strconv.Atoi(value); (name == "--short" || name == "--abbrev") && digits > 0 {
-			least, _ := strconv.Atoi(q.get(answers.LeastAbbrev)) // 0 before the first commit
-			words[i] = name + "=" + strconv.Itoa(max(digits, least))
+		if (name == "--short" || name == "--abbrev") && value != "" && q.digits(value) > 0 {
+			words[i] = name + "=" + strconv.Itoa(q.digits(value))
 		}
 	}
 	return words
@@ -136,11 +159,28 @@ func (q *question) revList() (Reply, error) {
 		return Reply{}, errOtherTags
 	case a.has("--tags"):
 		return q.walk(a, withTags)
-	case a.has("--count") && len(a.options) == 1 && slices.Equal(a.operands, []string{"HEAD"}) && len(a.paths) == 0 &&
-		q.is(answers.IsCut):
-		return printed(q.get(answers.Count))
+	case a.has("--count") && q.is(answers.IsCut):
+		if reply, err := q.countByOutline(a); err == nil { // otherwise the newest commits may do
+			return reply, nil
+		}
 	}
 	return q.walk(a, 0)
+}
+
+// countByOutline fails for a path, and for a commit's name other than HEAD's, since the outline has neither.
+func (q *question) countByOutline(a arguments) (Reply, error) {
+	if _, err := partsFor(a.operands); err != nil || len(a.paths) > 0 {
+		return Reply{}, cmp.Or(err, unknownOption("a path"))
+	}
+	words := append([]string{q.command}, a.words()...)
+	for _, operand := range a.operands {
+		ends := strings.Split(operand, "..")
+		if last := &ends[len(ends)-1]; q.isHead(*last) {
+			*last = "HEAD"
+		}
+		words = append(words, strings.Join(ends, ".."))
+	}
+	return q.inOutline(func(r *repository) (Reply, error) { return trust(r.run(append(words, "--")...)) })
 }
 
 func (q *question) walk(a arguments, has parts) (Reply, error) {

@@ -3,11 +3,8 @@ package standin
 // This file answers git describe.
 
 import (
-	"cmp"
-	"path"
 	"regexp"
 	"slices"
-	"strconv"
 	"strings"
 
 	"github.com/quarrylabs/quarry/internal/git/answers"
@@ -42,19 +39,15 @@ func (q *question) describe() (Reply, error) {
 func (q *question) describeCommit(a arguments) (Reply, error) {
 	isExact := a.has("--exact-match") || a.last("--candidates") == "0"
 	lacksCommits := !isExact && q.is(answers.IsCut)
-	if lacksCommits {
-		if reply, known := q.recallDescription(a); known {
-			return reply, nil
-		}
+	isOfHead := len(a.operands) == 0 || len(a.operands) == 1 && q.isHead(a.operands[0])
+	if lacksCommits && isOfHead && !a.has("--contains") {
+		return q.describeByOutline(a)
 	}
 	has, err := partsFor(a.operands)
 	if err != nil {
 		return Reply{}, err
 	}
-	reply, err := q.consult(has|withTags, slices.DeleteFunc(q.uniqueWords(q.words), func(word string) bool {
-		name, _, _ := strings.Cut(word, "=")
-		return name == "--dirty" || name == "--broken"
-	}))
+	reply, err := q.consult(has|withTags, slices.DeleteFunc(q.uniqueWords(q.words), isDirtOption))
 	// Of a tag that has been renamed, git only warns.
 	isFinal := noTag.MatchString(reply.Messages) || reply.Code == 0 && strings.HasPrefix(reply.Messages, "warning: tag ")
 	if !lacksCommits && isFinal || q.get(answers.Commit) == "" {
@@ -63,49 +56,30 @@ func (q *question) describeCommit(a arguments) (Reply, error) {
 	return trust(reply, err)
 }
 
-// recallDescription gives what the user's git has found in the whole history, in the form that the options ask for.
-// Patterns leave that as it is if the tag passes them, since they only take its rivals away.
-func (q *question) recallDescription(a arguments) (_ Reply, known bool) {
-	if a.has("--first-parent", "--candidates", "--contains") ||
-		len(a.operands) > 0 && !slices.Equal(a.operands, []string{"HEAD"}) {
-		return Reply{}, false
+// describeByOutline has the system's git describe HEAD in a history of the same shape, and puts in the real commit.
+func (q *question) describeByOutline(a arguments) (Reply, error) {
+	commit, asked := q.get(answers.Commit), a.last("--abbrev")
+	words := append([]string{q.command}, slices.DeleteFunc(a.words(), isDirtOption)...)
+	digits, short := q.digits(asked), commit
+	if digits > 0 {
+		words, short = append(words, "--abbrev=40"), commit[:min(digits, len(commit))]
 	}
-	file := answers.Description
-	if a.has("--tags") {
-		file = answers.DescriptionByTags
-	}
-	commit, digits := q.get(answers.Commit), q.get(answers.Abbrev)
-	if asked := a.last("--abbrev"); asked != "" {
-		digits = strings.TrimPrefix(q.uniqueWords([]string{"--abbrev=" + asked})[0], "--abbrev=")
-	}
-	length, err := strconv.Atoi(digits)
-	if err != nil || length < 0 || length == 0 && a.has("--long") {
-		return Reply{}, false
-	}
-	short := commit[:min(cmp.Or(length, len(commit)), len(commit))]
-	description := strings.TrimSuffix(q.get(file), "-g"+commit)
-	if description == "" && a.has("--always") {
-		return Reply{Output: short + "\n"}, true
-	} else if description == "" {
-		reply, _ := fatal("No tags can describe '%s'.", commit)
-		return reply, true
-	}
-	dash := max(strings.LastIndexByte(description, '-'), 0)
-	tag, distance := description[:dash], description[dash+1:]
-	fits := func(pattern string) bool { return matches(pattern, tag) }
-	if a.has("--match") && !slices.ContainsFunc(a.values("--match"), fits) ||
-		slices.ContainsFunc(a.values("--exclude"), fits) {
-		return Reply{}, false
-	}
-	if length > 0 && (distance != "0" || a.has("--long")) {
-		tag += "-" + distance + "-g" + short
-	}
-	return Reply{Output: tag + "\n"}, true
+	return q.inOutline(func(r *repository) (Reply, error) {
+		head, err := trust(r.run("rev-parse", "HEAD"))
+		if err != nil {
+			return head, err
+		}
+		reply, err := r.run(words...)
+		standIn := strings.TrimSpace(head.Output)
+		reply.Output = strings.ReplaceAll(reply.Output, standIn, short)
+		if reply.Messages = strings.ReplaceAll(reply.Messages, standIn, commit); noTag.MatchString(reply.Messages) {
+			return reply, err
+		}
+		return trust(reply, err)
+	})
 }
 
-// matches is glob(7) for a tag, in which a slash is like any other sign.
-func matches(pattern, tag string) bool {
-	plain := strings.NewReplacer("/", "\x00", "[!", "[^")
-	found, _ := path.Match(plain.Replace(pattern), plain.Replace(tag)) // a bad pattern matches nothing
-	return found
+func isDirtOption(word string) bool {
+	name, _, _ := strings.Cut(word, "=")
+	return name == "--dirty" || name == "--broken"
 }

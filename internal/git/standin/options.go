@@ -44,6 +44,17 @@ func (q *question) arguments(known string) (a arguments, _ error) {
 	return a, nil
 }
 
+// words spells the options for git.
+func (a arguments) words() (words []string) {
+	for _, o := range a.options {
+		if o.value != "" && strings.HasPrefix(o.name, "--") {
+			o.name += "="
+		}
+		words = append(words, o.name+o.value)
+	}
+	return words
+}
+
 // values returns those of the options that have one of some names.
 func (a arguments) values(names ...string) (values []string) {
 	for _, o := range a.options {

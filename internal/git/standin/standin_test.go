@@ -69,6 +69,11 @@ describe --tags --long --dirty=+ --always --abbrev=10
 describe --tags --abbrev=0
 describe --always --abbrev=0
 describe --broken --always
+describe --tags --match 'light*' --always
+describe --exclude v2 --long --always
+describe --first-parent --tags --always --abbrev=4
+describe --tags --always HEADS-COMMIT
+rev-list --count --first-parent HEADS-COMMIT
 describe --exact-match --tags HEAD
 describe --match 'v[0-9]*' --always
 -c log.showSignature=false --no-pager log -1 '--format=%H %h %an %ct %s'
@@ -113,9 +118,7 @@ diff-index --name-only HEAD
 diff --quiet a.c
 describe --all
 describe --contains
-describe --tags --match 'light*'
-describe --exclude v2
-describe --first-parent --always
+describe main
 describe HEAD~1
 describe other
 log --format=%s
@@ -133,7 +136,10 @@ show --no-patch main HEAD~1
 cat-file -p HEAD
 cat-file -e other
 rev-list --count v1..HEAD
-rev-list --count --first-parent HEAD
+rev-list --count HEAD a.c
+rev-list --count other
+rev-list --count --no-merges --since=2030-01-01 main ^light
+diff --quiet HEADS-COMMIT
 rev-list --tags --max-count=1
 rev-list --max-parents=0 HEAD
 rev-parse -q --verify other
@@ -199,16 +205,20 @@ func TestAnswersAreGitsOwn(t *testing.T) {
 		{"long history", start + longHistory + `echo more >>a.c`, ".", "."},
 		{"long history at a tag", start + longHistory + `git tag -am second v2`, ".", "."},
 		{"long history with no tag", start + longHistory + `git tag -d v1 v9 light`, ".", "."},
+		{"long history with tags alike", start + `GIT_COMMITTER_DATE='2001-01-01 00:00' git tag -am a v3; git tag -am a v4
+			GIT_COMMITTER_DATE='2002-01-01 00:00' git tag -am a v5; git tag a; ` + longHistory, ".", "."},
+		{"long history in SHA-256", strings.Replace(start, "init", "init --object-format=sha256", 1) + longHistory, ".", "."},
 		{"replaced commit", start + `git replace --graft HEAD v1`, ".", "."},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			t.Parallel()
 			project := filepath.Join(testkit.GitScript(t, c.script), c.project)
 			place := stage(t, project)
+			commit := testkit.GitScriptIn(t, filepath.Join(project, c.dir), "git rev-parse -q --verify HEAD || echo HEAD")
 			// It fails if a file has changed.
 			_ = exec.CommandContext(t.Context(), "git", "-C", project, "update-index", "--refresh").Run()
 			for line := range strings.SplitSeq(basicQuestions+"\n"+otherQuestions, "\n") {
-				words, err := shellquote.Split(line)
+				words, err := shellquote.Split(strings.ReplaceAll(line, "HEADS-COMMIT", commit))
 				check(t, err)
 				real := exec.CommandContext(t.Context(), "git", words...)
 				real.Dir = filepath.Join(project, c.dir)
