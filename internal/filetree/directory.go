@@ -60,23 +60,27 @@ func (s *Scanner) directory(c *pool, key scanKey, checkout *git.Checkout, then f
 }
 
 // begin lists a directory.
-func (s *Scanner) begin(r *reader, d *scan, fd int) error {
+func (s *Scanner) begin(r *reader, d *scan, fd int) (err error) {
 	var stat unix.Stat_t
 	if err := unix.Fstat(fd, &stat); err != nil {
 		return err
 	}
 	s.mu.Lock()
 	s.ids[FileID{uint64(stat.Dev), stat.Ino}] = true //nolint:unconvert // The device is narrower on macOS.
+	found, isListed := s.ahead[d.at]
+	delete(s.ahead, d.at)
 	s.mu.Unlock()
-	members, hasGit, err := r.list(fd, d.at, s.options.HeedGit)
-	if err != nil || s.putAside(r.pool, d, members, hasGit) {
+	if !isListed {
+		found.members, found.hasGit, err = r.list(fd, d.at, s.options.HeedGit)
+	}
+	if err != nil || s.putAside(r.pool, d, found.members, found.hasGit) {
 		return err
 	}
-	return s.read(r, d, fd, members)
+	return s.read(r, d, fd, found.members)
 }
 
 // read reads the first members of a directory, and leaves the rest to other jobs.
-func (s *Scanner) read(r *reader, d *scan, fd int, members []member) (err error) {
+func (s *Scanner) read(r *reader, d *scan, fd int, members []content.Entry) (err error) {
 	if d.entries, err = sortedEntries(d.at, members); err != nil {
 		return err
 	}

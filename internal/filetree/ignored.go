@@ -2,7 +2,7 @@ package filetree
 
 // This file leaves out what git ignores and does not track.
 //
-// Invariant: a member of a checkout's directory is read only if the index has it, or git was asked about it after it
+// Invariant: a member of a checkout's directory is taken only if the index has it, or git was asked about it after it
 // was listed. So an ignored file that appears during a scan is left out too.
 //
 // Readers start no process, since each has its own table of descriptors, and a copy of a pipe would never be closed.
@@ -31,7 +31,7 @@ type namedDirectory struct {
 // A listedDirectory has members that git may ignore.
 type listedDirectory struct {
 	scan    *scan
-	members []member
+	members []content.Entry
 }
 
 // LeftOut returns the absolute paths that git ignores in the directories that were read, sorted. It has nothing of
@@ -54,7 +54,7 @@ func (s *Scanner) named(c *pool, at location, then func(content.Node, error)) {
 
 // putAside reports whether git must be asked about the members of a directory. The tracked directories among them are
 // scanned meanwhile.
-func (s *Scanner) putAside(c *pool, d *scan, members []member, hasGit bool) bool {
+func (s *Scanner) putAside(c *pool, d *scan, members []content.Entry, hasGit bool) bool {
 	if !d.heedsGit {
 		return false
 	}
@@ -63,12 +63,12 @@ func (s *Scanner) putAside(c *pool, d *scan, members []member, hasGit bool) bool
 			return false
 		}
 		listing := d.checkout.Below(d.at.path)
-		if !slices.ContainsFunc(members, func(m member) bool { return !listing.Tracks(m.name) }) {
+		if !slices.ContainsFunc(members, func(m content.Entry) bool { return !listing.Tracks(m.Name) }) {
 			return false
 		}
 		for _, m := range members {
-			if m.kind == content.KindDirectory && listing.Tracks(m.name) {
-				s.directory(c, d.child(m.name), d.checkout, func(content.Node, error) {})
+			if m.Kind == content.KindDirectory && listing.Tracks(m.Name) {
+				s.directory(c, d.child(m.Name), d.checkout, func(content.Node, error) {})
 			}
 		}
 	}
@@ -87,6 +87,11 @@ func (s *Scanner) askGit(ctx context.Context) (jobs []job, _ error) {
 	for _, named := range asked.named {
 		dirs = append(dirs, named.at.path)
 	}
+	if len(dirs) > 0 {
+		if c := s.checkouts.Around(dirs[0]); c != nil {
+			c.ReadIndexWhile(ctx, func(ctx context.Context) { s.readAhead(ctx, dirs) })
+		}
+	}
 	whole, err := s.checkouts.IgnoredDirectories(ctx, dirs)
 	if err != nil {
 		return nil, err
@@ -97,7 +102,7 @@ func (s *Scanner) askGit(ctx context.Context) (jobs []job, _ error) {
 	}
 	for _, listed := range asked.listed {
 		for _, m := range listed.members {
-			paths = append(paths, listed.scan.at.child(m.name).path)
+			paths = append(paths, listed.scan.at.child(m.Name).path)
 		}
 	}
 	standings, err := s.checkouts.Standings(ctx, paths)
@@ -114,12 +119,12 @@ func (s *Scanner) askGit(ctx context.Context) (jobs []job, _ error) {
 	return jobs, nil
 }
 
-func (s *Scanner) sift(listed listedDirectory, standings map[string]git.Standing) (kept []member) {
+func (s *Scanner) sift(listed listedDirectory, standings map[string]git.Standing) (kept []content.Entry) {
 	for _, m := range listed.members {
-		switch name := listed.scan.at.child(m.name).path; {
+		switch name := listed.scan.at.child(m.Name).path; {
 		case standings[name] != git.Ignored:
 			kept = append(kept, m)
-		case m.kind == content.KindDirectory:
+		case m.Kind == content.KindDirectory:
 			s.leftOut = append(s.leftOut, name+"/")
 		default:
 			s.leftOut = append(s.leftOut, name)

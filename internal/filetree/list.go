@@ -11,7 +11,8 @@ import (
 )
 
 // list returns an open directory's members, which last until the next call, and whether it has left out a .git.
-func (r *reader) list(fd int, at location, skipGit bool) (_ []member, hasGit bool, _ error) {
+// Each has a name and a kind, which is 0 for a socket, a named pipe or a device.
+func (r *reader) list(fd int, at location, skipGit bool) (_ []content.Entry, hasGit bool, _ error) {
 	r.listed = r.listed[:0]
 	err := eachMember(fd, r.buffer, func(name string, listedAs byte) error {
 		if name == "." || name == ".." || skipGit && (name == ".git" || isScratchName(name)) {
@@ -22,26 +23,19 @@ func (r *reader) list(fd int, at location, skipGit bool) (_ []member, hasGit boo
 		if err != nil && !errors.Is(err, errSpecial) {
 			return explain(at.child(name), err)
 		}
-		r.listed = append(r.listed, member{name, kind})
+		r.listed = append(r.listed, content.Entry{Name: name, Node: content.Node{Kind: kind}})
 		return nil
 	})
 	return r.listed, hasGit, err
 }
 
-type member struct {
-	name string
-	kind content.Kind // 0 for a socket, a named pipe or a device, which is an error unless git ignores it
-}
-
 // sortedEntries gives the order in which a checkout is written as a rule, so the
 // kernel finds neighbours side by side in memory and on disk.
-func sortedEntries(parent location, members []member) ([]content.Entry, error) {
-	slices.SortFunc(members, func(a, b member) int { return strings.Compare(a.name, b.name) })
-	entries := make([]content.Entry, len(members))
-	for i, m := range members {
-		if entries[i].Name, entries[i].Kind = m.name, m.kind; m.kind == 0 {
-			return nil, explain(parent.child(m.name), errSpecial)
-		}
+func sortedEntries(parent location, members []content.Entry) ([]content.Entry, error) {
+	entries := slices.Clone(members)
+	slices.SortFunc(entries, func(a, b content.Entry) int { return strings.Compare(a.Name, b.Name) })
+	if special := slices.IndexFunc(entries, func(e content.Entry) bool { return e.Kind == 0 }); special >= 0 {
+		return nil, explain(parent.child(entries[special].Name), errSpecial)
 	}
 	return entries, nil
 }

@@ -17,6 +17,7 @@ type job func(*reader)
 type pool struct {
 	ctx   context.Context //nolint:containedctx // A pool lasts for one call.
 	stats *StatCache      // may be nil
+	most  int             // readers
 
 	mu            sync.Mutex
 	changed       sync.Cond
@@ -26,7 +27,11 @@ type pool struct {
 
 // runJobs returns once jobs, and all that they add, have run. The caller is the first reader.
 func runJobs(ctx context.Context, stats *StatCache, jobs []job) {
-	c := &pool{ctx: ctx, stats: stats, readers: 1}
+	runJobsOn(ctx, runtime.GOMAXPROCS(0), stats, jobs)
+}
+
+func runJobsOn(ctx context.Context, processors int, stats *StatCache, jobs []job) {
+	c := &pool{ctx: ctx, stats: stats, most: min(processors, maxReaders), readers: 1}
 	c.changed.L = &c.mu
 	c.add(jobs...)
 	c.work()
@@ -39,7 +44,7 @@ func (c *pool) add(jobs ...job) {
 	for range jobs {
 		c.changed.Signal()
 	}
-	for ; c.readers < c.busy+len(c.jobs) && c.readers < maxReaders && c.readers < runtime.GOMAXPROCS(0); c.readers++ {
+	for ; c.readers < c.busy+len(c.jobs) && c.readers < c.most; c.readers++ {
 		go func() {
 			ownDescriptorTable()
 			c.work()

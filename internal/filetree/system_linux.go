@@ -115,10 +115,10 @@ func unlinkFiles(top int, at location) job {
 		defer closeRead(fd)
 		members, _, _ := r.list(fd, at, false)
 		for _, m := range members {
-			if m.kind == content.KindDirectory {
-				r.pool.add(unlinkFiles(top, at.child(m.name)))
+			if m.Kind == content.KindDirectory {
+				r.pool.add(unlinkFiles(top, at.child(m.Name)))
 			} else {
-				_ = unix.Unlinkat(fd, m.name, 0)
+				_ = unix.Unlinkat(fd, m.Name, 0)
 			}
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"sync"
 )
 
 // IsPrivate reports whether a path is a .git, or lies in one. Git neither tracks nor ignores what is there.
@@ -88,11 +89,26 @@ func hasRepository(dir string) (bool, error) {
 
 // ReadIndex asks git what the checkout tracks, unless that is known.
 func (c *Checkout) ReadIndex(ctx context.Context) error {
-	if !c.indexed {
-		listing, err := c.run(ctx, "", "ls-files", "-z")
-		c.index, c.indexed, c.err = records(listing), true, err
-	}
+	c.ReadIndexWhile(ctx, func(context.Context) {})
 	return c.err
+}
+
+// ReadIndexWhile does ReadIndex's work, and leaves the error to that. If git must be asked, other work is done once git
+// has started, with a context that ends with git's answer.
+func (c *Checkout) ReadIndexWhile(ctx context.Context, work func(context.Context)) {
+	if c.indexed {
+		return
+	}
+	wait := c.start(ctx, "", "ls-files", "-z")
+	meanwhile, stop := context.WithCancel(ctx)
+	var reading sync.WaitGroup
+	reading.Go(func() {
+		defer stop()
+		listing, err := wait()
+		c.index, c.indexed, c.err = records(listing), true, err
+	})
+	work(meanwhile)
+	reading.Wait()
 }
 
 // relative takes a path below the top.

@@ -40,6 +40,11 @@ var foreignVariables = []string{
 //
 // Git finds the repository itself, because with --git-dir it would obey the settings of one that another user owns.
 func (c *Checkout) run(ctx context.Context, input string, arguments ...string) (string, error) {
+	return c.start(ctx, input, arguments...)()
+}
+
+// start is the first half of run, and returns the second.
+func (c *Checkout) start(ctx context.Context, input string, arguments ...string) func() (string, error) {
 	own := []string{"--work-tree=.", "--no-optional-locks", "-c", "core.fsmonitor="}
 	command := exec.CommandContext(ctx, "git", append(own, arguments...)...)
 	var output, messages bytes.Buffer
@@ -48,20 +53,32 @@ func (c *Checkout) run(ctx context.Context, input string, arguments ...string) (
 		name, _, _ := strings.Cut(variable, "=")
 		return slices.Contains(foreignVariables, name)
 	}), "LC_ALL=C", "GIT_CEILING_DIRECTORIES="+path.Dir(c.Top))
-	err := command.Run()
-	message := strings.TrimSpace(messages.String())
+	err := command.Start()
+	return func() (string, error) {
+		if err == nil {
+			err = command.Wait()
+		}
+		if err := c.judge(ctx, arguments[0], err, strings.TrimSpace(messages.String())); err != nil {
+			return "", err
+		}
+		return output.String(), nil
+	}
+}
+
+// judge takes the outcome of one of git's commands, and what it has printed on its standard error.
+func (c *Checkout) judge(ctx context.Context, command string, err error, message string) error {
 	exit, exited := errors.AsType[*exec.ExitError](err)
 	switch {
 	case ctx.Err() != nil:
-		return "", ctx.Err()
+		return ctx.Err()
 	case err != nil && !exited:
-		return "", &UnreadableError{c.Top, err}
+		return &UnreadableError{c.Top, err}
 	case exited && exit.ExitCode() == 1 && !strings.Contains(message, "error:") && !lacksPermission(message):
-		return "", &UnreadableError{c.Top, fmt.Errorf("git %s: %w", arguments[0], errNone)}
+		return &UnreadableError{c.Top, fmt.Errorf("git %s: %w", command, errNone)}
 	case exited || lacksPermission(message):
-		return "", &UnreadableError{c.Top, fmt.Errorf("git %s: %s", arguments[0], cmp.Or(message, fmt.Sprint(err)))}
+		return &UnreadableError{c.Top, fmt.Errorf("git %s: %s", command, cmp.Or(message, fmt.Sprint(err)))}
 	}
-	return output.String(), nil
+	return nil
 }
 
 // records splits what git prints with -z.
