@@ -118,6 +118,32 @@ func TestAQuestionWithNoAnswerFailsTheBuild(t *testing.T) {
 	}
 }
 
+func TestWorkThatAsksTheCheckoutNothingPasses(t *testing.T) {
+	p := newGitProject(t, `add_custom_target(copy ALL cmake -E copy_directory ${CMAKE_SOURCE_DIR} copied)
+		add_custom_target(o ALL sh -ec "git --version; git init -q $0; cd $0; git remote add a b; git remote >../remotes"
+			${CMAKE_BINARY_DIR}/own WORKING_DIRECTORY ${CMAKE_SOURCE_DIR} VERBATIM)`)
+	p.initAndCommit()
+	p.build("p")
+	equal(t, "the remotes of an edge's own repository", p.made("remotes"), "a")
+}
+
+func TestGitThatIsNotOnThePathGetsAnswers(t *testing.T) {
+	p := newGitProject(t, `add_custom_target(commit ALL /usr/bin/git -C ${CMAKE_SOURCE_DIR} rev-parse HEAD > commit.txt)`)
+	testkit.KnownBug(t, "git-past-its-stand-in", "has read .git/config")
+	p.initAndCommit()
+	p.build("p")
+	equal(t, "the commit", p.made("commit.txt"), p.git("git rev-parse HEAD"))
+}
+
+func TestASourceThatTheBuildChangesMakesTheCheckoutDirty(t *testing.T) {
+	p := newGitProject(t, asksInAnEdge+`file(APPEND notes more)`)
+	testkit.KnownBug(t, "build-changes-a-source", "the description")
+	p.Write("p/notes", "one")
+	p.initAndCommit()
+	p.build("p")
+	contains(t, "the description", p.made("described"), "-dirty")
+}
+
 const notesGit = `set(found archive)
 	if(EXISTS ${CMAKE_SOURCE_DIR}/.git)
 		set(found checkout)

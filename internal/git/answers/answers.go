@@ -29,8 +29,9 @@ const (
 const Marker = "quarry"
 
 // Withheld are the files of a .git that every checkout has, and whose content no step gets. Each is a link to the
-// file of its last name in TrapDir. A step may depend on one, and fails if it reads one.
-var Withheld = []string{"config", "index", "logs/HEAD", "packed-refs"}
+// file of its last name in TrapDir. A step may depend on one, and fails if it reads one. Git never reads the
+// description, so a command that reads them all has only copied a directory, and does not fail.
+var Withheld = []string{"config", "description", "index", "logs/HEAD", "packed-refs"}
 
 // TrapDir exists only while a command of the project runs.
 const TrapDir = "/tmp/.quarry-git"

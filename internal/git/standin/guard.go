@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"path"
+	"slices"
 	"strings"
 	"time"
 
@@ -22,6 +23,7 @@ import (
 const (
 	standIn     = step.DefaultDir + "/" + answers.StandIn
 	refusedFile = answers.TrapDir + "/refused"
+	trapText    = "No step gets this file of .git.\n" // git stops at that, in a copy too
 	remedy      = "Give the project an option that spares it the question, " +
 		"or build it without a .git: see 'quarry init --no-git'."
 )
@@ -83,7 +85,7 @@ func setTraps() error {
 	}
 	for _, name := range answers.Withheld {
 		trap := trapOf(name)
-		err := errors.Join(os.WriteFile(trap, []byte("# withheld\n"), 0o644), os.Chtimes(trap, unread, unread))
+		err := errors.Join(os.WriteFile(trap, []byte(trapText), 0o644), os.Chtimes(trap, unread, unread))
 		if _, unreadable := os.ReadFile(trap); err != nil || unreadable != nil || !wasRead(trap) {
 			return errors.Join(errors.New("this builder cannot tell whether a step reads .git/"+name), err, unreadable)
 		} else if err := os.Chtimes(trap, unread, unread); err != nil {
@@ -104,11 +106,10 @@ func refusal() error {
 	} else if !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	for _, name := range answers.Withheld {
-		if wasRead(trapOf(name)) {
-			return fmt.Errorf("a command has read .git/%s, which no step gets. A library for git does that, and so does "+
-				"a git that is not the first on PATH, such as /usr/bin/git.\n%s", name, remedy)
-		}
+	read := slices.DeleteFunc(slices.Clone(answers.Withheld), func(name string) bool { return !wasRead(trapOf(name)) })
+	if isCopy := len(read) == len(answers.Withheld); len(read) > 0 && !isCopy {
+		return fmt.Errorf("a command has read .git/%s, which no step gets. A library for git does that, and so does "+
+			"a git that is not the first on PATH, such as /usr/bin/git.\n%s", read[0], remedy)
 	}
 	return nil
 }

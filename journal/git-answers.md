@@ -1,0 +1,57 @@
+# Git's answers for a translated project
+
+**The problem.** Steps saw no `.git`. RocksDB then became a release build with no tests, a failing `assert` passed, and every program said that its commit was 0. Uploading `.git` would give every user the remotes' credentials and all earlier files.
+
+**The choice.** The client asks git, and stores each answer as a file among the generator's inputs. A stand-in for `git` comes first on the steps' `PATH`. It answers questions about changes from those files, and gives questions about commits to the real git, in a small repository that it makes when asked. It allows commands and options by name. Any other question leaves a mark that fails the step, whatever the script does with the exit code.
+
+## Options
+
+| option | why not |
+| --- | --- |
+| A small real repository, and no stand-in | Git reads its settings at every call, so nothing tells `git remote -v` from `rev-parse`, and an empty answer would pass for a true one. To find whether it is dirty, git needs the index and all of HEAD's trees, and reads every source. The generator would then run again at each edit. |
+| The same, judged afterwards by git's trace | It would cover a git at any path. But it cannot change an answer, so the second objection stands, and `describe` needs the whole history. |
+| Only stored answers | `log --format` and `describe --match` have too many forms. |
+| The client answers when a step asks | A step would run commands on the user's machine, and `--detach` could not work. |
+| All commits | About 500 bytes each, uploaded again for every new commit. |
+
+## Long histories
+
+Steps get the newest 1,000 commits, in the order in which git walks, and with no mark that the history ends there. So a walk that goes further makes git complain, and any complaint is a refusal.
+
+`describe` goes further in most real projects: RocksDB's nearest tag is 1,091 commits back. I first stored two descriptions, with and without `--tags`, and formatted them in the stand-in. SDL failed at once, since it names its commit by its hash. `--first-parent`, and a `--match` for another tag, would have failed too.
+So the client now stores an outline: each commit's time and parents, and the names of the tags. The stand-in has `git fast-import` make empty commits of that shape, lets git describe or count those, and puts in the real hash. That deleted the formatting, and every option now works by git's own code.
+
+The outline takes 13 bytes a commit, and the client keeps the last one. With 500,000 commits and no commit graph, a new commit costs the client 5 s, and a step that describes it 18 s. The next build takes 0.06 s.
+
+## Those that pass the stand-in by
+
+The `.git` that steps find has a true `HEAD` and branch file, which CMake's common modules read. `config`, `index` and three more are links to files in `/tmp`, whose times of access are checked after each command. Any git or library reads `config` first, so it fails the build.
+
+- I put those files in `/dev/shm` at first, to keep them out of `/tmp`. In a step that is the same directory, so the translation copied them, and every generator failed.
+- `cmake -E copy_directory` follows links, so copying a submodule failed. A command that has read all five, of which git never reads `description`, now counts as a copy.
+
+A recipe of an earlier `init` gets a link named `.git` that leads nowhere, if it is in a checkout. The check for links out of the project then fails whatever looks at it, with no new detector.
+
+## Hits
+
+The names of the answers' files are the same at every commit, and so are the sizes inside the project. A recursive glob therefore stays a hit. The small repository has the branch and the tags only if the question may use them. The step that gathers `build-directory` depends on all its inputs, so a layer covers the answers there.
+
+## Real projects
+
+Each was set up once with `quarry init`. At each stage, the version strings in one target were compared with those from the real tools in the same checkout, and all were the same. Each cell has the steps that ran for that target.
+
+| stage | RocksDB | SDL | Google Benchmark | dav1d (Meson) |
+| --- | --- | --- | --- | --- |
+| it asks | `rev-parse`, `diff-index`, `log`, `symbolic-ref`, `describe` | reads `HEAD`, then `describe HASH` | `describe --match --dirty` | `--git-dir describe`, in an edge |
+| commits | 14,262 | SDLCOUNT | 1,968 | 3,032 |
+| first build | 4 | 4 | 4 | 59 |
+| an edit to a text | 2 | 0 | 2 | 0 |
+| a second edit | 0 | 0 | 0 | 0 |
+| a commit | 2 | 2 | 2 | 6 |
+| a tag | 0 | SDLtag | 2 | 6 |
+| another branch | 3 | SDLbranch | 2 | 10 |
+| back at the tag, detached | 2 | SDLdetached | 0 | 0 |
+| a second clone | 0 | 0 | 0 | 0 |
+
+The only refusal was SDL's, above. Sealing RocksDB takes 0.07 s, and 0.2 s after a commit. On 46,000 files, the answers raise it from 0.1 s to 0.3 s, on 4 busy cores.
+`TestAnswersAreGitsOwn` puts about 100 questions to git and to the stand-in, in 23 kinds of checkout. It found that `git show -s` reads trees, and that `status --short` marks a submodule otherwise than `--porcelain`.

@@ -1,0 +1,38 @@
+# Leaving out what git ignores
+
+**The problem.** A local directory was everything on the disk. An ignored `.env` was uploaded for every user to read, and an ignored `target/` came with one time on all files, so Cargo skipped an edit. Only `quarry ninja` asked git.
+
+**The choice.** Package `git` asks the user's own git, for `build`, `put` and `ninja`. A scan reads `git ls-files` once for each checkout. A directory whose members are all tracked needs nothing more. Any other is put aside, and when the readers run out of work, one `git check-ignore --no-index` judges all those members at once.
+
+## Options
+
+| option | outcome |
+| --- | --- |
+| A library, such as go-git | Not tried. It would be a second reading of git's settings, includes, index formats and rules, and a difference is a leak. |
+| `git ls-files --others --ignored --directory` before the scan | 40 to 50 ms on 46,000 files, as long as the scan, since git walks the tree again. A file that appears between the two walks would be uploaded. |
+| `git check-ignore` with the index | Not timed. It searches the whole index for each path, and takes an untracked file named `*.c` for a pattern that matches tracked ones. |
+| One `check-ignore` that answers while the readers work | Each reader has its own table of descriptors, so it could keep a copy of a pipe open for ever. Git therefore starts only while no reader works. |
+| The index first, and then only untracked names | Chosen. `ls-files` takes 13 to 18 ms, and each round of `check-ignore` 1.5 to 4 ms. |
+
+## What it costs
+
+The time to seal a recipe that names a checkout of 46,000 files in 1,887 directories, with one ignored file. Each figure is the median of 21 runs of `quarry build --timings`, taken in turn with release 0.9, on 4 cores of a busy machine. Compare within a row only.
+
+| checkout | 0.9 | without reading ahead | with it |
+| --- | --- | --- | --- |
+| digests remembered | 58 ms | 83 ms | 75 ms |
+| no digest remembered | 121 ms | 142 ms | 137 ms |
+| the first again, later | 79 ms | | 99 ms |
+| and an ignored directory of as many files | 153 ms | | 113 ms |
+
+The aim was no cost at all, and a clean checkout misses it by 16 to 20 ms. That is mostly git's own processor time, on cores that the scan fills. A checkout with a build directory is quicker than before.
+
+I first guessed that starting git beside the loading of remembered digests would hide it, but a scan is under way within a few milliseconds. So the readers now go ahead while git works. They list directories and hash small files, and the real scan takes over what git lets through. That gains 5 to 8 ms.
+What is left could go only by keeping git's listing between builds, or by parsing the index here. Both add a way to be wrong about a secret, for 15 ms.
+
+## Cases that git's rules leave open
+
+- **Which named directories are ignored, and so taken whole?** Those that a rule names, and those in which a rule covers every name, as the `*` in a virtual environment's own `.gitignore`. One that holds a tracked file is not, as git has it. Nor is one that merely holds only a `.env`.
+- **A directory with only ignored files** is left out, as `git status --ignored` lists it. Otherwise a `__pycache__` would make two clones differ.
+- **No repository, or a damaged one?** Git says "not a git repository" of both, and then goes on to the next one above. Here a `.git` with three of `HEAD`, `objects`, `refs` and `index` is real, and git may not look above it. A linked worktree whose repository is out of reach, as in a container, is refused. A submodule that was copied out of its project is no checkout.
+- **`--git-dir`** would have been the simple way to name the repository, but it turns off git's check of the owner. A `/tmp/.git` of another user's could then run a program.
