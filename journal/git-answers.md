@@ -43,14 +43,14 @@ Each was set up once with `quarry init`. At each stage, the version strings in o
 | stage | RocksDB | SDL | Google Benchmark | dav1d (Meson) |
 | --- | --- | --- | --- | --- |
 | it asks | `rev-parse`, `diff-index`, `log`, `symbolic-ref`, `describe` | reads `HEAD`, then `describe HASH` | `describe --match --dirty` | `--git-dir describe`, in an edge |
-| commits | 14,262 | SDLCOUNT | 1,968 | 3,032 |
+| commits | 14,262 | 23,729 | 1,968 | 3,032 |
 | first build | 4 | 4 | 4 | 59 |
 | an edit to a text | 2 | 0 | 2 | 0 |
 | a second edit | 0 | 0 | 0 | 0 |
 | a commit | 2 | 2 | 2 | 6 |
-| a tag | 0 | SDLtag | 2 | 6 |
-| another branch | 3 | SDLbranch | 2 | 10 |
-| back at the tag, detached | 2 | SDLdetached | 0 | 0 |
+| a tag | 0 | 1 | 2 | 6 |
+| another branch | 3 | 2 | 2 | 10 |
+| back at the tag, detached | 2 | 1 | 0 | 0 |
 | a second clone | 0 | 0 | 0 | 0 |
 
 The only refusal was SDL's, above. Sealing RocksDB takes 0.07 s, and 0.2 s after a commit. On 46,000 files, the answers raise it from 0.1 s to 0.3 s, on 4 busy cores.
