@@ -18,10 +18,12 @@ const mostLeftOut = 25
 
 // mayLackASource reports whether an absent file could have caused one of a failed build's failures.
 func mayLackASource(result *client.Result) bool {
-	names := []step.FailureName{step.StepFailed, step.MissingOutput, step.Timeout, step.InvalidRecipe, step.NoSuchPath, step.NoSuchOutput}
-	return slices.ContainsFunc(append([]*step.Failure{result.Failure}, result.LaterFailures...), func(f *step.Failure) bool {
-		return slices.Contains(names, f.Name)
-	})
+	names := []step.FailureName{step.StepFailed, step.MissingOutput, step.Timeout, step.InvalidRecipe, step.NoSuchPath,
+		step.NoSuchOutput}
+	return slices.ContainsFunc(append([]*step.Failure{result.Failure}, result.LaterFailures...),
+		func(f *step.Failure) bool {
+			return slices.Contains(names, f.Name)
+		})
 }
 
 // describeLeftOut lists paths that git ignores. Those whose names are in the failure's text come first, and then those

@@ -139,7 +139,8 @@ func (s *Scanner) dropEmptied(d *scan) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	d.entries = slices.DeleteFunc(d.entries, func(entry content.Entry) bool {
-		isEmptied := entry.Kind == content.KindDirectory && entry.Ref == content.Empty && s.scans[d.child(entry.Name)].hasLeftOut
+		isEmptied := entry.Kind == content.KindDirectory && entry.Ref == content.Empty &&
+			s.scans[d.child(entry.Name)].hasLeftOut
 		d.hasLeftOut = d.hasLeftOut || isEmptied
 		return isEmptied
 	})

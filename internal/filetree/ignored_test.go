@@ -43,9 +43,11 @@ func TestWhatGitIgnoresIsLeftOut(t *testing.T) {
 			".", "s/a s/b s/kept.log s/new/er/c", "s/a.log s/new/er/c.log s/objects/"},
 		{"tracked in an ignored directory", begin + `put objects/d/kept objects/d/o objects/o; git add -f objects/d/kept`,
 			". objects", "objects/d/kept | d/kept", "objects/d/o objects/o"},
-		{"names that sort between a directory and its files", begin + `put a.log/x a.log-1.log a.log.log; git add -f a.log/x a.log-1.log`,
+		{"names that sort between a directory and its files", begin +
+			`put a.log/x a.log-1.log a.log.log; git add -f a.log/x a.log-1.log`,
 			".", "a.log-1.log a.log/x", "a.log.log"},
-		{"nested rules", begin + `put s/a.log s/b.log s/t/x x; printf '!a.log\r\nx\r\n' >s/.gitignore`, ".", "s/a.log x", "s/b.log s/t/x"},
+		{"nested rules", begin + `put s/a.log s/b.log s/t/x x; printf '!a.log\r\nx\r\n' >s/.gitignore`, ".", "s/a.log x",
+			"s/b.log s/t/x"},
 		{"rules above the named directory", begin + `put s/t/a s/t/a.log`, "s/t", "a", "s/t/a.log"},
 		{"a link to the directory", begin + `put s/a s/a.log; ln -s s link`, "link", "a", "s/a.log"},
 		{"the user's own rules", `git init -q; put a b c; echo a >.git/info/exclude; echo b >.git/mine; git config core.excludesFile "$PWD/.git/mine"`,
@@ -53,20 +55,23 @@ func TestWhatGitIgnoresIsLeftOut(t *testing.T) {
 		{"names like patterns", begin + `put kept.log '*.log' ':(top)a.log' -.log '[k]ept.log' :b; git add -f kept.log`,
 			".", ":b kept.log", "*.log -.log :(top)a.log [k]ept.log"},
 		{"what cannot be stored", begin + `put a; mkfifo pipe.log; mkdir -m 0 objects`, ".", "a", "objects/ pipe.log"},
-		{"directories of ignored files alone", begin + `put a logs/old/a.log; mkdir empty`, ".", "a empty/", "logs/old/a.log"},
+		{"directories of ignored files alone", begin + `put a logs/old/a.log; mkdir empty`, ".", "a empty/",
+			"logs/old/a.log"},
 		{"a submodule", `git init -q lib; put lib/a.log; echo x >lib/.gitignore; git -C lib add .; git -C lib commit -qm a
 			mkdir app; cd app; ` + begin + `git submodule -q add ../lib; put lib/x lib/new.log x`,
 			"app", "lib/a.log lib/new.log x", "app/lib/x"},
 		{"a checkout inside another", begin + `git init -q in; put in/a.log in/x; echo x >in/.gitignore; git init -q objects; put objects/o`,
 			".", "in/a.log", "in/x objects/"},
 		{"checkouts below no checkout", `put a.log p/a p/a.log; cd p; ` + begin + `:`, ".", "a.log p/a", "p/a.log"},
-		{"a checkout in a home that ignores all", `git init -q; echo '*' >.gitignore; put p/a p/a.log; cd p; ` + begin + `:`, "p", "a", "p/a.log"},
+		{"a checkout in a home that ignores all", `git init -q; echo '*' >.gitignore; put p/a p/a.log; cd p; ` + begin +
+			`:`, "p", "a", "p/a.log"},
 		{"a linked worktree", begin + `put k.log; git add -f .; git commit -qm a; git worktree add -q w; put w/a.log w/x; echo x >.git/info/exclude`,
 			"w", "k.log", "w/a.log w/x"},
 		{"named, and ignored", begin + `put a a.log objects/a.log objects/d/o objects/p/x; git init -q objects/p; echo x >objects/p/.gitignore`,
 			". a.log objects objects/d objects/p", "a |  | a.log d/o p/x | o | ", "a.log objects/ objects/p/x"},
 		{"named, and ignored from within", begin + `put venv/lib/a; echo '*' >venv/.gitignore`, "venv", "lib/a", ""},
-		{"named, with a file taken back", begin + `put d/a d/secret; printf '*\n!a\n' >d/.gitignore`, "d", "a", "d/.gitignore d/secret"},
+		{"named, with a file taken back", begin + `put d/a d/secret; printf '*\n!a\n' >d/.gitignore`, "d", "a",
+			"d/.gitignore d/secret"},
 		{"named, with only an ignored file", begin + `put d/a.log`, "d", "", "d/a.log"},
 		{"no checkout", `put a.log; echo '*.log' >.gitignore`, ".", "a.log", ""},
 		{"a .git that is no repository", `put a.log .git/HEAD b/b.log c/c.log c/.git; echo 'gitdir: ../.git/modules/b' >b/.git; echo '*.log' >.gitignore`,
@@ -115,7 +120,8 @@ func TestACheckoutThatCannotBeReadIsRefused(t *testing.T) {
 			if name == "no git" {
 				t.Setenv("PATH", root)
 			}
-			_, err := filetree.NewScanner(new(content.Bundle), filetree.Options{HeedGit: true}).Resolve(t.Context(), []string{root + "/p/src"})
+			_, err := filetree.NewScanner(new(content.Bundle), filetree.Options{HeedGit: true}).Resolve(t.Context(),
+				[]string{root + "/p/src"})
 			if _, refused := errors.AsType[*git.UnreadableError](err); !refused {
 				t.Errorf("got %v", err)
 			}
@@ -132,7 +138,8 @@ func BenchmarkCheckout(b *testing.B) {
 	for name, heeds := range map[string]bool{"plain": false, "git": true} {
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {
-				_, err := filetree.NewScanner(new(content.Bundle), filetree.Options{HeedGit: heeds}).Resolve(b.Context(), []string{dir})
+				_, err := filetree.NewScanner(new(content.Bundle), filetree.Options{HeedGit: heeds}).Resolve(b.Context(),
+					[]string{dir})
 				succeed(b, err)
 			}
 		})

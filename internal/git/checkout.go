@@ -116,7 +116,8 @@ func (c *Checkout) relative(name string) string {
 	return strings.TrimPrefix(name[len(c.Top):], "/")
 }
 
-// Tracks reports whether git tracks a path, or a file below it. It follows ReadIndex, and is then safe for concurrent use.
+// Tracks reports whether git tracks a path, or a file below it. It follows ReadIndex, and is then safe for concurrent
+// use.
 func (c *Checkout) Tracks(name string) bool {
 	return name == c.Top || c.Below(path.Dir(name)).Tracks(path.Base(name))
 }

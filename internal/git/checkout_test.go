@@ -13,7 +13,8 @@ func TestEveryCheckoutAboveAFileIsAsked(t *testing.T) {
 		git init -q --separate-git-dir .git/lib lib; git -C lib add inner both; git init -q broken; echo rubbish >broken/.git/index`)
 	t.Setenv("GIT_INDEX_FILE", top+"/elsewhere")
 	var all git.Checkouts
-	for name, want := range map[string]string{"outer": top, "loose": "", "lib/inner": top + "/lib", "lib/both": top, "lib/loose": ""} {
+	for name, want := range map[string]string{"outer": top, "loose": "", "lib/inner": top + "/lib", "lib/both": top,
+		"lib/loose": ""} {
 		if got, err := all.Tracker(t.Context(), top+"/"+name); got != want || err != nil {
 			t.Errorf("%s: got %v, %v", name, got, err)
 		}
@@ -26,7 +27,8 @@ func TestEveryCheckoutAboveAFileIsAsked(t *testing.T) {
 func TestWhatGitCannotJudgeIsIgnored(t *testing.T) {
 	top := testkit.GitScript(t, `git init -q good; echo '*.env' >good/.gitignore; git init -q broken; echo rubbish >broken/.git/index`)
 	want := map[string]git.Standing{
-		top + "/good/a.h": git.Shared, top + "/good/a.env": git.Ignored, top + "/good/.git/config": git.Ignored, top + "/broken/a.h": git.Ignored,
+		top + "/good/a.h": git.Shared, top + "/good/a.env": git.Ignored, top + "/good/.git/config": git.Ignored, top +
+			"/broken/a.h": git.Ignored,
 	}
 	paths := []string{top + "/a.env"}
 	for name := range want {

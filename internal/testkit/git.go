@@ -29,7 +29,8 @@ func GitScriptIn(t testing.TB, dir, script string) string {
 	shell := exec.CommandContext(t.Context(), "sh", "-ec", put+script)
 	shell.Dir, shell.Stderr = dir, &messages
 	shell.Env = append(os.Environ(), "GIT_CONFIG_NOSYSTEM=1", "GIT_CONFIG_GLOBAL=/dev/null",
-		"GIT_CONFIG_PARAMETERS='user.name=Ada' 'user.email=ada@example.test' 'init.defaultBranch=main' 'protocol.file.allow=always'")
+		"GIT_CONFIG_PARAMETERS='user.name=Ada' 'user.email=ada@example.test' 'init.defaultBranch=main' "+
+			"'protocol.file.allow=always'")
 	output, err := shell.Output()
 	if err != nil {
 		t.Fatalf("%s: %v\n%s%s", script, err, output, &messages)
