@@ -81,7 +81,7 @@ func linkedHeaders(p *project) {
 
 func responseFiles(p *project) {
 	p.source("flags.c", "int flags[] = {OUTER, INNER};\n")
-	p.source("inner.rsp", "-DINNER="+p.digit("nested response file")+p.pick("native", "", " -O2 -march=native")+"\n")
+	p.source("inner.rsp", "-DINNER="+p.digit("nested response file")+p.pick("native", "", " -O2 "+p.processor())+"\n")
 	p.source("outer.rsp", "-DOUTER="+p.digit("response file")+" '@"+p.root+"/src/inner.rsp'\n")
 	p.compile("flags.o", "$s/flags.c", p.cc()+" @$S/outer.rsp")
 	p.edge("flags.a", "flags.o", "rm -f $out && ar rcs $out @$out.rsp", "rspfile = $out.rsp", "rspfile_content = $in")

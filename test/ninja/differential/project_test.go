@@ -206,5 +206,16 @@ func (p *project) compile(object, inputs, command string) {
 func (p *project) cc() string {
 	return p.pick("compiler", "gcc", "gcc", "cc", "/usr/bin/gcc", "clang") + " " + p.pick("flags",
 		"-O0", "-O2", "-O2 -fPIC", "-O1 -g", "-g -ffile-prefix-map=$S=.", "-g3 -fdebug-prefix-map=$S=/src",
-		"-O2 -fmacro-prefix-map=$S=.", "-O2 -march=native", "-Os -ffunction-sections -pipe", "-g -gsplit-dwarf")
+		"-O2 -fmacro-prefix-map=$S=.", "-O2 "+p.processor(), "-Os -ffunction-sections -pipe", "-g -gsplit-dwarf")
+}
+
+// translatedRoot holds the projects that are translated.
+const translatedRoot = "/build"
+
+// processor returns a flag that chooses one. A translation refuses the flag that asks the machine.
+func (p *project) processor() string {
+	if strings.HasPrefix(p.root, translatedRoot+"/") {
+		return "-march=x86-64-v2"
+	}
+	return "-march=native"
 }

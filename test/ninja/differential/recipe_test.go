@@ -27,7 +27,7 @@ func TestRecipeSeeds(t *testing.T) {
 		for seed := first; seed <= last; seed++ {
 			t.Run(fmt.Sprint(seed), func(t *testing.T) {
 				t.Parallel()
-				turns := plan(seed, "/build")
+				turns := plan(seed, translatedRoot)
 				for _, p := range []*project{turns[0].project, reshaped(turns[0].project), turns[len(turns)-1].project} {
 					compareInSteps(t, cluster.Workspace(t), p)
 				}
