@@ -19,38 +19,13 @@ import (
 
 const otherEnvironment = "it may have been configured with other variables, which you would have to set first"
 
-var (
-	// secretVariable matches what is not recorded even under seal.
-	secretVariable = regexp.MustCompile(`(?i)^[^=]*(TOKEN|SECRET|PASS|KEY|CRED|AUTH|COOKIE|PRIVATE)|://[^/]*@`)
-	// askingCommand matches the ways in which a CMake project may learn of variables: by name, through a program or a
-	// module, in a search, or with the time.
-	askingCommand = regexp.MustCompile(
-		`(?i)ENV\b|exec(ute_process|_program)|include\s*\(\s*"?\w+[\s")]|find_|\bPROGRAM\b|TIMESTAMP`)
-)
+// secretVariable matches what is not recorded even under seal.
+var secretVariable = regexp.MustCompile(`(?i)^[^=]*(TOKEN|SECRET|PASS|KEY|CRED|AUTH|COOKIE|PRIVATE)|://[^/]*@`)
 
 // signEnvironment takes a hash that cannot be run backwards, since a variable may be a secret.
 func signEnvironment() disk.Signature {
 	sum := sha256.Sum256([]byte(strings.Join(environment(), "\x00")))
 	return signText(string(sum[:]))
-}
-
-// generatorText returns the generator's commands, and the project's files that it has read.
-func (b *build) generatorText(r *state.Record) string {
-	const largestScript = 1 << 20
-	var texts []string
-	for _, t := range b.generatorTasks() {
-		texts = append(texts, t.command())
-	}
-	for _, look := range r.Found {
-		if id := look.File; look.Sight == disk.Content && !b.isSurroundings(id) &&
-			b.files.Stat(id).IsRegular() && b.files.Stat(id).Size <= largestScript {
-			text := readText(b.files.Path(id))
-			if !compiledFile.MatchString(b.files.Name(id)) || strings.Contains(text, "$ENV{") { // as a template may
-				texts = append(texts, text)
-			}
-		}
-	}
-	return strings.Join(texts, "\n")
 }
 
 func nameOf(variable string) string {
@@ -149,9 +124,17 @@ func (c *comparison) recordEnvironment(ctx context.Context) {
 	c.found.Sufficient = state.Seal(variables)
 }
 
+// askingCommand matches the ways in which a CMake project may learn of variables: by name, through a program or a
+// module, in a search, or with the time.
+var askingCommand = regexp.MustCompile(
+	`(?i)ENV\b|exec(ute_process|_program)|include\s*\(\s*"?\w+[\s")]|find_|\bPROGRAM\b|TIMESTAMP`)
+
 // ignoresVariables reports whether the generator is CMake, on a project that has no way to ask for one.
 func (c *comparison) ignoresVariables() bool {
-	return c.exists(cmakeCache) && !askingCommand.MatchString(c.text())
+	return c.exists(cmakeCache) && !slices.ContainsFunc(c.try.record.Found, func(look state.Look) bool {
+		return look.Sight == disk.Content && !c.isSurroundings(look.File) &&
+			askingCommand.MatchString(readText(c.files.Path(look.File)))
+	})
 }
 
 // isReproduced reports whether the try's environment is known to have made a file as the user has it.

@@ -24,9 +24,10 @@ var (
 	// compiledFile matches what a generator asks about to learn that it is there.
 	compiledFile = regexp.MustCompile(`\.([ch](c|h|pp|xx)?|[sS])$`)
 	// asksForStatus matches the ways in which a Meson project may learn the size or the time of a file.
-	asksForStatus = regexp.MustCompile(`\.size\s*\(|run_command|_script|command\s*:`)
-	// askedUnbidden matches what CMake and git look for in every project.
-	askedUnbidden = regexp.MustCompile(`/(CMakeCache\.txt|PreLoad\.cmake|Platform|\.git(/.*|[a-z]+))$`)
+	asksForStatus = regexp.MustCompile(`\.size\s*\(|run_command|postconf|(?s:configure_file.*command\s*:)`)
+	// askedUnbidden matches what CMake, Meson and git look for in every project.
+	askedUnbidden = regexp.MustCompile(
+		`/(CMakeCache\.txt|PreLoad\.cmake|Platform|meson[._]options(\.txt)?|subprojects|\.git(/.*|[a-z]+))$`)
 )
 
 // A change is one to a file that the generator looks at.
@@ -34,6 +35,8 @@ type change struct {
 	file disk.ID
 	// sure says that a source has other bytes, or has come or gone. Any other change may well make no difference.
 	sure bool
+	// slight says that it gives the generator no other settings, as a new size does not, or git's housekeeping.
+	slight bool
 }
 
 // concernsGenerator reports whether a file would be there for the generator of a fresh build directory, or else is one
@@ -73,7 +76,7 @@ func (b *build) recordGeneratorLooks(r *state.Record, made *configuration) {
 		case !seen.First.Exists():
 			r.Missed, sights = append(r.Missed, id), nil
 		case seen.First.IsDir():
-			if seen.Names != nil && !isShared(b.files.Path(id)) {
+			if seen.Names != nil {
 				b.recordNames(r, id, seen.Names)
 			}
 		case seen.Opened || seen.First.IsLink():
@@ -105,9 +108,9 @@ func (b *build) recordNames(r *state.Record, dir disk.ID, names []string) {
 	}
 }
 
-// isSystemDir reports whether the entries of a directory are too many, and too steady, for a look each.
+// isSystemDir reports whether the entries of a directory are too many for a look each.
 func (b *build) isSystemDir(dir disk.ID) bool {
-	return !b.inProject(dir) && !b.files.Within(dir, b.checkout) && b.isSurroundings(dir)
+	return isShared(b.files.Path(dir)) || !b.inProject(dir) && !b.files.Within(dir, b.checkout) && b.isSurroundings(dir)
 }
 
 // keepGeneratorLooks gives the record of a try that did not end all else that the generator is known to look at.
@@ -135,7 +138,7 @@ func (b *build) keepGeneratorLooks(r, old *state.Record) {
 func (b *build) changesTo(r *state.Record) (changes []change) {
 	add := func(id disk.ID, sure bool) {
 		if b.concernsGenerator(id) && (!b.parents[id] || !b.files.Stat(id).IsDir()) {
-			changes = append(changes, change{id, sure && b.isUsersFile(id)})
+			changes = append(changes, change{file: id, sure: sure && b.isUsersFile(id)})
 		}
 	}
 	found := make(map[disk.ID]bool, len(r.Found))
@@ -173,37 +176,8 @@ func (b *build) isUsersFile(id disk.ID) bool {
 	return !b.isSurroundings(id) && !editorsFile.MatchString(b.files.Name(id))
 }
 
-// changesAfter is changesTo for a run of the generator that nobody saw, of which only the time is known.
-func (b *build) changesAfter(r *state.Record, ran int64) (changes []change) {
-	for _, look := range r.Found {
-		id, stat := look.File, b.files.Stat(look.File)
-		if stat.Changed <= ran || id == b.dir ||
-			stat.IsDir() && look.Sight != disk.Listed && (b.isAround(id) || b.hasOnlyOtherEntries(id, ran)) {
-			continue
-		}
-		if look.Sight == disk.Kind && stat.IsRegular() && b.graph.Nodes[b.files.Path(id)] != nil && !b.isScratch(id) {
-			continue // the manifest names it, so it was there
-		}
-		// Another mode or owner changes neither its time nor its directory's.
-		replaced := stat.Modified > ran || b.files.Stat(b.files.Parent(id)).Modified >= stat.Changed
-		born := look.Sight == disk.Kind && b.graph.Nodes[b.files.Path(id)] == nil && disk.Born(b.files.Path(id)) > ran
-		changes = append(changes, change{id, (look.Sight == disk.Content && replaced || born) && b.isUsersFile(id)})
-	}
-	// Any save may give a directory a new time. That hints at a removal if the project names the file, or names no
-	// variable that would explain a difference as well. CMake itself looks for a cache in every directory above.
-	text := sync.OnceValue(func() string { return b.generatorText(r) })
-	for _, id := range r.Missed {
-		if dir := b.files.Parent(id); b.files.Stat(dir).Modified > ran && !b.isSurroundings(id) &&
-			!isShared(b.files.Path(dir)) && b.files.Name(id) != cmakeCache &&
-			(strings.Contains(text(), b.files.Name(id)) || b.inProject(id) && !strings.Contains(text(), "ENV{")) {
-			changes = append(changes, change{file: dir})
-		}
-	}
-	return changes
-}
-
 // changesSinceCheck returns what may have given the generator other settings than a replay gets, since the last check
-// or its first run. It goes by times of status change, since the generator may have run on files that are gone again.
+// or its first run.
 func (c *comparison) changesSinceCheck(made *configuration) []change {
 	looks, since := new(state.Record), c.known.Checked
 	if c.recordGeneratorLooks(looks, made); since == 0 && c.generator.RanOnce(c.runner.Dir) {
@@ -215,41 +189,49 @@ func (c *comparison) changesSinceCheck(made *configuration) []change {
 	for id := range made.staged {
 		own[id], own[c.files.Parent(id)] = true, true
 	}
-	return slices.DeleteFunc(c.touchedSince(looks, since), func(touched change) bool {
-		return own[touched.file] && c.files.Stat(touched.file).Changed <= c.ended
+	return slices.DeleteFunc(c.changesAfter(looks, since), func(touched change) bool {
+		return touched.slight || own[touched.file] && c.files.Stat(touched.file).Changed <= c.ended
 	})
 }
 
-// touchedSince returns the files that a record has read or found and that may have been others at some moment since a
-// time. A missing file's directory stands for it. Git's own housekeeping does not count.
-func (c *comparison) touchedSince(r *state.Record, since int64) (changes []change) {
+// changesAfter is changesTo for a run of the generator that nobody saw, of which only the time is known. It goes by
+// times of status change, so it also finds a change that was taken back. A missing file's directory stands for it.
+func (b *build) changesAfter(r *state.Record, since int64) (changes []change) {
 	for _, look := range r.Found {
-		id, stat := look.File, c.files.Stat(look.File)
-		if stat.Changed <= since {
+		id, stat := look.File, b.files.Stat(look.File)
+		if stat.Changed <= since || stat.IsDir() && b.isOutside(id) {
 			continue
 		}
-		var counts bool
-		switch isGits := layout.IsGits(c.files.Path(id)); {
-		case look.Sight == disk.Content:
-			counts = !isGits || c.files.Name(id) != "index"
-		case isGits || c.isOutside(id):
-		case look.Sight == disk.Listed:
-			counts = !c.isChangedByABuild(id)
-		case look.Sight == disk.Kind && c.graph.Nodes[c.files.Path(id)] == nil: // what the manifest names was there
-			counts = cmp.Or(disk.Born(c.files.Path(id)), stat.Changed) > since ||
-				stat.IsDir() && !c.isAround(id) && stat.Changed != stat.Modified // it may have been moved here
+		isGits := layout.IsGits(b.files.Path(id))
+		c := change{file: id, slight: isGits && (look.Sight != disk.Content || b.files.Name(id) == "index")}
+		switch look.Sight {
+		case disk.Content: // another mode or owner changes neither its time nor its directory's
+			c.sure = stat.Modified > since || b.files.Stat(b.files.Parent(id)).Modified >= stat.Changed
+		case disk.Listed:
+			if b.isChangedByABuild(id) {
+				continue
+			}
+		case disk.Kind: // what the manifest names was there, even if an editor has replaced it
+			moved := stat.IsDir() && stat.Changed != stat.Modified && !b.files.Within(b.checkout, id)
+			c.sure = cmp.Or(disk.Born(b.files.Path(id)), stat.Changed) > since
+			if !c.sure && !moved || b.graph.Nodes[b.files.Path(id)] != nil {
+				continue
+			}
+		default:
+			if c.slight = true; stat.IsDir() {
+				continue
+			}
 		}
-		if counts {
-			changes = append(changes, change{id, c.isUsersFile(id)})
-		}
+		c.sure = c.sure && b.isUsersFile(id)
+		changes = append(changes, c)
 	}
 	dirs := map[disk.ID]bool{}
 	for _, id := range r.Missed {
-		// Meson records the user's options itself, and takes no compiler or flag from a file that may be missing.
-		if dir := c.files.Parent(id); c.files.Stat(dir).Modified > since && !c.generator.Opaque && !dirs[dir] &&
-			!askedUnbidden.MatchString(c.files.Path(id)) && !c.isOutside(dir) {
-			if dirs[dir] = true; !c.isChangedByABuild(dir) {
-				changes = append(changes, change{file: dir})
+		if dir := b.files.Parent(id); b.files.Stat(dir).Modified > since && !dirs[dir] &&
+			!askedUnbidden.MatchString(b.files.Path(id)) && !b.isOutside(dir) {
+			if dirs[dir] = true; !b.isChangedByABuild(dir) {
+				// Meson takes no compiler or flag from a file that may be missing, and records all other options itself.
+				changes = append(changes, change{file: dir, slight: b.exists("meson-private")})
 			}
 		}
 	}
@@ -277,18 +259,6 @@ func (b *build) isChangedByABuild(dir disk.ID) bool {
 		return came+tick >= b.files.Stat(dir).Modified &&
 			(b.isBookkeeping(id) || b.isNote(id) || len(b.makersOf(id)) > 0 || holds(cmakeCache) || holds("meson-private"))
 	})
-}
-
-// isAround reports whether a directory gets new entries that have nothing to do with the sources.
-func (b *build) isAround(dir disk.ID) bool {
-	return b.files.Within(b.dir, dir) || b.files.Within(b.checkout, dir) || b.isSurroundings(dir) ||
-		isShared(b.files.Path(dir))
-}
-
-// hasOnlyOtherEntries reports whether a directory is older than a time, and its last change was one of its entries.
-func (b *build) hasOnlyOtherEntries(dir disk.ID, since int64) bool {
-	born, stat := disk.Born(b.files.Path(dir)), b.files.Stat(dir)
-	return born != 0 && born <= since && stat.Changed == stat.Modified
 }
 
 // describeChanges names the files that tell the user most.

@@ -11,6 +11,7 @@ import (
 	"strings"
 
 	"github.com/quarrylabs/quarry/internal/ninja/disk"
+	"github.com/quarrylabs/quarry/internal/ninja/layout"
 	"github.com/quarrylabs/quarry/internal/ninja/replay"
 	"github.com/quarrylabs/quarry/internal/step"
 )
@@ -28,6 +29,47 @@ type settling struct {
 	files   []string // those that it makes otherwise than the user has them
 	changes []change // since the last check; with none, only the user can have changed a setting
 	trusted []string // the settings that the user is known to have caused
+}
+
+// minorChanges returns the changed files, if they are only sources with another size or time, and editors' files.
+func (c *comparison) minorChanges() (names []string) {
+	for _, change := range c.changes {
+		name := c.files.Path(change.file)
+		if !c.current || change.sure || !c.files.Within(change.file, c.checkout) || layout.IsGits(name) {
+			return nil
+		}
+		names = append(names, name)
+	}
+	return names
+}
+
+// holdsAfterMinorChanges spares a replay for each further edit of a source, in a project that asks git whether it is
+// dirty. The first edit has shown that no setting depends on that file, so a quick run with the settings will do.
+func (c *comparison) holdsAfterMinorChanges(ctx context.Context) bool {
+	names := c.minorChanges()
+	isUntried := func(name string) bool { return !slices.Contains(c.known.Harmless, name) }
+	if names == nil || slices.ContainsFunc(names, isUntried) || !c.stillHolds() {
+		return false
+	}
+	c.explain(c.task, "is tried with its settings, to learn whether it matters that "+c.describeChanges(c.changes))
+	looks := slices.Clone(c.old.Found)
+	for _, change := range c.changes {
+		isKnown := false
+		for i, look := range looks {
+			if look.File == change.file && look.Sight != disk.Listed {
+				looks[i], isKnown = c.lookAt(look.File, look.Sight), true
+			}
+		}
+		if !isKnown {
+			looks = append(looks, c.lookAt(change.file, disk.Kind))
+		}
+	}
+	made := c.tryRegeneration(ctx, c.environments()[0])
+	if !made.isWhole() || c.differing(made, nil, c.filesOf(made)) != nil {
+		return false
+	}
+	c.old.Found, c.state.Changed = looks, true
+	return true
 }
 
 // tryReplays sets c.try, or fails the build. It leaves it to its caller to ask ctx.
@@ -207,7 +249,11 @@ func (s *settling) explainFiles(ctx context.Context) {
 	if s.files == nil || s.current && !isUnknown {
 		return
 	}
-	second := s.tryRegeneration(ctx, s.env)
+	env := s.env
+	if s.regenerated != 0 {
+		env = environment()
+	}
+	second := s.tryRegeneration(ctx, env)
 	if !second.isWhole() {
 		return
 	}
@@ -218,7 +264,7 @@ func (s *settling) explainFiles(ctx context.Context) {
 	switch {
 	case s.affected == nil:
 	case isUnknown && s.mayStayUnexplained():
-		s.try, s.affected, s.explained = second, nil, nil
+		s.try, s.explained = second, nil
 		s.found.Unverified = fmt.Sprintf("a first run of its generator gets other answers%s than %s has. "+
 			"Build with the variables that you configured with", forSome(unknown), s.pathOf(s.generator.Cache))
 	case isUnknown:
@@ -248,7 +294,7 @@ func (s *settling) findEarlyOptions(ctx context.Context) (found bool) {
 	needed := replay.Shrink(all, names, reproduces)
 	if s.build.options.KeepSettings || s.isUsersWork() && s.generator.RanOnce(s.runner.Dir) {
 		s.use(ctx, needed)
-		s.try, s.affected, s.explained = s.made, nil, nil
+		s.try, s.explained = s.made, nil
 	} else {
 		s.refuseSettings(s.changedIn(needed), "")
 	}
@@ -305,6 +351,11 @@ func (s *settling) save(have replay.Settings) error {
 			entry.Origin = replay.Unknown
 		}
 		next.Entries[name] = entry
+	}
+	if names := s.minorChanges(); names != nil && s.isMatch() {
+		next.Harmless = slices.Compact(slices.Sorted(slices.Values(slices.Concat(next.Harmless, names))))
+	} else {
+		next.Harmless = nil
 	}
 	if next.Refused = len(s.failures) > 0; next.Refused {
 		next.Failed = s.known.Failed

@@ -63,7 +63,6 @@ type comparison struct {
 	mended              *configuration
 
 	inPlace func() *configuration // a regeneration that finds all files, made once it is wanted
-	text    func() string         // the try's generatorText
 
 	found state.Findings
 	swaps []*state.Write
@@ -92,14 +91,14 @@ func (b *build) checkGenerator(ctx context.Context) (tried bool, err error) {
 	if old := b.state.Generator; old != nil && old.Command != 0 {
 		c.old, c.current = old, old.Logged == stamp && old.Command == command && !c.othersRan
 	}
+	defer b.closeConfigurations()
 	if c.current {
-		if c.changes = b.changesTo(c.old); len(c.changes) == 0 && c.stillHolds() {
+		if c.changes = b.changesTo(c.old); len(c.changes) == 0 && c.stillHolds() || c.holdsAfterMinorChanges(ctx) {
 			return false, c.noteCheck()
 		}
 	}
 	b.explain(c.task, strings.TrimSuffix("is tried, to learn which files it makes: "+b.describeChanges(c.changes), ": "))
 	b.redatesManifest = true
-	defer b.closeConfigurations()
 	_ = state.MakeKey() // before anything looks at the user's home; without a key no variables are recorded
 	for _, name := range append(slices.Clone(runEnders), c.options.File) {
 		c.ended = max(c.ended, stamp, c.statOf(name).Modified)
@@ -173,7 +172,8 @@ func (c *comparison) stillHolds() bool {
 
 // noteCheck records that no change so far has reached the settings, so that none is in the way of a new option.
 func (c *comparison) noteCheck() error {
-	if c.generator == nil || c.touchedSince(c.old, c.known.Checked) == nil {
+	if c.generator == nil ||
+		!slices.ContainsFunc(c.changesAfter(c.old, c.known.Checked), func(c change) bool { return !c.slight }) {
 		return nil
 	}
 	c.known.Checked = c.began
@@ -226,7 +226,6 @@ func (c *comparison) prepare(ctx context.Context) {
 	if !c.try.isWhole() || slices.Equal(c.try.job.Hide, inPlace.Hide) && c.try.failed != nil || !c.layout.Separate {
 		r.Unverified = "its files are not known" // so none is taken for a leftover
 	}
-	c.text = sync.OnceValue(func() string { return c.generatorText(r) })
 	if !c.current && !c.isCopied() {
 		c.changes = c.changesAfter(r, max(r.Logged, c.statOf(c.options.File).Modified))
 	}
@@ -261,7 +260,8 @@ func (c *comparison) compare() {
 		!c.differsForCause(name, signText(made), func() bool { return c.cause != "" }) {
 		return
 	}
-	if c.swapsManifest = slices.Contains(c.explained, name) && (c.options.Redo || c.makesNoMoreDue()); !c.swapsManifest {
+	c.swapsManifest = slices.Contains(c.explained, name) && c.canExchange() && (c.options.Redo || c.makesNoMoreDue())
+	if !c.swapsManifest {
 		var advice string
 		if !c.asBefore && c.regenerated == 0 {
 			advice = "If you configured with variables that this build lacks, set them first."
@@ -356,11 +356,12 @@ func (c *comparison) compareFile(w *state.Write) (cause string) {
 		return ""
 	case c.isAsAnEdgeLeft(id) && last != nil && last.After == w.After:
 		return ""
-	case !stat.Exists() && c.files.Within(id, c.dir) && (isDir || last != nil && !wasStale && c.asBefore):
+	case !stat.Exists() && c.files.Within(id, c.dir) && (isDir || last != nil && !wasStale && c.asBefore) &&
+		c.canExchange():
 		c.swaps = append(c.swaps, w) // nothing is lost, and ninja would run all that needs it
 		return ""
 	case describeFile(name) == c.textOf(c.try, name): // the user's umask, or a mode that comes from a template
-		if c.isScratch(id) && (len(c.changes) > 0 || last != nil && last.After != now) {
+		if c.isScratch(id) && (len(c.changes) > 0 || last != nil && last.After != now) && c.canExchange() {
 			c.swaps = append(c.swaps, w)
 		} else {
 			w.After = now
@@ -429,6 +430,8 @@ func (c *comparison) replaceOrRefuse(w *state.Write, cause, why string) {
 	_, wasOdd := c.state.Findings.Odd[name]
 	ours := c.files.Within(id, c.dir) && !c.isTracked(id)
 	switch {
+	case !c.canExchange():
+		why, ours = "its file system cannot exchange two files", false
 	case !ours && c.redone > 0: // the generator has spared it, for a stamp that a fresh build directory lacks
 		why, ours = "it is among the sources", true
 	case !ours:
@@ -439,7 +442,7 @@ func (c *comparison) replaceOrRefuse(w *state.Write, cause, why string) {
 		why = edited
 	case wasOdd:
 		why = "it has come out otherwise in a try before"
-	case why == "" && !c.isReproduced(id) && (!c.ignoresVariables() || slices.Contains(c.affected, name)):
+	case why == "" && !c.isReproduced(id) && (slices.Contains(c.affected, name) || !c.ignoresVariables()):
 		why = otherEnvironment
 	case why == "":
 		why = c.harmAfter(id)

@@ -51,6 +51,8 @@ type Record struct {
 	Entries map[string]Entry `json:"entries"`
 	// Matched says that a replay has once made the user's files.
 	Matched bool `json:"matched"`
+	// Harmless are the sources whose new size or time has changed nothing in a replay.
+	Harmless []string `json:"harmless,omitempty"`
 	// Refused says that it has failed the build, so the next must not pass merely since nothing more has changed.
 	Refused bool `json:"refused,omitempty"`
 	// Failed stands for the user's variables, if no replay could give the settings.
