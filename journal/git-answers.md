@@ -53,5 +53,6 @@ Each was set up once with `quarry init`. At each stage, the version strings in o
 | back at the tag, detached | 2 | 1 | 0 | 0 |
 | a second clone | 0 | 0 | 0 | 0 |
 
-The only refusal was SDL's, above. Sealing RocksDB takes 0.07 s, and 0.2 s after a commit. On 46,000 files, the answers raise it from 0.1 s to 0.3 s, on 4 busy cores.
+The only refusal was SDL's, above. Small projects showed two more, which stay. Cargo reads the index with a library. `go build` asks for every reference that leads to the commit, and for the commit's `go.mod`. Setting `-buildvcs=false` for the project would silently give another program than the checkout does.
+Sealing RocksDB takes 0.07 s, and 0.2 s after a commit. On 46,000 files, the answers raise it from 0.1 s to 0.3 s, on 4 busy cores.
 `TestAnswersAreGitsOwn` puts about 100 questions to git and to the stand-in, in 23 kinds of checkout. It found that `git show -s` reads trees, and that `status --short` marks a submodule otherwise than `--porcelain`.

@@ -2,7 +2,7 @@
 
 Open.
 
-**How it shows.** A translated project that runs `/usr/bin/git`, resets its `PATH`, or reads `.git` with a library fails, and the failure names `.git/config`. That is so even for `rev-parse HEAD`.
+**How it shows.** A translated project that runs `/usr/bin/git`, resets its `PATH`, or reads `.git` with a library fails, and the failure names `.git/config`. That is so even for `rev-parse HEAD`. Cargo is such a reader, for a crate with a build script and no `include` list.
 
 **Cause.** [A stand-in for git](../git-answers.md) gives the answers, and only `PATH` leads to it. A step cannot mount over the system's program, and a repository's settings cannot replace one of git's own commands.
 
