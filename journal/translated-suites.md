@@ -4,7 +4,9 @@ Five faults let a translated project pass where its own tools fail, or made its 
 
 ## The project's own target `test`
 
-Quarry took only the calls of `ctest` out of that target, so a script after them could fail unseen. Real ninja now runs the whole target as one more test, unless the target is CMake's own. The single tests stay, for their reports and their hits. Running only the whole target would have been shorter, but would have taken those away.
+Quarry took only the calls of `ctest` out of that target, so a script after them could fail unseen. Real ninja now runs the whole target as the only test, unless the target is CMake's own.
+
+At first the single tests stayed beside it, for their reports and their hits. But such a target often builds its test programs itself, or prepares their files. Alone they then failed, where `ninja test` passes. So those projects get one verdict and one report.
 
 ## A test that starts ninja
 

@@ -31,7 +31,11 @@ func TestTranslatedSuiteRunsAllOfTheProjectsOwnTarget(t *testing.T) {
 		"fails after CTest": {
 			cmake: unit + "add_custom_target(test ctest --test-dir t COMMAND ls absent)", failure: "absent",
 		},
-		"passes":      {cmake: unit + "add_custom_target(test ctest --test-dir t COMMAND app)", tests: "a b ninja%20test"},
+		"passes": {cmake: unit + "add_custom_target(test ctest --test-dir t COMMAND app)", tests: "ninja%20test"},
+		"builds its tests": {
+			cmake: unit + "set_target_properties(app PROPERTIES EXCLUDE_FROM_ALL ON)\n" +
+				"add_custom_target(test ctest --test-dir t)\nadd_dependencies(test app)", tests: "ninja%20test",
+		},
 		"has no call": {cmake: "add_custom_target(test app 3)", failure: "ninja: build stopped"},
 		"needs another target": {
 			cmake: "add_custom_target(check ls absent)\nadd_custom_target(test DEPENDS check)", failure: "absent",

@@ -60,11 +60,11 @@ func (x *Translation) describeSuite() (found offline.Suite) {
 				continue
 			}
 			// The output of CMake's own call of CTest is test.util. A program that is named "test" has another rule.
-			isOwn := node.Producer.Rule == "CUSTOM_COMMAND" && path.Base(node.Path) != "test.util"
-			found.HasOwnTarget = found.HasOwnTarget || isOwn
-			if calls, err := x.ctestCalls(x.command(node.Producer)); err == nil {
-				found.Calls = append(found.Calls, calls...)
-			} else if !isOwn {
+			if node.Producer.Rule == "CUSTOM_COMMAND" && path.Base(node.Path) != "test.util" {
+				return offline.Suite{HasOwnTarget: true}
+			}
+			calls, err := x.ctestCalls(x.command(node.Producer))
+			if found.Calls = append(found.Calls, calls...); err != nil {
 				found.Error = fmt.Sprintf("cannot read CTest's arguments in %q: %v", x.command(node.Producer), err)
 			}
 		}

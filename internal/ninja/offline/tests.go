@@ -63,7 +63,7 @@ type Suite struct {
 	Tests   []suite.Test `json:",omitempty"` // Meson's
 	Error   string       `json:",omitempty"` // for the builds that ask for tests
 	Calls   [][]string   `json:",omitempty"` // see suite.OfCMake
-	// HasOwnTarget says that the project defines the target "test" itself, so that it may do more than call CTest.
+	// HasOwnTarget says that the project defines the target "test" itself. That is then its only test.
 	HasOwnTarget bool `json:",omitempty"`
 }
 
@@ -84,13 +84,10 @@ func findTests() ([]suite.Test, error) {
 		return nil, errors.New(known.Error)
 	case known.OfMeson:
 		return known.Tests, nil
-	case !known.HasOwnTarget:
-		return suite.OfCMake(known.Calls)
-	case len(known.Calls) == 0:
+	case known.HasOwnTarget:
 		return []suite.Test{suite.OwnTarget()}, nil
 	}
-	tests, err := suite.OfCMake(known.Calls)
-	return append(tests, suite.OwnTarget()), err
+	return suite.OfCMake(known.Calls)
 }
 
 var errNoTests = errors.New("the project has no tests. Turn them on with the project's options, " +
@@ -157,9 +154,7 @@ func (l Listing) write() error {
 		fields["reports"] = map[string]string{suite.ReportFile: filepath.Join(PartsMount, testDir, suite.ReportFile)}
 		fields["reproducible"] = false // all that it writes is its output, and logs hold the clock
 		steps[name], passed[entryName(test.Name)] = fields, partOf(name, passedDir)
-		if !test.IsOwnTarget { // that is a run of all in order
-			added = append(added, testStep{name, fields})
-		}
+		added = append(added, testStep{name, fields})
 	}
 	if len(added) > 1 {
 		steps[all] = map[string]any{"inputs": passed, "layers": []string{l.addOrder(steps, built, added)}}
@@ -333,8 +328,8 @@ func (t testRun) runTest() error {
 // That proves nothing, so it leaves a trace for which the whole suite runs in order.
 func (t testRun) runOrFollow() error {
 	failure := t.runTest()
-	if failure == nil || t.Test.IsOwnTarget {
-		return failure
+	if failure == nil {
+		return nil
 	}
 	report, _ := os.ReadFile(filepath.Join(PartsDir, testDir, suite.ReportFile)) // without either, the failure stands
 	tests, _ := findTests()

@@ -52,9 +52,7 @@ func Whole(tests []Test) (whole Test) {
 		return Test{Meson: wholeOfMeson(tests)}
 	}
 	for _, test := range tests { // those of one configuration are in a row
-		if !test.IsOwnTarget {
-			whole.CTest = append(whole.CTest, slices.Concat(test.whole, []string{"-j1"}))
-		}
+		whole.CTest = append(whole.CTest, slices.Concat(test.whole, []string{"-j1"}))
 	}
 	whole.CTest = slices.CompactFunc(whole.CTest, slices.Equal)
 	return whole
