@@ -1,9 +1,12 @@
 package cell
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"time"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/quarrylabs/quarry/internal/cell/message"
 	"github.com/quarrylabs/quarry/internal/wire"
@@ -32,7 +35,8 @@ func (c *Cell) takeQuestion(o *Owner, question message.Numbered[message.BuildQue
 		o.reply(question.Serial, c.builds.accounts[asked.Build].BuildReply)
 		delete(c.builds.accounts, asked.Build)
 	case asked.Topic == message.Excerpt && c.dispatcher.Fleet.Named(asked.Builder) != nil:
-		number := c.builders.nextSerial()
+		// A builder may still answer a question of an earlier epoch.
+		number := xxhash.Sum64(fmt.Append(nil, c.config.Epoch, c.builders.nextSerial()))
 		c.builders.excerpts[number] = excerptQuestion{asked.Builder, c.now, o, question.Serial}
 		c.dispatcher.AskForLog(asked.Builder, &wire.LogExcerpt{Question: number, Lease: asked.Lease, Offset: asked.Offset})
 	default:

@@ -62,13 +62,14 @@ type builder struct {
 	connection       cell.Connection
 	running, started []*wire.Lease
 	aborts           int
+	questions        []*wire.LogExcerpt
 }
 
 func (b *builder) HangUp() {}
 
 func (b *builder) Send(message *wire.LeaderMessage) {
 	b.running, b.started = append(b.running, message.GetLeases()...), append(b.started, message.GetLeases()...)
-	b.aborts += len(message.GetAborts())
+	b.aborts, b.questions = b.aborts+len(message.GetAborts()), append(b.questions, message.GetLogs()...)
 }
 
 func (b *builder) says() *wire.BuilderMessage {
@@ -354,6 +355,31 @@ func TestActionsAndQuestionsOutlastAnEpoch(t *testing.T) {
 	f.wantStarts(1)
 	if f.wantAnswers(o, 1, 0); !replied {
 		t.Error("the question got no reply")
+	}
+}
+
+// A builder may send on a new stream the answer to a question from the last.
+func TestAnExcerptForAnEarlierEpochAnswersNoQuestion(t *testing.T) {
+	f := newFarm(t, 1)
+	o, b := f.addOwner(), f.cells[0].builder
+	var printed []string
+	ask := func() {
+		o.Ask(message.BuildQuestion{Topic: message.Excerpt, Builder: b.name}, func(reply message.BuildReply) {
+			printed = append(printed, string(reply.Excerpt.GetData()))
+		})
+		f.settle()
+	}
+	ask()
+	f.pass(3 * time.Second) // so it gets no answer in time
+	f.startCell(0)
+	ask()
+	for i, text := range []string{"old", "new"} {
+		said := b.says()
+		said.Logs = []*wire.LogExcerpt{{Question: b.questions[i].GetQuestion(), Data: []byte(text)}}
+		f.cells[0].HearBuilder(b.connection, said)
+	}
+	if f.settle(); !slices.Equal(printed, []string{"", "new"}) {
+		t.Errorf("the replies were %q", printed)
 	}
 }
 
