@@ -1,0 +1,129 @@
+# Cells: the seams
+
+**Outcome.** The leader, the owner of builds and the dispatcher's cell exchange only messages. The cell has its own loop and an epoch, and can begin anew while the leader lives. Schedulers still run one cell and one owner, both in the leader's process. [What is left](#what-is-left) has the steps from here to several of each.
+
+## The problem
+
+The leader's one loop spent 75 to 95 µs on a step, and 40 builds a second leave 20. Its profile was flat, so the work has to be divided among cells. But nothing could be divided. The leader called the dispatcher directly, and read its state in the midst of its own decisions. The scheduler reached through the leader into the dispatcher 26 times. So all had to share one goroutine, and could only die together.
+
+## The design
+
+| package | job | runs on |
+| --- | --- | --- |
+| `leader` | Admits builds, assigns them to evaluators, begins and ends epochs, and proposes all facts. | the leader's loop |
+| `owner` | Routes the wants of builds, invocations and guesses to cells. Keeps timings and failures, and gathers replies. | the leader's loop, for now |
+| `cell` | A dispatcher with its streams. Follows the ledger, and answers questions. | its own loop |
+| `cell/message` | All that passes between them. | |
+| `cell/route` | A command's hash names its cell. | |
+
+The table of packages puts `dispatcher` above `leader` and `owner`, so a test fails if either imports it. Another test walks the types of the messages, and fails on a function, a channel, an interface or a hidden field.
+
+### A cell learns of builds from the ledger
+
+The first sketch had the leader send orders: add this build, drop that one, it has started again on this image. But wants come on another stream, so a want could overtake its build. Each cure was a special case: hold wants for unknown builds, remember ended builds in order to tell the two apart, and delay an empty answer until the evaluator has the new image.
+
+Every scheduler has a copy of the ledger, which already orders all those events. So the cell reads them there, and each message carries the index that its sender had reached. The receiver holds it until it has come as far. That one rule replaced all the special cases, and the leader sends a cell nothing for a build. With the rule taken out, the simulator finds a build that waits for ever at the fourth seed.
+
+What the leader used to tell the dispatcher is now derived in the cell: which build supersedes which, whether all inherited builds have been heard, and whether the ledger keeps a failure. The health of the cache comes from the hosting scheduler's own probes.
+
+### An epoch is a term and a number
+
+The plan was to name an epoch by the index of the fact that appointed it. But a lease's name is a term and a serial, and builders of 0.9 rebuild it from those two fields. An index could equal an earlier leader's term, and indexes repeat after facts are lost with a disk.
+
+So an epoch is the leader's term, and the count of its earlier appointments. That count is the top 20 bits of the serial of each lease and each proposal. No message changed, and a term's first epoch gives the same names as 0.9 does. Proposals of two cells cannot be confused either.
+
+To end an epoch, the leader stops proposing its facts. It then proposes an empty fact, and begins the next epoch once that is applied. So the new cell finds every count and failure that the old one recorded. An old cell that runs on can record nothing, and so acknowledges no report. Its builders keep those for the new one.
+
+### Summaries for admission, and questions for the rest
+
+Admission could have asked the cell at each submission, which would be exact. But then the slowest cell would hold up every build, even one that is all hits. So a cell sends a summary at each tick, and at once when its word on images may have changed. The queues by which a build is refused are up to 100 ms old.
+
+Status, progress, `why`, logs and drains are questions. An open question is put again to the next epoch, so each gets exactly one reply. A build's questions go on the owner's stream, so a reply agrees with the answers that came before it.
+
+### Results do not wait for the leader's loop
+
+`Leader.Record` is safe for concurrent use: it adds the times, checks the epoch under a lock, and proposes. A result therefore costs no extra wake-up, and the leader's loop does nothing for it but pass on the answer.
+
+### Wants take turns with builders
+
+A shard's stream used to wait for the loop to take each report, so that a storm of wants could not hold up builders' messages. Making it wait for the cell would have been wrong: the leader's ticks go on meanwhile, and it would have blamed the shard for the silence and moved its builds. Instead the cell takes 2,048 wants of an owner in one turn, and a shard gets credit for its backlog only once the cell has taken it.
+
+### A cell remembers the failures that it gave
+
+An answer can be lost with a stream. A lost entry is found again in the trace, but a lost failure would run the step once more than its attempts allow. So the cell keeps each build's failures, takes those of earlier epochs from the ledger, and repeats them. Any number of owners may speak for one build, and all get its answers. So a build can move with no agreement between its old owner and its new one.
+
+### Routes
+
+`route.Of` hashes `EncodedCommand.Identifying`: the command without its handling, or an action's key. The test changes every field of a command in turn, by reflection, and demands the same route wherever the identity stays the same. So it covers fields that are added later. A fetch, when it exists, must return its `integrity` there. With one cell nothing is hashed.
+
+### Borrowing a builder
+
+A step may have no builder in its home cell. There were three ways to run it elsewhere.
+
+| way | why, or why not |
+| --- | --- |
+| Pass the want on, as an owner would | It needs few new messages. But two cells then count one step's attempts in one row of the ledger, and a backup has two masters. |
+| Lend a whole builder for a while | The home cell needs no change. But one large builder would go back and forth between cells, with no regard for priorities. |
+| **Lend room for one lease** | The request waits in the lender's line, with its user's share and its priority. The home cell writes the lease, so attempts, origins and results have one master. |
+
+The third is built, in `dispatcher/peers.go`, `borrow.go` and `lend.go`. A lease's token names its home cell, since builders of every release send the token back. So whichever cell has a builder can pass on the news of its leases, even after a restart of either. The same rule will let a busy builder move between cells with no drain. The home cell asks one lender at a time, and a step lacks a builder only once all have declined. So `no_builder` needs no shared view of the farm.
+
+Only tests make loans so far. One of them runs three dispatchers with the builders' real table of leases, and begins epochs and breaks streams at random. In 8,000 seeds, no step started twice. The whole simulator has not run loans.
+
+## What it costs
+
+All runs were on three cores of a shared machine, whose speed changed by a factor of two within minutes. Each pair ran back to back.
+
+| | 0.9 | with the seams |
+| --- | --- | --- |
+| `schedload`, 200 builders, 100,000 steps: the leader's CPU for a step, in µs | 82, 76, 76 | 76, 75, 75 |
+| the same: steps a second | 14,500, 17,000, 17,300 | 16,200, 17,300, 17,200 |
+
+## Wrong guesses
+
+- I expected the simulator to need many changes to its checks. It needed two. A build counts as waiting for nothing only while no message about it is on its way. And one check dated a build from the last turn of the leader's loop, which a submission always caused; the cell's loop has no such turn.
+- I numbered the questions for a running step's log from one, where they had been random. A builder may send a late answer on its next stream, so another epoch could have shown the wrong step's output. The number is now a hash that includes the epoch.
+- I meant to plant the bug "a new epoch forgets a recorded failure" in the simulator. It was not caught in 100 storms, because a dying cell's last answers nearly always arrive. A test in package `owner` stages it instead.
+
+## What is left
+
+Three lines of work can go on side by side. Each owns the files in its list. Paths are under `internal/`, but for those of `test/sim`.
+
+### A. Owners serve their clients
+
+Files: `owner` but for `wants.go`; `cell/owners.go` and `cell/questions.go`; `cell/message/aboutbuilds.go`; `leader/{assign,build,evaluators,guesses,waits,watch}.go`; `leader/shard/{protocol,session,shard,wire}.go`; `scheduler/{actions,build,builds,evaluate,evaluators,events,logs,outcome,timeline,waits,watch}.go`; `test/sim/{evaluation,users}.go`.
+
+1. Stop the spill: a busy leader evaluates nothing, and lag moves a build only to a scheduler that has time. It is all in `leader/assign.go` and `leader/evaluators.go`.
+2. Have the cell push what changed, for builds that are watched: steps that started, began to store, or stopped. Then `Counts` and `Steps` are no longer asked ten times a second, and nothing walks a build's running steps.
+3. Give `Requests` and `Answers` a wire form and a stream. `shard.Encoder` already sends a shared task once, and `Orders.Wire` a shared answer. **Land this early, since step B5 needs it.** An answer's `Run` and `Refuge` have no wire form yet.
+4. From protocol 10 on, run an `Owner` beside each shard, and have the shard restate its wants to one cell when that stream is new. Today a new epoch makes the leader hang up on all evaluators, which is right but may move builds. The leader's own `Owner` stays for shards of 0.9.
+5. Send a build's watchers and questions to its owner. The leader forwards for old clients. A build that moves leaves its timings behind, as a failover does now. `Leader.fail` and `Leader.assign` read a build's failures, and must then get them from the ledger.
+
+### B. Several cells
+
+Files: `cell/{builders,builds,cell,leader}.go`; `cell/route`; `cell/message/{epoch,leader,loans,queues}.go`; `dispatcher/fleet`; `dispatcher/{backup,borrow,counts,demand,lend,overview,peers,restart}.go`; `leader/{cell,leader,pressure,submit}.go`; `scheduler/{cell,change,loop,overview,standing,status,term,work}.go`; the cells' facts in `ledger/state`; `test/sim/{appointment,builder,cell}.go` and its checks.
+
+1. Divide the ledger's rows. Today a cell takes all of them for its own:
+   - `BuilderSeen` needs its cell, or each roll call waits for all builders and then records the others as down. But `Fleet.MayHold` must go on seeing the whole farm.
+   - `StepStopped` needs its cell, or `forgetUnwantedCounts` deletes the others' counts.
+   - Only the leader may propose a platform's image. Add each pool's slots to the summary, and move `PublishImages`, `ImagesSettled` and `CanaryImages` to their sum.
+2. Make `leader.cell` a slice, and give `Owner` the table. It already routes wants and gathers replies, and is tested with three cells. The leader must merge snapshots, in which a build counts once, and judge `IsLast` and a group's names across cells. Carry `Loans` between cells, and set `dispatcher.Config.Cell` and `Cells`. Run the simulator with three cells before any real process.
+3. Add the fact that says how many cells there are and which builders each has, with `--cells`. Start the loops in the leader's process.
+4. Finish loans. They begin only for a parked step. Still missing:
+   - a loan for a retry, for a backup, and in place of an unsound builder;
+   - stopping a borrowed batch step, which the lender must ask of the home cell;
+   - a borrowed run's log, recalls, and the search for overdue runs, none of which reaches a guest;
+   - a test of a last try and of a small disk on a borrowed builder.
+5. Host cells on any scheduler. The simulator already does, and `test/sim/appointment.go` shows what the host must do: wait for its copy, end the cell if that is replaced, and replace a cell that is silent.
+6. Let a cell outlast its leader. It ends with the term now, even on another scheduler. The appointment must become a fact, which a rule checks for each of the cell's facts in place of `Leader.Record`. The cell must keep its facts until they are applied, and send them again to the next leader.
+7. Move ranges, and spread a command by identity.
+
+Two things cross cells that did not before. A rerun against another identity's entry ends that identity's task only in its own cell. And `BuildReply.Chain` is the longest chain within one cell, so the metric of added wait would read too high: the owner should sum the chain from the answers' runs.
+
+### C. Pay for a rebuild once
+
+Files: `evaluator`; `leader/shard/{build,evaluation,memory,wants,wantset}.go`; `owner/wants.go`; `cell/wants.go`; `BuildUpdate` and `Delivery` in `cell/message/owner.go`; `dispatcher/{board,joining,shares,task,tasks}.go`; `dispatcher/queue`; `insight/timeline`.
+
+1. Let a shard keep one graph for its builds. That touches no message, so it can begin at once.
+2. State wants by the page, with a mask for each build. Agree on the shape of `BuildUpdate` with A before its step 3 fixes the wire form. A page must be cut for each cell, so keep the route with the shard's task: `route.Split` now hashes the command for every want.
+3. Keep masks in the waiters of the dispatcher, and in the recordings.
