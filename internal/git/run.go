@@ -91,7 +91,8 @@ func records(output string) []string {
 // the home do not count: git warns of those whenever a user has kept another's $HOME, whether they exist or not.
 func lacksPermission(messages string) bool {
 	for line := range strings.Lines(messages) {
-		if strings.Contains(line, "Permission denied") && !strings.Contains(line, "/.config/git/") {
+		isDenied := strings.Contains(line, "unable to access") && strings.Contains(line, "Permission denied")
+		if isDenied && !strings.Contains(line, "/.config/git/") {
 			return true
 		}
 	}

@@ -49,6 +49,7 @@ func (q *question) isHead(revision string) bool {
 
 // digits returns how many git would print of HEAD for the value of --abbrev. It knows the checkout's other objects.
 func (q *question) digits(value string) int {
+	value = cmp.Or(value, q.abbrev)
 	digits, _ := strconv.Atoi(value) // git refuses what is no number
 	if value == "" {
 		digits, _ = strconv.Atoi(q.get(answers.Abbrev)) // 0 before the first commit

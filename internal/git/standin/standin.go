@@ -14,6 +14,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -95,6 +96,7 @@ func (p Place) passOn(arguments []string) int {
 type question struct {
 	Place
 	settings []string // git's own options that matter: each -c, and its value
+	abbrev   string   // the value of core.abbrev among those
 	command  string
 	words    []string // after the command
 
@@ -139,6 +141,10 @@ var commands = map[string]func(*question) (Reply, error){
 
 func unknownOption(option string) error { return fmt.Errorf("they have no answer for %s", option) }
 
+// harmlessSetting matches those that change no stored answer.
+var harmlessSetting = regexp.MustCompile(`(?i)^(core\.(abbrev=\d+$|fsmonitor|pager|longpaths)|` +
+	`color\.\w+=(false|never)$|(advice|gc|i18n|log|protocol|safe|user)\.)`)
+
 // parse reads the options that come before the command. It returns the value of --git-dir, and an option that it does
 // not know.
 func (q *question) parse(words []string) (gitDir, unknown string) {
@@ -153,6 +159,12 @@ func (q *question) parse(words []string) (gitDir, unknown string) {
 			q.dir = resolve(q.dir, value)
 		case "-c":
 			q.settings = append(q.settings, option, value)
+			if key, digits, _ := strings.Cut(strings.ToLower(value), "="); key == "core.abbrev" {
+				q.abbrev = digits
+			}
+			if !harmlessSetting.MatchString(value) {
+				unknown = "the setting " + value
+			}
 		case "--git-dir":
 			gitDir = value
 		case "--work-tree", "--no-pager", "-P", "--no-optional-locks":

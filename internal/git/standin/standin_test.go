@@ -69,6 +69,7 @@ describe --tags --long --dirty=+ --always --abbrev=10
 describe --tags --abbrev=0
 describe --always --abbrev=0
 describe --broken --always
+-c core.abbrev=12 describe --always --long
 describe --tags --match 'light*' --always
 describe --exclude v2 --long --always
 describe --first-parent --tags --always --abbrev=4
@@ -103,6 +104,7 @@ ls-files --error-unmatch absent`
 // To these it may be refused, but must get no other answer than git's.
 const otherQuestions = `status -s
 status -z
+-c status.showUntrackedFiles=no status --porcelain
 status --porcelain -uall
 status --porcelain=v2
 status --porcelain --ignore-submodules=dirty
