@@ -186,6 +186,17 @@ func TestARecipeOfAnEarlierInitFailsIfItLooksForGit(t *testing.T) {
 	equal(t, "after the change", p.made("found"), "checkout")
 }
 
+// Meson gets no second run that could clear it, so Quarry's own look at .git would fail it.
+func TestAMesonRecipeOfAnEarlierInitWorksInACheckout(t *testing.T) {
+	testkit.Need(t, "/usr/bin/meson")
+	p := newGitProject(t, "")
+	p.Write("p/meson.build", "project('p') # "+p.Salt+"\n")
+	p.Write("p/build.json", strings.Replace(earlierInit, "--watch-links; cmake -G Ninja -S project -B build",
+		"meson -- setup build project", 1))
+	p.git("git init -q")
+	p.build("p")
+}
+
 func TestARecipeOfAnEarlierInitWorksIfItNeverLooksForGit(t *testing.T) {
 	p := newGitProject(t, `file(GLOB_RECURSE sources *.c)
 		add_custom_target(unasking ALL cmake -E touch unasking)`)

@@ -40,7 +40,11 @@ func (l *Layout) findRepositories() {
 
 // pointee returns the directory that one of git's files names after a prefix, or "" if there is no such file.
 func pointee(dir, file, prefix string) string {
-	text, _ := os.ReadFile(dir + "/" + file) // as a rule it is a directory, or absent
+	// In a generator, following a link named .git would count as the project's look at it.
+	if info, err := os.Lstat(dir + "/" + file); err != nil || !info.Mode().IsRegular() {
+		return ""
+	}
+	text, _ := os.ReadFile(dir + "/" + file) // what cannot be read points nowhere
 	target, points := strings.CutPrefix(strings.TrimRight(string(text), "\r\n"), prefix)
 	if !points || target == "" {
 		return ""
