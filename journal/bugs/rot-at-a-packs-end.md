@@ -8,4 +8,6 @@
 
 **Cost.** After a loss of power, a blob that was never confirmed may be logged as lost, and a lone node may not collect for one retention time.
 
-**A pack's only stamp.** An audit found that the pack's other stamps date a rotten one too early if it was the only one of its period. The node now takes the leader's present period: `TestAPacksOnlyStampMayHaveBeenOfThePresentPeriod`. That is saved with the next checkpoint, so a second crash within seconds of that start forgets it.
+**A pack's only stamp.** An audit found that the pack's other stamps date a rotten one too early if it was the only one of its period. The node now takes the leader's present period: `TestAPacksOnlyStampMayHaveBeenOfThePresentPeriod`.
+
+**A second crash.** The start wrote a checkpoint past the rot, and the leader's period reached the disk only with the next one. A crash in between forgot it, which `TestASecondCrashDoesNotForgetThatAStampMayHaveRotted` showed. Until the store has that period, a checkpoint now holds a reserved value in its place, and the next start asks again. Release 0.9 reads that as a period far ahead, and so collects nothing on a lone node.

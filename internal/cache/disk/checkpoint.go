@@ -55,6 +55,9 @@ const (
 	keptEpochs = 32
 )
 
+// undatedPeriod is a checkpoint's UnsureBefore while the store has yet to be told the present period. See Store.Date.
+const undatedPeriod = math.MaxUint32 - 1
+
 var errInDoubt = errors.New("the index reflects packs that could not be read or synced")
 
 // A saver writes checkpoints. Its lock comes before the turn.
@@ -117,7 +120,12 @@ func (s *Store) Checkpoint() (size int, err error) {
 
 // snapshot returns a checkpoint but for its segments. It holds the turn, so all that is synced is in the index.
 func (s *Store) snapshot() *checkpoint {
-	c, unsureBefore := new(checkpoint), s.UnsureBefore()
+	s.mu.RLock()
+	c, unsureBefore := new(checkpoint), s.unsureBefore
+	if s.undated {
+		unsureBefore = max(unsureBefore, undatedPeriod)
+	}
+	s.mu.RUnlock()
 	if !s.Firm() {
 		unsureBefore = math.MaxUint32
 	}

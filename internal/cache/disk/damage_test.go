@@ -109,3 +109,21 @@ func TestAPackThatAStartCannotOpenMayHaveAnyStamp(t *testing.T) {
 		t.Error("a lone node would collect the blob, whose stamp is in that pack")
 	}
 }
+
+func TestASecondCrashDoesNotForgetThatAStampMayHaveRotted(t *testing.T) {
+	for _, dated := range []bool{false, true} { // by the first start
+		memory := vfs.NewCrashableMem()
+		s := open(t, memory)
+		check(t, putIn(s, 7, noise(1, 100)))
+		memory = memory.CrashClone(vfs.CrashCloneCfg{})
+		rewrite(t, memory, s.packDir(), func(pack []byte) []byte { pack[len(pack)-10] ^= 1; return pack })
+		if s = open(t, memory); dated {
+			s.Date(7)
+		}
+		check(t, putIn(s, 2, noise(2, 100)))
+		s = open(t, memory.CrashClone(vfs.CrashCloneCfg{}))
+		if s.Date(7); s.UnsureBefore() != 8 {
+			t.Errorf("a lone node would collect the blob of period 7: only stamps before %d are unsure", s.UnsureBefore())
+		}
+	}
+}

@@ -135,6 +135,9 @@ func (s *Store) warm() error {
 // adopt takes over the rest of a checkpoint that restore has passed.
 func (s *Store) adopt(c *checkpoint, ids []packID) {
 	s.pastEpochs, s.unsureBefore, s.commits.lastNumber = c.epochs, c.UnsureBefore, c.LastPack
+	if c.UnsureBefore == undatedPeriod {
+		s.unsureBefore, s.undated = c.Latest+1, true
+	}
 	s.Remember(c.note)
 	for _, saved := range c.packs {
 		id := packID{saved.Number, saved.Salt}

@@ -66,7 +66,7 @@ type Store struct {
 	loose        looseTails
 	writers      writers
 	unsureBefore content.Period // under mu, as is undated
-	undated      bool           // this start met a record that may have been a stamp, and Date has yet to be called
+	undated      bool           // a start met a record that may have been a stamp, and Date has yet to be called
 	outOfRoom    atomic.Bool    // a write met ENOSPC, and none has succeeded since
 	failing      atomic.Bool    // likewise, an error of the disk
 	// naming is held to read from a large blob's rename until it is in the index, and to write for its removal.
