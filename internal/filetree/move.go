@@ -28,7 +28,7 @@ func (s *scratch) moveAll(moves []Move, staged map[string]bool, sync func(fd int
 	changed := map[string]bool{".": true}
 	for i, move := range moves {
 		if err := s.move(top, i, move, staged[move.Name]); errors.Is(err, fs.ErrExist) {
-			return fmt.Errorf("%s in %s has changed meanwhile, and is left as it is: %w", move.Name, s.root.Name(), err)
+			return fmt.Errorf("%s in %s has changed meanwhile or is open for writing, and is left as it is: %w", move.Name, s.root.Name(), err)
 		} else if err != nil {
 			return fmt.Errorf("cannot replace %s in %s: %w", move.Name, s.root.Name(), err)
 		}

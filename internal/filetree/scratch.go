@@ -18,9 +18,10 @@ import (
 // A scratch directory lies in the one that is written to. Its writer holds a lock in it,
 // so the next writer can tell that a killed one has left it.
 type scratch struct {
-	root *os.Root // its parent
-	name string
-	lock *os.File
+	root       *os.Root // its parent
+	name       string
+	lock       *os.File
+	sparesOpen bool // see writing
 }
 
 const scratchPrefix = ".quarry-"
@@ -82,7 +83,7 @@ func sweep(root *os.Root) {
 			continue
 		}
 		// The new name keeps a writer that has no lock from moving half a tree into place.
-		s, renamed := &scratch{root: root, name: name}, scratchName()
+		s, renamed := &scratch{root: root, name: name, sparesOpen: true}, scratchName()
 		if s.takeLock() == nil && checkNoMount(root, name) == nil && root.Rename(name, renamed) == nil {
 			s.name = renamed
 			_ = s.discard()
@@ -121,7 +122,11 @@ func (s *scratch) doubtedPath(number int, nodes []content.Node) string {
 	return strings.Join(words, "-")
 }
 
+// isAsNamed looks for a writer before it hashes, since one that comes later has no path to the files.
 func (s *scratch) isAsNamed(doubted string) bool {
+	if s.sparesOpen && hasWriter(s.root, doubted) {
+		return false
+	}
 	node, err := NodeAt(context.Background(), s.root.Name()+"/"+doubted)
 	return err == nil && strings.Contains(doubted, Fingerprint("", node))
 }

@@ -72,9 +72,10 @@ func WriteUnsynced(ctx context.Context, store content.Store, entries []content.E
 }
 
 // WriteGuarded is WriteAll that makes only the moves of guard. Names may be paths.
-// If a move meets what it may not replace, the error is an fs.ErrExist.
+// If a move meets what it may not replace, or a file that is open for writing, the error is an fs.ErrExist.
 func WriteGuarded(ctx context.Context, store content.Store, entries []content.Entry, dir string, guard Guard) error {
-	return writing{dir: dir, sync: syncFile, mayTake: checkRemovable, guard: guard}.entries(ctx, store, entries)
+	w := writing{dir: dir, sync: syncFile, mayTake: checkRemovable, guard: guard, sparesOpen: true}
+	return w.entries(ctx, store, entries)
 }
 
 // CheckName refuses a name that cannot be that of one entry in a directory.
@@ -113,6 +114,8 @@ type writing struct {
 	sync    func(fd int) error           // gets each file and directory once that is written
 	mayTake func(*os.Root, string) error // is asked about every name before the first move
 	guard   Guard
+	// sparesOpen takes a file that is open for writing as changed, since a later write to it would be lost.
+	sparesOpen bool
 }
 
 func (w writing) overAnything(ctx context.Context, store content.Store, entries []content.Entry) error {
@@ -174,6 +177,7 @@ func (w writing) write(names []string, stage func(*os.Root) error) (err error) {
 	if err != nil {
 		return fmt.Errorf("cannot write in %s: %w", w.dir, err)
 	}
+	s.sparesOpen = w.sparesOpen
 	defer func() { err = errors.Join(err, s.discard()) }()
 	staging, err := root.OpenRoot(s.name + freshPart)
 	if err != nil {
