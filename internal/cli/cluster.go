@@ -153,8 +153,8 @@ func newAddBuilderCommand(dir *string) *cobra.Command {
 		Use:   "add-builder --dir D NAME",
 		Short: "Write the file of one more builder",
 		Long:  "Write D/config/NAME.json. The builder joins when it starts, and no other node has to change.",
-		Example: `  quarry cluster add-builder --dir farm arm-1 --platform arm64
-  quarry node farm/config/arm-1.json`,
+		Example: `  quarry cluster add-builder --dir farm big-1 --platform big
+  quarry node farm/config/big-1.json`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, args []string) error {
 			config, err := issue(*dir, trust.Identity{Name: args[0], Role: trust.RoleBuilder}, (*cluster.Definition).Node)

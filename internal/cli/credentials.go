@@ -46,7 +46,7 @@ It works once, for that name and role, until it expires. Until then, keep it sec
 
 A builder's NAME that ends in * stands for a group. Its token works any number of times,
 for names that start with the rest. Revoking that NAME shuts out all who joined with it.`,
-		Example: `  quarry cluster token arm-1 | ssh arm-1 quarry join - --platform arm64
+		Example: `  quarry cluster token big-1 | ssh big-1 quarry join - --platform big
   quarry cluster token ada --role user --expires 24h
   quarry cluster token 'spot-*' --expires 8760h`,
 		Args: exactly("NAME"),

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"runtime"
 	"strings"
 	"syscall"
 
@@ -30,8 +31,13 @@ var neededCapabilities = []struct {
 }
 
 // CanGuard returns nil if a Sandbox can be Guarded here, and otherwise all that this process lacks, as "it needs ...".
-func CanGuard() error {
+func CanGuard() error { return canGuardOn(runtime.GOARCH) }
+
+func canGuardOn(processor string) error {
 	var lacks []string
+	if processor != "amd64" { // the programs of packages intruders, lookups and seams read its registers
+		lacks = append(lacks, "an x86-64 processor")
+	}
 	if lack := lackedPrivilege(); lack != "" {
 		lacks = append(lacks, lack)
 	}

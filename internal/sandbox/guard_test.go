@@ -23,6 +23,12 @@ func TestABuilderSaysWhatItLacksForGuarding(t *testing.T) {
 	}
 }
 
+func TestNoOtherProcessorThanX86CanBeGuarded(t *testing.T) {
+	if err := canGuardOn("arm64"); err == nil || !strings.Contains(err.Error(), "it needs an x86-64 processor") {
+		t.Errorf("got %v", err)
+	}
+}
+
 func TestAGuardedStepIsNeitherRootNorTheBuildersUser(t *testing.T) {
 	onlyIf(t, true)
 	f := start(t, Config{})
