@@ -62,7 +62,7 @@ func (s *supervisor) attempt(c *cell, r *request, output, volume []int, builder 
 	if c.root != r.Root {
 		preload(r.Root)
 	}
-	held := s.watchHoldups(c, r, volume, filter.listens)
+	held := s.watchHoldups(c, r, volume, filter)
 	defer held.end()
 	r.Apart = r.Apart || s.swarms.isRecent()
 	step, t, err := s.planTurn(c, r, filter)
@@ -100,9 +100,9 @@ func (s *supervisor) attempt(c *cell, r *request, output, volume []int, builder 
 	found, seen := takeCensus(c.pid, !s.Guarded), s.observe(c, r, filter.log, held.tracer)
 	var verdict reply
 	var decided bool
-	mustEnd := s.swarms.watch(c, r.Apart, held.watch)
+	load := s.swarms.watch(c, r, held)
 	err = c.await(found.endBeforeSweep, seen.trace, func() bool {
-		if decided = !r.Unrecorded && mustEnd(); decided {
+		if decided = !r.Unrecorded && load.mustEnd(); decided {
 			verdict.Exit = Exit{Ending: Signalled, Signal: unix.SIGKILL, Swarmed: true}
 		} else {
 			verdict.Exit, decided = dog.inspect()
@@ -134,7 +134,7 @@ func (s *supervisor) attempt(c *cell, r *request, output, volume []int, builder 
 		c.turn.leftovers == 0 && c.turn.reset
 	verdict = seen.complete(verdict, s.Limits)
 	verdict.Exit.Misled = filter.witnessed && held.tracer.activity.Demand().Withdrawn > 0
-	verdict.Waits = waited
+	verdict.Waits, verdict.Exit.Overloaded = waited, load.end(verdict.Exit.Forks)
 	verdict.Ready = reusable && c.turn.tidy && verdict.Exit.Ending == Exited
 	closeDescriptors(output...) // only now, so that the builder wakes once for their end and the reply
 	return builder.send(verdict) == nil && reusable &&

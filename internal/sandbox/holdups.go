@@ -24,6 +24,7 @@ type holdups struct {
 	pulses        []*pulse
 	views, volume *pulse       // each is nil, or one of those
 	tracer        *tracerWaits // nil unless it is traced
+	lowering      *lowering    // nil unless it is lowered
 
 	mutex           sync.Mutex
 	watch           *watch
@@ -37,10 +38,13 @@ type holdups struct {
 }
 
 // watchHoldups takes over the descriptor of the run's served volume, if it has one.
-func (s *supervisor) watchHoldups(c *cell, r *request, volume []int, traced bool) *holdups {
+func (s *supervisor) watchHoldups(c *cell, r *request, volume []int, filter stepFilter) *holdups {
 	h := &holdups{init: c.procDir, looked: waits.Now()}
-	if traced {
-		h.tracer = s.watchTracer()
+	if filter.listens {
+		h.tracer = s.watchTracer(filter.witnessed)
+	}
+	if r.Lowered {
+		h.lowering = &lowering{root: h.init + "root", sessions: map[int64]bool{}}
 	}
 	if strings.HasPrefix(r.Root, servedDir) || strings.HasPrefix(r.Lower, servedDir) {
 		h.views, h.pulses = s.views, append(h.pulses, s.views)
@@ -69,7 +73,27 @@ func (h *holdups) look() {
 	if round.Length() >= leastGap/2 || slices.ContainsFunc(h.pulses, (*pulse).isLate) { // gaps may follow
 		h.slumber.look(h.init + "root")
 	}
+	if h.lowering != nil {
+		h.lowering.look()
+	}
 	h.looked = round.To
+}
+
+// blind returns the times at which the supervisor could not look, and the step may have been awake.
+func (h *holdups) blind() []waits.Span {
+	return waits.Without(h.watch.gapsSince(0), h.slumber.times.Spans()...)
+}
+
+// isVoid reports whether a run that has met an overload seems to have waited too long already.
+func (h *holdups) isVoid() bool {
+	var all waits.Tally
+	if all.Add(h.waited.Spans()...); h.tracer != nil {
+		all.Add(h.tracer.soFar()...)
+	}
+	if h.views != nil { // an overload starves the builder too, which only the builder can confirm
+		all.Add(h.views.outsideLullsSoFar(h.blind())...)
+	}
+	return all.Delay() >= waits.Limit
 }
 
 // lookAtServers takes what it finds for a sample of the whole round.
@@ -142,7 +166,7 @@ func awaitsExec(dir string) bool {
 
 // runWaits says when a run has waited, and for whom.
 type runWaits struct {
-	Servers, Tracer []waits.Span
+	Servers, Tracer, Processor []waits.Span
 	// Exposed is when it seemed to wait for the builder, or the supervisor could not look. That counts if the builder
 	// was stopped or starved then.
 	Exposed []waits.Span
@@ -159,7 +183,10 @@ func (h *holdups) end() (found runWaits) {
 	if h.tracer != nil {
 		found.Tracer = h.tracer.end()
 	}
-	blind := waits.Without(h.watch.gapsSince(0), h.slumber.times.Spans()...)
+	if h.lowering != nil {
+		found.Processor = h.lowering.waited.Spans()
+	}
+	blind := h.blind()
 	if h.watch.leave(); h.volume != nil {
 		h.exposed.Add(blind...)
 	} else if h.views != nil && len(blind) > 0 {

@@ -20,7 +20,7 @@ import (
 type stepFilter struct {
 	program   []unix.SockFilter
 	listens   bool
-	witnessed bool         // see witness.go. Guarded, the kernel tells of a call that fails. Traced, a shield repeats it
+	witnessed bool         // see witness.go. A traced step has no witness, since a shield repeats a call that fails
 	log       *lookups.Log // if set, it tells of the calls that the program lets by, and must be released
 }
 
@@ -50,7 +50,7 @@ func (s *supervisor) filterFor(r *request) stepFilter {
 	case held == nil || r.Hindered || !s.canListen:
 		return stepFilter{}
 	}
-	return stepFilter{program: slices.Concat(held, holdListeners, allow), listens: true, witnessed: !s.Guarded}
+	return stepFilter{program: slices.Concat(held, holdListeners, allow), listens: true, witnessed: true}
 }
 
 // toldMemory returns the limit if steps must learn of it, and otherwise zero. A JVM takes a quarter of what sysinfo

@@ -42,6 +42,7 @@ type request struct {
 	Observed, Hindered, Console bool
 	ObserveRoot, Redirects      bool
 	HoldsSenders, Untold, Apart bool
+	Lowered, LastResort         bool
 	OnDisk                      bool // the Space is a volume, and holds /tmp too
 }
 
@@ -100,7 +101,7 @@ func newRequest(spec *Spec) (*request, error) {
 		Observed: spec.Observe != nil, Hindered: spec.Hindered || spec.Console != nil, Console: spec.Console != nil,
 		OnDisk: spec.Space.OnDisk(), HoldsSenders: spec.OwnSignals != nil, Untold: spec.Untold, Apart: spec.Apart,
 		ObserveRoot: spec.ObserveRoot, Redirects: spec.Redirects, SetAside: spec.SetAside, Expendable: spec.Expendable,
-		Unrecorded: spec.Unrecorded,
+		Unrecorded: spec.Unrecorded, Lowered: spec.Lowered, LastResort: spec.LastResort,
 	}
 	return r, nil
 }

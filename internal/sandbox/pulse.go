@@ -1,6 +1,7 @@
 package sandbox
 
 import (
+	"math"
 	"os"
 	"sync"
 	"time"
@@ -23,7 +24,8 @@ type pulse struct {
 
 	// The kernel numbers requests, also those that it withdraws. So while it numbers questions in a row, nobody else
 	// asks for anything. That is a lull. Only the server of the views tells the numbers.
-	taking   sync.Mutex
+	taking   sync.Mutex // is held during a question, and comes before mutex
+	mutex    sync.Mutex
 	number   uint64       // of the last question, or zero
 	lull     waits.Span   // the latest
 	longOnes []waits.Span // before that, and long enough to hold a gap
@@ -58,6 +60,8 @@ func (p *pulse) take() {
 	raw, _ := p.mount.SyscallConn() // it fails only for nil
 	// A server that has ended holds nobody up, and voids its runs by itself.
 	_ = raw.Control(func(fd uintptr) { _ = unix.Fstatfs(int(fd), &answer) })
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
 	inARow := p.number != 0 && answer.Files == p.number+numberStep
 	if p.number = answer.Files; inARow {
 		p.lull.To = asked
@@ -72,9 +76,14 @@ func (p *pulse) take() {
 // outsideLulls returns the parts of some past spans in which anybody may have waited for the server.
 func (p *pulse) outsideLulls(spans []waits.Span) []waits.Span {
 	p.take()
-	p.taking.Lock()
-	defer p.taking.Unlock()
-	return waits.Without(waits.Without(spans, p.longOnes...), p.lull)
+	return p.outsideLullsSoFar(spans)
+}
+
+// outsideLullsSoFar does not wait for the server, and so leaves out the time since its last answer.
+func (p *pulse) outsideLullsSoFar(spans []waits.Span) []waits.Span {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return waits.Without(waits.Without(spans, p.longOnes...), waits.Span{From: p.lull.From, To: math.MaxInt64})
 }
 
 // isLate reports whether the last question has taken too long.

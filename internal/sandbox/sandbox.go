@@ -193,7 +193,7 @@ func (s *Sandbox) Run(ctx context.Context, spec Spec) (Exit, error) {
 	case err == nil && !reply.Stopped:
 		return reply.Exit, nil
 	case err == nil && errors.Is(cause, errTimeout):
-		return Exit{Ending: TimedOut, Woken: reply.Exit.Woken}, nil
+		return Exit{Ending: TimedOut, Woken: reply.Exit.Woken, Overloaded: reply.Exit.Overloaded}, nil
 	case ctx.Err() != nil:
 		return Exit{}, ctx.Err()
 	default:
@@ -212,6 +212,7 @@ func (s *Sandbox) call(ctx context.Context, r *request, spec Spec) (reply, error
 	answer, err := spec.Space.line.call(ctx, r, &spec, &exposed)
 	spec.Waits.AddFor(waits.Tracer, answer.Waits.Tracer...)
 	spec.Waits.AddFor(waits.Files, answer.Waits.Servers...)
+	spec.Waits.AddFor(waits.Processor, answer.Waits.Processor...)
 	exposed.Add(answer.Waits.Exposed...)
 	spec.Waits.AddFor(waits.Builder, waits.Common(exposed.Spans(), watch.gapsSince(0))...)
 	return answer, err

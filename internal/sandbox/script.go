@@ -188,7 +188,9 @@ func (p *plan) planMain(r *request, filter stepFilter, guarded bool) {
 		p.add(newCall("leave the supervisor's process group", unix.SYS_SETPGID, 0, 0))
 	}
 	p.add(newCall("unblock signals", unix.SYS_RT_SIGPROCMASK, unix.SIG_SETMASK, pin(p, new(uint64)), 0, 8))
-	if r.Nice > 0 {
+	if r.Lowered {
+		p.add(newCall("take the lowest priority", unix.SYS_SETPRIORITY, unix.PRIO_PROCESS, 0, lowestPriority))
+	} else if r.Nice > 0 {
 		p.add(newCall("lower the priority", unix.SYS_SETPRIORITY, unix.PRIO_PROCESS, 0, uintptr(niceness()+r.Nice)))
 	}
 	argv, env := p.list(r.Argv), p.list(r.Env)

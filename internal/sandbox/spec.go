@@ -141,6 +141,11 @@ type Spec struct {
 	// Apart keeps the step off one of the builder's processors, unless that is the only one. So no number of busy
 	// threads or sessions lets it starve those who serve it.
 	Apart bool
+	// Lowered gives the step the lowest priority, so that those who serve it need no processor of their own.
+	// Time in which anything else then keeps it from its processor counts among its Waits.
+	Lowered bool
+	// LastResort says that a repeat would get no more room, so the run never ends as Exit.Swarmed.
+	LastResort bool
 	// Unrecorded runs may be held up, and so are never ended as a swarm.
 	Unrecorded bool
 
@@ -199,8 +204,10 @@ type Exit struct {
 	Outgrew bool
 	// Starved, if set, says why the counters of its cgroup void the run, which is then Signalled.
 	Starved string
-	// Swarmed says that it was ended since its busy threads starved the supervisor. The next run is kept apart.
+	// Swarmed says that it was ended since the busy threads of steps starved the supervisor.
 	Swarmed bool
+	// Overloaded says that, while it ran, the steps together may have had enough busy threads to starve the supervisor.
+	Overloaded bool
 	// Forks is how many processes and threads it started. The count begins again near 300 when the process ids are used up.
 	Forks int64
 	// Intruder is a signal that one of its processes got from outside the step, or zero.

@@ -14,7 +14,8 @@ import (
 // A call leaves no sign if its process is killed meanwhile, until the number of the next is one too high.
 // So a gap is cleared only by a later call.
 type tracerWaits struct {
-	activity tracer.Activity
+	activity  tracer.Activity
+	witnessed bool // so a later call is sure to come
 
 	mutex     sync.Mutex
 	watch     *watch
@@ -24,8 +25,8 @@ type tracerWaits struct {
 	waited    waits.Tally
 }
 
-func (s *supervisor) watchTracer() *tracerWaits {
-	w := new(tracerWaits)
+func (s *supervisor) watchTracer(witnessed bool) *tracerWaits {
+	w := &tracerWaits{witnessed: witnessed}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.watch = s.tracers.join(w.look)
@@ -62,6 +63,16 @@ func anyAwaitsShield() bool {
 	var stop unix.Siginfo
 	err := unix.Waitid(unix.P_ALL, 0, &stop, unix.WSTOPPED|unix.WCLONE|unix.WNOHANG|unix.WNOWAIT, nil)
 	return err == nil && stop.Signo != 0
+}
+
+// soFar returns the waits that would count if the step made no more calls.
+func (w *tracerWaits) soFar() []waits.Span {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.witnessed {
+		return w.waited.Spans()
+	}
+	return append(w.waited.Spans(), w.uncleared...)
 }
 
 // end returns when the run may have waited.

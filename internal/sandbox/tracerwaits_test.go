@@ -1,6 +1,7 @@
 package sandbox
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -32,6 +33,27 @@ os.wait(); await_news(b"killed\n"); os.mkdir("later")`)
 		signalAll(descendants(f.supervisor.Pid, "python3"), unix.SIGURG)
 	})
 	if delay < waits.Limit {
+		t.Errorf("it was held up for %v", delay)
+	}
+}
+
+func TestAStepThatAsksForItsMemoryOnlyAtItsStartIsNotHeldUpLater(t *testing.T) {
+	if !kernelIsAtLeast(5, 19) {
+		t.Skip("this kernel holds no such call")
+	}
+	f := start(t, Config{Limits: Limits{MemoryBytes: 100 << 20}})
+	spec := f.spec("perl", "-e", fmt.Sprintf(`$SIG{URG} = sub { exit }; $info = "x" x 256; syscall %d, $info;
+		warn "ready\n"; sleep 1 while 1`, unix.SYS_SYSINFO))
+	const stop = 4 * waits.Limit
+	delay := f.delayOf(spec, func(string) {
+		time.Sleep(waits.Limit)
+		f.stopSupervisor()
+		time.Sleep(stop)
+		_ = f.supervisor.Signal(unix.SIGCONT)
+		time.Sleep(waits.Limit) // for the look that ends its gap
+		signalAll(descendants(f.supervisor.Pid, "perl"), unix.SIGURG)
+	})
+	if delay >= stop {
 		t.Errorf("it was held up for %v", delay)
 	}
 }

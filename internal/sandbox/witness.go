@@ -2,7 +2,8 @@ package sandbox
 
 // A signal can fail a held call before the tracer has seen it. The kernel numbers a filter's calls, so a later one
 // shows that. A witness makes sure of a first and a last call: it is a thread of init, which puts itself under the
-// filter, and runs the step between two calls of its own. The rules of init.go bind its code.
+// filter, and runs the step between two calls of its own. The last also shows that the step did not wait while the
+// supervisor was late (tracerwaits.go). The rules of init.go bind its code.
 
 import (
 	"slices"

@@ -22,7 +22,8 @@ Those that are still open are the [known issues](../../docs/known-issues.md). De
 | [Traced steps gave wrong results](traced-steps.md) | Ordinary steps do not run under `ptrace`. |
 | [A pause cut a write short](paused-steps.md) | Guarded builders count every signal. Open: an unguarded step's children |
 | [An ignored signal cut a write short](cut-transfers.md) | The tracer has the thread finish its call. Or else the step runs again unobserved. Open: local edges. |
-| [Refusals without a trace](unseen-refusals.md) | Samples, and an inquest for terminals. Open: brief shortages |
+| [Refusals without a trace](unseen-refusals.md) | Samples, and an inquest for terminals. Open if unguarded: brief shortages, and inotify |
+| [A step depends on the clock, on chance or on the machine](steps-that-vary.md) | None is possible |
 | [A disk turned read-only under a step](read-only-disk.md) | A run counts only if the disk takes a change afterwards. |
 | [Rot in files that are not inputs](unverified-files.md) | Each read is checked, and a step writes to memory. |
 | [Directories by way of staging](directories-by-staging.md) | A step's directories lie in a tmpfs or a view. |

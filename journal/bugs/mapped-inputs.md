@@ -20,8 +20,23 @@ A builder without FUSE, or with an older kernel, repeats each run that leaves an
 It might be mapped later, so its change cost a second run too. A guarded builder now [has the kernel note](silent-cross-device.md#a-step-that-keeps-silent) each file that a step maps, by the low 12 bits of its inode number. The run stands if no input that was in use at its copy is among those. If the kernel may have missed a call, every file counts as mapped.
 `TestAStepThatChangesAnOpenInputRunsOnce` and `TestAWorkspaceStepThatChangesAnOpenInputRunsOnce` fail without that.
 
+## A mapping that is made during the copy
+
+A second process may open the input after the server has looked at it, and before the copy is complete. That descriptor leads to the old file too. This had only been reasoned out. With 18,000 descriptors to make the look long, a test showed the old bytes at its first try, guarded or not.
+
+**Fix, on guarded builders.** The BPF program now notes only mappings of an input's original, with their time. It tells an original by the real file behind the overlay's, and takes whatever is not on a tmpfs for one. A run is repeated if such a mapping came after the look began. `TestAMappingThatIsMadeDuringACopyFollowsTheWrite` fails without it, and `TestAMappingBeforeOrAfterACopyCostsNoRun` guards the cost.
+A step whose files are on a volume now runs twice if it changes an input and then maps it.
+
+**Open on unguarded builders,** for a workspace step that is observed. Any other step that changes an input runs again anyway. That half of the test is marked. These ways were weighed, and none was built:
+
+| way | why not |
+| --- | --- |
+| Repeat every run that changes an input | It is sure, and doubles most steps of a build in an old directory. |
+| Repeat it only if another thread could run during the copy | It is sure too, and doubles pipelines, `gcc -pipe` and `make -j`. |
+| Let the input's attributes expire, so that the server hears of each open | A thread that has passed that check, and has no descriptor yet, is still missed. |
+
 ## Still open
 
 An unguarded builder cannot see a mapping that has come and gone, so there such a step runs twice. `TestAnUnguardedStepThatChangesAnOpenInputRunsOnce` is marked.
 
-One way to an old mapping is left, and was never seen: a second process may open the file in the instant between the look and the end of the copy. Without FUSE, a step that runs [unobserved](cut-transfers.md) is repeated if it changes or removes any input.
+The look is no snapshot, so it could miss a mapping whose process forks and ends during it. That was only reasoned out. Without FUSE, a step that runs [unobserved](cut-transfers.md) is repeated if it changes or removes any input.

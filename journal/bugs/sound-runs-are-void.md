@@ -44,7 +44,7 @@ On three cores, a step with 3,000 threads, or with 300 sessions, now takes two r
 The first replaces one which demanded that such a run is not held up at all. It is, so that test asked for a wrong result.
 
 **Cost.** A part of a run, and one processor while swarms last. A step finds that from its start, as on a smaller builder. On two cores that is much: six steps with 200 sessions each and six small ones took 104 to 137 s, against 29 s under 0.8, or 57 s under 0.8 on one core.
-A builder with one processor has none to spare. There, 3,000 threads that kept asking for new files were handed back once, and passed in their fourth run.
+A builder with one processor has none to spare. There, 3,000 threads that kept asking for new files were handed back once, and passed in their fourth run. Such a builder now [gives a repeat room in other ways](../room-for-a-repeat.md).
 
 **Wrong guess.** That the tracer would stay on the free processor. It had asked the kernel to wake it on its step's, and so starved there. A step that is kept apart now does without that.
 

@@ -14,7 +14,14 @@ So a test may still use up its descriptors on purpose. Limits are compared modul
 Each call of the machine now runs that program while any guarded step does. A trivial step took 1.88 ms in place of 1.75, in single runs on three cores.
 
 An unguarded builder has no BPF, and still misses a shortage between two samples, and a limit that somebody lowers under a running step. The first test is marked for it.
-On any builder, the user's stock of inotify instances and watches is shared, and a step that uses it up alone looks like one whose neighbour did. And a kernel that preempts BPF programs can skip one for a call.
+And a kernel that preempts BPF programs can skip one for a call.
+
+**inotify and fanotify.** All steps share one stock of instances and watches with the builder's user. A guarded builder now voids a run after `EMFILE` from a call that makes an instance, or `ENOSPC` from one that adds a watch.
+The first is also the error for a process with no descriptor left. The kernel's `next_fd` tells that case, which stays the step's own: `TestAStepWithNoDescriptorLeftMayAskForInotify`.
+A step that uses up the stock alone looks like one whose neighbour did, so it fails with `builder_lost` and the name of the limit. The new instructions come after the program has found a step's row, so other programs' calls cost what they did.
+Five new rows of `TestTheBriefestShortageSpoilsAGuardedRun` show it. `TestAnUnguardedBuilderHearsOfAShortageOfInotify` is marked.
+
+A guarded builder of 0.9 may have recorded such a result, and nothing in an entry tells. That, [a late mapping](mapped-inputs.md#a-mapping-that-is-made-during-the-copy) and guarding on arm64, where the programs read the wrong registers, are the reasons for raising `step.Behaviour` to 10.
 
 The rest of this report tells how things stood before.
 

@@ -21,7 +21,7 @@ import (
 // The reasons for which a builder discards a run, and at once starts another.
 var (
 	errOutgrew = errors.New("the step's files outgrew its memory")
-	errSwarmed = fmt.Errorf("%w, starved beside the step's busy threads", errHeldUp)
+	errSwarmed = fmt.Errorf("%w, starved beside the busy threads of steps", errHeldUp)
 	errUntold  = errors.New("it passed a limit of memory that it had not been told")
 	errMisled  = errors.New("a signal failed its question for the size of memory, which the builder held")
 	// A run that was cut may have looked at less, so the next is unobserved, and its result depends on all inputs.
@@ -50,6 +50,10 @@ type way struct {
 
 	elsewhere bool // it is only compared: see elsewhere.go
 
+	room   room
+	outrun bool // by another program, when it was lowered
+	untold bool // since it waited for the tracer to tell its memory, even with the most room
+
 	holdUps     int
 	misleadings int
 	raised      *trees.Tree       // see toRaise
@@ -71,12 +75,13 @@ func (w *way) learn(a *Attempt, err error) bool {
 		w.copied, w.raised, w.unobserved = true, nil, a.workspace != nil
 	case errors.Is(err, views.ErrStalled) && !w.checked:
 		w.stalled, w.checked = true, !a.habitual // without a habit, only damage makes a read wait
-	case errors.Is(err, errSwarmed):
-		w.apart = true
+	case a.wasStarved(err) && a.way.room < a.executor.rooms.most():
+		w.room = a.way.room + 1
 	case errors.Is(err, errHeldUp) && w.holdUps < mostHoldUps:
 		w.holdUps++
-		w.apart = w.apart || w.holdUps == mostHoldUps
+		w.apart, w.outrun = w.holdUps == mostHoldUps, w.outrun || a.stage.Waits.Has(waits.Processor)
 		w.unobserved = w.unobserved || a.workspace != nil && a.stage.Waits.Has(waits.Tracer)
+		w.untold = w.untold || a.exit.Overloaded && a.stage.Waits.Has(waits.Tracer)
 	case errors.Is(err, errMisled) && !w.shielded:
 		w.misleadings++
 	case errors.Is(err, errUntold):
@@ -98,6 +103,11 @@ func (w *way) learn(a *Attempt, err error) bool {
 		return false
 	}
 	return true
+}
+
+// wasStarved reports whether a run is void since the builder's steps left it too little of the processors.
+func (a *Attempt) wasStarved(outcome error) bool {
+	return errors.Is(outcome, errSwarmed) || errors.Is(outcome, errHeldUp) && a.exit.Overloaded
 }
 
 // toRaise returns nil if a run's outcome stands. Otherwise the run may have seen an input as two files: an overlay

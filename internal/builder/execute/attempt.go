@@ -131,6 +131,10 @@ func (a *Attempt) run(ctx context.Context, task *step.Task, output *log) error {
 	if err != nil {
 		return err
 	}
+	var leaveRoom func()
+	if a.way.room, leaveRoom, err = e.rooms.enter(ctx, a.way.room); err != nil {
+		return err
+	}
 	a.Timing.Stage = a.lap()
 
 	if len(task.Sample) > 0 && task.Sample[0].Path != habitName {
@@ -139,6 +143,7 @@ func (a *Attempt) run(ctx context.Context, task *step.Task, output *log) error {
 		go e.warmUp(warming, task.Sample[0], inputs.Root, task.Usual >= briefRun)
 	}
 	err = a.spawn(ctx, task, command, output)
+	leaveRoom()
 	a.Timing.Run = a.lap()
 	if len(task.Sample) > 0 {
 		a.resumeCollector = putOffCollector()
@@ -319,8 +324,9 @@ func (a *Attempt) spawn(ctx context.Context, task *step.Task, command *step.Comm
 	}
 	spec := a.spec(command)
 	spec.Nice, spec.Output, spec.SetAside, spec.Hindered = task.Nice, output, task.SetAside, a.way.unheld
-	spec.Expendable, spec.Untold = task.Guessed, a.way.misleadings >= mostMisleadings && !a.way.shielded
-	spec.Apart = a.way.apart
+	spec.Expendable, spec.Untold = task.Guessed, (a.way.untold || a.way.misleadings >= mostMisleadings) && !a.way.shielded
+	spec.Apart, spec.LastResort = a.way.apart || a.way.room >= apartRoom, a.way.room == e.rooms.most()
+	spec.Lowered = a.way.room == loweredRoom && !a.way.outrun
 	if a.way.isInquest() {
 		a.way.furnishInquest(&spec)
 	} else if a.way.shielded {

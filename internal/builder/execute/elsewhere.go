@@ -30,7 +30,7 @@ func (a *Attempt) repeatsElsewhere(ctx context.Context, task *step.Task, c *step
 	}
 	second.ID = identify(second, a.workspace.inputs)
 	slog.Info("running a step again", "step", task.Name, "reason", "its result is to serve other paths")
-	began := way{elsewhere: true, onDisk: a.way.onDisk, raised: a.way.raised, unheld: a.way.unheld}
+	began := way{elsewhere: true, onDisk: a.way.onDisk, raised: a.way.raised, unheld: a.way.unheld, room: a.way.room}
 	other, err := a.executor.runFrom(ctx, second, Hooks{Starting: a.hooks.Starting}, began)
 	defer other.Release()
 	if err != nil {

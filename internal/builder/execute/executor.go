@@ -73,6 +73,7 @@ type Executor struct {
 	meter      *shortage.Meter
 
 	generators line
+	rooms      *rooms
 
 	furnished atomic.Pointer[[2]*trees.Tree] // the latest system, without and with the fixed files
 	running   atomic.Int32                   // steps in the sandbox
@@ -92,7 +93,7 @@ func Open(config Config) (*Executor, error) {
 	turns := (priority.Processors + 1) / 2 // staging is not niced, so it must leave processors to urgent steps
 	e := &Executor{
 		config: config, trees: trees.NewCache(config.Store), turns: priority.NewQueue(turns),
-		meter: shortage.NewMeter(), generators: newLine(max(turns, 2)),
+		meter: shortage.NewMeter(), generators: newLine(max(turns, 2)), rooms: newRooms(sandbox.CanSpareProcessor()),
 		sealed: seal.NewMemory(), samples: newSamples(), verdicts: newVerdicts(), directives: observe.NewDirectives(),
 	}
 	var err error

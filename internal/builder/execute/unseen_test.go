@@ -48,7 +48,15 @@ func TestARefusedDescriptorSpoilsTheRun(t *testing.T) {
 	}
 }
 
-// A filter of the step's own gives each error, since a real shortage would reach all of the machine.
+// refusing returns a script that passes over an error. A filter of the step's own gives that error,
+// since a real shortage would reach all of the machine.
+func refusing(call int, errno syscall.Errno) string {
+	return fmt.Sprintf(`perl -e '$filter = pack "(SCCL)*", %d,0,0,0, %d,0,1,%[3]d, %[4]d,0,0,%d, %[4]d,0,0,%[6]d;
+		syscall(%d, %d, 0, $program = pack "S x6 P", 4, $filter) and die; syscall(%[3]d)' >out`,
+		unix.BPF_LD|unix.BPF_ABS, unix.BPF_JMP|unix.BPF_JEQ, call, unix.BPF_RET, unix.SECCOMP_RET_ERRNO|int(errno),
+		unix.SECCOMP_RET_ALLOW, unix.SYS_SECCOMP, unix.SECCOMP_SET_MODE_FILTER)
+}
+
 func TestTheBriefestShortageSpoilsAGuardedRun(t *testing.T) {
 	r := guarded.newRig(t, 1<<30)
 	for _, c := range []struct {
@@ -59,16 +67,33 @@ func TestTheBriefestShortageSpoilsAGuardedRun(t *testing.T) {
 		{unix.SYS_OPENAT, unix.ENFILE, shortage.ErrNoFiles},
 		{unix.SYS_PIPE2, unix.ENFILE, shortage.ErrNoFiles},
 		{unix.SYS_OPENAT, unix.ENOSPC, shortage.ErrNoTerminals},
+		{unix.SYS_INOTIFY_INIT1, unix.EMFILE, shortage.ErrNoWatches},
+		{253, unix.EMFILE, shortage.ErrNoWatches}, // inotify_init, which only x86-64 has
+		{unix.SYS_INOTIFY_ADD_WATCH, unix.ENOSPC, shortage.ErrNoWatches},
+		{unix.SYS_FANOTIFY_INIT, unix.EMFILE, shortage.ErrNoWatches},
+		{unix.SYS_FANOTIFY_MARK, unix.ENOSPC, shortage.ErrNoWatches},
+		{unix.SYS_INOTIFY_ADD_WATCH, unix.ENOENT, nil},
 		{unix.SYS_WRITE, unix.ENOSPC, nil},  // as to /dev/full
 		{unix.SYS_OPENAT, unix.EMFILE, nil}, // as at the usual limit
 	} {
-		script := fmt.Sprintf(`perl -e '$filter = pack "(SCCL)*", %d,0,0,0, %d,0,1,%[3]d, %[4]d,0,0,%d, %[4]d,0,0,%[6]d;
-			syscall(%d, %d, 0, $program = pack "S x6 P", 4, $filter) and die; syscall(%[3]d)' >out`,
-			unix.BPF_LD|unix.BPF_ABS, unix.BPF_JMP|unix.BPF_JEQ, c.call, unix.BPF_RET,
-			unix.SECCOMP_RET_ERRNO|int(c.errno), unix.SECCOMP_RET_ALLOW, unix.SYS_SECCOMP, unix.SECCOMP_SET_MODE_FILTER)
-		if _, err := r.try(shell(script, "out")); !errors.Is(err, c.want) {
+		if _, err := r.try(shell(refusing(c.call, c.errno), "out")); !errors.Is(err, c.want) {
 			t.Errorf("%v from call %d: got %v, want %v", c.errno, c.call, err, c.want)
 		}
+	}
+}
+
+func TestAnUnguardedBuilderHearsOfAShortageOfInotify(t *testing.T) {
+	testkit.KnownLimit(t, "unseen-refusals", "a result that the shortage decided")
+	if _, err := unguarded.newRig(t, 1<<30).try(shell(refusing(unix.SYS_INOTIFY_INIT1, unix.EMFILE), "out")); err == nil {
+		t.Error("a result that the shortage decided was taken")
+	}
+}
+
+func TestAStepWithNoDescriptorLeftMayAskForInotify(t *testing.T) {
+	script := fmt.Sprintf(`ulimit -n 32; perl -e 'open $f[$_], "/dev/null" for 1..100; syscall %d, 0; print $!' >out`,
+		unix.SYS_INOTIFY_INIT1)
+	if got := guarded.newRig(t, 1<<30).text(shell(script, "out")); got != "Too many open files" {
+		t.Errorf("got %q", got)
 	}
 }
 

@@ -15,6 +15,11 @@ var ErrLimitChanged = errors.New("the step's limit on open files was changed fro
 // ErrNoTerminals reports a run that was refused a pseudo-terminal, or looked for one and had Findings.FewTerminals.
 var ErrNoTerminals = errors.New("the builder's machine ran out of terminals: see kernel.pty.max")
 
+// ErrNoWatches reports a run that was refused an instance or a watch of inotify, or the like of fanotify. All steps
+// share the stock of the builder's user.
+var ErrNoWatches = errors.New("the builder's machine ran out of instances or watches of inotify or fanotify: " +
+	"see fs.inotify.max_user_instances, fs.inotify.max_user_watches and fs.fanotify")
+
 // fewTerminals takes /proc/sys. All steps share what the kernel does not reserve for the machine's own users.
 func fewTerminals(settings fs.FS) bool {
 	var taken, most, reserved int64

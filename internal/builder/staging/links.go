@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 
 	"github.com/quarrylabs/quarry/internal/builder/shortage"
 	"github.com/quarrylabs/quarry/internal/builder/trees"
@@ -28,6 +29,8 @@ func (st *Stage) runWatched(box *sandbox.Sandbox, spec sandbox.Spec) (sandbox.Ex
 		err = shortage.ErrNoFiles
 	case st.seams.LackedTerminals():
 		err = shortage.ErrNoTerminals
+	case st.seams.LackedWatches():
+		err = shortage.ErrNoWatches
 	case st.seams.MetForeignLimit(box.UsualFiles()):
 		err = shortage.ErrLimitChanged
 	}
@@ -45,13 +48,14 @@ func (st *Stage) Covered() *trees.Tree { return covered(st.Upper, st.Lower) }
 func (st *Stage) MayShowOldBytes() bool {
 	if st.copies == nil {
 		return st.Lower.Files > 0 && holdsChangedCopy(st.Upper)
-	} else if len(st.copies.InUse) == 0 {
-		return false
 	}
 	// A run that the looks held up must not meet them again.
-	covered, anyCounts := st.Covered(), st.seams == nil || st.copies.Looks.Delay() >= waits.Limit
-	return slices.ContainsFunc(st.copies.InUse, func(file views.Copy) bool {
-		return covered.Find(file.Path).Kind != 0 && (anyCounts || st.seams.MayHaveMapped(file.Inode))
+	anyCounts := st.seams == nil || st.copies.Looks.Delay() >= waits.Limit
+	covered := sync.OnceValue(st.Covered)
+	return slices.ContainsFunc(st.copies.Files, func(file views.Copy) bool {
+		mapped := file.InUse && (anyCounts || st.seams.MayHaveMapped(file.Inode)) ||
+			st.seams != nil && st.seams.MayHaveMappedSince(file.Inode, file.Began)
+		return mapped && covered().Find(file.Path).Kind != 0
 	})
 }
 

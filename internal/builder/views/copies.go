@@ -20,8 +20,7 @@ type Processes interface {
 
 // Copies tells of what a run's overlay has copied up. A step that asks for a file's flags itself adds to that.
 type Copies struct {
-	// InUse are the files that may have been open or mapped then. Such a mapping goes on showing the old bytes.
-	InUse []Copy
+	Files []Copy
 	// Looks are the times at which the run waited for the server to find out what was in use.
 	Looks *waits.Tally
 }
@@ -30,6 +29,10 @@ type Copies struct {
 type Copy struct {
 	Path  string
 	Inode uint64
+	// InUse says that it may have been open or mapped when the server looked. Such a mapping goes on showing the old
+	// bytes. So does one of a descriptor that is opened after the look, but before the copy is complete.
+	InUse bool
+	Began waits.Instant // the look
 }
 
 // WatchCopies precedes the run.
@@ -67,13 +70,11 @@ func (s *Server) noteCopy(id uint64, thread uint32) {
 	if at < 0 {
 		return
 	}
-	v := watching[at]
+	v, began := watching[at], waits.Now()
 	inUse := v.mayUse(file.number())
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if inUse {
-		v.copies.InUse = append(v.copies.InUse, Copy{file.path, file.number()})
-	}
+	v.copies.Files = append(v.copies.Files, Copy{file.path, file.number(), inUse, began})
 }
 
 // mayUse looks no more once the looks alone have made the run void. Every file then counts as in use, so the next run

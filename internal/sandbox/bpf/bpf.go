@@ -26,6 +26,9 @@ type Layout struct {
 	// These lead to task->files->fdt->fd[n]->f_inode, and from that to its file system and its number.
 	Files, FileTable, Descriptors, FileInode, Superblock, InodeNumber int32
 
+	FileData, Magic int32 // file->private_data and super_block->s_magic
+	LowestFree      int32 // task->files->next_fd, below which no descriptor is free
+
 	ThreadFlags int32 // task->thread_info.flags
 
 	Group, Limits int32 // task->signal->rlim
@@ -67,6 +70,8 @@ func ReadLayout() (Layout, error) {
 
 		Files: at("task_struct", "files"), FileTable: at("files_struct", "fdt"), Descriptors: at("fdtable", "fd"),
 		FileInode: at("file", "f_inode"), Superblock: at("inode", "i_sb"), InodeNumber: at("inode", "i_ino"),
+
+		FileData: at("file", "private_data"), Magic: at("super_block", "s_magic"), LowestFree: at("files_struct", "next_fd"),
 
 		ThreadFlags: at("task_struct", "thread_info") + at("thread_info", "flags"),
 

@@ -48,6 +48,7 @@ var parts = []struct {
 	{unix.SYS_SETRLIMIT, "limits itself"}, {unix.SYS_PRLIMIT64, "limits any"},
 	{unix.SYS_REMOVEXATTR, "removes"}, {unix.SYS_LREMOVEXATTR, "removes"}, {unix.SYS_FREMOVEXATTR, "removes"},
 	{unix.SYS_GETXATTR, "asks"}, {unix.SYS_LGETXATTR, "asks"}, {unix.SYS_FGETXATTR, "asks"},
+	{unix.SYS_INOTIFY_ADD_WATCH, "watches"}, {unix.SYS_FANOTIFY_MARK, "watches"},
 }
 
 func label(name string) asm.Instruction { return asm.Mov.Imm(asm.R0, 0).WithSymbol(name) }
@@ -73,7 +74,7 @@ func assemble(l bpf.Layout, t tables) code {
 	}
 	end := code{asm.Ja.Label("end")}
 	return slices.Concat(c, end, copies(l, t), end, goesOn(t), end, maps(l), end,
-		limits(l), end, opens(), end, removes(), end, asks(),
+		limits(l), end, opens(), end, watches(), end, removes(), end, asks(),
 		code{label("refused"), asm.StoreImm(bpf.Row, refusedAt, 1, asm.Word), label("end"), asm.Return()})
 }
 
@@ -122,14 +123,26 @@ func opens() code {
 	}
 }
 
-// maps notes the file of a mapping.
+// maps notes a mapping through an overlay, unless that is of a copy in memory.
+//
+// An overlay's file keeps the real one that it opened in its private data, or from Linux 6.13 in the first word of that.
+// Whatever is not found to be on a tmpfs in either way counts as an original, which costs at most a run.
 func maps(l bpf.Layout) code {
+	const slotBytes = int32(unsafe.Sizeof(row{}.Mapped[0]))
+	follow := func(offset int32) code { return bpf.Read(asm.R0, asm.R0, offset, asm.DWord) }
+	kindOfSystem := slices.Concat(follow(l.Superblock), follow(l.Magic))
+	unlessCopy := slices.Concat(follow(l.FileInode), kindOfSystem, code{asm.JEq.Imm(asm.R0, unix.TMPFS_MAGIC, "end")})
+	file := code{load(asm.R0, asm.RFP, kept)}
 	return slices.Concat(
 		code{label("maps"), load(asm.R0, registers, fourth), asm.JSet.Imm(asm.R0, unix.MAP_ANONYMOUS, "end")},
-		inodeOf(l, fifth), code{asm.JEq.Imm(asm.R0, 0, "unsure")},
-		bpf.Read(asm.R0, asm.R0, l.InodeNumber, asm.DWord), code{
-			asm.And.Imm(asm.R0, mappedSlots-1), asm.Add.Reg(bpf.Row, asm.R0),
-			asm.StoreImm(bpf.Row, mappedAt, 1, asm.Byte), asm.Ja.Label("end"),
+		fileOf(l, fifth), code{asm.JEq.Imm(asm.R0, 0, "unsure"), asm.StoreMem(asm.RFP, kept, asm.R0, asm.DWord)},
+		follow(l.FileInode), kindOfSystem, code{asm.JNE.Imm(asm.R0, unix.OVERLAYFS_SUPER_MAGIC, "end")},
+		file, follow(l.FileData), unlessCopy,
+		file, follow(l.FileData), follow(0), unlessCopy,
+		file, follow(l.FileInode), follow(l.InodeNumber), code{
+			asm.And.Imm(asm.R0, mappedSlots-1), asm.Mul.Imm(asm.R0, slotBytes), asm.Add.Reg(bpf.Row, asm.R0),
+			asm.FnKtimeGetNs.Call(), asm.RSh.Imm(asm.R0, tickShift), asm.Or.Imm(asm.R0, 1), // so that it is not zero
+			asm.StoreMem(bpf.Row, mappedAt, asm.R0, asm.Word), asm.Ja.Label("end"),
 			label("unsure"), asm.StoreImm(bpf.Row, unsureAt, 1, asm.Word),
 		})
 }
@@ -166,12 +179,17 @@ func fillWord(by asm.BuiltinFunc) code {
 
 // inodeOf leaves in R0 the inode of the descriptor in an argument, or zero if that is closed.
 func inodeOf(l bpf.Layout, argument int32) code {
+	return append(fileOf(l, argument), bpf.Read(asm.R0, asm.R0, l.FileInode, asm.DWord)...)
+}
+
+// fileOf is inodeOf for the struct file.
+func fileOf(l bpf.Layout, argument int32) code {
 	follow := func(offset int32) code { return bpf.Read(asm.R0, asm.R0, offset, asm.DWord) }
 	return slices.Concat(bpf.Read(asm.R0, bpf.Task, l.Files, asm.DWord), follow(l.FileTable), follow(l.Descriptors),
 		code{
 			asm.LoadMem(asm.R1, registers, int16(argument), asm.Word), asm.Mul.Imm(asm.R1, 8),
 			asm.Add.Reg(asm.R0, asm.R1),
-		}, follow(0), follow(l.FileInode))
+		}, follow(0))
 }
 
 // keyOf readies the first two arguments of a call on the table of refusals.

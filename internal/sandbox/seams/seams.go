@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/quarrylabs/quarry/internal/sandbox/bpf"
+	"github.com/quarrylabs/quarry/internal/sandbox/waits"
 )
 
 // linger is how long the program stays after the last step. Meanwhile it slows each call of the machine a little.
@@ -22,15 +23,20 @@ const linger = 3 * time.Second
 
 const mappedSlots = 1 << 12
 
+// tickShift turns nanoseconds of the monotonic clock into ticks of about a millisecond. Their count wraps around.
+const tickShift = 20
+
 // A row is what the program knows of one run. Its key is the inode number of the step's PID namespace.
 type row struct {
-	Serial  uint32             // tells its refusals from those of earlier runs
-	Unmade  uint32             // how many copies were refused, and not made by other means
-	Refused uint32             // anything else was
-	Unsure  uint32             // a call may have gone unseen
-	Cut     uint32             // a signal may have ended one early
-	Flagged uint32             // see pendingFlags
-	Mapped  [mappedSlots]uint8 // by the low bits of inode numbers
+	Serial  uint32 // tells its refusals from those of earlier runs
+	Unmade  uint32 // how many copies were refused, and not made by other means
+	Refused uint32 // anything else was
+	Unsure  uint32 // a call may have gone unseen
+	Cut     uint32 // a signal may have ended one early
+	Flagged uint32 // see pendingFlags
+	// Mapped tells when the step last mapped an input that its overlay had not copied up, or has zero.
+	// It goes by the low bits of inode numbers, and counts in ticks.
+	Mapped [mappedSlots]uint32
 
 	Shortages shortages
 }
@@ -41,9 +47,15 @@ type Findings struct{ row row }
 // Refused reports whether an overlay refused something that a plain directory does, and the step let it go at that.
 func (f *Findings) Refused() bool { return f.row.Unmade != 0 || f.row.Refused != 0 }
 
-// MayHaveMapped is false only if the step called mmap for no file with that inode number.
+// MayHaveMapped is false only if the step mapped no original of an input with that inode number.
 func (f *Findings) MayHaveMapped(inode uint64) bool {
 	return f.row.Unsure != 0 || f.row.Mapped[inode%mappedSlots] != 0
+}
+
+// MayHaveMappedSince is MayHaveMapped for the time from an instant on.
+func (f *Findings) MayHaveMappedSince(inode uint64, since waits.Instant) bool {
+	last := f.row.Mapped[inode%mappedSlots]
+	return f.row.Unsure != 0 || last != 0 && int32(last-uint32(since>>tickShift)) >= 0
 }
 
 // MayHaveBeenCut is false only if no signal ended a call of the step's early.

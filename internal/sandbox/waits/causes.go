@@ -10,15 +10,19 @@ import (
 type Cause int
 
 // The causes. Builder is the file server or the reader of the log, while their process was paused or starved.
+// Processor is for a step that Quarry has lowered below the machine's other programs.
 const (
 	Cache Cause = iota
 	Files
 	Tracer
 	Log
 	Builder
+	Processor
 )
 
-var causeNames = [...]string{"the cache", "its files", "its tracer", "its log", "a paused or starved builder"}
+var causeNames = [...]string{
+	"the cache", "its files", "its tracer", "its log", "a paused or starved builder", "a processor at the lowest priority",
+}
 
 // AddFor is Add for waits whose cause is known.
 func (t *Tally) AddFor(cause Cause, spans ...Span) {

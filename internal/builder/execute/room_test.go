@@ -1,0 +1,136 @@
+package execute
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/quarrylabs/quarry/internal/sandbox"
+	"github.com/quarrylabs/quarry/internal/testkit"
+)
+
+// A guest is a run that has asked for a room.
+type guest struct {
+	given  atomic.Pointer[room] // nil while it waits
+	cancel context.CancelFunc
+}
+
+func visit(t *testing.T, r *rooms, wanted room) *guest {
+	ctx, cancel := context.WithCancel(t.Context())
+	g := &guest{cancel: cancel}
+	go func() {
+		if given, leave, err := r.enter(ctx, wanted); err == nil {
+			g.given.Store(&given)
+			<-ctx.Done()
+			leave()
+		}
+	}()
+	synctest.Wait()
+	return g
+}
+
+func (g *guest) leave() {
+	g.cancel()
+	synctest.Wait()
+}
+
+func (g *guest) waits() bool { return g.given.Load() == nil }
+
+func (g *guest) has(want room) bool { return !g.waits() && *g.given.Load() == want }
+
+func TestTheLastRepeatRunsOnlyBesideStepsThatAreKeptApart(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRooms(true)
+		old := visit(t, r, usualRoom)
+		if !visit(t, r, apartRoom).has(apartRoom) {
+			t.Error("a first repeat waits, though it leaves the builder a processor")
+		}
+		first, second := visit(t, r, r.most()), visit(t, r, r.most())
+		if !first.waits() || !visit(t, r, usualRoom).has(apartRoom) {
+			t.Error("the last repeat, or a step that came after it, runs beside one that takes every processor")
+		}
+		if old.leave(); !first.has(clearedRoom) || !second.has(clearedRoom) {
+			t.Error("repeats wait for steps that are kept apart")
+		}
+		first.leave()
+		if second.leave(); !visit(t, r, usualRoom).has(usualRoom) {
+			t.Error("steps are still kept apart")
+		}
+	})
+}
+
+func TestRepeatsTakeTurnsOnOneProcessor(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRooms(false)
+		old := visit(t, r, usualRoom)
+		first, last, cancelled := visit(t, r, apartRoom), visit(t, r, r.most()), visit(t, r, r.most())
+		fresh := visit(t, r, usualRoom)
+		if cancelled.leave(); first.waits() || !last.waits() || !fresh.waits() {
+			t.Error("the first repeat does not have the only turn")
+		}
+		if first.leave(); !last.waits() {
+			t.Error("the last repeat is not alone")
+		}
+		if old.leave(); !last.has(loweredRoom) || !fresh.waits() {
+			t.Error("the last repeat does not have the builder to itself")
+		}
+		last.leave()
+		visit(t, r, clearedRoom).leave() // while it waits
+		if !fresh.has(usualRoom) || !visit(t, r, usualRoom).has(usualRoom) {
+			t.Error("new steps still wait")
+		}
+	})
+}
+
+// isOnOneProcessor reports whether this process is. Otherwise it runs the test in one that is.
+func isOnOneProcessor(t *testing.T) bool {
+	if !sandbox.CanSpareProcessor() {
+		return true
+	}
+	testkit.Need(t, "taskset")
+	var allowed unix.CPUSet
+	if err := unix.SchedGetaffinity(0, &allowed); err != nil {
+		t.Fatal(err)
+	}
+	last := 0
+	for processor := 0; allowed.Count() > 0; processor++ {
+		allowed.Clear(processor)
+		last = processor
+	}
+	alone := exec.CommandContext(t.Context(), "taskset", "-c", fmt.Sprint(last), os.Args[0], "-test.v", "-test.run=^"+t.Name()+"$")
+	if output, err := alone.CombinedOutput(); err != nil || !strings.Contains(string(output), "--- PASS: "+t.Name()+" ") {
+		t.Errorf("%v\n%s", err, output)
+	}
+	return false
+}
+
+// Each step keeps asking the tracer and the file server, so no run counts while they are starved.
+func TestStepsThatStarveABuilderWithOneProcessorEnd(t *testing.T) {
+	if !isOnOneProcessor(t) {
+		return
+	}
+	const script = `perl -e '$end = time + 5; for (1..200) { fork or do { 1 while time < $end; exit } }
+		while (time < $end) { $info = "x" x 256; syscall %d, $info; -e "/usr/" . rand } 1 while wait > 0'; echo %d >out`
+	for _, m := range []mode{guarded, unguarded} {
+		t.Run(string(m), func(t *testing.T) {
+			r := m.openRig(t, Config{CacheBytes: 1 << 30, Limits: sandbox.Limits{MemoryBytes: 500 << 20}})
+			var steps sync.WaitGroup
+			for i := range 2 {
+				steps.Go(func() {
+					if _, err := r.try(shell(fmt.Sprintf(script, unix.SYS_SYSINFO, i), "out")); err != nil {
+						t.Error(err)
+					}
+				})
+			}
+			steps.Wait()
+		})
+	}
+}
