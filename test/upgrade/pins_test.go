@@ -9,17 +9,19 @@ import (
 	"github.com/quarrylabs/quarry/test/harness"
 )
 
+func (f *farm) rollSchedulers(protocol int, settings map[string]any) {
+	for _, node := range f.Role("scheduler") {
+		f.Configure(f.t, node, settings)
+		f.move(protocol, node)
+	}
+}
+
 func TestPinsOfTheLastReleaseComeThroughWhole(t *testing.T) {
 	t.Parallel()
 	f := found(t, fromLastRelease(t), "--schedulers=3", "--caches=3", "--builders=1", "--slots=4", "--retention=5s")
 	f.launchAll()
 	w := f.client(f.old)
-	roll := func(protocol int, settings map[string]any) {
-		for _, node := range f.Role("scheduler") {
-			f.Configure(t, node, settings)
-			f.move(protocol, node)
-		}
-	}
+	roll := f.rollSchedulers
 	kinds := harness.NewKinds(w)
 	w.OutlastRetention()
 	roll(f.old, map[string]any{"retention": "1h"})
@@ -52,12 +54,8 @@ func TestPinsOfReleaseEightGetTheirLists(t *testing.T) {
 		"--schedulers=3", "--caches=3", "--builders=1", "--slots=4", "--retention=5s")
 	f.launchAll()
 	w := f.client(f.old)
-	roll := func(protocol int, settings map[string]any) {
-		for _, node := range f.Role("scheduler") {
-			f.Configure(t, node, settings)
-			f.move(protocol, node)
-		}
-	}
+	w.Program = harness.ProgramAt(t, "6021fa1d") // it speaks to both, so that their answers have the same fields
+	roll := f.rollSchedulers
 	kinds := harness.NewKinds(w)
 	w.OutlastRetention()
 	roll(f.old, map[string]any{"retention": "1h"})
@@ -73,7 +71,7 @@ func TestPinsOfReleaseEightGetTheirLists(t *testing.T) {
 		}
 		f.launch(node, f.next)
 	}
-	w.Program, f.admin = f.programs[f.next], f.client(f.next)
+	f.admin = f.client(f.next)
 	f.AwaitSynced(t)
 	f.awaitRise()
 	kinds.Disturb()
