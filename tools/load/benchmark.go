@@ -50,6 +50,7 @@ type shape struct {
 	nodesFile          string
 	disturbed          bool
 	onlookers          bool
+	unwatched          bool
 	linked, pagedIn    bool
 	timeline           string
 	firstDriver        string
@@ -97,7 +98,7 @@ func (b *benchmark) run(ctx context.Context, w workload) (err error) {
 	joining, cancel := context.WithTimeout(ctx, b.timeout)
 	defer cancel()
 	workload := fmt.Sprint(w.name, " ", b.settings, b.sourceScale, b.steps, b.builds, b.lag, b.rate, b.packageScale,
-		b.users, b.members, b.rates, b.stepMemory, b.fitTime, b.speculate, b.hold)
+		b.users, b.members, b.rates, b.stepMemory, b.fitTime, b.speculate, b.hold, b.unwatched)
 	if b.drivers, err = joinDrivers(joining, b.firstDriver, max(b.members, 1), b.member, workload); err != nil {
 		return err
 	}

@@ -40,9 +40,9 @@ func runHardDay(ctx context.Context, b *benchmark) error {
 	if err != nil {
 		return err
 	}
-	engineers := b.arrivals(history)
+	engineers := b.watchAs(b.arrivals(history), atTerminal)
 	ci, peaks := m.bursts(engineers, b.builds-len(engineers))
-	jobs := slices.Concat(ci, engineers)
+	jobs := slices.Concat(b.watchAs(ci, byEvents), engineers)
 	byDue := func(a, b *job) int { return cmp.Compare(a.due, b.due) }
 	length := slices.MaxFunc(jobs, byDue).due
 	jobs[len(jobs)-1].due = length // the last build has all its steps checked, so it must not be superseded

@@ -27,7 +27,7 @@ func TestOnARealCluster(t *testing.T) {
 	}
 	for _, c := range []struct{ args, want string }{
 		{"main --steps 70", "comment edit: ran 2 of"},
-		{"day --steps 70 --builds 6 --rate 20 --checkouts 2 --lag 2 --page-in", "6 builds in"},
+		{"day --steps 70 --builds 6 --rate 20 --checkouts 2 --lag 2 --page-in", "3 builds had a key and followed events, and 3 showed"},
 		{"small-day --steps 70 --builds 3 --rate 20 --linked", "sources × 1, packaged inputs × 3"},
 		{"capacity --steps 70 --builds 2 --rates 40,20 --checkouts 2", "day at 20 builds/s"},
 		{"day --steps 70 --builds 2 --rate 20 --onlookers", "calls of why and logs"},

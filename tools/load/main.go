@@ -109,7 +109,7 @@ that, it starts one for the length of the run. The last line is the headline fig
 	flags.IntVar(&o.slots, "slots", runtime.NumCPU(), "slots of each of those builders")
 	flags.StringSliceVar(&o.pins, "pin", nil, "start a scheduler on each of these sets of processors, such as 0-1,2-3,4-5; use taskset to keep all else off them")
 	flags.DurationVar(&o.timeout, "timeout", 10*time.Minute, "when a build counts as unfinished")
-	flags.DurationVar(&o.explainFor, "explain-for", 10*time.Second, "how long to list builds, to see where time went")
+	flags.DurationVar(&o.explainFor, "explain-for", 30*time.Second, "how long to list builds, to see where time went")
 	flags.DurationVar(&o.retention, "retention", 0, "the cluster's retention time, if it is to be short")
 	for _, w := range workloads {
 		root.AddCommand(newWorkloadCommand(w, &o))
@@ -185,6 +185,9 @@ func newWorkloadCommand(w workload, o *options) *cobra.Command {
 		flags.BoolVar(&s.onlookers, "onlookers", false,
 			"meanwhile keep dashboards open, read metrics, and call why and logs 100 times a second")
 		flags.StringVar(&s.targetsFile, "targets", "", "for --onlookers: targets.json of the QUARRY_CONFIG cluster")
+		// Shows what watching costs. Off, since real builds are watched. Turn it on beside a run without it.
+		// Unmeasured; see journal/stand-ins.md.
+		flags.BoolVar(&s.unwatched, "unwatched", false, "have no build ask for events or progress")
 		// Shows what speculation saves of the total wait, and what it wastes. Off, since executions then have no
 		// upper gate. Turn it on beside a run without it. Unmeasured; see journal/hard-day.md.
 		flags.BoolVar(&s.speculate, "speculate", false, "set speculate on the configure step")

@@ -24,6 +24,7 @@ type monorepo struct {
 	epoch  time.Time            // zero on the oracle's clock
 	idle   []*fakerepo.Checkout // Git clones that are free for the next round
 	first  *job                 // the build of the first commit
+	played []*job               // the last round's
 	// beside, if set, runs beside the builds of a round, which began at start.
 	beside func(ctx context.Context, start time.Time) error
 }

@@ -33,6 +33,9 @@ func (m *monorepo) measure(ctx context.Context, jobs []*job, checkouts int) (*ro
 	m.printf("%d builds in %.1f s: 0 wrong, 0 failed, 0 unfinished\n", len(jobs), r.elapsed.Seconds())
 	m.printf("  %d distinct new steps, %.1f%% of a build on average; %d executions\n",
 		r.needed, 100*float64(r.needed)/float64(len(jobs)*last.forecast.Steps), r.executions)
+	if events, terminals := countWatched(jobs, byEvents), countWatched(jobs, atTerminal); events+terminals > 0 {
+		m.printf("  %d builds had a key and followed events, and %d showed progress\n", events, terminals)
+	}
 	if m.speculate {
 		m.printf("  speculation wasted %d runs\n", r.executions-r.needed)
 	}
@@ -76,6 +79,15 @@ func (j *job) phase(name string) float64 {
 		rest -= seconds
 	}
 	return rest
+}
+
+func countWatched(jobs []*job, how watch) (count int) {
+	for _, j := range jobs {
+		if j.watch == how {
+			count++
+		}
+	}
+	return count
 }
 
 func mostInFlight(jobs []*job) (most int) {

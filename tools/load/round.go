@@ -25,6 +25,7 @@ type job struct {
 	commit fakerepo.Commit
 	user   string
 	flags  []string
+	watch  watch
 	rival  *job          // the other build of its --supersede group
 	due    time.Duration // after the start of the round
 
@@ -43,6 +44,15 @@ func (j *job) superseded() bool {
 		j.rival.start.Before(j.build.End)
 }
 
+// sighting is the job as the oracle is told of it, on a clock that began at epoch.
+func (j *job) sighting(epoch time.Time) oracle.Sighting {
+	s := oracle.Sighting{ID: j.build.ID, Commit: j.commit, Start: j.start.Sub(epoch), End: j.build.End.Sub(epoch)}
+	if j.superseded() {
+		s.End = math.MaxInt64 // its steps stay open
+	}
+	return s
+}
+
 // round is a set of builds that were measured together.
 type round struct {
 	jobs               []*job
@@ -55,7 +65,7 @@ type round struct {
 }
 
 // play submits jobs, which are in the order that they are due, and waits for them all. Each is built by
-// a new client, at a path that no client has seen. The oracle runs afterwards, off the clock.
+// a new process, at a path that no client has seen. The oracle runs afterwards, off the clock.
 func (m *monorepo) play(ctx context.Context, jobs []*job, checkouts int, faults []string) (*round, error) {
 	own := m.drivers.share(jobs)
 	commits := make([]fakerepo.Commit, len(own))
@@ -111,12 +121,10 @@ func (m *monorepo) play(ctx context.Context, jobs []*job, checkouts int, faults 
 	var clients time.Duration
 	sightings := make([]oracle.Sighting, len(jobs))
 	for i, j := range jobs {
-		sightings[i] = oracle.Sighting{Commit: j.commit, Start: j.start.Sub(m.epoch), End: j.build.End.Sub(m.epoch)}
-		if j.superseded() {
-			sightings[i].End = math.MaxInt64 // its steps stay open
-		}
+		sightings[i] = j.sighting(m.epoch)
 	}
 	forecasts := m.oracle.Round(sightings)
+	m.played = jobs
 	for i, j := range jobs {
 		j.forecast = forecasts[i]
 		r.needed += len(j.forecast.New)
@@ -189,11 +197,7 @@ func (m *monorepo) submit(ctx context.Context, jobs []*job, pool []*fakerepo.Che
 				if errs[i] = m.awaitDue(ctx, j, checkout); errs[i] != nil {
 					return
 				}
-				flags := j.flags
-				if j.user != "" {
-					flags = append([]string{"--user", j.user}, flags...)
-				}
-				j.build, j.err = m.build(ctx, m.newClient(), checkout.Recipe(), flags...)
+				j.build, j.err = m.runClient(ctx, j, checkout)
 				if j = <-rest; j != nil {
 					errs[i] = errors.Join(checkout.Move(m.newPath("checkout")), checkout.Switch(j.commit))
 				}

@@ -98,7 +98,7 @@ func (b *benchmark) newDay(ctx context.Context) (*monorepo, error) {
 
 // playDay submits commits at the benchmark's rate, and returns the small builds.
 func (m *monorepo) playDay(ctx context.Context, commits []fakerepo.Commit) ([]*job, error) {
-	r, err := m.measure(ctx, m.arrivals(commits), m.checkouts)
+	r, err := m.measure(ctx, m.watchAs(m.arrivals(commits), byEvents, atTerminal), m.checkouts)
 	if err != nil {
 		return nil, err
 	}

@@ -51,6 +51,7 @@ type run struct {
 	identity uint64
 	ends     time.Duration // on the perfect farm
 	seen     time.Duration // when the first build that needed it really ended
+	first    *Sighting     // the build for which the perfect farm starts it
 }
 
 // Forecast is what one build must do.
@@ -134,6 +135,7 @@ func (o *Oracle) switchTo(commit fakerepo.Commit) (tree uint64) {
 
 // A Sighting is a build that really ran from Start to End, on any one clock.
 type Sighting struct {
+	ID         string
 	Commit     fakerepo.Commit
 	Start, End time.Duration
 }
@@ -142,13 +144,13 @@ type Sighting struct {
 // a shared step before an earlier build would, and so shortens that one's critical path too.
 func (o *Oracle) Round(builds []Sighting) []Forecast {
 	forecasts := make([]Forecast, len(builds))
-	for i, b := range builds {
-		forecasts[i] = o.Build(b.Commit, b.Start, b.End)
+	for i := range builds {
+		forecasts[i] = o.predict(&builds[i])
 	}
 	for o.overtaken { // each pass settles at least one more level of the graph
 		o.overtaken = false
-		for i, b := range builds {
-			forecasts[i].CriticalPath = o.Build(b.Commit, b.Start, b.End).CriticalPath
+		for i := range builds {
+			forecasts[i].CriticalPath = o.predict(&builds[i]).CriticalPath
 		}
 	}
 	return forecasts
@@ -156,12 +158,17 @@ func (o *Oracle) Round(builds []Sighting) []Forecast {
 
 // Build is Round for one build, which no later one overtakes.
 func (o *Oracle) Build(commit fakerepo.Commit, start, end time.Duration) Forecast {
+	return o.predict(&Sighting{Commit: commit, Start: start, End: end})
+}
+
+func (o *Oracle) predict(build *Sighting) Forecast {
+	commit, start, end := build.Commit, build.Start, build.End
 	forecast := Forecast{Outputs: map[string]string{}}
 	need := func(index int, step *plan.Step, identity uint64, ready time.Duration) (ends time.Duration) {
 		r := o.latest[index]
 		if r == nil || r.identity != identity {
 			if r = o.runs[identity]; r == nil {
-				r = &run{identity, ready + step.Duration, end}
+				r = &run{identity, ready + step.Duration, end, build}
 				o.runs[identity] = r
 				forecast.addNew(step)
 			}
@@ -172,8 +179,9 @@ func (o *Oracle) Build(commit fakerepo.Commit, start, end time.Duration) Forecas
 			forecast.Open++
 			forecast.Work += step.Duration
 		}
-		o.overtaken = o.overtaken || ready+step.Duration < r.ends
-		r.ends, r.seen = min(r.ends, ready+step.Duration), min(r.seen, end)
+		if r.seen = min(r.seen, end); ready+step.Duration < r.ends {
+			o.overtaken, r.ends, r.first = true, ready+step.Duration, build
+		}
 		ends = max(ready, r.ends)
 		forecast.CriticalPath = max(forecast.CriticalPath, ends-start)
 		return ends

@@ -11,8 +11,11 @@ import (
 	"os"
 	"os/exec"
 	"strings"
+	"sync"
 	"syscall"
 	"time"
+
+	"github.com/creack/pty"
 )
 
 // Client is one user's quarry command.
@@ -20,6 +23,8 @@ type Client struct {
 	Program string
 	Config  string // QUARRY_CONFIG
 	Home    string // where the command keeps what it remembers between runs
+	// Terminal gives the command one as its standard error, so that it asks for progress and shows it.
+	Terminal bool
 }
 
 // Outputs are the outputs of a build or a step, by name.
@@ -147,8 +152,11 @@ func (c Client) command(ctx context.Context, args ...string) *exec.Cmd {
 func (c Client) Run(ctx context.Context, args ...string) (out []byte, cost Cost, err error) {
 	command := c.command(ctx, args...)
 	var stderr strings.Builder
-	command.Stderr = &stderr
-	out, err = command.Output()
+	if command.Stderr = &stderr; c.Terminal {
+		out, err = outputAtTerminal(command, &stderr)
+	} else {
+		out, err = command.Output()
+	}
 	if state := command.ProcessState; state != nil {
 		cost.CPU = state.UserTime() + state.SystemTime()
 		if usage, ok := state.SysUsage().(*syscall.Rusage); ok {
@@ -161,6 +169,22 @@ func (c Client) Run(ctx context.Context, args ...string) (out []byte, cost Cost,
 		err = fmt.Errorf("quarry %s: %w: %q", args[0], errors.Join(ctx.Err(), err), last)
 	}
 	return out, cost, err
+}
+
+// outputAtTerminal is command.Output with a terminal as standard error. What that showed goes to screen.
+func outputAtTerminal(command *exec.Cmd, screen io.Writer) ([]byte, error) {
+	master, terminal, err := pty.Open()
+	if err != nil {
+		return nil, err
+	}
+	defer master.Close()
+	var showing sync.WaitGroup
+	showing.Go(func() { _, _ = io.Copy(screen, master) }) // it ends with an error once the terminal is closed
+	command.Stderr, command.Env = terminal, append(command.Env, "TERM=xterm")
+	out, err := command.Output()
+	err = errors.Join(err, terminal.Close())
+	showing.Wait()
+	return out, err
 }
 
 func parseTimings(stderr string) map[string]float64 {
