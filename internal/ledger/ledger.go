@@ -90,6 +90,7 @@ type Ledger struct {
 	reach     func() Reach
 	transport *transport.Transport
 	meter     *commit.Meter
+	syncWaits syncWaits
 	roster    *cluster.Roster
 	inbox     *inbox
 	gatherer  *gatherer
@@ -140,7 +141,7 @@ func Open(config Config, observer Observer) (*Ledger, error) {
 	l.replica, err = replica.Open(replica.Config{
 		Name: config.Name, Members: config.Roster.Members(), Seed: rand.Uint64(), LogBytes: keptLogBytes, Clock: clock,
 		Store: store.Config{
-			FS: &patientFS{timedFS{vfs.Default, l.meter}}, Dir: config.Dir, Machine: l.host,
+			FS: &patientFS{timedFS{vfs.Default, l.meter, &l.syncWaits}}, Dir: config.Dir, Machine: l.host,
 			CacheBytes: config.CacheBytes,
 		},
 	}, environment{observer, l.transport, l})
@@ -184,7 +185,8 @@ func (l *Ledger) loop(ctx context.Context) error {
 		l.noteLeader()
 		l.awaited = slices.DeleteFunc(l.awaited, func(ended func() bool) bool { return ended() })
 		l.meter.Note(l.replica.Lead.Flow(), began, time.Now())
-		timer.Worked(woke)
+		// Batches grow to fill the wait for the disk, so with that the loop would seem full at any load.
+		timer.Worked(woke.Add(l.syncWaits.take()))
 		select {
 		case <-ctx.Done():
 			return nil

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -11,10 +12,22 @@ import (
 // walCategory is how Pebble names the files of its write-ahead log.
 const walCategory = "pebble-wal"
 
-// A timedFS tells a meter how long each sync of the write-ahead log takes.
+// A timedFS tells a meter how long each sync of the write-ahead log takes, and adds up the loop's waits for syncs.
 type timedFS struct {
 	vfs.FS
 	meter *commit.Meter
+	waits *syncWaits
+}
+
+// OpenReadWrite opens the watermark, which a commit syncs beside the log.
+func (fs timedFS) OpenReadWrite(
+	name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption,
+) (vfs.File, error) {
+	file, err := fs.FS.OpenReadWrite(name, category, options...)
+	if err != nil {
+		return nil, err
+	}
+	return awaitedFile{file, fs.waits}, nil
 }
 
 func (fs timedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
@@ -31,7 +44,7 @@ func (fs timedFS) timed(file vfs.File, category vfs.DiskWriteCategory) vfs.File 
 	if file == nil || category != walCategory {
 		return file
 	}
-	return timedFile{file, fs.meter}
+	return timedFile{awaitedFile{file, fs.waits}, fs.meter}
 }
 
 type timedFile struct {
@@ -42,4 +55,42 @@ type timedFile struct {
 func (f timedFile) SyncData() error {
 	defer func(began time.Time) { f.meter.Synced(time.Since(began)) }(time.Now())
 	return f.File.SyncData()
+}
+
+type awaitedFile struct {
+	vfs.File
+	waits *syncWaits
+}
+
+func (f awaitedFile) SyncData() error {
+	f.waits.change(+1)
+	defer f.waits.change(-1)
+	return f.File.SyncData()
+}
+
+// syncWaits adds up the time in which any sync is under way.
+type syncWaits struct {
+	mu       sync.Mutex
+	underWay int
+	changed  time.Time
+	sum      time.Duration
+}
+
+func (w *syncWaits) change(by int) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	now := time.Now()
+	if w.underWay > 0 {
+		w.sum += now.Sub(w.changed)
+	}
+	w.underWay, w.changed = w.underWay+by, now
+}
+
+// take returns the sum since the last call.
+func (w *syncWaits) take() time.Duration {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	sum := w.sum
+	w.sum = 0
+	return sum
 }

@@ -9,7 +9,7 @@ import (
 // A process is one node, so its loops share one metric.
 var loopsBusy = prometheus.NewCounterVec(prometheus.CounterOpts{
 	Name: "quarry_loop_busy_seconds_total",
-	Help: "The time for which a loop had work. A loop is full when this grows by 1 a second.",
+	Help: "The time for which a loop had work, less its syncs. It is full when this grows by 1 a second.",
 }, []string{"loop"})
 
 // A Loop times a goroutine that takes all the events of one part of a node in turn.
@@ -19,4 +19,4 @@ type Loop struct{ busy prometheus.Counter }
 func NewLoop(name string) Loop { return Loop{loopsBusy.WithLabelValues(name)} }
 
 // Worked counts the time since the loop woke. Call it just before the loop waits again.
-func (l Loop) Worked(woke time.Time) { l.busy.Add(time.Since(woke).Seconds()) }
+func (l Loop) Worked(woke time.Time) { l.busy.Add(max(time.Since(woke), 0).Seconds()) }
