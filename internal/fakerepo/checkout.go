@@ -83,11 +83,15 @@ func (c *Checkout) fill(base *Checkout, edited Commit) error {
 			return err
 		}
 	}
-	recipe := plan.TopRecipe
-	if c.repo.Speculate {
-		recipe = strings.Replace(recipe, `"recipes"`, `"speculate": true, "recipes"`, 1)
+	return os.WriteFile(c.Recipe(), []byte(c.repo.TopRecipe()), 0o644)
+}
+
+// TopRecipe returns the recipe that is checked in.
+func (r *Repo) TopRecipe() string {
+	if r.Speculate {
+		return strings.Replace(plan.TopRecipe, `"recipes"`, `"speculate": true, "recipes"`, 1)
 	}
-	return os.WriteFile(c.Recipe(), []byte(recipe), 0o644)
+	return plan.TopRecipe
 }
 
 // linkAll has the kernel look up two names for each link, and not two whole paths.
@@ -117,15 +121,8 @@ func (c *Checkout) write(index int, version Version) error {
 // Switch rewrites the files that differ in another commit.
 func (c *Checkout) Switch(commit Commit) error {
 	var err error
-	for index, version := range commit {
-		if c.commit[index] != version {
-			err = errors.Join(err, c.write(index, version))
-		}
-	}
-	for index := range c.commit {
-		if _, edited := commit[index]; !edited {
-			err = errors.Join(err, c.write(index, Version{}))
-		}
+	for _, index := range c.commit.Differences(commit) {
+		err = errors.Join(err, c.write(index, commit[index]))
 	}
 	if c.commit = commit; err == nil && c.tracked {
 		return c.commitFiles()

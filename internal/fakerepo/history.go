@@ -6,6 +6,8 @@ import (
 	"math/rand/v2"
 )
 
+const scatteredEdits = 100
+
 // Version numbers a file's code and its comments. Both are 0 in the first commit.
 type Version struct{ Code, Comment uint32 }
 
@@ -36,6 +38,21 @@ func (c Commit) With(edits ...Edit) Commit {
 	return next
 }
 
+// Differences returns the files that have another version in another commit.
+func (c Commit) Differences(other Commit) (files []int) {
+	for file, version := range other {
+		if c[file] != version {
+			files = append(files, file)
+		}
+	}
+	for file := range c {
+		if _, edited := other[file]; !edited {
+			files = append(files, file)
+		}
+	}
+	return files
+}
+
 // First returns the index of the first file of a kind.
 func (r *Repo) First(kind Kind) int { return r.byKind[kind][0] }
 
@@ -43,15 +60,27 @@ func (r *Repo) First(kind Kind) int { return r.byKind[kind][0] }
 // a comment, some a header, one in 50 a core header, and one in 20 a hundred sources all over the tree.
 // Each is its own change on top of the trunk, and lands on the trunk lag commits later. So a lag of 1
 // is a straight line.
-func (r *Repo) History(count, lag int) []Commit {
-	random := rand.New(rand.NewPCG(r.Seed, 2))
+func (r *Repo) History(count, lag int) []Commit { return r.HistoryOfPart(count, lag, 1) }
+
+// HistoryOfPart is History for a repository that stands for a part, from 0 to 1, of a larger one. It gets that part
+// of the edits, but every edit of the core, and every commit is still distinct.
+func (r *Repo) HistoryOfPart(count, lag int, part float64) []Commit {
+	random, landing := rand.New(rand.NewPCG(r.Seed, 2)), rand.New(rand.NewPCG(r.Seed, 7))
 	commits, changes := make([]Commit, count), make([][]Edit, count)
 	var trunk Commit
 	for i := range commits {
 		if i >= lag {
 			trunk = trunk.With(changes[i-lag]...)
 		}
-		changes[i] = r.Change(random, i, uint32(i+1))
+		edits, here := r.Change(random, i, uint32(i+1)), landing.Float64() < part
+		for _, edit := range edits {
+			if len(edits) > scatteredEdits {
+				here = landing.Float64() < part
+			}
+			if kind := r.Files[edit.File].Kind; here || kind == CoreHeader || kind == RevisionFile {
+				changes[i] = append(changes[i], edit)
+			}
+		}
 		commits[i] = trunk.With(changes[i]...)
 	}
 	return commits
@@ -66,7 +95,7 @@ func (r *Repo) Change(random *rand.Rand, i int, revision uint32) []Edit {
 		// Always the same header: two that landed together would rebuild everything once more.
 		also(r.First(CoreHeader))
 	case i%20 == 10:
-		for range 100 {
+		for range scatteredEdits {
 			also(r.byKind[Source][random.IntN(len(r.byKind[Source]))])
 		}
 	case percent < 3:

@@ -1,5 +1,5 @@
 // Gatewayload measures what a look-up and an action cost the nodes of a cluster that "quarry up --gateways 1" runs.
-// It calls as Bazel does. For builders that start no process, see schedload's --attach.
+// It calls as Bazel does. For builders that start no process, see "load stand-in-actions".
 //
 //	quarry bazelrc | go run ./tools/gatewayload --dir D
 package main

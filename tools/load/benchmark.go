@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"math/rand/v2"
 	"os"
 	"os/exec"
@@ -12,6 +13,7 @@ import (
 	"runtime"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -30,6 +32,7 @@ type options struct {
 	sourceScale          float64
 	builders, slots      int
 	pins                 []string
+	profilesDir          string
 	timeout, retention   time.Duration
 	explainFor           time.Duration
 }
@@ -55,16 +58,30 @@ type shape struct {
 	timeline           string
 	firstDriver        string
 	members, member    int
+
+	standIns      bool // in place of builders and clients
+	authorityFile string
+	part          float64 // of a Day's steps, edits and builders
+	actionTime    time.Duration
+	shareWindow   time.Duration
+	tolerance     float64
 }
 
 func (s shape) check(defaults shape) error {
-	if s.steps < 1 || defaults.builds > 0 && s.builds < 1 || defaults.lag > 0 && s.lag < 1 ||
-		defaults.rate > 0 && (s.rate <= 0 || s.checkouts < 1) {
+	if defaults.steps > 0 && s.steps < 1 || defaults.builds > 0 && s.builds < 1 || defaults.lag > 0 && s.lag < 1 ||
+		defaults.rate > 0 && (s.rate <= 0 || s.checkouts < 1 && !s.standIns) {
 		return errors.New("--steps, --builds, --lag, --rate and --checkouts must be above 0")
 	}
-	if defaults.rates != nil && (len(s.rates) == 0 || slices.Min(s.rates) <= 0 || s.checkouts < 1) ||
+	if defaults.rates != nil && (len(s.rates) == 0 || slices.Min(s.rates) <= 0 || s.checkouts < 1 && !s.standIns) ||
 		defaults.stepMemory > 0 && s.stepMemory < 1 {
 		return errors.New("--rates, --checkouts and --step-memory must be above 0")
+	}
+	if defaults.part > 0 && !(s.part > 0 && s.part <= 1) {
+		return errors.New("--part must be above 0, and at most 1")
+	}
+	if defaults.shareWindow > 0 && (s.shareWindow <= 0 || s.tolerance <= 0) ||
+		defaults.actionTime > 0 && s.actionTime <= 0 {
+		return errors.New("--window, --tolerance and --duration must be above 0")
 	}
 	if defaults.builds > 0 && (s.member < 0 || s.member >= s.members || (s.members > 1) != (s.firstDriver != "")) {
 		return errors.New("--drivers goes with --members above 1, and --member must be from 0 to one less than that")
@@ -72,6 +89,8 @@ func (s shape) check(defaults shape) error {
 	for _, name := range s.faults {
 		if _, known := faults[name]; !known {
 			return fmt.Errorf("unknown fault %q: choose from %s", name, faultNames())
+		} else if s.standIns && faults[name].role == "builder" {
+			return fmt.Errorf("%s needs real builders", name)
 		}
 	}
 	return nil
@@ -81,16 +100,26 @@ func (s shape) check(defaults shape) error {
 type benchmark struct {
 	options
 	shape
-	out     io.Writer
-	dir     string
-	farm    *farm
-	drivers *drivers
-	counter atomic.Int64
+	out      io.Writer
+	printing sync.Mutex
+	dir      string
+	farm     *farm
+	drivers  *drivers
+	counter  atomic.Int64
 }
 
 func (b *benchmark) run(ctx context.Context, w workload) (err error) {
 	if b.settings.Seed == 0 {
 		b.settings.Seed = uint64(rand.Uint32())
+	}
+	if b.builders < 1 || b.slots < 1 {
+		return errors.New("--builders and --slots must be above 0")
+	}
+	if b.part > 0 {
+		b.steps, b.builders = int(math.Ceil(b.part*float64(b.steps))), int(math.Ceil(b.part*float64(b.builders)))
+	}
+	if b.standIns && (b.steps > 0 && b.steps < leastStandInSteps || b.retention > 0) {
+		return fmt.Errorf("stand-ins need builds of at least %d steps, and no --retention", leastStandInSteps)
 	}
 	if b.members > 1 && os.Getenv("QUARRY_CONFIG") == "" {
 		return errors.New("several drivers need QUARRY_CONFIG, to name the cluster that they all use")
@@ -98,7 +127,10 @@ func (b *benchmark) run(ctx context.Context, w workload) (err error) {
 	joining, cancel := context.WithTimeout(ctx, b.timeout)
 	defer cancel()
 	workload := fmt.Sprint(w.name, " ", b.settings, b.sourceScale, b.steps, b.builds, b.lag, b.rate, b.packageScale,
-		b.users, b.members, b.rates, b.stepMemory, b.fitTime, b.speculate, b.hold, b.unwatched)
+		b.users, b.members, b.rates, b.stepMemory, b.fitTime, b.speculate, b.hold, b.unwatched, b.part)
+	if b.standIns {
+		workload += fmt.Sprint(" ", b.builders, b.slots)
+	}
 	if b.drivers, err = joinDrivers(joining, b.firstDriver, max(b.members, 1), b.member, workload); err != nil {
 		return err
 	}
@@ -138,7 +170,11 @@ func (b *benchmark) run(ctx context.Context, w workload) (err error) {
 	return w.run(ctx, b)
 }
 
-func (b *benchmark) printf(format string, args ...any) { _, _ = fmt.Fprintf(b.out, format, args...) }
+func (b *benchmark) printf(format string, args ...any) {
+	b.printing.Lock()
+	defer b.printing.Unlock()
+	_, _ = fmt.Fprintf(b.out, format, args...)
+}
 
 // newPath returns a path in the scratch directory that nothing has had before.
 func (b *benchmark) newPath(kind string) string {

@@ -10,7 +10,7 @@ import (
 	"github.com/quarrylabs/quarry/internal/fakerepo/runner"
 )
 
-// explain prints where the added wait went, for those of the last round's jobs that are near the median and the slowest.
+// explain prints where the added wait went, for the median and the slowest of some jobs of the last round.
 func (m *monorepo) explain(ctx context.Context, jobs []*job) error {
 	const mostSampled, shown = 20, 4
 	listing, cancel := context.WithTimeout(ctx, m.explainFor)

@@ -25,7 +25,9 @@ type farm struct {
 	slots, builders int           // that were up at first
 	startedIn       time.Duration // 0 unless this run started it
 	nodes           []localNode   // empty unless it is on this machine
-	pins            []string      // the processors of each scheduler, if they are held to any
+	meters          []string      // the addresses of the schedulers' and cache nodes' metrics, if they are known
+	profiled        []profiled
+	standIns        *standIns // nil if builders and clients are real
 	observer        runner.Client
 	stop            func() error
 }
@@ -47,21 +49,46 @@ func (b *benchmark) openFarm(ctx context.Context) (f *farm, err error) {
 	if nodesFile == "" && len(b.faults) > 0 {
 		return nil, errors.New("--fault needs --nodes for the cluster that QUARRY_CONFIG names")
 	}
-	f.observer = runner.Client{Program: b.quarry, Config: f.config, Home: b.newPath("home")}
-	if err := f.inspect(ctx, nodesFile); err != nil {
-		return nil, errors.Join(err, f.stop())
+	if f.startedIn == 0 && b.profilesDir != "" {
+		return nil, errors.New("--profiles is only for a cluster that this command starts")
 	}
-	if f.pins = b.pins; len(f.pins) > 0 && f.startedIn > 0 {
-		if err := f.restart(ctx, "scheduler"); err != nil { // they count their processors when they start
-			return nil, errors.Join(err, f.stop())
-		}
+	if b.standIns && b.builds > 0 && b.member == 0 && b.targetsFile == "" {
+		return nil, errors.New("stand-ins need --targets for the cluster that QUARRY_CONFIG names")
+	}
+	f.observer = runner.Client{Program: b.quarry, Config: f.config, Home: b.newPath("home")}
+	if err := b.prepareFarm(ctx, f, nodesFile); err != nil {
+		return nil, errors.Join(err, f.stop())
 	}
 	return f, nil
 }
 
+func (b *benchmark) prepareFarm(ctx context.Context, f *farm, nodesFile string) (err error) {
+	if b.standIns {
+		if err := b.addStandIns(ctx, f); err != nil {
+			return err
+		}
+	}
+	if err := f.inspect(ctx, nodesFile); err != nil {
+		return err
+	}
+	if b.targetsFile != "" && b.member == 0 {
+		if f.meters, err = findMeters(ctx, b.targetsFile); err != nil {
+			return err
+		}
+	}
+	if f.startedIn > 0 && (len(b.pins) > 0 || b.profilesDir != "") {
+		return b.equipSchedulers(ctx, f)
+	}
+	return nil
+}
+
 // up runs `quarry up` until it is ready.
 func (b *benchmark) up(ctx context.Context, dir string) (stop func() error, err error) {
-	command := exec.Command(b.quarry, "up", "--dir", dir, "--builders", strconv.Itoa(b.builders), "--slots", strconv.Itoa(b.slots))
+	builders := strconv.Itoa(b.builders)
+	if b.standIns {
+		builders = "0"
+	}
+	command := exec.Command(b.quarry, "up", "--dir", dir, "--builders", builders, "--slots", strconv.Itoa(b.slots))
 	if len(b.pins) > 0 {
 		command.Args = append(command.Args, "--schedulers", strconv.Itoa(len(b.pins)))
 	}
@@ -119,6 +146,9 @@ func (f *farm) inspect(ctx context.Context, nodesFile string) error {
 	f.builders, f.schedulers = up["builder"], up["scheduler"]
 	f.description = fmt.Sprintf("%d schedulers, %d caches and %d builders with %d slots in all",
 		up["scheduler"], up["cache"], up["builder"], f.slots)
+	if f.standIns != nil {
+		f.description += ", where builders and clients are stand-ins"
+	}
 	if f.slots == 0 {
 		return errors.New("no builder is up")
 	}

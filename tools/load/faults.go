@@ -11,7 +11,7 @@ import (
 	"time"
 )
 
-// A fault is a signal to one node with a role, or to all of them. The one scheduler is the leader.
+// A fault is a signal to one node with a role, or to all of them. "leader" and "follower" count as roles.
 type fault struct {
 	role    string
 	signal  syscall.Signal
@@ -19,8 +19,10 @@ type fault struct {
 }
 
 var faults = map[string]fault{
-	"kill-leader":        {role: "scheduler", signal: syscall.SIGKILL},
-	"pause-leader":       {role: "scheduler", signal: syscall.SIGSTOP},
+	"kill-leader":        {role: "leader", signal: syscall.SIGKILL},
+	"pause-leader":       {role: "leader", signal: syscall.SIGSTOP},
+	"kill-follower":      {role: "follower", signal: syscall.SIGKILL},
+	"pause-follower":     {role: "follower", signal: syscall.SIGSTOP},
 	"restart-schedulers": {role: "scheduler", signal: syscall.SIGKILL, restart: true},
 	"kill-builder":       {role: "builder", signal: syscall.SIGKILL},
 	"pause-builder":      {role: "builder", signal: syscall.SIGSTOP},
@@ -69,19 +71,14 @@ func (f *farm) restart(ctx context.Context, role string) error {
 			node.signal(syscall.SIGKILL)
 		}
 	}
-	pins := f.pins
 	for i, node := range f.nodes {
 		if node.Role != role {
 			continue
 		}
-		var front []string
-		if role == "scheduler" && len(pins) > 0 {
-			front, pins = []string{"taskset", "-c", pins[0]}, pins[1:]
-		}
 		if err := node.awaitEnd(ctx); err != nil {
 			return err
 		}
-		if err := f.start(&f.nodes[i], front...); err != nil {
+		if err := f.start(&f.nodes[i]); err != nil {
 			return err
 		}
 	}
@@ -91,7 +88,7 @@ func (f *farm) restart(ctx context.Context, role string) error {
 // victim finds a live node with a role.
 func (f *farm) victim(ctx context.Context, role string) (*localNode, error) {
 	var leader string
-	if role == "scheduler" {
+	if role == "leader" || role == "follower" {
 		status, err := f.observer.Status(ctx)
 		if err != nil {
 			return nil, err
@@ -99,7 +96,12 @@ func (f *farm) victim(ctx context.Context, role string) (*localNode, error) {
 		leader = status.Leader
 	}
 	for i, node := range f.nodes {
-		if node.Role == role && (role != "scheduler" || node.Name == leader) && node.runs() {
+		if node.Name == leader {
+			node.Role = "leader"
+		} else if node.Role == "scheduler" {
+			node.Role = "follower"
+		}
+		if node.Role == role && node.runs() {
 			return &f.nodes[i], nil
 		}
 	}

@@ -146,7 +146,7 @@ func (m *monorepo) judgeHardDay(ctx context.Context, engineers []*job, h *hardsh
 	var struck, large, small []*job
 	for _, j := range engineers {
 		switch {
-		case j.due <= h.zoneAt && h.zoneAt < j.due+j.wait():
+		case j.inFlightAt(h.zoneAt):
 			struck = append(struck, j)
 		case len(j.forecast.New) > smallBuild:
 			large = append(large, j)

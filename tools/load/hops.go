@@ -95,7 +95,8 @@ func (m *monorepo) newTracer(jobs []*job, list func(id string) ([]runner.Step, e
 	return t
 }
 
-// account walks back from the end of a job that succeeded. At an inherited step it goes on in the build that started it.
+// account walks back from the end of a job that succeeded. At an inherited step it goes on in the build
+// that started it.
 func (t *tracer) account(ctx context.Context, j *job) (*account, error) {
 	a := &account{job: j, root: j}
 	var runs []runner.Step

@@ -43,7 +43,8 @@ func (f *modelFarm) play(delay delays) {
 	f.oracle.Build(nil, -time.Hour, -time.Hour)
 	core := fakerepo.Commit(nil).With(fakerepo.Edit{File: f.repo.First(fakerepo.CoreHeader), Revision: 1})
 	f.first = &job{commit: core, start: f.epoch}
-	f.heir = &job{commit: core.With(fakerepo.Edit{Revision: 2, File: f.repo.First(fakerepo.Source)}), start: f.epoch.Add(2 * time.Second)}
+	edit := fakerepo.Edit{Revision: 2, File: f.repo.First(fakerepo.Source)}
+	f.heir = &job{commit: core.With(edit), start: f.epoch.Add(2 * time.Second)}
 	f.played = []*job{f.first, f.heir}
 	f.first.build.ID, f.heir.build.ID = "first", "heir"
 	for i, forecast := range f.oracle.Round([]oracle.Sighting{f.first.sighting(f.epoch), f.heir.sighting(f.epoch)}) {

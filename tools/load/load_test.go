@@ -27,11 +27,18 @@ func TestOnARealCluster(t *testing.T) {
 	}
 	for _, c := range []struct{ args, want string }{
 		{"main --steps 70", "comment edit: ran 2 of"},
-		{"day --steps 70 --builds 6 --rate 20 --checkouts 2 --lag 2 --page-in", "3 builds had a key and followed events, and 3 showed"},
+		{"day --steps 70 --builds 6 --rate 20 --checkouts 2 --lag 2 --page-in",
+			"3 builds had a key and followed events, and 3 showed"},
 		{"small-day --steps 70 --builds 3 --rate 20 --linked", "sources × 1, packaged inputs × 3"},
 		{"capacity --steps 70 --builds 2 --rates 40,20 --checkouts 2", "day at 20 builds/s"},
 		{"day --steps 70 --builds 2 --rate 20 --onlookers", "calls of why and logs"},
 		{"small-hard-day --steps 40 --builds 6 --rate 20 --builders 5", "2 zones are left"},
+		{"stand-in-day --steps 400 --builds 6 --rate 20 --lag 2", "day at 20 builds/s, with stand-ins"},
+		{"stand-in-part --steps 800 --builds 6 --part 0.5", "1 builders with 4 slots"},
+		{"stand-in-capacity --steps 400 --builds 2 --rates 40", "capacity, with stand-ins"},
+		{"stand-in-rebuilds --steps 400 --builds 5 --rate 1 --fault kill-follower --fault-after 1ms",
+			"steps started again"},
+		{"stand-in-shares --steps 400 --builds 3 --time-scale 0.02 --window 1s --tolerance 1", `its loop "ledger"`},
 		{"straggler --steps 40 --builds 1", "the slow builder started"},
 		{"batch --steps 40 --builds 1", "batch steps started meanwhile"},
 		{"warm-storm --steps 70 --builds 2 --explain-for 10m", "s: configure on builder-"},
@@ -85,7 +92,6 @@ func TestAKeptCheckoutServesOnlyItsOwnCommit(t *testing.T) {
 	}
 }
 
-// TestASlowBuilderIsSlow fails if the sandbox stops passing on what marks such a builder.
 // TestSeveralDrivers has two drivers share a workload. Each checks all the builds, and the count of executions.
 func TestSeveralDrivers(t *testing.T) {
 	b := &benchmark{dir: t.TempDir(), options: options{builders: 2, slots: 4, timeout: time.Minute}}
@@ -106,6 +112,11 @@ func TestSeveralDrivers(t *testing.T) {
 	}
 	_ = listener.Close()
 
+	command := newRootCommand()
+	command.SetArgs([]string{"stand-in-actions", "--quarry", b.quarry, "--dir", b.dir})
+	if err := command.ExecuteContext(t.Context()); !strings.Contains(fmt.Sprint(err), "a cluster without builders") {
+		t.Errorf("stand-ins must not join real builders, but got %v", err)
+	}
 	for want, seeds := range map[string][]string{"5 builds in": {"1", "1"}, "joining the drivers": {"1", "2"}} {
 		var members sync.WaitGroup
 		for member, seed := range seeds {
@@ -122,6 +133,42 @@ func TestSeveralDrivers(t *testing.T) {
 		}
 		members.Wait()
 	}
+}
+
+// TestStandInsOfSeveralDrivers has each driver's builders configure commits that the other has stored.
+func TestStandInsOfSeveralDrivers(t *testing.T) {
+	b := &benchmark{dir: t.TempDir(), options: options{slots: 1, timeout: time.Minute}}
+	var err error
+	if b.quarry, err = b.program(t.Context(), "", "cmd/quarry"); err != nil {
+		t.Fatal(err)
+	}
+	dir := b.newPath("farm")
+	stop, err := b.up(t.Context(), dir)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer func() { _ = stop() }()
+	t.Setenv("QUARRY_CONFIG", dir+"/client.json")
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	_ = listener.Close()
+	var members sync.WaitGroup
+	for member := range 2 {
+		members.Go(func() {
+			var out strings.Builder
+			command := newRootCommand()
+			command.SetOut(&out)
+			command.SetArgs([]string{"stand-in-day", "--steps=400", "--builds=8", "--time-scale=0", "--builders=3",
+				"--seed=1", "--quarry", b.quarry, "--dir", b.dir, "--targets", dir + "/targets.json",
+				"--drivers", listener.Addr().String(), "--members=2", "--member", strconv.Itoa(member)})
+			if err := command.ExecuteContext(t.Context()); err != nil || !strings.Contains(out.String(), "8 builds in") {
+				t.Errorf("member %d: got %v after:\n%s", member, err, &out)
+			}
+		})
+	}
+	members.Wait()
 }
 
 func TestGates(t *testing.T) {

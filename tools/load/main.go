@@ -1,5 +1,7 @@
 // Load runs Quarry's benchmark workloads through the real quarry command, checks their results against
 // an oracle, and prints the wait that Quarry added. A run that misses a gate exits with 1 and no figure.
+//
+// The workloads whose names begin with stand-in measure only the schedulers: see package standin.
 package main
 
 import (
@@ -16,6 +18,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 )
 
 func main() {
@@ -45,6 +48,20 @@ var presets = map[string]map[string]string{
 	"small-hard-day": {"time-scale": "1", "source-scale": "1", "output-scale": "0.2", "builders": "12", "slots": "64"},
 	"straggler":      {"time-scale": "0.25", "slots": "64"},
 	"batch":          {"time-scale": "0.25", "builders": "4", "slots": "16"},
+
+	"stand-in-day":      standInFarm("1", "1000"),
+	"stand-in-part":     standInFarm("1", "1000"),
+	"stand-in-capacity": standInFarm("1", "1000"),
+	"stand-in-rebuilds": standInFarm("0.12", "1000"),
+	"stand-in-shares":   standInFarm("0.25", "100"),
+	"stand-in-actions":  {"builders": "100", "slots": "32"},
+}
+
+// standInFarm has outputs of real sizes, since they are only reported, and small sources, since no step reads them.
+func standInFarm(timeScale, builders string) map[string]string {
+	return map[string]string{
+		"time-scale": timeScale, "builders": builders, "slots": "32", "output-scale": "1", "source-scale": "0.05",
+	}
 }
 
 var workloads = []workload{
@@ -62,6 +79,19 @@ var workloads = []workload{
 		shape{steps: 200, builds: 100, rate: 1.5, lag: 10, packageScale: 1}, runStraggler},
 	{"batch", "Submit small builds while batch builds of long steps fill the farm",
 		shape{steps: 500, builds: 40, rate: 1}, runBatch},
+	{"stand-in-day", "A day with stand-ins for builders and clients, and durations shrunk to need half of the slots",
+		shape{standIns: true, steps: 40000, builds: 1000, rate: 12, lag: 100, packageScale: 1, part: 1}, runDay},
+	{"stand-in-part", "A part of the steps, edits and builders of such a day, at a rate for which the whole would not fit",
+		shape{standIns: true, steps: 40000, builds: 2400, rate: 40, lag: 100, packageScale: 1, part: 0.125}, runDay},
+	{"stand-in-capacity", "Play such days at rising rates, to find the capacity of the schedulers",
+		shape{standIns: true, steps: 40000, builds: 2400, rates: []float64{10, 17, 25, 40, 50}, lag: 100,
+			packageScale: 1, part: 1}, runCapacity},
+	{"stand-in-rebuilds", "Submit only full rebuilds to stand-ins, to count the steps that pass dispatch and the ledger",
+		shape{standIns: true, steps: 40000, builds: 75, rate: 1.25}, runRebuilds},
+	{"stand-in-shares", "Have users with unequal numbers of builds fill a farm of stand-ins, and check their shares",
+		shape{standIns: true, steps: 40000, builds: 8, shareWindow: 10 * time.Second, tolerance: 0.1}, runShares},
+	{"stand-in-actions", "Only add stand-ins to the cluster of QUARRY_CONFIG, which take the actions of tools/gatewayload",
+		shape{standIns: true, actionTime: time.Millisecond}, runActionStandIns},
 	{"warm-storm", "Submit many commits at once, each a few files from a built base", shape{steps: 40000, builds: 200}, runWarmStorm},
 	{"cold-storm", "Submit many commits at once, with nothing built", shape{steps: 40000, builds: 200}, runColdStorm},
 	{"hog", "Submit small builds while one cold build fills the farm", shape{steps: 40000, builds: 40, rate: 2}, runHog},
@@ -107,7 +137,11 @@ that, it starts one for the length of the run. The last line is the headline fig
 	flags.Float64Var(&o.sourceScale, "source-scale", 0.1, "multiplies the sizes of sources; at 1 the tree is 300 MB")
 	flags.IntVar(&o.builders, "builders", 8, "builders of a cluster that it starts")
 	flags.IntVar(&o.slots, "slots", runtime.NumCPU(), "slots of each of those builders")
-	flags.StringSliceVar(&o.pins, "pin", nil, "start a scheduler on each of these sets of processors, such as 0-1,2-3,4-5; use taskset to keep all else off them")
+	flags.StringSliceVar(&o.pins, "pin", nil, "start a scheduler on each of these sets of processors, "+
+		"such as 0-1,2-3,4-5, with the leader on the first; use taskset to keep all else off them")
+	// Shows where the schedulers' CPU goes. Off, since profiling takes some itself. Turn it on to choose what to mend.
+	// Unmeasured; see journal/stand-ins.md.
+	flags.StringVar(&o.profilesDir, "profiles", "", "write a CPU profile of each scheduler to this directory")
 	flags.DurationVar(&o.timeout, "timeout", 10*time.Minute, "when a build counts as unfinished")
 	flags.DurationVar(&o.explainFor, "explain-for", 30*time.Second, "how long to list builds, to see where time went")
 	flags.DurationVar(&o.retention, "retention", 0, "the cluster's retention time, if it is to be short")
@@ -141,8 +175,15 @@ func newWorkloadCommand(w workload, o *options) *cobra.Command {
 	for _, name := range slices.Sorted(maps.Keys(presets[w.name])) {
 		command.Long = cmp.Or(command.Long, w.about+".\n\nIts own defaults:") + " --" + name + " " + presets[w.name][name]
 	}
-	flags := command.Flags()
-	flags.IntVar(&s.steps, "steps", s.steps, "steps in a build")
+	s.addFlags(command.Flags(), w.name)
+	return command
+}
+
+// addFlags adds those for which s has a default.
+func (s *shape) addFlags(flags *pflag.FlagSet, workload string) {
+	if s.steps > 0 {
+		flags.IntVar(&s.steps, "steps", s.steps, "steps in a build")
+	}
 	if s.builds > 0 {
 		flags.IntVar(&s.builds, "builds", s.builds, "builds to submit")
 		flags.IntVar(&s.users, "users", 50, "users to share them unevenly; 0 for a credential that may not act for others")
@@ -158,9 +199,10 @@ func newWorkloadCommand(w workload, o *options) *cobra.Command {
 		// Lets faults from outside be timed. Off, since the run then waits. Turn it on for a hard day on separate
 		// machines. Unmeasured; see journal/hard-day.md.
 		flags.BoolVar(&s.hold, "hold", false, "once all is ready, wait for SIGUSR1 to member 0")
+		flags.StringVar(&s.targetsFile, "targets", "", "targets.json of the QUARRY_CONFIG cluster, for its nodes' metrics")
 		flags.StringVar(&s.timeline, "timeline", "", "write each build's times to this CSV file")
 	}
-	if strings.HasSuffix(w.name, "-storm") {
+	if strings.HasSuffix(workload, "-storm") {
 		// Spares each further run the making and removing of nine million links. Off, since they stay on the disk.
 		// Turn it on to compare two programs. See journal/warm-storm.md.
 		flags.StringVar(&s.checkoutsDir, "checkouts-in", "",
@@ -175,29 +217,44 @@ func newWorkloadCommand(w workload, o *options) *cobra.Command {
 	if s.stepMemory > 0 {
 		flags.IntVar(&s.stepMemory, "step-memory", s.stepMemory, "MiB that the usual step holds")
 	}
-	if s.rate > 0 || s.rates != nil {
+	if (s.rate > 0 || s.rates != nil) && !s.standIns {
 		flags.IntVar(&s.checkouts, "checkouts", 100, "checkouts on disk, and so the most builds in flight")
 	}
 	if s.lag > 0 {
 		flags.IntVar(&s.lag, "lag", s.lag, "a commit lands on the trunk this many commits after it is built; 1 is a straight line")
-		// Shows what watching costs a cluster. Off, so that runs stay comparable. Turn it on after a change to the
-		// dashboard or the queries. The gain is unmeasured; see journal/dashboard-tabs.md.
-		flags.BoolVar(&s.onlookers, "onlookers", false,
-			"meanwhile keep dashboards open, read metrics, and call why and logs 100 times a second")
-		flags.StringVar(&s.targetsFile, "targets", "", "for --onlookers: targets.json of the QUARRY_CONFIG cluster")
 		// Shows what watching costs. Off, since real builds are watched. Turn it on beside a run without it.
 		// Unmeasured; see journal/stand-ins.md.
 		flags.BoolVar(&s.unwatched, "unwatched", false, "have no build ask for events or progress")
 		// Shows what speculation saves of the total wait, and what it wastes. Off, since executions then have no
 		// upper gate. Turn it on beside a run without it. Unmeasured; see journal/hard-day.md.
 		flags.BoolVar(&s.speculate, "speculate", false, "set speculate on the configure step")
+		flags.Float64Var(&s.packageScale, "package-scale", s.packageScale,
+			"multiplies the inputs of the last step; at 1 they are 1 MiB for each 120 steps")
+	}
+	if s.lag > 0 && !s.standIns {
+		// Shows what watching costs a cluster. Off, so that runs stay comparable. Turn it on after a change to the
+		// dashboard or the queries. The gain is unmeasured; see journal/dashboard-tabs.md.
+		flags.BoolVar(&s.onlookers, "onlookers", false,
+			"meanwhile keep dashboards open, read metrics, and call why and logs 100 times a second")
 		// Saves the disk a tree for each checkout. Off, since checkouts then share inodes and have no .git, as no
 		// engineer's does. Turn it on if they do not fit. See journal/small-day.md.
 		flags.BoolVar(&s.linked, "linked", false, "make checkouts of hard links, in place of Git clones")
 		// Keeps the clients' disks out of the figures. Off, since it costs 0.3 s of CPU a build. Turn it on if the
 		// report shows that they read from disk, as in a VM that drops idle pages. See journal/one-edit.md.
 		flags.BoolVar(&s.pagedIn, "page-in", false, "bring each checkout into memory just before its build is due")
-		flags.Float64Var(&s.packageScale, "package-scale", s.packageScale, "multiplies the inputs of the last step; at 1 they are 1 MiB for each 120 steps")
 	}
-	return command
+	if s.standIns {
+		flags.StringVar(&s.authorityFile, "authority", "",
+			"authority.json of the QUARRY_CONFIG cluster, for the stand-ins' credentials (default: beside that file)")
+	}
+	if s.part > 0 {
+		flags.Float64Var(&s.part, "part", s.part, "play only this part of the steps, the edits and the builders")
+	}
+	if s.shareWindow > 0 {
+		flags.DurationVar(&s.shareWindow, "window", s.shareWindow, "the time over which shares are compared")
+		flags.Float64Var(&s.tolerance, "tolerance", s.tolerance, "the part of a fair share by which one may differ")
+	}
+	if s.actionTime > 0 {
+		flags.DurationVar(&s.actionTime, "duration", s.actionTime, "the time for which an action holds its slot")
+	}
 }

@@ -13,18 +13,20 @@ import (
 	"github.com/quarrylabs/quarry/internal/fakerepo/oracle"
 	"github.com/quarrylabs/quarry/internal/fakerepo/plan"
 	"github.com/quarrylabs/quarry/internal/fakerepo/toolchain"
+	"github.com/quarrylabs/quarry/tools/load/standin"
 )
 
 // monorepo is a fake repository, and the oracle of its builds on the benchmark's cluster.
 type monorepo struct {
 	*benchmark
-	repo   *fakerepo.Repo
-	base   *fakerepo.Checkout // only ever cloned
-	oracle *oracle.Oracle
-	epoch  time.Time            // zero on the oracle's clock
-	idle   []*fakerepo.Checkout // Git clones that are free for the next round
-	first  *job                 // the build of the first commit
-	played []*job               // the last round's
+	repo    *fakerepo.Repo
+	base    *fakerepo.Checkout // only ever cloned
+	sources *standin.Sources   // in place of that, for stand-ins
+	oracle  *oracle.Oracle
+	epoch   time.Time            // zero on the oracle's clock
+	idle    []*fakerepo.Checkout // Git clones that are free for the next round
+	first   *job                 // the build of the first commit
+	played  []*job               // the last round's
 	// beside, if set, runs beside the builds of a round, which began at start.
 	beside func(ctx context.Context, start time.Time) error
 }
@@ -36,24 +38,16 @@ func (b *benchmark) newRepo(seed uint64) *fakerepo.Repo {
 }
 
 func (b *benchmark) newMonorepo(ctx context.Context, seed uint64) (m *monorepo, err error) {
-	if b.tool, err = b.program(ctx, b.tool, "tools/faketool"); err != nil {
-		return nil, err
-	}
 	m = &monorepo{benchmark: b, repo: b.newRepo(seed), epoch: time.Now()}
 	options := m.repo.Options
-	if m.base, err = m.repo.Checkout(b.newPath("base"), b.tool); err != nil {
-		return nil, err
-	}
-	if b.ownsFiles() {
-		if err := m.base.Track(); err != nil {
-			return nil, err
-		}
-	}
 	var configure time.Duration
-	if options.ConfigureTime(0) < time.Second { // or its work fits well within the time that it sleeps
-		if configure, err = m.timeConfigure(ctx); err != nil {
-			return nil, err
-		}
+	if b.standIns {
+		m.sources, err = standin.NewSources(ctx, m.repo, b.farm.standIns.toolchain)
+	} else {
+		configure, err = m.checkOut(ctx)
+	}
+	if err != nil {
+		return nil, err
 	}
 	times, err := exchange(ctx, b.drivers, map[int]time.Duration{b.member: configure})
 	if err != nil {
@@ -64,6 +58,25 @@ func (b *benchmark) newMonorepo(ctx context.Context, seed uint64) (m *monorepo, 
 	b.printf("%d files; durations × %g, outputs × %g, sources × %g, packaged inputs × %g; configure counts as at least %d ms\n",
 		len(m.repo.Files), options.TimeScale, options.OutputScale, options.SourceScale, options.PackageScale, configure.Milliseconds())
 	return m, nil
+}
+
+// checkOut writes the first commit to disk, and returns the least time that configure takes there.
+func (m *monorepo) checkOut(ctx context.Context) (configure time.Duration, err error) {
+	if m.tool, err = m.program(ctx, m.tool, "tools/faketool"); err != nil {
+		return 0, err
+	}
+	if m.base, err = m.repo.Checkout(m.newPath("base"), m.tool); err != nil {
+		return 0, err
+	}
+	if m.ownsFiles() {
+		if err := m.base.Track(); err != nil {
+			return 0, err
+		}
+	}
+	if m.repo.ConfigureTime(0) >= time.Second { // its work fits well within the time that it sleeps
+		return 0, nil
+	}
+	return m.timeConfigure(ctx)
 }
 
 // ownsFiles reports whether checkouts are Git clones. Only a Day's are: a storm's would be eight million files.

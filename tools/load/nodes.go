@@ -26,6 +26,8 @@ type localNode struct {
 	Dir, Log, Monitor string
 	PID               int
 	Argv              []string
+
+	processors, pprof string // for its next start, if set
 }
 
 func (n localNode) exists() bool { return syscall.Kill(n.PID, 0) == nil }
@@ -54,16 +56,21 @@ func (n localNode) awaitEnd(ctx context.Context) (err error) {
 	return err
 }
 
-// start runs a node, through the command in front if there is one. In a cluster of this run's, it ends with that.
-func (f *farm) start(node *localNode, front ...string) error {
+// start runs a node. In a cluster of this run's, it ends with that.
+func (f *farm) start(node *localNode) error {
 	log, err := os.OpenFile(node.Log, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
 	if err != nil {
 		return err
 	}
 	defer log.Close()
-	argv := slices.Concat(front, node.Argv)
+	argv := node.Argv
+	if node.processors != "" {
+		argv = slices.Concat([]string{"taskset", "-c", node.processors}, argv)
+	}
 	command := exec.Command(argv[0], argv[1:]...)
-	command.Stderr = log
+	if command.Stderr = log; node.pprof != "" {
+		command.Env = append(os.Environ(), "QUARRY_PPROF="+node.pprof)
+	}
 	if err := command.Start(); err != nil {
 		return err
 	}

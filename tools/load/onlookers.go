@@ -106,13 +106,13 @@ func (b *benchmark) soonForgets(ended time.Time) bool {
 // scrape reads the metrics of this driver's share of the nodes, as the manual's Prometheus does, until done is closed.
 func (b *benchmark) scrape(ctx context.Context, done <-chan struct{}) error {
 	const interval = 15 * time.Second
-	var groups []struct{ Targets []string }
-	if err := readJSON(b.targetsFile, &groups); err != nil {
-		return fmt.Errorf("--targets: %w", err)
+	groups, err := readTargets(b.targetsFile)
+	if err != nil {
+		return err
 	}
 	var own []string
 	for i := b.member; i < len(groups); i += b.members {
-		own = append(own, groups[i].Targets...)
+		own = append(own, groups[i]...)
 	}
 	for i := 0; len(own) > 0; i++ {
 		next := time.After(interval / time.Duration(len(own)))
@@ -138,7 +138,9 @@ func (m *monorepo) reportCollection(ctx context.Context) {
 	}
 }
 
-func get(ctx context.Context, url string) error {
+func get(ctx context.Context, url string) error { return download(ctx, url, io.Discard) }
+
+func download(ctx context.Context, url string, to io.Writer) error {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
 	if err != nil {
 		return err
@@ -147,8 +149,8 @@ func get(ctx context.Context, url string) error {
 	if err != nil {
 		return err
 	}
-	if _, err = io.Copy(io.Discard, response.Body); err == nil && response.StatusCode != http.StatusOK {
-		err = fmt.Errorf("the dashboard answered %s", response.Status)
+	if _, err = io.Copy(to, response.Body); err == nil && response.StatusCode != http.StatusOK {
+		err = fmt.Errorf("%s answered %s", url, response.Status)
 	}
 	return errors.Join(err, response.Body.Close())
 }

@@ -23,7 +23,7 @@ func (m *monorepo) measure(ctx context.Context, jobs []*job, checkouts int) (*ro
 	}
 	last := jobs[len(jobs)-1]
 	if err = r.gates(); err == nil {
-		err = m.gateSteps(ctx, last.build.ID, m.oracle.StepOutputs())
+		err = m.gateSteps(ctx, last.build.ID, m.stepOutputs())
 	}
 	if err != nil {
 		m.printf("A GATE IS MISSED, so these figures do not count:\n")
@@ -35,6 +35,11 @@ func (m *monorepo) measure(ctx context.Context, jobs []*job, checkouts int) (*ro
 		r.needed, 100*float64(r.needed)/float64(len(jobs)*last.forecast.Steps), r.executions)
 	if events, terminals := countWatched(jobs, byEvents), countWatched(jobs, atTerminal); events+terminals > 0 {
 		m.printf("  %d builds had a key and followed events, and %d showed progress\n", events, terminals)
+	}
+	if len(r.faults) > 0 {
+		struck := slices.DeleteFunc(slices.Clone(jobs), func(j *job) bool { return !j.inFlightAt(r.faultAt) })
+		m.printf("  %d steps started again; the %d builds that were in flight at the first fault added %s s\n",
+			r.executions-r.needed, len(struck), addedWaits(struck))
 	}
 	if m.speculate {
 		m.printf("  speculation wasted %d runs\n", r.executions-r.needed)
@@ -53,12 +58,15 @@ func (m *monorepo) measure(ctx context.Context, jobs []*job, checkouts int) (*ro
 
 func (m *monorepo) printWaits(r *round) {
 	m.printf("  %s\n", r.usage)
+	m.printWindow(r)
 	m.printf("  the latest start of a client was %.3f s after it was due, which counts as added wait\n",
 		r.latest.Seconds())
 	for _, name := range clientPhases {
 		m.printf("  the clients' %s: %s s\n", name, sampleOf(r.jobs, func(j *job) float64 { return j.phase(name) }))
 	}
-	m.printf("  the clients read from disk: %s MiB\n", sampleOf(r.jobs, (*job).diskMiB))
+	if !m.standIns {
+		m.printf("  the clients read from disk: %s MiB\n", sampleOf(r.jobs, (*job).diskMiB))
+	}
 	m.printf("  added wait of all builds: %s s\n", addedWaits(r.jobs))
 	m.printf("  total wait of all builds: %s s\n", totalWaits(r.jobs))
 }
@@ -80,6 +88,9 @@ func (j *job) phase(name string) float64 {
 	}
 	return rest
 }
+
+// inFlightAt takes a time after the start of the round.
+func (j *job) inFlightAt(at time.Duration) bool { return j.due <= at && at < j.due+j.wait() }
 
 func countWatched(jobs []*job, how watch) (count int) {
 	for _, j := range jobs {

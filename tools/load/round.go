@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -61,23 +62,17 @@ type round struct {
 	speculate          bool
 	executions, needed int
 	elapsed, latest    time.Duration // latest is the longest that the driver kept a build waiting
+	faultAt            time.Duration // of the first
 	usage              string
+	window             window // zero if the nodes' metrics are not known
 }
 
 // play submits jobs, which are in the order that they are due, and waits for them all. Each is built by
 // a new process, at a path that no client has seen. The oracle runs afterwards, off the clock.
 func (m *monorepo) play(ctx context.Context, jobs []*job, checkouts int, faults []string) (*round, error) {
-	own := m.drivers.share(jobs)
-	commits := make([]fakerepo.Commit, len(own))
-	for i, j := range own {
-		commits[i] = j.commit
-	}
-	pool, err := m.cloneFor(ctx, commits, min(checkouts, len(own)))
+	submit, err := m.prepare(ctx, jobs, checkouts)
 	if err != nil {
 		return nil, err
-	}
-	if m.ownsFiles() {
-		m.idle = append(m.idle, pool...)
 	}
 	r := &round{jobs: jobs, faults: faults, disturbed: m.disturbed, speculate: m.speculate}
 	before := m.farm.usage()
@@ -96,18 +91,24 @@ func (m *monorepo) play(ctx context.Context, jobs []*job, checkouts int, faults 
 		}
 		submitting, submitted := context.WithCancel(ctx)
 		var meanwhile errgroup.Group
-		after := m.faultAfter
-		if after == 0 {
-			after = max(jobs[len(jobs)-1].due/2, 2*time.Second)
-		}
-		meanwhile.Go(func() error { return m.causeFaults(submitting, faults, after) })
+		r.faultAt = cmp.Or(m.faultAfter, max(jobs[len(jobs)-1].due/2, 2*time.Second))
+		meanwhile.Go(func() error { return m.causeFaults(submitting, faults, r.faultAt) })
 		if m.onlookers && len(jobs) > 1 {
 			meanwhile.Go(func() error { return m.lookOn(ctx, submitting.Done()) })
 		}
 		if m.beside != nil {
 			meanwhile.Go(func() error { return m.beside(ctx, start) })
 		}
-		err := m.submit(ctx, own, pool)
+		if len(m.farm.meters) > 0 && len(jobs) > 1 {
+			meanwhile.Go(func() (err error) {
+				r.window, err = m.measureWindow(ctx, jobs, submitting.Done())
+				return err
+			})
+			if m.standIns {
+				meanwhile.Go(func() error { m.narrate(submitting, start); return nil })
+			}
+		}
+		err := submit()
 		if err == nil {
 			err = m.drivers.pool(ctx, jobs)
 		}
@@ -132,8 +133,23 @@ func (m *monorepo) play(ctx context.Context, jobs []*job, checkouts int, faults 
 		r.latest = max(r.latest, j.build.Start.Sub(j.start))
 		clients += j.build.CPU
 	}
-	r.usage = after.since(before, clients, r.executions, len(jobs))
+	if r.usage = after.since(before, clients, r.executions, len(jobs)); m.standIns {
+		r.usage = after.memory() // the window has the CPU
+	}
 	return r, nil
+}
+
+// prepare gets all ready for this driver's share of the jobs, and returns what submits them and waits for them.
+func (m *monorepo) prepare(ctx context.Context, jobs []*job, checkouts int) (submit func() error, err error) {
+	if m.standIns {
+		return m.prepareStandIns(ctx, jobs)
+	}
+	own := m.drivers.share(jobs)
+	pool, err := m.cloneFor(ctx, commitsOf(own), min(checkouts, len(own)))
+	if m.ownsFiles() {
+		m.idle = append(m.idle, pool...)
+	}
+	return func() error { return m.submit(ctx, own, pool) }, err
 }
 
 // awaitSignal has the first driver wait for SIGUSR1, once all are ready.

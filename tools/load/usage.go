@@ -89,8 +89,13 @@ func (u usage) since(before usage, clients time.Duration, steps, builds int) str
 		row("steps and all else", max(0, rest))
 	}
 	_ = table.Flush() // a Builder takes every write
-	if u.schedulerPeak > 0 {
-		_, _ = fmt.Fprintf(&text, "peak scheduler memory %d MiB", u.schedulerPeak>>20)
-	}
+	text.WriteString(u.memory())
 	return strings.ReplaceAll(strings.TrimRight(text.String(), "\n"), "\n", "\n  ")
+}
+
+func (u usage) memory() string {
+	if u.schedulerPeak == 0 {
+		return ""
+	}
+	return fmt.Sprintf("peak scheduler memory %d MiB", u.schedulerPeak>>20)
 }

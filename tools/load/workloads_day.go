@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math"
@@ -14,32 +15,52 @@ import (
 const (
 	// smallBuild is the most new steps that a build may have, and be held to the targets for added wait.
 	smallBuild = 1000
-	// carried is the added p99, in seconds, below which a rate is within the capacity.
-	carried = 2
+	// carried is the added p99, in seconds, below which a rate is within the capacity. Stand-ins add nothing of their own.
+	carried, carriedByStandIns = 2, 1
 )
 
 func runDay(ctx context.Context, b *benchmark) error {
+	history := b.history(b.builds)
+	if b.standIns {
+		b.fitSlots(history, b.rate)
+	}
 	m, err := b.newDay(ctx)
 	if err != nil {
 		return err
 	}
-	small, err := m.playDay(ctx, m.repo.History(b.builds, b.lag))
+	small, err := m.playDay(ctx, history)
 	if err == nil {
-		b.printf("day at %g builds/s: added p99 %.3f s\n", b.rate, addedWaits(small).percentile(99))
+		b.printDay(small)
 	}
 	return err
 }
 
+func (b *benchmark) printDay(small []*job) {
+	day := "day"
+	if b.part > 0 && b.part < 1 {
+		day = fmt.Sprintf("%g of a day", b.part)
+	}
+	b.printf("%s at %g builds/s%s: added p99 %.3f s\n", day, b.rate, b.farm.label(), addedWaits(small).percentile(99))
+}
+
+func (b *benchmark) history(count int) []fakerepo.Commit {
+	return b.newRepo(b.settings.Seed).HistoryOfPart(count, b.lag, cmp.Or(b.part, 1))
+}
+
+// fitSlots shrinks durations until commits at that rate need half of the slots, unless --time-scale was given.
+func (b *benchmark) fitSlots(history []fakerepo.Commit, rate float64) {
+	if b.fitTime {
+		b.settings.ConfigureScale, b.settings.PackageScale = b.settings.TimeScale, b.packageScale
+		work, _ := meanWork(b.newRepo(b.settings.Seed), history)
+		b.shrinkTime(work.Seconds()*rate, float64(b.farm.slots)/2)
+	}
+}
+
 // runCapacity plays one history at rising rates, after a warm-up, until one is too much. The farm idles between them.
 func runCapacity(ctx context.Context, b *benchmark) error {
-	b.settings.ConfigureScale, b.settings.PackageScale = b.settings.TimeScale, b.packageScale
-	rates, repo := slices.Sorted(slices.Values(b.rates)), b.newRepo(b.settings.Seed)
-	warmUp := (b.builds + 9) / 10
-	history := repo.History(warmUp+len(rates)*b.builds, b.lag)
-	if b.fitTime {
-		work, _ := meanWork(repo, history[:b.builds])
-		b.shrinkTime(work.Seconds()*slices.Max(rates), float64(b.farm.slots)/2)
-	}
+	rates, warmUp := slices.Sorted(slices.Values(b.rates)), (b.builds+9)/10
+	history := b.history(warmUp + len(rates)*b.builds)
+	b.fitSlots(history[:b.builds], slices.Max(rates))
 	m, err := b.newDay(ctx)
 	if err != nil {
 		return err
@@ -59,16 +80,15 @@ func runCapacity(ctx context.Context, b *benchmark) error {
 		if err != nil {
 			return fmt.Errorf("at %g builds/s: %w", rate, err)
 		}
-		p99 := addedWaits(small).percentile(99)
-		b.printf("day at %g builds/s: added p99 %.3f s\n", rate, p99)
-		if p99 >= carried {
+		b.printDay(small)
+		if p99 := addedWaits(small).percentile(99); p99 >= carried || b.standIns && p99 >= carriedByStandIns {
 			break
 		}
 		if verdict = fmt.Sprint(rate); i == len(rates)-1 {
 			verdict = "at least " + verdict
 		}
 	}
-	b.printf("capacity: %s builds/s\n", verdict)
+	b.printf("capacity%s: %s builds/s\n", b.farm.label(), verdict)
 	return nil
 }
 

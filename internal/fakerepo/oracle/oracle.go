@@ -213,9 +213,10 @@ func (o *Oracle) predict(build *Sighting) Forecast {
 		}
 	}
 	for _, offer := range o.offers {
-		key := o.values[o.graph.slots[offer.Path]].key
+		slot := o.graph.slots[offer.Path]
+		key := o.values[slot].key
 		if o.offered[key] == "" {
-			o.offered[key] = o.digest(offer.Path)
+			o.offered[key] = realDigest(offer.Path, key, o.graph.sizes[slot])
 		}
 		forecast.Outputs[offer.Name] = o.offered[key]
 	}
@@ -224,7 +225,10 @@ func (o *Oracle) predict(build *Sighting) Forecast {
 
 // StepOutputs returns, for the last build, the digests of every step's files by step and output name.
 // It makes and hashes them all. A generator has none: a recipe's digest depends on Quarry's encoding.
-func (o *Oracle) StepOutputs() map[string]map[string]string {
+func (o *Oracle) StepOutputs() map[string]map[string]string { return o.StepOutputsBy(realDigest) }
+
+// StepOutputsBy is StepOutputs for builders that make up digests in that way.
+func (o *Oracle) StepOutputsBy(digest func(path string, key uint64, size int) string) map[string]map[string]string {
 	steps := map[string]map[string]string{string(plan.Configure): {}}
 	for _, n := range o.graph.nodes {
 		if n.Verb == plan.Group {
@@ -233,16 +237,22 @@ func (o *Oracle) StepOutputs() map[string]map[string]string {
 		steps[n.Name] = map[string]string{}
 		if n.Generates == nil {
 			for _, output := range n.Outputs {
-				steps[n.Name][output.Name] = o.digest(output.Path)
+				steps[n.Name][output.Name] = digest(output.Path, o.values[o.graph.slots[output.Path]].key, output.Size)
 			}
 		}
 	}
 	return steps
 }
 
-func (o *Oracle) digest(path string) string {
-	slot := o.graph.slots[path]
-	return Digest(toolchain.Artifact(o.values[slot].key, o.graph.sizes[slot]))
+func realDigest(_ string, key uint64, size int) string { return Digest(toolchain.Artifact(key, size)) }
+
+// Steps returns every step but configure, by name.
+func (o *Oracle) Steps() map[string]*plan.Step {
+	steps := map[string]*plan.Step{}
+	for _, n := range o.graph.nodes {
+		steps[n.Name] = n.Step
+	}
+	return steps
 }
 
 // Digest is the digest of a file with these bytes, as the quarry command writes it.

@@ -28,7 +28,10 @@ type Client struct {
 }
 
 // Outputs are the outputs of a build or a step, by name.
-type Outputs map[string]struct{ Digest, Kind string }
+type Outputs map[string]Output
+
+// Output is one of them.
+type Output struct{ Digest, Kind string }
 
 // FileDigests returns the digests of the outputs that are files.
 func (o Outputs) FileDigests() map[string]string {

@@ -8,7 +8,8 @@ import (
 
 func TestATerminalIsSeenAndItsTimingsAreRead(t *testing.T) {
 	program := filepath.Join(t.TempDir(), "quarry")
-	script := "#!/bin/sh\n[ -t 2 ] && echo terminal\nprintf '\\rwaiting\\033[KTimings: seal 0.250 s, wait 1.000 s.\\n' >&2\n"
+	script := "#!/bin/sh\n[ -t 2 ] && echo terminal\n" +
+		"printf '\\rwaiting\\033[KTimings: seal 0.250 s, wait 1.000 s.\\n' >&2\n"
 	if err := os.WriteFile(program, []byte(script), 0o755); err != nil {
 		t.Fatal(err)
 	}

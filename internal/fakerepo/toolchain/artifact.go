@@ -83,8 +83,8 @@ func SourceMeaning(source []byte) uint64 {
 	return length<<32 | uint64(sum)
 }
 
-// meaning returns all that a file contributes to a step's outputs. It checks every byte of an artifact.
-func meaning(data []byte) (uint64, error) {
+// Meaning returns all that a file contributes to a step's outputs. It checks every byte of an artifact.
+func Meaning(data []byte) (uint64, error) {
 	if !bytes.HasPrefix(data, []byte(magic)) {
 		return SourceMeaning(data), nil
 	}

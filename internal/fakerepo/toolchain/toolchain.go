@@ -25,7 +25,7 @@ func Run(dir string, args []string) error {
 	if len(args) == 1 && plan.Verb(args[0]) == plan.Configure {
 		return configure(dir)
 	}
-	step, settings, err := parseStep(args)
+	step, settings, err := ParseStep(args)
 	if err != nil {
 		return err
 	}
@@ -56,7 +56,8 @@ func Run(dir string, args []string) error {
 	return nil
 }
 
-func parseStep(args []string) (step plan.Step, settings plan.Settings, err error) {
+// ParseStep reads the arguments of any run but configure's.
+func ParseStep(args []string) (step plan.Step, settings plan.Settings, err error) {
 	if len(args) < 3 {
 		return step, settings, errors.New("usage: configure | schema|stubs SETTINGS AREA | VERB DURATION PATH=SIZE")
 	}
@@ -136,7 +137,7 @@ func readMeaning(file string, buffer *bytes.Buffer) (uint64, error) {
 			return 0, err
 		}
 		if n == 0 {
-			return meaning(buffer.Bytes())
+			return Meaning(buffer.Bytes())
 		}
 		buffer.Write(space[:n])
 	}

@@ -16,14 +16,14 @@ func FuzzDamageToAnArtifactIsNoticed(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, key uint64, extra, at uint16) {
 		data := Artifact(key, 32+int(extra))
-		if got, err := meaning(data); got != key || err != nil {
+		if got, err := Meaning(data); got != key || err != nil {
 			t.Fatalf("a whole artifact means %d, %v", got, err)
 		}
 		place := int(at) % len(data)
 		flipped := bytes.Clone(data)
 		flipped[place] ^= 1
 		for _, damaged := range [][]byte{flipped, data[:place]} {
-			if got, err := meaning(damaged); err == nil && got == key && key != 0 {
+			if got, err := Meaning(damaged); err == nil && got == key && key != 0 {
 				t.Errorf("damage at byte %d of %d went unnoticed", place, len(data))
 			}
 		}
