@@ -8,9 +8,9 @@ It missed an edit to a nested `configure.ac` or `Makefile.am`, any compiled comp
 1. An edge that is not understood, or a test, runs on level sources as before.
 2. The program in the step asks the builder's tracer which paths were looked at. If the status of no two sources was asked for, that run stands.
 3. Otherwise the run is undone. Those sources get times by a hash of their paths, and the command runs under that order and under the opposite one.
-4. A source that a run has rewritten with the same bytes is up to date, and becomes the newest. An object, library, program or declared output becomes the oldest. Both orders are then run again. Any other source that changes is a refusal.
-5. If the two runs leave different files, each is repeated with the same order at other times. A file that changes then follows chance or holds a time. One that does not follows the order, and is a refusal.
-6. If only such files differed, a last run on level sources gives the result, so an archive holds no time that was made up.
+4. An object, library, program or declared output that a run has rewritten becomes the oldest, and so does what is made whenever it is. Both orders are then run again. Any other source that changes is a refusal, unless it is marked as outdated.
+5. If the two runs leave different files, each is repeated up to four times with the same order at other times. A file that changes then follows chance or holds a time. One that does not follows the order, and is a refusal.
+6. If only such files differed, and the level run has read all that the others did, a last run on level sources gives the result. So an archive holds no time that was made up.
 
 The generator's files keep their order in a part of their own, as offsets. Each edge gets that order, and depends on it only if it has looked at two of those files.
 
@@ -33,20 +33,36 @@ To undo a run, a step has its inputs a second time, below `/.quarry/originals`. 
 - **Automake.** With `lib/Makefile.am` newer than `lib/Makefile.in`, make ran the rule and nothing happened. That rule reads `$?`, and leaves the work to the top directory if `aclocal.m4` is newer too. The edit was ignored in both orders. So one more run makes only the first source of each known rule newer, unless the target has a mark.
 - **Both orders can be wrong alike.** A target with several prerequisites is made again in both. So a replaced source is a refusal even if the runs agree.
 - **Releases.** Without its maintainer's version of Automake, a release fails in some order. The marks of `QUARRY_UP_TO_DATE` settle that, so makefiles are still read for their rules, now with `$(srcdir)` in templates. Marks now count where the tool is present too, so they cover the target's own bytes. Those of 0.9 do not, and count only after a failure, as they did.
-- **By-products.** A rule that fires to no effect leaves `autom4te.cache` and other lines in a log. Hence step 4, and logs do not count.
-- **The generator.** CMake and Meson always ask for the status of sources, and three configurations are too dear. It is tested only if it ran `make` or `rsync`, or asked about a source that it did not read while a copy was made.
+- **By-products.** A rule that fires to no effect leaves `autom4te.cache` and other lines in a log. Those do not count, and the last run on level sources leaves none.
+- **The generator.** CMake and Meson always ask for the status of sources, and three configurations are too dear. It is tested only if it ran `make` or `rsync`, opened a script with a sign of a comparison, or asked about a source that it did not read and that has the name of a copy.
+  At first any unread source counted beside a copy. But `install(FILES)` asks about each, 9 in zlib and 3 in Expat, so most projects with one `file(COPY)` would have paid.
+
+## Wrong turns
+
+Real projects and a tester found each of these after the first version had passed its tests.
+
+| first version | what happened | now |
+| --- | --- | --- |
+| A source that came out with the same bytes was up to date, and became the newest. | A stamp always does, and so does Libtool's `.lo`. Expat, built on the disk and then edited, lacked the edit with exit 0. | No source is ever taken for up to date without a mark. |
+| The sources of a marked target were made older than it. | They were then never newer than another, outdated target. | A target shares one time with its sources. |
+| The generator ran again on the sources that it had edited. | A patch was applied five times, with exit 0. | A second run must leave them alike. Otherwise it is [refused](bugs/translation-needless-refusals.md). |
+| Marks only said "up to date". | A fresh clone of a release was refused, since `autoreconf` and make's Automake list other files in `DIST_COMMON`. | `quarry init` marks outdated targets too. |
+| Any failure of a later run was blamed on the order. | A server could not bind its port again. | The run is repeated once closed connections have expired, which takes a minute. |
+| One more run of each order told chance. | The toss of a coin was blamed on the order once in 8 times. | Four more do, for once in 512. |
+| Made-up times lay before 2000. | A century differed from the level run's in both orders. | They lie in the year 2000. |
+| A copy that an earlier edge had made could not be replaced. | Two edges that laid one directory over another were refused. | In the build directory, a copy may replace a copy. |
 
 ## What is still read
 
 `skim` still looks for a nested build, which cannot repeat, for `~/.cache`, and for calls of Meson. The recipe must say those before any command runs.
-It also looks for comparisons in a test, since a test on a builder that cannot answer has nothing else to go by. Reaching a limit now counts as such a sign.
+It also looks for comparisons in the generator's scripts, and in a test, which has nothing else to go by on a builder that cannot answer. Reaching a limit now counts as such a sign.
 
 ## Tests that asked for a guess
 
 | test | it asked | now |
 | --- | --- | --- |
 | `TestTranslatedCopyLeavesTheTimesOfAReleaseThatMakeBuilds` | that a `configure` under a computed rule is up to date, which is the ignored edit itself | `TestTranslatedMakeTakesNoComputedTargetForUpToDate` demands the refusal, and the build after a `touch`. |
-| `TestTranslatedCopyLeavesTheTimesThatOthersCompare` | the same of a target in a copy | It touches the target before `quarry init`. |
+| `TestTranslatedCopyLeavesTheTimesThatOthersCompare` | the same of a target in a copy | `TestTranslatedGeneratorComparesTheTimesOfSources` touches the target before `quarry init`. |
 | `TestTranslatedMakeRunsAgainAfterANewGitignore`, and three cases of `TestTranslatedMakeRemakesMoreKindsOfProduct` | that an old program is made again only if a `.gitignore` names it | One case demands that with no `.gitignore`. |
 | `TestTranslatedCopiesLayOneSourceOverAnother` | that a later edge finds three files level, by a command that is now refused for comparing them | It asks for the one copy's time. |
 

@@ -191,8 +191,8 @@ func (c *initCommand) recipe(targets, options []string) ([]byte, error) {
 	if c.platform != "" {
 		configure["platform"] = c.platform
 	}
-	if marks := offline.UpToDate(resolved); marks != "" {
-		configure["env"] = fields{offline.UpToDateVariable: marks}
+	if marks := offline.Marks(resolved); len(marks) > 0 {
+		configure["env"] = marks
 	}
 	if c.image != "" {
 		whole["image"] = c.image

@@ -22,3 +22,5 @@ And two runs of an edge that varies prove nothing.
 `TestTranslatedEdgesSucceedOnlyIfEveryOrderOfTwoSourcesAgrees` and `TestTranslatedTestsPassOnlyInEveryOrderOfTwoSources`.
 Also `TestOwnGeneratorWalksPastALinkOutOfTheProject` and `TestTranslatedEdgeThatCannotRunTwiceHasAComparisonThatNeverRuns`.
 `TestGeneratorThatEditsASourceWalksPastALinkOutOfTheProject` is expected to fail.
+
+A generator that is [tested under two orders](../translation-two-orders.md) is refused for the same reason, if a second run would change a source again. 0.9 built that. `TestTranslatedGeneratorRunsMakeAndAddsToASource` is expected to fail. A second mount of its inputs would mend it, as it did for edges, but only for new recipes.

@@ -17,8 +17,10 @@ A compile that names `/tmp/.cache` gets it too.
 | files | why |
 | --- | --- |
 | Two sources that a command opens, and then asks about by their descriptors. | The C library does that for each file that it opens, and the tracer does not see the call. To count every opened file would run nearly each script three times. |
-| Two sources that a script compares while the project is configured. | Every configuration asks for the status of many sources, and it is on the critical path. So only `make`, `rsync` and a skipped copy start a trial. |
+| Two sources that a compiled program compares while the project is configured. | Every configuration asks for the status of many sources, and it is on the critical path. So only `make`, `rsync`, a script with a sign and a skipped copy start a trial. |
 | Two sources whose order shows only in a file that varies by chance, holds a time or is a log. | No number of runs can tell what made such a file differ. |
+| Three sources, as in "newer than both", unless a makefile spells out the rule. | Two orders show each pair both ways, but one time in three they miss such an order. |
+| Two Python modules that a test reads, with no sign in its script. | Python asks for the status of each, so every test in Python would run three times. |
 | Two of one compile or link. Any two in a compile. | To set a file's time copies it, and compiles are most of a build. |
 | A time that was noted in a form of its own. | See [the clock's times](../translation-clock-times.md). |
 | An entry of `~/.cache` that no command names, if its writer varies or has a rival, or a test reads it. | It cannot be told from a tool's own cache. |

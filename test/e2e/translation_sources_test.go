@@ -1,6 +1,7 @@
 package e2e_test
 
 import (
+	"cmp"
 	"maps"
 	"strings"
 	"testing"
@@ -32,6 +33,13 @@ func TestTranslatedCopiesLayOneSourceOverAnother(t *testing.T) {
 	}
 }
 
+func TestTranslatedCopiesLayALinkedSourceOverAnother(t *testing.T) {
+	suiteCase{
+		cmake: "file(COPY old/ DESTINATION res)\nfile(COPY link/f DESTINATION res)" + findsNew, prepare: "ln -s new link",
+		files: names{"old/f": "old", "new/f": "new"}, tests: "a",
+	}.check(t)
+}
+
 func TestTranslatedGeneratorThatCopiesOutlastsAnEdit(t *testing.T) {
 	w := suiteCase{cmake: "file(COPY d DESTINATION .)", files: names{"d/f": "", "x/g": "1", "y/g": "2"}}.write(t)
 	w.Build("p/build.json^build-directory")
@@ -50,21 +58,35 @@ func TestTranslatedMakeTakesNoComputedTargetForUpToDate(t *testing.T) {
 	t.Run("touched", project.check)
 }
 
-func TestTranslatedCopyLeavesTheTimesThatOthersCompare(t *testing.T) {
-	for name, cmake := range map[string]string{
-		"make in the copy": "file(COPY ${v}/ DESTINATION w)\n" +
-			"execute_process(COMMAND make -C ${CMAKE_BINARY_DIR}/w COMMAND_ERROR_IS_FATAL ANY)",
-		"CMake": "file(COPY ${v}/ DESTINATION w)\n" +
-			"if(NOT ${v}/out IS_NEWER_THAN ${v}/in)\nmessage(FATAL_ERROR)\nendif()",
+func TestTranslatedGeneratorComparesTheTimesOfSources(t *testing.T) {
+	const refusal = "sources keep no times"
+	for name, c := range map[string]struct{ cmake, failure string }{
+		"make in the copy": {cmake: "file(COPY ${v}/ DESTINATION w)\n" +
+			"execute_process(COMMAND make -C ${CMAKE_BINARY_DIR}/w COMMAND_ERROR_IS_FATAL ANY)"},
+		"CMake": {cmake: "file(COPY ${v}/ DESTINATION w)\n" +
+			"if(NOT ${v}/out IS_NEWER_THAN ${v}/in)\nmessage(FATAL_ERROR)\nendif()"},
+		"CMake, with no mark": {
+			cmake: "if(${v}/out IS_NEWER_THAN ${v}/Makefile)\nadd_definitions(-DNEWER)\nendif()", failure: refusal,
+		},
+		"script": {
+			cmake: "execute_process(COMMAND sh ${v}/pick.sh ${v} OUTPUT_FILE ${CMAKE_BINARY_DIR}/f)", failure: refusal,
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			testkit.Need(t, "/usr/bin/make")
 			w := suiteCase{
-				cmake: "set(v ${CMAKE_SOURCE_DIR}/v)\n" + cmake, prepare: "rm build.json; touch v/out",
-				files: names{"v/Makefile": "out: in; false", "v/in": "", "v/out": "", "other/in": ""},
+				cmake: "set(v ${CMAKE_SOURCE_DIR}/v)\n" + c.cmake, prepare: "rm build.json; touch v/out",
+				files: names{
+					"v/Makefile": "out: in; false", "v/in": "", "v/out": "", "other/in": "",
+					"v/pick.sh": "[ $1/out -nt $1/Makefile ]; echo $?",
+				},
 			}.write(t)
 			w.Quarry("init", "-C", "p").Expect(t, 0)
-			w.Build("p/build.json^build-directory")
+			if c.failure == "" {
+				w.Build("p/build.json^build-directory")
+			} else {
+				contains(t, "failure", w.BuildFails("step_failed", "p/build.json^build-directory").Failure.Message, c.failure)
+			}
 		})
 	}
 }
@@ -132,12 +154,15 @@ func TestTranslatedMakeRemakesMoreKindsOfProduct(t *testing.T) {
 	const computed = "$(strip d/out): in; cp in $@"
 	for name, files := range map[string]names{
 		"program under a computed rule": {"v/Makefile": computed},
-		"directory":                     {"v/Makefile": "d: in; cp in d/out"},
-		"from a prebuilt one":           {"v/Makefile": "d/out: sdk.a; cp sdk.a $@", "v/sdk.a": "new"},
+		"script that follows a program": {
+			"v/Makefile": "d/out: a.o; cp in $@\na.o: in; cp in $@", "v/a.o": "old", "v/d/out": "#!/bin/sh",
+		},
+		"directory":           {"v/Makefile": "d: in; cp in d/out"},
+		"from a prebuilt one": {"v/Makefile": "d/out: sdk.a; cp sdk.a $@", "v/sdk.a": "new"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			testkit.Need(t, "/usr/bin/make")
-			maps.Copy(files, names{"v/in": "new", "v/d/out": "\x7fELF"})
+			files["v/in"], files["v/d/out"] = "new", cmp.Or(files["v/d/out"], "\x7fELF")
 			suiteCase{cmake: remakes + findsNew, files: files, prepare: "echo >>v/d/out", tests: "a"}.check(t)
 		})
 	}

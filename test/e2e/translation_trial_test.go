@@ -17,15 +17,16 @@ const later = `#include <sys/stat.h>
 func TestTranslatedProgramsThatCompareSourcesFailByName(t *testing.T) {
 	const refusal = "leaves at /build/p/build/f depends on which of its sources is newer"
 	for name, c := range map[string]translated{
-		"compiled":       {edges: chain("cc ../a.c -o later", "./later ../x ../y; echo $$? >f"), failure: refusal},
-		"through a link": {edges: chain("cc ../a.c -o later", "ln -s .. l; ./later l/x l/y; echo $$? >f"), failure: refusal},
-		"by a list":      {edges: chain("ls -t ../x ../y ../a.c >f"), failure: refusal},
-		"beside chance":  {edges: chain("mktemp; date +%N >now; ls -t ../x ../y >f"), failure: refusal},
-		"as a copy":      {edges: chain("cp -p ../x f", unseenUpdate+"../y f"), failure: "would replace /build/p/build/f"},
-		"in tmp":         {edges: chain("ls -t ../x ../y >/tmp/f"), failure: "leaves at /tmp/f"},
-		"touched":        {edges: chain("ls -t ../x ../y >f"), configure: "touch p/y"},
+		"compiled":      {edges: chain("cc ../a.c -o later", "./later ../x ../y; echo $$? >f"), failure: refusal},
+		"by a link":     {edges: chain("cc ../a.c -o later", "ln -s .. l; ./later l/x l/y; echo $$? >f"), failure: refusal},
+		"by a list":     {edges: chain("ls -t ../x ../y ../a.c >f"), failure: refusal},
+		"beside chance": {edges: chain("mktemp; date +%N >now; ls -t ../x ../y >f"), failure: refusal},
+		"as a copy":     {edges: chain("cp -p ../x f", unseenUpdate+"../y f"), failure: "would replace /build/p/build/f"},
+		"in tmp":        {edges: chain("ls -t ../x ../y >/tmp/f"), failure: "leaves at /tmp/f"},
+		"a directory":   {edges: chain("[ ../d -nt ../x ]; echo $$? >f"), failure: refusal},
+		"touched":       {edges: chain("ls -t ../x ../y >f"), configure: "touch p/y"},
 	} {
-		c.files = names{"p/a.c": later, "p/x": "1", "p/y": "2"}
+		c.files = names{"p/a.c": later, "p/x": "1", "p/y": "2", "p/d/f": ""}
 		t.Run(name, c.check)
 	}
 }
@@ -49,6 +50,7 @@ func TestTranslatedEdgesLeaveNoTraceOfEarlierRuns(t *testing.T) {
 		"linked files":      chain("echo 1 >a; ln a b; chmod 600 a", asks+"echo 2 >>b", seen),
 		"file in tmp":       chain("echo 1 >/tmp/n", asks+"echo 2 >>/tmp/n; mkdir /tmp/once", seen),
 		"closed directory":  chain("mkdir d; chmod 555 d", asks+"test ! -w d && chmod 755 d && mkdir d/once"),
+		"year of a source":  chain(asks + "date -ur ../x +%Y >year"),
 		"archive":           chain("(cd ..; tar cf - x y d/f) | cat >a.tar; gzip -c ../x >x.gz"),
 		"copy with a time":  chain("cp -p ../x ../y .; :|:", "stat -c %Y x >time"),
 		"link to a source":  chain(asks+"ln ../x a; echo 2 >>a", seen),
@@ -62,12 +64,56 @@ func TestTranslatedEdgesLeaveNoTraceOfEarlierRuns(t *testing.T) {
 // Each command fails if it finds a source with another time than a step's.
 func TestTranslatedCommandsThatAskForNoTwoSourcesRunOnLevelOnes(t *testing.T) {
 	testkit.Need(t, "/usr/bin/python3")
+	t.Run("edge", translated{
+		files: names{"p/x": "1", "p/y": "2"}, edges: chain("cat ../y >a; test $$(stat -c %Y ../x) = 946684800"),
+	}.check)
 	const module = "import os\nassert os.stat(__file__).st_mtime == 946684800\n"
-	translated{
-		files: names{"p/x": "1", "p/y": "2", "p/a.py": module + "import b", "p/b.py": module},
-		env:   names{"PYTHONDONTWRITEBYTECODE": "1"},
-		edges: chain("cat ../y >a; test $$(stat -c %Y ../x) = 946684800", "python3 ../a.py"),
+	t.Run("test in Python", suiteCase{
+		files: names{"a.py": "import b", "b.py": "import c\n" + module, "c.py": module}, tests: "a",
+		cmake: "add_test(NAME a COMMAND python3 -B ../project/a.py)",
+	}.check)
+}
+
+func TestTranslatedEdgeLaysACopyOverAnEarlierOnes(t *testing.T) {
+	suiteCase{
+		cmake: "file(COPY old/ DESTINATION res)\nadd_custom_target(e ALL cmake -P ../project/script)" + findsNew, tests: "a",
+		files: names{"old/f": "old", "new/f": "new", "script": "file(COPY ../project/new/ DESTINATION res)"},
 	}.check(t)
+}
+
+func TestTranslatedEdgeListensOnOnePortInEachRun(t *testing.T) {
+	testkit.Need(t, "/usr/bin/python3")
+	w := onShared(t)
+	translated{edges: chain("test -e ../x -a -e ../y && python3 <../serve"), files: names{
+		"p/x": "1", "p/y": "2",
+		"p/serve": "import socket\ns = socket.socket()\ns.bind(('127.0.0.1', 5000))\ns.listen()\n" +
+			"c = socket.create_connection(('127.0.0.1', 5000))\ns.accept()[0].close()\nc.recv(1)\n",
+	}}.write(t, w)
+	w.Build("build.json^quarry")
+}
+
+// makesAndEdits has CMake run make, and then change the source "notes".
+func makesAndEdits(t *testing.T, edit string) suiteCase {
+	testkit.Need(t, "/usr/bin/make")
+	return suiteCase{
+		cmake: "execute_process(COMMAND make -C ${CMAKE_SOURCE_DIR}/v)\nfile(" + edit + " ${CMAKE_SOURCE_DIR}/notes new)\n" +
+			"add_test(NAME a COMMAND grep -xE \"(old)?new\" ${CMAKE_SOURCE_DIR}/notes)",
+		files: names{"v/Makefile": "out: in; cp in $@", "v/in": "", "notes": "old"}, tests: "a",
+	}
+}
+
+func TestTranslatedGeneratorRepeatsNoEditOfASource(t *testing.T) {
+	t.Run("that has the same effect again", makesAndEdits(t, "WRITE").check)
+	t.Run("that adds", func(t *testing.T) {
+		project := makesAndEdits(t, "APPEND")
+		project.failure = "changes /build/project/notes in a way that it cannot repeat"
+		project.check(t)
+	})
+}
+
+func TestTranslatedGeneratorRunsMakeAndAddsToASource(t *testing.T) {
+	testkit.KnownBug(t, "translation-needless-refusals", "in a way that it cannot repeat")
+	makesAndEdits(t, "APPEND").check(t)
 }
 
 func TestTranslatedEdgesFindTheOrderOfTheGeneratorsFiles(t *testing.T) {
@@ -139,9 +185,16 @@ const reconfigure = "autoreconf -fi v 2>&1; rm -r v/autom4te.cache; "
 func TestTranslatedAutotoolsRelease(t *testing.T) {
 	const otherVersion = `sed -i "s/^am__api_version=.*/am__api_version=0.1/; s/by GNU Autoconf /&0./" v/configure`
 	for name, c := range map[string]struct{ before, after, word, failure string }{
-		"unedited":               {word: "old old"},
-		"of other tools":         {before: otherVersion, word: "old old"},
-		"patched by hand":        {before: "sed -i s/^WORD=old/WORD=mine/ v/configure", word: "mine old"},
+		"unedited":                  {word: "old old"},
+		"of other tools":            {before: otherVersion, word: "old old"},
+		"patched by hand":           {before: "sed -i s/^WORD=old/WORD=mine/ v/configure", word: "mine old"},
+		"configure.ac, before init": {before: "sleep .1; sed -i s/old/new/ v/configure.ac", word: "new old"},
+		"Makefile.am, before init":  {before: "sleep .1; sed -i s/old/new/ v/lib/Makefile.am", word: "old new"},
+		"in the order of a clone": {
+			before: `echo "# by another run" >>v/Makefile.in
+				for f in $(find v -type f | LC_ALL=C sort); do touch $f; sleep .02; done`,
+			word: "old old",
+		},
 		"configure.ac, remade":   {after: "sed -i s/old/new/ v/configure.ac; " + reconfigure, word: "new old"},
 		"configure.ac":           {after: "sed -i s/old/new/ v/configure.ac", failure: "/v/configure"},
 		"Makefile.am":            {after: "sed -i s/old/new/ v/lib/Makefile.am", failure: "/v/lib/Makefile.in"},
@@ -157,6 +210,77 @@ func TestTranslatedAutotoolsRelease(t *testing.T) {
 			equal(t, "word", w.Shell("cat result/build-directory/v/lib/word"), c.word+"\n")
 		})
 	}
+}
+
+// A stamp comes out the same, whatever else its rule makes.
+func TestTranslatedMakeTakesNoStampForUpToDate(t *testing.T) {
+	for name, c := range map[string]struct{ rule, failure string }{
+		"of a source":       {"cp in out; cp in ../build/res", "would replace /build/p/v/out"},
+		"of a built file":   {"cp in ../build/res", "leaves at /build/p/build/res"},
+		"of an object":      {rule: "cp in out.o"},
+		"of the same bytes": {rule: "printf mine >out"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w, project := onShared(t), vendored(t, "stamp: in\n\t"+c.rule+"; touch stamp\n")
+			project.files["p/v/stamp"], project.files["p/v/out.o"] = "", "old"
+			project.edges = chain("make -C ../v && cp ../v/out.o .")
+			if project.write(t, w); c.failure != "" {
+				contains(t, "failure", w.BuildFails("step_failed", "build.json^quarry").Failure.Message, c.failure)
+				return
+			}
+			w.Build("build.json^quarry", "-o", "result")
+			equal(t, "whether the object is new", w.Shell("cat result/quarry/out.o") == "default", name == "of an object")
+		})
+	}
+}
+
+func TestTranslatedEdgesThatVarySkipNoWork(t *testing.T) {
+	testkit.Need(t, "/usr/bin/make", "/usr/bin/cmake")
+	for name, command := range map[string]string{
+		"old object":  "make -C .. && cp ../a.o res",
+		"second copy": "cmake -P ../copy && (cat d/f; date +%N) >res && rm -r d",
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := onShared(t)
+			translated{edges: chain(command), files: names{
+				"p/Makefile": "a.o: new/f; (cat $<; date +%N) >$@", "p/a.o": "old", "p/old/f": "old", "p/new/f": "new",
+				"p/copy": "file(COPY ../old/ ../new/ DESTINATION d)",
+			}}.write(t, w)
+			w.Build("build.json^quarry", "-o", "result")
+			contains(t, "the file", w.Shell("cat result/quarry/res"), "new")
+		})
+	}
+}
+
+func TestAMarkCoversNoOtherTargetOfItsSource(t *testing.T) {
+	testkit.Need(t, "/usr/bin/make")
+	var marked []string
+	files := names{"v/in": "new", "v/out": "old"}
+	for i := range 20 { // so that in any order one of them is older than "out"
+		marked, files[fmt.Sprint("v/m", i)] = append(marked, fmt.Sprint("m", i)), "new"
+	}
+	for name, target := range map[string]string{"spelt out": "out", "computed": "$(strip out)"} {
+		t.Run(name, func(t *testing.T) {
+			files["v/Makefile"] = fmt.Sprintf("all: out %s\n%[1]s: in; cp in $@\n%s: in; cp in $@",
+				strings.Join(marked, " "), target)
+			w := suiteCase{
+				cmake: "add_custom_target(v ALL make -C ../project/v)", files: files,
+				prepare: "rm build.json; touch -d yesterday v/out; touch v/m*",
+			}.write(t)
+			w.Quarry("init", "-C", "p").Expect(t, 0)
+			w.Write("p/v/out", "edited")
+			contains(t, "failure", w.BuildFails("step_failed", "p/build.json^build-directory").Failure.Message,
+				"would replace /build/project/v/out ")
+		})
+	}
+}
+
+func TestTranslatedEdgesShareAReleaseThatHasNoMarks(t *testing.T) {
+	w := release(t, `sed -n 's/Add(v /Add(w /; s/BINARY_DIR v/BINARY_DIR w/p' CMakeLists.txt >more
+		cat more >>CMakeLists.txt`)
+	w.Shell("sed -i s/QUARRY_UP_TO_DATE/UNUSED/ p/build.json")
+	w.Build("p/build.json^build-directory", "-o", "result")
+	equal(t, "words", w.Shell("cat result/build-directory/[vw]/lib/word"), "old old\nold old\n")
 }
 
 func TestAMarkHoldsOnlyForTheBytesOfItsTarget(t *testing.T) {

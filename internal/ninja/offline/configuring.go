@@ -16,6 +16,7 @@ import (
 	"syscall"
 
 	"github.com/quarrylabs/quarry/internal/ninja/skim"
+	"github.com/quarrylabs/quarry/internal/step"
 )
 
 // WatchVerb is the argument with which a generator has the program call Watch.
@@ -77,12 +78,18 @@ func TryConfiguring() error {
 		return err
 	}
 	t := &trial{originals: savedOriginals, start: survey{}}
+	began := changeTime(now[watchedFile].info)
 	for _, path := range w.Paths {
-		if seen, isKept := now[path]; isKept {
+		seen, isKept := now[path]
+		if isKept {
 			t.start[path] = seen
 		}
+		if step.Within(string(path), step.DefaultDir) &&
+			(!isKept || seen.kind.IsRegular() && changeTime(seen.info) >= began) {
+			t.edited = append(t.edited, path)
+		}
 	}
-	if t.looks.update(); !t.mayHaveCompared() || !t.mayHaveMade() && !t.mayHaveSkippedCopy(now) {
+	if t.looks.update(); !t.mayHaveCompared() || !t.mayHaveAsked() && !t.mayHaveSkippedCopy(now) {
 		return nil
 	}
 	arguments, err := firstArguments()
@@ -97,30 +104,79 @@ func TryConfiguring() error {
 	return t.configureAgain(string(script[1]))
 }
 
-// mayHaveMade reports whether a program has run whose work is to compare times.
-func (t *trial) mayHaveMade() bool {
-	if t.looks.unknown {
-		return slices.ContainsFunc(t.sources(), func(path Path) bool { return skim.IsMakefile(string(path)) })
+// mayHaveAsked reports whether a program has run whose work is to compare times, or a script that may do so.
+func (t *trial) mayHaveAsked() bool {
+	for _, name := range []string{"make", "gmake", "bmake", "rsync"} {
+		if t.looks.programs[name] {
+			return true
+		}
 	}
-	return slices.ContainsFunc([]string{"make", "gmake", "bmake", "rsync"}, func(name string) bool {
-		return t.looks.programs[name]
+	for path := range t.start {
+		name := string(path)
+		isScript := filepath.Base(name) == "CMakeLists.txt" || slices.Contains(scriptEndings, filepath.Ext(name))
+		if t.looks.unknown && skim.IsMakefile(name) ||
+			(t.looks.unknown || t.looks.opened[path]) && isScript && t.isSource(path) && skim.MayCompare(name) {
+			return true
+		}
+	}
+	return false
+}
+
+var scriptEndings = []string{"", ".cmake", ".build", ".sh", ".bash", ".py", ".pl", ".rb", ".lua", ".js"}
+
+// mayHaveSkippedCopy is for CMake's file(COPY), which leaves a destination alone that has the time of its source. It
+// has then asked for the status of that source, and not read it.
+func (t *trial) mayHaveSkippedCopy(now survey) bool {
+	copies := map[string]bool{} // by last name
+	for path, seen := range now {
+		if _, existed := t.start[path]; !existed && seen.kind.IsRegular() && seen.info.ModTime().UnixNano() == stagedTime {
+			copies[filepath.Base(string(path))] = true
+		}
+	}
+	return slices.ContainsFunc(t.sources(), func(path Path) bool {
+		return t.start[path].kind.IsRegular() && !t.looks.opened[path] && copies[filepath.Base(string(path))]
 	})
 }
 
-// mayHaveSkippedCopy is for CMake's file(COPY), which leaves a destination alone that has the time of its source. It
-// has then asked for the status of that source, and not read it. So does a recursive glob, but that lists its directory.
-func (t *trial) mayHaveSkippedCopy(now survey) bool {
-	copies := map[string][]Path{} // by last name
-	for path, seen := range now {
-		if _, existed := t.start[path]; !existed && seen.kind.IsRegular() && seen.info.ModTime().UnixNano() == stagedTime {
-			copies[filepath.Base(string(path))] = append(copies[filepath.Base(string(path))], path)
-		}
+// checkEdits fails unless the edited sources can stand in for their originals: another run must leave them as they
+// are, and must leave the same other files, but for those that vary anyway.
+func (t *trial) checkEdits(level *run) error {
+	if len(t.edited) == 0 {
+		return nil
 	}
-	return len(copies) > 0 && slices.ContainsFunc(t.sources(), func(path Path) bool {
-		dir, name := filepath.Split(string(path))
-		return t.start[path].kind.IsRegular() && !t.looks.opened[path] &&
-			(copies[name] != nil || !t.looks.listed[Path(filepath.Clean(dir))])
+	contents := func() (all []string) {
+		for _, path := range t.edited {
+			all = append(all, contentOf(path))
+		}
+		return all
+	}
+	edited := contents()
+	second, err := t.runUnder(order{})
+	if err != nil {
+		return err
+	}
+	isAlike := second.failure == nil && slices.Equal(contents(), edited)
+	differing := slices.DeleteFunc(t.differences(level, second), func(path Path) bool {
+		return slices.Contains(t.edited, path)
 	})
+	if isAlike && len(differing) > 0 {
+		third, err := t.runUnder(order{})
+		if err != nil {
+			return err
+		}
+		isAlike = !slices.ContainsFunc(differing, func(path Path) bool { return t.agree(second, third, path) })
+	}
+	if isAlike {
+		for _, path := range t.edited { // so that they count as the level run's work
+			if left, wasChanged := second.left[path]; wasChanged {
+				level.left[path] = left
+			}
+		}
+		return nil
+	}
+	return fmt.Errorf("the generator may go by the times of sources, so Quarry must configure again, but it changes %s "+
+		`in a way that it cannot repeat. Make that change in the project, or before "./quarry %s" in the generator's command`,
+		someOf(t.edited), WatchVerb)
 }
 
 // configureAgain ends with level sources, and level copies of them.

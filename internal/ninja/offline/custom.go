@@ -44,7 +44,7 @@ func (r Run) executeAndNote(command []string) (err error) {
 	} else if err := c.past.checkHoles(); err != nil {
 		return err
 	}
-	t, needsOrder := &trial{attempt: c.attempt, originals: stagedOriginals, outputs: r.OldOutputs}, false
+	t, needsOrder := &trial{attempt: c.attempt, originals: stagedOriginals, dir: c.dir, outputs: r.OldOutputs}, false
 	if r.Understood {
 		_, err = c.attempt(firstAttempt())
 		t.looks.update()

@@ -5,6 +5,7 @@ package offline
 import (
 	"errors"
 	"io/fs"
+	"maps"
 	"path/filepath"
 	"syscall"
 
@@ -16,8 +17,8 @@ type looks struct {
 	// unknown says that the builder cannot tell, so the step may have looked at anything.
 	unknown bool
 
-	statted, opened, listed map[Path]bool
-	programs                map[string]bool // by their last names
+	statted, opened map[Path]bool
+	programs        map[string]bool // by their last names
 
 	count int // of the accesses that are in the maps
 }
@@ -25,7 +26,7 @@ type looks struct {
 // update must follow each run at once, while the links that the command has made are still there.
 func (l *looks) update() {
 	if l.statted == nil {
-		l.statted, l.opened, l.listed, l.programs = map[Path]bool{}, map[Path]bool{}, map[Path]bool{}, map[string]bool{}
+		l.statted, l.opened, l.programs = map[Path]bool{}, map[Path]bool{}, map[string]bool{}
 	}
 	accesses, known := tracer.Recall()
 	if l.unknown = l.unknown || !known; l.unknown {
@@ -34,9 +35,7 @@ func (l *looks) update() {
 	for _, access := range accesses[l.count:] {
 		switch {
 		case access.Kind == tracer.Execute:
-			l.programs[filepath.Base(access.Path)] = true
-		case access.Kind == tracer.List:
-			l.listed[resolve(access)] = true
+			l.programs[filepath.Base(access.Path)], l.opened[resolve(access)] = true, true
 		case access.Kind == tracer.Look && access.Glance == tracer.AtStatus:
 			l.statted[resolve(access)] = true
 		case access.Kind == tracer.Look && access.Glance == tracer.NoGlance:
@@ -48,6 +47,19 @@ func (l *looks) update() {
 
 // maySeeTime reports whether the step may have learnt the time of a path.
 func (l *looks) maySeeTime(path Path) bool { return l.unknown || l.statted[path] }
+
+// passed returns the directories that were opened, or that lead to a path which was looked at.
+func (l *looks) passed() map[Path]bool {
+	dirs := maps.Clone(l.opened)
+	for _, paths := range []map[Path]bool{l.statted, l.opened} {
+		for path := range paths {
+			for dir := filepath.Dir(string(path)); dir != "/"; dir = filepath.Dir(dir) {
+				dirs[Path(dir)] = true
+			}
+		}
+	}
+	return dirs
+}
 
 // resolve follows only links that the command has followed, so the step comes to depend on nothing new.
 func resolve(access tracer.Access) Path {

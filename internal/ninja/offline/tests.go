@@ -290,7 +290,11 @@ func (t testRun) do() error {
 
 // try puts a way to run the test on trial, and returns the survey before its last attempt.
 func (t testRun) try(run func(testRun) error) (before survey, _ error) {
-	trial := &trial{originals: stagedOriginals, isTest: true}
+	dir, err := os.Getwd()
+	if err != nil {
+		return nil, err
+	}
+	trial := &trial{originals: stagedOriginals, dir: dir, isTest: true, isUndated: !t.Timed}
 	trial.attempt = func(a attempt) (survey, error) {
 		if err := a.emptyTemp(); err != nil {
 			return nil, err
@@ -311,12 +315,7 @@ func (t testRun) try(run func(testRun) error) (before survey, _ error) {
 		t.Run.output = a.output
 		return before, t.Links.around(func() error { return run(t) })
 	}
-	if dir, err := os.Getwd(); err != nil {
-		return nil, err
-	} else if !t.Timed {
-		trial.buildDir = dir
-	}
-	_, err := trial.do()
+	_, err = trial.do()
 	return before, err
 }
 

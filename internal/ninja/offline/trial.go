@@ -10,9 +10,7 @@ package offline
 import (
 	"errors"
 	"fmt"
-	"io"
 	"maps"
-	"os"
 	"path/filepath"
 	"slices"
 	"time"
@@ -25,61 +23,28 @@ type trial struct {
 	attempt func(attempt) (before survey, failure error)
 	// originals is a directory that has the BuildMount as it was staged.
 	originals string
-	// buildDir is set for a test whose built files have the sources' time. In an attempt that is not level, it gives
-	// them their own.
-	buildDir string
+	// dir is the build directory, but for the generator.
+	dir string
+	// isUndated is for a test whose built files have the sources' time. In an attempt that is not level, it gives them
+	// their own.
+	isUndated bool
 	// outputs are the declared ones, which the command is free to replace.
 	outputs []string
+	// edited are the sources that the first run has changed or removed, and that have no originals.
+	edited []Path
 	// isTest says that only the command's verdict counts, and not its files.
 	isTest bool
 
-	looks    looks
-	start    survey         // before the first run
-	last     *run           // whose files are in the tree, unless it is undone
-	restored map[Path]bool  // from the originals
-	fixed    map[Path]int64 // the times of the sources that have one place in every order: see learn
-	shipped  shipments
-	runs     int // after the first
-}
-
-// An attempt is how one run differs from the others.
-type attempt struct {
-	isFirst, isLevel bool
-	times            map[Path]int64
-	restored         map[Path]bool
-	output           io.Writer
-}
-
-// firstAttempt has level sources, and prints to the step's log.
-func firstAttempt() attempt { return attempt{isFirst: true, isLevel: true, output: os.Stdout} }
-
-// begin gives the sources their times.
-func (a attempt) begin() (err error) {
-	for path, modified := range a.times {
-		err = errors.Join(err, os.Chtimes(string(path), time.Time{}, time.Unix(0, modified)))
-	}
-	return err
-}
-
-// hasChanged reports whether the trial itself has changed a file, which a survey must then ask about.
-func (a attempt) hasChanged(path Path) bool { return a.times[path] != 0 || a.restored[path] }
-
-// givenTimes has those that the sources got, and so their copies.
-func (a attempt) givenTimes() map[int64]bool {
-	given := map[int64]bool{stagedTime: true}
-	for _, modified := range a.times {
-		given[modified] = true
-	}
-	return given
-}
-
-// A run is an attempt that has been made.
-type run struct {
-	attempt
-	before   survey
-	failure  error
-	left     outcome
-	isUndone bool
+	looks      looks
+	start      survey // before the first run
+	first      *run
+	last       *run           // whose files are in the tree, unless it is undone
+	restored   map[Path]bool  // from the originals
+	fixed      map[Path]int64 // the times of the sources that have one place in every order: see learn
+	remade     map[Path]bool  // see followProducts
+	shipped    shipments
+	isOutdated map[Path]bool // of those
+	runs       int           // after the first
 }
 
 // do returns the command's failure, or else why its result cannot be trusted. It reports whether level sources give
@@ -96,34 +61,40 @@ func (t *trial) do() (needsOrder bool, _ error) {
 	return t.follow(level)
 }
 
-// mayHaveCompared passes over what asks for the status of files as a matter of course: Python, of each module that it
-// reads, and a test's tool, of its own files and of the programs that it runs.
+// mayHaveCompared counts the level files whose status was asked for, and the directories that were not only passed.
+// It leaves out what happens in each test as a matter of course: its tool asks about its own files and the programs
+// that it runs, and Python about each module that it reads.
 func (t *trial) mayHaveCompared() bool {
 	if t.looks.unknown {
-		return t.buildDir == ""
+		return !t.isUndated
 	}
-	files, others := 0, 0
+	passed, count, modules := t.looks.passed(), 0, 0
 	for path := range t.looks.statted {
-		name := string(path)
-		if !t.isLevel(path) || t.start[path].kind.IsDir() ||
-			t.buildDir != "" && (toolsOwn.MatchString(name) || t.looks.programs[filepath.Base(name)]) {
-			continue
-		} else if files++; filepath.Ext(name) != ".py" || !t.looks.opened[path] {
-			others++
+		switch name := string(path); {
+		case !t.isLevel(path) || t.start[path].kind.IsDir() && (passed[path] || !t.isSource(path)):
+		case t.isUndated && (toolsOwn.MatchString(name) || t.looks.programs[filepath.Base(name)]):
+		case t.isUndated && filepath.Ext(name) == ".py" && t.looks.opened[path]:
+			modules++
+		default:
+			count++
 		}
 	}
-	return files > 1 && others > 0
+	return count > 0 && count+modules > 1
 }
 
 // follow takes the run on level sources, which has just ended.
 func (t *trial) follow(level *run) (needsOrder bool, err error) {
 	defer func(began time.Time) {
-		fmt.Printf("quarry: the command may go by the times of sources, so it ran %d more times, in %.1f s\n",
+		fmt.Printf("quarry: the command may go by the times of sources, so it ran again (runs: %d, in %.1f s)\n",
 			t.runs, time.Since(began).Seconds())
 	}(time.Now())
-	t.last, t.restored, t.fixed = level, map[Path]bool{}, map[Path]int64{}
+	t.last, t.restored, t.fixed, t.remade = level, map[Path]bool{}, map[Path]int64{}, map[Path]bool{}
+	opened := t.countOpened()
+	t.first = level
 	if level.left, err = t.outcomeOf(level); err != nil {
 		return false, errors.Join(level.failure, err)
+	} else if err := t.checkEdits(level); err != nil {
+		return false, err
 	}
 	one, other, err := t.runBothWays(level)
 	if err != nil {
@@ -138,16 +109,33 @@ func (t *trial) follow(level *run) (needsOrder bool, err error) {
 	if err := t.blameOrder(varying, one, other); err != nil {
 		return false, err
 	}
+	// A file that varies does not show whether the level run has skipped work, but the sources that were read do.
+	hasSkipped := len(varying) > 0 && (t.looks.unknown || len(t.fixed) > 0 || t.countOpened() > opened)
 	isSteady := func(path Path) bool { _, varies := slices.BinarySearch(varying, path); return !varies }
-	needsOrder = level.failure != nil || slices.ContainsFunc(t.differences(level, one), isSteady)
-	if len(varying) == 0 || needsOrder {
-		return needsOrder, nil
+	if level.failure != nil || hasSkipped || slices.ContainsFunc(t.differences(level, one), isSteady) {
+		return true, nil
 	}
-	last, err := t.runUnder(order{}) // so that an archive holds no time that was made up
+	hasFired := slices.ContainsFunc(slices.Collect(maps.Keys(t.last.left)), func(path Path) bool {
+		_, alsoWhenLevel := level.left[path]
+		return !alsoWhenLevel
+	})
+	if len(varying) == 0 && !hasFired {
+		return false, nil
+	}
+	last, err := t.runUnder(order{}) // it leaves no time that was made up, and no trace of a rule that fired to no effect
 	if err == nil && last.failure != nil {
 		err = last.report()
 	}
 	return false, err
+}
+
+func (t *trial) countOpened() (sources int) {
+	for path := range t.looks.opened {
+		if t.isSource(path) {
+			sources++
+		}
+	}
+	return sources
 }
 
 // runBothWays returns a run under each order, of which neither has failed or replaced a source.
@@ -176,10 +164,12 @@ func (t *trial) runBothWays(level *run) (one, other *run, err error) {
 func (t *trial) prompt(level *run) error {
 	if err := t.undo(); err != nil {
 		return err
-	} else if t.shipped = findShipments(t.start, t.sources()); len(t.toPrompt()) == 0 {
+	}
+	t.shipped = findShipments(t.start, t.sources())
+	if t.isOutdated = t.shipped.outdated(); len(t.toPrompt()) == 0 {
 		return nil
 	}
-	r, err := t.runUnder(order{prompts: true})
+	r, err := t.runUnder(order{isFlat: true, prompts: true})
 	if err != nil || r.failure != nil && level.failure != nil {
 		return err
 	} else if hasLearnt, err := t.judge(level, r); !hasLearnt || r.failure == nil && len(t.learn(level, r)) == 0 {
@@ -190,7 +180,7 @@ func (t *trial) prompt(level *run) error {
 
 // judge returns why some runs refute the level one. If they have given a source its place, they must be repeated instead.
 func (t *trial) judge(level *run, runs ...*run) (hasLearnt bool, _ error) {
-	known := len(t.fixed)
+	known := len(t.fixed) + len(t.remade)
 	var failed []*run
 	var replaced []Path
 	for _, r := range runs {
@@ -200,16 +190,35 @@ func (t *trial) judge(level *run, runs ...*run) (hasLearnt bool, _ error) {
 		}
 	}
 	switch {
-	case len(t.fixed) > known:
+	case len(t.fixed)+len(t.remade) > known:
 		return true, nil
 	case level.failure != nil && len(failed) == len(runs):
 		return false, level.failure
 	case len(failed) > 0:
 		return false, t.refuse("the command fails (%s) under some order of its sources' times", failed[0].report().Error())
-	case len(replaced) > 0:
-		return false, t.refuse("the command would replace %s with other bytes if that is outdated", someOf(replaced))
+	case len(replaced) == 0:
+		return false, nil
 	}
-	return false, nil
+	if err := t.followProducts(replaced); err != nil || len(t.fixed)+len(t.remade) > known {
+		return err == nil, err
+	}
+	return false, t.refuse("the command would replace %s with other bytes if that is outdated", someOf(replaced))
+}
+
+// followProducts takes a replaced source for a product if it is made again as soon as the known products are, as is
+// the script that Libtool writes for a program.
+func (t *trial) followProducts(replaced []Path) error {
+	if !slices.Contains(slices.Collect(maps.Values(t.fixed)), oldestTime) && len(t.isOutdated) == 0 {
+		return nil
+	}
+	r, err := t.runUnder(order{isFlat: true})
+	for _, path := range replaced {
+		if err == nil && r.left[path] != (remnant{}) && t.isSource(path) {
+			t.remade[path] = true
+			t.fix(path, oldestTime)
+		}
+	}
+	return err
 }
 
 // failsAgain returns a test's failure, unless the level sources were its cause.
@@ -224,17 +233,16 @@ func (t *trial) failsAgain(level *run) error {
 // blameOrder takes the files in which two runs differ. It repeats each run with the same order at other times. A file
 // that then changes follows chance or holds a time, and tells nothing of the order.
 func (t *trial) blameOrder(suspects []Path, one, other *run) error {
-	for i, first := range []*run{one, other} {
-		if len(suspects) == 0 {
-			break
-		}
-		second, err := t.runUnder([]order{forward, backward}[i].shifted())
+	const repeats = 8 // the toss of a coin is then blamed on the order once in 512 times
+	for i := 0; i < repeats && len(suspects) > 0; i++ {
+		again, err := t.runUnder([]order{forward, backward}[i%2].shifted())
 		if err != nil {
 			return err
-		} else if second.failure != nil {
-			return second.report()
+		} else if again.failure != nil {
+			return again.report()
 		}
-		suspects = slices.DeleteFunc(slices.Clone(suspects), func(path Path) bool { return !t.agree(first, second, path) })
+		first := []*run{one, other}[i%2]
+		suspects = slices.DeleteFunc(slices.Clone(suspects), func(path Path) bool { return !t.agree(first, again, path) })
 	}
 	if len(suspects) == 0 {
 		return nil
@@ -242,43 +250,10 @@ func (t *trial) blameOrder(suspects []Path, one, other *run) error {
 	return t.refuse("what the command leaves at %s depends on which of its sources is newer", someOf(suspects))
 }
 
-// runUnder undoes the last run first.
-func (t *trial) runUnder(o order) (_ *run, err error) {
-	if err := t.undo(); err != nil {
-		return nil, err
-	}
-	r := &run{attempt: attempt{isLevel: o == order{}, times: t.timesUnder(o), restored: t.restored, output: new(tail)}}
-	if r.before, r.failure = t.attempt(r.attempt); r.before == nil {
-		return nil, r.failure
-	}
-	t.last, t.runs = r, t.runs+1
-	t.looks.update()
-	r.left, err = t.outcomeOf(r)
-	return r, err
-}
-
-// report prints the end of a failed run's output, and returns its failure.
-func (r *run) report() error {
-	if printed := *r.output.(*tail); len(printed) > 0 {
-		fmt.Printf("quarry: in another run, the command printed:\n%s", printed)
-	}
-	return r.failure
-}
-
-// A tail keeps the end of what is written to it.
-type tail []byte
-
-func (t *tail) Write(text []byte) (int, error) {
-	const kept = 16 << 10
-	*t = append(*t, text...)
-	*t = (*t)[max(0, len(*t)-kept):]
-	return len(text), nil
-}
-
 func (t *trial) refuse(format string, arguments ...any) error {
 	return fmt.Errorf("%s, and sources keep no times. To have a file made again, remove it or declare it as the "+
 		`edge's output. To have one count as the newer, begin the generator's command with "touch FILE;"%s`,
-		fmt.Sprintf(format, arguments...), t.shipped.advice())
+		fmt.Sprintf(format, arguments...), t.shipped.advice(t.remade))
 }
 
 // someOf names the first few paths.
@@ -295,9 +270,11 @@ func someOf(paths []Path) (text string) {
 	return text[2:]
 }
 
-// differences returns the sorted paths that two runs have left differently. Logs do not count.
+// differences returns the sorted paths that two runs have left differently. By-products do not count.
 func (t *trial) differences(a, b *run) []Path {
 	paths := slices.AppendSeq(slices.Collect(maps.Keys(a.left)), maps.Keys(b.left))
 	slices.Sort(paths)
-	return slices.DeleteFunc(slices.Compact(paths), func(path Path) bool { return isLog(path) || t.agree(a, b, path) })
+	return slices.DeleteFunc(slices.Compact(paths), func(path Path) bool {
+		return isByProduct(path) || t.agree(a, b, path)
+	})
 }

@@ -105,9 +105,12 @@ func (t *trial) agree(a, b *run, path Path) bool {
 	return !inOne && !inOther || stateAfter(a) == stateAfter(b)
 }
 
-// isLog reports whether a file only tells what a tool has done, as of a rule that fired to no effect.
-func isLog(path Path) bool {
-	return strings.HasSuffix(string(path), ".log") || unrepeatable.MatchString(string(path))
+// isByProduct reports whether a file is a log, a backup or Autoconf's cache. A rule leaves those even if it fires to
+// no effect.
+func isByProduct(path Path) bool {
+	name := string(path)
+	return strings.HasSuffix(name, ".log") || strings.HasSuffix(name, "~") ||
+		strings.Contains(name+"/", "/autom4te.cache/") || unrepeatable.MatchString(name)
 }
 
 // undo removes what the last run has added, and makes what it has changed in the BuildMount as that was staged. A file with no

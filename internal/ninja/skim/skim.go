@@ -40,9 +40,11 @@ var (
 		`\sg?make\s+(?:-[Cfj]|--directory)|/bin/g?make(?:$|[\s'"])`)
 	meson    = regexp.MustCompile(`(?i:\bmeson)\W+(?:compile|install|test|configure|introspect|devenv|dist)\b`)
 	compares = regexp.MustCompile(`\b(?:cp|mv|zip|unzip|tar)` + call + `(?:-[a-zA-Z]*u[a-zA-Z]*|--update|--freshen)\b|` +
-		`\s-[no]t\s|-[ac]?newer|\brsync\b|\bls` + call + `-[a-zA-Z1]*t|IS_NEWER_THAN|(?i:file\s*\(\s*(?:TIMESTAMP|COPY|INSTALL)\s)|` +
-		`--install\b|\bcmake_install\.cmake|\b(?:getmtime|st_mtime)|\.mtime|\bstat` + call + `\S*%\.?\d*[Yy]|\s-M\s*[$"']|` +
+		`\s-[no]t\s|-[ac]?newer|\brsync\b|\bls` + call + `-[a-zA-Z1]*t|IS_NEWER_THAN|` +
+		`(?i:file\s*\(\s*(?:TIMESTAMP|(?:COPY|INSTALL)\s[^)]*\sRENAME)\s)|` +
+		`\b(?:getmtime|st_mtime)|\.mtime|\bstat` + call + `\S*%\.?\d*[Yy]|\s-M\s*[$"']|` +
 		"(?:[$][(]|`)date" + call + `-r`)
+	copies = regexp.MustCompile(`(?i:\bfile)\s*\(\s*(?:COPY|INSTALL)\s|--install\b|\bcmake_install\.cmake`)
 	caches = regexp.MustCompile(`(?:~|HOME\W*|/tmp)/\.cache\b|XDG_CACHE_HOME`)
 
 	programs    = regexp.MustCompile(start + `(?:\$\w+|\$\{\w+\}|\$\([^)]*\))?"?(` + word + `)`)
@@ -76,7 +78,7 @@ func Command(text, dir, root string) *Signs {
 		text := s.texts[done]
 		done++
 		s.Builds = s.Builds || builds.MatchString(text)
-		s.Compares = s.Compares || s.Builds || compares.MatchString(text)
+		s.Compares = s.Compares || s.Builds || compares.MatchString(text) || copies.MatchString(text)
 		s.Caches = s.Caches || caches.MatchString(text)
 		s.CallsMeson = s.CallsMeson || meson.MatchString(text)
 		for _, dir := range s.found(entered, text) {
@@ -94,6 +96,9 @@ func Command(text, dir, root string) *Signs {
 	}
 	return s
 }
+
+// MayCompare reports whether a script may ask which of two files is newer, other than to copy one to its own name.
+func MayCompare(file string) bool { return compares.MatchString(textOf(file)) }
 
 // These two ask for no size, which a workspace step would then depend on.
 

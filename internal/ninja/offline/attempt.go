@@ -1,0 +1,111 @@
+package offline
+
+// This file makes one run of a trial.
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+	"time"
+)
+
+// An attempt is how one run differs from the others.
+type attempt struct {
+	isFirst, isLevel bool
+	times            map[Path]int64
+	restored         map[Path]bool
+	output           io.Writer
+}
+
+// firstAttempt has level sources, and prints to the step's log.
+func firstAttempt() attempt { return attempt{isFirst: true, isLevel: true, output: os.Stdout} }
+
+// begin gives the sources their times.
+func (a attempt) begin() (err error) {
+	for path, modified := range a.times {
+		err = errors.Join(err, os.Chtimes(string(path), time.Time{}, time.Unix(0, modified)))
+	}
+	return err
+}
+
+// hasChanged reports whether the trial itself has changed a file, which a survey must then ask about.
+func (a attempt) hasChanged(path Path) bool { return a.times[path] != 0 || a.restored[path] }
+
+// givenTimes has those that the sources got, and so their copies.
+func (a attempt) givenTimes() map[int64]bool {
+	given := map[int64]bool{stagedTime: true}
+	for _, modified := range a.times {
+		given[modified] = true
+	}
+	return given
+}
+
+// A run is an attempt that has been made.
+type run struct {
+	attempt
+	before   survey
+	failure  error
+	left     outcome
+	isUndone bool
+}
+
+// runUnder undoes the last run first. A port that the last run has closed stays in use for a minute, so a failure
+// counts only if there was none.
+func (t *trial) runUnder(o order) (*run, error) {
+	hadPorts := hasClosedPorts()
+	r, err := t.runOnce(o)
+	if err != nil || r.failure == nil || !hadPorts || t.first.failure != nil {
+		return r, err
+	}
+	for began := time.Now(); hasClosedPorts() && time.Since(began) < 2*time.Minute; {
+		time.Sleep(time.Second)
+	}
+	return t.runOnce(o)
+}
+
+// hasClosedPorts reports whether one of the step's connections is in the state TIME_WAIT.
+func hasClosedPorts() bool {
+	for _, table := range []string{"/proc/net/tcp", "/proc/net/tcp6"} {
+		text, _ := os.ReadFile(table) // a kernel may lack the protocol
+		for line := range strings.Lines(string(text)) {
+			if fields := strings.Fields(line); len(fields) > 3 && fields[3] == "06" {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+func (t *trial) runOnce(o order) (_ *run, err error) {
+	if err := t.undo(); err != nil {
+		return nil, err
+	}
+	r := &run{attempt: attempt{isLevel: o == order{}, times: t.timesUnder(o), restored: t.restored, output: new(tail)}}
+	if r.before, r.failure = t.attempt(r.attempt); r.before == nil {
+		return nil, r.failure
+	}
+	t.last, t.runs = r, t.runs+1
+	t.looks.update()
+	r.left, err = t.outcomeOf(r)
+	return r, err
+}
+
+// report prints the end of a failed run's output, and returns its failure.
+func (r *run) report() error {
+	if printed := *r.output.(*tail); len(printed) > 0 {
+		fmt.Printf("quarry: in another run, the command printed:\n%s", printed)
+	}
+	return r.failure
+}
+
+// A tail keeps the end of what is written to it.
+type tail []byte
+
+func (t *tail) Write(text []byte) (int, error) {
+	const kept = 16 << 10
+	*t = append(*t, text...)
+	*t = (*t)[max(0, len(*t)-kept):]
+	return len(text), nil
+}
