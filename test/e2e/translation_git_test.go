@@ -101,6 +101,14 @@ func TestAQuestionWithNoAnswerFailsTheBuild(t *testing.T) {
 			"build-directory", "'git config a.b' from .git",
 		},
 		"settings, read": {`file(READ .git/config settings)`, "build-directory", ".git/config"},
+		"a tag's file": {
+			`execute_process(COMMAND cat .git/refs/tags/v1.0 ERROR_QUIET` + inSource + `)`,
+			"build-directory", ".git/refs/tags/v1.0",
+		},
+		"another branch's file, by an edge": {
+			`add_custom_target(a ALL sh -c "! test -e .git/refs/heads/other"` + inSource + ` VERBATIM)`,
+			"build-directory", ".git/refs/heads/other",
+		},
 		"history, by an edge": {
 			`add_custom_target(a ALL sh -c "git log -- CMakeLists.txt 2>/dev/null || true"` + inSource + ` VERBATIM)`,
 			"build-directory", "from .git",

@@ -123,8 +123,8 @@ func (q *question) diff() (Reply, error) {
 		return fatal("bad revision 'HEAD'")
 	}
 	differs, isQuiet := q.is(which.Differs()), a.has("--quiet", "-s", "--no-patch")
-	if q.command == "diff-index" && which == answers.SinceHead && !differs && q.is(answers.IsDirty) {
-		if differs = true; !isQuiet || len(paths) > 0 {
+	if q.command == "diff-index" && which == answers.SinceHead && q.is(answers.IsDirty) {
+		if differs = true; (!isQuiet || len(paths) > 0) && q.hasChangePutBack() {
 			return Reply{}, errors.New("a staged change has been put back, and they do not get its name")
 		}
 	}
@@ -158,6 +158,17 @@ func (q *question) diff() (Reply, error) {
 		reply.Code = 1
 	}
 	return reply, err
+}
+
+// hasChangePutBack reports whether a file is as in HEAD, but not in the index. Only diff-index lists such a file.
+func (q *question) hasChangePutBack() bool {
+	for line := range strings.SplitSeq(q.get(answers.Status), "\n") {
+		name, wasChangedTwice := strings.CutPrefix(line, "MM ")
+		if wasChangedTwice && !strings.Contains(q.get(answers.SinceHead.Names())+"\n", "\t"+name+"\n") {
+			return true
+		}
+	}
+	return false
 }
 
 // comparison returns what a diff compares, and for which paths.

@@ -4,12 +4,14 @@ package standin
 // the stand-in's exit code would not do.
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"os/exec"
 	"path"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -33,8 +35,11 @@ var unread = time.Unix(1, 0)
 
 func exists(name string) bool { return unix.Access(name, unix.F_OK) == nil }
 
+// Looks returns the paths that the step has looked up so far, as far as those are known.
+type Looks func() []string
+
 // Wrap runs a generator's command, with the stand-in first on its PATH if the project has a checkout.
-func Wrap(command []string) error {
+func Wrap(command []string, looks Looks) error {
 	if exists(standIn) {
 		if err := os.Setenv("PATH", path.Dir(standIn)+":"+os.Getenv("PATH")); err != nil {
 			return err
@@ -42,7 +47,7 @@ func Wrap(command []string) error {
 	}
 	process := exec.Command(command[0], command[1:]...)
 	process.Stdin, process.Stdout, process.Stderr = os.Stdin, os.Stdout, os.Stderr
-	return Guard(process.Run)
+	return Guard(process.Run, looks)
 }
 
 // CheckWrapped returns an error if a generator has git's answers, and Wrap has not started it.
@@ -61,16 +66,16 @@ func Paths() []string {
 	return []string{answers.Root, ".git", answers.Project + "/.git"}
 }
 
-// Guard fails if the stand-in refuses a question during run, or if run reads a withheld file of a .git. That goes
+// Guard fails if the stand-in refuses a question during run, or if run wants a withheld file of a .git. That goes
 // before run's own error, which it may have caused.
-func Guard(run func() error) error {
+func Guard(run func() error, looks Looks) error {
 	if !exists(standIn) || exists(answers.TrapDir) { // then an outer call judges
 		return run()
 	} else if err := setTraps(); err != nil {
 		return err
 	}
 	err := run()
-	if refusal := refusal(); refusal != nil {
+	if refusal := cmp.Or(refusal(), missedReference(looks())); refusal != nil {
 		err = refusal
 	}
 	return errors.Join(err, os.RemoveAll(answers.TrapDir))
@@ -110,6 +115,25 @@ func refusal() error {
 	if isCopy := len(read) == len(answers.Withheld); len(read) > 0 && !isCopy {
 		return fmt.Errorf("a command has read .git/%s, which no step gets. A library for git does that, and so does "+
 			"a git that is not the first on PATH, such as /usr/bin/git.\n%s", read[0], remedy)
+	}
+	return nil
+}
+
+// referenceFile captures a .git, and the file in it of a tag or a branch. A name with a dot among the branches is more
+// likely one that some tool seeks in every directory.
+var referenceFile = regexp.MustCompile(`^(.*/\.git)/(refs/(?:(?:tags|remotes)/.+|heads/[^.]+))$`)
+
+// missedReference returns an error for a reference that the step has found absent, and that the checkout may have.
+func missedReference(looks []string) error {
+	for _, name := range looks {
+		if !strings.Contains(name, "/.git/refs/") { // which is quicker
+			continue
+		}
+		if match := referenceFile.FindStringSubmatch(name); match != nil && !exists(name) &&
+			exists(match[1]+"/"+answers.Marker) {
+			return fmt.Errorf("a command has looked for .git/%s, and steps get only the file of the current branch.\n%s",
+				match[2], remedy)
+		}
 	}
 	return nil
 }

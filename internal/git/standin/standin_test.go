@@ -193,6 +193,7 @@ func TestAnswersAreGitsOwn(t *testing.T) {
 		{"edited, asked from below", start + `echo more >>a.c; put new/deep/x`, ".", "sub"},
 		{"staged", start + `git mv sub/b.c b.c; put c.c; git add c.c; echo more >>c.c`, ".", "."},
 		{"staged and put back", start + `echo more >>a.c; git add a.c; put a.c`, ".", "."},
+		{"one of two put back", start + `echo more >>a.c; git add a.c; put a.c; echo more >>sub/b.c`, ".", "."},
 		{"untracked", start + `put new/deep/x 'odd name'`, ".", "."},
 		{"touched", start + `touch -d 2001-01-01 a.c`, ".", "."},
 		{"detached", start + `git checkout -q v1`, ".", "."},

@@ -49,7 +49,7 @@ func Main() {
 	case len(args) == 1 && args[0] == resultVerb:
 		err = makeResult()
 	case len(args) > 1 && args[0] == answers.WrapVerb:
-		err = standin.Wrap(args[1:])
+		err = standin.Wrap(args[1:], pathsLookedUp)
 	case len(args) > 0 && args[0] == answers.StandInVerb:
 		os.Exit(standin.Main(args[1:]))
 	case len(args) == 1 && args[0] == WatchVerb:
@@ -196,7 +196,7 @@ func (r Run) execute(command []string) error {
 	piped := struct{ io.Writer }{cmp.Or[io.Writer](r.output, os.Stdout)} // so that, like ninja, it waits for all processes that could still print
 	process.Stdout, process.Stderr = piped, piped
 	own := syscall.Umask(r.Umask)
-	err := standin.Guard(process.Run)
+	err := standin.Guard(process.Run, pathsLookedUp)
 	if syscall.Umask(own); err == nil && r.Depfile != "" && !r.Plain {
 		return takeDepfile(r.Name, r.Depfile)
 	}
