@@ -26,7 +26,8 @@ func TestNinjaBuildsHereWhenNoBuilderCan(t *testing.T) {
 // startNinjaUpToItsLastEdge returns once the rounds have ended. listed returns the command's id and state.
 func startNinjaUpToItsLastEdge(t *testing.T, w *harness.Workspace) (_ *harness.Process, listed func() harness.Build) {
 	gate := harness.NewGate(t)
-	w.Write("build.ninja", aroundAScript+"rule last\n  pool = console\n  command = "+gate.Then("touch $out")+
+	const unlessTried = "grep -qs ^quarry-view /proc/1/cmdline || "
+	w.Write("build.ninja", aroundAScript+"rule last\n  pool = console\n  command = "+unlessTried+gate.Command()+"; touch $out"+
 		"\nbuild last: last late\n")
 	w.Write("in", "text\n")
 	command := w.Start("ninja", "--user", "ci")

@@ -287,7 +287,17 @@ func (s *session) killed(args []string) {
 		_ = syscall.Kill(-group, syscall.SIGKILL) // It may have ended.
 	}
 	s.gate.AwaitEmpty()
+	harness.Await(s.test.(testing.TB), "its views to be swept up", func() bool { return !isBeingSwept(pid) })
 	s.noteMade(before, s.read())
+}
+
+// isBeingSwept reports whether a process still removes the views that a build has left in its build directory.
+func isBeingSwept(build int) bool {
+	lines, _ := filepath.Glob("/proc/[0-9]*/cmdline") // The pattern is valid.
+	return slices.ContainsFunc(lines, func(name string) bool {
+		line, _ := os.ReadFile(name) // It may have ended.
+		return strings.Contains(string(line), fmt.Sprintf("/.quarry/staging/%d/", build))
+	})
 }
 
 // "serve" offers the checkout's files at the URL $SERVER.
