@@ -7,14 +7,21 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"math"
+	"path"
+	"regexp"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/quarrylabs/quarry/internal/ninja/disk"
 	"github.com/quarrylabs/quarry/internal/ninja/layout"
 	"github.com/quarrylabs/quarry/internal/ninja/replay"
 	"github.com/quarrylabs/quarry/internal/step"
 )
+
+// statusCommand matches the ways in which CMake itself asks for the size or the time of a file.
+var statusCommand = regexp.MustCompile(`(?i)file\s*\(\s*(SIZE|TIMESTAMP)|IS_NEWER_THAN`)
 
 // A settling is the comparison of the user's settings with those of replays in one environment.
 type settling struct {
@@ -28,6 +35,8 @@ type settling struct {
 	fresh   replay.Settings
 	files   []string // those that it makes otherwise than the user has them
 	changes []change // since the last check; with none, only the user can have changed a setting
+	// drifted are the settings that a second run has changed, as that of the replay does.
+	drifted []string
 	trusted []string // the settings that the user is known to have caused
 }
 
@@ -44,11 +53,13 @@ func (c *comparison) minorChanges() (names []string) {
 }
 
 // holdsAfterMinorChanges spares a replay for each further edit of a source, in a project that asks git whether it is
-// dirty. The first edit has shown that no setting depends on that file, so a quick run with the settings will do.
+// dirty. The first edit has shown that no setting depends on that, so a quick run with the settings will do. It will
+// not if CMake may have kept a size, of which one edit proves nothing.
 func (c *comparison) holdsAfterMinorChanges(ctx context.Context) bool {
 	names := c.minorChanges()
 	isUntried := func(name string) bool { return !slices.Contains(c.known.Harmless, name) }
-	if names == nil || slices.ContainsFunc(names, isUntried) || !c.stillHolds() {
+	if names == nil || slices.ContainsFunc(names, isUntried) || !c.stillHolds() ||
+		c.projectHas(c.old, statusCommand) {
 		return false
 	}
 	c.explain(c.task, "is tried with its settings, to learn whether it matters that "+c.describeChanges(c.changes))
@@ -65,7 +76,10 @@ func (c *comparison) holdsAfterMinorChanges(ctx context.Context) bool {
 		}
 	}
 	made := c.tryRegeneration(ctx, c.environments()[0])
-	if !made.isWhole() || c.differing(made, nil, c.filesOf(made)) != nil {
+	isGit := func(program string) bool { return path.Base(program) == "git" }
+	isSource := func(name string) bool { return !editorsFile.MatchString(path.Base(name)) }
+	if !made.isWhole() || c.differing(made, nil, c.filesOf(made)) != nil ||
+		!c.generator.Opaque && !slices.ContainsFunc(made.seen.Programs, isGit) && slices.ContainsFunc(names, isSource) {
 		return false
 	}
 	c.old.Found, c.state.Changed = looks, true
@@ -100,11 +114,18 @@ func (c *comparison) tryReplays(ctx context.Context) error {
 func (s *settling) isMatch() bool { return s.made.isWhole() && s.files == nil }
 
 func (s *settling) replay(ctx context.Context, options replay.Options) *configuration {
-	command := s.generator.Command(options)
+	return s.run(ctx, s.generator.Command(options))
+}
+
+func (s *settling) run(ctx context.Context, command string) *configuration {
 	if s.replays[command] == nil {
 		s.replays[command] = s.tryFirstRun(ctx, command, s.env)
 	}
-	return s.replays[command]
+	made := s.replays[command]
+	if lines := replay.WithoutUnknown(made.run.Output); !made.isWhole() && !strings.Contains(command, lines) {
+		return s.run(ctx, lines+command)
+	}
+	return made
 }
 
 func (s *settling) settingsOf(made *configuration) replay.Settings {
@@ -118,6 +139,14 @@ func (s *settling) use(ctx context.Context, options replay.Options) {
 	}
 }
 
+// distance counts the settings and files that a replay has otherwise than the user.
+func (s *settling) distance(ctx context.Context, options replay.Options) int {
+	if s.use(ctx, options); !s.made.isWhole() {
+		return math.MaxInt
+	}
+	return len(s.have.Differing(s.fresh)) + len(s.files)
+}
+
 func (s *settling) isNew(name string) bool {
 	return s.known.Entries[name].Signature != s.have[name].Sign()
 }
@@ -128,7 +157,7 @@ func (s *settling) originOf(name string) replay.Origin {
 		return replay.Unexplained
 	case !s.isNew(name):
 		return s.known.Entries[name].Origin
-	case s.othersRan:
+	case s.othersRan && !slices.Contains(s.drifted, name):
 		return replay.Unknown
 	}
 	return replay.Regenerated
@@ -147,13 +176,13 @@ func (s *settling) findOptions(ctx context.Context) {
 			options = s.with(options, name)
 		}
 	}
-	s.changes = s.changesSinceCheck(s.replay(ctx, options))
-	fresh := s.settingsOf(s.replay(ctx, options))
-	for _, name := range slices.Sorted(maps.Keys(s.have)) {
-		if s.build.options.KeepSettings && !s.have.Agree(fresh, name) || len(s.changes) == 0 && s.othersRan && s.isNew(name) {
-			s.trusted = append(s.trusted, name)
+	if s.known.Checked == 0 && s.generator.Sources != "" {
+		if before := s.distance(ctx, options); before > 0 && s.distance(ctx, options.From(s.generator.Sources)) < before {
+			options = options.From(s.generator.Sources)
 		}
 	}
+	s.changes = s.changesSinceCheck(s.replay(ctx, options))
+	s.findTrusted(ctx, options)
 	chosen := s.choose(ctx, options, s.trusted)
 	if !s.replay(ctx, options).isWhole() && s.replay(ctx, chosen).isWhole() { // only now are all its looks known
 		if s.changes = s.changesSinceCheck(s.replay(ctx, chosen)); len(s.changes) > 0 && !s.build.options.KeepSettings {
@@ -161,6 +190,31 @@ func (s *settling) findOptions(ctx context.Context) {
 		}
 	}
 	s.use(ctx, chosen)
+}
+
+// findTrusted passes over what the project changes in each run. If Quarry has seen several commands, it also passes over
+// all that none of them gave, since an earlier one may have had the project set that.
+func (s *settling) findTrusted(ctx context.Context, options replay.Options) {
+	fresh, once := s.settingsOf(s.replay(ctx, options)), s.generator.RanOnce(s.runner.Dir)
+	second := sync.OnceValue(func() replay.Settings {
+		return s.settingsOf(s.run(ctx, s.generator.Command(options)+" && "+s.regeneration()))
+	})
+	for _, name := range slices.Sorted(maps.Keys(s.have)) {
+		differs := !s.have.Agree(fresh, name)
+		switch {
+		case !s.isNew(name) && s.have[name].Kind == replay.Answer && s.known.Entries[name].Origin == replay.Replayed:
+			continue // an old answer
+		case differs && s.build.options.KeepSettings:
+		case len(s.changes) > 0 || !s.othersRan || !s.isNew(name) || s.known.Seen && !once:
+			continue
+		case differs && !once && !s.generator.Opaque && second()[name].Value != fresh[name].Value:
+			if s.have.Agree(second(), name) {
+				s.drifted = append(s.drifted, name)
+			}
+			continue
+		}
+		s.trusted = append(s.trusted, name)
+	}
 }
 
 func (s *settling) choose(ctx context.Context, known replay.Options, candidates []string) replay.Options {
@@ -258,8 +312,13 @@ func (s *settling) explainFiles(ctx context.Context) {
 		return
 	}
 	s.affected = s.differing(s.made, second, s.files)
+	// A setting that grows with each run keeps any from making the user's files again.
+	next := s.settingsOf(second)
+	grows := slices.ContainsFunc(old, func(name string) bool {
+		return s.originOf(name) == replay.Regenerated && !s.have.Agree(next, name)
+	})
 	s.explained = slices.DeleteFunc(slices.Clone(s.affected), func(name string) bool {
-		return second.locate(name) == name || s.differing(second, nil, []string{name}) != nil
+		return second.locate(name) == name || !grows && s.differing(second, nil, []string{name}) != nil
 	})
 	switch {
 	case s.affected == nil:
@@ -341,7 +400,7 @@ func (c *comparison) refuseAsStale(cause string) {
 // save records the options, and the settings that the user's directory has.
 func (s *settling) save(have replay.Settings) error {
 	next := *s.known
-	next.Options, next.Checked, next.Stamp = s.options, s.began, replay.Stamp(s.runner.Dir)
+	next.Options, next.Checked, next.Stamp, next.Seen = s.options, s.began, replay.Stamp(s.runner.Dir), false
 	next.Entries, next.Matched, next.Failed = map[string]replay.Entry{}, next.Matched || s.isMatch(), disk.Absent
 	for name, setting := range have {
 		entry := replay.Entry{Signature: setting.Sign(), Origin: s.originOf(name)}

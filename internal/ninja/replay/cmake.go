@@ -41,8 +41,9 @@ func newCMake(dir string) *Generator {
 	quoted := func(name string) string { return manifest.ShellQuote(cache[name].Value) }
 	generator := strings.TrimPrefix(cache["CMAKE_EXTRA_GENERATOR"].Value+" - "+cache["CMAKE_GENERATOR"].Value, " - ")
 	return &Generator{
-		Cache: cmakeCache,
-		Files: []string{cmakeCache, "CMakeFiles/[0-9]*/*.cmake", "CMakeFiles/VerifyGlobs.cmake"},
+		Sources: cache["CMAKE_HOME_DIRECTORY"].Value,
+		Cache:   cmakeCache,
+		Files:   []string{cmakeCache, "CMakeFiles/[0-9]*/*.cmake", "CMakeFiles/VerifyGlobs.cmake"},
 		Advice: func(have Settings, names []string) string {
 			const afresh = "cmake --fresh with your options"
 			if len(names) == 0 || slices.ContainsFunc(names, func(name string) bool { return have[name].Kind != Choice }) {

@@ -16,6 +16,9 @@ var (
 	// launcherPath matches what Meson reports by its path, and knows for a launcher only by its name.
 	launcherPath = regexp.MustCompile(`^\S*/(s?ccache )`)
 
+	// unknownOptions matches the complaint about options that the user once gave, and the project no longer has.
+	unknownOptions = regexp.MustCompile(`Unknown options?: "([\w:., -]+)"`)
+
 	mesonVariables = map[string]string{
 		"c compiler": "CC", "cpp compiler": "CXX", "fortran compiler": "FC", "objc compiler": "OBJC",
 		"objcpp compiler": "OBJCXX", "rust compiler": "RUSTC", "c_args": "CFLAGS", "cpp_args": "CXXFLAGS",
@@ -32,6 +35,17 @@ func newMeson(command string) *Generator {
 		Opaque: true, Read: readMeson, Ways: mesonWays, command: command,
 		firstDir: "meson-private", first: "meson-private/meson.lock", firstEnd: "meson-private/install.dat",
 	}
+}
+
+// WithoutUnknown takes the output of a replay that has failed. It returns lines for the shell that have the next one go
+// without the options which Meson has refused, or "".
+func WithoutUnknown(output string) (lines string) {
+	if match := unknownOptions.FindStringSubmatch(output); match != nil {
+		for name := range strings.SplitSeq(match[1], ", ") {
+			lines += "sed -i '/^" + name + " = /d' meson-private/cmd_line.txt\n"
+		}
+	}
+	return lines
 }
 
 func readMeson(locate func(string) string) Settings {

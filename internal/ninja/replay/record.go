@@ -44,6 +44,8 @@ type Record struct {
 	Options Options `json:"options"`
 	// Variables are those of the first and the last command that was seen.
 	Variables []state.Sealed `json:"variables,omitempty"`
+	// Seen says that one has been seen since the last check.
+	Seen bool `json:"seen,omitempty"`
 
 	// The rest is from the last check, which began at Checked. That is 0 if there has been none.
 	Checked int64            `json:"checked"`

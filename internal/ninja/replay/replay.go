@@ -46,14 +46,23 @@ func (s Settings) Differing(other Settings) []string {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(s)), func(name string) bool { return s.Agree(other, name) })
 }
 
-// An Option is one way to give a setting to a first run: as an argument, or as a variable in the form NAME=VALUE.
+// An Option is one way to give a setting to a first run: as an argument, as a variable in the form NAME=VALUE, or by the
+// directory in which it starts.
 type Option struct {
-	Argument string `json:"argument,omitempty"`
-	Variable string `json:"variable,omitempty"`
+	Directory string `json:"directory,omitempty"`
+	Argument  string `json:"argument,omitempty"`
+	Variable  string `json:"variable,omitempty"`
 }
 
 // Options go by the names of their settings.
 type Options map[string]Option
+
+// From returns the options of a run that starts in a directory, where CMake then starts the project's programs.
+func (o Options) From(dir string) Options {
+	o = maps.Clone(o)
+	o["the working directory"] = Option{Directory: dir}
+	return o
+}
 
 // A Generator is CMake or Meson. Paths are relative to the build directory, and may be patterns.
 type Generator struct {
@@ -62,6 +71,8 @@ type Generator struct {
 	Files []string
 	// Needs are the files that hold the options which the generator records itself. A replay gets them.
 	Needs []string
+	// Sources is the directory from which users often start it, if that can matter.
+	Sources string
 	// Opaque says that it keeps more answers than Read shows.
 	Opaque bool
 	// Advice tells the user how to drop some settings.
@@ -95,6 +106,8 @@ func (g *Generator) Command(options Options) string {
 	for _, name := range slices.Sorted(maps.Keys(options)) {
 		if option := options[name]; option.Variable != "" {
 			variables += "export " + manifest.ShellQuote(option.Variable) + "\n"
+		} else if option.Directory != "" {
+			variables += "cd " + manifest.ShellQuote(option.Directory) + "\n"
 		} else {
 			command += " " + manifest.ShellQuote(option.Argument)
 		}

@@ -18,6 +18,9 @@ var cmakeFlag = regexp.MustCompile(`(?s)^(-[DUC]|--preset|--toolchain|--install-
 // Witness records the command of the generator that has started this process to tidy up a build directory, as CMake and
 // Meson do when they have configured it. The filter selects the variables to keep.
 func Witness(dir string, filter func([]string) []string) error {
+	if local.IsObserved() { // in a view, a look at the first process could pass for a search among all
+		return nil
+	}
 	programOf := func(pid string) string { return strings.TrimSpace(readText("/proc/" + pid + "/comm")) }
 	ancestors := slices.Collect(local.Ancestors)
 	parent := ancestors[0]
@@ -29,14 +32,14 @@ func Witness(dir string, filter func([]string) []string) error {
 	isNested := slices.ContainsFunc(ancestors[1:], func(pid string) bool {
 		return slices.Contains([]string{"cmake", "meson", "ninja", "quarry"}, programOf(pid))
 	})
-	if g == nil || find(dir, g.first) == "" || isNested || local.IsObserved() {
+	if g == nil || find(dir, g.first) == "" || isNested {
 		return nil
 	}
 	r, _ := g.Load(dir) // a damaged one holds nothing to lose
 	if variables := filter(fields("environ")); len(r.Variables) == 0 || !slices.Equal(r.Variables[0].Open(), variables) {
 		r.Variables = append(r.Variables[:min(len(r.Variables), 1)], state.Seal(variables))
 	}
-	if g.Cache == cmakeCache {
+	if r.Seen = g.Cache == cmakeCache; r.Seen { // Meson records the options itself
 		working, err := os.Readlink("/proc/" + parent + "/cwd")
 		if err != nil {
 			return err
