@@ -117,8 +117,13 @@ func TestStepsThatStarveABuilderWithOneProcessorEnd(t *testing.T) {
 	if !isOnOneProcessor(t) {
 		return
 	}
-	const script = `perl -e '$end = time + 5; for (1..200) { fork or do { 1 while time < $end; exit } }
-		while (time < $end) { $info = "x" x 256; syscall %d, $info; -e "/usr/" . rand } 1 while wait > 0'; echo %d >out`
+	const script = `perl -e 'pipe $gate, $opener; $info = "x" x 256;
+		for $n (1..400) {
+			next if fork; close $opener; <$gate>;
+			while (time < $^T + 6) { next if $n %% 10; syscall %d, $info; -e "/usr/$n" . rand }
+			exit
+		}
+		close $opener; 1 while wait > 0'; echo %d >out`
 	for _, m := range []mode{guarded, unguarded} {
 		t.Run(string(m), func(t *testing.T) {
 			r := m.openRig(t, Config{CacheBytes: 1 << 30, Limits: sandbox.Limits{MemoryBytes: 500 << 20}})
