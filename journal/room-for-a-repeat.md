@@ -30,6 +30,15 @@ Single runs on one core of a loaded machine, with `g++`.
 | 1, 150 | in its fourth run after 133 s | 1 run, 36 s |
 | 48, 2 | not run | 48 runs, 33 s |
 
+## What is left
+
+Two loads can still void every run on one processor, and then end in `builder_lost`.
+
+**Many sessions.** The supervisor lowers a session at its next look. With 100 sessions that began asleep, a guarded step counted in its fourth run, and never without the lowering. But two steps that each started 70 compilers under `setsid` had not ended after 200 s, guarded or not. Those sessions were busy before the first look. The builder also shared its session with busy programs on other processors, which left it almost no weight on its own, and I did not separate the two causes.
+Holding `setsid` would not tell when the new session exists, and an ordinary user may lower only ten a second.
+
+**Another busy program.** It starves the lowered run, and the step's own threads starve the builder in any other.
+
 ## Not chosen
 
 | way | why not |

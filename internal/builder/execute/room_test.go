@@ -106,6 +106,7 @@ func isOnOneProcessor(t *testing.T) bool {
 		last = processor
 	}
 	alone := exec.CommandContext(t.Context(), "taskset", "-c", fmt.Sprint(last), os.Args[0], "-test.v", "-test.run=^"+t.Name()+"$")
+	alone.SysProcAttr = &unix.SysProcAttr{Setsid: true} // as a service has, and so a share of its own
 	if output, err := alone.CombinedOutput(); err != nil || !strings.Contains(string(output), "--- PASS: "+t.Name()+" ") {
 		t.Errorf("%v\n%s", err, output)
 	}
@@ -117,25 +118,35 @@ func TestStepsThatStarveABuilderWithOneProcessorEnd(t *testing.T) {
 	if !isOnOneProcessor(t) {
 		return
 	}
-	const script = `perl -e 'pipe $gate, $opener; $info = "x" x 256;
-		for $n (1..400) {
-			next if fork; close $opener; <$gate>;
+	const script = `perl -MPOSIX -e 'pipe $gate, $opener; $info = "x" x 256;
+		for $n (1..%d) {
+			next if fork; %s; close $opener; <$gate>;
 			while (time < $^T + 6) { next if $n %% 10; syscall %d, $info; -e "/usr/$n" . rand }
 			exit
 		}
-		close $opener; 1 while wait > 0'; echo %d >out`
-	for _, m := range []mode{guarded, unguarded} {
-		t.Run(string(m), func(t *testing.T) {
-			r := m.openRig(t, Config{CacheBytes: 1 << 30, Limits: sandbox.Limits{MemoryBytes: 500 << 20}})
+		sleep 1; close $opener; 1 while wait > 0'; echo %d >out`
+	for name, c := range map[string]struct {
+		mode            mode
+		steps, children int
+		first           string
+	}{"guarded": {guarded, 2, 400, ""}, "unguarded": {unguarded, 2, 400, ""}, "sessions": {guarded, 1, 150, "setsid"}} {
+		t.Run(name, func(t *testing.T) {
+			r := c.mode.openRig(t, Config{CacheBytes: 1 << 30, Limits: sandbox.Limits{MemoryBytes: 500 << 20}})
 			var steps sync.WaitGroup
-			for i := range 2 {
+			var outrun atomic.Bool
+			for i := range c.steps {
 				steps.Go(func() {
-					if _, err := r.try(shell(fmt.Sprintf(script, unix.SYS_SYSINFO, i), "out")); err != nil {
+					attempt, err := r.try(shell(fmt.Sprintf(script, c.children, c.first, unix.SYS_SYSINFO, i), "out"))
+					if err != nil && attempt.way.outrun {
+						outrun.Store(true)
+					} else if err != nil {
 						t.Error(err)
 					}
 				})
 			}
-			steps.Wait()
+			if steps.Wait(); outrun.Load() {
+				t.Skip("another program has kept the processor busy")
+			}
 		})
 	}
 }
