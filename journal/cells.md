@@ -72,12 +72,24 @@ Only tests make loans so far. One of them runs three dispatchers with the builde
 
 ## What it costs
 
-All runs were on three cores of a shared machine, whose speed changed by a factor of two within minutes. Each pair ran back to back.
+All runs were on three cores of a shared machine, whose speed changed by a factor of two within minutes. The builders were stand-ins. The figures with the seams also include the other changes of that day, such as the loops' metrics.
 
-| | 0.9 | with the seams |
+| `schedload` with 200 builders and 100,000 steps; three pairs, back to back | 0.9 | with the seams |
 | --- | --- | --- |
-| `schedload`, 200 builders, 100,000 steps: the leader's CPU for a step, in µs | 82, 76, 76 | 76, 75, 75 |
-| the same: steps a second | 14,500, 17,000, 17,300 | 16,200, 17,300, 17,200 |
+| the leader's CPU for a step, in µs | 82, 76, 76 | 76, 75, 75 |
+| steps a second | 14,500, 17,000, 17,300 | 16,200, 17,300, 17,200 |
+
+The dispatcher's own benchmarks drifted with the machine, and showed no difference beyond that.
+
+A light Day, in which every build is watched, showed more. That is `load stand-in-part --rate 7 --part 0.05 --builds 210 --time-scale 0.15`. Pairs that ran back to back said nothing, since the disk's speed decided their waits. So each pair ran at the same time, on the same cores and disk. These are the medians of six pairs:
+
+| | 0.9 | the seams, at first | 0.9 | the seams, with fewer wake-ups |
+| --- | --- | --- | --- | --- |
+| the leader's CPU for a step, in µs | 573 | 594 | 555 | 560 |
+| added p50, in s | 0.123 | 0.126 | 0.097 | 0.102 |
+| added p99, in s | 0.72 | 0.76 | 0.69 | 0.60 |
+
+At first the seams cost 3% more CPU, in all six pairs. Under a light load nearly every message wakes a sleeping loop, and two kinds were needless. Each watcher asked on a timer of its own, and now they ask together on four beats in each interval. And each batch of results woke the leader's loop just before the cell's answers woke it again. I measured those two changes only together. About 1% of CPU and a few milliseconds at the median remain, which is within the spread between pairs.
 
 ## Wrong guesses
 

@@ -54,10 +54,15 @@ type mailbox[T any] struct {
 func newMailbox[T any]() *mailbox[T] { return &mailbox[T]{ready: newSignal()} }
 
 func (m *mailbox[T]) put(item T) {
-	m.mu.Lock()
-	m.items = append(m.items, item)
-	m.mu.Unlock()
+	m.leave(item)
 	m.ready.raise()
+}
+
+// leave is put for an item that can wait until something else wakes the reader.
+func (m *mailbox[T]) leave(item T) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.items = append(m.items, item)
 }
 
 func (m *mailbox[T]) take() []T {

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -187,8 +188,12 @@ func (s *scheduler) Follow() { s.setTerm(nil) }
 func (s *scheduler) Applied(outcomes []ledger.Outcome) {
 	s.applied.raise()
 	if t, _ := s.standing(); t != nil {
+		// Steps' results matter to the leader's loop only once the cell's answers wake it, so it must have them first.
+		t.events.leave(func() { t.leader.Applied(outcomes) })
 		t.cell.post(func() { t.cell.Applied(outcomes) })
-		t.post(func() { t.leader.Applied(outcomes) })
+		if slices.ContainsFunc(outcomes, func(o ledger.Outcome) bool { return o.Fact.GetStepSucceeded() == nil }) {
+			t.events.ready.raise()
+		}
 		t.applied.raise()
 		s.tallies.applied(outcomes)
 	} else {

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/quarrylabs/quarry/internal/beat"
 	"github.com/quarrylabs/quarry/internal/cell/message"
 	"github.com/quarrylabs/quarry/internal/leader"
 	"github.com/quarrylabs/quarry/internal/rpc"
@@ -16,6 +17,14 @@ import (
 
 // Each update is acknowledged, so a scheduler whose link is narrow sends fewer.
 const progressInterval, narrowProgressInterval = 100 * time.Millisecond, 2 * time.Second
+
+// Watchers take their turns on beats, so that one message takes all their questions to the cell. With several beats in
+// each interval, none holds the cell up for long.
+const watchBeat = progressInterval / 4
+
+func nextWatch() <-chan time.Time {
+	return time.After(progressInterval - watchBeat + beat.Until(watchBeat))
+}
 
 func errNoBuild(id string) error {
 	return status.Errorf(codes.NotFound, "there is no build %q, or it is past the retention time: 'quarry builds' lists them", id)
@@ -30,12 +39,17 @@ func (t *term) find(ctx context.Context, id string) (*wire.Build, *leader.Build,
 	return found.Record, found.Active, nil
 }
 
-// watch returns a build's result once a client may be told. Until then it calls tick at each of ticks.
-func (t *term) watch(ctx context.Context, id string, ticks <-chan time.Time, tick func() error) (*wire.BuildResult, error) {
+// watch returns a build's result once a client may be told. Until then it calls tick, unless that is nil, once in
+// each progressInterval.
+func (t *term) watch(ctx context.Context, id string, tick func() error) (*wire.BuildResult, error) {
 	ended := make(chan leader.Ending, 1)
 	var stop func() // the loop's own
 	t.post(func() { stop = t.leader.Watch(id, func(ending leader.Ending) { ended <- ending }) })
 	defer t.post(func() { stop() })
+	var due <-chan time.Time
+	if tick != nil {
+		due = nextWatch()
+	}
 	for {
 		select {
 		case ending := <-ended:
@@ -43,7 +57,8 @@ func (t *term) watch(ctx context.Context, id string, ticks <-chan time.Time, tic
 				return nil, cmp.Or(ending.Err, errNoBuild(id))
 			}
 			return ending.Result, nil
-		case <-ticks:
+		case <-due:
+			due = nextWatch()
 			if err := tick(); err != nil {
 				return nil, err
 			}
@@ -68,12 +83,8 @@ func (s *scheduler) Watch(request *wire.WatchRequest, stream wire.Scheduler_Watc
 		if err != nil {
 			return err
 		}
-		var ticks <-chan time.Time
-		if request.GetProgress() || events != nil {
-			ticks = time.Tick(progressInterval)
-		}
 		var told time.Time
-		result, err := t.watch(ctx, request.GetId(), ticks, func() error {
+		tick := func() error {
 			if rpc.IsNarrow() && time.Since(told) < narrowProgressInterval {
 				return nil
 			}
@@ -86,7 +97,11 @@ func (s *scheduler) Watch(request *wire.WatchRequest, stream wire.Scheduler_Watc
 				return err
 			}
 			return stream.Send(&wire.BuildUpdate{Progress: progress})
-		})
+		}
+		if !request.GetProgress() && events == nil {
+			tick = nil
+		}
+		result, err := t.watch(ctx, request.GetId(), tick)
 		if err == nil {
 			err = events.send(ctx)
 		}
@@ -120,7 +135,7 @@ func (s *scheduler) Cancel(ctx context.Context, name *wire.BuildName) (*wire.Can
 			return status.Errorf(codes.PermissionDenied, "build %s belongs to %q", record.GetId(), record.GetRequest().GetUser())
 		}
 		t.post(func() { t.leader.Cancel(record.GetId(), caller.Name) })
-		response.Result, err = t.watch(ctx, record.GetId(), nil, nil)
+		response.Result, err = t.watch(ctx, record.GetId(), nil)
 		return err
 	})
 }
