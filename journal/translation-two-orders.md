@@ -52,10 +52,40 @@ Real projects and a tester found each of these after the first version had passe
 | Made-up times lay before 2000. | A century differed from the level run's in both orders. | They lie in the year 2000. |
 | A copy that an earlier edge had made could not be replaced. | Two edges that laid one directory over another were refused. | In the build directory, a copy may replace a copy. |
 
-## What is still read
+## Real projects
 
-`skim` still looks for a nested build, which cannot repeat, for `~/.cache`, and for calls of Meson. The recipe must say those before any command runs.
-It also looks for comparisons in the generator's scripts, and in a test, which has nothing else to go by on a builder that cannot answer. Reaching a limit now counts as such a sign.
+One builder with five slots on five cores, one run each, on a busy machine. Nested builds used `make -j4` or ninja. "Same" means that the installed names, headers, symbols, version and edited strings were those of CMake and ninja in a fresh directory.
+
+| project | history | result | build | of that, further runs |
+| --- | --- | --- | --- | --- |
+| LibYAML, Autotools, in a directory of its own | a release, and an edit to C | same | 24 s; ninja took 7 s | 14 s |
+| | `configure.ac` edited, and then `quarry init` | same | 32 s | 22 s |
+| | `configure.ac` or `Makefile.am` edited after `quarry init` | two refusals, as intended | | |
+| | `autoreconf -fi` after `quarry init` | **a needless refusal** | | |
+| | `automake` after `quarry init` | same | 34 s | 28 s |
+| | a clone, with no marks | same | 92 s | 74 s |
+| | from an archive, by `URL` | same | 8 s | none |
+| Expat, Autotools, among its sources | a release | built; 0.9 refused it | 39 s | 24 s |
+| | built on the disk, and then edited | same | 56 s | 41 s |
+| zlib, CMake as an `ExternalProject` | an edit to C | same | 11 s; ninja took 2 s | 5 s |
+| zlib, `configure` and make among its sources | built on the disk, and then edited | same | 14 s | 10 s |
+| libgit2, CMake | all targets | built | 110 s | 9 s, in two scripts |
+| zlib, CMake | its tests, which are mostly nested builds | passed | 56 s | over 100 s of slots |
+| FriBidi under Meson, Expat under CMake | all targets and tests | passed | | none |
+| curl, and one object of RocksDB | | built | | none |
+
+The rows with a refusal, the clone, `automake`, the archive and the last four were run before some of the corrections above.
+The needless refusal comes from `DIST_COMMON`: the marks no longer hold, and make's Automake writes another line there than `autoreconf` did. The failure gives the marks, and a new recipe has them. Marks that the client works out at each build would end it.
+
+On a cluster of 0.9 every script and the generator count as having looked at all sources. FriBidi's tests then took 26 s in place of 16 s, and libgit2, with 15,654 files, configured for 17 s longer.
+
+## What is still read, and why
+
+The rule replaced 1,459 lines with as many, and its corrections added about 250. So the aim of a shorter translation was missed.
+
+- `skim/make.go` reads the rules of makefiles. Without marks, a release from another version of Automake fails, and without the first source of each rule an edit to a nested `Makefile.am` is ignored.
+- `skim/skim.go` looks for a nested build, which cannot repeat, for `~/.cache`, and for calls of Meson. The recipe must say those before any command runs.
+- It looks for comparisons in the scripts that the generator has opened, which decides whether that is tested. It does so in a test too, which has nothing else to go by on a builder that cannot answer. Reaching a limit counts as such a sign.
 
 ## Tests that asked for a guess
 
@@ -66,4 +96,5 @@ It also looks for comparisons in the generator's scripts, and in a test, which h
 | `TestTranslatedMakeRunsAgainAfterANewGitignore`, and three cases of `TestTranslatedMakeRemakesMoreKindsOfProduct` | that an old program is made again only if a `.gitignore` names it | One case demands that with no `.gitignore`. |
 | `TestTranslatedCopiesLayOneSourceOverAnother` | that a later edge finds three files level, by a command that is now refused for comparing them | It asks for the one copy's time. |
 
+`TestTranslatedCommandsThatAskForNoTwoSourcesRunOnLevelOnes` guards the cost. Refusals that named make now name the command.
 Two tests of stale products now edit a file after `quarry init`, since the order in which they wrote their files could make those up to date on the disk.

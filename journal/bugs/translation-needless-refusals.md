@@ -24,3 +24,5 @@ Also `TestOwnGeneratorWalksPastALinkOutOfTheProject` and `TestTranslatedEdgeThat
 `TestGeneratorThatEditsASourceWalksPastALinkOutOfTheProject` is expected to fail.
 
 A generator that is [tested under two orders](../translation-two-orders.md) is refused for the same reason, if a second run would change a source again. 0.9 built that. `TestTranslatedGeneratorRunsMakeAndAddsToASource` is expected to fail. A second mount of its inputs would mend it, as it did for edges, but only for new recipes.
+
+A target that was made again on the disk has no mark, and is refused if the step makes it with other bytes, as after `autoreconf`. `TestTranslatedMakeKeepsATargetThatWasMadeAfterInit` is expected to fail.

@@ -295,6 +295,15 @@ func TestAMarkHoldsOnlyForTheBytesOfItsTarget(t *testing.T) {
 	contains(t, "failure", w.BuildFails("step_failed", "p/build.json^build-directory").Failure.Message, "would replace")
 }
 
+func TestTranslatedMakeKeepsATargetThatWasMadeAfterInit(t *testing.T) {
+	testkit.KnownBug(t, "translation-needless-refusals", "would replace")
+	testkit.Need(t, "/usr/bin/make")
+	suiteCase{
+		cmake: "add_custom_target(v ALL make -C ../project/v)", prepare: "echo 2 >v/in; echo 2, by another tool >v/out",
+		files: names{"v/Makefile": "out: in; cp in $@", "v/in": "1", "v/out": "1"},
+	}.write(t).Build("p/build.json^build-directory")
+}
+
 func TestAMarkOfTheLastReleaseKeepsATargetWhoseToolIsAbsent(t *testing.T) {
 	marks := names{"QUARRY_UP_TO_DATE": "df25c77b612e"} // what its "quarry init" wrote for these files
 	for tool, failure := range map[string]string{"no-such-tool": "", "cp": "would replace"} {
