@@ -49,11 +49,11 @@ Each was configured with one to five options in a directory beside the checkout,
 | zlib (CMake) | none | three files with a stamp for coverage |
 | libuv (CMake, Clang; `uv_a`) | none | none |
 | Expat (CMake; `expat`) | 2, on the branch and back: another default of `EXPAT_DEV_URANDOM` | none |
-| libgit2 (CMake; one object) | 2, on the branch and back: another default build type | none, once the working directory was recorded |
+| libgit2 (CMake; one object) | 2, on the branch and back: another default build type | a header with an old commit, until the working directory was recorded |
 | Google's benchmark (CMake; one object) | 3, after the first edit and each commit: git's version is in a command. `--redo` ends each. | none |
 | pkgconf, FriBidi, libfuse (Meson) | none | none |
 
-That is 7 refusals in 90 builds. In each, ninja would have kept a setting or a command that a fresh directory lacks. None of these histories has one of the two accepted refusals. The tester ran about 120 small histories.
+That is 7 refusals in 90 builds. In each, ninja would have kept a setting or a command that a fresh directory lacks. A second pass over libgit2 was refused needlessly in its first build, since another package had been installed meanwhile. The loader's cache no longer counts (`cmake/unrelated_package_is_installed`). That pass then went through its first six builds with equal files. None of these histories has one of the two accepted refusals. The tester ran about 120 small histories.
 
 **Cost.** With three or four projects at once on four cores, RocksDB's first build took 42 s, for about seven configurations. A build with one replay took 9 to 18 s, and a further edit of the same file 7 s. Under Meson, a project that runs a command while it configures is now tried after each edit: 2 s for FriBidi and 5 s for pkgconf.
 

@@ -203,7 +203,8 @@ func (b *build) changesAfter(r *state.Record, since int64) (changes []change) {
 			continue
 		}
 		isGits := layout.IsGits(b.files.Path(id))
-		c := change{file: id, slight: isGits && (look.Sight != disk.Content || b.files.Name(id) == "index")}
+		c := change{file: id, slight: isGits && (look.Sight != disk.Content || b.files.Name(id) == "index") ||
+			b.files.Path(id) == "/etc/ld.so.cache"} // the libraries have looks of their own
 		switch look.Sight {
 		case disk.Content: // another mode or owner changes neither its time nor its directory's
 			c.sure = stat.Modified > since || b.files.Stat(b.files.Parent(id)).Modified >= stat.Changed
