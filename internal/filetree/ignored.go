@@ -20,6 +20,7 @@ import (
 type questions struct {
 	named  []namedDirectory
 	listed []listedDirectory
+	tops   []string // of the checkouts in directories that are taken whole
 }
 
 // A namedDirectory is one that the caller has named. It is taken whole if git ignores it.
@@ -56,6 +57,11 @@ func (s *Scanner) named(c *pool, at location, then func(content.Node, error)) {
 // scanned meanwhile.
 func (s *Scanner) putAside(c *pool, d *scan, members []content.Entry, hasGit bool) bool {
 	if !d.heedsGit {
+		if hasGit {
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			s.questions.tops = append(s.questions.tops, d.at.path)
+		}
 		return false
 	}
 	if isNewCheckout := hasGit && (d.checkout == nil || d.checkout.Top != d.at.path); !isNewCheckout {
@@ -83,6 +89,9 @@ func (s *Scanner) putAside(c *pool, d *scan, members []content.Entry, hasGit boo
 func (s *Scanner) askGit(ctx context.Context) (jobs []job, _ error) {
 	asked := s.questions
 	s.questions = questions{}
+	for _, top := range asked.tops {
+		s.checkouts.Around(top) // so that it is known to those who ask about a project's checkouts
+	}
 	var dirs, paths []string
 	for _, named := range asked.named {
 		dirs = append(dirs, named.at.path)

@@ -35,9 +35,12 @@ func (all *Checkouts) Inputs(ctx context.Context, project, cache string) ([]Inpu
 	if around != nil {
 		checkouts = append(checkouts, around)
 	}
+	hasOthers := ""
 	for dir, c := range all.around {
-		if c != nil && c.Top == dir && c.indexed && strings.HasPrefix(dir, project+"/") {
+		if c != nil && c.Top == dir && strings.HasPrefix(dir, project+"/") {
 			checkouts = append(checkouts, c)
+		} else if c != nil && c.Top == dir && c != around {
+			hasOthers = answers.Yes
 		}
 	}
 	if len(checkouts) == 0 {
@@ -53,7 +56,10 @@ func (all *Checkouts) Inputs(ctx context.Context, project, cache string) ([]Inpu
 				dir = project
 			}
 			files, err := c.ask(ctx, dir, cache)
-			inputs[i] = layOut(c.placeOfGit(project), files)
+			if err == nil {
+				files[answers.HasOthers] = hasOthers
+				inputs[i] = layOut(c.placeOfGit(project), files)
+			}
 			return err
 		})
 	}

@@ -11,6 +11,8 @@ package answers
 const (
 	// Project has the sources.
 	Project = "project"
+	// Build is the build directory of "quarry init".
+	Build = "build"
 	// Root has a directory of answers for each checkout.
 	Root = "git"
 	// StandIn is the program git of the steps. It is there only if the project has a checkout.
@@ -52,6 +54,9 @@ const (
 	Branch      File = "branch"       // as refs/heads/main
 	Abbrev      File = "abbrev"       // how many digits git gives of Commit
 	LeastAbbrev File = "least-abbrev" // how many it needs to be unique
+
+	// HasOthers says that the recipe has sources from a checkout outside the project, which it may have put inside.
+	HasOthers File = "has-others"
 
 	Commits File = "commits" // the newest of HEAD's history, as git cat-file --batch prints them
 	IsCut   File = "is-cut"  // whether the history has more commits than those

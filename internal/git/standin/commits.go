@@ -138,7 +138,28 @@ func (q *question) log() (Reply, error) {
 	q.words = slices.DeleteFunc(slices.Clone(q.words), func(word string) bool {
 		return q.command == "log" && slices.Contains(silencers, word)
 	})
+	if q.asksIfCommitted(a) {
+		q.words, a.operands = a.words(), nil
+	}
 	return q.walk(a, 0)
+}
+
+// asksIfCommitted reports whether a log prints a fixed text if any commit has a file in this directory, and HEAD has
+// one. It then needs no path. Gnulib's git-version-gen begins so.
+func (q *question) asksIfCommitted(a arguments) bool {
+	format := a.last("--format", "--pretty")
+	if q.command != "log" || len(a.options) != 2 || !a.has("-1") ||
+		!slices.Equal(slices.Concat(a.operands, a.paths), []string{"."}) ||
+		!strings.HasPrefix(format, "format:") || strings.Contains(format, "%") {
+		return false
+	}
+	staged := q.get(answers.Staged.Names())
+	for name := range strings.SplitSeq(q.get(answers.Tracked), "\x00") {
+		if name != "" && strings.HasPrefix(q.home+"/"+name, q.dir+"/") && !strings.Contains(staged, name) {
+			return true
+		}
+	}
+	return false
 }
 
 func (q *question) isTag(revision string) bool {

@@ -106,8 +106,10 @@ type question struct {
 	// isOutside says that it was given in the build directory. It is answered as in the project, since a build
 	// directory lies in the checkout as a rule.
 	isOutside bool
-	own       string // the name of the checkout's directory of answers
-	unread    error  // of the first answer that could not be read
+	// isAstray says that it was given in another input of the generator's, which may come from any checkout.
+	isAstray bool
+	own      string // the name of the checkout's directory of answers
+	unread   error  // of the first answer that could not be read
 }
 
 // Ask answers a command of git's that is given in a directory. Any error but errNotOurs is a refusal.
@@ -125,6 +127,9 @@ func (p Place) Ask(dir string, arguments []string) (Reply, error) {
 		return Reply{}, errors.New("they get only the newest commits, their tags, and the names of the changed files")
 	}
 	reply, err := answer(q)
+	if q.isAstray && !errors.Is(err, errNotOurs) {
+		return Reply{}, errors.New("this directory may come from another checkout than the project's")
+	}
 	return reply, cmp.Or(q.unread, err)
 }
 
@@ -211,7 +216,10 @@ func (q *question) find(gitDir string) bool {
 		q.home = project
 	}
 	if q.isOutside = !step.Within(q.dir, q.home); q.isOutside {
+		q.isAstray = gitDir == "" && q.dir != q.Root && !step.Within(q.dir, filepath.Join(q.Root, answers.Build))
 		q.dir = q.home
+	} else if gitDir == "" && q.dir != q.home && q.is(answers.HasOthers) {
+		q.isAstray = !strings.Contains("\x00"+q.get(answers.Tracked), "\x00"+q.dir[len(q.home)+1:]+"/")
 	}
 	return true
 }

@@ -28,10 +28,10 @@ func check(t *testing.T, errs ...error) {
 }
 
 // stage lays out what a generator finds of a project.
-func stage(t *testing.T, project string) Place {
+func stage(t *testing.T, project string, others ...string) Place {
 	t.Helper()
 	scanner := filetree.NewScanner(new(content.Bundle), filetree.Options{HeedGit: true})
-	_, err := scanner.Resolve(t.Context(), []string{project})
+	_, err := scanner.Resolve(t.Context(), append(others, project))
 	check(t, err)
 	inputs, err := scanner.Checkouts().Inputs(t.Context(), project, "")
 	check(t, err)
@@ -124,6 +124,7 @@ describe main
 describe HEAD~1
 describe other
 log --format=%s
+log -1 --pretty=format:x .
 log -1 --format=%D
 log -1 --format=%H -- a.c
 log -1 --format=%H a.c
@@ -205,6 +206,8 @@ func TestAnswersAreGitsOwn(t *testing.T) {
 		{"project in a subdirectory", start + `echo more >>a.c`, "sub", "."},
 		{"with a submodule", withSubmodule + `echo more >>lib/a.c`, "p", "."},
 		{"in a submodule", withSubmodule + `echo more >>a.c`, "p", "lib"},
+		{"in a directory that is taken whole", `git init -q; echo p >.gitignore; mkdir -p p/in; cd p/in; ` + start, "p",
+			"in"},
 		{"long history", start + longHistory + `echo more >>a.c`, ".", "."},
 		{"long history at a tag", start + longHistory + `git tag -am second v2`, ".", "."},
 		{"long history with no tag", start + longHistory + `git tag -d v1 v9 light`, ".", "."},
@@ -240,7 +243,8 @@ func TestAnswersAreGitsOwn(t *testing.T) {
 func TestWhichRepositoryAQuestionIsAbout(t *testing.T) {
 	project := testkit.GitScript(t, start)
 	place, commit := stage(t, project), testkit.GitScriptIn(t, project, "git rev-parse HEAD")+"\n"
-	testkit.GitScriptIn(t, place.Root, "git init -q build/own; git init -q --bare build/bare; git init -q project/sub/own")
+	testkit.GitScriptIn(t, place.Root, "git init -q build/own; git init -q --bare build/bare; git init -q "+
+		"project/sub/own; mkdir dep")
 	elsewhere := t.TempDir()
 	for _, c := range []struct{ dir, line, want string }{
 		{"build", "rev-parse HEAD", commit},
@@ -255,6 +259,8 @@ func TestWhichRepositoryAQuestionIsAbout(t *testing.T) {
 		{"build/bare", "remote -v", "not ours"},
 		{"project/sub/own", "remote -v", "not ours"},
 		{"build", "apply a.patch", "not ours"},
+		{"project/sub", "log -1 --pretty=format:x .", "x"},
+		{"dep", "apply a.patch", "not ours"},
 		{"project", "--version", "not ours"},
 		{"project", "clone a b", "not ours"},
 	} {
@@ -264,6 +270,17 @@ func TestWhichRepositoryAQuestionIsAbout(t *testing.T) {
 		}
 		if err != nil || got.Output != c.want {
 			t.Errorf("git %s in %s: got %+v, %v; want %q", c.line, c.dir, got, err, c.want)
+		}
+	}
+}
+
+func TestAnotherInputDoesNotGetTheProjectsAnswers(t *testing.T) {
+	place := stage(t, testkit.GitScript(t, start), testkit.GitScript(t, "git init -q"))
+	for dir, isRefused := range map[string]bool{"dep": true, "project/dep": true, "project/sub": false} {
+		check(t, os.MkdirAll(place.Root+"/"+dir, 0o777))
+		got, err := place.Ask(place.Root+"/"+dir, []string{"describe"})
+		if (err != nil) != isRefused || errors.Is(err, errNotOurs) {
+			t.Errorf("in %s: got %+v, %v", dir, got, err)
 		}
 	}
 }
