@@ -325,8 +325,8 @@ var bugs = []bug{
 		farmStorms,
 	},
 	{
-		"a farm: memory that is not set aside", "internal/dispatcher/size.go",
-		"Memory: command.Handling().Memory}", "Memory: 0}",
+		"a farm: memory that is not set aside", "internal/dispatcher/assign.go",
+		"a.memory = size.Memory", "a.memory = 0",
 		farmStorms,
 	},
 	{
