@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/quarrylabs/quarry/internal/client"
+	"github.com/quarrylabs/quarry/internal/recipe"
 	"github.com/quarrylabs/quarry/internal/safe"
 	"github.com/quarrylabs/quarry/internal/step"
 	"github.com/quarrylabs/quarry/internal/wire"
@@ -218,6 +219,10 @@ func (w *watcher) deliver(ctx context.Context, farm *client.Client, id string, r
 		text := describeFailure(id, result.Failure)
 		for _, later := range result.LaterFailures {
 			text += "\n\n" + describeFailure(id, later)
+		}
+		if sealed := w.disk.Sealed; sealed != nil && sealed.LacksGit && mayLackASource(result) &&
+			!strings.Contains(text, recipe.GitRemedy) {
+			text += "\n\nThis recipe gives its project no .git. If the project needs one:\n" + recipe.GitRemedy
 		}
 		if leftOut := w.disk.Sealed.LeftOut(); len(leftOut) > 0 && mayLackASource(result) {
 			text += "\n\n" + describeLeftOut(leftOut, text) +

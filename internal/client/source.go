@@ -53,6 +53,8 @@ func ParseSource(text string) (Source, error) {
 type Sealed struct {
 	// Outputs names what the build will produce.
 	Outputs []string
+	// LacksGit is as in checkout.Snapshot.
+	LacksGit bool
 
 	source  Source
 	recipe  content.Ref
@@ -142,7 +144,7 @@ func (s *Sealed) take(ctx context.Context, snapshot *checkout.Snapshot, err erro
 	}
 	s.recipe, s.Outputs = snapshot.Recipe, snapshot.Outputs
 	s.bundle, s.sealer, s.paths = snapshot.Bundle, snapshot.Sealer, snapshot.Paths
-	s.directories, s.leftOut = snapshot.Directories, snapshot.LeftOut
+	s.directories, s.leftOut, s.LacksGit = snapshot.Directories, snapshot.LeftOut, snapshot.LacksGit
 	if name := s.source.Output; name != nil {
 		if !slices.Contains(s.Outputs, *name) {
 			return inputErrorf("%s has no output %q%s", s.source.File, *name, recipe.Suggest(*name, s.Outputs))

@@ -44,7 +44,13 @@ func (c *Checkout) ask(ctx context.Context, project, cache string) (map[answers.
 	}
 	q := &inquiry{ctx: ctx, checkout: c, commit: commit, files: map[answers.File]string{}}
 	q.set(answers.Commit, commit)
-	q.work.Go(func() { q.set(answers.Branch, q.git("", "symbolic-ref", "--quiet", "HEAD")) })
+	q.work.Go(func() {
+		branch := q.git("", "symbolic-ref", "--quiet", "HEAD")
+		q.set(answers.Branch, branch)
+		q.setIf(answers.HasTwin, strings.TrimPrefix(branch, "refs/heads/") != q.git("", "symbolic-ref", "-q", "--short",
+			"HEAD"))
+	})
+	q.work.Go(func() { q.setIf(answers.HasUntrackedMode, q.git("", "config", "status.showUntrackedFiles") != "") })
 	q.work.Go(q.askChanges)
 	q.work.Go(q.askSubmodules)
 	q.work.Go(func() { q.askHistory(cache) })

@@ -17,6 +17,15 @@ const GitReference = "quarry:git:"
 // NoGitReference stands for an empty directory. With it, a recipe says that its project is to find no .git.
 const NoGitReference = "quarry:no-git"
 
+// GitRemedy says how a recipe of an earlier "quarry init" comes to have one of those.
+const GitRemedy = `In the recipe's generator, change the line
+  "project": "./",
+to
+  "project": "./", ".": "` + GitReference + `./",
+and begin its "run" with "./quarry", "--with-git".
+To build as from an archive, only add ".": "` + NoGitReference + `" to that line.
+Or remove the recipe, and run "quarry init" again`
+
 const executableKind = "executable"
 
 // FormatStored returns the reference to a file or directory that the cluster holds: KIND:SIZE:DIGEST.

@@ -194,6 +194,15 @@ func TestARecipeOfAnEarlierInitFailsIfItLooksForGit(t *testing.T) {
 	equal(t, "after the change", p.made("found"), "checkout")
 }
 
+func TestARecipeOfAnEarlierInitThatStopsForWantOfGitGetsTheLineToo(t *testing.T) {
+	p := newGitProject(t, "configure_file(.git/HEAD head COPYONLY)")
+	p.Write("p/build.json", earlierInit)
+	p.git("git init -q")
+	p.Quarry("build", "p/build.json").Expect(t, 1, `".": "quarry:git:./"`)
+	p.Write("p/build.json", strings.Replace(earlierInit, `"./",`, `"./", "project/.git": "./.git",`, 1))
+	p.build("p") // it has its own way to a .git
+}
+
 // Meson gets no second run that could clear it, so Quarry's own look at .git would fail it.
 func TestAMesonRecipeOfAnEarlierInitWorksInACheckout(t *testing.T) {
 	testkit.Need(t, "/usr/bin/meson")

@@ -29,6 +29,7 @@ type answeringFiles struct {
 	// unasking says that the file which was read last is a recipe of an earlier "quarry init". A sealer resolves a
 	// file's paths before it reads the next.
 	unasking bool
+	lacksGit bool // such a recipe has been found in a checkout
 }
 
 var programInput = regexp.MustCompile(`"quarry"\s*:\s*"` + recipe.ProgramReference + `"`)
@@ -55,7 +56,8 @@ func isOfEarlierInit(data []byte) bool {
 	}
 	_ = json.Unmarshal(bytes.TrimPrefix(data, []byte("\ufeff")), &parsed) // sealing reports what is wrong with it
 	for _, step := range parsed.Steps {
-		if in := step.Inputs; in[answers.Project] == "./" && in["quarry"] == recipe.ProgramReference && in["."] == nil {
+		if in := step.Inputs; in[answers.Project] == "./" && in["quarry"] == recipe.ProgramReference && in["."] == nil &&
+			in[answers.Project+"/.git"] == nil {
 			return true
 		}
 	}
@@ -114,7 +116,9 @@ func (f *answeringFiles) head(ctx context.Context, dir string) (string, error) {
 
 func (f *answeringFiles) answers(ctx context.Context, project string) (content.Node, error) {
 	if f.unasking {
-		return f.tree(f.scanner.Checkouts().Tripwire(project))
+		tripwire := f.scanner.Checkouts().Tripwire(project)
+		f.lacksGit = f.lacksGit || len(tripwire) > 0
+		return f.tree(tripwire)
 	}
 	cache, err := os.UserCacheDir()
 	if err == nil {

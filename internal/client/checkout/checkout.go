@@ -22,6 +22,8 @@ type Snapshot struct {
 	Directories map[filetree.FileID]bool
 	// LeftOut has the paths that git ignores in those directories; only from Seal.
 	LeftOut []string
+	// LacksGit says that a recipe of an earlier "quarry init" gives its project no .git, in a checkout; only from Seal.
+	LacksGit bool
 
 	stats *filetree.StatCache // may be nil
 }
@@ -59,7 +61,7 @@ func readWith(ctx context.Context, file string, settings ...func(*seal.Sealer)) 
 	snapshot, err := SealFrom(ctx, answering, bundle, file, settings...)
 	if err == nil {
 		snapshot.Paths, snapshot.Directories, snapshot.stats = files.paths, scanner.Directories(), options.Stats
-		snapshot.LeftOut = scanner.LeftOut()
+		snapshot.LeftOut, snapshot.LacksGit = scanner.LeftOut(), answering.lacksGit
 	}
 	return snapshot, err
 }

@@ -58,6 +58,11 @@ const (
 	// HasOthers says that the recipe has sources from a checkout outside the project, which it may have put inside.
 	HasOthers File = "has-others"
 
+	// HasTwin says that the branch's short name is another reference's too, and HasUntrackedMode that a setting
+	// decides which untracked files Status lists.
+	HasTwin          File = "has-twin"
+	HasUntrackedMode File = "has-untracked-mode"
+
 	Commits File = "commits" // the newest of HEAD's history, as git cat-file --batch prints them
 	IsCut   File = "is-cut"  // whether the history has more commits than those
 	Shallow File = "shallow" // git's file of that name

@@ -16,8 +16,9 @@ import (
 )
 
 var (
-	errContent  = errors.New("they get only the names of the changed files, and this checkout is dirty")
-	errNoChange = errors.New("they cannot change the checkout")
+	errContent       = errors.New("they get only the names of the changed files, and this checkout is dirty")
+	errUntrackedMode = errors.New("they get only the untracked files that status.showUntrackedFiles lets through")
+	errNoChange      = errors.New("they cannot change the checkout")
 )
 
 // inCheckout returns the path of the command's directory from the checkout's top, or ".".
@@ -76,6 +77,9 @@ func (q *question) status() (Reply, error) {
 	}
 	untracked := a.last("--untracked-files")
 	hides, opens := a.has("-uno") || untracked == "no", a.has("-u", "-uall", "--untracked-files") && untracked != "normal"
+	if !hides && a.has("-u", "-uall", "-unormal", "--untracked-files") && q.is(answers.HasUntrackedMode) {
+		return Reply{}, errUntrackedMode
+	}
 	file := answers.ShortStatus
 	if a.has("--porcelain", "-z") {
 		file = answers.Status
@@ -221,6 +225,8 @@ func (q *question) lsFiles() (Reply, error) {
 	switch {
 	case err != nil:
 		return Reply{}, err
+	case asksOthers && q.is(answers.HasUntrackedMode):
+		return Reply{}, errUntrackedMode
 	case asksOthers && (!a.has("--exclude-standard") || strings.Contains("\n"+q.get(answers.Status), "\n??")):
 		return Reply{}, errors.New("they get untracked files only as git status --porcelain prints them")
 	case asksChanged && q.is(answers.Unstaged.Differs()):

@@ -66,6 +66,9 @@ func (r *repository) fill(has parts) (err error) {
 	write("HEAD", commit)
 	if has&withBranch != 0 || commit == "" {
 		if branch := r.get(answers.Branch); branch != "" {
+			if r.is(answers.HasTwin) {
+				return errors.New("the branch has the name of a tag")
+			}
 			write("HEAD", "ref: "+branch)
 			write(branch, commit)
 		}

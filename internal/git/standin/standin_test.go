@@ -196,6 +196,7 @@ func TestAnswersAreGitsOwn(t *testing.T) {
 		{"staged and put back", start + `echo more >>a.c; git add a.c; put a.c`, ".", "."},
 		{"one of two put back", start + `echo more >>a.c; git add a.c; put a.c; echo more >>sub/b.c`, ".", "."},
 		{"untracked", start + `put new/deep/x 'odd name'`, ".", "."},
+		{"untracked, and hidden", start + `put new; git config status.showUntrackedFiles no`, ".", "."},
 		{"touched", start + `touch -d 2001-01-01 a.c`, ".", "."},
 		{"detached", start + `git checkout -q v1`, ".", "."},
 		{"no tag", start + `git tag -d v1 v9 light`, ".", "."},
@@ -282,6 +283,14 @@ func TestAnotherInputDoesNotGetTheProjectsAnswers(t *testing.T) {
 		if (err != nil) != isRefused || errors.Is(err, errNotOurs) {
 			t.Errorf("in %s: got %+v, %v", dir, got, err)
 		}
+	}
+}
+
+func TestABranchWithTheNameOfATagGetsNoFalseName(t *testing.T) {
+	place := stage(t, testkit.GitScript(t, start+"git tag main v1"))
+	got, err := place.Ask(place.Root+"/project", []string{"rev-parse", "--abbrev-ref", "HEAD"})
+	if err == nil && got.Output != "heads/main\n" {
+		t.Errorf("got %+v", got)
 	}
 }
 

@@ -121,11 +121,8 @@ func (l strayLinks) around(run func() error) error {
 	return err
 }
 
-var errUnaskedGit = fmt.Errorf(`the project looks for .git, and this recipe from an earlier "quarry init" `+
-	"gives it none, so it might build something else than in your checkout. In the recipe's generator, change the line\n"+
-	`  "project": "./",`+"\nto\n"+`  "project": "./", ".": "%s./",`+"\n"+`and begin its "run" with "./quarry", %q.`+"\n"+
-	`To build as from an archive, only add ".": %q to that line. Or remove the recipe, and run "quarry init" again`,
-	recipe.GitReference, answers.WrapVerb, recipe.NoGitReference)
+var errUnaskedGit = errors.New(`the project looks for .git, and this recipe from an earlier "quarry init" ` +
+	"gives it none, so it might build something else than in your checkout. " + recipe.GitRemedy)
 
 func strayError(link Path) error {
 	target, _ := os.Readlink(string(link)) // the link's name says enough
