@@ -10,6 +10,8 @@
 
 A watch may disturb a script. That gives no wrong answer: the run is compared with the edge's try afterwards, and an edge that has no whole try is listed as `unverified`. If the watch is impossible, the edge is only made due and the build fails, so that the user can save their files first.
 
+At first the watch ended with its command. A tester lost a file when `--redo` failed halfway, and the next build ran the remaining edges. Each script that is owed a watch now has a mark in the build directory, until it has run. That also covers the scripts after a stale edge of the cluster's, which had gone unwatched. `unobserved_edge_follows_a_remade_input` had relied on that to run a program that gains rights. It now asks for the refusal, and then for the same file from the next build.
+
 Actions are not watched, since ninja runs them in every build. No watch sees what a server writes for a command.
 
-**Tests.** `redo_keeps_files_that_an_edge_now_writes` and `redo_keeps_what_no_try_has_seen`.
+**Tests.** `redo_keeps_files_that_an_edge_now_writes`, `redo_outlasts_its_command` and `redo_keeps_what_no_try_has_seen`.

@@ -92,7 +92,7 @@ func (b *build) conclude(ctx context.Context, t *task, a *attempt, f verdict.Fac
 	}
 	switch verdict.Of(f) {
 	case verdict.Run:
-		return true, b.swapOutEdits(t)
+		return true, cmp.Or(b.oweWatches(t.Edge), b.swapOutEdits(t))
 	case verdict.Stale:
 		switch f.Trial {
 		case verdict.Impossible:

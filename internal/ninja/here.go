@@ -11,6 +11,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"strings"
 
@@ -155,7 +156,7 @@ func (b *build) runHere(ctx context.Context, t *task, a *attempt) (ended bool, e
 		b.show(t, ranHere, Event{})
 	}
 	line, w, endWatch := local.Command{Text: b.lineOf(t)}, new(watch), func() {}
-	if b.beyondNinja && !t.facts.Action {
+	if b.mustWatch(t) {
 		w, endWatch = b.watchEdge(t)
 		line.Observation = &w.Observation
 	}
@@ -220,6 +221,9 @@ func (b *build) runHere(ctx context.Context, t *task, a *attempt) (ended bool, e
 		return true, nil
 	} else if run.Err != nil {
 		return true, b.failHere(ctx, t, run, edits)
+	}
+	if w.Required {
+		_ = os.Remove(b.owedFile(t)) // at worst one more run is watched
 	}
 	if a == nil {
 		b.learnFrom(t)

@@ -227,6 +227,11 @@ func (p *Project) buildTargets(ctx context.Context) (*Outcome, error) {
 	if err := cmp.Or(b.planTargets(), p.logs.Save()); err != nil {
 		return nil, err
 	}
+	if p.beyondNinja { // the generator's run may have made any edge due
+		if err := b.oweWatches(p.graph.Edges...); err != nil {
+			return nil, err
+		}
+	}
 	p.report.Lap("plan")
 	err = b.run(ctx)
 	p.report.Lap("check")

@@ -6,12 +6,47 @@ package ninja
 
 import (
 	"fmt"
+	"os"
 	"slices"
 	"strings"
 
 	"github.com/quarrylabs/quarry/internal/ninja/disk"
+	"github.com/quarrylabs/quarry/internal/ninja/local"
+	"github.com/quarrylabs/quarry/internal/ninja/manifest"
+	"github.com/quarrylabs/quarry/internal/ninja/state"
 	"github.com/quarrylabs/quarry/internal/step"
 )
+
+// owedDir has a file for each edge whose next run may be due only to --redo. That run may fall in a later command, if
+// this one fails, is killed or has other targets.
+const owedDir = state.Dir + "/redo"
+
+func (b *build) owedFile(t *task) string {
+	return fmt.Sprintf("%s/%x", b.runner.Path(owedDir), signText(t.name))
+}
+
+// oweWatches notes that the scripts among some edges, and all that come after those, must be watched.
+func (b *build) oweWatches(edges ...*manifest.Edge) error {
+	err, met := os.MkdirAll(b.runner.Path(owedDir), 0o777), map[*manifest.Edge]bool{}
+	for pending := slices.Clone(edges); len(pending) > 0 && err == nil; pending = pending[1:] {
+		edge := pending[0]
+		if met[edge] {
+			continue
+		}
+		met[edge] = true
+		for _, output := range edge.AllOutputs() {
+			pending = append(pending, output.Consumers...)
+		}
+		if t := b.byEdge[edge.ID]; !b.runsNothing(t) && !b.isPlain(t) && !disk.StatOf(b.owedFile(t)).Exists() {
+			err = os.WriteFile(b.owedFile(t), nil, 0o666)
+		}
+	}
+	return err
+}
+
+func (b *build) mustWatch(t *task) bool {
+	return !t.facts.Action && (b.beyondNinja || disk.StatOf(b.owedFile(t)).Exists())
+}
 
 // watchEdge returns the watch for one run of a task, and a function to call once that run has ended.
 func (b *build) watchEdge(t *task) (w *watch, end func()) {
@@ -45,6 +80,9 @@ func (b *build) isWorthKeeping(t *task, name string) bool {
 
 // refuseUnwatched fails a task that could not run under its watch. Ninja's log no longer has it, so it is due.
 func (b *build) refuseUnwatched(t *task, why string) {
+	if _ = os.Remove(b.owedFile(t)); why == local.Unobservable { // at worst the next build is refused too
+		_ = os.RemoveAll(b.runner.Path(owedDir))
+	}
 	message := fmt.Sprintf("%s is out of date, and now due. Quarry cannot keep all that it overwrites, since %s. "+
 		"Save your edits of the files that it writes, and build again.", t.name, why)
 	b.refuse(t, &step.Failure{Name: Stale, Step: t.name, Message: message})
