@@ -66,7 +66,7 @@ func (r *repository) fill(has parts) (err error) {
 	write("HEAD", commit)
 	if has&withBranch != 0 || commit == "" {
 		if branch := r.get(answers.Branch); branch != "" {
-			if r.is(answers.HasTwin) {
+			if r.needsShortName(branch) && r.is(answers.HasTwin) {
 				return errors.New("the branch has the name of a tag")
 			}
 			write("HEAD", "ref: "+branch)
@@ -88,6 +88,14 @@ func (r *repository) fill(has parts) (err error) {
 	}
 	write("objects/info/alternates", strings.Join(stores, "\n"))
 	return errors.Join(err, os.MkdirAll(r.gitDir+"/objects", 0o777), os.MkdirAll(r.gitDir+"/refs", 0o777))
+}
+
+// needsShortName reports whether the question may print or look up the short name of a branch.
+func (q *question) needsShortName(branch string) bool {
+	return slices.ContainsFunc(q.words, func(word string) bool {
+		return strings.HasPrefix(word, "--abbrev-ref") || q.command == "symbolic-ref" && word == "--short" ||
+			strings.Contains(word, strings.TrimPrefix(branch, "refs/heads/"))
+	})
 }
 
 // store returns a directory with the objects of an answer. The first question of a command makes it for all.

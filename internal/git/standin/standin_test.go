@@ -294,6 +294,22 @@ func TestABranchWithTheNameOfATagGetsNoFalseName(t *testing.T) {
 	}
 }
 
+func TestABranchWithTheNameOfATagStopsOnlyQuestionsThatNeedItsName(t *testing.T) {
+	project := testkit.GitScript(t, start+"git tag main v9") // which the steps do not get
+	place := stage(t, project)
+	for line, needsName := range map[string]bool{
+		"rev-parse --git-dir": false, "rev-list --count v1..HEAD": false, "symbolic-ref HEAD": false,
+		"symbolic-ref --short HEAD": true, "rev-parse --abbrev-ref=strict HEAD": true, "rev-parse main": true,
+		"rev-list --count v1..main": true,
+	} {
+		want := testkit.GitScriptIn(t, project, "git "+line+" 2>/dev/null") + "\n"
+		got, err := place.Ask(place.Root+"/project", strings.Fields(line))
+		if err != nil && !needsName || err == nil && got.Output != want {
+			t.Errorf("git %s: got %+v, %v; want %q", line, got, err, want)
+		}
+	}
+}
+
 func TestAnUpdateOfSubmodulesPassesOnlyWithNothingToDo(t *testing.T) {
 	for script, passes := range map[string]bool{":": true, "git submodule -q deinit lib": false,
 		"git -C lib commit -qm more --allow-empty": false} {
