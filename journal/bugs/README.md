@@ -636,3 +636,4 @@ Those that are still open are the [known issues](../../docs/known-issues.md). De
 | [A hit reports an object that has rotted in the bucket](rot-in-a-bucket.md) | no fix is possible |
 | [Nodes and clients of the last release keep its bugs](last-releases-bugs.md) | no fix is possible |
 | [Some cached values pass for the user's choices](values-that-pass-for-choices.md) | open |
+| [A project's own `test` target passes without a test](own-test-target-without-tests.md) | open |

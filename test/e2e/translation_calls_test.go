@@ -3,6 +3,8 @@ package e2e_test
 import (
 	"strings"
 	"testing"
+
+	"github.com/quarrylabs/quarry/internal/testkit"
 )
 
 func TestTranslatedSuiteHasTheArgumentsOfNinjaTest(t *testing.T) {
@@ -45,6 +47,14 @@ func TestTranslatedSuiteRunsAllOfTheProjectsOwnTarget(t *testing.T) {
 		c.prepare = withoutCTest
 		c.files = names{"t/CMakeLists.txt": "enable_testing()\nadd_test(NAME a COMMAND app)\nadd_test(NAME b COMMAND app)"}
 		t.Run(name, c.check)
+	}
+}
+
+func TestTranslatedSuiteFailsIfTheProjectsOwnTargetFindsNoTest(t *testing.T) {
+	testkit.KnownBug(t, "own-test-target-without-tests", "the suite passes")
+	w := suiteCase{cmake: "add_custom_target(test ctest)", prepare: withoutCTest}.write(t)
+	if w.Quarry("build", "p/build.json^tests").Code == 0 {
+		t.Error("the suite passes")
 	}
 }
 
