@@ -27,7 +27,8 @@ func TestAStepThatStarvesItsOwnTracerIsEndedAndTheNextKeptApart(t *testing.T) {
 	}
 	f := start(t, Config{})
 	starve := func(busy int, then string, unrecorded bool) Exit {
-		spec := f.spec("perl", "-e", fmt.Sprintf(`$SIG{URG} = sub { $go = 1 }; fork or do { 1 while 1 } for 1..%d;
+		// Only the parent handles the signal. A child that did could wait for a page just as the busy ones are counted.
+		spec := f.spec("perl", "-e", fmt.Sprintf(`fork or do { 1 while 1 } for 1..%d; $SIG{URG} = sub { $go = 1 };
 			warn "ready\n"; sleep 1 until $go; %s`, busy, then))
 		spec.Observe, spec.Hindered, spec.Unrecorded = new(tracer.Report), true, unrecorded
 		spec.Output = cue(func(string) {
