@@ -15,7 +15,9 @@ const findsNew = "\nadd_test(NAME a COMMAND grep -r new res)"
 func TestTranslatedCopiesLayOneSourceOverAnother(t *testing.T) {
 	const copies = "file(COPY ${CMAKE_CURRENT_LIST_DIR}/old/ DESTINATION res)\n" +
 		"file(COPY ${CMAKE_CURRENT_LIST_DIR}/new/ DESTINATION res)\n"
-	const isLevel = "\nadd_custom_target(level ALL sh ../project/level)\nadd_dependencies(level e)"
+	// Each file has its own edge, since one that asked about two sources would be run under two orders.
+	const isLevel = "\nforeach(f res/f ../project/old/f ../project/new/f)\nstring(MAKE_C_IDENTIFIER ${f} n)\n" +
+		"add_custom_target(${n} ALL sh ../project/level ${f})\nadd_dependencies(${n} e)\nendforeach()"
 	for name, cmake := range map[string]string{
 		"in the generator":  copies + "add_custom_target(e)" + isLevel,
 		"in an edge":        "add_custom_target(e ALL ${CMAKE_COMMAND} -P ${CMAKE_SOURCE_DIR}/script)" + isLevel,
@@ -27,7 +29,7 @@ func TestTranslatedCopiesLayOneSourceOverAnother(t *testing.T) {
 	} {
 		files := names{
 			"old/f": "old", "new/f": "new", "script": copies, "other": "new", "Makefile": "",
-			"level": `test $(stat -c %Y res/f) = 946684800`,
+			"level": `test $(stat -c %Y "$1") = 946684800`,
 		}
 		t.Run(name, suiteCase{cmake: cmake + findsNew, files: files, tests: "a"}.check)
 	}

@@ -304,6 +304,21 @@ func TestTranslatedMakeKeepsATargetThatWasMadeAfterInit(t *testing.T) {
 	}.write(t).Build("p/build.json^build-directory")
 }
 
+func TestTranslatedMakeHeedsASourceThatAnotherRuleNames(t *testing.T) {
+	testkit.KnownBug(t, "mark-hides-another-rule", "the edit was ignored")
+	testkit.Need(t, "/usr/bin/make")
+	w := suiteCase{
+		cmake: "add_custom_target(v ALL make -C ../project/v)", prepare: "make -sC v",
+		files: names{"v/Makefile": "app: a.c\n\tcc -o app a.c\napp: a.h", "v/a.c": "#include \"a.h\"\nint main() {}", "v/a.h": ""},
+	}.write(t)
+	w.Shell("cd p; rm build.json; '" + harness.Program(t) + "' init")
+	w.Build("p/build.json^build-directory")
+	w.Write("p/v/a.h", "#error broken\n")
+	if w.Quarry("build", "p/build.json^build-directory").Code == 0 {
+		t.Error("the edit was ignored")
+	}
+}
+
 func TestAMarkOfTheLastReleaseKeepsATargetWhoseToolIsAbsent(t *testing.T) {
 	marks := names{"QUARRY_UP_TO_DATE": "df25c77b612e"} // what its "quarry init" wrote for these files
 	for tool, failure := range map[string]string{"no-such-tool": "", "cp": "would replace"} {
