@@ -33,6 +33,7 @@ const (
 	ChangeRequest_ACTION_AWAIT_VOTE       ChangeRequest_Action = 31
 	ChangeRequest_ACTION_REMOVE_SCHEDULER ChangeRequest_Action = 32
 	ChangeRequest_ACTION_SET_ZONES        ChangeRequest_Action = 120
+	ChangeRequest_ACTION_SET_CELLS        ChangeRequest_Action = 230
 )
 
 // Enum value maps for ChangeRequest_Action.
@@ -47,6 +48,7 @@ var (
 		31:  "ACTION_AWAIT_VOTE",
 		32:  "ACTION_REMOVE_SCHEDULER",
 		120: "ACTION_SET_ZONES",
+		230: "ACTION_SET_CELLS",
 	}
 	ChangeRequest_Action_value = map[string]int32{
 		"ACTION_UNSPECIFIED":      0,
@@ -58,6 +60,7 @@ var (
 		"ACTION_AWAIT_VOTE":       31,
 		"ACTION_REMOVE_SCHEDULER": 32,
 		"ACTION_SET_ZONES":        120,
+		"ACTION_SET_CELLS":        230,
 	}
 )
 
@@ -135,6 +138,7 @@ type ChangeRequest struct {
 	NoVote        bool              `protobuf:"varint,5,opt,name=no_vote,json=noVote,proto3" json:"no_vote,omitempty"`
 	Zone          string            `protobuf:"bytes,120,opt,name=zone,proto3" json:"zone,omitempty"`                                                                             // of a new cache node or scheduler
 	Zones         map[string]string `protobuf:"bytes,121,rep,name=zones,proto3" json:"zones,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // to be set, by member
+	Cells         uint32            `protobuf:"varint,230,opt,name=cells,proto3" json:"cells,omitempty"`                                                                          // how many there are to be, or 0 for as many as suit the farm
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -218,6 +222,13 @@ func (x *ChangeRequest) GetZones() map[string]string {
 	return nil
 }
 
+func (x *ChangeRequest) GetCells() uint32 {
+	if x != nil {
+		return x.Cells
+	}
+	return 0
+}
+
 type ChangeResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	WaitingFor    string                 `protobuf:"bytes,1,opt,name=waiting_for,json=waitingFor,proto3" json:"waiting_for,omitempty"` // empty: the change is complete and durable
@@ -275,7 +286,7 @@ var File_change_proto protoreflect.FileDescriptor
 const file_change_proto_rawDesc = "" +
 	"\n" +
 	"\fchange.proto\x12\tquarry.v1\x1a\rmembers.proto\"\x10\n" +
-	"\x0eMembersRequest\"\x84\x04\n" +
+	"\x0eMembersRequest\"\xb2\x04\n" +
 	"\rChangeRequest\x127\n" +
 	"\x06action\x18\x01 \x01(\x0e2\x1f.quarry.v1.ChangeRequest.ActionR\x06action\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
@@ -283,11 +294,12 @@ const file_change_proto_rawDesc = "" +
 	"\x05force\x18\x04 \x01(\bR\x05force\x12\x17\n" +
 	"\ano_vote\x18\x05 \x01(\bR\x06noVote\x12\x12\n" +
 	"\x04zone\x18x \x01(\tR\x04zone\x129\n" +
-	"\x05zones\x18y \x03(\v2#.quarry.v1.ChangeRequest.ZonesEntryR\x05zones\x1a8\n" +
+	"\x05zones\x18y \x03(\v2#.quarry.v1.ChangeRequest.ZonesEntryR\x05zones\x12\x15\n" +
+	"\x05cells\x18\xe6\x01 \x01(\rR\x05cells\x1a8\n" +
 	"\n" +
 	"ZonesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xd3\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xea\x01\n" +
 	"\x06Action\x12\x16\n" +
 	"\x12ACTION_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fACTION_DRAIN\x10\x01\x12\x12\n" +
@@ -297,7 +309,8 @@ const file_change_proto_rawDesc = "" +
 	"\x14ACTION_ADD_SCHEDULER\x10\x1e\x12\x15\n" +
 	"\x11ACTION_AWAIT_VOTE\x10\x1f\x12\x1b\n" +
 	"\x17ACTION_REMOVE_SCHEDULER\x10 \x12\x14\n" +
-	"\x10ACTION_SET_ZONES\x10x\"E\n" +
+	"\x10ACTION_SET_ZONES\x10x\x12\x15\n" +
+	"\x10ACTION_SET_CELLS\x10\xe6\x01\"E\n" +
 	"\x0eChangeResponse\x12\x1f\n" +
 	"\vwaiting_for\x18\x01 \x01(\tR\n" +
 	"waitingFor\x12\x12\n" +

@@ -55,6 +55,7 @@ type Fact struct {
 	//	*Fact_StepStopped
 	//	*Fact_FailuresTold
 	//	*Fact_RecordsMoved
+	//	*Fact_FarmDivided
 	Kind          isFact_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -336,6 +337,15 @@ func (x *Fact) GetRecordsMoved() *RecordsMoved {
 	return nil
 }
 
+func (x *Fact) GetFarmDivided() *FarmDivided {
+	if x != nil {
+		if x, ok := x.Kind.(*Fact_FarmDivided); ok {
+			return x.FarmDivided
+		}
+	}
+	return nil
+}
+
 type isFact_Kind interface {
 	isFact_Kind()
 }
@@ -445,6 +455,10 @@ type Fact_RecordsMoved struct {
 	RecordsMoved *RecordsMoved `protobuf:"bytes,210,opt,name=records_moved,json=recordsMoved,proto3,oneof"`
 }
 
+type Fact_FarmDivided struct {
+	FarmDivided *FarmDivided `protobuf:"bytes,230,opt,name=farm_divided,json=farmDivided,proto3,oneof"`
+}
+
 func (*Fact_BuildAccepted) isFact_Kind() {}
 
 func (*Fact_BuildFinished) isFact_Kind() {}
@@ -494,6 +508,8 @@ func (*Fact_StepStopped) isFact_Kind() {}
 func (*Fact_FailuresTold) isFact_Kind() {}
 
 func (*Fact_RecordsMoved) isFact_Kind() {}
+
+func (*Fact_FarmDivided) isFact_Kind() {}
 
 // A piece of a large encoded Fact, which is applied with its last piece. Other facts may come between the pieces.
 type FactPart struct {
@@ -773,10 +789,14 @@ func (x *BuildFinished) GetTime() int64 {
 // No builder can go on with the image that an unfinished build has for the platform,
 // so the build starts again on another.
 type BuildRestarted struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	Platform      string                 `protobuf:"bytes,2,opt,name=platform,proto3" json:"platform,omitempty"`
-	Image         []byte                 `protobuf:"bytes,3,opt,name=image,proto3" json:"image,omitempty"` // empty for the one that new builds use
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Id       string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Platform string                 `protobuf:"bytes,2,opt,name=platform,proto3" json:"platform,omitempty"`
+	Image    []byte                 `protobuf:"bytes,3,opt,name=image,proto3" json:"image,omitempty"` // empty for the one that new builds use
+	// What the step needs for which it moves. Every cell keeps that, so that none moves the build back.
+	Slots         int32 `protobuf:"varint,230,opt,name=slots,proto3" json:"slots,omitempty"`
+	Memory        int64 `protobuf:"varint,231,opt,name=memory,proto3" json:"memory,omitempty"`
+	Disk          int64 `protobuf:"varint,232,opt,name=disk,proto3" json:"disk,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -830,6 +850,27 @@ func (x *BuildRestarted) GetImage() []byte {
 		return x.Image
 	}
 	return nil
+}
+
+func (x *BuildRestarted) GetSlots() int32 {
+	if x != nil {
+		return x.Slots
+	}
+	return 0
+}
+
+func (x *BuildRestarted) GetMemory() int64 {
+	if x != nil {
+		return x.Memory
+	}
+	return 0
+}
+
+func (x *BuildRestarted) GetDisk() int64 {
+	if x != nil {
+		return x.Disk
+	}
+	return 0
 }
 
 // An unfinished build has proved that these entries of unreproducible steps have lost an output.
@@ -1111,6 +1152,7 @@ type StepStopped struct {
 	Times         uint32                 `protobuf:"varint,2,opt,name=times,proto3" json:"times,omitempty"` // that it was stopped to make room
 	FailedRuns    uint32                 `protobuf:"varint,3,opt,name=failed_runs,json=failedRuns,proto3" json:"failed_runs,omitempty"`
 	HandBacks     uint32                 `protobuf:"varint,4,opt,name=hand_backs,json=handBacks,proto3" json:"hand_backs,omitempty"`
+	Route         uint64                 `protobuf:"fixed64,230,opt,name=route,proto3" json:"route,omitempty"` // the key of its command, which says whose row this is. 0 for the first cell
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1173,6 +1215,13 @@ func (x *StepStopped) GetHandBacks() uint32 {
 	return 0
 }
 
+func (x *StepStopped) GetRoute() uint64 {
+	if x != nil {
+		return x.Route
+	}
+	return 0
+}
+
 // Tells a new leader which builders may be running steps.
 type BuilderSeen struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1189,7 +1238,8 @@ type BuilderSeen struct {
 	AdmittedAs string `protobuf:"bytes,190,opt,name=admitted_as,json=admittedAs,proto3" json:"admitted_as,omitempty"`
 	Platform   string `protobuf:"bytes,191,opt,name=platform,proto3" json:"platform,omitempty"`
 	// The most that one step may have there. It is 0 if neither that nor the platform is known.
-	StepMemory    int64 `protobuf:"varint,192,opt,name=step_memory,json=stepMemory,proto3" json:"step_memory,omitempty"`
+	StepMemory    int64  `protobuf:"varint,192,opt,name=step_memory,json=stepMemory,proto3" json:"step_memory,omitempty"`
+	Cell          uint32 `protobuf:"varint,230,opt,name=cell,proto3" json:"cell,omitempty"` // from 0
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1294,6 +1344,248 @@ func (x *BuilderSeen) GetStepMemory() int64 {
 	return 0
 }
 
+func (x *BuilderSeen) GetCell() uint32 {
+	if x != nil {
+		return x.Cell
+	}
+	return 0
+}
+
+// Divides the farm into cells anew. Every cell begins a new epoch after it.
+type FarmDivided struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Table         *CellTable             `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
+	Moves         []*BuilderMove         `protobuf:"bytes,2,rep,name=moves,proto3" json:"moves,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FarmDivided) Reset() {
+	*x = FarmDivided{}
+	mi := &file_fact_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FarmDivided) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FarmDivided) ProtoMessage() {}
+
+func (x *FarmDivided) ProtoReflect() protoreflect.Message {
+	mi := &file_fact_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FarmDivided.ProtoReflect.Descriptor instead.
+func (*FarmDivided) Descriptor() ([]byte, []int) {
+	return file_fact_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *FarmDivided) GetTable() *CellTable {
+	if x != nil {
+		return x.Table
+	}
+	return nil
+}
+
+func (x *FarmDivided) GetMoves() []*BuilderMove {
+	if x != nil {
+		return x.Moves
+	}
+	return nil
+}
+
+type BuilderMove struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Cell          uint32                 `protobuf:"varint,2,opt,name=cell,proto3" json:"cell,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BuilderMove) Reset() {
+	*x = BuilderMove{}
+	mi := &file_fact_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BuilderMove) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BuilderMove) ProtoMessage() {}
+
+func (x *BuilderMove) ProtoReflect() protoreflect.Message {
+	mi := &file_fact_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BuilderMove.ProtoReflect.Descriptor instead.
+func (*BuilderMove) Descriptor() ([]byte, []int) {
+	return file_fact_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *BuilderMove) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *BuilderMove) GetCell() uint32 {
+	if x != nil {
+		return x.Cell
+	}
+	return 0
+}
+
+// Says which cell each step belongs to. See package cell/route.
+type CellTable struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Cells         uint32                 `protobuf:"varint,1,opt,name=cells,proto3" json:"cells,omitempty"`
+	Fixed         bool                   `protobuf:"varint,2,opt,name=fixed,proto3" json:"fixed,omitempty"`           // an admin has set their number
+	Platforms     []*PlatformCells       `protobuf:"bytes,3,rep,name=platforms,proto3" json:"platforms,omitempty"`    // by name. The steps of any other belong to the first cell
+	Spread        []uint64               `protobuf:"fixed64,4,rep,packed,name=spread,proto3" json:"spread,omitempty"` // the keys of the commands whose steps go by their identities, the oldest first
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CellTable) Reset() {
+	*x = CellTable{}
+	mi := &file_fact_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CellTable) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CellTable) ProtoMessage() {}
+
+func (x *CellTable) ProtoReflect() protoreflect.Message {
+	mi := &file_fact_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CellTable.ProtoReflect.Descriptor instead.
+func (*CellTable) Descriptor() ([]byte, []int) {
+	return file_fact_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *CellTable) GetCells() uint32 {
+	if x != nil {
+		return x.Cells
+	}
+	return 0
+}
+
+func (x *CellTable) GetFixed() bool {
+	if x != nil {
+		return x.Fixed
+	}
+	return false
+}
+
+func (x *CellTable) GetPlatforms() []*PlatformCells {
+	if x != nil {
+		return x.Platforms
+	}
+	return nil
+}
+
+func (x *CellTable) GetSpread() []uint64 {
+	if x != nil {
+		return x.Spread
+	}
+	return nil
+}
+
+// The cells of one platform: so many in a row, where the first cell follows the last.
+type PlatformCells struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	First         uint32                 `protobuf:"varint,2,opt,name=first,proto3" json:"first,omitempty"`
+	Count         uint32                 `protobuf:"varint,3,opt,name=count,proto3" json:"count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PlatformCells) Reset() {
+	*x = PlatformCells{}
+	mi := &file_fact_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PlatformCells) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PlatformCells) ProtoMessage() {}
+
+func (x *PlatformCells) ProtoReflect() protoreflect.Message {
+	mi := &file_fact_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PlatformCells.ProtoReflect.Descriptor instead.
+func (*PlatformCells) Descriptor() ([]byte, []int) {
+	return file_fact_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *PlatformCells) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *PlatformCells) GetFirst() uint32 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *PlatformCells) GetCount() uint32 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
 // A step, in any commit, whose large inputs a builder holds.
 type WarmLineage struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1305,7 +1597,7 @@ type WarmLineage struct {
 
 func (x *WarmLineage) Reset() {
 	*x = WarmLineage{}
-	mi := &file_fact_proto_msgTypes[12]
+	mi := &file_fact_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1317,7 +1609,7 @@ func (x *WarmLineage) String() string {
 func (*WarmLineage) ProtoMessage() {}
 
 func (x *WarmLineage) ProtoReflect() protoreflect.Message {
-	mi := &file_fact_proto_msgTypes[12]
+	mi := &file_fact_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1330,7 +1622,7 @@ func (x *WarmLineage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WarmLineage.ProtoReflect.Descriptor instead.
 func (*WarmLineage) Descriptor() ([]byte, []int) {
-	return file_fact_proto_rawDescGZIP(), []int{12}
+	return file_fact_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *WarmLineage) GetKey() []byte {
@@ -1357,7 +1649,7 @@ type RecordsMoved struct {
 
 func (x *RecordsMoved) Reset() {
 	*x = RecordsMoved{}
-	mi := &file_fact_proto_msgTypes[13]
+	mi := &file_fact_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1369,7 +1661,7 @@ func (x *RecordsMoved) String() string {
 func (*RecordsMoved) ProtoMessage() {}
 
 func (x *RecordsMoved) ProtoReflect() protoreflect.Message {
-	mi := &file_fact_proto_msgTypes[13]
+	mi := &file_fact_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1382,7 +1674,7 @@ func (x *RecordsMoved) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordsMoved.ProtoReflect.Descriptor instead.
 func (*RecordsMoved) Descriptor() ([]byte, []int) {
-	return file_fact_proto_rawDescGZIP(), []int{13}
+	return file_fact_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RecordsMoved) GetMoves() []*RecordMove {
@@ -1407,7 +1699,7 @@ type RecordMove struct {
 
 func (x *RecordMove) Reset() {
 	*x = RecordMove{}
-	mi := &file_fact_proto_msgTypes[14]
+	mi := &file_fact_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1419,7 +1711,7 @@ func (x *RecordMove) String() string {
 func (*RecordMove) ProtoMessage() {}
 
 func (x *RecordMove) ProtoReflect() protoreflect.Message {
-	mi := &file_fact_proto_msgTypes[14]
+	mi := &file_fact_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1432,7 +1724,7 @@ func (x *RecordMove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordMove.ProtoReflect.Descriptor instead.
 func (*RecordMove) Descriptor() ([]byte, []int) {
-	return file_fact_proto_rawDescGZIP(), []int{14}
+	return file_fact_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RecordMove) GetFamily() []byte {
@@ -1483,7 +1775,7 @@ const file_fact_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
 	"fact.proto\x12\tquarry.v1\x1a\fcommon.proto\x1a\x11credentials.proto\x1a\rmembers.proto\x1a\n" +
-	"pins.proto\x1a\x0eremedies.proto\x1a\x0fretention.proto\x1a\vsince.proto\"\xb8\f\n" +
+	"pins.proto\x1a\x0eremedies.proto\x1a\x0fretention.proto\x1a\vsince.proto\"\xfc\f\n" +
 	"\x04Fact\x12\x1a\n" +
 	"\bproposal\x18\x01 \x01(\x04R\bproposal\x123\n" +
 	"\astamped\x18\xc9\x01 \x03(\v2\x12.quarry.v1.ReceiptB\x04\x80\xb5\x18\tR\astamped\x12A\n" +
@@ -1517,7 +1809,9 @@ const file_fact_proto_rawDesc = "" +
 	"\fstep_stopped\x18\x8c\x01 \x01(\v2\x16.quarry.v1.StepStoppedH\x00R\vstepStopped\x12E\n" +
 	"\rfailures_told\x18\xc8\x01 \x01(\v2\x17.quarry.v1.FailuresToldB\x04\x80\xb5\x18\tH\x00R\ffailuresTold\x12E\n" +
 	"\rrecords_moved\x18\xd2\x01 \x01(\v2\x17.quarry.v1.RecordsMovedB\x04\x80\xb5\x18\n" +
-	"H\x00R\frecordsMovedB\x06\n" +
+	"H\x00R\frecordsMoved\x12B\n" +
+	"\ffarm_divided\x18\xe6\x01 \x01(\v2\x16.quarry.v1.FarmDividedB\x04\x80\xb5\x18\n" +
+	"H\x00R\vfarmDividedB\x06\n" +
 	"\x04kind\"J\n" +
 	"\bFactPart\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x12\n" +
@@ -1540,11 +1834,17 @@ const file_fact_proto_rawDesc = "" +
 	"\rBuildFinished\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12.\n" +
 	"\x06result\x18\x02 \x01(\v2\x16.quarry.v1.BuildResultR\x06result\x12\x12\n" +
-	"\x04time\x18\x03 \x01(\x03R\x04time\"R\n" +
+	"\x04time\x18\x03 \x01(\x03R\x04time\"\xa9\x01\n" +
 	"\x0eBuildRestarted\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1a\n" +
 	"\bplatform\x18\x02 \x01(\tR\bplatform\x12\x14\n" +
-	"\x05image\x18\x03 \x01(\fR\x05image\"7\n" +
+	"\x05image\x18\x03 \x01(\fR\x05image\x12\x1b\n" +
+	"\x05slots\x18\xe6\x01 \x01(\x05B\x04\x80\xb5\x18\n" +
+	"R\x05slots\x12\x1d\n" +
+	"\x06memory\x18\xe7\x01 \x01(\x03B\x04\x80\xb5\x18\n" +
+	"R\x06memory\x12\x19\n" +
+	"\x04disk\x18\xe8\x01 \x01(\x03B\x04\x80\xb5\x18\n" +
+	"R\x04disk\"7\n" +
 	"\rEntriesLapsed\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\tR\x05build\x12\x10\n" +
 	"\x03ids\x18\x02 \x03(\fR\x03ids\"H\n" +
@@ -1564,14 +1864,16 @@ const file_fact_proto_rawDesc = "" +
 	"\ttentative\x18G \x01(\bR\ttentative\x12\x14\n" +
 	"\x05likes\x18\x05 \x01(\x06R\x05likes\x12\"\n" +
 	"\fmilliseconds\x18\x06 \x01(\rR\fmilliseconds\x12\x1c\n" +
-	"\tmebibytes\x18\a \x01(\rR\tmebibytes\"\x7f\n" +
+	"\tmebibytes\x18\a \x01(\rR\tmebibytes\"\x9c\x01\n" +
 	"\vStepStopped\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x14\n" +
 	"\x05times\x18\x02 \x01(\rR\x05times\x12%\n" +
 	"\vfailed_runs\x18\x03 \x01(\rB\x04\x80\xb5\x18\tR\n" +
 	"failedRuns\x12#\n" +
 	"\n" +
-	"hand_backs\x18\x04 \x01(\rB\x04\x80\xb5\x18\tR\thandBacks\"\xbd\x02\n" +
+	"hand_backs\x18\x04 \x01(\rB\x04\x80\xb5\x18\tR\thandBacks\x12\x1b\n" +
+	"\x05route\x18\xe6\x01 \x01(\x06B\x04\x80\xb5\x18\n" +
+	"R\x05route\"\xd8\x02\n" +
 	"\vBuilderSeen\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02up\x18\x02 \x01(\bR\x02up\x12\x14\n" +
@@ -1586,7 +1888,24 @@ const file_fact_proto_rawDesc = "" +
 	"admittedAs\x12!\n" +
 	"\bplatform\x18\xbf\x01 \x01(\tB\x04\x80\xb5\x18\tR\bplatform\x12&\n" +
 	"\vstep_memory\x18\xc0\x01 \x01(\x03B\x04\x80\xb5\x18\tR\n" +
-	"stepMemoryJ\x04\b\x04\x10\x05\"7\n" +
+	"stepMemory\x12\x19\n" +
+	"\x04cell\x18\xe6\x01 \x01(\rB\x04\x80\xb5\x18\n" +
+	"R\x04cellJ\x04\b\x04\x10\x05\"g\n" +
+	"\vFarmDivided\x12*\n" +
+	"\x05table\x18\x01 \x01(\v2\x14.quarry.v1.CellTableR\x05table\x12,\n" +
+	"\x05moves\x18\x02 \x03(\v2\x16.quarry.v1.BuilderMoveR\x05moves\"5\n" +
+	"\vBuilderMove\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
+	"\x04cell\x18\x02 \x01(\rR\x04cell\"\x87\x01\n" +
+	"\tCellTable\x12\x14\n" +
+	"\x05cells\x18\x01 \x01(\rR\x05cells\x12\x14\n" +
+	"\x05fixed\x18\x02 \x01(\bR\x05fixed\x126\n" +
+	"\tplatforms\x18\x03 \x03(\v2\x18.quarry.v1.PlatformCellsR\tplatforms\x12\x16\n" +
+	"\x06spread\x18\x04 \x03(\x06R\x06spread\"O\n" +
+	"\rPlatformCells\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
+	"\x05first\x18\x02 \x01(\rR\x05first\x12\x14\n" +
+	"\x05count\x18\x03 \x01(\rR\x05count\"7\n" +
 	"\vWarmLineage\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x16\n" +
 	"\x06weight\x18\x02 \x01(\x03R\x06weight\";\n" +
@@ -1613,7 +1932,7 @@ func file_fact_proto_rawDescGZIP() []byte {
 	return file_fact_proto_rawDescData
 }
 
-var file_fact_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_fact_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_fact_proto_goTypes = []any{
 	(*Fact)(nil),            // 0: quarry.v1.Fact
 	(*FactPart)(nil),        // 1: quarry.v1.FactPart
@@ -1627,68 +1946,76 @@ var file_fact_proto_goTypes = []any{
 	(*StepSucceeded)(nil),   // 9: quarry.v1.StepSucceeded
 	(*StepStopped)(nil),     // 10: quarry.v1.StepStopped
 	(*BuilderSeen)(nil),     // 11: quarry.v1.BuilderSeen
-	(*WarmLineage)(nil),     // 12: quarry.v1.WarmLineage
-	(*RecordsMoved)(nil),    // 13: quarry.v1.RecordsMoved
-	(*RecordMove)(nil),      // 14: quarry.v1.RecordMove
-	(*Receipt)(nil),         // 15: quarry.v1.Receipt
-	(*PlatformImage)(nil),   // 16: quarry.v1.PlatformImage
-	(*QuarantineRule)(nil),  // 17: quarry.v1.QuarantineRule
-	(*TimePassed)(nil),      // 18: quarry.v1.TimePassed
-	(*BuildsForgotten)(nil), // 19: quarry.v1.BuildsForgotten
-	(*Revocation)(nil),      // 20: quarry.v1.Revocation
-	(*TokenUsed)(nil),       // 21: quarry.v1.TokenUsed
-	(*MemberList)(nil),      // 22: quarry.v1.MemberList
-	(*Pin)(nil),             // 23: quarry.v1.Pin
-	(*BuildRequest)(nil),    // 24: quarry.v1.BuildRequest
-	(*Failure)(nil),         // 25: quarry.v1.Failure
-	(*BuildResult)(nil),     // 26: quarry.v1.BuildResult
-	(*Ref)(nil),             // 27: quarry.v1.Ref
-	(*TraceEntry)(nil),      // 28: quarry.v1.TraceEntry
-	(*Origin)(nil),          // 29: quarry.v1.Origin
+	(*FarmDivided)(nil),     // 12: quarry.v1.FarmDivided
+	(*BuilderMove)(nil),     // 13: quarry.v1.BuilderMove
+	(*CellTable)(nil),       // 14: quarry.v1.CellTable
+	(*PlatformCells)(nil),   // 15: quarry.v1.PlatformCells
+	(*WarmLineage)(nil),     // 16: quarry.v1.WarmLineage
+	(*RecordsMoved)(nil),    // 17: quarry.v1.RecordsMoved
+	(*RecordMove)(nil),      // 18: quarry.v1.RecordMove
+	(*Receipt)(nil),         // 19: quarry.v1.Receipt
+	(*PlatformImage)(nil),   // 20: quarry.v1.PlatformImage
+	(*QuarantineRule)(nil),  // 21: quarry.v1.QuarantineRule
+	(*TimePassed)(nil),      // 22: quarry.v1.TimePassed
+	(*BuildsForgotten)(nil), // 23: quarry.v1.BuildsForgotten
+	(*Revocation)(nil),      // 24: quarry.v1.Revocation
+	(*TokenUsed)(nil),       // 25: quarry.v1.TokenUsed
+	(*MemberList)(nil),      // 26: quarry.v1.MemberList
+	(*Pin)(nil),             // 27: quarry.v1.Pin
+	(*BuildRequest)(nil),    // 28: quarry.v1.BuildRequest
+	(*Failure)(nil),         // 29: quarry.v1.Failure
+	(*BuildResult)(nil),     // 30: quarry.v1.BuildResult
+	(*Ref)(nil),             // 31: quarry.v1.Ref
+	(*TraceEntry)(nil),      // 32: quarry.v1.TraceEntry
+	(*Origin)(nil),          // 33: quarry.v1.Origin
 }
 var file_fact_proto_depIdxs = []int32{
-	15, // 0: quarry.v1.Fact.stamped:type_name -> quarry.v1.Receipt
+	19, // 0: quarry.v1.Fact.stamped:type_name -> quarry.v1.Receipt
 	2,  // 1: quarry.v1.Fact.build_accepted:type_name -> quarry.v1.BuildAccepted
 	4,  // 2: quarry.v1.Fact.build_finished:type_name -> quarry.v1.BuildFinished
 	9,  // 3: quarry.v1.Fact.step_succeeded:type_name -> quarry.v1.StepSucceeded
-	16, // 4: quarry.v1.Fact.platform_image:type_name -> quarry.v1.PlatformImage
-	15, // 5: quarry.v1.Fact.cache_started:type_name -> quarry.v1.Receipt
+	20, // 4: quarry.v1.Fact.platform_image:type_name -> quarry.v1.PlatformImage
+	19, // 5: quarry.v1.Fact.cache_started:type_name -> quarry.v1.Receipt
 	11, // 6: quarry.v1.Fact.builder_seen:type_name -> quarry.v1.BuilderSeen
-	17, // 7: quarry.v1.Fact.quarantined:type_name -> quarry.v1.QuarantineRule
-	18, // 8: quarry.v1.Fact.time_passed:type_name -> quarry.v1.TimePassed
-	19, // 9: quarry.v1.Fact.builds_forgotten:type_name -> quarry.v1.BuildsForgotten
-	20, // 10: quarry.v1.Fact.revoked:type_name -> quarry.v1.Revocation
-	21, // 11: quarry.v1.Fact.token_used:type_name -> quarry.v1.TokenUsed
+	21, // 7: quarry.v1.Fact.quarantined:type_name -> quarry.v1.QuarantineRule
+	22, // 8: quarry.v1.Fact.time_passed:type_name -> quarry.v1.TimePassed
+	23, // 9: quarry.v1.Fact.builds_forgotten:type_name -> quarry.v1.BuildsForgotten
+	24, // 10: quarry.v1.Fact.revoked:type_name -> quarry.v1.Revocation
+	25, // 11: quarry.v1.Fact.token_used:type_name -> quarry.v1.TokenUsed
 	7,  // 12: quarry.v1.Fact.build_timed:type_name -> quarry.v1.BuildTimed
 	8,  // 13: quarry.v1.Fact.build_listed:type_name -> quarry.v1.BuildListed
-	22, // 14: quarry.v1.Fact.members_changed:type_name -> quarry.v1.MemberList
+	26, // 14: quarry.v1.Fact.members_changed:type_name -> quarry.v1.MemberList
 	1,  // 15: quarry.v1.Fact.part:type_name -> quarry.v1.FactPart
 	5,  // 16: quarry.v1.Fact.build_restarted:type_name -> quarry.v1.BuildRestarted
 	6,  // 17: quarry.v1.Fact.entries_lapsed:type_name -> quarry.v1.EntriesLapsed
-	23, // 18: quarry.v1.Fact.pin_added:type_name -> quarry.v1.Pin
-	23, // 19: quarry.v1.Fact.pin_renewed:type_name -> quarry.v1.Pin
-	23, // 20: quarry.v1.Fact.pin_removed:type_name -> quarry.v1.Pin
+	27, // 18: quarry.v1.Fact.pin_added:type_name -> quarry.v1.Pin
+	27, // 19: quarry.v1.Fact.pin_renewed:type_name -> quarry.v1.Pin
+	27, // 20: quarry.v1.Fact.pin_removed:type_name -> quarry.v1.Pin
 	10, // 21: quarry.v1.Fact.step_stopped:type_name -> quarry.v1.StepStopped
 	3,  // 22: quarry.v1.Fact.failures_told:type_name -> quarry.v1.FailuresTold
-	13, // 23: quarry.v1.Fact.records_moved:type_name -> quarry.v1.RecordsMoved
-	24, // 24: quarry.v1.BuildAccepted.request:type_name -> quarry.v1.BuildRequest
-	15, // 25: quarry.v1.BuildAccepted.receipts:type_name -> quarry.v1.Receipt
-	16, // 26: quarry.v1.BuildAccepted.images:type_name -> quarry.v1.PlatformImage
-	25, // 27: quarry.v1.FailuresTold.failures:type_name -> quarry.v1.Failure
-	26, // 28: quarry.v1.BuildFinished.result:type_name -> quarry.v1.BuildResult
-	27, // 29: quarry.v1.BuildTimed.timeline:type_name -> quarry.v1.Ref
-	27, // 30: quarry.v1.BuildListed.listing:type_name -> quarry.v1.Ref
-	28, // 31: quarry.v1.StepSucceeded.entry:type_name -> quarry.v1.TraceEntry
-	15, // 32: quarry.v1.StepSucceeded.receipts:type_name -> quarry.v1.Receipt
-	29, // 33: quarry.v1.StepSucceeded.origin:type_name -> quarry.v1.Origin
-	12, // 34: quarry.v1.BuilderSeen.warm:type_name -> quarry.v1.WarmLineage
-	14, // 35: quarry.v1.RecordsMoved.moves:type_name -> quarry.v1.RecordMove
-	27, // 36: quarry.v1.RecordMove.record:type_name -> quarry.v1.Ref
-	37, // [37:37] is the sub-list for method output_type
-	37, // [37:37] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	17, // 23: quarry.v1.Fact.records_moved:type_name -> quarry.v1.RecordsMoved
+	12, // 24: quarry.v1.Fact.farm_divided:type_name -> quarry.v1.FarmDivided
+	28, // 25: quarry.v1.BuildAccepted.request:type_name -> quarry.v1.BuildRequest
+	19, // 26: quarry.v1.BuildAccepted.receipts:type_name -> quarry.v1.Receipt
+	20, // 27: quarry.v1.BuildAccepted.images:type_name -> quarry.v1.PlatformImage
+	29, // 28: quarry.v1.FailuresTold.failures:type_name -> quarry.v1.Failure
+	30, // 29: quarry.v1.BuildFinished.result:type_name -> quarry.v1.BuildResult
+	31, // 30: quarry.v1.BuildTimed.timeline:type_name -> quarry.v1.Ref
+	31, // 31: quarry.v1.BuildListed.listing:type_name -> quarry.v1.Ref
+	32, // 32: quarry.v1.StepSucceeded.entry:type_name -> quarry.v1.TraceEntry
+	19, // 33: quarry.v1.StepSucceeded.receipts:type_name -> quarry.v1.Receipt
+	33, // 34: quarry.v1.StepSucceeded.origin:type_name -> quarry.v1.Origin
+	16, // 35: quarry.v1.BuilderSeen.warm:type_name -> quarry.v1.WarmLineage
+	14, // 36: quarry.v1.FarmDivided.table:type_name -> quarry.v1.CellTable
+	13, // 37: quarry.v1.FarmDivided.moves:type_name -> quarry.v1.BuilderMove
+	15, // 38: quarry.v1.CellTable.platforms:type_name -> quarry.v1.PlatformCells
+	18, // 39: quarry.v1.RecordsMoved.moves:type_name -> quarry.v1.RecordMove
+	31, // 40: quarry.v1.RecordMove.record:type_name -> quarry.v1.Ref
+	41, // [41:41] is the sub-list for method output_type
+	41, // [41:41] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_fact_proto_init() }
@@ -1729,6 +2056,7 @@ func file_fact_proto_init() {
 		(*Fact_StepStopped)(nil),
 		(*Fact_FailuresTold)(nil),
 		(*Fact_RecordsMoved)(nil),
+		(*Fact_FarmDivided)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1736,7 +2064,7 @@ func file_fact_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fact_proto_rawDesc), len(file_fact_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1270,6 +1270,7 @@ type NodeStatus struct {
 	DiskSize      int64                  `protobuf:"varint,82,opt,name=disk_size,json=diskSize,proto3" json:"disk_size,omitempty"` // of a cache node that is up
 	DiskAvailable int64                  `protobuf:"varint,83,opt,name=disk_available,json=diskAvailable,proto3" json:"disk_available,omitempty"`
 	Bucket        bool                   `protobuf:"varint,84,opt,name=bucket,proto3" json:"bucket,omitempty"` // a cache node that is up keeps blobs in a bucket
+	Cell          int32                  `protobuf:"varint,230,opt,name=cell,proto3" json:"cell,omitempty"`    // of a builder, from 1
 	Zone          string                 `protobuf:"bytes,120,opt,name=zone,proto3" json:"zone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1410,6 +1411,13 @@ func (x *NodeStatus) GetBucket() bool {
 	return false
 }
 
+func (x *NodeStatus) GetCell() int32 {
+	if x != nil {
+		return x.Cell
+	}
+	return 0
+}
+
 func (x *NodeStatus) GetZone() string {
 	if x != nil {
 		return x.Zone
@@ -1524,7 +1532,7 @@ const file_scheduler_proto_rawDesc = "" +
 	"\n" +
 	"bears_zone\x18x \x01(\bR\tbearsZone\x12\x14\n" +
 	"\x05bears\x18y \x01(\tR\x05bears\x12\x1b\n" +
-	"\bprotocol\x18\xb4\x01 \x01(\x05R\bprotocol\"\x9a\x03\n" +
+	"\bprotocol\x18\xb4\x01 \x01(\x05R\bprotocol\"\xaf\x03\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -1543,7 +1551,8 @@ const file_scheduler_proto_rawDesc = "" +
 	"\x04busy\x18Q \x01(\x05R\x04busy\x12\x1b\n" +
 	"\tdisk_size\x18R \x01(\x03R\bdiskSize\x12%\n" +
 	"\x0edisk_available\x18S \x01(\x03R\rdiskAvailable\x12\x16\n" +
-	"\x06bucket\x18T \x01(\bR\x06bucket\x12\x12\n" +
+	"\x06bucket\x18T \x01(\bR\x06bucket\x12\x13\n" +
+	"\x04cell\x18\xe6\x01 \x01(\x05R\x04cell\x12\x12\n" +
 	"\x04zone\x18x \x01(\tR\x04zone2\xf8\x03\n" +
 	"\tScheduler\x12C\n" +
 	"\vWatchLeader\x12\x1d.quarry.v1.WatchLeaderRequest\x1a\x13.quarry.v1.Standing0\x01\x12=\n" +
