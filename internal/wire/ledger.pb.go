@@ -778,6 +778,8 @@ type Fitness struct {
 	Delay         int64                  `protobuf:"varint,5,opt,name=delay,proto3" json:"delay,omitempty"`                             // microseconds: a round trip to most voters, plus cache_delay
 	CacheDelay    int64                  `protobuf:"varint,7,opt,name=cache_delay,json=cacheDelay,proto3" json:"cache_delay,omitempty"` // a round trip to two cache nodes
 	Clock         int64                  `protobuf:"varint,8,opt,name=clock,proto3" json:"clock,omitempty"`                             // its time of day, in Unix seconds, or 0 from release 0.8
+	Sync          int64                  `protobuf:"varint,9,opt,name=sync,proto3" json:"sync,omitempty"`                               // nanoseconds that a sync of its disk has lately taken, or 0 from release 0.9
+	SlowDisk      bool                   `protobuf:"varint,10,opt,name=slow_disk,json=slowDisk,proto3" json:"slow_disk,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -866,6 +868,20 @@ func (x *Fitness) GetClock() int64 {
 		return x.Clock
 	}
 	return 0
+}
+
+func (x *Fitness) GetSync() int64 {
+	if x != nil {
+		return x.Sync
+	}
+	return 0
+}
+
+func (x *Fitness) GetSlowDisk() bool {
+	if x != nil {
+		return x.SlowDisk
+	}
+	return false
 }
 
 // Ends the stream of a scheduler that has been removed.
@@ -1368,7 +1384,7 @@ const file_ledger_proto_rawDesc = "" +
 	"\x04kind\":\n" +
 	"\x0ePackedMessages\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\rR\x05count\x12\x12\n" +
-	"\x04data\x18\x02 \x01(\fR\x04data\"\xd2\x01\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\"\x83\x02\n" +
 	"\aFitness\x12\x14\n" +
 	"\x05leads\x18\x01 \x01(\bR\x05leads\x12\x16\n" +
 	"\x06quorum\x18\x02 \x01(\bR\x06quorum\x12\x16\n" +
@@ -1378,7 +1394,10 @@ const file_ledger_proto_rawDesc = "" +
 	"\x05delay\x18\x05 \x01(\x03R\x05delay\x12\x1f\n" +
 	"\vcache_delay\x18\a \x01(\x03R\n" +
 	"cacheDelay\x12\x14\n" +
-	"\x05clock\x18\b \x01(\x03R\x05clock\"B\n" +
+	"\x05clock\x18\b \x01(\x03R\x05clock\x12\x12\n" +
+	"\x04sync\x18\t \x01(\x03R\x04sync\x12\x1b\n" +
+	"\tslow_disk\x18\n" +
+	" \x01(\bR\bslowDisk\"B\n" +
 	"\x0fDeliverResponse\x12/\n" +
 	"\amembers\x18\x1e \x01(\v2\x15.quarry.v1.MemberListR\amembers\"\xe2\x04\n" +
 	"\fPeerStanding\x12 \n" +
