@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/quarrylabs/quarry/internal/beat"
@@ -79,6 +80,7 @@ func (l *Ledger) view(gauge *succession.Gauge, traffic succession.Sample) succes
 		Leads: l.leading.Load() != 0, Quorum: 2*len(roundTrips) > view.Voters, Caches: len(reach.Caches),
 		Builders: reach.Builders, Relayed: reach.Relayed,
 		Delay: timeToReach(view.Voters/2+1, roundTrips) + cacheDelay, CacheDelay: cacheDelay,
+		Disk: l.disk.read(),
 	}
 	return view
 }
@@ -95,7 +97,7 @@ func fromFitness(f succession.Fitness) *wire.Fitness {
 	return &wire.Fitness{
 		Leads: f.Leads, Quorum: f.Quorum, Caches: uint32(f.Caches), Builders: uint32(f.Builders),
 		Relayed: uint32(f.Relayed), Delay: f.Delay.Microseconds(), CacheDelay: f.CacheDelay.Microseconds(),
-		Clock: time.Now().Unix(),
+		Clock: time.Now().Unix(), Sync: int64(f.Disk.Sync), SlowDisk: f.Disk.Slow,
 	}
 }
 
@@ -103,5 +105,25 @@ func toFitness(f *wire.Fitness) succession.Fitness {
 	return succession.Fitness{
 		Leads: f.GetLeads(), Quorum: f.GetQuorum(), Caches: int(f.GetCaches()), Builders: int(f.GetBuilders()),
 		Relayed: int(f.GetRelayed()), Delay: time.Duration(f.GetDelay()) * time.Microsecond, CacheDelay: time.Duration(f.GetCacheDelay()) * time.Microsecond,
+		Disk: succession.Disk{Sync: time.Duration(f.GetSync()), Slow: f.GetSlowDisk()},
 	}
+}
+
+// A diskGauge is a succession.DiskGauge with a clock, and is safe for concurrent use.
+type diskGauge struct {
+	began time.Time
+	mu    sync.Mutex
+	gauge succession.DiskGauge
+}
+
+func (g *diskGauge) note(took time.Duration) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.gauge.Note(time.Since(g.began), took)
+}
+
+func (g *diskGauge) read() succession.Disk {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.gauge.Read()
 }

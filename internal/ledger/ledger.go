@@ -31,6 +31,7 @@ import (
 	"github.com/quarrylabs/quarry/internal/ledger/state"
 	"github.com/quarrylabs/quarry/internal/ledger/stopwatch"
 	"github.com/quarrylabs/quarry/internal/ledger/store"
+	"github.com/quarrylabs/quarry/internal/ledger/succession"
 	"github.com/quarrylabs/quarry/internal/ledger/transport"
 	"github.com/quarrylabs/quarry/internal/membership/cluster"
 	"github.com/quarrylabs/quarry/internal/membership/trust"
@@ -91,6 +92,7 @@ type Ledger struct {
 	transport *transport.Transport
 	meter     *commit.Meter
 	syncWaits syncWaits
+	disk      diskGauge
 	roster    *cluster.Roster
 	inbox     *inbox
 	gatherer  *gatherer
@@ -133,7 +135,7 @@ func Open(config Config, observer Observer) (*Ledger, error) {
 		return nil, err
 	}
 	l := &Ledger{name: config.Name, reach: config.Reach, meter: commit.NewMeter(), roster: config.Roster, inbox: newInbox(), suspect: make(chan struct{}, 1)}
-	l.gatherer = newGatherer(l.inbox.post)
+	l.gatherer, l.disk.began = newGatherer(l.inbox.post), time.Now()
 	l.leader.Store(&knownLeader{replaced: make(chan struct{})})
 	l.transport = transport.New(transport.Config{Name: config.Name, Roster: config.Roster, Credential: config.Credential, Post: l.inbox.post, Receive: l.inbox.receive})
 	l.host = provenance.OpenHost(config.Credential, config.Dir)
@@ -141,7 +143,7 @@ func Open(config Config, observer Observer) (*Ledger, error) {
 	l.replica, err = replica.Open(replica.Config{
 		Name: config.Name, Members: config.Roster.Members(), Seed: rand.Uint64(), LogBytes: keptLogBytes, Clock: clock,
 		Store: store.Config{
-			FS: &patientFS{timedFS{vfs.Default, l.meter, &l.syncWaits}}, Dir: config.Dir, Machine: l.host,
+			FS: &patientFS{timedFS{vfs.Default, l.meter, &l.syncWaits, &l.disk}}, Dir: config.Dir, Machine: l.host,
 			CacheBytes: config.CacheBytes,
 		},
 	}, environment{observer, l.transport, l})
@@ -285,17 +287,27 @@ type PeerStatus struct {
 	Up, Synced bool
 	// Problem says whom it waits for, or what alarm it has raised.
 	Problem string
+	// SlowSync is how long a sync of its disk takes, if that is slow and another scheduler's is far quicker.
+	SlowSync time.Duration
 }
 
 // Peers describes every scheduler, this one included, in the order of the members.
 // It is at most a second old, and needs no leader.
 func (l *Ledger) Peers() []PeerStatus {
 	var statuses []PeerStatus
+	var disks []succession.Disk
 	for _, peer := range l.transport.Peers() {
+		disk := toFitness(peer.Fitness).Disk
 		if peer.Name == l.name {
-			peer.Up, peer.Synced = true, l.Synced()
+			peer.Up, peer.Synced, disk = true, l.Synced(), l.disk.read()
 		}
+		disks = append(disks, disk)
 		statuses = append(statuses, PeerStatus{Name: peer.Name, State: peer.State, Up: peer.Up, Synced: peer.Synced, Problem: (*l.problems.Load())[peer.Name]})
+	}
+	for i, disk := range disks {
+		if slices.ContainsFunc(disks, disk.SlowerThan) {
+			statuses[i].SlowSync = disk.Sync
+		}
 	}
 	return statuses
 }

@@ -12,11 +12,12 @@ import (
 // walCategory is how Pebble names the files of its write-ahead log.
 const walCategory = "pebble-wal"
 
-// A timedFS tells a meter how long each sync of the write-ahead log takes, and adds up the loop's waits for syncs.
+// A timedFS tells a meter and a gauge how long each sync of the write-ahead log takes, and adds up the loop's waits for syncs.
 type timedFS struct {
 	vfs.FS
 	meter *commit.Meter
 	waits *syncWaits
+	gauge *diskGauge
 }
 
 // OpenReadWrite opens the watermark, which a commit syncs beside the log.
@@ -44,16 +45,21 @@ func (fs timedFS) timed(file vfs.File, category vfs.DiskWriteCategory) vfs.File 
 	if file == nil || category != walCategory {
 		return file
 	}
-	return timedFile{awaitedFile{file, fs.waits}, fs.meter}
+	return timedFile{awaitedFile{file, fs.waits}, fs.meter, fs.gauge}
 }
 
 type timedFile struct {
 	vfs.File
 	meter *commit.Meter
+	gauge *diskGauge
 }
 
 func (f timedFile) SyncData() error {
-	defer func(began time.Time) { f.meter.Synced(time.Since(began)) }(time.Now())
+	defer func(began time.Time) {
+		took := time.Since(began)
+		f.meter.Synced(took)
+		f.gauge.note(took)
+	}(time.Now())
 	return f.File.SyncData()
 }
 

@@ -2,8 +2,10 @@ package scheduler
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/quarrylabs/quarry/internal/cell/message"
 	"github.com/quarrylabs/quarry/internal/membership/trust"
@@ -16,6 +18,9 @@ func (s *scheduler) Status(ctx context.Context, _ *wire.StatusRequest) (*wire.Cl
 	cluster := &wire.ClusterStatus{}
 	for _, peer := range s.ledger.Peers() {
 		cluster.Nodes = append(cluster.Nodes, &wire.NodeStatus{Name: peer.Name, Role: string(trust.RoleScheduler), Up: peer.Up, Synced: peer.Synced, State: string(peer.State), Problem: peer.Problem})
+		if peer.SlowSync > 0 {
+			addProblem(cluster, peer.Name, fmt.Sprintf("its disk is slow: a sync takes %v", peer.SlowSync.Round(time.Millisecond)))
+		}
 	}
 	cluster.Nodes = append(cluster.Nodes, s.cacheStatuses()...)
 	addZones(cluster, s.roster.Members())

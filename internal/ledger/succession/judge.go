@@ -52,6 +52,7 @@ type Fitness struct {
 	Relayed  int  // the builders that reach the leader through it
 	// Delay is the network's part of a round trip to most voters, plus CacheDelay, which is that of one to two cache nodes.
 	Delay, CacheDelay time.Duration
+	Disk              Disk
 }
 
 // A Peer is another voter that has just told its fitness.
@@ -77,20 +78,22 @@ const (
 	NoQuorum   Reason = "it does not reach most schedulers"
 	NoCaches   Reason = "it does not reach the cache nodes"
 	NoBuilders Reason = "most builders do not reach it"
+	SlowDisk   Reason = "its disk is slow"
 	SlowLink   Reason = "its link is slow, or loses packets"
 )
 
 // A Judge belongs to one scheduler, and gets a Tick whether or not that leads. Its zero value is ready.
 type Judge struct {
-	news     map[uint64]news // of each peer that was heard lately
-	better   map[uint64]int  // the ticks for which each peer has been better placed
-	rivals   []Peer          // those that are better placed by their last word
-	offered  int             // the ticks since it first gave way to one of those
-	leading  int             // the ticks for which this scheduler has led
-	leader   uint64          // the last peer that led
-	link     throughput
-	distance distance
-	delay    time.Duration // the most that a leading peer has lately had
+	news      map[uint64]news // of each peer that was heard lately
+	better    map[uint64]int  // the ticks for which each peer has been better placed
+	rivals    []Peer          // those that are better placed by their last word
+	offered   int             // the ticks since it first gave way to one of those
+	leading   int             // the ticks for which this scheduler has led
+	leader    uint64          // the last peer that led
+	slowDisks map[uint64]int  // the ticks for which each peer still counts as having one
+	link      throughput
+	distance  distance
+	delay     time.Duration // the most that a leading peer has lately had
 
 	// Ticks for which each still counts: that peer's lead; its slowness; delay; this
 	// scheduler's own slowness; and the finding that slowness comes with the lead.
@@ -107,6 +110,7 @@ func (j *Judge) Tick(view View) (heir uint64, reason Reason) {
 	j.link.note(view.Traffic, view.Own)
 	j.noteLoad(view)
 	j.noteNews(view.Peers)
+	j.noteDisks(view.Peers)
 	if j.rivals, j.leading = nil, j.leading+1; !view.Own.Leads {
 		j.leading = 0
 	}
@@ -118,7 +122,7 @@ func (j *Judge) Tick(view View) (heir uint64, reason Reason) {
 	}
 	for _, peer := range slices.SortedFunc(maps.Values(j.news), bestFirst) {
 		why := compare(view, peer.Fitness)
-		if why == "" || !peer.Synced || why == SlowLink && j.link.busy() {
+		if why == "" || !peer.Synced || why == SlowLink && j.link.busy() || why == SlowDisk && j.slowDisks[peer.ID] > 0 {
 			delete(j.better, peer.ID)
 			continue
 		}
@@ -223,6 +227,10 @@ func compare(view View, peer Fitness) Reason {
 	case peer.Relayed > own.Builders:
 		// Only relaying proves that a builder reaches the peer: an idle call outlives a cut by seconds.
 		return NoBuilders
+	case slowerDisk(own, peer):
+		return SlowDisk
+	case slowerDisk(peer, own):
+		return ""
 	case slower(own, peer):
 		return SlowLink
 	}
