@@ -114,6 +114,7 @@ func (l *Leader) dismiss(e *Evaluator) {
 		l.takeBuilds(e)
 		e.stream.HangUp()
 		e.connection = nil
+		l.Owner.ReleaseAll()
 	}
 }
 
@@ -154,6 +155,7 @@ func (l *Leader) Report(e *Evaluator, stream EvaluatorStream, report *shard.Repo
 		l.hearDeaths(e, report.Deaths)
 		l.adopt(e, report.Holding)
 	}
+	l.Owner.Release(report.Released)
 	for i := range report.Updates {
 		if b := e.builds[report.Updates[i].Build]; b != nil && !b.finishing {
 			if update := &report.Updates[i]; len(update.Wants)+len(update.Upcoming) > 0 || update.Result != nil {

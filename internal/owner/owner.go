@@ -49,6 +49,7 @@ type cell struct {
 	stream    Stream // nil between streams
 	inbox     message.Inbox[*message.Answers]
 	requests  *message.Requests // to send at the next Flush
+	released  []*step.Task      // they go with the next message, or at the next Tick
 	questions message.Questions[message.BuildQuestion, message.BuildReply]
 }
 
@@ -118,6 +119,11 @@ func (o *Owner) takeAnswers(c *cell) {
 
 // Tick lets time pass.
 func (o *Owner) Tick() {
+	for i := range o.cells {
+		if c := &o.cells[i]; len(c.released) > 0 {
+			c.outbox()
+		}
+	}
 	if o.now += TickInterval; o.now%time.Second == 0 {
 		o.stopAwaitingRest()
 		o.sweepActions()
@@ -132,10 +138,12 @@ func (o *Owner) Flush() {
 			c.outbox().Questions = questions
 		}
 		if c.requests != nil && c.stream != nil {
-			c.requests.Applied = o.applied
+			c.requests.Applied, c.requests.Released = o.applied, c.released
 			c.stream.Send(c.requests)
 		}
-		c.requests = nil
+		if c.requests != nil {
+			c.requests, c.released = nil, nil
+		}
 	}
 }
 
@@ -172,5 +180,19 @@ func (o *Owner) Audit(offered []step.Audit, expires content.Period) {
 		if c := &o.cells[number]; len(part) > 0 {
 			c.outbox().Audits = append(c.outbox().Audits, message.Audits{Offered: part, Expires: expires})
 		}
+	}
+}
+
+// Release says that no build wants some tasks any longer, so that the streams to the cells can forget them.
+func (o *Owner) Release(tasks []*step.Task) {
+	for i := range o.cells {
+		o.cells[i].released = append(o.cells[i].released, tasks...)
+	}
+}
+
+// ReleaseAll is Release for all tasks so far. One that is wanted after all is only sent once more.
+func (o *Owner) ReleaseAll() {
+	for i := range o.cells {
+		o.cells[i].outbox().ReleasedAll = true
 	}
 }

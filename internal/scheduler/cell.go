@@ -41,10 +41,9 @@ func (t *term) startCell(appointment leader.Appointment) (leader.CellStream, own
 	}})
 	orders := &streamFunc[*message.Orders]{func(orders *message.Orders) { c.post(func() { c.HearLeader(orders) }) }}
 	requests := new(streamFunc[*message.Requests])
-	from := c.ConnectOwner(&streamFunc[*message.Answers]{func(answers *message.Answers) {
+	requests.send = c.join(t.ctx, func(answers *message.Answers) {
 		t.post(func() { t.leader.Owner.Hear(requests, answers) })
-	}})
-	requests.send = func(sent *message.Requests) { c.post(func() { from.Hear(sent) }) }
+	})
 
 	t.cell = c
 	go c.watchLoad(t.ctx)
@@ -56,6 +55,14 @@ func (t *term) startCell(appointment leader.Appointment) (leader.CellStream, own
 	})
 	c.events.ready.raise() // for its first summary
 	return orders, requests
+}
+
+// hostedCell is for cellsServer.
+func (s *scheduler) hostedCell(name cellName) (*cellHost, context.Context) {
+	if t, _ := s.standing(); t != nil && name == (cellName{epoch: message.Epoch{Term: t.number}}) {
+		return t.cell, t.ctx
+	}
+	return nil, nil
 }
 
 // starvingLoad is in runnable threads for each processor. It is more than the slots of a builder on the same machine

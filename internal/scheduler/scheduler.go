@@ -45,6 +45,7 @@ var policy = rpc.Policy{
 	wire.Remedies_ServiceDesc.ServiceName:     {trust.RoleAdmin},
 	wire.Dispatch_ServiceDesc.ServiceName:     {trust.RoleBuilder},
 	wire.Evaluation_ServiceDesc.ServiceName:   {trust.RoleScheduler},
+	wire.Cells_ServiceDesc.ServiceName:        {trust.RoleScheduler},
 	wire.Changes_ServiceDesc.ServiceName:      {trust.RoleAdmin},
 	wire.Changes_Members_FullMethodName:       {trust.RoleUser, trust.RoleBuilder},
 }
@@ -148,6 +149,7 @@ func Run(ctx context.Context, config *cluster.NodeConfig) error {
 	wire.RegisterSchedulerServer(server, s)
 	wire.RegisterDispatchServer(server, s)
 	wire.RegisterEvaluationServer(server, s)
+	wire.RegisterCellsServer(server, cellsServer{hosted: s.hostedCell})
 	wire.RegisterRemediesServer(server, &remedies{scheduler: s, covered: map[string]int64{}})
 	wire.RegisterPinningServer(server, pinning{scheduler: s})
 	wire.RegisterActionsServer(server, actions{s: s})

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/quarrylabs/quarry/internal/cell/message"
 	"github.com/quarrylabs/quarry/internal/leader"
 	"github.com/quarrylabs/quarry/internal/owner"
@@ -25,6 +27,8 @@ type appointment struct {
 
 	orders, reports   *kernel.End
 	requests, answers *kernel.End
+	encoder           message.Encoder
+	decoder           message.Decoder
 	heard             time.Duration // by the leader's age
 
 	drained         map[*builder]bool // as the cell has said, and nobody has since asked it to undo
@@ -110,7 +114,10 @@ func (s requestStream) Send(requests *message.Requests) {
 		sent.builds = append(sent.builds, update.Build)
 	}
 	s.toCell = append(s.toCell, sent)
+	encoded := proto.CloneOf(s.encoder.Encode(requests))
 	s.requests.Send(func() {
+		requests, err := s.decoder.Decode(encoded)
+		c.cluster.must(err)
 		c.post(func() {
 			c.owner.Hear(requests)
 			sent.arrived = true
@@ -134,7 +141,10 @@ func (s answerStream) Send(answers *message.Answers) {
 		sent.builds = append(sent.builds, delivery.Build)
 	}
 	s.toOwner = append(s.toOwner, sent)
+	encoded := proto.CloneOf(answers.Wire())
 	s.answers.Send(func() {
+		answers, err := message.ToAnswers(encoded)
+		t.cluster.must(err)
 		t.post(func() {
 			t.leader.Owner.Hear(requestStream{s.appointment}, answers)
 			sent.arrived = true

@@ -7,6 +7,25 @@ import (
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
+// A Watch asks for a build's Activity, for as long as the build and the stream last.
+type Watch struct {
+	Build  string
+	Starts bool // the Activity is to have those
+}
+
+// An Activity is what a watched build has on one cell's builders. One comes at each tick at which that has changed.
+type Activity struct {
+	Build            string
+	Running, Storing int      // as in a BuildReply
+	Starts           []*Start // of the running steps that no earlier Activity has had. Builds share them
+}
+
+// A Start says that a step is on a builder.
+type Start struct {
+	ID      step.ID
+	Builder string
+}
+
 // A BuildQuestion asks a cell about its part of a build.
 type BuildQuestion struct {
 	Build string

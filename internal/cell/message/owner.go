@@ -14,7 +14,11 @@ type Requests struct {
 	Invocations []InvocationUpdate
 	Guesses     []GuessUpdate
 	Audits      []Audits
+	Watches     []Watch
 	Questions   []Numbered[BuildQuestion]
+	// Released has tasks that no build wants any longer, and ReleasedAll stands for all. Only an Encoder needs them.
+	Released    []*step.Task
+	ReleasedAll bool
 }
 
 // A BuildUpdate is the news of a build in the ledger. From the first on, the stream gets that build's answers.
@@ -70,6 +74,7 @@ type Answers struct {
 	Seen
 	Deliveries []Delivery
 	Guessed    []GuessDelivery
+	Activities []Activity
 	Replies    []Numbered[BuildReply]
 }
 

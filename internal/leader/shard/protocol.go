@@ -72,7 +72,7 @@ type Report struct {
 	Receipts []content.Receipt
 	// Stamped has the highest tally that they have ever relied on, of each cache node. It comes with them.
 	Stamped []content.Receipt
-	// Released has the tasks that all builds stopped wanting at some time since the last Report. Only an Encoder needs it.
+	// Released has the tasks that all builds stopped wanting at some time since the last Report. Only encoders need it.
 	Released []*step.Task
 	Updates  []Update
 }

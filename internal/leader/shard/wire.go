@@ -91,17 +91,12 @@ func (e *Encoder) Encode(report *Report) *wire.EvaluatorReport {
 			}
 			number, sent := e.numbers[want.Task]
 			if !sent {
-				number, e.numbers[want.Task], message.Tasks = e.sent, e.sent, append(message.Tasks, fromTask(want.Task))
+				number, e.numbers[want.Task], message.Tasks = e.sent, e.sent, append(message.Tasks, wire.FromTask(want.Task))
 				e.sent++
 			}
 			encoded.Wants, encoded.Remaining = append(encoded.Wants, number), append(encoded.Remaining, want.Remaining.Microseconds())
 		}
-		for _, audit := range update.Audits {
-			encoded.Audits = append(encoded.Audits, &wire.OfferedAudit{Task: fromTask(audit.Task), Builder: audit.Builder})
-		}
-		for _, next := range update.Upcoming {
-			encoded.Upcoming = append(encoded.Upcoming, fromTask(&step.Task{Name: next.Name, Route: next.Route, Command: next.Command, Image: next.Image, Inputs: next.Inputs}))
-		}
+		encoded.Audits, encoded.Upcoming = wire.FromAudits(update.Audits), wire.FromUpcoming(update.Upcoming)
 		message.Updates = append(message.Updates, encoded)
 	}
 	return message
@@ -130,10 +125,11 @@ func (d *Decoder) Decode(message *wire.EvaluatorReport) (*Report, error) {
 		d.tasks = map[uint64]*step.Task{}
 	}
 	for _, number := range message.GetReleased() {
+		report.Released = append(report.Released, d.tasks[number])
 		delete(d.tasks, number)
 	}
 	for _, task := range message.GetTasks() {
-		d.tasks[d.received] = toTask(task)
+		d.tasks[d.received] = wire.ToTask(task)
 		d.received++
 	}
 	for _, encoded := range message.GetUpdates() {
@@ -148,36 +144,10 @@ func (d *Decoder) Decode(message *wire.EvaluatorReport) (*Report, error) {
 			remaining := time.Duration(encoded.GetRemaining()[i]) * time.Microsecond
 			update.Wants = append(update.Wants, step.Want{Task: task, Remaining: remaining, AbsentAt: encoded.GetAbsentAt()})
 		}
-		for _, audit := range encoded.GetAudits() {
-			update.Audits = append(update.Audits, step.Audit{Task: toTask(audit.GetTask()), Builder: audit.GetBuilder()})
-		}
-		for _, next := range encoded.GetUpcoming() {
-			task := toTask(next)
-			update.Upcoming = append(update.Upcoming, step.Upcoming{Name: task.Name, Route: task.Route, Command: task.Command, Image: task.Image, Inputs: task.Inputs})
-		}
+		update.Audits, update.Upcoming = wire.ToAudits(encoded.GetAudits()), wire.ToUpcoming(encoded.GetUpcoming())
 		report.Updates = append(report.Updates, update)
 	}
 	return report, nil
-}
-
-func fromTask(task *step.Task) *wire.Task {
-	encoded := &wire.Task{
-		Id: task.ID[:], Name: []byte(task.Name), Command: []byte(task.Command), Image: task.Image[:], Inputs: wire.FromMounts(task.Inputs),
-		Generation: task.Generation, Rerun: task.Rerun, Tentative: task.Tentative, Families: wire.FromDigests(task.Families),
-		Route: []byte(task.Route),
-	}
-	if task.Against != (step.ID{}) {
-		encoded.Against = task.Against[:]
-	}
-	return encoded
-}
-
-func toTask(task *wire.Task) *step.Task {
-	return &step.Task{
-		ID: wire.ToDigest(task.GetId()), Name: string(task.GetName()), Command: step.EncodedCommand(task.GetCommand()), Image: wire.ToDigest(task.GetImage()),
-		Inputs: wire.ToMounts(task.GetInputs()), Generation: task.GetGeneration(), Rerun: task.GetRerun(), Tentative: task.GetTentative(),
-		Against: wire.ToDigest(task.GetAgainst()), Families: wire.ToDigests(task.GetFamilies()), Route: string(task.GetRoute()),
-	}
 }
 
 func (s Status) wire() *wire.EvaluationStatus {
