@@ -36,3 +36,9 @@ What is left could go only by keeping git's listing between builds, or by parsin
 - **A directory with only ignored files** is left out, as `git status --ignored` lists it. Otherwise a `__pycache__` would make two clones differ.
 - **No repository, or a damaged one?** Git says "not a git repository" of both, and then goes on to the next one above. Here a `.git` with three of `HEAD`, `objects`, `refs` and `index` is real, and git may not look above it. A linked worktree whose repository is out of reach, as in a container, is refused. A submodule that was copied out of its project is no checkout.
 - **`--git-dir`** would have been the simple way to name the repository, but it turns off git's check of the owner. A `/tmp/.git` of another user's could then run a program.
+
+## `quarry ninja` in a checkout that git cannot read
+
+It used to warn, count every file there as ignored, and send each one that a compile then asked for. So the same checkout was refused by `build` and sent by `ninja`. Now it reads the index before any edge runs, and exits with 2 if that fails. If git fails later for a path in the project, as for a damaged submodule, the wave that asked is not sent. `machine/unreadable_checkout` fails without either.
+
+Two cases are not refused. With no cluster nothing can be uploaded. A checkout outside the project, such as `/etc` under etckeeper or a package manager's prefix, often belongs to another user, and its files are sent only when a compile has looked for them.

@@ -8,6 +8,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/quarrylabs/quarry/internal/git"
@@ -74,6 +75,8 @@ type build struct {
 	written   map[disk.ID]bool      // the directories in which some edge has a file
 	tidied    map[disk.ID][]disk.ID // by directory, the files that edges have removed
 	index     git.Checkouts
+
+	unreadable atomic.Pointer[InputError] // see standings
 
 	ready, forCluster, forHere, forConsole []*task
 	going, goingHere, waves                int

@@ -142,7 +142,7 @@ func (b *build) public(looks []state.Look) []state.Look {
 			projects = append(projects, b.files.Path(look.File))
 		}
 	}
-	standings, _ := gitStandings(projects) // where git cannot tell, all count as ignored
+	standings := b.standings(projects)
 	return slices.DeleteFunc(slices.Clone(looks), func(look state.Look) bool {
 		name := b.files.Path(look.File)
 		if b.inProject(look.File) {
@@ -222,18 +222,13 @@ func (b *build) guess(offers []*offer, followed map[string]bool) []predict.Guess
 	found := scanner.Found()
 	for input := range whole.Range {
 		name, _ := input.(string)
-		found = append(found, guessWithin(name)...)
+		found = append(found, b.guessWithin(name)...)
 	}
 	return found
 }
 
-// gitStandings asks git anew each time, since edges may have changed its answers.
-func gitStandings(paths []string) (map[string]git.Standing, error) {
-	return new(git.Checkouts).Standings(context.Background(), paths)
-}
-
 // guessWithin returns a declared input and all that lies in it. To name a directory is not to name what git ignores there, or what its links lead to.
-func guessWithin(input string) []predict.Guess {
+func (b *build) guessWithin(input string) []predict.Guess {
 	found := []predict.Guess{{Path: input, Odds: predict.Sure}}
 	top, err := filepath.EvalSymlinks(input)
 	if info, _ := os.Stat(top); err != nil || info == nil || !info.IsDir() {
@@ -252,7 +247,7 @@ func guessWithin(input string) []predict.Guess {
 		}
 		return nil
 	})
-	standings, _ := gitStandings(names) // where git cannot tell, all count as ignored
+	standings := b.standings(names)
 	whole, _ := new(git.Checkouts).IgnoredDirectories(context.Background(), []string{top})
 	for _, name := range names {
 		if standings[name] != git.Ignored || whole[top] {
@@ -282,10 +277,7 @@ func (b *build) addGuessed(base *snapshot.Snapshot, guessed []predict.Guess, too
 		})
 	}
 	var standings map[string]git.Standing
-	var err error
-	if b.await(func() { standings, err = gitStandings(sources) }); err != nil {
-		b.noteOnce("warning: " + err.Error() + "; files there are sent only once a compile has looked for them, which is slow")
-	}
+	b.await(func() { standings = b.standings(sources) })
 	for id, guess := range withheld {
 		if standing := standings[b.files.Path(id)]; standing == git.Shared && b.inProject(id) || standing != git.Ignored && guess.Odds == predict.Sure {
 			base.Add(id)
@@ -362,7 +354,7 @@ func (b *build) learnMissed(base *snapshot.Snapshot, missed []disk.ID) {
 			doubtful = append(doubtful, b.files.Path(id))
 		}
 	}
-	standings, _ := gitStandings(doubtful) // where git cannot tell, all count as ignored
+	standings := b.standings(doubtful)
 	for _, id := range missed {
 		if standings[b.files.Path(id)] != git.Ignored && (len(missed) == 1 || !b.withheld[id] || b.files.Stat(id).IsDir()) {
 			b.learn(id, disk.Bytes)

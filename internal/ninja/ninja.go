@@ -175,7 +175,7 @@ func (p *Project) Build(ctx context.Context, farm *client.Client) (*Outcome, err
 }
 
 func (p *Project) buildAll(ctx context.Context) (_ *Outcome, err error) {
-	if err := cmp.Or(p.refuseFilesAside(), state.IgnoreInGit(p.runner.Dir)); err != nil {
+	if err := cmp.Or(p.refuseFilesAside(), p.refuseUnreadable(ctx), state.IgnoreInGit(p.runner.Dir)); err != nil {
 		return nil, err
 	}
 	p.sweep()

@@ -100,6 +100,9 @@ func (b *build) send(ctx context.Context, w *wave) error {
 	}
 	b.report.Lap("try")
 	base := b.takeSnapshot(ctx, offers)
+	if refusal := b.unreadable.Load(); refusal != nil {
+		return refusal
+	}
 	b.pinMapped(offers, base)
 	b.report.Lap("scan")
 	if len(rounds) > 1 && !b.offline {
