@@ -36,6 +36,22 @@ A recipe of an earlier `init` gets a link named `.git` that leads nowhere, if it
 
 The names of the answers' files are the same at every commit, and so are the sizes inside the project. A recursive glob therefore stays a hit. The small repository has the branch and the tags only if the question may use them. The step that gathers `build-directory` depends on all its inputs, so a layer covers the answers there.
 
+## What the build itself changes
+
+At first the answers were those of the submission, so a build that patched a tracked file was told "clean". Comparing every source with the index would have mended that, but configure would then have run again at each edit.
+
+The stand-in now asks which files the build *may* have written, and reads only those. For its own step it takes the files whose time or mode is not that of a source, or whose change time is after the command's start. For earlier steps it takes the plan and their notes, on which it then depends, so a hit is sound. `cp -p` from one source onto another left no note, and now leaves one. Removals show in a listing of the project's directories, which makes the step depend on all names.
+
+For each such file the client has stored what was submitted and what the index has, in 32 answers by a hash of the path. One answer would have been uploaded whole at each edit. The index alone would not do: a trial gives sources new times, and a file with converted line ends would then have looked changed.
+Every question gets its answers through one function, which revises them. What depends on the user's own rules, such as whether a new file is ignored, is refused.
+
+Two other ways were dropped on paper. A second copy of the project among the inputs costs no upload, but every survey of `/build` would walk twice as much. Marks that each writer leaves in `/build` would have made two unordered edges clash.
+
+## Settings, and other files of `.git`
+
+The contract forbids uploading settings, so steps get only the names of those that change an answer, and refuse the questions that they would change. `log.date` is common, and so is `--format=%cd`. The client therefore also stores HEAD's two dates as the user's git prints them.
+A look for a file such as `ORIG_HEAD` fails only if the real `.git` has it. Links for such files would have changed the names in the project from one day to the next, and cost hits.
+
 ## Real projects
 
 Each was set up once with `quarry init`. At each stage, the version strings in one target were compared with those from the real tools in the same checkout, and all were the same. Each cell has the steps that ran for that target.

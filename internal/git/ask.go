@@ -37,7 +37,7 @@ func (c *Checkout) Head(ctx context.Context) (string, error) {
 }
 
 // ask takes a directory of the checkout, and one in which to remember what takes long to find, or "".
-func (c *Checkout) ask(ctx context.Context, project, cache string) (map[answers.File]string, error) {
+func (c *Checkout) ask(ctx context.Context, project, cache string, submitted Submitted) (map[answers.File]string, error) {
 	commit, err := c.Head(ctx)
 	if err := errors.Join(err, c.ReadIndex(ctx)); err != nil {
 		return nil, err
@@ -50,7 +50,9 @@ func (c *Checkout) ask(ctx context.Context, project, cache string) (map[answers.
 		q.setIf(answers.HasTwin, strings.TrimPrefix(branch, "refs/heads/") != q.git("", "symbolic-ref", "-q", "--short",
 			"HEAD"))
 	})
-	q.work.Go(func() { q.setIf(answers.HasUntrackedMode, q.git("", "config", "status.showUntrackedFiles") != "") })
+	q.work.Go(q.askSettings)
+	q.work.Go(q.askPrivateNames)
+	q.work.Go(func() { q.askSources(project, submitted) })
 	q.work.Go(q.askChanges)
 	q.work.Go(q.askSubmodules)
 	q.work.Go(func() { q.askHistory(cache) })
@@ -105,6 +107,14 @@ func (q *inquiry) git(input string, arguments ...string) string {
 		q.fail(err)
 	}
 	return strings.TrimSuffix(output, "\n")
+}
+
+// absolute takes a path as git prints it.
+func (q *inquiry) absolute(name string) string {
+	if path.IsAbs(name) {
+		return name
+	}
+	return q.checkout.Top + "/" + name
 }
 
 func (q *inquiry) digits(option string) string {

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"io/fs"
 	"os"
-	"path"
 	"slices"
 	"strconv"
 	"strings"
@@ -59,11 +58,7 @@ func (q *inquiry) objects(names []string) string {
 }
 
 func (q *inquiry) readShallow() string {
-	name := q.git("", "rev-parse", "--git-path", "shallow")
-	if !path.IsAbs(name) {
-		name = q.checkout.Top + "/" + name
-	}
-	text, err := os.ReadFile(name)
+	text, err := os.ReadFile(q.absolute(q.git("", "rev-parse", "--git-path", "shallow")))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		q.fail(&UnreadableError{q.checkout.Top, err})
 	}

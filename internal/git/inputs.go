@@ -29,7 +29,7 @@ const standIn = "#!/bin/sh\nexec /build/quarry " + answers.StandInVerb + " \"$@\
 
 // Inputs returns the answers of the checkout around a project, and of those inside it that a scan has met.
 // What takes long to find is remembered in the directory cache, unless that is "".
-func (all *Checkouts) Inputs(ctx context.Context, project, cache string) ([]Input, error) {
+func (all *Checkouts) Inputs(ctx context.Context, project, cache string, submitted Submitted) ([]Input, error) {
 	var checkouts []*Checkout
 	around := all.Around(project)
 	if around != nil {
@@ -55,7 +55,7 @@ func (all *Checkouts) Inputs(ctx context.Context, project, cache string) ([]Inpu
 			if c == around {
 				dir = project
 			}
-			files, err := c.ask(ctx, dir, cache)
+			files, err := c.ask(ctx, dir, cache, submitted)
 			if err == nil {
 				files[answers.HasOthers] = hasOthers
 				inputs[i] = layOut(c.placeOfGit(project), files)

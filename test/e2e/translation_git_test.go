@@ -144,12 +144,55 @@ func TestGitThatIsNotOnThePathGetsAnswers(t *testing.T) {
 }
 
 func TestASourceThatTheBuildChangesMakesTheCheckoutDirty(t *testing.T) {
-	p := newGitProject(t, asksInAnEdge+`file(APPEND notes more)`)
-	testkit.KnownBug(t, "build-changes-a-source", "the description")
+	const (
+		inSource  = " WORKING_DIRECTORY ${CMAKE_SOURCE_DIR}"
+		describe  = "git describe --always --dirty >${CMAKE_BINARY_DIR}/described"
+		disguised = "cp -p other notes" // which keeps the size, the mode and the time
+	)
+	edge := func(name, script string) string {
+		return "add_custom_target(" + name + ` ALL sh -c "` + script + `"` + inSource + " VERBATIM)\n"
+	}
+	configure := func(script string) string { return `execute_process(COMMAND sh -c "` + script + `"` + inSource + ")\n" }
+	afterAnEdge := func(script string) string { return edge("a", script) + edge("b", describe) + "add_dependencies(b a)" }
+	for name, c := range map[string]struct {
+		lines   string
+		isDirty bool
+	}{
+		"by the generator":           {asksInAnEdge + `file(APPEND notes more)`, true},
+		"disguised by the generator": {asksInAnEdge + configure(disguised), true},
+		"removed by the generator":   {asksInAnEdge + configure("rm notes"), true},
+		"in the generator":           {configure(disguised + "; " + describe), true},
+		"by the same edge":           {edge("a", "echo >>notes; "+describe), true},
+		"disguised by an edge":       {afterAnEdge(disguised), true},
+		"written as it was":          {afterAnEdge("printf one >notes; touch new"), false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			p := newGitProject(t, c.lines)
+			p.Write("p/notes", "one")
+			p.Write("p/other", "two")
+			p.initAndCommit()
+			p.build("p")
+			equal(t, "whether it is dirty", strings.HasSuffix(p.made("described"), "-dirty"), c.isDirty)
+		})
+	}
+}
+
+func TestATestSeesTheSourceThatAnEdgeHasChanged(t *testing.T) {
+	p := newGitProject(t, `enable_testing()
+		add_custom_target(a ALL sh -c "echo >>notes" WORKING_DIRECTORY ${CMAKE_SOURCE_DIR} VERBATIM)
+		add_test(NAME dirty COMMAND sh -c "git status --porcelain | grep -x ' M notes'")`)
 	p.Write("p/notes", "one")
 	p.initAndCommit()
+	p.Build("p/build.json^tests")
+}
+
+func TestAFileOfGitsIsAbsentOnlyIfTheCheckoutLacksIt(t *testing.T) {
+	p := newGitProject(t, `execute_process(COMMAND cat ${CMAKE_SOURCE_DIR}/.git/ORIG_HEAD ERROR_QUIET)`)
+	p.initAndCommit()
 	p.build("p")
-	contains(t, "the description", p.made("described"), "-dirty")
+	p.git("git reset -q HEAD")
+	contains(t, "the failure", p.BuildFails("step_failed", "p/build.json^build-directory").Failure.Message,
+		".git/ORIG_HEAD")
 }
 
 const notesGit = `set(found archive)

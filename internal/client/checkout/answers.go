@@ -95,7 +95,7 @@ func (f *answeringFiles) Resolve(ctx context.Context, paths []string) ([]content
 		return nil, err
 	}
 	for i, p := range projects {
-		if nodes[i], err = f.answers(ctx, p.dir); err != nil {
+		if nodes[i], err = f.answers(ctx, p.dir, nodes[i]); err != nil {
 			return nil, err
 		}
 		if commit, err := f.head(ctx, p.dir); err != nil {
@@ -114,7 +114,7 @@ func (f *answeringFiles) head(ctx context.Context, dir string) (string, error) {
 	return "", nil
 }
 
-func (f *answeringFiles) answers(ctx context.Context, project string) (content.Node, error) {
+func (f *answeringFiles) answers(ctx context.Context, project string, sources content.Node) (content.Node, error) {
 	if f.unasking {
 		tripwire := f.scanner.Checkouts().Tripwire(project)
 		f.lacksGit = f.lacksGit || len(tripwire) > 0
@@ -124,7 +124,11 @@ func (f *answeringFiles) answers(ctx context.Context, project string) (content.N
 	if err == nil {
 		cache = filepath.Join(cache, "quarry", "git")
 	}
-	inputs, err := f.scanner.Checkouts().Inputs(ctx, project, cache)
+	submitted := git.Submitted{}
+	if err := submitted.Add(project, sources, f.bundle); err != nil {
+		return content.Node{}, err
+	}
+	inputs, err := f.scanner.Checkouts().Inputs(ctx, project, cache, submitted)
 	if err != nil {
 		return content.Node{}, err
 	}

@@ -58,10 +58,15 @@ const (
 	// HasOthers says that the recipe has sources from a checkout outside the project, which it may have put inside.
 	HasOthers File = "has-others"
 
-	// HasTwin says that the branch's short name is another reference's too, and HasUntrackedMode that a setting
-	// decides which untracked files Status lists.
-	HasTwin          File = "has-twin"
-	HasUntrackedMode File = "has-untracked-mode"
+	// HasTwin says that the branch's short name is another reference's too.
+	HasTwin File = "has-twin"
+
+	// Settings has the names, in lower case, of the user's settings that would change some answer.
+	Settings File = "settings"
+	// Dates has HEAD's two, as the user's git log prints them, with a zero between. Without log.date it is empty.
+	Dates File = "dates"
+	// PrivateNames has those of the files at the top of the real .git, with zeros between.
+	PrivateNames File = "private-names"
 
 	Commits File = "commits" // the newest of HEAD's history, as git cat-file --batch prints them
 	IsCut   File = "is-cut"  // whether the history has more commits than those
@@ -85,6 +90,9 @@ const (
 	Submodules      File = "submodules"       // from git submodule status --recursive, or Unknown
 	Tracked         File = "tracked"          // from git ls-files -z, in the project
 )
+
+// IgnoresSubmodules is among the Settings also if one submodule has its own rule.
+const IgnoresSubmodules = "diff.ignoresubmodules"
 
 // Unknown stands for an answer that git did not give.
 const Unknown = "?"

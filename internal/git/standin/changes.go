@@ -21,6 +21,8 @@ var (
 	errNoChange      = errors.New("they cannot change the checkout")
 )
 
+const untrackedMode = "status.showuntrackedfiles"
+
 // inCheckout returns the path of the command's directory from the checkout's top, or ".".
 func (q *question) inCheckout() string {
 	return path.Join(q.get(answers.Prefix), "."+strings.TrimPrefix(q.dir, q.home))
@@ -77,7 +79,7 @@ func (q *question) status() (Reply, error) {
 	}
 	untracked := a.last("--untracked-files")
 	hides, opens := a.has("-uno") || untracked == "no", a.has("-u", "-uall", "--untracked-files") && untracked != "normal"
-	if !hides && a.has("-u", "-uall", "-unormal", "--untracked-files") && q.is(answers.HasUntrackedMode) {
+	if !hides && a.has("-u", "-uall", "-unormal", "--untracked-files") && q.hasSetting(untrackedMode) {
 		return Reply{}, errUntrackedMode
 	}
 	file := answers.ShortStatus
@@ -88,6 +90,15 @@ func (q *question) status() (Reply, error) {
 	lines = slices.DeleteFunc(lines, func(line string) bool { return hides && strings.HasPrefix(line, "??") })
 	nameIn := func(line string) string { return line[len("XY "):] }
 	if lines, err = q.narrow(strings.Join(lines, "\n"), append(a.operands, a.paths...), nameIn); err != nil {
+		return Reply{}, err
+	}
+	if !hides {
+		err = q.checkUntracked(append(a.operands, a.paths...))
+	}
+	if file == answers.ShortStatus {
+		err = cmp.Or(err, q.checkSettings(q.settingsOfStatus(a, len(lines) == 0)...))
+	}
+	if err != nil {
 		return Reply{}, err
 	}
 	here := q.inCheckout()
@@ -222,10 +233,13 @@ var fromTop = regexp.MustCompile(`^:([!^]?/|\([^)]*top)`)
 func (q *question) lsFiles() (Reply, error) {
 	a, err := q.arguments("-z -c --cached --error-unmatch -m --modified -d --deleted -o --others --exclude-standard")
 	asksOthers, asksChanged := a.has("-o", "--others"), a.has("-m", "--modified", "-d", "--deleted")
+	if err == nil && asksOthers {
+		err = q.checkUntracked(nil)
+	}
 	switch {
 	case err != nil:
 		return Reply{}, err
-	case asksOthers && q.is(answers.HasUntrackedMode):
+	case asksOthers && q.hasSetting(untrackedMode):
 		return Reply{}, errUntrackedMode
 	case asksOthers && (!a.has("--exclude-standard") || strings.Contains("\n"+q.get(answers.Status), "\n??")):
 		return Reply{}, errors.New("they get untracked files only as git status --porcelain prints them")

@@ -141,6 +141,9 @@ func (q *question) log() (Reply, error) {
 	if q.asksIfCommitted(a) {
 		q.words, a.operands = a.words(), nil
 	}
+	if err := q.heedLogSettings(a); err != nil {
+		return Reply{}, err
+	}
 	return q.walk(a, 0)
 }
 

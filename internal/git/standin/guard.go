@@ -25,6 +25,7 @@ import (
 const (
 	standIn     = step.DefaultDir + "/" + answers.StandIn
 	refusedFile = answers.TrapDir + "/refused"
+	beganFile   = answers.TrapDir + "/began"
 	trapText    = "No step gets this file of .git.\n" // git stops at that, in a copy too
 	remedy      = "Give the project an option that spares it the question, " +
 		"or build it without a .git: see 'quarry init --no-git'."
@@ -75,10 +76,17 @@ func Guard(run func() error, looks Looks) error {
 		return err
 	}
 	err := run()
-	if refusal := cmp.Or(refusal(), missedReference(looks())); refusal != nil {
+	if refusal := cmp.Or(refusal(), missedFile(looks())); refusal != nil {
 		err = refusal
 	}
 	return errors.Join(err, os.RemoveAll(answers.TrapDir))
+}
+
+// Began returns when the outermost Guard did, by the clock that files get. It reports false if there is none.
+func Began() (time.Time, bool) {
+	var stat unix.Stat_t
+	err := unix.Stat(beganFile, &stat)
+	return time.Unix(stat.Ctim.Unix()), err == nil
 }
 
 func trapOf(name string) string { return answers.TrapDir + "/" + path.Base(name) }
@@ -86,6 +94,9 @@ func trapOf(name string) string { return answers.TrapDir + "/" + path.Base(name)
 // setTraps makes files whose times of access tell whether they were read.
 func setTraps() error {
 	if err := os.Mkdir(answers.TrapDir, 0o755); err != nil {
+		return err
+	}
+	if err := os.WriteFile(beganFile, nil, 0o644); err != nil {
 		return err
 	}
 	for _, name := range answers.Withheld {
@@ -119,20 +130,40 @@ func refusal() error {
 	return nil
 }
 
-// referenceFile captures a .git, and the file in it of a tag or a branch. A name with a dot among the branches is more
-// likely one that some tool seeks in every directory.
-var referenceFile = regexp.MustCompile(`^(.*/\.git)/(refs/(?:(?:tags|remotes)/.+|heads/[^.]+))$`)
+// referenceFile matches that of a tag or a branch. A name with a dot among the branches is more likely one
+// that some tool seeks in every directory.
+var referenceFile = regexp.MustCompile(`^refs/((tags|remotes)/.+|heads/[^.]+)$`)
 
-// missedReference returns an error for a reference that the step has found absent, and that the checkout may have.
-func missedReference(looks []string) error {
+// unimportant are the parts of a .git that say nothing about the project's version. Search tools look in info, and git
+// itself for the files of a linked worktree.
+var unimportant = []string{"info", "commondir", "gitdir"}
+
+// missedFile returns an error for a file of a .git that the step has found absent, and that the checkout may have.
+func missedFile(looks []string) error {
 	for _, name := range looks {
-		if !strings.Contains(name, "/.git/refs/") { // which is quicker
+		if !strings.Contains(name, "/.git/") { // which is quicker
 			continue
 		}
-		if match := referenceFile.FindStringSubmatch(name); match != nil && !exists(name) &&
-			exists(match[1]+"/"+answers.Marker) {
+		top, inside, isInside := strings.Cut(path.Clean(name), "/.git/")
+		if !isInside || exists(name) {
+			continue
+		}
+		own, err := os.ReadFile(top + "/.git/" + answers.Marker)
+		if err != nil { // it is the build's own repository
+			continue
+		} else if referenceFile.MatchString(inside) {
 			return fmt.Errorf("a command has looked for .git/%s, and steps get only the file of the current branch.\n%s",
-				match[2], remedy)
+				inside, remedy)
+		}
+		first, _, _ := strings.Cut(inside, "/")
+		if slices.Contains(unimportant, first) || strings.HasPrefix(first, ".") || exists(top+"/.git/"+first) {
+			continue
+		}
+		real, err := os.ReadFile(path.Join(step.DefaultDir, answers.Root, string(own), string(answers.PrivateNames)))
+		if err != nil {
+			return err
+		} else if slices.Contains(strings.Split(string(real), "\x00"), first) {
+			return fmt.Errorf("a command has looked for .git/%s, which no step gets.\n%s", inside, remedy)
 		}
 	}
 	return nil

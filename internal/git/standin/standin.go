@@ -1,7 +1,7 @@
 // Package standin is the program git of a project's steps. It gives the answers of the user's checkout, as package
 // answers lays them out.
 //
-// Invariant: a question about that checkout gets what git would have said there when the build was submitted, or it
+// Invariant: a question about that checkout gets what git would say there after the build's own edits, or it
 // fails the step. So commands and their options are allowed by name, and all else is refused. Questions about commits
 // go to the system's git, in a small repository that is made for the purpose. If that lacks an object, git complains,
 // and the question is refused. Commands in any other repository go to the system's git unchanged.
@@ -28,6 +28,8 @@ import (
 type Place struct {
 	Root    string // the generator's working directory
 	Scratch string // a directory for the small repositories
+	// Written returns at least the paths in the project that the build has written so far.
+	Written func() ([]string, error)
 }
 
 // A Reply is what git prints, and its exit code.
@@ -42,8 +44,8 @@ const fatalCode = 128 // git's
 var errNotOurs = errors.New("it is not about the project's checkout")
 
 // Main does what git would with some arguments, and returns its exit code.
-func Main(arguments []string) int {
-	place := Place{step.DefaultDir, answers.TrapDir}
+func Main(arguments []string, written func() ([]string, error)) int {
+	place := Place{step.DefaultDir, answers.TrapDir, written}
 	dir, err := os.Getwd()
 	var reply Reply
 	if err == nil {
@@ -109,7 +111,8 @@ type question struct {
 	// isAstray says that it was given in another input of the generator's, which may come from any checkout.
 	isAstray bool
 	own      string // the name of the checkout's directory of answers
-	unread   error  // of the first answer that could not be read
+	unread   error  // of the first answer that could not be read or revised
+	edited   *edits // once they are known
 }
 
 // Ask answers a command of git's that is given in a directory. Any error but errNotOurs is a refusal.
@@ -242,6 +245,16 @@ func discover(dir string) string {
 
 // get returns one of the checkout's answers, on which the step then depends.
 func (q *question) get(file answers.File) string {
+	if revise := revision(file); revise != nil && len(q.edits().tracked) > 0 {
+		text, err := revise(q, q.edits().tracked)
+		q.unread = cmp.Or(q.unread, err)
+		return text
+	}
+	return q.stored(file)
+}
+
+// stored returns an answer as it was when the build was submitted.
+func (q *question) stored(file answers.File) string {
 	text, err := os.ReadFile(filepath.Join(q.Root, answers.Root, q.own, string(file)))
 	q.unread = cmp.Or(q.unread, err)
 	return string(text)

@@ -30,10 +30,12 @@ func check(t *testing.T, errs ...error) {
 // stage lays out what a generator finds of a project.
 func stage(t *testing.T, project string, others ...string) Place {
 	t.Helper()
-	scanner := filetree.NewScanner(new(content.Bundle), filetree.Options{HeedGit: true})
-	_, err := scanner.Resolve(t.Context(), append(others, project))
+	bundle, submitted := new(content.Bundle), git.Submitted{}
+	scanner := filetree.NewScanner(bundle, filetree.Options{HeedGit: true})
+	nodes, err := scanner.Resolve(t.Context(), append(others, project))
 	check(t, err)
-	inputs, err := scanner.Checkouts().Inputs(t.Context(), project, "")
+	check(t, submitted.Add(project, nodes[len(others)], bundle))
+	inputs, err := scanner.Checkouts().Inputs(t.Context(), project, "", submitted)
 	check(t, err)
 	root := testkit.GitScript(t, fmt.Sprintf("mkdir build project; tar c -C %q --exclude=.git . | tar x -C project",
 		project))
@@ -49,7 +51,7 @@ func stage(t *testing.T, project string, others ...string) Place {
 			check(t, os.WriteFile(name, []byte(input.Text), input.Mode))
 		}
 	}
-	return Place{root, t.TempDir()}
+	return Place{root, t.TempDir(), func() ([]string, error) { return nil, nil }}
 }
 
 // Each checkout must get git's own answers to these.
@@ -221,23 +223,29 @@ func TestAnswersAreGitsOwn(t *testing.T) {
 			t.Parallel()
 			project := filepath.Join(testkit.GitScript(t, c.script), c.project)
 			place := stage(t, project)
-			commit := testkit.GitScriptIn(t, filepath.Join(project, c.dir), "git rev-parse -q --verify HEAD || echo HEAD")
-			// It fails if a file has changed.
-			_ = exec.CommandContext(t.Context(), "git", "-C", project, "update-index", "--refresh").Run()
-			for line := range strings.SplitSeq(basicQuestions+"\n"+otherQuestions, "\n") {
-				words, err := shellquote.Split(strings.ReplaceAll(line, "HEADS-COMMIT", commit))
-				check(t, err)
-				real := exec.CommandContext(t.Context(), "git", words...)
-				real.Dir = filepath.Join(project, c.dir)
-				want, _ := real.Output() // its exit code is compared
-				got, err := place.Ask(filepath.Join(place.Root, answers.Project, c.dir), words)
-				if errors.Is(err, errNotOurs) || err != nil && slices.Contains(strings.Split(basicQuestions, "\n"), line) {
-					t.Errorf("git %s is refused: %v", line, err)
-				} else if code := real.ProcessState.ExitCode(); err == nil && (got.Output != string(want) || got.Code != code) {
-					t.Errorf("git %s: got %+v, want %q and exit code %d", line, got, want, code)
-				}
-			}
+			compareWithGit(t, place, project, c.dir, basicQuestions, otherQuestions)
 		})
+	}
+}
+
+// compareWithGit takes the questions that must be answered, and those that may be refused.
+func compareWithGit(t *testing.T, place Place, project, dir, basic, others string) {
+	t.Helper()
+	commit := testkit.GitScriptIn(t, filepath.Join(project, dir), "git rev-parse -q --verify HEAD || echo HEAD")
+	// It fails if a file has changed.
+	_ = exec.CommandContext(t.Context(), "git", "-C", project, "update-index", "--refresh").Run()
+	for line := range strings.SplitSeq(basic+"\n"+others, "\n") {
+		words, err := shellquote.Split(strings.ReplaceAll(line, "HEADS-COMMIT", commit))
+		check(t, err)
+		real := exec.CommandContext(t.Context(), "git", words...)
+		real.Dir = filepath.Join(project, dir)
+		want, _ := real.Output() // its exit code is compared
+		got, err := place.Ask(filepath.Join(place.Root, answers.Project, dir), words)
+		if errors.Is(err, errNotOurs) || err != nil && slices.Contains(strings.Split(basic, "\n"), line) {
+			t.Errorf("git %s is refused: %v", line, err)
+		} else if code := real.ProcessState.ExitCode(); err == nil && (got.Output != string(want) || got.Code != code) {
+			t.Errorf("git %s: got %+v, want %q and exit code %d", line, got, want, code)
+		}
 	}
 }
 

@@ -143,7 +143,7 @@ func (c *custom) note(needsOrder bool) error {
 		}
 	}
 	inTemp = slices.DeleteFunc(inTemp, func(entry string) bool { return !after.touchedSince(c.now.before, entry) })
-	noted := notes{Changes: changes, NeedsOrder: needsOrder}
+	noted := notes{Changes: changes, Disguised: after.disguisedSince(c.now.before), NeedsOrder: needsOrder}
 	if !c.Timeless && !c.Packs && hasNotedTime(changes, time.Unix(0, c.now.clock.start), c.command) {
 		keepClock(changes)
 		noted.Start = c.now.clock.start

@@ -51,7 +51,7 @@ func Main() {
 	case len(args) > 1 && args[0] == answers.WrapVerb:
 		err = standin.Wrap(args[1:], pathsLookedUp)
 	case len(args) > 0 && args[0] == answers.StandInVerb:
-		os.Exit(standin.Main(args[1:]))
+		os.Exit(standin.Main(args[1:], pathsWritten))
 	case len(args) == 1 && args[0] == WatchVerb:
 		err = Watch()
 	case len(args) == 1 && args[0] == checkVerb:

@@ -87,7 +87,7 @@ func (p *Plan) NoteGenerator(parts string) error {
 	if err != nil {
 		return err
 	}
-	p.TempMode = lookAt(temp).Mode()
+	p.TempMode, p.Disguised = lookAt(temp).Mode(), found.disguised()
 	staged := survey{}
 	for path, seen := range found {
 		if step.Within(string(path), step.DefaultDir) && isAsStaged(seen.info) && !hasOtherNames(seen.info) {

@@ -41,6 +41,8 @@ const LayersDir = "layers"
 type Plan struct {
 	// Generator is what the generator has done that the steps' inputs do not show.
 	Generator []Change
+	// Disguised are the files in the project that it has changed in no way but their bytes.
+	Disguised []Path `json:",omitempty"`
 	// System describes the generator's.
 	System string
 	// TempMode is that of /tmp itself, as the generator left it.

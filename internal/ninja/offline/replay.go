@@ -78,6 +78,8 @@ type history map[Path]Change
 // notes are what an edge tells those after it.
 type notes struct {
 	Changes []Change
+	// Disguised are the files in the project that it has changed in no way but their bytes.
+	Disguised []Path `json:",omitempty"`
 	// Start is that of its clock, if it has written times down. The files that it found must then keep theirs.
 	Start int64 `json:",omitempty"`
 	// Outcome is its outcomeKey, if it has left something in ~/.cache that only its encore can hand on.
