@@ -86,7 +86,7 @@ func (o *Owner) WantAction(call *ActionCall) bool {
 		all.byID[id] = in
 	}
 	if call.action = in.actions[task.ID]; call.action == nil {
-		call.action = &action{task: task, cell: o.config.Routes.Cell(task.Command)}
+		call.action = &action{task: task, cell: o.config.Routes.Cell(task)}
 		call.action.bytes = bytesPerCall + 2*int64(len(task.Command))
 		in.actions[task.ID] = call.action
 		all.charge(in.user, call.action.bytes)

@@ -273,7 +273,7 @@ func TestEachStepRunsOnceInItsCellAndQuestionsAreGathered(t *testing.T) {
 	f.wantStarts(steps)
 	for number, c := range f.cells {
 		for _, lease := range c.builder.started {
-			if home := f.routes.Cell(step.EncodedCommand(lease.GetCommand())); home != number {
+			if home := f.routes.Cell(&step.Task{Command: step.EncodedCommand(lease.GetCommand())}); home != number {
 				t.Errorf("a step of cell %d runs in cell %d", home, number)
 			}
 		}

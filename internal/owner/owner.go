@@ -175,7 +175,7 @@ func (o *Owner) WhenTaken(done func()) {
 
 // Audit offers reruns for spare slots, until a period begins.
 func (o *Owner) Audit(offered []step.Audit, expires content.Period) {
-	parts := route.Split(o.config.Routes, offered, func(a step.Audit) step.EncodedCommand { return a.Command })
+	parts := route.Split(o.config.Routes, offered, func(a step.Audit) *step.Task { return a.Task })
 	for number, part := range parts {
 		if c := &o.cells[number]; len(part) > 0 {
 			c.outbox().Audits = append(c.outbox().Audits, message.Audits{Offered: part, Expires: expires})

@@ -32,7 +32,7 @@ func (b *Build) Update(news News) {
 		b.Recording.Wanted(news.Wants, o.config.Now(), o.recorded > manyRecorded)
 	}
 	wants := o.splitWants(news.Wants)
-	upcoming := route.Split(o.config.Routes, news.Upcoming, func(u step.Upcoming) step.EncodedCommand { return u.Command })
+	upcoming := route.SplitHints(o.config.Routes, news.Upcoming)
 	for number := range o.cells {
 		if len(wants[number])+len(upcoming[number]) > 0 || news.Rested {
 			update := message.BuildUpdate{Build: b.id, Wants: wants[number], Upcoming: upcoming[number], Rest: rest}
@@ -72,5 +72,5 @@ func (b *Build) answer(answers []*step.Answer, now time.Time) {
 }
 
 func (o *Owner) splitWants(wants []step.Want) [][]step.Want {
-	return route.Split(o.config.Routes, wants, func(w step.Want) step.EncodedCommand { return w.Command })
+	return route.Split(o.config.Routes, wants, func(w step.Want) *step.Task { return w.Task })
 }

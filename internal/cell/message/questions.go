@@ -58,3 +58,13 @@ func (q *Questions[Q, R]) Hear(replies []Numbered[R]) {
 		}
 	}
 }
+
+// Abandon is for a cell that will have no next epoch. Each open question gets an empty reply.
+func (q *Questions[Q, R]) Abandon() {
+	var empty []Numbered[R]
+	for _, serial := range slices.Sorted(maps.Keys(q.open)) {
+		empty = append(empty, Numbered[R]{Serial: serial})
+	}
+	q.unsent = nil
+	q.Hear(empty)
+}

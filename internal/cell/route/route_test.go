@@ -2,6 +2,7 @@ package route_test
 
 import (
 	"fmt"
+	"maps"
 	"reflect"
 	"slices"
 	"testing"
@@ -10,6 +11,7 @@ import (
 	"github.com/quarrylabs/quarry/internal/cell/route"
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/step"
+	"github.com/quarrylabs/quarry/internal/wire"
 )
 
 func compile(file string) *step.Command {
@@ -90,7 +92,7 @@ func TestKeysNeverChange(t *testing.T) {
 	action := compile("a.c")
 	action.Action = &step.Action{Key: content.Sum([]byte("key"))}
 	got := fmt.Sprintf("%x %x", route.Of(compile("a.c").Encode()), route.Of(action.Encode()))
-	if want := "e9fc1391c77e2868 1bc54bdbb8c6630b"; got != want {
+	if want := "cb141391c77e2869 cb144bdbb8c6630b"; got != want {
 		t.Errorf("the keys are %s, want %s", got, want)
 	}
 }
@@ -107,7 +109,9 @@ func TestCommandsAreSpreadEvenly(t *testing.T) {
 			}
 			commands = append(commands, command.Encode())
 		}
-		parts := route.Split(route.Even(cells), commands, func(c step.EncodedCommand) step.EncodedCommand { return c })
+		parts := route.Split(route.Even(cells), commands, func(c step.EncodedCommand) *step.Task {
+			return &step.Task{Command: c}
+		})
 		if len(parts) != cells || len(slices.Concat(parts...)) != len(commands) {
 			t.Fatalf("%d cells gave %d parts, of %d commands", cells, len(parts), len(slices.Concat(parts...)))
 		}
@@ -116,5 +120,42 @@ func TestCommandsAreSpreadEvenly(t *testing.T) {
 				t.Errorf("cell %d of %d has %d commands, want about %d", cell, cells, len(part), each)
 			}
 		}
+	}
+}
+
+// cellsOf returns the cells of many steps, which have one command or each their own.
+func cellsOf(table route.Table, platform string, alike bool) []int {
+	cells := map[int]bool{}
+	for i := range 200 {
+		command := compile(fmt.Sprint(i, ".c"))
+		if alike {
+			command = compile("a.c")
+		}
+		command.Platform = platform
+		cells[table.Cell(&step.Task{ID: content.Sum(fmt.Append(nil, i)), Command: command.Encode()})] = true
+	}
+	return slices.Sorted(maps.Keys(cells))
+}
+
+func TestAPlatformsStepsGoOnlyToItsCells(t *testing.T) {
+	table := route.FromWire(&wire.CellTable{Cells: 4, Platforms: []*wire.PlatformCells{
+		{Name: "large", First: 2, Count: 3}, {Name: "small", First: 1, Count: 1},
+	}})
+	for platform, want := range map[string][]int{"large": {0, 2, 3}, "small": {1}, "unlisted": {0}} {
+		if got := cellsOf(table, platform, false); !slices.Equal(got, want) {
+			t.Errorf("the steps of %q go to the cells %v, want %v", platform, got, want)
+		}
+	}
+}
+
+func TestASpreadCommandGoesByIdentityAndLosesItsHints(t *testing.T) {
+	listed, hints := route.Even(3).Wire(), []step.Upcoming{{Command: compile("a.c").Encode()}}
+	for _, want := range []struct{ cells, hints int }{{1, 1}, {3, 0}} {
+		table := route.FromWire(listed)
+		cells, kept := cellsOf(table, step.DefaultPlatform, true), slices.Concat(route.SplitHints(table, hints)...)
+		if len(cells) != want.cells || len(kept) != want.hints {
+			t.Errorf("with %v, the steps go to the cells %v, with %d hints", listed, cells, len(kept))
+		}
+		listed.Spread = []uint64{uint64(route.Of(hints[0].Command))}
 	}
 }

@@ -22,6 +22,7 @@ import (
 
 // The first byte of each key. They are part of the stored format.
 const (
+	PrefixCells         = 'C' // which table
 	PrefixTold          = 'F' // build id, place among its told failures
 	PrefixLaterRun      = 'I' // step id, complement of the ledger index
 	PrefixLaterReports  = 'J' // step id

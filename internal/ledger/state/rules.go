@@ -132,6 +132,8 @@ func (a *application) apply(fact *wire.Fact) Outcome {
 		return a.forget(kind.BuildsForgotten)
 	case *wire.Fact_BuilderSeen:
 		return put(a, disk.PrefixBuilder, a.builders, kind.BuilderSeen.GetName(), kind.BuilderSeen)
+	case *wire.Fact_FarmDivided:
+		return a.divide(kind.FarmDivided)
 	case *wire.Fact_StepStopped:
 		return a.noteStop(kind.StepStopped)
 	case *wire.Fact_ProtocolRaised:

@@ -52,6 +52,7 @@ type State struct {
 	rules        map[string]*wire.QuarantineRule
 	pins         map[string]*wire.Pin
 	members      map[string]*wire.MemberList
+	cells        map[string]*wire.CellTable
 }
 
 // New returns the state on a disk. Load comes next.
@@ -94,6 +95,7 @@ func (s *State) Load() error {
 		loadTable(s.disk, disk.PrefixStops, &s.stops),
 		loadTable(s.disk, disk.PrefixIncarnation, &s.incarnations),
 		loadTable(s.disk, disk.PrefixMembers, &s.members),
+		loadTable(s.disk, disk.PrefixCells, &s.cells),
 	)
 }
 

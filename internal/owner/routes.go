@@ -1,0 +1,22 @@
+package owner
+
+import "github.com/quarrylabs/quarry/internal/cell/route"
+
+// Reroute takes another division of the farm, which ends the streams to all cells. Connect must follow for each cell of
+// the new one. A question that is open gets nothing from a cell that has gone, or from one that has come.
+func (o *Owner) Reroute(routes route.Table) {
+	for number := range o.cells {
+		o.Disconnect(number)
+	}
+	cells := make([]cell, routes.Cells())
+	gone := o.cells[copy(cells, o.cells):]
+	o.cells, o.config.Routes = cells, routes
+	for _, in := range o.invocations.byID {
+		for _, a := range in.actions {
+			a.cell = routes.Cell(a.task)
+		}
+	}
+	for i := range gone {
+		gone[i].questions.Abandon()
+	}
+}
