@@ -64,6 +64,8 @@ type node struct {
 	abandoned  atomic.Int64 // the weight of its requests that nobody waits for any more
 	paces      [quorum.Find + 1]pace
 	streams    chan struct{} // a slot for each large blob being sent
+
+	failedToRenew atomic.Pointer[time.Time] // when it last did
 }
 
 // Follow starts to connect to a roster's cache nodes, and keeps to its newest list. Its calls

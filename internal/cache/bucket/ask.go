@@ -32,7 +32,7 @@ func (s *Store) Ask(ctx context.Context, question storage.Question) ([]int64, er
 	if err != nil {
 		return nil, err
 	}
-	// Several gateways get the same question. Each in an order of its own, they share the copying.
+	// The same question may come several times at once. Each in an order of its own, they share the work.
 	rand.Shuffle(len(asked), func(i, j int) { asked[i], asked[j] = asked[j], asked[i] })
 	digests := make([]content.Digest, len(asked))
 	for i, place := range asked {
@@ -43,14 +43,14 @@ func (s *Store) Ask(ctx context.Context, question storage.Question) ([]int64, er
 			var size int64
 			var err error
 			if question.Keep {
-				size, err = s.stamp(ctx, o, by, question.Blobs[asked[i]].Period)
+				size, err = s.stamp(ctx, o, by, question.Blobs[asked[i]].Period, question.Leaves)
 			} else if size, err = s.size(ctx, o, by); size >= 0 && o.generation != unstamped && o.cluster != s.cluster {
 				// A build from before a restore may be about to report it,
 				// and the other cluster may delete it at any time.
 				_, _ = s.renew(ctx, o, size, content.Period(s.period.Load())) // a reader does without
 			}
 			sizes[asked[i]] = size
-			return size >= 0, err
+			return size >= 0 || size == storage.Left, err
 		}
 	}
 	q := s.newSearch(digests)
@@ -113,13 +113,18 @@ func (s *Store) Verify(ctx context.Context, blobs []content.Stamp) error {
 }
 
 // stamp returns a blob's size once it has a good copy that outlasts a period, or -1 if this object gives none.
-func (s *Store) stamp(ctx context.Context, o object, by measure, period content.Period) (int64, error) {
+func (s *Store) stamp(
+	ctx context.Context, o object, by measure, period content.Period, leaves func(content.Digest) bool,
+) (int64, error) {
 	if s.keeps(o.generation, period) {
 		return s.verify(ctx, o, by)
 	}
 	size, err := s.statedSize(ctx, o, by)
 	if size < 0 {
 		return -1, err
+	}
+	if leaves != nil && leaves(o.digest) {
+		return storage.Left, nil
 	}
 	if size, err = s.renew(ctx, o, size, period); size < 0 || err != nil {
 		return -1, err
@@ -129,16 +134,20 @@ func (s *Store) stamp(ctx context.Context, o object, by measure, period content.
 
 // renew copies a blob to that period's generation. It returns -1 if the source is bad, or has gone meanwhile.
 func (s *Store) renew(ctx context.Context, from object, size int64, period content.Period) (int64, error) {
+	to := object{s.generationOf(period), from.digest}
+	defer s.takeTurn(ctx, to)()
+	if seen, ok := s.seen.GetIfPresent(to.digest); ok && seen == (sighting{to.generation, size, true}) {
+		return size, nil
+	}
+	if there, err := s.isGood(ctx, to); there || err != nil {
+		return size, err
+	}
 	if !chunk.Large(size) {
 		data, err := s.chunk(ctx, from, size, 0)
 		if data == nil {
 			return -1, err
 		}
 		return size, s.writeSmall(ctx, storage.Blob{Digest: from.digest, Data: data, Stamp: period})
-	}
-	to := object{s.generationOf(period), from.digest}
-	if there, err := s.isGood(ctx, to); there || err != nil {
-		return size, err
 	}
 	// The source is read first, or its damage could replace a good copy that another node has just confirmed.
 	if good, err := s.verify(ctx, from, s.sureLength); good != size {

@@ -56,11 +56,11 @@ func (s *Store) DropClaims(ctx context.Context, names []string) error {
 	if err := s.cover(ctx, content.Period(s.period.Load())); err != nil {
 		return err
 	}
-	objects := make([]minio.ObjectInfo, len(names))
+	keys := make([]string, len(names))
 	for i, name := range names {
-		objects[i].Key = s.claimsPrefix() + name
+		keys[i] = s.claimsPrefix() + name
 	}
-	return s.writing.do(ctx, func() error { return s.remove(ctx, slices.Values(objects)) })
+	return s.remove(ctx, keys...)
 }
 
 func (s *Store) claimsPrefix() string {

@@ -4,9 +4,7 @@ import (
 	"cmp"
 	"context"
 	"path"
-	"strings"
-
-	"github.com/minio/minio-go/v7"
+	"slices"
 
 	"github.com/quarrylabs/quarry/internal/content"
 )
@@ -51,16 +49,13 @@ func (s *Store) CollectAround(ctx context.Context, horizon content.Period, pinne
 		return err
 	}
 	for _, g := range dead {
-		err := s.writing.do(ctx, func() error {
-			if err := s.removeAll(ctx, path.Join(s.folder(g), "marks")+"/", nil); err != nil {
-				return err
-			}
-			if err := s.removeAll(ctx, s.blobsOf(g), spared); err != nil {
-				return err
-			}
-			return s.removeRenewals(ctx, renewals, g, spared)
-		})
-		if err != nil {
+		if err := s.removeAll(ctx, path.Join(s.folder(g), "marks")+"/", nil); err != nil {
+			return err
+		}
+		if err := s.removeAll(ctx, s.blobsOf(g), spared); err != nil {
+			return err
+		}
+		if err := s.removeRenewals(ctx, renewals, g, spared); err != nil {
 			return err
 		}
 		s.dismiss(g)
@@ -107,39 +102,15 @@ func (s *Store) badlyRenewed(
 	return bad, err
 }
 
-// eachBlob lists a generation. It may visit a blob more than once.
-func (s *Store) eachBlob(ctx context.Context, g generation, visit func(content.Digest)) error {
-	return s.reading.do(ctx, func() error {
-		return s.eachDigest(ctx, s.blobsOf(g), func(_ minio.ObjectInfo, digest content.Digest) bool {
-			visit(digest)
-			return true
-		})
-	})
-}
-
-// eachDigest visits the objects under a prefix that are named by a digest, until visit returns false.
-func (s *Store) eachDigest(
-	ctx context.Context, prefix string, visit func(minio.ObjectInfo, content.Digest) bool,
-) error {
-	for item := range s.s3.ListObjectsIter(ctx, s.place.Name, minio.ListObjectsOptions{Prefix: prefix, Recursive: true}) {
-		if item.Err != nil {
-			return item.Err
-		}
-		digest, err := content.ParseDigest("sha256:" + strings.TrimPrefix(item.Key, prefix))
-		if err == nil && !visit(item, digest) {
-			break
-		}
+// removeAll deletes the objects in a folder that are named by a digest, but for those that are spared.
+// One that cannot be deleted holds up no other.
+func (s *Store) removeAll(ctx context.Context, folder string, spared map[content.Digest]bool) (failure error) {
+	stays := func(key string) bool {
+		digest, ok := digestOf(key, folder)
+		return !ok || spared[digest]
 	}
-	return ctx.Err() // a listing that is called off just ends
-}
-
-// removeAll deletes the objects under a prefix that are named by a digest, but for those that are spared.
-func (s *Store) removeAll(ctx context.Context, prefix string, spared map[content.Digest]bool) error {
-	var failure error
-	err := s.remove(ctx, func(yield func(minio.ObjectInfo) bool) {
-		failure = s.eachDigest(ctx, prefix, func(item minio.ObjectInfo, digest content.Digest) bool {
-			return spared[digest] || yield(item)
-		})
-	})
-	return cmp.Or(failure, err)
+	for keys, err := range s.pages(ctx, folder, "") {
+		failure = cmp.Or(failure, err, s.remove(ctx, slices.DeleteFunc(keys, stays)...))
+	}
+	return failure
 }

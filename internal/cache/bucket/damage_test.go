@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -198,6 +199,35 @@ func lifecycleOf(status, filter, action string) fault {
 
 const expiration = "<Expiration><Days>1</Days></Expiration>"
 
+func transition(class string) string {
+	return "<Transition><Days>30</Days><StorageClass>" + class + "</StorageClass></Transition>"
+}
+
+func TestAnArchivedObjectIsUnreadAndCanBeWrittenAgain(t *testing.T) {
+	for _, size := range []int{100, chunk.Bytes + 1} {
+		bucket := &fake{}
+		ref, data := randomBlob(size)
+		check(t, write(t, unproven(t, "http://fake.invalid/bkt", bucket), ref, data))
+		s := unproven(t, "http://fake.invalid/bkt", bucket)
+		archived := answering("GET /bkt/"+s.keyNow(ref), http.StatusForbidden, errorOf("InvalidObjectState"))
+		bucket.fault = func(w http.ResponseWriter, r *http.Request) bool {
+			if r.Method == http.MethodPut && strings.HasSuffix(r.URL.Path, s.keyNow(ref)) {
+				bucket.fault = nil
+			}
+			return archived(w, r)
+		}
+		if _, err := s.Read(t.Context(), []content.Ref{ref}, 0); !errors.Is(err, storage.ErrUnread) {
+			t.Errorf("a read gave %v", err)
+		}
+		if keep(t, s, ref, now) {
+			t.Error("it got a receipt")
+		}
+		if check(t, write(t, s, ref, data)); !bytes.Equal(read(t, s, ref), data) {
+			t.Error("it was not replaced")
+		}
+	}
+}
+
 func TestTheBucketsListOfRulesIsRead(t *testing.T) {
 	const markers = "<Expiration><ExpiredObjectDeleteMarker>true</ExpiredObjectDeleteMarker></Expiration>"
 	for _, c := range []struct {
@@ -211,6 +241,11 @@ func TestTheBucketsListOfRulesIsRead(t *testing.T) {
 		{"Enabled", "<Tag><Key>a</Key><Value>b</Value></Tag>", expiration, false},
 		{"Enabled", "", markers, false},
 		{"Disabled", "", expiration, false},
+		{"Enabled", "", transition("GLACIER"), true},
+		{"Enabled", "", transition("DEEP_ARCHIVE") + transition("STANDARD_IA"), true},
+		{"Enabled", "", transition("STANDARD_IA") + transition("GLACIER_IR"), false},
+		{"Enabled", "<Prefix>logs/</Prefix>", transition("GLACIER"), false},
+		{"Disabled", "", transition("GLACIER"), false},
 	} {
 		b := serve(t)
 		b.change(func() { b.trouble = lifecycleOf(c.status, c.filter, c.action) })

@@ -5,8 +5,10 @@ import (
 	"encoding/xml"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -69,7 +71,7 @@ func (f *fake) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	switch data, found := f.objects[key]; {
 	case key == "" && query.Has("list-type"):
-		f.list(w, query.Get("prefix"), query.Get("delimiter") != "")
+		f.list(w, query.Get("prefix"), query.Get("delimiter") != "", query.Get("continuation-token"))
 	case key == "" && query.Has("delete"):
 		var request struct {
 			Keys []string `xml:"Object>Key"`
@@ -92,10 +94,13 @@ func (f *fake) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-func (f *fake) list(w io.Writer, prefix string, folders bool) {
+func (f *fake) list(w io.Writer, prefix string, folders bool, after string) {
 	_, _ = io.WriteString(w, "<ListBucketResult>")
-	named := map[string]bool{}
-	for key := range f.objects {
+	named, listed := map[string]bool{}, 0
+	for _, key := range slices.Sorted(maps.Keys(f.objects)) {
+		if key <= after {
+			continue
+		}
 		rest, below := strings.CutPrefix(key, prefix)
 		if folder, _, deep := strings.Cut(rest, "/"); below && deep && folders {
 			if !named[folder] {
@@ -104,6 +109,10 @@ func (f *fake) list(w io.Writer, prefix string, folders bool) {
 			named[folder] = true
 		} else if below {
 			_, _ = fmt.Fprintf(w, "<Contents><Key>%s</Key></Contents>", key)
+			if listed++; listed == pageKeys {
+				_, _ = fmt.Fprintf(w, "<IsTruncated>true</IsTruncated><NextContinuationToken>%s</NextContinuationToken>", key)
+				break
+			}
 		}
 	}
 	_, _ = io.WriteString(w, "</ListBucketResult>")

@@ -7,16 +7,20 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"iter"
+	"slices"
 
 	"github.com/minio/minio-go/v7"
 
+	"github.com/quarrylabs/quarry/internal/cache/storage"
 	"github.com/quarrylabs/quarry/internal/content"
 )
 
 var errNoLength = errors.New("the bucket's answer has no Content-Length")
 
 func isAbsent(err error) bool { return minio.ToErrorResponse(err).Code == minio.NoSuchKey }
+
+// isArchived reports an object that has been moved to a class of storage from which it cannot be read.
+func isArchived(err error) bool { return minio.ToErrorResponse(err).Code == "InvalidObjectState" }
 
 func (s *Store) put(ctx context.Context, key string, data []byte, sum content.Digest) error {
 	var written minio.UploadInfo
@@ -72,6 +76,8 @@ func (s *Store) lengthBy(ctx context.Context, request func() (minio.ObjectInfo, 
 	switch {
 	case isAbsent(err):
 		return -1, nil
+	case isArchived(err):
+		return -1, storage.ErrUnread
 	case err != nil:
 		return -1, err
 	case info.Size < 0:
@@ -80,24 +86,20 @@ func (s *Store) lengthBy(ctx context.Context, request func() (minio.ObjectInfo, 
 	return info.Size, nil
 }
 
-// list returns the keys of the objects and folders directly in a folder.
-func (s *Store) list(ctx context.Context, folder string) (keys []string, err error) {
-	err = s.reading.do(ctx, func() error {
-		keys = nil
-		for item := range s.s3.ListObjectsIter(ctx, s.place.Name, minio.ListObjectsOptions{Prefix: folder}) {
-			if item.Err != nil {
-				return item.Err
-			}
-			keys = append(keys, item.Key)
-		}
-		return ctx.Err() // a listing that is called off just ends
-	})
-	return keys, err
+// remove deletes objects, a page at a time. One that is gone already is no failure.
+func (s *Store) remove(ctx context.Context, keys ...string) (err error) {
+	for page := range slices.Chunk(keys, pageKeys) {
+		err = cmp.Or(err, s.writing.do(ctx, func() error { return s.removeOnce(ctx, page) }))
+	}
+	return err
 }
 
-// remove deletes objects. One that is gone already is no failure.
-func (s *Store) remove(ctx context.Context, objects iter.Seq[minio.ObjectInfo]) error {
-	results, err := s.s3.RemoveObjectsWithIter(ctx, s.place.Name, objects, minio.RemoveObjectsOptions{})
+func (s *Store) removeOnce(ctx context.Context, keys []string) error {
+	objects := make([]minio.ObjectInfo, len(keys))
+	for i, key := range keys {
+		objects[i].Key = key
+	}
+	results, err := s.s3.RemoveObjectsWithIter(ctx, s.place.Name, slices.Values(objects), minio.RemoveObjectsOptions{})
 	if err != nil {
 		return err
 	}

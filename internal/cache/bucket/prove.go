@@ -124,7 +124,7 @@ func (p *probe) checkRules(ctx context.Context) error {
 }
 
 func (p *probe) delete(ctx context.Context) error {
-	if err := p.writing.do(ctx, func() error { return p.removeAll(ctx, p.own, nil) }); err != nil {
+	if err := p.removeAll(ctx, p.own, nil); err != nil {
 		return err
 	}
 	length, err := p.sureLength(ctx, p.key)
@@ -139,6 +139,6 @@ func (p *probe) abandon(ctx context.Context) {
 	if p.written.Key != "" {
 		ctx, cancel := context.WithTimeout(ctx, checkPatience)
 		defer cancel()
-		_ = p.remove(ctx, slices.Values([]minio.ObjectInfo{{Key: p.key}}))
+		_ = p.removeOnce(ctx, []string{p.key})
 	}
 }

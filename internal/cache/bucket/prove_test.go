@@ -106,14 +106,16 @@ func TestWhatTheLibraryWouldRepeatIsRepeated(t *testing.T) {
 // The transport is a fake, so no name is looked up.
 func TestRequestsGoToTheBucketAndRegionOfTheURL(t *testing.T) {
 	t.Setenv("AWS_REGION", "ap-south-1")
-	const irish = "b-1.s3.dualstack.eu-west-1.amazonaws.com/p/format eu-west-1"
+	const irish = "b-1.s3.eu-west-1.amazonaws.com/p/format eu-west-1"
 	for url, want := range map[string]string{
 		"https://s3.eu-west-1.amazonaws.com/b-1/p":           irish,
 		"https://b-1.s3.eu-west-1.amazonaws.com/p":           irish,
-		"https://b-1.s3-eu-west-1.amazonaws.com/p/":          irish,
-		"https://b-1.s3.dualstack.eu-west-1.amazonaws.com/p": irish,
-		"https://b-1.s3.amazonaws.com":                       "b-1.s3.dualstack.ap-south-1.amazonaws.com/format ap-south-1",
-		"https://b.1.s3.eu-west-1.amazonaws.com/p/q":         "s3.dualstack.eu-west-1.amazonaws.com/b.1/p/q/format eu-west-1",
+		"https://b-1.s3-eu-west-1.amazonaws.com/p/":          "b-1.s3-eu-west-1.amazonaws.com/p/format eu-west-1",
+		"https://b-1.s3.dualstack.eu-west-1.amazonaws.com/p": "b-1.s3.dualstack.eu-west-1.amazonaws.com/p/format eu-west-1",
+		"https://s3.xx-newest-9.amazonaws.com/b-1/p":         "b-1.s3.xx-newest-9.amazonaws.com/p/format xx-newest-9",
+		"https://b-1.s3.amazonaws.com":                       "b-1.s3.ap-south-1.amazonaws.com/format ap-south-1",
+		"https://b.1.s3.eu-west-1.amazonaws.com/p/q":         "s3.eu-west-1.amazonaws.com/b.1/p/q/format eu-west-1",
+		"https://s3.dualstack.eu-west-1.amazonaws.com/b.1":   "s3.dualstack.eu-west-1.amazonaws.com/b.1/format eu-west-1",
 		"https://s3.example.com/b-1/p":                       "s3.example.com/b-1/p/format ap-south-1",
 	} {
 		var got string

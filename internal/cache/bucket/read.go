@@ -44,7 +44,7 @@ func (s *Store) Read(ctx context.Context, refs []content.Ref, index int64) ([][]
 // failed checksum in no other way, but they answer just so while one of their own servers is out of reach.
 const rotTries = 4
 
-// get returns nil if the answer has another length, and storage.ErrUnread if it keeps breaking off.
+// get returns nil if the answer has another length, and storage.ErrUnread if it keeps breaking off or is archived.
 func (s *Store) get(
 	ctx context.Context, key string, options minio.GetObjectOptions, length int64,
 ) (frame []byte, err error) {
@@ -64,7 +64,9 @@ func (s *Store) get(
 			_, err = io.ReadFull(body, frame)
 			return err
 		})
-		if !errors.Is(err, io.ErrUnexpectedEOF) {
+		if isArchived(err) {
+			break
+		} else if !errors.Is(err, io.ErrUnexpectedEOF) {
 			return frame, err
 		}
 	}

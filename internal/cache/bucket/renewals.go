@@ -9,9 +9,10 @@ import (
 	"path"
 	"strconv"
 	"strings"
+	"time"
 
-	"github.com/minio/minio-go/v7"
-
+	"github.com/quarrylabs/quarry/internal/cache/chunk"
+	"github.com/quarrylabs/quarry/internal/cache/storage"
 	"github.com/quarrylabs/quarry/internal/content"
 )
 
@@ -25,6 +26,32 @@ func (s *Store) renewalsOf(g generation) string { return path.Join(s.folder(g), 
 
 func (s *Store) renewalKey(r renewal) string {
 	return fmt.Sprintf("%s%s-%d.%s", s.renewalsOf(r.from.generation), r.from.digest.Hex(), r.to, r.writer)
+}
+
+// takeTurn waits while another call makes the same copy, so that a node makes it once. That is progress for as long as
+// the other makes any. It gives up on one that is stalled, since two copies only cost time.
+func (s *Store) takeTurn(ctx context.Context, to object) (end func()) {
+	type turn struct {
+		progress *storage.Progress
+		over     chan struct{}
+	}
+	own := turn{storage.ProgressOf(ctx), make(chan struct{})}
+	for {
+		held, taken := s.renewing.LoadOrStore(to, own)
+		if !taken {
+			return func() { s.renewing.Delete(to); close(own.over) }
+		}
+		select {
+		case <-held.(turn).over:
+		case <-ctx.Done():
+			return func() {}
+		case <-time.After(chunk.PulseInterval):
+			if other := held.(turn).progress; other == nil || other.Stalled() > checkInterval {
+				return func() {}
+			}
+			own.progress.Note()
+		}
+	}
 }
 
 // noteRenewal leaves other clusters' folders alone.
@@ -55,11 +82,11 @@ func (s *Store) renewalsFrom(ctx context.Context, generations []generation) (all
 
 // removeRenewals deletes those of one generation, but for the blobs that are spared.
 func (s *Store) removeRenewals(ctx context.Context, all []renewal, g generation, spared map[content.Digest]bool) error {
-	return s.remove(ctx, func(yield func(minio.ObjectInfo) bool) {
-		for _, r := range all {
-			if r.from.generation == g && !spared[r.from.digest] && !yield(minio.ObjectInfo{Key: s.renewalKey(r)}) {
-				return
-			}
+	var keys []string
+	for _, r := range all {
+		if r.from.generation == g && !spared[r.from.digest] {
+			keys = append(keys, s.renewalKey(r))
 		}
-	})
+	}
+	return s.remove(ctx, keys...)
 }

@@ -1,11 +1,16 @@
 package bucket
 
 import (
+	"bytes"
 	"cmp"
 	"context"
+	"encoding/xml"
 	"fmt"
+	"io"
 	"log/slog"
+	"net/http"
 	"path"
+	"slices"
 	"strings"
 	"time"
 
@@ -30,22 +35,62 @@ func expiryOf(written minio.UploadInfo) error {
 	return expiryError(written.ExpirationRuleID)
 }
 
-// checkLifecycle returns an error if the bucket shows a rule that expires any of the store's objects.
+// archives are the classes of storage from which an object must be restored before it can be read.
+var archives = []string{"GLACIER", "DEEP_ARCHIVE"}
+
+// A rule is the library's with all its transitions, of which that keeps only the last.
+type rule struct {
+	lifecycle.Rule
+	Transitions []lifecycle.Transition `xml:"Transition"`
+}
+
+// checkLifecycle returns an error if the bucket shows a rule that expires or archives any of the store's objects.
 func (s *Store) checkLifecycle(ctx context.Context) error {
-	if rules, _ := s.s3.GetBucketLifecycle(ctx, s.place.Name); rules != nil {
-		for _, rule := range rules.Rules {
-			if s.isExpiredBy(rule) {
-				return expiryError(rule.ID)
+	for _, rule := range s.rules(ctx) {
+		if !s.isUnder(rule.Rule) {
+			continue
+		}
+		if !rule.Expiration.IsDaysNull() || !rule.Expiration.IsDateNull() {
+			return expiryError(rule.ID)
+		}
+		for _, move := range rule.Transitions {
+			if class := move.StorageClass; slices.Contains(archives, class) {
+				return fmt.Errorf("the bucket's lifecycle rule %q archives objects in %s, where builds cannot read them: remove it", rule.ID, class)
 			}
 		}
 	}
 	return nil
 }
 
-func (s *Store) isExpiredBy(rule lifecycle.Rule) bool {
+// rules returns none if the bucket does not show them.
+func (s *Store) rules(ctx context.Context) []rule {
+	var answer bytes.Buffer
+	client, err := s.endpoint.client(transportFunc(func(request *http.Request) (*http.Response, error) {
+		response, err := s.transport.RoundTrip(request)
+		if answer.Reset(); err == nil {
+			response.Body = readCloser{io.TeeReader(response.Body, &answer), response.Body}
+		}
+		return response, err
+	}))
+	if err == nil {
+		err = s.reading.doFirst(ctx, func() error {
+			_, err := client.GetBucketLifecycle(ctx, s.place.Name)
+			return err
+		})
+	}
+	var list struct {
+		Rules []rule `xml:"Rule"`
+	}
+	if err != nil || xml.Unmarshal(answer.Bytes(), &list) != nil {
+		return nil
+	}
+	return list.Rules
+}
+
+// isUnder reports whether a rule applies to some of the store's objects.
+func (s *Store) isUnder(rule lifecycle.Rule) bool {
 	filter := rule.RuleFilter
-	needsTag := !filter.Tag.IsEmpty() || len(filter.And.Tags) > 0
-	if rule.Status != "Enabled" || needsTag || rule.Expiration.IsDaysNull() && rule.Expiration.IsDateNull() {
+	if needsTag := !filter.Tag.IsEmpty() || len(filter.And.Tags) > 0; rule.Status != "Enabled" || needsTag {
 		return false
 	}
 	prefix := cmp.Or(rule.Prefix, filter.Prefix, filter.And.Prefix)

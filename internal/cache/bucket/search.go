@@ -6,17 +6,12 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/minio/minio-go/v7"
-
 	"github.com/quarrylabs/quarry/internal/cache/storage"
 	"github.com/quarrylabs/quarry/internal/content"
 )
 
-const (
-	// listedPerMiss bounds a listing by the requests that it may save. One that is given up has added under 1% to them.
-	listedPerMiss = 8
-	pageKeys      = 1000
-)
+// listedPerMiss bounds a listing by the requests that it may save. One that is given up has added under 1% to them.
+const listedPerMiss = 8
 
 // A look reports whether an object serves as the i-th blob of a search.
 type look func(ctx context.Context, i int, o object) (bool, error)
@@ -93,25 +88,23 @@ func (q *search) everywhere(ctx context.Context, try look) error {
 
 // listedOf returns those of the wanted names that a folder may hold: all of them, unless it was listed to its end.
 func (s *Store) listedOf(ctx context.Context, folder string, wanted map[string]bool) (map[string]bool, error) {
-	left := listedPerMiss * len(wanted) // for all attempts together, since a refusal starts the listing over
+	left := listedPerMiss * len(wanted)
 	if left < pageKeys {
 		return wanted, nil
 	}
-	listed, options := map[string]bool{}, minio.ListObjectsOptions{Prefix: folder, Recursive: true}
-	err := s.reading.do(ctx, func() error {
-		for item := range s.s3.ListObjectsIter(ctx, s.place.Name, options) {
-			if item.Err != nil {
-				return item.Err
-			}
-			if left--; left < 0 {
-				listed = wanted
-				break
-			}
-			if name := strings.TrimPrefix(item.Key, folder); wanted[name] {
+	listed := map[string]bool{}
+	for keys, err := range s.pages(ctx, folder, "") {
+		if err != nil {
+			return nil, err
+		}
+		if left -= len(keys); left < 0 {
+			return wanted, nil
+		}
+		for _, key := range keys {
+			if name := strings.TrimPrefix(key, folder); wanted[name] {
 				listed[name] = true
 			}
 		}
-		return ctx.Err() // a listing that is called off just ends
-	})
-	return listed, err
+	}
+	return listed, nil
 }

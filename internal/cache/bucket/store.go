@@ -28,8 +28,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
-	"net/url"
-	"os"
 	"path"
 	"strings"
 	"sync"
@@ -37,7 +35,6 @@ import (
 	"time"
 
 	"github.com/minio/minio-go/v7"
-	"github.com/minio/minio-go/v7/pkg/s3utils"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/singleflight"
 
@@ -51,7 +48,6 @@ const (
 	// Version 1 is version 2 with only unstamped objects.
 	unstampedVersion = "1"
 	formatField      = "Quarry-Format"
-	defaultRegion    = "us-east-1"
 	clusterDigits    = 12
 
 	// batchRequests is how many requests one batch has on their way at a time.
@@ -65,6 +61,8 @@ const (
 type Store struct {
 	memory
 	s3               *minio.Core
+	endpoint         endpoint
+	transport        http.RoundTripper
 	keys             *keyring
 	reading, writing *throttle // a bucket limits each by itself
 	place            cluster.BucketPlace
@@ -73,6 +71,7 @@ type Store struct {
 	copyBytes        int64              // of one request
 	period           atomic.Uint32      // the latest that it has heard of, as a guess of where blobs are
 	writes           singleflight.Group // of small objects, by key
+	renewing         sync.Map           // see takeTurn
 	unhealthy        atomic.Bool
 	unproven         atomic.Bool // it confirms no write until prove has passed
 	// writeFailed makes the next check write too: a bucket past its quota still answers reads.
@@ -126,14 +125,9 @@ func connect(ctx context.Context, settings cluster.Bucket, authority string, via
 	if s.keys, err = openKeyring(ctx, settings.CredentialsFile); err != nil {
 		return nil, err
 	}
-	// At Amazon, the library chooses the host by the region.
-	named := s3utils.GetRegionFromURL(url.URL{Host: place.Host})
-	s.s3, err = minio.NewCore(place.Host, &minio.Options{
-		Creds: s.keys.signing, Secure: place.Secure,
-		Transport:  strictTransport{watchedTransport{impatientTransport{via, checkPatience}}},
-		Region:     cmp.Or(settings.Region, named, os.Getenv("AWS_REGION"), defaultRegion),
-		MaxRetries: 1, // the throttle repeats requests
-	})
+	s.endpoint = newEndpoint(place, settings.Region, s.keys.signing)
+	s.transport = strictTransport{watchedTransport{impatientTransport{via, checkPatience}}}
+	s.s3, err = s.endpoint.client(s.transport)
 	if err != nil {
 		return nil, fmt.Errorf("cannot use %s: %w", settings.URL, err)
 	}

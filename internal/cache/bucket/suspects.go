@@ -7,14 +7,12 @@ import (
 	"context"
 	"fmt"
 	"path"
-	"slices"
 	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/minio/minio-go/v7"
 	"golang.org/x/sync/singleflight"
 
 	"github.com/quarrylabs/quarry/internal/content"
@@ -125,8 +123,7 @@ func (s *Store) sawWhole(ctx context.Context, o object, size int64) {
 
 // dropNote leaves a failure to tendNotes.
 func (s *Store) dropNote(ctx context.Context, o object) {
-	note := slices.Values([]minio.ObjectInfo{{Key: s.suspectKey(o)}})
-	if s.writing.do(ctx, func() error { return s.remove(ctx, note) }) == nil {
+	if s.remove(ctx, s.suspectKey(o)) == nil {
 		s.notes.heeded.Delete(o)
 	}
 }

@@ -55,11 +55,13 @@ func (t strictTransport) RoundTrip(request *http.Request) (*http.Response, error
 		_ = response.Body.Close()
 		return nil, fmt.Errorf("an answer with the status %d is not that of an S3 bucket", response.StatusCode)
 	}
-	response.Body = struct {
-		io.Reader
-		io.Closer
-	}{body, response.Body}
+	response.Body = readCloser{body, response.Body}
 	return response, nil
+}
+
+type readCloser struct {
+	io.Reader
+	io.Closer
 }
 
 // A watchedTransport counts the bytes of a request and of its answer as progress, and so the blanks that a bucket

@@ -100,7 +100,7 @@ func (n *node) Has(ctx context.Context, request *wire.HasRequest) (*wire.HasResp
 	}
 	wasIntact := n.intact()
 	revision, plan := n.listAndPlan()
-	sizes, err := n.blobs.Ask(ctx, question)
+	sizes, err := n.ask(ctx, question)
 	if err != nil {
 		return nil, toStatus(err)
 	}

@@ -89,7 +89,12 @@ type Question struct {
 	Reading bool
 	// Uploading says that the asker has the bytes, so a wrong no costs only a write.
 	Uploading bool
+	// Leaves, if not nil, picks the blobs that another node should copy, if Keep needs that. Their size is given as Left.
+	Leaves func(content.Digest) bool
 }
+
+// Left stands for the size of a blob that is there, and has not been stamped: see Question.Leaves.
+const Left = chunk.Unread - 1
 
 // A Store is safe for concurrent use. None of its errors says that a blob is missing.
 type Store interface {
