@@ -59,7 +59,7 @@ func newCell(config settings, files *os.File) (c *cell, err error) {
 		return c, err
 	}
 	defer closeDescriptors(initEnd)
-	c.socket, c.plan = socket, planInit(config.Limits, initEnd, descriptorOf(c.files))
+	c.socket, c.plan = socket, planInit(config, initEnd, descriptorOf(c.files))
 	if c.pid = clone(&c.clone, c.process, runInit); c.pid < 0 {
 		return c, fmt.Errorf("create a PID namespace: %w", syscall.Errno(-c.pid))
 	}

@@ -44,7 +44,7 @@ func (s *supervisor) watchHoldups(c *cell, r *request, volume []int, filter step
 		h.tracer = s.watchTracer(filter.witnessed)
 	}
 	if r.Lowered {
-		h.lowering = &lowering{root: h.init + "root", sessions: map[int64]bool{}}
+		h.lowering = &lowering{root: h.init + "root"}
 	}
 	if strings.HasPrefix(r.Root, servedDir) || strings.HasPrefix(r.Lower, servedDir) {
 		h.views, h.pulses = s.views, append(h.pulses, s.views)

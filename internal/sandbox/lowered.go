@@ -21,11 +21,10 @@ const (
 // A lowering follows a step that is Spec.Lowered. Any other program on its processor would starve it, and a time limit
 // of its own could then pass for Quarry's sake. So such times count as waits.
 type lowering struct {
-	root     string
-	sessions map[int64]bool // that have been lowered
-	looked   waits.Instant
-	threads  map[string]progress // at that look
-	waited   waits.Tally
+	root    string
+	looked  waits.Instant
+	threads map[string]progress // at that look
+	waited  waits.Tally
 }
 
 type progress struct {
@@ -40,15 +39,23 @@ func (l *lowering) look() {
 
 // lowerSessions lowers those that the step has begun. With autogroups, the kernel shares a processor among sessions
 // before it heeds their threads' niceness. It lets an ordinary user lower only ten a second.
+//
+// It goes by the names of autogroups, since a process shows its new session before it has left the builder's autogroup.
 func (l *lowering) lowerSessions() {
+	own, _ := autogroupIn("/proc/self")
 	for _, pid := range processesIn(l.root) {
 		dir := fmt.Sprint(l.root, "/proc/", pid)
-		status, _ := os.ReadFile(dir + "/status") // or else it has just ended
-		session := field(status, "NSsid")         // zero for the builder's own
-		if session != 0 && !l.sessions[session] {
-			l.sessions[session] = os.WriteFile(dir+"/autogroup", fmt.Append(nil, lowestPriority), 0) == nil
+		if name, nice := autogroupIn(dir); name != "" && name != own && nice != lowestPriority {
+			_ = os.WriteFile(dir+"/autogroup", fmt.Append(nil, lowestPriority), 0) // or else the next look tries again
 		}
 	}
+}
+
+// autogroupIn takes a process's directory. It returns no name for one that has ended, or is in no autogroup.
+func autogroupIn(dir string) (name string, nice int) {
+	text, _ := os.ReadFile(dir + "/autogroup")
+	_, _ = fmt.Sscanf(string(text), "%s nice %d", &name, &nice)
+	return name, nice
 }
 
 func (l *lowering) measure() {

@@ -2,6 +2,7 @@ package sandbox
 
 import (
 	"fmt"
+	"os"
 	"os/exec"
 	"testing"
 
@@ -35,5 +36,21 @@ func TestALoweredStepIsHeldUpByAnotherProgramOnItsProcessor(t *testing.T) {
 	spec.Lowered = true
 	if delay := f.delayOf(spec, func(string) {}); delay < waits.Limit {
 		t.Errorf("it was held up for %v", delay)
+	}
+}
+
+// The files stand for /proc, since a process is in the first state only for a few microseconds of its setsid.
+func TestLoweringSparesTheBuildersOwnSession(t *testing.T) {
+	own, _ := os.ReadFile("/proc/self/autogroup") // or else it is in none
+	for autogroup, want := range map[string]string{string(own): string(own), "/autogroup-0 nice 0\n": "19"} {
+		root := t.TempDir()
+		dir := root + "/proc/3"
+		must(t, os.MkdirAll(dir, 0o755))
+		must(t, os.WriteFile(dir+"/status", []byte("Name:\tperl\nNSsid:\t3\n"), 0o644))
+		must(t, os.WriteFile(dir+"/autogroup", []byte(autogroup), 0o644))
+		(&lowering{root: root}).lowerSessions()
+		if got, _ := os.ReadFile(dir + "/autogroup"); string(got) != want {
+			t.Errorf("%q became %q", autogroup, got)
+		}
 	}
 }

@@ -27,6 +27,7 @@ type settings struct {
 	Config
 	Kernel    bpf.Layout // if guarded
 	CgroupDir string
+	RealTime  bool // the supervisor may be raised to that at any time
 }
 
 // A request has its paths as a cell's init sees them.

@@ -116,7 +116,7 @@ func (s *Sandbox) configure(config Config) (err error) {
 	} else {
 		s.exits, _ = intruders.Connect() // or else only the census looks for kills
 	}
-	s.config.Config = config
+	s.config.Config, s.config.RealTime = config, CanServeInRealTime()
 	if config.Cgroup {
 		s.config.CgroupDir, err = takeCgroup()
 	}
@@ -173,6 +173,9 @@ func (s *Sandbox) Run(ctx context.Context, spec Spec) (Exit, error) {
 		return Exit{}, err
 	} else if ctx.Err() != nil {
 		return Exit{}, ctx.Err()
+	}
+	if spec.ServedInRealTime && s.config.RealTime {
+		defer s.serveInRealTime(spec.Space)()
 	}
 	running, stop := context.WithCancelCause(ctx)
 	defer stop(nil)

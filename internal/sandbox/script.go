@@ -19,8 +19,11 @@ type plan struct {
 }
 
 // planInit plans a cell's init, which talks to the supervisor over socket, and mounts the tmpfs files.
-func planInit(limits Limits, socket, files int) *plan {
-	p := newPlan(unix.CLONE_NEWPID | unix.CLONE_PIDFD | unix.CLONE_CLEAR_SIGHAND)
+func planInit(config settings, socket, files int) *plan {
+	p, limits := newPlan(unix.CLONE_NEWPID|unix.CLONE_PIDFD|unix.CLONE_CLEAR_SIGHAND), config.Limits
+	if config.RealTime {
+		p.add(p.leaveRealTime())
+	}
 	closeOthers := newCall("close other descriptors", unix.SYS_CLOSE_RANGE, socketFD+1, uintptr(^uint32(0)))
 	newIPC := newCall("create an IPC namespace", unix.SYS_UNSHARE, unix.CLONE_NEWIPC)
 	p.add(

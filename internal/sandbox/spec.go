@@ -141,7 +141,10 @@ type Spec struct {
 	// Apart keeps the step off one of the builder's processors, unless that is the only one. So no number of busy
 	// threads or sessions lets it starve those who serve it.
 	Apart bool
-	// Lowered gives the step the lowest priority, so that those who serve it need no processor of their own.
+	// ServedInRealTime raises those who serve the step above all ordinary threads of the machine, if they
+	// CanServeInRealTime. They then need no processor of their own.
+	ServedInRealTime bool
+	// Lowered gives the step the lowest priority, for a builder that can do neither of those.
 	// Time in which anything else then keeps it from its processor counts among its Waits.
 	Lowered bool
 	// LastResort says that a repeat would get no more room, so the run never ends as Exit.Swarmed.

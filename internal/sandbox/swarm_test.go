@@ -15,8 +15,10 @@ import (
 // A step that was lowered for its busy children would starve beside its neighbours.
 func TestAStepHasItsPriorityAgainAfterItsSwarm(t *testing.T) {
 	f := start(t, Config{})
-	f.expect(f.spec("perl", "-e", fmt.Sprintf(`$first = getpriority 0, 0; @all = map { fork or do { 1 while 1 } } 1..%d;
-		sleep 1; kill PIPE, @all; 1 while wait > 0; print getpriority(0, 0) - $first`, 9+2*runtime.NumCPU())), "0")
+	spec := f.spec("perl", "-e", fmt.Sprintf(`$first = getpriority 0, 0; @all = map { fork or do { 1 while 1 } } 1..%d;
+		sleep 1; kill PIPE, @all; 1 while wait > 0; print getpriority(0, 0) - $first`, 9+2*runtime.NumCPU()))
+	spec.LastResort = true // or else a busy machine could end it as a swarm
+	f.expect(spec, "0")
 }
 
 // A stop stands for thousands of busy threads, which would starve other tests too.
@@ -27,9 +29,10 @@ func TestAStepThatStarvesItsOwnTracerIsEndedAndTheNextKeptApart(t *testing.T) {
 	}
 	f := start(t, Config{})
 	starve := func(busy int, then string, unrecorded bool) Exit {
-		// Only the parent handles the signal. A child that did could wait for a page just as the busy ones are counted.
-		spec := f.spec("perl", "-e", fmt.Sprintf(`fork or do { 1 while 1 } for 1..%d; $SIG{URG} = sub { $go = 1 };
-			warn "ready\n"; sleep 1 until $go; %s`, busy, then))
+		// The busy ones are counted only once, so all must have begun, and none may stop. Children that were forked
+		// after the handler was set would be under the tracer's shield, where each signal stops them.
+		spec := f.spec("perl", "-e", fmt.Sprintf(`pipe $all, $begun; fork or do { close $begun; 1 while 1 } for 1..%d;
+			close $begun; <$all>; $SIG{URG} = sub { $go = 1 }; warn "ready\n"; sleep 1 until $go; %s`, busy, then))
 		spec.Observe, spec.Hindered, spec.Unrecorded = new(tracer.Report), true, unrecorded
 		spec.Output = cue(func(string) {
 			f.stopSupervisor()

@@ -326,6 +326,7 @@ func (a *Attempt) spawn(ctx context.Context, task *step.Task, command *step.Comm
 	spec.Nice, spec.Output, spec.SetAside, spec.Hindered = task.Nice, output, task.SetAside, a.way.unheld
 	spec.Expendable, spec.Untold = task.Guessed, (a.way.untold || a.way.misleadings >= mostMisleadings) && !a.way.shielded
 	spec.Apart, spec.LastResort = a.way.apart || a.way.room >= apartRoom, a.way.room == e.rooms.most()
+	spec.ServedInRealTime = spec.Apart && e.rooms.realTime
 	spec.Lowered = a.way.room == loweredRoom && !a.way.outrun
 	if a.way.isInquest() {
 		a.way.furnishInquest(&spec)

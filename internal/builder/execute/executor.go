@@ -93,7 +93,8 @@ func Open(config Config) (*Executor, error) {
 	turns := (priority.Processors + 1) / 2 // staging is not niced, so it must leave processors to urgent steps
 	e := &Executor{
 		config: config, trees: trees.NewCache(config.Store), turns: priority.NewQueue(turns),
-		meter: shortage.NewMeter(), generators: newLine(max(turns, 2)), rooms: newRooms(sandbox.CanSpareProcessor()),
+		meter: shortage.NewMeter(), generators: newLine(max(turns, 2)),
+		rooms:  newRooms(sandbox.CanSpareProcessor(), sandbox.CanServeInRealTime()),
 		sealed: seal.NewMemory(), samples: newSamples(), verdicts: newVerdicts(), directives: observe.NewDirectives(),
 	}
 	var err error

@@ -15,17 +15,19 @@ type room int
 
 const (
 	usualRoom room = iota
-	// apartRoom leaves the builder a processor. If it has only one, such runs take turns, and no other starts meanwhile.
+	// apartRoom leaves the builder a processor. If it has only one, such runs take turns, no other starts meanwhile,
+	// and the builder serves them in real time if it may.
 	apartRoom
 	// clearedRoom begins only once the runs with usualRoom have ended, and lasts without any new one.
 	clearedRoom
-	// loweredRoom is for a builder with one processor, which the run gets only as far as the builder leaves it.
+	// loweredRoom is for a builder with one processor that may not. The run gets only what the builder leaves.
 	loweredRoom
 )
 
 // rooms admits runs to the sandbox.
 type rooms struct {
-	turn *semaphore.Weighted // nil if the builder can keep a processor to itself
+	turn     *semaphore.Weighted // nil if the builder can keep a processor to itself
+	realTime bool                // it has only one, and may take real-time priority
 
 	mutex    sync.Mutex
 	usual    int           // runs that have usualRoom
@@ -33,16 +35,16 @@ type rooms struct {
 	cleared  chan struct{} // is closed when usual falls to zero
 }
 
-func newRooms(canSpareProcessor bool) *rooms {
+func newRooms(canSpareProcessor, canServeInRealTime bool) *rooms {
 	if canSpareProcessor {
 		return new(rooms)
 	}
-	return &rooms{turn: semaphore.NewWeighted(1)}
+	return &rooms{turn: semaphore.NewWeighted(1), realTime: canServeInRealTime}
 }
 
 // most returns the room in which no number of busy threads starves this builder.
 func (r *rooms) most() room {
-	if r.turn == nil {
+	if r.turn == nil || r.realTime {
 		return clearedRoom
 	}
 	return loweredRoom

@@ -48,7 +48,7 @@ func (g *guest) has(want room) bool { return !g.waits() && *g.given.Load() == wa
 
 func TestTheLastRepeatRunsOnlyBesideStepsThatAreKeptApart(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		r := newRooms(true)
+		r := newRooms(true, false)
 		old := visit(t, r, usualRoom)
 		if !visit(t, r, apartRoom).has(apartRoom) {
 			t.Error("a first repeat waits, though it leaves the builder a processor")
@@ -69,7 +69,7 @@ func TestTheLastRepeatRunsOnlyBesideStepsThatAreKeptApart(t *testing.T) {
 
 func TestRepeatsTakeTurnsOnOneProcessor(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		r := newRooms(false)
+		r := newRooms(false, false)
 		old := visit(t, r, usualRoom)
 		first, last, cancelled := visit(t, r, apartRoom), visit(t, r, r.most()), visit(t, r, r.most())
 		fresh := visit(t, r, usualRoom)
@@ -129,9 +129,18 @@ func TestStepsThatStarveABuilderWithOneProcessorEnd(t *testing.T) {
 		mode            mode
 		steps, children int
 		first           string
-	}{"guarded": {guarded, 2, 400, ""}, "unguarded": {unguarded, 2, 400, ""}, "sessions": {guarded, 1, 150, "setsid"}} {
+		lowered         bool // as by a builder that may not take real-time priority
+	}{
+		"guarded":   {guarded, 2, 400, "", false},
+		"unguarded": {unguarded, 2, 400, "", false},
+		"sessions":  {guarded, 2, 150, "setsid", false},
+		"lowered":   {unguarded, 2, 400, "", true},
+	} {
 		t.Run(name, func(t *testing.T) {
 			r := c.mode.openRig(t, Config{CacheBytes: 1 << 30, Limits: sandbox.Limits{MemoryBytes: 500 << 20}})
+			if r.rooms.realTime = r.rooms.realTime && !c.lowered; !r.rooms.realTime {
+				outweighOtherPrograms(t)
+			}
 			var steps sync.WaitGroup
 			var outrun atomic.Bool
 			for i := range c.steps {
@@ -148,5 +157,13 @@ func TestStepsThatStarveABuilderWithOneProcessorEnd(t *testing.T) {
 				t.Skip("another program has kept the processor busy")
 			}
 		})
+	}
+}
+
+// outweighOtherPrograms gives the test's own session, with its builder and its steps alike, most of their processor.
+// Lowering a step protects a builder only from that step.
+func outweighOtherPrograms(t *testing.T) {
+	if session, _ := unix.Getsid(0); session == os.Getpid() && os.WriteFile("/proc/self/autogroup", []byte("-10"), 0) == nil {
+		t.Cleanup(func() { _ = os.WriteFile("/proc/self/autogroup", []byte("0"), 0) })
 	}
 }

@@ -26,6 +26,8 @@ import (
 type Volume struct {
 	// Mount is detached. Its statfs waits behind the server's reads and writes.
 	Mount *os.File
+	// Server is the id of the process that serves it.
+	Server int
 
 	ended  chan struct{}
 	reason error // read only after ended
@@ -77,6 +79,7 @@ func (v *Volume) serve(dir string, o Options) error {
 	if err := errors.Join(server.Start(), theirs.Close()); err != nil {
 		return err
 	}
+	v.Server = server.Process.Pid
 	go func() {
 		v.reason = errors.Join(server.Wait(), errors.New(strings.TrimSpace(said.String())))
 		for _, known := range []error{ErrCached, ErrOverlaid} {
