@@ -66,3 +66,11 @@ It had a new seed, 17, and the first farm. The 924 small builds added **1.45 s a
 
 The tail got worse, mostly in packaging. Between the runs we took out [dropping pages](fresh-pages.md), which could hang a killed builder and had no measured gain. Seeds and machines differ too, but that probably cost most of the 1.9 s.
 The next thing to try is `POSIX_FADV_DONTNEED` from the supervisor, which should pass over a locked page and not wait for it.
+
+## The question for the next run
+
+Since then the fixes of 0.9 have cost speed, some of that has been won back, and `load` prints [hops that add up](hops.md). Builds are watched, and the disks of schedulers and cache nodes are held to a cloud's 3,000 operations and 125 MiB a second.
+
+**Which hops make up the median's added wait on 1,000 builders, and which the slowest builds'?** In particular, is the 0.9 s that the last run left unexplained the late start of an inherited compile?
+
+One machine cannot say. A small Day has no herd of twenty packaging steps, no cold builder and no round trip, and stand-ins move no bytes. Fewer builders would be warmer and would see smaller herds, so the farm is the first one again, which is the smallest that is Day: 584 cores.
