@@ -18,7 +18,9 @@ spec:
           args:
             - |
               [ -e node.json ] || quarry join - -o node.json </secret/token
-              exec quarry node node.json --monitor :7410
+              # With cgroups of version 2, a kill for memory takes the whole container unless each step has its own.
+              if [ -e /sys/fs/cgroup/cgroup.controllers ]; then set -- --owns-cgroup; fi
+              exec quarry node node.json --monitor :7410 "$@"
           workingDir: /data
           ports: [{name: monitor, containerPort: 7410}]
           readinessProbe: {httpGet: {path: /ready, port: monitor}, periodSeconds: 2}

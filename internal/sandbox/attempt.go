@@ -101,14 +101,21 @@ func (s *supervisor) attempt(c *cell, r *request, output, volume []int, builder 
 	var verdict reply
 	var decided bool
 	load := s.swarms.watch(c, r, held)
-	err = c.await(found.endBeforeSweep, seen.trace, func() bool {
-		if decided = !r.Unrecorded && load.mustEnd(); decided {
+	ending := termination{builder: builder, root: c.proc("root")}
+	mayGoOn := func() bool {
+		if ending.heed(); decided {
+			return false
+		} else if decided = !r.Unrecorded && load.mustEnd(); decided {
 			verdict.Exit = Exit{Ending: Signalled, Signal: unix.SIGKILL, Swarmed: true}
 		} else {
 			verdict.Exit, decided = dog.inspect()
 		}
 		return !decided
-	})
+	}
+	err = c.await(func() {
+		ending.awaitOthers(mayGoOn)
+		found.endBeforeSweep()
+	}, seen.trace, mayGoOn)
 	if seen.lost(err); decided {
 		kill(c.pidfd) // since what follows may wait for the builder
 	}
@@ -116,7 +123,9 @@ func (s *supervisor) attempt(c *cell, r *request, output, volume []int, builder 
 	if found.end(); decided || !c.turn.reaped {
 		c.destroy()
 	}
-	if !decided {
+	if ending.begun { // whatever the step has made of that
+		verdict = reply{Stopped: true}
+	} else if !decided {
 		verdict = c.outcome(r, dog)
 	}
 	s.crowd.note(dog, 0)

@@ -54,6 +54,12 @@ func divideCgroup(mount, memberships string) (string, error) {
 	if err := setControl(dir+"/"+builderLeaf, "cgroup.procs", os.Getpid()); err != nil {
 		return "", err
 	}
+	// Kubernetes sets this for each container. When the steps together ran out of memory, the builder would die too.
+	if group, _ := os.ReadFile(dir + "/memory.oom.group"); strings.TrimSpace(string(group)) == "1" {
+		if err := setControl(dir, "memory.oom.group", 0); err != nil {
+			return "", err
+		}
+	}
 	err := setControl(dir, "cgroup.subtree_control", "+memory +pids")
 	if errors.Is(err, unix.EBUSY) {
 		err = fmt.Errorf("other processes share it: %w", err)

@@ -27,6 +27,7 @@ func TestABuilderDividesOnlyItsOwnCgroup(t *testing.T) {
 	write(t, mount+"/poor", map[string]string{"cgroup.type": "domain\n", "cgroup.controllers": "cpu pids\n"})
 	write(t, own, map[string]string{"cgroup.type": "domain\n", "cgroup.controllers": "cpu memory pids\n"})
 	write(t, own+"/cell-1", nil)
+	write(t, own, map[string]string{"memory.oom.group": "1\n"})
 	for memberships, want := range map[string]string{
 		"4:memory:/a\n0::/a\n": "version 1", "0::/\n": "no cgroup of its own", "0::/poor\n": `lacks the controller "memory"`,
 	} {
@@ -42,6 +43,9 @@ func TestABuilderDividesOnlyItsOwnCgroup(t *testing.T) {
 	if !holding(fmt.Sprint(os.Getpid()))(own+"/builder/cgroup.procs") ||
 		!holding("+memory +pids")(own+"/cgroup.subtree_control") {
 		t.Error("the builder did not move aside, or turn the controllers on")
+	}
+	if !holding("0")(own + "/memory.oom.group") {
+		t.Error("a kill for memory would take the builder with its step")
 	}
 	for _, path := range []string{own + "/cell-1", mount + "/builder", mount + "/poor/builder"} {
 		if _, err := os.Stat(path); err == nil {

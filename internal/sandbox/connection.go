@@ -152,8 +152,8 @@ func (s *Sandbox) dial(volume ...*os.File) (*line, error) {
 
 func (l *line) alive() bool { return !hasEvent(l.init, unix.POLLIN) }
 
-// call runs a step. The end of ctx kills it.
-func (l *line) call(ctx context.Context, r *request, spec *Spec, exposed *waits.Tally) (reply, error) {
+// call runs a step. The end of ctx kills it. That of timely, which comes no later, asks it to end.
+func (l *line) call(ctx, timely context.Context, r *request, spec *Spec, exposed *waits.Tally) (reply, error) {
 	l.furnished = l.furnished && r.binds()
 	if r.binds() {
 		r.Upper = l.uppers
@@ -182,8 +182,9 @@ func (l *line) call(ctx context.Context, r *request, spec *Spec, exposed *waits.
 			_ = end.SetDeadline(time.Now().Add(patience))
 		}
 	})
+	spare := context.AfterFunc(timely, l.terminate)
 	defer func() {
-		if !disarm() { // a late stop must not meet the cell's next step
+		if disarmed, spared := disarm(), spare(); !disarmed || !spared { // neither may meet the cell's next step
 			l.stopped.Store(true)
 		}
 	}()

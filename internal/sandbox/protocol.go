@@ -6,7 +6,8 @@ package sandbox
 // From then on it sends one new socket for each cell. On that the supervisor replies with the cell's descriptors.
 // Each request, which comes with the step's output, then gets a reply when the step has ended. Unless that is Ready,
 // another follows when the cell is as new. If it will not be, the supervisor closes the socket instead, once the step's
-// mounts are gone. The builder stops a step by killing its init.
+// mounts are gone. The builder stops a step by killing its init. To have the step asked to end, it shuts down its
+// side of the socket.
 // A volume may come with a cell's socket, to take the place of its tmpfs, and its FUSE mount then follows the output.
 // Three descriptors on the control socket are a ping, which the supervisor answers by closing them.
 

@@ -180,17 +180,22 @@ func (s *Sandbox) Run(ctx context.Context, spec Spec) (Exit, error) {
 	running, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	defer context.AfterFunc(s.closed, func() { stop(ErrClosed) })()
+	timely, timeOut := context.WithCancelCause(running)
+	defer timeOut(nil)
 	if spec.Timeout > 0 {
-		expire(running, spec.Timeout, spec.Stalled, func() { stop(errTimeout) })
+		expire(running, spec.Timeout, spec.Stalled, func() {
+			timeOut(errTimeout)
+			expire(running, lastWords, spec.Stalled, func() { stop(errTimeout) })
+		})
 	}
-	reply, err := s.count(spec.Space.line, func() (reply, error) { return s.call(running, request, spec) })
+	reply, err := s.count(spec.Space.line, func() (reply, error) { return s.call(running, timely, request, spec) })
 	if reply.Observed != nil {
 		*spec.Observe = *reply.Observed
 	}
 	if spec.OwnSignals != nil {
 		*spec.OwnSignals = ^reply.NotOwn
 	}
-	switch cause := context.Cause(running); {
+	switch cause := context.Cause(timely); {
 	case err == nil && reply.Hindered:
 		return Exit{}, ErrHindered
 	case err == nil && !reply.Stopped:
@@ -205,14 +210,14 @@ func (s *Sandbox) Run(ctx context.Context, spec Spec) (Exit, error) {
 }
 
 // call runs a step in its cell, and fills in its Waits.
-func (s *Sandbox) call(ctx context.Context, r *request, spec Spec) (reply, error) {
+func (s *Sandbox) call(ctx, timely context.Context, r *request, spec Spec) (reply, error) {
 	if spec.Waits == nil {
 		spec.Waits = new(waits.Tally)
 	}
 	watch := s.vigil.join(nil)
 	defer watch.leave()
 	var exposed waits.Tally
-	answer, err := spec.Space.line.call(ctx, r, &spec, &exposed)
+	answer, err := spec.Space.line.call(ctx, timely, r, &spec, &exposed)
 	spec.Waits.AddFor(waits.Tracer, answer.Waits.Tracer...)
 	spec.Waits.AddFor(waits.Files, answer.Waits.Servers...)
 	spec.Waits.AddFor(waits.Processor, answer.Waits.Processor...)

@@ -154,7 +154,7 @@ type Spec struct {
 
 	Argv    []string
 	Env     []string      // NAME=value: the whole environment
-	Timeout time.Duration // zero: none
+	Timeout time.Duration // after which all of its processes get SIGTERM, and then SIGKILL. Zero is none
 	Stalled func() bool   // if set, tells whether the machine is holding steps up, which Timeout does not count
 	Nice    int           // added to the builder's own
 	Output  io.Writer     // standard output and error, in the order written; nil discards them

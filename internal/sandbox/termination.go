@@ -1,0 +1,59 @@
+package sandbox
+
+import (
+	"fmt"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// lastWords is how long a step that has timed out may go on after its SIGTERM.
+const lastWords = 5 * time.Second
+
+// terminate has the supervisor ask the step to end, which spends its cell.
+func (l *line) terminate() {
+	l.stopped.Store(true)
+	if raw, err := l.socket.SyscallConn(); err == nil { // or else the line is closed
+		_ = raw.Control(func(fd uintptr) { _ = unix.Shutdown(int(fd), unix.SHUT_WR) })
+	}
+}
+
+// A termination is the supervisor's part in that.
+type termination struct {
+	builder *channel
+	root    string
+	begun   bool
+}
+
+// heed is called at each round. Every process gets the signal, since a shell would not pass it on to a test's runner.
+func (t *termination) heed() {
+	if t.begun || !hasEvent(t.builder.socket, unix.POLLRDHUP) {
+		return
+	}
+	t.begun = true
+	for _, pid := range processesIn(t.root) {
+		dir, err := unix.Open(fmt.Sprint(t.root, "/proc/", pid), unix.O_DIRECTORY|unix.O_CLOEXEC, 0)
+		if err != nil { // it has just ended
+			continue
+		}
+		_ = unix.PidfdSendSignal(dir, unix.SIGTERM, nil, 0)
+		_ = unix.PidfdSendSignal(dir, unix.SIGCONT, nil, 0) // a stopped process would not act on it
+		closeDescriptors(dir)
+	}
+}
+
+// awaitOthers lets the rest of a terminated step outlast its main process. The builder ends that wait by a kill.
+func (t *termination) awaitOthers(mayGoOn func() bool) {
+	for t.begun && hasLivingThread(t.root) && mayGoOn() {
+		time.Sleep(untilNextRound())
+	}
+}
+
+func hasLivingThread(root string) bool {
+	for t := range threadsIn(root) {
+		if t.state != 'Z' { // one that has just ended may have left a child, which the next look finds
+			return true
+		}
+	}
+	return false
+}
