@@ -15,6 +15,9 @@ func (c *Cell) updateBuild(o *Owner, update *message.BuildUpdate) {
 		return
 	}
 	c.join(b, o, update.Restating)
+	if update.Left > 0 {
+		c.dispatcher.SetLeft(b.id, update.Left)
+	}
 	c.counts.Wants += len(update.Wants)
 	c.counts.Hints += len(update.Upcoming)
 	if wants := o.repeatFailures(b, update.Wants); len(wants) > 0 {

@@ -183,7 +183,7 @@ func (as *assigner) leaseForNobody(t *task, b *builder) *wire.Lease {
 
 // suits reports whether b is a builder to prefer for t, when it has room.
 func (t *task) suits(b *builder) bool {
-	return b.Pool == t.pool && !b.Shunned() && b.Size().Holds(t.size())
+	return b.Pool == t.pool && !b.Shunned() && b.Size().Holds(t.size()) && !t.avoids(b)
 }
 
 func (t *task) startsOn(b *builder) bool { return t.suits(b) && t.fits(b) }

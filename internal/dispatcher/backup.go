@@ -247,7 +247,7 @@ func (t *task) trial(u urgency) *builder {
 		return nil
 	}
 	for _, b := range t.pool.Triable {
-		if b.Pool == t.pool && b.Used == 0 && !b.Suspect() && !b.IsStarved() && len(t.spoilers) == 0 && t.fits(b) {
+		if b.Pool == t.pool && b.Used == 0 && !b.Suspect() && !b.IsStarved() && t.isUntroubled() && t.fits(b) {
 			return b
 		}
 	}

@@ -32,6 +32,9 @@ func (t *task) spoiledBy(b *builder) (attempts int) {
 	return attempts
 }
 
+// isUntroubled reports whether any builder is as good for t as any other, for all that its own runs have shown.
+func (t *task) isUntroubled() bool { return len(t.spoilers) == 0 && len(t.failedOn) == 0 }
+
 // leastTried returns, of the builders that could run t and have spoiled it least, the one that can start it soonest; or nil.
 func (t *task) leastTried() (best *builder) {
 	if t.pool == nil {

@@ -109,6 +109,7 @@ func (bd *board) Want(buildID string, wants []step.Want) {
 // stakeClaims puts in line the steps that b has just come to wait for.
 func (b *build) stakeClaims() {
 	for _, s := range b.shares {
+		s.SetLeft(b.workLeft())
 		s.Add(append([]claim(nil), s.Build.claims...))
 		s.Build.claims = s.Build.claims[:0]
 	}

@@ -8,7 +8,12 @@ import (
 )
 
 // A tally says how many of a step's runs have come to nothing.
-type tally struct{ stops, failed, handBacks int }
+type tally struct {
+	stops, failed, handBacks int
+	failedOn                 []string
+}
+
+func (t tally) isZero() bool { return t.stops+t.failed+t.handBacks == 0 }
 
 // counts are the tallies that the ledger keeps, so that no failover starts one again.
 type counts struct {
@@ -22,7 +27,7 @@ func inheritCounts(recorded []*wire.StepStopped) counts {
 	c := counts{of: map[step.ID]tally{}, unrecorded: map[uint64]*attempt{}}
 	for _, row := range recorded {
 		id := wire.ToDigest(row.GetId())
-		c.of[id] = tally{int(row.GetTimes()), int(row.GetFailedRuns()), int(row.GetHandBacks())}
+		c.of[id] = tally{int(row.GetTimes()), int(row.GetFailedRuns()), int(row.GetHandBacks()), row.GetFailedOn()}
 		c.inherited = append(c.inherited, id)
 	}
 	return c
@@ -30,7 +35,7 @@ func inheritCounts(recorded []*wire.StepStopped) counts {
 
 // noteCounts takes a task's failed runs and hand-backs, and some more stops. proposeCounts must follow.
 func (bd *board) noteCounts(t *task, stops int) {
-	bd.counts.of[t.id] = tally{bd.counts.of[t.id].stops + stops, t.failed, t.handBacks}
+	bd.counts.of[t.id] = tally{bd.counts.of[t.id].stops + stops, t.failed, t.handBacks, t.failedOn}
 	if t.spec == nil {
 		bd.counts.inherited = append(bd.counts.inherited, t.id)
 	}
@@ -40,6 +45,7 @@ func (bd *board) proposeCounts(id step.ID) (proposal uint64) {
 	c := bd.counts.of[id]
 	row := &wire.StepStopped{
 		Id: id[:], Times: uint32(c.stops), FailedRuns: uint32(c.failed), HandBacks: uint32(c.handBacks),
+		FailedOn: c.failedOn,
 	}
 	bd.propose(&wire.Fact{Proposal: bd.nextSerial(), Kind: &wire.Fact_StepStopped{StepStopped: row}})
 	return bd.serial

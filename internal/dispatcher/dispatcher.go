@@ -113,7 +113,9 @@ func (d *Dispatcher) Tick(elapsed time.Duration) {
 		d.failParked(p)
 		d.startAudits(p)
 		d.adjustHaste(p)
-		wakePaced(p)
+		if wakePaced(p); everySecond {
+			d.relieveStarved(p)
+		}
 		p.Work.guesses.tick()
 	}
 	d.settleFailures()

@@ -156,7 +156,7 @@ func (sp *speculator) startGuessed(p *pool) {
 			p.Work.haste.used = true
 			return
 		}
-		if line.TakeFront(); line.Build.listen(want.Want) || sp.takeover.earlier[want.ID] != (tally{}) {
+		if line.TakeFront(); line.Build.listen(want.Want) || !sp.takeover.earlier[want.ID].isZero() {
 			continue
 		}
 		line.Serve()

@@ -52,9 +52,9 @@ func (t *task) awaitsLastTry() bool {
 	return len(w.lastTries) >= max(len(t.pool.Members)/buildersPerLastTry, 1)
 }
 
-// keepsOff reports whether b runs half of t's cohort already.
+// keepsOff reports whether b runs half of t's cohort already, or t's next attempt is for another builder.
 func (t *task) keepsOff(b *builder) bool {
-	return t.cohort != nil && 2*t.cohort.running[b] >= t.cohort.size && !t.isLastTry()
+	return t.cohort != nil && 2*t.cohort.running[b] >= t.cohort.size && !t.isLastTry() || t.avoids(b)
 }
 
 // handBack takes a step from a builder that has said that it leaves. That says nothing about the step.

@@ -55,7 +55,7 @@ func (as *assigner) place(t *task, s *share, u urgency, ahead int) (b *builder, 
 	if !wait && (b == nil || !t.fits(b)) {
 		b = cmp.Or(as.room.preempt(t, s), b)
 	}
-	if b != nil && t.keepsOff(b) || b == nil && t.cohort != nil && len(t.pool.Free) > 0 {
+	if b != nil && t.keepsOff(b) || b == nil && (t.cohort != nil || t.failedOn != nil) && len(t.pool.Free) > 0 {
 		return nil, true
 	}
 	return b, wait

@@ -27,15 +27,17 @@ type poolWork struct {
 	demand, stranded demand // of the steps that wait, and of those that are parked
 	line             line
 	haste            haste
-	searched         time.Duration        // when assign last ran
-	vacated          time.Duration        // when a step above batch last ended; see linger.go
-	unstoppable      int                  // slots; likewise
-	paced            []*share             // passed over until the next tick, or until they have more steps
-	parked           []*task              // oldest first
-	delays           delays               // since it last had none parked
-	proven           []*placement.Builder // the latest to end a run on time: see risk.go
-	untried          int                  // members that have yet to
-	overruns         [2]overrun           // the largest of its members', but for stragglers
+	searched         time.Duration          // when assign last ran
+	vacated          time.Duration          // when a step above batch last ended; see linger.go
+	unstoppable      int                    // slots; likewise
+	relieved         time.Duration          // when a step of a starved build last ended; likewise
+	hungry           map[*userInPool]hunger // see fairshare.go
+	paced            []*share               // passed over until the next tick, or until they have more steps
+	parked           []*task                // oldest first
+	delays           delays                 // since it last had none parked
+	proven           []*placement.Builder   // the latest to end a run on time: see risk.go
+	untried          int                    // members that have yet to
+	overruns         [2]overrun             // the largest of its members', but for stragglers
 	reserving        []*builder
 	lastTries        []*task    // all that have a builder to themselves, and some that had
 	batch            []*attempt // oldest first: see preempt.go

@@ -1,13 +1,14 @@
 package dispatcher
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/quarrylabs/quarry/internal/dispatcher/placement"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
-// A step that finds no slot takes those of batch steps. Invariants:
+// A step that finds no slot takes those of batch steps; fairshare.go stops others in the same way. Invariants:
 //   - Only batch builds need a step that is preempted, and they keep their floor of the pool.
 //   - Steps are preempted only if that makes room at once, and their slots go to the step that did it.
 //   - Every attempt that could be preempted is in its pool's list, which also holds some that no longer can.
@@ -63,36 +64,63 @@ func (t *task) passOn(from *build) {
 	}
 }
 
-func (pr *preemptor) mayStop(a *attempt) bool {
-	t := a.task
-	return t != nil && a.slots > 0 && t.attended == 0 && pr.counts.of[t.id].stops < MaxPreemptions
+// hasStopLeft reports whether a holds slots, and its step could be stopped once more.
+func (pr *preemptor) hasStopLeft(a *attempt) bool {
+	return a.task != nil && a.slots > 0 && pr.counts.of[a.task.id].stops < MaxPreemptions
 }
+
+func (pr *preemptor) mayStop(a *attempt) bool { return pr.hasStopLeft(a) && a.task.attended == 0 }
+
+// A warrant says which attempts may be stopped to make room.
+type warrant interface {
+	// rank orders a builder's attempts: the highest is stopped first, and among equals the youngest.
+	rank(a *attempt) int
+	// allows reports whether a may be stopped as well as those that have been chosen.
+	allows(a *attempt, chosen []*attempt) bool
+}
+
+// A batchWarrant covers guessed steps, and then batch steps with up to surplus slots.
+type batchWarrant struct {
+	*preemptor
+	surplus int
+}
+
+func (batchWarrant) rank(a *attempt) int { return count(a.task.isGuessed()) }
+
+func (w batchWarrant) allows(a *attempt, chosen []*attempt) bool {
+	if !w.mayStop(a) || a.task.isGuessed() {
+		return w.mayStop(a)
+	}
+	slots := a.slots
+	for _, other := range chosen {
+		slots += other.slots * count(!other.task.isGuessed())
+	}
+	return a.listed && !w.mayBeClaimed(a) && slots <= w.surplus
+}
+
+// mayBeClaimed reports whether a is adopted, and a build that has yet to state its wants may need it.
+func (pr *preemptor) mayBeClaimed(a *attempt) bool { return pr.takeover.unheard && !pr.gave(a.name) }
 
 func mayPreempt(p *pool) bool {
 	return len(p.Work.batch) > 0 && p.Work.queue.Surplus(wire.Batch) > 0
 }
 
-// victimsOn returns the attempts on b that make room for t, or nil if that cannot be done. Guessed steps go first,
-// and then batch steps with up to surplus slots; of each the youngest.
-func (pr *preemptor) victimsOn(b *builder, t *task, surplus int) (victims []*attempt) {
+// victimsOn returns the attempts on b that make room for t, or nil if that cannot be done.
+func (pr *preemptor) victimsOn(b *builder, t *task, w warrant) (victims []*attempt) {
 	if b.Pool != t.pool || b.Resting() || !b.Size().Holds(t.size()) || pr.isShyOf(t, b) ||
 		len(t.attempts) > 0 && !t.mayBackUpOn(b) {
 		return nil
 	}
 	room, attempts := b.Room(), attemptsOn(b)
-	slices.SortStableFunc(attempts, func(a, b *attempt) int {
-		return count(a.task.isGuessed()) - count(b.task.isGuessed())
-	})
+	slices.SortStableFunc(attempts, func(a, b *attempt) int { return cmp.Compare(w.rank(a), w.rank(b)) })
 	for _, a := range slices.Backward(attempts) {
-		// A build that has yet to state its wants may need an adopted step.
-		unclaimed, guessed := pr.takeover.unheard && !pr.gave(a.name), a.task.isGuessed()
-		if !pr.mayStop(a) || !guessed && (!a.listed || unclaimed || a.slots > surplus) {
+		if !w.allows(a, victims) {
 			continue
 		}
 		if a.memory == 0 && room.Slots >= t.sizeOn(b).Slots && !room.Holds(t.sizeOn(b)) {
 			continue // it has none of what is lacking
 		}
-		victims, room, surplus = append(victims, a), room.Plus(a.size()), surplus-a.slots*count(!guessed)
+		victims, room = append(victims, a), room.Plus(a.size())
 		if room.Holds(t.sizeOn(b)) {
 			return victims
 		}
@@ -105,7 +133,7 @@ func (pr *preemptor) youngestVictims(t *task, list *[]*attempt, surplus int) *bu
 	for i, tried := len(*list)-1, 0; i >= 0 && tried < maxVictimsTried; i-- {
 		if a := (*list)[i]; !pr.mayStop(a) {
 			a.listed, *list = a.listed && list != &t.pool.Work.batch, slices.Delete(*list, i, i+1)
-		} else if tried++; pr.victimsOn(a.builder, t, surplus) != nil {
+		} else if tried++; pr.victimsOn(a.builder, t, batchWarrant{pr, surplus}) != nil {
 			return a.builder
 		}
 	}
@@ -123,15 +151,20 @@ func (pr *preemptor) preempt(t *task, s *share) *builder {
 	if b == nil {
 		return nil
 	}
+	return pr.clear(b, t, batchWarrant{pr, surplus})
+}
+
+// clear makes room for t on b, or on a builder that has more of its inputs, which it returns.
+func (pr *preemptor) clear(b *builder, t *task, w warrant) *builder {
 	if pr.describe(t).Heavy() {
 		options := pr.options(t)
 		options.Emptiest = &b.Builder
-		options.Fits = func(c *placement.Builder) bool { return pr.victimsOn(pr.Fleet.Named(c.Name), t, surplus) != nil }
+		options.Fits = func(c *placement.Builder) bool { return pr.victimsOn(pr.Fleet.Named(c.Name), t, w) != nil }
 		if warm, wait := pr.placer.Choose(t.inputs, options); warm != nil && !wait {
 			b = pr.Fleet.Named(warm.Name)
 		}
 	}
-	for _, a := range pr.victimsOn(b, t, surplus) {
+	for _, a := range pr.victimsOn(b, t, w) {
 		pr.stop(a)
 	}
 	return b

@@ -33,6 +33,9 @@ func (d *Dispatcher) report(b *builder, report *wire.Report) {
 		b.Absolve()
 		result := d.resultOf(a, success)
 		d.learn(a, report, result)
+		if a.task != nil {
+			d.judgeFailures(a.task, b)
+		}
 		d.proposeResult(a, result)
 		return
 	}
@@ -53,6 +56,7 @@ func (d *Dispatcher) report(b *builder, report *wire.Report) {
 	case report.GetKilled() && report.GetSmallDisk() == 0 && d.survivesKill(t, b, report.GetHearsay()):
 		d.retryIfIdle(t)
 	default:
+		t.failedOn = append(slices.Clip(t.failedOn), b.Name)
 		d.fail(t, a, failure)
 	}
 	if !a.proposed {

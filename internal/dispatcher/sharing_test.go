@@ -67,7 +67,7 @@ func TestCancellationStopsOnlyWhatNobodyNeeds(t *testing.T) {
 	f.succeed(b)
 	f.wantAnswers("kept", "entry", "entry")
 	f.wantAnswers("during the abort", "entry")
-	f.wantStarted("shared", "own", "queued and shared", "own")
+	f.wantStarted("shared", "own", "own", "queued and shared")
 }
 
 func TestFreeSlotGoesToTheUserWhoHoldsFewest(t *testing.T) {
@@ -79,7 +79,7 @@ func TestFreeSlotGoesToTheUserWhoHoldsFewest(t *testing.T) {
 	for range 4 {
 		f.succeed(b)
 	}
-	f.wantStarted("h1", "h2", "h3", "s1", "g1", "s2", "h4")
+	f.wantStarted("h1", "h2", "h3", "s1", "g1", "s2", "g2")
 }
 
 func TestLongestRemainingPathGoesFirst(t *testing.T) {

@@ -10,6 +10,9 @@ import (
 // The builder hears of it only once the ledger has its count.
 func (pr *preemptor) stop(a *attempt) {
 	t := a.task
+	if a.share != nil {
+		a.share.Build.starved = false
+	}
 	if pr.retract(a) {
 		pr.retryIfIdle(t)
 		return

@@ -29,6 +29,9 @@ type takeover struct {
 func (to *takeover) handOver(t *task, resumes bool) {
 	if earlier := to.earlier[t.id]; resumes {
 		t.failed, t.handBacks = max(t.failed, earlier.failed), max(t.handBacks, earlier.handBacks)
+		if len(earlier.failedOn) > len(t.failedOn) {
+			t.failedOn = earlier.failedOn
+		}
 	} else {
 		t.failed, t.handBacks, t.uncounted = 0, 0, earlier.failed
 	}
@@ -36,13 +39,13 @@ func (to *takeover) handOver(t *task, resumes bool) {
 
 func (to *takeover) noteFailure(t *task, failure *step.Failure, now time.Duration) {
 	runs := t.failed + t.uncounted
-	to.earlier[t.id], to.noted = tally{failed: runs, handBacks: t.handBacks}, now
+	to.earlier[t.id], to.noted = tally{failed: runs, handBacks: t.handBacks, failedOn: t.failedOn}, now
 	to.failures[t.taskKey] = lateFailure{failure, runs}
 }
 
 func (to *takeover) noteHandBack(t *task, now time.Duration) {
 	if t.spec == nil {
-		to.earlier[t.id], to.noted = tally{failed: t.failed, handBacks: t.handBacks}, now
+		to.earlier[t.id], to.noted = tally{failed: t.failed, handBacks: t.handBacks, failedOn: t.failedOn}, now
 	}
 }
 

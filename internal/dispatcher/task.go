@@ -68,6 +68,7 @@ type task struct {
 	heldFailure func()     // takes the failure of one twin, once the other has ended
 	awaited     *builder   // for whose slot it was set aside, since that one has its inputs
 	failed      int        // runs that have failed by themselves
+	failedOn    []string   // the builder of each of those
 	uncounted   int        // more of those, under earlier leaders, which count only for inherited builds
 	losses      int        // attempts that their builder did not see through
 	handBacks   int        // attempts whose builder left in order
@@ -121,6 +122,7 @@ type build struct {
 	shares           []*share
 	tasks            []*task
 	running          int
+	left             int             // see SetLeft
 	started          []*task         // all that are running, and some that were
 	parked           []*task         // see noteParked
 	unknownPlatforms map[string]bool // see refusesPlatform

@@ -177,7 +177,7 @@ func (pc *pacer) shortStep(s *share, u urgency, b *builder) *task {
 	}
 	var best claim
 	for c := range s.Short(shortSample, pc.serial) {
-		if t := c.Step; t.fits(b) && len(t.spoilers) == 0 && (best.Step == nil || c.Remaining < best.Remaining) {
+		if t := c.Step; t.fits(b) && t.isUntroubled() && (best.Step == nil || c.Remaining < best.Remaining) {
 			best = c
 		}
 	}

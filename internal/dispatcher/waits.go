@@ -149,6 +149,10 @@ func (in *inspector) Obstacles(buildID string) (waits []*wire.Wait) {
 				}
 				wait := r.task.wait(wire.WaitWideStep, "it needs %s; %s is kept for it, and has %s free%s",
 					needs, holder.Name, free, sparing(p))
+				if failedOn := r.task.failedOn; failedOn != nil && r.size.Slots == 1 && holder.Free() == 0 {
+					wait = r.task.wait(wire.WaitSlot, "it has failed on %s, so its next attempt waits for a slot on %s",
+						failedOn[len(failedOn)-1], holder.Name)
+				}
 				wait.Builder = holder.Name
 				waits = append(waits, wait)
 			}
@@ -190,6 +194,9 @@ func (in *inspector) whyQueued(t *task, share *share) *wire.Wait {
 		return t.wait(wire.WaitSlot, "after %d runs that were lost or killed, it waits to run apart from other such steps",
 			t.losses+t.kills)
 	}
+	if t.failedOn != nil && len(p.Free) > 0 && t.avoids(p.Free[0]) {
+		return t.wait(wire.WaitSlot, "it has failed on %s, so its next attempt waits for another builder", p.Free[0].Name)
+	}
 	if t.awaited != nil && len(p.Free) > 0 {
 		wait := t.wait(wire.WaitWarmBuilder, "its input is large, so it waits for a slot on a builder that has most of it")
 		wait.Builder, wait.Waited = t.awaited.Name, (in.now - t.since).Microseconds()
@@ -198,7 +205,7 @@ func (in *inspector) whyQueued(t *task, share *share) *wire.Wait {
 	switch u := in.pace.urgencyOf(t, share); {
 	case len(p.Free) == 0 || !in.pace.mustWait(t, share, u):
 	case in.pace.lingers(t, share):
-		return t.wait(wire.WaitPaced, "the last free slots are kept for the next steps of higher priorities")
+		return t.wait(wire.WaitPaced, "the last free slots are kept for the next steps of other builds")
 	case u.slack > 0:
 		return t.wait(wire.WaitPaced, "it can wait %s without holding up the build, whose steps start evenly to spare others",
 			u.slack.Round(time.Second/10))
@@ -212,7 +219,7 @@ func (in *inspector) whyQueued(t *task, share *share) *wire.Wait {
 		wait.Message = fmt.Appendf(wait.Message, ". The step needs %s of memory", bytesText(memory))
 	}
 	if in.counts.of[t.id].stops > 0 {
-		wait.Message = append(wait.Message, ". The step was stopped to make room for a higher priority"...)
+		wait.Message = append(wait.Message, ". The step was stopped to make room for another"...)
 	}
 	wait.Place = int64(place)
 	return wait

@@ -66,6 +66,9 @@ func (r *Request) Config(world Reader) graph.Config {
 // Progress counts the steps that have a command.
 type Progress graph.Progress
 
+// Left returns how many steps have no result yet.
+func (p Progress) Left() int { return p.Total - p.Ran - p.Cached }
+
 // A Result is how a build ended.
 type Result struct {
 	Outputs       []content.Entry // durable

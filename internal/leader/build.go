@@ -93,7 +93,10 @@ func (l *Leader) update(b *Build, update *shard.Update) {
 	if b.Status = status; status.Rested || status.Stalled || b.lacksRoom() || status.Activity == shard.PausedForCache {
 		b.started()
 	}
-	b.Update(owner.News{Wants: update.Wants, Upcoming: update.Upcoming, Rested: status.Rested, LacksRoom: b.lacksRoom()})
+	b.Update(owner.News{
+		Wants: update.Wants, Upcoming: update.Upcoming, Rested: status.Rested, LacksRoom: b.lacksRoom(),
+		Left: status.Progress.Left(),
+	})
 	if len(update.Wants) > 0 {
 		b.dismissHitWatchers()
 	}

@@ -19,6 +19,8 @@ type News struct {
 	Upcoming []step.Upcoming
 	// Rested says that it has asked for all that it waits for. LacksRoom says that it has more to ask, but no memory.
 	Rested, LacksRoom bool
+	// Left is how many steps it has yet to finish.
+	Left int
 }
 
 // Update passes a build's news on to the cells.
@@ -36,6 +38,7 @@ func (b *Build) Update(news News) {
 	for number := range o.cells {
 		if len(wants[number])+len(upcoming[number]) > 0 || news.Rested {
 			update := message.BuildUpdate{Build: b.id, Wants: wants[number], Upcoming: upcoming[number], Rest: rest}
+			update.Left = news.Left
 			o.cells[number].update(update)
 		}
 	}

@@ -267,6 +267,7 @@ type BuildWants struct {
 	Wants         *Wants                 `protobuf:"bytes,3,opt,name=wants,proto3" json:"wants,omitempty"`
 	Upcoming      []*Task                `protobuf:"bytes,4,rep,name=upcoming,proto3" json:"upcoming,omitempty"` // with only a name, a route, a command, an image and some inputs
 	Rest          uint32                 `protobuf:"varint,5,opt,name=rest,proto3" json:"rest,omitempty"`
+	Left          uint32                 `protobuf:"varint,20,opt,name=left,proto3" json:"left,omitempty"` // see message.BuildUpdate
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -332,6 +333,13 @@ func (x *BuildWants) GetUpcoming() []*Task {
 func (x *BuildWants) GetRest() uint32 {
 	if x != nil {
 		return x.Rest
+	}
+	return 0
+}
+
+func (x *BuildWants) GetLeft() uint32 {
+	if x != nil {
+		return x.Left
 	}
 	return 0
 }
@@ -1384,14 +1392,15 @@ const file_cell_proto_rawDesc = "" +
 	"\x05Wants\x12\x14\n" +
 	"\x05tasks\x18\x01 \x03(\x04R\x05tasks\x12\x1c\n" +
 	"\tremaining\x18\x02 \x03(\x03R\tremaining\x12\x1b\n" +
-	"\tabsent_at\x18\x03 \x01(\x04R\babsentAt\"\xa9\x01\n" +
+	"\tabsent_at\x18\x03 \x01(\x04R\babsentAt\"\xbd\x01\n" +
 	"\n" +
 	"BuildWants\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\tR\x05build\x12\x1c\n" +
 	"\trestating\x18\x02 \x01(\bR\trestating\x12&\n" +
 	"\x05wants\x18\x03 \x01(\v2\x10.quarry.v1.WantsR\x05wants\x12+\n" +
 	"\bupcoming\x18\x04 \x03(\v2\x0f.quarry.v1.TaskR\bupcoming\x12\x12\n" +
-	"\x04rest\x18\x05 \x01(\rR\x04rest\"\xbc\x01\n" +
+	"\x04rest\x18\x05 \x01(\rR\x04rest\x12\x12\n" +
+	"\x04left\x18\x14 \x01(\rR\x04left\"\xbc\x01\n" +
 	"\x0fInvocationWants\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\fR\x04user\x12\x12\n" +

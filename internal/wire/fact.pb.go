@@ -1152,7 +1152,8 @@ type StepStopped struct {
 	Times         uint32                 `protobuf:"varint,2,opt,name=times,proto3" json:"times,omitempty"` // that it was stopped to make room
 	FailedRuns    uint32                 `protobuf:"varint,3,opt,name=failed_runs,json=failedRuns,proto3" json:"failed_runs,omitempty"`
 	HandBacks     uint32                 `protobuf:"varint,4,opt,name=hand_backs,json=handBacks,proto3" json:"hand_backs,omitempty"`
-	Route         uint64                 `protobuf:"fixed64,230,opt,name=route,proto3" json:"route,omitempty"` // the key of its command, which says whose row this is. 0 for the first cell
+	FailedOn      []string               `protobuf:"bytes,20,rep,name=failed_on,json=failedOn,proto3" json:"failed_on,omitempty"` // the builder of each failed run
+	Route         uint64                 `protobuf:"fixed64,230,opt,name=route,proto3" json:"route,omitempty"`                    // the key of its command, which says whose row this is. 0 for the first cell
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1213,6 +1214,13 @@ func (x *StepStopped) GetHandBacks() uint32 {
 		return x.HandBacks
 	}
 	return 0
+}
+
+func (x *StepStopped) GetFailedOn() []string {
+	if x != nil {
+		return x.FailedOn
+	}
+	return nil
 }
 
 func (x *StepStopped) GetRoute() uint64 {
@@ -1864,14 +1872,16 @@ const file_fact_proto_rawDesc = "" +
 	"\ttentative\x18G \x01(\bR\ttentative\x12\x14\n" +
 	"\x05likes\x18\x05 \x01(\x06R\x05likes\x12\"\n" +
 	"\fmilliseconds\x18\x06 \x01(\rR\fmilliseconds\x12\x1c\n" +
-	"\tmebibytes\x18\a \x01(\rR\tmebibytes\"\x9c\x01\n" +
+	"\tmebibytes\x18\a \x01(\rR\tmebibytes\"\xbf\x01\n" +
 	"\vStepStopped\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x14\n" +
 	"\x05times\x18\x02 \x01(\rR\x05times\x12%\n" +
 	"\vfailed_runs\x18\x03 \x01(\rB\x04\x80\xb5\x18\tR\n" +
 	"failedRuns\x12#\n" +
 	"\n" +
-	"hand_backs\x18\x04 \x01(\rB\x04\x80\xb5\x18\tR\thandBacks\x12\x1b\n" +
+	"hand_backs\x18\x04 \x01(\rB\x04\x80\xb5\x18\tR\thandBacks\x12!\n" +
+	"\tfailed_on\x18\x14 \x03(\tB\x04\x80\xb5\x18\n" +
+	"R\bfailedOn\x12\x1b\n" +
 	"\x05route\x18\xe6\x01 \x01(\x06B\x04\x80\xb5\x18\n" +
 	"R\x05route\"\xd8\x02\n" +
 	"\vBuilderSeen\x12\x12\n" +

@@ -29,6 +29,8 @@ type BuildUpdate struct {
 	Wants     []step.Want
 	Upcoming  []step.Upcoming
 	Rest      Rest
+	// Left, unless it is 0, is how many steps the build has yet to finish, in all cells.
+	Left int
 }
 
 // Rest says whether a build has more to state. A cell spares the steps that it has found running, or that a superseded

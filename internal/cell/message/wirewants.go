@@ -99,7 +99,7 @@ func (r *receivedTasks) release(message *wire.CellRequests) {
 func (e *Encoder) encodeBuild(update *BuildUpdate, message *wire.CellRequests) *wire.BuildWants {
 	return &wire.BuildWants{
 		Build: update.Build, Restating: update.Restating, Wants: e.tasks.encode(update.Wants, message),
-		Upcoming: wire.FromUpcoming(update.Upcoming), Rest: uint32(update.Rest),
+		Upcoming: wire.FromUpcoming(update.Upcoming), Rest: uint32(update.Rest), Left: uint32(update.Left),
 	}
 }
 
@@ -107,7 +107,7 @@ func (d *Decoder) decodeBuild(encoded *wire.BuildWants) (BuildUpdate, error) {
 	wants, err := d.tasks.decode(encoded.GetWants())
 	return BuildUpdate{
 		Build: encoded.GetBuild(), Restating: encoded.GetRestating(), Wants: wants,
-		Upcoming: wire.ToUpcoming(encoded.GetUpcoming()), Rest: Rest(encoded.GetRest()),
+		Upcoming: wire.ToUpcoming(encoded.GetUpcoming()), Rest: Rest(encoded.GetRest()), Left: int(encoded.GetLeft()),
 	}, err
 }
 

@@ -48,6 +48,7 @@ type Builder[B, P any] struct {
 	problem     string
 	health      health
 	punctuality punctuality
+	credit      credit
 	leaving     bool // by its own wish, for as long as its process lives
 	draining    bool // by an admin's, until that is undone
 
@@ -203,6 +204,7 @@ func (f *Fleet[B, P]) update(b *Builder[B, P], state *wire.BuilderState) {
 	if state.GetExecutions() < b.executions {
 		b.Cool() // it has restarted
 		b.punctuality.forget()
+		b.credit.restsUntil = 0
 	}
 	b.executions, b.Cores = state.GetExecutions(), max(int(state.GetCores()), 1)
 	b.Busy = float64(state.GetBusy())

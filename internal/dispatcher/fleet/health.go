@@ -54,7 +54,7 @@ func (b *Builder[B, P]) Suspect() bool { return b.health.backoff > 0 }
 
 // Resting reports whether b gets no work for now, after a fault, for want of a processor, or as an outlier.
 func (b *Builder[B, P]) Resting() bool {
-	return b.health.resting || b.health.lastResort || b.spared || b.punctuality.rests ||
+	return b.health.resting || b.health.lastResort || b.spared || b.credit.rests || b.punctuality.rests ||
 		b.punctuality.limited && b.Used > 0
 }
 

@@ -177,6 +177,7 @@ func (f *Fleet[B, P]) check(b *Builder[B, P], everySecond bool) {
 		b.health.resting = false
 		b.rerank()
 	}
+	f.endRest(b, everySecond)
 	switch {
 	case b.expected || !b.seen.GetUp():
 	case f.isGone(b):

@@ -1,5 +1,6 @@
-// Package queue says whose turn it is: by priority, then by fair shares between users, and between a user's builds,
-// and then the longest remaining path first. It is only an index: a claim on a step that no longer waits is skipped.
+// Package queue says whose turn it is: by priority, then by fair shares between users, then the user's build with the
+// least work left, and then the longest remaining path first. It is only an index: a claim on a step that no longer
+// waits is skipped.
 package queue
 
 import (
@@ -22,12 +23,10 @@ type Queue[S Step, B any] struct {
 	turns   uint64
 }
 
-// A tally counts the slots that a user or a build holds. The next slot goes to
-// the one that holds the fewest, then to the one served longest ago, and then to the one that came first.
+// A tally counts the slots that a user or a build holds.
 type tally struct {
 	held   int
 	kept   int // of those
-	served uint64
 	opened uint64
 	rank   int
 }
@@ -41,16 +40,6 @@ func (t *tally) Held() int { return t.held }
 // Busy returns how many of those have a step on them.
 func (t *tally) Busy() int { return t.held - t.kept }
 
-func (t *tally) precedes(other *tally) bool {
-	if t.held != other.held {
-		return t.held < other.held
-	}
-	if t.served != other.served {
-		return t.served < other.served
-	}
-	return t.opened < other.opened
-}
-
 // A User has at least one open Share of its priority.
 type User[S Step, B any] struct {
 	tally
@@ -58,11 +47,28 @@ type User[S Step, B any] struct {
 	Priority wire.Priority
 	class    *class[S, B]
 	builds   int
+	served   uint64 // its latest turn
 	waiting  Ranking[*Share[S, B]]
+	byAge    Ranking[*aged[S, B]] // the same builds
 }
 
-// Before implements Ranked.
-func (u *User[S, B]) Before(other *User[S, B]) bool { return u.precedes(&other.tally) }
+// Before implements Ranked. The next slot goes to the user who holds the fewest, then to the one served longest ago,
+// and then to the one that came first.
+func (u *User[S, B]) Before(other *User[S, B]) bool {
+	if u.held != other.held {
+		return u.held < other.held
+	}
+	if u.served != other.served {
+		return u.served < other.served
+	}
+	return u.opened < other.opened
+}
+
+// Served returns a number that changes whenever the user has a turn.
+func (u *User[S, B]) Served() uint64 { return u.served }
+
+// Builds returns the user's builds that have steps in line, in no order. The caller must not change the list.
+func (u *User[S, B]) Builds() []*Share[S, B] { return u.waiting }
 
 // Open returns a share for one more build of a user.
 func (q *Queue[S, B]) Open(user string, priority wire.Priority, build B) *Share[S, B] {
@@ -77,13 +83,15 @@ func (q *Queue[S, B]) Open(user string, priority wire.Priority, build B) *Share[
 		c.users[user] = u
 	}
 	u.builds++
-	return &Share[S, B]{tally: tally{opened: q.turns}, Build: build, queue: q, user: u}
+	s := &Share[S, B]{tally: tally{opened: q.turns}, Build: build, queue: q, user: u}
+	s.aged.share = s
+	return s
 }
 
 // Next returns the share whose turn it is and its first step, or nil.
 func (q *Queue[S, B]) Next() (*Share[S, B], S) {
 	for c := q.nextClass(); c != nil; c = q.nextClass() {
-		share := c.waiting[0].waiting[0]
+		share := c.waiting[0].next()
 		if step, found := share.Front(); found {
 			return share, step
 		}

@@ -19,6 +19,10 @@ type Share[S Step, B any] struct {
 	batches    Ranking[*batch[S]]
 	claims     int
 	passedOver bool
+
+	left    int // see SetLeft
+	aged    aged[S, B]
+	yielded int // the turns that others have had while it was its user's oldest, since it last had the least left
 }
 
 // A Claim is one build's place in line for a step. A step that several builds
@@ -44,11 +48,12 @@ func (b *batch[S]) Before(other *batch[S]) bool {
 	return cmp.Or(cmp.Compare(other.claims[0].Remaining, b.claims[0].Remaining), cmp.Compare(b.serial, other.serial)) < 0
 }
 
-// Before implements Ranked.
-func (s *Share[S, B]) Before(other *Share[S, B]) bool { return s.precedes(&other.tally) }
-
 func (s *Share[S, B]) rerank() {
-	s.user.waiting.Set(s, s.claims > 0 && !s.passedOver)
+	waits := s.claims > 0 && !s.passedOver
+	if waits != (s.rank != 0) {
+		s.user.waiting.Set(s, waits)
+		s.user.byAge.Set(&s.aged, waits)
+	}
 	s.user.class.waiting.Set(s.user, len(s.user.waiting) > 0)
 }
 
@@ -142,7 +147,8 @@ func (s *Share[S, B]) Short(count int, offset uint64) iter.Seq[Claim[S]] {
 // Serve notes that the build has had a turn. Hold must follow.
 func (s *Share[S, B]) Serve() {
 	s.queue.turns++
-	s.served, s.user.served = s.queue.turns, s.queue.turns
+	s.user.served = s.queue.turns
+	s.user.noteTurn(s)
 	s.queue.noteTurn(s.user.class)
 }
 

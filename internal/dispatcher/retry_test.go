@@ -1,0 +1,150 @@
+package dispatcher_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/dispatcher/fleet"
+	"github.com/quarrylabs/quarry/internal/step"
+)
+
+func testNamed(name string) step.Want {
+	want := withAttempts(3)
+	want.ID, want.Name = content.Sum([]byte(name)), name
+	return want
+}
+
+func (f *farm) wantIdle(b *builder) {
+	f.t.Helper()
+	if len(b.running) > 0 {
+		f.t.Fatalf("%s runs %s", b.name, b.running[0].GetStepName())
+	}
+}
+
+func TestNextAttemptsWaitForABuilderOnWhichTheyHaveNotFailed(t *testing.T) {
+	f := newFarm(t)
+	sound := f.addBuilder("sound", 1)
+	f.submit("long", "u", wants("long")...)
+	sick := f.addBuilder("sick", 2)
+	f.submit("tests", "u", testNamed("t1"), testNamed("t2"))
+	f.send(sick, failure(f.take(sick)))
+	f.send(sick, failure(f.take(sick)))
+	f.pass(time.Minute)
+	f.wantIdle(sick)
+	if waits := fmt.Sprint(f.Obstacles("tests")); !strings.Contains(waits, "failed on sick") {
+		t.Fatalf("the build waits for %s", waits)
+	}
+	f.Want("tests", wants("other"))
+	f.flush()
+	f.succeed(sick) // steps behind them are not held up
+	for range 3 {
+		f.succeed(sound)
+	}
+	f.wantAnswers("tests", "entry", "entry", "entry")
+}
+
+func TestANextAttemptStaysIfNoOtherBuilderCanRunIt(t *testing.T) {
+	f := newFarm(t)
+	other := f.addBuilder("other", 1)
+	f.submit("long", "u", wants("long")...)
+	b := f.addBuilder("b", 1)
+	f.submit("tests", "u", testNamed("t"))
+	f.send(b, failure(f.take(b)))
+	f.wantIdle(b)
+	f.DropBuild("long")
+	f.kill(other)
+	f.succeed(b)
+	f.wantAnswers("tests", "entry")
+}
+
+func TestANewLeaderKnowsWhereAStepHasFailed(t *testing.T) {
+	f := newFarm(t)
+	sound := f.addBuilder("sound", 1)
+	f.submit("long", "u", wants("long")...)
+	sick := f.addBuilder("sick", 1)
+	f.submit("tests", "u", testNamed("t"))
+	f.send(sick, failure(f.take(sick)))
+	f.elect()
+	f.connect(sound)
+	f.connect(sick)
+	f.submit("long", "u", wants("long")...)
+	f.submit("tests", "u", testNamed("t"))
+	f.wantIdle(sick)
+	f.succeed(sound)
+	f.succeed(sound)
+	f.wantAnswers("tests", "entry")
+}
+
+// runTest has a test fail on some builders, and pass on the others. It reports whether any run failed.
+func (f *farm) runTest(name string, failsOn func(b *builder, first bool) bool) (failed bool) {
+	f.submit(name, "u", testNamed(name))
+	for len(f.answers[name]) == 0 {
+		for _, b := range f.builders {
+			if len(b.running) > 0 && failsOn(b, !failed) {
+				failed = true
+				f.send(b, failure(f.take(b)))
+			} else if len(b.running) > 0 {
+				f.succeed(b)
+			}
+		}
+	}
+	f.wantAnswers(name, "entry")
+	return failed
+}
+
+func (f *farm) resting() (names []string) {
+	for _, status := range f.Fleet.Builders() {
+		if strings.Contains(status.GetProblem(), "pass on other builders") {
+			names = append(names, status.GetName())
+		}
+	}
+	return names
+}
+
+func TestABuilderWhoseFailuresPassOnOthersRests(t *testing.T) {
+	f := newFarm(t)
+	sound, sick := f.addBuilder("sound", 2), f.addBuilder("sick", 2)
+	serial, oneSlot := 0, fleet.Size{Slots: 1}
+	failuresOf := func(tests int) (failures int) {
+		for range tests {
+			serial++
+			// The sound builder is the fuller, so tests go to the sick one first.
+			name := fmt.Sprint("t", serial)
+			f.Fleet.Named("sound").Occupy(oneSlot)
+			if f.runTest(name, func(b *builder, _ bool) bool { return b == sick }) {
+				failures++
+			}
+			f.Fleet.Named("sound").Occupy(fleet.Size{}.Minus(oneSlot))
+		}
+		return failures
+	}
+	if got := failuresOf(10); got != 3 || fmt.Sprint(f.resting()) != "[sick]" {
+		t.Fatalf("%d tests came to the sick builder, and %v rest", got, f.resting())
+	}
+	f.pass(31 * time.Second)
+	if got := failuresOf(10); got != 1 {
+		t.Fatalf("after its rest, %d tests came to it", got)
+	}
+	if f.pass(31 * time.Second); f.resting() == nil {
+		t.Fatal("its second rest is no longer than the first")
+	}
+	f.kill(sound)
+	f.pass(time.Second)
+	f.submit("last", "u", wants("s")...)
+	f.succeed(sick) // the pool has no other
+}
+
+func TestFlakyTestsRestNoBuilder(t *testing.T) {
+	f := newFarm(t)
+	f.addBuilder("a", 2)
+	f.addBuilder("b", 2)
+	for i := range 200 {
+		f.runTest(fmt.Sprint("t", i), func(_ *builder, first bool) bool { return first && i%4 == 0 })
+		if names := f.resting(); names != nil {
+			t.Fatalf("%v rest after test %d", names, i)
+		}
+	}
+}
