@@ -215,7 +215,9 @@ type HasRequest struct {
 	// Without `receipt`: for each blob, the earliest stamp that counts. Empty: any.
 	Stamps []uint32 `protobuf:"varint,20,rep,packed,name=stamps,proto3" json:"stamps,omitempty"`
 	// The asker would shed these blobs. Count only those that the node owns, and only under the list with this revision.
-	OwnedUnder    *uint64 `protobuf:"varint,21,opt,name=owned_under,json=ownedUnder,proto3,oneof" json:"owned_under,omitempty"`
+	OwnedUnder *uint64 `protobuf:"varint,21,opt,name=owned_under,json=ownedUnder,proto3,oneof" json:"owned_under,omitempty"`
+	// With `receipt`: stamp with this period, if it is not 0 and earlier than the present. See content.Terms.
+	Backdate      uint32 `protobuf:"varint,22,opt,name=backdate,proto3" json:"backdate,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -295,6 +297,13 @@ func (x *HasRequest) GetStamps() []uint32 {
 func (x *HasRequest) GetOwnedUnder() uint64 {
 	if x != nil && x.OwnedUnder != nil {
 		return *x.OwnedUnder
+	}
+	return 0
+}
+
+func (x *HasRequest) GetBackdate() uint32 {
+	if x != nil {
+		return x.Backdate
 	}
 	return 0
 }
@@ -559,6 +568,8 @@ type WriteRequest struct {
 	Once          bool                   `protobuf:"varint,90,opt,name=once,proto3" json:"once,omitempty"`          // the writer sends this to one node only. A gateway to a bucket demands that, with FAILED_PRECONDITION
 	Bulk          bool                   `protobuf:"varint,3,opt,name=bulk,proto3" json:"bulk,omitempty"`           // of a large build, so other writes go first
 	Refusable     bool                   `protobuf:"varint,4,opt,name=refusable,proto3" json:"refusable,omitempty"` // for no accepted build, so a node that is nearly full does not take it
+	User          []byte                 `protobuf:"bytes,6,opt,name=user,proto3" json:"user,omitempty"`            // to whom the new bytes count. A user's own credential names nobody else
+	Backdate      uint32                 `protobuf:"varint,7,opt,name=backdate,proto3" json:"backdate,omitempty"`   // as in HasRequest
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -635,15 +646,33 @@ func (x *WriteRequest) GetRefusable() bool {
 	return false
 }
 
+func (x *WriteRequest) GetUser() []byte {
+	if x != nil {
+		return x.User
+	}
+	return nil
+}
+
+func (x *WriteRequest) GetBackdate() uint32 {
+	if x != nil {
+		return x.Backdate
+	}
+	return 0
+}
+
 type WriteLargeRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Digest        []byte                 `protobuf:"bytes,1,opt,name=digest,proto3" json:"digest,omitempty"` // in the first message
-	Size          int64                  `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`    // in the first message
-	Data          []byte                 `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
-	Packed        bool                   `protobuf:"varint,6,opt,name=packed,proto3" json:"packed,omitempty"`       // data is one whole chunk, compressed. Otherwise it is any number of plain bytes
-	Once          bool                   `protobuf:"varint,90,opt,name=once,proto3" json:"once,omitempty"`          // as in WriteRequest
-	Bulk          bool                   `protobuf:"varint,4,opt,name=bulk,proto3" json:"bulk,omitempty"`           // likewise
-	Refusable     bool                   `protobuf:"varint,5,opt,name=refusable,proto3" json:"refusable,omitempty"` // likewise
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Digest    []byte                 `protobuf:"bytes,1,opt,name=digest,proto3" json:"digest,omitempty"` // in the first message
+	Size      int64                  `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`    // in the first message
+	Data      []byte                 `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
+	Packed    bool                   `protobuf:"varint,6,opt,name=packed,proto3" json:"packed,omitempty"`       // data is one whole chunk, compressed. Otherwise it is any number of plain bytes
+	Once      bool                   `protobuf:"varint,90,opt,name=once,proto3" json:"once,omitempty"`          // as in WriteRequest
+	Bulk      bool                   `protobuf:"varint,4,opt,name=bulk,proto3" json:"bulk,omitempty"`           // likewise
+	Refusable bool                   `protobuf:"varint,5,opt,name=refusable,proto3" json:"refusable,omitempty"` // likewise
+	User      []byte                 `protobuf:"bytes,7,opt,name=user,proto3" json:"user,omitempty"`            // likewise
+	Backdate  uint32                 `protobuf:"varint,8,opt,name=backdate,proto3" json:"backdate,omitempty"`   // likewise
+	// Random, and the same in each of the caller's tries. The go-ahead says how many bytes the node has of the earlier ones.
+	Upload        uint64 `protobuf:"fixed64,9,opt,name=upload,proto3" json:"upload,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -727,6 +756,27 @@ func (x *WriteLargeRequest) GetRefusable() bool {
 	return false
 }
 
+func (x *WriteLargeRequest) GetUser() []byte {
+	if x != nil {
+		return x.User
+	}
+	return nil
+}
+
+func (x *WriteLargeRequest) GetBackdate() uint32 {
+	if x != nil {
+		return x.Backdate
+	}
+	return 0
+}
+
+func (x *WriteLargeRequest) GetUpload() uint64 {
+	if x != nil {
+		return x.Upload
+	}
+	return 0
+}
+
 type WriteResponse struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Incarnation uint64                 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
@@ -799,6 +849,7 @@ func (x *WriteResponse) GetTally() uint64 {
 type SuggestRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Digests       []byte                 `protobuf:"bytes,1,opt,name=digests,proto3" json:"digests,omitempty"`
+	Backdate      uint32                 `protobuf:"varint,21,opt,name=backdate,proto3" json:"backdate,omitempty"` // as in HasRequest
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -838,6 +889,13 @@ func (x *SuggestRequest) GetDigests() []byte {
 		return x.Digests
 	}
 	return nil
+}
+
+func (x *SuggestRequest) GetBackdate() uint32 {
+	if x != nil {
+		return x.Backdate
+	}
+	return 0
 }
 
 type SuggestResponse struct {
@@ -1094,17 +1152,20 @@ func (x *ListRequest) GetRecovering() bool {
 }
 
 type ListResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Epoch         uint64                 `protobuf:"fixed64,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Next          uint64                 `protobuf:"varint,2,opt,name=next,proto3" json:"next,omitempty"`
-	More          bool                   `protobuf:"varint,3,opt,name=more,proto3" json:"more,omitempty"`
-	Digests       []byte                 `protobuf:"bytes,4,opt,name=digests,proto3" json:"digests,omitempty"`
-	Sizes         []int64                `protobuf:"varint,5,rep,packed,name=sizes,proto3" json:"sizes,omitempty"`
-	Marked        []bool                 `protobuf:"varint,6,rep,packed,name=marked,proto3" json:"marked,omitempty"`
-	Stamps        []uint32               `protobuf:"varint,20,rep,packed,name=stamps,proto3" json:"stamps,omitempty"` // empty from a version that has no retention
-	Period        uint32                 `protobuf:"varint,21,opt,name=period,proto3" json:"period,omitempty"`        // the latest that the node has heard of
-	Intact        bool                   `protobuf:"varint,22,opt,name=intact,proto3" json:"intact,omitempty"`        // as in HasResponse
-	Revision      uint64                 `protobuf:"varint,120,opt,name=revision,proto3" json:"revision,omitempty"`   // of the list that the node had before it listed the page
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Epoch    uint64                 `protobuf:"fixed64,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Next     uint64                 `protobuf:"varint,2,opt,name=next,proto3" json:"next,omitempty"`
+	More     bool                   `protobuf:"varint,3,opt,name=more,proto3" json:"more,omitempty"`
+	Digests  []byte                 `protobuf:"bytes,4,opt,name=digests,proto3" json:"digests,omitempty"`
+	Sizes    []int64                `protobuf:"varint,5,rep,packed,name=sizes,proto3" json:"sizes,omitempty"`
+	Marked   []bool                 `protobuf:"varint,6,rep,packed,name=marked,proto3" json:"marked,omitempty"`
+	Stamps   []uint32               `protobuf:"varint,20,rep,packed,name=stamps,proto3" json:"stamps,omitempty"` // empty from a version that has no retention
+	Period   uint32                 `protobuf:"varint,21,opt,name=period,proto3" json:"period,omitempty"`        // the latest that the node has heard of
+	Intact   bool                   `protobuf:"varint,22,opt,name=intact,proto3" json:"intact,omitempty"`        // as in HasResponse
+	Revision uint64                 `protobuf:"varint,120,opt,name=revision,proto3" json:"revision,omitempty"`   // of the list that the node had before it listed the page
+	Users    [][]byte               `protobuf:"bytes,23,rep,name=users,proto3" json:"users,omitempty"`
+	// For each blob, 1 + the place in `users` of whoever has lately added it, or 0. It is empty if `users` is.
+	AddedBy       []uint32 `protobuf:"varint,24,rep,packed,name=added_by,json=addedBy,proto3" json:"added_by,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1209,6 +1270,20 @@ func (x *ListResponse) GetRevision() uint64 {
 	return 0
 }
 
+func (x *ListResponse) GetUsers() [][]byte {
+	if x != nil {
+		return x.Users
+	}
+	return nil
+}
+
+func (x *ListResponse) GetAddedBy() []uint32 {
+	if x != nil {
+		return x.AddedBy
+	}
+	return nil
+}
+
 var File_cache_proto protoreflect.FileDescriptor
 
 const file_cache_proto_rawDesc = "" +
@@ -1222,7 +1297,7 @@ const file_cache_proto_rawDesc = "" +
 	"\x0eLocateResponse\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x16\n" +
 	"\x06anchor\x18\x02 \x01(\tR\x06anchor\x12\x14\n" +
-	"\x05claim\x18\x03 \x01(\tR\x05claim\"\xdc\x01\n" +
+	"\x05claim\x18\x03 \x01(\tR\x05claim\"\xf8\x01\n" +
 	"\n" +
 	"HasRequest\x12\x18\n" +
 	"\adigests\x18\x01 \x01(\fR\adigests\x12\x18\n" +
@@ -1232,7 +1307,8 @@ const file_cache_proto_rawDesc = "" +
 	"\tuploading\x18\x05 \x01(\bR\tuploading\x12\x16\n" +
 	"\x06stamps\x18\x14 \x03(\rR\x06stamps\x12$\n" +
 	"\vowned_under\x18\x15 \x01(\x04H\x00R\n" +
-	"ownedUnder\x88\x01\x01B\x0e\n" +
+	"ownedUnder\x88\x01\x01\x12\x1a\n" +
+	"\bbackdate\x18\x16 \x01(\rR\bbackdateB\x0e\n" +
 	"\f_owned_under\"\xbb\x01\n" +
 	"\vHasResponse\x12\x14\n" +
 	"\x05sizes\x18\x01 \x03(\x12R\x05sizes\x12 \n" +
@@ -1254,14 +1330,16 @@ const file_cache_proto_rawDesc = "" +
 	"\x06intact\x18\x02 \x01(\bR\x06intact\x12\x16\n" +
 	"\x06refers\x18\x03 \x01(\bR\x06refers\x12\x1a\n" +
 	"\bunharmed\x18\x04 \x01(\bR\bunharmed\x12\x16\n" +
-	"\x06unread\x18\x05 \x01(\bR\x06unread\"\x9a\x01\n" +
+	"\x06unread\x18\x05 \x01(\bR\x06unread\"\xca\x01\n" +
 	"\fWriteRequest\x12\x18\n" +
 	"\adigests\x18\x01 \x01(\fR\adigests\x12\x14\n" +
 	"\x05blobs\x18\x02 \x03(\fR\x05blobs\x12\x14\n" +
 	"\x05sizes\x18\x05 \x03(\x03R\x05sizes\x12\x12\n" +
 	"\x04once\x18Z \x01(\bR\x04once\x12\x12\n" +
 	"\x04bulk\x18\x03 \x01(\bR\x04bulk\x12\x1c\n" +
-	"\trefusable\x18\x04 \x01(\bR\trefusable\"\xb1\x01\n" +
+	"\trefusable\x18\x04 \x01(\bR\trefusable\x12\x12\n" +
+	"\x04user\x18\x06 \x01(\fR\x04user\x12\x1a\n" +
+	"\bbackdate\x18\a \x01(\rR\bbackdate\"\xf9\x01\n" +
 	"\x11WriteLargeRequest\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12\x12\n" +
@@ -1269,14 +1347,18 @@ const file_cache_proto_rawDesc = "" +
 	"\x06packed\x18\x06 \x01(\bR\x06packed\x12\x12\n" +
 	"\x04once\x18Z \x01(\bR\x04once\x12\x12\n" +
 	"\x04bulk\x18\x04 \x01(\bR\x04bulk\x12\x1c\n" +
-	"\trefusable\x18\x05 \x01(\bR\trefusable\"s\n" +
+	"\trefusable\x18\x05 \x01(\bR\trefusable\x12\x12\n" +
+	"\x04user\x18\a \x01(\fR\x04user\x12\x1a\n" +
+	"\bbackdate\x18\b \x01(\rR\bbackdate\x12\x16\n" +
+	"\x06upload\x18\t \x01(\x06R\x06upload\"s\n" +
 	"\rWriteResponse\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x16\n" +
 	"\x06period\x18\x14 \x01(\rR\x06period\x12\x12\n" +
 	"\x04zone\x18x \x01(\tR\x04zone\x12\x14\n" +
-	"\x05tally\x18y \x01(\x04R\x05tally\"0\n" +
+	"\x05tally\x18y \x01(\x04R\x05tally\"L\n" +
 	"\x0eSuggestRequest\x12\x18\n" +
-	"\adigests\x18\x01 \x01(\fR\adigestsJ\x04\b\x14\x10\x15\"\x11\n" +
+	"\adigests\x18\x01 \x01(\fR\adigests\x12\x1a\n" +
+	"\bbackdate\x18\x15 \x01(\rR\bbackdateJ\x04\b\x14\x10\x15\"\x11\n" +
 	"\x0fSuggestResponse\"?\n" +
 	"\vMarkRequest\x12\x18\n" +
 	"\adigests\x18\x01 \x01(\fR\adigests\x12\x16\n" +
@@ -1293,7 +1375,7 @@ const file_cache_proto_rawDesc = "" +
 	"\x05known\x18\x05 \x01(\v2\x13.quarry.v1.CoverageR\x05known\x12\x1e\n" +
 	"\n" +
 	"recovering\x18\x06 \x01(\bR\n" +
-	"recoveringJ\x04\b\x01\x10\x02J\x04\b\x02\x10\x03\"\xf8\x01\n" +
+	"recoveringJ\x04\b\x01\x10\x02J\x04\b\x02\x10\x03\"\xa9\x02\n" +
 	"\fListResponse\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x06R\x05epoch\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\x04R\x04next\x12\x12\n" +
@@ -1304,7 +1386,9 @@ const file_cache_proto_rawDesc = "" +
 	"\x06stamps\x18\x14 \x03(\rR\x06stamps\x12\x16\n" +
 	"\x06period\x18\x15 \x01(\rR\x06period\x12\x16\n" +
 	"\x06intact\x18\x16 \x01(\bR\x06intact\x12\x1a\n" +
-	"\brevision\x18x \x01(\x04R\brevision2\xfc\x02\n" +
+	"\brevision\x18x \x01(\x04R\brevision\x12\x14\n" +
+	"\x05users\x18\x17 \x03(\fR\x05users\x12\x19\n" +
+	"\badded_by\x18\x18 \x03(\rR\aaddedBy2\xfc\x02\n" +
 	"\x05Cache\x124\n" +
 	"\x03Has\x12\x15.quarry.v1.HasRequest\x1a\x16.quarry.v1.HasResponse\x127\n" +
 	"\x04Read\x12\x16.quarry.v1.ReadRequest\x1a\x17.quarry.v1.ReadResponse\x12:\n" +

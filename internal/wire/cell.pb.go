@@ -353,6 +353,7 @@ type InvocationWants struct {
 	Resumed       bool                   `protobuf:"varint,5,opt,name=resumed,proto3" json:"resumed,omitempty"`
 	Withdrawn     [][]byte               `protobuf:"bytes,6,rep,name=withdrawn,proto3" json:"withdrawn,omitempty"`
 	Ended         bool                   `protobuf:"varint,7,opt,name=ended,proto3" json:"ended,omitempty"`
+	Priority      Priority               `protobuf:"varint,8,opt,name=priority,proto3,enum=quarry.v1.Priority" json:"priority,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -434,6 +435,13 @@ func (x *InvocationWants) GetEnded() bool {
 		return x.Ended
 	}
 	return false
+}
+
+func (x *InvocationWants) GetPriority() Priority {
+	if x != nil {
+		return x.Priority
+	}
+	return Priority_PRIORITY_NORMAL
 }
 
 type GuessWants struct {
@@ -1400,7 +1408,7 @@ const file_cell_proto_rawDesc = "" +
 	"\x05wants\x18\x03 \x01(\v2\x10.quarry.v1.WantsR\x05wants\x12+\n" +
 	"\bupcoming\x18\x04 \x03(\v2\x0f.quarry.v1.TaskR\bupcoming\x12\x12\n" +
 	"\x04rest\x18\x05 \x01(\rR\x04rest\x12\x12\n" +
-	"\x04left\x18\x14 \x01(\rR\x04left\"\xbc\x01\n" +
+	"\x04left\x18\x14 \x01(\rR\x04left\"\xed\x01\n" +
 	"\x0fInvocationWants\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\fR\x04user\x12\x12\n" +
@@ -1408,7 +1416,8 @@ const file_cell_proto_rawDesc = "" +
 	"\x04want\x18\x04 \x01(\v2\x0f.quarry.v1.TaskR\x04want\x12\x18\n" +
 	"\aresumed\x18\x05 \x01(\bR\aresumed\x12\x1c\n" +
 	"\twithdrawn\x18\x06 \x03(\fR\twithdrawn\x12\x14\n" +
-	"\x05ended\x18\a \x01(\bR\x05ended\"t\n" +
+	"\x05ended\x18\a \x01(\bR\x05ended\x12/\n" +
+	"\bpriority\x18\b \x01(\x0e2\x13.quarry.v1.PriorityR\bpriority\"t\n" +
 	"\n" +
 	"GuessWants\x12\x14\n" +
 	"\x05guess\x18\x01 \x01(\x04R\x05guess\x12\x12\n" +
@@ -1527,15 +1536,16 @@ var file_cell_proto_goTypes = []any{
 	(*CellReply)(nil),       // 15: quarry.v1.CellReply
 	(*RunningStep)(nil),     // 16: quarry.v1.RunningStep
 	(*Task)(nil),            // 17: quarry.v1.Task
-	(*OfferedAudit)(nil),    // 18: quarry.v1.OfferedAudit
-	(*LeaseName)(nil),       // 19: quarry.v1.LeaseName
-	(*TraceEntry)(nil),      // 20: quarry.v1.TraceEntry
-	(*Failure)(nil),         // 21: quarry.v1.Failure
-	(*Ref)(nil),             // 22: quarry.v1.Ref
-	(*Wait)(nil),            // 23: quarry.v1.Wait
-	(*Timing)(nil),          // 24: quarry.v1.Timing
-	(*LogExcerpt)(nil),      // 25: quarry.v1.LogExcerpt
-	(*Piece)(nil),           // 26: quarry.v1.Piece
+	(Priority)(0),           // 18: quarry.v1.Priority
+	(*OfferedAudit)(nil),    // 19: quarry.v1.OfferedAudit
+	(*LeaseName)(nil),       // 20: quarry.v1.LeaseName
+	(*TraceEntry)(nil),      // 21: quarry.v1.TraceEntry
+	(*Failure)(nil),         // 22: quarry.v1.Failure
+	(*Ref)(nil),             // 23: quarry.v1.Ref
+	(*Wait)(nil),            // 24: quarry.v1.Wait
+	(*Timing)(nil),          // 25: quarry.v1.Timing
+	(*LogExcerpt)(nil),      // 26: quarry.v1.LogExcerpt
+	(*Piece)(nil),           // 27: quarry.v1.Piece
 }
 var file_cell_proto_depIdxs = []int32{
 	17, // 0: quarry.v1.CellRequests.tasks:type_name -> quarry.v1.Task
@@ -1548,32 +1558,33 @@ var file_cell_proto_depIdxs = []int32{
 	2,  // 7: quarry.v1.BuildWants.wants:type_name -> quarry.v1.Wants
 	17, // 8: quarry.v1.BuildWants.upcoming:type_name -> quarry.v1.Task
 	17, // 9: quarry.v1.InvocationWants.want:type_name -> quarry.v1.Task
-	2,  // 10: quarry.v1.GuessWants.wants:type_name -> quarry.v1.Wants
-	18, // 11: quarry.v1.OfferedAudits.offered:type_name -> quarry.v1.OfferedAudit
-	19, // 12: quarry.v1.CellQuestion.lease:type_name -> quarry.v1.LeaseName
-	10, // 13: quarry.v1.CellAnswers.answers:type_name -> quarry.v1.StepAnswer
-	12, // 14: quarry.v1.CellAnswers.starts:type_name -> quarry.v1.StepStart
-	13, // 15: quarry.v1.CellAnswers.deliveries:type_name -> quarry.v1.CellDelivery
-	13, // 16: quarry.v1.CellAnswers.guessed:type_name -> quarry.v1.CellDelivery
-	14, // 17: quarry.v1.CellAnswers.activities:type_name -> quarry.v1.BuildActivity
-	15, // 18: quarry.v1.CellAnswers.replies:type_name -> quarry.v1.CellReply
-	20, // 19: quarry.v1.StepAnswer.entry:type_name -> quarry.v1.TraceEntry
-	21, // 20: quarry.v1.StepAnswer.failure:type_name -> quarry.v1.Failure
-	22, // 21: quarry.v1.StepAnswer.missing:type_name -> quarry.v1.Ref
-	11, // 22: quarry.v1.StepAnswer.run:type_name -> quarry.v1.StepRun
-	16, // 23: quarry.v1.CellReply.steps:type_name -> quarry.v1.RunningStep
-	23, // 24: quarry.v1.CellReply.obstacles:type_name -> quarry.v1.Wait
-	24, // 25: quarry.v1.CellReply.timing:type_name -> quarry.v1.Timing
-	19, // 26: quarry.v1.CellReply.lease:type_name -> quarry.v1.LeaseName
-	25, // 27: quarry.v1.CellReply.excerpt:type_name -> quarry.v1.LogExcerpt
-	11, // 28: quarry.v1.RunningStep.run:type_name -> quarry.v1.StepRun
-	26, // 29: quarry.v1.Cells.Serve:input_type -> quarry.v1.Piece
-	26, // 30: quarry.v1.Cells.Serve:output_type -> quarry.v1.Piece
-	30, // [30:31] is the sub-list for method output_type
-	29, // [29:30] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	18, // 10: quarry.v1.InvocationWants.priority:type_name -> quarry.v1.Priority
+	2,  // 11: quarry.v1.GuessWants.wants:type_name -> quarry.v1.Wants
+	19, // 12: quarry.v1.OfferedAudits.offered:type_name -> quarry.v1.OfferedAudit
+	20, // 13: quarry.v1.CellQuestion.lease:type_name -> quarry.v1.LeaseName
+	10, // 14: quarry.v1.CellAnswers.answers:type_name -> quarry.v1.StepAnswer
+	12, // 15: quarry.v1.CellAnswers.starts:type_name -> quarry.v1.StepStart
+	13, // 16: quarry.v1.CellAnswers.deliveries:type_name -> quarry.v1.CellDelivery
+	13, // 17: quarry.v1.CellAnswers.guessed:type_name -> quarry.v1.CellDelivery
+	14, // 18: quarry.v1.CellAnswers.activities:type_name -> quarry.v1.BuildActivity
+	15, // 19: quarry.v1.CellAnswers.replies:type_name -> quarry.v1.CellReply
+	21, // 20: quarry.v1.StepAnswer.entry:type_name -> quarry.v1.TraceEntry
+	22, // 21: quarry.v1.StepAnswer.failure:type_name -> quarry.v1.Failure
+	23, // 22: quarry.v1.StepAnswer.missing:type_name -> quarry.v1.Ref
+	11, // 23: quarry.v1.StepAnswer.run:type_name -> quarry.v1.StepRun
+	16, // 24: quarry.v1.CellReply.steps:type_name -> quarry.v1.RunningStep
+	24, // 25: quarry.v1.CellReply.obstacles:type_name -> quarry.v1.Wait
+	25, // 26: quarry.v1.CellReply.timing:type_name -> quarry.v1.Timing
+	20, // 27: quarry.v1.CellReply.lease:type_name -> quarry.v1.LeaseName
+	26, // 28: quarry.v1.CellReply.excerpt:type_name -> quarry.v1.LogExcerpt
+	11, // 29: quarry.v1.RunningStep.run:type_name -> quarry.v1.StepRun
+	27, // 30: quarry.v1.Cells.Serve:input_type -> quarry.v1.Piece
+	27, // 31: quarry.v1.Cells.Serve:output_type -> quarry.v1.Piece
+	31, // [31:32] is the sub-list for method output_type
+	30, // [30:31] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_cell_proto_init() }

@@ -216,8 +216,9 @@ type Receipt struct {
 	// As in ProbeResponse, and only for a node's start and its row.
 	Anchor        string `protobuf:"bytes,41,opt,name=anchor,proto3" json:"anchor,omitempty"`
 	Claim         string `protobuf:"bytes,42,opt,name=claim,proto3" json:"claim,omitempty"`
-	Era           uint64 `protobuf:"varint,43,opt,name=era,proto3" json:"era,omitempty"`     // of the leader that heard of the claim. A copy of a cluster has a later one
-	Tally         uint64 `protobuf:"varint,44,opt,name=tally,proto3" json:"tally,omitempty"` // see disk.Store.Tally. The row has the highest that the ledger has relied on
+	Era           uint64 `protobuf:"varint,43,opt,name=era,proto3" json:"era,omitempty"`           // of the leader that heard of the claim. A copy of a cluster has a later one
+	Tally         uint64 `protobuf:"varint,44,opt,name=tally,proto3" json:"tally,omitempty"`       // see disk.Store.Tally. The row has the highest that the ledger has relied on
+	Backdate      uint32 `protobuf:"varint,45,opt,name=backdate,proto3" json:"backdate,omitempty"` // if not 0, the blobs may have a stamp as early as this: see content.Terms
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -304,6 +305,13 @@ func (x *Receipt) GetEra() uint64 {
 func (x *Receipt) GetTally() uint64 {
 	if x != nil {
 		return x.Tally
+	}
+	return 0
+}
+
+func (x *Receipt) GetBackdate() uint32 {
+	if x != nil {
+		return x.Backdate
 	}
 	return 0
 }
@@ -437,6 +445,7 @@ type TraceEntry struct {
 	FailedRuns     uint32                 `protobuf:"varint,9,opt,name=failed_runs,json=failedRuns,proto3" json:"failed_runs,omitempty"` // how many earlier runs of the step had failed
 	Reports        *Ref                   `protobuf:"bytes,150,opt,name=reports,proto3" json:"reports,omitempty"`                        // a directory that holds them by name; absent if the step declares none
 	Unreproducible bool                   `protobuf:"varint,151,opt,name=unreproducible,proto3" json:"unreproducible,omitempty"`
+	Backdate       uint32                 `protobuf:"varint,152,opt,name=backdate,proto3" json:"backdate,omitempty"` // as in its run's receipts
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -546,6 +555,13 @@ func (x *TraceEntry) GetUnreproducible() bool {
 		return x.Unreproducible
 	}
 	return false
+}
+
+func (x *TraceEntry) GetBackdate() uint32 {
+	if x != nil {
+		return x.Backdate
+	}
+	return 0
 }
 
 type Conflict struct {
@@ -1114,7 +1130,7 @@ type Build struct {
 	Result         *BuildResult           `protobuf:"bytes,6,opt,name=result,proto3" json:"result,omitempty"` // absent until it ends
 	FinishedIndex  uint64                 `protobuf:"varint,7,opt,name=finished_index,json=finishedIndex,proto3" json:"finished_index,omitempty"`
 	Finished       int64                  `protobuf:"varint,8,opt,name=finished,proto3" json:"finished,omitempty"`
-	AcceptedPeriod uint32                 `protobuf:"varint,20,opt,name=accepted_period,json=acceptedPeriod,proto3" json:"accepted_period,omitempty"`
+	AcceptedPeriod uint32                 `protobuf:"varint,20,opt,name=accepted_period,json=acceptedPeriod,proto3" json:"accepted_period,omitempty"` // or an earlier one, if it is kept for less than the retention time
 	FinishedPeriod uint32                 `protobuf:"varint,21,opt,name=finished_period,json=finishedPeriod,proto3" json:"finished_period,omitempty"`
 	Restored       bool                   `protobuf:"varint,22,opt,name=restored,proto3" json:"restored,omitempty"` // it was unfinished in a backup that this cluster began from
 	Timeline       *Ref                   `protobuf:"bytes,70,opt,name=timeline,proto3" json:"timeline,omitempty"`  // StoredSpans, from shortly after its end; absent if it ran nothing or they were lost
@@ -1127,6 +1143,9 @@ type Build struct {
 	Labels        []string      `protobuf:"bytes,153,rep,name=labels,proto3" json:"labels,omitempty"`                                 // KEY=VALUE, sorted
 	ToldFailures  []*Failure    `protobuf:"bytes,200,rep,name=told_failures,json=toldFailures,proto3" json:"told_failures,omitempty"` // until it ends: see FailuresTold
 	RecipeFile    uint64        `protobuf:"fixed64,201,opt,name=recipe_file,json=recipeFile,proto3" json:"recipe_file,omitempty"`     // as in SubmitRequest
+	KeptFor       int64         `protobuf:"varint,23,opt,name=kept_for,json=keptFor,proto3" json:"kept_for,omitempty"`                // as in BuildAccepted
+	KeptUntil     int64         `protobuf:"varint,24,opt,name=kept_until,json=keptUntil,proto3" json:"kept_until,omitempty"`          // with that, once it has ended: the ledger's age after which it is forgotten
+	AllStamped    bool          `protobuf:"varint,25,opt,name=all_stamped,json=allStamped,proto3" json:"all_stamped,omitempty"`       // as in BuildAccepted
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1301,6 +1320,27 @@ func (x *Build) GetRecipeFile() uint64 {
 	return 0
 }
 
+func (x *Build) GetKeptFor() int64 {
+	if x != nil {
+		return x.KeptFor
+	}
+	return 0
+}
+
+func (x *Build) GetKeptUntil() int64 {
+	if x != nil {
+		return x.KeptUntil
+	}
+	return 0
+}
+
+func (x *Build) GetAllStamped() bool {
+	if x != nil {
+		return x.AllStamped
+	}
+	return false
+}
+
 var File_common_proto protoreflect.FileDescriptor
 
 const file_common_proto_rawDesc = "" +
@@ -1317,7 +1357,7 @@ const file_common_proto_rawDesc = "" +
 	"\n" +
 	"executable\x18\x05 \x01(\bR\n" +
 	"executable\x12\x16\n" +
-	"\x06target\x18\x06 \x01(\fR\x06target\"\xf1\x01\n" +
+	"\x06target\x18\x06 \x01(\fR\x06target\"\x93\x02\n" +
 	"\aReceipt\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x1a\n" +
@@ -1326,7 +1366,9 @@ const file_common_proto_rawDesc = "" +
 	"\x06anchor\x18) \x01(\tB\x04\x80\xb5\x18\tR\x06anchor\x12\x1a\n" +
 	"\x05claim\x18* \x01(\tB\x04\x80\xb5\x18\tR\x05claim\x12\x16\n" +
 	"\x03era\x18+ \x01(\x04B\x04\x80\xb5\x18\tR\x03era\x12\x1a\n" +
-	"\x05tally\x18, \x01(\x04B\x04\x80\xb5\x18\tR\x05tallyB\t\n" +
+	"\x05tally\x18, \x01(\x04B\x04\x80\xb5\x18\tR\x05tally\x12 \n" +
+	"\bbackdate\x18- \x01(\rB\x04\x80\xb5\x18\n" +
+	"R\bbackdateB\t\n" +
 	"\a_period\"\x95\x02\n" +
 	"\aFailure\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
@@ -1339,7 +1381,7 @@ const file_common_proto_rawDesc = "" +
 	"\abuilder\x18G \x01(\tR\abuilder\x12\x1f\n" +
 	"\vfailed_runs\x18H \x01(\rR\n" +
 	"failedRuns\x12)\n" +
-	"\areports\x18\x96\x01 \x01(\v2\x0e.quarry.v1.RefR\areports\"\xf5\x02\n" +
+	"\areports\x18\x96\x01 \x01(\v2\x0e.quarry.v1.RefR\areports\"\x98\x03\n" +
 	"\n" +
 	"TraceEntry\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12.\n" +
@@ -1353,7 +1395,9 @@ const file_common_proto_rawDesc = "" +
 	"\vfailed_runs\x18\t \x01(\rR\n" +
 	"failedRuns\x12)\n" +
 	"\areports\x18\x96\x01 \x01(\v2\x0e.quarry.v1.RefR\areports\x12'\n" +
-	"\x0eunreproducible\x18\x97\x01 \x01(\bR\x0eunreproducible\"\x99\x02\n" +
+	"\x0eunreproducible\x18\x97\x01 \x01(\bR\x0eunreproducible\x12!\n" +
+	"\bbackdate\x18\x98\x01 \x01(\rB\x04\x80\xb5\x18\n" +
+	"R\bbackdate\"\x99\x02\n" +
 	"\bConflict\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x120\n" +
 	"\brecorded\x18\x02 \x03(\v2\x14.quarry.v1.NamedNodeR\brecorded\x120\n" +
@@ -1400,7 +1444,7 @@ const file_common_proto_rawDesc = "" +
 	"\astoring\x18\xc8\x01 \x01(\x03B\x04\x80\xb5\x18\tR\astoringJ\x04\bZ\x10[\"A\n" +
 	"\rPlatformImage\x12\x1a\n" +
 	"\bplatform\x18\x01 \x01(\tR\bplatform\x12\x14\n" +
-	"\x05image\x18\x02 \x01(\fR\x05image\"\xfa\x05\n" +
+	"\x05image\x18\x02 \x01(\fR\x05image\"\xd5\x06\n" +
 	"\x05Build\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x121\n" +
 	"\arequest\x18\x02 \x01(\v2\x17.quarry.v1.BuildRequestR\arequest\x120\n" +
@@ -1422,7 +1466,12 @@ const file_common_proto_rawDesc = "" +
 	"\x06labels\x18\x99\x01 \x03(\tR\x06labels\x128\n" +
 	"\rtold_failures\x18\xc8\x01 \x03(\v2\x12.quarry.v1.FailureR\ftoldFailures\x12 \n" +
 	"\vrecipe_file\x18\xc9\x01 \x01(\x06R\n" +
-	"recipeFile*Q\n" +
+	"recipeFile\x12\x19\n" +
+	"\bkept_for\x18\x17 \x01(\x03R\akeptFor\x12\x1d\n" +
+	"\n" +
+	"kept_until\x18\x18 \x01(\x03R\tkeptUntil\x12\x1f\n" +
+	"\vall_stamped\x18\x19 \x01(\bR\n" +
+	"allStamped*Q\n" +
 	"\bPriority\x12\x13\n" +
 	"\x0fPRIORITY_NORMAL\x10\x00\x12\x13\n" +
 	"\x0fPRIORITY_URGENT\x10\x01\x12\x1b\n" +

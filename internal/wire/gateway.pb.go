@@ -350,6 +350,7 @@ type ActionWant struct {
 	Resumed        bool                   `protobuf:"varint,8,opt,name=resumed,proto3" json:"resumed,omitempty"`                                    // an earlier leader may have had it, so a run that failed meanwhile was the caller's
 	InvocationName []byte                 `protobuf:"bytes,9,opt,name=invocation_name,json=invocationName,proto3" json:"invocation_name,omitempty"` // for people
 	UnlessKnown    bool                   `protobuf:"varint,10,opt,name=unless_known,json=unlessKnown,proto3" json:"unless_known,omitempty"`        // the caller has not looked at the trace
+	Priority       Priority               `protobuf:"varint,11,opt,name=priority,proto3,enum=quarry.v1.Priority" json:"priority,omitempty"`         // normal or batch
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -452,6 +453,13 @@ func (x *ActionWant) GetUnlessKnown() bool {
 		return x.UnlessKnown
 	}
 	return false
+}
+
+func (x *ActionWant) GetPriority() Priority {
+	if x != nil {
+		return x.Priority
+	}
+	return Priority_PRIORITY_NORMAL
 }
 
 // With none of these, the caller looks again at the trace and the images.
@@ -707,7 +715,7 @@ const file_gateway_proto_rawDesc = "" +
 	"\x05found\x18\x01 \x03(\v2\x16.quarry.v1.FoundActionR\x05found\"N\n" +
 	"\vFoundAction\x12+\n" +
 	"\x05entry\x18\x01 \x01(\v2\x15.quarry.v1.TraceEntryR\x05entry\x12\x12\n" +
-	"\x04next\x18\x02 \x01(\rR\x04next\"\xb8\x02\n" +
+	"\x04next\x18\x02 \x01(\rR\x04next\"\xe9\x02\n" +
 	"\n" +
 	"ActionWant\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x1e\n" +
@@ -724,7 +732,8 @@ const file_gateway_proto_rawDesc = "" +
 	"\aresumed\x18\b \x01(\bR\aresumed\x12'\n" +
 	"\x0finvocation_name\x18\t \x01(\fR\x0einvocationName\x12!\n" +
 	"\funless_known\x18\n" +
-	" \x01(\bR\vunlessKnown\"\x86\x02\n" +
+	" \x01(\bR\vunlessKnown\x12/\n" +
+	"\bpriority\x18\v \x01(\x0e2\x13.quarry.v1.PriorityR\bpriority\"\x86\x02\n" +
 	"\fActionAnswer\x12+\n" +
 	"\x05entry\x18\x01 \x01(\v2\x15.quarry.v1.TraceEntryR\x05entry\x12,\n" +
 	"\afailure\x18\x02 \x01(\v2\x12.quarry.v1.FailureR\afailure\x12(\n" +
@@ -775,9 +784,10 @@ var file_gateway_proto_goTypes = []any{
 	(*PlatformImage)(nil),      // 10: quarry.v1.PlatformImage
 	(*NamedNode)(nil),          // 11: quarry.v1.NamedNode
 	(*TraceEntry)(nil),         // 12: quarry.v1.TraceEntry
-	(*Failure)(nil),            // 13: quarry.v1.Failure
-	(*Ref)(nil),                // 14: quarry.v1.Ref
-	(*Timing)(nil),             // 15: quarry.v1.Timing
+	(Priority)(0),              // 13: quarry.v1.Priority
+	(*Failure)(nil),            // 14: quarry.v1.Failure
+	(*Ref)(nil),                // 15: quarry.v1.Ref
+	(*Timing)(nil),             // 16: quarry.v1.Timing
 }
 var file_gateway_proto_depIdxs = []int32{
 	10, // 0: quarry.v1.ClusterOutlook.images:type_name -> quarry.v1.PlatformImage
@@ -786,23 +796,24 @@ var file_gateway_proto_depIdxs = []int32{
 	4,  // 3: quarry.v1.FoundActions.found:type_name -> quarry.v1.FoundAction
 	12, // 4: quarry.v1.FoundAction.entry:type_name -> quarry.v1.TraceEntry
 	11, // 5: quarry.v1.ActionWant.inputs:type_name -> quarry.v1.NamedNode
-	12, // 6: quarry.v1.ActionAnswer.entry:type_name -> quarry.v1.TraceEntry
-	13, // 7: quarry.v1.ActionAnswer.failure:type_name -> quarry.v1.Failure
-	14, // 8: quarry.v1.ActionAnswer.missing:type_name -> quarry.v1.Ref
-	15, // 9: quarry.v1.ActionAnswer.timing:type_name -> quarry.v1.Timing
-	0,  // 10: quarry.v1.Actions.Outlook:input_type -> quarry.v1.OutlookRequest
-	2,  // 11: quarry.v1.Actions.FindActions:input_type -> quarry.v1.FindActionsRequest
-	5,  // 12: quarry.v1.Actions.RunAction:input_type -> quarry.v1.ActionWant
-	7,  // 13: quarry.v1.Actions.Certify:input_type -> quarry.v1.CertifyRequest
-	1,  // 14: quarry.v1.Actions.Outlook:output_type -> quarry.v1.ClusterOutlook
-	3,  // 15: quarry.v1.Actions.FindActions:output_type -> quarry.v1.FoundActions
-	6,  // 16: quarry.v1.Actions.RunAction:output_type -> quarry.v1.ActionAnswer
-	8,  // 17: quarry.v1.Actions.Certify:output_type -> quarry.v1.Certified
-	14, // [14:18] is the sub-list for method output_type
-	10, // [10:14] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	13, // 6: quarry.v1.ActionWant.priority:type_name -> quarry.v1.Priority
+	12, // 7: quarry.v1.ActionAnswer.entry:type_name -> quarry.v1.TraceEntry
+	14, // 8: quarry.v1.ActionAnswer.failure:type_name -> quarry.v1.Failure
+	15, // 9: quarry.v1.ActionAnswer.missing:type_name -> quarry.v1.Ref
+	16, // 10: quarry.v1.ActionAnswer.timing:type_name -> quarry.v1.Timing
+	0,  // 11: quarry.v1.Actions.Outlook:input_type -> quarry.v1.OutlookRequest
+	2,  // 12: quarry.v1.Actions.FindActions:input_type -> quarry.v1.FindActionsRequest
+	5,  // 13: quarry.v1.Actions.RunAction:input_type -> quarry.v1.ActionWant
+	7,  // 14: quarry.v1.Actions.Certify:input_type -> quarry.v1.CertifyRequest
+	1,  // 15: quarry.v1.Actions.Outlook:output_type -> quarry.v1.ClusterOutlook
+	3,  // 16: quarry.v1.Actions.FindActions:output_type -> quarry.v1.FoundActions
+	6,  // 17: quarry.v1.Actions.RunAction:output_type -> quarry.v1.ActionAnswer
+	8,  // 18: quarry.v1.Actions.Certify:output_type -> quarry.v1.Certified
+	15, // [15:19] is the sub-list for method output_type
+	11, // [11:15] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_gateway_proto_init() }

@@ -243,16 +243,18 @@ type ProbeResponse struct {
 	RecoveringPeers []string `protobuf:"bytes,42,rep,name=recovering_peers,json=recoveringPeers,proto3" json:"recovering_peers,omitempty"` // those that were not intact when it last read their logs
 	DiskSize        int64    `protobuf:"varint,80,opt,name=disk_size,json=diskSize,proto3" json:"disk_size,omitempty"`
 	DiskAvailable   int64    `protobuf:"varint,81,opt,name=disk_available,json=diskAvailable,proto3" json:"disk_available,omitempty"`
-	Bucket          bool     `protobuf:"varint,82,opt,name=bucket,proto3" json:"bucket,omitempty"`                              // it keeps blobs in a bucket, and not on its disk
-	BucketPath      string   `protobuf:"bytes,83,opt,name=bucket_path,json=bucketPath,proto3" json:"bucket_path,omitempty"`     // as in LocateResponse
-	Anchor          string   `protobuf:"bytes,85,opt,name=anchor,proto3" json:"anchor,omitempty"`                               // the object by which it knows its bucket, once it is sure that this is the cluster's
-	Claim           string   `protobuf:"bytes,87,opt,name=claim,proto3" json:"claim,omitempty"`                                 // this incarnation's, from then on
-	LacksRoom       bool     `protobuf:"varint,84,opt,name=lacks_room,json=lacksRoom,proto3" json:"lacks_room,omitempty"`       // for something that it should copy, though it may take smaller writes
-	CutOff          bool     `protobuf:"varint,90,opt,name=cut_off,json=cutOff,proto3" json:"cut_off,omitempty"`                // its bucket cannot be used
-	Losses          uint64   `protobuf:"varint,91,opt,name=losses,proto3" json:"losses,omitempty"`                              // grows whenever it finds a blob bad or gone
-	WritesFail      bool     `protobuf:"varint,93,opt,name=writes_fail,json=writesFail,proto3" json:"writes_fail,omitempty"`    // its last write to its disk met an error of the disk, or its writes hang
-	Period          uint32   `protobuf:"varint,92,opt,name=period,proto3" json:"period,omitempty"`                              // with which it stamps. It is later than the ledger's if the content is older than the ledger
-	OtherLedger     bool     `protobuf:"varint,94,opt,name=other_ledger,json=otherLedger,proto3" json:"other_ledger,omitempty"` // its content is that of another ledger, so it deletes none
+	Bucket          bool     `protobuf:"varint,82,opt,name=bucket,proto3" json:"bucket,omitempty"`                                // it keeps blobs in a bucket, and not on its disk
+	BucketPath      string   `protobuf:"bytes,83,opt,name=bucket_path,json=bucketPath,proto3" json:"bucket_path,omitempty"`       // as in LocateResponse
+	Anchor          string   `protobuf:"bytes,85,opt,name=anchor,proto3" json:"anchor,omitempty"`                                 // the object by which it knows its bucket, once it is sure that this is the cluster's
+	Claim           string   `protobuf:"bytes,87,opt,name=claim,proto3" json:"claim,omitempty"`                                   // this incarnation's, from then on
+	LacksRoom       bool     `protobuf:"varint,84,opt,name=lacks_room,json=lacksRoom,proto3" json:"lacks_room,omitempty"`         // for something that it should copy, though it may take smaller writes
+	CutOff          bool     `protobuf:"varint,90,opt,name=cut_off,json=cutOff,proto3" json:"cut_off,omitempty"`                  // its bucket cannot be used
+	Losses          uint64   `protobuf:"varint,91,opt,name=losses,proto3" json:"losses,omitempty"`                                // grows whenever it finds a blob bad or gone
+	WritesFail      bool     `protobuf:"varint,93,opt,name=writes_fail,json=writesFail,proto3" json:"writes_fail,omitempty"`      // its last write to its disk met an error of the disk, or its writes hang
+	Period          uint32   `protobuf:"varint,92,opt,name=period,proto3" json:"period,omitempty"`                                // with which it stamps. It is later than the ledger's if the content is older than the ledger
+	OtherLedger     bool     `protobuf:"varint,94,opt,name=other_ledger,json=otherLedger,proto3" json:"other_ledger,omitempty"`   // its content is that of another ledger, so it deletes none
+	RefusedUsers    [][]byte `protobuf:"bytes,95,rep,name=refused_users,json=refusedUsers,proto3" json:"refused_users,omitempty"` // for whose new builds it has no room, since they have added most
+	TakesOthers     bool     `protobuf:"varint,96,opt,name=takes_others,json=takesOthers,proto3" json:"takes_others,omitempty"`   // it has room for the new builds of all other users, even if it is nearly full
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -448,6 +450,20 @@ func (x *ProbeResponse) GetOtherLedger() bool {
 	return false
 }
 
+func (x *ProbeResponse) GetRefusedUsers() [][]byte {
+	if x != nil {
+		return x.RefusedUsers
+	}
+	return nil
+}
+
+func (x *ProbeResponse) GetTakesOthers() bool {
+	if x != nil {
+		return x.TakesOthers
+	}
+	return false
+}
+
 var File_keeper_proto protoreflect.FileDescriptor
 
 const file_keeper_proto_rawDesc = "" +
@@ -467,7 +483,7 @@ const file_keeper_proto_rawDesc = "" +
 	"\aanchors\x183 \x03(\tR\aanchors\x12\x14\n" +
 	"\x05claim\x186 \x01(\tR\x05claim\x12\x14\n" +
 	"\x05tally\x187 \x01(\x04R\x05tally\x12\x16\n" +
-	"\x06ledger\x18< \x01(\x04R\x06ledger\"\xad\x05\n" +
+	"\x06ledger\x18< \x01(\x04R\x06ledger\"\xf5\x05\n" +
 	"\rProbeResponse\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x16\n" +
 	"\x06synced\x18\x02 \x01(\bR\x06synced\x12\x12\n" +
@@ -495,7 +511,9 @@ const file_keeper_proto_rawDesc = "" +
 	"\vwrites_fail\x18] \x01(\bR\n" +
 	"writesFail\x12\x16\n" +
 	"\x06period\x18\\ \x01(\rR\x06period\x12!\n" +
-	"\fother_ledger\x18^ \x01(\bR\votherLedger2\x96\x01\n" +
+	"\fother_ledger\x18^ \x01(\bR\votherLedger\x12#\n" +
+	"\rrefused_users\x18_ \x03(\fR\frefusedUsers\x12!\n" +
+	"\ftakes_others\x18` \x01(\bR\vtakesOthers2\x96\x01\n" +
 	"\vCacheKeeper\x12:\n" +
 	"\x05Probe\x12\x17.quarry.v1.ProbeRequest\x1a\x18.quarry.v1.ProbeResponse\x12K\n" +
 	"\rCollectAround\x12\x16.quarry.v1.PinnedBlobs\x1a .quarry.v1.CollectAroundResponse(\x01B,Z*github.com/quarrylabs/quarry/internal/wireb\x06proto3"

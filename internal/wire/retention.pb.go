@@ -229,6 +229,8 @@ type KeptPeriod struct {
 	Began  int64                  `protobuf:"varint,2,opt,name=began,proto3" json:"began,omitempty"` // an age
 	// The earliest period in which a build that ended in this one was accepted, or else `number`.
 	FirstAccepted uint32 `protobuf:"varint,3,opt,name=first_accepted,json=firstAccepted,proto3" json:"first_accepted,omitempty"`
+	// Builds that are kept for less than the retention time count here instead, once for each accepted_period.
+	Holds         []*BriefHold `protobuf:"bytes,4,rep,name=holds,proto3" json:"holds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -284,6 +286,66 @@ func (x *KeptPeriod) GetFirstAccepted() uint32 {
 	return 0
 }
 
+func (x *KeptPeriod) GetHolds() []*BriefHold {
+	if x != nil {
+		return x.Holds
+	}
+	return nil
+}
+
+// Keeps the horizon behind some builds until the last of them is forgotten.
+type BriefHold struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	AcceptedPeriod uint32                 `protobuf:"varint,1,opt,name=accepted_period,json=acceptedPeriod,proto3" json:"accepted_period,omitempty"`
+	Until          int64                  `protobuf:"varint,2,opt,name=until,proto3" json:"until,omitempty"` // an age
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *BriefHold) Reset() {
+	*x = BriefHold{}
+	mi := &file_retention_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BriefHold) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BriefHold) ProtoMessage() {}
+
+func (x *BriefHold) ProtoReflect() protoreflect.Message {
+	mi := &file_retention_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BriefHold.ProtoReflect.Descriptor instead.
+func (*BriefHold) Descriptor() ([]byte, []int) {
+	return file_retention_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *BriefHold) GetAcceptedPeriod() uint32 {
+	if x != nil {
+		return x.AcceptedPeriod
+	}
+	return 0
+}
+
+func (x *BriefHold) GetUntil() int64 {
+	if x != nil {
+		return x.Until
+	}
+	return 0
+}
+
 var File_retention_proto protoreflect.FileDescriptor
 
 const file_retention_proto_rawDesc = "" +
@@ -304,12 +366,16 @@ const file_retention_proto_rawDesc = "" +
 	"\tretention\x18\x03 \x01(\x03R\tretention\x12\x14\n" +
 	"\x05ticks\x18\x04 \x01(\x03R\x05ticks\x12(\n" +
 	"\rmembers_since\x18\x05 \x01(\rH\x00R\fmembersSince\x88\x01\x01B\x10\n" +
-	"\x0e_members_since\"a\n" +
+	"\x0e_members_since\"\x8d\x01\n" +
 	"\n" +
 	"KeptPeriod\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\rR\x06number\x12\x14\n" +
 	"\x05began\x18\x02 \x01(\x03R\x05began\x12%\n" +
-	"\x0efirst_accepted\x18\x03 \x01(\rR\rfirstAcceptedB,Z*github.com/quarrylabs/quarry/internal/wireb\x06proto3"
+	"\x0efirst_accepted\x18\x03 \x01(\rR\rfirstAccepted\x12*\n" +
+	"\x05holds\x18\x04 \x03(\v2\x14.quarry.v1.BriefHoldR\x05holds\"J\n" +
+	"\tBriefHold\x12'\n" +
+	"\x0faccepted_period\x18\x01 \x01(\rR\x0eacceptedPeriod\x12\x14\n" +
+	"\x05until\x18\x02 \x01(\x03R\x05untilB,Z*github.com/quarrylabs/quarry/internal/wireb\x06proto3"
 
 var (
 	file_retention_proto_rawDescOnce sync.Once
@@ -323,20 +389,22 @@ func file_retention_proto_rawDescGZIP() []byte {
 	return file_retention_proto_rawDescData
 }
 
-var file_retention_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_retention_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_retention_proto_goTypes = []any{
 	(*TimePassed)(nil),      // 0: quarry.v1.TimePassed
 	(*BuildsForgotten)(nil), // 1: quarry.v1.BuildsForgotten
 	(*Calendar)(nil),        // 2: quarry.v1.Calendar
 	(*KeptPeriod)(nil),      // 3: quarry.v1.KeptPeriod
+	(*BriefHold)(nil),       // 4: quarry.v1.BriefHold
 }
 var file_retention_proto_depIdxs = []int32{
 	3, // 0: quarry.v1.Calendar.periods:type_name -> quarry.v1.KeptPeriod
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	4, // 1: quarry.v1.KeptPeriod.holds:type_name -> quarry.v1.BriefHold
+	2, // [2:2] is the sub-list for method output_type
+	2, // [2:2] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_retention_proto_init() }
@@ -351,7 +419,7 @@ func file_retention_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_retention_proto_rawDesc), len(file_retention_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

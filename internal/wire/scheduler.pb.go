@@ -174,10 +174,12 @@ type SubmitRequest struct {
 	Key      []byte     `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
 	Receipts []*Receipt `protobuf:"bytes,3,rep,name=receipts,proto3" json:"receipts,omitempty"`
 	// KEY=VALUE. A repeated key gives the build with the labels that it had.
-	Labels        []string `protobuf:"bytes,150,rep,name=labels,proto3" json:"labels,omitempty"`
-	RecipeFile    uint64   `protobuf:"fixed64,200,opt,name=recipe_file,json=recipeFile,proto3" json:"recipe_file,omitempty"` // a hash of its absolute path, or 0. It only guides the search for earlier runs
-	Returns       bool     `protobuf:"varint,140,opt,name=returns,proto3" json:"returns,omitempty"`                          // after a refusal, so that its place in line is worth keeping
-	Waits         bool     `protobuf:"varint,160,opt,name=waits,proto3" json:"waits,omitempty"`                              // for the result, so that the answer may wait a moment for a build that is all hits
+	Labels     []string `protobuf:"bytes,150,rep,name=labels,proto3" json:"labels,omitempty"`
+	RecipeFile uint64   `protobuf:"fixed64,200,opt,name=recipe_file,json=recipeFile,proto3" json:"recipe_file,omitempty"` // a hash of its absolute path, or 0. It only guides the search for earlier runs
+	Returns    bool     `protobuf:"varint,140,opt,name=returns,proto3" json:"returns,omitempty"`                          // after a refusal, so that its place in line is worth keeping
+	Waits      bool     `protobuf:"varint,160,opt,name=waits,proto3" json:"waits,omitempty"`                              // for the result, so that the answer may wait a moment for a build that is all hits
+	// Microseconds for which to keep the build, if that is less than the retention time; or 0. A repeated key changes nothing.
+	Retain        int64 `protobuf:"varint,20,opt,name=retain,proto3" json:"retain,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -261,6 +263,57 @@ func (x *SubmitRequest) GetWaits() bool {
 	return false
 }
 
+func (x *SubmitRequest) GetRetain() int64 {
+	if x != nil {
+		return x.Retain
+	}
+	return 0
+}
+
+type BackdateResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Period        uint32                 `protobuf:"varint,1,opt,name=period,proto3" json:"period,omitempty"` // as in HasRequest
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BackdateResponse) Reset() {
+	*x = BackdateResponse{}
+	mi := &file_scheduler_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BackdateResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BackdateResponse) ProtoMessage() {}
+
+func (x *BackdateResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_scheduler_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BackdateResponse.ProtoReflect.Descriptor instead.
+func (*BackdateResponse) Descriptor() ([]byte, []int) {
+	return file_scheduler_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *BackdateResponse) GetPeriod() uint32 {
+	if x != nil {
+		return x.Period
+	}
+	return 0
+}
+
 type SubmitResponse struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Id          string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"` // empty if refused
@@ -275,7 +328,7 @@ type SubmitResponse struct {
 
 func (x *SubmitResponse) Reset() {
 	*x = SubmitResponse{}
-	mi := &file_scheduler_proto_msgTypes[3]
+	mi := &file_scheduler_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -287,7 +340,7 @@ func (x *SubmitResponse) String() string {
 func (*SubmitResponse) ProtoMessage() {}
 
 func (x *SubmitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_scheduler_proto_msgTypes[3]
+	mi := &file_scheduler_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -300,7 +353,7 @@ func (x *SubmitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitResponse.ProtoReflect.Descriptor instead.
 func (*SubmitResponse) Descriptor() ([]byte, []int) {
-	return file_scheduler_proto_rawDescGZIP(), []int{3}
+	return file_scheduler_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *SubmitResponse) GetId() string {
@@ -347,7 +400,7 @@ type BuildName struct {
 
 func (x *BuildName) Reset() {
 	*x = BuildName{}
-	mi := &file_scheduler_proto_msgTypes[4]
+	mi := &file_scheduler_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -359,7 +412,7 @@ func (x *BuildName) String() string {
 func (*BuildName) ProtoMessage() {}
 
 func (x *BuildName) ProtoReflect() protoreflect.Message {
-	mi := &file_scheduler_proto_msgTypes[4]
+	mi := &file_scheduler_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -372,7 +425,7 @@ func (x *BuildName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuildName.ProtoReflect.Descriptor instead.
 func (*BuildName) Descriptor() ([]byte, []int) {
-	return file_scheduler_proto_rawDescGZIP(), []int{4}
+	return file_scheduler_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *BuildName) GetId() string {
@@ -395,7 +448,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_scheduler_proto_msgTypes[5]
+	mi := &file_scheduler_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -407,7 +460,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_scheduler_proto_msgTypes[5]
+	mi := &file_scheduler_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -420,7 +473,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_scheduler_proto_rawDescGZIP(), []int{5}
+	return file_scheduler_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *WatchRequest) GetId() string {
@@ -469,7 +522,7 @@ type BuildUpdate struct {
 
 func (x *BuildUpdate) Reset() {
 	*x = BuildUpdate{}
-	mi := &file_scheduler_proto_msgTypes[6]
+	mi := &file_scheduler_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -481,7 +534,7 @@ func (x *BuildUpdate) String() string {
 func (*BuildUpdate) ProtoMessage() {}
 
 func (x *BuildUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_scheduler_proto_msgTypes[6]
+	mi := &file_scheduler_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -494,7 +547,7 @@ func (x *BuildUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuildUpdate.ProtoReflect.Descriptor instead.
 func (*BuildUpdate) Descriptor() ([]byte, []int) {
-	return file_scheduler_proto_rawDescGZIP(), []int{6}
+	return file_scheduler_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *BuildUpdate) GetProgress() *Progress {
@@ -534,7 +587,7 @@ type StepEvent struct {
 
 func (x *StepEvent) Reset() {
 	*x = StepEvent{}
-	mi := &file_scheduler_proto_msgTypes[7]
+	mi := &file_scheduler_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -546,7 +599,7 @@ func (x *StepEvent) String() string {
 func (*StepEvent) ProtoMessage() {}
 
 func (x *StepEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_scheduler_proto_msgTypes[7]
+	mi := &file_scheduler_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -559,7 +612,7 @@ func (x *StepEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StepEvent.ProtoReflect.Descriptor instead.
 func (*StepEvent) Descriptor() ([]byte, []int) {
-	return file_scheduler_proto_rawDescGZIP(), []int{7}
+	return file_scheduler_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *StepEvent) GetName() []byte {
@@ -620,7 +673,7 @@ type CancelResponse struct {
 
 func (x *CancelResponse) Reset() {
 	*x = CancelResponse{}
-	mi := &file_scheduler_proto_msgTypes[8]
+	mi := &file_scheduler_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -632,7 +685,7 @@ func (x *CancelResponse) String() string {
 func (*CancelResponse) ProtoMessage() {}
 
 func (x *CancelResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_scheduler_proto_msgTypes[8]
+	mi := &file_scheduler_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -645,7 +698,7 @@ func (x *CancelResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelResponse.ProtoReflect.Descriptor instead.
 func (*CancelResponse) Descriptor() ([]byte, []int) {
-	return file_scheduler_proto_rawDescGZIP(), []int{8}
+	return file_scheduler_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CancelResponse) GetResult() *BuildResult {
@@ -666,7 +719,7 @@ type StepsBatch struct {
 
 func (x *StepsBatch) Reset() {
 	*x = StepsBatch{}
-	mi := &file_scheduler_proto_msgTypes[9]
+	mi := &file_scheduler_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -678,7 +731,7 @@ func (x *StepsBatch) String() string {
 func (*StepsBatch) ProtoMessage() {}
 
 func (x *StepsBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_scheduler_proto_msgTypes[9]
+	mi := &file_scheduler_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -691,7 +744,7 @@ func (x *StepsBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StepsBatch.ProtoReflect.Descriptor instead.
 func (*StepsBatch) Descriptor() ([]byte, []int) {
-	return file_scheduler_proto_rawDescGZIP(), []int{9}
+	return file_scheduler_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *StepsBatch) GetSteps() []*StepLine {
@@ -724,7 +777,7 @@ type Sealers struct {
 
 func (x *Sealers) Reset() {
 	*x = Sealers{}
-	mi := &file_scheduler_proto_msgTypes[10]
+	mi := &file_scheduler_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -736,7 +789,7 @@ func (x *Sealers) String() string {
 func (*Sealers) ProtoMessage() {}
 
 func (x *Sealers) ProtoReflect() protoreflect.Message {
-	mi := &file_scheduler_proto_msgTypes[10]
+	mi := &file_scheduler_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -749,7 +802,7 @@ func (x *Sealers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sealers.ProtoReflect.Descriptor instead.
 func (*Sealers) Descriptor() ([]byte, []int) {
-	return file_scheduler_proto_rawDescGZIP(), []int{10}
+	return file_scheduler_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Sealers) GetSteps() []*StepLine {
@@ -776,7 +829,7 @@ type NamedStep struct {
 
 func (x *NamedStep) Reset() {
 	*x = NamedStep{}
-	mi := &file_scheduler_proto_msgTypes[11]
+	mi := &file_scheduler_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -788,7 +841,7 @@ func (x *NamedStep) String() string {
 func (*NamedStep) ProtoMessage() {}
 
 func (x *NamedStep) ProtoReflect() protoreflect.Message {
-	mi := &file_scheduler_proto_msgTypes[11]
+	mi := &file_scheduler_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -801,7 +854,7 @@ func (x *NamedStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamedStep.ProtoReflect.Descriptor instead.
 func (*NamedStep) Descriptor() ([]byte, []int) {
-	return file_scheduler_proto_rawDescGZIP(), []int{11}
+	return file_scheduler_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *NamedStep) GetName() []byte {
@@ -880,7 +933,7 @@ type StepLine struct {
 
 func (x *StepLine) Reset() {
 	*x = StepLine{}
-	mi := &file_scheduler_proto_msgTypes[12]
+	mi := &file_scheduler_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -892,7 +945,7 @@ func (x *StepLine) String() string {
 func (*StepLine) ProtoMessage() {}
 
 func (x *StepLine) ProtoReflect() protoreflect.Message {
-	mi := &file_scheduler_proto_msgTypes[12]
+	mi := &file_scheduler_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -905,7 +958,7 @@ func (x *StepLine) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StepLine.ProtoReflect.Descriptor instead.
 func (*StepLine) Descriptor() ([]byte, []int) {
-	return file_scheduler_proto_rawDescGZIP(), []int{12}
+	return file_scheduler_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *StepLine) GetName() []byte {
@@ -1001,7 +1054,7 @@ type TraceRequest struct {
 
 func (x *TraceRequest) Reset() {
 	*x = TraceRequest{}
-	mi := &file_scheduler_proto_msgTypes[13]
+	mi := &file_scheduler_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1013,7 +1066,7 @@ func (x *TraceRequest) String() string {
 func (*TraceRequest) ProtoMessage() {}
 
 func (x *TraceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_scheduler_proto_msgTypes[13]
+	mi := &file_scheduler_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1026,7 +1079,7 @@ func (x *TraceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TraceRequest.ProtoReflect.Descriptor instead.
 func (*TraceRequest) Descriptor() ([]byte, []int) {
-	return file_scheduler_proto_rawDescGZIP(), []int{13}
+	return file_scheduler_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *TraceRequest) GetId() []byte {
@@ -1045,7 +1098,7 @@ type TraceBatch struct {
 
 func (x *TraceBatch) Reset() {
 	*x = TraceBatch{}
-	mi := &file_scheduler_proto_msgTypes[14]
+	mi := &file_scheduler_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1057,7 +1110,7 @@ func (x *TraceBatch) String() string {
 func (*TraceBatch) ProtoMessage() {}
 
 func (x *TraceBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_scheduler_proto_msgTypes[14]
+	mi := &file_scheduler_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1070,7 +1123,7 @@ func (x *TraceBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TraceBatch.ProtoReflect.Descriptor instead.
 func (*TraceBatch) Descriptor() ([]byte, []int) {
-	return file_scheduler_proto_rawDescGZIP(), []int{14}
+	return file_scheduler_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *TraceBatch) GetEntries() []*TraceEntry {
@@ -1089,7 +1142,7 @@ type ConflictsRequest struct {
 
 func (x *ConflictsRequest) Reset() {
 	*x = ConflictsRequest{}
-	mi := &file_scheduler_proto_msgTypes[15]
+	mi := &file_scheduler_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1101,7 +1154,7 @@ func (x *ConflictsRequest) String() string {
 func (*ConflictsRequest) ProtoMessage() {}
 
 func (x *ConflictsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_scheduler_proto_msgTypes[15]
+	mi := &file_scheduler_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1114,7 +1167,7 @@ func (x *ConflictsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConflictsRequest.ProtoReflect.Descriptor instead.
 func (*ConflictsRequest) Descriptor() ([]byte, []int) {
-	return file_scheduler_proto_rawDescGZIP(), []int{15}
+	return file_scheduler_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ConflictsRequest) GetBuild() string {
@@ -1132,7 +1185,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_scheduler_proto_msgTypes[16]
+	mi := &file_scheduler_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1144,7 +1197,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_scheduler_proto_msgTypes[16]
+	mi := &file_scheduler_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1157,7 +1210,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_scheduler_proto_rawDescGZIP(), []int{16}
+	return file_scheduler_proto_rawDescGZIP(), []int{17}
 }
 
 type ClusterStatus struct {
@@ -1176,7 +1229,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_scheduler_proto_msgTypes[17]
+	mi := &file_scheduler_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1188,7 +1241,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_scheduler_proto_msgTypes[17]
+	mi := &file_scheduler_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1201,7 +1254,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_scheduler_proto_rawDescGZIP(), []int{17}
+	return file_scheduler_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ClusterStatus) GetLeader() string {
@@ -1278,7 +1331,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_scheduler_proto_msgTypes[18]
+	mi := &file_scheduler_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1290,7 +1343,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_scheduler_proto_msgTypes[18]
+	mi := &file_scheduler_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1303,7 +1356,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_scheduler_proto_rawDescGZIP(), []int{18}
+	return file_scheduler_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *NodeStatus) GetName() string {
@@ -1443,7 +1496,7 @@ const file_scheduler_proto_rawDesc = "" +
 	"\amembers\x18\x1e \x01(\v2\x15.quarry.v1.MemberListR\amembers\x1a:\n" +
 	"\fRevokedEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xf1\x01\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x89\x02\n" +
 	"\rSubmitRequest\x121\n" +
 	"\arequest\x18\x01 \x01(\v2\x17.quarry.v1.BuildRequestR\arequest\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12.\n" +
@@ -1452,7 +1505,10 @@ const file_scheduler_proto_rawDesc = "" +
 	"\vrecipe_file\x18\xc8\x01 \x01(\x06R\n" +
 	"recipeFile\x12\x19\n" +
 	"\areturns\x18\x8c\x01 \x01(\bR\areturns\x12\x15\n" +
-	"\x05waits\x18\xa0\x01 \x01(\bR\x05waits\"\xa1\x01\n" +
+	"\x05waits\x18\xa0\x01 \x01(\bR\x05waits\x12\x16\n" +
+	"\x06retain\x18\x14 \x01(\x03R\x06retain\"*\n" +
+	"\x10BackdateResponse\x12\x16\n" +
+	"\x06period\x18\x01 \x01(\rR\x06period\"\xa1\x01\n" +
 	"\x0eSubmitResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\"\n" +
 	"\rretry_after_s\x18\x02 \x01(\x05R\vretryAfterS\x12\x16\n" +
@@ -1553,9 +1609,10 @@ const file_scheduler_proto_rawDesc = "" +
 	"\x0edisk_available\x18S \x01(\x03R\rdiskAvailable\x12\x16\n" +
 	"\x06bucket\x18T \x01(\bR\x06bucket\x12\x13\n" +
 	"\x04cell\x18\xe6\x01 \x01(\x05R\x04cell\x12\x12\n" +
-	"\x04zone\x18x \x01(\tR\x04zone2\xf8\x03\n" +
+	"\x04zone\x18x \x01(\tR\x04zone2\xbb\x04\n" +
 	"\tScheduler\x12C\n" +
-	"\vWatchLeader\x12\x1d.quarry.v1.WatchLeaderRequest\x1a\x13.quarry.v1.Standing0\x01\x12=\n" +
+	"\vWatchLeader\x12\x1d.quarry.v1.WatchLeaderRequest\x1a\x13.quarry.v1.Standing0\x01\x12A\n" +
+	"\bBackdate\x12\x18.quarry.v1.SubmitRequest\x1a\x1b.quarry.v1.BackdateResponse\x12=\n" +
 	"\x06Submit\x12\x18.quarry.v1.SubmitRequest\x1a\x19.quarry.v1.SubmitResponse\x12:\n" +
 	"\x05Watch\x12\x17.quarry.v1.WatchRequest\x1a\x16.quarry.v1.BuildUpdate0\x01\x129\n" +
 	"\x06Cancel\x12\x14.quarry.v1.BuildName\x1a\x19.quarry.v1.CancelResponse\x126\n" +
@@ -1576,77 +1633,80 @@ func file_scheduler_proto_rawDescGZIP() []byte {
 	return file_scheduler_proto_rawDescData
 }
 
-var file_scheduler_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_scheduler_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_scheduler_proto_goTypes = []any{
 	(*WatchLeaderRequest)(nil), // 0: quarry.v1.WatchLeaderRequest
 	(*Standing)(nil),           // 1: quarry.v1.Standing
 	(*SubmitRequest)(nil),      // 2: quarry.v1.SubmitRequest
-	(*SubmitResponse)(nil),     // 3: quarry.v1.SubmitResponse
-	(*BuildName)(nil),          // 4: quarry.v1.BuildName
-	(*WatchRequest)(nil),       // 5: quarry.v1.WatchRequest
-	(*BuildUpdate)(nil),        // 6: quarry.v1.BuildUpdate
-	(*StepEvent)(nil),          // 7: quarry.v1.StepEvent
-	(*CancelResponse)(nil),     // 8: quarry.v1.CancelResponse
-	(*StepsBatch)(nil),         // 9: quarry.v1.StepsBatch
-	(*Sealers)(nil),            // 10: quarry.v1.Sealers
-	(*NamedStep)(nil),          // 11: quarry.v1.NamedStep
-	(*StepLine)(nil),           // 12: quarry.v1.StepLine
-	(*TraceRequest)(nil),       // 13: quarry.v1.TraceRequest
-	(*TraceBatch)(nil),         // 14: quarry.v1.TraceBatch
-	(*ConflictsRequest)(nil),   // 15: quarry.v1.ConflictsRequest
-	(*StatusRequest)(nil),      // 16: quarry.v1.StatusRequest
-	(*ClusterStatus)(nil),      // 17: quarry.v1.ClusterStatus
-	(*NodeStatus)(nil),         // 18: quarry.v1.NodeStatus
-	nil,                        // 19: quarry.v1.Standing.RevokedEntry
-	(*MemberList)(nil),         // 20: quarry.v1.MemberList
-	(*BuildRequest)(nil),       // 21: quarry.v1.BuildRequest
-	(*Receipt)(nil),            // 22: quarry.v1.Receipt
-	(*BuildResult)(nil),        // 23: quarry.v1.BuildResult
-	(*Progress)(nil),           // 24: quarry.v1.Progress
-	(*Failure)(nil),            // 25: quarry.v1.Failure
-	(*Ref)(nil),                // 26: quarry.v1.Ref
-	(*TraceEntry)(nil),         // 27: quarry.v1.TraceEntry
-	(*Conflict)(nil),           // 28: quarry.v1.Conflict
+	(*BackdateResponse)(nil),   // 3: quarry.v1.BackdateResponse
+	(*SubmitResponse)(nil),     // 4: quarry.v1.SubmitResponse
+	(*BuildName)(nil),          // 5: quarry.v1.BuildName
+	(*WatchRequest)(nil),       // 6: quarry.v1.WatchRequest
+	(*BuildUpdate)(nil),        // 7: quarry.v1.BuildUpdate
+	(*StepEvent)(nil),          // 8: quarry.v1.StepEvent
+	(*CancelResponse)(nil),     // 9: quarry.v1.CancelResponse
+	(*StepsBatch)(nil),         // 10: quarry.v1.StepsBatch
+	(*Sealers)(nil),            // 11: quarry.v1.Sealers
+	(*NamedStep)(nil),          // 12: quarry.v1.NamedStep
+	(*StepLine)(nil),           // 13: quarry.v1.StepLine
+	(*TraceRequest)(nil),       // 14: quarry.v1.TraceRequest
+	(*TraceBatch)(nil),         // 15: quarry.v1.TraceBatch
+	(*ConflictsRequest)(nil),   // 16: quarry.v1.ConflictsRequest
+	(*StatusRequest)(nil),      // 17: quarry.v1.StatusRequest
+	(*ClusterStatus)(nil),      // 18: quarry.v1.ClusterStatus
+	(*NodeStatus)(nil),         // 19: quarry.v1.NodeStatus
+	nil,                        // 20: quarry.v1.Standing.RevokedEntry
+	(*MemberList)(nil),         // 21: quarry.v1.MemberList
+	(*BuildRequest)(nil),       // 22: quarry.v1.BuildRequest
+	(*Receipt)(nil),            // 23: quarry.v1.Receipt
+	(*BuildResult)(nil),        // 24: quarry.v1.BuildResult
+	(*Progress)(nil),           // 25: quarry.v1.Progress
+	(*Failure)(nil),            // 26: quarry.v1.Failure
+	(*Ref)(nil),                // 27: quarry.v1.Ref
+	(*TraceEntry)(nil),         // 28: quarry.v1.TraceEntry
+	(*Conflict)(nil),           // 29: quarry.v1.Conflict
 }
 var file_scheduler_proto_depIdxs = []int32{
-	19, // 0: quarry.v1.Standing.revoked:type_name -> quarry.v1.Standing.RevokedEntry
-	20, // 1: quarry.v1.Standing.members:type_name -> quarry.v1.MemberList
-	21, // 2: quarry.v1.SubmitRequest.request:type_name -> quarry.v1.BuildRequest
-	22, // 3: quarry.v1.SubmitRequest.receipts:type_name -> quarry.v1.Receipt
-	23, // 4: quarry.v1.SubmitResponse.result:type_name -> quarry.v1.BuildResult
-	24, // 5: quarry.v1.BuildUpdate.progress:type_name -> quarry.v1.Progress
-	23, // 6: quarry.v1.BuildUpdate.result:type_name -> quarry.v1.BuildResult
-	7,  // 7: quarry.v1.BuildUpdate.events:type_name -> quarry.v1.StepEvent
-	25, // 8: quarry.v1.StepEvent.failure:type_name -> quarry.v1.Failure
-	23, // 9: quarry.v1.CancelResponse.result:type_name -> quarry.v1.BuildResult
-	12, // 10: quarry.v1.StepsBatch.steps:type_name -> quarry.v1.StepLine
-	11, // 11: quarry.v1.StepsBatch.named:type_name -> quarry.v1.NamedStep
-	10, // 12: quarry.v1.StepsBatch.sealers:type_name -> quarry.v1.Sealers
-	12, // 13: quarry.v1.Sealers.steps:type_name -> quarry.v1.StepLine
-	26, // 14: quarry.v1.NamedStep.own_image:type_name -> quarry.v1.Ref
-	27, // 15: quarry.v1.StepLine.entry:type_name -> quarry.v1.TraceEntry
-	26, // 16: quarry.v1.StepLine.later_log:type_name -> quarry.v1.Ref
-	26, // 17: quarry.v1.StepLine.reports:type_name -> quarry.v1.Ref
-	27, // 18: quarry.v1.TraceBatch.entries:type_name -> quarry.v1.TraceEntry
-	18, // 19: quarry.v1.ClusterStatus.nodes:type_name -> quarry.v1.NodeStatus
+	20, // 0: quarry.v1.Standing.revoked:type_name -> quarry.v1.Standing.RevokedEntry
+	21, // 1: quarry.v1.Standing.members:type_name -> quarry.v1.MemberList
+	22, // 2: quarry.v1.SubmitRequest.request:type_name -> quarry.v1.BuildRequest
+	23, // 3: quarry.v1.SubmitRequest.receipts:type_name -> quarry.v1.Receipt
+	24, // 4: quarry.v1.SubmitResponse.result:type_name -> quarry.v1.BuildResult
+	25, // 5: quarry.v1.BuildUpdate.progress:type_name -> quarry.v1.Progress
+	24, // 6: quarry.v1.BuildUpdate.result:type_name -> quarry.v1.BuildResult
+	8,  // 7: quarry.v1.BuildUpdate.events:type_name -> quarry.v1.StepEvent
+	26, // 8: quarry.v1.StepEvent.failure:type_name -> quarry.v1.Failure
+	24, // 9: quarry.v1.CancelResponse.result:type_name -> quarry.v1.BuildResult
+	13, // 10: quarry.v1.StepsBatch.steps:type_name -> quarry.v1.StepLine
+	12, // 11: quarry.v1.StepsBatch.named:type_name -> quarry.v1.NamedStep
+	11, // 12: quarry.v1.StepsBatch.sealers:type_name -> quarry.v1.Sealers
+	13, // 13: quarry.v1.Sealers.steps:type_name -> quarry.v1.StepLine
+	27, // 14: quarry.v1.NamedStep.own_image:type_name -> quarry.v1.Ref
+	28, // 15: quarry.v1.StepLine.entry:type_name -> quarry.v1.TraceEntry
+	27, // 16: quarry.v1.StepLine.later_log:type_name -> quarry.v1.Ref
+	27, // 17: quarry.v1.StepLine.reports:type_name -> quarry.v1.Ref
+	28, // 18: quarry.v1.TraceBatch.entries:type_name -> quarry.v1.TraceEntry
+	19, // 19: quarry.v1.ClusterStatus.nodes:type_name -> quarry.v1.NodeStatus
 	0,  // 20: quarry.v1.Scheduler.WatchLeader:input_type -> quarry.v1.WatchLeaderRequest
-	2,  // 21: quarry.v1.Scheduler.Submit:input_type -> quarry.v1.SubmitRequest
-	5,  // 22: quarry.v1.Scheduler.Watch:input_type -> quarry.v1.WatchRequest
-	4,  // 23: quarry.v1.Scheduler.Cancel:input_type -> quarry.v1.BuildName
-	4,  // 24: quarry.v1.Scheduler.Steps:input_type -> quarry.v1.BuildName
-	13, // 25: quarry.v1.Scheduler.Trace:input_type -> quarry.v1.TraceRequest
-	15, // 26: quarry.v1.Scheduler.Conflicts:input_type -> quarry.v1.ConflictsRequest
-	16, // 27: quarry.v1.Scheduler.Status:input_type -> quarry.v1.StatusRequest
-	1,  // 28: quarry.v1.Scheduler.WatchLeader:output_type -> quarry.v1.Standing
-	3,  // 29: quarry.v1.Scheduler.Submit:output_type -> quarry.v1.SubmitResponse
-	6,  // 30: quarry.v1.Scheduler.Watch:output_type -> quarry.v1.BuildUpdate
-	8,  // 31: quarry.v1.Scheduler.Cancel:output_type -> quarry.v1.CancelResponse
-	9,  // 32: quarry.v1.Scheduler.Steps:output_type -> quarry.v1.StepsBatch
-	14, // 33: quarry.v1.Scheduler.Trace:output_type -> quarry.v1.TraceBatch
-	28, // 34: quarry.v1.Scheduler.Conflicts:output_type -> quarry.v1.Conflict
-	17, // 35: quarry.v1.Scheduler.Status:output_type -> quarry.v1.ClusterStatus
-	28, // [28:36] is the sub-list for method output_type
-	20, // [20:28] is the sub-list for method input_type
+	2,  // 21: quarry.v1.Scheduler.Backdate:input_type -> quarry.v1.SubmitRequest
+	2,  // 22: quarry.v1.Scheduler.Submit:input_type -> quarry.v1.SubmitRequest
+	6,  // 23: quarry.v1.Scheduler.Watch:input_type -> quarry.v1.WatchRequest
+	5,  // 24: quarry.v1.Scheduler.Cancel:input_type -> quarry.v1.BuildName
+	5,  // 25: quarry.v1.Scheduler.Steps:input_type -> quarry.v1.BuildName
+	14, // 26: quarry.v1.Scheduler.Trace:input_type -> quarry.v1.TraceRequest
+	16, // 27: quarry.v1.Scheduler.Conflicts:input_type -> quarry.v1.ConflictsRequest
+	17, // 28: quarry.v1.Scheduler.Status:input_type -> quarry.v1.StatusRequest
+	1,  // 29: quarry.v1.Scheduler.WatchLeader:output_type -> quarry.v1.Standing
+	3,  // 30: quarry.v1.Scheduler.Backdate:output_type -> quarry.v1.BackdateResponse
+	4,  // 31: quarry.v1.Scheduler.Submit:output_type -> quarry.v1.SubmitResponse
+	7,  // 32: quarry.v1.Scheduler.Watch:output_type -> quarry.v1.BuildUpdate
+	9,  // 33: quarry.v1.Scheduler.Cancel:output_type -> quarry.v1.CancelResponse
+	10, // 34: quarry.v1.Scheduler.Steps:output_type -> quarry.v1.StepsBatch
+	15, // 35: quarry.v1.Scheduler.Trace:output_type -> quarry.v1.TraceBatch
+	29, // 36: quarry.v1.Scheduler.Conflicts:output_type -> quarry.v1.Conflict
+	18, // 37: quarry.v1.Scheduler.Status:output_type -> quarry.v1.ClusterStatus
+	29, // [29:38] is the sub-list for method output_type
+	20, // [20:29] is the sub-list for method input_type
 	20, // [20:20] is the sub-list for extension type_name
 	20, // [20:20] is the sub-list for extension extendee
 	0,  // [0:20] is the sub-list for field type_name
@@ -1659,14 +1719,14 @@ func file_scheduler_proto_init() {
 	}
 	file_common_proto_init()
 	file_members_proto_init()
-	file_scheduler_proto_msgTypes[11].OneofWrappers = []any{}
+	file_scheduler_proto_msgTypes[12].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_scheduler_proto_rawDesc), len(file_scheduler_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

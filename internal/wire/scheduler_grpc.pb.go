@@ -20,6 +20,7 @@ const _ = grpc.SupportPackageIsVersion9
 
 const (
 	Scheduler_WatchLeader_FullMethodName = "/quarry.v1.Scheduler/WatchLeader"
+	Scheduler_Backdate_FullMethodName    = "/quarry.v1.Scheduler/Backdate"
 	Scheduler_Submit_FullMethodName      = "/quarry.v1.Scheduler/Submit"
 	Scheduler_Watch_FullMethodName       = "/quarry.v1.Scheduler/Watch"
 	Scheduler_Cancel_FullMethodName      = "/quarry.v1.Scheduler/Cancel"
@@ -39,6 +40,8 @@ const (
 type SchedulerClient interface {
 	// Sends the scheduler's standing now and whenever it changes. Builders and cache nodes call it too.
 	WatchLeader(ctx context.Context, in *WatchLeaderRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Standing], error)
+	// Says how the sources of a build may be stamped. Only the request's priority and `retain` count.
+	Backdate(ctx context.Context, in *SubmitRequest, opts ...grpc.CallOption) (*BackdateResponse, error)
 	Submit(ctx context.Context, in *SubmitRequest, opts ...grpc.CallOption) (*SubmitResponse, error)
 	// The last update holds the result.
 	Watch(ctx context.Context, in *WatchRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[BuildUpdate], error)
@@ -77,6 +80,16 @@ func (c *schedulerClient) WatchLeader(ctx context.Context, in *WatchLeaderReques
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Scheduler_WatchLeaderClient = grpc.ServerStreamingClient[Standing]
+
+func (c *schedulerClient) Backdate(ctx context.Context, in *SubmitRequest, opts ...grpc.CallOption) (*BackdateResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(BackdateResponse)
+	err := c.cc.Invoke(ctx, Scheduler_Backdate_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
 
 func (c *schedulerClient) Submit(ctx context.Context, in *SubmitRequest, opts ...grpc.CallOption) (*SubmitResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
@@ -194,6 +207,8 @@ func (c *schedulerClient) Status(ctx context.Context, in *StatusRequest, opts ..
 type SchedulerServer interface {
 	// Sends the scheduler's standing now and whenever it changes. Builders and cache nodes call it too.
 	WatchLeader(*WatchLeaderRequest, grpc.ServerStreamingServer[Standing]) error
+	// Says how the sources of a build may be stamped. Only the request's priority and `retain` count.
+	Backdate(context.Context, *SubmitRequest) (*BackdateResponse, error)
 	Submit(context.Context, *SubmitRequest) (*SubmitResponse, error)
 	// The last update holds the result.
 	Watch(*WatchRequest, grpc.ServerStreamingServer[BuildUpdate]) error
@@ -216,6 +231,9 @@ type UnimplementedSchedulerServer struct{}
 
 func (UnimplementedSchedulerServer) WatchLeader(*WatchLeaderRequest, grpc.ServerStreamingServer[Standing]) error {
 	return status.Error(codes.Unimplemented, "method WatchLeader not implemented")
+}
+func (UnimplementedSchedulerServer) Backdate(context.Context, *SubmitRequest) (*BackdateResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Backdate not implemented")
 }
 func (UnimplementedSchedulerServer) Submit(context.Context, *SubmitRequest) (*SubmitResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Submit not implemented")
@@ -269,6 +287,24 @@ func _Scheduler_WatchLeader_Handler(srv interface{}, stream grpc.ServerStream) e
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Scheduler_WatchLeaderServer = grpc.ServerStreamingServer[Standing]
+
+func _Scheduler_Backdate_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SubmitRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(SchedulerServer).Backdate(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Scheduler_Backdate_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(SchedulerServer).Backdate(ctx, req.(*SubmitRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
 
 func _Scheduler_Submit_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(SubmitRequest)
@@ -375,6 +411,10 @@ var Scheduler_ServiceDesc = grpc.ServiceDesc{
 	ServiceName: "quarry.v1.Scheduler",
 	HandlerType: (*SchedulerServer)(nil),
 	Methods: []grpc.MethodDesc{
+		{
+			MethodName: "Backdate",
+			Handler:    _Scheduler_Backdate_Handler,
+		},
 		{
 			MethodName: "Submit",
 			Handler:    _Scheduler_Submit_Handler,

@@ -849,7 +849,10 @@ type Lease struct {
 	// No build needed it when it was leased, so it ends first if memory runs short.
 	Guessed bool `protobuf:"varint,143,opt,name=guessed,proto3" json:"guessed,omitempty"`
 	// Its build has enough other steps ready to keep the pool busy, so its result may wait a moment for others.
-	Unhurried     bool `protobuf:"varint,160,opt,name=unhurried,proto3" json:"unhurried,omitempty"`
+	Unhurried bool `protobuf:"varint,160,opt,name=unhurried,proto3" json:"unhurried,omitempty"`
+	// As in WriteRequest, for the step's outputs.
+	User          []byte `protobuf:"bytes,161,opt,name=user,proto3" json:"user,omitempty"`
+	Backdate      uint32 `protobuf:"varint,162,opt,name=backdate,proto3" json:"backdate,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1052,6 +1055,20 @@ func (x *Lease) GetUnhurried() bool {
 	return false
 }
 
+func (x *Lease) GetUser() []byte {
+	if x != nil {
+		return x.User
+	}
+	return nil
+}
+
+func (x *Lease) GetBackdate() uint32 {
+	if x != nil {
+		return x.Backdate
+	}
+	return 0
+}
+
 // Every lease ends with one report, which frees any slots that it still holds.
 type Report struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1071,7 +1088,9 @@ type Report struct {
 	// The failure came of a lack of memory, which setting more aside may mend.
 	OutOfMemory bool `protobuf:"varint,141,opt,name=out_of_memory,json=outOfMemory,proto3" json:"out_of_memory,omitempty"`
 	// Not 0: the inputs are larger than the builder's whole disk, which has so many bytes.
-	SmallDisk     int64 `protobuf:"varint,142,opt,name=small_disk,json=smallDisk,proto3" json:"small_disk,omitempty"`
+	SmallDisk int64 `protobuf:"varint,142,opt,name=small_disk,json=smallDisk,proto3" json:"small_disk,omitempty"`
+	// Not empty: the failure is that the cache keeps its room for others than this user, whom the lease named.
+	OverShare     []byte `protobuf:"bytes,143,opt,name=over_share,json=overShare,proto3" json:"over_share,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1187,6 +1206,13 @@ func (x *Report) GetSmallDisk() int64 {
 		return x.SmallDisk
 	}
 	return 0
+}
+
+func (x *Report) GetOverShare() []byte {
+	if x != nil {
+		return x.OverShare
+	}
+	return nil
 }
 
 type isReport_Outcome interface {
@@ -1624,7 +1650,7 @@ const file_work_proto_rawDesc = "" +
 	"\x04data\x18\x04 \x01(\fR\x04data\"7\n" +
 	"\tLeaseName\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x16\n" +
-	"\x06serial\x18\x02 \x01(\x04R\x06serial\"\xc3\x05\n" +
+	"\x06serial\x18\x02 \x01(\x04R\x06serial\"\xf5\x05\n" +
 	"\x05Lease\x12(\n" +
 	"\x04name\x18\x01 \x01(\v2\x14.quarry.v1.LeaseNameR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12\x14\n" +
@@ -1655,7 +1681,9 @@ const file_work_proto_rawDesc = "" +
 	"\tbacked_up\x18\x8d\x01 \x01(\bR\bbackedUp\x12\x17\n" +
 	"\x06memory\x18\x8e\x01 \x01(\x03R\x06memory\x12\x19\n" +
 	"\aguessed\x18\x8f\x01 \x01(\bR\aguessed\x12\x1d\n" +
-	"\tunhurried\x18\xa0\x01 \x01(\bR\tunhurriedJ\x04\b\\\x10]\"\x89\x03\n" +
+	"\tunhurried\x18\xa0\x01 \x01(\bR\tunhurried\x12\x13\n" +
+	"\x04user\x18\xa1\x01 \x01(\fR\x04user\x12\x1b\n" +
+	"\bbackdate\x18\xa2\x01 \x01(\rR\bbackdateJ\x04\b\\\x10]\"\xa9\x03\n" +
 	"\x06Report\x12&\n" +
 	"\x05lease\x18\x01 \x01(\v2\x10.quarry.v1.LeaseR\x05lease\x12.\n" +
 	"\asuccess\x18\x02 \x01(\v2\x12.quarry.v1.SuccessH\x00R\asuccess\x12.\n" +
@@ -1668,7 +1696,9 @@ const file_work_proto_rawDesc = "" +
 	"peakMemory\x12#\n" +
 	"\rout_of_memory\x18\x8d\x01 \x01(\bR\voutOfMemory\x12\x1e\n" +
 	"\n" +
-	"small_disk\x18\x8e\x01 \x01(\x03R\tsmallDiskB\t\n" +
+	"small_disk\x18\x8e\x01 \x01(\x03R\tsmallDisk\x12\x1e\n" +
+	"\n" +
+	"over_share\x18\x8f\x01 \x01(\fR\toverShareB\t\n" +
 	"\aoutcome\"\x95\x04\n" +
 	"\aSuccess\x12.\n" +
 	"\aoutputs\x18\x01 \x03(\v2\x14.quarry.v1.NamedNodeR\aoutputs\x12 \n" +
