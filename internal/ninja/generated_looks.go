@@ -179,19 +179,25 @@ func (b *build) isUsersFile(id disk.ID) bool {
 // changesSinceCheck returns what may have given the generator other settings than a replay gets, since the last check
 // or its first run.
 func (c *comparison) changesSinceCheck(made *configuration) []change {
-	looks, since := new(state.Record), c.known.Checked
-	if c.recordGeneratorLooks(looks, made); since == 0 && c.generator.RanOnce(c.runner.Dir) {
-		since = c.ended
-	} else if since == 0 {
-		since = c.generator.FirstRunEnded(c.runner.Dir)
-	}
+	looks := new(state.Record)
+	c.recordGeneratorLooks(looks, made)
 	own := map[disk.ID]bool{}
 	for id := range made.staged {
 		own[id], own[c.files.Parent(id)] = true, true
 	}
-	return slices.DeleteFunc(c.changesAfter(looks, since), func(touched change) bool {
+	return slices.DeleteFunc(c.changesAfter(looks, c.lastCheck()), func(touched change) bool {
 		return touched.slight || own[touched.file] && c.files.Stat(touched.file).Changed <= c.ended
 	})
+}
+
+// lastCheck returns when that began, or before the first one, when the generator's first run ended.
+func (c *comparison) lastCheck() int64 {
+	if c.known.Checked != 0 {
+		return c.known.Checked
+	} else if c.generator.RanOnce(c.runner.Dir) {
+		return c.ended
+	}
+	return c.generator.FirstRunEnded(c.runner.Dir)
 }
 
 // changesAfter is changesTo for a run of the generator that nobody saw, of which only the time is known. It goes by

@@ -38,6 +38,8 @@ type settling struct {
 	// drifted are the settings that a second run has changed, as that of the replay does.
 	drifted []string
 	trusted []string // the settings that the user is known to have caused
+	// otherCause says what else can have caused a setting, although no source is seen to have changed.
+	otherCause string
 }
 
 // minorChanges returns the changed files, if they are only sources with another size or time, and editors' files.
@@ -181,6 +183,7 @@ func (s *settling) findOptions(ctx context.Context) {
 			options = options.From(s.generator.Sources)
 		}
 	}
+	s.dropOutdated(ctx, options)
 	s.changes = s.changesSinceCheck(s.replay(ctx, options))
 	s.findTrusted(ctx, options)
 	chosen := s.choose(ctx, options, s.trusted)
@@ -189,7 +192,7 @@ func (s *settling) findOptions(ctx context.Context) {
 			chosen, s.trusted = options, nil
 		}
 	}
-	s.use(ctx, chosen)
+	s.use(ctx, s.vet(ctx, options, chosen))
 }
 
 // findTrusted passes over what the project changes in each run. If Quarry has seen several commands, it also passes over
@@ -271,7 +274,9 @@ func (s *settling) mayStayUnexplained() bool {
 	return s.isUsersWork() || s.build.options.KeepSettings || s.known.Failed != 0
 }
 
-func (s *settling) isUsersWork() bool { return len(s.changes) == 0 && s.othersRan && !s.known.Refused }
+func (s *settling) isUsersWork() bool {
+	return len(s.changes) == 0 && s.otherCause == "" && s.othersRan && !s.known.Refused
+}
 
 // explainFiles finds out whether settings are why the replay makes other files. Any other cause is left to compare.
 func (s *settling) explainFiles(ctx context.Context) {
@@ -386,6 +391,8 @@ func (s *settling) refuseSettings(names []string, more string) {
 	why := "Quarry"
 	if len(s.changes) > 0 {
 		why = s.describeChanges(s.changes) + ", so Quarry"
+	} else if s.otherCause != "" {
+		why = s.otherCause + ", so Quarry"
 	}
 	s.refuseAsStale(fmt.Sprintf("%s has other settings%s than a fresh build directory would get. "+
 		"%s cannot tell whether you chose them. To keep them, build with --keep-settings. To drop them, %s.%s%s",
@@ -422,5 +429,6 @@ func (s *settling) save(have replay.Settings) error {
 		next.Failed = signEnvironment()
 	}
 	s.stampAtStart = next.Stamp
+	s.generator.MarkCheck(s.runner.Dir)
 	return next.Save(s.runner.Dir)
 }

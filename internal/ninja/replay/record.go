@@ -18,6 +18,7 @@ import (
 const (
 	recordFile    = state.Dir + "/settings.json"
 	recordVersion = 1
+	checkedCache  = state.Dir + "/checked-cache"
 )
 
 // An Origin is what is known of how a setting got its value.
@@ -119,6 +120,27 @@ func (g *Generator) FirstRunEnded(dir string) int64 {
 func (g *Generator) RanOnce(dir string) bool {
 	began := disk.Born(path.Join(dir, "CMakeFiles/pkgRedirects"))
 	return began != 0 && began <= disk.Born(find(dir, g.firstDir)) && !g.isCopied(dir)
+}
+
+// MarkCheck links CMake's cache as it is. The first run that replaces the cache thereby dates the link.
+func (g *Generator) MarkCheck(dir string) {
+	cache, link := path.Join(dir, cmakeCache), path.Join(dir, checkedCache)
+	if g.Cache == cmakeCache && disk.StatOf(cache).Inode != disk.StatOf(link).Inode {
+		_ = os.Remove(link)
+		_ = os.Link(cache, link) // without it, any number of runs is assumed
+	}
+}
+
+// SinceCheck tells what is known of CMake's cache since MarkCheck, or else since the directory was empty: that it has
+// changed only once, and that no run has followed that change. The last run ended at the given time.
+func (g *Generator) SinceCheck(dir string, ended int64) (changedOnce, ranOnce bool) {
+	link, first := disk.StatOf(path.Join(dir, checkedCache)), g.FirstRunEnded(dir)
+	if link.Changed <= ended { // or else it was copied, or given another mode
+		first = max(first, link.Changed)
+	}
+	began := disk.Born(path.Join(dir, "CMakeFiles/pkgRedirects")) // see RanOnce
+	ranOnce = g.RanOnce(dir) || began != 0 && began <= first
+	return ranOnce || disk.StatOf(path.Join(dir, cmakeCache)).Modified <= first, ranOnce
 }
 
 func (g *Generator) isCopied(dir string) bool {

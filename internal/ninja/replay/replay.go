@@ -52,6 +52,8 @@ type Option struct {
 	Directory string `json:"directory,omitempty"`
 	Argument  string `json:"argument,omitempty"`
 	Variable  string `json:"variable,omitempty"`
+	// Default is set if the value may be a default that holds the time. It is that default while the clock stands.
+	Default string `json:"default,omitempty"`
 }
 
 // Options go by the names of their settings.

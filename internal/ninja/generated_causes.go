@@ -1,0 +1,144 @@
+package ninja
+
+// A value that no replay gets, while no source is seen to have changed, is most likely the user's. This file finds the
+// three other things that can have caused it in CMake's cache: the clock, an earlier run with other options, and a file
+// that has gone from a directory whose entries always come and go. See journal/bugs/values-that-pass-for-choices.md.
+
+import (
+	"context"
+	"maps"
+	"path"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/quarrylabs/quarry/internal/ninja/disk"
+	"github.com/quarrylabs/quarry/internal/ninja/replay"
+	"github.com/quarrylabs/quarry/internal/ninja/state"
+	"github.com/quarrylabs/quarry/internal/step"
+)
+
+// stoppedClock has CMake's string(TIMESTAMP) give a time of which no part is likely to be today's.
+const stoppedClock = "export SOURCE_DATE_EPOCH=951868799\n"
+
+// toolsOwn matches what CMake, git and ccache look for in a home, or above a project.
+var toolsOwn = regexp.MustCompile(`/(HEAD|\.cmake|\.config|\.cache|\.ccache)$`)
+
+// words matches all that can differ between two times in one format.
+var words = regexp.MustCompile(`[[:alnum:] ]+`)
+
+// without returns all options but one.
+func without(options replay.Options, name string) replay.Options {
+	options = maps.Clone(options)
+	delete(options, name)
+	return options
+}
+
+// vet takes the options that have been chosen in addition to the known ones. It drops those whose values the project can
+// have left, and gives a Default to those that can be a time.
+func (s *settling) vet(ctx context.Context, known, chosen replay.Options) replay.Options {
+	if s.generator.Opaque || s.build.options.KeepSettings {
+		return chosen
+	}
+	vetted := maps.Clone(chosen)
+	changedOnce, ranOnce := s.generator.SinceCheck(s.runner.Dir, s.ended)
+	writers := sync.OnceValue(func() replay.Writers {
+		return replay.ReadWriters(s.have, slices.Collect(maps.Keys(s.replay(ctx, chosen).seen.Files)))
+	})
+	for _, name := range slices.Sorted(maps.Keys(chosen)) {
+		option, value := chosen[name], s.have[name].Value
+		if option == known[name] {
+			continue
+		}
+		bare := s.replay(ctx, without(chosen, name))
+		usual, reached := s.settingsOf(bare)[name]
+		gone, searched := s.mayHaveGone(bare)
+		script := slices.IndexFunc(gone, replay.IsScript)
+		gone = append(gone, slices.DeleteFunc(searched, func(dir string) bool { return !step.Within(value, dir) })...)
+		// What set it may be behind an option that is off. CMake heeds some settings of its own with no declaration.
+		isLeft := !reached && bare.isWhole() && !strings.HasPrefix(name, "CMAKE_")
+		switch {
+		case !changedOnce && (isLeft || writers().MayGive(name, value)):
+			s.otherCause = "CMake has run more than once since the last build"
+		case !ranOnce && script >= 0: // it may have set anything, and its removal has had CMake run again
+			s.otherCause = gone[script] + " may have been removed"
+		case len(gone) > 0 && writers().MayGive(name, value):
+			s.otherCause = gone[0] + " may have been there, or held other files"
+		default:
+			option.Default = s.defaultWithATime(ctx, chosen, name, usual)
+			vetted[name] = option
+			continue
+		}
+		if delete(vetted, name); known[name] != (replay.Option{}) {
+			vetted[name] = known[name]
+		}
+		s.trusted = slices.DeleteFunc(s.trusted, func(other string) bool { return other == name })
+	}
+	return vetted
+}
+
+// defaultWithATime returns "" unless the user's value may be what the usual one was at another time.
+func (s *settling) defaultWithATime(ctx context.Context, options replay.Options, name string, usual replay.Setting) string {
+	if usual.Type == "BOOL" || usual.Value == "" ||
+		words.ReplaceAllString(usual.Value, "") != words.ReplaceAllString(s.have[name].Value, "") {
+		return ""
+	}
+	timeless, made := s.timelessDefault(ctx, options, name)
+	isDate := func(program string) bool { return path.Base(program) == "date" } // whose clock does not stand
+	if timeless == usual.Value && (!slices.ContainsFunc(made.seen.Programs, isDate) || !strings.ContainsAny(timeless, "0123456789")) {
+		return ""
+	}
+	return timeless
+}
+
+// timelessDefault returns the value that a setting gets without its option while the clock stands, and that replay.
+func (s *settling) timelessDefault(ctx context.Context, options replay.Options, name string) (string, *configuration) {
+	made := s.run(ctx, stoppedClock+s.generator.Command(without(options, name)))
+	return s.settingsOf(made)[name].Value, made
+}
+
+// dropOutdated removes each option that may be an old default with a time in it, once the rest of that default changes.
+func (s *settling) dropOutdated(ctx context.Context, options replay.Options) {
+	for _, name := range slices.Sorted(maps.Keys(options)) {
+		old := options[name].Default
+		if old == "" {
+			continue
+		}
+		now, made := s.timelessDefault(ctx, options, name)
+		if now != old && (made.again() == nil || !differsByChance(old, now, s.settingsOf(made.again())[name].Value)) {
+			delete(options, name)
+		}
+	}
+}
+
+// mayHaveGone returns what a replay misses or lists in the directories that have changed, and that changesAfter passes
+// over. The searched ones are only places in which CMake looks for any program or package.
+func (s *settling) mayHaveGone(made *configuration) (gone, searched []string) {
+	looks, since := new(state.Record), s.lastCheck()
+	s.recordGeneratorLooks(looks, made)
+	hasChanged := func(dir disk.ID) bool { return s.build.files.Stat(dir).Modified > since && !s.isScratch(dir) }
+	places := []string{s.have["CMAKE_INSTALL_PREFIX"].Value}
+	for _, variable := range s.env {
+		if name, value, _ := strings.Cut(variable, "="); strings.HasSuffix(name, "PATH") {
+			places = append(places, filepath.SplitList(value)...)
+		}
+	}
+	for _, id := range looks.Missed {
+		switch name := s.build.files.Path(id); {
+		case !hasChanged(s.build.files.Parent(id)) || askedUnbidden.MatchString(name):
+		case toolsOwn.MatchString(name) || slices.ContainsFunc(places, func(place string) bool { return step.Within(place, name) }):
+			searched = append(searched, name)
+		default:
+			gone = append(gone, name)
+		}
+	}
+	for _, look := range looks.Found {
+		if look.Sight == disk.Listed && hasChanged(look.File) {
+			gone = append(gone, s.build.files.Path(look.File))
+		}
+	}
+	slices.Sort(gone)
+	return gone, searched
+}

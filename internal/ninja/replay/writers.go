@@ -1,0 +1,135 @@
+package replay
+
+// A value in CMake's cache may be left from a run whose options or files nobody knows, and no replay can try them all.
+// This file reads a project to rule that out. Wherever it cannot, the answer is that the project may have set the value.
+
+import (
+	"io/fs"
+	"path"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+)
+
+var (
+	// writingCommand matches the start of each command that can give a setting a value.
+	writingCommand = regexp.MustCompile(
+		`(?im)^[ \t]*(set|option|cmake_dependent_option|set_property|get_filename_component|find_\w+)[ \t]*\(`)
+	// cmakeWord matches a comment, an argument or a parenthesis.
+	cmakeWord = regexp.MustCompile(`^\s*(?:#\[=*\[(?s:.*?)\]=*\]|#.*|"((?s:\\.|[^"\\])*)"|(\[=*\[(?s:.*?)\]=*\]|[()]|(?:\\.|[^\s()#"])+))`)
+	// computed matches the part of an argument that is not known by reading it.
+	computed = regexp.MustCompile(`(?s)^\[=*\[.*|\\.*|\$\w*\{.*\}`)
+)
+
+// A writer is a command that may give a setting a value.
+type writer struct {
+	name, value string
+	isSwitch    bool // it has stored the value as ON or OFF
+}
+
+// Writers are those of a project, whether its last run reached them or not.
+type Writers []writer
+
+// ReadWriters reads all of CMake's scripts below the sources, and those among the other files that a run has read.
+func ReadWriters(have Settings, read []string) (all Writers) {
+	_ = filepath.WalkDir(have["CMAKE_HOME_DIRECTORY"].Value+"/", func(name string, entry fs.DirEntry, err error) error {
+		if err == nil && entry.IsDir() && (entry.Name() == ".git" || entry.Name() == "CMakeFiles") {
+			return fs.SkipDir
+		} else if IsScript(name) { // what cannot be read has set nothing
+			read = append(read, name)
+		}
+		return nil
+	})
+	for _, name := range slices.Compact(slices.Sorted(slices.Values(read))) {
+		// Of CMake's own modules, only a search has an answer that the project's options may have changed.
+		if isModule := strings.HasPrefix(name, have["CMAKE_ROOT"].Value+"/"); !IsScript(name) {
+			continue
+		} else if !isModule {
+			all = append(all, writersIn(readText(name))...)
+		} else if strings.HasPrefix(path.Base(name), "Find") {
+			all = append(all, slices.DeleteFunc(writersIn(readText(name)), func(w writer) bool {
+				return computed.MatchString(w.name)
+			})...)
+		}
+	}
+	return all
+}
+
+// IsScript reports whether a file is one of CMake's, by its name.
+func IsScript(name string) bool {
+	return path.Base(name) == "CMakeLists.txt" || path.Ext(name) == ".cmake"
+}
+
+func writersIn(text string) (writers Writers) {
+	const anything = "${}"
+	for _, at := range writingCommand.FindAllStringSubmatchIndex(text, -1) {
+		args := argumentsAt(text[at[1]:])
+		if len(args) == 0 {
+			continue
+		}
+		cache := slices.Index(args, "CACHE")
+		switch command := strings.ToLower(text[at[2]:at[3]]); {
+		case command == "set" && cache > 0:
+			if value := strings.Join(args[1:cache], ";"); value != "${"+args[0]+"}" {
+				writers = append(writers, writer{name: args[0], value: value})
+			}
+		case command == "option" || command == "cmake_dependent_option":
+			writers = append(writers, writer{name: args[0], value: append(args, "", "")[2], isSwitch: true})
+		case command == "set_property" && cache == 0 && slices.Contains(args, "VALUE"):
+			for _, name := range args[1:max(1, slices.Index(args, "PROPERTY"))] {
+				writers = append(writers, writer{name: name, value: anything})
+			}
+		case command == "find_package":
+			writers = append(writers, writer{name: args[0] + "_DIR", value: "/" + anything})
+		case strings.HasPrefix(command, "find_"):
+			writers = append(writers, writer{name: args[0], value: "/" + anything}, writer{name: args[0], value: anything + "-NOTFOUND"})
+		case command == "get_filename_component" && cache > 0:
+			writers = append(writers, writer{name: args[0], value: anything})
+		}
+	}
+	return writers
+}
+
+// argumentsAt takes the text after a command's opening parenthesis.
+func argumentsAt(text string) (args []string) {
+	for depth := 1; ; {
+		match := cmakeWord.FindStringSubmatch(text)
+		if match == nil {
+			return args
+		}
+		switch text = text[len(match[0]):]; {
+		case match[2] == "(":
+			depth++
+		case match[2] == ")":
+			if depth--; depth == 0 {
+				return args
+			}
+		case strings.TrimSpace(match[0])[0] != '#':
+			args = append(args, match[1]+match[2])
+		}
+	}
+}
+
+// MayGive reports whether some run of the project could give a setting a value.
+func (all Writers) MayGive(name, value string) bool {
+	return slices.ContainsFunc(all, func(w writer) bool {
+		if w.isSwitch && !computed.MatchString(w.value) {
+			return mayBe(w.name, name) && isOn(w.value) == isOn(value)
+		}
+		return mayBe(w.name, name) && mayBe(w.value, value) && (!w.isSwitch || value == "ON" || value == "OFF")
+	})
+}
+
+func mayBe(argument, text string) bool {
+	at := computed.FindStringIndex(argument)
+	if at == nil {
+		return argument == text
+	}
+	rest, begins := strings.CutPrefix(text, argument[:at[0]])
+	return begins && (strings.HasSuffix(rest, argument[at[1]:]) || computed.MatchString(argument[at[1]:]))
+}
+
+func isOn(value string) bool {
+	return slices.Contains([]string{"1", "ON", "YES", "TRUE", "Y"}, strings.ToUpper(value))
+}
