@@ -157,6 +157,8 @@ func (s *supervisor) observe(c *cell, r *request, log *lookups.Log, waits *trace
 	step := tracer.Step{View: r.view(), MemoryBytes: r.toldMemory(s.Limits), Quiet: !r.Observed, Apart: r.Apart, End: end}
 	if strings.HasPrefix(r.Lower, shelfDir) { // no server hears what the overlay copies up
 		step.InputTime = FixedTime
+	} else if r.Lower != "" && r.Observed && !s.Guarded { // the kernel tells a guarded builder of each mapping
+		step.InputTime, step.TakesTurns = FixedTime, true
 	}
 	if waits != nil {
 		step.Activity = &waits.activity

@@ -27,13 +27,23 @@ A second process may open the input after the server has looked at it, and befor
 **Fix, on guarded builders.** The BPF program now notes only mappings of an input's original, with their time. It tells an original by the real file behind the overlay's, and takes whatever is not on a tmpfs for one. A run is repeated if such a mapping came after the look began. `TestAMappingThatIsMadeDuringACopyFollowsTheWrite` fails without it, and `TestAMappingBeforeOrAfterACopyCostsNoRun` guards the cost.
 A step whose files are on a volume now runs twice if it changes an input and then maps it.
 
-**Open on unguarded builders,** for a workspace step that is observed. Any other step that changes an input runs again anyway. That half of the test is marked. These ways were weighed, and none was built:
+**Fix, on unguarded builders.** Only an observed workspace step was affected, since any other that changes an input runs again anyway. The tracer holds each of its calls that takes a path, so it can keep the two from overlapping. A call that may copy an input up, and another thread's call that opens or runs that file, now take turns. An earlier open has then ended before the server looks, and a later one gets the copy.
+
+The tracer is not told when a call ends. It knows that from the thread's next held call, from its end, or from `/proc/TID/syscall` if the thread waits in anything else. A thread that stays busy shows none of those. After 250 ms the tracer therefore gives the run up as one that it could not observe. Like any such run, it is repeated with the changed inputs in its upper directory, and its result depends on all inputs.
+
+The test now also copies by `chmod` and `rename`, and has a writer that stays busy. With the turns switched off, four of its six unguarded cases showed the old bytes. With them none did, and four took a single run, on three busy cores. Each call that writes or renames now costs the tracer a look-up of its path, and each open a copy of its name. That was not timed.
+
+These ways were weighed, and not built:
 
 | way | why not |
 | --- | --- |
 | Repeat every run that changes an input | It is sure, and doubles most steps of a build in an old directory. |
 | Repeat it only if another thread could run during the copy | It is sure too, and doubles pipelines, `gcc -pipe` and `make -j`. |
 | Let the input's attributes expire, so that the server hears of each open | A thread that has passed that check, and has no descriptor yet, is still missed. |
+| Repeat a run in which two such calls overlap | It costs a run where a short wait will do. |
+| Have the tracer make the copy while it holds the call | The server would not know for which run it is, and an open that was let go just before is still missed. |
+| Take a lease, which fails while anybody else is opening the file | A step's open with `O_NONBLOCK` could fail for it. |
+| Take a thread's user time as proof that its call has ended | The kernel scales that figure, so it can grow during a long copy. |
 
 ## Still open
 

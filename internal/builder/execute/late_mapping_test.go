@@ -1,13 +1,14 @@
 package execute
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/quarrylabs/quarry/internal/testkit"
 )
 
-// lateMapping opens an input just as another process first writes to it, and reads it through a mapping once that
-// write has ended. The file server has looked at this process by then, and is still going through the
+// lateMapping opens an input just as another process first changes it, and reads it through a mapping once that
+// process has ended. The file server has looked at this process by then, and is still going through the
 // many descriptors of the others.
 const lateMapping = `import time
 while subprocess.Popen(["true"]).pid < 40: pass # processes are listed in the order of their ids as text
@@ -16,9 +17,10 @@ others = [subprocess.Popen(["cat"], stdin=idle, pass_fds=fds) for fds in [[os.du
 os.closerange(gate.fileno() + 1, 1000)
 began = time.time(); os.open("b", os.O_WRONLY); look = time.time() - began
 writer = os.fork()
-if not writer: os.write(os.open("a", os.O_WRONLY), b"new"); os._exit(0)
+if not writer: %s; os._exit(0)
 time.sleep(look / 2)
-seen = mapping(open("a"))
+try: seen = mapping(open("a"))
+except FileNotFoundError: seen = mapping(open("z"))
 os.waitpid(writer, 0)
 print(seen())
 gate.close()
@@ -28,14 +30,19 @@ func TestAMappingThatIsMadeDuringACopyFollowsTheWrite(t *testing.T) {
 	testkit.Need(t, "python3")
 	for _, m := range []mode{guarded, unguarded} {
 		t.Run(string(m), func(t *testing.T) {
-			if m == unguarded {
-				testkit.KnownBug(t, "mapped-inputs", "the mapping showed")
-			}
 			r := m.newRig(t, 1<<30)
-			for range 5 {
-				attempt, _ := r.observed(inWorkspace(python(lateMapping)), files{"b/a": "old", "b/b": "old", "s": "/"})
+			const write = `os.write(os.open("a", os.O_WRONLY), b"new")`
+			for _, change := range []string{
+				write, write, write,
+				`os.chmod("a", 0o600); ` + write,
+				`os.rename("a", "z"); os.write(os.open("z", os.O_WRONLY), b"new")`,
+				// A busy thread does not show that its call has ended.
+				`f = os.open("a", os.O_WRONLY); sum(range(20_000_000)); os.write(f, b"new")`,
+			} {
+				program := python(fmt.Sprintf(lateMapping, change))
+				attempt, _ := r.observed(inWorkspace(program), files{"b/a": "old", "b/b": "old", "s": "/"})
 				if got := string(r.bytes(attempt.Log)); got != "new\n" {
-					t.Fatalf("the mapping showed %q", got)
+					t.Errorf("the mapping showed %q after %s", got, change)
 				}
 			}
 		})

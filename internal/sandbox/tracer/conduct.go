@@ -64,30 +64,35 @@ func (t *trace) examineConduct() bool {
 
 // noteRewrite looks at the file that the held call would change. If that cannot be found, the call changes none.
 func (t *trace) noteRewrite(c *call) {
-	if t.step.InputTime == 0 || t.conduct.Rewrote || t.argument(c.path) == 0 {
+	if t.step.InputTime == 0 || t.step.TakesTurns || t.conduct.Rewrote || t.argument(c.path) == 0 {
 		return
 	}
-	target, ok := t.locate(c.dir, c.path, true)
-	if !ok {
-		return
+	if target, ok := t.locate(c.dir, c.path, true); ok {
+		_, t.conduct.Rewrote = t.inputAt(target.Path)
 	}
+}
+
+type inode struct{ device, number uint64 }
+
+// inputAt reports whether a path of the step's leads to an input that has not been written to.
+func (t *trace) inputAt(path string) (_ inode, is bool) {
 	root, err := unix.Open(t.caller()+"/root", unix.O_PATH|unix.O_CLOEXEC, 0)
 	if err != nil {
-		return
+		return inode{}, false
 	}
 	defer unix.Close(root)
 	how := unix.OpenHow{Flags: unix.O_PATH | unix.O_CLOEXEC, Resolve: unix.RESOLVE_IN_ROOT}
-	file, err := unix.Openat2(root, target.Path, &how)
+	file, err := unix.Openat2(root, path, &how)
 	for err == unix.EAGAIN { // something on the machine was renamed meanwhile
-		file, err = unix.Openat2(root, target.Path, &how)
+		file, err = unix.Openat2(root, path, &how)
 	}
 	if err != nil {
-		return
+		return inode{}, false
 	}
 	defer unix.Close(file)
 	var stat unix.Stat_t
 	var system unix.Statfs_t
-	t.conduct.Rewrote = unix.Fstat(file, &stat) == nil && unix.Fstatfs(file, &system) == nil &&
-		system.Type == unix.OVERLAYFS_SUPER_MAGIC &&
-		stat.Mode&unix.S_IFMT == unix.S_IFREG && stat.Mtim.Sec == t.step.InputTime
+	is = unix.Fstat(file, &stat) == nil && stat.Mode&unix.S_IFMT == unix.S_IFREG && stat.Mtim.Sec == t.step.InputTime &&
+		unix.Fstatfs(file, &system) == nil && system.Type == unix.OVERLAYFS_SUPER_MAGIC
+	return inode{stat.Dev, stat.Ino}, is
 }

@@ -17,6 +17,7 @@
 //   - runs what is neither a #! script nor this machine's ELF, before Linux 6.7, where binfmt_misc may choose an interpreter;
 //   - passes a bad pointer for a path, uses RESOLVE_IN_ROOT, or tries a call such as mount or chroot;
 //   - moves a directory above a mount;
+//   - opens an input while another thread, which stays busy, may still be in a call that first changes it (turns.go);
 //   - runs again unobserved, since a transfer may have been cut short;
 //   - uses a directory's descriptor in a process that is not dumpable, unless the builder is root.
 //

@@ -104,11 +104,16 @@ func (t *trace) lookFrom(dir int32, name []byte, kind Kind, follow bool) {
 		t.key[1] = 1
 	}
 	var ok bool
-	if t.key, ok = t.appendAbsolute(t.key, dir, name); !ok || t.settled[string(t.key)] {
+	if t.key, ok = t.appendAbsolute(t.key, dir, name); !ok {
+		return
+	} else if t.noteName(t.key[head:]); t.settled[string(t.key)] {
 		return
 	}
 	key := string(t.key)
 	end := t.walk(key[head:], follow)
+	if end.throughProc {
+		t.noteName([]byte(end.path))
+	}
 	access := Access{Kind: kind, Path: end.path, Follow: end.follow, Glance: t.glance}
 	switch {
 	case kind == Execute: // the program may have changed since the last time

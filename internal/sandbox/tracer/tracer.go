@@ -29,8 +29,10 @@ type Step struct {
 	View
 	// MemoryBytes, if set, is what a held sysinfo tells as the machine's memory.
 	MemoryBytes int64
-	// InputTime, if set, is the time in seconds by which Conduct.Rewrote knows an input.
+	// InputTime, if set, is the time in seconds by which the tracer knows an input.
 	InputTime int64
+	// TakesTurns keeps one thread from opening an input while another has it copied up. Conduct.Rewrote then stays unset.
+	TakesTurns bool
 	// Quiet says that its filter holds few calls. The tracer then waits without a thread.
 	Quiet bool
 	// Apart says that the tracer has a processor which the step lacks, and must not be drawn to the step's.
@@ -91,6 +93,9 @@ type trace struct {
 	refusal  unix.Errno // of the held call, if it must fail
 	answered bool       // the tracer has done the held call's work
 
+	name              []byte              // see noteName
+	passages, copying map[uint32]*passage // by thread; the second has those that may copy an input up
+
 	log       Log  // or nil
 	late      bool // the call being examined is one of its, and long over
 	examining sync.Mutex
@@ -145,6 +150,7 @@ func newTrace(listener int, view View, stop int) *trace {
 	return &trace{
 		View: view, listener: listener, stop: stop, streak: streak{moving: map[uint32]bool{}}, drop: make(chan struct{}),
 		recorded: map[Access]bool{}, settled: map[string]bool{}, found: map[string]bool{}, activity: new(Activity),
+		passages: map[uint32]*passage{}, copying: map[uint32]*passage{},
 	}
 }
 
@@ -180,6 +186,7 @@ func (t *trace) serve(mustPoll bool) (Report, error) {
 			t.catchUp()
 			if t.refusal, t.answered = 0, false; !t.examineConduct() {
 				t.examine()
+				t.takeTurn()
 			}
 			t.examining.Unlock()
 			err := t.release()
