@@ -35,7 +35,7 @@ The options are in `.quarry/settings.json`, apart from the state, since they can
 - **Flags were first recorded as `-D`.** That hides a later change of a toolchain's `_INIT` flags. A variable is tried first.
 - **A replay after every edit** is what the rule asks of a project that calls `git describe --dirty`. Google's benchmark took 12 s for that on a busy machine. Now only the first edit of each file has a replay. If that shows no difference, further ones get a regeneration, as in 0.9. A tester showed that one edit proves nothing of a cached size, so under CMake this holds only where git asks and the project does not.
 - **The replay started in the build directory.** libgit2 asks git with no working directory, so a first run from the sources has a commit and a regeneration none. The first check now tries both, and records the nearer.
-- **"Nothing has changed, so it was the user"** overlooked CMake's second run, which may force a value or add to it. The tester found that. The replay is now run a second time before anything is recorded. If several commands were seen, nothing is recorded that they did not give. [Three kinds](bugs/values-that-pass-for-choices.md) stay open.
+- **"Nothing has changed, so it was the user"** overlooked CMake's second run, which may force a value or add to it. The tester found that. The replay is now run a second time before anything is recorded. If several commands were seen, nothing is recorded that they did not give. [Three more kinds](bugs/values-that-pass-for-choices.md) were mended later.
 - **Meson refuses its own record** once the project removes an option that the user gave, even in `setup --wipe`. The replay now goes without that option.
 - **Sizes of sources** needed no list for CMake, which only calls `access` on a source unless the project asks for more. Meson calls `stat` on each, and the observer does not say which process asked. So for Meson the size counts if a `meson.build` has `fs.size` or runs a command.
 

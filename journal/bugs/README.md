@@ -634,6 +634,6 @@ Those that are still open are the [known issues](../../docs/known-issues.md). De
 | [Three tests of stalls failed on a busy machine](tests-of-stalls-under-load.md) | the tests were wrong |
 | [A hit reports an object that has rotted in the bucket](rot-in-a-bucket.md) | no fix is possible |
 | [Nodes and clients of the last release keep its bugs](last-releases-bugs.md) | no fix is possible |
-| [Some cached values pass for the user's choices](values-that-pass-for-choices.md) | open |
+| [Some cached values passed for the user's choices](values-that-pass-for-choices.md) | refused if the clock, an earlier run or a removed file can have left them |
 | [A project's own `test` target passes without a test](own-test-target-without-tests.md) | open |
 | [A mark hides an edit of a source that another rule names](mark-hides-another-rule.md) | open |

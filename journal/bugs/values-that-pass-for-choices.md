@@ -1,11 +1,44 @@
-# Some cached values pass for the user's choices
+# Some cached values passed for the user's choices
 
-Open. Release 0.9 does the same, and so does ninja. In each, no source is seen to have changed, and [no replay](../ninja-replay.md) gets the value without being given it. So it is recorded as an option, and the build exits with 0.
+Fixed, but for one case that no design can tell from ordinary work. Release 0.9 has all of these, and so has ninja.
 
-**A default that holds the time.** Found by reading, after RocksDB's `BUILD_DATE` was recorded. A project caches `${version}-${now}`, and a new version then does not reach it. A user who gave such a value has the same cache. To refuse both would refuse every first build of RocksDB. To take neither for a choice would drop the user's `-DBUILD_DATE`.
+In each, no source is seen to have changed, and [no replay](../ninja-replay.md) gets the value without being given it. So it was recorded as an option, and the build exited with 0. Each leaves the same cache as a user who gave that value. So a user who did give it is now refused too, once, and the work lay in making that rare.
 
-**A value that an option forced while it was on.** Found by a tester. The user gives `-DBIG=ON` and then `-DBIG=OFF`, with no build between, and `BIG` has forced `V`. That leaves the same cache as `-DV=4`. If Quarry saw the commands, it fails the build.
+## A default that holds the time
 
-**A value that a file caused which has gone unseen.** Found by a tester. A missing file's directory stands for it, but not if that is the home, `/tmp` or a directory above the checkout, or if its last change was a build's. Those change all the time, and an install prefix that does not exist yet would refuse many first builds.
+Found by reading, after RocksDB's `BUILD_DATE` was recorded. A project caches `${version}-${now}`, and a new version then did not reach it.
 
-**Tests.** `cmake/cached_value_with_a_time`, `cmake/option_that_was_on_between_builds` and `cmake/marker_beside_the_checkout_is_removed` are expected to fail.
+To refuse every such value would refuse each first build of RocksDB. To take none for a choice would drop the user's `-DBUILD_DATE`. But it matters only once the rest of the default changes. So the value is kept, together with the default that a replay gets while `SOURCE_DATE_EPOCH` stops CMake's clock. Each later check repeats that replay, and fails as `stale` if the default differs by more than chance.
+
+Two replays a second apart would not have done, since they agree on the date. A default from the program `date` counts as a time too. That clock does not stand, so such a project is refused on a later day until the user keeps the value.
+
+A value with other punctuation than the default's is no time, and is simply the user's.
+
+## A value that an earlier run left
+
+Found by a tester. The user gives `-DBIG=ON` and then `-DBIG=OFF`, with no build between, and `BIG` has forced `V`. A default that followed the first command does the same.
+
+| option | why |
+| --- | --- |
+| Refuse every new setting after two unseen runs | It is sure, and refuses `cmake -DA=1` followed by `cmake -DB=2`. |
+| Replay with each option switched | It takes a configuration for each of dozens of options, and cannot try those that take a word. |
+| Have CMake call Quarry through `CMAKE_PROJECT_INCLUDE` | It changes the user's cache, and comes too late for the first build. |
+| **Count the runs, and after several ask whether the project can write that value** | Chosen. |
+
+CMake keeps no count, but it replaces its cache by a rename. Each check therefore makes a hard link to the cache in `.quarry`, and the first replacement dates that link. If the present cache is no younger, it has changed only once, and the value is the user's.
+
+After several changes, Quarry reads every script of the project's, reached or not, and the `Find` modules that ran. The value is the user's only if no command there can give it. A name or a value with a variable in it can be anything.
+
+So two `cmake` commands in a row are refused, once, if the project computes that setting's default, declares its options through a macro, or searches for that path.
+
+## A value that a removed file caused
+
+Found by a tester. A missing file's directory stands for it, but the home, `/tmp` and the directories above the checkout change all the time. So does one in which a build has made a file.
+
+Such a change now counts, but only against a value that the project can write, as above. The places in which CMake looks for any package, such as the install prefix, count only against a path below them. A missing script may have set anything. Its removal has CMake run again, though, so it counts only if more than one run is possible.
+
+## What is left
+
+The reading fails for a command that is in no script that Quarry can find: one that is built by `cmake_language(EVAL)`, or lies in a script outside the sources that only the unseen run included. Such a project, after `-DBIG=ON` and `-DBIG=OFF`, has the same disk as after `cmake` and `-DV=4`, and no finite set of replays finds the option that was on. To be right there, Quarry would have to refuse every pair of `cmake` commands. The link named `ninja` sees the commands, and is not affected.
+
+**Tests.** In `cmake/`: `cached_value_with_a_time`, `cached_value_with_a_date`, `option_that_was_on_between_builds`, `values_left_by_an_earlier_command`, `marker_beside_the_checkout_is_removed` and `script_beside_the_checkout_is_removed`. The first was marked, and had asked for the new version with exit 0. That would drop a value which the user may have given, so it now asks for the refusal, and then for the new version. `value_left_by_a_script_elsewhere` is marked as a limit.
