@@ -19,6 +19,8 @@ Stand-ins are now a way of running `load`'s own workloads. The history, the arri
 We left out the prototype's hurried first build, which saved under half a minute, and its switch that gave a small farm a large one's pace of garbage collection. So `stand-in-part`, with 125 builders, collects more often than a cell of a large farm would. `GOGC` can make up for that.
 Its script that sorted profiles by functions' names would not have outlived the next change, and `--profiles` with `go tool pprof` takes its place. `schedload --attach` became `load stand-in-actions`. The last figure of `schedload`, for 0.8, was those 39,900 steps a second.
 
+The cases `stand-in-*` of `TestOnARealCluster` replace its one test, which demanded that two builds succeed with exactly one lease for each step. A second reader found them as strict. Those without a fault demand exactly one execution for each new step, and all check every output, which the old test did not. `stand-in-shares` runs there with a tolerance that no share can miss, so that case shows only that the workload runs.
+
 ## Watchers
 
 No workload had asked for progress or events, though every real build does one or the other. Now half of a Day's builds have `--key` and `--events`, and the others get a real terminal. `--unwatched` gives the old load.

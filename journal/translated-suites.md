@@ -29,7 +29,7 @@ Edges got what earlier ones had left there, and tests did not. The step that lis
 
 A suite with no test passed, as under `ctest`, with a note. RocksDB builds its tests only in a debug build, so a job could pass with none. The output now fails. The price is that a build of all outputs fails in a project with no test, until `tests` is removed from its recipe. To spare that build would have left the same hole open.
 
-The test that asked for the note was replaced by `TestATranslatedSuiteWithNoTestFails`.
+The test that asked for the note was replaced by `TestATranslatedSuiteWithNoTestFails`. A second reader found it as strict: the same project must still build and say that it has no tests, the exit code is the new rule's, and three more projects are tried. The cases that expected the file `NO TESTS` now demand that same message, which no other failure has.
 
 ## `-march=native`
 

@@ -94,7 +94,7 @@ The rule replaced 1,459 lines with as many, and its corrections added about 250.
 | `TestTranslatedCopyLeavesTheTimesOfAReleaseThatMakeBuilds` | that a `configure` under a computed rule is up to date, which is the ignored edit itself | `TestTranslatedMakeTakesNoComputedTargetForUpToDate` demands the refusal, and the build after a `touch`. |
 | `TestTranslatedCopyLeavesTheTimesThatOthersCompare` | the same of a target in a copy | `TestTranslatedGeneratorComparesTheTimesOfSources` touches the target before `quarry init`. |
 | `TestTranslatedMakeRunsAgainAfterANewGitignore`, and three cases of `TestTranslatedMakeRemakesMoreKindsOfProduct` | that an old program is made again only if a `.gitignore` names it | One case demands that with no `.gitignore`. |
-| `TestTranslatedCopiesLayOneSourceOverAnother` | that a later edge finds three files level, by a command that is now refused for comparing them | Three edges each ask for one file's time. |
+| `TestTranslatedCopiesLayOneSourceOverAnother` | that a later edge finds three files level, by a command that is now refused for comparing them | Three edges each ask for one file's time. A second reader found it eased: it compared whole seconds, where 0.9 compared nanoseconds. That is restored, and it is now as strict. |
 
 `TestTranslatedCommandsThatAskForNoTwoSourcesRunOnLevelOnes` guards the cost. Refusals that named make now name the command.
 Two tests of stale products now edit a file after `quarry init`, since the order in which they wrote their files could make those up to date on the disk.

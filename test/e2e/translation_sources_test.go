@@ -29,7 +29,7 @@ func TestTranslatedCopiesLayOneSourceOverAnother(t *testing.T) {
 	} {
 		files := names{
 			"old/f": "old", "new/f": "new", "script": copies, "other": "new", "Makefile": "",
-			"level": `test $(stat -c %Y "$1") = 946684800`,
+			"level": `test $(stat -c %.9Y "$1") = 946684800.000000000`,
 		}
 		t.Run(name, suiteCase{cmake: cmake + findsNew, files: files, tests: "a"}.check)
 	}
