@@ -94,6 +94,7 @@ At first the seams cost 3% more CPU, in all six pairs. Under a light load nearly
 ## Wrong guesses
 
 - I expected the simulator to need many changes to its checks. It needed two. A build counts as waiting for nothing only while no message about it is on its way. And one check dated a build from the last turn of the leader's loop, which a submission always caused; the cell's loop has no such turn.
+  A second reader compared both with 0.9. `quietWatch` is as strict: it now dates a build no later than it did, so it counts as waiting no later. `waitsAreAlive` had been eased in two ways. A message in transit excused a wait for any length of time, and the cell's turns were not checked. Now that excuse ends with `deafLimit`, and the check follows the cell's turns too. It is still skipped between epochs, when no wait exists.
 - I numbered the questions for a running step's log from one, where they had been random. A builder may send a late answer on its next stream, so another epoch could have shown the wrong step's output. The number is now a hash that includes the epoch.
 - The planted bug "memory that is not set aside" went uncaught after the change, and I feared that I had blunted a check. It went uncaught in 0.9 too: a later line overwrote what it changed. It now changes the lease itself, and is caught.
 - I meant to plant the bug "a new epoch forgets a recorded failure" in the simulator. It was not caught in 100 storms, because a dying cell's last answers nearly always arrive. A test in package `owner` stages it instead.

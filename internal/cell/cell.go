@@ -1,6 +1,7 @@
 // Package cell runs steps on a set of builders. A Cell is a dispatcher together with its streams: one to the leader,
-// one to each owner of builds, and one to each builder. It follows its scheduler's copy of the ledger, and all else
-// that it hears or says is in package message. It has no I/O, clock or goroutine: package scheduler gives it real
+// one to each owner of builds, one to each other cell, and one to each builder. It follows its scheduler's copy of the
+// ledger, and all else that it hears or says is in package message.
+// It has no I/O, clock or goroutine: package scheduler gives it real
 // ones, and the simulator its own.
 //
 // A Cell lives for one epoch, and keeps nothing that the next could not get again. Builders restate their leases,
@@ -12,6 +13,7 @@ import (
 	"time"
 
 	"github.com/quarrylabs/quarry/internal/cell/message"
+	"github.com/quarrylabs/quarry/internal/cell/route"
 	"github.com/quarrylabs/quarry/internal/dispatcher"
 	"github.com/quarrylabs/quarry/internal/dispatcher/fleet"
 	"github.com/quarrylabs/quarry/internal/dispatcher/likes"
@@ -24,7 +26,9 @@ const TickInterval = 100 * time.Millisecond
 
 // Config describes an epoch, and the scheduler that hosts it.
 type Config struct {
-	Epoch message.Epoch
+	Epoch  message.Epoch
+	Number int // of the cell
+	Routes route.Table
 	// Ledger has applied all facts of earlier epochs.
 	Ledger         *state.State
 	Caches         Caches
@@ -60,6 +64,7 @@ type Cell struct {
 	builds   builds
 	leader   leader
 	owners   []*Owner // in order, since maps have none
+	peers    []*Peer  // by number; nil without a stream
 	builders builders
 }
 
@@ -69,15 +74,16 @@ func New(config Config, stream LeaderStream) *Cell {
 	c := &Cell{
 		config: config, applied: ledger.Position().Facts, // first, since the ledger may move on
 		builds: newBuilds(), leader: leader{stream: stream, summaryDue: true}, builders: newBuilders(),
+		peers: make([]*Peer, config.Routes.Cells()),
 	}
 	c.dispatcher = dispatcher.New(dispatcher.Config{
 		Epoch: config.Epoch, LeaseKey: config.LeaseKey, NoBuilderAfter: config.NoBuilderAfter, Likes: config.Likes,
 		Recorded: ledger.LookupSince, Images: ledger.Images(), Roster: ledger.Builders(), Stops: ledger.Stops(),
-		KeepsFailure: c.keepsFailure,
+		KeepsFailure: c.keepsFailure, Cell: config.Number, Routes: config.Routes,
 	})
 	c.Links, c.dispatcher.Fleet.Calling = c.dispatcher.Fleet, config.Calling
 	c.dispatcher.Fleet.Departed(config.Departed)
-	c.dispatcher.Fleet.SetFloor(ledger.Floor())
+	c.heedProtocol()
 	c.inherit(ledger.Unfinished())
 	return c
 }
@@ -126,11 +132,18 @@ func (c *Cell) apply(outcome *state.Outcome) {
 	case *wire.Fact_PlatformImage:
 		c.dispatcher.Fleet.ImageRecorded(fact.PlatformImage)
 	case *wire.Fact_BuildRestarted:
-		c.dispatcher.Restarted(fact.BuildRestarted.GetId(), outcome.Image)
+		c.dispatcher.Restarted(fact.BuildRestarted, outcome.Image, outcome.Verdict == state.Recorded)
 	case *wire.Fact_ProtocolRaised:
-		c.dispatcher.Fleet.SetFloor(c.config.Ledger.Floor())
+		c.heedProtocol()
 	case *wire.Fact_TimePassed:
 		c.dispatcher.ExpireAudits(c.config.Ledger.Period())
+	}
+}
+
+func (c *Cell) heedProtocol() {
+	c.dispatcher.Fleet.SetFloor(c.config.Ledger.Floor())
+	if wire.Fits(&wire.StepStopped{Route: 1}, c.config.Ledger.Protocol()) {
+		c.dispatcher.NameRoutes()
 	}
 }
 
@@ -151,6 +164,9 @@ func (c *Cell) Flush() (more bool) {
 	c.counts.Leases += len(effects.Leased)
 	c.report(effects.Facts)
 	c.tellBuilders(effects.Messages, effects.HangUp)
+	for _, to := range effects.Loans {
+		c.peers[to.Cell].stream.Send(to.Loans)
+	}
 	for _, delivery := range effects.Deliveries {
 		c.deliver(delivery)
 	}

@@ -37,7 +37,7 @@ func (c *Cell) replyToLeader(question message.FarmQuestion) (reply message.FarmR
 	case message.Builders:
 		reply.Builders = c.dispatcher.Fleet.Builders()
 	case message.Snapshot:
-		reply.Snapshot = c.dispatcher.Queues()
+		reply.Snapshot, reply.Loads = c.dispatcher.Queues(), c.dispatcher.Loads()
 	case message.Change:
 		reply.Change = c.changeBuilder(question.Change)
 	case message.Name:
@@ -70,6 +70,7 @@ func (c *Cell) report(facts []*wire.Fact) {
 	if l.summaryDue || l.images != fleet.ImagesRevision() {
 		summary = &message.Summary{
 			Queues: c.dispatcher.Lines(), ImagesSettled: fleet.ImagesSettled(), CanaryImages: fleet.CanaryImages(),
+			Running: c.dispatcher.AllRunning(), Ready: c.dispatcher.Ready(), Routed: c.dispatcher.Routed(),
 		}
 		l.summaryDue, l.images = false, fleet.ImagesRevision()
 	}

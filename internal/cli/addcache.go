@@ -132,6 +132,7 @@ func writeMemberFile(dir string, members cluster.Members, identity trust.Identit
 	for _, peer := range members.Of(identity.Role) { // for the settings that concern the cluster, not a machine
 		if file, err := cluster.ReadFile[cluster.NodeConfig](cluster.NodeFile(dir, peer.Name)); err == nil {
 			config.Bucket, config.AuditShare, config.MaxBuilds = file.Bucket, file.AuditShare, file.MaxBuilds
+			config.Cells = file.Cells
 			config.RepairAfter = file.RepairAfter
 			break
 		}

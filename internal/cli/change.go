@@ -89,11 +89,18 @@ func newChangeCommand(dir *string, action wire.ChangeRequest_Action, state strin
 	return command
 }
 
-// change sees a request through, and notes what it waits for.
+// change is seeThrough for a request that names a node.
 func (c *console) change(ctx context.Context, farm *client.Client, request *wire.ChangeRequest) (trust.Role, error) {
 	if err := (trust.Identity{Name: request.GetName(), Role: trust.RoleBuilder}).Validate(); err != nil {
 		return "", usageErrorf("%w", err)
 	}
+	return c.seeThrough(ctx, farm, request)
+}
+
+// seeThrough makes a change, and notes what it waits for.
+func (c *console) seeThrough(
+	ctx context.Context, farm *client.Client, request *wire.ChangeRequest,
+) (trust.Role, error) {
 	noted, notedAt := "", time.Now()
 	return farm.Change(ctx, request, func(what string) {
 		if what != noted && time.Since(notedAt) >= waitingNoteInterval {

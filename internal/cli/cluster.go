@@ -37,6 +37,7 @@ Newcomers get theirs with a token, or from the cluster's directory.`,
 	command.AddCommand(newClusterInitCommand(dir), newAddBuilderCommand(dir), newAddUserCommand(dir))
 	command.AddCommand(newChangeCommands(dir)...)
 	command.AddCommand(newAddGatewayCommand(dir), newAddCacheCommand(dir), newSetZoneCommand(dir))
+	command.AddCommand(newCellsCommand())
 	command.AddCommand(newTokenCommand(), newRevokeCommand(dir), newRevokedCommand(dir))
 	command.AddCommand(newQuarantineCommand(), newQuarantinesCommand(), newBackupCommand(), newRestoreCommand(), newOverruleCommand())
 	command.AddCommand(newAddSchedulerCommand(dir), newRemoveSchedulerCommand(dir), newMembersCommand(), newUpdateFilesCommand(dir))
@@ -49,6 +50,7 @@ func newClusterInitCommand(dir *string) *cobra.Command {
 	lifetime := trust.DefaultLifetime
 	var offline bool
 	var listed string
+	var readCells func() (*int, error)
 	command := &cobra.Command{
 		Use:   "init --dir D --schedulers HOST:PORT,... --caches HOST:PORT,...",
 		Short: "Found a cluster",
@@ -69,6 +71,10 @@ Keep D/authority.json and the schedulers' files secret: they can issue any crede
 			zones, err := parseZones(zoneList)
 			if err != nil {
 				return usageErrorf("--zones: %w", err)
+			}
+			cells, err := readCells()
+			if err != nil {
+				return err
 			}
 			var members cluster.Members
 			if listed != "" {
@@ -99,6 +105,8 @@ Keep D/authority.json and the schedulers' files secret: they can issue any crede
 				}
 				if node.Role == trust.RoleBuilder {
 					config.Zone = cluster.ZoneInTurn(zones, i-len(schedulers)-len(caches))
+				} else if node.Role == trust.RoleScheduler && cells != nil {
+					config.Cells = *cells
 				}
 				if err := writeNewConfig(command, cluster.NodeFile(*dir, node.Name), config); err != nil {
 					return err
@@ -132,6 +140,7 @@ Keep D/authority.json and the schedulers' files secret: they can issue any crede
 	flags.StringSliceVar(&zoneList, "zones", nil,
 		"the zones' `names`, or how many there are: 3 or more survive the loss of one")
 	flags.Uint16Var(&builders, "builders", localcluster.DefaultBuilders, "the `number` of builders' files")
+	readCells = addCellsFlag(command)
 	flags.Var((*durationValue)(&lifetime), "lifetime", "how long a credential lasts if it is not renewed")
 	// A stolen scheduler's file can then sign no credential. Off, since tokens and renewals need the key on the
 	// schedulers. Turn it on where a signing key may not be on a server. The gain is unmeasured; see

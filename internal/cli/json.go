@@ -95,6 +95,7 @@ type nodeJSON struct {
 	Protocol   int32  `json:"protocol,omitzero"`
 	Up         bool   `json:"up"`
 	Synced     bool   `json:"synced"`
+	Cell       int32  `json:"cell,omitzero"`
 	Slots      *int32 `json:"slots,omitzero"`
 	Executions *int64 `json:"executions,omitzero"`
 	Problem    string `json:"problem,omitzero"`
@@ -174,6 +175,7 @@ func toStatusJSON(status *wire.ClusterStatus) statusJSON {
 		node.Version, node.Protocol = n.GetVersion(), n.GetProtocol()
 		if node.Zone = n.GetZone(); node.Role == string(trust.RoleBuilder) {
 			node.Slots, node.Executions = new(n.GetSlots()), new(n.GetExecutions())
+			node.Cell = n.GetCell()
 			if node.Up {
 				summary.Executions += n.GetExecutions()
 			}

@@ -51,6 +51,7 @@ func (c *console) printStatus(status statusJSON) {
 		c.printRow(fmt.Sprintf("An upgrade is under way. The cluster has protocol %d.", status.Protocol))
 	}
 	zoned := slices.ContainsFunc(status.Nodes, func(node nodeJSON) bool { return node.Zone != "" })
+	divided := slices.ContainsFunc(status.Nodes, func(node nodeJSON) bool { return node.Cell > 1 })
 	printRow := func(name, role, zone, state string) {
 		if zoned {
 			c.printRow(name, role, cmp.Or(zone, "-"), state)
@@ -76,6 +77,9 @@ func (c *console) printStatus(status statusJSON) {
 			state += ", catching up"
 		case node.Slots != nil:
 			state += ", " + count(int64(*node.Slots), "slot") + ", " + count(*node.Executions, "execution")
+		}
+		if divided && node.Cell > 0 {
+			state += fmt.Sprint(", in cell ", node.Cell)
 		}
 		if node.State != "" {
 			state += ", " + node.State

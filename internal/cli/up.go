@@ -69,9 +69,13 @@ To add or remove a scheduler or cache node, see 'quarry cluster'.`,
 	flags.StringVar(&options.Bucket.Region, "bucket-region", "",
 		"the bucket's `region` (default: the URL's, AWS_REGION, or us-east-1)")
 	flags.StringVar(&options.Bucket.CredentialsFile, "bucket-credentials", "", "the absolute path of a `file` like ~/.aws/credentials (default: the AWS_ variables, or that file)")
+	readCells := addCellsFlag(command)
 	cobra.CheckErr(command.MarkFlagRequired("dir"))
 
-	command.RunE = func(command *cobra.Command, _ []string) error {
+	command.RunE = func(command *cobra.Command, _ []string) (err error) {
+		if options.Cells, err = readCells(); err != nil {
+			return err
+		}
 		for _, count := range counts {
 			switch {
 			case !flags.Changed(count.name):

@@ -132,7 +132,7 @@ func (as *assigner) leaseAs(
 	a := &attempt{
 		name: name, key: t.taskKey, families: t.spec.Families,
 		builder: b, started: as.now, onSuspect: b.Suspect(), short: short, failedRuns: t.failed, cohort: t.cohort,
-		saturated: b.Saturated, owner: share.Build.build,
+		saturated: b.Saturated, owner: share.Build.build, routed: as.routeOf(t) != 0,
 	}
 	u := as.pace.urgencyOf(t, share)
 	if u.slack > 0 {
@@ -148,12 +148,13 @@ func (as *assigner) leaseAs(
 	a.occupy(size.Slots)
 	as.effects.Leased = append(as.effects.Leased, t.beginRun(b, as.now))
 	as.setState(t, running)
-	if t.awaited = nil; !b.Work.guest {
+	if t.awaited = nil; !a.isBorrowed() {
 		a.placed = as.placer.Start(as.describe(t), &b.Builder)
 		as.keepWarm(t)
 	}
 	lease := &wire.Lease{
-		Name: a.name.wire(), Id: t.spec.ID[:], Token: as.leases.token(b.Name, a.key, a.families), Slots: int32(a.slots), Rerun: t.rerun, Nice: u.nice,
+		Name: a.name.wire(), Id: t.spec.ID[:], Token: as.leases.token(b.Name, a.key, a.families, t.route),
+		Slots: int32(a.slots), Rerun: t.rerun, Nice: u.nice,
 		StepName: []byte(t.spec.Name), Command: []byte(t.spec.Command),
 		Image: t.spec.Image[:], Inputs: wire.FromMounts(t.spec.Inputs),
 		Families: wire.FromDigests(a.families), Generation: t.spec.Generation, Returnable: t.recalls == 0,

@@ -2,8 +2,6 @@ package dispatcher
 
 import (
 	"cmp"
-	"crypto/sha256"
-	"encoding/binary"
 	"hash"
 	"slices"
 	"time"
@@ -12,7 +10,6 @@ import (
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/dispatcher/fleet"
 	"github.com/quarrylabs/quarry/internal/dispatcher/placement"
-	"github.com/quarrylabs/quarry/internal/step"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
@@ -24,8 +21,6 @@ const (
 	// stuckAfter is how long past its timeout a step may take, with its staging and storing.
 	stuckAfter = 10 * time.Minute
 )
-
-const workspaceLeaseDomain = "quarry workspace lease 1\n"
 
 type leaseName struct{ term, serial uint64 }
 
@@ -71,6 +66,7 @@ type attempt struct {
 	placed     placement.Run
 	vote       fleet.Vote
 	elsewhere  float64 // see compareByCommand
+	routed     bool    // its token carries its step's key
 	listed     bool    // in its pool's batch
 	short      bool    // chosen by shortStep
 	widespread bool    // a like has been as slow beside it, on another builder
@@ -99,6 +95,9 @@ func (a *attempt) size() fleet.Size {
 	return fleet.Size{Slots: a.slots, Memory: a.memory * int64(count(a.slots > 0))}
 }
 
+// isBorrowed reports whether the attempt is on another cell's builder. Its slots then count in that cell's shares.
+func (a *attempt) isBorrowed() bool { return a.builder.Work.lender != nil }
+
 // occupy sets the number of slots that the attempt takes. Its memory goes with them.
 func (a *attempt) occupy(slots int) {
 	a.builder.Work.short += count(a.short) * (count(slots > 0) - count(a.slots > 0))
@@ -114,7 +113,7 @@ func (a *attempt) occupy(slots int) {
 	if a.final != nil {
 		a.final.Work.unstoppable += change
 	}
-	if a.share != nil {
+	if a.share != nil && !a.isBorrowed() {
 		a.share.Hold(change)
 	}
 }
@@ -124,29 +123,6 @@ type lessor struct {
 	*board
 
 	signer hash.Hash
-}
-
-// token covers all that says where in the ledger a result may go. The number of any cell but the first follows it.
-func (ls *lessor) token(builder string, key taskKey, families []content.Digest) []byte {
-	id := key.id
-	if len(families) > 0 || key.against != (step.ID{}) {
-		id = content.Sum(slices.Concat([]byte(workspaceLeaseDomain), key.id[:], key.against[:], slices.Concat(wire.FromDigests(families)...)))
-	}
-	ls.signer.Reset()
-	ls.signer.Write(append(id[:], builder...))
-	if ls.config.Cell == 0 {
-		return ls.signer.Sum(nil)
-	}
-	cell := binary.AppendUvarint(nil, uint64(ls.config.Cell))
-	ls.signer.Write(append([]byte{0}, cell...)) // no builder's name has that byte
-	return append(ls.signer.Sum(nil), cell...)
-}
-
-// homeOf returns the cell that a lease's token names. It checks nothing.
-func homeOf(lease *wire.Lease) int {
-	token := lease.GetToken()
-	cell, _ := binary.Uvarint(token[min(sha256.Size, len(token)):])
-	return int(cell)
 }
 
 // abort stops an attempt. It keeps its slots until the builder reports.

@@ -74,7 +74,7 @@ func (es *estimator) judge(a *attempt, took time.Duration, ended bool) {
 	if overdue {
 		a.builder.Work.overdue = es.now
 		a.builder.Work.overrun = max(a.builder.Work.overrun, min(took-like.Usual, a.crowded()))
-	} else if took < 2*like.Usual && !a.builder.Work.guest {
+	} else if took < 2*like.Usual && !a.isBorrowed() {
 		a.noteOnTime()
 	}
 }
@@ -130,7 +130,7 @@ func (wd *watchdog) watchRuns(everySecond bool) {
 	}
 	var long []*attempt
 	for _, b := range wd.Fleet.Roster() {
-		for _, a := range b.Work.attempts {
+		for a := range occupants(b) {
 			t := a.task
 			if t == nil || t.spec == nil || a.slots == 0 && (a.proposed || !b.IsStarved()) {
 				continue
@@ -152,10 +152,20 @@ func (wd *watchdog) watchRuns(everySecond bool) {
 		survey(wd.Fleet.Staffed[i])
 	}
 	for _, a := range long {
-		if t := a.task; t != nil && !t.backedUp && !t.rerun && len(t.attempts) == 1 && wd.isOverdue(a) {
+		switch {
+		case !a.mayGetBackup() || !wd.isOverdue(a):
+		case a.task.lent:
+			home := a.task.loan.home.message()
+			home.Overdue = append(home.Overdue, a.task.loan.onBuilder())
+		default:
 			wd.backUp(a)
 		}
 	}
+}
+
+func (a *attempt) mayGetBackup() bool {
+	t := a.task
+	return t != nil && t.spec != nil && !t.backedUp && !t.rerun && len(t.attempts) == 1
 }
 
 func (wd *watchdog) isOverdue(a *attempt) bool {
@@ -204,14 +214,20 @@ func (wd *watchdog) backUp(a *attempt) {
 	chosen := wd.idleFor(t)
 	if chosen == nil {
 		if chosen = wd.slots.room.preempt(t, share); chosen == nil {
+			wd.borrowBackup(t)
 			return
 		}
 	}
-	slog.Info("running an overdue step a second time", "step", t.id, "slow", a.builder.Name, "builder", chosen.Name)
-	t.backedUp = true
+	wd.noteBackup(a)
+	wd.slots.lease(t, share, chosen, false)
+}
+
+// noteBackup takes a run beside which a second is about to begin.
+func (wd *watchdog) noteBackup(a *attempt) {
+	slog.Info("running an overdue step a second time", "step", a.task.id, "slow", a.builder.Name)
+	a.task.backedUp = true
 	wd.Fleet.Judge(a.builder, &a.vote, math.Inf(1), false) // it may be stopped before it shows how slow it is
 	wd.totals.backups++
-	wd.slots.lease(t, share, chosen, false)
 }
 
 // mayBackUpOn takes a step that is running.

@@ -13,16 +13,17 @@ import (
 type board struct {
 	term
 
-	tasks               taskTable
-	bySpec              map[*step.Task]*task // see joining.go
-	waiting, running    int                  // of the tasks
-	builds              map[string]*build
-	attended            int // those of them that are above batch
-	toAnswer            []*build
-	orphans             []*task // adopted from an earlier leader, oldest first
-	toBorrow, toDecline []*task // that are parked: its own, and those of loans
-	takeover            takeover
-	counts              counts
+	tasks            taskTable
+	bySpec           map[*step.Task]*task // see joining.go
+	waiting, running int                  // of the tasks
+	builds           map[string]*build
+	attended         int // those of them that are above batch
+	toAnswer         []*build
+	orphans          []*task // adopted from an earlier leader, oldest first
+	toDecline        []*task // of loans, that are parked
+	borrowings       borrowings
+	takeover         takeover
+	counts           counts
 }
 
 // AddBuild admits a build's wants. An inherited build was accepted under an
@@ -223,9 +224,8 @@ func (t *task) countWaiter(b *build, change int) {
 
 // setState keeps the counts that depend on a task's state.
 func (bd *board) setState(t *task, state taskState) {
-	if t.borrowing != nil && state != parked {
-		t.withdrawRequest()
-		t.borrowing = nil
+	if t.borrowing != nil && state != t.state {
+		t.endBorrowing()
 	}
 	bd.countWaiting(t, state)
 	t.clockRun(bd.now)
@@ -267,7 +267,7 @@ func (bd *board) enqueue(t *task) {
 		bd.park(t)
 		return
 	}
-	if t.state != reserved {
+	if t.state != reserved && t.state != asking {
 		t.enqueued = bd.now
 	}
 	bd.setState(t, queued)
@@ -290,6 +290,7 @@ func (bd *board) retryIfIdle(t *task) {
 		t.heldFailure()
 	case t.losses >= MaxLosses:
 		bd.conclude(t, step.Answer{Failure: step.Fail(step.BuilderLost, "%d builders in turn were lost while they ran this step", t.losses)})
+	case bd.retryElsewhere(t):
 	default:
 		bd.enqueue(t)
 	}

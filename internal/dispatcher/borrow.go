@@ -10,11 +10,9 @@ import (
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
-// This file borrows builders for the steps that are parked. It asks one cell at a time, so that only one keeps room.
-// A step lacks a builder only once all have declined.
-
-// askAgainAfter is the pause once all cells have declined.
-const askAgainAfter = time.Second
+// This file asks other cells for room. A step asks one cell at a time, so that only one keeps room for it. Invariants:
+//   - A step is parked only if no cell has a builder for it. Otherwise it is queued here, or is asking.
+//   - A step that is asking has a request with some lender, or is listed for the next Flush or the next Tick.
 
 // asLender is what a home cell knows of a peer.
 type asLender struct {
@@ -22,124 +20,279 @@ type asLender struct {
 	awaitedUntil time.Duration // for its greeting, or 0
 	heard        bool          // it has greeted this epoch, or its time for that is up
 	requests     map[leaseName]*task
+	offers       []message.Offer // less what has been asked for since
 	// Guests stand for its builders, while those have this cell's leases. They are in no pool, and not in the fleet.
 	guests      []*builder
 	unconfirmed map[leaseName]*attempt // from earlier streams
 }
 
-// A borrowing is a parked task's search for a lender.
+// A borrowing is a step's search for a lender: while it is asking, or for its backup.
 type borrowing struct {
-	lender   *peer // that has its request, or nil
-	name     leaseName
-	priority wire.Priority // of that request
-	queued   bool          // likewise
-
-	asked   int           // of the peers, in this round
-	refused bool          // by all, in the last round
-	next    time.Duration // when the next round may begin
+	terms  message.LoanTerms
+	since  time.Duration
+	lender *peer // that has its request, or nil
+	name   leaseName
+	build  *build // at whose turn it was asked for
+	queued bool   // the lender has said that it must wait
+	quota  *quota // of which it is a part, if any
+	// Lenders that have declined it, and will again unless their builders change.
+	declined []*peer
 }
 
-// mayBorrow reports whether some other cell may yet have a builder for a parked step.
-func (t *task) mayBorrow() bool { return t.borrowing != nil && !t.borrowing.refused }
-
-// awaitsGreetings reports whether steps of earlier epochs may be running, unknown, on other cells' builders.
-func (tm *term) awaitsGreetings() bool {
-	return slices.ContainsFunc(tm.peers, func(p *peer) bool { return !p.heard })
+// borrowings are those of one cell.
+type borrowings struct {
+	all    []*task // that have one, and some that had
+	unsent []*task
 }
 
-func (bd *board) beginBorrowing(t *task) {
-	if len(bd.peers) > 0 && !t.lent && t.borrowing == nil {
-		t.borrowing, bd.toBorrow = &borrowing{}, append(bd.toBorrow, t)
+func (bs *borrowings) begin(t *task, terms message.LoanTerms, now time.Duration) *borrowing {
+	if t.borrowing == nil {
+		bs.all = append(bs.all, t)
 	}
+	t.borrowing = &borrowing{terms: terms, since: now}
+	return t.borrowing
 }
 
-// withdrawRequest also returns any grant that is on its way.
-func (t *task) withdrawRequest() {
-	if p := t.borrowing.lender; p != nil {
-		p.message().Returned = append(p.message().Returned, t.borrowing.name.wire())
+// holdersIn returns how many builders of another cell could run t.
+func (t *task) holdersIn(p *peer) (builders int) {
+	for _, pool := range t.pool.Platform.Pools {
+		if t.runsOn(pool.Image) {
+			builders += pool.HoldersIn(p.number, t.need)
+		}
+	}
+	return builders
+}
+
+// isHeldElsewhere reports whether t could borrow a builder.
+func (tm *term) isHeldElsewhere(t *task) bool {
+	return !t.lent && slices.ContainsFunc(tm.peers, func(p *peer) bool { return t.holdersIn(p) > 0 })
+}
+
+// ask takes t out of this cell's line. The next Flush chooses a lender, unless the caller does.
+func (bd *board) ask(t *task, terms message.LoanTerms) {
+	if !t.state.waiting() {
+		t.enqueued = bd.now
+	}
+	bd.setState(t, asking)
+	bd.borrowings.begin(t, terms, bd.now)
+	bd.borrowings.unsent = append(bd.borrowings.unsent, t)
+}
+
+// triedOn returns the builders on which t has failed or was lost, once for each time.
+func (t *task) triedOn() []string {
+	names := slices.Clone(t.failedOn)
+	for _, b := range t.spoilers {
+		names = append(names, b.Name)
+	}
+	return names
+}
+
+// hasUntried reports whether a builder of this cell could run t, and has yet to fail or lose it.
+func (t *task) hasUntried() bool { return t.hasBuilderBelow(1) }
+
+// untriedIn returns how many of another cell's builders may be so.
+func (tm *term) untriedIn(t *task, p *peer) int {
+	builders := t.holdersIn(p)
+	for _, name := range slices.Compact(slices.Sorted(slices.Values(t.triedOn()))) {
+		builders -= count(tm.guests[name] != nil && tm.guests[name].Work.lender == p)
+	}
+	return builders
+}
+
+// retryElsewhere has t ask for a builder on which it has yet to be tried, if only other cells have such.
+func (bd *board) retryElsewhere(t *task) bool {
+	if t.lent || t.isUntroubled() || t.state != running || t.hasUntried() ||
+		!slices.ContainsFunc(bd.peers, func(p *peer) bool { return bd.untriedIn(t, p) > 0 }) {
+		return false
+	}
+	bd.ask(t, message.ForRetry)
+	return true
+}
+
+// endBorrowing also returns any grant that is on its way.
+func (t *task) endBorrowing() {
+	if w := t.borrowing; w.lender != nil {
+		w.lender.message().Returned = append(w.lender.message().Returned, w.name.wire())
 		t.forgetRequest()
 	}
+	t.borrowing = nil
 }
 
 func (t *task) forgetRequest() {
 	w := t.borrowing
 	delete(w.lender.requests, w.name)
-	w.lender, w.queued = nil, false
+	if w.quota != nil {
+		w.quota.open--
+	}
+	w.lender, w.queued, w.quota = nil, false, nil
 }
 
-// tickBorrowing comes before the parked steps are judged.
-func (d *Dispatcher) tickBorrowing(everySecond bool) {
-	for _, p := range d.peers {
-		if p.awaitedUntil > 0 && d.now >= p.awaitedUntil {
-			d.stopAwaiting(p)
-		}
-		for i := 0; everySecond && i < len(p.guests); i++ {
-			d.dropStuck(p.guests[i])
-		}
-	}
-	for i := 0; len(d.peers) > 0 && i < len(d.Fleet.Pools); i++ {
-		for _, t := range d.Fleet.Pools[i].Work.parked {
-			w := t.borrowing
-			if w == nil {
-				continue
-			}
-			if w.queued {
-				t.excused = d.now
-			}
-			if keenest := t.keenest(); w.lender != nil && keenest != nil && keenest.priority != w.priority {
-				t.withdrawRequest()
-				w.asked--
-			}
-			if w.lender == nil && d.now >= w.next {
-				d.toBorrow = append(d.toBorrow, t)
-			}
-		}
+// takeBack ends a search, and puts its step in line anew. It may then be asking again.
+func (bd *board) takeBack(t *task) {
+	if t.endBorrowing(); t.state == asking {
+		bd.enqueue(t)
 	}
 }
 
-func (d *Dispatcher) askForParked() {
-	// Until then, a parked step may be running somewhere. The next tick lists it again.
-	for i := 0; i < len(d.toBorrow) && d.hasOwnBuildersBack() && !d.awaitsGreetings(); i++ {
-		if t := d.toBorrow[i]; t.borrowing != nil && t.borrowing.lender == nil && t.needed > 0 {
-			d.askNext(t)
-		}
-	}
-	d.toBorrow = nil
-}
-
-func (d *Dispatcher) askNext(t *task) {
-	w, b := t.borrowing, t.keenest()
-	for ; w.asked < len(d.peers) && w.lender == nil; w.asked++ {
-		if p := d.peers[w.asked]; p.greeted {
-			w.lender = p
-		}
-	}
-	if w.lender == nil {
-		w.asked, w.next = 0, d.now+askAgainAfter
-		w.refused = !slices.ContainsFunc(d.peers, func(p *peer) bool { return p.awaitedUntil > 0 })
+func (d *Dispatcher) sendRequests() {
+	if !d.knowsTheFarm() { // until then, the step may be running somewhere
 		return
 	}
-	w.name, w.priority = d.nextLeaseName(), b.priority
-	request := message.LoanRequest{
-		Name: w.name.wire(), Task: t.spec, Remaining: t.remaining, Build: b.id, User: b.user, Priority: b.priority,
-		Memory: t.need.Memory, Disk: t.need.Disk, Guess: max(t.most, t.guess, t.learnt), Alone: t.isLastTry(),
+	for ; len(d.borrowings.unsent) > 0; d.borrowings.unsent = d.borrowings.unsent[1:] {
+		t := d.borrowings.unsent[0]
+		w := t.borrowing
+		if w == nil || w.lender != nil || t.needed == 0 {
+			continue
+		}
+		switch lender := d.chooseLender(t); {
+		case lender != nil:
+			d.request(t, lender, t.keenest())
+		case w.terms != message.InLine || !d.isHeldElsewhere(t):
+			d.takeBack(t)
+		default: // the next Tick lists it again
+			w.declined = nil
+		}
 	}
-	for _, spoiler := range t.spoilers {
-		request.Avoid = append(request.Avoid, spoiler.Name)
-	}
-	w.lender.requests[w.name], w.lender.message().Requests = t, append(w.lender.message().Requests, request)
 }
 
+// chooseLender prefers the cell on whose builders t has been tried least, and then one with room. Among those without,
+// it chooses by lot, in proportion to their builders.
+func (d *Dispatcher) chooseLender(t *task) (best *peer) {
+	var bestRank, lots int
+	for _, p := range d.peers {
+		holders, untried := t.holdersIn(p), d.untriedIn(t, p) > 0
+		if !p.greeted || holders == 0 || slices.Contains(t.borrowing.declined, p) ||
+			t.borrowing.terms == message.ForRetry && !untried {
+			continue
+		}
+		rank := 1 + 2*count(untried) + count(p.offerFor(t, t.keenest().priority) != nil)
+		if rank > bestRank {
+			bestRank, lots = rank, 0
+		}
+		if rank == bestRank {
+			if lots += holders; int(d.nextSerial()*stride>>3%uint64(lots)) < holders {
+				best = p
+			}
+		}
+	}
+	return best
+}
+
+func (bd *board) request(t *task, p *peer, b *build) {
+	w := t.borrowing
+	w.lender, w.name, w.build = p, bd.nextLeaseName(), b
+	request := bd.claimFor(t, w.name, b)
+	request.Terms, request.Alone = w.terms, t.isLastTry()
+	request.Memory, request.Disk, request.Guess = t.need.Memory, t.need.Disk, max(t.most, t.guess, t.learnt)
+	request.FailedOn, request.Avoid = slices.Clone(t.failedOn), t.triedOn()[len(t.failedOn):]
+	for _, a := range t.attempts {
+		request.Avoid = append(request.Avoid, a.builder.Name)
+	}
+	for _, g := range p.guests {
+		if t.keepsOff(g) {
+			request.Avoid = append(request.Avoid, g.Name)
+		}
+	}
+	if offer := p.offerFor(t, b.priority); offer != nil {
+		offer.Spare -= t.need.Slots
+	}
+	p.requests[w.name], p.message().Requests = t, append(p.message().Requests, request)
+}
+
+func (bd *board) claimFor(t *task, name leaseName, b *build) message.LoanRequest {
+	request := message.LoanRequest{
+		Name: name.wire(), Task: t.spec, Remaining: t.remaining, Build: b.id, User: b.user, Priority: b.priority,
+		Stops: bd.counts.of[t.id].stops, NoBackup: t.backedUp || t.rerun,
+	}
+	if keenest := t.keenest(); keenest != nil {
+		request.Priority = keenest.priority
+	}
+	return request
+}
+
+// reclaim tells the lender of a running step for which build that is now.
+func (bd *board) reclaim(a *attempt, b *build) {
+	if p := a.builder.Work.lender; p != nil && a.task != nil && b != nil && a.slots > 0 {
+		p.message().Claims = append(p.message().Claims, bd.claimFor(a.task, a.name, b))
+	}
+}
+
+// reviewRequests comes at each tick.
+func (d *Dispatcher) reviewRequests() {
+	seen := map[*task]bool{}
+	d.borrowings.all = slices.DeleteFunc(d.borrowings.all, func(t *task) bool {
+		repeated := seen[t]
+		seen[t] = true
+		return repeated || t.borrowing == nil
+	})
+	spare := map[*pool]int{}
+	for _, p := range d.Fleet.Staffed {
+		spare[p] = spareIn(p)
+	}
+	for _, t := range slices.Clone(d.borrowings.all) {
+		switch w := t.borrowing; {
+		case w == nil || t.needed == 0:
+		case w.lender == nil && w.terms == message.InLine && t.state == asking && d.settle(t):
+			d.takeBack(t)
+		case w.lender == nil:
+			d.borrowings.unsent = append(d.borrowings.unsent, t)
+		case !w.queued:
+		case w.build.dropped || t.keenest().priority != w.build.priority:
+			d.askAgain(t)
+		case d.isBetterOffHere(t, spare[t.pool]):
+			spare[t.pool] -= t.need.Slots
+			d.takeBack(t)
+		case w.terms != message.ForRetry:
+			if lender := d.lenderWithRoom(t, w.build.priority); lender != nil && lender != w.lender {
+				d.askAgain(t)
+				d.request(t, lender, t.keenest())
+			}
+		}
+	}
+}
+
+// askAgain withdraws a step's request, and has it make another.
+func (d *Dispatcher) askAgain(t *task) {
+	terms, since := t.borrowing.terms, t.borrowing.since
+	if t.endBorrowing(); terms == message.ForShare {
+		terms = message.InLine
+	}
+	d.borrowings.begin(t, terms, since)
+	d.borrowings.unsent = append(d.borrowings.unsent, t)
+}
+
+// isBetterOffHere takes a step that waits in a lender's line, and the slots that are spare in its own pool.
+func (d *Dispatcher) isBetterOffHere(t *task, spare int) bool {
+	w := t.borrowing
+	switch {
+	case !t.pool.Holds(t.need):
+		return false
+	case w.terms != message.ForRetry:
+		// Its build must not lose its place in this line for one that may move more slowly.
+		_, inLine := w.build.shareIn(t.pool).Front()
+		return spare > 0 && slices.ContainsFunc(t.pool.Free, t.startsOn) || !inLine && d.now-w.since >= lastInLineFor
+	case t.hasUntried():
+		return true
+	}
+	// A builder that has lost a step may have recovered.
+	return len(t.failedOn) == 0 && spare > 0 && d.now >= max(t.shyUntil, w.since+shortestShyness)
+}
+
+// lastInLineFor is how long a build's last step in line waits at a lender, if its own cell could run it.
+const lastInLineFor = time.Second
+
 func (d *Dispatcher) hearLender(p *peer, loans *message.Loans) {
+	if loans.Offers != nil {
+		p.offers = slices.Clone(loans.Offers.Pools)
+	}
 	for _, name := range loans.Queued {
 		if t := p.requests[toLeaseName(name)]; t != nil {
-			t.borrowing.queued, t.borrowing.refused = true, false
+			t.borrowing.queued = true
 		}
 	}
 	for _, name := range loans.Declined {
 		if t := p.requests[toLeaseName(name)]; t != nil {
-			t.forgetRequest()
-			d.toBorrow = append(d.toBorrow, t)
+			d.declined(t)
 		}
 	}
 	for _, grant := range loans.Grants {
@@ -148,9 +301,22 @@ func (d *Dispatcher) hearLender(p *peer, loans *message.Loans) {
 	for _, from := range loans.FromBuilders {
 		d.hearGuest(p, from)
 	}
+	for _, overdue := range loans.Overdue {
+		if a := p.attempt(overdue); a != nil && a.mayGetBackup() {
+			d.describe(a.task)
+			d.backUp(a)
+		}
+	}
+	for _, stopped := range loans.Stopped {
+		if a := p.attempt(stopped); a != nil && a.task != nil && !a.proposed {
+			if d.stop(a); p.attempt(stopped) == nil { // its lease had yet to leave
+				p.message().Returned = append(p.message().Returned, stopped.Name)
+			}
+		}
+	}
 	for _, lost := range loans.Lost {
-		if g := p.guestNamed(lost.Builder); g != nil && g.Work.attempts[toLeaseName(lost.Name)] != nil {
-			d.lose(g.Work.attempts[toLeaseName(lost.Name)], lost.Counts)
+		if a := p.attempt(lost.OnBuilder); a != nil {
+			d.lose(a, lost.Counts)
 		}
 	}
 	if loans.Greeted {
@@ -159,23 +325,51 @@ func (d *Dispatcher) hearLender(p *peer, loans *message.Loans) {
 	}
 }
 
+func (d *Dispatcher) declined(t *task) {
+	w := t.borrowing
+	if w.quota != nil {
+		w.quota.decline(d.now)
+	}
+	w.declined = append(w.declined, w.lender)
+	if t.forgetRequest(); w.terms == message.ForRetry || w.terms == message.InLine && !d.settle(t) {
+		d.borrowings.unsent = append(d.borrowings.unsent, t)
+	} else {
+		d.takeBack(t)
+	}
+}
+
 func (d *Dispatcher) takeGrant(p *peer, grant message.Grant) {
 	t := p.requests[toLeaseName(grant.Name)]
 	if t == nil { // it has been returned
 		return
 	}
-	if t.needed == 0 || grant.Memory < t.need.Memory { // its builds have changed since the request
-		t.withdrawRequest()
-		t.borrowing.asked--
+	w := t.borrowing
+	isBackup := w.terms == message.ForBackup
+	// Its builds or its runs may have changed since the request.
+	if t.needed == 0 || grant.Memory < t.need.Memory ||
+		isBackup && (len(t.attempts) != 1 || !t.attempts[0].mayGetBackup()) {
+		d.takeBack(t)
 		return
 	}
+	if w.quota != nil {
+		w.quota.granted++
+	}
 	t.forgetRequest()
-	room := fleet.Size{Slots: grant.Slots, Memory: grant.Memory}
-	d.leaseAs(toLeaseName(grant.Name), t, t.keenest().shareIn(t.pool), p.guest(grant.Builder, grant.State), room, false)
+	if t.borrowing = nil; isBackup {
+		d.noteBackup(t.attempts[0])
+	}
+	turn, room := w.build, fleet.Size{Slots: grant.Slots, Memory: grant.Memory}
+	if keenest := t.keenest(); turn.dropped || keenest.priority > turn.priority {
+		turn = keenest
+	}
+	d.leaseAs(w.name, t, turn.shareIn(t.pool), d.guest(p, grant.Builder, grant.State), room, false)
+	if turn != w.build {
+		d.reclaim(t.attempts[len(t.attempts)-1], turn)
+	}
 }
 
 func (d *Dispatcher) hearGuest(p *peer, from message.FromBuilder) {
-	g, repeated := p.guest(from.Builder, from.Message.GetState()), from.Message.GetRunning()
+	g, repeated := d.guest(p, from.Builder, from.Message.GetState()), from.Message.GetRunning()
 	if from.Hello {
 		g.Awaited = p.awaitedUntil > 0
 		for _, lease := range repeated {
@@ -184,7 +378,19 @@ func (d *Dispatcher) hearGuest(p *peer, from message.FromBuilder) {
 		}
 		repeated = nil
 	}
+	for _, report := range from.Message.GetReports() {
+		if a := g.Work.attempts[toLeaseName(report.GetLease().GetName())]; a != nil && from.Doubted {
+			a.doubted = true
+		}
+	}
 	d.takeNews(g, from.Message, repeated)
+}
+
+func (p *peer) attempt(on message.OnBuilder) *attempt {
+	if g := p.guestNamed(on.Builder); g != nil {
+		return g.Work.attempts[toLeaseName(on.Name)]
+	}
+	return nil
 }
 
 func (p *peer) guestNamed(name string) *builder {
@@ -194,11 +400,19 @@ func (p *peer) guestNamed(name string) *builder {
 	return nil
 }
 
-func (p *peer) guest(name string, state *wire.BuilderState) *builder {
+// maxGuests bounds those that a cell remembers, so that steps know which of them have spoiled an attempt.
+const maxGuests = 1 << 14
+
+func (tm *term) guest(p *peer, name string, state *wire.BuilderState) *builder {
 	g := p.guestNamed(name)
 	if g == nil {
-		g = &builder{Work: builderWork{attempts: map[leaseName]*attempt{}, guest: true}}
-		g.Name, p.guests = name, append(p.guests, g)
+		if g = tm.guests[name]; g == nil || g.Work.lender != p {
+			g = &builder{Work: builderWork{attempts: map[leaseName]*attempt{}, lender: p}}
+		}
+		if tm.guests == nil || len(tm.guests) >= maxGuests {
+			tm.guests = map[string]*builder{}
+		}
+		g.Name, tm.guests[name], p.guests = name, g, append(p.guests, g)
 	}
 	g.DescribeGuest(state)
 	return g
@@ -206,11 +420,9 @@ func (p *peer) guest(name string, state *wire.BuilderState) *builder {
 
 func (d *Dispatcher) loseLender(p *peer) {
 	for _, name := range slices.SortedFunc(maps.Keys(p.requests), leaseName.compare) {
-		t := p.requests[name]
-		t.forgetRequest()
-		d.toBorrow = append(d.toBorrow, t)
+		d.declined(p.requests[name])
 	}
-	if p.greeted = false; p.awaitedUntil == 0 {
+	if p.greeted, p.offers = false, nil; p.awaitedUntil == 0 {
 		p.awaitedUntil = d.now + greetingPatience
 	}
 	for _, g := range p.guests {
@@ -236,4 +448,19 @@ func (d *Dispatcher) flushLender(p *peer) {
 		}
 	}
 	p.guests = slices.DeleteFunc(p.guests, func(g *builder) bool { return len(g.Work.attempts) == 0 })
+}
+
+// whyAsking names one of a build's steps that wait for another cell, or returns nil.
+func (in *inspector) whyAsking(b *build) *wire.Wait {
+	for _, t := range in.borrowings.all {
+		if t.state != asking || !t.isWantedBy(b) {
+			continue
+		}
+		platform := t.pool.Platform.Name
+		if lender := t.borrowing.lender; lender != nil {
+			return t.wait(wire.WaitSlot, "it waits for a slot of platform %q in cell %d", platform, lender.number+1)
+		}
+		return t.wait(wire.WaitTakeover, "it waits for the cells with builders of platform %q to say what they run", platform)
+	}
+	return nil
 }

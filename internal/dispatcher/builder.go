@@ -29,7 +29,7 @@ type builderWork struct {
 	overdue     time.Duration       // when one was last seen to have taken over twice its usual time
 	overrun     time.Duration       // see that type
 	received    uint64              // the serial of the latest lease of this epoch that it has
-	guest       bool                // it stands for another cell's builder
+	lender      *peer               // if it is a guest, which stands for that cell's builder
 	loans       map[leaseName]*loan // for which it keeps room
 	state       *wire.BuilderState  // its latest, if there are other cells
 }
@@ -151,7 +151,7 @@ func (e employer) Lost(b *builder, died bool) {
 // Starving takes nothing from b, which may start a step before it can say that it has the lease.
 // But a step that fails there may do so for want of a processor.
 func (e employer) Starving(b *builder) {
-	for _, a := range b.Work.attempts {
+	for a := range occupants(b) {
 		a.doubted = true
 	}
 }
@@ -176,6 +176,11 @@ func (e employer) Recall(b *builder) {
 		default:
 			outbox := e.Fleet.Outbox(b)
 			outbox.Recalls = append(outbox.Recalls, a.name.wire())
+		}
+	}
+	for _, l := range loansOn(b) {
+		if t := l.room.task; l.leased && t != nil && (b.Pool == nil || !t.needsOutlier(b, b.Pool)) {
+			e.Fleet.Outbox(b).Recalls = append(e.Fleet.Outbox(b).Recalls, l.name.wire())
 		}
 	}
 }

@@ -3,12 +3,14 @@ package dispatcher
 import (
 	"slices"
 
+	"github.com/quarrylabs/quarry/internal/cell/route"
 	"github.com/quarrylabs/quarry/internal/step"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
 // A tally says how many of a step's runs have come to nothing.
 type tally struct {
+	route                    route.Key
 	stops, failed, handBacks int
 	failedOn                 []string
 }
@@ -23,11 +25,15 @@ type counts struct {
 	inherited  []step.ID           // until it is known which of them builds still want
 }
 
-func inheritCounts(recorded []*wire.StepStopped) counts {
+// inheritCounts takes the rows of this cell's steps.
+func inheritCounts(config Config) counts {
 	c := counts{of: map[step.ID]tally{}, unrecorded: map[uint64]*attempt{}}
-	for _, row := range recorded {
-		id := wire.ToDigest(row.GetId())
-		c.of[id] = tally{int(row.GetTimes()), int(row.GetFailedRuns()), int(row.GetHandBacks()), row.GetFailedOn()}
+	for _, row := range config.Stops {
+		id, key := wire.ToDigest(row.GetId()), route.Key(row.GetRoute())
+		if config.Routes.CellOf(key, id) != config.Cell {
+			continue
+		}
+		c.of[id] = tally{key, int(row.GetTimes()), int(row.GetFailedRuns()), int(row.GetHandBacks()), row.GetFailedOn()}
 		c.inherited = append(c.inherited, id)
 	}
 	return c
@@ -35,7 +41,7 @@ func inheritCounts(recorded []*wire.StepStopped) counts {
 
 // noteCounts takes a task's failed runs and hand-backs, and some more stops. proposeCounts must follow.
 func (bd *board) noteCounts(t *task, stops int) {
-	bd.counts.of[t.id] = tally{bd.counts.of[t.id].stops + stops, t.failed, t.handBacks, t.failedOn}
+	bd.counts.of[t.id] = tally{bd.routeOf(t), bd.counts.of[t.id].stops + stops, t.failed, t.handBacks, t.failedOn}
 	if t.spec == nil {
 		bd.counts.inherited = append(bd.counts.inherited, t.id)
 	}
@@ -45,7 +51,7 @@ func (bd *board) proposeCounts(id step.ID) (proposal uint64) {
 	c := bd.counts.of[id]
 	row := &wire.StepStopped{
 		Id: id[:], Times: uint32(c.stops), FailedRuns: uint32(c.failed), HandBacks: uint32(c.handBacks),
-		FailedOn: c.failedOn,
+		FailedOn: c.failedOn, Route: uint64(c.route),
 	}
 	bd.propose(&wire.Fact{Proposal: bd.nextSerial(), Kind: &wire.Fact_StepStopped{StepStopped: row}})
 	return bd.serial

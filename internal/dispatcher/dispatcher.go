@@ -21,6 +21,7 @@ import (
 	"time"
 
 	"github.com/quarrylabs/quarry/internal/cell/message"
+	"github.com/quarrylabs/quarry/internal/cell/route"
 	"github.com/quarrylabs/quarry/internal/dispatcher/fleet"
 	"github.com/quarrylabs/quarry/internal/dispatcher/likes"
 	"github.com/quarrylabs/quarry/internal/dispatcher/placement"
@@ -31,7 +32,8 @@ import (
 // Config is what a new epoch knows.
 type Config struct {
 	Epoch          message.Epoch
-	Cell, Cells    int    // its own number, from 0, and how many there are. Both may be 0 for the only one
+	Cell           int // its number
+	Routes         route.Table
 	LeaseKey       []byte // shared by the schedulers
 	Images         []*wire.PlatformImage
 	NoBuilderAfter time.Duration // 0 for the default
@@ -70,6 +72,12 @@ type Dispatcher struct {
 	*auditor
 	*inspector
 	*speculator
+
+	// For the other cells:
+	census    censusTaker
+	offers    *message.Offers
+	offersDue bool
+	quotas    map[quotaKey]*quota
 }
 
 // New returns the dispatcher of an epoch that has just begun.
@@ -77,7 +85,7 @@ func New(config Config) *Dispatcher {
 	config.NoBuilderAfter = cmp.Or(config.NoBuilderAfter, NoBuilderAfter)
 	bd := &board{
 		term:   term{config: config, serial: config.Epoch.FirstSerial(), peers: newPeers(config)},
-		bySpec: map[*step.Task]*task{}, counts: inheritCounts(config.Stops),
+		bySpec: map[*step.Task]*task{}, counts: inheritCounts(config),
 		tasks: taskTable{others: map[taskKey]*task{}}, builds: map[string]*build{},
 	}
 	bd.takeover.earlier, bd.takeover.failures = maps.Clone(bd.counts.of), map[taskKey]lateFailure{}
@@ -88,10 +96,11 @@ func New(config Config) *Dispatcher {
 	pc, pr := &pacer{es, rc}, &preemptor{es}
 	as := &assigner{es, ls, pc, pr}
 	d := &Dispatcher{
-		bd, &restarter{bd}, ls, rc, es, pc, pr, as, &watchdog{es, as}, &auditor{board: bd, slots: as}, &inspector{bd, pc},
-		&speculator{assigner: as},
+		board: bd, restarter: &restarter{bd}, lessor: ls, recorder: rc, estimator: es, pacer: pc, preemptor: pr, assigner: as,
+		watchdog: &watchdog{es, as}, auditor: &auditor{board: bd, slots: as}, inspector: &inspector{bd, pc},
+		speculator: &speculator{assigner: as}, quotas: map[quotaKey]*quota{},
 	}
-	d.Fleet = fleet.New(employer{d}, as.placer, config.Images, config.Roster)
+	d.Fleet = fleet.New(config.Cell, employer{d}, as.placer, config.Images, config.Roster)
 	return d
 }
 
@@ -104,8 +113,7 @@ func (d *Dispatcher) Tick(elapsed time.Duration) {
 	d.Fleet.Tick(elapsed)
 	everySecond := d.now/time.Second != (d.now-elapsed)/time.Second
 	d.watchRuns(everySecond)
-	d.declineParked()
-	d.tickBorrowing(everySecond)
+	d.tickPeers(everySecond)
 	for _, p := range d.Fleet.Pools {
 		d.restartStranded(p)
 		d.awaitRereading(p, elapsed)
@@ -124,10 +132,14 @@ func (d *Dispatcher) Tick(elapsed time.Duration) {
 
 // Flush hands out free slots, and returns all effects since the last call.
 func (d *Dispatcher) Flush() Effects {
-	d.Fleet.PublishImages()
-	if d.Fleet.Expected() == 0 && !d.awaitsGreetings() {
+	if d.knowsTheFarm() {
+		d.Fleet.PublishImages()
 		for _, p := range d.Fleet.Staffed {
+			if len(p.Free) > 0 && p.Free[0].Shunned() { // another cell's sound builder is better
+				d.borrowSpare(p)
+			}
 			d.assign(p)
+			d.borrowSpare(p)
 			d.yieldAudits(p)
 			d.startGuessed(p)
 		}

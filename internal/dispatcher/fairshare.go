@@ -101,7 +101,7 @@ func (as *assigner) findStarved(p *pool, h *holdings) (starved []claimer) {
 
 // relieveStarved comes once a second.
 func (as *assigner) relieveStarved(p *pool) {
-	if p.Work.queued == 0 && len(p.Work.reserving) == 0 || as.Fleet.Expected() > 0 || as.awaitsGreetings() {
+	if p.Work.queued == 0 && len(p.Work.reserving) == 0 || !as.knowsTheFarm() {
 		p.Work.hungry = nil
 		return
 	}
@@ -159,7 +159,7 @@ type shareWarrant struct {
 func (w *shareWarrant) list(p *pool) {
 	w.running = map[string][]*attempt{}
 	for _, b := range p.Members {
-		for _, a := range b.Work.attempts {
+		for a := range occupants(b) {
 			if a.share != nil && w.isBeyondShare(w.of[a.share.User().Name]) {
 				w.running[a.share.User().Name] = append(w.running[a.share.User().Name], a)
 			}

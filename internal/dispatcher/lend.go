@@ -1,8 +1,10 @@
 package dispatcher
 
 import (
+	"cmp"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/quarrylabs/quarry/internal/cell/message"
 	"github.com/quarrylabs/quarry/internal/dispatcher/fleet"
@@ -10,15 +12,21 @@ import (
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
-// This file lends room on builders to other cells. A request waits in line as a task of its own, so it has its
-// user's share and its priority. Once it has room, that task ends, and only the loan is left.
+// This file lends room on builders to other cells. A request waits in line as a task of its own, so it has its user's
+// share and its priority. Once it has room, that task ends. The room is an attempt like any other to those who place,
+// watch and stop runs, but all that would change its step goes to the home cell.
 
 // asHome is what a lender knows of a peer.
 type asHome struct {
 	loans     map[leaseName]*loan
+	fresh     []*loan              // that were asked for since the last Flush
 	claimants map[string]*claimant // by the id of the build
 	restating map[*builder]bool    // they have its leases, and have yet to restate them on the present stream
-	greets    bool                 // the present stream has had its greeting
+
+	// What the present stream has had:
+	greets  bool
+	census  *message.Census
+	offered *message.Offers
 }
 
 // A claimant stands for a build of another cell, and holds its place in line. It is not among the board's builds.
@@ -31,19 +39,45 @@ type claimant struct {
 type loan struct {
 	home     *peer
 	name     leaseName
-	claimant *claimant // nil if it was granted by an earlier epoch
+	claimant *claimant // nil until the home cell has claimed one that an earlier epoch granted
 	task     *task     // while it waits in line
-	room     *attempt  // once it is granted. No task has it, and it is not among its builder's attempts
+	room     *attempt  // once it is granted. It is not among its builder's attempts
+	stops    int       // that its step has had
 	leased   bool
 	serial   uint64 // its place among this epoch's leases, by when it was passed on; 0 if the builder restated it
 }
 
-func (p *peer) sortedLoans() []*loan {
-	return slices.SortedFunc(maps.Values(p.loans), func(a, b *loan) int { return a.name.compare(b.name) })
+func (l *loan) onBuilder() message.OnBuilder {
+	return message.OnBuilder{Name: l.name.wire(), Builder: l.room.builder.Name}
 }
 
-func loansOn(b *builder) []*loan {
-	return slices.SortedFunc(maps.Values(b.Work.loans), func(a, b *loan) int { return a.name.compare(b.name) })
+func compareLoans(a, b *loan) int { return a.name.compare(b.name) }
+
+func (p *peer) sortedLoans() []*loan { return slices.SortedFunc(maps.Values(p.loans), compareLoans) }
+func loansOn(b *builder) []*loan     { return slices.SortedFunc(maps.Values(b.Work.loans), compareLoans) }
+
+// occupants yields a builder's attempts and the rooms of its loans, in no order.
+func occupants(b *builder) func(yield func(*attempt) bool) {
+	return func(yield func(*attempt) bool) {
+		for _, a := range b.Work.attempts {
+			if !yield(a) {
+				return
+			}
+		}
+		for _, l := range b.Work.loans {
+			if !yield(l.room) {
+				return
+			}
+		}
+	}
+}
+
+// stopsOf returns how often a step has been stopped to make room.
+func (bd *board) stopsOf(t *task) int {
+	if t.lent {
+		return t.loan.stops
+	}
+	return bd.counts.of[t.id].stops
 }
 
 func (d *Dispatcher) hearHome(p *peer, loans *message.Loans) {
@@ -60,64 +94,35 @@ func (d *Dispatcher) hearHome(p *peer, loans *message.Loans) {
 			d.passToBuilder(b, to.Message)
 		}
 	}
-}
-
-func (d *Dispatcher) takeRequest(p *peer, request message.LoanRequest) {
-	c := p.claimants[request.Build]
-	if c == nil {
-		c = &claimant{build: d.newBuild(request.Build, request.User, false)}
-		c.priority, p.claimants[request.Build] = request.Priority, c
-	}
-	l := &loan{home: p, name: toLeaseName(request.Name), claimant: c}
-	t := &task{taskKey: taskKey{id: request.Task.ID, lent: true}, loan: l, created: d.now}
-	l.task, p.loans[l.name] = t, l
-	c.loans++
-	t.proven, t.guess = fleet.Size{Memory: request.Memory, Disk: request.Disk}, request.Guess
-	if request.Alone {
-		t.losses = MaxLosses - 1
-	}
-	for _, name := range request.Avoid {
-		if b := d.Fleet.Named(name); b != nil {
-			t.spoilers = append(t.spoilers, b)
+	for _, claim := range loans.Claims {
+		if l := p.loans[toLeaseName(claim.Name)]; l != nil && l.room != nil && l.room.slots > 0 {
+			d.takeClaim(l, claim)
 		}
 	}
-	d.join(t, c.build, step.Want{Task: request.Task, Remaining: request.Remaining})
-	d.require(t, 0, 0) // the request says what it needs, and not its command
-	c.stakeClaims()
-	if c.tasks = nil; t.state == queued {
-		p.message().Queued = append(p.message().Queued, request.Name)
+	for _, name := range loans.Refuted {
+		if b := d.Fleet.Named(name); b != nil {
+			d.Fleet.Refute(b)
+		}
+	}
+	if len(loans.Requests) > 0 { // it has taken them off its copy
+		p.offered, d.offersDue = nil, true
 	}
 }
 
-// grant takes the place of a lease, for the task of a loan.
-func (as *assigner) grant(t *task, share *share, b *builder) {
-	l, size := t.loan, t.sizeOn(b)
-	l.task = nil
-	l.take(b, size).charge(share)
-	l.room.placed = as.placer.Start(as.describe(t), &b.Builder)
-	as.end(t)
-	l.home.message().Grants = append(l.home.message().Grants, message.Grant{
-		Name: l.name.wire(), Builder: b.Name, State: b.Work.state, Slots: size.Slots, Memory: size.Memory,
-	})
+func (bd *board) setClaimant(l *loan, request message.LoanRequest) *claimant {
+	id := request.Priority.Word() + " " + request.Build
+	c := l.home.claimants[id]
+	if c == nil {
+		c = &claimant{build: bd.newBuild(id, request.User, false)}
+		c.priority, c.foreign, l.home.claimants[id] = request.Priority, true, c
+	}
+	c.loans++
+	l.dropClaimant()
+	l.claimant, l.stops = c, request.Stops
+	return c
 }
 
-func (l *loan) take(b *builder, size fleet.Size) *attempt {
-	if b.Work.loans == nil {
-		b.Work.loans = map[leaseName]*loan{}
-	}
-	l.room, b.Work.loans[l.name] = &attempt{builder: b, memory: size.Memory}, l
-	l.room.occupy(size.Slots)
-	return l.room
-}
-
-func (bd *board) endLoan(l *loan) {
-	if l.task != nil {
-		bd.end(l.task)
-	} else {
-		l.room.occupy(0)
-		delete(l.room.builder.Work.loans, l.name)
-	}
-	delete(l.home.loans, l.name)
+func (l *loan) dropClaimant() {
 	if c := l.claimant; c != nil {
 		if c.loans--; c.loans == 0 {
 			delete(l.home.claimants, c.id)
@@ -129,11 +134,130 @@ func (bd *board) endLoan(l *loan) {
 	}
 }
 
+func (d *Dispatcher) takeRequest(p *peer, request message.LoanRequest) {
+	l := &loan{home: p, name: toLeaseName(request.Name)}
+	t := &task{taskKey: taskKey{id: request.Task.ID, lent: true}, loan: l, created: d.now}
+	c := d.setClaimant(l, request)
+	l.task, p.loans[l.name], p.fresh = t, l, append(p.fresh, l)
+	t.proven, t.guess = fleet.Size{Memory: request.Memory, Disk: request.Disk}, request.Guess
+	if t.failedOn, t.backedUp = request.FailedOn, request.NoBackup; request.Alone {
+		t.losses = MaxLosses - 1
+	}
+	for _, name := range request.Avoid {
+		if b := d.Fleet.Named(name); b != nil {
+			t.spoilers, t.shyUntil = append(t.spoilers, b), d.now+shortestShyness
+		}
+	}
+	d.join(t, c.build, step.Want{Task: request.Task, Remaining: request.Remaining})
+	d.require(t, 0, 0) // the request says what it needs, and not its command
+	c.stakeClaims()
+	if c.tasks = nil; t.state == queued && !d.meetsTerms(t, request.Terms) {
+		d.decline(l)
+	}
+}
+
+// meetsTerms grants a backup at once.
+func (d *Dispatcher) meetsTerms(t *task, terms message.LoanTerms) bool {
+	s := t.loan.claimant.shareIn(t.pool)
+	switch terms {
+	case message.ForShare:
+		return !slices.ContainsFunc(slices.Clone(s.User().Builds()), func(other *share) bool {
+			_, inLine := other.Front()
+			return inLine && !other.Build.foreign
+		})
+	case message.ForRetry:
+		t.shyUntil = d.now + longestShyness // its home cell knows when it has waited long enough
+		return t.hasUntried()
+	case message.ForBackup:
+		at := slices.IndexFunc(t.pool.Free, func(b *builder) bool {
+			return t.startsOn(b) && t.spoiledBy(b) == 0 && b.IsPunctual() && !b.IsStarved() && !t.pool.Overloaded()
+		})
+		if t.backedUp = true; at >= 0 {
+			d.grant(t, s, t.pool.Free[at])
+		}
+		return at >= 0
+	default:
+		return true
+	}
+}
+
+func (bd *board) decline(l *loan) {
+	l.home.message().Declined = append(l.home.message().Declined, l.name.wire())
+	bd.endLoan(l)
+}
+
+// grant takes the place of a lease, for the task of a loan.
+func (as *assigner) grant(t *task, share *share, b *builder) {
+	l, size := t.loan, t.sizeOn(b)
+	l.task = nil
+	as.takeRoom(l, b, size)
+	as.occupyFor(l, share, message.LoanRequest{Task: t.spec, Remaining: t.remaining, NoBackup: t.backedUp})
+	l.room.placed = as.placer.Start(as.describe(l.room.task), &b.Builder)
+	as.keepWarm(l.room.task)
+	as.end(t)
+	l.home.message().Grants = append(l.home.message().Grants, message.Grant{
+		Name: l.name.wire(), Builder: b.Name, State: b.Work.state, Slots: size.Slots, Memory: size.Memory,
+	})
+}
+
+func (tm *term) takeRoom(l *loan, b *builder, size fleet.Size) {
+	if b.Work.loans == nil {
+		b.Work.loans = map[leaseName]*loan{}
+	}
+	l.room = &attempt{name: tm.nextLeaseName(), builder: b, memory: size.Memory, started: tm.now, saturated: b.Saturated}
+	b.Work.loans[l.name], b.LastLeased = l, l.room.name.serial
+	l.room.occupy(size.Slots)
+}
+
+// occupyFor gives a loan's room a task, which no table or count has, and which only describes the step.
+func (bd *board) occupyFor(l *loan, s *share, request message.LoanRequest) {
+	t := &task{
+		taskKey: taskKey{lent: true}, loan: l, state: running, spec: request.Task, pool: s.Build.pool, created: bd.now,
+		remaining: request.Remaining, backedUp: request.NoBackup, waiters: []waiter{{build: s.Build.build}},
+	}
+	if t.countWaiter(s.Build.build, 1); t.spec != nil {
+		t.id, t.need, l.room.families = t.spec.ID, needOf(t.spec.Command), t.spec.Families
+	}
+	l.room.detach()
+	l.room.attach(t)
+	l.room.charge(s)
+}
+
+func (d *Dispatcher) takeClaim(l *loan, claim message.LoanRequest) {
+	b := l.room.builder
+	if p := d.Fleet.PoolOf(b); p != nil && !l.room.stopping {
+		d.occupyFor(l, d.setClaimant(l, claim).shareIn(p), claim)
+	}
+}
+
+// stopLoan frees a loan's room at once. Its home cell has no say, since this may as well have come just before whatever
+// it has learnt since.
+func stopLoan(l *loan) {
+	l.home.message().Stopped = append(l.home.message().Stopped, l.onBuilder())
+	l.room.stopping = true
+	l.room.detach()
+	l.room.occupy(0)
+}
+
+func (bd *board) endLoan(l *loan) {
+	if l.task != nil {
+		bd.end(l.task)
+	} else {
+		l.room.detach()
+		l.room.occupy(0)
+		delete(l.room.builder.Work.loans, l.name)
+	}
+	delete(l.home.loans, l.name)
+	l.dropClaimant()
+}
+
 // loseLoan tells the home cell, which decides what that means for the step.
 func (bd *board) loseLoan(l *loan, died bool) {
 	b := l.room.builder
-	lost := message.LostLoan{Name: l.name.wire(), Builder: b.Name}
-	lost.Counts = l.leased && (died || l.serial <= b.Work.received)
+	lost := message.LostLoan{OnBuilder: l.onBuilder(), Counts: l.leased && (died || l.serial <= b.Work.received)}
+	if l.leased && !lost.Counts && !b.Leaving() {
+		bd.Fleet.DoubtLink(b)
+	}
 	l.home.message().Lost = append(l.home.message().Lost, lost)
 	bd.endLoan(l)
 }
@@ -159,6 +283,11 @@ func (d *Dispatcher) passToBuilder(b *builder, from *wire.LeaderMessage) {
 			d.endLoan(l)
 		}
 	}
+	for _, name := range from.GetAborts() {
+		if l := b.Work.loans[toLeaseName(name)]; l != nil {
+			l.room.detach()
+		}
+	}
 	to.Acknowledgements = append(to.Acknowledgements, from.GetAcknowledgements()...)
 	to.Aborts, to.Joiners = append(to.Aborts, from.GetAborts()...), append(to.Joiners, from.GetJoiners()...)
 }
@@ -171,54 +300,67 @@ func (d *Dispatcher) passOn(b *builder, whole *wire.BuilderMessage, hello bool) 
 	if b.Work.state = whole.GetState(); hello {
 		d.restateLoans(b, whole)
 	}
-	parts := map[*peer]*wire.BuilderMessage{nil: {}}
-	partFor := func(name *wire.LeaseName, vacated bool) *wire.BuilderMessage {
+	for _, report := range whole.GetReports() {
+		d.adoptLoan(b, report.GetLease())
+	}
+	if len(b.Work.loans) == 0 {
+		return whole
+	}
+	own, places := &wire.BuilderMessage{}, map[*peer]int{}
+	partFor := func(name *wire.LeaseName, note func(room *attempt)) *wire.BuilderMessage {
 		l := b.Work.loans[toLeaseName(name)]
 		if l == nil {
-			return parts[nil]
+			return own
 		}
-		if vacated {
-			l.room.occupy(0)
+		outbox := l.home.message()
+		if _, begun := places[l.home]; !begun {
+			from := message.FromBuilder{Builder: b.Name, Message: &wire.BuilderMessage{State: whole.GetState()}, Hello: hello}
+			places[l.home], outbox.FromBuilders = len(outbox.FromBuilders), append(outbox.FromBuilders, from)
 		}
-		if parts[l.home] == nil {
-			parts[l.home] = &wire.BuilderMessage{State: whole.GetState()}
-			from := message.FromBuilder{Builder: b.Name, Message: parts[l.home], Hello: hello}
-			l.home.message().FromBuilders = append(l.home.message().FromBuilders, from)
-		}
-		return parts[l.home]
+		from := &outbox.FromBuilders[places[l.home]]
+		from.Doubted = from.Doubted || l.room.doubted
+		note(l.room)
+		return from.Message
 	}
 	for _, lease := range whole.GetRunning() {
-		part := partFor(lease.GetName(), false)
+		part := partFor(lease.GetName(), func(room *attempt) { room.began = 0 })
 		part.Running = append(part.Running, lease)
 	}
 	for _, name := range whole.GetBegun() {
-		part := partFor(name, false)
+		part := partFor(name, func(room *attempt) { room.began = cmp.Or(room.began, d.now) })
 		part.Begun = append(part.Begun, name)
 	}
 	for _, name := range whole.GetStoring() {
-		part := partFor(name, true)
+		part := partFor(name, d.vacate)
 		part.Storing = append(part.Storing, name)
 	}
 	for _, report := range whole.GetReports() {
-		d.adoptLoan(b, report.GetLease())
-		part := partFor(report.GetLease().GetName(), true)
-		if part.Reports = append(part.Reports, report); part != parts[nil] {
-			d.judgeBuilder(b, report)
-		}
+		part := partFor(report.GetLease().GetName(), func(room *attempt) { d.learnFromLoan(room, report) })
+		part.Reports = append(part.Reports, report)
 	}
-	return parts[nil]
+	return own
 }
 
-// judgeBuilder takes what the report of another cell's lease says about its builder.
-func (d *Dispatcher) judgeBuilder(b *builder, report *wire.Report) {
-	switch {
-	case report.GetSuccess() != nil:
-		b.Absolve()
+// learnFromLoan takes what the report of another cell's lease says about its builder.
+func (d *Dispatcher) learnFromLoan(room *attempt, report *wire.Report) {
+	b := room.builder
+	if d.vacate(room); b.Pool != nil {
+		b.Pool.Work.line.noteEnded(d.now)
+	}
+	switch t, success := room.task, report.GetSuccess(); {
+	case success != nil:
+		if b.Absolve(); t != nil && t.spec != nil {
+			d.describe(t)
+			d.judge(room, time.Duration(success.GetTiming().GetRun())*time.Microsecond, true)
+			d.learnPlacement(room, success)
+			d.judgeFailures(t, b)
+		}
 	case report.GetFailure() == nil:
 		d.blameFor(b, report.GetFault())
 	case report.GetSmallDisk() > 0 && b.Pool != nil:
 		d.Fleet.NoteSmallDisk(b, report.GetSmallDisk())
 	}
+	room.detach()
 }
 
 // restateLoans takes the first message of a builder's stream.
@@ -239,11 +381,13 @@ func (d *Dispatcher) restateLoans(b *builder, hello *wire.BuilderMessage) {
 
 // adoptLoan takes a builder's word that it has a lease, if that is another cell's. That cell checks the token.
 func (d *Dispatcher) adoptLoan(b *builder, lease *wire.Lease) {
-	name, home := toLeaseName(lease.GetName()), d.peer(homeOf(lease))
+	name := toLeaseName(lease.GetName())
+	home := d.peer(d.config.Routes.CellOf(routeOf(lease), wire.ToDigest(lease.GetId())))
 	if home != nil && home.loans[name] == nil {
 		l := &loan{home: home, name: name, leased: true}
 		home.loans[name] = l
-		l.take(b, fleet.Size{Slots: max(int(lease.GetSlots()), 1), Memory: min(max(lease.GetMemory(), 0), step.MaxMemory)})
+		memory := min(max(lease.GetMemory(), 0), step.MaxMemory)
+		d.takeRoom(l, b, fleet.Size{Slots: max(int(lease.GetSlots()), 1), Memory: memory})
 	}
 }
 
@@ -261,23 +405,35 @@ func (d *Dispatcher) loseHome(p *peer) {
 			d.endLoan(l)
 		}
 	}
-	p.greets = false
+	p.greets, p.census, p.offered = false, nil, nil
 }
 
 // declineParked ends the requests for which no builder is left, before they could be taken for this cell's own steps.
 func (d *Dispatcher) declineParked() {
 	for _, t := range d.toDecline {
 		if t.state == parked {
-			home := t.loan.home
-			home.message().Declined = append(home.message().Declined, t.loan.name.wire())
-			d.endLoan(t.loan)
+			d.decline(t.loan)
 		}
 	}
 	d.toDecline = nil
 }
 
-func (d *Dispatcher) flushHome(p *peer) {
-	if p.connected && !p.greets && len(p.restating) == 0 && d.hasOwnBuildersBack() {
+func (d *Dispatcher) flushHome(p *peer, offers *message.Offers) {
+	for _, l := range p.fresh {
+		if l.task != nil && l.task.state != ended {
+			p.message().Queued = append(p.message().Queued, l.name.wire())
+		}
+	}
+	if p.fresh = nil; !p.connected || !p.greets && (len(p.restating) > 0 || d.Fleet.Expected() > 0) {
+		return
+	}
+	if !p.greets {
 		p.greets, p.message().Greeted = true, true
+	}
+	if census := d.currentCensus(); p.census != census {
+		p.census, p.message().Census = census, census
+	}
+	if p.offered != offers {
+		p.offered, p.message().Offers = offers, offers
 	}
 }

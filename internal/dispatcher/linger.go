@@ -39,5 +39,5 @@ func (pc *pacer) lingers(t *task, s *share) bool {
 	}
 	calm := pc.now - p.Work.vacated
 	return calm < longestHop && pc.attended > 0 && p.Work.queue.Spare(slotsPerBuild*pc.attended) <= 0 ||
-		calm < longestLull && 2*p.Work.unstoppable >= p.Slots && pc.counts.of[t.id].stops >= MaxPreemptions
+		calm < longestLull && 2*p.Work.unstoppable >= p.Slots && pc.stopsOf(t) >= MaxPreemptions
 }

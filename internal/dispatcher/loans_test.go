@@ -12,6 +12,7 @@ import (
 
 	"github.com/quarrylabs/quarry/internal/builder/leases"
 	"github.com/quarrylabs/quarry/internal/cell/message"
+	"github.com/quarrylabs/quarry/internal/cell/route"
 	"github.com/quarrylabs/quarry/internal/dispatcher"
 	"github.com/quarrylabs/quarry/internal/dispatcher/fleet"
 	"github.com/quarrylabs/quarry/internal/step"
@@ -30,6 +31,7 @@ type region struct {
 	pipes   []*pipe
 	between map[[2]int]*pipe // from one cell to another
 	trace   map[step.ID]*step.Entry
+	images  []*wire.PlatformImage
 
 	runTime  time.Duration
 	fails    func(name string, run int) bool // or nil
@@ -63,6 +65,7 @@ type hand struct {
 	table      *leases.Table
 	dead       bool
 	awayUntil  time.Duration // it opens no stream before
+	measure    int32         // the padding that it has been asked for
 	connection fleet.Connection
 	up, down   *pipe // nil between streams
 	running    map[leases.Name]*handRun
@@ -122,8 +125,9 @@ func (r *region) begin(c *regionCell) {
 	}
 	r.serial++
 	c.Dispatcher = dispatcher.New(dispatcher.Config{
-		Epoch: message.Epoch{Term: 1, Number: r.serial}, Cell: c.number, Cells: len(r.cells), LeaseKey: []byte("key"),
-		Roster: slices.Collect(maps.Values(c.roster)), Stops: slices.Collect(maps.Values(c.stops)),
+		Epoch: message.Epoch{Term: 1, Number: r.serial}, Cell: c.number, Routes: route.Even(len(r.cells)),
+		LeaseKey: []byte("key"),
+		Images:   r.images, Roster: slices.Collect(maps.Values(c.roster)), Stops: slices.Collect(maps.Values(c.stops)),
 		KeepsFailure: func(string, bool) bool { return false },
 		Recorded: func(ids []step.ID, _ uint64) (entries []*step.Entry, _ error) {
 			for _, id := range ids {
@@ -132,6 +136,7 @@ func (r *region) begin(c *regionCell) {
 			return entries, nil
 		},
 	})
+	c.NameRoutes()
 	for _, b := range c.builds {
 		c.AddBuild(b.id, b.user, b.priority, true)
 		c.Want(b.id, b.wants)
@@ -170,10 +175,25 @@ func (r *region) kill(h *hand) {
 
 func (r *region) submit(c *regionCell, id, user string, priority wire.Priority, wants ...step.Want) *regionBuild {
 	b := &regionBuild{id: id, user: user, priority: priority, wants: slices.Clone(wants)}
+	for i := range b.wants {
+		b.wants[i] = r.homed(b.wants[i], c)
+	}
 	c.builds = append(c.builds, b)
 	c.AddBuild(id, user, priority, false)
-	c.Want(id, wants)
+	c.Want(id, slices.Clone(b.wants))
 	return b
+}
+
+// homed changes a step's command so that the step belongs to a cell.
+func (r *region) homed(want step.Want, c *regionCell) step.Want {
+	task := step.Task{ID: want.ID, Name: want.Name, Command: want.Command, Image: want.Image, Inputs: want.Inputs}
+	command, _ := task.Command.Decode()
+	for route.Even(len(r.cells)).Cell(&task) != c.number {
+		command.Run = append(command.Run, "x")
+		task.Command = command.Encode()
+	}
+	want.Task = &task
+	return want
 }
 
 func (r *region) deliver(p *pipe) {
@@ -222,6 +242,7 @@ func (r *region) work(h *hand) {
 	}
 	if h.up != nil {
 		said := proto.CloneOf(h.table.Next())
+		said.Padding, h.measure = make([]byte, h.measure), 0
 		h.up.send(func() { h.cell.Receive(h.connection, said) })
 		return
 	} else if r.now < h.awayUntil {
@@ -235,6 +256,7 @@ func (r *region) work(h *hand) {
 
 func (r *region) obey(h *hand, orders *wire.LeaderMessage) {
 	effects, used := h.table.Receive(orders), 0
+	h.measure += orders.GetMeasure()
 	for _, lease := range effects.Start {
 		name := string(lease.GetStepName())
 		r.starts[name]++
@@ -285,7 +307,10 @@ func (r *region) apply(c *regionCell, fact *wire.Fact) {
 	case *wire.Fact_BuilderSeen:
 		c.roster[kind.BuilderSeen.GetName()] = kind.BuilderSeen
 	case *wire.Fact_PlatformImage:
-		c.Fleet.ImageRecorded(kind.PlatformImage)
+		r.images = []*wire.PlatformImage{kind.PlatformImage}
+		for _, each := range r.cells {
+			each.Fleet.ImageRecorded(kind.PlatformImage)
+		}
 	case *wire.Fact_StepStopped:
 		c.stops[string(kind.StepStopped.GetId())] = kind.StepStopped
 		c.StopRecorded(fact)
@@ -350,7 +375,7 @@ func TestAStepThatFitsNoBuilderOfItsCellRunsOnAnothers(t *testing.T) {
 func TestAStepLacksABuilderOnlyIfNoCellHasOne(t *testing.T) {
 	r := newRegion(t, 0, nil, []int{2}, []int{1})
 	r.runTime = 2 * dispatcher.NoBuilderAfter
-	r.submit(r.cells[1], "own", "bob", wire.Normal, wide("own", 2))
+	r.submit(r.cells[1], "own", "ada", wire.Normal, wide("own", 2))
 	r.pass(time.Second)
 	patient := r.submit(r.cells[0], "patient", "ada", wire.Normal, wide("fits", 2))
 	hopeless := r.submit(r.cells[0], "hopeless", "ada", wire.Normal, wide("too wide", 3))

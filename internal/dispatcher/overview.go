@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/quarrylabs/quarry/internal/cell/message"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
@@ -15,12 +16,12 @@ type inLine struct {
 	first   int // none of the build's tasks before this one is waiting
 }
 
-func (s taskState) waiting() bool { return s == queued || s == parked || s == reserved }
+func (s taskState) waiting() bool { return s == queued || s == parked || s == reserved || s == asking }
 
 // countWaiting is told of a task's next state.
 func (bd *board) countWaiting(t *task, next taskState) {
 	change := count(next.waiting()) - count(t.state.waiting())
-	bd.waiting += change
+	bd.waiting += change * count(!t.lent)
 	bd.running += count(next == running) - count(t.state == running)
 	if change == 0 {
 		return
@@ -67,8 +68,17 @@ func (in *inspector) Queues() *wire.ClusterSnapshot {
 			queue.Slots += int64(share.Busy())
 		}
 	}
+	for _, p := range in.peers {
+		for _, c := range p.claimants {
+			for _, share := range c.shares {
+				if queue := users[c.user]; queue != nil {
+					queue.Slots += int64(share.Busy())
+				}
+			}
+		}
+	}
 	return &wire.ClusterSnapshot{
-		Running: int64(in.running - len(storing)), Waiting: int64(in.waiting), Platforms: in.platformLoads(),
+		Running: int64(in.running - len(storing)), Waiting: int64(in.waiting), Platforms: message.SumLoads(in.Loads()),
 		Backups: in.totals.backups, Stops: in.totals.stops, Guessed: in.totals.guessed,
 		Invocations: in.invocationLoads(),
 		Queues:      slices.SortedFunc(maps.Values(users), func(a, b *wire.UserQueue) int { return bytes.Compare(a.GetUser(), b.GetUser()) }),
@@ -99,6 +109,9 @@ func (in *inspector) Chain(buildID string) time.Duration { return in.builds[buil
 
 // Timing returns where builders spent their time on a build's steps. It changes until the build is dropped.
 func (in *inspector) Timing(buildID string) *wire.Timing { return in.builds[buildID].timing }
+
+// AllRunning returns how many steps are on builders.
+func (in *inspector) AllRunning() int { return in.running }
 
 // Running returns how many of the steps that a build waits for are on builders.
 func (in *inspector) Running(buildID string) int {

@@ -11,9 +11,10 @@ import (
 // says whether it is still needed, and whether it must give way.
 
 // tellOwner makes b the attempt's owner.
-func (tm *term) tellOwner(a *attempt, b *build) {
+func (bd *board) tellOwner(a *attempt, b *build) {
+	bd.reclaim(a, b)
 	if a.owner = b; b != nil && !a.key.rerun && !a.proposed { // a rerun's builder hears of all its builds
-		outbox := tm.Fleet.Outbox(a.builder)
+		outbox := bd.Fleet.Outbox(a.builder)
 		outbox.Joiners = append(outbox.Joiners, &wire.Joiners{Name: a.name.wire(), Builds: []string{b.id}})
 	}
 }
@@ -38,6 +39,9 @@ func (ls *lessor) goByOwners() {
 			needed = needed || owner != nil || a.origin == nil // a lease of 0.8 names nobody
 			if owner != nil && a.share == nil && a.builder.Pool != nil {
 				a.charge(owner.shareIn(a.builder.Pool))
+			} else if owner != nil && a.owner == nil && a.isBorrowed() {
+				a.owner = owner
+				ls.reclaim(a, owner)
 			}
 		}
 		if !needed {

@@ -1,37 +1,37 @@
 package dispatcher
 
 import (
+	"slices"
 	"time"
 
 	"github.com/quarrylabs/quarry/internal/cell/message"
 )
 
-// A step that no builder of its own cell can run borrows room on another cell's. borrow.go is the side of the home
-// cell, and lend.go that of the lender. Schedulers run only one cell so far, which has no peers. Invariants:
+// A step may run on the builder of another cell than its own. borrow.go is the side of the home cell, and spare.go says
+// when that borrows though it has builders. lend.go is the side of the lender. Invariants:
 //   - Only the home cell leases, counts and records a step. So all that holds within one cell holds with loans too.
-//   - A lease's token names its home cell. So whichever epoch of whichever cell has the builder can pass its news on.
+//   - A lease's token names its step's route. So whichever epoch of whichever cell has the builder can pass its news
+//     on, also after the farm has been divided anew.
 //   - On each new stream, the lender has its builders restate that home's leases, and then greets it. A new epoch hands
 //     out nothing until all other cells have greeted it, or their time is up.
-const (
-	// ownBuildersPatience is how long loans wait for a roll call, which never ends if no builder comes back.
-	ownBuildersPatience = 5 * time.Second
-	// greetingPatience is how long a cell without a greeting may be taken to have running steps of this one.
-	greetingPatience = 2 * ownBuildersPatience
-)
+
+// greetingPatience is how long a cell without a greeting may be taken to have builders, and running steps of this one.
+const greetingPatience = 10 * time.Second
 
 // A peer is another cell.
 type peer struct {
 	number    int
 	connected bool
 	outbox    *message.Loans
+	called    bool // the present stream has had its RollCall
 	asLender
 	asHome
 }
 
 func newPeers(config Config) (peers []*peer) {
 	// Each cell asks the others in another order, so that all do not turn to the same.
-	for i := 1; i < config.Cells; i++ {
-		p := &peer{number: (config.Cell + i) % config.Cells}
+	for i := 1; i < config.Routes.Cells(); i++ {
+		p := &peer{number: (config.Cell + i) % config.Routes.Cells()}
 		p.awaitedUntil, p.requests, p.unconfirmed = greetingPatience, map[leaseName]*task{}, map[leaseName]*attempt{}
 		p.loans, p.claimants, p.restating = map[leaseName]*loan{}, map[string]*claimant{}, map[*builder]bool{}
 		peers = append(peers, p)
@@ -39,14 +39,13 @@ func newPeers(config Config) (peers []*peer) {
 	return peers
 }
 
-// peer returns nil for this cell's own number, and for one that no cell has.
+// peer returns nil for this cell's own number.
 func (tm *term) peer(number int) *peer {
-	for _, p := range tm.peers {
-		if p.number == number {
-			return p
-		}
+	if number == tm.config.Cell {
+		return nil
 	}
-	return nil
+	cells := len(tm.peers) + 1
+	return tm.peers[(number-tm.config.Cell-1+cells)%cells]
 }
 
 func (p *peer) message() *message.Loans {
@@ -75,28 +74,97 @@ func (d *Dispatcher) DisconnectPeer(cell int) {
 	p := d.peer(cell)
 	d.loseLender(p)
 	d.loseHome(p)
-	p.connected, p.outbox = false, nil
+	p.connected, p.called, p.outbox = false, false, nil
 }
 
 // HearPeer takes the next message of the present stream to another cell.
 func (d *Dispatcher) HearPeer(cell int, loans *message.Loans) {
 	p := d.peer(cell)
+	if loans.RollCall {
+		d.Fleet.BeginRollCall()
+	}
+	if loans.Census != nil {
+		d.takeCensus(p, loans.Census)
+	}
 	d.hearHome(p, loans)
 	d.hearLender(p, loans)
 }
 
-// hasOwnBuildersBack reports whether the roll call has ended, or has had its time.
-func (tm *term) hasOwnBuildersBack() bool {
-	return tm.Fleet.Expected() == 0 || tm.now >= ownBuildersPatience
+func (d *Dispatcher) takeCensus(p *peer, census *message.Census) {
+	d.Fleet.SetCensus(p.number, census)
+	for _, pool := range d.Fleet.Pools {
+		d.unpark(pool)
+	}
+}
+
+// awaitsGreetings reports whether steps of earlier epochs may be running, unknown, on other cells' builders.
+func (tm *term) awaitsGreetings() bool {
+	return slices.ContainsFunc(tm.peers, func(p *peer) bool { return !p.heard })
+}
+
+// knowsTheFarm reports whether the roll call has ended, here and in every other cell.
+func (tm *term) knowsTheFarm() bool { return tm.Fleet.Expected() == 0 && !tm.awaitsGreetings() }
+
+// Ready reports whether the builders are back, or have had their time.
+func (tm *term) Ready() bool { return tm.knowsTheFarm() || tm.now >= greetingPatience }
+
+// A censusTaker tells the other cells of this one's builders.
+type censusTaker struct {
+	latest   *message.Census
+	revision uint64 // the fleet's, of its images, at that time
+	due      bool
+}
+
+func (d *Dispatcher) currentCensus() *message.Census {
+	c := &d.census
+	if c.latest == nil || c.due || c.revision != d.Fleet.ImagesRevision() {
+		next := d.Fleet.Census()
+		if c.latest == nil || !slices.Equal(next.Groups, c.latest.Groups) || !slices.Equal(next.Changes, c.latest.Changes) {
+			c.latest = next
+		}
+		c.due, c.revision = false, d.Fleet.ImagesRevision()
+	}
+	return c.latest
+}
+
+// tickPeers comes before the parked steps are judged.
+func (d *Dispatcher) tickPeers(everySecond bool) {
+	if len(d.peers) == 0 {
+		return
+	}
+	d.census.due, d.offersDue = true, true
+	for _, p := range d.peers {
+		if !d.Fleet.RollCallBegun() && p.connected && p.awaitedUntil > 0 { // no builder has had the chance to come
+			p.awaitedUntil = d.now + greetingPatience
+		} else if p.awaitedUntil > 0 && d.now >= p.awaitedUntil {
+			d.stopAwaiting(p)
+			d.takeCensus(p, nil)
+		}
+		for i := 0; everySecond && i < len(p.guests); i++ {
+			d.dropStuck(p.guests[i])
+		}
+	}
+	d.declineParked()
+	d.reviewRequests()
+	if d.knowsTheFarm() {
+		d.borrowShares()
+	}
 }
 
 // flushPeers comes before the fleet's Flush, which empties the outboxes of guests too.
 func (d *Dispatcher) flushPeers() {
+	if len(d.peers) == 0 {
+		return
+	}
 	d.declineParked()
-	d.askForParked()
+	d.sendRequests()
+	offers := d.currentOffers()
 	for _, p := range d.peers {
+		if p.connected && !p.called && d.Fleet.RollCallBegun() {
+			p.called, p.message().RollCall = true, true
+		}
 		d.flushLender(p)
-		d.flushHome(p)
+		d.flushHome(p, offers)
 		if p.outbox != nil && p.connected {
 			d.effects.Loans = append(d.effects.Loans, PeerMessage{p.number, p.outbox})
 		}

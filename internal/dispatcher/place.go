@@ -168,7 +168,7 @@ func (es *estimator) learn(a *attempt, report *wire.Report, result *wire.StepSuc
 		a.share.Build.timing.Add(timing)
 	}
 	es.learnLikes(a, report, result)
-	if !a.builder.Work.guest {
+	if !a.isBorrowed() {
 		es.learnPlacement(a, success)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/quarrylabs/quarry/internal/cell/message"
 	"github.com/quarrylabs/quarry/internal/dispatcher/fleet"
 	"github.com/quarrylabs/quarry/internal/dispatcher/placement"
 	"github.com/quarrylabs/quarry/internal/dispatcher/queue"
@@ -39,6 +40,7 @@ type poolWork struct {
 	untried          int                    // members that have yet to
 	overruns         [2]overrun             // the largest of its members', but for stragglers
 	reserving        []*builder
+	offered          bool       // it had spare slots, when other cells were last told
 	lastTries        []*task    // all that have a builder to themselves, and some that had
 	batch            []*attempt // oldest first: see preempt.go
 	guesses          guesses
@@ -65,7 +67,7 @@ func (bd *board) unpark(p *pool) {
 	waiting := p.Work.parked
 	p.Work.parked = nil
 	for _, t := range waiting {
-		if t.state == parked && p.Holds(t.need) {
+		if t.state == parked && (p.Holds(t.need) || bd.isHeldElsewhere(t)) {
 			if t.discarded != nil {
 				t.delays.add(p.Work.delays.upTo(bd.now - t.since))
 			}
@@ -79,11 +81,16 @@ func (bd *board) unpark(p *pool) {
 	}
 }
 
+// park is for a step that no builder of this cell can run.
 func (bd *board) park(t *task) {
+	if bd.isHeldElsewhere(t) {
+		bd.ask(t, message.InLine)
+		return
+	}
 	bd.setState(t, parked)
 	t.since = bd.now
 	t.pool.Work.parked = append(t.pool.Work.parked, t)
-	if bd.beginBorrowing(t); t.lent {
+	if t.lent {
 		bd.toDecline = append(bd.toDecline, t)
 	}
 	for _, w := range t.waiters {

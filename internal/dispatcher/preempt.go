@@ -34,6 +34,10 @@ func (t *task) keenest() (best *build) {
 
 // charge moves the attempt's slots to a share.
 func (a *attempt) charge(s *share) {
+	if a.isBorrowed() {
+		a.share = s
+		return
+	}
 	if a.share != nil {
 		a.share.Hold(-a.slots)
 	}
@@ -43,7 +47,7 @@ func (a *attempt) charge(s *share) {
 }
 
 func (a *attempt) listIfBatch() {
-	if a.listed || a.share.Priority() != wire.Batch {
+	if a.listed || a.isBorrowed() || a.share.Priority() != wire.Batch {
 		return
 	}
 	p := a.share.Build.pool
@@ -66,7 +70,7 @@ func (t *task) passOn(from *build) {
 
 // hasStopLeft reports whether a holds slots, and its step could be stopped once more.
 func (pr *preemptor) hasStopLeft(a *attempt) bool {
-	return a.task != nil && a.slots > 0 && pr.counts.of[a.task.id].stops < MaxPreemptions
+	return a.task != nil && a.slots > 0 && pr.stopsOf(a.task) < MaxPreemptions
 }
 
 func (pr *preemptor) mayStop(a *attempt) bool { return pr.hasStopLeft(a) && a.task.attended == 0 }
@@ -111,7 +115,7 @@ func (pr *preemptor) victimsOn(b *builder, t *task, w warrant) (victims []*attem
 		len(t.attempts) > 0 && !t.mayBackUpOn(b) {
 		return nil
 	}
-	room, attempts := b.Room(), attemptsOn(b)
+	room, attempts := b.Room(), slices.SortedFunc(occupants(b), compareAttempts)
 	slices.SortStableFunc(attempts, func(a, b *attempt) int { return cmp.Compare(w.rank(a), w.rank(b)) })
 	for _, a := range slices.Backward(attempts) {
 		if !w.allows(a, victims) {

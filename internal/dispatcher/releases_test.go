@@ -50,7 +50,7 @@ func TestABuildWaitsForTwoKindsOfBuilderToHaveOneImage(t *testing.T) {
 			t.Fatalf("proposed %v", f.results)
 		}
 		f.results = nil
-		f.Restarted("build", &wire.PlatformImage{Platform: step.DefaultPlatform, Image: upgraded[:]})
+		f.restarted("build", &wire.PlatformImage{Platform: step.DefaultPlatform, Image: upgraded[:]})
 		compile := wide("compile", 4)
 		compile.Image = upgraded
 		f.Want("build", []step.Want{compile})

@@ -79,7 +79,7 @@ func (rs *restarter) awaitRereading(p *pool, elapsed time.Duration) {
 		return
 	}
 	awaits := func(t *task) bool {
-		return t.state == parked && !t.mayBorrow() && p.Platform.Holding(t.need) == nil && p.Platform.Rereading(t.need)
+		return t.state == parked && p.Platform.Holding(t.need) == nil && p.Platform.Rereading(t.need)
 	}
 	if !p.Platform.Rereading(fleet.Size{}) || !slices.ContainsFunc(p.Work.parked, awaits) {
 		return

@@ -127,7 +127,7 @@ func (as *assigner) mayBorrow(t *task, s *share, b *builder) bool {
 // is lent for this reason, so the wide step waits for one round of borrowers at most.
 func (tm *term) isBlocked(b *builder) bool {
 	r, room := &b.Work.reservation, b.Size()
-	for _, a := range b.Work.attempts {
+	for a := range occupants(b) {
 		if !tm.gave(a.name) || a.name.serial <= r.serial {
 			room = room.Minus(a.size())
 		}

@@ -10,7 +10,7 @@ func (t *task) needsOutlier(b *builder, p *pool) bool {
 }
 
 func (e employer) Needs(b *builder, p *pool) bool {
-	for _, a := range b.Work.attempts {
+	for a := range occupants(b) {
 		if a.task != nil && a.task.needsOutlier(b, p) {
 			return true
 		}

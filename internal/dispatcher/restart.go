@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/quarrylabs/quarry/internal/dispatcher/fleet"
 	"github.com/quarrylabs/quarry/internal/step"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
@@ -19,11 +20,11 @@ type restarter struct{ *board }
 // restartStranded proposes to move the builds that wait in vain for an image to one that a large enough builder has.
 // A build that has all it needs of its image is left to finish on it.
 func (rs *restarter) restartStranded(p *pool) {
-	if len(p.Work.parked) == 0 || p.Platform.Slots() == p.Slots || rs.Fleet.Expected() > 0 {
+	if len(p.Work.parked) == 0 || p.Platform.Slots() == p.FarmSlots() || !rs.knowsTheFarm() {
 		return
 	}
 	for _, t := range p.Work.parked {
-		if t.state != parked || rs.now-t.since < strandedAfter || t.mayBorrow() || p.Platform.Holding(t.need) == nil {
+		if t.state != parked || rs.now-t.since < strandedAfter || p.Platform.Holding(t.need) == nil {
 			continue
 		}
 		for _, w := range slices.Clone(t.waiters) {
@@ -40,9 +41,11 @@ func (rs *restarter) restartStranded(p *pool) {
 			case b.restarts[p.Platform.Name] == MaxRestarts:
 				rs.withdraw(b, func(t *task) bool { return t.state == parked && t.pool == p }, keepsChanging(p))
 			default:
-				b.outgrown = append(b.outgrown, platformNeed{p.Platform.Name, t.need})
-				b.restarting, b.stranded = true, p.Work.delays.upTo(rs.waited(b, t))
-				rs.propose(&wire.Fact{Kind: &wire.Fact_BuildRestarted{BuildRestarted: &wire.BuildRestarted{Id: b.id, Platform: p.Platform.Name, Image: slices.Clone(to.Image[:])}}})
+				b.restarting, b.stranded, b.movedFor = true, p.Work.delays.upTo(rs.waited(b, t)), t.need
+				rs.propose(&wire.Fact{Kind: &wire.Fact_BuildRestarted{BuildRestarted: &wire.BuildRestarted{
+					Id: b.id, Platform: p.Platform.Name, Image: slices.Clone(to.Image[:]),
+					Slots: int32(t.need.Slots), Memory: t.need.Memory, Disk: t.need.Disk,
+				}}})
 			}
 		}
 	}
@@ -66,9 +69,10 @@ func (rs *restarter) imageChanged(t *task, b *builder) {
 }
 
 // Restarted tells of an applied BuildRestarted fact, of which the build's evaluator has been told. The build's
-// wants for another image get an empty answer. image is nil if the fact took no effect.
-func (rs *restarter) Restarted(buildID string, image *wire.PlatformImage) {
-	b := rs.builds[buildID]
+// wants for another image get an empty answer. image is nil if the fact took no effect. changed is false if
+// the build had that image already, as when several cells have asked for it at once.
+func (rs *restarter) Restarted(fact *wire.BuildRestarted, image *wire.PlatformImage, changed bool) {
+	b := rs.builds[fact.GetId()]
 	if b == nil {
 		return
 	}
@@ -78,8 +82,11 @@ func (rs *restarter) Restarted(buildID string, image *wire.PlatformImage) {
 	if b.restarts == nil {
 		b.restarts = map[string]int{}
 	}
-	b.restarts[image.GetPlatform()]++
+	need := fleet.Size{Slots: int(fact.GetSlots()), Memory: fact.GetMemory(), Disk: fact.GetDisk()}
+	b.outgrown = append(b.outgrown, platformNeed{image.GetPlatform(), cmp.Or(need, b.movedFor)}) // protocol 9 has none
+	b.restarts[image.GetPlatform()] += count(changed || len(rs.peers) == 0)
 	b.delays.add(b.stranded)
+	b.stranded = delays{}
 	to := rs.Fleet.Pool(image.GetPlatform(), wire.ToDigest(image.GetImage()))
 	old := func(p *pool) bool { return p.Platform == to.Platform && p != to }
 	rs.withdraw(b, func(t *task) bool { return t.state != ended && old(t.pool) && !t.runsOn(to.Image) }, nil)

@@ -27,7 +27,7 @@ func TestABuildRestartsOnlyOnceNoBuilderHasItsImage(t *testing.T) {
 		t.Fatalf("proposed %v", f.results)
 	}
 	f.results = nil
-	f.Restarted("old", &wire.PlatformImage{Platform: step.DefaultPlatform, Image: upgraded[:]})
+	f.restarted("old", &wire.PlatformImage{Platform: step.DefaultPlatform, Image: upgraded[:]})
 	f.pass(2 * dispatcher.NoBuilderAfter)
 	f.wantAnswers("old", "missing", "missing")
 	if queues := f.Queues(); len(f.results) > 0 || queues.GetWaiting() != 0 || queues.GetQueues()[0].GetWaiting() != 0 {
@@ -51,7 +51,7 @@ func TestABuildEndsIfItsImageKeepsChanging(t *testing.T) {
 			}
 			b.state.Image = want.Image[:]
 			if f.pass(2 * time.Second); len(f.results) > 0 {
-				f.Restarted("build", &wire.PlatformImage{Platform: step.DefaultPlatform, Image: f.results[0].GetBuildRestarted().GetImage()})
+				f.restarted("build", &wire.PlatformImage{Platform: step.DefaultPlatform, Image: f.results[0].GetBuildRestarted().GetImage()})
 				f.Want("build", []step.Want{want})
 				f.results = nil
 				f.flush()
@@ -74,7 +74,7 @@ func (f *farm) changeSlowly(b *builder, file string, image step.ID, reading time
 	}
 	b.state.Image, b.state.LastChange = image[:], []byte(file)
 	if f.pass(2 * tick); len(f.results) > 0 {
-		f.Restarted("build", &wire.PlatformImage{Platform: step.DefaultPlatform, Image: f.results[0].GetBuildRestarted().GetImage()})
+		f.restarted("build", &wire.PlatformImage{Platform: step.DefaultPlatform, Image: f.results[0].GetBuildRestarted().GetImage()})
 		want := wide(fmt.Sprint(image), 1)
 		want.Image, f.results = image, nil
 		f.Want("build", []step.Want{want})
@@ -223,7 +223,7 @@ func TestARestartStopsTheOldImagesStepsThatNoOtherBuildNeeds(t *testing.T) {
 	f.submit("moves", "u", wants("own", "shared")...)
 	f.submit("stays", "v", wants("shared", "shared in line")...)
 	f.Want("moves", wants("shared in line", "own in line"))
-	f.Restarted("moves", &wire.PlatformImage{Platform: step.DefaultPlatform, Image: upgraded[:]})
+	f.restarted("moves", &wire.PlatformImage{Platform: step.DefaultPlatform, Image: upgraded[:]})
 	f.flush()
 	f.wantAnswers("moves", "missing", "missing", "missing", "missing")
 	if len(old.aborted) != 1 || f.Running("moves") != 0 || len(f.OnBuilders("moves")) != 0 || len(f.Obstacles("moves")) != 0 {
@@ -257,4 +257,8 @@ func TestABuildLeavesTheImageOfABuilderThatIsCutOff(t *testing.T) {
 			t.Errorf("%s: proposed %v, and started %q", name, f.results, f.started)
 		}
 	}
+}
+
+func (f *farm) restarted(build string, image *wire.PlatformImage) {
+	f.Restarted(&wire.BuildRestarted{Id: build}, image, true)
 }

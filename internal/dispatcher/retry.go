@@ -40,6 +40,9 @@ func (tm *term) judgeFailures(t *task, b *builder) {
 	for _, name := range others {
 		if other := tm.Fleet.Named(name); other != nil {
 			tm.Fleet.Refute(other)
+		} else if g := tm.guests[name]; g != nil {
+			lender := g.Work.lender.message()
+			lender.Refuted = append(lender.Refuted, name)
 		}
 	}
 	// Only steps with several attempts can ever be refuted, so only those speak for a builder.

@@ -67,11 +67,11 @@ func TestOnlyOtherBehaviourTakesAStepWithAnImageFromItsBuild(t *testing.T) {
 	f.addBuilderOn(system(0), 1)
 	f.submit("build", "u", roaming("a", 1, system(0)), roaming("b", 1, system(0)))
 	alike, unlike := system(1), step.StampLimits(system(0), "other limits")
-	f.Restarted("build", &wire.PlatformImage{Platform: step.DefaultPlatform, Image: alike[:]})
+	f.restarted("build", &wire.PlatformImage{Platform: step.DefaultPlatform, Image: alike[:]})
 	f.succeed(f.builders[0])
 	f.wantStarted("a", "b")
 	f.wantAnswers("build", "entry")
-	f.Restarted("build", &wire.PlatformImage{Platform: step.DefaultPlatform, Image: unlike[:]})
+	f.restarted("build", &wire.PlatformImage{Platform: step.DefaultPlatform, Image: unlike[:]})
 	f.flush()
 	f.wantAnswers("build", "missing")
 }
@@ -97,7 +97,7 @@ func TestStepsWithAnImageAllEnd(t *testing.T) {
 				f.submit(fmt.Sprint(i), fmt.Sprint(i%2), wants...)
 			case event == 2:
 				to := someSystem.Draw(r, "to")
-				f.Restarted(build, &wire.PlatformImage{Platform: step.DefaultPlatform, Image: to[:]})
+				f.restarted(build, &wire.PlatformImage{Platform: step.DefaultPlatform, Image: to[:]})
 			case event == 3:
 				f.DropBuild(build)
 				delete(wanted, build)

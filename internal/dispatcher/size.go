@@ -49,7 +49,7 @@ func (bd *board) require(t *task, least, most int64) {
 	}
 	t.countDemand(-1)
 	t.need = need
-	if t.countDemand(1); t.state == parked && bd.settle(t) {
+	if t.countDemand(1); t.state == parked && (bd.settle(t) || bd.isHeldElsewhere(t)) {
 		bd.enqueue(t)
 	} else if t.state == queued && !bd.settle(t) {
 		bd.park(t)
@@ -153,7 +153,7 @@ func (bd *board) seekDisk(t *task, a *attempt, report *wire.Report) bool {
 	if disk <= 0 {
 		return false
 	}
-	if !a.builder.Work.guest {
+	if !a.isBorrowed() {
 		bd.Fleet.NoteSmallDisk(a.builder, disk)
 	}
 	return t.spec == nil || bd.outgrow(t, a, report, fleet.Size{Disk: disk + 1})
@@ -185,14 +185,14 @@ func (t *task) describeLack() string {
 	wide := platform.Holding(fleet.Size{Slots: t.need.Slots})
 	if wide == nil {
 		return fmt.Sprintf("needs %d cpus, and the largest builder of platform %q has %d slots",
-			t.need.Slots, platform.Name, platform.Holding(fleet.Size{}).Widest)
+			t.need.Slots, platform.Name, platform.Holding(fleet.Size{}).FarmWidest())
 	}
 	if t.hasOutgrown() {
 		return fmt.Sprintf("has outgrown a builder's memory or disk, and no larger one of platform %q is working",
 			platform.Name)
 	}
 	return fmt.Sprintf("needs %s of memory, and no builder of platform %q with enough slots has over %s",
-		bytesText(t.need.Memory), platform.Name, bytesText(wide.MostMemory(fleet.Size{Slots: t.need.Slots})))
+		bytesText(t.need.Memory), platform.Name, bytesText(wide.FarmMostMemory(fleet.Size{Slots: t.need.Slots})))
 }
 
 func bytesText(bytes int64) string { return humanize.IBytes(uint64(max(bytes, 0))) }

@@ -13,6 +13,10 @@ func (pr *preemptor) stop(a *attempt) {
 	if a.share != nil {
 		a.share.Build.starved = false
 	}
+	if t.lent {
+		stopLoan(t.loan)
+		return
+	}
 	if pr.retract(a) {
 		pr.retryIfIdle(t)
 		return

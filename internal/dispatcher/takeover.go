@@ -75,11 +75,11 @@ func (ls *lessor) adopt(b *builder, lease *wire.Lease) *attempt {
 		audit: lease.GetAudit(), tentative: lease.GetTentative(),
 	}
 	families := wire.ToDigests(lease.GetFamilies())
-	if !hmac.Equal(lease.GetToken(), ls.token(b.Name, key, families)) {
+	if !hmac.Equal(lease.GetToken(), ls.token(b.Name, key, families, routeOf(lease))) {
 		return nil
 	}
 	a := &attempt{name: toLeaseName(lease.GetName()), key: key, families: families, origin: lease.GetOrigin(), builder: b, started: ls.now}
-	a.saturated = b.Saturated
+	a.saturated, a.routed = b.Saturated, routeOf(lease) != 0
 	a.failedRuns = int(min(lease.GetFailedRuns(), step.MaxAttempts-1))
 	a.memory = min(max(lease.GetMemory(), 0), step.MaxMemory)
 	b.Work.attempts[a.name] = a
@@ -93,6 +93,7 @@ func (ls *lessor) adopt(b *builder, lease *wire.Lease) *attempt {
 			return a
 		}
 		t = ls.newTask(key)
+		t.route = routeOf(lease)
 		t.since, ls.orphans = ls.now, append(ls.orphans, t)
 		ls.takeover.handOver(t, true)
 	}

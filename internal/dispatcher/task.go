@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/quarrylabs/quarry/internal/cell/route"
 	"github.com/quarrylabs/quarry/internal/dispatcher/fleet"
 	"github.com/quarrylabs/quarry/internal/dispatcher/likes"
 	"github.com/quarrylabs/quarry/internal/dispatcher/placement"
@@ -32,6 +33,7 @@ const (
 	queued                    // waits for a slot
 	parked                    // waits for a builder that could run it at all
 	reserved                  // waits for one builder to free enough slots
+	asking                    // waits for room on a builder of another cell
 	running                   // has an attempt that is not aborted
 	ended
 )
@@ -63,7 +65,8 @@ type task struct {
 	speculative bool            // it was started for a guess
 	guesses     []*Guess        // that listen
 	backedUp    bool
-	borrowing   *borrowing // while it is parked, and there are other cells
+	borrowing   *borrowing // while it is asking, also for a backup
+	route       route.Key  // see routeOf
 	loan        *loan      // if it is lent
 	heldFailure func()     // takes the failure of one twin, once the other has ended
 	awaited     *builder   // for whose slot it was set aside, since that one has its inputs
@@ -113,10 +116,12 @@ type build struct {
 	invoked          bool          // see AddInvocation
 	canary           bool          // see MarkCanary
 	dropped          bool
+	foreign          bool           // it is a claimant
 	restating        bool           // see Restate
 	restarting       bool           // a BuildRestarted is on its way into the ledger
 	restarts         map[string]int // by platform, under this leader
 	outgrown         []platformNeed // of the steps that caused those
+	movedFor         fleet.Size     // the need of the step for which this cell last asked for one
 	stranded         delays         // of the wait that it ends
 	delays           delays         // before its new starts
 	shares           []*share

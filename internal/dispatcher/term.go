@@ -14,10 +14,13 @@ type term struct {
 
 	config  Config
 	peers   []*peer
-	now     time.Duration // since the term began
-	serial  uint64        // numbers leases, proposals and turns
+	guests  map[string]*builder // by name
+	now     time.Duration       // since the term began
+	serial  uint64              // numbers leases, proposals and turns
 	effects Effects
 	totals  struct{ backups, stops, guessed int64 }
+
+	namesRoutes, routed bool // see token.go
 }
 
 func (tm *term) nextSerial() uint64 {

@@ -89,7 +89,7 @@ func (pc *pacer) urgencyOf(t *task, s *share) urgency {
 	u := urgency{slack: max(latest-forSlots-pc.now, 0), bulky: s.Len() > manySteps, nice: mostNice}
 	u.stake = t.stake(u.slack)
 	u.unhurried = u.bulky && u.stake == 0 && s.Len() > 2*p.Slots && len(t.waiters) == 1 && s.Priority() != wire.Urgent
-	if s.Priority() == wire.Urgent || s.Build.inLine.waiting <= fewSteps || t.attended == pc.attended {
+	if t.lent || s.Priority() == wire.Urgent || s.Build.inLine.waiting <= fewSteps || t.attended == pc.attended {
 		u.slack = 0
 	}
 	pace := &t.pacemaker(s).pace

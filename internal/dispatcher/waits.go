@@ -158,6 +158,9 @@ func (in *inspector) Obstacles(buildID string) (waits []*wire.Wait) {
 			}
 		}
 	}
+	if wait := in.whyAsking(b); wait != nil {
+		waits = append(waits, wait)
+	}
 	for _, share := range b.shares {
 		if t, found := share.Front(); found {
 			waits = append(waits, in.whyQueued(t, share))

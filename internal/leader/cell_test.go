@@ -4,9 +4,7 @@ import (
 	"testing"
 
 	"github.com/quarrylabs/quarry/internal/cell/message"
-	"github.com/quarrylabs/quarry/internal/leader"
 	"github.com/quarrylabs/quarry/internal/ledger/state/statetest"
-	"github.com/quarrylabs/quarry/internal/owner"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
@@ -18,19 +16,18 @@ func TestAnEpochFindsAllThatTheLastRecordedWhichThenRecordsNothing(t *testing.T)
 	h, first := newTerm(t, statetest.New(t)), message.Epoch{Term: 1}
 	h.settle()
 	h.Record(first, sighting("in time"))
-	var begun []leader.Appointment
-	start := func(appointment leader.Appointment) (leader.CellStream, owner.Stream) {
-		if begun = append(begun, appointment); h.ledger.Builder("in time") == nil {
+	h.begun, h.starting = nil, func() {
+		if h.ledger.Builder("in time") == nil {
 			t.Error("an epoch began before the last one's fact was applied")
 		}
-		return h.startCell(appointment)
 	}
-	h.Appoint(start)
-	h.Appoint(start)
+	h.Replace(first)
+	h.Replace(first)
 	h.Record(first, sighting("between epochs"))
 	h.settle()
 	h.Record(first, sighting("late"))
 	h.settle()
+	begun := h.begun
 	if len(begun) != 1 || begun[0].Epoch.Compare(first) <= 0 || begun[0].Index != h.ledger.Position().Facts {
 		t.Errorf("after two appointments at once, these began: %v", begun)
 	}
@@ -42,10 +39,10 @@ func TestAnEpochFindsAllThatTheLastRecordedWhichThenRecordsNothing(t *testing.T)
 func TestAQuestionAndASubmissionOutlastAnEpoch(t *testing.T) {
 	h, replies := newTerm(t, statetest.New(t)), 0
 	h.settle()
-	h.AskCell(message.FarmQuestion{Topic: message.Snapshot}, func(message.FarmReply) { replies++ })
+	h.AskCells(message.FarmQuestion{Topic: message.Snapshot}, func(message.FarmReply) { replies++ })
 	h.Flush()
 	h.inFlight = nil
-	h.Appoint(h.startCell)
+	h.Replace(message.Epoch{Term: 1})
 	if b := h.submit("build"); b == nil || replies != 1 {
 		t.Errorf("the build is %v, and the question has %d replies", b, replies)
 	}

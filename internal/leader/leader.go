@@ -1,8 +1,9 @@
 // Package leader is all that a leader decides during one term: which builds it admits, which scheduler
-// evaluates each, when a cell's epoch begins and ends, and what a client may be told. It has no I/O, clock or
+// evaluates each, how the farm is divided into cells, when their epochs begin and end,
+// and what a client may be told. It has no I/O, clock or
 // goroutine: package scheduler gives it real ones, and the simulator its own.
 //
-// It runs no step. It knows the cell that does only by the messages of package message, and passes the
+// It runs no step. It knows the cells that do only by the messages of package message, and passes the
 // evaluators' wants and answers through an owner.Owner.
 //
 // Wants are not in the ledger, so a new leader asks for them. Only the last leader's own builds are evaluated
@@ -67,6 +68,10 @@ type Config struct {
 	Retention  time.Duration
 	MaxBuilds  int
 	StepsBytes int64 // the memory for steps that wait
+	// Cells fixes their number, unless it is 0 or the ledger has a table.
+	Cells int
+	// HostFor, if set, names the scheduler for a cell's next epoch, in place of this one.
+	HostFor func(cell int) string
 	// AtWork, if set, hears of each build whose news the leader is about to take.
 	AtWork func(shard.Mark)
 }
@@ -89,7 +94,8 @@ type Leader struct {
 	handles   map[shard.Handle]*Build
 	latest    map[group]*Build
 
-	cell cell
+	cells    cells
+	division division
 
 	evaluators []*Evaluator // in order, since maps have none
 	unassigned []*Build
@@ -112,7 +118,8 @@ func New(config Config, host Host) *Leader {
 		timekeeper: newTimekeeper(host, ledger, config.Retention),
 		config:     config, host: host, inherited: ledger.Unfinished(), gate: admission.NewGate(config.MaxBuilds),
 		builds: map[string]*Build{}, handles: map[shard.Handle]*Build{}, latest: map[group]*Build{},
-		applied:     ledger.Position().Facts,
+		applied: ledger.Position().Facts,
+		cells:   cells{recording: map[message.Epoch]bool{}}, division: newDivision(ledger, config.Cells),
 		submissions: map[uint64]*submission{},
 		pinning:     map[uint64]func(state.Verdict){}, awaiting: map[uint64]func(){},
 	}
@@ -138,13 +145,14 @@ func (l *Leader) Tick() {
 	l.checkEvaluators()
 	l.tryNext()
 	l.noteLine()
+	l.tickDivision()
 }
 
 // Flush carries out all that has been decided.
 func (l *Leader) Flush() {
 	l.assignWaiting()
 	l.Owner.Flush()
-	l.flushCell()
+	l.flushCells()
 	for _, e := range l.evaluators {
 		e.flush(l.trial.accused)
 	}
@@ -175,6 +183,13 @@ func (l *Leader) Applied(outcomes []state.Outcome) {
 			}
 		case *wire.Fact_ProtocolRaised:
 			l.heedFloor()
+			l.considerDividing(0)
+		case *wire.Fact_FarmDivided:
+			l.divided(fact.FarmDivided)
+		case *wire.Fact_BuilderSeen:
+			l.builderSeen(fact.BuilderSeen)
+		case *wire.Fact_BuilderRemoved:
+			l.division.farm.Remove(fact.BuilderRemoved)
 		case *wire.Fact_EntriesLapsed:
 			if outcome.Verdict == state.Recorded {
 				l.lapsed(outcome.Build)

@@ -34,6 +34,8 @@ type term struct {
 	members  cluster.Members
 	caches   *leader.CacheWatch
 	elapsed  time.Duration
+	begun    []leader.Appointment
+	starting func() // if set, hears of each epoch
 	cell     *cell.Cell
 	inFlight []func() // messages between the cell and the leader
 }
@@ -78,8 +80,13 @@ func (s *stream[M]) Send(message M) {
 	s.term.inFlight = append(s.term.inFlight, func() { s.deliver(message) })
 }
 
+func (*stream[M]) HangUp() {}
+
 func (h *term) startCell(appointment leader.Appointment) (leader.CellStream, owner.Stream) {
 	epoch := appointment.Epoch
+	if h.begun = append(h.begun, appointment); h.starting != nil {
+		h.starting()
+	}
 	config := cell.Config{Epoch: epoch, Ledger: h.ledger, Caches: h.caches, Now: h.Now}
 	c := cell.New(config, &stream[*message.Report]{h, func(report *message.Report) {
 		h.Record(epoch, report.Facts)

@@ -51,7 +51,7 @@ func (l *Leader) admit(s *submission) {
 		return
 	}
 	if s.accepted.GetRequest().GetCanary() {
-		s.accepted.Images = l.cell.summary.CanaryImages
+		s.accepted.Images = l.cells.all[0].summary.CanaryImages // each cell judges for the whole farm
 	}
 	if !known {
 		applicant := admission.Applicant{

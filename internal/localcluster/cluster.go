@@ -132,6 +132,11 @@ func (c *Cluster) start(ctx context.Context, options Options, backup *restore.Ba
 			return cmp.Or(context.Cause(ctx), err)
 		}
 	}
+	if options.Cells != nil {
+		if err := c.setCells(ctx, *options.Cells); err != nil {
+			return cmp.Or(context.Cause(ctx), err)
+		}
+	}
 	c.serving.Store(true)
 	if nodes := c.Nodes(); len(nodes) < len(listed) || shape.Zones > 0 {
 		if err := c.layout.writeNodes(nodes, options.Monitored); err != nil {

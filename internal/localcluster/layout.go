@@ -198,6 +198,7 @@ func (c *Cluster) writeNodeConfigs(definition *cluster.Definition, shape *shape,
 			config.Dir, config.Monitor = l.data(node.Name), monitors[i]
 			if node.Role == trust.RoleScheduler {
 				config.MaxBuilds, config.Retention = shape.MaxBuilds, shape.Retention
+				config.Cells = shape.Cells
 				config.AuditShare, config.RepairAfter = shape.AuditShare, shape.RepairAfter
 			}
 			if node.Role == trust.RoleCache {

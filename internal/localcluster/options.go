@@ -50,6 +50,8 @@ type Options struct {
 	RepairAfter cluster.RepairDelay
 	// AuditShare is the schedulers' setting. Nil keeps the last.
 	AuditShare *float64
+	// Cells fixes their number, or with 0 lets it follow the farm's size. Nil keeps what the cluster has.
+	Cells *int
 	// Bucket holds the cache, if set. A field that is empty keeps its last value.
 	Bucket cluster.Bucket
 	// Restore is a backup from which to found the cluster, which must be new.
@@ -83,6 +85,7 @@ type shape struct {
 	RepairAfter cluster.RepairDelay `json:"repair_after,omitempty"`
 	AuditShare  float64             `json:"audit_share,omitempty"`
 	Bucket      cluster.Bucket      `json:"bucket,omitzero"`
+	Cells       int                 `json:"cells,omitempty"`
 	Memory      int64               `json:"builder_memory,omitempty"`
 }
 
@@ -146,7 +149,7 @@ func loadShape(path string, options Options, definition *cluster.Definition) (s 
 	s.MaxBuilds = max(cmp.Or(options.MaxBuilds, s.MaxBuilds), 0)
 	s.Slots, s.Retention = cmp.Or(options.Slots, s.Slots), cmp.Or(options.Retention, s.Retention)
 	s.Memory = cmp.Or(options.BuilderMemory, s.Memory)
-	s.AuditShare = *cmp.Or(options.AuditShare, &s.AuditShare)
+	s.AuditShare, s.Cells = *cmp.Or(options.AuditShare, &s.AuditShare), *cmp.Or(options.Cells, &s.Cells)
 	if err := s.adoptBucket(options.Bucket, resumed); err != nil {
 		return nil, false, usageErrorf("bucket: %w", err)
 	}

@@ -104,6 +104,8 @@ func (t *term) change(ctx context.Context, request *wire.ChangeRequest) (*wire.C
 		return t.changeScheduler(ctx, members, request)
 	case action == wire.ChangeRequest_ACTION_SET_ZONES:
 		response.WaitingFor, err = t.setZones(ctx, members, request.GetZones())
+	case action == wire.ChangeRequest_ACTION_SET_CELLS:
+		response.WaitingFor, err = t.setCells(ctx, request.GetCells())
 	case action <= wire.ChangeRequest_ACTION_UNSPECIFIED || action > wire.ChangeRequest_ACTION_ADD_CACHE:
 		err = status.Errorf(codes.InvalidArgument, "this scheduler does not know the action %v", action)
 	case members.Find(trust.RoleScheduler, name) != nil:
@@ -120,6 +122,16 @@ func (t *term) change(ctx context.Context, request *wire.ChangeRequest) (*wire.C
 		response.WaitingFor, err = "more nodes to be up, or "+err.Error(), nil
 	}
 	return response, err
+}
+
+func (t *term) setCells(ctx context.Context, cells uint32) (waitingFor string, err error) {
+	if err := cluster.CheckCells(int(cells)); err != nil {
+		return "", invalid(err)
+	}
+	if err := t.checkFits(&wire.Fact{Kind: &wire.Fact_FarmDivided{FarmDivided: &wire.FarmDivided{}}}); err != nil {
+		return "", err
+	}
+	return ask(ctx, t, func() string { return t.leader.SetCells(int(cells)) })
 }
 
 func (t *term) changeBuilder(ctx context.Context, request *wire.ChangeRequest) (*wire.ChangeResponse, error) {

@@ -79,6 +79,7 @@ type scheduler struct {
 	tallies    *tallies
 	gateways   gateways
 	likes      likes.Table
+	cells      hostedCells
 
 	mu         sync.Mutex
 	term       *term         // nil unless this node leads
@@ -192,7 +193,7 @@ func (s *scheduler) Applied(outcomes []ledger.Outcome) {
 	if t, _ := s.standing(); t != nil {
 		// Steps' results matter to the leader's loop only once the cell's answers wake it, so it must have them first.
 		t.events.leave(func() { t.leader.Applied(outcomes) })
-		t.cell.post(func() { t.cell.Applied(outcomes) })
+		s.cells.applied(outcomes)
 		if slices.ContainsFunc(outcomes, func(o ledger.Outcome) bool { return o.Fact.GetStepSucceeded() == nil }) {
 			t.events.ready.raise()
 		}

@@ -38,7 +38,7 @@ func (s *scheduler) Status(ctx context.Context, _ *wire.StatusRequest) (*wire.Cl
 		for _, seen := range s.ledger.State().Builders() {
 			builders = append(builders, &wire.NodeStatus{
 				Name: seen.GetName(), Slots: seen.GetSlots(), State: wire.DrainState(seen.GetDraining(), false),
-				Zone: seen.GetZone(),
+				Zone: seen.GetZone(), Cell: int32(seen.GetCell()) + 1,
 			})
 		}
 	}

@@ -26,7 +26,6 @@ type term struct {
 	stuckPins stuckPins
 	sought    sync.Map // by a lost pin's index, the reach of the last search for its content
 	usage     usage.Log
-	cell      *cellHost
 	events    *mailbox[func()]
 
 	leader   *leader.Leader
@@ -43,7 +42,7 @@ func startTerm(s *scheduler, number uint64) *term {
 	t.leader = leader.New(leader.Config{
 		Name: s.config.Name, Term: number, Ledger: s.ledger.State(), Caches: s.caches,
 		Retention: retention, MaxBuilds: s.config.MaxBuilds, StepsBytes: s.heap / buildsDivisor,
-		AtWork: s.box.Note,
+		AtWork: s.box.Note, Cells: s.config.Cells,
 	}, t)
 	t.post(t.leader.Resume)
 	t.leader.Appoint(t.startCell)

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrylabs/quarry/internal/cell"
+	"github.com/quarrylabs/quarry/internal/cell/message"
 	"github.com/quarrylabs/quarry/internal/dispatcher/fleet"
 	"github.com/quarrylabs/quarry/internal/ledger"
 	"github.com/quarrylabs/quarry/internal/membership/trust"
@@ -26,6 +27,8 @@ type builderStream struct {
 func (b *builderStream) Send(message *wire.LeaderMessage) { b.outbox.put(message) }
 func (b *builderStream) HangUp()                          { b.hangUp() }
 
+var errEpochEnded = status.Error(codes.Unavailable, "the builder's cell has begun anew")
+
 // Work implements wire.DispatchServer.
 func (s *scheduler) Work(stream wire.Dispatch_WorkServer) error {
 	return s.lead(stream.Context(), func(ctx context.Context, t *term) error {
@@ -37,7 +40,15 @@ func (s *scheduler) Work(stream wire.Dispatch_WorkServer) error {
 		ctx, hangUp := context.WithCancel(ctx)
 		defer hangUp()
 		name, b := rpc.Caller(ctx).Name, &builderStream{outbox: newMailbox[*wire.LeaderMessage](), hangUp: hangUp}
-		c := t.cell
+		post, err := await(ctx, t, func(reply func(message.Post)) { t.leader.Seat(name, hello.GetState(), reply) })
+		if err != nil {
+			return err
+		}
+		c := s.cells.find(post.Epoch)
+		if c == nil {
+			return errEpochEnded
+		}
+		defer context.AfterFunc(c.ctx, hangUp)()
 		var connection cell.Connection // the loop's own
 		defer c.post(func() { c.Links.Disconnect(connection) })
 		grant := trust.GrantOf(rpc.CallerCertificate(ctx))
@@ -49,7 +60,7 @@ func (s *scheduler) Work(stream wire.Dispatch_WorkServer) error {
 			return errNameTaken(grant)
 		}
 		if err != nil {
-			return err
+			return errEpochEnded
 		}
 
 		quiet, heard := time.NewTimer(fleet.QuietAfter), newSignal()

@@ -13,10 +13,10 @@ import (
 	"github.com/quarrylabs/quarry/test/sim/kernel"
 )
 
-// This file starts the cell for a leader, and carries its two streams: the leader's own, and its owner's.
+// This file starts the cells for a leader, and carries the two streams of each: the leader's own, and its owner's.
 // Each has its own delays, and the end of either ends the epoch.
 
-// cellPatience is the silence after which a leader replaces the cell.
+// cellPatience is the silence after which a leader replaces a cell.
 const cellPatience = 2 * time.Second
 
 // An appointment is the streams of one epoch.
@@ -24,6 +24,7 @@ type appointment struct {
 	leader.Appointment
 	by   *term
 	life *cellLife
+	over bool // the leader has ended it
 
 	orders, reports   *kernel.End
 	requests, answers *kernel.End
@@ -57,10 +58,11 @@ func (a *appointment) hasInTransit(build string) bool {
 func (t *term) startCell(appointed leader.Appointment) (leader.CellStream, owner.Stream) {
 	a := &appointment{Appointment: appointed, by: t, heard: t.age, drained: map[*builder]bool{}}
 	c := &cellLife{schedulerLife: t.schedulerLife, appointment: a}
-	if choose := t.cluster.cellHost; choose != nil {
-		c.schedulerLife = choose().life // which may be dead, or out of reach
+	if appointed.Host != t.Name {
+		at := slices.IndexFunc(t.cluster.everyScheduler, func(s *scheduler) bool { return s.Name == appointed.Host })
+		c.schedulerLife = t.cluster.everyScheduler[at].life // which may be dead, or out of reach
 	}
-	t.appointment, a.life = a, c
+	t.appointments, a.life = append(t.appointments, a), c
 	a.orders, a.reports = kernel.Connect(t.Process, c.Process)
 	a.requests, a.answers = kernel.Connect(t.Process, c.Process)
 	a.orders.OnClose, a.requests.OnClose, a.reports.OnClose, a.answers.OnClose = a.replace, a.replace, c.end, c.end
@@ -70,30 +72,54 @@ func (t *term) startCell(appointed leader.Appointment) (leader.CellStream, owner
 		if t.age-a.heard > cellPatience {
 			a.replace()
 		}
-		return t.appointment == a && !t.ended
+		return !a.over && !t.ended
 	})
 	return orderStream{a}, requestStream{a}
 }
 
-// replace has the leader give up on the epoch, which may well run on.
-func (a *appointment) replace() {
-	t := a.by
-	t.post(func() {
-		if t.appointment == a {
-			t.appointment = nil
-			a.orders.Close()
-			a.requests.Close()
-			t.leader.Appoint(t.startCell)
-		}
-	})
+func (t *term) hostFor(int) string {
+	if choose := t.cluster.cellHost; choose != nil {
+		return choose().Name
+	}
+	return t.Name
 }
 
-// cell returns the term's, if that is running.
-func (t *term) cell() *cellLife {
-	if a := t.appointment; a != nil && a.life.cell != nil && a.life.Alive() && !a.life.ended {
-		return a.life
+// replace has the leader give up on the epoch, which may well run on.
+func (a *appointment) replace() { a.by.post(func() { a.by.leader.Replace(a.Epoch) }) }
+
+// HangUp implements leader.CellStream.
+func (s orderStream) HangUp() {
+	t := s.by
+	s.over = true
+	t.appointments = slices.DeleteFunc(t.appointments, func(a *appointment) bool { return a == s.appointment })
+	s.orders.Close()
+	s.requests.Close()
+}
+
+// running returns the term's cells that are running, and whether those are all.
+func (t *term) running() (cells []*cellLife, all bool) {
+	for _, a := range t.appointments {
+		if a.life.cell != nil && a.life.Alive() && !a.life.ended {
+			cells = append(cells, a.life)
+		}
 	}
-	return nil
+	return cells, len(cells) > 0 && len(cells) == cells[0].Routes.Cells()
+}
+
+// seatBuilders stands in for each builder's call to the leader, by which it learns where its cell is.
+func (t *term) seatBuilders() {
+	for _, b := range t.cluster.builders {
+		l := b.life
+		if !b.up() {
+			continue
+		}
+		t.leader.Seat(b.Name, l.table.State(), func(post message.Post) {
+			a := t.appointments[slices.IndexFunc(t.appointments, func(a *appointment) bool { return a.Epoch == post.Epoch })]
+			t.seatings++
+			seated := seating{t.number, t.seatings}
+			t.Send(l.Process, func() { l.hearOf(a.life, seated) })
+		})
+	}
 }
 
 type (
@@ -159,15 +185,19 @@ func (t *term) drainBuilders() {
 		if t.changing[b] || !b.draining && !t.replica.State().Builder(b.Name).GetDraining() {
 			continue
 		}
-		draining := b.draining
+		draining, asked := b.draining, slices.Clone(t.appointments)
 		if t.changing[b] = true; !draining {
-			if request.Action = wire.ChangeRequest_ACTION_UNDRAIN; t.appointment != nil {
-				delete(t.appointment.drained, b)
+			request.Action = wire.ChangeRequest_ACTION_UNDRAIN
+			for _, a := range asked {
+				delete(a.drained, b)
 			}
 		}
-		t.leader.AskCell(message.FarmQuestion{Topic: message.Change, Change: request}, func(reply message.FarmReply) {
+		t.leader.AskCells(message.FarmQuestion{Topic: message.Change, Change: request}, func(reply message.FarmReply) {
 			if delete(t.changing, b); draining && reply.Change.Known {
-				if t.appointment.drained[b] = true; reply.Change.WaitingFor == "" {
+				for _, a := range asked {
+					a.drained[b] = !a.over
+				}
+				if reply.Change.WaitingFor == "" {
 					t.cluster.checker.tally[tallyDrained]++
 				}
 			}

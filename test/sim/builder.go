@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -31,7 +32,8 @@ type builderLife struct {
 	*kernel.Process
 	self    *builder
 	cluster *cluster
-	cell    *cellLife // of the latest epoch that it has heard of
+	cell    *cellLife // as it was last told
+	seated  seating
 	image   content.Digest
 	table   *leases.Table
 	jobs    map[leases.Name]*job
@@ -79,8 +81,14 @@ func (b *builder) boot(p *kernel.Process) {
 	})
 }
 
-func (l *builderLife) hearOf(c *cellLife) {
-	if l.cell == nil || c.Epoch.Compare(l.cell.Epoch) > 0 {
+// A seating orders the times at which leaders have told a builder of its cell.
+type seating struct{ term, serial uint64 }
+
+func (l *builderLife) hearOf(c *cellLife, seated seating) {
+	if cmp.Or(cmp.Compare(seated.term, l.seated.term), cmp.Compare(seated.serial, l.seated.serial)) < 0 {
+		return
+	}
+	if l.seated = seated; l.cell != c {
 		l.cell = c
 		l.connect()
 	}

@@ -15,7 +15,7 @@ import (
 
 const tallyEpochs = "epochs of a cell after a term's first"
 
-// A cellLife is one epoch of the cell.
+// A cellLife is one epoch of a cell.
 type cellLife struct {
 	*schedulerLife
 	*appointment
@@ -30,6 +30,7 @@ type cellLife struct {
 	stops            []*wire.Fact      // reported in this turn
 	stopped          map[string]uint32 // by step, as last reported
 	streams          []*kernel.End
+	peers            map[int]*peerStream // the latest to each other cell
 }
 
 // host takes a leader's order to start a cell.
@@ -41,6 +42,7 @@ func (l *schedulerLife) host(a *appointment) {
 		if c.followLedger(); c.cell != nil {
 			c.age += cell.TickInterval
 			c.post(c.cell.Tick)
+			c.post(c.callPeers)
 		}
 		return !c.ended
 	})
@@ -59,8 +61,8 @@ func (c *cellLife) followLedger() {
 }
 
 func (c *cellLife) begin() {
-	c.Notef("%s hosts the cell in epoch %v", c.Name, c.Epoch)
-	if c.Epoch.Number > 0 {
+	c.Notef("%s hosts cell %d in epoch %v", c.Name, c.Cell, c.Epoch)
+	if c.Epoch.Number >= uint64(c.Routes.Cells()) {
 		c.cluster.checker.tally[tallyEpochs]++
 	}
 	c.stopped = map[string]uint32{}
@@ -68,12 +70,13 @@ func (c *cellLife) begin() {
 		c.stopped[string(counts.GetId())] = counts.GetTimes()
 	}
 	c.cell = cell.New(cell.Config{
-		Epoch: c.Epoch, Ledger: c.replica.State(), Caches: c.caches, LeaseKey: []byte("key"), Now: c.Wall,
+		Epoch: c.Epoch, Number: c.Cell, Routes: c.Routes,
+		Ledger: c.replica.State(), Caches: c.caches, LeaseKey: []byte("key"), Now: c.Wall,
 	}, reportStream{c})
 	c.owner = c.cell.ConnectOwner(answerStream{c})
-	c.post(func() { c.announce() })
+	c.peers = map[int]*peerStream{}
+	c.post(c.callPeers)
 	c.After(0, c.turn) // for what has come meanwhile
-	c.Every(announceInterval, c.announce)
 }
 
 // end is the death of the cell alone.
@@ -86,17 +89,6 @@ func (c *cellLife) end() {
 	for _, stream := range c.streams {
 		stream.Close()
 	}
-}
-
-func (c *cellLife) announce() bool {
-	if c.ended {
-		return false
-	}
-	for _, b := range c.cluster.builders {
-		l := b.life
-		c.Send(l.Process, func() { l.hearOf(c) })
-	}
-	return true
 }
 
 // post hands an event to the cell's loop.
@@ -154,7 +146,6 @@ type workStream struct {
 
 func (s *workStream) Send(message *wire.LeaderMessage) {
 	fates := s.builder.cluster.checker.sent(s, message)
-	s.builder.cluster.checker.checkUnrecorded(s.cell, fates)
 	s.end.Send(func() {
 		for _, fate := range fates {
 			fate.arrived = true

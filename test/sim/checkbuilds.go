@@ -115,28 +115,35 @@ func (k *checker) excuses(record *wire.Build, want model.Expectation, failure *s
 // deafLimit bounds the wait of a build whose evaluator does not get its orders. It outlasts a stream's end being noticed.
 const deafLimit = 3 * time.Second
 
-// waitsAreAlive demands, after each turn of a leader's loop, that a build which rests has something on a builder,
-// in line or parked, unless its evaluator has yet to report on an order that names it, or such a message is on its way
-// to or from the cell.
+// waitsAreAlive demands, after each turn of a leader's or its cells' loops, that a build which rests has something on a
+// builder, in line or parked, unless its evaluator has yet to report on an order that names it, or such a message is on
+// its way to or from a cell. Neither excuses it for longer than deafLimit.
 func (k *checker) waitsAreAlive(t *term) {
-	c := t.cell()
-	if c == nil {
+	cells, all := t.running()
+	if !all {
+		clear(k.idleSince)
 		return
 	}
 	for _, b := range t.builds {
 		id := b.Record.GetId()
-		inCell := c.inspect(id, message.Obstacles)
+		var inCell message.BuildReply
+		inTransit := false
+		for _, c := range cells {
+			inCell.Add(c.inspect(id, message.Obstacles))
+			inTransit = inTransit || c.hasInTransit(id)
+		}
 		waits := inCell.Obstacles
 		if len(waits) > 0 && waits[0].GetReason() == wire.WaitWarmBuilder {
 			k.tally["turns with a wait for a warm builder"]++
 		}
 		idle := b.Evaluator() != "" && !t.ending[id] && b.Status.Activity == shard.Resting &&
-			inCell.Running == 0 && len(waits) == 0 && !c.hasInTransit(id)
+			inCell.Running == 0 && len(waits) == 0
 		since, known := k.idleSince[b]
 		switch stream := t.employed[b.Evaluator()]; {
 		case !idle:
 			delete(k.idleSince, b)
-		case stream.reflected >= stream.named[b.Record.GetAcceptedIndex()], known && t.age-since > deafLimit:
+		case stream.reflected >= stream.named[b.Record.GetAcceptedIndex()] && !inTransit,
+			known && t.age-since > deafLimit:
 			k.failf(ruleAlive, "%s waits for %d steps, and none is running or in line", id, b.Status.Progress.Wanted)
 		case !known:
 			k.idleSince[b] = t.age

@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/quarrylabs/quarry/internal/builder/leases"
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/leader"
 	"github.com/quarrylabs/quarry/internal/ledger/state"
@@ -59,6 +60,7 @@ type checker struct {
 	imagesHad map[string][]content.Digest           // by build
 	attempts  map[step.ID][]map[string]*model.Value // what each run made
 	leases    map[step.ID][]*leaseFate
+	loans     map[leases.Name]*loanFate
 	starts    map[step.ID]int
 	varying   map[step.ID]bool // by their commands, whatever their entries say
 	idleSince map[*leader.Build]time.Duration
@@ -88,7 +90,7 @@ type checker struct {
 func newChecker(c *cluster) *checker {
 	return &checker{
 		cluster: c, tally: map[string]int{}, trace: map[step.ID]*step.Entry{}, builds: map[string]*wire.Build{},
-		recipes: map[content.Ref]*model.Value{}, cancelled: map[string]bool{},
+		recipes: map[content.Ref]*model.Value{}, cancelled: map[string]bool{}, loans: map[leases.Name]*loanFate{},
 		varying: map[step.ID]bool{}, quickest: map[string]time.Duration{}, stops: map[step.ID]uint32{},
 		attempts: map[step.ID][]map[string]*model.Value{}, leases: map[step.ID][]*leaseFate{}, starts: map[step.ID]int{}, idleSince: map[*leader.Build]time.Duration{},
 		below: map[content.Ref]func() []content.Ref{}, promised: map[content.Ref]rule{}, claims: map[string]*claim{}, fastestPace: 1, rerunInVain: map[step.ID]bool{},

@@ -44,7 +44,7 @@ func (k *checker) noteProtected(c *cellLife, record *wire.Build) {
 	for _, running := range c.inspect(record.GetId(), message.Steps).Steps {
 		name := c.cell.Inspect(message.BuildQuestion{Build: record.GetId(), Topic: message.Location, Step: running.ID}).Lease
 		for _, fate := range k.leases[running.ID] {
-			if fate.name == leases.NameOf(name) {
+			if fate.name == leases.NameOf(name) && (fate.loan.home == nil || fate.loan.priority > wire.Batch) {
 				fate.protector = record.GetId()
 			}
 		}
@@ -111,6 +111,9 @@ func (k *checker) judgeTurn(c *cellLife, drained map[*builder]bool) {
 	}
 	for _, b := range c.by.builds {
 		k.noteProtected(c, b.Record)
+	}
+	if t := c.by; !c.over && t.Alive() && !t.ended && len(t.events) == 0 {
+		k.waitsAreAlive(t)
 	}
 }
 

@@ -18,6 +18,7 @@ type leaseFate struct {
 	stream *workStream
 	sent   time.Duration
 	report *wire.Report // on any stream
+	loan   *loanFate    // zero unless its builder is borrowed
 
 	arrived      bool
 	storing      bool
@@ -37,7 +38,7 @@ func (f *leaseFate) String() string       { return string(f.lease.GetStepName())
 func (f *leaseFate) id() step.ID          { return wire.ToDigest(f.lease.GetId()) }
 func (f *leaseFate) epoch() message.Epoch { return message.EpochOf(f.name.Term, f.name.Serial) }
 func (f *leaseFate) underWay() bool {
-	return !f.reported && !f.aborted && !f.stopping && !f.stream.end.Closed()
+	return !f.reported && !f.aborted && !f.stopping && !f.stream.end.Closed() && !f.loan.given && !f.loan.stopped
 }
 
 func (f *leaseFate) holdsSlots() bool { return f.underWay() && !f.storing }
@@ -62,6 +63,9 @@ func (f *leaseFate) isAmong(names []*wire.LeaseName) bool {
 func (k *checker) sent(stream *workStream, message *wire.LeaderMessage) (fates []*leaseFate) {
 	for _, lease := range message.GetLeases() {
 		fate := &leaseFate{lease: lease, name: leases.NameOf(lease.GetName()), stream: stream, sent: k.cluster.Now()}
+		if fate.loan = k.loan(lease.GetName()); fate.loan.home == nil {
+			k.checkUnrecorded(stream.cell, lease)
+		}
 		k.leases[fate.id()], fates = append(k.leases[fate.id()], fate), append(fates, fate)
 		if lease.GetAudit() {
 			k.tally["audits"]++
@@ -84,13 +88,11 @@ func (k *checker) sent(stream *workStream, message *wire.LeaderMessage) (fates [
 	return fates
 }
 
-// checkUnrecorded takes a cell's new leases. Only a rerun may be for a step that it could know to have an entry.
-func (k *checker) checkUnrecorded(c *cellLife, fates []*leaseFate) {
-	for _, fate := range fates {
-		entry := k.trace[fate.id()]
-		if entry != nil && c.Epoch.Term == k.term && entry.Index <= c.actedOn && !fate.lease.GetRerun() {
-			k.failf(ruleOnce, "%s runs, though it has had an entry since index %d", fate, entry.Index)
-		}
+// checkUnrecorded takes a cell's new lease. Only a rerun may be for a step that it could know to have an entry.
+func (k *checker) checkUnrecorded(c *cellLife, lease *wire.Lease) {
+	entry := k.trace[wire.ToDigest(lease.GetId())]
+	if entry != nil && c.Epoch.Term == k.term && entry.Index <= c.actedOn && !lease.GetRerun() {
+		k.failf(ruleOnce, "%s runs, though it has had an entry since index %d", lease.GetStepName(), entry.Index)
 	}
 }
 

@@ -42,6 +42,7 @@ type cluster struct {
 	*kernel.Kernel
 	shape          shape
 	hotBytes       int64             // for the entries in each scheduler's memory; 0 is plenty
+	cells          int               // as the schedulers' files fix it, or 0
 	cellHost       func() *scheduler // for the next epoch; nil for the leader, as in production
 	lists          []config.Members  // all that have been in force
 	permit         config.Permit     // the operator's
@@ -93,8 +94,25 @@ func (c *cluster) found(s shape) {
 	if c.restore(); !s.upgrading {
 		c.raiseProtocol()
 	}
+	if c.cells > 0 && !s.upgrading {
+		c.setCells(c.cells)
+	}
 	if c.founded != nil {
 		c.founded()
+	}
+}
+
+// setCells is an admin's command, with 0 for auto.
+func (c *cluster) setCells(cells int) {
+	waitingFor := "a leader"
+	for deadline := c.Now() + time.Minute; waitingFor != ""; c.wait(50 * time.Millisecond) {
+		if c.Now() > deadline {
+			c.checker.failf(ruleEnds, "a change of the number of cells waits for %s", waitingFor)
+		}
+		if leader := c.leader(); leader != nil {
+			t := leader.life.term
+			t.post(func() { waitingFor = t.leader.SetCells(cells) })
+		}
 	}
 }
 
@@ -153,10 +171,18 @@ func (c *cluster) leader() *scheduler {
 	return nil
 }
 
-// cell returns that of the latest term's leader, if it is running.
-func (c *cluster) cell() *cellLife {
+// running returns the cells of the latest term's leader that are running, and whether those are all.
+func (c *cluster) running() (cells []*cellLife, all bool) {
 	if leader := c.leader(); leader != nil {
-		return leader.life.term.cell()
+		return leader.life.term.running()
+	}
+	return nil, false
+}
+
+// cell returns one of those, or nil.
+func (c *cluster) cell() *cellLife {
+	if cells, _ := c.running(); len(cells) > 0 {
+		return cells[0]
 	}
 	return nil
 }

@@ -52,9 +52,10 @@ func (n *nemesis) kill() {
 	n.soon(victim.start)
 }
 
-// killCell ends the cell's epoch, and nothing else.
+// killCell ends one cell's epoch, and nothing else.
 func (n *nemesis) killCell() {
-	if c := n.cell(); c != nil {
+	if cells, _ := n.running(); len(cells) > 0 {
+		c := kernel.Pick(n.Kernel, cells)
 		c.After(0, c.end)
 	}
 }

@@ -42,7 +42,7 @@ func speculationStorm(c *cluster) {
 	if leader := c.leader(); leader != nil {
 		t := leader.life.term
 		t.post(func() {
-			t.leader.AskCell(message.FarmQuestion{Topic: message.Snapshot}, func(reply message.FarmReply) {
+			t.leader.AskCells(message.FarmQuestion{Topic: message.Snapshot}, func(reply message.FarmReply) {
 				c.checker.tally[tallyGuesses] += int(reply.Snapshot.GetGuessed())
 			})
 		})

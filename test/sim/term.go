@@ -28,13 +28,14 @@ type term struct {
 	age     time.Duration // in ticks, so without pauses
 	events  []func()
 
-	leader      *leader.Leader
-	builds      []*leader.Build // in order, since maps have none
-	ending      map[string]bool // the builds whose end is on its way into the ledger
-	streams     []*kernel.End
-	employed    map[string]*evaluatorStream // by scheduler
-	changing    map[*builder]bool           // an admin waits for an answer about it
-	appointment *appointment                // nil between epochs
+	leader              *leader.Leader
+	builds              []*leader.Build // in order, since maps have none
+	ending              map[string]bool // the builds whose end is on its way into the ledger
+	streams             []*kernel.End
+	employed            map[string]*evaluatorStream // by scheduler
+	changing            map[*builder]bool           // an admin waits for an answer about it
+	appointments        []*appointment              // that it has not ended
+	seatings, announced uint64                      // how many it has sent; the revision of the map as of the last
 }
 
 func startTerm(l *schedulerLife, number uint64) *term {
@@ -43,7 +44,7 @@ func startTerm(l *schedulerLife, number uint64) *term {
 	t.leader = leader.New(leader.Config{
 		Name: l.Name, Term: number, Ledger: l.replica.State(), Caches: l.caches,
 		Retention: l.cluster.shape.retention, MaxBuilds: l.cluster.shape.maxBuilds,
-		StepsBytes: cmp.Or(l.cluster.shape.stepsBytes, 1<<30),
+		StepsBytes: cmp.Or(l.cluster.shape.stepsBytes, 1<<30), Cells: l.cluster.cells, HostFor: t.hostFor,
 	}, t)
 	t.post(func() {
 		t.leader.Resume()
@@ -110,6 +111,7 @@ func (t *term) announce() bool {
 		return false
 	}
 	t.tell(&t.cluster.users.link)
+	t.post(t.seatBuilders)
 	return true
 }
 
@@ -137,8 +139,12 @@ func (t *term) turn() {
 	for _, event := range events {
 		event()
 	}
+	if revision := t.leader.MapRevision(); revision != t.announced {
+		t.announced = revision
+		t.seatBuilders()
+	}
 	t.leader.Flush()
-	if a := t.appointment; a != nil {
+	for _, a := range t.appointments {
 		a.toOwner = stillInTransit(a.toOwner, t.heardOf)
 	}
 	t.cluster.checker.waitsAreAlive(t)

@@ -23,6 +23,11 @@ type Report struct {
 // One comes at each tick, and whenever its word on images may have changed.
 type Summary struct {
 	Queues
+	Running int // steps on builders
+	// Ready says that the roll call has ended, in all cells.
+	Ready bool
+	// Routed says that each of its leases names the key of its command, so that its step can go to another cell.
+	Routed bool
 	// ImagesSettled is false while a build that was accepted now would be tied to an image that is about to go.
 	ImagesSettled bool
 	// CanaryImages are those for a build that is to try a new release.
@@ -42,7 +47,7 @@ type FarmTopic uint8
 const (
 	// Builders asks for Builders.
 	Builders FarmTopic = iota
-	// Snapshot asks for Snapshot.
+	// Snapshot asks for Snapshot and Loads.
 	Snapshot
 	// Change has the cell make the next move in draining, undraining or removing a builder, and asks for Change.
 	Change
@@ -54,6 +59,7 @@ const (
 type FarmReply struct {
 	Builders []*wire.NodeStatus    // that have not long been away
 	Snapshot *wire.ClusterSnapshot // without its status
+	Loads    []PlatformLoad        // from which SumReplies makes the Snapshot's platforms
 	Change   BuilderChange
 	// NameTaken says that a member of the group may not have that name, since a builder outside the group has it.
 	NameTaken bool

@@ -13,16 +13,26 @@ import (
 // The lender gives only room on a builder, and passes messages on. The home cell writes the lease, and keeps the step's
 // waiters, its counts and its result. A loan has the name of that lease from the start.
 type Loans struct {
+	// RollCall comes once on each stream: a builder has reached this cell, so those of the others have had their chance.
+	RollCall bool
+	Census   *Census // nil if it is as before. The first comes with the greeting
+
 	// From a home cell:
 	Requests   []LoanRequest
 	Returned   []*wire.LeaseName // no lease will follow for these, even if they were granted
 	ToBuilders []ToBuilder
+	// Claims say anew what a granted loan is for: after it was restated, and when another build has become its keenest.
+	Claims  []LoanRequest
+	Refuted []string // builders on which a step has failed that has then passed on another
 
 	// From a lender:
+	Offers       *Offers           // nil if they are as before
 	Queued       []*wire.LeaseName // these wait in its line
-	Declined     []*wire.LeaseName // it has no builder for these, or has none any longer
+	Declined     []*wire.LeaseName
 	Grants       []Grant
 	FromBuilders []FromBuilder
+	Overdue      []OnBuilder // these should get a backup
+	Stopped      []OnBuilder // their room has gone to other steps, so the home cell must stop them
 	Lost         []LostLoan
 	// Greeted comes once on each stream: by now its builders have restated all the leases that they have of this home.
 	Greeted bool
@@ -31,15 +41,39 @@ type Loans struct {
 // A LoanRequest asks for a place in the lender's line, as if the build had wanted the step there.
 type LoanRequest struct {
 	Name        *wire.LeaseName
-	Task        *step.Task
+	Task        *step.Task // nil only in a claim for a step that no build has asked for yet
 	Remaining   time.Duration
 	Build, User string
 	Priority    wire.Priority
+	Terms       LoanTerms
+	Stops       int  // that the step has had
+	NoBackup    bool // it has had its one, or gets none
 
 	Memory, Disk int64    // that it needs
 	Guess        int64    // of its memory, to be set aside as far as a builder has that
 	Alone        bool     // it is to have a builder to itself
-	Avoid        []string // builders that have spoiled an attempt
+	Avoid        []string // builders that have spoiled an attempt, once for each
+	FailedOn     []string // builders on which it has failed
+}
+
+// LoanTerms say when a request is to be declined, besides when no builder is large enough.
+type LoanTerms uint8
+
+const (
+	// InLine never is.
+	InLine LoanTerms = iota
+	// ForShare is declined if its user has steps of the lender's own in line, and so gets a fair share there anyway.
+	ForShare
+	// ForRetry is declined unless the step has yet to be tried on one of the builders.
+	ForRetry
+	// ForBackup is declined unless such a builder is sound, and has room at once.
+	ForBackup
+)
+
+// OnBuilder names a lease.
+type OnBuilder struct {
+	Name    *wire.LeaseName
+	Builder string
 }
 
 // A Grant is room on a builder. It is kept until the lease has ended, or the loan is returned.
@@ -62,11 +96,11 @@ type FromBuilder struct {
 	Builder string
 	Message *wire.BuilderMessage
 	Hello   bool // it was the first of the builder's stream
+	Doubted bool // the builder was starved under these runs, so a failure may be the farm's
 }
 
 // A LostLoan is one that its builder will not see through.
 type LostLoan struct {
-	Name    *wire.LeaseName
-	Builder string
-	Counts  bool // the builder had the lease, or has died
+	OnBuilder
+	Counts bool // the builder had the lease, or has died
 }

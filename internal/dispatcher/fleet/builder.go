@@ -212,8 +212,8 @@ func (f *Fleet[B, P]) update(b *Builder[B, P], state *wire.BuilderState) {
 	image := wire.ToDigest(state.GetImage())
 	size, memory := b.sizeIn(state)
 	if file := string(state.GetLastChange()); b.platform != nil && (b.image != image || image == (content.Digest{}) && file != b.changedFile) {
-		b.changedFile, b.platform.ChangedFile = file, file
-		b.platform.LastChange = fmt.Sprintf("%.1000s on %s", cmp.Or(file, "a system directory"), b.Name)
+		b.changedFile = file
+		b.platform.noteChange(fmt.Sprintf("%.1000s on %s", cmp.Or(file, "a system directory"), b.Name), file)
 	}
 	if b.platform != nil && b.platform.Name == state.GetPlatform() && b.image == image && b.Size() == size &&
 		b.memory == memory && b.problem == state.GetProblem() && b.leaving == state.GetLeaving() &&
@@ -244,6 +244,7 @@ func (f *Fleet[B, P]) publish(b *Builder[B, P], up bool) {
 		b.seen = &wire.BuilderSeen{
 			Name: b.Name, Up: up, Slots: int32(b.Slots), Draining: b.draining, Warm: fromLineages(b.Warmth()), Zone: b.zone,
 			Straggling: b.Straggling(), AdmittedAs: b.admittedAs, Platform: platform, StepMemory: memory,
+			Cell: uint32(f.cell),
 		}
 		f.employer.Propose(&wire.Fact{Kind: &wire.Fact_BuilderSeen{BuilderSeen: b.seen}})
 	}

@@ -11,10 +11,10 @@ import (
 
 // CanaryImages returns, for each platform that has builders of a later behaviour than its image, their commonest image.
 func (f *Fleet[B, P]) CanaryImages() (images []*wire.PlatformImage) {
-	later := slices.DeleteFunc(slices.Clone(f.Staffed), func(p *Pool[B, P]) bool {
-		return p.Slots == 0 || step.BehaviourOf(p.Image) <= step.BehaviourOf(p.Platform.Image)
+	later := slices.DeleteFunc(slices.Clone(f.Pools), func(p *Pool[B, P]) bool {
+		return p.FarmSlots() == 0 || step.BehaviourOf(p.Image) <= step.BehaviourOf(p.Platform.Image)
 	})
-	slices.SortStableFunc(later, func(a, b *Pool[B, P]) int { return cmp.Compare(b.Slots, a.Slots) })
+	slices.SortStableFunc(later, func(a, b *Pool[B, P]) int { return cmp.Compare(b.FarmSlots(), a.FarmSlots()) })
 	served := map[*Platform[B, P]]bool{}
 	for _, p := range later {
 		if !served[p.Platform] {
@@ -44,6 +44,6 @@ var awaited = step.StampImage(content.Digest{})
 
 // IsLeftBehind reports whether p's image is awaited, and the first new builders have come to other platforms only.
 func (f *Fleet[B, P]) IsLeftBehind(p *Pool[B, P]) bool {
-	isNew := func(p *Pool[B, P]) bool { return p.Slots > 0 && step.BehaviourOf(p.Image) >= step.Behaviour }
-	return p.Image == awaited && slices.ContainsFunc(f.Staffed, isNew) && !slices.ContainsFunc(p.Platform.Pools, isNew)
+	isNew := func(p *Pool[B, P]) bool { return p.FarmSlots() > 0 && step.BehaviourOf(p.Image) >= step.Behaviour }
+	return p.Image == awaited && slices.ContainsFunc(f.Pools, isNew) && !slices.ContainsFunc(p.Platform.Pools, isNew)
 }

@@ -3,6 +3,7 @@ package fleet
 import (
 	"time"
 
+	"github.com/quarrylabs/quarry/internal/cell/message"
 	"github.com/quarrylabs/quarry/internal/dispatcher/placement"
 	"github.com/quarrylabs/quarry/internal/step"
 	"github.com/quarrylabs/quarry/internal/wire"
@@ -51,6 +52,7 @@ type Fleet[B, P any] struct {
 	// Calling, if set, reports whether a builder has any other call open at this scheduler.
 	Calling func(name string) bool
 
+	cell     int // its number
 	employer Employer[B, P]
 	placer   *placement.Placer
 	now      time.Duration // since the term began
@@ -59,6 +61,7 @@ type Fleet[B, P any] struct {
 	roster      []*Builder[B, P] // in order, since maps have none
 	connections map[Connection]*Builder[B, P]
 	platforms   map[string]*Platform[B, P]
+	changesIn   map[int][]message.SystemChange // by cell, as of its last census
 	floor       step.Floor
 	rollCall    rollCall
 	// CacheInDoubt says that several cache nodes are silent, and that the others can prove no blob missing.
@@ -74,10 +77,12 @@ type Fleet[B, P any] struct {
 	imagesRevision uint64
 }
 
-// New returns the fleet of a term that has just begun, from what the ledger holds.
-func New[B, P any](employer Employer[B, P], placer *placement.Placer, images []*wire.PlatformImage, roster []*wire.BuilderSeen) *Fleet[B, P] {
+// New returns the fleet of a cell's epoch that has just begun, from what the ledger holds.
+func New[B, P any](
+	cell int, employer Employer[B, P], placer *placement.Placer, images []*wire.PlatformImage, roster []*wire.BuilderSeen,
+) *Fleet[B, P] {
 	f := &Fleet[B, P]{
-		employer: employer, placer: placer,
+		cell: cell, employer: employer, placer: placer, changesIn: map[int][]message.SystemChange{},
 		builders: map[string]*Builder[B, P]{}, connections: map[Connection]*Builder[B, P]{}, platforms: map[string]*Platform[B, P]{},
 	}
 	for _, image := range images {
@@ -86,18 +91,26 @@ func New[B, P any](employer Employer[B, P], placer *placement.Placer, images []*
 		p.proposed = p.Image
 	}
 	for _, seen := range roster {
-		b := f.enlist(seen.GetName())
-		b.Slots, b.draining, b.zone, b.seen = int(seen.GetSlots()), seen.GetDraining(), seen.GetZone(), seen
-		b.admittedAs = seen.GetAdmittedAs()
-		placer.Restore(&b.Builder, toLineages(seen.GetWarm()))
-		if seen.GetStraggling() {
-			b.punctuality = provenSlow
-		}
-		if b.expected = seen.GetUp(); b.expected {
+		if int(seen.GetCell()) == cell && seen.GetUp() {
+			f.restore(seen).expected = true
 			f.rollCall.expected++
+		} else if int(seen.GetCell()) == cell {
+			f.restore(seen)
 		}
 	}
 	return f
+}
+
+// restore enlists a builder as the ledger has it.
+func (f *Fleet[B, P]) restore(seen *wire.BuilderSeen) *Builder[B, P] {
+	b := f.enlist(seen.GetName())
+	b.Slots, b.draining, b.zone, b.seen = int(seen.GetSlots()), seen.GetDraining(), seen.GetZone(), seen
+	b.admittedAs = seen.GetAdmittedAs()
+	f.placer.Restore(&b.Builder, toLineages(seen.GetWarm()))
+	if seen.GetStraggling() {
+		b.punctuality = provenSlow
+	}
+	return b
 }
 
 // Tick lets time pass.

@@ -148,6 +148,10 @@ func (f *Fleet[B, P]) ejectOutliers() {
 		}
 		p := f.Pool(b.platform.Name, b.image)
 		h, counted := pools[p]
+		if !counted {
+			h.sound, h.widestSound = countElsewhere(p.Elsewhere, func(g *Group) bool { return !g.Impaired })
+			h.impaired, _ = countElsewhere(p.Platform.elsewhere, func(g *Group) bool { return g.Impaired && g.Image == p.Image })
+		}
 		for i := 0; !counted && i < len(p.Members); i++ {
 			if member := p.Members[i]; member.health.impairment == "" {
 				h.sound, h.widestSound = h.sound+1, max(h.widestSound, member.Slots)
@@ -184,6 +188,6 @@ func (p *Platform[B, P]) HoldsSoundly(need Size) bool {
 	return slices.ContainsFunc(p.Pools, func(pool *Pool[B, P]) bool {
 		return slices.ContainsFunc(pool.Members, func(b *Builder[B, P]) bool {
 			return !b.Impaired() && b.Size().Holds(need)
-		})
+		}) || anyElsewhere(pool.Elsewhere, func(g *Group) bool { return !g.Impaired && g.Size().Holds(need) })
 	})
 }

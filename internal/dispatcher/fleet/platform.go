@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/quarrylabs/quarry/internal/cell/message"
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/step"
 	"github.com/quarrylabs/quarry/internal/wire"
@@ -22,6 +23,13 @@ type Platform[B, P any] struct {
 	proposed  content.Digest
 	builders  int              // connected
 	unsettled []*Builder[B, P] // whose system directories are changing
+	elsewhere []Group
+	ownChange message.SystemChange // the latest in this cell
+}
+
+func (p *Platform[B, P]) noteChange(description, file string) {
+	p.LastChange, p.ChangedFile = description, file
+	p.ownChange = message.SystemChange{Platform: p.Name, Description: description, File: file}
 }
 
 func (f *Fleet[B, P]) platform(name string) *Platform[B, P] {
@@ -53,7 +61,7 @@ func (f *Fleet[B, P]) Known() iter.Seq[string] {
 // Slots returns those of its working builders, whatever their images.
 func (p *Platform[B, P]) Slots() (total int) {
 	for _, pool := range p.Pools {
-		total += pool.Slots
+		total += pool.FarmSlots()
 	}
 	return total
 }
@@ -64,13 +72,15 @@ func (f *Fleet[B, P]) reconsiderImage(p *Platform[B, P]) {
 	}
 }
 
-// PublishImages proposes a new image for each platform whose builders have moved on.
+// PublishImages proposes a new image for each platform whose builders have moved on. Only the first cell does that.
+// The others note that one is due. The roll call must have ended in all cells: the first builders back are no sample.
 func (f *Fleet[B, P]) PublishImages() {
-	if f.Expected() > 0 {
-		return // the first builders back are no sample
-	}
 	for _, p := range f.imageStale {
-		best := f.Pool(p.Name, p.proposed)
+		incumbent := p.proposed
+		if f.cell > 0 {
+			incumbent = p.Image
+		}
+		best := f.Pool(p.Name, incumbent)
 		for _, pool := range p.Pools {
 			if f.outranks(pool, best) {
 				best = pool
@@ -79,30 +89,37 @@ func (f *Fleet[B, P]) PublishImages() {
 		if best.Image != p.proposed {
 			p.proposed = best.Image
 			f.imagesRevision++
-			f.employer.Propose(&wire.Fact{Kind: &wire.Fact_PlatformImage{PlatformImage: &wire.PlatformImage{Platform: p.Name, Image: best.Image[:]}}})
+			if image := (&wire.PlatformImage{Platform: p.Name, Image: best.Image[:]}); f.cell == 0 {
+				f.employer.Propose(&wire.Fact{Kind: &wire.Fact_PlatformImage{PlatformImage: image}})
+			}
 		}
 	}
 	f.imageStale = f.imageStale[:0]
 }
 
 func (f *Fleet[B, P]) outranks(p, other *Pool[B, P]) bool {
-	if outdated := f.floor.Outdates(p.Image); min(p.Slots, other.Slots) > 0 && outdated != f.floor.Outdates(other.Image) {
+	slots, others := p.FarmSlots(), other.FarmSlots()
+	if outdated := f.floor.Outdates(p.Image); min(slots, others) > 0 && outdated != f.floor.Outdates(other.Image) {
 		return !outdated
 	}
-	return p.Slots > other.Slots
+	return slots > others
 }
 
 // SetFloor tells of the ledger's floor.
 func (f *Fleet[B, P]) SetFloor(floor step.Floor) {
 	f.floor = floor
-	for _, p := range f.Staffed {
+	for _, p := range f.Pools {
 		f.reconsiderImage(p.Platform)
 	}
 }
 
 // ImageRecorded tells of an applied PlatformImage fact.
 func (f *Fleet[B, P]) ImageRecorded(image *wire.PlatformImage) {
-	f.platform(image.GetPlatform()).Image = wire.ToDigest(image.GetImage())
+	p := f.platform(image.GetPlatform())
+	if p.Image = wire.ToDigest(image.GetImage()); f.cell > 0 {
+		p.proposed = p.Image
+		f.reconsiderImage(p)
+	}
 	f.imagesRevision++
 }
 
@@ -120,6 +137,11 @@ func (f *Fleet[B, P]) ImagesSettled() bool {
 		for _, b := range p.unsettled {
 			if f.now-b.changed < settleWithin {
 				unsettled += b.Slots
+			}
+		}
+		for i := range p.elsewhere {
+			if g := &p.elsewhere[i]; g.Unsettling {
+				unsettled += g.Slots * g.Count
 			}
 		}
 		if p.Image != p.proposed || unsettled > p.Slots() {

@@ -18,6 +18,8 @@ type Pool[B, P any] struct {
 	Free    queue.Ranking[*Builder[B, P]] // members that can take a step now
 	Slots   int
 	Widest  int // the slots of its largest member
+	// Elsewhere are its builders in other cells.
+	Elsewhere []Group
 	// Triable are the stragglers that have had half of their rest.
 	Triable []*Builder[B, P]
 	// LastResorts are the outliers that stay because some step fits no other builder. They rest, but for such steps.
@@ -42,6 +44,14 @@ func (f *Fleet[B, P]) Pool(platformName string, image content.Digest) *Pool[B, P
 	p := &Pool[B, P]{Platform: platform, Image: image, sizes: map[Size]int{}}
 	platform.Pools, f.Pools = append(platform.Pools, p), append(f.Pools, p)
 	return p
+}
+
+// PoolOf returns the pool of a builder's image, whether it works there or not; or nil while it is not connected.
+func (f *Fleet[B, P]) PoolOf(b *Builder[B, P]) *Pool[B, P] {
+	if b.platform == nil {
+		return nil
+	}
+	return f.Pool(b.platform.Name, b.image)
 }
 
 // reconsiderPool puts a connected builder in its pool if it is fit for work, and else takes it out.
@@ -87,11 +97,11 @@ func (f *Fleet[B, P]) leavePool(b *Builder[B, P]) {
 
 // dropUnused forgets the pools and platforms that nothing refers to, since recipes can name any number.
 func (f *Fleet[B, P]) dropUnused() {
-	unused := func(p *Pool[B, P]) bool { return len(p.Members) == 0 && !f.employer.InUse(p) }
+	unused := func(p *Pool[B, P]) bool { return len(p.Members)+len(p.Elsewhere) == 0 && !f.employer.InUse(p) }
 	for _, p := range f.Pools {
 		if platform := p.Platform; unused(p) {
 			platform.Pools = slices.DeleteFunc(platform.Pools, unused)
-			if len(platform.Pools) == 0 && platform.builders == 0 && platform.proposed == (content.Digest{}) {
+			if len(platform.Pools)+platform.builders+len(platform.elsewhere) == 0 && platform.proposed == (content.Digest{}) {
 				delete(f.platforms, platform.Name)
 			}
 		}

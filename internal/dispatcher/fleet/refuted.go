@@ -46,13 +46,15 @@ func (b *Builder[B, P]) canBeSpared() bool {
 	if b.Pool == nil {
 		return false
 	}
-	working, replaced := 0, false
+	members, _ := countElsewhere(b.Pool.Elsewhere, func(*Group) bool { return true })
+	working, widest := countElsewhere(b.Pool.Elsewhere, func(g *Group) bool { return !g.Sidelined })
+	replaced := widest >= b.Slots
 	for _, other := range b.Pool.Members {
 		if other != b && !other.Sidelined() {
 			working, replaced = working+1, replaced || other.Slots >= b.Slots
 		}
 	}
-	return replaced && 2*working >= len(b.Pool.Members)
+	return replaced && 2*working >= members+len(b.Pool.Members)
 }
 
 // Vindicate notes that a step has passed on b. If it had failed on another, then b is no worse than the others.

@@ -5,10 +5,14 @@ import "time"
 // stragglerWait is how long after the latest builder's return a new leader waits for the others.
 const stragglerWait = 2 * time.Second
 
+// firstBuilderWait is how long a cell waits for its first builder, once one has come to another cell.
+const firstBuilderWait = 5 * time.Second
+
 // Leases are not in the ledger. So that no running step starts again, a new
 // leader hands out nothing until the last leader's builders have said what they run.
 type rollCall struct {
 	expected    int
+	begun       bool // in some cell
 	anyArrived  bool
 	lastArrival time.Duration
 }
@@ -19,11 +23,22 @@ func (f *Fleet[B, P]) Expected() int { return f.rollCall.expected }
 func (f *Fleet[B, P]) arrived(b *Builder[B, P]) {
 	r := &f.rollCall
 	if b.expected || !r.anyArrived {
-		r.anyArrived, r.lastArrival = true, f.now
+		r.begun, r.anyArrived, r.lastArrival = true, true, f.now
 	}
 	if b.Awaited = b.expected; b.expected {
 		b.expected = false
 		r.expected--
+	}
+}
+
+// RollCallBegun reports whether any builder has come, to this cell or to another.
+func (f *Fleet[B, P]) RollCallBegun() bool { return f.rollCall.begun }
+
+// BeginRollCall says that a builder has come to another cell. Without that, a cell whose builders have all died would
+// hold up the others for ever.
+func (f *Fleet[B, P]) BeginRollCall() {
+	if r := &f.rollCall; !r.begun {
+		r.begun, r.lastArrival = true, f.now
 	}
 }
 
@@ -39,12 +54,15 @@ func (f *Fleet[B, P]) Departed(names []string) {
 
 func (f *Fleet[B, P]) checkRollCall() {
 	r := &f.rollCall
-	if r.expected == 0 || !r.anyArrived {
+	if r.expected == 0 || !r.begun {
 		return
 	}
-	waited := f.now - r.lastArrival
+	waited, patience := f.now-r.lastArrival, stragglerWait
+	if !r.anyArrived {
+		patience = firstBuilderWait
+	}
 	for _, b := range f.roster {
-		if b.expected && (waited >= stragglerWait || b.departed && waited >= reconnectWithin) {
+		if b.expected && (waited >= patience || b.departed && waited >= reconnectWithin) {
 			b.expected = false
 			r.expected--
 			f.publish(b, false)

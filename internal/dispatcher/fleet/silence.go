@@ -101,7 +101,10 @@ func (f *Fleet[B, P]) Severed(connection Connection, relayed bool) {
 // Once a step has waited longer than a stall could hold it, they are needed, and are spared no more until they have recovered.
 func (f *Fleet[B, P]) spareStarved() {
 	for _, p := range f.Staffed {
-		var starved, sound, widestSound int
+		starved, _ := countElsewhere(p.Elsewhere, func(g *Group) bool { return g.Starved })
+		sound, widestSound := countElsewhere(p.Elsewhere, func(g *Group) bool {
+			return !g.Starved && !g.Suspect && !g.Impaired
+		})
 		for _, b := range p.Members {
 			if b.starved {
 				starved++

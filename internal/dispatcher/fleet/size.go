@@ -54,9 +54,9 @@ func (p *Pool[B, P]) Holds(need Size) bool {
 	return slices.ContainsFunc(p.largest, func(s Size) bool { return s.Holds(need) })
 }
 
-// HoldsEach is Holds for several steps, one at a time.
+// HoldsEach is FarmHolds for several steps, one at a time.
 func (p *Pool[B, P]) HoldsEach(needs []Size) bool {
-	return !slices.ContainsFunc(needs, func(need Size) bool { return !p.Holds(need) })
+	return !slices.ContainsFunc(needs, func(need Size) bool { return !p.FarmHolds(need) })
 }
 
 // MostMemory returns that of the largest member that holds a step, or 0.
@@ -85,7 +85,7 @@ func (p *Platform[B, P]) Holding(needs ...Size) *Pool[B, P] { return p.HoldingFr
 func (p *Platform[B, P]) HoldingFrom(behaviour int, needs []Size) (widest *Pool[B, P]) {
 	for _, pool := range p.Pools {
 		if pool.HoldsEach(needs) && step.BehaviourOf(pool.Image) >= behaviour &&
-			(widest == nil || pool.Widest > widest.Widest) {
+			(widest == nil || pool.FarmWidest() > widest.FarmWidest()) {
 			widest = pool
 		}
 	}
@@ -94,10 +94,11 @@ func (p *Platform[B, P]) HoldingFrom(behaviour int, needs []Size) (widest *Pool[
 
 // Rereading reports whether a builder will hold a step once it has read its system again.
 func (p *Platform[B, P]) Rereading(need Size) bool {
-	return slices.ContainsFunc(p.unsettled, func(b *Builder[B, P]) bool {
-		return b.problem == "" && !b.draining && !b.leaving && b.Size().Holds(need)
-	})
+	return slices.ContainsFunc(p.unsettled, func(b *Builder[B, P]) bool { return b.willWork() && b.Size().Holds(need) }) ||
+		anyElsewhere(p.elsewhere, func(g *Group) bool { return g.Rereading && g.Size().Holds(need) })
 }
+
+func (b *Builder[B, P]) willWork() bool { return b.problem == "" && !b.draining && !b.leaving }
 
 // MayHold reports whether some builder of p may be large enough for a step, even one that takes no work for now, or
 // has lately gone.
@@ -108,15 +109,24 @@ func (f *Fleet[B, P]) MayHold(p *Platform[B, P], need Size) bool {
 			platform, memory = p.Name, step.MaxMemory
 		}
 		return !f.isLongGone(b) && platform == p.Name && Size{b.Slots, memory, b.disk()}.Holds(need)
-	})
+	}) || anyElsewhere(p.elsewhere, func(g *Group) bool { return g.Size().Holds(need) })
 }
 
 // Finishing returns the sizes of p's builders that take no work only because they will exit after their present steps.
 func (f *Fleet[B, P]) Finishing(p *Platform[B, P]) (sizes []Size) {
 	for _, b := range f.roster {
-		if b.platform == p && b.leaving && !b.draining && f.employer.Leases(b) > 0 && !slices.Contains(sizes, b.Size()) {
+		if b.platform == p && f.isFinishing(b) && !slices.Contains(sizes, b.Size()) {
 			sizes = append(sizes, b.Size())
 		}
 	}
+	for i := range p.elsewhere {
+		if g := &p.elsewhere[i]; g.Finishing {
+			sizes = append(sizes, g.Size())
+		}
+	}
 	return sizes
+}
+
+func (f *Fleet[B, P]) isFinishing(b *Builder[B, P]) bool {
+	return b.leaving && !b.draining && f.employer.Leases(b) > 0
 }

@@ -15,7 +15,7 @@ func (f *Fleet[B, P]) Builders() []*wire.NodeStatus {
 		draining := b.draining || b.leaving && b.connection != 0
 		status := &wire.NodeStatus{
 			Name: b.Name, Slots: int32(b.Slots), Executions: b.executions, State: wire.DrainState(draining, draining && f.unfinished(b) == ""),
-			Zone: b.zone,
+			Zone: b.zone, Cell: int32(f.cell) + 1,
 		}
 		if status.Up = b.connection != 0 && f.now-b.heard <= QuietAfter; status.GetUp() {
 			status.Problem = b.whyIdle()

@@ -120,23 +120,28 @@ func (b *Builder[B, P]) Straggling() bool { return b.punctuality.straggling }
 
 // Outpaces reports whether b's latest runs have kept to their usual times, or far better than those of another.
 func (b *Builder[B, P]) Outpaces(other *Builder[B, P]) bool {
-	slowness := b.punctuality.slowness()
-	return slowness < punctualSlowness || other.Straggling() && other.punctuality.beyond(slowness) >= outlierSlowness
+	return b.IsPunctual() || other.Straggling() && other.punctuality.beyond(b.punctuality.slowness()) >= outlierSlowness
 }
+
+// IsPunctual reports whether b's latest runs have kept to their usual times.
+func (b *Builder[B, P]) IsPunctual() bool { return b.punctuality.slowness() < punctualSlowness }
 
 // IsStarved reports whether b has lately been silent while its machine was not.
 func (b *Builder[B, P]) IsStarved() bool { return b.starved }
 
 // measure finds the pool's slowness, and notes whose processors are full.
 func (p *Pool[B, P]) measure(elapsed time.Duration) {
-	all, full := make([]float64, len(p.Members)), 0
-	for i, b := range p.Members {
-		if all[i] = b.punctuality.slowness(); b.Busy >= fullProcessors {
+	all, full := make([]float64, 0, len(p.Members)), 0
+	for _, b := range p.Members {
+		if all = append(all, b.punctuality.slowness()); b.Busy >= fullProcessors {
 			b.Saturated, full = b.Saturated+elapsed, full+1
 		}
 	}
 	if p.overload = max(p.overload-elapsed, 0); 2*full > len(all) {
 		p.overload = overloadMemory
+	}
+	for i := range p.Elsewhere {
+		all = append(all, slices.Repeat([]float64{float64(p.Elsewhere[i].Slowness) / 2}, p.Elsewhere[i].Count)...)
 	}
 	if slices.Sort(all); len(all) > 0 {
 		p.slowness = all[(len(all)-1)/2]
@@ -157,7 +162,11 @@ func (p *punctuality) compare(now time.Duration, pool float64) {
 
 func (f *Fleet[B, P]) restStragglers(p *Pool[B, P], elapsed time.Duration) {
 	p.measure(elapsed)
-	var sound, widestSound int
+	members, _ := countElsewhere(p.Elsewhere, func(*Group) bool { return true })
+	members += len(p.Members)
+	sound, widestSound := countElsewhere(p.Elsewhere, func(g *Group) bool {
+		return !g.Outlier && !g.Starved && !g.Suspect && !g.Impaired
+	})
 	for _, b := range p.Members {
 		b.punctuality.fade(f.now, elapsed)
 		b.punctuality.compare(f.now, p.slowness)
@@ -166,10 +175,10 @@ func (f *Fleet[B, P]) restStragglers(p *Pool[B, P], elapsed time.Duration) {
 		}
 	}
 	p.Triable = nil
-	needed := sound < len(p.Members) && f.employer.Waited(p) >= starvedSilence
+	needed := sound < members && f.employer.Waited(p) >= starvedSilence
 	for _, b := range p.Members {
 		next := b.punctuality
-		next.straggling = 2*sound >= len(p.Members) && next.outlier
+		next.straggling = 2*sound >= members && next.outlier
 		next.limited = next.straggling && !needed && widestSound >= b.Slots
 		if next.rests = next.limited && f.now < next.restsUntil; next.limited && f.now >= next.restsUntil-next.rest/2 {
 			p.Triable = append(p.Triable, b)

@@ -58,6 +58,9 @@ type NodeConfig struct {
 	// It keeps a queue short. Off, since admission already refuses by measured load, and at 20,000 builds. Set it
 	// where an early refusal is better than a long wait. The gain is unmeasured; see journal/evaluation-shares.md.
 	MaxBuilds int `json:"max_builds,omitempty"`
+	// Cells fixes their number when the farm is first divided. After that, only 'quarry cluster cells' changes it.
+	// With 0 it follows the farm's size, which is meant to need no tuning. See journal/cells.md.
+	Cells int `json:"cells,omitempty"`
 	// MemoryBytes bounds a scheduler's heap, or a builder's steps together. With 0 it follows from the machine.
 	MemoryBytes int64 `json:"memory_bytes,omitempty"`
 	// TraceCacheBytes is more memory for a scheduler's trace, beyond MemoryBytes. At 3 bytes an entry, a miss reads a
@@ -189,6 +192,9 @@ func (c *NodeConfig) Validate() error {
 	}
 	if _, err := c.TermGrace.Duration(); err != nil {
 		return badSetting("term_grace", err)
+	}
+	if err := CheckCells(c.Cells); err != nil {
+		return badSetting("cells", err)
 	}
 	if _, err := c.NoBuilderAfter.Duration(); err != nil {
 		return badSetting("no_builder_after", err)

@@ -1,0 +1,250 @@
+package dispatcher
+
+import (
+	"slices"
+	"time"
+
+	"github.com/quarrylabs/quarry/internal/cell/message"
+	"github.com/quarrylabs/quarry/internal/wire"
+)
+
+// Hashes divide steps evenly only when there are many, with many commands. So a cell that has builders borrows too:
+//   - No slot stays idle in one cell while steps wait in another. Cells offer their spare slots to each other.
+//   - A user whose steps all fall into some cells still gets a fair share of the others, by waiting in their lines.
+//
+// A borrowed slot counts for its user in the lender's line, and not in the home cell's.
+
+// spareIn returns the free slots of sound builders, unless a step waits for them.
+func spareIn(p *pool) (slots int) {
+	for i := 0; hasSpare(p) && i < len(p.Free); i++ {
+		if b := p.Free[i]; !b.Shunned() {
+			slots += b.Free() - b.Work.reservation.size.Slots
+		}
+	}
+	return slots
+}
+
+func hasSpare(p *pool) bool {
+	if len(p.Free) == 0 || p.Free[0].Shunned() {
+		return false
+	}
+	_, next := p.Work.queue.Next()
+	return next == nil || !next.fits(p.Free[0])
+}
+
+func offerOf(p *pool) message.Offer {
+	offer := message.Offer{Platform: p.Platform.Name, Image: p.Image, Spare: spareIn(p)}
+	if offer.Spare > 0 {
+		room := p.Free[0].Room().Minus(p.Free[0].Work.reservation.size)
+		offer.Slots, offer.Memory = room.Slots, room.Memory
+	}
+	if mayPreempt(p) && !p.Work.queue.WaitsAbove(wire.Batch) {
+		offer.Stoppable = p.Work.queue.Surplus(wire.Batch)
+	}
+	return offer
+}
+
+// currentOffers makes them anew at each tick, and when a pool has come to have spare slots, or has ceased to.
+func (d *Dispatcher) currentOffers() *message.Offers {
+	for _, p := range d.Fleet.Staffed {
+		if spare := hasSpare(p); spare != p.Work.offered {
+			p.Work.offered, d.offersDue = spare, true
+		}
+	}
+	if d.offersDue || d.offers == nil {
+		next := &message.Offers{}
+		for _, p := range d.Fleet.Staffed {
+			if offer := offerOf(p); offer.Spare+offer.Stoppable > 0 {
+				next.Pools = append(next.Pools, offer)
+			}
+		}
+		if d.offersDue = false; d.offers == nil || !slices.Equal(next.Pools, d.offers.Pools) {
+			d.offers = next
+		}
+	}
+	return d.offers
+}
+
+// offerFor returns an offer under which t would start at once, or nil.
+func (p *peer) offerFor(t *task, priority wire.Priority) *message.Offer {
+	for i := range p.offers {
+		offer := &p.offers[i]
+		if offer.Platform != t.pool.Platform.Name || !t.runsOn(offer.Image) {
+			continue
+		}
+		fits := offer.Slots >= t.need.Slots && offer.Memory >= max(t.need.Memory, t.most, t.guess, t.learnt)
+		if fits && offer.Spare >= t.need.Slots ||
+			priority > wire.Batch && offer.Stoppable > 0 && offer.Spare+offer.Stoppable >= t.need.Slots {
+			return offer
+		}
+	}
+	return nil
+}
+
+// lenderWithRoom returns the cell that offers t the most, or nil.
+func (tm *term) lenderWithRoom(t *task, priority wire.Priority) (best *peer) {
+	var most *message.Offer
+	for _, p := range tm.peers {
+		offer := p.offerFor(t, priority)
+		if offer != nil && (most == nil || offer.Spare > most.Spare) && tm.untriedIn(t, p) > 0 {
+			best, most = p, offer
+		}
+	}
+	return best
+}
+
+// hasOffer reports whether any other cell has something left to lend of a pool's platform.
+func (tm *term) hasOffer(p *pool) bool {
+	return slices.ContainsFunc(tm.peers, func(lender *peer) bool {
+		return slices.ContainsFunc(lender.offers, func(offer message.Offer) bool {
+			return offer.Platform == p.Platform.Name && offer.Spare+offer.Stoppable > 0
+		})
+	})
+}
+
+// borrowSpare gives the slots that other cells offer to the steps that wait for p, in their turns.
+func (d *Dispatcher) borrowSpare(p *pool) {
+	if p.Work.queued+len(p.Work.reserving) == 0 || !d.hasOffer(p) {
+		return
+	}
+	for _, b := range slices.Clone(p.Work.reserving) {
+		r := b.Work.reservation
+		if r.task.state != reserved || r.share.Build.dropped {
+			continue
+		}
+		// Its place here is worth more than one in another line, so it goes only for room that is free.
+		if lender := d.lenderForSpare(r.task, wire.Batch); lender != nil {
+			release(p, b)
+			d.borrowAt(r.task, r.share, lender, message.InLine)
+		}
+	}
+	var served, passedOver []*share
+	for len(passedOver) < maxPassedOver && d.hasOffer(p) {
+		s, t := p.Work.queue.Next()
+		if t == nil {
+			break
+		}
+		u, lender := d.urgencyOf(t, s), d.lenderForSpare(t, s.Priority())
+		if lender == nil || d.mustWait(t, s, u) {
+			s.PassOver(true)
+			passedOver = append(passedOver, s)
+			continue
+		}
+		s.Serve()
+		s.Hold(1) // only so that users take turns
+		d.keepPace(t, s, u)
+		d.borrowAt(t, s, lender, message.InLine)
+		served = append(served, s)
+	}
+	for _, s := range served {
+		s.Hold(-1)
+	}
+	for _, s := range passedOver {
+		s.PassOver(false)
+	}
+}
+
+// lenderForSpare passes over the steps that wait here for a reason, and those that are another cell's.
+func (tm *term) lenderForSpare(t *task, priority wire.Priority) *peer {
+	if t.lent || t.awaited != nil || t.isLastTry() {
+		return nil
+	}
+	return tm.lenderWithRoom(t, priority)
+}
+
+func (d *Dispatcher) borrowAt(t *task, s *share, lender *peer, terms message.LoanTerms) {
+	d.ask(t, terms)
+	d.request(t, lender, s.Build.build)
+}
+
+// borrowBackup asks for a second run of t, in a cell that has a slot to spare.
+func (bd *board) borrowBackup(t *task) {
+	if lender := bd.lenderWithRoom(t, wire.Batch); lender != nil && t.borrowing == nil {
+		bd.borrowings.begin(t, message.ForBackup, bd.now)
+		bd.request(t, lender, t.keenest())
+	}
+}
+
+const (
+	// shareAfter is how long a user's next step has waited before some of the user's steps try other cells' lines.
+	shareAfter = 500 * time.Millisecond
+	// declinedFor is how long they keep away from a cell in which the user has steps anyway.
+	declinedFor = 2 * time.Second
+	// triesPerTick bounds the first requests of a pool, which are nearly all declined.
+	triesPerTick = 8
+)
+
+// A quota is how many steps one user keeps in the line of one other cell. It doubles while they all start within
+// a tick.
+type quota struct {
+	most, open, granted int
+	pausedUntil         time.Duration
+	used                time.Duration
+}
+
+type quotaKey struct {
+	user   *userInPool
+	lender *peer
+}
+
+func (q *quota) decline(now time.Duration) { q.most, q.pausedUntil = 0, now+declinedFor }
+
+// borrowShares comes at each tick.
+func (d *Dispatcher) borrowShares() {
+	for key, q := range d.quotas {
+		if q.open == 0 && d.now > max(q.used, q.pausedUntil)+declinedFor {
+			delete(d.quotas, key)
+		}
+	}
+	for _, p := range d.Fleet.Staffed {
+		if p.Work.queued < 2 || len(p.Elsewhere) == 0 || hasSpare(p) {
+			continue
+		}
+		tries := triesPerTick
+		for _, user := range slices.Collect(p.Work.queue.Waiting()) {
+			for _, lender := range d.peers {
+				q := d.quotas[quotaKey{user, lender}]
+				if isNew := q == nil || q.most == 0; lender.greeted && (!isNew || tries > 0) && d.fillQuota(user, lender) {
+					tries -= count(isNew)
+				}
+			}
+		}
+	}
+}
+
+// fillQuota reports whether it has asked for anything.
+func (d *Dispatcher) fillQuota(user *userInPool, lender *peer) (asked bool) {
+	key := quotaKey{user, lender}
+	q := d.quotas[key]
+	if q == nil {
+		q = &quota{}
+	} else if d.now < q.pausedUntil {
+		return false
+	}
+	if q.granted >= q.most {
+		q.most *= 2
+	}
+	for q.granted = 0; q.open < max(q.most, 1); q.open++ {
+		s, t := spareStepOf(user)
+		if t == nil || t.lent || t.awaited != nil || !t.isUntroubled() || d.now-t.enqueued < shareAfter ||
+			t.holdersIn(lender) == 0 {
+			break
+		}
+		d.borrowAt(t, s, lender, message.ForShare)
+		t.borrowing.quota, asked = q, true
+	}
+	if asked {
+		q.most, q.used, d.quotas[key] = max(q.most, 1), d.now, q
+	}
+	return asked
+}
+
+// spareStepOf returns a user's next step, unless it is its build's last in line.
+func spareStepOf(user *userInPool) (*share, *task) {
+	for _, s := range slices.Clone(user.Builds()) {
+		if t, found := s.Front(); found && s.Len() > 1 && !t.lent {
+			return s, t
+		}
+	}
+	return nil, nil
+}

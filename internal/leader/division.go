@@ -1,0 +1,156 @@
+package leader
+
+import (
+	"log/slog"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/quarrylabs/quarry/internal/cell/layout"
+	"github.com/quarrylabs/quarry/internal/cell/message"
+	"github.com/quarrylabs/quarry/internal/ledger/state"
+	"github.com/quarrylabs/quarry/internal/wire"
+)
+
+// This file divides the farm into cells, and gives builders theirs.
+//
+// A division is a failover of all cells at once: their epochs end, the fact is applied, and new ones begin. Builders
+// restate their leases, owners their wants, and each goes to the cell that the new table names. So no step starts
+// again, and no step is ever known to two cells that can record.
+
+const (
+	// busyDivisionAfter is how long a division that no admin has asked for waits for the farm to be idle.
+	busyDivisionAfter = 30 * time.Second
+	// seatLasts is how long a new builder keeps its cell without a row in the ledger.
+	seatLasts = time.Minute
+)
+
+type division struct {
+	farm     layout.Farm
+	fixed    int  // the number of cells that an admin has set, or 0
+	ordered  bool // an admin waits for the next division
+	underWay bool // its fact is on the way into the ledger
+	dueFor   time.Duration
+
+	arrivals   []arrival
+	unrecorded map[string]time.Duration // when each new builder got its cell
+}
+
+// An arrival is a builder that waits to hear where its cell is.
+type arrival struct {
+	name  string
+	state *wire.BuilderState
+	reply func(message.Post)
+}
+
+// newDivision takes the setting of this scheduler, which counts until the ledger has one.
+func newDivision(ledger *state.State, configured int) division {
+	d := division{unrecorded: map[string]time.Duration{}}
+	if table := ledger.Cells(); table == nil {
+		d.fixed, d.ordered = configured, configured > 0
+	} else if table.GetFixed() {
+		d.fixed = int(table.GetCells())
+	}
+	for _, seen := range ledger.Builders() {
+		d.farm.Note(seen)
+	}
+	return d
+}
+
+// Seat replies with the epoch to which a builder should speak.
+func (l *Leader) Seat(name string, state *wire.BuilderState, reply func(message.Post)) {
+	l.division.arrivals = append(l.division.arrivals, arrival{name, state, reply})
+}
+
+func (l *Leader) seatWaiting() {
+	d := &l.division
+	newcomers := false
+	for _, a := range d.arrivals {
+		if _, known := d.farm.CellOf(a.name); !known {
+			d.farm.Seat(l.cells.routes.Wire(), a.name, a.state)
+			d.unrecorded[a.name], newcomers = l.now, true
+		}
+	}
+	if newcomers { // so that they need not connect twice
+		l.considerDividing(0)
+	}
+	d.arrivals = slices.DeleteFunc(d.arrivals, func(a arrival) bool {
+		number, _ := d.farm.CellOf(a.name)
+		c := l.cells.all[number]
+		if c.stream != nil {
+			a.reply(c.post)
+		}
+		return c.stream != nil
+	})
+}
+
+func (l *Leader) builderSeen(seen *wire.BuilderSeen) {
+	delete(l.division.unrecorded, seen.GetName())
+	l.division.farm.Note(seen)
+}
+
+func (l *Leader) tickDivision() {
+	d := &l.division
+	maps.DeleteFunc(d.unrecorded, func(name string, since time.Duration) bool {
+		if l.now-since >= seatLasts {
+			d.farm.Remove(name)
+		}
+		return l.now-since >= seatLasts
+	})
+	l.considerDividing(TickInterval)
+}
+
+// SetCells fixes the number of cells, or with 0 lets it follow the farm's size. It returns what that still waits for,
+// or "". The caller repeats it until then, since a later leader knows only what the ledger has.
+func (l *Leader) SetCells(cells int) (waitingFor string) {
+	d, table := &l.division, l.cells.routes.Wire()
+	d.fixed = cells
+	d.ordered = table.GetFixed() != (cells > 0) || cells > 0 && int(table.GetCells()) != cells
+	switch l.considerDividing(0); {
+	case d.underWay:
+		return "the ledger to record the change"
+	case d.ordered:
+		return "the steps that began before the upgrade to end"
+	case !l.allCells(func(s *message.Summary) bool { return s.Ready }):
+		return "the builders to join their cells"
+	}
+	return ""
+}
+
+func (l *Leader) considerDividing(elapsed time.Duration) {
+	d, present := &l.division, l.cells.routes.Wire()
+	if d.underWay || !wire.Fits(dividing(&wire.FarmDivided{}), l.config.Ledger.Protocol()) {
+		return
+	}
+	next := d.farm.Plan(present, d.fixed)
+	if d.dueFor += elapsed; next == nil {
+		d.dueFor, d.ordered = 0, false
+		return
+	}
+	idle := len(l.builds) == 0 && l.allCells(func(s *message.Summary) bool { return s.Steps+s.Running == 0 })
+	// A lease from before protocol 10 does not say where its step belongs.
+	routed := present != nil || l.allCells(func(s *message.Summary) bool { return s.Routed })
+	if idle || routed && (d.ordered || d.dueFor >= busyDivisionAfter) {
+		l.divide(next)
+	}
+}
+
+func dividing(fact *wire.FarmDivided) *wire.Fact {
+	return &wire.Fact{Kind: &wire.Fact_FarmDivided{FarmDivided: fact}}
+}
+
+func (l *Leader) divide(table *wire.CellTable) {
+	d := &l.division
+	slog.Info("dividing the farm", "cells", table.GetCells(), "spread commands", len(table.GetSpread()))
+	for number := range l.cells.all {
+		l.endEpoch(number)
+	}
+	d.underWay, d.ordered, d.dueFor = true, false, 0
+	l.host.Propose(dividing(&wire.FarmDivided{Table: table, Moves: d.farm.Moves(table)}))
+}
+
+func (l *Leader) divided(fact *wire.FarmDivided) {
+	l.division.underWay = false
+	l.division.farm.Divided(fact)
+	l.beginCells(fact.GetTable())
+}

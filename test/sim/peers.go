@@ -1,0 +1,77 @@
+package sim
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/quarrylabs/quarry/internal/cell"
+	"github.com/quarrylabs/quarry/internal/cell/message"
+	"github.com/quarrylabs/quarry/test/sim/kernel"
+)
+
+// This file carries the streams between cells. Each has its own delays, and may break while both cells live.
+
+// peerPatience is the silence after which a host ends such a stream.
+const peerPatience = 2 * time.Second
+
+// A peerStream is one cell's end of its stream to another.
+type peerStream struct {
+	from  *cellLife
+	far   *peerStream
+	end   *kernel.End
+	peer  *cell.Peer
+	heard time.Duration // by the cell's age
+}
+
+// callPeers opens a stream to each cell of a higher number that lacks one, and ends those that are silent.
+func (c *cellLife) callPeers() {
+	for _, number := range slices.Sorted(maps.Keys(c.peers)) {
+		s := c.peers[number]
+		if s.end.Send(func() { s.far.heard = s.far.from.age }); c.age-s.heard > peerPatience {
+			s.close()
+		}
+	}
+	if c.over { // it hears of no later map
+		return
+	}
+	cells, _ := c.by.running()
+	for _, other := range cells {
+		if s := c.peers[other.Cell]; other.Cell > c.Cell && (s == nil || s.far.from != other) {
+			near, far := &peerStream{from: c}, &peerStream{from: other}
+			near.far, far.far = far, near
+			near.end, far.end = kernel.Connect(c.Process, other.Process)
+			near.open()
+			near.end.Send(func() { other.post(far.open) })
+		}
+	}
+}
+
+func (s *peerStream) open() {
+	c, number := s.from, s.far.from.Cell
+	if earlier := c.peers[number]; earlier != nil {
+		earlier.close()
+	}
+	c.peers[number], c.streams, s.heard = s, append(c.streams, s.end), c.age
+	s.peer, s.end.OnClose = c.cell.ConnectPeer(number, s), func() { c.post(s.close) }
+}
+
+func (s *peerStream) close() {
+	c := s.from
+	s.end.Close()
+	c.cluster.checker.parted(c)
+	c.cell.DisconnectPeer(s.peer)
+	maps.DeleteFunc(c.peers, func(_ int, other *peerStream) bool { return other == s })
+}
+
+// Send implements cell.PeerStream.
+func (s *peerStream) Send(loans *message.Loans) {
+	k, to := s.from.cluster.checker, s.far.from
+	k.sentLoans(s.from, loans)
+	s.end.Send(func() {
+		to.post(func() {
+			k.heardLoans(loans)
+			to.cell.HearPeer(s.far.peer, loans)
+		})
+	})
+}
