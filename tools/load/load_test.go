@@ -36,6 +36,7 @@ func TestOnARealCluster(t *testing.T) {
 		{"stand-in-day --steps 400 --builds 6 --rate 20 --lag 2", "day at 20 builds/s, with stand-ins"},
 		{"stand-in-part --steps 800 --builds 6 --part 0.5", "1 builders with 4 slots"},
 		{"stand-in-capacity --steps 400 --builds 2 --rates 40", "capacity, with stand-ins"},
+		{"stand-in-overload --steps 400 --builds 12 --rate 10", "overload at 20 builds/s, with stand-ins"},
 		{"stand-in-rebuilds --steps 400 --builds 5 --rate 1 --fault kill-follower --fault-after 1ms",
 			"steps started again"},
 		{"stand-in-shares --steps 400 --builds 3 --time-scale 0.02 --window 1s --tolerance 1", `its loop "ledger"`},

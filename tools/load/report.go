@@ -21,6 +21,7 @@ func (m *monorepo) measure(ctx context.Context, jobs []*job, checkouts int) (*ro
 			return nil, err
 		}
 	}
+	jobs = r.jobs
 	last := jobs[len(jobs)-1]
 	if err = r.gates(); err == nil {
 		err = m.gateSteps(ctx, last.build.ID, m.stepOutputs())

@@ -29,6 +29,8 @@ type job struct {
 	watch  watch
 	rival  *job          // the other build of its --supersede group
 	due    time.Duration // after the start of the round
+	// givesUp has it not try again after a refusal. It is then no part of its round. Only stand-ins heed this.
+	givesUp bool
 
 	start    time.Time // when it was due, so that a late start is added wait and hides nothing
 	build    runner.Build
@@ -119,6 +121,10 @@ func (m *monorepo) play(ctx context.Context, jobs []*job, checkouts int, faults 
 		return nil, err
 	}
 	after := m.farm.usage()
+	if jobs = slices.DeleteFunc(slices.Clone(jobs), (*job).gaveUp); len(jobs) == 0 {
+		return nil, errors.New("every build was refused")
+	}
+	r.jobs = jobs
 	var clients time.Duration
 	sightings := make([]oracle.Sighting, len(jobs))
 	for i, j := range jobs {

@@ -108,7 +108,7 @@ func (m *monorepo) prepareStandIns(ctx context.Context, jobs []*job) (submit fun
 				defer time.AfterFunc(m.timeout, func() { cancel(context.DeadlineExceeded) }).Stop()
 				j.build, j.err = standin.Build(ctx, m.farm.standIns.client, standin.Request{
 					Recipe: m.repo.TopRecipe(), Sources: stored[i].Sources, User: j.user,
-					Events: j.watch == byEvents, Progress: j.watch == atTerminal,
+					Events: j.watch == byEvents, Progress: j.watch == atTerminal, NoRetry: j.givesUp,
 				})
 			})
 		}

@@ -3,6 +3,7 @@ package standin
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"time"
 
@@ -13,6 +14,9 @@ import (
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
+// Refused is the state of a build that was not accepted, and did not try again.
+const Refused = "refused"
+
 // A Request is one run of `quarry build`.
 type Request struct {
 	Recipe  string // the text of the file beside the directory src
@@ -20,6 +24,7 @@ type Request struct {
 	User    string
 	// Events stands for --key and --events, and Progress for a terminal.
 	Events, Progress bool
+	NoRetry          bool
 }
 
 // Build makes the calls that the command would, on connections of its own. It has nothing to hash, and uploads only
@@ -45,7 +50,7 @@ func Build(ctx context.Context, config *cluster.ClientConfig, request Request) (
 	if lap("seal"); err != nil {
 		return build, err
 	}
-	options := client.Options{User: request.User, Waits: true, Uploaded: func() { lap("upload") }}
+	options := client.Options{User: request.User, Waits: true, NoRetry: request.NoRetry, Uploaded: func() { lap("upload") }}
 	var listener client.Listener
 	if request.Events {
 		options.Key, options.Final = rand.Text(), true
@@ -56,6 +61,9 @@ func Build(ctx context.Context, config *cluster.ClientConfig, request Request) (
 	}
 	build.ID, err = farm.Submit(ctx, sealed, options)
 	if lap("accept"); err != nil {
+		if _, refused := errors.AsType[*client.RefusedError](err); refused {
+			build.State = Refused
+		}
 		return build, err
 	}
 	result, err := farm.Follow(ctx, build.ID, listener)
