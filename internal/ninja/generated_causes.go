@@ -24,7 +24,7 @@ import (
 const stoppedClock = "export SOURCE_DATE_EPOCH=951868799\n"
 
 // toolsOwn matches what CMake, git and ccache look for in a home, or above a project.
-var toolsOwn = regexp.MustCompile(`/(HEAD|\.cmake|\.config|\.cache|\.ccache)$`)
+var toolsOwn = regexp.MustCompile(`/(HEAD|\.git|\.cmake|\.config|\.cache|\.ccache)$`)
 
 // words matches all that can differ between two times in one format.
 var words = regexp.MustCompile(`[[:alnum:] ]+`)
@@ -44,8 +44,8 @@ func (s *settling) vet(ctx context.Context, known, chosen replay.Options) replay
 	}
 	vetted := maps.Clone(chosen)
 	changedOnce, ranOnce := s.generator.SinceCheck(s.runner.Dir, s.ended)
-	writers := sync.OnceValue(func() replay.Writers {
-		return replay.ReadWriters(s.have, slices.Collect(maps.Keys(s.replay(ctx, chosen).seen.Files)))
+	scripts := sync.OnceValue(func() replay.Scripts {
+		return replay.ReadScripts(s.have, slices.Collect(maps.Keys(s.replay(ctx, chosen).seen.Files)))
 	})
 	for _, name := range slices.Sorted(maps.Keys(chosen)) {
 		option, value := chosen[name], s.have[name].Value
@@ -54,17 +54,16 @@ func (s *settling) vet(ctx context.Context, known, chosen replay.Options) replay
 		}
 		bare := s.replay(ctx, without(chosen, name))
 		usual, reached := s.settingsOf(bare)[name]
-		gone, searched := s.mayHaveGone(bare)
+		gone := s.mayHaveGone(bare, value, scripts)
 		script := slices.IndexFunc(gone, replay.IsScript)
-		gone = append(gone, slices.DeleteFunc(searched, func(dir string) bool { return !step.Within(value, dir) })...)
 		// What set it may be behind an option that is off. CMake heeds some settings of its own with no declaration.
 		isLeft := !reached && bare.isWhole() && !strings.HasPrefix(name, "CMAKE_")
 		switch {
-		case !changedOnce && (isLeft || writers().MayGive(name, value)):
+		case !changedOnce && (isLeft || scripts().MayGive(name, value)):
 			s.otherCause = "CMake has run more than once since the last build"
 		case !ranOnce && script >= 0: // it may have set anything, and its removal has had CMake run again
 			s.otherCause = gone[script] + " may have been removed"
-		case len(gone) > 0 && writers().MayGive(name, value):
+		case len(gone) > 0 && scripts().MayGive(name, value):
 			s.otherCause = gone[0] + " may have been there, or held other files"
 		default:
 			option.Default = s.defaultWithATime(ctx, chosen, name, usual)
@@ -114,31 +113,39 @@ func (s *settling) dropOutdated(ctx context.Context, options replay.Options) {
 }
 
 // mayHaveGone returns what a replay misses or lists in the directories that have changed, and that changesAfter passes
-// over. The searched ones are only places in which CMake looks for any program or package.
-func (s *settling) mayHaveGone(made *configuration) (gone, searched []string) {
-	looks, since := new(state.Record), s.lastCheck()
+// over. The places in which CMake looks for any program or package count only against a path there that has gone.
+func (s *settling) mayHaveGone(made *configuration, value string, scripts func() replay.Scripts) (gone []string) {
+	files, looks, since := s.build.files, new(state.Record), s.lastCheck()
 	s.recordGeneratorLooks(looks, made)
-	hasChanged := func(dir disk.ID) bool { return s.build.files.Stat(dir).Modified > since && !s.isScratch(dir) }
-	places := []string{s.have["CMAKE_INSTALL_PREFIX"].Value}
+	prefixes := strings.Split(s.have["CMAKE_INSTALL_PREFIX"].Value+";"+s.have["CMAKE_PREFIX_PATH"].Value, ";")
 	for _, variable := range s.env {
-		if name, value, _ := strings.Cut(variable, "="); strings.HasSuffix(name, "PATH") {
-			places = append(places, filepath.SplitList(value)...)
+		if name, list, _ := strings.Cut(variable, "="); strings.HasSuffix(name, "PATH") {
+			for _, dir := range filepath.SplitList(list) {
+				prefixes = append(prefixes, path.Clean(dir), strings.TrimSuffix(path.Clean(dir), "/bin"))
+			}
 		}
 	}
-	for _, id := range looks.Missed {
-		switch name := s.build.files.Path(id); {
-		case !hasChanged(s.build.files.Parent(id)) || askedUnbidden.MatchString(name):
-		case toolsOwn.MatchString(name) || slices.ContainsFunc(places, func(place string) bool { return step.Within(place, name) }):
-			searched = append(searched, name)
-		default:
+	isOldAnswer := !slices.Contains(prefixes, value) && !disk.StatOf(value).Exists()
+	add := func(id, dir disk.ID) {
+		name := files.Path(id)
+		if files.Stat(dir).Modified <= since || s.isScratch(dir) || askedUnbidden.MatchString(name) {
+			return
+		}
+		isSearched := toolsOwn.MatchString(name) || slices.ContainsFunc(prefixes, func(prefix string) bool {
+			return step.Within(prefix, name) && id != dir || prefix == files.Path(dir)
+		})
+		if !isSearched || isOldAnswer && step.Within(value, name) || !toolsOwn.MatchString(name) && scripts().Name(name) {
 			gone = append(gone, name)
 		}
 	}
+	for _, id := range looks.Missed {
+		add(id, files.Parent(id))
+	}
 	for _, look := range looks.Found {
-		if look.Sight == disk.Listed && hasChanged(look.File) {
-			gone = append(gone, s.build.files.Path(look.File))
+		if look.Sight == disk.Listed {
+			add(look.File, look.File)
 		}
 	}
 	slices.Sort(gone)
-	return gone, searched
+	return gone
 }

@@ -35,7 +35,7 @@ So two `cmake` commands in a row are refused, once, if the project computes that
 
 Found by a tester. A missing file's directory stands for it, but the home, `/tmp` and the directories above the checkout change all the time. So does one in which a build has made a file.
 
-Such a change now counts, but only against a value that the project can write, as above. The places in which CMake looks for any package, such as the install prefix, count only against a path below them. A missing script may have set anything. Its removal has CMake run again, though, so it counts only if more than one run is possible.
+Such a change now counts, but only against a value that the project can write, as above. The places in which CMake looks for any package, such as the install prefix, count only against a path below them that has gone, or if the project spells that name. With `~/bin` in `PATH` the home is such a place. I first overlooked that, and git's look for `.git` above a project, and so refused a single `-D` in any project that declares its options through a macro (`cmake/options_through_a_macro`). A missing script may have set anything. Its removal has CMake run again, though, so it counts only if more than one run is possible.
 
 ## What is left
 

@@ -17,7 +17,8 @@ var (
 	writingCommand = regexp.MustCompile(
 		`(?im)^[ \t]*(set|option|cmake_dependent_option|set_property|get_filename_component|find_\w+)[ \t]*\(`)
 	// cmakeWord matches a comment, an argument or a parenthesis.
-	cmakeWord = regexp.MustCompile(`^\s*(?:#\[=*\[(?s:.*?)\]=*\]|#.*|"((?s:\\.|[^"\\])*)"|(\[=*\[(?s:.*?)\]=*\]|[()]|(?:\\.|[^\s()#"])+))`)
+	cmakeWord  = regexp.MustCompile(`^\s*(?:#\[=*\[(?s:.*?)\]=*\]|#.*|"((?s:\\.|[^"\\])*)"|(\[=*\[(?s:.*?)\]=*\]|[()]|(?:\\.|[^\s()#"])+))`)
+	nameBeside = regexp.MustCompile(`(?:(?:\.\.|HOME\}|~)/)+([^\s/"()]+)`)
 	// computed matches the part of an argument that is not known by reading it.
 	computed = regexp.MustCompile(`(?s)^\[=*\[.*|\\.*|\$\w*\{.*\}`)
 )
@@ -28,11 +29,14 @@ type writer struct {
 	isSwitch    bool // it has stored the value as ON or OFF
 }
 
-// Writers are those of a project, whether its last run reached them or not.
-type Writers []writer
+// Scripts are those of a project, whether its last run reached them or not.
+type Scripts struct {
+	writers []writer
+	beside  []string // the names that they spell in the home, or above a directory
+}
 
-// ReadWriters reads all of CMake's scripts below the sources, and those among the other files that a run has read.
-func ReadWriters(have Settings, read []string) (all Writers) {
+// ReadScripts reads all of CMake's scripts below the sources, and those among the other files that a run has read.
+func ReadScripts(have Settings, read []string) (all Scripts) {
 	_ = filepath.WalkDir(have["CMAKE_HOME_DIRECTORY"].Value+"/", func(name string, entry fs.DirEntry, err error) error {
 		if err == nil && entry.IsDir() && (entry.Name() == ".git" || entry.Name() == "CMakeFiles") {
 			return fs.SkipDir
@@ -46,9 +50,13 @@ func ReadWriters(have Settings, read []string) (all Writers) {
 		if isModule := strings.HasPrefix(name, have["CMAKE_ROOT"].Value+"/"); !IsScript(name) {
 			continue
 		} else if !isModule {
-			all = append(all, writersIn(readText(name))...)
+			text := readText(name)
+			all.writers = append(all.writers, writersIn(text)...)
+			for _, match := range nameBeside.FindAllStringSubmatch(text, -1) {
+				all.beside = append(all.beside, match[1])
+			}
 		} else if strings.HasPrefix(path.Base(name), "Find") {
-			all = append(all, slices.DeleteFunc(writersIn(readText(name)), func(w writer) bool {
+			all.writers = append(all.writers, slices.DeleteFunc(writersIn(readText(name)), func(w writer) bool {
 				return computed.MatchString(w.name)
 			})...)
 		}
@@ -61,7 +69,7 @@ func IsScript(name string) bool {
 	return path.Base(name) == "CMakeLists.txt" || path.Ext(name) == ".cmake"
 }
 
-func writersIn(text string) (writers Writers) {
+func writersIn(text string) (writers []writer) {
 	const anything = "${}"
 	for _, at := range writingCommand.FindAllStringSubmatchIndex(text, -1) {
 		args := argumentsAt(text[at[1]:])
@@ -111,9 +119,12 @@ func argumentsAt(text string) (args []string) {
 	}
 }
 
+// Name reports whether the project itself may look for a file in the home, or above its sources.
+func (all Scripts) Name(file string) bool { return slices.Contains(all.beside, path.Base(file)) }
+
 // MayGive reports whether some run of the project could give a setting a value.
-func (all Writers) MayGive(name, value string) bool {
-	return slices.ContainsFunc(all, func(w writer) bool {
+func (all Scripts) MayGive(name, value string) bool {
+	return slices.ContainsFunc(all.writers, func(w writer) bool {
 		if w.isSwitch && !computed.MatchString(w.value) {
 			return mayBe(w.name, name) && isOn(w.value) == isOn(value)
 		}
