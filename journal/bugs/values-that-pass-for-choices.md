@@ -42,3 +42,9 @@ Such a change now counts, but only against a value that the project can write, a
 The reading fails for a command that is in no script that Quarry can find: one that is built by `cmake_language(EVAL)`, or lies in a script outside the sources that only the unseen run included. Such a project, after `-DBIG=ON` and `-DBIG=OFF`, has the same disk as after `cmake` and `-DV=4`, and no finite set of replays finds the option that was on. To be right there, Quarry would have to refuse every pair of `cmake` commands. The link named `ninja` sees the commands, and is not affected.
 
 **Tests.** In `cmake/`: `cached_value_with_a_time`, `cached_value_with_a_date`, `option_that_was_on_between_builds`, `values_left_by_an_earlier_command`, `marker_beside_the_checkout_is_removed` and `script_beside_the_checkout_is_removed`. The first was marked, and had asked for the new version with exit 0. That would drop a value which the user may have given, so it now asks for the refusal, and then for the new version. `value_left_by_a_script_elsewhere` is marked as a limit.
+
+## Real projects
+
+Expat, libuv, zlib and RocksDB were each configured with two to four options, then given one more, and then two more by two commands. The home changed before each build, and `~/bin` was in `PATH`. Only the target `help` was built, so this tried the generator's check alone.
+
+One of the twelve builds was refused: zlib's, after two commands of which one gave `CMAKE_C_FLAGS`. Its tests' script forces that setting to a saved value, which could be any. RocksDB's `BUILD_DATE` was kept with its default, and stopped nothing. It costs RocksDB one more configuration whenever its generator is tried.
