@@ -191,8 +191,8 @@ func (c *initCommand) recipe(targets, options []string) ([]byte, error) {
 	if c.platform != "" {
 		configure["platform"] = c.platform
 	}
-	if marks := offline.Marks(resolved); len(marks) > 0 {
-		configure["env"] = marks
+	if order := offline.Record(resolved); order != "" {
+		configure["env"] = fields{offline.RecordVariable: order}
 	}
 	if c.image != "" {
 		whole["image"] = c.image

@@ -636,4 +636,4 @@ Those that are still open are the [known issues](../../docs/known-issues.md). De
 | [Nodes and clients of the last release keep its bugs](last-releases-bugs.md) | no fix is possible |
 | [Some cached values passed for the user's choices](values-that-pass-for-choices.md) | refused if the clock, an earlier run or a removed file can have left them |
 | [A project's own `test` target passes without a test](own-test-target-without-tests.md) | open |
-| [A mark hides an edit of a source that another rule names](mark-hides-another-rule.md) | open |
+| [A mark hid an edit of a source that another rule names](mark-hides-another-rule.md) | fixed |

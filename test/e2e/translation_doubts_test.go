@@ -182,7 +182,7 @@ func TestInitNotesAShippedFileUntilItsSourceChanges(t *testing.T) {
 			w.Write("p/v/in", "edited")
 			_, advice, _ := strings.Cut(refusal(), `add "`)
 			mark, _, _ := strings.Cut(advice, `"`)
-			w.Shell(`sed -i 's/UP_TO_DATE": "/&` + mark + ` /' p/build.json`)
+			w.Shell(`sed -i 's/"env": {/&"QUARRY_UP_TO_DATE": "` + mark + `",/' p/build.json`)
 			w.Build("p/build.json^build-directory")
 		})
 	}

@@ -140,13 +140,14 @@ func TestMakeThatRunsWhileConfiguringRemakesProducts(t *testing.T) {
 		},
 		"edit": {
 			cmake: cmake, files: names{"v/Makefile": "out: in; cp in $@", "v/out": "mine"}, failure: "the command would replace",
+			prepare: "echo >>v/out; ",
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			testkit.Need(t, "/usr/bin/make")
 			files := names{"v/Makefile": "out.o: in; cp in $@", "v/in": "new", "v/out.o": "old"}
 			maps.Copy(files, c.files)
-			c.files, c.prepare = files, "echo >>v/in" // so that nothing is up to date, as it may have been for "quarry init"
+			c.files, c.prepare = files, c.prepare+"echo >>v/in" // so that nothing is up to date, as it may have been for "quarry init"
 			c.check(t)
 		})
 	}
@@ -165,7 +166,7 @@ func TestTranslatedMakeRemakesMoreKindsOfProduct(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			testkit.Need(t, "/usr/bin/make")
 			files["v/in"], files["v/d/out"] = "new", cmp.Or(files["v/d/out"], "\x7fELF")
-			suiteCase{cmake: remakes + findsNew, files: files, prepare: "echo >>v/d/out", tests: "a"}.check(t)
+			suiteCase{cmake: remakes + findsNew, files: files, prepare: "echo >>v/d/out; echo >>v/in", tests: "a"}.check(t)
 		})
 	}
 }

@@ -196,8 +196,8 @@ func TestTranslatedAutotoolsRelease(t *testing.T) {
 			word: "old old",
 		},
 		"configure.ac, remade":   {after: "sed -i s/old/new/ v/configure.ac; " + reconfigure, word: "new old"},
-		"configure.ac":           {after: "sed -i s/old/new/ v/configure.ac", failure: "/v/configure"},
-		"Makefile.am":            {after: "sed -i s/old/new/ v/lib/Makefile.am", failure: "/v/lib/Makefile.in"},
+		"configure.ac":           {after: "sed -i s/old/new/ v/configure.ac", word: "new old"},
+		"Makefile.am":            {after: "sed -i s/old/new/ v/lib/Makefile.am", word: "old new"},
 		"of other tools, edited": {before: otherVersion, after: "echo >>v/lib/Makefile.am", failure: offersAMark},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -278,7 +278,7 @@ func TestAMarkCoversNoOtherTargetOfItsSource(t *testing.T) {
 func TestTranslatedEdgesShareAReleaseThatHasNoMarks(t *testing.T) {
 	w := release(t, `sed -n 's/Add(v /Add(w /; s/BINARY_DIR v/BINARY_DIR w/p' CMakeLists.txt >more
 		cat more >>CMakeLists.txt`)
-	w.Shell("sed -i s/QUARRY_UP_TO_DATE/UNUSED/ p/build.json")
+	w.Shell("sed -i s/QUARRY_SOURCE_ORDER/UNUSED/ p/build.json")
 	w.Build("p/build.json^build-directory", "-o", "result")
 	equal(t, "words", w.Shell("cat result/build-directory/[vw]/lib/word"), "old old\nold old\n")
 }
@@ -302,21 +302,6 @@ func TestTranslatedMakeKeepsATargetThatWasMadeAfterInit(t *testing.T) {
 		cmake: "add_custom_target(v ALL make -C ../project/v)", prepare: "echo 2 >v/in; echo 2, by another tool >v/out",
 		files: names{"v/Makefile": "out: in; cp in $@", "v/in": "1", "v/out": "1"},
 	}.write(t).Build("p/build.json^build-directory")
-}
-
-func TestTranslatedMakeHeedsASourceThatAnotherRuleNames(t *testing.T) {
-	testkit.KnownBug(t, "mark-hides-another-rule", "the edit was ignored")
-	testkit.Need(t, "/usr/bin/make")
-	w := suiteCase{
-		cmake: "add_custom_target(v ALL make -C ../project/v)", prepare: "make -sC v",
-		files: names{"v/Makefile": "app: a.c\n\tcc -o app a.c\napp: a.h", "v/a.c": "#include \"a.h\"\nint main() {}", "v/a.h": ""},
-	}.write(t)
-	w.Shell("cd p; rm build.json; '" + harness.Program(t) + "' init")
-	w.Build("p/build.json^build-directory")
-	w.Write("p/v/a.h", "#error broken\n")
-	if w.Quarry("build", "p/build.json^build-directory").Code == 0 {
-		t.Error("the edit was ignored")
-	}
 }
 
 func TestAMarkOfTheLastReleaseKeepsATargetWhoseToolIsAbsent(t *testing.T) {

@@ -111,6 +111,7 @@ func (x *Translation) readSurroundings() (err error) {
 			return fmt.Errorf("the variable %q %s", name, notUTF8)
 		}
 	}
+	delete(x.env, offline.RecordVariable) // it is among the parts
 	x.umask = syscall.Umask(0)
 	syscall.Umask(x.umask)
 	x.limits, err = offline.GeneratorsLimits()

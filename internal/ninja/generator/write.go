@@ -91,7 +91,7 @@ func (x *Translation) writeParts(file string) (map[string]string, error) {
 	}
 	base := map[string]string{offline.BuildMount: step.DefaultDir, offline.PartsMount + "/" + offline.ProgramFile: program}
 	for _, name := range []string{
-		offline.PlanFile, offline.TempDir, offline.DatesDir, offline.SuiteFile, offline.RanksFile,
+		offline.PlanFile, offline.TempDir, offline.DatesDir, offline.SuiteFile, offline.RanksFile, offline.RecordFile,
 	} {
 		if part := filepath.Join(parts, name); x.exists(part) {
 			base[offline.PartsMount+"/"+name] = part

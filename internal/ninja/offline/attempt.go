@@ -45,6 +45,7 @@ func (a attempt) givenTimes() map[int64]bool {
 // A run is an attempt that has been made.
 type run struct {
 	attempt
+	ranks    map[Path]int64 // that its times follow
 	before   survey
 	failure  error
 	left     outcome
@@ -83,6 +84,7 @@ func (t *trial) runOnce(o order) (_ *run, err error) {
 		return nil, err
 	}
 	r := &run{attempt: attempt{isLevel: o == order{}, times: t.timesUnder(o), restored: t.restored, output: new(tail)}}
+	r.ranks = t.ranks()
 	if r.before, r.failure = t.attempt(r.attempt); r.before == nil {
 		return nil, r.failure
 	}

@@ -106,10 +106,8 @@ func TryConfiguring() error {
 
 // mayHaveAsked reports whether a program has run whose work is to compare times, or a script that may do so.
 func (t *trial) mayHaveAsked() bool {
-	for _, name := range []string{"make", "gmake", "bmake", "rsync"} {
-		if t.looks.programs[name] {
-			return true
-		}
+	if t.looks.ranMake() || t.looks.programs["rsync"] {
+		return true
 	}
 	for path := range t.start {
 		name := string(path)

@@ -149,5 +149,5 @@ func firstArguments() ([]byte, error) {
 
 // Write puts the plan among the parts in a directory.
 func (p *Plan) Write(parts string) error {
-	return errors.Join(os.MkdirAll(parts, 0o777), writeJSON(filepath.Join(parts, PlanFile), p))
+	return errors.Join(os.MkdirAll(parts, 0o777), writeJSON(filepath.Join(parts, PlanFile), p), writeRecord(parts))
 }

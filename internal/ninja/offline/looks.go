@@ -48,6 +48,10 @@ func (l *looks) update() {
 // maySeeTime reports whether the step may have learnt the time of a path.
 func (l *looks) maySeeTime(path Path) bool { return l.unknown || l.statted[path] }
 
+func (l *looks) ranMake() bool {
+	return l.programs["make"] || l.programs["gmake"] || l.programs["bmake"]
+}
+
 // passed returns the directories that were opened, or that lead to a path which was looked at.
 func (l *looks) passed() map[Path]bool {
 	dirs := maps.Clone(l.opened)

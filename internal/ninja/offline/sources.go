@@ -4,7 +4,6 @@ package offline
 
 import (
 	"bytes"
-	"cmp"
 	"debug/elf"
 	"os"
 	"path/filepath"
@@ -15,8 +14,9 @@ import (
 	"github.com/quarrylabs/quarry/internal/step"
 )
 
-// An order gives each source a time in the half year after stagedTime, by a hash of its path.
-// The zero order leaves them level.
+// An order gives each source a time in the year after stagedTime. The sources of known age keep their real order among
+// themselves. All others come before those by a hash of their paths, or in the opposite order after them. So any two
+// sources whose order is not known are seen both ways. The zero order leaves them level.
 type order struct {
 	direction int64
 	shift     int64 // into the future
@@ -27,11 +27,12 @@ type order struct {
 var forward, backward = order{direction: 1}, order{direction: -1}
 
 const (
-	places = 1 << 23
-	gap    = 2 * tick // CMake takes times that are closer for equal, and zip has no others
-	day    = 24 * 60 * 60 * tick
+	places    = 1 << 22  // for the sources that go by a hash
+	mostRanks = 1 << 17  // more than a variable can hold
+	gap       = 2 * tick // CMake takes times that are closer for equal, and zip has no others
+	day       = 24 * 60 * 60 * tick
 
-	oldestTime, newestTime = stagedTime - day, stagedTime + 1000*day
+	oldestTime = stagedTime - day
 )
 
 // shifted returns the same order, with another year, month, day, hour, minute and second for each source.
@@ -40,9 +41,18 @@ func (o order) shifted() order {
 	return o
 }
 
-func (o order) timeOf(path Path) int64 {
-	place := int64(xxhash.Sum64String(string(path))%places) - places/2
-	return stagedTime + o.shift + (places/2+1+o.direction*place)*gap
+// timeOf takes the source's rank, which is unrecorded if its age is not known.
+func (o order) timeOf(path Path, rank int64) int64 {
+	place := places/2 + o.direction*(int64(xxhash.Sum64String(string(path))%places)-places/2)
+	switch {
+	case rank == edited:
+		place += places + mostRanks
+	case rank != unrecorded:
+		place = places + rank
+	case o.direction < 0:
+		place += 2*places + mostRanks
+	}
+	return stagedTime + o.shift + (1+place)*gap
 }
 
 // isLevel reports whether the command found a file or directory with the sources' time.
@@ -67,49 +77,86 @@ func (t *trial) sources() (paths []Path) {
 	return paths
 }
 
-func (t *trial) timesUnder(o order) map[Path]int64 {
-	times, leaders := map[Path]int64{}, t.shipped.leaders()
+// ranks returns those of the sources whose age is known.
+//
+// An edited source is newer than all that are recorded. But the record may be out of date: make may have run on the
+// disk, and an edit may have been taken back since. So edited sources and empty ones, which as stamps come out the same
+// at any time, have no rank until trustRecord has ruled that out.
+func (t *trial) ranks() map[Path]int64 {
+	ranks, named := map[Path]int64{}, t.shipped.files(everything)
 	for _, path := range t.sources() {
-		if fixed, isFixed := t.fixed[path]; o == (order{}) || o.isFlat && fixed != oldestTime {
-			times[path] = stagedTime
-		} else if isFixed {
-			times[path] = fixed
-		} else {
-			times[path] = o.timeOf(cmp.Or(leaders[path], path))
+		if !t.start[path].kind.IsRegular() || !named[path] && !t.looks.unknown && !t.looks.ranMake() {
+			continue
+		}
+		rank := t.record.rankOf(path)
+		if info, _ := peek(path); rank != unrecorded && (t.trustsRecord || rank != edited && info != nil && info.Size() > 0) {
+			ranks[path] = rank
 		}
 	}
-	if o == (order{}) { // an earlier attempt may have given built files their times
-		for path := range t.looks.statted {
-			if t.isLevel(path) {
+	for path := range t.shipped.files(func(target Path) bool { return t.shipped[target].isMarked }) {
+		if ranks[path] <= unrecorded {
+			ranks[path] = mostRanks - 1
+		}
+	}
+	return ranks
+}
+
+// trustRecord comes in place of a refusal. It reports whether the record says more than it has been taken for, which
+// it does if nothing that the command makes has changed since.
+func (t *trial) trustRecord(replaced []Path) (bool, error) {
+	if err := t.undo(); err != nil || t.trustsRecord {
+		return false, err
+	}
+	before := len(t.ranks())
+	t.trustsRecord = !slices.ContainsFunc(replaced, func(path Path) bool { return t.record.rankOf(path) <= unrecorded })
+	for target := range t.shipped {
+		t.trustsRecord = t.trustsRecord && (t.record.rankOf(target) != edited || t.fixed[target])
+	}
+	return len(t.ranks()) > before, nil
+}
+
+func (t *trial) timesUnder(o order) map[Path]int64 {
+	times := map[Path]int64{}
+	if o == (order{}) {
+		for path := range t.start { // an earlier attempt may have given built files their times too
+			if t.looks.statted[path] && t.isLevel(path) || t.looks.unknown && t.isSource(path) {
 				times[path] = stagedTime
 			}
 		}
 		return times
 	}
-	var newer []Path
+	ranks := t.ranks()
+	for _, path := range t.sources() {
+		if times[path] = o.timeOf(path, ranks[path]); t.fixed[path] {
+			times[path] = oldestTime
+		} else if o.isFlat {
+			times[path] = stagedTime
+		}
+	}
 	if o.prompts {
-		newer = t.toPrompt()
-	}
-	for _, s := range t.shipped {
-		if s.isOutdated {
-			newer = append(newer, Path(s.sources[0]))
+		for _, source := range t.toPrompt(ranks) {
+			if times[source] == stagedTime {
+				times[source] += gap
+			}
 		}
 	}
-	slices.Sort(newer)
-	for _, source := range slices.Compact(newer) {
-		if times[source] != 0 {
-			times[source] += gap
-		}
-	}
-	t.shipped.keepUpToDate(times)
+	t.shipped.keepUpToDate(times, func(target Path) bool {
+		return !t.fixed[target] && (t.shipped[target].isMarked || o.isFlat && t.isRanked(target, ranks))
+	})
 	return times
 }
 
+// isRanked reports whether the ages of a target and of its sources are known.
+func (t *trial) isRanked(target Path, ranks map[Path]int64) bool {
+	return ranks[target] != unrecorded && !slices.ContainsFunc(t.shipped[target].sources, func(source string) bool {
+		return ranks[Path(source)] == unrecorded && t.looks.maySeeTime(Path(source)) && t.start[Path(source)].kind.IsRegular()
+	})
+}
+
 // toPrompt returns the first source of each target of which nothing is known yet, unless that is made too.
-func (t *trial) toPrompt() (sources []Path) {
+func (t *trial) toPrompt(ranks map[Path]int64) (sources []Path) {
 	for target, s := range t.shipped {
-		_, isFixed := t.fixed[target]
-		if first := Path(s.sources[0]); !isFixed && !s.isMarked && !s.isOutdated && t.isSource(first) &&
+		if first := Path(s.sources[0]); !t.fixed[target] && !t.isRanked(target, ranks) && t.isSource(first) &&
 			t.shipped[first].sources == nil {
 			sources = append(sources, first)
 		}
@@ -127,7 +174,7 @@ func (t *trial) learn(level, r *run) (replaced []Path) {
 		switch isRewritten := t.isSource(path) && t.start[path].kind.IsRegular() && !wasChanged; {
 		case isByProduct(path):
 		case before.isCopy && !now.isCopy && before.state != now.state && !t.isProduct(path, string(path)) &&
-			!t.isCopyOfOutdated(path, before):
+			!t.isCopyOfRewritten(before, r):
 			replaced = append(replaced, path)
 		case !isRewritten:
 		case now.isCopy && t.dir != "" && step.Within(string(path), t.dir): // one copy lies over another
@@ -142,47 +189,48 @@ func (t *trial) learn(level, r *run) (replaced []Path) {
 	}
 	if len(products) > 0 {
 		for _, path := range slices.Concat(products, unchanged) {
-			t.fix(path, oldestTime)
+			t.fixed[path] = true
 		}
 	}
 	return replaced
 }
 
-// isCopyOfOutdated takes what the level run has left at a path.
-func (t *trial) isCopyOfOutdated(path Path, left remnant) bool {
-	for target := range t.isOutdated {
-		if filepath.Base(string(target)) == filepath.Base(string(path)) && t.originalState(target) == left.state {
+// findOutdated takes a run in which the sources of unknown age were the oldest, and so have set off no rule. If it has
+// written only sources that are as they were recorded, make would write those on the user's disk too.
+func (t *trial) findOutdated(level, r *run) {
+	t.isOutdated = map[Path]bool{}
+	for path := range r.left {
+		_, wasChanged := level.left[path]
+		if wasChanged || !t.isSource(path) || !t.start[path].kind.IsRegular() || isByProduct(path) ||
+			t.isProduct(path, moved(string(path), t.originals)) {
+			continue
+		} else if t.record.rankOf(path) <= unrecorded || r.times[path] != 0 && r.ranks[path] == unrecorded {
+			clear(t.isOutdated)
+			return
+		}
+		t.isOutdated[path] = true
+	}
+}
+
+// isCopyOfRewritten reports whether the level run has left a copy of a source that another run has written anew.
+func (t *trial) isCopyOfRewritten(left remnant, r *run) bool {
+	for path := range r.left {
+		if t.isSource(path) && t.originalState(path) == left.state {
 			return true
 		}
 	}
 	return false
 }
 
-// fix gives a source one place for good.
-func (t *trial) fix(path Path, time int64) {
-	if _, isFixed := t.fixed[path]; !isFixed {
-		t.fixed[path] = time
-	}
+// isCompiled reports whether a file has the name of one that compilers and archivers write.
+func isCompiled(name string) bool {
+	return slices.Contains([]string{".o", ".lo", ".obj", ".class", ".gch", ".a", ".la", ".so", ".jar"}, filepath.Ext(name))
 }
-
-// trustShipments follows a failure, which may be that of a rule whose tool is absent. A mark then outweighs even the
-// prerequisites that it does not cover.
-func (t *trial) trustShipments() {
-	for target, s := range t.shipped {
-		if s.isTrusted {
-			t.fix(target, newestTime)
-		}
-	}
-}
-
-// productEndings are those of the files that compilers and archivers write.
-var productEndings = []string{".o", ".lo", ".obj", ".class", ".gch", ".a", ".la", ".so", ".jar", ".d", ".dep", ".depend"}
 
 // isProduct reports whether a path cannot be the user's own work. file has its bytes.
 func (t *trial) isProduct(path Path, file string) bool {
 	isOutput := func(output string) bool { return step.Within(string(path), output) }
-	if t.remade[path] || slices.Contains(productEndings, filepath.Ext(string(path))) ||
-		slices.ContainsFunc(t.outputs, isOutput) {
+	if t.remade[path] || isCompiled(string(path)) || slices.ContainsFunc(t.outputs, isOutput) {
 		return true
 	}
 	data, _ := os.ReadFile(file) // what cannot be read may be anything

@@ -35,16 +35,18 @@ type trial struct {
 	// isTest says that only the command's verdict counts, and not its files.
 	isTest bool
 
-	looks      looks
-	start      survey // before the first run
-	first      *run
-	last       *run           // whose files are in the tree, unless it is undone
-	restored   map[Path]bool  // from the originals
-	fixed      map[Path]int64 // the times of the sources that have one place in every order: see learn
-	remade     map[Path]bool  // see followProducts
-	shipped    shipments
-	isOutdated map[Path]bool // of those
-	runs       int           // after the first
+	looks        looks
+	start        survey // before the first run
+	first        *run
+	last         *run          // whose files are in the tree, unless it is undone
+	restored     map[Path]bool // from the originals
+	fixed        map[Path]bool // the sources that are the oldest in every order: see learn
+	remade       map[Path]bool // see followProducts
+	shipped      shipments
+	record       record
+	trustsRecord bool
+	isOutdated   map[Path]bool // see findOutdated
+	runs         int           // after the first
 }
 
 // do returns the command's failure, or else why its result cannot be trusted. It reports whether level sources give
@@ -88,7 +90,8 @@ func (t *trial) follow(level *run) (needsOrder bool, err error) {
 		fmt.Printf("quarry: the command may go by the times of sources, so it ran again (runs: %d, in %.1f s)\n",
 			t.runs, time.Since(began).Seconds())
 	}(time.Now())
-	t.last, t.restored, t.fixed, t.remade = level, map[Path]bool{}, map[Path]int64{}, map[Path]bool{}
+	t.last, t.restored, t.fixed, t.remade = level, map[Path]bool{}, map[Path]bool{}, map[Path]bool{}
+	t.record = readRecord(t.originals)
 	opened := t.countOpened()
 	t.first = level
 	if level.left, err = t.outcomeOf(level); err != nil {
@@ -110,7 +113,7 @@ func (t *trial) follow(level *run) (needsOrder bool, err error) {
 		return false, err
 	}
 	// A file that varies does not show whether the level run has skipped work, but the sources that were read do.
-	hasSkipped := len(varying) > 0 && (t.looks.unknown || len(t.fixed) > 0 || t.countOpened() > opened)
+	hasSkipped := len(varying) > 0 && (t.looks.unknown || len(t.fixed)+len(t.isOutdated) > 0 || t.countOpened() > opened)
 	isSteady := func(path Path) bool { _, varies := slices.BinarySearch(varying, path); return !varies }
 	if level.failure != nil || hasSkipped || slices.ContainsFunc(t.differences(level, one), isSteady) {
 		return true, nil
@@ -153,7 +156,9 @@ func (t *trial) runBothWays(level *run) (one, other *run, err error) {
 		}
 		if other, err = t.runUnder(backward); err != nil {
 			return nil, nil, err
-		} else if hasLearnt, err := t.judge(level, one, other); !hasLearnt {
+		}
+		t.findOutdated(level, one)
+		if hasLearnt, err := t.judge(level, one, other); !hasLearnt {
 			return one, other, err
 		}
 	}
@@ -165,8 +170,10 @@ func (t *trial) prompt(level *run) error {
 	if err := t.undo(); err != nil {
 		return err
 	}
-	t.shipped = findShipments(t.start, t.sources())
-	if t.isOutdated = t.shipped.outdated(); len(t.toPrompt()) == 0 {
+	if t.shipped == nil {
+		t.shipped = findShipments(t.start, t.sources())
+	}
+	if len(t.toPrompt(t.ranks())) == 0 {
 		return nil
 	}
 	r, err := t.runUnder(order{isFlat: true, prompts: true})
@@ -186,20 +193,19 @@ func (t *trial) judge(level *run, runs ...*run) (hasLearnt bool, _ error) {
 	for _, r := range runs {
 		if replaced = append(replaced, t.learn(level, r)...); r.failure != nil {
 			failed = append(failed, r)
-			t.trustShipments()
 		}
 	}
-	switch {
-	case len(t.fixed)+len(t.remade) > known:
+	if len(t.fixed)+len(t.remade) > known || len(failed) > 0 && t.shipped.heedOldMarks() {
 		return true, nil
-	case level.failure != nil && len(failed) == len(runs):
-		return false, level.failure
-	case len(failed) > 0:
-		return false, t.refuse("the command fails (%s) under some order of its sources' times", failed[0].report().Error())
-	case len(replaced) == 0:
+	} else if len(failed) == 0 && len(replaced) == 0 {
 		return false, nil
-	}
-	if err := t.followProducts(replaced); err != nil || len(t.fixed)+len(t.remade) > known {
+	} else if trusts, err := t.trustRecord(replaced); trusts || err != nil {
+		return trusts, err
+	} else if level.failure != nil && len(failed) == len(runs) {
+		return false, level.failure
+	} else if len(failed) > 0 {
+		return false, t.refuse("the command fails (%s) under some order of its sources' times", failed[0].report().Error())
+	} else if err := t.followProducts(replaced); err != nil || len(t.fixed)+len(t.remade) > known {
 		return err == nil, err
 	}
 	return false, t.refuse("the command would replace %s with other bytes if that is outdated", someOf(replaced))
@@ -208,14 +214,13 @@ func (t *trial) judge(level *run, runs ...*run) (hasLearnt bool, _ error) {
 // followProducts takes a replaced source for a product if it is made again as soon as the known products are, as is
 // the script that Libtool writes for a program.
 func (t *trial) followProducts(replaced []Path) error {
-	if !slices.Contains(slices.Collect(maps.Values(t.fixed)), oldestTime) && len(t.isOutdated) == 0 {
+	if len(t.fixed) == 0 {
 		return nil
 	}
 	r, err := t.runUnder(order{isFlat: true})
 	for _, path := range replaced {
 		if err == nil && r.left[path] != (remnant{}) && t.isSource(path) {
-			t.remade[path] = true
-			t.fix(path, oldestTime)
+			t.remade[path], t.fixed[path] = true, true
 		}
 	}
 	return err

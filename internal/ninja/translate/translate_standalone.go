@@ -53,7 +53,7 @@ func OutputName(path string) string { return strings.NewReplacer("/", "-", "^", 
 func (t *Translator) Standalone(b Build) ([]byte, error) {
 	r := t.translate(b.Steps, b.Base, func(s *Step) []string { return b.Runs[s].Arguments(t.arguments(s)) })
 	t.addLinkCheck(r, b)
-	t.coverRanks(r, b)
+	t.coverOrders(r, b)
 	tree := &stepJSON{
 		Inputs: map[string]string{}, Run: offline.ResultArguments(),
 		Outputs: map[string]string{offline.BuildMount: offline.BuildMount}, Platform: t.platform, Timeout: stepTimeout,
@@ -150,17 +150,20 @@ func (t *Translator) addLinkCheck(r recipeJSON, b Build) {
 	r.Steps[baseStep].Layers = []string{output(linksStep) + "/" + offline.PartsMount + "/" + offline.LinksLayer}
 }
 
-// coverRanks lays the plan over the ranks where the generator wrote those. Each edge removes that file, and would
-// otherwise depend on its bytes.
-func (t *Translator) coverRanks(r recipeJSON, b Build) {
+// coverOrders lays the plan over the orders of files where the generator wrote those. Each edge removes them, and would
+// otherwise depend on their bytes.
+func (t *Translator) coverOrders(r recipeJSON, b Build) {
 	const parts = offline.PartsMount + "/"
-	if b.Base[parts+offline.RanksFile] == "" {
-		return
+	covers := map[string]string{}
+	for _, name := range []string{offline.RanksFile, offline.RecordFile} {
+		if inTree, _ := t.Workspace.InTree(b.Parts + "/" + name); b.Base[parts+name] != "" {
+			covers[inTree] = b.Base[parts+offline.PlanFile]
+		}
 	}
-	inTree, _ := t.Workspace.InTree(b.Parts + "/" + offline.RanksFile)
-	r.Steps[givenStep] = r.Steps[baseStep]
-	r.Steps[coverStep] = &stepJSON{Inputs: map[string]string{inTree: b.Base[parts+offline.PlanFile]}}
-	r.Steps[baseStep] = &stepJSON{Layers: []string{output(givenStep), output(coverStep)}}
+	if len(covers) > 0 {
+		r.Steps[givenStep], r.Steps[coverStep] = r.Steps[baseStep], &stepJSON{Inputs: covers}
+		r.Steps[baseStep] = &stepJSON{Layers: []string{output(givenStep), output(coverStep)}}
+	}
 }
 
 // addTests adds the generator that lists the tests of the tree that some layers make.
