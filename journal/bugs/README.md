@@ -151,7 +151,7 @@ Those that are still open are the [known issues](../../docs/known-issues.md). De
 | [A translated command compared times that had been made equal](translation-flattened-times.md) | real times, and older products |
 | [A translated project failed once its outputs were collected](translation-after-retention.md) | steps that vary are unreproducible |
 | [An edge failed after an earlier one had removed a link above its output](translation-link-above-an-output.md) | the directory is made at the edge's turn |
-| [A translated command that compares times with no sign of it](translation-unseen-comparisons.md) | Commands run under two orders. Open for three narrow cases. |
+| [A translated command that compares times with no sign of it](translation-unseen-comparisons.md) | Commands run under two orders. Open for a few narrow cases. |
 | [A translated test misses the files of an earlier test](translated-tests-undeclared-order.md) | A suite whose tests share a path runs in order too. Open for a test that fails alone. |
 | [A translated edge that varied with no sign failed once its outputs were collected](translation-edges-that-vary.md) | Its entry lapses after a rerun in vain. |
 | [Under `quarry meson`, a named pipe counted as a file](meson-takes-a-pipe-for-a-file.md) | the listing is asked |
@@ -635,5 +635,5 @@ Those that are still open are the [known issues](../../docs/known-issues.md). De
 | [A hit reports an object that has rotted in the bucket](rot-in-a-bucket.md) | no fix is possible |
 | [Nodes and clients of the last release keep its bugs](last-releases-bugs.md) | no fix is possible |
 | [Some cached values passed for the user's choices](values-that-pass-for-choices.md) | refused if the clock, an earlier run or a removed file can have left them |
-| [A project's own `test` target passes without a test](own-test-target-without-tests.md) | open |
+| [A project's own `test` target passes without a test](own-test-target-without-tests.md) | fixed |
 | [A mark hid an edit of a source that another rule names](mark-hides-another-rule.md) | fixed |

@@ -3,8 +3,6 @@ package e2e_test
 import (
 	"strings"
 	"testing"
-
-	"github.com/quarrylabs/quarry/internal/testkit"
 )
 
 func TestTranslatedSuiteHasTheArgumentsOfNinjaTest(t *testing.T) {
@@ -51,10 +49,14 @@ func TestTranslatedSuiteRunsAllOfTheProjectsOwnTarget(t *testing.T) {
 }
 
 func TestTranslatedSuiteFailsIfTheProjectsOwnTargetFindsNoTest(t *testing.T) {
-	testkit.KnownBug(t, "own-test-target-without-tests", "the suite passes")
-	w := suiteCase{cmake: "add_custom_target(test ctest)", prepare: withoutCTest}.write(t)
-	if w.Quarry("build", "p/build.json^tests").Code == 0 {
-		t.Error("the suite passes")
+	const empty = "file(WRITE ${CMAKE_BINARY_DIR}/e/CTestTestfile.cmake)\nadd_custom_target(test ctest --test-dir e"
+	for name, c := range map[string]suiteCase{
+		"no list":       {cmake: "add_custom_target(test ctest)", failure: noTests},
+		"an empty list": {cmake: empty + ")", failure: noTests},
+		"and another":   {cmake: "add_subdirectory(t)\n" + empty + " COMMAND ctest --test-dir t)", tests: "ninja%20test"},
+	} {
+		c.prepare, c.files = withoutCTest, names{"t/CMakeLists.txt": "enable_testing()\nadd_test(NAME a COMMAND app)"}
+		t.Run(name, c.check)
 	}
 }
 

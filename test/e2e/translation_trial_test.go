@@ -24,7 +24,15 @@ func TestTranslatedProgramsThatCompareSourcesFailByName(t *testing.T) {
 		"as a copy":     {edges: chain("cp -p ../x f", unseenUpdate+"../y f"), failure: "would replace /build/p/build/f"},
 		"in tmp":        {edges: chain("ls -t ../x ../y >/tmp/f"), failure: "leaves at /tmp/f"},
 		"a directory":   {edges: chain("[ ../d -nt ../x ]; echo $$? >f"), failure: refusal},
-		"touched":       {edges: chain("ls -t ../x ../y >f"), configure: "touch p/y"},
+		"in an archive, the other way": {
+			edges:   chain("cp -p ../x f", "[ f -nt ../y ] && cat ../y >f; tar cf a.tar f; rm f"),
+			failure: "reads /build/p/y only under some order",
+		},
+		"in an archive": {
+			edges:   chain("cp -p ../x f", unseenUpdate+"../y f; tar cf a.tar f; rm f"),
+			failure: "reads /build/p/y only under some order",
+		},
+		"touched": {edges: chain("ls -t ../x ../y >f"), configure: "touch p/y"},
 	} {
 		c.files = names{"p/a.c": later, "p/x": "1", "p/y": "2", "p/d/f": ""}
 		t.Run(name, c.check)
@@ -36,6 +44,62 @@ func TestTranslatedProgramComparesSourcesThatItHasOpened(t *testing.T) {
 	translated{
 		files: names{"p/x": "1", "p/y": "2"}, failure: "sources keep no times",
 		edges: chain("test $$(stat -c %Y - <../x) -gt $$(stat -c %Y - <../y); echo $$? >f"),
+	}.check(t)
+}
+
+// Two opposite orders put one of any three sources in the middle both times, so each of them is tried as the target.
+func TestTranslatedEdgeSparesATargetThatIsNewerThanBothItsSources(t *testing.T) {
+	for _, order := range []string{"x y z", "y z x", "z x y"} {
+		const spares = "set -- %s; cd ..; [ $$1 -nt $$2 -a $$1 -nt $$3 ] || cat $$2 $$3 >$$1"
+		t.Run(order, translated{
+			files: names{"p/x": "1", "p/y": "2", "p/z": "3"}, edges: chain(fmt.Sprintf("("+spares+")", order)),
+			failure: "sources keep no times",
+		}.check)
+	}
+}
+
+func TestTranslatedEdgeAsksWhetherThreeSourcesHaveOneOrder(t *testing.T) {
+	testkit.KnownLimit(t, "translation-unseen-comparisons", "the comparison went unseen")
+	takeTurn(t)
+	for _, order := range []string{"x y z", "y z x", "z x y"} {
+		w := harness.Shared(t).Workspace(t)
+		translated{
+			files: names{"p/x": "1", "p/y": "2", "p/z": "3"},
+			edges: chain("set -- " + order + "; [ ../$$1 -nt ../$$2 -a ../$$2 -nt ../$$3 ]; echo $$? >f"),
+		}.write(t, w)
+		if w.Quarry("build", "build.json^quarry").Code == 0 {
+			t.Fatal("the comparison went unseen")
+		}
+	}
+}
+
+func TestTranslatedEdgeNotesAnOrderBesideTheClock(t *testing.T) {
+	testkit.KnownLimit(t, "translation-unseen-comparisons", "exited with 0, not 1")
+	translated{
+		files: names{"p/x": "1", "p/y": "2"}, failure: "sources keep no times",
+		edges: chain("[ ../x -nt ../y ]; echo $$? $$(date +%s%N) >f"),
+	}.check(t)
+}
+
+func TestTranslatedGeneratorRunsAProgramThatComparesSources(t *testing.T) {
+	const arguments, keeps = " ${CMAKE_SOURCE_DIR}/x ${CMAKE_SOURCE_DIR}/y", "\nfile(WRITE ${CMAKE_BINARY_DIR}/f ${code})"
+	for name, c := range map[string]suiteCase{
+		"try_run": {cmake: "try_run(code built ${CMAKE_BINARY_DIR}/t ${CMAKE_SOURCE_DIR}/later.c ARGS" + arguments + ")" + keeps},
+		"of its own": {cmake: "execute_process(COMMAND cc ${CMAKE_SOURCE_DIR}/later.c -o ${CMAKE_BINARY_DIR}/later)\n" +
+			"install(FILES x y DESTINATION .)\n" +
+			"execute_process(COMMAND ${CMAKE_BINARY_DIR}/later" + arguments + " RESULT_VARIABLE code)" + keeps},
+	} {
+		c.files, c.failure = names{"later.c": later, "x": "1", "y": "2"}, "sources keep no times"
+		t.Run(name, c.check)
+	}
+}
+
+func TestTranslatedGeneratorChecksTheTimesOfSourcesThatItHasAskedAbout(t *testing.T) {
+	testkit.KnownBug(t, "translation-unseen-comparisons", "exited with 0, not 1")
+	suiteCase{
+		cmake: "install(FILES x y DESTINATION .)\ntry_run(code built ${CMAKE_BINARY_DIR}/t ${CMAKE_SOURCE_DIR}/later.c " +
+			"ARGS ${CMAKE_SOURCE_DIR}/x ${CMAKE_SOURCE_DIR}/y)\nadd_test(NAME a${code} COMMAND app)",
+		files: names{"later.c": later, "x": "1", "y": "2"}, failure: "sources keep no times",
 	}.check(t)
 }
 

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"strings"
 	"time"
 )
@@ -17,6 +18,7 @@ type attempt struct {
 	times            map[Path]int64
 	restored         map[Path]bool
 	output           io.Writer
+	looks            *looks // nil in the first
 }
 
 // firstAttempt has level sources, and prints to the step's log.
@@ -24,8 +26,11 @@ func firstAttempt() attempt { return attempt{isFirst: true, isLevel: true, outpu
 
 // begin gives the sources their times.
 func (a attempt) begin() (err error) {
+	if a.looks != nil {
+		a.looks.update() // what has been opened so far was not the command's
+	}
 	for path, modified := range a.times {
-		err = errors.Join(err, os.Chtimes(string(path), time.Time{}, time.Unix(0, modified)))
+		err = errors.Join(err, os.Chtimes(string(path), time.Unix(0, stagedTime), time.Unix(0, modified)))
 	}
 	return err
 }
@@ -45,11 +50,12 @@ func (a attempt) givenTimes() map[int64]bool {
 // A run is an attempt that has been made.
 type run struct {
 	attempt
-	ranks    map[Path]int64 // that its times follow
-	before   survey
-	failure  error
-	left     outcome
-	isUndone bool
+	ranks     map[Path]int64 // that its times follow
+	firstRead []Path         // the sources that got a time, and that no earlier run had opened
+	before    survey
+	failure   error
+	left      outcome
+	isUndone  bool
 }
 
 // runUnder undoes the last run first. A port that the last run has closed stays in use for a minute, so a failure
@@ -84,12 +90,16 @@ func (t *trial) runOnce(o order) (_ *run, err error) {
 		return nil, err
 	}
 	r := &run{attempt: attempt{isLevel: o == order{}, times: t.timesUnder(o), restored: t.restored, output: new(tail)}}
+	r.looks = &t.looks
 	r.ranks = t.ranks()
 	if r.before, r.failure = t.attempt(r.attempt); r.before == nil {
 		return nil, r.failure
 	}
 	t.last, t.runs = r, t.runs+1
 	t.looks.update()
+	r.firstRead = slices.DeleteFunc(t.looks.newlyOpened, func(path Path) bool {
+		return r.times[path] == 0 || !t.start[path].kind.IsRegular()
+	})
 	r.left, err = t.outcomeOf(r)
 	return r, err
 }

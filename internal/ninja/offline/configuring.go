@@ -104,9 +104,17 @@ func TryConfiguring() error {
 	return t.configureAgain(string(script[1]))
 }
 
-// mayHaveAsked reports whether a program has run whose work is to compare times, or a script that may do so.
+// mayHaveAsked reports whether a program has run whose work is to compare times, or one of the project's own, or a
+// script that may compare them. Most projects run checks, so those count only if they have asked about a source.
 func (t *trial) mayHaveAsked() bool {
-	if t.looks.ranMake() || t.looks.programs["rsync"] {
+	isProjects := func(program Path) bool {
+		name := string(program)
+		_, isInput := t.start[program]
+		return (!isInput || step.Within(name, ProjectDir)) && !toolsOwn.MatchString(name) && isProgram(name)
+	}
+	isSourceFile := func(path Path) bool { return t.isSource(path) && t.start[path].kind.IsRegular() }
+	if t.looks.ranMake() || t.looks.programs["rsync"] || slices.ContainsFunc(t.looks.own, isProjects) ||
+		slices.ContainsFunc(t.looks.probed, isSourceFile) {
 		return true
 	}
 	for path := range t.start {

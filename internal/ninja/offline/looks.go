@@ -10,6 +10,7 @@ import (
 	"syscall"
 
 	"github.com/quarrylabs/quarry/internal/sandbox/tracer"
+	"github.com/quarrylabs/quarry/internal/step"
 )
 
 // looks are what this step has done so far. Their paths pass through no link.
@@ -19,6 +20,11 @@ type looks struct {
 
 	statted, opened map[Path]bool
 	programs        map[string]bool // by their last names
+	newlyOpened     []Path          // by the last update
+
+	own []Path // the programs that are not the system's
+	// probed has what was first asked about while one of those ran for a check of CMake's or Meson's, such as try_run.
+	probed []Path
 
 	count int // of the accesses that are in the maps
 }
@@ -32,14 +38,26 @@ func (l *looks) update() {
 	if l.unknown = l.unknown || !known; l.unknown {
 		return
 	}
+	ownRuns := false
+	l.newlyOpened = nil
 	for _, access := range accesses[l.count:] {
 		switch {
+		case access.Kind == tracer.Remove:
+			ownRuns = false
 		case access.Kind == tracer.Execute:
 			l.programs[filepath.Base(access.Path)], l.opened[resolve(access)] = true, true
+			if ownRuns = step.Within(access.Path, step.DefaultDir) || step.Within(access.Path, temp); ownRuns {
+				l.own = append(l.own, resolve(access))
+			}
 		case access.Kind == tracer.Look && access.Glance == tracer.AtStatus:
-			l.statted[resolve(access)] = true
+			path := resolve(access)
+			if l.statted[path] = true; ownRuns && toolsOwn.MatchString(string(l.own[len(l.own)-1])) {
+				l.probed = append(l.probed, path)
+			}
 		case access.Kind == tracer.Look && access.Glance == tracer.NoGlance:
-			l.opened[resolve(access)] = true
+			if path := resolve(access); !l.opened[path] {
+				l.opened[path], l.newlyOpened = true, append(l.newlyOpened, path)
+			}
 		}
 	}
 	l.count = len(accesses)

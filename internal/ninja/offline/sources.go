@@ -41,9 +41,14 @@ func (o order) shifted() order {
 	return o
 }
 
-// timeOf takes the source's rank, which is unrecorded if its age is not known.
-func (o order) timeOf(path Path, rank int64) int64 {
-	place := places/2 + o.direction*(int64(xxhash.Sum64String(string(path))%places)-places/2)
+// timeOf takes the source's rank, which is unrecorded if its age is not known. One that the command writes lies at an
+// end, since it may be compared with several others at once.
+func (o order) timeOf(path Path, rank int64, isWritten bool) int64 {
+	place := int64(xxhash.Sum64String(string(path)) % (places / 2))
+	if !isWritten {
+		place += places / 2
+	}
+	place = places/2 + o.direction*(place-places/2)
 	switch {
 	case rank == edited:
 		place += places + mostRanks
@@ -127,7 +132,8 @@ func (t *trial) timesUnder(o order) map[Path]int64 {
 	}
 	ranks := t.ranks()
 	for _, path := range t.sources() {
-		if times[path] = o.timeOf(path, ranks[path]); t.fixed[path] {
+		_, isWritten := t.first.left[path]
+		if times[path] = o.timeOf(path, ranks[path], isWritten); t.fixed[path] {
 			times[path] = oldestTime
 		} else if o.isFlat {
 			times[path] = stagedTime
@@ -233,6 +239,10 @@ func (t *trial) isProduct(path Path, file string) bool {
 	if t.remade[path] || isCompiled(string(path)) || slices.ContainsFunc(t.outputs, isOutput) {
 		return true
 	}
+	return isProgram(file)
+}
+
+func isProgram(file string) bool {
 	data, _ := os.ReadFile(file) // what cannot be read may be anything
 	return bytes.HasPrefix(data, []byte(elf.ELFMAG))
 }

@@ -4,9 +4,11 @@ package offline
 // follows all edges, lists them. A test reads no plan, so it runs again only if a file that it uses has changed.
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"maps"
 	"net/url"
@@ -320,8 +322,25 @@ func (t testRun) try(run func(testRun) error) (before survey, _ error) {
 }
 
 func (t testRun) runTest() error {
-	return t.Traps.around(func() error { return t.Test.Run(filepath.Join(PartsDir, testDir), t.execute) })
+	execute := t.execute
+	if t.Test.IsOwnTarget {
+		execute = t.executeOwnTarget
+	}
+	return t.Traps.around(func() error { return t.Test.Run(filepath.Join(PartsDir, testDir), execute) })
 }
+
+// executeOwnTarget goes by what CTest prints, since that succeeds without a test and the target decides how it is called.
+func (t testRun) executeOwnTarget(words []string) error {
+	var printed bytes.Buffer
+	t.Run.output = io.MultiWriter(t.Run.output, &printed)
+	err := t.execute(words)
+	if err == nil && ctestFoundNone.Match(printed.Bytes()) && !bytes.Contains(printed.Bytes(), []byte("% tests passed")) {
+		return fmt.Errorf(`CTest has found nothing to run in the target "test", so %w`, errNoTests)
+	}
+	return err
+}
+
+var ctestFoundNone = regexp.MustCompile(`(?m)^No (tests were found!!!|test configuration file found!)$`)
 
 // runOrFollow gives a test that has missed a file one more run, after the earlier tests that may make it.
 // That proves nothing, so it leaves a trace for which the whole suite runs in order.

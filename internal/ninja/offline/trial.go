@@ -108,9 +108,11 @@ func (t *trial) follow(level *run) (needsOrder bool, err error) {
 	if t.isTest {
 		return level.failure != nil, nil
 	}
-	varying := t.differences(one, other)
+	varying, chosen := t.differences(one, other), t.readInOneOrder(one, other)
 	if err := t.blameOrder(varying, one, other); err != nil {
 		return false, err
+	} else if len(varying) > 0 && len(chosen) > 0 {
+		return false, t.refuse("the command reads %s only under some order of its sources' times", someOf(chosen))
 	}
 	// A file that varies does not show whether the level run has skipped work, but the sources that were read do.
 	hasSkipped := len(varying) > 0 && (t.looks.unknown || len(t.fixed)+len(t.isOutdated) > 0 || t.countOpened() > opened)
@@ -253,6 +255,25 @@ func (t *trial) blameOrder(suspects []Path, one, other *run) error {
 		return nil
 	}
 	return t.refuse("what the command leaves at %s depends on which of its sources is newer", someOf(suspects))
+}
+
+// readInOneOrder follows the other run. It shows what an order has chosen where the files cannot, as when they are
+// packed with their times. A rule that writes a source reads others too, and has been judged by what it wrote.
+func (t *trial) readInOneOrder(one, other *run) []Path {
+	for _, path := range slices.AppendSeq(slices.Collect(maps.Keys(one.left)), maps.Keys(other.left)) {
+		if _, whenLevel := t.first.left[path]; !whenLevel && t.isSource(path) && t.start[path].kind.IsRegular() {
+			return nil
+		}
+	}
+	return slices.DeleteFunc(slices.Concat(one.firstRead, other.firstRead), func(path Path) bool {
+		return slices.Contains(one.firstRead, path) && (wasUsed(path) || !showsUse(path))
+	})
+}
+
+// showsUse reports whether reading a file moves its time of access here.
+func showsUse(path Path) bool {
+	_, _ = readUnseen(path) // if that fails, the time stays
+	return wasUsed(path)
 }
 
 func (t *trial) refuse(format string, arguments ...any) error {

@@ -121,7 +121,9 @@ func (t *trial) undo() (err error) {
 		return nil
 	}
 	r.isUndone = true
-	paths, dirs := slices.Sorted(maps.Keys(r.left)), map[Path]bool{}
+	// A file that is made anew shows by its time of access whether the next run reads it too. An input's never moves.
+	paths, dirs := slices.AppendSeq(slices.Clone(r.firstRead), maps.Keys(r.left)), map[Path]bool{}
+	slices.Sort(paths)
 	for _, path := range paths {
 		for _, dir := range []Path{Path(filepath.Dir(string(path))), path} {
 			if info, _ := peek(dir); info != nil && info.IsDir() && info.Mode()&0o700 != 0o700 { // nil says that it is gone
