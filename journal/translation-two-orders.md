@@ -47,10 +47,12 @@ Real projects and a tester found each of these after the first version had passe
 | The sources of a marked target were made older than it. | They were then never newer than another, outdated target. | A target shares one time with its sources. |
 | The generator ran again on the sources that it had edited. | A patch was applied five times, with exit 0. | A second run must leave them alike. Otherwise it is [refused](bugs/translation-needless-refusals.md). |
 | Marks only said "up to date". | A fresh clone of a release was refused, since `autoreconf` and make's Automake list other files in `DIST_COMMON`. | `quarry init` marks outdated targets too. |
-| Any failure of a later run was blamed on the order. | A server could not bind its port again. | The run is repeated once closed connections have expired, which takes a minute. |
+| Any failure of a later run was blamed on the order. | A server could not bind its port again. | Closed connections are reset before each run. To wait until they expired made a test of 1 s take 122 s. `tcp_max_tw_buckets=0` in the sandbox would hide a server's real failure to restart. |
 | One more run of each order told chance. | The toss of a coin was blamed on the order once in 8 times. | Four more do, for once in 512. |
 | Made-up times lay before 2000. | A century differed from the level run's in both orders. | They lie in the year 2000. |
 | A copy that an earlier edge had made could not be replaced. | Two edges that laid one directory over another were refused. | In the build directory, a copy may replace a copy. |
+
+The marks that `quarry init` wrote have since given way to [a record of the real order](translation-recorded-order.md), which builds after an edit to `configure.ac`.
 
 ## Real projects
 

@@ -147,13 +147,19 @@ func TestTranslatedEdgeLaysACopyOverAnEarlierOnes(t *testing.T) {
 
 func TestTranslatedEdgeListensOnOnePortInEachRun(t *testing.T) {
 	testkit.Need(t, "/usr/bin/python3")
-	w := onShared(t)
-	translated{edges: chain("test -e ../x -a -e ../y && python3 <../serve"), files: names{
-		"p/x": "1", "p/y": "2",
-		"p/serve": "import socket\ns = socket.socket()\ns.bind(('127.0.0.1', 5000))\ns.listen()\n" +
-			"c = socket.create_connection(('127.0.0.1', 5000))\ns.accept()[0].close()\nc.recv(1)\n",
-	}}.write(t, w)
-	w.Build("build.json^quarry")
+	for name, ending := range map[string]string{
+		"server closes": "a.close(); c.recv(1)", "client closes": "c.close(); a.recv(1)",
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := onShared(t)
+			translated{edges: chain("test -e ../x -a -e ../y && python3 <../serve"), files: names{
+				"p/x": "1", "p/y": "2",
+				"p/serve": "import socket\ns = socket.socket()\ns.bind(('127.0.0.1', 5000))\ns.listen()\nfor i in range(50):\n" +
+					" c = socket.create_connection(('127.0.0.1', 5000)); a = s.accept()[0]; " + ending + "\n",
+			}}.write(t, w)
+			w.Build("build.json^quarry")
+		})
+	}
 }
 
 // makesAndEdits has CMake run make, and then change the source "notes".

@@ -8,7 +8,6 @@ import (
 	"io"
 	"os"
 	"slices"
-	"strings"
 	"time"
 )
 
@@ -58,31 +57,17 @@ type run struct {
 	isUndone  bool
 }
 
-// runUnder undoes the last run first. A port that the last run has closed stays in use for a minute, so a failure
-// counts only if there was none.
+// runUnder undoes the last run first. A failure counts only if that has left no port in use.
 func (t *trial) runUnder(o order) (*run, error) {
-	hadPorts := hasClosedPorts()
+	wereFree := freePorts()
 	r, err := t.runOnce(o)
-	if err != nil || r.failure == nil || !hadPorts || t.first.failure != nil {
+	if err != nil || r.failure == nil || wereFree || t.first.failure != nil {
 		return r, err
 	}
-	for began := time.Now(); hasClosedPorts() && time.Since(began) < 2*time.Minute; {
+	for began := time.Now(); !freePorts() && time.Since(began) < 2*time.Minute; {
 		time.Sleep(time.Second)
 	}
 	return t.runOnce(o)
-}
-
-// hasClosedPorts reports whether one of the step's connections is in the state TIME_WAIT.
-func hasClosedPorts() bool {
-	for _, table := range []string{"/proc/net/tcp", "/proc/net/tcp6"} {
-		text, _ := os.ReadFile(table) // a kernel may lack the protocol
-		for line := range strings.Lines(string(text)) {
-			if fields := strings.Fields(line); len(fields) > 3 && fields[3] == "06" {
-				return true
-			}
-		}
-	}
-	return false
 }
 
 func (t *trial) runOnce(o order) (_ *run, err error) {
