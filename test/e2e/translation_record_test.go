@@ -22,9 +22,10 @@ type madeProject struct {
 func (c madeProject) write(t *testing.T) *harness.Workspace {
 	testkit.Need(t, "/usr/bin/make")
 	project := suiteCase{
-		cmake:   "add_custom_target(v ALL make -C ../project/v COMMAND cp ../project/v/out .)",
-		files:   names{"v/Makefile": c.makefile, "v/in": "1", "v/more": "1"},
-		prepare: "rm build.json; cd v; touch -d -3hours *; make -s; find . -type f -mmin -60 | xargs -r touch -d -2hours; " + c.before,
+		cmake: "add_custom_target(v ALL make -C ../project/v COMMAND cp ../project/v/out .)",
+		files: names{"v/Makefile": c.makefile, "v/in": "1", "v/more": "1"},
+		prepare: "rm build.json; cd v; touch -d -3hours *; make -s; " +
+			"find . -type f -mmin -60 | xargs -r touch -d -2hours; " + c.before,
 	}
 	if c.isTest {
 		project.cmake = "add_test(NAME a COMMAND make -C ../project/v)"
@@ -56,11 +57,13 @@ func TestTranslatedMakeHeedsASourceThatAnotherRuleNames(t *testing.T) {
 	program := names{"a.c": "#include \"a.h\"\nint main() {}", "a.h": ""}
 	for name, c := range map[string]madeProject{
 		"header": {
-			makefile: "out: a.c\n\tcc -o out a.c\nout: a.h", files: program, after: "echo '#error broken' >a.h", failure: "broken",
+			makefile: "out: a.c\n\tcc -o out a.c\nout: a.h", files: program,
+			after: "echo '#error broken' >a.h", failure: "broken",
 		},
 		"test": {makefile: stamp + "passed: more", isTest: true, after: edit, failure: "a (Failed)"},
 		"included": {
-			makefile: stamp + "include deps", files: names{"deps": "passed: more"}, isTest: true, after: edit, failure: "a (Failed)",
+			makefile: stamp + "include deps", files: names{"deps": "passed: more"},
+			isTest: true, after: edit, failure: "a (Failed)",
 		},
 		"before init, beside a rule that names both": {
 			makefile: stamp + "passed: more\nother: in more; echo ok >other", files: names{"other": "ok"}, isTest: true,
@@ -77,7 +80,7 @@ func TestTranslatedMakeHeedsASourceThatAnotherRuleNames(t *testing.T) {
 func TestTranslatedMakeKeepsAnEditOfATargetWhateverItsName(t *testing.T) {
 	const makefile, edit = "out: probes.d always; cp probes.d out\nprobes.d: in; cp in $@\nalways:", "echo mine >probes.d"
 	t.Run("before init", madeProject{makefile: makefile, before: edit, out: "mine"}.check)
-	t.Run("after init", madeProject{makefile: makefile, after: edit, failure: "would replace /build/project/v/probes.d"}.check)
+	t.Run("after init", madeProject{makefile: makefile, after: edit, failure: "v/probes.d with other bytes"}.check)
 }
 
 func TestTranslatedMakeFollowsTheEditsSinceInit(t *testing.T) {

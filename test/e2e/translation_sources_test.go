@@ -147,7 +147,7 @@ func TestMakeThatRunsWhileConfiguringRemakesProducts(t *testing.T) {
 			testkit.Need(t, "/usr/bin/make")
 			files := names{"v/Makefile": "out.o: in; cp in $@", "v/in": "new", "v/out.o": "old"}
 			maps.Copy(files, c.files)
-			c.files, c.prepare = files, c.prepare+"echo >>v/in" // so that nothing is up to date, as it may have been for "quarry init"
+			c.files, c.prepare = files, c.prepare+"echo >>v/in" // so that nothing is up to date
 			c.check(t)
 		})
 	}

@@ -84,7 +84,8 @@ func TestTranslatedEdgeNotesAnOrderBesideTheClock(t *testing.T) {
 func TestTranslatedGeneratorRunsAProgramThatComparesSources(t *testing.T) {
 	const arguments, keeps = " ${CMAKE_SOURCE_DIR}/x ${CMAKE_SOURCE_DIR}/y", "\nfile(WRITE ${CMAKE_BINARY_DIR}/f ${code})"
 	for name, c := range map[string]suiteCase{
-		"try_run": {cmake: "try_run(code built ${CMAKE_BINARY_DIR}/t ${CMAKE_SOURCE_DIR}/later.c ARGS" + arguments + ")" + keeps},
+		"try_run": {cmake: "try_run(code built ${CMAKE_BINARY_DIR}/t ${CMAKE_SOURCE_DIR}/later.c ARGS" +
+			arguments + ")" + keeps},
 		"of its own": {cmake: "execute_process(COMMAND cc ${CMAKE_SOURCE_DIR}/later.c -o ${CMAKE_BINARY_DIR}/later)\n" +
 			"install(FILES x y DESTINATION .)\n" +
 			"execute_process(COMMAND ${CMAKE_BINARY_DIR}/later" + arguments + " RESULT_VARIABLE code)" + keeps},

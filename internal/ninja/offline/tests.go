@@ -329,7 +329,7 @@ func (t testRun) runTest() error {
 	return t.Traps.around(func() error { return t.Test.Run(filepath.Join(PartsDir, testDir), execute) })
 }
 
-// executeOwnTarget goes by what CTest prints, since that succeeds without a test and the target decides how it is called.
+// executeOwnTarget goes by what CTest prints, since that succeeds without a test.
 func (t testRun) executeOwnTarget(words []string) error {
 	var printed bytes.Buffer
 	t.Run.output = io.MultiWriter(t.Run.output, &printed)
