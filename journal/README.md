@@ -198,7 +198,6 @@ and a decision that a later one has overturned is marked **superseded**.
 | [Six real projects, translated](translation-six-projects.md) | Their tests, verdicts and files beside the real tools'. |
 | [What the user of a translation vouches for](translation-what-users-vouch-for.md) | Why each line has to stay. |
 | [Commands are tested under two orders of their sources](translation-two-orders.md) | It replaces reading scripts for comparisons. Where two orders were not enough, and what the runs cost. |
-| [`quarry init` records the order of the files near a makefile](translation-recorded-order.md) | It replaces the marks of rules, which could hide an edit. |
 | [An edge's second run hands on what does not repeat](translation-encores.md) | How later edges get the order of its files, and its `~/.cache`. |
 
 ## Looking into builds
