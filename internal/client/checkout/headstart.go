@@ -10,7 +10,6 @@ import (
 	"context"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -21,9 +20,7 @@ var headStart atomic.Pointer[func(context.Context, string) (*Snapshot, error)]
 func init() { begin(os.Args) }
 
 func begin(args []string) {
-	// That flag writes a file first, which may lie among the sources.
-	writes := slices.ContainsFunc(args, func(arg string) bool { return strings.HasPrefix(arg, "--events") })
-	if len(args) < 3 || args[1] != "build" || filepath.Base(args[0]) == "ninja" || writes {
+	if len(args) < 3 || args[1] != "build" || filepath.Base(args[0]) == "ninja" {
 		return
 	}
 	guess, _, _ := strings.Cut(args[2], "^")

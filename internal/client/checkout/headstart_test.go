@@ -46,7 +46,7 @@ func TestAHeadStartServesOnlyTheFirstSealOfItsOwnFile(t *testing.T) {
 }
 
 func TestOtherCommandsGetNoHeadStart(t *testing.T) {
-	for _, line := range []string{"quarry build", "quarry put a", "/bin/ninja build a", "quarry build a --events=e"} {
+	for _, line := range []string{"quarry build", "quarry put a", "/bin/ninja build a"} {
 		if begin(strings.Fields(line)); headStart.Swap(nil) != nil {
 			t.Errorf("%q began to hash", line)
 		}
