@@ -60,30 +60,27 @@ func (s *Scanner) directory(c *pool, key scanKey, checkout *git.Checkout, then f
 }
 
 // begin lists a directory.
-func (s *Scanner) begin(r *reader, d *scan, fd int) (err error) {
+func (s *Scanner) begin(r *reader, d *scan, fd int) error {
 	var stat unix.Stat_t
 	if err := unix.Fstat(fd, &stat); err != nil {
 		return err
 	}
 	s.mu.Lock()
 	s.ids[FileID{uint64(stat.Dev), stat.Ino}] = true //nolint:unconvert // The device is narrower on macOS.
-	found, isListed := s.ahead[d.at]
-	delete(s.ahead, d.at)
 	s.mu.Unlock()
-	if !isListed {
-		found.members, found.hasGit, err = r.list(fd, d.at, s.options.HeedGit)
-	}
-	if err != nil || s.putAside(r.pool, d, found.members, found.hasGit) {
+	members, hasGit, err := r.list(fd, d.at, s.options.HeedGit)
+	if members = sortedEntries(members); err != nil || s.putAside(r.pool, d, members, hasGit) {
 		return err
 	}
-	return s.read(r, d, fd, found.members)
+	return s.read(r, d, fd, members)
 }
 
-// read reads the first members of a directory, and leaves the rest to other jobs.
-func (s *Scanner) read(r *reader, d *scan, fd int, members []content.Entry) (err error) {
-	if d.entries, err = sortedEntries(d.at, members); err != nil {
+// read reads the first members of a directory, and leaves the rest to other jobs. It keeps members, which are sorted.
+func (s *Scanner) read(r *reader, d *scan, fd int, members []content.Entry) error {
+	if err := refuseSpecial(d.at, members); err != nil {
 		return err
 	}
+	d.entries = members
 	for i := range d.entries {
 		if entry := &d.entries[i]; entry.Kind == content.KindDirectory {
 			d.parts.expect(1)

@@ -81,7 +81,7 @@ func (s *Scanner) putAside(c *pool, d *scan, members []content.Entry, hasGit boo
 	d.parts.expect(1)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.questions.listed = append(s.questions.listed, listedDirectory{d, slices.Clone(members)})
+	s.questions.listed = append(s.questions.listed, listedDirectory{d, members})
 	return true
 }
 
@@ -95,11 +95,6 @@ func (s *Scanner) askGit(ctx context.Context) (jobs []job, _ error) {
 	var dirs, paths []string
 	for _, named := range asked.named {
 		dirs = append(dirs, named.at.path)
-	}
-	if len(dirs) > 0 {
-		if c := s.checkouts.Around(dirs[0]); c != nil {
-			c.ReadIndexWhile(ctx, func(ctx context.Context) { s.readAhead(ctx, dirs) })
-		}
 	}
 	whole, err := s.checkouts.IgnoredDirectories(ctx, dirs)
 	if err != nil {

@@ -29,15 +29,26 @@ func (r *reader) list(fd int, at location, skipGit bool) (_ []content.Entry, has
 	return r.listed, hasGit, err
 }
 
-// sortedEntries gives the order in which a checkout is written as a rule, so the
-// kernel finds neighbours side by side in memory and on disk.
-func sortedEntries(parent location, members []content.Entry) ([]content.Entry, error) {
-	entries := slices.Clone(members)
-	slices.SortFunc(entries, func(a, b content.Entry) int { return strings.Compare(a.Name, b.Name) })
-	if special := slices.IndexFunc(entries, func(e content.Entry) bool { return e.Kind == 0 }); special >= 0 {
-		return nil, explain(parent.child(entries[special].Name), errSpecial)
+// sortedEntries returns a copy in the order in which a checkout is written as a rule, so the kernel finds neighbours
+// side by side in memory and on disk.
+func sortedEntries(members []content.Entry) []content.Entry {
+	order := make([]int32, len(members)) // which are quicker to move than entries
+	for i := range order {
+		order[i] = int32(i)
 	}
-	return entries, nil
+	slices.SortFunc(order, func(a, b int32) int { return strings.Compare(members[a].Name, members[b].Name) })
+	entries := make([]content.Entry, len(members))
+	for i, place := range order {
+		entries[i] = members[place]
+	}
+	return entries
+}
+
+func refuseSpecial(parent location, entries []content.Entry) error {
+	if special := slices.IndexFunc(entries, func(e content.Entry) bool { return e.Kind == 0 }); special >= 0 {
+		return explain(parent.child(entries[special].Name), errSpecial)
+	}
+	return nil
 }
 
 func kindOfMember(directory int, name string, listedAs byte) (content.Kind, error) {

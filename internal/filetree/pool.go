@@ -27,11 +27,7 @@ type pool struct {
 
 // runJobs returns once jobs, and all that they add, have run. The caller is the first reader.
 func runJobs(ctx context.Context, stats *StatCache, jobs []job) {
-	runJobsOn(ctx, runtime.GOMAXPROCS(0), stats, jobs)
-}
-
-func runJobsOn(ctx context.Context, processors int, stats *StatCache, jobs []job) {
-	c := &pool{ctx: ctx, stats: stats, most: min(processors, maxReaders), readers: 1}
+	c := &pool{ctx: ctx, stats: stats, most: min(runtime.GOMAXPROCS(0), maxReaders), readers: 1}
 	c.changed.L = &c.mu
 	c.add(jobs...)
 	c.work()

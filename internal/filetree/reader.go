@@ -23,8 +23,6 @@ type reader struct {
 	noAccessTime int
 	// While it is hasty, it waits for the bytes of no small file, unless a file system has refused that.
 	hasty, cannotHasten bool
-	// While it is ahead, it hashes no large file, which git may ignore.
-	ahead bool
 
 	device        uint64 // of the last file that might be remembered
 	deviceIsLocal bool
@@ -101,9 +99,6 @@ func (r *reader) consume(fd int) (content.Node, error) {
 	}
 	if stat.Size > content.MaxBlobBytes {
 		return content.Node{}, fmt.Errorf("%w: a file may hold %d GiB", ErrTooLarge, content.MaxBlobBytes>>30)
-	}
-	if r.ahead && stat.Size >= bufferBytes {
-		return content.Node{}, errOnItsWay
 	}
 	remember := r.mayRemember(fd, &stat)
 	digest, err := r.hash(fd, &stat)

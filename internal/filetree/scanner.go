@@ -39,7 +39,6 @@ type Scanner struct {
 	scans     map[scanKey]*scan
 	ids       map[FileID]bool // of those directories
 	questions questions
-	ahead     map[location]lookedAt
 }
 
 // A FileID is the same for every name of a file. The zero one is of no file.
@@ -51,7 +50,6 @@ func (s *Scanner) Directories() map[FileID]bool { return s.ids }
 // NewScanner returns a Scanner that adds what it finds to bundle.
 func NewScanner(bundle *content.Bundle, options Options) *Scanner {
 	s := &Scanner{bundle: bundle, options: options, scans: map[scanKey]*scan{}, ids: map[FileID]bool{}}
-	s.ahead = map[location]lookedAt{}
 	s.files.listed = map[content.Digest]slot{}
 	bundle.Offer(&s.files)
 	return s

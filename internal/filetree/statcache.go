@@ -60,9 +60,12 @@ type StatCache struct {
 	file    string
 	header  []byte
 	seen    bool // an earlier scan has left the file
+	mayKnow bool // that file is long enough for a record
+	began   time.Time
+
+	loading sync.WaitGroup // of these two, and the length of used
 	records []byte
 	table   index[int32] // of records, counted from 1
-	began   time.Time
 
 	hashed atomic.Int64
 	mu     sync.Mutex
@@ -70,7 +73,7 @@ type StatCache struct {
 	used   []atomic.Bool
 }
 
-// OpenStatCache reads what is known of the checkout that key names. A damaged file counts as an empty one.
+// OpenStatCache begins to read what is known of the checkout that key names. A damaged file counts as an empty one.
 // It returns nil, which remembers nothing, if one boot cannot be told from another.
 func OpenStatCache(dir, key string) *StatCache {
 	boot, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
@@ -79,11 +82,19 @@ func OpenStatCache(dir, key string) *StatCache {
 	}
 	c := &StatCache{file: filepath.Join(dir, content.Sum([]byte(key)).String()[len("sha256:"):]), began: time.Now()}
 	c.header = append([]byte(statMagic), boot...)
-	data, err := os.ReadFile(c.file)
+	info, err := os.Stat(c.file)
 	c.seen = err == nil
+	if c.mayKnow = c.seen && info.Size() >= int64(len(c.header)+recordBytes); c.mayKnow {
+		c.loading.Go(c.load)
+	}
+	return c
+}
+
+func (c *StatCache) load() {
+	data, _ := os.ReadFile(c.file) // without it, nothing is known
 	end := len(data) - 8
 	if end < len(c.header) || !bytes.HasPrefix(data, c.header) || xxhash.Sum64(data[:end]) != binary.LittleEndian.Uint64(data[end:]) {
-		return c
+		return
 	}
 	c.records = data[len(c.header):end]
 	count := len(c.records) / recordBytes
@@ -91,7 +102,6 @@ func OpenStatCache(dir, key string) *StatCache {
 	for i := range count {
 		*c.slot(stamp(c.records[i*recordBytes:])) = int32(i + 1)
 	}
-	return c
 }
 
 func (c *StatCache) slot(s stamp) *int32 {
@@ -100,13 +110,19 @@ func (c *StatCache) slot(s stamp) *int32 {
 
 // recall returns the file at path if it is as it was remembered.
 func (c *StatCache) recall(directory int, path string, flags int) (node content.Node, found bool) {
-	if c == nil || len(c.records) == 0 {
+	if c == nil || !c.mayKnow {
 		return node, false
 	}
 	var stat unix.Statx_t
 	s, has := stampAt(directory, path, flags, &stat)
+	if !has {
+		return node, false
+	}
+	if c.loading.Wait(); len(c.records) == 0 {
+		return node, false
+	}
 	number := int(*c.slot(s))
-	if !has || number == 0 {
+	if number == 0 {
 		return node, false
 	}
 	c.used[number-1].Store(true)
@@ -176,6 +192,7 @@ func (c *StatCache) Save() error {
 	if c == nil {
 		return nil
 	}
+	c.loading.Wait()
 	worth := 0
 	for record := range slices.Chunk(c.fresh, recordBytes) {
 		worth += largeFileBytes/8 + int(binary.LittleEndian.Uint64(record[16:]))

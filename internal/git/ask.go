@@ -109,14 +109,6 @@ func (q *inquiry) git(input string, arguments ...string) string {
 	return strings.TrimSuffix(output, "\n")
 }
 
-// absolute takes a path as git prints it.
-func (q *inquiry) absolute(name string) string {
-	if path.IsAbs(name) {
-		return name
-	}
-	return q.checkout.Top + "/" + name
-}
-
 func (q *inquiry) digits(option string) string {
 	if q.commit == "" {
 		return ""

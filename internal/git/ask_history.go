@@ -58,7 +58,7 @@ func (q *inquiry) objects(names []string) string {
 }
 
 func (q *inquiry) readShallow() string {
-	text, err := os.ReadFile(q.absolute(q.git("", "rev-parse", "--git-path", "shallow")))
+	text, err := os.ReadFile(q.checkout.absolute(q.git("", "rev-parse", "--git-path", "shallow")))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		q.fail(&UnreadableError{q.checkout.Top, err})
 	}

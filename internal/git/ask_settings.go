@@ -68,7 +68,7 @@ func (q *inquiry) askSettings() {
 func (q *inquiry) askPrivateNames() {
 	var names []string
 	for dir := range strings.SplitSeq(q.git("", "rev-parse", "--git-dir", "--git-common-dir"), "\n") {
-		entries, err := os.ReadDir(q.absolute(dir))
+		entries, err := os.ReadDir(q.checkout.absolute(dir))
 		if err != nil {
 			q.fail(&UnreadableError{q.checkout.Top, err})
 		}

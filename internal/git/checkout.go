@@ -9,7 +9,6 @@ import (
 	"path"
 	"slices"
 	"strings"
-	"sync"
 )
 
 // IsPrivate reports whether a path is a .git, or lies in one. Git neither tracks nor ignores what is there.
@@ -87,28 +86,12 @@ func hasRepository(dir string) (bool, error) {
 	return parts >= 3, nil // a new repository has no index, and a damaged one may lack another part
 }
 
-// ReadIndex asks git what the checkout tracks, unless that is known.
-func (c *Checkout) ReadIndex(ctx context.Context) error {
-	c.ReadIndexWhile(ctx, func(context.Context) {})
-	return c.err
-}
-
-// ReadIndexWhile does ReadIndex's work, and leaves the error to that. If git must be asked, other work is done once git
-// has started, with a context that ends with git's answer.
-func (c *Checkout) ReadIndexWhile(ctx context.Context, work func(context.Context)) {
-	if c.indexed {
-		return
+// absolute takes a path as git prints it.
+func (c *Checkout) absolute(name string) string {
+	if path.IsAbs(name) {
+		return name
 	}
-	wait := c.start(ctx, "", "ls-files", "-z")
-	meanwhile, stop := context.WithCancel(ctx)
-	var reading sync.WaitGroup
-	reading.Go(func() {
-		defer stop()
-		listing, err := wait()
-		c.index, c.indexed, c.err = records(listing), true, err
-	})
-	work(meanwhile)
-	reading.Wait()
+	return c.Top + "/" + name
 }
 
 // relative takes a path below the top.
@@ -122,27 +105,34 @@ func (c *Checkout) Tracks(name string) bool {
 	return name == c.Top || c.Below(path.Dir(name)).Tracks(path.Base(name))
 }
 
-// A Listing is the part of an index that lies below one directory.
+// A Listing is the part of an index that lies below one directory. It serves one goroutine.
 type Listing struct {
 	paths  []string
 	prefix int // the length of the directory's path in each
+	next   int // where the last answer of Tracks has left off
 }
 
 // Below follows ReadIndex, and is then safe for concurrent use.
-func (c *Checkout) Below(dir string) Listing {
+func (c *Checkout) Below(dir string) *Listing {
 	if dir == c.Top {
-		return Listing{paths: c.index}
+		return &Listing{paths: c.index}
 	}
 	dir = c.relative(dir)
 	first, _ := slices.BinarySearch(c.index, dir+"/")
 	end, _ := slices.BinarySearch(c.index, dir+"0") // the byte after the slash
-	return Listing{c.index[first:end], len(dir) + 1}
+	return &Listing{paths: c.index[first:end], prefix: len(dir) + 1}
 }
 
-// Tracks reports whether git tracks a member of the directory, or a file below that.
-func (l Listing) Tracks(name string) bool {
+// Tracks reports whether git tracks a member of the directory, or a file below that. It is quickest for names in their
+// order.
+func (l *Listing) Tracks(name string) bool {
+	if l.next < len(l.paths) && l.paths[l.next][l.prefix:] == name {
+		l.next++
+		return true
+	}
 	compare := func(path, name string) int { return strings.Compare(path[l.prefix:], name) }
-	if _, found := slices.BinarySearchFunc(l.paths, name, compare); found {
+	if at, found := slices.BinarySearchFunc(l.paths, name, compare); found {
+		l.next = at + 1
 		return true
 	}
 	next, _ := slices.BinarySearchFunc(l.paths, name+"/", compare)
