@@ -5,7 +5,6 @@
 package placement
 
 import (
-	"cmp"
 	"encoding/binary"
 	"slices"
 
@@ -19,6 +18,9 @@ const (
 	// Quorum is how many different failure domains must have synced a blob for it to be durable.
 	Quorum = 2
 )
+
+// usualNodes is how many a table can order without allocating.
+const usualNodes = 64
 
 // A Table knows nodes by their index in the list that it was made from.
 type Table struct {
@@ -68,10 +70,22 @@ func (t Table) Nodes() int { return len(t.seeds) }
 // AppendOrder appends every node to out, the first in line first.
 func (t Table) AppendOrder(out []int, digest content.Digest) []int {
 	start := len(out)
+	scores := make([]uint64, 0, usualNodes)
 	for node := range t.seeds {
-		out = append(out, node)
+		scores = append(scores, t.score(node, &digest))
 	}
-	slices.SortFunc(out[start:], func(a, b int) int { return cmp.Compare(t.score(b, &digest), t.score(a, &digest)) })
+	// A node's place is the number of higher scores. To count them takes no branch that a processor could guess wrong,
+	// so it is several times as quick as a sort.
+	out = append(out, make([]int, len(scores))...)
+	for node, own := range scores {
+		place := start
+		for _, other := range scores {
+			if other > own {
+				place++
+			}
+		}
+		out[place] = node
+	}
 	if t.absent != nil {
 		slices.SortStableFunc(out[start:], t.compareAbsence)
 	}
@@ -91,16 +105,23 @@ func (t Table) compareAbsence(a, b int) int {
 	return -1
 }
 
-// interleave sorts an order by each node's rank in its zone.
+// interleave sorts an order by each node's rank in its zone. It is a counting sort, and so stable.
 func (t Table) interleave(order []int) {
-	const usual = 64 // so many need no allocation
-	counts := append(make([]int, 0, 2*usual), make([]int, 2*len(order))...)
-	ahead, ranks := counts[:len(order)], counts[len(order):]
-	for _, node := range order {
+	count := len(order)
+	lists := append(append(make([]int, 0, 4*usualNodes+1), order...), make([]int, 3*count+1)...)
+	nodes, ahead, ranks, starts := lists[:count], lists[count:2*count], lists[2*count:3*count], lists[3*count:]
+	for _, node := range nodes {
 		ranks[node] = ahead[t.zones[node]]
 		ahead[t.zones[node]]++
+		starts[ranks[node]+1]++
 	}
-	slices.SortStableFunc(order, func(a, b int) int { return ranks[a] - ranks[b] })
+	for rank := range count {
+		starts[rank+1] += starts[rank]
+	}
+	for _, node := range nodes {
+		order[starts[ranks[node]]] = node
+		starts[ranks[node]]++
+	}
 }
 
 // Owns reports whether node is one of the blob's owners.
