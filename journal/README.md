@@ -17,6 +17,7 @@ and a decision that a later one has overturned is marked **superseded**.
 | [A recipe that lists every header](repeated-references.md) | Repeated references are kept once, and pages are written again on demand: a quarter of the CPU, and under 1 GiB. |
 | [Leaving out what git ignores](ignored-files.md) | The index spares git the tracked files, and it judges the rest after they are listed. |
 | [Git's answers for a translated project](git-answers.md) | A stand-in gives stored answers, or fails the step. An outline of the history lets git describe it. |
+| [The look for a keyed build's sources](keyed-builds.md) | It runs beside the scan, and asks one node about each blob. |
 | [Following the leader](client.md) | A client listens to every scheduler and believes the highest term. Every call is safe to repeat. |
 | [Starting a cluster on one machine](local-cluster.md) | A dead node's port stays reserved by a UDP socket, and a node locks its directory itself. |
 | [Reports](reports.md) | One directory for each run, and a row for each rerun. |

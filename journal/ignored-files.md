@@ -2,7 +2,7 @@
 
 **The problem.** A local directory was everything on the disk. An ignored `.env` was uploaded for every user to read, and an ignored `target/` came with one time on all files, so Cargo skipped an edit. Only `quarry ninja` asked git.
 
-**The choice.** Package `git` asks the user's own git, for `build`, `put` and `ninja`. A scan reads `git ls-files` once for each checkout. A directory whose members are all tracked needs nothing more. Any other is put aside, and when the readers run out of work, one `git check-ignore --no-index` judges all those members at once.
+**The choice.** Package `git` asks the user's own git, for `build`, `put` and `ninja`. A scan reads the index once for each checkout. A directory whose members are all tracked needs nothing more. Any other is put aside, and when the readers run out of work, one `git check-ignore --no-index` judges all those members at once.
 
 ## Options
 
@@ -27,8 +27,21 @@ The time to seal a recipe that names a checkout of 46,000 files in 1,887 directo
 
 The aim was no cost at all, and a clean checkout misses it by 16 to 20 ms. That is mostly git's own processor time, on cores that the scan fills. A checkout with a build directory is quicker than before.
 
-I first guessed that starting git beside the loading of remembered digests would hide it, but a scan is under way within a few milliseconds. So the readers now go ahead while git works. They list directories and hash small files, and the real scan takes over what git lets through. That gains 5 to 8 ms.
-What is left could go only by keeping git's listing between builds, or by parsing the index here. Both add a way to be wrong about a secret, for 15 ms.
+I first guessed that starting git beside the loading of remembered digests would hide it, but a scan is under way within a few milliseconds. So the readers went ahead while git worked. They listed directories and hashed small files, and the real scan took over what git let through. That gained 5 to 8 ms.
+
+### Reading the index here
+
+The rest could go only by keeping git's listing between builds, which does nothing for a new checkout, or by parsing the index. I had rejected that as one more way to be wrong about a secret. But only the names are needed, their format is documented, and each entry states its name's length, so damage shows.
+The client now reads versions 2 and 3 itself, in 50 lines. `git rev-parse` runs meanwhile, for 2 ms, and still decides where the index is and whether the repository may be read. Git lists any other index, such as a split or a sparse one. A test compares the two listings. Reading ahead was deleted.
+
+Sealing 46,000 files whose digests are remembered, on 4 busy cores. Medians of 31 runs in turn, in ms:
+
+| | sealing | the command's CPU |
+| --- | --- | --- |
+| 0.9, which asks git nothing | 64 | 221 |
+| `git ls-files`, and reading ahead | 82 | 272 |
+| the index is read here | 72 | 250 |
+| and remembered digests load meanwhile, and names are matched in their order | 69 | 248 |
 
 ## Cases that git's rules leave open
 

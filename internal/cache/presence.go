@@ -43,6 +43,23 @@ func (c *Client) Sizes(ctx context.Context, digests []content.Digest) ([]int64, 
 	return sizes, nil
 }
 
+// Glance asks one owner of each blob, once, and returns the blobs that it lacks. Another node may have those.
+func (c *Client) Glance(ctx context.Context, digests []content.Digest) (unseen []content.Digest, _ error) {
+	refs := make([]content.Ref, 0, len(digests))
+	for _, digest := range digests {
+		if digest != content.Empty.Digest {
+			refs = append(refs, content.Ref{Digest: digest})
+		}
+	}
+	outcomes, err := askInBatches(ctx, c, question[int64]{goal: quorum.Check, refs: refs, glancing: true}, scrutiny{})
+	for i, o := range outcomes {
+		if !o.held {
+			unseen = append(unseen, refs[i].Digest)
+		}
+	}
+	return unseen, err
+}
+
 // ConfirmMissing returns content.ErrUnavailable if a node has a copy of one of these missing blobs that it cannot read for now.
 // To whoever can make a blob again, that is as good as none.
 func (c *Client) ConfirmMissing(ctx context.Context, refs []content.Ref) error {

@@ -48,6 +48,8 @@ type question[T any] struct {
 	turn int
 	// doubted says that the blobs may well be missing, and that an answer has no bytes.
 	doubted bool
+	// glancing has a Check take one owner's word.
+	glancing bool
 	// weight returns the bytes in memory that one blob adds to a request. It may be nil.
 	weight func(content.Ref) int64
 	// ask puts the question to f.node, for f.Blobs. It may outlive the round.
@@ -124,6 +126,8 @@ func (q question[T]) pursueIn(ctx context.Context, c *Client, v *view) ([]outcom
 	}
 	if q.doubted {
 		r.state.AskAllOwners()
+	} else if q.glancing {
+		r.state.AskOneOwner()
 	}
 	if content.AwaitsProof(ctx) {
 		r.idle = g.waitedFor(c.patience)

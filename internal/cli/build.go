@@ -100,7 +100,7 @@ func (b *buildCommand) run(command *cobra.Command, args []string) error {
 	defer func() { _ = b.openEvents(ctx) }() // a command that fails early must not leave the last build's events
 	if b.local {
 		// Sealing comes first here, so that a broken recipe starts no cluster.
-		sealed, err := b.seal(ctx, source)
+		sealed, err := b.seal(ctx, source, client.Seal)
 		if err != nil {
 			return err
 		}
@@ -110,7 +110,11 @@ func (b *buildCommand) run(command *cobra.Command, args []string) error {
 		})
 	}
 	return withClient(b.stderr, func(farm *client.Client) error {
-		sealed, err := b.seal(ctx, source)
+		seal := client.Seal
+		if b.isFinal() {
+			seal = farm.SealFinal
+		}
+		sealed, err := b.seal(ctx, source, seal)
 		if err != nil {
 			return err
 		}
@@ -118,9 +122,13 @@ func (b *buildCommand) run(command *cobra.Command, args []string) error {
 	})
 }
 
-func (b *buildCommand) seal(ctx context.Context, source client.Source) (*client.Sealed, error) {
+func (b *buildCommand) isFinal() bool { return b.detach || b.options.Key != "" }
+
+func (b *buildCommand) seal(
+	ctx context.Context, source client.Source, seal func(context.Context, client.Source) (*client.Sealed, error),
+) (*client.Sealed, error) {
 	b.draw("hashing sources")
-	sealed, err := client.Seal(ctx, source)
+	sealed, err := seal(ctx, source)
 	if b.disk.Sealed = sealed; err == nil {
 		err = b.openEvents(ctx)
 	}
@@ -144,7 +152,7 @@ func (b *buildCommand) seal(ctx context.Context, source client.Source) (*client.
 
 func (b *buildCommand) build(ctx context.Context, farm *client.Client, sealed *client.Sealed) error {
 	b.draw("uploading")
-	b.options.Refused, b.options.Final = b.noteRefusal, b.detach || b.options.Key != ""
+	b.options.Refused, b.options.Final = b.noteRefusal, b.isFinal()
 	b.options.Waits = !b.detach
 	b.options.Uploaded = func() { b.clock.lap("upload") }
 	id, err := farm.Submit(ctx, sealed, b.options)

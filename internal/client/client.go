@@ -53,6 +53,7 @@ var ErrStalled = fmt.Errorf("the leader has not answered for %v; 'quarry status'
 // store is what a Client needs of the cache.
 type store interface {
 	content.Store
+	Glance(context.Context, []content.Digest) (unseen []content.Digest, _ error)
 	ConfirmMissing(context.Context, []content.Ref) error
 	Close()
 }

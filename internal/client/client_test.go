@@ -67,6 +67,16 @@ func (s *fakeStore) UploadThoroughly(ctx context.Context, bundle *content.Bundle
 	return s.Upload(ctx, bundle, roots)
 }
 
+func (s *fakeStore) Glance(ctx context.Context, digests []content.Digest) (unseen []content.Digest, _ error) {
+	sizes, err := s.Sizes(ctx, digests)
+	for i, size := range sizes {
+		if size < 0 {
+			unseen = append(unseen, digests[i])
+		}
+	}
+	return unseen, err
+}
+
 func (s *fakeStore) ConfirmMissing(context.Context, []content.Ref) error { return s.unread }
 
 func (s *fakeStore) Suggest(context.Context, *content.Upload) { s.suggestions.Add(1) }

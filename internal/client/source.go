@@ -62,6 +62,7 @@ type Sealed struct {
 	sealer  *seal.Sealer
 	paths   []string // of the recipe files and the sources; nil after SealFrom
 	reseals int
+	search  *search // from SealFinal, until an upload has used it
 
 	directories map[filetree.FileID]bool // of sources
 	leftOut     []string                 // see filetree.Scanner.LeftOut

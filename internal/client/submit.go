@@ -41,6 +41,7 @@ type Options struct {
 	// Waits says that the caller will wait for the result, which may then come with the acceptance.
 	Waits bool
 	// Final says that the caller cannot mend a lost source by submitting again: it will have gone, or has named a key.
+	// Such a build is submitted sooner after SealFinal.
 	Final    bool
 	Priority wire.Priority
 	// Supersede names a group. The user's earlier unfinished builds of it are cancelled.

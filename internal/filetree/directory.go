@@ -126,6 +126,9 @@ func (s *Scanner) encode(d *scan) (content.Node, error) {
 		return content.Node{}, fmt.Errorf("%w: a directory may hold about a million entries", ErrTooLarge)
 	}
 	s.bundle.Add(s.files.addDirectory(d.at.path, directory))
+	if s.options.Hashed != nil {
+		s.options.Hashed(directory)
+	}
 	return directory.Node(), nil
 }
 

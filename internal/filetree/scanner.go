@@ -18,6 +18,8 @@ type Options struct {
 	HeedGit bool
 	// Stats, if set, spares the reading of files that have not changed since an earlier scan.
 	Stats *StatCache
+	// Hashed, if set, is told of each directory, after those below it. Several readers may call it at once.
+	Hashed func(*content.Directory)
 }
 
 // A Scanner hashes files and directories in parallel. It implements seal.Files,

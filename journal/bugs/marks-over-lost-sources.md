@@ -12,7 +12,7 @@ Each `build --detach` of that checkout skipped the directory, was accepted, and 
 
 **Rejected.** A new period after each such failure: it copies all that is in use in a bucket, and a stream of failures would make every upload stale. No marks for `--detach`: each build would ask about every file.
 
-A build with `--detach` or `--key` cannot be submitted again, so it first looks for each of its blobs, past marks and a gateway's memory.
+A build with `--detach` or `--key` cannot be submitted again, so it first [looks for each of its blobs](../keyed-builds.md), past marks and a gateway's memory.
 At first it did so only up to 2,000 blobs, to spare a bucket. A larger build was then accepted without its sources, against promise 5, so that bound has gone.
 
 Nothing cheaper will do. A bucket tells nobody of a deletion, so a submission that leaves one source unseen is accepted though that one has been deleted.

@@ -144,6 +144,9 @@ func (r *Round) Prefer(near func(node int) bool) {
 // about seven requests, since each has an order of its own. Call it before Next.
 func (r *Round) AskAllOwners() { r.width = placement.Owners }
 
+// AskOneOwner has a Check take the yes or no of one node for each blob. Call it before Next.
+func (r *Round) AskOneOwner() { r.width, r.need = 1, 1 }
+
 // Next returns the requests to send now. Each must end in Answer, Fail or Recall, if it ends.
 func (r *Round) Next() []Request {
 	requests := make([]Request, len(r.health))

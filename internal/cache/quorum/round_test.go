@@ -35,6 +35,21 @@ func TestAskingAllOwnersFindsBlobsMissingInOneRoundTrip(t *testing.T) {
 	}
 }
 
+func TestAskingOneOwnerTakesOneAnswerForEachBlob(t *testing.T) {
+	refs := []content.Ref{content.RefOf([]byte{1}), content.RefOf([]byte{2})}
+	round, answers := quorum.NewRound(quorum.Check, table(5), refs, 0), 0
+	round.AskOneOwner()
+	for _, request := range round.Next() {
+		for _, blob := range request.Blobs {
+			answers++
+			round.Answer(request.Node, blob, []quorum.Reply{quorum.Yes, quorum.No}[blob])
+		}
+	}
+	if more := round.Next(); len(more) > 0 || !round.Decided() || answers != 2 || !round.Held(0) || round.Held(1) {
+		t.Fatalf("after %d answers it asks %v, and the blobs are held: %v, %v", answers, more, round.Held(0), round.Held(1))
+	}
+}
+
 // One node is wiped, silent or failing, and the others are late in any order.
 // Writes still reach a quorum, and a blob with two copies is never called missing.
 func TestOneBadNodeDecidesNothing(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"os"
 	"path/filepath"
+	"sync"
 
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/filetree"
@@ -30,11 +31,18 @@ type Snapshot struct {
 
 // Seal reads the disk as it is at some time after this process began, and after any earlier call.
 func Seal(ctx context.Context, file string) (*Snapshot, error) {
-	read := read
-	if early := headStart.Swap(nil); early != nil {
-		read = *early
+	return SealWatched(ctx, file, func(*Progress) {})
+}
+
+// SealWatched is Seal that first hands its progress to watch, which must not wait for it.
+func SealWatched(ctx context.Context, file string, watch func(*Progress)) (*Snapshot, error) {
+	r := takeHeadStart(file)
+	if r == nil {
+		r = newReading(file)
 	}
-	snapshot, err := read(ctx, file)
+	watch(r.progress)
+	defer context.AfterFunc(ctx, r.stop)()
+	snapshot, err := r.result()
 	if err == nil {
 		_ = snapshot.stats.Save() // without it, the next build only hashes more
 	}
@@ -43,14 +51,32 @@ func Seal(ctx context.Context, file string) (*Snapshot, error) {
 
 // SealAsEarlier gives what releases before 0.8 made of the same files.
 func SealAsEarlier(ctx context.Context, file string) (*Snapshot, error) {
-	return readWith(ctx, file, func(s *seal.Sealer) { s.Omitted = seal.OmittedEarlier })
+	return read(ctx, file, nil, func(s *seal.Sealer) { s.Omitted = seal.OmittedEarlier })
+}
+
+// A reading is one sealing of a file. It begins at the first call of result.
+type reading struct {
+	file     string
+	progress *Progress
+	result   func() (*Snapshot, error)
+	stop     func()
+}
+
+func newReading(file string) *reading {
+	ctx, stop := context.WithCancel(context.Background())
+	r := &reading{file: file, progress: newProgress(), stop: stop}
+	r.result = sync.OnceValues(func() (*Snapshot, error) {
+		defer r.progress.end()
+		return read(ctx, file, r.progress.add)
+	})
+	return r
 }
 
 // read writes nothing, but for a note of what git took long to find.
-func read(ctx context.Context, file string) (*Snapshot, error) { return readWith(ctx, file) }
-
-func readWith(ctx context.Context, file string, settings ...func(*seal.Sealer)) (*Snapshot, error) {
-	bundle, options := new(content.Bundle), filetree.Options{HeedGit: true}
+func read(
+	ctx context.Context, file string, hashed func(*content.Directory), settings ...func(*seal.Sealer),
+) (*Snapshot, error) {
+	bundle, options := new(content.Bundle), filetree.Options{HeedGit: true, Hashed: hashed}
 	cache, noCache := os.UserCacheDir()
 	if file, err := filepath.Abs(file); err == nil && noCache == nil {
 		options.Stats = filetree.OpenStatCache(filepath.Join(cache, "quarry", "stat"), file)

@@ -7,15 +7,13 @@ package checkout
 // A wrong guess at the arguments costs only time.
 
 import (
-	"context"
 	"os"
 	"path/filepath"
 	"strings"
-	"sync"
 	"sync/atomic"
 )
 
-var headStart atomic.Pointer[func(context.Context, string) (*Snapshot, error)]
+var headStart atomic.Pointer[reading]
 
 func init() { begin(os.Args) }
 
@@ -24,15 +22,17 @@ func begin(args []string) {
 		return
 	}
 	guess, _, _ := strings.Cut(args[2], "^")
-	reading, stop := context.WithCancel(context.Background())
-	result := sync.OnceValues(func() (*Snapshot, error) { return read(reading, guess) })
-	go func() { _, _ = result() }()
-	headStart.Store(new(func(ctx context.Context, file string) (*Snapshot, error) {
-		if file != guess {
-			stop()
-			return read(ctx, file)
-		}
-		defer context.AfterFunc(ctx, stop)()
-		return result()
-	}))
+	r := newReading(guess)
+	go func() { _, _ = r.result() }()
+	headStart.Store(r)
+}
+
+// takeHeadStart returns nil unless the reading of that file has begun.
+func takeHeadStart(file string) *reading {
+	r := headStart.Swap(nil)
+	if r != nil && r.file != file {
+		r.stop()
+		return nil
+	}
+	return r
 }

@@ -27,7 +27,7 @@ func TestAHeadStartServesOnlyTheFirstSealOfItsOwnFile(t *testing.T) {
 	}
 	finishHeadStart := func() {
 		begin([]string{"quarry", "build", "a.json^out", "--json"})
-		if _, err := (*headStart.Load())(t.Context(), "a.json"); err != nil {
+		if _, err := headStart.Load().result(); err != nil {
 			t.Fatal(err)
 		}
 	}
