@@ -63,8 +63,8 @@ type Client struct {
 	credential trust.Credential
 	link       *failover.Link
 	store      store
-	site       string // the name of the gateway with its site cache
-	suggesting sync.WaitGroup
+	site       string                              // the name of the gateway with its site cache
+	finishing  sync.WaitGroup                      // work that no build waits for
 	accepted   atomic.Pointer[wire.SubmitResponse] // the last, which may have its build's result
 	hasty      bool                                // see ReportCacheAtOnce
 }
@@ -102,7 +102,7 @@ func (c *Client) ReportCacheAtOnce() { c.hasty = true }
 
 // Close lets what is on its way to the cache arrive, and drops the connections.
 func (c *Client) Close() {
-	c.suggesting.Wait()
+	c.finishing.Wait()
 	c.link.Close()
 	c.store.Close()
 }

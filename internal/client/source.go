@@ -56,13 +56,14 @@ type Sealed struct {
 	// LacksGit is as in checkout.Snapshot.
 	LacksGit bool
 
-	source  Source
-	recipe  content.Ref
-	bundle  *content.Bundle
-	sealer  *seal.Sealer
-	paths   []string // of the recipe files and the sources; nil after SealFrom
-	reseals int
-	search  *search // from SealFinal, until an upload has used it
+	source   Source
+	recipe   content.Ref
+	bundle   *content.Bundle
+	sealer   *seal.Sealer
+	paths    []string // of the recipe files and the sources; nil after SealFrom
+	reseals  int
+	remember func()  // see checkout.Snapshot.Remember; nil once it has been called
+	search   *search // from SealFinal, until an upload has used it
 
 	directories map[filetree.FileID]bool // of sources
 	leftOut     []string                 // see filetree.Scanner.LeftOut
@@ -144,6 +145,7 @@ func (s *Sealed) take(ctx context.Context, snapshot *checkout.Snapshot, err erro
 		return &InputError{err}
 	}
 	s.recipe, s.Outputs = snapshot.Recipe, snapshot.Outputs
+	s.remember = snapshot.Remember
 	s.bundle, s.sealer, s.paths = snapshot.Bundle, snapshot.Sealer, snapshot.Paths
 	s.directories, s.leftOut, s.LacksGit = snapshot.Directories, snapshot.LeftOut, snapshot.LacksGit
 	if name := s.source.Output; name != nil {

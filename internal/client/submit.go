@@ -83,6 +83,10 @@ func (c *Client) Submit(ctx context.Context, sealed *Sealed, options Options) (s
 		s.upload = nil
 		err = c.unlessSilent(ctx, s.run)
 	}
+	if sealed.remember != nil {
+		c.finishing.Go(sealed.remember)
+		sealed.remember = nil
+	}
 	if err != nil {
 		if s.unanswered {
 			err = &UnknownFateError{options.Key, err}
@@ -90,7 +94,7 @@ func (c *Client) Submit(ctx context.Context, sealed *Sealed, options Options) (s
 		return "", err
 	}
 	c.restoreIfLost(ctx, sealed, s.lost)
-	c.suggesting.Go(func() { c.store.Suggest(ctx, s.upload) })
+	c.finishing.Go(func() { c.store.Suggest(ctx, s.upload) })
 	return s.id, nil
 }
 

@@ -19,7 +19,8 @@ type catalog struct {
 	listed map[content.Digest]slot
 }
 
-const mostListed = 4096
+// A map takes ten times as long to fill as the table, so it is for a small share of the files, or for a few.
+const mostListed, listedShare = 4096, 16
 
 // A batch holds entries whose paths are prefix and their names.
 type batch struct {
@@ -52,7 +53,7 @@ func (c *catalog) noteListed(number int32) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	entries := c.batches[number-1].entries
-	if c.table != nil || len(c.listed)+len(entries) > mostListed {
+	if c.table != nil || len(c.listed)+len(entries) > max(mostListed, c.entries/listedShare) {
 		return
 	}
 	for i := range entries {

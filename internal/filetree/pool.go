@@ -62,6 +62,7 @@ func (c *pool) work() {
 		c.busy++
 		c.mu.Unlock()
 		next(r)
+		r.handOver()
 		c.mu.Lock()
 		c.busy--
 	}

@@ -26,7 +26,8 @@ type reader struct {
 
 	device        uint64 // of the last file that might be remembered
 	deviceIsLocal bool
-	smallFile     int64 // the number that a StatCache gave the last
+	smallFile     int64  // the number that a StatCache gave the last
+	learnt        []byte // its records that it has not yet been handed
 }
 
 func newReader(c *pool) *reader {
@@ -106,7 +107,7 @@ func (r *reader) consume(fd int) (content.Node, error) {
 		return content.Node{}, err
 	}
 	if remember {
-		r.pool.stats.remember(fd, &stat, digest)
+		r.remember(fd, &stat, digest)
 	}
 	return fileNode(digest, stat.Size, stat.Mode), nil
 }

@@ -3,8 +3,11 @@
 package filetree
 
 import (
+	"bufio"
 	"bytes"
 	"encoding/binary"
+	"errors"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -69,7 +72,7 @@ type StatCache struct {
 
 	hashed atomic.Int64
 	mu     sync.Mutex
-	fresh  []byte // records that the file lacked
+	fresh  [][]byte // records that the file lacked
 	used   []atomic.Bool
 }
 
@@ -174,15 +177,27 @@ func (r *reader) numberSmallFile(c *StatCache) int64 {
 }
 
 // remember takes the digest of a file that is still open, and had stat before it was read.
-func (c *StatCache) remember(fd int, before *unix.Stat_t, digest content.Digest) {
+func (r *reader) remember(fd int, before *unix.Stat_t, digest content.Digest) {
 	var stat unix.Statx_t
 	s, has := stampAt(fd, "", unix.AT_EMPTY_PATH, &stat)
 	if !has || stat.Ctime.Sec != before.Ctim.Sec || int64(stat.Ctime.Nsec) != before.Ctim.Nsec {
 		return
 	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.fresh = append(append(c.fresh, s[:]...), digest[:]...)
+	const blockRecords = 512
+	if len(r.learnt) == cap(r.learnt) {
+		r.handOver()
+		r.learnt = make([]byte, 0, blockRecords*recordBytes)
+	}
+	r.learnt = append(append(r.learnt, s[:]...), digest[:]...)
+}
+
+// handOver gives the StatCache a block of records. One by one, readers would queue for its lock.
+func (r *reader) handOver() {
+	if c := r.pool.stats; len(r.learnt) > 0 {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.fresh, r.learnt = append(c.fresh, r.learnt), r.learnt[len(r.learnt):]
+	}
 }
 
 // Save keeps what the scan used or learnt, unless the file has nearly all of that. No scan may be running.
@@ -194,19 +209,14 @@ func (c *StatCache) Save() error {
 	}
 	c.loading.Wait()
 	worth := 0
-	for record := range slices.Chunk(c.fresh, recordBytes) {
-		worth += largeFileBytes/8 + int(binary.LittleEndian.Uint64(record[16:]))
+	for _, block := range c.fresh {
+		for record := range slices.Chunk(block, recordBytes) {
+			worth += largeFileBytes/8 + int(binary.LittleEndian.Uint64(record[16:]))
+		}
 	}
 	if c.seen && worth <= bytesPerRecord*len(c.used) {
 		return nil
 	}
-	data := append(make([]byte, 0, len(c.header)+len(c.records)+len(c.fresh)+8), c.header...)
-	for i := range c.used {
-		if c.used[i].Load() {
-			data = append(data, c.records[i*recordBytes:][:recordBytes]...)
-		}
-	}
-	data = append(data, c.fresh...)
 	dir := filepath.Dir(c.file)
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return err
@@ -215,7 +225,30 @@ func (c *StatCache) Save() error {
 		removeOldest(dir)
 	}
 	// Two commands that write at once leave a wrong checksum at worst.
-	return os.WriteFile(c.file, binary.LittleEndian.AppendUint64(data, xxhash.Sum64(data)), 0o600)
+	file, err := os.OpenFile(c.file, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return err
+	}
+	return errors.Join(c.write(file), file.Close())
+}
+
+func (c *StatCache) write(file io.Writer) error {
+	sum := xxhash.New()
+	out := bufio.NewWriterSize(io.MultiWriter(file, sum), bufferBytes) // it keeps the first error for Flush
+	_, _ = out.Write(c.header)
+	for i := range c.used {
+		if c.used[i].Load() {
+			_, _ = out.Write(c.records[i*recordBytes:][:recordBytes])
+		}
+	}
+	for _, block := range c.fresh {
+		_, _ = out.Write(block)
+	}
+	if err := out.Flush(); err != nil {
+		return err
+	}
+	_, err := file.Write(binary.LittleEndian.AppendUint64(nil, sum.Sum64()))
+	return err
 }
 
 func removeOldest(dir string) {

@@ -83,5 +83,6 @@ func OpenStatCache(_, _ string) *StatCache { return nil }
 func (*StatCache) Save() error { return nil }
 
 func (*StatCache) recall(int, string, int) (content.Node, bool) { return content.Node{}, false }
-func (*StatCache) remember(int, *unix.Stat_t, content.Digest)   {}
+func (*reader) remember(int, *unix.Stat_t, content.Digest)      {}
+func (*reader) handOver()                                       {}
 func (*reader) mayRemember(int, *unix.Stat_t) bool              { return false }

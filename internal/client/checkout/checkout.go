@@ -42,12 +42,11 @@ func SealWatched(ctx context.Context, file string, watch func(*Progress)) (*Snap
 	}
 	watch(r.progress)
 	defer context.AfterFunc(ctx, r.stop)()
-	snapshot, err := r.result()
-	if err == nil {
-		_ = snapshot.stats.Save() // without it, the next build only hashes more
-	}
-	return snapshot, err
+	return r.result()
 }
+
+// Remember keeps the digests for the next build of this checkout, which otherwise only hashes more.
+func (s *Snapshot) Remember() { _ = s.stats.Save() }
 
 // SealAsEarlier gives what releases before 0.8 made of the same files.
 func SealAsEarlier(ctx context.Context, file string) (*Snapshot, error) {
