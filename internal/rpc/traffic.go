@@ -1,9 +1,11 @@
 package rpc
 
 import (
+	"cmp"
 	"context"
 	"net"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sys/unix"
 	"google.golang.org/grpc/credentials"
@@ -33,16 +35,36 @@ type countedTransport struct {
 func (t countedTransport) ClientHandshake(ctx context.Context, authority string, socket net.Conn) (net.Conn, credentials.AuthInfo, error) {
 	LimitUnsent(socket)
 	under := socketOf(socket)
-	ctx, cancel := context.WithTimeout(ctx, silenceOn(under))
-	defer cancel()
-	below := &gatherer{Conn: metered(socket)}
+	greeting := &greetingConn{Conn: metered(socket), limit: silenceOn(under)}
+	below := &gatherer{Conn: greeting}
 	conn, info, err := t.TransportCredentials.ClientHandshake(ctx, authority, below)
-	if err != nil {
+	if err = cmp.Or(err, greeting.end()); err != nil {
 		return nil, nil, err
 	}
 	conn = &gatheredConn{Conn: conn, below: below}
 	tunnel, _ := socket.(tunnelConn)
 	return &patientConn{Conn: countedConn{conn}, socket: under, carrier: tunnel.carrier, pingInterval: clientPingInterval, probeAfter: probeAfter(under)}, info, nil
+}
+
+// A greetingConn limits each wait for the peer during a handshake. A limit on the whole would count this process's own
+// wait for a processor. Hundreds of clients on one machine would then begin again for ever, and keep each other waiting.
+type greetingConn struct {
+	net.Conn
+	limit time.Duration // 0 once the handshake has ended
+}
+
+func (c *greetingConn) Read(data []byte) (int, error) {
+	if c.limit > 0 {
+		if err := c.SetReadDeadline(time.Now().Add(c.limit)); err != nil {
+			return 0, err
+		}
+	}
+	return c.Conn.Read(data)
+}
+
+func (c *greetingConn) end() error {
+	c.limit = 0
+	return c.SetReadDeadline(time.Time{})
 }
 
 // maxUnsent bounds what the kernel holds for a link that is full. Left alone it takes megabytes,
