@@ -56,6 +56,8 @@ type Fact struct {
 	//	*Fact_FailuresTold
 	//	*Fact_RecordsMoved
 	//	*Fact_FarmDivided
+	//	*Fact_BuilderMoved
+	//	*Fact_CellPosted
 	Kind          isFact_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -346,6 +348,24 @@ func (x *Fact) GetFarmDivided() *FarmDivided {
 	return nil
 }
 
+func (x *Fact) GetBuilderMoved() *BuilderMove {
+	if x != nil {
+		if x, ok := x.Kind.(*Fact_BuilderMoved); ok {
+			return x.BuilderMoved
+		}
+	}
+	return nil
+}
+
+func (x *Fact) GetCellPosted() *CellPost {
+	if x != nil {
+		if x, ok := x.Kind.(*Fact_CellPosted); ok {
+			return x.CellPosted
+		}
+	}
+	return nil
+}
+
 type isFact_Kind interface {
 	isFact_Kind()
 }
@@ -459,6 +479,14 @@ type Fact_FarmDivided struct {
 	FarmDivided *FarmDivided `protobuf:"bytes,230,opt,name=farm_divided,json=farmDivided,proto3,oneof"`
 }
 
+type Fact_BuilderMoved struct {
+	BuilderMoved *BuilderMove `protobuf:"bytes,231,opt,name=builder_moved,json=builderMoved,proto3,oneof"`
+}
+
+type Fact_CellPosted struct {
+	CellPosted *CellPost `protobuf:"bytes,232,opt,name=cell_posted,json=cellPosted,proto3,oneof"`
+}
+
 func (*Fact_BuildAccepted) isFact_Kind() {}
 
 func (*Fact_BuildFinished) isFact_Kind() {}
@@ -510,6 +538,10 @@ func (*Fact_FailuresTold) isFact_Kind() {}
 func (*Fact_RecordsMoved) isFact_Kind() {}
 
 func (*Fact_FarmDivided) isFact_Kind() {}
+
+func (*Fact_BuilderMoved) isFact_Kind() {}
+
+func (*Fact_CellPosted) isFact_Kind() {}
 
 // A piece of a large encoded Fact, which is applied with its last piece. Other facts may come between the pieces.
 type FactPart struct {
@@ -1481,6 +1513,76 @@ func (x *BuilderMove) GetCell() uint32 {
 	return 0
 }
 
+// An epoch of a cell that a later leader may go on with, and the scheduler that hosts it. Without a host, it says that
+// the cell has no such epoch.
+type CellPost struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Cell          uint32                 `protobuf:"varint,1,opt,name=cell,proto3" json:"cell,omitempty"`
+	Host          string                 `protobuf:"bytes,2,opt,name=host,proto3" json:"host,omitempty"`
+	Term          uint64                 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
+	Number        uint64                 `protobuf:"varint,4,opt,name=number,proto3" json:"number,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CellPost) Reset() {
+	*x = CellPost{}
+	mi := &file_fact_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CellPost) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CellPost) ProtoMessage() {}
+
+func (x *CellPost) ProtoReflect() protoreflect.Message {
+	mi := &file_fact_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CellPost.ProtoReflect.Descriptor instead.
+func (*CellPost) Descriptor() ([]byte, []int) {
+	return file_fact_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *CellPost) GetCell() uint32 {
+	if x != nil {
+		return x.Cell
+	}
+	return 0
+}
+
+func (x *CellPost) GetHost() string {
+	if x != nil {
+		return x.Host
+	}
+	return ""
+}
+
+func (x *CellPost) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *CellPost) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
 // Says which cell each step belongs to. See package cell/route.
 type CellTable struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1494,7 +1596,7 @@ type CellTable struct {
 
 func (x *CellTable) Reset() {
 	*x = CellTable{}
-	mi := &file_fact_proto_msgTypes[14]
+	mi := &file_fact_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1506,7 +1608,7 @@ func (x *CellTable) String() string {
 func (*CellTable) ProtoMessage() {}
 
 func (x *CellTable) ProtoReflect() protoreflect.Message {
-	mi := &file_fact_proto_msgTypes[14]
+	mi := &file_fact_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1519,7 +1621,7 @@ func (x *CellTable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellTable.ProtoReflect.Descriptor instead.
 func (*CellTable) Descriptor() ([]byte, []int) {
-	return file_fact_proto_rawDescGZIP(), []int{14}
+	return file_fact_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CellTable) GetCells() uint32 {
@@ -1562,7 +1664,7 @@ type PlatformCells struct {
 
 func (x *PlatformCells) Reset() {
 	*x = PlatformCells{}
-	mi := &file_fact_proto_msgTypes[15]
+	mi := &file_fact_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1574,7 +1676,7 @@ func (x *PlatformCells) String() string {
 func (*PlatformCells) ProtoMessage() {}
 
 func (x *PlatformCells) ProtoReflect() protoreflect.Message {
-	mi := &file_fact_proto_msgTypes[15]
+	mi := &file_fact_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1587,7 +1689,7 @@ func (x *PlatformCells) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlatformCells.ProtoReflect.Descriptor instead.
 func (*PlatformCells) Descriptor() ([]byte, []int) {
-	return file_fact_proto_rawDescGZIP(), []int{15}
+	return file_fact_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *PlatformCells) GetName() string {
@@ -1622,7 +1724,7 @@ type WarmLineage struct {
 
 func (x *WarmLineage) Reset() {
 	*x = WarmLineage{}
-	mi := &file_fact_proto_msgTypes[16]
+	mi := &file_fact_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1634,7 +1736,7 @@ func (x *WarmLineage) String() string {
 func (*WarmLineage) ProtoMessage() {}
 
 func (x *WarmLineage) ProtoReflect() protoreflect.Message {
-	mi := &file_fact_proto_msgTypes[16]
+	mi := &file_fact_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1647,7 +1749,7 @@ func (x *WarmLineage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WarmLineage.ProtoReflect.Descriptor instead.
 func (*WarmLineage) Descriptor() ([]byte, []int) {
-	return file_fact_proto_rawDescGZIP(), []int{16}
+	return file_fact_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *WarmLineage) GetKey() []byte {
@@ -1674,7 +1776,7 @@ type RecordsMoved struct {
 
 func (x *RecordsMoved) Reset() {
 	*x = RecordsMoved{}
-	mi := &file_fact_proto_msgTypes[17]
+	mi := &file_fact_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1686,7 +1788,7 @@ func (x *RecordsMoved) String() string {
 func (*RecordsMoved) ProtoMessage() {}
 
 func (x *RecordsMoved) ProtoReflect() protoreflect.Message {
-	mi := &file_fact_proto_msgTypes[17]
+	mi := &file_fact_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1699,7 +1801,7 @@ func (x *RecordsMoved) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordsMoved.ProtoReflect.Descriptor instead.
 func (*RecordsMoved) Descriptor() ([]byte, []int) {
-	return file_fact_proto_rawDescGZIP(), []int{17}
+	return file_fact_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RecordsMoved) GetMoves() []*RecordMove {
@@ -1724,7 +1826,7 @@ type RecordMove struct {
 
 func (x *RecordMove) Reset() {
 	*x = RecordMove{}
-	mi := &file_fact_proto_msgTypes[18]
+	mi := &file_fact_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1736,7 +1838,7 @@ func (x *RecordMove) String() string {
 func (*RecordMove) ProtoMessage() {}
 
 func (x *RecordMove) ProtoReflect() protoreflect.Message {
-	mi := &file_fact_proto_msgTypes[18]
+	mi := &file_fact_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1749,7 +1851,7 @@ func (x *RecordMove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordMove.ProtoReflect.Descriptor instead.
 func (*RecordMove) Descriptor() ([]byte, []int) {
-	return file_fact_proto_rawDescGZIP(), []int{18}
+	return file_fact_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RecordMove) GetFamily() []byte {
@@ -1800,7 +1902,7 @@ const file_fact_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
 	"fact.proto\x12\tquarry.v1\x1a\fcommon.proto\x1a\x11credentials.proto\x1a\rmembers.proto\x1a\n" +
-	"pins.proto\x1a\x0eremedies.proto\x1a\x0fretention.proto\x1a\vsince.proto\"\xfc\f\n" +
+	"pins.proto\x1a\x0eremedies.proto\x1a\x0fretention.proto\x1a\vsince.proto\"\x81\x0e\n" +
 	"\x04Fact\x12\x1a\n" +
 	"\bproposal\x18\x01 \x01(\x04R\bproposal\x123\n" +
 	"\astamped\x18\xc9\x01 \x03(\v2\x12.quarry.v1.ReceiptB\x04\x80\xb5\x18\tR\astamped\x12A\n" +
@@ -1836,7 +1938,12 @@ const file_fact_proto_rawDesc = "" +
 	"\rrecords_moved\x18\xd2\x01 \x01(\v2\x17.quarry.v1.RecordsMovedB\x04\x80\xb5\x18\n" +
 	"H\x00R\frecordsMoved\x12B\n" +
 	"\ffarm_divided\x18\xe6\x01 \x01(\v2\x16.quarry.v1.FarmDividedB\x04\x80\xb5\x18\n" +
-	"H\x00R\vfarmDividedB\x06\n" +
+	"H\x00R\vfarmDivided\x12D\n" +
+	"\rbuilder_moved\x18\xe7\x01 \x01(\v2\x16.quarry.v1.BuilderMoveB\x04\x80\xb5\x18\n" +
+	"H\x00R\fbuilderMoved\x12=\n" +
+	"\vcell_posted\x18\xe8\x01 \x01(\v2\x13.quarry.v1.CellPostB\x04\x80\xb5\x18\n" +
+	"H\x00R\n" +
+	"cellPostedB\x06\n" +
 	"\x04kind\"J\n" +
 	"\bFactPart\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x12\n" +
@@ -1928,7 +2035,12 @@ const file_fact_proto_rawDesc = "" +
 	"\x05moves\x18\x02 \x03(\v2\x16.quarry.v1.BuilderMoveR\x05moves\"5\n" +
 	"\vBuilderMove\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
-	"\x04cell\x18\x02 \x01(\rR\x04cell\"\x87\x01\n" +
+	"\x04cell\x18\x02 \x01(\rR\x04cell\"^\n" +
+	"\bCellPost\x12\x12\n" +
+	"\x04cell\x18\x01 \x01(\rR\x04cell\x12\x12\n" +
+	"\x04host\x18\x02 \x01(\tR\x04host\x12\x12\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x16\n" +
+	"\x06number\x18\x04 \x01(\x04R\x06number\"\x87\x01\n" +
 	"\tCellTable\x12\x14\n" +
 	"\x05cells\x18\x01 \x01(\rR\x05cells\x12\x14\n" +
 	"\x05fixed\x18\x02 \x01(\bR\x05fixed\x126\n" +
@@ -1964,7 +2076,7 @@ func file_fact_proto_rawDescGZIP() []byte {
 	return file_fact_proto_rawDescData
 }
 
-var file_fact_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_fact_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_fact_proto_goTypes = []any{
 	(*Fact)(nil),            // 0: quarry.v1.Fact
 	(*FactPart)(nil),        // 1: quarry.v1.FactPart
@@ -1980,74 +2092,77 @@ var file_fact_proto_goTypes = []any{
 	(*BuilderSeen)(nil),     // 11: quarry.v1.BuilderSeen
 	(*FarmDivided)(nil),     // 12: quarry.v1.FarmDivided
 	(*BuilderMove)(nil),     // 13: quarry.v1.BuilderMove
-	(*CellTable)(nil),       // 14: quarry.v1.CellTable
-	(*PlatformCells)(nil),   // 15: quarry.v1.PlatformCells
-	(*WarmLineage)(nil),     // 16: quarry.v1.WarmLineage
-	(*RecordsMoved)(nil),    // 17: quarry.v1.RecordsMoved
-	(*RecordMove)(nil),      // 18: quarry.v1.RecordMove
-	(*Receipt)(nil),         // 19: quarry.v1.Receipt
-	(*PlatformImage)(nil),   // 20: quarry.v1.PlatformImage
-	(*QuarantineRule)(nil),  // 21: quarry.v1.QuarantineRule
-	(*TimePassed)(nil),      // 22: quarry.v1.TimePassed
-	(*BuildsForgotten)(nil), // 23: quarry.v1.BuildsForgotten
-	(*Revocation)(nil),      // 24: quarry.v1.Revocation
-	(*TokenUsed)(nil),       // 25: quarry.v1.TokenUsed
-	(*MemberList)(nil),      // 26: quarry.v1.MemberList
-	(*Pin)(nil),             // 27: quarry.v1.Pin
-	(*BuildRequest)(nil),    // 28: quarry.v1.BuildRequest
-	(*Failure)(nil),         // 29: quarry.v1.Failure
-	(*BuildResult)(nil),     // 30: quarry.v1.BuildResult
-	(*Ref)(nil),             // 31: quarry.v1.Ref
-	(*TraceEntry)(nil),      // 32: quarry.v1.TraceEntry
-	(*Origin)(nil),          // 33: quarry.v1.Origin
+	(*CellPost)(nil),        // 14: quarry.v1.CellPost
+	(*CellTable)(nil),       // 15: quarry.v1.CellTable
+	(*PlatformCells)(nil),   // 16: quarry.v1.PlatformCells
+	(*WarmLineage)(nil),     // 17: quarry.v1.WarmLineage
+	(*RecordsMoved)(nil),    // 18: quarry.v1.RecordsMoved
+	(*RecordMove)(nil),      // 19: quarry.v1.RecordMove
+	(*Receipt)(nil),         // 20: quarry.v1.Receipt
+	(*PlatformImage)(nil),   // 21: quarry.v1.PlatformImage
+	(*QuarantineRule)(nil),  // 22: quarry.v1.QuarantineRule
+	(*TimePassed)(nil),      // 23: quarry.v1.TimePassed
+	(*BuildsForgotten)(nil), // 24: quarry.v1.BuildsForgotten
+	(*Revocation)(nil),      // 25: quarry.v1.Revocation
+	(*TokenUsed)(nil),       // 26: quarry.v1.TokenUsed
+	(*MemberList)(nil),      // 27: quarry.v1.MemberList
+	(*Pin)(nil),             // 28: quarry.v1.Pin
+	(*BuildRequest)(nil),    // 29: quarry.v1.BuildRequest
+	(*Failure)(nil),         // 30: quarry.v1.Failure
+	(*BuildResult)(nil),     // 31: quarry.v1.BuildResult
+	(*Ref)(nil),             // 32: quarry.v1.Ref
+	(*TraceEntry)(nil),      // 33: quarry.v1.TraceEntry
+	(*Origin)(nil),          // 34: quarry.v1.Origin
 }
 var file_fact_proto_depIdxs = []int32{
-	19, // 0: quarry.v1.Fact.stamped:type_name -> quarry.v1.Receipt
+	20, // 0: quarry.v1.Fact.stamped:type_name -> quarry.v1.Receipt
 	2,  // 1: quarry.v1.Fact.build_accepted:type_name -> quarry.v1.BuildAccepted
 	4,  // 2: quarry.v1.Fact.build_finished:type_name -> quarry.v1.BuildFinished
 	9,  // 3: quarry.v1.Fact.step_succeeded:type_name -> quarry.v1.StepSucceeded
-	20, // 4: quarry.v1.Fact.platform_image:type_name -> quarry.v1.PlatformImage
-	19, // 5: quarry.v1.Fact.cache_started:type_name -> quarry.v1.Receipt
+	21, // 4: quarry.v1.Fact.platform_image:type_name -> quarry.v1.PlatformImage
+	20, // 5: quarry.v1.Fact.cache_started:type_name -> quarry.v1.Receipt
 	11, // 6: quarry.v1.Fact.builder_seen:type_name -> quarry.v1.BuilderSeen
-	21, // 7: quarry.v1.Fact.quarantined:type_name -> quarry.v1.QuarantineRule
-	22, // 8: quarry.v1.Fact.time_passed:type_name -> quarry.v1.TimePassed
-	23, // 9: quarry.v1.Fact.builds_forgotten:type_name -> quarry.v1.BuildsForgotten
-	24, // 10: quarry.v1.Fact.revoked:type_name -> quarry.v1.Revocation
-	25, // 11: quarry.v1.Fact.token_used:type_name -> quarry.v1.TokenUsed
+	22, // 7: quarry.v1.Fact.quarantined:type_name -> quarry.v1.QuarantineRule
+	23, // 8: quarry.v1.Fact.time_passed:type_name -> quarry.v1.TimePassed
+	24, // 9: quarry.v1.Fact.builds_forgotten:type_name -> quarry.v1.BuildsForgotten
+	25, // 10: quarry.v1.Fact.revoked:type_name -> quarry.v1.Revocation
+	26, // 11: quarry.v1.Fact.token_used:type_name -> quarry.v1.TokenUsed
 	7,  // 12: quarry.v1.Fact.build_timed:type_name -> quarry.v1.BuildTimed
 	8,  // 13: quarry.v1.Fact.build_listed:type_name -> quarry.v1.BuildListed
-	26, // 14: quarry.v1.Fact.members_changed:type_name -> quarry.v1.MemberList
+	27, // 14: quarry.v1.Fact.members_changed:type_name -> quarry.v1.MemberList
 	1,  // 15: quarry.v1.Fact.part:type_name -> quarry.v1.FactPart
 	5,  // 16: quarry.v1.Fact.build_restarted:type_name -> quarry.v1.BuildRestarted
 	6,  // 17: quarry.v1.Fact.entries_lapsed:type_name -> quarry.v1.EntriesLapsed
-	27, // 18: quarry.v1.Fact.pin_added:type_name -> quarry.v1.Pin
-	27, // 19: quarry.v1.Fact.pin_renewed:type_name -> quarry.v1.Pin
-	27, // 20: quarry.v1.Fact.pin_removed:type_name -> quarry.v1.Pin
+	28, // 18: quarry.v1.Fact.pin_added:type_name -> quarry.v1.Pin
+	28, // 19: quarry.v1.Fact.pin_renewed:type_name -> quarry.v1.Pin
+	28, // 20: quarry.v1.Fact.pin_removed:type_name -> quarry.v1.Pin
 	10, // 21: quarry.v1.Fact.step_stopped:type_name -> quarry.v1.StepStopped
 	3,  // 22: quarry.v1.Fact.failures_told:type_name -> quarry.v1.FailuresTold
-	17, // 23: quarry.v1.Fact.records_moved:type_name -> quarry.v1.RecordsMoved
+	18, // 23: quarry.v1.Fact.records_moved:type_name -> quarry.v1.RecordsMoved
 	12, // 24: quarry.v1.Fact.farm_divided:type_name -> quarry.v1.FarmDivided
-	28, // 25: quarry.v1.BuildAccepted.request:type_name -> quarry.v1.BuildRequest
-	19, // 26: quarry.v1.BuildAccepted.receipts:type_name -> quarry.v1.Receipt
-	20, // 27: quarry.v1.BuildAccepted.images:type_name -> quarry.v1.PlatformImage
-	29, // 28: quarry.v1.FailuresTold.failures:type_name -> quarry.v1.Failure
-	30, // 29: quarry.v1.BuildFinished.result:type_name -> quarry.v1.BuildResult
-	31, // 30: quarry.v1.BuildTimed.timeline:type_name -> quarry.v1.Ref
-	31, // 31: quarry.v1.BuildListed.listing:type_name -> quarry.v1.Ref
-	32, // 32: quarry.v1.StepSucceeded.entry:type_name -> quarry.v1.TraceEntry
-	19, // 33: quarry.v1.StepSucceeded.receipts:type_name -> quarry.v1.Receipt
-	33, // 34: quarry.v1.StepSucceeded.origin:type_name -> quarry.v1.Origin
-	16, // 35: quarry.v1.BuilderSeen.warm:type_name -> quarry.v1.WarmLineage
-	14, // 36: quarry.v1.FarmDivided.table:type_name -> quarry.v1.CellTable
-	13, // 37: quarry.v1.FarmDivided.moves:type_name -> quarry.v1.BuilderMove
-	15, // 38: quarry.v1.CellTable.platforms:type_name -> quarry.v1.PlatformCells
-	18, // 39: quarry.v1.RecordsMoved.moves:type_name -> quarry.v1.RecordMove
-	31, // 40: quarry.v1.RecordMove.record:type_name -> quarry.v1.Ref
-	41, // [41:41] is the sub-list for method output_type
-	41, // [41:41] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	13, // 25: quarry.v1.Fact.builder_moved:type_name -> quarry.v1.BuilderMove
+	14, // 26: quarry.v1.Fact.cell_posted:type_name -> quarry.v1.CellPost
+	29, // 27: quarry.v1.BuildAccepted.request:type_name -> quarry.v1.BuildRequest
+	20, // 28: quarry.v1.BuildAccepted.receipts:type_name -> quarry.v1.Receipt
+	21, // 29: quarry.v1.BuildAccepted.images:type_name -> quarry.v1.PlatformImage
+	30, // 30: quarry.v1.FailuresTold.failures:type_name -> quarry.v1.Failure
+	31, // 31: quarry.v1.BuildFinished.result:type_name -> quarry.v1.BuildResult
+	32, // 32: quarry.v1.BuildTimed.timeline:type_name -> quarry.v1.Ref
+	32, // 33: quarry.v1.BuildListed.listing:type_name -> quarry.v1.Ref
+	33, // 34: quarry.v1.StepSucceeded.entry:type_name -> quarry.v1.TraceEntry
+	20, // 35: quarry.v1.StepSucceeded.receipts:type_name -> quarry.v1.Receipt
+	34, // 36: quarry.v1.StepSucceeded.origin:type_name -> quarry.v1.Origin
+	17, // 37: quarry.v1.BuilderSeen.warm:type_name -> quarry.v1.WarmLineage
+	15, // 38: quarry.v1.FarmDivided.table:type_name -> quarry.v1.CellTable
+	13, // 39: quarry.v1.FarmDivided.moves:type_name -> quarry.v1.BuilderMove
+	16, // 40: quarry.v1.CellTable.platforms:type_name -> quarry.v1.PlatformCells
+	19, // 41: quarry.v1.RecordsMoved.moves:type_name -> quarry.v1.RecordMove
+	32, // 42: quarry.v1.RecordMove.record:type_name -> quarry.v1.Ref
+	43, // [43:43] is the sub-list for method output_type
+	43, // [43:43] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_fact_proto_init() }
@@ -2089,6 +2204,8 @@ func file_fact_proto_init() {
 		(*Fact_FailuresTold)(nil),
 		(*Fact_RecordsMoved)(nil),
 		(*Fact_FarmDivided)(nil),
+		(*Fact_BuilderMoved)(nil),
+		(*Fact_CellPosted)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2096,7 +2213,7 @@ func file_fact_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fact_proto_rawDesc), len(file_fact_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -73,7 +73,112 @@ func (x Fault_Cause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Fault_Cause.Descriptor instead.
 func (Fault_Cause) EnumDescriptor() ([]byte, []int) {
-	return file_work_proto_rawDescGZIP(), []int{12, 0}
+	return file_work_proto_rawDescGZIP(), []int{14, 0}
+}
+
+type SeatRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	State         *BuilderState          `protobuf:"bytes,1,opt,name=state,proto3" json:"state,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SeatRequest) Reset() {
+	*x = SeatRequest{}
+	mi := &file_work_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SeatRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SeatRequest) ProtoMessage() {}
+
+func (x *SeatRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_work_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SeatRequest.ProtoReflect.Descriptor instead.
+func (*SeatRequest) Descriptor() ([]byte, []int) {
+	return file_work_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *SeatRequest) GetState() *BuilderState {
+	if x != nil {
+		return x.State
+	}
+	return nil
+}
+
+type BuilderSeat struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Host  string                 `protobuf:"bytes,1,opt,name=host,proto3" json:"host,omitempty"`
+	Epoch string                 `protobuf:"bytes,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// The epoch ends with this leader's term, and the host is the leader.
+	WithLeader    bool `protobuf:"varint,3,opt,name=with_leader,json=withLeader,proto3" json:"with_leader,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BuilderSeat) Reset() {
+	*x = BuilderSeat{}
+	mi := &file_work_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BuilderSeat) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BuilderSeat) ProtoMessage() {}
+
+func (x *BuilderSeat) ProtoReflect() protoreflect.Message {
+	mi := &file_work_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BuilderSeat.ProtoReflect.Descriptor instead.
+func (*BuilderSeat) Descriptor() ([]byte, []int) {
+	return file_work_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *BuilderSeat) GetHost() string {
+	if x != nil {
+		return x.Host
+	}
+	return ""
+}
+
+func (x *BuilderSeat) GetEpoch() string {
+	if x != nil {
+		return x.Epoch
+	}
+	return ""
+}
+
+func (x *BuilderSeat) GetWithLeader() bool {
+	if x != nil {
+		return x.WithLeader
+	}
+	return false
 }
 
 // Sent whenever there is news, and at least every 300 ms.
@@ -99,7 +204,7 @@ type BuilderMessage struct {
 
 func (x *BuilderMessage) Reset() {
 	*x = BuilderMessage{}
-	mi := &file_work_proto_msgTypes[0]
+	mi := &file_work_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -111,7 +216,7 @@ func (x *BuilderMessage) String() string {
 func (*BuilderMessage) ProtoMessage() {}
 
 func (x *BuilderMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_work_proto_msgTypes[0]
+	mi := &file_work_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -124,7 +229,7 @@ func (x *BuilderMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuilderMessage.ProtoReflect.Descriptor instead.
 func (*BuilderMessage) Descriptor() ([]byte, []int) {
-	return file_work_proto_rawDescGZIP(), []int{0}
+	return file_work_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *BuilderMessage) GetState() *BuilderState {
@@ -217,7 +322,7 @@ type Rot struct {
 
 func (x *Rot) Reset() {
 	*x = Rot{}
-	mi := &file_work_proto_msgTypes[1]
+	mi := &file_work_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -229,7 +334,7 @@ func (x *Rot) String() string {
 func (*Rot) ProtoMessage() {}
 
 func (x *Rot) ProtoReflect() protoreflect.Message {
-	mi := &file_work_proto_msgTypes[1]
+	mi := &file_work_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -242,7 +347,7 @@ func (x *Rot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rot.ProtoReflect.Descriptor instead.
 func (*Rot) Descriptor() ([]byte, []int) {
-	return file_work_proto_rawDescGZIP(), []int{1}
+	return file_work_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Rot) GetKey() string {
@@ -299,7 +404,7 @@ type BuilderState struct {
 
 func (x *BuilderState) Reset() {
 	*x = BuilderState{}
-	mi := &file_work_proto_msgTypes[2]
+	mi := &file_work_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -311,7 +416,7 @@ func (x *BuilderState) String() string {
 func (*BuilderState) ProtoMessage() {}
 
 func (x *BuilderState) ProtoReflect() protoreflect.Message {
-	mi := &file_work_proto_msgTypes[2]
+	mi := &file_work_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -324,7 +429,7 @@ func (x *BuilderState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuilderState.ProtoReflect.Descriptor instead.
 func (*BuilderState) Descriptor() ([]byte, []int) {
-	return file_work_proto_rawDescGZIP(), []int{2}
+	return file_work_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *BuilderState) GetPlatform() string {
@@ -474,7 +579,7 @@ type LeaderMessage struct {
 
 func (x *LeaderMessage) Reset() {
 	*x = LeaderMessage{}
-	mi := &file_work_proto_msgTypes[3]
+	mi := &file_work_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -486,7 +591,7 @@ func (x *LeaderMessage) String() string {
 func (*LeaderMessage) ProtoMessage() {}
 
 func (x *LeaderMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_work_proto_msgTypes[3]
+	mi := &file_work_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -499,7 +604,7 @@ func (x *LeaderMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaderMessage.ProtoReflect.Descriptor instead.
 func (*LeaderMessage) Descriptor() ([]byte, []int) {
-	return file_work_proto_rawDescGZIP(), []int{3}
+	return file_work_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *LeaderMessage) GetLeases() []*Lease {
@@ -590,7 +695,7 @@ type Joiners struct {
 
 func (x *Joiners) Reset() {
 	*x = Joiners{}
-	mi := &file_work_proto_msgTypes[4]
+	mi := &file_work_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -602,7 +707,7 @@ func (x *Joiners) String() string {
 func (*Joiners) ProtoMessage() {}
 
 func (x *Joiners) ProtoReflect() protoreflect.Message {
-	mi := &file_work_proto_msgTypes[4]
+	mi := &file_work_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -615,7 +720,7 @@ func (x *Joiners) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Joiners.ProtoReflect.Descriptor instead.
 func (*Joiners) Descriptor() ([]byte, []int) {
-	return file_work_proto_rawDescGZIP(), []int{4}
+	return file_work_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Joiners) GetName() *LeaseName {
@@ -644,7 +749,7 @@ type Prefetch struct {
 
 func (x *Prefetch) Reset() {
 	*x = Prefetch{}
-	mi := &file_work_proto_msgTypes[5]
+	mi := &file_work_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -656,7 +761,7 @@ func (x *Prefetch) String() string {
 func (*Prefetch) ProtoMessage() {}
 
 func (x *Prefetch) ProtoReflect() protoreflect.Message {
-	mi := &file_work_proto_msgTypes[5]
+	mi := &file_work_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -669,7 +774,7 @@ func (x *Prefetch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prefetch.ProtoReflect.Descriptor instead.
 func (*Prefetch) Descriptor() ([]byte, []int) {
-	return file_work_proto_rawDescGZIP(), []int{5}
+	return file_work_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Prefetch) GetSerial() uint64 {
@@ -698,7 +803,7 @@ type LogExcerpt struct {
 
 func (x *LogExcerpt) Reset() {
 	*x = LogExcerpt{}
-	mi := &file_work_proto_msgTypes[6]
+	mi := &file_work_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -710,7 +815,7 @@ func (x *LogExcerpt) String() string {
 func (*LogExcerpt) ProtoMessage() {}
 
 func (x *LogExcerpt) ProtoReflect() protoreflect.Message {
-	mi := &file_work_proto_msgTypes[6]
+	mi := &file_work_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -723,7 +828,7 @@ func (x *LogExcerpt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogExcerpt.ProtoReflect.Descriptor instead.
 func (*LogExcerpt) Descriptor() ([]byte, []int) {
-	return file_work_proto_rawDescGZIP(), []int{6}
+	return file_work_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *LogExcerpt) GetQuestion() uint64 {
@@ -765,7 +870,7 @@ type LeaseName struct {
 
 func (x *LeaseName) Reset() {
 	*x = LeaseName{}
-	mi := &file_work_proto_msgTypes[7]
+	mi := &file_work_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -777,7 +882,7 @@ func (x *LeaseName) String() string {
 func (*LeaseName) ProtoMessage() {}
 
 func (x *LeaseName) ProtoReflect() protoreflect.Message {
-	mi := &file_work_proto_msgTypes[7]
+	mi := &file_work_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -790,7 +895,7 @@ func (x *LeaseName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseName.ProtoReflect.Descriptor instead.
 func (*LeaseName) Descriptor() ([]byte, []int) {
-	return file_work_proto_rawDescGZIP(), []int{7}
+	return file_work_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *LeaseName) GetTerm() uint64 {
@@ -859,7 +964,7 @@ type Lease struct {
 
 func (x *Lease) Reset() {
 	*x = Lease{}
-	mi := &file_work_proto_msgTypes[8]
+	mi := &file_work_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -871,7 +976,7 @@ func (x *Lease) String() string {
 func (*Lease) ProtoMessage() {}
 
 func (x *Lease) ProtoReflect() protoreflect.Message {
-	mi := &file_work_proto_msgTypes[8]
+	mi := &file_work_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -884,7 +989,7 @@ func (x *Lease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lease.ProtoReflect.Descriptor instead.
 func (*Lease) Descriptor() ([]byte, []int) {
-	return file_work_proto_rawDescGZIP(), []int{8}
+	return file_work_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Lease) GetName() *LeaseName {
@@ -1097,7 +1202,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_work_proto_msgTypes[9]
+	mi := &file_work_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1109,7 +1214,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_work_proto_msgTypes[9]
+	mi := &file_work_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1122,7 +1227,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_work_proto_rawDescGZIP(), []int{9}
+	return file_work_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Report) GetLease() *Lease {
@@ -1265,7 +1370,7 @@ type Success struct {
 
 func (x *Success) Reset() {
 	*x = Success{}
-	mi := &file_work_proto_msgTypes[10]
+	mi := &file_work_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1277,7 +1382,7 @@ func (x *Success) String() string {
 func (*Success) ProtoMessage() {}
 
 func (x *Success) ProtoReflect() protoreflect.Message {
-	mi := &file_work_proto_msgTypes[10]
+	mi := &file_work_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1290,7 +1395,7 @@ func (x *Success) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Success.ProtoReflect.Descriptor instead.
 func (*Success) Descriptor() ([]byte, []int) {
-	return file_work_proto_rawDescGZIP(), []int{10}
+	return file_work_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Success) GetOutputs() []*NamedNode {
@@ -1404,7 +1509,7 @@ type Timing struct {
 
 func (x *Timing) Reset() {
 	*x = Timing{}
-	mi := &file_work_proto_msgTypes[11]
+	mi := &file_work_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1416,7 +1521,7 @@ func (x *Timing) String() string {
 func (*Timing) ProtoMessage() {}
 
 func (x *Timing) ProtoReflect() protoreflect.Message {
-	mi := &file_work_proto_msgTypes[11]
+	mi := &file_work_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1429,7 +1534,7 @@ func (x *Timing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Timing.ProtoReflect.Descriptor instead.
 func (*Timing) Descriptor() ([]byte, []int) {
-	return file_work_proto_rawDescGZIP(), []int{11}
+	return file_work_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Timing) GetStage() int64 {
@@ -1471,7 +1576,7 @@ type Fault struct {
 
 func (x *Fault) Reset() {
 	*x = Fault{}
-	mi := &file_work_proto_msgTypes[12]
+	mi := &file_work_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1483,7 +1588,7 @@ func (x *Fault) String() string {
 func (*Fault) ProtoMessage() {}
 
 func (x *Fault) ProtoReflect() protoreflect.Message {
-	mi := &file_work_proto_msgTypes[12]
+	mi := &file_work_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1496,7 +1601,7 @@ func (x *Fault) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fault.ProtoReflect.Descriptor instead.
 func (*Fault) Descriptor() ([]byte, []int) {
-	return file_work_proto_rawDescGZIP(), []int{12}
+	return file_work_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Fault) GetCause() Fault_Cause {
@@ -1531,7 +1636,7 @@ type Acknowledgement struct {
 
 func (x *Acknowledgement) Reset() {
 	*x = Acknowledgement{}
-	mi := &file_work_proto_msgTypes[13]
+	mi := &file_work_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1543,7 +1648,7 @@ func (x *Acknowledgement) String() string {
 func (*Acknowledgement) ProtoMessage() {}
 
 func (x *Acknowledgement) ProtoReflect() protoreflect.Message {
-	mi := &file_work_proto_msgTypes[13]
+	mi := &file_work_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1556,7 +1661,7 @@ func (x *Acknowledgement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Acknowledgement.ProtoReflect.Descriptor instead.
 func (*Acknowledgement) Descriptor() ([]byte, []int) {
-	return file_work_proto_rawDescGZIP(), []int{13}
+	return file_work_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Acknowledgement) GetName() *LeaseName {
@@ -1578,7 +1683,14 @@ var File_work_proto protoreflect.FileDescriptor
 const file_work_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"work.proto\x12\tquarry.v1\x1a\fcommon.proto\x1a\fpieces.proto\"\xd0\x03\n" +
+	"work.proto\x12\tquarry.v1\x1a\fcommon.proto\x1a\fpieces.proto\"<\n" +
+	"\vSeatRequest\x12-\n" +
+	"\x05state\x18\x01 \x01(\v2\x17.quarry.v1.BuilderStateR\x05state\"X\n" +
+	"\vBuilderSeat\x12\x12\n" +
+	"\x04host\x18\x01 \x01(\tR\x04host\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\tR\x05epoch\x12\x1f\n" +
+	"\vwith_leader\x18\x03 \x01(\bR\n" +
+	"withLeader\"\xd0\x03\n" +
 	"\x0eBuilderMessage\x12-\n" +
 	"\x05state\x18\x01 \x01(\v2\x17.quarry.v1.BuilderStateR\x05state\x12*\n" +
 	"\arunning\x18\x02 \x03(\v2\x10.quarry.v1.LeaseR\arunning\x12+\n" +
@@ -1735,8 +1847,9 @@ const file_work_proto_rawDesc = "" +
 	"\x14CAUSE_INPUTS_MISSING\x10\x04\"Q\n" +
 	"\x0fAcknowledgement\x12(\n" +
 	"\x04name\x18\x01 \x01(\v2\x14.quarry.v1.LeaseNameR\x04name\x12\x14\n" +
-	"\x05stale\x18\x02 \x01(\bR\x05stale2:\n" +
-	"\bDispatch\x12.\n" +
+	"\x05stale\x18\x02 \x01(\bR\x05stale2t\n" +
+	"\bDispatch\x128\n" +
+	"\x04Seat\x12\x16.quarry.v1.SeatRequest\x1a\x16.quarry.v1.BuilderSeat0\x01\x12.\n" +
 	"\x04Work\x12\x10.quarry.v1.Piece\x1a\x10.quarry.v1.Piece(\x010\x01B,Z*github.com/quarrylabs/quarry/internal/wireb\x06proto3"
 
 var (
@@ -1752,75 +1865,80 @@ func file_work_proto_rawDescGZIP() []byte {
 }
 
 var file_work_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_work_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_work_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_work_proto_goTypes = []any{
 	(Fault_Cause)(0),        // 0: quarry.v1.Fault.Cause
-	(*BuilderMessage)(nil),  // 1: quarry.v1.BuilderMessage
-	(*Rot)(nil),             // 2: quarry.v1.Rot
-	(*BuilderState)(nil),    // 3: quarry.v1.BuilderState
-	(*LeaderMessage)(nil),   // 4: quarry.v1.LeaderMessage
-	(*Joiners)(nil),         // 5: quarry.v1.Joiners
-	(*Prefetch)(nil),        // 6: quarry.v1.Prefetch
-	(*LogExcerpt)(nil),      // 7: quarry.v1.LogExcerpt
-	(*LeaseName)(nil),       // 8: quarry.v1.LeaseName
-	(*Lease)(nil),           // 9: quarry.v1.Lease
-	(*Report)(nil),          // 10: quarry.v1.Report
-	(*Success)(nil),         // 11: quarry.v1.Success
-	(*Timing)(nil),          // 12: quarry.v1.Timing
-	(*Fault)(nil),           // 13: quarry.v1.Fault
-	(*Acknowledgement)(nil), // 14: quarry.v1.Acknowledgement
-	(*NamedNode)(nil),       // 15: quarry.v1.NamedNode
-	(*Origin)(nil),          // 16: quarry.v1.Origin
-	(*Failure)(nil),         // 17: quarry.v1.Failure
-	(*Ref)(nil),             // 18: quarry.v1.Ref
-	(*Receipt)(nil),         // 19: quarry.v1.Receipt
-	(*Piece)(nil),           // 20: quarry.v1.Piece
+	(*SeatRequest)(nil),     // 1: quarry.v1.SeatRequest
+	(*BuilderSeat)(nil),     // 2: quarry.v1.BuilderSeat
+	(*BuilderMessage)(nil),  // 3: quarry.v1.BuilderMessage
+	(*Rot)(nil),             // 4: quarry.v1.Rot
+	(*BuilderState)(nil),    // 5: quarry.v1.BuilderState
+	(*LeaderMessage)(nil),   // 6: quarry.v1.LeaderMessage
+	(*Joiners)(nil),         // 7: quarry.v1.Joiners
+	(*Prefetch)(nil),        // 8: quarry.v1.Prefetch
+	(*LogExcerpt)(nil),      // 9: quarry.v1.LogExcerpt
+	(*LeaseName)(nil),       // 10: quarry.v1.LeaseName
+	(*Lease)(nil),           // 11: quarry.v1.Lease
+	(*Report)(nil),          // 12: quarry.v1.Report
+	(*Success)(nil),         // 13: quarry.v1.Success
+	(*Timing)(nil),          // 14: quarry.v1.Timing
+	(*Fault)(nil),           // 15: quarry.v1.Fault
+	(*Acknowledgement)(nil), // 16: quarry.v1.Acknowledgement
+	(*NamedNode)(nil),       // 17: quarry.v1.NamedNode
+	(*Origin)(nil),          // 18: quarry.v1.Origin
+	(*Failure)(nil),         // 19: quarry.v1.Failure
+	(*Ref)(nil),             // 20: quarry.v1.Ref
+	(*Receipt)(nil),         // 21: quarry.v1.Receipt
+	(*Piece)(nil),           // 22: quarry.v1.Piece
 }
 var file_work_proto_depIdxs = []int32{
-	3,  // 0: quarry.v1.BuilderMessage.state:type_name -> quarry.v1.BuilderState
-	9,  // 1: quarry.v1.BuilderMessage.running:type_name -> quarry.v1.Lease
-	10, // 2: quarry.v1.BuilderMessage.reports:type_name -> quarry.v1.Report
-	8,  // 3: quarry.v1.BuilderMessage.storing:type_name -> quarry.v1.LeaseName
-	8,  // 4: quarry.v1.BuilderMessage.received:type_name -> quarry.v1.LeaseName
-	7,  // 5: quarry.v1.BuilderMessage.logs:type_name -> quarry.v1.LogExcerpt
-	8,  // 6: quarry.v1.BuilderMessage.begun:type_name -> quarry.v1.LeaseName
-	2,  // 7: quarry.v1.BuilderMessage.rot:type_name -> quarry.v1.Rot
-	9,  // 8: quarry.v1.LeaderMessage.leases:type_name -> quarry.v1.Lease
-	8,  // 9: quarry.v1.LeaderMessage.aborts:type_name -> quarry.v1.LeaseName
-	14, // 10: quarry.v1.LeaderMessage.acknowledgements:type_name -> quarry.v1.Acknowledgement
-	7,  // 11: quarry.v1.LeaderMessage.logs:type_name -> quarry.v1.LogExcerpt
-	6,  // 12: quarry.v1.LeaderMessage.prefetches:type_name -> quarry.v1.Prefetch
-	8,  // 13: quarry.v1.LeaderMessage.recalls:type_name -> quarry.v1.LeaseName
-	5,  // 14: quarry.v1.LeaderMessage.joiners:type_name -> quarry.v1.Joiners
-	8,  // 15: quarry.v1.Joiners.name:type_name -> quarry.v1.LeaseName
-	15, // 16: quarry.v1.Prefetch.inputs:type_name -> quarry.v1.NamedNode
-	8,  // 17: quarry.v1.LogExcerpt.lease:type_name -> quarry.v1.LeaseName
-	8,  // 18: quarry.v1.Lease.name:type_name -> quarry.v1.LeaseName
-	15, // 19: quarry.v1.Lease.inputs:type_name -> quarry.v1.NamedNode
-	15, // 20: quarry.v1.Lease.sample:type_name -> quarry.v1.NamedNode
-	16, // 21: quarry.v1.Lease.origin:type_name -> quarry.v1.Origin
-	9,  // 22: quarry.v1.Report.lease:type_name -> quarry.v1.Lease
-	11, // 23: quarry.v1.Report.success:type_name -> quarry.v1.Success
-	17, // 24: quarry.v1.Report.failure:type_name -> quarry.v1.Failure
-	13, // 25: quarry.v1.Report.fault:type_name -> quarry.v1.Fault
-	12, // 26: quarry.v1.Report.timing:type_name -> quarry.v1.Timing
-	15, // 27: quarry.v1.Success.outputs:type_name -> quarry.v1.NamedNode
-	18, // 28: quarry.v1.Success.log:type_name -> quarry.v1.Ref
-	19, // 29: quarry.v1.Success.receipts:type_name -> quarry.v1.Receipt
-	12, // 30: quarry.v1.Success.timing:type_name -> quarry.v1.Timing
-	18, // 31: quarry.v1.Success.observed:type_name -> quarry.v1.Ref
-	15, // 32: quarry.v1.Success.sample:type_name -> quarry.v1.NamedNode
-	18, // 33: quarry.v1.Success.reports:type_name -> quarry.v1.Ref
-	0,  // 34: quarry.v1.Fault.cause:type_name -> quarry.v1.Fault.Cause
-	18, // 35: quarry.v1.Fault.missing:type_name -> quarry.v1.Ref
-	8,  // 36: quarry.v1.Acknowledgement.name:type_name -> quarry.v1.LeaseName
-	20, // 37: quarry.v1.Dispatch.Work:input_type -> quarry.v1.Piece
-	20, // 38: quarry.v1.Dispatch.Work:output_type -> quarry.v1.Piece
-	38, // [38:39] is the sub-list for method output_type
-	37, // [37:38] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	5,  // 0: quarry.v1.SeatRequest.state:type_name -> quarry.v1.BuilderState
+	5,  // 1: quarry.v1.BuilderMessage.state:type_name -> quarry.v1.BuilderState
+	11, // 2: quarry.v1.BuilderMessage.running:type_name -> quarry.v1.Lease
+	12, // 3: quarry.v1.BuilderMessage.reports:type_name -> quarry.v1.Report
+	10, // 4: quarry.v1.BuilderMessage.storing:type_name -> quarry.v1.LeaseName
+	10, // 5: quarry.v1.BuilderMessage.received:type_name -> quarry.v1.LeaseName
+	9,  // 6: quarry.v1.BuilderMessage.logs:type_name -> quarry.v1.LogExcerpt
+	10, // 7: quarry.v1.BuilderMessage.begun:type_name -> quarry.v1.LeaseName
+	4,  // 8: quarry.v1.BuilderMessage.rot:type_name -> quarry.v1.Rot
+	11, // 9: quarry.v1.LeaderMessage.leases:type_name -> quarry.v1.Lease
+	10, // 10: quarry.v1.LeaderMessage.aborts:type_name -> quarry.v1.LeaseName
+	16, // 11: quarry.v1.LeaderMessage.acknowledgements:type_name -> quarry.v1.Acknowledgement
+	9,  // 12: quarry.v1.LeaderMessage.logs:type_name -> quarry.v1.LogExcerpt
+	8,  // 13: quarry.v1.LeaderMessage.prefetches:type_name -> quarry.v1.Prefetch
+	10, // 14: quarry.v1.LeaderMessage.recalls:type_name -> quarry.v1.LeaseName
+	7,  // 15: quarry.v1.LeaderMessage.joiners:type_name -> quarry.v1.Joiners
+	10, // 16: quarry.v1.Joiners.name:type_name -> quarry.v1.LeaseName
+	17, // 17: quarry.v1.Prefetch.inputs:type_name -> quarry.v1.NamedNode
+	10, // 18: quarry.v1.LogExcerpt.lease:type_name -> quarry.v1.LeaseName
+	10, // 19: quarry.v1.Lease.name:type_name -> quarry.v1.LeaseName
+	17, // 20: quarry.v1.Lease.inputs:type_name -> quarry.v1.NamedNode
+	17, // 21: quarry.v1.Lease.sample:type_name -> quarry.v1.NamedNode
+	18, // 22: quarry.v1.Lease.origin:type_name -> quarry.v1.Origin
+	11, // 23: quarry.v1.Report.lease:type_name -> quarry.v1.Lease
+	13, // 24: quarry.v1.Report.success:type_name -> quarry.v1.Success
+	19, // 25: quarry.v1.Report.failure:type_name -> quarry.v1.Failure
+	15, // 26: quarry.v1.Report.fault:type_name -> quarry.v1.Fault
+	14, // 27: quarry.v1.Report.timing:type_name -> quarry.v1.Timing
+	17, // 28: quarry.v1.Success.outputs:type_name -> quarry.v1.NamedNode
+	20, // 29: quarry.v1.Success.log:type_name -> quarry.v1.Ref
+	21, // 30: quarry.v1.Success.receipts:type_name -> quarry.v1.Receipt
+	14, // 31: quarry.v1.Success.timing:type_name -> quarry.v1.Timing
+	20, // 32: quarry.v1.Success.observed:type_name -> quarry.v1.Ref
+	17, // 33: quarry.v1.Success.sample:type_name -> quarry.v1.NamedNode
+	20, // 34: quarry.v1.Success.reports:type_name -> quarry.v1.Ref
+	0,  // 35: quarry.v1.Fault.cause:type_name -> quarry.v1.Fault.Cause
+	20, // 36: quarry.v1.Fault.missing:type_name -> quarry.v1.Ref
+	10, // 37: quarry.v1.Acknowledgement.name:type_name -> quarry.v1.LeaseName
+	1,  // 38: quarry.v1.Dispatch.Seat:input_type -> quarry.v1.SeatRequest
+	22, // 39: quarry.v1.Dispatch.Work:input_type -> quarry.v1.Piece
+	2,  // 40: quarry.v1.Dispatch.Seat:output_type -> quarry.v1.BuilderSeat
+	22, // 41: quarry.v1.Dispatch.Work:output_type -> quarry.v1.Piece
+	40, // [40:42] is the sub-list for method output_type
+	38, // [38:40] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_work_proto_init() }
@@ -1830,7 +1948,7 @@ func file_work_proto_init() {
 	}
 	file_common_proto_init()
 	file_pieces_proto_init()
-	file_work_proto_msgTypes[9].OneofWrappers = []any{
+	file_work_proto_msgTypes[11].OneofWrappers = []any{
 		(*Report_Success)(nil),
 		(*Report_Failure)(nil),
 		(*Report_Fault)(nil),
@@ -1841,7 +1959,7 @@ func file_work_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_work_proto_rawDesc), len(file_work_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   14,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

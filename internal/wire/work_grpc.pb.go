@@ -19,6 +19,7 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
+	Dispatch_Seat_FullMethodName = "/quarry.v1.Dispatch/Seat"
 	Dispatch_Work_FullMethodName = "/quarry.v1.Dispatch/Work"
 )
 
@@ -26,8 +27,11 @@ const (
 //
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 //
-// What builders call, on the leader.
+// What builders call.
 type DispatchClient interface {
+	// On the leader: says where the builder's cell is. The stream has one message, and ends with that epoch.
+	Seat(ctx context.Context, in *SeatRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[BuilderSeat], error)
+	// On the scheduler that Seat has named, with the epoch in the metadata; or without that, on the leader.
 	// One stream a builder, with the pieces of BuilderMessages one way, and of LeaderMessages the other. The first
 	// message on each stream restates every lease that has not been seen through. Their reports follow it.
 	Work(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[Piece, Piece], error)
@@ -41,9 +45,28 @@ func NewDispatchClient(cc grpc.ClientConnInterface) DispatchClient {
 	return &dispatchClient{cc}
 }
 
+func (c *dispatchClient) Seat(ctx context.Context, in *SeatRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[BuilderSeat], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Dispatch_ServiceDesc.Streams[0], Dispatch_Seat_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[SeatRequest, BuilderSeat]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Dispatch_SeatClient = grpc.ServerStreamingClient[BuilderSeat]
+
 func (c *dispatchClient) Work(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[Piece, Piece], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Dispatch_ServiceDesc.Streams[0], Dispatch_Work_FullMethodName, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &Dispatch_ServiceDesc.Streams[1], Dispatch_Work_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -58,8 +81,11 @@ type Dispatch_WorkClient = grpc.BidiStreamingClient[Piece, Piece]
 // All implementations must embed UnimplementedDispatchServer
 // for forward compatibility.
 //
-// What builders call, on the leader.
+// What builders call.
 type DispatchServer interface {
+	// On the leader: says where the builder's cell is. The stream has one message, and ends with that epoch.
+	Seat(*SeatRequest, grpc.ServerStreamingServer[BuilderSeat]) error
+	// On the scheduler that Seat has named, with the epoch in the metadata; or without that, on the leader.
 	// One stream a builder, with the pieces of BuilderMessages one way, and of LeaderMessages the other. The first
 	// message on each stream restates every lease that has not been seen through. Their reports follow it.
 	Work(grpc.BidiStreamingServer[Piece, Piece]) error
@@ -73,6 +99,9 @@ type DispatchServer interface {
 // pointer dereference when methods are called.
 type UnimplementedDispatchServer struct{}
 
+func (UnimplementedDispatchServer) Seat(*SeatRequest, grpc.ServerStreamingServer[BuilderSeat]) error {
+	return status.Error(codes.Unimplemented, "method Seat not implemented")
+}
 func (UnimplementedDispatchServer) Work(grpc.BidiStreamingServer[Piece, Piece]) error {
 	return status.Error(codes.Unimplemented, "method Work not implemented")
 }
@@ -97,6 +126,17 @@ func RegisterDispatchServer(s grpc.ServiceRegistrar, srv DispatchServer) {
 	s.RegisterService(&Dispatch_ServiceDesc, srv)
 }
 
+func _Dispatch_Seat_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(SeatRequest)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
+	}
+	return srv.(DispatchServer).Seat(m, &grpc.GenericServerStream[SeatRequest, BuilderSeat]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Dispatch_SeatServer = grpc.ServerStreamingServer[BuilderSeat]
+
 func _Dispatch_Work_Handler(srv interface{}, stream grpc.ServerStream) error {
 	return srv.(DispatchServer).Work(&grpc.GenericServerStream[Piece, Piece]{ServerStream: stream})
 }
@@ -112,6 +152,11 @@ var Dispatch_ServiceDesc = grpc.ServiceDesc{
 	HandlerType: (*DispatchServer)(nil),
 	Methods:     []grpc.MethodDesc{},
 	Streams: []grpc.StreamDesc{
+		{
+			StreamName:    "Seat",
+			Handler:       _Dispatch_Seat_Handler,
+			ServerStreams: true,
+		},
 		{
 			StreamName:    "Work",
 			Handler:       _Dispatch_Work_Handler,
