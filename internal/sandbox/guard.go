@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/quarrylabs/quarry/internal/sandbox/intruders"
+	"github.com/quarrylabs/quarry/internal/sandbox/seams"
 )
 
 // hostID is the user and the group of guarded steps on the machine. Neither systemd nor useradd hands it out.
@@ -52,6 +53,8 @@ func canGuardOn(processor string) error {
 		}
 		if _, err := intruders.Open(); err != nil {
 			lacks = append(lacks, fmt.Sprintf("BPF, to count signals (%v)", err))
+		} else if _, err := seams.Open(); err != nil {
+			lacks = append(lacks, fmt.Sprintf("BPF, to follow system calls (%v)", err))
 		}
 	}
 	if len(lacks) > 0 {

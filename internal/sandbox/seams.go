@@ -7,5 +7,6 @@ func (s *Space) FollowSeams() (end func() (*seams.Findings, error), _ error) {
 	if !s.sandbox.config.Guarded {
 		return func() (*seams.Findings, error) { return nil, nil }, nil
 	}
-	return seams.Follow(s.sandbox.config.Kernel, s.line.number)
+	watcher, _ := seams.Open() // CanGuard has tried that
+	return watcher.Follow(s.line.number)
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/cilium/ebpf"
 	"github.com/cilium/ebpf/asm"
@@ -34,8 +35,10 @@ type Layout struct {
 	Group, Limits int32 // task->signal->rlim
 }
 
-// ReadLayout asks the running kernel.
-func ReadLayout() (Layout, error) {
+// ReadLayout asks the running kernel, which is slow the first time.
+var ReadLayout = sync.OnceValues(readLayout)
+
+func readLayout() (Layout, error) {
 	kernel, err := btf.LoadKernelSpec()
 	if err != nil {
 		return Layout{}, err
@@ -152,9 +155,11 @@ func Read(into, from asm.Register, offset int32, size asm.Size) code {
 }
 
 // Load loads a program for a raw tracepoint.
-func Load(program asm.Instructions) (*ebpf.Program, error) {
+func Load(program asm.Instructions) (*ebpf.Program, error) { return load("quarry", program) }
+
+func load(name string, program asm.Instructions) (*ebpf.Program, error) {
 	// The kernel lets only programs under a licence that suits the GPL read its memory.
 	return ebpf.NewProgram(&ebpf.ProgramSpec{
-		Name: "quarry", Type: ebpf.RawTracepoint, Instructions: program, License: "Dual BSD/GPL",
+		Name: name, Type: ebpf.RawTracepoint, Instructions: program, License: "Dual BSD/GPL",
 	})
 }

@@ -6,14 +6,12 @@
 package intruders
 
 import (
-	"errors"
 	"fmt"
 	"sync"
 	"syscall"
 	"unsafe"
 
 	"github.com/cilium/ebpf"
-	"github.com/cilium/ebpf/link"
 	"golang.org/x/sys/unix"
 
 	"github.com/quarrylabs/quarry/internal/sandbox/bpf"
@@ -28,6 +26,7 @@ type Findings struct {
 
 // A row is a value of the table. Its key is the inode number of the step's namespace.
 type row struct {
+	Owner                uint32 // see bpf.Design
 	Friend               uint32 // the namespace of the step's supervisor, which is no intruder
 	Signal, Held, Misled uint32
 }
@@ -36,8 +35,7 @@ type row struct {
 type Counter struct {
 	Layout bpf.Layout // which is slow to read
 
-	table *ebpf.Map
-	links []link.Link // the programs run while these are open
+	shared *bpf.Shared
 }
 
 // Open returns this process's Counter. It needs root, and Linux 5.18 with BTF.
@@ -47,37 +45,27 @@ var Open = sync.OnceValues(func() (*Counter, error) {
 		return nil, fmt.Errorf("read the kernel's types (CONFIG_DEBUG_INFO_BTF): %w", err)
 	}
 	const mostSteps = 1 << 16
-	c := &Counter{Layout: offsets}
-	c.table, err = ebpf.NewMap(&ebpf.MapSpec{
-		Type: ebpf.Hash, KeySize: 4, ValueSize: uint32(unsafe.Sizeof(row{})),
-		MaxEntries: mostSteps, Flags: unix.BPF_F_NO_PREALLOC,
+	shared, err := bpf.Share(bpf.Design{
+		Maps: []ebpf.MapSpec{{
+			Type: ebpf.Hash, KeySize: 4, ValueSize: uint32(unsafe.Sizeof(row{})),
+			MaxEntries: mostSteps, Flags: unix.BPF_F_NO_PREALLOC,
+		}},
+		Assemble: func(maps []*ebpf.Map) map[string]code { return layout{offsets}.programs(maps[0]) },
 	})
 	if err != nil {
-		return nil, fmt.Errorf("create a BPF map: %w", err)
+		return nil, err
 	}
-	for point, code := range (layout{offsets}).programs(c.table) {
-		program, err := bpf.Load(code)
-		var attached link.Link
-		if err == nil {
-			attached, err = link.AttachRawTracepoint(link.RawTracepointOptions{Name: point, Program: program})
-			err = errors.Join(err, program.Close())
-		}
-		if err != nil { // the collector closes the others
-			return nil, fmt.Errorf("attach a BPF program to the tracepoint %s: %w", point, err)
-		}
-		c.links = append(c.links, attached)
-	}
-	return c, nil
+	return &Counter{Layout: offsets, shared: shared}, nil
 })
 
 // Begin is for a step that is about to start. It takes the inode numbers of its PID namespace and of its supervisor's.
 func (c *Counter) Begin(step, supervisor uint32) error {
-	return c.table.Put(step, row{Friend: supervisor})
+	return c.shared.Table.Put(step, row{Owner: c.shared.Owner, Friend: supervisor})
 }
 
 // End is for a step that has no process left.
 func (c *Counter) End(step uint32) (Findings, error) {
 	var r row
-	err := c.table.LookupAndDelete(step, &r)
+	err := c.shared.Table.LookupAndDelete(step, &r)
 	return Findings{Signal: syscall.Signal(r.Signal), Held: r.Held != 0, Misled: r.Misled != 0}, err
 }

@@ -5,21 +5,16 @@ package seams
 
 import (
 	"errors"
-	"fmt"
+	"math/rand/v2"
 	"sync"
-	"time"
 	"unsafe"
 
 	"github.com/cilium/ebpf"
-	"github.com/cilium/ebpf/link"
 	"golang.org/x/sys/unix"
 
 	"github.com/quarrylabs/quarry/internal/sandbox/bpf"
 	"github.com/quarrylabs/quarry/internal/sandbox/waits"
 )
-
-// linger is how long the program stays after the last step. Meanwhile it slows each call of the machine a little.
-const linger = 3 * time.Second
 
 const mappedSlots = 1 << 12
 
@@ -28,7 +23,8 @@ const tickShift = 20
 
 // A row is what the program knows of one run. Its key is the inode number of the step's PID namespace.
 type row struct {
-	Serial  uint32 // tells its refusals from those of earlier runs
+	Owner   uint32 // see bpf.Design
+	Serial  uint32 // tells its refusals from those of other runs
 	Unmade  uint32 // how many copies were refused, and not made by other means
 	Refused uint32 // anything else was
 	Unsure  uint32 // a call may have gone unseen
@@ -63,36 +59,45 @@ func (f *Findings) MayHaveBeenCut() bool {
 	return f.row.Unsure != 0 || f.row.Cut != 0 || f.row.Flagged == 0
 }
 
-// A watcher follows the steps of this process.
-type watcher struct {
-	mutex sync.Mutex
-	tables
-	program  *ebpf.Program
-	attached link.Link
-	serial   uint32
-	users    int
-}
+// A Watcher follows steps. Its program slows each system call of the machine a little.
+type Watcher struct{ shared *bpf.Shared }
 
-var shared watcher
+// Open returns this process's Watcher. It needs root.
+var Open = sync.OnceValues(func() (*Watcher, error) {
+	layout, err := bpf.ReadLayout()
+	if err != nil {
+		return nil, err
+	}
+	shared, err := bpf.Share(bpf.Design{
+		Maps: []ebpf.MapSpec{
+			{
+				Type: ebpf.Hash, KeySize: 4, ValueSize: uint32(unsafe.Sizeof(row{})), MaxEntries: 1 << 16,
+				Flags: unix.BPF_F_NO_PREALLOC,
+			},
+			// A refusal that is pushed out stays unmade, which costs only a run.
+			{Type: ebpf.LRUHash, KeySize: 12, ValueSize: 4, MaxEntries: 1 << 14},
+		},
+		Assemble: func(maps []*ebpf.Map) map[string]code {
+			return map[string]code{"sys_exit": assemble(layout, tables{rows: maps[0], refusals: maps[1]})}
+		},
+	})
+	if err != nil {
+		return nil, err
+	}
+	return &Watcher{shared}, nil
+})
 
 // Follow is for a step that is about to start in that PID namespace, and end for when it has no process left.
-// It needs root.
-func Follow(layout bpf.Layout, namespace uint32) (end func() (*Findings, error), _ error) {
-	w := &shared
-	serial, err := w.acquire(layout)
-	if err != nil {
-		return nil, fmt.Errorf("attach a BPF program to the tracepoint sys_exit: %w", err)
-	}
-	before, err := w.program.Stats()
-	if err = errors.Join(err, w.rows.Put(namespace, &row{Serial: serial})); err != nil {
-		w.release()
+func (w *Watcher) Follow(namespace uint32) (end func() (*Findings, error), _ error) {
+	rows, program := w.shared.Table, w.shared.Programs[0]
+	before, err := program.Stats()
+	if err = errors.Join(err, rows.Put(namespace, &row{Owner: w.shared.Owner, Serial: rand.Uint32()})); err != nil {
 		return nil, err
 	}
 	return func() (*Findings, error) {
-		defer time.AfterFunc(linger, w.release)
 		found := new(Findings)
-		after, err := w.program.Stats()
-		if err = errors.Join(err, w.rows.LookupAndDelete(namespace, &found.row)); err != nil {
+		after, err := program.Stats()
+		if err = errors.Join(err, rows.LookupAndDelete(namespace, &found.row)); err != nil {
 			return nil, err
 		}
 		if after.RecursionMisses != before.RecursionMisses { // the kernel has skipped the program for someone's call
@@ -100,42 +105,4 @@ func Follow(layout bpf.Layout, namespace uint32) (end func() (*Findings, error),
 		}
 		return found, nil
 	}, nil
-}
-
-func (w *watcher) acquire(layout bpf.Layout) (serial uint32, err error) {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	if w.program == nil {
-		err = w.load(layout)
-	}
-	if err == nil && w.users == 0 {
-		w.attached, err = link.AttachRawTracepoint(link.RawTracepointOptions{Name: "sys_exit", Program: w.program})
-	}
-	if err == nil {
-		w.users++
-		w.serial++
-	}
-	return w.serial, err
-}
-
-func (w *watcher) release() {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	if w.users--; w.users == 0 {
-		_ = w.attached.Close() // it only closes a descriptor
-	}
-}
-
-func (w *watcher) load(layout bpf.Layout) (err error) {
-	w.rows, err = ebpf.NewMap(&ebpf.MapSpec{
-		Type: ebpf.Hash, KeySize: 4, ValueSize: uint32(unsafe.Sizeof(row{})), MaxEntries: 1 << 14,
-		Flags: unix.BPF_F_NO_PREALLOC,
-	})
-	if err == nil { // a refusal that is pushed out stays unmade, which costs only a run
-		w.refusals, err = ebpf.NewMap(&ebpf.MapSpec{Type: ebpf.LRUHash, KeySize: 12, ValueSize: 4, MaxEntries: 1 << 14})
-	}
-	if err == nil {
-		w.program, err = bpf.Load(assemble(layout, w.tables))
-	}
-	return err
 }

@@ -1,0 +1,20 @@
+# One copy of each BPF program for a machine
+
+**The problem.** A guarded builder has a program on `sys_exit`, and four on signals and switches of tasks. A tracepoint runs each attached program for every task of the machine. So a compile paid 0.55 ms for each builder on its machine, and with 20 builders it took 1.7 times the CPU.
+
+| option | verdict |
+| --- | --- |
+| Hooks on the few kernel functions that refuse a file or a terminal | Not built. Those functions are inlined or renamed from one kernel to the next, and cut transfers still need every call. |
+| Pin the programs in `/sys/fs/bpf` | Not built. Containers do not share that mount, and a pin outlives the last builder. |
+| A daemon for the machine | Not built. It would be one more process to install, and its death would void every run. |
+| **Find another builder's links by the kernel's ids, and hold them too** | Chosen. |
+
+A builder loads its programs, and looks for attached ones with the same tag, which is the kernel's hash of their code. Their name covers the shapes of their maps. If there are none it attaches its own and looks again, and all who start at once keep the copy that was whole first. Each copy has its own maps, so two copies that overlap cost time and nothing else. Builders of releases whose programs differ keep one copy each.
+
+Rows are keyed by PID namespace, whose number no other can take while its builder holds the descriptor. A killed builder leaves its rows behind, so each names a map of its owner's, and the next builder to start removes those whose map has gone.
+
+The program on `sys_exit` used to be detached three seconds after the last step. It now stays, since attaching a program that another builder may still hold needs a second protocol, and one copy costs little. The kernel charges the rows, 18 KiB for each running step, to the cgroup of the builder that made the table.
+
+The program that [logs look-ups](logging-look-ups.md) is still each supervisor's own. It is attached only while a workspace step runs.
+
+**Tests.** `TestBuildersThatStartAtOnceShareOneCopyOfEqualPrograms` and `TestOnlyTheRowsOfBuildersThatHaveGoneAreSwept`.
