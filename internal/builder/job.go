@@ -10,6 +10,7 @@ import (
 	"github.com/quarrylabs/quarry/internal/builder/execute"
 	"github.com/quarrylabs/quarry/internal/builder/leases"
 	"github.com/quarrylabs/quarry/internal/builder/staging"
+	"github.com/quarrylabs/quarry/internal/cache"
 	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/insight/steplog"
 	"github.com/quarrylabs/quarry/internal/stack"
@@ -69,7 +70,8 @@ func (b *builder) work(ctx context.Context, r *runner, j *job, lease *wire.Lease
 			})
 		}
 	}
-	attempt, err := r.Run(ctx, &step.Task{
+	terms := content.Terms{User: string(lease.GetUser()), Backdate: content.Period(lease.GetBackdate())}
+	attempt, err := r.Run(content.WithTerms(ctx, terms), &step.Task{
 		ID: wire.ToDigest(lease.GetId()), Name: string(lease.GetStepName()),
 		Command: step.EncodedCommand(lease.GetCommand()).ForBuilder(),
 		Image:   wire.ToDigest(lease.GetImage()), Inputs: wire.ToMounts(lease.GetInputs()), Rerun: lease.GetRerun(),
@@ -92,6 +94,9 @@ func (b *builder) work(ctx context.Context, r *runner, j *job, lease *wire.Lease
 	for delay := time.Duration(0); ; delay = min(delay+stalePause, maxStalePause) {
 		report := reportOf(attempt, err, ctx.Err() != nil)
 		report.PeakMemory, report.OutOfMemory = attempt.Memory()
+		if errors.Is(err, cache.ErrOverShare) {
+			report.OverShare = lease.GetUser()
+		}
 		if fault := report.GetFault(); fault == nil {
 			r.faults.Store(0)
 		} else if fault.GetCause() == wire.Fault_CAUSE_BUILDER {
@@ -120,7 +125,7 @@ func (b *builder) work(ctx context.Context, r *runner, j *job, lease *wire.Lease
 		// An abort that came too late to stop the step does not stop this either.
 		ctx = r.ctx
 		pause(ctx, delay)
-		err = attempt.Store(ctx)
+		err = attempt.Store(content.WithTerms(ctx, terms))
 	}
 }
 

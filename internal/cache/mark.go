@@ -1,6 +1,7 @@
 package cache
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -29,7 +30,7 @@ func (c *Client) Suggest(ctx context.Context, upload *content.Upload) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, suggestWait)
 	defer cancel()
-	request := &wire.SuggestRequest{Digests: wire.PackDigests(upload.Trees)}
+	request := &wire.SuggestRequest{Digests: wire.PackDigests(upload.Trees), Backdate: uint32(upload.Backdate)}
 	_, _ = question[struct{}]{
 		goal: quorum.Find, refs: []content.Ref{{Digest: upload.Trees[0]}},
 		ask: func(ctx context.Context, f *flight) (answer[struct{}], error) {
@@ -59,7 +60,8 @@ func (c *Client) Mark(ctx context.Context, trees []content.Digest) error {
 	if err := confirm(ctx, nodes, proof.Receipts); err != nil {
 		return err
 	}
-	request := &wire.MarkRequest{Digests: wire.PackDigests(proof.Trees), Period: uint32(proof.Period())}
+	stamp := min(proof.Period(), cmp.Or(content.TermsOf(ctx).Backdate, proof.Period()))
+	request := &wire.MarkRequest{Digests: wire.PackDigests(proof.Trees), Period: uint32(stamp)}
 	ctx, cancel := context.WithTimeout(ctx, markWait)
 	defer cancel()
 	var calls sync.WaitGroup

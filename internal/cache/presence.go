@@ -97,7 +97,7 @@ func (c *Client) absent(ctx context.Context, refs []content.Ref, how scrutiny, r
 // askInBatches pursues q with Has requests. The values are sizes.
 func askInBatches(ctx context.Context, c *Client, q question[int64], how scrutiny) ([]outcome[int64], error) {
 	outcomes := make([]outcome[int64], len(q.refs))
-	batches := slices.Collect(slices.Chunk(q.refs, questionBlobs))
+	batches, backdate := slices.Collect(slices.Chunk(q.refs, questionBlobs)), uint32(content.TermsOf(ctx).Backdate)
 	return outcomes, inParallel(ctx, len(batches), func(ctx context.Context, index int) error {
 		part := q
 		part.refs = batches[index]
@@ -106,7 +106,10 @@ func askInBatches(ctx context.Context, c *Client, q question[int64], how scrutin
 			for _, blob := range f.Blobs {
 				digests = append(digests, batches[index][blob].Digest[:]...)
 			}
-			response, err := f.node.Has(ctx, &wire.HasRequest{Digests: digests, Receipt: q.receipts != nil, Marked: how.marked, Verify: how.verify, Uploading: how.uploading})
+			response, err := f.node.Has(ctx, &wire.HasRequest{
+				Digests: digests, Receipt: q.receipts != nil, Marked: how.marked, Verify: how.verify, Uploading: how.uploading,
+				Backdate: backdate,
+			})
 			a := answer[int64]{
 				values: response.GetSizes(), incarnation: response.GetIncarnation(),
 				period: content.Period(response.GetPeriod()), tally: response.GetTally(),

@@ -30,7 +30,10 @@ func (c *Client) AskToRenew(ctx context.Context, name string, digests []content.
 	}
 	moving, cancel := n.whileMoving(ctx, censusTime)
 	defer cancel()
-	if _, err := n.Has(moving, &wire.HasRequest{Digests: wire.PackDigests(digests), Receipt: true}); err != nil && ctx.Err() == nil {
+	request := &wire.HasRequest{
+		Digests: wire.PackDigests(digests), Receipt: true, Backdate: uint32(content.TermsOf(ctx).Backdate),
+	}
+	if _, err := n.Has(moving, request); err != nil && ctx.Err() == nil {
 		n.failedToRenew.Store(new(time.Now()))
 	}
 }

@@ -101,6 +101,7 @@ type round[T any] struct {
 	failures   []error         // each node's latest
 	longest    []time.Duration // that a request to each node has lasted
 	hasty      bool
+	backdate   content.Period
 	replacing  bool          // the asker can make a blob again
 	unread     bool          // some answer was
 	moving     bool          // a timely request is getting on
@@ -120,6 +121,7 @@ func (q question[T]) pursueIn(ctx context.Context, c *Client, v *view) ([]outcom
 		failures: make([]error, len(g.nodes)), longest: make([]time.Duration, len(g.nodes)), retryDelay: minRetryDelay,
 	}
 	r.state.Presumption, r.hasty = content.PresumptionOf(ctx), content.IsInHaste(ctx)
+	r.backdate = content.TermsOf(ctx).Backdate
 	r.replacing = r.state.Presumption != nil || content.Replaces(ctx)
 	if zone := c.roster.Zone(); zone != "" {
 		r.state.Prefer(func(node int) bool { return g.listed[node].Zone == zone })
@@ -177,7 +179,9 @@ func (r *round[T]) run(ctx context.Context) error {
 			if err := r.land(landing); err != nil {
 				return err
 			}
-			if r.full() && refusesWhenFull(ctx) {
+			if r.overShare() {
+				return fmt.Errorf("%w: %w", ErrFull, ErrOverShare)
+			} else if r.full() && refusesWhenFull(ctx) {
 				return fmt.Errorf("%w: %w", ErrFull, r.explain())
 			}
 		case <-timer.C:
@@ -202,6 +206,14 @@ func (r *round[T]) impatient() bool { return r.client.patience > 0 && r.idle >= 
 func (r *round[T]) full() bool {
 	hasRoom := func(node int) bool { return status.Code(r.failures[node]) != codes.ResourceExhausted }
 	return r.domains(hasRoom) < r.view.copies()
+}
+
+// overShare reports whether a write lacks room that is kept for other users. That comes back only as the user's own
+// bytes are collected, so it is not waited for.
+func (r *round[T]) overShare() bool {
+	return r.full() && slices.ContainsFunc(r.failures, func(failure error) bool {
+		return errors.Is(failure, chunk.ErrOverShare)
+	})
 }
 
 func (r *round[T]) launch(request quorum.Request) {
@@ -285,6 +297,7 @@ func (r *round[T]) land(l landing[T]) error {
 	if relied && r.receipts != nil {
 		r.receipts.add(content.Receipt{
 			Node: f.node.name, Incarnation: l.answer.incarnation, Period: l.answer.period, Tally: l.answer.tally,
+			Backdate: r.backdate,
 		})
 	}
 	return nil

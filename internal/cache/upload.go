@@ -54,7 +54,9 @@ func (c *Client) upload(ctx context.Context, bundle *content.Bundle, roots []con
 		// If a node restarted meanwhile, the ledger would refuse its earlier receipt. If
 		// a lone node has gained a peer, the ledger could not tell that the first blobs have one copy.
 		if receipts, consistent := u.receipts.list(); consistent && copies == c.latest.Load().copies() {
-			return &content.Upload{Receipts: receipts, Trees: u.trees, Sent: int(u.sent.Load())}, nil
+			return &content.Upload{
+				Receipts: receipts, Trees: u.trees, Sent: int(u.sent.Load()), Backdate: content.TermsOf(ctx).Backdate,
+			}, nil
 		}
 	}
 }

@@ -25,6 +25,9 @@ var errGateways = sourceError{chunk.ErrWriteOnce}
 // ErrFull reports that too few nodes have room. Calls wait for room before they give it, but for RefusedWhenFull.
 var ErrFull = errors.New("the cache is full")
 
+// ErrOverShare comes at once, with ErrFull, if the nodes keep their room for other users.
+var ErrOverShare = errors.New(wire.OverShare)
+
 type refusalKey struct{}
 
 // RefusedWhenFull returns a context for calls that give up at once, with ErrFull, if too few nodes have room.
@@ -54,7 +57,8 @@ func (c *Client) write(ctx context.Context, bundle *content.Bundle, refs []conte
 }
 
 func (c *Client) deliver(ctx context.Context, goal quorum.Goal, bundle *content.Bundle, refs []content.Ref, receipts *receipts) error {
-	once, refusable := goal == quorum.WriteOnce, refusesWhenFull(ctx)
+	once, refusable, terms := goal == quorum.WriteOnce, refusesWhenFull(ctx), content.TermsOf(ctx)
+	user, backdate := []byte(terms.User), uint32(terms.Backdate)
 	q := question[struct{}]{
 		goal: goal, refs: refs, receipts: receipts,
 		weight: func(ref content.Ref) int64 { return min(ref.Size, batchBytes) },
@@ -64,7 +68,8 @@ func (c *Client) deliver(ctx context.Context, goal quorum.Goal, bundle *content.
 		q.revocable = true
 		q.ask = func(ctx context.Context, f *flight) (answer[struct{}], error) {
 			response, err := stream(ctx, f, blob, &wire.WriteLargeRequest{
-				Digest: blob.Digest[:], Size: blob.Size, Once: once, Bulk: bundle.Bulk, Refusable: refusable,
+				Digest: blob.Digest[:], Size: blob.Size, Once: once, Bulk: bundle.Bulk, Refusable: refusable, User: user,
+				Backdate: backdate,
 			})
 			return written(f, response, err)
 		}
@@ -83,7 +88,8 @@ func (c *Client) deliver(ctx context.Context, goal quorum.Goal, bundle *content.
 				}
 			}
 			response, err := f.node.Write(ctx, &wire.WriteRequest{
-				Digests: digests, Sizes: sizes, Blobs: picked, Once: once, Bulk: bundle.Bulk, Refusable: refusable,
+				Digests: digests, Sizes: sizes, Blobs: picked, Once: once, Bulk: bundle.Bulk, Refusable: refusable, User: user,
+				Backdate: backdate,
 			})
 			if status.Code(err) == codes.InvalidArgument {
 				for _, i := range f.Blobs {
@@ -98,6 +104,14 @@ func (c *Client) deliver(ctx context.Context, goal quorum.Goal, bundle *content.
 	}
 	_, err := q.pursue(ctx, c)
 	return err
+}
+
+// ReasonOf returns what a user is told of ErrFull.
+func ReasonOf(full error) string {
+	if errors.Is(full, ErrOverShare) {
+		return ErrFull.Error() + ": " + wire.OverShare
+	}
+	return ErrFull.Error()
 }
 
 func lengths(blobs [][]byte) []int64 {

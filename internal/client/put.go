@@ -40,7 +40,7 @@ func (c *Client) Put(ctx context.Context, path string) (node content.Node, leftO
 		return c.uploadVouched(cache.RefusedWhenFull(ctx), bundle, node.Ref)
 	})
 	if errors.Is(err, cache.ErrFull) {
-		err = &RefusedError{fullRetryAfter, cache.ErrFull.Error()}
+		err = &RefusedError{fullRetryAfter, cache.ReasonOf(err)}
 	} else if isChanged(err) {
 		err = &InputError{err}
 	}

@@ -77,6 +77,7 @@ func (e *UnknownFateError) Unwrap() error { return e.Err }
 // If a source changes meanwhile, it seals again, in place.
 func (c *Client) Submit(ctx context.Context, sealed *Sealed, options Options) (string, error) {
 	options.Key = cmp.Or(options.Key, rand.Text())
+	ctx = content.WithTerms(ctx, content.Terms{User: options.User})
 	s := submission{client: c, sealed: sealed, options: options}
 	err := c.unlessSilent(ctx, s.run)
 	if isKeyTaken(err) && sealed.resealAsEarlier(ctx) {
@@ -142,7 +143,7 @@ func (s *submission) run(ctx context.Context) error {
 	for {
 		response, err := s.offer(cache.RefusedWhenFull(ctx))
 		if errors.Is(err, cache.ErrFull) {
-			response = &wire.SubmitResponse{RetryAfterS: int32(fullRetryAfter.Seconds()), Reason: cache.ErrFull.Error()}
+			response = &wire.SubmitResponse{RetryAfterS: int32(fullRetryAfter.Seconds()), Reason: cache.ReasonOf(err)}
 		} else if err != nil {
 			return err
 		}

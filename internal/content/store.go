@@ -41,6 +41,7 @@ type Upload struct {
 	Sent     int
 	Receipts []Receipt // one for each cache node that was relied on
 	Trees    []Digest  // the directories and recipes that were not yet known to be whole, if marks would help
+	Backdate Period    // as in its Terms
 }
 
 // A Receipt counts only while its incarnation is the node's current one: a node
@@ -51,6 +52,7 @@ type Receipt struct {
 	Incarnation uint64
 	Period      Period
 	Tally       uint64 // how much the node had written by then
+	Backdate    Period // as in the call's Terms
 }
 
 // ErrUnavailable reports that too few cache nodes could be used for too long.

@@ -112,3 +112,26 @@ func TestALateJoinerIsNotChargedWithEarlierFailures(t *testing.T) {
 	f.succeed(b)
 	f.wantAnswers("late", "entry")
 }
+
+func TestAUsersShareOfTheCacheFailsNoOtherUsersBuild(t *testing.T) {
+	f := newFarm(t)
+	b := f.addBuilder("b", 1)
+	overShare := func(user string) {
+		t.Helper()
+		lease := f.take(b)
+		if string(lease.GetUser()) != user {
+			t.Fatalf("the lease counts to %q, want %s", lease.GetUser(), user)
+		}
+		report := failure(lease)
+		report.OverShare = lease.GetUser()
+		f.send(b, report)
+	}
+	f.submit("first", "hog", wide("s", 1))
+	f.submit("second", "ada", wide("s", 1))
+	overShare("hog")
+	f.wantAnswers("first", step.StepFailed)
+	f.wantAnswers("second")
+	overShare("ada")
+	f.wantAnswers("second", step.StepFailed)
+	f.wantStarted("s", "s")
+}

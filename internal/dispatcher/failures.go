@@ -61,6 +61,21 @@ func (bd *board) failOne(b *build, t *task, failure *step.Failure) {
 	b.answers[len(b.answers)-1].Run = t.run
 }
 
+// sparesOthers takes a failure that came of one user's share of the cache, or an empty user for any other. It reports
+// whether other users wait for the step too. Then only that user's builds fail, and it runs again for the rest.
+func (bd *board) sparesOthers(t *task, user []byte, failure *step.Failure) bool {
+	isOther := func(w waiter) bool { return !w.build.dropped && w.build.user != string(user) }
+	if len(user) == 0 || !slices.ContainsFunc(t.waiters, isOther) {
+		return false
+	}
+	for _, w := range slices.Clone(t.waiters) {
+		if !w.build.dropped && !isOther(w) {
+			bd.failOne(w.build, t, failure)
+		}
+	}
+	return true
+}
+
 // buildsPerFact keeps a failure's fact small enough for no later one to overtake it.
 const buildsPerFact = 1000
 

@@ -33,7 +33,7 @@ type blobs struct {
 	walks   *semaphore.Weighted
 	recent  *memo.Table[*arrival]
 
-	writes  *joiner[*content.Blob, struct{}]
+	writes  *joiner[offer, error]
 	reads   *joiner[content.Ref, []byte]
 	offers  *joiner[content.Ref, bool]
 	retains *joiner[content.Ref, bool]
@@ -53,9 +53,7 @@ func newBlobs(ctx context.Context, store *store, lookout *lookout) *blobs {
 		whole: memo.New(wholeBytes, stamp.weigh), walks: semaphore.NewWeighted(parallelWalks),
 		recent: memo.New(recentBytes, func(a *arrival) int64 { return slotBytes + int64(len(a.data)) }),
 	}
-	b.writes = newJoiner(ctx, func(ctx context.Context, all []*content.Blob) ([]struct{}, error) {
-		return make([]struct{}, len(all)), b.upload(ctx, all...)
-	})
+	b.writes = newJoiner(ctx, b.uploadForEach)
 	retaining := func(mayBeNew bool) *joiner[content.Ref, bool] {
 		return newJoiner(ctx, func(ctx context.Context, refs []content.Ref) ([]bool, error) {
 			return b.retain(ctx, refs, mayBeNew)
@@ -149,8 +147,48 @@ func (b *blobs) write(ctx context.Context, all ...*content.Blob) error {
 	if slices.ContainsFunc(all, func(blob *content.Blob) bool { return blob.Size > smallBytes }) {
 		return b.upload(ctx, all...)
 	}
-	_, err := b.writes.do(ctx, all...)
-	return err
+	if len(all) == 0 {
+		return nil
+	}
+	offers := make([]offer, len(all))
+	for i, blob := range all {
+		offers[i] = offer{blob, content.TermsOf(ctx).User}
+	}
+	failures, err := b.writes.do(ctx, offers...)
+	if err != nil {
+		return err
+	}
+	return failures[0]
+}
+
+// An offer is a small blob, and the user to whom it counts.
+type offer struct {
+	blob *content.Blob
+	user string
+}
+
+// uploadForEach uploads each user's blobs by themselves, since the cache may have room for only some users.
+func (b *blobs) uploadForEach(ctx context.Context, offers []offer) ([]error, error) {
+	places := map[string][]int{}
+	for i, o := range offers {
+		places[o.user] = append(places[o.user], i)
+	}
+	failures := make([]error, len(offers))
+	var uploads sync.WaitGroup
+	for user, own := range places {
+		uploads.Go(func() {
+			all := make([]*content.Blob, len(own))
+			for i, place := range own {
+				all[i] = offers[place].blob
+			}
+			err := b.upload(content.WithTerms(ctx, content.Terms{User: user}), all...)
+			for _, place := range own {
+				failures[place] = err
+			}
+		})
+	}
+	uploads.Wait()
+	return failures, nil
 }
 
 func (b *blobs) upload(ctx context.Context, all ...*content.Blob) error {

@@ -145,7 +145,7 @@ func (g *gateway) Write(stream bytestream.ByteStream_WriteServer) error {
 	if err = cmp.Or(body.broken, err); err != nil {
 		return err
 	}
-	if err := g.blobs.write(stream.Context(), blob); err != nil {
+	if err := g.blobs.write(forCaller(stream.Context()), blob); err != nil {
 		return err
 	}
 	return stream.SendAndClose(&bytestream.WriteResponse{CommittedSize: body.offset})

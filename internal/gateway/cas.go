@@ -79,7 +79,7 @@ func (g *gateway) BatchUpdateBlobs(
 		response.Responses = append(response.Responses,
 			&repb.BatchUpdateBlobsResponse_Response{Digest: item.GetDigest(), Status: statusOf(err)})
 	}
-	return response, g.blobs.write(ctx, sound...)
+	return response, g.blobs.write(forCaller(ctx), sound...)
 }
 
 // BatchReadBlobs implements repb.ContentAddressableStorageServer.

@@ -15,6 +15,7 @@ import (
 	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
 
+	"github.com/quarrylabs/quarry/internal/content"
 	"github.com/quarrylabs/quarry/internal/membership/trust"
 	"github.com/quarrylabs/quarry/internal/rpc"
 	"github.com/quarrylabs/quarry/internal/wire"
@@ -102,6 +103,11 @@ func callerOf(ctx context.Context) *x509.Certificate {
 	caller, _ := peer.FromContext(ctx)
 	info, _ := caller.AuthInfo.(credentials.TLSInfo)
 	return info.State.PeerCertificates[0]
+}
+
+// forCaller returns a call's context for writes that count to its user.
+func forCaller(ctx context.Context) context.Context {
+	return content.WithTerms(ctx, content.Terms{User: trust.IdentityOf(callerOf(ctx)).Name})
 }
 
 // admit holds a call until there is a recent outlook, and says why the caller may not go on.

@@ -149,9 +149,22 @@ func (c *CacheWatch) InDoubt() bool {
 	return len(cluster.Domains(lost, members.Spread)) > 1
 }
 
-// Full reports whether too few nodes have room for a new build.
-func (c *CacheWatch) Full() bool {
-	return !c.enough(func(answer *wire.ProbeResponse) bool { return !answer.GetFull() && !answer.GetNearlyFull() })
+// Refuses says why too few nodes have room for a user's new build, or returns "".
+func (c *CacheWatch) Refuses(user string) string {
+	takesSome := func(answer *wire.ProbeResponse) bool {
+		return !answer.GetFull() && (!answer.GetNearlyFull() || answer.GetTakesOthers())
+	}
+	isUser := func(refused []byte) bool { return string(refused) == user }
+	takesUser := func(answer *wire.ProbeResponse) bool {
+		return takesSome(answer) && !slices.ContainsFunc(answer.GetRefusedUsers(), isUser)
+	}
+	switch {
+	case c.enough(takesUser):
+		return ""
+	case c.enough(takesSome):
+		return "the cache is full: " + wire.OverShare
+	}
+	return "the cache is full"
 }
 
 // Silence returns how long all members that do not answer have not done so, or 0 if all answer.

@@ -132,11 +132,25 @@ func TestACacheIsFullOnceTooFewNodesHaveRoomForANewBuild(t *testing.T) {
 	watch, ledger := leader.NewCacheWatch(func() cluster.Members { return members }, func() {}), statetest.New(t)
 	for i, name := range []string{"a", "b"} {
 		watch.Probe(name, ledger, nil).Answered(&wire.ProbeResponse{NearlyFull: true}, 0)
-		if full := watch.Full(); full != (i == 1) {
+		if full := watch.Refuses("ada") != ""; full != (i == 1) {
 			t.Errorf("with %d nodes nearly full, full is %t", i+1, full)
 		}
 	}
 	if !watch.Writable() {
 		t.Error("accepted builds cannot write")
+	}
+}
+
+func TestAShortCacheRefusesOnlyTheUsersThatTooManyNodesName(t *testing.T) {
+	members := cluster.Members{Caches: []cluster.Member{{Name: "a"}, {Name: "b"}, {Name: "c"}}}
+	watch, ledger := leader.NewCacheWatch(func() cluster.Members { return members }, func() {}), statetest.New(t)
+	for name, refused := range map[string][]string{"a": {"hog", "bob"}, "b": {"hog"}, "c": nil} {
+		answer := &wire.ProbeResponse{NearlyFull: true, TakesOthers: true, RefusedUsers: wire.FromNames(refused)}
+		watch.Probe(name, ledger, nil).Answered(answer, 0)
+	}
+	for user, want := range map[string]string{"ada": "", "bob": "", "hog": "the cache is full: " + wire.OverShare} {
+		if got := watch.Refuses(user); got != want {
+			t.Errorf("%s: got %q", user, got)
+		}
 	}
 }

@@ -17,7 +17,7 @@ const (
 func (l *Leader) pressure(s *submission) admission.Pressure {
 	backlog := l.queues().Backlog(s.user(), s.accepted.GetRequest().GetPriority())
 	pressure := admission.Pressure{
-		CacheFull: l.config.Caches.Full(), LedgerWait: l.host.Backlog(),
+		NoRoom: l.config.Caches.Refuses(s.user()), LedgerWait: l.host.Backlog(),
 		Memory:        max(l.least(func(e *Evaluator) float64 { return e.load.Memory }), float64(backlog.Steps)*bytesPerStep/float64(l.config.StepsBytes)),
 		WaitingBuilds: backlog.Builds, Standing: backlog.Standing, Drain: backlog.Drain, Turn: backlog.Turn,
 		PerTurn: backlog.PerTurn,

@@ -217,6 +217,9 @@ func (s *scheduler) cacheStatuses() (nodes []*wire.NodeStatus) {
 			node.Problem = "its writes to its disk fail or hang"
 		} else if answer.GetLacksRoom() && !answer.GetSynced() {
 			node.Problem = "its disk has no room for its share"
+		} else if refused := answer.GetRefusedUsers(); len(refused) > 0 {
+			node.Problem = fmt.Sprintf("it is short of room, so it refuses the new builds of those who have added most: %.40q",
+				refused[:min(len(refused), 3)])
 		} else if answer.GetNearlyFull() {
 			node.Problem = "its disk is nearly full, so it keeps its room for accepted builds"
 		} else if answer.GetCutOff() {

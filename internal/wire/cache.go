@@ -66,3 +66,6 @@ func UnpackStamps(packed []byte, periods []uint32) ([]content.Stamp, bool) {
 	}
 	return stamps, true
 }
+
+// OverShare says to a user why the cache has no room.
+const OverShare = "you have added more than an equal share of it, so the room that is left is kept for others"

@@ -106,7 +106,10 @@ func ToMounts(mounts []*NamedNode) []content.Mount {
 // FromReceipts converts receipts.
 func FromReceipts(receipts []content.Receipt) []*Receipt {
 	return convertAll(receipts, func(r content.Receipt) *Receipt {
-		return &Receipt{Node: r.Node, Incarnation: r.Incarnation, Period: new(uint32(r.Period)), Tally: r.Tally}
+		return &Receipt{
+			Node: r.Node, Incarnation: r.Incarnation, Period: new(uint32(r.Period)), Tally: r.Tally,
+			Backdate: uint32(r.Backdate),
+		}
 	})
 }
 
@@ -115,6 +118,7 @@ func ToReceipts(receipts []*Receipt) []content.Receipt {
 	return convertAll(receipts, func(r *Receipt) content.Receipt {
 		return content.Receipt{
 			Node: r.GetNode(), Incarnation: r.GetIncarnation(), Period: content.Period(r.GetPeriod()), Tally: r.GetTally(),
+			Backdate: content.Period(r.GetBackdate()),
 		}
 	})
 }

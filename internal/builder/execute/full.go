@@ -11,11 +11,15 @@ import (
 // error is a *step.Failure, since another run would make nothing smaller.
 func untilFull(upload func() error) error {
 	err := upload()
-	if errors.Is(err, cache.ErrFull) {
+	if errors.Is(err, cache.ErrFull) && !errors.Is(err, cache.ErrOverShare) {
 		err = upload()
 	}
-	if errors.Is(err, cache.ErrFull) {
-		return step.Fail(step.CacheUnavailable, "the cache has no room for what the step left: %v", err)
+	if !errors.Is(err, cache.ErrFull) {
+		return err
 	}
-	return err
+	failure := step.Fail(step.CacheUnavailable, "the cache has no room for what the step left: %v", err)
+	if errors.Is(err, cache.ErrOverShare) {
+		return errors.Join(failure, cache.ErrOverShare)
+	}
+	return failure
 }

@@ -52,3 +52,7 @@ var ErrWriteOnce = status.Error(codes.FailedPrecondition, "the cache nodes share
 
 // ErrTransitFull is how a node turns a write away unread, while the bytes of others are on their way to it.
 var ErrTransitFull = status.Error(codes.Unavailable, "this cache node has too many writes in transit")
+
+// ErrOverShare is how a node that runs short refuses the new bytes of a user who has added most.
+var ErrOverShare = status.Error(codes.ResourceExhausted,
+	"this user has added more than an equal share, so the room that is left is kept for others")

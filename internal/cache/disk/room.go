@@ -1,15 +1,25 @@
 package disk
 
-import "github.com/cockroachdb/pebble/v2/vfs"
+import (
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/quarrylabs/quarry/internal/cache/shares"
+)
 
 // reserve is what writes leave free, because the ledger's witness shares the disk, and collection moves blobs.
 func reserve(usage vfs.DiskUsage) uint64 { return min(256<<20, usage.TotalBytes/20) }
 
-// Spare returns how many more bytes a disk may take before all that is left is kept for accepted builds. That is a
-// fiftieth of it, which a cache that holds a week fills in three hours. A small disk keeps 2 GiB, or a tenth.
-func Spare(usage vfs.DiskUsage) int64 {
+// RoomOf keeps a fiftieth of a disk for accepted builds, which a cache that holds a week fills in three hours. A small
+// disk keeps 2 GiB, or a tenth.
+func RoomOf(usage vfs.DiskUsage) shares.Room {
 	kept := max(usage.TotalBytes/50, min(2<<30, usage.TotalBytes/10))
-	return int64(usage.AvailBytes) - int64(reserve(usage)+kept)
+	return shares.Room{Free: int64(usage.AvailBytes) - int64(reserve(usage)), Kept: int64(kept)}
+}
+
+// Spare returns how many more bytes a disk may take before all that is left is kept for accepted builds.
+func Spare(usage vfs.DiskUsage) int64 {
+	room := RoomOf(usage)
+	return room.Free - room.Kept
 }
 
 // NearlyFull reports whether the room that is left, if any, is kept for accepted builds.

@@ -77,6 +77,9 @@ func (n *node) collect(ctx context.Context, from time.Time, arrived *arrival) {
 		n.hasShed.Store(false)
 		began := time.Now()
 		err := n.blobs.Collect(ctx, horizon)
+		if err == nil {
+			n.accounts.expire(horizon)
+		}
 		rested = time.Now().Add(max(shedRest, restFactor*time.Since(began)))
 		if collected, again = horizon, (time.Time{}); err != nil || n.nearlyFull() {
 			again = time.Now().Add(collectionRest)

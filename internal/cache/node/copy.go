@@ -10,6 +10,7 @@ import (
 
 	"github.com/quarrylabs/quarry/internal/cache/chunk"
 	"github.com/quarrylabs/quarry/internal/cache/disk"
+	"github.com/quarrylabs/quarry/internal/cache/shares"
 	"github.com/quarrylabs/quarry/internal/cache/storage"
 	"github.com/quarrylabs/quarry/internal/content"
 )
@@ -39,7 +40,8 @@ func (r *repairer) copyIn(ctx context.Context, refs []content.Ref, stamps conten
 	for _, ref := range large {
 		copies.Go(func() error {
 			fill := func(w chunk.Writer) error { return r.peers.CopyPacked(ctx, ref, w) }
-			return r.noteRoom(r.store.PutLarge(ref, stamps[ref.Digest], storage.Background, fill))
+			c := &charge{accounts: r.accounts, user: r.accounts.adderOf(ref), stamp: stamps[ref.Digest]}
+			return r.noteRoom(c.end(r.store.PutLarge(ref, c.stamp, storage.Background, c.metered(fill))))
 		})
 	}
 	return copies.Wait()
@@ -67,7 +69,27 @@ func (r *repairer) copySmall(ctx context.Context, refs []content.Ref, stamps con
 			full, batch, bytes = batch, nil, 0
 		}
 		mu.Unlock()
-		return r.store.Put(full, storage.Background)
+		return r.putCopies(full)
 	})
-	return errors.Join(err, r.store.Put(batch, storage.Background))
+	return errors.Join(err, r.putCopies(batch))
+}
+
+func (r *repairer) putCopies(blobs []storage.Blob) error {
+	count := func(sign int64) {
+		r.accounts.change(func(tally *shares.Tally) {
+			for _, blob := range blobs {
+				user := r.accounts.adderOf(content.Ref{Digest: blob.Digest, Size: int64(blob.Size)})
+				tally.Add(user, blob.Stamp, sign*int64(len(blob.Data)))
+			}
+		})
+	}
+	if len(blobs) == 0 {
+		return nil
+	}
+	count(+1)
+	err := r.store.Put(blobs, storage.Background)
+	if err != nil {
+		count(-1)
+	}
+	return err
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/quarrylabs/quarry/internal/cache"
 	"github.com/quarrylabs/quarry/internal/cache/chunk"
 	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/membership/trust"
 )
 
 // A fillingDisk has 1 GiB, of which a share is used.
@@ -43,5 +44,62 @@ func TestANearlyFullNodeKeepsItsRoomForAcceptedBuilds(t *testing.T) {
 			t.Errorf("a new build's source of %d bytes: %v", tr.root.Size, err)
 		}
 		tr.upload(t, client)
+	}
+}
+
+// A shortDisk has 1 GiB, of which so many bytes beyond its reserve are free, whatever is written.
+type shortDisk struct {
+	vfs.FS
+	free *atomic.Uint64
+}
+
+func (d shortDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{TotalBytes: 1 << 30, AvailBytes: 1<<30/20 + d.free.Load()}, nil
+}
+
+func TestEveryCopyCountsToItsUserAndOutlastsARestart(t *testing.T) {
+	t.Parallel()
+	const kept = 1 << 30 / 10
+	var free atomic.Uint64
+	free.Store(4 * kept)
+	f := newFarmOn(t, 3, func() vfs.FS { return shortDisk{vfs.NewMem(), &free} })
+	builder, err := cache.NewClient(f.Credential("builder-1", trust.RoleBuilder), f.Caches, patient)
+	check(t, err)
+	defer builder.Close()
+	submit := func(client *cache.Client, user string, tr tree) error {
+		ctx := content.WithTerms(cache.RefusedWhenFull(t.Context()), content.Terms{User: user})
+		_, err := client.Upload(ctx, tr.bundle, []content.Ref{tr.root})
+		return err
+	}
+	flood := newTree(noise(1, 3*chunk.Bytes), noise(2, chunk.Bytes/2))
+	check(t, submit(builder, "hog", flood))
+	for seed := range 12 { // so that each node knows of a second user
+		check(t, submit(builder, "bob", newTree(noise(10+seed, 5000))))
+	}
+	for _, m := range f.nodes {
+		m.awaitHolds(flood.refs...)
+		m.awaitSynced()
+	}
+	free.Store(kept + 3*chunk.Bytes + chunk.Bytes/4) // less than both of those blobs, and more than either
+	for _, m := range f.nodes {
+		m.stop()
+		m.start()
+		if answer := m.record(); len(answer.GetRefusedUsers()) != 1 || string(answer.GetRefusedUsers()[0]) != "hog" ||
+			!answer.GetTakesOthers() {
+			t.Errorf("%s says %v", m.config.Name, answer)
+		}
+		m.awaitSynced()
+	}
+	check(t, submit(builder, "hog", flood)) // which is nothing new
+	hog, err := cache.NewClient(f.Credential("hog", trust.RoleUser), f.Caches, patient)
+	check(t, err)
+	defer hog.Close()
+	for _, tr := range []tree{newTree(noise(3, 100)), newTree(noise(4, chunk.Bytes+1))} {
+		for _, err := range []error{submit(builder, "hog", tr), submit(hog, "bob", tr)} {
+			if !errors.Is(err, cache.ErrFull) || !errors.Is(err, cache.ErrOverShare) {
+				t.Errorf("more of the flood: %v", err)
+			}
+		}
+		check(t, submit(builder, "bob", tr))
 	}
 }

@@ -22,7 +22,7 @@ func (n *node) Suggest(_ context.Context, request *wire.SuggestRequest) (*wire.S
 		return nil, errMalformed
 	}
 	select {
-	case n.suggestions <- trees:
+	case n.suggestions <- &content.Upload{Trees: trees, Backdate: content.Period(request.GetBackdate())}:
 	default:
 	}
 	return &wire.SuggestResponse{}, nil
@@ -48,8 +48,8 @@ func (n *node) proveSuggestions(ctx context.Context) {
 				select {
 				case <-ctx.Done():
 					return
-				case trees := <-n.suggestions:
-					if err := n.cache.Mark(ctx, trees); err != nil {
+				case upload := <-n.suggestions:
+					if err := n.cache.Mark(content.Backdated(ctx, upload.Backdate), upload.Trees); err != nil {
 						slog.Debug("could not prove that trees are whole", "error", err)
 					}
 				}

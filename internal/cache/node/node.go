@@ -74,6 +74,7 @@ type node struct {
 	tenancy       *tenancy       // of bucket
 	lister        *repair.Lister // of store
 	ledgers       *ledgers
+	accounts      *accounts
 	harms         chan struct{} // see harm
 	sparings      chan sparing  // for collect
 	cache         *cache.Client // of all cache nodes, this one too
@@ -86,7 +87,7 @@ type node struct {
 	recorded      chan struct{} // closed once the ledger has incarnation
 	anchors       []string      // the ledger's, from then on
 	streams       *streams
-	suggestions   chan []content.Digest // of trees to mark
+	suggestions   chan *content.Upload // of trees to mark
 
 	mu       sync.Mutex
 	state    repair.State
@@ -139,7 +140,7 @@ func Serve(ctx context.Context, config *cluster.NodeConfig, fs vfs.FS, listener 
 	n := &node{
 		incarnation: max(rand.Uint64(), 1), recorded: make(chan struct{}), streams: newStreams(), roster: roster, name: config.Name,
 		held: newSharedChunks(), relayed: newSharedChunks(), sparings: make(chan sparing),
-		suggestions: make(chan []content.Digest, suggestionBacklog),
+		suggestions: make(chan *content.Upload, suggestionBacklog),
 		diskUsage:   func() (vfs.DiskUsage, error) { return fs.GetDiskUsage(config.Dir) },
 	}
 	// An old list can only make a blob look missing, which costs a mark or a detour.
@@ -168,6 +169,7 @@ func Serve(ctx context.Context, config *cluster.NodeConfig, fs vfs.FS, listener 
 		n.blobs, upkeep, n.state.Period = &diskStore{n.store}, n.tendDisk, n.store.Period()
 	}
 	owner.save(fs, config.Dir)
+	n.accounts = openAccounts(fs, config.Dir, n.room)
 	if n.ledgers, err = openLedgers(fs, config.Dir, owner.Cluster); err != nil {
 		return err
 	}
@@ -202,6 +204,7 @@ func Serve(ctx context.Context, config *cluster.NodeConfig, fs vfs.FS, listener 
 	tasks.Go(func() error { return n.compareStores(ctx, config) })
 	tasks.Go(func() error { n.proveSuggestions(ctx); return nil })
 	tasks.Go(func() error { upkeep(ctx); return nil })
+	tasks.Go(func() error { n.accounts.keepSaved(ctx); return nil })
 	if n.store != nil {
 		tasks.Go(func() error { return n.watchIndex(ctx) })
 	}
@@ -262,6 +265,8 @@ func (n *node) Probe(_ context.Context, request *wire.ProbeRequest) (*wire.Probe
 	}
 	response.BucketPath, response.LacksRoom = n.bucketPath(), n.lacksRoom()
 	response.NearlyFull, response.DaysLeft = n.nearlyFull(), n.daysLeft.Load()
+	refused, takesOthers := n.accounts.refused()
+	response.RefusedUsers, response.TakesOthers = wire.FromNames(refused), takesOthers
 	response.WritesFail = n.store != nil && n.store.Failing()
 	response.Synced, response.Intact = n.synced(), n.intact()
 	if n.bucket != nil && n.tenancy.isConfirmed() {

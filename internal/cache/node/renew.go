@@ -35,7 +35,7 @@ func (n *node) ask(ctx context.Context, question storage.Question) ([]int64, err
 	}
 	var calls sync.WaitGroup
 	for renewer, digests := range shares {
-		calls.Go(func() { n.cache.AskToRenew(ctx, renewer, digests) })
+		calls.Go(func() { n.cache.AskToRenew(content.Backdated(ctx, rest.Blobs[0].Period), renewer, digests) })
 	}
 	storage.ProgressOf(ctx).AwaitCaller() // those calls end at a lull of their own
 	calls.Wait()

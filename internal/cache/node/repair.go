@@ -111,6 +111,11 @@ func (r *repairer) list(ctx context.Context, peer string, task repair.Task) (*re
 	if err != nil || !ok || !stamped || len(response.GetMarked()) != len(refs) {
 		return nil, false
 	}
+	for i, number := range response.GetAddedBy() {
+		if users := response.GetUsers(); i < len(refs) && number > 0 && int(number) <= len(users) {
+			r.accounts.remember(refs[i], string(users[number-1]))
+		}
+	}
 	// So a node that no scheduler can reach still gives receipts that count.
 	r.update(func(state *repair.State) { state.Hear(content.Period(response.GetPeriod()), 0) })
 	_, horizon := r.calendar()

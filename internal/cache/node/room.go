@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/quarrylabs/quarry/internal/cache/disk"
-	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/cache/shares"
 )
 
 const (
@@ -18,12 +18,14 @@ const (
 
 func (n *node) nearlyFull() bool { return n.store != nil && n.store.NearlyFull() }
 
-// refuseNewcomer keeps the sources of a build that will be refused from taking the room of accepted ones.
-func (n *node) refuseNewcomer(digests ...content.Digest) error {
-	if n.nearlyFull() && slices.Contains(n.store.ReadableSizes(content.Stamps(digests, 0), false), -1) {
-		return toStatus(disk.ErrFull)
+// room is without bound in a bucket, and if the disk does not tell.
+func (n *node) room() shares.Room {
+	if n.store != nil {
+		if usage, err := n.diskUsage(); err == nil {
+			return disk.RoomOf(usage)
+		}
 	}
-	return nil
+	return shares.Room{Free: 1 << 60}
 }
 
 // forecastRoom keeps daysLeft, until ctx ends.

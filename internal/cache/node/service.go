@@ -4,10 +4,8 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"io"
 	"time"
 
-	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -90,10 +88,10 @@ func (n *node) Has(ctx context.Context, request *wire.HasRequest) (*wire.HasResp
 		if err := n.awaitRecording(ctx); err != nil {
 			return nil, err
 		}
-		period, _ := n.calendar()
+		period, stamp := n.stampFor(request.GetBackdate())
 		response.Incarnation, response.Period = n.incarnation, uint32(period)
 		for i := range asked {
-			asked[i].Period = period
+			asked[i].Period = stamp
 		}
 		// A mark of this period comes with its stamp, and an earlier one counts for nothing.
 		question.Keep = !question.Marked
@@ -146,122 +144,6 @@ func (n *node) Read(ctx context.Context, request *wire.ReadRequest) (*wire.ReadR
 	return &wire.ReadResponse{Chunks: chunks, Intact: intact, Unharmed: unharmed, Unread: unread}, nil
 }
 
-// Write implements wire.CacheServer.
-func (n *node) Write(ctx context.Context, request *wire.WriteRequest) (*wire.WriteResponse, error) {
-	digests, ok := wire.UnpackDigests(request.GetDigests())
-	if !ok || len(digests) != len(request.GetBlobs()) || !fitInBatch(request.GetSizes(), len(digests)) {
-		return nil, errMalformed
-	}
-	if n.bucket != nil && !request.GetOnce() {
-		return nil, chunk.ErrWriteOnce
-	}
-	if err := n.awaitRecording(ctx); err != nil {
-		return nil, err
-	}
-	if len(digests) == 0 {
-		if err := n.blobs.Ready(); err != nil {
-			return nil, toStatus(err)
-		}
-	}
-	if request.GetRefusable() {
-		if err := n.refuseNewcomer(digests...); err != nil {
-			return nil, err
-		}
-	}
-	period, _ := n.calendar()
-	blobs := make([]storage.Blob, len(digests))
-	for i, data := range request.GetBlobs() {
-		blobs[i] = storage.Blob{Digest: digests[i], Data: data, Stamp: period}
-	}
-	for i, size := range request.GetSizes() {
-		blobs[i].Size = int(size)
-	}
-	if err := n.blobs.Write(ctx, blobs, priorityOf(request.GetBulk())); err != nil {
-		return nil, toStatus(err)
-	}
-	return n.receipt(period), nil
-}
-
-// fitInBatch reports whether those can be the sizes of a write's blobs. It bounds the work of unpacking them.
-func fitInBatch(sizes []int64, blobs int) bool {
-	var total int64
-	for _, size := range sizes {
-		if total += size; size <= 0 || chunk.Large(size) || total > MaxRequestBytes {
-			return false
-		}
-	}
-	return len(sizes) == 0 || len(sizes) == blobs
-}
-
-// WriteLarge implements wire.CacheServer.
-func (n *node) WriteLarge(stream grpc.ClientStreamingServer[wire.WriteLargeRequest, wire.WriteResponse]) error {
-	if err := n.awaitRecording(stream.Context()); err != nil {
-		return err
-	}
-	ctx, end := watch(stream.Context())
-	defer end()
-	release, err := n.streams.take(ctx)
-	if err != nil {
-		return toStatus(err)
-	}
-	defer release()
-	progress := storage.ProgressOf(ctx)
-	const dataField = 3
-	carrier := chunk.Carrier{Field: dataField, Data: chunk.Buffer()}
-	defer chunk.Recycle(carrier.Data)
-	receive := func() (*wire.WriteLargeRequest, error) {
-		progress.AwaitCaller()
-		defer progress.Note()
-		message := new(wire.WriteLargeRequest)
-		carrier.Message = message
-		err := stream.RecvMsg(&carrier)
-		message.Data = carrier.Data
-		return message, err
-	}
-	message, err := receive()
-	if err != nil {
-		return err
-	}
-	if n.bucket != nil && !message.GetOnce() {
-		return chunk.ErrWriteOnce
-	}
-	period, _ := n.calendar()
-	ref := content.Ref{Digest: wire.ToDigest(message.GetDigest()), Size: message.GetSize()}
-	if message.GetRefusable() {
-		if err := n.refuseNewcomer(ref.Digest); err != nil {
-			return err
-		}
-	}
-	err = n.blobs.WriteLarge(ctx, ref, period, priorityOf(message.GetBulk()), func(w chunk.Writer) (err error) {
-		for err = stream.SendHeader(chunk.GoAhead()); err == nil; {
-			if message.GetPacked() {
-				err = w.WritePacked(message.GetData())
-			} else {
-				_, err = w.Write(message.GetData())
-			}
-			if err != nil {
-				return err
-			}
-			message, err = receive()
-		}
-		if errors.Is(err, io.EOF) {
-			return nil
-		}
-		return err
-	})
-	if err != nil {
-		return toStatus(err)
-	}
-	return stream.SendAndClose(n.receipt(period))
-}
-
-func priorityOf(bulk bool) storage.Priority {
-	if bulk {
-		return storage.Bulk
-	}
-	return storage.Foreground
-}
-
 // List implements wire.CachePeerServer.
 func (n *node) List(_ context.Context, request *wire.ListRequest) (*wire.ListResponse, error) {
 	if n.bucket != nil {
@@ -277,15 +159,36 @@ func (n *node) List(_ context.Context, request *wire.ListRequest) (*wire.ListRes
 	digests, sizes := wire.PackRefs(listing.Refs)
 	_, stamps := wire.PackStamps(listing.Stamps)
 	period, _ := n.calendar()
+	users, addedBy := n.addersOf(listing.Refs)
 	return &wire.ListResponse{
+		Users: users, AddedBy: addedBy,
 		Epoch: n.store.Epoch(), Next: listing.Next, More: listing.Next < listing.End, Revision: revision,
 		Digests: digests, Sizes: sizes, Marked: listing.Marked, Stamps: stamps, Period: uint32(period), Intact: intact,
 	}, nil
 }
 
+// addersOf returns the users of a ListResponse, and which of them has added each blob.
+func (n *node) addersOf(refs []content.Ref) (users [][]byte, addedBy []uint32) {
+	numbers := map[string]uint32{}
+	for i, ref := range refs {
+		if user := n.accounts.adderOf(ref); user != "" {
+			if numbers[user] == 0 {
+				users, numbers[user] = append(users, []byte(user)), uint32(len(users)+1)
+			}
+			if addedBy == nil {
+				addedBy = make([]uint32, len(refs))
+			}
+			addedBy[i] = numbers[user]
+		}
+	}
+	return users, addedBy
+}
+
 func toStatus(err error) error {
 	code := codes.Unavailable
 	switch {
+	case errors.Is(err, chunk.ErrOverShare):
+		return chunk.ErrOverShare
 	case errors.Is(err, storage.ErrMismatch):
 		code = codes.InvalidArgument
 	case errors.Is(err, disk.ErrFull):

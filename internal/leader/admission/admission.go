@@ -35,7 +35,7 @@ const (
 
 // Pressure is what is measured at the moment of a submission.
 type Pressure struct {
-	CacheFull      bool
+	NoRoom         string        // why the cache takes no new bytes of this user, if so
 	Memory         float64       // the part of the schedulers' budget that cannot be freed
 	EvaluationLine float64       // builds that have lately waited for each processor, where they were fewest
 	LedgerWait     time.Duration // of its oldest proposal
@@ -119,8 +119,6 @@ func (g *Gate) judge(applicant Applicant, ahead int, pressure Pressure) *Refusal
 		limit = heavyShare
 	}
 	switch {
-	case pressure.CacheFull:
-		return refuse("the cache is full", longestWait/2)
 	case g.total+ahead >= g.limit:
 		return refuse(fmt.Sprintf("the limit on unfinished builds, %d, is reached", g.limit), g.gap*time.Duration(1+own/HeavyBuilds))
 	case max(pressure.Memory, float64(g.total)/MaxUnfinished) >= limit:
@@ -131,6 +129,8 @@ func (g *Gate) judge(applicant Applicant, ahead int, pressure Pressure) *Refusal
 		return refuse("the schedulers are behind in recording results", pressure.LedgerWait)
 	case applicant.AllHits:
 		return nil
+	case pressure.NoRoom != "":
+		return refuse(pressure.NoRoom, longestWait/2).forSlots()
 	case pressure.Turn >= maxTurn, pressure.Turn >= maxTurn/2 && pressure.WaitingBuilds > 0:
 		return refuse("too many users are waiting for builders", pressure.Turn/2).forSlots()
 	case floods && pressure.WaitingBuilds >= HeavyBuilds && pressure.Standing >= standingBacklog && pressure.Drain >= drainingBacklog:

@@ -66,7 +66,7 @@ func TestFloodIsRefusedFirst(t *testing.T) {
 		{"light", admission.Pressure{Turn: 5 * time.Second}, false},
 		{"light", admission.Pressure{Turn: 5 * time.Second, WaitingBuilds: 1}, true},
 		{"light", admission.Pressure{Turn: 24 * time.Second}, true},
-		{"light", admission.Pressure{CacheFull: true}, true},
+		{"light", admission.Pressure{NoRoom: "full"}, true},
 		{"flood", admission.Pressure{WaitingBuilds: 100, Standing: time.Second, Drain: time.Hour}, false},
 		{"flood", admission.Pressure{WaitingBuilds: 100, Standing: time.Minute, Drain: time.Hour}, true},
 		{"light", admission.Pressure{WaitingBuilds: 1, Standing: time.Minute, Drain: time.Hour}, false},

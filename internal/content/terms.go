@@ -1,0 +1,30 @@
+package content
+
+import "context"
+
+// Terms say for whom a Store keeps blobs, and for how long.
+type Terms struct {
+	// User is the one to whom new bytes count. If it is empty, a user's credential stands for its owner.
+	User string
+	// Backdate, unless it is 0, stands for the present period in stamps and marks, so that the blobs go sooner.
+	// Whoever relies on them for longer must retain them.
+	Backdate Period
+}
+
+type termsKey struct{}
+
+// WithTerms returns a context for calls that write or retain blobs on those terms.
+func WithTerms(ctx context.Context, terms Terms) context.Context {
+	return context.WithValue(ctx, termsKey{}, terms)
+}
+
+// Backdated is WithTerms that keeps the user.
+func Backdated(ctx context.Context, period Period) context.Context {
+	return WithTerms(ctx, Terms{TermsOf(ctx).User, period})
+}
+
+// TermsOf returns a call's Terms, which are zero by default.
+func TermsOf(ctx context.Context) Terms {
+	terms, _ := ctx.Value(termsKey{}).(Terms)
+	return terms
+}

@@ -1,0 +1,35 @@
+# Shares of the cache
+
+**Problem.** One build wrote 800 MB to three nodes of 400 MiB. It failed, and so did another user's accepted build of 5 MB. Every later build was refused for a week, even one that was all hits. Nothing may be dropped, so the flood has to be stopped before the room is gone.
+
+## Who counts
+
+| option | verdict |
+| --- | --- |
+| The ledger sums each result's outputs by user | It learns of bytes after they are written, so one step with a huge output gets past it. It cannot tell new bytes from ones that were there, or know their compressed size. It never sees sources. And it adds work for each step to the loops that are being relieved. |
+| The cells count, and tell the leader | The same, with a sum across cells. |
+| **Each cache node counts what it writes** | Chosen. It knows all three, and decides at the write. A lease names its user, and the leader reads a list of refused users from the probes that it sends anyway. |
+
+A node saves its counts every 5 s. They are kept by stamp, so they end when the bytes would be collected. Bytes that a later build keeps alive then count to nobody.
+
+A writer sends two copies, and repair makes the third. I first meant to multiply by 1.5, but that charges one large blob too much on two nodes, and nothing on the third. So a node remembers who added its recent blobs of 4 KiB or more, and its peers read that with its log. A node that is filled anew knows nothing of older blobs, so it stops a flood later than the others do.
+
+## When a user is refused
+
+An equal share is the node's room divided by the users who have bytes in it. To keep every user's share free would hold CI to a hundredth of an empty cache, if it has 99 colleagues. So a user must also have more than α times what is free, which is how switches share their buffers among ports. That refuses the largest first, and the next only as the room shrinks further.
+
+| α | one flood leaves | a user who rightly adds 80% needs a cache of |
+| --- | --- | --- |
+| 1 | half | 1.8 times what is stored |
+| **2** | a third | 1.4 times |
+| 3 | a quarter | 1.27 times |
+
+Among three users an equal share is a third, so 2 is the most that keeps the promise for them. Of two users it is half, so there α is 1. These figures are computed.
+
+New builds are judged without the room that is kept for accepted ones, and accepted builds with it. So a user is refused some time before any of that user's builds fails.
+
+**What no rule can give.** A user who is alone may fill the cache, since that is an equal share. Whoever comes after that finds only a quarter of the kept room. The alternative is to leave half of every one-user cluster empty.
+
+## Failing
+
+A full node makes a writer wait for a minute, twice, since room may come. A share comes back only with collection, so that refusal fails the step at once. The step may be shared, so the report names the user, only that user's builds fail, and it runs again for the others.
