@@ -17,10 +17,14 @@ type catalog struct {
 
 	// An upload asks about the files of the directories that it has listed. While those are few, they spare the table.
 	listed map[content.Digest]slot
+	// It also asks whether the user's own keys are among the files. A few searches cost less than the table.
+	searches int
 }
 
 // A map takes ten times as long to fill as the table, so it is for a small share of the files, or for a few.
 const mostListed, listedShare = 4096, 16
+
+const mostSearches = 4
 
 // A batch holds entries whose paths are prefix and their names.
 type batch struct {
@@ -86,7 +90,10 @@ func (c *catalog) find(digest content.Digest) (prefix string, entry *content.Ent
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	found, listed := c.listed[digest]
-	if !listed {
+	if !listed && c.table == nil && c.searches < mostSearches {
+		c.searches++
+		found = c.search(&digest)
+	} else if !listed {
 		if c.table == nil {
 			c.index()
 		}
@@ -97,6 +104,17 @@ func (c *catalog) find(digest content.Digest) (prefix string, entry *content.Ent
 	}
 	batch := &c.batches[found.batch-1]
 	return batch.prefix, &batch.entries[found.entry]
+}
+
+func (c *catalog) search(digest *content.Digest) slot {
+	for i, batch := range c.batches {
+		for j := range batch.entries {
+			if entry := &batch.entries[j]; entry.Digest[0] == digest[0] && entry.Digest == *digest && entry.Kind == content.KindFile {
+				return slot{int32(i + 1), int32(j)}
+			}
+		}
+	}
+	return slot{}
 }
 
 func (c *catalog) index() {
