@@ -24,6 +24,14 @@ The third rule has two stages because of one history: an edit, `make`, and takin
 
 `QUARRY_UP_TO_DATE` stays, for recipes of 0.9 and for those that are written by hand. A mark now orders only the files that it covers.
 
+## What it does not save
+
+A nested build still runs at least three times, one run after another. These ways to save one were thought through, and not built.
+
+- **One order where all files are recorded.** Directories are sources too, and make compares them. Their times say nothing, so both orders are still needed.
+- **No level run.** It tells which sources need a time. To set all of them would make the step depend on the whole project.
+- **The orders as steps beside the build.** The level run's files are wrong where an old object lies among the sources, so later edges would have to wait anyway.
+
 ## Tests that changed
 
 | test | it asked | now |
@@ -31,3 +39,4 @@ The third rule has two stages because of one history: an edit, `make`, and takin
 | `TestTranslatedAutotoolsRelease`, two cases | a refusal after an edit to `configure.ac` or `Makefile.am` | They demand the file that ninja gives. |
 | `TestMakeThatRunsWhileConfiguringRemakesProducts`, "edit" | a refusal after an edit to the source alone, where make replaces the target | The target is edited after `quarry init` too, and the refusal is demanded. |
 | `TestTranslatedMakeRemakesMoreKindsOfProduct` | that a script is replaced after an edit to it alone, where make keeps it | The source is edited after it, so make replaces it too. |
+| `TestTranslatedGeneratorRepeatsNoEditOfASource` | a refusal of a generator that adds to a source | It demands that of a recipe without the spare project, and `TestTranslatedGeneratorRunsMakeAndAddsToASource` demands the build. |

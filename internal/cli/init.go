@@ -181,8 +181,9 @@ func (c *initCommand) recipe(targets, options []string) ([]byte, error) {
 	if !c.noGit {
 		run, fromGit = append([]string{"./quarry", answers.WrapVerb}, run...), recipe.GitReference+"./"
 	}
+	inputs := fields{".": fromGit, answers.Project: "./", "quarry": recipe.ProgramReference}
 	configure := fields{
-		"inputs": fields{".": fromGit, answers.Project: "./", "quarry": recipe.ProgramReference}, "run": run,
+		"inputs": inputs, "run": run,
 		"recipes": fields{"build": "generated.json"}, "workspace": fields{},
 		"speculate":    true,  // CMake with GLOB_RECURSE runs after most edits, and writes the same again
 		"reproducible": false, // both tools leave files with random names, orders and times in them
@@ -191,7 +192,11 @@ func (c *initCommand) recipe(targets, options []string) ([]byte, error) {
 	if c.platform != "" {
 		configure["platform"] = c.platform
 	}
-	if order := offline.Record(resolved); order != "" {
+	order, hasMakefile := offline.Record(resolved)
+	if hasMakefile {
+		inputs[offline.SpareInput] = "./"
+	}
+	if order != "" {
 		configure["env"] = fields{offline.RecordVariable: order}
 	}
 	if c.image != "" {

@@ -1,6 +1,6 @@
 # A translation refuses a link or a comparison that does not matter
 
-Fixed, but for a generator that cannot run twice. Comparisons are now [tested under two orders](../translation-two-orders.md), which ended the limits on edges that are told below. 0.8 built all of these.
+Fixed, but for a generator that cannot run twice, and for a generated source of unknown age. Comparisons are now [tested under two orders](../translation-two-orders.md), which ended the limits on edges that are told below. 0.8 built all of these.
 
 **Found by.** A tester of real projects.
 
@@ -23,6 +23,19 @@ And two runs of an edge that varies prove nothing.
 Also `TestOwnGeneratorWalksPastALinkOutOfTheProject` and `TestTranslatedEdgeThatCannotRunTwiceHasAComparisonThatNeverRuns`.
 `TestGeneratorThatEditsASourceWalksPastALinkOutOfTheProject` is expected to fail.
 
-A generator that is [tested under two orders](../translation-two-orders.md) is refused for the same reason, if a second run would change a source again. 0.9 built that. `TestTranslatedGeneratorRunsMakeAndAddsToASource` is expected to fail. A second mount of its inputs would mend it, as it did for edges, but only for new recipes.
+## After the two orders
 
-A target that was made again on the disk has no mark, and is refused if the step makes it with other bytes, as after `autoreconf`. `TestTranslatedMakeKeepsATargetThatWasMadeAfterInit` is expected to fail.
+0.9 built these, and the two orders refused them.
+
+| work | now |
+| --- | --- |
+| An edit after `quarry init`, under `stamp: in; cp in out; touch stamp` | It is built, by [the recorded order](../translation-recorded-order.md). |
+| Meson runs make, and then `configure_file` copies its product. | It is built. A copy may change if its original is made again. |
+| A generator runs make and patches a source. | It is built with a new recipe. If the project has a makefile, `quarry init` gives the generator the project twice, and the second copy has the originals. An older recipe is refused, and the failure names the line to add. |
+| `autoreconf` after `quarry init`, where make's Automake writes other bytes | Open. Run `quarry init` again. |
+| A script makes a dated, checked-in header only if that is older, and no makefile names it. | Open. The failure says to `touch` the header in the generator. |
+
+For the patch, the generator could not hand its work to a second generator, since a generated recipe finds the sources only as its generator has left them.
+
+The two open ones have one cause. The same bytes are right on one disk and outdated on another: after `autoreconf`, and after `autoreconf` and one more edit. Only the disk's times at each build could tell, and [engineers would then share no nested build](../translation-recorded-order.md#options).
+`TestTranslatedMakeKeepsATargetThatWasMadeAfterInit` and `TestTranslatedScriptKeepsADatedFileThatIsUpToDate` are expected to fail.

@@ -174,17 +174,39 @@ func makesAndEdits(t *testing.T, edit string) suiteCase {
 }
 
 func TestTranslatedGeneratorRepeatsNoEditOfASource(t *testing.T) {
-	t.Run("that has the same effect again", makesAndEdits(t, "WRITE").check)
-	t.Run("that adds", func(t *testing.T) {
-		project := makesAndEdits(t, "APPEND")
-		project.failure = "changes /build/project/notes in a way that it cannot repeat"
-		project.check(t)
-	})
+	const noSpare = "sed -i /quarry-spare/d build.json"
+	for name, c := range map[string]struct{ edit, prepare, failure string }{
+		"that has the same effect again": {edit: "WRITE", prepare: noSpare},
+		"that adds":                      {edit: "APPEND", prepare: noSpare, failure: "changes /build/project/notes in a way"},
+		"after an earlier one": {
+			edit: "APPEND", prepare: "sed -i 's,./quarry --watch-links,echo >>project/notes; &,' build.json",
+			failure: "changes /build/project/notes in a way",
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			project := makesAndEdits(t, c.edit)
+			project.prepare, project.failure = c.prepare, c.failure
+			project.check(t)
+		})
+	}
 }
 
 func TestTranslatedGeneratorRunsMakeAndAddsToASource(t *testing.T) {
-	testkit.KnownBug(t, "translation-needless-refusals", "in a way that it cannot repeat")
 	makesAndEdits(t, "APPEND").check(t)
+}
+
+func TestTranslatedGeneratorPatchesWhatMakeBuilds(t *testing.T) {
+	testkit.Need(t, "/usr/bin/make")
+	suiteCase{
+		cmake: "execute_process(COMMAND sh -e patch WORKING_DIRECTORY ${CMAKE_SOURCE_DIR}/v COMMAND_ERROR_IS_FATAL ANY)\n" +
+			"add_test(NAME a COMMAND sh -c \"grep -x aa v/a.o && ls v/moved/f && ! ls v/d\" " +
+			"WORKING_DIRECTORY ${CMAKE_SOURCE_DIR})",
+		files: names{
+			"v/Makefile": "a.o: in more; cp in $@", "v/in": "a\n", "v/more": "", "v/a.o": "old", "v/d/f": "",
+			"v/patch": "sed -i s/a/aa/ in; mv d moved; make",
+		},
+		tests: "a",
+	}.check(t)
 }
 
 func TestTranslatedEdgesFindTheOrderOfTheGeneratorsFiles(t *testing.T) {
@@ -372,6 +394,14 @@ func TestTranslatedMakeKeepsATargetThatWasMadeAfterInit(t *testing.T) {
 	suiteCase{
 		cmake: "add_custom_target(v ALL make -C ../project/v)", prepare: "echo 2 >v/in; echo 2, by another tool >v/out",
 		files: names{"v/Makefile": "out: in; cp in $@", "v/in": "1", "v/out": "1"},
+	}.write(t).Build("p/build.json^build-directory")
+}
+
+func TestTranslatedScriptKeepsADatedFileThatIsUpToDate(t *testing.T) {
+	testkit.KnownBug(t, "translation-needless-refusals", "would replace")
+	suiteCase{
+		cmake: "add_custom_target(v ALL sh make-header WORKING_DIRECTORY ${CMAKE_SOURCE_DIR})",
+		files: names{"make-header": "[ ! in -nt out.h ] || (date; cat in) >out.h", "in": "1", "out.h": "2020\n1"},
 	}.write(t).Build("p/build.json^build-directory")
 }
 

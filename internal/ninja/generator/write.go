@@ -44,7 +44,7 @@ func (x *Translation) Write(file string) error {
 	recipe, err := x.translator.Standalone(translate.Build{
 		Steps: x.steps, Runs: x.runs, Base: base, Offers: x.offers(),
 		Own: x.plan.Own, Parts: file + partsEnding, Env: x.testsEnv(), Test: x.surroundings(), Rehearsal: x.rehearsal,
-		Answers: standin.Paths(),
+		Answers: standin.Paths(), HasSpare: x.exists(step.DefaultDir + "/" + offline.SpareInput),
 	})
 	if err != nil {
 		return err

@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strings"
 	"syscall"
 
 	"github.com/quarrylabs/quarry/internal/ninja/skim"
@@ -27,6 +28,10 @@ const (
 	watchedFile = temp + "/.quarry-links"
 	// savedOriginals has the sources of a generator's trial. It is among the caches, which a trial leaves alone.
 	savedOriginals = CachesDir + "/.quarry-originals"
+
+	// SpareInput of a generator has the project once more, so that a trial can undo a change to a source.
+	SpareInput = ".quarry-spare"
+	spareDir   = step.DefaultDir + "/" + SpareInput
 )
 
 type watching struct {
@@ -101,7 +106,34 @@ func TryConfiguring() error {
 		return fmt.Errorf("the generator may go by the times of sources, so Quarry must configure again; "+
 			`give it the command "sh -ec './quarry %s; COMMANDS; ./quarry ninja ...'"`, WatchVerb)
 	}
+	if beginsUnchanged.Match(arguments) && lookAt(spareDir) != nil {
+		if err := t.takeSpares(); err != nil {
+			return err
+		}
+	}
 	return t.configureAgain(string(script[1]))
+}
+
+// beginsUnchanged matches the command of a generator that changes no source's bytes before Watch.
+var beginsUnchanged = regexp.MustCompile("sh\x00-[a-z]*c\x00" +
+	`(touch [\w./ -]+; *)*\./quarry (` + WatchVerb + `|meson )`)
+
+// takeSpares finds the originals of the edited sources.
+func (t *trial) takeSpares() (err error) {
+	t.edited = slices.DeleteFunc(t.edited, func(path Path) bool {
+		inProject, found := strings.CutPrefix(string(path), ProjectDir+"/")
+		if !found {
+			return false
+		}
+		spare := spareDir + "/" + inProject
+		info := lookAt(spare)
+		if info != nil {
+			t.start[path] = sight{info.Mode().Type(), info}
+			err = errors.Join(err, restore(moved(string(path), t.originals), spare))
+		}
+		return info != nil
+	})
+	return err
 }
 
 // mayHaveAsked reports whether a program has run whose work is to compare times, or one of the project's own, or a
@@ -181,8 +213,9 @@ func (t *trial) checkEdits(level *run) error {
 		return nil
 	}
 	return fmt.Errorf("the generator may go by the times of sources, so Quarry must configure again, but it changes %s "+
-		`in a way that it cannot repeat. Make that change in the project, or before "./quarry %s" in the generator's command`,
-		someOf(t.edited), WatchVerb)
+		`in a way that it cannot repeat. Make that change in the project, or `+
+		`before "./quarry %s" in the generator's command. `+
+		`Or add %q: "./" to the generator's inputs`, someOf(t.edited), WatchVerb, SpareInput)
 }
 
 // configureAgain ends with level sources, and level copies of them.

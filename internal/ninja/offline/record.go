@@ -33,7 +33,7 @@ func bytesKey(name string) string         { return markOf(name, []string{name})[
 
 // Record returns the value of RecordVariable for a project in an absolute directory. Makefiles only choose the files.
 // One that is left out is tested under both orders, like any other source.
-func Record(project string) string {
+func Record(project string) (_ string, hasMakefile bool) {
 	times, chosen, dirs := map[string]int64{}, map[string]bool{}, map[string]bool{}
 	var files []string
 	_ = filepath.WalkDir(project, func(name string, entry fs.DirEntry, err error) error { // a build reports any error
@@ -42,7 +42,7 @@ func Record(project string) string {
 		} else if !entry.Type().IsRegular() {
 			return nil
 		}
-		files = append(files, name)
+		files, hasMakefile = append(files, name), hasMakefile || skim.IsMakefile(name)
 		for target, sources := range skim.Generated(name, project) {
 			if info := lookAt(target); info != nil && info.Mode().IsRegular() && len(sources) > 0 && !isCompiled(target) {
 				dirs[filepath.Dir(name)] = true
@@ -75,7 +75,7 @@ func Record(project string) string {
 		}
 		text.WriteString(pathKey(name, project) + bytesKey(name))
 	}
-	return text.String()
+	return text.String(), hasMakefile
 }
 
 // writeRecord hands the generator's on.

@@ -78,7 +78,7 @@ func (c LinkCheck) do() error {
 	err := filepath.WalkDir(step.DefaultDir, func(name string, entry fs.DirEntry, err error) error {
 		switch {
 		case err != nil:
-		case entry.IsDir() && entry.Name() == ".git": // or a new branch would run it again too
+		case entry.IsDir() && (entry.Name() == ".git" || name == spareDir): // or a new branch would run it again too
 			return fs.SkipDir
 		case entry.Type() == fs.ModeSymlink && isStray(Path(name)):
 			links = append(links, Path(name))

@@ -44,7 +44,9 @@ func (s survey) add(path Path, wanted func(Path) bool) error {
 	}
 	entries, err := tracer.ListUnseen(string(path))
 	for name, kind := range entries {
-		if below := path + "/" + Path(name); kind == unix.DT_REG && !wanted(below) {
+		if below := path + "/" + Path(name); below == spareDir {
+			continue
+		} else if kind == unix.DT_REG && !wanted(below) {
 			s[below] = sight{}
 		} else if err := s.add(below, wanted); err != nil {
 			return err

@@ -29,7 +29,8 @@ type Build struct {
 	Own    []string // see offline.Plan
 	Parts  string   // the one of those that is a directory
 	// Answers are the paths of git's answers in the generator's working directory.
-	Answers []string
+	Answers  []string
+	HasSpare bool // the generator has offline.SpareInput
 
 	Rehearsal offline.Rehearsal
 	// What that and each test get:
@@ -151,7 +152,7 @@ func (t *Translator) addLinkCheck(r recipeJSON, b Build) {
 }
 
 // coverOrders lays the plan over the orders of files where the generator wrote those. Each edge removes them, and would
-// otherwise depend on their bytes.
+// otherwise depend on their bytes. It covers the spare project too, of which no edge has any use.
 func (t *Translator) coverOrders(r recipeJSON, b Build) {
 	const parts = offline.PartsMount + "/"
 	covers := map[string]string{}
@@ -159,6 +160,9 @@ func (t *Translator) coverOrders(r recipeJSON, b Build) {
 		if inTree, _ := t.Workspace.InTree(b.Parts + "/" + name); b.Base[parts+name] != "" {
 			covers[inTree] = b.Base[parts+offline.PlanFile]
 		}
+	}
+	if b.HasSpare {
+		covers[offline.BuildMount+"/"+offline.SpareInput] = b.Base[parts+offline.PlanFile]
 	}
 	if len(covers) > 0 {
 		r.Steps[givenStep], r.Steps[coverStep] = r.Steps[baseStep], &stepJSON{Inputs: covers}
