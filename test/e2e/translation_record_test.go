@@ -92,6 +92,10 @@ func TestTranslatedMakeFollowsTheEditsSinceInit(t *testing.T) {
 		"stamp, made again":   {makefile: stamp, after: edit + "; make -s", out: "2"},
 		"edit taken back":     {makefile: stamp, after: edit + "; make -s; printf 1 >in", failure: "would replace"},
 		"both edited":         {makefile: stamp, after: edit + "; echo mine >out", failure: "would replace"},
+		"directory, and own work": {
+			makefile: "out: d; cp d/f out\nd: in; mkdir -p d; date +%N >d/f\nother: in; cp in $@", files: names{"other": "1"},
+			before: "echo mine >d/f; cp d/f out", failure: "would replace",
+		},
 		"depfile": {
 			makefile: "out: a.o; cp a.d out\na.o: in; cp in a.d; cp in a.o", after: edit, out: "2",
 		},

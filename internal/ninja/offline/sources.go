@@ -202,8 +202,9 @@ func (t *trial) learn(level, r *run) (replaced []Path) {
 }
 
 // findOutdated takes a run in which the sources of unknown age were the oldest, and so have set off no rule. If it has
-// written only sources that are as they were recorded, make would write those on the user's disk too.
-func (t *trial) findOutdated(level, r *run) {
+// written only sources that are as they were recorded, make would write those on the user's disk too,
+// provided that the other order writes them as well.
+func (t *trial) findOutdated(level, r, other *run) {
 	t.isOutdated = map[Path]bool{}
 	for path := range r.left {
 		_, wasChanged := level.left[path]
@@ -214,7 +215,9 @@ func (t *trial) findOutdated(level, r *run) {
 			clear(t.isOutdated)
 			return
 		}
-		t.isOutdated[path] = true
+		if _, inBoth := other.left[path]; inBoth {
+			t.isOutdated[path] = true
+		}
 	}
 }
 

@@ -159,7 +159,7 @@ func (t *trial) runBothWays(level *run) (one, other *run, err error) {
 		if other, err = t.runUnder(backward); err != nil {
 			return nil, nil, err
 		}
-		t.findOutdated(level, one)
+		t.findOutdated(level, one, other)
 		if hasLearnt, err := t.judge(level, one, other); !hasLearnt {
 			return one, other, err
 		}
