@@ -10,6 +10,8 @@
 // and 2 if the check could not be made. --dir keeps record.jsonl, and the nodes' logs in cluster/logs. A seed fixes the draws but
 // not the timing, so a failure is likely to repeat, and not certain to.
 //
+// A new cluster has as many cells as QUARRY_CELLS says, until a fault divides it anew.
+//
 // With faults of links, give --retention 2m or more. A user who is cut off for longer than the retention time finds builds
 // forgotten and random outputs collected, and the judge would report that.
 //

@@ -79,6 +79,15 @@ func execute(ctx context.Context, args []string) (verdict *audit.Verdict, err er
 			f.IntVar(&s.crowding, "builds", 2000, "how many builds, at most")
 			f.DurationVar(&s.duration, "duration", 2*time.Minute, "how long the steps take")
 		})
+	add("cells", "Start a cluster, divide it anew and kill its schedulers under storms of shared steps, and allow no rerun",
+		func(s settings) (*audit.Verdict, error) { return s.watched(ctx, s.cells) },
+		clientFlags, clusterFlags(3, 4), func(f *pflag.FlagSet, s *settings) {
+			f.Uint64Var(&s.seed, "seed", 1, "for the numbers of cells, and the victims")
+			f.DurationVar(&s.duration, "duration", 3*time.Minute, "how long to start new work")
+		})
+	add("shares", "Start a cluster, and check each user's share of the whole farm",
+		func(s settings) (*audit.Verdict, error) { return s.watched(ctx, s.fairness) },
+		clientFlags, clusterFlags(3, 4))
 	add("soak", "Start a cluster with a short retention, print each node's disk and memory under steady load, and check",
 		func(s settings) (*audit.Verdict, error) { return s.soak(ctx) },
 		clientFlags, loadFlags, clusterFlags(2, 2), retentionFlag(time.Minute), func(f *pflag.FlagSet, s *settings) {

@@ -15,10 +15,12 @@ const (
 	inLineWithin = 3 * time.Second
 )
 
-// An episode is a time in which no fault could cost a run, only Timed jobs ran, and their processes were watched.
+// An episode is a time in which no fault could cost a run, and no earlier entry could save one. The processes of its
+// Timed jobs were watched.
 type episode struct {
 	record.Event
-	builds   map[string]*build // by their jobs' names
+	builds   map[string]*build // the Timed ones, by their jobs' names
+	others   map[string]bool   // the identities of the other builds' steps
 	runs     []record.Event
 	steps    map[[2]string][]record.Event // the runs of each, in order
 	starving []record.Event
@@ -27,10 +29,15 @@ type episode struct {
 
 func (h *history) episode(count record.Event) *episode {
 	p := &episode{Event: count, builds: map[string]*build{}, steps: map[[2]string][]record.Event{}}
+	p.others = map[string]bool{}
 	within := func(t time.Time) bool { return !t.Before(count.Start) && !t.After(count.End) }
 	for _, b := range h.builds {
-		if within(b.submitted) {
+		if within(b.submitted) && b.job.Shape == workload.Timed {
 			p.builds[b.job.Name()] = b
+		} else if within(b.submitted) {
+			for _, step := range b.steps() {
+				p.others[step.ID] = true
+			}
 		}
 	}
 	for _, e := range h.events {
@@ -58,17 +65,19 @@ func (v *Verdict) episodes(h *history) {
 			p := h.episode(e)
 			v.extraRuns(p)
 			v.memory(p)
+			v.shares(p)
 			for b := range maps.Values(p.builds) {
 				v.turn(p, b)
+				v.relief(p, b)
 			}
 		}
 	}
 }
 
-// extraRuns checks that a step runs once, but for its runs that were held up, two stops of a batch step and one backup
-// of an overdue one. The builders' count also covers runs that were too short to be seen.
+// extraRuns checks that a step runs once, but for its runs that were held up, two stops of a batch step or of one
+// beyond a share, and one backup of an overdue one. The builders' count also covers runs that were too short to be seen.
 func (v *Verdict) extraRuns(p *episode) {
-	least, void, spare := 0, 0, 0
+	least, void, spare := len(p.others), 0, 0
 	for _, b := range p.builds {
 		least += b.job.Revision
 	}
@@ -77,6 +86,8 @@ func (v *Verdict) extraRuns(p *episode) {
 		void += held
 		if p.job(runs[0]).Priority == "batch" {
 			extra, v.Stops = mostStops, v.Stops+len(runs)-1
+		} else if stops := p.stopsForShares(runs); stops > 0 {
+			extra, v.Stops = stops, v.Stops+stops
 		} else if p.mayHaveBackup(runs) {
 			extra, v.Backups = 1, v.Backups+1
 		}
@@ -89,7 +100,7 @@ func (v *Verdict) extraRuns(p *episode) {
 		v.Broke(record.RunsOnce, "%s: %d steps had %d runs, of which %d were held up, and only %d more have a reason",
 			cite(p.Event), least, p.Runs, void, spare)
 	}
-	if 2*len(p.steps) < least {
+	if least -= len(p.others); 2*len(p.steps) < least {
 		v.Broke(record.RunsOnce, "%d of %d steps were seen, so the record proves nothing", len(p.steps), least)
 	}
 }

@@ -27,6 +27,7 @@ type Verdict struct {
 	Commands, Unreachable, Faults        int
 	Actions, Pins, Reports               int
 	Stops, Backups, HeldUp               int           // where runs were watched
+	Windows                              int           // in which users' shares were compared
 	Damaged, Missed                      int           // objects in the bucket, and the blobs that were then found gone
 	Excused                              int           // builds that failed by faults beyond the bounds
 	Gone                                 int           // when asked for after the retention time
@@ -82,10 +83,10 @@ func (v *Verdict) Print(w io.Writer) {
 	}
 	fmt.Fprintf(w, "%s violations=%d faults=%d builds=%d succeeded=%d failed=%d cancelled=%d excused=%d digests=%d files=%d "+
 		"entries=%d snapshots=%d conflicts=%d orderings=%d actions=%d pins=%d reports=%d stops=%d backups=%d "+
-		"held=%d damaged=%d missed=%d commands=%d unreachable=%d gone=%d slowest=%s\n",
+		"held=%d windows=%d damaged=%d missed=%d commands=%d unreachable=%d gone=%d slowest=%s\n",
 		word, len(v.Violations), v.Faults, v.Builds, v.Succeeded, v.Failed, v.Cancelled, v.Excused, v.Digests, v.Files,
 		v.Entries, v.Snapshots, v.Conflicts, v.Orderings, v.Actions, v.Pins, v.Reports, v.Stops, v.Backups,
-		v.HeldUp, v.Damaged, v.Missed, v.Commands, v.Unreachable, v.Gone, v.Slowest.Round(time.Millisecond))
+		v.HeldUp, v.Windows, v.Damaged, v.Missed, v.Commands, v.Unreachable, v.Gone, v.Slowest.Round(time.Millisecond))
 }
 
 // cite names a command so that it can be found in the record.

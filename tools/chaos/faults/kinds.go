@@ -57,6 +57,7 @@ var clusterFaults = map[string]func(*strike) error{
 	choking:         (*strike).choke,
 	"freeze":        (*strike).freeze,
 	"crashloop":     (*strike).crashLoop,
+	division:        (*strike).divideUnderLoad,
 }
 
 // restart kills the victim, and does something to its disk before it starts again.

@@ -186,6 +186,12 @@ func (d *director) storm(rng *rand.Rand, first string) (overlap bool, err error)
 		rng := fork(rng)
 		group.Go(func() error { return d.harmLinks(rng, first, ofLinks, end) })
 	}
+	if slices.Contains(d.kinds, division) && rng.IntN(2) == 0 {
+		st := d.strike(rng)
+		group.Go(func() error {
+			return st.record(division, "all", func(st *strike) error { return st.redivide(end.Add(5 * time.Second)) })
+		})
+	}
 	if first == replacement {
 		for _, role := range pick(rng, [][]string{{scheduler}, {cache}, {scheduler, cache}}) {
 			st := d.strike(rng)

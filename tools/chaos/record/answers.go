@@ -97,6 +97,7 @@ type Node struct {
 	Problem    string `json:"problem"`
 	Protocol   int    `json:"protocol"`
 	Executions int    `json:"executions"`
+	Cell       int    `json:"cell"`
 }
 
 // Node returns the zero Node for one that is not listed.

@@ -130,7 +130,7 @@ const limitedScript = `for n in $(seq %d); do
 	timeout 3 head -c1 "$(shuf -en1 /usr/bin/* /usr/sbin/*)" >/dev/null 2>&1 || [ $? != 124 ] || echo late >>out
 done`
 
-// timed gives all its steps one command, so that they are each other's likes.
+// timed gives all its steps one command, unless they are Apart, so that they are each other's likes.
 func (j Job) timed() (recipe, table) {
 	r, sources := recipe{Steps: map[string]step{}, Outputs: table{}}, table{"in": j.Name()}
 	work := fmt.Sprint("sleep ", j.Seconds)
@@ -142,6 +142,9 @@ func (j Job) timed() (recipe, table) {
 		s := step{Inputs: table{"in": "./in", "own": "./" + name}, Outputs: table{"out": "out"}}
 		r.Outputs[name], sources[name] = name+"^out", name
 		s.Run = shell(fmt.Sprintf(`exec sh -ec '%s; cat in >>out' %s "$(cat in)" "$(cat own)"`, work, TimedMark))
+		if j.Apart {
+			s.Run = append(s.Run, j.Run, name)
+		}
 		if j.InTurn && i > 0 {
 			s.Inputs["before"] = fmt.Sprint(i-1, "^out")
 		}

@@ -57,6 +57,7 @@ type Job struct {
 	Seconds   int    `json:"seconds,omitempty"`   // that each step of a Timed job takes
 	Mebibytes int    `json:"mebibytes,omitempty"` // and asks for
 	InTurn    bool   `json:"in_turn,omitempty"`   // each of them needs the one before
+	Apart     bool   `json:"apart,omitempty"`     // or has a command of its own, so that they fall into all cells
 	Limited   bool   `json:"limited,omitempty"`   // and passes over a time limit of its own each second
 
 	User    string `json:"user"`

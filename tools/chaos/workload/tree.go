@@ -7,9 +7,10 @@ import (
 )
 
 const (
-	treeDepth   = 3
-	treeSources = 6
-	treeSteps   = treeDepth + treeSources + 1
+	treeDepth         = 3
+	treeSources       = 6
+	unspeculatedEvery = 3
+	treeSteps         = treeDepth + treeSources + 1
 )
 
 //go:embed generate.sh
@@ -28,6 +29,9 @@ func (j Job) padding() int {
 	return 1000
 }
 
+// Unspeculated returns the nth revision of a Tree that makes no guesses, and so runs only the steps that it lists.
+func Unspeculated(n int) int { return n * unspeculatedEvery }
+
 func (j Job) tree() (recipe, table) {
 	sources := table{"generate.sh": generateScript, "header": j.Run + "\n"}
 	for i := range treeSources {
@@ -37,7 +41,7 @@ func (j Job) tree() (recipe, table) {
 		Steps: map[string]step{"generate": {
 			Inputs:  table{"generate.sh": "./generate.sh", "parent": "./header", "src": "./src"},
 			Run:     []string{"sh", "-e", "generate.sh", fmt.Sprint(treeDepth), fmt.Sprint(j.padding())},
-			Recipes: table{"out": "build.json"}, Speculate: j.Revision%3 > 0,
+			Recipes: table{"out": "build.json"}, Speculate: j.Revision%unspeculatedEvery > 0,
 		}},
 		Outputs: table{
 			"app":    "generate^out^app",
