@@ -75,11 +75,11 @@ func (s settings) fairness(f *farm) {
 	f.count(f.hog)
 }
 
-// compete gives three users steps for about half a minute. Those of one all belong to one cell.
+// compete gives three users steps for about 40 s. Those of one all belong to one cell.
 func (f *farm) compete() {
 	var builds []record.Build
 	for i, user := range users[:3] {
-		job := timed("normal", 5*f.slots, 2)
+		job := timed("normal", 7*f.slots, 2)
 		job.User, job.Apart = user, i > 0
 		builds = append(builds, f.submit(job))
 	}

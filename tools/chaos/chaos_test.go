@@ -66,6 +66,11 @@ func TestPromisesHoldThroughTheLossOfZones(t *testing.T) {
 		"--zones=3", "--caches=6", "--faults=zone-wipe,zone-relapse")
 }
 
+func TestPromisesHoldWhileTheFarmIsDivided(t *testing.T) {
+	mustPass(t, "--loopback", "--seed=1", "--duration=15s", "--clients=3", "--pause=400ms", "--shared-steps=0",
+		"--faults=divide,kill,pause")
+}
+
 func TestPromisesHoldThroughAnUpgrade(t *testing.T) {
 	next := filepath.Join(t.TempDir(), "next")
 	if !testing.Short() {
