@@ -9,6 +9,7 @@ import (
 	"context"
 	"runtime"
 	"slices"
+	"sort"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -46,7 +47,7 @@ type Queue struct {
 
 	mu      sync.Mutex
 	holders int
-	waiting []*Turn
+	waiting []*Turn // by deadline, which does not change while one waits
 }
 
 // NewQueue returns a Queue of so many turns.
@@ -75,8 +76,10 @@ func (q *Queue) Take(ctx context.Context) *Turn {
 func (t *Turn) await(ctx context.Context, atOnce bool) {
 	q := t.queue
 	t.granted = make(chan struct{})
-	if q.waiting = append(q.waiting, t); atOnce {
-		q.grant(len(q.waiting) - 1)
+	due := t.deadline()
+	at := sort.Search(len(q.waiting), func(i int) bool { return q.waiting[i].deadline().After(due) })
+	if q.waiting = slices.Insert(q.waiting, at, t); atOnce {
+		q.grant(at)
 	}
 	q.dispatch()
 	q.mu.Unlock()
@@ -93,13 +96,9 @@ func (t *Turn) await(ctx context.Context, atOnce bool) {
 
 func (q *Queue) dispatch() {
 	for q.holders < q.size && len(q.waiting) > 0 {
-		q.grant(q.next())
+		q.grant(0)
 	}
 	q.queued.Store(len(q.waiting) > 0 || q.holders > q.size)
-}
-
-func (q *Queue) next() int {
-	return slices.Index(q.waiting, slices.MinFunc(q.waiting, func(a, b *Turn) int { return a.deadline().Compare(b.deadline()) }))
 }
 
 func (q *Queue) grant(at int) {
@@ -122,7 +121,7 @@ func (t *Turn) Yield(ctx context.Context) error {
 	if spent {
 		t.asked = now
 	}
-	if spent || q.holders > q.size && now.Before(t.deadline()) || len(q.waiting) > 0 && q.waiting[q.next()].deadline().Before(t.deadline()) {
+	if spent || q.holders > q.size && now.Before(t.deadline()) || len(q.waiting) > 0 && q.waiting[0].deadline().Before(t.deadline()) {
 		q.holders--
 		t.await(ctx, false)
 	} else {
