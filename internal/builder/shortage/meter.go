@@ -59,7 +59,7 @@ type Meter struct {
 }
 
 // NewMeter returns a Meter of this machine.
-func NewMeter() *Meter { return NewMeterBy(os.DirFS("/proc/sys")) }
+func NewMeter() *Meter { return NewMeterBy(machineSettings) }
 
 // NewMeterBy is NewMeter with the kernel's settings from elsewhere.
 func NewMeterBy(settings fs.FS) *Meter {

@@ -2,6 +2,8 @@ package shortage
 
 import (
 	"errors"
+	"io/fs"
+	"os"
 	"testing"
 	"testing/fstest"
 )
@@ -26,6 +28,24 @@ func TestAMachineWithoutFilesSpoilsRunsButOneWithoutTerminalsDoesNot(t *testing.
 		}
 		if got := end().Shortage; !errors.Is(got, want) {
 			t.Errorf("got %v, want %v", got, want)
+		}
+	}
+}
+
+func TestASettingThatIsKeptOpenIsReadAnew(t *testing.T) {
+	dir := t.TempDir()
+	settings := newOpenSettings(dir)
+	for _, want := range []string{"100\n", "7\n"} {
+		if err := os.WriteFile(dir+"/nr", []byte(want), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		if got, err := fs.ReadFile(settings, "nr"); string(got) != want || err != nil {
+			t.Errorf("got %q, %v, want %q", got, err, want)
+		}
+	}
+	for range 2 {
+		if got, err := fs.ReadFile(machineSettings, "fs/file-nr"); len(got) == 0 || err != nil {
+			t.Errorf("the machine's open files: %q, %v", got, err)
 		}
 	}
 }
