@@ -1,5 +1,7 @@
 # Copies that are compared before they serve again
 
+A guarded builder now compares only what it [does not know to be untouched](untouched-copies.md).
+
 **The problem.** With [views for compiles](builder-cost.md), a cold build of 40,000 steps took 44 s on 32 cores. Release 0.7 took 28 s. On four cores the same change had seemed to cost nothing.
 
 A profile of every process and kernel thread on five cores gave the overlay about 5.5 of a compile's 15 ms:

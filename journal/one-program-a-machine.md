@@ -17,4 +17,16 @@ The program on `sys_exit` used to be detached three seconds after the last step.
 
 The program that [logs look-ups](logging-look-ups.md) is still each supervisor's own. It is attached only while a workspace step runs.
 
+## What it gained
+
+A quiet machine of 32 cores, `af03910d` and `581eb8bb` in turn, with `--seed 2291`. The first run of all was on a fresh machine.
+
+| | before | after |
+| --- | --- | --- |
+| `load main --steps 6000 --builders 20 --slots 12`: cold, s | 9.26; 8.70; 7.99 | 6.08; 6.21; 5.67 |
+| builders and supervisors, ms a step | 19.1; 17.8; 17.0 | 11.3; 11.4; 11.0 |
+| steps and the kernel, ms | 9.8; 9.4; 9.4 | 5.6; 5.6; 5.7 |
+| `load trivial --steps 15000`, 8 builders of 32 slots: steps a second | 3,384; 4,251; 3,941 | 4,512; 4,441; 4,533 |
+| `load chain --steps 400`, ms a hop | 8.1; 7.5; 8.0 | 7.9; 6.8; 7.0 |
+
 **Tests.** `TestBuildersThatStartAtOnceShareOneCopyOfEqualPrograms` and `TestOnlyTheRowsOfBuildersThatHaveGoneAreSwept`.

@@ -2,6 +2,7 @@ package execute
 
 import (
 	"fmt"
+	"math"
 	"strings"
 	"testing"
 
@@ -13,6 +14,7 @@ func keptTree() files {
 		"tool": "*" + strings.Repeat("t", 100<<10), "d/a": "one", "d/b": "two", "d/e/c": "three", "d/e/g": "four",
 		"d/link":  "->a",
 		"d/zeros": strings.Repeat("\x00", 16<<10), "d/hollow": "/",
+		"d/p/same": "p", "d/q/same": "q",
 	}
 }
 
@@ -36,6 +38,12 @@ func TestNoChangeToACopyReachesTheNextStep(t *testing.T) {
 		$at = syscall(%d, 0, $n, 3, 1, fileno F, 0); $x = unpack "P$n", pack "Q", $at;
 		syscall(%d, 0, $at + $n - 1, 1) == 1 or die' `, unix.SYS_MMAP, unix.SYS_READ)
 	hint := fmt.Sprintf(`perl -e 'open F, "<", "d/a"; fcntl F, %d, $h = pack "Q", 3'`, unix.F_SET_RW_HINT)
+	const swap = "mv d/p d/x; mv d/q d/p; mv d/x d/q"
+	// The kernel heeds only the lower half of a call's number.
+	opening := func(call string) string {
+		return strings.Replace(mapped, `open F, "+<", shift or die`,
+			`$p = shift; $how = pack "Q3", 2, 0, 0; open F, "+<&=", syscall(`+call+`) or die`, 1) + "d/a 3"
+	}
 	const punch = "fallocate -p -l 8192 d/zeros"
 	changes := []string{
 		"cat d/a", "touch -a d/a", "touch -m d/a", "touch -a d/e", "touch -m d/e", "touch -h d/link",
@@ -45,6 +53,9 @@ func TestNoChangeToACopyReachesTheNextStep(t *testing.T) {
 		"mv d/e d/f; ln -s f d/e" + hide, "mv d/e/c d/c; ln -s ../c d/e/c" + hide, "rm d/a; mkfifo d/a" + hide,
 		"rm d/link; printf a >d/link" + hide, "rm -r d; ln -s / d", "rm tool; mkdir tool" + hide,
 		attribute + "d/a", attribute + "d/e", flag + "d/a", flag + "d/e", hint, mapped + "tool 102400", mapped + "d/a 4",
+		swap + hide, swap + "; touch -d @946684800 d d/p d/q", "mv d x; mkdir d; mv x/* d; " + swap + "; touch -d @946684800 d d/?",
+		"printf eno 1<>d/a; touch -d @946684800 d/a", opening(fmt.Sprint(unix.SYS_OPENAT2, ", -100, $p, $how, 24")),
+		opening(fmt.Sprint(math.MinInt64+unix.SYS_OPENAT, ", -100, $p, 2")),
 		punch + hide, punch + "; fallocate -l 8192 d/zeros" + hide, punch + "; fallocate -n -o 16K -l 8K d/zeros" + hide,
 	}
 	inEachMode(t, func(t *testing.T, m mode) {
@@ -56,6 +67,10 @@ func TestNoChangeToACopyReachesTheNextStep(t *testing.T) {
 			if got := r.text(shell(inspect, "out"), inputs...); got != want {
 				t.Errorf("after %s, a step saw\n%swant\n%s", change, got, want)
 			}
+		}
+		r.output(shell(": >d/e/made/out", "d/e/made/out"), inputs...)
+		if got := r.text(shell(inspect, "out"), inputs...); got != want {
+			t.Errorf("after a directory was made for an output, a step saw\n%swant\n%s", got, want)
 		}
 	})
 }
@@ -71,5 +86,25 @@ func TestACopyThatWasOnlyReadServesAgain(t *testing.T) {
 	tree["d/new"] = "new"
 	if second := r.text(numbers, r.mounts(tree)...); first != second {
 		t.Errorf("the inodes were\n%sand then\n%s", first, second)
+	}
+}
+
+// Comparing a copy moves its time of change.
+func TestACopyThatIsKnownToBeUntouchedIsNotCompared(t *testing.T) {
+	r := guarded.newRig(t, 1<<30)
+	if !r.sandbox.StampsChanges() || unix.Access("/proc/sys/kernel/ns_last_pid", unix.F_OK) != nil {
+		t.Skip("this kernel cannot tell")
+	}
+	// Where times are coarse, it stays in doubt until the clock happens to tick between a comparison and the step.
+	times := func() string {
+		return r.text(shell("cat d/a d/e/c >d/e/made; stat -c %z d/p/same >out", "out"), r.mounts(keptTree())...)
+	}
+	for last, tries := times(), 0; ; tries++ {
+		next := times()
+		if next == last {
+			return
+		} else if last = next; tries == 1000 {
+			t.Fatal("it is compared before each step")
+		}
 	}
 }

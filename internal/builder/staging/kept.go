@@ -3,9 +3,9 @@ package staging
 // Steps that follow each other mostly share a tool and many headers, and reading a copy costs a third of making and
 // removing one. So a cell keeps the copies of its last step in its attic.
 //
-// Invariant: nothing in an attic is trusted, since a step has had it. An entry comes down only if it has just been
-// found equal to a new copy, in each byte and in all else but its inode number and its times of change and birth.
-// No process of that step is left to change it afterwards.
+// Invariant: a step has had all that is in an attic. An entry comes down only if that step is known to have left it
+// untouched (untouched.go), or if it has just been found equal to a new copy, in each byte and in all else but its inode
+// number and its times of change and birth. No process of that step is left to change it afterwards.
 
 import (
 	"bytes"
@@ -40,17 +40,18 @@ func newModels() *memo.Table[[]byte] {
 // likeness ranks attics by their labels, which say what they should hold.
 func likeness(tree *trees.Tree) func(label any) int {
 	return func(label any) int {
-		if kept, ok := label.(*trees.Tree); ok {
-			return 1 + kept.Sketch.Agreement(tree.Sketch)
+		if kept, ok := label.(copied); ok {
+			return 1 + kept.tree.Sketch.Agreement(tree.Sketch)
 		}
 		return 0
 	}
 }
 
 func (st *Stage) attic() copied {
-	dir, label := st.Space.Attic()
-	tree, _ := (*label).(*trees.Tree)
-	return copied{dir, cmp.Or(tree, trees.Empty)}
+	_, label := st.Space.Attic()
+	kept, _ := (*label).(copied)
+	kept.tree = cmp.Or(kept.tree, trees.Empty)
+	return kept
 }
 
 // keep moves the inputs to the attic. A failure costs only a new copy.
@@ -68,7 +69,11 @@ func (st *Stage) keep() {
 	if err != nil || used > mostKeptBytes || os.Mkdir(dir, 0o700) != nil {
 		return
 	}
-	*label = inputs
+	kept := copied{dir, inputs, allInDoubt}
+	if st.seams != nil && !st.seams.MayHaveChangedUnstamped() {
+		kept.doubts = st.mark.doubts(st.Upper, inputs)
+	}
+	*label = kept
 	from, _ := open(unix.AT_FDCWD, st.Upper, inputs)
 	to, _ := open(unix.AT_FDCWD, dir, inputs)
 	for _, entry := range inputs.Entries {
@@ -83,7 +88,10 @@ type buffer [64 << 10]byte
 var buffers = sync.Pool{New: func() any { return new(buffer) }}
 
 // isAsNew reports whether parent holds that entry just as write would make it. A directory has its tree.
-func (w writer) isAsNew(ctx context.Context, parent int, entry content.Entry, tree *trees.Tree) bool {
+func (w writer) isAsNew(ctx context.Context, parent int, entry content.Entry, tree *trees.Tree, d *doubts) bool {
+	if d == nil {
+		return true
+	}
 	flags := unix.O_NOFOLLOW | unix.O_NONBLOCK | unix.O_CLOEXEC
 	if tree == nil {
 		flags |= unix.O_RDWR
@@ -105,7 +113,7 @@ func (w writer) isAsNew(ctx context.Context, parent int, entry content.Entry, tr
 		return false
 	}
 	for i, below := range tree.Entries {
-		if !w.isAsNew(ctx, fd, below, tree.Children[i]) {
+		if !w.isAsNew(ctx, fd, below, tree.Children[i], d.of(below.Name)) {
 			return false
 		}
 	}
@@ -114,14 +122,8 @@ func (w writer) isAsNew(ctx context.Context, parent int, entry content.Entry, tr
 
 // hasNewAttributes leaves out the owner, since a step has no second user or group to give a file to.
 func hasNewAttributes(fd int, node content.Node) bool {
-	const sectorBytes = 512
 	var stat unix.Stat_t
-	if unix.Fstat(fd, &stat) != nil || stat.Mode != modeOf(node) || stat.Atim != fixedTimes[0] || stat.Mtim != stat.Atim {
-		return false
-	}
-	page := int64(os.Getpagesize())
-	if node.Kind != content.KindDirectory &&
-		(stat.Nlink != 1 || stat.Size != node.Size || stat.Blocks*sectorBytes != (node.Size+page-1)/page*page) {
+	if unix.Fstat(fd, &stat) != nil || !hasNewStat(&stat, node) {
 		return false
 	}
 	// An older tmpfs has no flags or extended attributes.
@@ -130,6 +132,17 @@ func hasNewAttributes(fd int, node content.Node) bool {
 	var hint uint64
 	_, _, _ = unix.RawSyscall(unix.SYS_FCNTL, uintptr(fd), unix.F_GET_RW_HINT, uintptr(unsafe.Pointer(&hint)))
 	return flags == 0 && names <= 0 && hint == 0
+}
+
+// hasNewStat takes no link.
+func hasNewStat(stat *unix.Stat_t, node content.Node) bool {
+	const sectorBytes = 512
+	if stat.Mode != modeOf(node) || stat.Atim != fixedTimes[0] || stat.Mtim != stat.Atim {
+		return false
+	}
+	page := int64(os.Getpagesize())
+	return node.Kind == content.KindDirectory ||
+		stat.Nlink == 1 && stat.Size == node.Size && stat.Blocks*sectorBytes == (node.Size+page-1)/page*page
 }
 
 // clearsTail zeroes the rest of a file's last page, which no read shows, though a mapping can write and read it.

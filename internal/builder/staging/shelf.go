@@ -146,7 +146,7 @@ func (s *shelf) choose(tree *trees.Tree, ticket int) (c *shelved, spare []copied
 		}
 	}
 	s.serial++
-	c = &shelved{copied: copied{s.prefix + strconv.Itoa(s.serial), tree}, users: 1, upTo: s.tickets}
+	c = &shelved{copied: copied{dir: s.prefix + strconv.Itoa(s.serial), tree: tree}, users: 1, upTo: s.tickets}
 	s.copies = append(s.copies, c)
 	return c, spare, false
 }

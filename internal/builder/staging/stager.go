@@ -95,9 +95,10 @@ type Stage struct {
 	lower, root sandbox.Dir
 	held        bool        // see Request
 	kept        *trees.Tree // if set, the inputs, whose copies go to the attic afterwards
+	mark        *mark       // may be nil
 	views       []*views.View
 	copies      *views.Copies   // after the run, if its overlay told of them
-	seams       *seams.Findings // after a guarded run under an overlay
+	seams       *seams.Findings // after a guarded run
 	releases    []func()
 	abort       context.CancelCauseFunc
 	ctx         context.Context
@@ -164,11 +165,14 @@ func (s *Stager) fill(st *Stage, r Request) (err error) {
 		return err
 	}
 	st.Upper = st.Space.Upper()
-	w, old := writer{Stager: s, doubts: true}, copied{tree: trees.Empty}
+	w, old := writer{Stager: s}, copied{tree: trees.Empty}
 	if w.uid, w.gid = st.Space.Owner(); st.kept != nil {
 		old = st.attic()
 	}
-	err = w.copy(st.ctx, copied{st.Upper, copies}, old, r.Parents)
+	err = w.copy(st.ctx, copied{dir: st.Upper, tree: copies}, old, r.Parents)
+	if st.kept != nil && s.Sandbox.StampsChanges() {
+		st.mark = setMark(st.Upper)
+	}
 	return cmp.Or(err, sandbox.MakeOpaque(st.Upper, deep))
 }
 

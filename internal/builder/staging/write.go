@@ -21,16 +21,16 @@ var fixedTimes = []unix.Timespec{{Sec: blobs.FixedTime}, {Sec: blobs.FixedTime}}
 
 // A copy of a tree, in a directory that the builder can reach.
 type copied struct {
-	dir  string
-	tree *trees.Tree
+	dir    string
+	tree   *trees.Tree
+	doubts *doubts // if a step has had it
 }
 
 // A writer makes copies of trees.
 type writer struct {
 	*Stager
 	turn     *priority.Turn
-	uid, gid int  // of what it makes, or -1 for the builder's own
-	doubts   bool // a step has had the old copy
+	uid, gid int // of what it makes, or -1 for the builder's own
 }
 
 // An opened copy has a descriptor in place of its path, which is slow to walk and might lead through a link.
@@ -51,7 +51,7 @@ func open(parent int, name string, tree *trees.Tree) (opened, error) {
 // copy is write, once the blobs are here and it has a turn.
 func (w writer) copy(ctx context.Context, want, old copied, further []string) error {
 	trusted := old.tree
-	if w.doubts {
+	if old.doubts == allInDoubt { // all of it is read for the comparison
 		trusted = trees.Empty
 	}
 	hold, err := w.Blobs.Acquire(ctx, appendNew(nil, want.tree, trusted))
@@ -80,7 +80,7 @@ func (w writer) write(ctx context.Context, parent, oldParent int, want, old copi
 		from, _ = open(oldParent, old.dir, old.tree) // or else nothing comes from there
 		defer descriptor(from.fd).close()
 	}
-	if err := w.writeEntries(ctx, to, from); err != nil {
+	if err := w.writeEntries(ctx, to, from, old.doubts); err != nil {
 		return err
 	}
 	for _, dir := range further {
@@ -96,14 +96,14 @@ func (w writer) write(ctx context.Context, parent, oldParent int, want, old copi
 	return w.finishAt(to.fd, "")
 }
 
-func (w writer) writeEntries(ctx context.Context, to, from opened) (err error) {
+func (w writer) writeEntries(ctx context.Context, to, from opened, d *doubts) (err error) {
 	var helpers errgroup.Group
 	usable := make([]bool, len(to.tree.Entries))
 	for i, entry := range to.tree.Entries {
 		had, _, _ := from.tree.Child(entry.Name)
-		if usable[i] = had == entry.Node; usable[i] && w.doubts {
+		if usable[i] = had == entry.Node; usable[i] && d.of(entry.Name) != nil {
 			_ = w.share(ctx, &helpers, to.tree, i, func(w writer) error {
-				usable[i] = w.turn.Yield(ctx) == nil && w.isAsNew(ctx, from.fd, entry, to.tree.Children[i])
+				usable[i] = w.turn.Yield(ctx) == nil && w.isAsNew(ctx, from.fd, entry, to.tree.Children[i], d.of(entry.Name))
 				return nil
 			})
 		}
@@ -112,7 +112,7 @@ func (w writer) writeEntries(ctx context.Context, to, from opened) (err error) {
 	for i := len(usable) - 1; i >= 0 && err == nil; i-- {
 		name := to.tree.Entries[i].Name
 		if !usable[i] || unix.Renameat(from.fd, name, to.fd, name) != nil { // a step may have left its directory read-only
-			err = cmp.Or(w.turn.Yield(ctx), w.writeEntry(ctx, &helpers, to, from, i))
+			err = cmp.Or(w.turn.Yield(ctx), w.writeEntry(ctx, &helpers, to, from, d, i))
 		}
 	}
 	return cmp.Or(err, helpers.Wait())
@@ -138,7 +138,7 @@ func (w writer) share(
 }
 
 // writeEntry makes the name at once. A directory may be filled by helpers.
-func (w writer) writeEntry(ctx context.Context, helpers *errgroup.Group, to, from opened, i int) error {
+func (w writer) writeEntry(ctx context.Context, helpers *errgroup.Group, to, from opened, d *doubts, i int) error {
 	entry, tree := to.tree.Entries[i], to.tree.Children[i]
 	switch entry.Kind {
 	case content.KindDirectory:
@@ -147,7 +147,8 @@ func (w writer) writeEntry(ctx context.Context, helpers *errgroup.Group, to, fro
 		}
 		_, old, _ := from.tree.Child(entry.Name)
 		return w.share(ctx, helpers, to.tree, i, func(w writer) error {
-			return w.write(ctx, to.fd, from.fd, copied{entry.Name, tree}, copied{entry.Name, old}, nil)
+			want := copied{dir: entry.Name, tree: tree}
+			return w.write(ctx, to.fd, from.fd, want, copied{entry.Name, old, d.of(entry.Name)}, nil)
 		})
 	case content.KindLink:
 		err := os.NewSyscallError("symlink", unix.Symlinkat(entry.Target, to.fd, entry.Name))

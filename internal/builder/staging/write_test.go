@@ -26,7 +26,7 @@ func TestACopyInADirectoryThatWasLeftReadOnlyIsMadeAgain(t *testing.T) {
 	defer cache.Close()
 	stager := &Stager{Config: Config{Blobs: cache, Turns: priority.NewQueue(1)}, models: newModels()}
 	w := writer{Stager: stager, uid: -1, gid: -1}
-	old, want := copied{t.TempDir(), tree}, copied{t.TempDir(), tree}
+	old, want := copied{t.TempDir(), tree, nil}, copied{t.TempDir(), tree, nil}
 	defer discard(old.dir)
 	err = errors.Join(w.copy(t.Context(), old, copied{tree: trees.Empty}, nil), os.Chmod(old.dir, 0o555))
 	if err != nil {
@@ -62,8 +62,8 @@ func TestHelpersMakeTheSameCopyAndTrustNoOldOne(t *testing.T) {
 	}
 	defer cache.Close()
 	stager := &Stager{Config: Config{Blobs: cache, Turns: priority.NewQueue(len(names) + 1)}, models: newModels()}
-	w := writer{Stager: stager, uid: -1, gid: -1, doubts: true}
-	old, want := copied{t.TempDir(), tree}, copied{t.TempDir(), tree}
+	w := writer{Stager: stager, uid: -1, gid: -1}
+	old, want := copied{t.TempDir(), tree, allInDoubt}, copied{t.TempDir(), tree, nil}
 	err = w.copy(t.Context(), old, copied{tree: trees.Empty}, nil)
 	err = errors.Join(err, os.WriteFile(old.dir+"/c/k", []byte("x"), 0o644), unix.UtimesNano(old.dir+"/c/k", fixedTimes))
 	if err := errors.Join(err, w.copy(t.Context(), want, old, nil)); err != nil {

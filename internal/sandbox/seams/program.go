@@ -66,7 +66,7 @@ func assemble(l bpf.Layout, t tables) code {
 		asm.LoadMem(asm.R1, asm.R1, int16(l.Inode), asm.Word), asm.StoreMem(asm.RFP, bpf.Key, asm.R1, asm.Word),
 	}, bpf.LookUp(t.rows), code{
 		asm.Mov.Reg(asm.R1, bpf.Task), asm.FnTaskPtRegs.Call(), asm.Mov.Reg(registers, asm.R0),
-	}, cuts(l), code{
+	}, stamps(), cuts(l), code{
 		load(asm.R1, registers, number), load(asm.R2, registers, result),
 	}, lacks(l))
 	for _, p := range parts {

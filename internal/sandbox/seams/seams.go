@@ -35,6 +35,7 @@ type row struct {
 	Mapped [mappedSlots]uint32
 
 	Shortages shortages
+	Unstamped unstamped
 }
 
 // Findings are those of one run.
