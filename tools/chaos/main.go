@@ -79,7 +79,7 @@ func execute(ctx context.Context, args []string) (verdict *audit.Verdict, err er
 			f.IntVar(&s.crowding, "builds", 2000, "how many builds, at most")
 			f.DurationVar(&s.duration, "duration", 2*time.Minute, "how long the steps take")
 		})
-	add("cells", "Start a cluster, divide it anew and kill its schedulers under storms of shared steps, and allow no rerun",
+	add("cells", "Start a cluster, divide it anew and kill its schedulers under load, and allow no rerun",
 		func(s settings) (*audit.Verdict, error) { return s.watched(ctx, s.cells) },
 		clientFlags, clusterFlags(3, 4), func(f *pflag.FlagSet, s *settings) {
 			f.Uint64Var(&s.seed, "seed", 1, "for the numbers of cells, and the victims")

@@ -84,12 +84,12 @@
 //     builder more than its memory. Check: chaos fleet watches the steps' processes, and the executions in status.
 //   - So does a run that was held up. Check: Its builder must have been starved, and must name the step in its log.
 //     chaos starved allows no other rerun, and chaos crowd, which restarts all schedulers, none at all.
-//   - No step starts again because the farm is divided anew, or a scheduler dies. Check: chaos cells counts the runs of long
-//     steps, and of storms of trees whose levels belong to different cells.
-//   - Across all cells, users who have enough steps waiting hold the same within a tenth, over any 10 s. Check: chaos shares
-//     adds up the times of their processes. One user's steps all belong to one cell.
-//   - A user who has had no slot for 30 s gets one from whoever holds the most, and no step is stopped for that earlier.
-//     Check: chaos shares, beside a user whose long steps fill the farm.
+//   - No step starts again because the farm is divided anew, or a scheduler dies. Check: chaos cells counts the runs
+//     of long steps, and of storms of trees whose levels belong to different cells.
+//   - Across all cells, users who have enough steps waiting hold the same within a tenth, over any 10 s. Check: chaos
+//     shares adds up the times of their processes. One user's steps all belong to one cell.
+//   - A user who has had no slot for 30 s gets one from whoever holds the most, and no step is stopped for that
+//     earlier. Check: chaos shares, beside a user whose long steps fill the farm.
 //
 // This check leaves these to the end-to-end tests and the simulator: who gets each single slot,
 // that unneeded steps are stopped, the limits, credentials, the sandbox, how long a fault delays a build, restores, and what

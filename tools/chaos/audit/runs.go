@@ -75,7 +75,7 @@ func (v *Verdict) episodes(h *history) {
 }
 
 // extraRuns checks that a step runs once, but for its runs that were held up, two stops of a batch step or of one
-// beyond a share, and one backup of an overdue one. The builders' count also covers runs that were too short to be seen.
+// beyond a share, and one backup of an overdue one. The builders' count also covers runs that were too short to see.
 func (v *Verdict) extraRuns(p *episode) {
 	least, void, spare := len(p.others), 0, 0
 	for _, b := range p.builds {

@@ -30,8 +30,8 @@
 //   - blackout: Kills all nodes at once, and at times wipes the leader and a cache node too.
 //   - amnesia: A bare majority commits entries. One of it returns with an empty or old disk while the others are paused.
 //   - decay: The same, but it returns with rot in its log.
-//   - divide: Changes the number of cells three times under long steps, and demands that the builders fill them. Half of
-//     the storms change it too, again and again.
+//   - divide: Changes the number of cells three times under long steps, and demands that the builders fill them. Half
+//     of the storms change it too, again and again.
 //   - crashloop: Kills one builder again and again, while long steps keep the others busy.
 //   - spot: Gives all builders notice six times over, under long steps.
 //   - chase: Gives notice to the builder of one step a few times, and then to that of the next 19 or 20 times.
