@@ -13,7 +13,7 @@ import (
 
 // This file follows the builds of the ledger, from their acceptance to their end.
 
-// accountsLast is how long, at least, the account of an ended build waits for its owner's question.
+// accountsLast is how long, at least, the account of an ended build waits for questions.
 const accountsLast = 10 * time.Second
 
 // A build is an unfinished build of the ledger, or an invocation.
@@ -28,6 +28,8 @@ type build struct {
 	observed message.Observations
 	// An inherited build is unheard until it comes to rest. If it was only held back, it is then unstated until it has.
 	unheard, unstated bool
+	activity          activity
+	dropped           bool
 }
 
 // A group is the builds of one user that supersede each other.
@@ -103,6 +105,7 @@ func (c *Cell) retire(id string) {
 
 func (c *Cell) drop(b *build) {
 	c.builds.heard(b)
+	b.dropped = true
 	delete(c.builds.byID, b.id)
 	c.dispatcher.DropBuild(b.id)
 }

@@ -62,6 +62,8 @@ type Cell struct {
 	counts     Counts
 
 	builds   builds
+	owned    []*build // those that have had an owner, in order. Some may be dropped
+	ticked   bool     // since the last Flush
 	leader   leader
 	owners   []*Owner // in order, since maps have none
 	peers    []*Peer  // by number; nil without a stream
@@ -98,7 +100,7 @@ func (c *Cell) Tick() {
 	c.dispatcher.Tick(TickInterval)
 	c.expireAccounts()
 	c.expireExcerpts()
-	c.leader.summaryDue = true
+	c.leader.summaryDue, c.ticked = true, true
 }
 
 // Applied takes the outcomes of facts, in order. It passes over those that the cell has heard of.
@@ -169,6 +171,10 @@ func (c *Cell) Flush() (more bool) {
 	}
 	for _, delivery := range effects.Deliveries {
 		c.deliver(delivery)
+	}
+	if c.ticked {
+		c.ticked = false
+		c.tellActivity()
 	}
 	for _, o := range c.owners {
 		c.answer(o)

@@ -72,6 +72,9 @@ func (c *Cell) takeRequests(o *Owner) (more bool) {
 		for _, audits := range requests.Audits {
 			c.dispatcher.Audit(audits.Offered, audits.Expires)
 		}
+		for _, id := range requests.Followed {
+			c.follow(o, id)
+		}
 		for _, question := range requests.Questions {
 			c.takeQuestion(o, question)
 		}
@@ -83,6 +86,7 @@ func (c *Cell) takeRequests(o *Owner) (more bool) {
 func (c *Cell) join(b *build, o *Owner, restating bool) {
 	if !slices.Contains(b.owners, o) {
 		b.owners, restating = append(b.owners, o), true
+		c.noteOwner(b)
 	}
 	if restating && b.wanted {
 		c.dispatcher.Restate(b.id)

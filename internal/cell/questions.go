@@ -33,7 +33,6 @@ func (c *Cell) takeQuestion(o *Owner, question message.Numbered[message.BuildQue
 	switch asked := question.Body; {
 	case asked.Topic == message.Account:
 		o.reply(question.Serial, c.builds.accounts[asked.Build].BuildReply)
-		delete(c.builds.accounts, asked.Build)
 	case asked.Topic == message.Excerpt && c.dispatcher.Fleet.Named(asked.Builder) != nil:
 		// A builder may still answer a question of an earlier epoch.
 		number := xxhash.Sum64(fmt.Append(nil, c.config.Epoch, c.builders.nextSerial()))
@@ -53,8 +52,6 @@ func (c *Cell) Inspect(question message.BuildQuestion) (reply message.BuildReply
 		fallthrough
 	case message.Steps:
 		reply.Steps = d.OnBuilders(id)
-		fallthrough
-	case message.Counts:
 		reply.Running, reply.Storing = d.Running(id), d.Storing(id)
 	case message.Location:
 		reply.Builder, reply.Lease = d.Locate(id, question.Step)

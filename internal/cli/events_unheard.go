@@ -75,7 +75,8 @@ func ranEvent(name []byte, id step.ID, entry *step.Entry) *wire.StepEvent {
 // end makes the events agree with the build's steps and its result, and writes the last.
 func (l *eventLog) end(ctx context.Context, farm history, result *client.Result) {
 	var steps []client.Step
-	if len(l.started) > 0 || result.Progress.Ran > 0 || result.Failure != nil {
+	complete := result.EventsComplete && len(l.running()) == 0
+	if !complete && (len(l.started) > 0 || result.Progress.Ran > 0 || result.Failure != nil) {
 		var err error
 		missed := l.unheard.broken || int64(len(l.started)) < result.Progress.Ran
 		if steps, err = farm.Steps(ctx, l.build); err != nil && (missed || len(l.running()) > 0) {

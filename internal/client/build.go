@@ -20,6 +20,8 @@ type Result struct {
 	Failure       *step.Failure   // nil on success
 	LaterFailures []*step.Failure // of a build that kept going
 	Progress      Progress
+	// EventsComplete says that the Listener has heard of the end of every step that ran.
+	EventsComplete bool
 }
 
 // Progress counts the steps that have a command. Total grows as generators finish.
@@ -96,6 +98,7 @@ func (c *Client) Follow(ctx context.Context, id string, listener Listener) (resu
 				return err
 			case update.GetResult() != nil:
 				result = toResult(update.GetResult())
+				result.EventsComplete = update.GetEventsComplete() && result.Failure == nil
 				return nil
 			case len(update.GetEvents()) > 0:
 				for _, event := range update.GetEvents() {

@@ -17,7 +17,8 @@ type board struct {
 	bySpec           map[*step.Task]*task // see joining.go
 	waiting, running int                  // of the tasks
 	builds           map[string]*build
-	attended         int // those of them that are above batch
+	attended         int     // those of them that are above batch
+	storing          []*task // see activity.go
 	toAnswer         []*build
 	orphans          []*task // adopted from an earlier leader, oldest first
 	toDecline        []*task // of loans, that are parked

@@ -19,6 +19,7 @@ const (
 
 // vacate frees the slots of a run whose process has ended.
 func (pc *pacer) vacate(a *attempt) {
+	pc.noteStoring(a.task)
 	if a.occupy(0); a.task != nil && a.task.attended > 0 {
 		a.task.pool.Work.vacated = max(pc.now, 1)
 	}

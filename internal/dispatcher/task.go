@@ -81,11 +81,13 @@ type task struct {
 	hearsay     int        // those of them of which only the log tells
 	stalls      int        // attempts that waited in vain for the cache
 	blame
-	discarded map[*builder]int // runs under which the system changed
-	delays    delays           // since the first of those, while its image stayed or came back
-	run       *step.Run        // of its latest attempt
-	tried     time.Duration    // for which it had been on builders, when it was last clocked
-	clocked   time.Duration
+	discarded     map[*builder]int // runs under which the system changed
+	delays        delays           // since the first of those, while its image stayed or came back
+	run           *step.Run        // of its latest attempt
+	start         *step.Start      // see activity.go
+	listedStoring bool             // likewise
+	tried         time.Duration    // for which it had been on builders, when it was last clocked
+	clocked       time.Duration
 }
 
 type waiter struct {
@@ -129,6 +131,8 @@ type build struct {
 	running          int
 	left             int             // see SetLeft
 	started          []*task         // all that are running, and some that were
+	followed         bool            // see activity.go
+	untold           []*task         // likewise
 	parked           []*task         // see noteParked
 	unknownPlatforms map[string]bool // see refusesPlatform
 	added            time.Duration

@@ -24,7 +24,9 @@ func (b *build) noteStarted(t *task) {
 	if b.dropped {
 		return
 	}
-	b.pace.noteRunning(t)
+	if b.pace.noteRunning(t); b.followed {
+		b.untold = append(b.untold, t)
+	}
 	const slack = 16
 	if len(b.started) > 2*b.running+slack {
 		b.started = slices.DeleteFunc(b.started, func(t *task) bool { return t.state != running })

@@ -82,6 +82,8 @@ type Result struct {
 	GaveUp bool
 	// Lapsed, if not empty, says that the build has not ended. It must start again without these entries.
 	Lapsed []step.ID
+	// Ran has the steps that the Progress of a success counts as having run.
+	Ran []step.Ran
 }
 
 // News is what has happened since a build last looked.
@@ -218,6 +220,7 @@ func (b *Build) conclude(ctx context.Context) (Result, error) {
 		return Result{}, err
 	default:
 		result.Outputs, result.Audits = b.graph.Outputs, b.graph.Resolver.Audits()
+		result.Ran = b.graph.Ran
 	}
 	return result, nil
 }

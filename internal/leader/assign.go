@@ -3,6 +3,7 @@ package leader
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/quarrylabs/quarry/internal/leader/shard"
 )
@@ -17,7 +18,36 @@ const (
 	firstStarts = 4
 	// ownBuilds is the most that the leader goes on evaluating while others have time, since a failover repeats them all.
 	ownBuilds = 64
+	// A leader that orders busyFacts in a second has work that no other can take, and evaluations would slow that down.
+	// It counts as busy for a while longer, since rebuilds come in bursts.
+	busyFacts = 2000
+	busyFor   = 10 * time.Second
 )
+
+// A workload is what a leader has lately had to order.
+type workload struct {
+	applied   uint64 // a second ago, at most
+	busyUntil time.Duration
+}
+
+func (l *Leader) noteWorkload() {
+	w := &l.workload
+	if l.applied-w.applied >= cmp.Or(l.config.BusyFacts, busyFacts) {
+		w.busyUntil = l.now + busyFor
+	}
+	if l.now%time.Second == 0 {
+		w.applied = l.applied
+	}
+}
+
+func (l *Leader) isBusy() bool { return l.now < l.workload.busyUntil }
+
+// isSpared reports whether an evaluator is that of a busy leader, and there is another that can take builds.
+func (l *Leader) isSpared(e *Evaluator) bool {
+	return e.own && l.isBusy() && slices.ContainsFunc(l.evaluators, func(other *Evaluator) bool {
+		return !other.own && other.serves() && l.now-other.heard < maxTrouble && !l.isBlind(other) && !l.isCut(other)
+	})
+}
 
 func (l *Leader) needsEvaluator(b *Build) bool {
 	return b.evaluator == nil && !b.finishing && !b.lapsing && !l.trial.holds(b)
@@ -78,7 +108,7 @@ func (l *Leader) cost(e *Evaluator) int {
 // choose returns the best of the evaluators that may have a build, or nil.
 func (l *Leader) choose(b *Build, may func(*Evaluator) bool) (best *Evaluator) {
 	for _, e := range l.evaluators {
-		if !e.serves() || b.homeOnly && !e.own || !may(e) {
+		if !e.serves() || b.homeOnly && !e.own || !b.homeOnly && b.gaveUp.by == nil && l.isSpared(e) || !may(e) {
 			continue
 		}
 		if best == nil || cmp.Or(
@@ -111,7 +141,9 @@ func (l *Leader) assignWaiting() {
 		if !l.needsEvaluator(b) {
 			continue
 		}
-		anyFit := !b.homeOnly && slices.ContainsFunc(l.evaluators, func(e *Evaluator) bool { return e.serves() && e.trouble == 0 })
+		anyFit := !b.homeOnly && slices.ContainsFunc(l.evaluators, func(e *Evaluator) bool {
+			return e.serves() && e.trouble == 0 && !l.isSpared(e)
+		})
 		e := l.choose(b, func(e *Evaluator) bool {
 			return (e.trouble == 0 || !anyFit) && e.starting < min(startsPerProcessor*e.load.Processors, firstStarts+e.started)
 		})
@@ -159,19 +191,21 @@ func (l *Leader) shed(own *Evaluator) {
 }
 
 func (l *Leader) assign(b *Build, e *Evaluator) {
-	if b.assigned {
-		b.Restate()
+	if len(b.owners) > 0 {
 		l.counts.RepeatedEvaluations++
 	}
 	if l.counts.Evaluations++; e.own {
 		l.counts.OwnEvaluations++
 	}
 	l.allow(e)
-	b.evaluator, b.assigned, b.starting, e.builds[b.handle()] = e, true, true, b
-	b.Status = shard.Status{Progress: b.Status.Progress}
+	b.evaluator, b.starting, e.builds[b.handle()] = e, true, b
+	b.owners = append(slices.DeleteFunc(b.owners, func(c *connection) bool { return c == e.connection }), e.connection)
+	was := b.Status
+	b.setStatus(shard.Status{Progress: was.Progress, Wants: was.Wants, Running: was.Running, Storing: was.Storing})
 	e.starting++
-	if e.assign(b); len(b.Failures()) > 0 {
-		e.deliver(b, slices.Clone(b.Failures()))
+	failures := l.Failures(b)
+	if e.assign(b); len(failures) > 0 {
+		e.deliver(b, slices.Clone(failures))
 	}
 }
 
@@ -187,7 +221,6 @@ func (b *Build) started() {
 func (b *Build) release() {
 	if b.evaluator != nil {
 		b.started()
-		b.endGuesses()
 		b.evaluator.drop(b)
 		b.evaluator = nil
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/quarrylabs/quarry/internal/leader/shard"
 	"github.com/quarrylabs/quarry/internal/membership/cluster"
+	"github.com/quarrylabs/quarry/internal/wire"
 )
 
 // busyGroup is busy with more followers, all of which vote.
@@ -57,9 +58,57 @@ func TestAnEvaluatorHearsWhatItHasLostBeforeItHasCaughtUp(t *testing.T) {
 	follower.deaf = true
 	b := h.submit("third")
 	h.wait(1500 * time.Millisecond)
-	again := &peer{term: h}
-	h.ConnectEvaluator("follower", again)
+	again := h.dial("follower")
 	if h.settle(); len(again.orders) != 1 || !slices.Equal(again.orders[0].Dropped, []shard.Handle{b.Record.GetAcceptedIndex()}) {
 		t.Errorf("its orders are %v", again.orders)
+	}
+}
+
+// rush lets time pass in which the leader orders 3,000 facts a second. Before each tick it calls each.
+func (h *term) rush(duration time.Duration, each func()) {
+	for range duration / (100 * time.Millisecond) {
+		for range 300 {
+			h.Propose(&wire.Fact{})
+		}
+		h.settle()
+		each()
+		h.wait(100 * time.Millisecond)
+	}
+}
+
+func TestABusyLeaderEvaluatesNothingWhileAFollowerCan(t *testing.T) {
+	h, _ := busy(t)
+	h.rush(time.Second, func() {})
+	for i := range 5 * processors {
+		h.expectAt(h.submit(fmt.Sprint(i)), "follower")
+	}
+	h.wait(11 * time.Second)
+	h.expectAt(h.submit("once it is calm"), "own")
+
+	h.rush(time.Second, func() {})
+	h.peers = h.peers[:1]
+	h.wait(2 * time.Second)
+	h.expectAt(h.submit("once the follower is silent"), "own")
+}
+
+func TestAFollowerOfABusyLeaderKeepsItsBuildsWhileItGetsOn(t *testing.T) {
+	for behind, keeps := range map[uint64]bool{200: true, 300: false} { // with each tick's 300 facts
+		h, follower := busy(t)
+		b := h.submit("third")
+		h.rush(time.Second, func() {})
+		h.rush(3*time.Second, func() { follower.lag += behind })
+		if kept := b.Evaluator() == "follower"; kept != keeps {
+			t.Errorf("it falls %d facts behind in each tick, and the build is with %q", behind, b.Evaluator())
+		}
+	}
+}
+
+func TestAnOwnerThatAloneCannotReachACellLosesItsBuilds(t *testing.T) {
+	for allAreCut, want := range map[bool]string{false: "own", true: "follower"} {
+		h, follower := busy(t)
+		b := h.submit("third")
+		follower.cut, h.peers[0].cut = true, allAreCut
+		h.wait(3 * time.Second)
+		h.expectAt(b, want)
 	}
 }

@@ -2,35 +2,35 @@ package leader
 
 import (
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/quarrylabs/quarry/internal/evaluator"
 	"github.com/quarrylabs/quarry/internal/leader/shard"
-	"github.com/quarrylabs/quarry/internal/owner"
 	"github.com/quarrylabs/quarry/internal/step"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
-// A Build is an unfinished build. Only its Recording may be used off the loop.
+// A Build is an unfinished build. Only Progress may be called off the loop.
 type Build struct {
-	*owner.Build
 	Record    *wire.Build  // replaced, never changed
 	Began     time.Time    // under this leader
 	Inherited bool         // from an earlier term
 	Status    shard.Status // as its evaluator last told
 
-	evaluator *Evaluator // nil while it has none
-	starting  bool       // it counts among its evaluator's
-	assigned  bool       // at some time
-	moved     bool       // away from an evaluator that had stalled
-	homeOnly  bool       // another scheduler could not evaluate it
+	evaluator *Evaluator    // nil while it has none
+	starting  bool          // it counts among its evaluator's
+	owners    []*connection // the streams on which it has been assigned, the latest last
+	moved     bool          // away from an evaluator that had stalled
+	homeOnly  bool          // another scheduler could not evaluate it
 	gaveUp    gaveUp
 	finishing bool // its result is on the way into the ledger
 	lapsing   bool // an EntriesLapsed is
 	watchers  []*watcher
-	guesses   []guess
+	failures  failures
+	progress  atomic.Pointer[wire.Progress]
 }
 
 // User returns whose build it is.
@@ -44,9 +44,21 @@ func (b *Build) Evaluator() string {
 	return b.evaluator.name
 }
 
-// lacksRoom reports whether b has more to state, and is waiting for memory on its evaluator or here.
-func (b *Build) lacksRoom() bool {
-	return !b.Status.Rested && (b.Status.Activity == shard.Resting || b.Status.Activity == shard.AwaitingMemory)
+// Owner returns the stream on which the build was last assigned, or nil. The owner in that stream has its events and
+// timings. sole says that no other has had any of those.
+func (b *Build) Owner() (stream EvaluatorStream, sole bool) {
+	if len(b.owners) == 0 {
+		return nil, false
+	}
+	return b.owners[len(b.owners)-1].stream, len(b.owners) == 1 && !b.Inherited
+}
+
+// Progress returns how far the build has come, as its owner last told. It must not be changed.
+func (b *Build) Progress() *wire.Progress { return b.progress.Load() }
+
+func (b *Build) setStatus(status shard.Status) {
+	b.Status = status
+	b.progress.Store(b.progressWith(status.Running, status.Storing))
 }
 
 func (b *Build) handle() shard.Handle { return b.Record.GetAcceptedIndex() }
@@ -57,7 +69,8 @@ func (l *Leader) Active(id string) *Build { return l.builds[id] }
 // activate takes the failures that a build has had under earlier leaders.
 func (l *Leader) activate(record *wire.Build, inherited bool, failures []*step.Answer) *Build {
 	b := &Build{Record: record, Began: l.host.Now(), Inherited: inherited}
-	b.Build = l.Owner.Begin(record, failures, b.deliver)
+	b.setStatus(shard.Status{})
+	b.failures.add(failures...)
 	l.builds[record.GetId()], l.handles[b.handle()] = b, b
 	l.gate.Enter(b.User())
 	l.host.Began(b)
@@ -72,7 +85,9 @@ func (l *Leader) retire(record *wire.Build) {
 	l.gate.Leave(b.User())
 	l.gate.Finished(l.host.Now())
 	b.release()
-	b.End()
+	for _, c := range b.owners {
+		c.outbox().Ended = append(c.outbox().Ended, b.handle())
+	}
 	delete(l.builds, record.GetId())
 	delete(l.handles, b.handle())
 	if l.latest[b.group()] == b {
@@ -90,15 +105,13 @@ func (l *Leader) retire(record *wire.Build) {
 // update takes news from the build's evaluator.
 func (l *Leader) update(b *Build, update *shard.Update) {
 	status := update.Status
-	if b.Status = status; status.Rested || status.Stalled || b.lacksRoom() || status.Activity == shard.PausedForCache {
+	b.setStatus(status)
+	if status.Rested || status.Stalled || status.LacksRoom() || status.Activity == shard.PausedForCache {
 		b.started()
 	}
-	b.Update(owner.News{
-		Wants: update.Wants, Upcoming: update.Upcoming, Rested: status.Rested, LacksRoom: b.lacksRoom(),
-		Left: status.Progress.Left(),
-	})
-	if len(update.Wants) > 0 {
-		b.dismissHitWatchers()
+	b.dismissHitWatchers()
+	for _, failure := range update.Failed {
+		b.failures.add(&step.Answer{ID: failure.ID, Failure: failure})
 	}
 	if len(update.Moves) > 0 && l.config.Ledger.MovesRecords() {
 		l.host.Propose(&wire.Fact{Kind: &wire.Fact_RecordsMoved{RecordsMoved: &wire.RecordsMoved{Moves: update.Moves}}})
@@ -113,7 +126,6 @@ func (l *Leader) update(b *Build, update *shard.Update) {
 		l.lapse(b, update.Lapsed)
 	case update.Result != nil:
 		l.finish(b, update.Result)
-		l.Owner.Audit(update.Audits, l.config.Ledger.Period()+auditPeriods)
 	case update.Error != "" && b.evaluator.own:
 		l.fail(b, step.Fail(step.InternalError, "the scheduler %s could not evaluate the build: %s", b.evaluator.name, update.Error))
 	case update.Error != "": // perhaps of that scheduler's disk
@@ -134,21 +146,15 @@ func (l *Leader) finish(b *Build, result *wire.BuildResult) {
 }
 
 func (l *Leader) fail(b *Build, failure *step.Failure) {
-	l.finish(b, evaluator.Result{Failure: failure, LaterFailures: b.failuresSoFar(), Progress: b.Status.Progress}.Wire())
+	l.finish(b, evaluator.Result{Failure: failure, LaterFailures: l.failuresSoFar(b), Progress: b.Status.Progress}.Wire())
 }
 
 // failuresSoFar returns the failed runs of a build that keeps going. Only an evaluator knows their chains.
-func (b *Build) failuresSoFar() (failures []*step.Failure) {
-	if !b.Record.GetRequest().GetKeepGoing() || len(b.Failures()) == 0 {
+func (l *Leader) failuresSoFar(b *Build) []*step.Failure {
+	if !b.Record.GetRequest().GetKeepGoing() {
 		return nil
 	}
-	return b.NameFailures(b.Failures())
-}
-
-func (b *Build) deliver(answers []*step.Answer) {
-	if b.evaluator != nil {
-		b.evaluator.deliver(b, answers)
-	}
+	return ListFailures(l.Failures(b))
 }
 
 // pin sets the image of one of the build's platforms, as the ledger has.

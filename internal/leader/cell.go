@@ -106,8 +106,10 @@ func (l *Leader) beginEpoch(number int) {
 	c.stream = leaders
 	c.questions.Repeat()
 	l.Owner.Connect(number, owners)
-	for _, e := range l.evaluators { // each states its wants again on its next stream
-		l.dismiss(e)
+	if l.config.Ledger.Protocol() < 10 { // a shard of 0.9 states its wants again only on a new stream
+		for _, e := range l.evaluators {
+			l.dismiss(e)
+		}
 	}
 }
 

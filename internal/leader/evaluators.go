@@ -22,6 +22,8 @@ const (
 	maxTrouble = 700 * time.Millisecond
 	// troublePerWant adds what it would take another to state the same wants. A storm starves all alike, and moving it only adds work.
 	troublePerWant = 2 * time.Microsecond
+	// cutAfter is the silence of a cell from which an evaluator is in trouble, unless all share that.
+	cutAfter = time.Second
 	// forgiveness is how many times longer it takes to forgive trouble than to get into it.
 	forgiveness = 4
 	// probation is how long one that has lost its builds is the last choice. If its link is slow, it is well until
@@ -31,7 +33,8 @@ const (
 	maxRelapses = 4
 )
 
-// An EvaluatorStream is the leader's end of its stream to a scheduler's shard.Shard.
+// An EvaluatorStream is the leader's end of its stream to a scheduler's shard.Shard, in which stands an
+// owner.ShardOwner.
 type EvaluatorStream interface {
 	Send(orders *shard.Orders)
 	// HangUp ends the stream. Its host opens another.
@@ -51,22 +54,22 @@ type Evaluator struct {
 }
 
 type connection struct {
-	stream    EvaluatorStream
-	ledger    *state.State
-	orders    *shard.Orders // to send at the next Flush
-	greeted   bool
-	resetting bool // it is to start afresh, and hang up
-	load      shard.Load
-	heard     time.Duration
-	sent      uint64     // orders
-	allowance int64      // as it was last told
-	accused   shard.Mark // likewise
+	stream         EvaluatorStream
+	orders         *shard.Orders // to send at the next Flush
+	greeted        bool
+	resetting      bool // it is to start afresh, and hang up
+	load           shard.Load
+	heard          time.Duration
+	sent           uint64     // orders
+	allowance      int64      // as it was last told
+	accused        shard.Mark // likewise
+	applied, cells uint64     // likewise; the second is the revision of the map
 	// At caughtUp it had all the facts and orders of the time before. The targets are those of that moment.
 	caughtUp                  time.Duration
 	targetFacts, targetOrders uint64
+	gainedFacts, gainedOrders time.Duration // when it last told of more, or had reached that target
 
 	builds   map[shard.Handle]*Build
-	taken    int // wants, since it was last told
 	starting int // builds that have not yet come to rest
 	started  int // those that have
 
@@ -82,7 +85,7 @@ func (l *Leader) ConnectEvaluator(name string, stream EvaluatorStream) (e *Evalu
 		l.evaluators = append(l.evaluators, e)
 	}
 	l.dismiss(e)
-	e.connection = &connection{stream: stream, ledger: l.config.Ledger, builds: map[shard.Handle]*Build{}}
+	e.connection = &connection{stream: stream, builds: map[shard.Handle]*Build{}}
 	// It says what it holds only once its ledger has caught up, which fetching for those very builds may prevent.
 	for _, handle := range e.lost {
 		if b := l.handles[handle]; b == nil || !l.needsEvaluator(b) {
@@ -114,7 +117,6 @@ func (l *Leader) dismiss(e *Evaluator) {
 		l.takeBuilds(e)
 		e.stream.HangUp()
 		e.connection = nil
-		l.Owner.ReleaseAll()
 	}
 }
 
@@ -150,27 +152,25 @@ func (l *Leader) Report(e *Evaluator, stream EvaluatorStream, report *shard.Repo
 		e.checked = report.Serial
 	}
 	l.stamped, _ = content.MergeReceipts(append(l.stamped, report.Stamped...))
+	if report.Load.Applied > e.load.Applied || report.Load.Applied >= e.targetFacts {
+		e.gainedFacts = l.now
+	}
+	if report.Load.Orders > e.load.Orders || report.Load.Orders >= e.targetOrders {
+		e.gainedOrders = l.now
+	}
 	if e.load, e.heard = report.Load, l.now; !e.greeted {
 		e.greeted, e.caughtUp = true, l.now
 		l.hearDeaths(e, report.Deaths)
 		l.adopt(e, report.Holding)
 	}
-	l.Owner.Release(report.Released)
 	for i := range report.Updates {
-		if b := e.builds[report.Updates[i].Build]; b != nil && !b.finishing {
-			if update := &report.Updates[i]; len(update.Wants)+len(update.Upcoming) > 0 || update.Result != nil {
+		update := &report.Updates[i]
+		if b := e.builds[update.Build]; b != nil && !b.finishing {
+			if update.Status.Wants > b.Status.Wants || update.Result != nil {
 				shard.NoteAtWork(l.config.AtWork, shard.MarkOf(b.Record), l.trial.accused)
 			}
-			l.update(b, &report.Updates[i])
-		} else {
-			l.updateGuess(e, &report.Updates[i])
+			l.update(b, update)
 		}
-		e.taken += len(report.Updates[i].Wants)
-	}
-	if e.taken >= shard.WantsPerReport {
-		c, taken := e.connection, e.taken
-		e.taken = 0
-		l.Owner.WhenTaken(func() { c.outbox().Taken += taken })
 	}
 }
 
@@ -202,6 +202,13 @@ func (l *Leader) isBlind(e *Evaluator) bool {
 	})
 }
 
+// isCut reports whether some cell has long been silent to an evaluator's owner, and none has to another's.
+func (l *Leader) isCut(e *Evaluator) bool {
+	return e.load.CellWait >= cutAfter && slices.ContainsFunc(l.evaluators, func(other *Evaluator) bool {
+		return other.serves() && l.now-other.heard < troubleAfter && other.load.CellWait < troubleAfter
+	})
+}
+
 func (l *Leader) checkEvaluators() {
 	applied := l.config.Ledger.Position().Facts
 	for _, e := range l.evaluators {
@@ -216,15 +223,19 @@ func (l *Leader) checkEvaluators() {
 		}
 		// The leader's own shard is starved only when the leader is, and then nothing is gained by moving it.
 		behind := !e.own && (l.now-e.heard >= troubleAfter || l.now-e.caughtUp > troubleAfter)
-		if !behind && !l.isBlind(e) {
+		if !behind && !l.isBlind(e) && !l.isCut(e) {
 			e.trouble = max(e.trouble-TickInterval/forgiveness, 0)
-		} else if e.trouble = min(e.trouble+TickInterval, e.patience()); e.trouble == e.patience() && len(e.builds) > 0 {
+		} else if e.trouble = min(e.trouble+TickInterval, e.patience()); e.trouble == e.patience() &&
+			len(e.builds) > 0 && !l.isOnlyLate(e) {
 			if e.probation > 0 {
 				e.relapses = min(e.relapses+1, maxRelapses)
 			}
 			e.trouble, e.probation = maxTrouble, probation
 			l.dismiss(e)
 			continue
+		}
+		if len(e.builds) > 0 && e.applied != l.applied { // its owner may hold answers until it hears of that
+			e.outbox()
 		}
 		if e.allowance != 0 {
 			l.allow(e)
@@ -235,10 +246,16 @@ func (l *Leader) checkEvaluators() {
 	}
 }
 
+// isOnlyLate reports whether an evaluator lags behind a busy leader, but does get on. Most likely it is busy too, and
+// so are the others. Its builds would have to be evaluated again, and would make the next one lag.
+func (l *Leader) isOnlyLate(e *Evaluator) bool {
+	return l.isBusy() && l.now-min(e.gainedFacts, e.gainedOrders) < maxTrouble && !l.isBlind(e) && !l.isCut(e)
+}
+
 func (e *Evaluator) patience() time.Duration {
 	wants := 0
 	for _, b := range e.builds {
-		wants += b.Wants()
+		wants += b.Status.Wants
 	}
 	return maxTrouble<<e.relapses + (time.Duration(wants) * troublePerWant).Truncate(TickInterval)
 }
@@ -267,7 +284,7 @@ func (c *connection) outbox() *shard.Orders {
 // assign names the steps that have failed, since the evaluator may come to them before it reads their failures.
 func (c *connection) assign(b *Build) {
 	var told []*wire.Failure
-	for _, answer := range b.Failures() {
+	for _, answer := range b.failures.answers {
 		told = append(told, &wire.Failure{Id: answer.ID[:]})
 	}
 	c.outbox().Assigned = append(c.outbox().Assigned, state.WithTold(b.Record, told))
@@ -284,10 +301,16 @@ func (c *connection) deliver(b *Build, answers []*step.Answer) {
 	c.outbox().Deliveries = append(c.outbox().Deliveries, shard.Delivery{Build: b.handle(), Answers: answers})
 }
 
-func (c *connection) flush(accused shard.Mark) {
-	if c != nil && (c.orders != nil || c.accused != accused) {
+func (l *Leader) flushOrders(c *connection) {
+	if c == nil {
+		return
+	}
+	if c.cells != l.MapRevision() {
+		c.cells, c.outbox().Cells = l.MapRevision(), l.Map().Wire()
+	}
+	if accused := l.trial.accused; c.orders != nil || c.accused != accused {
 		c.accused, c.outbox().Accused = accused, accused
-		c.orders.Applied = c.ledger.Position().Facts
+		c.applied, c.orders.Applied = l.applied, l.applied
 		c.stream.Send(c.orders)
 		c.orders, c.sent = nil, c.sent+1
 	}

@@ -45,6 +45,7 @@ func TestANewLeaderDoesNotTakeAnOldGivingUpFromTheFirstToSpeak(t *testing.T) {
 	}
 	result := evaluator.Result{Failure: step.Fail(step.CacheUnavailable, "no progress")}
 	follower := h.connect("second", handle)
+	h.settle()
 	follower.tell(h.Active("a"), shard.Update{Result: result.Wire(), GaveUp: true})
 	if last := follower.orders[len(follower.orders)-1]; h.Active("a") == nil || len(last.Dropped) != 1 || len(last.Assigned) != 1 {
 		t.Errorf("the build has ended, or is not begun afresh: %+v", last)

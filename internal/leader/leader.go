@@ -3,8 +3,8 @@
 // and what a client may be told. It has no I/O, clock or
 // goroutine: package scheduler gives it real ones, and the simulator its own.
 //
-// It runs no step. It knows the cells that do only by the messages of package message, and passes the
-// evaluators' wants and answers through an owner.Owner.
+// It runs no step. It knows the cells that do only by the messages of package message. The wants of builds and
+// their answers go past it, through the owner of each shard. Its own owner.Owner has only actions and questions.
 //
 // Wants are not in the ledger, so a new leader asks for them. Only the last leader's own builds are evaluated
 // anew, so a leader keeps few while other schedulers have time for the rest. Each shard may fill only its part
@@ -68,6 +68,8 @@ type Config struct {
 	Retention  time.Duration
 	MaxBuilds  int
 	StepsBytes int64 // the memory for steps that wait
+	// BusyFacts is how many facts in a second make a leader too busy to evaluate, or 0 for the default.
+	BusyFacts uint64
 	// Cells fixes their number, unless it is 0 or the ledger has a table.
 	Cells int
 	// HostFor, if set, names the scheduler for a cell's next epoch, in place of this one.
@@ -99,6 +101,7 @@ type Leader struct {
 
 	evaluators []*Evaluator // in order, since maps have none
 	unassigned []*Build
+	workload   workload
 	trial      trial
 	stamped    []content.Receipt // see shard.Report
 
@@ -123,6 +126,7 @@ func New(config Config, host Host) *Leader {
 		submissions: map[uint64]*submission{},
 		pinning:     map[uint64]func(state.Verdict){}, awaiting: map[uint64]func(){},
 	}
+	l.workload.applied = l.applied
 	l.Owner = owner.New(owner.Config{Applied: l.applied, ActionsBytes: config.StepsBytes / 2, Now: host.Now})
 	return l
 }
@@ -142,6 +146,7 @@ func (l *Leader) Tick() {
 	l.now += TickInterval
 	l.Owner.Tick()
 	l.timekeeper.tick()
+	l.noteWorkload()
 	l.checkEvaluators()
 	l.tryNext()
 	l.noteLine()
@@ -154,7 +159,7 @@ func (l *Leader) Flush() {
 	l.Owner.Flush()
 	l.flushCells()
 	for _, e := range l.evaluators {
-		e.flush(l.trial.accused)
+		l.flushOrders(e.connection)
 	}
 	l.admitSettled()
 }

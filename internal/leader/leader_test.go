@@ -103,6 +103,9 @@ func (h *term) startCell(appointment leader.Appointment) (leader.CellStream, own
 func (h *term) settle() {
 	for more := true; more; {
 		h.Flush()
+		for _, p := range h.peers {
+			p.owner.Flush()
+		}
 		more = h.cell.Flush() || len(h.inFlight)+len(h.proposed) > 0
 		messages := h.inFlight
 		h.inFlight = nil
@@ -130,6 +133,7 @@ func (h *term) connectBuilder(name string, builder cell.BuilderStream, hello *wi
 func (h *term) wait(duration time.Duration) {
 	for range duration / leader.TickInterval {
 		for _, p := range h.peers {
+			p.owner.Tick()
 			p.report(shard.Report{})
 		}
 		h.elapsed += leader.TickInterval
@@ -165,35 +169,62 @@ func (h *term) expectAt(b *leader.Build, evaluator string) {
 	}
 }
 
-// A peer is a scheduler's shard, which does only what the test says.
+// A peer is a scheduler's shard, which does only what the test says, behind a real owner.
 type peer struct {
 	term      *term
 	evaluator *leader.Evaluator
+	owner     *owner.ShardOwner
 	orders    []*shard.Orders
+	cut       bool   // from the cell
+	lag       uint64 // of its ledger, in facts
 	deaf      bool
 	hungUp    bool
 	dead      int // cache nodes that it does not reach
 }
 
 func (h *term) connect(name string, holding ...shard.Handle) *peer {
-	p := &peer{term: h}
-	p.evaluator, _ = h.ConnectEvaluator(name, p)
+	p := h.dial(name)
 	p.report(shard.Report{Holding: holding})
+	return p
+}
+
+// dial returns a peer that has yet to report.
+func (h *term) dial(name string) *peer {
+	p := &peer{term: h}
+	p.owner = owner.NewShardOwner(owner.ShardConfig{
+		ToLeader: func(report *shard.Report) { h.Report(p.evaluator, p, report) },
+		ToShard:  func(orders *shard.Orders) { p.orders = append(p.orders, orders) },
+		Now:      h.Now, Dial: p.dialCell,
+	})
+	p.evaluator, _ = h.ConnectEvaluator(name, p)
 	h.peers = append(h.peers, p)
 	return p
+}
+
+func (p *peer) dialCell(int, message.Post) owner.CellStream {
+	requests := &stream[*message.Requests]{term: p.term}
+	requests.deliver = p.term.cell.ConnectOwner(&stream[*message.Answers]{p.term, func(answers *message.Answers) {
+		if !p.cut {
+			p.owner.HearCell(requests, answers)
+		}
+	}}).Hear
+	return requests
 }
 
 func (p *peer) HangUp() { p.hungUp = true }
 
 func (p *peer) Send(orders *shard.Orders) {
 	if !p.deaf {
-		p.orders = append(p.orders, orders)
+		p.owner.HearLeader(orders)
 	}
 }
 
 func (p *peer) report(report shard.Report) {
-	report.Load = shard.Load{Applied: p.term.ledger.Position().Facts, Orders: uint64(len(p.orders)), Processors: processors, DeadCaches: p.dead}
-	p.term.Report(p.evaluator, p, &report)
+	report.Load = shard.Load{
+		Applied: p.term.ledger.Position().Facts - p.lag, Orders: uint64(len(p.orders)),
+		Processors: processors, DeadCaches: p.dead,
+	}
+	p.owner.HearShard(&report)
 }
 
 func (p *peer) tell(b *leader.Build, update shard.Update) {

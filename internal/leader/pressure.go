@@ -38,7 +38,7 @@ func (l *Leader) noteLine() {
 func (l *Leader) least(measure func(*Evaluator) float64) (least float64) {
 	first := true
 	for _, e := range l.evaluators {
-		if e.serves() && e.trouble == 0 && (first || measure(e) < least) {
+		if e.serves() && (e.trouble == 0 || l.isOnlyLate(e)) && !l.isSpared(e) && (first || measure(e) < least) {
 			least, first = measure(e), false
 		}
 	}

@@ -86,3 +86,6 @@ func (k *timekeeper) applied(horizon content.Period) {
 		k.host.Confirm(Durable, func() { k.horizon.Store(uint32(horizon)) })
 	}
 }
+
+// AuditsUntil returns the period in which an audit that is offered now expires.
+func AuditsUntil(ledger *state.State) content.Period { return ledger.Period() + auditPeriods }

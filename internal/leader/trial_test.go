@@ -22,10 +22,7 @@ func (h *term) testify(deaths map[string][][]shard.Mark) {
 		h.members.Schedulers = append(h.members.Schedulers, cluster.Member{Name: name})
 	}
 	for _, name := range schedulers {
-		p := &peer{term: h}
-		p.evaluator, _ = h.ConnectEvaluator(name, p)
-		p.report(shard.Report{Deaths: deaths[name]})
-		h.peers = append(h.peers, p)
+		h.dial(name).report(shard.Report{Deaths: deaths[name]})
 	}
 }
 
@@ -185,8 +182,7 @@ func TestTheDeathsOfTheOnlyVoterEndABuildButNotThoseOfANonVoter(t *testing.T) {
 		marks := []shard.Mark{shard.InTurn, shard.MarkOf(h.submit("a").Record)}
 		h = newTerm(t, h.ledger)
 		h.members.Schedulers = []cluster.Member{{Name: "own"}, {Name: "second", State: cluster.NonVoting}}
-		p := &peer{term: h}
-		p.evaluator, _ = h.ConnectEvaluator(dying, p)
+		p := h.dial(dying)
 		p.report(shard.Report{Deaths: slices.Repeat([][]shard.Mark{marks}, leader.MaxDeaths)})
 		h.settle()
 		record, err := h.ledger.Build("a")

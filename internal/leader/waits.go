@@ -25,24 +25,25 @@ var activities = map[shard.Activity][2]string{
 	shard.PausedForCache:    {wire.WaitCache, "a cache node has restarted or lost content, and %s pauses before it tries again"},
 }
 
-// Progress returns how far a build has come, given the cells' Counts.
-func (b *Build) Progress(counts message.BuildReply) *wire.Progress {
+// progressWith takes the steps on builders, and those of them that have left their slots.
+func (b *Build) progressWith(running, storing int) *wire.Progress {
 	progress := b.Status.Progress.Wire()
 	left := max(progress.GetTotal()-progress.GetRan()-progress.GetCached(), 0)
-	progress.Running = max(min(int64(counts.Running-counts.Storing), left), 0)
-	progress.Storing = min(int64(counts.Storing), left-progress.GetRunning())
+	progress.Running = max(min(int64(running-storing), left), 0)
+	progress.Storing = min(int64(storing), left-progress.GetRunning())
 	return progress
 }
 
 // Waits replies with what a build waits for.
 func (l *Leader) Waits(b *Build, reply func(*wire.BuildWaits)) {
-	b.Ask(message.Obstacles, func(inCells message.BuildReply) { reply(l.waits(b, inCells)) })
+	question := message.BuildQuestion{Build: b.Record.GetId(), Topic: message.Obstacles}
+	l.Owner.Ask(question, func(inCells message.BuildReply) { reply(l.waits(b, inCells)) })
 }
 
 func (l *Leader) waits(b *Build, inCells message.BuildReply) *wire.BuildWaits {
 	running := inCells.Steps
 	answer := &wire.BuildWaits{Build: b.Record.Summary(), OnBuilders: int64(len(running)), InLine: int64(max(b.Status.Progress.Wanted-len(running), 0))}
-	answer.Build.Progress = b.Progress(inCells)
+	answer.Build.Progress = b.progressWith(inCells.Running, inCells.Storing)
 	if !l.config.Caches.Writable() {
 		answer.Waits = append(answer.Waits, &wire.Wait{Reason: wire.WaitCache, Message: []byte("too few cache nodes take writes; 'quarry status' shows which")})
 	}

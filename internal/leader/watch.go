@@ -58,7 +58,7 @@ func (l *Leader) WatchHits(id string, reply func(Ending)) (stop func()) {
 // dismissHitWatchers follows a want, and a new watcher.
 func (b *Build) dismissHitWatchers() {
 	b.watchers = slices.DeleteFunc(b.watchers, func(w *watcher) bool {
-		dismissed := w.onlyHits && b.Wants() > 0
+		dismissed := w.onlyHits && b.Status.Wants > 0
 		if dismissed {
 			w.reply(Ending{})
 		}

@@ -1,18 +1,13 @@
 package owner
 
 import (
-	"slices"
 	"time"
 
 	"github.com/quarrylabs/quarry/internal/cell/message"
-	"github.com/quarrylabs/quarry/internal/evaluator/graph"
 	"github.com/quarrylabs/quarry/internal/insight/timeline"
 	"github.com/quarrylabs/quarry/internal/step"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
-
-// maxKeptFailureBytes bounds the messages of a build that the leader ends, or its result could be too large.
-const maxKeptFailureBytes = 16 << 20
 
 // A Build is what an Owner has of one build. Only its Recording may be used off the loop.
 type Build struct {
@@ -23,7 +18,11 @@ type Build struct {
 	deliver  func([]*step.Answer)
 	wants    int // in its Recording
 	observed message.Observations
-	failures []*step.Answer // for each new evaluator, or the step would run again
+	over     bool
+
+	inCells  []Counts // by their numbers
+	changed  func()   // if set, follows each change of those
+	followed bool
 
 	lacksRoom bool
 	heldBack  time.Duration // in all, for lack of room, since a cell last had to hear of it
@@ -32,11 +31,11 @@ type Build struct {
 	wantAccount []func(message.BuildReply)
 }
 
-// Begin takes on a build, with the failures that it has had so far. Its further answers go to deliver.
-func (o *Owner) Begin(record *wire.Build, failures []*step.Answer, deliver func([]*step.Answer)) *Build {
+// Begin takes on a build. Its answers go to deliver.
+func (o *Owner) Begin(record *wire.Build, deliver func([]*step.Answer)) *Build {
 	b := &Build{
 		Recording: timeline.NewRecording(time.UnixMicro(record.GetAccepted())),
-		owner:     o, id: record.GetId(), deliver: deliver, failures: failures,
+		owner:     o, id: record.GetId(), deliver: deliver,
 	}
 	o.builds[b.id] = b
 	return b
@@ -46,7 +45,7 @@ func (o *Owner) Begin(record *wire.Build, failures []*step.Answer, deliver func(
 // then are still recorded.
 func (b *Build) End() {
 	o := b.owner
-	o.recorded, b.lacksRoom = o.recorded-b.wants, false
+	o.recorded, b.lacksRoom, b.over = o.recorded-b.wants, false, true
 	b.Ask(message.Account, func(account message.BuildReply) {
 		if o.builds[b.id] == b {
 			delete(o.builds, b.id)
@@ -72,32 +71,5 @@ func (b *Build) Account(reply func(message.BuildReply)) {
 	}
 }
 
-// Failures returns the answers by which its steps have failed so far. They may be read off the loop.
-func (b *Build) Failures() []*step.Answer { return slices.Clip(b.failures) }
-
-// NameFailures takes what Failures returned. It may be used off the loop.
-func (b *Build) NameFailures(answers []*step.Answer) (failures []*step.Failure) {
-	names := map[step.ID][]byte{}
-	for _, span := range b.Recording.Spans(nil) {
-		if span.GetState() == wire.SpanFailed {
-			names[wire.ToDigest(span.GetId())] = span.GetName()
-		}
-	}
-	listed, bytes := map[step.ID]bool{}, 0
-	for _, answer := range answers {
-		if listed[answer.ID] {
-			continue
-		}
-		failure := *answer.Failure // other builds may share it
-		failure.ID, failure.Chain, failure.Observed = answer.ID, nil, nil
-		if name, seen := names[answer.ID]; seen { // or else it failed under an earlier leader
-			failure.Step = string(name)
-		}
-		failure.Message = step.Shorten(failure.Message, graph.MaxFailureText)
-		if bytes += len(failure.Message); bytes > maxKeptFailureBytes || len(failures)+1 >= graph.MaxFailures {
-			break
-		}
-		failures, listed[answer.ID] = append(failures, &failure), true
-	}
-	return failures
-}
+// HasEnded reports whether End has been called.
+func (b *Build) HasEnded() bool { return b.over }

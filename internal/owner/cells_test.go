@@ -203,7 +203,7 @@ func (f *farm) accept(id string) *wire.Build {
 }
 
 func (o *hostedOwner) begin(record *wire.Build) *owner.Build {
-	return o.Begin(record, nil, func(answers []*step.Answer) { o.answers = append(o.answers, answers...) })
+	return o.Begin(record, func(answers []*step.Answer) { o.answers = append(o.answers, answers...) })
 }
 
 func (f *farm) want(b *owner.Build, steps int) {
@@ -428,4 +428,30 @@ func TestAStormOfWantsTakesSeveralTurnsOfTheCell(t *testing.T) {
 	if wants := c.TakeCounts().Wants; turns != 3 || wants != 5000 {
 		t.Errorf("it took %d wants in %d turns", wants, turns)
 	}
+}
+
+func TestCellsTellWhatABuildHasOnBuildersWithoutBeingAsked(t *testing.T) {
+	const steps = 30
+	f := newFarm(t, 3)
+	b := f.addOwner().begin(f.accept("build"))
+	f.want(b, steps)
+	b.Follow()
+	follower := b.Recording.Follow()
+	expect := func(events int, counts owner.Counts) {
+		t.Helper()
+		f.pass(3 * cell.TickInterval)
+		if got, _ := follower.Next(); len(got) != events || b.Counts() != counts {
+			t.Fatalf("got %d events and %+v, want %d and %+v", len(got), b.Counts(), events, counts)
+		}
+	}
+	expect(steps, owner.Counts{Running: steps})
+	c := f.cells[1]
+	said := c.builder.says()
+	said.Storing = []*wire.LeaseName{c.builder.running[0].GetName()}
+	c.HearBuilder(c.builder.connection, said)
+	expect(0, owner.Counts{Running: steps, Storing: 1})
+	b.Update(owner.News{Wants: []step.Want{{Task: task(steps)}}})
+	expect(1, owner.Counts{Running: steps + 1, Storing: 1})
+	f.finish(nil)
+	expect(steps+1, owner.Counts{})
 }

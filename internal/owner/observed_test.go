@@ -9,16 +9,18 @@ import (
 )
 
 func TestABuildHoldsFewObservationsOfItsFailures(t *testing.T) {
-	b := &Build{Recording: timeline.NewRecording(time.Time{}), deliver: func([]*step.Answer) {}}
+	var given []*step.Answer
+	b := &Build{Recording: timeline.NewRecording(time.Time{})}
+	b.deliver = func(answers []*step.Answer) { given = append(given, answers...) }
 	shared := &step.Answer{Failure: &step.Failure{Name: step.StepFailed, Observed: make([]byte, step.MaxObservedBytes)}}
 	for range 1000 {
 		b.answer([]*step.Answer{shared}, time.Time{})
 	}
 	held := 0
-	for _, answer := range b.Failures() {
+	for _, answer := range given {
 		held += len(answer.Failure.Observed)
 	}
-	if len(b.Failures()) != 1000 || held != 16<<20 || shared.Failure.Observed == nil {
-		t.Errorf("%d failures hold %d MiB", len(b.Failures()), held>>20)
+	if len(given) != 1000 || held != 16<<20 || shared.Failure.Observed == nil {
+		t.Errorf("%d failures hold %d MiB", len(given), held>>20)
 	}
 }

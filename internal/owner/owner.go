@@ -1,9 +1,9 @@
 // Package owner stands between builds and the cells that run their steps. It sends each want to the cell of its
-// command, and brings the answers back. It keeps what clients ask about meanwhile: each build's timings and failures.
+// command, and brings the answers back. It keeps what clients ask about meanwhile: each build's timings and events.
 // It does the same for the actions of tools such as Bazel, and for guesses.
 //
-// It knows cells only by the messages of package message, and has no I/O, clock or goroutine. For now there is one
-// Owner, for all builds, and it shares the leader's loop.
+// It knows cells only by the messages of package message, and has no I/O, clock or goroutine. Each shard's builds
+// have an Owner on that shard's scheduler: see ShardOwner. The leader has one more, for actions and for its questions.
 package owner
 
 import (
@@ -69,8 +69,11 @@ func (o *Owner) Connect(number int, stream Stream) {
 	c.stream = stream
 	c.questions.Repeat()
 	o.restateActions(number)
+	o.restateFollowed(number)
 	for _, b := range o.builds {
-		b.heldBack = 0
+		if b.heldBack = 0; number < len(b.inCells) {
+			b.inCells[number] = Counts{}
+		}
 	}
 }
 
@@ -85,7 +88,7 @@ func (o *Owner) Hear(from Stream, answers *message.Answers) {
 	for i := range o.cells {
 		if c := &o.cells[i]; c.stream == from {
 			c.inbox.Put(answers)
-			o.takeAnswers(c)
+			o.takeAnswers(i)
 		}
 	}
 }
@@ -94,12 +97,12 @@ func (o *Owner) Hear(from Stream, answers *message.Answers) {
 func (o *Owner) Applied(index uint64) {
 	o.applied = index
 	for i := range o.cells {
-		o.takeAnswers(&o.cells[i])
+		o.takeAnswers(i)
 	}
 }
 
-func (o *Owner) takeAnswers(c *cell) {
-	for c.inbox.Ready(o.applied) {
+func (o *Owner) takeAnswers(number int) {
+	for c := &o.cells[number]; c.inbox.Ready(o.applied); {
 		answers, now := c.inbox.Take(), o.config.Now()
 		for _, delivery := range answers.Deliveries {
 			if b := o.builds[delivery.Build]; b != nil {
@@ -111,6 +114,11 @@ func (o *Owner) takeAnswers(c *cell) {
 		for _, delivery := range answers.Guessed {
 			if g := o.guesses.byNumber[delivery.Guess]; g != nil {
 				g.deliver(delivery.Answers)
+			}
+		}
+		for _, activity := range answers.Activities {
+			if b := o.builds[activity.Build]; b != nil {
+				b.hearActivity(number, activity)
 			}
 		}
 		c.questions.Hear(answers.Replies)
@@ -187,12 +195,5 @@ func (o *Owner) Audit(offered []step.Audit, expires content.Period) {
 func (o *Owner) Release(tasks []*step.Task) {
 	for i := range o.cells {
 		o.cells[i].released = append(o.cells[i].released, tasks...)
-	}
-}
-
-// ReleaseAll is Release for all tasks so far. One that is wanted after all is only sent once more.
-func (o *Owner) ReleaseAll() {
-	for i := range o.cells {
-		o.cells[i].outbox().ReleasedAll = true
 	}
 }

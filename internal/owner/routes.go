@@ -11,6 +11,9 @@ func (o *Owner) Reroute(routes route.Table) {
 	cells := make([]cell, routes.Cells())
 	gone := o.cells[copy(cells, o.cells):]
 	o.cells, o.config.Routes = cells, routes
+	for _, b := range o.builds {
+		b.inCells = nil
+	}
 	for _, in := range o.invocations.byID {
 		for _, a := range in.actions {
 			a.cell = routes.Cell(a.task)

@@ -67,11 +67,10 @@ func (b *Build) answer(answers []*step.Answer, now time.Time) {
 	for i, answer := range answers {
 		if answer.Failure != nil {
 			answers[i] = b.observed.Trim(answer)
-			b.failures = append(b.failures, answers[i])
 		}
 	}
+	b.deliver(answers) // first, while the Recording knows them as waiting
 	b.Recording.Answered(answers, now)
-	b.deliver(answers)
 }
 
 func (o *Owner) splitWants(wants []step.Want) [][]step.Want {

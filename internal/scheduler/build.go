@@ -26,7 +26,8 @@ func (t *term) Ended(b *leader.Build) {
 func (t *term) logEnd(b *leader.Build) {
 	result, evaluator := b.Record.GetResult(), b.Evaluator()
 	took, commit := time.Since(b.Began), time.Since(time.UnixMicro(b.Record.GetFinished()))
-	b.Account(func(account message.BuildReply) {
+	question := message.BuildQuestion{Build: b.Record.GetId(), Topic: message.Account}
+	t.leader.Owner.Ask(question, func(account message.BuildReply) {
 		builders := account.Timing
 		sum := func(microseconds int64) time.Duration { return time.Duration(microseconds) * time.Microsecond }
 		slog.Info("build ended", "build", b.Record.GetId(), "user", b.User(), "failure", result.GetFailure().GetName(),

@@ -5,6 +5,8 @@ import (
 	"context"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/quarrylabs/quarry/internal/scheduler/catalog"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
@@ -69,18 +71,23 @@ func (t *term) selectBuilds(ctx context.Context, request *wire.BuildsRequest) (b
 }
 
 // addProgress gives unfinished builds their present progress.
-func (t *term) addProgress(ctx context.Context, builds ...*wire.BuildSummary) (err error) {
+func (t *term) addProgress(ctx context.Context, builds ...*wire.BuildSummary) error {
 	unfinished := slices.DeleteFunc(slices.Clone(builds), func(b *wire.BuildSummary) bool { return !isUnfinished(b) })
-	replies := make([]chan *wire.Progress, len(unfinished))
-	for i, build := range unfinished {
-		id, reply := build.GetId(), make(chan *wire.Progress, 1)
-		t.post(func() { t.progress(id, func(progress *wire.Progress) { reply <- progress }) })
-		replies[i] = reply
+	if len(unfinished) == 0 {
+		return nil
 	}
-	for i, build := range unfinished {
-		if build.Progress, err = receive(ctx, replies[i]); err != nil {
-			return err
+	all, err := ask(ctx, t, func() (all []*wire.Progress) {
+		for _, build := range unfinished {
+			var progress *wire.Progress
+			if b := t.leader.Active(build.GetId()); b != nil {
+				progress = proto.CloneOf(b.Progress())
+			}
+			all = append(all, progress)
 		}
+		return all
+	})
+	for i, progress := range all {
+		unfinished[i].Progress = progress
 	}
-	return nil
+	return err
 }

@@ -107,16 +107,22 @@ type shardStream struct {
 func (s *shardStream) Notify() { s.due.raise() }
 func (s *shardStream) HangUp() { s.hangUp() }
 
-// report passes on the shard's reports. It asks for each only once the last is sent, so that the shard chooses what goes next.
-func (s *scheduler) report(ctx context.Context, stream *shardStream, send func(*shard.Report) error) (err error) {
-	for err == nil {
+// carryLocally is the carrier to this scheduler's shard. It encodes nothing.
+func (s *scheduler) carryLocally(ctx context.Context, from link) {
+	stream := &shardStream{newSignal(), from.hangUp}
+	s.shard.Connect(stream, from.term, from.index)
+	defer s.shard.Disconnect(stream)
+	go from.orders.drain(ctx, func(orders *shard.Orders) error {
+		s.shard.Receive(stream, orders)
+		return nil
+	})
+	for err := error(nil); err == nil; {
 		if report := s.shard.Next(stream); report != nil {
-			err = send(report)
+			err = from.hear(ctx, report)
 		} else {
 			_, err = receive(ctx, stream.due)
 		}
 	}
-	return err
 }
 
 // Evaluate implements wire.EvaluationServer.
@@ -127,22 +133,32 @@ func (s *scheduler) Evaluate(call wire.Evaluation_EvaluateServer) error {
 	}
 	ctx, hangUp := context.WithCancel(call.Context())
 	defer hangUp()
-	stream := &shardStream{newSignal(), hangUp}
-	s.shard.Connect(stream, hello.GetTerm(), hello.GetIndex())
-	defer s.shard.Disconnect(stream)
+	var encoder shard.Encoder
+	from := link{
+		term: hello.GetTerm(), index: hello.GetIndex(), orders: newMailbox[*shard.Orders](), hangUp: hangUp,
+		hear: func(_ context.Context, report *shard.Report) error {
+			return wire.SendInPieces(call, encoder.Encode(report))
+		},
+	}
+	carry := s.carryLocally
+	if hello.GetOwner() != 0 {
+		carry = s.owning(hello.GetOwner(), carry)
+	}
 
 	// Neither Recv nor Send heeds ctx, but both end when this call returns.
 	go func() {
 		defer hangUp()
 		for message := (&wire.EvaluatorOrders{}); wire.ReceivePieces(call, message, func() {}) == nil; message = (&wire.EvaluatorOrders{}) {
-			s.shard.Receive(stream, shard.ToOrders(message))
+			from.orders.put(shard.ToOrders(message))
 		}
 	}()
 	go func() {
 		defer hangUp()
-		var encoder shard.Encoder
-		_ = s.report(ctx, stream, func(report *shard.Report) error { return wire.SendInPieces(call, encoder.Encode(report)) }) // the leader calls again
+		carry(ctx, from)
 	}()
 	<-ctx.Done()
 	return status.Error(codes.Unavailable, "the scheduler gave up on this stream")
 }
+
+// Own implements wire.EvaluationServer. Its first message names an owner.
+func (s *scheduler) Own(call wire.Evaluation_OwnServer) error { return s.Evaluate(call) }

@@ -3,9 +3,12 @@ package scheduler
 import (
 	"context"
 	"log/slog"
+	"math/rand/v2"
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/quarrylabs/quarry/internal/leader"
 	"github.com/quarrylabs/quarry/internal/leader/shard"
@@ -21,29 +24,43 @@ const reopenPause = 20 * time.Millisecond
 
 // An evaluatorStream is the leader's end.
 type evaluatorStream struct {
-	term      *term
+	ctx       context.Context // ends with the stream
 	outbox    *mailbox[*shard.Orders]
 	hangUp    context.CancelFunc
 	evaluator *leader.Evaluator // the loop's own
+	// The owner in the stream has this number on its scheduler.
+	owners owners
+	owner  uint64
 }
 
 func (e *evaluatorStream) Send(orders *shard.Orders) { e.outbox.put(orders) }
 func (e *evaluatorStream) HangUp()                   { e.hangUp() }
 
-// hear waits for the loop to take a report, so that a storm of wants cannot hold up builders' messages.
-func (e *evaluatorStream) hear(ctx context.Context, report *shard.Report) error {
-	_, err := ask(ctx, e.term, func() bool {
-		e.term.leader.Report(e.evaluator, e, report)
-		return true
+// atOwner makes a call about a build to the owner that has had it last. Its context ends with that owner's stream.
+func (t *term) atOwner(
+	ctx context.Context, b *leader.Build, call func(context.Context, owners, *wire.OwnedBuild) error,
+) error {
+	name := new(wire.OwnedBuild)
+	stream, _ := ask(ctx, t, func() *evaluatorStream {
+		last, sole := b.Owner()
+		name.Handle, name.Sole = b.Record.GetAcceptedIndex(), sole
+		stream, _ := last.(*evaluatorStream)
+		return stream
 	})
-	return err
+	if stream == nil {
+		return errNotOwned
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(stream.ctx, cancel)()
+	name.Owner = stream.owner
+	return call(ctx, stream.owners, name)
 }
 
-// A carrier joins the two ends of a stream until it fails, or ctx ends. index is for shard.Connect.
-type carrier func(ctx context.Context, stream *evaluatorStream, index uint64)
-
 func (t *term) employEvaluators() {
-	go t.employ(t.ctx, t.config.Name, t.carryLocally)
+	go t.employ(t.ctx, t.config.Name, func(owner uint64) (carrier, owners) {
+		return t.owning(owner, t.carryLocally), &t.owners
+	})
 	dismiss := map[string]context.CancelFunc{}
 	for {
 		members, outdated := t.roster.Current()
@@ -65,32 +82,27 @@ func (t *term) employEvaluators() {
 	}
 }
 
-func (t *term) employ(ctx context.Context, name string, carry carrier) {
+// employ keeps one stream open. For each, route says how it goes, and where the owner with that number will be.
+func (t *term) employ(ctx context.Context, name string, route func(owner uint64) (carrier, owners)) {
 	for ; ctx.Err() == nil; _ = sleep(ctx, reopenPause) {
 		ctx, hangUp := context.WithCancel(ctx)
-		stream := &evaluatorStream{term: t, outbox: newMailbox[*shard.Orders](), hangUp: hangUp}
-		index, err := ask(ctx, t, func() (index uint64) {
-			stream.evaluator, index = t.leader.ConnectEvaluator(name, stream)
-			return index
-		})
+		stream := &evaluatorStream{ctx: ctx, outbox: newMailbox[*shard.Orders](), hangUp: hangUp, owner: rand.Uint64() | 1}
+		from := link{
+			term: t.number, orders: stream.outbox, hangUp: hangUp,
+			hear: func(ctx context.Context, report *shard.Report) error {
+				return do(ctx, t, func() { t.leader.Report(stream.evaluator, stream, report) })
+			},
+			underWay: func() { t.post(func() { t.leader.ReportUnderWay(stream.evaluator, stream) }) },
+		}
+		var carry carrier
+		carry, stream.owners = route(stream.owner)
+		err := do(ctx, t, func() { stream.evaluator, from.index = t.leader.ConnectEvaluator(name, stream) })
 		if err == nil {
-			carry(ctx, stream, index)
+			carry(ctx, from)
 		}
 		hangUp()
 		t.post(func() { t.leader.DisconnectEvaluator(stream.evaluator, stream) })
 	}
-}
-
-// carryLocally encodes nothing.
-func (t *term) carryLocally(ctx context.Context, leaders *evaluatorStream, index uint64) {
-	own := &shardStream{newSignal(), leaders.hangUp}
-	t.shard.Connect(own, t.number, index)
-	defer t.shard.Disconnect(own)
-	go leaders.outbox.drain(ctx, func(orders *shard.Orders) error {
-		t.shard.Receive(own, orders)
-		return nil
-	})
-	_ = t.report(ctx, own, func(report *shard.Report) error { return leaders.hear(ctx, report) }) // only ctx ends it
 }
 
 func (t *term) employPeer(ctx context.Context, member cluster.Member) {
@@ -100,25 +112,44 @@ func (t *term) employPeer(ctx context.Context, member cluster.Member) {
 		return
 	}
 	defer connection.Close()
-	t.employ(ctx, member.Name, func(ctx context.Context, stream *evaluatorStream, index uint64) {
-		ctx, cancel := whileWide(ctx) // its reports would take a quarter of a narrow link
-		defer cancel()
-		call, err := wire.NewEvaluationClient(connection).Evaluate(ctx, grpc.WaitForReady(true))
-		if err != nil || wire.SendInPieces(call, &wire.EvaluatorOrders{Term: t.number, Index: index}) != nil {
-			return
+	client, lacksOwner := wire.NewEvaluationClient(connection), false
+	t.employ(ctx, member.Name, func(owner uint64) (carrier, owners) {
+		if lacksOwner {
+			lacksOwner = false // the stream ends when it is upgraded
+			carry := func(ctx context.Context, from link) { _ = callShard(ctx, client.Evaluate, from, 0) }
+			return t.owning(owner, carry), &t.owners
 		}
-		// If a Send fails, so does the next Recv.
-		go stream.outbox.drain(ctx, func(orders *shard.Orders) error { return wire.SendInPieces(call, orders.Wire()) })
-		var decoder shard.Decoder
-		underWay := func() { t.post(func() { t.leader.ReportUnderWay(stream.evaluator, stream) }) }
-		for {
-			message := &wire.EvaluatorReport{}
-			if wire.ReceivePieces(call, message, underWay) != nil {
-				return
-			}
-			if report, err := decoder.Decode(message); err != nil || stream.hear(ctx, report) != nil {
-				return
-			}
-		}
+		return func(ctx context.Context, from link) {
+			lacksOwner = status.Code(callShard(ctx, client.Own, from, owner)) == codes.Unimplemented
+		}, peerOwners{wire.NewOwnersClient(connection)}
 	})
+}
+
+// callShard carries a link to another scheduler, and returns why that has ended.
+func callShard(
+	ctx context.Context, method func(context.Context, ...grpc.CallOption) (wire.Evaluation_EvaluateClient, error),
+	from link, owner uint64,
+) error {
+	ctx, cancel := whileWide(ctx) // its reports would take a quarter of a narrow link
+	defer cancel()
+	call, err := method(ctx, grpc.WaitForReady(true))
+	if err != nil {
+		return err
+	}
+	// If a Send fails, so does the next Recv, which has the reason.
+	_ = wire.SendInPieces(call, &wire.EvaluatorOrders{Term: from.term, Index: from.index, Owner: owner})
+	go from.orders.drain(ctx, func(orders *shard.Orders) error { return wire.SendInPieces(call, orders.Wire()) })
+	for decoder := new(shard.Decoder); ; {
+		message := &wire.EvaluatorReport{}
+		if err := wire.ReceivePieces(call, message, from.underWay); err != nil {
+			return err
+		}
+		report, err := decoder.Decode(message)
+		if err == nil {
+			err = from.hear(ctx, report)
+		}
+		if err != nil {
+			return err
+		}
+	}
 }

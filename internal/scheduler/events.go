@@ -4,94 +4,120 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"time"
 
-	"github.com/quarrylabs/quarry/internal/cell/message"
 	"github.com/quarrylabs/quarry/internal/evaluator/graph"
-	"github.com/quarrylabs/quarry/internal/insight/timeline"
 	"github.com/quarrylabs/quarry/internal/leader"
 	"github.com/quarrylabs/quarry/internal/ledger/state"
-	"github.com/quarrylabs/quarry/internal/step"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
-// An eventStream tells one client of its build's steps. A nil one tells nothing.
+const (
+	// lastEventsPatience is how long a client's result waits for a silent owner. The client then lists the steps.
+	lastEventsPatience = time.Second
+	// followPause is the time between two tries at following a build that is on its way to an owner.
+	followPause = 20 * time.Millisecond
+)
+
+// An eventStream passes the events of one build on to one client, from whichever owner has the build. After a move
+// the client gets some again, and misses others until the end. A nil one tells nothing.
 type eventStream struct {
 	term     *term
-	request  *wire.WatchRequest
+	build    string
 	stream   wire.Scheduler_WatchServer
-	build    *leader.Build
-	follower *timeline.Follower
+	batches  chan *wire.FollowedEvents // closed after the last
+	ended    signal
+	complete bool
 }
 
+// eventsFor returns a stream that follows the build until ctx ends.
 func (t *term) eventsFor(
 	ctx context.Context, request *wire.WatchRequest, stream wire.Scheduler_WatchServer,
-) (events *eventStream, err error) {
-	if !request.GetEvents() && !request.GetFailures() {
-		return nil, nil //nolint:nilnil // a nil one is of use
+	record *wire.Build, active *leader.Build,
+) *eventStream {
+	if active == nil || !request.GetEvents() && (!request.GetFailures() || !record.GetRequest().GetKeepGoing()) {
+		return nil
 	}
-	record, active, err := t.find(ctx, request.GetId())
-	if active != nil && (request.GetEvents() || record.GetRequest().GetKeepGoing()) {
-		events = &eventStream{t, request, stream, active, active.Recording.Follow()}
-	}
-	return events, err
+	e := &eventStream{term: t, build: record.GetId(), stream: stream, ended: newSignal()}
+	e.batches = make(chan *wire.FollowedEvents)
+	go e.follow(ctx, active, !request.GetEvents())
+	return e
 }
 
-// send sends what has happened since it last did.
-func (e *eventStream) send(ctx context.Context) (err error) {
+func (e *eventStream) follow(ctx context.Context, b *leader.Build, onlyFailures bool) {
+	defer close(e.batches)
+	pass := func(events *wire.FollowedEvents) error {
+		select {
+		case e.batches <- events:
+			return nil
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	for pause, ended := followPause, false; ; pause = min(2*pause, progressInterval) {
+		err := e.term.atOwner(ctx, b, func(ctx context.Context, at owners, name *wire.OwnedBuild) error {
+			return at.follow(ctx, &wire.FollowRequest{Build: name, OnlyFailures: onlyFailures}, pass)
+		})
+		if err == nil || ended {
+			return
+		}
+		select {
+		case <-time.After(pause):
+		case <-e.ended:
+			ended = true
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// next returns nil if there will be no batch.
+func (e *eventStream) next() <-chan *wire.FollowedEvents {
 	if e == nil {
 		return nil
 	}
-	var inCells message.BuildReply
-	if e.request.GetEvents() {
-		inCells, err = e.term.askAbout(ctx, message.BuildQuestion{Build: e.request.GetId(), Topic: message.Steps})
-	}
-	running := inCells.Steps
-	builders := func(yield func(step.ID, string) bool) {
-		for i := 0; i < len(running) && yield(running[i].ID, running[i].Run.Builder); {
-			i++
-		}
-	}
-	for more := true; more && err == nil; { // a client that comes late must not have all the past in memory at once
-		var events []*wire.StepEvent
-		events, more = e.follower.Next(builders, linesPerBatch)
-		err = e.sendPart(ctx, events)
-	}
-	return err
+	return e.batches
 }
 
-func (e *eventStream) sendPart(ctx context.Context, events []*wire.StepEvent) error {
-	if !e.request.GetEvents() {
-		events = slices.DeleteFunc(events, func(event *wire.StepEvent) bool { return event.GetFailure() == nil })
-	}
-	err := e.recordFailures(ctx, events)
-	for batch := range inBatches(slices.Values(events)) {
-		if err == nil && len(batch) > 0 {
-			err = e.stream.Send(&wire.BuildUpdate{Events: batch})
-		}
-	}
-	return err
-}
-
-// recordFailures makes the failures among some events outlast this leader, unless the build has ended.
-func (e *eventStream) recordFailures(ctx context.Context, events []*wire.StepEvent) error {
-	t, told := e.term, &wire.FailuresTold{Build: e.request.GetId()}
-	fact, names := &wire.Fact{Kind: &wire.Fact_FailuresTold{FailuresTold: told}}, map[step.ID][]byte{}
-	for _, event := range events {
-		if event.GetFailure() != nil && len(names) < graph.MaxFailures {
-			names[wire.ToDigest(event.GetId())] = event.GetName()
-		}
-	}
-	if len(names) == 0 || !wire.Fits(fact, t.ledger.State().Protocol()) {
+// send takes what next gave, and sends it as the owner has encoded it.
+func (e *eventStream) send(ctx context.Context, batch *wire.FollowedEvents) error {
+	if e.complete = e.complete || batch.GetComplete(); len(batch.GetUpdate()) == 0 {
 		return nil
 	}
-	answers, err := ask(ctx, t, e.build.Failures)
-	if err != nil {
+	if err := e.recordFailures(ctx, batch.GetFailures()); err != nil {
 		return err
 	}
-	for _, answer := range answers {
-		if name, found := names[answer.ID]; found {
-			told.Failures = append(told.Failures, wire.ToldFailure(answer.ID, string(name), answer.Failure))
+	update := new(wire.BuildUpdate)
+	update.ProtoReflect().SetUnknown(batch.GetUpdate())
+	return e.stream.Send(update)
+}
+
+// finish sends the rest, once the build has ended.
+// It reports whether the client now has the end of every step that ran.
+func (e *eventStream) finish(ctx context.Context) (complete bool, err error) {
+	if e == nil {
+		return false, nil
+	}
+	for e.ended.raise(); err == nil; {
+		select {
+		case batch, more := <-e.batches:
+			if !more {
+				return e.complete, nil
+			}
+			err = e.send(ctx, batch)
+		case <-time.After(lastEventsPatience):
+			return false, nil
 		}
+	}
+	return false, err
+}
+
+// recordFailures makes some failures outlast this leader, unless the build has ended.
+func (e *eventStream) recordFailures(ctx context.Context, failures []*wire.Failure) (err error) {
+	t, told := e.term, &wire.FailuresTold{Build: e.build, Failures: failures[:min(len(failures), graph.MaxFailures)]}
+	fact := &wire.Fact{Kind: &wire.Fact_FailuresTold{FailuresTold: told}}
+	if len(failures) == 0 || !wire.Fits(fact, t.ledger.State().Protocol()) {
+		return nil
 	}
 	shown := func() bool {
 		var record *wire.Build

@@ -9,12 +9,18 @@ import (
 	"github.com/quarrylabs/quarry/internal/monitor"
 )
 
-// A poster hands events to a loop: the one goroutine that may call a Leader, or a Cell.
+// A poster hands events to a loop: the one goroutine that may call a Leader, a Cell or a ShardOwner.
 type poster interface{ post(event func()) }
 
 // ask runs a question on a loop, and waits for its answer.
 func ask[T any](ctx context.Context, loop poster, question func() T) (T, error) {
 	return await(ctx, loop, func(reply func(T)) { reply(question()) })
+}
+
+// do runs an event on a loop, and waits until it has.
+func do(ctx context.Context, loop poster, event func()) error {
+	_, err := ask(ctx, loop, func() bool { event(); return true })
+	return err
 }
 
 // await makes a request on a loop, and waits for its one reply.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"slices"
 
-	"github.com/quarrylabs/quarry/internal/cell/message"
 	"github.com/quarrylabs/quarry/internal/evaluator/query"
 	"github.com/quarrylabs/quarry/internal/insight/timeline"
 	"github.com/quarrylabs/quarry/internal/leader"
@@ -28,26 +27,14 @@ func (t *term) outcomesOf(ctx context.Context, record *wire.Build, active *leade
 	check := record.GetRequest().GetCheck()
 	var spans, agreed []*wire.Span
 	if active != nil {
-		type seen struct {
-			failures []*step.Answer
-			running  []message.Running
-		}
-		now, err := await(ctx, t, func(reply func(seen)) {
-			if !check {
-				reply(seen{failures: active.Failures()})
-				return
-			}
-			active.Ask(message.Steps, func(inCells message.BuildReply) {
-				reply(seen{active.Failures(), inCells.Steps})
-			})
-		})
+		failures, err := ask(ctx, t, func() []*step.Answer { return t.leader.Failures(active) })
 		if err != nil {
 			return nil, err
 		}
 		if check { // after the failures, so that none of those is still running
-			spans = active.Recording.Spans(runsOf(now.running))
+			spans = t.spansOf(ctx, active).GetSpans()
 		}
-		for _, answer := range now.failures {
+		for _, answer := range failures {
 			o.failures[answer.ID] = answer.Failure
 		}
 	} else if check {

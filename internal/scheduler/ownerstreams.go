@@ -2,6 +2,7 @@ package scheduler
 
 import (
 	"context"
+	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -36,6 +37,21 @@ type cellsServer struct {
 	hosted func(cellName) (*cellHost, context.Context)
 }
 
+// An owner may hear of an epoch just before its host does. If it called again, it would have to restate all its wants.
+const cellPatience, cellPoll = time.Second, 5 * time.Millisecond
+
+func awaitCell(
+	ctx context.Context, hosted func(cellName) (*cellHost, context.Context), name cellName,
+) (*cellHost, context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, cellPatience)
+	defer cancel()
+	for {
+		if host, epoch := hosted(name); host != nil || sleep(ctx, cellPoll) != nil {
+			return host, epoch
+		}
+	}
+}
+
 var errNotHosted = status.Error(codes.Unavailable, "this scheduler does not host that epoch of that cell")
 
 // Serve implements wire.CellsServer.
@@ -44,7 +60,8 @@ func (s cellsServer) Serve(call wire.Cells_ServeServer) error {
 	if err := wire.ReceivePieces(call, name, func() {}); err != nil {
 		return err
 	}
-	host, epoch := s.hosted(cellName{int(name.GetCell()), message.Epoch{Term: name.GetTerm(), Number: name.GetNumber()}})
+	wanted := cellName{int(name.GetCell()), message.Epoch{Term: name.GetTerm(), Number: name.GetNumber()}}
+	host, epoch := awaitCell(call.Context(), s.hosted, wanted)
 	if host == nil {
 		return errNotHosted
 	}

@@ -46,6 +46,7 @@ var policy = rpc.Policy{
 	wire.Dispatch_ServiceDesc.ServiceName:     {trust.RoleBuilder},
 	wire.Evaluation_ServiceDesc.ServiceName:   {trust.RoleScheduler},
 	wire.Cells_ServiceDesc.ServiceName:        {trust.RoleScheduler},
+	wire.Owners_ServiceDesc.ServiceName:       {trust.RoleScheduler},
 	wire.Changes_ServiceDesc.ServiceName:      {trust.RoleAdmin},
 	wire.Changes_Members_FullMethodName:       {trust.RoleUser, trust.RoleBuilder},
 }
@@ -80,6 +81,7 @@ type scheduler struct {
 	gateways   gateways
 	likes      likes.Table
 	cells      hostedCells
+	owners     hostedOwners
 
 	mu         sync.Mutex
 	term       *term         // nil unless this node leads
@@ -151,6 +153,7 @@ func Run(ctx context.Context, config *cluster.NodeConfig) error {
 	wire.RegisterDispatchServer(server, s)
 	wire.RegisterEvaluationServer(server, s)
 	wire.RegisterCellsServer(server, cellsServer{hosted: s.hostedCell})
+	wire.RegisterOwnersServer(server, ownersServer{hosted: &s.owners})
 	wire.RegisterRemediesServer(server, &remedies{scheduler: s, covered: map[string]int64{}})
 	wire.RegisterPinningServer(server, pinning{scheduler: s})
 	wire.RegisterActionsServer(server, actions{s: s})
@@ -191,7 +194,7 @@ func (s *scheduler) Follow() { s.setTerm(nil) }
 func (s *scheduler) Applied(outcomes []ledger.Outcome) {
 	s.applied.raise()
 	if t, _ := s.standing(); t != nil {
-		// Steps' results matter to the leader's loop only once the cell's answers wake it, so it must have them first.
+		// Steps' results matter to the leader's loop only once something else wakes it, such as an action's answer.
 		t.events.leave(func() { t.leader.Applied(outcomes) })
 		s.cells.applied(outcomes)
 		if slices.ContainsFunc(outcomes, func(o ledger.Outcome) bool { return o.Fact.GetStepSucceeded() == nil }) {

@@ -3,11 +3,13 @@ package scheduler
 import (
 	"cmp"
 	"context"
+	"errors"
 	"log/slog"
 	"slices"
 	"time"
 
-	"github.com/quarrylabs/quarry/internal/cell/message"
+	"google.golang.org/protobuf/proto"
+
 	"github.com/quarrylabs/quarry/internal/evaluator/query"
 	"github.com/quarrylabs/quarry/internal/insight/timeline"
 	"github.com/quarrylabs/quarry/internal/leader"
@@ -24,18 +26,18 @@ const (
 	windingUp = time.Second
 )
 
-// timingsOf takes a build that has ended, and the cell's account of it.
-func timingsOf(ended *leader.Build, account message.BuildReply) *wire.StoredSpans {
-	spans := ended.Recording.ToStore(runsOf(account.Steps))
-	return &wire.StoredSpans{Spans: spans, Whole: !ended.Inherited && !ended.Recording.Thin()}
-}
-
-func runsOf(running []message.Running) map[step.ID]*step.Run {
-	runs := make(map[step.ID]*step.Run, len(running))
-	for i := range running {
-		runs[running[i].ID] = &running[i].Run
+// spansOf returns the timings that a build's owner has, or nil if that is gone.
+func (t *term) spansOf(ctx context.Context, b *leader.Build) (timings *wire.StoredSpans) {
+	ctx, cancel := context.WithTimeout(ctx, timingsPatience)
+	defer cancel()
+	err := t.atOwner(ctx, b, func(ctx context.Context, at owners, name *wire.OwnedBuild) (err error) {
+		timings, err = at.spans(ctx, name)
+		return err
+	})
+	if err != nil {
+		return nil
 	}
-	return runs
+	return timings
 }
 
 // keepTimings is for the loop, at a build's end.
@@ -55,26 +57,25 @@ func (t *term) keepTimings(ended *leader.Build) {
 
 func (t *term) storeTimings(ctx context.Context, record *wire.Build, ended *leader.Build) error {
 	id := record.GetId()
-	account, err := await(ctx, t, ended.Account)
-	if err != nil {
+	var kept *wire.KeptTimings
+	err := t.atOwner(ctx, ended, func(ctx context.Context, at owners, name *wire.OwnedBuild) (err error) {
+		name.Record = &wire.Build{
+			Accepted: record.GetAccepted(), Finished: record.GetFinished(),
+			Result: &wire.BuildResult{Progress: record.GetResult().GetProgress()},
+		}
+		kept, err = at.keepTimings(ctx, name)
 		return err
-	}
-	if err := t.processors.Acquire(ctx, 1); err != nil {
+	})
+	t.usage.Ended(time.Now(), record, kept.GetNotable(), kept.GetOtherRuns()...)
+	switch {
+	case err != nil && !errors.Is(err, errNotOwned):
 		return err
+	case kept.GetTrouble() != "":
+		return errors.New(kept.GetTrouble())
+	case kept.GetTimeline() == nil:
+		return nil
 	}
-	timings := timingsOf(ended, account)
-	t.usage.Ended(time.Now(), record, timings.GetSpans())
-	data, err := timeline.Encode(timings)
-	// An empty list is worth storing only if steps ran meanwhile: it shows that the build did not wait for them.
-	useful := len(timings.GetSpans()) > 0 || timings.GetWhole() && record.GetResult().GetProgress().GetRan() > 0
-	if t.processors.Release(1); err != nil || !useful {
-		return err
-	}
-	ref, err := t.put(ctx, data)
-	if err != nil {
-		return err
-	}
-	fact := &wire.Fact{Kind: &wire.Fact_BuildTimed{BuildTimed: &wire.BuildTimed{Id: id, Timeline: wire.FromRef(ref)}}}
+	fact := &wire.Fact{Kind: &wire.Fact_BuildTimed{BuildTimed: &wire.BuildTimed{Id: id, Timeline: kept.GetTimeline()}}}
 	return t.apply(ctx, fact, func() bool {
 		record, _ := t.ledger.State().Build(id) // nil if it is forgotten or unreadable, and then no timings can be shown
 		return record == nil || record.GetTimeline() != nil
@@ -115,23 +116,14 @@ func (t *term) fillTimeline(ctx context.Context, id string, answer *wire.BuildTi
 	if answer.Build = record.Summary(); active == nil {
 		return t.finishedTimeline(ctx, record, answer)
 	}
-	var progress *wire.Progress
-	running, err := await(ctx, t, func(reply func([]message.Running)) {
-		active.Ask(message.Steps, func(inCells message.BuildReply) {
-			progress = active.Progress(inCells)
-			reply(inCells.Steps)
-		})
-	})
-	if err != nil {
-		return err
-	}
-	answer.Build.Progress, answer.Spans = progress, active.Recording.Spans(runsOf(running))
-	if answer.Now = active.Recording.Offset(time.Now()); !active.Inherited {
+	clock, timings := timeline.NewRecording(time.UnixMicro(record.GetAccepted())), t.spansOf(ctx, active)
+	answer.Build.Progress, answer.Spans = proto.CloneOf(active.Progress()), timings.GetSpans()
+	if answer.Now = clock.Offset(time.Now()); timings.GetWhole() {
 		return nil
 	}
-	return t.query(ctx, record, func(view *query.View) error { // for the steps that ended under an earlier leader
+	return t.query(ctx, record, func(view *query.View) error { // for the steps that ended under an earlier owner
 		lines, err := view.Steps(ctx)
-		answer.Spans = complete(&wire.StoredSpans{Spans: answer.GetSpans()}, lines, active.Recording, record)
+		answer.Spans = complete(timings, lines, clock, record)
 		return err
 	})
 }
@@ -159,8 +151,9 @@ func (t *term) finishedTimeline(ctx context.Context, record *wire.Build, answer 
 func (t *term) recordedSpans(ctx context.Context, record *wire.Build) (*wire.StoredSpans, error) {
 	ended, err := ask(ctx, t, func() *leader.Build { return t.unstored[record.GetAcceptedIndex()] })
 	if ended != nil {
-		account, err := await(ctx, t, ended.Account)
-		return timingsOf(ended, account), err
+		if timings := t.spansOf(ctx, ended); timings != nil {
+			return timings, nil
+		}
 	} else if err != nil {
 		return nil, err
 	}
@@ -177,7 +170,7 @@ func (t *term) recordedSpans(ctx context.Context, record *wire.Build) (*wire.Sto
 	return timeline.Decode(data)
 }
 
-// complete names the spans that were stored, and adds the steps that ran unrecorded, as under another leader.
+// complete names the spans that were stored, and adds the steps that ran unrecorded, as under another owner.
 func complete(timings *wire.StoredSpans, lines []query.Line, clock *timeline.Recording, record *wire.Build) []*wire.Span {
 	spans := timings.GetSpans()
 	byKey := make(map[timeline.Key]*wire.Span, len(spans))

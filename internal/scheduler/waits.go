@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/quarrylabs/quarry/internal/leader"
 	"github.com/quarrylabs/quarry/internal/step"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
@@ -22,13 +23,13 @@ func (s *scheduler) Waits(ctx context.Context, request *wire.WaitsRequest) (answ
 		if answer = (&wire.BuildWaits{Build: record.Summary()}); active != nil {
 			answer, err = await(ctx, t, func(reply func(*wire.BuildWaits)) {
 				t.leader.Waits(active, func(waits *wire.BuildWaits) {
-					failed = active.Failures()
+					failed = t.leader.Failures(active)
 					reply(waits)
 				})
 			})
 		}
 		if err == nil && len(failed) > 0 && record.GetRequest().GetKeepGoing() {
-			failures := active.NameFailures(failed)
+			failures := leader.ListFailures(failed)
 			answer.Failed = int64(len(failures))
 			for _, failure := range failures[:min(len(failures), failuresShown)] {
 				answer.Failures = append(answer.Failures, wire.FromFailure(failure))

@@ -9,7 +9,6 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/quarrylabs/quarry/internal/beat"
-	"github.com/quarrylabs/quarry/internal/cell/message"
 	"github.com/quarrylabs/quarry/internal/leader"
 	"github.com/quarrylabs/quarry/internal/rpc"
 	"github.com/quarrylabs/quarry/internal/wire"
@@ -18,8 +17,7 @@ import (
 // Each update is acknowledged, so a scheduler whose link is narrow sends fewer.
 const progressInterval, narrowProgressInterval = 100 * time.Millisecond, 2 * time.Second
 
-// Watchers take their turns on beats, so that one message takes all their questions to the cell. With several beats in
-// each interval, none holds the cell up for long.
+// Watchers take their turns on beats, so that the process wakes once for many.
 const watchBeat = progressInterval / 4
 
 func nextWatch() <-chan time.Time {
@@ -40,8 +38,10 @@ func (t *term) find(ctx context.Context, id string) (*wire.Build, *leader.Build,
 }
 
 // watch returns a build's result once a client may be told. Until then it calls tick, unless that is nil, once in
-// each progressInterval.
-func (t *term) watch(ctx context.Context, id string, tick func() error) (*wire.BuildResult, error) {
+// each progressInterval, and sends the events, unless those are nil.
+func (t *term) watch(
+	ctx context.Context, id string, tick func() error, events *eventStream,
+) (*wire.BuildResult, error) {
 	ended := make(chan leader.Ending, 1)
 	var stop func() // the loop's own
 	t.post(func() { stop = t.leader.Watch(id, func(ending leader.Ending) { ended <- ending }) })
@@ -50,7 +50,7 @@ func (t *term) watch(ctx context.Context, id string, tick func() error) (*wire.B
 	if tick != nil {
 		due = nextWatch()
 	}
-	for {
+	for batches := events.next(); ; {
 		select {
 		case ending := <-ended:
 			if ending.Result == nil {
@@ -60,6 +60,12 @@ func (t *term) watch(ctx context.Context, id string, tick func() error) (*wire.B
 		case <-due:
 			due = nextWatch()
 			if err := tick(); err != nil {
+				return nil, err
+			}
+		case batch, more := <-batches:
+			if !more {
+				batches = nil
+			} else if err := events.send(ctx, batch); err != nil {
 				return nil, err
 			}
 		case <-ctx.Done():
@@ -79,7 +85,7 @@ func (s *scheduler) Watch(request *wire.WatchRequest, stream wire.Scheduler_Watc
 				return stream.Send(&wire.BuildUpdate{Progress: result.GetProgress(), Result: result})
 			}
 		}
-		events, err := t.eventsFor(ctx, request, stream)
+		record, active, err := t.find(ctx, request.GetId())
 		if err != nil {
 			return err
 		}
@@ -89,37 +95,22 @@ func (s *scheduler) Watch(request *wire.WatchRequest, stream wire.Scheduler_Watc
 				return nil
 			}
 			told = time.Now()
-			if err := events.send(ctx); err != nil || !request.GetProgress() {
-				return err
-			}
-			progress, err := await(ctx, t, func(reply func(*wire.Progress)) { t.progress(request.GetId(), reply) })
-			if progress == nil {
-				return err
-			}
-			return stream.Send(&wire.BuildUpdate{Progress: progress})
+			return stream.Send(&wire.BuildUpdate{Progress: active.Progress()})
 		}
-		if !request.GetProgress() && events == nil {
+		if !request.GetProgress() || active == nil {
 			tick = nil
 		}
-		result, err := t.watch(ctx, request.GetId(), tick)
-		if err == nil {
-			err = events.send(ctx)
-		}
+		events := t.eventsFor(ctx, request, stream, record, active)
+		result, err := t.watch(ctx, request.GetId(), tick, events)
 		if err != nil {
 			return err
 		}
-		return stream.Send(&wire.BuildUpdate{Progress: result.GetProgress(), Result: result})
+		complete, err := events.finish(ctx)
+		if err != nil {
+			return err
+		}
+		return stream.Send(&wire.BuildUpdate{Progress: result.GetProgress(), Result: result, EventsComplete: complete})
 	})
-}
-
-// progress is for the loop. It replies with nil unless the build is unfinished.
-func (t *term) progress(id string, reply func(*wire.Progress)) {
-	b := t.leader.Active(id)
-	if b == nil {
-		reply(nil)
-		return
-	}
-	b.Ask(message.Counts, func(counts message.BuildReply) { reply(b.Progress(counts)) })
 }
 
 // Cancel implements wire.SchedulerServer.
@@ -135,7 +126,7 @@ func (s *scheduler) Cancel(ctx context.Context, name *wire.BuildName) (*wire.Can
 			return status.Errorf(codes.PermissionDenied, "build %s belongs to %q", record.GetId(), record.GetRequest().GetUser())
 		}
 		t.post(func() { t.leader.Cancel(record.GetId(), caller.Name) })
-		response.Result, err = t.watch(ctx, record.GetId(), nil)
+		response.Result, err = t.watch(ctx, record.GetId(), nil, nil)
 		return err
 	})
 }

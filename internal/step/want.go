@@ -52,3 +52,15 @@ type Run struct {
 	// Listing, if not empty, is the directory of an action's outputs. The attempt has stored it and all that it names.
 	Listing string
 }
+
+// A Start says that a step is on a builder.
+type Start struct {
+	ID      ID
+	Builder string
+}
+
+// A Ran is a step of a build whose entry was recorded after the build was accepted.
+type Ran struct {
+	Name  string
+	Entry *Entry
+}

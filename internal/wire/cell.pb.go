@@ -91,11 +91,10 @@ type CellRequests struct {
 	Invocations []*InvocationWants `protobuf:"bytes,4,rep,name=invocations,proto3" json:"invocations,omitempty"`
 	Guesses     []*GuessWants      `protobuf:"bytes,5,rep,name=guesses,proto3" json:"guesses,omitempty"`
 	Audits      []*OfferedAudits   `protobuf:"bytes,6,rep,name=audits,proto3" json:"audits,omitempty"`
-	Watches     []*BuildWatch      `protobuf:"bytes,7,rep,name=watches,proto3" json:"watches,omitempty"`
+	Followed    []string           `protobuf:"bytes,7,rep,name=followed,proto3" json:"followed,omitempty"`
 	Questions   []*CellQuestion    `protobuf:"bytes,8,rep,name=questions,proto3" json:"questions,omitempty"`
-	// After this message, both ends forget these tasks, or all.
+	// After this message, both ends forget these tasks.
 	Released      []uint64 `protobuf:"varint,9,rep,packed,name=released,proto3" json:"released,omitempty"`
-	ReleasedAll   bool     `protobuf:"varint,10,opt,name=released_all,json=releasedAll,proto3" json:"released_all,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -172,9 +171,9 @@ func (x *CellRequests) GetAudits() []*OfferedAudits {
 	return nil
 }
 
-func (x *CellRequests) GetWatches() []*BuildWatch {
+func (x *CellRequests) GetFollowed() []string {
 	if x != nil {
-		return x.Watches
+		return x.Followed
 	}
 	return nil
 }
@@ -191,13 +190,6 @@ func (x *CellRequests) GetReleased() []uint64 {
 		return x.Released
 	}
 	return nil
-}
-
-func (x *CellRequests) GetReleasedAll() bool {
-	if x != nil {
-		return x.ReleasedAll
-	}
-	return false
 }
 
 type Wants struct {
@@ -564,58 +556,6 @@ func (x *OfferedAudits) GetExpires() uint32 {
 	return 0
 }
 
-type BuildWatch struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Build         string                 `protobuf:"bytes,1,opt,name=build,proto3" json:"build,omitempty"`
-	Starts        bool                   `protobuf:"varint,2,opt,name=starts,proto3" json:"starts,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *BuildWatch) Reset() {
-	*x = BuildWatch{}
-	mi := &file_cell_proto_msgTypes[7]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *BuildWatch) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*BuildWatch) ProtoMessage() {}
-
-func (x *BuildWatch) ProtoReflect() protoreflect.Message {
-	mi := &file_cell_proto_msgTypes[7]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use BuildWatch.ProtoReflect.Descriptor instead.
-func (*BuildWatch) Descriptor() ([]byte, []int) {
-	return file_cell_proto_rawDescGZIP(), []int{7}
-}
-
-func (x *BuildWatch) GetBuild() string {
-	if x != nil {
-		return x.Build
-	}
-	return ""
-}
-
-func (x *BuildWatch) GetStarts() bool {
-	if x != nil {
-		return x.Starts
-	}
-	return false
-}
-
 type CellQuestion struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Serial        uint64                 `protobuf:"varint,1,opt,name=serial,proto3" json:"serial,omitempty"`
@@ -631,7 +571,7 @@ type CellQuestion struct {
 
 func (x *CellQuestion) Reset() {
 	*x = CellQuestion{}
-	mi := &file_cell_proto_msgTypes[8]
+	mi := &file_cell_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -643,7 +583,7 @@ func (x *CellQuestion) String() string {
 func (*CellQuestion) ProtoMessage() {}
 
 func (x *CellQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_cell_proto_msgTypes[8]
+	mi := &file_cell_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -656,7 +596,7 @@ func (x *CellQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellQuestion.ProtoReflect.Descriptor instead.
 func (*CellQuestion) Descriptor() ([]byte, []int) {
-	return file_cell_proto_rawDescGZIP(), []int{8}
+	return file_cell_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *CellQuestion) GetSerial() uint64 {
@@ -724,7 +664,7 @@ type CellAnswers struct {
 
 func (x *CellAnswers) Reset() {
 	*x = CellAnswers{}
-	mi := &file_cell_proto_msgTypes[9]
+	mi := &file_cell_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -736,7 +676,7 @@ func (x *CellAnswers) String() string {
 func (*CellAnswers) ProtoMessage() {}
 
 func (x *CellAnswers) ProtoReflect() protoreflect.Message {
-	mi := &file_cell_proto_msgTypes[9]
+	mi := &file_cell_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -749,7 +689,7 @@ func (x *CellAnswers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellAnswers.ProtoReflect.Descriptor instead.
 func (*CellAnswers) Descriptor() ([]byte, []int) {
-	return file_cell_proto_rawDescGZIP(), []int{9}
+	return file_cell_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CellAnswers) GetApplied() uint64 {
@@ -816,7 +756,7 @@ type StepAnswer struct {
 
 func (x *StepAnswer) Reset() {
 	*x = StepAnswer{}
-	mi := &file_cell_proto_msgTypes[10]
+	mi := &file_cell_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -828,7 +768,7 @@ func (x *StepAnswer) String() string {
 func (*StepAnswer) ProtoMessage() {}
 
 func (x *StepAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_cell_proto_msgTypes[10]
+	mi := &file_cell_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -841,7 +781,7 @@ func (x *StepAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StepAnswer.ProtoReflect.Descriptor instead.
 func (*StepAnswer) Descriptor() ([]byte, []int) {
-	return file_cell_proto_rawDescGZIP(), []int{10}
+	return file_cell_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *StepAnswer) GetId() []byte {
@@ -911,7 +851,7 @@ type StepRun struct {
 
 func (x *StepRun) Reset() {
 	*x = StepRun{}
-	mi := &file_cell_proto_msgTypes[11]
+	mi := &file_cell_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -923,7 +863,7 @@ func (x *StepRun) String() string {
 func (*StepRun) ProtoMessage() {}
 
 func (x *StepRun) ProtoReflect() protoreflect.Message {
-	mi := &file_cell_proto_msgTypes[11]
+	mi := &file_cell_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -936,7 +876,7 @@ func (x *StepRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StepRun.ProtoReflect.Descriptor instead.
 func (*StepRun) Descriptor() ([]byte, []int) {
-	return file_cell_proto_rawDescGZIP(), []int{11}
+	return file_cell_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *StepRun) GetBuilder() string {
@@ -1012,7 +952,7 @@ type StepStart struct {
 
 func (x *StepStart) Reset() {
 	*x = StepStart{}
-	mi := &file_cell_proto_msgTypes[12]
+	mi := &file_cell_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1024,7 +964,7 @@ func (x *StepStart) String() string {
 func (*StepStart) ProtoMessage() {}
 
 func (x *StepStart) ProtoReflect() protoreflect.Message {
-	mi := &file_cell_proto_msgTypes[12]
+	mi := &file_cell_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1037,7 +977,7 @@ func (x *StepStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StepStart.ProtoReflect.Descriptor instead.
 func (*StepStart) Descriptor() ([]byte, []int) {
-	return file_cell_proto_rawDescGZIP(), []int{12}
+	return file_cell_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *StepStart) GetId() []byte {
@@ -1065,7 +1005,7 @@ type CellDelivery struct {
 
 func (x *CellDelivery) Reset() {
 	*x = CellDelivery{}
-	mi := &file_cell_proto_msgTypes[13]
+	mi := &file_cell_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1077,7 +1017,7 @@ func (x *CellDelivery) String() string {
 func (*CellDelivery) ProtoMessage() {}
 
 func (x *CellDelivery) ProtoReflect() protoreflect.Message {
-	mi := &file_cell_proto_msgTypes[13]
+	mi := &file_cell_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1090,7 +1030,7 @@ func (x *CellDelivery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellDelivery.ProtoReflect.Descriptor instead.
 func (*CellDelivery) Descriptor() ([]byte, []int) {
-	return file_cell_proto_rawDescGZIP(), []int{13}
+	return file_cell_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CellDelivery) GetBuild() []byte {
@@ -1126,7 +1066,7 @@ type BuildActivity struct {
 
 func (x *BuildActivity) Reset() {
 	*x = BuildActivity{}
-	mi := &file_cell_proto_msgTypes[14]
+	mi := &file_cell_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1138,7 +1078,7 @@ func (x *BuildActivity) String() string {
 func (*BuildActivity) ProtoMessage() {}
 
 func (x *BuildActivity) ProtoReflect() protoreflect.Message {
-	mi := &file_cell_proto_msgTypes[14]
+	mi := &file_cell_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1151,7 +1091,7 @@ func (x *BuildActivity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuildActivity.ProtoReflect.Descriptor instead.
 func (*BuildActivity) Descriptor() ([]byte, []int) {
-	return file_cell_proto_rawDescGZIP(), []int{14}
+	return file_cell_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *BuildActivity) GetBuild() string {
@@ -1200,7 +1140,7 @@ type CellReply struct {
 
 func (x *CellReply) Reset() {
 	*x = CellReply{}
-	mi := &file_cell_proto_msgTypes[15]
+	mi := &file_cell_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1212,7 +1152,7 @@ func (x *CellReply) String() string {
 func (*CellReply) ProtoMessage() {}
 
 func (x *CellReply) ProtoReflect() protoreflect.Message {
-	mi := &file_cell_proto_msgTypes[15]
+	mi := &file_cell_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1225,7 +1165,7 @@ func (x *CellReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellReply.ProtoReflect.Descriptor instead.
 func (*CellReply) Descriptor() ([]byte, []int) {
-	return file_cell_proto_rawDescGZIP(), []int{15}
+	return file_cell_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CellReply) GetSerial() uint64 {
@@ -1311,7 +1251,7 @@ type RunningStep struct {
 
 func (x *RunningStep) Reset() {
 	*x = RunningStep{}
-	mi := &file_cell_proto_msgTypes[16]
+	mi := &file_cell_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1323,7 +1263,7 @@ func (x *RunningStep) String() string {
 func (*RunningStep) ProtoMessage() {}
 
 func (x *RunningStep) ProtoReflect() protoreflect.Message {
-	mi := &file_cell_proto_msgTypes[16]
+	mi := &file_cell_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1336,7 +1276,7 @@ func (x *RunningStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunningStep.ProtoReflect.Descriptor instead.
 func (*RunningStep) Descriptor() ([]byte, []int) {
-	return file_cell_proto_rawDescGZIP(), []int{16}
+	return file_cell_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RunningStep) GetId() []byte {
@@ -1384,19 +1324,17 @@ const file_cell_proto_rawDesc = "" +
 	"\bCellName\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x16\n" +
-	"\x06number\x18\x03 \x01(\x04R\x06number\"\xc6\x03\n" +
+	"\x06number\x18\x03 \x01(\x04R\x06number\"\x8e\x03\n" +
 	"\fCellRequests\x12\x18\n" +
 	"\aapplied\x18\x01 \x01(\x04R\aapplied\x12%\n" +
 	"\x05tasks\x18\x02 \x03(\v2\x0f.quarry.v1.TaskR\x05tasks\x12-\n" +
 	"\x06builds\x18\x03 \x03(\v2\x15.quarry.v1.BuildWantsR\x06builds\x12<\n" +
 	"\vinvocations\x18\x04 \x03(\v2\x1a.quarry.v1.InvocationWantsR\vinvocations\x12/\n" +
 	"\aguesses\x18\x05 \x03(\v2\x15.quarry.v1.GuessWantsR\aguesses\x120\n" +
-	"\x06audits\x18\x06 \x03(\v2\x18.quarry.v1.OfferedAuditsR\x06audits\x12/\n" +
-	"\awatches\x18\a \x03(\v2\x15.quarry.v1.BuildWatchR\awatches\x125\n" +
+	"\x06audits\x18\x06 \x03(\v2\x18.quarry.v1.OfferedAuditsR\x06audits\x12\x1a\n" +
+	"\bfollowed\x18\a \x03(\tR\bfollowed\x125\n" +
 	"\tquestions\x18\b \x03(\v2\x17.quarry.v1.CellQuestionR\tquestions\x12\x1a\n" +
-	"\breleased\x18\t \x03(\x04R\breleased\x12!\n" +
-	"\freleased_all\x18\n" +
-	" \x01(\bR\vreleasedAll\"X\n" +
+	"\breleased\x18\t \x03(\x04R\breleased\"X\n" +
 	"\x05Wants\x12\x14\n" +
 	"\x05tasks\x18\x01 \x03(\x04R\x05tasks\x12\x1c\n" +
 	"\tremaining\x18\x02 \x03(\x03R\tremaining\x12\x1b\n" +
@@ -1426,11 +1364,7 @@ const file_cell_proto_rawDesc = "" +
 	"\x05ended\x18\x04 \x01(\bR\x05ended\"\\\n" +
 	"\rOfferedAudits\x121\n" +
 	"\aoffered\x18\x01 \x03(\v2\x17.quarry.v1.OfferedAuditR\aoffered\x12\x18\n" +
-	"\aexpires\x18\x02 \x01(\rR\aexpires\":\n" +
-	"\n" +
-	"BuildWatch\x12\x14\n" +
-	"\x05build\x18\x01 \x01(\tR\x05build\x12\x16\n" +
-	"\x06starts\x18\x02 \x01(\bR\x06starts\"\xc4\x01\n" +
+	"\aexpires\x18\x02 \x01(\rR\aexpires\"\xc4\x01\n" +
 	"\fCellQuestion\x12\x16\n" +
 	"\x06serial\x18\x01 \x01(\x04R\x06serial\x12\x14\n" +
 	"\x05build\x18\x02 \x01(\tR\x05build\x12\x14\n" +
@@ -1516,7 +1450,7 @@ func file_cell_proto_rawDescGZIP() []byte {
 	return file_cell_proto_rawDescData
 }
 
-var file_cell_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_cell_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_cell_proto_goTypes = []any{
 	(*CellName)(nil),        // 0: quarry.v1.CellName
 	(*CellRequests)(nil),    // 1: quarry.v1.CellRequests
@@ -1525,66 +1459,64 @@ var file_cell_proto_goTypes = []any{
 	(*InvocationWants)(nil), // 4: quarry.v1.InvocationWants
 	(*GuessWants)(nil),      // 5: quarry.v1.GuessWants
 	(*OfferedAudits)(nil),   // 6: quarry.v1.OfferedAudits
-	(*BuildWatch)(nil),      // 7: quarry.v1.BuildWatch
-	(*CellQuestion)(nil),    // 8: quarry.v1.CellQuestion
-	(*CellAnswers)(nil),     // 9: quarry.v1.CellAnswers
-	(*StepAnswer)(nil),      // 10: quarry.v1.StepAnswer
-	(*StepRun)(nil),         // 11: quarry.v1.StepRun
-	(*StepStart)(nil),       // 12: quarry.v1.StepStart
-	(*CellDelivery)(nil),    // 13: quarry.v1.CellDelivery
-	(*BuildActivity)(nil),   // 14: quarry.v1.BuildActivity
-	(*CellReply)(nil),       // 15: quarry.v1.CellReply
-	(*RunningStep)(nil),     // 16: quarry.v1.RunningStep
-	(*Task)(nil),            // 17: quarry.v1.Task
-	(Priority)(0),           // 18: quarry.v1.Priority
-	(*OfferedAudit)(nil),    // 19: quarry.v1.OfferedAudit
-	(*LeaseName)(nil),       // 20: quarry.v1.LeaseName
-	(*TraceEntry)(nil),      // 21: quarry.v1.TraceEntry
-	(*Failure)(nil),         // 22: quarry.v1.Failure
-	(*Ref)(nil),             // 23: quarry.v1.Ref
-	(*Wait)(nil),            // 24: quarry.v1.Wait
-	(*Timing)(nil),          // 25: quarry.v1.Timing
-	(*LogExcerpt)(nil),      // 26: quarry.v1.LogExcerpt
-	(*Piece)(nil),           // 27: quarry.v1.Piece
+	(*CellQuestion)(nil),    // 7: quarry.v1.CellQuestion
+	(*CellAnswers)(nil),     // 8: quarry.v1.CellAnswers
+	(*StepAnswer)(nil),      // 9: quarry.v1.StepAnswer
+	(*StepRun)(nil),         // 10: quarry.v1.StepRun
+	(*StepStart)(nil),       // 11: quarry.v1.StepStart
+	(*CellDelivery)(nil),    // 12: quarry.v1.CellDelivery
+	(*BuildActivity)(nil),   // 13: quarry.v1.BuildActivity
+	(*CellReply)(nil),       // 14: quarry.v1.CellReply
+	(*RunningStep)(nil),     // 15: quarry.v1.RunningStep
+	(*Task)(nil),            // 16: quarry.v1.Task
+	(Priority)(0),           // 17: quarry.v1.Priority
+	(*OfferedAudit)(nil),    // 18: quarry.v1.OfferedAudit
+	(*LeaseName)(nil),       // 19: quarry.v1.LeaseName
+	(*TraceEntry)(nil),      // 20: quarry.v1.TraceEntry
+	(*Failure)(nil),         // 21: quarry.v1.Failure
+	(*Ref)(nil),             // 22: quarry.v1.Ref
+	(*Wait)(nil),            // 23: quarry.v1.Wait
+	(*Timing)(nil),          // 24: quarry.v1.Timing
+	(*LogExcerpt)(nil),      // 25: quarry.v1.LogExcerpt
+	(*Piece)(nil),           // 26: quarry.v1.Piece
 }
 var file_cell_proto_depIdxs = []int32{
-	17, // 0: quarry.v1.CellRequests.tasks:type_name -> quarry.v1.Task
+	16, // 0: quarry.v1.CellRequests.tasks:type_name -> quarry.v1.Task
 	3,  // 1: quarry.v1.CellRequests.builds:type_name -> quarry.v1.BuildWants
 	4,  // 2: quarry.v1.CellRequests.invocations:type_name -> quarry.v1.InvocationWants
 	5,  // 3: quarry.v1.CellRequests.guesses:type_name -> quarry.v1.GuessWants
 	6,  // 4: quarry.v1.CellRequests.audits:type_name -> quarry.v1.OfferedAudits
-	7,  // 5: quarry.v1.CellRequests.watches:type_name -> quarry.v1.BuildWatch
-	8,  // 6: quarry.v1.CellRequests.questions:type_name -> quarry.v1.CellQuestion
-	2,  // 7: quarry.v1.BuildWants.wants:type_name -> quarry.v1.Wants
-	17, // 8: quarry.v1.BuildWants.upcoming:type_name -> quarry.v1.Task
-	17, // 9: quarry.v1.InvocationWants.want:type_name -> quarry.v1.Task
-	18, // 10: quarry.v1.InvocationWants.priority:type_name -> quarry.v1.Priority
-	2,  // 11: quarry.v1.GuessWants.wants:type_name -> quarry.v1.Wants
-	19, // 12: quarry.v1.OfferedAudits.offered:type_name -> quarry.v1.OfferedAudit
-	20, // 13: quarry.v1.CellQuestion.lease:type_name -> quarry.v1.LeaseName
-	10, // 14: quarry.v1.CellAnswers.answers:type_name -> quarry.v1.StepAnswer
-	12, // 15: quarry.v1.CellAnswers.starts:type_name -> quarry.v1.StepStart
-	13, // 16: quarry.v1.CellAnswers.deliveries:type_name -> quarry.v1.CellDelivery
-	13, // 17: quarry.v1.CellAnswers.guessed:type_name -> quarry.v1.CellDelivery
-	14, // 18: quarry.v1.CellAnswers.activities:type_name -> quarry.v1.BuildActivity
-	15, // 19: quarry.v1.CellAnswers.replies:type_name -> quarry.v1.CellReply
-	21, // 20: quarry.v1.StepAnswer.entry:type_name -> quarry.v1.TraceEntry
-	22, // 21: quarry.v1.StepAnswer.failure:type_name -> quarry.v1.Failure
-	23, // 22: quarry.v1.StepAnswer.missing:type_name -> quarry.v1.Ref
-	11, // 23: quarry.v1.StepAnswer.run:type_name -> quarry.v1.StepRun
-	16, // 24: quarry.v1.CellReply.steps:type_name -> quarry.v1.RunningStep
-	24, // 25: quarry.v1.CellReply.obstacles:type_name -> quarry.v1.Wait
-	25, // 26: quarry.v1.CellReply.timing:type_name -> quarry.v1.Timing
-	20, // 27: quarry.v1.CellReply.lease:type_name -> quarry.v1.LeaseName
-	26, // 28: quarry.v1.CellReply.excerpt:type_name -> quarry.v1.LogExcerpt
-	11, // 29: quarry.v1.RunningStep.run:type_name -> quarry.v1.StepRun
-	27, // 30: quarry.v1.Cells.Serve:input_type -> quarry.v1.Piece
-	27, // 31: quarry.v1.Cells.Serve:output_type -> quarry.v1.Piece
-	31, // [31:32] is the sub-list for method output_type
-	30, // [30:31] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	7,  // 5: quarry.v1.CellRequests.questions:type_name -> quarry.v1.CellQuestion
+	2,  // 6: quarry.v1.BuildWants.wants:type_name -> quarry.v1.Wants
+	16, // 7: quarry.v1.BuildWants.upcoming:type_name -> quarry.v1.Task
+	16, // 8: quarry.v1.InvocationWants.want:type_name -> quarry.v1.Task
+	17, // 9: quarry.v1.InvocationWants.priority:type_name -> quarry.v1.Priority
+	2,  // 10: quarry.v1.GuessWants.wants:type_name -> quarry.v1.Wants
+	18, // 11: quarry.v1.OfferedAudits.offered:type_name -> quarry.v1.OfferedAudit
+	19, // 12: quarry.v1.CellQuestion.lease:type_name -> quarry.v1.LeaseName
+	9,  // 13: quarry.v1.CellAnswers.answers:type_name -> quarry.v1.StepAnswer
+	11, // 14: quarry.v1.CellAnswers.starts:type_name -> quarry.v1.StepStart
+	12, // 15: quarry.v1.CellAnswers.deliveries:type_name -> quarry.v1.CellDelivery
+	12, // 16: quarry.v1.CellAnswers.guessed:type_name -> quarry.v1.CellDelivery
+	13, // 17: quarry.v1.CellAnswers.activities:type_name -> quarry.v1.BuildActivity
+	14, // 18: quarry.v1.CellAnswers.replies:type_name -> quarry.v1.CellReply
+	20, // 19: quarry.v1.StepAnswer.entry:type_name -> quarry.v1.TraceEntry
+	21, // 20: quarry.v1.StepAnswer.failure:type_name -> quarry.v1.Failure
+	22, // 21: quarry.v1.StepAnswer.missing:type_name -> quarry.v1.Ref
+	10, // 22: quarry.v1.StepAnswer.run:type_name -> quarry.v1.StepRun
+	15, // 23: quarry.v1.CellReply.steps:type_name -> quarry.v1.RunningStep
+	23, // 24: quarry.v1.CellReply.obstacles:type_name -> quarry.v1.Wait
+	24, // 25: quarry.v1.CellReply.timing:type_name -> quarry.v1.Timing
+	19, // 26: quarry.v1.CellReply.lease:type_name -> quarry.v1.LeaseName
+	25, // 27: quarry.v1.CellReply.excerpt:type_name -> quarry.v1.LogExcerpt
+	10, // 28: quarry.v1.RunningStep.run:type_name -> quarry.v1.StepRun
+	26, // 29: quarry.v1.Cells.Serve:input_type -> quarry.v1.Piece
+	26, // 30: quarry.v1.Cells.Serve:output_type -> quarry.v1.Piece
+	30, // [30:31] is the sub-list for method output_type
+	29, // [29:30] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_cell_proto_init() }
@@ -1603,7 +1535,7 @@ func file_cell_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cell_proto_rawDesc), len(file_cell_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

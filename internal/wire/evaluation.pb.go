@@ -23,9 +23,10 @@ const (
 
 type EvaluatorOrders struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The first message has only these two.
+	// The first message has only these three.
 	Term          uint64          `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
 	Index         uint64          `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	Owner         uint64          `protobuf:"fixed64,13,opt,name=owner,proto3" json:"owner,omitempty"` // for Own: the number by which the leader names that owner
 	Reset_        bool            `protobuf:"varint,3,opt,name=reset,proto3" json:"reset,omitempty"`
 	Verified      uint64          `protobuf:"varint,4,opt,name=verified,proto3" json:"verified,omitempty"`
 	Dropped       []uint64        `protobuf:"varint,5,rep,packed,name=dropped,proto3" json:"dropped,omitempty"`
@@ -35,6 +36,9 @@ type EvaluatorOrders struct {
 	Allowance     int64           `protobuf:"varint,10,opt,name=allowance,proto3" json:"allowance,omitempty"`
 	Accused       uint64          `protobuf:"fixed64,11,opt,name=accused,proto3" json:"accused,omitempty"`
 	Applied       uint64          `protobuf:"varint,12,opt,name=applied,proto3" json:"applied,omitempty"`
+	Cells         *CellMap        `protobuf:"bytes,14,opt,name=cells,proto3" json:"cells,omitempty"`
+	Ended         []uint64        `protobuf:"varint,15,rep,packed,name=ended,proto3" json:"ended,omitempty"`
+	Restate       bool            `protobuf:"varint,16,opt,name=restate,proto3" json:"restate,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -79,6 +83,13 @@ func (x *EvaluatorOrders) GetTerm() uint64 {
 func (x *EvaluatorOrders) GetIndex() uint64 {
 	if x != nil {
 		return x.Index
+	}
+	return 0
+}
+
+func (x *EvaluatorOrders) GetOwner() uint64 {
+	if x != nil {
+		return x.Owner
 	}
 	return 0
 }
@@ -146,6 +157,80 @@ func (x *EvaluatorOrders) GetApplied() uint64 {
 	return 0
 }
 
+func (x *EvaluatorOrders) GetCells() *CellMap {
+	if x != nil {
+		return x.Cells
+	}
+	return nil
+}
+
+func (x *EvaluatorOrders) GetEnded() []uint64 {
+	if x != nil {
+		return x.Ended
+	}
+	return nil
+}
+
+func (x *EvaluatorOrders) GetRestate() bool {
+	if x != nil {
+		return x.Restate
+	}
+	return false
+}
+
+// Where the cells are. Package cell/message says what the fields mean.
+type CellMap struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Routes        *CellTable             `protobuf:"bytes,1,opt,name=routes,proto3" json:"routes,omitempty"`
+	Posts         []*CellPost            `protobuf:"bytes,2,rep,name=posts,proto3" json:"posts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CellMap) Reset() {
+	*x = CellMap{}
+	mi := &file_evaluation_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CellMap) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CellMap) ProtoMessage() {}
+
+func (x *CellMap) ProtoReflect() protoreflect.Message {
+	mi := &file_evaluation_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CellMap.ProtoReflect.Descriptor instead.
+func (*CellMap) Descriptor() ([]byte, []int) {
+	return file_evaluation_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *CellMap) GetRoutes() *CellTable {
+	if x != nil {
+		return x.Routes
+	}
+	return nil
+}
+
+func (x *CellMap) GetPosts() []*CellPost {
+	if x != nil {
+		return x.Posts
+	}
+	return nil
+}
+
 // An answer, and the builds that it is for.
 type SharedAnswer struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -161,7 +246,7 @@ type SharedAnswer struct {
 
 func (x *SharedAnswer) Reset() {
 	*x = SharedAnswer{}
-	mi := &file_evaluation_proto_msgTypes[1]
+	mi := &file_evaluation_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -173,7 +258,7 @@ func (x *SharedAnswer) String() string {
 func (*SharedAnswer) ProtoMessage() {}
 
 func (x *SharedAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_evaluation_proto_msgTypes[1]
+	mi := &file_evaluation_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -186,7 +271,7 @@ func (x *SharedAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SharedAnswer.ProtoReflect.Descriptor instead.
 func (*SharedAnswer) Descriptor() ([]byte, []int) {
-	return file_evaluation_proto_rawDescGZIP(), []int{1}
+	return file_evaluation_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *SharedAnswer) GetBuilds() []uint64 {
@@ -250,7 +335,7 @@ type EvaluatorReport struct {
 
 func (x *EvaluatorReport) Reset() {
 	*x = EvaluatorReport{}
-	mi := &file_evaluation_proto_msgTypes[2]
+	mi := &file_evaluation_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -262,7 +347,7 @@ func (x *EvaluatorReport) String() string {
 func (*EvaluatorReport) ProtoMessage() {}
 
 func (x *EvaluatorReport) ProtoReflect() protoreflect.Message {
-	mi := &file_evaluation_proto_msgTypes[2]
+	mi := &file_evaluation_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -275,7 +360,7 @@ func (x *EvaluatorReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvaluatorReport.ProtoReflect.Descriptor instead.
 func (*EvaluatorReport) Descriptor() ([]byte, []int) {
-	return file_evaluation_proto_rawDescGZIP(), []int{2}
+	return file_evaluation_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *EvaluatorReport) GetSerial() uint64 {
@@ -350,7 +435,7 @@ type Death struct {
 
 func (x *Death) Reset() {
 	*x = Death{}
-	mi := &file_evaluation_proto_msgTypes[3]
+	mi := &file_evaluation_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -362,7 +447,7 @@ func (x *Death) String() string {
 func (*Death) ProtoMessage() {}
 
 func (x *Death) ProtoReflect() protoreflect.Message {
-	mi := &file_evaluation_proto_msgTypes[3]
+	mi := &file_evaluation_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -375,7 +460,7 @@ func (x *Death) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Death.ProtoReflect.Descriptor instead.
 func (*Death) Descriptor() ([]byte, []int) {
-	return file_evaluation_proto_rawDescGZIP(), []int{3}
+	return file_evaluation_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Death) GetMarks() []uint64 {
@@ -394,14 +479,15 @@ type EvaluatorLoad struct {
 	Memory        float64                `protobuf:"fixed64,5,opt,name=memory,proto3" json:"memory,omitempty"`
 	DeadCaches    int32                  `protobuf:"varint,6,opt,name=dead_caches,json=deadCaches,proto3" json:"dead_caches,omitempty"`
 	Queued        int32                  `protobuf:"varint,7,opt,name=queued,proto3" json:"queued,omitempty"`
-	Orders        uint64                 `protobuf:"varint,8,opt,name=orders,proto3" json:"orders,omitempty"` // how many it has received on this stream, besides the first
+	Orders        uint64                 `protobuf:"varint,8,opt,name=orders,proto3" json:"orders,omitempty"`                     // how many it has received on this stream, besides the first
+	CellWait      int64                  `protobuf:"varint,9,opt,name=cell_wait,json=cellWait,proto3" json:"cell_wait,omitempty"` // microseconds
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *EvaluatorLoad) Reset() {
 	*x = EvaluatorLoad{}
-	mi := &file_evaluation_proto_msgTypes[4]
+	mi := &file_evaluation_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -413,7 +499,7 @@ func (x *EvaluatorLoad) String() string {
 func (*EvaluatorLoad) ProtoMessage() {}
 
 func (x *EvaluatorLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_evaluation_proto_msgTypes[4]
+	mi := &file_evaluation_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -426,7 +512,7 @@ func (x *EvaluatorLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvaluatorLoad.ProtoReflect.Descriptor instead.
 func (*EvaluatorLoad) Descriptor() ([]byte, []int) {
-	return file_evaluation_proto_rawDescGZIP(), []int{4}
+	return file_evaluation_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *EvaluatorLoad) GetApplied() uint64 {
@@ -485,6 +571,13 @@ func (x *EvaluatorLoad) GetOrders() uint64 {
 	return 0
 }
 
+func (x *EvaluatorLoad) GetCellWait() int64 {
+	if x != nil {
+		return x.CellWait
+	}
+	return 0
+}
+
 type Task struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -504,7 +597,7 @@ type Task struct {
 
 func (x *Task) Reset() {
 	*x = Task{}
-	mi := &file_evaluation_proto_msgTypes[5]
+	mi := &file_evaluation_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -516,7 +609,7 @@ func (x *Task) String() string {
 func (*Task) ProtoMessage() {}
 
 func (x *Task) ProtoReflect() protoreflect.Message {
-	mi := &file_evaluation_proto_msgTypes[5]
+	mi := &file_evaluation_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -529,7 +622,7 @@ func (x *Task) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Task.ProtoReflect.Descriptor instead.
 func (*Task) Descriptor() ([]byte, []int) {
-	return file_evaluation_proto_rawDescGZIP(), []int{5}
+	return file_evaluation_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Task) GetId() []byte {
@@ -624,13 +717,14 @@ type EvaluationUpdate struct {
 	Lapsed        [][]byte        `protobuf:"bytes,150,rep,name=lapsed,proto3" json:"lapsed,omitempty"`
 	AbsentAt      uint64          `protobuf:"varint,10,opt,name=absent_at,json=absentAt,proto3" json:"absent_at,omitempty"` // a ledger index at which the trace had no entry for any of the wants; release 0.9 gives 0
 	Moves         []*RecordMove   `protobuf:"bytes,11,rep,name=moves,proto3" json:"moves,omitempty"`
+	Failed        []*Failure      `protobuf:"bytes,20,rep,name=failed,proto3" json:"failed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *EvaluationUpdate) Reset() {
 	*x = EvaluationUpdate{}
-	mi := &file_evaluation_proto_msgTypes[6]
+	mi := &file_evaluation_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -642,7 +736,7 @@ func (x *EvaluationUpdate) String() string {
 func (*EvaluationUpdate) ProtoMessage() {}
 
 func (x *EvaluationUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_evaluation_proto_msgTypes[6]
+	mi := &file_evaluation_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -655,7 +749,7 @@ func (x *EvaluationUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvaluationUpdate.ProtoReflect.Descriptor instead.
 func (*EvaluationUpdate) Descriptor() ([]byte, []int) {
-	return file_evaluation_proto_rawDescGZIP(), []int{6}
+	return file_evaluation_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *EvaluationUpdate) GetBuild() uint64 {
@@ -742,6 +836,13 @@ func (x *EvaluationUpdate) GetMoves() []*RecordMove {
 	return nil
 }
 
+func (x *EvaluationUpdate) GetFailed() []*Failure {
+	if x != nil {
+		return x.Failed
+	}
+	return nil
+}
+
 type EvaluationStatus struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Progress      *Progress              `protobuf:"bytes,1,opt,name=progress,proto3" json:"progress,omitempty"`
@@ -750,13 +851,14 @@ type EvaluationStatus struct {
 	Evaluating    int64                  `protobuf:"varint,4,opt,name=evaluating,proto3" json:"evaluating,omitempty"`
 	Rested        bool                   `protobuf:"varint,5,opt,name=rested,proto3" json:"rested,omitempty"`
 	Stalled       bool                   `protobuf:"varint,7,opt,name=stalled,proto3" json:"stalled,omitempty"`
+	Wants         int64                  `protobuf:"varint,20,opt,name=wants,proto3" json:"wants,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *EvaluationStatus) Reset() {
 	*x = EvaluationStatus{}
-	mi := &file_evaluation_proto_msgTypes[7]
+	mi := &file_evaluation_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -768,7 +870,7 @@ func (x *EvaluationStatus) String() string {
 func (*EvaluationStatus) ProtoMessage() {}
 
 func (x *EvaluationStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_evaluation_proto_msgTypes[7]
+	mi := &file_evaluation_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -781,7 +883,7 @@ func (x *EvaluationStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvaluationStatus.ProtoReflect.Descriptor instead.
 func (*EvaluationStatus) Descriptor() ([]byte, []int) {
-	return file_evaluation_proto_rawDescGZIP(), []int{7}
+	return file_evaluation_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *EvaluationStatus) GetProgress() *Progress {
@@ -826,6 +928,13 @@ func (x *EvaluationStatus) GetStalled() bool {
 	return false
 }
 
+func (x *EvaluationStatus) GetWants() int64 {
+	if x != nil {
+		return x.Wants
+	}
+	return 0
+}
+
 type OfferedAudit struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Task          *Task                  `protobuf:"bytes,1,opt,name=task,proto3" json:"task,omitempty"`
@@ -836,7 +945,7 @@ type OfferedAudit struct {
 
 func (x *OfferedAudit) Reset() {
 	*x = OfferedAudit{}
-	mi := &file_evaluation_proto_msgTypes[8]
+	mi := &file_evaluation_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -848,7 +957,7 @@ func (x *OfferedAudit) String() string {
 func (*OfferedAudit) ProtoMessage() {}
 
 func (x *OfferedAudit) ProtoReflect() protoreflect.Message {
-	mi := &file_evaluation_proto_msgTypes[8]
+	mi := &file_evaluation_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -861,7 +970,7 @@ func (x *OfferedAudit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OfferedAudit.ProtoReflect.Descriptor instead.
 func (*OfferedAudit) Descriptor() ([]byte, []int) {
-	return file_evaluation_proto_rawDescGZIP(), []int{8}
+	return file_evaluation_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *OfferedAudit) GetTask() *Task {
@@ -883,10 +992,11 @@ var File_evaluation_proto protoreflect.FileDescriptor
 const file_evaluation_proto_rawDesc = "" +
 	"\n" +
 	"\x10evaluation.proto\x12\tquarry.v1\x1a\fcommon.proto\x1a\n" +
-	"fact.proto\x1a\fpieces.proto\"\xd0\x02\n" +
+	"fact.proto\x1a\fpieces.proto\"\xc0\x03\n" +
 	"\x0fEvaluatorOrders\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x14\n" +
+	"\x05owner\x18\r \x01(\x06R\x05owner\x12\x14\n" +
 	"\x05reset\x18\x03 \x01(\bR\x05reset\x12\x1a\n" +
 	"\bverified\x18\x04 \x01(\x04R\bverified\x12\x18\n" +
 	"\adropped\x18\x05 \x03(\x04R\adropped\x12,\n" +
@@ -896,7 +1006,13 @@ const file_evaluation_proto_rawDesc = "" +
 	"\tallowance\x18\n" +
 	" \x01(\x03R\tallowance\x12\x18\n" +
 	"\aaccused\x18\v \x01(\x06R\aaccused\x12\x18\n" +
-	"\aapplied\x18\f \x01(\x04R\aapplied\"\xdc\x01\n" +
+	"\aapplied\x18\f \x01(\x04R\aapplied\x12(\n" +
+	"\x05cells\x18\x0e \x01(\v2\x12.quarry.v1.CellMapR\x05cells\x12\x14\n" +
+	"\x05ended\x18\x0f \x03(\x04R\x05ended\x12\x18\n" +
+	"\arestate\x18\x10 \x01(\bR\arestate\"b\n" +
+	"\aCellMap\x12,\n" +
+	"\x06routes\x18\x01 \x01(\v2\x14.quarry.v1.CellTableR\x06routes\x12)\n" +
+	"\x05posts\x18\x02 \x03(\v2\x13.quarry.v1.CellPostR\x05posts\"\xdc\x01\n" +
 	"\fSharedAnswer\x12\x16\n" +
 	"\x06builds\x18\x01 \x03(\x04R\x06builds\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12+\n" +
@@ -916,7 +1032,7 @@ const file_evaluation_proto_rawDesc = "" +
 	"\x06deaths\x18\b \x03(\v2\x10.quarry.v1.DeathR\x06deaths\x12,\n" +
 	"\astamped\x18\t \x03(\v2\x12.quarry.v1.ReceiptR\astamped\"\x1d\n" +
 	"\x05Death\x12\x14\n" +
-	"\x05marks\x18\x01 \x03(\x06R\x05marks\"\xe0\x01\n" +
+	"\x05marks\x18\x01 \x03(\x06R\x05marks\"\xfd\x01\n" +
 	"\rEvaluatorLoad\x12\x18\n" +
 	"\aapplied\x18\x01 \x01(\x04R\aapplied\x12\x1e\n" +
 	"\n" +
@@ -928,7 +1044,8 @@ const file_evaluation_proto_rawDesc = "" +
 	"\vdead_caches\x18\x06 \x01(\x05R\n" +
 	"deadCaches\x12\x16\n" +
 	"\x06queued\x18\a \x01(\x05R\x06queued\x12\x16\n" +
-	"\x06orders\x18\b \x01(\x04R\x06orders\"\xa8\x02\n" +
+	"\x06orders\x18\b \x01(\x04R\x06orders\x12\x1b\n" +
+	"\tcell_wait\x18\t \x01(\x03R\bcellWait\"\xa8\x02\n" +
 	"\x04Task\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\fR\x04name\x12\x18\n" +
@@ -943,7 +1060,7 @@ const file_evaluation_proto_rawDesc = "" +
 	"\bfamilies\x18\t \x03(\fR\bfamilies\x12\x1c\n" +
 	"\ttentative\x18\n" +
 	" \x01(\bR\ttentative\x12\x14\n" +
-	"\x05route\x18\v \x01(\fR\x05route\"\xb1\x03\n" +
+	"\x05route\x18\v \x01(\fR\x05route\"\xdd\x03\n" +
 	"\x10EvaluationUpdate\x12\x14\n" +
 	"\x05build\x18\x01 \x01(\x04R\x05build\x123\n" +
 	"\x06status\x18\x02 \x01(\v2\x1b.quarry.v1.EvaluationStatusR\x06status\x12\x14\n" +
@@ -957,7 +1074,8 @@ const file_evaluation_proto_rawDesc = "" +
 	"\x06lapsed\x18\x96\x01 \x03(\fR\x06lapsed\x12\x1b\n" +
 	"\tabsent_at\x18\n" +
 	" \x01(\x04R\babsentAt\x12+\n" +
-	"\x05moves\x18\v \x03(\v2\x15.quarry.v1.RecordMoveR\x05moves\"\xc9\x01\n" +
+	"\x05moves\x18\v \x03(\v2\x15.quarry.v1.RecordMoveR\x05moves\x12*\n" +
+	"\x06failed\x18\x14 \x03(\v2\x12.quarry.v1.FailureR\x06failed\"\xdf\x01\n" +
 	"\x10EvaluationStatus\x12/\n" +
 	"\bprogress\x18\x01 \x01(\v2\x13.quarry.v1.ProgressR\bprogress\x12\x16\n" +
 	"\x06wanted\x18\x02 \x01(\x03R\x06wanted\x12\x1a\n" +
@@ -966,13 +1084,15 @@ const file_evaluation_proto_rawDesc = "" +
 	"evaluating\x18\x04 \x01(\x03R\n" +
 	"evaluating\x12\x16\n" +
 	"\x06rested\x18\x05 \x01(\bR\x06rested\x12\x18\n" +
-	"\astalled\x18\a \x01(\bR\astalled\"M\n" +
+	"\astalled\x18\a \x01(\bR\astalled\x12\x14\n" +
+	"\x05wants\x18\x14 \x01(\x03R\x05wants\"M\n" +
 	"\fOfferedAudit\x12#\n" +
 	"\x04task\x18\x01 \x01(\v2\x0f.quarry.v1.TaskR\x04task\x12\x18\n" +
-	"\abuilder\x18\x02 \x01(\tR\abuilder2@\n" +
+	"\abuilder\x18\x02 \x01(\tR\abuilder2o\n" +
 	"\n" +
 	"Evaluation\x122\n" +
-	"\bEvaluate\x12\x10.quarry.v1.Piece\x1a\x10.quarry.v1.Piece(\x010\x01B,Z*github.com/quarrylabs/quarry/internal/wireb\x06proto3"
+	"\bEvaluate\x12\x10.quarry.v1.Piece\x1a\x10.quarry.v1.Piece(\x010\x01\x12-\n" +
+	"\x03Own\x12\x10.quarry.v1.Piece\x1a\x10.quarry.v1.Piece(\x010\x01B,Z*github.com/quarrylabs/quarry/internal/wireb\x06proto3"
 
 var (
 	file_evaluation_proto_rawDescOnce sync.Once
@@ -986,55 +1106,64 @@ func file_evaluation_proto_rawDescGZIP() []byte {
 	return file_evaluation_proto_rawDescData
 }
 
-var file_evaluation_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_evaluation_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_evaluation_proto_goTypes = []any{
 	(*EvaluatorOrders)(nil),  // 0: quarry.v1.EvaluatorOrders
-	(*SharedAnswer)(nil),     // 1: quarry.v1.SharedAnswer
-	(*EvaluatorReport)(nil),  // 2: quarry.v1.EvaluatorReport
-	(*Death)(nil),            // 3: quarry.v1.Death
-	(*EvaluatorLoad)(nil),    // 4: quarry.v1.EvaluatorLoad
-	(*Task)(nil),             // 5: quarry.v1.Task
-	(*EvaluationUpdate)(nil), // 6: quarry.v1.EvaluationUpdate
-	(*EvaluationStatus)(nil), // 7: quarry.v1.EvaluationStatus
-	(*OfferedAudit)(nil),     // 8: quarry.v1.OfferedAudit
-	(*Build)(nil),            // 9: quarry.v1.Build
-	(*TraceEntry)(nil),       // 10: quarry.v1.TraceEntry
-	(*Failure)(nil),          // 11: quarry.v1.Failure
-	(*Ref)(nil),              // 12: quarry.v1.Ref
-	(*Receipt)(nil),          // 13: quarry.v1.Receipt
-	(*NamedNode)(nil),        // 14: quarry.v1.NamedNode
-	(*BuildResult)(nil),      // 15: quarry.v1.BuildResult
-	(*RecordMove)(nil),       // 16: quarry.v1.RecordMove
-	(*Progress)(nil),         // 17: quarry.v1.Progress
-	(*Piece)(nil),            // 18: quarry.v1.Piece
+	(*CellMap)(nil),          // 1: quarry.v1.CellMap
+	(*SharedAnswer)(nil),     // 2: quarry.v1.SharedAnswer
+	(*EvaluatorReport)(nil),  // 3: quarry.v1.EvaluatorReport
+	(*Death)(nil),            // 4: quarry.v1.Death
+	(*EvaluatorLoad)(nil),    // 5: quarry.v1.EvaluatorLoad
+	(*Task)(nil),             // 6: quarry.v1.Task
+	(*EvaluationUpdate)(nil), // 7: quarry.v1.EvaluationUpdate
+	(*EvaluationStatus)(nil), // 8: quarry.v1.EvaluationStatus
+	(*OfferedAudit)(nil),     // 9: quarry.v1.OfferedAudit
+	(*Build)(nil),            // 10: quarry.v1.Build
+	(*CellTable)(nil),        // 11: quarry.v1.CellTable
+	(*CellPost)(nil),         // 12: quarry.v1.CellPost
+	(*TraceEntry)(nil),       // 13: quarry.v1.TraceEntry
+	(*Failure)(nil),          // 14: quarry.v1.Failure
+	(*Ref)(nil),              // 15: quarry.v1.Ref
+	(*Receipt)(nil),          // 16: quarry.v1.Receipt
+	(*NamedNode)(nil),        // 17: quarry.v1.NamedNode
+	(*BuildResult)(nil),      // 18: quarry.v1.BuildResult
+	(*RecordMove)(nil),       // 19: quarry.v1.RecordMove
+	(*Progress)(nil),         // 20: quarry.v1.Progress
+	(*Piece)(nil),            // 21: quarry.v1.Piece
 }
 var file_evaluation_proto_depIdxs = []int32{
-	9,  // 0: quarry.v1.EvaluatorOrders.assigned:type_name -> quarry.v1.Build
-	1,  // 1: quarry.v1.EvaluatorOrders.answers:type_name -> quarry.v1.SharedAnswer
-	10, // 2: quarry.v1.SharedAnswer.entry:type_name -> quarry.v1.TraceEntry
-	11, // 3: quarry.v1.SharedAnswer.failure:type_name -> quarry.v1.Failure
-	12, // 4: quarry.v1.SharedAnswer.missing:type_name -> quarry.v1.Ref
-	4,  // 5: quarry.v1.EvaluatorReport.load:type_name -> quarry.v1.EvaluatorLoad
-	13, // 6: quarry.v1.EvaluatorReport.receipts:type_name -> quarry.v1.Receipt
-	5,  // 7: quarry.v1.EvaluatorReport.tasks:type_name -> quarry.v1.Task
-	6,  // 8: quarry.v1.EvaluatorReport.updates:type_name -> quarry.v1.EvaluationUpdate
-	3,  // 9: quarry.v1.EvaluatorReport.deaths:type_name -> quarry.v1.Death
-	13, // 10: quarry.v1.EvaluatorReport.stamped:type_name -> quarry.v1.Receipt
-	14, // 11: quarry.v1.Task.inputs:type_name -> quarry.v1.NamedNode
-	7,  // 12: quarry.v1.EvaluationUpdate.status:type_name -> quarry.v1.EvaluationStatus
-	15, // 13: quarry.v1.EvaluationUpdate.result:type_name -> quarry.v1.BuildResult
-	8,  // 14: quarry.v1.EvaluationUpdate.audits:type_name -> quarry.v1.OfferedAudit
-	5,  // 15: quarry.v1.EvaluationUpdate.upcoming:type_name -> quarry.v1.Task
-	16, // 16: quarry.v1.EvaluationUpdate.moves:type_name -> quarry.v1.RecordMove
-	17, // 17: quarry.v1.EvaluationStatus.progress:type_name -> quarry.v1.Progress
-	5,  // 18: quarry.v1.OfferedAudit.task:type_name -> quarry.v1.Task
-	18, // 19: quarry.v1.Evaluation.Evaluate:input_type -> quarry.v1.Piece
-	18, // 20: quarry.v1.Evaluation.Evaluate:output_type -> quarry.v1.Piece
-	20, // [20:21] is the sub-list for method output_type
-	19, // [19:20] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	10, // 0: quarry.v1.EvaluatorOrders.assigned:type_name -> quarry.v1.Build
+	2,  // 1: quarry.v1.EvaluatorOrders.answers:type_name -> quarry.v1.SharedAnswer
+	1,  // 2: quarry.v1.EvaluatorOrders.cells:type_name -> quarry.v1.CellMap
+	11, // 3: quarry.v1.CellMap.routes:type_name -> quarry.v1.CellTable
+	12, // 4: quarry.v1.CellMap.posts:type_name -> quarry.v1.CellPost
+	13, // 5: quarry.v1.SharedAnswer.entry:type_name -> quarry.v1.TraceEntry
+	14, // 6: quarry.v1.SharedAnswer.failure:type_name -> quarry.v1.Failure
+	15, // 7: quarry.v1.SharedAnswer.missing:type_name -> quarry.v1.Ref
+	5,  // 8: quarry.v1.EvaluatorReport.load:type_name -> quarry.v1.EvaluatorLoad
+	16, // 9: quarry.v1.EvaluatorReport.receipts:type_name -> quarry.v1.Receipt
+	6,  // 10: quarry.v1.EvaluatorReport.tasks:type_name -> quarry.v1.Task
+	7,  // 11: quarry.v1.EvaluatorReport.updates:type_name -> quarry.v1.EvaluationUpdate
+	4,  // 12: quarry.v1.EvaluatorReport.deaths:type_name -> quarry.v1.Death
+	16, // 13: quarry.v1.EvaluatorReport.stamped:type_name -> quarry.v1.Receipt
+	17, // 14: quarry.v1.Task.inputs:type_name -> quarry.v1.NamedNode
+	8,  // 15: quarry.v1.EvaluationUpdate.status:type_name -> quarry.v1.EvaluationStatus
+	18, // 16: quarry.v1.EvaluationUpdate.result:type_name -> quarry.v1.BuildResult
+	9,  // 17: quarry.v1.EvaluationUpdate.audits:type_name -> quarry.v1.OfferedAudit
+	6,  // 18: quarry.v1.EvaluationUpdate.upcoming:type_name -> quarry.v1.Task
+	19, // 19: quarry.v1.EvaluationUpdate.moves:type_name -> quarry.v1.RecordMove
+	14, // 20: quarry.v1.EvaluationUpdate.failed:type_name -> quarry.v1.Failure
+	20, // 21: quarry.v1.EvaluationStatus.progress:type_name -> quarry.v1.Progress
+	6,  // 22: quarry.v1.OfferedAudit.task:type_name -> quarry.v1.Task
+	21, // 23: quarry.v1.Evaluation.Evaluate:input_type -> quarry.v1.Piece
+	21, // 24: quarry.v1.Evaluation.Own:input_type -> quarry.v1.Piece
+	21, // 25: quarry.v1.Evaluation.Evaluate:output_type -> quarry.v1.Piece
+	21, // 26: quarry.v1.Evaluation.Own:output_type -> quarry.v1.Piece
+	25, // [25:27] is the sub-list for method output_type
+	23, // [23:25] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_evaluation_proto_init() }
@@ -1051,7 +1180,7 @@ func file_evaluation_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_evaluation_proto_rawDesc), len(file_evaluation_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

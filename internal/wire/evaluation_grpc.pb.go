@@ -20,6 +20,7 @@ const _ = grpc.SupportPackageIsVersion9
 
 const (
 	Evaluation_Evaluate_FullMethodName = "/quarry.v1.Evaluation/Evaluate"
+	Evaluation_Own_FullMethodName      = "/quarry.v1.Evaluation/Own"
 )
 
 // EvaluationClient is the client API for Evaluation service.
@@ -30,6 +31,8 @@ const (
 type EvaluationClient interface {
 	// The pieces are those of EvaluatorOrders one way, and of EvaluatorReports the other.
 	Evaluate(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[Piece, Piece], error)
+	// The same, but the scheduler runs the owner of its builds. Release 0.9 lacks this, so its leader runs that owner.
+	Own(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[Piece, Piece], error)
 }
 
 type evaluationClient struct {
@@ -53,6 +56,19 @@ func (c *evaluationClient) Evaluate(ctx context.Context, opts ...grpc.CallOption
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Evaluation_EvaluateClient = grpc.BidiStreamingClient[Piece, Piece]
 
+func (c *evaluationClient) Own(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[Piece, Piece], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Evaluation_ServiceDesc.Streams[1], Evaluation_Own_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[Piece, Piece]{ClientStream: stream}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Evaluation_OwnClient = grpc.BidiStreamingClient[Piece, Piece]
+
 // EvaluationServer is the server API for Evaluation service.
 // All implementations must embed UnimplementedEvaluationServer
 // for forward compatibility.
@@ -61,6 +77,8 @@ type Evaluation_EvaluateClient = grpc.BidiStreamingClient[Piece, Piece]
 type EvaluationServer interface {
 	// The pieces are those of EvaluatorOrders one way, and of EvaluatorReports the other.
 	Evaluate(grpc.BidiStreamingServer[Piece, Piece]) error
+	// The same, but the scheduler runs the owner of its builds. Release 0.9 lacks this, so its leader runs that owner.
+	Own(grpc.BidiStreamingServer[Piece, Piece]) error
 	mustEmbedUnimplementedEvaluationServer()
 }
 
@@ -73,6 +91,9 @@ type UnimplementedEvaluationServer struct{}
 
 func (UnimplementedEvaluationServer) Evaluate(grpc.BidiStreamingServer[Piece, Piece]) error {
 	return status.Error(codes.Unimplemented, "method Evaluate not implemented")
+}
+func (UnimplementedEvaluationServer) Own(grpc.BidiStreamingServer[Piece, Piece]) error {
+	return status.Error(codes.Unimplemented, "method Own not implemented")
 }
 func (UnimplementedEvaluationServer) mustEmbedUnimplementedEvaluationServer() {}
 func (UnimplementedEvaluationServer) testEmbeddedByValue()                    {}
@@ -102,6 +123,13 @@ func _Evaluation_Evaluate_Handler(srv interface{}, stream grpc.ServerStream) err
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Evaluation_EvaluateServer = grpc.BidiStreamingServer[Piece, Piece]
 
+func _Evaluation_Own_Handler(srv interface{}, stream grpc.ServerStream) error {
+	return srv.(EvaluationServer).Own(&grpc.GenericServerStream[Piece, Piece]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Evaluation_OwnServer = grpc.BidiStreamingServer[Piece, Piece]
+
 // Evaluation_ServiceDesc is the grpc.ServiceDesc for Evaluation service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -113,6 +141,12 @@ var Evaluation_ServiceDesc = grpc.ServiceDesc{
 		{
 			StreamName:    "Evaluate",
 			Handler:       _Evaluation_Evaluate_Handler,
+			ServerStreams: true,
+			ClientStreams: true,
+		},
+		{
+			StreamName:    "Own",
+			Handler:       _Evaluation_Own_Handler,
 			ServerStreams: true,
 			ClientStreams: true,
 		},

@@ -512,12 +512,13 @@ func (x *WatchRequest) GetPart() bool {
 }
 
 type BuildUpdate struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Progress      *Progress              `protobuf:"bytes,1,opt,name=progress,proto3" json:"progress,omitempty"`
-	Result        *BuildResult           `protobuf:"bytes,2,opt,name=result,proto3" json:"result,omitempty"`
-	Events        []*StepEvent           `protobuf:"bytes,150,rep,name=events,proto3" json:"events,omitempty"` // an update that has any has nothing else
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Progress       *Progress              `protobuf:"bytes,1,opt,name=progress,proto3" json:"progress,omitempty"`
+	Result         *BuildResult           `protobuf:"bytes,2,opt,name=result,proto3" json:"result,omitempty"`
+	Events         []*StepEvent           `protobuf:"bytes,150,rep,name=events,proto3" json:"events,omitempty"`                                        // an update that has any has nothing else
+	EventsComplete bool                   `protobuf:"varint,200,opt,name=events_complete,json=eventsComplete,proto3" json:"events_complete,omitempty"` // with a success: this call has told of the end of every step that ran
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *BuildUpdate) Reset() {
@@ -569,6 +570,13 @@ func (x *BuildUpdate) GetEvents() []*StepEvent {
 		return x.Events
 	}
 	return nil
+}
+
+func (x *BuildUpdate) GetEventsComplete() bool {
+	if x != nil {
+		return x.EventsComplete
+	}
+	return false
 }
 
 // A step that a build waits for is on a builder, or has ended. One that is quick may be seen only to end.
@@ -1522,11 +1530,12 @@ const file_scheduler_proto_rawDesc = "" +
 	"\bprogress\x18\x02 \x01(\bR\bprogress\x12\x17\n" +
 	"\x06events\x18\x96\x01 \x01(\bR\x06events\x12\x1b\n" +
 	"\bfailures\x18\x97\x01 \x01(\bR\bfailures\x12\x13\n" +
-	"\x04part\x18\x98\x01 \x01(\bR\x04part\"\x9d\x01\n" +
+	"\x04part\x18\x98\x01 \x01(\bR\x04part\"\xc7\x01\n" +
 	"\vBuildUpdate\x12/\n" +
 	"\bprogress\x18\x01 \x01(\v2\x13.quarry.v1.ProgressR\bprogress\x12.\n" +
 	"\x06result\x18\x02 \x01(\v2\x16.quarry.v1.BuildResultR\x06result\x12-\n" +
-	"\x06events\x18\x96\x01 \x03(\v2\x14.quarry.v1.StepEventR\x06events\"\xc4\x01\n" +
+	"\x06events\x18\x96\x01 \x03(\v2\x14.quarry.v1.StepEventR\x06events\x12(\n" +
+	"\x0fevents_complete\x18\xc8\x01 \x01(\bR\x0eeventsComplete\"\xc4\x01\n" +
 	"\tStepEvent\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12\x14\n" +

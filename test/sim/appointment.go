@@ -32,27 +32,7 @@ type appointment struct {
 	decoder           message.Decoder
 	heard             time.Duration // by the leader's age
 
-	drained         map[*builder]bool // as the cell has said, and nobody has since asked it to undo
-	toCell, toOwner []*transit
-}
-
-// A transit is a message between the owner and the cell, until its receiver has dealt with it.
-type transit struct {
-	builds  []string
-	applied uint64
-	arrived bool
-}
-
-func stillInTransit(all []*transit, heardOf uint64) []*transit {
-	for len(all) > 0 && all[0].arrived && all[0].applied <= heardOf {
-		all = all[1:]
-	}
-	return all
-}
-
-func (a *appointment) hasInTransit(build string) bool {
-	names := func(t *transit) bool { return slices.Contains(t.builds, build) }
-	return slices.ContainsFunc(a.toCell, names) || slices.ContainsFunc(a.toOwner, names)
+	drained map[*builder]bool // as the cell has said, and nobody has since asked it to undo
 }
 
 func (t *term) startCell(appointed leader.Appointment) (leader.CellStream, owner.Stream) {
@@ -135,19 +115,12 @@ func (s orderStream) Send(orders *message.Orders) {
 }
 
 func (s requestStream) Send(requests *message.Requests) {
-	c, sent := s.life, &transit{applied: requests.Applied}
-	for _, update := range requests.Builds {
-		sent.builds = append(sent.builds, update.Build)
-	}
-	s.toCell = append(s.toCell, sent)
+	c := s.life
 	encoded := proto.CloneOf(s.encoder.Encode(requests))
 	s.requests.Send(func() {
 		requests, err := s.decoder.Decode(encoded)
 		c.cluster.must(err)
-		c.post(func() {
-			c.owner.Hear(requests)
-			sent.arrived = true
-		})
+		c.post(func() { c.owner.Hear(requests) })
 	})
 }
 
@@ -162,19 +135,12 @@ func (s reportStream) Send(report *message.Report) {
 }
 
 func (s answerStream) Send(answers *message.Answers) {
-	t, sent := s.by, &transit{applied: answers.Applied}
-	for _, delivery := range answers.Deliveries {
-		sent.builds = append(sent.builds, delivery.Build)
-	}
-	s.toOwner = append(s.toOwner, sent)
+	t := s.by
 	encoded := proto.CloneOf(answers.Wire())
 	s.answers.Send(func() {
 		answers, err := message.ToAnswers(encoded)
 		t.cluster.must(err)
-		t.post(func() {
-			t.leader.Owner.Hear(requestStream{s.appointment}, answers)
-			sent.arrived = true
-		})
+		t.post(func() { t.leader.Owner.Hear(requestStream{s.appointment}, answers) })
 	})
 }
 

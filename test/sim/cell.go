@@ -110,8 +110,6 @@ func (c *cellLife) turn() {
 	}
 	if c.cell.Flush() {
 		c.post(func() {})
-	} else {
-		c.toCell = stillInTransit(c.toCell, c.heardOf)
 	}
 	c.actedOn = c.heardOf
 	c.cluster.checker.judgeTurn(c, drained)

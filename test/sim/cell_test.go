@@ -63,6 +63,9 @@ func TestStepsOutlastAnEpochWhileTheirBuildsAreSilent(t *testing.T) {
 		leader := c.leader()
 		c.demand(c.evaluatedBy(leader) == len(orders), "the leader does not evaluate the builds")
 		leader.life.term.deaf = true
+		for _, s := range c.schedulers {
+			leader.life.term.employed[s.Name].HangUp()
+		}
 		c.cell().end()
 		c.wait(20 * time.Second)
 		leader.life.term.deaf = false

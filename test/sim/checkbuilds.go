@@ -127,26 +127,31 @@ func (k *checker) waitsAreAlive(t *term) {
 	for _, b := range t.builds {
 		id := b.Record.GetId()
 		var inCell message.BuildReply
-		inTransit := false
 		for _, c := range cells {
 			inCell.Add(c.inspect(id, message.Obstacles))
-			inTransit = inTransit || c.hasInTransit(id)
 		}
 		waits := inCell.Obstacles
 		if len(waits) > 0 && waits[0].GetReason() == wire.WaitWarmBuilder {
 			k.tally["turns with a wait for a warm builder"]++
 		}
-		idle := b.Evaluator() != "" && !t.ending[id] && b.Status.Activity == shard.Resting &&
+		stream, handle := t.employed[b.Evaluator()], b.Record.GetAcceptedIndex()
+		idle := stream != nil && !t.ending[id] && stream.owner.activities[handle] == shard.Resting &&
 			inCell.Running == 0 && len(waits) == 0
-		since, known := k.idleSince[b]
-		switch stream := t.employed[b.Evaluator()]; {
+		switch since, known := k.idleSince[b]; {
 		case !idle:
 			delete(k.idleSince, b)
-		case stream.reflected >= stream.named[b.Record.GetAcceptedIndex()] && !inTransit,
-			known && t.age-since > deafLimit:
+		case stream.hasNoNews(id, handle), known && t.age-since > deafLimit:
 			k.failf(ruleAlive, "%s waits for %d steps, and none is running or in line", id, b.Status.Progress.Wanted)
 		case !known:
 			k.idleSince[b] = t.age
 		}
 	}
+}
+
+// hasNoNews reports whether the owner in a stream has all the leader's orders about a build, the shard has reported on
+// all of the owner's, and no cell has a message about it on its way.
+func (s *evaluatorStream) hasNoNews(id string, handle shard.Handle) bool {
+	o := s.owner
+	return o.orders >= s.sent.last(handle) && o.toShard.reflected >= o.toShard.sent.last(handle) &&
+		!o.ended && o.Alive() && !o.hasInTransit(id)
 }

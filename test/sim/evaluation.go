@@ -11,10 +11,11 @@ import (
 	"github.com/quarrylabs/quarry/internal/leader/shard"
 	config "github.com/quarrylabs/quarry/internal/membership/cluster"
 	"github.com/quarrylabs/quarry/internal/membership/trust"
+	"github.com/quarrylabs/quarry/internal/version"
 	"github.com/quarrylabs/quarry/test/sim/kernel"
 )
 
-// This file hosts the production Shard, with simulated tasks, and carries its streams to the leader.
+// This file hosts the production Shard, with simulated tasks, and carries its streams to its owner and the leader.
 
 const (
 	tallyEvaluations = "evaluations"
@@ -81,25 +82,59 @@ func (t *task) Sleep(_ context.Context, duration time.Duration) error {
 	return nil
 }
 
-// An evaluatorStream is the leader's end of its stream to a shard, and a shardStream the other end.
+// An evaluatorStream is the leader's end of its stream to a shard's owner.
 type evaluatorStream struct {
 	term      *term
 	peer      *scheduler
 	end       *kernel.End
-	far       *shardStream
+	owner     *ownerLife
 	evaluator *leader.Evaluator
+	encoder   shard.Encoder
 	decoder   shard.Decoder
 	heard     time.Duration
 	over      bool
-	// Of the orders that were sent, so many are reflected in the statuses that the leader has.
-	sent, reflected uint64
-	named           map[shard.Handle]uint64 // the last order with news for each build
+	sent      namedOrders
+}
+
+// namedOrders counts the orders that were sent on a stream.
+type namedOrders struct {
+	count uint64
+	named map[shard.Handle]uint64 // the last with news for each build
+	all   uint64                  // the last with news for all
+}
+
+func (n *namedOrders) note(orders *shard.Orders) {
+	if n.count++; n.named == nil {
+		n.named = map[shard.Handle]uint64{}
+	}
+	for _, delivery := range orders.Deliveries {
+		n.named[delivery.Build] = n.count
+	}
+	for _, record := range orders.Assigned {
+		n.named[record.GetAcceptedIndex()] = n.count
+	}
+	if orders.Restate {
+		n.all = n.count
+	}
+}
+
+func (n *namedOrders) last(build shard.Handle) uint64 { return max(n.named[build], n.all) }
+
+// A shardLink is an owner's end of its stream to a shard, and a shardStream the other end.
+type shardLink struct {
+	owner   *ownerLife
+	end     *kernel.End
+	far     *shardStream
+	decoder shard.Decoder
+	// Of the orders that were sent, so many are reflected in the statuses that the owner has.
+	sent      namedOrders
+	reflected uint64
 }
 
 type shardStream struct {
 	*schedulerLife
 	end     *kernel.End
-	far     *evaluatorStream
+	far     *shardLink
 	encoder shard.Encoder
 	due     bool
 	// Of the orders that were received, so many came before the last tick, at which the shard notes changes of status.
@@ -117,14 +152,20 @@ func (t *term) employEvaluators() {
 }
 
 func (t *term) employ(peer *scheduler) {
-	near, far := &evaluatorStream{term: t, peer: peer, heard: t.age, named: map[shard.Handle]uint64{}}, &shardStream{schedulerLife: peer.life}
-	near.far, far.far = far, near
-	near.end, far.end = kernel.Connect(t.Process, far.Process)
-	near.end.OnClose, far.end.OnClose = near.HangUp, func() { far.shard.Disconnect(far) }
+	near, host := &evaluatorStream{term: t, peer: peer, heard: t.age}, t.schedulerLife
+	if !t.cluster.shape.upgrading || t.replica.State().Protocol() == version.Protocol { // or else it is of 0.9
+		host = peer.life
+	}
+	o := startOwner(host, near, peer.life)
+	near.end, o.toLeader = kernel.Connect(t.Process, o.Process)
+	near.owner, near.end.OnClose, o.toLeader.OnClose = o, near.HangUp, o.end
 	t.employed[peer.Name], t.streams = near, append(t.streams, near.end)
 	var index uint64
 	near.evaluator, index = t.leader.ConnectEvaluator(peer.Name, near)
-	near.end.Send(func() { far.shard.Connect(far, t.number, index) })
+	near.end.Send(func() {
+		far := o.toShard.far
+		o.toShard.end.Send(func() { far.shard.Connect(far, t.number, index) })
+	})
 	t.Every(time.Second, func() bool {
 		if t.age-near.heard > keepAlive {
 			near.HangUp()
@@ -138,13 +179,36 @@ func (s *evaluatorStream) Send(orders *shard.Orders) {
 		s.term.cluster.checker.tally[tallyResets]++
 	}
 	message := proto.CloneOf(orders.Wire())
-	s.sent++
-	for _, delivery := range orders.Deliveries {
-		s.named[delivery.Build] = s.sent
+	s.sent.note(orders)
+	s.end.Send(func() { s.owner.post(func() { s.owner.hearLeader(shard.ToOrders(message)) }) })
+}
+
+// carryReport takes a Report from the owner to the leader.
+func (s *evaluatorStream) carryReport(report *shard.Report) {
+	t, message := s.term, proto.CloneOf(s.encoder.Encode(report))
+	s.owner.toLeader.Send(func() {
+		report, err := s.decoder.Decode(message)
+		t.cluster.must(err)
+		s.heard = t.age
+		t.post(func() { t.leader.Report(s.evaluator, s, report) })
+	})
+}
+
+func connectShard(o *ownerLife, to *schedulerLife) *shardLink {
+	near, far := &shardLink{owner: o}, &shardStream{schedulerLife: to}
+	near.far, far.far = far, near
+	near.end, far.end = kernel.Connect(o.Process, far.Process)
+	near.end.OnClose, far.end.OnClose = o.end, func() { far.shard.Disconnect(far) }
+	return near
+}
+
+func (s *shardLink) send(orders *shard.Orders) {
+	if orders.Restate {
+		s.owner.unsure = false
+		s.owner.cluster.checker.tally[tallyRestated]++
 	}
-	for _, record := range orders.Assigned {
-		s.named[record.GetAcceptedIndex()] = s.sent
-	}
+	message := proto.CloneOf(orders.Wire())
+	s.sent.note(orders)
 	s.end.Send(func() {
 		s.far.sample()
 		s.far.received++
@@ -184,9 +248,8 @@ func (s *shardStream) Notify() {
 			s.end.Send(func() {
 				report, err := near.decoder.Decode(message)
 				s.cluster.must(err)
-				near.heard = near.term.age
-				near.term.post(func() {
-					near.term.leader.Report(near.evaluator, near, report)
+				near.owner.post(func() {
+					near.owner.hearShard(report)
 					near.reflected = sampled
 				})
 			})

@@ -18,6 +18,9 @@ import (
 // announceInterval stands in for the streams on which users watch for the leader, and builders for their cell.
 const announceInterval = 400 * time.Millisecond
 
+// busyFacts has the leader count as busy during a part of most storms.
+const busyFacts = 40
+
 // A term is one spell of leadership.
 type term struct {
 	*schedulerLife
@@ -44,6 +47,7 @@ func startTerm(l *schedulerLife, number uint64) *term {
 	t.leader = leader.New(leader.Config{
 		Name: l.Name, Term: number, Ledger: l.replica.State(), Caches: l.caches,
 		Retention: l.cluster.shape.retention, MaxBuilds: l.cluster.shape.maxBuilds,
+		BusyFacts:  busyFacts,
 		StepsBytes: cmp.Or(l.cluster.shape.stepsBytes, 1<<30), Cells: l.cluster.cells, HostFor: t.hostFor,
 	}, t)
 	t.post(func() {
@@ -144,9 +148,6 @@ func (t *term) turn() {
 		t.seatBuilders()
 	}
 	t.leader.Flush()
-	for _, a := range t.appointments {
-		a.toOwner = stillInTransit(a.toOwner, t.heardOf)
-	}
 	t.cluster.checker.waitsAreAlive(t)
 }
 

@@ -7,23 +7,12 @@ import (
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
-// A Watch asks for a build's Activity, for as long as the build and the stream last.
-type Watch struct {
-	Build  string
-	Starts bool // the Activity is to have those
-}
-
-// An Activity is what a watched build has on one cell's builders. One comes at each tick at which that has changed.
+// An Activity is what a build has on one cell's builders. Its owners get one at each tick at which that has changed.
 type Activity struct {
 	Build            string
-	Running, Storing int      // as in a BuildReply
-	Starts           []*Start // of the running steps that no earlier Activity has had. Builds share them
-}
-
-// A Start says that a step is on a builder.
-type Start struct {
-	ID      step.ID
-	Builder string
+	Running, Storing int // as in a BuildReply
+	// Starts are those of a followed build's running steps that no earlier Activity has had. Builds share them.
+	Starts []*step.Start
 }
 
 // A BuildQuestion asks a cell about its part of a build.
@@ -44,13 +33,11 @@ type BuildTopic uint8
 const (
 	// Nothing is answered, like any topic, once the cell has dealt with all that came before it.
 	Nothing BuildTopic = iota
-	// Counts asks for Running and Storing.
-	Counts
-	// Steps asks for those and Steps.
+	// Steps asks for Running, Storing and Steps.
 	Steps
 	// Obstacles asks for those and Obstacles.
 	Obstacles
-	// Account asks, once, for the Steps, Timing and Chain with which a build has just ended.
+	// Account asks for the Steps, Timing and Chain with which a build has just ended.
 	Account
 	// Location asks for the Builder and Lease of a step that is running.
 	Location

@@ -14,11 +14,10 @@ type Requests struct {
 	Invocations []InvocationUpdate
 	Guesses     []GuessUpdate
 	Audits      []Audits
-	Watches     []Watch
+	Followed    []string // builds whose Activity is to have their starts, for as long as they and the stream last
 	Questions   []Numbered[BuildQuestion]
-	// Released has tasks that no build wants any longer, and ReleasedAll stands for all. Only an Encoder needs them.
-	Released    []*step.Task
-	ReleasedAll bool
+	// Released has tasks that no build wants any longer. Only an Encoder needs it.
+	Released []*step.Task
 }
 
 // A BuildUpdate is the news of a build in the ledger. From the first on, the stream gets that build's answers.

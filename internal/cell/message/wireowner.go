@@ -2,6 +2,7 @@ package message
 
 import (
 	"github.com/quarrylabs/quarry/internal/content"
+	"github.com/quarrylabs/quarry/internal/step"
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
@@ -12,7 +13,7 @@ type Encoder struct{ tasks sentTasks }
 
 // Encode returns the stream's next message.
 func (e *Encoder) Encode(r *Requests) *wire.CellRequests {
-	message := &wire.CellRequests{Applied: r.Applied}
+	message := &wire.CellRequests{Applied: r.Applied, Followed: r.Followed}
 	for i := range r.Builds {
 		message.Builds = append(message.Builds, e.encodeBuild(&r.Builds[i], message))
 	}
@@ -31,9 +32,6 @@ func (e *Encoder) Encode(r *Requests) *wire.CellRequests {
 		audits := &wire.OfferedAudits{Offered: wire.FromAudits(a.Offered), Expires: uint32(a.Expires)}
 		message.Audits = append(message.Audits, audits)
 	}
-	for _, w := range r.Watches {
-		message.Watches = append(message.Watches, &wire.BuildWatch{Build: w.Build, Starts: w.Starts})
-	}
 	for _, q := range r.Questions {
 		message.Questions = append(message.Questions, FromQuestion(q))
 	}
@@ -46,7 +44,7 @@ type Decoder struct{ tasks receivedTasks }
 
 // Decode takes the stream's next message. After an error the stream must end.
 func (d *Decoder) Decode(message *wire.CellRequests) (*Requests, error) {
-	r := &Requests{Seen: Seen{message.GetApplied()}}
+	r := &Requests{Seen: Seen{message.GetApplied()}, Followed: message.GetFollowed()}
 	d.tasks.add(message)
 	for _, encoded := range message.GetBuilds() {
 		update, err := d.decodeBuild(encoded)
@@ -71,9 +69,6 @@ func (d *Decoder) Decode(message *wire.CellRequests) (*Requests, error) {
 	for _, a := range message.GetAudits() {
 		r.Audits = append(r.Audits, Audits{Offered: wire.ToAudits(a.GetOffered()), Expires: content.Period(a.GetExpires())})
 	}
-	for _, w := range message.GetWatches() {
-		r.Watches = append(r.Watches, Watch{Build: w.GetBuild(), Starts: w.GetStarts()})
-	}
 	for _, q := range message.GetQuestions() {
 		r.Questions = append(r.Questions, ToQuestion(q))
 	}
@@ -85,7 +80,7 @@ func (d *Decoder) Decode(message *wire.CellRequests) (*Requests, error) {
 func (a *Answers) Wire() *wire.CellAnswers {
 	message := &wire.CellAnswers{Applied: a.Applied}
 	encodeDeliveries(a, message)
-	starts := newSharing(func(s *Start) *wire.StepStart { return &wire.StepStart{Id: s.ID[:], Builder: s.Builder} })
+	starts := newSharing(func(s *step.Start) *wire.StepStart { return &wire.StepStart{Id: s.ID[:], Builder: s.Builder} })
 	for _, b := range a.Activities {
 		message.Activities = append(message.Activities, &wire.BuildActivity{
 			Build: b.Build, Running: int64(b.Running), Storing: int64(b.Storing), Starts: starts.placesOf(b.Starts),
@@ -104,9 +99,9 @@ func ToAnswers(message *wire.CellAnswers) (*Answers, error) {
 	if err := decodeDeliveries(message, a); err != nil {
 		return nil, err
 	}
-	all := make([]*Start, len(message.GetStarts()))
+	all := make([]*step.Start, len(message.GetStarts()))
 	for i, s := range message.GetStarts() {
-		all[i] = &Start{ID: wire.ToDigest(s.GetId()), Builder: s.GetBuilder()}
+		all[i] = &step.Start{ID: wire.ToDigest(s.GetId()), Builder: s.GetBuilder()}
 	}
 	for _, b := range message.GetActivities() {
 		starts, err := pick(all, b.GetStarts())

@@ -18,7 +18,7 @@ import (
 // notSent are the fields that a lease sets, and those that only the Encoder reads.
 var notSent = []string{
 	"Task.Nice", "Task.SetAside", "Task.Guessed", "Task.Unhurried", "Task.Sample", "Task.Usual",
-	"Requests.Released", "Requests.ReleasedAll",
+	"Requests.Released",
 }
 
 // fill gives every field a value of its own, so that the test covers fields that are added later.
@@ -96,8 +96,8 @@ func TestATaskIsSentOnceUntilItIsReleased(t *testing.T) {
 	}{
 		{message.Requests{}, 1},
 		{message.Requests{Released: []*step.Task{task}}, 0},
-		{message.Requests{ReleasedAll: true}, 1},
 		{message.Requests{}, 1},
+		{message.Requests{}, 0},
 	} {
 		test.Builds = wanting
 		encoded := encoder.Encode(&test.Requests)

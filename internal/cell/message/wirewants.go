@@ -40,9 +40,6 @@ func (s *sentTasks) encode(wants []step.Want, message *wire.CellRequests) *wire.
 }
 
 func (s *sentTasks) release(requests *Requests, message *wire.CellRequests) {
-	if message.ReleasedAll = requests.ReleasedAll; requests.ReleasedAll {
-		s.numbers = nil
-	}
 	for _, task := range requests.Released {
 		if number, sent := s.numbers[task]; sent {
 			message.Released = append(message.Released, number)
@@ -88,9 +85,6 @@ func (r *receivedTasks) decode(encoded *wire.Wants) ([]step.Want, error) {
 }
 
 func (r *receivedTasks) release(message *wire.CellRequests) {
-	if message.GetReleasedAll() {
-		r.byNumber = nil
-	}
 	for _, number := range message.GetReleased() {
 		delete(r.byNumber, number)
 	}

@@ -86,6 +86,7 @@ type ground struct {
 	Needs
 	Outputs  []content.Entry // not nil once the build has them all
 	Reported []*step.Entry   // those that it has used, and that have reports
+	Ran      []step.Ran      // the steps that its Progress counts as having run
 
 	config   Config
 	memo     *Memo

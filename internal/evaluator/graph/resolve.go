@@ -145,6 +145,7 @@ func (rs *resolver) completeWith(n *node, result *Result) {
 	case step.IsSealerName(n.name):
 	case result.Entry.Index > rs.config.AcceptedIndex || rs.config.Check && !result.Entry.Unreproducible:
 		rs.progress.Ran++
+		rs.Ran = append(rs.Ran, step.Ran{Name: n.name, Entry: &result.Entry})
 	default:
 		rs.progress.Cached++
 	}

@@ -2,8 +2,6 @@ package timeline_test
 
 import (
 	"fmt"
-	"maps"
-	"slices"
 	"testing"
 	"time"
 
@@ -21,13 +19,14 @@ func TestFollowersDoNotEachHoldTheWaitingSteps(t *testing.T) {
 		wants[i].Task = &step.Task{ID: content.Sum(fmt.Append(nil, i)), Name: fmt.Sprint(i)}
 	}
 	recording.Wanted(wants, time.Time{}, false)
-	running := maps.All(map[step.ID]string{wants[7].ID: "builder"})
+	start := []*step.Start{{ID: wants[7].ID, Builder: "builder"}}
+	recording.Started(start)
 	hearsOnce := func(f *timeline.Follower, state string) {
 		t.Helper()
-		events, _ := f.Next(running, steps)
-		later, _ := f.Next(running, steps)
+		events, _ := f.Next()
+		later, _ := f.Next()
 		events = append(events, later...)
-		if len(events) != 1 || events[0].GetState() != state || string(events[0].GetName()) != "7" {
+		if len(events) != 1 || events[0].Wire().GetState() != state || string(events[0].Wire().GetName()) != "7" {
 			t.Fatalf("got %v, want one event of the state %s", events, state)
 		}
 	}
@@ -42,12 +41,31 @@ func TestFollowersDoNotEachHoldTheWaitingSteps(t *testing.T) {
 		t.Errorf("each further follower of %d steps holds %d bytes", steps, each)
 	}
 
-	recording.Wanted(wants[7:8], time.Time{}, false)
+	recording.Started(start)
 	for _, f := range followers {
 		hearsOnce(f, wire.SpanRunning)
 	}
 	recording.Answered([]*step.Answer{{ID: wants[7].ID, Entry: new(step.Entry)}}, time.Time{})
-	for _, f := range slices.Insert(followers, len(followers), recording.Follow()) {
+	recording.Started(start) // too late
+	for _, f := range followers {
 		hearsOnce(f, wire.SpanRan)
+	}
+}
+
+func TestASuccessEndsTheStepsThatRanUnseen(t *testing.T) {
+	recording, wants := recordingOf(1)
+	ran := []step.Ran{
+		{Name: "last", Entry: &step.Entry{Index: 9}}, {Entry: &step.Entry{Index: 5}},
+		{Name: "first", Entry: &step.Entry{Index: 7}},
+	}
+	recording.Answered([]*step.Answer{{ID: wants[0].ID, Entry: ran[1].Entry}}, time.Time{})
+	follower := recording.Follow()
+	if events, complete := follower.Next(); len(events) != 1 || complete {
+		t.Fatalf("before the end: %v, %v", events, complete)
+	}
+	recording.Succeeded(append(ran, ran[0]))
+	events, complete := follower.Next()
+	if len(events) != 2 || !complete || events[0].Label.Name != "first" || events[1].Wire().GetState() != wire.SpanRan {
+		t.Errorf("after the end: %v, %v", events, complete)
 	}
 }

@@ -52,7 +52,7 @@ func TestAThinRecordingKeepsTheTimingsOfItsLikelyCriticalPath(t *testing.T) {
 			t.Errorf("step %d has %v", i, s)
 		}
 	}
-	if events, _ := recording.Follow().Next(func(func(step.ID, string) bool) {}, steps+1); len(events) != steps {
+	if events, _ := recording.Follow().Next(); len(events) != steps {
 		t.Errorf("it gives %d events", len(events))
 	}
 	if len(spans) > steps/4 {

@@ -18,17 +18,19 @@ import (
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
-// A Recording is what one leader has seen of one build. Recording only appends, and
+// A Recording is what one owner has seen of one build. Recording only appends, and
 // the work of joining is left to whoever asks. It is safe for concurrent use.
 type Recording struct {
 	accepted time.Time
 	feed     feed
 
-	mu       sync.Mutex
-	wanted   []wanted
-	answered []answered
-	wants    int
-	thin     bool
+	mu              sync.Mutex
+	wanted          []wanted
+	answered        []answered
+	started         [][]*step.Start
+	ran             []step.Ran
+	wants           int
+	thin, succeeded bool
 }
 
 // Hundreds of builds may wait for the same 40,000 steps. Each takes only two pointers for a step, but its spans

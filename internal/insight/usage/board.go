@@ -3,6 +3,7 @@ package usage
 import (
 	"bytes"
 	"cmp"
+	"encoding/binary"
 	"maps"
 	"slices"
 
@@ -78,20 +79,19 @@ func (b *board) top(count int) []*wire.StepUsage {
 	return ranked[:min(len(ranked), count)]
 }
 
-// A run is told from others of its step by the microseconds that its builder reported.
-type run struct {
-	step       timeline.Key
-	stage, ran int64
+// numberOf tells a run from others of its step by the microseconds that its builder reported.
+func numberOf(span *wire.Span) uint64 {
+	key, timing := timeline.KeyOf(span.GetId()), span.GetTiming()
+	return binary.BigEndian.Uint64(key[:]) ^ uint64(timing.GetStage())<<32 ^ uint64(timing.GetRun())
 }
 
 // isNewRun is false if another build waited for the same run.
-func (l *Log) isNewRun(span *wire.Span) bool {
-	key := run{timeline.KeyOf(span.GetId()), span.GetTiming().GetStage(), span.GetTiming().GetRun()}
+func (l *Log) isNewRun(key uint64) bool {
 	if l.counted[key] || l.countedBefore[key] {
 		return false
 	}
 	if l.counted == nil || len(l.counted) == maxCounted {
-		l.counted, l.countedBefore = map[run]bool{}, l.counted
+		l.counted, l.countedBefore = map[uint64]bool{}, l.counted
 	}
 	l.counted[key] = true
 	return true

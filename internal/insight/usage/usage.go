@@ -9,6 +9,8 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/quarrylabs/quarry/internal/wire"
 )
 
@@ -29,7 +31,7 @@ type Log struct {
 	mu      sync.Mutex
 	periods []*period // oldest first
 
-	counted, countedBefore map[run]bool
+	counted, countedBefore map[uint64]bool
 }
 
 type period struct {
@@ -72,7 +74,7 @@ func (l *Log) Sample(now time.Time, snapshot *wire.ClusterSnapshot) {
 }
 
 // Ended notes a finished build, and the steps that it waited for.
-func (l *Log) Ended(now time.Time, build *wire.Build, spans []*wire.Span) {
+func (l *Log) Ended(now time.Time, build *wire.Build, spans []*wire.Span, otherRuns ...uint64) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	p, progress := l.at(now), build.GetResult().GetProgress()
@@ -85,7 +87,7 @@ func (l *Log) Ended(now time.Time, build *wire.Build, spans []*wire.Span) {
 		failed := span.GetState() == wire.SpanFailed && took > 0 // or else it never ran
 		switch {
 		case !failed && span.GetState() != wire.SpanRan:
-		case !l.isNewRun(span):
+		case !l.isNewRun(numberOf(span)):
 			if !failed {
 				ran--
 			}
@@ -95,9 +97,40 @@ func (l *Log) Ended(now time.Time, build *wire.Build, spans []*wire.Span) {
 			p.flaky.add(example(build, span, 1), total, countedNames)
 		}
 	}
+	for _, run := range otherRuns {
+		if !l.isNewRun(run) {
+			ran--
+		}
+	}
 	if !build.GetRequest().GetCheck() {
 		p.ran, p.cached = p.ran+max(ran, 0), p.cached+progress.GetCached()
 	}
+}
+
+// Condense returns, for Ended, copies of the spans that it may name, and a number for each other run.
+func Condense(build *wire.Build, spans []*wire.Span) (notable []*wire.Span, otherRuns []uint64) {
+	times := make([]int64, len(spans))
+	for i, span := range spans {
+		times[i] = runTime(build, span)
+	}
+	slices.Sort(times)
+	slow, slowest := int64(0), 0
+	if len(times) > slowestNames {
+		slow = times[len(times)-slowestNames]
+	}
+	for _, span := range spans {
+		took := runTime(build, span)
+		isSlow := took > slow || took == slow && slowest < slowestNames
+		if isSlow {
+			slowest++
+		}
+		if isSlow || span.GetState() == wire.SpanFailed || span.GetFlaky() {
+			notable = append(notable, proto.CloneOf(span))
+		} else if span.GetState() == wire.SpanRan {
+			otherRuns = append(otherRuns, numberOf(span))
+		}
+	}
+	return notable, otherRuns
 }
 
 // runTime goes by the lease where no builder has reported, as for a step that was stopped.

@@ -72,6 +72,7 @@ func (e *Evaluation) Run(ctx context.Context, runtime Runtime) (evaluator.Result
 // Finish takes what Run returned.
 func (e *Evaluation) Finish(result evaluator.Result, err error) {
 	ending := &Update{Result: result.Wire(), GaveUp: result.GaveUp, Audits: e.shard.affordable(result.Audits)}
+	ending.Ran, ending.ListsRan = result.Ran, result.Failure == nil && !e.request.Check
 	if err != nil {
 		ending = &Update{Error: err.Error()}
 	} else if len(result.Lapsed) > 0 {

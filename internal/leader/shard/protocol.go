@@ -36,24 +36,31 @@ func NoteAtWork(atWork func(Mark), mark, accused Mark) {
 	}
 }
 
-// Orders go from the leader to a Shard. Their parts take effect in the order of the fields.
+// Orders go from the leader to a Shard, through the owner of its builds, which adds orders of its own.
+// Their parts take effect in the order of the fields.
 type Orders struct {
+	// Cells and Ended are for the owner. Cells, unless it is nil, says where those are from now on.
+	Cells *wire.CellMap
+	Ended []Handle
 	// Reset says that the Shard has relied on a receipt that no longer counted.
 	Reset bool
 	// Verified is the serial of a Report whose receipts were sound.
 	Verified uint64
-	// Taken counts the wants in the Reports that the leader has dealt with since it last said so.
+	// Taken counts the wants in the Reports that the cells have dealt with since the owner last said so.
 	Taken int
 	// Allowance, unless it is 0, is how much of the leader's memory the Shard's wants may take from now on.
 	Allowance int64
 	// Accused, in all Orders, is the build that has just had its turn in a trial, or 0.
 	Accused Mark
-	// Applied is a ledger index by which all that the Deliveries tell of had been applied. Release 0.8 gives 0.
+	// Applied is a ledger index by which all that the Deliveries tell of had been applied. The leader's is that of
+	// the last fact that it has acted on.
 	Applied uint64
 	Dropped []Handle
 	// Assigned holds builds to evaluate. One that the Shard has already may have other images now.
 	Assigned   []*wire.Build
 	Deliveries []Delivery
+	// Restate has all builds state their wants again. Release 0.9 does not know it.
+	Restate bool
 }
 
 // A Delivery answers some wants of one build.
@@ -62,7 +69,7 @@ type Delivery struct {
 	Answers []*step.Answer
 }
 
-// A Report goes from a Shard to the leader, whenever there is news and at every tick.
+// A Report goes from a Shard to its owner, whenever there is news and at every tick. The owner's go on to the leader.
 type Report struct {
 	Serial  uint64
 	Holding []Handle // in a stream's first: the builds that it has from earlier streams
@@ -87,6 +94,8 @@ type Load struct {
 	Stalled    int     // see Status
 	Memory     float64 // the part of its budget that it could not free
 	DeadCaches int     // cache nodes that do not answer it
+	// CellWait is how long the slowest cell has kept the owner waiting for a reply.
+	CellWait time.Duration
 }
 
 // An Update is the news of one build.
@@ -101,6 +110,11 @@ type Update struct {
 	Lapsed   []step.ID // likewise; then there is no Result
 	Audits   []step.Audit
 	Error    string // why this scheduler could come to no result
+	// Failed has the failures that the owner has passed on, each with the name that the build has for its step.
+	Failed []*step.Failure
+	// Ran has the steps that a success counts as having run, if ListsRan is set. They are never encoded.
+	Ran      []step.Ran
+	ListsRan bool
 }
 
 // Status is where an evaluation stands.
@@ -112,6 +126,14 @@ type Status struct {
 	Rested bool
 	// Stalled: for a second, it has done little but wait for this scheduler's resources.
 	Stalled bool
+	// The owner adds how many Wants it has had, and the steps on builders, of which those that are Storing have left
+	// their slots.
+	Wants, Running, Storing int
+}
+
+// LacksRoom reports whether the build has more to state, and is waiting for memory on its evaluator or in a cell.
+func (s Status) LacksRoom() bool {
+	return !s.Rested && (s.Activity == Resting || s.Activity == AwaitingMemory)
 }
 
 // An Activity is what an evaluation is doing.

@@ -256,6 +256,13 @@ func (s *Shard) Receive(from Stream, orders *Orders) {
 			s.answer(b, delivery.Answers)
 		}
 	}
+	if orders.Restate {
+		for _, b := range s.sorted() {
+			if b.session == s.session && b.guess == nil && b.ending == nil {
+				s.restate(b)
+			}
+		}
+	}
 	s.startRevived()
 	s.catchUp()
 }

@@ -12,7 +12,7 @@ import (
 // Wire returns the orders as they are sent. An answer for many builds is sent once.
 func (o *Orders) Wire() *wire.EvaluatorOrders {
 	message := &wire.EvaluatorOrders{Reset_: o.Reset, Verified: o.Verified, Taken: uint64(o.Taken), Allowance: o.Allowance, Accused: o.Accused, Dropped: o.Dropped, Assigned: o.Assigned}
-	message.Applied = o.Applied
+	message.Applied, message.Cells, message.Ended, message.Restate = o.Applied, o.Cells, o.Ended, o.Restate
 	sent := map[*step.Answer]*wire.SharedAnswer{}
 	for _, delivery := range o.Deliveries {
 		for _, answer := range delivery.Answers {
@@ -32,7 +32,8 @@ func (o *Orders) Wire() *wire.EvaluatorOrders {
 // ToOrders undoes Wire.
 func ToOrders(message *wire.EvaluatorOrders) *Orders {
 	orders := &Orders{Reset: message.GetReset_(), Verified: message.GetVerified(), Taken: int(message.GetTaken()), Allowance: message.GetAllowance(), Accused: message.GetAccused(), Dropped: message.GetDropped(), Assigned: message.GetAssigned()}
-	orders.Applied = message.GetApplied()
+	orders.Applied, orders.Restate = message.GetApplied(), message.GetRestate()
+	orders.Cells, orders.Ended = message.GetCells(), message.GetEnded()
 	places := map[Handle]int{}
 	for _, shared := range message.GetAnswers() {
 		answer := &step.Answer{
@@ -67,6 +68,7 @@ func (e *Encoder) Encode(report *Report) *wire.EvaluatorReport {
 		Load: &wire.EvaluatorLoad{
 			Applied: load.Applied, Orders: load.Orders, Processors: int32(load.Processors), Busy: int32(load.Busy), Stalled: int32(load.Stalled),
 			Queued: int32(load.Queued), Memory: load.Memory, DeadCaches: int32(load.DeadCaches),
+			CellWait: load.CellWait.Microseconds(),
 		},
 	}
 	for _, marks := range report.Deaths {
@@ -97,6 +99,9 @@ func (e *Encoder) Encode(report *Report) *wire.EvaluatorReport {
 			encoded.Wants, encoded.Remaining = append(encoded.Wants, number), append(encoded.Remaining, want.Remaining.Microseconds())
 		}
 		encoded.Audits, encoded.Upcoming = wire.FromAudits(update.Audits), wire.FromUpcoming(update.Upcoming)
+		for _, failure := range update.Failed {
+			encoded.Failed = append(encoded.Failed, wire.FromFailure(failure))
+		}
 		message.Updates = append(message.Updates, encoded)
 	}
 	return message
@@ -116,6 +121,7 @@ func (d *Decoder) Decode(message *wire.EvaluatorReport) (*Report, error) {
 	report := &Report{Serial: message.GetSerial(), Holding: message.GetHolding(), Load: Load{
 		Applied: load.GetApplied(), Orders: load.GetOrders(), Processors: int(load.GetProcessors()), Busy: int(load.GetBusy()), Stalled: int(load.GetStalled()),
 		Queued: int(load.GetQueued()), Memory: load.GetMemory(), DeadCaches: int(load.GetDeadCaches()),
+		CellWait: wire.Micros(load.GetCellWait()),
 	}}
 	report.Receipts, report.Stamped = wire.ToReceipts(message.GetReceipts()), wire.ToReceipts(message.GetStamped())
 	for _, death := range message.GetDeaths() {
@@ -145,15 +151,21 @@ func (d *Decoder) Decode(message *wire.EvaluatorReport) (*Report, error) {
 			update.Wants = append(update.Wants, step.Want{Task: task, Remaining: remaining, AbsentAt: encoded.GetAbsentAt()})
 		}
 		update.Audits, update.Upcoming = wire.ToAudits(encoded.GetAudits()), wire.ToUpcoming(encoded.GetUpcoming())
+		for _, failure := range encoded.GetFailed() {
+			update.Failed = append(update.Failed, wire.ToFailure(failure))
+		}
 		report.Updates = append(report.Updates, update)
 	}
 	return report, nil
 }
 
 func (s Status) wire() *wire.EvaluationStatus {
+	progress := s.Progress.Wire()
+	progress.Running, progress.Storing = int64(s.Running), int64(s.Storing)
 	return &wire.EvaluationStatus{
-		Progress: s.Progress.Wire(), Wanted: int64(s.Progress.Wanted), Activity: uint32(s.Activity), Evaluating: s.Evaluating.Microseconds(),
-		Rested: s.Rested, Stalled: s.Stalled,
+		Progress: progress, Wanted: int64(s.Progress.Wanted), Activity: uint32(s.Activity),
+		Evaluating: s.Evaluating.Microseconds(),
+		Rested:     s.Rested, Stalled: s.Stalled, Wants: int64(s.Wants),
 	}
 }
 
@@ -163,5 +175,6 @@ func toStatus(s *wire.EvaluationStatus) Status {
 		Progress: evaluator.Progress{Total: int(progress.GetTotal()), Ran: int(progress.GetRan()), Cached: int(progress.GetCached()), Wanted: int(s.GetWanted())},
 		Activity: Activity(s.GetActivity()), Evaluating: time.Duration(s.GetEvaluating()) * time.Microsecond,
 		Rested: s.GetRested(), Stalled: s.GetStalled(),
+		Wants: int(s.GetWants()), Running: int(progress.GetRunning()), Storing: int(progress.GetStoring()),
 	}
 }

@@ -425,9 +425,24 @@ var bugs = []bug{
 		upgradeStorms,
 	},
 	{
-		"cells: wants that a new epoch never hears of", "internal/leader/cell.go",
-		"l.dismiss(e)", "_ = e",
+		"cells: wants that a new epoch never hears of", "internal/leader/shard/shard.go",
+		"if orders.Restate {", "if false {",
 		roamingCells,
+	},
+	{
+		"owners: one that keeps its builds though it cannot reach a cell", "internal/leader/evaluators.go",
+		"return e.load.CellWait >= cutAfter &&", "return false &&",
+		"TestBuildsLeaveAnOwnerThatIsCutFromACell",
+	},
+	{
+		"owners: a result that is held back with the statuses", "internal/owner/shardnews.go",
+		"	if ends {", "	if ends && was != nil {",
+		storms,
+	},
+	{
+		"owners: a deaf one that keeps its builds while the leader is busy", "internal/leader/evaluators.go",
+		"l.now-min(e.gainedFacts, e.gainedOrders) < maxTrouble && ", "",
+		"TestBuildsLeaveADeadFollowerOfABusyLeader",
 	},
 	{
 		"cells: a message that overtakes the ledger", "internal/cell/message/inbox.go",

@@ -78,7 +78,7 @@ func Build(ctx context.Context, config *cluster.ClientConfig, request Request) (
 	for _, output := range result.Outputs {
 		build.Outputs[output.Name] = runner.Output{Digest: output.Digest.String(), Kind: output.Kind.String()}
 	}
-	if request.Events && result.Progress.Ran > 0 { // the command does, to make its events agree with the steps
+	if request.Events && result.Progress.Ran > 0 && !result.EventsComplete { // as the command does
 		_, err = farm.Steps(ctx, build.ID)
 	}
 	return build, err

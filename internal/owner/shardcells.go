@@ -1,0 +1,137 @@
+package owner
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/quarrylabs/quarry/internal/cell/message"
+	"github.com/quarrylabs/quarry/internal/step"
+)
+
+// This file keeps a ShardOwner's streams to the cells open. Invariants:
+//   - After wants may have been lost with a stream, the shard states all again. Until it has heard that it must, no
+//     cell is told that a build has come to rest. A new epoch would stop the steps that it had yet to be asked for.
+//   - An empty answer reaches the shard only after the leader's orders about every fact that its cell knew of. The
+//     build may have moved to another image, and would otherwise ask again with the old one. No other answer waits.
+
+// A CellStream is a Stream that its owner can end.
+type CellStream interface {
+	Stream
+	HangUp()
+}
+
+type cellStreams struct {
+	all      []cellStream
+	lost     bool   // some wants may be, and the shard has not been told
+	restated uint64 // the number of the orders by which it last was
+	probing  bool   // the cells owe a reply
+	probed   time.Duration
+}
+
+type cellStream struct {
+	post   message.Post
+	stream CellStream // nil between streams
+	heard  bool
+}
+
+// hasStated takes the number of orders that the shard had when it made a Report.
+func (c *cellStreams) hasStated(orders uint64) bool { return !c.lost && orders >= c.restated }
+
+func (s *ShardOwner) setMap(m message.Map) {
+	if s.cells.all == nil || !proto.Equal(m.Routes.Wire(), s.owner.config.Routes.Wire()) {
+		for number := range s.cells.all {
+			s.hangUp(number)
+		}
+		s.cells.all = make([]cellStream, len(m.Cells))
+		s.owner.Reroute(m.Routes)
+	}
+	for number, post := range m.Cells {
+		if s.cells.all[number].post != post {
+			s.hangUp(number)
+			s.cells.all[number].post = post
+		}
+	}
+	s.dial()
+}
+
+func (s *ShardOwner) hangUp(number int) {
+	if c := &s.cells.all[number]; c.stream != nil {
+		c.stream.HangUp()
+		c.stream, c.heard, s.cells.lost = nil, false, true
+		s.owner.Disconnect(number)
+	}
+}
+
+func (s *ShardOwner) dial() {
+	for number := range s.cells.all {
+		switch c := &s.cells.all[number]; {
+		case c.post == message.Post{}:
+			s.cells.lost = true
+		case c.stream == nil:
+			c.stream = s.config.Dial(number, c.post)
+			s.owner.Connect(number, c.stream)
+		}
+	}
+	if !s.cells.probing {
+		s.cells.probing, s.cells.probed = true, s.owner.now
+		s.owner.WhenTaken(func() { s.cells.probing = false })
+	}
+}
+
+func (s *ShardOwner) tickCells() {
+	if s.cells.all != nil {
+		s.dial()
+	}
+}
+
+// cellWait returns for how long the slowest cell has owed a reply.
+func (s *ShardOwner) cellWait() time.Duration {
+	if !s.cells.probing {
+		return 0
+	}
+	return s.owner.now - s.cells.probed
+}
+
+func (s *ShardOwner) numberOf(stream CellStream) int {
+	return slices.IndexFunc(s.cells.all, func(c cellStream) bool { return c.stream == stream })
+}
+
+// Lost says that a stream to a cell has ended. The next Tick opens another.
+func (s *ShardOwner) Lost(stream CellStream) {
+	if number := s.numberOf(stream); number >= 0 {
+		s.hangUp(number)
+	}
+}
+
+// HearCell takes the next message of a stream.
+func (s *ShardOwner) HearCell(from CellStream, answers *message.Answers) {
+	number := s.numberOf(from)
+	if number < 0 {
+		return
+	}
+	s.cells.all[number].heard, s.toShard.applied = true, max(s.toShard.applied, answers.Applied)
+	hasEmpty := func(d message.Delivery) bool { return slices.ContainsFunc(d.Answers, isEmpty) }
+	if !slices.ContainsFunc(answers.Deliveries, hasEmpty) {
+		atOnce := *answers
+		atOnce.Applied, answers = 0, &atOnce
+	}
+	s.owner.Hear(from, answers)
+}
+
+func isEmpty(a *step.Answer) bool { return a.Entry == nil && a.Failure == nil && len(a.Missing) == 0 }
+
+// restateIfDue waits until every cell has been heard, or the wants might be lost again.
+func (s *ShardOwner) restateIfDue() {
+	if !s.cells.lost || slices.ContainsFunc(s.cells.all, func(c cellStream) bool { return !c.heard }) {
+		return
+	}
+	for _, handle := range slices.Sorted(maps.Keys(s.builds)) {
+		if b := s.builds[handle]; b.assigned {
+			b.Restate()
+		}
+	}
+	s.outbox().Restate, s.cells.lost, s.cells.restated = true, false, s.toShard.sent+1
+}
