@@ -20,14 +20,19 @@ func (b *builder) prefetch(ctx context.Context, prefetches []*wire.Prefetch) {
 		}
 		b.prefetching++
 		r.jobs.Go(func() {
-			if err := r.Prefetch(ctx, wire.ToMounts(prefetch.GetInputs())); err != nil {
-				slog.Debug("a prefetch failed", "error", err) // a lease will meet the error itself
-			}
+			inputs := wire.ToMounts(prefetch.GetInputs())
+			err := r.Prefetch(ctx, inputs)
 			b.update(func() {
-				if b.prefetching--; ctx.Err() == nil {
+				if ctx.Err() == nil {
 					b.table.Prefetched(prefetch.GetSerial())
 				}
 			})
+			if err != nil {
+				slog.Debug("a prefetch failed", "error", err) // a lease will meet the error itself
+			} else {
+				r.ReadAhead(ctx, inputs) // which the leader need not wait for, since it takes nothing from the cache
+			}
+			b.update(func() { b.prefetching-- })
 		})
 	}
 }

@@ -91,6 +91,16 @@ func (c *channel) reply() (r reply, files []*os.File, err error) {
 // hand sends a single byte. Unlike the rest, it is safe for concurrent use.
 func (c *channel) hand(fds ...int) error { return c.write([]byte{0}, fds) }
 
+// hangUp ends what this side sends. It can still receive.
+func (c *channel) hangUp() {
+	if raw, err := c.socket.SyscallConn(); err == nil { // or else it is closed
+		_ = raw.Control(func(fd uintptr) { _ = unix.Shutdown(int(fd), unix.SHUT_WR) })
+	}
+}
+
+// hasHungUp is of the other side.
+func (c *channel) hasHungUp() bool { return hasEvent(c.socket, unix.POLLRDHUP) }
+
 func (c *channel) Write(data []byte) (int, error) {
 	fds := c.outgoing
 	c.outgoing = nil

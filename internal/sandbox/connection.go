@@ -98,7 +98,7 @@ func (s *Sandbox) isGone() bool {
 	case <-s.ended:
 		return true
 	case <-time.After(100 * time.Millisecond):
-		return hasEvent(s.control.socket, unix.POLLRDHUP)
+		return s.control.hasHungUp()
 	}
 }
 

@@ -16,7 +16,7 @@ var commonCode = []string{
 // part of it as it first gets there, so that even one which only sleeps and exits can be held up.
 // A failure costs only those waits.
 func preload(root string) {
-	const mostBytes, window = 4 << 20, 128 << 10 // the kernel reads no further ahead for one call
+	const mostBytes = 4 << 20
 	if !strings.HasPrefix(root, servedDir) {
 		return
 	}
@@ -30,8 +30,8 @@ func preload(root string) {
 		if err != nil {
 			continue
 		}
-		for offset := int64(0); offset < mostBytes; offset += window {
-			_ = unix.Fadvise(fd, offset, window, unix.FADV_WILLNEED)
+		for offset := int64(0); offset < mostBytes; offset += readWindow {
+			_ = unix.Fadvise(fd, offset, readWindow, unix.FADV_WILLNEED)
 		}
 		closeDescriptors(fd)
 	}

@@ -10,6 +10,7 @@ package sandbox
 // side of the socket.
 // A volume may come with a cell's socket, to take the place of its tmpfs, and its FUSE mount then follows the output.
 // Three descriptors on the control socket are a ping, which the supervisor answers by closing them.
+// See readahead.go for one more kind of socket.
 
 import (
 	"cmp"

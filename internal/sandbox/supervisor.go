@@ -76,7 +76,10 @@ func supervise() error {
 	err = control.send(reply{Namespace: namespaceOf("self", "pid")}, files...)
 	closeDescriptors(files...)
 	for err == nil || errors.Is(err, unix.EMFILE) { // then only that one cell fails
-		if files, err = control.receive(new(byte)); len(files) == 1 {
+		var mark byte
+		if files, err = control.receive(&mark); len(files) == 1 && mark == readAheadMark {
+			go s.readAhead(files[0])
+		} else if len(files) == 1 {
 			go s.serve(files[0], nil)
 		} else if len(files) == 2 {
 			go s.serve(files[0], os.NewFile(uintptr(files[1]), "volume"))

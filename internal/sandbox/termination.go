@@ -13,9 +13,7 @@ const lastWords = 5 * time.Second
 // terminate has the supervisor ask the step to end, which spends its cell.
 func (l *line) terminate() {
 	l.stopped.Store(true)
-	if raw, err := l.socket.SyscallConn(); err == nil { // or else the line is closed
-		_ = raw.Control(func(fd uintptr) { _ = unix.Shutdown(int(fd), unix.SHUT_WR) })
-	}
+	l.hangUp()
 }
 
 // A termination is the supervisor's part in that.
@@ -27,7 +25,7 @@ type termination struct {
 
 // heed is called at each round. Every process gets the signal, since a shell would not pass it on to a test's runner.
 func (t *termination) heed() {
-	if t.begun || !hasEvent(t.builder.socket, unix.POLLRDHUP) {
+	if t.begun || !t.builder.hasHungUp() {
 		return
 	}
 	t.begun = true

@@ -166,6 +166,14 @@ func (e *Executor) Prefetch(ctx context.Context, mounts []content.Mount) error {
 	return e.stager.Prefetch(ctx, inputs.Root)
 }
 
+// ReadAhead may follow a Prefetch that has succeeded. It spares a step with large inputs their first reading.
+func (e *Executor) ReadAhead(ctx context.Context, mounts []content.Mount) {
+	ctx = priority.With(ctx, priority.Background)
+	if inputs, err := e.trees.Load(ctx, mounts); err == nil {
+		e.stager.ReadAhead(ctx, inputs.Root)
+	}
+}
+
 // Kill ends the running steps, even if the sandbox is stuck. None can start afterwards.
 func (e *Executor) Kill() { e.sandbox.Kill() }
 

@@ -163,7 +163,8 @@ func TestStepsThatStarveABuilderWithOneProcessorEnd(t *testing.T) {
 // outweighOtherPrograms gives the test's own session, with its builder and its steps alike, most of their processor.
 // Lowering a step protects a builder only from that step.
 func outweighOtherPrograms(t *testing.T) {
-	if session, _ := unix.Getsid(0); session == os.Getpid() && os.WriteFile("/proc/self/autogroup", []byte("-10"), 0) == nil {
+	session, _ := unix.Getsid(0)
+	if session == os.Getpid() && os.WriteFile("/proc/self/autogroup", []byte("-10"), 0) == nil {
 		t.Cleanup(func() { _ = os.WriteFile("/proc/self/autogroup", []byte("0"), 0) })
 	}
 }

@@ -121,7 +121,8 @@ func (t *Turn) Yield(ctx context.Context) error {
 	if spent {
 		t.asked = now
 	}
-	if spent || q.holders > q.size && now.Before(t.deadline()) || len(q.waiting) > 0 && q.waiting[0].deadline().Before(t.deadline()) {
+	passed := len(q.waiting) > 0 && q.waiting[0].deadline().Before(t.deadline())
+	if spent || passed || q.holders > q.size && now.Before(t.deadline()) {
 		q.holders--
 		t.await(ctx, false)
 	} else {

@@ -4,8 +4,8 @@ package staging
 // removing one. So a cell keeps the copies of its last step in its attic.
 //
 // Invariant: a step has had all that is in an attic. An entry comes down only if that step is known to have left it
-// untouched (untouched.go), or if it has just been found equal to a new copy, in each byte and in all else but its inode
-// number and its times of change and birth. No process of that step is left to change it afterwards.
+// untouched (untouched.go), or if it has just been found equal to a new copy, in each byte and in all else but its
+// inode number and its times of change and birth. No process of that step is left to change it afterwards.
 
 import (
 	"bytes"

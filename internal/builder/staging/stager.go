@@ -14,6 +14,8 @@ import (
 	"path"
 	"slices"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/quarrylabs/quarry/internal/builder/blobs"
 	"github.com/quarrylabs/quarry/internal/builder/priority"
 	"github.com/quarrylabs/quarry/internal/builder/trees"
@@ -47,6 +49,7 @@ type Stager struct {
 	Config
 	inputs, roots *shelf              // nil with FUSE. They are two, so that no run waits for room that it holds itself.
 	models        *memo.Table[[]byte] // the bytes with which kept copies are compared
+	readingAhead  *semaphore.Weighted
 }
 
 // A Request describes the files of one run.
@@ -70,7 +73,7 @@ type Request struct {
 
 // New returns a Stager.
 func New(config Config) *Stager {
-	s := &Stager{Config: config, models: newModels()}
+	s := &Stager{Config: config, models: newModels(), readingAhead: semaphore.NewWeighted(1)}
 	if config.Views == nil {
 		write := func(ctx context.Context, want, old copied) error {
 			return writer{Stager: s, uid: -1, gid: -1}.copy(ctx, want, old, nil)

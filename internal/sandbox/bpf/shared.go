@@ -1,6 +1,6 @@
 package bpf
 
-// A program on a tracepoint runs for every task of the machine, so each builder's own would slow the steps of all others.
+// A program on a tracepoint runs for every task of the machine, so each builder's own would slow all others.
 // Builders therefore share one copy, which they find by the kernel's ids and keep attached by their descriptors.
 // It goes with the last of them, and needs no mount or path that containers would have to share.
 // See journal/one-program-a-machine.md.

@@ -80,7 +80,8 @@ func TestBuildersThatStartAtOnceShareOneCopyOfEqualPrograms(t *testing.T) {
 func TestOnlyTheRowsOfBuildersThatHaveGoneAreSwept(t *testing.T) {
 	d := design(rand.Int32N(1<<30)+1, 4)
 	living, killed := share(t, d), share(t, d)
-	if err := errors.Join(living.Table.Put(uint32(1), living.Owner), killed.Table.Put(uint32(2), killed.Owner)); err != nil {
+	err := errors.Join(living.Table.Put(uint32(1), living.Owner), killed.Table.Put(uint32(2), killed.Owner))
+	if err != nil {
 		t.Fatal(err)
 	}
 	killed.Close()
